@@ -1,0 +1,105 @@
+package api
+
+import (
+	"crypto/sha256"
+	"time"
+)
+
+// Limits of the public interface.
+const (
+	MaxKeyBytes         = 1 << 10
+	MaxValueBytes       = 1 << 20
+	MaxOperations       = 1000
+	MaxTransactionBytes = 4 << 20
+	MaxMembers          = 64
+	MaxRangeRows        = 10000
+	// MaxRangeBytes ends a RANGE page early; the reply's cursor continues it.
+	MaxRangeBytes = 4 << 20
+	// RequestIDRetention is the minimum time for which a request ID is deduplicated.
+	RequestIDRetention = 5 * time.Minute
+)
+
+// RequestID is the digest of a request ID's text. The zero value means no ID.
+type RequestID [16]byte
+
+// HashRequestID returns the digest of a request ID's text.
+func HashRequestID(text []byte) RequestID {
+	digest := sha256.Sum256(text)
+	return RequestID(digest[:16])
+}
+
+// OperationKind selects what an Operation does.
+type OperationKind uint8
+
+// Operation kinds.
+const (
+	OpPut OperationKind = iota
+	OpDelete
+	OpAdd
+	OpCheck
+)
+
+// Condition is the precondition of an Operation.
+type Condition uint8
+
+// Conditions.
+const (
+	Unconditional Condition = iota
+	IfAbsent
+	IfVersion
+)
+
+// Operation is one step of a transaction. It observes the earlier operations of its transaction.
+type Operation struct {
+	Kind       OperationKind
+	Condition  Condition
+	TTLSeconds uint32 // OpPut only; 0 means no expiry.
+	Table      []byte
+	Key        []byte
+	Value      []byte   // OpPut only.
+	Version    Position // IfVersion only.
+	// OpAdd only. Min and Max are math.MinInt64 and math.MaxInt64 when the client gave none.
+	Delta, Min, Max int64
+}
+
+// RequestKind selects what a Request does.
+type RequestKind uint8
+
+// Request kinds, each with the fields that it uses.
+const (
+	KindWrite      RequestKind = iota // Operations, Scope, ID
+	KindGet                           // Table, Key, Consistency
+	KindRange                         // Table, Key (start), End, Limit, Reverse, Consistency
+	KindAwait                         // Position, Scope
+	KindOutcome                       // ID
+	KindStatus                        // Response.Value is a LeaderStatus in JSON.
+	KindVerify                        // Logs a digest marker; the receipt holds its position.
+	KindSwitchover                    // Key is the successor's name; answered when the handover starts.
+)
+
+// Consistency selects which node may answer a read.
+type Consistency uint8
+
+// Read consistency levels.
+const (
+	Linearizable Consistency = iota
+	Stale                    // MaxStaleness applies.
+	After                    // Position applies.
+)
+
+// Request is a client command within the limits above. Its byte slices are immutable.
+type Request struct {
+	// Tag is chosen by the gateway and returned in the Response.
+	Tag          uint64
+	Kind         RequestKind
+	Consistency  Consistency
+	Reverse      bool
+	ID           RequestID
+	Scope        []byte // A name or scope text; empty selects the default.
+	Operations   []Operation
+	Table        []byte
+	Key, End     []byte
+	Limit        int // 1 to MaxRangeRows.
+	MaxStaleness time.Duration
+	Position     Position
+}

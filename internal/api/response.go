@@ -1,0 +1,102 @@
+package api
+
+import "fmt"
+
+// Code is the prefix of an error reply.
+type Code uint8
+
+// Error codes.
+const (
+	CodeErr Code = iota
+	CodeNoAuth
+	CodeNoPerm
+	CodeConflict
+	CodeRefused
+	CodeAborted
+	CodeUnknown
+	CodeLost
+)
+
+func (c Code) String() string {
+	return [...]string{"ERR", "NOAUTH", "NOPERM", "CONFLICT", "REFUSED", "ABORTED", "UNKNOWN", "LOST"}[c]
+}
+
+// Error is an error reply. It speaks only for the attempt that it answers.
+type Error struct {
+	Code    Code
+	Message string
+	// Dependent marks a request that was aborted only because a write that it had read was aborted.
+	// The gateway may resend it.
+	Dependent bool
+}
+
+// Errorf formats an Error.
+func Errorf(code Code, format string, arguments ...any) *Error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+func (e *Error) Error() string { return e.Code.String() + " " + e.Message }
+
+// Reason says why a receipt names a step other than the first.
+type Reason uint8
+
+// Degrade reasons.
+const (
+	ReasonNone Reason = iota
+	ReasonTimeout
+	ReasonMonitor
+	ReasonOperator
+)
+
+func (r Reason) String() string { return [...]string{"none", "timeout", "monitor", "operator"}[r] }
+
+// Receipt acknowledges a write.
+type Receipt struct {
+	Position    Position
+	Rule        string
+	ConfirmedBy NodeSet
+	Results     []int64
+	Degraded    bool
+	AtRisk      bool
+	Reason      Reason
+	Leader      NodeID
+}
+
+// Row is a key with its value and version.
+type Row struct {
+	Key, Value []byte
+	Version    Position
+}
+
+// Outcome is the state of a request ID.
+type Outcome uint8
+
+// Request states.
+const (
+	OutcomeNotFound Outcome = iota
+	OutcomeCommitted
+	OutcomePending
+	OutcomeAborted
+	OutcomeInDoubt
+)
+
+func (o Outcome) String() string {
+	return [...]string{"not_found", "committed", "pending", "aborted", "in_doubt"}[o]
+}
+
+// Response answers the Request with the same Tag and Kind. If Error is set, no other field is.
+type Response struct {
+	Tag     uint64
+	Kind    RequestKind
+	Found   bool // KindGet.
+	InDoubt bool // KindGet and KindRange.
+	Outcome Outcome
+	Error   *Error
+	Receipt Receipt  // KindWrite, KindAwait and KindVerify.
+	Value   []byte   // KindGet and KindStatus.
+	Version Position // KindGet and KindOutcome.
+	Rows    []Row
+	// Next is empty when a range is exhausted. Otherwise it is the start of the next page or, for a
+	// reverse range, its end.
+	Next []byte
+}

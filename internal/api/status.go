@@ -1,0 +1,56 @@
+package api
+
+// LeaderStatus is the write leader's view of the data plane.
+type LeaderStatus struct {
+	Epoch        uint64 `json:"epoch"`
+	LastIndex    uint64 `json:"last_index"`
+	SafeIndex    uint64 `json:"safe_index"`
+	CommitIndex  uint64 `json:"commit_index"`
+	WaitingCount int    `json:"waiting_count"`
+	// AtRiskCount is the number of writes acknowledged under ASYNC that are above SafeIndex.
+	AtRiskCount  int             `json:"at_risk_count"`
+	OverlayBytes int64           `json:"overlay_bytes"`
+	Replicas     []ReplicaStatus `json:"replicas"`
+	Scopes       []ScopeStatus   `json:"scopes"`
+	// Events holds the most recent scope transitions, oldest first.
+	Events []ScopeEvent `json:"events"`
+}
+
+// ReplicaStatus is one data node's progress, the leader's included.
+type ReplicaStatus struct {
+	Name string `json:"name"`
+	// State is leader, streaming, catching_up, rebuilding or unreachable.
+	State        string  `json:"state"`
+	DurableIndex uint64  `json:"durable_index"`
+	AppliedIndex uint64  `json:"applied_index"`
+	LagMillis    float64 `json:"lag_ms"`
+	// Detail explains, with figures, why the replica is not catching up.
+	Detail string `json:"detail,omitempty"`
+}
+
+// ScopeStatus is the state of one scope. Its counters start at zero in each epoch.
+type ScopeStatus struct {
+	Name            string        `json:"name"`
+	Degraded        bool          `json:"degraded"`
+	Rule            string        `json:"rule"`
+	Reason          string        `json:"reason"`
+	TransitionCount uint64        `json:"transition_count"`
+	Commits         []CommitCount `json:"commits"`
+}
+
+// CommitCount counts the receipts of one scope with one rule and reason.
+type CommitCount struct {
+	Rule   string `json:"rule"`
+	Reason string `json:"reason"`
+	Count  uint64 `json:"count"`
+}
+
+// ScopeEvent records one degrade or restore.
+type ScopeEvent struct {
+	UnixMicros int64  `json:"unix_micros"`
+	Scope      string `json:"scope"`
+	Degraded   bool   `json:"degraded"`
+	Rule       string `json:"rule"`
+	Replica    string `json:"replica,omitempty"`
+	Detail     string `json:"detail"`
+}

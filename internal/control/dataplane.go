@@ -1,0 +1,80 @@
+package control
+
+import (
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/host"
+)
+
+// View is what a node's control plane publishes to its engine and gateway. Each View replaces the last,
+// so a receiver may skip some. None is published until this incarnation has passed the disk check and is
+// a member in State.
+type View struct {
+	State       *State
+	Self        api.NodeID
+	Incarnation uint64
+	// Run identifies this process. It exceeds the Run of every earlier process with this NodeID, earlier
+	// incarnations included.
+	Run uint64
+	// LeaseUntil is when this process's lease on State.Epoch ends; 0 if it holds none.
+	LeaseUntil host.Time
+	// SealEpoch, at most State.Epoch, says that the node is durably sealed against all earlier epochs.
+	// The engine stops confirming them and answers with LogReport.SealEpoch.
+	SealEpoch uint64
+	// StampedTruncation is the LogReport.Truncation that the durable disk stamp reflects.
+	StampedTruncation uint64
+}
+
+// LogReport is what the engine publishes to its control plane. Each report replaces the last.
+type LogReport struct {
+	// DurableIndex is an index that the log or the store reaches after any crash. Disk stamps record it.
+	DurableIndex uint64
+	// Truncation grows, from 0 in each process, whenever DurableIndex is lowered. The engine truncates
+	// only after View.StampedTruncation has reached it.
+	Truncation uint64
+	// SealEpoch is the last View.SealEpoch that the engine has obeyed, and SealedPosition the last
+	// durable position that lay in the epoch history at that time.
+	SealEpoch      uint64
+	SealedPosition api.Position
+	// AppliedIndex and Unfit (full or recently stalled disk, shutdown) rank candidates for leader.
+	AppliedIndex uint64
+	Unfit        bool
+}
+
+// Link is the engine's handle on its node's control plane. Its methods do not block.
+type Link interface {
+	ReportLog(report LogReport)
+	// ProposeAsLeader submits command once. The engine repeats it until State shows its effect.
+	ProposeAsLeader(command LeaderCommand)
+	// Resign says that this process will never again sequence or acknowledge in epoch. The control plane
+	// starts a failover at once, preferring successor unless it is api.NoNode.
+	Resign(epoch uint64, successor api.NodeID)
+}
+
+// LeaderCommand is an idempotent command, ignored unless Epoch is State.Epoch. One other field is set.
+type LeaderCommand struct {
+	Epoch        uint64
+	SetGrants    *SetGrants    `json:",omitempty"`
+	MarkCaughtUp *MarkCaughtUp `json:",omitempty"`
+	LiftFence    *LiftFence    `json:",omitempty"`
+}
+
+// SetGrants replaces the current epoch's grants, unless Sequence is at most State.GrantSequence.
+type SetGrants struct {
+	Sequence uint64
+	Grants   []Grant
+	// CloseEarlier closes the grants of earlier epochs, which otherwise stay open.
+	CloseEarlier bool
+}
+
+// MarkCaughtUp says that an incarnation holds the leader's log as it stood when it rejoined.
+type MarkCaughtUp struct {
+	Node        api.NodeID
+	Incarnation uint64
+}
+
+// LiftFence removes FenceEpoch's fence. If LostTables is not empty, it records a Loss above SurvivingIndex.
+type LiftFence struct {
+	FenceEpoch     uint64
+	SurvivingIndex uint64
+	LostTables     []api.TableID
+}

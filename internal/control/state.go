@@ -1,0 +1,107 @@
+// Package control is the control plane: the Raft group of all members, its replicated state, the write
+// leader's lease, failover and the disk check.
+package control
+
+import (
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/scope"
+)
+
+// State is the replicated control state. A published State, with all that it references, is immutable.
+type State struct {
+	// Version grows with every change, identically on all members.
+	Version   uint64
+	ClusterID string
+	Members   []Member
+	Tables    []Table
+	NextTable api.TableID
+	// Scopes includes the built-in scopes.
+	Scopes []NamedScope
+	Users  []User
+
+	// Epoch is the latest epoch that has begun. Leader is api.NoNode until its SetLeader commits.
+	Epoch  uint64
+	Leader api.NodeID
+	// LeaderRun is the View.Run of the only process that may lead Epoch.
+	LeaderRun uint64
+	History   History
+	// Grants holds the open grants of Epoch and of earlier epochs. SetLeader opens the base grant.
+	Grants []Grant
+	// GrantSequence is the Sequence of Epoch's last SetGrants; SetLeader resets it to 0.
+	GrantSequence uint64
+	Fences        []Fence
+	Losses        []Loss
+}
+
+// Member is a data node or a witness.
+type Member struct {
+	ID                                      api.NodeID
+	Name, Group                             string
+	Witness                                 bool
+	PeerAddress, ClientAddress, HTTPAddress string
+	// Incarnation grows each time the member returns with an empty, older or damaged disk.
+	Incarnation uint64
+	// CaughtUp is false from the start of a later incarnation until MarkCaughtUp. Until then the member
+	// counts toward no rule and no coverage, and serves no read.
+	CaughtUp bool
+}
+
+// Table is a table's definition.
+type Table struct {
+	ID   api.TableID
+	Name string
+	// DefaultScope is a scope name or scope text, never empty. MinimumRule is rule text, or empty.
+	DefaultScope, MinimumRule string
+	GrantThreshold            time.Duration
+	WriteWhileFenced          bool
+}
+
+// NamedScope is a catalog scope. Name is in lower case.
+type NamedScope struct {
+	Name, Text string
+	// OperatorStep is the step that an operator has brought into force; 0 means no override.
+	OperatorStep int
+}
+
+// User is a client identity.
+type User struct {
+	Name         string
+	PasswordHash string
+	// Rights maps a table name, or "*" for every table, to "read", "write" or "admin".
+	Rights map[string]string
+}
+
+// EpochStart says that Epoch's entries start at FirstIndex, which is its fork plus one.
+type EpochStart struct {
+	Epoch, FirstIndex uint64
+	Leader            api.NodeID
+}
+
+// History lists the epochs of the log, strictly ascending in Epoch and FirstIndex. Each ends where the
+// next starts; the last is unbounded.
+type History []EpochStart
+
+// Grant allows Epoch's leader to rely on Rule, counting only the Eligible nodes.
+type Grant struct {
+	Epoch    uint64
+	Rule     scope.Rule
+	Eligible api.NodeSet
+	// Tables is ascending. It is empty for a log grant.
+	Tables []api.TableID
+}
+
+// Fence holds the table grants of Epoch that a failover could not cover.
+type Fence struct {
+	Epoch uint64
+	// AfterIndex is the fork: Epoch's entries above it are outside the history.
+	AfterIndex uint64
+	Grants     []Grant
+}
+
+// Loss records that Epoch's acknowledged writes to Tables above AfterIndex are lost.
+type Loss struct {
+	Epoch, AfterIndex uint64
+	Tables            []api.TableID
+}

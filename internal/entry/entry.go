@@ -1,0 +1,82 @@
+// Package entry defines the entries of the data log and the frame that carries a batch of them.
+package entry
+
+import "github.com/tervola/quorate/internal/api"
+
+// Kind selects what an Entry does at apply.
+type Kind uint8
+
+// Entry kinds.
+const (
+	// KindNoop changes nothing. It publishes a commit index, probes replicas or is an abort record.
+	KindNoop Kind = iota
+	// KindWrite is a transaction. Its position becomes the version of each key that it writes.
+	KindWrite
+	// KindMerged is an orphaned transaction. It changes a key only if Version is newer than the key's.
+	KindMerged
+	// KindCatalog restates the live and the fenced tables. Every epoch starts with one.
+	KindCatalog
+	// KindDigest makes each node compute a digest of its state at the end of the entry's batch.
+	KindDigest
+)
+
+// Write is the result of an operation: replicas apply it without reading.
+type Write struct {
+	Table  api.TableID
+	Delete bool
+	Key    []byte
+	Value  []byte
+	// ExpiresAt is in Unix milliseconds; 0 means never. The key is readable until a later entry deletes it.
+	ExpiresAt int64
+}
+
+// Catalog is the part of the control state that affects apply.
+type Catalog struct {
+	// A table below NextTable that is not in Live has been dropped: its rows are deleted and later
+	// writes to it are ignored.
+	NextTable api.TableID
+	Live      []api.TableID
+	// A delete on a table in Fenced leaves a tombstone, kept until the table leaves Fenced.
+	Fenced []api.TableID
+}
+
+// Entry is one log entry. Its index follows from its offset in its batch.
+type Entry struct {
+	Kind Kind
+	// The next three fields belong to KindWrite and KindMerged. Writes has at most one element per key.
+	ID      api.RequestID
+	Writes  []Write
+	Results []int64
+	// Dependencies lists the indexes of the entries and abort records that a KindWrite entry read
+	// before they had committed.
+	Dependencies []uint64
+	// WeakRules holds the fingerprints of the steps of a KindWrite entry's scope that can be met
+	// through a table grant.
+	WeakRules []uint64
+	// Version is the original position of a KindMerged entry.
+	Version api.Position
+	Catalog *Catalog
+}
+
+// Header describes a batch. It is readable without decompressing the entries.
+type Header struct {
+	Epoch uint64
+	// A batch has at least one entry, so 1 <= FirstIndex <= LastIndex.
+	FirstIndex, LastIndex uint64
+	// CommitIndex is the leader's commit index when it appended the batch; it is below FirstIndex.
+	CommitIndex uint64
+	UnixMillis  int64
+	// Aborted lists the indexes of the entries that this batch's abort records abort.
+	Aborted []uint64
+}
+
+// Last returns the position of the batch's last entry.
+func (h *Header) Last() api.Position { return api.Position{Epoch: h.Epoch, Index: h.LastIndex} }
+
+// Frame is an encoded batch. Every node stores the bytes that the leader encoded, so logs, forks and
+// applied positions all end at frame boundaries.
+type Frame struct {
+	Header
+	// Data is the whole immutable encoding: self-delimiting and checksummed.
+	Data []byte
+}

@@ -1,0 +1,54 @@
+// Package forward defines the messages between a gateway and the write leader.
+//
+// A gateway sends numbered request batches on a stream, and the leader sequences them in that order.
+// The leader opens a stream at Sequence 1 if it is newer than the gateway's last, and first discards what
+// it has not sequenced of the older one. It answers a gap, or an unknown stream, with Reset. After a Reset,
+// a gap in the replies or a change of leader, the gateway opens a new stream and resends every unanswered
+// request in its original order. The leader answers an empty request batch with a reply batch, so a
+// waiting gateway detects the loss of the last message in either direction by sending one.
+//
+// A leader that cannot sequence yet (no lease, epoch not started, handover) holds the batches, and
+// refuses their requests after HoldTimeout. A node that does not lead Epoch answers with Reset.
+package forward
+
+import (
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+)
+
+const (
+	// HoldTimeout is how long the leader holds a request that it cannot sequence.
+	HoldTimeout = 2 * time.Second
+	// MaxShards bounds StreamID.Shard.
+	MaxShards = 16
+)
+
+// StreamID identifies a stream. Streams of one node and Shard are ordered by Run, then Number.
+type StreamID struct {
+	// Shard distinguishes independent gateways in one process.
+	Shard uint8
+	// Run is control.View.Run of the gateway's process.
+	Run    uint64
+	Number uint64
+}
+
+// RequestBatch travels on host.ChannelRequest.
+type RequestBatch struct {
+	Stream   StreamID
+	Epoch    uint64
+	Sequence uint64
+	// StateVersion is the gateway's control.State.Version. The leader holds the batch until it has
+	// applied that version, so a request never misses a table or scope that its gateway knew.
+	StateVersion uint64
+	Requests     []api.Request
+}
+
+// ReplyBatch travels on host.ChannelReply. Its responses are in no particular order.
+type ReplyBatch struct {
+	Stream StreamID
+	// Sequence counts the stream's reply batches from 1. It is 0 if Reset is set.
+	Sequence  uint64
+	Reset     bool
+	Responses []api.Response
+}

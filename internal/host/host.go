@@ -1,0 +1,74 @@
+// Package host is the boundary between the protocol state machines and the machine that runs them.
+// The server implements it with goroutines and sockets, the simulator with a seeded event queue.
+//
+// A state machine is single-threaded and deterministic: it starts no goroutine, reads no clock but
+// its Host's, and never lets map iteration order affect what it does.
+package host
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+)
+
+// Time is a reading of a node's monotonic clock, which counts suspend. It is always positive.
+type Time = time.Duration
+
+// Channel selects a connection between two nodes, and the state machine that receives from it.
+type Channel uint8
+
+// Channels, each with its receiver.
+const (
+	ChannelControl     Channel = iota // control.Node
+	ChannelReplication                // engine.Engine: log batches and confirmations
+	ChannelRequest                    // engine.Engine: request batches from gateways
+	ChannelReply                      // gateway.Gateway: reply batches from the leader
+	ChannelRebuild                    // engine.Engine: checkpoint transfer
+	ChannelMerge                      // engine.Engine: orphan reports and orphan logs
+	ChannelCount
+)
+
+// MaxMessageBytes bounds one message on any channel.
+const MaxMessageBytes = 16 << 20
+
+// Queue selects the workers that run blocking work.
+type Queue uint8
+
+// Work queues. A serial queue runs its work, and then its completions, in submission order.
+const (
+	QueueControl Queue = iota // Serial: Raft log and disk stamps.
+	QueueLog                  // Serial: every change to the data log and the orphan logs.
+	QueueApply                // Serial: every change to the store.
+	QueueRead                 // Parallel: short reads and encoding on the commit path.
+	QueueBulk                 // Parallel: catch-up reads, checkpoints and scans.
+	QueueCount
+)
+
+// Host serves one state machine. Call its methods only from that machine, never from work.
+type Host interface {
+	Now() Time
+	// WallTime is used for expiry, retention and display, never for safety.
+	WallTime() time.Time
+	// Send transmits the concatenation of parts as one message, to any node including this one. It
+	// never blocks. The message may be lost, and after a reconnection it may overtake earlier
+	// messages. The caller never modifies parts or their bytes afterwards.
+	Send(to api.NodeID, channel Channel, parts ...[]byte)
+	// Run calls work outside the state machine, and later done (if not nil) inside it.
+	Run(queue Queue, work, done func())
+	// Fail stops the node after an unrecoverable error, such as a failed fsync. If err wraps
+	// storage.ErrCorrupt, the node's next start treats its disk as damaged.
+	Fail(err error)
+	// CountEvent counts a rare event, named in snake_case, for metrics and simulator coverage.
+	CountEvent(name string)
+	Logger() *slog.Logger
+}
+
+// Machine is a state machine that a Host drives.
+type Machine interface {
+	// Receive delivers a message. The machine may keep payload but does not modify it.
+	Receive(from api.NodeID, channel Channel, payload []byte)
+	// Advance runs timers and sends batched output. The host calls it once at the start, after each
+	// group of other calls and completions, and no later than the time that it last returned.
+	Advance() (deadline Time)
+}

@@ -1,0 +1,4 @@
+package storage
+
+// Checkpointer copies a store to another node.
+type Checkpointer interface{}

@@ -1,0 +1,57 @@
+// Package storage declares the blocking disk interfaces of the data plane. State machines call them
+// only inside host.Host.Run work, or before they start.
+package storage
+
+import (
+	"errors"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/entry"
+)
+
+var (
+	// ErrCorrupt reports damage to durable data.
+	ErrCorrupt = errors.New("stored data is corrupt")
+	// ErrDiskFull reports a change that had no effect for lack of space. It may be retried.
+	ErrDiskFull = errors.New("disk is full")
+	// ErrTrimmed reports a read below the first retained index.
+	ErrTrimmed = errors.New("log index is no longer retained")
+)
+
+// LogState describes a log's durable contents.
+type LogState struct {
+	// Base is the position just before the first retained frame; zero for a new log.
+	Base api.Position
+	// Headers describes, in order, every retained frame that ends after the requested index.
+	Headers []entry.Header
+	// Last is the end of the last frame, or Base if there is none.
+	Last api.Position
+	// Orphans holds the last position of each orphan log, in epoch order.
+	Orphans []api.Position
+}
+
+// Log is a node's data log with its orphan logs. Changes are serialized by the caller and are durable
+// when they return. Reads may run concurrently with them and with each other.
+type Log interface {
+	// LoadState returns the contents, with the headers of the frames that end after afterIndex.
+	LoadState(afterIndex uint64) (LogState, error)
+	// Append writes frames that continue the log, with one sync.
+	Append(frames []entry.Frame) error
+	// Read returns consecutive frames, starting with the one that contains index, until their size
+	// reaches maxBytes. It returns none past the end of the log, and ErrTrimmed at or below Base.
+	Read(index uint64, maxBytes int) ([]entry.Frame, error)
+	// Truncate removes the frames after last, which is Base or the end of a frame. It first adds those
+	// whose epoch is in orphanEpochs to that epoch's orphan log, which stays ordered by index and free of
+	// duplicates. A crash leaves each such frame in at least one of the two logs.
+	Truncate(last api.Position, orphanEpochs []uint64) error
+	// Reset removes every frame and sets Base. Orphan logs stay.
+	Reset(base api.Position) error
+	// Trim releases old frames that end at or below maxIndex while more than retainBytes remain.
+	// It returns the new Base.
+	Trim(maxIndex uint64, retainBytes int64) (api.Position, error)
+	// ReadOrphans returns frames of epoch's orphan log, starting with the first that ends at or after
+	// index, until their size reaches maxBytes.
+	ReadOrphans(epoch, index uint64, maxBytes int) ([]entry.Frame, error)
+	// DeleteOrphans removes epoch's orphan log.
+	DeleteOrphans(epoch uint64) error
+}

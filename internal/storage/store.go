@@ -1,0 +1,90 @@
+package storage
+
+import (
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/entry"
+)
+
+// Value is the state of one key. Data is immutable.
+type Value struct {
+	Found     bool
+	Version   api.Position
+	ExpiresAt int64
+	Data      []byte
+}
+
+// ReadOptions modifies Store.Get.
+type ReadOptions struct {
+	// VersionOnly allows the store to omit Value.Data.
+	VersionOnly bool
+	// Spilled includes spilled writes that are not yet applied. Only the write leader sets it.
+	Spilled bool
+}
+
+// RangeQuery selects the keys in [Start, End). An empty bound is open.
+type RangeQuery struct {
+	Table      api.TableID
+	Start, End []byte
+	Limit      int
+	Reverse    bool
+	Spilled    bool // As in ReadOptions.
+}
+
+// RequestRecord is what the store remembers of a request ID. A committed attempt hides aborted ones.
+type RequestRecord struct {
+	Found   bool
+	Aborted bool
+	// Index is the entry's index in the log. It differs from Version.Index for a merged entry.
+	Index   uint64
+	Version api.Position
+	Results []int64
+}
+
+// ExpiredKey is a key whose expiry time has passed.
+type ExpiredKey struct {
+	Key     []byte
+	Version api.Position
+}
+
+// SpilledEntry is a committed entry.KindWrite entry that cannot be applied yet.
+type SpilledEntry struct {
+	Position api.Position
+	Entry    *entry.Entry
+}
+
+// Store is a node's applied state. Apply, Spill and DropSpill are serialized by the caller. Every other
+// method may run concurrently with them, and sees each entry entirely or not at all. After a crash the
+// store holds a prefix of the applied frames that includes GetFlushedIndex.
+type Store interface {
+	Checkpointer
+
+	// GetApplied returns the end of the last applied frame. It does not block.
+	GetApplied() api.Position
+	// Apply applies whole frames that continue from GetApplied. Entries whose index is in aborted
+	// (ascending) change no key and are remembered as aborted.
+	Apply(frames []entry.Frame, aborted []uint64) error
+	// GetFlushedIndex returns the applied index that survives a crash. It is called about once a second.
+	GetFlushedIndex() (uint64, error)
+
+	Get(table api.TableID, key []byte, options ReadOptions) (Value, error)
+	// ReadRange reads one snapshot until query.Limit rows or api.MaxRangeBytes. next is as in api.Response.
+	ReadRange(query RangeQuery) (rows []api.Row, next []byte, err error)
+	// GetRequest looks up an applied or spilled request ID, retained for api.RequestIDRetention or longer.
+	GetRequest(id api.RequestID) (RequestRecord, error)
+	// ListExpired returns up to limit keys of table with 0 < ExpiresAt <= unixMillis.
+	ListExpired(table api.TableID, unixMillis int64, limit int) ([]ExpiredKey, error)
+	// IsFenced reports whether the last applied catalog fences table. It does not block.
+	IsFenced(table api.TableID) bool
+	// ListAborted returns the applied indexes in [firstIndex, lastIndex] that were aborted, ascending.
+	ListAborted(firstIndex, lastIndex uint64) ([]uint64, error)
+	// GetMergedIndex returns the index of the first applied entry.KindMerged entry with version, or 0.
+	GetMergedIndex(version api.Position) (uint64, error)
+	// GetLastMerged returns the highest Version.Index among epoch's applied merged entries, or 0.
+	GetLastMerged(epoch uint64) (uint64, error)
+
+	// Spill stores entries, in ascending order above GetApplied, for reads that ask for spilled writes.
+	// A spilled write is ignored once its index is applied. None survives a restart or enters a checkpoint.
+	Spill(entries []SpilledEntry) error
+	// DropSpill discards all spilled entries.
+	DropSpill() error
+}

@@ -1,0 +1,140 @@
+// Package wire holds the primitives of the binary message and log formats.
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/tervola/quorate/internal/api"
+)
+
+// ErrMalformed reports truncated input, an invalid field or trailing bytes.
+var ErrMalformed = errors.New("malformed binary record")
+
+// AppendUint appends an unsigned varint.
+func AppendUint(buffer []byte, value uint64) []byte { return binary.AppendUvarint(buffer, value) }
+
+// AppendInt appends a signed varint.
+func AppendInt(buffer []byte, value int64) []byte { return binary.AppendVarint(buffer, value) }
+
+// AppendBool appends one byte.
+func AppendBool(buffer []byte, value bool) []byte {
+	if value {
+		return append(buffer, 1)
+	}
+	return append(buffer, 0)
+}
+
+// AppendBytes appends a length and the bytes.
+func AppendBytes[T ~[]byte | ~string](buffer []byte, value T) []byte {
+	return append(AppendUint(buffer, uint64(len(value))), value...)
+}
+
+// AppendPosition appends an epoch and an index.
+func AppendPosition(buffer []byte, position api.Position) []byte {
+	return AppendUint(AppendUint(buffer, position.Epoch), position.Index)
+}
+
+// Integer is an element type of AppendList and ReadList.
+type Integer interface{ ~uint32 | ~uint64 | ~int64 }
+
+// AppendList appends a count and each value as an unsigned varint.
+func AppendList[T Integer](buffer []byte, values []T) []byte {
+	buffer = AppendUint(buffer, uint64(len(values)))
+	for _, value := range values {
+		buffer = AppendUint(buffer, uint64(value))
+	}
+	return buffer
+}
+
+// ReadList reads what AppendList wrote. An empty list is nil.
+func ReadList[T Integer](r *Reader) []T {
+	count := r.Count(1)
+	if count == 0 {
+		return nil
+	}
+	values := make([]T, count)
+	for i := range values {
+		values[i] = T(r.Uint())
+	}
+	return values
+}
+
+// Reader decodes fields in order. After the first failure every field is zero and Err is set.
+type Reader struct {
+	data   []byte
+	failed bool
+}
+
+// NewReader returns a Reader whose byte slices alias data.
+func NewReader(data []byte) *Reader { return &Reader{data: data} }
+
+// Fail marks the input as malformed.
+func (r *Reader) Fail() { r.data, r.failed = nil, true }
+
+// Uint reads an unsigned varint.
+func (r *Reader) Uint() uint64 {
+	value, size := binary.Uvarint(r.data)
+	if size <= 0 {
+		r.Fail()
+		return 0
+	}
+	r.data = r.data[size:]
+	return value
+}
+
+// Int reads a signed varint.
+func (r *Reader) Int() int64 {
+	zigzag := r.Uint()
+	return int64(zigzag>>1) ^ -int64(zigzag&1)
+}
+
+// Byte reads one byte.
+func (r *Reader) Byte() byte {
+	if data := r.Fixed(1); data != nil {
+		return data[0]
+	}
+	return 0
+}
+
+// Bool reads one byte.
+func (r *Reader) Bool() bool { return r.Byte() != 0 }
+
+// Fixed reads exactly size bytes, or returns nil.
+func (r *Reader) Fixed(size int) []byte {
+	if size > len(r.data) {
+		r.Fail()
+		return nil
+	}
+	data := r.data[:size:size]
+	r.data = r.data[size:]
+	return data
+}
+
+// Count reads an element count, and fails unless the input can hold that many elements of
+// minimumSize bytes. That bounds the caller's allocation by the size of the input.
+func (r *Reader) Count(minimumSize int) int {
+	count := r.Uint()
+	if count > uint64(len(r.data)/minimumSize) {
+		r.Fail()
+		return 0
+	}
+	return int(count)
+}
+
+// Bytes reads what AppendBytes wrote.
+func (r *Reader) Bytes() []byte { return r.Fixed(r.Count(1)) }
+
+// Position reads what AppendPosition wrote.
+func (r *Reader) Position() api.Position { return api.Position{Epoch: r.Uint(), Index: r.Uint()} }
+
+// Rest reads all remaining bytes.
+func (r *Reader) Rest() []byte { return r.Fixed(len(r.data)) }
+
+// Err returns ErrMalformed if a read failed or input remains.
+func (r *Reader) Err() error {
+	if r.failed || len(r.data) > 0 {
+		return ErrMalformed
+	}
+	return nil
+}
