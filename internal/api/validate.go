@@ -1,0 +1,78 @@
+package api
+
+// Limits on the names in a Request.
+const (
+	MaxTableNameBytes = 255
+	MaxScopeBytes     = 4096
+	MaxRequestIDBytes = 256
+)
+
+// Validate returns a CodeErr error if the request has an invalid enum value or exceeds a limit.
+func (r *Request) Validate() *Error {
+	switch {
+	case r.Kind > KindSwitchover || r.Consistency > After:
+		return Errorf(CodeErr, "invalid request kind %d or consistency %d", r.Kind, r.Consistency)
+	case len(r.Scope) > MaxScopeBytes:
+		return newLimitError("scope", len(r.Scope), MaxScopeBytes)
+	case len(r.Table) > MaxTableNameBytes:
+		return newLimitError("table name", len(r.Table), MaxTableNameBytes)
+	case r.MaxStaleness < 0:
+		return Errorf(CodeErr, "STALE must not be negative")
+	}
+	switch r.Kind {
+	case KindWrite:
+		return validateOperations(r.Operations)
+	case KindGet:
+		return validateKey(r.Key)
+	case KindRange:
+		if r.Limit < 1 || r.Limit > MaxRangeRows {
+			return Errorf(CodeErr, "LIMIT is %d; expected 1 to %d", r.Limit, MaxRangeRows)
+		}
+	default:
+	}
+	// A cursor may be the successor of a key of the maximum size, which is one byte longer.
+	if size := max(len(r.Key), len(r.End)); size > MaxKeyBytes+1 {
+		return newLimitError("key", size, MaxKeyBytes)
+	}
+	return nil
+}
+
+func validateOperations(operations []Operation) *Error {
+	if len(operations) == 0 || len(operations) > MaxOperations {
+		return Errorf(CodeErr, "transaction has %d operations; the limit is 1 to %d", len(operations), MaxOperations)
+	}
+	totalBytes := 0
+	for i := range operations {
+		operation := &operations[i]
+		switch {
+		case operation.Kind > OpCheck || operation.Condition > IfVersion:
+			return Errorf(CodeErr, "invalid operation kind %d or condition %d", operation.Kind, operation.Condition)
+		case len(operation.Table) > MaxTableNameBytes:
+			return newLimitError("table name", len(operation.Table), MaxTableNameBytes)
+		case len(operation.Value) > MaxValueBytes:
+			return newLimitError("value", len(operation.Value), MaxValueBytes)
+		}
+		if err := validateKey(operation.Key); err != nil {
+			return err
+		}
+		totalBytes += len(operation.Key) + len(operation.Value)
+	}
+	if totalBytes > MaxTransactionBytes {
+		return newLimitError("transaction", totalBytes, MaxTransactionBytes)
+	}
+	return nil
+}
+
+func validateKey(key []byte) *Error {
+	if len(key) == 0 {
+		return Errorf(CodeErr, "key is empty; expected 1 to %d bytes", MaxKeyBytes)
+	}
+	if len(key) > MaxKeyBytes {
+		return newLimitError("key", len(key), MaxKeyBytes)
+	}
+	return nil
+}
+
+func newLimitError(subject string, size, limit int) *Error {
+	return Errorf(CodeErr, "%s is too large: %d bytes exceeds the limit of %d", subject, size, limit)
+}

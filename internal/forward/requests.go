@@ -1,0 +1,176 @@
+package forward
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/wire"
+)
+
+// A request batch is encoded as follows. Integers are varints, and byte strings have a length prefix.
+//
+//	batch     = version shard run number epoch sequence state_version operation_count request_count request...
+//	request   = kind tag id[16] scope ( operation_count operation... | read )      by kind: write or other
+//	read      = consistency reverse table key end limit max_staleness position
+//	operation = kind condition table key [version] [value ttl | delta min max]
+const (
+	formatVersion     = 1
+	minRequestBytes   = 20
+	minOperationBytes = 4
+	maxHeaderBytes    = 80
+)
+
+// EstimateRequestSize returns an upper bound on the encoded size of request.
+func EstimateRequestSize(request *api.Request) int {
+	size := 36 + len(request.Scope)
+	if request.Kind != api.KindWrite {
+		return size + 56 + len(request.Table) + len(request.Key) + len(request.End)
+	}
+	for i := range request.Operations {
+		operation := &request.Operations[i]
+		size += 60 + len(operation.Table) + len(operation.Key) + len(operation.Value)
+	}
+	return size
+}
+
+// EncodeRequests encodes batch with one allocation. It keeps no reference to batch.
+func EncodeRequests(batch *RequestBatch) []byte {
+	size, operationCount := maxHeaderBytes, 0
+	for i := range batch.Requests {
+		request := &batch.Requests[i]
+		size += EstimateRequestSize(request)
+		if request.Kind == api.KindWrite {
+			operationCount += len(request.Operations)
+		}
+	}
+	buffer := appendHeader(make([]byte, 0, size), batch.Stream)
+	buffer = wire.AppendUint(wire.AppendUint(wire.AppendUint(buffer, batch.Epoch), batch.Sequence), batch.StateVersion)
+	buffer = wire.AppendUint(wire.AppendUint(buffer, uint64(operationCount)), uint64(len(batch.Requests)))
+	for i := range batch.Requests {
+		buffer = appendRequest(buffer, &batch.Requests[i])
+	}
+	return buffer
+}
+
+// DecodeRequests decodes and validates a batch with two allocations. The result aliases payload.
+func DecodeRequests(payload []byte) (RequestBatch, error) {
+	reader := wire.NewReader(payload)
+	stream, err := readHeader(reader)
+	if err != nil {
+		return RequestBatch{}, err
+	}
+	batch := RequestBatch{Stream: stream, Epoch: reader.Uint(), Sequence: reader.Uint(), StateVersion: reader.Uint()}
+	operations := make([]api.Operation, reader.Count(minOperationBytes))
+	batch.Requests = make([]api.Request, reader.Count(minRequestBytes))
+	for i := range batch.Requests {
+		operations = readRequest(reader, &batch.Requests[i], operations)
+		if invalid := batch.Requests[i].Validate(); invalid != nil {
+			return RequestBatch{}, fmt.Errorf("%w: request %d: %s", wire.ErrMalformed, i, invalid.Message)
+		}
+	}
+	if err := reader.Err(); err != nil {
+		return RequestBatch{}, err
+	}
+	return batch, nil
+}
+
+func appendHeader(buffer []byte, stream StreamID) []byte {
+	return wire.AppendUint(wire.AppendUint(append(buffer, formatVersion, stream.Shard), stream.Run), stream.Number)
+}
+
+func readHeader(reader *wire.Reader) (StreamID, error) {
+	if version := reader.Byte(); version != formatVersion {
+		return StreamID{}, fmt.Errorf("%w: forward format version %d, expected %d", wire.ErrMalformed, version, formatVersion)
+	}
+	stream := StreamID{Shard: reader.Byte(), Run: reader.Uint(), Number: reader.Uint()}
+	if stream.Shard >= MaxShards {
+		return StreamID{}, fmt.Errorf("%w: shard %d, expected less than %d", wire.ErrMalformed, stream.Shard, MaxShards)
+	}
+	return stream, nil
+}
+
+func appendRequest(buffer []byte, request *api.Request) []byte {
+	buffer = wire.AppendUint(append(buffer, byte(request.Kind)), request.Tag)
+	buffer = wire.AppendBytes(append(buffer, request.ID[:]...), request.Scope)
+	if request.Kind == api.KindWrite {
+		buffer = wire.AppendUint(buffer, uint64(len(request.Operations)))
+		for i := range request.Operations {
+			buffer = appendOperation(buffer, &request.Operations[i])
+		}
+		return buffer
+	}
+	buffer = wire.AppendBool(append(buffer, byte(request.Consistency)), request.Reverse)
+	buffer = wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(buffer, request.Table), request.Key), request.End)
+	buffer = wire.AppendInt(wire.AppendInt(buffer, int64(request.Limit)), int64(request.MaxStaleness))
+	return wire.AppendPosition(buffer, request.Position)
+}
+
+// readRequest takes the request's operations from the front of unused, and returns the remainder.
+func readRequest(reader *wire.Reader, request *api.Request, unused []api.Operation) []api.Operation {
+	request.Kind, request.Tag = api.RequestKind(reader.Byte()), reader.Uint()
+	copy(request.ID[:], reader.Fixed(len(request.ID)))
+	request.Scope = readBytes(reader)
+	if request.Kind != api.KindWrite {
+		request.Consistency, request.Reverse = api.Consistency(reader.Byte()), reader.Bool()
+		request.Table, request.Key, request.End = readBytes(reader), readBytes(reader), readBytes(reader)
+		request.Limit, request.MaxStaleness = int(reader.Int()), time.Duration(reader.Int())
+		request.Position = reader.Position()
+		return unused
+	}
+	count := reader.Uint()
+	if count > uint64(len(unused)) {
+		reader.Fail()
+		return nil
+	}
+	request.Operations = unused[:count:count]
+	for i := range request.Operations {
+		readOperation(reader, &request.Operations[i])
+	}
+	return unused[count:]
+}
+
+func appendOperation(buffer []byte, operation *api.Operation) []byte {
+	buffer = append(buffer, byte(operation.Kind), byte(operation.Condition))
+	buffer = wire.AppendBytes(wire.AppendBytes(buffer, operation.Table), operation.Key)
+	if operation.Condition == api.IfVersion {
+		buffer = wire.AppendPosition(buffer, operation.Version)
+	}
+	switch operation.Kind {
+	case api.OpPut:
+		return wire.AppendUint(wire.AppendBytes(buffer, operation.Value), uint64(operation.TTLSeconds))
+	case api.OpAdd:
+		return wire.AppendInt(wire.AppendInt(wire.AppendInt(buffer, operation.Delta), operation.Min), operation.Max)
+	default:
+		return buffer
+	}
+}
+
+func readOperation(reader *wire.Reader, operation *api.Operation) {
+	operation.Kind, operation.Condition = api.OperationKind(reader.Byte()), api.Condition(reader.Byte())
+	operation.Table, operation.Key = readBytes(reader), readBytes(reader)
+	if operation.Condition == api.IfVersion {
+		operation.Version = reader.Position()
+	}
+	switch operation.Kind {
+	case api.OpPut:
+		operation.Value = reader.Bytes()
+		seconds := reader.Uint()
+		if seconds > math.MaxUint32 {
+			reader.Fail()
+		}
+		operation.TTLSeconds = uint32(seconds)
+	case api.OpAdd:
+		operation.Delta, operation.Min, operation.Max = reader.Int(), reader.Int(), reader.Int()
+	default:
+	}
+}
+
+// readBytes returns nil for an empty field, so that the field does not keep the payload alive.
+func readBytes(reader *wire.Reader) []byte {
+	if data := reader.Bytes(); len(data) > 0 {
+		return data
+	}
+	return nil
+}
