@@ -1,0 +1,181 @@
+package wal
+
+import (
+	"errors"
+	"io/fs"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// zeroFillBytes is small so that an append never queues behind a large write on the device.
+	zeroFillBytes      = 256 << 10
+	maxFreeFiles       = 8
+	allocateRetryDelay = 200 * time.Millisecond
+)
+
+// spare is an open segment file with a durable header and no record, or the failure to prepare one.
+type spare struct {
+	segment *segment
+	file    vfs.File
+	err     error
+}
+
+// allocator keeps all file system metadata work off the append path. Its goroutine holds one spare
+// segment ready, and recycles or removes released segments.
+type allocator struct {
+	directory *directory
+	options   Options
+	spares    chan spare
+	wakeup    chan struct{}
+	stop      chan struct{}
+	done      chan struct{}
+
+	mutex sync.Mutex
+	// released is processed in order, so a crash never leaves a gap among the remaining segments.
+	released []*segment
+
+	// The goroutine owns the remaining fields.
+	free         []*segment
+	nextSequence uint64
+	nextBytes    int64
+	zeros        []byte
+}
+
+func startAllocator(directory *directory, options Options, nextSequence uint64, usedBytes int64, released []*segment) *allocator {
+	a := &allocator{
+		directory: directory, options: options, nextSequence: nextSequence, released: released,
+		spares: make(chan spare), wakeup: make(chan struct{}, 1), stop: make(chan struct{}), done: make(chan struct{}),
+		nextBytes: options.FirstSegmentBytes, zeros: allocateAligned(zeroFillBytes),
+	}
+	for a.nextBytes < min(usedBytes/16, options.SegmentBytes/4) {
+		a.nextBytes *= 2
+	}
+	go a.run()
+	return a
+}
+
+func (a *allocator) close() {
+	close(a.stop)
+	<-a.done
+}
+
+func (a *allocator) releaseSegments(segments ...*segment) {
+	a.mutex.Lock()
+	a.released = append(a.released, segments...)
+	a.mutex.Unlock()
+	select {
+	case a.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+func (a *allocator) run() {
+	defer close(a.done)
+	var next spare
+	for {
+		// A failure leaves the segments queued for the next iteration. If it persists, so does the
+		// failure of prepareSpare, which is reported.
+		_ = a.recycleReleased()
+		if next.file == nil {
+			next = a.prepareSpare()
+		}
+		var retry <-chan time.Time
+		if next.err != nil {
+			retry = time.After(allocateRetryDelay)
+		}
+		select {
+		case a.spares <- next:
+			next = spare{}
+		case <-a.wakeup:
+		case <-retry:
+		case <-a.stop:
+			if next.file != nil {
+				_ = next.file.Close() // It holds no record.
+			}
+			_ = a.recycleReleased() // Otherwise the next Open retains the segments again.
+			return
+		}
+	}
+}
+
+func (a *allocator) recycleReleased() error {
+	for {
+		a.mutex.Lock()
+		released := a.released
+		a.mutex.Unlock()
+		if len(released) == 0 {
+			return nil
+		}
+		free := &segment{path: a.directory.getPath(released[0].sequence, freeExtension), fileBytes: released[0].fileBytes}
+		if err := a.directory.renameDurably(released[0].path, free.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		a.mutex.Lock()
+		a.released = a.released[1:]
+		a.mutex.Unlock()
+		if free.fileBytes >= a.options.SegmentBytes && len(a.free) < maxFreeFiles {
+			a.free = append(a.free, free)
+		} else if err := a.directory.fs.Remove(free.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+}
+
+func (a *allocator) prepareSpare() spare {
+	target := &segment{
+		fileHeader: fileHeader{sequence: a.nextSequence, salt: rand.Uint64()}, //nolint:gosec // The salt is not a secret.
+		path:       a.directory.getPath(a.nextSequence, segmentExtension),
+	}
+	source := &segment{path: a.directory.getPath(a.nextSequence, freeExtension)}
+	a.nextSequence++
+	if len(a.free) > 0 {
+		source, a.free = a.free[0], a.free[1:]
+	}
+	target.fileBytes = max(source.fileBytes, a.nextBytes)
+	file, err := a.directory.openForWriting(source.path)
+	if err != nil {
+		return spare{err: err}
+	}
+	err = a.extendFile(file, source.fileBytes, target.fileBytes)
+	if err == nil {
+		err = writeThenSync(file, encodeFileHeader(target.fileHeader), 0)
+	}
+	if err == nil {
+		err = a.directory.renameDurably(source.path, target.path)
+	}
+	if err != nil {
+		a.nextBytes = a.options.FirstSegmentBytes
+		return spare{err: errors.Join(err, file.Close(), a.directory.fs.Remove(source.path))}
+	}
+	a.nextBytes = min(2*a.nextBytes, a.options.SegmentBytes)
+	target.end = blockBytes
+	return spare{segment: target, file: file}
+}
+
+// extendFile allocates and writes the blocks in [start, end), so that appends only overwrite.
+func (a *allocator) extendFile(file vfs.File, start, end int64) error {
+	if err := reserveSpace(file, start, end); err != nil {
+		return err
+	}
+	for offset := start; offset < end; offset += zeroFillBytes {
+		if _, err := file.WriteAt(a.zeros[:min(zeroFillBytes, end-offset)], offset); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// reserveSpace fails only if the disk has no space for [start, end). Where the file system cannot
+// reserve space, the write that follows reports it.
+func reserveSpace(file vfs.File, start, end int64) error {
+	if end > start {
+		if err := file.Preallocate(start, end-start); isOutOfSpace(err) {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,37 @@
+package wal
+
+import (
+	"errors"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
+
+// enableDirectIO bypasses the page cache for file, unless its file system does not support that.
+func enableDirectIO(file vfs.File) error {
+	_, err := unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT)
+	if errors.Is(err, unix.EINVAL) {
+		return nil
+	}
+	return os.NewSyscallError("fcntl", err)
+}
+
+// writeDurably writes and syncs data in one system call. With direct I/O on a device that supports
+// forced unit access, the kernel then needs no cache flush.
+func writeDurably(file vfs.File, data []byte, offset int64) error {
+	if file.Fd() == vfs.InvalidFd {
+		return writeThenSync(file, data, offset)
+	}
+	for len(data) > 0 {
+		written, err := unix.Pwritev2(int(file.Fd()), [][]byte{data}, offset, unix.RWF_DSYNC)
+		if errors.Is(err, unix.EINTR) {
+			continue
+		}
+		if err != nil {
+			return os.NewSyscallError("pwritev2", err)
+		}
+		data, offset = data[written:], offset+int64(written)
+	}
+	return nil
+}
