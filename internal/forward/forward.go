@@ -48,7 +48,10 @@ type RequestBatch struct {
 type ReplyBatch struct {
 	Stream StreamID
 	// Sequence counts the stream's reply batches from 1. It is 0 if Reset is set.
-	Sequence  uint64
+	Sequence uint64
+	// Sequenced is the Sequence of the last request batch that the leader has sequenced or refused,
+	// together with all earlier ones. The gateway bounds the bytes that it sends beyond it.
+	Sequenced uint64
 	Reset     bool
 	Responses []api.Response
 }

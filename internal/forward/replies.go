@@ -7,7 +7,7 @@ import (
 
 // A reply batch is encoded as follows.
 //
-//	batch    = version shard run number sequence reset response_count response...
+//	batch    = version shard run number sequence sequenced reset response_count response...
 //	response = kind tag failed ( code dependent message | receipt | read )
 //	receipt  = position new_rule [rule] confirmed_by results degraded at_risk reason leader
 //	read     = found in_doubt outcome value version next row_count ( key value version )...
@@ -41,6 +41,7 @@ func EncodeReplies(batch *ReplyBatch) []byte {
 		size += EstimateResponseSize(&batch.Responses[i])
 	}
 	buffer := wire.AppendUint(appendHeader(make([]byte, 0, size), batch.Stream), batch.Sequence)
+	buffer = wire.AppendUint(buffer, batch.Sequenced)
 	buffer = wire.AppendUint(wire.AppendBool(buffer, batch.Reset), uint64(len(batch.Responses)))
 	previousRule := ""
 	for i := range batch.Responses {
@@ -71,7 +72,7 @@ func DecodeRepliesInto(payload []byte, scratch []api.Response) (ReplyBatch, erro
 	if err != nil {
 		return ReplyBatch{}, err
 	}
-	batch := ReplyBatch{Stream: stream, Sequence: reader.Uint(), Reset: reader.Bool()}
+	batch := ReplyBatch{Stream: stream, Sequence: reader.Uint(), Sequenced: reader.Uint(), Reset: reader.Bool()}
 	batch.Responses = append(scratch[:0], make([]api.Response, reader.Count(minResponseBytes))...)
 	previousRule := ""
 	for i := range batch.Responses {
