@@ -1,4 +1,64 @@
 package storage
 
+import (
+	"io"
+
+	"github.com/tervola/quorate/internal/api"
+)
+
+// CheckpointFile is one file of a checkpoint. Name has no directory part.
+type CheckpointFile struct {
+	Name string
+	Size int64
+}
+
+// Manifest describes a checkpoint. The checkpoint's stream is the concatenation of its files.
+type Manifest struct {
+	// ID distinguishes checkpoints whose other fields are equal.
+	ID      uint64
+	Applied api.Position
+	// Files is in ascending order of Name.
+	Files []CheckpointFile
+}
+
+// GetSize returns the length of the checkpoint's stream.
+func (m *Manifest) GetSize() (size int64) {
+	for _, file := range m.Files {
+		size += file.Size
+	}
+	return size
+}
+
+// Checkpoint is an immutable copy of a store. It does not survive a restart.
+type Checkpoint interface {
+	// ReadAt reads the stream. Calls may run concurrently.
+	io.ReaderAt
+	// Close deletes the checkpoint.
+	io.Closer
+	// GetManifest does not block.
+	GetManifest() Manifest
+}
+
+// Installer stages a checkpoint's stream beside the store. Its calls are serialized by the caller.
+type Installer interface {
+	// Write appends to the staged stream.
+	io.Writer
+	// Close keeps the staged stream, unless Commit was called, for a later BeginInstall.
+	io.Closer
+	// GetOffset returns the number of staged bytes.
+	GetOffset() int64
+	// Commit durably replaces the store's contents with the complete stream, and drops spilled entries.
+	// It is serialized with Apply. A crash leaves the old or the new contents. An error wraps
+	// ErrCorrupt only if the store is no longer usable; any other error leaves the old contents.
+	Commit() error
+}
+
 // Checkpointer copies a store to another node.
-type Checkpointer interface{}
+type Checkpointer interface {
+	// CreateCheckpoint returns a checkpoint that includes every frame applied before the call. id must
+	// differ from that of every other checkpoint in the cluster.
+	CreateCheckpoint(id uint64) (Checkpoint, error)
+	// BeginInstall validates manifest. It keeps bytes that were staged for an equal manifest, also
+	// before a restart, and discards any others. At most one Installer is open at a time.
+	BeginInstall(manifest Manifest) (Installer, error)
+}

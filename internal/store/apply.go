@@ -1,0 +1,174 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/entry"
+	"github.com/tervola/quorate/internal/storage"
+)
+
+// maxBatchFrameBytes ends a batch at the next frame boundary, so that a batch stays well below the
+// size of a memtable. It counts encoded frames.
+const maxBatchFrameBytes = 2 << 20
+
+// applier turns frames into batches. Every batch ends at a frame boundary and holds the progress record.
+type applier struct {
+	store *Store
+	// progress and catalog include the open batch.
+	progress progress
+	catalog  *catalog
+	// failure is permanent, because progress may be ahead of the database after an error.
+	failure error
+
+	batch           batch // nil between batches.
+	batchFrameBytes int
+	requestBlock    requestBlock
+	expirySweep     expirySweep
+	// digestWork holds the digest computations that start once Apply has released the store's mutex.
+	digestWork []func()
+
+	decoder     entry.Decoder
+	key, header []byte
+}
+
+// Apply implements storage.Store.
+func (s *Store) Apply(frames []entry.Frame, aborted []uint64) error {
+	last := s.GetApplied()
+	for i := range frames {
+		if frames[i].FirstIndex != last.Index+1 || frames[i].Epoch < last.Epoch {
+			return fmt.Errorf("apply: frame at %d:%d does not continue from %v", frames[i].Epoch, frames[i].FirstIndex, last)
+		}
+		last = frames[i].Last()
+	}
+	err := s.useDatabase(func() error {
+		if s.applier.failure == nil {
+			s.applier.failure = s.applier.applyFrames(frames, aborted)
+		}
+		return s.applier.failure
+	})
+	if err != nil {
+		return fmt.Errorf("apply frames up to %v: %w", last, err)
+	}
+	for _, work := range s.applier.digestWork {
+		s.runBackground(work)
+	}
+	s.applier.digestWork = nil
+	return s.pruneSpill()
+}
+
+func (a *applier) applyFrames(frames []entry.Frame, aborted []uint64) error {
+	for i := range frames {
+		if err := a.applyFrame(&frames[i], aborted); err != nil {
+			return err
+		}
+	}
+	if err := a.commitBatch(); err != nil {
+		return err
+	}
+	return a.expirySweep.advance(a.store.database, a.progress)
+}
+
+func (a *applier) applyFrame(frame *entry.Frame, aborted []uint64) error {
+	entries, err := a.decoder.Decode(frame)
+	if err != nil {
+		return fmt.Errorf("%w: %w", storage.ErrCorrupt, err)
+	}
+	// Only merged entries read, and a readable batch is slower, so they get batches of their own.
+	hasMerged := slices.ContainsFunc(entries, func(e entry.Entry) bool { return e.Kind == entry.KindMerged })
+	if hasMerged {
+		if err := a.commitBatch(); err != nil {
+			return err
+		}
+	}
+	if a.batch == nil {
+		a.batch = a.store.database.newBatch(hasMerged)
+	}
+	var digestPositions []api.Position
+	for i := range entries {
+		position := api.Position{Epoch: frame.Epoch, Index: frame.FirstIndex + uint64(i)}
+		_, isAborted := slices.BinarySearch(aborted, position.Index)
+		if err := a.applyEntry(&entries[i], position, isAborted); err != nil {
+			return err
+		}
+		if entries[i].Kind == entry.KindDigest && !isAborted {
+			digestPositions = append(digestPositions, position)
+		}
+	}
+	a.progress.advance(&frame.Header)
+	a.batchFrameBytes += len(frame.Data)
+	if len(digestPositions) > 0 {
+		return a.prepareDigest(digestPositions)
+	}
+	if hasMerged || a.batchFrameBytes >= maxBatchFrameBytes {
+		return a.commitBatch()
+	}
+	return nil
+}
+
+func (a *applier) applyEntry(logEntry *entry.Entry, position api.Position, isAborted bool) error {
+	record := storage.RequestRecord{Aborted: isAborted, Index: position.Index, Version: position, Results: logEntry.Results}
+	switch {
+	case isAborted:
+		record.Results = nil
+		a.batch.set(encodeIndexKey(prefixAborted, position.Index), nil, nil)
+	case logEntry.Kind == entry.KindWrite:
+		for i := range logEntry.Writes {
+			a.applyWrite(&logEntry.Writes[i], position)
+		}
+	case logEntry.Kind == entry.KindMerged:
+		record.Version = logEntry.Version
+		if err := a.applyMerged(logEntry, position.Index); err != nil {
+			return err
+		}
+	case logEntry.Kind == entry.KindCatalog:
+		a.applyCatalog(logEntry.Catalog)
+	}
+	if logEntry.ID != (api.RequestID{}) {
+		a.addRequest(logEntry.ID, record)
+	}
+	return nil
+}
+
+// applyWrite changes a key without reading it.
+func (a *applier) applyWrite(write *entry.Write, version api.Position) {
+	if a.catalog.isDropped(write.Table) {
+		return
+	}
+	a.key = appendTableKey(a.key[:0], prefixRow, write.Table, write.Key)
+	a.header = appendRowHeader(a.header[:0], version, write.ExpiresAt)
+	if write.Delete {
+		a.batch.delete(a.key)
+		if a.catalog.isFenced(write.Table) {
+			a.batch.set(encodeTableKey(prefixTombstone, write.Table, write.Key), a.header, nil)
+		}
+		return
+	}
+	a.batch.set(a.key, a.header, write.Value)
+	if write.ExpiresAt > 0 {
+		a.batch.set(encodeExpiryKey(write.Table, uint64(write.ExpiresAt), write.Key), nil, nil)
+		a.expirySweep.addedCount++
+	}
+}
+
+func (a *applier) commitBatch() error {
+	if a.batch == nil {
+		return nil
+	}
+	a.writeRequestBlock()
+	a.expireRequests()
+	a.batch.set(progressKey, a.progress.encode(), nil)
+	err := a.batch.commit()
+	a.batch, a.batchFrameBytes = nil, 0
+	if err == nil {
+		a.publish()
+	}
+	return err
+}
+
+func (a *applier) publish() {
+	applied := a.progress.applied
+	a.store.catalog.Store(a.catalog)
+	a.store.applied.Store(&applied)
+}

@@ -1,0 +1,45 @@
+package store
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Options configures Open. A zero field selects its default. Sizes are limits: an idle store uses a few MiB.
+type Options struct {
+	// BlockCacheBytes bounds the cache of decompressed blocks. The default is 512 MiB.
+	BlockCacheBytes int64
+	// MemtableBytes is the size of one memtable; up to four exist at a time. The default is 64 MiB.
+	MemtableBytes int64
+	// FlushInterval bounds the age of applied frames that a restart must replay. The default is 10 s.
+	FlushInterval time.Duration
+	// FS is the file system. The default is the operating system's.
+	FS vfs.FS
+	// Logger receives write stalls and background errors. The default discards them.
+	Logger *slog.Logger
+}
+
+func (o *Options) setDefaults() {
+	o.BlockCacheBytes = cmp.Or(o.BlockCacheBytes, 512<<20)
+	o.MemtableBytes = cmp.Or(o.MemtableBytes, 64<<20)
+	o.FlushInterval = cmp.Or(o.FlushInterval, 10*time.Second)
+	o.FS = cmp.Or(o.FS, vfs.Default)
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+}
+
+// Metrics describes the storage engine. Counters start at zero when the store is opened or replaced.
+type Metrics struct {
+	DiskBytes uint64
+	// WrittenBytes counts the bytes that flushes and compactions wrote to files.
+	WrittenBytes uint64
+	// CompactionDebtBytes estimates the compaction work that is outstanding.
+	CompactionDebtBytes uint64
+	// ReadAmplification is the number of sorted runs that a read may have to consult.
+	ReadAmplification int
+	WriteStallCount   uint64
+	// RequestIndexBytes is the memory used by the index of request IDs.
+	RequestIndexBytes uint64
+}

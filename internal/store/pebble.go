@@ -1,0 +1,250 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tervola/quorate/internal/storage"
+)
+
+// pebbleDatabase implements database. Pebble's own write-ahead log is off: the data log replaces it.
+type pebbleDatabase struct {
+	pebbleReader
+	db         *pebble.DB
+	fs         *retryingFS
+	health     *health
+	logger     *slog.Logger
+	stallCount atomic.Uint64
+	// batch is reused by every batch that is not readable.
+	batch   *pebble.Batch
+	closing chan struct{}
+	flusher sync.WaitGroup
+}
+
+func openPebble(directory string, mode openMode, options Options, diskHealth *health) (database, error) {
+	if mode == modeReadOnly {
+		diskHealth = new(health) // Damage to a checkpoint does not fail the store.
+	}
+	p := &pebbleDatabase{
+		fs: &retryingFS{FS: options.FS, health: diskHealth}, health: diskHealth, logger: options.Logger, closing: make(chan struct{}),
+	}
+	settings := newPebbleOptions(options, mode)
+	settings.FS, settings.Logger = p.fs, p
+	settings.EventListener = &pebble.EventListener{
+		BackgroundError: p.recordBackgroundError,
+		DataCorruption: func(info pebble.DataCorruptionInfo) {
+			p.health.setFailure(fmt.Errorf("%w: %s: %w", storage.ErrCorrupt, info.Path, info.Details))
+		},
+		WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
+			p.stallCount.Add(1)
+			p.logger.Warn("store write stall", "reason", info.Reason)
+		},
+	}
+	err := p.runUntilBlocked(func() (err error) {
+		p.db, err = pebble.Open(directory, settings)
+		return classifyOpenError(err)
+	})
+	if err != nil {
+		return nil, err
+	}
+	p.fs.isEnabled.Store(true)
+	p.source, p.batch = p.db, p.db.NewBatch(pebble.WithMaxRetainedSizeBytes(16<<20))
+	if mode == modePrimary {
+		p.flusher.Go(func() { p.flushPeriodically(options.FlushInterval) })
+	}
+	return p, nil
+}
+
+// runUntilBlocked returns the result of operation, or the disk error that blocks it.
+func (p *pebbleDatabase) runUntilBlocked(operation func() error) error {
+	result := make(chan error, 1)
+	go func() { result <- operation() }()
+	return p.health.waitForResult(result)
+}
+
+// classifyError wraps the storage package's sentinel errors around Pebble's.
+func classifyError(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case pebble.IsCorruptionError(err):
+		return fmt.Errorf("%w: %w", storage.ErrCorrupt, err)
+	case isDiskFull(err):
+		return fmt.Errorf("%w: %w", storage.ErrDiskFull, err)
+	}
+	return err
+}
+
+// classifyOpenError also treats missing and unparsable files as corruption; Pebble does not mark them all.
+func classifyOpenError(err error) error {
+	var errno syscall.Errno
+	if err != nil && (!errors.As(err, &errno) || errno == syscall.ENOENT) {
+		return fmt.Errorf("%w: %w", storage.ErrCorrupt, err)
+	}
+	return classifyError(err)
+}
+
+func (p *pebbleDatabase) recordBackgroundError(err error) {
+	p.fs.shouldPause.Store(true)
+	if p.health.getFailure() == nil {
+		p.logger.Error("store flush or compaction failed", "error", err)
+	}
+	if pebble.IsCorruptionError(err) || errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EROFS) {
+		p.health.setFailure(classifyError(err))
+	}
+}
+
+// Infof implements pebble.Logger.
+func (p *pebbleDatabase) Infof(format string, arguments ...any) {
+	p.logger.Debug("pebble", "message", fmt.Sprintf(format, arguments...))
+}
+
+// Errorf implements pebble.Logger.
+func (p *pebbleDatabase) Errorf(format string, arguments ...any) {
+	p.logger.Error("pebble", "message", fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf implements pebble.Logger. It must not return, so it blocks its goroutine; the node learns of
+// the failure from its next Apply or GetFlushedIndex, and stops.
+func (p *pebbleDatabase) Fatalf(format string, arguments ...any) {
+	p.Errorf(format, arguments...)
+	p.health.setFailure(errors.New("storage engine failed: " + fmt.Sprintf(format, arguments...)))
+	select {}
+}
+
+func (p *pebbleDatabase) flushPeriodically(interval time.Duration) {
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-p.closing:
+			return
+		case <-ticker.C:
+			if err := p.db.Flush(); err != nil {
+				p.recordBackgroundError(err)
+			}
+		}
+	}
+}
+
+func (p *pebbleDatabase) flush() error {
+	p.flusher.Add(1) // The flush may outlive this call, and close must wait for it.
+	return p.runUntilBlocked(func() error {
+		defer p.flusher.Done()
+		return classifyError(p.db.Flush())
+	})
+}
+
+func (p *pebbleDatabase) getFlushed(key []byte, visit func(value []byte) error) error {
+	options := &pebble.IterOptions{LowerBound: key, UpperBound: getSuccessor(key), OnlyReadGuaranteedDurable: true}
+	return p.iterate(options, ascending, func(_, value []byte) error { return visit(value) })
+}
+
+func (p *pebbleDatabase) writeCheckpoint(directory string) error {
+	return classifyError(p.db.Checkpoint(directory))
+}
+
+func (p *pebbleDatabase) newSnapshot() snapshotReader { return pebbleReader{p.db.NewSnapshot()} }
+
+func (p *pebbleDatabase) newBatch(readable bool) batch {
+	changes := p.batch
+	if changes.Reset(); readable {
+		changes = p.db.NewIndexedBatch()
+	}
+	return &pebbleBatch{pebbleReader: pebbleReader{changes}, changes: changes, err: p.health.getFailure()}
+}
+
+func (p *pebbleDatabase) getMetrics() Metrics {
+	metrics := p.db.Metrics()
+	return Metrics{
+		DiskBytes: metrics.DiskSpaceUsage(), WrittenBytes: p.fs.writtenBytes.Load(), CompactionDebtBytes: metrics.Compact.EstimatedDebt,
+		ReadAmplification: metrics.ReadAmp(), WriteStallCount: p.stallCount.Load(),
+	}
+}
+
+func (p *pebbleDatabase) close() error {
+	close(p.closing)
+	p.flusher.Wait()
+	return classifyError(p.db.Close())
+}
+
+// pebbleReader implements reader for a database, a snapshot or an indexed batch.
+type pebbleReader struct{ source pebble.Reader }
+
+func (r pebbleReader) get(key []byte, visit func(value []byte) error) error {
+	value, closer, err := r.source.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return classifyError(err)
+	}
+	return errors.Join(visit(value), classifyError(closer.Close()))
+}
+
+func (r pebbleReader) scan(keys span, order direction, visit func(key, value []byte) error) error {
+	if bytes.Compare(keys.lower, keys.upper) >= 0 {
+		return nil
+	}
+	return r.iterate(&pebble.IterOptions{LowerBound: keys.lower, UpperBound: keys.upper}, order, visit)
+}
+
+func (r pebbleReader) iterate(options *pebble.IterOptions, order direction, visit func(key, value []byte) error) error {
+	iterator, err := r.source.NewIter(options)
+	if err != nil {
+		return classifyError(err)
+	}
+	start, step := iterator.First, iterator.Next
+	if order == descending {
+		start, step = iterator.Last, iterator.Prev
+	}
+	for isValid := start(); isValid; isValid = err == nil && step() {
+		var value []byte
+		if value, err = iterator.ValueAndErr(); err == nil {
+			err = visit(iterator.Key(), value)
+		}
+	}
+	return errors.Join(classifyError(ignoreStop(err)), classifyError(iterator.Close()))
+}
+
+func (r pebbleReader) close() error { return classifyError(r.source.Close()) }
+
+// pebbleBatch implements batch. commit reports the errors of the earlier calls.
+type pebbleBatch struct {
+	pebbleReader
+	changes *pebble.Batch
+	err     error
+}
+
+func (b *pebbleBatch) set(key, header, data []byte) {
+	operation := b.changes.SetDeferred(len(key), len(header)+len(data))
+	copy(operation.Key, key)
+	copy(operation.Value[copy(operation.Value, header):], data)
+	b.recordError(operation.Finish())
+}
+
+func (b *pebbleBatch) delete(key []byte) { b.recordError(b.changes.Delete(key, nil)) }
+
+func (b *pebbleBatch) deleteSpan(keys span) {
+	b.recordError(b.changes.DeleteRange(keys.lower, keys.upper, nil))
+}
+
+func (b *pebbleBatch) recordError(err error) {
+	if b.err == nil {
+		b.err = err
+	}
+}
+
+func (b *pebbleBatch) commit() error {
+	if b.err != nil {
+		return b.err
+	}
+	return classifyError(b.changes.Commit(pebble.NoSync))
+}

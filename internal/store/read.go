@@ -1,0 +1,85 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/storage"
+)
+
+// Get implements storage.Store.
+func (s *Store) Get(table api.TableID, key []byte, options storage.ReadOptions) (value storage.Value, err error) {
+	rowKey := encodeTableKey(prefixRow, table, key)
+	err = s.useDatabase(func() (err error) {
+		if options.Spilled && s.spill != nil {
+			if row, found, err := s.getSpilled(rowKey); found || err != nil {
+				if err == nil && len(row) > 0 {
+					value, err = decodeRow(row)
+				}
+				return err
+			}
+		}
+		value, err = readRow(s.database, rowKey, options.VersionOnly)
+		return err
+	})
+	return value, err
+}
+
+func readRow(source reader, rowKey []byte, versionOnly bool) (value storage.Value, err error) {
+	err = source.get(rowKey, func(data []byte) (err error) {
+		if value, err = decodeRow(data); versionOnly {
+			value.Data = nil
+		}
+		value.Data = bytes.Clone(value.Data)
+		return err
+	})
+	return value, err
+}
+
+// rangePage collects the result of ReadRange.
+type rangePage struct {
+	query     storage.RangeQuery
+	rows      []api.Row
+	byteCount int
+	next      []byte
+}
+
+func (p *rangePage) addRow(rowKey, data []byte) error {
+	key := rowKey[tablePrefixBytes:]
+	value, err := decodeRow(data)
+	if err != nil {
+		return err
+	}
+	p.byteCount += len(key) + len(value.Data)
+	if len(p.rows) > 0 && (len(p.rows) >= p.query.Limit || p.byteCount > api.MaxRangeBytes) {
+		if p.next = bytes.Clone(key); p.query.Reverse {
+			p.next = p.rows[len(p.rows)-1].Key
+		}
+		return errStopScan
+	}
+	row := slices.Concat(key, value.Data)
+	p.rows = append(p.rows, api.Row{Key: row[:len(key):len(key)], Value: row[len(key):], Version: value.Version})
+	return nil
+}
+
+// ReadRange implements storage.Store.
+func (s *Store) ReadRange(query storage.RangeQuery) (rows []api.Row, next []byte, err error) {
+	keys := span{encodeTableKey(prefixRow, query.Table, query.Start), encodeTableKey(prefixRow, query.Table, query.End)}
+	if len(query.End) == 0 {
+		keys.upper = newTableSpan(prefixRow, query.Table).upper
+	}
+	page := rangePage{query: query}
+	err = s.useDatabase(func() error {
+		if !query.Spilled || s.spill == nil {
+			return s.database.scan(keys, direction(query.Reverse), page.addRow)
+		}
+		// In this order, an entry that was pruned from the first snapshot is in the second.
+		spilled := s.spill.database.newSnapshot()
+		applied := s.database.newSnapshot()
+		err := scanWithSpill(applied, spilled, keys, direction(query.Reverse), page.addRow)
+		return errors.Join(err, applied.close(), spilled.close())
+	})
+	return page.rows, page.next, err
+}
