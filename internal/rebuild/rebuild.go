@@ -1,0 +1,111 @@
+// Package rebuild copies a checkpoint of one node's store (the source) to another node (the target)
+// whose log is too far behind. The target pulls: it requests chunks within a window and a rate limit,
+// and requests lost ones again, so the source keeps no buffers and no timers per chunk.
+package rebuild
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/storage"
+)
+
+// Errors passed to the callback of Transfer.Start.
+var (
+	ErrCanceled     = errors.New("rebuild was canceled")
+	ErrSourceSilent = errors.New("rebuild source does not respond")
+	ErrInProgress   = errors.New("a rebuild is already in progress")
+)
+
+// Options configures a Transfer. A zero field selects its default.
+type Options struct {
+	// BytesPerSecond limits the rate at which this node fetches. The default, 200 MiB/s, copies 2 TB in 2.7 hours.
+	BytesPerSecond int64
+	// ChunkBytes is the size of one message, at most 4 MiB. The default is 256 KiB.
+	ChunkBytes int64
+	// WindowChunks bounds the chunks that are requested but not yet staged. The default is 32.
+	WindowChunks int
+	// SilenceTimeout ends an attempt whose source sends nothing. The default is 2 s.
+	SilenceTimeout time.Duration
+	// SessionTimeout is how long a source keeps its checkpoint and log for a target that is silent or,
+	// after the install, does not gain on it. The default is 1 minute.
+	SessionTimeout time.Duration
+}
+
+// Transfer is both roles of one node. It runs inside the engine's state machine.
+type Transfer struct {
+	source source
+	target target
+}
+
+// environment is what both roles use.
+type environment struct {
+	host    host.Host
+	store   storage.Store
+	options Options
+}
+
+func (e *environment) sendMessage(to api.NodeID, m message) {
+	e.host.Send(to, host.ChannelRebuild, m.encode())
+}
+
+// New returns an idle Transfer.
+func New(h host.Host, store storage.Store, options Options) *Transfer {
+	shared := &environment{h, store, Options{
+		BytesPerSecond: cmp.Or(options.BytesPerSecond, 200<<20),
+		ChunkBytes:     min(cmp.Or(options.ChunkBytes, 256<<10), maxChunkBytes),
+		WindowChunks:   cmp.Or(options.WindowChunks, 32),
+		SilenceTimeout: cmp.Or(options.SilenceTimeout, 2*time.Second),
+		SessionTimeout: cmp.Or(options.SessionTimeout, time.Minute),
+	}}
+	return &Transfer{source{environment: shared}, target{environment: shared}}
+}
+
+// Receive handles a message from host.ChannelRebuild. A damaged message is treated as lost.
+func (t *Transfer) Receive(from api.NodeID, payload []byte) {
+	switch m, err := decodeMessage(payload); {
+	case err != nil:
+		t.source.host.CountEvent("rebuild_invalid_message")
+		t.source.host.Logger().Warn("discarded rebuild message", "from", from, "error", err)
+	case m.kind < kindPreparing:
+		t.source.receive(from, m)
+	default:
+		t.target.receive(from, m)
+	}
+}
+
+// Advance runs the timers. Call it at least every 50 ms.
+func (t *Transfer) Advance() {
+	t.source.expireSessions()
+	t.target.advance()
+}
+
+// Start fetches from source, and durably installs, a checkpoint whose applied index exceeds minIndex.
+// The caller does not apply until done is called, which happens once and never inside Start or Cancel.
+// After an error the store is unchanged, unless the error wraps storage.ErrCorrupt, and a later Start
+// with the same source resumes.
+func (t *Transfer) Start(source api.NodeID, minIndex uint64, done func(applied api.Position, err error)) {
+	t.target.start(source, minIndex, done)
+}
+
+// Cancel ends the current attempt with ErrCanceled, unless its install has begun.
+func (t *Transfer) Cancel() {
+	if current := t.target.attempt; current != nil && !current.isInstalling {
+		t.target.finishAttempt(api.Position{}, ErrCanceled)
+	}
+}
+
+// GetPinnedIndex returns the highest index that this node may trim from its log without stranding a
+// target, or math.MaxUint64. The pin follows a target after its install, until it has caught up.
+func (t *Transfer) GetPinnedIndex() uint64 { return t.source.getPinnedIndex() }
+
+// GetProgress returns the staged and the total bytes of the current attempt, or zeros.
+func (t *Transfer) GetProgress() (stagedBytes, totalBytes int64) {
+	if current := t.target.attempt; current != nil && current.window != nil {
+		return current.window.stagedOffset, current.window.size
+	}
+	return 0, 0
+}

@@ -1,0 +1,114 @@
+package rebuild
+
+import (
+	"time"
+
+	"github.com/tervola/quorate/internal/host"
+)
+
+const (
+	// retryInterval is the time without a reply after which a request is repeated.
+	retryInterval = 200 * time.Millisecond
+	// reorderTimeout is how long a chunk may trail one that was requested later before it counts as lost.
+	reorderTimeout = 100 * time.Millisecond
+	// maxBurstTime is how far the rate limit lets requests make up for idle time.
+	maxBurstTime = 100 * time.Millisecond
+)
+
+// window decides which chunks of a checkpoint's stream to request, and puts the replies in order.
+type window struct {
+	options *Options
+	size    int64
+	// chunks covers [stagedOffset, requestedOffset).
+	chunks                        []chunk
+	stagedOffset, requestedOffset int64
+
+	lastSequence, answeredSequence uint64
+	// nextRequestTime enforces the rate limit.
+	nextRequestTime host.Time
+	// At probeTime the first missing chunk is requested again. Its reply reveals any other lost ones.
+	probeTime host.Time
+	// probeInterval doubles when a repeated request was unnecessary, so a slow link carries few duplicates.
+	probeInterval time.Duration
+}
+
+type chunk struct {
+	offset, size int64
+	// sequence is that of the chunk's last request.
+	sequence uint64
+	// overtakenTime is when the reply to a later request was first seen, or 0.
+	overtakenTime host.Time
+	data          []byte // nil until received.
+}
+
+func newWindow(options *Options, offset, size int64, now host.Time) *window {
+	return &window{
+		options: options, size: size, stagedOffset: offset, requestedOffset: offset,
+		nextRequestTime: now, probeInterval: retryInterval,
+	}
+}
+
+// listRequests returns the read requests to send now.
+func (w *window) listRequests(now host.Time) (requests []message) {
+	addRequest := func(missing *chunk) {
+		w.lastSequence++
+		missing.sequence, missing.overtakenTime, w.probeTime = w.lastSequence, 0, now+w.probeInterval
+		requests = append(requests, message{kind: kindRead, sequence: missing.sequence, offset: missing.offset, size: missing.size})
+	}
+	for i := range w.chunks {
+		switch missing := &w.chunks[i]; {
+		case missing.data != nil:
+		case now >= w.probeTime || missing.overtakenTime != 0 && now >= missing.overtakenTime+reorderTimeout:
+			addRequest(missing)
+		case missing.overtakenTime == 0 && missing.sequence < w.answeredSequence:
+			missing.overtakenTime = now
+		}
+	}
+	for len(w.chunks) < w.options.WindowChunks && w.requestedOffset < w.size && now >= w.nextRequestTime {
+		size := min(w.options.ChunkBytes, w.size-w.requestedOffset)
+		w.chunks = append(w.chunks, chunk{offset: w.requestedOffset, size: size})
+		addRequest(&w.chunks[len(w.chunks)-1])
+		w.requestedOffset += size
+		w.nextRequestTime = max(w.nextRequestTime, now-maxBurstTime) + time.Duration(size*int64(time.Second)/w.options.BytesPerSecond)
+	}
+	return requests
+}
+
+func (w *window) addChunk(reply message, now host.Time) {
+	if reply.sequence > w.lastSequence { // A reply to an earlier attempt.
+		return
+	}
+	w.answeredSequence, w.probeTime = max(w.answeredSequence, reply.sequence), now+w.probeInterval
+	for i := range w.chunks {
+		if missing := &w.chunks[i]; missing.data == nil && missing.offset == reply.offset && missing.size == int64(len(reply.data)) {
+			missing.data = reply.data
+			if reply.sequence < missing.sequence {
+				w.probeInterval = min(2*w.probeInterval, w.options.SilenceTimeout/2)
+			}
+		}
+	}
+}
+
+// isWaiting reports whether a requested chunk is missing.
+func (w *window) isWaiting() bool {
+	for i := range w.chunks {
+		if w.chunks[i].data == nil {
+			return true
+		}
+	}
+	return false
+}
+
+// listReady returns the received data that continues from stagedOffset.
+func (w *window) listReady() (parts [][]byte) {
+	for i := 0; i < len(w.chunks) && w.chunks[i].data != nil; i++ {
+		parts = append(parts, w.chunks[i].data)
+	}
+	return parts
+}
+
+// markStaged removes the first chunkCount chunks.
+func (w *window) markStaged(chunkCount int) {
+	last := w.chunks[chunkCount-1]
+	w.chunks, w.stagedOffset = w.chunks[chunkCount:], last.offset+last.size
+}
