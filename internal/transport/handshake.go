@@ -1,0 +1,151 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"github.com/tervola/quorate/internal/host"
+)
+
+// Peer protocol, version 1. Integers are little-endian. Each side first sends one handshake:
+//
+//	"QRTP" | version u32 | size u32 | hello or helloReply in JSON
+//
+// A call ends there. Otherwise the dialer sends messages, and the acceptor sends acknowledgements:
+//
+//	message:          size u32 | crc32c of the payload u32 | payload
+//	acknowledgement:  bytes received since the handshake u64
+const (
+	protocolMagic        = "QRTP"
+	protocolVersion      = 1
+	handshakeHeaderBytes = 12
+	maxHandshakeBytes    = 1 << 20
+	messageHeaderBytes   = 8
+	acknowledgementBytes = 8
+	handshakeTimeout     = 3 * time.Second
+)
+
+// ErrRefused reports that the other node answered a handshake or a call with an error.
+var ErrRefused = errors.New("refused")
+
+type hello struct {
+	ClusterID string       `json:"cluster_id"`
+	From      Peer         `json:"from"`
+	To        string       `json:"to"`
+	Channel   host.Channel `json:"channel"`
+	// Request makes the connection a call, which needs only From.Name and To.
+	Request []byte `json:"request,omitempty"`
+}
+
+type helloReply struct {
+	Error    string `json:"error,omitempty"`
+	Response []byte `json:"response,omitempty"`
+}
+
+func writeHandshake(writer io.Writer, value any) error {
+	body, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	data := binary.LittleEndian.AppendUint32([]byte(protocolMagic), protocolVersion)
+	_, err = writer.Write(append(binary.LittleEndian.AppendUint32(data, uint32(len(body))), body...))
+	return err
+}
+
+func readHandshake(reader io.Reader, value any) error {
+	var header [handshakeHeaderBytes]byte
+	if _, err := io.ReadFull(reader, header[:]); err != nil {
+		return fmt.Errorf("read handshake: %w", err)
+	}
+	version, size := binary.LittleEndian.Uint32(header[4:]), binary.LittleEndian.Uint32(header[8:])
+	switch {
+	case string(header[:4]) != protocolMagic:
+		return errors.New("not the Quorate peer protocol: check the port and that both sides have the same TLS setting")
+	case version != protocolVersion:
+		return fmt.Errorf("unsupported peer protocol version %d, expected %d", version, protocolVersion)
+	case size > maxHandshakeBytes:
+		return fmt.Errorf("handshake of %d bytes exceeds the limit of %d", size, maxHandshakeBytes)
+	}
+	body, err := io.ReadAll(io.LimitReader(reader, int64(size)))
+	if err == nil {
+		err = json.Unmarshal(body, value)
+	}
+	if err != nil {
+		return fmt.Errorf("read handshake: %w", err)
+	}
+	return nil
+}
+
+type dialer struct {
+	address string
+	tls     *tls.Config
+	hello   hello
+}
+
+// outboundConnection has completed its handshake.
+type outboundConnection struct {
+	// stream is socket, or TLS over it.
+	socket, stream net.Conn
+	roundTrip      time.Duration
+	response       []byte
+}
+
+// close closes the socket without a TLS alert, which could block.
+func (c *outboundConnection) close() { _ = c.socket.Close() }
+
+func (d *dialer) dial(ctx context.Context) (*outboundConnection, error) {
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", d.address)
+	if err != nil {
+		return nil, err
+	}
+	connection := &outboundConnection{socket: socket, stream: socket}
+	stop := context.AfterFunc(ctx, connection.close)
+	if d.tls != nil {
+		config := newPeerTLSConfig(d.tls)
+		config.ServerName = d.hello.To
+		connection.stream = tls.Client(socket, config)
+	}
+	start := time.Now()
+	var reply helloReply
+	if err = writeHandshake(connection.stream, d.hello); err == nil {
+		err = readHandshake(connection.stream, &reply)
+	}
+	if !stop() {
+		err = fmt.Errorf("handshake with %s: %w", d.address, ctx.Err())
+	} else if reply.Error != "" {
+		err = fmt.Errorf("%w: %s", ErrRefused, reply.Error)
+	}
+	if err != nil {
+		connection.close()
+		return nil, err
+	}
+	connection.roundTrip, connection.response = time.Since(start), reply.Response
+	return connection, nil
+}
+
+func newPeerTLSConfig(identity *tls.Config) *tls.Config {
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13, Certificates: identity.Certificates, RootCAs: identity.RootCAs,
+		ClientCAs: identity.RootCAs, ClientAuth: tls.RequireAndVerifyClientCert,
+		SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
+	}
+}
+
+// Call sends one non-empty request from the node named caller to target's Config.HandleCall, and returns
+// the response. It needs no cluster ID, so it also serves nodes that have none. identity is as Config.TLS.
+func Call(ctx context.Context, identity *tls.Config, caller string, target Peer, request []byte) ([]byte, error) {
+	d := dialer{address: target.Address, tls: identity, hello: hello{From: Peer{Name: caller}, To: target.Name, Request: request}}
+	connection, err := d.dial(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("node %s: %w", target.Name, err)
+	}
+	connection.close()
+	return connection.response, nil
+}

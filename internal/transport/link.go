@@ -1,0 +1,143 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"syscall"
+	"time"
+)
+
+const (
+	// dialInterval staggers overlapping attempts. A fresh attempt finds a healed network within this
+	// time, whereas TCP retransmits a lost SYN only after a second, and later still each time.
+	dialInterval = 150 * time.Millisecond
+	// redialDelay is the minimum time between the start of a failed attempt or connection and the next.
+	redialDelay = 50 * time.Millisecond
+)
+
+// link delivers the messages for one peer and channel.
+type link struct {
+	peer     Peer
+	dialer   dialer
+	queue    *sendQueue
+	counters *Counters
+	logger   *slog.Logger
+	ctx      context.Context
+	cancel   context.CancelFunc
+}
+
+// waitForMessages returns false if ctx ends first.
+func (l *link) waitForMessages(ctx context.Context) bool {
+	select {
+	case <-l.queue.ready:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func (l *link) deliverLocally(receive Receiver) {
+	var batch messageBatch
+	for l.waitForMessages(l.ctx) {
+		l.queue.swap(&batch)
+		for parts := range batch.iterateMessages {
+			if len(parts) == 1 {
+				receive(l.peer.ID, l.dialer.hello.Channel, parts[0])
+			} else {
+				receive(l.peer.ID, l.dialer.hello.Channel, bytes.Join(parts, nil))
+			}
+		}
+		batch.reset()
+	}
+}
+
+// deliverRemotely connects whenever messages are waiting, and drops them if that fails.
+func (l *link) deliverRemotely() {
+	loggedLevel := slog.LevelDebug
+	for l.waitForMessages(l.ctx) {
+		nextAttempt := time.After(redialDelay)
+		connection, err := l.connect(l.ctx)
+		if err != nil {
+			var dropped messageBatch
+			l.queue.swap(&dropped)
+			l.counters.DroppedMessages.Add(uint64(len(dropped.partCounts)))
+			if level := getDialErrorLevel(err); level > loggedLevel && l.ctx.Err() == nil {
+				loggedLevel = level
+				l.logger.Log(l.ctx, level, "cannot connect to peer", "error", err)
+			}
+		}
+		for connection != nil {
+			loggedLevel = slog.LevelDebug
+			l.counters.Connections.Add(1)
+			connection = l.serveConnection(connection)
+		}
+		select {
+		case <-nextAttempt:
+		case <-l.ctx.Done():
+			return
+		}
+	}
+}
+
+// getDialErrorLevel separates a peer that is down from a likely configuration error.
+func getDialErrorLevel(err error) slog.Level {
+	if errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, context.DeadlineExceeded) || isDisconnection(err) {
+		return slog.LevelInfo
+	}
+	return slog.LevelWarn
+}
+
+// connect starts an attempt every dialInterval, and returns the result of the first that ends.
+func (l *link) connect(ctx context.Context) (*outboundConnection, error) {
+	type result struct {
+		connection *outboundConnection
+		err        error
+	}
+	var attempts sync.WaitGroup
+	defer attempts.Wait()
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	results := make(chan result)
+	for {
+		attempts.Go(func() {
+			connection, err := l.dialer.dial(ctx)
+			select {
+			case results <- result{connection, err}:
+			case <-ctx.Done():
+				if err == nil {
+					connection.close()
+				}
+			}
+		})
+		select {
+		case first := <-results:
+			return first.connection, first.err
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(dialInterval):
+		}
+	}
+}
+
+// serveConnection writes messages until connection fails, or until it stalls and a new connection
+// succeeds. It returns that replacement, if any.
+func (l *link) serveConnection(connection *outboundConnection) *outboundConnection {
+	ctx, cancel := context.WithCancel(l.ctx)
+	context.AfterFunc(ctx, connection.close)
+	monitor := startStallMonitor(ctx, cancel, l, connection)
+	writer := newMessageWriter(connection.stream)
+	var batch messageBatch
+	for more := true; more; {
+		l.queue.swap(&batch)
+		size := uint64(writer.encodeBatch(&batch))
+		monitor.sentBytes.Add(size)
+		l.counters.SentBytes.Add(size)
+		batch.reset()
+		more = writer.flush() == nil && l.waitForMessages(ctx)
+	}
+	cancel()
+	return monitor.waitForReplacement()
+}

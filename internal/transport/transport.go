@@ -1,0 +1,170 @@
+// Package transport carries messages between nodes over TCP, with one connection for each sender,
+// receiver and channel. Delivery is best effort: a message may be lost, but is never duplicated or
+// damaged. See journal/peer-transport.md.
+package transport
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/host"
+)
+
+// Receiver takes ownership of a message. It may block, which applies backpressure to that connection.
+type Receiver func(from api.NodeID, channel host.Channel, payload []byte)
+
+// Config configures a Transport.
+type Config struct {
+	// Name is this node's name.
+	Name string
+	// Listener accepts plain TCP connections. The Transport closes it.
+	Listener net.Listener
+	// TLS enables mutual TLS if set. It holds this node's certificate in Certificates and the cluster's
+	// authority in RootCAs. A certificate must list its node's name as a DNS name.
+	TLS *tls.Config
+	// DialAddresses overrides the addresses of peers, by name.
+	DialAddresses map[string]string
+	Receive       Receiver
+	// HandleCall answers Call. With TLS, caller is a name that the caller's certificate lists.
+	HandleCall func(caller string, request []byte) ([]byte, error)
+	Logger     *slog.Logger
+}
+
+// Peer is a member of the cluster.
+type Peer struct {
+	ID      api.NodeID `json:"id"`
+	Name    string     `json:"name"`
+	Address string     `json:"address"`
+}
+
+// Counters holds the totals of one channel.
+type Counters struct {
+	SentBytes, ReceivedBytes, DroppedMessages, Connections atomic.Uint64
+}
+
+// Transport sends and receives one node's messages.
+type Transport struct {
+	config     Config
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	counters   [host.ChannelCount]Counters
+	// links is written under mutex and read without it. A link is created by its first message.
+	links [api.MaxMembers][host.ChannelCount]atomic.Pointer[link]
+
+	mutex     sync.Mutex
+	clusterID string
+	self      Peer
+	// peers holds the members, and any other node of this cluster that has connected since the last
+	// change. The latter lets a node with an outdated member list answer a new member.
+	peers   map[api.NodeID]Peer
+	inbound map[inboundKey]*inboundConnection
+}
+
+// New starts a Transport. It serves only calls until SetPeers.
+func New(config Config) *Transport {
+	t := &Transport{config: config, inbound: map[inboundKey]*inboundConnection{}}
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.goroutines.Go(t.acceptConnections)
+	return t
+}
+
+// Close closes every connection and waits for calls of Config.Receive to return.
+func (t *Transport) Close() {
+	t.mutex.Lock()
+	t.cancel()
+	t.mutex.Unlock()
+	_ = t.config.Listener.Close()
+	t.goroutines.Wait()
+}
+
+// GetCounters returns the live counters of channel.
+func (t *Transport) GetCounters(channel host.Channel) *Counters { return &t.counters[channel] }
+
+// SetPeers replaces the members. The first call includes this node.
+func (t *Transport) SetPeers(clusterID string, peers []Peer) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.clusterID, t.peers = clusterID, map[api.NodeID]Peer{}
+	for _, peer := range peers {
+		t.peers[peer.ID] = peer
+		if peer.Name == t.config.Name {
+			t.self = peer
+		}
+	}
+	for _, connection := range t.inbound {
+		if t.admitPeer(connection.peer) != nil {
+			connection.cancel()
+		}
+	}
+	for node := range t.links {
+		for channel := range t.links[node] {
+			if l := t.links[node][channel].Load(); l != nil && l.peer != t.peers[l.peer.ID] {
+				t.links[node][channel].Store(nil)
+				l.cancel()
+			}
+		}
+	}
+}
+
+// admitPeer records peer unless its ID belongs to another node. The caller holds t.mutex.
+func (t *Transport) admitPeer(peer Peer) error {
+	known, found := t.peers[peer.ID]
+	if !found {
+		t.peers[peer.ID] = peer
+	} else if known.Name != peer.Name {
+		return fmt.Errorf("node ID %d belongs to %q, not to %.64q", peer.ID, known.Name, peer.Name)
+	}
+	return nil
+}
+
+// Send implements host.Host.Send. It is safe for concurrent use.
+func (t *Transport) Send(to api.NodeID, channel host.Channel, parts ...[]byte) {
+	if l := t.getLink(to, channel); l == nil || !l.queue.push(parts) {
+		t.counters[channel].DroppedMessages.Add(1)
+	}
+}
+
+func (t *Transport) getLink(to api.NodeID, channel host.Channel) *link {
+	if to >= api.MaxMembers {
+		return nil
+	}
+	slot := &t.links[to][channel]
+	if l := slot.Load(); l != nil {
+		return l
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	peer, found := t.peers[to]
+	if l := slot.Load(); l != nil || !found || t.ctx.Err() != nil {
+		return l
+	}
+	l := &link{
+		peer: peer, queue: newSendQueue(channel), counters: &t.counters[channel],
+		logger: t.config.Logger.With("peer", peer.Name, "channel", GetChannelName(channel)),
+		dialer: dialer{
+			address: cmp.Or(t.config.DialAddresses[peer.Name], peer.Address), tls: t.config.TLS,
+			hello: hello{ClusterID: t.clusterID, From: t.self, To: peer.Name, Channel: channel},
+		},
+	}
+	l.ctx, l.cancel = context.WithCancel(t.ctx)
+	if to == t.self.ID {
+		t.goroutines.Go(func() { l.deliverLocally(t.config.Receive) })
+	} else {
+		t.goroutines.Go(l.deliverRemotely)
+	}
+	slot.Store(l)
+	return l
+}
+
+// GetChannelName returns the name of channel in logs and metrics.
+func GetChannelName(channel host.Channel) string {
+	return [host.ChannelCount]string{"control", "replication", "request", "reply", "rebuild", "merge"}[channel]
+}
