@@ -6,6 +6,7 @@
 package host
 
 import (
+	"fmt"
 	"log/slog"
 	"time"
 
@@ -71,4 +72,22 @@ type Machine interface {
 	// Advance runs timers and sends batched output. The host calls it once at the start, after each
 	// group of other calls and completions, and no later than the time that it last returned.
 	Advance() (deadline Time)
+}
+
+// CheckError reports whether err is nil. Otherwise it stops the node, naming the action that failed.
+func CheckError(h Host, action string, err error) bool {
+	if err != nil {
+		h.Fail(fmt.Errorf("%s: %w", action, err))
+	}
+	return err == nil
+}
+
+// RunChecked runs work on queue and then calls succeeded, or stops the node if work failed.
+func RunChecked(h Host, queue Queue, action string, work func() error, succeeded func()) {
+	var err error
+	h.Run(queue, func() { err = work() }, func() {
+		if CheckError(h, action, err) {
+			succeeded()
+		}
+	})
 }

@@ -1,0 +1,102 @@
+package commit
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/host"
+)
+
+// abortRecordTimeout is how long aborted requests wait for their abort record before they get UNKNOWN.
+const abortRecordTimeout = time.Second
+
+type abortRecord struct {
+	Transaction
+	deadline host.Time
+	// aborted holds the expiredCount writes that timed out, then everything that depended on them.
+	aborted      []*Transaction
+	expiredCount int
+}
+
+// abortExpired logs one abort record for the expired writes and their dependents.
+func (t *Tracker) abortExpired() {
+	if len(t.expired) == 0 {
+		return
+	}
+	record := &abortRecord{deadline: t.now + abortRecordTimeout, expiredCount: len(t.expired)}
+	record.add(t.expired)
+	t.expired = nil
+	var indexes []uint64
+	for i := 0; i < len(record.aborted); i++ {
+		transaction := record.aborted[i]
+		record.add(transaction.dependents)
+		transaction.dependents = nil
+		if transaction.isWrite {
+			indexes = append(indexes, transaction.Index)
+		}
+	}
+	slices.Sort(indexes)
+	record.Index = t.logAbort(indexes)
+	t.aborts = append(t.aborts, record)
+	t.host.CountEvent("abort_logged")
+}
+
+func (r *abortRecord) add(transactions []*Transaction) {
+	for _, transaction := range transactions {
+		if transaction.State == Pending {
+			transaction.State, transaction.AbortRecord = Aborted, &r.Transaction
+			r.aborted = append(r.aborted, transaction)
+		}
+	}
+}
+
+// resolveAborts commits the abort records that are safe, and answers the requests that wait for them.
+func (t *Tracker) resolveAborts() {
+	t.aborts = slices.DeleteFunc(t.aborts, func(record *abortRecord) bool {
+		isSafe := record.Index <= t.grants.SafeIndex
+		if !isSafe && t.now < record.deadline {
+			return false
+		}
+		for i, transaction := range record.aborted {
+			if !transaction.isAnswered {
+				t.answer(transaction).Error = describeAbort(transaction, isSafe, i >= record.expiredCount)
+			}
+		}
+		record.aborted = nil
+		if isSafe {
+			t.setMet(&record.Transaction)
+		} else {
+			t.refuseBlockedReads(record)
+		}
+		return isSafe
+	})
+}
+
+// refuseBlockedReads answers the reads that depend on an overdue abort record. Writes have their own timers.
+func (t *Tracker) refuseBlockedReads(record *abortRecord) {
+	record.dependents = slices.DeleteFunc(record.dependents, func(dependent *Transaction) bool {
+		if dependent.response != nil && !dependent.isAnswered {
+			t.answer(dependent).Error = errUnresolvedRead
+		}
+		return dependent.isAnswered
+	})
+}
+
+var errUnresolvedRead = api.Errorf(api.CodeRefused, "a write to this key is unresolved, because a majority of the data nodes is not confirming")
+
+func describeAbort(transaction *Transaction, isSafe, isDependent bool) *api.Error {
+	isRead := transaction.response != nil
+	switch {
+	case !isSafe && isRead:
+		return errUnresolvedRead
+	case !isSafe:
+		return api.Errorf(api.CodeUnknown, "the write timed out, and its abort record has not reached a majority of the data nodes")
+	case transaction.Fenced:
+		return api.Errorf(api.CodeUnknown, "this attempt was aborted, but the table is fenced and an earlier attempt may still be merged")
+	case isRead || isDependent && transaction.isWrite:
+		return &api.Error{Code: api.CodeAborted, Message: "the request read a write that was then aborted", Dependent: true}
+	default:
+		return api.Errorf(api.CodeAborted, "the write did not commit under %s within the scope's timeout", transaction.lane.scope.GetFloor())
+	}
+}

@@ -1,0 +1,86 @@
+package commit
+
+import (
+	"slices"
+
+	"github.com/tervola/quorate/internal/api"
+)
+
+// acknowledgeDue answers the lane's transactions whose step in force is met, and collects those whose
+// abort timeout has passed.
+func (t *Tracker) acknowledgeDue(l *lane) {
+	for l.waiting.Len() > 0 {
+		write := l.waiting.Front()
+		if !t.settle(write) {
+			if !write.isDue {
+				break
+			}
+			l.blocked.PushBack(write)
+		}
+		l.waiting.PopFront()
+		l.metCount = max(l.metCount-1, 0)
+	}
+	for l.blocked.Len() > 0 && t.settle(l.blocked.Front()) {
+		l.blocked.PopFront()
+	}
+	l.awaits = slices.DeleteFunc(l.awaits, t.settle)
+}
+
+// settle reports whether transaction needs no further attention from its lane.
+func (t *Tracker) settle(transaction *Transaction) bool {
+	if transaction.isAnswered || transaction.State == Aborted {
+		return true
+	}
+	l := transaction.lane
+	inForce, deadline := l.scope.findStepInForce(t.now, transaction)
+	if !transaction.isDue {
+		if transaction.isWrite {
+			l.stepInForce = inForce
+		}
+		if step := l.findMetStep(transaction.Index); step <= inForce {
+			if delayEnd := transaction.admittedAt + l.scope.Monitor.CommitDelay; t.now < delayEnd {
+				t.deadline = min(t.deadline, delayEnd)
+				return false
+			}
+			t.recordMetStep(transaction, step)
+		}
+	}
+	switch {
+	case transaction.isDue && transaction.State == Committed:
+		t.sendReceipt(transaction)
+	case t.now < deadline:
+		t.deadline = min(t.deadline, deadline)
+		return false
+	case transaction.isWrite && transaction.State == Pending:
+		t.expired = append(t.expired, transaction)
+	default:
+		t.host.CountEvent("receipt_timeout")
+		t.answer(transaction).Error = api.Errorf(api.CodeUnknown, "the write at %v has not met %s within the scope's timeout",
+			transaction.Version, l.scope.GetFloor())
+	}
+	return true
+}
+
+func (t *Tracker) recordMetStep(transaction *Transaction, step int) {
+	transaction.isDue, transaction.metStep, transaction.confirmedBy = true, uint8(step), 0
+	for node := range t.Nodes.All() {
+		if t.durable[node] >= transaction.Index {
+			transaction.confirmedBy = transaction.confirmedBy.With(node)
+		}
+	}
+}
+
+func (t *Tracker) sendReceipt(transaction *Transaction) {
+	s := transaction.lane.scope
+	step, reason := &s.steps[transaction.metStep], s.findReason(t.now, transaction)
+	if transaction.isWrite {
+		step.receiptCounts[reason]++
+		if step.Rule.Async && transaction.Index > t.grants.SafeIndex {
+			t.atRisk.PushBack(transaction.Index)
+		}
+	}
+	t.answer(transaction).Receipt = api.Receipt{
+		Position: transaction.Version, Rule: step.Rule.Text, ConfirmedBy: transaction.confirmedBy, Results: transaction.Results,
+		Degraded: transaction.metStep > 0, AtRisk: step.Rule.Async, Reason: reason, Leader: transaction.Leader,
+	}
+}

@@ -1,0 +1,78 @@
+package commit
+
+import (
+	"time"
+
+	"github.com/gammazero/deque"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/host"
+)
+
+// lane queues the transactions that share a scope and a set of written tables. Their steps are met, and
+// their timers end, in queue order, so only the head of each queue is examined.
+type lane struct {
+	scope  *Scope
+	key    string
+	tables []api.TableID
+	// grantThreshold is how long waiting for the safe index may delay a step before it gets a table grant.
+	grantThreshold time.Duration
+	steps          []laneStep
+	// lastIndex is the index of the newest write, and stepInForce the step of the last one examined.
+	lastIndex   uint64
+	stepInForce int
+	usedAt      host.Time
+
+	// waiting holds writes whose step in force is not met. Its first metCount have met some step.
+	waiting  deque.Deque[*Transaction]
+	metCount int
+	// blocked holds writes that wait only for their dependencies.
+	blocked deque.Deque[*Transaction]
+	// awaits holds duplicates and AWAIT requests, whose indexes are in no order.
+	awaits []*Transaction
+}
+
+type laneStep struct {
+	// The step is met up to metIndex, and can be acknowledged up to visibleIndex <= metIndex.
+	metIndex, visibleIndex uint64
+	// delayedIndex has satisfied the rule since delayedAt. It is replaced once it is safe.
+	delayedIndex uint64
+	delayedAt    host.Time
+}
+
+func (l *lane) isEmpty() bool { return l.waiting.Len()+l.blocked.Len()+len(l.awaits) == 0 }
+
+// updateSteps recomputes how far each step is met, and returns the highest such index.
+func (l *lane) updateSteps(now host.Time, t *Tracker) (metIndex uint64) {
+	safeIndex := t.grants.SafeIndex
+	for i := range l.steps {
+		state, definition := &l.steps[i], &l.scope.steps[i]
+		ruleIndex := definition.Rule.FindIndex(t.durable, ^api.NodeSet(0))
+		state.metIndex = min(ruleIndex, safeIndex)
+		if definition.isWeak && len(l.tables) > 0 {
+			if eligible := t.grants.findEligible(definition.fingerprint, l.tables); eligible != 0 {
+				state.metIndex = max(state.metIndex, definition.Rule.FindIndex(t.durable, eligible))
+			}
+			if state.delayedIndex <= safeIndex || i > l.stepInForce {
+				state.delayedIndex, state.delayedAt = min(ruleIndex, l.lastIndex), now
+			}
+			isDelayed := state.delayedIndex > safeIndex && now-state.delayedAt > l.grantThreshold
+			if i <= l.stepInForce && (isDelayed || l.grantThreshold == 0 && l.waiting.Len() > 0) {
+				t.grants.request(now, definition, l.tables)
+			}
+		}
+		state.visibleIndex = min(state.metIndex, definition.Rule.FindVisibleIndex(t.applied))
+		metIndex = max(metIndex, state.metIndex)
+	}
+	return metIndex
+}
+
+// findMetStep returns the earliest step that index can be acknowledged under, or the number of steps.
+func (l *lane) findMetStep(index uint64) int {
+	for i := range l.steps {
+		if index <= l.steps[i].visibleIndex {
+			return i
+		}
+	}
+	return len(l.steps)
+}

@@ -1,0 +1,125 @@
+package commit
+
+import (
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/monitor"
+	"github.com/tervola/quorate/internal/scope"
+)
+
+// Scope is a compiled scope with its state on the write leader. A transaction keeps the Scope that it was
+// admitted with, even if the definition or the membership changes.
+type Scope struct {
+	Name    string
+	Monitor *monitor.ScopeState
+	// OperatorStep is the step that an operator has brought into force.
+	OperatorStep int
+	// WeakRules is the immutable value of entry.Entry.WeakRules for this scope's transactions.
+	WeakRules []uint64
+
+	steps []step
+	lanes map[string]*lane
+	// forcedStep has been in force for every transaction since forcedAt. forcedReason outlasts it.
+	forcedStep   int
+	forcedAt     host.Time
+	forcedReason api.Reason
+}
+
+type step struct {
+	scope.Step
+	fingerprint uint64
+	// isWeak is set if the rule does not imply the base rule.
+	isWeak bool
+	// startOffset is the sum of the earlier steps' timeouts.
+	startOffset   time.Duration
+	receiptCounts [api.ReasonOperator + 1]uint64
+}
+
+// NewScope prepares compiled for a cluster whose base grant has baseRule.
+func NewScope(name string, compiled *scope.Scope, baseRule scope.Rule, state *monitor.ScopeState) *Scope {
+	s := &Scope{Name: name, Monitor: state, lanes: map[string]*lane{}}
+	var offset time.Duration
+	for _, definition := range compiled.Steps {
+		next := step{Step: definition, fingerprint: definition.Rule.Fingerprint(), isWeak: !definition.Rule.Implies(baseRule), startOffset: offset}
+		if next.isWeak {
+			s.WeakRules = append(s.WeakRules, next.fingerprint)
+		}
+		s.steps = append(s.steps, next)
+		offset += definition.Timeout
+	}
+	return s
+}
+
+// FindStepBelow returns the text of the first step that does not imply minimum, or "".
+func (s *Scope) FindStepBelow(minimum scope.Rule) string {
+	for i := range s.steps {
+		if !s.steps[i].Rule.Implies(minimum) {
+			return s.steps[i].Rule.Text
+		}
+	}
+	return ""
+}
+
+// GetFloor returns the text of the last step's rule.
+func (s *Scope) GetFloor() string { return s.steps[len(s.steps)-1].Rule.Text }
+
+func (s *Scope) updateForcedStep(now host.Time) {
+	forced, reason := s.Monitor.Step, api.ReasonMonitor
+	if s.OperatorStep >= forced {
+		forced, reason = min(s.OperatorStep, len(s.steps)-1), api.ReasonOperator
+	}
+	if forced != s.forcedStep {
+		s.forcedStep, s.forcedAt = forced, now
+	}
+	if forced > 0 {
+		s.forcedReason = reason
+	}
+}
+
+// findStepInForce returns t's step at now, and when that step's timer ends.
+func (s *Scope) findStepInForce(now host.Time, t *Transaction) (current int, deadline host.Time) {
+	deadline = t.admittedAt
+	for current = int(t.admittedStep); ; current++ {
+		start := deadline
+		deadline += s.steps[current].Timeout
+		if s.forcedStep > current {
+			deadline = min(deadline, max(start, s.forcedAt))
+		}
+		if now < deadline || current == len(s.steps)-1 {
+			return current, deadline
+		}
+	}
+}
+
+func (s *Scope) findReason(now host.Time, t *Transaction) api.Reason {
+	switch {
+	case t.metStep == 0:
+		return api.ReasonNone
+	case s.forcedReason == api.ReasonNone || t.admittedStep < t.metStep && now-t.admittedAt >= s.steps[t.metStep].startOffset:
+		return api.ReasonTimeout
+	default:
+		return s.forcedReason
+	}
+}
+
+// GetStatus describes the scope.
+func (s *Scope) GetStatus(now host.Time) api.ScopeStatus {
+	s.updateForcedStep(now)
+	status := api.ScopeStatus{
+		Name: s.Name, Degraded: s.forcedStep > 0, Rule: s.steps[s.forcedStep].Rule.Text,
+		Reason: api.ReasonNone.String(), TransitionCount: s.Monitor.TransitionCount,
+	}
+	if status.Degraded {
+		status.Reason = s.forcedReason.String()
+	}
+	for i := range s.steps {
+		for reason, count := range s.steps[i].receiptCounts {
+			if count > 0 {
+				status.Commits = append(status.Commits, api.CommitCount{Rule: s.steps[i].Rule.Text, Reason: api.Reason(reason).String(), Count: count})
+			}
+		}
+	}
+	return status
+}

@@ -1,0 +1,198 @@
+package commit
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/gammazero/deque"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/host"
+)
+
+const laneIdleTimeout = time.Second
+
+// Tracker resolves the transactions of one epoch. The leader calls it only while it holds the lease.
+type Tracker struct {
+	// WaitingCount is the number of requests that have not been answered.
+	WaitingCount int
+	// Nodes is the set of data nodes.
+	Nodes api.NodeSet
+
+	host             host.Host
+	grants           *Grants
+	durable, applied *api.NodeIndexes
+	// logAbort appends an abort record for indexes and returns the record's index.
+	logAbort func(indexes []uint64) uint64
+
+	lanes []*lane
+	// unresolved holds writes in index order. The first has neither committed nor a committed abort record.
+	unresolved deque.Deque[*Transaction]
+	aborts     []*abortRecord
+	// atRisk holds the indexes acknowledged under ASYNC above the safe index.
+	atRisk deque.Deque[uint64]
+
+	// The remaining fields are scratch state of one Advance.
+	now, deadline  host.Time
+	ready, expired []*Transaction
+}
+
+// NewTracker returns a Tracker that reads the nodes' progress from durable and applied.
+func NewTracker(h host.Host, grants *Grants, durable, applied *api.NodeIndexes, logAbort func([]uint64) uint64) *Tracker {
+	return &Tracker{host: h, grants: grants, durable: durable, applied: applied, logAbort: logAbort}
+}
+
+func (t *Tracker) admit(now host.Time, transaction *Transaction, s *Scope, tables []api.TableID) *lane {
+	key := make([]byte, 0, 32)
+	for _, table := range tables {
+		key = binary.LittleEndian.AppendUint32(key, uint32(table))
+	}
+	l := s.lanes[string(key)]
+	if l == nil {
+		l = &lane{scope: s, key: string(key), tables: slices.Clone(tables), steps: make([]laneStep, len(s.steps))}
+		s.lanes[l.key] = l
+		t.lanes = append(t.lanes, l)
+	}
+	s.updateForcedStep(now)
+	l.usedAt = now
+	transaction.lane, transaction.admittedAt, transaction.admittedStep = l, now, uint8(s.forcedStep)
+	t.WaitingCount++
+	return l
+}
+
+// AddWrite tracks a logged write to tables (ascending). Its dependencies are Pending.
+func (t *Tracker) AddWrite(now host.Time, write *Transaction, s *Scope, tables []api.TableID, grantThreshold time.Duration, dependencies []*Transaction) {
+	l := t.admit(now, write, s, tables)
+	if l.waiting.Len() == 0 {
+		l.stepInForce = s.forcedStep
+	}
+	l.lastIndex, l.grantThreshold = write.Index, grantThreshold
+	l.waiting.PushBack(write)
+	write.isWrite = true
+	write.dependOn(dependencies)
+	t.unresolved.PushBack(write)
+}
+
+// AddAwait sends a receipt once await.Index meets s, and otherwise UNKNOWN. original is the write at that
+// index, which has not aborted, or nil if it is no longer in memory.
+func (t *Tracker) AddAwait(now host.Time, await *Transaction, s *Scope, original *Transaction) {
+	var tables []api.TableID
+	if original != nil {
+		await.Fenced = original.Fenced
+		if original.State == Pending {
+			await.dependOn([]*Transaction{original})
+		}
+		// A merge takes an entry only for a grant of one of the entry's own steps.
+		if slices.Equal(s.WeakRules, original.lane.scope.WeakRules) {
+			tables = original.lane.tables
+		}
+	}
+	l := t.admit(now, await, s, tables)
+	l.awaits = append(l.awaits, await)
+}
+
+// AddRead sends response once dependencies, which are Pending, have committed.
+func (t *Tracker) AddRead(caller Caller, response *api.Response, dependencies []*Transaction) {
+	response.Tag, response.Kind = caller.Tag, caller.Kind
+	if len(dependencies) == 0 {
+		*caller.Respond() = *response
+		return
+	}
+	t.WaitingCount++
+	read := &Transaction{Caller: caller, isMet: true, response: new(*response)}
+	read.dependOn(dependencies)
+}
+
+// GetCommitIndex returns the highest index up to which every entry is resolved and safe, or 0.
+func (t *Tracker) GetCommitIndex() uint64 {
+	for t.unresolved.Len() > 0 {
+		write := t.unresolved.Front()
+		if write.State == Pending || write.State == Aborted && write.AbortRecord.State == Pending {
+			return min(t.grants.SafeIndex, write.Index-1)
+		}
+		t.unresolved.PopFront()
+	}
+	return t.grants.SafeIndex
+}
+
+// GetAtRiskCount returns the number of writes acknowledged under ASYNC that are not yet safe.
+func (t *Tracker) GetAtRiskCount() int { return t.atRisk.Len() }
+
+// Advance commits, acknowledges and aborts what is due, and returns when the next timer ends.
+func (t *Tracker) Advance(now host.Time) (deadline host.Time) {
+	t.now, t.deadline = now, math.MaxInt64
+	for _, l := range t.lanes {
+		l.scope.updateForcedStep(now)
+		t.markMet(l, l.updateSteps(now, t))
+	}
+	t.resolveAborts()
+	t.commitReady()
+	t.lanes = slices.DeleteFunc(t.lanes, func(l *lane) bool {
+		t.acknowledgeDue(l)
+		isIdle := l.isEmpty() && now-l.usedAt > laneIdleTimeout
+		if isIdle {
+			delete(l.scope.lanes, l.key)
+		}
+		return isIdle
+	})
+	t.abortExpired()
+	for t.atRisk.Len() > 0 && t.atRisk.Front() <= t.grants.SafeIndex {
+		t.atRisk.PopFront()
+	}
+	return t.deadline
+}
+
+func (t *Tracker) markMet(l *lane, metIndex uint64) {
+	for ; l.metCount < l.waiting.Len() && l.waiting.At(l.metCount).Index <= metIndex; l.metCount++ {
+		t.setMet(l.waiting.At(l.metCount))
+	}
+	for _, await := range l.awaits {
+		if !await.isMet && await.Index <= metIndex {
+			t.setMet(await)
+		}
+	}
+}
+
+func (t *Tracker) setMet(transaction *Transaction) {
+	transaction.isMet = true
+	t.queueIfReady(transaction)
+}
+
+func (t *Tracker) queueIfReady(transaction *Transaction) {
+	if transaction.isMet && transaction.blockerCount == 0 && transaction.State == Pending {
+		t.ready = append(t.ready, transaction)
+	}
+}
+
+// commitReady commits the ready transactions and, transitively, the dependents that they unblock.
+func (t *Tracker) commitReady() {
+	for i := 0; i < len(t.ready); i++ {
+		transaction := t.ready[i]
+		transaction.State = Committed
+		for _, dependent := range transaction.dependents {
+			dependent.blockerCount--
+			t.queueIfReady(dependent)
+		}
+		transaction.dependents = nil
+		switch {
+		case transaction.isAnswered:
+		case transaction.response != nil:
+			*t.answer(transaction) = *transaction.response
+		case transaction.isDue:
+			if step := transaction.lane.findMetStep(transaction.Index); step <= int(transaction.metStep) {
+				t.recordMetStep(transaction, step)
+			}
+			t.sendReceipt(transaction)
+		}
+	}
+	clear(t.ready)
+	t.ready = t.ready[:0]
+}
+
+func (t *Tracker) answer(transaction *Transaction) *api.Response {
+	transaction.isAnswered = true
+	t.WaitingCount--
+	return transaction.Caller.Respond()
+}

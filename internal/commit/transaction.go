@@ -1,0 +1,79 @@
+// Package commit decides, on the write leader, when each transaction commits, which rule its receipt names
+// and when it aborts.
+package commit
+
+import (
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/host"
+)
+
+// Client receives responses.
+type Client interface {
+	// AddResponse returns a zero response, for the caller to fill at once.
+	AddResponse() *api.Response
+}
+
+// Caller is the destination of one request's response.
+type Caller struct {
+	Client Client
+	Tag    uint64
+	Kind   api.RequestKind
+}
+
+// Respond returns the request's response, for the caller to fill at once.
+func (c Caller) Respond() *api.Response {
+	response := c.Client.AddResponse()
+	response.Tag, response.Kind = c.Tag, c.Kind
+	return response
+}
+
+// State is the outcome of a Transaction. Committed and Aborted are final.
+type State uint8
+
+// Transaction states.
+const (
+	Pending State = iota
+	Committed
+	Aborted
+)
+
+// Transaction is a node of the dependency graph: a write, an abort record, or a request that logs nothing
+// and waits for others.
+type Transaction struct {
+	Caller Caller
+	// Index is the log index at which rules are evaluated.
+	Index uint64
+	// Version and Results go into the receipt. Version.Index differs from Index for a merged write.
+	Version api.Position
+	Results []int64
+	// Leader is the node that accepted the write.
+	Leader api.NodeID
+	// Fenced is set if an earlier attempt may be in an orphan log, so that an abort proves nothing.
+	Fenced bool
+	State  State
+
+	isWrite bool
+	// isMet is set once any step has been met. The transaction commits when blockerCount is also 0.
+	isMet bool
+	// isDue is set once the step in force has been met; metStep and confirmedBy then describe that moment.
+	isDue                 bool
+	isAnswered            bool
+	admittedStep, metStep uint8
+	blockerCount          int32
+	confirmedBy           api.NodeSet
+	admittedAt            host.Time
+	lane                  *lane
+	dependents            []*Transaction
+	// AbortRecord is set with State Aborted. Whatever relies on the abort must depend on it.
+	AbortRecord *Transaction
+	// response is the prepared answer of a read or a failed condition.
+	response *api.Response
+}
+
+// dependOn makes t wait for dependencies, which are all Pending.
+func (t *Transaction) dependOn(dependencies []*Transaction) {
+	t.blockerCount = int32(len(dependencies))
+	for _, dependency := range dependencies {
+		dependency.dependents = append(dependency.dependents, t)
+	}
+}

@@ -1,0 +1,207 @@
+package control
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/scope"
+)
+
+// findElement returns a pointer to the first matching element, or nil.
+func findElement[T any](elements []T, matches func(*T) bool) *T {
+	for i := range elements {
+		if matches(&elements[i]) {
+			return &elements[i]
+		}
+	}
+	return nil
+}
+
+func selectMembers(members []Member, matches func(*Member) bool) (nodes api.NodeSet) {
+	for i := range members {
+		if matches(&members[i]) {
+			nodes = nodes.With(members[i].ID)
+		}
+	}
+	return nodes
+}
+
+// containsMajority reports whether nodes includes more than half of members.
+func containsMajority(nodes, members api.NodeSet) bool {
+	return 2*(nodes&members).Count() > members.Count()
+}
+
+// Roster is the part of State that a node needs to reach its peers. It is immutable.
+type Roster struct {
+	ClusterID string
+	// Version is the State.RosterVersion of Members.
+	Version uint64
+	Members []Member
+}
+
+// GetMember returns the member in slot node, or nil.
+func (r Roster) GetMember(node api.NodeID) *Member {
+	return findElement(r.Members, func(m *Member) bool { return m.ID == node })
+}
+
+// FindMember returns the member called name, or nil.
+func (r Roster) FindMember(name string) *Member {
+	return findElement(r.Members, func(m *Member) bool { return m.Name == name })
+}
+
+// GetQuorumMembers returns the members whose majority grants a lease, seals an epoch or checks a disk.
+func (r Roster) GetQuorumMembers() api.NodeSet {
+	return selectMembers(r.Members, func(m *Member) bool { return !m.Joining })
+}
+
+// GetRoster returns the cluster's identity and members.
+func (s *State) GetRoster() Roster { return Roster{s.ClusterID, s.RosterVersion, s.Members} }
+
+// GetMember returns the member in slot node, or nil.
+func (s *State) GetMember(node api.NodeID) *Member { return s.GetRoster().GetMember(node) }
+
+// FindMember returns the member called name, or nil.
+func (s *State) FindMember(name string) *Member { return s.GetRoster().FindMember(name) }
+
+// GetTable returns the table with that ID, or nil.
+func (s *State) GetTable(id api.TableID) *Table {
+	return findElement(s.Tables, func(t *Table) bool { return t.ID == id })
+}
+
+// FindTable returns the table called name, or nil.
+func (s *State) FindTable(name string) *Table {
+	return findElement(s.Tables, func(t *Table) bool { return t.Name == name })
+}
+
+// FindScope returns the catalog scope called name, in any letter case, or nil.
+func (s *State) FindScope(name string) *NamedScope {
+	return findElement(s.Scopes, func(n *NamedScope) bool { return strings.EqualFold(n.Name, name) })
+}
+
+// FindUser returns the user called name, or nil.
+func (s *State) FindUser(name string) *User {
+	return findElement(s.Users, func(u *User) bool { return u.Name == name })
+}
+
+// FormatNodes returns the names of nodes, such as "a1,a2". A slot without a member appears as "#7".
+func (s *State) FormatNodes(nodes api.NodeSet) string {
+	names := make([]string, 0, api.MaxMembers)
+	for node := range nodes.All() {
+		if member := s.GetMember(node); member != nil {
+			names = append(names, member.Name)
+		} else {
+			names = append(names, fmt.Sprintf("#%d", node))
+		}
+	}
+	return strings.Join(names, ",")
+}
+
+// GetTopology returns the nodes that rules range over: the data members that are neither Adding nor Leaving.
+func (s *State) GetTopology() scope.Topology {
+	topology := scope.Topology{Leader: s.Leader}
+	for i := range s.Members {
+		member := &s.Members[i]
+		if member.Witness || member.Adding || member.Leaving {
+			continue
+		}
+		index := slices.IndexFunc(topology.Groups, func(g scope.Group) bool { return g.Name == member.Group })
+		if index < 0 {
+			index = len(topology.Groups)
+			topology.Groups = append(topology.Groups, scope.Group{Name: member.Group})
+		}
+		topology.Groups[index].Nodes = topology.Groups[index].Nodes.With(member.ID)
+	}
+	return topology
+}
+
+// GetReplicas returns all data members.
+func (s *State) GetReplicas() api.NodeSet {
+	return selectMembers(s.Members, func(m *Member) bool { return !m.Witness })
+}
+
+// GetCaughtUpReplicas returns the data members that count toward rules and coverage.
+func (s *State) GetCaughtUpReplicas() api.NodeSet {
+	return selectMembers(s.Members, func(m *Member) bool { return !m.Witness && m.CaughtUp })
+}
+
+// IsLogGrant reports whether the grant applies to the whole log instead of listed tables.
+func (g *Grant) IsLogGrant() bool { return len(g.Tables) == 0 }
+
+// IsCoveredBy reports whether every write that met the grant is on one of the accounted nodes.
+func (g *Grant) IsCoveredBy(accounted api.NodeSet) bool {
+	return !g.Rule.IsMetBy(g.Eligible &^ accounted)
+}
+
+// GetEligible returns the nodes that may hold acknowledged writes behind the fence.
+func (f *Fence) GetEligible() (nodes api.NodeSet) {
+	for i := range f.Grants {
+		nodes |= f.Grants[i].Eligible
+	}
+	return nodes
+}
+
+// ResolveFence evaluates fence, given the current incarnations that have reported their orphan log to
+// the current leader. If every grant is covered or abandoned, it returns the tables of the abandoned
+// ones in ascending order. Otherwise it returns the nodes whose report or DeclareLost is awaited.
+func (s *State) ResolveFence(fence *Fence, reported api.NodeSet) (resolved bool, lostTables []api.TableID, awaited api.NodeSet) {
+	// The caller's copy of the fence may predate an incarnation change.
+	if current := s.FindFence(fence.Epoch); current != nil {
+		fence = current
+	}
+	accounted := reported &^ fence.Replaced
+	for i := range fence.Grants {
+		grant := &fence.Grants[i]
+		if grant.IsCoveredBy(accounted) {
+			continue
+		}
+		missing := grant.Eligible &^ accounted &^ fence.Lost
+		if grant.Rule.Async {
+			missing &^= fence.Replaced
+		}
+		awaited |= missing
+		lostTables = append(lostTables, grant.Tables...)
+	}
+	if awaited != 0 {
+		return false, nil, awaited
+	}
+	slices.Sort(lostTables)
+	return true, slices.Compact(lostTables), 0
+}
+
+// Contains reports whether position lies in the history. The zero position, an empty log's, always does.
+func (h History) Contains(position api.Position) bool {
+	for i := len(h) - 1; i >= 0; i-- {
+		if h[i].FirstIndex <= position.Index {
+			return h[i].Epoch == position.Epoch
+		}
+	}
+	return position == api.Position{}
+}
+
+// FindEnd returns the last index of epoch, which is math.MaxUint64 for the last epoch. If the history
+// lacks epoch, ok is false.
+func (h History) FindEnd(epoch uint64) (lastIndex uint64, ok bool) {
+	lastIndex = math.MaxUint64
+	for i := len(h) - 1; i >= 0; i-- {
+		if h[i].Epoch == epoch {
+			return lastIndex, true
+		}
+		lastIndex = h[i].FirstIndex - 1
+	}
+	return 0, false
+}
+
+// FindFence returns epoch's fence, or nil.
+func (s *State) FindFence(epoch uint64) *Fence {
+	return findElement(s.Fences, func(fence *Fence) bool { return fence.Epoch == epoch })
+}
+
+// IsFenced reports whether any fence lists table.
+func (s *State) IsFenced(table api.TableID) bool {
+	return slices.ContainsFunc(s.Fences, func(fence Fence) bool {
+		return slices.ContainsFunc(fence.Grants, func(grant Grant) bool { return slices.Contains(grant.Tables, table) })
+	})
+}

@@ -1,0 +1,124 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/gammazero/deque"
+
+	"github.com/tervola/quorate/internal/entry"
+	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/monitor"
+	"github.com/tervola/quorate/internal/replication"
+)
+
+const (
+	// probeInterval is how often an idle leader appends an entry, which keeps the monitor's figures current.
+	probeInterval = 100 * time.Millisecond
+	// publishDelay is how long a new commit index waits for a frame to carry it before it gets its own.
+	publishDelay = time.Millisecond
+	// maxInlineEncodeBytes is the size below which encoding costs less than handing it to a worker.
+	maxInlineEncodeBytes = 4 << 10
+)
+
+// batcher assigns indexes to the leader's entries and turns them into frames.
+type batcher struct {
+	host    host.Host
+	log     *replication.Log
+	monitor *monitor.Monitor
+	options *Options
+	epoch   uint64
+	// entries are the unframed entries that end at lastIndex.
+	entries    []*entry.Entry
+	entryBytes int
+	aborted    []uint64
+	lastIndex  uint64
+	// effectiveIndex is the last entry that is not a no-op. Replicas can apply it once a frame has carried a
+	// commit index of at least publishIndex, the end of its frame.
+	effectiveIndex, publishIndex uint64
+	commitIndex, publishedIndex  uint64
+	framedAt                     host.Time
+	// encoding holds, in index order, the frames that are not yet appended. Data is nil until encoded.
+	encoding deque.Deque[*entry.Frame]
+	// unreplicated sums the entries above the safe index.
+	unreplicated replication.ByteWindow
+	isClosed     bool
+}
+
+// Append implements txn.Appender.
+func (b *batcher) Append(logEntry *entry.Entry) uint64 {
+	b.lastIndex++
+	b.entries = append(b.entries, logEntry)
+	if logEntry.Kind != entry.KindNoop {
+		b.effectiveIndex = b.lastIndex
+	}
+	if b.entryBytes += logEntry.EstimateSize(); b.entryBytes >= b.options.MaxBatchBytes {
+		b.cutFrame(b.host.Now())
+	}
+	return b.lastIndex
+}
+
+// GetLastIndex implements txn.Appender.
+func (b *batcher) GetLastIndex() uint64 { return b.lastIndex }
+
+var noopEntry = &entry.Entry{Kind: entry.KindNoop}
+
+func (b *batcher) appendAbort(indexes []uint64) uint64 {
+	b.aborted = append(b.aborted, indexes...)
+	return b.Append(noopEntry)
+}
+
+// advance frames the pending entries when the batch interval has passed. If there are none and mayAppend is
+// set, it appends a no-op when the commit index must be published or a probe is due.
+func (b *batcher) advance(now host.Time, mayAppend bool) (deadline host.Time) {
+	switch {
+	case len(b.entries) > 0:
+		deadline = b.framedAt + b.options.BatchInterval
+	case !mayAppend:
+		return now + probeInterval
+	case b.publishedIndex < min(b.commitIndex, b.publishIndex):
+		deadline = b.framedAt + publishDelay
+	default:
+		deadline = b.framedAt + probeInterval
+	}
+	if now < deadline {
+		return deadline
+	}
+	if len(b.entries) == 0 {
+		b.lastIndex++
+		b.entries = append(b.entries, noopEntry)
+	}
+	b.cutFrame(now)
+	return now + probeInterval
+}
+
+func (b *batcher) cutFrame(now host.Time) {
+	entries, size, compression := b.entries, b.entryBytes, b.options.Compression
+	header := entry.Header{
+		Epoch: b.epoch, FirstIndex: b.lastIndex + 1 - uint64(len(entries)), CommitIndex: b.commitIndex,
+		UnixMillis: b.host.WallTime().UnixMilli(), Aborted: b.aborted,
+	}
+	if b.effectiveIndex >= header.FirstIndex {
+		b.publishIndex = b.lastIndex
+	}
+	b.entries, b.entryBytes, b.aborted = make([]*entry.Entry, 0, len(entries)+len(entries)/2), 0, nil
+	b.framedAt, b.publishedIndex = now, b.commitIndex
+	b.unreplicated.Add(b.lastIndex, size)
+	b.monitor.ObserveAppend(now, b.lastIndex, size)
+
+	slot := new(entry.Frame)
+	b.encoding.PushBack(slot)
+	var frame entry.Frame
+	encode := func() { frame = entry.EncodeFrame(header, entries, compression) }
+	appendEncoded := func() {
+		*slot = frame
+		for !b.isClosed && b.encoding.Len() > 0 && b.encoding.Front().Data != nil {
+			b.log.Append(*b.encoding.PopFront())
+		}
+	}
+	if size > maxInlineEncodeBytes {
+		b.host.Run(host.QueueRead, encode, appendEncoded)
+		return
+	}
+	encode()
+	appendEncoded()
+}

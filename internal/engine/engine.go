@@ -1,0 +1,192 @@
+// Package engine is a data node's data plane: a deterministic state machine that follows the control
+// plane's view, and acts as the write leader or as a replica.
+package engine
+
+import (
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/merge"
+	"github.com/tervola/quorate/internal/rebuild"
+	"github.com/tervola/quorate/internal/replication"
+	"github.com/tervola/quorate/internal/storage"
+)
+
+const (
+	// sealWriteTimeout is how long a seal report waits for frames that are still being written.
+	sealWriteTimeout = 20 * time.Millisecond
+	// unfitDuration is how long a node avoids leading after its disk has stalled.
+	unfitDuration = 30 * time.Second
+)
+
+// Config holds an Engine's dependencies.
+type Config struct {
+	Host    host.Host
+	Link    control.Link
+	Log     storage.Log
+	Store   storage.Store
+	Options Options
+}
+
+// Engine implements host.Machine.
+type Engine struct {
+	config    Config
+	host      host.Host
+	log       *replication.Log
+	transfer  *rebuild.Transfer
+	freshness replication.Freshness
+	// view.State is nil until the disk check has passed.
+	view   control.View
+	report control.LogReport
+
+	// The role exists only while the log is reconciled with the history of view's elected leader.
+	role
+	// ledEpoch is the last epoch that this process began to lead. It never leads that epoch again.
+	ledEpoch       uint64
+	localReads     []localRead
+	isDiskFull     bool
+	isShuttingDown bool
+	unfitUntil     host.Time
+}
+
+// role holds the state machines of one epoch. At most one of leader and follower is set.
+type role struct {
+	sender   *replication.Sender
+	reporter *merge.Reporter
+	leader   *leader
+	follower *replication.Follower
+}
+
+// New recovers an Engine from config's log and store. It blocks.
+func New(config Config) (*Engine, error) {
+	log, err := replication.OpenLog(config.Host, config.Log, config.Store, config.Options.Replication)
+	if err != nil {
+		return nil, err
+	}
+	return &Engine{config: config, host: config.Host, log: log, transfer: rebuild.New(config.Host, config.Store, config.Options.Rebuild)}, nil
+}
+
+// GetDurableIndex returns the last index that the node's files hold.
+func (e *Engine) GetDurableIndex() uint64 { return e.log.Durable.Index }
+
+// SetDiskFull tells the engine whether free space is below the node's reserve.
+func (e *Engine) SetDiskFull(isFull bool) { e.isDiskFull = isFull }
+
+// BeginShutdown makes the node hand over its leadership, and avoid new leadership.
+func (e *Engine) BeginShutdown() { e.isShuttingDown = true }
+
+// SetView follows the control plane.
+func (e *Engine) SetView(view control.View) {
+	previous := e.view.State
+	e.view = view
+	switch {
+	case previous == nil || previous.Version == view.State.Version:
+	case previous.Epoch != view.State.Epoch:
+		e.endRole()
+	case e.leader != nil:
+		e.leader.setState(e.host.Now(), view.State)
+	}
+	e.updateRole(e.host.Now())
+}
+
+func (e *Engine) updateRole(now host.Time) {
+	view := &e.view
+	if !e.log.Reconcile(now, view) {
+		e.endRole()
+		return
+	}
+	if e.sender != nil {
+		return
+	}
+	isElected := view.State.Leader == view.Self
+	if isElected && e.log.IsRebuilding() {
+		e.transfer.Cancel()
+		return
+	}
+	e.sender, e.reporter = replication.NewSender(e.log, view.State.Epoch, view.Self), merge.NewReporter(e.host, e.config.Log, view)
+	if !isElected {
+		e.follower = replication.NewFollower(now, e.log, e.transfer, &e.freshness, view)
+	} else if view.State.LeaderRun == view.Run && e.ledEpoch < view.State.Epoch {
+		e.ledEpoch = view.State.Epoch
+		e.startLeading(now)
+	}
+}
+
+func (e *Engine) endRole() {
+	if e.sender == nil {
+		return
+	}
+	if e.leader != nil {
+		e.leader.close()
+	}
+	e.sender.Close()
+	e.freshness.EndEpoch()
+	e.role = role{}
+}
+
+// Advance implements host.Machine.
+func (e *Engine) Advance() (deadline host.Time) {
+	now := e.host.Now()
+	if e.view.State == nil {
+		return now + time.Second
+	}
+	e.updateRole(now)
+	if e.log.GetWriteDuration(now) > e.config.Options.StalledDiskTimeout {
+		e.unfitUntil = now + unfitDuration
+		if e.leader != nil {
+			e.resign("stalled_disk", api.NoNode)
+		}
+	}
+	deadline = now + time.Second
+	if e.leader != nil {
+		deadline = e.leader.advance(now)
+	}
+	// Sending first lets the replicas' writes overlap the local one.
+	if e.sender != nil {
+		e.sender.Advance(now)
+		if len(e.view.State.Fences) > 0 {
+			e.reporter.Report(now, e.log.Orphans)
+		}
+	}
+	deadline = min(deadline, e.log.Advance(now))
+	if e.follower != nil {
+		deadline = min(deadline, e.follower.Advance(now))
+	}
+	e.transfer.Advance()
+	e.freshness.Advance(e.log.Applied.Index)
+	e.trimLog(now)
+	return min(deadline, e.advanceLocalReads(now), e.publishReport(now))
+}
+
+func (e *Engine) trimLog(now host.Time) {
+	if e.sender != nil && e.log.IsTrimDue(now) {
+		e.log.Trim(now, replication.TrimLimits{
+			CatchUpIndex: e.sender.GetCatchUpIndex(), CheckpointIndex: e.transfer.GetPinnedIndex(), DiskFull: e.lacksDiskSpace(),
+		})
+	}
+}
+
+func (e *Engine) lacksDiskSpace() bool { return e.isDiskFull || e.log.IsDiskFull() }
+
+// publishReport tells the control plane about the log. The node stopped confirming earlier epochs when it
+// ended their role, so the durable position that it reports covers every confirmation that it has sent.
+func (e *Engine) publishReport(now host.Time) (deadline host.Time) {
+	deadline = now + time.Second
+	report := e.report
+	e.log.FillReport(&report)
+	report.Unfit = e.isShuttingDown || e.lacksDiskSpace() || e.log.IsRebuilding() || now < e.unfitUntil
+	if report.SealEpoch < e.view.SealEpoch {
+		if writeDuration := e.log.GetWriteDuration(now); e.log.Durable != e.log.Last && writeDuration < sealWriteTimeout && !e.log.IsDiskFull() {
+			deadline = now + sealWriteTimeout - writeDuration
+		} else {
+			report.SealEpoch, report.SealedPosition = e.view.SealEpoch, e.log.FindHistoryEnd(e.view.State.History)
+		}
+	}
+	if report != e.report {
+		e.report = report
+		e.config.Link.ReportLog(report)
+	}
+	return deadline
+}

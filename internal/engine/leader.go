@@ -1,0 +1,181 @@
+package engine
+
+import (
+	"math"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/commit"
+	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/merge"
+	"github.com/tervola/quorate/internal/monitor"
+	"github.com/tervola/quorate/internal/replication"
+	"github.com/tervola/quorate/internal/txn"
+)
+
+const (
+	// busyTickInterval paces the monitor and the grants while any request is waiting.
+	busyTickInterval = 2 * time.Millisecond
+	// leaseLossTimeout is how long a leader waits for its lease before it resigns, which releases the
+	// gateways that are waiting for it.
+	leaseLossTimeout = 3 * time.Second
+)
+
+var (
+	errDiskFull     = api.Errorf(api.CodeRefused, "disk full: the leader has no free space for new writes")
+	errUnreplicated = api.Errorf(api.CodeRefused, "overload: the log that a majority has not confirmed exceeds max_unreplicated_bytes")
+)
+
+// leader is the write leader of one epoch. A request passes from streams through sequencer and batcher to
+// the log; confirmations pass from progress through grants and tracker back to streams.
+type leader struct {
+	engine    *Engine
+	streams   streamSet
+	sequencer *txn.Sequencer
+	expirer   *txn.Expirer
+	batcher   *batcher
+	progress  *replication.Progress
+	monitor   *monitor.Monitor
+	grants    *commit.Grants
+	tracker   *commit.Tracker
+	merger    *merge.Merger
+
+	startIndex uint64
+	// isServing is set once the epoch has started and every inherited entry is applied.
+	isServing   bool
+	leaseHeldAt host.Time
+	markAt      host.Time
+	handover    *handover
+	events      []api.ScopeEvent
+}
+
+func (e *Engine) startLeading(now host.Time) {
+	state, config, last := e.view.State, &e.config, e.log.Last.Index
+	if fork := state.History[len(state.History)-1].FirstIndex - 1; last != fork {
+		e.resign("log_differs_from_fork", api.NoNode)
+		return
+	}
+	l := &leader{engine: e, startIndex: last + 1, leaseHeldAt: now}
+	l.monitor = monitor.New(config.Options.Monitor, now, state.GetReplicas())
+	l.batcher = &batcher{
+		host: e.host, log: e.log, monitor: l.monitor, options: &config.Options, epoch: state.Epoch,
+		lastIndex: last, commitIndex: e.log.CommitIndex,
+	}
+	l.progress = replication.NewProgress(now, e.log, l.monitor)
+	l.grants = commit.NewGrants(e.host, config.Link, state.Epoch, l.startIndex)
+	l.tracker = commit.NewTracker(e.host, l.grants, &l.progress.Durable, &l.progress.Applied, l.batcher.appendAbort)
+	l.sequencer = txn.NewSequencer(e.host, config.Store, l.batcher, l.tracker, l.monitor, config.Options.MaxOverlayBytes)
+	l.sequencer.Administer = l.administer
+	l.expirer = txn.NewExpirer(l.sequencer)
+	l.merger = merge.NewMerger(e.host, config.Link, config.Store, l.batcher.Append)
+	l.setState(now, state)
+	e.leader = l
+	e.host.Logger().Info("elected write leader", "epoch", state.Epoch, "fork", e.log.Last)
+}
+
+func (l *leader) setState(now host.Time, state *control.State) {
+	l.tracker.Nodes = state.GetReplicas()
+	l.monitor.SetNodes(l.tracker.Nodes)
+	l.progress.SetState(now, state)
+	l.grants.SetState(state)
+	l.merger.SetState(state)
+	l.sequencer.SetState(state, l.merger.GetAwaited)
+	if !state.GetTopology().GetNodes().Contains(state.Leader) {
+		l.beginHandover(now, api.NoNode)
+	}
+}
+
+// close discards the entries that have not reached the log. Gateways resend what is unanswered.
+func (l *leader) close() { l.batcher.isClosed = true }
+
+func (l *leader) hasLease(now host.Time) bool { return now < l.engine.view.LeaseUntil }
+
+// getFreshIndex returns an index at or above every write acknowledged before now, or 0 if another leader
+// may have acknowledged later ones.
+func (l *leader) getFreshIndex(now host.Time) uint64 {
+	if !l.isServing || !l.hasLease(now) {
+		return 0
+	}
+	return l.batcher.effectiveIndex
+}
+
+func (l *leader) advance(now host.Time) (deadline host.Time) {
+	e := l.engine
+	l.observeProgress(now)
+	visibleIndex := l.sequencer.SetApplied(e.log.Applied.Index)
+	if !l.isServing && l.grants.IsEpochStarted() && e.log.Applied.Index >= l.startIndex {
+		l.isServing = true
+		e.host.Logger().Info("accepting writes", "epoch", e.view.State.Epoch)
+	}
+	deadline = math.MaxInt64
+	hasLease := l.hasLease(now)
+	if hasLease {
+		l.leaseHeldAt = now
+		if l.isServing && l.handover == nil {
+			l.sequenceRequests(now)
+			l.merger.Advance(now, visibleIndex)
+		}
+		deadline = l.tracker.Advance(now)
+	}
+	l.batcher.commitIndex = max(l.batcher.commitIndex, l.tracker.GetCommitIndex())
+	deadline = min(deadline, l.batcher.advance(now, l.handover == nil && (hasLease || !l.isServing)))
+	for _, s := range l.streams {
+		s.refuseExpired(now)
+		s.flush(e.host)
+	}
+	if l.tracker.WaitingCount > 0 || !l.isServing || l.handover != nil {
+		deadline = min(deadline, now+busyTickInterval)
+	}
+	l.resignIfDue(now)
+	return deadline
+}
+
+// observeProgress derives the safe index, the grants and the scopes' steps from the confirmations.
+func (l *leader) observeProgress(now host.Time) {
+	e := l.engine
+	l.progress.RecordLocal(now)
+	l.reviewGrants(now)
+	l.grants.UpdateSafeIndex(&l.progress.Durable)
+	l.reviewGrants(now)
+	l.batcher.unreplicated.Release(l.grants.SafeIndex)
+	for _, event := range l.monitor.Update(now) {
+		l.recordEvent(&event)
+	}
+	l.progress.RedirectRelayed(now)
+	if now >= l.markAt {
+		l.markAt = now + commit.ProposalRetryInterval
+		for _, command := range l.progress.ListCaughtUp() {
+			e.config.Link.ProposeAsLeader(control.LeaderCommand{Epoch: e.view.State.Epoch, MarkCaughtUp: &command})
+		}
+		if index := l.getFreshIndex(now); index != 0 {
+			e.freshness.Add(now, index)
+		}
+	}
+}
+
+func (l *leader) reviewGrants(now host.Time) {
+	if l.grants.IsReviewDue(now) {
+		l.grants.Review(now, l.progress.GetHealthy(now), &l.progress.Durable, l.batcher.lastIndex)
+	}
+}
+
+func (l *leader) sequenceRequests(now host.Time) {
+	e := l.engine
+	options, unreplicatedBytes := &e.config.Options, l.batcher.unreplicated.Bytes
+	l.sequencer.WriteRefusal = nil
+	spillBytes := math.MaxInt
+	switch {
+	case e.lacksDiskSpace():
+		l.sequencer.WriteRefusal = errDiskFull
+	case unreplicatedBytes > options.MaxUnreplicatedBytes:
+		l.sequencer.WriteRefusal = errUnreplicated
+	case unreplicatedBytes > options.SpillBytes:
+		spillBytes = options.SpillBytes
+	}
+	l.sequencer.AdvanceSpill(spillBytes)
+	for _, s := range l.streams {
+		s.sequence(now, l.sequencer, e.view.State.Version)
+	}
+	l.expirer.Advance(now)
+}

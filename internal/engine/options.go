@@ -1,0 +1,45 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/tervola/quorate/internal/entry"
+	"github.com/tervola/quorate/internal/monitor"
+	"github.com/tervola/quorate/internal/rebuild"
+	"github.com/tervola/quorate/internal/replication"
+)
+
+// Options tunes an Engine. Start from DefaultOptions.
+type Options struct {
+	Replication replication.Options
+	Monitor     monitor.Options
+	Rebuild     rebuild.Options
+	Compression entry.Compression
+	// BatchInterval is the minimum time between two frames, unless one reaches MaxBatchBytes first.
+	BatchInterval time.Duration
+	MaxBatchBytes int
+	// MaxOverlayBytes bounds the leader's memory for unapplied writes. Beyond it, writes are refused.
+	MaxOverlayBytes int
+	// SpillBytes of log above the safe index make the leader move committed writes from memory to disk.
+	SpillBytes int
+	// MaxUnreplicatedBytes of log above the safe index make the leader refuse writes.
+	MaxUnreplicatedBytes int
+	// StalledDiskTimeout is how long one log write may take before the leader resigns.
+	StalledDiskTimeout time.Duration
+}
+
+// DefaultOptions returns the production settings.
+func DefaultOptions() Options {
+	return Options{
+		Replication: replication.Options{
+			TailBytes: 16 << 20, WindowBytes: 8 << 20, RetainBytes: 4 << 30, ApplyInterval: 2 * time.Millisecond,
+		},
+		Compression:          entry.CompressionS2,
+		BatchInterval:        500 * time.Microsecond,
+		MaxBatchBytes:        256 << 10,
+		MaxOverlayBytes:      512 << 20,
+		SpillBytes:           64 << 20,
+		MaxUnreplicatedBytes: 8 << 30,
+		StalledDiskTimeout:   2 * time.Second,
+	}
+}

@@ -1,0 +1,80 @@
+package engine
+
+import (
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/forward"
+	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/merge"
+	"github.com/tervola/quorate/internal/replication"
+)
+
+// Receive implements host.Machine.
+func (e *Engine) Receive(from api.NodeID, channel host.Channel, payload []byte) {
+	if e.view.State == nil {
+		return
+	}
+	var err error
+	switch channel {
+	case host.ChannelReplication:
+		err = e.receiveReplication(from, payload)
+	case host.ChannelRequest:
+		err = e.receiveRequests(from, payload)
+	case host.ChannelMerge:
+		err = e.receiveMerge(from, payload)
+	default:
+		e.transfer.Receive(from, payload)
+	}
+	if err != nil {
+		e.host.CountEvent("malformed_message")
+		e.host.Logger().Warn("discarded a malformed message", "from", from, "channel", channel, "error", err)
+	}
+}
+
+func (e *Engine) hasRoleIn(epoch uint64) bool { return e.sender != nil && epoch == e.view.State.Epoch }
+
+func (e *Engine) receiveReplication(from api.NodeID, payload []byte) error {
+	message, err := replication.DecodeMessage(payload)
+	if err != nil || !e.hasRoleIn(message.Epoch) {
+		return err
+	}
+	switch now := e.host.Now(); {
+	case message.Confirm != nil:
+		e.sender.HandleConfirm(now, from, message.Session, message.Confirm)
+		if e.leader != nil {
+			e.leader.progress.HandleConfirm(now, from, message.Session, message.Confirm, e.leader.getFreshIndex(now))
+		}
+	case e.follower == nil:
+	case message.Directive != nil:
+		e.follower.HandleDirective(now, message.Session, message.Directive)
+	default:
+		e.follower.HandleAppend(now, message.Session, message.Append)
+	}
+	return nil
+}
+
+func (e *Engine) receiveRequests(from api.NodeID, payload []byte) error {
+	batch, err := forward.DecodeRequests(payload)
+	if err != nil {
+		return err
+	}
+	if e.leader == nil || batch.Epoch != e.view.State.Epoch || !e.leader.streams.accept(e.host.Now(), from, &batch, len(payload)) {
+		e.host.Send(from, host.ChannelReply, forward.EncodeReplies(&forward.ReplyBatch{Stream: batch.Stream, Reset: true}))
+	}
+	return nil
+}
+
+func (e *Engine) receiveMerge(from api.NodeID, payload []byte) error {
+	message, err := merge.DecodeMessage(payload)
+	switch {
+	case err != nil || !e.hasRoleIn(message.Epoch):
+	case message.Kind == merge.KindFetch:
+		e.reporter.HandleFetch(message.Start)
+	case e.leader == nil:
+	case message.Kind == merge.KindFrames:
+		err = e.leader.merger.HandleFrames(from, &message)
+	case message.Kind == merge.KindReport && e.leader.merger.HandleReport(e.host.Now(), from, &message):
+		// Refusals name the nodes that a fence still awaits.
+		e.leader.sequencer.SetState(e.view.State, e.leader.merger.GetAwaited)
+	}
+	return err
+}

@@ -1,0 +1,141 @@
+package engine
+
+import (
+	"slices"
+
+	"github.com/gammazero/deque"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/commit"
+	"github.com/tervola/quorate/internal/forward"
+	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/txn"
+)
+
+const (
+	// maxStreamBytes bounds a stream's unsequenced requests. Gateways stay well below it.
+	maxStreamBytes = 32 << 20
+	maxReplyBytes  = 1 << 20
+)
+
+var errNotServing = api.Errorf(api.CodeRefused, "no leader: the elected node could not sequence the request within %v", forward.HoldTimeout)
+
+// streamSet holds the newest stream of each gateway, in order of first contact.
+type streamSet []*stream
+
+// stream is the leader's end of one gateway's stream.
+type stream struct {
+	node api.NodeID
+	// receivedSequence is the Sequence of the last request batch.
+	receivedSequence uint64
+	queue            deque.Deque[*queuedBatch]
+	queuedBytes      int
+	// The first prefetchedCount batches of queue have been given to the prefetcher.
+	prefetchedCount int
+	// reply is the next reply batch. It is sent, even if empty, when isReplyDue is set.
+	reply      forward.ReplyBatch
+	isReplyDue bool
+	isReplaced bool
+}
+
+type queuedBatch struct {
+	forward.RequestBatch
+	bytes      int
+	receivedAt host.Time
+	prefetch   *txn.Batch
+}
+
+// accept queues batch, and reports false if its stream must be reset.
+func (set *streamSet) accept(now host.Time, from api.NodeID, batch *forward.RequestBatch, size int) bool {
+	offset := slices.IndexFunc(*set, func(s *stream) bool { return s.node == from && s.reply.Stream.Shard == batch.Stream.Shard })
+	if offset < 0 {
+		offset = len(*set)
+		*set = append(*set, newStream(from, batch.Stream))
+	}
+	s := (*set)[offset]
+	current := s.reply.Stream
+	if current.Run < batch.Stream.Run || current.Run == batch.Stream.Run && current.Number < batch.Stream.Number {
+		for s.queue.Len() > 0 {
+			s.popBatch()
+		}
+		s.isReplaced = true
+		s = newStream(from, batch.Stream)
+		(*set)[offset] = s
+	}
+	if s.reply.Stream != batch.Stream || batch.Sequence != s.receivedSequence+1 || s.queuedBytes > maxStreamBytes {
+		return false
+	}
+	s.receivedSequence++
+	s.isReplyDue = s.isReplyDue || len(batch.Requests) == 0
+	s.queue.PushBack(&queuedBatch{RequestBatch: *batch, bytes: size, receivedAt: now})
+	s.queuedBytes += size
+	return true
+}
+
+func newStream(node api.NodeID, id forward.StreamID) *stream {
+	return &stream{node: node, reply: forward.ReplyBatch{Stream: id}}
+}
+
+// AddResponse implements commit.Client.
+func (s *stream) AddResponse() *api.Response {
+	if s.isReplaced {
+		return new(api.Response)
+	}
+	s.reply.Responses = append(s.reply.Responses, api.Response{})
+	return &s.reply.Responses[len(s.reply.Responses)-1]
+}
+
+func (s *stream) popBatch() {
+	batch := s.queue.PopFront()
+	s.queuedBytes -= batch.bytes
+	s.reply.Sequenced = batch.Sequence
+	if batch.prefetch != nil {
+		batch.prefetch.Release()
+		s.prefetchedCount--
+	}
+}
+
+// maxPrefetchedBatches bounds the values that one stream holds between prefetch and sequencing.
+const maxPrefetchedBatches = 32
+
+// sequence sequences, in order, the batches whose prefetch has finished, and starts further prefetches.
+func (s *stream) sequence(now host.Time, sequencer *txn.Sequencer, stateVersion uint64) {
+	for s.queue.Len() > 0 {
+		for s.prefetchedCount < min(s.queue.Len(), maxPrefetchedBatches) && s.queue.At(s.prefetchedCount).StateVersion <= stateVersion {
+			batch := s.queue.At(s.prefetchedCount)
+			batch.prefetch = sequencer.Prefetch(batch.Requests)
+			s.prefetchedCount++
+		}
+		if s.prefetchedCount == 0 || !s.queue.Front().prefetch.IsReady() {
+			return
+		}
+		sequencer.Sequence(now, s.queue.Front().prefetch, s)
+		s.popBatch()
+	}
+}
+
+// refuseExpired refuses the requests that have been held for forward.HoldTimeout.
+func (s *stream) refuseExpired(now host.Time) {
+	for s.queue.Len() > 0 && now-s.queue.Front().receivedAt >= forward.HoldTimeout {
+		for _, request := range s.queue.Front().Requests {
+			commit.Caller{Client: s, Tag: request.Tag, Kind: request.Kind}.Respond().Error = errNotServing
+		}
+		s.popBatch()
+	}
+}
+
+// flush sends the pending responses.
+func (s *stream) flush(h host.Host) {
+	responses := s.reply.Responses
+	for rest := responses; len(rest) > 0 || s.isReplyDue; s.isReplyDue = false {
+		count := 0
+		for size := 0; count < len(rest) && size < maxReplyBytes; count++ {
+			size += forward.EstimateResponseSize(&rest[count])
+		}
+		s.reply.Sequence++
+		s.reply.Responses, rest = rest[:count], rest[count:]
+		h.Send(s.node, host.ChannelReply, forward.EncodeReplies(&s.reply))
+	}
+	clear(responses)
+	s.reply.Responses = responses[:0]
+}

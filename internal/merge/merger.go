@@ -1,0 +1,191 @@
+package merge
+
+import (
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/entry"
+	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/storage"
+)
+
+const (
+	// holderTimeout is how long a holder may be silent before another holder is tried.
+	holderTimeout      = time.Second
+	fetchRetryInterval = 500 * time.Millisecond
+	liftRetryInterval  = 50 * time.Millisecond
+)
+
+// Merger resolves the fences, one at a time, on the leader of one epoch.
+type Merger struct {
+	host        host.Host
+	link        control.Link
+	store       storage.Store
+	appendEntry func(*entry.Entry) uint64
+	state       *control.State
+	// reported is the set of nodes whose current incarnation has an element in reports.
+	reported api.NodeSet
+	reports  [api.MaxMembers]*report
+	job      *job
+}
+
+type report struct {
+	Message
+	heardAt host.Time
+}
+
+// job reads one orphan log twice: first for its abort records, then to merge it.
+type job struct {
+	selector
+	lift      control.LiftFence
+	holder    api.NodeID
+	isMerging bool
+	// nextIndex is the next orphan to fetch. The log is exhausted when it exceeds lastIndex.
+	nextIndex, lastIndex uint64
+	// loggedIndex is the index of the last merged entry.
+	loggedIndex   uint64
+	hasLastMerged bool
+	retryAt       host.Time
+}
+
+// NewMerger returns a Merger that logs through appendEntry. Call SetState next.
+func NewMerger(h host.Host, link control.Link, store storage.Store, appendEntry func(*entry.Entry) uint64) *Merger {
+	return &Merger{host: h, link: link, store: store, appendEntry: appendEntry}
+}
+
+// SetState discards the reports of replaced incarnations, and the job of a lifted fence.
+func (m *Merger) SetState(state *control.State) {
+	m.state = state
+	for node := range m.reported.All() {
+		if !m.isCurrent(node, m.reports[node].Incarnation) {
+			m.reported = m.reported.Without(node)
+		}
+	}
+	if m.job != nil && state.FindFence(m.job.fence.Epoch) == nil {
+		m.host.CountEvent("fence_lifted")
+		m.host.Logger().Info("lifted a fence", "epoch", m.job.fence.Epoch, "merged_writes", len(m.job.merged),
+			"surviving_index", m.job.lift.SurvivingIndex, "tables_with_losses", m.job.lift.LostTables)
+		m.job = nil
+	}
+}
+
+func (m *Merger) isCurrent(node api.NodeID, incarnation uint64) bool {
+	member := m.state.GetMember(node)
+	return member != nil && member.Incarnation == incarnation
+}
+
+// GetAwaited returns the nodes that fence still waits for.
+func (m *Merger) GetAwaited(fence *control.Fence) api.NodeSet {
+	_, _, awaited := m.state.ResolveFence(fence, m.reported)
+	return awaited
+}
+
+// HandleReport records a node's orphan logs, and reports whether this is its first report.
+func (m *Merger) HandleReport(now host.Time, from api.NodeID, message *Message) (isFirst bool) {
+	if !m.isCurrent(from, message.Incarnation) {
+		return false
+	}
+	isFirst = !m.reported.Contains(from)
+	m.reported, m.reports[from] = m.reported.With(from), &report{*message, now}
+	return isFirst
+}
+
+// Advance takes the next step. The epoch has started, and every request that is still to be sequenced
+// sees the applied state up to visibleIndex.
+func (m *Merger) Advance(now host.Time, visibleIndex uint64) {
+	for i := 0; m.job == nil && i < len(m.state.Fences); i++ {
+		m.start(now, &m.state.Fences[i])
+	}
+	j := m.job
+	switch {
+	case j == nil || now < j.retryAt || visibleIndex < j.loggedIndex || !j.hasLastMerged:
+	case j.nextIndex > j.lastIndex:
+		j.retryAt = now + liftRetryInterval
+		m.link.ProposeAsLeader(control.LeaderCommand{Epoch: m.state.Epoch, LiftFence: &j.lift})
+	case !m.reported.Contains(j.holder) || !m.isResponsive(now, j.holder) || m.findOrphanEnd(j.holder, j.fence) != j.lastIndex:
+		m.job = nil
+	default:
+		j.retryAt = now + fetchRetryInterval
+		fetch := Message{Kind: KindFetch, Epoch: m.state.Epoch, Start: api.Position{Epoch: j.fence.Epoch, Index: j.nextIndex}}
+		m.host.Send(j.holder, host.ChannelMerge, fetch.encode()...)
+	}
+}
+
+func (m *Merger) isResponsive(now host.Time, node api.NodeID) bool {
+	return now-m.reports[node].heardAt <= holderTimeout
+}
+
+func (m *Merger) findOrphanEnd(node api.NodeID, fence *control.Fence) uint64 {
+	for _, orphan := range m.reports[node].Orphans {
+		if orphan.Epoch == fence.Epoch {
+			return max(orphan.Index, fence.AfterIndex)
+		}
+	}
+	return fence.AfterIndex
+}
+
+// start begins a job if fence is resolved and a holder of its longest orphan log is responsive.
+func (m *Merger) start(now host.Time, fence *control.Fence) {
+	isResolved, lostTables, _ := m.state.ResolveFence(fence, m.reported)
+	if !isResolved {
+		return
+	}
+	j := &job{selector: selector{fence: fence, aborted: map[uint64]bool{}}, holder: api.NoNode, nextIndex: fence.AfterIndex + 1}
+	for node := range m.reported.All() {
+		j.lastIndex = max(j.lastIndex, m.findOrphanEnd(node, fence))
+	}
+	for node := range m.reported.All() {
+		if m.findOrphanEnd(node, fence) == j.lastIndex && m.isResponsive(now, node) && j.holder != m.state.Leader {
+			j.holder = node
+		}
+	}
+	if j.holder == api.NoNode {
+		return
+	}
+	m.job = j
+	var lastMerged uint64
+	host.RunChecked(m.host, host.QueueBulk, "read the last merged index", func() (err error) {
+		lastMerged, err = m.store.GetLastMerged(fence.Epoch)
+		return err
+	}, func() {
+		j.hasLastMerged = true
+		j.lift = control.LiftFence{FenceEpoch: fence.Epoch, SurvivingIndex: max(j.lastIndex, lastMerged), LostTables: lostTables}
+	})
+}
+
+// HandleFrames consumes the part of the orphan log that was last requested.
+func (m *Merger) HandleFrames(from api.NodeID, message *Message) error {
+	j := m.job
+	if j == nil || from != j.holder || j.nextIndex > j.lastIndex || len(message.Frames) == 0 ||
+		message.Start != (api.Position{Epoch: j.fence.Epoch, Index: j.nextIndex}) {
+		return nil
+	}
+	for i := range message.Frames {
+		frame := &message.Frames[i]
+		for _, index := range frame.Aborted {
+			j.aborted[index] = true
+		}
+		if j.isMerging {
+			if err := m.mergeFrame(frame); err != nil {
+				return err
+			}
+		}
+		j.nextIndex, j.retryAt = frame.LastIndex+1, 0
+	}
+	if j.nextIndex > j.lastIndex && !j.isMerging {
+		j.nextIndex, j.isMerging = j.fence.AfterIndex+1, true
+	}
+	return nil
+}
+
+func (m *Merger) mergeFrame(frame *entry.Frame) error {
+	orphans, err := frame.DecodeEntries()
+	for offset := range orphans {
+		if merged := m.job.convert(frame.FirstIndex+uint64(offset), &orphans[offset]); merged != nil {
+			m.host.CountEvent("orphan_merged")
+			m.job.loggedIndex = m.appendEntry(merged)
+		}
+	}
+	return err
+}

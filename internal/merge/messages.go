@@ -1,0 +1,57 @@
+// Package merge resolves fences: nodes report their orphan logs, and the write leader logs again the
+// orphaned writes that may have been acknowledged.
+package merge
+
+import (
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/entry"
+	"github.com/tervola/quorate/internal/wire"
+)
+
+// Kind is the first byte of a message on host.ChannelMerge.
+type Kind uint8
+
+// Message kinds.
+const (
+	KindReport Kind = iota + 1 // To the leader: Incarnation and Orphans.
+	KindFetch                  // To a holder: Start.
+	KindFrames                 // To the leader: Incarnation, Start and Frames.
+)
+
+// Message is a message of the leader of Epoch, or to it.
+type Message struct {
+	Kind        Kind
+	Epoch       uint64
+	Incarnation uint64
+	// Start is the orphan log's epoch and the index to read from.
+	Start api.Position
+	// Orphans holds the last position of each of the sender's orphan logs.
+	Orphans []api.Position
+	Frames  []entry.Frame
+}
+
+func (m *Message) encode() [][]byte {
+	header := wire.AppendUint(wire.AppendUint([]byte{byte(m.Kind)}, m.Epoch), m.Incarnation)
+	header = wire.AppendUint(wire.AppendPosition(header, m.Start), uint64(len(m.Orphans)))
+	for _, orphan := range m.Orphans {
+		header = wire.AppendPosition(header, orphan)
+	}
+	parts := [][]byte{header}
+	for i := range m.Frames {
+		parts = append(parts, m.Frames[i].Data)
+	}
+	return parts
+}
+
+// DecodeMessage decodes a payload of host.ChannelMerge. Frames alias payload.
+func DecodeMessage(payload []byte) (message Message, err error) {
+	reader := wire.NewReader(payload)
+	message = Message{Kind: Kind(reader.Byte()), Epoch: reader.Uint(), Incarnation: reader.Uint(), Start: reader.Position()}
+	for range reader.Count(2) {
+		message.Orphans = append(message.Orphans, reader.Position())
+	}
+	if message.Frames, err = entry.ParseFrames(reader.Rest()); err != nil {
+		return message, err
+	}
+	return message, reader.Err()
+}

@@ -1,0 +1,50 @@
+package merge
+
+import (
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/storage"
+)
+
+const (
+	reportInterval = 100 * time.Millisecond
+	maxFetchBytes  = 4 << 20
+)
+
+// Reporter offers a node's orphan logs to one epoch's leader. It exists only while the node's log is
+// reconciled with that epoch's history, so every orphaned entry is in an orphan log.
+type Reporter struct {
+	host     host.Host
+	disk     storage.Log
+	leader   api.NodeID
+	template Message
+	reportAt host.Time
+}
+
+// NewReporter returns a Reporter for view's leader.
+func NewReporter(h host.Host, disk storage.Log, view *control.View) *Reporter {
+	return &Reporter{host: h, disk: disk, leader: view.State.Leader, template: Message{Epoch: view.State.Epoch, Incarnation: view.Incarnation}}
+}
+
+// Report periodically sends the ends of the node's orphan logs. Call it while any fence stands.
+func (r *Reporter) Report(now host.Time, orphans []api.Position) {
+	if now >= r.reportAt {
+		r.reportAt = now + reportInterval
+		report := r.template
+		report.Kind, report.Orphans = KindReport, orphans
+		r.host.Send(r.leader, host.ChannelMerge, report.encode()...)
+	}
+}
+
+// HandleFetch sends the leader a part of an orphan log.
+func (r *Reporter) HandleFetch(start api.Position) {
+	reply := r.template
+	reply.Kind, reply.Start = KindFrames, start
+	host.RunChecked(r.host, host.QueueBulk, "read an orphan log", func() (err error) {
+		reply.Frames, err = r.disk.ReadOrphans(start.Epoch, start.Index, maxFetchBytes)
+		return err
+	}, func() { r.host.Send(r.leader, host.ChannelMerge, reply.encode()...) })
+}

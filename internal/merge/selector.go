@@ -1,0 +1,45 @@
+package merge
+
+import (
+	"slices"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/entry"
+)
+
+// selector picks the entries of an orphan log that may have committed.
+type selector struct {
+	fence *control.Fence
+	// aborted holds the indexes that the whole orphan log's abort records name.
+	aborted map[uint64]bool
+	// merged holds the indexes selected so far, ascending.
+	merged []uint64
+}
+
+// convert returns the entry that merges the orphan at index, or nil if the orphan cannot have committed.
+// It is called in index order.
+func (s *selector) convert(index uint64, orphan *entry.Entry) *entry.Entry {
+	if orphan.Kind != entry.KindWrite || index <= s.fence.AfterIndex || s.aborted[index] || !s.hasGrant(orphan) {
+		return nil
+	}
+	for _, dependency := range orphan.Dependencies {
+		if _, isMerged := slices.BinarySearch(s.merged, dependency); dependency > s.fence.AfterIndex && !isMerged {
+			return nil
+		}
+	}
+	s.merged = append(s.merged, index)
+	return &entry.Entry{
+		Kind: entry.KindMerged, Version: api.Position{Epoch: s.fence.Epoch, Index: index},
+		ID: orphan.ID, Writes: orphan.Writes, Results: orphan.Results,
+	}
+}
+
+// hasGrant reports whether one of the fence's grants is for one of orphan's steps and lists all its tables.
+// A transaction that writes nothing never uses a table grant.
+func (s *selector) hasGrant(orphan *entry.Entry) bool {
+	return len(orphan.Writes) > 0 && slices.ContainsFunc(s.fence.Grants, func(grant control.Grant) bool {
+		return slices.Contains(orphan.WeakRules, grant.Rule.Fingerprint()) &&
+			!slices.ContainsFunc(orphan.Writes, func(write entry.Write) bool { return !slices.Contains(grant.Tables, write.Table) })
+	})
+}

@@ -1,0 +1,155 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/entry"
+	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/storage"
+)
+
+const diskFullRetryInterval = 100 * time.Millisecond
+
+// Log schedules all work on a node's log and store, and tracks how far each has come.
+// Other packages only read its exported fields.
+type Log struct {
+	// Base <= Applied <= CommitIndex <= Durable <= Last, by index.
+	Base, Applied, Durable, Last api.Position
+	// CommitIndex is the highest commit index that a durable frame has carried.
+	CommitIndex uint64
+	// Orphans holds the last position of each orphan log.
+	Orphans []api.Position
+
+	host    host.Host
+	disk    storage.Log
+	store   storage.Store
+	options Options
+
+	// epochEnds holds the last durable position of each epoch, ascending. The first is at or above a
+	// position that has been applied, so its epoch is always in the history.
+	epochEnds []api.Position
+	// aborts holds the durable abort records' indexes that are above Applied.
+	aborts []abort
+	tail   tail
+
+	// queued holds the frames in (Durable, Last], including those being written.
+	queued      []entry.Frame
+	queuedBytes int
+	// busySince is when the running append or truncation began; 0 if none is running.
+	busySince host.Time
+	// retryAt is not 0 while the last change to the log failed for lack of space.
+	retryAt host.Time
+
+	applier    applier
+	truncation truncation
+	trimAt     host.Time
+	trimming   bool
+	rebuilding bool
+}
+
+type abort struct{ index, recordIndex uint64 }
+
+// OpenLog recovers the state of disk and store. It blocks.
+func OpenLog(h host.Host, disk storage.Log, store storage.Store, options Options) (*Log, error) {
+	applied := store.GetApplied()
+	state, err := disk.LoadState(applied.Index)
+	if err != nil {
+		return nil, fmt.Errorf("load log state: %w", err)
+	}
+	if state.Base.Index > applied.Index {
+		return nil, fmt.Errorf("%w: the store ends at %v but the log starts after %v", storage.ErrCorrupt, applied, state.Base)
+	}
+	l := &Log{host: h, disk: disk, store: store, options: options, Orphans: state.Orphans}
+	l.resetTo(applied)
+	if state.Last.Index < applied.Index {
+		// The process stopped between installing a checkpoint and resetting the log.
+		return l, disk.Reset(applied)
+	}
+	l.Base = state.Base
+	for i := range state.Headers {
+		l.recordDurable(&state.Headers[i])
+	}
+	l.Last = l.Durable
+	return l, nil
+}
+
+func (l *Log) resetTo(position api.Position) {
+	l.Base, l.Applied, l.Durable, l.CommitIndex = position, position, position, position.Index
+	l.epochEnds, l.aborts = []api.Position{position}, nil
+	l.discardQueued()
+}
+
+func (l *Log) discardQueued() {
+	l.Last, l.queued, l.queuedBytes, l.tail, l.retryAt = l.Durable, nil, 0, tail{}, 0
+}
+
+// Append queues a frame that starts at Last.Index+1.
+func (l *Log) Append(frame entry.Frame) {
+	l.queued = append(l.queued, frame)
+	l.queuedBytes += len(frame.Data)
+	l.tail.push(frame)
+	l.Last = frame.Last()
+}
+
+// Advance starts the next group commit and the next apply.
+func (l *Log) Advance(now host.Time) (deadline host.Time) {
+	if len(l.queued) > 0 && l.busySince == 0 && now >= l.retryAt {
+		frames := l.queued
+		l.runChange("append to the log", func() error { return l.disk.Append(frames) }, func() {
+			for i := range frames {
+				l.recordDurable(&frames[i].Header)
+				l.queuedBytes -= len(frames[i].Data)
+			}
+			l.queued = l.queued[len(frames):]
+			l.tail.evict(l.Durable.Index, l.options.TailBytes)
+		})
+	}
+	return l.advanceApply(now)
+}
+
+// runChange runs one change to the log files. After storage.ErrDiskFull the caller tries again at retryAt.
+func (l *Log) runChange(action string, change func() error, succeeded func()) {
+	l.busySince = l.host.Now()
+	var err error
+	l.host.Run(host.QueueLog, func() { err = change() }, func() {
+		if errors.Is(err, storage.ErrDiskFull) {
+			l.host.CountEvent("log_disk_full")
+			l.busySince, l.retryAt = 0, l.host.Now()+diskFullRetryInterval
+		} else if host.CheckError(l.host, action, err) {
+			l.busySince, l.retryAt = 0, 0
+			succeeded()
+		}
+	})
+}
+
+func (l *Log) recordDurable(header *entry.Header) {
+	l.Durable = header.Last()
+	l.CommitIndex = max(l.CommitIndex, header.CommitIndex)
+	if end := &l.epochEnds[len(l.epochEnds)-1]; end.Epoch == header.Epoch {
+		*end = l.Durable
+	} else {
+		l.epochEnds = append(l.epochEnds, l.Durable)
+	}
+	for _, index := range header.Aborted {
+		if index > l.Applied.Index {
+			l.aborts = append(l.aborts, abort{index, header.LastIndex})
+		}
+	}
+}
+
+// GetWriteDuration returns how long the running change to the log files has taken so far.
+func (l *Log) GetWriteDuration(now host.Time) time.Duration {
+	if l.busySince == 0 {
+		return 0
+	}
+	return now - l.busySince
+}
+
+// IsDiskFull reports whether the log or the store is waiting for free space.
+func (l *Log) IsDiskFull() bool { return l.retryAt != 0 || l.applier.diskFull }
+
+// IsRebuilding reports whether a checkpoint is replacing the store.
+func (l *Log) IsRebuilding() bool { return l.rebuilding }

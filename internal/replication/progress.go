@@ -1,0 +1,159 @@
+package replication
+
+import (
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/host"
+)
+
+const (
+	directiveInterval = 25 * time.Millisecond
+	// maxHealthyLag is the lag above which a replica is neither eligible for a grant nor a source.
+	maxHealthyLag = 500 * time.Millisecond
+)
+
+// LagMonitor measures each node's lag from its confirmations.
+type LagMonitor interface {
+	ObserveConfirm(now host.Time, node api.NodeID, durableIndex uint64)
+	GetLag(now host.Time, node api.NodeID) time.Duration
+}
+
+// Progress is the write leader's record of every data node, itself included.
+type Progress struct {
+	// Durable and Applied are 0 for a node that does not count toward rules.
+	Durable, Applied api.NodeIndexes
+
+	log       *Log
+	monitor   LagMonitor
+	state     *control.State
+	nodes     api.NodeSet
+	replicas  [api.MaxMembers]replica
+	startedAt host.Time
+}
+
+type replica struct {
+	member  *control.Member
+	session Session
+	// Confirm is the newest of the member's current incarnation; heardAt is 0 before the first.
+	Confirm
+	heardAt, directedAt host.Time
+	// rejoinIndex is the end of the leader's log when it first heard this incarnation.
+	rejoinIndex uint64
+}
+
+// NewProgress returns the record of a new leader. Call SetState before any other method.
+func NewProgress(now host.Time, log *Log, monitor LagMonitor) *Progress {
+	return &Progress{log: log, monitor: monitor, startedAt: now}
+}
+
+// SetState follows the membership, and forgets the progress of replaced and removed incarnations.
+func (p *Progress) SetState(now host.Time, state *control.State) {
+	previous := p.nodes
+	p.state, p.nodes = state, state.GetReplicas()
+	for node := range (previous | p.nodes).All() {
+		r, member := &p.replicas[node], state.GetMember(node)
+		if !p.nodes.Contains(node) || r.member != nil && r.member.Incarnation != member.Incarnation {
+			*r = replica{}
+		}
+		r.member = member
+		p.publish(now, node)
+	}
+}
+
+func (p *Progress) publish(now host.Time, node api.NodeID) {
+	var durable, applied uint64
+	if r := &p.replicas[node]; r.member != nil && r.member.CaughtUp {
+		durable, applied = r.Durable, r.Applied
+	}
+	if durable != p.Durable[node] {
+		p.monitor.ObserveConfirm(now, node, durable)
+	}
+	p.Durable[node], p.Applied[node] = durable, applied
+}
+
+// RecordLocal records the leader's own progress.
+func (p *Progress) RecordLocal(now host.Time) {
+	r := &p.replicas[p.state.Leader]
+	r.Durable, r.Applied, r.heardAt = p.log.Durable.Index, p.log.Applied.Index, now
+	p.publish(now, p.state.Leader)
+}
+
+// HandleConfirm records a replica's progress and periodically answers with a Directive. freshIndex is at
+// or above every acknowledged write, or 0 if the leader cannot assert that.
+func (p *Progress) HandleConfirm(now host.Time, from api.NodeID, session Session, confirm *Confirm, freshIndex uint64) {
+	r := &p.replicas[from]
+	if !p.nodes.Contains(from) || confirm.Incarnation != r.member.Incarnation || confirm.Durable > p.log.Last.Index ||
+		session.isOlderThan(r.session) || session == r.session && confirm.SentAt < r.SentAt {
+		return
+	}
+	if r.heardAt == 0 {
+		r.rejoinIndex = p.log.Last.Index
+	}
+	r.session, r.Confirm, r.heardAt = session, *confirm, now
+	p.publish(now, from)
+	if now-r.directedAt >= directiveInterval {
+		directive := Directive{Source: p.chooseSource(now, from)}
+		if freshIndex != 0 {
+			directive.FreshAt, directive.FreshIndex = confirm.SentAt, freshIndex
+		}
+		p.sendDirective(now, from, directive)
+	}
+}
+
+func (p *Progress) sendDirective(now host.Time, node api.NodeID, directive Directive) {
+	r := &p.replicas[node]
+	r.directedAt = now
+	p.log.host.Send(node, host.ChannelReplication, directive.encode(p.state.Epoch, r.session))
+}
+
+func (p *Progress) isReachable(now host.Time, node api.NodeID) bool {
+	heardAt := p.replicas[node].heardAt
+	return heardAt != 0 && now-heardAt <= silenceTimeout
+}
+
+// GetHealthy returns the nodes that count toward rules, are reachable and keep up. A node that a new leader
+// has not heard yet is presumed healthy for two heartbeats.
+func (p *Progress) GetHealthy(now host.Time) api.NodeSet {
+	var healthy api.NodeSet
+	isStarting := now-p.startedAt < 2*heartbeatInterval
+	for node := range p.nodes.All() {
+		if p.replicas[node].member.CaughtUp && (isStarting || p.isReachable(now, node) && p.monitor.GetLag(now, node) <= maxHealthyLag) {
+			healthy = healthy.With(node)
+		}
+	}
+	return healthy
+}
+
+// ListCaughtUp returns the new incarnations that now hold the log as it stood when they rejoined.
+func (p *Progress) ListCaughtUp() []control.MarkCaughtUp {
+	var commands []control.MarkCaughtUp
+	for node := range p.nodes.All() {
+		if r := &p.replicas[node]; !r.member.CaughtUp && r.heardAt != 0 && r.Durable >= r.rejoinIndex {
+			commands = append(commands, control.MarkCaughtUp{Node: node, Incarnation: r.Incarnation})
+		}
+	}
+	return commands
+}
+
+// GetStatus describes one node.
+func (p *Progress) GetStatus(now host.Time, node api.NodeID) api.ReplicaStatus {
+	r := &p.replicas[node]
+	lag := p.monitor.GetLag(now, node)
+	status := api.ReplicaStatus{
+		Name: r.member.Name, State: "streaming", DurableIndex: r.Durable, AppliedIndex: r.Applied,
+		LagMillis: float64(lag.Microseconds()) / 1000,
+	}
+	switch {
+	case node == p.state.Leader:
+		status.State = "leader"
+	case !p.isReachable(now, node):
+		status.State = "unreachable"
+	case r.Rebuilding:
+		status.State = "rebuilding"
+	case !r.member.CaughtUp || lag > maxHealthyLag:
+		status.State = "catching_up"
+	}
+	return status
+}

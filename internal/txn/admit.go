@@ -1,0 +1,81 @@
+package txn
+
+import (
+	"slices"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/commit"
+)
+
+// resolveTables sets writtenTables. fenceError is the refusal that a fence causes, if any, and isFenced
+// says whether the write touches a fenced table at all.
+func (s *Sequencer) resolveTables(r *prefetchedRequest) (isFenced bool, fenceError, err *api.Error) {
+	s.writtenTables = s.writtenTables[:0]
+	var t, fenced *table
+	isBlind := true
+	for i := range r.Operations {
+		operation := &r.Operations[i]
+		if t == nil || t.ID != r.keys[i].table {
+			if t, err = s.catalog.resolve(operation.Table, r.keys[i].table); err != nil {
+				return false, nil, err
+			}
+		}
+		if operation.Kind != api.OpCheck && !slices.Contains(s.writtenTables, t) {
+			s.writtenTables = append(s.writtenTables, t)
+		}
+		isBlind = isBlind && !readsKey(operation)
+		if t.fenceError != nil {
+			fenced = t
+			if t.hasSynchronousFence || !t.WriteWhileFenced {
+				fenceError = t.fenceError
+			}
+		}
+	}
+	if fenced != nil && !isBlind {
+		fenceError = fenced.fenceError
+	}
+	return fenced != nil, fenceError, nil
+}
+
+// resolveScope returns the request's scope, or the default scope that all its written tables share.
+func (s *Sequencer) resolveScope(r *prefetchedRequest) (*commit.Scope, *api.Error) {
+	if len(r.Scope) > 0 {
+		return s.Scopes.resolve(r.Scope)
+	}
+	if len(s.writtenTables) == 0 {
+		return s.Scopes.resolve(s.catalog.byName[string(r.Operations[0].Table)].defaultScope)
+	}
+	first := s.writtenTables[0]
+	for _, t := range s.writtenTables[1:] {
+		if t.DefaultScope != first.DefaultScope {
+			return nil, api.Errorf(api.CodeErr, "tables %q and %q have different default scopes; name one with SCOPE", first.Name, t.Name)
+		}
+	}
+	return s.Scopes.resolve(first.defaultScope)
+}
+
+// checkAdmission returns the reason to refuse a new write to writtenTables, or nil.
+func (s *Sequencer) checkAdmission(writeScope *commit.Scope) *api.Error {
+	for _, t := range s.writtenTables {
+		if t.minimumRuleErr != nil {
+			return api.Errorf(api.CodeRefused, "the minimum rule of table %q: %v", t.Name, t.minimumRuleErr)
+		}
+		if t.minimumRule == nil {
+			continue
+		}
+		if rule := writeScope.FindStepBelow(*t.minimumRule); rule != "" {
+			return api.Errorf(api.CodeRefused, "step %s is below the minimum rule %s of table %q", rule, t.minimumRule.Text, t.Name)
+		}
+	}
+	switch {
+	case writeScope.Monitor.Unreachable:
+		return api.Errorf(api.CodeRefused, "the floor %s is unreachable: not confirming in time: %s",
+			writeScope.GetFloor(), s.state.FormatNodes(writeScope.Monitor.Blocking))
+	case s.overlay.bytes > s.maxOverlayBytes:
+		return errOverlayFull
+	default:
+		return s.WriteRefusal
+	}
+}
+
+var errOverlayFull = api.Errorf(api.CodeRefused, "overload: the leader's memory budget for unapplied writes is full")

@@ -1,0 +1,92 @@
+package txn
+
+import (
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/commit"
+	"github.com/tervola/quorate/internal/entry"
+)
+
+var defaultAwaitScope = []byte("majority")
+
+// resolvePosition returns the log index that holds the write at r.Position.
+func (s *Sequencer) resolvePosition(r *prefetchedRequest) (uint64, *api.Error) {
+	position := r.Position
+	switch {
+	case position.Epoch == 0 || position.Index == 0 || position.Epoch > s.state.Epoch ||
+		position.Epoch == s.state.Epoch && (position.Index > s.appender.GetLastIndex() || !s.state.History.Contains(position)):
+		return 0, api.Errorf(api.CodeErr, "no write has position %v", position)
+	case s.state.History.Contains(position):
+		return position.Index, nil
+	case r.mergedIndex != 0:
+		return r.mergedIndex, nil
+	}
+	for _, fence := range s.state.Fences {
+		if fence.Epoch == position.Epoch {
+			return 0, api.Errorf(api.CodeUnknown, "position %v is in doubt until the fence of epoch %d is lifted", position, fence.Epoch)
+		}
+	}
+	return 0, api.Errorf(api.CodeLost, "the write at %v did not survive the end of its epoch", position)
+}
+
+func (s *Sequencer) sequenceAwait(r *prefetchedRequest) *api.Error {
+	spelling := r.Scope
+	if len(spelling) == 0 {
+		spelling = defaultAwaitScope
+	}
+	awaitScope, err := s.Scopes.resolve(spelling)
+	if err != nil {
+		return err
+	}
+	index, err := s.resolvePosition(r)
+	if err != nil {
+		return err
+	}
+	var original *commit.Transaction
+	if pending := s.overlay.findByIndex(index); pending != nil {
+		original = &pending.Transaction
+	}
+	if r.isAborted && r.mergedIndex == 0 || original != nil && original.State == commit.Aborted {
+		if original != nil && original.AbortRecord.State == commit.Pending {
+			return api.Errorf(api.CodeUnknown, "the write at %v is being aborted", r.Position)
+		}
+		return api.Errorf(api.CodeAborted, "the write at %v was aborted", r.Position)
+	}
+	s.await(awaitScope, index, r.Position, nil, original)
+	return nil
+}
+
+// await answers the current request with a receipt once index meets awaitScope.
+func (s *Sequencer) await(awaitScope *commit.Scope, index uint64, version api.Position, results []int64, original *commit.Transaction) {
+	transaction := &commit.Transaction{Caller: s.caller, Index: index, Version: version, Results: results, Leader: s.state.Leader}
+	for _, start := range s.state.History {
+		if start.Epoch == version.Epoch && s.tracker.Nodes.Contains(start.Leader) {
+			transaction.Leader = start.Leader
+		}
+	}
+	s.tracker.AddAwait(s.now, transaction, awaitScope, original)
+}
+
+func (s *Sequencer) sequenceVerify() *api.Error {
+	awaitScope, err := s.Scopes.resolve(defaultAwaitScope)
+	if err == nil {
+		index := s.appender.Append(&entry.Entry{Kind: entry.KindDigest})
+		s.await(awaitScope, index, api.Position{Epoch: s.state.Epoch, Index: index}, nil, nil)
+	}
+	return err
+}
+
+func (s *Sequencer) sequenceOutcome(r *prefetchedRequest) {
+	response, pending := s.caller.Respond(), s.overlay.byID[r.ID]
+	switch {
+	case r.record.Found && !r.record.Aborted:
+		response.Outcome, response.Version = api.OutcomeCommitted, r.record.Version
+	case pending != nil && pending.State == commit.Committed:
+		response.Outcome, response.Version = api.OutcomeCommitted, pending.Version
+	case pending != nil && (pending.State == commit.Pending || pending.AbortRecord.State == commit.Pending):
+		response.Outcome, response.Version = api.OutcomePending, pending.Version
+	case len(s.state.Fences) > 0:
+		response.Outcome = api.OutcomeInDoubt
+	case pending != nil || r.record.Found:
+		response.Outcome = api.OutcomeAborted
+	}
+}

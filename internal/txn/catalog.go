@@ -1,0 +1,84 @@
+package txn
+
+import (
+	"fmt"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/entry"
+	"github.com/tervola/quorate/internal/scope"
+)
+
+// catalog is an immutable index of the tables of one control.State.
+type catalog struct {
+	byName map[string]*table
+	logged *entry.Catalog
+}
+
+type table struct {
+	*control.Table
+	defaultScope []byte
+	minimumRule  *scope.Rule
+	// minimumRuleErr is set if MinimumRule does not compile for the present membership.
+	minimumRuleErr error
+	// fenceError is the refusal for this table; nil unless it is fenced.
+	fenceError *api.Error
+	// hasSynchronousFence is set if a write under a rule other than ASYNC may be missing.
+	hasSynchronousFence bool
+}
+
+func newCatalog(state *control.State, getAwaited func(*control.Fence) api.NodeSet) *catalog {
+	c := &catalog{byName: map[string]*table{}, logged: &entry.Catalog{NextTable: state.NextTable}}
+	byID := map[api.TableID]*table{}
+	for i := range state.Tables {
+		t := &table{Table: &state.Tables[i], defaultScope: []byte(state.Tables[i].DefaultScope)}
+		if t.MinimumRule != "" {
+			rule, err := scope.CompileRule(t.MinimumRule, state.GetTopology())
+			t.minimumRule, t.minimumRuleErr = &rule, err
+		}
+		c.byName[t.Name], byID[t.ID] = t, t
+		c.logged.Live = append(c.logged.Live, t.ID)
+	}
+	for i := range state.Fences {
+		fence := &state.Fences[i]
+		for _, grant := range fence.Grants {
+			for _, id := range grant.Tables {
+				t := byID[id]
+				if t == nil {
+					continue
+				}
+				t.hasSynchronousFence = t.hasSynchronousFence || !grant.Rule.Async
+				if t.fenceError == nil {
+					c.logged.Fenced = append(c.logged.Fenced, id)
+					t.fenceError = describeFence(t.Name, fence, state.FormatNodes(getAwaited(fence)))
+				}
+			}
+		}
+	}
+	return c
+}
+
+func describeFence(tableName string, fence *control.Fence, awaited string) *api.Error {
+	remedy := "they are being merged"
+	if awaited != "" {
+		remedy = fmt.Sprintf("awaiting %s: bring those nodes back, or give up their writes with 'quorate node declare-lost'", awaited)
+	}
+	return api.Errorf(api.CodeRefused, "table %q is fenced, because acknowledged writes after %d:%d may be missing; %s",
+		tableName, fence.Epoch, fence.AfterIndex, remedy)
+}
+
+// findID returns the ID of the named table, or 0.
+func (c *catalog) findID(name []byte) api.TableID {
+	if t := c.byName[string(name)]; t != nil {
+		return t.ID
+	}
+	return 0
+}
+
+// resolve returns the named table, if it is still the one that was prefetched as id.
+func (c *catalog) resolve(name []byte, id api.TableID) (*table, *api.Error) {
+	if t := c.byName[string(name)]; t != nil && t.ID == id {
+		return t, nil
+	}
+	return nil, api.Errorf(api.CodeErr, "unknown table %.128q", name)
+}

@@ -1,0 +1,156 @@
+package txn
+
+import (
+	"bytes"
+	"iter"
+	"slices"
+	"sort"
+
+	"github.com/gammazero/deque"
+	"github.com/zeebo/xxh3"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/commit"
+	"github.com/tervola/quorate/internal/entry"
+)
+
+// pendingWriteOverheadBytes approximates the memory of a pendingWrite and its map entries.
+const pendingWriteOverheadBytes = 768
+
+// overlay indexes the writes that a prefetch may not have seen in the store.
+type overlay struct {
+	// writes is in index order. pinned holds the aborted writes before it that were evicted by a spill.
+	writes, pinned deque.Deque[*pendingWrite]
+	// newest maps a key's hash to the newest link with that hash.
+	newest map[uint64]*keyLink
+	byID   map[api.RequestID]*pendingWrite
+	bytes  int
+}
+
+type pendingWrite struct {
+	commit.Transaction
+	entry entry.Entry
+	bytes int
+	// links[i] belongs to entry.Writes[i].
+	links []keyLink
+	// The arrays back links and entry.Writes for a single write, which saves two allocations.
+	firstLink  [1]keyLink
+	firstWrite [1]entry.Write
+}
+
+// keyLink is an element of the list, in index order, of the writes whose keys share a hash.
+type keyLink struct {
+	owner        *pendingWrite
+	write        *entry.Write
+	hash         uint64
+	older, newer *keyLink
+}
+
+func hashKey(table api.TableID, key []byte) uint64 { return xxh3.HashSeed(key, uint64(table)) }
+
+// add indexes pending, whose links have only their hashes set.
+func (o *overlay) add(pending *pendingWrite) {
+	for i := range pending.links {
+		link := &pending.links[i]
+		link.owner, link.write, link.older = pending, &pending.entry.Writes[i], o.newest[link.hash]
+		if link.older != nil {
+			link.older.newer = link
+		}
+		o.newest[link.hash] = link
+	}
+	if pending.entry.ID != (api.RequestID{}) {
+		o.byID[pending.entry.ID] = pending
+	}
+	pending.bytes = pending.entry.EstimateSize() + pendingWriteOverheadBytes
+	o.bytes += pending.bytes
+	o.writes.PushBack(pending)
+}
+
+// find returns the newest write to a key that has not aborted, or nil, and adds what that answer depends on.
+func (o *overlay) find(hash uint64, table api.TableID, key []byte, dependencies *dependencySet) *keyLink {
+	for link := o.newest[hash]; link != nil; link = link.older {
+		if link.write.Table == table && bytes.Equal(link.write.Key, key) && dependencies.observe(link.owner) {
+			return link
+		}
+	}
+	return nil
+}
+
+func (o *overlay) findByIndex(index uint64) *pendingWrite {
+	for _, writes := range []*deque.Deque[*pendingWrite]{&o.writes, &o.pinned} {
+		offset := sort.Search(writes.Len(), func(i int) bool { return writes.At(i).Index >= index })
+		if offset < writes.Len() && writes.At(offset).Index == index {
+			return writes.At(offset)
+		}
+	}
+	return nil
+}
+
+// iterateSpan yields, in index order, the links of the writes to [start, end). An empty end is open.
+func (o *overlay) iterateSpan(table api.TableID, start, end []byte) iter.Seq[*keyLink] {
+	return func(yield func(*keyLink) bool) {
+		for _, writes := range []*deque.Deque[*pendingWrite]{&o.pinned, &o.writes} {
+			for pending := range writes.Iter() {
+				for i := range pending.links {
+					write := pending.links[i].write
+					isInSpan := write.Table == table && bytes.Compare(write.Key, start) >= 0 && (len(end) == 0 || bytes.Compare(write.Key, end) < 0)
+					if isInSpan && !yield(&pending.links[i]) {
+						return
+					}
+				}
+			}
+		}
+	}
+}
+
+// evict drops the writes that every prefetch sees: applied ones up to appliedIndex, and spilled ones up to
+// storedIndex. An aborted write stays until it is applied, because readers depend on its abort record.
+func (o *overlay) evict(appliedIndex, storedIndex uint64) {
+	for o.writes.Len() > 0 && o.writes.Front().Index <= storedIndex {
+		if pending := o.writes.PopFront(); pending.State == commit.Aborted {
+			o.pinned.PushBack(pending)
+		} else {
+			o.remove(pending)
+		}
+	}
+	for o.pinned.Len() > 0 && o.pinned.Front().Index <= appliedIndex {
+		o.remove(o.pinned.PopFront())
+	}
+}
+
+func (o *overlay) remove(pending *pendingWrite) {
+	for i := range pending.links {
+		link := &pending.links[i]
+		if link.older != nil {
+			link.older.newer = link.newer
+		}
+		switch {
+		case link.newer != nil:
+			link.newer.older = link.older
+		case link.older != nil:
+			o.newest[link.hash] = link.older
+		default:
+			delete(o.newest, link.hash)
+		}
+		link.older, link.newer = nil, nil
+	}
+	if o.byID[pending.entry.ID] == pending {
+		delete(o.byID, pending.entry.ID)
+	}
+	o.bytes -= pending.bytes
+}
+
+// dependencySet holds Pending transactions. Duplicates are harmless, so only recent ones are removed.
+type dependencySet []*commit.Transaction
+
+// observe reports whether pending has not aborted, and adds the transaction that makes that final.
+func (s *dependencySet) observe(pending *pendingWrite) bool {
+	decider := &pending.Transaction
+	if pending.State == commit.Aborted {
+		decider = pending.AbortRecord
+	}
+	if decider.State == commit.Pending && !slices.Contains((*s)[max(len(*s)-8, 0):], decider) {
+		*s = append(*s, decider)
+	}
+	return pending.State != commit.Aborted
+}

@@ -1,0 +1,190 @@
+package txn
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/storage"
+)
+
+// readsPerJob is how many store reads one worker performs before a batch is split between workers.
+const readsPerJob = 12
+
+// Batch is a group of requests on its way through the sequencer.
+type Batch struct {
+	requests []prefetchedRequest
+	jobCount int
+	// The batch's reads see every applied write up to appliedIndex and every spilled one up to storedIndex.
+	appliedIndex, storedIndex uint64
+	isReleased                bool
+}
+
+// IsReady reports whether the prefetch has finished.
+func (b *Batch) IsReady() bool { return b.jobCount == 0 }
+
+// Release abandons a batch that will not be sequenced.
+func (b *Batch) Release() { b.isReleased = true }
+
+type prefetchedRequest struct {
+	*api.Request
+	// keys has one element per operation, or one for a read.
+	keys   []prefetchedKey
+	record storage.RequestRecord
+	// rangeLimit allows for the rows that unapplied deletes may remove.
+	rangeLimit int
+	rows       []api.Row
+	next       []byte
+	// mergedIndex and isAborted describe Request.Position.
+	mergedIndex uint64
+	isAborted   bool
+}
+
+type prefetchedKey struct {
+	table api.TableID
+	hash  uint64
+	// firstUse is the offset of the transaction's first operation on this key. Only that element's value
+	// and writeCount are used.
+	firstUse int32
+	// writeCount is the length of the entry's Writes once it included this key; 0 if it is not written.
+	writeCount int32
+	value      storage.Value
+}
+
+func readsKey(operation *api.Operation) bool {
+	return operation.Kind == api.OpAdd || operation.Condition != api.Unconditional
+}
+
+// Prefetch starts reading what requests need from the store.
+func (s *Sequencer) Prefetch(requests []api.Request) *Batch {
+	batch := &Batch{requests: make([]prefetchedRequest, len(requests)), appliedIndex: s.appliedIndex, storedIndex: s.getStoredIndex()}
+	s.batches.PushBack(batch)
+	keyCount := 0
+	for i := range requests {
+		keyCount += max(len(requests[i].Operations), 1)
+	}
+	keys := make([]prefetchedKey, keyCount)
+	reader := prefetcher{s.store, s.catalog, batch.storedIndex > batch.appliedIndex}
+	jobStart, readCount := 0, 0
+	for i := range requests {
+		request, count := &batch.requests[i], max(len(requests[i].Operations), 1)
+		request.Request, request.keys, keys = &requests[i], keys[:count], keys[count:]
+		if readCount += s.planReads(request); readCount >= readsPerJob || i == len(requests)-1 {
+			job := batch.requests[jobStart : i+1]
+			batch.jobCount++
+			host.RunChecked(s.host, host.QueueRead, "prefetch", func() error { return reader.readAll(job) }, func() { batch.jobCount-- })
+			jobStart, readCount = i+1, 0
+		}
+	}
+	return batch
+}
+
+// planReads returns the cost of prefetching request, in point reads.
+func (s *Sequencer) planReads(request *prefetchedRequest) (readCount int) {
+	switch request.Kind {
+	case api.KindWrite:
+		for i := range request.Operations {
+			if readsKey(&request.Operations[i]) {
+				readCount++
+			}
+		}
+		return readCount
+	case api.KindRange:
+		request.rangeLimit = request.Limit + rangeSpareRows
+		return readsPerJob
+	default:
+		return 1
+	}
+}
+
+// prefetcher runs outside the state machine, so it holds only immutable or concurrent state.
+type prefetcher struct {
+	store   storage.Store
+	catalog *catalog
+	spilled bool
+}
+
+func (p prefetcher) readAll(requests []prefetchedRequest) error {
+	for i := range requests {
+		if err := p.read(&requests[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p prefetcher) read(r *prefetchedRequest) (err error) {
+	if r.ID != (api.RequestID{}) {
+		if r.record, err = p.store.GetRequest(r.ID); err != nil {
+			return err
+		}
+	}
+	if r.Kind == api.KindWrite {
+		return p.readOperations(r)
+	}
+	if r.Kind == api.KindAwait || r.Consistency == api.After {
+		if err = p.readPosition(r); err != nil {
+			return err
+		}
+	}
+	key := &r.keys[0]
+	key.table = p.catalog.findID(r.Table)
+	switch {
+	case key.table == 0:
+	case r.Kind == api.KindGet:
+		key.hash = hashKey(key.table, r.Key)
+		key.value, err = p.store.Get(key.table, r.Key, storage.ReadOptions{Spilled: p.spilled})
+	case r.Kind == api.KindRange:
+		r.rows, r.next, err = p.store.ReadRange(storage.RangeQuery{
+			Table: key.table, Start: r.Key, End: r.End, Limit: r.rangeLimit, Reverse: r.Reverse, Spilled: p.spilled,
+		})
+	}
+	return err
+}
+
+func (p prefetcher) readPosition(r *prefetchedRequest) error {
+	aborted, err := p.store.ListAborted(r.Position.Index, r.Position.Index)
+	if err != nil {
+		return err
+	}
+	r.isAborted = len(aborted) > 0
+	r.mergedIndex, err = p.store.GetMergedIndex(r.Position)
+	return err
+}
+
+func (p prefetcher) readOperations(r *prefetchedRequest) (err error) {
+	firstUses := map[uint64]int32{}
+	for i := range r.Operations {
+		key := &r.keys[i]
+		key.table = p.catalog.findID(r.Operations[i].Table)
+		key.hash, key.firstUse = hashKey(key.table, r.Operations[i].Key), int32(i)
+		// Distinct keys with one hash take consecutive slots.
+		for slot := key.hash; len(r.Operations) > 1; slot++ {
+			first, isTaken := firstUses[slot]
+			if !isTaken {
+				firstUses[slot] = int32(i)
+				break
+			}
+			if r.keys[first].table == key.table && bytes.Equal(r.Operations[first].Key, r.Operations[i].Key) {
+				key.firstUse = first
+				break
+			}
+		}
+	}
+	// In reverse, so that a key's first operation knows whether a later one adds to it.
+	isCounter := map[int32]bool{}
+	for i := range slices.Backward(r.Operations) {
+		operation, key := &r.Operations[i], &r.keys[i]
+		if operation.Kind == api.OpAdd {
+			isCounter[key.firstUse] = true
+		}
+		if key.firstUse == int32(i) && key.table != 0 && readsKey(operation) {
+			options := storage.ReadOptions{VersionOnly: !isCounter[key.firstUse], Spilled: p.spilled}
+			if key.value, err = p.store.Get(key.table, operation.Key, options); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,125 @@
+// Package txn is the write leader's sequencer. It admits requests, evaluates them in log order against the
+// store and an overlay of unapplied writes, and hands them to the commit tracker.
+package txn
+
+import (
+	"reflect"
+
+	"github.com/gammazero/deque"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/commit"
+	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/entry"
+	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/monitor"
+	"github.com/tervola/quorate/internal/storage"
+)
+
+// Appender assigns indexes to entries and logs them.
+type Appender interface {
+	// Append logs an entry, which is immutable from then on.
+	Append(logEntry *entry.Entry) (index uint64)
+	GetLastIndex() uint64
+}
+
+// Sequencer serves one epoch. Requests reach it only after every inherited entry has been applied, and it
+// sequences them only while the leader holds the lease.
+type Sequencer struct {
+	Scopes *Scopes
+	// WriteRefusal, if set, answers every new write.
+	WriteRefusal *api.Error
+	// Administer handles the requests that concern the leader and not the data.
+	Administer func(caller commit.Caller, request *api.Request) *api.Error
+
+	host            host.Host
+	store           storage.Store
+	appender        Appender
+	tracker         *commit.Tracker
+	maxOverlayBytes int
+	state           *control.State
+	catalog         *catalog
+	overlay         overlay
+	// batches holds the prefetched batches, in order of their start, from the first that is not released.
+	batches      deque.Deque[*Batch]
+	appliedIndex uint64
+	spill        spill
+
+	// The remaining fields are scratch state of one request.
+	now           host.Time
+	caller        commit.Caller
+	dependencies  dependencySet
+	writtenTables []*table
+	tableIDs      []api.TableID
+}
+
+// NewSequencer returns a Sequencer. Call SetState next.
+func NewSequencer(h host.Host, store storage.Store, appender Appender, tracker *commit.Tracker, m *monitor.Monitor, maxOverlayBytes int) *Sequencer {
+	return &Sequencer{
+		Scopes: newScopes(m), host: h, store: store, appender: appender, tracker: tracker, maxOverlayBytes: maxOverlayBytes,
+		overlay: overlay{newest: map[uint64]*keyLink{}, byID: map[api.RequestID]*pendingWrite{}},
+	}
+}
+
+// SetState follows the control state, and logs the changes that affect apply. The first call therefore logs
+// the epoch's first entry. getAwaited returns the nodes that a fence waits for.
+func (s *Sequencer) SetState(state *control.State, getAwaited func(*control.Fence) api.NodeSet) {
+	previous := s.catalog
+	s.state, s.catalog = state, newCatalog(state, getAwaited)
+	s.Scopes.setState(state)
+	if previous == nil || !reflect.DeepEqual(previous.logged, s.catalog.logged) {
+		s.appender.Append(&entry.Entry{Kind: entry.KindCatalog, Catalog: s.catalog.logged})
+	}
+}
+
+// Sequence evaluates a ready batch in order. Each request's response goes to client, now or later.
+func (s *Sequencer) Sequence(now host.Time, batch *Batch, client commit.Client) {
+	s.now = now
+	for i := range batch.requests {
+		request := &batch.requests[i]
+		s.caller, s.dependencies = commit.Caller{Client: client, Tag: request.Tag, Kind: request.Kind}, s.dependencies[:0]
+		if err := s.sequenceRequest(request); err != nil {
+			s.caller.Respond().Error = err
+		}
+	}
+	batch.Release()
+}
+
+// sequenceRequest returns an error that depends on no unresolved write, or arranges the response itself.
+func (s *Sequencer) sequenceRequest(request *prefetchedRequest) *api.Error {
+	switch request.Kind {
+	case api.KindWrite:
+		return s.sequenceWrite(request)
+	case api.KindGet, api.KindRange:
+		return s.sequenceRead(request)
+	case api.KindAwait:
+		return s.sequenceAwait(request)
+	case api.KindOutcome:
+		s.sequenceOutcome(request)
+		return nil
+	case api.KindVerify:
+		return s.sequenceVerify()
+	default:
+		return s.Administer(s.caller, request.Request)
+	}
+}
+
+// SetApplied records the applied index and evicts what no prefetch needs. It returns an index up to which
+// every request that is still to be sequenced sees the applied state.
+func (s *Sequencer) SetApplied(appliedIndex uint64) (visibleIndex uint64) {
+	s.appliedIndex = appliedIndex
+	for s.batches.Len() > 0 && s.batches.Front().isReleased {
+		s.batches.PopFront()
+	}
+	storedIndex := s.getStoredIndex()
+	if s.batches.Len() > 0 {
+		appliedIndex, storedIndex = s.batches.Front().appliedIndex, s.batches.Front().storedIndex
+	}
+	s.overlay.evict(appliedIndex, storedIndex)
+	return appliedIndex
+}
+
+func (s *Sequencer) getStoredIndex() uint64 { return max(s.appliedIndex, s.spill.index) }
+
+// GetOverlayBytes returns the memory that unapplied writes hold.
+func (s *Sequencer) GetOverlayBytes() int { return s.overlay.bytes }
