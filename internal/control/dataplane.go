@@ -7,9 +7,13 @@ import (
 
 // View is what a node's control plane publishes to its engine and gateway. Each View replaces the last,
 // so a receiver may skip some. None is published until this incarnation has passed the disk check and is
-// a member in State.
+// a voting member in State.
 type View struct {
-	State       *State
+	// State is durable on this node: no later process of this incarnation sees an earlier one.
+	State *State
+	// LatestState is committed, and ahead of State while this node's disk is busy or stalled. It may
+	// regress across a restart, so it suits routing and display but no decision about the log.
+	LatestState *State
 	Self        api.NodeID
 	Incarnation uint64
 	// Run identifies this process. It exceeds the Run of every earlier process with this NodeID, earlier
@@ -22,6 +26,12 @@ type View struct {
 	SealEpoch uint64
 	// StampedTruncation is the LogReport.Truncation that the durable disk stamp reflects.
 	StampedTruncation uint64
+}
+
+// GetRoutingView returns the View for a gateway, which follows the leader even while the local disk is stalled.
+func (v View) GetRoutingView() View {
+	v.State = v.LatestState
+	return v
 }
 
 // LogReport is what the engine publishes to its control plane. Each report replaces the last.

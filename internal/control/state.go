@@ -14,7 +14,15 @@ type State struct {
 	// Version grows with every change, identically on all members.
 	Version   uint64
 	ClusterID string
-	Members   []Member
+	// Members is ascending in ID.
+	Members []Member
+	// RosterVersion grows when a member is added, deleted or admitted to the quorum, or changes its
+	// incarnation. A new incarnation takes this value, so none is ever reused, even in a reused slot.
+	RosterVersion uint64
+	// PendingQuorumVersion is the RosterVersion of a change to GetQuorumMembers that the write leader's
+	// lease may not reflect yet, or 0. The next change waits, so lease and seal majorities intersect.
+	PendingQuorumVersion uint64 `json:",omitempty"`
+
 	Tables    []Table
 	NextTable api.TableID
 	// Scopes includes the built-in scopes.
@@ -26,7 +34,13 @@ type State struct {
 	Leader api.NodeID
 	// LeaderRun is the View.Run of the only process that may lead Epoch.
 	LeaderRun uint64
-	History   History
+	// Resigned says that the previous leader gave up its lease, so no member waits out a promise to it.
+	// Successor is the node that it prefers, or api.NoNode.
+	Resigned  bool
+	Successor api.NodeID
+	// MinimumFork makes the first election of a recovered or restored cluster wait for a log of that length.
+	MinimumFork uint64 `json:",omitempty"`
+	History     History
 	// Grants holds the open grants of Epoch and of earlier epochs. SetLeader opens the base grant.
 	Grants []Grant
 	// GrantSequence is the Sequence of Epoch's last SetGrants; SetLeader resets it to 0.
@@ -46,6 +60,17 @@ type Member struct {
 	// CaughtUp is false from the start of a later incarnation until MarkCaughtUp. Until then the member
 	// counts toward no rule and no coverage, and serves no read.
 	CaughtUp bool
+	// Learner is true until this incarnation has the control log and a Raft vote.
+	Learner bool `json:",omitempty"`
+	// JoinToken identifies the process that requested this incarnation. It is 0 for a founding
+	// incarnation, and for one that no process holds: after AddMember or DeclareLost.
+	JoinToken uint64 `json:",omitempty"`
+	// Joining is true from AddMember until the member first votes. Until then it is in no majority.
+	Joining bool `json:",omitempty"`
+	// Adding is true from AddMember until a data node's first MarkCaughtUp. Until then no rule names it.
+	Adding bool `json:",omitempty"`
+	// Leaving is true from RemoveMember until the member is deleted, once no grant or fence needs it.
+	Leaving bool `json:",omitempty"`
 }
 
 // Table is a table's definition.
@@ -98,6 +123,10 @@ type Fence struct {
 	// AfterIndex is the fork: Epoch's entries above it are outside the history.
 	AfterIndex uint64
 	Grants     []Grant
+	// Replaced holds the eligible nodes whose current incarnation cannot account for Epoch's orphan log.
+	Replaced api.NodeSet `json:",omitempty"`
+	// Lost is the subset of Replaced that an operator has declared lost.
+	Lost api.NodeSet `json:",omitempty"`
 }
 
 // Loss records that Epoch's acknowledged writes to Tables above AfterIndex are lost.

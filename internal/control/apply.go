@@ -1,0 +1,179 @@
+package control
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+
+	"github.com/tervola/quorate/internal/api"
+)
+
+// errIgnored marks a stale or repeated protocol command.
+var errIgnored = errors.New("the command is stale")
+
+// retryableError is a refusal that ends by itself, so the proposer repeats the command until its timeout.
+type retryableError struct{ error }
+
+// proposal is the JSON payload of a Raft entry. Exactly one field is set. Applying one twice is harmless.
+type proposal struct {
+	Operator      *operatorCommand   `json:",omitempty"`
+	Leader        *LeaderCommand     `json:",omitempty"`
+	BeginEpoch    *beginEpoch        `json:",omitempty"`
+	SetLeader     *setLeader         `json:",omitempty"`
+	ConfirmQuorum *confirmQuorum     `json:",omitempty"`
+	Join          *joinRequest       `json:",omitempty"`
+	Promote       *memberIncarnation `json:",omitempty"`
+	Delete        *memberIncarnation `json:",omitempty"`
+}
+
+// commandID orders the operator commands of one member.
+type commandID struct{ Run, Sequence uint64 }
+
+func (id commandID) compare(other commandID) int {
+	return cmp.Or(cmp.Compare(id.Run, other.Run), cmp.Compare(id.Sequence, other.Sequence))
+}
+
+type operatorCommand struct {
+	Node    api.NodeID
+	ID      commandID
+	Command Command
+}
+
+// commandResult is the outcome of a member's last operator command. A member submits one at a time.
+type commandResult struct {
+	Node      api.NodeID
+	ID        commandID
+	Error     string `json:",omitempty"`
+	Retryable bool   `json:",omitempty"`
+}
+
+// replicatedState is the Raft state machine: State, and the results that deduplicate operator commands.
+// It is immutable.
+type replicatedState struct {
+	State   *State
+	Results []commandResult `json:",omitempty"`
+}
+
+// changesVoters reports whether the proposal may change the Raft configuration.
+func (p *proposal) changesVoters() bool {
+	return p.Join != nil || p.Promote != nil || p.Delete != nil || p.Operator != nil && p.Operator.Command.DeclareLost != ""
+}
+
+// encodeJSON encodes one of this package's types, for which encoding cannot fail.
+func encodeJSON(value any) []byte {
+	data, err := json.Marshal(value)
+	if err != nil {
+		panic(fmt.Sprintf("encode %T: %v", value, err))
+	}
+	return data
+}
+
+func (r replicatedState) findResult(node api.NodeID) *commandResult {
+	return findElement(r.Results, func(result *commandResult) bool { return result.Node == node })
+}
+
+// applyProposal returns the state after p. A refused proposal leaves the State pointer unchanged.
+func (r replicatedState) applyProposal(p *proposal) replicatedState {
+	operator := p.Operator
+	if operator != nil {
+		if last := r.findResult(operator.Node); last != nil && operator.ID.compare(last.ID) <= 0 {
+			return r
+		}
+	}
+	next := r.State.clone()
+	err := next.applyProposal(p)
+	if err == nil {
+		next.Version++
+		r.State = next
+	}
+	if operator != nil {
+		result := commandResult{Node: operator.Node, ID: operator.ID}
+		if err != nil {
+			result.Error, result.Retryable = err.Error(), errors.As(err, &retryableError{})
+		}
+		others := slices.DeleteFunc(slices.Clone(r.Results), func(old commandResult) bool { return old.Node == operator.Node })
+		r.Results = slices.Insert(others, 0, result)
+	}
+	return r
+}
+
+// clone copies the state and its slices. Slices and maps within their elements stay shared and immutable.
+func (s *State) clone() *State {
+	next := *s
+	next.Members = slices.Clone(s.Members)
+	next.Tables = slices.Clone(s.Tables)
+	next.Scopes = slices.Clone(s.Scopes)
+	next.Users = slices.Clone(s.Users)
+	next.History = slices.Clone(s.History)
+	next.Grants = slices.Clone(s.Grants)
+	next.Fences = slices.Clone(s.Fences)
+	next.Losses = slices.Clone(s.Losses)
+	return &next
+}
+
+// applyProposal modifies an unpublished clone, which the caller discards after an error.
+func (s *State) applyProposal(p *proposal) error {
+	switch {
+	case p.Operator != nil:
+		return s.applyCommand(&p.Operator.Command)
+	case p.Leader != nil:
+		return s.applyLeaderCommand(p.Leader)
+	case p.BeginEpoch != nil:
+		return s.beginEpoch(p.BeginEpoch)
+	case p.SetLeader != nil:
+		return s.setLeader(p.SetLeader)
+	case p.ConfirmQuorum != nil:
+		return s.confirmQuorum(p.ConfirmQuorum)
+	case p.Join != nil:
+		return s.joinMember(p.Join)
+	case p.Promote != nil:
+		return s.promoteMember(p.Promote)
+	case p.Delete != nil:
+		return s.deleteMember(p.Delete)
+	}
+	return errIgnored
+}
+
+func (s *State) applyCommand(c *Command) error {
+	fieldCount := 0
+	for _, field := range reflect.ValueOf(*c).Fields() {
+		if !field.IsZero() {
+			fieldCount++
+		}
+	}
+	switch {
+	case fieldCount != 1:
+		return fmt.Errorf("the command has %d operations with a name or definition, expected 1", fieldCount)
+	case c.CreateTable != nil:
+		return s.createTable(*c.CreateTable)
+	case c.AlterTable != nil:
+		return s.alterTable(c.AlterTable)
+	case c.DropTable != "":
+		return s.dropTable(c.DropTable)
+	case c.CreateScope != nil:
+		return s.createScope(c.CreateScope)
+	case c.AlterScope != nil:
+		return s.alterScope(c.AlterScope)
+	case c.DropScope != "":
+		return s.dropScope(c.DropScope)
+	case c.DegradeScope != nil:
+		return s.degradeScope(c.DegradeScope)
+	case c.RestoreScope != "":
+		return s.restoreScope(c.RestoreScope)
+	case c.CreateUser != nil:
+		return s.createUser(c.CreateUser)
+	case c.AlterUser != nil:
+		return s.alterUser(c.AlterUser)
+	case c.DropUser != "":
+		return s.dropUser(c.DropUser)
+	case c.AddMember != nil:
+		return s.addMember(c.AddMember)
+	case c.RemoveMember != "":
+		return s.removeMember(c.RemoveMember)
+	default:
+		return s.declareLost(c.DeclareLost)
+	}
+}

@@ -1,0 +1,116 @@
+package control
+
+import (
+	"cmp"
+
+	"github.com/tervola/quorate/internal/api"
+)
+
+// Apply backlogs, in entries. A replica applies roughly 150,000 entries per second.
+const (
+	// backlogResolution is the smallest difference between two backlogs that affects the choice of leader.
+	backlogResolution = 4096
+	// largeBacklog would add a third of a second to the failover.
+	largeBacklog = 50_000
+)
+
+// sealReport says that a process is durably sealed and that its promise to the previous leader has ended.
+type sealReport struct {
+	Node             api.NodeID
+	Incarnation, Run uint64
+	// Position is the last durable position in the history; zero for a witness.
+	Position api.Position
+	Backlog  uint64 `json:",omitempty"`
+	Unfit    bool   `json:",omitempty"`
+	// Isolated says that the node lacks direct links to a majority, so it could not hold a lease.
+	Isolated bool `json:",omitempty"`
+}
+
+// candidate is the outcome of electing one reporter: the fork is the end of its log.
+type candidate struct {
+	sealReport
+	// accounted omits the reporters whose log is longer, as if they had not answered.
+	accounted      api.NodeSet
+	uncoveredCount int
+	isSuccessor    bool
+}
+
+// chooseLeader returns the best candidate, or nil unless a majority has sealed and covers every log grant.
+func (s *State) chooseLeader(reports []sealReport) *candidate {
+	var sealed api.NodeSet
+	logs := make([]sealReport, 0, len(reports))
+	for _, report := range reports {
+		member := s.findIncarnation(memberIncarnation{report.Node, report.Incarnation})
+		if member == nil {
+			continue
+		}
+		sealed = sealed.With(member.ID)
+		if !member.Witness && member.CaughtUp && s.History.Contains(report.Position) {
+			report.Unfit = report.Unfit || report.Backlog >= largeBacklog || member.Leaving || member.ID == s.getSuspectedLeader()
+			logs = append(logs, report)
+		}
+	}
+	if !containsMajority(sealed, s.GetRoster().GetQuorumMembers()) {
+		return nil
+	}
+	var best *candidate
+	for _, report := range logs {
+		next := &candidate{sealReport: report, isSuccessor: report.Node == s.Successor}
+		for _, other := range logs {
+			if other.Position.Index <= report.Position.Index {
+				next.accounted = next.accounted.With(other.Node)
+			}
+		}
+		var ok bool
+		next.uncoveredCount, ok = s.countUncovered(next.accounted)
+		if ok && report.Position.Index >= s.MinimumFork && (best == nil || next.compare(best) < 0) {
+			best = next
+		}
+	}
+	return best
+}
+
+// getSuspectedLeader returns the previous leader if the present failover began with its silence.
+func (s *State) getSuspectedLeader() api.NodeID {
+	if s.Resigned || len(s.History) == 0 {
+		return api.NoNode
+	}
+	return s.History[len(s.History)-1].Leader
+}
+
+// countUncovered counts the table grants that accounted does not cover. If a log grant is uncovered, ok is false.
+func (s *State) countUncovered(accounted api.NodeSet) (count int, ok bool) {
+	for i := range s.Grants {
+		if grant := &s.Grants[i]; !grant.IsCoveredBy(accounted) {
+			if grant.IsLogGrant() {
+				return 0, false
+			}
+			count++
+		}
+	}
+	return count, true
+}
+
+// compare is negative if c is the better leader.
+func (c *candidate) compare(other *candidate) int {
+	return cmp.Or(
+		compareFlags(c.Isolated, other.Isolated),
+		cmp.Compare(c.uncoveredCount, other.uncoveredCount),
+		compareFlags(c.Unfit, other.Unfit),
+		compareFlags(other.isSuccessor, c.isSuccessor),
+		cmp.Compare(other.Position.Index, c.Position.Index),
+		cmp.Compare(c.Backlog/backlogResolution, other.Backlog/backlogResolution),
+		cmp.Compare(c.Node, other.Node),
+	)
+}
+
+// compareFlags orders false before true.
+func compareFlags(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case b:
+		return -1
+	}
+	return 1
+}

@@ -1,0 +1,253 @@
+package control
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/scope"
+)
+
+// Catalog limits. They keep a snapshot of State within one message.
+const (
+	maxTableCount = 1024
+	maxScopeCount = 256
+	maxUserCount  = 256
+	maxRightCount = 128
+)
+
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.-]{0,63}$`)
+
+func validateName(kind, name string) error {
+	if !namePattern.MatchString(name) {
+		return fmt.Errorf("invalid %s name %.80q: expected 1 to 64 letters, digits, '_', '.' or '-', not starting with '.' or '-'", kind, name)
+	}
+	return nil
+}
+
+// validateCreation checks the name of a new object, of a kind that already has count objects.
+func validateCreation(kind, name string, exists bool, count, limit int) error {
+	if exists {
+		return fmt.Errorf("%s %q already exists", kind, name)
+	}
+	if count >= limit {
+		return fmt.Errorf("cannot create %s %.80q: the limit is %d %ss", kind, name, limit, kind)
+	}
+	return validateName(kind, name)
+}
+
+func newUnknownError(kind, name string) error { return fmt.Errorf("unknown %s %.80q", kind, name) }
+
+func (s *State) createTable(table Table) error {
+	if err := validateCreation("table", table.Name, s.FindTable(table.Name) != nil, len(s.Tables), maxTableCount); err != nil {
+		return err
+	}
+	table.ID = s.NextTable
+	s.NextTable++
+	s.Tables = append(s.Tables, table)
+	return s.alterTable(&AlterTable{Name: table.Name, DefaultScope: &table.DefaultScope})
+}
+
+func (s *State) alterTable(change *AlterTable) error {
+	table := s.FindTable(change.Name)
+	if table == nil {
+		return newUnknownError("table", change.Name)
+	}
+	if change.DefaultScope != nil {
+		table.DefaultScope = cmp.Or(strings.TrimSpace(*change.DefaultScope), DefaultScopeName)
+		if named := s.FindScope(table.DefaultScope); named != nil {
+			table.DefaultScope = named.Name
+		} else if scope.IsName(table.DefaultScope) {
+			return newUnknownError("scope", table.DefaultScope)
+		} else if err := s.validateScopeText(table.DefaultScope); err != nil {
+			return fmt.Errorf("default scope of table %q: %w", table.Name, err)
+		}
+	}
+	if change.MinimumRule != nil {
+		table.MinimumRule = *change.MinimumRule
+	}
+	if change.GrantThreshold != nil {
+		table.GrantThreshold = *change.GrantThreshold
+	}
+	if change.WriteWhileFenced != nil {
+		table.WriteWhileFenced = *change.WriteWhileFenced
+	}
+	if table.GrantThreshold < 0 {
+		return fmt.Errorf("grant threshold %s of table %q is negative", table.GrantThreshold, table.Name)
+	}
+	table.MinimumRule = strings.TrimSpace(table.MinimumRule)
+	return s.checkTableRules(table)
+}
+
+func (s *State) dropTable(name string) error {
+	table := s.FindTable(name)
+	if table == nil {
+		return newUnknownError("table", name)
+	}
+	for _, fence := range s.Fences {
+		if slices.ContainsFunc(fence.Grants, func(g Grant) bool { return slices.Contains(g.Tables, table.ID) }) {
+			return fmt.Errorf("table %q is fenced: %s may hold writes of epoch %d; restart them or declare them lost",
+				name, s.FormatNodes(fence.GetEligible()), fence.Epoch)
+		}
+	}
+	s.Tables = slices.DeleteFunc(s.Tables, func(t Table) bool { return t.Name == name })
+	return nil
+}
+
+// checkEachOrigin calls check with the leader in each group in turn, since a failover can move ORIGIN_GROUP.
+func (s *State) checkEachOrigin(check func(scope.Topology) error) error {
+	topology := s.GetTopology()
+	for _, group := range topology.Groups {
+		topology.Leader = getFirstNode(group.Nodes)
+		if err := check(topology); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func getFirstNode(nodes api.NodeSet) api.NodeID {
+	for node := range nodes.All() {
+		return node
+	}
+	return api.NoNode
+}
+
+func (s *State) validateScopeText(text string) error {
+	return s.checkEachOrigin(func(topology scope.Topology) error { return scope.Validate(text, topology) })
+}
+
+// countSteps returns the number of steps in text, or an error if some leader could never meet it.
+func (s *State) countSteps(text string) (stepCount int, err error) {
+	err = s.checkEachOrigin(func(topology scope.Topology) error {
+		compiled, err := scope.Compile(text, topology)
+		if err == nil {
+			stepCount = len(compiled.Steps)
+		}
+		return err
+	})
+	return stepCount, err
+}
+
+// checkTableRules checks that the table's default scope can be met and satisfies its minimum rule.
+func (s *State) checkTableRules(table *Table) error {
+	text := table.DefaultScope
+	if named := s.FindScope(text); named != nil {
+		text = named.Text
+	}
+	return s.checkEachOrigin(func(topology scope.Topology) error {
+		compiled, err := scope.Compile(text, topology)
+		if err != nil {
+			return fmt.Errorf("default scope of table %q: %w", table.Name, err)
+		}
+		if table.MinimumRule == "" {
+			return nil
+		}
+		minimum, err := scope.CompileRule(table.MinimumRule, topology)
+		if err != nil {
+			return fmt.Errorf("minimum rule of table %q: %w", table.Name, err)
+		}
+		for _, step := range compiled.Steps {
+			if !minimum.Async && !step.Rule.Implies(minimum) {
+				return fmt.Errorf("step %q of default scope %q is below the minimum rule %q of table %q",
+					step.Rule.Text, table.DefaultScope, minimum.Text, table.Name)
+			}
+		}
+		return nil
+	})
+}
+
+func (s *State) checkAllTableRules() error {
+	for i := range s.Tables {
+		if err := s.checkTableRules(&s.Tables[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func isBuiltinScope(name string) bool {
+	for _, builtin := range scope.Builtins {
+		if builtin.Name == name {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *State) findCustomScope(name string) (*NamedScope, error) {
+	named := s.FindScope(name)
+	if named == nil {
+		return nil, newUnknownError("scope", name)
+	}
+	if isBuiltinScope(named.Name) {
+		return nil, fmt.Errorf("scope %q is built in and cannot be altered or dropped; create a scope with another name", named.Name)
+	}
+	return named, nil
+}
+
+func (s *State) createScope(definition *NamedScope) error {
+	name := strings.ToLower(definition.Name)
+	if err := validateCreation("scope", name, s.FindScope(name) != nil, len(s.Scopes), maxScopeCount); err != nil {
+		return err
+	}
+	if !scope.IsName(name) {
+		return fmt.Errorf("invalid scope name %q: SCOPE would read it as scope text", name)
+	}
+	s.Scopes = append(s.Scopes, NamedScope{Name: name})
+	return s.alterScope(definition)
+}
+
+func (s *State) alterScope(definition *NamedScope) error {
+	named, err := s.findCustomScope(definition.Name)
+	if err != nil {
+		return err
+	}
+	if err := s.validateScopeText(definition.Text); err != nil {
+		return err
+	}
+	named.Text, named.OperatorStep = strings.TrimSpace(definition.Text), 0
+	return s.checkAllTableRules()
+}
+
+func (s *State) dropScope(name string) error {
+	named, err := s.findCustomScope(name)
+	if err != nil {
+		return err
+	}
+	name = named.Name
+	if table := findElement(s.Tables, func(t *Table) bool { return t.DefaultScope == name }); table != nil {
+		return fmt.Errorf("scope %q is the default scope of table %q", name, table.Name)
+	}
+	s.Scopes = slices.DeleteFunc(s.Scopes, func(n NamedScope) bool { return n.Name == name })
+	return nil
+}
+
+func (s *State) degradeScope(override *NamedScope) error {
+	named := s.FindScope(override.Name)
+	if named == nil {
+		return newUnknownError("scope", override.Name)
+	}
+	stepCount, err := s.countSteps(named.Text)
+	if err != nil {
+		return err
+	}
+	step := cmp.Or(override.OperatorStep, named.OperatorStep+1)
+	if step < 0 || step >= stepCount {
+		return fmt.Errorf("scope %q cannot degrade to step %d: its floor is step %d, counting from 0", named.Name, step, stepCount-1)
+	}
+	named.OperatorStep = step
+	return nil
+}
+
+func (s *State) restoreScope(name string) error {
+	named := s.FindScope(name)
+	if named == nil {
+		return newUnknownError("scope", name)
+	}
+	named.OperatorStep = 0
+	return nil
+}

@@ -1,0 +1,57 @@
+package control
+
+import (
+	"errors"
+	"time"
+)
+
+// DefaultGrantThreshold and DefaultScopeName are the settings of a table created without options.
+const (
+	DefaultGrantThreshold = 10 * time.Millisecond
+	DefaultScopeName      = "strict"
+)
+
+// Errors of Node.Propose. Any other error is a validation error: the command had no effect.
+var (
+	// ErrTimeout leaves the outcome unknown: the command may still take effect, at most once.
+	ErrTimeout = errors.New("the control group did not commit the command in time; it may still take effect")
+	// ErrUnavailable says that the command was never submitted.
+	ErrUnavailable = errors.New("the control group is unavailable; the command was not submitted")
+)
+
+// Command is an operator's change to State. Exactly one field is set. It is JSON-serializable.
+type Command struct {
+	// CreateTable ignores ID. An empty DefaultScope means DefaultScopeName; GrantThreshold has no default.
+	CreateTable *Table      `json:",omitempty"`
+	AlterTable  *AlterTable `json:",omitempty"`
+	DropTable   string      `json:",omitempty"`
+
+	// CreateScope and AlterScope use Name and Text.
+	CreateScope *NamedScope `json:",omitempty"`
+	AlterScope  *NamedScope `json:",omitempty"`
+	DropScope   string      `json:",omitempty"`
+	// DegradeScope uses Name and OperatorStep, where 0 means one step beyond the present override.
+	DegradeScope *NamedScope `json:",omitempty"`
+	RestoreScope string      `json:",omitempty"`
+
+	CreateUser *User `json:",omitempty"`
+	// AlterUser keeps the password if PasswordHash is empty. It merges Rights; an empty right revokes.
+	AlterUser *User  `json:",omitempty"`
+	DropUser  string `json:",omitempty"`
+
+	// AddMember uses Name, Group, Witness and the addresses.
+	AddMember *Member `json:",omitempty"`
+	// RemoveMember marks the member as Leaving. It is deleted from State.Members shortly afterwards.
+	RemoveMember string `json:",omitempty"`
+	// DeclareLost gives up the member's incarnation that fences await. Without such a fence it does nothing.
+	DeclareLost string `json:",omitempty"`
+}
+
+// AlterTable changes the settings of table Name that are not nil.
+type AlterTable struct {
+	Name             string
+	DefaultScope     *string        `json:",omitempty"`
+	MinimumRule      *string        `json:",omitempty"`
+	GrantThreshold   *time.Duration `json:",omitempty"`
+	WriteWhileFenced *bool          `json:",omitempty"`
+}

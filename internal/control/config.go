@@ -1,0 +1,73 @@
+package control
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"github.com/tervola/quorate/internal/host"
+)
+
+// Errors that a Node passes to Host.Fail.
+var (
+	ErrRemoved     = errors.New("this node is not a member of the cluster")
+	ErrForeignDisk = errors.New("the data directory belongs to another cluster or node")
+)
+
+// Config holds the dependencies of a Node. Callbacks run inside the machine, not before its first Advance.
+type Config struct {
+	Host host.Host
+	Disk Disk
+	Name string
+	// Join is required if Disk is empty, and otherwise ignored. It is any Roster, however old, that
+	// contains Name and a live member.
+	Join *Roster
+	// DurableIndex is the last index that the data log or the store holds at the start; 0 on a witness.
+	DurableIndex uint64
+	// Seed differs for each process. It seeds election timers, nonces and the join token.
+	Seed    uint64
+	Options Options
+
+	// OnView receives each View.
+	OnView func(View)
+	// OnRoster, if not nil, receives the members and their addresses, also before the first View.
+	OnRoster func(Roster)
+	// OnDiskRejected says that the disk is older than its stamp, damaged or barred. The Node does nothing
+	// further. The host sets all of the node's files aside and starts new machines on an empty Disk.
+	OnDiskRejected func(reason error)
+}
+
+// Options holds the timing of the control plane. A zero field selects its default. All members must use
+// the same Lease. The defaults are explained in journal/lease-and-failover.md.
+type Options struct {
+	// Lease is the length of a promise not to seal, and the silence after which a leader is suspected.
+	Lease time.Duration
+	// HeartbeatInterval is the period of lease heartbeats and of most retransmissions.
+	HeartbeatInterval time.Duration
+	// Grace is how long a possible failover waits for reports that would improve it.
+	Grace time.Duration
+	// FirstGrace replaces Grace in a cluster's first election.
+	FirstGrace time.Duration
+	// StampInterval is the shortest period of disk stamps.
+	StampInterval time.Duration
+	// ProposalTimeout bounds Node.Propose.
+	ProposalTimeout time.Duration
+}
+
+// WithDefaults returns the options with a default in each zero field.
+func (o Options) WithDefaults() Options {
+	return Options{
+		Lease:             cmp.Or(o.Lease, 350*time.Millisecond),
+		HeartbeatInterval: cmp.Or(o.HeartbeatInterval, 50*time.Millisecond),
+		Grace:             cmp.Or(o.Grace, 100*time.Millisecond),
+		FirstGrace:        cmp.Or(o.FirstGrace, 2*time.Second),
+		StampInterval:     cmp.Or(o.StampInterval, 100*time.Millisecond),
+		ProposalTimeout:   cmp.Or(o.ProposalTimeout, 5*time.Second),
+	}
+}
+
+// getRaftTick returns the period of the controller's Raft heartbeats.
+func (o Options) getRaftTick() time.Duration { return 2 * o.HeartbeatInterval }
+
+// getLinkTimeout returns the silence after which a link counts as down: two missed Raft heartbeats.
+func (o Options) getLinkTimeout() time.Duration { return 5 * o.HeartbeatInterval }

@@ -1,0 +1,173 @@
+package control
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/host"
+)
+
+const (
+	// witnessTransferDelay is how long the witness must stay reachable before it becomes the controller.
+	witnessTransferDelay = time.Second
+	// witnessRetryDelay separates attempts, since each one suspends proposals.
+	witnessRetryDelay = 10 * time.Second
+)
+
+// memberStatus is what a member last told the controller. Each part expires unless it is repeated.
+type memberStatus struct {
+	suspectedEpoch, sealedEpoch uint64
+	suspicionUntil, reportUntil host.Time
+	report                      sealReport
+}
+
+// controller is the volatile state of the Raft leader.
+type controller struct {
+	statuses [api.MaxMembers]memberStatus
+	// graceEpoch is the epoch whose failover is possible, and waits for more reports until graceUntil.
+	graceEpoch uint64
+	graceUntil host.Time
+	// failoverAt and membershipAt limit repeated proposals on the State with this version.
+	version                  uint64
+	failoverAt, membershipAt host.Time
+	// lastJoin is not proposed again before joinAt.
+	lastJoin           joinRequest
+	joinAt, transferAt host.Time
+}
+
+func (n *Node) receiveMemberStatus(from api.NodeID, m *message) {
+	status := &n.controller.statuses[from]
+	switch {
+	case m.kind == kindSuspicion && m.epoch >= status.suspectedEpoch:
+		status.suspectedEpoch, status.suspicionUntil = m.epoch, 0
+		if m.flag {
+			status.suspicionUntil = n.now + 3*n.options.HeartbeatInterval
+		}
+	case m.kind == kindSealReport && m.epoch >= status.sealedEpoch && m.report.Run >= status.report.Run:
+		status.sealedEpoch, status.reportUntil, status.report = m.epoch, n.now+n.options.getLinkTimeout(), m.report
+		status.report.Node, status.report.Incarnation = from, m.incarnation
+	}
+}
+
+func (n *Node) advanceController() {
+	if !n.isController() {
+		return
+	}
+	state, c := n.latest.State, &n.controller
+	if c.version != state.Version {
+		c.version, c.failoverAt, c.membershipAt = state.Version, 0, 0
+	}
+	if state.Leader == api.NoNode {
+		n.finishFailover(state)
+	} else {
+		n.startFailover(state)
+	}
+	for i := range state.Members {
+		if member := &state.Members[i]; member.Learner || member.Leaving {
+			n.advanceMembership(state, member)
+		} else if member.Witness && member.ID != n.self {
+			n.transferToWitness(state, member)
+		}
+	}
+}
+
+func (n *Node) startFailover(state *State) {
+	c := &n.controller
+	suspecting := selectMembers(state.Members, func(m *Member) bool {
+		return c.statuses[m.ID].suspectedEpoch == state.Epoch && c.statuses[m.ID].suspicionUntil > n.now
+	})
+	if containsMajority(suspecting, n.quorum) && n.takeTick(&c.failoverAt, n.options.getRaftTick()) {
+		n.submitProposal(&proposal{BeginEpoch: &beginEpoch{Epoch: state.Epoch + 1, Successor: api.NoNode}})
+	}
+}
+
+func (n *Node) finishFailover(state *State) {
+	c := &n.controller
+	reported := selectMembers(state.Members, func(m *Member) bool {
+		return c.statuses[m.ID].sealedEpoch == state.Epoch && c.statuses[m.ID].reportUntil > n.now
+	})
+	if !containsMajority(reported, n.quorum) || !n.isDue(c.failoverAt) {
+		return
+	}
+	reports := make([]sealReport, 0, reported.Count())
+	for node := range reported.All() {
+		reports = append(reports, c.statuses[node].report)
+	}
+	winner := state.chooseLeader(reports)
+	if winner == nil {
+		return
+	}
+	isFirst := len(state.Grants) == 0
+	if c.graceEpoch != state.Epoch {
+		c.graceEpoch, c.graceUntil = state.Epoch, n.now+n.options.Grace
+		if isFirst {
+			c.graceUntil = n.now + n.options.FirstGrace
+		}
+	}
+	awaited := state.GetCaughtUpReplicas().Without(state.getSuspectedLeader()) &^ reported
+	canImprove := isFirst || winner.uncoveredCount > 0 || winner.Unfit || winner.Isolated || awaited.Contains(state.Successor)
+	if (awaited == 0 || !canImprove || n.isDue(c.graceUntil)) && n.takeTick(&c.failoverAt, n.options.getRaftTick()) {
+		n.submitProposal(&proposal{SetLeader: &setLeader{Epoch: state.Epoch, Reports: reports}})
+	}
+}
+
+// advanceMembership promotes a learner that has the control log, or deletes a member that has left.
+func (n *Node) advanceMembership(state *State, member *Member) {
+	var p proposal
+	id := memberIncarnation{member.ID, member.Incarnation}
+	switch {
+	// A deletion waits while it would leave the group without a reachable majority.
+	case state.canDelete(member) && containsMajority(n.getTwoWayPeers().With(n.self)&state.getVoters(), n.quorum.Without(member.ID)):
+		p.Delete = &id
+	case state.canPromote(member) && n.hasControlLog(member):
+		p.Promote = &id
+	default:
+		return
+	}
+	if n.takeTick(&n.controller.membershipAt, n.options.HeartbeatInterval) {
+		n.submitProposal(&p)
+	}
+}
+
+// hasControlLog reports whether member has acknowledged every entry that this controller has applied.
+func (n *Node) hasControlLog(member *Member) (result bool) {
+	n.group.raw.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id == getRaftID(member.ID, member.Incarnation) {
+			result = progress.Match >= n.group.log.appliedIndex
+		}
+	})
+	return result
+}
+
+func (n *Node) transferToWitness(state *State, witness *Member) {
+	c := &n.controller
+	isHealthy := state.Leader != api.NoNode && n.now < n.detector.heardAt+n.options.getRaftTick()
+	if !isHealthy || n.links[witness.ID].twoWayUntil <= n.now {
+		c.transferAt = max(c.transferAt, n.now+witnessTransferDelay)
+	} else if n.now >= c.transferAt && n.hasControlLog(witness) {
+		c.transferAt = n.now + witnessRetryDelay
+		n.host.CountEvent("controller_transferred")
+		n.group.raw.TransferLeader(getRaftID(witness.ID, witness.Incarnation))
+	}
+}
+
+// logEpochChange records the start or the end of a failover. Only the controller counts it.
+func (n *Node) logEpochChange(previous *State) {
+	state, event := n.latest.State, "failover_started"
+	if state.Leader == api.NoNode {
+		n.host.Logger().Info("epoch begun", "epoch", state.Epoch, "resigned", state.Resigned)
+	} else {
+		event = "leader_elected"
+		n.host.Logger().Info("write leader elected", "epoch", state.Epoch, "leader", state.GetMember(state.Leader).Name,
+			"fork", state.History[len(state.History)-1].FirstIndex-1, "fence_count", len(state.Fences))
+	}
+	if n.isController() && previous != nil {
+		n.host.CountEvent(event)
+		if len(state.Fences) > len(previous.Fences) {
+			n.host.CountEvent("fence_created")
+		}
+	}
+}

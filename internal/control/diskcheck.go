@@ -1,0 +1,146 @@
+package control
+
+import (
+	"fmt"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/host"
+)
+
+// diskCheck is the state of phaseChecking and phaseJoining.
+type diskCheck struct {
+	// nonce binds replies to this process. It is also its join token.
+	nonce uint64
+	// answered holds the members whose records do not refute the disk; foreign those of another cluster.
+	answered, foreign api.NodeSet
+	queryAt           host.Time
+	// passAt ends the wait for further answers after a majority's; 0 before that.
+	passAt host.Time
+}
+
+// checkDataLog compares the data log with the node's own stamp.
+func (n *Node) checkDataLog() {
+	if index := n.config.DurableIndex; index < n.writer.stamp.logIndex {
+		n.rejectDisk(fmt.Errorf("the log ends at index %d, but the disk stamp records index %d", index, n.writer.stamp.logIndex))
+	} else if index > 0 && n.phase == phaseJoining {
+		n.rejectDisk(fmt.Errorf("the log ends at index %d, but the disk has no stamp", index))
+	}
+}
+
+func (n *Node) rejectDisk(reason error) {
+	if n.stop() {
+		n.host.CountEvent("disk_rejected")
+		n.host.Logger().Warn("the disk failed its check; the node will rejoin as a new incarnation", "reason", reason)
+		n.config.OnDiskRejected(reason)
+	}
+}
+
+func (n *Node) advanceDiskCheck() {
+	check := &n.check
+	if answered := check.answered.With(n.self); n.phase == phaseChecking && containsMajority(answered, n.quorum) {
+		if check.passAt == 0 {
+			check.passAt = n.now + n.options.HeartbeatInterval
+		}
+		if n.quorum&^answered == 0 || n.isDue(check.passAt) {
+			n.startRunning()
+			return
+		}
+	}
+	if n.takeTick(&check.queryAt, n.options.HeartbeatInterval) {
+		n.sendStampQuery(n.members &^ check.answered)
+	}
+}
+
+func (n *Node) sendStampQuery(nodes api.NodeSet) {
+	n.sendToPeers(nodes, message{kind: kindStampQuery, value: n.check.nonce, epoch: n.roster.Version})
+}
+
+// answerStampQuery answers before this node has passed its own check, so that a whole cluster can restart.
+func (n *Node) answerStampQuery(from api.NodeID, query *message) {
+	// An incarnation without the control log has not yet collected its predecessor's records.
+	if n.latest.State == nil {
+		return
+	}
+	reply := message{kind: kindStampReply, value: query.value, stampNodes: n.members}
+	if query.epoch < n.roster.Version {
+		reply.body = encodeJSON(n.roster)
+	}
+	n.sendDirect(from, reply)
+}
+
+func (n *Node) receiveStampReply(from api.NodeID, reply *message) {
+	if reply.value != n.check.nonce {
+		return
+	}
+	n.mergeStamps(reply.stamps)
+	switch n.phase {
+	case phaseJoining:
+		// The roster is now at least as recent as the sender's, which passes the request to the controller.
+		request := &joinRequest{Name: n.config.Name, Previous: n.roster.GetMember(n.self).Incarnation, Token: n.check.nonce}
+		n.sendDirect(from, message{kind: kindProposal, body: encodeJSON(proposal{Join: request})})
+	case phaseChecking:
+		n.check.answered = n.check.answered.With(from)
+		for _, record := range reply.stamps {
+			if own := n.GetStamp(n.self); record.node == n.self && own.Less(record.stamp) {
+				n.rejectDisk(fmt.Errorf("the disk is an old image: its stamp is %v, but member %d has seen %v", own, from, record.stamp))
+			}
+		}
+	default: // A late reply may hold a stamp of this process.
+	}
+}
+
+func (n *Node) receiveForeignMessage(from api.NodeID, m *message) {
+	if m.kind == kindStampQuery {
+		n.sendDirect(from, message{kind: kindForeignCluster})
+	}
+	if !n.check.foreign.Contains(from) {
+		n.check.foreign = n.check.foreign.With(from)
+		n.host.CountEvent("foreign_cluster_refused")
+		n.host.Logger().Warn("ignoring a peer from another cluster", "member", from)
+	}
+	if n.phase != phaseRunning && containsMajority(n.check.foreign, n.quorum) {
+		n.failOnError(fmt.Errorf("%w: a majority of the members is not in cluster %s", ErrForeignDisk, n.roster.ClusterID))
+	}
+}
+
+// learnRoster adopts roster if it is more recent, and acts on what it says about this node.
+func (n *Node) learnRoster(roster Roster) {
+	if roster.Version <= n.roster.Version {
+		return
+	}
+	n.setRoster(roster)
+	member := roster.FindMember(n.config.Name)
+	switch {
+	case member == nil:
+		n.failOnError(fmt.Errorf("%w: node %q has been removed from cluster %s", ErrRemoved, n.config.Name, roster.ClusterID))
+	case n.phase == phaseJoining && member.ID == n.self:
+		if member.JoinToken == n.check.nonce {
+			n.incarnation = member.Incarnation
+			n.host.CountEvent("incarnation_started")
+			n.host.Logger().Info("joined as a new incarnation", "incarnation", n.incarnation)
+			n.startRunning()
+		}
+	case member.Incarnation != n.incarnation:
+		n.rejectDisk(fmt.Errorf("incarnation %d was declared lost or replaced by incarnation %d", n.incarnation, member.Incarnation))
+	}
+	n.writer.raftDirty = true
+}
+
+func (n *Node) setRoster(roster Roster) {
+	n.roster, n.quorum = roster, roster.GetQuorumMembers()
+	n.members = selectMembers(roster.Members, func(*Member) bool { return true })
+	if n.config.OnRoster != nil {
+		n.config.OnRoster(roster)
+	}
+}
+
+func (n *Node) startRunning() {
+	n.phase = phaseRunning
+	// The stamp alone makes Run grow. The wall clock keeps it unique even on an old image that no
+	// reachable member could refute.
+	wallMillis := uint64(max(n.host.WallTime().UnixMilli(), 0)) % (1 << (runTimeBits - 1))
+	n.run = max(n.GetStamp(n.self).Run+1, n.incarnation<<runTimeBits|wallMillis)
+	n.detector.suspectAt = n.now + n.options.Lease
+	n.sealing = sealing{startedAt: n.now}
+	n.failOnError(n.startRaft())
+}

@@ -1,0 +1,131 @@
+package control
+
+import (
+	"slices"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/scope"
+)
+
+// beginEpoch fixes the set of open grants and makes every member seal.
+type beginEpoch struct {
+	Epoch     uint64
+	Resigned  bool
+	Successor api.NodeID
+}
+
+// setLeader carries the one set of reports from which every member derives leader, fork and fences.
+type setLeader struct {
+	Epoch   uint64
+	Reports []sealReport
+}
+
+func (s *State) beginEpoch(command *beginEpoch) error {
+	if command.Epoch != s.Epoch+1 || s.Leader == api.NoNode {
+		return errIgnored
+	}
+	s.Epoch, s.Leader, s.LeaderRun = command.Epoch, api.NoNode, 0
+	s.Resigned, s.Successor = command.Resigned, command.Successor
+	return nil
+}
+
+func (s *State) setLeader(command *setLeader) error {
+	if command.Epoch != s.Epoch || s.Leader != api.NoNode {
+		return errIgnored
+	}
+	winner := s.chooseLeader(command.Reports)
+	if winner == nil {
+		return errIgnored
+	}
+	s.cutHistory(winner.Position.Index)
+	s.History = append(s.History, EpochStart{Epoch: s.Epoch, FirstIndex: winner.Position.Index + 1, Leader: winner.Node})
+	s.updateFences(winner.accounted)
+	s.Leader, s.LeaderRun = winner.Node, winner.Run
+	s.GrantSequence, s.PendingQuorumVersion = 0, 0
+	nodes := s.GetTopology().GetNodes()
+	s.Grants = append(s.Grants, Grant{Epoch: s.Epoch, Rule: scope.NewBaseRule(nodes), Eligible: nodes})
+	return nil
+}
+
+// cutHistory removes the epochs that start beyond fork.
+func (s *State) cutHistory(fork uint64) {
+	s.History = slices.DeleteFunc(s.History, func(start EpochStart) bool { return start.FirstIndex > fork })
+}
+
+// updateFences fences the table grants that accounted does not cover, and fits every fence to the history.
+func (s *State) updateFences(accounted api.NodeSet) {
+	for _, grant := range s.Grants {
+		if grant.IsCoveredBy(accounted) {
+			continue
+		}
+		if s.FindFence(grant.Epoch) == nil {
+			s.Fences = append(s.Fences, Fence{Epoch: grant.Epoch})
+		}
+		fence := s.FindFence(grant.Epoch)
+		fence.Replaced |= grant.Eligible &^ s.GetCaughtUpReplicas()
+		if !slices.ContainsFunc(fence.Grants, grant.equals) {
+			fence.Grants = append(slices.Clip(fence.Grants), grant)
+		}
+	}
+	// An epoch outside the history never replicated its epoch-start entry, so it acknowledged nothing.
+	kept := s.Fences[:0]
+	for _, fence := range s.Fences {
+		if end, ok := s.History.FindEnd(fence.Epoch); ok {
+			fence.AfterIndex = end
+			kept = append(kept, fence)
+		}
+	}
+	s.Fences = kept
+}
+
+func (g *Grant) equals(other Grant) bool {
+	return g.Eligible == other.Eligible && g.Rule.Fingerprint() == other.Rule.Fingerprint() && slices.Equal(g.Tables, other.Tables)
+}
+
+func (s *State) applyLeaderCommand(command *LeaderCommand) error {
+	switch {
+	case command.Epoch != s.Epoch || s.Leader == api.NoNode:
+	case command.SetGrants != nil:
+		return s.setGrants(command.SetGrants)
+	case command.MarkCaughtUp != nil:
+		return s.markCaughtUp(command.MarkCaughtUp)
+	case command.LiftFence != nil:
+		return s.liftFence(command.LiftFence)
+	}
+	return errIgnored
+}
+
+func (s *State) setGrants(command *SetGrants) error {
+	// Without a log grant, a failover would have nothing to cover and could elect any log.
+	if command.Sequence <= s.GrantSequence || findElement(command.Grants, (*Grant).IsLogGrant) == nil {
+		return errIgnored
+	}
+	s.GrantSequence = command.Sequence
+	s.Grants = slices.DeleteFunc(s.Grants, func(g Grant) bool { return g.Epoch == s.Epoch || command.CloseEarlier })
+	for _, grant := range command.Grants {
+		grant.Epoch = s.Epoch
+		s.Grants = append(s.Grants, grant)
+	}
+	return nil
+}
+
+func (s *State) markCaughtUp(command *MarkCaughtUp) error {
+	member := s.findIncarnation(memberIncarnation(*command))
+	if member == nil || member.CaughtUp || member.Learner {
+		return errIgnored
+	}
+	member.CaughtUp, member.Adding = true, false
+	return nil
+}
+
+func (s *State) liftFence(command *LiftFence) error {
+	// While earlier grants are open, the next fork may still drop below the merged entries.
+	if s.FindFence(command.FenceEpoch) == nil || slices.ContainsFunc(s.Grants, func(g Grant) bool { return g.Epoch < s.Epoch }) {
+		return errIgnored
+	}
+	s.Fences = slices.DeleteFunc(s.Fences, func(f Fence) bool { return f.Epoch == command.FenceEpoch })
+	if len(command.LostTables) > 0 {
+		s.Losses = append(s.Losses, Loss{Epoch: command.FenceEpoch, AfterIndex: command.SurvivingIndex, Tables: command.LostTables})
+	}
+	return nil
+}

@@ -1,0 +1,123 @@
+package control
+
+import (
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/host"
+)
+
+const (
+	// leasePercent is the part of a promise that the leader uses. It tolerates clocks that are 10% slow
+	// on the leader and 10% fast on the members.
+	leasePercent = 80
+	// maxUnansweredHeartbeats in a row make a leader stop claiming the support of a majority, so that one
+	// that can send but not receive is replaced.
+	maxUnansweredHeartbeats = 2
+	// stalledWriteTimeout is how long a leader keeps its lease while one control write is outstanding.
+	stalledWriteTimeout = 3 * time.Second
+)
+
+// lease is the write leader's side of the lease protocol.
+type lease struct {
+	// epoch is the epoch that this process leads, or 0. until is the end of its lease.
+	epoch uint64
+	until host.Time
+	// promises holds, for each member, the send time of the latest heartbeat that it has answered.
+	promises        [api.MaxMembers]host.Time
+	unansweredCount int
+	heartbeatAt     host.Time
+	// resignation is the BeginEpoch that the last call of Resign requested.
+	resignation beginEpoch
+	// quorumVersion is the State.PendingQuorumVersion that this leader can confirm from confirmAt on.
+	quorumVersion        uint64
+	confirmAt, proposeAt host.Time
+}
+
+// Resign implements Link.
+func (n *Node) Resign(epoch uint64, successor api.NodeID) {
+	if epoch >= n.lease.resignation.Epoch {
+		n.lease.resignation, n.lease.proposeAt = beginEpoch{Epoch: epoch + 1, Resigned: true, Successor: successor}, 0
+	}
+}
+
+func (n *Node) advanceLease() {
+	state, l := n.latest.State, &n.lease
+	if state.Leader == n.self && state.LeaderRun != n.run {
+		n.Resign(state.Epoch, api.NoNode) // An epoch belongs to one process.
+	}
+	if hasResigned := l.resignation.Epoch > state.Epoch; state.Leader != n.self || hasResigned {
+		l.epoch, l.until = 0, 0
+		if state.Leader == n.self && n.takeTick(&l.proposeAt, n.options.HeartbeatInterval) {
+			n.submitProposal(&proposal{BeginEpoch: &l.resignation})
+		}
+		return
+	}
+	if l.epoch != state.Epoch {
+		*l = lease{epoch: state.Epoch}
+	}
+	// The engine sees no new State while the disk is stalled. Only it can resign, so let the lease expire.
+	isStalled := n.writer.busySince != 0 && n.now-n.writer.busySince > stalledWriteTimeout
+	if !isStalled && n.takeTick(&l.heartbeatAt, n.options.HeartbeatInterval) {
+		n.sendHeartbeat()
+	}
+	if version := state.PendingQuorumVersion; version != 0 {
+		if version != l.quorumVersion {
+			// By then every lease that a majority of the previous members granted has ended.
+			l.quorumVersion, l.confirmAt = version, l.until
+		}
+		if n.isDue(l.confirmAt) && n.takeTick(&l.proposeAt, n.options.getRaftTick()) {
+			n.submitProposal(&proposal{ConfirmQuorum: &confirmQuorum{state.Epoch, version}})
+		}
+	}
+}
+
+func (n *Node) sendHeartbeat() {
+	l := &n.lease
+	heartbeat := message{
+		kind: kindHeartbeat, epoch: l.epoch, value: uint64(n.now), flag: l.unansweredCount < maxUnansweredHeartbeats, stampNodes: n.members,
+	}
+	l.unansweredCount++
+	n.sendToPeers(n.members, heartbeat)
+	if n.makePromise(&heartbeat) {
+		n.countPromise(n.self, n.now)
+	}
+}
+
+func (n *Node) receivePromise(from api.NodeID, promise *message) {
+	sentAt := host.Time(promise.value)
+	if n.lease.epoch != 0 && promise.epoch == n.lease.epoch && sentAt <= n.now &&
+		n.latest.State.findIncarnation(memberIncarnation{from, promise.incarnation}) != nil {
+		n.countPromise(from, sentAt)
+	}
+}
+
+func (n *Node) countPromise(from api.NodeID, sentAt host.Time) {
+	l := &n.lease
+	l.promises[from] = max(l.promises[from], sentAt)
+	length := n.options.Lease * leasePercent / 100
+	if sentAt+length <= l.until {
+		return
+	}
+	until, quorum := l.until, n.latest.State.GetRoster().GetQuorumMembers()
+	for node := range quorum.All() {
+		if start := l.promises[node]; start != 0 && start+length > until && containsMajority(l.getPromisersSince(start, quorum), quorum) {
+			until = start + length
+		}
+	}
+	if until > max(l.until, n.now) {
+		if l.unansweredCount > maxUnansweredHeartbeats {
+			l.heartbeatAt = 0 // Members that are about to suspect this leader learn at once that it is back.
+		}
+		l.until, l.unansweredCount = until, 0
+	}
+}
+
+func (l *lease) getPromisersSince(start host.Time, members api.NodeSet) (promisers api.NodeSet) {
+	for node := range members.All() {
+		if l.promises[node] >= start {
+			promisers = promisers.With(node)
+		}
+	}
+	return promisers
+}

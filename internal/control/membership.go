@@ -1,0 +1,241 @@
+package control
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tervola/quorate/internal/api"
+)
+
+// joinRequest replaces the incarnation Previous of member Name with one for the process that chose Token.
+type joinRequest struct {
+	Name            string
+	Previous, Token uint64
+}
+
+type memberIncarnation struct {
+	Node        api.NodeID
+	Incarnation uint64
+}
+
+// confirmQuorum says that the lease of Epoch's leader rests on the quorum members of RosterVersion Version.
+type confirmQuorum struct{ Epoch, Version uint64 }
+
+func (s *State) findIncarnation(id memberIncarnation) *Member {
+	if member := s.GetMember(id.Node); member != nil && member.Incarnation == id.Incarnation {
+		return member
+	}
+	return nil
+}
+
+func (s *State) getVoters() api.NodeSet {
+	return selectMembers(s.Members, func(m *Member) bool { return !m.Learner })
+}
+
+func getNamedNodes(grants []Grant) (nodes api.NodeSet) {
+	for i := range grants {
+		nodes |= grants[i].Eligible | grants[i].Rule.GetNodes()
+	}
+	return nodes
+}
+
+// checkMembershipIdle enforces one membership change at a time. The change of member exempt does not count.
+func (s *State) checkMembershipIdle(exempt string) error {
+	for _, member := range s.Members {
+		switch {
+		case member.Name == exempt:
+		case member.Leaving:
+			return retryableError{fmt.Errorf("node %q is still being removed; change one member at a time", member.Name)}
+		case member.Joining || member.Adding:
+			return retryableError{fmt.Errorf("node %q is still being added; wait until it has caught up, or remove it", member.Name)}
+		}
+	}
+	return nil
+}
+
+// insertMember validates definition and gives it the lowest slot that no member, grant or fence names.
+func (s *State) insertMember(definition *Member) (*Member, error) {
+	if err := validateCreation("node", definition.Name, s.FindMember(definition.Name) != nil, len(s.Members), api.MaxMembers); err != nil {
+		return nil, err
+	}
+	if err := validateName("group", definition.Group); err != nil && !definition.Witness {
+		return nil, fmt.Errorf("node %q: %w", definition.Name, err)
+	}
+	used := getNamedNodes(s.Grants)
+	for _, fence := range s.Fences {
+		used |= getNamedNodes(fence.Grants)
+	}
+	for _, other := range s.Members {
+		used = used.With(other.ID)
+		if other.PeerAddress != "" && other.PeerAddress == definition.PeerAddress {
+			return nil, fmt.Errorf("peer address %q of node %q belongs to node %q", other.PeerAddress, definition.Name, other.Name)
+		}
+		// With two witnesses, a leader that reaches under half of the data nodes could keep its lease.
+		if other.Witness && definition.Witness {
+			return nil, fmt.Errorf("node %q would be a second witness beside %q; the limit is 1", definition.Name, other.Name)
+		}
+	}
+	slot := getFirstNode(^used)
+	if slot == api.NoNode {
+		return nil, fmt.Errorf("cannot add node %q: members and fences use all %d slots", definition.Name, api.MaxMembers)
+	}
+	s.Members = append(s.Members, Member{
+		ID: slot, Name: definition.Name, Group: definition.Group, Witness: definition.Witness, Incarnation: s.RosterVersion,
+		PeerAddress: definition.PeerAddress, ClientAddress: definition.ClientAddress, HTTPAddress: definition.HTTPAddress,
+	})
+	slices.SortFunc(s.Members, func(a, b Member) int { return int(a.ID) - int(b.ID) })
+	return s.GetMember(slot), nil
+}
+
+func (s *State) addMember(definition *Member) error {
+	if existing := s.FindMember(definition.Name); existing == nil || existing.Leaving {
+		if err := s.checkMembershipIdle(""); err != nil {
+			return err
+		}
+	}
+	s.RosterVersion++
+	member, err := s.insertMember(definition)
+	if err != nil {
+		return err
+	}
+	member.Learner, member.Joining, member.Adding = true, true, !member.Witness
+	return nil
+}
+
+func (s *State) removeMember(name string) error {
+	member := s.FindMember(name)
+	if member == nil {
+		return newUnknownError("node", name)
+	}
+	if err := s.checkMembershipIdle(name); err != nil {
+		return err
+	}
+	member.Leaving = true
+	if err := s.checkRemainingTopology(); err != nil {
+		return fmt.Errorf("cannot remove node %q: %w", name, err)
+	}
+	return nil
+}
+
+func (s *State) checkRemainingTopology() error {
+	if s.GetTopology().GetNodes()&s.GetCaughtUpReplicas() == 0 {
+		return errors.New("no other data node holds the data")
+	}
+	for _, named := range s.Scopes {
+		// A built-in scope cannot be dropped, so it prevents a removal only as a table's default.
+		if _, err := s.countSteps(named.Text); err != nil && !isBuiltinScope(named.Name) {
+			return fmt.Errorf("scope %q: %w", named.Name, err)
+		}
+	}
+	return s.checkAllTableRules()
+}
+
+// canDelete reports whether a Leaving member holds nothing that a failover or a fence could need.
+func (s *State) canDelete(member *Member) bool {
+	needed := getNamedNodes(s.Grants)
+	for i := range s.Fences {
+		needed |= s.Fences[i].GetEligible()
+	}
+	return member.Leaving && s.PendingQuorumVersion == 0 && s.Leader != api.NoNode && s.Leader != member.ID &&
+		!needed.Contains(member.ID)
+}
+
+func (s *State) deleteMember(id *memberIncarnation) error {
+	if member := s.findIncarnation(*id); member == nil || !s.canDelete(member) {
+		return errIgnored
+	}
+	s.Members = slices.DeleteFunc(s.Members, func(m Member) bool { return m.ID == id.Node })
+	s.recordQuorumChange()
+	return nil
+}
+
+func (s *State) recordQuorumChange() {
+	s.RosterVersion++
+	s.PendingQuorumVersion = s.RosterVersion
+}
+
+func (s *State) confirmQuorum(command *confirmQuorum) error {
+	if command.Epoch != s.Epoch || command.Version != s.PendingQuorumVersion {
+		return errIgnored
+	}
+	s.PendingQuorumVersion = 0
+	return nil
+}
+
+func (s *State) canPromote(member *Member) bool {
+	return member.Learner && member.JoinToken != 0 && (!member.Joining || s.PendingQuorumVersion == 0 && !member.Leaving)
+}
+
+func (s *State) promoteMember(id *memberIncarnation) error {
+	member := s.findIncarnation(*id)
+	if member == nil || !s.canPromote(member) {
+		return errIgnored
+	}
+	if member.Joining {
+		s.recordQuorumChange()
+	}
+	member.Learner, member.Joining, member.CaughtUp = false, false, member.Witness
+	return nil
+}
+
+func (s *State) joinMember(request *joinRequest) error {
+	member := s.FindMember(request.Name)
+	if member == nil || member.Incarnation != request.Previous || request.Token == 0 {
+		return errIgnored
+	}
+	return s.replaceIncarnation(member, request.Token)
+}
+
+// replaceIncarnation bars the member's incarnation for good and starts one that holds nothing.
+func (s *State) replaceIncarnation(member *Member, token uint64) error {
+	if s.getVoters().Without(member.ID) == 0 {
+		return fmt.Errorf("node %q is the only voter of the control group", member.Name)
+	}
+	s.RosterVersion++
+	member.Incarnation, member.JoinToken, member.Learner, member.CaughtUp = s.RosterVersion, token, true, false
+	for i := range s.Fences {
+		if fence := &s.Fences[i]; fence.GetEligible().Contains(member.ID) {
+			fence.Replaced = fence.Replaced.With(member.ID)
+		}
+	}
+	if s.Leader == member.ID {
+		// Not a resignation: the barred process may still be running elsewhere, with a lease.
+		return s.beginEpoch(&beginEpoch{Epoch: s.Epoch + 1, Successor: api.NoNode})
+	}
+	return nil
+}
+
+func (s *State) declareLost(name string) error {
+	member := s.FindMember(name)
+	if member == nil {
+		return newUnknownError("node", name)
+	}
+	if s.markPredecessorLost(member.ID) {
+		return nil
+	}
+	if !slices.ContainsFunc(s.Fences, func(f Fence) bool { return (f.GetEligible() &^ f.Replaced).Contains(member.ID) }) {
+		return nil
+	}
+	if s.Leader == member.ID {
+		return fmt.Errorf("node %q is the write leader, so it is not lost", name)
+	}
+	remaining := s.GetCaughtUpReplicas().Without(member.ID)
+	if _, ok := s.countUncovered(remaining); !ok {
+		return fmt.Errorf("without node %q, nodes %s could not cover the log; wait for rebuilds to finish or use quorate recover",
+			name, s.FormatNodes(remaining))
+	}
+	err := s.replaceIncarnation(member, 0)
+	s.markPredecessorLost(member.ID)
+	return err
+}
+
+// markPredecessorLost gives up the barred incarnations of node in every fence. It reports whether any was awaited.
+func (s *State) markPredecessorLost(node api.NodeID) (marked bool) {
+	for i := range s.Fences {
+		if fence := &s.Fences[i]; (fence.Replaced &^ fence.Lost).Contains(node) {
+			fence.Lost, marked = fence.Lost.With(node), true
+		}
+	}
+	return marked
+}

@@ -1,0 +1,137 @@
+package control
+
+import (
+	"encoding/binary"
+	"encoding/json"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/wire"
+)
+
+// messageVersion is the first byte of every message.
+const messageVersion = 1
+
+type messageKind uint8
+
+// Message kinds, each with the meaning of its fields.
+const (
+	kindRaft           messageKind = iota + 1 // body: a Raft message
+	kindProposal                              // body: a proposal, for the controller
+	kindHeartbeat                             // epoch; value: send time; flag: a majority is answering; stamps: all
+	kindPromise                               // epoch and value of the heartbeat; stamps: the sender's
+	kindSuspicion                             // epoch; flag: its leader is silent
+	kindSealReport                            // epoch; body: a sealReport
+	kindStamps                                // stamps: gossip
+	kindStampQuery                            // value: nonce; epoch: the sender's Roster.Version
+	kindStampReply                            // value: nonce; stamps: all; body: a later Roster, if any
+	kindRoster                                // body: a Roster that bars the recipient's incarnation
+	kindVersionQuery                          // no fields
+	kindVersionReply                          // value: the sender's published State.Version
+	kindRelayRequest                          // value: destination; body: a message
+	kindRelayed                               // value: origin; body: a message
+	kindForeignCluster                        // no fields: the answer to another cluster's kindStampQuery
+	kindLimit
+)
+
+// message is the one layout of all control messages.
+type message struct {
+	kind messageKind
+	// clusterHash and incarnation identify the sender. The incarnation of an empty node is 0.
+	clusterHash, incarnation uint64
+	// hearsRecipient says that the sender has recently received a message directly from the recipient.
+	hearsRecipient bool
+	flag           bool
+	epoch, value   uint64
+	// stampNodes selects the stamps to send; stamps holds those received.
+	stampNodes api.NodeSet
+	stamps     []nodeStamp
+	body       []byte
+
+	// Decoding sets the field that body holds.
+	raft     *raftpb.Message
+	proposal *proposal
+	roster   *Roster
+	report   sealReport
+}
+
+func (m *message) encode(stamps *stampTable) []byte {
+	buffer := make([]byte, 0, 32+len(m.body)+12*m.stampNodes.Count())
+	buffer = binary.LittleEndian.AppendUint64(append(buffer, messageVersion, byte(m.kind)), m.clusterHash)
+	buffer = wire.AppendBool(wire.AppendBool(buffer, m.hearsRecipient), m.flag)
+	buffer = appendUints(buffer, m.incarnation, m.epoch, m.value)
+	return append(stamps.appendTo(buffer, m.stampNodes), m.body...)
+}
+
+// decode replaces m, reusing the capacity of m.stamps. The body aliases payload.
+func (m *message) decode(payload []byte) error {
+	const fixedBytes = 10
+	if len(payload) < fixedBytes || payload[0] != messageVersion || payload[1] == 0 || payload[1] >= byte(kindLimit) {
+		return wire.ErrMalformed
+	}
+	*m = message{kind: messageKind(payload[1]), clusterHash: binary.LittleEndian.Uint64(payload[2:]), stamps: m.stamps[:0]}
+	reader := wire.NewReader(payload[fixedBytes:])
+	m.hearsRecipient, m.flag = reader.Bool(), reader.Bool()
+	readUints(reader, &m.incarnation, &m.epoch, &m.value)
+	m.stamps, m.body = readStamps(reader, m.stamps), reader.Rest()
+	if err := reader.Err(); err != nil {
+		return err
+	}
+	return m.decodeBody()
+}
+
+func (m *message) decodeBody() error {
+	switch {
+	case m.kind == kindRaft:
+		m.raft = &raftpb.Message{}
+		return proto.Unmarshal(m.body, m.raft)
+	case m.kind == kindProposal:
+		m.proposal = &proposal{}
+		return json.Unmarshal(m.body, m.proposal)
+	case m.kind == kindSealReport:
+		reader := wire.NewReader(m.body)
+		m.report = sealReport{Run: reader.Uint(), Backlog: reader.Uint(), Position: reader.Position(), Unfit: reader.Bool(), Isolated: reader.Bool()}
+		return reader.Err()
+	case m.kind == kindRoster, m.kind == kindStampReply && len(m.body) > 0:
+		m.roster = &Roster{}
+		if err := json.Unmarshal(m.body, m.roster); err != nil {
+			return err
+		}
+		if findElement(m.roster.Members, func(member *Member) bool { return member.ID >= api.MaxMembers }) != nil {
+			return wire.ErrMalformed
+		}
+	case (m.kind == kindRelayRequest || m.kind == kindRelayed) && m.value >= api.MaxMembers:
+		return wire.ErrMalformed
+	}
+	return nil
+}
+
+// encode omits Node and Incarnation, which the message's origin gives.
+func (r *sealReport) encode() []byte {
+	buffer := wire.AppendPosition(appendUints(make([]byte, 0, 32), r.Run, r.Backlog), r.Position)
+	return wire.AppendBool(wire.AppendBool(buffer, r.Unfit), r.Isolated)
+}
+
+func appendUints(buffer []byte, values ...uint64) []byte {
+	for _, value := range values {
+		buffer = wire.AppendUint(buffer, value)
+	}
+	return buffer
+}
+
+func readUints(reader *wire.Reader, values ...*uint64) {
+	for _, value := range values {
+		*value = reader.Uint()
+	}
+}
+
+func readNode(reader *wire.Reader) api.NodeID {
+	node := reader.Byte()
+	if node >= api.MaxMembers {
+		reader.Fail()
+		return 0
+	}
+	return api.NodeID(node)
+}

@@ -1,0 +1,251 @@
+package control
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/host"
+)
+
+type phase uint8
+
+const (
+	phaseChecking phase = iota // Comparing the disk's stamp with the peers' records.
+	phaseJoining               // The disk is empty: requesting a new incarnation.
+	phaseRunning               // Stepping Raft.
+	phaseStopped
+)
+
+// Node is one member's control plane. It implements host.Machine and Link. Call every method from the
+// machine's goroutine, followed by Advance.
+type Node struct {
+	config  Config
+	options Options
+	host    host.Host
+	random  *rand.Rand
+
+	phase phase
+	// now is the time at the start of the present Receive or Advance; deadline is Advance's result.
+	now, deadline host.Time
+	// postponed holds the values that discountPause last gave its timers.
+	postponed [2]host.Time
+
+	self        api.NodeID
+	clusterHash uint64
+	// incarnation is 0 in phaseJoining, and run is 0 before phaseRunning.
+	incarnation, run uint64
+	// roster is at least as recent as latest.State. members and quorum are derived from it.
+	roster          Roster
+	members, quorum api.NodeSet
+
+	// latest is the applied state, and durable the one on disk. Their State is nil until a new
+	// incarnation receives its first snapshot.
+	latest, durable replicatedState
+	// view is the last published View. Its State is nil until the node takes part in leases and failovers.
+	view View
+	// logReport is the engine's last report. Until the first, DurableIndex is that of the disk stamp.
+	logReport LogReport
+
+	incoming   message
+	links      [api.MaxMembers]link
+	check      diskCheck
+	writer     diskWriter
+	group      raftGroup
+	lease      lease
+	detector   failureDetector
+	sealing    sealing
+	controller controller
+	proposer   proposer
+}
+
+var (
+	_ host.Machine = (*Node)(nil)
+	_ Link         = (*Node)(nil)
+)
+
+// New reads config.Disk and returns its Node. If the error wraps ErrCorrupt, the host proceeds as for
+// Config.OnDiskRejected.
+func New(config Config) (*Node, error) {
+	contents, err := loadDisk(config.Disk)
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{
+		config: config, options: config.Options.WithDefaults(), host: config.Host,
+		random: rand.New(rand.NewPCG(config.Seed, xxh3.HashString(config.Name)+uint64(config.Host.WallTime().UnixNano()))),
+	}
+	n.check.nonce = n.random.Uint64() | 1
+	n.group.controller = api.NoNode
+	switch {
+	case contents != nil:
+		if contents.raft.name != config.Name {
+			return nil, fmt.Errorf("%w: it holds node %q, not %q", ErrForeignDisk, contents.raft.name, config.Name)
+		}
+		n.self, n.incarnation, n.roster = contents.raft.self, contents.raft.incarnation, contents.roster
+		n.latest, n.durable = contents.replicated, contents.replicated
+		n.writer = diskWriter{raftSequence: contents.raft.sequence, stamp: contents.stamp, knownStamps: contents.stamp.stamps}
+		n.logReport.DurableIndex = contents.stamp.logIndex
+	case config.Join == nil:
+		return nil, errors.New("the disk is empty and Config.Join is nil: an empty node never bootstraps a cluster")
+	case config.Join.FindMember(config.Name) == nil:
+		return nil, fmt.Errorf("%w: cluster %s has no node %q", ErrRemoved, config.Join.ClusterID, config.Name)
+	default:
+		n.phase, n.self, n.roster = phaseJoining, config.Join.FindMember(config.Name).ID, *config.Join
+		contents = &diskContents{}
+	}
+	n.clusterHash = xxh3.HashString(n.roster.ClusterID)
+	return n, n.openRaft(&contents.raft)
+}
+
+// GetRoster returns the latest known members.
+func (n *Node) GetRoster() Roster { return n.roster }
+
+// GetController returns the Raft leader, or api.NoNode if none is known.
+func (n *Node) GetController() api.NodeID { return n.group.controller }
+
+// GetStamp returns the highest stamp of node, which may be this one, that this node's disk holds.
+func (n *Node) GetStamp(node api.NodeID) Stamp { return n.writer.stamp.stamps[node] }
+
+// ReportLog implements Link.
+func (n *Node) ReportLog(report LogReport) { n.logReport = report }
+
+// ProposeAsLeader implements Link.
+func (n *Node) ProposeAsLeader(command LeaderCommand) {
+	n.now = n.host.Now()
+	n.submitProposal(&proposal{Leader: &command})
+}
+
+// Advance implements host.Machine.
+func (n *Node) Advance() host.Time {
+	n.now = n.host.Now()
+	n.ensureStarted()
+	n.discountPause(n.now - n.deadline)
+	// In a healthy cluster a heartbeat arrives before this deadline. It bounds an undetected pause.
+	n.deadline = n.now + n.options.getRaftTick()
+	if n.phase == phaseChecking || n.phase == phaseJoining {
+		n.advanceDiskCheck()
+	}
+	// Each step can make more work for Raft, which in a group of one commits it without a message.
+	for again := true; again && n.phase == phaseRunning; again = n.group.raw.HasReady() {
+		n.advanceRaft()
+		if n.phase == phaseRunning && n.isParticipating() {
+			n.advanceLease()
+			n.advanceDetector()
+			n.advanceSealing()
+			n.advanceController()
+			n.publishView()
+		}
+		n.advanceProposer()
+	}
+	if n.phase == phaseRunning {
+		n.advanceWriter()
+	}
+	if n.phase == phaseStopped {
+		return n.now + time.Hour
+	}
+	return n.deadline
+}
+
+func (n *Node) ensureStarted() {
+	if n.deadline != 0 {
+		return
+	}
+	n.deadline = n.now
+	// An earlier process may have made a promise just before this one started.
+	n.detector.promisedUntil = n.now + n.options.Lease
+	n.setRoster(n.roster)
+	n.checkDataLog()
+}
+
+// discountPause postpones the failure timers after this process was not running for lateness. The
+// heartbeats that it missed may be waiting in its sockets, or their sender may have been paused with it.
+func (n *Node) discountPause(lateness time.Duration) {
+	if lateness < n.options.HeartbeatInterval/2 {
+		return
+	}
+	for i, timer := range []*host.Time{&n.detector.suspectAt, &n.group.campaignAt} {
+		// A timer is postponed only once, so that a host that is always late still detects failures.
+		if until := n.now + n.options.Lease/2; *timer >= n.deadline && *timer < until && *timer != n.postponed[i] {
+			*timer, n.postponed[i] = until, until
+		}
+	}
+}
+
+// isDue reports whether at has come. Otherwise it makes the host call Advance by then.
+func (n *Node) isDue(at host.Time) bool {
+	if at > n.now {
+		n.deadline = min(n.deadline, at)
+	}
+	return at <= n.now
+}
+
+// takeTick reports whether a periodic timer is due, and if so restarts it.
+func (n *Node) takeTick(timer *host.Time, period time.Duration) bool {
+	if !n.isDue(*timer) {
+		return false
+	}
+	*timer = n.now + period
+	n.deadline = min(n.deadline, *timer)
+	return true
+}
+
+// isParticipating reports whether this process's Run and its right to vote are both durable.
+func (n *Node) isParticipating() bool {
+	if n.view.State != nil {
+		return true
+	}
+	if n.durable.State == nil || n.GetStamp(n.self).Run != n.run {
+		return false
+	}
+	member := n.durable.State.findIncarnation(memberIncarnation{n.self, n.incarnation})
+	return member != nil && !member.Learner
+}
+
+func (n *Node) publishView() {
+	state := n.durable.State
+	view := View{
+		State: state, LatestState: n.latest.State, Self: n.self, Incarnation: n.incarnation, Run: n.run,
+		// A durable BeginEpoch is the seal. Only the report to the controller waits for the promise.
+		SealEpoch: state.Epoch, StampedTruncation: n.writer.stampedTruncation,
+	}
+	if n.lease.epoch == state.Epoch && state.Leader == n.self {
+		view.LeaseUntil = n.lease.until
+	}
+	if view != n.view {
+		n.view = view
+		n.config.OnView(view)
+	}
+}
+
+// setLatest installs a newly applied state.
+func (n *Node) setLatest(next replicatedState) {
+	previous, state := n.latest.State, next.State
+	n.latest = next
+	if previous == nil || previous.Epoch != state.Epoch || previous.Leader != state.Leader {
+		n.detector.suspectAt = n.now + n.options.Lease
+		n.sealing = sealing{startedAt: n.now}
+		n.logEpochChange(previous)
+	}
+	n.learnRoster(state.GetRoster())
+}
+
+// stop makes the node inert and fails its pending commands. It reports whether the node was still active.
+func (n *Node) stop() bool {
+	wasActive := n.phase != phaseStopped
+	n.phase = phaseStopped
+	for len(n.proposer.queue) > 0 {
+		n.finishCommand(n.proposer.queue[0].getTimeoutError())
+	}
+	return wasActive
+}
+
+func (n *Node) failOnError(err error) {
+	if err != nil && n.stop() {
+		n.host.Fail(err)
+	}
+}

@@ -1,0 +1,183 @@
+package control
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tervola/quorate/internal/api"
+)
+
+// retainedEntryCount applied entries stay in memory, so that a follower that lags slightly needs no snapshot.
+const retainedEntryCount = 32
+
+// getRaftID returns the Raft ID of an incarnation. None is ever reused.
+func getRaftID(node api.NodeID, incarnation uint64) uint64 { return incarnation<<8 | uint64(node) }
+
+func getRaftNode(id uint64) api.NodeID {
+	if id == raft.None {
+		return api.NoNode
+	}
+	return api.NodeID(id % api.MaxMembers)
+}
+
+// getConfState derives the Raft configuration, so that it can never disagree with Members.
+func (s *State) getConfState() *raftpb.ConfState {
+	configuration := &raftpb.ConfState{}
+	for _, member := range s.Members {
+		if id := getRaftID(member.ID, member.Incarnation); !member.Learner {
+			configuration.Voters = append(configuration.Voters, id)
+		} else if member.JoinToken != 0 {
+			configuration.Learners = append(configuration.Learners, id)
+		}
+	}
+	return raftpb.EnsureConfState(configuration)
+}
+
+// raftStorage is the Raft log in memory. It runs ahead of the disk, which only votes and
+// acknowledgements wait for. Its snapshot is always the latest applied state.
+type raftStorage struct {
+	*raft.MemoryStorage
+	latest                    *replicatedState
+	term, vote                uint64
+	appliedIndex, appliedTerm uint64
+	// encoded caches latest in JSON; nil after a change.
+	encoded []byte
+}
+
+func (s *raftStorage) encodeLatest() []byte {
+	if len(s.encoded) == 0 && s.latest.State != nil {
+		s.encoded = encodeJSON(s.latest)
+	}
+	return s.encoded
+}
+
+// Snapshot implements raft.Storage.
+func (s *raftStorage) Snapshot() (*raftpb.Snapshot, error) {
+	return &raftpb.Snapshot{Data: s.encodeLatest(), Metadata: &raftpb.SnapshotMetadata{
+		ConfState: s.latest.State.getConfState(), Index: new(s.appliedIndex), Term: new(s.appliedTerm),
+	}}, nil
+}
+
+func (s *raftStorage) getLastIndex() uint64 {
+	index, _ := s.LastIndex() // MemoryStorage.LastIndex cannot fail.
+	return index
+}
+
+func (n *Node) openRaft(record *raftRecord) error {
+	log := &raftStorage{
+		MemoryStorage: raft.NewMemoryStorage(), latest: &n.latest, encoded: record.snapshot,
+		term: record.term, vote: record.vote, appliedIndex: record.snapshotIndex, appliedTerm: record.snapshotTerm,
+	}
+	n.group.log = log
+	if n.latest.State != nil {
+		snapshot, err := log.Snapshot()
+		if err = errors.Join(err, log.ApplySnapshot(snapshot)); err != nil {
+			return err
+		}
+	}
+	hardState := &raftpb.HardState{Term: new(record.term), Vote: new(record.vote), Commit: new(record.snapshotIndex)}
+	return errors.Join(log.SetHardState(hardState), log.Append(record.entries))
+}
+
+func (n *Node) buildRaftRecord(sequence uint64) (record raftRecord, err error) {
+	log := n.group.log
+	record = raftRecord{
+		sequence: sequence, name: n.config.Name, self: n.self, incarnation: n.incarnation, term: log.term, vote: log.vote,
+		snapshotIndex: log.appliedIndex, snapshotTerm: log.appliedTerm, snapshot: log.encodeLatest(),
+	}
+	if n.latest.State == nil || n.latest.State.RosterVersion < n.roster.Version {
+		record.roster = encodeJSON(n.roster)
+	}
+	if lastIndex := log.getLastIndex(); lastIndex > log.appliedIndex {
+		record.entries, err = log.Entries(log.appliedIndex+1, lastIndex+1, math.MaxUint64)
+	}
+	return record, err
+}
+
+// appendToLog performs a MsgStorageAppend in memory and schedules its write.
+func (n *Node) appendToLog(m *raftpb.Message) error {
+	log := n.group.log
+	if m.Term != nil {
+		log.term, log.vote, n.writer.raftDirty = m.GetTerm(), m.GetVote(), true
+	}
+	if snapshot := m.GetSnapshot(); snapshot != nil {
+		replicated, err := decodeSnapshot(snapshot.GetData())
+		if err = errors.Join(err, log.ApplySnapshot(snapshot)); err != nil {
+			return err
+		}
+		log.appliedIndex, log.appliedTerm = snapshot.GetMetadata().GetIndex(), snapshot.GetMetadata().GetTerm()
+		log.encoded, n.writer.raftDirty = snapshot.GetData(), true
+		n.host.CountEvent("control_snapshot_installed")
+		n.setLatest(replicated)
+	}
+	if len(m.GetEntries()) > 0 {
+		n.writer.raftDirty = true
+	}
+	return log.Append(m.GetEntries())
+}
+
+// applyEntries performs a MsgStorageApply.
+func (n *Node) applyEntries(entries []*raftpb.Entry) error {
+	log := n.group.log
+	// Raft may still read the entries of this batch, so compaction trails the previous one.
+	if firstIndex, _ := log.FirstIndex(); log.appliedIndex > firstIndex+2*retainedEntryCount {
+		if err := log.Compact(log.appliedIndex - retainedEntryCount); err != nil {
+			return err
+		}
+	}
+	for _, entry := range entries {
+		log.appliedIndex, log.appliedTerm, n.writer.raftDirty = entry.GetIndex(), entry.GetTerm(), true
+		if err := n.applyEntry(entry); err != nil {
+			return fmt.Errorf("apply control entry %d: %w", entry.GetIndex(), err)
+		}
+	}
+	return nil
+}
+
+func (n *Node) applyEntry(entry *raftpb.Entry) error {
+	data := entry.GetData()
+	if entry.GetType() == raftpb.EntryConfChange {
+		change := &raftpb.ConfChange{}
+		if err := proto.Unmarshal(data, change); err != nil {
+			return err
+		}
+		data = change.GetContext()
+	}
+	if len(data) == 0 {
+		return nil
+	}
+	p := &proposal{}
+	if err := json.Unmarshal(data, p); err != nil {
+		return err
+	}
+	next := n.latest.applyProposal(p)
+	if next.State != n.latest.State || p.Operator != nil {
+		n.group.log.encoded = nil
+	}
+	if p.changesVoters() {
+		n.applyConfiguration(n.latest.State.getConfState(), next.State.getConfState())
+	}
+	n.setLatest(next)
+	return nil
+}
+
+// applyConfiguration gives Raft the difference that one entry made, which is at most one voter.
+func (n *Node) applyConfiguration(before, after *raftpb.ConfState) {
+	applyChanges := func(kind raftpb.ConfChangeType, ids, except []uint64) {
+		for _, id := range ids {
+			if !slices.Contains(except, id) {
+				n.group.raw.ApplyConfChange(&raftpb.ConfChange{Type: &kind, NodeId: &id})
+			}
+		}
+	}
+	applyChanges(raftpb.ConfChangeRemoveNode, slices.Concat(before.Voters, before.Learners), slices.Concat(after.Voters, after.Learners))
+	applyChanges(raftpb.ConfChangeAddLearnerNode, after.Learners, before.Learners)
+	applyChanges(raftpb.ConfChangeAddNode, after.Voters, before.Voters)
+}

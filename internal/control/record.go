@@ -1,0 +1,139 @@
+package control
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/wire"
+)
+
+// recordVersion is the first byte of every record.
+const recordVersion = 1
+
+// raftRecord is the value of RecordRaft. The log on disk is always compacted to the applied index, so a
+// restart replays nothing and never sees a State older than one that it has published.
+type raftRecord struct {
+	// sequence grows with every write.
+	sequence    uint64
+	name        string
+	self        api.NodeID
+	incarnation uint64
+	term, vote  uint64
+	// snapshot is the replicatedState at snapshotIndex in JSON; empty before a new incarnation receives it.
+	snapshotIndex, snapshotTerm uint64
+	snapshot                    []byte
+	entries                     []*raftpb.Entry
+	// roster is a Roster in JSON if the node knows a later one than the snapshot's.
+	roster []byte
+}
+
+// stampRecord is the value of RecordStamp.
+type stampRecord struct {
+	// The data log and the raftRecord reach at least logIndex and raftSequence.
+	logIndex, raftSequence uint64
+	// stamps holds this node's stamp and the highest known stamp of every other member.
+	stamps stampTable
+}
+
+func (r *raftRecord) encode() []byte {
+	buffer := append(make([]byte, 0, 256+len(r.snapshot)), recordVersion, byte(r.self))
+	buffer = appendUints(buffer, r.sequence, r.incarnation, r.term, r.vote, r.snapshotIndex, r.snapshotTerm)
+	buffer = wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(buffer, r.name), r.snapshot), r.roster)
+	buffer = wire.AppendUint(buffer, uint64(len(r.entries)))
+	for _, entry := range r.entries {
+		buffer = wire.AppendBytes(append(wire.AppendUint(buffer, entry.GetTerm()), byte(entry.GetType())), entry.GetData())
+	}
+	return buffer
+}
+
+func (r *raftRecord) decode(reader *wire.Reader) {
+	r.self = readNode(reader)
+	readUints(reader, &r.sequence, &r.incarnation, &r.term, &r.vote, &r.snapshotIndex, &r.snapshotTerm)
+	r.name, r.snapshot, r.roster = string(reader.Bytes()), reader.Bytes(), reader.Bytes()
+	r.entries = make([]*raftpb.Entry, reader.Count(3))
+	for i := range r.entries {
+		r.entries[i] = &raftpb.Entry{
+			Index: new(r.snapshotIndex + 1 + uint64(i)), Term: new(reader.Uint()),
+			Type: new(raftpb.EntryType(reader.Byte())), Data: reader.Bytes(),
+		}
+	}
+}
+
+func (r *stampRecord) encode() []byte {
+	return r.stamps.appendTo(appendUints(append(make([]byte, 0, 192), recordVersion), r.logIndex, r.raftSequence), allNodes)
+}
+
+func (r *stampRecord) decode(reader *wire.Reader) {
+	readUints(reader, &r.logIndex, &r.raftSequence)
+	for _, entry := range readStamps(reader, nil) {
+		r.stamps[entry.node] = entry.stamp
+	}
+}
+
+// diskContents is a decoded disk that agrees with its own stamp.
+type diskContents struct {
+	raft       raftRecord
+	stamp      stampRecord
+	replicated replicatedState
+	roster     Roster
+}
+
+// loadDisk returns nil for an empty disk.
+func loadDisk(disk Disk) (*diskContents, error) {
+	contents := &diskContents{}
+	if found, err := loadRecord(disk, RecordStamp, contents.stamp.decode); !found {
+		return nil, err
+	}
+	if _, err := loadRecord(disk, RecordRaft, contents.raft.decode); err != nil {
+		return nil, err
+	}
+	if contents.raft.sequence < contents.stamp.raftSequence {
+		return nil, fmt.Errorf("%w: the control log has sequence %d, but the disk stamp records %d",
+			ErrCorrupt, contents.raft.sequence, contents.stamp.raftSequence)
+	}
+	var err error
+	if len(contents.raft.snapshot) > 0 {
+		if contents.replicated, err = decodeSnapshot(contents.raft.snapshot); err != nil {
+			return nil, err
+		}
+		contents.roster = contents.replicated.State.GetRoster()
+	}
+	if len(contents.raft.roster) > 0 {
+		contents.roster = Roster{}
+		if err := json.Unmarshal(contents.raft.roster, &contents.roster); err != nil {
+			return nil, fmt.Errorf("%w: control roster: %w", ErrCorrupt, err)
+		}
+	}
+	return contents, nil
+}
+
+func loadRecord(disk Disk, record Record, decode func(*wire.Reader)) (found bool, err error) {
+	value, err := disk.Load(record)
+	if len(value) == 0 || err != nil {
+		return false, err
+	}
+	// Not ErrCorrupt: a downgrade must not discard the data of a later release.
+	if value[0] != recordVersion {
+		return false, fmt.Errorf("control record %d has format version %d, but this release reads version %d", record, value[0], recordVersion)
+	}
+	reader := wire.NewReader(value[1:])
+	decode(reader)
+	if err := reader.Err(); err != nil {
+		return false, fmt.Errorf("%w: control record %d: %w", ErrCorrupt, record, err)
+	}
+	return true, nil
+}
+
+func decodeSnapshot(data []byte) (replicated replicatedState, err error) {
+	if err = json.Unmarshal(data, &replicated); err == nil && replicated.State == nil {
+		err = errors.New("it has no State")
+	}
+	if err != nil {
+		err = fmt.Errorf("%w: control snapshot: %w", ErrCorrupt, err)
+	}
+	return replicated, err
+}

@@ -1,0 +1,101 @@
+package control
+
+import (
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/host"
+)
+
+// failureDetector is a member's side of the lease protocol. Nothing in it waits for the disk.
+type failureDetector struct {
+	// promisedEpoch is the latest epoch whose leader has a promise, which ends at promisedUntil.
+	promisedEpoch          uint64
+	heardAt, promisedUntil host.Time
+	// suspectAt is one lease after the last heartbeat from a leader that a majority was answering.
+	suspectAt host.Time
+	// isSuspecting is what the controller was last told; reportAt is when that is repeated.
+	isSuspecting bool
+	reportAt     host.Time
+}
+
+// sealing is a member's part in one failover.
+type sealing struct {
+	startedAt         host.Time
+	probeAt, reportAt host.Time
+	lastReport        sealReport
+}
+
+func (n *Node) receiveHeartbeat(from api.NodeID, heartbeat *message) {
+	if n.isParticipating() && n.makePromise(heartbeat) {
+		n.sendDirect(from, message{kind: kindPromise, epoch: heartbeat.epoch, value: heartbeat.value, stampNodes: api.NodeSet(0).With(n.self)})
+	}
+}
+
+// makePromise promises not to report a seal for one lease, unless a later epoch has begun. The heartbeat
+// may be ahead of this node's State: only the committed leader of an epoch sends one.
+func (n *Node) makePromise(heartbeat *message) bool {
+	d := &n.detector
+	if heartbeat.epoch < max(n.latest.State.Epoch, d.promisedEpoch) {
+		return false
+	}
+	d.promisedEpoch, d.heardAt, d.promisedUntil = heartbeat.epoch, n.now, n.now+n.options.Lease
+	if heartbeat.flag {
+		d.suspectAt = d.promisedUntil
+	}
+	return true
+}
+
+func (n *Node) advanceDetector() {
+	state, d := n.latest.State, &n.detector
+	if state.Leader == api.NoNode {
+		d.isSuspecting = false
+		return
+	}
+	isSuspecting := n.isDue(d.suspectAt)
+	if isSuspecting != d.isSuspecting {
+		d.isSuspecting, d.reportAt = isSuspecting, 0
+	} else if !isSuspecting {
+		return
+	}
+	if n.takeTick(&d.reportAt, n.options.HeartbeatInterval) {
+		n.sendMemberStatus(message{kind: kindSuspicion, epoch: state.Epoch, flag: isSuspecting})
+	}
+}
+
+func (n *Node) advanceSealing() {
+	state, s := n.latest.State, &n.sealing
+	if state.Leader != api.NoNode || n.detector.promisedEpoch >= state.Epoch {
+		return
+	}
+	report := sealReport{Run: n.run}
+	if !state.GetMember(n.self).Witness {
+		// The probes run while the seal is being written. Their replies show whether this node could lead.
+		if n.takeTick(&s.probeAt, n.options.getRaftTick()) {
+			n.sendToPeers(n.quorum, message{kind: kindVersionQuery})
+		}
+		log := &n.logReport
+		report.Position, report.Unfit = log.SealedPosition, log.Unfit
+		report.Isolated = !containsMajority(n.getTwoWayPeers().With(n.self), n.quorum)
+		if log.SealEpoch != state.Epoch || report.Isolated && !n.isDue(s.startedAt+n.options.Grace) {
+			return
+		}
+	}
+	if n.durable.State.Epoch != state.Epoch || !state.Resigned && !n.isDue(n.detector.promisedUntil) {
+		return
+	}
+	if report != s.lastReport {
+		s.lastReport, s.reportAt = report, 0
+	}
+	if n.takeTick(&s.reportAt, n.options.HeartbeatInterval) {
+		report.Backlog = report.Position.Index - min(n.logReport.AppliedIndex, report.Position.Index)
+		n.sendMemberStatus(message{kind: kindSealReport, epoch: state.Epoch, report: report, body: report.encode()})
+	}
+}
+
+func (n *Node) sendMemberStatus(status message) {
+	if n.isController() {
+		status.incarnation = n.incarnation
+		n.receiveMemberStatus(n.self, &status)
+	} else if n.group.controller != api.NoNode {
+		n.sendRouted(n.group.controller, status)
+	}
+}

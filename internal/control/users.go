@@ -1,0 +1,71 @@
+package control
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+)
+
+const maxPasswordHashBytes = 512
+
+func (s *State) createUser(user *User) error {
+	if err := validateCreation("user", user.Name, s.FindUser(user.Name) != nil, len(s.Users), maxUserCount); err != nil {
+		return err
+	}
+	s.Users = append(s.Users, User{Name: user.Name})
+	return s.alterUser(user)
+}
+
+func (s *State) alterUser(change *User) error {
+	return s.changeUser(change.Name, func(user *User) error {
+		user.PasswordHash = cmp.Or(change.PasswordHash, user.PasswordHash)
+		if size := len(user.PasswordHash); size == 0 || size > maxPasswordHashBytes {
+			return fmt.Errorf("the password hash of user %q has %d bytes, expected 1 to %d", user.Name, size, maxPasswordHashBytes)
+		}
+		rights := map[string]string{}
+		maps.Copy(rights, user.Rights)
+		for _, table := range slices.Sorted(maps.Keys(change.Rights)) {
+			if err := validateName("table", table); err != nil && table != "*" {
+				return err
+			}
+			switch right := change.Rights[table]; right {
+			case "":
+				delete(rights, table)
+			case "read", "write", "admin":
+				rights[table] = right
+			default:
+				return fmt.Errorf("invalid right %.32q on table %q: expected read, write or admin", right, table)
+			}
+		}
+		if len(rights) > maxRightCount {
+			return fmt.Errorf("user %q would have rights on %d tables; the limit is %d", user.Name, len(rights), maxRightCount)
+		}
+		user.Rights = rights
+		return nil
+	})
+}
+
+func (s *State) dropUser(name string) error {
+	return s.changeUser(name, func(*User) error {
+		s.Users = slices.DeleteFunc(s.Users, func(u User) bool { return u.Name == name })
+		return nil
+	})
+}
+
+// changeUser applies change to a user, and refuses it if it would leave the cluster without an administrator.
+func (s *State) changeUser(name string, change func(*User) error) error {
+	user := s.FindUser(name)
+	if user == nil {
+		return newUnknownError("user", name)
+	}
+	isAdministrator := func(u User) bool { return u.Rights["*"] == "admin" }
+	wasAdministrator := isAdministrator(*user)
+	if err := change(user); err != nil {
+		return err
+	}
+	if wasAdministrator && !slices.ContainsFunc(s.Users, isAdministrator) {
+		return fmt.Errorf("user %q is the last one with the admin right on \"*\"; create another first", name)
+	}
+	return nil
+}
