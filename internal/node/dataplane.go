@@ -1,0 +1,122 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/engine"
+	"github.com/tervola/quorate/internal/frontend"
+	"github.com/tervola/quorate/internal/node/datadir"
+	"github.com/tervola/quorate/internal/node/eventloop"
+	"github.com/tervola/quorate/internal/store"
+	"github.com/tervola/quorate/internal/wal"
+)
+
+const (
+	clientDrainTimeout   = 3 * time.Second
+	handoverTimeout      = time.Second
+	handoverPollInterval = 5 * time.Millisecond
+)
+
+// dataPlane is what a data node has and a witness lacks.
+type dataPlane struct {
+	instance                *instance
+	log                     *wal.Log
+	store                   *store.Store
+	engineLoop, gatewayLoop *eventloop.Loop
+	engine                  *engine.Engine
+	server                  *frontend.Server
+	clients                 *handoffListener
+	isDiskFull              atomic.Bool
+	isShuttingDown          atomic.Bool
+}
+
+func openDataPlane(i *instance) (d *dataPlane, err error) {
+	n := i.node
+	d = &dataPlane{instance: i, clients: newHandoffListener()}
+	if d.log, err = wal.Open(datadir.GetLogPath(n.directory.Path), n.options.Log); err != nil {
+		return nil, err
+	}
+	i.closers = append(i.closers, d.log.Close)
+	storeOptions := n.options.Store
+	storeOptions.Logger = n.logger
+	if d.store, err = store.Open(datadir.GetStorePath(n.directory.Path), storeOptions); err != nil {
+		return nil, err
+	}
+	i.closers = append(i.closers, d.store.Close)
+	if d.engineLoop, err = i.createLoop("engine"); err != nil {
+		return nil, err
+	}
+	if d.gatewayLoop, err = i.createLoop("gateway"); err != nil {
+		return nil, err
+	}
+	if d.engine, err = engine.New(engine.Config{Host: d.engineLoop, Link: i.control, Log: d.log, Store: d.store, Options: n.options.Engine}); err != nil {
+		return nil, err
+	}
+	d.server = frontend.New(frontend.Config{
+		Host: d.gatewayLoop, Post: d.gatewayLoop.Post, ReadLocal: d.readLocal, RequireAuth: n.requiresAuthentication(), Version: n.options.Version,
+	})
+	return d, nil
+}
+
+func (d *dataPlane) start() {
+	d.engineLoop.Start(d.engine)
+	d.gatewayLoop.Start(d.server)
+	d.instance.watchers.Go(func() {
+		if err := d.server.Serve(d.clients, d.instance.node.options.TLS); err != nil {
+			d.instance.fail(err)
+		}
+	})
+}
+
+func (d *dataPlane) setView(view control.View) {
+	d.engineLoop.Post(func() { d.engine.SetView(view) })
+	d.gatewayLoop.Post(func() { d.server.SetView(view.GetRoutingView()) })
+}
+
+func (d *dataPlane) readLocal(request *api.Request, done func(api.Response, bool)) {
+	d.engineLoop.Post(func() { d.engine.ReadLocal(request, done) })
+}
+
+// getLeaderStatus returns nil unless this node is the write leader.
+func (d *dataPlane) getLeaderStatus(ctx context.Context) (*api.LeaderStatus, error) {
+	return callOnLoop(ctx, d.instance, d.engineLoop, func(done func(*api.LeaderStatus)) { done(d.engine.GetLeaderStatus()) })
+}
+
+// shutDown answers the commands that were received and then, on the write leader, waits for a successor.
+// Staying for that election adds this node's seal and log to it, so that it fences nothing.
+func (d *dataPlane) shutDown() {
+	d.isShuttingDown.Store(true)
+	ctx, cancel := context.WithTimeout(d.instance.ctx, clientDrainTimeout)
+	defer cancel()
+	d.server.Shutdown(ctx)
+
+	view := d.instance.view.Load()
+	d.engineLoop.Post(d.engine.BeginShutdown)
+	if view == nil || view.State.GetReplicas().Count() == 1 {
+		return
+	}
+	ctx, cancel = context.WithTimeout(d.instance.ctx, handoverTimeout)
+	defer cancel()
+	for !hasOtherServingLeader(d.instance.getState(), view.Self) {
+		if !sleepUnlessDone(ctx, handoverPollInterval) {
+			return
+		}
+	}
+}
+
+// hasOtherServingLeader reports whether a leader other than self has closed the earlier epochs' grants.
+func hasOtherServingLeader(state *control.State, self api.NodeID) bool {
+	return state.Leader != api.NoNode && state.Leader != self &&
+		!slices.ContainsFunc(state.Grants, func(grant control.Grant) bool { return grant.Epoch < state.Epoch })
+}
+
+// closeClients drops the remaining client connections. The instance's context has ended.
+func (d *dataPlane) closeClients() {
+	_ = d.clients.Close()
+	d.server.Shutdown(d.instance.ctx)
+}

@@ -1,0 +1,214 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/transport"
+)
+
+const (
+	probeInterval = 200 * time.Millisecond
+	probeTimeout  = time.Second
+	// reservationDuration is how long a reserved node waits for its bootstrap, and joins no cluster.
+	reservationDuration = 5 * time.Second
+)
+
+// callRequest is a transport call. Without a field set it only asks for the node's Roster.
+type callRequest struct {
+	// Reserve is the ID of a cluster that is about to be bootstrapped.
+	Reserve   string         `json:"reserve,omitempty"`
+	Bootstrap *control.State `json:"bootstrap,omitempty"`
+}
+
+type callResponse struct {
+	// Roster is nil if the node belongs to no cluster.
+	Roster *control.Roster `json:"roster,omitempty"`
+	// IsEmpty is set once the node has found its disk empty, and until it belongs to a cluster.
+	IsEmpty bool `json:"empty,omitempty"`
+	// RequiresAuthentication is set if the node serves no anonymous client.
+	RequiresAuthentication bool `json:"requires_authentication,omitempty"`
+}
+
+type bootstrapRequest struct {
+	state  *control.State
+	result chan error
+}
+
+// discovery is the state by which an empty node comes to belong to a cluster.
+type discovery struct {
+	roster     atomic.Pointer[control.Roster]
+	isEmpty    atomic.Bool
+	bootstraps chan bootstrapRequest
+
+	mutex         sync.Mutex
+	reservedID    string
+	reservedUntil time.Time
+}
+
+// reserveCluster fails while another cluster ID holds the reservation.
+func (d *discovery) reserveCluster(clusterID string) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if clusterID != d.reservedID && time.Now().Before(d.reservedUntil) {
+		return fmt.Errorf("another initialization is in progress; retry in %s", reservationDuration)
+	}
+	d.reservedID, d.reservedUntil = clusterID, time.Now().Add(reservationDuration)
+	return nil
+}
+
+func (d *discovery) isReserved() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return time.Now().Before(d.reservedUntil)
+}
+
+// caller makes calls under one node's name and certificate.
+type caller struct {
+	name string
+	tls  *tls.Config
+}
+
+type callResult struct {
+	callResponse
+	name string
+	err  error
+}
+
+// callNodes calls the nodes at addresses in parallel. The channel yields one result for each, and closes.
+func (c caller) callNodes(ctx context.Context, addresses map[string]string, request callRequest, timeout time.Duration) <-chan callResult {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	results := make(chan callResult, len(addresses))
+	var calls sync.WaitGroup
+	for name, address := range addresses {
+		calls.Go(func() {
+			result := callResult{name: name}
+			data, err := json.Marshal(request)
+			if err == nil {
+				data, err = transport.Call(ctx, c.tls, c.name, transport.Peer{Name: name, Address: address}, data)
+			}
+			if result.err = err; err == nil {
+				result.err = json.Unmarshal(data, &result.callResponse)
+			}
+			results <- result
+		})
+	}
+	go func() {
+		calls.Wait()
+		cancel()
+		close(results)
+	}()
+	return results
+}
+
+func (n *node) probePeers(ctx context.Context) <-chan callResult {
+	return caller{n.self.Name, n.options.TLS}.callNodes(ctx, n.getDialAddresses(), callRequest{}, probeTimeout)
+}
+
+func (n *node) handleCall(callerName string, data []byte) ([]byte, error) {
+	var request callRequest
+	if err := json.Unmarshal(data, &request); err != nil {
+		return nil, fmt.Errorf("invalid call: %w", err)
+	}
+	if request != (callRequest{}) {
+		if err := n.handleInitialization(callerName, request); err != nil {
+			return nil, err
+		}
+	}
+	return json.Marshal(callResponse{n.discovery.roster.Load(), n.discovery.isEmpty.Load(), n.requiresAuthentication()})
+}
+
+func (n *node) handleInitialization(callerName string, request callRequest) error {
+	rejected, err := n.directory.ListRejected()
+	switch {
+	case err != nil:
+		return err
+	case (control.Roster{Members: n.options.Members}).FindMember(callerName) == nil:
+		return fmt.Errorf("caller %.64q is not a configured node", callerName)
+	case !n.discovery.isEmpty.Load():
+		return control.ErrInitialized
+	case len(rejected) > 0:
+		return fmt.Errorf("%s holds the data of an earlier cluster; move it out of the data directory first", rejected[0])
+	case request.Bootstrap == nil:
+		return n.discovery.reserveCluster(request.Reserve)
+	}
+	if err := n.discovery.reserveCluster(request.Bootstrap.ClusterID); err != nil {
+		return err
+	}
+	// Rebuilding the state validates it.
+	state, err := control.NewState(request.Bootstrap.ClusterID, request.Bootstrap.Members, request.Bootstrap.Tables, request.Bootstrap.Users)
+	if err != nil {
+		return err
+	}
+	result := make(chan error, 1)
+	select {
+	case n.discovery.bootstraps <- bootstrapRequest{state, result}:
+		return <-result
+	case <-time.After(probeTimeout):
+		return errors.New("the node is no longer waiting for initialization")
+	}
+}
+
+// waitForCluster returns the roster of the cluster that this empty node belongs to, once a peer names
+// one or Initialize has bootstrapped disk. It returns nil if ctx ends first.
+func (n *node) waitForCluster(ctx context.Context, disk control.Disk) *control.Roster {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	n.discovery.isEmpty.Store(true)
+	defer n.discovery.isEmpty.Store(false)
+	n.logger.Info("the data directory is empty; waiting for `quorate init` or for a running cluster")
+	reminders := rate.Sometimes{Interval: time.Minute}
+	var results <-chan callResult
+	for nextProbe := time.After(0); ; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case request := <-n.discovery.bootstraps:
+			err := control.Bootstrap(disk, request.state, n.self.Name)
+			if request.result <- err; err == nil {
+				return new(request.state.GetRoster())
+			}
+		case <-nextProbe:
+			results = n.probePeers(ctx)
+		case result, isOpen := <-results:
+			switch {
+			case !isOpen:
+				results, nextProbe = nil, time.After(probeInterval)
+			case result.Roster == nil || n.discovery.isReserved():
+			case result.Roster.FindMember(n.self.Name) != nil:
+				return result.Roster
+			default:
+				reminders.Do(func() {
+					n.logger.Warn("the running cluster does not list this node; waiting for `quorate node add`", "peer", result.name)
+				})
+			}
+		}
+	}
+}
+
+// checkMembership explains why a node gets no answer from its peers: a majority of the configured nodes
+// belongs to another cluster, or has removed this node.
+func (n *node) checkMembership(ctx context.Context) error {
+	own, foreignCounts := n.discovery.roster.Load(), map[string]int{}
+	for result := range n.probePeers(ctx) {
+		switch other := result.Roster; {
+		case other == nil:
+		case other.ClusterID != own.ClusterID:
+			if foreignCounts[other.ClusterID]++; foreignCounts[other.ClusterID] > len(n.options.Members)/2 {
+				return fmt.Errorf("%w: %s holds cluster %s, but the other nodes form cluster %s", control.ErrForeignDisk, n.directory.Path, own.ClusterID, other.ClusterID)
+			}
+		case other.Version > own.Version && other.FindMember(n.self.Name) == nil:
+			return fmt.Errorf("%w: node %s has a later member list without %q", control.ErrRemoved, result.name, n.self.Name)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,93 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/tervola/quorate/internal/host"
+)
+
+const (
+	diskPollInterval  = 250 * time.Millisecond
+	faultPollInterval = 50 * time.Millisecond
+	// maxDiskReserveBytes leaves room for the memtables, a log segment and the compactions in progress.
+	maxDiskReserveBytes = 1 << 30
+)
+
+// watchDisk tracks free space, and deletes rejected files once the rebuild has ended.
+func (i *instance) watchDisk() {
+	isRebuilt := false
+	for {
+		if i.data != nil {
+			i.data.checkFreeSpace()
+		}
+		if !isRebuilt && i.isCaughtUp() {
+			isRebuilt = true
+			i.watchers.Go(i.node.removeRejectedFiles)
+		}
+		if !sleepUnlessDone(i.ctx, diskPollInterval) {
+			return
+		}
+	}
+}
+
+func (n *node) removeRejectedFiles() {
+	paths, err := n.directory.ListRejected()
+	for _, path := range paths {
+		n.logger.Info("the rebuild has ended; deleting the rejected files", "path", path)
+		err = cmp.Or(err, os.RemoveAll(path))
+	}
+	if err != nil {
+		n.logger.Warn("cannot delete the rejected files", "error", err)
+	}
+}
+
+func (d *dataPlane) checkFreeSpace() {
+	n := d.instance.node
+	availableBytes, totalBytes, err := n.directory.GetSpace()
+	if err != nil {
+		return // The log reports a full or failed disk by itself.
+	}
+	reserveBytes := cmp.Or(n.options.DiskReserveBytes, min(totalBytes/10, maxDiskReserveBytes))
+	wasFull := d.isDiskFull.Load()
+	isFull := availableBytes < reserveBytes || wasFull && availableBytes-reserveBytes < reserveBytes/4
+	if isFull == wasFull {
+		return
+	}
+	d.isDiskFull.Store(isFull)
+	d.engineLoop.Post(func() { d.engine.SetDiskFull(isFull) })
+	n.logger.Warn("free disk space crossed the reserve", "full", isFull, "available_bytes", availableBytes, "reserve_bytes", reserveBytes)
+}
+
+// watchFaultFile follows the slow-disk fault of a development cluster.
+func (n *node) watchFaultFile(ctx context.Context) {
+	for sleepUnlessDone(ctx, faultPollInterval) {
+		// A missing or malformed file means no delay.
+		text, _ := os.ReadFile(n.options.FaultFile)
+		delay, _ := time.ParseDuration(strings.TrimSpace(string(text)))
+		if n.diskDelay.Swap(int64(delay)) != int64(delay) {
+			n.logger.Warn("changed the injected disk delay", "delay", delay)
+		}
+	}
+}
+
+// runWork runs and measures a state machine's blocking work.
+func (n *node) runWork(queue host.Queue, work func()) {
+	start := time.Now()
+	if queue == host.QueueControl || queue == host.QueueLog || queue == host.QueueApply {
+		n.injectDiskDelay(start)
+	}
+	work()
+	n.metrics.workSeconds[queue].Observe(time.Since(start).Seconds())
+}
+
+// injectDiskDelay sleeps in steps, so that healing the fault or closing the instance ends a long delay.
+func (n *node) injectDiskDelay(start time.Time) {
+	for remaining := time.Duration(n.diskDelay.Load()); remaining > 0 && n.instance.Load() != nil; {
+		time.Sleep(min(remaining, faultPollInterval))
+		remaining = time.Duration(n.diskDelay.Load()) - time.Since(start)
+	}
+}

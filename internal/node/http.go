@@ -1,0 +1,111 @@
+package node
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/httpapi"
+)
+
+const (
+	httpHeaderTimeout    = 10 * time.Second
+	httpIdleTimeout      = 2 * time.Minute
+	maxHTTPHeaderBytes   = 64 << 10
+	maxConcurrentScrapes = 8
+)
+
+var errStarting = errors.New("this node is opening or closing its files")
+
+func (n *node) newHTTPServer() *http.Server {
+	idleHandler := n.newHandler(nil)
+	return &http.Server{
+		ReadHeaderTimeout: httpHeaderTimeout, IdleTimeout: httpIdleTimeout, MaxHeaderBytes: maxHTTPHeaderBytes,
+		ErrorLog: slog.NewLogLogger(n.logger.Handler(), slog.LevelInfo),
+		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if current := n.instance.Load(); current != nil {
+				current.handler.ServeHTTP(writer, request)
+			} else {
+				idleHandler.ServeHTTP(writer, request)
+			}
+		}),
+	}
+}
+
+func (n *node) serveHTTP(server *http.Server, listener net.Listener) {
+	if n.options.TLS != nil {
+		listener = tls.NewListener(listener, n.options.TLS)
+	}
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		n.logger.Error("the HTTP server has stopped", "error", err)
+	}
+}
+
+// newHandler returns the root HTTP handler for current, which is nil between instances.
+func (n *node) newHandler(current *instance) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxConcurrentScrapes}))
+	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { writeHealth(writer, nil) })
+	mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) { writeHealth(writer, n.checkReadiness()) })
+	if n.options.Pprof {
+		mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+		mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+		mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	}
+	config := httpapi.Config{Fallback: mux, AllowedHosts: n.listHostNames()}
+	if current != nil && current.data != nil {
+		config.Backend = current.data.server
+	}
+	return httpapi.New(config)
+}
+
+// listHostNames returns the names in this node's addresses and certificate.
+func (n *node) listHostNames() (names []string) {
+	for _, address := range getListenAddresses(n.self) {
+		if name, _, err := net.SplitHostPort(address); err == nil {
+			names = append(names, name)
+		}
+	}
+	if n.options.TLS != nil {
+		names = append(names, n.options.TLS.Certificates[0].Leaf.DNSNames...)
+	}
+	return names
+}
+
+func writeHealth(writer http.ResponseWriter, err error) {
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	_, _ = fmt.Fprintln(writer, "ok")
+}
+
+// checkReadiness returns the reason why clients should use another node, or nil.
+func (n *node) checkReadiness() error {
+	current := n.instance.Load()
+	switch {
+	case n.discovery.isEmpty.Load():
+		return errors.New("this node belongs to no cluster yet: run `quorate init`, or `quorate node add` for an existing cluster")
+	case current == nil:
+		return errStarting
+	case current.data != nil && current.data.isShuttingDown.Load():
+		return errors.New("this node is shutting down")
+	case current.getState() == nil:
+		return errors.New("this node is waiting for a majority of the members to check its disk")
+	case !current.isCaughtUp():
+		return errors.New("this node is being rebuilt")
+	case current.getState().Leader == api.NoNode:
+		return errors.New("the cluster has no write leader")
+	case !current.control.hasController.Load():
+		return errors.New("this node does not reach a majority of the members")
+	}
+	return nil
+}

@@ -1,0 +1,100 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/transport"
+)
+
+var (
+	// ErrAlreadyInitialized reports an Initialize of nodes of which one or more belong to a cluster.
+	ErrAlreadyInitialized = errors.New("the cluster is already initialized")
+	// ErrUserRequired reports an Initialize without users, of nodes that serve no anonymous client.
+	ErrUserRequired = errors.New("the nodes require authentication, so the cluster needs an administrator")
+)
+
+// InitOptions configures Initialize.
+type InitOptions struct {
+	// Members get their IDs in order.
+	Members []control.Member
+	Tables  []control.Table
+	Users   []control.User
+	// TLS is the result of LoadTLS for the member called Name, or nil. Name defaults to the first member's.
+	Name string
+	TLS  *tls.Config
+}
+
+// Initialize forms a new cluster from running, empty nodes, and returns its ID. It waits until every
+// member answers or ctx ends, and changes nothing unless all of them are empty.
+func Initialize(ctx context.Context, options InitOptions) (clusterID string, err error) {
+	state, err := control.NewState(rand.Text(), options.Members, options.Tables, options.Users)
+	if err != nil {
+		return "", err
+	}
+	addresses := map[string]string{}
+	for _, member := range state.Members {
+		addresses[member.Name] = member.PeerAddress
+	}
+	c := caller{cmp.Or(options.Name, state.Members[0].Name), options.TLS}
+	if err := c.waitUntilEmpty(ctx, addresses, len(state.Users) > 0); err != nil {
+		return "", err
+	}
+	// The reservation excludes a concurrent Initialize, and keeps a node from joining through a peer
+	// that was bootstrapped a moment earlier.
+	if err := joinErrors(c.callNodes(ctx, addresses, callRequest{Reserve: state.ClusterID}, probeTimeout)); err != nil {
+		return "", fmt.Errorf("nothing was initialized: %w", err)
+	}
+	if err := joinErrors(c.callNodes(context.WithoutCancel(ctx), addresses, callRequest{Bootstrap: state}, 6*reservationDuration)); err != nil {
+		return "", fmt.Errorf("some nodes were not initialized. If a majority was, the others join by themselves; otherwise empty every data directory and repeat: %w", err)
+	}
+	return state.ClusterID, nil
+}
+
+func joinErrors(results <-chan callResult) (err error) {
+	for result := range results {
+		err = errors.Join(err, result.err)
+	}
+	return err
+}
+
+func (c caller) waitUntilEmpty(ctx context.Context, addresses map[string]string, hasUsers bool) error {
+	for {
+		var pending error
+		// A probe outlives ctx, so that the last round reports each node's own error.
+		for result := range c.callNodes(context.WithoutCancel(ctx), addresses, callRequest{}, probeTimeout) {
+			switch {
+			case errors.Is(result.err, transport.ErrRefused):
+				return result.err
+			case result.Roster != nil:
+				return fmt.Errorf("%w: node %s belongs to cluster %s", ErrAlreadyInitialized, result.name, result.Roster.ClusterID)
+			case !result.IsEmpty:
+				pending = errors.Join(pending, cmp.Or(result.err, fmt.Errorf("node %s is still opening its files", result.name)))
+			case result.RequiresAuthentication && !hasUsers:
+				return ErrUserRequired
+			}
+		}
+		if pending == nil {
+			return nil
+		}
+		if !sleepUnlessDone(ctx, probeInterval/4) {
+			return fmt.Errorf("nothing was initialized, because `quorate serve` must be running on every node: %w", pending)
+		}
+	}
+}
+
+// sleepUnlessDone returns false if ctx ends first.
+func sleepUnlessDone(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

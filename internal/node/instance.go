@@ -1,0 +1,240 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/control/filedisk"
+	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/node/datadir"
+	"github.com/tervola/quorate/internal/node/eventloop"
+)
+
+const (
+	closeTimeout = 20 * time.Second
+	// membershipCheckInterval applies until the disk check has passed.
+	membershipCheckInterval = time.Second
+)
+
+var errCloseTimeout = fmt.Errorf("disk operations did not end within %s", closeTimeout)
+
+// instance is one run of the state machines over one set of files.
+type instance struct {
+	node *node
+	// ctx ends when the instance fails or closes. Its cause is the first failure.
+	ctx      context.Context
+	cancel   context.CancelCauseFunc
+	watchers sync.WaitGroup
+	// loops is complete before any of them starts.
+	loops map[string]*eventloop.Loop
+	// closers close the files, in reverse order, after the loops have ended.
+	closers []func() error
+
+	control *controlPlane
+	data    *dataPlane // nil on a witness.
+	handler http.Handler
+	// view is nil until the disk check has passed.
+	view atomic.Pointer[control.View]
+}
+
+func newInstance(n *node) *instance {
+	i := &instance{node: n, loops: map[string]*eventloop.Loop{}}
+	i.ctx, i.cancel = context.WithCancelCause(context.Background())
+	return i
+}
+
+// run returns nil after a graceful stop.
+func (i *instance) run(ctx context.Context) error {
+	n := i.node
+	disk, err := filedisk.Open(datadir.GetControlPath(n.directory.Path))
+	if err != nil {
+		return err
+	}
+	i.closers = append(i.closers, disk.Close)
+	roster, err := i.findCluster(ctx, disk)
+	if roster == nil {
+		return err
+	}
+	n.setRoster(*roster)
+	if err := i.createMachines(disk, roster); err != nil {
+		return err
+	}
+	i.handler = n.newHandler(i)
+	n.instance.Store(i)
+	if i.data != nil {
+		i.data.start()
+	}
+	i.control.loop.Start(i.control)
+	i.watchers.Go(i.watchMembership)
+	i.watchers.Go(i.watchDisk)
+	n.logger.Info("started", "cluster_id", roster.ClusterID, "client_address", n.self.ClientAddress, "http_address", n.self.HTTPAddress)
+	select {
+	case <-i.ctx.Done():
+	case <-ctx.Done():
+		n.logger.Info("shutting down")
+		if i.data != nil {
+			i.data.shutDown()
+		}
+	}
+	return context.Cause(i.ctx)
+}
+
+// findCluster returns the roster to start with, or nil if it fails or ctx ends.
+func (i *instance) findCluster(ctx context.Context, disk control.Disk) (*control.Roster, error) {
+	n := i.node
+	info, err := control.ReadDisk(disk)
+	roster := n.discovery.roster.Load()
+	switch {
+	case err != nil:
+		return nil, err
+	case info != nil && info.Name != n.self.Name:
+		return nil, fmt.Errorf("%w: %s holds node %q, not %q", control.ErrForeignDisk, n.directory.Path, info.Name, n.self.Name)
+	case info != nil:
+		roster = &info.Roster
+	case n.directory.HasData():
+		return nil, fmt.Errorf("%w: the log or the store has no control records", errDiskRejected)
+	case roster == nil:
+		if roster = n.waitForCluster(ctx, disk); roster == nil {
+			return nil, nil
+		}
+	}
+	if member := roster.FindMember(n.self.Name); member != nil && member.Witness != n.self.Witness {
+		return nil, fmt.Errorf("node %q has witness=%t in the cluster, but witness=%t in the configuration", member.Name, member.Witness, n.self.Witness)
+	}
+	return roster, nil
+}
+
+func (i *instance) createMachines(disk control.Disk, roster *control.Roster) (err error) {
+	n := i.node
+	i.control = &controlPlane{}
+	if i.control.loop, err = i.createLoop("control"); err != nil {
+		return err
+	}
+	config := control.Config{
+		Host: i.control.loop, Disk: disk, Name: n.self.Name, Join: roster, Options: n.options.Control,
+		Seed:   rand.Uint64(), //nolint:gosec // The seed is not a secret.
+		OnView: i.publishView, OnRoster: n.setRoster,
+		OnDiskRejected: func(reason error) { i.fail(fmt.Errorf("%w: %w", errDiskRejected, reason)) },
+	}
+	if !n.self.Witness {
+		if i.data, err = openDataPlane(i); err != nil {
+			return err
+		}
+		config.DurableIndex = i.data.engine.GetDurableIndex()
+	}
+	i.control.node, err = control.New(config)
+	return err
+}
+
+func (i *instance) createLoop(name string) (*eventloop.Loop, error) {
+	n := i.node
+	loop, err := eventloop.New(eventloop.Config{Send: n.transport.Send, Fail: i.fail, CountEvent: n.metrics.countEvent, RunWork: n.runWork, Logger: n.logger})
+	if err == nil {
+		i.loops[name] = loop
+	}
+	return loop, err
+}
+
+// fail silences every state machine at once. It is safe on any goroutine.
+func (i *instance) fail(err error) {
+	i.cancel(err)
+	for _, loop := range i.loops {
+		loop.Stop()
+	}
+}
+
+func (i *instance) publishView(view control.View) {
+	if i.data != nil {
+		i.data.setView(view)
+	}
+	if i.view.Swap(&view) == nil {
+		i.node.logger.Info("passed the disk check", "incarnation", view.Incarnation)
+	}
+}
+
+// getState returns the latest control state, or nil before the disk check has passed.
+func (i *instance) getState() *control.State {
+	if view := i.view.Load(); view != nil {
+		return view.LatestState
+	}
+	return nil
+}
+
+// isCaughtUp reports whether this incarnation holds what the cluster held when it joined.
+func (i *instance) isCaughtUp() bool {
+	view := i.view.Load()
+	if view == nil {
+		return false
+	}
+	member := view.State.GetMember(view.Self)
+	return member != nil && (member.CaughtUp || member.Witness)
+}
+
+func (i *instance) deliverMessage(from api.NodeID, channel host.Channel, payload []byte) {
+	switch {
+	case channel == host.ChannelControl:
+		i.control.loop.Deliver(from, channel, payload)
+	case i.data == nil:
+	case channel == host.ChannelReply:
+		i.data.gatewayLoop.Deliver(from, channel, payload)
+	default:
+		i.data.engineLoop.Deliver(from, channel, payload)
+	}
+}
+
+func (i *instance) watchMembership() {
+	for sleepUnlessDone(i.ctx, membershipCheckInterval) && i.view.Load() == nil {
+		if err := i.node.checkMembership(i.ctx); err != nil {
+			i.fail(err)
+		}
+	}
+}
+
+func (i *instance) close() error {
+	i.node.instance.Store(nil)
+	i.fail(nil)
+	result := make(chan error, 1)
+	go func() {
+		if i.data != nil {
+			i.data.closeClients()
+		}
+		for _, loop := range i.loops {
+			loop.Close()
+		}
+		i.watchers.Wait()
+		var err error
+		for _, closeFiles := range slices.Backward(i.closers) {
+			err = errors.Join(err, closeFiles())
+		}
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(closeTimeout):
+		return errCloseTimeout
+	}
+}
+
+// callOnLoop runs start inside loop's machine, and waits for the value that it passes to done.
+func callOnLoop[T any](ctx context.Context, i *instance, loop *eventloop.Loop, start func(done func(T))) (value T, err error) {
+	results := make(chan T, 1)
+	loop.Post(func() { start(func(result T) { results <- result }) })
+	select {
+	case value = <-results:
+	case <-ctx.Done():
+		err = ctx.Err()
+	case <-i.ctx.Done():
+		err = errors.New("the node is stopping")
+	}
+	return value, err
+}

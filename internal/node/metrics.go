@@ -1,0 +1,172 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/transport"
+)
+
+const scrapeTimeout = 2 * time.Second
+
+type metrics struct {
+	registry    *prometheus.Registry
+	events      *prometheus.CounterVec
+	workSeconds [host.QueueCount]prometheus.Observer
+}
+
+func newMetrics(n *node) *metrics {
+	m := &metrics{
+		registry: prometheus.NewRegistry(),
+		events:   prometheus.NewCounterVec(prometheus.CounterOpts{Name: "quorate_events_total", Help: "Rare protocol events."}, []string{"event"}),
+	}
+	work := prometheus.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "quorate_work_seconds", Help: "Duration of blocking work. The log queue measures appends with their sync.",
+		Buckets: prometheus.ExponentialBuckets(125e-6, 2, 16),
+	}, []string{"queue"})
+	for queue, name := range [host.QueueCount]string{"control", "log", "apply", "read", "bulk"} {
+		m.workSeconds[queue] = work.WithLabelValues(name)
+	}
+	m.registry.MustRegister(m.events, work, stateCollector{n}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return m
+}
+
+func (m *metrics) countEvent(name string) { m.events.WithLabelValues(name).Inc() }
+
+// sampleWriter emits samples. Labels are alternating names and values.
+type sampleWriter chan<- prometheus.Metric
+
+func (w sampleWriter) writeGauge(name, help string, value float64, labels ...string) {
+	w.writeSample(prometheus.GaugeValue, name, help, value, labels)
+}
+
+func (w sampleWriter) writeCounter(name, help string, value float64, labels ...string) {
+	w.writeSample(prometheus.CounterValue, name, help, value, labels)
+}
+
+func (w sampleWriter) writeFlag(name, help string, isSet bool, labels ...string) {
+	value := 0.0
+	if isSet {
+		value = 1
+	}
+	w.writeGauge(name, help, value, labels...)
+}
+
+func (w sampleWriter) writeSample(kind prometheus.ValueType, name, help string, value float64, labels []string) {
+	var labelNames, labelValues []string
+	for i := 0; i < len(labels); i += 2 {
+		labelNames, labelValues = append(labelNames, labels[i]), append(labelValues, labels[i+1])
+	}
+	description := prometheus.NewDesc(name, help, labelNames, nil)
+	sample, err := prometheus.NewConstMetric(description, kind, value, labelValues...)
+	if err != nil {
+		sample = prometheus.NewInvalidMetric(description, err)
+	}
+	w <- sample
+}
+
+// stateCollector reads the node's state at each scrape, so the commit path updates no metric.
+type stateCollector struct{ node *node }
+
+// Describe implements prometheus.Collector. The samples depend on the node's role, so it declares none.
+func (stateCollector) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements prometheus.Collector.
+func (c stateCollector) Collect(samples chan<- prometheus.Metric) {
+	n, w := c.node, sampleWriter(samples)
+	w.writeGauge("quorate_node_info", "The node's identity.", 1, "node", n.self.Name, "group", n.self.Group, "version", n.options.Version)
+	w.writeFlag("quorate_ready", "1 if /readyz succeeds.", n.checkReadiness() == nil)
+	if availableBytes, _, err := n.directory.GetSpace(); err == nil {
+		w.writeGauge("quorate_disk_available_bytes", "Free space of the data directory's file system.", float64(availableBytes))
+	}
+	for channel := range host.ChannelCount {
+		counters, name := n.transport.GetCounters(channel), transport.GetChannelName(channel)
+		w.writeCounter("quorate_peer_sent_bytes_total", "Bytes sent to other nodes.", float64(counters.SentBytes.Load()), "channel", name)
+		w.writeCounter("quorate_peer_received_bytes_total", "Bytes received from other nodes.", float64(counters.ReceivedBytes.Load()), "channel", name)
+		w.writeCounter("quorate_peer_dropped_messages_total", "Messages dropped for an unreachable peer or a full queue.", float64(counters.DroppedMessages.Load()), "channel", name)
+		w.writeCounter("quorate_peer_connections_total", "Connections established to other nodes.", float64(counters.Connections.Load()), "channel", name)
+	}
+	current := n.instance.Load()
+	if current == nil {
+		return
+	}
+	for name, loop := range current.loops {
+		w.writeCounter("quorate_loop_busy_seconds_total", "Time inside a state machine. A rate near 1 means saturation.", loop.GetBusyTime().Seconds(), "loop", name)
+	}
+	if view := current.view.Load(); view != nil {
+		w.writeView(view)
+	}
+	if current.data != nil {
+		w.writeDataPlane(current.data)
+	}
+}
+
+func (w sampleWriter) writeView(view *control.View) {
+	state := view.LatestState
+	w.writeGauge("quorate_epoch", "The latest epoch that has begun.", float64(state.Epoch))
+	w.writeGauge("quorate_incarnation", "Grows each time the node returns with an empty, older or damaged disk.", float64(view.Incarnation))
+	w.writeFlag("quorate_has_leader", "1 if the epoch has a write leader.", state.Leader != api.NoNode)
+	w.writeGauge("quorate_grants", "Open grants.", float64(len(state.Grants)))
+	w.writeGauge("quorate_fences", "Standing fences.", float64(len(state.Fences)))
+	w.writeGauge("quorate_losses", "Loss records.", float64(len(state.Losses)))
+}
+
+func (w sampleWriter) writeDataPlane(d *dataPlane) {
+	w.writeFlag("quorate_disk_full", "1 if free space is below the reserve.", d.isDiskFull.Load())
+	w.writeGauge("quorate_log_bytes", "Size of the log and the orphan logs.", float64(d.log.GetSize()))
+	w.writeGauge("quorate_applied_index", "The last index applied to the store.", float64(d.store.GetApplied().Index))
+	store := d.store.GetMetrics()
+	w.writeGauge("quorate_store_bytes", "Size of the store.", float64(store.DiskBytes))
+	w.writeGauge("quorate_store_compaction_debt_bytes", "Estimated outstanding compaction work.", float64(store.CompactionDebtBytes))
+	w.writeGauge("quorate_store_read_amplification", "Sorted runs that a read may consult.", float64(store.ReadAmplification))
+	w.writeGauge("quorate_store_request_index_bytes", "Memory of the request ID index.", float64(store.RequestIndexBytes))
+	w.writeCounter("quorate_store_written_bytes_total", "Bytes written by flushes and compactions.", float64(store.WrittenBytes))
+	w.writeCounter("quorate_store_write_stalls_total", "Write stalls of the store.", float64(store.WriteStallCount))
+
+	clients := d.server.GetStats()
+	w.writeGauge("quorate_client_connections", "Open RESP connections.", float64(clients.ConnectionCount))
+	w.writeCounter("quorate_client_connections_rejected_total", "RESP connections refused at the limit.", float64(clients.RejectedConnectionCount))
+	w.writeGauge("quorate_client_output_bytes", "Replies that wait for slow readers.", float64(clients.OutputBytes))
+	w.writeGauge("quorate_gateway_pending_requests", "Requests that the gateway has not answered.", float64(clients.QueuedCount+clients.InFlightCount))
+	w.writeGauge("quorate_gateway_pending_bytes", "Size of the requests that the gateway has not answered.", float64(clients.UsedBytes))
+	const requestsHelp = "Requests that this gateway has answered."
+	w.writeCounter("quorate_requests_total", requestsHelp, float64(clients.SuccessCount), "result", "OK")
+	for code, count := range clients.ErrorCounts {
+		w.writeCounter("quorate_requests_total", requestsHelp, float64(count), "result", api.Code(code).String())
+	}
+
+	ctx, cancel := context.WithTimeout(context.Background(), scrapeTimeout)
+	defer cancel()
+	if status, err := d.getLeaderStatus(ctx); err == nil {
+		if w.writeFlag("quorate_is_leader", "1 on the write leader.", status != nil); status != nil {
+			w.writeLeaderStatus(status)
+		}
+	}
+}
+
+func (w sampleWriter) writeLeaderStatus(status *api.LeaderStatus) {
+	w.writeGauge("quorate_last_index", "The last index that the leader has assigned.", float64(status.LastIndex))
+	w.writeGauge("quorate_safe_index", "The highest index that meets a log grant.", float64(status.SafeIndex))
+	w.writeGauge("quorate_commit_index", "The index up to which replicas may apply.", float64(status.CommitIndex))
+	w.writeGauge("quorate_waiting_commits", "Transactions that wait for confirmations.", float64(status.WaitingCount))
+	w.writeGauge("quorate_at_risk_writes", "Acknowledged ASYNC writes above the safe index.", float64(status.AtRiskCount))
+	w.writeGauge("quorate_overlay_bytes", "The leader's memory for unapplied writes.", float64(status.OverlayBytes))
+	for _, replica := range status.Replicas {
+		w.writeGauge("quorate_replica_lag_seconds", "Age of a replica's oldest unconfirmed entry.", replica.LagMillis/1000, "replica", replica.Name)
+		w.writeGauge("quorate_replica_durable_index", "The last index that a replica has confirmed.", float64(replica.DurableIndex), "replica", replica.Name)
+		w.writeGauge("quorate_replica_state", "1 for a replica's current state.", 1, "replica", replica.Name, "state", replica.State)
+	}
+	for _, scope := range status.Scopes {
+		w.writeFlag("quorate_scope_degraded", "1 if a later step than the first is in force.", scope.Degraded, "scope", scope.Name)
+		w.writeCounter("quorate_scope_transitions_total", "Degrades and restores in this epoch.", float64(scope.TransitionCount), "scope", scope.Name)
+		for _, commits := range scope.Commits {
+			w.writeCounter("quorate_commits_total", "Receipts in this epoch.", float64(commits.Count), "scope", scope.Name, "rule", commits.Rule, "reason", commits.Reason)
+		}
+	}
+}

@@ -1,0 +1,93 @@
+package node
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+	"strings"
+
+	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/engine"
+	"github.com/tervola/quorate/internal/store"
+	"github.com/tervola/quorate/internal/wal"
+)
+
+// Options configures Run.
+type Options struct {
+	Name string
+	// Members lists the configured nodes, this one included. Their IDs are ignored. The node listens on
+	// its own addresses, and uses the others only to find the cluster.
+	Members []control.Member
+	// DialAddresses overrides the peer addresses that this node dials, by name.
+	DialAddresses map[string]string
+	DataDirectory string
+	// TLS is the result of LoadTLS, or nil for plain text.
+	TLS *tls.Config
+	// Insecure allows addresses other than loopback without TLS or authentication.
+	Insecure bool
+	// Pprof serves Go's profiles under /debug/pprof/. It is off because they need no authentication and
+	// cost CPU. Turn it on to diagnose performance. See journal/event-loop.md.
+	Pprof bool
+	// FaultFile, if set, names a file that may hold a duration by which every disk write is delayed.
+	FaultFile string
+	// DiskReserveBytes is the free space below which the node refuses writes. The default is 1 GiB, or
+	// a tenth of a smaller file system.
+	DiskReserveBytes uint64
+	Version          string
+	Logger           *slog.Logger
+
+	// Engine starts from engine.DefaultOptions. A zero value of the other three selects their defaults.
+	Engine  engine.Options
+	Control control.Options
+	Log     wal.Options
+	Store   store.Options
+}
+
+// LoadTLS reads the PEM files of the node called name, and checks that its peers will accept them.
+func LoadTLS(name, authorityPath, certificatePath, keyPath string) (*tls.Config, error) {
+	certificate, err := tls.LoadX509KeyPair(certificatePath, keyPath)
+	if err != nil {
+		return nil, fmt.Errorf("load TLS certificate %s: %w", certificatePath, err)
+	}
+	authority, err := os.ReadFile(authorityPath)
+	if err != nil {
+		return nil, fmt.Errorf("load TLS authority: %w", err)
+	}
+	options := x509.VerifyOptions{DNSName: name, Roots: x509.NewCertPool(), Intermediates: x509.NewCertPool()}
+	if !options.Roots.AppendCertsFromPEM(authority) {
+		return nil, fmt.Errorf("TLS authority %s holds no PEM certificate", authorityPath)
+	}
+	for _, encoded := range certificate.Certificate[1:] {
+		intermediate, err := x509.ParseCertificate(encoded)
+		if err != nil {
+			return nil, fmt.Errorf("load TLS certificate %s: %w", certificatePath, err)
+		}
+		options.Intermediates.AddCert(intermediate)
+	}
+	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
+		options.KeyUsages = []x509.ExtKeyUsage{usage}
+		if _, err := certificate.Leaf.Verify(options); err != nil {
+			return nil, fmt.Errorf("TLS certificate %s must be valid for the DNS name %q, as a server and as a client: %w", certificatePath, name, err)
+		}
+	}
+	return &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{certificate}, RootCAs: options.Roots}, nil
+}
+
+func getListenAddresses(member *control.Member) []string {
+	return []string{member.PeerAddress, member.ClientAddress, member.HTTPAddress}
+}
+
+// findExposedAddress returns one of member's addresses that is not loopback, or "".
+func findExposedAddress(member *control.Member) string {
+	for _, address := range getListenAddresses(member) {
+		hostName, _, _ := net.SplitHostPort(address)
+		if ip, _ := netip.ParseAddr(hostName); address != "" && !ip.IsLoopback() && !strings.EqualFold(hostName, "localhost") {
+			return address
+		}
+	}
+	return ""
+}
