@@ -1,0 +1,124 @@
+package scope
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/alecthomas/participle/v2/lexer"
+
+	"github.com/tervola/quorate/internal/api"
+)
+
+// compiler turns rule syntax into terms. It keeps the first error and continues.
+type compiler struct {
+	topology Topology
+	err      error
+}
+
+func (c *compiler) fail(position lexer.Position, format string, arguments ...any) {
+	if c.err == nil {
+		c.err = newColumnError(position, format, arguments...)
+	}
+}
+
+// findOrigin returns the leader, as a set, and its group.
+func (c *compiler) findOrigin() (leader, group api.NodeSet) {
+	nodes := c.topology.GetNodes()
+	if leader = nodes & -nodes; nodes.Contains(c.topology.Leader) {
+		leader = api.NodeSet(0).With(c.topology.Leader)
+	}
+	for _, candidate := range c.topology.Groups {
+		if candidate.Nodes&leader != 0 {
+			group = candidate.Nodes
+		}
+	}
+	return leader, group
+}
+
+func (c *compiler) compileRule(syntax *ruleSyntax) Rule {
+	if syntax.Async {
+		leader, _ := c.findOrigin()
+		return Rule{Text: "ASYNC", Async: true, Terms: []Term{{Nodes: leader, Count: 1}}}
+	}
+	var rule Rule
+	var texts []string
+	for i := range syntax.Terms {
+		text, terms := c.compileTerm(&syntax.Terms[i])
+		texts, rule.Terms = append(texts, text), append(rule.Terms, terms...)
+	}
+	rule.Text = strings.Join(texts, " AND ")
+	return rule
+}
+
+func (c *compiler) compileTerm(syntax *termSyntax) (text string, terms []Term) {
+	getCount := api.NodeSet.Count
+	switch {
+	case syntax.All:
+		text = "ALL "
+	case syntax.Majority:
+		text, getCount = "MAJORITY ", func(nodes api.NodeSet) int { return nodes.Count()/2 + 1 }
+	default:
+		count, err := strconv.Atoi(syntax.Any.Value)
+		if err != nil || count < 1 {
+			c.fail(syntax.Any.Pos, "invalid count %q: expected a positive integer", syntax.Any.Value)
+		}
+		text, getCount = "ANY "+strconv.Itoa(count)+" ", func(api.NodeSet) int { return count }
+	}
+	if syntax.Not {
+		text += "NOT "
+	}
+	targetText, targets := c.compileTarget(&syntax.Target)
+	if text += targetText; syntax.Visible {
+		text += " ON visible"
+	}
+	for _, nodes := range targets {
+		if syntax.Not {
+			nodes = c.topology.GetNodes() &^ nodes
+		}
+		term := Term{nodes, max(getCount(nodes), 1), syntax.Visible}
+		if term.Count > nodes.Count() {
+			c.fail(syntax.Pos, "%s can never be met: it needs %d of %d data nodes", text, term.Count, nodes.Count())
+		}
+		terms = append(terms, term)
+	}
+	return text, terms
+}
+
+// compileTarget returns one set of nodes for each term that the target expands to.
+func (c *compiler) compileTarget(syntax *targetSyntax) (text string, targets []api.NodeSet) {
+	groups := c.topology.Groups
+	switch {
+	case syntax.Origin:
+		_, origin := c.findOrigin()
+		return "ORIGIN_GROUP", []api.NodeSet{origin}
+	case syntax.Pooled != nil:
+		text, groups = c.resolveGroups(syntax.Pooled)
+	case syntax.ForEachGroup != nil:
+		text, groups = c.resolveGroups(syntax.ForEachGroup)
+	case syntax.ForEach:
+		text = "IN CLUSTER"
+	default:
+		text = "CLUSTER"
+	}
+	if !syntax.ForEach {
+		return text, []api.NodeSet{Topology{Groups: groups}.GetNodes()}
+	}
+	for _, group := range groups {
+		targets = append(targets, group.Nodes)
+	}
+	return "FOR EACH GROUP " + text, targets
+}
+
+func (c *compiler) resolveGroups(list *groupList) (text string, groups []Group) {
+	var names []string
+	for _, syntax := range list.Groups {
+		index := slices.IndexFunc(c.topology.Groups, func(group Group) bool { return strings.EqualFold(group.Name, syntax.Name.Value) })
+		if index < 0 {
+			c.fail(syntax.Name.Pos, "unknown group %q", syntax.Name.Value)
+		} else if group := c.topology.Groups[index]; !slices.Contains(groups, group) {
+			groups, names = append(groups, group), append(names, group.Name)
+		}
+	}
+	return "(" + strings.Join(names, ", ") + ")", groups
+}

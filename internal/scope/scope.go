@@ -1,0 +1,151 @@
+package scope
+
+import (
+	"regexp"
+	"strings"
+	"time"
+
+	"github.com/alecthomas/participle/v2/lexer"
+
+	"github.com/tervola/quorate/internal/api"
+)
+
+const (
+	// MaxSteps bounds the steps of a scope.
+	MaxSteps = 16
+	// DefaultAbortTimeout applies without an ABORT clause.
+	DefaultAbortTimeout = 2 * time.Second
+	// MaxDuration bounds each duration in a scope.
+	MaxDuration = time.Minute
+)
+
+// Builtins are the scopes of a new cluster.
+var Builtins = []struct{ Name, Text string }{
+	{"strict", "ALL CLUSTER DEGRADE ON (timeout=20ms) TO MAJORITY CLUSTER"},
+	{"group_strict", "ALL ORIGIN_GROUP DEGRADE ON (timeout=20ms) TO MAJORITY ORIGIN_GROUP"},
+	{"all", "ALL CLUSTER"},
+	{"majority", "MAJORITY CLUSTER"},
+	{"any_two", "ANY 2 CLUSTER"},
+	{"async", "ASYNC"},
+}
+
+// Topology describes the data nodes that rules range over.
+type Topology struct {
+	Groups []Group
+	// Leader determines ORIGIN_GROUP and ASYNC. If it is in no group, the first data node stands in for it.
+	Leader api.NodeID
+}
+
+// Group is a named, non-empty set of data nodes.
+type Group struct {
+	Name  string
+	Nodes api.NodeSet
+}
+
+// GetNodes returns all data nodes.
+func (t Topology) GetNodes() (nodes api.NodeSet) {
+	for _, group := range t.Groups {
+		nodes |= group.Nodes
+	}
+	return nodes
+}
+
+// Scope is a list of steps in order of preference. The last is the floor.
+type Scope struct {
+	// Text is canonical.
+	Text  string
+	Steps []Step
+	Lag   *LagControl
+}
+
+// Step is a rule with the time until the next step comes into force or, for the floor, until the abort.
+type Step struct {
+	Rule    Rule
+	Timeout time.Duration
+}
+
+// LagControl allows commits to be delayed by up to MaxCommitDelay while a replica lags more than MaxLagTime.
+type LagControl struct{ MaxLagTime, MaxCommitDelay time.Duration }
+
+var namePattern = regexp.MustCompile(`^[A-Za-z_][\w.-]*$`)
+
+// IsName reports whether text has the form of a scope name.
+func IsName(text string) bool { return namePattern.MatchString(text) }
+
+// Compile compiles a scope. Its errors name the column and the cause.
+func Compile(text string, topology Topology) (*Scope, error) {
+	return compileScope(text, topology, false)
+}
+
+// Validate is Compile with a further check for new definitions: no step may imply an earlier one.
+func Validate(text string, topology Topology) error {
+	_, err := compileScope(text, topology, true)
+	return err
+}
+
+// CompileRule compiles a single rule.
+func CompileRule(text string, topology Topology) (Rule, error) {
+	syntax, err := parse(ruleParser, text)
+	if err != nil {
+		return Rule{}, err
+	}
+	c := compiler{topology: topology}
+	rule := c.compileRule(syntax)
+	return rule, c.err
+}
+
+func compileScope(text string, topology Topology, rejectsImpliedSteps bool) (*Scope, error) {
+	syntax, err := parse(scopeParser, text)
+	if err != nil {
+		return nil, err
+	}
+	if len(syntax.Fallbacks) >= MaxSteps {
+		return nil, newColumnError(syntax.Fallbacks[MaxSteps-1].Rule.Pos, "a scope has at most %d steps", MaxSteps)
+	}
+	c := compiler{topology: topology}
+	scope := &Scope{Steps: []Step{{c.compileRule(&syntax.First), DefaultAbortTimeout}}}
+	parts := []string{scope.Steps[0].Rule.Text}
+	for i, fallback := range syntax.Fallbacks {
+		scope.Steps[i].Timeout = c.parseDuration(fallback.Timer.Timeout)
+		rule := c.compileRule(&fallback.Rule)
+		for _, earlier := range scope.Steps {
+			if rejectsImpliedSteps && c.err == nil && rule.Implies(earlier.Rule) && rule.selectVisible().Implies(earlier.Rule.selectVisible()) {
+				c.fail(fallback.Rule.Pos, "step %s implies the earlier step %s, so it is no fallback", rule.Text, earlier.Rule.Text)
+			}
+		}
+		parts = append(parts, "DEGRADE ON (timeout="+scope.Steps[i].Timeout.String()+") TO", rule.Text)
+		scope.Steps = append(scope.Steps, Step{rule, DefaultAbortTimeout})
+	}
+	if syntax.Abort != nil {
+		if timeout := c.parseDuration(syntax.Abort.Timeout); timeout != DefaultAbortTimeout {
+			scope.Steps[len(scope.Steps)-1].Timeout = timeout
+			parts = append(parts, "ABORT ON (timeout="+timeout.String()+")")
+		}
+	}
+	if syntax.Lag != nil {
+		scope.Lag = &LagControl{c.parseDuration(syntax.Lag.MaxLagTime), c.parseDuration(syntax.Lag.MaxCommitDelay)}
+		parts = append(parts, "LAG CONTROL (max_lag_time="+scope.Lag.MaxLagTime.String()+", max_commit_delay="+scope.Lag.MaxCommitDelay.String()+")")
+	}
+	if c.err != nil {
+		return nil, c.err
+	}
+	scope.Text = strings.Join(parts, " ")
+	return scope, nil
+}
+
+func (r Rule) selectVisible() (visible Rule) {
+	for _, term := range r.Terms {
+		if term.Visible {
+			visible.Terms = append(visible.Terms, term)
+		}
+	}
+	return visible
+}
+
+func (c *compiler) parseDuration(token lexer.Token) time.Duration {
+	duration, err := time.ParseDuration(strings.ToLower(token.Value))
+	if err != nil || duration <= 0 || duration > MaxDuration {
+		c.fail(token.Pos, "invalid duration %q: expected a positive value with a unit, such as 20ms, of at most %v", token.Value, MaxDuration)
+	}
+	return duration
+}
