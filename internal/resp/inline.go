@@ -54,19 +54,21 @@ func parseWord(line []byte) (word []byte, size int, err error) {
 		return line[:size:size], size, nil
 	}
 	for i := 1; i < len(line); i++ {
-		switch {
-		case quote == '"' && line[i] == '\\':
-			i++
-		case line[i] != quote:
-		case quote == '\'':
-			return line[1:i:i], i + 1, nil
-		default:
-			text, err := strconv.Unquote(string(line[:i+1]))
-			if err != nil {
-				return nil, 0, newProtocolError("invalid escape sequence in %.64q", line[:i+1])
-			}
-			return []byte(text), i + 1, nil
+		character := line[i]
+		if character == quote {
+			return word, i + 1, nil
 		}
+		if character == '\\' && quote == '"' {
+			// The longest escape is \xff, so every value fits a byte.
+			escape := string(line[i:min(i+4, len(line))])
+			value, _, tail, err := strconv.UnquoteChar(escape, quote)
+			if err != nil {
+				return nil, 0, newProtocolError("invalid escape sequence at %q", escape)
+			}
+			character = byte(value)
+			i += len(escape) - len(tail) - 1
+		}
+		word = append(word, character)
 	}
 	return nil, 0, newProtocolError("unbalanced quotes in an inline command")
 }

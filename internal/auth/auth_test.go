@@ -1,0 +1,122 @@
+package auth
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/control"
+)
+
+const simulatedHashTime = 50 * time.Millisecond
+
+func newState(passwordHash string) *control.State {
+	rights := map[string]string{"bookings": "write", "sailings": "read"}
+	return &control.State{Users: []control.User{{Name: "app", PasswordHash: passwordHash, Rights: rights}}}
+}
+
+// newCountingAuthenticator treats a password as its own hash.
+func newCountingAuthenticator(hashCount *atomic.Int64) *Authenticator {
+	authenticator := NewAuthenticator(false)
+	authenticator.verify = func(hash, password string) bool {
+		hashCount.Add(1)
+		time.Sleep(simulatedHashTime)
+		return hash == password
+	}
+	return authenticator
+}
+
+func TestPasswordHashVerifiesOnlyTheExactPassword(t *testing.T) {
+	password := strings.Repeat("p", MaxPasswordBytes)
+	hash, err := HashPassword(password)
+	require.NoError(t, err)
+	require.True(t, verifyPassword(hash, password))
+	require.False(t, verifyPassword(hash, password[1:]))
+	require.False(t, verifyPassword(hash, password+"x"))
+	_, err = HashPassword("")
+	require.ErrorContains(t, err, "expected 1 to 72")
+}
+
+func TestConcurrentLoginsShareOneHash(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var hashCount atomic.Int64
+		authenticator := newCountingAuthenticator(&hashCount)
+		var group sync.WaitGroup
+		for range 1000 {
+			group.Go(func() {
+				_, err := authenticator.Authenticate(newState("secret"), "app", "secret")
+				assert.NoError(t, err)
+			})
+			time.Sleep(time.Millisecond)
+		}
+		group.Wait()
+		require.EqualValues(t, 1, hashCount.Load())
+	})
+}
+
+func TestFailedAttemptsAreThrottledWithoutDelayingACachedUser(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var hashCount atomic.Int64
+		authenticator, state := newCountingAuthenticator(&hashCount), newState("secret")
+		_, err := authenticator.Authenticate(state, "app", "secret")
+		require.NoError(t, err)
+		start := time.Now()
+		var group sync.WaitGroup
+		for i := range 1000 {
+			group.Go(func() {
+				_, err := authenticator.Authenticate(state, "app", fmt.Sprint(i))
+				assert.Error(t, err)
+			})
+		}
+		synctest.Wait()
+		_, err = authenticator.Authenticate(state, "app", "secret")
+		require.NoError(t, err)
+		require.Zero(t, time.Since(start))
+		group.Wait()
+		require.Less(t, time.Duration(hashCount.Load())*simulatedHashTime, time.Since(start)/3)
+	})
+}
+
+func TestCatalogChangesInvalidateIdentitiesAndTheCache(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		authenticator, state := newCountingAuthenticator(new(atomic.Int64)), newState("old")
+		identity, err := authenticator.Authenticate(state, "app", "old")
+		require.NoError(t, err)
+		require.NoError(t, authenticator.CheckIdentity(state, identity))
+		require.Error(t, authenticator.CheckIdentity(state, Identity{}))
+		require.Error(t, authenticator.CheckIdentity(newState("new"), identity))
+		require.Error(t, authenticator.CheckIdentity(&control.State{}, identity))
+		_, err = authenticator.Authenticate(newState("new"), "app", "old")
+		require.ErrorIs(t, err, errInvalidCredentials)
+		_, err = authenticator.Authenticate(state, "unknown", "old")
+		require.ErrorIs(t, err, errInvalidCredentials)
+	})
+}
+
+func TestAnonymousUserIsRejectedWhenAuthenticationIsRequired(t *testing.T) {
+	require.NoError(t, NewAuthenticator(false).CheckIdentity(&control.State{}, Identity{}))
+	require.ErrorIs(t, NewAuthenticator(true).CheckIdentity(&control.State{}, Identity{}), errNoUsers)
+}
+
+func TestRightsApplyToEveryOperation(t *testing.T) {
+	state := newState("")
+	transaction := api.Request{Operations: []api.Operation{{Table: []byte("bookings")}, {Kind: api.OpCheck, Table: []byte("sailings")}}}
+	require.NoError(t, AuthorizeRequest(state, "app", &transaction))
+	require.ErrorContains(t, AuthorizeRequest(state, "", &transaction), "NOAUTH")
+	transaction.Operations[1].Kind = api.OpAdd
+	require.EqualError(t, AuthorizeRequest(state, "app", &transaction), `NOPERM user "app" lacks the write right on table "sailings"`)
+	require.Error(t, AuthorizeRequest(state, "app", &api.Request{Kind: api.KindRange, Table: []byte("events")}))
+	require.Error(t, Authorize(state, "app", Read, AllTables))
+
+	state.Users[0].Rights[AllTables] = "write"
+	require.NoError(t, AuthorizeRequest(state, "app", &transaction))
+	require.Error(t, AuthorizeRequest(state, "app", &api.Request{Kind: api.KindSwitchover}))
+}

@@ -1,0 +1,84 @@
+// Package auth authenticates clients against the users in the control state and checks their rights.
+// A cluster without users accepts the anonymous user, who has every right.
+package auth
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/control"
+)
+
+// Right is a level of access to a table. Each includes the ones before it.
+type Right uint8
+
+// Rights.
+const (
+	None Right = iota
+	Read
+	Write
+	Admin
+)
+
+// AllTables is the table name of a right on every table. Admin on AllTables administers the cluster.
+const AllTables = "*"
+
+var rightNames = [...]string{"none", "read", "write", "admin"}
+
+func (r Right) String() string { return rightNames[r] }
+
+// ParseRight parses "read", "write" or "admin" in any letter case.
+func ParseRight(text string) (Right, error) {
+	if right := findRight(text); right != None {
+		return right, nil
+	}
+	return None, fmt.Errorf("invalid right %.32q: expected read, write or admin", text)
+}
+
+func findRight(text string) Right {
+	for right := Read; right <= Admin; right++ {
+		if strings.EqualFold(text, rightNames[right]) {
+			return right
+		}
+	}
+	return None
+}
+
+// Authorize returns a *api.Error unless the authenticated user called userName has right on table.
+func Authorize[T string | []byte](state *control.State, userName string, right Right, table T) error {
+	if userName == "" && len(state.Users) == 0 {
+		return nil
+	}
+	user := state.FindUser(userName)
+	if user == nil {
+		return errAuthenticationRequired
+	}
+	if findRight(user.Rights[AllTables]) >= right || findRight(user.Rights[string(table)]) >= right {
+		return nil
+	}
+	return api.Errorf(api.CodeNoPerm, "user %q lacks the %v right on table %.255q", userName, right, string(table))
+}
+
+// AuthorizeRequest checks the rights that a data request needs. AWAIT and OUTCOME need none.
+func AuthorizeRequest(state *control.State, userName string, request *api.Request) error {
+	switch request.Kind {
+	case api.KindAwait, api.KindOutcome:
+		return nil
+	case api.KindGet, api.KindRange:
+		return Authorize(state, userName, Read, request.Table)
+	case api.KindWrite:
+		for i := range request.Operations {
+			operation, right := &request.Operations[i], Write
+			if operation.Kind == api.OpCheck {
+				right = Read
+			}
+			if err := Authorize(state, userName, right, operation.Table); err != nil {
+				return err
+			}
+		}
+		return nil
+	default:
+		return Authorize(state, userName, Admin, AllTables)
+	}
+}

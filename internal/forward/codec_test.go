@@ -1,0 +1,105 @@
+package forward
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/wire"
+)
+
+var maxPosition = api.Position{Epoch: math.MaxUint64, Index: math.MaxUint64}
+
+func newRequestBatch() RequestBatch {
+	table, key := []byte("bookings"), []byte("k\x00")
+	return RequestBatch{Stream: StreamID{3, 4, 5}, Epoch: 6, Sequence: 7, StateVersion: 8, Requests: []api.Request{
+		{Tag: math.MaxUint64, ID: api.RequestID{1, 15: 2}, Scope: []byte("strict"), Operations: []api.Operation{
+			{Table: table, Key: key, Value: []byte("v"), TTLSeconds: math.MaxUint32, Condition: api.IfVersion, Version: maxPosition},
+			{Kind: api.OpAdd, Table: table, Key: key, Delta: -1, Min: math.MinInt64, Max: math.MaxInt64},
+		}},
+		{Kind: api.KindGet, Table: table, Key: key, Consistency: api.Stale, MaxStaleness: time.Second},
+		{Operations: []api.Operation{{Kind: api.OpDelete, Table: table, Key: key}, {Kind: api.OpCheck, Condition: api.IfAbsent, Table: table, Key: key}}},
+		{Kind: api.KindRange, Table: table, End: key, Limit: 9, Reverse: true, Consistency: api.After, Position: maxPosition},
+		{Kind: api.KindOutcome, ID: api.RequestID{9}},
+	}}
+}
+
+func newReplyBatch() ReplyBatch {
+	receipt := api.Receipt{Position: maxPosition, Rule: "ASYNC", ConfirmedBy: math.MaxUint64, Results: []int64{-1, 4}, Degraded: true, AtRisk: true, Reason: api.ReasonOperator, Leader: 2}
+	return ReplyBatch{Stream: StreamID{3, 4, 5}, Sequence: 6, Sequenced: 7, Responses: []api.Response{
+		{Tag: 1, Receipt: receipt},
+		{Tag: 2, Error: &api.Error{Code: api.CodeAborted, Message: "dependency", Dependent: true}},
+		{Tag: 3, Kind: api.KindAwait, Receipt: receipt},
+		{Tag: 4, Kind: api.KindVerify, Receipt: api.Receipt{Rule: "ALL CLUSTER"}},
+		{Tag: 5, Kind: api.KindGet, Found: true, InDoubt: true, Value: []byte("v"), Version: maxPosition},
+		{Tag: 6, Kind: api.KindRange, Rows: []api.Row{{Key: []byte("k"), Value: []byte("v"), Version: maxPosition}}, Next: []byte("l")},
+		{Tag: 7, Kind: api.KindOutcome, Outcome: api.OutcomeInDoubt},
+	}}
+}
+
+func checkRoundTrip[T any](t *testing.T, batch T, encode func(*T) []byte, decode func([]byte) (T, error)) {
+	payload := encode(&batch)
+	decoded, err := decode(payload)
+	require.NoError(t, err)
+	require.Equal(t, batch, decoded)
+	for _, malformed := range [][]byte{payload[:len(payload)-1], payload[:len(payload)/2], append(payload, 0)} {
+		_, err = decode(malformed)
+		require.ErrorIs(t, err, wire.ErrMalformed)
+	}
+}
+
+func TestBatchesRoundTrip(t *testing.T) {
+	checkRoundTrip(t, newRequestBatch(), EncodeRequests, DecodeRequests)
+	checkRoundTrip(t, newReplyBatch(), EncodeReplies, DecodeReplies)
+}
+
+func TestDecodeRequestsRejectsInvalidFields(t *testing.T) {
+	for expected, corrupt := range map[string]func(*RequestBatch){
+		"shard":          func(b *RequestBatch) { b.Stream.Shard = MaxShards },
+		"operation kind": func(b *RequestBatch) { b.Requests[2].Operations[0].Kind = 9 },
+		"value is too":   func(b *RequestBatch) { b.Requests[0].Operations[0].Value = make([]byte, api.MaxValueBytes+1) },
+		"request kind":   func(b *RequestBatch) { b.Requests[1].Kind = 99 },
+		"LIMIT":          func(b *RequestBatch) { b.Requests[3].Limit = -1 },
+	} {
+		batch := newRequestBatch()
+		corrupt(&batch)
+		_, err := DecodeRequests(EncodeRequests(&batch))
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+func FuzzDecodeBatches(f *testing.F) {
+	f.Add(EncodeRequests(new(newRequestBatch())))
+	f.Add(EncodeReplies(new(newReplyBatch())))
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		if batch, err := DecodeRequests(payload); err == nil {
+			checkRoundTrip(t, batch, EncodeRequests, DecodeRequests)
+		}
+		if batch, err := DecodeReplies(payload); err == nil {
+			checkRoundTrip(t, batch, EncodeReplies, DecodeReplies)
+		}
+	})
+}
+
+// BenchmarkLeaderCodec measures the leader's share of 64 writes: decoding them and encoding their receipts.
+func BenchmarkLeaderCodec(b *testing.B) {
+	var requests RequestBatch
+	var replies ReplyBatch
+	for tag := range uint64(64) {
+		put := api.Operation{Table: []byte("bookings"), Key: []byte("booking:12345678"), Value: make([]byte, 1024)}
+		requests.Requests = append(requests.Requests, api.Request{Tag: 1e6 + tag, Operations: []api.Operation{put}})
+		receipt := api.Receipt{Position: api.Position{Epoch: 1, Index: 1e8 + tag}, Rule: "ALL CLUSTER", ConfirmedBy: 511}
+		replies.Responses = append(replies.Responses, api.Response{Tag: 1e6 + tag, Receipt: receipt})
+	}
+	payload := EncodeRequests(&requests)
+	b.ReportAllocs()
+	for b.Loop() {
+		if _, err := DecodeRequests(payload); err != nil {
+			b.Fatal(err)
+		}
+		EncodeReplies(&replies)
+	}
+}

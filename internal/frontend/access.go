@@ -1,0 +1,175 @@
+package frontend
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/auth"
+	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/gateway"
+)
+
+var errNotJoined = api.Errorf(api.CodeRefused, "no leader: this node has not joined the cluster yet")
+
+// Access runs one command as an authenticated user. RESP and HTTP both go through it, so rights and
+// argument rules are enforced in one implementation.
+type Access struct {
+	server   *Server
+	state    *control.State
+	userName string
+}
+
+// Loss is one element of the LOSSES reply.
+type Loss struct {
+	Epoch      uint64   `json:"epoch"`
+	AfterIndex uint64   `json:"after_index"`
+	Tables     []string `json:"tables"`
+	// State is in_doubt while a fence stands, and lost for a loss record.
+	State string `json:"state"`
+}
+
+// ConvertError returns the *api.Error in err's chain. Any other error becomes a CodeErr.
+func ConvertError(err error) *api.Error {
+	if apiErr, ok := errors.AsType[*api.Error](err); ok {
+		return apiErr
+	}
+	return &api.Error{Code: api.CodeErr, Message: err.Error()}
+}
+
+// Authenticate verifies a password. It may block for a few seconds.
+func (s *Server) Authenticate(name, password string) (auth.Identity, error) {
+	state := s.GetState()
+	if state == nil {
+		return auth.Identity{}, errNotJoined
+	}
+	return s.authenticator.Authenticate(state, name, password)
+}
+
+// GetAccess checks that identity is valid in the current control state.
+func (s *Server) GetAccess(identity auth.Identity) (Access, error) {
+	state := s.GetState()
+	if state == nil {
+		return Access{}, errNotJoined
+	}
+	if err := s.authenticator.CheckIdentity(state, identity); err != nil {
+		return Access{}, err
+	}
+	return Access{s, state, identity.Name}, nil
+}
+
+// Execute runs request without checking any rights. Its error is a *api.Error, also in Response.Error.
+// If ctx ends first, a write's outcome is unknown and request's byte slices may still be read.
+func (s *Server) Execute(ctx context.Context, request *api.Request) (api.Response, error) {
+	return s.executeCall(ctx, request, nil)
+}
+
+func (s *Server) executeCall(ctx context.Context, request *api.Request, idText []byte) (api.Response, error) {
+	result := make(chan api.Response, 1)
+	s.submitCalls(&gateway.Call{Request: *request, IDText: idText, Done: func(call *gateway.Call) {
+		s.countResponse(&call.Response)
+		result <- call.Response
+	}})
+	response := api.Response{Kind: request.Kind}
+	select {
+	case response = <-result:
+	case <-ctx.Done():
+		response.Error = api.Errorf(api.CodeRefused, "no reply from the write leader: %v", ctx.Err())
+		if request.Kind == api.KindWrite {
+			response.Error = gateway.NewUnknownError(idText, response.Error.Message)
+		}
+	}
+	if response.Error != nil {
+		return response, response.Error
+	}
+	return response, nil
+}
+
+// GetState returns the control state in which the user was checked.
+func (a Access) GetState() *control.State { return a.state }
+
+// Execute checks and runs a data request. idText is its request ID, if any.
+func (a Access) Execute(ctx context.Context, request *api.Request, idText []byte) (api.Response, error) {
+	if err := a.checkRequest(request, idText); err != nil {
+		return api.Response{}, err
+	}
+	return a.server.executeCall(ctx, request, idText)
+}
+
+// checkRequest applies the rules that only client requests obey. The gateway checks the size limits.
+func (a Access) checkRequest(request *api.Request, idText []byte) error {
+	if len(idText) > api.MaxRequestIDBytes || len(idText) == 0 && request.Kind == api.KindOutcome {
+		return fmt.Errorf("request ID has %d bytes; the limit is 1 to %d", len(idText), api.MaxRequestIDBytes)
+	}
+	for i := range request.Operations {
+		switch operation := &request.Operations[i]; {
+		case operation.Kind == api.OpAdd && len(idText) == 0:
+			return errors.New("a write that contains ADD needs an ID, because client libraries resend silently: add ID <unique request ID>")
+		case operation.Kind == api.OpAdd && operation.Min > operation.Max:
+			return fmt.Errorf("MIN %d exceeds MAX %d", operation.Min, operation.Max)
+		case operation.Kind == api.OpCheck && operation.Condition == api.Unconditional:
+			return errors.New("CHECK needs IFABSENT or IFVERSION")
+		}
+	}
+	return auth.AuthorizeRequest(a.state, a.userName, request)
+}
+
+// RunAdmin runs an administrative operation.
+func (a Access) RunAdmin(ctx context.Context, operation string, body []byte) ([]byte, error) {
+	if a.server.admin == nil {
+		return nil, errors.New("this node serves no ADMIN operations")
+	}
+	return a.server.admin.Handle(ctx, a.userName, operation, body)
+}
+
+// ReadChanges returns a page of the change feed.
+func (a Access) ReadChanges(ctx context.Context, request api.ChangesRequest) (api.ChangesPage, error) {
+	table := request.Table
+	if table == "" {
+		table = auth.AllTables
+	}
+	err := auth.Authorize(a.state, a.userName, auth.Read, table)
+	switch {
+	case err != nil:
+	case request.Limit < 1 || request.Limit > api.MaxRangeRows:
+		err = fmt.Errorf("LIMIT is %d; expected 1 to %d", request.Limit, api.MaxRangeRows)
+	case request.Block > api.MaxChangesBlock:
+		err = fmt.Errorf("BLOCK is %d ms; the limit is %d", request.Block.Milliseconds(), api.MaxChangesBlock.Milliseconds())
+	case a.server.feed == nil:
+		err = errors.New("this node serves no change feed")
+	default:
+		return a.server.feed.ReadChanges(ctx, request)
+	}
+	return api.ChangesPage{}, err
+}
+
+// ListLosses returns the loss records, followed by the standing fences.
+func (a Access) ListLosses() []Loss {
+	losses := []Loss{}
+	for _, loss := range a.state.Losses {
+		losses = append(losses, Loss{loss.Epoch, loss.AfterIndex, a.getTableNames(loss.Tables), "lost"})
+	}
+	for _, fence := range a.state.Fences {
+		var tables []api.TableID
+		for _, grant := range fence.Grants {
+			tables = append(tables, grant.Tables...)
+		}
+		slices.Sort(tables)
+		losses = append(losses, Loss{fence.Epoch, fence.AfterIndex, a.getTableNames(slices.Compact(tables)), "in_doubt"})
+	}
+	return losses
+}
+
+// getTableNames names a dropped table by its ID, as in "#7".
+func (a Access) getTableNames(ids []api.TableID) []string {
+	names := make([]string, len(ids))
+	for i, id := range ids {
+		names[i] = fmt.Sprintf("#%d", id)
+		if table := a.state.GetTable(id); table != nil {
+			names[i] = table.Name
+		}
+	}
+	return names
+}

@@ -1,0 +1,124 @@
+package frontend
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/gateway"
+	"github.com/tervola/quorate/internal/resp"
+)
+
+// commandSpecification describes a command. Exactly one of parse and run is set.
+type commandSpecification struct {
+	syntax string
+	// minArguments excludes the command's name.
+	minArguments     int
+	weight           int
+	allowsAnonymous  bool
+	closesConnection bool
+	startsMulti      bool
+	endsMulti        bool
+	// parse builds the call of a command that goes through the gateway.
+	parse func(p *argumentParser, call *gateway.Call)
+	// run answers on this node. It returns neither a reply nor an error if it has added its own command.
+	run func(d *dispatcher, access Access, arguments [][]byte) ([]byte, error)
+}
+
+const (
+	optionsSyntax     = "[SCOPE scope] [ID request-id]"
+	consistencySyntax = "[STALE milliseconds | AFTER position]"
+	putSyntax         = "PUT table key value [IFABSENT | IFVERSION version] [TTL seconds] " + optionsSyntax
+	deleteSyntax      = "DELETE table key [IFVERSION version] " + optionsSyntax
+	addSyntax         = "ADD table key delta [MIN n] [MAX n] [SCOPE scope] ID request-id"
+	transactionSyntax = "TXN " + optionsSyntax + " (PUT ... | DELETE ... | ADD ... | CHECK table key (IFABSENT | IFVERSION version))..."
+	getSyntax         = "GET table key " + consistencySyntax
+	rangeSyntax       = "RANGE table start end [LIMIT n] [REVERSE] " + consistencySyntax
+	changesSyntax     = "CHANGES position [TABLE table] [LIMIT n] [BLOCK milliseconds]"
+	adminSyntax       = "ADMIN operation [json]"
+)
+
+var (
+	commandTable   = buildCommandTable()
+	unknownCommand = commandSpecification{run: func(d *dispatcher, _ Access, _ [][]byte) ([]byte, error) {
+		return nil, fmt.Errorf("unknown command %.64q; the data commands are PUT, DELETE, ADD, TXN, GET, RANGE, AWAIT, OUTCOME, LOSSES and CHANGES", d.arguments[0])
+	}}
+)
+
+func buildCommandTable() map[string]*commandSpecification {
+	table := map[string]*commandSpecification{
+		"PUT":     {syntax: putSyntax, minArguments: 3, parse: parseSingleWrite},
+		"DELETE":  {syntax: deleteSyntax, minArguments: 2, parse: parseSingleWrite},
+		"ADD":     {syntax: addSyntax, minArguments: 3, parse: parseSingleWrite},
+		"TXN":     {syntax: transactionSyntax, minArguments: 1, parse: parseTransaction},
+		"GET":     {syntax: getSyntax, minArguments: 2, weight: getWeight, parse: parseGet},
+		"RANGE":   {syntax: rangeSyntax, minArguments: 3, weight: pageWeight, parse: parseRange},
+		"AWAIT":   {syntax: "AWAIT position [SCOPE scope]", minArguments: 1, parse: parseAwait},
+		"OUTCOME": {syntax: "OUTCOME request-id", minArguments: 1, parse: parseOutcome},
+		"LOSSES":  {run: runLosses},
+		"CHANGES": {syntax: changesSyntax, minArguments: 1, run: runChanges},
+		"ADMIN":   {syntax: adminSyntax, minArguments: 1, run: runAdmin},
+	}
+	addRedisCommands(table)
+	// A web page can send HTTP to this port. Closing at the header keeps its body from running as commands.
+	for _, name := range []string{"POST", "HOST:"} {
+		table[name] = &commandSpecification{allowsAnonymous: true, closesConnection: true, run: failWith(errors.New("this port serves RESP; send HTTP to the node's HTTP address"))}
+	}
+	return table
+}
+
+func failWith(err error) func(*dispatcher, Access, [][]byte) ([]byte, error) {
+	return func(*dispatcher, Access, [][]byte) ([]byte, error) { return nil, err }
+}
+
+func newArityError(syntax string) error {
+	return fmt.Errorf("wrong number of arguments; the syntax is %s", syntax)
+}
+
+func runLosses(d *dispatcher, access Access, arguments [][]byte) ([]byte, error) {
+	if len(arguments) > 0 {
+		return nil, newArityError("LOSSES")
+	}
+	return appendLosses(nil, d.connection.protocol, access.ListLosses()), nil
+}
+
+// runAdmin is a barrier in the pipeline, so that a table can be created and used in one round trip.
+func runAdmin(d *dispatcher, access Access, arguments [][]byte) ([]byte, error) {
+	if len(arguments) > 2 {
+		return nil, newArityError(adminSyntax)
+	}
+	var body []byte
+	if len(arguments) == 2 {
+		body = append(body, arguments[1]...)
+	}
+	d.publishCommands()
+	d.connection.pipeline.waitForWeight(0)
+	result, err := access.RunAdmin(d.connection.getHookContext(), string(arguments[0]), body)
+	return resp.AppendBulk(nil, result), err
+}
+
+// runChanges reads the feed on its own goroutine, so that later commands run while it blocks.
+func runChanges(d *dispatcher, access Access, _ [][]byte) ([]byte, error) {
+	d.parser.reset(d.arguments)
+	request := parseChanges(&d.parser)
+	if err := d.parser.finish(changesSyntax); err != nil {
+		return nil, err
+	}
+	c := d.connection
+	cmd, ctx := newCommand(c), c.getHookContext()
+	cmd.weight = pageWeight
+	d.addCommand(cmd)
+	d.publishCommands()
+	go func() {
+		page, err := access.ReadChanges(ctx, request)
+		reply := appendChanges(nil, cmd.protocol, &page)
+		if err != nil && ctx.Err() != nil {
+			err = api.Errorf(api.CodeRefused, "the connection is closing: resume CHANGES from the same position")
+		} else if !cmd.chargeOutput(len(reply)) {
+			err = errOutputOverload
+		}
+		cmd.setReply(reply, err)
+		c.flushReplies()
+	}()
+	return nil, nil
+}

@@ -1,0 +1,145 @@
+package frontend_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/auth"
+	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/frontend/frontendtest"
+)
+
+// startRejectingNode fails the test if any request reaches the leader.
+func startRejectingNode(t *testing.T) *frontendtest.Node {
+	return frontendtest.Start(t, frontendtest.Config{Respond: func(*api.Request) api.Response {
+		t.Error("a request reached the leader")
+		return api.Response{}
+	}})
+}
+
+func TestReplyFormats(t *testing.T) {
+	node := frontendtest.Start(t, frontendtest.Config{})
+	node.SetState(control.State{
+		Tables: []control.Table{{ID: 1, Name: "events"}},
+		Losses: []control.Loss{{Epoch: 1, AfterIndex: 5, Tables: []api.TableID{1, 2}}},
+		Fences: []control.Fence{{Epoch: 2, AfterIndex: 9, Grants: []control.Grant{{Tables: []api.TableID{1}}, {Tables: []api.TableID{1}}}}},
+	})
+	client := dialNode(t, node)
+	for command, expected := range map[string]string{
+		"PUT t k v":             expectedReceipt,
+		"AWAIT 3:1042":          expectedReceipt,
+		"GET t k STALE 5":       "[value k version 3:1042 in_doubt :0]",
+		"RANGE t a z":           "[rows [[a a 3:1042]] next z in_doubt :0]",
+		`RANGE t a ""`:          "[rows [[a a 3:1042]] next null in_doubt :0]",
+		"OUTCOME r":             "[state committed position 3:1042]",
+		"LOSSES":                "[[epoch :1 after_index :5 tables [events #2] state lost] [epoch :2 after_index :9 tables [events] state in_doubt]]",
+		"CHANGES 1:2 TABLE t":   "[changes [[position 1:2 version 1:2 table t operation delete key k value null]] next 1:2]",
+		"ADMIN status {}":       `["","status","{}"]`,
+		"ping":                  "PONG",
+		"ECHO x":                "x",
+		"SELECT 0":              "OK",
+		"COMMAND DOCS":          "[]",
+		"CLIENT SETINFO a b":    "OK",
+		"CLIENT TRACKING OPTIN": "OK",
+	} {
+		assert.Equal(t, expected, client.runInline(command))
+	}
+	require.Contains(t, client.runInline("INFO"), "loading:0")
+	require.Contains(t, client.runInline("HELLO 3 SETNAME x"), "{server quorate version 7.0.0 proto :3")
+	require.Equal(t, "{value k version 3:1042 in_doubt :0}", client.runInline("GET t k"))
+	require.Equal(t, "OK", client.runInline("QUIT"))
+	client.requireEOF()
+}
+
+func TestMissIsNullUnlessInDoubt(t *testing.T) {
+	client := dialNode(t, frontendtest.Start(t, frontendtest.Config{Respond: func(request *api.Request) api.Response {
+		return api.Response{InDoubt: string(request.Table) == "fenced"}
+	}}))
+	require.Equal(t, "null", client.runInline("GET t k"))
+	require.Equal(t, "[value null version null in_doubt :1]", client.runInline("GET fenced k"))
+}
+
+func TestInvalidCommandsNameTheCauseAndKeepTheConnection(t *testing.T) {
+	client := dialNode(t, startRejectingNode(t))
+	for command, expected := range map[string]string{
+		"SET k v":                          "use PUT table key value",
+		"GET k":                            "the syntax is GET table key",
+		`"NO\r\n+OK"`:                      `unknown command "NO\r\n+OK"`,
+		"PUT t k v IFABSENT IFVERSION 1:1": `repeated argument "IFVERSION"`,
+		"PUT t k v IFVERSION 7":            "expected epoch:index",
+		"PUT t k v TTL 0":                  "invalid TTL",
+		"PUT t k v SCOPE":                  "missing argument: scope",
+		`PUT t k v ID ""`:                  "request ID is empty",
+		`PUT t "" v`:                       "key is empty",
+		"DELETE t k IFABSENT":              "unexpected",
+		"ADD t k 1":                        "needs an ID",
+		"ADD t k 1.5 ID r":                 "invalid delta",
+		"ADD t k 1 MIN 2 MAX 1 ID r":       "MIN 2 exceeds MAX 1",
+		"TXN ID r":                         "0 operations",
+		"TXN CHECK t k":                    "CHECK needs",
+		"TXN PUT t k v SCOPE all":          `"SCOPE" at operation 2`,
+		"GET t k STALE 1 AFTER 1:1":        "unexpected",
+		"RANGE t a z LIMIT 10001":          "from 1 to 10000",
+		"CHANGES 0:0 BLOCK 999999":         "the limit is 300000",
+		"CLUSTER SLOTS":                    "cluster",
+		"CLIENT MAINT_NOTIFICATIONS ON":    "unknown subcommand",
+		"SELECT 1":                         "out of range",
+
+		"GET t " + strings.Repeat("k", api.MaxKeyBytes+1):          "key is too large",
+		"TXN" + strings.Repeat(" DELETE t k", api.MaxOperations+1): "1001 operations",
+	} {
+		reply := client.runInline(command)
+		assert.Regexp(t, "^-ERR ", reply)
+		assert.Contains(t, reply, expected)
+	}
+	value := strings.Repeat("v", api.MaxValueBytes)
+	require.Contains(t, client.runCommand("PUT", "t", "k", value+"v"), "value is too large")
+	require.Contains(t, client.runCommand(strings.Fields("TXN"+strings.Repeat(" PUT t k "+value, 5))...), "transaction is too large")
+	require.Contains(t, client.runInline("HELLO 4"), "-NOPROTO")
+}
+
+func TestCommandsInsideMultiDoNotRun(t *testing.T) {
+	client := dialNode(t, startRejectingNode(t))
+	require.Contains(t, client.runInline("MULTI\r\nPUT t k v\r\nEXEC\r\nPING"), "use TXN")
+	require.Contains(t, client.readReply(), "are not run")
+	require.Contains(t, client.readReply(), "use TXN")
+	require.Equal(t, "PONG", client.readReply())
+}
+
+func TestHTTPBodyDoesNotRunAsCommands(t *testing.T) {
+	client := dialNode(t, startRejectingNode(t))
+	require.Contains(t, client.runInline("POST / HTTP/1.1\r\nHost: localhost\r\n\r\nPUT t k v"), "this port serves RESP")
+	client.requireEOF()
+}
+
+func TestAuthenticationAndRightsApplyToOpenConnections(t *testing.T) {
+	node := frontendtest.Start(t, frontendtest.Config{})
+	client := dialNode(t, node)
+	require.Equal(t, "PONG", client.runInline("PING"))
+	hash, err := auth.HashPassword("secret")
+	require.NoError(t, err)
+	setUser := func(hash, right string) {
+		node.SetState(control.State{Users: []control.User{{Name: "app", PasswordHash: hash, Rights: map[string]string{"t": right}}}})
+	}
+	setUser(hash, "write")
+	for _, command := range []string{"GET t k", "ADMIN status", "LOSSES", "HELLO 3", "AUTH app wrong"} {
+		require.Contains(t, client.runInline(command), "-NOAUTH")
+	}
+	anonymous := dialNode(t, node)
+	require.Contains(t, anonymous.runInline("*4\r\n$100000"), "-NOAUTH")
+	anonymous.requireEOF()
+
+	require.Contains(t, client.runInline("HELLO 2 AUTH app secret\r\nPUT t k "+strings.Repeat("v", 10000)), "proto :2")
+	require.Equal(t, expectedReceipt, client.readReply())
+	require.Equal(t, `["app","status",""]`, client.runInline("ADMIN status"))
+	setUser(hash, "read")
+	for _, command := range []string{"PUT t k v", "GET other k", "CHANGES 0:0"} {
+		require.Contains(t, client.runInline(command), "-NOPERM")
+	}
+	setUser("changed", "read")
+	require.Contains(t, client.runInline("GET t k"), "-NOAUTH")
+}

@@ -1,0 +1,142 @@
+package frontend
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/tervola/quorate/internal/auth"
+	"github.com/tervola/quorate/internal/gateway"
+	"github.com/tervola/quorate/internal/resp"
+)
+
+const (
+	// readTimeout bounds the TLS handshake, authentication, and the upload of one large command.
+	readTimeout = 30 * time.Second
+	// closeTimeout bounds how long a closing connection waits for a blocked CHANGES, or discards input.
+	closeTimeout = 5 * time.Second
+	// discardIdleTimeout ends the discarding of input once the client has stopped sending.
+	discardIdleTimeout = 100 * time.Millisecond
+)
+
+// errQuit ends a connection after its outstanding replies.
+var errQuit = errors.New("connection closing")
+
+// connection is one client connection.
+type connection struct {
+	server *Server
+	socket socket
+	// stream is socket, or TLS over it.
+	stream   io.ReadWriter
+	pipeline pipeline
+	// flushMutex keeps concurrent flushes in order.
+	flushMutex sync.Mutex
+
+	// These fields belong to the loop.
+	session        gateway.Session
+	listedForFlush bool
+
+	// These fields belong to the reader.
+	parser   resp.Parser
+	protocol resp.Protocol
+	identity auth.Identity
+	// insideMulti is set from a pipelined MULTI until EXEC or DISCARD.
+	insideMulti bool
+	// hasReadTimeout says that a read deadline is set.
+	hasReadTimeout bool
+	// hookContext is created by the first ADMIN or CHANGES.
+	hookContext context.Context
+	cancelHooks context.CancelFunc
+}
+
+func newConnection(server *Server, tcp *net.TCPConn, tlsConfig *tls.Config) (*connection, error) {
+	c := &connection{server: server, protocol: resp.RESP2}
+	c.pipeline.shrunk.L = &c.pipeline.mutex
+	c.stream = &c.socket
+	if tlsConfig != nil {
+		c.stream = tls.Server(&c.socket, tlsConfig)
+	}
+	return c, c.socket.initialize(tcp, &server.outputBytes)
+}
+
+func (c *connection) start() {
+	_ = c.socket.SetKeepAlivePeriod(keepAliveIdle) // Without it the listener's period applies.
+	if secure, ok := c.stream.(*tls.Conn); ok {
+		c.setReadTimeout(true)
+		if err := secure.Handshake(); err != nil {
+			c.finish(err)
+			return
+		}
+	}
+	// A new goroutine leaves the handshake's large stack behind.
+	go func() { c.finish(c.readCommands()) }()
+}
+
+// setReadTimeout starts readTimeout unless it is running, or stops it.
+func (c *connection) setReadTimeout(enabled bool) {
+	if enabled == c.hasReadTimeout {
+		return
+	}
+	c.hasReadTimeout = enabled
+	var deadline time.Time
+	if enabled {
+		deadline = time.Now().Add(readTimeout)
+	}
+	_ = c.socket.SetReadDeadline(deadline) // On a closed socket the next read fails too.
+	if c.server.registry.shutdownContext.Err() != nil {
+		c.interruptRead()
+	}
+}
+
+func (c *connection) interruptRead() { _ = c.socket.SetReadDeadline(time.Unix(1, 0)) }
+
+// abort closes the connection without its outstanding replies. It is safe on any goroutine.
+func (c *connection) abort() {
+	_ = c.socket.Close()
+	c.pipeline.abort()
+}
+
+func (c *connection) getHookContext() context.Context {
+	if c.hookContext == nil {
+		c.hookContext, c.cancelHooks = context.WithCancel(c.server.registry.shutdownContext)
+	}
+	return c.hookContext
+}
+
+// finish closes a connection whose reader stopped with err.
+func (c *connection) finish(err error) {
+	defer c.server.registry.removeConnection(c)
+	defer c.abort()
+	if c.cancelHooks != nil {
+		defer c.cancelHooks()
+		defer time.AfterFunc(closeTimeout, c.cancelHooks).Stop()
+	}
+	if !errors.Is(err, io.EOF) && !errors.Is(err, errQuit) && !errors.Is(err, os.ErrDeadlineExceeded) {
+		return
+	}
+	c.pipeline.waitForWeight(0)
+	if secure, ok := c.stream.(*tls.Conn); ok {
+		_ = secure.CloseWrite()
+	}
+	c.socket.waitForBacklog(0)
+	if !errors.Is(err, io.EOF) && c.socket.CloseWrite() == nil {
+		c.discardInput()
+	}
+}
+
+// discardInput reads until the client stops sending. Closing a socket with unread input resets it, and
+// the client would then lose the last replies.
+func (c *connection) discardInput() {
+	buffer := make([]byte, 1024)
+	for start := time.Now(); time.Since(start) < closeTimeout; {
+		_ = c.socket.SetReadDeadline(time.Now().Add(discardIdleTimeout))
+		if _, err := c.socket.Read(buffer); err != nil {
+			return
+		}
+	}
+}

@@ -1,0 +1,164 @@
+package frontend
+
+import (
+	"sync"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/gateway"
+	"github.com/tervola/quorate/internal/resp"
+)
+
+// maxBacklogBytes lets a client write a long pipeline before it reads any reply.
+const maxBacklogBytes = 32 << 20
+
+var (
+	// commandLimits exceeds the transaction limits, so that a slightly oversized command gets its error
+	// without losing the connection.
+	commandLimits   = resp.Limits{MaxArguments: 32 << 10, MaxCommandBytes: 2*api.MaxTransactionBytes + 1<<20}
+	anonymousLimits = resp.Limits{MaxArguments: 64, MaxCommandBytes: 2000}
+)
+
+var dispatcherPool = sync.Pool{New: func() any { return new(dispatcher) }}
+
+// dispatcher starts the commands of one read, and publishes them together.
+type dispatcher struct {
+	connection *connection
+	arguments  [][]byte
+	parser     argumentParser
+	commands   commandList
+	calls      []*gateway.Call
+	// hasLocalReply says that commands holds a reply that no completion will flush.
+	hasLocalReply bool
+}
+
+// dispatchInput starts every complete command in input and returns their total size.
+func (c *connection) dispatchInput(input []byte) (consumed int, err error) {
+	d := dispatcherPool.Get().(*dispatcher)
+	d.connection = c
+	for size := 1; size > 0 && consumed < len(input) && err == nil; consumed += size {
+		d.waitForCapacity()
+		size, err = d.dispatchCommand(input[consumed:])
+	}
+	d.publishCommands()
+	d.connection = nil
+	dispatcherPool.Put(d)
+	return consumed, err
+}
+
+// dispatchCommand returns a size of 0 if the command at the start of input is incomplete.
+func (d *dispatcher) dispatchCommand(input []byte) (size int, err error) {
+	c, limits := d.connection, commandLimits
+	access, accessErr := c.server.GetAccess(c.identity)
+	if accessErr != nil {
+		limits = anonymousLimits
+	}
+	if d.arguments, size, err = c.parser.Parse(input, limits, d.arguments); err != nil {
+		if accessErr != nil {
+			err = accessErr
+		}
+		d.publishCommands()
+		return 0, c.rejectInput(err)
+	}
+	if len(d.arguments) == 0 {
+		return size, nil
+	}
+	var nameBuffer keywordBuffer
+	specification := commandTable[string(nameBuffer.convertToUpper(d.arguments[0]))]
+	if specification == nil {
+		specification = &unknownCommand
+	}
+	switch {
+	case accessErr != nil && !specification.allowsAnonymous:
+		d.addReply(nil, accessErr)
+	case len(d.arguments) <= specification.minArguments:
+		d.addReply(nil, newArityError(specification.syntax))
+	case c.insideMulti && !specification.endsMulti:
+		d.addReply(nil, errInsideMulti)
+	case specification.parse != nil:
+		d.forwardCommand(access, specification)
+	default:
+		reply, err := specification.run(d, access, d.arguments[1:])
+		if reply != nil || err != nil {
+			d.addReply(reply, err)
+		}
+	}
+	c.insideMulti = c.insideMulti && !specification.endsMulti || specification.startsMulti && size < len(input)
+	if specification.closesConnection {
+		return size, errQuit
+	}
+	return size, nil
+}
+
+func (d *dispatcher) forwardCommand(access Access, specification *commandSpecification) {
+	cmd := newCommand(d.connection)
+	cmd.copyArguments(d.arguments)
+	call := &cmd.call
+	call.Request.Operations, call.Session = cmd.operations[:0], &d.connection.session
+	err := d.parser.parseCall(specification, d.arguments, call)
+	if err == nil {
+		err = access.checkRequest(&call.Request, call.IDText)
+	}
+	if err != nil {
+		cmd.recycle()
+		d.addReply(nil, err)
+		return
+	}
+	cmd.forwarded, cmd.weight = true, max(minCommandWeight, specification.weight, len(cmd.storage))
+	d.calls = append(d.calls, call)
+	d.addCommand(cmd)
+}
+
+func (d *dispatcher) addReply(reply []byte, err error) {
+	cmd := newCommand(d.connection)
+	cmd.weight = max(minCommandWeight, len(reply))
+	cmd.setReply(reply, err)
+	d.addCommand(cmd)
+	d.hasLocalReply = true
+}
+
+func (d *dispatcher) addCommand(cmd *command) {
+	d.commands.appendList(commandList{cmd, cmd, cmd.weight})
+}
+
+// publishCommands moves the started commands to the pipeline, and then their calls to the gateway.
+func (d *dispatcher) publishCommands() {
+	c := d.connection
+	if d.commands.first == nil {
+		return
+	}
+	c.pipeline.pushCommands(d.commands)
+	if len(d.calls) > 0 {
+		c.server.submitCalls(d.calls...)
+	}
+	if d.hasLocalReply {
+		c.flushReplies()
+	}
+	clear(d.calls)
+	d.commands, d.calls, d.hasLocalReply = commandList{}, d.calls[:0], false
+}
+
+// waitForCapacity applies backpressure to a client with too many commands or unread replies.
+func (d *dispatcher) waitForCapacity() {
+	c := d.connection
+	if int(c.pipeline.weight.Load())+d.commands.weight >= maxPipelineWeight {
+		d.publishCommands()
+		c.pipeline.waitForWeight(maxPipelineWeight * 3 / 4)
+	}
+	if backlog := c.socket.backlogBytes.Load(); backlog > maxBacklogBytes || backlog > 0 && c.server.outputBytes.Load() > outputBudgetBytes {
+		d.publishCommands()
+		c.socket.waitForBacklog(0)
+	}
+}
+
+// rejectInput sends cause as the last reply of a connection whose input cannot be parsed any further.
+func (c *connection) rejectInput(cause error) error {
+	d := dispatcher{connection: c}
+	d.addReply(nil, cause)
+	d.publishCommands()
+	return errQuit
+}
+
+func (c *connection) needsAuthentication() bool {
+	state := c.server.GetState()
+	return state != nil && c.server.authenticator.CheckIdentity(state, c.identity) != nil
+}

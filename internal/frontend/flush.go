@@ -1,0 +1,114 @@
+package frontend
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/forward"
+	"github.com/tervola/quorate/internal/gateway"
+)
+
+const (
+	// flushGroupSize is the number of connections that one goroutine flushes.
+	flushGroupSize = 16
+	// maxInlineFlushBytes bounds the replies that the loop encodes itself, to save a goroutine switch.
+	maxInlineFlushBytes = 16 << 10
+	writeSizeBytes      = 64 << 10
+
+	// Above outputBudgetBytes, a connection with a backlog is not read and its large reads are refused.
+	// Above twice that, every large read is refused.
+	outputBudgetBytes = 256 << 20
+	largeReplyBytes   = 16 << 10
+)
+
+var errOutputOverload = api.Errorf(api.CodeRefused, "overload: clients of this node have left more than %d bytes of replies unread", outputBudgetBytes)
+
+var encoderPool = sync.Pool{New: func() any { return new(replyEncoder) }}
+
+// flushList collects the connections that got responses since the last Advance. It belongs to the loop.
+type flushList struct {
+	connections   []*connection
+	responseBytes int
+}
+
+// completeCall is the Done function of a forwarded command.
+func (cmd *command) completeCall(call *gateway.Call) {
+	c, size := cmd.connection, forward.EstimateResponseSize(&call.Response)
+	if call.Request.Kind != api.KindWrite && !cmd.chargeOutput(size) {
+		call.Response = api.Response{Error: errOutputOverload}
+	}
+	c.server.countResponse(&call.Response)
+	cmd.ready.Store(true)
+	list := &c.server.flushList
+	list.responseBytes += size
+	if !c.listedForFlush {
+		c.listedForFlush = true
+		list.connections = append(list.connections, c)
+	}
+}
+
+// chargeOutput accounts for a read's reply, and reports whether the output budget allows it.
+func (cmd *command) chargeOutput(size int) bool {
+	if size < largeReplyBytes {
+		return true
+	}
+	c := cmd.connection
+	usedBytes := c.server.outputBytes.Load()
+	if usedBytes > 2*outputBudgetBytes || usedBytes > outputBudgetBytes && c.socket.backlogBytes.Load() > 0 {
+		return false
+	}
+	cmd.chargedBytes = int64(size)
+	c.server.outputBytes.Add(cmd.chargedBytes)
+	return true
+}
+
+func (l *flushList) flushAll() {
+	for _, c := range l.connections {
+		c.listedForFlush = false
+	}
+	if len(l.connections) <= flushGroupSize && l.responseBytes <= maxInlineFlushBytes {
+		flushConnections(l.connections)
+	} else {
+		for group := range slices.Chunk(slices.Clone(l.connections), flushGroupSize) {
+			go flushConnections(group)
+		}
+	}
+	clear(l.connections)
+	*l = flushList{connections: l.connections[:0]}
+}
+
+func flushConnections(connections []*connection) {
+	for _, c := range connections {
+		c.flushReplies()
+	}
+}
+
+// flushReplies writes the replies of the pipeline's ready prefix. It never waits for the client.
+func (c *connection) flushReplies() {
+	c.flushMutex.Lock()
+	defer c.flushMutex.Unlock()
+	cmd := c.pipeline.popReady()
+	if cmd == nil {
+		return
+	}
+	encoder, weight := encoderPool.Get().(*replyEncoder), 0
+	for cmd != nil {
+		encoder.encodeReply(cmd)
+		if cmd.next == nil || len(encoder.buffer) >= writeSizeBytes {
+			if _, err := c.stream.Write(encoder.buffer); err != nil {
+				c.abort()
+			}
+			encoder.buffer = encoder.buffer[:0]
+		}
+		if cmd.chargedBytes != 0 {
+			c.server.outputBytes.Add(-cmd.chargedBytes)
+		}
+		next := cmd.next
+		weight += cmd.weight
+		cmd.recycle()
+		cmd = next
+	}
+	encoderPool.Put(encoder)
+	c.pipeline.releaseWeight(weight)
+}

@@ -1,0 +1,134 @@
+package frontend
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tervola/quorate/internal/resp"
+)
+
+const (
+	acceptBackoff = 20 * time.Millisecond
+	// maxReservedFiles is the most file descriptors that are withheld from clients.
+	maxReservedFiles = 5000
+	// keepAliveIdle replaces Go's 15 s, which would keep thousands of idle connections exchanging packets.
+	keepAliveIdle = 5 * time.Minute
+)
+
+// registry tracks the open connections.
+type registry struct {
+	maxConnections int
+	// shutdownContext ends when Shutdown starts.
+	shutdownContext context.Context
+	startShutdown   context.CancelFunc
+
+	mutex         sync.Mutex
+	connections   map[*connection]struct{}
+	rejectedCount uint64
+	openGroup     sync.WaitGroup
+}
+
+func newRegistry(maxConnections int) *registry {
+	if maxConnections == 0 {
+		limit := syscall.Rlimit{Cur: 1024}
+		_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // On failure the conventional limit stands.
+		fileCount := int(min(limit.Cur, 1<<20))
+		maxConnections = fileCount - min(fileCount/4, maxReservedFiles)
+	}
+	r := &registry{maxConnections: maxConnections, connections: map[*connection]struct{}{}}
+	r.shutdownContext, r.startShutdown = context.WithCancel(context.Background())
+	return r
+}
+
+func (r *registry) addConnection(c *connection) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.connections) >= r.maxConnections || r.shutdownContext.Err() != nil {
+		r.rejectedCount++
+		return false
+	}
+	r.connections[c] = struct{}{}
+	r.openGroup.Add(1)
+	return true
+}
+
+func (r *registry) removeConnection(c *connection) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	delete(r.connections, c)
+	r.openGroup.Done()
+}
+
+func (r *registry) listConnections() []*connection {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.Collect(maps.Keys(r.connections))
+}
+
+func (r *registry) getCounts() (openCount int, rejectedCount uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return len(r.connections), r.rejectedCount
+}
+
+// Serve accepts TCP connections, with TLS unless tlsConfig is nil. It returns nil once listener is
+// closed, which Shutdown does. It outlasts temporary errors, such as the open file limit.
+func (s *Server) Serve(listener net.Listener, tlsConfig *tls.Config) error {
+	defer context.AfterFunc(s.registry.shutdownContext, func() { _ = listener.Close() })()
+	logLimiter := rate.Sometimes{Interval: 10 * time.Second}
+	for {
+		accepted, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return nil
+		}
+		if err != nil {
+			logLimiter.Do(func() { s.logger.Warn("cannot accept client connections; retrying", "error", err) })
+			time.Sleep(acceptBackoff)
+			continue
+		}
+		tcp, ok := accepted.(*net.TCPConn)
+		if !ok {
+			return errors.Join(fmt.Errorf("listener returned a %T, expected a TCP connection", accepted), accepted.Close())
+		}
+		s.startConnection(tcp, tlsConfig)
+	}
+}
+
+func (s *Server) startConnection(tcp *net.TCPConn, tlsConfig *tls.Config) {
+	c, err := newConnection(s, tcp, tlsConfig)
+	if err == nil && s.registry.addConnection(c) {
+		go c.start()
+		return
+	}
+	if tlsConfig == nil && s.registry.shutdownContext.Err() == nil {
+		// Stock clients recognize this text. An empty socket buffer accepts it without blocking.
+		_, _ = tcp.Write(resp.AppendError(nil, "ERR max number of clients reached"))
+	}
+	_ = tcp.Close()
+}
+
+// Shutdown stops accepting and reading, answers the commands that were already read, and closes every
+// connection. The loop must keep running meanwhile. When ctx ends, the remaining replies are dropped.
+func (s *Server) Shutdown(ctx context.Context) {
+	s.registry.startShutdown()
+	connections := s.registry.listConnections()
+	for _, c := range connections {
+		c.interruptRead()
+	}
+	defer context.AfterFunc(ctx, func() {
+		for _, c := range connections {
+			c.abort()
+		}
+	})()
+	s.registry.openGroup.Wait()
+}

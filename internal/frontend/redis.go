@@ -1,0 +1,162 @@
+package frontend
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/tervola/quorate/internal/resp"
+)
+
+// This file holds the Redis commands that stock clients send by themselves, and the hints for the rest.
+
+const (
+	// redisVersion is the Redis release whose handshake this server follows. Clients select features by it.
+	redisVersion = "7.0.0"
+	helloSyntax  = "HELLO [2 | 3 [AUTH user password] [SETNAME name]]"
+	authSyntax   = "AUTH [user] password"
+)
+
+// Client libraries pipeline MULTI with its commands. Running those one by one would drop atomicity.
+var errInsideMulti = errors.New("commands between MULTI and EXEC are not run; use TXN, or a pipeline without a transaction")
+
+// redisReplacements maps the syntax of a data command to the Redis commands that it replaces.
+var redisReplacements = map[string]string{
+	putSyntax: "SET SETNX SETEX PSETEX GETSET MSET MSETNX APPEND SETRANGE EXPIRE PEXPIRE " +
+		"HSET HMSET HSETNX LPUSH RPUSH SADD ZADD XADD JSON.SET",
+	deleteSyntax:      "DEL UNLINK GETDEL HDEL",
+	addSyntax:         "INCR INCRBY DECR DECRBY HINCRBY",
+	transactionSyntax: "MULTI EXEC WATCH DISCARD EVAL EVALSHA",
+	getSyntax:         "MGET EXISTS HGET HGETALL",
+	rangeSyntax:       "KEYS SCAN",
+	changesSyntax:     "SUBSCRIBE PSUBSCRIBE XREAD",
+}
+
+func addRedisCommands(table map[string]*commandSpecification) {
+	table["HELLO"] = &commandSpecification{allowsAnonymous: true, run: runHello}
+	table["AUTH"] = &commandSpecification{syntax: authSyntax, minArguments: 1, allowsAnonymous: true, run: runAuth}
+	table["QUIT"] = &commandSpecification{allowsAnonymous: true, closesConnection: true, run: runQuit}
+	table["PING"] = &commandSpecification{run: runPing}
+	table["ECHO"] = &commandSpecification{syntax: "ECHO message", minArguments: 1, run: runPing}
+	table["SELECT"] = &commandSpecification{syntax: "SELECT 0", minArguments: 1, run: runSelect}
+	table["CLIENT"] = &commandSpecification{syntax: "CLIENT subcommand", minArguments: 1, run: runClient}
+	table["INFO"] = &commandSpecification{run: runInfo}
+	table["COMMAND"] = &commandSpecification{run: runCommand}
+	table["CLUSTER"] = &commandSpecification{run: failWith(errors.New("This instance has cluster support disabled"))} //nolint:staticcheck // Clients match Redis's text.
+	for syntax, names := range redisReplacements {
+		for name := range strings.FieldsSeq(names) {
+			table[name] = &commandSpecification{run: failWith(fmt.Errorf("%s is a Redis command, which Quorate does not serve; use %s", name, syntax))}
+		}
+	}
+	table["MULTI"].startsMulti = true
+	table["EXEC"].endsMulti, table["DISCARD"].endsMulti = true, true
+}
+
+func newOKReply() []byte { return resp.AppendSimple(nil, "OK") }
+
+func runQuit(*dispatcher, Access, [][]byte) ([]byte, error) { return newOKReply(), nil }
+
+func runPing(_ *dispatcher, _ Access, arguments [][]byte) ([]byte, error) {
+	switch len(arguments) {
+	case 0:
+		return resp.AppendSimple(nil, "PONG"), nil
+	case 1:
+		return resp.AppendBulk(nil, arguments[0]), nil
+	default:
+		return nil, newArityError("PING [message] or ECHO message")
+	}
+}
+
+func runHello(d *dispatcher, _ Access, arguments [][]byte) ([]byte, error) {
+	c, p := d.connection, &d.parser
+	p.reset(d.arguments)
+	protocol := c.protocol
+	if len(arguments) > 0 {
+		if protocol = resp.Protocol(p.readInteger("protocol", 2, 3)); p.err != nil {
+			return resp.AppendError(nil, "NOPROTO unsupported protocol version: expected 2 or 3"), nil
+		}
+	}
+	var credentials [][]byte
+	for {
+		if p.acceptKeyword("AUTH") {
+			credentials = [][]byte{p.readBytes("user"), p.readBytes("password")}
+		} else if p.acceptKeyword("SETNAME") {
+			p.readBytes("name")
+		} else {
+			break
+		}
+	}
+	err := p.finish(helloSyntax)
+	if err == nil && credentials != nil {
+		_, err = runAuth(d, Access{}, credentials)
+	}
+	if err == nil && c.needsAuthentication() {
+		_, err = c.server.GetAccess(c.identity)
+	}
+	if err != nil {
+		return nil, err
+	}
+	c.protocol = protocol
+	reply := appendTextField(resp.AppendMapHeader(nil, protocol, 8), "server", "quorate")
+	reply = appendTextField(reply, "version", redisVersion)
+	reply = appendIntegerField(appendIntegerField(reply, "proto", int64(protocol)), "id", 0)
+	reply = appendTextField(appendTextField(reply, "mode", "standalone"), "role", "master")
+	reply = resp.AppendArrayHeader(resp.AppendBulk(reply, "modules"), 0)
+	return appendTextField(reply, "quorate_version", c.server.config.Version), nil
+}
+
+func runAuth(d *dispatcher, _ Access, arguments [][]byte) ([]byte, error) {
+	if len(arguments) > 2 {
+		return nil, newArityError(authSyntax)
+	}
+	name := "default"
+	if len(arguments) == 2 {
+		name = string(arguments[0])
+	}
+	d.publishCommands()
+	identity, err := d.connection.server.Authenticate(name, string(arguments[len(arguments)-1]))
+	if err != nil {
+		return nil, err
+	}
+	d.connection.identity = identity
+	return newOKReply(), nil
+}
+
+func runSelect(_ *dispatcher, _ Access, arguments [][]byte) ([]byte, error) {
+	if string(arguments[0]) != "0" {
+		return nil, errors.New("DB index is out of range: only database 0 exists, and each command names its table")
+	}
+	return newOKReply(), nil
+}
+
+func runClient(d *dispatcher, _ Access, arguments [][]byte) ([]byte, error) {
+	var buffer keywordBuffer
+	switch string(buffer.convertToUpper(arguments[0])) {
+	case "SETNAME", "SETINFO", "NO-EVICT", "NO-TOUCH":
+		return newOKReply(), nil
+	case "GETNAME":
+		return resp.AppendNull(nil, d.connection.protocol), nil
+	case "TRACKING":
+		// OPTIN tracks nothing until CLIENT CACHING, which is rejected, so no client can cache stale data.
+		for _, argument := range arguments {
+			if isKeyword(argument, "OPTIN") || isKeyword(argument, "OFF") {
+				return newOKReply(), nil
+			}
+		}
+		return nil, errors.New("client-side caching is not supported")
+	default:
+		return nil, fmt.Errorf("unknown subcommand %.64q of CLIENT", arguments[0])
+	}
+}
+
+func runInfo(d *dispatcher, _ Access, _ [][]byte) ([]byte, error) {
+	server := d.connection.server
+	return resp.AppendBulk(nil, fmt.Sprintf("# Server\r\nredis_version:%s\r\nredis_mode:standalone\r\nserver_name:quorate\r\nquorate_version:%s\r\n\r\n"+
+		"# Clients\r\nconnected_clients:%d\r\n\r\n# Persistence\r\nloading:0\r\n",
+		redisVersion, server.config.Version, server.GetStats().ConnectionCount)), nil
+}
+
+// runCommand lists no commands, so that redis-cli shows no hints for Redis's syntax.
+func runCommand(*dispatcher, Access, [][]byte) ([]byte, error) {
+	return resp.AppendArrayHeader(nil, 0), nil
+}

@@ -1,0 +1,150 @@
+package frontend
+
+import (
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/resp"
+)
+
+// replyEncoder encodes the replies of one flush.
+type replyEncoder struct {
+	buffer []byte
+	// Consecutive receipts mostly differ only in position and results. sharedFields is the encoding
+	// of the other fields of the last one, and sharedKey identifies them.
+	sharedKey    receiptKey
+	sharedFields []byte
+}
+
+type receiptKey struct {
+	state            *control.State
+	confirmedBy      api.NodeSet
+	leader           api.NodeID
+	reason           api.Reason
+	degraded, atRisk bool
+	rule             string
+}
+
+func (e *replyEncoder) encodeReply(cmd *command) {
+	response, protocol := &cmd.call.Response, cmd.protocol
+	switch {
+	case !cmd.forwarded:
+		e.buffer = append(e.buffer, cmd.storage...)
+	case response.Error != nil:
+		e.buffer = appendError(e.buffer, response.Error)
+	case response.Kind == api.KindGet:
+		e.buffer = appendGetReply(e.buffer, protocol, response)
+	case response.Kind == api.KindRange:
+		e.buffer = appendRangeReply(e.buffer, protocol, response)
+	case response.Kind == api.KindOutcome:
+		e.buffer = appendTextField(resp.AppendMapHeader(e.buffer, protocol, 2), "state", response.Outcome.String())
+		e.buffer = appendOptionalPosition(resp.AppendBulk(e.buffer, "position"), protocol, response.Version)
+	default:
+		e.encodeReceipt(cmd.connection.server.GetState(), protocol, &response.Receipt)
+	}
+}
+
+func (e *replyEncoder) encodeReceipt(state *control.State, protocol resp.Protocol, receipt *api.Receipt) {
+	key := receiptKey{state, receipt.ConfirmedBy, receipt.Leader, receipt.Reason, receipt.Degraded, receipt.AtRisk, receipt.Rule}
+	if key != e.sharedKey {
+		fields := appendTextField(e.sharedFields[:0], "rule", receipt.Rule)
+		fields = appendFlagField(fields, "degraded", receipt.Degraded)
+		fields = appendTextField(fields, "reason", receipt.Reason.String())
+		fields = appendTextField(fields, "confirmed_by", state.FormatNodes(receipt.ConfirmedBy))
+		fields = appendFlagField(fields, "at_risk", receipt.AtRisk)
+		fields = appendTextField(fields, "leader", state.FormatNodes(api.NodeSet(0).With(receipt.Leader)))
+		e.sharedKey, e.sharedFields = key, resp.AppendBulk(fields, "results")
+	}
+	buffer := appendPositionField(resp.AppendMapHeader(e.buffer, protocol, 8), "position", receipt.Position)
+	buffer = resp.AppendArrayHeader(append(buffer, e.sharedFields...), len(receipt.Results))
+	for _, result := range receipt.Results {
+		buffer = resp.AppendInteger(buffer, result)
+	}
+	e.buffer = buffer
+}
+
+func appendGetReply(buffer []byte, protocol resp.Protocol, response *api.Response) []byte {
+	if !response.Found && !response.InDoubt {
+		return resp.AppendNull(buffer, protocol)
+	}
+	buffer = resp.AppendBulk(resp.AppendMapHeader(buffer, protocol, 3), "value")
+	if response.Found {
+		buffer = appendPositionField(resp.AppendBulk(buffer, response.Value), "version", response.Version)
+	} else {
+		buffer = resp.AppendNull(resp.AppendBulk(resp.AppendNull(buffer, protocol), "version"), protocol)
+	}
+	return appendFlagField(buffer, "in_doubt", response.InDoubt)
+}
+
+func appendRangeReply(buffer []byte, protocol resp.Protocol, response *api.Response) []byte {
+	buffer = resp.AppendArrayHeader(resp.AppendBulk(resp.AppendMapHeader(buffer, protocol, 3), "rows"), len(response.Rows))
+	for _, row := range response.Rows {
+		buffer = appendPosition(resp.AppendBulk(resp.AppendBulk(resp.AppendArrayHeader(buffer, 3), row.Key), row.Value), row.Version)
+	}
+	if len(response.Next) == 0 {
+		buffer = resp.AppendNull(resp.AppendBulk(buffer, "next"), protocol)
+	} else {
+		buffer = appendTextField(buffer, "next", response.Next)
+	}
+	return appendFlagField(buffer, "in_doubt", response.InDoubt)
+}
+
+func appendLosses(buffer []byte, protocol resp.Protocol, losses []Loss) []byte {
+	buffer = resp.AppendArrayHeader(buffer, len(losses))
+	for _, loss := range losses {
+		buffer = appendIntegerField(resp.AppendMapHeader(buffer, protocol, 4), "epoch", int64(loss.Epoch))
+		buffer = appendIntegerField(buffer, "after_index", int64(loss.AfterIndex))
+		buffer = resp.AppendCommand(resp.AppendBulk(buffer, "tables"), loss.Tables...)
+		buffer = appendTextField(buffer, "state", loss.State)
+	}
+	return buffer
+}
+
+func appendChanges(buffer []byte, protocol resp.Protocol, page *api.ChangesPage) []byte {
+	buffer = resp.AppendArrayHeader(resp.AppendBulk(resp.AppendMapHeader(buffer, protocol, 2), "changes"), len(page.Changes))
+	for i := range page.Changes {
+		change := &page.Changes[i]
+		buffer = appendPositionField(resp.AppendMapHeader(buffer, protocol, 6), "position", change.Position)
+		buffer = appendPositionField(buffer, "version", change.Version)
+		buffer = appendTextField(buffer, "table", change.Table)
+		buffer = appendTextField(buffer, "operation", change.GetOperation())
+		buffer = appendTextField(buffer, "key", change.Key)
+		if change.Delete {
+			buffer = resp.AppendNull(resp.AppendBulk(buffer, "value"), protocol)
+		} else {
+			buffer = appendTextField(buffer, "value", change.Value)
+		}
+	}
+	return appendPositionField(buffer, "next", page.Next)
+}
+
+func appendError(buffer []byte, err error) []byte {
+	return resp.AppendError(buffer, ConvertError(err).Error())
+}
+
+func appendTextField[T resp.Text](buffer []byte, name string, value T) []byte {
+	return resp.AppendBulk(resp.AppendBulk(buffer, name), value)
+}
+
+func appendIntegerField(buffer []byte, name string, value int64) []byte {
+	return resp.AppendInteger(resp.AppendBulk(buffer, name), value)
+}
+
+func appendFlagField(buffer []byte, name string, value bool) []byte {
+	return resp.AppendFlag(resp.AppendBulk(buffer, name), value)
+}
+
+func appendPositionField(buffer []byte, name string, position api.Position) []byte {
+	return appendPosition(resp.AppendBulk(buffer, name), position)
+}
+
+func appendOptionalPosition(buffer []byte, protocol resp.Protocol, position api.Position) []byte {
+	if position == (api.Position{}) {
+		return resp.AppendNull(buffer, protocol)
+	}
+	return appendPosition(buffer, position)
+}
+
+func appendPosition(buffer []byte, position api.Position) []byte {
+	var text [41]byte
+	return resp.AppendBulk(buffer, position.AppendTo(text[:0]))
+}

@@ -1,0 +1,177 @@
+// Package frontend is a data node's RESP server, and the concurrent entry point to its gateway.
+//
+//	socket ──> reader: parse, authorize ──> inbox ──> gateway loop ──> write leader
+//	socket <── flush: encode in order   <── pipeline <── completion <──┘
+//
+// No step after the reader waits for a client: output that a socket does not accept goes to a bounded
+// backlog, and a connection with too much outstanding work stops being read.
+package frontend
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/auth"
+	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/gateway"
+	"github.com/tervola/quorate/internal/host"
+)
+
+// Admin runs administrative operations.
+type Admin interface {
+	// Handle checks the rights of the authenticated user, who is "" in a cluster without users.
+	// body and the result are JSON.
+	Handle(ctx context.Context, user, operation string, body []byte) ([]byte, error)
+}
+
+// Feed reads committed writes from the log.
+type Feed interface {
+	ReadChanges(ctx context.Context, request api.ChangesRequest) (api.ChangesPage, error)
+}
+
+// Config holds a Server's dependencies.
+type Config struct {
+	// Host is the loop that drives the Server as a host.Machine.
+	Host host.Host
+	// Post runs a function on that loop, followed by Advance. It does not block.
+	Post func(func())
+	// ReadLocal is called on the loop to try a STALE or AFTER read. It may call done on any goroutine.
+	ReadLocal func(request *api.Request, done func(response api.Response, served bool))
+	// RequireAuth rejects anonymous clients even while the cluster has no users.
+	RequireAuth bool
+	// Version is the product version that HELLO and INFO report.
+	Version string
+	// MaxConnections defaults to the open file limit, less a reserve for storage and peers.
+	MaxConnections int
+	Options        gateway.Options
+}
+
+// Stats is a snapshot of a Server's load and counters.
+type Stats struct {
+	gateway.Stats
+	ConnectionCount         int
+	RejectedConnectionCount uint64
+	// OutputBytes is the size of the replies that wait for slow readers.
+	OutputBytes int64
+	// SuccessCount and ErrorCounts, indexed by api.Code, count the requests that the gateway completed.
+	SuccessCount uint64
+	ErrorCounts  [api.CodeLost + 1]uint64
+}
+
+// Server serves clients. SetView, Receive and Advance run on Config.Host's loop; every other method is
+// safe on any goroutine.
+type Server struct {
+	config        Config
+	logger        *slog.Logger
+	authenticator *auth.Authenticator
+	admin         Admin
+	feed          Feed
+	state         atomic.Pointer[control.State]
+	registry      *registry
+	// inputBytes is the size of the oversized read buffers; outputBytes is Stats.OutputBytes.
+	inputBytes, outputBytes atomic.Int64
+
+	// mutex guards inbox and publishedStats. While inbox is not empty, a wakeup of the loop is pending.
+	mutex          sync.Mutex
+	inbox          []*gateway.Call
+	publishedStats Stats
+
+	// The remaining fields belong to the loop.
+	gateway    *gateway.Gateway
+	spareInbox []*gateway.Call
+	stats      Stats
+	flushList  flushList
+}
+
+// New returns a Server, which refuses requests until the first SetView.
+func New(config Config) *Server {
+	var nonce [8]byte
+	_, _ = rand.Read(nonce[:]) // It never fails.
+	gatewayConfig := gateway.Config{Host: config.Host, IDNonce: binary.BigEndian.Uint64(nonce[:]), Options: config.Options}
+	if config.ReadLocal != nil {
+		gatewayConfig.ReadLocal = func(request *api.Request, done func(api.Response, bool)) {
+			config.ReadLocal(request, func(response api.Response, served bool) {
+				config.Post(func() { done(response, served) })
+			})
+		}
+	}
+	return &Server{
+		config:        config,
+		logger:        config.Host.Logger(),
+		authenticator: auth.NewAuthenticator(config.RequireAuth),
+		registry:      newRegistry(config.MaxConnections),
+		gateway:       gateway.New(gatewayConfig),
+	}
+}
+
+// SetHooks installs the handlers of ADMIN and CHANGES. Call it before serving.
+func (s *Server) SetHooks(admin Admin, feed Feed) { s.admin, s.feed = admin, feed }
+
+// SetView applies a new control state.
+func (s *Server) SetView(view control.View) {
+	s.gateway.SetView(view)
+	s.state.Store(view.State)
+}
+
+// Receive implements host.Machine.
+func (s *Server) Receive(from api.NodeID, channel host.Channel, payload []byte) {
+	s.gateway.Receive(from, channel, payload)
+}
+
+// Advance implements host.Machine.
+func (s *Server) Advance() host.Time {
+	s.mutex.Lock()
+	calls := s.inbox
+	s.inbox = s.spareInbox
+	s.mutex.Unlock()
+	for _, call := range calls {
+		s.gateway.Submit(call)
+	}
+	clear(calls)
+	s.spareInbox = calls[:0]
+	deadline := s.gateway.Advance()
+
+	s.stats.Stats = s.gateway.GetStats()
+	s.mutex.Lock()
+	s.publishedStats = s.stats
+	s.mutex.Unlock()
+	s.flushList.flushAll()
+	return deadline
+}
+
+// GetState returns the latest control state, or nil before the first SetView.
+func (s *Server) GetState() *control.State { return s.state.Load() }
+
+// GetStats returns the current load and counters.
+func (s *Server) GetStats() Stats {
+	s.mutex.Lock()
+	stats := s.publishedStats
+	s.mutex.Unlock()
+	stats.ConnectionCount, stats.RejectedConnectionCount = s.registry.getCounts()
+	stats.OutputBytes = s.outputBytes.Load()
+	return stats
+}
+
+// submitCalls passes calls to the gateway, in order.
+func (s *Server) submitCalls(calls ...*gateway.Call) {
+	s.mutex.Lock()
+	needsWakeup := len(s.inbox) == 0
+	s.inbox = append(s.inbox, calls...)
+	s.mutex.Unlock()
+	if needsWakeup {
+		s.config.Post(func() {})
+	}
+}
+
+func (s *Server) countResponse(response *api.Response) {
+	if response.Error == nil {
+		s.stats.SuccessCount++
+	} else {
+		s.stats.ErrorCounts[response.Error.Code]++
+	}
+}

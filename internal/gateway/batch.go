@@ -1,0 +1,95 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/forward"
+	"github.com/tervola/quorate/internal/host"
+)
+
+const (
+	// A batch ends with the request that takes it to maxBatchBytes.
+	maxBatchBytes = 1 << 20
+	// Batches are paced only while pacingCallCount calls are in flight and less than pacingBytes is queued.
+	pacingCallCount = 8
+	pacingBytes     = 128 << 10
+	// resendHorizon ends the resending of a write well before the leader may forget its ID.
+	resendHorizon = api.RequestIDRetention - time.Minute
+)
+
+// sendQueued sends what pacing and the windows allow, and returns when to call it again at the latest.
+func (g *Gateway) sendQueued(now host.Time) (deadline host.Time) {
+	s := &g.stream
+	deadline = now + tickInterval
+	if !s.confirmed || g.queues.getCount() == 0 || s.isSilentFor(suspectTimeout, now) {
+		return deadline
+	}
+	if !s.orderCheck.started {
+		g.startOrderCheck(now)
+	}
+	if len(s.orderCheck.queries) > 0 {
+		return deadline
+	}
+	pacedUntil := s.sentAt + g.options.BatchInterval
+	if now < pacedUntil && len(s.inFlight) >= pacingCallCount && g.queues.totalBytes < pacingBytes {
+		return pacedUntil
+	}
+	for s.unsequencedBytes+g.batchBytes < g.options.WindowBytes {
+		call := g.queues.popNext(s.largeBytes < g.options.WindowBytes)
+		if call == nil {
+			break
+		}
+		g.sendCall(call, now)
+	}
+	g.flushBatch(now)
+	return deadline
+}
+
+func (g *Gateway) sendCall(call *Call, now host.Time) {
+	if call.firstSentAt == 0 {
+		call.firstSentAt = now
+	} else if call.isWrite() && now-call.firstSentAt > resendHorizon {
+		g.failCall(call, api.Errorf(api.CodeRefused, "the first attempt is more than %v old, so a resend might not be deduplicated", resendHorizon))
+		return
+	}
+	if call.isLarge() {
+		g.stream.largeBytes += call.size
+	}
+	g.addToBatch(&call.Request, call.size, now)
+	g.stream.inFlight[call.Request.Tag] = call
+}
+
+// addToBatch gives request a new Tag and appends it to the batch under construction.
+func (g *Gateway) addToBatch(request *api.Request, size int, now host.Time) {
+	g.lastTag++
+	request.Tag = g.lastTag
+	g.batch = append(g.batch, *request)
+	if g.batchBytes += size; g.batchBytes >= maxBatchBytes {
+		g.flushBatch(now)
+	}
+}
+
+func (g *Gateway) flushBatch(now host.Time) {
+	if len(g.batch) == 0 {
+		return
+	}
+	g.sendBatch(now)
+	g.stream.unsequenced.PushBack(sentBatch{g.stream.sentSequence, g.batchBytes, now})
+	g.stream.unsequencedBytes += g.batchBytes
+	clear(g.batch)
+	g.batch, g.batchBytes = g.batch[:0], 0
+}
+
+// sendBatch transmits the batch under construction. An empty one is a probe.
+func (g *Gateway) sendBatch(now host.Time) {
+	s, state := &g.stream, g.view.State
+	s.sentSequence++
+	s.sentAt = now
+	if s.silentSince == 0 {
+		s.silentSince = now
+	}
+	g.host.Send(state.Leader, host.ChannelRequest, forward.EncodeRequests(&forward.RequestBatch{
+		Stream: s.id, Epoch: state.Epoch, Sequence: s.sentSequence, StateVersion: state.Version, Requests: g.batch,
+	}))
+}

@@ -1,0 +1,207 @@
+// Package gateway carries client requests to the write leader. It batches them, gives each write an ID,
+// holds and resends them across a failover, and reports each error truthfully for all attempts together.
+//
+// A call moves from a send queue to the stream's in-flight set, and back whenever the stream closes:
+//
+//	Submit ──> queues ──batch──> in flight ──reply──> Done
+//	   │         ^ ^                 │
+//	   v         │ └──stream closed──┘
+//	ReadLocal ───┘ not served
+package gateway
+
+import (
+	"cmp"
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/gammazero/deque"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/forward"
+	"github.com/tervola/quorate/internal/host"
+)
+
+const (
+	// callOverheadBytes approximates the memory of a call beyond its encoded request.
+	callOverheadBytes = 640
+	// tickInterval is the resolution of timeouts and probes while any call is waiting.
+	tickInterval = 10 * time.Millisecond
+	idleInterval = time.Minute
+)
+
+// Options tunes a Gateway. A zero field selects its default.
+type Options struct {
+	// BatchInterval is the minimum time between batches under load. Default 500 µs.
+	BatchInterval time.Duration
+	// LeaderTimeout is how long a call waits without a responsive leader. The default of 4.5 s answers
+	// before the 5 s socket timeout of stock clients, which would resend silently.
+	LeaderTimeout time.Duration
+	// MaxBytes bounds the memory of all incomplete calls. Default 256 MiB.
+	MaxBytes int
+	// WindowBytes bounds what has been sent but not sequenced, and separately the unanswered large
+	// requests. Default 16 MiB.
+	WindowBytes int
+}
+
+// Config holds a Gateway's dependencies.
+type Config struct {
+	Host host.Host
+	// ReadLocal tries a STALE or AFTER read on this node, and calls done inside the gateway's machine.
+	// If it is nil, or does not serve the read, the leader does.
+	ReadLocal func(request *api.Request, done func(response api.Response, served bool))
+	// IDNonce is part of every generated request ID. A random one keeps those IDs unpredictable, and
+	// distinct from the IDs in a restored cluster's data.
+	IDNonce uint64
+	Options Options
+}
+
+// Stats is a snapshot of a Gateway's load.
+type Stats struct {
+	QueuedCount   int
+	InFlightCount int
+	UsedBytes     int
+}
+
+// Gateway is a host.Machine.
+type Gateway struct {
+	host      host.Host
+	readLocal func(*api.Request, func(api.Response, bool))
+	options   Options
+	view      control.View
+
+	idNonce uint64
+	// idPrefix is unique to this process; it has spare capacity for a serial number.
+	idPrefix     []byte
+	lastIDSerial uint64
+
+	// usedBytes is the memory of every admitted call that has not completed.
+	usedBytes  int
+	queues     sendQueues
+	localReads deque.Deque[*localRead]
+	stream     stream
+	// lastStreamNumber and lastTag only grow, so no reply can match a later stream or attempt.
+	lastStreamNumber uint64
+	lastTag          uint64
+	// reopenAt is the earliest time for the next stream.
+	reopenAt host.Time
+
+	// batch holds the requests of the batch under construction; it is empty outside Advance.
+	batch      []api.Request
+	batchBytes int
+	responses  []api.Response
+}
+
+// New returns a Gateway. It refuses every call until the first SetView.
+func New(config Config) *Gateway {
+	options := Options{
+		BatchInterval: cmp.Or(config.Options.BatchInterval, 500*time.Microsecond),
+		LeaderTimeout: cmp.Or(config.Options.LeaderTimeout, 4500*time.Millisecond),
+		MaxBytes:      cmp.Or(config.Options.MaxBytes, 256<<20),
+		WindowBytes:   cmp.Or(config.Options.WindowBytes, 16<<20),
+	}
+	g := &Gateway{host: config.Host, readLocal: config.ReadLocal, idNonce: config.IDNonce, options: options}
+	// The queue empties with every batch; a base capacity stops it from shrinking and growing each time.
+	g.queues.small.SetBaseCap(1024)
+	return g
+}
+
+// SetView tells the gateway which node leads.
+func (g *Gateway) SetView(view control.View) {
+	previous := g.view.State
+	g.view = view
+	if previous == nil {
+		g.idPrefix = fmt.Appendf(make([]byte, 0, 96), "g%d-%x-%x-", view.Self, view.Run, g.idNonce)
+	} else if previous.Epoch == view.State.Epoch && previous.Leader == view.State.Leader {
+		return
+	}
+	g.closeStream()
+	g.reopenAt = 0
+}
+
+// Submit starts call. call.Done runs exactly once, inside the machine, possibly before Submit returns.
+func (g *Gateway) Submit(call *Call) {
+	call.progress = progress{size: forward.EstimateRequestSize(&call.Request), queuedAt: g.host.Now()}
+	if err := g.checkAdmission(call); err != nil {
+		call.Response = api.Response{Kind: call.Request.Kind, Error: err}
+		call.Done(call)
+		return
+	}
+	g.usedBytes += call.size + callOverheadBytes
+	g.assignID(call)
+	if call.Request.Consistency == api.Linearizable {
+		call.joinSession()
+	} else if g.readLocal != nil {
+		g.startLocalRead(call)
+		return
+	}
+	g.queues.push(call)
+}
+
+// Advance implements host.Machine.
+func (g *Gateway) Advance() host.Time {
+	now := g.host.Now()
+	g.expireLocalReads(now)
+	g.expireCalls(now)
+	deadline := now + tickInterval
+	if g.hasForwardedCalls() {
+		g.maintainStream(now)
+		deadline = min(deadline, g.sendQueued(now))
+	}
+	if g.usedBytes == 0 {
+		return now + idleInterval
+	}
+	return deadline
+}
+
+// GetStats returns the current load.
+func (g *Gateway) GetStats() Stats {
+	return Stats{QueuedCount: g.queues.getCount(), InFlightCount: len(g.stream.inFlight), UsedBytes: g.usedBytes}
+}
+
+func (g *Gateway) hasForwardedCalls() bool {
+	return g.queues.getCount() > 0 || len(g.stream.inFlight) > 0
+}
+
+func (g *Gateway) checkAdmission(call *Call) *api.Error {
+	if err := call.Request.Validate(); err != nil {
+		return err
+	}
+	if g.view.State == nil {
+		return api.Errorf(api.CodeRefused, "no leader: this node has not joined the cluster yet")
+	}
+	// Large requests get only half of the budget, so they cannot exclude small ones.
+	budget := g.options.MaxBytes
+	if call.isLarge() {
+		budget /= 2
+	}
+	if g.usedBytes+call.size > budget {
+		g.host.CountEvent("gateway_overload_refusal")
+		return api.Errorf(api.CodeRefused, "overload: this node holds %d bytes of unanswered requests; the limit is %d", g.usedBytes, budget)
+	}
+	if g.stream.isOverloaded(call.queuedAt) {
+		g.host.CountEvent("gateway_overload_refusal")
+		return errLeaderOverloaded
+	}
+	return nil
+}
+
+func (g *Gateway) assignID(call *Call) {
+	if call.Request.Kind == api.KindWrite && len(call.IDText) == 0 && call.Request.ID == (api.RequestID{}) {
+		g.lastIDSerial++
+		call.idSerial = g.lastIDSerial
+	}
+	if text := g.getIDText(call); len(text) > 0 {
+		call.Request.ID = api.HashRequestID(text)
+	}
+}
+
+// getIDText returns the text of call's ID, or nil if only its digest is known. The result is valid
+// until the next call.
+func (g *Gateway) getIDText(call *Call) []byte {
+	if call.idSerial == 0 {
+		return call.IDText
+	}
+	return strconv.AppendUint(g.idPrefix, call.idSerial, 10)
+}

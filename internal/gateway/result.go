@@ -1,0 +1,88 @@
+package gateway
+
+import (
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/host"
+)
+
+// resolveCall handles the leader's response to call's latest attempt.
+func (g *Gateway) resolveCall(call *Call, response *api.Response, now host.Time) {
+	err := response.Error
+	if err == nil {
+		g.completeCall(call, response)
+		return
+	}
+	// A resend would follow any later command of the connection, so it is allowed only if there is none.
+	if err.Dependent && call.nextInSession == nil && now-call.firstSentAt < g.options.LeaderTimeout {
+		g.host.CountEvent("gateway_dependent_resend")
+		call.ambiguous = call.ambiguous || err.Code == api.CodeUnknown
+		call.queuedAt = now
+		g.queues.push(call)
+		return
+	}
+	g.failCall(call, err)
+}
+
+// failCall completes call with an error that is true of all its attempts; err speaks only for the last.
+//
+// CONFLICT and ABORTED also speak for earlier attempts: the leader had discarded their streams, did not
+// find the ID committed, and gives neither answer on a fenced table, where an orphan might still merge.
+func (g *Gateway) failCall(call *Call, err *api.Error) {
+	coversEarlierAttempts := err.Code == api.CodeConflict || err.Code == api.CodeAborted
+	if call.isWrite() && (err.Code == api.CodeUnknown || call.ambiguous && !coversEarlierAttempts) {
+		g.host.CountEvent("gateway_unknown_outcome")
+		err = NewUnknownError(g.getIDText(call), err.Message)
+	}
+	g.completeCall(call, &api.Response{Kind: call.Request.Kind, Error: err})
+}
+
+// NewUnknownError returns the error for a write that may have taken effect. idText may be empty.
+func NewUnknownError(idText []byte, cause string) *api.Error {
+	const advice = "the write may have taken effect: resend it with the same ID, or ask OUTCOME"
+	if len(idText) == 0 {
+		return api.Errorf(api.CodeUnknown, "%s; %s", cause, advice)
+	}
+	return api.Errorf(api.CodeUnknown, "id=%s %s; %s", idText, cause, advice)
+}
+
+func (g *Gateway) completeCall(call *Call, response *api.Response) {
+	call.Response, call.completed = *response, true
+	g.usedBytes -= call.size + callOverheadBytes
+	if call.session != nil {
+		call.session.dropCompletedPrefix()
+	}
+	call.Done(call)
+}
+
+// expireCalls fails the calls that have waited LeaderTimeout to be sent. A call in flight has no timeout
+// while the leader answers probes, because its scope decides how long it may wait.
+func (g *Gateway) expireCalls(now host.Time) {
+	timeout := g.options.LeaderTimeout
+	if g.stream.isSilentFor(timeout, now) {
+		g.closeStream()
+	}
+	var err *api.Error
+	for {
+		call := g.queues.popIf(func(call *Call) bool { return now-call.queuedAt >= timeout })
+		if call == nil {
+			return
+		}
+		if err == nil {
+			err = g.newTimeoutError(now)
+		}
+		g.failCall(call, err)
+	}
+}
+
+func (g *Gateway) newTimeoutError(now host.Time) *api.Error {
+	state, timeout := g.view.State, g.options.LeaderTimeout
+	switch {
+	case state.Leader == api.NoNode:
+		return api.Errorf(api.CodeRefused, "no leader: the failover to epoch %d did not complete within %v", state.Epoch, timeout)
+	case g.stream.confirmed && !g.stream.isSilentFor(suspectTimeout, now):
+		return api.Errorf(api.CodeRefused, "overload: the request waited %v in this node's queue", timeout)
+	default:
+		name := state.FormatNodes(api.NodeSet(0).With(state.Leader))
+		return api.Errorf(api.CodeRefused, "no leader: this node could not reach %s, the leader of epoch %d, within %v", name, state.Epoch, timeout)
+	}
+}

@@ -1,0 +1,141 @@
+package gateway
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/gammazero/deque"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/forward"
+	"github.com/tervola/quorate/internal/host"
+)
+
+const (
+	probeInterval = 50 * time.Millisecond
+	reopenBackoff = 10 * time.Millisecond
+	// After suspectTimeout without a reply only probes are sent, so later calls can still be REFUSED.
+	suspectTimeout = 250 * time.Millisecond
+	// New calls are refused while a responsive leader is overloadDelay and overloadBytes behind the stream.
+	overloadDelay = time.Second
+	overloadBytes = 1 << 20
+)
+
+var errLeaderOverloaded = api.Errorf(api.CodeRefused, "overload: the write leader is more than %v behind this node's requests", overloadDelay)
+
+// stream is the gateway's end of a forward stream. The zero value is a closed stream.
+type stream struct {
+	id forward.StreamID
+	// Requests are sent only once the leader has confirmed the stream by answering its first probe.
+	confirmed                      bool
+	sentSequence, receivedSequence uint64
+	sentAt, receivedAt, probedAt   host.Time
+	// silentSince is the time of the first batch sent after the last reply; 0 if there is none.
+	silentSince host.Time
+
+	inFlight map[uint64]*Call // By Request.Tag.
+	// largeBytes is the size of the large calls in inFlight.
+	largeBytes int
+	// unsequenced holds the non-empty batches above ReplyBatch.Sequenced, and unsequencedBytes their size.
+	unsequenced      deque.Deque[sentBatch]
+	unsequencedBytes int
+	orderCheck       orderCheck
+}
+
+type sentBatch struct {
+	sequence uint64
+	size     int
+	sentAt   host.Time
+}
+
+func (s *stream) isOpen() bool { return s.id.Number != 0 }
+
+func (s *stream) isSilentFor(duration time.Duration, now host.Time) bool {
+	return s.silentSince != 0 && now-s.silentSince >= duration
+}
+
+func (s *stream) isOverloaded(now host.Time) bool {
+	return s.unsequencedBytes >= overloadBytes && len(s.inFlight) > 0 &&
+		s.receivedAt-s.unsequenced.Front().sentAt >= overloadDelay && !s.isSilentFor(suspectTimeout, now)
+}
+
+// maintainStream opens a stream, or probes one that is quiet in either direction.
+func (g *Gateway) maintainStream(now host.Time) {
+	s := &g.stream
+	if s.isOpen() {
+		if now-max(s.probedAt, min(s.sentAt, s.receivedAt)) < probeInterval {
+			return
+		}
+	} else {
+		if g.view.State.Leader == api.NoNode || now < g.reopenAt {
+			return
+		}
+		g.lastStreamNumber++
+		*s = stream{id: forward.StreamID{Run: g.view.Run, Number: g.lastStreamNumber}, inFlight: map[uint64]*Call{}}
+	}
+	s.probedAt = now
+	g.sendBatch(now)
+}
+
+// closeStream returns the unanswered calls to the front of the queues, in their original order.
+func (g *Gateway) closeStream() {
+	var calls []*Call
+	for _, call := range g.stream.inFlight {
+		call.ambiguous = true
+		call.queuedAt = max(call.queuedAt, g.stream.receivedAt)
+		calls = append(calls, call)
+	}
+	g.stream = stream{}
+	if len(calls) == 0 {
+		return
+	}
+	g.host.CountEvent("gateway_resend")
+	slices.SortFunc(calls, func(a, b *Call) int { return cmp.Compare(a.Request.Tag, b.Request.Tag) })
+	for _, call := range g.queues.drainTo(calls) {
+		g.queues.push(call)
+	}
+}
+
+// Receive implements host.Machine.
+func (g *Gateway) Receive(from api.NodeID, _ host.Channel, payload []byte) {
+	batch, err := forward.DecodeRepliesInto(payload, g.responses)
+	if err != nil {
+		// The next reply reveals the gap.
+		g.host.Logger().Error("dropped a reply batch", "from", from, "error", err)
+		return
+	}
+	g.responses = batch.Responses
+	defer clear(g.responses)
+	s, now := &g.stream, g.host.Now()
+	switch {
+	case !s.isOpen() || batch.Stream != s.id || from != g.view.State.Leader:
+	case batch.Reset || batch.Sequence > s.receivedSequence+1:
+		g.host.CountEvent("gateway_stream_reset")
+		g.closeStream()
+		g.reopenAt = now + reopenBackoff
+	case batch.Sequence == s.receivedSequence+1:
+		g.acceptReplies(&batch, now)
+	}
+}
+
+func (g *Gateway) acceptReplies(batch *forward.ReplyBatch, now host.Time) {
+	s := &g.stream
+	s.confirmed, s.receivedSequence, s.receivedAt, s.silentSince = true, batch.Sequence, now, 0
+	for s.unsequenced.Len() > 0 && s.unsequenced.Front().sequence <= batch.Sequenced {
+		s.unsequencedBytes -= s.unsequenced.PopFront().size
+	}
+	for i := range batch.Responses {
+		response := &batch.Responses[i]
+		call := s.inFlight[response.Tag]
+		if call == nil {
+			g.receiveOutcome(response)
+			continue
+		}
+		delete(s.inFlight, response.Tag)
+		if call.isLarge() {
+			s.largeBytes -= call.size
+		}
+		g.resolveCall(call, response, now)
+	}
+}

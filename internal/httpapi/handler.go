@@ -1,0 +1,128 @@
+// Package httpapi serves the data commands and administrative operations as HTTP/JSON under /v1/, and
+// guards the node's whole HTTP address against requests from other web origins.
+package httpapi
+
+import (
+	_ "embed" // For the OpenAPI document.
+	"encoding/json"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/auth"
+	"github.com/tervola/quorate/internal/frontend"
+)
+
+//go:embed openapi.json
+var openAPIDocument []byte
+
+// Config holds the handler's dependencies.
+type Config struct {
+	// Backend is nil on a witness.
+	Backend *frontend.Server
+	// Fallback serves every path outside /v1/: metrics, health checks and the dashboard.
+	Fallback http.Handler
+	// AllowedHosts lists the names that the Host header may hold, besides localhost and IP addresses.
+	AllowedHosts []string
+}
+
+type handler struct {
+	config      Config
+	mux         *http.ServeMux
+	crossOrigin *http.CrossOriginProtection
+	bodyBudget  *semaphore.Weighted
+}
+
+// New returns the root handler of a node's HTTP address.
+func New(config Config) http.Handler {
+	h := &handler{config, http.NewServeMux(), http.NewCrossOriginProtection(), semaphore.NewWeighted(bodyBudgetBytes)}
+	for pattern, run := range routes {
+		h.mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
+			h.serveOperation(writer, request, run)
+		})
+	}
+	h.mux.HandleFunc("GET /v1/openapi.json", func(writer http.ResponseWriter, _ *http.Request) {
+		writeJSON(writer, http.StatusOK, json.RawMessage(openAPIDocument))
+	})
+	return h
+}
+
+func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	writer.Header().Set("X-Content-Type-Options", "nosniff")
+	switch {
+	case !h.isAllowedHost(request.Host):
+		writeError(writer, api.Errorf(api.CodeNoPerm, "host %.255q is not a name of this node: use its IP address or configured name", request.Host), "")
+	case h.crossOrigin.Check(request) != nil:
+		writeError(writer, api.Errorf(api.CodeNoPerm, "cross-origin requests are not allowed"), "")
+	case h.config.Fallback == nil || strings.HasPrefix(request.URL.Path, "/v1/"):
+		h.mux.ServeHTTP(writer, request)
+	default:
+		h.config.Fallback.ServeHTTP(writer, request)
+	}
+}
+
+// isAllowedHost defeats DNS rebinding, where a web page's own host name resolves to this node.
+func (h *handler) isAllowedHost(hostHeader string) bool {
+	name := strings.TrimSuffix((&url.URL{Host: hostHeader}).Hostname(), ".")
+	if _, err := netip.ParseAddr(name); err == nil || hostHeader == "" || strings.EqualFold(name, "localhost") {
+		return true
+	}
+	return slices.ContainsFunc(h.config.AllowedHosts, func(allowed string) bool { return strings.EqualFold(allowed, name) })
+}
+
+func (h *handler) serveOperation(writer http.ResponseWriter, request *http.Request, run operation) {
+	current := exchange{request: request}
+	var result any
+	var err error
+	if current.access, err = h.authenticateRequest(request); err == nil {
+		result, err = h.runWithBody(writer, &current, run)
+	}
+	if err != nil {
+		writeError(writer, frontend.ConvertError(err), current.requestID)
+		return
+	}
+	writeJSON(writer, http.StatusOK, result)
+}
+
+func (h *handler) authenticateRequest(request *http.Request) (access frontend.Access, err error) {
+	if h.config.Backend == nil {
+		return access, api.Errorf(api.CodeRefused, "this node is a witness: send requests to a data node")
+	}
+	var identity auth.Identity
+	if name, password, ok := request.BasicAuth(); ok {
+		if identity, err = h.config.Backend.Authenticate(name, password); err != nil {
+			return access, err
+		}
+	}
+	return h.config.Backend.GetAccess(identity)
+}
+
+var statusByCode = [...]int{
+	api.CodeErr:      http.StatusBadRequest,
+	api.CodeNoAuth:   http.StatusUnauthorized,
+	api.CodeNoPerm:   http.StatusForbidden,
+	api.CodeConflict: http.StatusConflict,
+	api.CodeRefused:  http.StatusServiceUnavailable,
+	api.CodeAborted:  http.StatusServiceUnavailable,
+	api.CodeUnknown:  http.StatusGatewayTimeout,
+	api.CodeLost:     http.StatusGone,
+}
+
+func writeError(writer http.ResponseWriter, err *api.Error, requestID string) {
+	if err.Code == api.CodeNoAuth {
+		writer.Header().Set("WWW-Authenticate", `Basic realm="quorate", charset="UTF-8"`)
+	}
+	writeJSON(writer, statusByCode[err.Code], errorReply{err.Code.String(), err.Message, requestID})
+}
+
+func writeJSON(writer http.ResponseWriter, status int, value any) {
+	writer.Header().Set("Content-Type", "application/json")
+	writer.Header().Set("Cache-Control", "no-store")
+	writer.WriteHeader(status)
+	_ = json.NewEncoder(writer).Encode(value) // It fails only if the client has disconnected.
+}
