@@ -1,0 +1,183 @@
+package eventloop
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/host"
+)
+
+type testMachine struct {
+	receivedCount int
+	advance       func() host.Time
+}
+
+func (m *testMachine) Receive(api.NodeID, host.Channel, []byte) { m.receivedCount++ }
+
+func (m *testMachine) Advance() host.Time {
+	if m.advance == nil {
+		return math.MaxInt64
+	}
+	return m.advance()
+}
+
+func newTestLoop(t testing.TB, config Config) *Loop {
+	t.Helper()
+	config.RunWork = func(_ host.Queue, work func()) { work() }
+	loop, err := New(config)
+	require.NoError(t, err)
+	t.Cleanup(loop.Close)
+	return loop
+}
+
+func TestAdvanceFollowsAllQueuedEvents(t *testing.T) {
+	loop, counts := newTestLoop(t, Config{}), make(chan int, 1)
+	machine := &testMachine{}
+	machine.advance = func() host.Time {
+		counts <- machine.receivedCount
+		loop.Stop()
+		return 0
+	}
+	for range 100 {
+		loop.Deliver(0, host.ChannelRequest, nil)
+	}
+	loop.Start(machine)
+	require.Equal(t, 100, <-counts)
+}
+
+func TestFullInboxBlocksOnlyItsChannel(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		loop := newTestLoop(t, Config{})
+		var deliveredCount atomic.Int32
+		go func() {
+			for payload := make([]byte, maxInboxBytes/2); deliveredCount.Load() < 3; deliveredCount.Add(1) {
+				loop.Deliver(0, host.ChannelRequest, payload)
+			}
+		}()
+		synctest.Wait()
+		require.EqualValues(t, 2, deliveredCount.Load())
+		loop.Deliver(0, host.ChannelReplication, nil)
+		loop.Start(&testMachine{})
+		synctest.Wait()
+		require.EqualValues(t, 3, deliveredCount.Load())
+	})
+}
+
+func TestSerialQueueKeepsOrder(t *testing.T) {
+	loop, finished := newTestLoop(t, Config{}), make(chan struct{})
+	var expected, started, completed []int
+	for i := range 1000 {
+		expected = append(expected, i)
+		loop.Run(host.QueueLog, func() { started = append(started, i) }, func() { completed = append(completed, i) })
+	}
+	loop.Run(host.QueueLog, func() {}, func() { close(finished) })
+	loop.Start(&testMachine{})
+	<-finished
+	require.Equal(t, expected, started)
+	require.Equal(t, expected, completed)
+}
+
+func TestParallelQueueRunsUpToItsLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		loop, release := newTestLoop(t, Config{}), make(chan struct{})
+		var startedCount atomic.Int32
+		for range 100 {
+			loop.Run(host.QueueBulk, func() { startedCount.Add(1); <-release }, nil)
+		}
+		synctest.Wait()
+		require.EqualValues(t, workerLimits[host.QueueBulk], startedCount.Load())
+		close(release)
+		synctest.Wait()
+		require.EqualValues(t, 100, startedCount.Load())
+	})
+}
+
+func TestFailSilencesTheMachine(t *testing.T) {
+	failures, sentCount := make(chan error, 1), 0
+	loop := newTestLoop(t, Config{Fail: func(err error) { failures <- err }, Send: func(api.NodeID, host.Channel, ...[]byte) { sentCount++ }})
+	loop.Post(func() {
+		loop.Send(0, host.ChannelReplication)
+		loop.Fail(errors.New("fsync failed"))
+		loop.Send(0, host.ChannelReplication)
+	})
+	loop.Deliver(0, host.ChannelRequest, nil)
+	machine := &testMachine{}
+	loop.Start(machine)
+	require.EqualError(t, <-failures, "fsync failed")
+	loop.Close()
+	require.Equal(t, 1, sentCount)
+	require.Zero(t, machine.receivedCount)
+}
+
+func TestClockCountsSuspendButNotWallClockSteps(t *testing.T) {
+	var monotonic, wall, boot time.Duration
+	systemCallCount := 0
+	c := &clock{
+		readGoClocks:  func() (time.Duration, time.Duration) { return monotonic, wall },
+		readBootClock: func() time.Duration { systemCallCount++; return boot },
+	}
+	start := c.readTime()
+	require.Positive(t, start)
+	monotonic, wall, boot = time.Second, time.Second, time.Second
+	require.Equal(t, time.Second, c.readTime()-start)
+	require.Zero(t, systemCallCount)
+	wall, boot = wall+time.Minute, boot+time.Minute
+	require.Equal(t, 61*time.Second, c.readTime()-start)
+	wall -= time.Hour
+	require.Equal(t, 61*time.Second, c.readTime()-start)
+	require.Equal(t, 61*time.Second, c.readTime()-start)
+	require.Equal(t, 2, systemCallCount)
+}
+
+// measureLateness returns, in ascending order, how late an idle loop meets count successive deadlines.
+func measureLateness(t testing.TB, delay time.Duration, count int) []time.Duration {
+	loop := newTestLoop(t, Config{})
+	var lateness []time.Duration
+	var finished sync.WaitGroup
+	finished.Add(1)
+	deadline := loop.Now()
+	loop.Start(&testMachine{advance: func() host.Time {
+		if now := loop.Now(); now >= deadline {
+			lateness, deadline = append(lateness, now-deadline), now+delay
+		}
+		if len(lateness) == count {
+			loop.Stop()
+			finished.Done()
+		}
+		return deadline
+	}})
+	finished.Wait()
+	slices.Sort(lateness)
+	return lateness
+}
+
+func TestDeadlinesWakeAnIdleLoop(t *testing.T) {
+	for _, delay := range []time.Duration{0, 100 * time.Microsecond, maxSleep + 10*time.Millisecond} {
+		require.Len(t, measureLateness(t, delay, 3), 3)
+	}
+}
+
+func BenchmarkShortDeadline(b *testing.B) {
+	lateness := measureLateness(b, 300*time.Microsecond, b.N)
+	b.ReportMetric(float64(lateness[b.N/2].Microseconds()), "p50-late-µs")
+	b.ReportMetric(float64(lateness[b.N*99/100].Microseconds()), "p99-late-µs")
+}
+
+func BenchmarkClock(b *testing.B) {
+	for name, read := range map[string]func() time.Duration{"cached": processClock.readTime, "system_call": readBootTime} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				read()
+			}
+		})
+	}
+}
