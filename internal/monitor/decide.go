@@ -1,0 +1,123 @@
+package monitor
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/scope"
+)
+
+const (
+	// A step degrades when its predicted wait reaches degradePercent of its timeout. It is fast again below
+	// restorePercent.
+	degradePercent = 90
+	restorePercent = 85
+	checkPeriod    = 5 * time.Second
+)
+
+// ScopeState is the monitor's verdict on one scope.
+type ScopeState struct {
+	// Step is the first step that is not degraded.
+	Step int
+	// Unreachable is set if no step is predicted to be met before the abort timeout. Blocking then holds
+	// the nodes that the floor waits for.
+	Unreachable bool
+	Blocking    api.NodeSet
+	// CommitDelay is the minimum latency that LAG CONTROL imposes.
+	CommitDelay     time.Duration
+	TransitionCount uint64
+
+	name       string
+	definition *scope.Scope
+	// steps has no element for the floor.
+	steps []stepState
+}
+
+type stepState struct {
+	isDegraded bool
+	cause      api.NodeID
+	damper     damper
+}
+
+// updateSteps returns the first step that is not degraded.
+func (m *Monitor) updateSteps(now host.Time, elapsed time.Duration, state *ScopeState) int {
+	first := len(state.steps)
+	fallbackWait := m.waits.findForRule(&state.definition.Steps[first].Rule)
+	for i := first - 1; i >= 0; i-- {
+		step, definition := &state.steps[i], &state.definition.Steps[i]
+		wait, wasDegraded := m.waits.findForRule(&definition.Rule), step.isDegraded
+		switch policy := m.options.Policy; {
+		case policy == PolicyPredictive:
+			m.applyPrediction(now, elapsed, step, wait, fallbackWait, definition.Timeout)
+		case policy == PolicyThreshold || policy == PolicyPeriodic && now/checkPeriod != (now-elapsed)/checkPeriod:
+			step.isDegraded = m.lags.findForRule(&definition.Rule) > definition.Timeout
+		}
+		if step.isDegraded && !wasDegraded {
+			for node := range m.waits.selectAtLeast(definition.Rule.GetNodes(), wait).All() {
+				step.cause = node
+			}
+		}
+		if !step.isDegraded {
+			first = i
+		}
+		fallbackWait = min(fallbackWait, wait)
+	}
+	return first
+}
+
+func (m *Monitor) applyPrediction(now host.Time, elapsed time.Duration, step *stepState, wait, fallbackWait, timeout time.Duration) {
+	// A delay that is common to all nodes is no fault of one.
+	isFallbackBetter := wait-fallbackWait >= timeout/4
+	switch {
+	case !step.isDegraded && isFallbackBetter && wait >= timeout*degradePercent/100:
+		step.isDegraded = true
+		step.damper.beginEpisode(now, timeout)
+	case !step.isDegraded || !isFallbackBetter || wait < timeout*restorePercent/100:
+		step.damper.addFastTime(elapsed)
+		step.isDegraded = step.isDegraded && step.damper.hold > 0
+	case now-m.startedAt > electionGrace:
+		step.damper.addSlowTime(now, elapsed)
+	}
+}
+
+func (m *Monitor) describeTransition(now host.Time, state *ScopeState, to int) Event {
+	changed := min(state.Step, to)
+	definition, node := &state.definition.Steps[changed], state.steps[changed].cause
+	return Event{
+		Scope: state.name, FromStep: state.Step, ToStep: to, Rule: state.definition.Steps[to].Rule.Text, Node: node,
+		Detail: fmt.Sprintf("predicted wait for %s is %v against a timeout of %v; %s", definition.Rule.Text,
+			m.waits.findForRule(&definition.Rule).Round(100*time.Microsecond), definition.Timeout, m.replicas[node].describe(now, m.appendRate)),
+	}
+}
+
+// updateReachability expects a stall to last as long again as it already has.
+func (m *Monitor) updateReachability(now host.Time, state *ScopeState) {
+	floor := &state.definition.Steps[len(state.steps)]
+	lag, abortTimeout := m.lags.findForRule(&floor.Rule), floor.Timeout
+	for i := range state.steps {
+		step := &state.definition.Steps[i]
+		lag, abortTimeout = min(lag, m.lags.findForRule(&step.Rule)), abortTimeout+step.Timeout
+	}
+	state.Unreachable = now-m.startedAt > electionGrace && lag > min(abortTimeout, max(abortTimeout/2, stallTimeout))
+	if state.Unreachable {
+		state.Blocking = m.lags.selectAtLeast(floor.Rule.GetNodes(), lag)
+	}
+}
+
+// updateCommitDelay moves the delay across its range in one second. A stalled replica gains nothing from
+// a delay, so it causes none.
+func (m *Monitor) updateCommitDelay(now host.Time, elapsed time.Duration, state *ScopeState) {
+	control := state.definition.Lag
+	if control == nil {
+		return
+	}
+	change := -time.Duration(float64(control.MaxCommitDelay) * elapsed.Seconds())
+	for node := range m.lags.selectAtLeast(m.nodes, control.MaxLagTime).All() {
+		if now-m.replicas[node].confirmedAt <= stallTimeout {
+			change = change.Abs()
+		}
+	}
+	state.CommitDelay = min(max(state.CommitDelay+change, 0), control.MaxCommitDelay)
+}

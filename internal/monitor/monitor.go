@@ -1,0 +1,163 @@
+// Package monitor predicts, on the write leader, how long each step of each scope would wait. It degrades a
+// scope before its timeout fires, and restores it with damping.
+package monitor
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/scope"
+)
+
+const (
+	updateInterval = 250 * time.Microsecond
+	// electionGrace is how long after an election slow replicas earn no hold and cause no refusal.
+	electionGrace = time.Second
+	// stallTimeout is how long a lagging replica may go without confirming before it counts as stalled.
+	stallTimeout = time.Second
+)
+
+// Monitor is a pure state machine for one epoch.
+type Monitor struct {
+	options                        Options
+	nodes                          api.NodeSet
+	replicas                       [api.MaxMembers]replica
+	history                        appendHistory
+	appendRate                     rate
+	scopes                         []*ScopeState
+	startedAt, updatedAt, windowAt host.Time
+	// lags and waits are those of the current Update.
+	lags, waits nodeDurations
+}
+
+// Event is one degrade or restore.
+type Event struct {
+	Scope            string
+	FromStep, ToStep int
+	// Rule is that of ToStep.
+	Rule string
+	// Node is the replica that caused the degrade.
+	Node   api.NodeID
+	Detail string
+}
+
+// nodeDurations stores each node's duration inverted, so that a rule's order statistic over indexes yields
+// the shortest duration after which the rule holds.
+type nodeDurations api.NodeIndexes
+
+func (d *nodeDurations) set(node api.NodeID, duration time.Duration) {
+	d[node] = uint64(math.MaxInt64 - duration)
+}
+
+func (d *nodeDurations) get(node api.NodeID) time.Duration {
+	return math.MaxInt64 - time.Duration(d[node])
+}
+
+func (d *nodeDurations) findForRule(rule *scope.Rule) time.Duration {
+	return math.MaxInt64 - time.Duration(rule.FindIndex((*api.NodeIndexes)(d), ^api.NodeSet(0)))
+}
+
+// selectAtLeast returns those of nodes whose duration reaches minimum.
+func (d *nodeDurations) selectAtLeast(nodes api.NodeSet, minimum time.Duration) api.NodeSet {
+	for node := range nodes.All() {
+		if d.get(node) < minimum {
+			nodes = nodes.Without(node)
+		}
+	}
+	return nodes
+}
+
+// New returns the Monitor of a leader elected at now.
+func New(options Options, now host.Time, nodes api.NodeSet) *Monitor {
+	return &Monitor{options: options, nodes: nodes, startedAt: now, updatedAt: now, windowAt: now}
+}
+
+// SetNodes follows the set of data nodes.
+func (m *Monitor) SetNodes(nodes api.NodeSet) {
+	for node := range (nodes &^ m.nodes).All() {
+		m.replicas[node] = replica{oldest: m.history.findAfter(0)}
+	}
+	m.nodes = nodes
+}
+
+// ObserveAppend records that the log has grown to lastIndex.
+func (m *Monitor) ObserveAppend(now host.Time, lastIndex uint64, bytes int) {
+	m.history.add(now, lastIndex, bytes)
+	for node := range m.nodes.All() {
+		if oldest := &m.replicas[node].oldest; oldest.time == 0 {
+			oldest.time = now
+		}
+	}
+}
+
+// ObserveConfirm records a node's durable index; 0 means that its progress is forgotten.
+func (m *Monitor) ObserveConfirm(now host.Time, node api.NodeID, durableIndex uint64) {
+	r := &m.replicas[node]
+	r.latency, r.confirmedAt = r.getLag(now), now
+	r.peaks[0] = max(r.peaks[0], r.latency)
+	r.oldest = m.history.findAfter(durableIndex)
+}
+
+// GetLag returns the age of node's oldest unconfirmed entry.
+func (m *Monitor) GetLag(now host.Time, node api.NodeID) time.Duration {
+	return m.replicas[node].getLag(now)
+}
+
+// DescribeReplica says why node is not catching up, or returns "".
+func (m *Monitor) DescribeReplica(now host.Time, node api.NodeID) string {
+	switch r := &m.replicas[node]; {
+	case r.getLag(now) < stallTimeout:
+		return ""
+	case now-r.confirmedAt > stallTimeout:
+		return "not confirming: " + r.describe(now, m.appendRate)
+	case r.confirmRate.bytesPerSecond < m.appendRate.bytesPerSecond:
+		return "its link or disk is slower than the write rate: " + r.describe(now, m.appendRate)
+	default:
+		return ""
+	}
+}
+
+// Track starts monitoring a scope. Update maintains the result.
+func (m *Monitor) Track(name string, definition *scope.Scope) *ScopeState {
+	state := &ScopeState{name: name, definition: definition, steps: make([]stepState, len(definition.Steps)-1)}
+	m.scopes = append(m.scopes, state)
+	return state
+}
+
+// Untrack stops monitoring a scope.
+func (m *Monitor) Untrack(state *ScopeState) {
+	m.scopes = slices.DeleteFunc(m.scopes, func(tracked *ScopeState) bool { return tracked == state })
+}
+
+// Update revises every scope's state and returns the transitions.
+func (m *Monitor) Update(now host.Time) (events []Event) {
+	elapsed := now - m.updatedAt
+	if elapsed < updateInterval {
+		return nil
+	}
+	m.updatedAt = now
+	if window := now - m.windowAt; window >= trendWindow {
+		m.windowAt = now
+		m.appendRate.sample(m.history.totalBytes, window)
+		for node := range m.nodes.All() {
+			m.replicas[node].endWindow(window)
+		}
+	}
+	for node := range m.nodes.All() {
+		m.lags.set(node, m.replicas[node].getLag(now))
+		m.waits.set(node, m.replicas[node].predictWait(now))
+	}
+	for _, state := range m.scopes {
+		m.updateReachability(now, state)
+		m.updateCommitDelay(now, elapsed, state)
+		if step := m.updateSteps(now, elapsed, state); step != state.Step {
+			events = append(events, m.describeTransition(now, state, step))
+			state.Step = step
+			state.TransitionCount++
+		}
+	}
+	return events
+}

@@ -1,0 +1,47 @@
+package monitor
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Options configures a Monitor. The zero value is the production setting.
+type Options struct {
+	// Policy selects when scopes degrade. The others exist to be compared with PolicyPredictive
+	// (journal/degrade-policy.md). PolicyTimeoutOnly gains the most strict commits and is off because every
+	// commit then pays the timeout during a fault; choose it if strictness matters more than latency.
+	Policy Policy
+}
+
+// Policy is a rule for degrading and restoring.
+type Policy uint8
+
+// Policies.
+const (
+	// PolicyPredictive degrades ahead of the timeout and restores with damping.
+	PolicyPredictive Policy = iota
+	// PolicyTimeoutOnly never degrades a scope; each commit waits for its own timeout.
+	PolicyTimeoutOnly
+	// PolicyPeriodic compares the lag with the timeout every five seconds.
+	PolicyPeriodic
+	// PolicyThreshold is degraded exactly while the lag exceeds the timeout.
+	PolicyThreshold
+)
+
+var policyNames = []string{"predictive", "timeout", "periodic", "threshold"}
+
+func (p Policy) String() string { return policyNames[p] }
+
+// MarshalText implements encoding.TextMarshaler.
+func (p Policy) MarshalText() ([]byte, error) { return []byte(p.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (p *Policy) UnmarshalText(text []byte) error {
+	index := slices.Index(policyNames, strings.ToLower(string(text)))
+	if index < 0 {
+		return fmt.Errorf("unknown monitor policy %q: expected one of %s", text, strings.Join(policyNames, ", "))
+	}
+	*p = Policy(index)
+	return nil
+}
