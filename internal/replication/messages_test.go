@@ -1,0 +1,54 @@
+package replication
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/entry"
+)
+
+func encodeAny(message Message) []byte {
+	switch {
+	case message.Append != nil:
+		return slices.Concat(message.Append.encode(message.Epoch, message.Session)...)
+	case message.Confirm != nil:
+		return message.Confirm.encode(message.Epoch, message.Session)
+	default:
+		return message.Directive.encode(message.Epoch, message.Session)
+	}
+}
+
+var frameAtIndex5 = entry.EncodeFrame(entry.Header{Epoch: 1, FirstIndex: 5}, []*entry.Entry{{}}, entry.CompressionNone)
+
+func FuzzDecodeMessage(f *testing.F) {
+	f.Add(encodeAny(Message{Epoch: 1, Append: &Append{NextIndex: 5, Frames: []entry.Frame{frameAtIndex5}}}))
+	f.Add(encodeAny(Message{Epoch: 1, Session: Session{3, 4}, Confirm: &Confirm{Durable: 9, Source: 2, SentAt: time.Hour}}))
+	f.Add(encodeAny(Message{Epoch: 1, Directive: &Directive{Source: 1, FreshAt: time.Hour, FreshIndex: 7}}))
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		if message, err := DecodeMessage(payload); err == nil {
+			decoded, err := DecodeMessage(encodeAny(message))
+			require.NoError(t, err)
+			require.Equal(t, message, decoded)
+		}
+	})
+}
+
+func TestAppendWithGapIsMalformed(t *testing.T) {
+	_, err := DecodeMessage(encodeAny(Message{Epoch: 1, Append: &Append{NextIndex: 4, Frames: []entry.Frame{frameAtIndex5}}}))
+	require.Error(t, err)
+}
+
+func TestFreshnessCountsOnlyAppliedMarksOfTheCurrentEpoch(t *testing.T) {
+	var freshness Freshness
+	freshness.Add(time.Second, 10)
+	freshness.Add(2*time.Second, 20)
+	require.False(t, freshness.IsWithin(2*time.Second, time.Hour))
+	freshness.Advance(15)
+	freshness.EndEpoch()
+	freshness.Advance(25)
+	require.True(t, freshness.IsWithin(2*time.Second, 1500*time.Millisecond))
+	require.False(t, freshness.IsWithin(2*time.Second, 500*time.Millisecond))
+}

@@ -1,0 +1,148 @@
+package txn
+
+import (
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/commit"
+	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/entry"
+	"github.com/tervola/quorate/internal/host/hosttest"
+	"github.com/tervola/quorate/internal/monitor"
+	"github.com/tervola/quorate/internal/store"
+)
+
+// fixture is the sequencer of a cluster with one data node.
+type fixture struct {
+	t         *testing.T
+	host      *hosttest.Host
+	store     *store.Store
+	grants    *commit.Grants
+	tracker   *commit.Tracker
+	sequencer *Sequencer
+	durable   api.NodeIndexes
+	entries   []*entry.Entry
+	responses []*api.Response
+}
+
+func newFixture(t *testing.T) *fixture {
+	opened, err := store.NewMemoryDisk().Open()
+	require.NoError(t, err)
+	f := &fixture{t: t, host: hosttest.New(), store: opened, grants: new(commit.Grants)}
+	f.tracker = commit.NewTracker(f.host, f.grants, &f.durable, &f.durable, nil)
+	f.sequencer = NewSequencer(f.host, opened, f, f.tracker, monitor.New(monitor.Options{}, f.host.Time, 1), 1<<20)
+	f.sequencer.SetState(&control.State{
+		Epoch: 1, NextTable: 2, History: control.History{{Epoch: 1, FirstIndex: 1}},
+		Members: []control.Member{{Name: "a1", Group: "a", CaughtUp: true}},
+		Tables:  []control.Table{{ID: 1, Name: "t", DefaultScope: "ALL CLUSTER"}},
+	}, nil)
+	return f
+}
+
+func (f *fixture) Append(logEntry *entry.Entry) uint64 {
+	f.entries = append(f.entries, logEntry)
+	return f.GetLastIndex()
+}
+
+func (f *fixture) GetLastIndex() uint64 { return uint64(len(f.entries)) }
+
+func (f *fixture) AddResponse() *api.Response {
+	f.responses = append(f.responses, new(api.Response))
+	return f.responses[len(f.responses)-1]
+}
+
+func (f *fixture) prefetch(request api.Request) *Batch {
+	batch := f.sequencer.Prefetch([]api.Request{request})
+	f.host.RunPending()
+	return batch
+}
+
+func (f *fixture) commitBatch(batch *Batch) *api.Response {
+	f.responses = nil
+	f.sequencer.Sequence(f.host.Time, batch, f)
+	f.durable[0], f.grants.SafeIndex = f.GetLastIndex(), f.GetLastIndex()
+	f.tracker.Advance(f.host.Time)
+	require.Len(f.t, f.responses, 1)
+	return f.responses[0]
+}
+
+func (f *fixture) write(operations ...api.Operation) *api.Response {
+	return f.commitBatch(f.prefetch(api.Request{Operations: operations}))
+}
+
+func (f *fixture) applyAll() {
+	applied := f.store.GetApplied().Index
+	frame := entry.EncodeFrame(entry.Header{Epoch: 1, FirstIndex: applied + 1}, f.entries[applied:], entry.CompressionNone)
+	require.NoError(f.t, f.store.Apply([]entry.Frame{frame}, nil))
+	f.sequencer.SetApplied(frame.LastIndex)
+}
+
+func newOperation(kind api.OperationKind, key, value string) api.Operation {
+	return api.Operation{Kind: kind, Table: []byte("t"), Key: []byte(key), Value: []byte(value), Delta: 1, Min: math.MinInt64, Max: math.MaxInt64}
+}
+
+func TestPrefetchSeesWriteAppliedBeforeSequencing(t *testing.T) {
+	f := newFixture(t)
+	f.write(newOperation(api.OpPut, "k", "5"))
+	f.applyAll()
+	delayed := f.prefetch(api.Request{Operations: []api.Operation{newOperation(api.OpAdd, "k", "")}})
+	f.write(newOperation(api.OpPut, "k", "6"))
+	f.applyAll()
+	require.Equal(t, []int64{7}, f.commitBatch(delayed).Receipt.Results)
+	f.applyAll()
+	require.Zero(t, f.sequencer.GetOverlayBytes())
+}
+
+func TestOperationsObserveTheirOwnTransaction(t *testing.T) {
+	f := newFixture(t)
+	add := newOperation(api.OpAdd, "k", "")
+	response := f.write(newOperation(api.OpPut, "k", "40"), add, add, newOperation(api.OpDelete, "k", ""), add)
+	require.Equal(t, []int64{41, 42, 1}, response.Receipt.Results)
+	require.Len(t, f.entries[len(f.entries)-1].Writes, 1)
+}
+
+func TestFailedAddLogsNothing(t *testing.T) {
+	for value, cause := range map[string]string{"9223372036854775807": "overflows int64", "text": "not a decimal int64"} {
+		f := newFixture(t)
+		response := f.write(newOperation(api.OpPut, "k", value), newOperation(api.OpAdd, "k", ""))
+		require.Equal(t, api.CodeConflict, response.Error.Code)
+		require.Contains(t, response.Error.Message, cause)
+		require.Len(t, f.entries, 1, "only the epoch's first entry")
+	}
+}
+
+func TestDuplicateGetsOriginalReceiptBeforeAndAfterApply(t *testing.T) {
+	f := newFixture(t)
+	request := api.Request{ID: api.HashRequestID([]byte("id")), Operations: []api.Operation{newOperation(api.OpAdd, "k", "")}}
+	expected := f.commitBatch(f.prefetch(request)).Receipt
+	require.Equal(t, expected, f.commitBatch(f.prefetch(request)).Receipt)
+	f.applyAll()
+	require.Equal(t, expected, f.commitBatch(f.prefetch(request)).Receipt)
+}
+
+func TestRangePagesMergeUnappliedWrites(t *testing.T) {
+	f := newFixture(t)
+	for _, key := range []string{"a", "c", "e", "g"} {
+		f.write(newOperation(api.OpPut, key, "0"))
+	}
+	f.applyAll()
+	f.write(newOperation(api.OpPut, "b", "1"), newOperation(api.OpDelete, "c", ""), newOperation(api.OpPut, "e", "1"), newOperation(api.OpPut, "h", "1"))
+	for isReverse, expected := range map[bool]string{false: "a0b1e1g0h1", true: "h1g0e1b1a0"} {
+		request, actual := api.Request{Kind: api.KindRange, Table: []byte("t"), Limit: 2, Reverse: isReverse}, ""
+		for hasMore := true; hasMore; {
+			response := f.commitBatch(f.prefetch(request))
+			for _, row := range response.Rows {
+				actual += string(row.Key) + string(row.Value)
+			}
+			if hasMore = len(response.Next) > 0; isReverse {
+				request.End = response.Next
+			} else {
+				request.Key = response.Next
+			}
+		}
+		require.Equal(t, expected, actual)
+	}
+}
