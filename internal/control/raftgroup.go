@@ -19,7 +19,7 @@ const (
 	electionTicks    = 3
 	quorumCheckTicks = 5
 	// maxElectionBackoff bounds the doubling of the election timeout after failed candidacies.
-	maxElectionBackoff = 4
+	maxElectionBackoff = 5
 )
 
 // raftGroup drives the RawNode. Only the controller ticks it: elections start from campaignAt, because
@@ -64,8 +64,12 @@ func (n *Node) scheduleCampaign(timeout time.Duration) {
 }
 
 func (n *Node) resetElectionTimer() {
-	backoff := min(max(n.group.candidacyCount-2, 0), maxElectionBackoff)
-	n.scheduleCampaign(electionTicks * n.options.getRaftTick() << backoff)
+	tickCount := time.Duration(electionTicks)
+	if count := n.group.candidacyCount; count > 0 {
+		// A split vote is repeated soon; slow disks or links get more time at each attempt.
+		tickCount = 1 << min(count-1, maxElectionBackoff)
+	}
+	n.scheduleCampaign(tickCount * n.options.getRaftTick())
 }
 
 func (n *Node) isController() bool { return n.group.role == raft.StateLeader }

@@ -1,0 +1,68 @@
+package control
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestOperatorCommands(t *testing.T) {
+	replicated := replicatedState{State: newServingState(t)}
+	administrator := map[string]string{"*": "admin"}
+	for i, step := range []struct {
+		command       Command
+		expectedError string
+	}{
+		{Command{}, "0 operations"},
+		{Command{DropTable: "events", DropUser: "root"}, "2 operations"},
+		{Command{CreateTable: &Table{Name: "a b"}}, "invalid table name"},
+		{Command{CreateTable: &Table{Name: "t", DefaultScope: "missing"}}, "unknown scope"},
+		{Command{CreateTable: &Table{Name: "t", DefaultScope: "ALL (z)"}}, "group"},
+		{Command{CreateTable: &Table{Name: "t", GrantThreshold: -1}}, "negative"},
+		{Command{CreateTable: &Table{Name: "t", DefaultScope: "async", MinimumRule: "ANY 2 CLUSTER"}}, "below the minimum rule"},
+		{Command{CreateTable: &Table{Name: "t", DefaultScope: "group_strict", MinimumRule: "ANY 2 (a)"}}, "below the minimum rule"},
+		{Command{CreateScope: &NamedScope{Name: "Wide", Text: "ANY 3 (b)"}}, ""},
+		{Command{CreateScope: &NamedScope{Name: "wide", Text: "ASYNC"}}, "already exists"},
+		{Command{CreateTable: &Table{Name: "t", DefaultScope: "WIDE", MinimumRule: "ANY 2 CLUSTER"}}, ""},
+		{Command{AlterScope: &NamedScope{Name: "wide", Text: "ASYNC"}}, "below the minimum rule"},
+		{Command{DropScope: "wide"}, "default scope of table"},
+		{Command{DropScope: "all"}, "built in"},
+		{Command{RemoveMember: "b1"}, `scope "wide"`},
+		{Command{AlterTable: &AlterTable{Name: "t", DefaultScope: new("majority"), WriteWhileFenced: new(true)}}, ""},
+		{Command{DropScope: "wide"}, ""},
+		{Command{DropTable: "t"}, ""},
+		{Command{DropTable: "t"}, "unknown table"},
+		{Command{CreateTable: &Table{Name: "t"}}, ""},
+		{Command{DegradeScope: &NamedScope{Name: "strict"}}, ""},
+		{Command{DegradeScope: &NamedScope{Name: "strict"}}, "floor"},
+		{Command{DegradeScope: &NamedScope{Name: "all"}}, "floor"},
+		{Command{RestoreScope: "strict"}, ""},
+		{Command{CreateUser: &User{Name: "root", Rights: administrator}}, "password hash"},
+		{Command{CreateUser: &User{Name: "root", PasswordHash: "hash", Rights: administrator}}, ""},
+		{Command{AlterUser: &User{Name: "root", Rights: map[string]string{"t": "own"}}}, "invalid right"},
+		{Command{AlterUser: &User{Name: "root", Rights: map[string]string{"t": "read"}}}, ""},
+		{Command{AlterUser: &User{Name: "root", Rights: map[string]string{"*": ""}}}, "last one"},
+		{Command{DropUser: "root"}, "last one"},
+		{Command{AddMember: &Member{Name: "w2", Witness: true}}, "second witness"},
+		{Command{AddMember: &Member{Name: "d1"}}, "invalid group name"},
+		{Command{AddMember: &Member{Name: "d1", Group: "d"}}, ""},
+		{Command{AddMember: &Member{Name: "d2", Group: "d"}}, "still being added"},
+		{Command{RemoveMember: "d1"}, ""},
+		{Command{DeclareLost: "z9"}, "unknown node"},
+	} {
+		previous, encoded := replicated, encodeJSON(replicated)
+		p := &proposal{Operator: &operatorCommand{Node: 1, ID: commandID{1, uint64(i + 1)}, Command: step.command}}
+		replicated = replicated.applyProposal(p)
+		if result := replicated.findResult(1); step.expectedError == "" {
+			require.Empty(t, result.Error, "step %d", i)
+		} else {
+			require.Contains(t, result.Error, step.expectedError, "step %d", i)
+			require.Same(t, previous.State, replicated.State)
+		}
+		require.Equal(t, encoded, encodeJSON(previous), "step %d modified a published State", i)
+		require.Equal(t, replicated, replicated.applyProposal(p), "step %d took effect twice", i)
+	}
+	require.Equal(t, &Table{ID: 4, Name: "t", DefaultScope: "strict"}, replicated.State.FindTable("t"))
+	require.Equal(t, &User{"root", "hash", map[string]string{"*": "admin", "t": "read"}}, replicated.State.FindUser("root"))
+	require.Zero(t, replicated.State.FindScope("strict").OperatorStep)
+}

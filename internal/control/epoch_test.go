@@ -1,0 +1,199 @@
+package control
+
+import (
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/scope"
+)
+
+// Node sets of nineNodes.
+const (
+	setA1  api.NodeSet = 1 << 0
+	setA2  api.NodeSet = 1 << 1
+	setA3  api.NodeSet = 1 << 2
+	setB1  api.NodeSet = 1 << 3
+	groupA             = setA1 | setA2 | setA3
+)
+
+func newGroupGrant() Grant {
+	return Grant{Rule: scope.NewRule("MAJORITY (a)", groupA, 2), Eligible: groupA, Tables: []api.TableID{1}}
+}
+
+func newAsyncGrant() Grant {
+	rule := scope.NewRule("ASYNC", setA1, 1)
+	rule.Async = true
+	return Grant{Rule: rule, Eligible: setA1, Tables: []api.TableID{2}}
+}
+
+// newGrantsCommand closes every grant except the base grant and tableGrants.
+func newGrantsCommand(s *State, tableGrants ...Grant) LeaderCommand {
+	nodes := s.GetTopology().GetNodes()
+	grants := append([]Grant{{Rule: scope.NewBaseRule(nodes), Eligible: nodes}}, tableGrants...)
+	return LeaderCommand{Epoch: s.Epoch, SetGrants: &SetGrants{Sequence: s.GrantSequence + 1, Grants: grants, CloseEarlier: true}}
+}
+
+// newServingState returns epoch 1 of nineNodes, led by a1.
+func newServingState(t *testing.T, tableGrants ...Grant) *State {
+	s := newTestState(t, nineNodes)
+	require.NoError(t, s.setLeader(&setLeader{1, newReports(s, allNodes, 0)}))
+	require.NoError(t, s.applyLeaderCommand(new(newGrantsCommand(s, tableGrants...))))
+	return s
+}
+
+// newReports returns reports from nodes whose logs end at index of epoch 1.
+func newReports(s *State, nodes api.NodeSet, index uint64) (reports []sealReport) {
+	for _, member := range s.Members {
+		if nodes.Contains(member.ID) {
+			position := api.Position{Epoch: min(index, 1), Index: index}
+			reports = append(reports, sealReport{Node: member.ID, Incarnation: member.Incarnation, Run: 7, Position: position})
+		}
+	}
+	return reports
+}
+
+func runFailover(t *testing.T, s *State, reports []sealReport) {
+	require.NoError(t, s.beginEpoch(&beginEpoch{Epoch: s.Epoch + 1, Successor: api.NoNode}))
+	require.NoError(t, s.setLeader(&setLeader{s.Epoch, reports}))
+}
+
+func TestHistoryQueries(t *testing.T) {
+	history := History{{Epoch: 1, FirstIndex: 1}, {Epoch: 3, FirstIndex: 11}}
+	for text, expected := range map[string]bool{"0:0": true, "1:10": true, "1:11": false, "2:11": false, "3:10": false, "3:99": true} {
+		position, err := api.ParsePosition(text)
+		require.NoError(t, err)
+		require.Equal(t, expected, history.Contains(position), text)
+	}
+	for epoch, expected := range map[uint64]uint64{1: 10, 2: 0, 3: math.MaxUint64} {
+		end, ok := history.FindEnd(epoch)
+		require.Equal(t, expected, end)
+		require.Equal(t, epoch != 2, ok)
+	}
+}
+
+func TestCase6ForkDropLowersHistoryAndFence(t *testing.T) {
+	s := newServingState(t, newAsyncGrant())
+	runFailover(t, s, append(newReports(s, setB1, 1000), newReports(s, ^(setA1|setB1), 990)...))
+	require.EqualValues(t, 3, s.Leader)
+	require.EqualValues(t, 1000, s.Fences[0].AfterIndex)
+	// Case 24: the fence cannot lift before the earlier grants close.
+	require.ErrorIs(t, s.liftFence(&LiftFence{FenceEpoch: 1}), errIgnored)
+
+	runFailover(t, s, newReports(s, ^(setA1|setB1), 990))
+	require.Equal(t, History{{1, 1, 0}, {3, 991, 1}}, s.History)
+	require.Len(t, s.Fences, 1)
+	require.Len(t, s.Fences[0].Grants, 1)
+	require.EqualValues(t, 990, s.Fences[0].AfterIndex)
+	require.ErrorContains(t, s.dropTable("events"), "fenced")
+	require.NoError(t, s.dropTable("bookings"))
+}
+
+func TestCase7And11FenceWaitsForEveryGrant(t *testing.T) {
+	s := newServingState(t, newGroupGrant(), newAsyncGrant())
+	runFailover(t, s, newReports(s, ^(setA1|setA2), 10))
+	require.NoError(t, s.declareLost("a1"))
+	require.EqualValues(t, 2, s.FindMember("a1").Incarnation)
+	// The successor of a1 reports, but does not account for its predecessor.
+	resolved, _, awaited := s.ResolveFence(&s.Fences[0], ^setA2)
+	require.False(t, resolved)
+	require.Equal(t, setA2, awaited)
+
+	resolved, lostTables, _ := s.ResolveFence(&s.Fences[0], allNodes)
+	require.True(t, resolved)
+	require.NoError(t, s.applyLeaderCommand(new(newGrantsCommand(s))))
+	lift := &LiftFence{FenceEpoch: 1, SurvivingIndex: 12, LostTables: lostTables}
+	require.NoError(t, s.liftFence(lift))
+	require.ErrorIs(t, s.liftFence(lift), errIgnored)
+	require.Equal(t, []Loss{{1, 12, []api.TableID{2}}}, s.Losses)
+}
+
+func TestWipedNodeCountsAsLostOnlyForAsyncGrant(t *testing.T) {
+	for _, grant := range []Grant{newAsyncGrant(), newGroupGrant()} {
+		s := newServingState(t, grant)
+		runFailover(t, s, newReports(s, ^(setA1|setA2), 10))
+		require.NoError(t, s.joinMember(&joinRequest{"a1", 1, 5}))
+		require.NoError(t, s.joinMember(&joinRequest{"a2", 1, 5}))
+		require.ErrorIs(t, s.joinMember(&joinRequest{"a2", 1, 5}), errIgnored)
+		resolved, _, _ := s.ResolveFence(&s.Fences[0], allNodes)
+		require.Equal(t, grant.Rule.Async, resolved)
+
+		require.NoError(t, s.declareLost("a1"))
+		require.NoError(t, s.declareLost("a2"))
+		require.EqualValues(t, 3, s.RosterVersion, "DeclareLost barred a successor")
+		_, lostTables, _ := s.ResolveFence(&s.Fences[0], allNodes)
+		require.Equal(t, grant.Tables, lostTables)
+	}
+}
+
+func TestCase22NoGrantMeansNoFence(t *testing.T) {
+	s := newServingState(t)
+	runFailover(t, s, newReports(s, ^groupA, 10))
+	require.Empty(t, s.Fences)
+}
+
+func TestCase12And28GrantCommands(t *testing.T) {
+	s := newServingState(t, newAsyncGrant())
+	closing := newGrantsCommand(s)
+	require.NoError(t, s.applyLeaderCommand(&closing))
+	require.NoError(t, s.applyLeaderCommand(new(newGrantsCommand(s, newAsyncGrant()))))
+	require.ErrorIs(t, s.applyLeaderCommand(&closing), errIgnored)
+	// Case 13: a table grant does not replace the last log grant.
+	require.ErrorIs(t, s.setGrants(&SetGrants{Sequence: 9, Grants: []Grant{newGroupGrant()}}), errIgnored)
+
+	late := newGrantsCommand(s)
+	runFailover(t, s, newReports(s, ^setA1, 10))
+	require.ErrorIs(t, s.applyLeaderCommand(&late), errIgnored)
+	partial := newGrantsCommand(s)
+	partial.SetGrants.CloseEarlier = false
+	require.NoError(t, s.applyLeaderCommand(&partial))
+	require.Len(t, s.Grants, 3)
+}
+
+func TestFailoverNeedsSealedMajorityAndLogCoverage(t *testing.T) {
+	s := newServingState(t)
+	require.Nil(t, s.chooseLeader(newReports(s, 0b00_0001_1111, 10)), "5 of 10 members")
+	reports := newReports(s, 0b10_0011_1110, 10)
+	require.NotNil(t, s.chooseLeader(reports))
+	require.NoError(t, s.joinMember(&joinRequest{"a2", 1, 5}))
+	require.Nil(t, s.chooseLeader(reports), "a barred incarnation")
+	require.Nil(t, s.chooseLeader(newReports(s, 0b10_0011_1110, 10)), "an incarnation that has not caught up")
+}
+
+func TestUnfitHolderLeadsOnlyIfCoverageNeedsIt(t *testing.T) {
+	for _, holder := range []sealReport{{Unfit: true}, {Backlog: largeBacklog}} {
+		holder.Node, holder.Incarnation, holder.Position = 1, 1, api.Position{Epoch: 1, Index: 20}
+		s := newServingState(t)
+		reports := append(newReports(s, ^(setA1|setA2), 10), holder)
+		require.EqualValues(t, 2, s.chooseLeader(reports).Node)
+		require.EqualValues(t, 1, newServingState(t, newGroupGrant()).chooseLeader(reports).Node)
+	}
+}
+
+func TestRecoveredClusterWaitsForItsLog(t *testing.T) {
+	previous := newServingState(t, newAsyncGrant())
+	s, err := NewRecoveredState("recovered", previous.Members[:3], previous, api.Position{Epoch: 1, Index: 50})
+	require.NoError(t, err)
+	require.Equal(t, previous.Tables, s.Tables)
+	require.ErrorIs(t, s.setLeader(&setLeader{2, newReports(s, setA1|setA2, 0)}), errIgnored)
+	require.NoError(t, s.setLeader(&setLeader{2, append(newReports(s, setA1, 0), newReports(s, setA3, 50)...)}))
+	require.Equal(t, History{{1, 1, 0}, {2, 51, 2}}, s.History)
+}
+
+func TestLeavingMemberStaysWhileNeeded(t *testing.T) {
+	s := newServingState(t, newAsyncGrant())
+	require.NoError(t, s.removeMember("a1"))
+	require.False(t, s.GetTopology().GetNodes().Contains(0))
+	runFailover(t, s, newReports(s, ^setA1, 10))
+	require.NoError(t, s.applyLeaderCommand(new(newGrantsCommand(s))))
+	require.ErrorIs(t, s.deleteMember(&memberIncarnation{0, 1}), errIgnored)
+	require.NoError(t, s.liftFence(&LiftFence{FenceEpoch: 1}))
+	require.NoError(t, s.deleteMember(&memberIncarnation{0, 1}))
+
+	require.NoError(t, s.removeMember("w1"))
+	require.ErrorIs(t, s.deleteMember(&memberIncarnation{9, 1}), errIgnored)
+	require.NoError(t, s.confirmQuorum(&confirmQuorum{s.Epoch, s.RosterVersion}))
+	require.NoError(t, s.deleteMember(&memberIncarnation{9, 1}))
+}
