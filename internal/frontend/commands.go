@@ -38,12 +38,9 @@ const (
 	adminSyntax       = "ADMIN operation [json]"
 )
 
-var (
-	commandTable   = buildCommandTable()
-	unknownCommand = commandSpecification{run: func(d *dispatcher, _ Access, _ [][]byte) ([]byte, error) {
-		return nil, fmt.Errorf("unknown command %.64q; the data commands are PUT, DELETE, ADD, TXN, GET, RANGE, AWAIT, OUTCOME, LOSSES and CHANGES", d.arguments[0])
-	}}
-)
+var unknownCommand = commandSpecification{run: func(d *dispatcher, _ Access, _ [][]byte) ([]byte, error) {
+	return nil, fmt.Errorf("unknown command %.64q; the data commands are PUT, DELETE, ADD, TXN, GET, RANGE, AWAIT, OUTCOME, LOSSES and CHANGES", d.arguments[0])
+}}
 
 func buildCommandTable() map[string]*commandSpecification {
 	table := map[string]*commandSpecification{
@@ -91,7 +88,7 @@ func runAdmin(d *dispatcher, access Access, arguments [][]byte) ([]byte, error) 
 	if len(arguments) == 2 {
 		body = append(body, arguments[1]...)
 	}
-	d.publishCommands()
+	d.prepareToBlock()
 	d.connection.pipeline.waitForWeight(0)
 	result, err := access.RunAdmin(d.connection.getHookContext(), string(arguments[0]), body)
 	return resp.AppendBulk(nil, result), err

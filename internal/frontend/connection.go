@@ -45,6 +45,10 @@ type connection struct {
 	parser   resp.Parser
 	protocol resp.Protocol
 	identity auth.Identity
+	// worker is the poller's goroutine while that acts as the reader, and otherwise nil.
+	worker *pollWorker
+	// readsBeforePolling is the number of small reads after which the connection enters the poller.
+	readsBeforePolling int
 	// insideMulti is set from a pipelined MULTI until EXEC or DISCARD.
 	insideMulti bool
 	// hasReadTimeout says that a read deadline is set.
@@ -65,7 +69,6 @@ func newConnection(server *Server, tcp *net.TCPConn, tlsConfig *tls.Config) (*co
 }
 
 func (c *connection) start() {
-	_ = c.socket.SetKeepAlivePeriod(keepAliveIdle) // Without it the listener's period applies.
 	if secure, ok := c.stream.(*tls.Conn); ok {
 		c.setReadTimeout(true)
 		if err := secure.Handshake(); err != nil {
@@ -74,7 +77,7 @@ func (c *connection) start() {
 		}
 	}
 	// A new goroutine leaves the handshake's large stack behind.
-	go func() { c.finish(c.readCommands()) }()
+	go c.runReader()
 }
 
 // setReadTimeout starts readTimeout unless it is running, or stops it.
@@ -88,16 +91,11 @@ func (c *connection) setReadTimeout(enabled bool) {
 		deadline = time.Now().Add(readTimeout)
 	}
 	_ = c.socket.SetReadDeadline(deadline) // On a closed socket the next read fails too.
-	if c.server.registry.shutdownContext.Err() != nil {
-		c.interruptRead()
-	}
 }
 
-func (c *connection) interruptRead() { _ = c.socket.SetReadDeadline(time.Unix(1, 0)) }
-
-// abort closes the connection without its outstanding replies. It is safe on any goroutine.
+// abort ends the connection without its outstanding replies. It is safe on any goroutine.
 func (c *connection) abort() {
-	_ = c.socket.Close()
+	c.socket.abort()
 	c.pipeline.abort()
 }
 
@@ -111,7 +109,7 @@ func (c *connection) getHookContext() context.Context {
 // finish closes a connection whose reader stopped with err.
 func (c *connection) finish(err error) {
 	defer c.server.registry.removeConnection(c)
-	defer c.abort()
+	defer func() { _ = c.socket.Close() }()
 	if c.cancelHooks != nil {
 		defer c.cancelHooks()
 		defer time.AfterFunc(closeTimeout, c.cancelHooks).Stop()
@@ -123,20 +121,8 @@ func (c *connection) finish(err error) {
 	if secure, ok := c.stream.(*tls.Conn); ok {
 		_ = secure.CloseWrite()
 	}
-	c.socket.waitForBacklog(0)
-	if !errors.Is(err, io.EOF) && c.socket.CloseWrite() == nil {
-		c.discardInput()
-	}
-}
-
-// discardInput reads until the client stops sending. Closing a socket with unread input resets it, and
-// the client would then lose the last replies.
-func (c *connection) discardInput() {
-	buffer := make([]byte, 1024)
-	for start := time.Now(); time.Since(start) < closeTimeout; {
-		_ = c.socket.SetReadDeadline(time.Now().Add(discardIdleTimeout))
-		if _, err := c.socket.Read(buffer); err != nil {
-			return
-		}
+	c.socket.waitForEmptyBacklog()
+	if !errors.Is(err, io.EOF) {
+		c.socket.discardInput()
 	}
 }

@@ -63,7 +63,7 @@ func (d *dispatcher) dispatchCommand(input []byte) (size int, err error) {
 		return size, nil
 	}
 	var nameBuffer keywordBuffer
-	specification := commandTable[string(nameBuffer.convertToUpper(d.arguments[0]))]
+	specification := c.server.commandTable[string(nameBuffer.convertToUpper(d.arguments[0]))]
 	if specification == nil {
 		specification = &unknownCommand
 	}
@@ -127,7 +127,9 @@ func (d *dispatcher) publishCommands() {
 		return
 	}
 	c.pipeline.pushCommands(d.commands)
-	if len(d.calls) > 0 {
+	if c.worker != nil {
+		c.server.poller.calls = append(c.server.poller.calls, d.calls...)
+	} else if len(d.calls) > 0 {
 		c.server.submitCalls(d.calls...)
 	}
 	if d.hasLocalReply {
@@ -137,16 +139,23 @@ func (d *dispatcher) publishCommands() {
 	d.commands, d.calls, d.hasLocalReply = commandList{}, d.calls[:0], false
 }
 
+// prepareToBlock precedes every wait of a reader, so that neither its earlier commands nor the poller's
+// other connections wait with it.
+func (d *dispatcher) prepareToBlock() {
+	d.connection.leavePoller()
+	d.publishCommands()
+}
+
 // waitForCapacity applies backpressure to a client with too many commands or unread replies.
 func (d *dispatcher) waitForCapacity() {
 	c := d.connection
 	if int(c.pipeline.weight.Load())+d.commands.weight >= maxPipelineWeight {
-		d.publishCommands()
+		d.prepareToBlock()
 		c.pipeline.waitForWeight(maxPipelineWeight * 3 / 4)
 	}
 	if backlog := c.socket.backlogBytes.Load(); backlog > maxBacklogBytes || backlog > 0 && c.server.outputBytes.Load() > outputBudgetBytes {
-		d.publishCommands()
-		c.socket.waitForBacklog(0)
+		d.prepareToBlock()
+		c.socket.waitForEmptyBacklog()
 	}
 }
 

@@ -105,6 +105,7 @@ func (s *Server) Serve(listener net.Listener, tlsConfig *tls.Config) error {
 }
 
 func (s *Server) startConnection(tcp *net.TCPConn, tlsConfig *tls.Config) {
+	_ = tcp.SetKeepAlivePeriod(keepAliveIdle) // Without it the listener's period applies.
 	c, err := newConnection(s, tcp, tlsConfig)
 	if err == nil && s.registry.addConnection(c) {
 		go c.start()
@@ -123,7 +124,7 @@ func (s *Server) Shutdown(ctx context.Context) {
 	s.registry.startShutdown()
 	connections := s.registry.listConnections()
 	for _, c := range connections {
-		c.interruptRead()
+		c.socket.stopReading()
 	}
 	defer context.AfterFunc(ctx, func() {
 		for _, c := range connections {

@@ -1,8 +1,11 @@
 package frontend
 
 import (
+	"cmp"
+	"errors"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/tervola/quorate/internal/api"
 )
@@ -25,23 +28,39 @@ type readBuffer struct {
 	serverBytes *atomic.Int64
 }
 
-// readCommands is the reader: it runs commands until the input ends.
+// runReader runs commands until the connection ends, or is left to the poller.
+func (c *connection) runReader() {
+	if err := c.readCommands(); err != nil {
+		c.leavePoller()
+		c.finish(err)
+	}
+}
+
+// readCommands returns nil if the poller is to read the connection from now on.
 func (c *connection) readCommands() error {
-	idle := make([]byte, 0, idleBufferBytes)
-	buffer := readBuffer{data: idle, idle: idle, serverBytes: &c.server.inputBytes}
+	buffer := readBuffer{serverBytes: &c.server.inputBytes}
 	defer buffer.replaceData(nil)
+	if c.worker != nil {
+		buffer.usePooledBuffer(nil)
+	} else {
+		buffer.useIdleBuffer()
+	}
 	for {
-		c.setReadTimeout(buffer.isLarge() || c.needsAuthentication())
-		count, readErr := c.stream.Read(buffer.data[len(buffer.data):cap(buffer.data)])
-		buffer.data = buffer.data[:len(buffer.data)+count]
+		if c.worker == nil {
+			c.setReadTimeout(buffer.isLarge() || c.needsAuthentication())
+		}
+		readErr := c.fillBuffer(&buffer)
 		filled := len(buffer.data) == cap(buffer.data)
 		consumed, err := c.dispatchInput(buffer.data)
-		if err != nil {
+		if err = cmp.Or(err, readErr); err != nil {
 			return err
 		}
-		if readErr != nil {
-			return readErr
+		if consumed > maxPolledReadBytes {
+			c.readsBeforePolling = pollerReentryReads
+		} else if consumed == len(buffer.data) && !filled && c.enterPoller() {
+			return nil
 		}
+		c.leavePoller()
 		if consumed > 0 && buffer.isLarge() {
 			c.setReadTimeout(false)
 		}
@@ -51,6 +70,34 @@ func (c *connection) readCommands() error {
 	}
 }
 
+// fillBuffer reads from the socket at most once. Unless it fills the buffer, TLS then holds no complete record.
+func (c *connection) fillBuffer(buffer *readBuffer) error {
+	c.socket.readAllowance = 1
+	for len(buffer.data) < cap(buffer.data) {
+		count, err := c.stream.Read(buffer.data[len(buffer.data):cap(buffer.data)])
+		buffer.data = buffer.data[:len(buffer.data)+count]
+		if errors.Is(err, syscall.EAGAIN) {
+			break
+		}
+		if err != nil {
+			return err
+		}
+		c.socket.readAllowance = 0
+	}
+	return nil
+}
+
+func (b *readBuffer) useIdleBuffer() {
+	if b.idle == nil {
+		b.idle = make([]byte, 0, idleBufferBytes)
+	}
+	b.replaceData(b.idle)
+}
+
+func (b *readBuffer) usePooledBuffer(contents []byte) {
+	b.replaceData(append(bufferPool.Get().(*[pooledBufferBytes]byte)[:0], contents...))
+}
+
 func (b *readBuffer) isLarge() bool { return cap(b.data) > pooledBufferBytes }
 
 // advance drops the consumed prefix and makes room for the next read. It fails if the budget is full.
@@ -58,9 +105,9 @@ func (b *readBuffer) advance(consumed int, filled bool) bool {
 	remainder := b.data[consumed:]
 	switch {
 	case len(remainder) == 0:
-		b.replaceData(b.idle)
+		b.useIdleBuffer()
 	case filled && cap(b.data) == idleBufferBytes:
-		b.replaceData(append(bufferPool.Get().(*[pooledBufferBytes]byte)[:0], remainder...))
+		b.usePooledBuffer(remainder)
 	case len(remainder) == cap(b.data):
 		if b.serverBytes.Load() > inputBudgetBytes {
 			return false

@@ -113,7 +113,7 @@ func runAuth(d *dispatcher, _ Access, arguments [][]byte) ([]byte, error) {
 	if len(arguments) == 2 {
 		name = string(arguments[0])
 	}
-	d.publishCommands()
+	d.prepareToBlock()
 	identity, err := d.connection.server.Authenticate(name, string(arguments[len(arguments)-1]))
 	if err != nil {
 		return nil, err

@@ -69,10 +69,12 @@ type Server struct {
 	config        Config
 	logger        *slog.Logger
 	authenticator *auth.Authenticator
+	commandTable  map[string]*commandSpecification
 	admin         Admin
 	feed          Feed
 	state         atomic.Pointer[control.State]
 	registry      *registry
+	poller        *poller
 	// inputBytes is the size of the oversized read buffers; outputBytes is Stats.OutputBytes.
 	inputBytes, outputBytes atomic.Int64
 
@@ -86,6 +88,8 @@ type Server struct {
 	spareInbox []*gateway.Call
 	stats      Stats
 	flushList  flushList
+	// pollerPaused says that the poller waits for the time of the next batch.
+	pollerPaused bool
 }
 
 // New returns a Server, which refuses requests until the first SetView.
@@ -100,13 +104,16 @@ func New(config Config) *Server {
 			})
 		}
 	}
-	return &Server{
+	s := &Server{
 		config:        config,
 		logger:        config.Host.Logger(),
 		authenticator: auth.NewAuthenticator(config.RequireAuth),
+		commandTable:  buildCommandTable(),
 		registry:      newRegistry(config.MaxConnections),
 		gateway:       gateway.New(gatewayConfig),
 	}
+	s.poller = newPoller(s)
+	return s
 }
 
 // SetHooks installs the handlers of ADMIN and CHANGES. Call it before serving.
@@ -135,6 +142,14 @@ func (s *Server) Advance() host.Time {
 	clear(calls)
 	s.spareInbox = calls[:0]
 	deadline := s.gateway.Advance()
+	if s.pollerPaused {
+		if nextBatchAt := s.gateway.GetNextBatchTime(); s.config.Host.Now() < nextBatchAt {
+			deadline = min(deadline, nextBatchAt)
+		} else {
+			s.pollerPaused = false
+			s.poller.resumeWorker()
+		}
+	}
 
 	s.stats.Stats = s.gateway.GetStats()
 	s.mutex.Lock()
@@ -159,13 +174,16 @@ func (s *Server) GetStats() Stats {
 
 // submitCalls passes calls to the gateway, in order.
 func (s *Server) submitCalls(calls ...*gateway.Call) {
-	s.mutex.Lock()
-	needsWakeup := len(s.inbox) == 0
-	s.inbox = append(s.inbox, calls...)
-	s.mutex.Unlock()
-	if needsWakeup {
+	if s.appendToInbox(calls) {
 		s.config.Post(func() {})
 	}
+}
+
+func (s *Server) appendToInbox(calls []*gateway.Call) (needsWakeup bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.inbox = append(s.inbox, calls...)
+	return len(s.inbox) == len(calls)
 }
 
 func (s *Server) countResponse(response *api.Response) {

@@ -1,109 +1,150 @@
 package frontend
 
 import (
-	"errors"
+	"io"
+	"math"
 	"net"
-	"slices"
+	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
-const (
-	// writeTimeout closes a connection whose client accepts less than backlogChunkBytes in that time.
-	writeTimeout      = 30 * time.Second
-	backlogChunkBytes = 256 << 10
-)
+// blockingFile is a descriptor that is registered with the Go runtime, so that goroutines can wait on it.
+type blockingFile interface {
+	io.ReadWriteCloser
+	SetReadDeadline(deadline time.Time) error
+	SetWriteDeadline(deadline time.Time) error
+}
 
-// socket is a TCP connection whose Write never blocks. What the kernel does not accept at once goes to
-// a backlog, which a temporary goroutine drains. TLS runs on top of it, and so never blocks either.
+// socket is a TCP connection whose Write never blocks, and whose Read does not while the poller reads it.
+// TLS runs on top of it, and inherits both properties.
+//
+// Only the connection's reader calls Read, Close and detachFile.
 type socket struct {
-	*net.TCPConn
-	raw syscall.RawConn
+	// Conn supplies the addresses.
+	net.Conn
+	readingStopped atomic.Bool
 	// serverBytes is the sum of every socket's backlogBytes, among other output.
 	serverBytes *atomic.Int64
 	// backlogBytes includes the chunk being written. It is positive exactly while drainBacklog runs.
 	backlogBytes atomic.Int64
 
-	mutex         sync.Mutex
-	backlogShrunk sync.Cond
+	// These fields belong to the reader. Read fails with EAGAIN after readAllowance calls.
+	polled        bool
+	readAllowance int
+
+	mutex sync.Mutex
+	// descriptor is -1 once closed. Only the reader changes it, and so may use it without mutex.
+	descriptor int
+	// file owns descriptor. It is nil only while the socket is polled and has no backlog.
+	file          blockingFile
 	backlog       [][]byte
-	// unwritten is the argument and result of writeOnce, which is bound once to avoid an allocation.
-	unwritten []byte
-	writeOnce func(descriptor uintptr) bool
+	backlogShrunk sync.Cond
 }
 
-func (s *socket) initialize(tcp *net.TCPConn, serverBytes *atomic.Int64) (err error) {
-	s.TCPConn, s.serverBytes, s.backlogShrunk.L = tcp, serverBytes, &s.mutex
-	s.writeOnce = func(descriptor uintptr) bool {
-		// After any error, drainBacklog retries and detects whether it is permanent.
-		if count, err := syscall.Write(int(descriptor), s.unwritten); err == nil {
-			s.unwritten = s.unwritten[count:]
-		}
-		return true
+func (s *socket) initialize(tcp *net.TCPConn, serverBytes *atomic.Int64) error {
+	s.Conn, s.file, s.serverBytes, s.backlogShrunk.L, s.readAllowance = tcp, tcp, serverBytes, &s.mutex, math.MaxInt
+	raw, err := tcp.SyscallConn()
+	if err != nil {
+		return err
 	}
-	s.raw, err = tcp.SyscallConn()
-	return err
+	return raw.Control(func(descriptor uintptr) { s.descriptor = int(descriptor) })
 }
 
-// Write implements io.Writer.
-func (s *socket) Write(data []byte) (int, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	remainder, idle := data, s.backlogBytes.Load() == 0
-	if idle {
-		s.unwritten = data
-		err := s.raw.Write(s.writeOnce)
-		remainder, s.unwritten = s.unwritten, nil
-		if err != nil || len(remainder) == 0 {
-			return len(data) - len(remainder), err
-		}
-		go s.drainBacklog()
+// Read implements io.Reader.
+func (s *socket) Read(buffer []byte) (int, error) {
+	if s.readAllowance == 0 {
+		return 0, syscall.EAGAIN
 	}
-	for chunk := range slices.Chunk(remainder, backlogChunkBytes) {
-		if last := len(s.backlog) - 1; last >= 0 && len(s.backlog[last])+len(chunk) <= backlogChunkBytes {
-			s.backlog[last] = append(s.backlog[last], chunk...)
-		} else {
-			s.backlog = append(s.backlog, slices.Clone(chunk))
-		}
+	s.readAllowance--
+	if s.readingStopped.Load() {
+		return 0, errQuit
 	}
-	s.addBacklogBytes(len(remainder))
-	return len(data), nil
+	if !s.polled {
+		return s.file.Read(buffer)
+	}
+	count, err := readDescriptor(s.descriptor, buffer)
+	if count == 0 && err == nil {
+		err = io.EOF
+	}
+	return max(count, 0), err
 }
+
+// SetReadDeadline applies to a socket that is not polled.
+func (s *socket) SetReadDeadline(deadline time.Time) error { return s.file.SetReadDeadline(deadline) }
 
 // SetWriteDeadline ignores the deadlines that TLS sets around its closing alert; drainBacklog has its own.
 func (s *socket) SetWriteDeadline(time.Time) error { return nil }
 
-func (s *socket) addBacklogBytes(count int) {
-	s.serverBytes.Add(int64(count))
-	s.backlogBytes.Add(int64(count))
-}
-
-func (s *socket) drainBacklog() {
+// Close releases the descriptor of a socket that is not polled.
+func (s *socket) Close() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for len(s.backlog) > 0 {
-		chunk := s.backlog[0]
-		s.backlog[0], s.backlog = nil, s.backlog[1:]
-		s.mutex.Unlock()
-		deadlineErr := s.TCPConn.SetWriteDeadline(time.Now().Add(writeTimeout))
-		if _, err := s.TCPConn.Write(chunk); errors.Join(deadlineErr, err) != nil {
-			_ = s.Close() // Every later read and write then fails at once.
-		}
-		s.mutex.Lock()
-		s.addBacklogBytes(-len(chunk))
-		s.backlogShrunk.Broadcast()
-	}
-	s.backlog = nil
-	_ = s.TCPConn.SetWriteDeadline(time.Time{}) // It fails only on a closed socket.
+	s.descriptor = -1
+	return s.file.Close()
 }
 
-// waitForBacklog blocks until at most maxBytes are unwritten.
-func (s *socket) waitForBacklog(maxBytes int64) {
+// stopReading makes the current Read and all later ones fail.
+func (s *socket) stopReading() {
+	s.readingStopped.Store(true)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for s.backlogBytes.Load() > maxBytes {
-		s.backlogShrunk.Wait()
+	if s.file != nil {
+		_ = s.file.SetReadDeadline(time.Unix(1, 0))
 	}
+}
+
+// abort makes all reads and writes fail. That wakes the reader, which calls Close.
+func (s *socket) abort() {
+	s.readingStopped.Store(true)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	_ = syscall.Shutdown(s.descriptor, syscall.SHUT_RDWR) // It fails if the connection has already ended.
+}
+
+// discardInput ends the output and reads until the client stops sending. Closing a socket with unread
+// input resets it, and the client would then lose the last replies.
+func (s *socket) discardInput() {
+	buffer := make([]byte, 1024)
+	err := syscall.Shutdown(s.descriptor, syscall.SHUT_WR)
+	for start := time.Now(); err == nil && time.Since(start) < closeTimeout; {
+		_ = s.file.SetReadDeadline(time.Now().Add(discardIdleTimeout))
+		_, err = s.file.Read(buffer)
+	}
+}
+
+// detachFile makes the socket polled, and reports whether it could. It removes the socket from the Go
+// runtime's epoll set, where each arrival would wake a thread; the only way is to close the descriptor.
+func (s *socket) detachFile() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.backlogBytes.Load() > 0 {
+		return false
+	}
+	duplicate, err := unix.FcntlInt(uintptr(s.descriptor), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return false
+	}
+	_ = s.file.Close() // The duplicate keeps the connection open.
+	s.descriptor, s.file, s.polled = duplicate, nil, true
+	return true
+}
+
+// attachFile undoes detachFile.
+func (s *socket) attachFile() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.polled = false
+	s.getFileLocked()
+}
+
+func (s *socket) getFileLocked() blockingFile {
+	if s.file == nil {
+		s.file = os.NewFile(uintptr(s.descriptor), "client connection")
+	}
+	return s.file
 }

@@ -18,6 +18,14 @@ const (
 	resendHorizon = api.RequestIDRetention - time.Minute
 )
 
+// GetNextBatchTime returns the time until which pacing would hold a small call. It may be in the past.
+func (g *Gateway) GetNextBatchTime() host.Time {
+	if len(g.stream.inFlight) < pacingCallCount {
+		return 0
+	}
+	return g.stream.sentAt + g.options.BatchInterval
+}
+
 // sendQueued sends what pacing and the windows allow, and returns when to call it again at the latest.
 func (g *Gateway) sendQueued(now host.Time) (deadline host.Time) {
 	s := &g.stream
@@ -31,8 +39,7 @@ func (g *Gateway) sendQueued(now host.Time) (deadline host.Time) {
 	if len(s.orderCheck.queries) > 0 {
 		return deadline
 	}
-	pacedUntil := s.sentAt + g.options.BatchInterval
-	if now < pacedUntil && len(s.inFlight) >= pacingCallCount && g.queues.totalBytes < pacingBytes {
+	if pacedUntil := g.GetNextBatchTime(); now < pacedUntil && g.queues.totalBytes < pacingBytes {
 		return pacedUntil
 	}
 	for s.unsequencedBytes+g.batchBytes < g.options.WindowBytes {

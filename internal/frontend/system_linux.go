@@ -1,0 +1,84 @@
+package frontend
+
+import (
+	"errors"
+	"os"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxRoundDescriptors bounds the connections of one round, and so the delay of the first one's calls.
+const maxRoundDescriptors = 512
+
+// pollSet is a level-triggered epoll instance.
+type pollSet struct {
+	descriptor int
+	// interruptDescriptor is an eventfd in the set.
+	interruptDescriptor int
+	events              [maxRoundDescriptors]unix.EpollEvent
+	ready               [maxRoundDescriptors]int
+}
+
+func newPollSet() (*pollSet, error) {
+	descriptor, epollErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	interruptDescriptor, eventErr := unix.Eventfd(0, unix.EFD_CLOEXEC)
+	set := &pollSet{descriptor: descriptor, interruptDescriptor: interruptDescriptor}
+	if err := errors.Join(epollErr, eventErr, set.addDescriptor(interruptDescriptor)); err != nil {
+		set.close()
+		return nil, err
+	}
+	return set, nil
+}
+
+func (s *pollSet) addDescriptor(descriptor int) error {
+	return unix.EpollCtl(s.descriptor, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(descriptor)})
+}
+
+func (s *pollSet) removeDescriptor(descriptor int) {
+	_ = unix.EpollCtl(s.descriptor, unix.EPOLL_CTL_DEL, descriptor, nil) // It cannot fail for a member.
+}
+
+// waitForInput returns readable descriptors, valid until the next call, or nil after interruptWait.
+func (s *pollSet) waitForInput() []int {
+	// Under load there is input already, so first ask without involving the scheduler.
+	count, _ := callNonBlocking(unix.SYS_EPOLL_PWAIT, s.descriptor, s.events[:])
+	for count <= 0 {
+		var err error
+		if count, err = unix.EpollWait(s.descriptor, s.events[:], -1); err != nil && !errors.Is(err, unix.EINTR) {
+			panic(os.NewSyscallError("epoll_wait", err))
+		}
+	}
+	for i, event := range s.events[:count] {
+		if s.ready[i] = int(event.Fd); s.ready[i] == s.interruptDescriptor {
+			return nil
+		}
+	}
+	return s.ready[:count]
+}
+
+func (s *pollSet) interruptWait() {
+	_, _ = unix.Write(s.interruptDescriptor, []byte{1, 7: 0}) // The first write to an eventfd cannot fail.
+}
+
+func (s *pollSet) close() {
+	_, _ = unix.Close(s.descriptor), unix.Close(s.interruptDescriptor)
+}
+
+func readDescriptor(descriptor int, buffer []byte) (int, error) {
+	return callNonBlocking(unix.SYS_RECVFROM, descriptor, buffer)
+}
+
+func writeDescriptor(descriptor int, data []byte) (int, error) {
+	return callNonBlocking(unix.SYS_SENDTO, descriptor, data)
+}
+
+// callNonBlocking makes a system call whose arguments are a descriptor, an array, its length and zeros.
+// It does not tell the Go scheduler, which would wake its monitor thread for a call that never waits.
+func callNonBlocking[T any](number uintptr, descriptor int, array []T) (int, error) {
+	count, _, errno := unix.RawSyscall6(number, uintptr(descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(array))), uintptr(len(array)), 0, 0, 0)
+	if errno != 0 {
+		return -1, errno
+	}
+	return int(count), nil
+}

@@ -1,0 +1,26 @@
+//go:build !linux
+
+package frontend
+
+import (
+	"errors"
+	"syscall"
+)
+
+// pollSet does not exist without epoll: every connection keeps its own goroutine.
+type pollSet struct{}
+
+func newPollSet() (*pollSet, error)      { return nil, errors.ErrUnsupported }
+func (*pollSet) addDescriptor(int) error { return errors.ErrUnsupported }
+func (*pollSet) removeDescriptor(int)    {}
+func (*pollSet) waitForInput() []int     { return nil }
+func (*pollSet) interruptWait()          {}
+func (*pollSet) close()                  {}
+
+func readDescriptor(descriptor int, buffer []byte) (int, error) {
+	return syscall.Read(descriptor, buffer)
+}
+
+func writeDescriptor(descriptor int, data []byte) (int, error) {
+	return syscall.Write(descriptor, data)
+}
