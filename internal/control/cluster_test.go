@@ -140,7 +140,7 @@ func (c *testCluster) wipeNodes(names string) {
 	c.killNodes(names)
 	for name := range strings.FieldsSeq(names) {
 		node := c.getNode(name)
-		node.disk, node.logIndex = NewMemoryDisk(), 0
+		node.disk, node.logIndex, node.view.Incarnation = NewMemoryDisk(), 0, 0
 	}
 }
 
@@ -211,7 +211,7 @@ func (c *testCluster) waitForLease(minimumEpoch uint64) time.Duration {
 func (c *testCluster) isCaughtUp() bool {
 	return !slices.ContainsFunc(c.nodes, func(node *testNode) bool {
 		member := c.state.GetMember(node.id)
-		return node.disk.values[RecordStamp] == nil || !member.CaughtUp || node.view.Incarnation != member.Incarnation
+		return !member.CaughtUp || node.view.Incarnation != member.Incarnation
 	})
 }
 
