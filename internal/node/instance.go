@@ -192,7 +192,7 @@ func (i *instance) deliverMessage(from api.NodeID, channel host.Channel, payload
 }
 
 func (i *instance) watchMembership() {
-	for sleepUnlessDone(i.ctx, membershipCheckInterval) && i.view.Load() == nil {
+	for isDue := true; isDue; isDue = sleepUnlessDone(i.ctx, membershipCheckInterval) && i.view.Load() == nil {
 		if err := i.node.checkMembership(i.ctx); err != nil {
 			i.fail(err)
 		}

@@ -121,13 +121,14 @@ func (w sampleWriter) writeDataPlane(d *dataPlane) {
 	w.writeFlag("quorate_disk_full", "1 if free space is below the reserve.", d.isDiskFull.Load())
 	w.writeGauge("quorate_log_bytes", "Size of the log and the orphan logs.", float64(d.log.GetSize()))
 	w.writeGauge("quorate_applied_index", "The last index applied to the store.", float64(d.store.GetApplied().Index))
-	store := d.store.GetMetrics()
-	w.writeGauge("quorate_store_bytes", "Size of the store.", float64(store.DiskBytes))
-	w.writeGauge("quorate_store_compaction_debt_bytes", "Estimated outstanding compaction work.", float64(store.CompactionDebtBytes))
-	w.writeGauge("quorate_store_read_amplification", "Sorted runs that a read may consult.", float64(store.ReadAmplification))
-	w.writeGauge("quorate_store_request_index_bytes", "Memory of the request ID index.", float64(store.RequestIndexBytes))
-	w.writeCounter("quorate_store_written_bytes_total", "Bytes written by flushes and compactions.", float64(store.WrittenBytes))
-	w.writeCounter("quorate_store_write_stalls_total", "Write stalls of the store.", float64(store.WriteStallCount))
+	if store, err := d.store.GetMetrics(); err == nil {
+		w.writeGauge("quorate_store_bytes", "Size of the store.", float64(store.DiskBytes))
+		w.writeGauge("quorate_store_compaction_debt_bytes", "Estimated outstanding compaction work.", float64(store.CompactionDebtBytes))
+		w.writeGauge("quorate_store_read_amplification", "Sorted runs that a read may consult.", float64(store.ReadAmplification))
+		w.writeGauge("quorate_store_request_index_bytes", "Memory of the request ID index.", float64(store.RequestIndexBytes))
+		w.writeCounter("quorate_store_written_bytes_total", "Bytes written by flushes and compactions.", float64(store.WrittenBytes))
+		w.writeCounter("quorate_store_write_stalls_total", "Write stalls of the store.", float64(store.WriteStallCount))
+	}
 
 	clients := d.server.GetStats()
 	w.writeGauge("quorate_client_connections", "Open RESP connections.", float64(clients.ConnectionCount))
