@@ -55,9 +55,12 @@ func (m *message) encode() []byte {
 	for _, field := range [...]uint64{m.id, m.index, m.sequence, uint64(m.offset), uint64(m.size)} {
 		buffer = wire.AppendUint(buffer, field)
 	}
-	buffer = append(buffer, m.data...)
-	binary.LittleEndian.PutUint32(buffer, crc32.Checksum(buffer[crc32.Size:], checksumTable))
-	return buffer
+	return setChecksum(append(buffer, m.data...))
+}
+
+func setChecksum(payload []byte) []byte {
+	binary.LittleEndian.PutUint32(payload, crc32.Checksum(payload[crc32.Size:], checksumTable))
+	return payload
 }
 
 // decodeMessage returns a message that aliases payload.

@@ -40,5 +40,6 @@ func (a *applier) applyCatalog(logged *entry.Catalog) {
 			a.batch.deleteSpan(newTableSpan(prefixTombstone, table))
 		}
 	}
+	a.batch.set(catalogKey, current.encode(), nil)
 	a.catalog = current
 }

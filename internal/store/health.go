@@ -1,7 +1,9 @@
 package store
 
 import (
+	"cmp"
 	"errors"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -38,7 +40,7 @@ func (h *health) waitForResult(result <-chan error) error {
 	for {
 		select {
 		case err := <-result:
-			return err
+			return cmp.Or(err, h.getFailure())
 		case <-ticker.C:
 			if err := h.getFailure(); err != nil {
 				return err
@@ -84,6 +86,13 @@ func (f *retryingFS) retryWhileFull(operation func() error) error {
 func (f *retryingFS) Create(name string, category vfs.DiskWriteCategory) (file vfs.File, err error) {
 	if f.shouldPause.Swap(false) {
 		time.Sleep(retryInterval)
+	}
+	// Pebble creates a manifest and then the marker that names it, with no directory sync in between.
+	// A power loss could keep the marker alone, and the store would not open.
+	if strings.HasPrefix(f.PathBase(name), "marker.manifest.") {
+		if err := syncDirectory(f.FS, f.PathDir(name)); err != nil {
+			return nil, err
+		}
 	}
 	err = f.retryWhileFull(func() (err error) {
 		file, err = f.FS.Create(name, category)

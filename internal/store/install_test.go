@@ -1,0 +1,120 @@
+package store
+
+import (
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/storage"
+)
+
+const oldRowCount, newRowCount = 5, 300
+
+func createTestCheckpoint(t *testing.T, source *fixture) (storage.Manifest, []byte) {
+	require.NoError(t, applyRows(source.Store, newRowCount, testValueBytes))
+	return readCheckpoint(t, source.Store, 1)
+}
+
+func TestBeginInstallRefusesInvalidManifest(t *testing.T) {
+	s := newPebbleFixture(t)
+	for _, name := range []string{"", ".", "..", "../data", "/data", "a/b", `a\b`, "a\x00", "a\n", partialName, strings.Repeat("a", 200)} {
+		_, err := s.BeginInstall(storage.Manifest{Files: []storage.CheckpointFile{{Name: name}}})
+		require.ErrorContains(t, err, "invalid checkpoint file name", name)
+	}
+	_, err := s.BeginInstall(storage.Manifest{Files: []storage.CheckpointFile{{Name: "a"}, {Name: "a"}}})
+	require.ErrorContains(t, err, "repeated")
+	_, err = s.BeginInstall(storage.Manifest{Files: []storage.CheckpointFile{{Name: "a", Size: -1}}})
+	require.ErrorContains(t, err, "invalid size")
+}
+
+func TestInvalidCheckpointLeavesStoreUnchanged(t *testing.T) {
+	runOnBackends(t, func(t *testing.T, newFixture func() *fixture) {
+		manifest, stream := createTestCheckpoint(t, newFixture())
+		target := newFixture()
+		require.NoError(t, applyRows(target.Store, oldRowCount, testValueBytes))
+		err := stageCheckpoint(t, target.Store, manifest, make([]byte, len(stream))).Commit()
+		require.ErrorContains(t, err, "staged checkpoint is invalid")
+		require.NotErrorIs(t, err, storage.ErrCorrupt)
+		installer := stageCheckpoint(t, target.Store, manifest, stream[:len(stream)/2])
+		require.ErrorContains(t, installer.Commit(), "incomplete")
+		require.NoError(t, installer.Close())
+		require.EqualValues(t, oldRowCount, target.GetApplied().Index)
+
+		installer = stageCheckpoint(t, target.Store, manifest, stream)
+		_, err = installer.Write([]byte{0})
+		require.ErrorContains(t, err, "exceeds")
+		require.NoError(t, installer.Commit())
+		require.NoError(t, verifyRows(target.Store, testValueBytes))
+	})
+}
+
+func TestInstallWhileReading(t *testing.T) {
+	runOnBackends(t, func(t *testing.T, newFixture func() *fixture) {
+		manifest, stream := createTestCheckpoint(t, newFixture())
+		target := newFixture()
+		require.NoError(t, applyRows(target.Store, oldRowCount, testValueBytes))
+		snapshot, err := target.OpenSnapshot()
+		require.NoError(t, err)
+		var reader sync.WaitGroup
+		var isDone atomic.Bool
+		reader.Go(func() {
+			for !isDone.Load() && !t.Failed() {
+				rows, _, err := target.ReadRange(storage.RangeQuery{Table: 1, Limit: newRowCount})
+				assert.NoError(t, err)
+				assert.Contains(t, []int{oldRowCount, newRowCount}, len(rows))
+			}
+		})
+		assert.NoError(t, stageCheckpoint(t, target.Store, manifest, stream).Commit())
+		isDone.Store(true)
+		reader.Wait()
+		require.ErrorIs(t, snapshot.Scan(1, nil), ErrClosed)
+		require.NoError(t, snapshot.Close())
+	})
+}
+
+func TestCrashAtEveryStepOfInstall(t *testing.T) {
+	manifest, stream := createTestCheckpoint(t, newPebbleFixture(t))
+	fs, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 0))
+	var images []*vfs.MemFS
+	var mutex sync.Mutex
+	var isRecording atomic.Bool
+	target := openWithInjector(t, fs, func(operation errorfs.Op) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if isRecording.Load() && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			images = append(images, cloneAfterCrash(fs, random), fs.CrashClone(vfs.CrashCloneCfg{}))
+		}
+		return nil
+	})
+	require.NoError(t, applyRows(target, oldRowCount, testValueBytes))
+	require.NoError(t, target.Flush())
+	isRecording.Store(true)
+	require.NoError(t, stageCheckpoint(t, target, manifest, stream).Commit())
+	require.EqualValues(t, newRowCount, openFixture(&fixture{t: t, fs: fs.CrashClone(vfs.CrashCloneCfg{})}).GetApplied().Index)
+	require.NoError(t, target.Close())
+
+	resumedCount := 0
+	for _, image := range images {
+		s := openFixture(&fixture{t: t, fs: image})
+		require.NoError(t, verifyRows(s.Store, testValueBytes))
+		if s.GetApplied().Index == oldRowCount {
+			installer, err := s.BeginInstall(manifest)
+			require.NoError(t, err)
+			if installer.GetOffset() > 0 {
+				resumedCount++
+			}
+			require.NoError(t, stageCheckpoint(t, s.Store, manifest, stream).Commit())
+			require.NoError(t, verifyRows(s.Store, testValueBytes))
+		}
+		require.EqualValues(t, newRowCount, s.GetApplied().Index)
+		require.NoError(t, s.Close())
+	}
+	require.NotZero(t, resumedCount)
+}

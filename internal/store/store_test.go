@@ -1,0 +1,208 @@
+package store
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/entry"
+	"github.com/tervola/quorate/internal/storage"
+)
+
+const (
+	testTimeout  = 30 * time.Second
+	pollInterval = 2 * time.Millisecond
+)
+
+func (f *fixture) countKeys(prefix byte) (keyCount int) {
+	require.NoError(f.t, f.database.scan(newPrefixSpan(prefix), ascending, func(_, _ []byte) error { keyCount++; return nil }))
+	return keyCount
+}
+
+func TestApplyRefusesGap(t *testing.T) {
+	s := newPebbleFixture(t)
+	frame := entry.EncodeFrame(entry.Header{Epoch: 1, FirstIndex: 2}, []*entry.Entry{{}}, entry.CompressionNone)
+	require.ErrorContains(t, s.Apply([]entry.Frame{frame}, nil), "does not continue from 0:0")
+	require.NoError(t, applyRows(s.Store, 1, 1))
+}
+
+func TestRequestRetentionIgnoresClockJumps(t *testing.T) {
+	runOnBackends(t, func(t *testing.T, newFixture func() *fixture) {
+		const idsPerSecond = 40
+		s := newFixture()
+		retentionSeconds := int(api.RequestIDRetention.Seconds())
+		var unixMillis int64
+		for second := range 3 * retentionSeconds {
+			entries := make([]*entry.Entry, idsPerSecond)
+			for i := range entries {
+				entries[i] = &entry.Entry{Kind: entry.KindWrite, ID: newRequestID(second*idsPerSecond + i)}
+			}
+			unixMillis += 1000
+			require.NoError(t, applyEntries(s.Store, unixMillis, entries...))
+			if second%100 == 50 {
+				unixMillis += int64(1-second/100%2*2) * time.Hour.Milliseconds()
+				require.NoError(t, applyEntries(s.Store, unixMillis, &entry.Entry{}))
+				require.NoError(t, s.Close())
+				s.openStore()
+			}
+			for age, isRetained := range map[int]bool{0: true, retentionSeconds * 11 / 10: true, retentionSeconds + 60: false} {
+				if number := (second-age)*idsPerSecond + second%idsPerSecond; second >= age {
+					record, err := s.GetRequest(newRequestID(number))
+					require.NoError(t, err)
+					require.Equal(t, isRetained, record.Found, "age %d s at second %d", age, second)
+				}
+			}
+		}
+		require.LessOrEqual(t, s.countKeys(prefixRequests), retentionSeconds+60)
+	})
+}
+
+func TestRequestIndexStaysBoundedAcrossIndexWraparound(t *testing.T) {
+	const liveCount, firstIndex = 20_000, 1<<32 - 190_000
+	index, err := loadRequestIndex(newPebbleFixture(t).database)
+	require.NoError(t, err)
+	for number := range 10 * liveCount {
+		index.insert(newRequestID(number), firstIndex+uint64(number))
+		index.recordBlock(firstIndex+uint64(number), int64(number))
+		index.expireBefore(int64(number - liveCount))
+	}
+	for number := 9 * liveCount; number < 10*liveCount; number++ {
+		require.Contains(t, index.findCandidates(newRequestID(number)), firstIndex+uint64(number))
+	}
+	require.Less(t, index.getSize(), uint64(4*8*liveCount))
+}
+
+func TestStaleExpiryKeysAreDeleted(t *testing.T) {
+	runOnBackends(t, func(t *testing.T, newFixture func() *fixture) {
+		const liveCount = 3 * minSweepKeys
+		s := newFixture()
+		for i := range 2 * liveCount {
+			// Expired rows of table 1, which nobody deletes, precede one overwritten row of table 2.
+			write := newPut(api.TableID(1+i/liveCount), fmt.Sprint(min(i, liveCount)), "value")
+			write.ExpiresAt = int64(1 + i)
+			require.NoError(t, applyEntries(s.Store, 0, newWriteEntry(write)))
+		}
+		for second := range int64(20) {
+			require.NoError(t, applyEntries(s.Store, 1000*second, &entry.Entry{}))
+		}
+		require.Equal(t, liveCount+1, s.countKeys(prefixExpiry))
+		expired, err := s.ListExpired(1, 1000, 7)
+		require.NoError(t, err)
+		require.Len(t, expired, 7)
+	})
+}
+
+func TestRangePageIsBoundedInBytes(t *testing.T) {
+	s := newPebbleFixture(t)
+	require.NoError(t, applyRows(s.Store, 5, api.MaxValueBytes))
+	rows, next, err := s.ReadRange(storage.RangeQuery{Table: 1, Limit: api.MaxRangeRows})
+	require.NoError(t, err)
+	require.Len(t, rows, 3)
+	require.Equal(t, formatRowKey(4), string(next))
+	require.NoError(t, verifyRows(s.Store, api.MaxValueBytes))
+}
+
+// computeDigest applies a digest entry followed, in the same frame, by writes, and then another frame.
+func (f *fixture) computeDigest(writes ...entry.Write) (digest Digest) {
+	position := api.Position{Epoch: 1, Index: f.GetApplied().Index + 1}
+	digest, err := f.GetDigest(position)
+	require.NoError(f.t, err)
+	require.False(f.t, digest.Ready)
+	require.NoError(f.t, applyEntries(f.Store, 0, &entry.Entry{Kind: entry.KindDigest}, newWriteEntry(writes...)))
+	require.NoError(f.t, applyEntries(f.Store, 0, newWriteEntry(newPut(1, "later", fmt.Sprint(rand.Int())))))
+	require.Eventually(f.t, func() bool {
+		digest, err = f.GetDigest(position)
+		return digest.Ready || err != nil
+	}, testTimeout, pollInterval)
+	require.NoError(f.t, err)
+	return digest
+}
+
+func TestDigestCoversRowsAtEndOfFrame(t *testing.T) {
+	hashes := map[string]int{}
+	runOnBackends(t, func(t *testing.T, newFixture func() *fixture) {
+		expiring := newPut(1, "ab", "c")
+		expiring.ExpiresAt = 5
+		for _, write := range []entry.Write{newPut(1, "ab", "c"), newPut(1, "a", "bc"), newPut(2, "ab", "c"), newPut(1, "ab", "d"), expiring} {
+			digest := newFixture().computeDigest(write)
+			require.EqualValues(t, 1, digest.RowCount)
+			hashes[digest.Hash]++
+		}
+		s := newFixture()
+		for range maxDigestCount + 1 {
+			s.computeDigest()
+		}
+		_, err := s.GetDigest(api.Position{Epoch: 1, Index: 1})
+		require.ErrorIs(t, err, ErrNoDigest)
+	})
+	require.Len(t, hashes, 5)
+	for hash, backendCount := range hashes {
+		require.Equal(t, 2, backendCount, hash)
+	}
+}
+
+func TestConcurrentReadsAreAtomicAndFresh(t *testing.T) {
+	runOnBackends(t, func(t *testing.T, newFixture func() *fixture) {
+		s := newFixture()
+		var readers sync.WaitGroup
+		var isDone atomic.Bool
+		for _, keys := range [][]string{{"a", "b"}, {"b", "a"}} {
+			readers.Go(func() {
+				for !isDone.Load() && !t.Failed() {
+					minIndex := s.GetApplied().Index
+					rows, _, err := s.ReadRange(storage.RangeQuery{Table: 1, Limit: 10})
+					if assert.NoError(t, err) && len(rows) > 0 && assert.Len(t, rows, 2) {
+						assert.Equal(t, rows[0].Version, rows[1].Version)
+						assert.GreaterOrEqual(t, rows[0].Version.Index, minIndex)
+						minIndex = rows[0].Version.Index
+					}
+					for _, key := range keys {
+						value, err := s.Get(1, []byte(key), storage.ReadOptions{})
+						assert.NoError(t, err)
+						assert.GreaterOrEqual(t, value.Version.Index, minIndex)
+						minIndex = value.Version.Index
+					}
+				}
+			})
+		}
+		for i := range 500 {
+			assert.NoError(t, applyEntries(s.Store, 0, newWriteEntry(newPut(1, "a", fmt.Sprint(i)), newPut(1, "b", fmt.Sprint(i)))))
+		}
+		isDone.Store(true)
+		readers.Wait()
+	})
+}
+
+func FuzzDecodeRecords(f *testing.F) {
+	f.Add(appendRowHeader(nil, api.Position{Epoch: 3, Index: 1042}, 7))
+	f.Add((&progress{frameMillis: 5}).encode())
+	f.Add((&catalog{NextTable: 3, Live: []api.TableID{1, 2}, Fenced: []api.TableID{2}}).encode())
+	f.Add(new(requestCodec).appendRecord([]byte{0, 1}, newRequestID(1), storage.RequestRecord{Index: 9, Results: []int64{-1}}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if value, err := decodeRow(data); err == nil {
+			decoded, err := decodeRow(append(appendRowHeader(nil, value.Version, value.ExpiresAt), value.Data...))
+			require.NoError(t, err)
+			require.Equal(t, value, decoded)
+		}
+		if first, second := new(progress), new(progress); first.decode(data) == nil {
+			require.NoError(t, second.decode(first.encode()))
+			require.Equal(t, first, second)
+		}
+		if first, second := new(catalog), new(catalog); first.decode(data) == nil {
+			require.NoError(t, second.decode(first.encode()))
+			require.Equal(t, first, second)
+		}
+		recordCount := 0
+		if _, err := decodeRequestBlock(data, func(api.RequestID, storage.RequestRecord) { recordCount++ }); err != nil {
+			require.ErrorIs(t, err, storage.ErrCorrupt)
+		}
+		require.LessOrEqual(t, recordCount, len(data))
+	})
+}
