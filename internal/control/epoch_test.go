@@ -172,6 +172,14 @@ func TestUnfitHolderLeadsOnlyIfCoverageNeedsIt(t *testing.T) {
 	}
 }
 
+func TestIsolatedHolderIsOmittedEvenIfThatFencesTables(t *testing.T) {
+	s := newServingState(t, newGroupGrant())
+	holder := sealReport{Node: 1, Incarnation: 1, Position: api.Position{Epoch: 1, Index: 20}, Isolated: true}
+	runFailover(t, s, append(newReports(s, ^(setA1|setA2), 10), holder))
+	require.EqualValues(t, 2, s.Leader)
+	require.Len(t, s.Fences, 1)
+}
+
 func TestRecoveredClusterWaitsForItsLog(t *testing.T) {
 	previous := newServingState(t, newAsyncGrant())
 	s, err := NewRecoveredState("recovered", previous.Members[:3], previous, api.Position{Epoch: 1, Index: 50})

@@ -73,6 +73,22 @@ func TestResignationElectsSuccessor(t *testing.T) {
 	require.Equal(t, "c2", c.getLeaderName())
 }
 
+// A delayed BeginEpoch commits just after a majority has renewed the lease of a leader that never learns of it.
+func TestFailoverWaitsForPromises(t *testing.T) {
+	for _, restarted := range []string{"", "b1 w1"} {
+		c := startCluster(t, twoNodes, 1)
+		c.partitionNodes("a1", "b1 w1")
+		c.startNodes(restarted)
+		witness := c.getNode("w1").process
+		c.waitUntil("a controller", witness.isController)
+		witness.scheduleCall(0, func() { witness.submitProposal(&proposal{BeginEpoch: &beginEpoch{Epoch: 2, Successor: api.NoNode}}) })
+		oldLeaseEnd := c.leaseView.LeaseUntil
+		require.Greater(t, oldLeaseEnd, c.now+50*millisecond)
+		c.waitForLease(2)
+		require.Greater(t, c.now, oldLeaseEnd)
+	}
+}
+
 func TestLeaderKeepsLease(t *testing.T) {
 	for name, injectFault := range map[string]func(*testCluster){
 		"case 21: witness crashes": func(c *testCluster) {

@@ -1,0 +1,47 @@
+# Two planes: Raft for control, primary-backup for data
+
+## Problem
+
+A commit scope may acknowledge a write on 2 of 9 nodes, or on the leader alone. Raft elects any node whose log is as
+recent as a majority's, so six voters can elect a leader that lacks that write, and the old leader truncates it when it
+returns. That breaks P1 and P5. Something must still agree on who leads.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Raft on the data log | Rejected by the execution above. |
+| Election quorums that intersect every commit quorum | `ANY 2` of 9 needs 8 voters and `ASYNC` needs all 9: one dead leader stops the cluster. |
+| An external coordinator | The same protocol, plus a second system to deploy and secure. |
+| **A small embedded Raft group that records which rules are in use (grants)** | Chosen. A failover must intersect only the rules that the leader announced, and fences only their tables if it cannot. |
+
+The first three were rejected by argument and not built.
+
+## How etcd raft is driven
+
+- **Seeded elections.** The library draws its jitter from `crypto/rand`. Only the controller is ticked; followers call
+  `ForgetLeader` and `Campaign` from a seeded timer, on which the witness has no jitter and so goes first.
+- **The configuration is derived from `State.Members`.** An entry that may change voters travels as a Raft configuration
+  change, so the library admits one at a time, but the change that is applied is the difference between the states before
+  and after. A stale or repeated command is then a no-op instead of a panic in `ApplyConfChange`.
+- **The log in memory runs ahead of the disk.** Only votes, vote requests and acknowledgements wait for fsync. Heartbeats,
+  promises and the apply of entries that a majority has committed do not. With apply waiting for the local disk (the
+  library's default), a leader with a stalled disk never learned of its successor, and its gateway kept routing to itself
+  (`TestLeaderWithStalledControlDiskIsReplaced`).
+- **The engine sees only durable State.** Raft allows the commit index to regress at a restart. An engine that had stored
+  epoch 5 and restarted into a State at epoch 4 would treat confirmed entries as outside the history. Publishing the applied
+  State instead made the State regress in 3 of 24 random-fault seeds. The price is one more fsync per command. Gateways
+  route by `View.LatestState`, which does not wait.
+- **No log on disk.** State is a few kilobytes and changes rarely, so each write stores the applied State and the few entries
+  after it. There is no replay and no compaction on disk. The cost is one JSON encoding per change, which grows with the
+  catalog; the catalog limits bound it.
+- **Relays.** With only the link between the write leader and the controller cut, both keep their majorities and neither is
+  replaced, yet the leader can no longer open a grant. A member therefore sends a copy through a third member while the direct
+  link is in doubt. Without relays, `TestLeaderKeepsLease` fails in that case. Votes are never relayed.
+- **Commands take effect once.** Each member submits one operator command at a time, and the replicated state keeps its last
+  result, so a repeat is recognized even across a snapshot.
+
+## Cost
+
+Ten idle members exchange 540 messages per second in all. The ten state machines together use 1.0 ms of CPU per second,
+without sockets (`BenchmarkIdleSecond`, AMD EPYC, shared machine).
