@@ -7,8 +7,12 @@ import (
 	"github.com/tervola/quorate/internal/host"
 )
 
-// drainTimeout bounds how long a handover waits for requests in progress and for the successor.
-const drainTimeout = 150 * time.Millisecond
+const (
+	// drainTimeout bounds how long a handover waits for requests in progress and for the successor.
+	drainTimeout = 150 * time.Millisecond
+	// fullDiskTimeout is how long a leader refuses writes for lack of space before it hands over.
+	fullDiskTimeout = 2 * time.Second
+)
 
 // handover is a planned resignation. The leader stops sequencing, so that its successor's log becomes as
 // long as its own.
@@ -38,7 +42,7 @@ func (l *leader) beginSwitchover(name string) *api.Error {
 }
 
 func (l *leader) resignIfDue(now host.Time) {
-	if l.engine.isShuttingDown {
+	if l.engine.isShuttingDown || l.isOnlyLocalDiskFull(now) {
 		l.beginHandover(now, api.NoNode)
 	}
 	if now-l.leaseHeldAt > leaseLossTimeout {
@@ -46,6 +50,15 @@ func (l *leader) resignIfDue(now host.Time) {
 	} else if l.handover != nil && (now >= l.handover.deadline || l.isDrained()) {
 		l.engine.resign("handover", l.handover.successor)
 	}
+}
+
+// isOnlyLocalDiskFull reports whether the disk has filled up while a majority of the others still confirm.
+func (l *leader) isOnlyLocalDiskFull(now host.Time) bool {
+	if !l.engine.lacksDiskSpace() {
+		l.diskSpaceAt = now
+	}
+	return l.diskSpaceAt != 0 && now-l.diskSpaceAt > fullDiskTimeout &&
+		2*l.progress.GetHealthy(now).Without(l.engine.view.Self).Count() > l.tracker.Nodes.Count()
 }
 
 func (l *leader) isDrained() bool {

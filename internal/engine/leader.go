@@ -23,7 +23,7 @@ const (
 )
 
 var (
-	errDiskFull     = api.Errorf(api.CodeRefused, "disk full: the leader has no free space for new writes")
+	errDiskFull     = api.Errorf(api.CodeRefused, "the leader's disk is full")
 	errUnreplicated = api.Errorf(api.CodeRefused, "overload: the log that a majority has not confirmed exceeds max_unreplicated_bytes")
 )
 
@@ -43,7 +43,9 @@ type leader struct {
 
 	startIndex uint64
 	// isServing is set once the epoch has started and every inherited entry is applied.
-	isServing   bool
+	isServing bool
+	// diskSpaceAt is when the disk last had space; 0 if it was full at the election, when no node was fitter.
+	diskSpaceAt host.Time
 	leaseHeldAt host.Time
 	markAt      host.Time
 	handover    *handover

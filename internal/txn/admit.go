@@ -68,13 +68,17 @@ func (s *Sequencer) checkAdmission(writeScope *commit.Scope) *api.Error {
 		}
 	}
 	switch {
+	case s.WriteRefusal != nil:
+		return s.WriteRefusal
+	case s.WriteRefusal != nil:
+		return s.WriteRefusal
 	case writeScope.Monitor.Unreachable:
 		return api.Errorf(api.CodeRefused, "the floor %s is unreachable: not confirming in time: %s",
 			writeScope.GetFloor(), s.state.FormatNodes(writeScope.Monitor.Blocking))
 	case s.overlay.bytes > s.maxOverlayBytes:
 		return errOverlayFull
 	default:
-		return s.WriteRefusal
+		return nil
 	}
 }
 
