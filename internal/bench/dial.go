@@ -1,0 +1,140 @@
+package bench
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"syscall"
+	"time"
+
+	"github.com/tervola/quorate/internal/resp"
+)
+
+// Credentials selects TLS and authentication. They are never written to a Result.
+type Credentials struct {
+	// TLS verifies gateways against the system's roots. A CAFile implies TLS and replaces those roots.
+	TLS            bool
+	CAFile         string
+	User, Password string
+}
+
+func (c Credentials) usesTLS() bool { return c.TLS || c.CAFile != "" }
+
+// errRejected wraps an error that a retry cannot resolve.
+var errRejected = errors.New("request rejected")
+
+// dialer opens authenticated streams to gateways.
+type dialer struct {
+	gateways  []Gateway
+	tlsConfig *tls.Config // nil selects plain TCP.
+	// handshake is AUTH or PING. Its reply shows that the gateway, not only its kernel, is running.
+	handshake []byte
+}
+
+func newDialer(gateways []Gateway, credentials Credentials) (*dialer, error) {
+	d := &dialer{gateways: gateways, handshake: resp.AppendCommand(nil, "PING")}
+	if credentials.User != "" {
+		d.handshake = resp.AppendCommand(nil, "AUTH", credentials.User, credentials.Password)
+	}
+	if credentials.usesTLS() {
+		d.tlsConfig = &tls.Config{MinVersion: tls.VersionTLS12}
+	}
+	if credentials.CAFile != "" {
+		certificates, err := os.ReadFile(credentials.CAFile)
+		if err != nil {
+			return nil, fmt.Errorf("read CA file: %w", err)
+		}
+		d.tlsConfig.RootCAs = x509.NewCertPool()
+		if !d.tlsConfig.RootCAs.AppendCertsFromPEM(certificates) {
+			return nil, fmt.Errorf("CA file %s contains no PEM certificate", credentials.CAFile)
+		}
+	}
+	return d, nil
+}
+
+// stream is an open connection to a gateway. Its Write never blocks.
+type stream struct {
+	net.Conn
+	replies *resp.Reader
+}
+
+func (d *dialer) openStream(ctx context.Context, gatewayIndex, readBufferSize int, timeout time.Duration) (*stream, error) {
+	address, deadline := d.gateways[gatewayIndex].Address, time.Now().Add(timeout)
+	socket, err := (&net.Dialer{Deadline: deadline, KeepAlive: -1}).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	opened, err := d.performHandshake(socket, address, readBufferSize, deadline)
+	if err != nil {
+		_ = socket.Close()
+		return nil, fmt.Errorf("connect to %s: %w", address, err)
+	}
+	return opened, nil
+}
+
+func (d *dialer) performHandshake(socket net.Conn, address string, readBufferSize int, deadline time.Time) (*stream, error) {
+	socket, err := newQueuedSocket(socket)
+	if err != nil {
+		return nil, err
+	}
+	if d.tlsConfig != nil {
+		config := d.tlsConfig.Clone()
+		config.ServerName, _, _ = net.SplitHostPort(address)
+		socket = tls.Client(socket, config)
+	}
+	opened := &stream{socket, resp.NewReader(socket, readBufferSize)}
+	replies, err := opened.exchangeCommands(d.handshake, 1, deadline)
+	if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted {
+		return nil, fmt.Errorf("%w: %w", errRejected, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if replies[0].Type == resp.TypeError {
+		return nil, fmt.Errorf("%w: %q", errRejected, replies[0].Bytes)
+	}
+	return opened, nil
+}
+
+// exchangeCommands sends commandCount encoded commands and returns their replies.
+func (s *stream) exchangeCommands(commands []byte, commandCount int, deadline time.Time) ([]resp.Value, error) {
+	if err := s.SetReadDeadline(deadline); err != nil {
+		return nil, err
+	}
+	if _, err := s.Write(commands); err != nil {
+		return nil, err
+	}
+	replies := make([]resp.Value, commandCount)
+	for i := range replies {
+		reply, err := s.replies.ReadValue()
+		if err != nil {
+			return nil, err
+		}
+		replies[i] = reply.Clone()
+	}
+	return replies, s.SetReadDeadline(time.Time{})
+}
+
+// chooseOtherGateway returns a random gateway index, other than failedIndex if there are several.
+func (d *dialer) chooseOtherGateway(failedIndex int) int {
+	count := len(d.gateways)
+	return (failedIndex + 1 + rand.IntN(max(count-1, 1))) % count
+}
+
+// suggestDialRemedy returns a suffix for the message of a dial error, or "".
+func suggestDialRemedy(err error) string {
+	switch {
+	case errors.Is(err, syscall.EMFILE):
+		return " (raise --processes or the limit on open files)"
+	case errors.Is(err, syscall.EADDRNOTAVAIL):
+		return " (the ephemeral ports for this gateway are exhausted; use more gateways or more shards)"
+	case errors.Is(err, syscall.ECONNREFUSED):
+		return " (start the node, or name it in --exclude-gateway)"
+	}
+	return ""
+}

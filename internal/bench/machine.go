@@ -1,0 +1,93 @@
+package bench
+
+import (
+	"runtime"
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+// Shard describes one generator machine during the measured part of a run.
+type Shard struct {
+	Index        int    `json:"index"`
+	ProcessCount int    `json:"process_count"`
+	Platform     string `json:"platform"`
+	CPUCount     int    `json:"cpu_count"`
+	// RoundTrip is the median time of a PING to one gateway before the load.
+	RoundTrip Millis `json:"round_trip_ms"`
+	// Usage is nil on a system without /proc.
+	Usage *Usage `json:"usage,omitempty"`
+}
+
+// Usage is the mean CPU use of a machine.
+type Usage struct {
+	StealPercent   float64 `json:"steal_percent"`
+	BusyCores      float64 `json:"busy_cores"`
+	GeneratorCores float64 `json:"generator_cores"`
+	// Nodes holds the local nodes whose process lasted for the whole run.
+	Nodes map[string]NodeUsage `json:"nodes,omitempty"`
+}
+
+// NodeUsage is the mean CPU use and the final resident memory of a node's process.
+type NodeUsage struct {
+	Cores         float64 `json:"cores"`
+	ResidentBytes int     `json:"resident_bytes"`
+}
+
+func describeShard(index, processCount int) Shard {
+	return Shard{Index: index, ProcessCount: processCount, Platform: runtime.GOOS + "/" + runtime.GOARCH, CPUCount: runtime.NumCPU()}
+}
+
+// usageSnapshot holds cumulative CPU times.
+type usageSnapshot struct {
+	time      time.Time
+	machine   procfs.CPUStat
+	processes map[int]procfs.ProcStat // By process ID; omits processes that have exited.
+}
+
+// takeUsageSnapshot returns nil on a system without /proc.
+func takeUsageSnapshot(processIDs []int) *usageSnapshot {
+	fileSystem, err := procfs.NewDefaultFS()
+	if err != nil {
+		return nil
+	}
+	machine, err := fileSystem.Stat()
+	if err != nil {
+		return nil
+	}
+	snapshot := &usageSnapshot{time.Now(), machine.CPUTotal, map[int]procfs.ProcStat{}}
+	for _, processID := range processIDs {
+		if process, err := fileSystem.Proc(processID); err == nil {
+			if stat, err := process.Stat(); err == nil {
+				snapshot.processes[processID] = stat
+			}
+		}
+	}
+	return snapshot
+}
+
+func computeUsage(before, after *usageSnapshot, generatorIDs []int, nodeIDs map[string]int) *Usage {
+	if before == nil || after == nil {
+		return nil
+	}
+	seconds := after.time.Sub(before.time).Seconds()
+	sumBusy := func(s procfs.CPUStat) float64 { return s.User + s.Nice + s.System + s.IRQ + s.SoftIRQ }
+	sumAll := func(s procfs.CPUStat) float64 { return sumBusy(s) + s.Idle + s.Iowait + s.Steal }
+	computeCores := func(processID int) float64 {
+		return computeRatio(after.processes[processID].CPUTime()-before.processes[processID].CPUTime(), seconds)
+	}
+	usage := &Usage{
+		StealPercent: 100 * computeRatio(after.machine.Steal-before.machine.Steal, sumAll(after.machine)-sumAll(before.machine)),
+		BusyCores:    computeRatio(sumBusy(after.machine)-sumBusy(before.machine), seconds),
+		Nodes:        map[string]NodeUsage{},
+	}
+	for _, processID := range generatorIDs {
+		usage.GeneratorCores += computeCores(processID)
+	}
+	for name, processID := range nodeIDs {
+		if stat, running := after.processes[processID]; running {
+			usage.Nodes[name] = NodeUsage{computeCores(processID), stat.ResidentMemory()}
+		}
+	}
+	return usage
+}

@@ -1,0 +1,133 @@
+// Package bench generates load against a cluster, measures it and checks the answers.
+//
+// Run is the coordinator of one machine. It starts generator processes (ServeGenerator), because one
+// process cannot hold enough sockets, and merges their Measurements into a Result. The Results of
+// several machines merge in the same way (MergeResults).
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"time"
+)
+
+// Workload names.
+const (
+	WorkloadBooking = "booking"
+	WorkloadPut     = "put"
+)
+
+const (
+	// maxProcessConnections leaves room for reconnections under a limit of 20,000 open files.
+	maxProcessConnections = 15000
+	// maxProcessRate, in writes per second, keeps a generator's dispatcher under half of a core.
+	maxProcessRate = 25000
+	// closedLoopProcessCount is the minimum default number of generators in a closed loop.
+	closedLoopProcessCount = 4
+	maxProcessCount        = 256
+	maxPipelineDepth       = 1024
+	maxSailingCount        = 1_000_000
+	maxDuration            = 24 * time.Hour
+)
+
+// Gateway is a data node's client endpoint.
+type Gateway struct {
+	Name    string `json:"name"`
+	Address string `json:"address"`
+}
+
+// Settings describes a run. Counts and rates are totals over all shards, so the shards of one run
+// have equal Settings.
+type Settings struct {
+	Gateways []Gateway `json:"gateways"`
+	// ExcludedGateways names the nodes that get no load connections.
+	ExcludedGateways []string `json:"excluded_gateways,omitempty"`
+
+	Workload    string `json:"workload"`
+	Scope       string `json:"scope"`
+	TablePrefix string `json:"table_prefix,omitempty"`
+	// KeyCount is the number of preloaded bookings, or the number of keys of the put workload.
+	KeyCount     int `json:"key_count"`
+	SailingCount int `json:"sailing_count"`
+	// HotKeyShare is the fraction of writes that is redirected to one key: a PUT of one key, or a
+	// booking on one sailing.
+	HotKeyShare float64 `json:"hot_key_share"`
+
+	ConnectionCount int `json:"connection_count"`
+	// Rate is the number of writes per second outside Bursts.
+	Rate   float64 `json:"rate"`
+	Bursts []Burst `json:"bursts,omitempty"`
+	// PipelineDepth, if positive, selects a closed loop with this many operations outstanding on each
+	// connection. Rate is then ignored.
+	PipelineDepth int `json:"pipeline_depth"`
+	// Warmup is unmeasured load that precedes time zero.
+	Warmup   time.Duration `json:"warmup_ns"`
+	Duration time.Duration `json:"duration_ns"`
+	Faults   []Fault       `json:"faults,omitempty"`
+	// RecoveryTime is how long after its end a fault is still considered to affect the cluster.
+	RecoveryTime time.Duration `json:"recovery_time_ns"`
+	// FailoverTimeout is how long a connection waits for a reply before it moves to another gateway.
+	FailoverTimeout time.Duration `json:"failover_timeout_ns"`
+	// RequestTimeout is the age at which a request counts as unanswered.
+	RequestTimeout time.Duration `json:"request_timeout_ns"`
+}
+
+// Validate returns an error that names each invalid setting.
+func (s *Settings) Validate() error {
+	var problems []error
+	require := func(valid bool, format string, arguments ...any) {
+		if !valid {
+			problems = append(problems, fmt.Errorf(format, arguments...))
+		}
+	}
+	require(len(s.Gateways) > 0, "no gateway address is given")
+	require(s.Workload == WorkloadBooking || s.Workload == WorkloadPut, "workload is %q; expected booking or put", s.Workload)
+	require(s.Scope != "", "scope is empty; expected a scope name or scope text")
+	require(s.KeyCount > 0, "key count is %d; expected at least 1", s.KeyCount)
+	require(s.SailingCount > 0 && s.SailingCount <= maxSailingCount, "sailing count is %d; expected 1 to %d", s.SailingCount, maxSailingCount)
+	require(s.HotKeyShare >= 0 && s.HotKeyShare <= 1, "hot key share is %v; expected 0 to 1", s.HotKeyShare)
+	require(s.ConnectionCount > 0, "connection count is %d; expected at least 1", s.ConnectionCount)
+	require(s.PipelineDepth >= 0 && s.PipelineDepth <= maxPipelineDepth, "pipeline depth is %d; expected 0 to %d", s.PipelineDepth, maxPipelineDepth)
+	require(s.PipelineDepth > 0 || isValidRate(s.Rate), "rate is %v; expected 1 to %d writes per second", s.Rate, maxRate)
+	require(s.PipelineDepth == 0 || len(s.Bursts) == 0, "a burst needs an open loop, but pipeline depth is %d", s.PipelineDepth)
+	require(s.Duration >= windowLength && s.Duration <= maxDuration && s.Duration%intervalLength == 0,
+		"duration is %v; expected a multiple of %v from %v to %v", s.Duration, intervalLength, windowLength, maxDuration)
+	require(s.Warmup >= 0 && s.RecoveryTime >= 0, "warmup is %v and recovery time is %v; neither may be negative", s.Warmup, s.RecoveryTime)
+	require(s.FailoverTimeout >= 10*time.Millisecond, "failover timeout is %v; expected at least 10ms", s.FailoverTimeout)
+	require(s.RequestTimeout > 0 && s.RequestTimeout <= time.Hour, "request timeout is %v; expected above 0s and at most 1h", s.RequestTimeout)
+	for _, burst := range s.Bursts {
+		require(burst.Start < s.Duration, "a burst starts at %v, but duration is %v", burst.Start, s.Duration)
+	}
+	for _, fault := range s.Faults {
+		require(fault.Start < s.Duration, "fault %q starts at %v, but duration is %v", fault, fault.Start, s.Duration)
+	}
+	return errors.Join(problems...)
+}
+
+// getRate returns the offered writes per second at a time since time zero.
+func (s *Settings) getRate(elapsed time.Duration) float64 {
+	for _, burst := range s.Bursts {
+		if burst.overlaps(elapsed, elapsed) {
+			return burst.Rate
+		}
+	}
+	return s.Rate
+}
+
+func (s *Settings) getPeakRate() float64 {
+	peak := s.Rate
+	for _, burst := range s.Bursts {
+		peak = max(peak, burst.Rate)
+	}
+	return peak
+}
+
+// chooseProcessCount returns the default number of generators on each of shardCount machines.
+func (s *Settings) chooseProcessCount(shardCount int) int {
+	connectionCount := max(s.ConnectionCount/shardCount, 1)
+	countForLoad := closedLoopProcessCount
+	if s.PipelineDepth == 0 {
+		countForLoad = (int(s.getPeakRate())/shardCount-1)/maxProcessRate + 1
+	}
+	return min(max(countForLoad, (connectionCount-1)/maxProcessConnections+1), connectionCount)
+}
