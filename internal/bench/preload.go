@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
@@ -22,8 +23,13 @@ const (
 	setupScope = "majority"
 )
 
-// Preload writes the data set of options.Settings unless the cluster already has it.
+// Preload writes the data set of options.Settings unless the cluster already has it. It ignores the
+// settings that describe load.
 func Preload(ctx context.Context, options Options) error {
+	if err := errors.Join(options.listDataSetProblems()...); err != nil {
+		return err
+	}
+	options.Scope = setupScope
 	c, err := newCoordinator(ctx, options)
 	if err != nil {
 		return err

@@ -69,6 +69,9 @@ type coordinator struct {
 // Run preloads the cluster, generates load and checks the answers. A failed check is not an error; see
 // Result.HasPassed.
 func Run(ctx context.Context, options Options) (*Result, error) {
+	if err := options.normalizeOptions(); err != nil {
+		return nil, err
+	}
 	c, err := newCoordinator(ctx, options)
 	if err != nil {
 		return nil, err
@@ -97,9 +100,6 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 }
 
 func newCoordinator(ctx context.Context, options Options) (*coordinator, error) {
-	if err := options.normalizeOptions(); err != nil {
-		return nil, err
-	}
 	dialer, err := newDialer(options.Gateways, options.Credentials)
 	if err != nil {
 		return nil, err

@@ -74,34 +74,43 @@ type Settings struct {
 
 // Validate returns an error that names each invalid setting.
 func (s *Settings) Validate() error {
-	var problems []error
-	require := func(valid bool, format string, arguments ...any) {
-		if !valid {
-			problems = append(problems, fmt.Errorf(format, arguments...))
-		}
-	}
-	require(len(s.Gateways) > 0, "no gateway address is given")
-	require(s.Workload == WorkloadBooking || s.Workload == WorkloadPut, "workload is %q; expected booking or put", s.Workload)
-	require(s.Scope != "", "scope is empty; expected a scope name or scope text")
-	require(s.KeyCount > 0, "key count is %d; expected at least 1", s.KeyCount)
-	require(s.SailingCount > 0 && s.SailingCount <= maxSailingCount, "sailing count is %d; expected 1 to %d", s.SailingCount, maxSailingCount)
-	require(s.HotKeyShare >= 0 && s.HotKeyShare <= 1, "hot key share is %v; expected 0 to 1", s.HotKeyShare)
-	require(s.ConnectionCount > 0, "connection count is %d; expected at least 1", s.ConnectionCount)
-	require(s.PipelineDepth >= 0 && s.PipelineDepth <= maxPipelineDepth, "pipeline depth is %d; expected 0 to %d", s.PipelineDepth, maxPipelineDepth)
-	require(s.PipelineDepth > 0 || isValidRate(s.Rate), "rate is %v; expected 1 to %d writes per second", s.Rate, maxRate)
-	require(s.PipelineDepth == 0 || len(s.Bursts) == 0, "a burst needs an open loop, but pipeline depth is %d", s.PipelineDepth)
-	require(s.Duration >= windowLength && s.Duration <= maxDuration && s.Duration%intervalLength == 0,
+	problems := s.listDataSetProblems()
+	requireValid := problems.requireValid
+	requireValid(s.Scope != "", "scope is empty; expected a scope name or scope text")
+	requireValid(s.HotKeyShare >= 0 && s.HotKeyShare <= 1, "hot key share is %v; expected 0 to 1", s.HotKeyShare)
+	requireValid(s.ConnectionCount > 0, "connection count is %d; expected at least 1", s.ConnectionCount)
+	requireValid(s.PipelineDepth >= 0 && s.PipelineDepth <= maxPipelineDepth, "pipeline depth is %d; expected 0 to %d", s.PipelineDepth, maxPipelineDepth)
+	requireValid(s.PipelineDepth > 0 || isValidRate(s.Rate), "rate is %v; expected 1 to %d writes per second", s.Rate, maxRate)
+	requireValid(s.PipelineDepth == 0 || len(s.Bursts) == 0, "a burst needs an open loop, but pipeline depth is %d", s.PipelineDepth)
+	requireValid(s.Duration >= windowLength && s.Duration <= maxDuration && s.Duration%intervalLength == 0,
 		"duration is %v; expected a multiple of %v from %v to %v", s.Duration, intervalLength, windowLength, maxDuration)
-	require(s.Warmup >= 0 && s.RecoveryTime >= 0, "warmup is %v and recovery time is %v; neither may be negative", s.Warmup, s.RecoveryTime)
-	require(s.FailoverTimeout >= 10*time.Millisecond, "failover timeout is %v; expected at least 10ms", s.FailoverTimeout)
-	require(s.RequestTimeout > 0 && s.RequestTimeout <= time.Hour, "request timeout is %v; expected above 0s and at most 1h", s.RequestTimeout)
+	requireValid(s.Warmup >= 0 && s.RecoveryTime >= 0, "warmup is %v and recovery time is %v; neither may be negative", s.Warmup, s.RecoveryTime)
+	requireValid(s.FailoverTimeout >= 10*time.Millisecond, "failover timeout is %v; expected at least 10ms", s.FailoverTimeout)
+	requireValid(s.RequestTimeout > 0 && s.RequestTimeout <= time.Hour, "request timeout is %v; expected above 0s and at most 1h", s.RequestTimeout)
 	for _, burst := range s.Bursts {
-		require(burst.Start < s.Duration, "a burst starts at %v, but duration is %v", burst.Start, s.Duration)
+		requireValid(burst.Start < s.Duration, "a burst starts at %v, but duration is %v", burst.Start, s.Duration)
 	}
 	for _, fault := range s.Faults {
-		require(fault.Start < s.Duration, "fault %q starts at %v, but duration is %v", fault, fault.Start, s.Duration)
+		requireValid(fault.Start < s.Duration, "fault %q starts at %v, but duration is %v", fault, fault.Start, s.Duration)
 	}
 	return errors.Join(problems...)
+}
+
+// listDataSetProblems validates the settings that Preload uses.
+func (s *Settings) listDataSetProblems() (problems problemList) {
+	problems.requireValid(len(s.Gateways) > 0, "no gateway address is given")
+	problems.requireValid(s.Workload == WorkloadBooking || s.Workload == WorkloadPut, "workload is %q; expected booking or put", s.Workload)
+	problems.requireValid(s.KeyCount > 0, "key count is %d; expected at least 1", s.KeyCount)
+	problems.requireValid(s.SailingCount > 0 && s.SailingCount <= maxSailingCount, "sailing count is %d; expected 1 to %d", s.SailingCount, maxSailingCount)
+	return problems
+}
+
+type problemList []error
+
+func (p *problemList) requireValid(valid bool, format string, arguments ...any) {
+	if !valid {
+		*p = append(*p, fmt.Errorf(format, arguments...))
+	}
 }
 
 // getRate returns the offered writes per second at a time since time zero.
