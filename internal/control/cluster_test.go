@@ -211,7 +211,7 @@ func (c *testCluster) waitForLease(minimumEpoch uint64) time.Duration {
 func (c *testCluster) isCaughtUp() bool {
 	return !slices.ContainsFunc(c.nodes, func(node *testNode) bool {
 		member := c.state.GetMember(node.id)
-		return !member.CaughtUp || node.view.Incarnation != member.Incarnation
+		return member == nil || !member.CaughtUp || node.view.Incarnation != member.Incarnation
 	})
 }
 
@@ -246,6 +246,9 @@ func (p *testProcess) observeView(view View) {
 func (p *testProcess) runEngine(view View) {
 	p.ReportLog(LogReport{SealEpoch: view.SealEpoch, DurableIndex: p.owner.logIndex, Truncation: p.logReport.Truncation})
 	for _, member := range view.State.Members {
+		if view.LeaseUntil != 0 && member.Leaving && member.ID == view.Self {
+			p.resignEpoch(view.State.Epoch, api.NoNode)
+		}
 		if view.LeaseUntil != 0 && !member.CaughtUp && !member.Learner {
 			p.ProposeAsLeader(LeaderCommand{Epoch: view.State.Epoch, MarkCaughtUp: &MarkCaughtUp{member.ID, member.Incarnation}})
 		}
@@ -253,6 +256,13 @@ func (p *testProcess) runEngine(view View) {
 	if nodes := view.State.GetTopology().GetNodes(); view.LeaseUntil != 0 && (len(view.State.Grants) > 1 || view.State.Grants[0].Eligible != nodes) {
 		p.ProposeAsLeader(newGrantsCommand(view.State))
 	}
+}
+
+func (p *testProcess) resignEpoch(epoch uint64, successor api.NodeID) {
+	if p.cluster.leaseView.State.Epoch == epoch {
+		p.cluster.releaseLease(p.owner)
+	}
+	p.Resign(epoch, successor)
 }
 
 // scheduleCall runs call, and then Advance, inside the machine unless the process has ended.

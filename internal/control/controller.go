@@ -122,7 +122,7 @@ func (n *Node) advanceMembership(state *State, member *Member) {
 	// A deletion waits while it would leave the group without a reachable majority.
 	case state.canDelete(member) && containsMajority(n.getTwoWayPeers().With(n.self)&state.getVoters(), n.quorum.Without(member.ID)):
 		p.Delete = &id
-	case state.canPromote(member) && n.hasControlLog(member):
+	case state.canPromote(member) && n.hasControlLog(member, retainedEntryCount):
 		p.Promote = &id
 	default:
 		return
@@ -132,11 +132,11 @@ func (n *Node) advanceMembership(state *State, member *Member) {
 	}
 }
 
-// hasControlLog reports whether member has acknowledged every entry that this controller has applied.
-func (n *Node) hasControlLog(member *Member) (result bool) {
+// hasControlLog reports whether member has acknowledged the applied entries, except at most maxLag of them.
+func (n *Node) hasControlLog(member *Member, maxLag uint64) (result bool) {
 	n.group.raw.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if id == getRaftID(member.ID, member.Incarnation) {
-			result = progress.Match >= n.group.log.appliedIndex
+			result = progress.Match > 0 && progress.Match+maxLag >= n.group.log.appliedIndex
 		}
 	})
 	return result
@@ -147,7 +147,7 @@ func (n *Node) transferToWitness(state *State, witness *Member) {
 	isHealthy := state.Leader != api.NoNode && n.now < n.detector.heardAt+n.options.getRaftTick()
 	if !isHealthy || n.links[witness.ID].twoWayUntil <= n.now {
 		c.transferAt = max(c.transferAt, n.now+witnessTransferDelay)
-	} else if n.now >= c.transferAt && n.hasControlLog(witness) {
+	} else if n.now >= c.transferAt && n.hasControlLog(witness, 0) {
 		c.transferAt = n.now + witnessRetryDelay
 		n.host.CountEvent("controller_transferred")
 		n.group.raw.TransferLeader(getRaftID(witness.ID, witness.Incarnation))

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"slices"
@@ -13,7 +14,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 )
 
-var seedCount = flag.Uint64("seeds", 24, "number of seeds in TestFailoverTime and TestRandomFaults")
+var seedCount = flag.Uint64("seeds", 24, "number of seeds in each seeded test")
 
 // The limits are in virtual time, with a 2 ms round trip and a 2 ms fsync.
 func TestFailoverTime(t *testing.T) {
@@ -56,12 +57,7 @@ func TestFailoverTime(t *testing.T) {
 func resignLeader(c *testCluster, successor api.NodeID) {
 	node, epoch := c.getNode(c.getLeaderName()), c.state.Epoch
 	if p := node.process; p != nil {
-		p.scheduleCall(0, func() {
-			if c.leaseView.State.Epoch == epoch {
-				c.releaseLease(node)
-			}
-			p.Resign(epoch, successor)
-		})
+		p.scheduleCall(0, func() { p.resignEpoch(epoch, successor) })
 	}
 }
 
@@ -196,27 +192,58 @@ func injectRandomFault(c *testCluster) {
 	}
 }
 
-func runRandomFaults(t *testing.T, seed uint64) *testCluster {
-	names := []string{nineNodes, twoNodes, threeNodes, "a1 a2 b1 b2 w1"}[seed%4]
-	c := startCluster(t, names, seed)
-	for range 100 {
+func injectFaultsAndHeal(c *testCluster, faultCount int) {
+	for range faultCount {
 		injectRandomFault(c)
 		c.runFor(time.Duration(c.random.IntN(1<<c.random.IntN(11))) * millisecond)
 	}
 	c.lossRate = 0
 	for _, node := range c.nodes {
-		require.NoError(t, node.failure)
 		node.blocked, node.diskDelay = 0, millisecond
 		if node.process == nil {
 			c.startNodes(node.name)
 		}
 	}
 	c.runFor(2 * time.Second)
+}
+
+func TestMembershipChangesUnderRandomFaults(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c := startCluster(t, "a1 a2 b1 b2 w1", seed)
+		for i, removed := range []string{"a1", "b1", "a2", "b2"} {
+			require.NoError(t, c.proposeCommand("w1", Command{RemoveMember: removed}))
+			injectFaultsAndHeal(c, 15)
+			c.waitUntil("the deletion", func() bool { return errors.Is(c.getNode(removed).failure, ErrRemoved) })
+			added := fmt.Sprint("c", i)
+			require.NoError(t, c.proposeCommand("w1", Command{AddMember: &Member{Name: added, Group: "c"}}))
+			c.killNodes(removed)
+			c.addNode(added)
+			injectFaultsAndHeal(c, 15)
+			c.waitUntil("all members to catch up", c.isCaughtUp)
+		}
+		require.Equal(t, "c0,c2,c1,c3", c.state.FormatNodes(c.state.GetTopology().GetNodes()))
+	})
+}
+
+func runSeeds(t *testing.T, run func(t *testing.T, seed uint64)) {
+	for seed := range *seedCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			run(t, seed)
+		})
+	}
+}
+
+func runRandomFaults(t *testing.T, seed uint64) *testCluster {
+	names := []string{nineNodes, twoNodes, threeNodes, "a1 a2 b1 b2 w1"}[seed%4]
+	c := startCluster(t, names, seed)
+	injectFaultsAndHeal(c, 100)
 	c.waitUntil("all members to catch up", c.isCaughtUp)
 	c.waitForLease(c.state.Epoch)
 	require.NoError(t, c.proposeCommand(strings.Fields(names)[1], Command{DropTable: "events"}))
 	c.runFor(time.Second)
 	for _, node := range c.nodes {
+		require.NoError(t, node.failure)
 		require.Equal(t, encodeJSON(c.state), encodeJSON(node.view.State))
 	}
 	require.Zero(t, c.eventCounts["disk_rejected"])
@@ -224,12 +251,7 @@ func runRandomFaults(t *testing.T, seed uint64) *testCluster {
 }
 
 func TestRandomFaults(t *testing.T) {
-	for seed := range *seedCount {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			runRandomFaults(t, seed)
-		})
-	}
+	runSeeds(t, func(t *testing.T, seed uint64) { runRandomFaults(t, seed) })
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
