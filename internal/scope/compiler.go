@@ -23,12 +23,12 @@ func (c *compiler) fail(position lexer.Position, format string, arguments ...any
 }
 
 // findOrigin returns the leader, as a set, and its group.
-func (c *compiler) findOrigin() (leader, group api.NodeSet) {
-	nodes := c.topology.GetNodes()
-	if leader = nodes & -nodes; nodes.Contains(c.topology.Leader) {
-		leader = api.NodeSet(0).With(c.topology.Leader)
+func (t Topology) findOrigin() (leader, group api.NodeSet) {
+	nodes := t.GetNodes()
+	if leader = nodes & -nodes; nodes.Contains(t.Leader) {
+		leader = api.NodeSet(0).With(t.Leader)
 	}
-	for _, candidate := range c.topology.Groups {
+	for _, candidate := range t.Groups {
 		if candidate.Nodes&leader != 0 {
 			group = candidate.Nodes
 		}
@@ -38,7 +38,7 @@ func (c *compiler) findOrigin() (leader, group api.NodeSet) {
 
 func (c *compiler) compileRule(syntax *ruleSyntax) Rule {
 	if syntax.Async {
-		leader, _ := c.findOrigin()
+		leader, _ := c.topology.findOrigin()
 		return Rule{Text: "ASYNC", Async: true, Terms: []Term{{Nodes: leader, Count: 1}}}
 	}
 	var rule Rule
@@ -90,7 +90,7 @@ func (c *compiler) compileTarget(syntax *targetSyntax) (text string, targets []a
 	groups := c.topology.Groups
 	switch {
 	case syntax.Origin:
-		_, origin := c.findOrigin()
+		_, origin := c.topology.findOrigin()
 		return "ORIGIN_GROUP", []api.NodeSet{origin}
 	case syntax.Pooled != nil:
 		text, groups = c.resolveGroups(syntax.Pooled)

@@ -3,6 +3,7 @@ package scope
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/alecthomas/participle/v2"
 	"github.com/alecthomas/participle/v2/lexer"
@@ -69,7 +70,7 @@ var (
 			{Name: "Name", Pattern: `[A-Za-z_][\w.-]*`},
 			{Name: "Number", Pattern: `-?[0-9][\w.µ-]*`},
 			{Name: "Punctuation", Pattern: `[(),=]`},
-			{Name: "whitespace", Pattern: `\s+`},
+			{Name: "whitespace", Pattern: `[\s\x{feff}]+`},
 		})),
 		participle.CaseInsensitive("Name"),
 		participle.UseLookahead(0),
@@ -78,13 +79,40 @@ var (
 	ruleParser  = participle.MustBuild[ruleSyntax](parserOptions...)
 )
 
-func parse[T any](parser *participle.Parser[T], text string) (*T, error) {
+// checkTextSize also applies to canonical text, which is stored and must compile again.
+func checkTextSize(text string) error {
 	if len(text) > MaxTextBytes {
-		return nil, fmt.Errorf("text of %d bytes exceeds the limit of %d", len(text), MaxTextBytes)
+		return fmt.Errorf("text of %d bytes exceeds the limit of %d", len(text), MaxTextBytes)
+	}
+	return nil
+}
+
+// syntaxNames replaces the names of syntax types in the parser's messages.
+var syntaxNames = strings.NewReplacer(
+	"RuleSyntax", "ALL, MAJORITY, ANY or ASYNC",
+	"TermSyntax", "ALL, MAJORITY or ANY",
+	"TargetSyntax (\"ON\" (\"durable\" | \"visible\"))?", "CLUSTER, ORIGIN_GROUP, FOR EACH GROUP or (group, ...)",
+	"TimerSyntax \"TO\" RuleSyntax", "(timeout=duration)",
+	"TimerSyntax", "(timeout=duration)",
+	"LagSyntax", "(max_lag_time=duration, max_commit_delay=duration)",
+	"GroupSyntax (\",\" GroupSyntax)* \")\"", "a group name",
+	"GroupSyntax", "a group name",
+	"GroupList", "(group, ...)",
+	`token "<EOF>"`, "end of text",
+	"lexer: ", "",
+)
+
+func parseText[T any](parser *participle.Parser[T], text string) (*T, error) {
+	if err := checkTextSize(text); err != nil {
+		return nil, err
 	}
 	syntax, err := parser.ParseString("", text)
 	if parseErr, ok := errors.AsType[participle.Error](err); ok {
-		return nil, newColumnError(parseErr.Position(), "%s", parseErr.Message())
+		message := parseErr.Message()
+		if parseErr.Position().Offset == 0 {
+			message += " (expected RuleSyntax)"
+		}
+		return nil, newColumnError(parseErr.Position(), "%s", syntaxNames.Replace(message))
 	}
 	return syntax, err
 }

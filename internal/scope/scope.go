@@ -1,6 +1,7 @@
 package scope
 
 import (
+	"cmp"
 	"regexp"
 	"strings"
 	"time"
@@ -85,17 +86,17 @@ func Validate(text string, topology Topology) error {
 
 // CompileRule compiles a single rule.
 func CompileRule(text string, topology Topology) (Rule, error) {
-	syntax, err := parse(ruleParser, text)
+	syntax, err := parseText(ruleParser, text)
 	if err != nil {
 		return Rule{}, err
 	}
 	c := compiler{topology: topology}
 	rule := c.compileRule(syntax)
-	return rule, c.err
+	return rule, cmp.Or(c.err, checkTextSize(rule.Text))
 }
 
 func compileScope(text string, topology Topology, rejectsImpliedSteps bool) (*Scope, error) {
-	syntax, err := parse(scopeParser, text)
+	syntax, err := parseText(scopeParser, text)
 	if err != nil {
 		return nil, err
 	}
@@ -126,10 +127,10 @@ func compileScope(text string, topology Topology, rejectsImpliedSteps bool) (*Sc
 		scope.Lag = &LagControl{c.parseDuration(syntax.Lag.MaxLagTime), c.parseDuration(syntax.Lag.MaxCommitDelay)}
 		parts = append(parts, "LAG CONTROL (max_lag_time="+scope.Lag.MaxLagTime.String()+", max_commit_delay="+scope.Lag.MaxCommitDelay.String()+")")
 	}
-	if c.err != nil {
-		return nil, c.err
-	}
 	scope.Text = strings.Join(parts, " ")
+	if err := cmp.Or(c.err, checkTextSize(scope.Text)); err != nil {
+		return nil, err
+	}
 	return scope, nil
 }
 
