@@ -1,0 +1,160 @@
+package store
+
+import (
+	"flag"
+	"io"
+	"math/rand/v2"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/tervola/quorate/internal/entry"
+	"github.com/tervola/quorate/internal/storage"
+)
+
+var (
+	preloadCount = flag.Int("preload", 1_000_000, "rows that BenchmarkStore loads before it measures")
+	writeCount   = flag.Int("writes", 4_000_000, "writes that BenchmarkStore measures")
+	groupSize    = flag.Int("group", 400, "entries per Apply call in BenchmarkStore")
+	writeRate    = flag.Int("rate", 0, "writes per second in BenchmarkStore; 0 is unlimited")
+	readPeriod   = flag.Int("read-period", 0, "BenchmarkStore makes the leader's reads for one Apply call in this many; 0 is never")
+	isRecovering = flag.Bool("recovery", false, "BenchmarkStore also measures reopening and reading a checkpoint")
+)
+
+func readClock(b *testing.B, clock int32) time.Duration {
+	var reading unix.Timespec
+	assert.NoError(b, unix.ClockGettime(clock, &reading))
+	return time.Duration(reading.Nano())
+}
+
+// measureThreadTime adds the CPU time of work to total.
+func measureThreadTime(b *testing.B, total *time.Duration, work func()) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	startTime := readClock(b, unix.CLOCK_THREAD_CPUTIME_ID)
+	work()
+	*total += readClock(b, unix.CLOCK_THREAD_CPUTIME_ID) - startTime
+}
+
+// benchmarkRun holds the totals of one phase. The durations are CPU times, except slowestApply.
+type benchmarkRun struct {
+	generateTime, applyTime, readTime, lookupTime, slowestApply time.Duration
+	logicalBytes, readCount, lookupCount                        int
+}
+
+func (r *benchmarkRun) applyWorkload(b *testing.B, s *Store, w *workload, entryCount int, generateEntry func() *entry.Entry) {
+	groups, startTime := make(chan applyGroup, 16), time.Now()
+	go func() {
+		defer close(groups)
+		for count := 0; count < entryCount; count += *groupSize {
+			var group applyGroup
+			measureThreadTime(b, &r.generateTime, func() { group = w.generateGroup(*groupSize, generateEntry) })
+			if groups <- group; *writeRate > 0 {
+				time.Sleep(time.Duration(count)*time.Second/time.Duration(*writeRate) - time.Since(startTime))
+			}
+		}
+	}()
+	groupCount := 0
+	for group := range groups {
+		if groupCount++; *readPeriod > 0 && groupCount%*readPeriod == 0 {
+			r.readGroup(b, s, group)
+		}
+		applyStartTime := time.Now()
+		measureThreadTime(b, &r.applyTime, func() { require.NoError(b, s.Apply(group.frames, nil)) })
+		r.slowestApply, r.logicalBytes = max(r.slowestApply, time.Since(applyStartTime)), r.logicalBytes+group.logicalBytes
+	}
+	require.NoError(b, s.Flush())
+}
+
+func (r *benchmarkRun) readGroup(b *testing.B, s *Store, group applyGroup) {
+	r.readCount, r.lookupCount = r.readCount+len(group.reads), r.lookupCount+len(group.ids)
+	measureThreadTime(b, &r.readTime, func() {
+		for _, read := range group.reads {
+			if _, err := s.Get(read.table, read.key, storage.ReadOptions{VersionOnly: read.versionOnly}); err != nil {
+				b.Fatal(err)
+			}
+		}
+	})
+	measureThreadTime(b, &r.lookupTime, func() {
+		for _, id := range group.ids {
+			if record, err := s.GetRequest(id); err != nil || record.Found {
+				b.Fatal(record, err)
+			}
+		}
+	})
+}
+
+// BenchmarkStore applies a fixed number of writes to a preloaded store. Run it with -benchtime=1x.
+// cpu-us/write includes flushes, compactions and garbage collection, but not generation or reads.
+func BenchmarkStore(b *testing.B) {
+	for _, name := range []string{"booking", "put", "scattered"} {
+		b.Run(name, func(b *testing.B) {
+			directory := b.TempDir()
+			s, err := Open(directory, Options{})
+			require.NoError(b, err)
+			w := &workload{random: rand.New(rand.NewPCG(rand.Uint64(), 0)), isScattered: name == "scattered"}
+			new(benchmarkRun).applyWorkload(b, s, w, *preloadCount, w.generateInsert)
+			generateEntry := w.generateBooking
+			if name == "put" {
+				generateEntry = w.generatePut
+			}
+			measureWrites(b, s, w, generateEntry)
+			require.NoError(b, s.Close())
+			if *isRecovering {
+				measureRecovery(b, directory)
+			}
+		})
+	}
+}
+
+func measureWrites(b *testing.B, s *Store, w *workload, generateEntry func() *entry.Entry) {
+	before, err := s.GetMetrics()
+	require.NoError(b, err)
+	var run benchmarkRun
+	startTime, startProcessTime := time.Now(), readClock(b, unix.CLOCK_PROCESS_CPUTIME_ID)
+	run.applyWorkload(b, s, w, *writeCount, generateEntry)
+	processTime := readClock(b, unix.CLOCK_PROCESS_CPUTIME_ID) - startProcessTime
+	after, err := s.GetMetrics()
+	require.NoError(b, err)
+
+	reportMean := func(total time.Duration, count int, unit string) {
+		if count > 0 {
+			b.ReportMetric(float64(total.Microseconds())/float64(count), unit)
+		}
+	}
+	reportMean(processTime-run.generateTime-run.readTime-run.lookupTime, *writeCount, "cpu-us/write")
+	reportMean(run.applyTime, *writeCount, "apply-us/write")
+	reportMean(run.readTime, run.readCount, "us/read")
+	reportMean(run.lookupTime, run.lookupCount, "us/id-lookup")
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(float64(*writeCount)/time.Since(startTime).Seconds(), "writes/s")
+	b.ReportMetric(float64(run.slowestApply.Milliseconds()), "slowest-ms")
+	b.ReportMetric(float64(after.WrittenBytes-before.WrittenBytes)/float64(run.logicalBytes), "write-amp")
+	b.ReportMetric(float64(after.WriteStallCount-before.WriteStallCount), "stalls")
+	b.ReportMetric(float64(after.ReadAmplification), "read-amp")
+	b.ReportMetric(float64(after.DiskBytes)/1e9, "disk-GB")
+	b.ReportMetric(float64(after.CompactionDebtBytes)/1e9, "debt-GB")
+	b.ReportMetric(float64(after.RequestIndexBytes)/1e6, "id-index-MB")
+}
+
+func measureRecovery(b *testing.B, directory string) {
+	startTime := time.Now()
+	s, err := Open(directory, Options{})
+	require.NoError(b, err)
+	b.ReportMetric(time.Since(startTime).Seconds(), "reopen-s")
+
+	startTime = time.Now()
+	checkpoint, err := s.CreateCheckpoint(1)
+	require.NoError(b, err)
+	manifest := checkpoint.GetManifest()
+	_, err = io.CopyBuffer(struct{ io.Writer }{io.Discard}, io.NewSectionReader(checkpoint, 0, manifest.GetSize()), make([]byte, 256<<10))
+	require.NoError(b, err)
+	b.ReportMetric(float64(manifest.GetSize())/1e6/time.Since(startTime).Seconds(), "checkpoint-MB/s")
+	b.ReportMetric(float64(len(manifest.Files)), "files")
+	require.NoError(b, checkpoint.Close())
+	require.NoError(b, s.Close())
+}
