@@ -14,6 +14,8 @@ type LeaderStatus struct {
 	Scopes       []ScopeStatus   `json:"scopes"`
 	// Events holds the most recent scope transitions, oldest first.
 	Events []ScopeEvent `json:"events"`
+	// OrphanReporters holds the nodes that have reported their orphan logs to this leader.
+	OrphanReporters NodeSet `json:"orphan_reporters"`
 }
 
 // ReplicaStatus is one data node's progress, the leader's included.

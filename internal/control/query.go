@@ -99,6 +99,18 @@ func (s *State) FormatNodes(nodes api.NodeSet) string {
 	return strings.Join(names, ",")
 }
 
+// GetTableNames returns the names of tables. A dropped table appears as "#7".
+func (s *State) GetTableNames(tables []api.TableID) []string {
+	names := make([]string, len(tables))
+	for i, id := range tables {
+		names[i] = fmt.Sprintf("#%d", id)
+		if table := s.GetTable(id); table != nil {
+			names[i] = table.Name
+		}
+	}
+	return names
+}
+
 // GetTopology returns the nodes that rules range over: the data members that are neither Adding nor Leaving.
 func (s *State) GetTopology() scope.Topology {
 	topology := scope.Topology{Leader: s.Leader}
@@ -141,6 +153,15 @@ func (f *Fence) GetEligible() (nodes api.NodeSet) {
 		nodes |= f.Grants[i].Eligible
 	}
 	return nodes
+}
+
+// GetTables returns the fenced tables in ascending order.
+func (f *Fence) GetTables() (tables []api.TableID) {
+	for i := range f.Grants {
+		tables = append(tables, f.Grants[i].Tables...)
+	}
+	slices.Sort(tables)
+	return slices.Compact(tables)
 }
 
 // ResolveFence evaluates fence, given the current incarnations that have reported their orphan log to

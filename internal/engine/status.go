@@ -21,7 +21,7 @@ func (e *Engine) GetLeaderStatus() *api.LeaderStatus {
 	status := &api.LeaderStatus{
 		Epoch: state.Epoch, LastIndex: l.batcher.lastIndex, SafeIndex: l.grants.SafeIndex, CommitIndex: l.batcher.commitIndex,
 		WaitingCount: l.tracker.WaitingCount, AtRiskCount: l.tracker.GetAtRiskCount(),
-		OverlayBytes: int64(l.sequencer.GetOverlayBytes()), Events: slices.Clone(l.events),
+		OverlayBytes: int64(l.sequencer.GetOverlayBytes()), Events: slices.Clone(l.events), OrphanReporters: l.merger.GetReported(),
 	}
 	for node := range state.GetReplicas().All() {
 		replica := l.progress.GetStatus(now, node)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/auth"
@@ -149,27 +148,10 @@ func (a Access) ReadChanges(ctx context.Context, request api.ChangesRequest) (ap
 func (a Access) ListLosses() []Loss {
 	losses := []Loss{}
 	for _, loss := range a.state.Losses {
-		losses = append(losses, Loss{loss.Epoch, loss.AfterIndex, a.getTableNames(loss.Tables), "lost"})
+		losses = append(losses, Loss{loss.Epoch, loss.AfterIndex, a.state.GetTableNames(loss.Tables), "lost"})
 	}
 	for _, fence := range a.state.Fences {
-		var tables []api.TableID
-		for _, grant := range fence.Grants {
-			tables = append(tables, grant.Tables...)
-		}
-		slices.Sort(tables)
-		losses = append(losses, Loss{fence.Epoch, fence.AfterIndex, a.getTableNames(slices.Compact(tables)), "in_doubt"})
+		losses = append(losses, Loss{fence.Epoch, fence.AfterIndex, a.state.GetTableNames(fence.GetTables()), "in_doubt"})
 	}
 	return losses
-}
-
-// getTableNames names a dropped table by its ID, as in "#7".
-func (a Access) getTableNames(ids []api.TableID) []string {
-	names := make([]string, len(ids))
-	for i, id := range ids {
-		names[i] = fmt.Sprintf("#%d", id)
-		if table := a.state.GetTable(id); table != nil {
-			names[i] = table.Name
-		}
-	}
-	return names
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/tervola/quorate/internal/auth"
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/frontend/frontendtest"
+	"github.com/tervola/quorate/internal/strictjson"
 )
 
 const putBody = `{"table": "t", "key": "k", "value": "v"}`
@@ -133,7 +134,7 @@ func FuzzByteStringRoundTrip(f *testing.F) {
 		encoded, err := json.Marshal(byteString(data))
 		require.NoError(t, err)
 		var decoded byteString
-		require.NoError(t, decodeJSON(encoded, &decoded))
+		require.NoError(t, strictjson.Decode(encoded, &decoded))
 		require.Equal(t, string(data), string(decoded))
 	})
 }

@@ -3,9 +3,12 @@ package httpapi
 import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/frontend"
+	"github.com/tervola/quorate/internal/strictjson"
 )
 
 // The JSON messages of openapi.json. A test compares their fields with its schemas.
+
+type byteString = strictjson.Bytes
 
 type writeOptions struct {
 	Scope string `json:"scope"`

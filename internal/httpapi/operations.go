@@ -13,6 +13,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/frontend"
+	"github.com/tervola/quorate/internal/strictjson"
 )
 
 // exchange is one authenticated request.
@@ -51,7 +52,7 @@ var (
 func newOperation[T any](run func(*exchange, *T) (any, error)) operation {
 	return func(e *exchange) (any, error) {
 		var message T
-		if err := decodeJSON(e.body, &message); err != nil {
+		if err := strictjson.Decode(e.body, &message); err != nil {
 			return nil, fmt.Errorf("invalid JSON request body: %w", err)
 		}
 		return run(e, &message)

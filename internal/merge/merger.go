@@ -75,6 +75,9 @@ func (m *Merger) isCurrent(node api.NodeID, incarnation uint64) bool {
 	return member != nil && member.Incarnation == incarnation
 }
 
+// GetReported returns the nodes whose current incarnation has reported its orphan logs.
+func (m *Merger) GetReported() api.NodeSet { return m.reported }
+
 // GetAwaited returns the nodes that fence still waits for.
 func (m *Merger) GetAwaited(fence *control.Fence) api.NodeSet {
 	_, _, awaited := m.state.ResolveFence(fence, m.reported)

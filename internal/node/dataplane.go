@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tervola/quorate/internal/admin"
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/engine"
@@ -60,6 +61,7 @@ func openDataPlane(i *instance) (d *dataPlane, err error) {
 	d.server = frontend.New(frontend.Config{
 		Host: d.gatewayLoop, Post: d.gatewayLoop.Post, ReadLocal: d.readLocal, RequireAuth: n.requiresAuthentication(), Version: n.options.Version,
 	})
+	d.server.SetHooks(admin.New(adminCluster{d.server, i}, n.logger), nil)
 	return d, nil
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/transport"
 )
@@ -28,6 +29,8 @@ type callRequest struct {
 	// Reserve is the ID of a cluster that is about to be bootstrapped.
 	Reserve   string         `json:"reserve,omitempty"`
 	Bootstrap *control.State `json:"bootstrap,omitempty"`
+	// Digest asks for the store's digest at a position.
+	Digest *api.Position `json:"digest,omitempty"`
 }
 
 type callResponse struct {
@@ -37,6 +40,8 @@ type callResponse struct {
 	IsEmpty bool `json:"empty,omitempty"`
 	// RequiresAuthentication is set if the node serves no anonymous client.
 	RequiresAuthentication bool `json:"requires_authentication,omitempty"`
+	// Digest answers callRequest.Digest.
+	Digest api.ReplicaDigest `json:"digest,omitzero"`
 }
 
 type bootstrapRequest struct {
@@ -119,12 +124,15 @@ func (n *node) handleCall(callerName string, data []byte) ([]byte, error) {
 	if err := json.Unmarshal(data, &request); err != nil {
 		return nil, fmt.Errorf("invalid call: %w", err)
 	}
+	if request.Digest != nil {
+		return json.Marshal(callResponse{Digest: n.getDigest(*request.Digest)})
+	}
 	if request != (callRequest{}) {
 		if err := n.handleInitialization(callerName, request); err != nil {
 			return nil, err
 		}
 	}
-	return json.Marshal(callResponse{n.discovery.roster.Load(), n.discovery.isEmpty.Load(), n.requiresAuthentication()})
+	return json.Marshal(callResponse{Roster: n.discovery.roster.Load(), IsEmpty: n.discovery.isEmpty.Load(), RequiresAuthentication: n.requiresAuthentication()})
 }
 
 func (n *node) handleInitialization(callerName string, request callRequest) error {

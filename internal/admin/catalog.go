@@ -1,0 +1,99 @@
+package admin
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/scope"
+)
+
+func (c *call) listTables(struct{}) ([]api.TableSettings, error) {
+	return convertAll(c.GetState().Tables, func(table control.Table) api.TableSettings {
+		return api.TableSettings{
+			Name: table.Name, DefaultScope: &table.DefaultScope, MinimumRule: &table.MinimumRule,
+			GrantThreshold: (*api.Duration)(&table.GrantThreshold), WriteWhileFenced: &table.WriteWhileFenced,
+		}
+	}), nil
+}
+
+func (c *call) createTable(settings api.TableSettings) (api.CatalogChange, error) {
+	return c.changeTable(settings, control.Command{CreateTable: &control.Table{
+		Name:             settings.Name,
+		DefaultScope:     *cmp.Or(settings.DefaultScope, new(control.DefaultScopeName)),
+		MinimumRule:      *cmp.Or(settings.MinimumRule, new("")),
+		GrantThreshold:   *cmp.Or((*time.Duration)(settings.GrantThreshold), new(control.DefaultGrantThreshold)),
+		WriteWhileFenced: *cmp.Or(settings.WriteWhileFenced, new(false)),
+	}})
+}
+
+func (c *call) alterTable(settings api.TableSettings) (api.CatalogChange, error) {
+	return c.changeTable(settings, control.Command{AlterTable: &control.AlterTable{
+		Name: settings.Name, DefaultScope: settings.DefaultScope, MinimumRule: settings.MinimumRule,
+		GrantThreshold: (*time.Duration)(settings.GrantThreshold), WriteWhileFenced: settings.WriteWhileFenced,
+	}})
+}
+
+func (c *call) dropTable(table api.NameArgument) (api.CatalogChange, error) {
+	return c.changeTable(api.TableSettings{Name: table.Name}, control.Command{DropTable: table.Name})
+}
+
+func (c *call) changeTable(settings api.TableSettings, command control.Command) (api.CatalogChange, error) {
+	if err := c.requireAdmin(settings.Name, settings); err != nil {
+		return api.CatalogChange{}, err
+	}
+	return c.commitCommand(settings.Name, command)
+}
+
+func (c *call) listScopes(struct{}) ([]api.ScopeDefinition, error) {
+	return convertAll(c.GetState().Scopes, func(named control.NamedScope) api.ScopeDefinition {
+		definition := api.ScopeDefinition{Name: named.Name, Text: named.Text}
+		if named.OperatorStep > 0 {
+			definition.OperatorStep = named.OperatorStep + 1
+		}
+		return definition
+	}), nil
+}
+
+func (c *call) createScope(definition api.ScopeDefinition) (api.CatalogChange, error) {
+	return c.commitCommand(definition.Name, control.Command{CreateScope: &control.NamedScope{Name: definition.Name, Text: definition.Text}})
+}
+
+func (c *call) alterScope(definition api.ScopeDefinition) (api.CatalogChange, error) {
+	return c.commitCommand(definition.Name, control.Command{AlterScope: &control.NamedScope{Name: definition.Name, Text: definition.Text}})
+}
+
+func (c *call) dropScope(named api.NameArgument) (api.CatalogChange, error) {
+	return c.commitCommand(named.Name, control.Command{DropScope: named.Name})
+}
+
+func (c *call) degradeScope(definition api.ScopeDefinition) (api.CatalogChange, error) {
+	if step := definition.OperatorStep; step != 0 && step < 2 {
+		return api.CatalogChange{}, fmt.Errorf("step is %d; expected 2 or more, or restore the scope to return to step 1", step)
+	}
+	override := control.NamedScope{Name: definition.Name, OperatorStep: max(definition.OperatorStep-1, 0)}
+	return c.commitCommand(definition.Name, control.Command{DegradeScope: &override})
+}
+
+func (c *call) restoreScope(named api.NameArgument) (api.CatalogChange, error) {
+	return c.commitCommand(named.Name, control.Command{RestoreScope: named.Name})
+}
+
+func (c *call) explainScope(argument api.ExplainArgument) (explanation scope.Explanation, err error) {
+	state, text := c.GetState(), strings.TrimSpace(argument.Scope)
+	if named := state.FindScope(text); named != nil {
+		text = named.Text
+	} else if scope.IsName(text) {
+		return explanation, fmt.Errorf("unknown scope %.80q", text)
+	} else if err := scope.Validate(text, state.GetTopology()); err != nil {
+		return explanation, err
+	}
+	compiled, err := scope.Compile(text, state.GetTopology())
+	if err != nil {
+		return explanation, err
+	}
+	return scope.Explain(compiled, state.GetTopology()), nil
+}

@@ -1,0 +1,86 @@
+package admin
+
+import (
+	"fmt"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/control"
+)
+
+const (
+	switchoverTimeout      = 10 * time.Second
+	switchoverPollInterval = 5 * time.Millisecond
+)
+
+func (c *call) addNode(node api.NodeDefinition) (api.CatalogChange, error) {
+	addresses := [][2]string{{"peer_address", node.PeerAddress}, {"client_address", node.ClientAddress}, {"http_address", node.HTTPAddress}}
+	for i, field := range addresses {
+		isRequired := i == 0 || i == 1 && !node.Witness
+		if _, _, err := net.SplitHostPort(field[1]); err != nil && (isRequired || field[1] != "") {
+			return api.CatalogChange{}, fmt.Errorf("%s is %.300q; expected HOST:PORT", field[0], field[1])
+		}
+	}
+	return c.commitCommand(node.Name, control.Command{AddMember: &control.Member{
+		Name: node.Name, Group: node.Group, Witness: node.Witness,
+		PeerAddress: node.PeerAddress, ClientAddress: node.ClientAddress, HTTPAddress: node.HTTPAddress,
+	}})
+}
+
+func (c *call) removeNode(node api.NameArgument) (api.CatalogChange, error) {
+	return c.commitCommand(node.Name, control.Command{RemoveMember: node.Name})
+}
+
+func (c *call) declareLost(node api.DeclareLostArgument) (api.LossDeclaration, error) {
+	if c.GetState().FindMember(node.Name) == nil {
+		return api.LossDeclaration{}, fmt.Errorf("unknown node %.80q", node.Name)
+	}
+	// Without the leader's answer, every eligible node counts as awaited.
+	leaderStatus, _ := c.fetchLeaderStatus(leaderStatusTimeout)
+	fences := slices.DeleteFunc(describeFences(c.GetState(), &leaderStatus), func(fence api.FenceStatus) bool {
+		return !slices.Contains(fence.Awaited, node.Name)
+	})
+	if !node.Confirm || len(fences) == 0 {
+		return api.LossDeclaration{Fences: fences}, nil
+	}
+	_, err := c.commitCommand(node.Name, control.Command{DeclareLost: node.Name})
+	return api.LossDeclaration{Declared: true, Fences: fences}, err
+}
+
+func (c *call) switchLeader(node api.NameArgument) (api.Leadership, error) {
+	// The leader names the epoch, because this node's state may lag.
+	before, err := c.fetchLeaderStatus(switchoverTimeout)
+	if err != nil {
+		return api.Leadership{}, err
+	}
+	if getLeadership(&before).Leader == node.Name {
+		return getLeadership(&before), nil
+	}
+	if _, err := c.Execute(c.ctx, &api.Request{Kind: api.KindSwitchover, Key: []byte(node.Name)}); err != nil {
+		return api.Leadership{}, err
+	}
+	var after api.LeaderStatus
+	if !c.waitUntil(switchoverTimeout, switchoverPollInterval, func() bool {
+		after, _ = c.fetchLeaderStatus(leaderApplyTimeout)
+		return after.Epoch > before.Epoch
+	}) {
+		return api.Leadership{}, api.Errorf(api.CodeUnknown, "the handover began, but no new leader answered within %v", switchoverTimeout)
+	}
+	leadership := getLeadership(&after)
+	if leadership.Leader != node.Name {
+		return leadership, api.Errorf(api.CodeRefused, "node %q was not ready in time, so %s leads epoch %d", node.Name, leadership.Leader, leadership.Epoch)
+	}
+	return leadership, nil
+}
+
+func getLeadership(status *api.LeaderStatus) api.Leadership {
+	leadership := api.Leadership{Epoch: status.Epoch}
+	for _, replica := range status.Replicas {
+		if replica.State == "leader" {
+			leadership.Leader = replica.Name
+		}
+	}
+	return leadership
+}

@@ -1,0 +1,122 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/control"
+)
+
+const (
+	leaderStatusTimeout = time.Second
+	probeTimeout        = 500 * time.Millisecond
+)
+
+func (c *call) getStatus(struct{}) (api.ClusterStatus, error) {
+	// Without an answer the status is zero, and listWarnings says so.
+	leader, _ := c.fetchLeaderStatus(leaderStatusTimeout)
+	state := c.GetState()
+	return api.ClusterStatus{
+		ClusterID: state.ClusterID, AnsweredBy: c.GetName(), Leader: getLeadership(&leader).Leader, Epoch: cmp.Or(leader.Epoch, state.Epoch),
+		LastIndex: leader.LastIndex, SafeIndex: leader.SafeIndex, CommitIndex: leader.CommitIndex,
+		WaitingCount: leader.WaitingCount, AtRiskCount: leader.AtRiskCount,
+		Nodes:    c.describeNodes(state, leader.Replicas),
+		Scopes:   append([]api.ScopeStatus{}, leader.Scopes...),
+		Grants:   describeGrants(state, state.Grants),
+		Fences:   describeFences(state, &leader),
+		Events:   append([]api.ScopeEvent{}, leader.Events...),
+		Warnings: listWarnings(state, &leader),
+	}, nil
+}
+
+// describeNodes probes, in parallel, the members that replicas does not describe.
+func (c *call) describeNodes(state *control.State, replicas []api.ReplicaStatus) []api.NodeStatus {
+	ctx, cancel := context.WithTimeout(c.ctx, probeTimeout)
+	defer cancel()
+	nodes := convertAll(state.Members, describeMember)
+	var probes sync.WaitGroup
+	for i := range nodes {
+		node := &nodes[i]
+		if index := slices.IndexFunc(replicas, func(replica api.ReplicaStatus) bool { return replica.Name == node.Name }); index >= 0 {
+			node.ReplicaStatus = replicas[index]
+			continue
+		}
+		probes.Go(func() {
+			if c.ProbeNode(ctx, &state.Members[i]) != nil {
+				node.State = "unreachable"
+			}
+		})
+	}
+	probes.Wait()
+	return nodes
+}
+
+func describeMember(member control.Member) api.NodeStatus {
+	node := api.NodeStatus{Group: member.Group, Role: "data", ClientAddress: member.ClientAddress, HTTPAddress: member.HTTPAddress}
+	node.Name, node.State = member.Name, "reachable"
+	if member.Witness {
+		node.Role, node.State = "witness", "witness"
+	}
+	if member.Leaving {
+		node.Membership = "leaving"
+	} else if member.Joining || member.Adding {
+		node.Membership = "joining"
+	}
+	return node
+}
+
+func describeGrants(state *control.State, grants []control.Grant) []api.GrantStatus {
+	return convertAll(grants, func(grant control.Grant) api.GrantStatus {
+		return api.GrantStatus{Epoch: grant.Epoch, Rule: grant.Rule.Text, Eligible: listNodeNames(state, grant.Eligible), Tables: state.GetTableNames(grant.Tables)}
+	})
+}
+
+func describeFences(state *control.State, leader *api.LeaderStatus) []api.FenceStatus {
+	return convertAll(state.Fences, func(fence control.Fence) api.FenceStatus {
+		_, _, awaited := state.ResolveFence(&fence, leader.OrphanReporters)
+		action := "No action is needed: the leader is merging the recovered writes."
+		if awaited != 0 {
+			action = fmt.Sprintf("Restart or reconnect %s: the writes are then merged and nothing is lost. For a node whose disk is "+
+				"permanently lost, run `quorate node declare-lost NODE`, which shows what may be lost.", state.FormatNodes(awaited))
+		}
+		return api.FenceStatus{
+			Epoch: fence.Epoch, AfterIndex: fence.AfterIndex, Tables: state.GetTableNames(fence.GetTables()),
+			Grants: describeGrants(state, fence.Grants), Awaited: listNodeNames(state, awaited), Action: action,
+		}
+	})
+}
+
+func listNodeNames(state *control.State, nodes api.NodeSet) []string {
+	return strings.FieldsFunc(state.FormatNodes(nodes), func(r rune) bool { return r == ',' })
+}
+
+func listWarnings(state *control.State, leader *api.LeaderStatus) []string {
+	const requirement = "A leader needs a majority of the members, and enough data nodes to cover each log grant: restart or reconnect the unreachable nodes."
+	warnings := []string{}
+	switch {
+	case leader.Epoch != 0:
+	case state.Leader == api.NoNode:
+		warnings = append(warnings, fmt.Sprintf("Epoch %d has no write leader yet. %s", state.Epoch, requirement))
+	default:
+		name := state.FormatNodes(api.NodeSet(0).With(state.Leader))
+		warnings = append(warnings, fmt.Sprintf("The last known write leader, %s, did not answer within %v. %s", name, leaderStatusTimeout, requirement))
+	}
+	for _, grant := range state.Grants {
+		for node := range grant.Eligible.All() {
+			if single := api.NodeSet(0).With(node); grant.IsLogGrant() && grant.Rule.IsMetBy(single) {
+				warnings = append(warnings, fmt.Sprintf("Writes can commit on one disk, that of %s, and a failover must wait for that node.", state.FormatNodes(single)))
+			}
+		}
+	}
+	for _, loss := range state.Losses {
+		warnings = append(warnings, fmt.Sprintf("Acknowledged writes of epoch %d above index %d to %s are lost.",
+			loss.Epoch, loss.AfterIndex, strings.Join(state.GetTableNames(loss.Tables), ", ")))
+	}
+	return slices.Compact(warnings)
+}

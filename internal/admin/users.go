@@ -1,0 +1,69 @@
+package admin
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/auth"
+	"github.com/tervola/quorate/internal/control"
+)
+
+func (c *call) listUsers(struct{}) ([]api.UserDefinition, error) {
+	return convertAll(c.GetState().Users, func(user control.User) api.UserDefinition {
+		return api.UserDefinition{Name: user.Name, Rights: user.Rights}
+	}), nil
+}
+
+func (c *call) createUser(definition api.UserDefinition) (api.CatalogChange, error) {
+	user, err := c.prepareUser(definition)
+	switch {
+	case err != nil:
+	case user.PasswordHash == "":
+		err = fmt.Errorf("user %.80q needs a password", user.Name)
+	case len(c.GetState().Users) == 0 && user.Rights[auth.AllTables] != auth.Admin.String():
+		err = fmt.Errorf("the first user ends anonymous access, so it needs the admin right on %q", auth.AllTables)
+	default:
+		return c.commitCommand(user.Name, control.Command{CreateUser: user})
+	}
+	return api.CatalogChange{}, err
+}
+
+func (c *call) alterUser(definition api.UserDefinition) (api.CatalogChange, error) {
+	user, err := c.prepareUser(definition)
+	if err != nil {
+		return api.CatalogChange{}, err
+	}
+	return c.commitCommand(user.Name, control.Command{AlterUser: user})
+}
+
+func (c *call) dropUser(user api.NameArgument) (api.CatalogChange, error) {
+	return c.commitCommand(user.Name, control.Command{DropUser: user.Name})
+}
+
+// prepareUser authorizes a change of a user, and returns it with canonical rights and a hashed password.
+func (c *call) prepareUser(definition api.UserDefinition) (user *control.User, err error) {
+	password := definition.Password
+	if password != "" {
+		definition.Password = "(redacted)"
+	}
+	if err := c.requireAdmin(auth.AllTables, definition); err != nil {
+		return nil, err
+	}
+	user = &control.User{Name: definition.Name, Rights: map[string]string{}}
+	for table, text := range definition.Rights {
+		if strings.EqualFold(text, auth.None.String()) {
+			user.Rights[table] = ""
+			continue
+		}
+		right, err := auth.ParseRight(text)
+		if err != nil {
+			return nil, err
+		}
+		user.Rights[table] = right.String()
+	}
+	if password != "" {
+		user.PasswordHash, err = auth.HashPassword(password)
+	}
+	return user, err
+}

@@ -1,0 +1,66 @@
+package admin
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/control"
+)
+
+const (
+	// digestTimeout bounds one operation. Hashing a large store takes longer, so the caller repeats it.
+	digestTimeout      = 5 * time.Second
+	digestPollInterval = 100 * time.Millisecond
+)
+
+func (c *call) verifyReplicas(argument api.VerifyArgument) (api.Verification, error) {
+	position := argument.Position
+	if position == (api.Position{}) {
+		response, err := c.Execute(c.ctx, &api.Request{Kind: api.KindVerify})
+		if err != nil {
+			return api.Verification{}, err
+		}
+		position = response.Receipt.Position
+	}
+	replicas := slices.DeleteFunc(slices.Clone(c.GetState().Members), func(member control.Member) bool { return member.Witness })
+	digests := make([]api.ReplicaDigest, len(replicas))
+	var fetches sync.WaitGroup
+	for i := range replicas {
+		fetches.Go(func() { digests[i] = c.waitForDigest(&replicas[i], position) })
+	}
+	fetches.Wait()
+	return api.Verification{Position: position, Result: compareDigests(digests), Nodes: digests}, nil
+}
+
+func (c *call) waitForDigest(member *control.Member, position api.Position) (digest api.ReplicaDigest) {
+	c.waitUntil(digestTimeout, digestPollInterval, func() bool {
+		var err error
+		if digest, err = c.FetchDigest(c.ctx, member, position); err != nil {
+			digest = api.ReplicaDigest{State: api.DigestUnreachable, Error: err.Error()}
+		}
+		return digest.State == api.DigestReady || digest.State == api.DigestMissing
+	})
+	digest.Name = member.Name
+	return digest
+}
+
+func compareDigests(digests []api.ReplicaDigest) string {
+	stateCounts, hashes := map[string]int{}, map[string]bool{}
+	for _, digest := range digests {
+		if stateCounts[digest.State]++; digest.State == api.DigestReady {
+			hashes[digest.Hash] = true
+		}
+	}
+	switch {
+	case len(hashes) > 1:
+		return api.VerifyDifferent
+	case stateCounts[api.DigestPending] > 0:
+		return api.VerifyPending
+	case stateCounts[api.DigestReady] < len(digests):
+		return api.VerifyIncomplete
+	default:
+		return api.VerifyIdentical
+	}
+}

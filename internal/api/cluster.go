@@ -1,0 +1,58 @@
+package api
+
+// ClusterStatus combines one node's control state with the write leader's status.
+type ClusterStatus struct {
+	ClusterID string `json:"cluster_id"`
+	// AnsweredBy is the node whose control state this is.
+	AnsweredBy string `json:"answered_by"`
+	// Leader is empty unless the write leader answered. Warnings then has the cause, and the fields that
+	// only a leader knows are empty.
+	Leader       string `json:"leader"`
+	Epoch        uint64 `json:"epoch"`
+	LastIndex    uint64 `json:"last_index"`
+	SafeIndex    uint64 `json:"safe_index"`
+	CommitIndex  uint64 `json:"commit_index"`
+	WaitingCount int    `json:"waiting_count"`
+	// AtRiskCount is the number of writes acknowledged under ASYNC that no majority holds yet.
+	AtRiskCount int           `json:"at_risk_count"`
+	Nodes       []NodeStatus  `json:"nodes"`
+	Scopes      []ScopeStatus `json:"scopes"`
+	Grants      []GrantStatus `json:"grants"`
+	Fences      []FenceStatus `json:"fences"`
+	// Events holds the most recent scope transitions, oldest first.
+	Events   []ScopeEvent `json:"events"`
+	Warnings []string     `json:"warnings"`
+}
+
+// NodeStatus describes a member. Besides the values of ReplicaStatus.State, State is witness for a
+// witness that answers, and reachable for a data node that answers while no leader does.
+type NodeStatus struct {
+	ReplicaStatus
+	Group string `json:"group"`
+	// Role is data or witness.
+	Role string `json:"role"`
+	// Membership is joining or leaving during a membership change.
+	Membership    string `json:"membership,omitempty"`
+	ClientAddress string `json:"client_address"`
+	HTTPAddress   string `json:"http_address"`
+}
+
+// GrantStatus describes a grant. Tables is empty for a log grant.
+type GrantStatus struct {
+	Epoch    uint64   `json:"epoch"`
+	Rule     string   `json:"rule"`
+	Eligible []string `json:"eligible"`
+	Tables   []string `json:"tables"`
+}
+
+// FenceStatus says that unreachable nodes may hold acknowledged writes of Epoch to Tables above AfterIndex.
+type FenceStatus struct {
+	Epoch      uint64        `json:"epoch"`
+	AfterIndex uint64        `json:"after_index"`
+	Tables     []string      `json:"tables"`
+	Grants     []GrantStatus `json:"grants"`
+	// Awaited holds the nodes that must return or be declared lost.
+	Awaited []string `json:"awaited"`
+	// Action tells an operator how to lift the fence.
+	Action string `json:"action"`
+}

@@ -1,0 +1,53 @@
+package node
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/frontend"
+)
+
+// adminCluster implements admin.Cluster.
+type adminCluster struct {
+	*frontend.Server
+	instance *instance
+}
+
+func (c adminCluster) GetName() string { return c.instance.node.self.Name }
+
+func (c adminCluster) Propose(ctx context.Context, command control.Command) error {
+	return c.instance.proposeCommand(ctx, command)
+}
+
+func (c adminCluster) ProbeNode(ctx context.Context, member *control.Member) error {
+	return c.callMember(ctx, member, callRequest{}).err
+}
+
+func (c adminCluster) FetchDigest(ctx context.Context, member *control.Member, position api.Position) (api.ReplicaDigest, error) {
+	result := c.callMember(ctx, member, callRequest{Digest: &position})
+	return result.Digest, result.err
+}
+
+func (c adminCluster) callMember(ctx context.Context, member *control.Member, request callRequest) callResult {
+	n := c.instance.node
+	addresses := map[string]string{member.Name: cmp.Or(n.getDialAddresses()[member.Name], member.PeerAddress)}
+	if member.Name == n.self.Name {
+		addresses[member.Name] = n.self.PeerAddress
+	}
+	return <-caller{n.self.Name, n.options.TLS}.callNodes(ctx, addresses, request, probeTimeout)
+}
+
+func (n *node) getDigest(position api.Position) api.ReplicaDigest {
+	if current := n.instance.Load(); current != nil && current.data != nil {
+		digest, err := current.data.store.GetDigest(position)
+		if err != nil {
+			return api.ReplicaDigest{State: api.DigestMissing, Error: err.Error()}
+		}
+		if digest.Ready {
+			return api.ReplicaDigest{State: api.DigestReady, RowCount: digest.RowCount, Hash: digest.Hash}
+		}
+	}
+	return api.ReplicaDigest{State: api.DigestPending}
+}
