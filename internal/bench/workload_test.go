@@ -1,0 +1,108 @@
+package bench
+
+import (
+	"encoding/json"
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+)
+
+func newSeededRandom() *rand.Rand { return rand.New(rand.NewPCG(1, 2)) }
+
+func TestValuesAreJSONOfSpecifiedSizes(t *testing.T) {
+	const valueCount = 30000
+	random := newSeededRandom()
+	var value []byte
+	totalSize, largeCount := 0, 0
+	for range valueCount {
+		d := document{random.Uint64(), drawValueSize(random), reservation{random.Int32N(maxSailingCount), random.Int32N(maxQuantity + 1)}}
+		value = d.appendJSON(value[:0])
+		require.Len(t, value, int(d.size))
+		require.True(t, json.Valid(value))
+		parsed, ok := parseReservation(value)
+		require.True(t, ok && parsed == d.reservation)
+		if totalSize += len(value); len(value) > maxValueSize {
+			largeCount++
+		}
+	}
+	assert.InEpsilon(t, meanValueSize, totalSize/valueCount, 0.03)
+	assert.Positive(t, largeCount)
+	assert.InDelta(t, 2.5, measureCompressionRatio(), 0.3)
+}
+
+func TestZipfMatchesDistribution(t *testing.T) {
+	const sampleCount = 100000
+	for _, count := range []int{1, 2, 3, 20000, 1000000} {
+		sampler, frequencies, totalWeight := newZipf(count), make([]int, count), 0.0
+		for i := range sampleCount {
+			frequencies[sampler.findRank(float64(i)/sampleCount)]++
+		}
+		for rank := range count {
+			totalWeight += math.Pow(float64(rank+1), -zipfExponent)
+		}
+		var difference, maxDifference float64
+		for rank, frequency := range frequencies {
+			difference += float64(frequency)/sampleCount - math.Pow(float64(rank+1), -zipfExponent)/totalWeight
+			maxDifference = max(maxDifference, math.Abs(difference))
+		}
+		assert.Less(t, maxDifference, 0.02, "count %d", count)
+	}
+}
+
+func TestBookingMix(t *testing.T) {
+	settings := newTestSettings()
+	w, counts := newWorkload(&settings, newSeededRandom()), map[requestKind]int{}
+	for range 110000 {
+		r := w.drawRequest(0)
+		if counts[r.kind]++; r.kind == kindBook {
+			w.findBooking(r.keyID).version = api.Position{Epoch: 1, Index: 1}
+		}
+	}
+	for kind, expected := range map[requestKind]int{kindBook: 25000, kindAmendRead: 20000, kindTrack: 50000, kindCancel: 5000, kindGet: 10000} {
+		assert.InEpsilon(t, expected, counts[kind], 0.05, "kind %d", kind)
+	}
+}
+
+func TestHotSailingMoves(t *testing.T) {
+	settings := newTestSettings()
+	w := newWorkload(&settings, newSeededRandom())
+	countFirstSailing := func(elapsed time.Duration) (count int) {
+		for range 1000 {
+			if w.drawSailing(elapsed) == 0 {
+				count++
+			}
+		}
+		return count
+	}
+	assert.Greater(t, countFirstSailing(0), 5*countFirstSailing(hotSetPeriod))
+}
+
+func TestHotKeyShareAddsToZipfShare(t *testing.T) {
+	const zipfShare = 0.065
+	settings := newTestSettings()
+	settings.Workload, settings.KeyCount, settings.HotKeyShare = WorkloadPut, 1000000, 0.5
+	w, hotCount := newWorkload(&settings, newSeededRandom()), 0
+	for range 10000 {
+		if w.drawRequest(0).keyID == 0 {
+			hotCount++
+		}
+	}
+	assert.InEpsilon(t, 5000*(1+zipfShare), hotCount, 0.03)
+}
+
+func BenchmarkEncodeBookingRequest(b *testing.B) {
+	settings := newTestSettings()
+	w, schema := newWorkload(&settings, newSeededRandom()), newSchema(&settings)
+	var buffer []byte
+	b.ReportAllocs()
+	for b.Loop() {
+		r := w.drawRequest(0)
+		buffer = schema.appendRequest(buffer[:0], &r)
+	}
+}
