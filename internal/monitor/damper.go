@@ -6,12 +6,13 @@ import (
 	"github.com/tervola/quorate/internal/host"
 )
 
+// The measurements behind these values are in journal/degrade-policy.md.
 const (
 	// maxHold exceeds the 10 s between the swings that must not cause transitions, and leaves room to be
 	// strict again within 15 s.
 	maxHold = 12 * time.Second
 	minHold = 2 * time.Millisecond
-	// holdGain is the hold that one unit of slow time earns, before relapses multiply it.
+	// holdGain is the hold that one unit of slow time adds, before relapses multiply it.
 	holdGain = 16
 	// A step may be slow for maxAllowance at once, and for 1/allowancePeriod of the time, without any hold.
 	maxAllowance    = 250 * time.Millisecond
@@ -19,35 +20,55 @@ const (
 	// relapseDecay is the time without a hold after which one relapse is forgotten.
 	relapseDecay    = time.Minute
 	maxRelapseCount = 3
+	// An episode that begins within isolationTime of the last slow time is recurring. It ends only after
+	// recurrenceWindow without slow time.
+	isolationTime    = time.Second
+	recurrenceWindow = 250 * time.Millisecond
+	// marginalWindow is how long a step whose wait stays near the timeout must go without being slow.
+	marginalWindow = 2 * time.Second
 )
 
-// damper decides how long a degraded step must be fast before it is restored. Slow time first spends the
-// allowance, a token bucket that absorbs isolated hiccups. The rest earns hold, which fast time pays off.
+// damper decides when a degraded step is restored. Slow time first spends the allowance, a token bucket
+// that absorbs isolated stalls. The rest adds to hold, which other time reduces.
 type damper struct {
 	spentAllowance time.Duration
 	hold           time.Duration
-	// relapseCount counts the recent episodes that earned hold, the current one excluded.
+	// relapseCount counts the recent episodes that added hold, the current one excluded.
 	relapseCount int
-	hasEarned    bool
-	earnedAt     host.Time
+	hasAddedHold bool
+	holdAddedAt  host.Time
+	slowAt       host.Time
+	isRecurring  bool
+	// unsettledTime is the time spent in the current recurrenceWindow or marginalWindow. It counts as slow
+	// time if the step becomes slow again before that window ends.
+	unsettledTime time.Duration
 }
 
 func (d *damper) beginEpisode(now host.Time, wait time.Duration) {
-	if d.hasEarned {
-		d.relapseCount, d.hasEarned = min(d.relapseCount+1, maxRelapseCount), false
+	if d.hasAddedHold {
+		d.relapseCount, d.hasAddedHold = min(d.relapseCount+1, maxRelapseCount), false
 	}
-	d.relapseCount = max(d.relapseCount-int((now-d.earnedAt)/relapseDecay), 0)
+	d.relapseCount = max(d.relapseCount-int((now-d.holdAddedAt)/relapseDecay), 0)
+	d.isRecurring, d.unsettledTime = now-d.slowAt < isolationTime, 0
 	d.addSlowTime(now, wait)
 }
 
 func (d *damper) addSlowTime(now host.Time, elapsed time.Duration) {
-	d.hold, d.spentAllowance = max(d.hold, minHold), d.spentAllowance+elapsed
+	d.spentAllowance += elapsed + d.unsettledTime
+	d.hold, d.slowAt, d.unsettledTime = max(d.hold, minHold), now, 0
 	if excess := d.spentAllowance - maxAllowance; excess > 0 {
 		d.hold = min(d.hold+excess*holdGain<<d.relapseCount, maxHold)
-		d.spentAllowance, d.hasEarned, d.earnedAt = maxAllowance, true, now
+		d.spentAllowance, d.hasAddedHold, d.holdAddedAt = maxAllowance, true, now
 	}
 }
 
-func (d *damper) addFastTime(elapsed time.Duration) {
+// addFastTime records time in which the step was not slow, and reports whether it may be restored.
+func (d *damper) addFastTime(now host.Time, elapsed time.Duration, isMarginal bool) (mayRestore bool) {
 	d.hold, d.spentAllowance = max(d.hold-elapsed, 0), max(d.spentAllowance-elapsed/allowancePeriod, 0)
+	if sinceSlow := now - d.slowAt; isMarginal && sinceSlow < marginalWindow || d.isRecurring && sinceSlow < recurrenceWindow {
+		d.unsettledTime += elapsed
+		return false
+	}
+	d.unsettledTime = 0
+	return d.hold == 0
 }

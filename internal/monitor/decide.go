@@ -10,11 +10,12 @@ import (
 )
 
 const (
-	// A step degrades when its predicted wait reaches degradePercent of its timeout. It is fast again below
-	// restorePercent.
-	degradePercent = 90
-	restorePercent = 85
-	checkPeriod    = 5 * time.Second
+	// A step degrades when its predicted wait reaches degradePercent of its timeout. It is no longer slow
+	// below restorePercent, and well under its timeout below marginalPercent.
+	degradePercent  = 90
+	restorePercent  = 85
+	marginalPercent = 65
+	checkPeriod     = 5 * time.Second
 )
 
 // ScopeState is the monitor's verdict on one scope.
@@ -70,14 +71,16 @@ func (m *Monitor) updateSteps(now host.Time, elapsed time.Duration, state *Scope
 func (m *Monitor) applyPrediction(now host.Time, elapsed time.Duration, step *stepState, wait, fallbackWait, timeout time.Duration) {
 	// A delay that is common to all nodes is no fault of one.
 	isFallbackBetter := wait-fallbackWait >= timeout/4
+	isDamped := now-m.startedAt > electionGrace
 	switch {
 	case !step.isDegraded && isFallbackBetter && wait >= timeout*degradePercent/100:
-		step.isDegraded = true
-		step.damper.beginEpisode(now, timeout)
+		if step.isDegraded = true; isDamped {
+			step.damper.beginEpisode(now, timeout)
+		}
 	case !step.isDegraded || !isFallbackBetter || wait < timeout*restorePercent/100:
-		step.damper.addFastTime(elapsed)
-		step.isDegraded = step.isDegraded && step.damper.hold > 0
-	case now-m.startedAt > electionGrace:
+		mayRestore := step.damper.addFastTime(now, elapsed, wait >= timeout*marginalPercent/100)
+		step.isDegraded = step.isDegraded && !mayRestore
+	case isDamped:
 		step.damper.addSlowTime(now, elapsed)
 	}
 }

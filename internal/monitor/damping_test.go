@@ -1,0 +1,112 @@
+package monitor
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// oscillations each run one cycle whose two phases last 1 to 10 s.
+var oscillations = map[string]func(*trace){
+	"square": func(tr *trace) {
+		tr.advanceTime(tr.drawDuration(time.Second, 10*time.Second), setFaultyLatency(tr.drawDuration(22*ms, 80*ms)))
+		tr.advanceTime(tr.drawDuration(time.Second, 10*time.Second), setFaultyLatency(tr.drawDuration(0, 15*ms)))
+	},
+	"shortest fault, longest interval": func(tr *trace) {
+		tr.advanceTime(time.Second, setFaultyLatency(25*ms))
+		tr.advanceTime(10*time.Second, setFaultyLatency(0))
+	},
+	"sine with jitter": func(tr *trace) {
+		start, period := tr.elapsed, tr.drawDuration(2*time.Second, 20*time.Second)
+		tr.advanceTime(period, delayFaultyNode(func(elapsed time.Duration) time.Duration {
+			return strictTimeout - time.Duration(float64(12*ms)*math.Cos(2*math.Pi*float64(elapsed-start)/float64(period))) + tr.drawJitter()
+		}))
+	},
+	"packet loss": func(tr *trace) {
+		tr.advanceTime(tr.drawDuration(time.Second, 10*time.Second), delayFaultyNode(func(time.Duration) time.Duration {
+			if tr.random.IntN(50) == 0 {
+				return tr.drawDuration(20*ms, 50*ms)
+			}
+			return 0
+		}))
+		tr.advanceTime(tr.drawDuration(time.Second, 10*time.Second), setFaultyLatency(0))
+	},
+}
+
+func TestOscillatingLagCausesFewTransitions(t *testing.T) {
+	for name, runCycle := range oscillations {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			tr := newHealthyTrace(t, PolicyPredictive, strictText)
+			for tr.elapsed < 10*time.Minute {
+				runCycle(tr)
+			}
+			tr.advanceTime(15*time.Second, setFaultyLatency(0))
+			tr.logFigures(t)
+			assert.LessOrEqual(t, tr.countPeakTransitionsPerMinute(), 4)
+			assert.LessOrEqual(t, len(tr.events), 10)
+			assert.Zero(t, tr.state.Step)
+		})
+	}
+}
+
+func TestLatencyNearThresholdCausesFewTransitions(t *testing.T) {
+	tr := newHealthyTrace(t, PolicyPredictive, strictText)
+	tr.advanceTime(2*time.Minute, delayFaultyNode(func(time.Duration) time.Duration { return 15*ms + tr.drawJitter() }))
+	tr.logFigures(t)
+	assert.LessOrEqual(t, tr.countPeakTransitionsPerMinute(), 4)
+}
+
+func TestOverloadedClusterCausesFewTransitions(t *testing.T) {
+	tr := newHealthyTrace(t, PolicyPredictive, strictText)
+	for tr.elapsed < 2*time.Minute {
+		common := tr.drawDuration(4*ms, 16*ms)
+		tr.advanceTime(30*ms, addCommonLatency(common, setFaultyLatency(8*tr.drawJitter())))
+	}
+	tr.logFigures(t)
+	assert.LessOrEqual(t, tr.countPeakTransitionsPerMinute(), 4)
+}
+
+func TestIsolatedPausesCostLittleDegradedTime(t *testing.T) {
+	tr := newHealthyTrace(t, PolicyPredictive, strictText)
+	var pausedTime time.Duration
+	for tr.elapsed < 5*time.Minute {
+		pause := tr.drawDuration(20*ms, 50*ms)
+		pausedTime += pause
+		tr.advanceTime(tr.drawDuration(2*time.Second, 40*time.Second), tr.pauseNodes(1<<faultyNode, pause))
+	}
+	tr.logFigures(t)
+	assert.Less(t, tr.degradedTime, pausedTime)
+}
+
+func TestHoldDecaysAfterFault(t *testing.T) {
+	tr := newHealthyTrace(t, PolicyPredictive, strictText)
+	for range 3 {
+		tr.advanceTime(3*time.Second, setFaultyLatency(50*ms))
+		tr.advanceTime(20*time.Second, setFaultyLatency(0))
+	}
+	tr.degradedTime = 0
+	tr.advanceTime(time.Second, tr.pauseNodes(1<<faultyNode, 40*ms))
+	assert.Positive(t, tr.degradedTime)
+	assert.Less(t, tr.degradedTime, 40*ms)
+}
+
+func TestPoliciesTradeTimeoutsForTransitions(t *testing.T) {
+	traces := map[Policy]*trace{}
+	for policy := range Policy(len(policyNames)) {
+		t.Run(policy.String(), func(t *testing.T) {
+			tr := newHealthyTrace(t, policy, strictText)
+			for tr.elapsed < 2*time.Minute {
+				oscillations["sine with jitter"](tr)
+			}
+			tr.logFigures(t)
+			traces[policy] = tr
+		})
+	}
+	assert.Empty(t, traces[PolicyTimeoutOnly].events)
+	assert.Less(t, traces[PolicyPeriodic].timeoutTime, traces[PolicyTimeoutOnly].timeoutTime)
+	assert.Less(t, traces[PolicyPredictive].timeoutTime, traces[PolicyPeriodic].timeoutTime)
+	assert.Less(t, len(traces[PolicyPredictive].events), len(traces[PolicyThreshold].events))
+}

@@ -1,0 +1,138 @@
+package monitor
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+)
+
+func TestPausedReplicaDegradesAndRestores(t *testing.T) {
+	for _, appendInterval := range []time.Duration{ms, 100 * ms} {
+		tr := newHealthyTrace(t, PolicyPredictive, strictText)
+		tr.appendInterval = appendInterval
+		start := tr.elapsed
+		tr.advanceTime(25*time.Second, tr.pauseNodes(1<<faultyNode, 10*time.Second))
+		require.Len(t, tr.events, 2)
+		assert.Less(t, tr.eventTimes[0]-start-appendInterval, strictTimeout)
+		assert.Equal(t, Event{"test", 0, 1, "MAJORITY CLUSTER", faultyNode, tr.events[0].Detail}, tr.events[0])
+		assert.Contains(t, tr.events[0].Detail, "timeout of 20ms")
+		assert.Equal(t, Event{"test", 1, 0, "ALL CLUSTER", faultyNode, tr.events[1].Detail}, tr.events[1])
+		assert.Equal(t, uint64(2), tr.state.TransitionCount)
+	}
+}
+
+func TestRisingLagDegradesBeforeTimeout(t *testing.T) {
+	for _, rampLength := range []time.Duration{300 * ms, 3 * time.Second, 30 * time.Second} {
+		tr := newHealthyTrace(t, PolicyPredictive, strictText)
+		start := tr.elapsed
+		tr.advanceTime(rampLength, delayFaultyNode(func(elapsed time.Duration) time.Duration {
+			return 40*ms*(elapsed-start)/rampLength + tr.drawJitter()
+		}))
+		tr.logFigures(t)
+		assert.Zero(t, tr.timeoutTime)
+		assert.Equal(t, 1, tr.state.Step)
+		assert.LessOrEqual(t, len(tr.events), 4)
+	}
+}
+
+func TestSteadyLatencyUnderTimeoutStaysStrict(t *testing.T) {
+	tr := newHealthyTrace(t, PolicyPredictive, strictText)
+	tr.advanceTime(30*time.Second, delayFaultyNode(func(time.Duration) time.Duration { return tr.drawDuration(13*ms, 17*ms) }))
+	assert.Empty(t, tr.events)
+}
+
+func TestCommonDelayIsNoFault(t *testing.T) {
+	tr := newHealthyTrace(t, PolicyPredictive, strictText)
+	tr.advanceTime(5*time.Second, addCommonLatency(60*ms, setFaultyLatency(5*ms)))
+	tr.advanceTime(700*ms, tr.pauseNodes(1<<nodeCount-1, time.Second))
+	assert.Empty(t, tr.events)
+	assert.False(t, tr.state.Unreachable)
+}
+
+func TestDegradeSkipsSlowSteps(t *testing.T) {
+	tr := newHealthyTrace(t, PolicyPredictive, strictText+" DEGRADE ON (timeout=100ms) TO ANY 2 CLUSTER")
+	tr.advanceTime(3*time.Second, tr.pauseNodes(0b11100, time.Minute))
+	assert.Equal(t, 2, tr.state.Step)
+	assert.False(t, tr.state.Unreachable)
+}
+
+func TestUnreachableFloorNamesBlockingNodes(t *testing.T) {
+	const paused api.NodeSet = 0b11100
+	tr := newTrace(t, PolicyPredictive, strictText+" ABORT ON (timeout=200ms)")
+	model := tr.pauseNodes(paused, 2*electionGrace)
+	tr.advanceTime(electionGrace, model)
+	assert.False(t, tr.state.Unreachable)
+	tr.advanceTime(10*ms, model)
+	assert.True(t, tr.state.Unreachable)
+	assert.Equal(t, paused, tr.state.Blocking)
+	tr.advanceTime(electionGrace, model)
+	assert.False(t, tr.state.Unreachable)
+}
+
+func TestSlowStartAfterElectionCausesNoHold(t *testing.T) {
+	tr := newTrace(t, PolicyPredictive, strictText)
+	for range 4 {
+		tr.advanceTime(220*ms, tr.pauseNodes(1<<faultyNode, 200*ms))
+	}
+	assert.NotEmpty(t, tr.events)
+	assert.Zero(t, tr.state.Step)
+}
+
+func TestLagControlDelaysCommitsOnlyForProgressingReplica(t *testing.T) {
+	const text = "MAJORITY CLUSTER LAG CONTROL (max_lag_time=500ms, max_commit_delay=10ms)"
+	tr := newHealthyTrace(t, PolicyPredictive, text)
+	start := tr.elapsed
+	tr.advanceTime(5*time.Second, delayFaultyNode(func(elapsed time.Duration) time.Duration { return elapsed - start }))
+	assert.Equal(t, 10*ms, tr.state.CommitDelay)
+	assert.Regexp(t, `slower than the write rate.* 20\.\d+ MB/s of 40\.00 MB/s`, tr.monitor.DescribeReplica(clockOrigin+tr.elapsed, faultyNode))
+	tr.advanceTime(7*time.Second, setFaultyLatency(0))
+	assert.Zero(t, tr.state.CommitDelay)
+	assert.Empty(t, tr.monitor.DescribeReplica(clockOrigin+tr.elapsed, faultyNode))
+
+	tr.advanceTime(3*time.Second, tr.pauseNodes(1<<faultyNode, time.Minute))
+	assert.Zero(t, tr.state.CommitDelay)
+	assert.Contains(t, tr.monitor.DescribeReplica(clockOrigin+tr.elapsed, faultyNode), "not confirming")
+}
+
+func TestHistoryStaysBoundedForDays(t *testing.T) {
+	const probeInterval, probeCount = 100 * ms, 3 * 24 * 36000
+	monitor := New(Options{}, clockOrigin, 1)
+	for index := range time.Duration(probeCount) {
+		monitor.ObserveAppend(clockOrigin+index*probeInterval, uint64(index+1), 0)
+	}
+	assert.LessOrEqual(t, len(monitor.history.records), maxAppendRecords)
+	now := clockOrigin + probeCount*probeInterval
+	for unconfirmedCount := time.Duration(probeCount); unconfirmedCount > 0; unconfirmedCount /= 3 {
+		monitor.ObserveConfirm(now, 0, uint64(probeCount-unconfirmedCount))
+		assert.InEpsilon(t, unconfirmedCount*probeInterval, monitor.GetLag(now, 0), 0.05)
+	}
+}
+
+func TestUntrackStopsUpdates(t *testing.T) {
+	tr := newHealthyTrace(t, PolicyPredictive, strictText)
+	tr.monitor.Untrack(tr.state)
+	tr.advanceTime(time.Second, setFaultyLatency(time.Minute))
+	assert.Empty(t, tr.events)
+}
+
+func TestPolicyText(t *testing.T) {
+	var policy Policy
+	require.NoError(t, policy.UnmarshalText([]byte("Periodic")))
+	assert.Equal(t, PolicyPeriodic, policy)
+	require.ErrorContains(t, policy.UnmarshalText([]byte("fast")), "predictive, timeout, periodic, threshold")
+}
+
+func BenchmarkUpdateWithSixScopes(b *testing.B) {
+	tr := newHealthyTrace(b, PolicyPredictive, strictText)
+	for range 5 {
+		tr.monitor.Track("copy", tr.state.definition)
+	}
+	model := setFaultyLatency(0)
+	for b.Loop() {
+		tr.advanceTime(ms, model)
+	}
+}
