@@ -1,0 +1,89 @@
+// Package client is the Go client of Quorate.
+//
+// A [Client] is safe for concurrent use, and pipelines concurrent calls. It gives every write a request
+// ID, and resends it through another node when a node fails, so a write takes effect at most once.
+// A failed write has had no effect, unless its error matches [ErrUnknown].
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+)
+
+// maxRetryTimeout ends the resends of a write well before the cluster may forget its request ID.
+const maxRetryTimeout = api.RequestIDRetention / 2
+
+// Options configures a Client.
+type Options struct {
+	// Addresses lists client addresses of data nodes as HOST:PORT. The Client uses the first, and moves
+	// to the next whenever its node fails. Shuffle the list to spread clients over the nodes.
+	Addresses []string
+	// TLS is nil for plain text.
+	TLS            *tls.Config
+	User, Password string
+	// DialTimeout bounds the opening of one connection, authentication included. The default is 4 s.
+	DialTimeout time.Duration
+	// ReplyTimeout is how long a node may leave the oldest request of a connection unanswered before it
+	// counts as failed. Keep it above the sum of your scopes' timeouts. The default is 6 s.
+	ReplyTimeout time.Duration
+	// RetryTimeout is the age of a call after which it starts no further attempt. The default is 15 s,
+	// and the limit is 150 s.
+	RetryTimeout time.Duration
+}
+
+// Client sends commands to a cluster. The errors of its commands are of type [*Error].
+type Client struct {
+	options Options
+	pool    *pool
+}
+
+// New returns a Client, which connects on first use.
+func New(options Options) (*Client, error) {
+	if len(options.Addresses) == 0 {
+		return nil, errors.New("no node address was given")
+	}
+	for _, address := range options.Addresses {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return nil, fmt.Errorf("invalid node address %q: expected HOST:PORT", address)
+		}
+	}
+	if min(options.DialTimeout, options.ReplyTimeout, options.RetryTimeout) < 0 || options.RetryTimeout > maxRetryTimeout {
+		return nil, fmt.Errorf("timeouts must not be negative, and RetryTimeout must not exceed %v", maxRetryTimeout)
+	}
+	options.Addresses = slices.Clone(options.Addresses)
+	options.DialTimeout = cmp.Or(options.DialTimeout, 4*time.Second)
+	options.ReplyTimeout = cmp.Or(options.ReplyTimeout, 6*time.Second)
+	options.RetryTimeout = cmp.Or(options.RetryTimeout, 15*time.Second)
+	return &Client{options, newPool(&options)}, nil
+}
+
+// Connect tries each address at most once, and fails unless a node accepts the connection and the
+// credentials. Calling it is optional.
+func (c *Client) Connect(ctx context.Context) error {
+	var failures []error
+	for range c.options.Addresses {
+		generation := c.pool.generation.Load()
+		connection, err := c.pool.acquireConnection(ctx, exclusiveLane, generation)
+		if err == nil {
+			c.pool.releaseConnection(connection)
+			return nil
+		}
+		if ctx.Err() != nil || isPermanent(err) {
+			return convertError(err)
+		}
+		failures = append(failures, err)
+		c.pool.abandonNode(generation)
+	}
+	return convertError(errors.Join(failures...))
+}
+
+// Close closes the connections, and fails the calls in progress.
+func (c *Client) Close() { c.pool.cancel() }

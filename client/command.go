@@ -1,0 +1,159 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"github.com/tervola/quorate/internal/resp"
+)
+
+const (
+	minBackoff = 10 * time.Millisecond
+	maxBackoff = 500 * time.Millisecond
+	// maxCommandBytes is below the size at which a node closes the connection.
+	maxCommandBytes = 8 << 20
+)
+
+// command is an encoded command with its retry policy. It is immutable once it runs.
+type command struct {
+	// arguments holds argumentCount bulk strings.
+	arguments     []byte
+	argumentCount int
+	lane          string
+	// replyTimeout starts as the time for which the command may block. runCommand adds Options.ReplyTimeout.
+	replyTimeout time.Duration
+	// hasEffect is false for reads. With a requestID, a repetition has no further effect.
+	hasEffect bool
+	requestID string
+}
+
+func newCommand(arguments ...string) *command {
+	c := &command{}
+	c.appendText(arguments...)
+	return c
+}
+
+func (c *command) appendText(arguments ...string) {
+	for _, argument := range arguments {
+		c.arguments = resp.AppendBulk(c.arguments, argument)
+	}
+	c.argumentCount += len(arguments)
+}
+
+// appendOption does nothing if value is empty.
+func (c *command) appendOption(keyword, value string) {
+	if value != "" {
+		c.appendText(keyword, value)
+	}
+}
+
+// appendNumber does nothing if value is defaultValue.
+func (c *command) appendNumber(keyword string, value, defaultValue int64) {
+	if value != defaultValue {
+		c.appendText(keyword, fmt.Sprint(value))
+	}
+}
+
+// runCommand makes attempts until one gets a final answer. See journal/go-client.md.
+func (c *Client) runCommand(ctx context.Context, command *command) (resp.Value, error) {
+	if size := len(command.arguments); size > maxCommandBytes {
+		return resp.Value{}, newInvalidError("command is too large: %d bytes exceeds the limit of %d", size, maxCommandBytes)
+	}
+	// The wall clock is checked too, because the monotonic clock may stop while the machine is suspended.
+	retryDeadline := time.Now().Add(command.replyTimeout + c.options.RetryTimeout)
+	command.replyTimeout += c.options.ReplyTimeout
+	mayHaveEffect := false
+	for backoff := minBackoff; ; backoff = min(2*backoff, maxBackoff) {
+		result := c.runAttempt(ctx, command)
+		if result.err == nil {
+			return result.reply, nil
+		}
+		mayHaveEffect = mayHaveEffect || result.mayHaveEffect
+		mayRetry := result.isNodeFailure && (!mayHaveEffect || command.requestID != "")
+		if !mayRetry || !sleepWithJitter(ctx, backoff) || time.Now().After(retryDeadline) || time.Now().After(retryDeadline.Round(0)) {
+			return resp.Value{}, newCallError(ctx, result.err, command.requestID, mayHaveEffect)
+		}
+	}
+}
+
+type attemptResult struct {
+	reply         resp.Value
+	err           error
+	mayHaveEffect bool
+	// isNodeFailure says that another node, or a later attempt, may give a final answer.
+	isNodeFailure bool
+}
+
+func (c *Client) runAttempt(ctx context.Context, command *command) (result attemptResult) {
+	if ctx.Err() != nil {
+		return attemptResult{err: context.Cause(ctx)}
+	}
+	generation := c.pool.generation.Load()
+	connection, err := c.pool.acquireConnection(ctx, command.lane, generation)
+	if err != nil {
+		result = attemptResult{err: err, isNodeFailure: !isPermanent(err)}
+	} else {
+		var isUnanswered bool
+		result.reply, isUnanswered, result.err = connection.sendCommand(ctx, command)
+		result.mayHaveEffect = command.hasEffect && (isUnanswered || errors.Is(result.err, ErrUnknown))
+		result.isNodeFailure = result.mayHaveEffect || isNodeFailure(result.err)
+		if generation = connection.generation; command.lane == exclusiveLane {
+			if isUnanswered {
+				connection.fail(result.err)
+			}
+			c.pool.releaseConnection(connection)
+		}
+	}
+	if result.isNodeFailure && ctx.Err() == nil {
+		c.pool.abandonNode(generation)
+	}
+	return result
+}
+
+// isPermanent reports whether a failure to connect would recur on every node.
+func isPermanent(err error) bool {
+	reply, isReply := errors.AsType[*Error](err)
+	_, isCertificateError := errors.AsType[*tls.CertificateVerificationError](err)
+	return isReply && reply.Code != ErrRefused || isCertificateError || errors.Is(err, errClosed)
+}
+
+// isNodeFailure is false for an overload: a retry would add to it.
+func isNodeFailure(err error) bool {
+	reply, isReply := errors.AsType[*Error](err)
+	if !isReply {
+		return err != nil
+	}
+	return reply.Code == ErrRefused && (strings.HasPrefix(reply.Message, "no leader") || strings.HasPrefix(reply.Message, "the connection is closing"))
+}
+
+// newCallError returns an error that is true of every attempt; lastErr speaks only for the last. Even
+// CONFLICT and ABORTED leave an earlier attempt open, because a paused node can still forward it.
+func newCallError(ctx context.Context, lastErr error, requestID string, mayHaveEffect bool) *Error {
+	err := convertError(lastErr)
+	err.RequestID, err.cause = requestID, errors.Join(err.cause, ctx.Err())
+	if mayHaveEffect && err.Code != ErrUnknown {
+		err.Code, err.Message = ErrUnknown, fmt.Sprintf("the command may have taken effect; its last attempt failed with: %v", lastErr)
+		if requestID != "" {
+			err.Message = "id=" + requestID + " " + err.Message
+		}
+	}
+	return err
+}
+
+func newInvalidError(format string, arguments ...any) *Error {
+	return &Error{Code: ErrInvalid, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// sleepWithJitter sleeps for up to maxDuration, and returns false if ctx ends first.
+func sleepWithJitter(ctx context.Context, maxDuration time.Duration) bool {
+	select {
+	case <-time.After(rand.N(maxDuration)): //nolint:gosec // The jitter is not a secret.
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}

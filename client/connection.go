@@ -1,0 +1,186 @@
+package client
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/gammazero/deque"
+
+	"github.com/tervola/quorate/internal/resp"
+)
+
+const (
+	bufferBytes       = 16 << 10
+	maxQueuedAttempts = 256
+)
+
+var errRetired = errors.New("the client has moved to another node")
+
+// attempt is one transmission of a command.
+type attempt struct {
+	command *command
+	// isClaimed is set by the writer before it sends the command, or by the caller to withdraw it.
+	isClaimed atomic.Bool
+	reply     chan resp.Value
+}
+
+// connection pipelines the attempts of any number of goroutines on one socket.
+type connection struct {
+	socket net.Conn
+	// generation is the pool's generation when it was dialed.
+	generation uint64
+	// ctx ends when the connection fails. Its cause is the first failure.
+	ctx   context.Context
+	fail  context.CancelCauseFunc
+	queue chan *attempt
+
+	// mutex guards the fields below and the socket's read deadline.
+	mutex      sync.Mutex
+	unanswered deque.Deque[*attempt]
+	isRetired  bool
+}
+
+// dialConnection returns an authenticated connection that closes when lifetime ends.
+func dialConnection(ctx, lifetime context.Context, address string, options *Options) (*connection, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, options.DialTimeout, fmt.Errorf("no reply within %v", options.DialTimeout))
+	defer cancel()
+	dial := new(net.Dialer).DialContext
+	if options.TLS != nil {
+		dial = (&tls.Dialer{Config: options.TLS}).DialContext
+	}
+	socket, err := dial(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	c := &connection{socket: socket, queue: make(chan *attempt, maxQueuedAttempts)}
+	c.ctx, c.fail = context.WithCancelCause(lifetime)
+	context.AfterFunc(c.ctx, func() { _ = socket.Close() })
+	go func() { c.fail(c.writeCommands()) }()
+	go func() { c.fail(c.readReplies()) }()
+
+	hello := newCommand("HELLO", "3")
+	if options.User != "" || options.Password != "" {
+		hello.appendText("AUTH", options.User, options.Password)
+	}
+	hello.replyTimeout = options.DialTimeout
+	if _, _, err := c.sendCommand(ctx, hello); err != nil {
+		c.fail(err)
+		return nil, err
+	}
+	return c, nil
+}
+
+// sendCommand returns an error reply as a *Error. isUnanswered says that the node may have received the
+// command, but that no reply arrived.
+func (c *connection) sendCommand(ctx context.Context, command *command) (reply resp.Value, isUnanswered bool, err error) {
+	current := &attempt{command: command, reply: make(chan resp.Value, 1)}
+	for queue := c.queue; err == nil; {
+		select {
+		case queue <- current:
+			queue = nil
+		case reply = <-current.reply:
+			return reply, false, findReplyError(reply)
+		case <-ctx.Done():
+			err = context.Cause(ctx)
+		case <-c.ctx.Done():
+			err = fmt.Errorf("the connection to %s ended: %w", c.socket.RemoteAddr(), context.Cause(c.ctx))
+		}
+	}
+	select {
+	case reply = <-current.reply:
+		return reply, false, findReplyError(reply)
+	default:
+		return reply, current.isClaimed.Swap(true), err
+	}
+}
+
+func findReplyError(reply resp.Value) error {
+	if reply.Type == resp.TypeError {
+		return parseErrorReply(reply.GetText())
+	}
+	return nil
+}
+
+func (c *connection) writeCommands() error {
+	writer := bufio.NewWriterSize(c.socket, bufferBytes)
+	for {
+		select {
+		case <-c.ctx.Done():
+			return nil
+		case next := <-c.queue:
+			if c.ctx.Err() == nil && !next.isClaimed.Swap(true) {
+				c.pushAttempt(next)
+				// bufio.Writer repeats the first error in each later call.
+				_, _ = writer.Write(resp.AppendArrayHeader(writer.AvailableBuffer(), next.command.argumentCount))
+				if _, err := writer.Write(next.command.arguments); err != nil {
+					return err
+				}
+			}
+		}
+		if len(c.queue) == 0 {
+			if err := writer.Flush(); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// readReplies also reads while nothing is unanswered, so that a closed idle connection is not used.
+func (c *connection) readReplies() error {
+	reader := resp.NewReader(c.socket, bufferBytes)
+	for {
+		reply, err := reader.ReadValue()
+		if err == nil {
+			err = c.deliverReply(reply.Clone())
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (c *connection) pushAttempt(next *attempt) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.unanswered.PushBack(next); c.unanswered.Len() == 1 {
+		c.updateDeadline()
+	}
+}
+
+func (c *connection) deliverReply(reply resp.Value) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.unanswered.Len() == 0 {
+		return fmt.Errorf("unsolicited reply %.200q", reply.Bytes)
+	}
+	c.unanswered.PopFront().reply <- reply
+	c.updateDeadline()
+	return nil
+}
+
+// updateDeadline starts the timeout of the oldest attempt, or closes a retired connection that has none.
+func (c *connection) updateDeadline() {
+	var deadline time.Time
+	if c.unanswered.Len() > 0 {
+		deadline = time.Now().Add(c.unanswered.Front().command.replyTimeout)
+	} else if c.isRetired {
+		c.fail(errRetired)
+	}
+	_ = c.socket.SetReadDeadline(deadline) // It fails only on a closed socket, which also fails the read.
+}
+
+// closeWhenIdle lets the unanswered attempts finish.
+func (c *connection) closeWhenIdle() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isRetired = true; c.unanswered.Len() == 0 {
+		c.fail(errRetired)
+	}
+}

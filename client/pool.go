@@ -1,0 +1,142 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/singleflight"
+)
+
+// A node answers a connection's commands in order, so commands that may wait for different things use
+// different connections, called lanes. writeLane and awaitLane are followed by a scope.
+const (
+	readLane  = "read"
+	writeLane = "write "
+	awaitLane = "await "
+	// exclusiveLane selects a connection that no other call uses meanwhile.
+	exclusiveLane = ""
+	// overflowLane is shared by the lanes beyond maxLaneCount.
+	overflowLane       = "overflow"
+	maxLaneCount       = 16
+	maxIdleConnections = 2
+)
+
+var errClosed = errors.New("the client is closed")
+
+// pool holds a Client's connections to its current node.
+type pool struct {
+	options *Options
+	// ctx ends when the Client closes.
+	ctx    context.Context
+	cancel func()
+	// generation counts the failovers. Modulo the number of addresses, it selects the current node.
+	generation atomic.Uint64
+	// idle holds connections of exclusiveLane.
+	idle  chan *connection
+	dials singleflight.Group
+
+	mutex sync.Mutex
+	// lanes holds nil for a lane whose first dial has not succeeded.
+	lanes map[string]*connection
+}
+
+func newPool(options *Options) *pool {
+	ctx, cancel := context.WithCancelCause(context.Background())
+	return &pool{
+		options: options, ctx: ctx, cancel: func() { cancel(errClosed) },
+		idle: make(chan *connection, maxIdleConnections), lanes: map[string]*connection{},
+	}
+}
+
+// abandonNode moves to the next node, unless another call has already left that of generation.
+func (p *pool) abandonNode(generation uint64) { p.generation.CompareAndSwap(generation, generation+1) }
+
+// acquireConnection returns a connection of generation or a later one. Release one of exclusiveLane.
+func (p *pool) acquireConnection(ctx context.Context, lane string, generation uint64) (*connection, error) {
+	if p.ctx.Err() != nil {
+		return nil, errClosed
+	}
+	if lane != exclusiveLane {
+		return p.getSharedConnection(ctx, lane, generation)
+	}
+	for {
+		select {
+		case candidate := <-p.idle:
+			if isUsable(candidate, generation) {
+				return candidate, nil
+			}
+			candidate.closeWhenIdle()
+		default:
+			return p.dialNode(ctx, generation)
+		}
+	}
+}
+
+// releaseConnection takes back a connection of exclusiveLane that has no unanswered attempt.
+func (p *pool) releaseConnection(released *connection) {
+	select {
+	case p.idle <- released:
+	default:
+		released.closeWhenIdle()
+	}
+}
+
+func isUsable(candidate *connection, generation uint64) bool {
+	return candidate != nil && candidate.generation >= generation && candidate.ctx.Err() == nil
+}
+
+func (p *pool) getSharedConnection(ctx context.Context, lane string, generation uint64) (*connection, error) {
+	lane, current := p.findLane(lane)
+	if isUsable(current, generation) {
+		return current, nil
+	}
+	// The dial outlives ctx, so callers whose deadlines are shorter than DialTimeout still fail over.
+	select {
+	case result := <-p.dials.DoChan(lane, func() (any, error) { return p.reconnectLane(lane, generation) }):
+		current, _ = result.Val.(*connection)
+		return current, result.Err
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+}
+
+func (p *pool) findLane(lane string) (string, *connection) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	current, exists := p.lanes[lane]
+	if !exists && len(p.lanes) >= maxLaneCount {
+		return overflowLane, p.lanes[overflowLane]
+	}
+	p.lanes[lane] = current
+	return lane, current
+}
+
+func (p *pool) reconnectLane(lane string, generation uint64) (*connection, error) {
+	if _, previous := p.findLane(lane); isUsable(previous, generation) {
+		return previous, nil
+	} else if previous != nil {
+		previous.closeWhenIdle()
+	}
+	dialed, err := p.dialNode(p.ctx, generation)
+	if err != nil {
+		p.abandonNode(generation)
+		return nil, err
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.lanes[lane] = dialed
+	return dialed, nil
+}
+
+func (p *pool) dialNode(ctx context.Context, generation uint64) (*connection, error) {
+	address := p.options.Addresses[generation%uint64(len(p.options.Addresses))]
+	dialed, err := dialConnection(ctx, p.ctx, address, p.options)
+	if err != nil {
+		return nil, fmt.Errorf("cannot connect to %s: %w", address, err)
+	}
+	dialed.generation = generation
+	return dialed, nil
+}

@@ -1,0 +1,110 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"time"
+
+	"github.com/tervola/quorate/internal/resp"
+)
+
+// ReadOptions lets the connected node answer a read. Set at most one field. The zero value selects a
+// linearizable read.
+type ReadOptions struct {
+	// MaxStaleness accepts a state that is at most this old.
+	MaxStaleness time.Duration
+	// After accepts any state that includes the write at this position.
+	After Position
+}
+
+// Row is a key with its value and version.
+type Row struct {
+	Key     string
+	Value   []byte
+	Version Position
+}
+
+// Item is the result of Get.
+type Item struct {
+	Row
+	Found bool
+	// InDoubt says that the table is fenced: an unreachable node may hold a newer write.
+	InDoubt bool
+}
+
+// RangeQuery selects the keys in [Start, End) of Table. An empty bound is open.
+type RangeQuery struct {
+	Table, Start, End string
+	// Limit is the largest number of rows in a page: 1,000 by default, and at most 10,000.
+	Limit   int
+	Reverse bool
+	ReadOptions
+}
+
+// Page holds consecutive rows of one state of a table.
+type Page struct {
+	Rows []Row
+	// Next is the Start of the next page or, with Reverse, its End. It is empty after the last page.
+	Next string
+	// InDoubt is as in Item.
+	InDoubt bool
+}
+
+func newReadCommand(options ReadOptions, arguments ...string) *command {
+	command := newCommand(arguments...)
+	command.lane = readLane
+	command.appendNumber("STALE", options.MaxStaleness.Milliseconds(), 0)
+	if options.After != (Position{}) {
+		command.appendText("AFTER", options.After.String())
+	}
+	return command
+}
+
+// Get reads a key. An absent key is not an error.
+func (c *Client) Get(ctx context.Context, table, key string, options ReadOptions) (Item, error) {
+	return runAndDecode(ctx, c, newReadCommand(options, "GET", table, key), func(d *decoder, reply resp.Value) Item {
+		value := reply.GetField("value")
+		return Item{
+			Row:   Row{key, value.Bytes, d.decodePosition(reply.GetField("version"))},
+			Found: value.Type != resp.TypeNull, InDoubt: reply.GetField("in_doubt").Integer != 0,
+		}
+	})
+}
+
+// GetRange reads the first page of query. A page also ends at 4 MiB.
+func (c *Client) GetRange(ctx context.Context, query RangeQuery) (Page, error) {
+	command := newReadCommand(query.ReadOptions, "RANGE", query.Table, query.Start, query.End)
+	command.appendNumber("LIMIT", int64(query.Limit), 0)
+	if query.Reverse {
+		command.appendText("REVERSE")
+	}
+	return runAndDecode(ctx, c, command, func(d *decoder, reply resp.Value) Page {
+		return Page{decodeList(d.getField(reply, "rows"), d.decodeRow), reply.GetField("next").GetText(), d.getField(reply, "in_doubt").Integer != 0}
+	})
+}
+
+// ScanPages yields every page of query, and ends after an error. Each page is a separate read.
+func (c *Client) ScanPages(ctx context.Context, query RangeQuery) iter.Seq2[Page, error] {
+	return func(yield func(Page, error) bool) {
+		for rest := query; ; {
+			page, err := c.GetRange(ctx, rest)
+			switch {
+			case !yield(page, err) || page.Next == "":
+				return
+			case rest.Reverse:
+				rest.End = page.Next
+			default:
+				rest.Start = page.Next
+			}
+		}
+	}
+}
+
+func (d *decoder) decodeRow(row resp.Value) Row {
+	if len(row.Elements) < 3 {
+		d.err = fmt.Errorf("a row has %d elements; expected 3", len(row.Elements))
+		return Row{}
+	}
+	return Row{row.Elements[0].GetText(), row.Elements[1].Bytes, d.decodePosition(row.Elements[2])}
+}
