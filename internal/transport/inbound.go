@@ -76,9 +76,11 @@ func (t *Transport) acceptConnections() {
 }
 
 func (t *Transport) answerHandshake(socket net.Conn) (stream net.Conn, request hello, err error) {
-	stream = socket
+	if stream, err = wrapSocket(socket); err != nil {
+		return nil, request, err
+	}
 	if t.config.TLS != nil {
-		stream = tls.Server(socket, newPeerTLSConfig(t.config.TLS))
+		stream = tls.Server(stream, newPeerTLSConfig(t.config.TLS))
 	}
 	var reply helloReply
 	if err = socket.SetDeadline(time.Now().Add(handshakeTimeout)); err == nil {

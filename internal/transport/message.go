@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bufio"
+	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -23,6 +24,10 @@ var (
 	errInvalidMessage = errors.New("invalid peer message")
 )
 
+type vectorWriter interface {
+	writeVectors(buffers [][]byte) (int, error)
+}
+
 // messageWriter writes each batch to a socket with one vectored write, or to TLS in full records.
 type messageWriter struct {
 	output  io.Writer
@@ -33,10 +38,10 @@ type messageWriter struct {
 }
 
 func newMessageWriter(stream io.Writer) *messageWriter {
-	if _, isSocket := stream.(*net.TCPConn); isSocket {
-		return &messageWriter{output: stream}
+	if _, isTLS := stream.(*tls.Conn); isTLS {
+		stream = bufio.NewWriterSize(stream, tlsRecordBytes)
 	}
-	return &messageWriter{output: bufio.NewWriterSize(stream, tlsRecordBytes)}
+	return &messageWriter{output: stream}
 }
 
 // encodeBatch prepares the next flush, and returns its size.
@@ -54,6 +59,11 @@ func (w *messageWriter) encodeBatch(batch *messageBatch) int {
 }
 
 func (w *messageWriter) flush() error {
+	if socket, isRaw := w.output.(vectorWriter); isRaw {
+		defer clear(w.vectors)
+		_, err := socket.writeVectors(w.vectors)
+		return err
+	}
 	w.unwritten = w.vectors
 	_, err := w.unwritten.WriteTo(w.output)
 	if buffer, isBuffered := w.output.(*bufio.Writer); isBuffered && err == nil {
