@@ -179,14 +179,17 @@ func (c *Client) SwitchLeader(ctx context.Context, name string) (Leadership, err
 }
 
 // VerifyReplicas compares the rows of every replica at one position. Each replica reads all of its data.
-func (c *Client) VerifyReplicas(ctx context.Context) (Verification, error) {
+// reportProgress, unless nil, receives the pending result every few seconds.
+func (c *Client) VerifyReplicas(ctx context.Context, reportProgress func(Verification)) (Verification, error) {
 	isMissing := func(digest api.ReplicaDigest) bool { return digest.State == api.DigestMissing }
 	var argument api.VerifyArgument
 	for round := 1; ; {
 		result, err := runAdmin[Verification](ctx, c, &command{replyTimeout: adminTimeout}, api.AdminVerify, argument)
 		switch {
 		case result.Result == api.VerifyPending:
-			argument.Position = result.Position
+			if argument.Position = result.Position; reportProgress != nil {
+				reportProgress(result)
+			}
 		case result.Result == api.VerifyIncomplete && round < maxVerifyRounds && slices.ContainsFunc(result.Nodes, isMissing):
 			argument.Position = Position{}
 			round++

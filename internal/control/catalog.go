@@ -237,7 +237,7 @@ func (s *State) degradeScope(override *NamedScope) error {
 	}
 	step := cmp.Or(override.OperatorStep, named.OperatorStep+1)
 	if step < 0 || step >= stepCount {
-		return fmt.Errorf("scope %q cannot degrade to step %d: its floor is step %d, counting from 0", named.Name, step, stepCount-1)
+		return fmt.Errorf("scope %q cannot degrade to step %d: its floor is step %d", named.Name, step+1, stepCount)
 	}
 	named.OperatorStep = step
 	return nil

@@ -1,0 +1,109 @@
+package main
+
+import (
+	"context"
+
+	"github.com/tervola/quorate/client"
+)
+
+// TableCommand is `quorate table`.
+type TableCommand struct {
+	Create tableCreateCommand `cmd:"" help:"Create an empty table."`
+	Alter  tableAlterCommand  `cmd:"" help:"Change the given settings of a table."`
+	Drop   tableDropCommand   `cmd:"" help:"Delete a table and its rows."`
+	List   tableListCommand   `cmd:"" help:"List the tables."`
+	ClientFlags
+}
+
+// ScopeCommand is `quorate scope`.
+type ScopeCommand struct {
+	Create  scopeCreateCommand  `cmd:"" help:"Give a name to scope text."`
+	Alter   scopeAlterCommand   `cmd:"" help:"Redefine a scope; writes in progress keep the old definition."`
+	Drop    scopeDropCommand    `cmd:"" help:"Delete a scope that is no table's default."`
+	List    scopeListCommand    `cmd:"" help:"List the scopes."`
+	Explain scopeExplainCommand `cmd:"" help:"Show which failures each step survives and stays available under."`
+	Degrade scopeDegradeCommand `cmd:"" help:"Bring a later step into force, until 'scope restore'."`
+	Restore scopeRestoreCommand `cmd:"" help:"Return control of a scope to the monitor."`
+	ClientFlags
+}
+
+type nameArgument struct {
+	Name string `arg:""`
+}
+
+// tableArguments is convertible to client.TableSettings.
+type tableArguments struct {
+	Name             string           `arg:""`
+	DefaultScope     *string          `placeholder:"SCOPE" help:"Scope name or text for writes that give none (at first: strict)."`
+	MinimumRule      *string          `placeholder:"RULE" help:"Refuse writes whose scope has a step below this rule; empty allows any."`
+	GrantThreshold   *client.Duration `placeholder:"DURATION" help:"How long a weak rule waits for a majority before the leader takes a table grant (at first: 10ms)."`
+	WriteWhileFenced *bool            `negatable:"" help:"Admit unconditional writes while only ASYNC grants fence the table; a resent write can then apply twice."`
+}
+
+type scopeArguments struct {
+	Name string `arg:""`
+	Text string `arg:"" help:"Scope text, such as 'ALL CLUSTER DEGRADE ON (timeout=20ms) TO MAJORITY CLUSTER'."`
+}
+
+type (
+	tableCreateCommand  tableArguments
+	tableAlterCommand   tableArguments
+	tableDropCommand    nameArgument
+	tableListCommand    struct{}
+	scopeCreateCommand  scopeArguments
+	scopeAlterCommand   scopeArguments
+	scopeDropCommand    nameArgument
+	scopeListCommand    struct{}
+	scopeRestoreCommand nameArgument
+	scopeExplainCommand struct {
+		Scope string `arg:"" help:"Scope name or text."`
+	}
+	scopeDegradeCommand struct {
+		Name string `arg:""`
+		Step int    `placeholder:"N" help:"Step number as in 'scope explain' (default: the next)."`
+	}
+)
+
+func (c *tableCreateCommand) Run(ctx context.Context, s *session) error {
+	return printWith(s.PrintCatalogChange)(s.CreateTable(ctx, client.TableSettings(*c)))
+}
+
+func (c *tableAlterCommand) Run(ctx context.Context, s *session) error {
+	return printWith(s.PrintCatalogChange)(s.AlterTable(ctx, client.TableSettings(*c)))
+}
+
+func (c *tableDropCommand) Run(ctx context.Context, s *session) error {
+	return printWith(s.PrintCatalogChange)(s.DropTable(ctx, c.Name))
+}
+
+func (*tableListCommand) Run(ctx context.Context, s *session) error {
+	return printWith(s.PrintTables)(s.ListTables(ctx))
+}
+
+func (c *scopeCreateCommand) Run(ctx context.Context, s *session) error {
+	return printWith(s.PrintCatalogChange)(s.CreateScope(ctx, c.Name, c.Text))
+}
+
+func (c *scopeAlterCommand) Run(ctx context.Context, s *session) error {
+	return printWith(s.PrintCatalogChange)(s.AlterScope(ctx, c.Name, c.Text))
+}
+
+func (c *scopeDropCommand) Run(ctx context.Context, s *session) error {
+	return printWith(s.PrintCatalogChange)(s.DropScope(ctx, c.Name))
+}
+
+func (*scopeListCommand) Run(ctx context.Context, s *session) error {
+	return printWith(s.PrintScopes)(s.ListScopes(ctx))
+}
+
+func (c *scopeExplainCommand) Run(ctx context.Context, s *session) error {
+	return printWith(s.PrintExplanation)(s.ExplainScope(ctx, c.Scope))
+}
+
+func (c *scopeDegradeCommand) Run(ctx context.Context, s *session) error {
+	return printWith(s.PrintCatalogChange)(s.DegradeScope(ctx, c.Name, c.Step))
+}
+
+func (c *scopeRestoreCommand) Run(ctx context.Context, s *session) error {
+	return printWith(s.PrintCatalogChange)(s.RestoreScope(ctx, c.Name))
+}

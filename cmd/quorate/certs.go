@@ -1,0 +1,36 @@
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/tervola/quorate/internal/certs"
+	"github.com/tervola/quorate/internal/config"
+)
+
+// CertsCommand is `quorate certs`.
+type CertsCommand struct {
+	Config string `required:"" placeholder:"FILE" help:"The cluster's configuration file."`
+	Output string `required:"" type:"path" placeholder:"DIRECTORY" help:"Directory for the files; existing ones are kept."`
+	Days   uint16 `default:"825" help:"Validity of the nodes' certificates."`
+}
+
+// Run implements the command.
+func (c *CertsCommand) Run() error {
+	cluster, err := config.Load(c.Config)
+	if err != nil {
+		return err
+	}
+	created, err := certs.Generate(c.Output, cluster.GetMembers(), time.Duration(c.Days)*24*time.Hour)
+	if err != nil {
+		return err
+	}
+	fmt.Printf("Created %d certificates in %s: %v\n", len(created), c.Output, created)
+	fmt.Println("Give ca.crt to every node and client, and to each node its own pair. Keep ca.key off the nodes.")
+	if cluster.TLS == nil {
+		certificatePath, keyPath := certs.GetPaths(c.Output, "{node}")
+		fmt.Printf("Add to %s:\n\n[tls]\nca = %q\ncertificate = %q\nkey = %q\n", c.Config, filepath.Join(c.Output, "ca.crt"), certificatePath, keyPath)
+	}
+	return nil
+}

@@ -1,0 +1,87 @@
+package main
+
+import (
+	"context"
+	"os"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/tervola/quorate/client"
+	"github.com/tervola/quorate/internal/console"
+)
+
+// ClientCommands holds the commands that connect to a running cluster.
+type ClientCommands struct {
+	Put     PutCommand     `cmd:"" group:"Data" help:"Set a key, and print the receipt."`
+	Get     GetCommand     `cmd:"" group:"Data" help:"Print a key's value."`
+	Delete  DeleteCommand  `cmd:"" group:"Data" help:"Remove a key."`
+	Add     AddCommand     `cmd:"" group:"Data" help:"Add to a counter."`
+	Range   RangeCommand   `cmd:"" group:"Data" help:"Print the keys in [start, end)."`
+	Await   AwaitCommand   `cmd:"" group:"Data" help:"Wait until an earlier write meets a scope."`
+	Outcome OutcomeCommand `cmd:"" group:"Data" help:"Look up a request ID."`
+	Losses  LossesCommand  `cmd:"" group:"Data" help:"List the acknowledged writes that are lost or in doubt."`
+	Changes ChangesCommand `cmd:"" group:"Data" help:"Print committed writes in log order."`
+	Import  ImportCommand  `cmd:"" group:"Data" help:"Write the rows of a JSON Lines file."`
+	Export  ExportCommand  `cmd:"" group:"Data" help:"Print tables as JSON Lines."`
+
+	Status     StatusCommand     `cmd:"" group:"Administration" help:"Show the leader, replicas, scopes, grants and fences."`
+	Table      TableCommand      `cmd:"" group:"Administration" help:"Create, alter, drop or list tables."`
+	Scope      ScopeCommand      `cmd:"" group:"Administration" help:"Define, explain, degrade or restore commit scopes."`
+	User       UserCommand       `cmd:"" group:"Administration" help:"Create, alter, drop or list users."`
+	Node       NodeCommand       `cmd:"" group:"Administration" help:"Add or remove a member, or declare it lost."`
+	Switchover SwitchoverCommand `cmd:"" group:"Administration" help:"Make a node the write leader."`
+	Verify     VerifyCommand     `cmd:"" group:"Administration" help:"Compare every replica's rows at one position."`
+}
+
+// ConnectionFlags selects a cluster and a user.
+type ConnectionFlags struct {
+	Addr     []string `default:"127.0.0.1:7400" env:"QUORATE_ADDR" placeholder:"HOST:PORT" help:"Client addresses of data nodes, tried in order (default: 127.0.0.1:7400)."`
+	TLS      bool     `name:"tls" env:"QUORATE_TLS" help:"Use TLS with the system's certificate authorities."`
+	CA       string   `name:"ca" env:"QUORATE_CA" placeholder:"FILE" help:"Use TLS with this certificate authority."`
+	User     string   `env:"QUORATE_USER" placeholder:"NAME" help:"User name."`
+	Password string   `env:"QUORATE_PASSWORD" help:"Password; other local users can read a flag, so prefer the variable."`
+}
+
+// connectClient fails at once if no node accepts the connection.
+func (f *ConnectionFlags) connectClient(ctx context.Context) (connected *client.Client, err error) {
+	options := client.Options{Addresses: f.Addr, User: f.User, Password: f.Password}
+	if f.TLS || f.CA != "" {
+		if options.TLS, err = client.LoadTLS(f.CA); err != nil {
+			return nil, err
+		}
+	}
+	if connected, err = client.New(options); err != nil {
+		return nil, err
+	}
+	return connected, connected.Connect(ctx)
+}
+
+// ClientFlags gives a *session to the Run method of the command that embeds it, and of its subcommands.
+type ClientFlags struct {
+	ConnectionFlags `group:"Connection flags"`
+	JSON            bool `name:"json" help:"Print JSON."`
+}
+
+// session lasts until the process exits.
+type session struct {
+	*client.Client
+	*console.Console
+}
+
+// AfterApply is a hook of kong.
+func (f *ClientFlags) AfterApply(command *kong.Context) error {
+	return command.BindToProvider(func(ctx context.Context) (*session, error) {
+		connected, err := f.connectClient(ctx)
+		return &session{connected, &console.Console{Output: os.Stdout, Diagnostics: os.Stderr, JSON: f.JSON}}, err
+	})
+}
+
+// printWith returns a function that prints the result of a call, or returns its error.
+func printWith[Result any](printResult func(Result) error) func(Result, error) error {
+	return func(result Result, err error) error {
+		if err != nil {
+			return err
+		}
+		return printResult(result)
+	}
+}

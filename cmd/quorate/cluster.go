@@ -1,0 +1,85 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/tervola/quorate/client"
+	"github.com/tervola/quorate/internal/config"
+)
+
+// StatusCommand is `quorate status`.
+type StatusCommand struct{ ClientFlags }
+
+// Run implements the command.
+func (*StatusCommand) Run(ctx context.Context, s *session) error {
+	return printWith(s.PrintStatus)(s.GetStatus(ctx))
+}
+
+// SwitchoverCommand is `quorate switchover`.
+type SwitchoverCommand struct {
+	Node string `arg:"" help:"A data node that has caught up."`
+	ClientFlags
+}
+
+// Run implements the command.
+func (c *SwitchoverCommand) Run(ctx context.Context, s *session) error {
+	return printWith(s.PrintLeadership)(s.SwitchLeader(ctx, c.Node))
+}
+
+// VerifyCommand is `quorate verify`.
+type VerifyCommand struct{ ClientFlags }
+
+// Run implements the command.
+func (*VerifyCommand) Run(ctx context.Context, s *session) error {
+	return printWith(s.PrintVerification)(s.VerifyReplicas(ctx, s.PrintVerifyProgress))
+}
+
+// NodeCommand is `quorate node`.
+type NodeCommand struct {
+	Add         nodeAddCommand         `cmd:"" help:"Add a member. Rules count it once it runs and has caught up."`
+	Remove      nodeRemoveCommand      `cmd:"" help:"Remove a member. It leaves once no grant or fence needs it."`
+	DeclareLost nodeDeclareLostCommand `cmd:"" help:"Show, and with --yes give up, the writes that a fence awaits from a node."`
+	ClientFlags
+}
+
+type (
+	nodeRemoveCommand nameArgument
+	nodeAddCommand    struct {
+		Name   string `arg:""`
+		Config string `required:"" placeholder:"FILE" help:"A configuration file that lists the new node."`
+	}
+	nodeDeclareLostCommand struct {
+		Name string `arg:""`
+		Yes  bool   `help:"Give the writes up permanently."`
+	}
+)
+
+func (c *nodeAddCommand) Run(ctx context.Context, s *session) error {
+	cluster, err := config.Load(c.Config)
+	if err != nil {
+		return err
+	}
+	for _, node := range cluster.Nodes {
+		if node.Name == c.Name {
+			// The other members dial the replicated address until their own configuration lists the node.
+			return printWith(s.PrintCatalogChange)(s.AddNode(ctx, client.Node{
+				Name: node.Name, Group: node.Group, Witness: node.Witness,
+				PeerAddress: cmp.Or(node.DialAddress, node.PeerAddress), ClientAddress: node.ClientAddress, HTTPAddress: node.HTTPAddress,
+			}))
+		}
+	}
+	return fmt.Errorf("%s has no node %q", c.Config, c.Name)
+}
+
+func (c *nodeRemoveCommand) Run(ctx context.Context, s *session) error {
+	return printWith(s.PrintCatalogChange)(s.RemoveNode(ctx, c.Name))
+}
+
+func (c *nodeDeclareLostCommand) Run(ctx context.Context, s *session) error {
+	if c.Yes {
+		return printWith(s.PrintLossDeclaration)(s.DeclareLost(ctx, c.Name))
+	}
+	return printWith(s.PrintLossDeclaration)(s.PreviewLoss(ctx, c.Name))
+}

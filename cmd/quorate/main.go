@@ -1,0 +1,53 @@
+// Command quorate is the Quorate database server and its command-line tools.
+package main
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"reflect"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+const version = "0.1.0"
+
+// Commands is the command line.
+type Commands struct {
+	Version kong.VersionFlag `help:"Print the version."`
+
+	Dev   DevCommand   `cmd:"" group:"Local cluster" help:"Run a cluster on this machine, with one process per node."`
+	Fault FaultCommand `cmd:"" group:"Local cluster" help:"Inject a fault into a running 'quorate dev'."`
+	ClientCommands
+	Bench BenchCommand `cmd:"" group:"Benchmark" help:"Measure a cluster and check its answers."`
+	Serve ServeCommand `cmd:"" group:"Server" help:"Run one production node."`
+	Init  InitCommand  `cmd:"" group:"Server" help:"Form a new cluster from running, empty nodes."`
+	Certs CertsCommand `cmd:"" group:"Server" help:"Generate a certificate authority and the nodes' TLS certificates."`
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	// A second signal ends the process at once.
+	context.AfterFunc(ctx, stop)
+	parser := kong.Must(new(Commands), kong.Name("quorate"), kong.Vars{"version": version}, kong.KindMapper(reflect.String, kong.MapperFunc(decodeString)),
+		kong.Description("A replicated database in which every commit states the durability rule that it met."),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}), kong.BindTo(ctx, (*context.Context)(nil)))
+	arguments := os.Args[1:]
+	if len(arguments) == 0 {
+		arguments = []string{"--help"}
+	}
+	command, err := parser.Parse(arguments)
+	if err == nil {
+		err = command.Run()
+	}
+	parser.FatalIfErrorf(err)
+}
+
+// decodeString keeps the bytes of a key or value. The default mapper replaces invalid UTF-8.
+func decodeString(ctx *kong.DecodeContext, target reflect.Value) error {
+	token, err := ctx.Scan.PopValue("string")
+	target.SetString(token.String())
+	return err
+}

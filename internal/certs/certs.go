@@ -1,0 +1,135 @@
+// Package certs generates a cluster's certificate authority and its nodes' certificates.
+package certs
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tervola/quorate/internal/control"
+)
+
+const (
+	// AuthorityName is the base name of the authority's files, ca.crt and ca.key.
+	AuthorityName     = "ca"
+	authorityValidity = 10 * 365 * 24 * time.Hour
+	// maxClockSkew backdates each certificate.
+	maxClockSkew = time.Hour
+)
+
+// Generate creates in directory the authority and, for each member, NAME.crt and NAME.key. It keeps the
+// pairs that exist, and returns the names of those that it created.
+func Generate(directory string, members []control.Member, validity time.Duration) (created []string, err error) {
+	if validity <= 0 || validity > authorityValidity {
+		return nil, fmt.Errorf("validity is %.0f days; expected 1 to %.0f", validity.Hours()/24, authorityValidity.Hours()/24)
+	}
+	if slices.ContainsFunc(members, func(member control.Member) bool { return strings.EqualFold(member.Name, AuthorityName) }) {
+		return nil, fmt.Errorf("node name %q is reserved for the authority's files", AuthorityName)
+	}
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	g := generator{directory: directory}
+	template := newTemplate("Quorate cluster authority", authorityValidity)
+	template.IsCA, template.MaxPathLenZero, template.KeyUsage = true, true, x509.KeyUsageCertSign
+	authority, err := g.loadOrCreatePair(AuthorityName, template, nil)
+	for i := 0; err == nil && i < len(members); i++ {
+		_, err = g.loadOrCreatePair(members[i].Name, newNodeTemplate(&members[i], validity), &authority)
+	}
+	return g.created, err
+}
+
+// GetPaths returns the paths of the certificate and the key called name.
+func GetPaths(directory, name string) (certificatePath, keyPath string) {
+	return filepath.Join(directory, name+".crt"), filepath.Join(directory, name+".key")
+}
+
+func newTemplate(commonName string, validity time.Duration) *x509.Certificate {
+	return &x509.Certificate{
+		Subject: pkix.Name{CommonName: commonName}, NotBefore: time.Now().Add(-maxClockSkew), NotAfter: time.Now().Add(validity),
+		KeyUsage: x509.KeyUsageDigitalSignature, BasicConstraintsValid: true,
+	}
+}
+
+// newNodeTemplate lists the node's name, which peers verify, and its hosts, which clients verify.
+func newNodeTemplate(member *control.Member, validity time.Duration) *x509.Certificate {
+	template := newTemplate(member.Name, validity)
+	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
+	template.DNSNames = []string{member.Name, "localhost"}
+	for _, address := range []string{member.PeerAddress, member.ClientAddress, member.HTTPAddress} {
+		host, _, _ := net.SplitHostPort(address)
+		if ip := net.ParseIP(host); ip != nil && !slices.ContainsFunc(template.IPAddresses, ip.Equal) {
+			template.IPAddresses = append(template.IPAddresses, ip)
+		} else if ip == nil && host != "" && !slices.Contains(template.DNSNames, host) {
+			template.DNSNames = append(template.DNSNames, host)
+		}
+	}
+	return template
+}
+
+type generator struct {
+	directory string
+	created   []string
+}
+
+// loadOrCreatePair creates a self-signed certificate if authority is nil.
+func (g *generator) loadOrCreatePair(name string, template *x509.Certificate, authority *tls.Certificate) (tls.Certificate, error) {
+	certificatePath, keyPath := GetPaths(g.directory, name)
+	if _, err := os.Stat(certificatePath); errors.Is(err, fs.ErrNotExist) {
+		if err := createPair(certificatePath, keyPath, template, authority); err != nil {
+			return tls.Certificate{}, fmt.Errorf("create %s: %w", certificatePath, err)
+		}
+		g.created = append(g.created, name)
+	}
+	pair, err := tls.LoadX509KeyPair(certificatePath, keyPath)
+	if err == nil && authority != nil {
+		err = pair.Leaf.CheckSignatureFrom(authority.Leaf)
+	}
+	if err != nil {
+		return pair, fmt.Errorf("%s does not match its key or the authority: %w", certificatePath, err)
+	}
+	return pair, nil
+}
+
+func createPair(certificatePath, keyPath string, template *x509.Certificate, authority *tls.Certificate) error {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return err
+	}
+	if authority == nil {
+		authority = &tls.Certificate{Leaf: template, PrivateKey: key}
+	}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, authority.Leaf, key.Public(), authority.PrivateKey)
+	if err != nil {
+		return err
+	}
+	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return err
+	}
+	if err := createPEMFile(keyPath, 0o600, &pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey}); err != nil {
+		return err
+	}
+	return createPEMFile(certificatePath, 0o644, &pem.Block{Type: "CERTIFICATE", Bytes: certificate})
+}
+
+func createPEMFile(path string, mode fs.FileMode, block *pem.Block) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	if err != nil {
+		return err
+	}
+	return errors.Join(pem.Encode(file, block), file.Sync(), file.Close())
+}

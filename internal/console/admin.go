@@ -1,0 +1,163 @@
+package console
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/tervola/quorate/client"
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/jsonl"
+)
+
+// PrintCatalogChange confirms a committed change.
+func (c *Console) PrintCatalogChange(change client.CatalogChange) error {
+	return c.printResult(change, func(r report) {
+		if change.LeaderApplied {
+			r.addLine("OK")
+		} else {
+			r.addLine("OK: the change is committed, but no write leader has confirmed it yet.")
+		}
+	})
+}
+
+// PrintTables prints the result of client.Client.ListTables.
+func (c *Console) PrintTables(tables []client.TableSettings) error {
+	return c.printResult(tables, func(r report) {
+		r.addRow("TABLE", "DEFAULT SCOPE", "MINIMUM RULE", "GRANT THRESHOLD", "WRITE WHILE FENCED")
+		for _, table := range tables {
+			r.addRow(table.Name, *table.DefaultScope, cmp.Or(*table.MinimumRule, "-"), *table.GrantThreshold, *table.WriteWhileFenced)
+		}
+	})
+}
+
+// PrintScopes prints the named scopes.
+func (c *Console) PrintScopes(scopes []client.ScopeDefinition) error {
+	return c.printResult(scopes, func(r report) {
+		r.addRow("SCOPE", "OPERATOR STEP", "DEFINITION")
+		for _, scope := range scopes {
+			var step any = "-"
+			if scope.OperatorStep != 0 {
+				step = scope.OperatorStep
+			}
+			r.addRow(scope.Name, step, scope.Text)
+		}
+	})
+}
+
+// PrintExplanation prints what a scope guarantees.
+func (c *Console) PrintExplanation(explanation client.ScopeExplanation) error {
+	return c.printResult(explanation, func(r report) {
+		for line := range strings.Lines(explanation.FormatText()) {
+			r.addRow(strings.TrimSuffix(line, "\n"))
+		}
+	})
+}
+
+// PrintUsers prints the users and their rights.
+func (c *Console) PrintUsers(users []client.User) error {
+	return c.printResult(users, func(r report) {
+		r.addRow("USER", "RIGHTS")
+		for _, user := range users {
+			var rights []string
+			for _, table := range slices.Sorted(maps.Keys(user.Rights)) {
+				rights = append(rights, table+"="+user.Rights[table])
+			}
+			r.addRow(user.Name, rights)
+		}
+	})
+}
+
+// PrintLossDeclaration prints what may be lost, and fails if that still needs confirmation.
+func (c *Console) PrintLossDeclaration(declaration client.LossDeclaration) error {
+	err := c.printResult(declaration, func(r report) {
+		if len(declaration.Fences) == 0 {
+			r.addLine("No fence awaits this node, so nothing was declared lost.")
+		}
+		for _, fence := range declaration.Fences {
+			r.addLine("May be lost: %s", describeFence(fence))
+			for _, grant := range fence.Grants {
+				r.addLine("  rule %s on nodes %s, tables %s", grant.Rule, strings.Join(grant.Eligible, ","), strings.Join(grant.Tables, ","))
+			}
+		}
+		if declaration.Declared {
+			r.addLine("Declared lost. Once no node is awaited, the fence lifts and `quorate losses` lists the lost writes.")
+		}
+	})
+	if err == nil && !declaration.Declared && len(declaration.Fences) > 0 {
+		return errors.New("nothing was changed: repeat with --yes to give these writes up permanently")
+	}
+	return err
+}
+
+// PrintLeadership prints the result of a switchover.
+func (c *Console) PrintLeadership(leadership client.Leadership) error {
+	return c.printResult(leadership, func(r report) { r.addLine("%s is the write leader of epoch %d.", leadership.Leader, leadership.Epoch) })
+}
+
+// PrintVerifyProgress names the replicas that have no digest yet.
+func (c *Console) PrintVerifyProgress(verification client.Verification) {
+	var names []string
+	for _, node := range verification.Nodes {
+		if node.State == api.DigestPending {
+			names = append(names, node.Name)
+		}
+	}
+	c.printNote("Waiting for %s to reach %v and hash the rows.", strings.Join(names, ","), verification.Position)
+}
+
+// PrintVerification prints each replica's digest, and fails unless all of them are present and equal.
+func (c *Console) PrintVerification(verification client.Verification) error {
+	err := c.printResult(verification, func(r report) {
+		r.addLine("Replicas at %v: %s", verification.Position, verification.Result)
+		r.addTable("NODE", "ROWS", "DIGEST")
+		for _, node := range verification.Nodes {
+			if node.State == api.DigestReady {
+				r.addRow(node.Name, node.RowCount, node.Hash)
+			} else {
+				r.addRow(node.Name, "-", strings.TrimSuffix(node.State+": "+node.Error, ": "))
+			}
+		}
+	})
+	switch {
+	case err != nil || verification.Result == api.VerifyIdentical:
+		return err
+	case verification.Result == api.VerifyDifferent:
+		return errors.New("the replicas differ")
+	default:
+		return errors.New("some replicas could not be compared; the others are identical")
+	}
+}
+
+// PrintImport prints what an import has written, also one that failed.
+func (c *Console) PrintImport(result jsonl.ImportResult) error {
+	return c.printResult(result, func(r report) {
+		if result.RowCount == 0 {
+			r.addLine("Imported no rows.")
+		} else {
+			r.addLine("Imported lines %d to %d. Rows: %d.", result.FirstLine, result.NextLine-1, result.RowCount)
+		}
+		for _, rule := range slices.Sorted(maps.Keys(result.RowCountByRule)) {
+			r.addLine("  %d under %s", result.RowCountByRule[rule], rule)
+		}
+		if result.LastUnknownLine != 0 {
+			r.addLine("Lines %d to %d are one transaction whose outcome is unknown.", result.NextLine, result.LastUnknownLine)
+		}
+		if !result.Complete {
+			r.addLine("Nothing after that was imported. Resume with --start-line %d.", result.NextLine)
+		}
+	})
+}
+
+// PrintExport reports a finished export on Diagnostics, because Output may hold the rows.
+func (c *Console) PrintExport(result jsonl.ExportResult) error {
+	summary := Console{Output: c.Diagnostics, JSON: c.JSON}
+	return summary.printResult(result, func(r report) {
+		r.addLine("Exported rows: %d.", result.RowCount)
+		if result.InDoubt {
+			r.addLine(inDoubtWarning)
+		}
+	})
+}

@@ -1,0 +1,136 @@
+package console
+
+import (
+	"fmt"
+
+	"github.com/tervola/quorate/client"
+	"github.com/tervola/quorate/internal/strictjson"
+)
+
+const inDoubtWarning = "warning: in doubt: the table is fenced, and an unreachable node may hold newer writes"
+
+// rowJSON has a null value and version for an absent key, and a null value for a delete.
+type rowJSON struct {
+	Key     strictjson.Bytes  `json:"key"`
+	Value   *strictjson.Bytes `json:"value"`
+	Version *client.Position  `json:"version"`
+}
+
+func convertRow(row client.Row) rowJSON {
+	return rowJSON{[]byte(row.Key), (*strictjson.Bytes)(&row.Value), &row.Version}
+}
+
+// PrintReceipt prints the acknowledgement of a write.
+func (c *Console) PrintReceipt(receipt client.Receipt) error {
+	return c.printResult(receipt, func(r report) {
+		r.addRow("position", receipt.Position)
+		r.addRow("rule", receipt.Rule)
+		r.addRow("degraded", receipt.Degraded)
+		r.addRow("reason", receipt.Reason)
+		r.addRow("confirmed_by", receipt.ConfirmedBy)
+		r.addRow("at_risk", receipt.AtRisk)
+		r.addRow("leader", receipt.Leader)
+		for _, result := range receipt.Results {
+			r.addRow("result", result)
+		}
+	})
+}
+
+// PrintItem prints the value and a newline, and fails for an absent key. As JSON, that has a null value.
+func (c *Console) PrintItem(item client.Item) error {
+	if c.JSON {
+		row := convertRow(item.Row)
+		if !item.Found {
+			row.Value, row.Version = nil, nil
+		}
+		return c.printResult(struct {
+			rowJSON
+			InDoubt bool `json:"in_doubt"`
+		}{row, item.InDoubt}, nil)
+	}
+	if item.InDoubt {
+		c.printNote(inDoubtWarning)
+	}
+	if !item.Found {
+		return fmt.Errorf("key %q not found", item.Key)
+	}
+	text := string(item.Value)
+	if isTerminal(c.Output) {
+		text = quoteUnprintable(text)
+	}
+	_, err := fmt.Fprintln(c.Output, text)
+	return err
+}
+
+// PrintPage prints the rows of a range.
+func (c *Console) PrintPage(page client.Page) error {
+	result := struct {
+		Rows    []rowJSON         `json:"rows"`
+		Next    *strictjson.Bytes `json:"next"`
+		InDoubt bool              `json:"in_doubt"`
+	}{Rows: []rowJSON{}, InDoubt: page.InDoubt}
+	for _, row := range page.Rows {
+		result.Rows = append(result.Rows, convertRow(row))
+	}
+	if page.Next != "" {
+		result.Next = new(strictjson.Bytes(page.Next))
+	}
+	err := c.printResult(result, func(r report) {
+		r.addRow("KEY", "VERSION", "VALUE")
+		for _, row := range page.Rows {
+			r.addRow(row.Key, row.Version, string(row.Value))
+		}
+	})
+	if !c.JSON && page.InDoubt {
+		c.printNote(inDoubtWarning)
+	}
+	if !c.JSON && page.Next != "" {
+		c.printNote("More rows may follow: pass %s as the start, or with --reverse as the end.", quoteUnprintable(page.Next))
+	}
+	return err
+}
+
+// PrintChanges prints one line per change or, as JSON, one line for the page.
+func (c *Console) PrintChanges(page client.ChangesPage) error {
+	type changeJSON struct {
+		Position  client.Position `json:"position"`
+		Table     string          `json:"table"`
+		Operation string          `json:"operation"`
+		rowJSON
+	}
+	changes := make([]changeJSON, len(page.Changes))
+	for i, change := range page.Changes {
+		if changes[i] = (changeJSON{change.Position, change.Table, "put", convertRow(change.Row)}); change.Deleted {
+			changes[i].Operation, changes[i].Value = "delete", nil
+		}
+	}
+	return c.printResult(map[string]any{"changes": changes, "next": page.Next}, func(r report) {
+		for i, change := range page.Changes {
+			r.addRow(change.Position, changes[i].Operation, change.Table, change.Key, string(change.Value))
+		}
+	})
+}
+
+// PrintOutcome prints the state of a request ID.
+func (c *Console) PrintOutcome(outcome client.Outcome) error {
+	return c.printResult(outcome, func(r report) {
+		r.addRow("state", outcome.State)
+		if outcome.Position != (client.Position{}) {
+			r.addRow("position", outcome.Position)
+		}
+	})
+}
+
+// PrintLosses prints the loss records and the standing fences.
+func (c *Console) PrintLosses(losses []client.Loss) error {
+	return c.printResult(losses, func(r report) {
+		if len(losses) == 0 {
+			r.addLine("No write is lost or in doubt.")
+			return
+		}
+		r.addRow("EPOCH", "AFTER INDEX", "STATE", "TABLES")
+		for _, loss := range losses {
+			r.addRow(loss.Epoch, loss.AfterIndex, loss.State, loss.Tables)
+		}
+	})
+}

@@ -1,0 +1,87 @@
+package console
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/tervola/quorate/client"
+)
+
+const maxPrintedEvents = 5
+
+// PrintStatus prints the state of the cluster, with the warnings and fences first.
+func (c *Console) PrintStatus(status client.Status) error {
+	return c.printResult(status, func(r report) {
+		if status.Leader == "" {
+			r.addLine("No leader in epoch %d, as seen from %s.", status.Epoch, status.AnsweredBy)
+		} else {
+			r.addLine("Leader %s, epoch %d, commit index %d. Writes waiting: %d, at risk: %d.",
+				status.Leader, status.Epoch, status.CommitIndex, status.WaitingCount, status.AtRiskCount)
+		}
+		for _, warning := range status.Warnings {
+			r.addLine("WARNING: %s", warning)
+		}
+		for _, fence := range status.Fences {
+			r.addLine("FENCED: %s", describeFence(fence))
+			r.addLine("  %s", fence.Action)
+		}
+		r.addNodes(status.Nodes, status.Leader != "")
+		r.addScopes(status.Scopes)
+		r.addTable("GRANT", "EPOCH", "TABLES", "ELIGIBLE NODES")
+		for _, grant := range status.Grants {
+			r.addRow(grant.Rule, grant.Epoch, cmp.Or(strings.Join(grant.Tables, ","), "(whole log)"), grant.Eligible)
+		}
+		r.addEvents(status.Events[max(len(status.Events)-maxPrintedEvents, 0):])
+	})
+}
+
+func describeFence(fence client.FenceStatus) string {
+	return fmt.Sprintf("writes to %s acknowledged in epoch %d above index %d; awaiting %s",
+		strings.Join(fence.Tables, ", "), fence.Epoch, fence.AfterIndex, cmp.Or(strings.Join(fence.Awaited, ", "), "no node"))
+}
+
+func (r report) addNodes(nodes []client.NodeStatus, hasLeader bool) {
+	r.addTable("NODE", "GROUP", "STATE", "DURABLE", "APPLIED", "LAG")
+	for _, node := range nodes {
+		state := node.State
+		if node.Membership != "" {
+			state += ", " + node.Membership
+		}
+		if hasLeader && node.Role == "data" {
+			r.addRow(node.Name, node.Group, state, node.DurableIndex, node.AppliedIndex, strings.TrimSpace(fmt.Sprintf("%.1f ms  %s", node.LagMillis, node.Detail)))
+		} else {
+			r.addRow(node.Name, cmp.Or(node.Group, "-"), state, "-", "-", "-")
+		}
+	}
+}
+
+func (r report) addScopes(scopes []client.ScopeStatus) {
+	if len(scopes) > 0 {
+		r.addTable("SCOPE", "RULE IN FORCE", "DEGRADED", "TRANSITIONS", "COMMITS")
+	}
+	for _, scope := range scopes {
+		degraded, commitCount := "no", uint64(0)
+		if scope.Degraded {
+			degraded = "yes (" + scope.Reason + ")"
+		}
+		for _, commits := range scope.Commits {
+			commitCount += commits.Count
+		}
+		r.addRow(scope.Name, scope.Rule, degraded, scope.TransitionCount, commitCount)
+	}
+}
+
+func (r report) addEvents(events []client.ScopeEvent) {
+	if len(events) > 0 {
+		r.addTable("TIME (UTC)", "SCOPE", "TRANSITION", "NODE", "CAUSE")
+	}
+	for _, event := range events {
+		transition := "restored to "
+		if event.Degraded {
+			transition = "degraded to "
+		}
+		r.addRow(time.UnixMicro(event.UnixMicros).UTC().Format(time.StampMilli), event.Scope, transition+event.Rule, cmp.Or(event.Replica, "-"), event.Detail)
+	}
+}
