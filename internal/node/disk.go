@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	diskPollInterval  = 250 * time.Millisecond
-	faultPollInterval = 50 * time.Millisecond
+	diskPollInterval = 250 * time.Millisecond
+	// FaultPollInterval is how often a node reads Options.FaultFile.
+	FaultPollInterval = 100 * time.Millisecond
 	// maxDiskReserveBytes leaves room for the memtables, a log segment and the compactions in progress.
 	maxDiskReserveBytes = 1 << 30
 )
@@ -64,7 +65,7 @@ func (d *dataPlane) checkFreeSpace() {
 
 // watchFaultFile follows the slow-disk fault of a development cluster.
 func (n *node) watchFaultFile(ctx context.Context) {
-	for sleepUnlessDone(ctx, faultPollInterval) {
+	for sleepUnlessDone(ctx, FaultPollInterval) {
 		// A missing or malformed file means no delay.
 		text, _ := os.ReadFile(n.options.FaultFile)
 		delay, _ := time.ParseDuration(strings.TrimSpace(string(text)))
@@ -87,7 +88,7 @@ func (n *node) runWork(queue host.Queue, work func()) {
 // injectDiskDelay sleeps in steps, so that healing the fault or closing the instance ends a long delay.
 func (n *node) injectDiskDelay(start time.Time) {
 	for remaining := time.Duration(n.diskDelay.Load()); remaining > 0 && n.instance.Load() != nil; {
-		time.Sleep(min(remaining, faultPollInterval))
+		time.Sleep(min(remaining, FaultPollInterval))
 		remaining = time.Duration(n.diskDelay.Load()) - time.Since(start)
 	}
 }

@@ -32,7 +32,8 @@ type InitOptions struct {
 }
 
 // Initialize forms a new cluster from running, empty nodes, and returns its ID. It waits until every
-// member answers or ctx ends, and changes nothing unless all of them are empty.
+// member answers or ctx ends, and changes nothing unless all of them are empty. With an error, the ID is
+// empty unless some nodes may have been initialized.
 func Initialize(ctx context.Context, options InitOptions) (clusterID string, err error) {
 	state, err := control.NewState(rand.Text(), options.Members, options.Tables, options.Users)
 	if err != nil {
@@ -52,7 +53,7 @@ func Initialize(ctx context.Context, options InitOptions) (clusterID string, err
 		return "", fmt.Errorf("nothing was initialized: %w", err)
 	}
 	if err := joinErrors(c.callNodes(context.WithoutCancel(ctx), addresses, callRequest{Bootstrap: state}, 6*reservationDuration)); err != nil {
-		return "", fmt.Errorf("some nodes were not initialized. If a majority was, the others join by themselves; otherwise empty every data directory and repeat: %w", err)
+		return state.ClusterID, fmt.Errorf("some nodes were not initialized. If a majority was, the others join by themselves; otherwise empty every data directory and repeat: %w", err)
 	}
 	return state.ClusterID, nil
 }

@@ -153,3 +153,10 @@ func Call(ctx context.Context, identity *tls.Config, caller string, target Peer,
 	connection.close()
 	return connection.response, nil
 }
+
+// ReadCallerName consumes the handshake of a connection without TLS, and returns the dialer's name.
+func ReadCallerName(reader io.Reader) (string, error) {
+	var request hello
+	err := readHandshake(reader, &request)
+	return request.From.Name, err
+}

@@ -1,0 +1,241 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/tervola/quorate/internal/bench"
+)
+
+// BenchCommand is `quorate bench`.
+type BenchCommand struct {
+	Load      BenchRunCommand       `cmd:"" name:"run" default:"withargs" help:"Generate load, measure it and check the answers (the default)."`
+	Preload   BenchPreloadCommand   `cmd:"" help:"Write a workload's data set, as a run on several machines requires."`
+	Merge     BenchMergeCommand     `cmd:"" help:"Combine the --output files of the shards of one run."`
+	Generator BenchGeneratorCommand `cmd:"" hidden:""`
+}
+
+// BenchDataFlags selects a cluster and a data set.
+type BenchDataFlags struct {
+	Addr     string `default:"127.0.0.1:7400" placeholder:"HOST:PORT" help:"Client address of a node."`
+	TLS      bool   `name:"tls" help:"Use TLS."`
+	CA       string `name:"ca" help:"CA certificate file; implies --tls."`
+	User     string `env:"QUORATE_USER" help:"User name."`
+	Password string `env:"QUORATE_PASSWORD" help:"Password."`
+
+	Dir         string   `placeholder:"D" help:"Directory of a running 'quorate dev'. It supplies the gateways and receives the faults."`
+	Gateway     []string `placeholder:"[NAME=]HOST:PORT" help:"Client addresses to spread the connections over."`
+	Workload    string   `default:"booking" enum:"booking,put" help:"Workload: booking or put."`
+	Keys        int      `default:"1000000" help:"Number of preloaded bookings, or of keys for put."`
+	Sailings    int      `default:"20000" help:"Number of sailings."`
+	TablePrefix string   `help:"Prefix for the names of the tables bookings, sailings and events, which must exist."`
+	Quiet       bool     `help:"Print no progress."`
+}
+
+// BenchLoadFlags describes the load of a run.
+type BenchLoadFlags struct {
+	Scope           string        `default:"strict" help:"Scope name or text for every write."`
+	Connections     int           `default:"1000" help:"Number of TCP connections."`
+	Rate            float64       `default:"5000" help:"Writes per second, with Poisson arrivals."`
+	Burst           []string      `placeholder:"RATE@SPAN" help:"Another rate during SPAN = START[+LENGTH[/PERIOD]], such as 90000@10s+5s."`
+	Pipeline        int           `placeholder:"DEPTH" help:"Measure the peak instead: a closed loop with DEPTH operations outstanding per connection."`
+	Duration        time.Duration `default:"10s" help:"Length of the measured load."`
+	Warmup          time.Duration `default:"2s" help:"Length of the unmeasured load before time zero."`
+	HotKeyShare     float64       `placeholder:"FRACTION" help:"Fraction of writes that go to one key."`
+	Fault           []string      `sep:"none" placeholder:"'ACTION NODES [PARAMETER]@SPAN'" help:"A fault of 'quorate fault' during SPAN, such as 'pause replica@10s+3s' or 'delay c3 30ms@5s+1s/4s'. NODES may include leader and replica. Without --dir it only labels a fault that you inject."`
+	RecoveryTime    time.Duration `default:"15s" help:"Time after a fault that is still attributed to it."`
+	ExcludeGateway  []string      `placeholder:"NODE" help:"Nodes that get no connections; leader and replica are accepted."`
+	FailoverTimeout time.Duration `default:"2500ms" help:"Time without a reply after which a connection resends through another gateway."`
+	RequestTimeout  time.Duration `default:"10s" help:"Age at which a request counts as unanswered."`
+}
+
+// BenchRunCommand is `quorate bench run`.
+type BenchRunCommand struct {
+	BenchDataFlags
+	BenchLoadFlags
+	JSON              bool      `name:"json" help:"Print JSON."`
+	Output            string    `type:"path" placeholder:"FILE" help:"Also write the result, with its histograms, to FILE as JSON."`
+	SkipPreload       bool      `help:"Do not write the data set, even if the cluster lacks it."`
+	SkipClusterChecks bool      `help:"Omit the checks that scan all data: capacity conservation and identical replicas."`
+	Processes         int       `help:"Generator processes on this machine (default: enough for the connections and the rate)."`
+	ShardIndex        int       `help:"This machine's index among the generator machines."`
+	ShardCount        int       `default:"1" help:"Number of generator machines. Connections and rates are totals over all of them."`
+	StartAt           time.Time `placeholder:"RFC3339" help:"Wall-clock time zero, the same on all shards."`
+}
+
+// Run implements the command.
+func (c *BenchRunCommand) Run(ctx context.Context) error {
+	executable, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	options := bench.Options{
+		GeneratorCommand:  []string{executable, "bench", "generator"},
+		ProcessCount:      c.Processes,
+		ShardIndex:        c.ShardIndex,
+		ShardCount:        c.ShardCount,
+		StartTime:         c.StartAt,
+		SkipPreload:       c.SkipPreload,
+		SkipClusterChecks: c.SkipClusterChecks,
+	}
+	if options.Settings, err = c.buildSettings(); err != nil {
+		return err
+	}
+	if err := c.applyDataFlags(&options); err != nil {
+		return err
+	}
+	runSubcommand := func(ctx context.Context, arguments ...string) error {
+		if output, err := exec.CommandContext(ctx, executable, arguments...).CombinedOutput(); err != nil {
+			return fmt.Errorf("%w: %s", err, output)
+		}
+		return nil
+	}
+	options.VerifyReplicas = func(ctx context.Context) (string, error) {
+		return "", runSubcommand(ctx, "verify", "--addr", options.Gateways[0].Address)
+	}
+	if c.Dir != "" {
+		options.InjectFault = func(ctx context.Context, arguments []string) error {
+			return runSubcommand(ctx, append([]string{"fault", "--dir", c.Dir}, arguments...)...)
+		}
+	}
+	result, err := bench.Run(ctx, options)
+	if err != nil {
+		return err
+	}
+	return reportBenchResult(result, c.JSON, c.Output)
+}
+
+func (f *BenchLoadFlags) buildSettings() (settings bench.Settings, err error) {
+	settings = bench.Settings{
+		ExcludedGateways: f.ExcludeGateway,
+		Scope:            f.Scope,
+		HotKeyShare:      f.HotKeyShare,
+		ConnectionCount:  f.Connections,
+		Rate:             f.Rate,
+		Bursts:           make([]bench.Burst, len(f.Burst)),
+		PipelineDepth:    f.Pipeline,
+		Warmup:           f.Warmup,
+		Duration:         f.Duration,
+		Faults:           make([]bench.Fault, len(f.Fault)),
+		RecoveryTime:     f.RecoveryTime,
+		FailoverTimeout:  f.FailoverTimeout,
+		RequestTimeout:   f.RequestTimeout,
+	}
+	for i := 0; i < len(f.Burst) && err == nil; i++ {
+		settings.Bursts[i], err = bench.ParseBurst(f.Burst[i])
+	}
+	for i := 0; i < len(f.Fault) && err == nil; i++ {
+		settings.Faults[i], err = bench.ParseFault(f.Fault[i])
+	}
+	return settings, err
+}
+
+func (f *BenchDataFlags) applyDataFlags(options *bench.Options) error {
+	options.Workload, options.TablePrefix = f.Workload, f.TablePrefix
+	options.KeyCount, options.SailingCount = f.Keys, f.Sailings
+	options.Credentials = bench.Credentials{TLS: f.TLS, CAFile: f.CA, User: f.User, Password: f.Password}
+	if !f.Quiet {
+		options.Progress = os.Stderr
+	}
+	for _, text := range f.Gateway {
+		name, address, named := strings.Cut(text, "=")
+		if !named {
+			address = name
+		}
+		options.Gateways = append(options.Gateways, bench.Gateway{Name: name, Address: address})
+	}
+	if f.Dir != "" {
+		data, err := os.ReadFile(filepath.Join(f.Dir, "cluster.json"))
+		if err != nil {
+			return err
+		}
+		var manifest struct {
+			Nodes []struct {
+				Name, Role    string
+				PID           int
+				ClientAddress string `json:"client_address"`
+			}
+		}
+		if err := json.Unmarshal(data, &manifest); err != nil {
+			return err
+		}
+		options.NodeProcessIDs = map[string]int{}
+		for _, node := range manifest.Nodes {
+			options.NodeProcessIDs[node.Name] = node.PID
+			if node.Role == "data" && len(f.Gateway) == 0 {
+				options.Gateways = append(options.Gateways, bench.Gateway{Name: node.Name, Address: node.ClientAddress})
+			}
+		}
+	}
+	if len(options.Gateways) == 0 {
+		options.Gateways = []bench.Gateway{{Name: f.Addr, Address: f.Addr}}
+	}
+	return nil
+}
+
+// BenchPreloadCommand is `quorate bench preload`.
+type BenchPreloadCommand struct{ BenchDataFlags }
+
+// Run implements the command.
+func (c *BenchPreloadCommand) Run(ctx context.Context) error {
+	var options bench.Options
+	if err := c.applyDataFlags(&options); err != nil {
+		return err
+	}
+	return bench.Preload(ctx, options)
+}
+
+// BenchMergeCommand is `quorate bench merge`.
+type BenchMergeCommand struct {
+	Files  []string `arg:"" name:"file" help:"One --output file per shard."`
+	JSON   bool     `name:"json" help:"Print JSON."`
+	Output string   `type:"path" placeholder:"FILE" help:"Also write the merged result to FILE."`
+}
+
+// Run implements the command.
+func (c *BenchMergeCommand) Run() (err error) {
+	results := make([]*bench.Result, len(c.Files))
+	for i, path := range c.Files {
+		if results[i], err = bench.ReadResult(path); err != nil {
+			return err
+		}
+	}
+	merged, err := bench.MergeResults(results)
+	if err != nil {
+		return err
+	}
+	return reportBenchResult(merged, c.JSON, c.Output)
+}
+
+// BenchGeneratorCommand is the generator process that `quorate bench run` starts.
+type BenchGeneratorCommand struct{}
+
+// Run implements the command.
+func (*BenchGeneratorCommand) Run(ctx context.Context) error {
+	return bench.ServeGenerator(ctx, os.Stdin, os.Stdout)
+}
+
+// reportBenchResult prints and saves a result. It returns an error if an answer check has failed.
+func reportBenchResult(result *bench.Result, asJSON bool, outputPath string) (err error) {
+	if asJSON {
+		printed := *result
+		printed.Measurements = nil
+		err = json.NewEncoder(os.Stdout).Encode(&printed)
+	} else {
+		_, err = fmt.Print(result.FormatText())
+	}
+	if outputPath != "" {
+		err = errors.Join(err, result.WriteFile(outputPath))
+	}
+	if !result.HasPassed() {
+		err = errors.Join(err, errors.New("an answer check failed"))
+	}
+	return err
+}

@@ -1,0 +1,67 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"time"
+
+	"github.com/tervola/quorate/internal/devcluster"
+)
+
+// DevDirectoryFlag selects a development cluster.
+type DevDirectoryFlag struct {
+	Dir string `default:"quorate-dev" help:"Directory of the cluster's data and logs."`
+}
+
+// DevCommand is `quorate dev`.
+type DevCommand struct {
+	DevDirectoryFlag
+	BasePort  int           `default:"7400" help:"The first node's client port. All ports lie within 500 above it. 0 selects a free range."`
+	Groups    string        `placeholder:"a=3,b=3,c=3" help:"Groups and their numbers of data nodes. An existing directory keeps its own."`
+	NoWitness bool          `help:"Omit the witness w1."`
+	GroupRTT  time.Duration `name:"group-rtt" default:"0ms" help:"Round-trip time to add between groups."`
+	NoProxy   bool          `help:"Connect the nodes directly. This is faster, but rules out link faults."`
+	Set       []string      `placeholder:"KEY=VALUE" help:"Override keys of the configuration's [tuning] table."`
+	Pprof     bool          `help:"Serve Go profiles under /debug/pprof/ on each node's HTTP address."`
+}
+
+const devInstructions = `Quorate is ready: %[1]d nodes, with data and logs in %[2]s. Ctrl-C stops them.
+
+Try these in another terminal:
+  quorate put bookings B-1 '{"teu": 2}' --addr %[3]s
+  redis-cli -3 -p %[4]s PUT bookings B-2 confirmed SCOPE majority
+  quorate status --addr %[3]s
+  quorate fault --dir %[2]q pause %[5]s     # repeat the put: its receipt names a weaker rule
+  quorate fault --dir %[2]q resume %[5]s
+
+Dashboard: http://%[6]s/
+`
+
+// Run implements the command.
+func (c *DevCommand) Run(ctx context.Context) error {
+	executable, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	options := devcluster.Options{
+		Executable: executable, Directory: c.Dir, BasePort: c.BasePort, Groups: c.Groups, NoWitness: c.NoWitness,
+		GroupRoundTrip: c.GroupRTT, NoProxy: c.NoProxy, Settings: c.Set, Logger: slog.Default(),
+	}
+	if c.Pprof {
+		options.ServeArguments = []string{"--pprof"}
+	}
+	cluster, err := devcluster.Start(ctx, options)
+	if err != nil {
+		return err
+	}
+	manifest := cluster.GetManifest()
+	dataNodes := manifest.GetDataNodes()
+	first, last := dataNodes[0], dataNodes[len(dataNodes)-1]
+	_, port, _ := net.SplitHostPort(first.ClientAddress)
+	fmt.Printf(devInstructions, len(manifest.Nodes), c.Dir, first.ClientAddress, port, last.Name, first.HTTPAddress)
+	<-ctx.Done()
+	return cluster.Close()
+}

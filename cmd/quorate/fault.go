@@ -1,0 +1,42 @@
+package main
+
+import (
+	"context"
+
+	"github.com/tervola/quorate/internal/devcluster"
+)
+
+// FaultCommand is `quorate fault`.
+type FaultCommand struct {
+	DevDirectoryFlag
+	OneWay    bool     `help:"For partition: block only what the named nodes send."`
+	Action    string   `arg:"" help:"One of the actions above."`
+	Arguments []string `arg:"" optional:"" help:"Its nodes and value."`
+}
+
+// Help implements kong.HelpProvider.
+func (*FaultCommand) Help() string {
+	return `Actions:
+
+	kill NODE...          SIGKILL; the node stays down until start
+	stop NODE...          SIGTERM; a write leader hands over first
+	start NODE...
+	pause NODE...         SIGSTOP
+	resume NODE...
+	wipe NODE...          kill, then empty the data directory
+	delay NODE 30ms       delay what the node sends to other nodes
+	loss NODE 5%          packet loss, modelled as retransmission delays
+	bandwidth NODE 10MB   bytes per second, in each direction
+	slow-disk NODE 30ms   delay every disk write
+	partition a1,a2,a3    silently separate these nodes from the rest
+	heal                  end all link and disk faults`
+}
+
+// Run implements the command.
+func (c *FaultCommand) Run(ctx context.Context) error {
+	arguments := append([]string{c.Action}, c.Arguments...)
+	if c.OneWay {
+		arguments = append(arguments, devcluster.OneWayFlag)
+	}
+	return devcluster.SendFault(ctx, c.Dir, arguments...)
+}

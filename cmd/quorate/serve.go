@@ -1,0 +1,74 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"io"
+	"log/slog"
+	"os"
+	"runtime"
+
+	"github.com/tervola/quorate/internal/config"
+	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/node"
+	"github.com/tervola/quorate/internal/store"
+	"github.com/tervola/quorate/internal/wal"
+)
+
+// ServeCommand is `quorate serve`.
+type ServeCommand struct {
+	Config   string     `required:"" placeholder:"FILE" help:"The cluster's configuration file."`
+	Node     string     `required:"" placeholder:"NAME" help:"This node's name in the configuration."`
+	DataDir  string     `required:"" placeholder:"D" help:"This node's data directory."`
+	Insecure bool       `help:"Allow addresses other than loopback without TLS and authentication."`
+	Set      []string   `placeholder:"KEY=VALUE" help:"Override keys of the configuration's [tuning] table."`
+	LogLevel slog.Level `default:"info" help:"Least severe level to log: debug, info, warn or error."`
+	Pprof    bool       `help:"Serve Go profiles under /debug/pprof/, without authentication."`
+	// quorate dev sets the hidden flags.
+	FaultFile  string `hidden:"" help:"File that holds a delay for disk writes."`
+	Supervised bool   `hidden:"" help:"Exit when standard input closes."`
+}
+
+// Run implements the command.
+func (c *ServeCommand) Run(ctx context.Context) error {
+	cluster, err := config.Load(c.Config)
+	if err != nil {
+		return err
+	}
+	tuning := &cluster.Tuning
+	if err := tuning.ApplySettings(c.Set); err != nil {
+		return err
+	}
+	identity, err := loadNodeIdentity(cluster, c.Node)
+	if err != nil {
+		return err
+	}
+	if c.Supervised {
+		go func() {
+			_, _ = io.Copy(io.Discard, os.Stdin)
+			os.Exit(1)
+		}()
+	}
+	// The collector counts this untouched allocation as live, so it runs that much later. See
+	// journal/event-loop.md.
+	defer runtime.KeepAlive(make([]byte, tuning.GCHeadroom))
+	return node.Run(ctx, node.Options{
+		Name: c.Node, Members: cluster.GetMembers(), DialAddresses: cluster.GetDialAddresses(), DataDirectory: c.DataDir,
+		TLS: identity, Insecure: c.Insecure, Pprof: c.Pprof, FaultFile: c.FaultFile, Version: version,
+		Logger:           slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})).With("node", c.Node),
+		DiskReserveBytes: uint64(tuning.DiskReserve),
+		Engine:           tuning.GetEngineOptions(),
+		Control:          control.Options{Lease: tuning.Lease.Duration},
+		Log:              wal.Options{Buffered: tuning.BufferedLog},
+		Store:            store.Options{BlockCacheBytes: int64(tuning.BlockCache), MemtableBytes: int64(tuning.Memtable)},
+	})
+}
+
+// loadNodeIdentity returns nil if the cluster does not use TLS.
+func loadNodeIdentity(cluster *config.Config, name string) (*tls.Config, error) {
+	if cluster.TLS == nil {
+		return nil, nil
+	}
+	authority, certificate, key := cluster.TLS.GetPaths(name)
+	return node.LoadTLS(name, authority, certificate, key)
+}

@@ -1,0 +1,252 @@
+// Package devcluster runs a cluster on one machine, with one process per node, and injects faults into it.
+package devcluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tervola/quorate/internal/config"
+	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/node"
+)
+
+const (
+	startTimeout = 2 * time.Minute
+	// allReadyTimeout is how long Start waits for every node once one accepts writes.
+	allReadyTimeout   = 10 * time.Second
+	readyPollInterval = 25 * time.Millisecond
+	// Automatic base ports lie below the kernel's ephemeral ports.
+	minAutomaticPort, maxAutomaticPort = 15000, 32000
+	maxPortAttempts                    = 50
+)
+
+var initialTables = []control.Table{
+	{Name: "bookings", GrantThreshold: control.DefaultGrantThreshold},
+	{Name: "sailings", GrantThreshold: control.DefaultGrantThreshold},
+	{Name: "events", WriteWhileFenced: true},
+}
+
+// Options configures Start.
+type Options struct {
+	// Executable is the quorate binary.
+	Executable string
+	Directory  string
+	// BasePort is the first node's client port; 0 selects a free range.
+	BasePort int
+	// Groups is like "a=3,b=3,c=3", which is the default for a new Directory.
+	Groups    string
+	NoWitness bool
+	// GroupRoundTrip is added between nodes of different groups. It needs the proxy.
+	GroupRoundTrip time.Duration
+	NoProxy        bool
+	// Settings holds KEY=VALUE overrides of config.Tuning.
+	Settings []string
+	// ServeArguments are appended to each node's command line.
+	ServeArguments []string
+	// Logger receives faults and unexpected exits. The default discards them.
+	Logger *slog.Logger
+}
+
+// Cluster supervises the nodes. Its methods are safe for concurrent use.
+type Cluster struct {
+	options Options
+	config  *config.Config
+	lock    io.Closer
+	network *network
+	// ctx ends the proxy and the control server, whose goroutines servers counts.
+	ctx     context.Context
+	cancel  context.CancelFunc
+	servers sync.WaitGroup
+
+	// operationMutex serializes faults and Close.
+	operationMutex sync.Mutex
+	// mutex guards each supervisedNode.process, isPublished and the manifest file.
+	mutex       sync.Mutex
+	nodes       []*supervisedNode
+	isPublished bool
+	// abortStart ends Start early; it has no effect afterwards.
+	abortStart context.CancelCauseFunc
+}
+
+// Start creates or reopens the cluster in options.Directory, and returns once it accepts writes. ctx
+// bounds only the start. The nodes run until Close, or until this process ends.
+func Start(ctx context.Context, options Options) (c *Cluster, err error) {
+	if options.GroupRoundTrip < 0 || options.GroupRoundTrip > 0 && options.NoProxy {
+		return nil, errors.New("--group-rtt must not be negative, and cannot be combined with --no-proxy")
+	}
+	if options.Directory, err = filepath.Abs(options.Directory); err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(options.Directory, 0o700); err != nil {
+		return nil, err
+	}
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	c = &Cluster{options: options}
+	if c.lock, err = vfs.Default.Lock(filepath.Join(options.Directory, "dev.lock")); err != nil {
+		return nil, fmt.Errorf("cannot lock %s; another `quorate dev` may be running there: %w", options.Directory, err)
+	}
+	c.ctx, c.cancel = context.WithCancel(context.WithoutCancel(ctx))
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	ctx, c.abortStart = context.WithCancelCause(ctx)
+	if err := c.startAll(ctx); err != nil {
+		if cause := context.Cause(ctx); cause != nil && !errors.Is(cause, context.DeadlineExceeded) {
+			err = cause
+		}
+		return nil, errors.Join(err, c.Close())
+	}
+	return c, nil
+}
+
+func (c *Cluster) startAll(ctx context.Context) error {
+	c.removeRuntimeFiles()
+	controlListener, err := c.choosePorts(ctx)
+	if err != nil {
+		return err
+	}
+	c.network = newNetwork(c.config.Nodes, c.options.GroupRoundTrip)
+	for _, configured := range c.config.Nodes {
+		c.nodes = append(c.nodes, newSupervisedNode(c.options.Directory, configured))
+	}
+	if err := c.startControlServer(controlListener); err != nil {
+		return err
+	}
+	if err := cmp.Or(saveConfig(c.GetConfigPath(), c.config), c.startProxies(ctx), c.healFaults()); err != nil {
+		return err
+	}
+	for _, n := range c.nodes {
+		if err := c.startNode(n); err != nil {
+			return err
+		}
+	}
+	_, err = node.Initialize(ctx, node.InitOptions{Members: c.config.GetMembers(), Tables: initialTables})
+	if err != nil && !errors.Is(err, node.ErrAlreadyInitialized) {
+		return err
+	}
+	if err := c.waitUntilReady(ctx); err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isPublished = true
+	return c.saveManifest()
+}
+
+// choosePorts sets c.config, and returns the listener of the control server.
+func (c *Cluster) choosePorts(ctx context.Context) (listener net.Listener, err error) {
+	for range maxPortAttempts {
+		basePort := cmp.Or(c.options.BasePort, minAutomaticPort+rand.IntN((maxAutomaticPort-minAutomaticPort)/portRangeSize)*portRangeSize)
+		if c.config, err = c.options.buildConfig(basePort); err != nil {
+			return nil, err
+		}
+		// Holding the control port reserves the range against other clusters, even while nodes are down.
+		if listener, err = listenOn(ctx, formatAddress(basePort+controlPortOffset)); err == nil {
+			if err = checkPorts(ctx, c.config.Nodes); err == nil {
+				return listener, nil
+			}
+			_ = listener.Close()
+		}
+		if c.options.BasePort != 0 {
+			break
+		}
+	}
+	return nil, err
+}
+
+func (c *Cluster) waitUntilReady(ctx context.Context) error {
+	client := &http.Client{Timeout: time.Second, Transport: &http.Transport{}}
+	defer client.CloseIdleConnections()
+	for lastUnavailable := time.Now(); ctx.Err() == nil; time.Sleep(readyPollInterval) {
+		readyCount, runningCount := 0, 0
+		for _, n := range c.GetManifest().GetDataNodes() {
+			if n.PID != 0 {
+				runningCount++
+			}
+			if n.PID != 0 && isReady(ctx, client, n) {
+				readyCount++
+			}
+		}
+		if readyCount == 0 {
+			lastUnavailable = time.Now()
+		} else if readyCount == runningCount || time.Since(lastUnavailable) > allReadyTimeout {
+			return nil
+		}
+	}
+	return fmt.Errorf("no node became ready within %s; see the logs in %s", startTimeout, c.options.Directory)
+}
+
+func isReady(ctx context.Context, client *http.Client, n Node) bool {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.HTTPAddress+"/readyz", nil)
+	if err != nil {
+		return false
+	}
+	response, err := client.Do(request)
+	return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+}
+
+// GetConfigPath returns the path of the generated cluster.toml.
+func (c *Cluster) GetConfigPath() string { return filepath.Join(c.options.Directory, configName) }
+
+// GetManifest returns the nodes with their current process IDs.
+func (c *Cluster) GetManifest() Manifest {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.buildManifest()
+}
+
+// buildManifest requires c.mutex.
+func (c *Cluster) buildManifest() (manifest Manifest) {
+	for _, n := range c.nodes {
+		description := n.Node
+		if n.process != nil {
+			description.PID = n.process.Pid
+		}
+		manifest.Nodes = append(manifest.Nodes, description)
+	}
+	return manifest
+}
+
+// saveManifest requires c.mutex.
+func (c *Cluster) saveManifest() error {
+	if !c.isPublished {
+		return nil
+	}
+	return writeRuntimeFile(c.options.Directory, manifestName, c.buildManifest())
+}
+
+func (c *Cluster) removeRuntimeFiles() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isPublished = false
+	for _, name := range []string{manifestName, controlName} {
+		_ = os.Remove(filepath.Join(c.options.Directory, name)) // It may not exist.
+	}
+}
+
+// Close stops every node and removes cluster.json. The data stays.
+func (c *Cluster) Close() error {
+	c.operationMutex.Lock()
+	defer c.operationMutex.Unlock()
+	if c.ctx.Err() != nil {
+		return nil
+	}
+	c.endNodes(c.nodes, syscall.SIGTERM)
+	c.removeRuntimeFiles()
+	c.cancel()
+	c.servers.Wait()
+	return c.lock.Close()
+}

@@ -1,0 +1,187 @@
+package devcluster
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/tervola/quorate/internal/config"
+	"github.com/tervola/quorate/internal/node"
+)
+
+const (
+	// OneWayFlag makes a partition block only what the named nodes send.
+	OneWayFlag        = "--one-way"
+	maxFaultDelay     = time.Hour
+	minBytesPerSecond = 1000
+	actionNames       = "kill, stop, start, pause, resume, wipe, delay, loss, bandwidth, slow-disk, partition or heal"
+)
+
+var errNoProxy = errors.New("link faults need the proxy, but the cluster was started with --no-proxy")
+
+// InjectFault runs the arguments of `quorate fault`, such as "delay", "c3", "30ms". Nodes are separate
+// arguments or are separated by commas. It returns once the fault is in force.
+func (c *Cluster) InjectFault(arguments ...string) error {
+	c.operationMutex.Lock()
+	defer c.operationMutex.Unlock()
+	if c.ctx.Err() != nil {
+		return errors.New("the cluster has stopped")
+	}
+	if len(arguments) == 0 {
+		return errors.New("expected an action: " + actionNames)
+	}
+	var err error
+	switch action, operands := strings.ToLower(arguments[0]), arguments[1:]; action {
+	case "kill", "stop", "start", "pause", "resume", "wipe":
+		err = c.injectProcessFault(action, operands)
+	case "delay", "loss", "bandwidth", "slow-disk":
+		err = c.injectSlowdown(action, operands)
+	case "partition":
+		err = c.injectPartition(operands)
+	case "heal":
+		if len(operands) > 0 {
+			return errors.New("heal takes no arguments: it ends all link and disk faults")
+		}
+		err = c.healFaults()
+	default:
+		return fmt.Errorf("unknown action %.32q: expected %s", action, actionNames)
+	}
+	if err == nil {
+		c.options.Logger.Info("injected a fault", "arguments", strings.Join(arguments, " "))
+	}
+	return err
+}
+
+func (c *Cluster) findNodes(operands []string) (nodes []*supervisedNode, err error) {
+	var names []string
+	for _, n := range c.nodes {
+		names = append(names, n.Name)
+	}
+	for name := range strings.SplitSeq(strings.Join(operands, ","), ",") {
+		index := slices.Index(names, strings.TrimSpace(name))
+		if index < 0 {
+			return nil, fmt.Errorf("unknown node %.64q: expected one or more of %s", name, strings.Join(names, ", "))
+		}
+		nodes = append(nodes, c.nodes[index])
+	}
+	return nodes, nil
+}
+
+func (c *Cluster) injectProcessFault(action string, operands []string) error {
+	nodes, err := c.findNodes(operands)
+	switch action {
+	case "pause":
+		c.signalNodes(nodes, syscall.SIGSTOP)
+	case "resume":
+		c.signalNodes(nodes, syscall.SIGCONT)
+	case "stop":
+		c.endNodes(nodes, syscall.SIGTERM)
+	case "kill":
+		c.endNodes(nodes, syscall.SIGKILL)
+	case "wipe":
+		c.endNodes(nodes, syscall.SIGKILL)
+		for _, n := range nodes {
+			err = errors.Join(err, emptyDirectory(n.DataDirectory))
+		}
+	case "start":
+		for _, n := range nodes {
+			err = errors.Join(err, c.startNode(n))
+		}
+	}
+	return err
+}
+
+func (c *Cluster) injectSlowdown(action string, operands []string) error {
+	if len(operands) < 2 {
+		return fmt.Errorf("%s needs a node and a value, as in: delay c3 30ms, loss c3 5%%, bandwidth c3 10MB, slow-disk c3 30ms", action)
+	}
+	value := operands[len(operands)-1]
+	nodes, err := c.findNodes(operands[:len(operands)-1])
+	if err != nil {
+		return err
+	}
+	if action == "slow-disk" {
+		delay, err := parseDelay(value)
+		for i := 0; i < len(nodes) && err == nil; i++ {
+			err = replaceFile(nodes[i].faultFile, []byte(delay.String()))
+		}
+		time.Sleep(node.FaultPollInterval)
+		return err
+	}
+	change, err := parseLinkChange(action, value)
+	if err != nil {
+		return err
+	}
+	if c.options.NoProxy {
+		return errNoProxy
+	}
+	c.network.changeConditions(func(conditions map[string]*nodeConditions) {
+		for _, n := range nodes {
+			change(conditions[n.Name])
+		}
+	})
+	return nil
+}
+
+func parseDelay(text string) (time.Duration, error) {
+	delay, err := time.ParseDuration(text)
+	if err != nil || delay < 0 || delay > maxFaultDelay {
+		return 0, fmt.Errorf("invalid delay %.32q: expected 0 to %s, such as 30ms", text, maxFaultDelay)
+	}
+	return delay, nil
+}
+
+func parseLinkChange(action, value string) (func(*nodeConditions), error) {
+	switch action {
+	case "delay":
+		delay, err := parseDelay(value)
+		return func(n *nodeConditions) { n.delay = delay }, err
+	case "loss":
+		percent, err := strconv.ParseFloat(strings.TrimSuffix(value, "%"), 64)
+		if isInRange := percent >= 0 && percent <= 100; err != nil || !isInRange {
+			return nil, fmt.Errorf("invalid loss %.32q: expected 0%% to 100%%", value)
+		}
+		return func(n *nodeConditions) { n.loss = percent / 100 }, nil
+	default:
+		var size config.ByteSize
+		if size.UnmarshalText([]byte(strings.TrimSuffix(value, "/s"))) != nil || size < minBytesPerSecond {
+			return nil, fmt.Errorf("invalid bandwidth %.32q: expected at least 1KB a second, such as 10MB", value)
+		}
+		return func(n *nodeConditions) { n.setBandwidth(float64(size)) }, nil
+	}
+}
+
+// injectPartition replaces the previous partition.
+func (c *Cluster) injectPartition(operands []string) error {
+	names := slices.DeleteFunc(slices.Clone(operands), func(operand string) bool { return operand == OneWayFlag })
+	nodes, err := c.findNodes(names)
+	if err != nil {
+		return err
+	}
+	if c.options.NoProxy {
+		return errNoProxy
+	}
+	c.network.changeConditions(func(conditions map[string]*nodeConditions) {
+		for _, n := range c.nodes {
+			conditions[n.Name].isPartitioned, conditions[n.Name].isOneWay = slices.Contains(nodes, n), len(names) < len(operands)
+		}
+	})
+	return nil
+}
+
+func (c *Cluster) healFaults() (err error) {
+	c.network.changeConditions(func(conditions map[string]*nodeConditions) {
+		for _, n := range conditions {
+			*n = nodeConditions{group: n.group}
+		}
+	})
+	for _, n := range c.nodes {
+		err = errors.Join(err, os.RemoveAll(n.faultFile))
+	}
+	return err
+}
