@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -18,6 +19,9 @@ const (
 	// maxCommandBytes is below the size at which a node closes the connection.
 	maxCommandBytes = 8 << 20
 )
+
+// nodeRefusals holds the prefixes of the refusals that another node may not give.
+var nodeRefusals = []string{"no leader", "the connection is closing", "this node is behind"}
 
 // command is an encoded command with its retry policy. It is immutable once it runs.
 type command struct {
@@ -128,7 +132,7 @@ func isNodeFailure(err error) bool {
 	if !isReply {
 		return err != nil
 	}
-	return reply.Code == ErrRefused && (strings.HasPrefix(reply.Message, "no leader") || strings.HasPrefix(reply.Message, "the connection is closing"))
+	return reply.Code == ErrRefused && slices.ContainsFunc(nodeRefusals, func(prefix string) bool { return strings.HasPrefix(reply.Message, prefix) })
 }
 
 // newCallError returns an error that is true of every attempt; lastErr speaks only for the last. Even

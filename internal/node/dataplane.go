@@ -10,6 +10,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/engine"
+	"github.com/tervola/quorate/internal/feed"
 	"github.com/tervola/quorate/internal/frontend"
 	"github.com/tervola/quorate/internal/node/datadir"
 	"github.com/tervola/quorate/internal/node/eventloop"
@@ -61,7 +62,7 @@ func openDataPlane(i *instance) (d *dataPlane, err error) {
 	d.server = frontend.New(frontend.Config{
 		Host: d.gatewayLoop, Post: d.gatewayLoop.Post, ReadLocal: d.readLocal, RequireAuth: n.requiresAuthentication(), Version: n.options.Version,
 	})
-	d.server.SetHooks(admin.New(adminCluster{d.server, i}, n.logger), nil)
+	d.server.SetHooks(admin.New(adminCluster{d.server, i}, n.logger), feed.New(d.log, d.store, i.getState))
 	return d, nil
 }
 

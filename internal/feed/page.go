@@ -1,0 +1,108 @@
+package feed
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/entry"
+	"github.com/tervola/quorate/internal/storage"
+)
+
+// pageReader fills one page.
+type pageReader struct {
+	*Feed
+	request api.ChangesRequest
+	// page.Changes holds every selected change in (request.After, page.Next].
+	page      api.ChangesPage
+	byteCount int
+}
+
+func (r *pageReader) isFull() bool {
+	return len(r.page.Changes) >= r.request.Limit || r.byteCount >= api.MaxRangeBytes
+}
+
+// readApplied extends the page until it is full or reaches the position that is applied at the call.
+func (r *pageReader) readApplied(ctx context.Context) error {
+	appliedIndex, state := r.store.GetApplied().Index, r.getState()
+	if r.request.Table != "" && state.FindTable(r.request.Table) == nil {
+		return fmt.Errorf("unknown table %.80q", r.request.Table)
+	}
+	if cursor := r.page.Next; !state.History.Contains(cursor) {
+		if len(state.History) == 0 || cursor.Epoch > state.History[len(state.History)-1].Epoch {
+			return nil // The node has yet to learn of that epoch.
+		}
+		return fmt.Errorf("position %v is not in the log's history: resume from the `next` of a CHANGES reply, or from 0:0", cursor)
+	}
+	for hasMore := true; hasMore && r.page.Next.Index < appliedIndex; {
+		var err error
+		hasMore, err = r.visitFrames(ctx, r.page.Next.Index+1, func(frame *entry.Frame, entries []entry.Entry) (bool, error) {
+			// During a rebuild the store may be ahead of a log that is not yet reset.
+			if frame.LastIndex > appliedIndex || !state.History.Contains(frame.Last()) {
+				return false, nil
+			}
+			return r.addFrame(state, frame, entries)
+		})
+		if errors.Is(err, storage.ErrTrimmed) {
+			hasMore, err = true, r.skipTrimmed()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// skipTrimmed moves to the oldest retained entry, if that is what the request asks for.
+func (r *pageReader) skipTrimmed() error {
+	log, err := r.log.LoadState(math.MaxUint64)
+	if err == nil && (r.request.After != api.Position{} || len(r.page.Changes) > 0) {
+		return fmt.Errorf("the writes after position %v are no longer retained: this node's log starts after %v; "+
+			"try another node, or reload the tables and resume from 0:0", r.page.Next, log.Base)
+	}
+	r.page.Next = log.Base
+	return err
+}
+
+// addFrame adds whole entries, and reports whether the page can continue with the next frame.
+func (r *pageReader) addFrame(state *control.State, frame *entry.Frame, entries []entry.Entry) (bool, error) {
+	aborted, err := r.store.ListAborted(frame.FirstIndex, frame.LastIndex)
+	isTableUnknown := func(write entry.Write) bool { return write.Table >= state.NextTable }
+	for index := r.page.Next.Index + 1; err == nil && index <= frame.LastIndex && !r.isFull(); index++ {
+		logged := &entries[index-frame.FirstIndex]
+		if slices.ContainsFunc(logged.Writes, isTableUnknown) {
+			return false, nil // The control state lags the log. A later read names the table.
+		}
+		r.page.Next = api.Position{Epoch: frame.Epoch, Index: index}
+		if _, isAborted := slices.BinarySearch(aborted, index); !isAborted {
+			err = r.addEntry(state, r.page.Next, logged)
+		}
+	}
+	return !r.isFull(), err
+}
+
+func (r *pageReader) addEntry(state *control.State, position api.Position, logged *entry.Entry) (err error) {
+	version, superseded := position, []uint32(nil)
+	if logged.Kind == entry.KindMerged {
+		version = logged.Version
+		if superseded, err = r.store.ListSuperseded(position.Index); err != nil {
+			return err
+		}
+	}
+	for offset, write := range logged.Writes {
+		table := state.GetTable(write.Table)
+		if table == nil || r.request.Table != "" && table.Name != r.request.Table || slices.Contains(superseded, uint32(offset)) {
+			continue
+		}
+		r.byteCount += len(write.Key) + len(write.Value)
+		r.page.Changes = append(r.page.Changes, api.Change{
+			Position: position, Version: version, Table: table.Name, Delete: write.Delete, Key: bytes.Clone(write.Key), Value: bytes.Clone(write.Value),
+		})
+	}
+	return nil
+}
