@@ -121,7 +121,7 @@ func (i *instance) createMachines(disk control.Disk, roster *control.Roster) (er
 	}
 	config := control.Config{
 		Host: i.control.loop, Disk: disk, Name: n.self.Name, Join: roster, Options: n.options.Control,
-		Seed:   rand.Uint64(), //nolint:gosec // The seed is not a secret.
+		Seed:   rand.Uint64(),
 		OnView: i.publishView, OnRoster: n.setRoster,
 		OnDiskRejected: func(reason error) { i.fail(fmt.Errorf("%w: %w", errDiskRejected, reason)) },
 	}

@@ -48,7 +48,7 @@ func wrapSocket(socket net.Conn) (net.Conn, error) {
 
 func (c *vectoredCall) attemptCall(descriptor uintptr) (isDone bool) {
 	for c.errno = unix.EINTR; c.errno == unix.EINTR; {
-		c.count, _, c.errno = unix.RawSyscall(c.number, descriptor, uintptr(unsafe.Pointer(&c.vectors[0])), uintptr(len(c.vectors))) //nolint:gosec // The vectors are on the heap.
+		c.count, _, c.errno = unix.RawSyscall(c.number, descriptor, uintptr(unsafe.Pointer(&c.vectors[0])), uintptr(len(c.vectors)))
 	}
 	return c.errno != unix.EAGAIN
 }

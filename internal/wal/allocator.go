@@ -127,7 +127,7 @@ func (a *allocator) recycleReleased() error {
 
 func (a *allocator) prepareSpare() spare {
 	target := &segment{
-		fileHeader: fileHeader{sequence: a.nextSequence, salt: rand.Uint64()}, //nolint:gosec // The salt is not a secret.
+		fileHeader: fileHeader{sequence: a.nextSequence, salt: rand.Uint64()},
 		path:       a.directory.getPath(a.nextSequence, segmentExtension),
 	}
 	source := &segment{path: a.directory.getPath(a.nextSequence, freeExtension)}

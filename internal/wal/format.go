@@ -62,7 +62,7 @@ func roundUpToBlock(size int) int { return (size + blockBytes - 1) &^ (blockByte
 // allocateAligned returns a zeroed buffer whose address is valid for direct I/O.
 func allocateAligned(size int) []byte {
 	buffer := make([]byte, size+blockBytes)
-	padding := int(-uintptr(unsafe.Pointer(&buffer[0])) & (blockBytes - 1)) //nolint:gosec // Reads the address only.
+	padding := int(-uintptr(unsafe.Pointer(&buffer[0])) & (blockBytes - 1))
 	return buffer[padding : padding+size : padding+size]
 }
 

@@ -64,7 +64,7 @@ func (l *Log) saveOrphans(index uint64, epochs []uint64) error {
 func (l *Log) rewriteOrphans(epoch, firstIndex uint64) error {
 	l.lastOrphanSequence++
 	target := &segment{
-		fileHeader: fileHeader{sequence: l.lastOrphanSequence, salt: rand.Uint64(), end: blockBytes}, //nolint:gosec // The salt is not a secret.
+		fileHeader: fileHeader{sequence: l.lastOrphanSequence, salt: rand.Uint64(), end: blockBytes},
 		path:       l.directory.getPath(l.lastOrphanSequence, orphanExtension),
 	}
 	temporaryPath := l.directory.getPath(target.sequence, temporaryExtension)
