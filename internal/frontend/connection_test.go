@@ -1,12 +1,14 @@
 package frontend_test
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
 	"net"
 	"net/http/httptest"
 	"runtime"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -174,4 +176,31 @@ func TestServeSurvivesTheOpenFileLimit(t *testing.T) {
 	go func() { assert.NoError(t, node.Server.Serve(&exhaustedListener{listener, 3}, nil)) }()
 	node.Address = listener.Addr().String()
 	require.Equal(t, "PONG", dialNode(t, node).runInline("PING"))
+}
+
+// The mix makes connections enter and leave the poller while other connections share its rounds.
+func TestEachConnectionIsSequencedInOrderUnderMixedTraffic(t *testing.T) {
+	nextSerials := map[string]int{}
+	node := frontendtest.Start(t, frontendtest.Config{Respond: func(request *api.Request) api.Response {
+		table := string(request.Operations[0].Table)
+		assert.Equal(t, strconv.Itoa(nextSerials[table]), string(request.Operations[0].Key))
+		nextSerials[table]++
+		return frontendtest.EchoKey(request)
+	}})
+	clients := make([]*testClient, 100)
+	for i := range clients {
+		clients[i] = dialNode(t, node)
+	}
+	rareCommands := map[int]string{0: "ADMIN status", 13: "ECHO " + strings.Repeat("m", 20<<10)}
+	for round := range 60 {
+		for i, client := range clients {
+			middle := cmp.Or(rareCommands[(round+i)%26], "PING")
+			client.sendText(fmt.Sprintf("DELETE t%d %d\r\n%s\r\nDELETE t%d %d\r\n", i, 2*round, middle, i, 2*round+1))
+		}
+		for _, client := range clients {
+			require.Equal(t, expectedReceipt, client.readReply())
+			require.NotRegexp(t, "^-", client.readReply())
+			require.Equal(t, expectedReceipt, client.readReply())
+		}
+	}
 }

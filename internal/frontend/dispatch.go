@@ -128,7 +128,7 @@ func (d *dispatcher) publishCommands() {
 	}
 	c.pipeline.pushCommands(d.commands)
 	if c.worker != nil {
-		c.server.poller.calls = append(c.server.poller.calls, d.calls...)
+		c.worker.calls = append(c.worker.calls, d.calls...)
 	} else if len(d.calls) > 0 {
 		c.server.submitCalls(d.calls...)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tervola/quorate/internal/gateway"
 )
@@ -13,6 +14,8 @@ const (
 	maxPolledReadBytes = 16 << 10
 	// pollerReentryReads keeps a connection with mixed reads from entering and leaving each time.
 	pollerReentryReads = 8
+	// workerShare is the number of connections that one goroutine reads in a round.
+	workerShare = 32
 )
 
 // poller reads the connections that send small, complete commands, once per batch of the gateway. So a
@@ -33,13 +36,17 @@ type poller struct {
 	set         *pollSet
 	connections map[int]*connection
 
-	// These fields belong to the current worker: the descriptors left in this round, and its calls.
-	ready []int
-	calls []*gateway.Call
+	// workerCount counts the round's unfinished workers. The last to finish starts the next round.
+	workerCount   atomic.Int64
+	roundHasCalls atomic.Bool
 }
 
-// pollWorker is a goroutine that runs the poller until a connection takes it over.
-type pollWorker struct{ replaced bool }
+// pollWorker is a goroutine that reads its share of a round, unless a connection takes it over.
+type pollWorker struct {
+	unread   []*connection
+	calls    []*gateway.Call
+	replaced bool
+}
 
 func newPoller(server *Server) *poller {
 	return &poller{server: server, resumed: make(chan struct{}, 1), connections: map[int]*connection{}}
@@ -64,16 +71,12 @@ func (c *connection) leavePoller() {
 	if c.worker == nil {
 		return
 	}
-	c.worker.replaced = true
-	c.worker = nil
-	p := c.server.poller
+	p, worker := c.server.poller, c.worker
+	worker.replaced, c.worker = true, nil
 	p.removeConnection(c)
-	// The connection's later calls must not overtake those of this round.
-	if len(p.calls) > 0 {
-		c.server.submitCalls(p.calls...)
-		p.clearCalls()
-	}
-	go p.runWorker()
+	// The connection's later calls must not overtake those that the worker holds.
+	p.collectCalls(worker)
+	go p.runWorker(worker.unread)
 }
 
 func (p *poller) addConnection(c *connection) bool {
@@ -101,12 +104,6 @@ func (p *poller) removeConnection(c *connection) {
 	c.socket.attachFile()
 }
 
-func (p *poller) getConnection(descriptor int) *connection {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.connections[descriptor]
-}
-
 func (p *poller) startLocked() {
 	p.started = true
 	set, err := newPollSet()
@@ -118,44 +115,67 @@ func (p *poller) startLocked() {
 	}
 	p.set = set
 	context.AfterFunc(p.server.registry.shutdownContext, set.interruptWait)
-	go p.runWorker()
+	p.workerCount.Store(1)
+	go p.runWorker(nil)
 }
 
-func (p *poller) runWorker() {
-	worker := new(pollWorker)
+func (p *poller) runWorker(connections []*connection) {
+	worker := &pollWorker{unread: connections, calls: make([]*gateway.Call, 0, len(connections))}
 	for !worker.replaced {
-		if len(p.ready) == 0 {
+		if len(worker.unread) == 0 {
+			if p.collectCalls(worker); p.workerCount.Add(-1) > 0 {
+				return
+			}
 			p.finishRound()
-			if p.ready = p.set.waitForInput(); len(p.ready) == 0 {
+			if worker.unread = p.startRound(); len(worker.unread) == 0 {
 				p.releaseConnections()
 				return
 			}
 		}
-		c := p.getConnection(p.ready[0])
-		p.ready = p.ready[1:]
-		c.worker = worker
+		c := worker.unread[0]
+		c.worker, worker.unread = worker, worker.unread[1:]
 		c.runReader()
 	}
 }
 
-// finishRound submits the round's calls, and pauses until the gateway is ready for its next batch.
+// startRound waits for readable connections, and returns the caller's share. That is empty after Shutdown.
+func (p *poller) startRound() []*connection {
+	descriptors := p.set.waitForInput()
+	readable := make([]*connection, len(descriptors))
+	p.mutex.Lock()
+	for i, descriptor := range descriptors {
+		readable[i] = p.connections[descriptor]
+	}
+	p.mutex.Unlock()
+	p.workerCount.Store(1)
+	for ; len(readable) > workerShare; readable = readable[workerShare:] {
+		p.workerCount.Add(1)
+		go p.runWorker(readable[:workerShare])
+	}
+	return readable
+}
+
+// collectCalls moves worker's calls to the inbox. finishRound wakes the loop for them.
+func (p *poller) collectCalls(worker *pollWorker) {
+	if len(worker.calls) > 0 {
+		p.server.appendToInbox(worker.calls)
+		p.roundHasCalls.Store(true)
+		clear(worker.calls)
+		worker.calls = worker.calls[:0]
+	}
+}
+
+// finishRound wakes the loop, and pauses until the gateway is ready for its next batch.
 func (p *poller) finishRound() {
-	if len(p.calls) == 0 {
+	if !p.roundHasCalls.Swap(false) {
 		return
 	}
 	server := p.server
-	server.appendToInbox(p.calls)
 	server.config.Post(func() { server.pollerPaused = true })
-	p.clearCalls()
 	select {
 	case <-p.resumed:
 	case <-server.registry.shutdownContext.Done():
 	}
-}
-
-func (p *poller) clearCalls() {
-	clear(p.calls)
-	p.calls = p.calls[:0]
 }
 
 // resumeWorker ends the pause in finishRound. During Shutdown there may be none to end.
