@@ -1,0 +1,69 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/gateway"
+)
+
+// call is one request as its client saw it. A client's resend is another call with the same request ID.
+type call struct {
+	gateway.Call
+	number int
+	// completedAt is 0 while the call is unanswered, and stays 0 if its gateway dies.
+	invokedAt, completedAt time.Duration
+	// servedEpoch is the epoch of the last leader that sent a response.
+	servedEpoch uint64
+	// rank is the call's point in the serial order, once the oracle has found one; otherwise noRank.
+	rank int
+	// explains reports whether the state at a rank gives the response of a read or a conflict.
+	explains func(rank int) bool
+}
+
+const noRank = -1
+
+func (c *call) String() string {
+	text := fmt.Sprintf("call %d (%s)", c.number, formatRequest(&c.Request))
+	if c.isCompleted() {
+		text += " -> " + formatResponse(&c.Response)
+	}
+	return text
+}
+
+func (c *call) isCompleted() bool  { return c.completedAt != 0 }
+func (c *call) hasSucceeded() bool { return c.isCompleted() && c.Response.Error == nil }
+
+func (c *call) hasError(codes ...api.Code) bool {
+	return c.isCompleted() && c.Response.Error != nil && slices.Contains(codes, c.Response.Error.Code)
+}
+
+// mayHaveEffect is false if the client was told that the call had no effect.
+func (c *call) mayHaveEffect() bool {
+	return !c.isCompleted() || c.hasSucceeded() || c.hasError(api.CodeUnknown)
+}
+
+// submit sends request to the gateway of a running data node. session and done may be nil.
+func (s *simulation) submit(n *node, session *gateway.Session, request api.Request, done func(*call)) *call {
+	p, o := n.process, &s.oracle
+	c := &call{Call: gateway.Call{Request: request, Session: session}, number: len(o.calls) + 1, invokedAt: s.now, rank: noRank}
+	c.Done = func(*gateway.Call) {
+		c.completedAt = s.now
+		p.calls = slices.DeleteFunc(p.calls, func(other *call) bool { return other == c })
+		o.completedCalls = append(o.completedCalls, c)
+		s.tracef("%s: %v", n, c)
+		if err := c.Response.Error; err != nil {
+			s.countEvent("reply_" + strings.ToLower(err.Code.String()))
+		}
+		if done != nil {
+			done(c)
+		}
+	}
+	o.calls, p.calls = append(o.calls, c), append(p.calls, c)
+	s.tracef("%s: %v", n, c)
+	p.gatewayHost.post(func() { p.gateway.Submit(&c.Call) })
+	return c
+}

@@ -1,0 +1,51 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/entry"
+)
+
+// checkDurability checks P1 and P5: an acknowledged write is missing only if destroyed disks alone met
+// the rule of each of its receipts, and the loss records name exactly the missing writes.
+func (o *oracle) checkDurability() {
+	for _, write := range o.writeList {
+		switch {
+		case write.isEffective():
+			if o.isNamedByLossRecord(write) {
+				o.fail(CheckerLossRecord, "a loss record in %+v names the write at %v, which took effect", o.state.Losses, write.version)
+			}
+			if write.wasMerged && len(write.receipts) > 0 {
+				o.countEvent("acknowledged_write_merged")
+			}
+		case len(write.receipts) > 0:
+			o.checkLostWrite(write)
+		}
+	}
+}
+
+func (o *oracle) checkLostWrite(write *loggedWrite) {
+	for _, receipt := range write.receipts {
+		if !receipt.context.canMinorityMeet(receipt.rule, write.lostHolders) {
+			o.fail(CheckerDurability, "the write at %v, acknowledged by %s under %s, is lost; of its holders %b, only %b lost their disks",
+				write.version, receipt.context.leader, receipt.rule, write.holders, write.lostHolders)
+		}
+	}
+	if !o.isNamedByLossRecord(write) {
+		o.fail(CheckerLossRecord, "no loss record in %+v names the lost write at %v", o.state.Losses, write.version)
+	}
+	o.countEvent("acknowledged_write_lost_with_its_disks")
+}
+
+func (o *oracle) isNamedByLossRecord(write *loggedWrite) bool {
+	return slices.ContainsFunc(o.state.Losses, func(loss control.Loss) bool {
+		return loss.Epoch == write.version.Epoch && loss.AfterIndex < write.version.Index &&
+			slices.ContainsFunc(write.entry.Writes, func(keyWrite entry.Write) bool { return slices.Contains(loss.Tables, keyWrite.Table) })
+	})
+}
+
+// isPermittedLoss reports whether write may have committed, and been read, before P5 allowed its loss.
+func (o *oracle) isPermittedLoss(write *loggedWrite) bool {
+	return write != nil && !write.isEffective() && write.lostHolders != 0 && o.isNamedByLossRecord(write)
+}

@@ -1,0 +1,139 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/entry"
+	"github.com/tervola/quorate/internal/forward"
+)
+
+// sentReceipt is a promise that a leader has made, whether or not it reached the client.
+type sentReceipt struct {
+	rule    string
+	context ruleContext
+}
+
+func (p *process) holdsLease() bool {
+	return p.engine != nil && p.engineHost.Now() < p.engineView.LeaseUntil
+}
+
+// checkSingleLease checks P3 whenever p's engine gets a view: no other engine leads with a valid lease.
+func (o *oracle) checkSingleLease(p *process) {
+	if !p.holdsLease() {
+		return
+	}
+	for _, n := range o.nodes {
+		other := n.process
+		if other != nil && other != p && other.holdsLease() && other.engine.GetLeaderStatus() != nil && p.engine.GetLeaderStatus() != nil {
+			o.fail(CheckerSingleLeader, "%s (epoch %d) and %s (epoch %d) both lead with a lease",
+				p.node, p.engineView.State.Epoch, n, other.engineView.State.Epoch)
+		}
+	}
+}
+
+// observeReplies checks a reply batch at the moment when the leader sends it.
+func (o *oracle) observeReplies(leader *process, receiver *node, payload []byte) {
+	batch, err := forward.DecodeReplies(payload)
+	o.checkError("decode a reply batch", err)
+	epoch := leader.engineView.State.Epoch
+	for i := range batch.Responses {
+		response := &batch.Responses[i]
+		if elected := o.state.History[len(o.state.History)-1].Epoch; response.Error == nil && epoch < elected {
+			o.fail(CheckerSingleLeader, "%s sends %q in epoch %d after the election for epoch %d", leader.node, formatResponse(response), epoch, elected)
+		}
+		if c := receiver.findCall(batch.Stream.Run, response.Tag); c != nil {
+			c.servedEpoch = epoch
+			if response.Error == nil && (response.Kind == api.KindWrite || response.Kind == api.KindAwait) {
+				o.checkReceipt(leader, c, &response.Receipt)
+			}
+		}
+	}
+}
+
+// findCall returns the unanswered call whose latest attempt has tag, or nil.
+func (n *node) findCall(run, tag uint64) *call {
+	if n.isRunning() && n.process.run == run {
+		if index := slices.IndexFunc(n.process.calls, func(c *call) bool { return c.Request.Tag == tag }); index >= 0 {
+			return n.process.calls[index]
+		}
+	}
+	return nil
+}
+
+// listEngineStates returns the states that the engine has had since start, oldest first.
+func (p *process) listEngineStates(start time.Duration) []timedState {
+	first := len(p.engineStates) - 1
+	for first > 0 && p.engineStates[first].since >= start {
+		first--
+	}
+	return p.engineStates[first:]
+}
+
+// checkReceipt checks P1 against the disks, and P2 against the client's scope.
+func (o *oracle) checkReceipt(leader *process, c *call, receipt *api.Receipt) {
+	write := o.writes[receipt.Position]
+	if write == nil || c.Request.Kind == api.KindWrite && write.entry.ID != c.Request.ID ||
+		c.Request.Kind == api.KindAwait && receipt.Position != c.Request.Position {
+		o.fail(CheckerReceipt, "%v gets a receipt for %v, where no disk has stored that write", c, receipt.Position)
+		return
+	}
+	var confirmed api.NodeSet
+	for slot := range receipt.ConfirmedBy.All() {
+		n := leader.peers[slot]
+		if confirmed = confirmed.With(n.index); !write.holders.Contains(n.index) {
+			o.fail(CheckerReceipt, "the receipt for %v names %s, whose disk has not stored it", receipt.Position, n)
+		}
+	}
+	if receipt.AtRisk != (receipt.Rule == "ASYNC") {
+		o.fail(CheckerReceipt, "the receipt for %v has rule %s and at_risk=%t", receipt.Position, receipt.Rule, receipt.AtRisk)
+	}
+	// The catalog and the membership may have changed while the call was in progress.
+	checker, cause := CheckerFloor, "is not a step that its scope and its tables allow"
+	for _, candidate := range slices.Backward(leader.listEngineStates(c.invokedAt)) {
+		step := slices.Index(listStepRules(candidate.state, findScopeName(candidate.state, &c.Request)), receipt.Rule)
+		if step < 0 {
+			continue
+		}
+		context := newRuleContext(candidate.state, leader.node)
+		if !context.isRuleMet(receipt.Rule, confirmed, write.appliers) || receipt.Degraded != (step > 0) {
+			checker, cause = CheckerReceipt, "its nodes do not meet, or whose degraded flag is wrong"
+		} else if c.Request.Kind == api.KindAwait || o.meetsMinimumRules(context, write) {
+			write.receipts = append(write.receipts, sentReceipt{receipt.Rule, context})
+			o.countReceipt(receipt, 2*confirmed.Count() <= context.cluster.Count())
+			return
+		}
+	}
+	o.fail(checker, "%v gets %q from %s, with a rule that %s", c, formatResponse(&api.Response{Receipt: *receipt}), leader.node, cause)
+}
+
+func (o *oracle) countReceipt(receipt *api.Receipt, isOnMinority bool) {
+	o.countEvent("receipt_reason_" + receipt.Reason.String())
+	if isOnMinority {
+		o.countEvent("receipt_without_majority")
+	}
+}
+
+// findScopeName returns the name or the text of the scope that request asks for.
+func findScopeName(state *control.State, request *api.Request) string {
+	switch {
+	case len(request.Scope) > 0:
+		return string(request.Scope)
+	case request.Kind == api.KindAwait:
+		return "majority"
+	}
+	written := max(slices.IndexFunc(request.Operations, func(operation api.Operation) bool { return operation.Kind != api.OpCheck }), 0)
+	if table := state.FindTable(string(request.Operations[written].Table)); table != nil {
+		return table.DefaultScope
+	}
+	return ""
+}
+
+func (o *oracle) meetsMinimumRules(context ruleContext, write *loggedWrite) bool {
+	return !slices.ContainsFunc(write.entry.Writes, func(keyWrite entry.Write) bool {
+		minimum := o.tables[keyWrite.Table].MinimumRule
+		return minimum != "" && !context.isRuleMet(minimum, write.holders, write.holders)
+	})
+}

@@ -1,0 +1,50 @@
+package sim
+
+import (
+	"errors"
+
+	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/entry"
+	"github.com/tervola/quorate/internal/store"
+)
+
+// disk holds everything that survives a node's crash.
+type disk struct {
+	control *control.MemoryDisk
+	log     *modelLog
+	store   *store.MemoryDisk
+}
+
+func newDisk(n *node) *disk {
+	return &disk{control.NewMemoryDisk(), &modelLog{node: n, orphans: map[uint64][]entry.Frame{}}, store.NewMemoryDisk()}
+}
+
+func (d *disk) clone() (*disk, error) {
+	storeImage, err := d.store.Clone()
+	return &disk{d.control.Clone(), d.log.clone(), storeImage}, err
+}
+
+// observedStore shows every apply to the oracle, and flushes the store at seeded times.
+type observedStore struct {
+	*store.Store
+	node *node
+}
+
+func (o observedStore) Apply(frames []entry.Frame, aborted []uint64) error {
+	o.node.simulation.oracle.observeApply(o.node, o.GetApplied(), frames, aborted)
+	return errors.Join(o.Store.Apply(frames, aborted), o.flushWithProbability(0.01))
+}
+
+func (o observedStore) GetFlushedIndex() (uint64, error) {
+	if err := o.flushWithProbability(0.6); err != nil {
+		return 0, err
+	}
+	return o.Store.GetFlushedIndex()
+}
+
+func (o observedStore) flushWithProbability(probability float64) error {
+	if o.node.simulation.random.drawBool(probability) {
+		return o.Flush()
+	}
+	return nil
+}

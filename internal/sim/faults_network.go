@@ -1,0 +1,84 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/host"
+)
+
+// drawSide returns target alone, with one other node, with its group, or with a random set.
+func (f *faultInjector) drawSide(target *node) api.NodeSet {
+	side := []*node{target}
+	switch f.random.IntN(4) {
+	case 0:
+		side = append(side, f.drawMember(matchAnyNode))
+	case 1:
+		side = f.listMembers(func(n *node) bool { return n.group == target.group })
+	case 2:
+		side = f.listMembers(func(n *node) bool { return n == target || f.random.drawBool(0.4) })
+	}
+	f.tracef("fault: side %v", side)
+	return newNodeSet(side...)
+}
+
+// blockMessages drops the matching messages, or delivers them all when the fault ends.
+func (f *faultInjector) blockMessages(matches func(*message) bool) {
+	fault := &linkFault{matches: matches, isBuffering: f.random.drawBool(0.4)}
+	if !fault.isBuffering {
+		fault.lossProbability = 1
+	}
+	f.tracef("fault: buffering=%t", fault.isBuffering)
+	f.scheduleRepair(f.network.addFault(fault))
+}
+
+func (f *faultInjector) partitionBothWays(target *node) {
+	side := f.drawSide(target)
+	f.blockMessages(matchBothWays(side, ^side))
+}
+
+func (f *faultInjector) partitionOneWay(target *node) {
+	senders := f.drawSide(target)
+	if f.random.drawBool(0.5) {
+		f.tracef("fault: inbound")
+		senders = ^senders
+	}
+	f.blockMessages(matchOneWay(senders, ^senders))
+}
+
+func (f *faultInjector) partitionPartially(target *node) {
+	f.blockMessages(matchBothWays(f.drawSide(target), f.drawSide(f.drawMember(matchAnyNode))))
+}
+
+func (f *faultInjector) blockChannel(target *node) {
+	side, channel := f.drawSide(target), host.Channel(f.random.IntN(int(host.ChannelCount)))
+	f.tracef("fault: channel %d", channel)
+	f.blockMessages(matchChannels(matchBothWays(side, ^side), channel))
+}
+
+func (f *faultInjector) degradeLinks(target *node) {
+	fault := &linkFault{
+		matches:         matchBothWays(f.drawSide(target), ^api.NodeSet(0)),
+		lossProbability: drawElement(f.random, 0, 0.05, 0.3), reorderProbability: drawElement(f.random, 0, 0.05, 0.3),
+		delay: f.random.drawLogDuration(time.Millisecond, 300*time.Millisecond),
+	}
+	f.tracef("fault: loss %v, reordering %v, delay %v", fault.lossProbability, fault.reorderProbability, fault.delay)
+	f.scheduleRepair(f.network.addFault(fault))
+}
+
+// confineLog keeps new entries on the leader's side for longer than duration, and sends requests meanwhile.
+// Weak rules then get grants, so a failure of the leader leaves acknowledged orphans.
+func (f *faultInjector) confineLog(leader *node, duration time.Duration) {
+	f.tracef("fault: confine the log")
+	side := f.drawSide(leader)
+	heal := f.network.addFault(&linkFault{matches: matchChannels(matchOneWay(side, ^side), host.ChannelReplication), lossProbability: 1})
+	for range 4 {
+		f.schedule(f.random.drawDuration(0, duration), f.startBurst)
+	}
+	f.schedule(duration, func() {
+		if f.scheduleRepair(heal); !f.isStopped && f.random.drawBool(0.5) {
+			f.tracef("fault: isolate the side of the confined log")
+			f.blockMessages(matchBothWays(side, ^side))
+		}
+	})
+}

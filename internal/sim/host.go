@@ -1,0 +1,106 @@
+package sim
+
+import (
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/host"
+)
+
+const (
+	maxWakeDelay = 50 * time.Microsecond
+	maxLateness  = 30 * time.Millisecond
+	maxSleep     = time.Minute
+)
+
+// machineHost implements host.Host for one state machine. It stands for that machine's goroutine.
+type machineHost struct {
+	*process
+	machine host.Machine
+	inbox   []func()
+	// deadline is the true time of the next Advance. wakeAt is that of the one valid wake-up event, or 0.
+	deadline, wakeAt time.Duration
+	isPaused         bool
+}
+
+var _ host.Host = (*machineHost)(nil)
+
+func (h *machineHost) Now() host.Time       { return h.node.clock.read(h.simulation.now) }
+func (h *machineHost) WallTime() time.Time  { return h.node.clock.readWall(h.simulation.now) }
+func (h *machineHost) Logger() *slog.Logger { return h.node.logger }
+func (h *machineHost) Fail(err error)       { h.node.handleFatalError(err) }
+
+func (h *machineHost) CountEvent(name string) {
+	s := h.simulation
+	s.countEvent(name)
+	s.tracef("%s: event %s", h.node.name, name)
+	if s.onEvent != nil {
+		s.onEvent(h.node, name)
+	}
+}
+
+func (h *machineHost) Send(to api.NodeID, channel host.Channel, parts ...[]byte) {
+	s, receiver, payload := h.simulation, h.peers[to], slices.Concat(parts...)
+	if receiver == nil || h.isStopped {
+		return
+	}
+	s.addToDigest(payload)
+	if channel == host.ChannelReply {
+		s.oracle.observeReplies(h.process, receiver, payload)
+	}
+	s.network.transmit(&message{h.process, receiver, channel, payload})
+}
+
+func (h *machineHost) Run(queue host.Queue, work, done func()) {
+	h.submitJob(&job{h, queue, work, done})
+}
+
+// post queues a call into the machine.
+func (h *machineHost) post(call func()) {
+	if h.inbox = append(h.inbox, call); len(h.inbox) == 1 {
+		h.requestWake(h.simulation.now + h.simulation.drawDelay(maxWakeDelay))
+	}
+}
+
+// drawDelay returns a positive delay that is usually at most limit.
+func (s *simulation) drawDelay(limit time.Duration) time.Duration {
+	if s.random.drawBool(s.config.lateProbability) {
+		return s.random.drawLogDuration(limit, limit+maxLateness)
+	}
+	return s.random.drawDuration(1, limit)
+}
+
+func (h *machineHost) setPaused(isPaused bool) {
+	h.isPaused = isPaused
+	h.requestWake(h.simulation.now + h.simulation.drawDelay(maxWakeDelay))
+}
+
+func (h *machineHost) requestWake(at time.Duration) {
+	if h.wakeAt == 0 || at < h.wakeAt {
+		h.wakeAt = at
+		h.simulation.schedule(at-h.simulation.now, h.wake)
+	}
+}
+
+func (h *machineHost) wake() {
+	s := h.simulation
+	if s.now != h.wakeAt || h.isStopped {
+		return
+	}
+	if h.wakeAt = 0; h.isPaused {
+		return
+	}
+	if len(h.inbox) > 0 || s.now >= h.deadline {
+		for i := 0; i < len(h.inbox) && !h.isStopped; i++ {
+			h.inbox[i]()
+		}
+		if h.inbox = h.inbox[:0]; h.isStopped {
+			return
+		}
+		sleep := min(max(h.machine.Advance()-h.Now(), 0), maxSleep)
+		h.deadline = s.now + h.node.clock.convertToTrue(sleep) + s.drawDelay(maxWakeDelay)
+	}
+	h.requestWake(h.deadline)
+}

@@ -1,0 +1,152 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/entry"
+	"github.com/tervola/quorate/internal/storage"
+)
+
+// modelLog implements storage.Log in memory. It returns an error if a caller breaks the interface's contract.
+type modelLog struct {
+	node   *node
+	base   api.Position
+	frames []entry.Frame
+	// orphans holds immutable slices, by epoch.
+	orphans map[uint64][]entry.Frame
+	// isCrashing makes a change stop at a seeded point.
+	isCrashing bool
+}
+
+var _ storage.Log = (*modelLog)(nil)
+
+func (l *modelLog) clone() *modelLog {
+	return &modelLog{node: l.node, base: l.base, frames: slices.Clone(l.frames), orphans: maps.Clone(l.orphans)}
+}
+
+func (l *modelLog) getLast() api.Position {
+	if len(l.frames) == 0 {
+		return l.base
+	}
+	return l.frames[len(l.frames)-1].Last()
+}
+
+// findFrameOffset returns the offset of the first frame that ends at or after index, and whether it ends there.
+func findFrameOffset(frames []entry.Frame, index uint64) (int, bool) {
+	return slices.BinarySearchFunc(frames, index, func(frame entry.Frame, index uint64) int { return cmp.Compare(frame.LastIndex, index) })
+}
+
+func readFrames(frames []entry.Frame, index uint64, maxBytes int) []entry.Frame {
+	start, _ := findFrameOffset(frames, index)
+	end := start
+	for ; end < len(frames) && maxBytes > 0; end++ {
+		maxBytes -= len(frames[end].Data)
+	}
+	return slices.Clone(frames[start:end])
+}
+
+// drawCompletedCount returns how many of a change's stepCount steps reach the disk.
+func (l *modelLog) drawCompletedCount(stepCount int) int {
+	if l.isCrashing {
+		return l.node.simulation.random.IntN(stepCount + 1)
+	}
+	return stepCount
+}
+
+func (l *modelLog) LoadState(afterIndex uint64) (storage.LogState, error) {
+	state := storage.LogState{Base: l.base, Last: l.getLast()}
+	for i := range l.frames {
+		if l.frames[i].LastIndex > afterIndex {
+			state.Headers = append(state.Headers, l.frames[i].Header)
+		}
+	}
+	for _, epoch := range slices.Sorted(maps.Keys(l.orphans)) {
+		state.Orphans = append(state.Orphans, l.orphans[epoch][len(l.orphans[epoch])-1].Last())
+	}
+	return state, nil
+}
+
+func (l *modelLog) Append(frames []entry.Frame) error {
+	if l.node.isDiskFull {
+		return storage.ErrDiskFull
+	}
+	for i := range l.drawCompletedCount(len(frames)) {
+		frame := &frames[i]
+		if last := l.getLast(); frame.FirstIndex != last.Index+1 || frame.Epoch < last.Epoch {
+			return fmt.Errorf("frame %d:%d does not continue the log, which ends at %v", frame.Epoch, frame.FirstIndex, last)
+		}
+		l.node.simulation.oracle.observeDurableFrame(l.node, l.getLast(), frame)
+		l.frames = append(l.frames, *frame)
+	}
+	return nil
+}
+
+func (l *modelLog) Read(index uint64, maxBytes int) ([]entry.Frame, error) {
+	if index <= l.base.Index {
+		return nil, storage.ErrTrimmed
+	}
+	return readFrames(l.frames, index, maxBytes), nil
+}
+
+func (l *modelLog) Truncate(last api.Position, orphanEpochs []uint64) error {
+	keptCount, _ := findFrameOffset(l.frames, last.Index+1)
+	if last != l.base && (keptCount == 0 || l.frames[keptCount-1].Last() != last) {
+		return fmt.Errorf("position %v is neither the base %v nor the end of a frame", last, l.base)
+	}
+	if l.node.isDiskFull {
+		return storage.ErrDiskFull
+	}
+	// The steps copy each removed frame, oldest first, and then remove each, newest first.
+	removed := l.frames[keptCount:]
+	stepCount := l.drawCompletedCount(2 * len(removed))
+	for _, frame := range removed[:min(stepCount, len(removed))] {
+		orphans := l.orphans[frame.Epoch]
+		if offset, exists := findFrameOffset(orphans, frame.LastIndex); !exists && slices.Contains(orphanEpochs, frame.Epoch) {
+			l.orphans[frame.Epoch] = slices.Insert(slices.Clip(orphans), offset, frame)
+		}
+	}
+	l.frames = l.frames[:len(l.frames)-max(stepCount-len(removed), 0)]
+	return nil
+}
+
+func (l *modelLog) Reset(base api.Position) error {
+	if l.drawCompletedCount(1) == 1 {
+		l.base, l.frames = base, nil
+		l.node.simulation.oracle.observeCheckpoint(l.node, base)
+	}
+	return nil
+}
+
+func (l *modelLog) Trim(maxIndex uint64, retainBytes int64) (api.Position, error) {
+	var size int64
+	for i := range l.frames {
+		size += int64(len(l.frames[i].Data))
+	}
+	for range l.drawCompletedCount(len(l.frames)) {
+		first := &l.frames[0]
+		if size <= retainBytes || first.LastIndex > maxIndex {
+			break
+		}
+		size -= int64(len(first.Data))
+		l.base, l.frames = first.Last(), l.frames[1:]
+	}
+	return l.base, nil
+}
+
+// orphanReadBytes scales the production limit down, so that a merge takes several round trips.
+const orphanReadBytes = 256
+
+func (l *modelLog) ReadOrphans(epoch, index uint64, maxBytes int) ([]entry.Frame, error) {
+	return readFrames(l.orphans[epoch], index, min(maxBytes, orphanReadBytes)), nil
+}
+
+func (l *modelLog) DeleteOrphans(epoch uint64) error {
+	if l.drawCompletedCount(1) == 1 {
+		delete(l.orphans, epoch)
+	}
+	return nil
+}

@@ -1,0 +1,113 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/host"
+)
+
+// network delivers the messages of each link and channel in order, unless a fault applies.
+type network struct {
+	simulation *simulation
+	faults     []*linkFault
+}
+
+type message struct {
+	sender   *process
+	receiver *node
+	channel  host.Channel
+	payload  []byte
+}
+
+// linkFault applies to the matching messages that are sent while it is active.
+type linkFault struct {
+	matches         func(*message) bool
+	lossProbability float64
+	delay           time.Duration
+	// reorderProbability is the share of messages that later ones overtake, by up to maxReorderDelay.
+	reorderProbability float64
+	// isBuffering delays every message until the fault ends, as TCP does across a short outage.
+	isBuffering bool
+	buffered    []*message
+}
+
+const maxReorderDelay = 1500 * time.Millisecond
+
+// matchOneWay selects the messages from senders to receivers. Both are sets of node.index.
+func matchOneWay(senders, receivers api.NodeSet) func(*message) bool {
+	return func(m *message) bool {
+		return senders.Contains(m.sender.node.index) && receivers.Contains(m.receiver.index)
+	}
+}
+
+// matchBothWays selects the messages between left and right.
+func matchBothWays(left, right api.NodeSet) func(*message) bool {
+	forward, backward := matchOneWay(left, right), matchOneWay(right, left)
+	return func(m *message) bool { return forward(m) || backward(m) }
+}
+
+// matchChannels narrows matches to channels.
+func matchChannels(matches func(*message) bool, channels ...host.Channel) func(*message) bool {
+	return func(m *message) bool { return slices.Contains(channels, m.channel) && matches(m) }
+}
+
+// addFault activates fault, and returns an idempotent function that ends it.
+func (n *network) addFault(fault *linkFault) (heal func()) {
+	n.faults = append(n.faults, fault)
+	return func() { n.removeFault(fault) }
+}
+
+func (n *network) removeFault(fault *linkFault) {
+	n.faults = slices.DeleteFunc(n.faults, func(other *linkFault) bool { return other == fault })
+	for _, m := range fault.buffered {
+		n.transmit(m)
+	}
+	fault.buffered = nil
+}
+
+func (n *network) removeAllFaults() {
+	for len(n.faults) > 0 {
+		n.removeFault(n.faults[0])
+	}
+}
+
+func (n *network) transmit(m *message) {
+	s, sender := n.simulation, m.sender.node
+	if sender == m.receiver {
+		m.sender.receive(sender, m.channel, m.payload)
+		return
+	}
+	delay := s.random.drawDuration(s.config.linkDelay/2, s.config.linkDelay)
+	if sender.group != m.receiver.group {
+		delay += s.config.groupDelay
+	}
+	isOvertaken := false
+	for _, fault := range n.faults {
+		switch {
+		case !fault.matches(m):
+		case s.random.drawBool(fault.lossProbability):
+			return
+		case fault.isBuffering:
+			fault.buffered = append(fault.buffered, m)
+			return
+		default:
+			delay += fault.delay
+			isOvertaken = isOvertaken || s.random.drawBool(fault.reorderProbability)
+		}
+	}
+	if lastArrival := &sender.lastArrivals[m.receiver.index][m.channel]; isOvertaken {
+		delay += s.random.drawLogDuration(time.Millisecond, maxReorderDelay)
+	} else {
+		*lastArrival = max(*lastArrival, s.now+delay)
+		delay = *lastArrival - s.now
+	}
+	s.schedule(delay, m.deliver)
+}
+
+func (m *message) deliver() {
+	if m.receiver.process != nil && !m.sender.hasLostSendBuffers {
+		m.receiver.process.receive(m.sender.node, m.channel, m.payload)
+	}
+}

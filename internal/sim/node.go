@@ -1,0 +1,176 @@
+package sim
+
+import (
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/host"
+)
+
+const (
+	// maxClockDrift keeps any two rates within the 10% that the lease assumes.
+	maxClockDrift = 0.047
+	maxWallSkew   = 300 * time.Millisecond
+)
+
+var wallOrigin = time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// clock converts the true time to a node's readings.
+type clock struct {
+	rate             float64
+	offset, wallSkew time.Duration
+}
+
+func (c *clock) read(now time.Duration) host.Time     { return c.offset + host.Time(float64(now)*c.rate) }
+func (c *clock) readWall(now time.Duration) time.Time { return wallOrigin.Add(now + c.wallSkew) }
+
+func (c *clock) convertToTrue(duration time.Duration) time.Duration {
+	return time.Duration(float64(duration)/c.rate) + 1
+}
+
+// drawClock returns the clock of a machine that has just booted, so its readings may be below earlier ones.
+func (s *simulation) drawClock() clock {
+	c := clock{rate: 1}
+	if s.config.hasClockDrift {
+		c.rate += maxClockDrift * drawElement(s.random, -1, 1, 2*s.random.Float64()-1)
+		c.wallSkew = s.random.drawDuration(0, maxWallSkew)
+	}
+	c.offset = s.random.drawLogDuration(time.Second, time.Hour) - c.read(s.now)
+	return c
+}
+
+// node is a machine. It outlives its processes and its disks.
+type node struct {
+	simulation *simulation
+	// index is unique within a run, whereas an added member may reuse a removed one's slot.
+	index, slot api.NodeID
+	name, group string
+	isWitness   bool
+	logger      *slog.Logger
+	clock       clock
+	disk        *disk
+	// process is nil while the node is down.
+	process      *process
+	lastArrivals [api.MaxMembers][host.ChannelCount]time.Duration
+
+	extraDiskDelay time.Duration
+	stalledQueues  [host.QueueCount]bool
+	isDiskFull     bool
+
+	// lostIncarnation is the latest incarnation whose disk a fault has destroyed.
+	lostIncarnation uint64
+	hasOldDisk      bool
+	// isDeclaredLost and isRemovalRequested say that an operator's command may have taken effect.
+	isDeclaredLost, isRemovalRequested bool
+	// pendingDeclarationCount counts the declare-lost commands whose outcome is not known.
+	pendingDeclarationCount int
+}
+
+func (s *simulation) addNode(member *control.Member) *node {
+	n := &node{
+		simulation: s, index: api.NodeID(len(s.nodes)), slot: member.ID, name: member.Name, group: member.Group,
+		isWitness: member.Witness, logger: s.newLogger(member.Name),
+	}
+	n.disk = newDisk(n)
+	s.nodes = append(s.nodes, n)
+	return n
+}
+
+func (n *node) String() string { return n.name }
+
+// getMember returns nil once the node has been removed.
+func (n *node) getMember() *control.Member { return n.simulation.state.FindMember(n.name) }
+func (n *node) isRunning() bool            { return n.process != nil }
+func (n *node) isDataNode() bool           { return !n.isWitness }
+func (n *node) hasGateway() bool           { return n.isDataNode() && n.isRunning() }
+
+// newNodeSet returns the set of the nodes' indexes.
+func newNodeSet(nodes ...*node) (set api.NodeSet) {
+	for _, n := range nodes {
+		set = set.With(n.index)
+	}
+	return set
+}
+
+// start does nothing if the node is running or has been removed.
+func (n *node) start() {
+	if n.isRunning() || n.getMember() == nil {
+		return
+	}
+	n.simulation.tracef("%s: start", n)
+	n.clock = n.simulation.drawClock()
+	process, err := startProcess(n)
+	if n.simulation.checkError("start "+n.name, err) {
+		n.process = process
+	}
+}
+
+// kill stops the process at once. The store loses what it has not flushed.
+func (n *node) kill() {
+	if n.isRunning() {
+		n.simulation.tracef("%s: stop", n)
+		n.process.stop()
+		n.process = nil
+	}
+}
+
+// replaceDisk kills the node and destroys its disk.
+func (n *node) replaceDisk(replacement *disk) {
+	n.kill()
+	n.disk, n.hasOldDisk = replacement, false
+	if member := n.getMember(); member != nil {
+		n.lostIncarnation = member.Incarnation
+	}
+	n.simulation.oracle.recordDiskLoss(n)
+}
+
+func (n *node) wipeDisk() { n.replaceDisk(newDisk(n)) }
+
+func (n *node) handleDiskRejection(reason error) {
+	if !n.hasOldDisk && !n.isDeclaredLost {
+		n.simulation.fail(CheckerDiskCheck, "%s rejected an intact disk: %v", n, reason)
+	}
+	n.wipeDisk()
+	n.simulation.schedule(10*time.Millisecond, n.start)
+}
+
+func (n *node) handleFatalError(err error) {
+	if !errors.Is(err, control.ErrRemoved) || !n.isRemovalRequested {
+		n.simulation.fail(CheckerCrash, "%s stopped: %v", n, err)
+	}
+	n.kill()
+}
+
+func (n *node) setStalled(isStalled bool, queues ...host.Queue) {
+	for _, queue := range queues {
+		n.stalledQueues[queue] = isStalled
+	}
+	if n.isRunning() {
+		n.process.retryStalledJobs()
+	}
+}
+
+// setDiskFull affects the log at once, and the engine after the server's next poll of the free space.
+func (n *node) setDiskFull(isFull bool) {
+	n.isDiskFull = isFull
+	n.simulation.schedule(n.simulation.random.drawDuration(0, 250*time.Millisecond), func() {
+		if p := n.process; n.hasGateway() {
+			p.engineHost.post(func() { p.engine.SetDiskFull(n.isDiskFull) })
+		}
+	})
+}
+
+var allQueues = []host.Queue{host.QueueControl, host.QueueLog, host.QueueApply, host.QueueRead, host.QueueBulk}
+
+// heal ends every fault of the node, and starts it.
+func (n *node) heal() {
+	n.extraDiskDelay = 0
+	n.setStalled(false, allQueues...)
+	n.setDiskFull(false)
+	if n.start(); n.isRunning() {
+		n.process.setAllPaused(false)
+	}
+}

@@ -1,0 +1,119 @@
+package sim
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/control"
+)
+
+// propose submits command on a random running member. done, which may be nil, is not called if that member dies.
+func (s *simulation) propose(command control.Command, done func(error)) {
+	s.proposeOn(s.drawMember((*node).isRunning), command, done)
+}
+
+func (s *simulation) proposeOn(n *node, command control.Command, done func(error)) {
+	text, err := json.Marshal(command)
+	s.checkError("encode a command", err)
+	s.tracef("operator: %s on %v", text, n)
+	finish := func(err error) {
+		if s.tracef("operator: %s -> %v", text, err); done != nil {
+			done(err)
+		}
+	}
+	if n == nil {
+		finish(control.ErrUnavailable)
+		return
+	}
+	p := n.process
+	p.controlHost.post(func() { p.control.Propose(command, finish) })
+}
+
+func (s *simulation) declareLost(target *node) {
+	target.isDeclaredLost = true
+	target.pendingDeclarationCount++
+	proposer := s.drawMember(func(n *node) bool { return n != target && n.isRunning() })
+	s.proposeOn(proposer, control.Command{DeclareLost: target.name}, func(err error) {
+		if !errors.Is(err, control.ErrTimeout) {
+			target.pendingDeclarationCount--
+		}
+	})
+}
+
+// declareAwaitedNodeLost waits for a fence, and then gives up one of its nodes, which may be intact.
+func (f *faultInjector) declareAwaitedNodeLost(*node) {
+	target := f.drawMember(func(n *node) bool {
+		return slices.ContainsFunc(f.state.Fences, func(fence control.Fence) bool { return fence.GetEligible().Contains(n.slot) })
+	})
+	switch {
+	case f.isStopped:
+	case target == nil:
+		f.schedule(100*time.Millisecond, func() { f.declareAwaitedNodeLost(nil) })
+	case f.toleratesLoss(target, nil):
+		f.countEvent("node_declared_lost")
+		f.declareLost(target)
+	}
+}
+
+func (f *faultInjector) requestSwitchover(*node) {
+	f.sendRequest(f.drawGateway(), nil, api.Request{Kind: api.KindSwitchover, Key: []byte(f.drawMember((*node).isDataNode).name)})
+}
+
+// addMember does nothing beside a damaged node, because the new one is a second member without data.
+func (f *faultInjector) addMember(*node) {
+	if len(f.listMembers((*node).isDamaged)) == 0 {
+		f.addedNodeCount++
+		group := getGroupName(f.random.IntN(f.config.topology.groupCount + 1))
+		f.propose(control.Command{AddMember: &control.Member{Name: fmt.Sprint(group, 10+f.addedNodeCount), Group: group}}, nil)
+	}
+}
+
+func (f *faultInjector) removeMember(target *node) {
+	staying := f.listMembers(func(n *node) bool {
+		return n != target && !n.isRemovalRequested && !n.getMember().Adding && n.isDataNode()
+	})
+	if len(staying) < 2 || target.isRemovalRequested || !f.toleratesLoss(nil, target) {
+		return
+	}
+	target.isRemovalRequested = true
+	f.propose(control.Command{RemoveMember: target.name}, func(err error) {
+		target.isRemovalRequested = err == nil || errors.Is(err, control.ErrTimeout)
+	})
+}
+
+func (f *faultInjector) changeScope(*node) {
+	definition := &control.NamedScope{Name: customScopeName, Text: drawScopeText(f.random)}
+	if f.state.FindScope(customScopeName) == nil {
+		f.scopes = append(f.scopes, customScopeName)
+		f.propose(control.Command{CreateScope: definition}, nil)
+		return
+	}
+	name := drawElement(f.random, "strict", "group_strict", customScopeName)
+	f.propose(drawElement(f.random,
+		control.Command{AlterScope: definition}, control.Command{AlterScope: definition}, control.Command{DropScope: customScopeName},
+		control.Command{DegradeScope: &control.NamedScope{Name: name}}, control.Command{DegradeScope: &control.NamedScope{Name: name}},
+		control.Command{RestoreScope: name},
+	), nil)
+}
+
+func (f *faultInjector) changeTable(*node) {
+	name := string(f.drawTableName())
+	switch choice := f.random.IntN(3); {
+	// The first table always stays, so that clients have one.
+	case choice == 0 && name != f.config.tables[0].Name:
+		if f.oracle.tableDrops[name] == 0 {
+			f.oracle.tableDrops[name] = f.now
+		}
+		f.propose(control.Command{DropTable: name}, nil)
+	case choice == 1:
+		settings := drawTable(f.random, name)
+		f.propose(control.Command{AlterTable: &control.AlterTable{Name: name, DefaultScope: &settings.DefaultScope, GrantThreshold: &settings.GrantThreshold}}, nil)
+	default:
+		f.addedTableCount++
+		f.propose(control.Command{CreateTable: new(drawTable(f.random, fmt.Sprint("t", 10+f.addedTableCount)))}, nil)
+	}
+}

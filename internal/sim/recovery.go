@@ -1,0 +1,131 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/control"
+)
+
+const (
+	// progressTimeout bounds each step of the recovery of a healed cluster.
+	progressTimeout = 30 * time.Second
+	// settleDuration exceeds the delay of any kill that a fault has already scheduled.
+	settleDuration = 300 * time.Millisecond
+	retryInterval  = 100 * time.Millisecond
+)
+
+// healAndCheck ends every fault, requires the cluster to recover completely, and checks the whole history.
+func (s *simulation) healAndCheck() {
+	s.tracef("heal")
+	s.network.removeAllFaults()
+	s.config.lateProbability = 0
+	for _, n := range s.nodes {
+		n.heal()
+	}
+	s.runFor(settleDuration)
+	s.declareDestroyedDisksLost()
+	// A command that was proposed during the faults may still commit, so repeat until nothing has changed.
+	for version := -1; version != s.structureVersion; {
+		if !s.requireProgress("recover", func() bool { return s.isRecovered() || s.needsOfflineRecovery() }) {
+			return
+		}
+		if s.needsOfflineRecovery() {
+			s.countEvent("ended_without_log_grant")
+			return
+		}
+		version = s.structureVersion
+		s.runFinalRequests()
+	}
+	if s.failure == nil {
+		s.oracle.checkHistory()
+	}
+}
+
+func (s *simulation) requireProgress(action string, condition func() bool) bool {
+	if !s.waitUntil(progressTimeout, condition) {
+		s.fail(CheckerProgress, "the healed cluster did not %s within %v: %s", action, progressTimeout, formatState(s.state))
+	}
+	return s.failure == nil
+}
+
+// declareDestroyedDisksLost keeps doing the operator's one duty: it gives up the destroyed disks that a fence awaits.
+func (s *simulation) declareDestroyedDisksLost() {
+	var awaited api.NodeSet
+	for i := range s.state.Fences {
+		_, _, nodes := s.state.ResolveFence(&s.state.Fences[i], ^api.NodeSet(0))
+		awaited |= nodes
+	}
+	for _, n := range s.listMembers(func(n *node) bool { return awaited.Contains(n.slot) && n.lostIncarnation != 0 }) {
+		s.declareLost(n)
+	}
+	s.schedule(time.Second, s.declareDestroyedDisksLost)
+}
+
+func (s *simulation) isRecovered() bool {
+	state := s.state
+	return state.Leader != api.NoNode && len(state.Fences) == 0 &&
+		!slices.ContainsFunc(state.Grants, func(grant control.Grant) bool { return grant.Epoch != state.Epoch }) &&
+		!slices.ContainsFunc(state.Members, func(member control.Member) bool {
+			return !member.CaughtUp || member.Leaving || member.Incarnation <= s.findNode(member.Name).lostIncarnation
+		})
+}
+
+// needsOfflineRecovery reports whether a log grant for one disk committed although that disk had just been
+// destroyed. The design then waits for `quorate recover`.
+func (s *simulation) needsOfflineRecovery() bool {
+	return s.state.Leader == api.NoNode && len(s.listMembers(func(n *node) bool {
+		return n.lostIncarnation != 0 && n.isDamaged() && s.meetsLogGrant(api.NodeSet(0).With(n.slot))
+	})) > 0
+}
+
+// runFinalRequests writes to every table on every node, reads everything back, and asks for the fate of
+// each acknowledged write that is not in the log at its own position.
+func (s *simulation) runFinalRequests() {
+	write := api.Request{Kind: api.KindWrite, Scope: []byte("ALL CLUSTER ON visible")}
+	s.requireProgress("answer every call", func() bool {
+		return !slices.ContainsFunc(s.nodes, func(n *node) bool { return n.isRunning() && len(n.process.calls) > 0 })
+	})
+	for _, table := range s.state.Tables {
+		write.Operations = append(write.Operations, api.Operation{Table: []byte(table.Name), Key: []byte("final"), Value: []byte("1")})
+	}
+	s.requireAnswers([]api.Request{write})
+	var reads []api.Request
+	for _, table := range s.state.Tables {
+		reads = append(reads, api.Request{Kind: api.KindRange, Table: []byte(table.Name), Limit: api.MaxRangeRows})
+	}
+	for _, logged := range s.oracle.writeList {
+		if len(logged.receipts) > 0 && (!logged.isEffective() || logged.wasMerged) {
+			reads = append(reads, api.Request{Kind: api.KindAwait, Position: logged.version}, api.Request{Kind: api.KindOutcome, ID: logged.entry.ID})
+		}
+	}
+	s.requireAnswers(reads)
+	// The reads may have seen an expiry, which must be applied before the oracle can know of it.
+	s.requireAnswers([]api.Request{write})
+}
+
+// requireAnswers repeats each request, on random gateways, until it has a definite answer.
+func (s *simulation) requireAnswers(requests []api.Request) {
+	version, deadline := s.structureVersion, s.now+progressTimeout
+	for len(requests) > 0 && s.failure == nil && version == s.structureVersion {
+		var calls []*call
+		for _, request := range requests {
+			calls = append(calls, s.submit(s.drawMember((*node).hasGateway), nil, request, nil))
+		}
+		s.waitUntil(progressTimeout/3, func() bool { return !slices.ContainsFunc(calls, func(c *call) bool { return !c.isCompleted() }) })
+		calls = slices.DeleteFunc(calls, func(c *call) bool {
+			isInDoubt := c.Response.InDoubt || c.Response.Outcome == api.OutcomeInDoubt || c.Response.Outcome == api.OutcomePending
+			return c.hasSucceeded() && !isInDoubt || c.hasError(api.CodeLost)
+		})
+		requests = nil
+		for _, c := range calls {
+			if requests = append(requests, c.Request); s.now > deadline {
+				s.fail(CheckerProgress, "%v on the healed cluster: %s", c, formatState(s.state))
+			}
+		}
+		if len(requests) > 0 {
+			s.runFor(retryInterval)
+		}
+	}
+}

@@ -1,0 +1,89 @@
+// Package sim is a deterministic simulator. It runs the production control plane, engine and gateway of a
+// whole cluster on one goroutine, with a seeded network, disks and clocks. A seed selects the topology, the
+// settings, the requests and the faults, and always replays exactly.
+//
+//	RunSeed ─┬─ workload       clients and their requests
+//	         ├─ faultInjector  network, process and disk faults, and operator commands
+//	         └─ simulation ─┬─ node ── process ── machineHost (one per state machine)
+//	                        ├─ network, scheduler
+//	                        └─ oracle (check_*.go), with its own model and rule evaluation
+package sim
+
+import (
+	"fmt"
+	"io"
+	"runtime/debug"
+	"time"
+)
+
+// Checker names one property that the oracle checks.
+type Checker string
+
+// Checkers. docs/guarantees.md describes the promises P1 to P5.
+const (
+	CheckerReceipt         Checker = "receipt"         // P1: the named nodes hold the write and meet the named rule.
+	CheckerDurability      Checker = "durability"      // P1, P5: an acknowledged write outlives all but its rule's disks.
+	CheckerFloor           Checker = "floor"           // P2: the rule is one that the client and the tables allow.
+	CheckerSingleLeader    Checker = "single_leader"   // P3.
+	CheckerOrder           Checker = "apply_order"     // P4: all nodes store and apply one sequence of frames.
+	CheckerReplicaState    Checker = "replica_state"   // P4: every store equals the model.
+	CheckerLossRecord      Checker = "loss_record"     // P5: loss records name exactly the lost writes.
+	CheckerAwait           Checker = "await"           // P5: LOST and ABORTED are true.
+	CheckerOutcome         Checker = "outcome"         // OUTCOME is true.
+	CheckerSerializability Checker = "serializability" // One serial order respects real time and explains every result.
+	CheckerAtMostOnce      Checker = "at_most_once"    // A request ID is evaluated to effect at most once.
+	CheckerNoEffect        Checker = "no_effect"       // A refused, conflicting or aborted request never takes effect.
+	CheckerStaleRead       Checker = "stale_read"      // A STALE read is within its bound.
+	CheckerAfterRead       Checker = "after_read"      // An AFTER read includes its position.
+	CheckerSessionOrder    Checker = "session_order"   // A connection's pipelined requests use a key in order.
+	CheckerDiskCheck       Checker = "disk_check"      // An intact disk passes the disk check.
+	CheckerProgress        Checker = "progress"        // The healed cluster recovers and answers.
+	CheckerCrash           Checker = "crash"           // No node panics or stops by itself.
+)
+
+// Failure is a violated property.
+type Failure struct {
+	Checker Checker
+	// At is the simulated time of the detection.
+	At      time.Duration
+	Message string
+}
+
+func (f *Failure) String() string {
+	return fmt.Sprintf("%s at %.6f: %s", f.Checker, f.At.Seconds(), f.Message)
+}
+
+// Result is the outcome of one seed.
+type Result struct {
+	Seed uint64
+	// Failure is nil if every check passed.
+	Failure *Failure
+	// Digest covers every message and its send time.
+	Digest        uint64
+	SimulatedTime time.Duration
+	CallCount     int
+	// EventCounts counts the calls of Host.CountEvent, the faults and the kinds of replies.
+	EventCounts map[string]int
+}
+
+// RunSeed simulates one seed. If trace is not nil, it gets a line for every request, fault and state change.
+func RunSeed(seed uint64, trace io.Writer) Result {
+	random := newRandomSource(seed)
+	s := newSimulation(drawClusterConfig(random), random, trace)
+	s.runRandomScenario()
+	return Result{seed, s.failure, s.digest, s.now, len(s.oracle.calls), s.eventCounts}
+}
+
+func (s *simulation) runRandomScenario() {
+	defer func() {
+		if cause := recover(); cause != nil {
+			s.fail(CheckerCrash, "panic: %v\n%s", cause, debug.Stack())
+		}
+	}()
+	clients := newWorkload(s)
+	s.schedule(0, clients.runBursts)
+	s.schedule(s.random.drawDuration(0, 700*time.Millisecond), newFaultInjector(clients).runFaults)
+	s.runFor(s.random.drawDuration(2*time.Second, 8*time.Second))
+	clients.isStopped = true
+	s.healAndCheck()
+}

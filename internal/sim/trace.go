@@ -1,0 +1,149 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"log/slog"
+	"math"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/control"
+)
+
+// tracer writes the readable trace, and keeps a digest that identifies the execution.
+type tracer struct {
+	clock *scheduler
+	// output is nil unless a trace was requested. Tracing never changes the execution.
+	output io.Writer
+	digest uint64
+}
+
+func (t *tracer) addToDigest(data []byte) {
+	t.digest = xxh3.HashSeed(data, t.digest+uint64(t.clock.now))
+}
+
+func (t *tracer) tracef(format string, arguments ...any) {
+	if t.output != nil {
+		_, _ = fmt.Fprintf(t.output, "%10.6f %s\n", t.clock.now.Seconds(), fmt.Sprintf(format, arguments...))
+	}
+}
+
+// nodeLogWriter copies a node's log records to the trace.
+type nodeLogWriter struct {
+	tracer   *tracer
+	nodeName string
+}
+
+func (w nodeLogWriter) Write(record []byte) (int, error) {
+	w.tracer.tracef("%s: %s", w.nodeName, strings.TrimSpace(string(record)))
+	return len(record), nil
+}
+
+func (t *tracer) newLogger(nodeName string) *slog.Logger {
+	if t.output == nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	return slog.New(slog.NewTextHandler(nodeLogWriter{t, nodeName}, &slog.HandlerOptions{
+		ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
+			if attribute.Key == slog.TimeKey || attribute.Key == slog.LevelKey {
+				return slog.Attr{}
+			}
+			return attribute
+		},
+	}))
+}
+
+func (t *tracer) traceState(state *control.State) {
+	if t.output != nil {
+		t.tracef("state: %s", formatState(state))
+	}
+}
+
+func formatState(state *control.State) string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "version=%d epoch=%d leader=%s history=%v grants=%s", state.Version, state.Epoch,
+		state.FormatNodes(api.NodeSet(0).With(state.Leader)), state.History, formatGrants(state, state.Grants))
+	for _, fence := range state.Fences {
+		fmt.Fprintf(&text, " fence(after=%d:%d %s replaced=%s lost=%s)", fence.Epoch, fence.AfterIndex,
+			formatGrants(state, fence.Grants), state.FormatNodes(fence.Replaced), state.FormatNodes(fence.Lost))
+	}
+	for _, loss := range state.Losses {
+		fmt.Fprintf(&text, " loss%+v", loss)
+	}
+	for _, member := range state.Members {
+		if !member.CaughtUp || member.Leaving {
+			fmt.Fprintf(&text, " %s(incarnation=%d learner=%t adding=%t leaving=%t)",
+				member.Name, member.Incarnation, member.Learner, member.Adding, member.Leaving)
+		}
+	}
+	return text.String()
+}
+
+func formatGrants(state *control.State, grants []control.Grant) (texts []string) {
+	for _, grant := range grants {
+		texts = append(texts, fmt.Sprintf("{%d %s on %s %v}", grant.Epoch, grant.Rule.Text, state.FormatNodes(grant.Eligible), grant.Tables))
+	}
+	return texts
+}
+
+func formatOperation(operation *api.Operation) string {
+	text := fmt.Sprintf("%s %s/%s", [...]string{"PUT", "DELETE", "ADD", "CHECK"}[operation.Kind], operation.Table, operation.Key)
+	switch {
+	case operation.Kind == api.OpPut:
+		text += " " + string(operation.Value)
+	case operation.Kind == api.OpAdd && operation.Min == math.MinInt64:
+		text += fmt.Sprintf(" %d", operation.Delta)
+	case operation.Kind == api.OpAdd:
+		text += fmt.Sprintf(" %d MIN %d MAX %d", operation.Delta, operation.Min, operation.Max)
+	}
+	if operation.TTLSeconds != 0 {
+		text += fmt.Sprintf(" TTL %d", operation.TTLSeconds)
+	}
+	return text + [...]string{"", " IFABSENT", " IFVERSION " + operation.Version.String()}[operation.Condition]
+}
+
+func formatRequest(request *api.Request) string {
+	consistency := [...]string{"", " STALE " + request.MaxStaleness.String(), " AFTER " + request.Position.String()}[request.Consistency]
+	switch request.Kind {
+	case api.KindWrite:
+		var operations []string
+		for i := range request.Operations {
+			operations = append(operations, formatOperation(&request.Operations[i]))
+		}
+		return fmt.Sprintf("%s SCOPE %q ID %x", strings.Join(operations, ", "), request.Scope, request.ID[:4])
+	case api.KindGet:
+		return fmt.Sprintf("GET %s/%s%s", request.Table, request.Key, consistency)
+	case api.KindRange:
+		return fmt.Sprintf("RANGE %s %q %q LIMIT %d reverse=%t%s", request.Table, request.Key, request.End, request.Limit, request.Reverse, consistency)
+	case api.KindAwait:
+		return fmt.Sprintf("AWAIT %v SCOPE %q", request.Position, request.Scope)
+	case api.KindOutcome:
+		return fmt.Sprintf("OUTCOME %x", request.ID[:4])
+	case api.KindSwitchover:
+		return "SWITCHOVER " + string(request.Key)
+	case api.KindVerify:
+		return "VERIFY"
+	default:
+		return "STATUS"
+	}
+}
+
+func formatResponse(response *api.Response) string {
+	switch receipt := &response.Receipt; {
+	case response.Error != nil:
+		return response.Error.Error()
+	case receipt.Rule != "":
+		return fmt.Sprintf("receipt %v %s confirmed_by=%b results=%v", receipt.Position, receipt.Rule, receipt.ConfirmedBy, receipt.Results)
+	case response.Kind == api.KindGet:
+		return fmt.Sprintf("found=%t %s@%v in_doubt=%t", response.Found, response.Value, response.Version, response.InDoubt)
+	case response.Kind == api.KindRange:
+		return fmt.Sprintf("rows=%s next=%q in_doubt=%t", response.Rows, response.Next, response.InDoubt)
+	case response.Kind == api.KindOutcome:
+		return fmt.Sprint(response.Outcome, response.Version)
+	default:
+		return "OK"
+	}
+}

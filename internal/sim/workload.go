@@ -1,0 +1,212 @@
+package sim
+
+import (
+	"fmt"
+	"math"
+	"strconv"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/gateway"
+)
+
+// customScopeName is the catalog scope that the operator creates, alters and drops.
+const customScopeName = "custom"
+
+// workload plays the clients. They send short bursts, each on one connection, to a few contended keys.
+type workload struct {
+	*simulation
+	keyCount int
+	// scopes holds names and scope texts; "" selects the table's default.
+	scopes         []string
+	ttlProbability float64
+	// blindProbability is the share of writes without conditions, which a fenced table may accept.
+	blindProbability float64
+	isStopped        bool
+
+	serial int64
+	// The remaining fields hold what the clients have learned, oldest first.
+	versions                        map[tableKey]api.Position
+	acknowledged, reportedPositions []api.Position
+	requestIDs                      []api.RequestID
+}
+
+func newWorkload(s *simulation) *workload {
+	w := &workload{
+		simulation: s, keyCount: drawElement(s.random, 1, 3, 8), versions: map[tableKey]api.Position{},
+		ttlProbability: drawElement(s.random, 0, 0, 0.5), blindProbability: drawElement(s.random, 0.1, 0.6),
+	}
+	for range 1 + s.random.IntN(5) {
+		if s.random.drawBool(0.4) {
+			w.scopes = append(w.scopes, drawScopeText(s.random))
+		} else {
+			w.scopes = append(w.scopes, drawElement(s.random, "", "strict", "group_strict", "all", "majority", "any_two", "any_two", "async", "async", "async"))
+		}
+	}
+	return w
+}
+
+// runBursts starts bursts at random intervals until the workload is stopped.
+func (w *workload) runBursts() {
+	if !w.isStopped {
+		w.startBurst()
+		w.schedule(w.random.drawDuration(0, 300*time.Millisecond), w.runBursts)
+	}
+}
+
+// drawGateway prefers the leader's own gateway, which still reaches it during a partition. It may return nil.
+func (w *workload) drawGateway() *node {
+	if leader := w.findLeader(); leader != nil && leader.isRunning() && w.random.drawBool(0.3) {
+		return leader
+	}
+	return w.drawMember((*node).hasGateway)
+}
+
+func (w *workload) startBurst() {
+	n := w.drawGateway()
+	if n == nil {
+		return
+	}
+	connected, session := n.process, drawElement(w.random, nil, new(gateway.Session))
+	var delay time.Duration
+	maxGap := w.random.drawLogDuration(10*time.Microsecond, 30*time.Millisecond)
+	for range 1 + w.random.IntN(7) {
+		w.schedule(delay, func() {
+			if n.process == connected {
+				w.sendRequest(n, session, w.drawRequest())
+			}
+		})
+		delay += w.random.drawDuration(0, maxGap)
+	}
+}
+
+func (w *workload) sendRequest(n *node, session *gateway.Session, request api.Request) {
+	if n == nil || w.isStopped {
+		return
+	}
+	// Stock Redis libraries resend after their own timeout, whatever has become of the first attempt.
+	if c := w.submit(n, session, request, w.learnFromResponse); request.Kind == api.KindWrite && w.random.drawBool(0.15) {
+		w.scheduleResend(c)
+	}
+}
+
+func (w *workload) scheduleResend(c *call) {
+	w.schedule(w.random.drawLogDuration(time.Millisecond, 2*time.Second), func() {
+		if c.Request.ID != (api.RequestID{}) {
+			w.sendRequest(w.drawGateway(), nil, c.Request)
+		}
+	})
+}
+
+func (w *workload) learnFromResponse(c *call) {
+	request, response := &c.Request, &c.Response
+	switch {
+	case request.Kind == api.KindWrite && c.hasError(api.CodeUnknown) && w.random.drawBool(0.6):
+		w.scheduleResend(c)
+	case !c.hasSucceeded():
+	case request.Kind == api.KindWrite:
+		w.acknowledged = append(w.acknowledged, response.Receipt.Position)
+		w.reportedPositions = append(w.reportedPositions, response.Receipt.Position)
+		for i := range request.Operations {
+			if request.Operations[i].Kind != api.OpCheck {
+				w.versions[getOperationKey(&request.Operations[i])] = response.Receipt.Position
+			}
+		}
+	case request.Kind == api.KindGet:
+		w.versions[tableKey{string(request.Table), string(request.Key)}] = response.Version
+	case request.Kind == api.KindOutcome && response.Outcome == api.OutcomePending:
+		w.reportedPositions = append(w.reportedPositions, response.Version)
+	}
+}
+
+// drawRecent returns one of the last elements, or seldom any element.
+func drawRecent[T any](random randomSource, elements []T) T {
+	count := min(drawElement(random, 1, 4, 16, len(elements)), len(elements))
+	return drawElement(random, elements[len(elements)-count:]...)
+}
+
+func (w *workload) drawRequest() api.Request {
+	switch choice := w.random.IntN(100); {
+	case choice < 20:
+		return w.addConsistency(api.Request{Kind: api.KindGet, Table: w.drawTableName(), Key: w.drawKey()})
+	case choice < 32:
+		return w.addConsistency(api.Request{
+			Kind: api.KindRange, Table: w.drawTableName(), Reverse: w.random.drawBool(0.3), Limit: drawElement(w.random, 2, 100, 100),
+			Key: drawElement(w.random, nil, nil, w.drawKey()), End: drawElement(w.random, nil, nil, nil, w.drawKey()),
+		})
+	case choice < 37 && len(w.reportedPositions) > 0:
+		return api.Request{Kind: api.KindAwait, Position: drawRecent(w.random, w.reportedPositions), Scope: w.drawScope()}
+	case choice < 42 && len(w.requestIDs) > 0:
+		return api.Request{Kind: api.KindOutcome, ID: drawRecent(w.random, w.requestIDs)}
+	case choice == 42:
+		return api.Request{Kind: drawElement(w.random, api.KindStatus, api.KindVerify)}
+	default:
+		return w.drawWrite()
+	}
+}
+
+func (w *workload) drawScope() []byte { return []byte(drawElement(w.random, w.scopes...)) }
+func (w *workload) drawTableName() []byte {
+	return []byte(drawElement(w.random, w.state.Tables...).Name)
+}
+
+// drawKey prefers the first keys.
+func (w *workload) drawKey() []byte {
+	return fmt.Append(nil, "k", w.random.IntN(1+w.random.IntN(w.keyCount)))
+}
+
+func (w *workload) addConsistency(request api.Request) api.Request {
+	switch choice := w.random.IntN(4); {
+	case choice == 0:
+		request.Consistency, request.MaxStaleness = api.Stale, w.random.drawLogDuration(10*time.Millisecond, 2*time.Second).Round(time.Millisecond)
+	case choice == 1 && len(w.acknowledged) > 0:
+		request.Consistency, request.Position = api.After, drawRecent(w.random, w.acknowledged)
+	}
+	return request
+}
+
+// takeUniqueValue returns a decimal integer, so that ADD can follow any PUT.
+func (w *workload) takeUniqueValue() []byte {
+	w.serial++
+	return strconv.AppendInt(nil, 100*w.serial, 10)
+}
+
+func (w *workload) drawWrite() api.Request {
+	request := api.Request{Kind: api.KindWrite, Scope: w.drawScope()}
+	if w.random.drawBool(0.8) {
+		request.ID = api.HashRequestID(w.takeUniqueValue())
+		w.requestIDs = append(w.requestIDs, request.ID)
+	}
+	isBlind := w.random.drawBool(w.blindProbability)
+	for range drawElement(w.random, 1, 1, 1, 2, 3) {
+		request.Operations = append(request.Operations, w.drawOperation(isBlind))
+	}
+	return request
+}
+
+func (w *workload) drawOperation(isBlind bool) api.Operation {
+	operation := api.Operation{Table: w.drawTableName(), Key: w.drawKey(), Kind: drawElement(w.random, api.OpPut, api.OpPut, api.OpDelete)}
+	if !isBlind {
+		operation.Kind = drawElement(w.random, operation.Kind, operation.Kind, api.OpAdd, api.OpAdd, api.OpAdd, api.OpCheck)
+	}
+	switch operation.Kind {
+	case api.OpAdd:
+		operation.Delta, operation.Min, operation.Max = drawElement[int64](w.random, 1, 1, 2, -1), math.MinInt64, math.MaxInt64
+		if w.random.drawBool(0.15) {
+			operation.Min, operation.Max = 0, 100*(w.serial-3)
+		}
+		return operation
+	case api.OpPut:
+		if operation.Value = w.takeUniqueValue(); w.random.drawBool(w.ttlProbability) {
+			operation.TTLSeconds = 1
+		}
+	default:
+	}
+	if !isBlind {
+		operation.Condition = api.IfAbsent
+		if version := w.versions[getOperationKey(&operation)]; version.Index != 0 && w.random.drawBool(0.8) {
+			operation.Condition, operation.Version = api.IfVersion, version
+		}
+	}
+	return operation
+}
