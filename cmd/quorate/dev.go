@@ -25,6 +25,7 @@ type DevCommand struct {
 	GroupRTT  time.Duration `name:"group-rtt" default:"0ms" help:"Round-trip time to add between groups."`
 	NoProxy   bool          `help:"Connect the nodes directly. This is faster, but rules out link faults."`
 	Set       []string      `placeholder:"KEY=VALUE" help:"Override keys of the configuration's [tuning] table."`
+	Restore   string        `placeholder:"D" help:"Create the cluster from the backup in this directory."`
 	Pprof     bool          `help:"Serve Go profiles under /debug/pprof/ on each node's HTTP address."`
 }
 
@@ -48,7 +49,7 @@ func (c *DevCommand) Run(ctx context.Context) error {
 	}
 	options := devcluster.Options{
 		Executable: executable, Directory: c.Dir, BasePort: c.BasePort, Groups: c.Groups, NoWitness: c.NoWitness,
-		GroupRoundTrip: c.GroupRTT, NoProxy: c.NoProxy, Settings: c.Set, Logger: slog.Default(),
+		GroupRoundTrip: c.GroupRTT, NoProxy: c.NoProxy, Settings: c.Set, BackupDirectory: c.Restore, Logger: slog.Default(),
 	}
 	if c.Pprof {
 		options.ServeArguments = []string{"--pprof"}

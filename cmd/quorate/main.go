@@ -20,6 +20,7 @@ type Commands struct {
 	Dev   DevCommand   `cmd:"" group:"Local cluster" help:"Run a cluster on this machine, with one process per node."`
 	Fault FaultCommand `cmd:"" group:"Local cluster" help:"Inject a fault into a running 'quorate dev'."`
 	ClientCommands
+	BackupCommands
 	Bench BenchCommand `cmd:"" group:"Benchmark" help:"Measure a cluster and check its answers."`
 	Serve ServeCommand `cmd:"" group:"Server" help:"Run one production node."`
 	Init  InitCommand  `cmd:"" group:"Server" help:"Form a new cluster from running, empty nodes."`

@@ -16,6 +16,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/auth"
+	"github.com/tervola/quorate/internal/backup"
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/strictjson"
 )
@@ -33,6 +34,8 @@ type Cluster interface {
 	Propose(ctx context.Context, command control.Command) error
 	// Execute runs request on the write leader, once the leader's control state includes this node's.
 	Execute(ctx context.Context, request *api.Request) (api.Response, error)
+	// GetBackupSource returns this node's checkpoints.
+	GetBackupSource() *backup.Source
 	// ProbeNode returns nil if member's process answers.
 	ProbeNode(ctx context.Context, member *control.Member) error
 	// FetchDigest returns the state of member's digest at position, without waiting for it.
@@ -80,6 +83,9 @@ var operations = map[string]operation{
 	api.AdminNodeRemove:   newClusterOperation((*call).removeNode),
 	api.AdminDeclareLost:  newClusterOperation((*call).declareLost),
 	api.AdminSwitchover:   newClusterOperation((*call).switchLeader),
+	api.AdminBackupBegin:  newClusterOperation((*call).beginBackup),
+	api.AdminBackupRead:   newClusterOperation((*call).readBackup),
+	api.AdminBackupEnd:    newClusterOperation((*call).endBackup),
 	api.AdminVerify:       newClusterOperation((*call).verifyReplicas),
 }
 
@@ -121,6 +127,9 @@ func (h *Handler) Handle(ctx context.Context, user, name string, body []byte) ([
 	}
 	if err != nil {
 		return nil, err
+	}
+	if data, isBinary := result.([]byte); isBinary {
+		return data, nil
 	}
 	return json.Marshal(result)
 }

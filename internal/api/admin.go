@@ -24,6 +24,9 @@ const (
 	AdminNodeRemove   = "node.remove"       // NameArgument -> CatalogChange
 	AdminDeclareLost  = "node.declare-lost" // DeclareLostArgument -> LossDeclaration
 	AdminSwitchover   = "switchover"        // NameArgument -> Leadership
+	AdminBackupBegin  = "backup.begin"      // none -> backup.Description
+	AdminBackupRead   = "backup.read"       // backup.ChunkRequest -> bytes and their CRC-32, not JSON
+	AdminBackupEnd    = "backup.end"        // backup.ChunkRequest -> empty object
 	AdminVerify       = "verify"            // VerifyArgument -> Verification
 )
 

@@ -13,13 +13,25 @@ var ErrInitialized = errors.New("the node is already initialized")
 
 // NewState returns the first State of a new cluster. Members and tables get their IDs in order.
 func NewState(clusterID string, members []Member, tables []Table, users []User) (*State, error) {
-	empty := &State{NextTable: 1}
-	for _, builtin := range scope.Builtins {
-		empty.Scopes = append(empty.Scopes, NamedScope{Name: builtin.Name, Text: builtin.Text})
+	if clusterID == "" {
+		return nil, errors.New("the cluster ID is empty")
 	}
-	state, err := NewRecoveredState(clusterID, members, empty, api.Position{})
-	if err != nil {
-		return nil, err
+	state := &State{
+		Version: 1, ClusterID: clusterID, RosterVersion: 1, NextTable: 1,
+		Epoch: 1, Leader: api.NoNode, Resigned: true, Successor: api.NoNode,
+	}
+	for _, builtin := range scope.Builtins {
+		state.Scopes = append(state.Scopes, NamedScope{Name: builtin.Name, Text: builtin.Text})
+	}
+	for i := range members {
+		member, err := state.insertMember(&members[i])
+		if err != nil {
+			return nil, err
+		}
+		member.CaughtUp = true
+	}
+	if state.GetReplicas() == 0 {
+		return nil, errors.New("the cluster has no data node")
 	}
 	for _, table := range tables {
 		if err := state.createTable(table); err != nil {
@@ -36,33 +48,26 @@ func NewState(clusterID string, members []Member, tables []Table, users []User) 
 
 // NewRecoveredState returns the first State of a cluster that continues the data of another, up to last.
 // It keeps the catalog, History and Losses of previous, but no grant or fence: the caller merges what it
-// can and records the rest in Losses. Members get their IDs in order. The first election waits for a
-// member whose log or store reaches last.
-func NewRecoveredState(clusterID string, members []Member, previous *State, last api.Position) (*State, error) {
-	if clusterID == "" {
-		return nil, errors.New("the cluster ID is empty")
+// can and records the rest in Losses. Only the member called holder, which has the data, is bootstrapped.
+// The others join as empty nodes, and the cluster serves once enough of them have caught up for a log grant.
+func NewRecoveredState(clusterID string, members []Member, holder string, previous *State, last api.Position) (*State, error) {
+	state, err := NewState(clusterID, members, nil, nil)
+	if err != nil {
+		return nil, err
+	}
+	if member := state.FindMember(holder); member == nil || member.Witness {
+		return nil, newUnknownError("data node", holder)
 	}
 	if !previous.History.Contains(last) {
 		return nil, fmt.Errorf("position %s is outside the epoch history", last)
 	}
-	kept := previous.clone()
-	state := &State{
-		Version: 1, ClusterID: clusterID, RosterVersion: 1,
-		Tables: kept.Tables, NextTable: kept.NextTable, Scopes: kept.Scopes, Users: kept.Users,
-		Epoch: max(kept.Epoch, last.Epoch) + 1, Leader: api.NoNode, Resigned: true, Successor: api.NoNode,
-		MinimumFork: last.Index, History: kept.History, Losses: kept.Losses,
-	}
-	state.cutHistory(last.Index)
-	for i := range members {
-		member, err := state.insertMember(&members[i])
-		if err != nil {
-			return nil, err
+	for i := range state.Members {
+		if member := &state.Members[i]; member.Name != holder {
+			member.CaughtUp, member.NeverCounted, member.Learner, member.Joining = false, !member.Witness, true, true
 		}
-		member.CaughtUp = true
 	}
-	if state.GetReplicas() == 0 {
-		return nil, errors.New("the cluster has no data node")
-	}
+	state.Tables, state.NextTable, state.Scopes, state.Users = previous.Tables, previous.NextTable, previous.Scopes, previous.Users
+	state.Epoch, state.History, state.Losses = previous.Epoch+1, previous.History.CutAt(last.Index), previous.Losses
 	return state, nil
 }
 

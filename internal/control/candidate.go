@@ -63,7 +63,7 @@ func (s *State) chooseLeader(reports []sealReport) *candidate {
 		}
 		var ok bool
 		next.uncoveredCount, ok = s.countUncovered(next.accounted)
-		if ok && report.Position.Index >= s.MinimumFork && (best == nil || next.compare(best) < 0) {
+		if ok && (best == nil || next.compare(best) < 0) {
 			best = next
 		}
 	}
@@ -80,6 +80,7 @@ func (s *State) getSuspectedLeader() api.NodeID {
 
 // countUncovered counts the table grants that accounted does not cover. If a log grant is uncovered, ok is false.
 func (s *State) countUncovered(accounted api.NodeSet) (count int, ok bool) {
+	accounted |= selectMembers(s.Members, func(m *Member) bool { return m.NeverCounted })
 	for i := range s.Grants {
 		if grant := &s.Grants[i]; !grant.IsCoveredBy(accounted) {
 			if grant.IsLogGrant() {

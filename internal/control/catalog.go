@@ -79,7 +79,7 @@ func (s *State) alterTable(change *AlterTable) error {
 		return fmt.Errorf("grant threshold %s of table %q is negative", table.GrantThreshold, table.Name)
 	}
 	table.MinimumRule = strings.TrimSpace(table.MinimumRule)
-	return s.checkTableRules(table)
+	return s.checkTable(table)
 }
 
 func (s *State) dropTable(name string) error {
@@ -132,8 +132,8 @@ func (s *State) countSteps(text string) (stepCount int, err error) {
 	return stepCount, err
 }
 
-// checkTableRules checks that the table's default scope can be met and satisfies its minimum rule.
-func (s *State) checkTableRules(table *Table) error {
+// checkTable checks that the table's default scope can be met and satisfies its minimum rule.
+func (s *State) checkTable(table *Table) error {
 	text := table.DefaultScope
 	if named := s.FindScope(text); named != nil {
 		text = named.Text
@@ -160,9 +160,10 @@ func (s *State) checkTableRules(table *Table) error {
 	})
 }
 
-func (s *State) checkAllTableRules() error {
+// CheckTableRules returns an error if the members cannot meet some table's default scope or minimum rule.
+func (s *State) CheckTableRules() error {
 	for i := range s.Tables {
-		if err := s.checkTableRules(&s.Tables[i]); err != nil {
+		if err := s.checkTable(&s.Tables[i]); err != nil {
 			return err
 		}
 	}
@@ -210,7 +211,7 @@ func (s *State) alterScope(definition *NamedScope) error {
 		return err
 	}
 	named.Text, named.OperatorStep = strings.TrimSpace(definition.Text), 0
-	return s.checkAllTableRules()
+	return s.CheckTableRules()
 }
 
 func (s *State) dropScope(name string) error {

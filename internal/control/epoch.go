@@ -37,8 +37,7 @@ func (s *State) setLeader(command *setLeader) error {
 	if winner == nil {
 		return errIgnored
 	}
-	s.cutHistory(winner.Position.Index)
-	s.History = append(s.History, EpochStart{Epoch: s.Epoch, FirstIndex: winner.Position.Index + 1, Leader: winner.Node})
+	s.History = append(s.History.CutAt(winner.Position.Index), EpochStart{Epoch: s.Epoch, FirstIndex: winner.Position.Index + 1, Leader: winner.Node})
 	s.updateFences(winner.accounted)
 	s.Leader, s.LeaderRun = winner.Node, winner.Run
 	s.GrantSequence, s.PendingQuorumVersion = 0, 0
@@ -47,15 +46,15 @@ func (s *State) setLeader(command *setLeader) error {
 	return nil
 }
 
-// cutHistory removes the epochs that start beyond fork.
-func (s *State) cutHistory(fork uint64) {
-	s.History = slices.DeleteFunc(s.History, func(start EpochStart) bool { return start.FirstIndex > fork })
+// CutAt returns a copy of the history without the epochs that start beyond fork.
+func (h History) CutAt(fork uint64) History {
+	return slices.DeleteFunc(slices.Clone(h), func(start EpochStart) bool { return start.FirstIndex > fork })
 }
 
 // updateFences fences the table grants that accounted does not cover, and fits every fence to the history.
 func (s *State) updateFences(accounted api.NodeSet) {
 	for _, grant := range s.Grants {
-		if grant.IsCoveredBy(accounted) {
+		if grant.IsLogGrant() || grant.IsCoveredBy(accounted) {
 			continue
 		}
 		if s.FindFence(grant.Epoch) == nil {
@@ -114,7 +113,7 @@ func (s *State) markCaughtUp(command *MarkCaughtUp) error {
 	if member == nil || member.CaughtUp || member.Learner {
 		return errIgnored
 	}
-	member.CaughtUp, member.Adding = true, false
+	member.CaughtUp, member.Adding, member.NeverCounted = true, false, false
 	return nil
 }
 

@@ -180,14 +180,16 @@ func TestIsolatedHolderIsOmittedEvenIfThatFencesTables(t *testing.T) {
 	require.Len(t, s.Fences, 1)
 }
 
-func TestRecoveredClusterWaitsForItsLog(t *testing.T) {
+func TestRecoveredClusterSurvivesRestartOfItsOnlyHolder(t *testing.T) {
 	previous := newServingState(t, newAsyncGrant())
-	s, err := NewRecoveredState("recovered", previous.Members[:3], previous, api.Position{Epoch: 1, Index: 50})
+	s, err := NewRecoveredState("recovered", previous.Members[:3], "a3", previous, api.Position{Epoch: 1, Index: 50})
 	require.NoError(t, err)
 	require.Equal(t, previous.Tables, s.Tables)
 	require.ErrorIs(t, s.setLeader(&setLeader{2, newReports(s, setA1|setA2, 0)}), errIgnored)
-	require.NoError(t, s.setLeader(&setLeader{2, append(newReports(s, setA1, 0), newReports(s, setA3, 50)...)}))
-	require.Equal(t, History{{1, 1, 0}, {2, 51, 2}}, s.History)
+	require.NoError(t, s.setLeader(&setLeader{2, newReports(s, setA3, 50)}))
+	runFailover(t, s, newReports(s, setA3, 50))
+	require.Equal(t, History{{1, 1, 0}, {3, 51, 2}}, s.History)
+	require.Empty(t, s.Fences)
 }
 
 func TestLeavingMemberStaysWhileNeeded(t *testing.T) {

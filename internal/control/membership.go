@@ -108,7 +108,7 @@ func (s *State) removeMember(name string) error {
 	if member == nil {
 		return newUnknownError("node", name)
 	}
-	if err := s.checkMembershipIdle(name); err != nil {
+	if err := s.checkMembershipIdle(name); err != nil && !member.Joining {
 		return err
 	}
 	member.Leaving = true
@@ -128,7 +128,7 @@ func (s *State) checkRemainingTopology() error {
 			return fmt.Errorf("scope %q: %w", named.Name, err)
 		}
 	}
-	return s.checkAllTableRules()
+	return s.CheckTableRules()
 }
 
 // canDelete reports whether a Leaving member holds nothing that a failover or a fence could need.

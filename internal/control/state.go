@@ -38,9 +38,7 @@ type State struct {
 	// Successor is the node that it prefers, or api.NoNode.
 	Resigned  bool
 	Successor api.NodeID
-	// MinimumFork makes the first election of a recovered or restored cluster wait for a log of that length.
-	MinimumFork uint64 `json:",omitempty"`
-	History     History
+	History   History
 	// Grants holds the open grants of Epoch and of earlier epochs. SetLeader opens the base grant.
 	Grants []Grant
 	// GrantSequence is the Sequence of Epoch's last SetGrants; SetLeader resets it to 0.
@@ -60,6 +58,9 @@ type Member struct {
 	// CaughtUp is false from the start of a later incarnation until MarkCaughtUp. Until then the member
 	// counts toward no rule and no coverage, and serves no read.
 	CaughtUp bool
+	// NeverCounted is true for the empty members of a restored cluster until their first MarkCaughtUp.
+	// No write has relied on them, so a failover need not account for them.
+	NeverCounted bool `json:",omitempty"`
 	// Learner is true until this incarnation has the control log and a Raft vote.
 	Learner bool `json:",omitempty"`
 	// JoinToken identifies the process that requested this incarnation. It is 0 for a founding

@@ -19,6 +19,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tervola/quorate/internal/backup"
 	"github.com/tervola/quorate/internal/config"
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/node"
@@ -55,6 +56,8 @@ type Options struct {
 	NoProxy        bool
 	// Settings holds KEY=VALUE overrides of config.Tuning.
 	Settings []string
+	// BackupDirectory, if not empty, is restored into a new cluster.
+	BackupDirectory string
 	// ServeArguments are appended to each node's command line.
 	ServeArguments []string
 	// Logger receives faults and unexpected exits. The default discards them.
@@ -127,6 +130,12 @@ func (c *Cluster) startAll(ctx context.Context) error {
 	}
 	if err := cmp.Or(saveConfig(c.GetConfigPath(), c.config), c.startProxies(ctx), c.healFaults()); err != nil {
 		return err
+	}
+	if first := c.nodes[0]; c.options.BackupDirectory != "" {
+		target := &backup.Target{Members: c.config.GetMembers(), Name: first.Name, Directory: first.DataDirectory}
+		if _, err := backup.Restore(ctx, c.options.BackupDirectory, target); err != nil {
+			return err
+		}
 	}
 	for _, n := range c.nodes {
 		if err := c.startNode(n); err != nil {

@@ -166,9 +166,7 @@ func (m *Merger) HandleFrames(from api.NodeID, message *Message) error {
 	}
 	for i := range message.Frames {
 		frame := &message.Frames[i]
-		for _, index := range frame.Aborted {
-			j.aborted[index] = true
-		}
+		j.recordAborts(frame)
 		if j.isMerging {
 			if err := m.mergeFrame(frame); err != nil {
 				return err
@@ -183,12 +181,9 @@ func (m *Merger) HandleFrames(from api.NodeID, message *Message) error {
 }
 
 func (m *Merger) mergeFrame(frame *entry.Frame) error {
-	orphans, err := frame.DecodeEntries()
-	for offset := range orphans {
-		if merged := m.job.convert(frame.FirstIndex+uint64(offset), &orphans[offset]); merged != nil {
-			m.host.CountEvent("orphan_merged")
-			m.job.loggedIndex = m.appendEntry(merged)
-		}
-	}
-	return err
+	return m.job.convertFrame(frame, func(merged *entry.Entry) error {
+		m.host.CountEvent("orphan_merged")
+		m.job.loggedIndex = m.appendEntry(merged)
+		return nil
+	})
 }

@@ -17,6 +17,35 @@ type selector struct {
 	merged []uint64
 }
 
+// ConvertOrphans merges offline: it calls emit with each entry that merges an orphan behind fence. It calls
+// scan twice, and scan visits every frame of the orphan log in order.
+func ConvertOrphans(fence *control.Fence, scan func(visit func(*entry.Frame) error) error, emit func(*entry.Entry) error) error {
+	s := &selector{fence: fence, aborted: map[uint64]bool{}}
+	if err := scan(func(frame *entry.Frame) error {
+		s.recordAborts(frame)
+		return nil
+	}); err != nil {
+		return err
+	}
+	return scan(func(frame *entry.Frame) error { return s.convertFrame(frame, emit) })
+}
+
+func (s *selector) recordAborts(frame *entry.Frame) {
+	for _, index := range frame.Aborted {
+		s.aborted[index] = true
+	}
+}
+
+func (s *selector) convertFrame(frame *entry.Frame, emit func(*entry.Entry) error) error {
+	orphans, err := frame.DecodeEntries()
+	for offset := 0; err == nil && offset < len(orphans); offset++ {
+		if merged := s.convert(frame.FirstIndex+uint64(offset), &orphans[offset]); merged != nil {
+			err = emit(merged)
+		}
+	}
+	return err
+}
+
 // convert returns the entry that merges the orphan at index, or nil if the orphan cannot have committed.
 // It is called in index order.
 func (s *selector) convert(index uint64, orphan *entry.Entry) *entry.Entry {

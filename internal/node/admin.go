@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/backup"
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/frontend"
 )
@@ -13,7 +14,10 @@ import (
 type adminCluster struct {
 	*frontend.Server
 	instance *instance
+	backups  *backup.Source
 }
+
+func (c adminCluster) GetBackupSource() *backup.Source { return c.backups }
 
 func (c adminCluster) GetName() string { return c.instance.node.self.Name }
 

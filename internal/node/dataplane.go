@@ -8,6 +8,7 @@ import (
 
 	"github.com/tervola/quorate/internal/admin"
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/backup"
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/engine"
 	"github.com/tervola/quorate/internal/feed"
@@ -62,7 +63,7 @@ func openDataPlane(i *instance) (d *dataPlane, err error) {
 	d.server = frontend.New(frontend.Config{
 		Host: d.gatewayLoop, Post: d.gatewayLoop.Post, ReadLocal: d.readLocal, RequireAuth: n.requiresAuthentication(), Version: n.options.Version,
 	})
-	d.server.SetHooks(admin.New(adminCluster{d.server, i}, n.logger), feed.New(d.log, d.store, i.getState))
+	d.server.SetHooks(admin.New(adminCluster{d.server, i, backup.NewSource(d.store)}, n.logger), feed.New(d.log, d.store, i.getState))
 	return d, nil
 }
 

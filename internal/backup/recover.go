@@ -1,0 +1,163 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/entry"
+	"github.com/tervola/quorate/internal/merge"
+	"github.com/tervola/quorate/internal/store"
+)
+
+// Recovery is the best that a set of stopped nodes still holds of their cluster.
+type Recovery struct {
+	// Result has Position and Losses, and the old cluster's State until CreateCluster succeeds.
+	Result
+	survivors []*survivor
+	// holder has the longest log in the history; unapplied is the part of it that its store lacks.
+	holder    *survivor
+	unapplied frameRange
+	// orphans holds the longest orphan log of each of State.Fences.
+	orphans []frameRange
+}
+
+// OpenRecovery locks and examines the data directories at paths. It changes none of their data.
+func OpenRecovery(paths []string) (*Recovery, error) {
+	r := &Recovery{}
+	for _, path := range paths {
+		if err := r.addSurvivor(path); err != nil {
+			return nil, errors.Join(fmt.Errorf("%s: %w", path, err), r.Close())
+		}
+	}
+	for _, s := range r.survivors {
+		if s.store == nil {
+			continue
+		}
+		if unapplied := s.findUnapplied(r.State.History); r.holder == nil || r.Position.Less(unapplied.last) {
+			r.holder, r.unapplied, r.Position = s, unapplied, unapplied.last
+		}
+	}
+	if r.holder == nil {
+		return nil, errors.Join(errors.New("none of the directories belongs to a data node"), r.Close())
+	}
+	for i := range r.State.Fences {
+		if err := r.planMerge(&r.State.Fences[i]); err != nil {
+			return nil, errors.Join(err, r.Close())
+		}
+	}
+	r.Losses = append(r.Losses, listTailLosses(r.State, r.Position)...)
+	return r, nil
+}
+
+func (r *Recovery) addSurvivor(path string) error {
+	s := &survivor{}
+	r.survivors = append(r.survivors, s)
+	switch err := s.openFiles(path); {
+	case err != nil:
+		return err
+	case r.State != nil && s.State.ClusterID != r.State.ClusterID:
+		return fmt.Errorf("it belongs to cluster %s, but an earlier directory belongs to cluster %s", s.State.ClusterID, r.State.ClusterID)
+	case r.State == nil || s.State.Version > r.State.Version:
+		r.State = s.State
+	}
+	return nil
+}
+
+// planMerge selects the fence's longest orphan log, and records what may lie beyond it.
+func (r *Recovery) planMerge(fence *control.Fence) error {
+	var longest frameRange
+	var reported api.NodeSet
+	for _, s := range r.survivors {
+		if s.store == nil {
+			continue
+		}
+		if orphans := s.findOrphans(fence); longest.last.Less(orphans.last) {
+			longest = orphans
+		}
+		if member := r.State.GetMember(s.Self); member != nil && member.Incarnation == s.Incarnation {
+			reported = reported.With(s.Self)
+		}
+	}
+	if r.Position.Index < fence.AfterIndex {
+		// The orphans may depend on missing entries. The loss of the log's tail includes them.
+		r.orphans = append(r.orphans, frameRange{})
+		return nil
+	}
+	r.orphans = append(r.orphans, longest)
+	isResolved, tables, _ := r.State.ResolveFence(fence, reported)
+	if !isResolved {
+		tables = fence.GetTables()
+	}
+	lastMerged, err := r.holder.store.GetLastMerged(fence.Epoch)
+	if len(tables) > 0 {
+		r.Losses = append(r.Losses, control.Loss{Epoch: fence.Epoch, AfterIndex: max(longest.last.Index, lastMerged), Tables: tables})
+	}
+	return err
+}
+
+// GetHolderName returns the name of the node whose log reaches Position.
+func (r *Recovery) GetHolderName() string { return r.holder.Name }
+
+// CreateCluster makes target the first node of a new cluster. Call it at most once.
+func (r *Recovery) CreateCluster(ctx context.Context, target *Target) error {
+	old := r.State
+	// The first derivation validates target before the copy.
+	if err := r.deriveState(old, target); err != nil {
+		return err
+	}
+	checkpoint, err := r.holder.store.CreateCheckpoint(1)
+	if err != nil {
+		return err
+	}
+	err = target.createNode(ctx, &r.Result, func(data *store.Store) error {
+		manifest := checkpoint.GetManifest()
+		err := target.installCheckpoint(ctx, data, manifest, io.NewSectionReader(checkpoint, 0, manifest.GetSize()), ctx.Err)
+		if err == nil {
+			err = r.applyLog(ctx, data)
+		}
+		for i := 0; err == nil && i < len(old.Fences); i++ {
+			err = r.mergeOrphans(ctx, data, &old.Fences[i], r.orphans[i], getMergeEpoch(old))
+		}
+		return errors.Join(err, r.deriveState(old, target))
+	})
+	return errors.Join(err, checkpoint.Close())
+}
+
+// applyLog commits every entry without an abort record, as a failover does.
+func (r *Recovery) applyLog(ctx context.Context, data *store.Store) error {
+	var aborted []uint64
+	for _, header := range r.holder.logState.Headers {
+		if header.LastIndex <= r.Position.Index {
+			aborted = append(aborted, header.Aborted...)
+		}
+	}
+	slices.Sort(aborted)
+	return r.unapplied.visitFrames(ctx, func(frame *entry.Frame) error {
+		start, _ := slices.BinarySearch(aborted, frame.FirstIndex)
+		end, _ := slices.BinarySearch(aborted, frame.LastIndex+1)
+		return data.Apply([]entry.Frame{*frame}, aborted[start:end])
+	})
+}
+
+func (r *Recovery) mergeOrphans(ctx context.Context, data *store.Store, fence *control.Fence, orphans frameRange, epoch uint64) error {
+	scan := func(visit func(*entry.Frame) error) error { return orphans.visitFrames(ctx, visit) }
+	return merge.ConvertOrphans(fence, scan, func(merged *entry.Entry) error {
+		r.MergedCount++
+		header := entry.Header{Epoch: epoch, FirstIndex: r.Position.Index + r.MergedCount, UnixMillis: time.Now().UnixMilli()}
+		return data.Apply([]entry.Frame{entry.EncodeFrame(header, []*entry.Entry{merged}, entry.CompressionNone)}, nil)
+	})
+}
+
+// Close releases the directories.
+func (r *Recovery) Close() (err error) {
+	for _, s := range r.survivors {
+		err = errors.Join(err, s.closeFiles())
+	}
+	return err
+}

@@ -1,0 +1,134 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/control/filedisk"
+	"github.com/tervola/quorate/internal/entry"
+	"github.com/tervola/quorate/internal/node/datadir"
+	"github.com/tervola/quorate/internal/storage"
+	"github.com/tervola/quorate/internal/store"
+	"github.com/tervola/quorate/internal/wal"
+)
+
+// survivor is the data directory of a stopped node.
+type survivor struct {
+	*control.DiskInfo
+	// store and log are nil for a witness. logState has the headers above the store's applied position.
+	store    *store.Store
+	log      storage.Log
+	logState storage.LogState
+	closers  []io.Closer
+}
+
+func (s *survivor) openFiles(path string) error {
+	// Opening would create what is missing.
+	if _, err := os.Stat(datadir.GetControlPath(path)); err != nil {
+		return fmt.Errorf("not a data directory: %w", err)
+	}
+	directory, err := datadir.Lock(path)
+	if err != nil {
+		return err
+	}
+	s.closers = append(s.closers, directory)
+	disk, err := filedisk.Open(datadir.GetControlPath(path))
+	if err != nil {
+		return err
+	}
+	s.closers = append(s.closers, disk)
+	switch s.DiskInfo, err = control.ReadDisk(disk); {
+	case err != nil:
+		return err
+	case s.DiskInfo == nil || s.State == nil:
+		return errors.New("the node has not joined a cluster")
+	case !directory.HasData():
+		return nil
+	}
+	return s.openData(path)
+}
+
+func (s *survivor) openData(path string) (err error) {
+	if s.store, err = store.Open(datadir.GetStorePath(path), store.Options{}); err != nil {
+		return err
+	}
+	s.closers = append(s.closers, s.store)
+	log, err := wal.Open(datadir.GetLogPath(path), wal.Options{})
+	if err != nil {
+		return err
+	}
+	s.log, s.closers = log, append(s.closers, log)
+	s.logState, err = log.LoadState(s.store.GetApplied().Index)
+	return err
+}
+
+func (s *survivor) closeFiles() (err error) {
+	for _, closer := range slices.Backward(s.closers) {
+		err = errors.Join(err, closer.Close())
+	}
+	return err
+}
+
+// frameRange is the part of a survivor's log or orphan log that ends at last and starts after afterIndex.
+type frameRange struct {
+	afterIndex uint64
+	last       api.Position
+	read       func(index uint64, maxBytes int) ([]entry.Frame, error)
+}
+
+// findUnapplied returns the frames that lie in history but not in the store.
+func (s *survivor) findUnapplied(history control.History) frameRange {
+	applied := s.store.GetApplied()
+	frames := frameRange{applied.Index, applied, s.log.Read}
+	for _, header := range s.logState.Headers {
+		if history.Contains(header.Last()) {
+			frames.last = header.Last()
+		}
+	}
+	return frames
+}
+
+// findOrphans returns the frames behind fence. A node that never learned of the fence has them in its log.
+func (s *survivor) findOrphans(fence *control.Fence) frameRange {
+	frames := frameRange{fence.AfterIndex, api.Position{Epoch: fence.Epoch, Index: fence.AfterIndex}, s.log.Read}
+	for _, header := range s.logState.Headers {
+		if header.Epoch == fence.Epoch && frames.last.Less(header.Last()) {
+			frames.last = header.Last()
+		}
+	}
+	for _, end := range s.logState.Orphans {
+		if end.Epoch == fence.Epoch && frames.last.Less(end) {
+			frames.last = end
+			frames.read = func(index uint64, maxBytes int) ([]entry.Frame, error) {
+				return s.log.ReadOrphans(end.Epoch, index, maxBytes)
+			}
+		}
+	}
+	return frames
+}
+
+// visitFrames calls visit with each frame of the range in order.
+func (r frameRange) visitFrames(ctx context.Context, visit func(*entry.Frame) error) error {
+	for index := r.afterIndex + 1; index <= r.last.Index; {
+		frames, err := r.read(index, chunkBytes)
+		if err = errors.Join(err, ctx.Err()); err != nil {
+			return err
+		}
+		if len(frames) == 0 || frames[0].FirstIndex != index {
+			return fmt.Errorf("%w: the log that ends at %s lacks index %d", storage.ErrCorrupt, r.last, index)
+		}
+		for i := 0; i < len(frames) && index <= r.last.Index; i++ {
+			if err := visit(&frames[i]); err != nil {
+				return err
+			}
+			index = frames[i].LastIndex + 1
+		}
+	}
+	return nil
+}

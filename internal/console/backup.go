@@ -1,0 +1,48 @@
+package console
+
+import (
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/backup"
+)
+
+// PrintBackup describes a finished backup.
+func (c *Console) PrintBackup(manifest *backup.Manifest) error {
+	state, checkpoint := manifest.State, &manifest.Checkpoint
+	for _, fence := range state.Fences {
+		c.printNote("Warning: tables %v are fenced. The backup may lack their acknowledged writes after %d:%d.",
+			state.GetTableNames(fence.GetTables()), fence.Epoch, fence.AfterIndex)
+	}
+	result := map[string]any{"position": checkpoint.Applied, "bytes": checkpoint.GetSize(), "fence_count": len(state.Fences)}
+	return c.printResult(result, func(r report) {
+		r.addLine("Backed up %d tables at position %s: %d bytes.", len(state.Tables), checkpoint.Applied, checkpoint.GetSize())
+	})
+}
+
+// PrintRecovery describes what a new cluster holds or, unless isCreated, what it would hold.
+func (c *Console) PrintRecovery(result *backup.Result, source string, isCreated bool) error {
+	state, losses := result.State, []map[string]any{}
+	for _, loss := range result.Losses {
+		losses = append(losses, map[string]any{"epoch": loss.Epoch, "after_index": loss.AfterIndex, "tables": state.GetTableNames(loss.Tables)})
+	}
+	fields := map[string]any{"created": isCreated, "source": source, "position": result.Position, "losses": losses}
+	if isCreated {
+		fields["cluster_id"], fields["row_count"], fields["merged_count"] = state.ClusterID, result.RowCount, result.MergedCount
+		if err := state.CheckTableRules(); err != nil {
+			c.printNote("Warning: %v. Change it with 'quorate table alter' once the cluster runs.", err)
+		}
+	}
+	return c.printResult(fields, func(r report) {
+		r.addLine("The data of %s reaches position %s.", source, result.Position)
+		for _, loss := range result.Losses {
+			r.addLine("Lost, if there were any: writes to %v in epoch %d after %s.",
+				state.GetTableNames(loss.Tables), loss.Epoch, api.Position{Epoch: loss.Epoch, Index: loss.AfterIndex})
+		}
+		r.addLine("Lost, if there were any: writes and catalog changes of later epochs.")
+		if !isCreated {
+			r.addLine("No cluster was created. To create one, add --yes, --config, --node and --data-dir.")
+			return
+		}
+		r.addLine("Created cluster %s with %d rows, after merging %d orphaned writes.", state.ClusterID, result.RowCount, result.MergedCount)
+		r.addLine("The other nodes start with empty data directories and rebuild from this one; 'quorate init' is not needed.")
+	})
+}
