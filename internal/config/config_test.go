@@ -1,0 +1,87 @@
+package config_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/config"
+	"github.com/tervola/quorate/internal/engine"
+	"github.com/tervola/quorate/internal/entry"
+	"github.com/tervola/quorate/internal/monitor"
+)
+
+const oneNode = `[[node]]
+name = "a1"
+group = "a"
+peer_address = ":7600"
+client_address = ":7400"
+`
+
+func TestShippedExampleIsValid(t *testing.T) {
+	cluster, err := config.Load("../../deploy/cluster.toml")
+	require.NoError(t, err)
+	require.Len(t, cluster.GetMembers(), 10)
+	_, certificate, _ := cluster.TLS.GetPaths("b2")
+	require.True(t, strings.HasPrefix(certificate, "../../deploy/certs/b2."), certificate)
+}
+
+func TestDefaultsAndEquivalentSpellings(t *testing.T) {
+	expected, err := config.Parse([]byte(oneNode))
+	require.NoError(t, err)
+	require.Equal(t, "127.0.0.1:7400", expected.Nodes[0].ClientAddress)
+	require.Equal(t, engine.DefaultOptions(), expected.Tuning.GetEngineOptions())
+	respelled, err := config.Parse([]byte("\ufeff" + strings.NewReplacer("\n", "\r\n\r\n", "name", "NAME", "node", "Node").Replace(oneNode)))
+	require.NoError(t, err)
+	require.Equal(t, expected, respelled)
+}
+
+func TestErrorsNameTheCause(t *testing.T) {
+	for expected, text := range map[string]string{
+		"no [[node]]":                              "",
+		`line 6: unknown key "node.port"`:          oneNode + "port = 1",
+		"line 2":                                   strings.Replace(oneNode, `"a1"`, `"a1`, 1),
+		`peer_address is ":70000"`:                 strings.Replace(oneNode, "7600", "70000", 1),
+		"is a wildcard":                            strings.Replace(oneNode, ":7600", "0.0.0.0:7600", 1),
+		`client_address is ""`:                     strings.Replace(oneNode, "client_", "http_", 1),
+		`already the peer_address of node "a1"`:    oneNode + strings.Replace(oneNode, "a1", "a2", 1),
+		`node "a1" already exists`:                 oneNode + strings.ReplaceAll(oneNode, "00", "01"),
+		"no data node":                             oneNode + "witness = true",
+		"[tls] needs ca, certificate and key":      oneNode + "[tls]\nca = 'ca.pem'",
+		`invalid size "large"`:                     oneNode + "[tuning]\nblock_cache = 'large'",
+		"memtable is 64B, expected 1MiB to 2GiB":   oneNode + "[tuning]\nmemtable = 64",
+		"lease is 1ms, expected 200ms":             oneNode + "[tuning]\nlease = '1ms'",
+		"missing unit":                             oneNode + "[tuning]\nbatch_interval = 5",
+		`compression is "gzip", expected one of n`: oneNode + "[tuning]\ncompression = 'gzip'",
+	} {
+		_, err := config.Parse([]byte(text))
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+func TestSettingsOverrideTuning(t *testing.T) {
+	tuning, expected := config.NewDefaultTuning(), engine.DefaultOptions()
+	require.NoError(t, tuning.ApplySettings([]string{"relay=true", "log_retention=10MB", "batch_interval=2ms", "compression=ZSTD", "monitor_policy=periodic"}))
+	expected.Replication.Relay, expected.Replication.RetainBytes, expected.BatchInterval = true, 10_000_000, 2*time.Millisecond
+	expected.Compression, expected.Monitor.Policy = entry.CompressionZstd, monitor.PolicyPeriodic
+	require.Equal(t, expected, tuning.GetEngineOptions())
+	require.ErrorContains(t, tuning.ApplySettings([]string{"relay"}), "expected KEY=VALUE")
+	require.ErrorContains(t, tuning.ApplySettings([]string{"relay=yes"}), `invalid setting "relay=yes"`)
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add(oneNode + "[tuning]\nblock_cache = '1.5GB'\nlease = '1s'\n[tls]\nca = 'a'\ncertificate = 'b'\nkey = 'c'")
+	f.Fuzz(func(t *testing.T, text string) {
+		cluster, err := config.Parse([]byte(text))
+		if err != nil {
+			return
+		}
+		encoded, err := cluster.Encode()
+		require.NoError(t, err)
+		decoded, err := config.Parse(encoded)
+		require.NoError(t, err)
+		require.Equal(t, cluster, decoded)
+	})
+}
