@@ -105,7 +105,7 @@ func (c *Client) runAttempt(ctx context.Context, command *command) (result attem
 		var isUnanswered bool
 		result.reply, isUnanswered, result.err = connection.sendCommand(ctx, command)
 		result.mayHaveEffect = command.hasEffect && (isUnanswered || errors.Is(result.err, ErrUnknown))
-		result.isNodeFailure = result.mayHaveEffect || isNodeFailure(result.err)
+		result.isNodeFailure = command.isNodeFailure(result.err)
 		if generation = connection.generation; command.lane == exclusiveLane {
 			if isUnanswered {
 				connection.fail(result.err)
@@ -127,10 +127,13 @@ func isPermanent(err error) bool {
 }
 
 // isNodeFailure is false for an overload: a retry would add to it.
-func isNodeFailure(err error) bool {
+func (c *command) isNodeFailure(err error) bool {
 	reply, isReply := errors.AsType[*Error](err)
 	if !isReply {
 		return err != nil
+	}
+	if reply.Code == ErrUnknown {
+		return c.hasEffect
 	}
 	return reply.Code == ErrRefused && slices.ContainsFunc(nodeRefusals, func(prefix string) bool { return strings.HasPrefix(reply.Message, prefix) })
 }
@@ -156,7 +159,7 @@ func newInvalidError(format string, arguments ...any) *Error {
 // sleepWithJitter sleeps for up to maxDuration, and returns false if ctx ends first.
 func sleepWithJitter(ctx context.Context, maxDuration time.Duration) bool {
 	select {
-	case <-time.After(rand.N(maxDuration)): //nolint:gosec // The jitter is not a secret.
+	case <-time.After(rand.N(maxDuration)):
 	case <-ctx.Done():
 	}
 	return ctx.Err() == nil

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,6 +41,8 @@ type connection struct {
 	ctx   context.Context
 	fail  context.CancelCauseFunc
 	queue chan *attempt
+	// abandonNode is called by the reader, so the pool fails over even if every caller has stopped waiting.
+	abandonNode func()
 
 	// mutex guards the fields below and the socket's read deadline.
 	mutex      sync.Mutex
@@ -47,8 +50,9 @@ type connection struct {
 	isRetired  bool
 }
 
-// dialConnection returns an authenticated connection that closes when lifetime ends.
-func dialConnection(ctx, lifetime context.Context, address string, options *Options) (*connection, error) {
+// dialConnection returns an authenticated connection that closes with the pool.
+func (p *pool) dialConnection(ctx context.Context, address string, generation uint64) (*connection, error) {
+	options := p.options
 	ctx, cancel := context.WithTimeoutCause(ctx, options.DialTimeout, fmt.Errorf("no reply within %v", options.DialTimeout))
 	defer cancel()
 	dial := new(net.Dialer).DialContext
@@ -59,8 +63,8 @@ func dialConnection(ctx, lifetime context.Context, address string, options *Opti
 	if err != nil {
 		return nil, err
 	}
-	c := &connection{socket: socket, queue: make(chan *attempt, maxQueuedAttempts)}
-	c.ctx, c.fail = context.WithCancelCause(lifetime)
+	c := &connection{socket: socket, generation: generation, queue: make(chan *attempt, maxQueuedAttempts), abandonNode: func() { p.abandonNode(generation) }}
+	c.ctx, c.fail = context.WithCancelCause(p.ctx)
 	context.AfterFunc(c.ctx, func() { _ = socket.Close() })
 	go func() { c.fail(c.writeCommands()) }()
 	go func() { c.fail(c.readReplies()) }()
@@ -139,6 +143,8 @@ func (c *connection) readReplies() error {
 		reply, err := reader.ReadValue()
 		if err == nil {
 			err = c.deliverReply(reply.Clone())
+		} else if errors.Is(err, os.ErrDeadlineExceeded) {
+			c.abandonNode()
 		}
 		if err != nil {
 			return err
@@ -160,7 +166,11 @@ func (c *connection) deliverReply(reply resp.Value) error {
 	if c.unanswered.Len() == 0 {
 		return fmt.Errorf("unsolicited reply %.200q", reply.Bytes)
 	}
-	c.unanswered.PopFront().reply <- reply
+	answered := c.unanswered.PopFront()
+	if answered.command.isNodeFailure(findReplyError(reply)) {
+		c.abandonNode()
+	}
+	answered.reply <- reply
 	c.updateDeadline()
 	return nil
 }

@@ -133,10 +133,9 @@ func (p *pool) reconnectLane(lane string, generation uint64) (*connection, error
 
 func (p *pool) dialNode(ctx context.Context, generation uint64) (*connection, error) {
 	address := p.options.Addresses[generation%uint64(len(p.options.Addresses))]
-	dialed, err := dialConnection(ctx, p.ctx, address, p.options)
+	dialed, err := p.dialConnection(ctx, address, generation)
 	if err != nil {
 		return nil, fmt.Errorf("cannot connect to %s: %w", address, err)
 	}
-	dialed.generation = generation
 	return dialed, nil
 }

@@ -1,0 +1,118 @@
+package client_test
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/client"
+)
+
+func TestWriteIsResentWithItsIDThroughTheNextNode(t *testing.T) {
+	for _, failure := range []string{closeConnection, sendNothing, "-UNKNOWN id=x\r\n", "-REFUSED no leader: partitioned\r\n", "?\r\n"} {
+		failing, healthy := startConstantNode(t, failure), startConstantNode(t, receiptReply)
+		database := newClient(t, client.Options{ReplyTimeout: time.Second}, failing, healthy)
+		receipt, err := database.Commit(t.Context(), client.WriteOptions{}, client.Add("t", "k", 1))
+		require.NoError(t, err, failure)
+		assert.Equal(t, client.Receipt{
+			Position: client.Position{Epoch: 3, Index: 7}, Rule: "ASYNC", Degraded: true, Reason: "timeout",
+			ConfirmedBy: []string{"a1", "a2"}, AtRisk: true, Leader: "a1", Results: []int64{41},
+		}, receipt)
+
+		_, err = database.Commit(t.Context(), client.WriteOptions{}, client.Add("t", "k", 1))
+		require.NoError(t, err)
+		resent := healthy.getCommands()
+		assert.Equal(t, failing.getCommands(), resent[:1])
+		assert.NotEqual(t, resent[0], resent[1], "each call has its own request ID")
+	}
+}
+
+func TestErrorSpeaksForEveryAttempt(t *testing.T) {
+	for _, code := range []client.Code{client.ErrInvalid, client.ErrNoPermission, client.ErrConflict, client.ErrRefused, client.ErrAborted} {
+		for firstReply, expected := range map[string]client.Code{"-REFUSED no leader\r\n": code, closeConnection: client.ErrUnknown, "-UNKNOWN x\r\n": client.ErrUnknown} {
+			last := startConstantNode(t, "-"+string(code)+" cause\r\n")
+			database := newClient(t, client.Options{}, startConstantNode(t, firstReply), last)
+			_, err := database.Commit(t.Context(), client.WriteOptions{RequestID: "r1"}, client.Delete("t", "k"))
+			var failure *client.Error
+			require.ErrorAs(t, err, &failure)
+			require.ErrorIs(t, err, expected)
+			assert.Equal(t, "r1", failure.RequestID)
+			assert.Contains(t, failure.Message, "cause")
+			assert.Len(t, last.getCommands(), 1)
+			if expected != code {
+				require.NotErrorIs(t, err, code)
+			}
+		}
+	}
+}
+
+func TestRetriesEndAtRetryTimeout(t *testing.T) {
+	for reply, expected := range map[string]client.Code{closeConnection: client.ErrUnknown, "-REFUSED no leader\r\n": client.ErrRefused} {
+		database := newClient(t, client.Options{RetryTimeout: 100 * time.Millisecond}, startConstantNode(t, reply))
+		_, err := database.Put(t.Context(), "t", "k", nil)
+		require.ErrorIs(t, err, expected)
+		_, err = database.Get(t.Context(), "t", "k", client.ReadOptions{})
+		require.ErrorIs(t, err, client.ErrRefused)
+	}
+}
+
+func TestCancelledWriteIsUnknownOnlyIfItWasSent(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	node := startMockNode(t, func(string) string { cancel(); return sendNothing })
+	database := newClient(t, client.Options{}, node)
+	for _, expected := range []client.Code{client.ErrUnknown, client.ErrRefused} {
+		_, err := database.Put(ctx, "t", "k", nil)
+		require.ErrorIs(t, err, expected)
+		require.ErrorIs(t, err, context.Canceled)
+	}
+	assert.Len(t, node.getCommands(), 1)
+}
+
+func TestCallsWithShortDeadlinesStillLeaveASilentNode(t *testing.T) {
+	database := newClient(t, client.Options{ReplyTimeout: 300 * time.Millisecond}, startConstantNode(t, sendNothing), startConstantNode(t, receiptReply))
+	require.Eventually(t, func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+		defer cancel()
+		_, err := database.Put(ctx, "t", "k", nil)
+		return err == nil
+	}, 10*time.Second, 500*time.Millisecond)
+}
+
+func TestUnansweredAdministrativeChangeIsNotResent(t *testing.T) {
+	next := startConstantNode(t, "+{}\r\n")
+	_, err := newClient(t, client.Options{}, startConstantNode(t, closeConnection), next).DegradeScope(t.Context(), "strict", 0)
+	require.ErrorIs(t, err, client.ErrUnknown)
+	assert.Empty(t, next.getCommands())
+}
+
+func TestReplyThatIsNotAReceiptIsNotAnAcknowledgement(t *testing.T) {
+	_, err := newClient(t, client.Options{}, startConstantNode(t, "+OK\r\n")).Put(t.Context(), "t", "k", nil)
+	require.ErrorIs(t, err, client.ErrUnknown)
+}
+
+func TestWaitingScopeDoesNotDelayAnother(t *testing.T) {
+	node := startMockNode(t, func(command string) string {
+		if strings.Contains(command, "SCOPE all") {
+			<-t.Context().Done()
+		}
+		return receiptReply
+	})
+	database := newClient(t, client.Options{ReplyTimeout: time.Hour}, node)
+	waiting := make(chan error)
+	go func() {
+		_, err := database.Commit(t.Context(), client.WriteOptions{Scope: "all"}, client.Delete("t", "k"))
+		waiting <- err
+	}()
+	node.waitForCommand(t)
+	_, err := database.Commit(t.Context(), client.WriteOptions{Scope: "majority"}, client.Delete("t", "k"))
+	require.NoError(t, err)
+
+	database.Close()
+	require.ErrorIs(t, <-waiting, client.ErrUnknown)
+	_, err = database.Delete(t.Context(), "t", "k")
+	require.EqualError(t, err, "REFUSED the client is closed")
+}
