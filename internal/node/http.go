@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/dashboard"
 	"github.com/tervola/quorate/internal/httpapi"
 )
 
@@ -52,6 +53,7 @@ func (n *node) serveHTTP(server *http.Server, listener net.Listener) {
 // newHandler returns the root HTTP handler for current, which is nil between instances.
 func (n *node) newHandler(current *instance) http.Handler {
 	mux := http.NewServeMux()
+	mux.Handle("GET /", dashboard.NewHandler())
 	mux.Handle("GET /metrics", promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxConcurrentScrapes}))
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { writeHealth(writer, nil) })
 	mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) { writeHealth(writer, n.checkReadiness()) })
