@@ -89,7 +89,10 @@ func (l *leader) setState(now host.Time, state *control.State) {
 }
 
 // close discards the entries that have not reached the log. Gateways resend what is unanswered.
-func (l *leader) close() { l.batcher.isClosed = true }
+func (l *leader) close() {
+	l.batcher.isClosed = true
+	l.sequencer.DropSpill()
+}
 
 func (l *leader) hasLease(now host.Time) bool { return now < l.engine.view.LeaseUntil }
 

@@ -22,10 +22,19 @@ func (s *Sequencer) AdvanceSpill(maxBytes int) {
 	switch {
 	case s.spill.isRunning:
 	case s.spill.index != 0 && s.spill.index <= s.appliedIndex:
-		s.spill = spill{isRunning: true}
-		host.RunChecked(s.host, host.QueueApply, "discard spilled writes", s.store.DropSpill, func() { s.spill.isRunning = false })
+		s.DropSpill()
 	case s.overlay.bytes > maxBytes && s.overlay.writes.Len() > 0 && s.overlay.writes.Front().Index > s.getStoredIndex():
 		s.spillOldest()
+	}
+}
+
+// DropSpill discards the spilled writes. The end of an epoch requires it: they may become orphans, and a
+// later epoch of this process would take their request IDs for committed. That epoch serves only after
+// its first apply, which follows this work on the same queue.
+func (s *Sequencer) DropSpill() {
+	if s.spill != (spill{}) {
+		s.spill = spill{isRunning: true}
+		host.RunChecked(s.host, host.QueueApply, "discard spilled writes", s.store.DropSpill, func() { s.spill.isRunning = false })
 	}
 }
 
