@@ -15,21 +15,22 @@ import (
 // PUT's position would likewise observe the later DELETE.
 //
 // So if a connection has such a pair on one key, a new stream first asks for the OUTCOME of that
-// connection's writes. A call that is not in the log, while a later write of its key is, is not resent.
+// connection's writes. A call that has not committed is not resent if a later call that conflicts with it
+// has been answered or may take effect. A pending write may still abort, and one in doubt may still merge.
 type orderCheck struct {
 	started  bool
 	sessions []*Session
 	// queries maps the Tag of each unanswered OUTCOME to its ID. Nothing else is sent until it is empty.
 	queries map[uint64]api.RequestID
-	// logged says whether the leader's log holds a write. It lacks the IDs whose OUTCOME is not known.
-	logged map[api.RequestID]bool
+	// outcomes lacks the IDs whose OUTCOME is not known.
+	outcomes map[api.RequestID]api.Outcome
 }
 
-var errOvertaken = api.Errorf(api.CodeRefused, "the leader's reply was lost, and a resend would follow a later write of this connection to the same key")
+var errOvertaken = api.Errorf(api.CodeRefused, "the leader's reply was lost, and a resend would follow a later command of this connection on the same key")
 
 func (g *Gateway) startOrderCheck(now host.Time) {
 	check := &g.stream.orderCheck
-	*check = orderCheck{started: true, queries: map[uint64]api.RequestID{}, logged: map[api.RequestID]bool{}}
+	*check = orderCheck{started: true, queries: map[uint64]api.RequestID{}, outcomes: map[api.RequestID]api.Outcome{}}
 	for _, call := range g.queues.drainTo(nil) {
 		g.queues.push(call)
 		if call.nextInSession != nil && call.session.first == call && len(check.findOvertaken(call.session)) > 0 {
@@ -56,7 +57,7 @@ func (g *Gateway) receiveOutcome(response *api.Response) {
 	}
 	delete(check.queries, response.Tag)
 	if response.Error == nil {
-		check.logged[id] = response.Outcome == api.OutcomeCommitted || response.Outcome == api.OutcomePending
+		check.outcomes[id] = response.Outcome
 	}
 	if len(check.queries) == 0 {
 		g.finishOrderCheck()
@@ -86,8 +87,8 @@ func (g *Gateway) finishOrderCheck() {
 	}
 }
 
-// findOvertaken returns the session's unanswered calls that may be missing from the log while a later
-// write of one of their keys may be in it.
+// findOvertaken returns the session's unanswered calls whose resend could be sequenced after a later call
+// that writes one of their keys, or reads a key that they write.
 func (c *orderCheck) findOvertaken(session *Session) (overtaken []*Call) {
 	var sent []*Call
 	for call := session.first; call != nil; call = call.nextInSession {
@@ -95,46 +96,19 @@ func (c *orderCheck) findOvertaken(session *Session) (overtaken []*Call) {
 			sent = append(sent, call)
 		}
 	}
-	laterWrites := keySet{}
+	later := keyUses{writes: keySet{}, reads: keySet{}}
 	for _, call := range slices.Backward(sent) {
-		logged, known := c.logged[call.Request.ID]
-		if !call.completed && !logged && laterWrites.overlaps(&call.Request) {
+		outcome, isKnown := c.outcomes[call.Request.ID]
+		if !call.completed && outcome != api.OutcomeCommitted && later.conflictsWith(&call.Request) {
 			overtaken = append(overtaken, call)
 		}
-		if logged || !known {
-			laterWrites.addWrites(&call.Request)
+		isAbsent := isKnown && (outcome == api.OutcomeNotFound || outcome == api.OutcomeAborted)
+		if mayTakeEffect := call.isWrite() && !isAbsent; mayTakeEffect {
+			later.writes.addWrites(&call.Request)
+			later.addReads(&call.Request)
+		} else if call.completed {
+			later.addReads(&call.Request)
 		}
 	}
 	return overtaken
-}
-
-type tableKey struct{ table, key string }
-
-type keySet map[tableKey]bool
-
-func (s keySet) addWrites(request *api.Request) {
-	for i := range request.Operations {
-		if operation := &request.Operations[i]; operation.Kind != api.OpCheck {
-			s[tableKey{string(operation.Table), string(operation.Key)}] = true
-		}
-	}
-}
-
-func (s keySet) overlaps(request *api.Request) bool {
-	switch request.Kind {
-	case api.KindGet:
-		return s[tableKey{string(request.Table), string(request.Key)}]
-	case api.KindRange:
-		for written := range s {
-			if written.table == string(request.Table) && written.key >= string(request.Key) &&
-				(len(request.End) == 0 || written.key < string(request.End)) {
-				return true
-			}
-		}
-		return false
-	default:
-		return slices.ContainsFunc(request.Operations, func(operation api.Operation) bool {
-			return s[tableKey{string(operation.Table), string(operation.Key)}]
-		})
-	}
 }

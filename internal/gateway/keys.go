@@ -1,0 +1,71 @@
+package gateway
+
+import (
+	"slices"
+
+	"github.com/tervola/quorate/internal/api"
+)
+
+// keyUses holds the keys that a set of requests writes and reads.
+type keyUses struct {
+	writes, reads keySet
+	ranges        []*api.Request
+}
+
+func (u *keyUses) addReads(request *api.Request) {
+	switch request.Kind {
+	case api.KindGet:
+		u.reads[tableKey{string(request.Table), string(request.Key)}] = true
+	case api.KindRange:
+		u.ranges = append(u.ranges, request)
+	default:
+		for i := range request.Operations {
+			if operation := &request.Operations[i]; operation.Kind == api.OpAdd || operation.Condition != api.Unconditional {
+				u.reads[tableKey{string(operation.Table), string(operation.Key)}] = true
+			}
+		}
+	}
+}
+
+// conflictsWith reports whether request uses a written key, or writes a key that was read.
+func (u *keyUses) conflictsWith(request *api.Request) bool {
+	written := keySet{}
+	written.addWrites(request)
+	for key := range written {
+		if u.reads[key] {
+			return true
+		}
+	}
+	return u.writes.overlaps(request) || slices.ContainsFunc(u.ranges, written.overlaps)
+}
+
+type tableKey struct{ table, key string }
+
+type keySet map[tableKey]bool
+
+func (s keySet) addWrites(request *api.Request) {
+	for i := range request.Operations {
+		if operation := &request.Operations[i]; operation.Kind != api.OpCheck {
+			s[tableKey{string(operation.Table), string(operation.Key)}] = true
+		}
+	}
+}
+
+func (s keySet) overlaps(request *api.Request) bool {
+	switch request.Kind {
+	case api.KindGet:
+		return s[tableKey{string(request.Table), string(request.Key)}]
+	case api.KindRange:
+		for written := range s {
+			if written.table == string(request.Table) && written.key >= string(request.Key) &&
+				(len(request.End) == 0 || written.key < string(request.End)) {
+				return true
+			}
+		}
+		return false
+	default:
+		return slices.ContainsFunc(request.Operations, func(operation api.Operation) bool {
+			return s[tableKey{string(operation.Table), string(operation.Key)}]
+		})
+	}
+}
