@@ -6,12 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
-	"path/filepath"
 	"strings"
 	"time"
 
+	"github.com/tervola/quorate/client"
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/bench"
+	"github.com/tervola/quorate/internal/devcluster"
 )
 
 // BenchCommand is `quorate bench`.
@@ -24,14 +25,10 @@ type BenchCommand struct {
 
 // BenchDataFlags selects a cluster and a data set.
 type BenchDataFlags struct {
-	Addr     string `default:"127.0.0.1:7400" placeholder:"HOST:PORT" help:"Client address of a node."`
-	TLS      bool   `name:"tls" help:"Use TLS."`
-	CA       string `name:"ca" help:"CA certificate file; implies --tls."`
-	User     string `env:"QUORATE_USER" help:"User name."`
-	Password string `env:"QUORATE_PASSWORD" help:"Password."`
+	ConnectionFlags `group:"Connection flags"`
 
-	Dir         string   `placeholder:"D" help:"Directory of a running 'quorate dev'. It supplies the gateways and receives the faults."`
-	Gateway     []string `placeholder:"[NAME=]HOST:PORT" help:"Client addresses to spread the connections over."`
+	Dir         string   `placeholder:"D" help:"Directory of a running 'quorate dev'. It replaces --addr and receives the faults."`
+	Gateway     []string `placeholder:"[NAME=]HOST:PORT" help:"Client addresses to spread the connections over (default: all reachable data nodes)."`
 	Workload    string   `default:"booking" enum:"booking,put" help:"Workload: booking or put."`
 	Keys        int      `default:"1000000" help:"Number of preloaded bookings, or of keys for put."`
 	Sailings    int      `default:"20000" help:"Number of sailings."`
@@ -88,23 +85,11 @@ func (c *BenchRunCommand) Run(ctx context.Context) error {
 	if options.Settings, err = c.buildSettings(); err != nil {
 		return err
 	}
-	if err := c.applyDataFlags(&options); err != nil {
+	connected, err := c.discoverCluster(ctx, &options)
+	if err != nil {
 		return err
 	}
-	runSubcommand := func(ctx context.Context, arguments ...string) error {
-		if output, err := exec.CommandContext(ctx, executable, arguments...).CombinedOutput(); err != nil {
-			return fmt.Errorf("%w: %s", err, output)
-		}
-		return nil
-	}
-	options.VerifyReplicas = func(ctx context.Context) (string, error) {
-		return "", runSubcommand(ctx, "verify", "--addr", options.Gateways[0].Address)
-	}
-	if c.Dir != "" {
-		options.InjectFault = func(ctx context.Context, arguments []string) error {
-			return runSubcommand(ctx, append([]string{"fault", "--dir", c.Dir}, arguments...)...)
-		}
-	}
+	options.VerifyReplicas = func(ctx context.Context) (string, error) { return findReplicaDifference(ctx, connected) }
 	result, err := bench.Run(ctx, options)
 	if err != nil {
 		return err
@@ -137,47 +122,72 @@ func (f *BenchLoadFlags) buildSettings() (settings bench.Settings, err error) {
 	return settings, err
 }
 
-func (f *BenchDataFlags) applyDataFlags(options *bench.Options) error {
+// discoverCluster fills in the cluster and the data set of options, and returns a client of that cluster.
+func (f *BenchDataFlags) discoverCluster(ctx context.Context, options *bench.Options) (*client.Client, error) {
 	options.Workload, options.TablePrefix = f.Workload, f.TablePrefix
 	options.KeyCount, options.SailingCount = f.Keys, f.Sailings
 	options.Credentials = bench.Credentials{TLS: f.TLS, CAFile: f.CA, User: f.User, Password: f.Password}
 	if !f.Quiet {
 		options.Progress = os.Stderr
 	}
+	if f.Dir != "" {
+		if err := f.selectDevCluster(options); err != nil {
+			return nil, err
+		}
+	}
+	connected, err := f.connectClient(ctx)
+	if err == nil {
+		options.Gateways, err = f.listGateways(ctx, connected)
+	}
+	return connected, err
+}
+
+func (f *BenchDataFlags) selectDevCluster(options *bench.Options) error {
+	manifest, err := devcluster.ReadManifest(f.Dir)
+	if err != nil {
+		return err
+	}
+	f.Addr, options.NodeProcessIDs = nil, map[string]int{}
+	for _, node := range manifest.GetDataNodes() {
+		f.Addr, options.NodeProcessIDs[node.Name] = append(f.Addr, node.ClientAddress), node.PID
+	}
+	options.InjectFault = func(ctx context.Context, arguments []string) error {
+		return devcluster.SendFault(ctx, f.Dir, arguments...)
+	}
+	return nil
+}
+
+func (f *BenchDataFlags) listGateways(ctx context.Context, connected *client.Client) (gateways []bench.Gateway, err error) {
 	for _, text := range f.Gateway {
 		name, address, named := strings.Cut(text, "=")
 		if !named {
 			address = name
 		}
-		options.Gateways = append(options.Gateways, bench.Gateway{Name: name, Address: address})
+		gateways = append(gateways, bench.Gateway{Name: name, Address: address})
 	}
-	if f.Dir != "" {
-		data, err := os.ReadFile(filepath.Join(f.Dir, "cluster.json"))
-		if err != nil {
-			return err
-		}
-		var manifest struct {
-			Nodes []struct {
-				Name, Role    string
-				PID           int
-				ClientAddress string `json:"client_address"`
-			}
-		}
-		if err := json.Unmarshal(data, &manifest); err != nil {
-			return err
-		}
-		options.NodeProcessIDs = map[string]int{}
-		for _, node := range manifest.Nodes {
-			options.NodeProcessIDs[node.Name] = node.PID
-			if node.Role == "data" && len(f.Gateway) == 0 {
-				options.Gateways = append(options.Gateways, bench.Gateway{Name: node.Name, Address: node.ClientAddress})
-			}
+	if len(gateways) > 0 {
+		return gateways, nil
+	}
+	status, err := connected.GetStatus(ctx)
+	for _, node := range status.Nodes {
+		if node.Role == "data" && node.State != "unreachable" {
+			gateways = append(gateways, bench.Gateway{Name: node.Name, Address: node.ClientAddress})
 		}
 	}
-	if len(options.Gateways) == 0 {
-		options.Gateways = []bench.Gateway{{Name: f.Addr, Address: f.Addr}}
+	return gateways, err
+}
+
+// findReplicaDifference implements bench.Options.VerifyReplicas.
+func findReplicaDifference(ctx context.Context, connected *client.Client) (string, error) {
+	verification, err := connected.VerifyReplicas(ctx, nil)
+	if err != nil || verification.Result == api.VerifyIdentical {
+		return "", err
 	}
-	return nil
+	description := fmt.Sprintf("the comparison at %v has the result %q; `quorate verify` lists the replicas", verification.Position, verification.Result)
+	if verification.Result == api.VerifyDifferent {
+		return description, nil
+	}
+	return "", errors.New(description)
 }
 
 // BenchPreloadCommand is `quorate bench preload`.
@@ -186,7 +196,7 @@ type BenchPreloadCommand struct{ BenchDataFlags }
 // Run implements the command.
 func (c *BenchPreloadCommand) Run(ctx context.Context) error {
 	var options bench.Options
-	if err := c.applyDataFlags(&options); err != nil {
+	if _, err := c.discoverCluster(ctx, &options); err != nil {
 		return err
 	}
 	return bench.Preload(ctx, options)

@@ -51,6 +51,9 @@ func (c *coordinator) resolveNodes(leader string) error {
 // injectFaults runs the fault schedule. It ends every fault that it started, even if ctx ends first.
 func (c *coordinator) injectFaults(ctx context.Context, timeZero time.Time) error {
 	if c.InjectFault == nil || c.ShardIndex != 0 {
+		for _, fault := range c.Faults {
+			c.printProgress("fault %q is not injected by this process; it only labels the figures", fault)
+		}
 		return nil
 	}
 	group, ctx := errgroup.WithContext(ctx)

@@ -40,7 +40,7 @@ func (r *Result) WriteFile(path string) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(path, append(data, '\n'), 0o644) //nolint:gosec // A result holds no secret.
+	return os.WriteFile(path, append(data, '\n'), 0o644)
 }
 
 // ReadResult reads a file that WriteFile wrote.
