@@ -1,0 +1,169 @@
+package history
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+)
+
+// Table describes a table of the workload.
+type Table struct {
+	Name             string
+	GrantThreshold   time.Duration
+	WriteWhileFenced bool
+}
+
+// Indexes of Tables.
+const (
+	StrongTable uint8 = iota // Gets no weak scope, so it is never fenced.
+	LazyTable
+	EagerTable
+	EventTable
+)
+
+// Tables lists the tables of the workload.
+var Tables = []Table{
+	StrongTable: {"fault_suite_strong", 10 * time.Millisecond, false},
+	LazyTable:   {"fault_suite_lazy", 10 * time.Millisecond, false},
+	EagerTable:  {"fault_suite_eager", 0, false},
+	EventTable:  {"fault_suite_events", 0, true},
+}
+
+// Rule is the rule that a receipt names.
+type Rule uint8
+
+// Rules.
+const (
+	UnknownRule Rule = iota
+	AllCluster
+	MajorityCluster
+	AnyTwoCluster
+	AllOriginGroup
+	MajorityOriginGroup
+	Async
+)
+
+var ruleTexts = []string{"", "ALL CLUSTER", "MAJORITY CLUSTER", "ANY 2 CLUSTER", "ALL ORIGIN_GROUP", "MAJORITY ORIGIN_GROUP", "ASYNC"}
+
+// ParseRule returns the Rule with the canonical text, or UnknownRule.
+func ParseRule(text string) Rule { return Rule(max(0, slices.Index(ruleTexts, text))) }
+
+func (r Rule) String() string { return ruleTexts[r] }
+
+// isMet evaluates the rule. cluster holds the data nodes, and group those of the leader's group.
+func (r Rule) isMet(confirmed, cluster, group api.NodeSet, leader uint8) bool {
+	switch r {
+	case AllCluster:
+		return confirmed&cluster == cluster
+	case MajorityCluster:
+		return 2*(confirmed&cluster).Count() > cluster.Count()
+	case AnyTwoCluster:
+		return (confirmed & cluster).Count() >= 2
+	case AllOriginGroup:
+		return confirmed&group == group
+	case MajorityOriginGroup:
+		return 2*(confirmed&group).Count() > group.Count()
+	default:
+		return r == Async && confirmed.Contains(api.NodeID(leader))
+	}
+}
+
+// Scope is the text that a client sends, with the rules that it allows in order of preference.
+type Scope struct {
+	Name, Text string
+	Steps      []Rule
+}
+
+// Indexes of Scopes.
+const (
+	StrictScope uint8 = iota
+	MajorityScope
+	AllScope
+	AnyTwoScope
+	GroupStrictScope
+	AsyncScope
+	ThreeStepScope
+)
+
+// Scopes lists the scopes of the workload.
+var Scopes = []Scope{
+	StrictScope:      {"strict", "strict", []Rule{AllCluster, MajorityCluster}},
+	MajorityScope:    {"majority", "majority", []Rule{MajorityCluster}},
+	AllScope:         {"all", "all", []Rule{AllCluster}},
+	AnyTwoScope:      {"any_two", "any_two", []Rule{AnyTwoCluster}},
+	GroupStrictScope: {"group_strict", "group_strict", []Rule{AllOriginGroup, MajorityOriginGroup}},
+	AsyncScope:       {"async", "async", []Rule{Async}},
+	ThreeStepScope: {
+		"three_step", "MAJORITY CLUSTER DEGRADE ON (timeout=20ms) TO ANY 2 CLUSTER DEGRADE ON (timeout=20ms) TO ASYNC",
+		[]Rule{MajorityCluster, AnyTwoCluster, Async},
+	},
+}
+
+// Node is a data node.
+type Node struct{ Name, Group, Address string }
+
+// Interval is a period in which a condition held for Nodes.
+type Interval struct {
+	Nodes      api.NodeSet
+	Start, End time.Duration
+}
+
+// DiskAudit says that, at Time, Node was down and its log and orphan logs ended at or before Last.
+type DiskAudit struct {
+	Node api.NodeID
+	Time time.Duration
+	Last api.Position
+}
+
+// Loss is a loss record that LOSSES returned after the run.
+type Loss struct {
+	Epoch, AfterIndex uint64
+	Tables            []string
+}
+
+// Environment holds what the checks need besides the records.
+type Environment struct {
+	Nodes []Node
+	// Duration is at least the End of every record.
+	Duration time.Duration
+	// Isolations holds the periods in which Nodes cannot have held a lease.
+	Isolations []Interval
+	// Absences holds the periods in which Nodes may not have been members.
+	Absences []Interval
+	// Wipes holds the periods in which the disks of Nodes may have been destroyed.
+	Wipes []Interval
+	// Audits is ascending in Time.
+	Audits []DiskAudit
+	Losses []Loss
+}
+
+// GetGroup returns the data nodes in the group of the node with that index.
+func (e *Environment) GetGroup(index uint8) (group api.NodeSet) {
+	for i, node := range e.Nodes {
+		if node.Group == e.Nodes[index].Group {
+			group = group.With(api.NodeID(i))
+		}
+	}
+	return group
+}
+
+// FindNode returns the index of the data node called name, or -1.
+func (e *Environment) FindNode(name string) int {
+	return slices.IndexFunc(e.Nodes, func(node Node) bool { return node.Name == name })
+}
+
+func (e *Environment) isDeclaredLost(item Item, position api.Position) bool {
+	return slices.ContainsFunc(e.Losses, func(loss Loss) bool {
+		return loss.Epoch == position.Epoch && position.Index > loss.AfterIndex && slices.Contains(loss.Tables, Tables[item.Table].Name)
+	})
+}
+
+// mayHideWrites reports whether the markers may omit a write to item that once took effect, in an epoch
+// in [firstEpoch, endEpoch): because it was lost, or was applied again under write_while_fenced.
+func (e *Environment) mayHideWrites(item Item, firstEpoch, endEpoch uint64) bool {
+	table := Tables[item.Table]
+	return table.WriteWhileFenced && firstEpoch < endEpoch || slices.ContainsFunc(e.Losses, func(loss Loss) bool {
+		return loss.Epoch >= firstEpoch && loss.Epoch < endEpoch && slices.Contains(loss.Tables, table.Name)
+	})
+}

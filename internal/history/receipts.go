@@ -1,0 +1,56 @@
+package history
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/tervola/quorate/internal/api"
+)
+
+// checkReceipt verifies the claims of the receipt of a write or an Await.
+func (c *checker) checkReceipt(r *Record) {
+	c.Counts["receipt "+r.Rule.String()]++
+	step := slices.Index(Scopes[r.Scope].Steps, r.Rule)
+	if !c.expect(FloorRespected, step >= 0, "the rule is no step of scope %s: %v", Scopes[r.Scope].Name, r) {
+		return
+	}
+	hasValidFlags := r.Flags.Has(Degraded) == (step > 0) && r.Flags.Has(HasReason) == (step > 0) && r.Flags.Has(AtRisk) == (r.Rule == Async)
+	c.expect(HonestReceipts, hasValidFlags, "degraded, reason or at_risk contradicts the rule: %v", r)
+	c.expect(HonestReceipts, c.isRuleMet(r), "confirmed_by does not meet the rule: %v", r)
+	c.checkDisks(r)
+}
+
+func (c *checker) isRuleMet(r *Record) bool {
+	cluster, group := api.NodeSet(1)<<len(c.Nodes)-1, c.groups[r.Leader]
+	return r.Rule.isMet(r.ConfirmedBy, cluster, group, r.Leader) || slices.ContainsFunc(c.Absences, func(absence Interval) bool {
+		return absence.Start <= r.End && r.Start <= absence.End && r.Rule.isMet(r.ConfirmedBy, cluster&^absence.Nodes, group&^absence.Nodes, r.Leader)
+	})
+}
+
+// checkDisks compares a receipt with the next audit of each node that it names.
+func (c *checker) checkDisks(r *Record) {
+	unchecked := r.ConfirmedBy
+	if r.Rule == Async {
+		unchecked &= 1 << r.Leader // Only the leader must keep an asynchronous write across a failover.
+	}
+	next := sort.Search(len(c.Audits), func(i int) bool { return c.Audits[i].Time > r.End })
+	for i := next; i < len(c.Audits) && unchecked != 0; i++ {
+		if audit := &c.Audits[i]; unchecked.Contains(audit.Node) {
+			unchecked = unchecked.Without(audit.Node)
+			c.expect(ConfirmedOnDisk, !audit.Last.Less(r.Position), "the log in audit %+v ends before the receipt %v", audit, r)
+		}
+	}
+}
+
+// checkLeader verifies P3 for an acknowledged write.
+func (c *checker) checkLeader(r *Record) {
+	leader, isKnown := c.epochLeaders.LoadOrStore(r.Position.Epoch, r.Leader)
+	if !isKnown {
+		c.Counts["epochs"]++
+	}
+	c.expect(SingleLeader, leader == r.Leader, "node %d also accepted writes in the epoch of %v", leader, r)
+	wasIsolated := r.Attempt == 0 && slices.ContainsFunc(c.Isolations, func(isolation Interval) bool {
+		return isolation.Nodes.Contains(api.NodeID(r.Leader)) && isolation.Start <= r.Start && r.End <= isolation.End
+	})
+	c.expect(SingleLeader, !wasIsolated, "a leader without a majority accepted %v", r)
+}

@@ -1,0 +1,121 @@
+// Package history records what clients send and receive, and checks the record against the promises in
+// docs/guarantees.md. It shares no logic with the protocol.
+//
+// The workload operates on items. An item has a head key, which every write sets to its own ID, a shadow
+// key, which every write sets or deletes, and a counter. Every write also inserts a marker key that no
+// other write touches, so a final scan tells which writes took effect, and at which position.
+// See journal/fault-suite.md.
+package history
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+)
+
+// Kind is the kind of a Record.
+type Kind uint8
+
+// Record kinds. The first four are writes.
+const (
+	Put     Kind = iota // Sets the head and the shadow without reading.
+	Delete              // Sets the head and deletes the shadow without reading.
+	Swap                // A Put on the condition that the head's version is Argument.
+	Add                 // A Put that also adds 1 to the counter.
+	Get                 // Reads the head.
+	Range               // Reads the head, the shadow and the counter.
+	Stale               // A Range with STALE MaxStaleness.
+	After               // A Range with AFTER Argument.
+	Await               // AWAIT Argument, which is a position that write ID received.
+	Outcome             // OUTCOME of write ID.
+	Marker              // The final scan found the marker of write ID with version Position.
+)
+
+// MaxStaleness is the bound of every Stale read.
+const MaxStaleness = 300 * time.Millisecond
+
+func (k Kind) String() string {
+	return [...]string{"put", "delete", "swap", "add", "get", "range", "stale", "after", "await", "outcome", "marker"}[k]
+}
+
+// IsWrite reports whether k changes its item.
+func (k Kind) IsWrite() bool { return k <= Add }
+
+// IsRead reports whether k returns the state of its item.
+func (k Kind) IsRead() bool { return k >= Get && k <= After }
+
+// Result classifies a reply.
+type Result uint8
+
+// Results.
+const (
+	OK Result = iota // A receipt, the result of a read, or the outcome "committed".
+	Conflict
+	Refused
+	Aborted
+	Unknown // Also the outcomes "pending" and "in_doubt".
+	Lost
+	NotFound     // The outcome "not_found".
+	Disconnected // The connection failed or timed out before the reply.
+	Invalid      // Any other error, or a malformed reply.
+	ResultCount
+)
+
+func (r Result) String() string {
+	return [...]string{"OK", "CONFLICT", "REFUSED", "ABORTED", "UNKNOWN", "LOST", "not_found", "disconnected", "invalid"}[r]
+}
+
+// MayHaveEffect reports whether a write attempt with this result may have taken effect.
+func (r Result) MayHaveEffect() bool { return r == OK || r == Unknown || r == Disconnected }
+
+// Item identifies a group of keys. Table indexes Tables.
+type Item struct {
+	Table  uint8
+	Number uint32
+}
+
+// Record is one request with its reply.
+type Record struct {
+	Item Item
+	Kind Kind
+	// Scope indexes Scopes.
+	Scope uint8
+	// Attempt is 0 unless the request is a resend.
+	Attempt uint8
+	// Gateway and Leader index Environment.Nodes, as do the members of ConfirmedBy.
+	Gateway uint8
+	// ID is above 0. Only the attempts of one write, and the records that refer to it, share an ID.
+	ID       uint64
+	Argument api.Position
+	// Start precedes the send and End follows the reply, on one monotonic clock.
+	Start, End time.Duration
+
+	Result Result
+	// Position is that of a receipt or an outcome, or the version of the head that was read.
+	Position api.Position
+	// HeadID and ShadowID are the writes whose values were read; 0 means absent.
+	HeadID, ShadowID uint64
+	// Counter is the value that was read, or the result of an Add.
+	Counter     uint64
+	ConfirmedBy api.NodeSet
+	Rule        Rule
+	Leader      uint8
+	Flags       Flags
+}
+
+// Flags holds the boolean fields of a reply.
+type Flags uint8
+
+// Reply flags.
+const (
+	Degraded Flags = 1 << iota
+	HasReason
+	AtRisk
+	InDoubt
+)
+
+// Has reports whether flag is set.
+func (f Flags) Has(flag Flags) bool { return f&flag != 0 }
+
+func (r *Record) String() string { return fmt.Sprintf("%+v", *r) }

@@ -1,0 +1,92 @@
+package history
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"github.com/tervola/quorate/internal/api"
+)
+
+// write collects the records of one write ID.
+type write struct {
+	id uint64
+	// request is any attempt. It is nil if no client sent this ID.
+	request *Record
+	// earliest is the first attempt that may have taken effect, or nil.
+	earliest *Record
+	// receipt is the first attempt that was acknowledged at position, or nil.
+	receipt *Record
+	// position is the marker's version. It is zero if the write is absent from the final state.
+	position api.Position
+	// counter is the item's counter after the write.
+	counter uint64
+}
+
+// getShadowID returns what a read of the shadow key returns after w.
+func (w *write) getShadowID() uint64 {
+	if w.request == nil || w.request.Kind == Delete {
+		return 0
+	}
+	return w.id
+}
+
+// timeline is the sequence of states of one item, derived from the markers.
+type timeline struct {
+	item Item
+	// writes has an element for every ID that a record refers to. ID 0 is the initial state.
+	writes map[uint64]*write
+	// applied holds the writes that have a marker, ascending in position.
+	applied []*write
+	// hasHiddenWrite says that a reply depended on an execution that the markers do not show.
+	hasHiddenWrite bool
+}
+
+func (t *timeline) getWrite(id uint64) *write {
+	if t.writes[id] == nil {
+		t.writes[id] = &write{id: id}
+	}
+	return t.writes[id]
+}
+
+func buildTimeline(item Item, records []*Record) *timeline {
+	t := &timeline{item: item, writes: map[uint64]*write{}}
+	for _, record := range records {
+		if record.Kind == Marker {
+			w := t.getWrite(record.ID)
+			w.position, t.applied = record.Position, append(t.applied, w)
+		}
+	}
+	for _, record := range records {
+		if !record.Kind.IsWrite() {
+			continue
+		}
+		w := t.getWrite(record.ID)
+		w.request = record
+		if record.Result.MayHaveEffect() && (w.earliest == nil || record.Start < w.earliest.Start) {
+			w.earliest = record
+		}
+		if record.Result == OK && record.Position == w.position && (w.receipt == nil || record.End < w.receipt.End) {
+			w.receipt = record
+		}
+	}
+	slices.SortFunc(t.applied, func(a, b *write) int {
+		return cmp.Or(cmp.Compare(a.position.Epoch, b.position.Epoch), cmp.Compare(a.position.Index, b.position.Index))
+	})
+	var counter uint64
+	for _, w := range t.applied {
+		if w.request != nil && w.request.Kind == Add {
+			counter++
+		}
+		w.counter = counter
+	}
+	return t
+}
+
+// findSuccessor returns the position of the first applied write after position, or endOfLog.
+func (t *timeline) findSuccessor(position api.Position) api.Position {
+	if i := sort.Search(len(t.applied), func(i int) bool { return position.Less(t.applied[i].position) }); i < len(t.applied) {
+		return t.applied[i].position
+	}
+	return endOfLog
+}

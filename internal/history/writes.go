@@ -1,0 +1,96 @@
+package history
+
+import (
+	"slices"
+
+	"github.com/tervola/quorate/internal/api"
+)
+
+// checkAppliedWrite verifies that t.applied[index] was allowed to take effect where it did.
+func (c *checker) checkAppliedWrite(t *timeline, index int) {
+	w := t.applied[index]
+	if !c.expect(FailuresInert, w.earliest != nil, "write %d took effect at %v, but every attempt failed: %v", w.id, &w.position, w.request) {
+		return
+	}
+	var previous api.Position
+	if index > 0 {
+		previous = t.applied[index-1].position
+	}
+	c.expect(SingleLeader, previous != w.position, "two writes have position %v: %v", &w.position, w.request)
+	if w.request.Kind == Swap {
+		c.expect(Serializable, w.request.Argument == previous, "a condition passed at %v although the version was %v: %v", &w.position, previous, w.request)
+	}
+	if w.receipt == nil {
+		c.Counts["applied without a receipt"]++
+	}
+	c.order.addStart(w.id, w.earliest.Start, w.position)
+}
+
+func (c *checker) checkAttempt(t *timeline, r *Record) {
+	if r.Result == Conflict {
+		c.checkConflict(t, r)
+	}
+	if r.Result != OK {
+		return
+	}
+	c.checkReceipt(r)
+	c.checkLeader(r)
+	c.order.addEnd(r.ID, r.End, r.Position)
+	w, isDeclaredLost := t.getWrite(r.ID), c.isDeclaredLost(r.Item, r.Position)
+	switch {
+	case w.position == r.Position:
+		c.expect(ExactLosses, !isDeclaredLost, "LOSSES names a write that survived: %v", r)
+		c.expect(AtMostOnce, r.Kind != Add || r.Counter == w.counter, "expected counter %d from %v", w.counter, r)
+	case !isDeclaredLost && isAllowedRepetition(w, r.Position):
+		t.hasHiddenWrite = true
+		c.Counts["repeated under write_while_fenced"]++
+	case !isDeclaredLost && w.position != api.Position{}:
+		c.expect(AtMostOnce, false, "the write also took effect at %v: %v", w.position, r)
+	default:
+		t.hasHiddenWrite = true
+		c.Counts["acknowledged and lost"]++
+		wasLeaderWiped := slices.ContainsFunc(c.Wipes, func(wipe Interval) bool {
+			return wipe.Nodes.Contains(api.NodeID(r.Leader)) && r.Start <= wipe.End
+		})
+		c.expect(ExactLosses, r.Flags.Has(AtRisk), "a write was lost that was not at risk: %v", r)
+		c.expect(ExactLosses, wasLeaderWiped, "a write was lost although its leader's disk survived: %v", r)
+		c.expect(ExactLosses, isDeclaredLost, "LOSSES omits a lost write: %v", r)
+		c.order.addStart(r.ID, w.earliest.Start, r.Position)
+	}
+}
+
+// isAllowedRepetition recognizes the documented exception to at-most-once: under write_while_fenced, an
+// unconditional write that took effect at position may take effect again in a later epoch.
+func isAllowedRepetition(w *write, position api.Position) bool {
+	return w.request != nil && Tables[w.request.Item.Table].WriteWhileFenced && w.request.Kind <= Delete && position.Epoch < w.position.Epoch
+}
+
+// checkConflict verifies that the version in a failed condition had been replaced. The client had
+// observed that version before it sent the request.
+func (c *checker) checkConflict(t *timeline, r *Record) {
+	successor := t.findSuccessor(r.Argument)
+	if r.Kind == Swap && c.mayHideWrites(r.Item, r.Argument.Epoch, successor.Epoch) {
+		return
+	}
+	if c.expect(Serializable, r.Kind == Swap && successor != endOfLog, "a condition failed that always held: %v", r) {
+		c.order.addEnd(r.ID, r.End, successor)
+		c.expect(AtMostOnce, t.getWrite(r.ID).position != successor, "a resend conflicted with its own first attempt: %v", r)
+	}
+}
+
+// checkQuery verifies an Await or an Outcome.
+func (c *checker) checkQuery(t *timeline, r *Record) {
+	switch w := t.getWrite(r.ID); {
+	case r.Kind == Await && r.Result == OK:
+		c.checkReceipt(r)
+		c.expect(ExactLosses, !c.isDeclaredLost(r.Item, r.Argument) && (w.position == r.Argument || isAllowedRepetition(w, r.Argument)),
+			"AWAIT confirmed a lost write: %v", r)
+	case r.Kind == Await && r.Result == Lost:
+		c.expect(ExactLosses, c.isDeclaredLost(r.Item, r.Argument) && w.position != r.Argument, "AWAIT reported a surviving write as lost: %v", r)
+	case r.Kind == Outcome && r.Result == OK:
+		c.expect(AtMostOnce, w.position == r.Position || c.isDeclaredLost(r.Item, r.Position) || isAllowedRepetition(w, r.Position),
+			"OUTCOME is committed, but the write's position is %v: %v", w.position, r)
+	case r.Kind == Outcome && (r.Result == NotFound || r.Result == Aborted):
+		c.expect(AtMostOnce, w.receipt == nil || w.receipt.End >= r.Start, "OUTCOME denies the earlier receipt %v: %v", w.receipt, r)
+	}
+}
