@@ -90,6 +90,8 @@ func (o *oracle) checkReceipt(leader *process, c *call, receipt *api.Receipt) {
 	if receipt.AtRisk != (receipt.Rule == "ASYNC") {
 		o.fail(CheckerReceipt, "the receipt for %v has rule %s and at_risk=%t", receipt.Position, receipt.Rule, receipt.AtRisk)
 	}
+	// A table's minimum rule applies at admission, not to a later duplicate or AWAIT.
+	isAdmittedByCall := c.Request.Kind == api.KindWrite && write.loggedAt >= c.invokedAt && write.version.Epoch == c.servedEpoch
 	// The catalog and the membership may have changed while the call was in progress.
 	checker, cause := CheckerFloor, "is not a step that its scope and its tables allow"
 	for _, candidate := range slices.Backward(leader.listEngineStates(c.invokedAt)) {
@@ -100,7 +102,7 @@ func (o *oracle) checkReceipt(leader *process, c *call, receipt *api.Receipt) {
 		context := newRuleContext(candidate.state, leader.node)
 		if !context.isRuleMet(receipt.Rule, confirmed, write.appliers) || receipt.Degraded != (step > 0) {
 			checker, cause = CheckerReceipt, "its nodes do not meet, or whose degraded flag is wrong"
-		} else if c.Request.Kind == api.KindAwait || o.meetsMinimumRules(context, write) {
+		} else if !isAdmittedByCall || o.meetsMinimumRules(context, write) {
 			write.receipts = append(write.receipts, sentReceipt{receipt.Rule, context})
 			o.countReceipt(receipt, 2*confirmed.Count() <= context.cluster.Count())
 			return

@@ -36,7 +36,7 @@ func (s *simulation) healAndCheck() {
 			return
 		}
 		version = s.structureVersion
-		s.runFinalRequests()
+		s.runFinalRequests(version)
 	}
 	if s.failure == nil {
 		s.oracle.checkHistory()
@@ -82,7 +82,7 @@ func (s *simulation) needsOfflineRecovery() bool {
 
 // runFinalRequests writes to every table on every node, reads everything back, and asks for the fate of
 // each acknowledged write that is not in the log at its own position.
-func (s *simulation) runFinalRequests() {
+func (s *simulation) runFinalRequests(version int) {
 	write := api.Request{Kind: api.KindWrite, Scope: []byte("ALL CLUSTER ON visible")}
 	s.requireProgress("answer every call", func() bool {
 		return !slices.ContainsFunc(s.nodes, func(n *node) bool { return n.isRunning() && len(n.process.calls) > 0 })
@@ -90,7 +90,7 @@ func (s *simulation) runFinalRequests() {
 	for _, table := range s.state.Tables {
 		write.Operations = append(write.Operations, api.Operation{Table: []byte(table.Name), Key: []byte("final"), Value: []byte("1")})
 	}
-	s.requireAnswers([]api.Request{write})
+	s.requireAnswers(version, []api.Request{write})
 	var reads []api.Request
 	for _, table := range s.state.Tables {
 		reads = append(reads, api.Request{Kind: api.KindRange, Table: []byte(table.Name), Limit: api.MaxRangeRows})
@@ -100,14 +100,15 @@ func (s *simulation) runFinalRequests() {
 			reads = append(reads, api.Request{Kind: api.KindAwait, Position: logged.version}, api.Request{Kind: api.KindOutcome, ID: logged.entry.ID})
 		}
 	}
-	s.requireAnswers(reads)
+	s.requireAnswers(version, reads)
 	// The reads may have seen an expiry, which must be applied before the oracle can know of it.
-	s.requireAnswers([]api.Request{write})
+	s.requireAnswers(version, []api.Request{write})
 }
 
-// requireAnswers repeats each request, on random gateways, until it has a definite answer.
-func (s *simulation) requireAnswers(requests []api.Request) {
-	version, deadline := s.structureVersion, s.now+progressTimeout
+// requireAnswers repeats each request, on random gateways, until it has a definite answer or
+// structureVersion differs from version.
+func (s *simulation) requireAnswers(version int, requests []api.Request) {
+	deadline := s.now + progressTimeout
 	for len(requests) > 0 && s.failure == nil && version == s.structureVersion {
 		var calls []*call
 		for _, request := range requests {
