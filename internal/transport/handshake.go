@@ -37,6 +37,7 @@ var ErrRefused = errors.New("refused")
 
 type hello struct {
 	ClusterID string       `json:"cluster_id"`
+	Settings  string       `json:"settings"`
 	From      Peer         `json:"from"`
 	To        string       `json:"to"`
 	Channel   host.Channel `json:"channel"`

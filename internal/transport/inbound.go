@@ -115,6 +115,8 @@ func (t *Transport) handleHello(stream net.Conn, request *hello) (response []byt
 		return nil, fmt.Errorf("node %q has not joined a cluster yet", t.config.Name)
 	case request.ClusterID != t.clusterID:
 		return nil, fmt.Errorf("node %.64q belongs to cluster %.64q, but node %q belongs to cluster %q", request.From.Name, request.ClusterID, t.config.Name, t.clusterID)
+	case request.Settings != t.config.Settings:
+		return nil, fmt.Errorf("node %.64q has %.64q, but node %q has %q; they must be equal", request.From.Name, request.Settings, t.config.Name, t.config.Settings)
 	case request.From.ID >= api.MaxMembers || request.From.ID == t.self.ID || request.Channel >= host.ChannelCount:
 		return nil, fmt.Errorf("invalid node ID %d or channel %d", request.From.ID, request.Channel)
 	}

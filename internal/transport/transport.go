@@ -29,6 +29,8 @@ type Config struct {
 	// TLS enables mutual TLS if set. It holds this node's certificate in Certificates and the cluster's
 	// authority in RootCAs. A certificate must list its node's name as a DNS name.
 	TLS *tls.Config
+	// Settings describes the configuration that must be equal on all nodes. A peer with another is refused.
+	Settings string
 	// DialAddresses overrides the addresses of peers, by name.
 	DialAddresses map[string]string
 	Receive       Receiver
@@ -151,7 +153,7 @@ func (t *Transport) getLink(to api.NodeID, channel host.Channel) *link {
 		logger: t.config.Logger.With("peer", peer.Name, "channel", GetChannelName(channel)),
 		dialer: dialer{
 			address: cmp.Or(t.config.DialAddresses[peer.Name], peer.Address), tls: t.config.TLS,
-			hello: hello{ClusterID: t.clusterID, From: t.self, To: peer.Name, Channel: channel},
+			hello: hello{ClusterID: t.clusterID, Settings: t.config.Settings, From: t.self, To: peer.Name, Channel: channel},
 		},
 	}
 	l.ctx, l.cancel = context.WithCancel(t.ctx)

@@ -108,6 +108,7 @@ func TestHandshakeRefusals(t *testing.T) {
 	for expected, change := range map[string]func(*dialer){
 		`belongs to cluster "other"`:      func(d *dialer) { d.hello.ClusterID = "other" },
 		`node ID 0 belongs to "a"`:        func(d *dialer) { d.hello.From.Name, d.tls = "c", issue("c") },
+		`has "lease=1s"`:                  func(d *dialer) { d.hello.Settings = "lease=1s" },
 		"invalid node ID 1":               func(d *dialer) { d.hello.From.ID = 1 },
 		"invalid node ID 64":              func(d *dialer) { d.hello.From.ID = 64 },
 		"or channel 6":                    func(d *dialer) { d.hello.Channel = host.ChannelCount },
