@@ -42,13 +42,19 @@ type ConnectionFlags struct {
 	Password string   `env:"QUORATE_PASSWORD" help:"Password; other local users can read a flag, so prefer the variable."`
 }
 
+func (f *ConnectionFlags) getClientOptions() (options client.Options, err error) {
+	options = client.Options{Addresses: f.Addr, User: f.User, Password: f.Password}
+	if f.TLS || f.CA != "" {
+		options.TLS, err = client.LoadTLS(f.CA)
+	}
+	return options, err
+}
+
 // connectClient fails at once if no node accepts the connection.
 func (f *ConnectionFlags) connectClient(ctx context.Context) (connected *client.Client, err error) {
-	options := client.Options{Addresses: f.Addr, User: f.User, Password: f.Password}
-	if f.TLS || f.CA != "" {
-		if options.TLS, err = client.LoadTLS(f.CA); err != nil {
-			return nil, err
-		}
+	options, err := f.getClientOptions()
+	if err != nil {
+		return nil, err
 	}
 	if connected, err = client.New(options); err != nil {
 		return nil, err

@@ -16,17 +16,31 @@ type DevDirectoryFlag struct {
 	Dir string `default:"quorate-dev" help:"Directory of the cluster's data and logs."`
 }
 
-// DevCommand is `quorate dev`.
-type DevCommand struct {
-	DevDirectoryFlag
-	BasePort  int           `default:"7400" help:"The first node's client port. All ports lie within 500 above it. 0 selects a free range."`
+// LocalClusterFlags configures a cluster on this machine.
+type LocalClusterFlags struct {
 	Groups    string        `placeholder:"a=3,b=3,c=3" help:"Groups and their numbers of data nodes. An existing directory keeps its own."`
 	NoWitness bool          `help:"Omit the witness w1."`
 	GroupRTT  time.Duration `name:"group-rtt" default:"0ms" help:"Round-trip time to add between groups."`
-	NoProxy   bool          `help:"Connect the nodes directly. This is faster, but rules out link faults."`
 	Set       []string      `placeholder:"KEY=VALUE" help:"Override keys of the configuration's [tuning] table."`
-	Restore   string        `placeholder:"D" help:"Create the cluster from the backup in this directory."`
-	Pprof     bool          `help:"Serve Go profiles under /debug/pprof/ on each node's HTTP address."`
+}
+
+// startCluster completes options with the flags and this executable.
+func (f *LocalClusterFlags) startCluster(ctx context.Context, options devcluster.Options) (_ *devcluster.Cluster, err error) {
+	if options.Executable, err = os.Executable(); err != nil {
+		return nil, err
+	}
+	options.Groups, options.NoWitness, options.GroupRoundTrip, options.Settings = f.Groups, f.NoWitness, f.GroupRTT, f.Set
+	return devcluster.Start(ctx, options)
+}
+
+// DevCommand is `quorate dev`.
+type DevCommand struct {
+	DevDirectoryFlag
+	LocalClusterFlags
+	BasePort int    `default:"7400" help:"The first node's client port. All ports lie within 500 above it. 0 selects a free range."`
+	NoProxy  bool   `help:"Connect the nodes directly. This is faster, but rules out link faults."`
+	Restore  string `placeholder:"D" help:"Create the cluster from the backup in this directory."`
+	Pprof    bool   `help:"Serve Go profiles under /debug/pprof/ on each node's HTTP address."`
 }
 
 const devInstructions = `Quorate is ready: %[1]d nodes, with data and logs in %[2]s. Ctrl-C stops them.
@@ -43,18 +57,13 @@ Dashboard: http://%[6]s/
 
 // Run implements the command.
 func (c *DevCommand) Run(ctx context.Context) error {
-	executable, err := os.Executable()
-	if err != nil {
-		return err
-	}
 	options := devcluster.Options{
-		Executable: executable, Directory: c.Dir, BasePort: c.BasePort, Groups: c.Groups, NoWitness: c.NoWitness,
-		GroupRoundTrip: c.GroupRTT, NoProxy: c.NoProxy, Settings: c.Set, BackupDirectory: c.Restore, Logger: slog.Default(),
+		Directory: c.Dir, BasePort: c.BasePort, NoProxy: c.NoProxy, BackupDirectory: c.Restore, Logger: slog.Default(),
 	}
 	if c.Pprof {
 		options.ServeArguments = []string{"--pprof"}
 	}
-	cluster, err := devcluster.Start(ctx, options)
+	cluster, err := c.startCluster(ctx, options)
 	if err != nil {
 		return err
 	}

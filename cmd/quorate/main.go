@@ -17,8 +17,9 @@ const version = "0.1.0"
 type Commands struct {
 	Version kong.VersionFlag `help:"Print the version."`
 
-	Dev   DevCommand   `cmd:"" group:"Local cluster" help:"Run a cluster on this machine, with one process per node."`
-	Fault FaultCommand `cmd:"" group:"Local cluster" help:"Inject a fault into a running 'quorate dev'."`
+	Dev        DevCommand        `cmd:"" group:"Local cluster" help:"Run a cluster on this machine, with one process per node."`
+	Fault      FaultCommand      `cmd:"" group:"Local cluster" help:"Inject a fault into a running 'quorate dev'."`
+	FaultSuite FaultSuiteCommand `cmd:"" group:"Local cluster" help:"Inject random faults under load, and check every reply against the promises."`
 	ClientCommands
 	BackupCommands
 	Bench BenchCommand `cmd:"" group:"Benchmark" help:"Measure a cluster and check its answers."`

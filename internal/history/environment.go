@@ -118,8 +118,9 @@ type DiskAudit struct {
 
 // Loss is a loss record that LOSSES returned after the run.
 type Loss struct {
-	Epoch, AfterIndex uint64
-	Tables            []string
+	Epoch      uint64   `json:"epoch"`
+	AfterIndex uint64   `json:"after_index"`
+	Tables     []string `json:"tables"`
 }
 
 // Environment holds what the checks need besides the records.
@@ -146,11 +147,6 @@ func (e *Environment) GetGroup(index uint8) (group api.NodeSet) {
 		}
 	}
 	return group
-}
-
-// FindNode returns the index of the data node called name, or -1.
-func (e *Environment) FindNode(name string) int {
-	return slices.IndexFunc(e.Nodes, func(node Node) bool { return node.Name == name })
 }
 
 func (e *Environment) isDeclaredLost(item Item, position api.Position) bool {

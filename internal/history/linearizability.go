@@ -9,8 +9,8 @@ import (
 
 // The search is exponential in the number of concurrent writes, so it skips the busiest items.
 const (
-	maxSearchRecordCount = 2000
-	searchTimeout        = 50 * time.Millisecond
+	maxSearchRecordCount = 300
+	searchTimeout        = 20 * time.Millisecond
 )
 
 type itemState struct{ headID, counter uint64 }

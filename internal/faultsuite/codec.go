@@ -1,0 +1,174 @@
+package faultsuite
+
+import (
+	"bytes"
+	"strconv"
+	"strings"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/history"
+	"github.com/tervola/quorate/internal/resp"
+)
+
+// The last byte of each of an item's keys, and a bound above them.
+const (
+	counterSuffix = "c"
+	headSuffix    = "h"
+	shadowSuffix  = "s"
+	endSuffix     = "z"
+)
+
+var errorResults = map[string]history.Result{
+	"CONFLICT": history.Conflict, "REFUSED": history.Refused, "ABORTED": history.Aborted, "UNKNOWN": history.Unknown, "LOST": history.Lost,
+}
+
+var outcomeResults = map[string]history.Result{
+	"committed": history.OK, "pending": history.Unknown, "in_doubt": history.Unknown, "aborted": history.Aborted, "not_found": history.NotFound,
+}
+
+// codec translates between records and RESP.
+type codec struct {
+	// runPrefix starts every key and request ID, so that runs on one cluster do not interfere.
+	runPrefix string
+	// valuePadding follows the write's ID in a head value.
+	valuePadding string
+	nodeIndexes  map[string]uint8
+}
+
+func (c *codec) getMarkerPrefix() string { return c.runPrefix + "m/" }
+
+func (c *codec) appendRequest(buffer []byte, r *history.Record) []byte {
+	table, scope := history.Tables[r.Item.Table].Name, history.Scopes[r.Scope].Text
+	id, number := strconv.FormatUint(r.ID, 10), strconv.FormatUint(uint64(r.Item.Number), 10)
+	item := c.runPrefix + "i/" + number + "/"
+	switch r.Kind {
+	case history.Get:
+		return resp.AppendCommand(buffer, "GET", table, item+headSuffix)
+	case history.Range:
+		return resp.AppendCommand(buffer, "RANGE", table, item, item+endSuffix)
+	case history.Stale:
+		return resp.AppendCommand(buffer, "RANGE", table, item, item+endSuffix, "STALE", strconv.FormatInt(history.MaxStaleness.Milliseconds(), 10))
+	case history.After:
+		return resp.AppendCommand(buffer, "RANGE", table, item, item+endSuffix, "AFTER", r.Argument.String())
+	case history.Await:
+		return resp.AppendCommand(buffer, "AWAIT", r.Argument.String(), "SCOPE", scope)
+	case history.Outcome:
+		return resp.AppendCommand(buffer, "OUTCOME", c.runPrefix+id)
+	default:
+	}
+	command := append(make([]string, 0, 24), "TXN", "SCOPE", scope, "ID", c.runPrefix+id,
+		"PUT", table, c.getMarkerPrefix()+id, number, "PUT", table, item+headSuffix, id+c.valuePadding)
+	switch {
+	case r.Kind == history.Add:
+		command = append(command, "ADD", table, item+counterSuffix, "1")
+	case r.Kind == history.Swap && r.Argument == api.Position{}:
+		command = append(command, "IFABSENT")
+	case r.Kind == history.Swap:
+		command = append(command, "IFVERSION", r.Argument.String())
+	case r.Kind == history.Delete:
+		return resp.AppendCommand(buffer, append(command, "DELETE", table, item+shadowSuffix)...)
+	}
+	return resp.AppendCommand(buffer, append(command, "PUT", table, item+shadowSuffix, id)...)
+}
+
+// replyDecoder sets record.Result to Invalid if any field is malformed.
+type replyDecoder struct {
+	*codec
+	record *history.Record
+}
+
+func (c *codec) decodeReply(r *history.Record, reply resp.Value) {
+	d := replyDecoder{c, r}
+	r.Result = history.OK
+	switch {
+	case reply.Type == resp.TypeError:
+		code, _, _ := strings.Cut(reply.GetText(), " ")
+		d.setResult(errorResults, code)
+	case r.Kind == history.Outcome:
+		if d.setResult(outcomeResults, reply.GetField("state").GetText()); r.Result == history.OK {
+			r.Position = d.parsePosition(reply.GetField("position"))
+		}
+	case r.Kind.IsRead():
+		d.decodeRead(reply)
+	default:
+		d.decodeReceipt(reply)
+	}
+}
+
+func (d replyDecoder) requireValid(isValid bool) bool {
+	if !isValid {
+		d.record.Result = history.Invalid
+	}
+	return isValid
+}
+
+func (d replyDecoder) setResult(results map[string]history.Result, text string) {
+	result, isKnown := results[text]
+	d.record.Result = result
+	d.requireValid(isKnown)
+}
+
+func (d replyDecoder) setFlag(flag history.Flags, isSet bool) {
+	if isSet {
+		d.record.Flags |= flag
+	}
+}
+
+func (d replyDecoder) parsePosition(value resp.Value) api.Position {
+	position, err := api.ParsePosition(value.GetText())
+	d.requireValid(err == nil)
+	return position
+}
+
+func (d replyDecoder) parseNumber(text []byte) uint64 {
+	number, err := strconv.ParseUint(string(text), 10, 64)
+	d.requireValid(err == nil)
+	return number
+}
+
+func (d replyDecoder) parseNode(name []byte) uint8 {
+	index, isKnown := d.nodeIndexes[string(name)]
+	d.requireValid(isKnown)
+	return index
+}
+
+func (d replyDecoder) decodeHead(value, version resp.Value) {
+	if end := len(value.Bytes) - len(d.valuePadding); d.requireValid(end > 0 && string(value.Bytes[end:]) == d.valuePadding) {
+		d.record.HeadID, d.record.Position = d.parseNumber(value.Bytes[:end]), d.parsePosition(version)
+	}
+}
+
+func (d replyDecoder) decodeRead(reply resp.Value) {
+	d.setFlag(history.InDoubt, reply.GetField("in_doubt").Integer == 1)
+	if value := reply.GetField("value"); value.Type != resp.TypeNull {
+		d.decodeHead(value, reply.GetField("version"))
+	}
+	for _, row := range reply.GetField("rows").Elements {
+		if !d.requireValid(len(row.Elements) == 3) {
+			return
+		}
+		switch key, value := row.Elements[0].Bytes, row.Elements[1]; {
+		case bytes.HasSuffix(key, []byte(counterSuffix)):
+			d.record.Counter = d.parseNumber(value.Bytes)
+		case bytes.HasSuffix(key, []byte(shadowSuffix)):
+			d.record.ShadowID = d.parseNumber(value.Bytes)
+		default:
+			d.decodeHead(value, row.Elements[2])
+		}
+	}
+}
+
+func (d replyDecoder) decodeReceipt(reply resp.Value) {
+	r := d.record
+	r.Position, r.Rule = d.parsePosition(reply.GetField("position")), history.ParseRule(reply.GetField("rule").GetText())
+	r.Leader = d.parseNode(reply.GetField("leader").Bytes)
+	for name := range bytes.SplitSeq(reply.GetField("confirmed_by").Bytes, []byte(",")) {
+		r.ConfirmedBy = r.ConfirmedBy.With(api.NodeID(d.parseNode(name)))
+	}
+	d.setFlag(history.Degraded, reply.GetField("degraded").Integer == 1)
+	d.setFlag(history.AtRisk, reply.GetField("at_risk").Integer == 1)
+	d.setFlag(history.HasReason, reply.GetField("reason").GetText() != "none")
+	if results := reply.GetField("results").Elements; r.Kind == history.Add && d.requireValid(len(results) == 1) {
+		r.Counter = uint64(results[0].Integer)
+	}
+}

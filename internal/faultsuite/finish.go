@@ -1,0 +1,117 @@
+package faultsuite
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tervola/quorate/client"
+	"github.com/tervola/quorate/internal/history"
+)
+
+const awaitBatchSize = 500
+
+// Finish stops the workload, waits for the cluster to recover, reads its final state and checks the
+// history. Every fault must have ended. A violated promise is in the Report, and is not an error.
+func (r *Run) Finish(ctx context.Context) (*Report, error) {
+	report := &Report{Seed: r.options.Seed, Duration: r.getElapsed(), Episodes: r.episodes}
+	r.stopClients()
+	r.options.Logger.Info("reading the final state")
+	if _, err := r.WaitUntilHealthy(ctx); err != nil {
+		return nil, err
+	}
+	for _, step := range []func(context.Context) error{r.awaitAtRiskWrites, r.scanMarkers, r.loadLosses, r.verifyReplicas} {
+		if err := step(ctx); err != nil {
+			return nil, err
+		}
+	}
+	r.environment.Duration = r.getElapsed()
+	r.options.Logger.Info("checking the history", "request_count", r.lastID.Load())
+	err := r.recorder.Close()
+	if err == nil {
+		report.Report, err = history.Check(r.options.HistoryDirectory, &r.environment)
+	}
+	report.Losses = r.environment.Losses
+	return report, err
+}
+
+// awaitAtRiskWrites demands a receipt or LOST for each sampled write that was acknowledged at risk.
+func (r *Run) awaitAtRiskWrites(ctx context.Context) error {
+	c := connection{run: r}
+	defer c.switchGateway()
+	for _, samples := range r.observer.atRisk {
+		for writes := range slices.Chunk(samples, awaitBatchSize) {
+			if err := r.retryUntilSuccess(ctx, func() error { return c.awaitWrites(ctx, writes) }); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (c *connection) awaitWrites(ctx context.Context, writes []atRiskWrite) error {
+	if !c.ensureConnected(ctx) {
+		return errors.New("no node accepts connections")
+	}
+	batch := make([]history.Record, len(writes))
+	for i, write := range writes {
+		batch[i] = history.Record{Item: write.item, Kind: history.Await, Scope: history.MajorityScope, ID: write.id, Argument: write.version}
+	}
+	c.exchangeBatch(batch)
+	for i := range batch {
+		if result := batch[i].Result; result != history.OK && result != history.Lost {
+			return fmt.Errorf("AWAIT has no definite result: %v", &batch[i])
+		}
+	}
+	return nil
+}
+
+func (r *Run) scanMarkers(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for table := range history.Tables {
+		group.Go(func() error { return r.scanTable(ctx, uint8(table)) })
+	}
+	return group.Wait()
+}
+
+func (r *Run) scanTable(ctx context.Context, table uint8) error {
+	prefix := r.codec.getMarkerPrefix()
+	for page, err := range r.Admin.ScanPages(ctx, client.RangeQuery{Table: history.Tables[table].Name, Start: prefix, End: prefix + endSuffix, Limit: 10000}) {
+		if err != nil {
+			return fmt.Errorf("scan markers: %w", err)
+		}
+		for _, row := range page.Rows {
+			id, idErr := strconv.ParseUint(strings.TrimPrefix(row.Key, prefix), 10, 64)
+			number, numberErr := strconv.ParseUint(string(row.Value), 10, 32)
+			if idErr != nil || numberErr != nil || page.InDoubt {
+				return fmt.Errorf("marker %q = %.32q is malformed or in doubt", row.Key, row.Value)
+			}
+			r.recorder.Append(&history.Record{Item: history.Item{Table: table, Number: uint32(number)}, Kind: history.Marker, ID: id, Position: row.Version})
+		}
+	}
+	return nil
+}
+
+func (r *Run) loadLosses(ctx context.Context) error {
+	losses, err := r.Admin.ListLosses(ctx)
+	for _, loss := range losses {
+		if loss.State != "lost" {
+			return fmt.Errorf("LOSSES has %+v although no fence stands", loss)
+		}
+		r.environment.Losses = append(r.environment.Losses, history.Loss{Epoch: loss.Epoch, AfterIndex: loss.AfterIndex, Tables: loss.Tables})
+	}
+	return err
+}
+
+func (r *Run) verifyReplicas(ctx context.Context) error {
+	verification, err := r.Admin.VerifyReplicas(ctx, nil)
+	if err == nil && verification.Result != "identical" {
+		return fmt.Errorf("%s is not confirmed: %+v", history.OrderedApply, verification)
+	}
+	return err
+}

@@ -1,0 +1,117 @@
+package faultsuite
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/config"
+	"github.com/tervola/quorate/internal/history"
+	"github.com/tervola/quorate/internal/node/datadir"
+	"github.com/tervola/quorate/internal/wal"
+)
+
+// openEnd is the End of an interval that has not ended.
+const openEnd = time.Duration(math.MaxInt64)
+
+// InjectFault runs `quorate fault action nodes arguments`, and notes what the checks must know of it.
+// Before a node is started or wiped, its log is audited.
+func (r *Run) InjectFault(action string, nodes []string, arguments ...string) error {
+	environment := &r.environment
+	switch action {
+	case "start", "wipe":
+		if err := r.auditDisks(nodes); err != nil {
+			return err
+		}
+	case "heal", "partition":
+		if count := len(environment.Isolations); count > 0 {
+			environment.Isolations[count-1].End = min(environment.Isolations[count-1].End, r.getElapsed())
+		}
+	}
+	if err := r.options.Cluster.InjectFault(slices.Concat([]string{action}, nodes, arguments)...); err != nil {
+		return fmt.Errorf("fault %s %s: %w", action, strings.Join(nodes, ","), err)
+	}
+	switch action {
+	case "wipe":
+		environment.Wipes = append(environment.Wipes, history.Interval{Nodes: r.getNodeSet(nodes), End: r.getElapsed()})
+	case "partition":
+		return r.noteIsolation(nodes)
+	}
+	return nil
+}
+
+// noteIsolation notes the sides of a partition that lack a majority of the members.
+func (r *Run) noteIsolation(nodes []string) error {
+	cluster, err := config.Load(r.options.Cluster.GetConfigPath())
+	if err != nil {
+		return err
+	}
+	var isolated api.NodeSet
+	if 2*len(nodes) <= len(cluster.Nodes) {
+		isolated = r.getNodeSet(nodes)
+	}
+	if 2*len(nodes) >= len(cluster.Nodes) {
+		isolated |= ^r.getNodeSet(nodes)
+	}
+	interval := history.Interval{Nodes: isolated, Start: r.getElapsed() + cluster.Tuning.Lease.Duration, End: openEnd}
+	r.environment.Isolations = append(r.environment.Isolations, interval)
+	return nil
+}
+
+func (r *Run) getNodeSet(names []string) (nodes api.NodeSet) {
+	for _, name := range names {
+		if index, isDataNode := r.codec.nodeIndexes[name]; isDataNode {
+			nodes = nodes.With(api.NodeID(index))
+		}
+	}
+	return nodes
+}
+
+// GetGroup returns the names of the data nodes in the group of the data node called name.
+func (r *Run) GetGroup(name string) (names []string) {
+	for index := range r.environment.GetGroup(r.codec.nodeIndexes[name]).All() {
+		names = append(names, r.environment.Nodes[index].Name)
+	}
+	return names
+}
+
+// auditDisks notes where the log of each named data node ends, if that node is down.
+func (r *Run) auditDisks(names []string) error {
+	for _, node := range r.options.Cluster.GetManifest().GetDataNodes() {
+		if node.PID != 0 || !slices.Contains(names, node.Name) {
+			continue
+		}
+		// Opening the original would repair it, and the node's own recovery would go untested.
+		memory := vfs.NewMem()
+		exists, err := vfs.Clone(vfs.Default, memory, datadir.GetLogPath(node.DataDirectory), "/log")
+		if exists && err == nil {
+			audit := history.DiskAudit{Node: api.NodeID(r.codec.nodeIndexes[node.Name]), Time: r.getElapsed()}
+			audit.Last, err = readLastPosition(memory, "/log")
+			r.environment.Audits = append(r.environment.Audits, audit)
+		}
+		if err != nil {
+			return fmt.Errorf("audit the log of %s: %w", node.Name, err)
+		}
+	}
+	return nil
+}
+
+func readLastPosition(fs vfs.FS, path string) (api.Position, error) {
+	log, err := wal.Open(path, wal.Options{FS: fs})
+	if err != nil {
+		return api.Position{}, err
+	}
+	state, err := log.LoadState(math.MaxUint64)
+	for _, orphan := range state.Orphans {
+		if state.Last.Less(orphan) {
+			state.Last = orphan
+		}
+	}
+	return state.Last, errors.Join(err, log.Close())
+}

@@ -1,0 +1,238 @@
+// Package faultsuite sends a recorded workload to a cluster of real processes, injects faults, and checks
+// the record with package history. See docs/fault-suite.md.
+package faultsuite
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tervola/quorate/client"
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/devcluster"
+	"github.com/tervola/quorate/internal/history"
+)
+
+const (
+	pollInterval     = 50 * time.Millisecond
+	maxPipelineDepth = 1024
+	// maxValuePadding leaves room for a write's ID.
+	maxValuePadding = api.MaxValueBytes - 20
+)
+
+// Options configures a Run.
+type Options struct {
+	// Cluster receives the faults. If it is nil, Client locates the cluster and faults come from outside.
+	Cluster *devcluster.Cluster
+	Client  client.Options
+
+	HistoryDirectory string
+	Seed             uint64
+	// WriteRate is the number of new writes a second. Reads add a third of that.
+	WriteRate       int
+	ConnectionCount int
+	// PipelineDepth is the largest number of requests that a connection sends together.
+	PipelineDepth int
+	// ValueBytes pads each write.
+	ValueBytes int
+	// Scopes holds names from history.Scopes, which connections use in turn. The default is all of them.
+	Scopes []string
+	// RecoveryTimeout bounds each wait for the cluster. The default is 2 minutes.
+	RecoveryTimeout time.Duration
+	Logger          *slog.Logger
+}
+
+// Validate checks the options of the workload.
+func (o *Options) Validate() error {
+	_, err := o.findScopes()
+	switch {
+	case o.WriteRate < 1 || o.ConnectionCount < 1:
+		return fmt.Errorf("the rate is %d and the connection count is %d; expected at least 1 of each", o.WriteRate, o.ConnectionCount)
+	case o.PipelineDepth < 1 || o.PipelineDepth > maxPipelineDepth:
+		return fmt.Errorf("the pipeline depth is %d; expected 1 to %d", o.PipelineDepth, maxPipelineDepth)
+	case o.ValueBytes < 0 || o.ValueBytes > maxValuePadding:
+		return fmt.Errorf("the value size is %d; expected 0 to %d bytes", o.ValueBytes, maxValuePadding)
+	}
+	return err
+}
+
+func (o *Options) findScopes() ([]int, error) {
+	return findIndexes("scope", history.Scopes, func(scope history.Scope) string { return scope.Name }, o.Scopes)
+}
+
+// findIndexes returns the index in elements of each selected name, or every index if none is selected.
+func findIndexes[T any](subject string, elements []T, getName func(T) string, selected []string) (indexes []int, err error) {
+	var names []string
+	for _, element := range elements {
+		names = append(names, getName(element))
+	}
+	if len(selected) == 0 {
+		selected = names
+	}
+	for _, name := range selected {
+		index := slices.Index(names, strings.ToLower(name))
+		if index < 0 {
+			return nil, fmt.Errorf("unknown %s %.64q: expected one of %s", subject, name, strings.Join(names, ", "))
+		}
+		indexes = append(indexes, index)
+	}
+	return indexes, nil
+}
+
+// Run is a workload in progress. One goroutine calls its methods.
+type Run struct {
+	// Admin is for administrative commands, which are not recorded.
+	Admin *client.Client
+
+	options   Options
+	startTime time.Time
+	codec     codec
+	recorder  *history.Recorder
+	observer  *observer
+	// Clients read only environment.Nodes, which never changes.
+	environment history.Environment
+	episodes    []Episode
+	lastID      atomic.Uint64
+	cancelLoad  context.CancelFunc
+	clients     sync.WaitGroup
+}
+
+// Start creates the workload's tables and starts its clients. The caller must call Close.
+func Start(ctx context.Context, options Options) (r *Run, err error) {
+	if err := options.Validate(); err != nil {
+		return nil, err
+	}
+	options.RecoveryTimeout, options.Logger = cmp.Or(options.RecoveryTimeout, 2*time.Minute), cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	r = &Run{options: options}
+	if options.Cluster == nil {
+		r.environment.Wipes = []history.Interval{{Nodes: math.MaxUint64, End: math.MaxInt64}}
+	} else {
+		for _, node := range options.Cluster.GetManifest().GetDataNodes() {
+			r.options.Client.Addresses = append(r.options.Client.Addresses, node.ClientAddress)
+		}
+	}
+	if r.Admin, err = client.New(r.options.Client); err != nil {
+		return nil, err
+	}
+	if err = r.prepareCluster(ctx); err == nil {
+		r.recorder, err = history.NewRecorder(options.HistoryDirectory)
+	}
+	if err != nil {
+		r.Admin.Close()
+		return nil, err
+	}
+	r.startClients(ctx)
+	return r, nil
+}
+
+func (r *Run) prepareCluster(ctx context.Context) error {
+	status, err := r.WaitUntilHealthy(ctx)
+	if err != nil {
+		return err
+	}
+	r.codec = codec{fmt.Sprintf("%08x/", rand.Uint32()), strings.Repeat(".", r.options.ValueBytes), map[string]uint8{}}
+	for _, node := range status.Nodes {
+		if node.Role == "data" {
+			r.codec.nodeIndexes[node.Name] = uint8(len(r.environment.Nodes))
+			r.environment.Nodes = append(r.environment.Nodes, history.Node{Name: node.Name, Group: node.Group, Address: node.ClientAddress})
+		}
+	}
+	if len(r.environment.Nodes) < 2 {
+		return errors.New("the fault suite needs at least 2 data nodes")
+	}
+	existing, err := r.Admin.ListTables(ctx)
+	for _, table := range history.Tables {
+		if err == nil && !slices.ContainsFunc(existing, func(settings client.TableSettings) bool { return settings.Name == table.Name }) {
+			_, err = r.Admin.CreateTable(ctx, client.TableSettings{
+				Name: table.Name, GrantThreshold: new(client.Duration(table.GrantThreshold)), WriteWhileFenced: &table.WriteWhileFenced,
+			})
+		}
+	}
+	return err
+}
+
+func (r *Run) startClients(ctx context.Context) {
+	r.startTime, r.observer = time.Now(), newObserver(r.environment.Nodes)
+	r.options.Logger.Info("started the workload", "key_prefix", r.codec.runPrefix, "seed", r.options.Seed)
+	ctx, r.cancelLoad = context.WithCancel(ctx)
+	scopes, _ := r.options.findScopes()
+	for i := range r.options.ConnectionCount {
+		random := rand.New(rand.NewPCG(r.options.Seed, uint64(i)+1))
+		c := &loadClient{connection{run: r, gateway: random.IntN(len(r.environment.Nodes))}, random, uint8(scopes[i%len(scopes)])}
+		r.clients.Go(func() { c.sendLoad(ctx) })
+	}
+}
+
+func (r *Run) stopClients() {
+	r.cancelLoad()
+	r.clients.Wait()
+}
+
+// Close stops the clients and releases the run's connections and files.
+func (r *Run) Close() error {
+	r.stopClients()
+	r.Admin.Close()
+	return r.recorder.Close()
+}
+
+func (r *Run) getElapsed() time.Duration { return time.Since(r.startTime) }
+
+// TakeStatistics returns the statistics since its last call.
+func (r *Run) TakeStatistics() Statistics { return r.observer.takeStatistics(r.getElapsed()) }
+
+// retryUntilSuccess returns the last error of attempt if it does not succeed within RecoveryTimeout.
+func (r *Run) retryUntilSuccess(ctx context.Context, attempt func() error) error {
+	for deadline := time.Now().Add(r.options.RecoveryTimeout); ; {
+		err := attempt()
+		if err == nil {
+			return nil
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("no recovery within %v: %w", r.options.RecoveryTimeout, err)
+		}
+		if !sleepContext(ctx, pollInterval) {
+			return ctx.Err()
+		}
+	}
+}
+
+// WaitForStatus polls the cluster's status until check accepts it.
+func (r *Run) WaitForStatus(ctx context.Context, check func(*client.Status) error) (status client.Status, err error) {
+	err = r.retryUntilSuccess(ctx, func() error {
+		if status, err = r.Admin.GetStatus(ctx); err != nil {
+			return err
+		}
+		return check(&status)
+	})
+	return status, err
+}
+
+// WaitUntilHealthy waits until there is a leader and no fence, and every node has applied what was logged
+// when that first held.
+func (r *Run) WaitUntilHealthy(ctx context.Context) (client.Status, error) {
+	var target api.Position
+	return r.WaitForStatus(ctx, func(status *client.Status) error {
+		if status.Leader == "" || len(status.Fences) > 0 {
+			return fmt.Errorf("leader %q, fences %+v, warnings %q", status.Leader, status.Fences, status.Warnings)
+		}
+		if target.Epoch != status.Epoch {
+			target = api.Position{Epoch: status.Epoch, Index: status.LastIndex + 1}
+		}
+		for _, node := range status.Nodes {
+			isCurrent := (node.State == "leader" || node.State == "streaming") && node.AppliedIndex >= target.Index
+			if node.Membership != "" || !isCurrent && node.State != "witness" {
+				return fmt.Errorf("node %+v has not applied %v", node, target)
+			}
+		}
+		return nil
+	})
+}

@@ -1,0 +1,132 @@
+package faultsuite
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/history"
+)
+
+const (
+	// Each table has activeItemCount items in use. They are replaced after generationRequestCount
+	// requests, which bounds the history of the busiest item.
+	activeItemCount        = 257
+	generationRequestCount = 1 << 14
+	maxAttemptCount        = 4
+	// maxBacklog bounds the burst that a client sends after it has been blocked.
+	maxBacklog = 500 * time.Millisecond
+	// connectionLifetime returns clients to nodes that have restarted.
+	connectionLifetime = 5 * time.Second
+	reconnectDelay     = 100 * time.Millisecond
+)
+
+// requestKinds is drawn from uniformly.
+var requestKinds = []history.Kind{
+	history.Put, history.Put, history.Put, history.Put, history.Delete, history.Swap, history.Swap,
+	history.Add, history.Add, history.Add, history.Add, history.Add, history.Get, history.Range, history.Stale, history.After,
+}
+
+// loadClient sends its share of the workload. It uses one scope, because replies arrive in order and a
+// blocked scope would hide the latency of the others.
+type loadClient struct {
+	connection
+	random *rand.Rand
+	scope  uint8
+}
+
+func sleepContext(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+	return ctx.Err() == nil
+}
+
+func (c *loadClient) sendLoad(ctx context.Context) {
+	defer c.switchGateway()
+	options := &c.run.options
+	meanInterval := float64(time.Second) * float64(options.ConnectionCount) / float64(options.WriteRate)
+	due := time.Duration(c.random.Float64() * meanInterval)
+	reconnectTime := time.Duration(c.random.Float64() * float64(connectionLifetime))
+	var batch, followUps []history.Record
+	for sleepContext(ctx, due-c.run.getElapsed()) {
+		now := c.run.getElapsed()
+		if now > reconnectTime {
+			c.switchGateway()
+			c.gateway, reconnectTime = c.random.IntN(len(c.run.environment.Nodes)), now+connectionLifetime
+		}
+		if !c.ensureConnected(ctx) {
+			due = now + reconnectDelay
+			continue
+		}
+		batch, followUps, due = append(batch[:0], followUps...), followUps[:0], max(due, now-maxBacklog)
+		for depth := 1 + c.random.IntN(options.PipelineDepth); len(batch) < depth; {
+			request := c.drawRequest()
+			if batch = append(batch, request); request.Kind.IsWrite() {
+				due += time.Duration(c.random.ExpFloat64() * meanInterval)
+			}
+		}
+		c.exchangeBatch(batch)
+		for i := range batch {
+			if request, ok := c.drawFollowUp(&batch[i]); ok {
+				followUps = append(followUps, request)
+			}
+		}
+	}
+}
+
+func (c *loadClient) drawRequest() history.Record {
+	id := c.run.lastID.Add(1)
+	// The rank is log-uniform, so the busiest item gets an eighth of its table's requests.
+	rank := uint32(math.Pow(activeItemCount, c.random.Float64())) - 1
+	item := history.Item{Table: c.drawTable(), Number: uint32(id/generationRequestCount)*activeItemCount + rank}
+	request := history.Record{Item: item, Kind: drawElement(c.random, requestKinds...), Scope: c.scope, ID: id}
+	if request.Kind == history.Swap || request.Kind == history.After {
+		request.Argument = c.run.observer.getVersion(item)
+	}
+	if request.Kind == history.After && request.Argument == (api.Position{}) {
+		request.Kind = history.Stale
+	}
+	return request
+}
+
+func drawElement[T any](random *rand.Rand, elements ...T) T {
+	return elements[random.IntN(len(elements))]
+}
+
+// drawTable keeps synchronous weak rules off the event table, which would otherwise never be written while fenced.
+func (c *loadClient) drawTable() uint8 {
+	switch c.scope {
+	case history.StrictScope, history.MajorityScope, history.AllScope:
+		return drawElement(c.random, history.StrongTable, history.StrongTable, history.StrongTable, history.LazyTable, history.EagerTable, history.EventTable)
+	case history.AsyncScope:
+		return drawElement(c.random, history.LazyTable, history.EagerTable, history.EventTable, history.EventTable)
+	default:
+		return drawElement(c.random, history.LazyTable, history.EagerTable)
+	}
+}
+
+// drawFollowUp resends most writes with an unknown outcome. It resends or queries a few of the others.
+func (c *loadClient) drawFollowUp(previous *history.Record) (request history.Record, ok bool) {
+	if !previous.Kind.IsWrite() || previous.Attempt+1 == maxAttemptCount {
+		return request, false
+	}
+	request = history.Record{
+		Item: previous.Item, Kind: previous.Kind, Scope: previous.Scope, Attempt: previous.Attempt + 1, ID: previous.ID, Argument: previous.Argument,
+	}
+	switch percentile := c.random.IntN(100); {
+	case percentile < 2:
+		request.Kind = history.Outcome
+		return request, true
+	case percentile < 4 && previous.Result == history.OK:
+		request.Kind, request.Scope, request.Argument = history.Await, history.MajorityScope, previous.Position
+		return request, true
+	case previous.Result == history.Unknown || previous.Result == history.Disconnected:
+		return request, percentile < 80
+	default:
+		return request, percentile < 7 || previous.Result == history.Aborted && percentile < 30
+	}
+}
