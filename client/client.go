@@ -65,9 +65,21 @@ func New(options Options) (*Client, error) {
 	return &Client{options, newPool(&options)}, nil
 }
 
-// Connect tries each address at most once, and fails unless a node accepts the connection and the
-// credentials. Calling it is optional.
+// Connect fails unless a node accepts the connection and the credentials. Unlike a command, it retries
+// only while a node answers that it is not ready, and for DialTimeout. Calling it is optional.
 func (c *Client) Connect(ctx context.Context) error {
+	for deadline := time.Now().Add(c.options.DialTimeout); ; {
+		err := c.tryEachAddress(ctx)
+		if err == nil {
+			return nil
+		}
+		if !errors.Is(err, ErrRefused) || time.Now().After(deadline) || !sleepWithJitter(ctx, maxBackoff) {
+			return convertError(err)
+		}
+	}
+}
+
+func (c *Client) tryEachAddress(ctx context.Context) error {
 	var failures []error
 	for range c.options.Addresses {
 		generation := c.pool.generation.Load()
@@ -77,12 +89,12 @@ func (c *Client) Connect(ctx context.Context) error {
 			return nil
 		}
 		if ctx.Err() != nil || isPermanent(err) {
-			return convertError(err)
+			return err
 		}
 		failures = append(failures, err)
 		c.pool.abandonNode(generation)
 	}
-	return convertError(errors.Join(failures...))
+	return errors.Join(failures...)
 }
 
 // Close closes the connections, and fails the calls in progress.

@@ -6,10 +6,12 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/gammazero/deque"
@@ -76,6 +78,9 @@ func (p *pool) dialConnection(ctx context.Context, address string, generation ui
 	hello.replyTimeout = options.DialTimeout
 	if _, _, err := c.sendCommand(ctx, hello); err != nil {
 		c.fail(err)
+		if options.TLS == nil && (errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET)) {
+			err = fmt.Errorf("%w (the node may require TLS)", err)
+		}
 		return nil, err
 	}
 	return c, nil

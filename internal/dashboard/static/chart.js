@@ -57,9 +57,11 @@ export class CommitChart {
 
   /** @param {Map<string, number>} latestRates */
   #renderLegend(latestRates = new Map()) {
-    const items = [...latestRates].map(([rule, rate]) =>
-      createElement("span", "", this.#createColoredElement("swatch", rule), `${rule}: ${Math.round(rate).toLocaleString()}/s`),
-    );
+    const drawnRules = this.#rules.filter((rule) => this.#intervals.some(({ rates }) => rates.get(rule)));
+    const items = drawnRules.map((rule) => {
+      const rate = Math.round(latestRates.get(rule) ?? 0).toLocaleString();
+      return createElement("span", "", this.#createColoredElement("swatch", rule), `${rule}: ${rate}/s`);
+    });
     getElement("legend").replaceChildren(...items);
   }
 
