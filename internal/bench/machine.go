@@ -21,9 +21,11 @@ type Shard struct {
 
 // Usage is the mean CPU use of a machine.
 type Usage struct {
-	StealPercent   float64 `json:"steal_percent"`
-	BusyCores      float64 `json:"busy_cores"`
-	GeneratorCores float64 `json:"generator_cores"`
+	StealPercent float64 `json:"steal_percent"`
+	// PressurePercent is the share of time in which some thread waited for a CPU; 0 if the kernel does not say.
+	PressurePercent float64 `json:"pressure_percent"`
+	BusyCores       float64 `json:"busy_cores"`
+	GeneratorCores  float64 `json:"generator_cores"`
 	// Nodes holds the local nodes whose process lasted for the whole run.
 	Nodes map[string]NodeUsage `json:"nodes,omitempty"`
 }
@@ -42,6 +44,7 @@ func describeShard(index, processCount int) Shard {
 type usageSnapshot struct {
 	time      time.Time
 	machine   procfs.CPUStat
+	pressure  time.Duration
 	processes map[int]procfs.ProcStat // By process ID; omits processes that have exited.
 }
 
@@ -55,7 +58,10 @@ func takeUsageSnapshot(processIDs []int) *usageSnapshot {
 	if err != nil {
 		return nil
 	}
-	snapshot := &usageSnapshot{time.Now(), machine.CPUTotal, map[int]procfs.ProcStat{}}
+	snapshot := &usageSnapshot{time.Now(), machine.CPUTotal, 0, map[int]procfs.ProcStat{}}
+	if pressure, err := fileSystem.PSIStatsForResource("cpu"); err == nil && pressure.Some != nil {
+		snapshot.pressure = time.Duration(pressure.Some.Total) * time.Microsecond
+	}
 	for _, processID := range processIDs {
 		if process, err := fileSystem.Proc(processID); err == nil {
 			if stat, err := process.Stat(); err == nil {
@@ -77,9 +83,10 @@ func computeUsage(before, after *usageSnapshot, generatorIDs []int, nodeIDs map[
 		return computeRatio(after.processes[processID].CPUTime()-before.processes[processID].CPUTime(), seconds)
 	}
 	usage := &Usage{
-		StealPercent: 100 * computeRatio(after.machine.Steal-before.machine.Steal, sumAll(after.machine)-sumAll(before.machine)),
-		BusyCores:    computeRatio(sumBusy(after.machine)-sumBusy(before.machine), seconds),
-		Nodes:        map[string]NodeUsage{},
+		StealPercent:    100 * computeRatio(after.machine.Steal-before.machine.Steal, sumAll(after.machine)-sumAll(before.machine)),
+		PressurePercent: 100 * computeRatio((after.pressure-before.pressure).Seconds(), seconds),
+		BusyCores:       computeRatio(sumBusy(after.machine)-sumBusy(before.machine), seconds),
+		Nodes:           map[string]NodeUsage{},
 	}
 	for _, processID := range generatorIDs {
 		usage.GeneratorCores += computeCores(processID)

@@ -76,7 +76,8 @@ func (r *report) addShard(shard Shard, shardCount int) {
 	if usage == nil {
 		return
 	}
-	r.addRow("  CPU", "%.1f cores busy, %.2f in generators, steal %.1f%%", usage.BusyCores, usage.GeneratorCores, usage.StealPercent)
+	r.addRow("  CPU", "%.1f cores busy, %.2f in generators, steal %.1f%%, pressure %.0f%%",
+		usage.BusyCores, usage.GeneratorCores, usage.StealPercent, usage.PressurePercent)
 	var nodes []string
 	for _, name := range slices.Sorted(maps.Keys(usage.Nodes)) {
 		nodes = append(nodes, fmt.Sprintf("%s %.2f/%d", name, usage.Nodes[name].Cores, usage.Nodes[name].ResidentBytes>>20))

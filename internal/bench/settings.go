@@ -21,7 +21,7 @@ const (
 	// maxProcessConnections leaves room for reconnections under a limit of 20,000 open files.
 	maxProcessConnections = 15000
 	// maxProcessRate, in writes per second, keeps a generator's dispatcher under half of a core.
-	maxProcessRate = 25000
+	maxProcessRate = 12000
 	// closedLoopProcessCount is the minimum default number of generators in a closed loop.
 	closedLoopProcessCount = 4
 	maxProcessCount        = 256

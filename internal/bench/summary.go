@@ -147,7 +147,8 @@ func (m *Measurements) summarizeFaults(settings *Settings) []SpanSummary {
 		end := fault.Start + fault.Length
 		limit := end + settings.RecoveryTime
 		if next := slices.IndexFunc(occurrences[i:], func(other Fault) bool { return other.Start >= end }); next >= 0 {
-			limit = min(limit, occurrences[i+next].Start)
+			// The writes in flight when the next fault starts belong to that fault.
+			limit = max(end, min(limit, occurrences[i+next].Start-intervalLength))
 		}
 		summaries = append(summaries, SpanSummary{fault.String(), fault.Start.Seconds(), end.Seconds(), m.computeFigures(fault.Start-windowLength, limit)})
 	}
