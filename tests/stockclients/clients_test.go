@@ -1,0 +1,52 @@
+// Package stockclients checks Redis client libraries against a running cluster; see the script "run".
+// It is a separate module, so that the product does not depend on them.
+package stockclients
+
+import (
+	"crypto/rand"
+	"os"
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/redis/rueidis"
+	"github.com/stretchr/testify/require"
+)
+
+var address, user, password = os.Getenv("QUORATE_ADDRESS"), os.Getenv("QUORATE_USER"), os.Getenv("QUORATE_PASSWORD")
+
+func checkCommands(t *testing.T, runCommand func(arguments ...string) (any, error), nullErr error) {
+	key := rand.Text()
+	receipt, err := runCommand("PUT", "bookings", key, "\xff\x00", "SCOPE", "majority")
+	require.NoError(t, err)
+	require.Subset(t, receipt, map[string]any{"rule": "MAJORITY CLUSTER", "degraded": int64(0)})
+	row, err := runCommand("GET", "bookings", key)
+	require.NoError(t, err)
+	require.Subset(t, row, map[string]any{"value": "\xff\x00"})
+	_, err = runCommand("PUT", "bookings", key, "other", "IFABSENT")
+	require.ErrorContains(t, err, "CONFLICT")
+	_, err = runCommand("GET", "sailings", key)
+	require.ErrorIs(t, err, nullErr)
+}
+
+func TestGoRedis(t *testing.T) {
+	require.NotEmpty(t, address, "QUORATE_ADDRESS is not set")
+	client := redis.NewClient(&redis.Options{Addr: address, Username: user, Password: password})
+	defer client.Close()
+	checkCommands(t, func(arguments ...string) (any, error) {
+		var command []any
+		for _, argument := range arguments {
+			command = append(command, argument)
+		}
+		return client.Do(t.Context(), command...).Result()
+	}, redis.Nil)
+}
+
+func TestRueidis(t *testing.T) {
+	require.NotEmpty(t, address, "QUORATE_ADDRESS is not set")
+	client, err := rueidis.NewClient(rueidis.ClientOption{InitAddress: []string{address}, Username: user, Password: password})
+	require.NoError(t, err)
+	defer client.Close()
+	checkCommands(t, func(arguments ...string) (any, error) {
+		return client.Do(t.Context(), client.B().Arbitrary(arguments...).Build()).ToAny()
+	}, rueidis.Nil)
+}
