@@ -1,0 +1,63 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/engine"
+	"github.com/tervola/quorate/internal/gateway"
+	"github.com/tervola/quorate/internal/host"
+)
+
+// A process spills a write, which becomes an orphan, and leads again before the merge.
+func TestSpilledOrphanIsNotTakenForCommitted(t *testing.T) {
+	s := newScenario(t, threeByThree, func(options *engine.Options) { options.SpillBytes = 1 })
+	s.confineLog("a1")
+	for range 50 { // The later epochs must not reach the index of the last write.
+		s.commitWrite("async", newPut("bookings", "other", "1"))
+	}
+	write := s.startCall("a1", newWrite("async", newPut("bookings", "k", "1")))
+	s.requireSuccess(write)
+	s.requireCondition(func() bool { return s.eventCounts["overlay_spilled"] > 0 })
+	s.isolateNodes("a1")
+	second := s.waitForLeader(2)
+	s.network.removeAllFaults()
+	s.findNode("a1").setStalled(true, host.QueueBulk) // The orphan log cannot be read, so the fence stands.
+	s.runFor(time.Second)
+	s.requireSuccess(s.startCall(second, api.Request{Kind: api.KindSwitchover, Key: []byte("a1")}))
+	require.Equal(t, "a1", s.waitForLeader(3))
+	outcome := s.requireSuccess(s.startCall("a1", api.Request{Kind: api.KindOutcome, ID: write.Request.ID}))
+	require.Equal(t, api.OutcomeInDoubt, outcome.Outcome)
+}
+
+// A connection's second put is acknowledged and orphaned. Its first put must not be resent after it.
+func TestResendDoesNotFollowOrphanedLaterWrite(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	s.confineLog("a1")
+	session := new(gateway.Session)
+	first := s.submit(s.findNode("c3"), session, newWrite("majority", newPut("events", "k", "1")), nil)
+	s.requireSuccess(s.submit(s.findNode("c3"), session, newWrite("async", newPut("events", "k", "2")), nil))
+	s.killNodes("a1")
+	s.requireError(api.CodeUnknown, first)
+	s.restartUntilLifted("a1")
+	s.requireValue("events", "k", "2")
+}
+
+// The controller is removed while another member is down, so the rest have no majority that counts it.
+func TestRemovedControllerLeavesWorkingMajority(t *testing.T) {
+	s := newScenario(t, topology{1, 3, true})
+	s.killNodes("a3")
+	s.runFor(time.Second)
+	s.findNode("w1").isRemovalRequested = true
+	s.proposeOn(s.findNode("a1"), control.Command{RemoveMember: "w1"}, nil)
+	witness := s.findNode("w1").process
+	s.requireCondition(func() bool { return witness.isStopped })
+	witness.hasLostSendBuffers = true
+	s.runFor(2 * time.Second)
+	require.Len(t, s.state.Members, 3)
+	s.commitWrite("majority", newPut("bookings", "k", "1"))
+}

@@ -1,0 +1,198 @@
+package sim
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/engine"
+	"github.com/tervola/quorate/internal/host"
+)
+
+// scenario scripts one execution. Its methods take comma-separated node names. At the end of the test the
+// cluster is healed and the oracle checks the whole history.
+type scenario struct {
+	*simulation
+	t *testing.T
+}
+
+// newScenario returns a cluster in which a1 serves epoch 1, with the tables of a development cluster.
+func newScenario(t *testing.T, members topology, configure ...func(*engine.Options)) *scenario {
+	t.Parallel()
+	config := clusterConfig{
+		topology: members, engine: engine.DefaultOptions(), linkDelay: 200 * time.Microsecond, diskDelay: 200 * time.Microsecond,
+		tables: []control.Table{
+			{Name: "bookings", GrantThreshold: control.DefaultGrantThreshold},
+			{Name: "sailings", GrantThreshold: control.DefaultGrantThreshold},
+			{Name: "events", WriteWhileFenced: true},
+		},
+	}
+	for _, change := range configure {
+		change(&config.engine)
+	}
+	var trace strings.Builder
+	s := &scenario{newSimulation(config, newRandomSource(1), &trace), t}
+	t.Cleanup(func() {
+		s.healAndCheck()
+		assert.Nil(t, s.failure)
+		assert.Zero(t, s.eventCounts["ended_without_log_grant"])
+		if t.Failed() {
+			t.Log(trace.String())
+		}
+	})
+	require.Equal(t, "a1", s.waitForLeader(1))
+	s.runFor(300 * time.Millisecond)
+	return s
+}
+
+func newWrite(scope string, operations ...api.Operation) api.Request {
+	return api.Request{Kind: api.KindWrite, Scope: []byte(scope), Operations: operations}
+}
+
+func newPut(table, key, value string) api.Operation {
+	return api.Operation{Table: []byte(table), Key: []byte(key), Value: []byte(value)}
+}
+
+func newIncrement(table, key string) api.Operation {
+	return api.Operation{Kind: api.OpAdd, Table: []byte(table), Key: []byte(key), Delta: 1, Min: math.MinInt64, Max: math.MaxInt64}
+}
+
+func newVersionCheck(table, key string, version api.Position) api.Operation {
+	return api.Operation{Kind: api.OpCheck, Table: []byte(table), Key: []byte(key), Condition: api.IfVersion, Version: version}
+}
+
+func newGet(table, key string) api.Request {
+	return api.Request{Kind: api.KindGet, Table: []byte(table), Key: []byte(key)}
+}
+
+func (s *scenario) getNodes(names string) (nodes []*node) {
+	for name := range strings.SplitSeq(names, ",") {
+		nodes = append(nodes, s.findNode(name))
+	}
+	return nodes
+}
+
+func (s *scenario) killNodes(names string) {
+	for _, n := range s.getNodes(names) {
+		n.kill()
+	}
+}
+
+func (s *scenario) dropMessages(matches func(*message) bool) (heal func()) {
+	return s.network.addFault(&linkFault{matches: matches, lossProbability: 1})
+}
+
+// blockChannel drops what the named nodes send to all others on channel.
+func (s *scenario) blockChannel(names string, channel host.Channel) (heal func()) {
+	side := newNodeSet(s.getNodes(names)...)
+	return s.dropMessages(matchChannels(matchOneWay(side, ^side), channel))
+}
+
+func (s *scenario) confineLog(names string) (heal func()) {
+	return s.blockChannel(names, host.ChannelReplication)
+}
+
+func (s *scenario) isolateNodes(names string) (heal func()) {
+	side := newNodeSet(s.getNodes(names)...)
+	return s.dropMessages(matchBothWays(side, ^side))
+}
+
+func matchPayload(channel host.Channel, text string) func(*message) bool {
+	return matchChannels(func(m *message) bool { return bytes.Contains(m.payload, []byte(text)) }, channel)
+}
+
+// stallControlDisks keeps every control command from committing. Leases continue.
+func (s *scenario) stallControlDisks(isStalled bool) {
+	for _, n := range s.nodes {
+		n.setStalled(isStalled, host.QueueControl)
+	}
+}
+
+func (s *scenario) requireCondition(condition func() bool) {
+	s.t.Helper()
+	require.True(s.t, s.waitUntil(10*time.Second, condition), "timeout or failure: %v", s.failure)
+}
+
+func (s *scenario) hasGrant(matches func(control.Grant) bool) bool {
+	return slices.ContainsFunc(s.state.Grants, matches)
+}
+
+func isAsyncGrant(grant control.Grant) bool { return grant.Rule.Async }
+
+// waitForLeader returns the name of the leader of epoch, once it has closed the earlier grants.
+func (s *scenario) waitForLeader(epoch uint64) string {
+	s.t.Helper()
+	s.waitForElection(epoch)
+	s.requireCondition(func() bool { return !s.hasGrant(func(grant control.Grant) bool { return grant.Epoch < epoch }) })
+	s.runFor(20 * time.Millisecond)
+	return s.findLeader().name
+}
+
+func (s *scenario) waitForElection(epoch uint64) string {
+	s.t.Helper()
+	s.requireCondition(func() bool { return s.state.Epoch == epoch && s.findLeader() != nil })
+	return s.findLeader().name
+}
+
+// restartUntilLifted starts the named nodes and waits until no fence stands.
+func (s *scenario) restartUntilLifted(names string) {
+	s.t.Helper()
+	s.network.removeAllFaults()
+	for _, n := range s.getNodes(names) {
+		n.start()
+	}
+	s.requireCondition(func() bool { return len(s.state.Fences) == 0 })
+	s.runFor(20 * time.Millisecond)
+}
+
+func (s *scenario) startCall(name string, request api.Request) *call {
+	return s.submit(s.findNode(name), nil, request, nil)
+}
+
+func (s *scenario) requireSuccess(c *call) *api.Response {
+	s.t.Helper()
+	s.requireCondition(c.isCompleted)
+	require.True(s.t, c.hasSucceeded(), c.String())
+	return &c.Response
+}
+
+func (s *scenario) requireError(code api.Code, c *call) {
+	s.t.Helper()
+	s.requireCondition(c.isCompleted)
+	require.True(s.t, c.hasError(code), "expected %v: %v", code, c)
+}
+
+// commitWrite sends a write to the leader's own gateway.
+func (s *scenario) commitWrite(scope string, operations ...api.Operation) api.Receipt {
+	s.t.Helper()
+	return s.requireSuccess(s.startCall(s.findLeader().name, newWrite(scope, operations...))).Receipt
+}
+
+// requireValue checks a linearizable read that is not in doubt. An empty value stands for an absent key.
+func (s *scenario) requireValue(table, key, expected string) {
+	s.t.Helper()
+	response := s.requireSuccess(s.startCall(s.findLeader().name, newGet(table, key)))
+	require.False(s.t, response.InDoubt)
+	require.Equal(s.t, expected, string(response.Value))
+}
+
+// createOrphan has a1 alone acknowledge an async write, kills a1, and waits for epoch 2.
+func (s *scenario) createOrphan(operation api.Operation) (orphan *call, leader string) {
+	s.t.Helper()
+	heal := s.confineLog("a1")
+	orphan = s.startCall("a1", newWrite("async", operation))
+	require.True(s.t, s.requireSuccess(orphan).Receipt.AtRisk)
+	s.killNodes("a1")
+	heal()
+	leader = s.waitForLeader(2)
+	require.Len(s.t, s.state.Fences, 1)
+	return orphan, leader
+}
