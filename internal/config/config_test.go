@@ -40,21 +40,21 @@ func TestDefaultsAndEquivalentSpellings(t *testing.T) {
 
 func TestErrorsNameTheCause(t *testing.T) {
 	for expected, text := range map[string]string{
-		"no [[node]]":                              "",
-		`line 6: unknown key "node.port"`:          oneNode + "port = 1",
-		"line 2":                                   strings.Replace(oneNode, `"a1"`, `"a1`, 1),
-		`peer_address is ":70000"`:                 strings.Replace(oneNode, "7600", "70000", 1),
-		"is a wildcard":                            strings.Replace(oneNode, ":7600", "0.0.0.0:7600", 1),
-		`client_address is ""`:                     strings.Replace(oneNode, "client_", "http_", 1),
-		`already the peer_address of node "a1"`:    oneNode + strings.Replace(oneNode, "a1", "a2", 1),
-		`node "a1" already exists`:                 oneNode + strings.ReplaceAll(oneNode, "00", "01"),
-		"no data node":                             oneNode + "witness = true",
-		"[tls] needs ca, certificate and key":      oneNode + "[tls]\nca = 'ca.pem'",
-		`invalid size "large"`:                     oneNode + "[tuning]\nblock_cache = 'large'",
-		"memtable is 64B, expected 1MiB to 2GiB":   oneNode + "[tuning]\nmemtable = 64",
-		"lease is 1ms, expected 200ms":             oneNode + "[tuning]\nlease = '1ms'",
-		"missing unit":                             oneNode + "[tuning]\nbatch_interval = 5",
-		`compression is "gzip", expected one of n`: oneNode + "[tuning]\ncompression = 'gzip'",
+		"no [[node]]":                                "",
+		`line 6: unknown key "node.port"`:            oneNode + "port = 1",
+		"line 2":                                     strings.Replace(oneNode, `"a1"`, `"a1`, 1),
+		`peer_address is ":70000"`:                   strings.Replace(oneNode, "7600", "70000", 1),
+		"is a wildcard":                              strings.Replace(oneNode, ":7600", "0.0.0.0:7600", 1),
+		`client_address is ""`:                       strings.Replace(oneNode, "client_", "http_", 1),
+		`already the peer_address of node "a1"`:      oneNode + strings.Replace(oneNode, "a1", "a2", 1),
+		`node "a1" already exists`:                   oneNode + strings.ReplaceAll(oneNode, "00", "01"),
+		"no data node":                               oneNode + "witness = true",
+		"[tls] needs ca, certificate and key":        oneNode + "[tls]\nca = 'ca.pem'",
+		`invalid size "large"`:                       oneNode + "[tuning]\nblock_cache = 'large'",
+		"write_buffer is 64B, expected 1MiB to 1GiB": oneNode + "[tuning]\nwrite_buffer = 64",
+		"lease is 1ms, expected 200ms":               oneNode + "[tuning]\nlease = '1ms'",
+		"missing unit":                               oneNode + "[tuning]\nbatch_interval = 5",
+		`compression is "gzip", expected one of n`:   oneNode + "[tuning]\ncompression = 'gzip'",
 	} {
 		_, err := config.Parse([]byte(text))
 		require.ErrorContains(t, err, expected)

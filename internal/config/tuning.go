@@ -21,7 +21,8 @@ import (
 // Tuning is the [tuning] table. docs/configuration.md describes each key.
 type Tuning struct {
 	BlockCache      ByteSize       `toml:"block_cache"`
-	Memtable        ByteSize       `toml:"memtable"`
+	RowCache        ByteSize       `toml:"row_cache"`
+	WriteBuffer     ByteSize       `toml:"write_buffer"`
 	GCHeadroom      ByteSize       `toml:"gc_headroom"`
 	LogRetention    ByteSize       `toml:"log_retention"`
 	BufferedLog     bool           `toml:"buffered_log"`
@@ -75,7 +76,8 @@ func (t *Tuning) validateRanges() error {
 	const unlimited = 1 << 50
 	return cmp.Or(
 		checkRange("block_cache", cmp.Or(t.BlockCache, 1<<20), 1<<20, unlimited),
-		checkRange("memtable", cmp.Or(t.Memtable, 1<<20), 1<<20, 2<<30),
+		checkRange("row_cache", cmp.Or(t.RowCache, 32<<20), 32<<20, 1<<40),
+		checkRange("write_buffer", cmp.Or(t.WriteBuffer, 1<<20), 1<<20, 1<<30),
 		checkRange("gc_headroom", t.GCHeadroom, 0, 8<<30),
 		checkRange("log_retention", t.LogRetention, 0, unlimited),
 		checkRange("disk_reserve", t.DiskReserve, 0, unlimited),

@@ -9,9 +9,8 @@ import (
 	"github.com/tervola/quorate/internal/storage"
 )
 
-// maxBatchFrameBytes ends a batch at the next frame boundary, so that a batch stays well below the
-// size of a memtable. It counts encoded frames.
-const maxBatchFrameBytes = 2 << 20
+// maxBatchBytes ends a batch at the next frame boundary, because frames can decompress to many times their size.
+const maxBatchBytes = 4 << 20
 
 // applier turns frames into batches. Every batch ends at a frame boundary and holds the progress record.
 type applier struct {
@@ -22,10 +21,10 @@ type applier struct {
 	// failure is permanent, because progress may be ahead of the database after an error.
 	failure error
 
-	batch           batch // nil between batches.
-	batchFrameBytes int
-	requestBlock    requestBlock
-	expirySweep     expirySweep
+	batch        batch // The open batch.
+	batchBytes   int
+	requestBlock requestBlock
+	expirySweep  expirySweep
 	// digestWork holds the digest computations that start once Apply has released the store's mutex.
 	digestWork []func()
 
@@ -59,52 +58,48 @@ func (s *Store) Apply(frames []entry.Frame, aborted []uint64) error {
 }
 
 func (a *applier) applyFrames(frames []entry.Frame, aborted []uint64) error {
-	for i := range frames {
-		if err := a.applyFrame(&frames[i], aborted); err != nil {
+	for len(frames) > 0 {
+		// A digest needs a snapshot, so its frame ends the batch.
+		var digestPositions []api.Position
+		err := a.store.database.update(func(changes batch) (err error) {
+			a.batch, a.batchBytes = changes, 0
+			for ; len(frames) > 0 && a.batchBytes < maxBatchBytes && len(digestPositions) == 0 && err == nil; frames = frames[1:] {
+				digestPositions, err = a.applyFrame(&frames[0], aborted)
+			}
+			a.writeRequestBlock()
+			a.expireRequests()
+			changes.set(progressKey, a.progress.encode(), nil)
+			return err
+		})
+		if err == nil && len(digestPositions) > 0 {
+			err = a.prepareDigest(digestPositions)
+		}
+		if err != nil {
 			return err
 		}
-	}
-	if err := a.commitBatch(); err != nil {
-		return err
+		a.publish()
 	}
 	return a.expirySweep.advance(a.store.database, a.progress)
 }
 
-func (a *applier) applyFrame(frame *entry.Frame, aborted []uint64) error {
+func (a *applier) applyFrame(frame *entry.Frame, aborted []uint64) (digestPositions []api.Position, err error) {
 	entries, err := a.decoder.Decode(frame)
 	if err != nil {
-		return fmt.Errorf("%w: %w", storage.ErrCorrupt, err)
+		return nil, fmt.Errorf("%w: %w", storage.ErrCorrupt, err)
 	}
-	// Only merged entries read, and a readable batch is slower, so they get batches of their own.
-	hasMerged := slices.ContainsFunc(entries, func(e entry.Entry) bool { return e.Kind == entry.KindMerged })
-	if hasMerged {
-		if err := a.commitBatch(); err != nil {
-			return err
-		}
-	}
-	if a.batch == nil {
-		a.batch = a.store.database.newBatch(hasMerged)
-	}
-	var digestPositions []api.Position
+	a.progress.advance(&frame.Header)
 	for i := range entries {
 		position := api.Position{Epoch: frame.Epoch, Index: frame.FirstIndex + uint64(i)}
 		_, isAborted := slices.BinarySearch(aborted, position.Index)
 		if err := a.applyEntry(&entries[i], position, isAborted); err != nil {
-			return err
+			return nil, err
 		}
+		a.batchBytes += entries[i].EstimateSize()
 		if entries[i].Kind == entry.KindDigest && !isAborted {
 			digestPositions = append(digestPositions, position)
 		}
 	}
-	a.progress.advance(&frame.Header)
-	a.batchFrameBytes += len(frame.Data)
-	if len(digestPositions) > 0 {
-		return a.prepareDigest(digestPositions)
-	}
-	if hasMerged || a.batchFrameBytes >= maxBatchFrameBytes {
-		return a.commitBatch()
-	}
-	return nil
+	return digestPositions, nil
 }
 
 func (a *applier) applyEntry(logEntry *entry.Entry, position api.Position, isAborted bool) error {
@@ -150,21 +145,6 @@ func (a *applier) applyWrite(write *entry.Write, version api.Position) {
 		a.batch.set(encodeExpiryKey(write.Table, uint64(write.ExpiresAt), write.Key), nil, nil)
 		a.expirySweep.addedCount++
 	}
-}
-
-func (a *applier) commitBatch() error {
-	if a.batch == nil {
-		return nil
-	}
-	a.writeRequestBlock()
-	a.expireRequests()
-	a.batch.set(progressKey, a.progress.encode(), nil)
-	err := a.batch.commit()
-	a.batch, a.batchFrameBytes = nil, 0
-	if err == nil {
-		a.publish()
-	}
-	return err
 }
 
 func (a *applier) publish() {

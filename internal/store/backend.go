@@ -20,10 +20,15 @@ const (
 	descending direction = true
 )
 
-// reader reads ordered keys. The slices passed to a visitor are valid only during the call.
-type reader interface {
+// pointReader reads single keys. The slices passed to a visitor are valid only during the call.
+type pointReader interface {
 	// get calls visit if key exists.
 	get(key []byte, visit func(value []byte) error) error
+}
+
+// reader reads ordered keys.
+type reader interface {
+	pointReader
 	// scan visits one consistent state of keys until visit returns an error.
 	scan(keys span, order direction, visit func(key, value []byte) error) error
 }
@@ -34,22 +39,24 @@ type snapshotReader interface {
 	close() error
 }
 
-// batch collects changes that become visible, and survive a crash, together. It copies its arguments.
+// batch collects changes that become visible, and survive a crash, together. It copies keys and
+// values, and may retain spans.
 type batch interface {
-	// get reads the database with the batch's changes. The batch must have been created as readable.
-	get(key []byte, visit func(value []byte) error) error
+	// pointReader reads the database with the batch's changes.
+	pointReader
 	// set stores the concatenation of header and data.
 	set(key, header, data []byte)
 	delete(key []byte)
 	deleteSpan(keys span)
-	// commit ends the batch. A crash preserves a prefix of the committed batches.
-	commit() error
+	// discardSpan deletes keys that are never written again. Reads may still find them for a time.
+	discardSpan(keys span)
 }
 
 // database is an ordered key-value backend. It has one writer and any number of concurrent readers.
 type database interface {
 	reader
-	newBatch(readable bool) batch
+	// update commits a batch if build succeeds. A crash preserves a prefix of the committed batches.
+	update(build func(changes batch) error) error
 	newSnapshot() snapshotReader
 	// flush makes every committed batch durable.
 	flush() error

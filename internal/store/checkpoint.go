@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"strconv"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -20,18 +21,19 @@ type checkpoint struct {
 	manifest  storage.Manifest
 	// endOffsets holds the stream offset of the end of each file.
 	endOffsets []int64
+	// verifyOnce checks each file's block checksums before its last byte is read, so that damage on this
+	// disk never reaches another node.
+	verifyOnce []func() error
 }
 
 // CreateCheckpoint implements storage.Checkpointer.
 func (s *Store) CreateCheckpoint(id uint64) (storage.Checkpoint, error) {
 	result := &checkpoint{fs: s.root.fs, directory: s.root.getPath(checkpointsName, strconv.FormatUint(id, 16))}
 	result.manifest.ID = id
-	err := s.useDatabase(func() error {
-		if err := s.database.flush(); err != nil {
-			return err
-		}
-		return s.database.writeCheckpoint(result.directory)
-	})
+	err := s.Flush()
+	if err == nil {
+		err = s.useDatabase(func() error { return s.database.writeCheckpoint(result.directory) })
+	}
 	if err == nil {
 		err = result.listFiles()
 	}
@@ -61,13 +63,15 @@ func (c *checkpoint) listFiles() error {
 	slices.Sort(names)
 	var offset int64
 	for _, name := range names {
-		info, err := c.fs.Stat(c.fs.PathJoin(c.directory, name))
+		path := c.fs.PathJoin(c.directory, name)
+		info, err := c.fs.Stat(path)
 		if err != nil {
 			return err
 		}
 		offset += info.Size()
 		c.manifest.Files = append(c.manifest.Files, storage.CheckpointFile{Name: name, Size: info.Size()})
 		c.endOffsets = append(c.endOffsets, offset)
+		c.verifyOnce = append(c.verifyOnce, sync.OnceValue(func() error { return verifyFile(c.fs, path) }))
 	}
 	return nil
 }
@@ -91,6 +95,11 @@ func (c *checkpoint) ReadAt(buffer []byte, offset int64) (readCount int, err err
 }
 
 func (c *checkpoint) readFileAt(fileIndex int, buffer []byte, offset int64) error {
+	if offset+int64(len(buffer)) == c.manifest.Files[fileIndex].Size {
+		if err := c.verifyOnce[fileIndex](); err != nil {
+			return err
+		}
+	}
 	file, err := c.fs.Open(c.fs.PathJoin(c.directory, c.manifest.Files[fileIndex].Name))
 	if err != nil {
 		return err

@@ -72,13 +72,10 @@ func (s *Store) GetDigest(position api.Position) (Digest, error) {
 	return Digest{}, ErrNoDigest
 }
 
-// prepareDigest commits the open batch and takes the snapshot for the digest entries at positions.
+// prepareDigest takes the snapshot for the digest entries at positions.
 func (a *applier) prepareDigest(positions []api.Position) error {
 	s := a.store
 	job := s.digests.addJob(positions)
-	if err := a.commitBatch(); err != nil {
-		return err
-	}
 	snapshot, err := s.newSnapshot()
 	if err != nil {
 		return err

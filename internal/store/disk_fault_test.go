@@ -1,7 +1,9 @@
 package store
 
 import (
+	"errors"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -12,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tervola/quorate/internal/entry"
 	"github.com/tervola/quorate/internal/storage"
 )
 
@@ -100,7 +103,8 @@ func flipBit(t *testing.T, fs vfs.FS, name string, random *rand.Rand) {
 	data, err := readFile(fs, path)
 	require.NoError(t, err)
 	if len(data) > 0 {
-		data[random.IntN(len(data))] ^= 1 << random.IntN(8)
+		// Half of the flips hit the footer.
+		data[len(data)-1-random.IntN([]int{len(data), min(len(data), 30)}[random.IntN(2)])] ^= 1 << random.IntN(8)
 	}
 	require.NoError(t, writeFile(fs, path, data))
 }
@@ -134,4 +138,38 @@ func TestDamagedFileNeverGivesWrongRows(t *testing.T) {
 		}
 	}
 	require.NotZero(t, detectedCount)
+}
+
+func TestDamagedBlobFileIsDetectedBeforeRewrite(t *testing.T) {
+	s := newPebbleFixture(t)
+	require.NoError(t, applyRows(s.Store, 50, testValueBytes))
+	require.NoError(t, s.Flush())
+	names, err := s.fs.List(s.root.getPath(dataName))
+	require.NoError(t, err)
+	name := names[slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, blobExtension) })]
+	damageFirstBlock(t, s.fs, s.root.getPath(dataName, name))
+
+	// With most of its values deleted, Pebble rewrites the file.
+	require.NoError(t, s.Close())
+	options := newTestOptions(s.fs)
+	options.FlushInterval = 100 * time.Millisecond
+	reopened, err := Open(testDirectory, options)
+	require.NoError(t, err)
+	for index := range uint64(45) {
+		require.NoError(t, applyEntries(reopened, 0, newWriteEntry(entry.Write{Table: 1, Key: []byte(formatRowKey(index + 2)), Delete: true})))
+	}
+	// Either call fails if the rewrite has already begun.
+	t.Log(reopened.Flush(), reopened.database.(*writeBuffer).db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+	require.Eventually(t, func() bool {
+		_, err := reopened.GetFlushedIndex()
+		return errors.Is(err, storage.ErrCorrupt)
+	}, testTimeout, pollInterval)
+	require.ErrorIs(t, reopened.Close(), storage.ErrCorrupt)
+}
+
+func damageFirstBlock(t *testing.T, fs vfs.FS, path string) {
+	data, err := readFile(fs, path)
+	require.NoError(t, err)
+	data[10]++
+	require.NoError(t, writeFile(fs, path, data))
 }

@@ -58,15 +58,18 @@ type expirySweep struct {
 func (s *expirySweep) advance(target database, now progress) error {
 	budget := minSweepKeys + 4*s.addedCount
 	s.addedCount = 0
-	index := newPrefixSpan(prefixExpiry)
 	if s.resumeKey == nil {
 		if now.clockMillis < s.nextPassMillis {
 			return nil
 		}
-		s.resumeKey = index.lower
+		s.resumeKey = []byte{prefixExpiry}
 	}
 	s.nextPassMillis = now.clockMillis + sweepIntervalMillis
-	changes := target.newBatch(false)
+	return target.update(func(changes batch) error { return s.deleteStaleKeys(target, changes, now.frameMillis, budget) })
+}
+
+func (s *expirySweep) deleteStaleKeys(target reader, changes batch, unixMillis int64, budget int) error {
+	index := newPrefixSpan(prefixExpiry)
 	for s.resumeKey != nil && budget > 0 {
 		index.lower, s.resumeKey = s.resumeKey, nil
 		err := target.scan(index, ascending, func(key, _ []byte) error {
@@ -74,7 +77,7 @@ func (s *expirySweep) advance(target database, now progress) error {
 				s.resumeKey = bytes.Clone(key)
 				return errStopScan
 			}
-			if decodeExpiryTime(key) > now.frameMillis {
+			if decodeExpiryTime(key) > unixMillis {
 				s.resumeKey = newTableSpan(prefixExpiry, decodeTable(key)).upper
 				return errStopScan
 			}
@@ -88,5 +91,5 @@ func (s *expirySweep) advance(target database, now progress) error {
 			return err
 		}
 	}
-	return changes.commit()
+	return nil
 }

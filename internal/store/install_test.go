@@ -55,6 +55,22 @@ func TestInvalidCheckpointLeavesStoreUnchanged(t *testing.T) {
 	})
 }
 
+func TestCheckpointOfDamagedFileIsNotServed(t *testing.T) {
+	source := newPebbleFixture(t)
+	require.NoError(t, applyRows(source.Store, 50, testValueBytes)) // One flush, so nothing is compacted.
+	manifest, _ := readCheckpoint(t, source.Store, 1)
+	for i, file := range manifest.Files {
+		if !strings.HasSuffix(file.Name, ".sst") && !strings.HasSuffix(file.Name, ".blob") {
+			continue
+		}
+		created, err := source.CreateCheckpoint(uint64(i))
+		require.NoError(t, err)
+		damageFirstBlock(t, source.fs, source.fs.PathJoin(created.(*checkpoint).directory, file.Name))
+		_, err = created.ReadAt(make([]byte, manifest.GetSize()), 0)
+		require.ErrorIs(t, err, storage.ErrCorrupt, file.Name)
+	}
+}
+
 func TestInstallWhileReading(t *testing.T) {
 	runOnBackends(t, func(t *testing.T, newFixture func() *fixture) {
 		manifest, stream := createTestCheckpoint(t, newFixture())

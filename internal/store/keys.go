@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 
@@ -83,6 +84,10 @@ func encodeSpilledRequestKey(id api.RequestID) []byte {
 
 // span is the keys in [lower, upper).
 type span struct{ lower, upper []byte }
+
+func (s span) contains(key []byte) bool {
+	return bytes.Compare(s.lower, key) <= 0 && bytes.Compare(key, s.upper) < 0
+}
 
 // newPrefixSpan returns the keys that start with prefix, whose first byte is below 0xff.
 func newPrefixSpan(prefix ...byte) span {

@@ -142,8 +142,13 @@ func (m *memoryDatabase) writeCheckpoint(directory string) error {
 	return m.flushed.Load().writeImage(m.fs, directory)
 }
 
-func (m *memoryDatabase) newBatch(bool) batch {
-	return &memoryBatch{&memoryTree{m.current.Load().pairs.Copy()}, m}
+func (m *memoryDatabase) update(build func(changes batch) error) error {
+	changes := &memoryBatch{&memoryTree{m.current.Load().pairs.Copy()}}
+	err := build(changes)
+	if err == nil {
+		m.current.Store(changes.memoryTree)
+	}
+	return err
 }
 
 func (m *memoryDatabase) newSnapshot() snapshotReader { return m.current.Load() }
@@ -151,10 +156,7 @@ func (m *memoryDatabase) getMetrics() Metrics         { return Metrics{} }
 func (m *memoryDatabase) close() error                { return nil }
 
 // memoryBatch changes a private copy of the tree.
-type memoryBatch struct {
-	*memoryTree
-	target *memoryDatabase
-}
+type memoryBatch struct{ *memoryTree }
 
 func (b *memoryBatch) set(key, header, data []byte) {
 	b.pairs.Set(string(key), slices.Concat(header, data))
@@ -172,7 +174,4 @@ func (b *memoryBatch) deleteSpan(keys span) {
 	})
 }
 
-func (b *memoryBatch) commit() error {
-	b.target.current.Store(b.memoryTree)
-	return nil
-}
+func (b *memoryBatch) discardSpan(keys span) { b.deleteSpan(keys) }

@@ -12,8 +12,11 @@ import (
 type Options struct {
 	// BlockCacheBytes bounds the cache of decompressed blocks. The default is 512 MiB.
 	BlockCacheBytes int64
-	// MemtableBytes is the size of one memtable; up to four exist at a time. The default is 64 MiB.
-	MemtableBytes int64
+	// RowCacheBytes bounds the cache of rows, which only point reads fill. The default is 512 MiB.
+	RowCacheBytes int64
+	// WriteBufferBytes is the amount of writes that is coalesced, sorted and flushed together. Up to seven
+	// times as much is in memory when the disk is slow. The default is 64 MiB.
+	WriteBufferBytes int64
 	// FlushInterval bounds the age of applied frames that a restart must replay. The default is 10 s.
 	FlushInterval time.Duration
 	// FS is the file system. The default is the operating system's.
@@ -24,7 +27,8 @@ type Options struct {
 
 func (o *Options) setDefaults() {
 	o.BlockCacheBytes = cmp.Or(o.BlockCacheBytes, 512<<20)
-	o.MemtableBytes = cmp.Or(o.MemtableBytes, 64<<20)
+	o.RowCacheBytes = cmp.Or(o.RowCacheBytes, int64(max(getExperiment("ROWCACHE", 512), 1))<<20)
+	o.WriteBufferBytes = cmp.Or(o.WriteBufferBytes, int64(getExperiment("BUFFER", 64))<<20)
 	o.FlushInterval = cmp.Or(o.FlushInterval, 10*time.Second)
 	o.FS = cmp.Or(o.FS, vfs.Default)
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))

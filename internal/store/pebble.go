@@ -5,10 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"sync"
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -19,14 +17,10 @@ import (
 type pebbleDatabase struct {
 	pebbleReader
 	db         *pebble.DB
-	fs         *retryingFS
+	fs         *pebbleFS
 	health     *health
 	logger     *slog.Logger
 	stallCount atomic.Uint64
-	// batch is reused by every batch that is not readable.
-	batch   *pebble.Batch
-	closing chan struct{}
-	flusher sync.WaitGroup
 }
 
 func openPebble(directory string, mode openMode, options Options, diskHealth *health) (database, error) {
@@ -34,7 +28,7 @@ func openPebble(directory string, mode openMode, options Options, diskHealth *he
 		diskHealth = new(health) // Damage to a checkpoint does not fail the store.
 	}
 	p := &pebbleDatabase{
-		fs: &retryingFS{FS: options.FS, health: diskHealth}, health: diskHealth, logger: options.Logger, closing: make(chan struct{}),
+		fs: &pebbleFS{FS: options.FS, health: diskHealth}, health: diskHealth, logger: options.Logger,
 	}
 	settings := newPebbleOptions(options, mode)
 	settings.FS, settings.Logger = p.fs, p
@@ -43,31 +37,33 @@ func openPebble(directory string, mode openMode, options Options, diskHealth *he
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
 			p.health.setFailure(fmt.Errorf("%w: %s: %w", storage.ErrCorrupt, info.Path, info.Details))
 		},
+		BlobFileRewriteBegin: func(info pebble.BlobFileRewriteInfo) {
+			p.fs.rewriteInput.Store(new(p.fs.PathJoin(directory, info.Input.DiskFileNum.String()+blobExtension)))
+		},
 		WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
 			p.stallCount.Add(1)
 			p.logger.Warn("store write stall", "reason", info.Reason)
 		},
 	}
-	err := p.runUntilBlocked(func() (err error) {
+	names, err := p.fs.List(directory)
+	if ignoreNotExist(err) != nil {
+		return nil, err
+	}
+	err = diskHealth.runUntilBlocked(runGoroutine, func() (err error) {
 		p.db, err = pebble.Open(directory, settings)
 		return classifyOpenError(err)
 	})
 	if err != nil {
 		return nil, err
 	}
+	if err := p.checkBlobFileCount(names); err != nil {
+		return nil, errors.Join(err, p.close())
+	}
 	p.fs.isEnabled.Store(true)
-	p.source, p.batch = p.db, p.db.NewBatch(pebble.WithMaxRetainedSizeBytes(16<<20))
-	if mode == modePrimary {
-		p.flusher.Go(func() { p.flushPeriodically(options.FlushInterval) })
+	if p.source = p.db; mode == modePrimary {
+		return newWriteBuffer(p, options), nil
 	}
 	return p, nil
-}
-
-// runUntilBlocked returns the result of operation, or the disk error that blocks it.
-func (p *pebbleDatabase) runUntilBlocked(operation func() error) error {
-	result := make(chan error, 1)
-	go func() { result <- operation() }()
-	return p.health.waitForResult(result)
 }
 
 // classifyError wraps the storage package's sentinel errors around Pebble's.
@@ -120,28 +116,7 @@ func (p *pebbleDatabase) Fatalf(format string, arguments ...any) {
 	select {}
 }
 
-func (p *pebbleDatabase) flushPeriodically(interval time.Duration) {
-	ticker := time.NewTicker(interval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-p.closing:
-			return
-		case <-ticker.C:
-			if err := p.db.Flush(); err != nil {
-				p.recordBackgroundError(err)
-			}
-		}
-	}
-}
-
-func (p *pebbleDatabase) flush() error {
-	p.flusher.Add(1) // The flush may outlive this call, and close must wait for it.
-	return p.runUntilBlocked(func() error {
-		defer p.flusher.Done()
-		return classifyError(p.db.Flush())
-	})
-}
+func (p *pebbleDatabase) flush() error { return classifyError(p.db.Flush()) }
 
 func (p *pebbleDatabase) getFlushed(key []byte, visit func(value []byte) error) error {
 	options := &pebble.IterOptions{LowerBound: key, UpperBound: getSuccessor(key), OnlyReadGuaranteedDurable: true}
@@ -154,12 +129,19 @@ func (p *pebbleDatabase) writeCheckpoint(directory string) error {
 
 func (p *pebbleDatabase) newSnapshot() snapshotReader { return pebbleReader{p.db.NewSnapshot()} }
 
-func (p *pebbleDatabase) newBatch(readable bool) batch {
-	changes := p.batch
-	if changes.Reset(); readable {
-		changes = p.db.NewIndexedBatch()
-	}
-	return &pebbleBatch{pebbleReader: pebbleReader{changes}, changes: changes, err: p.health.getFailure()}
+func (p *pebbleDatabase) update(build func(changes batch) error) error {
+	changes := p.wrapBatch(p.db.NewIndexedBatch())
+	changes.recordError(build(changes))
+	return changes.commit()
+}
+
+// newSizedBatch returns a batch that cannot be read, with room for byteCount bytes.
+func (p *pebbleDatabase) newSizedBatch(byteCount int) *pebbleBatch {
+	return p.wrapBatch(p.db.NewBatch(pebble.WithInitialSizeBytes(byteCount), pebble.WithMaxRetainedSizeBytes(1)))
+}
+
+func (p *pebbleDatabase) wrapBatch(changes *pebble.Batch) *pebbleBatch {
+	return &pebbleBatch{pebbleReader{changes}, changes, p.health.getFailure()}
 }
 
 func (p *pebbleDatabase) getMetrics() Metrics {
@@ -171,8 +153,6 @@ func (p *pebbleDatabase) getMetrics() Metrics {
 }
 
 func (p *pebbleDatabase) close() error {
-	close(p.closing)
-	p.flusher.Wait()
 	return classifyError(p.db.Close())
 }
 
@@ -180,6 +160,19 @@ func (p *pebbleDatabase) close() error {
 type pebbleReader struct{ source pebble.Reader }
 
 func (r pebbleReader) get(key []byte, visit func(value []byte) error) error {
+	if useLastLevelFilters {
+		iterator, err := r.source.NewIter(&pebble.IterOptions{UseL6Filters: true, LowerBound: key, UpperBound: getSuccessor(key)})
+		if err != nil {
+			return classifyError(err)
+		}
+		if iterator.SeekPrefixGE(key) {
+			var value []byte
+			if value, err = iterator.ValueAndErr(); err == nil {
+				err = visit(value)
+			}
+		}
+		return errors.Join(classifyError(err), classifyError(iterator.Close()))
+	}
 	value, closer, err := r.source.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil
@@ -235,6 +228,8 @@ func (b *pebbleBatch) delete(key []byte) { b.recordError(b.changes.Delete(key, n
 func (b *pebbleBatch) deleteSpan(keys span) {
 	b.recordError(b.changes.DeleteRange(keys.lower, keys.upper, nil))
 }
+
+func (b *pebbleBatch) discardSpan(keys span) { b.deleteSpan(keys) }
 
 func (b *pebbleBatch) recordError(err error) {
 	if b.err == nil {

@@ -17,7 +17,7 @@ import (
 	"github.com/tervola/quorate/internal/storage"
 )
 
-var seedCount = flag.Uint64("seeds", 5, "number of seeds of TestStoreMatchesModel")
+var seedCount = flag.Uint64("seeds", 5, "number of seeds of the randomized tests")
 
 const (
 	tableCount   = 4

@@ -36,6 +36,11 @@ type requestBlock struct {
 
 // addRequest indexes id at once: a lookup ignores it until the batch with its block has committed.
 func (a *applier) addRequest(id api.RequestID, record storage.RequestRecord) {
+	if useRequestKeys {
+		a.header = new(requestCodec).appendRecord(a.header[:0], id, record)
+		a.batch.set(encodeSpilledRequestKey(id), a.header[len(id):], nil)
+		return
+	}
 	a.store.requests.insert(id, record.Index)
 	block := &a.requestBlock
 	block.records = block.codec.appendRecord(block.records, id, record)
@@ -65,6 +70,12 @@ func (a *applier) expireRequests() {
 // GetRequest implements storage.Store. It returns the first committed attempt, or else the last aborted one.
 func (s *Store) GetRequest(id api.RequestID) (result storage.RequestRecord, err error) {
 	err = s.useDatabase(func() error {
+		if useRequestKeys {
+			return s.database.get(encodeSpilledRequestKey(id), func(data []byte) error {
+				_, result = new(requestCodec).readRecord(wire.NewReader(append(id[:len(id):len(id)], data...)))
+				return nil
+			})
+		}
 		// The spill is read first, because entries move from there to the database.
 		spilled, err := s.readSpilledRequest(id)
 		if err != nil {

@@ -26,13 +26,14 @@ func (s *Store) Spill(entries []storage.SpilledEntry) error {
 		return fmt.Errorf("open spill database: %w", err)
 	}
 	return s.useDatabase(func() error {
-		changes := s.spill.database.newBatch(true)
-		for _, spilled := range entries {
-			if err := s.spill.addEntry(changes, spilled); err != nil {
-				return err
+		return s.spill.database.update(func(changes batch) error {
+			for _, spilled := range entries {
+				if err := s.spill.addEntry(changes, spilled); err != nil {
+					return err
+				}
 			}
-		}
-		return changes.commit()
+			return nil
+		})
 	})
 }
 
@@ -88,7 +89,7 @@ func (s *Store) pruneSpill() error {
 		if isObsolete = s.spill.lastIndex <= appliedIndex; isObsolete {
 			return nil
 		}
-		return s.spill.deleteThrough(appliedIndex)
+		return s.spill.database.update(func(changes batch) error { return s.spill.deleteThrough(changes, appliedIndex) })
 	})
 	if isObsolete {
 		return s.DropSpill()
@@ -141,10 +142,10 @@ func (s *spill) addEntry(changes batch, spilled storage.SpilledEntry) (err error
 	return err
 }
 
-func (s *spill) deleteThrough(appliedIndex uint64) error {
-	changes := s.database.newBatch(true)
+func (s *spill) deleteThrough(changes batch, appliedIndex uint64) error {
 	keyLists := span{encodeIndexKey(prefixSpilledKeys, s.prunedIndex+1), encodeIndexKey(prefixSpilledKeys, appliedIndex+1)}
-	err := s.database.scan(keyLists, ascending, func(listKey, keyList []byte) error {
+	s.prunedIndex = appliedIndex
+	return s.database.scan(keyLists, ascending, func(listKey, keyList []byte) error {
 		changes.delete(listKey)
 		reader := wire.NewReader(keyList)
 		for key := reader.Bytes(); len(key) > 0; key = reader.Bytes() {
@@ -158,11 +159,6 @@ func (s *spill) deleteThrough(appliedIndex uint64) error {
 		}
 		return checkRecord(reader, "spilled key list")
 	})
-	if err != nil {
-		return err
-	}
-	s.prunedIndex = appliedIndex
-	return changes.commit()
 }
 
 // getSpilled returns a copy of the payload of a spill key, if an entry that is not yet applied wrote it.

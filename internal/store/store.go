@@ -47,18 +47,20 @@ var _ storage.Store = (*Store)(nil)
 // Open opens or creates the store in directory, which it owns entirely. An error that wraps
 // storage.ErrCorrupt means that the directory is damaged.
 //
-// While the disk is full, reads continue, and Apply blocks once the memtables are full.
+// While the disk is full, reads continue, and Apply blocks once the write buffer is full.
 func Open(directory string, options Options) (*Store, error) {
 	options.setDefaults()
 	diskHealth := new(health)
 	return openStore(options.FS, directory, &Store{
 		health:        diskHealth,
-		runBackground: func(work func()) { go work() },
+		runBackground: runGoroutine,
 		openDatabase: func(directory string, mode openMode) (database, error) {
 			return openPebble(directory, mode, options, diskHealth)
 		},
 	})
 }
+
+func runGoroutine(work func()) { go work() }
 
 func openStore(fs vfs.FS, directory string, s *Store) (*Store, error) {
 	s.root = rootDirectory{fs, directory}
@@ -121,22 +123,22 @@ func (s *Store) useDatabase(use func() error) error {
 	return use()
 }
 
-// Flush makes every applied frame durable.
-func (s *Store) Flush() error {
+// Flush makes every applied frame durable. If the disk is full or has failed, it returns that error.
+func (s *Store) Flush() error { return s.health.runUntilBlocked(s.runBackground, s.flushDatabase) }
+
+func (s *Store) flushDatabase() error {
 	return s.useDatabase(func() error { return s.database.flush() })
 }
 
 // Close flushes and closes the store. If the disk is full or has failed, it returns that error without
 // waiting for the flush.
 func (s *Store) Close() error {
-	result := make(chan error, 1)
-	s.runBackground(func() {
-		err := s.Flush()
+	return s.health.runUntilBlocked(s.runBackground, func() error {
+		err := s.flushDatabase()
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		result <- errors.Join(err, s.unload())
+		return errors.Join(err, s.unload())
 	})
-	return s.health.waitForResult(result)
 }
 
 // GetApplied implements storage.Store.

@@ -3,12 +3,9 @@ package store
 import (
 	"fmt"
 	"math/rand/v2"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
@@ -146,38 +143,6 @@ func TestDigestCoversRowsAtEndOfFrame(t *testing.T) {
 	for hash, backendCount := range hashes {
 		require.Equal(t, 2, backendCount, hash)
 	}
-}
-
-func TestConcurrentReadsAreAtomicAndFresh(t *testing.T) {
-	runOnBackends(t, func(t *testing.T, newFixture func() *fixture) {
-		s := newFixture()
-		var readers sync.WaitGroup
-		var isDone atomic.Bool
-		for _, keys := range [][]string{{"a", "b"}, {"b", "a"}} {
-			readers.Go(func() {
-				for !isDone.Load() && !t.Failed() {
-					minIndex := s.GetApplied().Index
-					rows, _, err := s.ReadRange(storage.RangeQuery{Table: 1, Limit: 10})
-					if assert.NoError(t, err) && len(rows) > 0 && assert.Len(t, rows, 2) {
-						assert.Equal(t, rows[0].Version, rows[1].Version)
-						assert.GreaterOrEqual(t, rows[0].Version.Index, minIndex)
-						minIndex = rows[0].Version.Index
-					}
-					for _, key := range keys {
-						value, err := s.Get(1, []byte(key), storage.ReadOptions{})
-						assert.NoError(t, err)
-						assert.GreaterOrEqual(t, value.Version.Index, minIndex)
-						minIndex = value.Version.Index
-					}
-				}
-			})
-		}
-		for i := range 500 {
-			assert.NoError(t, applyEntries(s.Store, 0, newWriteEntry(newPut(1, "a", fmt.Sprint(i)), newPut(1, "b", fmt.Sprint(i)))))
-		}
-		isDone.Store(true)
-		readers.Wait()
-	})
 }
 
 func FuzzDecodeRecords(f *testing.F) {

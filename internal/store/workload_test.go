@@ -51,21 +51,18 @@ type applyGroup struct {
 	logicalBytes int
 }
 
-// workload generates the log of the booking and put benchmarks.
+// workload generates the log of the booking and put benchmarks. Keys are in random order.
 type workload struct {
 	random *rand.Rand
-	// isScattered selects the hard case for an LSM tree: keys in random order, and less skew.
+	// isScattered selects less skew than the booking benchmark has, so fewer writes coalesce.
 	isScattered  bool
 	lastIndex    uint64
 	bookingCount uint64
 	group        applyGroup
 }
 
-func (w *workload) formatKey(number uint64) []byte {
-	if w.isScattered {
-		number *= 0x9e3779b97f4a7c15
-	}
-	return strconv.AppendUint(append(make([]byte, 0, 18), "k-"...), 1<<63|number, 16)
+func formatKey(number uint64) []byte {
+	return strconv.AppendUint(append(make([]byte, 0, 18), "k-"...), number*0x9e3779b97f4a7c15, 16)
 }
 
 // pickZipf approximates a Zipf distribution with exponent 0.99 over [0, count).
@@ -75,9 +72,9 @@ func (w *workload) pickZipf(count uint64) uint64 {
 
 func (w *workload) pickRecentKey() []byte {
 	if w.isScattered { // The newest 1% of the bookings get a third of the picks.
-		return w.formatKey(w.bookingCount - uint64(math.Pow(w.random.Float64(), 4)*float64(w.bookingCount)))
+		return formatKey(w.bookingCount - uint64(math.Pow(w.random.Float64(), 4)*float64(w.bookingCount)))
 	}
-	return w.formatKey(w.bookingCount - w.pickZipf(w.bookingCount/generatorCount)*generatorCount - w.random.Uint64N(generatorCount))
+	return formatKey(w.bookingCount - w.pickZipf(w.bookingCount/generatorCount)*generatorCount - w.random.Uint64N(generatorCount))
 }
 
 func (w *workload) pickValue(size int) []byte {
@@ -94,11 +91,11 @@ func (w *workload) pickDocument() []byte {
 
 func (w *workload) generateInsert() *entry.Entry {
 	w.bookingCount++
-	return newWriteEntry(entry.Write{Table: bookingsTable, Key: w.formatKey(w.bookingCount), Value: w.pickDocument()})
+	return newWriteEntry(entry.Write{Table: bookingsTable, Key: formatKey(w.bookingCount), Value: w.pickDocument()})
 }
 
 func (w *workload) generatePut() *entry.Entry {
-	return newWriteEntry(entry.Write{Table: bookingsTable, Key: w.formatKey(1 + w.pickZipf(w.bookingCount)), Value: w.pickValue(1000)})
+	return newWriteEntry(entry.Write{Table: bookingsTable, Key: formatKey(1 + w.pickZipf(w.bookingCount)), Value: w.pickValue(1000)})
 }
 
 func (w *workload) generateBooking() *entry.Entry {
@@ -117,7 +114,7 @@ func (w *workload) generateBooking() *entry.Entry {
 		w.group.reads = append(w.group.reads, pointRead{bookingsTable, w.pickRecentKey(), false})
 	}
 	if choice >= 70 {
-		sailing, capacity := w.formatKey(w.pickZipf(sailingCount)), w.random.Int64N(1e6)
+		sailing, capacity := formatKey(w.pickZipf(sailingCount)), w.random.Int64N(1e6)
 		result.Results = []int64{capacity}
 		result.Writes = append(result.Writes, entry.Write{Table: sailingsTable, Key: sailing, Value: strconv.AppendInt(nil, capacity, 10)})
 		w.group.reads = append(w.group.reads, pointRead{sailingsTable, sailing, false})

@@ -1,0 +1,146 @@
+package store
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/entry"
+	"github.com/tervola/quorate/internal/storage"
+)
+
+// transcript performs seeded random operations on a backend and records every result.
+type transcript struct {
+	t       *testing.T
+	random  *rand.Rand
+	results []string
+}
+
+func (r *transcript) pickKey() []byte {
+	return encodeTableKey(prefixRow, api.TableID(r.random.IntN(3)), fmt.Append(nil, r.random.IntN(100)))
+}
+
+func (r *transcript) recordPair(key, value []byte) error {
+	r.results = append(r.results, fmt.Sprintf("%q %.12s %d", key, value, len(value)))
+	return nil
+}
+
+func (r *transcript) recordGet(source pointReader) {
+	key := r.pickKey()
+	require.NoError(r.t, source.get(key, func(value []byte) error { return r.recordPair(key, value) }))
+}
+
+func (r *transcript) recordReads(source reader) {
+	for range 10 {
+		r.recordGet(source)
+	}
+	require.NoError(r.t, source.scan(span{r.pickKey(), r.pickKey()}, r.random.IntN(2) == 0, func(key, value []byte) error {
+		if r.random.IntN(30) == 0 {
+			return errStopScan
+		}
+		return r.recordPair(key, value)
+	}))
+}
+
+func (r *transcript) buildBatch(changes batch) error {
+	for range r.random.IntN(20) {
+		switch choice := r.random.IntN(1000); {
+		case choice < 1:
+			changes.deleteSpan(newPrefixSpan(r.pickKey()[:tablePrefixBytes+r.random.IntN(2)]...))
+		case choice < 100:
+			r.recordGet(changes)
+		case choice < 300:
+			changes.delete(r.pickKey())
+		default:
+			size := []int{0, 10, 500, maxCachedBytes}[r.random.IntN(31)/10]
+			changes.set(r.pickKey(), fmt.Append(nil, r.random.Uint32()), make([]byte, size))
+		}
+	}
+	return nil
+}
+
+func TestWriteBufferMatchesMemoryBackend(t *testing.T) {
+	expected := map[uint64][]string{}
+	runOnBackends(t, func(t *testing.T, newFixture func() *fixture) {
+		for seed := range *seedCount {
+			backend, run := newFixture().database, &transcript{t: t, random: rand.New(rand.NewPCG(seed, 0))}
+			for range 10 {
+				snapshot := backend.newSnapshot()
+				for range 60 {
+					require.NoError(t, backend.update(run.buildBatch))
+					run.recordReads(backend)
+				}
+				run.recordReads(snapshot)
+				require.NoError(t, snapshot.close())
+			}
+			if expected[seed] == nil {
+				expected[seed] = run.results
+			}
+			require.Equal(t, expected[seed], run.results, "seed %d", seed)
+		}
+	})
+}
+
+// Entry i writes keys "a" and "b" of group i mod groupCount, so rows keep moving from the write buffer
+// to Pebble and the row cache while they are read.
+func TestConcurrentReadsAreAtomicAndFresh(t *testing.T) {
+	const groupCount = 37
+	runOnBackends(t, func(t *testing.T, newFixture func() *fixture) {
+		s := newFixture()
+		formatValue := func(index uint64) string { return strings.Repeat(formatRowKey(index), 600) }
+		applyNext := func() {
+			index := s.GetApplied().Index + 1
+			var writes []entry.Write
+			for _, name := range []string{"a", "b"} {
+				writes = append(writes, newPut(1, fmt.Sprint(name, index%groupCount), formatValue(index)))
+			}
+			assert.NoError(t, applyEntries(s.Store, 0, newWriteEntry(writes...)))
+		}
+		checkRange := func() {
+			minIndex, maxIndex, indexSum := s.GetApplied().Index, uint64(0), uint64(0)
+			rows, _, err := s.ReadRange(storage.RangeQuery{Table: 1, Limit: 2 * groupCount})
+			assert.NoError(t, err)
+			for _, row := range rows {
+				maxIndex, indexSum = max(maxIndex, row.Version.Index), indexSum+row.Version.Index
+			}
+			assert.GreaterOrEqual(t, maxIndex, minIndex)
+			assert.Equal(t, groupCount*(2*maxIndex-groupCount+1), indexSum, "rows are not those of the last entries")
+		}
+		checkGroup := func() {
+			minIndex := s.GetApplied().Index - rand.Uint64N(groupCount)
+			for _, name := range []string{"a", "b", "a"} {
+				value, err := s.Get(1, fmt.Append(nil, name, minIndex%groupCount), storage.ReadOptions{})
+				assert.NoError(t, err)
+				assert.GreaterOrEqual(t, value.Version.Index, minIndex)
+				assert.Equal(t, formatValue(value.Version.Index), string(value.Data))
+				minIndex = value.Version.Index
+			}
+		}
+		for range groupCount {
+			applyNext()
+		}
+		var readers sync.WaitGroup
+		var isDone atomic.Bool
+		for _, check := range []func(){checkRange, checkGroup, checkGroup} {
+			readers.Go(func() {
+				for !isDone.Load() && !t.Failed() {
+					check()
+					runtime.Gosched()
+				}
+			})
+		}
+		for range 1000 {
+			applyNext()
+		}
+		isDone.Store(true)
+		readers.Wait()
+	})
+}

@@ -1,0 +1,63 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tervola/quorate/internal/storage"
+)
+
+// This file works around two defects of Pebble v2.1.7. disk_fault_test.go and install_test.go reproduce them.
+//
+// First, Pebble panics, also in background goroutines, when a blob file is missing, has a damaged footer,
+// or has a damaged block and is rewritten. The node would crash at every start and never be rebuilt, so
+// these cases are detected here before Pebble meets them.
+//
+// Second, Pebble creates a manifest and then the marker that names it, with no directory sync in
+// between. A power loss could keep the marker alone, and the store would not open.
+
+// Open verifies the footer of a blob file.
+func (f *pebbleFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if strings.HasSuffix(name, blobExtension) {
+		if err := verifyFileWith(f.FS, name, verifyBlobFooter); err != nil {
+			return nil, f.reportBlobError(name, err)
+		}
+	}
+	return f.FS.Open(name, options...)
+}
+
+func (f *pebbleFS) prepareCreate(name string, category vfs.DiskWriteCategory) error {
+	if strings.HasSuffix(name, blobExtension) {
+		f.hasCreatedBlobFile.Store(true)
+	}
+	if input := f.rewriteInput.Load(); input != nil && category == "pebble-blob-file-rewrite" {
+		return f.reportBlobError(*input, verifyFile(f.FS, *input))
+	}
+	if strings.HasPrefix(f.PathBase(name), "marker.manifest.") {
+		return syncDirectory(f.FS, f.PathDir(name))
+	}
+	return nil
+}
+
+// reportBlobError records damage, and returns an error that Pebble does not recognize as corruption.
+func (f *pebbleFS) reportBlobError(name string, err error) error {
+	if errors.Is(err, storage.ErrCorrupt) || errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("%w: %s: %s", storage.ErrCorrupt, name, err.Error())
+		f.health.setFailure(err)
+	}
+	return err
+}
+
+// checkBlobFileCount detects a missing blob file. names lists the directory as it was before Pebble opened it.
+func (p *pebbleDatabase) checkBlobFileCount(names []string) error {
+	fileCount := len(slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, blobExtension) }))
+	if metrics := p.db.Metrics(); !p.fs.hasCreatedBlobFile.Load() && uint64(fileCount) < metrics.BlobFiles.LiveCount {
+		return fmt.Errorf("%w: found %d blob files, expected %d", storage.ErrCorrupt, fileCount, metrics.BlobFiles.LiveCount)
+	}
+	return nil
+}

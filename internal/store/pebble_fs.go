@@ -1,0 +1,116 @@
+package store
+
+import (
+	"bufio"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// fileBufferPool holds buffers that turn Pebble's 4 KiB writes into few system calls.
+var fileBufferPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, getExperiment("FILEBUFFER", 256<<10)) }}
+
+func isDiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// pebbleFS is the file system that Pebble sees. It makes Pebble wait for disk space: Pebble itself retries a
+// failed flush without a pause, and treats a failed manifest write as fatal. Syncs are never retried:
+// a failed sync may have dropped data.
+type pebbleFS struct {
+	vfs.FS
+	health *health
+	// isEnabled is false while the database opens, so that Open reports a full disk instead of blocking.
+	isEnabled atomic.Bool
+	// shouldPause delays the next Create, and so the retry of a failed flush or compaction.
+	shouldPause  atomic.Bool
+	writtenBytes atomic.Uint64
+	// rewriteInput is the path of the blob file that Pebble is about to rewrite.
+	rewriteInput       atomic.Pointer[string]
+	hasCreatedBlobFile atomic.Bool
+}
+
+// retryWhileFull repeats operation until it ends in anything but a lack of space.
+func (f *pebbleFS) retryWhileFull(operation func() error) error {
+	err := operation()
+	if !isDiskFull(err) || !f.isEnabled.Load() {
+		return err
+	}
+	f.health.blockedCount.Add(1)
+	defer f.health.blockedCount.Add(-1)
+	for isDiskFull(err) {
+		time.Sleep(retryInterval)
+		err = operation()
+	}
+	return err
+}
+
+func (f *pebbleFS) Create(name string, category vfs.DiskWriteCategory) (file vfs.File, err error) {
+	if f.shouldPause.Swap(false) {
+		time.Sleep(retryInterval)
+	}
+	if err := f.prepareCreate(name, category); err != nil {
+		return nil, err
+	}
+	err = f.retryWhileFull(func() (err error) {
+		file, err = f.FS.Create(name, category)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	buffer := fileBufferPool.Get().(*bufio.Writer)
+	buffer.Reset(&retryingFile{file, f})
+	return &bufferedFile{file, buffer}, nil
+}
+
+func (f *pebbleFS) Rename(oldName, newName string) error {
+	return f.retryWhileFull(func() error { return f.FS.Rename(oldName, newName) })
+}
+
+func (f *pebbleFS) Unwrap() vfs.FS { return f.FS }
+
+type retryingFile struct {
+	vfs.File
+	fs *pebbleFS
+}
+
+func (f *retryingFile) Write(data []byte) (writtenCount int, err error) {
+	err = f.fs.retryWhileFull(func() error {
+		count, err := f.File.Write(data[writtenCount:])
+		writtenCount += count
+		return err
+	})
+	f.fs.writtenBytes.Add(uint64(writtenCount))
+	return writtenCount, err
+}
+
+// bufferedFile is a file that Pebble writes sequentially, and reads only after closing or syncing it.
+type bufferedFile struct {
+	vfs.File
+	buffer *bufio.Writer // nil once closed.
+}
+
+func (f *bufferedFile) Write(data []byte) (int, error) { return f.buffer.Write(data) }
+func (f *bufferedFile) Sync() error                    { return errors.Join(f.buffer.Flush(), f.File.Sync()) }
+func (f *bufferedFile) SyncData() error                { return errors.Join(f.buffer.Flush(), f.File.SyncData()) }
+
+func (f *bufferedFile) SyncTo(length int64) (isFullSync bool, err error) {
+	if err := f.buffer.Flush(); err != nil {
+		return false, err
+	}
+	return f.File.SyncTo(length)
+}
+
+func (f *bufferedFile) Close() (err error) {
+	if f.buffer != nil {
+		err = f.buffer.Flush()
+		fileBufferPool.Put(f.buffer)
+		f.buffer = nil
+	}
+	return errors.Join(err, f.File.Close())
+}
