@@ -1,0 +1,46 @@
+# The load generator
+
+## Problem
+
+The generator must hold 60,000 to 120,000 sockets under a limit of 20,000 files per process, share a machine with ten nodes, and
+keep sending on schedule while the cluster or one gateway stalls. Its worst-window percentile must be exact across processes and
+machines.
+
+## Decisions
+
+These follow from reasoning; the alternatives were not built.
+
+- **A request is a seed, not bytes.** A small struct without pointers regenerates the same command for a resend and the same
+  value for the read-back check. A stall therefore queues no payloads. Drawing and encoding one takes 1.8 µs and no allocation.
+  The values compress 2.6 times with s2 in batches of 16.
+- **One dispatcher writes to all sockets and never blocks.** It makes one non-blocking write and hands any remainder to a
+  temporary goroutine. A blocking write to a paused gateway would delay every other client.
+- **One reader goroutine per connection.** An event loop would save part of the read calls, which are 11% of the profile, and
+  would rule out the standard TLS library.
+- **Sparse histograms per 100 ms.** Percentiles cannot be merged, so result files carry histograms. A dense HDR histogram for
+  each interval would take hundreds of megabytes per process in a 30-minute run.
+- **The write gap comes from a bitmask** with one bit per millisecond, because per-process gaps cannot be merged either.
+- **Capacity conservation scans the tables.** It needs no record of what was sent, so it holds across shards, repeated runs and
+  unknown outcomes.
+- **Each connection detects a silent gateway by itself,** as independent clients would, after 2.5 s: just above the default abort
+  timeout. A paused replica thus holds a ninth of the clients for that long, which dominates the overall p99. The result reports
+  those clients separately as well.
+
+## Measurements
+
+All come from a shared 32-core machine that other work kept at about 40 to 66% CPU pressure.
+
+| Load | Generator CPU | Per request |
+|---|---|---|
+| `booking`, 30,000 writes/s (39,000 requests/s), 60,000 connections, profiler on | 1.91 cores | 49 µs |
+| `put`, closed loop, 36 connections of depth 64, 81,000 writes/s | 0.42 cores | 5 µs |
+
+In the first run, the write call was 41% of the CPU time, about 18 µs each, because loopback also runs the receiver's TCP path
+in it. Generating JSON was 2%. The first guess of 25,000 writes/s per process would have used two thirds of a core for one
+dispatcher, so the default is 12,000.
+
+The scheduling delay had a p99 of 9 to 400 ms in these runs. The suspicion was that two threads per generator let the readers
+starve the dispatcher. Three alternating runs at 10,000 writes/s did not support it: p99 was 30, 135 and 24 ms with two threads,
+and 53, 21 and 33 ms with four. A separate process that only slept and computed for 0.3 ms of each millisecond was later still
+(104, 157 and 62 ms, against the generator's 31, 21 and 40 ms at the same time). The result now reports CPU pressure beside steal,
+which stayed under 1% and hid the contention.
