@@ -87,9 +87,9 @@ func (o *serialOrder) checkRead(c *call) {
 	if o.checkPositionError(c); !c.hasSucceeded() {
 		return
 	}
-	response, table := &c.Response, string(c.Request.Table)
+	response := &c.Response
 	// A replica's store may apply a drop before its catalog does.
-	if droppedAt := o.tableDrops[table]; droppedAt != 0 && droppedAt < c.completedAt && !response.Found && len(response.Rows) == 0 {
+	if droppedAt := o.tableDrops[string(c.Request.Table)]; droppedAt != 0 && droppedAt < c.completedAt && !response.Found && len(response.Rows) == 0 {
 		return
 	}
 	observed := o.listObservedRows(c)
@@ -101,7 +101,7 @@ func (o *serialOrder) checkRead(c *call) {
 	minRank, checker := o.findMinRank(c)
 	if response.InDoubt {
 		o.countEvent("read_in_doubt")
-		if !o.fencedTables[table] || !o.explainsInDoubtRead(c, observed, minRank) {
+		if !o.fencedTables[string(c.Request.Table)] || !o.explainsInDoubtRead(c, observed, minRank) {
 			o.fail(checker, "%v: the table was never fenced, or a row is not explained by missing orphans after %v", c, o.getVersion(minRank))
 		}
 		return

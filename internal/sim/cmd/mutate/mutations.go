@@ -1,0 +1,87 @@
+package main
+
+// mutation removes one safeguard: it replaces the only occurrence of original in a file under internal/.
+type mutation struct{ name, file, original, replacement string }
+
+// disableCondition returns the mutation that makes a condition false. The result still uses its variables.
+func disableCondition(name, file, condition string) mutation {
+	return mutation{name, file, condition, "(false && (" + condition + "))"}
+}
+
+// forceCondition returns the mutation that makes a condition true.
+func forceCondition(name, file, condition string) mutation {
+	return mutation{name, file, condition, "(true || (" + condition + "))"}
+}
+
+var mutations = []mutation{
+	// Receipts, admission and aborts.
+	{"confirm_after_fsync", "replication/follower.go", "l.Last.Index, l.Durable.Index, l.Applied.Index", "l.Last.Index, l.Last.Index, l.Applied.Index"},
+	{"leader_counts_after_fsync", "replication/progress.go", "p.log.Durable.Index, p.log.Applied.Index", "p.log.Last.Index, p.log.Applied.Index"},
+	{"receipt_names_met_step", "commit/acknowledge.go", "&s.steps[transaction.metStep]", "&s.steps[0]"},
+	{"visible_waits_for_apply", "commit/lane.go", "FindVisibleIndex(t.applied)", "FindVisibleIndex(t.durable)"},
+	forceCondition("minimum_rule", "txn/admit.go", "t.minimumRule == nil"),
+	forceCondition("abort_record_is_safe", "commit/abort.go", "record.Index <= t.grants.SafeIndex"),
+	disableCondition("fenced_abort_is_unknown", "commit/abort.go", "transaction.Fenced"),
+	disableCondition("commit_index_awaits_abort_record", "commit/tracker.go", "write.State == Pending"),
+	disableCondition("dependencies", "txn/overlay.go", "decider.State == commit.Pending"),
+	{"overlay_outlives_prefetch", "txn/sequencer.go", "if s.batches.Len() > 0 {", "if false {"},
+	{"request_id_lookup", "txn/write.go", "case s.answerDuplicate(", "case false && s.answerDuplicate("},
+	{"spill_ends_with_epoch", "engine/leader.go", "l.sequencer.DropSpill()", ""},
+	disableCondition("truncation_drops_abort_records", "replication/reconcile.go", "a.recordIndex > end.Index"),
+
+	// Grants.
+	{"weak_step_needs_grant", "commit/lane.go", "min(ruleIndex, safeIndex)", "ruleIndex"},
+	{"grant_counts_eligible_nodes", "commit/lane.go", "FindIndex(t.durable, eligible)", "FindIndex(t.durable, ^api.NodeSet(0))"},
+	forceCondition("grant_lists_tables", "commit/grants.go", "ContainsAllTables(open.Tables, tables)"),
+	{"grant_commits_before_use", "commit/grants.go", "g.desired.intersect(g.committed)", "g.desired"},
+	{"closing_grant_is_unused", "commit/grants.go", "g.usable.intersect(g.proposed)", "g.usable.intersect(g.usable)"},
+	{"close_awaits_log_grant", "commit/grants.go", "max(g.releaseIndex, g.startIndex)", "g.startIndex"},
+	{"close_earlier_awaits_epoch_start", "commit/grants.go", "g.earlierOpen && g.SafeIndex != 0", "g.earlierOpen"},
+	forceCondition("serve_after_close", "commit/grants.go", "!g.earlierOpen"),
+	disableCondition("grant_sequence", "control/epoch.go", "command.Sequence <= s.GrantSequence"),
+	forceCondition("earlier_grants_stay_open", "control/epoch.go", "command.CloseEarlier"),
+
+	// Lease and failover.
+	forceCondition("lease_check", "engine/leader.go", "now < l.engine.view.LeaseUntil"),
+	{"lease_drift_margin", "control/lease.go", "leasePercent = 80", "leasePercent = 100"},
+	disableCondition("seal_awaits_promise", "control/seal.go", "!n.isDue(n.detector.promisedUntil)"),
+	disableCondition("no_promise_after_seal", "control/seal.go", "heartbeat.epoch < max(n.latest.State.Epoch, d.promisedEpoch)"),
+	{"restart_awaits_promise", "control/node.go", "n.detector.promisedUntil = n.now + n.options.Lease", ""},
+	{"log_grant_coverage", "control/candidate.go", "return 0, false", "continue"},
+	{"fences", "control/epoch.go", "s.updateFences(winner.accounted)", ""},
+	{"fence_follows_lower_fork", "control/epoch.go", "fence.AfterIndex = end", "fence.AfterIndex = max(fence.AfterIndex, end)"},
+	{"commands_carry_epoch", "control/epoch.go", "case command.Epoch != s.Epoch || ", "case "},
+	forceCondition("messages_carry_epoch", "engine/receive.go", "epoch == e.view.State.Epoch"),
+
+	// Fences and merge.
+	{"orphan_log", "replication/reconcile.go", "l.truncate(end, listOrphanEpochs(state))", "l.truncate(end, nil)"},
+	disableCondition("fence_awaits_reports", "control/query.go", "awaited != 0"),
+	{"merge_skips_aborted", "merge/selector.go", "s.aborted[index] ||", ""},
+	disableCondition("merge_needs_grant", "merge/selector.go", "!s.hasGrant(orphan)"),
+	disableCondition("merge_needs_dependencies", "merge/selector.go", "!isMerged"),
+	disableCondition("lift_awaits_apply", "merge/merger.go", "visibleIndex < j.loggedIndex"),
+	{"loss_omits_earlier_merge", "merge/merger.go", "max(j.lastIndex, lastMerged)", "max(j.lastIndex, 0*lastMerged)"},
+	disableCondition("tombstones", "store/apply.go", "a.catalog.isFenced(write.Table)"),
+	disableCondition("fenced_write_is_blind", "txn/admit.go", "!isBlind"),
+	{"fenced_read_is_in_doubt", "txn/read.go", "InDoubt: t.fenceError != nil", ""},
+	disableCondition("fenced_outcome_is_in_doubt", "txn/await.go", "len(s.state.Fences) > 0"),
+	disableCondition("fenced_await_is_unknown", "txn/await.go", "fence.Epoch == position.Epoch"),
+
+	// Disks.
+	disableCondition("old_image_check", "control/diskcheck.go", "own.Less(record.stamp)"),
+	{"new_incarnation_is_unaccounted", "control/candidate.go", "!member.Witness && member.CaughtUp", "!member.Witness"},
+	forceCondition("caught_up_holds_log", "replication/progress.go", "r.Durable >= r.rejoinIndex"),
+	{"successor_lacks_orphans", "control/query.go", "reported &^ fence.Replaced", "reported"},
+	forceCondition("stamp_before_truncation", "replication/reconcile.go", "view.StampedTruncation == l.truncation.count"),
+	{"trim_after_flush", "replication/retention.go", "min(flushedIndex, appliedIndex)", "max(flushedIndex, appliedIndex)"},
+
+	// Gateway and replica reads.
+	disableCondition("resend_refusal_is_unknown", "gateway/result.go", "call.ambiguous && !coversEarlierAttempts"),
+	{"old_stream_is_discarded", "engine/streams.go", "s.reply.Stream != batch.Stream || batch.Sequence", "s.reply.Stream == batch.Stream && batch.Sequence"},
+	forceCondition("dependent_resend_is_last", "gateway/result.go", "call.nextInSession == nil"),
+	disableCondition("resend_order_check", "gateway/order.go", "later.conflictsWith(&call.Request)"),
+	forceCondition("stale_bound", "engine/localread.go", "e.freshness.IsWithin(now, request.MaxStaleness)"),
+	forceCondition("after_awaits_apply", "engine/localread.go", "request.Position.Index <= e.log.Applied.Index"),
+	forceCondition("after_needs_history", "engine/localread.go", "!isFenced && state.History.Contains(request.Position)"),
+	disableCondition("controller_leaves_after_transfer", "control/controller.go", "member.Leaving && member.ID == n.self"),
+}
