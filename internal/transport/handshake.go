@@ -106,16 +106,12 @@ func (d *dialer) dial(ctx context.Context) (*outboundConnection, error) {
 	if err != nil {
 		return nil, err
 	}
-	connection := &outboundConnection{socket: socket}
-	if connection.stream, err = wrapSocket(socket); err != nil {
-		connection.close()
-		return nil, err
-	}
+	connection := &outboundConnection{socket: socket, stream: socket}
 	stop := context.AfterFunc(ctx, connection.close)
 	if d.tls != nil {
 		config := newPeerTLSConfig(d.tls)
 		config.ServerName = d.hello.To
-		connection.stream = tls.Client(connection.stream, config)
+		connection.stream = tls.Client(socket, config)
 	}
 	start := time.Now()
 	var reply helloReply

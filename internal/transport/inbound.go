@@ -76,11 +76,9 @@ func (t *Transport) acceptConnections() {
 }
 
 func (t *Transport) answerHandshake(socket net.Conn) (stream net.Conn, request hello, err error) {
-	if stream, err = wrapSocket(socket); err != nil {
-		return nil, request, err
-	}
+	stream = socket
 	if t.config.TLS != nil {
-		stream = tls.Server(stream, newPeerTLSConfig(t.config.TLS))
+		stream = tls.Server(socket, newPeerTLSConfig(t.config.TLS))
 	}
 	var reply helloReply
 	if err = socket.SetDeadline(time.Now().Add(handshakeTimeout)); err == nil {

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"bufio"
-	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -24,10 +23,6 @@ var (
 	errInvalidMessage = errors.New("invalid peer message")
 )
 
-type vectorWriter interface {
-	writeVectors(buffers [][]byte) (int, error)
-}
-
 // messageWriter writes each batch to a socket with one vectored write, or to TLS in full records.
 type messageWriter struct {
 	output  io.Writer
@@ -38,10 +33,10 @@ type messageWriter struct {
 }
 
 func newMessageWriter(stream io.Writer) *messageWriter {
-	if _, isTLS := stream.(*tls.Conn); isTLS {
-		stream = bufio.NewWriterSize(stream, tlsRecordBytes)
+	if _, isSocket := stream.(*net.TCPConn); isSocket {
+		return &messageWriter{output: stream}
 	}
-	return &messageWriter{output: stream}
+	return &messageWriter{output: bufio.NewWriterSize(stream, tlsRecordBytes)}
 }
 
 // encodeBatch prepares the next flush, and returns its size.
@@ -59,11 +54,6 @@ func (w *messageWriter) encodeBatch(batch *messageBatch) int {
 }
 
 func (w *messageWriter) flush() error {
-	if socket, isRaw := w.output.(vectorWriter); isRaw {
-		defer clear(w.vectors)
-		_, err := socket.writeVectors(w.vectors)
-		return err
-	}
 	w.unwritten = w.vectors
 	_, err := w.unwritten.WriteTo(w.output)
 	if buffer, isBuffered := w.output.(*bufio.Writer); isBuffered && err == nil {
