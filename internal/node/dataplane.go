@@ -41,7 +41,9 @@ type dataPlane struct {
 func openDataPlane(i *instance) (d *dataPlane, err error) {
 	n := i.node
 	d = &dataPlane{instance: i, clients: newHandoffListener()}
-	if d.log, err = wal.Open(datadir.GetLogPath(n.directory.Path), n.options.Log); err != nil {
+	logOptions := n.options.Log
+	logOptions.GetUsableBytes = n.getUsableBytes
+	if d.log, err = wal.Open(datadir.GetLogPath(n.directory.Path), logOptions); err != nil {
 		return nil, err
 	}
 	i.closers = append(i.closers, d.log.Close)

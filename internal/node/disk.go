@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"math"
 	"os"
 	"strings"
 	"time"
@@ -46,15 +47,25 @@ func (n *node) removeRejectedFiles() {
 	}
 }
 
-func (d *dataPlane) checkFreeSpace() {
-	n := d.instance.node
+func (n *node) measureSpace() (availableBytes, reserveBytes uint64) {
 	availableBytes, totalBytes, err := n.directory.GetSpace()
 	if err != nil {
-		return // The log reports a full or failed disk by itself.
+		return math.MaxInt64, 0 // The log reports a full or failed disk by itself.
 	}
-	reserveBytes := cmp.Or(n.options.DiskReserveBytes, min(totalBytes/10, maxDiskReserveBytes))
+	return availableBytes, cmp.Or(n.options.DiskReserveBytes, min(totalBytes/10, maxDiskReserveBytes))
+}
+
+// getUsableBytes returns the free space above the level at which a full disk accepts writes again.
+func (n *node) getUsableBytes() int64 {
+	availableBytes, reserveBytes := n.measureSpace()
+	return int64(availableBytes - min(availableBytes, reserveBytes+reserveBytes/4))
+}
+
+func (d *dataPlane) checkFreeSpace() {
+	n := d.instance.node
+	availableBytes, reserveBytes := n.measureSpace()
 	wasFull := d.isDiskFull.Load()
-	isFull := availableBytes < reserveBytes || wasFull && availableBytes-reserveBytes < reserveBytes/4
+	isFull := availableBytes < reserveBytes || wasFull && n.getUsableBytes() == 0
 	if isFull == wasFull {
 		return
 	}

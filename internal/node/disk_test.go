@@ -196,7 +196,7 @@ func TestFullDiskRefusesWritesUntilSpaceReturns(t *testing.T) {
 
 func requireDiskFullRefusal(n *testNode) {
 	require.EventuallyWithT(n.t, func(t *assert.CollectT) {
-		assert.Regexp(t, "^REFUSED disk full", n.runCommand("PUT", "bookings", "key", "value").GetText())
+		assert.Regexp(t, "^REFUSED .*disk is full", n.runCommand("PUT", "bookings", "key", "value").GetText())
 	}, testTimeout, pollInterval)
 	key, value := formatRow(0)
 	require.Equal(n.t, value, n.runCommand("GET", "bookings", key).GetField("value").GetText())

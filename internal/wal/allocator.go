@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -54,6 +55,7 @@ func startAllocator(directory *directory, options Options, nextSequence uint64, 
 	for a.nextBytes < min(usedBytes/16, options.SegmentBytes/4) {
 		a.nextBytes *= 2
 	}
+	_ = a.recycleReleased() // Frees space that the caller may need for its other files. run retries a failure.
 	go a.run()
 	return a
 }
@@ -104,6 +106,9 @@ func (a *allocator) run() {
 
 func (a *allocator) recycleReleased() error {
 	for {
+		if err := a.removeSurplusFiles(); err != nil {
+			return err
+		}
 		a.mutex.Lock()
 		released := a.released
 		a.mutex.Unlock()
@@ -117,12 +122,22 @@ func (a *allocator) recycleReleased() error {
 		a.mutex.Lock()
 		a.released = a.released[1:]
 		a.mutex.Unlock()
-		if free.fileBytes >= a.options.SegmentBytes && len(a.free) < maxFreeFiles {
-			a.free = append(a.free, free)
-		} else if err := a.directory.fs.Remove(free.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		a.free = append(a.free, free)
+	}
+}
+
+// removeSurplusFiles deletes the newest free file while it is undersized or too many exist, or space is low.
+func (a *allocator) removeSurplusFiles() error {
+	for count, free := range slices.Backward(a.free) {
+		if free.fileBytes >= a.options.SegmentBytes && count < maxFreeFiles && a.options.GetUsableBytes() > 0 {
+			break
+		}
+		a.free = a.free[:count]
+		if err := a.directory.fs.Remove(free.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
+	return nil
 }
 
 func (a *allocator) prepareSpare() spare {
@@ -134,6 +149,9 @@ func (a *allocator) prepareSpare() spare {
 	a.nextSequence++
 	if len(a.free) > 0 {
 		source, a.free = a.free[0], a.free[1:]
+	}
+	for a.nextBytes >= 2*a.options.FirstSegmentBytes && a.nextBytes > a.options.GetUsableBytes()/4 {
+		a.nextBytes /= 2
 	}
 	target.fileBytes = max(source.fileBytes, a.nextBytes)
 	file, err := a.directory.openForWriting(source.path)

@@ -52,7 +52,11 @@ type crashTest struct {
 // TestPowerLoss cuts the power inside random operations, keeping a random subset of the unsynced blocks
 // and directory entries, and continues from what survives.
 func TestPowerLoss(t *testing.T) {
-	for seed := range 40 {
+	seedCount := 40
+	if testing.Short() {
+		seedCount = 5
+	}
+	for seed := range seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			c := &crashTest{T: t, random: newRandom(seed), epoch: 1, model: logModel{orphans: map[uint64][]entry.Frame{}}}

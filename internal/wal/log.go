@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
@@ -27,11 +28,14 @@ type Options struct {
 	// FS defaults to the operating system's file system.
 	FS vfs.FS
 	// Segments double in size from FirstSegmentBytes (default 1 MiB) to SegmentBytes (default 64 MiB).
-	// Both are multiples of 4096.
+	// Both are powers of two, and at least 8 KiB.
 	FirstSegmentBytes, SegmentBytes int64
+	// GetUsableBytes, if set, returns the free space that the log may fill ahead of need. While it is low,
+	// new segments are small and released ones are deleted instead of recycled.
+	GetUsableBytes func() int64
 	// Buffered uses the page cache instead of direct I/O, which lets catch-up reads of recent frames hit
-	// memory. It is off because appends cost more CPU and the log evicts the store's pages. Turn it on
-	// where direct reads are slow, such as on a network disk. See journal/log-segments.md.
+	// memory. It is off because the log then evicts the store's pages, and tail latency was worse. Turn it
+	// on where direct reads are slow, such as on a network disk. See journal/log-segments.md.
 	Buffered bool
 }
 
@@ -68,6 +72,9 @@ func Open(path string, options Options) (*Log, error) {
 	options.FS = cmp.Or(options.FS, vfs.Default)
 	options.SegmentBytes = cmp.Or(options.SegmentBytes, 64<<20)
 	options.FirstSegmentBytes = min(cmp.Or(options.FirstSegmentBytes, 1<<20), options.SegmentBytes)
+	if options.GetUsableBytes == nil {
+		options.GetUsableBytes = func() int64 { return math.MaxInt64 }
+	}
 	l := &Log{directory: &directory{options.FS, path, !options.Buffered}, options: options, orphans: map[uint64]*segment{}}
 	if err := l.recoverFiles(); err != nil {
 		return nil, fmt.Errorf("open log %s: %w", path, classifyError(err))
@@ -269,9 +276,7 @@ func (l *Log) Trim(maxIndex uint64, retainBytes int64) (api.Position, error) {
 		size -= sealed[count].fileBytes
 		count++
 	}
-	if count > 0 {
-		l.allocator.releaseSegments(sealed[:count]...)
-		l.segments = slices.Delete(l.segments, 0, count)
-	}
+	l.allocator.releaseSegments(sealed[:count]...) // Even with none, it checks the free space.
+	l.segments = slices.Delete(l.segments, 0, count)
 	return l.segments[0].base, nil
 }

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -74,6 +75,25 @@ func TestTrimRetainsBytesAndRecyclesFiles(t *testing.T) {
 	})
 	appendFrames(t, log, 64, 100)
 	require.Positive(t, reusedCount.Load())
+}
+
+func TestLowSpaceDeletesRecycledFiles(t *testing.T) {
+	fs := vfs.NewMem()
+	var usableBytes atomic.Int64
+	usableBytes.Store(math.MaxInt64)
+	options := getTestOptions(fs)
+	options.GetUsableBytes = usableBytes.Load
+	log := openLog(t, "/log", options)
+	appendFrames(t, log, 400, 100)
+	// The tail and the spare always exist.
+	for _, expectedCount := range []int{2 + maxFreeFiles, 2} {
+		require.Eventually(t, func() bool {
+			_, trimErr := log.Trim(math.MaxUint64, 0)
+			names, listErr := fs.List("/log")
+			return trimErr == nil && listErr == nil && len(names) <= expectedCount && len(names) >= expectedCount-1
+		}, time.Minute, time.Millisecond)
+		usableBytes.Store(0)
+	}
 }
 
 func TestReadsRunDuringAppendAndTrim(t *testing.T) {
