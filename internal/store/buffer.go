@@ -34,7 +34,7 @@ type writeBuffer struct {
 func newWriteBuffer(base *pebbleDatabase, options Options) *writeBuffer {
 	w := &writeBuffer{
 		pebbleDatabase: base, cache: newRowCache(base, options.RowCacheBytes), generationBytes: int(options.WriteBufferBytes),
-		active: newGeneration(), drainResult: make(chan error, 1), closing: make(chan struct{}),
+		active: newGeneration(int(options.WriteBufferBytes)), drainResult: make(chan error, 1), closing: make(chan struct{}),
 	}
 	w.view = bufferView{w.active}
 	w.drainResult <- nil
@@ -91,7 +91,7 @@ func (w *writeBuffer) startDrain() error {
 		return err
 	}
 	full := w.active
-	full.lifetime.chunks, w.active = full.chunks, newGeneration()
+	full.lifetime.chunks, w.active = full.chunks, newGeneration(w.generationBytes)
 	w.active.keys = make([]byte, 0, len(full.keys)*9/8)
 	w.updateView(func(current bufferView) bufferView { return bufferView{w.active, current[0]} })
 	go func() {

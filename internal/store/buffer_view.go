@@ -28,6 +28,9 @@ func (v bufferView) release() {
 // get reads key from the view or, if the view has no record of it, from base.
 func (v bufferView) get(base pointReader, key []byte, visit func(value []byte) error) error {
 	for i := range v {
+		if useKeyFilter && !v[i].filter.mayContain(key) {
+			continue
+		}
 		for _, records := range slices.Backward(v[i].runs) {
 			if offset, found := v[i].findKey(records, key); found {
 				return v[i].visitValue(records[offset], visit)

@@ -21,6 +21,8 @@ var useLastLevelFilters = getExperiment("L6FILTER", 0) > 0
 // useRequestKeys stores each request ID as a key of its own. They never expire, which favors this variant.
 var useRequestKeys = getExperiment("REQUEST_KEYS", 0) > 0
 
+var useKeyFilter = getExperiment("KEYFILTER", 1) > 0
+
 var isRowCacheEnabled = getExperiment("ROWCACHE", 1) > 0
 
 // applyExperiments sets the variants that journal/store-write-path.md compares.

@@ -115,6 +115,8 @@ type generation struct {
 	arena
 	// runs is ordered from old to new. Each is more than twice as long as the next.
 	runs []run
+	// filter has every key of runs, and possibly keys that were added after this copy was made.
+	filter keyFilter
 	// discarded holds the arguments of batch.discardSpan.
 	discarded []span
 	lifetime  *chunkLifetime
@@ -127,8 +129,8 @@ type chunkLifetime struct {
 	chunks [][]byte
 }
 
-func newGeneration() generation {
-	created := generation{lifetime: new(chunkLifetime)}
+func newGeneration(maxBytes int) generation {
+	created := generation{filter: make(keyFilter, 1+maxBytes/generationBytesPerWord), lifetime: new(chunkLifetime)}
 	created.addReference()
 	return created
 }
@@ -145,6 +147,9 @@ func (g *generation) releaseReference() {
 
 // addRun adds the newest records. A record takes part in a logarithmic number of merges.
 func (g *generation) addRun(records run) {
+	for _, r := range records {
+		g.filter.addKey(g.getKey(r))
+	}
 	count := len(g.runs)
 	for ; count > 0 && len(g.runs[count-1]) <= 2*len(records); count-- {
 		records = g.mergeRuns(g.runs[count-1], records)

@@ -42,18 +42,12 @@ func getTableBit(key []byte) uint64 {
 	return 1 << (decodeTable(key) % 64)
 }
 
-func setBit(mask *atomic.Uint64, bit uint64) {
-	if mask.Load()&bit == 0 {
-		mask.Or(bit)
-	}
-}
-
 func (c *rowCache) get(key []byte, visit func(value []byte) error) error {
 	tableBit := getTableBit(key)
 	if tableBit == 0 || !isRowCacheEnabled {
 		return c.base.get(key, visit)
 	}
-	setBit(&c.readTables, tableBit)
+	setBits(&c.readTables, tableBit)
 	buffer := cacheBufferPool.Get().(*[maxCachedBytes]byte)
 	defer cacheBufferPool.Put(buffer)
 	if value, found := c.rows.HasGet(buffer[:0], key); len(value) > 0 {
@@ -72,7 +66,7 @@ func (c *rowCache) fillRow(readEpoch uint64, key, value []byte) {
 	c.fillMutex.RLock()
 	defer c.fillMutex.RUnlock()
 	if readEpoch == c.epoch.Load() && readEpoch%2 == 0 && len(value) <= maxCachedBytes {
-		setBit(&c.cachedTables, getTableBit(key))
+		setBits(&c.cachedTables, getTableBit(key))
 		c.rows.Set(key, value)
 	}
 }
