@@ -30,5 +30,8 @@ Option 4 had a deadlock on paper: if the holder restarts before a majority has r
 because empty members are never accounted for. `Member.NeverCounted` marks members that no write has relied on, and coverage
 ignores them. The price of option 4 is that the first rebuilds all read from one node.
 
+With 200,000 rows (115 MB) on a shared machine, ten processes were ready 5 s after `quorate dev --restore` began, and
+`quorate verify` gave the source cluster's digest (one run).
+
 `recover` writes into a new directory. Working in place would save a copy, but it applies entries above the commit index, so an
 interrupted run would spoil what may be the last copy of the data.

@@ -29,6 +29,9 @@ come on top.
 The last column is computed: the leader uses 80% of a promise, less one heartbeat interval. About ten fsyncs are in series
 between the suspicion and the first new write, so 350 ms leaves roughly 23 ms for each within 600 ms. 400 ms would leave 18.
 
+On ten real processes at 5,000 writes/s (`quorate bench --workload put`, one shared machine), clients' longest gap was 355 ms
+and 417 ms in two runs with the leader killed, 335 ms with it paused, and 373 ms with it partitioned (one run each).
+
 ## Decisions
 
 - **Seal first, wait afterwards.** The first plan was to wait out the promise and then write a seal. Refusing an old epoch's

@@ -41,6 +41,15 @@ The first three were rejected by argument and not built.
 - **Commands take effect once.** Each member submits one operator command at a time, and the replicated state keeps its last
   result, so a repeat is recognized even across a snapshot.
 
+## Bugs that the simulator found
+
+- **Two leaderships in one Raft term** (1 seed in 12,000). Vote requests were meant to wait for the candidate's term to be
+  durable, but the library emits them before the write that holds the term, so nothing was pending yet and they left at once. A
+  node with a stalled disk won on two other votes, replicated entries, restarted without the term, and won it again from the
+  same voter. One follower then had different entries at the same index and term, and its State diverged. The control package's
+  own 10,000 seeds had missed it: their disks were slow but never stalled. `TestCandidateWithStalledDiskIsNotElected` covers it.
+- **A controller that deleted itself** stopped before the others learned of the commit. It now transfers the role first.
+
 ## Cost
 
 Ten idle members exchange 540 messages per second in all. The ten state machines together use 1.0 ms of CPU per second,

@@ -60,7 +60,7 @@ func (s *Source) OpenCheckpoint() (storage.Manifest, error) {
 	if len(s.open) >= maxOpenCheckpoints {
 		return storage.Manifest{}, fmt.Errorf("this node already serves %d backups; an abandoned one ends after %s", len(s.open), idleTimeout)
 	}
-	id := rand.Uint64N(1 << 53) //nolint:gosec // The ID is not a secret. It is exact in any JSON decoder.
+	id := rand.Uint64N(1 << 53) // It is exact in any JSON decoder.
 	checkpoint, err := s.Store.CreateCheckpoint(id)
 	if err != nil {
 		return storage.Manifest{}, err

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3"
 
 	"github.com/tervola/quorate/internal/api"
 )
@@ -155,6 +156,20 @@ func TestLeaderWithStalledControlDiskIsReplaced(t *testing.T) {
 	c.runFor(100 * millisecond)
 	require.EqualValues(t, 1, leader.view.State.Epoch)
 	require.Equal(t, c.state.Leader, leader.view.GetRoutingView().State.Leader)
+}
+
+// A candidate that won before its term was durable could restart and win the same term with another log.
+func TestCandidateWithStalledDiskIsNotElected(t *testing.T) {
+	c := startCluster(t, nineNodes, 1)
+	c.killNodes("w1")
+	c.runFor(time.Second)
+	c.startNodes("w1")
+	c.runFor(500 * millisecond)
+	witness := c.getNode("w1")
+	witness.diskDelay = time.Hour
+	c.waitUntil("the witness to campaign", func() bool { return witness.process.group.role == raft.StateCandidate })
+	c.runFor(time.Second)
+	require.False(t, witness.process.isController())
 }
 
 func TestSingleNodeRestarts(t *testing.T) {

@@ -54,7 +54,7 @@ func (s *State) checkMembershipIdle(exempt string) error {
 	return nil
 }
 
-// insertMember validates definition and gives it the lowest slot that no member, grant or fence names.
+// insertMember validates definition and gives it the next slot that no member, grant or fence names.
 func (s *State) insertMember(definition *Member) (*Member, error) {
 	if err := validateCreation("node", definition.Name, s.FindMember(definition.Name) != nil, len(s.Members), api.MaxMembers); err != nil {
 		return nil, err
@@ -76,10 +76,14 @@ func (s *State) insertMember(definition *Member) (*Member, error) {
 			return nil, fmt.Errorf("node %q would be a second witness beside %q; the limit is 1", definition.Name, other.Name)
 		}
 	}
-	slot := getFirstNode(^used)
+	slot := getFirstNode(^used >> s.NextSlot << s.NextSlot)
+	if slot == api.NoNode {
+		slot = getFirstNode(^used)
+	}
 	if slot == api.NoNode {
 		return nil, fmt.Errorf("cannot add node %q: members and fences use all %d slots", definition.Name, api.MaxMembers)
 	}
+	s.NextSlot = slot + 1
 	s.Members = append(s.Members, Member{
 		ID: slot, Name: definition.Name, Group: definition.Group, Witness: definition.Witness, Incarnation: s.RosterVersion,
 		PeerAddress: definition.PeerAddress, ClientAddress: definition.ClientAddress, HTTPAddress: definition.HTTPAddress,

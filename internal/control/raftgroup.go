@@ -114,6 +114,8 @@ func (n *Node) ignoreRaftError(err error) {
 func (n *Node) drainRaft() {
 	for n.phase == phaseRunning && n.group.raw.HasReady() {
 		ready := n.group.raw.Ready()
+		// A vote request precedes the MsgStorageAppend that holds its term, and must wait for that write.
+		n.writer.raftDirty = n.writer.raftDirty || ready.HardState != nil
 		if ready.SoftState != nil {
 			n.observeRole(ready.SoftState)
 		}

@@ -16,6 +16,9 @@ type State struct {
 	ClusterID string
 	// Members is ascending in ID.
 	Members []Member
+	// NextSlot is where the search for a free slot starts. Slots rotate, because receipts and compiled
+	// rules that are still in use name a removed member by its slot.
+	NextSlot api.NodeID `json:",omitempty"`
 	// RosterVersion grows when a member is added, deleted or admitted to the quorum, or changes its
 	// incarnation. A new incarnation takes this value, so none is ever reused, even in a reused slot.
 	RosterVersion uint64
