@@ -3,7 +3,7 @@
 ## Problem
 
 A node holds about 6,700 mostly idle connections, so nearly every request arrives alone. With a goroutine per connection it costs two
-reads, one write, and wakeups of the reader and of the gateway loop. The floor is one read and one write: 30 to 35 µs on this
+reads, one write, and wakeups of the reader and of the gateway loop. The floor is one read and one write: about 30 µs on this
 virtual machine, where a loopback write also pays for waking the client.
 
 ## Options
@@ -46,7 +46,8 @@ Latency is from the actual send.
 | Goroutines | 201, 201, 199 | 68.6, 21.8, 18.4 | 518, 514, 514 |
 | Fan-out | 191, 181, 163 | 17.9, 17.2, 17.2 | 446, 434, 444 |
 
-An idle polled connection holds 1.8 KB of heap and stack, or 8.4 KB with TLS. With a goroutine and TLS it held 16.2 KB.
+An idle polled connection holds 1.8 KB of heap and stack, or 8.4 KB with TLS. With a goroutine, a 4 KiB buffer and TLS it
+held 16.2 KB. These figures include the test client's socket.
 
 ## Choice
 
