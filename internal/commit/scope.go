@@ -1,6 +1,8 @@
 package commit
 
 import (
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -109,7 +111,7 @@ func (s *Scope) GetStatus(now host.Time) api.ScopeStatus {
 	s.updateForcedStep(now)
 	status := api.ScopeStatus{
 		Name: s.Name, Degraded: s.forcedStep > 0, Rule: s.steps[s.forcedStep].Rule.Text,
-		Reason: api.ReasonNone.String(), TransitionCount: s.Monitor.TransitionCount,
+		Reason: api.ReasonNone.String(), TransitionCount: s.Monitor.TransitionCount, Unreachable: s.Monitor.Unreachable,
 	}
 	if status.Degraded {
 		status.Reason = s.forcedReason.String()
@@ -122,4 +124,9 @@ func (s *Scope) GetStatus(now host.Time) api.ScopeStatus {
 		}
 	}
 	return status
+}
+
+// DependsOnLeader reports whether a step's rule means other nodes under another leader.
+func (s *Scope) DependsOnLeader() bool {
+	return slices.ContainsFunc(s.steps, func(each step) bool { return each.Rule.Async || strings.Contains(each.Rule.Text, "ORIGIN_GROUP") })
 }

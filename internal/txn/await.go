@@ -58,8 +58,9 @@ func (s *Sequencer) sequenceAwait(r *prefetchedRequest) *api.Error {
 // await answers the current request with a receipt once index meets awaitScope.
 func (s *Sequencer) await(awaitScope *commit.Scope, index uint64, version api.Position, results []int64, original *commit.Transaction) {
 	transaction := &commit.Transaction{Caller: s.caller, Index: index, Version: version, Results: results, Leader: s.state.Leader}
+	// An earlier leader is named only if the receipt's rule is equally true of it.
 	for _, start := range s.state.History {
-		if start.Epoch == version.Epoch && s.tracker.Nodes.Contains(start.Leader) {
+		if start.Epoch == version.Epoch && s.tracker.Nodes.Contains(start.Leader) && !awaitScope.DependsOnLeader() {
 			transaction.Leader = start.Leader
 		}
 	}
