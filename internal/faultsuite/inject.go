@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -87,23 +89,31 @@ func (r *Run) auditDisks(names []string) error {
 		if node.PID != 0 || !slices.Contains(names, node.Name) {
 			continue
 		}
-		// Opening the original would repair it, and the node's own recovery would go untested.
-		memory := vfs.NewMem()
-		exists, err := vfs.Clone(vfs.Default, memory, datadir.GetLogPath(node.DataDirectory), "/log")
-		if exists && err == nil {
-			audit := history.DiskAudit{Node: api.NodeID(r.codec.nodeIndexes[node.Name]), Time: r.getElapsed()}
-			audit.Last, err = readLastPosition(memory, "/log")
-			r.environment.Audits = append(r.environment.Audits, audit)
+		path := datadir.GetLogPath(node.DataDirectory)
+		if _, err := os.Stat(path); errors.Is(err, os.ErrNotExist) {
+			continue // The node was wiped, and audited before that.
 		}
+		last, err := readLastPosition(path)
 		if err != nil {
 			return fmt.Errorf("audit the log of %s: %w", node.Name, err)
 		}
+		r.environment.Audits = append(r.environment.Audits, history.DiskAudit{Node: api.NodeID(r.codec.nodeIndexes[node.Name]), Time: r.getElapsed(), Last: last})
 	}
 	return nil
 }
 
-func readLastPosition(fs vfs.FS, path string) (api.Position, error) {
-	log, err := wal.Open(path, wal.Options{FS: fs})
+// readOnlyFS keeps an audit from repairing the log, which would leave the node's own recovery untested.
+// It acts as a full disk, on which a log can still be opened.
+type readOnlyFS struct{ vfs.FS }
+
+func (readOnlyFS) Remove(string) error         { return nil }
+func (readOnlyFS) Rename(string, string) error { return syscall.ENOSPC }
+func (readOnlyFS) OpenReadWrite(string, vfs.DiskWriteCategory, ...vfs.OpenOption) (vfs.File, error) {
+	return nil, syscall.ENOSPC
+}
+
+func readLastPosition(path string) (api.Position, error) {
+	log, err := wal.Open(path, wal.Options{FS: readOnlyFS{vfs.Default}})
 	if err != nil {
 		return api.Position{}, err
 	}

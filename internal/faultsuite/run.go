@@ -167,7 +167,8 @@ func (r *Run) startClients(ctx context.Context) {
 	scopes, _ := r.options.findScopes()
 	for i := range r.options.ConnectionCount {
 		random := rand.New(rand.NewPCG(r.options.Seed, uint64(i)+1))
-		c := &loadClient{connection{run: r, gateway: random.IntN(len(r.environment.Nodes))}, random, uint8(scopes[i%len(scopes)])}
+		scope := uint8(scopes[i%len(scopes)])
+		c := &loadClient{connection{run: r, gateway: random.IntN(len(r.environment.Nodes))}, random, scope, selectTable(scope, i/len(scopes))}
 		r.clients.Go(func() { c.sendLoad(ctx) })
 	}
 }
@@ -188,6 +189,13 @@ func (r *Run) getElapsed() time.Duration { return time.Since(r.startTime) }
 
 // TakeStatistics returns the statistics since its last call.
 func (r *Run) TakeStatistics() Statistics { return r.observer.takeStatistics(r.getElapsed()) }
+
+// GetReceiptCount returns the ReceiptCount that TakeStatistics would return.
+func (r *Run) GetReceiptCount() int {
+	r.observer.mutex.Lock()
+	defer r.observer.mutex.Unlock()
+	return r.observer.statistics.ReceiptCount
+}
 
 // retryUntilSuccess returns the last error of attempt if it does not succeed within RecoveryTimeout.
 func (r *Run) retryUntilSuccess(ctx context.Context, attempt func() error) error {

@@ -29,12 +29,12 @@ var requestKinds = []history.Kind{
 	history.Add, history.Add, history.Add, history.Add, history.Add, history.Get, history.Range, history.Stale, history.After,
 }
 
-// loadClient sends its share of the workload. It uses one scope, because replies arrive in order and a
-// blocked scope would hide the latency of the others.
+// loadClient sends its share of the workload. It uses one scope and one table, because replies arrive in
+// order and a blocked request would hide the latency of the others.
 type loadClient struct {
 	connection
-	random *rand.Rand
-	scope  uint8
+	random       *rand.Rand
+	scope, table uint8
 }
 
 func sleepContext(ctx context.Context, duration time.Duration) bool {
@@ -82,7 +82,7 @@ func (c *loadClient) drawRequest() history.Record {
 	id := c.run.lastID.Add(1)
 	// The rank is log-uniform, so the busiest item gets an eighth of its table's requests.
 	rank := uint32(math.Pow(activeItemCount, c.random.Float64())) - 1
-	item := history.Item{Table: c.drawTable(), Number: uint32(id/generationRequestCount)*activeItemCount + rank}
+	item := history.Item{Table: c.table, Number: uint32(id/generationRequestCount)*activeItemCount + rank}
 	request := history.Record{Item: item, Kind: drawElement(c.random, requestKinds...), Scope: c.scope, ID: id}
 	if request.Kind == history.Swap || request.Kind == history.After {
 		request.Argument = c.run.observer.getVersion(item)
@@ -97,16 +97,19 @@ func drawElement[T any](random *rand.Rand, elements ...T) T {
 	return elements[random.IntN(len(elements))]
 }
 
-// drawTable keeps synchronous weak rules off the event table, which would otherwise never be written while fenced.
-func (c *loadClient) drawTable() uint8 {
-	switch c.scope {
-	case history.StrictScope, history.MajorityScope, history.AllScope:
-		return drawElement(c.random, history.StrongTable, history.StrongTable, history.StrongTable, history.LazyTable, history.EagerTable, history.EventTable)
+// selectTable returns the table of a scope's client with that ordinal. Synchronous weak rules stay off
+// the event table, which could otherwise never be written while fenced.
+func selectTable(scope uint8, ordinal int) uint8 {
+	tables := []uint8{history.EagerTable, history.LazyTable}
+	switch scope {
+	case history.StrictScope, history.MajorityScope:
+		tables = []uint8{history.StrongTable, history.StrongTable, history.StrongTable, history.LazyTable, history.EagerTable, history.EventTable}
+	case history.AllScope:
+		tables = []uint8{history.LazyTable} // Whatever reads a blocked ALL write is blocked too.
 	case history.AsyncScope:
-		return drawElement(c.random, history.LazyTable, history.EagerTable, history.EventTable, history.EventTable)
-	default:
-		return drawElement(c.random, history.LazyTable, history.EagerTable)
+		tables = []uint8{history.EventTable, history.EagerTable, history.EventTable, history.LazyTable}
 	}
+	return tables[ordinal%len(tables)]
 }
 
 // drawFollowUp resends most writes with an unknown outcome. It resends or queries a few of the others.

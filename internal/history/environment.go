@@ -33,7 +33,7 @@ var Tables = []Table{
 // Rule is the rule that a receipt names.
 type Rule uint8
 
-// Rules.
+// Rules. The last three refer to the leader.
 const (
 	UnknownRule Rule = iota
 	AllCluster

@@ -44,11 +44,16 @@ func (c *checker) checkDisks(r *Record) {
 
 // checkLeader verifies P3 for an acknowledged write.
 func (c *checker) checkLeader(r *Record) {
-	leader, isKnown := c.epochLeaders.LoadOrStore(r.Position.Epoch, r.Leader)
-	if !isKnown {
-		c.Counts["epochs"]++
+	// A receipt whose scope refers to the leader names the one that inherited the write. That leader has
+	// first replicated the write to at least half of the nodes.
+	refersToLeader := slices.ContainsFunc(Scopes[r.Scope].Steps, func(rule Rule) bool { return rule >= AllOriginGroup })
+	if !refersToLeader || r.ConfirmedBy.Count() < len(c.Nodes)/2 {
+		leader, isKnown := c.epochLeaders.LoadOrStore(r.Position.Epoch, r.Leader)
+		if !isKnown {
+			c.Counts["epochs"]++
+		}
+		c.expect(SingleLeader, leader == r.Leader, "node %d also accepted writes in the epoch of %v", leader, r)
 	}
-	c.expect(SingleLeader, leader == r.Leader, "node %d also accepted writes in the epoch of %v", leader, r)
 	wasIsolated := r.Attempt == 0 && slices.ContainsFunc(c.Isolations, func(isolation Interval) bool {
 		return isolation.Nodes.Contains(api.NodeID(r.Leader)) && isolation.Start <= r.Start && r.End <= isolation.End
 	})

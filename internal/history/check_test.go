@@ -1,0 +1,145 @@
+package history
+
+import (
+	"maps"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+)
+
+// fixture is a valid history on three nodes. Node 0 leads epoch 1 and is destroyed; node 1 leads epoch 2.
+type fixture struct {
+	Environment
+	records map[string]*Record
+}
+
+func newPosition(epoch, index uint64) api.Position { return api.Position{Epoch: epoch, Index: index} }
+
+// addRecord adds a record that follows all earlier ones in real time.
+func (f *fixture) addRecord(name string, record Record) {
+	record.Item.Table, record.Start, record.End = EagerTable, f.Duration+time.Millisecond, f.Duration+2*time.Millisecond
+	if record.Result == OK && record.Rule == UnknownRule && (record.Kind.IsWrite() || record.Kind == Await) {
+		record.Rule, record.ConfirmedBy = Scopes[record.Scope].Steps[0], 0b111
+	}
+	f.records[name], f.Duration = &record, record.End
+}
+
+func (f *fixture) addMarker(name string, position api.Position) {
+	f.records[name+" marker"] = &Record{Item: f.records[name].Item, Kind: Marker, ID: f.records[name].ID, Position: position}
+}
+
+func newFixture() *fixture {
+	f := &fixture{records: map[string]*Record{}}
+	f.Nodes = []Node{{Name: "a1", Group: "a"}, {Name: "a2", Group: "a"}, {Name: "b1", Group: "b"}}
+	f.addRecord("miss", Record{Kind: Range, ID: 1})
+	f.addRecord("add", Record{Kind: Add, ID: 2, Position: newPosition(1, 10), Counter: 1})
+	f.addRecord("resend", Record{Kind: Add, ID: 2, Attempt: 1, Position: newPosition(1, 10), Counter: 1})
+	f.addRecord("aborted", Record{Kind: Put, ID: 3, Result: Aborted})
+	f.addRecord("swap", Record{
+		Kind: Swap, ID: 4, Argument: newPosition(1, 10), Position: newPosition(1, 20), Rule: MajorityCluster, ConfirmedBy: 0b011, Flags: Degraded | HasReason,
+	})
+	f.addRecord("conflict", Record{Kind: Swap, ID: 5, Argument: newPosition(1, 10), Result: Conflict})
+	f.addRecord("range", Record{Kind: Range, ID: 6, Position: newPosition(1, 20), HeadID: 4, ShadowID: 4, Counter: 1})
+	f.addRecord("stale", Record{Kind: Stale, ID: 7, Position: newPosition(1, 10), HeadID: 2, ShadowID: 2, Counter: 1})
+	f.addRecord("after", Record{Kind: After, ID: 8, Argument: newPosition(1, 10), Position: newPosition(1, 10), HeadID: 2, ShadowID: 2, Counter: 1})
+	f.addRecord("other item", Record{Item: Item{Number: 1}, Kind: Put, ID: 9, Position: newPosition(1, 25)})
+	f.addRecord("lost", Record{Kind: Put, ID: 10, Scope: AsyncScope, Position: newPosition(1, 30), Rule: Async, ConfirmedBy: 0b001, Flags: AtRisk})
+	f.addRecord("read of lost", Record{Kind: Get, ID: 11, Position: newPosition(1, 30), HeadID: 10})
+	f.Audits = []DiskAudit{{Node: 0, Time: f.Duration, Last: newPosition(1, 30)}}
+	f.Wipes = []Interval{{Nodes: 0b001, End: f.Duration}}
+	f.Losses = []Loss{{Epoch: 1, AfterIndex: 25, Tables: []string{Tables[EagerTable].Name}}}
+	f.addRecord("unknown", Record{Kind: Delete, ID: 12, Result: Unknown})
+	f.addRecord("read of unknown", Record{Kind: Range, ID: 13, Position: newPosition(2, 27), HeadID: 12, Counter: 1})
+	f.addRecord("last", Record{Kind: Add, ID: 14, Position: newPosition(2, 28), Counter: 2, Leader: 1})
+	f.addRecord("await", Record{Kind: Await, ID: 10, Scope: MajorityScope, Argument: newPosition(1, 30), Result: Lost})
+	f.addRecord("outcome", Record{Kind: Outcome, ID: 2, Position: newPosition(1, 10)})
+	for _, name := range []string{"add", "swap", "other item", "last"} {
+		f.addMarker(name, f.records[name].Position)
+	}
+	f.addMarker("unknown", newPosition(2, 27))
+	f.Duration = time.Second
+	return f
+}
+
+func (f *fixture) checkHistory(t *testing.T, directory string) *Report {
+	t.Helper()
+	recorder, err := NewRecorder(directory)
+	require.NoError(t, err)
+	for _, record := range f.records {
+		recorder.Append(record)
+	}
+	require.NoError(t, recorder.Close())
+	report, err := Check(directory, &f.Environment)
+	require.NoError(t, err)
+	return report
+}
+
+func TestValidHistoryPassesEveryCheck(t *testing.T) {
+	report := newFixture().checkHistory(t, t.TempDir())
+	assert.Empty(t, report.ListViolations())
+	assert.ElementsMatch(t, slices.Collect(maps.Keys(report.Verdicts)), []Promise{
+		HonestReceipts, ConfirmedOnDisk, FloorRespected, FailuresInert, SingleLeader, OrderedApply, ExactLosses, Serializable, Linearizable, AtMostOnce, ValidReplies,
+	})
+	assert.Equal(t, 1, report.Counts["acknowledged and lost"])
+}
+
+func TestEachViolationIsDetected(t *testing.T) {
+	directory := t.TempDir()
+	for _, test := range []struct {
+		promise         Promise
+		message, record string
+		mutate          func(*fixture, *Record)
+	}{
+		{HonestReceipts, "does not meet the rule", "add", func(_ *fixture, r *Record) { r.ConfirmedBy = 0b011 }},
+		{HonestReceipts, "does not meet the rule", "swap", func(_ *fixture, r *Record) { r.ConfirmedBy = 0b001 }},
+		{HonestReceipts, "does not meet the rule", "add", func(_ *fixture, r *Record) { r.Scope, r.Rule, r.ConfirmedBy = GroupStrictScope, AllOriginGroup, 0b101 }},
+		{HonestReceipts, "contradicts the rule", "swap", func(_ *fixture, r *Record) { r.Flags = 0 }},
+		{ConfirmedOnDisk, "ends before the receipt", "", func(f *fixture, _ *Record) { f.Audits[0].Last.Index-- }},
+		{FloorRespected, "no step of scope", "swap", func(_ *fixture, r *Record) { r.Rule = AnyTwoCluster }},
+		{FailuresInert, "every attempt failed", "", func(f *fixture, _ *Record) { f.addMarker("aborted", newPosition(2, 99)) }},
+		{FailuresInert, "every attempt failed", "unknown", func(_ *fixture, r *Record) { r.Result = Refused }},
+		{FailuresInert, "read of a failed", "range", func(_ *fixture, r *Record) { r.HeadID = 3 }},
+		{SingleLeader, "also accepted writes", "swap", func(_ *fixture, r *Record) { r.Leader = 2 }},
+		{SingleLeader, "without a majority", "lost", func(f *fixture, r *Record) { f.Isolations = []Interval{{0b001, r.Start, r.End}} }},
+		{OrderedApply, "partial transaction", "stale", func(_ *fixture, r *Record) { r.ShadowID = 4 }},
+		{OrderedApply, "expected counter", "stale", func(_ *fixture, r *Record) { r.Counter = 0 }},
+		{OrderedApply, "that AFTER names", "after", func(_ *fixture, r *Record) { r.Argument = newPosition(1, 20) }},
+		{ExactLosses, "not at risk", "", func(f *fixture, _ *Record) { delete(f.records, "last marker") }},
+		{ExactLosses, "disk survived", "", func(f *fixture, _ *Record) { f.Wipes[0].Nodes = 0b010 }},
+		{ExactLosses, "LOSSES omits", "", func(f *fixture, _ *Record) { f.Losses[0].AfterIndex = 30 }},
+		{ExactLosses, "a write that survived", "", func(f *fixture, _ *Record) { f.Losses[0].AfterIndex = 24 }},
+		{ExactLosses, "AWAIT confirmed", "await", func(_ *fixture, r *Record) { r.Result = OK }},
+		{ExactLosses, "AWAIT reported", "await", func(_ *fixture, r *Record) { r.ID, r.Argument = 2, newPosition(1, 10) }},
+		{Serializable, "had already ended", "range", func(_ *fixture, r *Record) { r.Position, r.HeadID, r.ShadowID = newPosition(1, 10), 2, 2 }},
+		{Serializable, "had already ended", "stale", func(_ *fixture, r *Record) { r.Start, r.End = 2*MaxStaleness, 3*MaxStaleness }},
+		{Serializable, "had already ended", "other item", func(f *fixture, r *Record) { r.Position.Index = 15; f.addMarker("other item", r.Position) }},
+		{Serializable, "a condition passed", "swap", func(_ *fixture, r *Record) { r.Argument = api.Position{} }},
+		{Serializable, "a condition failed", "conflict", func(_ *fixture, r *Record) { r.Argument = newPosition(2, 28) }},
+		{Linearizable, "no linearization", "miss", func(f *fixture, r *Record) { r.Item.Number, r.Start, r.End = 1, f.Duration, f.Duration }},
+		{AtMostOnce, "also took effect", "resend", func(_ *fixture, r *Record) { r.Position.Index++ }},
+		{AtMostOnce, "expected counter", "last", func(_ *fixture, r *Record) { r.Counter++ }},
+		{AtMostOnce, "OUTCOME denies", "outcome", func(_ *fixture, r *Record) { r.Result = NotFound }},
+		{AtMostOnce, "OUTCOME is committed", "outcome", func(_ *fixture, r *Record) { r.ID = 3 }},
+		{ValidReplies, "malformed reply", "miss", func(_ *fixture, r *Record) { r.Result = Invalid }},
+	} {
+		t.Run(test.message, func(t *testing.T) {
+			f := newFixture()
+			test.mutate(f, f.records[test.record])
+			assert.Regexp(t, test.message, f.checkHistory(t, directory).Verdicts[test.promise].Examples)
+		})
+	}
+}
+
+func TestDamagedHistoryIsAnError(t *testing.T) {
+	f, directory := newFixture(), t.TempDir()
+	f.checkHistory(t, directory)
+	require.NoError(t, os.WriteFile(getShardPath(directory, 0), []byte("damaged"), 0o600))
+	_, err := Check(directory, &f.Environment)
+	require.ErrorContains(t, err, getShardPath(directory, 0))
+}
