@@ -80,6 +80,7 @@ type testProcess struct {
 
 func startCluster(t testing.TB, names string, seed uint64) *testCluster {
 	state := newTestState(t, names)
+	state.NextSlot = api.MaxMembers // The slots wrap around at once, so added members reuse some.
 	c := &testCluster{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Second, state: state, roster: state.GetRoster(), eventCounts: map[string]int{},
 	}
@@ -95,7 +96,7 @@ func startCluster(t testing.TB, names string, seed uint64) *testCluster {
 
 func (c *testCluster) addNode(name string) *testNode {
 	node := &testNode{id: c.state.FindMember(name).ID, name: name, disk: NewMemoryDisk(), diskDelay: 2 * millisecond}
-	c.nodes = append(slices.DeleteFunc(c.nodes, func(old *testNode) bool { return old.id == node.id }), node)
+	c.nodes = append(slices.DeleteFunc(c.nodes, func(old *testNode) bool { return c.state.FindMember(old.name) == nil }), node)
 	c.roster = c.state.GetRoster()
 	return node
 }

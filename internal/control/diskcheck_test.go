@@ -129,7 +129,7 @@ func TestMembersAreReplacedOneAtATime(t *testing.T) {
 	// Only one of the members that b2 knows remains.
 	c.startNodes("b2")
 	c.waitUntil("b2 to return", func() bool { return c.getNode("b2").view.State.Version == c.state.Version })
-	require.Equal(t, "a1,a3,b3,b2", c.state.FormatNodes(c.state.GetTopology().GetNodes()))
+	require.Equal(t, "a1,a3,b2,b3", c.state.FormatNodes(c.state.GetTopology().GetNodes()))
 	require.EqualValues(t, 1, c.getNode("b2").view.Incarnation)
 	require.EqualValues(t, 1, c.state.Epoch)
 }

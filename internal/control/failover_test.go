@@ -236,7 +236,7 @@ func TestMembershipChangesUnderRandomFaults(t *testing.T) {
 			injectFaultsAndHeal(c, 15)
 			c.waitUntil("all members to catch up", c.isCaughtUp)
 		}
-		require.Equal(t, "c0,c2,c1,c3", c.state.FormatNodes(c.state.GetTopology().GetNodes()))
+		require.Equal(t, "c0,c1,c2,c3", c.state.FormatNodes(c.state.GetTopology().GetNodes()))
 	})
 }
 

@@ -57,7 +57,7 @@ var triggerEvents = []string{
 func newFaultInjector(w *workload) *faultInjector {
 	f := &faultInjector{
 		workload: w, maxGap: w.random.drawLogDuration(300*time.Millisecond, 2500*time.Millisecond), remainingCount: 40,
-		maxDuration: drawElement(w.random, 700*time.Millisecond, 1500*time.Millisecond, 4*time.Second),
+		maxDuration: w.random.drawLogDuration(500*time.Millisecond, 7*time.Second),
 	}
 	for range 2 + w.random.IntN(10) {
 		f.kinds = append(f.kinds, drawElement(w.random, faultKinds...))

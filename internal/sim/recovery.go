@@ -16,15 +16,43 @@ const (
 	retryInterval  = 100 * time.Millisecond
 )
 
-// healAndCheck ends every fault, requires the cluster to recover completely, and checks the whole history.
-func (s *simulation) healAndCheck() {
-	s.tracef("heal")
+// healAllExcept ends every fault, but cuts off the isolated nodes.
+func (s *simulation) healAllExcept(isolated ...*node) {
+	s.tracef("heal all except %v", isolated)
 	s.network.removeAllFaults()
+	side := newNodeSet(isolated...)
+	s.network.addFault(&linkFault{matches: matchBothWays(side, ^side), lossProbability: 1})
 	s.config.lateProbability = 0
 	for _, n := range s.nodes {
 		n.heal()
 	}
 	s.runFor(settleDuration)
+}
+
+// requireServiceWithoutOneNode heals all but one node, and requires a serving leader if the design tolerates
+// that node's absence.
+func (s *simulation) requireServiceWithoutOneNode() {
+	absent := s.drawMember(matchAnyNode)
+	if leader := s.findLeader(); leader != nil && s.random.drawBool(0.5) {
+		absent = leader
+	}
+	s.healAllExcept(absent)
+	for deadline := s.now + progressTimeout; s.failure == nil && s.toleratesLoss(absent, nil); s.runFor(retryInterval) {
+		gateway := s.drawMember(func(n *node) bool { return n != absent && n.hasGateway() })
+		c := s.submit(gateway, nil, api.Request{Kind: api.KindStatus}, nil)
+		if s.waitUntil(progressTimeout/3, c.isCompleted); c.hasSucceeded() {
+			s.countEvent("served_without_one_node")
+			return
+		}
+		if s.now > deadline {
+			s.fail(CheckerProgress, "%v with only %s absent: %s", c, absent, formatState(s.state))
+		}
+	}
+}
+
+// healAndCheck ends every fault, requires the cluster to recover completely, and checks the whole history.
+func (s *simulation) healAndCheck() {
+	s.healAllExcept()
 	s.declareDestroyedDisksLost()
 	// A command that was proposed during the faults may still commit, so repeat until nothing has changed.
 	for version := -1; version != s.structureVersion; {

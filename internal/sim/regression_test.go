@@ -61,3 +61,14 @@ func TestRemovedControllerLeavesWorkingMajority(t *testing.T) {
 	require.Len(t, s.state.Members, 3)
 	s.commitWrite("majority", newPut("bookings", "k", "1"))
 }
+
+// A receipt or a compiled rule may still name a removed member's slot when the next member is added.
+func TestAddedMemberDoesNotTakeRemovedSlot(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	removed := s.findNode("b1")
+	removed.isRemovalRequested = true
+	s.proposeOn(s.findLeader(), control.Command{RemoveMember: removed.name}, nil)
+	s.proposeOn(s.findLeader(), control.Command{AddMember: &control.Member{Name: "c4", Group: "c"}}, nil)
+	s.requireCondition(func() bool { return s.state.FindMember("c4") != nil })
+	require.NotEqual(t, removed.slot, s.findNode("c4").slot)
+}

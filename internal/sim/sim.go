@@ -82,8 +82,12 @@ func (s *simulation) runRandomScenario() {
 	}()
 	clients := newWorkload(s)
 	s.schedule(0, clients.runBursts)
-	s.schedule(s.random.drawDuration(0, 700*time.Millisecond), newFaultInjector(clients).runFaults)
-	s.runFor(s.random.drawDuration(2*time.Second, 8*time.Second))
+	faults := newFaultInjector(clients)
+	s.schedule(s.random.drawDuration(0, 700*time.Millisecond), faults.runFaults)
+	s.runFor(faults.maxDuration + s.random.drawDuration(time.Second, 5*time.Second))
 	clients.isStopped = true
+	if s.random.drawBool(0.5) {
+		s.requireServiceWithoutOneNode()
+	}
 	s.healAndCheck()
 }

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"io"
 	"slices"
 	"time"
@@ -57,7 +56,7 @@ func newSimulation(config clusterConfig, random randomSource, trace io.Writer) *
 
 func (s *simulation) fail(checker Checker, format string, arguments ...any) {
 	if s.failure == nil {
-		s.failure = &Failure{Checker: checker, At: s.now, Message: fmt.Sprintf(format, arguments...)}
+		s.failure = &Failure{Checker: checker, At: s.now, Message: formatWithoutPadding(format, arguments...)}
 		s.tracef("FAILURE %v", s.failure)
 	}
 }

@@ -27,8 +27,13 @@ func (t *tracer) addToDigest(data []byte) {
 
 func (t *tracer) tracef(format string, arguments ...any) {
 	if t.output != nil {
-		_, _ = fmt.Fprintf(t.output, "%10.6f %s\n", t.clock.now.Seconds(), fmt.Sprintf(format, arguments...))
+		_, _ = fmt.Fprintf(t.output, "%10.6f %s\n", t.clock.now.Seconds(), formatWithoutPadding(format, arguments...))
 	}
+}
+
+// formatWithoutPadding omits the leading zeros of the workload's large values.
+func formatWithoutPadding(format string, arguments ...any) string {
+	return strings.ReplaceAll(fmt.Sprintf(format, arguments...), strings.Repeat("0", 100), "")
 }
 
 // nodeLogWriter copies a node's log records to the trace.

@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"time"
 
@@ -22,7 +24,9 @@ type workload struct {
 	ttlProbability float64
 	// blindProbability is the share of writes without conditions, which a fenced table may accept.
 	blindProbability float64
-	isStopped        bool
+	// paddingBytes enlarges some values, so that frames are compressed or encoded by a worker.
+	paddingBytes int
+	isStopped    bool
 
 	serial int64
 	// The remaining fields hold what the clients have learned, oldest first.
@@ -35,6 +39,7 @@ func newWorkload(s *simulation) *workload {
 	w := &workload{
 		simulation: s, keyCount: drawElement(s.random, 1, 3, 8), versions: map[tableKey]api.Position{},
 		ttlProbability: drawElement(s.random, 0, 0, 0.5), blindProbability: drawElement(s.random, 0.1, 0.6),
+		paddingBytes: drawElement(s.random, 0, 0, 0, 0, 600, 5000),
 	}
 	for range 1 + s.random.IntN(5) {
 		if s.random.drawBool(0.4) {
@@ -197,7 +202,8 @@ func (w *workload) drawOperation(isBlind bool) api.Operation {
 		}
 		return operation
 	case api.OpPut:
-		if operation.Value = w.takeUniqueValue(); w.random.drawBool(w.ttlProbability) {
+		padding := bytes.Repeat([]byte("0"), drawElement(w.random, 0, 0, w.paddingBytes))
+		if operation.Value = slices.Concat(padding, w.takeUniqueValue()); w.random.drawBool(w.ttlProbability) {
 			operation.TTLSeconds = 1
 		}
 	default:

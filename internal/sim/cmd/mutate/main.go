@@ -22,6 +22,8 @@ import (
 	"github.com/tervola/quorate/internal/sim"
 )
 
+const maxListedTests = 4
+
 var (
 	seedCount   = flag.Int("count", 3000, "most seeds to run for one safeguard")
 	workerCount = flag.Int("parallel", runtime.GOMAXPROCS(0), "number of seeds that run at a time")
@@ -71,6 +73,9 @@ func (m mutation) printDetection(ctx context.Context) (err error) {
 	detection := fmt.Sprintf("none of %d | ", *seedCount)
 	if len(failedSeeds) > 0 {
 		detection = fmt.Sprintf("%d | `%s`", failedSeeds[0].Seed, failedSeeds[0].Failure.Checker)
+	}
+	if extraCount := len(failedTests) - maxListedTests; extraCount > 0 {
+		failedTests = append(failedTests[:maxListedTests], fmt.Sprint(extraCount, " more"))
 	}
 	fmt.Printf("| `%s` | `%s` | %s | %s |\n", m.name, m.file, detection, strings.Join(failedTests, ", "))
 	if len(failedSeeds)+len(failedTests) == 0 {
