@@ -17,12 +17,13 @@ import (
 )
 
 var (
-	preloadCount = flag.Int("preload", 1_000_000, "rows that BenchmarkStore loads before it measures")
-	writeCount   = flag.Int("writes", 4_000_000, "writes that BenchmarkStore measures")
-	groupSize    = flag.Int("group", 400, "entries per Apply call in BenchmarkStore")
-	writeRate    = flag.Int("rate", 0, "writes per second in BenchmarkStore; 0 is unlimited")
-	readPeriod   = flag.Int("read-period", 0, "BenchmarkStore makes the leader's reads for one Apply call in this many; 0 is never")
-	isRecovering = flag.Bool("recovery", false, "BenchmarkStore also measures reopening and reading a checkpoint")
+	preloadCount  = flag.Int("preload", 1_000_000, "rows that BenchmarkStore loads before it measures")
+	writeCount    = flag.Int("writes", 4_000_000, "writes that BenchmarkStore measures")
+	groupSize     = flag.Int("group", 400, "entries per Apply call in BenchmarkStore")
+	writeRate     = flag.Int("rate", 0, "writes per second in BenchmarkStore; 0 is unlimited")
+	readPeriod    = flag.Int("read-period", 0, "BenchmarkStore makes the leader's reads for one Apply call in this many; 0 is never")
+	usesRawValues = flag.Bool("raw-values", false, "BenchmarkStore writes JSON, instead of values that a gateway has compressed")
+	isRecovering  = flag.Bool("recovery", false, "BenchmarkStore also measures reopening, a checkpoint, a digest and ranges")
 )
 
 func readClock(b *testing.B, clock int32) time.Duration {
@@ -156,5 +157,23 @@ func measureRecovery(b *testing.B, directory string) {
 	b.ReportMetric(float64(manifest.GetSize())/1e6/time.Since(startTime).Seconds(), "checkpoint-MB/s")
 	b.ReportMetric(float64(len(manifest.Files)), "files")
 	require.NoError(b, checkpoint.Close())
+
+	startTime = time.Now()
+	require.NoError(b, applyEntries(s, 0, &entry.Entry{Kind: entry.KindDigest}))
+	var digest Digest
+	for ; !digest.Ready; time.Sleep(pollInterval) {
+		digest, err = s.GetDigest(s.GetApplied())
+		require.NoError(b, err)
+	}
+	b.ReportMetric(float64(digest.RowCount)/time.Since(startTime).Seconds(), "digest-rows/s")
+	b.ReportMetric(float64(digest.RowCount), "rows")
+
+	const rangeCount = 1000
+	startTime = time.Now()
+	for range rangeCount {
+		_, _, err = s.ReadRange(storage.RangeQuery{Table: bookingsTable, Start: formatKey(rand.Uint64()), Limit: 100})
+		require.NoError(b, err)
+	}
+	b.ReportMetric(float64(time.Since(startTime).Microseconds())/rangeCount, "us/range-of-100")
 	require.NoError(b, s.Close())
 }

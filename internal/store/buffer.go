@@ -177,6 +177,7 @@ func (w *writeBuffer) flushPeriodically(interval time.Duration) {
 func (w *writeBuffer) close() error {
 	close(w.closing)
 	w.flusher.Wait()
+	defer w.cache.suspend() // The garbage collector does not release its memory.
 	return errors.Join(w.waitForDrain(), w.pebbleDatabase.close())
 }
 

@@ -42,6 +42,7 @@ func applyExperiments(o *pebble.Options) {
 	o.Experimental.ReadSamplingMultiplier = int64(getExperiment("SAMPLING", 0))
 	policy := o.Experimental.ValueSeparationPolicy()
 	policy.MaxBlobReferenceDepth = getExperiment("DEPTH", policy.MaxBlobReferenceDepth)
+	policy.MinimumSize = getExperiment("MINSIZE", policy.MinimumSize)
 	policy.Enabled = policy.MaxBlobReferenceDepth > 0
 	o.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy { return policy }
 }

@@ -19,17 +19,22 @@ const (
 
 	sailingCount = 20_000
 	// generatorCount load generators each have their own popular bookings.
-	generatorCount  = 8
-	entriesPerFrame = 50
+	generatorCount   = 8
+	compressionRatio = 4
+	entriesPerFrame  = 50
 	// simulatedRate, in writes per second, sets the frames' timestamps and so the number of live request IDs.
 	simulatedRate = 90_000
 )
 
-// getCorpus returns JSON text with random fields. Values are slices of it.
+// getCorpus returns random bytes or, for raw values, JSON text with random fields. Values are slices of it.
 var getCorpus = sync.OnceValue(func() (corpus []byte) {
 	random := rand.New(rand.NewPCG(1, 0))
 	ports := []string{"FIHEL", "DEHAM", "NLRTM", "SGSIN", "CNSHA", "USNYC", "SEGOT", "BEANR"}
 	for len(corpus) < 32<<20 {
+		if !*usesRawValues {
+			corpus = binary.LittleEndian.AppendUint64(corpus, random.Uint64())
+			continue
+		}
 		corpus = fmt.Appendf(corpus, `{"container":"TRVU%07d","origin":%q,"destination":%q,"weight_kg":%d,"seal":"%012x","status":"confirmed"},`,
 			random.IntN(1e7), ports[random.IntN(8)], ports[random.IntN(8)], random.IntN(30_000), random.Uint64()>>16)
 	}
@@ -78,6 +83,9 @@ func (w *workload) pickRecentKey() []byte {
 }
 
 func (w *workload) pickValue(size int) []byte {
+	if !*usesRawValues {
+		size /= compressionRatio
+	}
 	return getCorpus()[w.random.IntN(len(getCorpus())-size):][:size]
 }
 
