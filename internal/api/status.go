@@ -38,6 +38,8 @@ type ScopeStatus struct {
 	Reason          string        `json:"reason"`
 	TransitionCount uint64        `json:"transition_count"`
 	Commits         []CommitCount `json:"commits"`
+	// Unreachable says that no step is predicted to be met in time, so the scope's writes are refused.
+	Unreachable bool `json:"unreachable"`
 }
 
 // CommitCount counts the receipts of one scope with one rule and reason.

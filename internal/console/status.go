@@ -59,17 +59,19 @@ func (r report) addNodes(nodes []client.NodeStatus, hasLeader bool) {
 
 func (r report) addScopes(scopes []client.ScopeStatus) {
 	if len(scopes) > 0 {
-		r.addTable("SCOPE", "RULE IN FORCE", "DEGRADED", "TRANSITIONS", "COMMITS")
+		r.addTable("SCOPE", "RULE IN FORCE", "STATE", "TRANSITIONS", "COMMITS")
 	}
 	for _, scope := range scopes {
-		degraded, commitCount := "no", uint64(0)
-		if scope.Degraded {
-			degraded = "yes (" + scope.Reason + ")"
+		state, commitCount := "first step", uint64(0)
+		if scope.Unreachable {
+			state = "refusing writes"
+		} else if scope.Degraded {
+			state = "degraded (" + scope.Reason + ")"
 		}
 		for _, commits := range scope.Commits {
 			commitCount += commits.Count
 		}
-		r.addRow(scope.Name, scope.Rule, degraded, scope.TransitionCount, commitCount)
+		r.addRow(scope.Name, scope.Rule, state, scope.TransitionCount, commitCount)
 	}
 }
 

@@ -30,6 +30,7 @@ interface ScopeStatus {
   degraded: boolean;
   rule: string;
   reason: string;
+  unreachable: boolean;
   transition_count: number;
   commits: { rule: string; count: number }[] | null;
 }

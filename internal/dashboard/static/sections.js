@@ -8,7 +8,7 @@ export function renderStatus(status) {
   getElement("source").textContent = `Seen from ${status.answered_by} at ${new Date().toLocaleTimeString()}`;
   if (!status.leader) renderHealth("No leader", "bad");
   else if (status.fences.length > 0) renderHealth("Fenced", "bad");
-  else if (status.scopes.some((scope) => scope.degraded) || !status.nodes.every(isHealthy)) renderHealth("Degraded", "warning");
+  else if (status.scopes.some((scope) => scope.degraded || scope.unreachable) || !status.nodes.every(isHealthy)) renderHealth("Degraded", "warning");
   else renderHealth("Healthy", "good");
   renderAlerts(status);
   renderSummary(status);
@@ -80,7 +80,8 @@ function renderTables(status) {
   const scopes = status.scopes.map((scope) => {
     const event = scope.reason === "operator" ? undefined : status.events.findLast((event) => event.scope === scope.name && event.degraded);
     const cause = [scope.reason, event?.replica, event?.detail].filter(Boolean).join(": ");
-    const state = scope.degraded ? createElement("span", "warning", `degraded by ${cause}`) : "first step";
+    let state = scope.degraded ? createElement("span", "warning", `degraded by ${cause}`) : "first step";
+    if (scope.unreachable) state = createElement("span", "bad", "refusing writes: the floor is unreachable");
     return [scope.name, scope.rule, String(scope.transition_count), state];
   });
   getElement("scopes").replaceChildren(createTable(["Scope", "Rule in force", "Transitions", "State"], scopes));
