@@ -107,7 +107,7 @@ func (r *Reader) readBody(value *Value, marker byte, lengthText []byte, depth in
 	if end > maxReplyElements || depth >= maxReplyDepth {
 		return newProtocolError("reply exceeds %d elements or %d nesting levels", maxReplyElements, maxReplyDepth)
 	}
-	r.elements = slices.Grow(r.elements, int(length))[:end]
+	r.elements = extendArena(r.elements, end)
 	elements := r.elements[start:end:end]
 	value.Elements = elements
 	for i := range elements {
@@ -137,8 +137,16 @@ func (r *Reader) allocateBytes(size int64) ([]byte, error) {
 	if end > maxReplyBytes {
 		return nil, newProtocolError("reply exceeds %d bytes", maxReplyBytes)
 	}
-	r.data = slices.Grow(r.data, int(size))[:end]
+	r.data = extendArena(r.data, end)
 	return r.data[start:end:end], nil
+}
+
+// extendArena does not copy: the values decoded so far keep the old array.
+func extendArena[T any](arena []T, length int) []T {
+	if length > cap(arena) {
+		return make([]T, length, max(length, 2*cap(arena)))
+	}
+	return arena[:length]
 }
 
 // readLine returns a non-empty line without its CRLF. It is valid until the next read.
