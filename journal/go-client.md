@@ -1,0 +1,43 @@
+# The Go client: what an error means after a resend
+
+## Problem
+
+An error reply speaks for one attempt. The client resends through other nodes, and its caller needs one answer for all attempts.
+
+## Errors after an ambiguous attempt
+
+The gateway passes `CONFLICT` and `ABORTED` through after its own resend, because the leader has discarded that gateway's older
+stream. The client cannot copy that rule. Its earlier attempt went through another gateway, which may be paused with the command in
+its socket buffer:
+
+1. `ADD s -1 MIN 0 ID x` goes to a2, which pauses.
+2. The resend through a3 gets `CONFLICT`: the sailing is full.
+3. A cancellation frees capacity. a2 resumes, and `x` commits.
+
+So every error after an attempt that may have taken effect becomes `UNKNOWN`. The price: a real conflict in flight during a node
+failure is reported as unknown. An attempt that was withdrawn before the writer took it is not ambiguous; one atomic flag decides.
+
+## Connections
+
+One pipelined connection would let an `all` write that waits 2 s delay every other reply. A connection per call would give up
+pipelining. The client keeps one per scope and one for reads. Neither alternative was built.
+
+The first version failed over in the caller. A test showed that callers whose deadline was shorter than the reply timeout never left
+a silent node: nobody was waiting when the connection timed out. The connection's reader now moves the pool to the next node.
+
+`Connect` first tried each address once, so that a mistyped address fails at once. A command straight after `quorate init` then
+failed. It now retries while a node answers that it is not ready.
+
+## Measured
+
+500 goroutines, 1 KB puts, `GOMAXPROCS=2`, three local data nodes, on a shared 32-core machine with a load average near 80:
+38,900 to 39,900 puts/s at 30 µs of client CPU each (three 2 s runs). It has not been tuned; `quorate bench` has its own generator.
+A write whose first address was a partitioned node succeeded through the second after 4.6 s, which is the gateway's hold time.
+
+## The command line
+
+kong's default string mapper passes arguments through JSON, which replaced a key's invalid UTF-8 with U+FFFD and wrote another key
+without an error. The command line now registers a mapper that keeps the bytes.
+
+Import commits one transaction at a time, so that what was written is a prefix of the file. Pipelined transactions fail
+independently and would leave gaps. On the same loaded machine, 200,000 rows of 1 KB took 9.5 s to import and 5.3 s to export.
