@@ -37,7 +37,7 @@ func newPebbleOptions(options Options, mode openMode) *pebble.Options {
 	// Values are kept in blob files, so that most compactions rewrite keys only.
 	result.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{
-			Enabled: true, MinimumSize: 256, TargetGarbageRatio: 0.3, RewriteMinimumAge: options.FlushInterval,
+			Enabled: true, MinimumSize: 64, TargetGarbageRatio: 0.3, RewriteMinimumAge: options.FlushInterval,
 			// A compaction rewrites values once its output would refer to more blob files than this.
 			// A higher limit writes less, but each reference costs memory and manifest space.
 			MaxBlobReferenceDepth: 200,

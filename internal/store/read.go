@@ -7,6 +7,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/storage"
+	"github.com/tervola/quorate/internal/values"
 )
 
 // Get implements storage.Store.
@@ -52,7 +53,7 @@ func (p *rangePage) addRow(rowKey, data []byte) error {
 	if err != nil {
 		return err
 	}
-	p.byteCount += len(key) + len(value.Data)
+	p.byteCount += len(key) + values.GetSize(value.Data)
 	if len(p.rows) > 0 && (len(p.rows) >= p.query.Limit || p.byteCount > api.MaxRangeBytes) {
 		if p.next = bytes.Clone(key); p.query.Reverse {
 			p.next = p.rows[len(p.rows)-1].Key
