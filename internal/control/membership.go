@@ -3,6 +3,7 @@ package control
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/tervola/quorate/internal/api"
@@ -149,6 +150,8 @@ func (s *State) deleteMember(id *memberIncarnation) error {
 	if member := s.findIncarnation(*id); member == nil || !s.canDelete(member) {
 		return errIgnored
 	}
+	s.RemovedNames = maps.Collect(maps.All(s.RemovedNames))
+	s.RemovedNames[id.Node] = s.GetMember(id.Node).Name
 	s.Members = slices.DeleteFunc(s.Members, func(m Member) bool { return m.ID == id.Node })
 	s.recordQuorumChange()
 	return nil

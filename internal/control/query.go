@@ -92,6 +92,8 @@ func (s *State) FormatNodes(nodes api.NodeSet) string {
 	for node := range nodes.All() {
 		if member := s.GetMember(node); member != nil {
 			names = append(names, member.Name)
+		} else if name, wasRemoved := s.RemovedNames[node]; wasRemoved {
+			names = append(names, name)
 		} else {
 			names = append(names, fmt.Sprintf("#%d", node))
 		}

@@ -19,6 +19,8 @@ type State struct {
 	// NextSlot is where the search for a free slot starts. Slots rotate, because receipts and compiled
 	// rules that are still in use name a removed member by its slot.
 	NextSlot api.NodeID `json:",omitempty"`
+	// RemovedNames holds the name of each slot's last deleted member, for receipts that were in flight.
+	RemovedNames map[api.NodeID]string `json:",omitempty"`
 	// RosterVersion grows when a member is added, deleted or admitted to the quorum, or changes its
 	// incarnation. A new incarnation takes this value, so none is ever reused, even in a reused slot.
 	RosterVersion uint64
@@ -28,6 +30,8 @@ type State struct {
 
 	Tables    []Table
 	NextTable api.TableID
+	// LastDictionary is the highest Dictionary.ID. IDs are never reused.
+	LastDictionary uint32
 	// Scopes includes the built-in scopes.
 	Scopes []NamedScope
 	Users  []User
@@ -85,6 +89,7 @@ type Table struct {
 	DefaultScope, MinimumRule string
 	GrantThreshold            time.Duration
 	WriteWhileFenced          bool
+	Dictionaries              []Dictionary `json:",omitempty"`
 }
 
 // NamedScope is a catalog scope. Name is in lower case.
