@@ -15,6 +15,8 @@ import (
 	"github.com/tervola/quorate/internal/devcluster"
 )
 
+var errAnswerCheck = errors.New("an answer check failed")
+
 // BenchCommand is `quorate bench`.
 type BenchCommand struct {
 	Load      BenchRunCommand       `cmd:"" name:"run" default:"withargs" help:"Generate load, measure it and check the answers (the default)."`
@@ -36,18 +38,15 @@ type BenchDataFlags struct {
 	Quiet       bool     `help:"Print no progress."`
 }
 
-// BenchLoadFlags describes the load of a run.
-type BenchLoadFlags struct {
+// BenchTrafficFlags describes the clients of a run.
+type BenchTrafficFlags struct {
 	Scope           string        `default:"strict" help:"Scope name or text for every write."`
 	Connections     int           `default:"1000" help:"Number of TCP connections."`
 	Rate            float64       `default:"5000" help:"Writes per second, with Poisson arrivals."`
 	Burst           []string      `placeholder:"RATE@SPAN" help:"Another rate during SPAN = START[+LENGTH[/PERIOD]], such as 90000@10s+5s."`
 	Pipeline        int           `placeholder:"DEPTH" help:"Measure the peak instead: a closed loop with DEPTH operations outstanding per connection."`
-	Duration        time.Duration `default:"10s" help:"Length of the measured load."`
 	Warmup          time.Duration `default:"2s" help:"Length of the unmeasured load before time zero."`
 	HotKeyShare     float64       `placeholder:"FRACTION" help:"Fraction of writes that go to one key."`
-	Fault           []string      `sep:"none" placeholder:"'ACTION NODES [PARAMETER]@SPAN'" help:"A fault of 'quorate fault' during SPAN, such as 'pause replica@10s+3s' or 'delay c3 30ms@5s+1s/4s'. NODES may include leader and replica. Without --dir it only labels a fault that you inject."`
-	RecoveryTime    time.Duration `default:"15s" help:"Time after a fault that is still attributed to it."`
 	ExcludeGateway  []string      `placeholder:"NODE" help:"Nodes that get no connections; leader and replica are accepted."`
 	FailoverTimeout time.Duration `default:"2500ms" help:"Time without a reply after which a connection resends through another gateway."`
 	RequestTimeout  time.Duration `default:"10s" help:"Age at which a request counts as unanswered."`
@@ -56,25 +55,32 @@ type BenchLoadFlags struct {
 // BenchRunCommand is `quorate bench run`.
 type BenchRunCommand struct {
 	BenchDataFlags
-	BenchLoadFlags
-	JSON              bool      `name:"json" help:"Print JSON."`
-	Output            string    `type:"path" placeholder:"FILE" help:"Also write the result, with its histograms, to FILE as JSON."`
-	SkipPreload       bool      `help:"Do not write the data set, even if the cluster lacks it."`
-	SkipClusterChecks bool      `help:"Omit the checks that scan all data: capacity conservation and identical replicas."`
-	Processes         int       `help:"Generator processes on this machine (default: enough for the connections and the rate)."`
-	ShardIndex        int       `help:"This machine's index among the generator machines."`
-	ShardCount        int       `default:"1" help:"Number of generator machines. Connections and rates are totals over all of them."`
-	StartAt           time.Time `placeholder:"RFC3339" help:"Wall-clock time zero, the same on all shards."`
+	BenchTrafficFlags
+	Duration          time.Duration `default:"10s" help:"Length of the measured load."`
+	Fault             []string      `sep:"none" placeholder:"'ACTION NODES [PARAMETER]@SPAN'" help:"A fault of 'quorate fault' during SPAN, such as 'pause replica@10s+3s' or 'delay c3 30ms@5s+1s/4s'. NODES may include leader and replica. Without --dir it only labels a fault that you inject."`
+	RecoveryTime      time.Duration `default:"15s" help:"Time after a fault that is still attributed to it."`
+	JSON              bool          `name:"json" help:"Print JSON."`
+	Output            string        `type:"path" placeholder:"FILE" help:"Also write the result, with its histograms, to FILE as JSON."`
+	SkipPreload       bool          `help:"Do not write the data set, even if the cluster lacks it."`
+	SkipClusterChecks bool          `help:"Omit the checks that scan all data: capacity conservation and identical replicas."`
+	Processes         int           `help:"Generator processes on this machine (default: enough for the connections and the rate)."`
+	ShardIndex        int           `help:"This machine's index among the generator machines."`
+	ShardCount        int           `default:"1" help:"Number of generator machines. Connections and rates are totals over all of them."`
+	StartAt           time.Time     `placeholder:"RFC3339" help:"Wall-clock time zero, the same on all shards."`
 }
 
 // Run implements the command.
 func (c *BenchRunCommand) Run(ctx context.Context) error {
-	executable, err := os.Executable()
+	settings, err := c.buildTrafficSettings()
+	settings.Duration, settings.RecoveryTime, settings.Faults = c.Duration, c.RecoveryTime, make([]bench.Fault, len(c.Fault))
+	for i := 0; i < len(c.Fault) && err == nil; i++ {
+		settings.Faults[i], err = bench.ParseFault(c.Fault[i])
+	}
 	if err != nil {
 		return err
 	}
 	options := bench.Options{
-		GeneratorCommand:  []string{executable, "bench", "generator"},
+		Settings:          settings,
 		ProcessCount:      c.Processes,
 		ShardIndex:        c.ShardIndex,
 		ShardCount:        c.ShardCount,
@@ -82,14 +88,9 @@ func (c *BenchRunCommand) Run(ctx context.Context) error {
 		SkipPreload:       c.SkipPreload,
 		SkipClusterChecks: c.SkipClusterChecks,
 	}
-	if options.Settings, err = c.buildSettings(); err != nil {
+	if err := c.prepareRun(ctx, &options); err != nil {
 		return err
 	}
-	connected, err := c.discoverCluster(ctx, &options)
-	if err != nil {
-		return err
-	}
-	options.VerifyReplicas = func(ctx context.Context) (string, error) { return findReplicaDifference(ctx, connected) }
 	result, err := bench.Run(ctx, options)
 	if err != nil {
 		return err
@@ -97,7 +98,7 @@ func (c *BenchRunCommand) Run(ctx context.Context) error {
 	return reportBenchResult(result, c.JSON, c.Output)
 }
 
-func (f *BenchLoadFlags) buildSettings() (settings bench.Settings, err error) {
+func (f *BenchTrafficFlags) buildTrafficSettings() (settings bench.Settings, err error) {
 	settings = bench.Settings{
 		ExcludedGateways: f.ExcludeGateway,
 		Scope:            f.Scope,
@@ -107,19 +108,25 @@ func (f *BenchLoadFlags) buildSettings() (settings bench.Settings, err error) {
 		Bursts:           make([]bench.Burst, len(f.Burst)),
 		PipelineDepth:    f.Pipeline,
 		Warmup:           f.Warmup,
-		Duration:         f.Duration,
-		Faults:           make([]bench.Fault, len(f.Fault)),
-		RecoveryTime:     f.RecoveryTime,
 		FailoverTimeout:  f.FailoverTimeout,
 		RequestTimeout:   f.RequestTimeout,
 	}
 	for i := 0; i < len(f.Burst) && err == nil; i++ {
 		settings.Bursts[i], err = bench.ParseBurst(f.Burst[i])
 	}
-	for i := 0; i < len(f.Fault) && err == nil; i++ {
-		settings.Faults[i], err = bench.ParseFault(f.Fault[i])
-	}
 	return settings, err
+}
+
+// prepareRun fills in the cluster, the data set, the generator command and the replica check of options.
+func (f *BenchDataFlags) prepareRun(ctx context.Context, options *bench.Options) error {
+	executable, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	connected, err := f.discoverCluster(ctx, options)
+	options.GeneratorCommand = []string{executable, "bench", "generator"}
+	options.VerifyReplicas = func(ctx context.Context) (string, error) { return findReplicaDifference(ctx, connected) }
+	return err
 }
 
 // discoverCluster fills in the cluster and the data set of options, and returns a client of that cluster.
@@ -245,7 +252,7 @@ func reportBenchResult(result *bench.Result, asJSON bool, outputPath string) (er
 		err = errors.Join(err, result.WriteFile(outputPath))
 	}
 	if !result.HasPassed() {
-		err = errors.Join(err, errors.New("an answer check failed"))
+		err = errors.Join(err, errAnswerCheck)
 	}
 	return err
 }

@@ -20,6 +20,7 @@ type Commands struct {
 	Dev        DevCommand        `cmd:"" group:"Local cluster" help:"Run a cluster on this machine, with one process per node."`
 	Fault      FaultCommand      `cmd:"" group:"Local cluster" help:"Inject a fault into a running 'quorate dev'."`
 	FaultSuite FaultSuiteCommand `cmd:"" group:"Local cluster" help:"Inject random faults under load, and check every reply against the promises."`
+	Scenario   ScenarioCommand   `cmd:"" group:"Local cluster" help:"Reproduce a failure under load, and draw its timeline."`
 	ClientCommands
 	BackupCommands
 	Bench BenchCommand `cmd:"" group:"Benchmark" help:"Measure a cluster and check its answers."`

@@ -7,16 +7,16 @@ import (
 )
 
 const (
-	// intervalLength is the resolution of the timeline, and the step by which the window slides.
-	intervalLength  = 100 * time.Millisecond
-	intervalMillis  = int(intervalLength / time.Millisecond)
+	// IntervalLength is the resolution of the timeline, and the step by which the window slides.
+	IntervalLength  = 100 * time.Millisecond
+	intervalMillis  = int(IntervalLength / time.Millisecond)
 	windowLength    = time.Second
-	windowIntervals = int(windowLength / intervalLength)
+	windowIntervals = int(windowLength / IntervalLength)
 	// maxViolationExamples bounds Check.Examples.
 	maxViolationExamples = 10
 )
 
-// Interval holds the writes whose intended send time lies in one intervalLength of a run.
+// Interval holds the writes whose intended send time lies in one IntervalLength of a run.
 type Interval struct {
 	// Surviving and Faulted partition the latencies by whether a fault named the request's gateway.
 	Surviving      Histogram `json:"surviving,omitempty"`
@@ -104,6 +104,7 @@ type Measurements struct {
 	Intervals       []Interval     `json:"intervals"`
 	Reads           Histogram      `json:"reads"`
 	SchedulingDelay Histogram      `json:"scheduling_delay"`
+	FailureDelay    Histogram      `json:"failure_delay,omitempty"`
 	Receipts        []ReceiptCount `json:"receipts"`
 	Errors          []ErrorCount   `json:"errors"`
 	Checks          []Check        `json:"checks"`
@@ -113,7 +114,7 @@ type Measurements struct {
 }
 
 func newMeasurements(duration time.Duration) Measurements {
-	return Measurements{Intervals: make([]Interval, duration/intervalLength), Receipts: []ReceiptCount{}, Errors: []ErrorCount{}}
+	return Measurements{Intervals: make([]Interval, duration/IntervalLength), Receipts: []ReceiptCount{}, Errors: []ErrorCount{}}
 }
 
 // addMeasurements merges other, which has at most as many Intervals, into m.
@@ -123,6 +124,7 @@ func (m *Measurements) addMeasurements(other *Measurements) {
 	}
 	m.Reads.addHistogram(other.Reads)
 	m.SchedulingDelay.addHistogram(other.SchedulingDelay)
+	m.FailureDelay.addHistogram(other.FailureDelay)
 	for _, receipts := range other.Receipts {
 		m.addReceipts([]byte(receipts.Rule), []byte(receipts.Reason), receipts.Count)
 	}

@@ -41,7 +41,7 @@ func (r *recorder) findInterval(elapsed time.Duration) *Interval {
 	if elapsed < 0 || elapsed >= r.settings.Duration {
 		return nil
 	}
-	return &r.measurements.Intervals[elapsed/intervalLength]
+	return &r.measurements.Intervals[elapsed/IntervalLength]
 }
 
 func (r *recorder) recordLatency(finished *request, now time.Duration, bin uint32) {
@@ -96,6 +96,7 @@ func (r *recorder) recordReceipt(finished *request, now time.Duration, receipt r
 func (r *recorder) recordFailure(finished *request, now time.Duration, message string) {
 	r.recordLatency(finished, now, infiniteBin)
 	if finished.intendedTime >= 0 {
+		r.measurements.FailureDelay.addCount(findBin(now-finished.intendedTime), 1)
 		prefix, _, _ := strings.Cut(message, " ")
 		r.measurements.addErrors(ErrorCount{prefix, 1, message})
 	}

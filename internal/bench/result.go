@@ -65,7 +65,7 @@ func decodeResult(data []byte) (*Result, error) {
 		return nil, fmt.Errorf("format_version is %d; expected %d", result.FormatVersion, resultFormatVersion)
 	case result.Measurements == nil:
 		return nil, errors.New("measurements are missing; expected a file written by --output")
-	case len(result.Measurements.Intervals) != int(result.Settings.Duration/intervalLength):
+	case len(result.Measurements.Intervals) != int(result.Settings.Duration/IntervalLength):
 		return nil, fmt.Errorf("%d intervals do not match the duration %v", len(result.Measurements.Intervals), result.Settings.Duration)
 	}
 	return &result, result.Settings.Validate()

@@ -31,7 +31,7 @@ func parseSpan(text string) (Span, error) {
 		span.Length, err = parseSpanDuration("length", lengthText, time.Millisecond)
 	}
 	if err == nil && hasPeriod {
-		span.Period, err = parseSpanDuration("period", periodText, max(span.Length+time.Millisecond, intervalLength))
+		span.Period, err = parseSpanDuration("period", periodText, max(span.Length+time.Millisecond, IntervalLength))
 	}
 	return span, err
 }

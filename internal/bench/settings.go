@@ -82,8 +82,8 @@ func (s *Settings) Validate() error {
 	requireValid(s.PipelineDepth >= 0 && s.PipelineDepth <= maxPipelineDepth, "pipeline depth is %d; expected 0 to %d", s.PipelineDepth, maxPipelineDepth)
 	requireValid(s.PipelineDepth > 0 || isValidRate(s.Rate), "rate is %v; expected 1 to %d writes per second", s.Rate, maxRate)
 	requireValid(s.PipelineDepth == 0 || len(s.Bursts) == 0, "a burst needs an open loop, but pipeline depth is %d", s.PipelineDepth)
-	requireValid(s.Duration >= windowLength && s.Duration <= maxDuration && s.Duration%intervalLength == 0,
-		"duration is %v; expected a multiple of %v from %v to %v", s.Duration, intervalLength, windowLength, maxDuration)
+	requireValid(s.Duration >= windowLength && s.Duration <= maxDuration && s.Duration%IntervalLength == 0,
+		"duration is %v; expected a multiple of %v from %v to %v", s.Duration, IntervalLength, windowLength, maxDuration)
 	requireValid(s.Warmup >= 0 && s.RecoveryTime >= 0, "warmup is %v and recovery time is %v; neither may be negative", s.Warmup, s.RecoveryTime)
 	requireValid(s.FailoverTimeout >= 10*time.Millisecond, "failover timeout is %v; expected at least 10ms", s.FailoverTimeout)
 	requireValid(s.RequestTimeout > 0 && s.RequestTimeout <= time.Hour, "request timeout is %v; expected above 0s and at most 1h", s.RequestTimeout)

@@ -18,6 +18,9 @@ type Summary struct {
 	// FirstStepShare is the fraction of receipts at the first step, outside faults and their recovery time.
 	FirstStepShare float64     `json:"first_step_share_outside_faults"`
 	Reads          Percentiles `json:"reads"`
+	// SuccessfulWrites omits the failed writes. FailureDelay is the time until a failed request's error.
+	SuccessfulWrites Percentiles `json:"successful_writes"`
+	FailureDelay     Percentiles `json:"failure_delay"`
 	// SchedulingDelay is the generator's delay between the intended and the actual send time.
 	SchedulingDelay Percentiles    `json:"scheduling_delay"`
 	ConflictCount   int64          `json:"conflict_count"`
@@ -91,20 +94,24 @@ func (r *Result) computeSummary() {
 	r.Timeline = make([]TimelinePoint, len(m.Intervals))
 	var failedCount, healthyFirstStepCount, healthyReceiptCount int64
 	for i := range m.Intervals {
-		start := time.Duration(i) * intervalLength
+		start := time.Duration(i) * IntervalLength
 		point := newTimelinePoint(start, &m.Intervals[i])
 		r.Timeline[i] = point
 		failedCount += point.FailedCount
 		// The interval that ends as a fault starts has writes in flight at that moment.
-		if !slices.ContainsFunc(settings.Faults, func(f Fault) bool { return f.overlaps(start-settings.RecoveryTime, start+intervalLength) }) {
+		if !slices.ContainsFunc(settings.Faults, func(f Fault) bool { return f.overlaps(start-settings.RecoveryTime, start+IntervalLength) }) {
 			healthyFirstStepCount += point.FirstStepCount
 			healthyReceiptCount += point.FirstStepCount + point.DegradedCount
 		}
 	}
 	slices.SortFunc(m.Receipts, func(a, b ReceiptCount) int { return cmp.Compare(b.Count, a.Count) })
-	figures, reads := m.computeFigures(0, settings.Duration), m.Reads.computePercentiles()
+	figures, reads := m.ComputeFigures(0, settings.Duration), m.Reads.computePercentiles()
 	successCount := figures.Writes.Count - failedCount
+	successes := sumIntervals(m.Intervals).combineLatencies()
+	delete(successes, infiniteBin)
 	r.Summary = Summary{
+		SuccessfulWrites: successes.computePercentiles(),
+		FailureDelay:     m.FailureDelay.computePercentiles(),
 		WritesPerSecond:  float64(successCount) / settings.Duration.Seconds(),
 		CommitsPerSecond: float64(successCount-m.ConflictCount) / settings.Duration.Seconds(),
 		SuccessRate:      computeRatio(successCount+reads.Count-int64(m.Reads[infiniteBin]), figures.Writes.Count+reads.Count),
@@ -128,7 +135,7 @@ func (m *Measurements) summarizeBursts(settings *Settings) []SpanSummary {
 	for _, burst := range settings.Bursts {
 		for _, span := range burst.listOccurrences(settings.Duration) {
 			end := span.Start + span.Length
-			summaries = append(summaries, SpanSummary{formatRate(burst.Rate), span.Start.Seconds(), end.Seconds(), m.computeFigures(span.Start, end)})
+			summaries = append(summaries, SpanSummary{formatRate(burst.Rate), span.Start.Seconds(), end.Seconds(), m.ComputeFigures(span.Start, end)})
 		}
 	}
 	return summaries
@@ -148,17 +155,17 @@ func (m *Measurements) summarizeFaults(settings *Settings) []SpanSummary {
 		limit := end + settings.RecoveryTime
 		if next := slices.IndexFunc(occurrences[i:], func(other Fault) bool { return other.Start >= end }); next >= 0 {
 			// The writes in flight when the next fault starts belong to that fault.
-			limit = max(end, min(limit, occurrences[i+next].Start-intervalLength))
+			limit = max(end, min(limit, occurrences[i+next].Start-IntervalLength))
 		}
-		summaries = append(summaries, SpanSummary{fault.String(), fault.Start.Seconds(), end.Seconds(), m.computeFigures(fault.Start-windowLength, limit)})
+		summaries = append(summaries, SpanSummary{fault.String(), fault.Start.Seconds(), end.Seconds(), m.ComputeFigures(fault.Start-windowLength, limit)})
 	}
 	return summaries
 }
 
-// computeFigures covers the intervals that intersect [from, to).
-func (m *Measurements) computeFigures(from, to time.Duration) WriteFigures {
-	first := int(max(from, 0) / intervalLength)
-	intervals := m.Intervals[first:min(int((to+intervalLength-1)/intervalLength), len(m.Intervals))]
+// ComputeFigures covers the intervals that intersect [from, to).
+func (m *Measurements) ComputeFigures(from, to time.Duration) WriteFigures {
+	first := int(max(from, 0) / IntervalLength)
+	intervals := m.Intervals[first:min(int((to+IntervalLength-1)/IntervalLength), len(m.Intervals))]
 	total := sumIntervals(intervals)
 	figures := WriteFigures{
 		Writes:          Latencies{Percentiles: total.combineLatencies().computePercentiles()},
@@ -170,7 +177,7 @@ func (m *Measurements) computeFigures(from, to time.Duration) WriteFigures {
 	}
 	width := min(windowIntervals, len(intervals))
 	for offset := range len(intervals) - width + 1 {
-		window, start := sumIntervals(intervals[offset:offset+width]), time.Duration(first+offset)*intervalLength
+		window, start := sumIntervals(intervals[offset:offset+width]), time.Duration(first+offset)*IntervalLength
 		figures.Writes.observeWindow(start, window.combineLatencies())
 		figures.SurvivingWrites.observeWindow(start, window.Surviving)
 		figures.FaultedWrites.observeWindow(start, window.Faulted)
