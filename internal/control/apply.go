@@ -147,6 +147,8 @@ func (s *State) applyCommand(c *Command) error {
 	switch {
 	case fieldCount != 1:
 		return fmt.Errorf("the command has %d operations with a name or definition, expected 1", fieldCount)
+	case c.AddDictionary != nil:
+		return s.addDictionary(c.AddDictionary)
 	case c.CreateTable != nil:
 		return s.createTable(*c.CreateTable)
 	case c.AlterTable != nil:

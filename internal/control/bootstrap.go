@@ -67,6 +67,7 @@ func NewRecoveredState(clusterID string, members []Member, holder string, previo
 		}
 	}
 	state.Tables, state.NextTable, state.Scopes, state.Users = previous.Tables, previous.NextTable, previous.Scopes, previous.Users
+	state.LastDictionary = previous.LastDictionary
 	state.Epoch, state.History, state.Losses = previous.Epoch+1, previous.History.CutAt(last.Index), previous.Losses
 	return state, nil
 }

@@ -25,6 +25,8 @@ type Command struct {
 	CreateTable *Table      `json:",omitempty"`
 	AlterTable  *AlterTable `json:",omitempty"`
 	DropTable   string      `json:",omitempty"`
+	// AddDictionary comes from a gateway, not from an operator.
+	AddDictionary *AddDictionary `json:",omitempty"`
 
 	// CreateScope and AlterScope use Name and Text.
 	CreateScope *NamedScope `json:",omitempty"`

@@ -80,7 +80,7 @@ func (e *Engine) BeginShutdown() { e.isShuttingDown = true }
 // SetView follows the control plane.
 func (e *Engine) SetView(view control.View) {
 	previous := e.view.State
-	e.view = view
+	e.view, e.log.LastDictionary = view, uint64(view.State.LastDictionary)
 	switch {
 	case previous == nil || previous.Version == view.State.Version:
 	case previous.Epoch != view.State.Epoch:

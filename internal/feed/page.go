@@ -12,6 +12,7 @@ import (
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/entry"
 	"github.com/tervola/quorate/internal/storage"
+	"github.com/tervola/quorate/internal/values"
 )
 
 // pageReader fills one page.
@@ -29,7 +30,7 @@ func (r *pageReader) isFull() bool {
 
 // readApplied extends the page until it is full or reaches the position that is applied at the call.
 func (r *pageReader) readApplied(ctx context.Context) error {
-	appliedIndex, state := r.store.GetApplied().Index, r.getState()
+	appliedIndex, state := r.store.GetApplied().Index, r.cluster.GetState()
 	if r.request.Table != "" && state.FindTable(r.request.Table) == nil {
 		return fmt.Errorf("unknown table %.80q", r.request.Table)
 	}
@@ -99,7 +100,7 @@ func (r *pageReader) addEntry(state *control.State, position api.Position, logge
 		if table == nil || r.request.Table != "" && table.Name != r.request.Table || slices.Contains(superseded, uint32(offset)) {
 			continue
 		}
-		r.byteCount += len(write.Key) + len(write.Value)
+		r.byteCount += len(write.Key) + values.GetSize(write.Value)
 		r.page.Changes = append(r.page.Changes, api.Change{
 			Position: position, Version: version, Table: table.Name, Delete: write.Delete, Key: bytes.Clone(write.Key), Value: bytes.Clone(write.Value),
 		})

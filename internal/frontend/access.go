@@ -74,6 +74,7 @@ func (s *Server) executeCall(ctx context.Context, request *api.Request, idText [
 	response := api.Response{Kind: request.Kind}
 	select {
 	case response = <-result:
+		s.codec.DecodeResponse(&response)
 	case <-ctx.Done():
 		response.Error = api.Errorf(api.CodeRefused, "no reply from the write leader: %v", ctx.Err())
 		if request.Kind == api.KindWrite {
@@ -91,14 +92,14 @@ func (a Access) GetState() *control.State { return a.state }
 
 // Execute checks and runs a data request. idText is its request ID, if any.
 func (a Access) Execute(ctx context.Context, request *api.Request, idText []byte) (api.Response, error) {
-	if err := a.checkRequest(request, idText); err != nil {
+	if err := a.prepareRequest(request, idText); err != nil {
 		return api.Response{}, err
 	}
 	return a.server.executeCall(ctx, request, idText)
 }
 
-// checkRequest applies the rules that only client requests obey. The gateway checks the size limits.
-func (a Access) checkRequest(request *api.Request, idText []byte) error {
+// prepareRequest checks a client's request, and then replaces its values with their stored forms.
+func (a Access) prepareRequest(request *api.Request, idText []byte) error {
 	if len(idText) > api.MaxRequestIDBytes || len(idText) == 0 && request.Kind == api.KindOutcome {
 		return fmt.Errorf("request ID has %d bytes; the limit is 1 to %d", len(idText), api.MaxRequestIDBytes)
 	}
@@ -112,7 +113,14 @@ func (a Access) checkRequest(request *api.Request, idText []byte) error {
 			return errors.New("CHECK needs IFABSENT or IFVERSION")
 		}
 	}
-	return auth.AuthorizeRequest(a.state, a.userName, request)
+	if err := auth.AuthorizeRequest(a.state, a.userName, request); err != nil {
+		return err
+	}
+	if err := request.Validate(); err != nil {
+		return err
+	}
+	a.server.codec.EncodeRequest(request)
+	return nil
 }
 
 // RunAdmin runs an administrative operation.
@@ -139,9 +147,20 @@ func (a Access) ReadChanges(ctx context.Context, request api.ChangesRequest) (ap
 	case a.server.feed == nil:
 		err = errors.New("this node serves no change feed")
 	default:
-		return a.server.feed.ReadChanges(ctx, request)
+		return a.server.readChanges(ctx, request)
 	}
 	return api.ChangesPage{}, err
+}
+
+func (s *Server) readChanges(ctx context.Context, request api.ChangesRequest) (api.ChangesPage, error) {
+	page, err := s.feed.ReadChanges(ctx, request)
+	for i := range page.Changes {
+		var decodeErr *api.Error
+		if page.Changes[i].Value, decodeErr = s.codec.Decode(page.Changes[i].Value); decodeErr != nil {
+			return api.ChangesPage{}, decodeErr
+		}
+	}
+	return page, err
 }
 
 // ListLosses returns the loss records, followed by the standing fences.

@@ -96,7 +96,7 @@ func (d *dispatcher) forwardCommand(access Access, specification *commandSpecifi
 	call.Request.Operations, call.Session = cmd.operations[:0], &d.connection.session
 	err := d.parser.parseCall(specification, d.arguments, call)
 	if err == nil {
-		err = access.checkRequest(&call.Request, call.IDText)
+		err = access.prepareRequest(&call.Request, call.IDText)
 	}
 	if err != nil {
 		cmd.recycle()

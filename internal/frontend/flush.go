@@ -7,6 +7,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/forward"
 	"github.com/tervola/quorate/internal/gateway"
+	"github.com/tervola/quorate/internal/values"
 )
 
 const (
@@ -34,7 +35,7 @@ type flushList struct {
 
 // completeCall is the Done function of a forwarded command.
 func (cmd *command) completeCall(call *gateway.Call) {
-	c, size := cmd.connection, forward.EstimateResponseSize(&call.Response)
+	c, size := cmd.connection, forward.EstimateResponseSize(&call.Response)+values.GetExpansion(&call.Response)
 	if call.Request.Kind != api.KindWrite && !cmd.chargeOutput(size) {
 		call.Response = api.Response{Error: errOutputOverload}
 	}

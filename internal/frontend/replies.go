@@ -26,6 +26,7 @@ type receiptKey struct {
 
 func (e *replyEncoder) encodeReply(cmd *command) {
 	response, protocol := &cmd.call.Response, cmd.protocol
+	cmd.connection.server.codec.DecodeResponse(response)
 	switch {
 	case !cmd.forwarded:
 		e.buffer = append(e.buffer, cmd.storage...)

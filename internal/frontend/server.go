@@ -20,6 +20,7 @@ import (
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/gateway"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/values"
 )
 
 // Admin runs administrative operations.
@@ -42,6 +43,8 @@ type Config struct {
 	Post func(func())
 	// ReadLocal is called on the loop to try a STALE or AFTER read. It may call done on any goroutine.
 	ReadLocal func(request *api.Request, done func(response api.Response, served bool))
+	// Propose commits a compression dictionary, and may block. If it is nil, none is trained.
+	Propose func(control.Command) error
 	// RequireAuth rejects anonymous clients even while the cluster has no users.
 	RequireAuth bool
 	// Version is the product version that HELLO and INFO report.
@@ -70,6 +73,7 @@ type Server struct {
 	logger        *slog.Logger
 	authenticator *auth.Authenticator
 	commandTable  map[string]*commandSpecification
+	codec         *values.Codec
 	admin         Admin
 	feed          Feed
 	state         atomic.Pointer[control.State]
@@ -109,6 +113,7 @@ func New(config Config) *Server {
 		logger:        config.Host.Logger(),
 		authenticator: auth.NewAuthenticator(config.RequireAuth),
 		commandTable:  buildCommandTable(),
+		codec:         values.NewCodec(config.Propose),
 		registry:      newRegistry(config.MaxConnections),
 		gateway:       gateway.New(gatewayConfig),
 	}
@@ -122,7 +127,9 @@ func (s *Server) SetHooks(admin Admin, feed Feed) { s.admin, s.feed = admin, fee
 // SetView applies a new control state.
 func (s *Server) SetView(view control.View) {
 	s.gateway.SetView(view)
-	s.state.Store(view.State)
+	if s.state.Swap(view.State) != view.State {
+		s.codec.SetState(view.State)
+	}
 }
 
 // Receive implements host.Machine.

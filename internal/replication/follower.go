@@ -69,7 +69,7 @@ func (f *Follower) HandleAppend(now host.Time, session Session, message *Append)
 	}
 	f.heardAt = now
 	switch expected := f.log.Last.Index + 1; {
-	case message.NextIndex < expected || f.log.queuedBytes > 2*f.log.options.WindowBytes:
+	case message.NextIndex < expected || f.log.queuedBytes > 2*f.log.options.WindowBytes || message.LastDictionary > f.log.LastDictionary:
 	case message.NextIndex > expected:
 		f.log.host.CountEvent("replication_gap")
 		f.startSession(now, f.state.Source)

@@ -14,7 +14,7 @@ import (
 const diskFullRetryInterval = 100 * time.Millisecond
 
 // Log schedules all work on a node's log and store, and tracks how far each has come.
-// Other packages only read its exported fields.
+// Other packages set only LastDictionary.
 type Log struct {
 	// Base <= Applied <= CommitIndex <= Durable <= Last, by index.
 	Base, Applied, Durable, Last api.Position
@@ -22,6 +22,9 @@ type Log struct {
 	CommitIndex uint64
 	// Orphans holds the last position of each orphan log.
 	Orphans []api.Position
+	// LastDictionary is that of the node's durable control state. No value in the log needs a later one, so
+	// an offline recovery from this disk alone can decode them all.
+	LastDictionary uint64
 
 	host    host.Host
 	disk    storage.Log

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/values"
 )
 
 // rangeSpareRows is how many rows a range prefetches beyond its limit. If unapplied deletes remove more,
@@ -70,7 +71,7 @@ func (s *Sequencer) mergeRange(r *prefetchedRequest, table api.TableID) []api.Ro
 func cutPage(r *prefetchedRequest, rows []api.Row) (page []api.Row, next []byte) {
 	count := 0
 	for size := 0; count < min(len(rows), r.Limit) && size < api.MaxRangeBytes; count++ {
-		size += len(rows[count].Key) + len(rows[count].Value)
+		size += len(rows[count].Key) + values.GetSize(rows[count].Value)
 	}
 	switch {
 	case count == len(rows):

@@ -10,6 +10,7 @@ import (
 	"github.com/tervola/quorate/internal/commit"
 	"github.com/tervola/quorate/internal/entry"
 	"github.com/tervola/quorate/internal/storage"
+	"github.com/tervola/quorate/internal/values"
 )
 
 func (s *Sequencer) sequenceWrite(r *prefetchedRequest) *api.Error {
@@ -119,6 +120,9 @@ func checkCondition(operation *api.Operation, current *storage.Value) (conflict 
 
 func addToCounter(operation *api.Operation, current *storage.Value) (sum int64, conflict string) {
 	var counter int64
+	if values.IsCompressed(current.Data) {
+		return 0, fmt.Sprintf("the current value of %d bytes is not a decimal int64", values.GetSize(current.Data))
+	}
 	if current.Found {
 		var err error
 		if counter, err = strconv.ParseInt(string(current.Data), 10, 64); err != nil {
