@@ -39,17 +39,23 @@ type Store interface {
 	ListSuperseded(index uint64) ([]uint32, error)
 }
 
+// Cluster is the part of frontend.Server that gives access to the control state and the write leader.
+type Cluster interface {
+	GetState() *control.State
+	Execute(ctx context.Context, request *api.Request) (api.Response, error)
+}
+
 // Feed implements frontend.Feed.
 type Feed struct {
 	log       Log
 	store     Store
-	getState  func() *control.State
+	cluster   Cluster
 	readSlots *semaphore.Weighted
 }
 
-// New returns a Feed. getState returns the node's latest control state.
-func New(log Log, store Store, getState func() *control.State) *Feed {
-	return &Feed{log, store, getState, semaphore.NewWeighted(maxConcurrentReads)}
+// New returns a Feed.
+func New(log Log, store Store, cluster Cluster) *Feed {
+	return &Feed{log, store, cluster, semaphore.NewWeighted(maxConcurrentReads)}
 }
 
 // ReadChanges implements frontend.Feed. A page is empty only if no applied write follows the cursor.
@@ -71,6 +77,10 @@ func (f *Feed) ReadChanges(ctx context.Context, request api.ChangesRequest) (api
 	}
 	if applied := f.store.GetApplied(); err == nil && (applied.Index < request.After.Index || applied.Epoch < request.After.Epoch) {
 		err = api.Errorf(api.CodeRefused, "this node is behind position %v: it has applied the log up to %v", request.After, applied)
+	}
+	// A node that is cut off must not report an idle feed for ever. OUTCOME is the cheapest request to the leader.
+	if err == nil && reader.page.Next == request.After {
+		_, err = f.cluster.Execute(ctx, &api.Request{Kind: api.KindOutcome, ID: api.RequestID{1}})
 	}
 	return reader.page, err
 }

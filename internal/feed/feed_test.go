@@ -1,6 +1,7 @@
 package feed_test
 
 import (
+	"context"
 	"fmt"
 	"sync/atomic"
 	"testing"
@@ -26,11 +27,12 @@ const (
 
 type fixture struct {
 	*feed.Feed
-	t     *testing.T
-	log   *wal.Log
-	store *store.Store
-	state atomic.Pointer[control.State]
-	last  api.Position
+	t         *testing.T
+	log       *wal.Log
+	store     *store.Store
+	state     atomic.Pointer[control.State]
+	last      api.Position
+	leaderErr error
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -46,8 +48,14 @@ func newFixture(t *testing.T) *fixture {
 		Tables:  []control.Table{{ID: bookings, Name: "bookings"}, {ID: events, Name: "events"}},
 		History: control.History{{Epoch: 1, FirstIndex: 1}}, NextTable: created,
 	})
-	f.Feed = feed.New(f.log, f.store, f.state.Load)
+	f.Feed = feed.New(f.log, f.store, f)
 	return f
+}
+
+func (f *fixture) GetState() *control.State { return f.state.Load() }
+
+func (f *fixture) Execute(context.Context, *api.Request) (api.Response, error) {
+	return api.Response{}, f.leaderErr
 }
 
 func (f *fixture) changeState(change func(*control.State)) {
@@ -185,4 +193,12 @@ func TestBlockEndsWithTheNextSelectedWrite(t *testing.T) {
 	frames := f.appendFrame(newPut(bookings, "b"))
 	time.AfterFunc(time.Second, func() { assert.NoError(t, f.store.Apply(frames, nil)) })
 	f.requirePage(api.ChangesRequest{Table: "bookings", Block: time.Minute}, "1:2 1:2 put bookings b=vb")
+}
+
+func TestNodeWithoutALeaderServesItsLogAndThenRefuses(t *testing.T) {
+	f := newFixture(t)
+	f.applyFrame(newPut(bookings, "a"))
+	f.leaderErr = api.Errorf(api.CodeRefused, "no leader")
+	f.requirePage(api.ChangesRequest{}, "1:1 1:1 put bookings a=va")
+	f.requireError(1, 1, "REFUSED no leader")
 }
