@@ -28,7 +28,7 @@ func (v bufferView) release() {
 // get reads key from the view or, if the view has no record of it, from base.
 func (v bufferView) get(base pointReader, key []byte, visit func(value []byte) error) error {
 	for i := range v {
-		if useKeyFilter && !v[i].filter.mayContain(key) {
+		if !v[i].filter.mayContain(key) {
 			continue
 		}
 		for _, records := range slices.Backward(v[i].runs) {

@@ -12,7 +12,7 @@ import (
 type Options struct {
 	// BlockCacheBytes bounds the cache of decompressed blocks. The default is 512 MiB.
 	BlockCacheBytes int64
-	// RowCacheBytes bounds the cache of rows, which only point reads fill. The default is 512 MiB.
+	// RowCacheBytes bounds the cache of rows, which only point reads fill. The default is 256 MiB.
 	RowCacheBytes int64
 	// WriteBufferBytes is the amount of writes that is coalesced, sorted and flushed together. Up to seven
 	// times as much is in memory when the disk is slow. The default is 64 MiB.
@@ -27,8 +27,8 @@ type Options struct {
 
 func (o *Options) setDefaults() {
 	o.BlockCacheBytes = cmp.Or(o.BlockCacheBytes, 512<<20)
-	o.RowCacheBytes = cmp.Or(o.RowCacheBytes, int64(max(getExperiment("ROWCACHE", 512), 1))<<20)
-	o.WriteBufferBytes = cmp.Or(o.WriteBufferBytes, int64(getExperiment("BUFFER", 64))<<20)
+	o.RowCacheBytes = cmp.Or(o.RowCacheBytes, 256<<20)
+	o.WriteBufferBytes = cmp.Or(o.WriteBufferBytes, 64<<20)
 	o.FlushInterval = cmp.Or(o.FlushInterval, 10*time.Second)
 	o.FS = cmp.Or(o.FS, vfs.Default)
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))

@@ -160,19 +160,6 @@ func (p *pebbleDatabase) close() error {
 type pebbleReader struct{ source pebble.Reader }
 
 func (r pebbleReader) get(key []byte, visit func(value []byte) error) error {
-	if useLastLevelFilters {
-		iterator, err := r.source.NewIter(&pebble.IterOptions{UseL6Filters: true, LowerBound: key, UpperBound: getSuccessor(key)})
-		if err != nil {
-			return classifyError(err)
-		}
-		if iterator.SeekPrefixGE(key) {
-			var value []byte
-			if value, err = iterator.ValueAndErr(); err == nil {
-				err = visit(value)
-			}
-		}
-		return errors.Join(classifyError(err), classifyError(iterator.Close()))
-	}
 	value, closer, err := r.source.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil

@@ -12,7 +12,7 @@ import (
 )
 
 // fileBufferPool holds buffers that turn Pebble's 4 KiB writes into few system calls.
-var fileBufferPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, getExperiment("FILEBUFFER", 256<<10)) }}
+var fileBufferPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 256<<10) }}
 
 func isDiskFull(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)

@@ -43,6 +43,5 @@ func newPebbleOptions(options Options, mode openMode) *pebble.Options {
 			MaxBlobReferenceDepth: 200,
 		}
 	}
-	applyExperiments(result)
 	return result
 }

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// requestShardCount keeps the resize of one shard near 1 ms at 30 million IDs.
+	// requestShardCount keeps the rebuild of one shard near 1 ms at 30 million IDs.
 	requestShardCount = 512
 	minShardSlots     = 8
 	// expiryPeriodMillis is the granularity of request ID expiry.
@@ -26,11 +26,15 @@ type requestIndex struct {
 	seed maphash.Seed
 	// Entries below firstIndex have expired. It is 0 until the first insert.
 	firstIndex atomic.Uint64
-	// periods lists the retained expiry periods that have records, oldest first. Only the writer uses it.
-	periods []expiryPeriod
-	// isEmpty means that every inserted ID has expired. Only the writer uses it.
-	isEmpty bool
-	shards  [requestShardCount]requestShard
+	shards     [requestShardCount]requestShard
+
+	// Only the writer uses the remaining fields.
+
+	// periods lists the retained expiry periods that have records, oldest first.
+	periods       []expiryPeriod
+	retainedSlots []requestSlot
+	// prefetchSum keeps the compiler from removing the loads that prefetch slots.
+	prefetchSum uint32
 }
 
 // expiryPeriod says that the entries up to lastIndex were applied before endMillis on the retention clock.
@@ -39,7 +43,7 @@ type expiryPeriod struct {
 	lastIndex uint64
 }
 
-// requestShard is a hash table with linear probing. Expired slots stay until the next resize.
+// requestShard is a hash table with linear probing. Expired slots stay until the next rebuild.
 type requestShard struct {
 	mutex sync.Mutex
 	// slots is empty or has at least one free slot.
@@ -53,16 +57,33 @@ type requestSlot struct{ fingerprint, index uint32 }
 // getDistance returns the slot's index minus firstIndex, which is negative if the slot has expired.
 func (s requestSlot) getDistance(firstIndex uint64) int32 { return int32(s.index - uint32(firstIndex)) }
 
+// indexedRequest is a request ID with the index of its entry.
+type indexedRequest struct {
+	id    api.RequestID
+	index uint64
+}
+
+// loadRequestIndex collects each shard's slots as a list and then builds its table, which stays in the
+// CPU cache meanwhile.
 func loadRequestIndex(source reader) (*requestIndex, error) {
-	index := &requestIndex{seed: maphash.MakeSeed(), isEmpty: true}
+	r := &requestIndex{seed: maphash.MakeSeed()}
 	err := source.scan(newPrefixSpan(prefixRequests), ascending, func(key, block []byte) error {
 		clockMillis, err := decodeRequestBlock(block, func(id api.RequestID, record storage.RequestRecord) {
-			index.insert(id, record.Index)
+			if r.firstIndex.Load() == 0 {
+				r.firstIndex.Store(record.Index)
+			}
+			shard, fingerprint := r.findShard(id)
+			shard.slots = append(shard.slots, requestSlot{fingerprint, uint32(record.Index)})
 		})
-		index.recordBlock(decodeIndex(key), clockMillis)
+		r.extendPeriods(decodeIndex(key), clockMillis)
 		return err
 	})
-	return index, err
+	for i := range r.shards {
+		if len(r.shards[i].slots) > 0 {
+			r.rebuildShard(&r.shards[i])
+		}
+	}
+	return r, err
 }
 
 func (r *requestIndex) findShard(id api.RequestID) (shard *requestShard, fingerprint uint32) {
@@ -70,19 +91,27 @@ func (r *requestIndex) findShard(id api.RequestID) (shard *requestShard, fingerp
 	return &r.shards[hash%requestShardCount], max(uint32(hash>>32), 1)
 }
 
-// insert adds an entry whose index is above every index inserted before.
-func (r *requestIndex) insert(id api.RequestID, index uint64) {
-	if r.isEmpty {
-		r.isEmpty = false
-		r.firstIndex.Store(index)
+// insertBlock adds at least one request, in ascending order above every index inserted before.
+func (r *requestIndex) insertBlock(requests []indexedRequest, clockMillis int64) {
+	if len(r.periods) == 0 {
+		r.firstIndex.Store(requests[0].index)
 	}
-	shard, fingerprint := r.findShard(id)
-	shard.mutex.Lock()
-	if shard.usedCount >= len(shard.slots)*7/8 {
-		shard.resize(r.firstIndex.Load())
+	r.extendPeriods(requests[len(requests)-1].index, clockMillis)
+	// These independent loads overlap their cache misses, which the locks below would serialize.
+	for _, request := range requests {
+		if shard, fingerprint := r.findShard(request.id); len(shard.slots) > 0 {
+			r.prefetchSum += shard.slots[shard.getFirstSlot(fingerprint)].fingerprint
+		}
 	}
-	shard.addSlot(requestSlot{fingerprint, uint32(index)})
-	shard.mutex.Unlock()
+	for _, request := range requests {
+		shard, fingerprint := r.findShard(request.id)
+		shard.mutex.Lock()
+		if shard.usedCount >= len(shard.slots)*5/6 {
+			r.rebuildShard(shard)
+		}
+		shard.addSlot(requestSlot{fingerprint, uint32(request.index)})
+		shard.mutex.Unlock()
+	}
 }
 
 // findCandidates returns, in ascending order, the retained indexes whose ID has the fingerprint of id.
@@ -103,8 +132,8 @@ func (r *requestIndex) findCandidates(id api.RequestID) (indexes []uint64) {
 	return indexes
 }
 
-// recordBlock records the retention clock of the block that ends at lastIndex.
-func (r *requestIndex) recordBlock(lastIndex uint64, clockMillis int64) {
+// extendPeriods records the retention clock of the block that ends at lastIndex.
+func (r *requestIndex) extendPeriods(lastIndex uint64, clockMillis int64) {
 	if len(r.periods) == 0 || clockMillis >= r.periods[len(r.periods)-1].endMillis {
 		r.periods = append(r.periods, expiryPeriod{endMillis: clockMillis + expiryPeriodMillis})
 	}
@@ -118,7 +147,6 @@ func (r *requestIndex) expireBefore(clockMillis int64) (firstIndex, endIndex uin
 		r.firstIndex.Store(r.periods[0].lastIndex + 1)
 		r.periods = r.periods[1:]
 	}
-	r.isEmpty = len(r.periods) == 0
 	return firstIndex, r.firstIndex.Load()
 }
 
@@ -132,7 +160,7 @@ func (r *requestIndex) getSize() (byteCount uint64) {
 	return byteCount
 }
 
-// getFirstSlot is monotonic in fingerprint, so a resize reads and writes memory sequentially.
+// getFirstSlot is monotonic in fingerprint, so a rebuild reads and writes memory sequentially.
 func (s *requestShard) getFirstSlot(fingerprint uint32) int {
 	return int(uint64(fingerprint) * uint64(len(s.slots)) >> 32)
 }
@@ -153,13 +181,22 @@ func (s *requestShard) addSlot(slot requestSlot) {
 	s.usedCount++
 }
 
-// resize drops the expired slots and leaves the table two thirds full.
-func (s *requestShard) resize(firstIndex uint64) {
-	retained := slices.DeleteFunc(s.slots, func(slot requestSlot) bool {
-		return slot.fingerprint == 0 || slot.getDistance(firstIndex) < 0
-	})
-	s.slots, s.usedCount = make([]requestSlot, minShardSlots+len(retained)*3/2), 0
+// rebuildShard drops the expired slots. It keeps the shard's memory if that leaves it 25% to 70% full, so
+// a steady write rate allocates nothing.
+func (r *requestIndex) rebuildShard(shard *requestShard) {
+	firstIndex, retained := r.firstIndex.Load(), r.retainedSlots[:0]
+	for _, slot := range shard.slots {
+		if slot.fingerprint != 0 && slot.getDistance(firstIndex) >= 0 {
+			retained = append(retained, slot)
+		}
+	}
+	if size := len(shard.slots); size >= minShardSlots && len(retained) >= size/4 && len(retained) < size*7/10 {
+		clear(shard.slots)
+	} else {
+		shard.slots = make([]requestSlot, minShardSlots+len(retained)*7/4)
+	}
+	shard.usedCount, r.retainedSlots = 0, retained
 	for _, slot := range retained {
-		s.addSlot(slot)
+		shard.addSlot(slot)
 	}
 }

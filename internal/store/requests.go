@@ -29,36 +29,30 @@ func (p *progress) advance(frame *entry.Header) {
 
 // requestBlock collects the request records of consecutive entries, which are stored under one key.
 type requestBlock struct {
-	codec       requestCodec
-	recordCount uint64
-	records     []byte
+	codec    requestCodec
+	requests []indexedRequest
+	records  []byte
 }
 
-// addRequest indexes id at once: a lookup ignores it until the batch with its block has committed.
 func (a *applier) addRequest(id api.RequestID, record storage.RequestRecord) {
-	if useRequestKeys {
-		a.header = new(requestCodec).appendRecord(a.header[:0], id, record)
-		a.batch.set(encodeSpilledRequestKey(id), a.header[len(id):], nil)
-		return
-	}
-	a.store.requests.insert(id, record.Index)
 	block := &a.requestBlock
 	block.records = block.codec.appendRecord(block.records, id, record)
-	block.recordCount++
+	block.requests = append(block.requests, indexedRequest{id, record.Index})
 	if len(block.records) >= maxRequestBlockBytes {
 		a.writeRequestBlock()
 	}
 }
 
+// writeRequestBlock indexes the IDs at once: a lookup ignores them until the batch has committed.
 func (a *applier) writeRequestBlock() {
 	block := &a.requestBlock
-	if block.recordCount == 0 {
+	if len(block.requests) == 0 {
 		return
 	}
-	a.header = wire.AppendUint(wire.AppendInt(a.header[:0], a.progress.clockMillis), block.recordCount)
+	a.header = wire.AppendUint(wire.AppendInt(a.header[:0], a.progress.clockMillis), uint64(len(block.requests)))
 	a.batch.set(encodeIndexKey(prefixRequests, block.codec.index), a.header, block.records)
-	a.store.requests.recordBlock(block.codec.index, a.progress.clockMillis)
-	*block = requestBlock{records: block.records[:0]}
+	a.store.requests.insertBlock(block.requests, a.progress.clockMillis)
+	*block = requestBlock{requests: block.requests[:0], records: block.records[:0]}
 }
 
 func (a *applier) expireRequests() {
@@ -70,12 +64,6 @@ func (a *applier) expireRequests() {
 // GetRequest implements storage.Store. It returns the first committed attempt, or else the last aborted one.
 func (s *Store) GetRequest(id api.RequestID) (result storage.RequestRecord, err error) {
 	err = s.useDatabase(func() error {
-		if useRequestKeys {
-			return s.database.get(encodeSpilledRequestKey(id), func(data []byte) error {
-				_, result = new(requestCodec).readRecord(wire.NewReader(append(id[:len(id):len(id)], data...)))
-				return nil
-			})
-		}
 		// The spill is read first, because entries move from there to the database.
 		spilled, err := s.readSpilledRequest(id)
 		if err != nil {

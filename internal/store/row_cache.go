@@ -44,7 +44,7 @@ func getTableBit(key []byte) uint64 {
 
 func (c *rowCache) get(key []byte, visit func(value []byte) error) error {
 	tableBit := getTableBit(key)
-	if tableBit == 0 || !isRowCacheEnabled {
+	if tableBit == 0 {
 		return c.base.get(key, visit)
 	}
 	setBits(&c.readTables, tableBit)

@@ -66,8 +66,7 @@ func TestRequestIndexStaysBoundedAcrossIndexWraparound(t *testing.T) {
 	index, err := loadRequestIndex(newPebbleFixture(t).database)
 	require.NoError(t, err)
 	for number := range 10 * liveCount {
-		index.insert(newRequestID(number), firstIndex+uint64(number))
-		index.recordBlock(firstIndex+uint64(number), int64(number))
+		index.insertBlock([]indexedRequest{{newRequestID(number), firstIndex + uint64(number)}}, int64(number))
 		index.expireBefore(int64(number - liveCount))
 	}
 	for number := 9 * liveCount; number < 10*liveCount; number++ {
