@@ -5,7 +5,6 @@ package faultsuite
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"math"
@@ -94,6 +93,7 @@ type Run struct {
 	Admin *client.Client
 
 	options   Options
+	scopes    []int // Indexes of history.Scopes.
 	startTime time.Time
 	codec     codec
 	recorder  *history.Recorder
@@ -146,8 +146,9 @@ func (r *Run) prepareCluster(ctx context.Context) error {
 			r.environment.Nodes = append(r.environment.Nodes, history.Node{Name: node.Name, Group: node.Group, Address: node.ClientAddress})
 		}
 	}
-	if len(r.environment.Nodes) < 2 {
-		return errors.New("the fault suite needs at least 2 data nodes")
+	r.scopes, _ = r.options.findScopes()
+	if r.scopes = slices.DeleteFunc(r.scopes, func(scope int) bool { return !r.supportsScope(uint8(scope)) }); len(r.scopes) == 0 {
+		return fmt.Errorf("the cluster or one of its groups has too few nodes for the scopes %q", r.options.Scopes)
 	}
 	existing, err := r.Admin.ListTables(ctx)
 	for _, table := range history.Tables {
@@ -164,11 +165,10 @@ func (r *Run) startClients(ctx context.Context) {
 	r.startTime, r.observer = time.Now(), newObserver(r.environment.Nodes)
 	r.options.Logger.Info("started the workload", "key_prefix", r.codec.runPrefix, "seed", r.options.Seed)
 	ctx, r.cancelLoad = context.WithCancel(ctx)
-	scopes, _ := r.options.findScopes()
 	for i := range r.options.ConnectionCount {
 		random := rand.New(rand.NewPCG(r.options.Seed, uint64(i)+1))
-		scope := uint8(scopes[i%len(scopes)])
-		c := &loadClient{connection{run: r, gateway: random.IntN(len(r.environment.Nodes))}, random, scope, selectTable(scope, i/len(scopes))}
+		scope := uint8(r.scopes[i%len(r.scopes)])
+		c := &loadClient{connection{run: r, gateway: random.IntN(len(r.environment.Nodes))}, random, scope, selectTable(scope, i/len(r.scopes))}
 		r.clients.Go(func() { c.sendLoad(ctx) })
 	}
 }

@@ -2,7 +2,9 @@ package faultsuite
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"os"
 	"slices"
 
 	"github.com/tervola/quorate/client"
@@ -36,6 +38,7 @@ var scenarios = []scenario{
 	{"bandwidth", newHeldFault("bandwidth", (*script).drawMinority, "50KB", "1MB")},
 	{"slow-disk", newHeldFault("slow-disk", (*script).drawMinority, "30ms", "300ms", "3s")},
 	{"wipe-node", wipeNode},
+	{"old-disk", restoreOldDisk},
 	{"destroy-leader", destroyLeader},
 	{"switchover", switchLeader},
 	{"replace-member", replaceMember},
@@ -94,6 +97,27 @@ func wipeNode(s *script) {
 	s.injectFault("wipe", node)
 }
 
+// restoreOldDisk restarts a member from an earlier copy of its data directory.
+func restoreOldDisk(s *script) {
+	node := drawElement(s.random, s.run.options.Cluster.GetManifest().Nodes...)
+	names, imageDirectory := []string{node.Name}, node.DataDirectory+".image"
+	s.injectFault("kill", names)
+	s.runStep(func() error {
+		return errors.Join(os.RemoveAll(imageDirectory), os.CopyFS(imageDirectory, os.DirFS(node.DataDirectory)))
+	})
+	s.endFaults()
+	s.waitUntilHealthy()
+	if node.Role == "data" && s.random.IntN(2) == 0 {
+		runCommand(s, s.run.Admin.SwitchLeader, node.Name)
+	}
+	s.sleepBetween(500, 1500)
+	s.injectFault("kill", names)
+	s.injectFault("wipe", names)
+	s.runStep(func() error {
+		return errors.Join(os.RemoveAll(node.DataDirectory), os.Rename(imageDirectory, node.DataDirectory))
+	})
+}
+
 // destroyLeader isolates the leader first, so that it alone holds some asynchronous writes.
 func destroyLeader(s *script) {
 	s.injectFault("partition", s.getLeader())
@@ -136,9 +160,7 @@ func replaceMember(s *script) {
 		Name: node.Name, Group: node.Group, PeerAddress: node.PeerAddress, ClientAddress: node.ClientAddress, HTTPAddress: node.HTTPAddress,
 	})
 	s.endFaults()
-	if s.err == nil {
-		_, s.err = s.run.WaitUntilHealthy(s.ctx)
-	}
+	s.waitUntilHealthy()
 	absence.End = s.run.getElapsed()
 	environment.Absences = append(environment.Absences, absence)
 }

@@ -32,15 +32,13 @@ func (r *Run) RunScenarios(ctx context.Context, names []string, duration time.Du
 }
 
 func (r *Run) runScenario(ctx context.Context, selected scenario, seed uint64) error {
-	status, err := r.WaitUntilHealthy(ctx)
-	s := &script{run: r, ctx: ctx, random: rand.New(rand.NewPCG(seed, 0)), leader: status.Leader, err: err}
+	s := &script{run: r, ctx: ctx, random: rand.New(rand.NewPCG(seed, 0))}
+	s.leader = s.waitUntilHealthy().Leader
 	s.sleepBetween(200, 1000)
 	start := r.getElapsed()
 	selected.injectFaults(s)
 	s.endFaults()
-	if s.err == nil {
-		_, s.err = r.WaitUntilHealthy(ctx)
-	}
+	s.waitUntilHealthy()
 	r.addEpisode(selected.name, start)
 	if s.err != nil {
 		return fmt.Errorf("scenario %s at %v: %w", selected.name, start, s.err)
@@ -132,6 +130,19 @@ func (s *script) waitForStatus(check func(*client.Status) error) (status client.
 		status, s.err = s.run.WaitForStatus(s.ctx, check)
 	}
 	return status
+}
+
+func (s *script) waitUntilHealthy() (status client.Status) {
+	if s.err == nil {
+		status, s.err = s.run.WaitUntilHealthy(s.ctx)
+	}
+	return status
+}
+
+func (s *script) runStep(step func() error) {
+	if s.err == nil {
+		s.err = step()
+	}
 }
 
 // runCommand repeats an administrative command until it succeeds.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -95,6 +96,22 @@ func (c *loadClient) drawRequest() history.Record {
 
 func drawElement[T any](random *rand.Rand, elements ...T) T {
 	return elements[random.IntN(len(elements))]
+}
+
+// supportsScope reports whether scope is valid, also while one member is being replaced, and whether its
+// synchronous steps survive the loss of one disk.
+func (r *Run) supportsScope(scope uint8) bool {
+	nodes := r.environment.Nodes
+	switch scope {
+	case history.AnyTwoScope:
+		return len(nodes) >= 2
+	case history.ThreeStepScope:
+		return len(nodes) >= 5 // Of 3 nodes, ANY 2 is a majority, and so no fallback.
+	case history.GroupStrictScope:
+		return !slices.ContainsFunc(nodes, func(node history.Node) bool { return len(r.GetGroup(node.Name)) == 1 })
+	default:
+		return true
+	}
 }
 
 // selectTable returns the table of a scope's client with that ordinal. Synchronous weak rules stay off
