@@ -128,10 +128,6 @@ func (w *writeBuffer) commitRecords(spansBefore []span, source *arena, records r
 		value, _ := source.getValue(r)
 		byteCount += recordHeaderBytes + len(source.getKey(r)) + len(value)
 	}
-	if byteCount > w.generationBytes/8 {
-		// Allocations of one size reuse each other's memory. Varying ones fragment the heap and fault in new pages.
-		byteCount = max(byteCount, w.generationBytes*17/16)
-	}
 	changes := w.newSizedBatch(byteCount)
 	for _, keys := range spansBefore {
 		changes.deleteSpan(keys)

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -143,4 +144,33 @@ func TestConcurrentReadsAreAtomicAndFresh(t *testing.T) {
 		isDone.Store(true)
 		readers.Wait()
 	})
+}
+
+func TestRowsSurviveBlobRewriteCrashAndCheckpoint(t *testing.T) {
+	const keyCount = 3000
+	source, random := newPebbleFixture(t), rand.New(rand.NewPCG(1, 0))
+	require.NoError(t, source.Close())
+	options := newTestOptions(source.fs)
+	options.FlushInterval = 200 * time.Millisecond
+	var err error
+	source.Store, err = Open(testDirectory, options)
+	require.NoError(t, err)
+
+	expected, base := replayModel(nil), source.database.(*writeBuffer).db
+	for deadline := time.Now().Add(2 * testTimeout); base.Metrics().Compact.BlobFileRewriteCount < 5; {
+		require.True(t, time.Now().Before(deadline), "no blob file was rewritten")
+		logged := loggedEntry{Entry: newWriteEntry(), position: api.Position{Epoch: 1, Index: source.GetApplied().Index + 1}}
+		for _, number := range random.Perm(keyCount)[:200] {
+			logged.Writes = append(logged.Writes, newPut(1, formatRowKey(uint64(number)), formatRowValue(random.Uint64(), 10+random.IntN(500))))
+		}
+		expected.applyEntry(logged)
+		require.NoError(t, applyEntries(source.Store, 0, logged.Entry))
+	}
+	manifest, stream := readCheckpoint(t, source.Store, 1)
+	target := newPebbleFixture(t)
+	require.NoError(t, stageCheckpoint(t, target.Store, manifest, stream).Commit())
+	source.crashAndReopen(random)
+	query := storage.RangeQuery{Table: 1, Limit: 1000}
+	require.Equal(t, expected.listRows(query), source.readAllPages(query))
+	require.Equal(t, expected.listRows(query), target.readAllPages(query))
 }

@@ -97,12 +97,7 @@ func (r *requestIndex) insertBlock(requests []indexedRequest, clockMillis int64)
 		r.firstIndex.Store(requests[0].index)
 	}
 	r.extendPeriods(requests[len(requests)-1].index, clockMillis)
-	// These independent loads overlap their cache misses, which the locks below would serialize.
-	for _, request := range requests {
-		if shard, fingerprint := r.findShard(request.id); len(shard.slots) > 0 {
-			r.prefetchSum += shard.slots[shard.getFirstSlot(fingerprint)].fingerprint
-		}
-	}
+	r.prefetchSlots(requests)
 	for _, request := range requests {
 		shard, fingerprint := r.findShard(request.id)
 		shard.mutex.Lock()
@@ -112,6 +107,21 @@ func (r *requestIndex) insertBlock(requests []indexedRequest, clockMillis int64)
 		shard.addSlot(requestSlot{fingerprint, uint32(request.index)})
 		shard.mutex.Unlock()
 	}
+}
+
+// prefetchSlots loads the slots in a tight loop, so that their cache misses overlap. Locking would serialize them.
+func (r *requestIndex) prefetchSlots(requests []indexedRequest) {
+	slots := make([]*requestSlot, 0, 512)
+	for _, request := range requests {
+		if shard, fingerprint := r.findShard(request.id); len(shard.slots) > 0 {
+			slots = append(slots, &shard.slots[shard.getFirstSlot(fingerprint)])
+		}
+	}
+	var sum uint32
+	for _, slot := range slots {
+		sum += slot.fingerprint
+	}
+	r.prefetchSum = sum
 }
 
 // findCandidates returns, in ascending order, the retained indexes whose ID has the fingerprint of id.
