@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"os"
 	"slices"
 	"strings"
 	"syscall"
@@ -40,7 +39,10 @@ func (r *Run) InjectFault(action string, nodes []string, arguments ...string) er
 		return fmt.Errorf("fault %s %s: %w", action, strings.Join(nodes, ","), err)
 	}
 	switch action {
+	case "start":
+		r.wipedNodes &^= r.getNodeSet(nodes)
 	case "wipe":
+		r.wipedNodes |= r.getNodeSet(nodes)
 		environment.Wipes = append(environment.Wipes, history.Interval{Nodes: r.getNodeSet(nodes), End: r.getElapsed()})
 	case "partition":
 		return r.noteIsolation(nodes)
@@ -86,18 +88,15 @@ func (r *Run) GetGroup(name string) (names []string) {
 // auditDisks notes where the log of each named data node ends, if that node is down.
 func (r *Run) auditDisks(names []string) error {
 	for _, node := range r.options.Cluster.GetManifest().GetDataNodes() {
-		if node.PID != 0 || !slices.Contains(names, node.Name) {
+		index := api.NodeID(r.codec.nodeIndexes[node.Name])
+		if node.PID != 0 || !slices.Contains(names, node.Name) || r.wipedNodes.Contains(index) {
 			continue
 		}
-		path := datadir.GetLogPath(node.DataDirectory)
-		if _, err := os.Stat(path); errors.Is(err, os.ErrNotExist) {
-			continue // The node was wiped, and audited before that.
-		}
-		last, err := readLastPosition(path)
+		last, err := readLastPosition(datadir.GetLogPath(node.DataDirectory))
 		if err != nil {
 			return fmt.Errorf("audit the log of %s: %w", node.Name, err)
 		}
-		r.environment.Audits = append(r.environment.Audits, history.DiskAudit{Node: api.NodeID(r.codec.nodeIndexes[node.Name]), Time: r.getElapsed(), Last: last})
+		r.environment.Audits = append(r.environment.Audits, history.DiskAudit{Node: index, Time: r.getElapsed(), Last: last})
 	}
 	return nil
 }

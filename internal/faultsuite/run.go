@@ -101,6 +101,7 @@ type Run struct {
 	// Clients read only environment.Nodes, which never changes.
 	environment history.Environment
 	episodes    []Episode
+	wipedNodes  api.NodeSet // Wiped and not yet started; their audits preceded the wipe.
 	lastID      atomic.Uint64
 	cancelLoad  context.CancelFunc
 	clients     sync.WaitGroup
