@@ -49,6 +49,12 @@ The first three were rejected by argument and not built.
   same voter. One follower then had different entries at the same index and term, and its State diverged. The control package's
   own 10,000 seeds had missed it: their disks were slow but never stalled. `TestCandidateWithStalledDiskIsNotElected` covers it.
 - **A controller that deleted itself** stopped before the others learned of the commit. It now transfers the role first.
+- **A rejoined witness counted as recovered too early.** A configuration takes effect when it is applied. The controller was wiped
+  1 ms after it applied the witness's promotion, so the third member still needed its vote. The witness is now `CaughtUp` only
+  after a second entry, as a data node is. A like window of one round trip remains after a deletion: if the controller fails in
+  it, the others may need it back.
+- **A node that missed an addition knew no live member**, although it and the added member were a majority. A node without a
+  controller now asks the nodes in its configuration file for their rosters, so that file must list added nodes.
 
 ## Cost
 

@@ -250,7 +250,7 @@ func (p *testProcess) runEngine(view View) {
 		if view.LeaseUntil != 0 && member.Leaving && member.ID == view.Self {
 			p.resignEpoch(view.State.Epoch, api.NoNode)
 		}
-		if view.LeaseUntil != 0 && !member.CaughtUp && !member.Learner {
+		if view.LeaseUntil != 0 && !member.CaughtUp && !member.Learner && !member.Witness {
 			p.ProposeAsLeader(LeaderCommand{Epoch: view.State.Epoch, MarkCaughtUp: &MarkCaughtUp{member.ID, member.Incarnation}})
 		}
 	}

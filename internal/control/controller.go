@@ -66,7 +66,7 @@ func (n *Node) advanceController() {
 		n.startFailover(state)
 	}
 	for i := range state.Members {
-		if member := &state.Members[i]; member.Learner || member.Leaving {
+		if member := &state.Members[i]; !member.CaughtUp || member.Leaving {
 			n.advanceMembership(state, member)
 		} else if member.Witness && member.ID != n.self {
 			n.transferToWitness(state, member)

@@ -103,6 +103,15 @@ func (n *Node) receiveForeignMessage(from api.NodeID, m *message) {
 	}
 }
 
+// OfferRoster passes on a peer's Roster that the host has obtained by other means. A node needs it when
+// every member that it knows is down, and it has missed the addition of the others.
+func (n *Node) OfferRoster(roster Roster) {
+	n.now = n.host.Now()
+	if n.ensureStarted(); n.phase != phaseStopped && roster.ClusterID == n.roster.ClusterID {
+		n.learnRoster(roster)
+	}
+}
+
 // learnRoster adopts roster if it is more recent, and acts on what it says about this node.
 func (n *Node) learnRoster(roster Roster) {
 	if roster.Version <= n.roster.Version {

@@ -112,6 +112,24 @@ func TestCommandsTakeEffectOnceAndReachLaggingMemberBySnapshot(t *testing.T) {
 	require.ErrorIs(t, c.proposeCommand("b1", Command{DropTable: "t1"}), ErrUnavailable)
 }
 
+func TestNodeJoinsMajorityWithMemberThatItNeverKnew(t *testing.T) {
+	c := startCluster(t, threeNodes, 1)
+	c.killNodes("c1")
+	require.NoError(t, c.proposeCommand("a1", Command{AddMember: &Member{Name: "d1", Group: "d"}}))
+	added := c.addNode("d1")
+	c.startNodes("d1")
+	c.waitUntil("the added member", c.isCaughtUp)
+	require.NoError(t, c.proposeCommand("a1", Command{RemoveMember: "b1"}))
+	c.runFor(2 * time.Second)
+	c.killNodes("a1")
+	c.startNodes("c1")
+	c.runFor(time.Second)
+	p := c.getNode("c1").process
+	require.Equal(t, phaseChecking, p.phase)
+	p.scheduleCall(0, func() { p.OfferRoster(added.process.GetRoster()) })
+	c.waitForLease(2)
+}
+
 func TestMembersAreReplacedOneAtATime(t *testing.T) {
 	c := startCluster(t, "a1 a2 b1 b2 w1", 1)
 	c.killNodes("b2")

@@ -170,8 +170,13 @@ func (s *State) confirmQuorum(command *confirmQuorum) error {
 	return nil
 }
 
+// canPromote also holds for a witness that votes: a second promotion is its MarkCaughtUp. Once that entry
+// commits, a majority knows that the first did, so the group again tolerates the loss of the controller.
 func (s *State) canPromote(member *Member) bool {
-	return member.Learner && member.JoinToken != 0 && (!member.Joining || s.PendingQuorumVersion == 0 && !member.Leaving)
+	if !member.Learner {
+		return member.Witness && !member.CaughtUp
+	}
+	return member.JoinToken != 0 && (!member.Joining || s.PendingQuorumVersion == 0 && !member.Leaving)
 }
 
 func (s *State) promoteMember(id *memberIncarnation) error {
@@ -182,7 +187,7 @@ func (s *State) promoteMember(id *memberIncarnation) error {
 	if member.Joining {
 		s.recordQuorumChange()
 	}
-	member.Learner, member.Joining, member.CaughtUp = false, false, member.Witness
+	member.Learner, member.Joining, member.CaughtUp = false, false, !member.Learner
 	return nil
 }
 

@@ -204,8 +204,8 @@ func (n *node) waitForCluster(ctx context.Context, disk control.Disk) *control.R
 }
 
 // checkMembership explains why a node gets no answer from its peers: a majority of the configured nodes
-// belongs to another cluster, or has removed this node.
-func (n *node) checkMembership(ctx context.Context) error {
+// belongs to another cluster, or has removed this node. It passes any later roster to offerRoster.
+func (n *node) checkMembership(ctx context.Context, offerRoster func(control.Roster)) error {
 	own, foreignCounts := n.discovery.roster.Load(), map[string]int{}
 	for result := range n.probePeers(ctx) {
 		switch other := result.Roster; {
@@ -216,6 +216,8 @@ func (n *node) checkMembership(ctx context.Context) error {
 			}
 		case other.Version > own.Version && other.FindMember(n.self.Name) == nil:
 			return fmt.Errorf("%w: node %s has a later member list without %q", control.ErrRemoved, result.name, n.self.Name)
+		case other.Version > own.Version:
+			offerRoster(*other)
 		}
 	}
 	return nil

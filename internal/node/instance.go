@@ -21,7 +21,7 @@ import (
 
 const (
 	closeTimeout = 20 * time.Second
-	// membershipCheckInterval applies until the disk check has passed.
+	// membershipCheckInterval applies while no controller is known.
 	membershipCheckInterval = time.Second
 )
 
@@ -192,8 +192,14 @@ func (i *instance) deliverMessage(from api.NodeID, channel host.Channel, payload
 }
 
 func (i *instance) watchMembership() {
-	for isDue := true; isDue; isDue = sleepUnlessDone(i.ctx, membershipCheckInterval) && i.view.Load() == nil {
-		if err := i.node.checkMembership(i.ctx); err != nil {
+	plane := i.control
+	offerRoster := func(roster control.Roster) { plane.loop.Post(func() { plane.node.OfferRoster(roster) }) }
+	for isDue := true; isDue; isDue = sleepUnlessDone(i.ctx, membershipCheckInterval) {
+		controller, err := callOnLoop(i.ctx, i, plane.loop, func(done func(api.NodeID)) { done(plane.node.GetController()) })
+		if err != nil || controller != api.NoNode {
+			continue
+		}
+		if err := i.node.checkMembership(i.ctx, offerRoster); err != nil {
 			i.fail(err)
 		}
 	}

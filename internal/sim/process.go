@@ -73,7 +73,9 @@ func (p *process) openDataPlane() (err error) {
 		return err
 	}
 	p.engineHost, p.gatewayHost = p.addHost(), p.addHost()
-	p.gateway = gateway.New(gateway.Config{Host: p.gatewayHost, ReadLocal: p.readLocal, IDNonce: p.simulation.random.Uint64()})
+	p.gateway = gateway.New(gateway.Config{
+		Host: p.gatewayHost, ReadLocal: p.readLocal, IDNonce: p.simulation.random.Uint64(), Options: p.simulation.config.gateway,
+	})
 	p.engine, err = engine.New(engine.Config{
 		Host: p.engineHost, Link: controlLink{p}, Log: p.node.disk.log, Store: observedStore{p.store, p.node},
 		Options: p.simulation.config.engine,
@@ -120,8 +122,13 @@ func (p *process) readLocal(request *api.Request, done func(api.Response, bool))
 }
 
 func (p *process) receive(sender *node, channel host.Channel, payload []byte) {
-	// The transport refuses a peer whose slot belongs to another name.
-	if peer := p.peers[sender.slot]; peer != nil && peer != sender {
+	// The transport refuses a peer that the roster lacks. A server without a controller asks the nodes in
+	// its configuration file for their rosters.
+	if p.peers[sender.slot] != sender {
+		if sender.isRunning() && p.control.GetController() == api.NoNode {
+			roster := sender.process.control.GetRoster()
+			p.controlHost.post(func() { p.control.OfferRoster(roster) })
+		}
 		return
 	}
 	var h *machineHost
