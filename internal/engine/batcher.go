@@ -16,7 +16,7 @@ const (
 	probeInterval = 100 * time.Millisecond
 	// publishDelay is how long a new commit index waits for a frame to carry it before it gets its own.
 	publishDelay = time.Millisecond
-	// maxInlineEncodeBytes is the size below which encoding costs less than handing it to a worker.
+	// maxInlineEncodeBytes is the size below which compression costs less than handing it to a worker.
 	maxInlineEncodeBytes = 4 << 10
 )
 
@@ -115,7 +115,7 @@ func (b *batcher) cutFrame(now host.Time) {
 			b.log.Append(*b.encoding.PopFront())
 		}
 	}
-	if size > maxInlineEncodeBytes {
+	if size > maxInlineEncodeBytes && compression != entry.CompressionNone {
 		b.host.Run(host.QueueRead, encode, appendEncoded)
 		return
 	}

@@ -14,6 +14,9 @@ type Options struct {
 	Replication replication.Options
 	Monitor     monitor.Options
 	Rebuild     rebuild.Options
+	// Compression compresses whole frames. It saves bandwidth when most values are under 128 bytes, which
+	// gateways do not compress. It is off because it costs the leader CPU and gains little on larger values.
+	// See journal/replication-fan-out.md.
 	Compression entry.Compression
 	// BatchInterval is the minimum time between two frames, unless one reaches MaxBatchBytes first.
 	BatchInterval time.Duration
@@ -34,7 +37,7 @@ func DefaultOptions() Options {
 		Replication: replication.Options{
 			TailBytes: 16 << 20, WindowBytes: 8 << 20, RetainBytes: 4 << 30, ApplyInterval: 2 * time.Millisecond,
 		},
-		Compression:          entry.CompressionS2,
+		Compression:          entry.CompressionNone,
 		BatchInterval:        500 * time.Microsecond,
 		MaxBatchBytes:        256 << 10,
 		MaxOverlayBytes:      512 << 20,

@@ -13,6 +13,7 @@ import (
 	"github.com/tervola/quorate/internal/engine"
 	"github.com/tervola/quorate/internal/feed"
 	"github.com/tervola/quorate/internal/frontend"
+	"github.com/tervola/quorate/internal/gateway"
 	"github.com/tervola/quorate/internal/node/datadir"
 	"github.com/tervola/quorate/internal/node/eventloop"
 	"github.com/tervola/quorate/internal/store"
@@ -64,6 +65,7 @@ func openDataPlane(i *instance) (d *dataPlane, err error) {
 	}
 	d.server = frontend.New(frontend.Config{
 		Host: d.gatewayLoop, Post: d.gatewayLoop.Post, ReadLocal: d.readLocal, RequireAuth: n.requiresAuthentication(), Version: n.options.Version,
+		Options: gateway.Options{BatchInterval: n.options.Engine.BatchInterval},
 		Propose: func(command control.Command) error { return i.proposeCommand(i.ctx, command) },
 	})
 	d.server.SetHooks(admin.New(adminCluster{d.server, i, backup.NewSource(d.store)}, n.logger), feed.New(d.log, d.store, d.server))

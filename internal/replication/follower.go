@@ -13,6 +13,8 @@ import (
 const (
 	// sourceTimeout is how long a source may be silent before the replica asks for another.
 	sourceTimeout = 500 * time.Millisecond
+	// appliedConfirmDelay lets the next durable confirmation carry a new applied index.
+	appliedConfirmDelay = 3 * time.Millisecond
 	// silentSourceRetention is how long a silent source is avoided.
 	silentSourceRetention = 10 * time.Second
 )
@@ -127,9 +129,7 @@ func (f *Follower) Advance(now host.Time) (deadline host.Time) {
 		state.SilentSources = 0
 	}
 	state.Base, state.Received, state.Durable, state.Applied = l.Base.Index, l.Last.Index, l.Durable.Index, l.Applied.Index
-	// While a write is running, its confirmation will carry the applied index.
-	isDue := state.Durable != f.sent.Durable || state.Applied != f.sent.Applied && len(l.queued) == 0
-	if isDue || f.sent.SentAt == 0 || now-f.sent.SentAt >= heartbeatInterval {
+	if state.Durable != f.sent.Durable || f.sent.SentAt == 0 || now >= f.getConfirmTime() {
 		state.SentAt = now
 		payload := state.encode(f.epoch, f.session)
 		l.host.Send(f.leader, host.ChannelReplication, payload)
@@ -137,6 +137,13 @@ func (f *Follower) Advance(now host.Time) (deadline host.Time) {
 			l.host.Send(state.Source, host.ChannelReplication, payload)
 		}
 		f.sent = *state
+	}
+	return f.getConfirmTime()
+}
+
+func (f *Follower) getConfirmTime() host.Time {
+	if f.state.Applied != f.sent.Applied {
+		return f.sent.SentAt + appliedConfirmDelay
 	}
 	return f.sent.SentAt + heartbeatInterval
 }
