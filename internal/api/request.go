@@ -102,4 +102,8 @@ type Request struct {
 	Limit        int // 1 to MaxRangeRows.
 	MaxStaleness time.Duration
 	Position     Position
+	// Session, chosen by the gateway, is shared by requests that must be sequenced in order; 0 if none.
+	Session uint64
+	// ReplyAllowance, chosen by the gateway, bounds the reply of a KindGet or KindRange; 0 is no bound.
+	ReplyAllowance int
 }

@@ -99,4 +99,7 @@ type Response struct {
 	// Next is empty when a range is exhausted. Otherwise it is the start of the next page or, for a
 	// reverse range, its end.
 	Next []byte
+	// RequiredAllowance, if positive, says that a read was deferred because its reply exceeds
+	// Request.ReplyAllowance. No other field is then set.
+	RequiredAllowance int
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/forward"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/storage"
 )
@@ -66,6 +67,9 @@ func (e *Engine) startLocalRead(now host.Time, read localRead) bool {
 	host.RunChecked(e.host, host.QueueRead, "read the store", func() error {
 		err := readStore(store, table, request, &response)
 		response.InDoubt = isFenced || store.IsFenced(table)
+		if required := forward.FindRequiredAllowance(request, &response); required > 0 {
+			response = api.Response{RequiredAllowance: required}
+		}
 		return err
 	}, func() { read.done(response, true) })
 	return true
@@ -78,7 +82,9 @@ func (e *Engine) isCaughtUp() bool {
 
 func readStore(store storage.Store, table api.TableID, request *api.Request, response *api.Response) (err error) {
 	if request.Kind == api.KindRange {
-		query := storage.RangeQuery{Table: table, Start: request.Key, End: request.End, Limit: request.Limit, Reverse: request.Reverse}
+		query := storage.RangeQuery{
+			Table: table, Start: request.Key, End: request.End, Limit: request.Limit, Reverse: request.Reverse, StopBytes: request.ReplyAllowance,
+		}
 		response.Rows, response.Next, err = store.ReadRange(query)
 		return err
 	}

@@ -36,6 +36,7 @@ type stream struct {
 	reply      forward.ReplyBatch
 	isReplyDue bool
 	isReplaced bool
+	deferrals  txn.Deferrals
 }
 
 type queuedBatch struct {
@@ -109,7 +110,8 @@ func (s *stream) sequence(now host.Time, sequencer *txn.Sequencer, stateVersion 
 		if s.prefetchedCount == 0 || !s.queue.Front().prefetch.IsReady() {
 			return
 		}
-		sequencer.Sequence(now, s.queue.Front().prefetch, s)
+		s.deferrals.Acknowledge(s.queue.Front().DeferralCount)
+		sequencer.Sequence(now, s.queue.Front().prefetch, s, &s.deferrals)
 		s.popBatch()
 	}
 }

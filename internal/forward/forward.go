@@ -9,6 +9,9 @@
 //
 // A leader that cannot sequence yet (no lease, epoch not started, handover) holds the batches, and
 // refuses their requests after HoldTimeout. A node that does not lead Epoch answers with Reset.
+//
+// A read whose reply exceeds its allowance is deferred: it gets api.Response.RequiredAllowance, and the
+// leader discards the later requests of its session that were sent before the gateway knew.
 package forward
 
 import (
@@ -41,7 +44,9 @@ type RequestBatch struct {
 	// StateVersion is the gateway's control.State.Version. The leader holds the batch until it has
 	// applied that version, so a request never misses a table or scope that its gateway knew.
 	StateVersion uint64
-	Requests     []api.Request
+	// DeferralCount is how many deferrals of requests with a Session the gateway has received on this stream.
+	DeferralCount uint64
+	Requests      []api.Request
 }
 
 // ReplyBatch travels on host.ChannelReply. Its responses are in no particular order.

@@ -10,7 +10,7 @@ import (
 //	batch    = version shard run number sequence sequenced reset response_count response...
 //	response = kind tag failed ( code dependent message | receipt | read )
 //	receipt  = position new_rule [rule] confirmed_by results degraded at_risk reason leader
-//	read     = found in_doubt outcome value version next row_count ( key value version )...
+//	read     = found in_doubt outcome value version next required_allowance row_count ( key value version )...
 //
 // A receipt without new_rule repeats the rule of the previous receipt in its batch.
 const (
@@ -23,7 +23,7 @@ func EstimateResponseSize(response *api.Response) int {
 	if response.Error != nil {
 		return 24 + len(response.Error.Message)
 	}
-	size := 56 + len(response.Receipt.Rule) + 10*len(response.Receipt.Results) + len(response.Value) + len(response.Next)
+	size := 60 + len(response.Receipt.Rule) + 10*len(response.Receipt.Results) + len(response.Value) + len(response.Next)
 	for i := range response.Rows {
 		size += 28 + len(response.Rows[i].Key) + len(response.Rows[i].Value)
 	}
@@ -126,7 +126,7 @@ func readReceipt(reader *wire.Reader, receipt *api.Receipt, previousRule string)
 func appendReadResult(buffer []byte, response *api.Response) []byte {
 	buffer = append(wire.AppendBool(wire.AppendBool(buffer, response.Found), response.InDoubt), byte(response.Outcome))
 	buffer = wire.AppendBytes(wire.AppendPosition(wire.AppendBytes(buffer, response.Value), response.Version), response.Next)
-	buffer = wire.AppendUint(buffer, uint64(len(response.Rows)))
+	buffer = wire.AppendUint(wire.AppendUint(buffer, uint64(response.RequiredAllowance)), uint64(len(response.Rows)))
 	for i := range response.Rows {
 		row := &response.Rows[i]
 		buffer = wire.AppendPosition(wire.AppendBytes(wire.AppendBytes(buffer, row.Key), row.Value), row.Version)
@@ -137,6 +137,7 @@ func appendReadResult(buffer []byte, response *api.Response) []byte {
 func readReadResult(reader *wire.Reader, response *api.Response) {
 	response.Found, response.InDoubt, response.Outcome = reader.Bool(), reader.Bool(), readEnum(reader, api.OutcomeInDoubt)
 	response.Value, response.Version, response.Next = readBytes(reader), reader.Position(), readBytes(reader)
+	response.RequiredAllowance = readAllowance(reader)
 	if count := reader.Count(minRowBytes); count > 0 {
 		response.Rows = make([]api.Row, count)
 	}

@@ -11,22 +11,22 @@ import (
 
 // A request batch is encoded as follows. Integers are varints, and byte strings have a length prefix.
 //
-//	batch     = version shard run number epoch sequence state_version operation_count request_count request...
-//	request   = kind tag id[16] scope ( operation_count operation... | read )      by kind: write or other
-//	read      = consistency reverse table key end limit max_staleness position
+//	batch     = version shard run number epoch sequence state_version deferral_count operation_count request_count request...
+//	request   = kind tag session id[16] scope ( operation_count operation... | read )      by kind: write or other
+//	read      = consistency reverse table key end limit max_staleness reply_allowance position
 //	operation = kind condition table key [version] [value ttl | delta min max]
 const (
-	formatVersion     = 1
+	formatVersion     = 2
 	minRequestBytes   = 20
 	minOperationBytes = 4
-	maxHeaderBytes    = 80
+	maxHeaderBytes    = 90
 )
 
 // EstimateRequestSize returns an upper bound on the encoded size of request.
 func EstimateRequestSize(request *api.Request) int {
-	size := 36 + len(request.Scope)
+	size := 46 + len(request.Scope)
 	if request.Kind != api.KindWrite {
-		return size + 56 + len(request.Table) + len(request.Key) + len(request.End)
+		return size + 60 + len(request.Table) + len(request.Key) + len(request.End)
 	}
 	for i := range request.Operations {
 		operation := &request.Operations[i]
@@ -47,6 +47,7 @@ func EncodeRequests(batch *RequestBatch) []byte {
 	}
 	buffer := appendHeader(make([]byte, 0, size), batch.Stream)
 	buffer = wire.AppendUint(wire.AppendUint(wire.AppendUint(buffer, batch.Epoch), batch.Sequence), batch.StateVersion)
+	buffer = wire.AppendUint(buffer, batch.DeferralCount)
 	buffer = wire.AppendUint(wire.AppendUint(buffer, uint64(operationCount)), uint64(len(batch.Requests)))
 	for i := range batch.Requests {
 		buffer = appendRequest(buffer, &batch.Requests[i])
@@ -61,7 +62,7 @@ func DecodeRequests(payload []byte) (RequestBatch, error) {
 	if err != nil {
 		return RequestBatch{}, err
 	}
-	batch := RequestBatch{Stream: stream, Epoch: reader.Uint(), Sequence: reader.Uint(), StateVersion: reader.Uint()}
+	batch := RequestBatch{Stream: stream, Epoch: reader.Uint(), Sequence: reader.Uint(), StateVersion: reader.Uint(), DeferralCount: reader.Uint()}
 	operations := make([]api.Operation, reader.Count(minOperationBytes))
 	batch.Requests = make([]api.Request, reader.Count(minRequestBytes))
 	for i := range batch.Requests {
@@ -92,7 +93,7 @@ func readHeader(reader *wire.Reader) (StreamID, error) {
 }
 
 func appendRequest(buffer []byte, request *api.Request) []byte {
-	buffer = wire.AppendUint(append(buffer, byte(request.Kind)), request.Tag)
+	buffer = wire.AppendUint(wire.AppendUint(append(buffer, byte(request.Kind)), request.Tag), request.Session)
 	buffer = wire.AppendBytes(append(buffer, request.ID[:]...), request.Scope)
 	if request.Kind == api.KindWrite {
 		buffer = wire.AppendUint(buffer, uint64(len(request.Operations)))
@@ -104,19 +105,19 @@ func appendRequest(buffer []byte, request *api.Request) []byte {
 	buffer = wire.AppendBool(append(buffer, byte(request.Consistency)), request.Reverse)
 	buffer = wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(buffer, request.Table), request.Key), request.End)
 	buffer = wire.AppendInt(wire.AppendInt(buffer, int64(request.Limit)), int64(request.MaxStaleness))
-	return wire.AppendPosition(buffer, request.Position)
+	return wire.AppendPosition(wire.AppendUint(buffer, uint64(request.ReplyAllowance)), request.Position)
 }
 
 // readRequest takes the request's operations from the front of unused, and returns the remainder.
 func readRequest(reader *wire.Reader, request *api.Request, unused []api.Operation) []api.Operation {
-	request.Kind, request.Tag = api.RequestKind(reader.Byte()), reader.Uint()
+	request.Kind, request.Tag, request.Session = api.RequestKind(reader.Byte()), reader.Uint(), reader.Uint()
 	copy(request.ID[:], reader.Fixed(len(request.ID)))
 	request.Scope = readBytes(reader)
 	if request.Kind != api.KindWrite {
 		request.Consistency, request.Reverse = api.Consistency(reader.Byte()), reader.Bool()
 		request.Table, request.Key, request.End = readBytes(reader), readBytes(reader), readBytes(reader)
 		request.Limit, request.MaxStaleness = int(reader.Int()), time.Duration(reader.Int())
-		request.Position = reader.Position()
+		request.ReplyAllowance, request.Position = readAllowance(reader), reader.Position()
 		return unused
 	}
 	count := reader.Uint()
@@ -166,6 +167,8 @@ func readOperation(reader *wire.Reader, operation *api.Operation) {
 	default:
 	}
 }
+
+func readAllowance(reader *wire.Reader) int { return int(min(reader.Uint(), api.MaxRangeBytes)) }
 
 // readBytes returns nil for an empty field, so that the field does not keep the payload alive.
 func readBytes(reader *wire.Reader) []byte {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -9,7 +10,7 @@ import (
 )
 
 const (
-	// A batch ends with the request that takes it to maxBatchBytes.
+	// A batch ends with the request that takes its weight to maxBatchBytes.
 	maxBatchBytes = 1 << 20
 	// Batches are paced only while pacingCallCount calls are in flight and less than pacingBytes is queued.
 	pacingCallCount = 8
@@ -42,8 +43,9 @@ func (g *Gateway) sendQueued(now host.Time) (deadline host.Time) {
 	if pacedUntil := g.GetNextBatchTime(); now < pacedUntil && g.queues.totalBytes < pacingBytes {
 		return pacedUntil
 	}
-	for s.unsequencedBytes+g.batchBytes < g.options.WindowBytes {
-		call := g.queues.popNext(s.largeBytes < g.options.WindowBytes)
+	for s.unsequencedBytes+g.batchWeight < g.options.WindowBytes {
+		allowLarge := s.largeBytes < g.options.WindowBytes && min(s.largeBytes, s.unsequencedBytes+g.batchWeight) < g.options.LargeWindowBytes
+		call := g.queues.popNext(allowLarge, now)
 		if call == nil {
 			break
 		}
@@ -61,18 +63,23 @@ func (g *Gateway) sendCall(call *Call, now host.Time) {
 		return
 	}
 	if call.isLarge() {
-		g.stream.largeBytes += call.size
+		g.stream.largeBytes += call.getWeight()
 	}
-	g.addToBatch(&call.Request, call.size, now)
+	if call.session != nil {
+		// The Tag of a session's first call is a unique number for it.
+		call.session.number = cmp.Or(call.session.number, g.lastTag+1)
+		call.Request.Session = call.session.number
+	}
+	g.addToBatch(&call.Request, call.getWeight(), now)
 	g.stream.inFlight[call.Request.Tag] = call
 }
 
 // addToBatch gives request a new Tag and appends it to the batch under construction.
-func (g *Gateway) addToBatch(request *api.Request, size int, now host.Time) {
+func (g *Gateway) addToBatch(request *api.Request, weight int, now host.Time) {
 	g.lastTag++
 	request.Tag = g.lastTag
 	g.batch = append(g.batch, *request)
-	if g.batchBytes += size; g.batchBytes >= maxBatchBytes {
+	if g.batchWeight += weight; g.batchWeight >= maxBatchBytes {
 		g.flushBatch(now)
 	}
 }
@@ -82,10 +89,10 @@ func (g *Gateway) flushBatch(now host.Time) {
 		return
 	}
 	g.sendBatch(now)
-	g.stream.unsequenced.PushBack(sentBatch{g.stream.sentSequence, g.batchBytes, now})
-	g.stream.unsequencedBytes += g.batchBytes
+	g.stream.unsequenced.PushBack(sentBatch{g.stream.sentSequence, g.batchWeight, now})
+	g.stream.unsequencedBytes += g.batchWeight
 	clear(g.batch)
-	g.batch, g.batchBytes = g.batch[:0], 0
+	g.batch, g.batchWeight = g.batch[:0], 0
 }
 
 // sendBatch transmits the batch under construction. An empty one is a probe.
@@ -97,6 +104,6 @@ func (g *Gateway) sendBatch(now host.Time) {
 		s.silentSince = now
 	}
 	g.host.Send(state.Leader, host.ChannelRequest, forward.EncodeRequests(&forward.RequestBatch{
-		Stream: s.id, Epoch: state.Epoch, Sequence: s.sentSequence, StateVersion: state.Version, Requests: g.batch,
+		Stream: s.id, Epoch: state.Epoch, Sequence: s.sentSequence, StateVersion: state.Version, DeferralCount: s.deferralCount, Requests: g.batch,
 	}))
 }

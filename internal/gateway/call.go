@@ -5,13 +5,18 @@ import (
 	"github.com/tervola/quorate/internal/host"
 )
 
-// largeRequestBytes is the size above which a request takes the bulk queue.
-const largeRequestBytes = 128 << 10
+const (
+	// largeRequestBytes is the weight above which a call takes a bulk queue.
+	largeRequestBytes = 128 << 10
+	// Each operation beyond the first lightOperationCount costs the leader about as much as operationWeight
+	// bytes of a large value.
+	lightOperationCount, operationWeight = 16, 1 << 10
+)
 
 // Call is one client request and its result. It belongs to the gateway from Submit until it, and every
 // earlier call of its Session, has completed. The caller may then reuse it.
 type Call struct {
-	// Request's Tag is overwritten, and so is its ID unless that is set and IDText is not.
+	// Request's Tag, Session and ReplyAllowance are overwritten, and so is its ID unless that is set and IDText is not.
 	Request api.Request
 	// IDText is the client's request ID, if any.
 	IDText []byte
@@ -28,6 +33,8 @@ type Call struct {
 type progress struct {
 	size     int
 	idSerial uint64 // Nonzero if the gateway generated the ID.
+	// minAllowance is the lowest ReplyAllowance of a read's next attempt.
+	minAllowance int
 	// queuedAt starts the LeaderTimeout of a queued call.
 	queuedAt host.Time
 	// firstSentAt is 0 until an attempt has been sent.
@@ -45,11 +52,18 @@ type progress struct {
 type Session struct {
 	// first is the oldest incomplete call. The list from first to last includes later completed calls.
 	first, last *Call
-	// bulkCount is the number of the session's calls in the bulk queue.
-	bulkCount int
+	// number is api.Request.Session; 0 until the first call is sent.
+	number uint64
+	// getReplyBytes and rangeReplyBytes are decaying maxima of the sizes of recent replies.
+	getReplyBytes, rangeReplyBytes int
 }
 
-func (c *Call) isLarge() bool { return c.size > largeRequestBytes }
+// getWeight returns the call's share of a window, in bytes. It is constant while the call is in flight.
+func (c *Call) getWeight() int {
+	return c.size + c.Request.ReplyAllowance + max(len(c.Request.Operations)-lightOperationCount, 0)*operationWeight
+}
+
+func (c *Call) isLarge() bool { return c.getWeight() > largeRequestBytes }
 
 func (c *Call) isWrite() bool { return c.Request.Kind == api.KindWrite }
 

@@ -15,8 +15,6 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/gammazero/deque"
-
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/forward"
@@ -40,9 +38,14 @@ type Options struct {
 	LeaderTimeout time.Duration
 	// MaxBytes bounds the memory of all incomplete calls. Default 256 MiB.
 	MaxBytes int
-	// WindowBytes bounds what has been sent but not sequenced, and separately the unanswered large
-	// requests. Default 16 MiB.
+	// WindowBytes bounds the weight of the calls that have been sent but not sequenced, and separately
+	// that of the unanswered large calls and of the local reads. Default 16 MiB.
 	WindowBytes int
+	// LargeWindowBytes bounds the weight of the large calls that a small call can find ahead of it in the
+	// leader's queue or among the local reads. Default 8 MiB.
+	LargeWindowBytes int
+	// MinReplyAllowance is the reply size up to which a read is never deferred. Default 16 KiB.
+	MinReplyAllowance int
 }
 
 // Config holds a Gateway's dependencies.
@@ -77,10 +80,10 @@ type Gateway struct {
 	lastIDSerial uint64
 
 	// usedBytes is the memory of every admitted call that has not completed.
-	usedBytes  int
-	queues     sendQueues
-	localReads deque.Deque[*localRead]
-	stream     stream
+	usedBytes int
+	queues    sendQueues
+	local     localReads
+	stream    stream
 	// lastStreamNumber and lastTag only grow, so no reply can match a later stream or attempt.
 	lastStreamNumber uint64
 	lastTag          uint64
@@ -88,20 +91,23 @@ type Gateway struct {
 	reopenAt host.Time
 
 	// batch holds the requests of the batch under construction; it is empty outside Advance.
-	batch      []api.Request
-	batchBytes int
-	responses  []api.Response
+	batch       []api.Request
+	batchWeight int
+	responses   []api.Response
 }
 
 // New returns a Gateway. It refuses every call until the first SetView.
 func New(config Config) *Gateway {
 	options := Options{
-		BatchInterval: cmp.Or(config.Options.BatchInterval, 500*time.Microsecond),
-		LeaderTimeout: cmp.Or(config.Options.LeaderTimeout, 4500*time.Millisecond),
-		MaxBytes:      cmp.Or(config.Options.MaxBytes, 256<<20),
-		WindowBytes:   cmp.Or(config.Options.WindowBytes, 16<<20),
+		BatchInterval:     cmp.Or(config.Options.BatchInterval, 500*time.Microsecond),
+		LeaderTimeout:     cmp.Or(config.Options.LeaderTimeout, 4500*time.Millisecond),
+		MaxBytes:          cmp.Or(config.Options.MaxBytes, 256<<20),
+		WindowBytes:       cmp.Or(config.Options.WindowBytes, 16<<20),
+		LargeWindowBytes:  cmp.Or(config.Options.LargeWindowBytes, 8<<20),
+		MinReplyAllowance: cmp.Or(config.Options.MinReplyAllowance, 16<<10),
 	}
 	g := &Gateway{host: config.Host, readLocal: config.ReadLocal, idNonce: config.IDNonce, options: options}
+	g.queues.bySession, g.local.queues.bySession = map[*Session]*bulkQueue{}, map[*Session]*bulkQueue{}
 	// The queue empties with every batch; a base capacity stops it from shrinking and growing each time.
 	g.queues.small.SetBaseCap(1024)
 	return g
@@ -122,7 +128,8 @@ func (g *Gateway) SetView(view control.View) {
 
 // Submit starts call. call.Done runs exactly once, inside the machine, possibly before Submit returns.
 func (g *Gateway) Submit(call *Call) {
-	call.progress = progress{size: forward.EstimateRequestSize(&call.Request), queuedAt: g.host.Now()}
+	call.Request.Session, call.Request.ReplyAllowance = 0, 0
+	call.progress = progress{size: forward.EstimateRequestSize(&call.Request), minAllowance: g.options.MinReplyAllowance, queuedAt: g.host.Now()}
 	if err := g.checkAdmission(call); err != nil {
 		call.Response = api.Response{Kind: call.Request.Kind, Error: err}
 		call.Done(call)
@@ -133,7 +140,8 @@ func (g *Gateway) Submit(call *Call) {
 	if call.Request.Consistency == api.Linearizable {
 		call.joinSession()
 	} else if g.readLocal != nil {
-		g.startLocalRead(call)
+		g.local.queues.push(call)
+		g.startLocalReads(call.queuedAt)
 		return
 	}
 	g.queues.push(call)
@@ -143,6 +151,7 @@ func (g *Gateway) Submit(call *Call) {
 func (g *Gateway) Advance() host.Time {
 	now := g.host.Now()
 	g.expireLocalReads(now)
+	g.startLocalReads(now)
 	g.expireCalls(now)
 	deadline := now + tickInterval
 	if g.hasForwardedCalls() {

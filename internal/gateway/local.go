@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"time"
 
+	"github.com/gammazero/deque"
+
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
 )
@@ -11,12 +13,42 @@ import (
 // localReadTimeout sends a read to the leader if this node's engine or disk is stalled.
 const localReadTimeout = 2 * time.Second
 
-// localRead is a ReadLocal in progress. Its call is nil once it was answered or has timed out.
-type localRead struct{ call *Call }
+// localReads holds the STALE and AFTER reads that this node tries to answer.
+type localReads struct {
+	queues  sendQueues
+	running deque.Deque[*localRead]
+	// totalBytes is the weight of the running reads, and largeBytes that of the large ones.
+	totalBytes, largeBytes int
+}
 
-func (g *Gateway) startLocalRead(call *Call) {
-	read := &localRead{call}
-	g.localReads.PushBack(read)
+// localRead is a ReadLocal in progress. Its call is nil once it was answered or has timed out.
+type localRead struct {
+	call      *Call
+	startedAt host.Time
+}
+
+// addWeight counts call as running if sign is 1, and as finished if it is -1.
+func (l *localReads) addWeight(call *Call, sign int) {
+	l.totalBytes += sign * call.getWeight()
+	if call.isLarge() {
+		l.largeBytes += sign * call.getWeight()
+	}
+}
+
+func (g *Gateway) startLocalReads(now host.Time) {
+	for g.local.totalBytes < g.options.WindowBytes {
+		call := g.local.queues.popNext(g.local.largeBytes < g.options.LargeWindowBytes, now)
+		if call == nil {
+			return
+		}
+		g.startLocalRead(call, now)
+	}
+}
+
+func (g *Gateway) startLocalRead(call *Call, now host.Time) {
+	read := &localRead{call, now}
+	g.local.running.PushBack(read)
+	g.local.addWeight(call, 1)
 	// After a timeout the engine may still use the request while the caller reuses the call's buffers.
 	request := call.Request
 	request.Table, request.Key, request.End = bytes.Clone(request.Table), bytes.Clone(request.Key), bytes.Clone(request.End)
@@ -25,25 +57,34 @@ func (g *Gateway) startLocalRead(call *Call) {
 			return
 		}
 		read.call = nil
-		if served {
+		g.local.addWeight(call, -1)
+		switch {
+		case !served:
+			g.queues.push(call)
+		case response.RequiredAllowance > 0:
+			call.raiseAllowance(&response)
+			g.local.queues.push(call)
+		default:
 			response.Kind = request.Kind
 			g.completeCall(call, &response)
-		} else {
-			g.queues.push(call)
 		}
 	})
 }
 
 func (g *Gateway) expireLocalReads(now host.Time) {
-	for g.localReads.Len() > 0 {
-		if read := g.localReads.Front(); read.call != nil {
-			if now-read.call.queuedAt < localReadTimeout {
+	for _, call := range g.local.queues.removeExpired(now - localReadTimeout) {
+		g.queues.push(call)
+	}
+	for g.local.running.Len() > 0 {
+		if read := g.local.running.Front(); read.call != nil {
+			if now-read.startedAt < localReadTimeout {
 				return
 			}
 			g.host.CountEvent("gateway_local_read_timeout")
+			g.local.addWeight(read.call, -1)
 			g.queues.push(read.call)
 			read.call = nil
 		}
-		g.localReads.PopFront()
+		g.local.running.PopFront()
 	}
 }

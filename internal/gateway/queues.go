@@ -1,65 +1,131 @@
 package gateway
 
-import "github.com/gammazero/deque"
+import (
+	"github.com/gammazero/deque"
 
-// sendQueues holds the calls that wait to be sent. Small requests pass other sessions' large ones.
+	"github.com/tervola/quorate/internal/host"
+)
+
+// sendQueues holds the calls that wait to be sent. Small calls pass other sessions' large ones, and the
+// sessions that have large calls are served round-robin.
 //
-// Each session's order is kept by two rules: a call follows its session's calls into the bulk queue,
-// and the bulk queue is served only while the small queue is empty.
+// Each session's order is kept by two rules: a call follows its session's calls into their bulk queue,
+// and bulk queues are served only while the small queue is empty.
 type sendQueues struct {
-	small, bulk deque.Deque[*Call]
-	totalBytes  int
+	small deque.Deque[*Call]
+	// bulk holds no empty queue. A call without a Session has a queue of its own, which is not in bySession.
+	bulk              deque.Deque[*bulkQueue]
+	bySession         map[*Session]*bulkQueue
+	count, totalBytes int
+	// bulkCutoff is the cutoff with which removeExpired last scanned bulk.
+	bulkCutoff host.Time
 }
 
-func (q *sendQueues) getCount() int { return q.small.Len() + q.bulk.Len() }
+type bulkQueue struct {
+	session *Session
+	calls   deque.Deque[*Call]
+	// servedAt restarts the timeout of calls, so a long pipeline does not expire while it progresses.
+	servedAt host.Time
+}
+
+func (q *sendQueues) getCount() int { return q.count }
 
 func (q *sendQueues) push(call *Call) {
+	q.count++
 	q.totalBytes += call.size
-	if !call.isLarge() && (call.session == nil || call.session.bulkCount == 0) {
+	call.updateAllowance()
+	queue := q.bySession[call.Session]
+	if queue == nil && !call.isLarge() {
 		q.small.PushBack(call)
 		return
 	}
-	if call.session != nil {
-		call.session.bulkCount++
+	if queue == nil {
+		queue = &bulkQueue{session: call.Session}
+		q.bulk.PushBack(queue)
+		if call.Session != nil {
+			q.bySession[call.Session] = queue
+		}
 	}
-	q.bulk.PushBack(call)
+	queue.calls.PushBack(call)
 }
 
 // popNext removes the next call to send, or returns nil.
-func (q *sendQueues) popNext(allowLarge bool) *Call {
-	switch {
-	case q.small.Len() > 0:
+func (q *sendQueues) popNext(allowLarge bool, now host.Time) *Call {
+	if q.small.Len() > 0 {
 		return q.popFrom(&q.small)
-	case q.bulk.Len() > 0 && (allowLarge || !q.bulk.Front().isLarge()):
-		return q.popFrom(&q.bulk)
-	default:
+	}
+	if q.bulk.Len() == 0 {
 		return nil
+	}
+	queue := q.bulk.Front()
+	call := queue.calls.Front()
+	if call.updateAllowance(); call.isLarge() && !allowLarge {
+		return nil
+	}
+	queue.servedAt = now
+	if q.popFrom(&queue.calls); call.isLarge() || queue.calls.Len() == 0 {
+		q.rotateBulk()
+	}
+	return call
+}
+
+// rotateBulk moves the first bulk queue to the back, or removes it if it is empty.
+func (q *sendQueues) rotateBulk() {
+	if queue := q.bulk.PopFront(); queue.calls.Len() > 0 {
+		q.bulk.PushBack(queue)
+	} else {
+		delete(q.bySession, queue.session)
 	}
 }
 
-// popIf removes the front call of either queue if it matches, or returns nil.
-func (q *sendQueues) popIf(matches func(*Call) bool) *Call {
-	for _, queue := range [...]*deque.Deque[*Call]{&q.small, &q.bulk} {
-		if queue.Len() > 0 && matches(queue.Front()) {
-			return q.popFrom(queue)
-		}
+// removeExpired removes, from the front of each queue, the calls that have waited since cutoff.
+func (q *sendQueues) removeExpired(cutoff host.Time) (calls []*Call) {
+	for q.small.Len() > 0 && q.small.Front().queuedAt <= cutoff {
+		calls = append(calls, q.popFrom(&q.small))
 	}
-	return nil
+	if cutoff-q.bulkCutoff < tickInterval {
+		return calls
+	}
+	q.bulkCutoff = cutoff
+	for range q.bulk.Len() {
+		for queue := q.bulk.Front(); queue.calls.Len() > 0 && max(queue.servedAt, queue.calls.Front().queuedAt) <= cutoff; {
+			calls = append(calls, q.popFrom(&queue.calls))
+		}
+		q.rotateBulk()
+	}
+	return calls
 }
 
 // drainTo removes every call and appends it to calls, keeping each session's order.
 func (q *sendQueues) drainTo(calls []*Call) []*Call {
-	for q.getCount() > 0 {
-		calls = append(calls, q.popNext(true))
+	for q.count > 0 {
+		calls = append(calls, q.popNext(true, 0))
+	}
+	return calls
+}
+
+// drainSessionTo is drainTo for the calls of one session.
+func (q *sendQueues) drainSessionTo(calls []*Call, session *Session) []*Call {
+	for range q.small.Len() {
+		if q.small.Front().Session == session {
+			calls = append(calls, q.popFrom(&q.small))
+		} else {
+			q.small.Rotate(1)
+		}
+	}
+	if queue := q.bySession[session]; queue != nil {
+		for queue.calls.Len() > 0 {
+			calls = append(calls, q.popFrom(&queue.calls))
+		}
+		q.bulk.Remove(q.bulk.Index(func(other *bulkQueue) bool { return other == queue }))
+		delete(q.bySession, session)
 	}
 	return calls
 }
 
 func (q *sendQueues) popFrom(queue *deque.Deque[*Call]) *Call {
 	call := queue.PopFront()
+	q.count--
 	q.totalBytes -= call.size
-	if queue == &q.bulk && call.session != nil {
-		call.session.bulkCount--
-	}
 	return call
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/forward"
 	"github.com/tervola/quorate/internal/host"
 )
 
@@ -48,6 +49,9 @@ func NewUnknownError(idText []byte, cause string) *api.Error {
 func (g *Gateway) completeCall(call *Call, response *api.Response) {
 	call.Response, call.completed = *response, true
 	g.usedBytes -= call.size + callOverheadBytes
+	if call.isRead() {
+		call.observeReply(forward.GetReadSize(response))
+	}
 	if call.session != nil {
 		call.session.dropCompletedPrefix()
 	}
@@ -62,11 +66,7 @@ func (g *Gateway) expireCalls(now host.Time) {
 		g.closeStream()
 	}
 	var err *api.Error
-	for {
-		call := g.queues.popIf(func(call *Call) bool { return now-call.queuedAt >= timeout })
-		if call == nil {
-			return
-		}
+	for _, call := range g.queues.removeExpired(now - timeout) {
 		if err == nil {
 			err = g.newTimeoutError(now)
 		}

@@ -35,12 +35,13 @@ type stream struct {
 	silentSince host.Time
 
 	inFlight map[uint64]*Call // By Request.Tag.
-	// largeBytes is the size of the large calls in inFlight.
+	// largeBytes is the weight of the large calls in inFlight.
 	largeBytes int
-	// unsequenced holds the non-empty batches above ReplyBatch.Sequenced, and unsequencedBytes their size.
+	// unsequenced holds the non-empty batches above ReplyBatch.Sequenced, and unsequencedBytes their weight.
 	unsequenced      deque.Deque[sentBatch]
 	unsequencedBytes int
 	orderCheck       orderCheck
+	deferralCount    uint64 // As in forward.RequestBatch.
 }
 
 type sentBatch struct {
@@ -132,10 +133,17 @@ func (g *Gateway) acceptReplies(batch *forward.ReplyBatch, now host.Time) {
 			g.receiveOutcome(response)
 			continue
 		}
-		delete(s.inFlight, response.Tag)
-		if call.isLarge() {
-			s.largeBytes -= call.size
+		if s.removeCall(call); response.RequiredAllowance > 0 {
+			g.requeueDeferred(call, response, now)
+		} else {
+			g.resolveCall(call, response, now)
 		}
-		g.resolveCall(call, response, now)
+	}
+}
+
+func (s *stream) removeCall(call *Call) {
+	delete(s.inFlight, call.Request.Tag)
+	if call.isLarge() {
+		s.largeBytes -= call.getWeight()
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/engine"
+	"github.com/tervola/quorate/internal/gateway"
 	"github.com/tervola/quorate/internal/monitor"
 	"github.com/tervola/quorate/internal/rebuild"
 )
@@ -47,6 +48,7 @@ type clusterConfig struct {
 	topology topology
 	tables   []control.Table
 	engine   engine.Options
+	gateway  gateway.Options
 	// linkDelay is the one-way delay within a group; groupDelay is added between groups.
 	linkDelay, groupDelay time.Duration
 	// diskDelay bounds the time before blocking work takes effect, and again the time until it returns.
@@ -60,6 +62,7 @@ func drawClusterConfig(random randomSource) clusterConfig {
 	config := clusterConfig{
 		topology:        drawElement(random, threeByThree, twoByTwo, twoByTwo, twoNodes, threeNodes, threeNodes),
 		engine:          drawEngineOptions(random),
+		gateway:         gateway.Options{MinReplyAllowance: drawElement(random, 0, 1, 100)},
 		linkDelay:       random.drawLogDuration(50*time.Microsecond, 3*time.Millisecond),
 		groupDelay:      drawElement(random, 0, time.Millisecond, 15*time.Millisecond),
 		diskDelay:       random.drawLogDuration(100*time.Microsecond, 4*time.Millisecond),

@@ -16,7 +16,8 @@ type process struct {
 	workQueues
 	simulation *simulation
 	node       *node
-	run        uint64
+	// view is the last one that the control plane has published.
+	view control.View
 	// peers maps the slots of this process's roster to nodes.
 	peers [api.MaxMembers]*node
 
@@ -94,7 +95,10 @@ func (p *process) setRoster(roster control.Roster) {
 }
 
 func (p *process) publishView(view control.View) {
-	p.run = view.Run
+	if view.LatestState != p.view.LatestState {
+		p.simulation.oracle.checkControlState(p.node, view.LatestState)
+	}
+	p.view = view
 	p.simulation.observeState(view.LatestState)
 	if p.node.isWitness {
 		return

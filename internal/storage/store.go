@@ -28,6 +28,8 @@ type RangeQuery struct {
 	Limit      int
 	Reverse    bool
 	Spilled    bool // As in ReadOptions.
+	// StopBytes, if positive, allows the page to end once its keys and decompressed values exceed that size.
+	StopBytes int
 }
 
 // RequestRecord is what the store remembers of a request ID. A committed attempt hides aborted ones.

@@ -39,7 +39,7 @@ func (e *Expirer) AddResponse() *api.Response {
 // Advance scans or sequences. The caller holds the lease.
 func (e *Expirer) Advance(now host.Time) {
 	if e.batch != nil && e.batch.IsReady() {
-		e.sequencer.Sequence(now, e.batch, e)
+		e.sequencer.Sequence(now, e.batch, e, nil)
 		e.batch = nil
 	}
 	if e.unansweredCount > 0 {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/forward"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/storage"
 )
@@ -39,6 +40,8 @@ type prefetchedRequest struct {
 	// mergedIndex and isAborted describe Request.Position.
 	mergedIndex uint64
 	isAborted   bool
+	// requiredAllowance is positive for a read that is to be deferred.
+	requiredAllowance int
 }
 
 type prefetchedKey struct {
@@ -106,9 +109,18 @@ type prefetcher struct {
 }
 
 func (p prefetcher) readAll(requests []prefetchedRequest) error {
+	var deferredSession uint64
 	for i := range requests {
-		if err := p.read(&requests[i]); err != nil {
+		r := &requests[i]
+		// Sequence discards what follows a deferred read in its session and batch.
+		if r.Session != 0 && r.Session == deferredSession {
+			continue
+		}
+		if err := p.read(r); err != nil {
 			return err
+		}
+		if r.requiredAllowance > 0 {
+			deferredSession = r.Session
 		}
 	}
 	return nil
@@ -138,7 +150,12 @@ func (p prefetcher) read(r *prefetchedRequest) (err error) {
 	case r.Kind == api.KindRange:
 		r.rows, r.next, err = p.store.ReadRange(storage.RangeQuery{
 			Table: key.table, Start: r.Key, End: r.End, Limit: r.rangeLimit, Reverse: r.Reverse, Spilled: p.spilled,
+			StopBytes: r.ReplyAllowance,
 		})
+	}
+	stored := api.Response{Value: key.value.Data, Rows: r.rows[:min(len(r.rows), max(r.Limit, 0))], Next: r.next}
+	if r.requiredAllowance = forward.FindRequiredAllowance(r.Request, &stored); r.requiredAllowance > 0 {
+		key.value, r.rows = storage.Value{}, nil
 	}
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/forward"
 	"github.com/tervola/quorate/internal/values"
 )
 
@@ -13,6 +14,9 @@ import (
 const rangeSpareRows = 16
 
 func (s *Sequencer) sequenceRead(r *prefetchedRequest) *api.Error {
+	if r.requiredAllowance > 0 {
+		return nil
+	}
 	key := &r.keys[0]
 	t, err := s.catalog.resolve(r.Table, key.table)
 	if err != nil {
@@ -33,7 +37,9 @@ func (s *Sequencer) sequenceRead(r *prefetchedRequest) *api.Error {
 	} else {
 		response.Rows, response.Next = cutPage(r, s.mergeRange(r, t.ID))
 	}
-	s.tracker.AddRead(s.caller, &response, s.dependencies)
+	if r.requiredAllowance = forward.FindRequiredAllowance(r.Request, &response); r.requiredAllowance == 0 {
+		s.tracker.AddRead(s.caller, &response, s.dependencies)
+	}
 	return nil
 }
 

@@ -73,19 +73,29 @@ func (s *Sequencer) SetState(state *control.State, getAwaited func(*control.Fenc
 }
 
 // Sequence evaluates a ready batch in order. Each request's response goes to client, now or later.
-func (s *Sequencer) Sequence(now host.Time, batch *Batch, client commit.Client) {
+// deferrals may be nil if no request has a Session.
+func (s *Sequencer) Sequence(now host.Time, batch *Batch, client commit.Client, deferrals *Deferrals) {
 	s.now = now
 	for i := range batch.requests {
 		request := &batch.requests[i]
+		if request.Session != 0 && deferrals.isBlocked[request.Session] {
+			continue
+		}
 		s.caller, s.dependencies = commit.Caller{Client: client, Tag: request.Tag, Kind: request.Kind}, s.dependencies[:0]
 		if err := s.sequenceRequest(request); err != nil {
 			s.caller.Respond().Error = err
+		} else if request.requiredAllowance > 0 {
+			s.caller.Respond().RequiredAllowance = request.requiredAllowance
+			if request.Session != 0 {
+				deferrals.blockSession(request.Session)
+			}
 		}
 	}
 	batch.Release()
 }
 
-// sequenceRequest returns an error that depends on no unresolved write, or arranges the response itself.
+// sequenceRequest returns an error that depends on no unresolved write, sets request.requiredAllowance, or
+// arranges the response itself.
 func (s *Sequencer) sequenceRequest(request *prefetchedRequest) *api.Error {
 	switch request.Kind {
 	case api.KindWrite:

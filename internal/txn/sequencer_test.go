@@ -23,6 +23,7 @@ type fixture struct {
 	grants    *commit.Grants
 	tracker   *commit.Tracker
 	sequencer *Sequencer
+	deferrals Deferrals
 	durable   api.NodeIndexes
 	entries   []*entry.Entry
 	responses []*api.Response
@@ -62,7 +63,7 @@ func (f *fixture) prefetch(request api.Request) *Batch {
 
 func (f *fixture) commitBatch(batch *Batch) *api.Response {
 	f.responses = nil
-	f.sequencer.Sequence(f.host.Time, batch, f)
+	f.sequencer.Sequence(f.host.Time, batch, f, &f.deferrals)
 	f.durable[0], f.grants.SafeIndex = f.GetLastIndex(), f.GetLastIndex()
 	f.tracker.Advance(f.host.Time)
 	require.Len(f.t, f.responses, 1)

@@ -1,0 +1,84 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+)
+
+func TestDeferredReadIsResentBeforeTheRestOfItsSession(t *testing.T) {
+	f, session := newFixture(t, Config{}), new(Session)
+	calls := []*Call{f.submitRequest(session, newGet("large")), f.submitRequest(session, newPut("sent", 1))}
+	first := f.receiveRequests()
+	require.NotZero(t, first[0].Session)
+	require.Equal(t, first[0].Session, first[1].Session)
+	calls = append(calls, f.submitRequest(session, newPut("queued", 1)), f.submitRequest(new(Session), newPut("other", 1)))
+
+	f.sendResponses(api.Response{Tag: first[0].Tag, Kind: api.KindGet, RequiredAllowance: 500 << 10})
+	second := f.receiveRequests()
+	require.Equal(t, []string{"other", "large", "sent", "queued"}, getKeys(second))
+	require.GreaterOrEqual(t, second[1].ReplyAllowance, 500<<10)
+	require.Equal(t, first[1].ID, second[2].ID)
+	f.answerRequests(second, nil)
+	f.requireSuccess(calls...)
+	require.Zero(t, f.gateway.stream.largeBytes)
+	require.Zero(t, f.gateway.GetStats())
+}
+
+func TestAllowancesInFlightAreBounded(t *testing.T) {
+	f, session := newFixture(t, Config{}), new(Session)
+	for range 5000 {
+		f.submitRequest(session, newGet("large"))
+	}
+	f.holding = true
+	requests := f.receiveRequests()
+	require.LessOrEqual(t, len(requests)*requests[0].ReplyAllowance, f.gateway.options.WindowBytes)
+	f.holding = false
+	f.sendResponses(api.Response{Tag: requests[0].Tag, Kind: api.KindGet, RequiredAllowance: api.MaxValueBytes})
+	require.Len(t, f.runConnected(time.Second), f.gateway.options.WindowBytes/api.MaxValueBytes)
+}
+
+func TestLargeCallsAlternateBetweenSessionsAndDoNotExpireWhileServed(t *testing.T) {
+	f := newFixture(t, Config{Options: Options{WindowBytes: 1 << 20}})
+	var calls []*Call
+	for _, key := range []string{"a", "b"} {
+		session := new(Session)
+		for range 4 {
+			calls = append(calls, f.submitRequest(session, newPut(key, api.MaxValueBytes)))
+		}
+	}
+	var keys []string
+	for range calls {
+		requests := f.runConnected(time.Second)
+		keys = append(keys, getKeys(requests)...)
+		f.answerRequests(requests, nil)
+	}
+	require.Equal(t, []string{"a", "b", "a", "b", "a", "b", "a", "b"}, keys)
+	f.requireSuccess(calls...)
+}
+
+func TestDeferredLocalReadsRunWithinTheWindow(t *testing.T) {
+	var completions []func(api.Response, bool)
+	f := newFixture(t, Config{ReadLocal: func(request *api.Request, done func(api.Response, bool)) {
+		if request.ReplyAllowance < api.MaxValueBytes {
+			done(api.Response{RequiredAllowance: api.MaxValueBytes}, true)
+		} else {
+			completions = append(completions, done)
+		}
+	}})
+	request := newGet("large")
+	request.Consistency = api.Stale
+	var calls []*Call
+	for range 100 {
+		calls = append(calls, f.submitRequest(nil, request))
+	}
+	for i := range calls {
+		require.Empty(t, f.receiveRequests())
+		require.LessOrEqual(t, len(completions)-i, f.gateway.options.LargeWindowBytes/api.MaxValueBytes)
+		completions[i](api.Response{}, true)
+	}
+	f.requireSuccess(calls...)
+}

@@ -1,0 +1,31 @@
+package txn
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+)
+
+func TestDeferralDiscardsItsSessionUntilAcknowledged(t *testing.T) {
+	for _, isApplied := range []bool{false, true} {
+		f := newFixture(t)
+		if f.write(newOperation(api.OpPut, "k", "0123456789")); isApplied {
+			f.applyAll()
+		}
+		get := api.Request{Kind: api.KindGet, Table: []byte("t"), Key: []byte("k"), Session: 7, ReplyAllowance: 4}
+		response := f.commitBatch(f.prefetch(get))
+		require.Empty(t, response.Value)
+		require.GreaterOrEqual(t, response.RequiredAllowance, 10)
+
+		overwrite := api.Request{Session: 7, Operations: []api.Operation{newOperation(api.OpPut, "k", "later")}}
+		f.sequencer.Sequence(f.host.Time, f.prefetch(overwrite), f, &f.deferrals)
+		require.Nil(t, f.write(newOperation(api.OpPut, "other session", "v")).Error)
+
+		f.deferrals.Acknowledge(1)
+		get.ReplyAllowance = response.RequiredAllowance
+		require.Equal(t, "0123456789", string(f.commitBatch(f.prefetch(get)).Value))
+		require.Nil(t, f.commitBatch(f.prefetch(overwrite)).Error)
+	}
+}
