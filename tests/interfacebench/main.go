@@ -1,0 +1,84 @@
+// Command interfacebench times each data command through RESP, HTTP, the Go client and the command line, and
+// measures what abusive clients cost other clients. It runs against a `quorate dev` cluster with at least
+// three data nodes, and prints Markdown tables. See docs/benchmarks-interfaces.md.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"regexp"
+	"slices"
+	"time"
+
+	"github.com/tervola/quorate/client"
+	"github.com/tervola/quorate/internal/devcluster"
+)
+
+// target is the cluster under test.
+type target struct {
+	// gateway receives the measured requests and the floods. Neither it nor otherGateway is the leader.
+	leader, gateway, otherGateway devcluster.Node
+	client                        *client.Client
+	executable                    string
+}
+
+func main() {
+	directory := flag.String("dir", "", "the directory of a running `quorate dev` cluster (required)")
+	executable := flag.String("executable", "quorate", "the quorate binary whose commands are timed")
+	filter := flag.String("run", "", "a regular expression that selects cases by name")
+	duration := flag.Duration("duration", 5*time.Second, "the duration of each flood")
+	flag.Parse()
+	if err := runMode(context.Background(), flag.Arg(0), *directory, *executable, *filter, *duration); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func runMode(ctx context.Context, mode, directory, executable, filter string, duration time.Duration) error {
+	if directory == "" || mode != "timings" && mode != "floods" {
+		return errors.New("usage: interfacebench -dir D [flags] timings|floods")
+	}
+	selector, err := regexp.Compile(filter)
+	if err != nil {
+		return err
+	}
+	cluster, err := connectTarget(ctx, directory)
+	if err != nil {
+		return err
+	}
+	defer cluster.client.Close()
+	cluster.executable = executable
+	if err := cluster.loadRows(ctx); err != nil {
+		return err
+	}
+	if mode == "timings" {
+		return cluster.runTimings(ctx, selector)
+	}
+	return cluster.runFloods(ctx, selector, duration)
+}
+
+func connectTarget(ctx context.Context, directory string) (*target, error) {
+	manifest, err := devcluster.ReadManifest(directory)
+	if err != nil {
+		return nil, err
+	}
+	nodes := manifest.GetDataNodes()
+	first, err := client.New(client.Options{Addresses: []string{nodes[0].ClientAddress}})
+	if err != nil {
+		return nil, err
+	}
+	defer first.Close()
+	status, err := first.GetStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	leaderIndex := slices.IndexFunc(nodes, func(node devcluster.Node) bool { return node.Name == status.Leader })
+	if leaderIndex < 0 || len(nodes) < 3 {
+		return nil, fmt.Errorf("expected a leader and at least 3 data nodes; found leader %q and %d nodes", status.Leader, len(nodes))
+	}
+	cluster := &target{leader: nodes[leaderIndex], gateway: nodes[(leaderIndex+1)%len(nodes)], otherGateway: nodes[(leaderIndex+2)%len(nodes)]}
+	cluster.client, err = client.New(client.Options{Addresses: []string{cluster.gateway.ClientAddress}})
+	return cluster, err
+}
