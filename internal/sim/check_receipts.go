@@ -55,7 +55,7 @@ func (o *oracle) observeReplies(leader *process, receiver *node, payload []byte)
 
 // findCall returns the unanswered call whose latest attempt has tag, or nil.
 func (n *node) findCall(run, tag uint64) *call {
-	if n.isRunning() && n.process.run == run {
+	if n.isRunning() && n.process.view.Run == run {
 		if index := slices.IndexFunc(n.process.calls, func(c *call) bool { return c.Request.Tag == tag }); index >= 0 {
 			return n.process.calls[index]
 		}

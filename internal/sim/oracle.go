@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"reflect"
 	"slices"
 	"time"
 
@@ -24,6 +25,8 @@ type oracle struct {
 	writeList []*loggedWrite
 	// appliedFrames maps a first index to the frame that any node applied there.
 	appliedFrames map[uint64]*loggedFrame
+	// controlStates holds the first control state that was published with each version.
+	controlStates map[uint64]*control.State
 	// fencedTables holds the names of the tables that were ever fenced.
 	fencedTables map[string]bool
 	// tables holds every table that ever existed, and tableDrops when an operator first asked to drop one.
@@ -60,8 +63,17 @@ func (w *loggedWrite) isEffective() bool { return w != nil && w.appliedIndex != 
 func newOracle(s *simulation) oracle {
 	return oracle{
 		simulation: s, frames: map[api.Position]*loggedFrame{}, writes: map[api.Position]*loggedWrite{},
-		appliedFrames: map[uint64]*loggedFrame{}, fencedTables: map[string]bool{},
+		appliedFrames: map[uint64]*loggedFrame{}, fencedTables: map[string]bool{}, controlStates: map[uint64]*control.State{},
 		tables: map[api.TableID]control.Table{}, tableDrops: map[string]time.Duration{},
+	}
+}
+
+// checkControlState checks that all members agree on each version of the control state.
+func (o *oracle) checkControlState(n *node, state *control.State) {
+	if first := o.controlStates[state.Version]; first == nil {
+		o.controlStates[state.Version] = state
+	} else if !reflect.DeepEqual(first, state) {
+		o.fail(CheckerControlState, "%s has the state %s; another member has %s", n, formatState(state), formatState(first))
 	}
 }
 

@@ -36,6 +36,7 @@ const (
 	CheckerStaleRead       Checker = "stale_read"      // A STALE read is within its bound.
 	CheckerAfterRead       Checker = "after_read"      // An AFTER read includes its position.
 	CheckerSessionOrder    Checker = "session_order"   // A connection's pipelined requests use a key in order.
+	CheckerControlState    Checker = "control_state"   // All members agree on each version of the control state.
 	CheckerDiskCheck       Checker = "disk_check"      // An intact disk passes the disk check.
 	CheckerProgress        Checker = "progress"        // The healed cluster recovers and answers.
 	CheckerCrash           Checker = "crash"           // No node panics or stops by itself.

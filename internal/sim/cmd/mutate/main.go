@@ -37,6 +37,9 @@ func main() {
 	if err != nil {
 		log.Fatalf("invalid -run: %v", err)
 	}
+	if err := checkUnmodified(context.Background()); err != nil {
+		log.Fatal(err)
+	}
 	fmt.Println("| Safeguard removed | File | First failing seed | Checker | Failing directed tests |\n|---|---|---|---|---|")
 	var problems []error
 	for _, m := range mutations {
@@ -51,6 +54,22 @@ func main() {
 	}
 }
 
+// checkUnmodified returns an error if the code fails without any mutation, since every row would then mislead.
+func checkUnmodified(ctx context.Context) error {
+	failedSeeds, failedTests, err := runChecks(ctx, "")
+	if len(failedSeeds)+len(failedTests) > 0 {
+		return fmt.Errorf("the unmodified code fails %d seeds and the tests %v", len(failedSeeds), failedTests)
+	}
+	return err
+}
+
+func runChecks(ctx context.Context, overlayPath string) (failedSeeds []sim.Result, failedTests []string, err error) {
+	if failedSeeds, err = runSeeds(ctx, overlayPath); err == nil {
+		failedTests, err = runDirectedTests(ctx, overlayPath)
+	}
+	return failedSeeds, failedTests, err
+}
+
 // printDetection prints one row, and returns an error if the mutation does not apply or nothing detects it.
 func (m mutation) printDetection(ctx context.Context) (err error) {
 	directory, err := os.MkdirTemp("", "quorate-mutation-")
@@ -62,11 +81,7 @@ func (m mutation) printDetection(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	failedSeeds, err := runSeeds(ctx, overlayPath)
-	if err != nil {
-		return err
-	}
-	failedTests, err := runDirectedTests(ctx, overlayPath)
+	failedSeeds, failedTests, err := runChecks(ctx, overlayPath)
 	if err != nil {
 		return err
 	}
