@@ -38,8 +38,12 @@ func (s *simulation) requireServiceWithoutOneNode() {
 	}
 	s.healAllExcept(absent)
 	for deadline := s.now + progressTimeout; s.failure == nil && s.toleratesLoss(absent, nil); s.runFor(retryInterval) {
-		gateway := s.drawMember(func(n *node) bool { return n != absent && n.hasGateway() })
-		c := s.submit(gateway, nil, api.Request{Kind: api.KindStatus}, nil)
+		// A kill that was scheduled before the heal may have stopped the only other data node.
+		isGateway := func(n *node) bool { return n != absent && n.hasGateway() }
+		if !s.requireProgress("restart a gateway", func() bool { return len(s.listMembers(isGateway)) > 0 }) {
+			return
+		}
+		c := s.submit(s.drawMember(isGateway), nil, api.Request{Kind: api.KindStatus}, nil)
 		if s.waitUntil(progressTimeout/3, c.isCompleted); c.hasSucceeded() {
 			s.countEvent("served_without_one_node")
 			return
