@@ -62,7 +62,9 @@ func (g *Gateway) sendCall(call *Call, now host.Time) {
 		g.failCall(call, api.Errorf(api.CodeRefused, "the first attempt is more than %v old, so a resend might not be deduplicated", resendHorizon))
 		return
 	}
+	g.batchQueuedAt = max(g.batchQueuedAt, call.queuedAt)
 	if call.isLarge() {
+		g.batchQueuedAt = now
 		g.stream.largeBytes += call.getWeight()
 	}
 	if call.session != nil {
@@ -89,10 +91,10 @@ func (g *Gateway) flushBatch(now host.Time) {
 		return
 	}
 	g.sendBatch(now)
-	g.stream.unsequenced.PushBack(sentBatch{g.stream.sentSequence, g.batchWeight, now})
+	g.stream.unsequenced.PushBack(sentBatch{g.stream.sentSequence, g.batchWeight, now, cmp.Or(g.batchQueuedAt, now)})
 	g.stream.unsequencedBytes += g.batchWeight
 	clear(g.batch)
-	g.batch, g.batchWeight = g.batch[:0], 0
+	g.batch, g.batchWeight, g.batchQueuedAt = g.batch[:0], 0, 0
 }
 
 // sendBatch transmits the batch under construction. An empty one is a probe.

@@ -91,9 +91,10 @@ type Gateway struct {
 	reopenAt host.Time
 
 	// batch holds the requests of the batch under construction; it is empty outside Advance.
-	batch       []api.Request
-	batchWeight int
-	responses   []api.Response
+	batch         []api.Request
+	batchWeight   int
+	batchQueuedAt host.Time
+	responses     []api.Response
 }
 
 // New returns a Gateway. It refuses every call until the first SetView.

@@ -10,6 +10,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/forward"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/overload"
 )
 
 const (
@@ -20,9 +21,11 @@ const (
 	// New calls are refused while a responsive leader is overloadDelay and overloadBytes behind the stream.
 	overloadDelay = time.Second
 	overloadBytes = 1 << 20
+	// During sustained overload they are refused earlier, but not with fewer than minOverloadCallCount waiting.
+	minOverloadCallCount = 512
 )
 
-var errLeaderOverloaded = api.Errorf(api.CodeRefused, "overload: the write leader is more than %v behind this node's requests", overloadDelay)
+var errLeaderOverloaded = api.Errorf(api.CodeRefused, "overload: requests arrive faster than the write leader sequences them")
 
 // stream is the gateway's end of a forward stream. The zero value is a closed stream.
 type stream struct {
@@ -41,13 +44,15 @@ type stream struct {
 	unsequenced      deque.Deque[sentBatch]
 	unsequencedBytes int
 	orderCheck       orderCheck
+	overload         overload.Detector
 	deferralCount    uint64 // As in forward.RequestBatch.
 }
 
 type sentBatch struct {
 	sequence uint64
 	size     int
-	sentAt   host.Time
+	// queuedAt is when the newest small call was submitted, or sentAt if the batch has a large call or none.
+	sentAt, queuedAt host.Time
 }
 
 func (s *stream) isOpen() bool { return s.id.Number != 0 }
@@ -57,8 +62,9 @@ func (s *stream) isSilentFor(duration time.Duration, now host.Time) bool {
 }
 
 func (s *stream) isOverloaded(now host.Time) bool {
-	return s.unsequencedBytes >= overloadBytes && len(s.inFlight) > 0 &&
-		s.receivedAt-s.unsequenced.Front().sentAt >= overloadDelay && !s.isSilentFor(suspectTimeout, now)
+	isFarBehind := s.unsequencedBytes >= overloadBytes && len(s.inFlight) > 0 && s.receivedAt-s.unsequenced.Front().sentAt >= overloadDelay
+	isSustained := len(s.inFlight) >= minOverloadCallCount && s.overload.IsExcessive(now)
+	return (isFarBehind || isSustained) && !s.isSilentFor(suspectTimeout, now)
 }
 
 // maintainStream opens a stream, or probes one that is quiet in either direction.
@@ -124,7 +130,9 @@ func (g *Gateway) acceptReplies(batch *forward.ReplyBatch, now host.Time) {
 	s := &g.stream
 	s.confirmed, s.receivedSequence, s.receivedAt, s.silentSince = true, batch.Sequence, now, 0
 	for s.unsequenced.Len() > 0 && s.unsequenced.Front().sequence <= batch.Sequenced {
-		s.unsequencedBytes -= s.unsequenced.PopFront().size
+		sequenced := s.unsequenced.PopFront()
+		s.unsequencedBytes -= sequenced.size
+		s.overload.ObserveDelay(now, now-sequenced.queuedAt)
 	}
 	for i := range batch.Responses {
 		response := &batch.Responses[i]

@@ -14,7 +14,7 @@ const (
 	minHold = 2 * time.Millisecond
 	// holdGain is the hold that one unit of slow time adds, before relapses multiply it.
 	holdGain = 16
-	// A step may be slow for maxAllowance at once, and for 1/allowancePeriod of the time, without any hold.
+	// A replica may be slow for maxAllowance at once, and for 1/allowancePeriod of the time, without any hold.
 	maxAllowance    = 250 * time.Millisecond
 	allowancePeriod = 20
 	// relapseDecay is the time without a hold after which one relapse is forgotten.
@@ -24,12 +24,14 @@ const (
 	// recurrenceWindow without slow time.
 	isolationTime    = time.Second
 	recurrenceWindow = 250 * time.Millisecond
-	// marginalWindow is how long a step whose wait stays near the timeout must go without being slow.
+	// For noiseMemory after an episode of other replicas, stalls are common to the cluster and none is recurring.
+	noiseMemory = 10 * time.Second
+	// marginalWindow is how long a replica whose wait stays near the timeout must go without being slow.
 	marginalWindow = 2 * time.Second
 )
 
-// damper decides when a degraded step is restored. Slow time first spends the allowance, a token bucket
-// that absorbs isolated stalls. The rest adds to hold, which other time reduces.
+// damper decides when one step may rely on one replica again. Slow time first spends the allowance, a token
+// bucket that absorbs isolated stalls. The rest adds to hold, which other time reduces.
 type damper struct {
 	spentAllowance time.Duration
 	hold           time.Duration
@@ -40,8 +42,10 @@ type damper struct {
 	slowAt       host.Time
 	isRecurring  bool
 	// unsettledTime is the time spent in the current recurrenceWindow or marginalWindow. It counts as slow
-	// time if the step becomes slow again before that window ends.
+	// time if the replica becomes slow again before that window ends.
 	unsettledTime time.Duration
+	// unrelatedEpisodeAt is the end of the last degrade in which this replica had no part.
+	unrelatedEpisodeAt host.Time
 }
 
 func (d *damper) beginEpisode(now host.Time, wait time.Duration) {
@@ -49,7 +53,7 @@ func (d *damper) beginEpisode(now host.Time, wait time.Duration) {
 		d.relapseCount, d.hasAddedHold = min(d.relapseCount+1, maxRelapseCount), false
 	}
 	d.relapseCount = max(d.relapseCount-int((now-d.holdAddedAt)/relapseDecay), 0)
-	d.isRecurring, d.unsettledTime = now-d.slowAt < isolationTime, 0
+	d.isRecurring, d.unsettledTime = now-d.slowAt < isolationTime && (d.unrelatedEpisodeAt == 0 || now-d.unrelatedEpisodeAt > noiseMemory), 0
 	d.addSlowTime(now, wait)
 }
 
@@ -62,7 +66,7 @@ func (d *damper) addSlowTime(now host.Time, elapsed time.Duration) {
 	}
 }
 
-// addFastTime records time in which the step was not slow, and reports whether it may be restored.
+// addFastTime records time in which the replica was not slow, and reports whether its hold has ended.
 func (d *damper) addFastTime(now host.Time, elapsed time.Duration, isMarginal bool) (mayRestore bool) {
 	d.hold, d.spentAllowance = max(d.hold-elapsed, 0), max(d.spentAllowance-elapsed/allowancePeriod, 0)
 	if sinceSlow := now - d.slowAt; isMarginal && sinceSlow < marginalWindow || d.isRecurring && sinceSlow < recurrenceWindow {

@@ -81,6 +81,19 @@ func TestIsolatedPausesCostLittleDegradedTime(t *testing.T) {
 	assert.Less(t, tr.degradedTime, pausedTime)
 }
 
+func TestStallsOfDifferentReplicasEarnNoHold(t *testing.T) {
+	for _, meanInterval := range []time.Duration{2 * time.Second, 500 * ms, 250 * ms} {
+		shares := map[Policy]float64{}
+		for _, policy := range []Policy{PolicyTimeoutOnly, PolicyPredictive} {
+			tr := newHealthyTrace(t, policy, strictText)
+			tr.stallRandomNodes(5*time.Minute, meanInterval, func() time.Duration { return tr.drawDuration(20*ms, 50*ms) })
+			tr.logFigures(t)
+			shares[policy] = tr.getStrictShare()
+		}
+		assert.InDelta(t, shares[PolicyTimeoutOnly], shares[PolicyPredictive], 0.12)
+	}
+}
+
 func TestHoldDecaysAfterFault(t *testing.T) {
 	tr := newHealthyTrace(t, PolicyPredictive, strictText)
 	for range 3 {

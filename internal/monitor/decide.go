@@ -6,6 +6,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/overload"
 	"github.com/tervola/quorate/internal/scope"
 )
 
@@ -26,6 +27,8 @@ type ScopeState struct {
 	// the nodes that the floor waits for.
 	Unreachable bool
 	Blocking    api.NodeSet
+	// Overloaded is set while writes arrive faster than any step confirms them.
+	Overloaded bool
 	// CommitDelay is the minimum latency that LAG CONTROL imposes.
 	CommitDelay     time.Duration
 	TransitionCount uint64
@@ -34,12 +37,18 @@ type ScopeState struct {
 	definition *scope.Scope
 	// steps has no element for the floor.
 	steps []stepState
+	// oldestAt is when the oldest entry that meets no step was appended.
+	oldestAt host.Time
+	overload overload.Detector
 }
 
 type stepState struct {
 	isDegraded bool
 	cause      api.NodeID
-	damper     damper
+	// held holds the replicas that are slow or whose damper has not released them. involved holds those
+	// that were held at any time since the step degraded.
+	held, involved api.NodeSet
+	dampers        [api.MaxMembers]damper
 }
 
 // updateSteps returns the first step that is not degraded.
@@ -51,7 +60,7 @@ func (m *Monitor) updateSteps(now host.Time, elapsed time.Duration, state *Scope
 		wait, wasDegraded := m.waits.findForRule(&definition.Rule), step.isDegraded
 		switch policy := m.options.Policy; {
 		case policy == PolicyPredictive:
-			m.applyPrediction(now, elapsed, step, wait, fallbackWait, definition.Timeout)
+			m.applyPrediction(now, elapsed, step, definition, wait, fallbackWait)
 		case policy == PolicyThreshold || policy == PolicyPeriodic && now/checkPeriod != (now-elapsed)/checkPeriod:
 			step.isDegraded = m.lags.findForRule(&definition.Rule) > definition.Timeout
 		}
@@ -68,20 +77,34 @@ func (m *Monitor) updateSteps(now host.Time, elapsed time.Duration, state *Scope
 	return first
 }
 
-func (m *Monitor) applyPrediction(now host.Time, elapsed time.Duration, step *stepState, wait, fallbackWait, timeout time.Duration) {
+// applyPrediction degrades a step that is slow, and restores it once its rule needs no held replica.
+func (m *Monitor) applyPrediction(now host.Time, elapsed time.Duration, step *stepState, definition *scope.Step, stepWait, fallbackWait time.Duration) {
+	timeout, nodes := definition.Timeout, definition.Rule.GetNodes()
 	// A delay that is common to all nodes is no fault of one.
-	isFallbackBetter := wait-fallbackWait >= timeout/4
+	minFaultyWait := fallbackWait + timeout/4
+	degradeWait, restoreWait := max(timeout*degradePercent/100, minFaultyWait), max(timeout*restorePercent/100, minFaultyWait)
 	isDamped := now-m.startedAt > electionGrace
-	switch {
-	case !step.isDegraded && isFallbackBetter && wait >= timeout*degradePercent/100:
-		if step.isDegraded = true; isDamped {
-			step.damper.beginEpisode(now, timeout)
+	for node := range nodes.All() {
+		switch wait, damper, isHeld := m.waits.get(node), &step.dampers[node], step.held.Contains(node); {
+		case !isHeld && wait >= degradeWait:
+			if step.held = step.held.With(node); isDamped {
+				damper.beginEpisode(now, timeout)
+			}
+		case !isHeld || wait < restoreWait:
+			if damper.addFastTime(now, elapsed, wait >= timeout*marginalPercent/100) {
+				step.held = step.held.Without(node)
+			}
+		case isDamped:
+			damper.addSlowTime(now, elapsed)
 		}
-	case !step.isDegraded || !isFallbackBetter || wait < timeout*restorePercent/100:
-		mayRestore := step.damper.addFastTime(now, elapsed, wait >= timeout*marginalPercent/100)
-		step.isDegraded = step.isDegraded && !mayRestore
-	case isDamped:
-		step.damper.addSlowTime(now, elapsed)
+	}
+	if stepWait >= degradeWait || step.isDegraded && !definition.Rule.IsMetBy(nodes&^step.held) {
+		step.isDegraded, step.involved = true, step.involved|step.held
+	} else if step.isDegraded {
+		for node := range (nodes &^ step.involved).All() {
+			step.dampers[node].unrelatedEpisodeAt = now
+		}
+		step.isDegraded, step.involved = false, 0
 	}
 }
 
@@ -107,6 +130,11 @@ func (m *Monitor) updateReachability(now host.Time, state *ScopeState) {
 	if state.Unreachable {
 		state.Blocking = m.lags.selectAtLeast(floor.Rule.GetNodes(), lag)
 	}
+	if oldestAt := now - lag; oldestAt != state.oldestAt {
+		state.oldestAt = oldestAt
+		state.overload.ObserveDelay(now, lag)
+	}
+	state.Overloaded = state.overload.IsExcessive(now)
 }
 
 // updateCommitDelay moves the delay across its range in one second. A stalled replica gains nothing from

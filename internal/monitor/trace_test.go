@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -59,6 +60,11 @@ type trace struct {
 	// degradedTime is the time spent degraded. timeoutTime is the time spent at the first step while
 	// faultyNode's lag exceeded strictTimeout.
 	degradedTime, timeoutTime time.Duration
+
+	// Each millisecond is one commit, whose index is its time. latencies holds those acknowledged so far.
+	durable                   api.NodeIndexes
+	latencies                 []time.Duration
+	strictCount, timeoutCount int
 }
 
 func newTrace(t testing.TB, policy Policy, scopeText string) *trace {
@@ -90,7 +96,8 @@ func (tr *trace) advanceTime(duration time.Duration, getLatency latencyModel) {
 		}
 		for node := range api.NodeID(nodeCount) {
 			for queue := &tr.inFlight[node]; queue.Len() > 0 && queue.Front().time <= now; {
-				tr.monitor.ObserveConfirm(now, node, queue.PopFront().index)
+				tr.durable[node] = queue.PopFront().index
+				tr.monitor.ObserveConfirm(now, node, tr.durable[node])
 			}
 		}
 		for _, event := range tr.monitor.Update(now) {
@@ -101,6 +108,40 @@ func (tr *trace) advanceTime(duration time.Duration, getLatency latencyModel) {
 		} else if tr.monitor.GetLag(now, faultyNode) > strictTimeout {
 			tr.timeoutTime += ms
 		}
+		tr.acknowledgeCommits()
+	}
+}
+
+// acknowledgeCommits models the commit path of a scope with two steps. No commit of a degraded scope counts as
+// strict, because real replicas rarely confirm at the same instant.
+func (tr *trace) acknowledgeCommits() {
+	steps := tr.state.definition.Steps
+	strictIndex := steps[0].Rule.FindIndex(&tr.durable, tr.monitor.nodes)
+	floorIndex := steps[len(steps)-1].Rule.FindIndex(&tr.durable, tr.monitor.nodes)
+	for index := uint64(len(tr.latencies)) + 1; index <= floorIndex; index++ {
+		latency := tr.elapsed - time.Duration(index)*ms
+		switch {
+		case tr.state.Step > 0:
+		case index <= strictIndex:
+			tr.strictCount++
+		case latency >= strictTimeout:
+			tr.timeoutCount++
+		default:
+			return
+		}
+		tr.latencies = append(tr.latencies, latency)
+	}
+}
+
+func (tr *trace) getStrictShare() float64 {
+	return float64(tr.strictCount) / float64(len(tr.latencies))
+}
+
+// stallRandomNodes runs for duration while a random node stalls about every meanInterval.
+func (tr *trace) stallRandomNodes(duration, meanInterval time.Duration, drawStall func() time.Duration) {
+	for end := tr.elapsed + duration; tr.elapsed < end; {
+		interval := time.Duration(tr.random.ExpFloat64() * float64(meanInterval))
+		tr.advanceTime(ms+interval, tr.pauseNodes(1<<tr.random.IntN(nodeCount), drawStall()))
 	}
 }
 
@@ -139,6 +180,8 @@ func (tr *trace) logFigures(t *testing.T) {
 	t.Helper()
 	t.Logf("%d transitions, at most %d per minute; degraded for %v and timing out for %v of %v",
 		len(tr.events), tr.countPeakTransitionsPerMinute(), tr.degradedTime, tr.timeoutTime, tr.elapsed)
+	t.Logf("%.2f%% of commits strict, %.2f%% after the timeout, p99 %v", 100*tr.getStrictShare(),
+		100*float64(tr.timeoutCount)/float64(len(tr.latencies)), slices.Sorted(slices.Values(tr.latencies))[len(tr.latencies)*99/100])
 }
 
 func addCommonLatency(common time.Duration, getLatency latencyModel) latencyModel {

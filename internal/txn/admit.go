@@ -70,16 +70,21 @@ func (s *Sequencer) checkAdmission(writeScope *commit.Scope) *api.Error {
 	switch {
 	case s.WriteRefusal != nil:
 		return s.WriteRefusal
-	case s.WriteRefusal != nil:
-		return s.WriteRefusal
 	case writeScope.Monitor.Unreachable:
 		return api.Errorf(api.CodeRefused, "the floor %s is unreachable: not confirming in time: %s",
 			writeScope.GetFloor(), s.state.FormatNodes(writeScope.Monitor.Blocking))
 	case s.overlay.bytes > s.maxOverlayBytes:
 		return errOverlayFull
+	case writeScope.Monitor.Overloaded && s.tracker.WaitingCount >= minOverloadWaitingCount:
+		return errReplicasOverloaded
 	default:
 		return nil
 	}
 }
+
+// minOverloadWaitingCount commits are admitted even during overload, which keeps the replicas busy.
+const minOverloadWaitingCount = 4096
+
+var errReplicasOverloaded = api.Errorf(api.CodeRefused, "overload: writes arrive faster than the nodes of this scope confirm them")
 
 var errOverlayFull = api.Errorf(api.CodeRefused, "overload: the leader's memory budget for unapplied writes is full")
