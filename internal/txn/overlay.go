@@ -2,7 +2,6 @@ package txn
 
 import (
 	"bytes"
-	"iter"
 	"slices"
 	"sort"
 
@@ -25,6 +24,7 @@ type overlay struct {
 	newest map[uint64]*keyLink
 	byID   map[api.RequestID]*pendingWrite
 	bytes  int
+	spans  spanIndex
 }
 
 type pendingWrite struct {
@@ -86,23 +86,6 @@ func (o *overlay) findByIndex(index uint64) *pendingWrite {
 	return nil
 }
 
-// iterateSpan yields, in index order, the links of the writes to [start, end). An empty end is open.
-func (o *overlay) iterateSpan(table api.TableID, start, end []byte) iter.Seq[*keyLink] {
-	return func(yield func(*keyLink) bool) {
-		for _, writes := range []*deque.Deque[*pendingWrite]{&o.pinned, &o.writes} {
-			for pending := range writes.Iter() {
-				for i := range pending.links {
-					write := pending.links[i].write
-					isInSpan := write.Table == table && bytes.Compare(write.Key, start) >= 0 && (len(end) == 0 || bytes.Compare(write.Key, end) < 0)
-					if isInSpan && !yield(&pending.links[i]) {
-						return
-					}
-				}
-			}
-		}
-	}
-}
-
 // evict drops the writes that every prefetch sees: applied ones up to appliedIndex, and spilled ones up to
 // storedIndex. An aborted write stays until it is applied, because readers depend on its abort record.
 func (o *overlay) evict(appliedIndex, storedIndex uint64) {
@@ -119,6 +102,7 @@ func (o *overlay) evict(appliedIndex, storedIndex uint64) {
 }
 
 func (o *overlay) remove(pending *pendingWrite) {
+	o.spans.remove(pending)
 	for i := range pending.links {
 		link := &pending.links[i]
 		if link.older != nil {
