@@ -5,6 +5,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"github.com/tervola/quorate/internal/nonblocking"
 )
 
 const (
@@ -20,7 +22,7 @@ func (s *socket) Write(data []byte) (int, error) {
 	defer s.mutex.Unlock()
 	remainder := data
 	if s.backlogBytes.Load() == 0 {
-		count, err := writeDescriptor(s.descriptor, data[:min(len(data), backlogChunkBytes)])
+		count, err := nonblocking.WriteSocket(s.descriptor, data[:min(len(data), backlogChunkBytes)])
 		if err != nil && !errors.Is(err, syscall.EAGAIN) {
 			return 0, err
 		}

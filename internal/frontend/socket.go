@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tervola/quorate/internal/nonblocking"
 )
 
 // blockingFile is a descriptor that is registered with the Go runtime, so that goroutines can wait on it.
@@ -67,7 +69,7 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	if !s.polled {
 		return s.file.Read(buffer)
 	}
-	count, err := readDescriptor(s.descriptor, buffer)
+	count, err := nonblocking.ReadSocket(s.descriptor, buffer)
 	if count == 0 && err == nil {
 		err = io.EOF
 	}

@@ -3,9 +3,10 @@ package frontend
 import (
 	"errors"
 	"os"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tervola/quorate/internal/nonblocking"
 )
 
 // maxRoundDescriptors bounds the connections of one round, and so the delay of the first one's calls.
@@ -42,7 +43,7 @@ func (s *pollSet) removeDescriptor(descriptor int) {
 // waitForInput returns readable descriptors, valid until the next call, or nil after interruptWait.
 func (s *pollSet) waitForInput() []int {
 	// Under load there is input already, so first ask without involving the scheduler.
-	count, _ := callNonBlocking(unix.SYS_EPOLL_PWAIT, s.descriptor, s.events[:])
+	count, _ := nonblocking.CallKernel(unix.SYS_EPOLL_PWAIT, s.descriptor, s.events[:])
 	for count <= 0 {
 		var err error
 		if count, err = unix.EpollWait(s.descriptor, s.events[:], -1); err != nil && !errors.Is(err, unix.EINTR) {
@@ -63,22 +64,4 @@ func (s *pollSet) interruptWait() {
 
 func (s *pollSet) close() {
 	_, _ = unix.Close(s.descriptor), unix.Close(s.interruptDescriptor)
-}
-
-func readDescriptor(descriptor int, buffer []byte) (int, error) {
-	return callNonBlocking(unix.SYS_RECVFROM, descriptor, buffer)
-}
-
-func writeDescriptor(descriptor int, data []byte) (int, error) {
-	return callNonBlocking(unix.SYS_SENDTO, descriptor, data)
-}
-
-// callNonBlocking makes a system call whose arguments are a descriptor, an array, its length and zeros.
-// It does not tell the Go scheduler, which would wake its monitor thread for a call that never waits.
-func callNonBlocking[T any](number uintptr, descriptor int, array []T) (int, error) {
-	count, _, errno := unix.RawSyscall6(number, uintptr(descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(array))), uintptr(len(array)), 0, 0, 0)
-	if errno != 0 {
-		return -1, errno
-	}
-	return int(count), nil
 }

@@ -2,10 +2,7 @@
 
 package frontend
 
-import (
-	"errors"
-	"syscall"
-)
+import "errors"
 
 // pollSet does not exist without epoll: every connection keeps its own goroutine.
 type pollSet struct{}
@@ -16,11 +13,3 @@ func (*pollSet) removeDescriptor(int)    {}
 func (*pollSet) waitForInput() []int     { return nil }
 func (*pollSet) interruptWait()          {}
 func (*pollSet) close()                  {}
-
-func readDescriptor(descriptor int, buffer []byte) (int, error) {
-	return syscall.Read(descriptor, buffer)
-}
-
-func writeDescriptor(descriptor int, data []byte) (int, error) {
-	return syscall.Write(descriptor, data)
-}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/nonblocking"
 )
 
 // Peer protocol, version 1. Integers are little-endian. Each side first sends one handshake:
@@ -106,12 +107,12 @@ func (d *dialer) dial(ctx context.Context) (*outboundConnection, error) {
 	if err != nil {
 		return nil, err
 	}
-	connection := &outboundConnection{socket: socket, stream: socket}
+	connection := &outboundConnection{socket: socket, stream: nonblocking.WrapConnection(socket)}
 	stop := context.AfterFunc(ctx, connection.close)
 	if d.tls != nil {
 		config := newPeerTLSConfig(d.tls)
 		config.ServerName = d.hello.To
-		connection.stream = tls.Client(socket, config)
+		connection.stream = tls.Client(connection.stream, config)
 	}
 	start := time.Now()
 	var reply helloReply

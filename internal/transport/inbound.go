@@ -18,6 +18,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/nonblocking"
 )
 
 // maxPendingHandshakes bounds the memory and descriptors that unauthenticated connections hold.
@@ -76,9 +77,9 @@ func (t *Transport) acceptConnections() {
 }
 
 func (t *Transport) answerHandshake(socket net.Conn) (stream net.Conn, request hello, err error) {
-	stream = socket
+	stream = nonblocking.WrapConnection(socket)
 	if t.config.TLS != nil {
-		stream = tls.Server(socket, newPeerTLSConfig(t.config.TLS))
+		stream = tls.Server(stream, newPeerTLSConfig(t.config.TLS))
 	}
 	var reply helloReply
 	if err = socket.SetDeadline(time.Now().Add(handshakeTimeout)); err == nil {

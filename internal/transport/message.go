@@ -11,11 +11,14 @@ import (
 	"slices"
 
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/nonblocking"
 )
 
 const (
 	readBufferBytes = 64 << 10
 	tlsRecordBytes  = 16 << 10
+	// maxCopiedBytes is the largest batch that is copied into one buffer rather than written as a vector.
+	maxCopiedBytes = 4 << 10
 )
 
 var (
@@ -25,7 +28,9 @@ var (
 
 // messageWriter writes each batch to a socket with one vectored write, or to TLS in full records.
 type messageWriter struct {
-	output  io.Writer
+	buffer *bufio.Writer
+	// socket is nil with TLS.
+	socket  *net.TCPConn
 	headers []byte
 	vectors net.Buffers
 	// unwritten is the copy of vectors that WriteTo consumes. As a field it costs no allocation.
@@ -33,10 +38,10 @@ type messageWriter struct {
 }
 
 func newMessageWriter(stream io.Writer) *messageWriter {
-	if _, isSocket := stream.(*net.TCPConn); isSocket {
-		return &messageWriter{output: stream}
+	if connection, isSocket := stream.(*nonblocking.Connection); isSocket {
+		return &messageWriter{buffer: bufio.NewWriterSize(stream, maxCopiedBytes), socket: connection.TCPConn}
 	}
-	return &messageWriter{output: bufio.NewWriterSize(stream, tlsRecordBytes)}
+	return &messageWriter{buffer: bufio.NewWriterSize(stream, tlsRecordBytes)}
 }
 
 // encodeBatch prepares the next flush, and returns its size.
@@ -55,11 +60,12 @@ func (w *messageWriter) encodeBatch(batch *messageBatch) int {
 
 func (w *messageWriter) flush() error {
 	w.unwritten = w.vectors
-	_, err := w.unwritten.WriteTo(w.output)
-	if buffer, isBuffered := w.output.(*bufio.Writer); isBuffered && err == nil {
-		return buffer.Flush()
+	if w.socket != nil && sumLengths(w.vectors) > maxCopiedBytes {
+		_, err := w.unwritten.WriteTo(w.socket)
+		return err
 	}
-	return err
+	_, _ = w.unwritten.WriteTo(w.buffer) // Flush repeats the error.
+	return w.buffer.Flush()
 }
 
 // readMessage returns the next payload in a new buffer.
