@@ -104,6 +104,15 @@ func splitFrame(data []byte) (header Header, compression Compression, body []byt
 	return header, compression, body, nil
 }
 
+// IsNoop reports whether the frame holds a single no-op.
+func (f *Frame) IsNoop() bool {
+	if f.FirstIndex != f.LastIndex {
+		return false
+	}
+	_, compression, body, _ := splitFrame(f.Data)
+	return compression == CompressionNone && len(body) == 1 && Kind(body[0]) == KindNoop
+}
+
 // DecodeEntries returns the frame's entries; element i has index FirstIndex+i.
 func (f *Frame) DecodeEntries() ([]Entry, error) { return new(Decoder).Decode(f) }
 

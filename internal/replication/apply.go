@@ -21,7 +21,10 @@ type applier struct {
 
 // advanceApply applies the whole frames at or below CommitIndex.
 func (l *Log) advanceApply(now host.Time) (deadline host.Time) {
-	deadline = now + heartbeatInterval
+	deadline = now + streamingHeartbeatInterval
+	if l.rebuilding || l.IsDiskFull() {
+		deadline = now + heartbeatInterval
+	}
 	firstIndex, commitIndex := l.Applied.Index+1, l.CommitIndex
 	if l.applier.running || l.rebuilding || commitIndex < firstIndex || commitIndex == l.applier.exhaustedIndex {
 		return deadline

@@ -35,6 +35,10 @@ type Follower struct {
 	// state is the Confirm to send next; sent is the last one sent in this session.
 	state, sent       Confirm
 	heardAt, silentAt host.Time
+	// effectiveIndex is at or above every entry that is not a no-op. No commit waits for a later apply.
+	effectiveIndex uint64
+	// isStreaming says that sent confirmed new frames of this session.
+	isStreaming bool
 }
 
 // NewFollower starts following view's leader. The numbers of its sessions start at now, which keeps them
@@ -42,7 +46,7 @@ type Follower struct {
 func NewFollower(now host.Time, log *Log, checkpoints CheckpointFetcher, freshness *Freshness, view *control.View) *Follower {
 	return &Follower{
 		log: log, checkpoints: checkpoints, freshness: freshness, epoch: view.State.Epoch, leader: view.State.Leader,
-		session: Session{view.Run, uint64(now)}, heardAt: now,
+		session: Session{view.Run, uint64(now)}, heardAt: now, effectiveIndex: log.Last.Index,
 		state: Confirm{Incarnation: view.Incarnation, Source: view.State.Leader},
 	}
 }
@@ -79,7 +83,9 @@ func (f *Follower) HandleAppend(now host.Time, session Session, message *Append)
 		f.startRebuild()
 	default:
 		for _, frame := range message.Frames {
-			f.log.Append(frame)
+			if f.log.Append(frame); !frame.IsNoop() {
+				f.effectiveIndex = frame.LastIndex
+			}
 		}
 	}
 }
@@ -130,7 +136,7 @@ func (f *Follower) Advance(now host.Time) (deadline host.Time) {
 	}
 	state.Base, state.Received, state.Durable, state.Applied = l.Base.Index, l.Last.Index, l.Durable.Index, l.Applied.Index
 	if state.Durable != f.sent.Durable || f.sent.SentAt == 0 || now >= f.getConfirmTime() {
-		state.SentAt = now
+		state.SentAt, f.isStreaming = now, state.Durable != f.sent.Durable && f.sent.SentAt != 0
 		payload := state.encode(f.epoch, f.session)
 		l.host.Send(f.leader, host.ChannelReplication, payload)
 		if state.Source != f.leader {
@@ -142,8 +148,11 @@ func (f *Follower) Advance(now host.Time) (deadline host.Time) {
 }
 
 func (f *Follower) getConfirmTime() host.Time {
-	if f.state.Applied != f.sent.Applied {
+	switch {
+	case f.state.Applied != f.sent.Applied && f.sent.Applied < f.effectiveIndex:
 		return f.sent.SentAt + appliedConfirmDelay
+	case f.isStreaming:
+		return f.sent.SentAt + streamingHeartbeatInterval
 	}
 	return f.sent.SentAt + heartbeatInterval
 }

@@ -23,6 +23,9 @@ type Options struct {
 
 const (
 	heartbeatInterval = 50 * time.Millisecond
+	// streamingHeartbeatInterval exceeds the interval of an idle leader's probes, so that their
+	// confirmations replace the heartbeats.
+	streamingHeartbeatInterval = 120 * time.Millisecond
 	// silenceTimeout is how long a node may be silent before it is treated as unreachable.
 	silenceTimeout = 300 * time.Millisecond
 	// maxChunkBytes bounds one message and one read of the log files, give or take a frame.
