@@ -84,7 +84,10 @@ func (d *dataPlane) start() {
 
 func (d *dataPlane) setView(view control.View) {
 	d.engineLoop.Post(func() { d.engine.SetView(view) })
-	d.gatewayLoop.Post(func() { d.server.SetView(view.GetRoutingView()) })
+	// Most of a leader's views only renew the lease, which the gateway does not use.
+	if previous := d.instance.view.Load(); previous == nil || previous.LatestState != view.LatestState {
+		d.gatewayLoop.Post(func() { d.server.SetView(view.GetRoutingView()) })
+	}
 }
 
 func (d *dataPlane) readLocal(request *api.Request, done func(api.Response, bool)) {

@@ -2,7 +2,6 @@ package node
 
 import (
 	"cmp"
-	"context"
 	"math"
 	"os"
 	"strings"
@@ -13,7 +12,7 @@ import (
 
 const (
 	diskPollInterval = 250 * time.Millisecond
-	// FaultPollInterval is how often a node reads Options.FaultFile.
+	// FaultPollInterval is how long a node caches Options.FaultFile.
 	FaultPollInterval = 100 * time.Millisecond
 	// maxDiskReserveBytes leaves room for the memtables, a log segment and the compactions in progress.
 	maxDiskReserveBytes = 1 << 30
@@ -74,18 +73,6 @@ func (d *dataPlane) checkFreeSpace() {
 	n.logger.Warn("free disk space crossed the reserve", "full", isFull, "available_bytes", availableBytes, "reserve_bytes", reserveBytes)
 }
 
-// watchFaultFile follows the slow-disk fault of a development cluster.
-func (n *node) watchFaultFile(ctx context.Context) {
-	for sleepUnlessDone(ctx, FaultPollInterval) {
-		// A missing or malformed file means no delay.
-		text, _ := os.ReadFile(n.options.FaultFile)
-		delay, _ := time.ParseDuration(strings.TrimSpace(string(text)))
-		if n.diskDelay.Swap(int64(delay)) != int64(delay) {
-			n.logger.Warn("changed the injected disk delay", "delay", delay)
-		}
-	}
-}
-
 // runWork runs and measures a state machine's blocking work.
 func (n *node) runWork(queue host.Queue, work func()) {
 	start := time.Now()
@@ -98,8 +85,22 @@ func (n *node) runWork(queue host.Queue, work func()) {
 
 // injectDiskDelay sleeps in steps, so that healing the fault or closing the instance ends a long delay.
 func (n *node) injectDiskDelay(start time.Time) {
-	for remaining := time.Duration(n.diskDelay.Load()); remaining > 0 && n.instance.Load() != nil; {
+	for n.options.FaultFile != "" && n.instance.Load() != nil {
+		n.faultFileReads.Do(n.readFaultFile)
+		remaining := time.Duration(n.diskDelay.Load()) - time.Since(start)
+		if remaining <= 0 {
+			return
+		}
 		time.Sleep(min(remaining, FaultPollInterval))
-		remaining = time.Duration(n.diskDelay.Load()) - time.Since(start)
+	}
+}
+
+// readFaultFile follows the slow-disk fault of a development cluster.
+func (n *node) readFaultFile() {
+	// A missing or malformed file means no delay.
+	text, _ := os.ReadFile(n.options.FaultFile)
+	delay, _ := time.ParseDuration(strings.TrimSpace(string(text)))
+	if n.diskDelay.Swap(int64(delay)) != int64(delay) {
+		n.logger.Warn("changed the injected disk delay", "delay", delay)
 	}
 }

@@ -11,8 +11,9 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"sync"
 	"sync/atomic"
+
+	"golang.org/x/time/rate"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/control"
@@ -36,13 +37,14 @@ type node struct {
 	// instance is nil while the node has no cluster, or opens or closes its files.
 	instance atomic.Pointer[instance]
 	// diskDelay is the time.Duration in Options.FaultFile.
-	diskDelay atomic.Int64
+	diskDelay      atomic.Int64
+	faultFileReads rate.Sometimes
 }
 
 // Run serves as one node until ctx ends, and then hands over and stops. It returns early after an error
 // that a rebuild cannot repair, such as a failed fsync.
 func Run(ctx context.Context, options Options) (err error) {
-	n := &node{options: options, logger: cmp.Or(options.Logger, slog.Default())}
+	n := &node{options: options, logger: cmp.Or(options.Logger, slog.Default()), faultFileReads: rate.Sometimes{Interval: FaultPollInterval}}
 	if n.self = (control.Roster{Members: options.Members}).FindMember(options.Name); n.self == nil {
 		return fmt.Errorf("the configuration has no node %.64q", options.Name)
 	}
@@ -59,14 +61,6 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	defer stopServers()
-
-	var watchers sync.WaitGroup
-	defer watchers.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	if options.FaultFile != "" {
-		watchers.Go(func() { n.watchFaultFile(ctx) })
-	}
 	return n.runInstances(ctx)
 }
 

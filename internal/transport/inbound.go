@@ -172,7 +172,8 @@ func (c *inboundConnection) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// sendAcknowledgements reports progress at once, but at most every acknowledgementInterval.
+// sendAcknowledgements reports progress at once, but only once in each acknowledgementInterval of the wall
+// clock. So all busy connections of a process share one wakeup.
 func (c *inboundConnection) sendAcknowledgements(ctx context.Context) {
 	buffer := make([]byte, acknowledgementBytes)
 	for {
@@ -186,7 +187,7 @@ func (c *inboundConnection) sendAcknowledgements(ctx context.Context) {
 			return
 		}
 		select {
-		case <-time.After(acknowledgementInterval):
+		case <-time.After(acknowledgementInterval - time.Duration(time.Now().UnixNano())%acknowledgementInterval):
 		case <-ctx.Done():
 			return
 		}
