@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"crypto/sha3"
 	"fmt"
 	"io"
 	"log/slog"
@@ -175,8 +176,10 @@ func (n *testNode) runCommand(arguments ...string) resp.Value {
 	return value
 }
 
+// formatRow returns an incompressible value, which is its own stored form and takes its full size in the log.
 func formatRow(index int) (key, value string) {
-	return fmt.Sprintf("key-%04d", index), strings.Repeat(fmt.Sprintf("value-%04d", index), 100)
+	key = fmt.Sprintf("key-%04d", index)
+	return key, string(sha3.SumSHAKE128([]byte(key), 1000))
 }
 
 // writeRows writes the rows in [start, end) under scope, and returns the last position.
