@@ -173,3 +173,12 @@ func damageFirstBlock(t *testing.T, fs vfs.FS, path string) {
 	data[10]++
 	require.NoError(t, writeFile(fs, path, data))
 }
+
+func TestLaterFormatIsNotCorruption(t *testing.T) {
+	s := newPebbleFixture(t)
+	require.NoError(t, s.Close())
+	require.NoError(t, writeFile(s.fs, s.root.getPath(dataName, "marker.format-version.000099.099"), nil))
+	_, err := Open(testDirectory, newTestOptions(s.fs))
+	require.ErrorContains(t, err, "version 99")
+	require.NotErrorIs(t, err, storage.ErrCorrupt)
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync/atomic"
 	"syscall"
 
@@ -80,9 +81,12 @@ func classifyError(err error) error {
 }
 
 // classifyOpenError also treats missing and unparsable files as corruption; Pebble does not mark them all.
+// A database from a later release is not corrupt.
 func classifyOpenError(err error) error {
-	var errno syscall.Errno
-	if err != nil && (!errors.As(err, &errno) || errno == syscall.ENOENT) {
+	if err == nil || strings.Contains(err.Error(), "unknown format major version") {
+		return err
+	}
+	if errno, isSystemError := errors.AsType[syscall.Errno](err); !isSystemError || errno == syscall.ENOENT {
 		return fmt.Errorf("%w: %w", storage.ErrCorrupt, err)
 	}
 	return classifyError(err)

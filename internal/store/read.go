@@ -41,10 +41,11 @@ func readRow(source reader, rowKey []byte, versionOnly bool) (value storage.Valu
 
 // rangePage collects the result of ReadRange.
 type rangePage struct {
-	query     storage.RangeQuery
-	rows      []api.Row
-	byteCount int
-	next      []byte
+	query storage.RangeQuery
+	rows  []api.Row
+	// byteCount counts keys and stored values; decompressedBytes counts values as clients see them.
+	byteCount, decompressedBytes int
+	next                         []byte
 }
 
 func (p *rangePage) addRow(rowKey, data []byte) error {
@@ -54,12 +55,14 @@ func (p *rangePage) addRow(rowKey, data []byte) error {
 		return err
 	}
 	p.byteCount += len(key) + values.GetSize(value.Data)
-	if len(p.rows) > 0 && (len(p.rows) >= p.query.Limit || p.byteCount > api.MaxRangeBytes) {
+	isFull := len(p.rows) >= p.query.Limit || p.query.StopBytes > 0 && p.decompressedBytes > p.query.StopBytes
+	if len(p.rows) > 0 && (isFull || p.byteCount > api.MaxRangeBytes) {
 		if p.next = bytes.Clone(key); p.query.Reverse {
 			p.next = p.rows[len(p.rows)-1].Key
 		}
 		return errStopScan
 	}
+	p.decompressedBytes += len(key) + values.GetSize(value.Data)
 	row := slices.Concat(key, value.Data)
 	p.rows = append(p.rows, api.Row{Key: row[:len(key):len(key)], Value: row[len(key):], Version: value.Version})
 	return nil

@@ -102,6 +102,10 @@ func TestRangePageIsBoundedInBytes(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, rows, 3)
 	require.Equal(t, formatRowKey(4), string(next))
+	rows, next, err = s.ReadRange(storage.RangeQuery{Table: 1, Limit: api.MaxRangeRows, StopBytes: api.MaxValueBytes * 3 / 2})
+	require.NoError(t, err)
+	require.Len(t, rows, 2)
+	require.Equal(t, formatRowKey(3), string(next))
 	require.NoError(t, verifyRows(s.Store, api.MaxValueBytes))
 }
 
