@@ -16,7 +16,7 @@ const (
 	minRisingCount = 4
 	entryDelay     = 300 * time.Millisecond
 	// During overload, delay above targetDelay is excessive. Overload ends after exitTime without any.
-	targetDelay = 50 * time.Millisecond
+	targetDelay = 100 * time.Millisecond
 	exitTime    = time.Second
 )
 

@@ -83,7 +83,7 @@ func (s *Sequencer) checkAdmission(writeScope *commit.Scope) *api.Error {
 }
 
 // minOverloadWaitingCount commits are admitted even during overload, which keeps the replicas busy.
-const minOverloadWaitingCount = 4096
+const minOverloadWaitingCount = 8192
 
 var errReplicasOverloaded = api.Errorf(api.CodeRefused, "overload: writes arrive faster than the nodes of this scope confirm them")
 
