@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -85,6 +86,11 @@ func (c stateCollector) Collect(samples chan<- prometheus.Metric) {
 	if availableBytes, _, err := n.directory.GetSpace(); err == nil {
 		w.writeGauge("quorate_disk_available_bytes", "Free space of the data directory's file system.", float64(availableBytes))
 	}
+	certificateExpiry := math.Inf(1)
+	if n.options.TLS != nil {
+		certificateExpiry = float64(n.options.TLS.Certificates[0].Leaf.NotAfter.Unix())
+	}
+	w.writeGauge("quorate_certificate_expiry_timestamp_seconds", "When the node's certificate expires; infinite without TLS.", certificateExpiry)
 	for channel := range host.ChannelCount {
 		counters, name := n.transport.GetCounters(channel), transport.GetChannelName(channel)
 		w.writeCounter("quorate_peer_sent_bytes_total", "Bytes sent to other nodes.", float64(counters.SentBytes.Load()), "channel", name)
