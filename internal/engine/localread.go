@@ -83,7 +83,7 @@ func (e *Engine) isCaughtUp() bool {
 func readStore(store storage.Store, table api.TableID, request *api.Request, response *api.Response) (err error) {
 	if request.Kind == api.KindRange {
 		query := storage.RangeQuery{
-			Table: table, Start: request.Key, End: request.End, Limit: request.Limit, Reverse: request.Reverse, StopBytes: request.ReplyAllowance,
+			Table: table, Start: request.Key, End: request.End, Limit: forward.GetRowLimit(request), Reverse: request.Reverse, StopBytes: request.ReplyAllowance,
 		}
 		response.Rows, response.Next, err = store.ReadRange(query)
 		return err

@@ -16,6 +16,14 @@ func GetMaxAllowance(kind api.RequestKind) int {
 	return api.MaxRangeBytes
 }
 
+// GetRowLimit returns the number of rows that a range reads: its limit, or enough to exceed its allowance.
+func GetRowLimit(request *api.Request) int {
+	if request.ReplyAllowance == 0 {
+		return request.Limit
+	}
+	return min(request.Limit, request.ReplyAllowance/rowOverheadBytes+1)
+}
+
 // GetReadSize returns the size of a read's reply once its values are decompressed.
 func GetReadSize(response *api.Response) int {
 	size := values.GetSize(response.Value)
@@ -25,16 +33,20 @@ func GetReadSize(response *api.Response) int {
 	return size
 }
 
-// FindRequiredAllowance returns 0 if response fits the allowance of request, and otherwise an estimate
-// of the allowance that it needs.
+// FindRequiredAllowance returns 0 if response fits the allowance of request and is no short page, and
+// otherwise an estimate of the allowance that request needs.
 func FindRequiredAllowance(request *api.Request, response *api.Response) int {
-	maxAllowance, size := GetMaxAllowance(request.Kind), GetReadSize(response)
-	if request.ReplyAllowance == 0 || request.ReplyAllowance >= min(size, maxAllowance) {
+	allowance, maxAllowance := request.ReplyAllowance, GetMaxAllowance(request.Kind)
+	if allowance == 0 || allowance >= maxAllowance {
 		return 0
 	}
-	// The store may have ended the page early, at the allowance.
-	if len(response.Next) > 0 {
-		size = size * request.Limit / len(response.Rows)
+	size, isShort := GetReadSize(response), len(response.Next) > 0 && len(response.Rows) < request.Limit
+	switch {
+	case isShort:
+		return min(max(size*request.Limit/max(len(response.Rows), 1), 4*allowance)*5/4, maxAllowance)
+	case size > allowance:
+		return min(size*5/4, maxAllowance)
+	default:
+		return 0
 	}
-	return min(size+size/4, maxAllowance)
 }

@@ -23,8 +23,10 @@ type overlay struct {
 	// newest maps a key's hash to the newest link with that hash.
 	newest map[uint64]*keyLink
 	byID   map[api.RequestID]*pendingWrite
-	bytes  int
-	spans  spanIndex
+	// runs covers a contiguous part of writes, each with at least runKeyCount written keys.
+	runs               deque.Deque[sortedRun]
+	runKeyCount        int
+	bytes, deleteCount int
 }
 
 type pendingWrite struct {
@@ -57,6 +59,9 @@ func (o *overlay) add(pending *pendingWrite) {
 			link.older.newer = link
 		}
 		o.newest[link.hash] = link
+		if link.write.Delete {
+			o.deleteCount++
+		}
 	}
 	if pending.entry.ID != (api.RequestID{}) {
 		o.byID[pending.entry.ID] = pending
@@ -78,7 +83,7 @@ func (o *overlay) find(hash uint64, table api.TableID, key []byte, dependencies 
 
 func (o *overlay) findByIndex(index uint64) *pendingWrite {
 	for _, writes := range []*deque.Deque[*pendingWrite]{&o.writes, &o.pinned} {
-		offset := sort.Search(writes.Len(), func(i int) bool { return writes.At(i).Index >= index })
+		offset := findOffset(writes, index)
 		if offset < writes.Len() && writes.At(offset).Index == index {
 			return writes.At(offset)
 		}
@@ -86,9 +91,17 @@ func (o *overlay) findByIndex(index uint64) *pendingWrite {
 	return nil
 }
 
+// findOffset returns the offset of the first write at or above index.
+func findOffset(writes *deque.Deque[*pendingWrite], index uint64) int {
+	return sort.Search(writes.Len(), func(i int) bool { return writes.At(i).Index >= index })
+}
+
 // evict drops the writes that every prefetch sees: applied ones up to appliedIndex, and spilled ones up to
 // storedIndex. An aborted write stays until it is applied, because readers depend on its abort record.
 func (o *overlay) evict(appliedIndex, storedIndex uint64) {
+	for o.runs.Len() > 0 && o.runs.Front().firstIndex <= storedIndex {
+		o.runs.PopFront()
+	}
 	for o.writes.Len() > 0 && o.writes.Front().Index <= storedIndex {
 		if pending := o.writes.PopFront(); pending.State == commit.Aborted {
 			o.pinned.PushBack(pending)
@@ -102,7 +115,6 @@ func (o *overlay) evict(appliedIndex, storedIndex uint64) {
 }
 
 func (o *overlay) remove(pending *pendingWrite) {
-	o.spans.remove(pending)
 	for i := range pending.links {
 		link := &pending.links[i]
 		if link.older != nil {
@@ -117,6 +129,9 @@ func (o *overlay) remove(pending *pendingWrite) {
 			delete(o.newest, link.hash)
 		}
 		link.older, link.newer = nil, nil
+		if link.write.Delete {
+			o.deleteCount--
+		}
 	}
 	if o.byID[pending.entry.ID] == pending {
 		delete(o.byID, pending.entry.ID)

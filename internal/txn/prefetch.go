@@ -94,7 +94,7 @@ func (s *Sequencer) planReads(request *prefetchedRequest) (readCount int) {
 		}
 		return readCount
 	case api.KindRange:
-		request.rangeLimit = request.Limit + rangeSpareRows
+		request.rangeLimit = forward.GetRowLimit(request.Request) + s.countSpareRows(request.Request)
 		return readsPerJob
 	default:
 		return 1

@@ -2,16 +2,20 @@ package txn
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/forward"
 	"github.com/tervola/quorate/internal/values"
 )
 
-// rangeSpareRows is how many rows a range prefetches beyond its limit. If unapplied deletes remove more,
-// the page is short and its cursor continues it.
-const rangeSpareRows = 16
+// A range prefetches spare rows beyond its limit, because unapplied deletes may remove some: minSpareRows,
+// and one for each such delete up to one per spareRowBytes of its allowance. If they are too few, the read
+// is deferred, or at the maximum allowance its page is short.
+const minSpareRows, spareRowBytes = 4, 64
+
+func (s *Sequencer) countSpareRows(request *api.Request) int {
+	return minSpareRows + min(s.overlay.deleteCount, request.ReplyAllowance/spareRowBytes)
+}
 
 func (s *Sequencer) sequenceRead(r *prefetchedRequest) *api.Error {
 	if r.requiredAllowance > 0 {
@@ -35,7 +39,7 @@ func (s *Sequencer) sequenceRead(r *prefetchedRequest) *api.Error {
 		s.readKey(key, r.Key)
 		response.Found, response.Value, response.Version = key.value.Found, key.value.Data, key.value.Version
 	} else {
-		response.Rows, response.Next = cutPage(r, s.mergeRange(r, t.ID))
+		response.Rows, response.Next = s.mergeRange(r, t.ID)
 	}
 	if r.requiredAllowance = forward.FindRequiredAllowance(r.Request, &response); r.requiredAllowance == 0 {
 		s.tracker.AddRead(s.caller, &response, s.dependencies)
@@ -43,48 +47,40 @@ func (s *Sequencer) sequenceRead(r *prefetchedRequest) *api.Error {
 	return nil
 }
 
-// mergeRange applies the overlay to the span that the prefetch covered.
-func (s *Sequencer) mergeRange(r *prefetchedRequest, table api.TableID) []api.Row {
-	start, end := r.Key, r.End
+// mergeRange applies the overlay to the span that the prefetch covered, until the page reaches the request's
+// limit or api.MaxRangeBytes. The read depends on the newest write to each key up to its cursor.
+func (s *Sequencer) mergeRange(r *prefetchedRequest, table api.TableID) (page []api.Row, next []byte) {
+	selector := keySelector{table: table, start: r.Key, end: r.End, isReverse: r.Reverse, limit: r.rangeLimit + 1}
 	if len(r.next) > 0 && r.Reverse {
-		start = r.next
+		selector.start = r.next
 	} else if len(r.next) > 0 {
-		end = r.next
+		selector.end = r.next
 	}
-	newest := map[string]*keyLink{}
-	for link := range s.overlay.iterateSpan(table, start, end) {
-		if s.dependencies.observe(link.owner) {
-			newest[string(link.write.Key)] = link
+	stored, written := r.rows, s.overlay.selectKeys(&selector)
+	// If the selection is truncated, the page must end before its last key.
+	isTruncated := len(written) == selector.limit
+	page = make([]api.Row, 0, min(r.Limit, len(stored)+len(written)))
+	var previousKey []byte
+	for size := 0; len(stored)+len(written) > 0; {
+		row, isPresent := api.Row{}, false
+		if len(written) == 0 || len(stored) > 0 && selector.compareKeys(stored[0].Key, written[0]) <= 0 {
+			row, isPresent, stored = stored[0], true, stored[1:]
+		}
+		if len(written) > 0 && (!isPresent || bytes.Equal(row.Key, written[0])) {
+			row.Key, written = written[0], written[1:]
+			if link := s.overlay.find(hashKey(table, row.Key), table, row.Key, &s.dependencies); link != nil {
+				row.Value, row.Version, isPresent = link.write.Value, link.owner.Version, !link.write.Delete
+			}
+		}
+		if isPresent && (len(page) == r.Limit || size >= api.MaxRangeBytes) || isTruncated && len(written) == 0 {
+			if r.Reverse {
+				return page, previousKey
+			}
+			return page, row.Key
+		}
+		if previousKey = row.Key; isPresent {
+			page, size = append(page, row), size+len(row.Key)+values.GetSize(row.Value)
 		}
 	}
-	if len(newest) == 0 {
-		return r.rows
-	}
-	rows := slices.DeleteFunc(r.rows, func(row api.Row) bool { return newest[string(row.Key)] != nil })
-	for _, link := range newest {
-		if !link.write.Delete {
-			rows = append(rows, api.Row{Key: link.write.Key, Value: link.write.Value, Version: link.owner.Version})
-		}
-	}
-	slices.SortFunc(rows, func(left, right api.Row) int { return bytes.Compare(left.Key, right.Key) })
-	if r.Reverse {
-		slices.Reverse(rows)
-	}
-	return rows
-}
-
-// cutPage ends rows at the request's limit or at api.MaxRangeBytes.
-func cutPage(r *prefetchedRequest, rows []api.Row) (page []api.Row, next []byte) {
-	count := 0
-	for size := 0; count < min(len(rows), r.Limit) && size < api.MaxRangeBytes; count++ {
-		size += len(rows[count].Key) + values.GetSize(rows[count].Value)
-	}
-	switch {
-	case count == len(rows):
-		return rows, r.next
-	case r.Reverse:
-		return rows[:count], rows[count-1].Key
-	default:
-		return rows[:count], rows[count].Key
-	}
+	return page, r.next
 }

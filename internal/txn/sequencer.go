@@ -57,7 +57,7 @@ type Sequencer struct {
 func NewSequencer(h host.Host, store storage.Store, appender Appender, tracker *commit.Tracker, m *monitor.Monitor, maxOverlayBytes int) *Sequencer {
 	return &Sequencer{
 		Scopes: newScopes(m), host: h, store: store, appender: appender, tracker: tracker, maxOverlayBytes: maxOverlayBytes,
-		overlay: overlay{newest: map[uint64]*keyLink{}, byID: map[api.RequestID]*pendingWrite{}},
+		overlay: overlay{newest: map[uint64]*keyLink{}, byID: map[api.RequestID]*pendingWrite{}, runKeyCount: sortedRunKeyCount},
 	}
 }
 

@@ -17,7 +17,7 @@ import (
 
 // fixture is the sequencer of a cluster with one data node.
 type fixture struct {
-	t         *testing.T
+	t         testing.TB
 	host      *hosttest.Host
 	store     *store.Store
 	grants    *commit.Grants
@@ -29,7 +29,7 @@ type fixture struct {
 	responses []*api.Response
 }
 
-func newFixture(t *testing.T) *fixture {
+func newFixture(t testing.TB) *fixture {
 	opened, err := store.NewMemoryDisk().Open()
 	require.NoError(t, err)
 	f := &fixture{t: t, host: hosttest.New(), store: opened, grants: new(commit.Grants)}

@@ -1,0 +1,140 @@
+package txn
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/tervola/quorate/internal/api"
+)
+
+// sortedRunKeyCount is the number of written keys that a range sorts at once, which takes about 1 ms.
+const sortedRunKeyCount = 4096
+
+// sortedRun holds the distinct keys of the consecutive elements of overlay.writes from firstIndex to
+// lastIndex. Only ranges build runs, and only of a large overlay, so writes pay nothing for them.
+type sortedRun struct {
+	firstIndex, lastIndex uint64
+	keys                  []tableKey
+}
+
+type tableKey struct {
+	table api.TableID
+	key   []byte
+}
+
+func compareTableKeys(left, right tableKey) int {
+	if left.table != right.table {
+		return cmp.Compare(left.table, right.table)
+	}
+	return bytes.Compare(left.key, right.key)
+}
+
+// keySelector collects the first limit distinct keys of [start, end), in the direction of a range.
+type keySelector struct {
+	table api.TableID
+	// An empty end is open. The span narrows once limit keys are known.
+	start, end []byte
+	isReverse  bool
+	limit      int
+	keys       [][]byte
+}
+
+func (s *keySelector) compareKeys(left, right []byte) int {
+	if s.isReverse {
+		return bytes.Compare(right, left)
+	}
+	return bytes.Compare(left, right)
+}
+
+// addKey reports whether the key is in the span.
+func (s *keySelector) addKey(table api.TableID, key []byte) bool {
+	if table != s.table || bytes.Compare(key, s.start) < 0 || len(s.end) > 0 && bytes.Compare(key, s.end) >= 0 {
+		return false
+	}
+	if s.keys = append(s.keys, key); len(s.keys) >= 2*s.limit {
+		s.compactKeys()
+	}
+	return true
+}
+
+func (s *keySelector) compactKeys() {
+	slices.SortFunc(s.keys, s.compareKeys)
+	if s.keys = slices.CompactFunc(s.keys, bytes.Equal); len(s.keys) < s.limit {
+		return
+	}
+	if s.keys = s.keys[:s.limit]; s.isReverse {
+		s.start = s.keys[s.limit-1]
+	} else {
+		s.end = s.keys[s.limit-1]
+	}
+}
+
+func (s *keySelector) addWrite(pending *pendingWrite) {
+	for i := range pending.entry.Writes {
+		s.addKey(pending.entry.Writes[i].Table, pending.entry.Writes[i].Key)
+	}
+}
+
+func (s *keySelector) addRun(run sortedRun) {
+	bound, step := tableKey{s.table, s.start}, 1
+	if s.isReverse && len(s.end) == 0 {
+		bound, step = tableKey{table: s.table + 1}, -1
+	} else if s.isReverse {
+		bound.key, step = s.end, -1
+	}
+	offset, _ := slices.BinarySearchFunc(run.keys, bound, compareTableKeys)
+	offset += min(step, 0)
+	for offset >= 0 && offset < len(run.keys) && s.addKey(run.keys[offset].table, run.keys[offset].key) {
+		offset += step
+	}
+}
+
+// selectKeys returns the keys that selector selects among those that the overlay's writes name.
+func (o *overlay) selectKeys(selector *keySelector) [][]byte {
+	o.extendRuns()
+	for run := range o.runs.Iter() {
+		selector.addRun(run)
+	}
+	for pending := range o.pinned.Iter() {
+		selector.addWrite(pending)
+	}
+	sortedStart, sortedEnd := o.findSortedOffsets()
+	for offset := range sortedStart {
+		selector.addWrite(o.writes.At(offset))
+	}
+	for offset := sortedEnd; offset < o.writes.Len(); offset++ {
+		selector.addWrite(o.writes.At(offset))
+	}
+	selector.compactKeys()
+	return selector.keys
+}
+
+// findSortedOffsets returns the part of writes that runs covers.
+func (o *overlay) findSortedOffsets() (start, end int) {
+	if o.runs.Len() == 0 {
+		return 0, 0
+	}
+	return findOffset(&o.writes, o.runs.Front().firstIndex), findOffset(&o.writes, o.runs.Back().lastIndex+1)
+}
+
+// extendRuns adds one run, if enough writes follow the last.
+func (o *overlay) extendRuns() {
+	_, start := o.findSortedOffsets()
+	end, keyCount := start, 0
+	for ; keyCount < o.runKeyCount; end++ {
+		if end == o.writes.Len() {
+			return
+		}
+		keyCount += len(o.writes.At(end).links)
+	}
+	keys := make([]tableKey, 0, keyCount)
+	for offset := start; offset < end; offset++ {
+		for _, write := range o.writes.At(offset).entry.Writes {
+			keys = append(keys, tableKey{write.Table, write.Key})
+		}
+	}
+	slices.SortFunc(keys, compareTableKeys)
+	keys = slices.CompactFunc(keys, func(left, right tableKey) bool { return compareTableKeys(left, right) == 0 })
+	o.runs.PushBack(sortedRun{o.writes.At(start).Index, o.writes.At(end - 1).Index, keys})
+}
