@@ -40,3 +40,14 @@ type ChangesPage struct {
 	Changes []Change
 	Next    Position
 }
+
+// ChangeOverheadBytes approximates the size of a change beyond its key and value, in memory or encoded.
+const ChangeOverheadBytes = 160
+
+// EstimateSize approximates the size of the page, in memory or encoded.
+func (p *ChangesPage) EstimateSize() (size int) {
+	for i := range p.Changes {
+		size += ChangeOverheadBytes + len(p.Changes[i].Key) + len(p.Changes[i].Value)
+	}
+	return size
+}

@@ -3,7 +3,7 @@ package api
 // Limits on the names in a Request.
 const (
 	MaxTableNameBytes = 255
-	MaxScopeBytes     = 4096
+	MaxScopeBytes     = 2048
 	MaxRequestIDBytes = 256
 )
 

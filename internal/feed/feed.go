@@ -21,7 +21,10 @@ const (
 	readBytes = 256 << 10
 	// maxConcurrentReads bounds the cores and the memory that consumers take from the commit path.
 	maxConcurrentReads = 2
-	pollInterval       = 10 * time.Millisecond
+	// Only maxLargePages pages grow beyond smallPageBytes at once, so a thousand consumers do not each hold
+	// most of a page while they share the reads.
+	maxLargePages, smallPageBytes = 4, 64 << 10
+	pollInterval                  = 10 * time.Millisecond
 	// applyTimeout bounds the wait for the node to apply writes that a client may already know of.
 	applyTimeout = 500 * time.Millisecond
 )
@@ -47,15 +50,15 @@ type Cluster interface {
 
 // Feed implements frontend.Feed.
 type Feed struct {
-	log       Log
-	store     Store
-	cluster   Cluster
-	readSlots *semaphore.Weighted
+	log                       Log
+	store                     Store
+	cluster                   Cluster
+	readSlots, largePageSlots *semaphore.Weighted
 }
 
 // New returns a Feed.
 func New(log Log, store Store, cluster Cluster) *Feed {
-	return &Feed{log, store, cluster, semaphore.NewWeighted(maxConcurrentReads)}
+	return &Feed{log, store, cluster, semaphore.NewWeighted(maxConcurrentReads), semaphore.NewWeighted(maxLargePages)}
 }
 
 // ReadChanges implements frontend.Feed. A page is empty only if no applied write follows the cursor.

@@ -3,6 +3,7 @@ package feed_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -125,6 +126,18 @@ func TestLimitEndsAPageBetweenTransactions(t *testing.T) {
 	next = f.requirePage(api.ChangesRequest{Limit: 1, After: next}, "1:3 1:3 delete bookings a=")
 	assert.Equal(t, next, f.requirePage(api.ChangesRequest{After: next}))
 	assert.Equal(t, next, f.requirePage(api.ChangesRequest{Table: "events"}, "1:2 1:2 put events c=vc"))
+}
+
+func TestLargePagesAreCompleteAndReleaseTheirSlots(t *testing.T) {
+	f := newFixture(t)
+	for range 3 {
+		f.applyFrame(slices.Repeat([]*entry.Entry{newPut(bookings, "a")}, 1000)...)
+	}
+	for range 10 {
+		changes, next := f.readPage(api.ChangesRequest{Limit: 5000})
+		require.Len(t, changes, 3000)
+		require.Equal(t, f.last, next)
+	}
 }
 
 func TestPageIsBoundedInBytes(t *testing.T) {

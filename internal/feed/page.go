@@ -22,11 +22,19 @@ type pageReader struct {
 	// page.Changes holds every selected change in (request.After, page.Next].
 	page      api.ChangesPage
 	byteCount int
+	// isLarge is set once the page has been given one of largePageSlots.
+	isLarge bool
+}
+
+func (r *pageReader) needsLargePageSlot() bool {
+	return !r.isLarge && !r.isFull() && r.byteCount+api.ChangeOverheadBytes*len(r.page.Changes) >= smallPageBytes
 }
 
 func (r *pageReader) isFull() bool {
 	return len(r.page.Changes) >= r.request.Limit || r.byteCount >= api.MaxRangeBytes
 }
+
+func (r *pageReader) canGrow() bool { return !r.isFull() && !r.needsLargePageSlot() }
 
 // readApplied extends the page until it is full or reaches the position that is applied at the call.
 func (r *pageReader) readApplied(ctx context.Context) error {
@@ -55,6 +63,13 @@ func (r *pageReader) readApplied(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		if r.needsLargePageSlot() {
+			if err := r.largePageSlots.Acquire(ctx, 1); err != nil {
+				return err
+			}
+			defer r.largePageSlots.Release(1)
+			r.isLarge, hasMore = true, true
+		}
 	}
 	return nil
 }
@@ -74,7 +89,7 @@ func (r *pageReader) skipTrimmed() error {
 func (r *pageReader) addFrame(state *control.State, frame *entry.Frame, entries []entry.Entry) (bool, error) {
 	aborted, err := r.store.ListAborted(frame.FirstIndex, frame.LastIndex)
 	isTableUnknown := func(write entry.Write) bool { return write.Table >= state.NextTable }
-	for index := r.page.Next.Index + 1; err == nil && index <= frame.LastIndex && !r.isFull(); index++ {
+	for index := r.page.Next.Index + 1; err == nil && index <= frame.LastIndex && r.canGrow(); index++ {
 		logged := &entries[index-frame.FirstIndex]
 		if slices.ContainsFunc(logged.Writes, isTableUnknown) {
 			return false, nil // The control state lags the log. A later read names the table.
@@ -84,7 +99,7 @@ func (r *pageReader) addFrame(state *control.State, frame *entry.Frame, entries 
 			err = r.addEntry(state, r.page.Next, logged)
 		}
 	}
-	return !r.isFull(), err
+	return r.canGrow(), err
 }
 
 func (r *pageReader) addEntry(state *control.State, position api.Position, logged *entry.Entry) (err error) {

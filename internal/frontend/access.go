@@ -16,6 +16,8 @@ var errNotJoined = api.Errorf(api.CodeRefused, "no leader: this node has not joi
 // Access runs one command as an authenticated user. RESP and HTTP both go through it, so rights and
 // argument rules are enforced in one implementation.
 type Access struct {
+	// Output, if set, can hold back the large reads of Execute.
+	Output   gateway.Output
 	server   *Server
 	state    *control.State
 	userName string
@@ -56,18 +58,18 @@ func (s *Server) GetAccess(identity auth.Identity) (Access, error) {
 	if err := s.authenticator.CheckIdentity(state, identity); err != nil {
 		return Access{}, err
 	}
-	return Access{s, state, identity.Name}, nil
+	return Access{server: s, state: state, userName: identity.Name}, nil
 }
 
 // Execute runs request without checking any rights. Its error is a *api.Error, also in Response.Error.
 // If ctx ends first, a write's outcome is unknown and request's byte slices may still be read.
 func (s *Server) Execute(ctx context.Context, request *api.Request) (api.Response, error) {
-	return s.executeCall(ctx, request, nil)
+	return s.executeCall(ctx, request, nil, nil)
 }
 
-func (s *Server) executeCall(ctx context.Context, request *api.Request, idText []byte) (api.Response, error) {
+func (s *Server) executeCall(ctx context.Context, request *api.Request, idText []byte, session *gateway.Session) (api.Response, error) {
 	result := make(chan api.Response, 1)
-	s.submitCalls(&gateway.Call{Request: *request, IDText: idText, Done: func(call *gateway.Call) {
+	s.submitCalls(&gateway.Call{Request: *request, IDText: idText, Session: session, Done: func(call *gateway.Call) {
 		s.countResponse(&call.Response)
 		result <- call.Response
 	}})
@@ -95,7 +97,7 @@ func (a Access) Execute(ctx context.Context, request *api.Request, idText []byte
 	if err := a.prepareRequest(request, idText); err != nil {
 		return api.Response{}, err
 	}
-	return a.server.executeCall(ctx, request, idText)
+	return a.server.executeCall(ctx, request, idText, &gateway.Session{Output: a.Output})
 }
 
 // prepareRequest checks a client's request, and then replaces its values with their stored forms.

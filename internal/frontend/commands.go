@@ -108,7 +108,7 @@ func runChanges(d *dispatcher, access Access, _ [][]byte) ([]byte, error) {
 	d.publishCommands()
 	go func() {
 		page, err := access.ReadChanges(ctx, request)
-		reply := appendChanges(nil, cmd.protocol, &page)
+		reply := appendChanges(make([]byte, 0, page.EstimateSize()), cmd.protocol, &page)
 		if err != nil && ctx.Err() != nil {
 			err = api.Errorf(api.CodeRefused, "the connection is closing: resume CHANGES from the same position")
 		} else if !cmd.chargeOutput(len(reply)) {

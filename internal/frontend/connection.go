@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tervola/quorate/internal/auth"
@@ -36,6 +37,8 @@ type connection struct {
 	pipeline pipeline
 	// flushMutex keeps concurrent flushes in order.
 	flushMutex sync.Mutex
+	// chargedBytes is the size of the large replies that are not yet encoded.
+	chargedBytes atomic.Int64
 
 	// These fields belong to the loop.
 	session        gateway.Session
@@ -61,7 +64,7 @@ type connection struct {
 func newConnection(server *Server, tcp *net.TCPConn, tlsConfig *tls.Config) (*connection, error) {
 	c := &connection{server: server, protocol: resp.RESP2}
 	c.pipeline.shrunk.L = &c.pipeline.mutex
-	c.stream = &c.socket
+	c.stream, c.session.Output = &c.socket, c
 	if tlsConfig != nil {
 		c.stream = tls.Server(&c.socket, tlsConfig)
 	}

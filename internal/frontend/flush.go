@@ -61,7 +61,24 @@ func (cmd *command) chargeOutput(size int) bool {
 	}
 	cmd.chargedBytes = int64(size)
 	c.server.outputBytes.Add(cmd.chargedBytes)
+	c.chargedBytes.Add(cmd.chargedBytes)
 	return true
+}
+
+// IsCongested implements gateway.Output.
+func (c *connection) IsCongested() bool {
+	unsentBytes := c.chargedBytes.Load() + c.socket.backlogBytes.Load()
+	return unsentBytes > maxBacklogBytes || unsentBytes > 0 && c.server.outputBytes.Load() > outputBudgetBytes/2
+}
+
+// ReserveOutput charges a read's reply of another protocol to the output budget, until release is called.
+// Its limit is below that of the RESP clients that read their replies, so it cannot exclude them.
+func (s *Server) ReserveOutput(size int) (release func(), err error) {
+	if size >= largeReplyBytes && s.outputBytes.Load() > outputBudgetBytes*3/2 {
+		return nil, errOutputOverload
+	}
+	s.outputBytes.Add(int64(size))
+	return func() { s.outputBytes.Add(-int64(size)) }, nil
 }
 
 func (l *flushList) flushAll() {
@@ -104,6 +121,7 @@ func (c *connection) flushReplies() {
 		}
 		if cmd.chargedBytes != 0 {
 			c.server.outputBytes.Add(-cmd.chargedBytes)
+			c.chargedBytes.Add(-cmd.chargedBytes)
 		}
 		next := cmd.next
 		weight += cmd.weight

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -38,11 +40,11 @@ func TestAllowancesInFlightAreBounded(t *testing.T) {
 	require.LessOrEqual(t, len(requests)*requests[0].ReplyAllowance, f.gateway.options.WindowBytes)
 	f.holding = false
 	f.sendResponses(api.Response{Tag: requests[0].Tag, Kind: api.KindGet, RequiredAllowance: api.MaxValueBytes})
-	require.Len(t, f.runConnected(time.Second), f.gateway.options.WindowBytes/api.MaxValueBytes)
+	require.Len(t, f.runConnected(time.Second), f.gateway.options.LargeWindowBytes/api.MaxValueBytes)
 }
 
 func TestLargeCallsAlternateBetweenSessionsAndDoNotExpireWhileServed(t *testing.T) {
-	f := newFixture(t, Config{Options: Options{WindowBytes: 1 << 20}})
+	f := newFixture(t, Config{Options: Options{LargeWindowBytes: 1 << 20}})
 	var calls []*Call
 	for _, key := range []string{"a", "b"} {
 		session := new(Session)
@@ -81,4 +83,39 @@ func TestDeferredLocalReadsRunWithinTheWindow(t *testing.T) {
 		completions[i](api.Response{}, true)
 	}
 	f.requireSuccess(calls...)
+}
+
+type fakeOutput struct{ isCongested bool }
+
+func (o *fakeOutput) IsCongested() bool { return o.isCongested }
+
+func TestLargeReadWaitsWhileItsConnectionIsCongested(t *testing.T) {
+	f, output := newFixture(t, Config{}), &fakeOutput{isCongested: true}
+	call := f.submitRequest(&Session{Output: output}, newGet("large"))
+	f.sendResponses(api.Response{Tag: f.receiveRequests()[0].Tag, Kind: api.KindGet, RequiredAllowance: api.MaxValueBytes})
+	f.submitRequest(nil, newPut("other", api.MaxValueBytes))
+	require.Equal(t, []string{"other"}, getKeys(f.runConnected(2*f.gateway.options.LeaderTimeout)))
+	output.isCongested = false
+	f.answerRequests(f.runConnected(tickInterval), nil)
+	f.requireSuccess(call)
+}
+
+func TestRequestsThatCostTheLeaderMuchWorkDoNotStarveOthers(t *testing.T) {
+	for name, modify := range map[string]func(request *api.Request, serial int){
+		"operations": func(request *api.Request, _ int) {
+			request.Operations = slices.Repeat(request.Operations, api.MaxOperations)
+		},
+		"scopes": func(request *api.Request, serial int) { request.Scope = fmt.Appendf(nil, "ANY %d CLUSTER", serial) },
+	} {
+		f, session := newFixture(t, Config{}), new(Session)
+		for serial := range 200 {
+			request := newPut("costly", 1)
+			modify(&request, serial)
+			f.submitRequest(session, request)
+		}
+		f.submitRequest(nil, newPut("other", 1))
+		keys := getKeys(f.receiveRequests())
+		require.Equal(t, "other", keys[0], name)
+		require.Less(t, len(keys), 100, name)
+	}
 }

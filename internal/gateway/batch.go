@@ -44,8 +44,7 @@ func (g *Gateway) sendQueued(now host.Time) (deadline host.Time) {
 		return pacedUntil
 	}
 	for s.unsequencedBytes+g.batchWeight < g.options.WindowBytes {
-		allowLarge := s.largeBytes < g.options.WindowBytes && min(s.largeBytes, s.unsequencedBytes+g.batchWeight) < g.options.LargeWindowBytes
-		call := g.queues.popNext(allowLarge, now)
+		call := g.queues.popNext(s.largeBytes < g.options.LargeWindowBytes, now)
 		if call == nil {
 			break
 		}

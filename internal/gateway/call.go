@@ -5,13 +5,8 @@ import (
 	"github.com/tervola/quorate/internal/host"
 )
 
-const (
-	// largeRequestBytes is the weight above which a call takes a bulk queue.
-	largeRequestBytes = 128 << 10
-	// Each operation beyond the first lightOperationCount costs the leader about as much as operationWeight
-	// bytes of a large value.
-	lightOperationCount, operationWeight = 16, 1 << 10
-)
+// largeRequestBytes is the weight above which a call takes a bulk queue.
+const largeRequestBytes = 128 << 10
 
 // Call is one client request and its result. It belongs to the gateway from Submit until it, and every
 // earlier call of its Session, has completed. The caller may then reuse it.
@@ -33,6 +28,8 @@ type Call struct {
 type progress struct {
 	size     int
 	idSerial uint64 // Nonzero if the gateway generated the ID.
+	// workWeight is the leader's CPU time for the call, as the size of a value that costs as much.
+	workWeight int
 	// minAllowance is the lowest ReplyAllowance of a read's next attempt.
 	minAllowance int
 	// queuedAt starts the LeaderTimeout of a queued call.
@@ -47,9 +44,17 @@ type progress struct {
 	nextInSession *Call
 }
 
+// Output is the destination of a session's replies.
+type Output interface {
+	// IsCongested reports whether further large replies should wait until earlier ones have been sent.
+	IsCongested() bool
+}
+
 // Session identifies a connection, whose calls are sequenced in submission order. The zero value is
 // ready, and needs no closing.
 type Session struct {
+	// Output, if set, holds back the session's large reads while it is congested.
+	Output Output
 	// first is the oldest incomplete call. The list from first to last includes later completed calls.
 	first, last *Call
 	// number is api.Request.Session; 0 until the first call is sent.
@@ -59,9 +64,7 @@ type Session struct {
 }
 
 // getWeight returns the call's share of a window, in bytes. It is constant while the call is in flight.
-func (c *Call) getWeight() int {
-	return c.size + c.Request.ReplyAllowance + max(len(c.Request.Operations)-lightOperationCount, 0)*operationWeight
-}
+func (c *Call) getWeight() int { return c.size + c.workWeight + c.Request.ReplyAllowance }
 
 func (c *Call) isLarge() bool { return c.getWeight() > largeRequestBytes }
 
@@ -88,3 +91,5 @@ func (s *Session) dropCompletedPrefix() {
 		s.last = nil
 	}
 }
+
+func (s *Session) isCongested() bool { return s != nil && s.Output != nil && s.Output.IsCongested() }

@@ -60,7 +60,7 @@ func TestSilentLeaderIsNotOverload(t *testing.T) {
 }
 
 func TestLargeRequestsDoNotStarveOtherSessions(t *testing.T) {
-	f, session := newFixture(t, Config{Options: Options{MaxBytes: 7 << 20, WindowBytes: 2 << 20}}), new(Session)
+	f, session := newFixture(t, Config{Options: Options{MaxBytes: 7 << 20, LargeWindowBytes: 2 << 20}}), new(Session)
 	for _, key := range []string{"large1", "large2", "large3"} {
 		f.submitRequest(session, newPut(key, api.MaxValueBytes))
 	}

@@ -39,10 +39,10 @@ type Options struct {
 	// MaxBytes bounds the memory of all incomplete calls. Default 256 MiB.
 	MaxBytes int
 	// WindowBytes bounds the weight of the calls that have been sent but not sequenced, and separately
-	// that of the unanswered large calls and of the local reads. Default 16 MiB.
+	// that of the local reads. Default 16 MiB.
 	WindowBytes int
-	// LargeWindowBytes bounds the weight of the large calls that a small call can find ahead of it in the
-	// leader's queue or among the local reads. Default 8 MiB.
+	// LargeWindowBytes bounds the weight of the unanswered large calls, and separately that of the large
+	// local reads. A small call finds at most that much ahead of it. Default 8 MiB.
 	LargeWindowBytes int
 	// MinReplyAllowance is the reply size up to which a read is never deferred. Default 16 KiB.
 	MinReplyAllowance int
@@ -84,6 +84,8 @@ type Gateway struct {
 	queues    sendQueues
 	local     localReads
 	stream    stream
+	// recentScopes holds the inline scopes that this gateway has forwarded lately.
+	recentScopes map[string]bool
 	// lastStreamNumber and lastTag only grow, so no reply can match a later stream or attempt.
 	lastStreamNumber uint64
 	lastTag          uint64
@@ -107,7 +109,7 @@ func New(config Config) *Gateway {
 		LargeWindowBytes:  cmp.Or(config.Options.LargeWindowBytes, 8<<20),
 		MinReplyAllowance: cmp.Or(config.Options.MinReplyAllowance, 16<<10),
 	}
-	g := &Gateway{host: config.Host, readLocal: config.ReadLocal, idNonce: config.IDNonce, options: options}
+	g := &Gateway{host: config.Host, readLocal: config.ReadLocal, idNonce: config.IDNonce, options: options, recentScopes: map[string]bool{}}
 	g.queues.bySession, g.local.queues.bySession = map[*Session]*bulkQueue{}, map[*Session]*bulkQueue{}
 	// The queue empties with every batch; a base capacity stops it from shrinking and growing each time.
 	g.queues.small.SetBaseCap(1024)
@@ -130,7 +132,10 @@ func (g *Gateway) SetView(view control.View) {
 // Submit starts call. call.Done runs exactly once, inside the machine, possibly before Submit returns.
 func (g *Gateway) Submit(call *Call) {
 	call.Request.Session, call.Request.ReplyAllowance = 0, 0
-	call.progress = progress{size: forward.EstimateRequestSize(&call.Request), minAllowance: g.options.MinReplyAllowance, queuedAt: g.host.Now()}
+	call.progress = progress{
+		size: forward.EstimateRequestSize(&call.Request), workWeight: g.estimateWorkWeight(&call.Request),
+		minAllowance: g.options.MinReplyAllowance, queuedAt: g.host.Now(),
+	}
 	if err := g.checkAdmission(call); err != nil {
 		call.Response = api.Response{Kind: call.Request.Kind, Error: err}
 		call.Done(call)

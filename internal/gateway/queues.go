@@ -13,8 +13,9 @@ import (
 // and bulk queues are served only while the small queue is empty.
 type sendQueues struct {
 	small deque.Deque[*Call]
-	// bulk holds no empty queue. A call without a Session has a queue of its own, which is not in bySession.
-	bulk              deque.Deque[*bulkQueue]
+	// bulk and congested hold no empty queue. The queues in congested return to bulk once per tickInterval.
+	bulk, congested deque.Deque[*bulkQueue]
+	// bySession lacks the queues of calls without a Session, which have one each.
 	bySession         map[*Session]*bulkQueue
 	count, totalBytes int
 	// bulkCutoff is the cutoff with which removeExpired last scanned bulk.
@@ -54,19 +55,29 @@ func (q *sendQueues) popNext(allowLarge bool, now host.Time) *Call {
 	if q.small.Len() > 0 {
 		return q.popFrom(&q.small)
 	}
-	if q.bulk.Len() == 0 {
-		return nil
+	for q.bulk.Len() > 0 {
+		queue := q.bulk.Front()
+		call := queue.calls.Front()
+		if call.updateAllowance(); call.isLarge() && !allowLarge {
+			break
+		}
+		queue.servedAt = now
+		if call.isLarge() && call.isRead() && queue.session.isCongested() {
+			q.congested.PushBack(q.bulk.PopFront())
+			continue
+		}
+		if q.popFrom(&queue.calls); call.isLarge() || queue.calls.Len() == 0 {
+			q.rotateBulk()
+		}
+		return call
 	}
-	queue := q.bulk.Front()
-	call := queue.calls.Front()
-	if call.updateAllowance(); call.isLarge() && !allowLarge {
-		return nil
+	return nil
+}
+
+func (q *sendQueues) resumeCongested() {
+	for q.congested.Len() > 0 {
+		q.bulk.PushBack(q.congested.PopFront())
 	}
-	queue.servedAt = now
-	if q.popFrom(&queue.calls); call.isLarge() || queue.calls.Len() == 0 {
-		q.rotateBulk()
-	}
-	return call
 }
 
 // rotateBulk moves the first bulk queue to the back, or removes it if it is empty.
@@ -87,6 +98,7 @@ func (q *sendQueues) removeExpired(cutoff host.Time) (calls []*Call) {
 		return calls
 	}
 	q.bulkCutoff = cutoff
+	q.resumeCongested()
 	for range q.bulk.Len() {
 		for queue := q.bulk.Front(); queue.calls.Len() > 0 && max(queue.servedAt, queue.calls.Front().queuedAt) <= cutoff; {
 			calls = append(calls, q.popFrom(&queue.calls))
@@ -98,8 +110,16 @@ func (q *sendQueues) removeExpired(cutoff host.Time) (calls []*Call) {
 
 // drainTo removes every call and appends it to calls, keeping each session's order.
 func (q *sendQueues) drainTo(calls []*Call) []*Call {
-	for q.count > 0 {
-		calls = append(calls, q.popNext(true, 0))
+	calls = q.drainQueueTo(calls, &q.small)
+	for q.resumeCongested(); q.bulk.Len() > 0; q.rotateBulk() {
+		calls = q.drainQueueTo(calls, &q.bulk.Front().calls)
+	}
+	return calls
+}
+
+func (q *sendQueues) drainQueueTo(calls []*Call, queue *deque.Deque[*Call]) []*Call {
+	for queue.Len() > 0 {
+		calls = append(calls, q.popFrom(queue))
 	}
 	return calls
 }
@@ -114,9 +134,8 @@ func (q *sendQueues) drainSessionTo(calls []*Call, session *Session) []*Call {
 		}
 	}
 	if queue := q.bySession[session]; queue != nil {
-		for queue.calls.Len() > 0 {
-			calls = append(calls, q.popFrom(&queue.calls))
-		}
+		calls = q.drainQueueTo(calls, &queue.calls)
+		q.resumeCongested()
 		q.bulk.Remove(q.bulk.Index(func(other *bulkQueue) bool { return other == queue }))
 		delete(q.bySession, session)
 	}

@@ -4,12 +4,13 @@ package httpapi
 
 import (
 	_ "embed" // For the OpenAPI document.
-	"encoding/json"
 	"net/http"
 	"net/netip"
 	"net/url"
+	"runtime"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -36,18 +37,25 @@ type handler struct {
 	mux         *http.ServeMux
 	crossOrigin *http.CrossOriginProtection
 	bodyBudget  *semaphore.Weighted
+	// codecSlots bounds the cores that decode or encode large messages.
+	codecSlots *semaphore.Weighted
+	// encodingBytes is the size of the replies that are not yet encoded.
+	encodingBytes atomic.Int64
 }
 
 // New returns the root handler of a node's HTTP address.
 func New(config Config) http.Handler {
-	h := &handler{config, http.NewServeMux(), http.NewCrossOriginProtection(), semaphore.NewWeighted(bodyBudgetBytes)}
+	h := &handler{
+		config: config, mux: http.NewServeMux(), crossOrigin: http.NewCrossOriginProtection(),
+		bodyBudget: semaphore.NewWeighted(bodyBudgetBytes), codecSlots: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))),
+	}
 	for pattern, run := range routes {
 		h.mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 			h.serveOperation(writer, request, run)
 		})
 	}
 	h.mux.HandleFunc("GET /v1/openapi.json", func(writer http.ResponseWriter, _ *http.Request) {
-		writeJSON(writer, http.StatusOK, json.RawMessage(openAPIDocument))
+		writeBody(writer, http.StatusOK, openAPIDocument)
 	})
 	return h
 }
@@ -76,17 +84,19 @@ func (h *handler) isAllowedHost(hostHeader string) bool {
 }
 
 func (h *handler) serveOperation(writer http.ResponseWriter, request *http.Request, run operation) {
-	current := exchange{request: request}
+	current := exchange{handler: h, request: request}
 	var result any
 	var err error
 	if current.access, err = h.authenticateRequest(request); err == nil {
+		current.access.Output = h
 		result, err = h.runWithBody(writer, &current, run)
+	}
+	if err == nil {
+		err = current.writeResult(writer, result)
 	}
 	if err != nil {
 		writeError(writer, frontend.ConvertError(err), current.requestID)
-		return
 	}
-	writeJSON(writer, http.StatusOK, result)
 }
 
 func (h *handler) authenticateRequest(request *http.Request) (access frontend.Access, err error) {
@@ -100,29 +110,4 @@ func (h *handler) authenticateRequest(request *http.Request) (access frontend.Ac
 		}
 	}
 	return h.config.Backend.GetAccess(identity)
-}
-
-var statusByCode = [...]int{
-	api.CodeErr:      http.StatusBadRequest,
-	api.CodeNoAuth:   http.StatusUnauthorized,
-	api.CodeNoPerm:   http.StatusForbidden,
-	api.CodeConflict: http.StatusConflict,
-	api.CodeRefused:  http.StatusServiceUnavailable,
-	api.CodeAborted:  http.StatusServiceUnavailable,
-	api.CodeUnknown:  http.StatusGatewayTimeout,
-	api.CodeLost:     http.StatusGone,
-}
-
-func writeError(writer http.ResponseWriter, err *api.Error, requestID string) {
-	if err.Code == api.CodeNoAuth {
-		writer.Header().Set("WWW-Authenticate", `Basic realm="quorate", charset="UTF-8"`)
-	}
-	writeJSON(writer, statusByCode[err.Code], errorReply{err.Code.String(), err.Message, requestID})
-}
-
-func writeJSON(writer http.ResponseWriter, status int, value any) {
-	writer.Header().Set("Content-Type", "application/json")
-	writer.Header().Set("Cache-Control", "no-store")
-	writer.WriteHeader(status)
-	_ = json.NewEncoder(writer).Encode(value) // It fails only if the client has disconnected.
 }

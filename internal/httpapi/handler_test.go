@@ -50,7 +50,7 @@ func TestTransactionReachesTheLeaderAndUnknownCarriesItsID(t *testing.T) {
 		{"operation": "ADD", "table": "t", "key": "k", "delta": -1, "min": 0},
 		{"operation": "put", "table": "t", "key": "k", "value": {"base64": "/wA="}, "if_version": "1:2", "ttl_seconds": 5}]}`)
 	table, key := []byte("t"), []byte("k")
-	require.Equal(t, api.Request{Tag: received.Tag, ID: api.HashRequestID([]byte("r")), Scope: []byte("all"), Operations: []api.Operation{
+	require.Equal(t, api.Request{Tag: received.Tag, Session: received.Session, ID: api.HashRequestID([]byte("r")), Scope: []byte("all"), Operations: []api.Operation{
 		{Kind: api.OpAdd, Table: table, Key: key, Delta: -1, Max: math.MaxInt64},
 		{Table: table, Key: key, Value: []byte{0xff, 0}, Condition: api.IfVersion, Version: api.Position{Epoch: 1, Index: 2}, TTLSeconds: 5},
 	}}, received)
@@ -74,6 +74,18 @@ func TestReplyFormats(t *testing.T) {
 	} {
 		assert.JSONEq(t, test[2], sendRequest(t, root, test[0], test[1]).Body.String())
 	}
+}
+
+func TestLargeReadIsRefusedWhileRepliesAreUnread(t *testing.T) {
+	root, node := startHandler(t, func(*api.Request) api.Response { return api.Response{Found: true, Value: make([]byte, 100<<10)} })
+	const getBody = `{"table": "t", "key": "k"}`
+	release, err := node.Server.ReserveOutput(1 << 30)
+	require.NoError(t, err)
+	require.Equal(t, http.StatusServiceUnavailable, sendRequest(t, root, "POST /v1/get", getBody).Code)
+	require.Equal(t, http.StatusOK, sendRequest(t, root, "POST /v1/put", putBody).Code)
+	release()
+	require.Equal(t, http.StatusOK, sendRequest(t, root, "POST /v1/get", getBody).Code)
+	require.Zero(t, node.Server.GetStats().OutputBytes)
 }
 
 func TestInvalidBodiesNameTheCause(t *testing.T) {

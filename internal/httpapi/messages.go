@@ -95,14 +95,14 @@ type receiptReply struct {
 }
 
 type getReply struct {
-	Value   *byteString   `json:"value"`
+	Value   any           `json:"value"`
 	Version *api.Position `json:"version"`
 	InDoubt bool          `json:"in_doubt"`
 }
 
 type rangeRow struct {
 	Key     byteString   `json:"key"`
-	Value   byteString   `json:"value"`
+	Value   any          `json:"value"`
 	Version api.Position `json:"version"`
 }
 
@@ -127,7 +127,7 @@ type change struct {
 	Table     string       `json:"table"`
 	Operation string       `json:"operation"`
 	Key       byteString   `json:"key"`
-	Value     *byteString  `json:"value"`
+	Value     any          `json:"value"`
 }
 
 type changesReply struct {

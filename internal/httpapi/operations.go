@@ -12,17 +12,21 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/forward"
 	"github.com/tervola/quorate/internal/frontend"
 	"github.com/tervola/quorate/internal/strictjson"
 )
 
 // exchange is one authenticated request.
 type exchange struct {
+	handler *handler
 	request *http.Request
 	access  frontend.Access
 	body    []byte
 	// requestID is set by a write, for its error reply.
 	requestID string
+	// readBytes is set by a read, to the size of its keys and values.
+	readBytes int
 }
 
 // operation returns the value to encode as the reply.
@@ -52,7 +56,7 @@ var (
 func newOperation[T any](run func(*exchange, *T) (any, error)) operation {
 	return func(e *exchange) (any, error) {
 		var message T
-		if err := strictjson.Decode(e.body, &message); err != nil {
+		if err := e.runCodec(len(e.body), func() error { return strictjson.Decode(e.body, &message) }); err != nil {
 			return nil, fmt.Errorf("invalid JSON request body: %w", err)
 		}
 		return run(e, &message)
@@ -130,12 +134,14 @@ func (e *exchange) executeRead(request *api.Request, options readOptions) (api.R
 	case options.After != nil:
 		request.Consistency, request.Position = api.After, *options.After
 	}
-	return e.access.Execute(e.request.Context(), request, nil)
+	response, err := e.access.Execute(e.request.Context(), request, nil)
+	e.readBytes = forward.GetReadSize(&response)
+	return response, err
 }
 
 func runGet(e *exchange, message *getRequest) (any, error) {
 	response, err := e.executeRead(&api.Request{Kind: api.KindGet, Key: message.Key}, message.readOptions)
-	return getReply{newOptional(byteString(response.Value), response.Found), newOptional(response.Version, response.Found), response.InDoubt}, err
+	return getReply{newOptional(strictjson.ConvertBytes(response.Value), response.Found), newOptional(response.Version, response.Found), response.InDoubt}, err
 }
 
 func runRange(e *exchange, message *rangeRequest) (any, error) {
@@ -144,7 +150,7 @@ func runRange(e *exchange, message *rangeRequest) (any, error) {
 	response, err := e.executeRead(&request, message.readOptions)
 	rows := make([]rangeRow, len(response.Rows))
 	for i, row := range response.Rows {
-		rows[i] = rangeRow{row.Key, row.Value, row.Version}
+		rows[i] = rangeRow{row.Key, strictjson.ConvertBytes(row.Value), row.Version}
 	}
 	return rangeReply{rows, newOptional(byteString(response.Next), len(response.Next) > 0), response.InDoubt}, err
 }
@@ -169,9 +175,10 @@ func runChanges(e *exchange, message *changesRequest) (any, error) {
 		After: *message.Position, Table: message.Table, Limit: getOrDefault(message.Limit, api.DefaultPageLimit),
 		Block: time.Duration(message.BlockMillis) * time.Millisecond,
 	})
+	e.readBytes = page.EstimateSize()
 	changes := make([]change, len(page.Changes))
 	for i, c := range page.Changes {
-		changes[i] = change{c.Position, c.Version, c.Table, c.GetOperation(), c.Key, newOptional(byteString(c.Value), !c.Delete)}
+		changes[i] = change{c.Position, c.Version, c.Table, c.GetOperation(), c.Key, newOptional(strictjson.ConvertBytes(c.Value), !c.Delete)}
 	}
 	return changesReply{changes, page.Next}, err
 }

@@ -7,10 +7,12 @@ import (
 
 	"github.com/alecthomas/participle/v2"
 	"github.com/alecthomas/participle/v2/lexer"
+
+	"github.com/tervola/quorate/internal/api"
 )
 
 // MaxTextBytes bounds the text of a scope or a rule.
-const MaxTextBytes = 2048
+const MaxTextBytes = api.MaxScopeBytes
 
 type scopeSyntax struct {
 	First     ruleSyntax       `parser:"@@"`

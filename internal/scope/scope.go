@@ -78,9 +78,14 @@ func Compile(text string, topology Topology) (*Scope, error) {
 	return compileScope(text, topology, false)
 }
 
-// Validate is Compile with a further check for new definitions: no step may imply an earlier one.
+// CompileNew is Compile with a further check for new definitions: no step may imply an earlier one.
+func CompileNew(text string, topology Topology) (*Scope, error) {
+	return compileScope(text, topology, true)
+}
+
+// Validate returns the error of CompileNew.
 func Validate(text string, topology Topology) error {
-	_, err := compileScope(text, topology, true)
+	_, err := CompileNew(text, topology)
 	return err
 }
 

@@ -35,11 +35,15 @@ type base64Object struct {
 }
 
 // MarshalJSON implements json.Marshaler.
-func (b Bytes) MarshalJSON() ([]byte, error) {
-	if utf8.Valid(b) {
-		return json.Marshal(string(b))
+func (b Bytes) MarshalJSON() ([]byte, error) { return json.Marshal(ConvertBytes(b)) }
+
+// ConvertBytes returns a value that encodes as Bytes does. For large data it is faster, because
+// encoding/json parses the output of a json.Marshaler again.
+func ConvertBytes(data []byte) any {
+	if utf8.Valid(data) {
+		return string(data)
 	}
-	return json.Marshal(base64Object{b})
+	return base64Object{data}
 }
 
 // UnmarshalJSON implements json.Unmarshaler.

@@ -109,11 +109,10 @@ func (s *Scopes) compile(spelling string) *compiledScope {
 	if scope.IsName(spelling) {
 		return &compiledScope{err: api.Errorf(api.CodeErr, "unknown scope %.128q", spelling)}
 	}
-	if err := scope.Validate(spelling, s.topology); err != nil {
+	parsed, err := scope.CompileNew(spelling, s.topology)
+	if err != nil {
 		return &compiledScope{err: api.Errorf(api.CodeErr, "invalid scope: %v", err)}
 	}
-	// Validate has compiled the same text.
-	parsed, _ := scope.Compile(spelling, s.topology)
 	if s.inline[parsed.Text] == nil {
 		s.inline[parsed.Text] = s.track(parsed.Text, parsed.Text, parsed)
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -18,6 +19,8 @@ const (
 	memoryInterval = 20 * time.Millisecond
 	// recoveryTime separates two floods.
 	recoveryTime = 2 * time.Second
+	// unreadCount is the number of requests that a client sends if it never reads.
+	unreadCount = 256
 )
 
 // floodRun is one execution of a flood.
@@ -103,7 +106,7 @@ func (r *floodRun) runConnection(ctx context.Context) error {
 	defer close(replies)
 	go func() {
 		for sentCount, isOpen := 1, true; isOpen && socket.sendCommand(r.buildCommand(int(r.serial.Add(1)))) == nil; sentCount++ {
-			if r.pipelineDepth > 0 && sentCount >= r.pipelineDepth {
+			if sentCount >= cmp.Or(r.pipelineDepth, unreadCount) {
 				_, isOpen = <-replies
 			}
 		}
@@ -133,7 +136,7 @@ func (r *floodRun) runHTTPConnection(ctx context.Context) error {
 		}
 	}
 	socket, err := dialNode(ctx, r.target.gateway.HTTPAddress)
-	for err == nil {
+	for sentCount := 0; err == nil && sentCount < unreadCount; sentCount++ {
 		_, err = fmt.Fprintf(socket, "POST /v1/range HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s", len(r.httpRange), r.httpRange)
 	}
 	return err

@@ -52,8 +52,8 @@ var floods = []flood{
 	{name: "Distinct inline scopes, 8 x 256", connectionCount: 8, pipelineDepth: 256, buildCommand: func(serial int) []string {
 		return []string{"PUT", table, "flood-scope", "v", "SCOPE", fmt.Sprintf("ALL CLUSTER DEGRADE ON (timeout=%dus) TO ANY 1 CLUSTER", 20_000+serial)}
 	}},
-	{name: "Distinct 4 KB scopes, 8 x 256", connectionCount: 8, pipelineDepth: 256, buildCommand: func(serial int) []string {
-		terms := strings.Repeat("ANY 1 (a) AND ", 280)
+	{name: "Distinct 2 KB scopes, 8 x 256", connectionCount: 8, pipelineDepth: 256, buildCommand: func(serial int) []string {
+		terms := strings.Repeat("ANY 1 (a) AND ", 140)
 		return []string{"PUT", table, "flood-scope", "v", "SCOPE", fmt.Sprintf("%sALL CLUSTER ABORT ON (timeout=%dus)", terms, 2_000_000+serial)}
 	}},
 	{name: "TXN 1,000 CHECKs, 32 x 32", connectionCount: 32, pipelineDepth: 32, buildCommand: func(serial int) []string {

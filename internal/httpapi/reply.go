@@ -1,0 +1,84 @@
+package httpapi
+
+import (
+	"encoding/json"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+)
+
+const (
+	// writeTimeout closes a connection whose client accepts less than writeChunkBytes in that time.
+	writeTimeout     = 30 * time.Second
+	writeChunkBytes  = 256 << 10
+	maxEncodingBytes = 32 << 20
+)
+
+var statusByCode = [...]int{
+	api.CodeErr:      http.StatusBadRequest,
+	api.CodeNoAuth:   http.StatusUnauthorized,
+	api.CodeNoPerm:   http.StatusForbidden,
+	api.CodeConflict: http.StatusConflict,
+	api.CodeRefused:  http.StatusServiceUnavailable,
+	api.CodeAborted:  http.StatusServiceUnavailable,
+	api.CodeUnknown:  http.StatusGatewayTimeout,
+	api.CodeLost:     http.StatusGone,
+}
+
+// runCodec runs work, which decodes or encodes about size bytes. Hundreds of runnable goroutines would delay
+// the node's heartbeats beyond the lease, so large work waits for a slot.
+func (e *exchange) runCodec(size int, work func() error) error {
+	if size > bodyChunkBytes {
+		if err := e.handler.codecSlots.Acquire(e.request.Context(), 1); err != nil {
+			return err
+		}
+		defer e.handler.codecSlots.Release(1)
+	}
+	return work()
+}
+
+// IsCongested implements gateway.Output.
+func (h *handler) IsCongested() bool { return h.encodingBytes.Load() > maxEncodingBytes }
+
+// writeResult writes nothing if it returns an error.
+func (e *exchange) writeResult(writer http.ResponseWriter, result any) error {
+	release, err := e.handler.config.Backend.ReserveOutput(e.readBytes)
+	if err != nil {
+		return err
+	}
+	defer release()
+	var body []byte
+	e.handler.encodingBytes.Add(int64(e.readBytes))
+	err = e.runCodec(e.readBytes, func() (err error) { body, err = json.Marshal(result); return err })
+	e.handler.encodingBytes.Add(-int64(e.readBytes))
+	if err == nil {
+		writeBody(writer, http.StatusOK, append(body, '\n'))
+	}
+	return err
+}
+
+func writeError(writer http.ResponseWriter, err *api.Error, requestID string) {
+	if err.Code == api.CodeNoAuth {
+		writer.Header().Set("WWW-Authenticate", `Basic realm="quorate", charset="UTF-8"`)
+	}
+	body, _ := json.Marshal(errorReply{err.Code.String(), err.Message, requestID}) // Strings always encode.
+	writeBody(writer, statusByCode[err.Code], append(body, '\n'))
+}
+
+func writeBody(writer http.ResponseWriter, status int, body []byte) {
+	writer.Header().Set("Content-Type", "application/json")
+	writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	writer.Header().Set("Cache-Control", "no-store")
+	writer.WriteHeader(status)
+	controller := http.NewResponseController(writer)
+	for chunk := range slices.Chunk(body, writeChunkBytes) {
+		// Every server connection supports it, and the server clears it after the reply.
+		_ = controller.SetWriteDeadline(time.Now().Add(writeTimeout))
+		if _, err := writer.Write(chunk); err != nil {
+			return
+		}
+	}
+}
