@@ -77,6 +77,10 @@ func (c *ScenarioCommand) runOnNewCluster(ctx context.Context, schedule scenario
 	}
 	defer func() { err = errors.Join(err, cluster.Close()) }()
 	data := BenchDataFlags{Dir: directory, Workload: bench.WorkloadBooking, Keys: c.Keys, Sailings: scenarioSailingCount, Quiet: c.Quiet}
+	// Discovery would omit a node that the new leader has not heard yet.
+	for _, node := range cluster.GetManifest().GetDataNodes() {
+		data.Gateway = append(data.Gateway, node.Name+"="+node.ClientAddress)
+	}
 	if err := data.prepareRun(ctx, &load); err != nil {
 		return nil, err
 	}

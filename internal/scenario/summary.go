@@ -120,10 +120,12 @@ func (r *Record) FormatText() string {
 	for _, transition := range r.Transitions[:min(len(r.Transitions), maxPrintedTransitions)] {
 		text.AddRow(fmt.Sprintf("  at %.3f s", transition.Time), "%s (%s): %s", transition.Rule, transition.Replica, transition.Detail)
 	}
-	text.AddRow("reaction", "fault to degrade %s, end of fault to catch-up %s, catch-up to restore %s",
-		formatSeconds(summary.DegradeDelay), formatSeconds(summary.CatchUpTime), formatSeconds(summary.RestoreDelay))
+	if r.Schedule.Name != Healthy {
+		text.AddRow("reaction", "fault to degrade %s, end of fault to catch-up %s, catch-up to restore %s",
+			formatSeconds(summary.DegradeDelay), formatSeconds(summary.CatchUpTime), formatSeconds(summary.RestoreDelay))
+	}
 	addPhase := func(label string, phase *Phase) {
-		if phase.Writes.Count == 0 {
+		if *phase == (Phase{}) {
 			return
 		}
 		text.AddRow(label, "p50 %v, p99 %v, leader %d to %d MiB, waiting up to %d, lag up to %.0f ms",
