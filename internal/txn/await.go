@@ -60,7 +60,10 @@ func (s *Sequencer) await(awaitScope *commit.Scope, index uint64, version api.Po
 	transaction := &commit.Transaction{Caller: s.caller, Index: index, Version: version, Results: results, Leader: s.state.Leader}
 	// An earlier leader is named only if the receipt's rule is equally true of it.
 	for _, start := range s.state.History {
-		if start.Epoch == version.Epoch && s.tracker.Nodes.Contains(start.Leader) && !awaitScope.DependsOnLeader() {
+		if start.Epoch != version.Epoch || awaitScope.DependsOnLeader() {
+			continue
+		}
+		if s.state.GetMember(start.Leader) != nil || s.state.RemovedNames[start.Leader] != "" {
 			transaction.Leader = start.Leader
 		}
 	}
