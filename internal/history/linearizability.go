@@ -7,8 +7,11 @@ import (
 	"github.com/anishathalye/porcupine"
 )
 
-// The search is exponential in the number of concurrent writes, so it skips the busiest items.
+// The search is exponential in the number of concurrent writes, so it skips the busiest items, and the
+// rest of a shard after maxTimeoutCount timeouts.
 const (
+	maxTimeoutCount      = 20
+	timeoutCountName     = "linearizability search timeouts"
 	maxSearchRecordCount = 300
 	searchTimeout        = 20 * time.Millisecond
 )
@@ -32,7 +35,7 @@ var itemModel = porcupine.Model{
 }
 
 func (c *checker) checkLinearizable(t *timeline, records []*Record) {
-	if t.hasHiddenWrite || len(records) > maxSearchRecordCount {
+	if t.hasHiddenWrite || len(records) > maxSearchRecordCount || c.Counts[timeoutCountName] >= maxTimeoutCount {
 		return
 	}
 	var operations []porcupine.Operation
@@ -49,7 +52,7 @@ func (c *checker) checkLinearizable(t *timeline, records []*Record) {
 		}
 	}
 	if result := porcupine.CheckOperationsTimeout(itemModel, operations, searchTimeout); result == porcupine.Unknown {
-		c.Counts["linearizability search timeouts"]++
+		c.Counts[timeoutCountName]++
 	} else {
 		c.expect(Linearizable, result == porcupine.Ok, "item %+v has no linearization", t.item)
 	}

@@ -69,7 +69,11 @@ func isAllowedRepetition(w *write, position api.Position) bool {
 // observed that version before it sent the request.
 func (c *checker) checkConflict(t *timeline, r *Record) {
 	successor := t.findSuccessor(r.Argument)
-	if r.Kind == Swap && c.mayHideWrites(r.Item, r.Argument.Epoch, successor.Epoch) {
+	// The marker of a repeated write hides its first execution, which may have replaced the version.
+	mayBeCause := func(w *write) bool {
+		return isAllowedRepetition(w, successor) && w.earliest != nil && w.earliest.Start < r.End
+	}
+	if r.Kind == Swap && (c.mayHideWrites(r.Item, r.Argument.Epoch, successor.Epoch) || slices.ContainsFunc(t.applied, mayBeCause)) {
 		return
 	}
 	if c.expect(Serializable, r.Kind == Swap && successor != endOfLog, "a condition failed that always held: %v", r) {
