@@ -1,0 +1,122 @@
+# Prometheus alert rules. They assume one scrape job per cluster, named quorate or quorate-*.
+# Only the write leader reports replica and scope metrics, so those rules drop the instance label:
+# a failover does not restart their timers.
+groups:
+  - name: quorate
+    rules:
+      - alert: QuorateNoLeader
+        expr: max by (job) (quorate_is_leader or 0 * up{job=~"quorate(-.+)?"}) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No node is the write leader, so writes and linearizable reads fail.
+          runbook: docs/operations.md#no-leader
+
+      - alert: QuorateFence
+        expr: max by (job) (quorate_fences) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Tables are fenced, because unreachable nodes may hold acknowledged writes.
+          runbook: docs/operations.md#a-fence
+
+      - alert: QuorateWritesLost
+        expr: max by (job) (quorate_losses - min_over_time(quorate_losses[1h])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A loss record was added within the last hour.
+          runbook: docs/operations.md#a-fence
+
+      - alert: QuorateRequestsFailing
+        expr: >
+          sum by (job) (rate(quorate_requests_total{result=~"REFUSED|ABORTED|UNKNOWN"}[2m]))
+          / sum by (job) (rate(quorate_requests_total[2m])) > 0.01
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of requests are refused, aborted or of unknown outcome."
+          runbook: docs/operations.md#refused-requests
+
+      - alert: QuorateDiskFull
+        expr: quorate_disk_full == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Free space on {{ $labels.instance }} is below disk_reserve."
+          runbook: docs/operations.md#a-full-disk
+
+      - alert: QuorateDiskFilling
+        expr: predict_linear(quorate_disk_available_bytes[6h], 86400) < 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} will be full within a day."
+          runbook: docs/operations.md#a-full-disk
+
+      - alert: QuorateNodeDown
+        expr: up{job=~"quorate(-.+)?"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+          runbook: docs/operations.md#a-lost-node-or-group
+
+      - alert: QuorateNodeNotReady
+        expr: quorate_ready == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is not ready; its /readyz gives the reason."
+          runbook: docs/operations.md#a-lost-node-or-group
+
+      - alert: QuorateDiskReplaced
+        expr: changes(quorate_incarnation[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} rejoined after an empty, outdated or damaged disk."
+          runbook: docs/operations.md#a-lost-disk
+
+      - alert: QuorateScopeDegraded
+        expr: max by (job, scope) (quorate_scope_degraded) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Scope {{ $labels.scope }} commits under a fallback rule."
+          runbook: docs/operations.md#a-slow-replica
+
+      - alert: QuorateReplicaLagging
+        expr: max by (job, replica) (quorate_replica_lag_seconds) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Replica {{ $labels.replica }} lags by {{ $value | humanizeDuration }}."
+          runbook: docs/operations.md#a-slow-replica
+
+      - alert: QuorateWritesAtRisk
+        expr: quorate_at_risk_writes > 0 and delta(quorate_safe_index[1m]) == 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} acknowledged ASYNC writes are not reaching a majority."
+          runbook: docs/operations.md#a-slow-replica
+
+      - alert: QuorateSaturated
+        expr: rate(quorate_loop_busy_seconds_total[5m]) > 0.8
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.loop }} loop of {{ $labels.instance }} is over 80% busy."
+          runbook: docs/operations.md#refused-requests
+
+      - alert: QuorateConnectionsRejected
+        expr: rate(quorate_client_connections_rejected_total[2m]) > 0
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is at its connection limit."
+          runbook: docs/operations.md#refused-requests
+
+      - alert: QuorateCertificateExpiring
+        expr: quorate_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days."
+          runbook: docs/operations.md#renewing-certificates
