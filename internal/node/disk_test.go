@@ -20,6 +20,7 @@ import (
 	"github.com/tervola/quorate/internal/resp"
 	"github.com/tervola/quorate/internal/storage"
 	"github.com/tervola/quorate/internal/store"
+	"github.com/tervola/quorate/internal/values"
 )
 
 // flipBits changes the byte at offset in each file that matches pattern.
@@ -54,9 +55,12 @@ func requireRebuilt(n *testNode, position string) {
 	require.NoError(t, err)
 	require.NoError(t, state.Close())
 	require.Len(t, rows, rowCount)
+	codec := values.NewCodec(nil)
 	for index, row := range rows {
 		key, value := formatRow(index)
-		require.Equal(t, key+value, string(row.Key)+string(row.Value))
+		decoded, err := codec.Decode(row.Value)
+		require.Nil(t, err)
+		require.Equal(t, key+value, string(row.Key)+string(decoded))
 	}
 }
 
