@@ -8,14 +8,13 @@ import (
 	"github.com/tervola/quorate/internal/entry"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/monitor"
+	"github.com/tervola/quorate/internal/pacing"
 	"github.com/tervola/quorate/internal/replication"
 )
 
 const (
 	// probeInterval is how often an idle leader appends an entry, which keeps the monitor's figures current.
 	probeInterval = 100 * time.Millisecond
-	// publishDelay is how long a new commit index waits for a frame to carry it before it gets its own.
-	publishDelay = time.Millisecond
 	// maxInlineEncodeBytes is the size below which compression costs less than handing it to a worker.
 	maxInlineEncodeBytes = 4 << 10
 )
@@ -37,6 +36,10 @@ type batcher struct {
 	effectiveIndex, publishIndex uint64
 	commitIndex, publishedIndex  uint64
 	framedAt                     host.Time
+	// pacer learns the time from sampledAt, when sampledIndex was framed, to its first remote confirmation.
+	pacer        pacing.Pacer
+	sampledIndex uint64
+	sampledAt    host.Time
 	// encoding holds, in index order, the frames that are not yet appended. Data is nil until encoded.
 	encoding deque.Deque[*entry.Frame]
 	// unreplicated sums the entries above the safe index.
@@ -69,14 +72,15 @@ func (b *batcher) appendAbort(indexes []uint64) uint64 {
 
 // advance frames the pending entries when the batch interval has passed. If there are none and mayAppend is
 // set, it appends a no-op when the commit index must be published or a probe is due.
-func (b *batcher) advance(now host.Time, mayAppend bool) (deadline host.Time) {
+func (b *batcher) advance(now host.Time, waitingCount int, mayAppend bool) (deadline host.Time) {
 	switch {
+	case len(b.entries) > 0 && waitingCount < pacing.MinRequestCount:
 	case len(b.entries) > 0:
-		deadline = b.framedAt + b.options.BatchInterval
+		deadline = b.framedAt + b.pacer.GetInterval()
 	case !mayAppend:
 		return now + probeInterval
 	case b.publishedIndex < min(b.commitIndex, b.publishIndex):
-		deadline = b.framedAt + publishDelay
+		deadline = b.framedAt + 2*b.pacer.GetInterval() // Under load, the next write carries it.
 	default:
 		deadline = b.framedAt + probeInterval
 	}
@@ -91,6 +95,13 @@ func (b *batcher) advance(now host.Time, mayAppend bool) (deadline host.Time) {
 	return now + probeInterval
 }
 
+func (b *batcher) observeConfirm(now host.Time, durableIndex uint64) {
+	if b.sampledIndex != 0 && durableIndex >= b.sampledIndex {
+		b.pacer.ObserveRoundTrip(now - b.sampledAt)
+		b.sampledIndex = 0
+	}
+}
+
 func (b *batcher) cutFrame(now host.Time) {
 	entries, size, compression := b.entries, b.entryBytes, b.options.Compression
 	header := entry.Header{
@@ -102,6 +113,9 @@ func (b *batcher) cutFrame(now host.Time) {
 	}
 	b.entries, b.entryBytes, b.aborted = make([]*entry.Entry, 0, len(entries)+len(entries)/2), 0, nil
 	b.framedAt, b.publishedIndex = now, b.commitIndex
+	if b.sampledIndex == 0 {
+		b.sampledIndex, b.sampledAt = b.lastIndex, now
+	}
 	b.unreplicated.Add(b.lastIndex, size)
 	b.monitor.ObserveAppend(now, b.lastIndex, size)
 

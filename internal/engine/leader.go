@@ -64,6 +64,7 @@ func (e *Engine) startLeading(now host.Time) {
 		host: e.host, log: e.log, monitor: l.monitor, options: &config.Options, epoch: state.Epoch,
 		lastIndex: last, commitIndex: e.log.CommitIndex,
 	}
+	l.batcher.pacer.MinInterval = config.Options.BatchInterval
 	l.progress = replication.NewProgress(now, e.log, l.monitor)
 	l.grants = commit.NewGrants(e.host, config.Link, state.Epoch, l.startIndex)
 	l.tracker = commit.NewTracker(e.host, l.grants, &l.progress.Durable, &l.progress.Applied, l.batcher.appendAbort)
@@ -124,7 +125,7 @@ func (l *leader) advance(now host.Time) (deadline host.Time) {
 		deadline = l.tracker.Advance(now)
 	}
 	l.batcher.commitIndex = max(l.batcher.commitIndex, l.tracker.GetCommitIndex())
-	deadline = min(deadline, l.batcher.advance(now, l.handover == nil && (hasLease || !l.isServing)))
+	deadline = min(deadline, l.batcher.advance(now, l.tracker.WaitingCount, l.handover == nil && (hasLease || !l.isServing)))
 	for _, s := range l.streams {
 		s.refuseExpired(now)
 		s.flush(e.host)
@@ -147,7 +148,6 @@ func (l *leader) observeProgress(now host.Time) {
 	for _, event := range l.monitor.Update(now) {
 		l.recordEvent(&event)
 	}
-	l.progress.RedirectRelayed(now)
 	if now >= l.markAt {
 		l.markAt = now + commit.ProposalRetryInterval
 		for _, command := range l.progress.ListCaughtUp() {

@@ -18,7 +18,7 @@ type Options struct {
 	// gateways do not compress. It is off because it costs the leader CPU and gains little on larger values.
 	// See journal/replication-fan-out.md.
 	Compression entry.Compression
-	// BatchInterval is the minimum time between two frames, unless one reaches MaxBatchBytes first.
+	// BatchInterval is the minimum time between two frames under load, unless one reaches MaxBatchBytes first.
 	BatchInterval time.Duration
 	MaxBatchBytes int
 	// MaxOverlayBytes bounds the leader's memory for unapplied writes. Beyond it, writes are refused.

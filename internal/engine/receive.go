@@ -41,6 +41,7 @@ func (e *Engine) receiveReplication(from api.NodeID, payload []byte) error {
 	case message.Confirm != nil:
 		e.sender.HandleConfirm(now, from, message.Session, message.Confirm)
 		if e.leader != nil {
+			e.leader.batcher.observeConfirm(now, message.Confirm.Durable)
 			e.leader.progress.HandleConfirm(now, from, message.Session, message.Confirm, e.leader.getFreshIndex(now))
 		}
 	case e.follower == nil:

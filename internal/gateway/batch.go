@@ -7,13 +7,14 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/forward"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/pacing"
 )
 
 const (
 	// A batch ends with the request that takes its weight to maxBatchBytes.
 	maxBatchBytes = 1 << 20
 	// Batches are paced only while pacingCallCount calls are in flight and less than pacingBytes is queued.
-	pacingCallCount = 8
+	pacingCallCount = pacing.MinRequestCount
 	pacingBytes     = 128 << 10
 	// resendHorizon ends the resending of a write well before the leader may forget its ID.
 	resendHorizon = api.RequestIDRetention - time.Minute
@@ -24,7 +25,7 @@ func (g *Gateway) GetNextBatchTime() host.Time {
 	if len(g.stream.inFlight) < pacingCallCount {
 		return 0
 	}
-	return g.stream.sentAt + g.options.BatchInterval
+	return g.stream.sentAt + g.pacer.GetInterval()
 }
 
 // sendQueued sends what pacing and the windows allow, and returns when to call it again at the latest.

@@ -19,6 +19,7 @@ import (
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/forward"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/pacing"
 )
 
 const (
@@ -89,6 +90,7 @@ type Gateway struct {
 	// lastStreamNumber and lastTag only grow, so no reply can match a later stream or attempt.
 	lastStreamNumber uint64
 	lastTag          uint64
+	pacer            pacing.Pacer
 	// reopenAt is the earliest time for the next stream.
 	reopenAt host.Time
 
@@ -111,6 +113,7 @@ func New(config Config) *Gateway {
 	}
 	g := &Gateway{host: config.Host, readLocal: config.ReadLocal, idNonce: config.IDNonce, options: options, recentScopes: map[string]bool{}}
 	g.queues.bySession, g.local.queues.bySession = map[*Session]*bulkQueue{}, map[*Session]*bulkQueue{}
+	g.pacer.MinInterval = options.BatchInterval
 	// The queue empties with every batch; a base capacity stops it from shrinking and growing each time.
 	g.queues.small.SetBaseCap(1024)
 	return g

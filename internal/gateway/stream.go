@@ -131,6 +131,7 @@ func (g *Gateway) acceptReplies(batch *forward.ReplyBatch, now host.Time) {
 	s.confirmed, s.receivedSequence, s.receivedAt, s.silentSince = true, batch.Sequence, now, 0
 	for s.unsequenced.Len() > 0 && s.unsequenced.Front().sequence <= batch.Sequenced {
 		sequenced := s.unsequenced.PopFront()
+		g.pacer.ObserveRoundTrip(now - sequenced.sentAt)
 		s.unsequencedBytes -= sequenced.size
 		s.overload.ObserveDelay(now, now-sequenced.queuedAt)
 	}

@@ -39,6 +39,8 @@ type replica struct {
 	// Confirm is the newest of the member's current incarnation; heardAt is 0 before the first.
 	Confirm
 	heardAt, directedAt host.Time
+	// advancedAt is when Durable last changed.
+	advancedAt host.Time
 	// rejoinIndex is the end of the leader's log when it first heard this incarnation.
 	rejoinIndex uint64
 }
@@ -90,6 +92,9 @@ func (p *Progress) HandleConfirm(now host.Time, from api.NodeID, session Session
 	}
 	if r.heardAt == 0 {
 		r.rejoinIndex = p.log.Last.Index
+	}
+	if confirm.Durable != r.Durable {
+		r.advancedAt = now
 	}
 	r.session, r.Confirm, r.heardAt = session, *confirm, now
 	p.publish(now, from)

@@ -7,8 +7,8 @@ import (
 	"github.com/tervola/quorate/internal/host"
 )
 
-// maxRelayLag is the lag above which a relay's group is fed by another node.
-const maxRelayLag = 15 * time.Millisecond
+// relayStallTimeout is how long a relay may confirm nothing before another node feeds its group.
+const relayStallTimeout = 100 * time.Millisecond
 
 // chooseSource returns the node that should feed node. The leader feeds the live stream; a replica that is
 // behind the leader's cached frames is fed by a peer, so that it costs the leader no disk reads.
@@ -43,7 +43,7 @@ func (p *Progress) chooseLiveSource(now host.Time, node api.NodeID) api.NodeID {
 		for candidate := range (p.nodes &^ r.SilentSources).All() {
 			peer := &p.replicas[candidate]
 			if candidate < node && peer.member.Group == r.member.Group && peer.Source == leader &&
-				p.isReachable(now, candidate) && p.monitor.GetLag(now, candidate) <= maxRelayLag {
+				p.canRelay(now, candidate) {
 				return candidate
 			}
 		}
@@ -51,16 +51,7 @@ func (p *Progress) chooseLiveSource(now host.Time, node api.NodeID) api.NodeID {
 	return leader
 }
 
-// RedirectRelayed moves replicas away from a relay that has stalled, without waiting for their heartbeats.
-func (p *Progress) RedirectRelayed(now host.Time) {
-	if !p.log.options.Relay {
-		return
-	}
-	for node := range p.nodes.Without(p.state.Leader).All() {
-		r := &p.replicas[node]
-		if r.Source != p.state.Leader && p.isReachable(now, node) && now-r.directedAt >= maxRelayLag/4 &&
-			p.monitor.GetLag(now, r.Source) > maxRelayLag {
-			p.sendDirective(now, node, Directive{Source: p.chooseSource(now, node)})
-		}
-	}
+func (p *Progress) canRelay(now host.Time, node api.NodeID) bool {
+	lag := p.monitor.GetLag(now, node)
+	return p.isReachable(now, node) && lag <= maxHealthyLag && min(lag, now-p.replicas[node].advancedAt) <= relayStallTimeout
 }
