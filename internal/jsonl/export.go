@@ -48,7 +48,9 @@ func Export(ctx context.Context, source *client.Client, output io.Writer, option
 		for page, err := range source.ScanPages(ctx, client.RangeQuery{Table: table, Limit: api.MaxRangeRows, ReadOptions: options.Read}) {
 			for i := 0; err == nil && i < len(page.Rows); i++ {
 				row := &page.Rows[i]
-				err = encoder.Encode(record[strictjson.Bytes]{Table: table, Key: []byte(row.Key), Value: row.Value, Version: row.Version})
+				err = encoder.Encode(record[any]{
+					Table: table, Key: strictjson.ConvertBytes([]byte(row.Key)), Value: strictjson.ConvertBytes(row.Value), Version: row.Version,
+				})
 			}
 			if err != nil {
 				return result, fmt.Errorf("the export is incomplete: table %q: %w", table, err)

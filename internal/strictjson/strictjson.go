@@ -51,6 +51,11 @@ func (b *Bytes) UnmarshalJSON(data []byte) error {
 	if string(data) == "null" {
 		return nil
 	}
+	// The decoder has validated data, so a string without escapes is its own value.
+	if bytes.HasPrefix(data, []byte(`"`)) && bytes.IndexByte(data, '\\') < 0 {
+		*b = bytes.Clone(data[1 : len(data)-1])
+		return nil
+	}
 	var text string
 	if json.Unmarshal(data, &text) == nil {
 		*b = Bytes(text)
