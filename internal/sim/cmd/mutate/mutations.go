@@ -80,6 +80,7 @@ var mutations = []mutation{
 	{"old_stream_is_discarded", "engine/streams.go", "s.reply.Stream != batch.Stream || batch.Sequence", "s.reply.Stream == batch.Stream && batch.Sequence"},
 	forceCondition("dependent_resend_is_last", "gateway/result.go", "call.nextInSession == nil"),
 	disableCondition("resend_order_check", "gateway/order.go", "later.conflictsWith(&call.Request)"),
+	disableCondition("deferral_discards_session", "txn/sequencer.go", "deferrals.isBlocked[request.Session]"),
 	forceCondition("stale_bound", "engine/localread.go", "e.freshness.IsWithin(now, request.MaxStaleness)"),
 	forceCondition("after_awaits_apply", "engine/localread.go", "request.Position.Index <= e.log.Applied.Index"),
 	forceCondition("after_needs_history", "engine/localread.go", "!isFenced && state.History.Contains(request.Position)"),
