@@ -1,0 +1,31 @@
+# Store: full disks, damage and rebuilds
+
+## What the tests found
+
+| Test | Finding | Fix |
+|---|---|---|
+| Random logs against a naive model, with crashes | The catalog was never written, so a restart forgot fences and dropped tables | Write it |
+| A crash image before every file operation of an install | Pebble v2.1.7 does not sync the directory between a new manifest and its marker. With the marker alone, the store does not open | Our file system wrapper syncs there |
+| Bit flips and deleted files | Pebble panics (`unknown metadata type: <nil>`) when it fails to open a blob file. Its source shows the same for a damaged block during a blob rewrite. A node would crash at every start and never be rebuilt | `pebble_defects.go` checks first |
+
+Pebble takes damage at the end of its manifest for a torn write, and may open an earlier state. That is still a prefix of the log, so the store
+does not try to detect it.
+
+## Full disk
+
+Pebble retries a failed flush without a pause and exits on a failed manifest write. Returning an error from `Apply` would stop neither.
+So the wrapper waits and retries creates, writes and renames that lack space. Reads go on, `Apply` blocks once the buffers are full, and
+everything resumes unaided. A failed sync is never retried on the same file.
+
+## Rebuild
+
+- **Files, not rows.** Pebble cannot ingest tables with blob references, and a scan yields at most about 130 MB/s where a checkpoint reads at 1,200 MB/s.
+- **The target pulls.** It requests chunks in a window, so the source keeps no buffers or timers per chunk, and resuming is a request at a later
+  offset. After a restart it resumes at the last complete file.
+- **The source verifies each file** before it sends the last byte. A message checksum alone would copy a bit flip to the new replica, which
+  would detect it, rebuild from the same source and copy it again.
+- **The log pin outlives the install.** Releasing it there would let the source trim the very entries that the target needs next. It follows
+  the target's applied index until the lag has not reached a new minimum for a minute.
+
+On three local data nodes at 10,000 writes/s, a wiped node fetched and installed 480 MB in 3.4 s and ended with the same digest as the others.
+That is the largest rebuild of this version that was timed here.
