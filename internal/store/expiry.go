@@ -25,14 +25,24 @@ func decodeExpiryTime(expiryKey []byte) int64 {
 	return int64(decodeIndex(expiryKey[:expiryPrefixBytes]))
 }
 
-// ListExpired implements storage.Store. Keys are in order of expiry time.
-func (s *Store) ListExpired(table api.TableID, unixMillis int64, limit int) (expired []storage.ExpiredKey, err error) {
-	keys := span{encodeExpiryKey(table, 0, nil), encodeExpiryKey(table, uint64(max(unixMillis, 0))+1, nil)}
+// ListExpired implements storage.Store.
+func (s *Store) ListExpired(table api.TableID, unixMillis int64, limit int) ([]storage.ExpiredKey, error) {
+	expired, _, err := s.ScanExpired(table, nil, unixMillis, limit)
+	return expired, err
+}
+
+// ScanExpired returns up to limit keys of table with 0 < ExpiresAt <= unixMillis, in order of expiry time.
+// cursor is nil or the next of an earlier call for table; a key that is later written with an expiry time
+// before the cursor is found only from nil.
+func (s *Store) ScanExpired(table api.TableID, cursor []byte, unixMillis int64, limit int) (expired []storage.ExpiredKey, next []byte, err error) {
+	keys := span{encodeTableKey(prefixExpiry, table, cursor), encodeExpiryKey(table, uint64(max(unixMillis, 0))+1, nil)}
+	next = bytes.Clone(cursor)
 	err = s.useDatabase(func() error {
 		return s.database.scan(keys, ascending, func(key, _ []byte) error {
 			if len(expired) >= limit {
 				return errStopScan
 			}
+			next = append(append(next[:0], key[tablePrefixBytes:]...), 0)
 			value, err := readExpiringRow(s.database, key)
 			if value.Found {
 				expired = append(expired, storage.ExpiredKey{Key: bytes.Clone(key[expiryPrefixBytes:]), Version: value.Version})
@@ -40,7 +50,7 @@ func (s *Store) ListExpired(table api.TableID, unixMillis int64, limit int) (exp
 			return err
 		})
 	})
-	return expired, err
+	return expired, next, err
 }
 
 // expirySweep deletes stale keys of the expiry index. Apply does not read the row that it overwrites or

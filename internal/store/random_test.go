@@ -232,8 +232,12 @@ func (f *fixture) readAllPages(query storage.RangeQuery) (allRows []api.Row) {
 func (r *randomRun) compareMarkers(expected *model) {
 	table, unixMillis := r.pickKey().table, r.random.Int64N(maxExpiry)
 	require.Equal(r.t, slices.Contains(expected.catalog.Fenced, table), r.IsFenced(table))
-	expired, err := r.ListExpired(table, unixMillis, len(testKeys))
-	require.NoError(r.t, err)
+	var expired []storage.ExpiredKey
+	for cursor, hasMore := []byte(nil), true; hasMore; {
+		page, next, err := r.ScanExpired(table, cursor, unixMillis, 2)
+		require.NoError(r.t, err)
+		expired, cursor, hasMore = append(expired, page...), next, len(page) == 2
+	}
 	require.ElementsMatch(r.t, expected.listExpired(table, unixMillis), expired)
 
 	aborted, err := r.ListAborted(0, math.MaxUint64)

@@ -89,7 +89,7 @@ func TestStaleExpiryKeysAreDeleted(t *testing.T) {
 			require.NoError(t, applyEntries(s.Store, 1000*second, &entry.Entry{}))
 		}
 		require.Equal(t, liveCount+1, s.countKeys(prefixExpiry))
-		expired, err := s.ListExpired(1, 1000, 7)
+		expired, _, err := s.ScanExpired(1, nil, 1000, 7)
 		require.NoError(t, err)
 		require.Len(t, expired, 7)
 	})
