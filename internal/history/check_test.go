@@ -139,14 +139,14 @@ func TestEachViolationIsDetected(t *testing.T) {
 func TestOnlyWriteWhileFencedAllowsARepetition(t *testing.T) {
 	f := &fixture{Environment: Environment{Nodes: newFixture().Nodes}, records: map[string]*Record{}}
 	f.addRecord("first", Record{Kind: Put, ID: 1, Position: newPosition(1, 1)})
-	f.addRecord("repeated", Record{Kind: Put, ID: 2, Result: Unknown})
+	f.addRecord("repeated", Record{Kind: Put, ID: 2, Position: newPosition(1, 2)})
 	f.addRecord("conflict", Record{Kind: Swap, ID: 3, Argument: newPosition(1, 1), Result: Conflict})
 	f.addRecord("read", Record{Kind: Get, ID: 4, Position: newPosition(1, 2), HeadID: 2})
-	f.addRecord("last", Record{Kind: Put, ID: 5, Position: newPosition(1, 3)})
+	f.addRecord("last", Record{Kind: Swap, ID: 5, Argument: newPosition(1, 2), Position: newPosition(1, 3)})
 	f.addMarker("first", newPosition(1, 1))
 	f.addMarker("last", newPosition(1, 3))
 	f.addMarker("repeated", newPosition(2, 2))
-	assert.Regexp(t, "final position is 2:2.*operation 3 had already ended", f.checkHistory(t, t.TempDir()).Verdicts[Serializable].Examples)
+	assert.Regexp(t, "a condition passed.*final position is 2:2.*operation 3 had already ended", f.checkHistory(t, t.TempDir()).Verdicts[Serializable].Examples)
 	for _, record := range f.records {
 		record.Item.Table = EventTable
 	}

@@ -38,6 +38,8 @@ type timeline struct {
 	writes map[uint64]*write
 	// applied holds the writes that have a marker, ascending in position.
 	applied []*write
+	// repeatedVersions holds the positions in receipts of writes that were later repeated.
+	repeatedVersions []api.Position
 	// hasHiddenWrite says that a reply depended on an execution that the markers do not show.
 	hasHiddenWrite bool
 }
@@ -63,6 +65,9 @@ func buildTimeline(item Item, records []*Record) *timeline {
 		}
 		w := t.getWrite(record.ID)
 		w.request = record
+		if record.Result == OK && isAllowedRepetition(w, record.Position) {
+			t.repeatedVersions = append(t.repeatedVersions, record.Position)
+		}
 		if record.Result.MayHaveEffect() && (w.earliest == nil || record.Start < w.earliest.Start) {
 			w.earliest = record
 		}

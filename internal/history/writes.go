@@ -17,6 +17,11 @@ func (c *checker) checkAppliedWrite(t *timeline, index int) {
 		previous = t.applied[index-1].position
 	}
 	c.expect(SingleLeader, previous != w.position, "two writes have position %v: %v", &w.position, w.request)
+	for _, version := range t.repeatedVersions {
+		if previous.Less(version) && version.Less(w.position) {
+			previous = version
+		}
+	}
 	if w.request.Kind == Swap {
 		c.expect(Serializable, w.request.Argument == previous, "a condition passed at %v although the version was %v: %v", &w.position, previous, w.request)
 	}
