@@ -65,6 +65,11 @@ func newFaultInjector(w *workload) *faultInjector {
 	for range w.random.IntN(5) {
 		f.triggers = append(f.triggers, drawElement(w.random, triggerEvents...))
 	}
+	// Many brief faults reach the races within one failover, which a long outage hides.
+	if w.random.drawBool(0.25) {
+		f.maxGap, f.maxDuration, f.remainingCount = 400*time.Millisecond, w.random.drawLogDuration(50*time.Millisecond, 600*time.Millisecond), 100
+		f.triggers = triggerEvents
+	}
 	w.onEvent = f.reactToEvent
 	return f
 }

@@ -122,7 +122,8 @@ func (s *simulation) toleratesLoss(lost, removed *node) bool {
 	var members, dataNodes, damaged api.NodeSet
 	for _, n := range s.listMembers(matchAnyNode) {
 		member := n.getMember()
-		if (n == lost || n.isDamaged()) && !member.Joining {
+		// A joining member is in no majority, but its promotion may commit just after it has been wiped.
+		if n == lost || n.isDamaged() && (!member.Joining || n.lostIncarnation != 0) {
 			damaged = damaged.With(n.slot)
 		}
 		if n != removed && !n.isRemovalRequested && !member.Joining && !member.Adding {

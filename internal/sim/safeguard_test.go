@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/engine"
 	"github.com/tervola/quorate/internal/host"
 )
 
@@ -87,4 +88,18 @@ func TestTruncationWaitsForTheDiskStamp(t *testing.T) {
 	old.kill()
 	old.heal()
 	s.requireCondition(func() bool { return s.eventCounts["log_truncated"] > 0 })
+}
+
+// A resend arrives just within the retention of request IDs, after the log was trimmed and all nodes restarted.
+func TestRequestIDOutlivesTrimmingAndRestart(t *testing.T) {
+	s := newScenario(t, twoNodes, func(options *engine.Options) { options.Replication.RetainBytes = 128 })
+	first := s.startCall("a1", newWrite("", newIncrement("bookings", "k")))
+	position := s.requireSuccess(first).Receipt.Position
+	s.runFor(api.RequestIDRetention - 5*time.Second)
+	require.Greater(t, s.findNode("b1").disk.log.base.Index, position.Index)
+	for _, n := range s.nodes {
+		n.kill()
+		n.start()
+	}
+	require.Equal(t, position, s.requireSuccess(s.startCall(s.waitForLeader(2), first.Request)).Receipt.Position)
 }
