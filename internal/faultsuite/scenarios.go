@@ -147,7 +147,13 @@ func replaceMember(s *script) {
 	}
 	node := cluster.Nodes[slices.IndexFunc(cluster.Nodes, func(node config.Node) bool { return node.Name == names[0] })]
 	absence := history.Interval{Nodes: s.run.getNodeSet(names), Start: s.run.getElapsed()}
-	runCommand(s, s.run.Admin.RemoveNode, node.Name)
+	s.runStep(func() error {
+		// A node that removes itself may exit before it replies.
+		if _, err := s.run.Admin.RemoveNode(s.ctx, node.Name); !errors.Is(err, client.ErrUnknown) {
+			return err
+		}
+		return nil
+	})
 	s.waitForStatus(func(status *client.Status) error {
 		if slices.ContainsFunc(status.Nodes, func(member client.NodeStatus) bool { return member.Name == node.Name }) {
 			return fmt.Errorf("node %s is still a member", node.Name)
