@@ -1,0 +1,68 @@
+# The deterministic simulator
+
+## Problem
+
+The design had passed an abstract model that left out Raft, clocks, membership, timeouts, gateways, prefetch, replica reads, trimming
+and torn tails. The code has all of those. Tests on real processes run a few failovers a minute, and cannot replay one.
+
+## Choices
+
+**The production state machines, behind `host.Host`.** Blocking work takes effect at one seeded time and returns at another, and the
+three machines of a node have separate inboxes. Only the data log is a model, because its file handling has its own crash tests.
+
+**Verify a proposed serial order instead of searching for one.** A general linearizability search was not built: multi-key
+transactions and ranges do not partition by key, and about 5% of replies are `UNKNOWN`, each of which doubles the search. The applied
+log proposes the order (by version, so merged orphans precede the next epoch). The oracle runs the clients' own requests in that order
+on a separate model, and gives each read the lowest point that explains it and respects real time. A wrong order therefore fails like
+a wrong value. It does not use package `scope`, the leader's confirmation records, or the values in the log, except to recognize a read
+of a write whose loss was permitted.
+
+**Check a receipt when the leader sends it.** By the time the client has it, a replica that confirmed too early has usually synced.
+
+**Aim the faults.** Each seed enables only a few fault kinds, so that they recur and overlap. Requests cluster around each fault. Before
+many faults on the leader, the log is confined to the leader's side, which opens table grants and makes acknowledged orphans. Other
+faults follow a rare event by 0.1 to 50 ms. In the first 1,000 seeds, 434 created a fence, 185 merged an acknowledged write, 63 lost one
+with its disks, and 282 rebuilt a node. A quarter of the seeds have many brief faults instead of a few long ones; those run 5.0
+elections a seed against 3.7.
+
+**Remove safeguards with a build overlay.** A switch in the product would be a way to turn off durability in production.
+
+## Bugs found in the product
+
+Frequencies are from the first 10,000 to 40,000 seeds after the previous fix.
+
+| Bug | Frequency | Execution | Fix | Test |
+|---|---|---|---|---|
+| False receipt from an old spill | 4 in 10,000 | A leader spills an unreplicated write, is deposed, and truncates it to its orphan log. The same process leads again. A resend finds the request ID among the old spilled writes, and gets a receipt once the *new* entry at that index meets the rule. The named nodes never held the write. | Spilled writes are dropped when leadership ends | `TestSpilledOrphanIsNotTakenForCommitted` |
+| Pipeline reordered across a fence | 18 in 10,000 | A connection pipelines `PUT k 1` under `majority` and `PUT k 2` under `async`. The second is acknowledged and orphaned. The gateway took its `OUTCOME` of `in_doubt` for "not in the log", and resent the first. After the merge, k was 1. | A later call that is in doubt, or has been answered, blocks the resend. By the same reasoning, a pending write no longer counts as safe to resend, since it may abort. | `TestResendDoesNotFollowOrphanedLaterWrite` |
+| Control group stuck after a removal | 2 in 12,000 | The controller commits its own deletion and stops before the others learn of the commit. They still count it, and with one more member wiped they never have a majority again. | A leaving controller first transfers its role | `TestRemovedControllerLeavesWorkingMajority` |
+| Receipt names a new node for a removed one | 1 in 40,000 | a1 is removed and d12 takes its slot at once. The leader's engine has not yet seen either change, and sends a receipt with that slot. A node with the newer roster reads it as d12. | Slots rotate. A prompt reuse remains possible once all 64 have been used. | `TestAddedMemberDoesNotTakeRemovedSlot` |
+
+Three more, in the control plane, are in [two-planes.md](two-planes.md). One of them let two members diverge, and was noticed only through
+its consequences, so the `control_state` checker was added.
+
+None of them was in the design's rules for grants, fences or merges. All were in the parts that the abstract model had left out.
+
+## Wrong guesses in the harness
+
+- **Minimum rule on duplicates.** The oracle required every write receipt to meet the table's minimum rule. The design looks up the
+  request ID before admission, so a resend after a membership change was rightly answered under a rule that had become weaker. The check
+  now applies to the admitting call, and `docs/guarantees.md` states the exception.
+- **A wiped joining member.** The injector treated it as harmless, because it is in no majority. Its promotion was already in the Raft
+  log, so two of four voters were empty, which is outside the assumptions. It now counts as damaged (1 seed in 60,000).
+- **A log grant can commit after its only disk is gone.** With two data nodes, the leader proposes the grant for itself alone and is
+  wiped. The failover then waits for `recover`, even if the leader never used the grant, because nobody can know that. The injector
+  cannot see proposals in flight, so these seeds are counted and end early (17 in 40,000).
+- A final read saw an expiry that had committed but was not yet applied, so the oracle did not know of it. A last write now follows.
+- A client's resend kept its old gateway tag, so the oracle matched another call's receipt to it.
+- The final requests went to a table that a late command had dropped, or to no node while the only gateway was restarting.
+
+## What removing safeguards showed
+
+Five removals were at first detected by nothing in 800 seeds or the 29 cases: eligible nodes of a grant, the promise after a restart,
+abort records in a merge, the catch-up condition of a new incarnation, and the stamp before a truncation. Each now has a directed
+test. About a quarter of all removals are caught only by directed tests within 800 seeds, so a clean random run is weak evidence for
+those races. Skipping aborted orphans seems not to be needed for any promise, since their clients had `UNKNOWN`; its test checks the
+design's rule directly.
+
+One batch of results was invalid: the unmodified code failed, so every mutation looked detected. The tool now checks that first.
