@@ -120,9 +120,10 @@ func (l *leader) advance(now host.Time) (deadline host.Time) {
 		l.leaseHeldAt = now
 		if l.isServing && l.handover == nil {
 			l.sequenceRequests(now)
+			deadline = l.expirer.Advance(now)
 			l.merger.Advance(now, visibleIndex)
 		}
-		deadline = l.tracker.Advance(now)
+		deadline = min(deadline, l.tracker.Advance(now))
 	}
 	l.batcher.commitIndex = max(l.batcher.commitIndex, l.tracker.GetCommitIndex())
 	deadline = min(deadline, l.batcher.advance(now, l.tracker.WaitingCount, l.handover == nil && (hasLease || !l.isServing)))
@@ -182,5 +183,4 @@ func (l *leader) sequenceRequests(now host.Time) {
 	for _, s := range l.streams {
 		s.sequence(now, l.sequencer, e.view.State.Version)
 	}
-	l.expirer.Advance(now)
 }

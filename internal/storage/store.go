@@ -73,8 +73,9 @@ type Store interface {
 	ReadRange(query RangeQuery) (rows []api.Row, next []byte, err error)
 	// GetRequest looks up an applied or spilled request ID, retained for api.RequestIDRetention or longer.
 	GetRequest(id api.RequestID) (RequestRecord, error)
-	// ListExpired returns up to limit keys of table with 0 < ExpiresAt <= unixMillis.
-	ListExpired(table api.TableID, unixMillis int64, limit int) ([]ExpiredKey, error)
+	// ScanExpired returns up to limit keys of table with 0 < ExpiresAt <= unixMillis, in order of expiry time.
+	// It starts after cursor, which is nil or the next of an earlier call.
+	ScanExpired(table api.TableID, cursor []byte, unixMillis int64, limit int) (keys []ExpiredKey, next []byte, err error)
 	// IsFenced reports whether the last applied catalog fences table. It does not block.
 	IsFenced(table api.TableID) bool
 	// ListAborted returns the applied indexes in [firstIndex, lastIndex] that were aborted, ascending.

@@ -1,0 +1,58 @@
+package txn
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+)
+
+func (f *fixture) writeExpiringKey(key string, seconds uint32) {
+	operation := newOperation(api.OpPut, key, "v")
+	operation.TTLSeconds = seconds
+	require.Nil(f.t, f.write(operation).Error)
+}
+
+// runExpirer commits, but does not apply, the deletes of that duration, and returns their number.
+func (f *fixture) runExpirer(expirer *Expirer, duration time.Duration) int {
+	firstCount := len(f.entries)
+	for range duration / time.Millisecond {
+		expirer.Advance(f.host.Time)
+		f.durable[0], f.grants.SafeIndex = f.GetLastIndex(), f.GetLastIndex()
+		f.tracker.Advance(f.host.Time)
+		f.host.Time += time.Millisecond
+		f.host.RunPending()
+	}
+	return len(f.entries) - firstCount
+}
+
+func TestExpiryResumesAfterItsCursorAndRetriesRefusedDeletes(t *testing.T) {
+	const keyCount = 2*expiryScanLimit + 1
+	f := newFixture(t)
+	f.sequencer.maxOverlayBytes = 64 << 20
+	for index := range keyCount {
+		f.writeExpiringKey(fmt.Sprint(index), 1)
+	}
+	f.applyAll()
+	f.host.Time += time.Second
+	expirer := NewExpirer(f.sequencer)
+	expirer.restartAt = f.host.Time + maxRestartInterval
+	f.sequencer.WriteRefusal = errOverlayFull
+	require.Zero(t, f.runExpirer(expirer, time.Second))
+	f.sequencer.WriteRefusal = nil
+	require.Equal(t, keyCount, f.runExpirer(expirer, time.Second))
+}
+
+func TestExpiryFindsAWriteThatWasAppliedBehindItsCursor(t *testing.T) {
+	f := newFixture(t)
+	expirer := NewExpirer(f.sequencer)
+	f.writeExpiringKey("applied early", 2)
+	f.applyAll()
+	f.writeExpiringKey("applied late", 1)
+	require.Equal(t, 1, f.runExpirer(expirer, 3*time.Second))
+	f.applyAll()
+	require.Equal(t, 1, f.runExpirer(expirer, time.Second))
+}
