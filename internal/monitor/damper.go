@@ -24,8 +24,10 @@ const (
 	// recurrenceWindow without slow time.
 	isolationTime    = time.Second
 	recurrenceWindow = 250 * time.Millisecond
-	// For noiseMemory after an episode of other replicas, stalls are common to the cluster and none is recurring.
-	noiseMemory = 10 * time.Second
+	// While only other replicas are slow, stalls are common to the cluster. The allowance then refills at
+	// 1/noiseAllowancePeriod of the time, and neither window applies for noiseMemory.
+	noiseAllowancePeriod = 2
+	noiseMemory          = 10 * time.Second
 	// marginalWindow is how long a replica whose wait stays near the timeout must go without being slow.
 	marginalWindow = 2 * time.Second
 )
@@ -44,8 +46,7 @@ type damper struct {
 	// unsettledTime is the time spent in the current recurrenceWindow or marginalWindow. It counts as slow
 	// time if the replica becomes slow again before that window ends.
 	unsettledTime time.Duration
-	// unrelatedEpisodeAt is the end of the last degrade in which this replica had no part.
-	unrelatedEpisodeAt host.Time
+	noisyUntil    host.Time
 }
 
 func (d *damper) beginEpisode(now host.Time, wait time.Duration) {
@@ -53,7 +54,7 @@ func (d *damper) beginEpisode(now host.Time, wait time.Duration) {
 		d.relapseCount, d.hasAddedHold = min(d.relapseCount+1, maxRelapseCount), false
 	}
 	d.relapseCount = max(d.relapseCount-int((now-d.holdAddedAt)/relapseDecay), 0)
-	d.isRecurring, d.unsettledTime = now-d.slowAt < isolationTime && (d.unrelatedEpisodeAt == 0 || now-d.unrelatedEpisodeAt > noiseMemory), 0
+	d.isRecurring, d.unsettledTime = now-d.slowAt < isolationTime, 0
 	d.addSlowTime(now, wait)
 }
 
@@ -66,10 +67,16 @@ func (d *damper) addSlowTime(now host.Time, elapsed time.Duration) {
 	}
 }
 
+// addNoiseTime records time in which another replica was slow and this one was not.
+func (d *damper) addNoiseTime(now host.Time, elapsed time.Duration) {
+	d.noisyUntil, d.spentAllowance = now+noiseMemory, max(d.spentAllowance-elapsed/noiseAllowancePeriod, 0)
+}
+
 // addFastTime records time in which the replica was not slow, and reports whether its hold has ended.
 func (d *damper) addFastTime(now host.Time, elapsed time.Duration, isMarginal bool) (mayRestore bool) {
 	d.hold, d.spentAllowance = max(d.hold-elapsed, 0), max(d.spentAllowance-elapsed/allowancePeriod, 0)
-	if sinceSlow := now - d.slowAt; isMarginal && sinceSlow < marginalWindow || d.isRecurring && sinceSlow < recurrenceWindow {
+	sinceSlow := now - d.slowAt
+	if now >= d.noisyUntil && (isMarginal && sinceSlow < marginalWindow || d.isRecurring && sinceSlow < recurrenceWindow) {
 		d.unsettledTime += elapsed
 		return false
 	}

@@ -45,10 +45,9 @@ type ScopeState struct {
 type stepState struct {
 	isDegraded bool
 	cause      api.NodeID
-	// held holds the replicas that are slow or whose damper has not released them. involved holds those
-	// that were held at any time since the step degraded.
-	held, involved api.NodeSet
-	dampers        [api.MaxMembers]damper
+	// held holds the replicas that are slow or whose damper has not released them.
+	held    api.NodeSet
+	dampers [api.MaxMembers]damper
 }
 
 // updateSteps returns the first step that is not degraded.
@@ -83,7 +82,7 @@ func (m *Monitor) applyPrediction(now host.Time, elapsed time.Duration, step *st
 	// A delay that is common to all nodes is no fault of one.
 	minFaultyWait := fallbackWait + timeout/4
 	degradeWait, restoreWait := max(timeout*degradePercent/100, minFaultyWait), max(timeout*restorePercent/100, minFaultyWait)
-	isDamped := now-m.startedAt > electionGrace
+	isDamped, isAnySlow := now-m.startedAt > electionGrace, m.waits.selectAtLeast(nodes, degradeWait) != 0
 	for node := range nodes.All() {
 		switch wait, damper, isHeld := m.waits.get(node), &step.dampers[node], step.held.Contains(node); {
 		case !isHeld && wait >= degradeWait:
@@ -91,6 +90,9 @@ func (m *Monitor) applyPrediction(now host.Time, elapsed time.Duration, step *st
 				damper.beginEpisode(now, timeout)
 			}
 		case !isHeld || wait < restoreWait:
+			if isAnySlow && wait < minFaultyWait {
+				damper.addNoiseTime(now, elapsed)
+			}
 			if damper.addFastTime(now, elapsed, wait >= timeout*marginalPercent/100) {
 				step.held = step.held.Without(node)
 			}
@@ -98,14 +100,7 @@ func (m *Monitor) applyPrediction(now host.Time, elapsed time.Duration, step *st
 			damper.addSlowTime(now, elapsed)
 		}
 	}
-	if stepWait >= degradeWait || step.isDegraded && !definition.Rule.IsMetBy(nodes&^step.held) {
-		step.isDegraded, step.involved = true, step.involved|step.held
-	} else if step.isDegraded {
-		for node := range (nodes &^ step.involved).All() {
-			step.dampers[node].unrelatedEpisodeAt = now
-		}
-		step.isDegraded, step.involved = false, 0
-	}
+	step.isDegraded = stepWait >= degradeWait || step.isDegraded && !definition.Rule.IsMetBy(nodes&^step.held)
 }
 
 func (m *Monitor) describeTransition(now host.Time, state *ScopeState, to int) Event {

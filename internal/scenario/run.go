@@ -19,6 +19,7 @@ import (
 
 const (
 	sampleInterval = 100 * time.Millisecond
+	restoreTimeout = 15 * time.Second
 	// inlineScopeName is the name that a scope given as text gets, so that its events can be identified.
 	inlineScopeName = "scenario"
 )
@@ -79,6 +80,10 @@ func Run(ctx context.Context, cluster *devcluster.Cluster, schedule Schedule, lo
 	if load.Faults, err = schedule.listFaults(leaderGroup); err != nil {
 		return nil, err
 	}
+	if err := bench.Preload(ctx, load); err != nil {
+		return nil, err
+	}
+	waitUntilRestored(ctx, connected, load.Scope)
 
 	record := &Record{Schedule: schedule, FaultTime: schedule.HealthyDuration.Seconds()}
 	s := &sampler{record: record, cluster: cluster, client: connected, scopeName: load.Scope}
@@ -133,6 +138,22 @@ func selectNodes(ctx context.Context, nodes []devcluster.Node) (leaderGroup []st
 	return leaderGroup, observer, nil
 }
 
+func isDegraded(status *api.ClusterStatus, scopeName string) bool {
+	return slices.ContainsFunc(status.Scopes, func(each api.ScopeStatus) bool { return each.Name == scopeName && each.Degraded })
+}
+
+// waitUntilRestored waits for at most restoreTimeout, because the preload saturates the machine and can
+// leave the scope degraded. The run proceeds in any case, and records the state that it finds.
+func waitUntilRestored(ctx context.Context, connected *client.Client, scopeName string) {
+	ctx, cancel := context.WithTimeout(ctx, restoreTimeout)
+	defer cancel()
+	for ; ctx.Err() == nil; time.Sleep(sampleInterval) {
+		if status, err := connected.GetStatus(ctx); err == nil && !isDegraded(&status, scopeName) {
+			return
+		}
+	}
+}
+
 func findNode(nodes []devcluster.Node, name string) devcluster.Node {
 	return nodes[slices.IndexFunc(nodes, func(node devcluster.Node) bool { return node.Name == name })]
 }
@@ -164,10 +185,7 @@ func (s *sampler) collectSamples(ctx context.Context) {
 }
 
 func (s *sampler) addStatus(elapsed float64, status *api.ClusterStatus) {
-	sample := Sample{
-		Time: elapsed, Epoch: status.Epoch, WaitingCount: status.WaitingCount,
-		Degraded: slices.ContainsFunc(status.Scopes, func(each api.ScopeStatus) bool { return each.Name == s.scopeName && each.Degraded }),
-	}
+	sample := Sample{Time: elapsed, Epoch: status.Epoch, WaitingCount: status.WaitingCount, Degraded: isDegraded(status, s.scopeName)}
 	for _, node := range status.Nodes {
 		if node.LagMillis > sample.LagMillis {
 			sample.LagMillis, sample.LagDetail = node.LagMillis, node.Detail
