@@ -41,6 +41,8 @@ type Log struct {
 	// queued holds the frames in (Durable, Last], including those being written.
 	queued      []entry.Frame
 	queuedBytes int
+	// appendedBytes counts every frame since the Log was opened.
+	appendedBytes int64
 	// busySince is when the running append or truncation began; 0 if none is running.
 	busySince host.Time
 	// retryAt is not 0 while the last change to the log failed for lack of space.
@@ -93,6 +95,7 @@ func (l *Log) discardQueued() {
 func (l *Log) Append(frame entry.Frame) {
 	l.queued = append(l.queued, frame)
 	l.queuedBytes += len(frame.Data)
+	l.appendedBytes += int64(len(frame.Data))
 	l.tail.push(frame)
 	l.Last = frame.Last()
 }

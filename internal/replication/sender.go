@@ -19,6 +19,7 @@ type Sender struct {
 	self        api.NodeID
 	subscribed  api.NodeSet
 	subscribers [api.MaxMembers]*subscriber
+	pacer       catchUpPacer
 }
 
 type subscriber struct {
@@ -28,6 +29,8 @@ type subscriber struct {
 	window          ByteWindow
 	reading         bool
 	sentAt, heardAt host.Time
+	// pacedUntil is the earliest time for the next frames after some from the log files.
+	pacedUntil host.Time
 }
 
 // ByteWindow sums the sizes of the log ranges above a moving index.
@@ -81,17 +84,18 @@ func (s *Sender) HandleConfirm(now host.Time, from api.NodeID, session Session, 
 
 // Advance sends each subscriber what its window allows.
 func (s *Sender) Advance(now host.Time) {
+	s.pacer.observeAppended(now, s.log.appendedBytes)
 	for node := range s.subscribed.All() {
 		target := s.subscribers[node]
 		if now-target.heardAt > silenceTimeout {
 			s.subscribed = s.subscribed.Without(node)
 			continue
 		}
-		for s.canSend(target) {
+		for now >= target.pacedUntil && s.canSend(target) {
 			if s.log.tail.startsAtOrBefore(target.nextIndex) {
 				s.send(now, target, s.log.tail.read(target.nextIndex, math.MaxUint64, s.getChunkBytes()))
 			} else {
-				s.sendFromDisk(target)
+				s.sendFromDisk(now, target)
 			}
 		}
 		if now-target.sentAt >= 2*heartbeatInterval {
@@ -107,7 +111,7 @@ func (s *Sender) canSend(target *subscriber) bool {
 		s.log.Base.Index < target.nextIndex && target.nextIndex <= s.log.Last.Index
 }
 
-func (s *Sender) sendFromDisk(target *subscriber) {
+func (s *Sender) sendFromDisk(now host.Time, target *subscriber) {
 	target.reading = true
 	h, index, maxBytes := s.log.host, target.nextIndex, s.getChunkBytes()
 	var frames []entry.Frame
@@ -120,6 +124,7 @@ func (s *Sender) sendFromDisk(target *subscriber) {
 		if host.CheckError(h, "read the log for a replica", err) {
 			h.CountEvent("catch_up_from_disk")
 			s.send(h.Now(), target, frames)
+			target.pacedUntil = now + s.pacer.computeInterval(frames)
 		}
 	})
 }
