@@ -55,11 +55,12 @@ func (w *writeBuffer) updateView(update func(current bufferView) bufferView) {
 	w.view = update(w.view)
 }
 
-// isCurrent reports whether view's newest generation is still active, so that Pebble holds nothing newer.
+// isCurrent reports whether no drain has started or ended since view was acquired, so that Pebble holds
+// nothing newer: neither a later generation nor a write-through batch.
 func (w *writeBuffer) isCurrent(view bufferView) bool {
 	w.viewMutex.Lock()
 	defer w.viewMutex.Unlock()
-	return w.view[0].lifetime == view[0].lifetime
+	return w.view[0].lifetime == view[0].lifetime && len(w.view) == len(view)
 }
 
 func (w *writeBuffer) get(key []byte, visit func(value []byte) error) error {

@@ -174,3 +174,57 @@ func TestRowsSurviveBlobRewriteCrashAndCheckpoint(t *testing.T) {
 	require.Equal(t, expected.listRows(query), source.readAllPages(query))
 	require.Equal(t, expected.listRows(query), target.readAllPages(query))
 }
+
+// A scan that began during a drain must not lay the drained records over a later write-through batch.
+func TestScanAcrossWriteThroughSeesWholeBatches(t *testing.T) {
+	buffer := newPebbleFixture(t).database.(*writeBuffer)
+	setRows := func(changes batch, value string, keys ...string) error {
+		for _, key := range keys {
+			changes.set(encodeTableKey(prefixRow, 1, []byte(key)), nil, []byte(value))
+		}
+		return nil
+	}
+	require.NoError(t, buffer.update(func(changes batch) error { return setRows(changes, "old", "a") }))
+
+	buffer.cache.fillMutex.RLock() // It blocks the end of the drain.
+	result := make(chan error)
+	go func() {
+		result <- buffer.update(func(changes batch) error {
+			changes.deleteSpan(newTableSpan(prefixRow, 2))
+			return setRows(changes, "new", "a", "b")
+		})
+	}()
+	view := buffer.acquireView()
+	for ; len(view) == 1; view = buffer.acquireView() {
+		view.release()
+		runtime.Gosched()
+	}
+	defer view.release()
+	buffer.cache.fillMutex.RUnlock()
+	require.NoError(t, <-result)
+
+	var rows []string
+	err := view.scan(buffer.pebbleDatabase, func() bool { return buffer.isCurrent(view) }, newTableSpan(prefixRow, 1), ascending, func(_, value []byte) error {
+		rows = append(rows, string(value))
+		return nil
+	})
+	require.ErrorIs(t, err, errStaleView, "rows: %v", rows)
+}
+
+func TestRequestExpiryKeepsTheRowCache(t *testing.T) {
+	s := newPebbleFixture(t)
+	buffer, first := s.database.(*writeBuffer), newWriteEntry(newPut(1, "k", "v"))
+	first.ID = newRequestID(1)
+	require.NoError(t, applyEntries(s.Store, 0, first))
+	require.NoError(t, s.Flush())
+	_, err := s.Get(1, []byte("k"), storage.ReadOptions{})
+	require.NoError(t, err)
+	for millis := int64(0); millis <= retentionMillis+2*expiryPeriodMillis; millis += maxClockStepMillis {
+		require.NoError(t, applyEntries(s.Store, millis, &entry.Entry{}))
+	}
+	require.True(t, buffer.cache.rows.Has(encodeTableKey(prefixRow, 1, []byte("k"))))
+	require.NoError(t, s.Flush())
+	require.NoError(t, buffer.scan(newPrefixSpan(prefixRequests), ascending, func(key, _ []byte) error {
+		return fmt.Errorf("expired request block %q remains", key)
+	}))
+}

@@ -43,9 +43,9 @@ func readRow(source reader, rowKey []byte, versionOnly bool) (value storage.Valu
 type rangePage struct {
 	query storage.RangeQuery
 	rows  []api.Row
-	// byteCount counts keys and stored values; decompressedBytes counts values as clients see them.
-	byteCount, decompressedBytes int
-	next                         []byte
+	// byteCount is the size of the keys and decompressed values of rows.
+	byteCount int
+	next      []byte
 }
 
 func (p *rangePage) addRow(rowKey, data []byte) error {
@@ -54,15 +54,15 @@ func (p *rangePage) addRow(rowKey, data []byte) error {
 	if err != nil {
 		return err
 	}
-	p.byteCount += len(key) + values.GetSize(value.Data)
-	isFull := len(p.rows) >= p.query.Limit || p.query.StopBytes > 0 && p.decompressedBytes > p.query.StopBytes
-	if len(p.rows) > 0 && (isFull || p.byteCount > api.MaxRangeBytes) {
+	rowBytes := len(key) + values.GetSize(value.Data)
+	isFull := len(p.rows) >= p.query.Limit || p.query.StopBytes > 0 && p.byteCount > p.query.StopBytes
+	if len(p.rows) > 0 && (isFull || p.byteCount+rowBytes > api.MaxRangeBytes) {
 		if p.next = bytes.Clone(key); p.query.Reverse {
 			p.next = p.rows[len(p.rows)-1].Key
 		}
 		return errStopScan
 	}
-	p.decompressedBytes += len(key) + values.GetSize(value.Data)
+	p.byteCount += rowBytes
 	row := slices.Concat(key, value.Data)
 	p.rows = append(p.rows, api.Row{Key: row[:len(key):len(key)], Value: row[len(key):], Version: value.Version})
 	return nil

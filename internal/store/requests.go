@@ -57,7 +57,7 @@ func (a *applier) writeRequestBlock() {
 
 func (a *applier) expireRequests() {
 	if firstIndex, endIndex := a.store.requests.expireBefore(a.progress.clockMillis - retentionMillis); firstIndex < endIndex {
-		a.batch.deleteSpan(span{encodeIndexKey(prefixRequests, firstIndex), encodeIndexKey(prefixRequests, endIndex)})
+		a.batch.discardSpan(span{encodeIndexKey(prefixRequests, firstIndex), encodeIndexKey(prefixRequests, endIndex)})
 	}
 }
 

@@ -57,6 +57,7 @@ func TestRequestRetentionIgnoresClockJumps(t *testing.T) {
 				}
 			}
 		}
+		require.NoError(t, s.Flush()) // It deletes the discarded blocks.
 		require.LessOrEqual(t, s.countKeys(prefixRequests), retentionSeconds+60)
 	})
 }
