@@ -7,8 +7,20 @@ const (
 	MaxRequestIDBytes = 256
 )
 
+// A stored form that differs from its value starts with StoredFormMarker, and is at most maxFramingBytes longer.
+const (
+	StoredFormMarker = 0xff
+	maxFramingBytes  = 128
+)
+
 // Validate returns a CodeErr error if the request has an invalid enum value or exceeds a limit.
-func (r *Request) Validate() *Error {
+func (r *Request) Validate() *Error { return r.validateLimits(0) }
+
+// ValidateStored is Validate for a request whose values are in their stored forms.
+func (r *Request) ValidateStored() *Error { return r.validateLimits(maxFramingBytes) }
+
+// validateLimits does not count the first framingBytes of a value that starts with StoredFormMarker.
+func (r *Request) validateLimits(framingBytes int) *Error {
 	switch {
 	case r.Kind > KindSwitchover || r.Consistency > After:
 		return Errorf(CodeErr, "invalid request kind %d or consistency %d", r.Kind, r.Consistency)
@@ -21,7 +33,7 @@ func (r *Request) Validate() *Error {
 	}
 	switch r.Kind {
 	case KindWrite:
-		return validateOperations(r.Operations)
+		return validateOperations(r.Operations, framingBytes)
 	case KindGet:
 		return validateKey(r.Key)
 	case KindRange:
@@ -37,25 +49,29 @@ func (r *Request) Validate() *Error {
 	return nil
 }
 
-func validateOperations(operations []Operation) *Error {
+func validateOperations(operations []Operation, framingBytes int) *Error {
 	if len(operations) == 0 || len(operations) > MaxOperations {
 		return Errorf(CodeErr, "transaction has %d operations; the limit is 1 to %d", len(operations), MaxOperations)
 	}
 	totalBytes := 0
 	for i := range operations {
 		operation := &operations[i]
+		valueBytes := len(operation.Value)
+		if valueBytes > 0 && operation.Value[0] == StoredFormMarker {
+			valueBytes = max(valueBytes-framingBytes, 0)
+		}
 		switch {
 		case operation.Kind > OpCheck || operation.Condition > IfVersion:
 			return Errorf(CodeErr, "invalid operation kind %d or condition %d", operation.Kind, operation.Condition)
 		case len(operation.Table) > MaxTableNameBytes:
 			return newLimitError("table name", len(operation.Table), MaxTableNameBytes)
-		case len(operation.Value) > MaxValueBytes:
-			return newLimitError("value", len(operation.Value), MaxValueBytes)
+		case valueBytes > MaxValueBytes:
+			return newLimitError("value", valueBytes, MaxValueBytes)
 		}
 		if err := validateKey(operation.Key); err != nil {
 			return err
 		}
-		totalBytes += len(operation.Key) + len(operation.Value)
+		totalBytes += len(operation.Key) + valueBytes
 	}
 	if totalBytes > MaxTransactionBytes {
 		return newLimitError("transaction", totalBytes, MaxTransactionBytes)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/commit"
+	"github.com/tervola/quorate/internal/values"
 )
 
 // resolveTables sets writtenTables. fenceError is the refusal that a fence causes, if any, and isFenced
@@ -52,6 +53,17 @@ func (s *Sequencer) resolveScope(r *prefetchedRequest) (*commit.Scope, *api.Erro
 		}
 	}
 	return s.Scopes.resolve(first.defaultScope)
+}
+
+// checkDictionaries refuses a value that a gateway compressed for an earlier table of the same name. That
+// table's dictionaries were dropped with it, so no node could read the value.
+func (s *Sequencer) checkDictionaries(r *prefetchedRequest) *api.Error {
+	for i := range r.Operations {
+		if id := values.GetDictionaryID(r.Operations[i].Value); id != 0 && s.catalog.dictionaryTables[id] != r.keys[i].table {
+			return api.Errorf(api.CodeRefused, "table %q was dropped and created again while the write was in progress", r.Operations[i].Table)
+		}
+	}
+	return nil
 }
 
 // checkAdmission returns the reason to refuse a new write to writtenTables, or nil.

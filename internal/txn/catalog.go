@@ -13,6 +13,8 @@ import (
 type catalog struct {
 	byName map[string]*table
 	logged *entry.Catalog
+	// dictionaryTables maps the ID of each compression dictionary to its table.
+	dictionaryTables map[uint32]api.TableID
 }
 
 type table struct {
@@ -28,7 +30,7 @@ type table struct {
 }
 
 func newCatalog(state *control.State, getAwaited func(*control.Fence) api.NodeSet) *catalog {
-	c := &catalog{byName: map[string]*table{}, logged: &entry.Catalog{NextTable: state.NextTable}}
+	c := &catalog{byName: map[string]*table{}, logged: &entry.Catalog{NextTable: state.NextTable}, dictionaryTables: map[uint32]api.TableID{}}
 	byID := map[api.TableID]*table{}
 	for i := range state.Tables {
 		t := &table{Table: &state.Tables[i], defaultScope: []byte(state.Tables[i].DefaultScope)}
@@ -38,6 +40,9 @@ func newCatalog(state *control.State, getAwaited func(*control.Fence) api.NodeSe
 		}
 		c.byName[t.Name], byID[t.ID] = t, t
 		c.logged.Live = append(c.logged.Live, t.ID)
+		for _, dictionary := range t.Dictionaries {
+			c.dictionaryTables[dictionary.ID] = t.ID
+		}
 	}
 	for i := range state.Fences {
 		fence := &state.Fences[i]

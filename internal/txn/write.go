@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -28,7 +29,7 @@ func (s *Sequencer) sequenceWrite(r *prefetchedRequest) *api.Error {
 	case fenceError != nil:
 		return fenceError
 	}
-	if err := s.checkAdmission(writeScope); err != nil {
+	if err := cmp.Or(s.checkDictionaries(r), s.checkAdmission(writeScope)); err != nil {
 		return err
 	}
 	pending := &pendingWrite{entry: entry.Entry{Kind: entry.KindWrite, ID: r.ID, WeakRules: writeScope.WeakRules}}

@@ -95,7 +95,7 @@ func (c *Codec) Decode(stored []byte) ([]byte, *api.Error) {
 	if !IsCompressed(stored) {
 		return stored, nil
 	}
-	id := parseHeader(stored).DictionaryID
+	id := GetDictionaryID(stored)
 	d := c.catalog.Load().byID[id]
 	if d == nil {
 		return nil, api.Errorf(api.CodeRefused, "this node lacks compression dictionary %d: its control state is behind, or the table was dropped", id)

@@ -14,7 +14,7 @@ import (
 )
 
 // framePrefix is a byte that starts no UTF-8 text, followed by zstd's magic number.
-var framePrefix = []byte{0xff, 0x28, 0xb5, 0x2f, 0xfd}
+var framePrefix = []byte{api.StoredFormMarker, 0x28, 0xb5, 0x2f, 0xfd}
 
 // IsCompressed reports whether stored differs from its value.
 func IsCompressed(stored []byte) bool { return bytes.HasPrefix(stored, framePrefix) }
@@ -23,6 +23,14 @@ func IsCompressed(stored []byte) bool { return bytes.HasPrefix(stored, framePref
 func parseHeader(stored []byte) (header zstd.Header) {
 	_ = header.Decode(stored[1:])
 	return header
+}
+
+// GetDictionaryID returns the dictionary that stored needs, or 0 if it needs none.
+func GetDictionaryID(stored []byte) uint32 {
+	if !IsCompressed(stored) {
+		return 0
+	}
+	return parseHeader(stored).DictionaryID
 }
 
 // GetSize returns the size of the value that stored represents.
