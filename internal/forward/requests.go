@@ -67,7 +67,7 @@ func DecodeRequests(payload []byte) (RequestBatch, error) {
 	batch.Requests = make([]api.Request, reader.Count(minRequestBytes))
 	for i := range batch.Requests {
 		operations = readRequest(reader, &batch.Requests[i], operations)
-		if invalid := batch.Requests[i].Validate(); invalid != nil {
+		if invalid := batch.Requests[i].ValidateStored(); invalid != nil {
 			return RequestBatch{}, fmt.Errorf("%w: request %d: %s", wire.ErrMalformed, i, invalid.Message)
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/frontend/frontendtest"
 	"github.com/tervola/quorate/internal/resp"
 )
@@ -203,4 +204,16 @@ func TestEachConnectionIsSequencedInOrderUnderMixedTraffic(t *testing.T) {
 			require.Equal(t, expectedReceipt, client.readReply())
 		}
 	}
+}
+
+func TestWaitingCommandsAreChargedBeforeCompression(t *testing.T) {
+	node := frontendtest.Start(t, frontendtest.Config{})
+	node.SetState(control.State{Leader: api.NoNode})
+	client := dialNode(t, node)
+	client.sendText(string(resp.AppendCommand(nil, "PUT", "t", "k", strings.Repeat("v", api.MaxValueBytes))))
+	waitUntil(t, func() bool { return node.Server.GetStats().QueuedCount == 1 })
+	assert.Greater(t, node.Server.GetStats().UsedBytes, api.MaxValueBytes)
+	node.SetState(control.State{})
+	require.Equal(t, expectedReceipt, client.readReply())
+	require.Zero(t, node.Server.GetStats().UsedBytes)
 }

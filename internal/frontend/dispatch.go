@@ -93,7 +93,7 @@ func (d *dispatcher) forwardCommand(access Access, specification *commandSpecifi
 	cmd := newCommand(d.connection)
 	cmd.copyArguments(d.arguments)
 	call := &cmd.call
-	call.Request.Operations, call.Session = cmd.operations[:0], &d.connection.session
+	call.Request.Operations, call.Session, call.BufferBytes = cmd.operations[:0], &d.connection.session, len(cmd.storage)
 	err := d.parser.parseCall(specification, d.arguments, call)
 	if err == nil {
 		err = access.prepareRequest(&call.Request, call.IDText)

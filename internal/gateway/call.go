@@ -15,6 +15,8 @@ type Call struct {
 	Request api.Request
 	// IDText is the client's request ID, if any.
 	IDText []byte
+	// BufferBytes is the size of the caller's copy of the request, which holds its values uncompressed.
+	BufferBytes int
 	// Session is the client's connection, or nil for a call that is ordered with no other.
 	Session *Session
 	Done    func(call *Call)
@@ -65,6 +67,9 @@ type Session struct {
 
 // getWeight returns the call's share of a window, in bytes. It is constant while the call is in flight.
 func (c *Call) getWeight() int { return c.size + c.workWeight + c.Request.ReplyAllowance }
+
+// getMemoryBytes returns the call's share of Options.MaxBytes, without callOverheadBytes.
+func (c *Call) getMemoryBytes() int { return max(c.size, c.BufferBytes) }
 
 func (c *Call) isLarge() bool { return c.getWeight() > largeRequestBytes }
 

@@ -144,7 +144,7 @@ func (g *Gateway) Submit(call *Call) {
 		call.Done(call)
 		return
 	}
-	g.usedBytes += call.size + callOverheadBytes
+	g.usedBytes += call.getMemoryBytes() + callOverheadBytes
 	g.assignID(call)
 	if call.Request.Consistency == api.Linearizable {
 		call.joinSession()
@@ -183,7 +183,7 @@ func (g *Gateway) hasForwardedCalls() bool {
 }
 
 func (g *Gateway) checkAdmission(call *Call) *api.Error {
-	if err := call.Request.Validate(); err != nil {
+	if err := call.Request.ValidateStored(); err != nil {
 		return err
 	}
 	if g.view.State == nil {
@@ -191,10 +191,10 @@ func (g *Gateway) checkAdmission(call *Call) *api.Error {
 	}
 	// Large requests get only half of the budget, so they cannot exclude small ones.
 	budget := g.options.MaxBytes
-	if call.isLarge() {
+	if call.isLarge() || call.BufferBytes > largeRequestBytes {
 		budget /= 2
 	}
-	if g.usedBytes+call.size > budget {
+	if g.usedBytes+call.getMemoryBytes() > budget {
 		g.host.CountEvent("gateway_overload_refusal")
 		return api.Errorf(api.CodeRefused, "overload: this node holds %d bytes of unanswered requests; the limit is %d", g.usedBytes, budget)
 	}

@@ -48,7 +48,7 @@ func NewUnknownError(idText []byte, cause string) *api.Error {
 
 func (g *Gateway) completeCall(call *Call, response *api.Response) {
 	call.Response, call.completed = *response, true
-	g.usedBytes -= call.size + callOverheadBytes
+	g.usedBytes -= call.getMemoryBytes() + callOverheadBytes
 	if call.isRead() {
 		call.observeReply(forward.GetReadSize(response))
 	}
