@@ -52,6 +52,9 @@ func (c *ServeCommand) Run(ctx context.Context) error {
 	// The collector counts this untouched allocation as live, so it runs that much later. See
 	// journal/event-loop.md.
 	defer runtime.KeepAlive(allocateBallast(int(tuning.GCHeadroom)))
+	if os.Getenv("GOMEMLIMIT") == "" {
+		go maintainMemoryLimit(ctx, int64(tuning.GCHeadroom))
+	}
 	return node.Run(ctx, node.Options{
 		Name: c.Node, Members: cluster.GetMembers(), DialAddresses: cluster.GetDialAddresses(), DataDirectory: c.DataDir,
 		TLS: identity, Insecure: c.Insecure, Pprof: c.Pprof, FaultFile: c.FaultFile, Version: version,
@@ -71,14 +74,4 @@ func loadNodeIdentity(cluster *config.Config, name string) (*tls.Config, error) 
 	}
 	authority, certificate, key := cluster.TLS.GetPaths(name)
 	return node.LoadTLS(name, authority, certificate, key)
-}
-
-// allocateBallast allocates in chunks, because the runtime clears, and so makes resident, the whole of an
-// allocation that overlaps any reused page.
-func allocateBallast(size int) (chunks [][]byte) {
-	const chunkBytes = 1 << 20
-	for range size / chunkBytes {
-		chunks = append(chunks, make([]byte, chunkBytes))
-	}
-	return chunks
 }
