@@ -71,7 +71,10 @@ func (e *Engine) startLocalRead(now host.Time, read localRead) bool {
 			response = api.Response{RequiredAllowance: required}
 		}
 		return err
-	}, func() { read.done(response, true) })
+	}, func() {
+		// The log can drop a table, and even fill another of the same name, before the control state shows it.
+		read.done(response, !store.IsDropped(table))
+	})
 	return true
 }
 

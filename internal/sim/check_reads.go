@@ -88,10 +88,6 @@ func (o *serialOrder) checkRead(c *call) {
 		return
 	}
 	response := &c.Response
-	// A replica's store may apply a drop before its catalog does.
-	if droppedAt := o.tableDrops[string(c.Request.Table)]; droppedAt != 0 && droppedAt < c.completedAt && !response.Found && len(response.Rows) == 0 {
-		return
-	}
 	observed := o.listObservedRows(c)
 	for key, state := range observed {
 		if slices.Contains(o.listLostRows(c, key), state) {

@@ -105,9 +105,6 @@ func (f *faultInjector) changeTable(*node) {
 	switch choice := f.random.IntN(3); {
 	// The first table always stays, so that clients have one.
 	case choice == 0 && name != f.config.tables[0].Name:
-		if f.oracle.tableDrops[name] == 0 {
-			f.oracle.tableDrops[name] = f.now
-		}
 		f.propose(control.Command{DropTable: name}, nil)
 	case choice == 1:
 		settings := drawTable(f.random, name)

@@ -29,9 +29,8 @@ type oracle struct {
 	controlStates map[uint64]*control.State
 	// fencedTables holds the names of the tables that were ever fenced.
 	fencedTables map[string]bool
-	// tables holds every table that ever existed, and tableDrops when an operator first asked to drop one.
-	tables     map[api.TableID]control.Table
-	tableDrops map[string]time.Duration
+	// tables holds every table that ever existed.
+	tables map[api.TableID]control.Table
 }
 
 type loggedFrame struct {
@@ -64,7 +63,7 @@ func newOracle(s *simulation) oracle {
 	return oracle{
 		simulation: s, frames: map[api.Position]*loggedFrame{}, writes: map[api.Position]*loggedWrite{},
 		appliedFrames: map[uint64]*loggedFrame{}, fencedTables: map[string]bool{}, controlStates: map[uint64]*control.State{},
-		tables: map[api.TableID]control.Table{}, tableDrops: map[string]time.Duration{},
+		tables: map[api.TableID]control.Table{},
 	}
 }
 

@@ -72,3 +72,14 @@ func TestAddedMemberDoesNotTakeRemovedSlot(t *testing.T) {
 	s.requireCondition(func() bool { return s.state.FindMember("c4") != nil })
 	require.NotEqual(t, removed.slot, s.findNode("c4").slot)
 }
+
+// A replica has applied a table's drop, but its control state still has the table.
+func TestLocalReadDoesNotFindADroppedTableEmpty(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	read := newGet("events", "k")
+	read.Consistency, read.Position = api.After, s.commitWrite("majority", newPut("events", "k", "1")).Position
+	s.findNode("c3").setStalled(true, host.QueueControl)
+	s.proposeOn(s.findLeader(), control.Command{DropTable: "events"}, nil)
+	s.runFor(time.Second)
+	s.requireError(api.CodeErr, s.startCall("c3", read))
+}

@@ -78,6 +78,8 @@ type Store interface {
 	ScanExpired(table api.TableID, cursor []byte, unixMillis int64, limit int) (keys []ExpiredKey, next []byte, err error)
 	// IsFenced reports whether the last applied catalog fences table. It does not block.
 	IsFenced(table api.TableID) bool
+	// IsDropped reports whether table's rows are deleted, or are about to be. It does not block.
+	IsDropped(table api.TableID) bool
 	// ListAborted returns the applied indexes in [firstIndex, lastIndex] that were aborted, ascending.
 	ListAborted(firstIndex, lastIndex uint64) ([]uint64, error)
 	// GetMergedIndex returns the index of the first applied entry.KindMerged entry with version, or 0.

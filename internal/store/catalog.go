@@ -42,4 +42,5 @@ func (a *applier) applyCatalog(logged *entry.Catalog) {
 	}
 	a.batch.set(catalogKey, current.encode(), nil)
 	a.catalog = current
+	a.store.nextCatalog.Store(current)
 }

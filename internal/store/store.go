@@ -35,6 +35,8 @@ type Store struct {
 	// applied and catalog are published after the batch that changes them has committed.
 	applied atomic.Pointer[api.Position]
 	catalog atomic.Pointer[catalog]
+	// nextCatalog is published before that batch commits.
+	nextCatalog atomic.Pointer[catalog]
 
 	snapshots sync.Map // The set of open *Snapshot.
 	digests   digestList
@@ -95,6 +97,7 @@ func (s *Store) load() (err error) {
 	if s.requests, err = loadRequestIndex(s.database); err != nil {
 		return err
 	}
+	s.nextCatalog.Store(s.applier.catalog)
 	s.applier.publish()
 	return nil
 }
@@ -146,6 +149,9 @@ func (s *Store) GetApplied() api.Position { return *s.applied.Load() }
 
 // IsFenced implements storage.Store.
 func (s *Store) IsFenced(table api.TableID) bool { return s.catalog.Load().isFenced(table) }
+
+// IsDropped implements storage.Store.
+func (s *Store) IsDropped(table api.TableID) bool { return s.nextCatalog.Load().isDropped(table) }
 
 // GetFlushedIndex implements storage.Store. It also reports failures of flushes and compactions.
 func (s *Store) GetFlushedIndex() (uint64, error) {
