@@ -73,7 +73,7 @@ func describeMember(member control.Member) api.NodeStatus {
 
 func describeGrants(state *control.State, grants []control.Grant) []api.GrantStatus {
 	return convertAll(grants, func(grant control.Grant) api.GrantStatus {
-		return api.GrantStatus{Epoch: grant.Epoch, Rule: grant.Rule.Text, Eligible: listNodeNames(state, grant.Eligible), Tables: state.GetTableNames(grant.Tables)}
+		return api.GrantStatus{Epoch: grant.Epoch, Rule: grant.Rule.Text, Eligible: state.ListNodeNames(grant.Eligible), Tables: state.GetTableNames(grant.Tables)}
 	})
 }
 
@@ -87,13 +87,9 @@ func describeFences(state *control.State, leader *api.LeaderStatus) []api.FenceS
 		}
 		return api.FenceStatus{
 			Epoch: fence.Epoch, AfterIndex: fence.AfterIndex, Tables: state.GetTableNames(fence.GetTables()),
-			Grants: describeGrants(state, fence.Grants), Awaited: listNodeNames(state, awaited), Action: action,
+			Grants: describeGrants(state, fence.Grants), Awaited: state.ListNodeNames(awaited), Action: action,
 		}
 	})
-}
-
-func listNodeNames(state *control.State, nodes api.NodeSet) []string {
-	return strings.FieldsFunc(state.FormatNodes(nodes), func(r rune) bool { return r == ',' })
 }
 
 func listWarnings(state *control.State, leader *api.LeaderStatus) []string {
@@ -104,7 +100,7 @@ func listWarnings(state *control.State, leader *api.LeaderStatus) []string {
 	case state.Leader == api.NoNode:
 		warnings = append(warnings, fmt.Sprintf("Epoch %d has no write leader yet. %s", state.Epoch, requirement))
 	default:
-		name := state.FormatNodes(api.NodeSet(0).With(state.Leader))
+		name := state.GetNodeName(state.Leader)
 		warnings = append(warnings, fmt.Sprintf("The last known write leader, %s, did not answer within %v. %s", name, leaderStatusTimeout, requirement))
 	}
 	for _, grant := range state.Grants {

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tervola/quorate/internal/diskio"
 )
 
 // The files of a backup directory. The checksum file is written last, in the format of sha256sum.
@@ -70,11 +72,7 @@ func createFile(directory, name string, write func(io.Writer) error) error {
 	if err := errors.Join(write(file), file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	parent, err := vfs.Default.OpenDir(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(parent.Sync(), parent.Close())
+	return diskio.SyncDirectory(vfs.Default, directory)
 }
 
 // ReadManifest reads and verifies the manifest of the backup in directory, but not its data.

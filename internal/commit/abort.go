@@ -60,7 +60,7 @@ func (t *Tracker) resolveAborts() {
 		}
 		for i, transaction := range record.aborted {
 			if !transaction.isAnswered {
-				t.answer(transaction).Error = describeAbort(transaction, isSafe, i >= record.expiredCount)
+				t.startResponse(transaction).Error = describeAbort(transaction, isSafe, i >= record.expiredCount)
 			}
 		}
 		record.aborted = nil
@@ -77,7 +77,7 @@ func (t *Tracker) resolveAborts() {
 func (t *Tracker) refuseBlockedReads(record *abortRecord) {
 	record.dependents = slices.DeleteFunc(record.dependents, func(dependent *Transaction) bool {
 		if dependent.response != nil && !dependent.isAnswered {
-			t.answer(dependent).Error = errUnresolvedRead
+			t.startResponse(dependent).Error = errUnresolvedRead
 		}
 		return dependent.isAnswered
 	})

@@ -11,7 +11,7 @@ import (
 func (t *Tracker) acknowledgeDue(l *lane) {
 	for l.waiting.Len() > 0 {
 		write := l.waiting.Front()
-		if !t.settle(write) {
+		if !t.tryAnswer(write) {
 			if !write.isDue {
 				break
 			}
@@ -20,14 +20,14 @@ func (t *Tracker) acknowledgeDue(l *lane) {
 		l.waiting.PopFront()
 		l.metCount = max(l.metCount-1, 0)
 	}
-	for l.blocked.Len() > 0 && t.settle(l.blocked.Front()) {
+	for l.blocked.Len() > 0 && t.tryAnswer(l.blocked.Front()) {
 		l.blocked.PopFront()
 	}
-	l.awaits = slices.DeleteFunc(l.awaits, t.settle)
+	l.awaits = slices.DeleteFunc(l.awaits, t.tryAnswer)
 }
 
-// settle reports whether transaction needs no further attention from its lane.
-func (t *Tracker) settle(transaction *Transaction) bool {
+// tryAnswer reports whether transaction needs no further attention from its lane.
+func (t *Tracker) tryAnswer(transaction *Transaction) bool {
 	if transaction.isAnswered || transaction.State == Aborted {
 		return true
 	}
@@ -55,7 +55,7 @@ func (t *Tracker) settle(transaction *Transaction) bool {
 		t.expired = append(t.expired, transaction)
 	default:
 		t.host.CountEvent("receipt_timeout")
-		t.answer(transaction).Error = api.Errorf(api.CodeUnknown, "the write at %v has not met %s within the scope's timeout",
+		t.startResponse(transaction).Error = api.Errorf(api.CodeUnknown, "the write at %v has not met %s within the scope's timeout",
 			transaction.Version, l.scope.GetFloor())
 	}
 	return true
@@ -79,7 +79,7 @@ func (t *Tracker) sendReceipt(transaction *Transaction) {
 			t.atRisk.PushBack(transaction.Index)
 		}
 	}
-	t.answer(transaction).Receipt = api.Receipt{
+	t.startResponse(transaction).Receipt = api.Receipt{
 		Position: transaction.Version, Rule: step.Rule.Text, ConfirmedBy: transaction.confirmedBy, Results: transaction.Results,
 		Degraded: transaction.metStep > 0, AtRisk: step.Rule.Async, Reason: reason, Leader: transaction.Leader,
 	}

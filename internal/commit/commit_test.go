@@ -81,7 +81,7 @@ func (f *fixture) confirm(nodes api.NodeSet) {
 func (f *fixture) advance(elapsed time.Duration) {
 	f.host.Time += elapsed
 	for range 2 {
-		f.grants.Review(f.host.Time, allNodes, &f.durable, f.lastIndex)
+		f.grants.UpdateDesired(f.host.Time, allNodes, &f.durable, f.lastIndex)
 		f.grants.UpdateSafeIndex(&f.durable)
 		f.tracker.Advance(f.host.Time)
 	}

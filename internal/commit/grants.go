@@ -74,7 +74,7 @@ func (g *Grants) SetState(state *control.State) {
 // IsEpochStarted reports whether the epoch's first entry is safe and earlier epochs' grants are closed.
 func (g *Grants) IsEpochStarted() bool { return g.SafeIndex != 0 && !g.earlierOpen }
 
-// IsReviewDue reports whether Review should be called.
+// IsReviewDue reports whether UpdateDesired should be called.
 func (g *Grants) IsReviewDue(now host.Time) bool { return now >= g.reviewAt }
 
 func (g *Grants) findLogIndex(durable *api.NodeIndexes) uint64 {
@@ -120,8 +120,8 @@ func (g *Grants) request(now host.Time, step *step, tables []api.TableID) {
 	}
 }
 
-// Review opens the grants that are needed and closes the others. lastIndex is the last sequenced index.
-func (g *Grants) Review(now host.Time, healthy api.NodeSet, durable *api.NodeIndexes, lastIndex uint64) {
+// UpdateDesired opens the grants that are needed and closes the others. lastIndex is the last sequenced index.
+func (g *Grants) UpdateDesired(now host.Time, healthy api.NodeSet, durable *api.NodeIndexes, lastIndex uint64) {
 	g.reviewAt = now + grantReviewInterval
 	desired := g.listDesired(now, healthy)
 	if !desired.contains(g.usable) {
@@ -143,7 +143,7 @@ func (g *Grants) Review(now host.Time, healthy api.NodeSet, durable *api.NodeInd
 func (g *Grants) prepareProposal(durable *api.NodeIndexes) {
 	g.proposed = g.desired
 	if g.findLogIndex(durable) < max(g.releaseIndex, g.startIndex) {
-		g.proposed = g.committed.unite(g.desired)
+		g.proposed = g.committed.computeUnion(g.desired)
 	}
 	closeEarlier := g.earlierOpen && g.SafeIndex != 0
 	widens, narrows := !g.committed.contains(g.proposed), !g.proposed.contains(g.committed)

@@ -56,7 +56,7 @@ func (s grantSet) intersect(other grantSet) grantSet {
 	return result
 }
 
-func (s grantSet) unite(other grantSet) grantSet {
+func (s grantSet) computeUnion(other grantSet) grantSet {
 	result := slices.Clone(s)
 	for _, right := range other {
 		if left := result.find(right.fingerprint, right.isLogGrant()); left != nil {

@@ -179,7 +179,7 @@ func (t *Tracker) commitReady() {
 		switch {
 		case transaction.isAnswered:
 		case transaction.response != nil:
-			*t.answer(transaction) = *transaction.response
+			*t.startResponse(transaction) = *transaction.response
 		case transaction.isDue:
 			if step := transaction.lane.findMetStep(transaction.Index); step <= int(transaction.metStep) {
 				t.recordMetStep(transaction, step)
@@ -191,7 +191,7 @@ func (t *Tracker) commitReady() {
 	t.ready = t.ready[:0]
 }
 
-func (t *Tracker) answer(transaction *Transaction) *api.Response {
+func (t *Tracker) startResponse(transaction *Transaction) *api.Response {
 	transaction.isAnswered = true
 	t.WaitingCount--
 	return transaction.Caller.Respond()

@@ -86,19 +86,29 @@ func (s *State) FindUser(name string) *User {
 	return findElement(s.Users, func(u *User) bool { return u.Name == name })
 }
 
-// FormatNodes returns the names of nodes, such as "a1,a2". A slot without a member appears as "#7".
-func (s *State) FormatNodes(nodes api.NodeSet) string {
-	names := make([]string, 0, api.MaxMembers)
-	for node := range nodes.All() {
-		if member := s.GetMember(node); member != nil {
-			names = append(names, member.Name)
-		} else if name, wasRemoved := s.RemovedNames[node]; wasRemoved {
-			names = append(names, name)
-		} else {
-			names = append(names, fmt.Sprintf("#%d", node))
-		}
+// GetNodeName returns the name of node. A slot without a member appears as "#7".
+func (s *State) GetNodeName(node api.NodeID) string {
+	if member := s.GetMember(node); member != nil {
+		return member.Name
 	}
-	return strings.Join(names, ",")
+	if name, wasRemoved := s.RemovedNames[node]; wasRemoved {
+		return name
+	}
+	return fmt.Sprintf("#%d", node)
+}
+
+// ListNodeNames returns the names of nodes, in a slice that is never nil.
+func (s *State) ListNodeNames(nodes api.NodeSet) []string {
+	names := make([]string, 0, nodes.Count())
+	for node := range nodes.All() {
+		names = append(names, s.GetNodeName(node))
+	}
+	return names
+}
+
+// FormatNodes returns the names of nodes, such as "a1,a2".
+func (s *State) FormatNodes(nodes api.NodeSet) string {
+	return strings.Join(s.ListNodeNames(nodes), ",")
 }
 
 // GetTableNames returns the names of tables. A dropped table appears as "#7".

@@ -162,7 +162,7 @@ func (l *leader) observeProgress(now host.Time) {
 
 func (l *leader) reviewGrants(now host.Time) {
 	if l.grants.IsReviewDue(now) {
-		l.grants.Review(now, l.progress.GetHealthy(now), &l.progress.Durable, l.batcher.lastIndex)
+		l.grants.UpdateDesired(now, l.progress.GetHealthy(now), &l.progress.Durable, l.batcher.lastIndex)
 	}
 }
 

@@ -45,13 +45,13 @@ func (r *Run) InjectFault(action string, nodes []string, arguments ...string) er
 		r.wipedNodes |= r.getNodeSet(nodes)
 		environment.Wipes = append(environment.Wipes, history.Interval{Nodes: r.getNodeSet(nodes), End: r.getElapsed()})
 	case "partition":
-		return r.noteIsolation(nodes)
+		return r.recordIsolation(nodes)
 	}
 	return nil
 }
 
-// noteIsolation notes the sides of a partition that lack a majority of the members.
-func (r *Run) noteIsolation(nodes []string) error {
+// recordIsolation records the sides of a partition that lack a majority of the members.
+func (r *Run) recordIsolation(nodes []string) error {
 	cluster, err := config.Load(r.options.Cluster.GetConfigPath())
 	if err != nil {
 		return err

@@ -52,7 +52,7 @@ func (e *replyEncoder) encodeReceipt(state *control.State, protocol resp.Protoco
 		fields = appendTextField(fields, "reason", receipt.Reason.String())
 		fields = appendTextField(fields, "confirmed_by", state.FormatNodes(receipt.ConfirmedBy))
 		fields = appendFlagField(fields, "at_risk", receipt.AtRisk)
-		fields = appendTextField(fields, "leader", state.FormatNodes(api.NodeSet(0).With(receipt.Leader)))
+		fields = appendTextField(fields, "leader", state.GetNodeName(receipt.Leader))
 		e.sharedKey, e.sharedFields = key, resp.AppendBulk(fields, "results")
 	}
 	buffer := appendPositionField(resp.AppendMapHeader(e.buffer, protocol, 8), "position", receipt.Position)

@@ -82,7 +82,7 @@ func (g *Gateway) newTimeoutError(now host.Time) *api.Error {
 	case g.stream.confirmed && !g.stream.isSilentFor(suspectTimeout, now):
 		return api.Errorf(api.CodeRefused, "overload: the request waited %v in this node's queue", timeout)
 	default:
-		name := state.FormatNodes(api.NodeSet(0).With(state.Leader))
+		name := state.GetNodeName(state.Leader)
 		return api.Errorf(api.CodeRefused, "no leader: this node could not reach %s, the leader of epoch %d, within %v", name, state.Epoch, timeout)
 	}
 }

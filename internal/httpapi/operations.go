@@ -117,9 +117,9 @@ func (e *exchange) requestReceipt(request *api.Request) (any, error) {
 	receipt, state := response.Receipt, e.access.GetState()
 	return receiptReply{
 		Position: receipt.Position, Rule: receipt.Rule, Degraded: receipt.Degraded, Reason: receipt.Reason.String(),
-		ConfirmedBy: strings.FieldsFunc(state.FormatNodes(receipt.ConfirmedBy), func(r rune) bool { return r == ',' }),
+		ConfirmedBy: state.ListNodeNames(receipt.ConfirmedBy),
 		AtRisk:      receipt.AtRisk,
-		Leader:      state.FormatNodes(api.NodeSet(0).With(receipt.Leader)),
+		Leader:      state.GetNodeName(receipt.Leader),
 		Results:     append([]int64{}, receipt.Results...),
 	}, nil
 }

@@ -141,7 +141,7 @@ func (m *Monitor) Update(now host.Time) (events []Event) {
 	m.updatedAt = now
 	if window := now - m.windowAt; window >= trendWindow {
 		m.windowAt = now
-		m.appendRate.sample(m.history.totalBytes, window)
+		m.appendRate.addSample(m.history.totalBytes, window)
 		for node := range m.nodes.All() {
 			m.replicas[node].endWindow(window)
 		}

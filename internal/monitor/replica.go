@@ -35,7 +35,7 @@ type rate struct {
 	bytesPerSecond float64
 }
 
-func (r *rate) sample(totalBytes int64, elapsed time.Duration) {
+func (r *rate) addSample(totalBytes int64, elapsed time.Duration) {
 	r.bytesPerSecond += rateSmoothing * (float64(max(totalBytes-r.totalBytes, 0))/elapsed.Seconds() - r.bytesPerSecond)
 	r.totalBytes = totalBytes
 }
@@ -56,7 +56,7 @@ func (r *replica) endWindow(elapsed time.Duration) {
 	copy(r.peaks[1:], r.peaks[:])
 	r.peaks[0] = 0
 	r.growth = max(min(r.peaks[1]-r.peaks[2], r.peaks[2]-r.peaks[3], r.peaks[3]-r.peaks[4]), 0)
-	r.confirmRate.sample(r.oldest.totalBytes, elapsed)
+	r.confirmRate.addSample(r.oldest.totalBytes, elapsed)
 }
 
 func (r *replica) describe(now host.Time, appendRate rate) string {

@@ -18,10 +18,10 @@ func (p *Progress) chooseSource(now host.Time, node api.NodeID) api.NodeID {
 		return p.chooseLiveSource(now, node)
 	}
 	// In descending weight: needs no checkpoint, is the current peer, is in the same group, is not the leader.
-	best, bestScore := p.state.Leader, weigh(p.log.Base.Index <= r.Received, 8)
+	best, bestScore := p.state.Leader, scoreCondition(p.log.Base.Index <= r.Received, 8)
 	for candidate := range (p.GetHealthy(now).Without(node).Without(p.state.Leader) &^ r.SilentSources).All() {
 		peer := &p.replicas[candidate]
-		score := weigh(peer.Base <= r.Received, 8) + weigh(candidate == r.Source, 4) + weigh(peer.member.Group == r.member.Group, 2) + 1
+		score := scoreCondition(peer.Base <= r.Received, 8) + scoreCondition(candidate == r.Source, 4) + scoreCondition(peer.member.Group == r.member.Group, 2) + 1
 		if peer.Durable > r.Received && !peer.Rebuilding && score > bestScore {
 			best, bestScore = candidate, score
 		}
@@ -29,7 +29,7 @@ func (p *Progress) chooseSource(now host.Time, node api.NodeID) api.NodeID {
 	return best
 }
 
-func weigh(condition bool, weight int) int {
+func scoreCondition(condition bool, weight int) int {
 	if condition {
 		return weight
 	}

@@ -70,7 +70,7 @@ func (t *tracer) traceState(state *control.State) {
 func formatState(state *control.State) string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "version=%d epoch=%d leader=%s history=%v grants=%s", state.Version, state.Epoch,
-		state.FormatNodes(api.NodeSet(0).With(state.Leader)), state.History, formatGrants(state, state.Grants))
+		state.GetNodeName(state.Leader), state.History, formatGrants(state, state.Grants))
 	for _, fence := range state.Fences {
 		fmt.Fprintf(&text, " fence(after=%d:%d %s replaced=%s lost=%s)", fence.Epoch, fence.AfterIndex,
 			formatGrants(state, fence.Grants), state.FormatNodes(fence.Replaced), state.FormatNodes(fence.Lost))

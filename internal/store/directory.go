@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tervola/quorate/internal/diskio"
 )
 
 // Entries of a store's directory.
@@ -34,7 +36,7 @@ func (d rootDirectory) create() error {
 	if err := d.fs.MkdirAll(d.getPath(dataName), 0o700); err != nil {
 		return err
 	}
-	return errors.Join(syncDirectory(d.fs, d.path), syncDirectory(d.fs, d.fs.PathDir(d.path)))
+	return errors.Join(diskio.SyncDirectory(d.fs, d.path), diskio.SyncDirectory(d.fs, d.fs.PathDir(d.path)))
 }
 
 func (d rootDirectory) remove(names ...string) (err error) {
@@ -49,7 +51,7 @@ func (d rootDirectory) rename(oldName, newName string) error {
 	if err := d.fs.Rename(d.getPath(oldName), d.getPath(newName)); err != nil {
 		return err
 	}
-	return syncDirectory(d.fs, d.path)
+	return diskio.SyncDirectory(d.fs, d.path)
 }
 
 // finishInstall replaces the closed database with the committed checkpoint, if there is one.
@@ -71,14 +73,6 @@ func ignoreNotExist(err error) error {
 		return nil
 	}
 	return err
-}
-
-func syncDirectory(fileSystem vfs.FS, path string) error {
-	directory, err := fileSystem.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }
 
 func readFile(fileSystem vfs.FS, path string) ([]byte, error) {

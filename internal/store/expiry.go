@@ -25,12 +25,6 @@ func decodeExpiryTime(expiryKey []byte) int64 {
 	return int64(decodeIndex(expiryKey[:expiryPrefixBytes]))
 }
 
-// ListExpired implements storage.Store.
-func (s *Store) ListExpired(table api.TableID, unixMillis int64, limit int) ([]storage.ExpiredKey, error) {
-	expired, _, err := s.ScanExpired(table, nil, unixMillis, limit)
-	return expired, err
-}
-
 // ScanExpired returns up to limit keys of table with 0 < ExpiresAt <= unixMillis, in order of expiry time.
 // cursor is nil or the next of an earlier call for table; a key that is later written with an expiry time
 // before the cursor is found only from nil.

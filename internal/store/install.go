@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tervola/quorate/internal/diskio"
 	"github.com/tervola/quorate/internal/storage"
 )
 
@@ -78,14 +79,14 @@ func (d rootDirectory) prepareStaging(identity [sha256.Size]byte) error {
 	}
 	if !bytes.Equal(staged, identity[:]) {
 		// The old files are durably gone before the new identity exists.
-		if err := errors.Join(d.remove(stagingIdentityName, stagingName), syncDirectory(d.fs, d.path)); err != nil {
+		if err := errors.Join(d.remove(stagingIdentityName, stagingName), diskio.SyncDirectory(d.fs, d.path)); err != nil {
 			return err
 		}
 		if err := writeFile(d.fs, d.getPath(stagingIdentityName), identity[:]); err != nil {
 			return err
 		}
 	}
-	return errors.Join(d.fs.MkdirAll(d.getPath(stagingName), 0o700), syncDirectory(d.fs, d.path))
+	return errors.Join(d.fs.MkdirAll(d.getPath(stagingName), 0o700), diskio.SyncDirectory(d.fs, d.path))
 }
 
 func (i *installer) GetOffset() int64 { return i.offset }
@@ -151,7 +152,7 @@ func (i *installer) Commit() error {
 	if i.fileIndex < len(i.manifest.Files) {
 		return fmt.Errorf("checkpoint is incomplete: %d of %d bytes are staged", i.offset, i.manifest.GetSize())
 	}
-	if err := syncDirectory(root.fs, root.getPath(stagingName)); err != nil {
+	if err := diskio.SyncDirectory(root.fs, root.getPath(stagingName)); err != nil {
 		return err
 	}
 	applied, err := i.store.readCheckpointPosition(root.getPath(stagingName))

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/tervola/quorate/internal/diskio"
 	"github.com/tervola/quorate/internal/storage"
 )
 
@@ -74,7 +75,7 @@ func classifyError(err error) error {
 		return nil
 	case pebble.IsCorruptionError(err):
 		return fmt.Errorf("%w: %w", storage.ErrCorrupt, err)
-	case isDiskFull(err):
+	case diskio.IsOutOfSpace(err):
 		return fmt.Errorf("%w: %w", storage.ErrDiskFull, err)
 	}
 	return err

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tervola/quorate/internal/diskio"
 	"github.com/tervola/quorate/internal/storage"
 )
 
@@ -39,7 +40,7 @@ func (f *pebbleFS) prepareCreate(name string, category vfs.DiskWriteCategory) er
 		return f.reportBlobError(*input, verifyFile(f.FS, *input))
 	}
 	if strings.HasPrefix(f.PathBase(name), "marker.manifest.") {
-		return syncDirectory(f.FS, f.PathDir(name))
+		return diskio.SyncDirectory(f.FS, f.PathDir(name))
 	}
 	return nil
 }

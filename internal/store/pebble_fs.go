@@ -5,18 +5,15 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tervola/quorate/internal/diskio"
 )
 
 // fileBufferPool holds buffers that turn Pebble's 4 KiB writes into few system calls.
 var fileBufferPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 256<<10) }}
-
-func isDiskFull(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
-}
 
 // pebbleFS is the file system that Pebble sees. It makes Pebble wait for disk space: Pebble itself retries a
 // failed flush without a pause, and treats a failed manifest write as fatal. Syncs are never retried:
@@ -37,12 +34,12 @@ type pebbleFS struct {
 // retryWhileFull repeats operation until it ends in anything but a lack of space.
 func (f *pebbleFS) retryWhileFull(operation func() error) error {
 	err := operation()
-	if !isDiskFull(err) || !f.isEnabled.Load() {
+	if !diskio.IsOutOfSpace(err) || !f.isEnabled.Load() {
 		return err
 	}
 	f.health.blockedCount.Add(1)
 	defer f.health.blockedCount.Add(-1)
-	for isDiskFull(err) {
+	for diskio.IsOutOfSpace(err) {
 		time.Sleep(retryInterval)
 		err = operation()
 	}

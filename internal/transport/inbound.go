@@ -168,7 +168,7 @@ func (t *Transport) unregisterInbound(key inboundKey, connection *inboundConnect
 func (c *inboundConnection) Read(buffer []byte) (int, error) {
 	count, err := c.stream.Read(buffer)
 	c.receivedBytes.Add(uint64(count))
-	signal(c.progress)
+	sendWakeup(c.progress)
 	return count, err
 }
 

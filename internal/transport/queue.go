@@ -74,7 +74,7 @@ func (q *sendQueue) push(parts [][]byte) bool {
 	}
 	q.mutex.Unlock()
 	if accepted && queuedBytes == 0 {
-		signal(q.ready)
+		sendWakeup(q.ready)
 	}
 	return accepted
 }
@@ -86,8 +86,8 @@ func (q *sendQueue) swap(batch *messageBatch) {
 	q.mutex.Unlock()
 }
 
-// signal sends to a channel of capacity 1 unless it is full.
-func signal(channel chan<- struct{}) {
+// sendWakeup sends to a channel of capacity 1 unless it is full.
+func sendWakeup(channel chan<- struct{}) {
 	select {
 	case channel <- struct{}{}:
 	default:

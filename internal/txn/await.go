@@ -51,12 +51,12 @@ func (s *Sequencer) sequenceAwait(r *prefetchedRequest) *api.Error {
 		}
 		return api.Errorf(api.CodeAborted, "the write at %v was aborted", r.Position)
 	}
-	s.await(awaitScope, index, r.Position, nil, original)
+	s.awaitReceipt(awaitScope, index, r.Position, nil, original)
 	return nil
 }
 
-// await answers the current request with a receipt once index meets awaitScope.
-func (s *Sequencer) await(awaitScope *commit.Scope, index uint64, version api.Position, results []int64, original *commit.Transaction) {
+// awaitReceipt answers the current request with a receipt once index meets awaitScope.
+func (s *Sequencer) awaitReceipt(awaitScope *commit.Scope, index uint64, version api.Position, results []int64, original *commit.Transaction) {
 	transaction := &commit.Transaction{Caller: s.caller, Index: index, Version: version, Results: results, Leader: s.state.Leader}
 	// An earlier leader is named only if the receipt's rule is equally true of it.
 	for _, start := range s.state.History {
@@ -74,7 +74,7 @@ func (s *Sequencer) sequenceVerify() *api.Error {
 	awaitScope, err := s.Scopes.resolve(defaultAwaitScope)
 	if err == nil {
 		index := s.appender.Append(&entry.Entry{Kind: entry.KindDigest})
-		s.await(awaitScope, index, api.Position{Epoch: s.state.Epoch, Index: index}, nil, nil)
+		s.awaitReceipt(awaitScope, index, api.Position{Epoch: s.state.Epoch, Index: index}, nil, nil)
 	}
 	return err
 }

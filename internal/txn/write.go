@@ -49,14 +49,14 @@ func (s *Sequencer) sequenceWrite(r *prefetchedRequest) *api.Error {
 // that attempt's receipt.
 func (s *Sequencer) answerDuplicate(r *prefetchedRequest, writeScope *commit.Scope) bool {
 	if r.record.Found && !r.record.Aborted {
-		s.await(writeScope, r.record.Index, r.record.Version, r.record.Results, nil)
+		s.awaitReceipt(writeScope, r.record.Index, r.record.Version, r.record.Results, nil)
 		return true
 	}
 	original := s.overlay.byID[r.ID]
 	if original == nil || !s.dependencies.observe(original) {
 		return false
 	}
-	s.await(writeScope, original.Index, original.Version, original.Results, &original.Transaction)
+	s.awaitReceipt(writeScope, original.Index, original.Version, original.Results, &original.Transaction)
 	return true
 }
 

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tervola/quorate/internal/diskio"
 )
 
 const (
@@ -191,7 +193,7 @@ func (a *allocator) extendFile(file vfs.File, start, end int64) error {
 // reserve space, the write that follows reports it.
 func reserveSpace(file vfs.File, start, end int64) error {
 	if end > start {
-		if err := file.Preallocate(start, end-start); isOutOfSpace(err) {
+		if err := file.Preallocate(start, end-start); diskio.IsOutOfSpace(err) {
 			return err
 		}
 	}

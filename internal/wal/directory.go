@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tervola/quorate/internal/diskio"
 	"github.com/tervola/quorate/internal/storage"
 )
 
@@ -66,22 +66,14 @@ func (d *directory) renameDurably(oldPath, newPath string) error {
 	if err := d.fs.Rename(oldPath, newPath); err != nil {
 		return err
 	}
-	return syncDirectory(d.fs, d.path)
+	return diskio.SyncDirectory(d.fs, d.path)
 }
 
 func (d *directory) removeDurably(path string) error {
 	if err := d.fs.Remove(path); err != nil {
 		return err
 	}
-	return syncDirectory(d.fs, d.path)
-}
-
-func syncDirectory(fs vfs.FS, path string) error {
-	file, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
+	return diskio.SyncDirectory(d.fs, d.path)
 }
 
 func writeThenSync(file vfs.File, data []byte, offset int64) error {
@@ -91,13 +83,9 @@ func writeThenSync(file vfs.File, data []byte, offset int64) error {
 	return file.SyncData()
 }
 
-func isOutOfSpace(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
-}
-
 // classifyError marks an out-of-space error as storage.ErrDiskFull.
 func classifyError(err error) error {
-	if isOutOfSpace(err) {
+	if diskio.IsOutOfSpace(err) {
 		return fmt.Errorf("%w: %w", storage.ErrDiskFull, err)
 	}
 	return err

@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/diskio"
 	"github.com/tervola/quorate/internal/entry"
 	"github.com/tervola/quorate/internal/storage"
 )
@@ -90,7 +91,7 @@ func (l *Log) Close() error {
 	var err error
 	if l.failure == nil && l.tailFile != nil {
 		// The empty record proves that the last append was synced, so damage to it is not a torn tail.
-		if err = l.appendToTail(nil); isOutOfSpace(err) {
+		if err = l.appendToTail(nil); diskio.IsOutOfSpace(err) {
 			err = nil
 		}
 	}
@@ -158,7 +159,7 @@ func (l *Log) Append(frames []entry.Frame) error {
 		case next = <-l.allocator.spares:
 		default:
 		}
-		if isOutOfSpace(next.err) {
+		if diskio.IsOutOfSpace(next.err) {
 			next = spare{}
 		}
 	}
@@ -170,7 +171,7 @@ func (l *Log) Append(frames []entry.Frame) error {
 
 // waitForSpare returns the next spare. A failure may predate this call, so it is retried once.
 func (l *Log) waitForSpare() spare {
-	if next := <-l.allocator.spares; !isOutOfSpace(next.err) {
+	if next := <-l.allocator.spares; !diskio.IsOutOfSpace(next.err) {
 		return next
 	}
 	return <-l.allocator.spares

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tervola/quorate/internal/diskio"
 	"github.com/tervola/quorate/internal/storage"
 )
 
@@ -15,7 +16,7 @@ func (l *Log) recoverFiles() error {
 	if err := d.fs.MkdirAll(d.path, 0o700); err != nil {
 		return err
 	}
-	if err := errors.Join(syncDirectory(d.fs, d.fs.PathDir(d.path)), syncDirectory(d.fs, d.path)); err != nil {
+	if err := errors.Join(diskio.SyncDirectory(d.fs, d.fs.PathDir(d.path)), diskio.SyncDirectory(d.fs, d.path)); err != nil {
 		return err
 	}
 	files, err := d.listFiles()
