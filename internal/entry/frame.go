@@ -26,6 +26,9 @@ const (
 // ErrInvalidFrame reports a truncated, damaged or unsupported frame.
 var ErrInvalidFrame = errors.New("invalid log frame")
 
+// ErrUnknownVersion is the ErrInvalidFrame of an intact frame from another release.
+var ErrUnknownVersion = fmt.Errorf("%w: unsupported format version", ErrInvalidFrame)
+
 var (
 	checksumTable = crc32.MakeTable(crc32.Castagnoli)
 	scratchPool   = sync.Pool{New: func() any { return new(scratchBuffers) }}
@@ -90,7 +93,7 @@ func ParseFrames(data []byte) ([]Frame, error) {
 func splitFrame(data []byte) (header Header, compression Compression, body []byte, err error) {
 	reader := wire.NewReader(data[prefixBytes:])
 	if version := reader.Byte(); version != formatVersion {
-		return header, 0, nil, fmt.Errorf("%w: format version %d, expected %d", ErrInvalidFrame, version, formatVersion)
+		return header, 0, nil, fmt.Errorf("%w %d, expected %d", ErrUnknownVersion, version, formatVersion)
 	}
 	compression = Compression(reader.Byte())
 	header = Header{

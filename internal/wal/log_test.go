@@ -1,8 +1,10 @@
 package wal
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"math"
 	"os"
 	"path/filepath"
@@ -266,6 +268,17 @@ func TestNewerFormatIsNotTreatedAsDamage(t *testing.T) {
 	_, err := Open(path, Options{})
 	require.ErrorContains(t, err, "unsupported format version 2")
 	require.NotErrorIs(t, err, storage.ErrCorrupt)
+}
+
+func TestNewerFrameFormatIsNotTreatedAsDamage(t *testing.T) {
+	options, frames := getTestOptions(vfs.NewMem()), makeFrames(newRandom(1), api.Position{Epoch: 1}, 1, 10)
+	log, data := openLog(t, "log", options), frames[0].Data
+	data[8]++
+	binary.LittleEndian.PutUint32(data[4:], crc32.Checksum(data[8:], crc32.MakeTable(crc32.Castagnoli)))
+	require.NoError(t, errors.Join(log.Append(frames), log.Close()))
+	_, err := Open("log", options)
+	require.NotErrorIs(t, err, storage.ErrCorrupt)
+	require.ErrorContains(t, err, "format version 2")
 }
 
 func FuzzOverwriteSegment(f *testing.F) {

@@ -132,8 +132,8 @@ func (r *segmentReader) readRecord(source *segment, offset int64) ([]entry.Frame
 	if valid && len(record) == header.getPaddedBytes() {
 		payload := record[recordHeaderBytes:][:header.payloadBytes]
 		if xxh3.Hash(payload) == header.payloadChecksum {
-			if frames, err := entry.ParseFrames(payload); err == nil {
-				return frames, header, nil
+			if frames, err := entry.ParseFrames(payload); err == nil || errors.Is(err, entry.ErrUnknownVersion) {
+				return frames, header, err
 			}
 		}
 	}
