@@ -1,0 +1,59 @@
+# Code review of the server
+
+A model-written review, by a model that wrote none of the code. It covers what the simulator does not run or what changed last: value
+compression, the store on Pebble, the log files, the client sockets, the node's wiring, reply deferrals and authentication. The control
+plane and the commit rules were not reviewed. Each defect was found by reading, and its test failed before the fix.
+
+## Defects
+
+| Effect | Cause | Fix | Test |
+|---|---|---|---|
+| An acknowledged value could never be read | A gateway selects a dictionary by table name. If the table was dropped and created again before the leader sequenced the write, the new table got a value whose dictionary was gone | The leader refuses a value whose dictionary is not its table's | `TestValueForADroppedTableIsNotWrittenToItsSuccessor` |
+| A `RANGE` could return half of a transaction | A scan that took its view during a drain laid the drained records over a later write-through batch. The staleness check compared only the newest generation | A view is also stale once its drain has ended | `TestScanAcrossWriteThroughSeesWholeBatches` |
+| After about 6 minutes of writes, the row cache was emptied and the apply waited for a drain, every 10 s | Request ID expiry called `deleteSpan`, the write-through path. `discardSpan` was written for it, but had no caller. This also opened the window of the torn range every 10 s | Expiry discards its blocks at the next drain | `TestRequestExpiryKeepsTheRowCache` |
+| A `STALE` or `AFTER` read found a row absent | The replica had applied a table's drop, but its control state still mapped the name to that table. With a new table of that name, a client would miss its own write | The read goes to the leader | `TestLocalReadDoesNotFindADroppedTableEmpty` |
+| Without a leader, a gateway could hold 8 MiB for every connection | Its budget counted stored forms: 957 bytes for a compressible command that kept a 1 MiB buffer | It counts the buffer | `TestWaitingCommandsAreChargedBeforeCompression` |
+| A downgrade would set the data directory aside | An intact frame of a later version counted as damage | The node stops with an error | `TestNewerFrameFormatIsNotTreatedAsDamage` |
+| A value or transaction within the limits was refused | An incompressible value that starts with the frame prefix grows, and was validated again | Stored forms get 128 bytes of framing | `TestLimitsApplyToValuesAndNotToStoredForms` |
+
+Three of the seven came with value compression, where code that was written earlier took a stored form for the value, or a table's name
+for the table. The third appears only in a run that outlasts the request ID retention, so shorter benchmarks could not show it.
+
+Two existing checks changed. The simulator's oracle had excused empty reads after a drop; the exemption is gone, and 3,000 seeds pass.
+`TestRequestRetentionIgnoresClockJumps` now flushes before it counts request blocks, with the same bound.
+
+## Soft memory limit
+
+At `GOGC=100` the request index and the write buffers double. A fixed limit was rejected: the byte budgets of the gateway, the sockets and
+the overlay can together approach it, and the collector would then take up to half of the CPU during overload. The limit is therefore 2.5 GiB
+plus the ballast, or 1.5 times the live heap if that is more. It was not measured at the limit.
+
+## Suspicions that were wrong
+
+All runs were on a shared machine.
+
+| Suspicion | Check | Result |
+|---|---|---|
+| The poller or a pooled buffer mixes up replies, or leaks sockets | A `-race` cluster; 15,196 checked reads after writes of 3 B to 1 MiB, split at random, and 581 connections cut in a command or a blocked `CHANGES` | No wrong reply and no race. Connection and byte gauges returned to 0 |
+| Drains, log trimming and rebuilds race with reads | `-race` binaries with a 1 MiB write buffer: 100 s of `fault-suite` with 2 MiB of log, and `bench` with a killed leader | No race and no violation |
+| A reused Zstandard encoder damages values that differ from its samples | 4,800 values of up to 1 MiB, through 16 dictionaries | All were reproduced |
+| A slow reader fills the row cache with an old row | Reading | The epoch changes between Pebble's commit and the cache update |
+| A backup lacks a dictionary that its checkpoint uses | Reading | The catalog is read after the checkpoint |
+
+## Structure
+
+A write passes through one package per step, and no file is long or mixes jobs enough to split. `deadcode` reported only the public
+`client.ParsePosition`. It does not see unused interface methods, such as `discardSpan`, nor the unused `Store.ListExpired`, now removed. The
+duplicate detector's first 40 reports were imports, declarations and tables. Searching by name found the real ones: directory syncs and the
+out-of-space check, now in `diskio`, and node name lists, now on `control.State`. Ten vague function names were replaced.
+
+The `control` and `rebuild` tests each keep their own simulated host. They were not merged with the simulator's.
+
+## Open
+
+These come from reading, and were not reproduced.
+
+- A rebuild does not wait until the node's control files hold the checkpoint's dictionaries, as replication does. It matters only if
+  that node's control state lags and its disk is the only survivor.
+- The `staging` directory of an abandoned rebuild stays until the next rebuild.
+- An HTTP request that is in progress when a node sets its disk aside waits until its client disconnects.
