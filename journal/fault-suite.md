@@ -1,0 +1,81 @@
+# The fault suite
+
+The problem: the simulator replaces sockets, files, Pebble and the RESP front end with models, so the promises also need a check
+on real processes. The checker is model-written, from the design and the public interface, before its author had read the commit
+or failover code. [docs/fault-suite.md](../docs/fault-suite.md) lists each promise with its check.
+
+## How to learn what took effect
+
+| Option | Verdict |
+|---|---|
+| Porcupine on the whole history | Exponential on busy keys. Even limited to 300 records, 2,147 of 81,972 searches passed a 20 ms timeout in one run. Kept as a second opinion that ignores positions |
+| Compare with the log or `CHANGES` | Not built: it trusts the protocol's own records, and needs the whole log retained |
+| Final values only | Not built: an overwritten write can vanish unnoticed, and `UNKNOWN` stays unknown |
+| **A marker key in every transaction** | Chosen. The final scan gives every effective write and its position, so all checks are a sort and a replay. The cost: every write is a `TXN`, and the data grows with the run |
+
+The claimed order is not trusted: reads, conditions and counters must replay from it, and it must agree with real time. The
+real-time check covers all keys in fixed memory, with at most 4 million time buckets. Operations within one bucket count as
+concurrent: 50 µs in short runs, 430 µs in a run of 30 minutes. A 15-minute run of 10.5 million requests wrote 424 MB of history,
+and the process peaked at 785 MB.
+
+Each of 31 seeded violations is detected by the intended check (`internal/history/check_test.go`).
+
+## Defects found in the product
+
+None lost or doubled a write. All four are fixed.
+
+1. After a failover, a resent write got a receipt such as `ALL ORIGIN_GROUP`, `leader = b1`, with no node of group b in
+   `confirmed_by`. The rule referred to the new leader and the field to the old one. A receipt of such a scope now names the leader
+   that inherited the write. So the one-leader-per-epoch check omits those receipts once half of the nodes have confirmed them.
+2. A receipt in flight during `node remove` listed the node by slot number. The control state now keeps removed names.
+3. Once a leader had been removed, resends of its writes named its successor as the node that accepted them.
+4. A linearizable `RANGE` scanned every unapplied write on the sequencer: 45% of the leader's CPU. With a B-tree that only ranges
+   fill, alternating runs on a heavily shared machine gave 31,500, 20,500 and 21,700 receipts/s against 14,700 and 7,500.
+   [large-inputs.md](large-inputs.md) describes the index that then replaced it.
+
+## Errors in the suite
+
+- The log audit read the old disk image that the suite itself had just installed. It now audits only before the wipe.
+- A marker hides the first execution of a write that `write_while_fenced` repeats. Conditions that had passed or failed because
+  of that execution were reported as violations. The checker now accounts for it, on that table only.
+- `group_strict` in a group of one node is one disk, so a wipe rightly leaves a fence for the operator. Such topologies omit it.
+- `node remove`, sent to the node being removed, can end in `UNKNOWN`. The suite repeated it and failed on `unknown node`.
+- Copying logs for the audit added 5 s to a restart. It now opens them in place, read-only.
+
+## As designed, but surprising
+
+- Under `write_while_fenced`, a client that sent a write once can have it applied twice, because the gateway resends. This hit 8
+  of 5.4 million acknowledged writes in the 15-minute run, counting only repetitions for which a client held the first receipt.
+- A pipelined `strict` write that reads a blocked `all` write waits for it and can abort with it.
+- `MAJORITY CLUSTER DEGRADE ... TO ANY 2 CLUSTER` is valid on four nodes and invalid on three, so removing a node makes that inline
+  scope fail with `ERR`.
+
+## Runs
+
+All on one 32-core machine shared with other work, at load averages of 30 to 125. Refused writes, conflicts and blocked
+connections account for the difference between the offered rate and the receipts.
+
+| Data nodes | Seed | Length | Offered/s | Receipts/s | Async writes lost | Result |
+|---|---|---|---|---|---|---|
+| 3x3 | 1 | 2.5 min | 4,000 | 2,706 | 38 | Passed, after defects 1 and 2 |
+| 2x2, 30 ms apart | 2 | 2.5 min | 3,000 | 1,870 | 31 | Passed, after defect 2 |
+| 3x3 | 4 | 2 min | 40,000 | 5,977 | 3 | Passed, before defect 4 was fixed |
+| 3x3, 30 ms apart, relay, 4 MiB log | 6 | 4 min | 2,000 | 1,374 | 23 | Passed |
+| 3, no witness | 7 | 4 min | 3,000 | 2,247 | 1,689 | Passed, after defect 3 |
+| 2x2, 20 ms apart, 2 MiB log | 8 | 4 min | 3,000 | 1,662 | 178 | Passed |
+| 3x3 | 5 | 15 min | 10,000 | 5,986 | 274 | 56 violations. The 10 that it printed were defect 3 and the repetition error, both unfixed in that build |
+| 3x3 | 5 | 7.5 min | 10,000 | 6,358 | 280 | Passed with those fixes: 127 scenarios, 105 epochs |
+
+Write gaps in the 15-minute run, over 8 or 9 episodes each. A few faults end before a failover would.
+
+| Fault | Median | Longest |
+|---|---|---|
+| Leader killed | 387 ms | 455 ms |
+| Leader paused | 437 ms | 496 ms |
+| Leader partitioned | 404 ms | 471 ms |
+| Leader's group killed | 524 ms | 614 ms |
+| SIGTERM to the leader | 141 ms | 186 ms |
+| Switchover | 120 ms | 264 ms |
+
+Not covered by these runs: 30 minutes at 40,000 writes/s, real power loss and packet loss, bit flips, full disks, TTL, and
+transactions across tables.
