@@ -31,7 +31,7 @@ None lost or doubled a write. All four are fixed.
 3. Once a leader had been removed, resends of its writes named its successor as the node that accepted them.
 4. A linearizable `RANGE` scanned every unapplied write on the sequencer: 45% of the leader's CPU. With a B-tree that only ranges
    fill, alternating runs on a heavily shared machine gave 31,500, 20,500 and 21,700 receipts/s against 14,700 and 7,500.
-   [large-inputs.md](large-inputs.md) describes the index that then replaced it.
+   A later index has replaced that one.
 
 ## Errors in the suite
 
