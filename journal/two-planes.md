@@ -48,7 +48,7 @@ The first three were rejected by argument and not built.
   node with a stalled disk won on two other votes, replicated entries, restarted without the term, and won it again from the
   same voter. One follower then had different entries at the same index and term, and its State diverged. The control package's
   own 10,000 seeds had missed it: their disks were slow but never stalled. `TestCandidateWithStalledDiskIsNotElected` covers it.
-- **A controller that deleted itself** stopped before the others learned of the commit. It now transfers the role first.
+- **A controller that deleted itself** stopped before the others learned of the commit. It now stays until another member confirms it.
 - **A rejoined witness counted as recovered too early.** A configuration takes effect when it is applied. The controller was wiped
   1 ms after it applied the witness's promotion, so the third member still needed its vote. The witness is now `CaughtUp` only
   after a second entry, as a data node is. A like window of one round trip remains after a deletion: if the controller fails in

@@ -119,9 +119,6 @@ func (n *Node) advanceMembership(state *State, member *Member) {
 	var p proposal
 	id := memberIncarnation{member.ID, member.Incarnation}
 	switch {
-	case member.Leaving && member.ID == n.self:
-		n.transferBeforeLeaving(state)
-		return
 	// A deletion waits while it would leave the group without a reachable majority.
 	case state.canDelete(member) && containsMajority(n.getTwoWayPeers().With(n.self)&state.getVoters(), n.quorum.Without(member.ID)):
 		p.Delete = &id
@@ -132,17 +129,6 @@ func (n *Node) advanceMembership(state *State, member *Member) {
 	}
 	if n.takeTick(&n.controller.membershipAt, n.options.HeartbeatInterval) {
 		n.submitProposal(&p)
-	}
-}
-
-// transferBeforeLeaving makes another member the controller. One that committed its own deletion would stop
-// before the others knew of the commit, and they would still count it toward their majority.
-func (n *Node) transferBeforeLeaving(state *State) {
-	for node := range (n.getTwoWayPeers() & state.getVoters()).All() {
-		if peer := state.GetMember(node); n.hasControlLog(peer, 0) && n.takeTick(&n.controller.membershipAt, n.options.getRaftTick()) {
-			n.host.CountEvent("controller_transferred")
-			n.group.raw.TransferLeader(getRaftID(peer.ID, peer.Incarnation))
-		}
 	}
 }
 

@@ -35,6 +35,10 @@ type raftGroup struct {
 	tickAt, campaignAt host.Time
 	// candidacyCount counts the candidacies since a controller was last known.
 	candidacyCount int
+	// isDeleted says that the next committed entry deletes this node. The node applies nothing further, but
+	// takes part in Raft until another member sends it the new roster. As the controller it may be the only
+	// one that knows of the commit, and the others would still count it toward their majority.
+	isDeleted bool
 }
 
 // quietLogger drops the library's messages without formatting them, and keeps its panics.
@@ -132,7 +136,9 @@ func (n *Node) processRaftOutput(m *raftpb.Message) {
 	case raftpb.MsgStorageAppend:
 		n.failOnError(n.appendToLog(m))
 	case raftpb.MsgStorageApply:
-		n.failOnError(n.applyEntries(m.GetEntries()))
+		if n.failOnError(n.applyEntries(m.GetEntries())); n.group.isDeleted {
+			return
+		}
 	case raftpb.MsgVote:
 		// Otherwise a candidate could win on others' votes, crash, and win the same term again.
 		n.deliverWhenDurable(m)

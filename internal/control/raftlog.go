@@ -133,9 +133,11 @@ func (n *Node) applyEntries(entries []*raftpb.Entry) error {
 		}
 	}
 	for _, entry := range entries {
-		log.appliedIndex, log.appliedTerm, n.writer.raftDirty = entry.GetIndex(), entry.GetTerm(), true
 		if err := n.applyEntry(entry); err != nil {
 			return fmt.Errorf("apply control entry %d: %w", entry.GetIndex(), err)
+		}
+		if !n.group.isDeleted {
+			log.appliedIndex, log.appliedTerm, n.writer.raftDirty = entry.GetIndex(), entry.GetTerm(), true
 		}
 	}
 	return nil
@@ -158,6 +160,12 @@ func (n *Node) applyEntry(entry *raftpb.Entry) error {
 		return err
 	}
 	next := n.latest.applyProposal(p)
+	if n.latest.State.GetMember(n.self) != nil && next.State.GetMember(n.self) == nil {
+		n.group.isDeleted = true
+	}
+	if n.group.isDeleted {
+		return nil
+	}
 	if next.State != n.latest.State || p.Operator != nil {
 		n.group.log.encoded = nil
 	}

@@ -84,5 +84,5 @@ var mutations = []mutation{
 	forceCondition("stale_bound", "engine/localread.go", "e.freshness.IsWithin(now, request.MaxStaleness)"),
 	forceCondition("after_awaits_apply", "engine/localread.go", "request.Position.Index <= e.log.Applied.Index"),
 	forceCondition("after_needs_history", "engine/localread.go", "!isFenced && state.History.Contains(request.Position)"),
-	disableCondition("controller_leaves_after_transfer", "control/controller.go", "member.Leaving && member.ID == n.self"),
+	{"deleted_node_awaits_peer", "control/raftlog.go", "n.group.isDeleted = true", ""},
 }
