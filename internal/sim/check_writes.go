@@ -36,7 +36,7 @@ func (o *oracle) replaySerialOrder() *serialOrder {
 	for _, write := range o.writeList {
 		if write.isEffective() {
 			order.effective = append(order.effective, write)
-		} else if o.isPermittedLoss(write) && (isExpiry(write) || order.findOrigin(write) != nil) {
+		} else if o.isPermittedLoss(write) && (isExpiry(write) || order.mayHaveCommitted(write)) {
 			order.lost = append(order.lost, write)
 		}
 	}
@@ -68,6 +68,14 @@ func (o *serialOrder) findOrigin(write *loggedWrite) *call {
 		}
 	}
 	return nil
+}
+
+// mayHaveCommitted is false if write's own leader gave every attempt a definite error. A later leader's error
+// does not count: it may answer a resend after the write was lost.
+func (o *serialOrder) mayHaveCommitted(write *loggedWrite) bool {
+	return slices.ContainsFunc(o.attempts[write.entry.ID], func(c *call) bool {
+		return c.invokedAt <= write.loggedAt && (c.mayHaveEffect() || c.servedEpoch > write.version.Epoch)
+	})
 }
 
 func (o *serialOrder) replayExpiry(write *loggedWrite) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/engine"
+	"github.com/tervola/quorate/internal/entry"
 	"github.com/tervola/quorate/internal/gateway"
 	"github.com/tervola/quorate/internal/monitor"
 	"github.com/tervola/quorate/internal/rebuild"
@@ -88,6 +89,7 @@ func drawEngineOptions(random randomSource) engine.Options {
 	options.Monitor.Policy = drawElement(random, monitor.PolicyPredictive, monitor.PolicyPredictive, monitor.PolicyTimeoutOnly)
 	options.BatchInterval = drawElement(random, options.BatchInterval, 3*time.Millisecond)
 	options.MaxBatchBytes = drawElement(random, 64, 512, options.MaxBatchBytes)
+	options.Compression = drawElement(random, entry.CompressionNone, entry.CompressionS2)
 	options.SpillBytes = drawElement(random, 1, 1024, options.SpillBytes)
 	if random.drawBool(0.1) {
 		options.MaxOverlayBytes, options.MaxUnreplicatedBytes = 16<<10, 4<<10

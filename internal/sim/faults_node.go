@@ -132,6 +132,12 @@ func (s *simulation) toleratesLoss(lost, removed *node) bool {
 			}
 		}
 	}
+	// Until a removal is complete, the other members may still count the removed node's destroyed disk.
+	for _, n := range s.nodes {
+		if s.state.PendingQuorumVersion != 0 && n.getMember() == nil && n.lostIncarnation != 0 {
+			members, damaged = members.With(n.slot), damaged.With(n.slot)
+		}
+	}
 	return 2*damaged.Count() < members.Count() && 2*(damaged&s.state.GetReplicas()).Count() < max(dataNodes.Count(), 3) &&
 		!s.meetsLogGrant(damaged)
 }
