@@ -54,6 +54,7 @@ func (s *Store) Apply(frames []entry.Frame, aborted []uint64) error {
 		s.runBackground(work)
 	}
 	s.applier.digestWork = nil
+	s.pruneStaging()
 	return s.pruneSpill()
 }
 

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"regexp"
@@ -57,7 +58,9 @@ func (s *Store) BeginInstall(manifest storage.Manifest) (storage.Installer, erro
 	if err := validateManifest(&manifest); err != nil {
 		return nil, err
 	}
-	if err := s.root.prepareStaging(sha256.Sum256(fmt.Append(nil, manifest))); err != nil {
+	s.stagedIndex.Store(manifest.Applied.Index)
+	hash := sha256.Sum256(fmt.Append(nil, manifest))
+	if err := s.root.prepareStaging(binary.AppendUvarint(hash[:], manifest.Applied.Index)); err != nil {
 		return nil, fmt.Errorf("prepare staging directory: %w", err)
 	}
 	result := &installer{store: s, manifest: manifest}
@@ -72,21 +75,40 @@ func (s *Store) BeginInstall(manifest storage.Manifest) (storage.Installer, erro
 }
 
 // prepareStaging empties the staging directory unless it belongs to the manifest with this identity.
-func (d rootDirectory) prepareStaging(identity [sha256.Size]byte) error {
+func (d rootDirectory) prepareStaging(identity []byte) error {
 	staged, err := readFile(d.fs, d.getPath(stagingIdentityName))
 	if ignoreNotExist(err) != nil {
 		return err
 	}
-	if !bytes.Equal(staged, identity[:]) {
+	if !bytes.Equal(staged, identity) {
 		// The old files are durably gone before the new identity exists.
 		if err := errors.Join(d.remove(stagingIdentityName, stagingName), diskio.SyncDirectory(d.fs, d.path)); err != nil {
 			return err
 		}
-		if err := writeFile(d.fs, d.getPath(stagingIdentityName), identity[:]); err != nil {
+		if err := writeFile(d.fs, d.getPath(stagingIdentityName), identity); err != nil {
 			return err
 		}
 	}
 	return errors.Join(d.fs.MkdirAll(d.getPath(stagingName), 0o700), diskio.SyncDirectory(d.fs, d.path))
+}
+
+// readStagedIndex returns the applied index of the staged checkpoint, or 0.
+func (d rootDirectory) readStagedIndex() (uint64, error) {
+	identity, err := readFile(d.fs, d.getPath(stagingIdentityName))
+	index, _ := binary.Uvarint(identity[min(len(identity), sha256.Size):])
+	return index, ignoreNotExist(err)
+}
+
+// pruneStaging deletes the files of an abandoned transfer, once the store has reached them through the log.
+func (s *Store) pruneStaging() {
+	index := s.stagedIndex.Load()
+	if index == 0 || index > s.GetApplied().Index || !s.stagedIndex.CompareAndSwap(index, 0) {
+		return
+	}
+	// After a failure the files stay until the next Open. The rename keeps a long deletion out of Apply.
+	if ignoreNotExist(s.root.rename(stagingName, obsoleteName)) == nil && s.root.remove(stagingIdentityName) == nil {
+		s.runBackground(func() { _ = s.useDatabase(func() error { return s.root.remove(obsoleteName) }) })
+	}
 }
 
 func (i *installer) GetOffset() int64 { return i.offset }
@@ -185,5 +207,6 @@ func (s *Store) replaceDatabase() error {
 	if err != nil {
 		return err
 	}
+	s.stagedIndex.Store(0)
 	return s.root.remove(stagingIdentityName, obsoleteName)
 }

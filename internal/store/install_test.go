@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -133,4 +134,24 @@ func TestCrashAtEveryStepOfInstall(t *testing.T) {
 		require.NoError(t, s.Close())
 	}
 	require.NotZero(t, resumedCount)
+}
+
+func TestStagedCheckpointIsDeletedOnceTheLogHasReachedIt(t *testing.T) {
+	source, target := newPebbleFixture(t), newPebbleFixture(t)
+	require.NoError(t, applyRows(source.Store, 3, 10))
+	manifest, stream := readCheckpoint(t, source.Store, 1)
+	require.NoError(t, stageCheckpoint(t, target.Store, manifest, stream).Close())
+	require.NoError(t, target.Close())
+	target.openStore()
+	for range 3 {
+		names, err := target.fs.List(testDirectory)
+		require.NoError(t, err)
+		require.Contains(t, names, stagingName)
+		require.NoError(t, applyRows(target.Store, 1, 10))
+	}
+	require.Eventually(t, func() bool {
+		names, err := target.fs.List(testDirectory)
+		return err == nil && len(names) == 1
+	}, testTimeout, time.Millisecond)
+	require.NoError(t, verifyRows(target.Store, 10))
 }

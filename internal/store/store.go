@@ -38,6 +38,9 @@ type Store struct {
 	// nextCatalog is published before that batch commits.
 	nextCatalog atomic.Pointer[catalog]
 
+	// stagedIndex is the applied index of the checkpoint in the staging directory, or 0.
+	stagedIndex atomic.Uint64
+
 	snapshots sync.Map // The set of open *Snapshot.
 	digests   digestList
 	// health is never tripped for a store in memory.
@@ -97,6 +100,11 @@ func (s *Store) load() (err error) {
 	if s.requests, err = loadRequestIndex(s.database); err != nil {
 		return err
 	}
+	stagedIndex, err := s.root.readStagedIndex()
+	if err != nil {
+		return err
+	}
+	s.stagedIndex.Store(stagedIndex)
 	s.nextCatalog.Store(s.applier.catalog)
 	s.applier.publish()
 	return nil
