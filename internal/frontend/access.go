@@ -78,15 +78,22 @@ func (s *Server) executeCall(ctx context.Context, request *api.Request, idText [
 	case response = <-result:
 		s.codec.DecodeResponse(&response)
 	case <-ctx.Done():
-		response.Error = api.Errorf(api.CodeRefused, "no reply from the write leader: %v", ctx.Err())
-		if request.Kind == api.KindWrite {
-			response.Error = gateway.NewUnknownError(idText, response.Error.Message)
-		}
+		response.Error = newUnansweredError(request, idText, ctx.Err().Error())
+	case <-s.registry.abortContext.Done():
+		response.Error = newUnansweredError(request, idText, "this node is stopping")
 	}
 	if response.Error != nil {
 		return response, response.Error
 	}
 	return response, nil
+}
+
+func newUnansweredError(request *api.Request, idText []byte, cause string) *api.Error {
+	err := api.Errorf(api.CodeRefused, "no reply from the write leader: %s", cause)
+	if request.Kind == api.KindWrite {
+		return gateway.NewUnknownError(idText, err.Message)
+	}
+	return err
 }
 
 // GetState returns the control state in which the user was checked.

@@ -2,6 +2,7 @@ package frontend_test
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
@@ -216,4 +217,20 @@ func TestWaitingCommandsAreChargedBeforeCompression(t *testing.T) {
 	node.SetState(control.State{})
 	require.Equal(t, expectedReceipt, client.readReply())
 	require.Zero(t, node.Server.GetStats().UsedBytes)
+}
+
+// A node that sets its disk aside stops the loop, so no timeout of the gateway would end the call.
+func TestForcedShutdownEndsCallsWithoutAConnection(t *testing.T) {
+	node := frontendtest.Start(t, frontendtest.Config{})
+	node.SetState(control.State{Leader: api.NoNode})
+	result := make(chan error)
+	go func() {
+		_, err := node.Server.Execute(t.Context(), &api.Request{Operations: []api.Operation{{Key: []byte("k")}}})
+		result <- err
+	}()
+	waitUntil(t, func() bool { return node.Server.GetStats().QueuedCount == 1 })
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	node.Server.Shutdown(ctx)
+	require.ErrorContains(t, <-result, "UNKNOWN")
 }

@@ -31,6 +31,9 @@ type registry struct {
 	// shutdownContext ends when Shutdown starts.
 	shutdownContext context.Context
 	startShutdown   context.CancelFunc
+	// abortContext ends when Shutdown drops the remaining replies.
+	abortContext context.Context
+	abortCalls   context.CancelFunc
 
 	mutex         sync.Mutex
 	connections   map[*connection]struct{}
@@ -47,6 +50,7 @@ func newRegistry(maxConnections int) *registry {
 	}
 	r := &registry{maxConnections: maxConnections, connections: map[*connection]struct{}{}}
 	r.shutdownContext, r.startShutdown = context.WithCancel(context.Background())
+	r.abortContext, r.abortCalls = context.WithCancel(context.Background())
 	return r
 }
 
@@ -127,6 +131,7 @@ func (s *Server) Shutdown(ctx context.Context) {
 		c.socket.stopReading()
 	}
 	defer context.AfterFunc(ctx, func() {
+		s.registry.abortCalls()
 		for _, c := range connections {
 			c.abort()
 		}
