@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tervola/quorate/client"
 	"github.com/tervola/quorate/internal/backup"
 )
 
@@ -21,9 +20,8 @@ func TestRestoredClusterHasTheSameRowsAndVersions(t *testing.T) {
 	old, directory := startCluster(configureNodes(t, "a1", "b1", "w1")), t.TempDir()
 	old[0].writeRows(0, rowCount, "async")
 	position := old[0].runCommand("ADD", "bookings", "counter", "1", "ID", "once").GetField("position").GetText()
-	connection, err := client.New(client.Options{Addresses: []string{old[1].member.ClientAddress}})
-	require.NoError(t, err)
-	_, err = backup.Create(t.Context(), connection.RunAdminOperation, directory, nil)
+	connection := old[1].connectClient()
+	_, err := backup.Create(t.Context(), connection.RunAdminOperation, directory, nil)
 	require.NoError(t, err)
 	_, err = backup.Create(t.Context(), connection.RunAdminOperation, directory, nil)
 	require.ErrorContains(t, err, "not empty")

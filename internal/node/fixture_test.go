@@ -15,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tervola/quorate/client"
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/engine"
 	"github.com/tervola/quorate/internal/node"
@@ -36,6 +37,8 @@ type testNode struct {
 	cancel  context.CancelFunc
 	// result is nil while the node is not running.
 	result chan error
+	// If user is set, each command is preceded by AUTH.
+	user, password string
 }
 
 // configureNodes returns stopped nodes with the given names. Names that start with "w" are witnesses.
@@ -163,6 +166,15 @@ func (n *testNode) tryCommand(arguments ...string) (resp.Value, error) {
 	}
 	defer func() { _ = connection.Close() }()
 	require.NoError(n.t, connection.SetDeadline(time.Now().Add(testTimeout)))
+	if n.user != "" {
+		if _, err := exchangeCommand(connection, "AUTH", n.user, n.password); err != nil {
+			return resp.Value{}, err
+		}
+	}
+	return exchangeCommand(connection, arguments...)
+}
+
+func exchangeCommand(connection net.Conn, arguments ...string) (resp.Value, error) {
 	if _, err := connection.Write(resp.AppendCommand(nil, arguments...)); err != nil {
 		return resp.Value{}, err
 	}
@@ -176,6 +188,20 @@ func (n *testNode) runCommand(arguments ...string) resp.Value {
 	return value
 }
 
+func (n *testNode) requireSuccess(arguments ...string) resp.Value {
+	n.t.Helper()
+	reply := n.runCommand(arguments...)
+	require.NotEqual(n.t, resp.TypeError, reply.Type, reply.GetText())
+	return reply
+}
+
+func (n *testNode) connectClient() *client.Client {
+	connected, err := client.New(client.Options{Addresses: []string{n.member.ClientAddress}, User: n.user, Password: n.password})
+	require.NoError(n.t, err)
+	n.t.Cleanup(connected.Close)
+	return connected
+}
+
 // formatRow returns an incompressible value, which is its own stored form and takes its full size in the log.
 func formatRow(index int) (key, value string) {
 	key = fmt.Sprintf("key-%04d", index)
@@ -187,9 +213,7 @@ func (n *testNode) writeRows(start, end int, scope string) (position string) {
 	n.t.Helper()
 	for index := start; index < end; index++ {
 		key, value := formatRow(index)
-		reply := n.runCommand("PUT", "bookings", key, value, "SCOPE", scope)
-		require.NotEqual(n.t, resp.TypeError, reply.Type, reply.GetText())
-		position = reply.GetField("position").GetText()
+		position = n.requireSuccess("PUT", "bookings", key, value, "SCOPE", scope).GetField("position").GetText()
 	}
 	return position
 }

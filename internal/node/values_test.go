@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/resp"
 )
 
 // These values start with the prefix of a compressed value, so their stored forms exceed the limits.
@@ -19,10 +18,8 @@ func TestLimitsApplyToValuesAndNotToStoredForms(t *testing.T) {
 	for range api.MaxOperations {
 		transaction = append(transaction, "PUT", "bookings", "k", value[:api.MaxTransactionBytes/api.MaxOperations-1])
 	}
-	for _, command := range [][]string{transaction, {"PUT", "bookings", "k", value}} {
-		reply := n.runCommand(command...)
-		require.NotEqual(t, resp.TypeError, reply.Type, reply.GetText())
-	}
+	n.requireSuccess(transaction...)
+	n.requireSuccess("PUT", "bookings", "k", value)
 	require.True(t, value == n.runCommand("GET", "bookings", "k").GetField("value").GetText()) //nolint:testifylint // A failure would print 2 MiB.
 	require.Contains(t, n.runCommand("PUT", "bookings", "k", value+"x").GetText(), "1048577")
 }
