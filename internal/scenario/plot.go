@@ -108,6 +108,9 @@ func (r *Record) listPanels() []panel {
 			failed.addPoint(middle, float64(point.FirstStepCount+point.DegradedCount+point.FailedCount)*percentPerWrite)
 		}
 	}
+	if slices.Equal(p99.points, survivingP99.points) {
+		p99.points, survivingP99.label = nil, "p99"
+	}
 	lag, waiting, memory := &series{label: "slowest replica", color: blue}, &series{color: blue}, &series{label: "resident, with caches", color: blue}
 	for _, sample := range r.Samples {
 		lag.addPoint(sample.Time, sample.LagMillis)
@@ -220,10 +223,9 @@ func (r *Record) WriteSVG(output io.Writer) error {
 	for i := range panels {
 		plots[i] = []*plot.Plot{panels[i].buildPlot(faults, settings.Duration.Seconds())}
 	}
-	title := &plots[0][0].Title
-	title.Text, title.Padding = fmt.Sprintf("Scope %s at %s writes/s: %s", settings.Scope, humanize.Commaf(settings.Rate), r.describeFaults()), margin
+	load := "at " + humanize.Commaf(settings.Rate) + " writes/s"
 	if settings.PipelineDepth > 0 {
-		title.Text = fmt.Sprintf("Scope %s in a closed loop: %s", settings.Scope, r.describeFaults())
+		load = "in a closed loop"
 	}
 	plots[len(plots)-1][0].X.Tick.Marker = plot.TickerFunc(listTimeTicks)
 	panels[1].series = slices.Insert(panels[1].series, 0, faults)
@@ -232,7 +234,9 @@ func (r *Record) WriteSVG(output io.Writer) error {
 	whole := draw.New(image)
 	whole.SetColor(color.White)
 	whole.Fill(whole.Path())
-	tiles := draw.Tiles{Rows: len(panels), Cols: 1, PadTop: margin, PadBottom: margin, PadLeft: margin, PadRight: legendWidth, PadY: margin / 2}
+	whole.FillText(plots[0][0].Title.TextStyle, vg.Point{X: imageWidth / 2, Y: imageHeight - margin},
+		fmt.Sprintf("Scope %s %s: %s", settings.Scope, load, r.describeFaults()))
+	tiles := draw.Tiles{Rows: len(panels), Cols: 1, PadTop: 3 * margin, PadBottom: margin, PadLeft: margin, PadRight: legendWidth, PadY: margin}
 	for i, row := range plot.Align(plots, tiles, whole) {
 		plots[i][0].Draw(row[0])
 		legendCanvas := plots[i][0].DataCanvas(row[0])
