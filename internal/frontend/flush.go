@@ -65,9 +65,13 @@ func (cmd *command) chargeOutput(size int) bool {
 	return true
 }
 
-// IsCongested implements gateway.Output.
+// IsCongested implements gateway.Output. Replies behind an unanswered command do not count, because that
+// command may be the read that would be held back.
 func (c *connection) IsCongested() bool {
-	unsentBytes := c.chargedBytes.Load() + c.socket.backlogBytes.Load()
+	unsentBytes := c.socket.backlogBytes.Load()
+	if c.pipeline.isFirstReady() {
+		unsentBytes += c.chargedBytes.Load()
+	}
 	return unsentBytes > maxBacklogBytes || unsentBytes > 0 && c.server.outputBytes.Load() > outputBudgetBytes/2
 }
 

@@ -116,6 +116,12 @@ func (p *pipeline) pushCommands(commands commandList) {
 	p.weight.Store(int64(p.commands.weight))
 }
 
+func (p *pipeline) isFirstReady() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.commands.first != nil && p.commands.first.ready.Load()
+}
+
 // popReady removes the longest prefix of ready commands. Their weight remains until releaseWeight.
 func (p *pipeline) popReady() *command {
 	p.mutex.Lock()

@@ -30,6 +30,8 @@ type Call struct {
 type progress struct {
 	size     int
 	idSerial uint64 // Nonzero if the gateway generated the ID.
+	// number is the order of submission.
+	number uint64
 	// workWeight is the leader's CPU time for the call, as the size of a value that costs as much.
 	workWeight int
 	// minAllowance is the lowest ReplyAllowance of a read's next attempt.
@@ -49,6 +51,7 @@ type progress struct {
 // Output is the destination of a session's replies.
 type Output interface {
 	// IsCongested reports whether further large replies should wait until earlier ones have been sent.
+	// Congestion must end without any further reply.
 	IsCongested() bool
 }
 

@@ -79,6 +79,7 @@ type Gateway struct {
 	// idPrefix is unique to this process; it has spare capacity for a serial number.
 	idPrefix     []byte
 	lastIDSerial uint64
+	callCount    uint64
 
 	// usedBytes is the memory of every admitted call that has not completed.
 	usedBytes int
@@ -145,6 +146,8 @@ func (g *Gateway) Submit(call *Call) {
 		return
 	}
 	g.usedBytes += call.getMemoryBytes() + callOverheadBytes
+	g.callCount++
+	call.number = g.callCount
 	g.assignID(call)
 	if call.Request.Consistency == api.Linearizable {
 		call.joinSession()

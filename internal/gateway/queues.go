@@ -47,7 +47,12 @@ func (q *sendQueues) push(call *Call) {
 			q.bySession[call.Session] = queue
 		}
 	}
-	queue.calls.PushBack(call)
+	// Replies leave in order of submission, so a deferred STALE or AFTER read returns to its position.
+	offset := queue.calls.Len()
+	for call.session == nil && offset > 0 && queue.calls.At(offset-1).number > call.number {
+		offset--
+	}
+	queue.calls.Insert(offset, call)
 }
 
 // popNext removes the next call to send, or returns nil.
