@@ -1,13 +1,13 @@
 #!/usr/bin/env bash
 # Runs one phase of the comparison and prints one JSON line per run. It omits each database that has no
 # installation in PEERS_DIRECTORY.
-(($# == 3)) || { echo "usage: $0 peak|offered|pause|failover WORK_DIRECTORY PEERS_DIRECTORY" >&2; exit 2; }
-phase=$1 work_directory=$2 peers_directory=$3
+(($# >= 3)) || { echo "usage: $0 peak|offered|pause|failover WORK_DIRECTORY PEERS_DIRECTORY [PEERBENCH_FLAG...]" >&2; exit 2; }
+phase=$1 work_directory=$2 peers_directory=$3 extra_flags=("${@:4}")
 export GOMAXPROCS=8
 
 run_peer() {
   local install_prefix=$peers_directory/${1/valkey/valkey-server}
-  [[ ! -d $install_prefix ]] || "$(dirname "$0")/run-once.sh" "$1" "$work_directory" "$install_prefix" "${@:2}"
+  [[ ! -d $install_prefix ]] || "$(dirname "$0")/run-once.sh" "$1" "$work_directory" "$install_prefix" "${@:2}" "${extra_flags[@]}"
 }
 
 # commit_delay increases group commit size, but also the row lock duration of frequent keys.
@@ -27,13 +27,11 @@ peak)
   run_peer etcd -connections 1024
   ;;
 offered)
+  # The other databases peak below this rate.
   for rule in majority all; do
-    run_postgresql_uniform -rule $rule -rate 40000
     run_peer valkey -rule $rule -connections 4096 -pipeline-depth 16 -rate 40000
     run_peer quorate -rule $rule -connections 4096 -pipeline-depth 16 -rate 40000
   done
-  run_peer mongodb -connections 256 -rate 40000
-  run_peer etcd -connections 1024 -rate 40000
   ;;
 pause)
   for fault in none pause-replica; do
