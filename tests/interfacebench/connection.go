@@ -1,11 +1,14 @@
 package main
 
 import (
+	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"net"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/tervola/quorate/internal/resp"
@@ -53,4 +56,22 @@ func formatQuantile(latencies []time.Duration, quantile float64) string {
 		return fmt.Sprintf("%.0f", milliseconds)
 	}
 	return fmt.Sprintf("%.2g", milliseconds)
+}
+
+// discardReply skips one RESP2 reply. Decoding large replies on a thousand connections would make this
+// process the bottleneck.
+func discardReply(source *bufio.Reader) (isError bool, err error) {
+	for remainingCount := 1; remainingCount > 0 && err == nil; remainingCount-- {
+		var line []byte
+		if line, err = source.ReadSlice('\n'); err != nil || line[0] == '-' {
+			return true, err
+		}
+		length, _ := strconv.Atoi(string(bytes.TrimSpace(line[1:]))) // Only arrays and strings have one.
+		if line[0] == '*' {
+			remainingCount += length
+		} else if line[0] == '$' && length >= 0 {
+			_, err = source.Discard(length + len("\r\n"))
+		}
+	}
+	return false, err
 }

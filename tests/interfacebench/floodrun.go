@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"fmt"
@@ -10,8 +11,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/tervola/quorate/internal/resp"
 )
 
 const (
@@ -111,12 +110,12 @@ func (r *floodRun) runConnection(ctx context.Context) error {
 			}
 		}
 	}()
-	for r.pipelineDepth > 0 {
-		reply, err := socket.reader.ReadValue()
+	for source := bufio.NewReaderSize(socket, 64<<10); r.pipelineDepth > 0; {
+		isError, err := discardReply(source)
 		if err != nil {
 			return err
 		}
-		r.countReply(reply.Type != resp.TypeError)
+		r.countReply(!isError)
 		replies <- struct{}{}
 	}
 	<-ctx.Done()

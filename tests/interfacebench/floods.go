@@ -20,6 +20,8 @@ func buildLargeGet(serial int) []string { return []string{"GET", table, getLarge
 
 func buildLargeRange(int) []string { return []string{"RANGE", table, "large/", "large0"} }
 
+func buildLargeChanges(int) []string { return []string{"CHANGES", "0:0", "LIMIT", "10000"} }
+
 func buildLargePut(serial int) []string {
 	return []string{"PUT", table, formatKey("flood-large", serial%64), largeValue}
 }
@@ -43,11 +45,11 @@ var floods = []flood{
 	}},
 	{name: "HTTP RANGE 3 MiB, 500 x 1", connectionCount: 500, pipelineDepth: 1, httpRange: largeRangeBody},
 	{name: "HTTP RANGE 3 MiB, 500 never read", connectionCount: 500, httpRange: largeRangeBody},
-	{name: "CHANGES 10,000, 250 x 4", connectionCount: 250, pipelineDepth: 4, buildCommand: func(int) []string {
-		return []string{"CHANGES", "0:0", "LIMIT", "10000"}
-	}},
-	{name: "CHANGES 10,000, 250 never read", connectionCount: 250, buildCommand: func(int) []string {
-		return []string{"CHANGES", "0:0", "LIMIT", "10000"}
+	{name: "CHANGES 10,000, 1,000 x 1", connectionCount: 1000, pipelineDepth: 1, buildCommand: buildLargeChanges},
+	{name: "CHANGES 10,000, 250 x 4", connectionCount: 250, pipelineDepth: 4, buildCommand: buildLargeChanges},
+	{name: "CHANGES 10,000, 250 never read", connectionCount: 250, buildCommand: buildLargeChanges},
+	{name: "PUT 200 B, 8 x 256", connectionCount: 8, pipelineDepth: 256, buildCommand: func(serial int) []string {
+		return []string{"PUT", table, getSmallKey(serial), smallValue}
 	}},
 	{name: "Distinct inline scopes, 8 x 256", connectionCount: 8, pipelineDepth: 256, buildCommand: func(serial int) []string {
 		return []string{"PUT", table, "flood-scope", "v", "SCOPE", fmt.Sprintf("ALL CLUSTER DEGRADE ON (timeout=%dus) TO ANY 1 CLUSTER", 20_000+serial)}
@@ -57,7 +59,7 @@ var floods = []flood{
 		return []string{"PUT", table, "flood-scope", "v", "SCOPE", fmt.Sprintf("%sALL CLUSTER ABORT ON (timeout=%dus)", terms, 2_000_000+serial)}
 	}},
 	{name: "TXN 1,000 CHECKs, 32 x 32", connectionCount: 32, pipelineDepth: 32, buildCommand: func(serial int) []string {
-		return buildTransaction("CHECK", "small", serial%99*transactionSize, "IFABSENT")
+		return buildTransaction("CHECK", "absent", serial%99*transactionSize, "IFABSENT")
 	}},
 	{name: "TXN 1,000 PUTs, 32 x 32", connectionCount: 32, pipelineDepth: 32, buildCommand: func(serial int) []string {
 		return buildTransaction("PUT", "flood-small", serial%1000*transactionSize, "v")

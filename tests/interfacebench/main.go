@@ -1,5 +1,5 @@
 // Command interfacebench times each data command through RESP, HTTP, the Go client and the command line, and
-// measures what abusive clients cost other clients. It runs against a `quorate dev` cluster with at least
+// measures what floods of requests cost other clients. It runs against a `quorate dev` cluster with at least
 // three data nodes, and prints Markdown tables. See docs/benchmarks-interfaces.md.
 package main
 
