@@ -32,7 +32,7 @@ func (r *Run) Finish(ctx context.Context) (*Report, error) {
 	}
 	r.environment.Duration = r.getElapsed()
 	r.options.Logger.Info("checking the history", "request_count", r.lastID.Load())
-	err := r.recorder.Close()
+	err := errors.Join(r.recorder.Close(), r.environment.Save(r.options.HistoryDirectory))
 	if err == nil {
 		report.Report, err = history.Check(r.options.HistoryDirectory, &r.environment)
 	}

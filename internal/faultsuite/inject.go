@@ -43,7 +43,7 @@ func (r *Run) InjectFault(action string, nodes []string, arguments ...string) er
 		r.wipedNodes &^= r.getNodeSet(nodes)
 	case "wipe":
 		r.wipedNodes |= r.getNodeSet(nodes)
-		environment.Wipes = append(environment.Wipes, history.Interval{Nodes: r.getNodeSet(nodes), End: r.getElapsed()})
+		environment.Wipes = append(environment.Wipes, history.Interval{Nodes: r.getNodeSet(nodes), Start: r.replicatedUntil, End: r.getElapsed()})
 	case "partition":
 		return r.recordIsolation(nodes)
 	}

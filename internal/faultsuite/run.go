@@ -105,6 +105,8 @@ type Run struct {
 	lastID      atomic.Uint64
 	cancelLoad  context.CancelFunc
 	clients     sync.WaitGroup
+	// Every node has applied the surviving writes that were acknowledged before replicatedUntil.
+	replicatedUntil time.Duration
 }
 
 // Start creates the workload's tables and starts its clients. The caller must call Close.
@@ -163,7 +165,7 @@ func (r *Run) prepareCluster(ctx context.Context) error {
 }
 
 func (r *Run) startClients(ctx context.Context) {
-	r.startTime, r.observer = time.Now(), newObserver(r.environment.Nodes)
+	r.startTime, r.replicatedUntil, r.observer = time.Now(), 0, newObserver(r.environment.Nodes)
 	r.options.Logger.Info("started the workload", "key_prefix", r.codec.runPrefix, "seed", r.options.Seed)
 	ctx, r.cancelLoad = context.WithCancel(ctx)
 	for i := range r.options.ConnectionCount {
@@ -229,6 +231,7 @@ func (r *Run) WaitForStatus(ctx context.Context, check func(*client.Status) erro
 // when that first held.
 func (r *Run) WaitUntilHealthy(ctx context.Context) (client.Status, error) {
 	var target api.Position
+	start := r.getElapsed()
 	return r.WaitForStatus(ctx, func(status *client.Status) error {
 		if status.Leader == "" || len(status.Fences) > 0 {
 			return fmt.Errorf("leader %q, fences %+v, warnings %q", status.Leader, status.Fences, status.Warnings)
@@ -242,6 +245,7 @@ func (r *Run) WaitUntilHealthy(ctx context.Context) (client.Status, error) {
 				return fmt.Errorf("node %+v has not applied %v", node, target)
 			}
 		}
+		r.replicatedUntil = start
 		return nil
 	})
 }

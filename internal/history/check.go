@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tervola/quorate/internal/api"
 )
 
@@ -98,34 +96,38 @@ type checker struct {
 	*Report
 	order  *realTimeOrder
 	groups []api.NodeSet // By node index.
-	// epochLeaders maps an epoch to the Leader of its first receipt that was checked.
-	epochLeaders *sync.Map
+	epochs epochSpans
 }
 
 // Check verifies the history in directory, which must include the final scan's Marker records.
 func Check(directory string, environment *Environment) (*Report, error) {
-	total := checker{Environment: environment, Report: newReport(), order: newRealTimeOrder(environment.Duration), epochLeaders: new(sync.Map)}
+	epochs, err := readEpochSpans(directory, environment)
+	if err != nil {
+		return nil, err
+	}
+	total := checker{Environment: environment, Report: newReport(), order: newRealTimeOrder(environment.Duration), epochs: epochs}
 	for i := range environment.Nodes {
 		total.groups = append(total.groups, environment.GetGroup(uint8(i)))
 	}
-	var mutex sync.Mutex
-	var group errgroup.Group
-	group.SetLimit(parallelShardCount)
-	for shard := range shardCount {
-		group.Go(func() error {
-			items, err := readShard(directory, shard)
-			c := total
-			c.Report = newReport()
-			for item, records := range items {
-				c.checkItem(item, records)
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			total.addReport(c.Report)
-			return err
-		})
+	for _, span := range epochs {
+		if span.startedBy != 0 {
+			total.Counts["epochs"]++
+		}
 	}
-	if err := group.Wait(); err != nil {
+	var mutex sync.Mutex
+	err = visitShards(func(shard int) error {
+		items, err := readShard(directory, shard)
+		c := total
+		c.Report = newReport()
+		for item, records := range items {
+			c.checkItem(item, records)
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		total.addReport(c.Report)
+		return err
+	})
+	if err != nil {
 		return nil, err
 	}
 	total.order.checkOrder(total.Report)

@@ -1,8 +1,11 @@
 package history
 
 import (
+	"encoding/json"
+	"flag"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -34,6 +37,10 @@ func (f *fixture) addMarker(name string, position api.Position) {
 	f.records[name+" marker"] = &Record{Item: f.records[name].Item, Kind: Marker, ID: f.records[name].ID, Position: position}
 }
 
+func setInheritedReceipt(r *Record, leader uint8) {
+	r.Scope, r.Rule, r.Flags, r.Leader = AsyncScope, Async, AtRisk, leader
+}
+
 func newFixture() *fixture {
 	f := &fixture{records: map[string]*Record{}}
 	f.Nodes = []Node{{Name: "a1", Group: "a"}, {Name: "a2", Group: "a"}, {Name: "b1", Group: "b"}}
@@ -56,6 +63,8 @@ func newFixture() *fixture {
 	f.Losses = []Loss{{Epoch: 1, AfterIndex: 25, Tables: []string{Tables[EagerTable].Name}}}
 	f.addRecord("unknown", Record{Kind: Delete, ID: 12, Result: Unknown})
 	f.addRecord("read of unknown", Record{Kind: Range, ID: 13, Position: newPosition(2, 27), HeadID: 12, Counter: 1})
+	f.addRecord("inherited", Record{Kind: Add, ID: 2, Attempt: 2, Position: newPosition(1, 10), Counter: 1})
+	setInheritedReceipt(f.records["inherited"], 1)
 	f.addRecord("last", Record{Kind: Add, ID: 14, Position: newPosition(2, 28), Counter: 2, Leader: 1})
 	f.addRecord("await", Record{Kind: Await, ID: 10, Scope: MajorityScope, Argument: newPosition(1, 30), Result: Lost})
 	f.addRecord("outcome", Record{Kind: Outcome, ID: 2, Position: newPosition(1, 10)})
@@ -112,6 +121,10 @@ func TestEachViolationIsDetected(t *testing.T) {
 		{OrderedApply, "that AFTER names", "after", func(_ *fixture, r *Record) { r.Argument = newPosition(1, 20) }},
 		{ExactLosses, "not at risk", "", func(f *fixture, _ *Record) { delete(f.records, "last marker") }},
 		{ExactLosses, "disk survived", "", func(f *fixture, _ *Record) { f.Wipes[0].Nodes = 0b010 }},
+		{ExactLosses, "disk survived", "lost", func(f *fixture, r *Record) { f.Wipes[0].Start = r.End + 1 }},
+		{SingleLeader, "also accepted writes", "resend", func(_ *fixture, r *Record) { setInheritedReceipt(r, 1) }},
+		{SingleLeader, "also accepted writes", "inherited", func(_ *fixture, r *Record) { setInheritedReceipt(r, 2) }},
+		{Serializable, "a condition failed", "conflict", func(_ *fixture, r *Record) { r.Item.Number, r.Argument = 2, api.Position{} }},
 		{ExactLosses, "LOSSES omits", "", func(f *fixture, _ *Record) { f.Losses[0].AfterIndex = 30 }},
 		{ExactLosses, "a write that survived", "", func(f *fixture, _ *Record) { f.Losses[0].AfterIndex = 24 }},
 		{ExactLosses, "AWAIT confirmed", "await", func(_ *fixture, r *Record) { r.Result = OK }},
@@ -150,7 +163,32 @@ func TestOnlyWriteWhileFencedAllowsARepetition(t *testing.T) {
 	for _, record := range f.records {
 		record.Item.Table = EventTable
 	}
+	assert.Regexp(t, "no attempt was in flight", f.checkHistory(t, t.TempDir()).ListViolations())
+	f.addRecord("resend", Record{Kind: Put, ID: 2, Attempt: 1, Result: Unknown})
+	f.records["resend"].Item.Table = EventTable
 	assert.Empty(t, f.checkHistory(t, t.TempDir()).ListViolations())
+}
+
+var savedDirectory = flag.String("history", "", "history directory of a fault suite run for TestSavedHistory (default: a fixture)")
+
+func TestSavedHistory(t *testing.T) {
+	directory := *savedDirectory
+	if f := newFixture(); directory == "" {
+		directory = t.TempDir()
+		f.checkHistory(t, directory)
+		require.NoError(t, f.Save(directory))
+	}
+	data, err := os.ReadFile(filepath.Join(directory, environmentFileName))
+	require.NoError(t, err)
+	var environment Environment
+	require.NoError(t, json.Unmarshal(data, &environment))
+	report, err := Check(directory, &environment)
+	require.NoError(t, err)
+	t.Log(report.Counts)
+	assert.Positive(t, report.Counts["write OK"])
+	for _, violation := range report.ListViolations() {
+		t.Error(violation)
+	}
 }
 
 func TestDamagedHistoryIsAnError(t *testing.T) {

@@ -1,6 +1,9 @@
 package history
 
 import (
+	"encoding/json"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -132,11 +135,22 @@ type Environment struct {
 	Isolations []Interval
 	// Absences holds the periods in which Nodes may not have been members.
 	Absences []Interval
-	// Wipes holds the periods in which the disks of Nodes may have been destroyed.
+	// Wipes says that the disks of Nodes were destroyed by End. Every node held the writes acknowledged before Start.
 	Wipes []Interval
 	// Audits is ascending in Time.
 	Audits []DiskAudit
 	Losses []Loss
+}
+
+const environmentFileName = "environment.v1.json"
+
+// Save writes e beside the history in directory, so that the check can be repeated.
+func (e *Environment) Save(directory string) error {
+	data, err := json.Marshal(e)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(directory, environmentFileName), data, 0o600)
 }
 
 // GetGroup returns the data nodes in the group of the node with that index.
@@ -155,11 +169,8 @@ func (e *Environment) isDeclaredLost(item Item, position api.Position) bool {
 	})
 }
 
-// mayHideWrites reports whether the markers may omit a write to item that once took effect, in an epoch
-// in [firstEpoch, endEpoch): because it was lost, or was applied again under write_while_fenced.
-func (e *Environment) mayHideWrites(item Item, firstEpoch, endEpoch uint64) bool {
-	table := Tables[item.Table]
-	return table.WriteWhileFenced && firstEpoch < endEpoch || slices.ContainsFunc(e.Losses, func(loss Loss) bool {
-		return loss.Epoch >= firstEpoch && loss.Epoch < endEpoch && slices.Contains(loss.Tables, table.Name)
-	})
+// mayBeInherited reports whether receipt r may name a later leader than the one that accepted the write.
+// That needs a scope that refers to the leader, and a write that at least half of the nodes hold.
+func (e *Environment) mayBeInherited(r *Record) bool {
+	return r.ConfirmedBy.Count() >= len(e.Nodes)/2 && slices.ContainsFunc(Scopes[r.Scope].Steps, func(rule Rule) bool { return rule >= AllOriginGroup })
 }

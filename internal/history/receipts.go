@@ -44,16 +44,13 @@ func (c *checker) checkDisks(r *Record) {
 
 // checkLeader verifies P3 for an acknowledged write.
 func (c *checker) checkLeader(r *Record) {
-	// A receipt whose scope refers to the leader names the one that inherited the write. That leader has
-	// first replicated the write to at least half of the nodes.
-	refersToLeader := slices.ContainsFunc(Scopes[r.Scope].Steps, func(rule Rule) bool { return rule >= AllOriginGroup })
-	if !refersToLeader || r.ConfirmedBy.Count() < len(c.Nodes)/2 {
-		leader, isKnown := c.epochLeaders.LoadOrStore(r.Position.Epoch, r.Leader)
-		if !isKnown {
-			c.Counts["epochs"]++
-		}
-		c.expect(SingleLeader, leader == r.Leader, "node %d also accepted writes in the epoch of %v", leader, r)
+	hasValidLeader := c.epochs.mayHaveLed(r.Leader, r.Position.Epoch, r.Position.Epoch)
+	if !hasValidLeader && c.mayBeInherited(r) {
+		c.Counts["receipt of an inherited write"]++
+		first, last := c.epochs.findEpochRange(r.Start, r.End)
+		hasValidLeader = c.epochs.mayHaveLed(r.Leader, max(first, r.Position.Epoch+1), last)
 	}
+	c.expect(SingleLeader, hasValidLeader, "node %d also accepted writes in the epoch of %v", c.epochs.getSpan(r.Position.Epoch).leader, r)
 	wasIsolated := r.Attempt == 0 && slices.ContainsFunc(c.Isolations, func(isolation Interval) bool {
 		return isolation.Nodes.Contains(api.NodeID(r.Leader)) && isolation.Start <= r.Start && r.End <= isolation.End
 	})

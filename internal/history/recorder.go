@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/klauspost/compress/s2"
+	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -83,22 +84,38 @@ func (r *Recorder) Close() (err error) {
 	return err
 }
 
-func readShard(directory string, shard int) (map[Item][]*Record, error) {
+// visitShards calls visit for every shard, parallelShardCount at a time.
+func visitShards(visit func(shard int) error) error {
+	var group errgroup.Group
+	group.SetLimit(parallelShardCount)
+	for shard := range shardCount {
+		group.Go(func() error { return visit(shard) })
+	}
+	return group.Wait()
+}
+
+func readBatches(directory string, shard int, visit func([]Record)) error {
 	file, err := os.Open(getShardPath(directory, shard))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer file.Close()
-	items := map[Item][]*Record{}
 	for decoder := gob.NewDecoder(s2.NewReader(file, s2.ReaderMaxBlockSize(blockBytes))); ; {
 		var batch []Record
 		if err := decoder.Decode(&batch); errors.Is(err, io.EOF) {
-			return items, nil
+			return nil
 		} else if err != nil {
-			return nil, fmt.Errorf("read %s: %w", file.Name(), err)
+			return fmt.Errorf("read %s: %w", file.Name(), err)
 		}
+		visit(batch)
+	}
+}
+
+func readShard(directory string, shard int) (map[Item][]*Record, error) {
+	items := map[Item][]*Record{}
+	return items, readBatches(directory, shard, func(batch []Record) {
 		for i := range batch {
 			items[batch[i].Item] = append(items[batch[i].Item], &batch[i])
 		}
-	}
+	})
 }

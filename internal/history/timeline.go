@@ -2,8 +2,10 @@ package history
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/tervola/quorate/internal/api"
 )
@@ -17,10 +19,29 @@ type write struct {
 	earliest *Record
 	// receipt is the first attempt that was acknowledged at position, or nil.
 	receipt *Record
+	// Attempts were in flight from firstStart until settledAt, which is infinite after an indefinite reply.
+	firstStart, settledAt time.Duration
 	// position is the marker's version. It is zero if the write is absent from the final state.
 	position api.Position
 	// counter is the item's counter after the write.
 	counter uint64
+}
+
+// addAttempt requires that position is already set.
+func (w *write) addAttempt(r *Record) {
+	if w.request == nil || r.Start < w.firstStart {
+		w.firstStart = r.Start
+	}
+	w.request, w.settledAt = r, max(w.settledAt, r.End)
+	if r.Result == Unknown || r.Result == Disconnected {
+		w.settledAt = math.MaxInt64
+	}
+	if r.Result.MayHaveEffect() && (w.earliest == nil || r.Start < w.earliest.Start) {
+		w.earliest = r
+	}
+	if r.Result == OK && r.Position == w.position && (w.receipt == nil || r.End < w.receipt.End) {
+		w.receipt = r
+	}
 }
 
 // getShadowID returns what a read of the shadow key returns after w.
@@ -38,6 +59,8 @@ type timeline struct {
 	writes map[uint64]*write
 	// applied holds the writes that have a marker, ascending in position.
 	applied []*write
+	// firstWriteStart is the lowest firstStart of the writes that a client sent.
+	firstWriteStart time.Duration
 	// repeatedVersions holds the positions in receipts of writes that were later repeated.
 	repeatedVersions []api.Position
 	// hasHiddenWrite says that a reply depended on an execution that the markers do not show.
@@ -52,7 +75,7 @@ func (t *timeline) getWrite(id uint64) *write {
 }
 
 func buildTimeline(item Item, records []*Record) *timeline {
-	t := &timeline{item: item, writes: map[uint64]*write{}}
+	t := &timeline{item: item, writes: map[uint64]*write{}, firstWriteStart: math.MaxInt64}
 	for _, record := range records {
 		if record.Kind == Marker {
 			w := t.getWrite(record.ID)
@@ -64,15 +87,10 @@ func buildTimeline(item Item, records []*Record) *timeline {
 			continue
 		}
 		w := t.getWrite(record.ID)
-		w.request = record
+		w.addAttempt(record)
+		t.firstWriteStart = min(t.firstWriteStart, record.Start)
 		if record.Result == OK && isAllowedRepetition(w, record.Position) {
 			t.repeatedVersions = append(t.repeatedVersions, record.Position)
-		}
-		if record.Result.MayHaveEffect() && (w.earliest == nil || record.Start < w.earliest.Start) {
-			w.earliest = record
-		}
-		if record.Result == OK && record.Position == w.position && (w.receipt == nil || record.End < w.receipt.End) {
-			w.receipt = record
 		}
 	}
 	slices.SortFunc(t.applied, func(a, b *write) int {

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"math"
 	"slices"
 
 	"github.com/tervola/quorate/internal/api"
@@ -49,13 +50,15 @@ func (c *checker) checkAttempt(t *timeline, r *Record) {
 	case !isDeclaredLost && isAllowedRepetition(w, r.Position):
 		t.hasHiddenWrite = true
 		c.Counts["repeated under write_while_fenced"]++
+		_, lastEpoch := c.epochs.findEpochRange(r.Start, w.settledAt)
+		c.expect(AtMostOnce, w.position.Epoch <= lastEpoch, "no attempt was in flight in the epoch of the repetition at %v: %v", w.position, r)
 	case !isDeclaredLost && w.position != api.Position{}:
 		c.expect(AtMostOnce, false, "the write also took effect at %v: %v", w.position, r)
 	default:
 		t.hasHiddenWrite = true
 		c.Counts["acknowledged and lost"]++
 		wasLeaderWiped := slices.ContainsFunc(c.Wipes, func(wipe Interval) bool {
-			return wipe.Nodes.Contains(api.NodeID(r.Leader)) && r.Start <= wipe.End
+			return wipe.Nodes.Contains(api.NodeID(r.Leader)) && r.Start <= wipe.End && wipe.Start <= r.End
 		})
 		c.expect(ExactLosses, r.Flags.Has(AtRisk), "a write was lost that was not at risk: %v", r)
 		c.expect(ExactLosses, wasLeaderWiped, "a write was lost although its leader's disk survived: %v", r)
@@ -74,17 +77,37 @@ func isAllowedRepetition(w *write, position api.Position) bool {
 // observed that version before it sent the request.
 func (c *checker) checkConflict(t *timeline, r *Record) {
 	successor := t.findSuccessor(r.Argument)
-	// The marker of a repeated write hides its first execution, which may have replaced the version.
-	mayBeCause := func(w *write) bool {
-		return isAllowedRepetition(w, successor) && w.earliest != nil && w.earliest.Start < r.End
-	}
-	if r.Kind == Swap && (c.mayHideWrites(r.Item, r.Argument.Epoch, successor.Epoch) || slices.ContainsFunc(t.applied, mayBeCause)) {
+	if r.Kind == Swap && (c.isDeclaredLost(r.Item, r.Argument) || c.hasHiddenCause(t, r, successor)) {
+		c.Counts["CONFLICT near a lost or repeated write"]++
 		return
 	}
 	if c.expect(Serializable, r.Kind == Swap && successor != endOfLog, "a condition failed that always held: %v", r) {
 		c.order.addEnd(r.ID, r.End, successor)
 		c.expect(AtMostOnce, t.getWrite(r.ID).position != successor, "a resend conflicted with its own first attempt: %v", r)
 	}
+}
+
+// hasHiddenCause reports whether an execution that the markers omit can have replaced the version in
+// conflict r before successor did. Such an execution was lost, or repeated under write_while_fenced.
+func (c *checker) hasHiddenCause(t *timeline, r *Record, successor api.Position) bool {
+	first, last := c.epochs.findEpochRange(t.firstWriteStart, r.End)
+	for epoch := max(first, r.Argument.Epoch); epoch <= min(last, successor.Epoch, uint64(len(c.epochs))); epoch++ {
+		epochEnd := api.Position{Epoch: epoch, Index: math.MaxUint64}
+		hasLoss := c.isDeclaredLost(r.Item, epochEnd)
+		if !hasLoss && t.findSuccessor(epochEnd) == endOfLog {
+			continue
+		}
+		for _, w := range t.writes {
+			mayBeHidden := hasLoss && w.position.Epoch != epoch || isAllowedRepetition(w, epochEnd)
+			if !mayBeHidden || w.request == nil || w.id == r.ID || w.firstStart >= r.End {
+				continue
+			}
+			if sentEpoch, settledEpoch := c.epochs.findEpochRange(w.firstStart, w.settledAt); sentEpoch <= epoch && epoch <= settledEpoch {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // checkQuery verifies an Await or an Outcome.

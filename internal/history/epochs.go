@@ -1,0 +1,82 @@
+package history
+
+import (
+	"math"
+	"sync"
+	"time"
+)
+
+// epochSpan says what the receipts of one epoch prove about it.
+type epochSpan struct {
+	// The epoch had started at startedBy, and had not ended at activeAt. Both are 0 without evidence.
+	startedBy, activeAt time.Duration
+	// leader is named by a receipt that cannot have been inherited. It is valid if hasLeader is set.
+	leader    uint8
+	hasLeader bool
+}
+
+// epochSpans is indexed by epoch. Epochs before the run have zero elements.
+type epochSpans []epochSpan
+
+// maxEpoch bounds the memory that a malformed position can claim.
+const maxEpoch = 1 << 20
+
+func readEpochSpans(directory string, environment *Environment) (spans epochSpans, err error) {
+	var mutex sync.Mutex
+	err = visitShards(func(shard int) error {
+		return readBatches(directory, shard, func(batch []Record) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			for i := range batch {
+				if r := &batch[i]; r.Kind.IsWrite() && r.Result == OK && r.Position.Epoch < maxEpoch {
+					spans = append(spans, make(epochSpans, max(0, int(r.Position.Epoch)+1-len(spans)))...)
+					spans[r.Position.Epoch].addReceipt(r, environment.mayBeInherited(r))
+				}
+			}
+		})
+	})
+	return spans, err
+}
+
+func (s *epochSpan) addReceipt(r *Record, mayBeInherited bool) {
+	if s.startedBy == 0 || r.End < s.startedBy {
+		s.startedBy = r.End
+	}
+	if r.Attempt == 0 {
+		s.activeAt = max(s.activeAt, r.Start)
+	}
+	if !mayBeInherited {
+		s.leader, s.hasLeader = r.Leader, true
+	}
+}
+
+func (s epochSpans) getSpan(epoch uint64) epochSpan {
+	if epoch < uint64(len(s)) {
+		return s[epoch]
+	}
+	return epochSpan{}
+}
+
+// findEpochRange bounds the epochs that were current between start and end.
+func (s epochSpans) findEpochRange(start, end time.Duration) (first, last uint64) {
+	last = math.MaxUint64
+	for epoch, span := range s {
+		if span.startedBy != 0 && span.startedBy < start {
+			first = uint64(epoch)
+		}
+		if span.activeAt > end {
+			last = min(last, uint64(epoch))
+		}
+	}
+	return first, last
+}
+
+// mayHaveLed reports whether node can be the leader of an epoch in [first, last].
+func (s epochSpans) mayHaveLed(node uint8, first, last uint64) bool {
+	for epoch := first; epoch <= last; epoch++ {
+		if span := s.getSpan(epoch); !span.hasLeader || span.leader == node {
+			return true
+		}
+	}
+	return false
+}
