@@ -22,6 +22,7 @@ const (
 // connection sends each request exactly once, unlike package client, so that the history holds every attempt.
 type connection struct {
 	run *Run
+	id  uint32
 	// gateway is the index of the node that socket is, or will be, connected to.
 	gateway int
 	socket  net.Conn
@@ -90,6 +91,7 @@ func (c *connection) exchangeBatch(requests []history.Record) {
 	err := c.sendBytes(c.buffer)
 	for i := range requests {
 		record := &requests[i]
+		record.Connection = c.id
 		var reply resp.Value
 		if err == nil {
 			reply, err = c.reader.ReadValue()

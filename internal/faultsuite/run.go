@@ -171,7 +171,7 @@ func (r *Run) startClients(ctx context.Context) {
 	for i := range r.options.ConnectionCount {
 		random := rand.New(rand.NewPCG(r.options.Seed, uint64(i)+1))
 		scope := uint8(r.scopes[i%len(r.scopes)])
-		c := &loadClient{connection{run: r, gateway: random.IntN(len(r.environment.Nodes))}, random, scope, selectTable(scope, i/len(r.scopes))}
+		c := &loadClient{connection{run: r, id: uint32(i), gateway: random.IntN(len(r.environment.Nodes))}, random, scope, selectTable(scope, i/len(r.scopes))}
 		r.clients.Go(func() { c.sendLoad(ctx) })
 	}
 }

@@ -22,6 +22,7 @@ const (
 	Serializable    Promise = "strict serializability"
 	Linearizable    Promise = "linearizability without positions"
 	AtMostOnce      Promise = "at most once"
+	PipelineOrder   Promise = "pipeline order"
 	ValidReplies    Promise = "valid replies"
 )
 
@@ -156,5 +157,6 @@ func (c *checker) checkItem(item Item, records []*Record) {
 			c.checkQuery(t, record)
 		}
 	}
+	c.checkPipelineOrder(records)
 	c.checkLinearizable(t, records)
 }

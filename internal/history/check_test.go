@@ -169,6 +169,17 @@ func TestOnlyWriteWhileFencedAllowsARepetition(t *testing.T) {
 	assert.Empty(t, f.checkHistory(t, t.TempDir()).ListViolations())
 }
 
+func TestPipelinedCommandsMustUseAnItemInOrder(t *testing.T) {
+	f := newFixture()
+	write, read := f.records["swap"], f.records["range"]
+	read.Start = write.Start
+	assert.Equal(t, &Verdict{CheckCount: 1}, f.checkHistory(t, t.TempDir()).Verdicts[PipelineOrder])
+	read.Position, read.HeadID, read.ShadowID = newPosition(1, 10), 2, 2
+	assert.Regexp(t, "pipeline wrote 1:20", f.checkHistory(t, t.TempDir()).ListViolations())
+	read.Connection++
+	assert.Empty(t, f.checkHistory(t, t.TempDir()).ListViolations())
+}
+
 var savedDirectory = flag.String("history", "", "history directory of a fault suite run for TestSavedHistory (default: a fixture)")
 
 func TestSavedHistory(t *testing.T) {
@@ -184,11 +195,11 @@ func TestSavedHistory(t *testing.T) {
 	require.NoError(t, json.Unmarshal(data, &environment))
 	report, err := Check(directory, &environment)
 	require.NoError(t, err)
-	t.Log(report.Counts)
+	data, err = json.MarshalIndent(report, "", "  ")
+	require.NoError(t, err)
+	t.Logf("%s", data)
 	assert.Positive(t, report.Counts["write OK"])
-	for _, violation := range report.ListViolations() {
-		t.Error(violation)
-	}
+	assert.Empty(t, report.ListViolations())
 }
 
 func TestDamagedHistoryIsAnError(t *testing.T) {

@@ -85,6 +85,8 @@ type Record struct {
 	Attempt uint8
 	// Gateway and Leader index Environment.Nodes, as do the members of ConfirmedBy.
 	Gateway uint8
+	// Requests that were pipelined together share Connection and Start.
+	Connection uint32
 	// ID is above 0. Only the attempts of one write, and the records that refer to it, share an ID.
 	ID       uint64
 	Argument api.Position
