@@ -201,7 +201,7 @@ func (g *Gateway) checkAdmission(call *Call) *api.Error {
 		g.host.CountEvent("gateway_overload_refusal")
 		return api.Errorf(api.CodeRefused, "overload: this node holds %d bytes of unanswered requests; the limit is %d", g.usedBytes, budget)
 	}
-	if g.stream.isOverloaded(call.queuedAt) {
+	if g.stream.isOverloaded(call.queuedAt, g.queues.getCount()) {
 		g.host.CountEvent("gateway_overload_refusal")
 		return errLeaderOverloaded
 	}

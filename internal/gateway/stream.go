@@ -61,10 +61,11 @@ func (s *stream) isSilentFor(duration time.Duration, now host.Time) bool {
 	return s.silentSince != 0 && now-s.silentSince >= duration
 }
 
-func (s *stream) isOverloaded(now host.Time) bool {
+func (s *stream) isOverloaded(now host.Time, queuedCount int) bool {
 	isFarBehind := s.unsequencedBytes >= overloadBytes && len(s.inFlight) > 0 && s.receivedAt-s.unsequenced.Front().sentAt >= overloadDelay
-	isSustained := len(s.inFlight) >= minOverloadCallCount && s.overload.IsExcessive(now)
-	return (isFarBehind || isSustained) && !s.isSilentFor(suspectTimeout, now)
+	// An overloaded leader can be silent for as long as it takes to sequence its backlog.
+	isSustained := len(s.inFlight)+queuedCount >= minOverloadCallCount && s.overload.IsExcessive(now)
+	return isSustained || isFarBehind && !s.isSilentFor(suspectTimeout, now)
 }
 
 // maintainStream opens a stream, or probes one that is quiet in either direction.

@@ -9,22 +9,23 @@ import (
 )
 
 const (
-	// Overload begins when the lowest delay has risen by minRise in each of minRisingCount consecutive
-	// windows, and by entryDelay in total.
+	// Overload begins when the lowest delay of a window has passed its last peak by minRise
+	// minRisingCount times, and has risen by entryDelay in total. A rise ends after plateauTime without a peak.
 	window         = 200 * time.Millisecond
-	minRise        = 2 * time.Millisecond
+	plateauTime    = 3 * time.Second
+	minRise        = 20 * time.Millisecond
 	minRisingCount = 4
 	entryDelay     = 300 * time.Millisecond
 	// During overload, delay above targetDelay is excessive. Overload ends after exitTime without any.
 	targetDelay = 100 * time.Millisecond
-	exitTime    = time.Second
+	exitTime    = 2 * time.Second
 )
 
 // Detector watches one queue. The zero value is ready to use.
 type Detector struct {
-	windowAt host.Time
-	// minDelay belongs to the window that began at windowAt, and previousDelay to the one before it.
-	minDelay, previousDelay time.Duration
+	windowAt, peakAt host.Time
+	// minDelay belongs to the window that began at windowAt, and peakDelay to the one that ended at peakAt.
+	minDelay, peakDelay time.Duration
 	// baseDelay is the delay before the rise, which refusals cannot remove.
 	baseDelay   time.Duration
 	risingCount int
@@ -37,7 +38,7 @@ type Detector struct {
 func (d *Detector) ObserveDelay(now host.Time, delay time.Duration) {
 	if now-d.windowAt >= window {
 		d.endWindow(now)
-		d.windowAt, d.previousDelay, d.minDelay = now, d.minDelay, delay
+		d.windowAt, d.minDelay = now, delay
 	}
 	d.minDelay, d.baseDelay = min(d.minDelay, delay), min(d.baseDelay, delay)
 	if d.isExcessive = now < d.overloadedUntil && delay > d.baseDelay+targetDelay; d.isExcessive {
@@ -48,12 +49,13 @@ func (d *Detector) ObserveDelay(now host.Time, delay time.Duration) {
 func (d *Detector) endWindow(now host.Time) {
 	switch {
 	case now < d.overloadedUntil:
-	case d.minDelay < d.previousDelay+minRise:
-		d.risingCount, d.baseDelay = 0, d.minDelay
-	default:
-		if d.risingCount++; d.risingCount >= minRisingCount && d.minDelay >= d.baseDelay+entryDelay {
-			d.risingCount, d.overloadedUntil = 0, now+exitTime
+	case d.minDelay >= d.peakDelay+minRise:
+		d.risingCount, d.peakDelay, d.peakAt = d.risingCount+1, d.minDelay, now
+		if d.risingCount >= minRisingCount && d.minDelay >= d.baseDelay+entryDelay {
+			d.risingCount, d.peakDelay, d.overloadedUntil = 0, d.baseDelay, now+exitTime
 		}
+	case d.minDelay < d.baseDelay+minRise || now-d.peakAt > plateauTime:
+		d.risingCount, d.baseDelay, d.peakDelay = 0, d.minDelay, d.minDelay
 	}
 }
 

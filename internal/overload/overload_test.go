@@ -65,6 +65,15 @@ func TestBacklogAfterStallIsNotRefused(t *testing.T) {
 	assert.Zero(t, q.refusedCount)
 }
 
+func TestUnevenServiceStillBoundsDelay(t *testing.T) {
+	var q queueModel
+	for range 20 {
+		q.runLoad(400*ms, 2*capacity, 0)
+		q.runLoad(400*ms, 2*capacity, 5*capacity/2)
+	}
+	assert.Less(t, q.maxDelay, time.Second)
+}
+
 func TestShortBurstIsNotRefused(t *testing.T) {
 	var q queueModel
 	q.runLoad(250*ms, 2*capacity, capacity)
