@@ -1,0 +1,199 @@
+package node_test
+
+import (
+	"archive/zip"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/backup"
+	"github.com/tervola/quorate/internal/node/datadir"
+	"github.com/tervola/quorate/internal/storage"
+	"github.com/tervola/quorate/internal/store"
+	"github.com/tervola/quorate/internal/values"
+)
+
+var archiveName = flag.String("write-archive", "", "create testdata/formats/NAME.zip with this version")
+
+const (
+	archiveDirectory = "testdata/formats"
+	bookingsID       = api.TableID(1)
+)
+
+// archiveContents is an archive's expected.json: what its writer sent, and the positions in the receipts.
+type archiveContents struct {
+	Rows map[string]archivedRow `json:"rows"`
+	// Requests maps the ID of each ADD to its position.
+	Requests    map[string]string `json:"requests"`
+	ChangeCount int               `json:"change_count"`
+}
+
+type archivedRow struct {
+	Value   []byte `json:"value"`
+	Version string `json:"version"`
+}
+
+// Each archive holds a data directory and a backup that one release wrote. Never change a released one.
+func TestArchivedFormatsAreReadable(t *testing.T) {
+	t.Parallel()
+	paths, err := filepath.Glob(filepath.Join(archiveDirectory, "*.zip"))
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		directory, expected := extractArchive(t, path)
+		t.Run(filepath.Base(path)+"/data", func(t *testing.T) {
+			n := configureNodes(t, "a1")[0]
+			n.options.DataDirectory = filepath.Join(directory, "data")
+			n.useStore(func(data *store.Store) {
+				require.NotZero(t, values.GetDictionaryID(readStoredValue(t, data, "flushed/document").Data))
+				require.False(t, readStoredValue(t, data, "unflushed/document").Found)
+			})
+			n.checkArchivedContents(expected, expected.ChangeCount)
+		})
+		t.Run(filepath.Base(path)+"/recover", func(t *testing.T) {
+			n := configureNodes(t, "x1")[0]
+			survivor, _ := extractArchive(t, path)
+			recovery, err := backup.OpenRecovery([]string{filepath.Join(survivor, "data")})
+			require.NoError(t, err)
+			require.NoError(t, errors.Join(recovery.CreateCluster(t.Context(), n.getTarget()), recovery.Close()))
+			n.checkArchivedContents(expected, 0)
+		})
+		t.Run(filepath.Base(path)+"/backup", func(t *testing.T) {
+			n := configureNodes(t, "x1")[0]
+			_, err := backup.Restore(t.Context(), filepath.Join(directory, "backup"), n.getTarget())
+			require.NoError(t, err)
+			n.checkArchivedContents(expected, 0)
+		})
+	}
+}
+
+func extractArchive(t *testing.T, path string) (directory string, contents archiveContents) {
+	directory = t.TempDir()
+	archive, err := zip.OpenReader(path)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(os.CopyFS(directory, archive), archive.Close()))
+	data, err := os.ReadFile(filepath.Join(directory, "expected.json"))
+	require.NoError(t, errors.Join(err, json.Unmarshal(data, &contents)))
+	return directory, contents
+}
+
+// useStore opens the store of a stopped node.
+func (n *testNode) useStore(use func(*store.Store)) {
+	data, err := store.Open(datadir.GetStorePath(n.options.DataDirectory), store.Options{})
+	require.NoError(n.t, err)
+	defer func() { require.NoError(n.t, data.Close()) }()
+	use(data)
+}
+
+func readStoredValue(t *testing.T, data *store.Store, key string) storage.Value {
+	value, err := data.Get(bookingsID, []byte(key), storage.ReadOptions{})
+	require.NoError(t, err)
+	return value
+}
+
+// checkArchivedContents starts and stops the node.
+func (n *testNode) checkArchivedContents(expected archiveContents, changeCount int) {
+	t := n.t
+	startNodes(n)
+	n.waitForMetric("quorate_ready", 1)
+	require.Regexp(t, "^NOAUTH", n.runCommand("PING").GetText())
+	n.user, n.password = "operator", "archived"
+
+	for id, position := range expected.Requests {
+		require.Equal(t, position, n.requireSuccess("ADD", "bookings", "counter", "7", "SCOPE", "archived", "ID", id).GetField("position").GetText())
+	}
+	rows := map[string]archivedRow{}
+	for _, row := range n.requireSuccess("RANGE", "bookings", "", "", "LIMIT", "10000").GetField("rows").Elements {
+		rows[row.Elements[0].GetText()] = archivedRow{[]byte(row.Elements[1].GetText()), row.Elements[2].GetText()}
+	}
+	require.Equal(t, expected.Rows, rows)
+	require.Len(t, n.requireSuccess("CHANGES", "0:0", "LIMIT", "10000").GetField("changes").Elements, changeCount)
+	n.writeRows(0, 1, "archived")
+	stopNodes(n)
+	n.useStore(func(data *store.Store) {
+		expiring, _, err := data.ScanExpired(bookingsID, nil, math.MaxInt64, 10)
+		require.NoError(t, err)
+		require.Len(t, expiring, 2)
+		require.Equal(t, []string{"flushed/hold", "unflushed/hold"}, []string{string(expiring[0].Key), string(expiring[1].Key)})
+	})
+}
+
+// archiveWriter sends writes and records their expected effect.
+type archiveWriter struct {
+	*testNode
+	archiveContents
+}
+
+func (w *archiveWriter) putRow(key, value string, options ...string) {
+	receipt := w.requireSuccess(append([]string{"PUT", "bookings", key, value}, options...)...)
+	w.Rows[key] = archivedRow{[]byte(value), receipt.GetField("position").GetText()}
+	w.ChangeCount++
+}
+
+func formatDocument(number int) string {
+	return fmt.Sprintf(`{"reference":"B-%d","customer_account":%d,"status":"confirmed","origin_port":"FIHEL",`+
+		`"destination_port":"NLRTM","gross_weight_kg":%d,"commodity":"sawn timber"}`, number, number*7919%60000, number*104729%28000)
+}
+
+// writeEveryKind overwrites and deletes rows of the earlier calls too.
+func (w *archiveWriter) writeEveryKind(prefix string) {
+	_, incompressible := formatRow(w.ChangeCount)
+	w.putRow(prefix+"/document", formatDocument(w.ChangeCount))
+	w.putRow(prefix+"/empty", "")
+	w.putRow(prefix+"/frame prefix", "\xff\x28\xb5\x2f\xfd")
+	w.putRow(prefix+"/hold", "held", "TTL", "4000000000")
+	w.putRow("overwritten", incompressible)
+
+	deleted := fmt.Sprint("sample/", len(w.Requests))
+	w.Requests[prefix] = w.requireSuccess("TXN", "ID", prefix, "ADD", "bookings", "counter", "7", "DELETE", "bookings", deleted).GetField("position").GetText()
+	w.Rows["counter"] = archivedRow{fmt.Append(nil, 7*len(w.Requests)), w.Requests[prefix]}
+	delete(w.Rows, deleted)
+	w.ChangeCount += 2
+}
+
+func TestWriteArchive(t *testing.T) {
+	if *archiveName == "" {
+		t.Skip("-write-archive is not set")
+	}
+	directory, flushedStore, n := t.TempDir(), filepath.Join(t.TempDir(), "store"), configureNodes(t, "a1")[0]
+	n.options.DataDirectory = filepath.Join(directory, "data")
+	storePath := datadir.GetStorePath(n.options.DataDirectory)
+	startCluster([]*testNode{n})
+	w := archiveWriter{n, archiveContents{Rows: map[string]archivedRow{}, Requests: map[string]string{}}}
+	for number := range 1300 {
+		w.putRow(fmt.Sprint("sample/", number%50), formatDocument(number))
+	}
+	time.Sleep(3 * time.Second) // The dictionary is trained and activated. TestArchivedFormatsAreReadable checks that.
+	w.writeEveryKind("flushed")
+	stopNodes(n)
+	require.NoError(t, os.CopyFS(flushedStore, os.DirFS(storePath)))
+
+	startNodes(n)
+	n.waitForMetric("quorate_ready", 1)
+	w.writeEveryKind("unflushed")
+	n.requireSuccess("ADMIN", api.AdminScopeCreate, `{"name": "archived", "text": "ALL CLUSTER"}`)
+	n.requireSuccess("ADMIN", api.AdminUserCreate, `{"name": "operator", "password": "archived", "rights": {"*": "admin"}}`)
+	n.user, n.password = "operator", "archived"
+	_, err := backup.Create(t.Context(), n.connectClient().RunAdminOperation, filepath.Join(directory, "backup"), nil)
+	require.NoError(t, err)
+	stopNodes(n)
+	// The earlier store leaves the later writes in the log alone, as a crash before a flush does.
+	require.NoError(t, errors.Join(os.RemoveAll(storePath), os.Rename(flushedStore, storePath)))
+
+	expected, err := json.MarshalIndent(w.archiveContents, "", " ")
+	require.NoError(t, cmp.Or(err, os.WriteFile(filepath.Join(directory, "expected.json"), expected, 0o600)))
+	file, err := os.Create(filepath.Join(archiveDirectory, *archiveName+".zip"))
+	require.NoError(t, err)
+	archive := zip.NewWriter(file)
+	require.NoError(t, errors.Join(archive.AddFS(os.DirFS(directory)), archive.Close(), file.Close()))
+}
