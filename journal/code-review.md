@@ -15,9 +15,11 @@ plane and the commit rules were not reviewed. Each defect was found by reading, 
 | Without a leader, a gateway could hold 8 MiB for every connection | Its budget counted stored forms: 957 bytes for a compressible command that kept a 1 MiB buffer | It counts the buffer | `TestWaitingCommandsAreChargedBeforeCompression` |
 | A downgrade would set the data directory aside | An intact frame of a later version counted as damage | The node stops with an error | `TestNewerFrameFormatIsNotTreatedAsDamage` |
 | A value or transaction within the limits was refused | An incompressible value that starts with the frame prefix grows, and was validated again | Stored forms get 128 bytes of framing | `TestLimitsApplyToValuesAndNotToStoredForms` |
+| Up to a whole copy of the store stayed on disk | Only the next rebuild deleted the staged files of an abandoned one | They are deleted once the store reaches their position through the log | `TestStagedCheckpointIsDeletedOnceTheLogHasReachedIt` |
+| An HTTP request would wait until its client disconnected | Setting a disk aside stops the gateway's loop, and only RESP connections were closed | A forced shutdown answers every call | `TestForcedShutdownEndsCallsWithoutAConnection` |
 
-Three of the seven came with value compression, where code that was written earlier took a stored form for the value, or a table's name
-for the table. The third appears only in a run that outlasts the request ID retention, so shorter benchmarks could not show it.
+Three of the nine came with value compression, where code that was written earlier took a stored form for the value, or a table's name
+for the table. The emptied row cache appears only in a run that outlasts the request ID retention, so shorter benchmarks could not show it.
 
 Two existing checks changed. The simulator's oracle had excused empty reads after a drop; the exemption is gone, and 3,000 seeds pass.
 `TestRequestRetentionIgnoresClockJumps` now flushes before it counts request blocks, with the same bound.
@@ -35,25 +37,22 @@ All runs were on a shared machine.
 | Suspicion | Check | Result |
 |---|---|---|
 | The poller or a pooled buffer mixes up replies, or leaks sockets | A `-race` cluster; 15,196 checked reads after writes of 3 B to 1 MiB, split at random, and 581 connections cut in a command or a blocked `CHANGES` | No wrong reply and no race. Connection and byte gauges returned to 0 |
-| Drains, log trimming and rebuilds race with reads | `-race` binaries with a 1 MiB write buffer: 100 s of `fault-suite` with 2 MiB of log, and `bench` with a killed leader | No race and no violation |
+| Drains, log trimming and rebuilds race with reads | `-race` binaries with a 1 MiB write buffer: 100 s and 240 s of `fault-suite` with 2 MiB of log, and `bench` with a killed leader | No race and no violation |
 | A reused Zstandard encoder damages values that differ from its samples | 4,800 values of up to 1 MiB, through 16 dictionaries | All were reproduced |
 | A slow reader fills the row cache with an old row | Reading | The epoch changes between Pebble's commit and the cache update |
-| A backup lacks a dictionary that its checkpoint uses | Reading | The catalog is read after the checkpoint |
+| A backup lacks a dictionary that its checkpoint uses | A backup of 797,843 rows of the booking workload, restored into two data nodes | The exports were identical |
+| Something grows without bound | 10 minutes of 3,000 writes/s on two data nodes | Goroutines and the log stayed level, and the request index from the sixth minute. The leader's resident memory rose from 481 to 755 MB, which is within its caches' sizes |
 
 ## Structure
 
 A write passes through one package per step, and no file is long or mixes jobs enough to split. `deadcode` reported only the public
 `client.ParsePosition`. It does not see unused interface methods, such as `discardSpan`, nor the unused `Store.ListExpired`, now removed. The
 duplicate detector's first 40 reports were imports, declarations and tables. Searching by name found the real ones: directory syncs and the
-out-of-space check, now in `diskio`, and node name lists, now on `control.State`. Ten vague function names were replaced.
+out-of-space check, now in `diskio`, and node name lists, now on `control.State`. Nine vague function names were replaced.
 
 The `control` and `rebuild` tests each keep their own simulated host. They were not merged with the simulator's.
 
 ## Open
 
-These come from reading, and were not reproduced.
-
-- A rebuild does not wait until the node's control files hold the checkpoint's dictionaries, as replication does. It matters only if
-  that node's control state lags and its disk is the only survivor.
-- The `staging` directory of an abandoned rebuild stays until the next rebuild.
-- An HTTP request that is in progress when a node sets its disk aside waits until its client disconnects.
+A rebuild does not wait until the node's control files hold the checkpoint's dictionaries, as replication does. It matters only if
+that node's control state lags and its disk is the only survivor. This comes from reading, and was not reproduced.
