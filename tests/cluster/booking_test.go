@@ -75,6 +75,7 @@ func TestBookingsExpiryAndChangeFeedAgreeUnderFaults(t *testing.T) {
 	for _, node := range f.cluster.GetManifest().GetDataNodes() {
 		w.gateways = append(w.gateways, f.connectClient(node.Name))
 	}
+	w.trainDictionary()
 	ctx, cancel := context.WithCancel(t.Context())
 	var group sync.WaitGroup
 	group.Go(func() { w.sendBookings(ctx) })
@@ -117,6 +118,18 @@ func formatBooking(number int) (value []byte) {
 		value = fmt.Appendf(value, `"%x": %d, `, names.Uint64(), fields.IntN(1000))
 	}
 	return value
+}
+
+// trainDictionary makes one node sample enough values before the first fault, in transactions that fail.
+func (w *bookingWorkload) trainDictionary() {
+	operations := []client.Operation{client.Add(seatTable, "0", -1).WithMin(0)}
+	for number := range 800 {
+		operations = append(operations, client.Put(ledgerTable, "sample", formatBooking(number)))
+	}
+	for range 2 {
+		_, err := w.Admin.Commit(w.t.Context(), client.WriteOptions{}, operations...)
+		require.ErrorIs(w.t, err, client.ErrConflict)
+	}
 }
 
 func (w *bookingWorkload) sendBookings(ctx context.Context) {
