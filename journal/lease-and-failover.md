@@ -32,6 +32,19 @@ between the suspicion and the first new write, so 350 ms leaves roughly 23 ms fo
 On ten real processes at 5,000 writes/s (`quorate bench --workload put`, one shared machine), clients' longest gap was 355 ms
 and 417 ms in two runs with the leader killed, 335 ms with it paused, and 373 ms with it partitioned (one run each).
 
+Planned handovers were measured on ten processes with the `booking` workload at 20,000 writes/s and 6,000 connections, on a
+shared 32-core machine at 57% CPU pressure. In one run with all of the following, no request failed and all answer checks passed.
+
+| Event | Longest time without a receipt, ms |
+|---|---|
+| Five switchovers | 32, 85, 91, 117, 132 |
+| SIGTERM and restart of the leader, four times | 44, 102, 112, 124 |
+| The same of eight replicas and the witness, in turn | 8 to 34 |
+
+A run at 10,000 writes/s had gaps of up to 145 ms and no error. An earlier run at 20,000, with a load average of 120, had a gap of
+226 ms and refused 0.65% of requests as overload. Its generator was itself up to 0.8 s late, so the cause was not separated from
+the machine's load.
+
 ## Decisions
 
 - **Seal first, wait afterwards.** The first plan was to wait out the promise and then write a seal. Refusing an old epoch's
