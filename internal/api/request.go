@@ -62,6 +62,9 @@ type Operation struct {
 	Delta, Min, Max int64
 }
 
+// ReadsKey reports whether the result depends on the state of the key.
+func (o *Operation) ReadsKey() bool { return o.Kind == OpAdd || o.Condition != Unconditional }
+
 // RequestKind selects what a Request does.
 type RequestKind uint8
 

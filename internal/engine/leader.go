@@ -17,6 +17,8 @@ import (
 const (
 	// busyTickInterval paces the monitor and the grants while any request is waiting.
 	busyTickInterval = 2 * time.Millisecond
+	// firstReplyTimeout is how long a new leader that is not serving yet leaves gateways without a reply.
+	firstReplyTimeout = 100 * time.Millisecond
 	// leaseLossTimeout is how long a leader waits for its lease before it resigns, which releases the
 	// gateways that are waiting for it.
 	leaseLossTimeout = 3 * time.Second
@@ -42,6 +44,7 @@ type leader struct {
 	merger    *merge.Merger
 
 	startIndex uint64
+	electedAt  host.Time
 	// isServing is set once the epoch has started and every inherited entry is applied.
 	isServing bool
 	// diskSpaceAt is when the disk last had space; 0 if it was full at the election, when no node was fitter.
@@ -58,7 +61,7 @@ func (e *Engine) startLeading(now host.Time) {
 		e.resign("log_differs_from_fork", api.NoNode)
 		return
 	}
-	l := &leader{engine: e, startIndex: last + 1, leaseHeldAt: now}
+	l := &leader{engine: e, startIndex: last + 1, electedAt: now, leaseHeldAt: now}
 	l.monitor = monitor.New(config.Options.Monitor, now, state.GetReplicas())
 	l.batcher = &batcher{
 		host: e.host, log: e.log, monitor: l.monitor, options: &config.Options, epoch: state.Epoch,
@@ -129,7 +132,10 @@ func (l *leader) advance(now host.Time) (deadline host.Time) {
 	deadline = min(deadline, l.batcher.advance(now, l.tracker.WaitingCount, l.handover == nil && (hasLease || !l.isServing)))
 	for _, s := range l.streams {
 		s.refuseExpired(now)
-		s.flush(e.host)
+		// A gateway resends its backlog on the first reply. Until the epoch has started, its hints are outdated.
+		if l.isServing || now-l.electedAt > firstReplyTimeout {
+			s.flush(e.host)
+		}
 	}
 	if l.tracker.WaitingCount > 0 || !l.isServing || l.handover != nil {
 		deadline = min(deadline, now+busyTickInterval)

@@ -104,7 +104,7 @@ func (s *stream) sequence(now host.Time, sequencer *txn.Sequencer, stateVersion 
 	for s.queue.Len() > 0 {
 		for s.prefetchedCount < min(s.queue.Len(), maxPrefetchedBatches) && s.queue.At(s.prefetchedCount).StateVersion <= stateVersion {
 			batch := s.queue.At(s.prefetchedCount)
-			batch.prefetch = sequencer.Prefetch(batch.Requests)
+			batch.prefetch = sequencer.Prefetch(batch.Requests, batch.Hints)
 			s.prefetchedCount++
 		}
 		if s.prefetchedCount == 0 || !s.queue.Front().prefetch.IsReady() {

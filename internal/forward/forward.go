@@ -47,6 +47,8 @@ type RequestBatch struct {
 	// DeferralCount is how many deferrals of requests with a Session the gateway has received on this stream.
 	DeferralCount uint64
 	Requests      []api.Request
+	// Hints is decoded from an optional suffix, which EncodeHints encodes.
+	Hints Hints
 }
 
 // ReplyBatch travels on host.ChannelReply. Its responses are in no particular order.

@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"time"
@@ -71,7 +72,8 @@ func DecodeRequests(payload []byte) (RequestBatch, error) {
 			return RequestBatch{}, fmt.Errorf("%w: request %d: %s", wire.ErrMalformed, i, invalid.Message)
 		}
 	}
-	if err := reader.Err(); err != nil {
+	batch.Hints, err = decodeHints(reader.Rest(), batch.Requests)
+	if err = cmp.Or(reader.Err(), err); err != nil {
 		return RequestBatch{}, err
 	}
 	return batch, nil

@@ -43,6 +43,8 @@ type Config struct {
 	Post func(func())
 	// ReadLocal is called on the loop to try a STALE or AFTER read. It may call done on any goroutine.
 	ReadLocal func(request *api.Request, done func(response api.Response, served bool))
+	// Store is as in gateway.Config.
+	Store gateway.Store
 	// Propose commits a compression dictionary, and may block. If it is nil, none is trained.
 	Propose func(control.Command) error
 	// RequireAuth rejects anonymous clients even while the cluster has no users.
@@ -100,7 +102,7 @@ type Server struct {
 func New(config Config) *Server {
 	var nonce [8]byte
 	_, _ = rand.Read(nonce[:]) // It never fails.
-	gatewayConfig := gateway.Config{Host: config.Host, IDNonce: binary.BigEndian.Uint64(nonce[:]), Options: config.Options}
+	gatewayConfig := gateway.Config{Host: config.Host, Store: config.Store, IDNonce: binary.BigEndian.Uint64(nonce[:]), Options: config.Options}
 	if config.ReadLocal != nil {
 		gatewayConfig.ReadLocal = func(request *api.Request, done func(api.Response, bool)) {
 			config.ReadLocal(request, func(response api.Response, served bool) {

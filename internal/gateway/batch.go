@@ -105,7 +105,7 @@ func (g *Gateway) sendBatch(now host.Time) {
 	if s.silentSince == 0 {
 		s.silentSince = now
 	}
-	g.host.Send(state.Leader, host.ChannelRequest, forward.EncodeRequests(&forward.RequestBatch{
+	g.transmit(now, forward.EncodeRequests(&forward.RequestBatch{
 		Stream: s.id, Epoch: state.Epoch, Sequence: s.sentSequence, StateVersion: state.Version, DeferralCount: s.deferralCount, Requests: g.batch,
 	}))
 }

@@ -15,6 +15,8 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/gammazero/deque"
+
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/forward"
@@ -34,6 +36,8 @@ const (
 type Options struct {
 	// BatchInterval is the minimum time between batches under load. Default 500 µs.
 	BatchInterval time.Duration
+	// MinHintBatch is the number of requests from which a batch gets hints. Default 12.
+	MinHintBatch int
 	// LeaderTimeout is how long a call waits without a responsive leader. The default of 4.5 s answers
 	// before the 5 s socket timeout of stock clients, which would resend silently.
 	LeaderTimeout time.Duration
@@ -55,6 +59,8 @@ type Config struct {
 	// ReadLocal tries a STALE or AFTER read on this node, and calls done inside the gateway's machine.
 	// If it is nil, or does not serve the read, the leader does.
 	ReadLocal func(request *api.Request, done func(response api.Response, served bool))
+	// Store supplies forward.Hints. If it is nil, the leader makes every read.
+	Store Store
 	// IDNonce is part of every generated request ID. A random one keeps those IDs unpredictable, and
 	// distinct from the IDs in a restored cluster's data.
 	IDNonce uint64
@@ -92,6 +98,10 @@ type Gateway struct {
 	lastStreamNumber uint64
 	lastTag          uint64
 	pacer            pacing.Pacer
+	// outbox holds the batches that have not been sent yet, in order.
+	outbox       deque.Deque[*outgoingBatch]
+	store        Store
+	hintJobCount int
 	// reopenAt is the earliest time for the next stream.
 	reopenAt host.Time
 
@@ -105,6 +115,7 @@ type Gateway struct {
 // New returns a Gateway. It refuses every call until the first SetView.
 func New(config Config) *Gateway {
 	options := Options{
+		MinHintBatch:      cmp.Or(config.Options.MinHintBatch, 12),
 		BatchInterval:     cmp.Or(config.Options.BatchInterval, 500*time.Microsecond),
 		LeaderTimeout:     cmp.Or(config.Options.LeaderTimeout, 4500*time.Millisecond),
 		MaxBytes:          cmp.Or(config.Options.MaxBytes, 256<<20),
@@ -114,7 +125,7 @@ func New(config Config) *Gateway {
 	}
 	g := &Gateway{host: config.Host, readLocal: config.ReadLocal, idNonce: config.IDNonce, options: options, recentScopes: map[string]bool{}}
 	g.queues.bySession, g.local.queues.bySession = map[*Session]*bulkQueue{}, map[*Session]*bulkQueue{}
-	g.pacer.MinInterval = options.BatchInterval
+	g.store, g.pacer.MinInterval = config.Store, options.BatchInterval
 	// The queue empties with every batch; a base capacity stops it from shrinking and growing each time.
 	g.queues.small.SetBaseCap(1024)
 	return g
@@ -171,9 +182,9 @@ func (g *Gateway) Advance() host.Time {
 		deadline = min(deadline, g.sendQueued(now))
 	}
 	if g.usedBytes == 0 {
-		return now + idleInterval
+		deadline = now + idleInterval
 	}
-	return deadline
+	return min(deadline, g.flushOutbox(now))
 }
 
 // GetStats returns the current load.

@@ -65,7 +65,7 @@ func openDataPlane(i *instance) (d *dataPlane, err error) {
 	}
 	d.server = frontend.New(frontend.Config{
 		Host: d.gatewayLoop, Post: d.gatewayLoop.Post, ReadLocal: d.readLocal, RequireAuth: n.requiresAuthentication(), Version: n.options.Version,
-		Options: gateway.Options{BatchInterval: n.options.Engine.BatchInterval},
+		Options: gateway.Options{BatchInterval: n.options.Engine.BatchInterval}, Store: d.store,
 		Propose: func(command control.Command) error { return i.proposeCommand(i.ctx, command) },
 	})
 	d.server.SetHooks(admin.New(adminCluster{d.server, i, backup.NewSource(d.store)}, n.logger), feed.New(d.log, d.store, d.server))

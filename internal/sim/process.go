@@ -75,7 +75,7 @@ func (p *process) openDataPlane() (err error) {
 	}
 	p.engineHost, p.gatewayHost = p.addHost(), p.addHost()
 	p.gateway = gateway.New(gateway.Config{
-		Host: p.gatewayHost, ReadLocal: p.readLocal, IDNonce: p.simulation.random.Uint64(), Options: p.simulation.config.gateway,
+		Host: p.gatewayHost, Store: p.store, ReadLocal: p.readLocal, IDNonce: p.simulation.random.Uint64(), Options: p.simulation.config.gateway,
 	})
 	p.engine, err = engine.New(engine.Config{
 		Host: p.engineHost, Link: controlLink{p}, Log: p.node.disk.log, Store: observedStore{p.store, p.node},

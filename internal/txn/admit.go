@@ -24,7 +24,7 @@ func (s *Sequencer) resolveTables(r *prefetchedRequest) (isFenced bool, fenceErr
 		if operation.Kind != api.OpCheck && !slices.Contains(s.writtenTables, t) {
 			s.writtenTables = append(s.writtenTables, t)
 		}
-		isBlind = isBlind && !readsKey(operation)
+		isBlind = isBlind && !operation.ReadsKey()
 		if t.fenceError != nil {
 			fenced = t
 			if t.hasSynchronousFence || !t.WriteWhileFenced {

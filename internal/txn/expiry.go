@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/forward"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/storage"
 )
@@ -91,7 +92,7 @@ func (e *Expirer) startScan(now host.Time) {
 		if len(scan.requests) > 0 {
 			s.host.CountEvent("keys_expired")
 		}
-		scan.batch = s.Prefetch(scan.requests)
+		scan.batch = s.Prefetch(scan.requests, forward.Hints{})
 	})
 }
 

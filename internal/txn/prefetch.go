@@ -53,27 +53,25 @@ type prefetchedKey struct {
 	// writeCount is the length of the entry's Writes once it included this key; 0 if it is not written.
 	writeCount int32
 	value      storage.Value
+	hint       *forward.Hint
 }
 
-func readsKey(operation *api.Operation) bool {
-	return operation.Kind == api.OpAdd || operation.Condition != api.Unconditional
-}
-
-// Prefetch starts reading what requests need from the store.
-func (s *Sequencer) Prefetch(requests []api.Request) *Batch {
-	batch := &Batch{requests: make([]prefetchedRequest, len(requests)), appliedIndex: s.appliedIndex, storedIndex: s.getStoredIndex()}
+// Prefetch starts reading what requests need from the store, unless hints supply it.
+func (s *Sequencer) Prefetch(requests []api.Request, hints forward.Hints) *Batch {
+	batch := newBatch(requests)
+	batch.appliedIndex, batch.storedIndex = s.appliedIndex, s.getStoredIndex()
 	s.batches.PushBack(batch)
-	keyCount := 0
-	for i := range requests {
-		keyCount += max(len(requests[i].Operations), 1)
-	}
-	keys := make([]prefetchedKey, keyCount)
 	reader := prefetcher{s.store, s.catalog, batch.storedIndex > batch.appliedIndex}
+	if s.acceptsHints(&hints) {
+		batch.appliedIndex, batch.storedIndex = min(batch.appliedIndex, hints.Applied.Index), min(batch.storedIndex, hints.Applied.Index)
+		for i := range hints.Reads {
+			hint := &hints.Reads[i]
+			batch.requests[hint.Request].keys[hint.Operation].hint = hint
+		}
+	}
 	jobStart, readCount := 0, 0
 	for i := range requests {
-		request, count := &batch.requests[i], max(len(requests[i].Operations), 1)
-		request.Request, request.keys, keys = &requests[i], keys[:count], keys[count:]
-		if readCount += s.planReads(request); readCount >= readsPerJob || i == len(requests)-1 {
+		if readCount += s.planReads(&batch.requests[i]); readCount >= readsPerJob || i == len(requests)-1 {
 			job := batch.requests[jobStart : i+1]
 			batch.jobCount++
 			host.RunChecked(s.host, host.QueueRead, "prefetch", func() error { return reader.readAll(job) }, func() { batch.jobCount-- })
@@ -83,12 +81,25 @@ func (s *Sequencer) Prefetch(requests []api.Request) *Batch {
 	return batch
 }
 
+func newBatch(requests []api.Request) *Batch {
+	keyCount := 0
+	for i := range requests {
+		keyCount += max(len(requests[i].Operations), 1)
+	}
+	batch, keys := &Batch{requests: make([]prefetchedRequest, len(requests))}, make([]prefetchedKey, keyCount)
+	for i := range requests {
+		request, count := &batch.requests[i], max(len(requests[i].Operations), 1)
+		request.Request, request.keys, keys = &requests[i], keys[:count], keys[count:]
+	}
+	return batch
+}
+
 // planReads returns the cost of prefetching request, in point reads.
 func (s *Sequencer) planReads(request *prefetchedRequest) (readCount int) {
 	switch request.Kind {
 	case api.KindWrite:
 		for i := range request.Operations {
-			if readsKey(&request.Operations[i]) {
+			if request.Operations[i].ReadsKey() && request.keys[i].hint == nil {
 				readCount++
 			}
 		}
@@ -97,6 +108,9 @@ func (s *Sequencer) planReads(request *prefetchedRequest) (readCount int) {
 		request.rangeLimit = forward.GetRowLimit(request.Request) + s.countSpareRows(request.Request)
 		return readsPerJob
 	default:
+		if request.keys[0].hint != nil {
+			return 0
+		}
 		return 1
 	}
 }
@@ -146,7 +160,7 @@ func (p prefetcher) read(r *prefetchedRequest) (err error) {
 	case key.table == 0:
 	case r.Kind == api.KindGet:
 		key.hash = hashKey(key.table, r.Key)
-		key.value, err = p.store.Get(key.table, r.Key, storage.ReadOptions{Spilled: p.spilled})
+		err = p.readValue(key, r.Key, false)
 	case r.Kind == api.KindRange:
 		r.rows, r.next, err = p.store.ReadRange(storage.RangeQuery{
 			Table: key.table, Start: r.Key, End: r.End, Limit: r.rangeLimit, Reverse: r.Reverse, Spilled: p.spilled,
@@ -157,6 +171,15 @@ func (p prefetcher) read(r *prefetchedRequest) (err error) {
 	if r.requiredAllowance = forward.FindRequiredAllowance(r.Request, &stored); r.requiredAllowance > 0 {
 		key.value, r.rows = storage.Value{}, nil
 	}
+	return err
+}
+
+func (p prefetcher) readValue(key *prefetchedKey, name []byte, versionOnly bool) (err error) {
+	if hint := key.hint; hint != nil && hint.Table == key.table && (versionOnly || !hint.VersionOnly) {
+		key.value = hint.Value
+		return nil
+	}
+	key.value, err = p.store.Get(key.table, name, storage.ReadOptions{VersionOnly: versionOnly, Spilled: p.spilled})
 	return err
 }
 
@@ -196,9 +219,8 @@ func (p prefetcher) readOperations(r *prefetchedRequest) (err error) {
 		if operation.Kind == api.OpAdd {
 			isCounter[key.firstUse] = true
 		}
-		if key.firstUse == int32(i) && key.table != 0 && readsKey(operation) {
-			options := storage.ReadOptions{VersionOnly: !isCounter[key.firstUse], Spilled: p.spilled}
-			if key.value, err = p.store.Get(key.table, operation.Key, options); err != nil {
+		if key.firstUse == int32(i) && key.table != 0 && operation.ReadsKey() {
+			if err = p.readValue(key, operation.Key, !isCounter[key.firstUse]); err != nil {
 				return err
 			}
 		}

@@ -44,6 +44,7 @@ type Sequencer struct {
 	batches      deque.Deque[*Batch]
 	appliedIndex uint64
 	spill        spill
+	eviction     eviction
 
 	// The remaining fields are scratch state of one request.
 	now           host.Time
@@ -112,21 +113,6 @@ func (s *Sequencer) sequenceRequest(request *prefetchedRequest) *api.Error {
 	default:
 		return s.Administer(s.caller, request.Request)
 	}
-}
-
-// SetApplied records the applied index and evicts what no prefetch needs. It returns an index up to which
-// every request that is still to be sequenced sees the applied state.
-func (s *Sequencer) SetApplied(appliedIndex uint64) (visibleIndex uint64) {
-	s.appliedIndex = appliedIndex
-	for s.batches.Len() > 0 && s.batches.Front().isReleased {
-		s.batches.PopFront()
-	}
-	storedIndex := s.getStoredIndex()
-	if s.batches.Len() > 0 {
-		appliedIndex, storedIndex = s.batches.Front().appliedIndex, s.batches.Front().storedIndex
-	}
-	s.overlay.evict(appliedIndex, storedIndex)
-	return appliedIndex
 }
 
 func (s *Sequencer) getStoredIndex() uint64 { return max(s.appliedIndex, s.spill.index) }

@@ -10,8 +10,10 @@ import (
 	"github.com/tervola/quorate/internal/commit"
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/entry"
+	"github.com/tervola/quorate/internal/forward"
 	"github.com/tervola/quorate/internal/host/hosttest"
 	"github.com/tervola/quorate/internal/monitor"
+	"github.com/tervola/quorate/internal/storage"
 	"github.com/tervola/quorate/internal/store"
 )
 
@@ -24,6 +26,7 @@ type fixture struct {
 	tracker   *commit.Tracker
 	sequencer *Sequencer
 	deferrals Deferrals
+	hints     forward.Hints
 	durable   api.NodeIndexes
 	entries   []*entry.Entry
 	responses []*api.Response
@@ -56,7 +59,7 @@ func (f *fixture) AddResponse() *api.Response {
 }
 
 func (f *fixture) prefetch(request api.Request) *Batch {
-	batch := f.sequencer.Prefetch([]api.Request{request})
+	batch := f.sequencer.Prefetch([]api.Request{request}, f.hints)
 	f.host.RunPending()
 	return batch
 }
@@ -146,4 +149,23 @@ func TestRangePagesMergeUnappliedWrites(t *testing.T) {
 		}
 		require.Equal(t, expected, actual)
 	}
+}
+
+func TestHintIsUsedOnlyWhileOverlayHoldsAllLaterWrites(t *testing.T) {
+	f := newFixture(t)
+	f.write(newOperation(api.OpPut, "k", "5"))
+	f.applyAll()
+	// The hint differs from the store, so that each result shows its source.
+	f.hints = forward.Hints{Applied: f.store.GetApplied(), Reads: []forward.Hint{{Table: 1, Value: storage.Value{Found: true, Data: []byte("100")}}}}
+	add := newOperation(api.OpAdd, "k", "")
+	require.Equal(t, []int64{101}, f.write(add).Receipt.Results, "from the hint")
+	f.applyAll()
+	require.Equal(t, []int64{102}, f.write(add).Receipt.Results, "from the overlay")
+	f.applyAll()
+	require.Zero(t, f.host.Events["read_hints_outdated"])
+
+	f.host.Time += hintRetention
+	f.sequencer.SetApplied(f.GetLastIndex())
+	require.Zero(t, f.sequencer.GetOverlayBytes())
+	require.Equal(t, []int64{103}, f.write(add).Receipt.Results, "from the store")
 }

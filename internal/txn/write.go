@@ -77,7 +77,7 @@ func newValue(write *entry.Write, version api.Position) storage.Value {
 // evaluate adds the result of one operation to pending, or returns why its condition fails.
 func (s *Sequencer) evaluate(r *prefetchedRequest, offset int, pending *pendingWrite) (conflict string) {
 	operation, key := &r.Operations[offset], &r.keys[r.keys[offset].firstUse]
-	if int(key.firstUse) == offset && readsKey(operation) {
+	if int(key.firstUse) == offset && operation.ReadsKey() {
 		s.readKey(key, operation.Key)
 	}
 	if conflict = checkCondition(operation, &key.value); conflict != "" || operation.Kind == api.OpCheck {
