@@ -1,0 +1,52 @@
+#!/usr/bin/env bash
+# Starts an empty Quorate cluster, runs each CASE of the booking workload on it in turn, and prints one line per case.
+# The generator is the quorate in PATH, so one generator can measure several versions. The last case also runs the
+# checks that scan all data. RATE (default 90000) is the rate of the cases without one of their own. BENCH_OPTIONS adds
+# arguments to quorate bench; see quorate.sh for the cluster's options.
+set -euo pipefail
+(($# >= 3)) || { echo "usage: $0 WORK_DIRECTORY INSTALL_PREFIX CASE..." >&2; exit 2; }
+work_directory=$1 install_prefix=$2
+shift 2
+script_directory=$(dirname "$0")
+[[ ! -e $work_directory ]] || { echo "WORK_DIRECTORY $work_directory already exists" >&2; exit 1; }
+
+# set_case_flags CASE: sets the array flags.
+set_case_flags() {
+  flags=(--rate "${RATE:-90000}" --duration 15s)
+  local fault_flags=(--rate "${RATE:-90000}" --duration 12s --fault)
+  case $1 in
+  main) flags=(--rate 40000 --burst 90000@10s+10s --duration 30s) ;;
+  rate=*) flags=(--rate "${1#rate=}" --duration 15s) ;;
+  group-strict) flags+=(--scope group_strict) ;;
+  peak) flags=(--connections 9000 --processes 8 --pipeline 1 --duration 10s) ;;
+  hot-key) flags=(--connections 9000 --processes 8 --pipeline 1 --duration 10s --hot-key-share 0.5) ;;
+  kill | pause) flags=("${fault_flags[@]}" "$1 replica@3s+4s") ;;
+  delay | slow-disk) flags=("${fault_flags[@]}" "$1 replica 50ms@3s+4s") ;;
+  bandwidth) flags=("${fault_flags[@]}" "bandwidth replica 10MB@3s+4s") ;;
+  flapping) flags=("${fault_flags[@]}" "delay replica 50ms@2s+1s/3s") ;;
+  kill-leader | pause-leader) flags=("${fault_flags[@]}" "${1%-leader} leader@3s+5s") ;;
+  kill-group) flags=("${fault_flags[@]}" "kill $(list_leader_group)@3s+5s") ;;
+  *) echo "unknown CASE: $1" >&2; return 2 ;;
+  esac
+}
+
+list_leader_group() {
+  local cluster_file=$work_directory/cluster/cluster.json leader
+  leader=$(quorate status --addr 127.0.0.1:25000 --json | jq -r .leader)
+  jq -r --arg leader "$leader" '.nodes | (.[] | select(.name == $leader).group) as $group
+    | map(select(.group == $group).name) | join(",")' "$cluster_file"
+}
+
+trap '"$script_directory/quorate.sh" stop "$work_directory" "$install_prefix"' EXIT
+"$script_directory/quorate.sh" start "$work_directory" "$install_prefix"
+ulimit -n "$(ulimit -Hn)"
+exit_status=0
+while (($# > 0)); do
+  set_case_flags "$1"
+  (($# == 1)) || flags+=(--skip-cluster-checks)
+  quorate bench --dir "$work_directory/cluster" --connections 60000 --quiet --json "${flags[@]}" ${BENCH_OPTIONS:-} \
+    >"$work_directory/result.json" || exit_status=1
+  jq -r --arg name "$1" -f "$script_directory/format-result.jq" "$work_directory/result.json"
+  shift
+done
+exit $exit_status
