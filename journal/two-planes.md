@@ -48,7 +48,14 @@ The first three were rejected by argument and not built.
   node with a stalled disk won on two other votes, replicated entries, restarted without the term, and won it again from the
   same voter. One follower then had different entries at the same index and term, and its State diverged. The control package's
   own 10,000 seeds had missed it: their disks were slow but never stalled. `TestCandidateWithStalledDiskIsNotElected` covers it.
-- **A controller that deleted itself** stopped before the others learned of the commit. It now stays until another member confirms it.
+- **A controller that deleted itself** stopped before the others learned of the commit. The first fix kept it until one
+  member sent it the new roster. That member may not have the roster on disk, and may restart into a membership that needs the
+  deleted node's vote. Counting durable rosters on the deleted node did not work: it talks to few members, and three other paths
+  delivered a roster. Now the State names it `Departing` until the next entry commits, which proves that a majority has stored the
+  deletion, and every path reads that one field. The directed test then found a second stall: a deleted controller had appended
+  further entries, so it refused every vote, and the library does not campaign with an unapplied configuration change. It now
+  proposes nothing, and may campaign. That is safe, because once a majority of the others bars it, the rest and it are no majority
+  of the earlier membership, and no further change commits before that (`TestDeletedMemberStaysUntilDeletionIsDurable`).
 - **A rejoined witness counted as recovered too early.** A configuration takes effect when it is applied. The controller was wiped
   1 ms after it applied the witness's promotion, so the third member still needed its vote. The witness is now `CaughtUp` only
   after a second entry, as a data node is. A like window of one round trip remains after a deletion: if the controller fails in

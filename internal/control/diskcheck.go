@@ -61,7 +61,7 @@ func (n *Node) answerStampQuery(from api.NodeID, query *message) {
 	if n.latest.State == nil {
 		return
 	}
-	reply := message{kind: kindStampReply, value: query.value, stampNodes: n.members}
+	reply := message{kind: kindStampReply, value: query.value, stampNodes: n.members.With(from)}
 	if query.epoch < n.roster.Version {
 		reply.body = encodeJSON(n.roster)
 	}
@@ -112,9 +112,10 @@ func (n *Node) OfferRoster(roster Roster) {
 	}
 }
 
-// learnRoster adopts roster if it is more recent, and acts on what it says about this node.
+// learnRoster adopts roster if it is more recent, and acts on what it says about this node. A departing node
+// keeps the membership that includes it.
 func (n *Node) learnRoster(roster Roster) {
-	if roster.Version <= n.roster.Version {
+	if roster.Version <= n.roster.Version || roster.Departing == n.config.Name {
 		return
 	}
 	n.setRoster(roster)

@@ -40,7 +40,8 @@ func (s *State) setLeader(command *setLeader) error {
 	s.History = append(s.History.CutAt(winner.Position.Index), EpochStart{Epoch: s.Epoch, FirstIndex: winner.Position.Index + 1, Leader: winner.Node})
 	s.updateFences(winner.accounted)
 	s.Leader, s.LeaderRun = winner.Node, winner.Run
-	s.GrantSequence, s.PendingQuorumVersion = 0, 0
+	s.GrantSequence = 0
+	s.finishQuorumChange()
 	nodes := s.GetTopology().GetNodes()
 	s.Grants = append(s.Grants, Grant{Epoch: s.Epoch, Rule: scope.NewBaseRule(nodes), Eligible: nodes})
 	return nil

@@ -202,8 +202,8 @@ func TestLeavingMemberStaysWhileNeeded(t *testing.T) {
 	require.NoError(t, s.liftFence(&LiftFence{FenceEpoch: 1}))
 	require.NoError(t, s.deleteMember(&memberIncarnation{0, 1}))
 
-	require.NoError(t, s.removeMember("w1"))
-	require.ErrorIs(t, s.deleteMember(&memberIncarnation{9, 1}), errIgnored)
+	require.ErrorContains(t, s.removeMember("w1"), `"a1" is still being removed`)
 	require.NoError(t, s.confirmQuorum(&confirmQuorum{s.Epoch, s.RosterVersion}))
+	require.NoError(t, s.removeMember("w1"))
 	require.NoError(t, s.deleteMember(&memberIncarnation{9, 1}))
 }

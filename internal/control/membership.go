@@ -43,16 +43,23 @@ func getNamedNodes(grants []Grant) (nodes api.NodeSet) {
 
 // checkMembershipIdle enforces one membership change at a time. The change of member exempt does not count.
 func (s *State) checkMembershipIdle(exempt string) error {
+	if s.Departing != "" {
+		return newRemovalError(s.Departing)
+	}
 	for _, member := range s.Members {
 		switch {
 		case member.Name == exempt:
 		case member.Leaving:
-			return retryableError{fmt.Errorf("node %q is still being removed; change one member at a time", member.Name)}
+			return newRemovalError(member.Name)
 		case member.Joining || member.Adding:
 			return retryableError{fmt.Errorf("node %q is still being added; wait until it has caught up, or remove it", member.Name)}
 		}
 	}
 	return nil
+}
+
+func newRemovalError(name string) error {
+	return retryableError{fmt.Errorf("node %q is still being removed; change one member at a time", name)}
 }
 
 // insertMember validates definition and gives it the next slot that no member, grant or fence names.
@@ -151,7 +158,8 @@ func (s *State) deleteMember(id *memberIncarnation) error {
 		return errIgnored
 	}
 	s.RemovedNames = maps.Collect(maps.All(s.RemovedNames))
-	s.RemovedNames[id.Node] = s.GetMember(id.Node).Name
+	s.Departing = s.GetMember(id.Node).Name
+	s.RemovedNames[id.Node] = s.Departing
 	s.Members = slices.DeleteFunc(s.Members, func(m Member) bool { return m.ID == id.Node })
 	s.recordQuorumChange()
 	return nil
@@ -166,8 +174,15 @@ func (s *State) confirmQuorum(command *confirmQuorum) error {
 	if command.Epoch != s.Epoch || command.Version != s.PendingQuorumVersion {
 		return errIgnored
 	}
-	s.PendingQuorumVersion = 0
+	s.finishQuorumChange()
 	return nil
+}
+
+func (s *State) finishQuorumChange() {
+	if s.PendingQuorumVersion = 0; s.Departing != "" {
+		s.Departing = ""
+		s.RosterVersion++
+	}
 }
 
 // canPromote also holds for a witness that votes: a second promotion is its MarkCaughtUp. Once that entry

@@ -40,6 +40,8 @@ type Roster struct {
 	// Version is the State.RosterVersion of Members.
 	Version uint64
 	Members []Member
+	// Departing is as in State.
+	Departing string `json:",omitempty"`
 }
 
 // GetMember returns the member in slot node, or nil.
@@ -58,7 +60,9 @@ func (r Roster) GetQuorumMembers() api.NodeSet {
 }
 
 // GetRoster returns the cluster's identity and members.
-func (s *State) GetRoster() Roster { return Roster{s.ClusterID, s.RosterVersion, s.Members} }
+func (s *State) GetRoster() Roster {
+	return Roster{s.ClusterID, s.RosterVersion, s.Members, s.Departing}
+}
 
 // GetMember returns the member in slot node, or nil.
 func (s *State) GetMember(node api.NodeID) *Member { return s.GetRoster().GetMember(node) }

@@ -35,9 +35,9 @@ type raftGroup struct {
 	tickAt, campaignAt host.Time
 	// candidacyCount counts the candidacies since a controller was last known.
 	candidacyCount int
-	// isDeleted says that the next committed entry deletes this node. The node applies nothing further, but
-	// takes part in Raft until another member sends it the new roster. As the controller it may be the only
-	// one that knows of the commit, and the others would still count it toward their majority.
+	// isDeleted says that the next committed entry deletes this node. It may be the only one that knows of the
+	// commit, and may have the longest log. So it votes and campaigns under the earlier membership until it is
+	// no longer State.Departing, but it applies and proposes nothing further.
 	isDeleted bool
 }
 
@@ -136,9 +136,7 @@ func (n *Node) processRaftOutput(m *raftpb.Message) {
 	case raftpb.MsgStorageAppend:
 		n.failOnError(n.appendToLog(m))
 	case raftpb.MsgStorageApply:
-		if n.failOnError(n.applyEntries(m.GetEntries())); n.group.isDeleted {
-			return
-		}
+		n.failOnError(n.applyEntries(m.GetEntries()))
 	case raftpb.MsgVote:
 		// Otherwise a candidate could win on others' votes, crash, and win the same term again.
 		n.deliverWhenDurable(m)
@@ -243,7 +241,9 @@ func (n *Node) submitProposal(p *proposal) {
 
 func (n *Node) appendProposal(p *proposal, encoded []byte) {
 	switch {
-	case !n.isController():
+	case !n.isController() || n.group.isDeleted:
+	case p.ConfirmQuorum != nil && p.ConfirmQuorum.Version != n.latest.State.PendingQuorumVersion:
+		// The entry must travel with a commit index that covers the change, which a new controller may lack.
 	case !p.changesVoters():
 		n.ignoreRaftError(n.group.raw.Propose(encoded))
 	case p.Join != nil && *p.Join == n.controller.lastJoin && n.now < n.controller.joinAt:

@@ -204,7 +204,7 @@ func (n *node) waitForCluster(ctx context.Context, disk control.Disk) *control.R
 }
 
 // checkMembership explains why a node gets no answer from its peers: a majority of the configured nodes
-// belongs to another cluster, or has removed this node. It passes any later roster to offerRoster.
+// belongs to another cluster, or a later roster exists, which it passes to offerRoster.
 func (n *node) checkMembership(ctx context.Context, offerRoster func(control.Roster)) error {
 	own, foreignCounts := n.discovery.roster.Load(), map[string]int{}
 	for result := range n.probePeers(ctx) {
@@ -214,8 +214,6 @@ func (n *node) checkMembership(ctx context.Context, offerRoster func(control.Ros
 			if foreignCounts[other.ClusterID]++; foreignCounts[other.ClusterID] > len(n.options.Members)/2 {
 				return fmt.Errorf("%w: %s holds cluster %s, but the other nodes form cluster %s", control.ErrForeignDisk, n.directory.Path, own.ClusterID, other.ClusterID)
 			}
-		case other.Version > own.Version && other.FindMember(n.self.Name) == nil:
-			return fmt.Errorf("%w: node %s has a later member list without %q", control.ErrRemoved, result.name, n.self.Name)
 		case other.Version > own.Version:
 			offerRoster(*other)
 		}

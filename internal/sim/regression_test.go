@@ -62,6 +62,25 @@ func TestRemovedControllerLeavesWorkingMajority(t *testing.T) {
 	s.commitWrite("majority", newPut("bookings", "k", "1"))
 }
 
+// The other members apply a deletion, and restart before it is on their disks. They need the deleted member's vote.
+func TestDeletedMemberStaysUntilDeletionIsDurable(t *testing.T) {
+	s := newScenario(t, topology{1, 3, true})
+	s.killNodes("a3")
+	s.runFor(time.Second)
+	witness := s.findNode("w1")
+	witness.isRemovalRequested = true
+	s.proposeOn(s.findNode("a1"), control.Command{RemoveMember: "w1"}, nil)
+	s.requireCondition(func() bool { return witness.getMember() == nil })
+	s.stallControlDisks(true)
+	s.runFor(2 * time.Second)
+	s.killNodes("a1,a2")
+	s.stallControlDisks(false)
+	s.restartUntilLifted("a1,a2")
+	s.waitForLeader(2)
+	s.commitWrite("majority", newPut("bookings", "k", "1"))
+	s.requireCondition(func() bool { return !witness.isRunning() })
+}
+
 // A receipt or a compiled rule may still name a removed member's slot when the next member is added.
 func TestAddedMemberDoesNotTakeRemovedSlot(t *testing.T) {
 	s := newScenario(t, threeByThree)

@@ -84,5 +84,8 @@ var mutations = []mutation{
 	forceCondition("stale_bound", "engine/localread.go", "e.freshness.IsWithin(now, request.MaxStaleness)"),
 	forceCondition("after_awaits_apply", "engine/localread.go", "request.Position.Index <= e.log.Applied.Index"),
 	forceCondition("after_needs_history", "engine/localread.go", "!isFenced && state.History.Contains(request.Position)"),
+
+	// Membership.
 	{"deleted_node_awaits_peer", "control/raftlog.go", "n.group.isDeleted = true", ""},
+	disableCondition("deleted_node_awaits_majority", "control/diskcheck.go", "roster.Departing == n.config.Name"),
 }
