@@ -36,11 +36,12 @@ type codec struct {
 }
 
 func (c *codec) getMarkerPrefix() string { return c.runPrefix + "m/" }
+func (c *codec) getItemPrefix() string   { return c.runPrefix + "i/" }
 
 func (c *codec) appendRequest(buffer []byte, r *history.Record) []byte {
 	table, scope := history.Tables[r.Item.Table].Name, history.Scopes[r.Scope].Text
 	id, number := strconv.FormatUint(r.ID, 10), strconv.FormatUint(uint64(r.Item.Number), 10)
-	item := c.runPrefix + "i/" + number + "/"
+	item := c.getItemPrefix() + number + "/"
 	switch r.Kind {
 	case history.Get:
 		return resp.AppendCommand(buffer, "GET", table, item+headSuffix)
@@ -132,29 +133,34 @@ func (d replyDecoder) parseNode(name []byte) uint8 {
 	return index
 }
 
-func (d replyDecoder) decodeHead(value, version resp.Value) {
-	if end := len(value.Bytes) - len(d.valuePadding); d.requireValid(end > 0 && string(value.Bytes[end:]) == d.valuePadding) {
-		d.record.HeadID, d.record.Position = d.parseNumber(value.Bytes[:end]), d.parsePosition(version)
+func (d replyDecoder) decodeHead(value []byte, version api.Position) {
+	if end := len(value) - len(d.valuePadding); d.requireValid(end > 0 && string(value[end:]) == d.valuePadding) {
+		d.record.HeadID, d.record.Position = d.parseNumber(value[:end]), version
+	}
+}
+
+// decodeRow takes one of the keys of an item.
+func (d replyDecoder) decodeRow(key string, value []byte, version api.Position) {
+	switch {
+	case strings.HasSuffix(key, counterSuffix):
+		d.record.Counter = d.parseNumber(value)
+	case strings.HasSuffix(key, shadowSuffix):
+		d.record.ShadowID = d.parseNumber(value)
+	default:
+		d.decodeHead(value, version)
 	}
 }
 
 func (d replyDecoder) decodeRead(reply resp.Value) {
 	d.setFlag(history.InDoubt, reply.GetField("in_doubt").Integer == 1)
 	if value := reply.GetField("value"); value.Type != resp.TypeNull {
-		d.decodeHead(value, reply.GetField("version"))
+		d.decodeHead(value.Bytes, d.parsePosition(reply.GetField("version")))
 	}
 	for _, row := range reply.GetField("rows").Elements {
 		if !d.requireValid(len(row.Elements) == 3) {
 			return
 		}
-		switch key, value := row.Elements[0].Bytes, row.Elements[1]; {
-		case bytes.HasSuffix(key, []byte(counterSuffix)):
-			d.record.Counter = d.parseNumber(value.Bytes)
-		case bytes.HasSuffix(key, []byte(shadowSuffix)):
-			d.record.ShadowID = d.parseNumber(value.Bytes)
-		default:
-			d.decodeHead(value, row.Elements[2])
-		}
+		d.decodeRow(row.Elements[0].GetText(), row.Elements[1].Bytes, d.parsePosition(row.Elements[2]))
 	}
 }
 

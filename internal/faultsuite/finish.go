@@ -14,7 +14,10 @@ import (
 	"github.com/tervola/quorate/internal/history"
 )
 
-const awaitBatchSize = 500
+const (
+	awaitBatchSize = 500
+	scanPageSize   = 10_000
+)
 
 // Finish stops the workload, waits for the cluster to recover, reads its final state and checks the
 // history. Every fault must have ended. A violated promise is in the Report, and is not an error.
@@ -25,7 +28,7 @@ func (r *Run) Finish(ctx context.Context) (*Report, error) {
 	if _, err := r.WaitUntilHealthy(ctx); err != nil {
 		return nil, err
 	}
-	for _, step := range []func(context.Context) error{r.awaitAtRiskWrites, r.scanMarkers, r.loadLosses, r.verifyReplicas} {
+	for _, step := range []func(context.Context) error{r.awaitAtRiskWrites, r.scanTables, r.loadLosses, r.verifyReplicas} {
 		if err := step(ctx); err != nil {
 			return nil, err
 		}
@@ -35,6 +38,9 @@ func (r *Run) Finish(ctx context.Context) (*Report, error) {
 	err := errors.Join(r.recorder.Close(), r.environment.Save(r.options.HistoryDirectory))
 	if err == nil {
 		report.Report, err = history.Check(r.options.HistoryDirectory, &r.environment)
+	}
+	if err == nil && report.Counts["write OK"] == 0 {
+		err = errors.New("no write was acknowledged, so no promise was checked")
 	}
 	report.Losses = r.environment.Losses
 	return report, err
@@ -71,30 +77,63 @@ func (c *connection) awaitWrites(ctx context.Context, writes []atRiskWrite) erro
 	return nil
 }
 
-func (r *Run) scanMarkers(ctx context.Context) error {
+func (r *Run) scanTables(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for table := range history.Tables {
-		group.Go(func() error { return r.scanTable(ctx, uint8(table)) })
+		group.Go(func() error { return r.scanItems(ctx, uint8(table)) })
+		for digit := '1'; digit <= '9'; digit++ { // The markers are most of the data, so they are read in parallel.
+			group.Go(func() error { return r.scanMarkers(ctx, uint8(table), string(digit)) })
+		}
 	}
 	return group.Wait()
 }
 
-func (r *Run) scanTable(ctx context.Context, table uint8) error {
-	prefix := r.codec.getMarkerPrefix()
-	for page, err := range r.Admin.ScanPages(ctx, client.RangeQuery{Table: history.Tables[table].Name, Start: prefix, End: prefix + endSuffix, Limit: 10000}) {
+// scanRows visits the rows whose keys start with prefix. visit returns false for a malformed row.
+func (r *Run) scanRows(ctx context.Context, table uint8, prefix string, visit func(client.Row) bool) error {
+	for page, err := range r.Admin.ScanPages(ctx, client.RangeQuery{Table: history.Tables[table].Name, Start: prefix, End: prefix + endSuffix, Limit: scanPageSize}) {
 		if err != nil {
-			return fmt.Errorf("scan markers: %w", err)
+			return fmt.Errorf("scan prefix %q: %w", prefix, err)
 		}
 		for _, row := range page.Rows {
-			id, idErr := strconv.ParseUint(strings.TrimPrefix(row.Key, prefix), 10, 64)
-			number, numberErr := strconv.ParseUint(string(row.Value), 10, 32)
-			if idErr != nil || numberErr != nil || page.InDoubt {
-				return fmt.Errorf("marker %q = %.32q is malformed or in doubt", row.Key, row.Value)
+			if !visit(row) || page.InDoubt {
+				return fmt.Errorf("row %q = %.32q is malformed or in doubt", row.Key, row.Value)
 			}
-			r.recorder.Append(&history.Record{Item: history.Item{Table: table, Number: uint32(number)}, Kind: history.Marker, ID: id, Position: row.Version})
 		}
 	}
 	return nil
+}
+
+// scanMarkers records the markers whose write ID starts with idPrefix.
+func (r *Run) scanMarkers(ctx context.Context, table uint8, idPrefix string) error {
+	prefix := r.codec.getMarkerPrefix()
+	return r.scanRows(ctx, table, prefix+idPrefix, func(row client.Row) bool {
+		id, idErr := strconv.ParseUint(strings.TrimPrefix(row.Key, prefix), 10, 64)
+		number, numberErr := strconv.ParseUint(string(row.Value), 10, 32)
+		r.recorder.Append(&history.Record{Item: history.Item{Table: table, Number: uint32(number)}, Kind: history.Marker, ID: id, Position: row.Version})
+		return idErr == nil && numberErr == nil
+	})
+}
+
+// scanItems records the final state of each item, whose rows are adjacent.
+func (r *Run) scanItems(ctx context.Context, table uint8) error {
+	prefix := r.codec.getItemPrefix()
+	var record *history.Record
+	appendRecord := func() {
+		if record != nil {
+			r.recorder.Append(record)
+		}
+	}
+	defer appendRecord()
+	return r.scanRows(ctx, table, prefix, func(row client.Row) bool {
+		numberText, _, _ := strings.Cut(strings.TrimPrefix(row.Key, prefix), "/")
+		number, err := strconv.ParseUint(numberText, 10, 32)
+		if item := (history.Item{Table: table, Number: uint32(number)}); record == nil || record.Item != item {
+			appendRecord()
+			record = &history.Record{Item: item, Kind: history.Final}
+		}
+		replyDecoder{&r.codec, record}.decodeRow(row.Key, row.Value, row.Version)
+		return err == nil && record.Result == history.OK
+	})
 }
 
 func (r *Run) loadLosses(ctx context.Context) error {

@@ -31,8 +31,8 @@ func (r *Run) InjectFault(action string, nodes []string, arguments ...string) er
 			return err
 		}
 	case "heal", "partition":
-		if count := len(environment.Isolations); count > 0 {
-			environment.Isolations[count-1].End = min(environment.Isolations[count-1].End, r.getElapsed())
+		if last := len(environment.Partitions) - 1; last >= 0 && environment.Partitions[last].End == openEnd {
+			environment.Partitions[last].End, environment.Isolations[last].End = r.getElapsed(), r.getElapsed()
 		}
 	}
 	if err := r.options.Cluster.InjectFault(slices.Concat([]string{action}, nodes, arguments)...); err != nil {
@@ -45,13 +45,13 @@ func (r *Run) InjectFault(action string, nodes []string, arguments ...string) er
 		r.wipedNodes |= r.getNodeSet(nodes)
 		environment.Wipes = append(environment.Wipes, history.Interval{Nodes: r.getNodeSet(nodes), Start: r.replicatedUntil, End: r.getElapsed()})
 	case "partition":
-		return r.recordIsolation(nodes)
+		return r.recordPartition(nodes)
 	}
 	return nil
 }
 
-// recordIsolation records the sides of a partition that lack a majority of the members.
-func (r *Run) recordIsolation(nodes []string) error {
+// recordPartition adds one element to Partitions, and one to Isolations with the sides that lack a majority of the members.
+func (r *Run) recordPartition(nodes []string) error {
 	cluster, err := config.Load(r.options.Cluster.GetConfigPath())
 	if err != nil {
 		return err
@@ -65,6 +65,7 @@ func (r *Run) recordIsolation(nodes []string) error {
 	}
 	interval := history.Interval{Nodes: isolated, Start: r.getElapsed() + cluster.Tuning.Lease.Duration, End: openEnd}
 	r.environment.Isolations = append(r.environment.Isolations, interval)
+	r.environment.Partitions = append(r.environment.Partitions, history.Interval{Nodes: r.getNodeSet(nodes), Start: r.getElapsed(), End: openEnd})
 	return nil
 }
 

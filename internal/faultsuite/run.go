@@ -7,7 +7,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -116,9 +115,7 @@ func Start(ctx context.Context, options Options) (r *Run, err error) {
 	}
 	options.RecoveryTimeout, options.Logger = cmp.Or(options.RecoveryTimeout, 2*time.Minute), cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	r = &Run{options: options}
-	if options.Cluster == nil {
-		r.environment.Wipes = []history.Interval{{Nodes: math.MaxUint64, End: math.MaxInt64}}
-	} else {
+	if options.Cluster != nil {
 		for _, node := range options.Cluster.GetManifest().GetDataNodes() {
 			r.options.Client.Addresses = append(r.options.Client.Addresses, node.ClientAddress)
 		}
@@ -149,6 +146,11 @@ func (r *Run) prepareCluster(ctx context.Context) error {
 			r.environment.Nodes = append(r.environment.Nodes, history.Node{Name: node.Name, Group: node.Group, Address: node.ClientAddress})
 		}
 	}
+	if r.options.Cluster == nil { // Any single disk may be destroyed at any time.
+		for name := range r.codec.nodeIndexes {
+			r.environment.Wipes = append(r.environment.Wipes, history.Interval{Nodes: r.getNodeSet([]string{name}), End: openEnd})
+		}
+	}
 	r.scopes, _ = r.options.findScopes()
 	if r.scopes = slices.DeleteFunc(r.scopes, func(scope int) bool { return !r.supportsScope(uint8(scope)) }); len(r.scopes) == 0 {
 		return fmt.Errorf("the cluster or one of its groups has too few nodes for the scopes %q", r.options.Scopes)
@@ -171,7 +173,10 @@ func (r *Run) startClients(ctx context.Context) {
 	for i := range r.options.ConnectionCount {
 		random := rand.New(rand.NewPCG(r.options.Seed, uint64(i)+1))
 		scope := uint8(r.scopes[i%len(r.scopes)])
-		c := &loadClient{connection{run: r, id: uint32(i), gateway: random.IntN(len(r.environment.Nodes))}, random, scope, selectTable(scope, i/len(r.scopes))}
+		c := &loadClient{
+			connection: connection{run: r, id: uint32(i), gateway: random.IntN(len(r.environment.Nodes))},
+			random:     random, scope: scope, table: selectTable(scope, i/len(r.scopes)),
+		}
 		r.clients.Go(func() { c.sendLoad(ctx) })
 	}
 }

@@ -20,7 +20,7 @@ type scenario struct {
 
 type nodeSelector func(*script) []string
 
-// No scenario destroys more than one disk, so no synchronous write may be lost.
+// No scenario destroys half of the data nodes, so no write that a majority confirmed may be lost.
 var scenarios = []scenario{
 	{"kill-leader", newHeldFault("kill", (*script).getLeader)},
 	{"kill-group", newHeldFault("kill", (*script).getGroup)},
@@ -39,7 +39,9 @@ var scenarios = []scenario{
 	{"slow-disk", newHeldFault("slow-disk", (*script).drawMinority, "30ms", "300ms", "3s")},
 	{"wipe-node", wipeNode},
 	{"old-disk", restoreOldDisk},
-	{"destroy-leader", destroyLeader},
+	{"destroy-leader", newDestruction((*script).getLeader)},
+	{"destroy-group", newDestruction((*script).getGroup)},
+	{"destroy-minority", newDestruction((*script).drawDataNodes)},
 	{"switchover", switchLeader},
 	{"replace-member", replaceMember},
 	{"overlapping", overlapFaults},
@@ -118,17 +120,27 @@ func restoreOldDisk(s *script) {
 	})
 }
 
-// destroyLeader isolates the leader first, so that it alone holds some asynchronous writes.
-func destroyLeader(s *script) {
-	s.injectFault("partition", s.getLeader())
-	s.sleepBetween(100, 800)
-	s.injectFault("kill", s.getLeader())
-	s.findSuccessor()
-	if s.random.IntN(2) == 0 {
-		runCommand(s, s.run.Admin.DeclareLost, s.leader)
+// newDestruction returns a scenario that wipes the leader and the selected nodes, up to a minority of the
+// data nodes. It isolates them first, so that they alone hold some acknowledged writes.
+func newDestruction(selectNodes nodeSelector) func(*script) {
+	return func(s *script) {
+		nodes := append(s.getLeader(), slices.DeleteFunc(selectNodes(s), func(name string) bool { return name == s.leader })...)
+		nodes = nodes[:min(len(nodes), max(1, (len(s.run.environment.Nodes)-1)/2))]
+		s.injectFault("partition", nodes)
+		s.sleepBetween(100, 800)
+		s.injectFault("kill", nodes)
+		s.findSuccessor()
+		if s.random.IntN(2) == 0 {
+			s.declareLost(nodes)
+		}
+		s.sleepBetween(0, 1000)
+		s.injectFault("wipe", nodes)
+		if len(nodes) > 1 { // Only a fence of ASYNC grants lifts without the operator.
+			s.endFaults()
+			s.sleepBetween(0, 1000)
+			s.declareLost(nodes)
+		}
 	}
-	s.sleepBetween(0, 1000)
-	s.injectFault("wipe", s.getLeader())
 }
 
 func switchLeader(s *script) {
@@ -161,7 +173,9 @@ func replaceMember(s *script) {
 		return nil
 	})
 	s.injectFault("kill", names)
+	wipes := environment.Wipes
 	s.injectFault("wipe", names)
+	environment.Wipes = wipes // The disk of a node that has left the cluster excuses no loss.
 	runCommand(s, s.run.Admin.AddNode, client.Node{
 		Name: node.Name, Group: node.Group, PeerAddress: node.PeerAddress, ClientAddress: node.ClientAddress, HTTPAddress: node.HTTPAddress,
 	})

@@ -114,6 +114,20 @@ func (s *script) drawDataNode() []string {
 	return []string{drawElement(s.random, s.run.environment.Nodes...).Name}
 }
 
+// drawDataNodes returns every data node, in random order.
+func (s *script) drawDataNodes() (names []string) {
+	for _, index := range s.random.Perm(len(s.run.environment.Nodes)) {
+		names = append(names, s.run.environment.Nodes[index].Name)
+	}
+	return names
+}
+
+func (s *script) declareLost(nodes []string) {
+	for _, node := range nodes {
+		runCommand(s, s.run.Admin.DeclareLost, node)
+	}
+}
+
 // findSuccessor returns the node that has replaced s.leader.
 func (s *script) findSuccessor() []string {
 	status := s.waitForStatus(func(status *client.Status) error {

@@ -16,7 +16,16 @@ const (
 	// requests, which bounds the history of the busiest item.
 	activeItemCount        = 257
 	generationRequestCount = 1 << 14
-	maxAttemptCount        = 4
+	// Half of the items from minLongLivedRank on last longLivedGenerationCount generations. So at any rate
+	// some items span a whole fence, and are read from the store instead of the leader's overlay.
+	minLongLivedRank         = 16
+	longLivedGenerationCount = 32
+	maxAttemptCount          = 4
+	// A late resend follows its write by minResendDelay to maxResendDelay. It is dropped after maxResendAge,
+	// which leaves replyTimeout and a margin within the retention of request IDs.
+	minResendDelay = 500 * time.Millisecond
+	maxResendDelay = api.RequestIDRetention - 40*time.Second
+	maxResendAge   = api.RequestIDRetention - 30*time.Second
 	// maxBacklog bounds the burst that a client sends after it has been blocked.
 	maxBacklog = 500 * time.Millisecond
 	// connectionLifetime returns clients to nodes that have restarted.
@@ -36,6 +45,13 @@ type loadClient struct {
 	connection
 	random       *rand.Rand
 	scope, table uint8
+	lateResends  []lateResend
+}
+
+// lateResend is a request to send at due. Its Start is that of the write's first attempt until then.
+type lateResend struct {
+	request history.Record
+	due     time.Duration
 }
 
 func sleepContext(ctx context.Context, duration time.Duration) bool {
@@ -63,7 +79,7 @@ func (c *loadClient) sendLoad(ctx context.Context) {
 			due = now + reconnectDelay
 			continue
 		}
-		batch, followUps, due = append(batch[:0], followUps...), followUps[:0], max(due, now-maxBacklog)
+		batch, followUps, due = c.appendLateResends(append(batch[:0], followUps...)), followUps[:0], max(due, now-maxBacklog)
 		for depth := 1 + c.random.IntN(options.PipelineDepth); len(batch) < depth; {
 			request := c.drawRequest()
 			if batch = append(batch, request); request.Kind.IsWrite() {
@@ -75,15 +91,43 @@ func (c *loadClient) sendLoad(ctx context.Context) {
 			if request, ok := c.drawFollowUp(&batch[i]); ok {
 				followUps = append(followUps, request)
 			}
+			c.drawLateResend(&batch[i])
 		}
 	}
+}
+
+// drawLateResend selects 1% of the writes for a last attempt, which tests request IDs across restarts and rebuilds.
+func (c *loadClient) drawLateResend(first *history.Record) {
+	if !first.Kind.IsWrite() || first.Attempt > 0 || c.random.IntN(100) > 0 {
+		return
+	}
+	delay := time.Duration(float64(minResendDelay) * math.Pow(float64(maxResendDelay/minResendDelay), c.random.Float64()))
+	request := newResend(first)
+	request.Attempt, request.Start = maxAttemptCount-1, first.Start
+	c.lateResends = append(c.lateResends, lateResend{request, first.Start + delay})
+}
+
+// appendLateResends moves the resends that are due to batch.
+func (c *loadClient) appendLateResends(batch []history.Record) []history.Record {
+	now := c.run.getElapsed()
+	c.lateResends = slices.DeleteFunc(c.lateResends, func(resend lateResend) bool {
+		if resend.due <= now && now-resend.request.Start < maxResendAge {
+			batch = append(batch, resend.request)
+		}
+		return resend.due <= now
+	})
+	return batch
 }
 
 func (c *loadClient) drawRequest() history.Record {
 	id := c.run.lastID.Add(1)
 	// The rank is log-uniform, so the busiest item gets an eighth of its table's requests.
 	rank := uint32(math.Pow(activeItemCount, c.random.Float64())) - 1
-	item := history.Item{Table: c.table, Number: uint32(id/generationRequestCount)*activeItemCount + rank}
+	generation := uint32(id / generationRequestCount)
+	if rank >= minLongLivedRank && rank%2 == 1 {
+		generation -= generation % longLivedGenerationCount
+	}
+	item := history.Item{Table: c.table, Number: generation*activeItemCount + rank}
 	request := history.Record{Item: item, Kind: drawElement(c.random, requestKinds...), Scope: c.scope, ID: id}
 	if request.Kind == history.Swap || request.Kind == history.After {
 		request.Argument = c.run.observer.getVersion(item)
@@ -129,14 +173,18 @@ func selectTable(scope uint8, ordinal int) uint8 {
 	return tables[ordinal%len(tables)]
 }
 
+func newResend(previous *history.Record) history.Record {
+	return history.Record{
+		Item: previous.Item, Kind: previous.Kind, Scope: previous.Scope, Attempt: previous.Attempt + 1, ID: previous.ID, Argument: previous.Argument,
+	}
+}
+
 // drawFollowUp resends most writes with an unknown outcome. It resends or queries a few of the others.
 func (c *loadClient) drawFollowUp(previous *history.Record) (request history.Record, ok bool) {
 	if !previous.Kind.IsWrite() || previous.Attempt+1 == maxAttemptCount {
 		return request, false
 	}
-	request = history.Record{
-		Item: previous.Item, Kind: previous.Kind, Scope: previous.Scope, Attempt: previous.Attempt + 1, ID: previous.ID, Argument: previous.Argument,
-	}
+	request = newResend(previous)
 	switch percentile := c.random.IntN(100); {
 	case percentile < 2:
 		request.Kind = history.Outcome

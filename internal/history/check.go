@@ -18,11 +18,12 @@ const (
 	FailuresInert   Promise = "P2 failed writes have no effect"
 	SingleLeader    Promise = "P3 one write leader"
 	OrderedApply    Promise = "P4 replicas apply a prefix"
-	ExactLosses     Promise = "P5 only reported async writes are lost"
+	ExactLosses     Promise = "P5 losses are permitted and reported"
 	Serializable    Promise = "strict serializability"
 	Linearizable    Promise = "linearizability without positions"
 	AtMostOnce      Promise = "at most once"
 	PipelineOrder   Promise = "pipeline order"
+	FinalState      Promise = "final rows follow from the writes"
 	ValidReplies    Promise = "valid replies"
 )
 
@@ -100,7 +101,7 @@ type checker struct {
 	epochs epochSpans
 }
 
-// Check verifies the history in directory, which must include the final scan's Marker records.
+// Check verifies the history in directory, which must include the final scan's Marker and Final records.
 func Check(directory string, environment *Environment) (*Report, error) {
 	epochs, err := readEpochSpans(directory, environment)
 	if err != nil {
@@ -141,7 +142,7 @@ func (c *checker) checkItem(item Item, records []*Record) {
 		c.checkAppliedWrite(t, i)
 	}
 	for _, record := range records {
-		if record.Kind == Marker {
+		if record.Kind == Marker || record.Kind == Final {
 			continue
 		}
 		c.expect(ValidReplies, record.Result != Invalid, "unexpected error or malformed reply: %v", record)
@@ -157,6 +158,7 @@ func (c *checker) checkItem(item Item, records []*Record) {
 			c.checkQuery(t, record)
 		}
 	}
+	c.checkFinalState(t)
 	c.checkPipelineOrder(records)
 	c.checkLinearizable(t, records)
 }

@@ -37,6 +37,12 @@ func (f *fixture) addMarker(name string, position api.Position) {
 	f.records[name+" marker"] = &Record{Item: f.records[name].Item, Kind: Marker, ID: f.records[name].ID, Position: position}
 }
 
+// addFinal adds the rows that the write called name leaves.
+func (f *fixture) addFinal(name string, position api.Position) {
+	r := f.records[name]
+	f.records[name+" final"] = &Record{Item: r.Item, Kind: Final, Position: position, HeadID: r.ID, ShadowID: r.ID, Counter: r.Counter}
+}
+
 func setInheritedReceipt(r *Record, leader uint8) {
 	r.Scope, r.Rule, r.Flags, r.Leader = AsyncScope, Async, AtRisk, leader
 }
@@ -72,6 +78,8 @@ func newFixture() *fixture {
 		f.addMarker(name, f.records[name].Position)
 	}
 	f.addMarker("unknown", newPosition(2, 27))
+	f.addFinal("last", newPosition(2, 28))
+	f.addFinal("other item", newPosition(1, 25))
 	f.Duration = time.Second
 	return f
 }
@@ -93,9 +101,10 @@ func TestValidHistoryPassesEveryCheck(t *testing.T) {
 	report := newFixture().checkHistory(t, t.TempDir())
 	assert.Empty(t, report.ListViolations())
 	assert.ElementsMatch(t, slices.Collect(maps.Keys(report.Verdicts)), []Promise{
-		HonestReceipts, ConfirmedOnDisk, FloorRespected, FailuresInert, SingleLeader, OrderedApply, ExactLosses, Serializable, Linearizable, AtMostOnce, ValidReplies,
+		HonestReceipts, ConfirmedOnDisk, FloorRespected, FailuresInert, SingleLeader, OrderedApply, ExactLosses, Serializable, Linearizable, AtMostOnce,
+		FinalState, ValidReplies,
 	})
-	assert.Equal(t, 1, report.Counts["acknowledged and lost"])
+	assert.Equal(t, 1, report.Counts["acknowledged and lost under ASYNC"])
 }
 
 func TestEachViolationIsDetected(t *testing.T) {
@@ -119,9 +128,9 @@ func TestEachViolationIsDetected(t *testing.T) {
 		{OrderedApply, "partial transaction", "stale", func(_ *fixture, r *Record) { r.ShadowID = 4 }},
 		{OrderedApply, "expected counter", "stale", func(_ *fixture, r *Record) { r.Counter = 0 }},
 		{OrderedApply, "that AFTER names", "after", func(_ *fixture, r *Record) { r.Argument = newPosition(1, 20) }},
-		{ExactLosses, "not at risk", "", func(f *fixture, _ *Record) { delete(f.records, "last marker") }},
-		{ExactLosses, "disk survived", "", func(f *fixture, _ *Record) { f.Wipes[0].Nodes = 0b010 }},
-		{ExactLosses, "disk survived", "lost", func(f *fixture, r *Record) { f.Wipes[0].Start = r.End + 1 }},
+		{ExactLosses, "its rule needs survived", "", func(f *fixture, _ *Record) { delete(f.records, "last marker") }},
+		{ExactLosses, "its rule needs survived", "", func(f *fixture, _ *Record) { f.Wipes[0].Nodes = 0b010 }},
+		{ExactLosses, "its rule needs survived", "lost", func(f *fixture, r *Record) { f.Wipes[0].Start = r.End + 1 }},
 		{SingleLeader, "also accepted writes", "resend", func(_ *fixture, r *Record) { setInheritedReceipt(r, 1) }},
 		{SingleLeader, "also accepted writes", "inherited", func(_ *fixture, r *Record) { setInheritedReceipt(r, 2) }},
 		{Serializable, "a condition failed", "conflict", func(_ *fixture, r *Record) { r.Item.Number, r.Argument = 2, api.Position{} }},
@@ -139,6 +148,18 @@ func TestEachViolationIsDetected(t *testing.T) {
 		{AtMostOnce, "expected counter", "last", func(_ *fixture, r *Record) { r.Counter++ }},
 		{AtMostOnce, "OUTCOME denies", "outcome", func(_ *fixture, r *Record) { r.Result = NotFound }},
 		{AtMostOnce, "OUTCOME is committed", "outcome", func(_ *fixture, r *Record) { r.ID = 3 }},
+		{HonestReceipts, "meets an earlier step", "swap", func(_ *fixture, r *Record) { r.ConfirmedBy = 0b111 }},
+		{ConfirmedOnDisk, "both sides", "add", func(f *fixture, r *Record) { f.Partitions = []Interval{{0b100, r.Start, r.End}} }},
+		{FailuresInert, "ABORTED denies", "resend", func(_ *fixture, r *Record) { r.Result = Aborted }},
+		{ExactLosses, "every step of its scope", "lost", func(_ *fixture, r *Record) { r.Scope, r.Result = AnyTwoScope, Unknown }},
+		{OrderedApply, "that AFTER names", "read of unknown", func(_ *fixture, r *Record) { r.Kind, r.Argument = After, newPosition(1, 30) }},
+		{OrderedApply, "that AFTER names", "after", func(_ *fixture, r *Record) { r.Argument, r.Flags = newPosition(1, 20), InDoubt }},
+		{Serializable, "in_doubt read lacks", "stale", func(_ *fixture, r *Record) { r.Kind, r.Flags = Range, InDoubt }},
+		{Serializable, "no later than 2:0", "read of lost", func(f *fixture, r *Record) { r.Start, r.End = f.Duration, f.Duration }},
+		{FinalState, "should end with write 14", "last final", func(_ *fixture, r *Record) { r.HeadID, r.Position = 12, newPosition(2, 27) }},
+		{FinalState, "should end with write 14", "last final", func(_ *fixture, r *Record) { r.ShadowID = 0 }},
+		{FinalState, "should end with write 14", "last final", func(_ *fixture, r *Record) { r.Counter++ }},
+		{FinalState, "should end with write 9", "", func(f *fixture, _ *Record) { delete(f.records, "other item final") }},
 		{ValidReplies, "malformed reply", "miss", func(_ *fixture, r *Record) { r.Result = Invalid }},
 	} {
 		t.Run(test.message, func(t *testing.T) {
@@ -147,6 +168,18 @@ func TestEachViolationIsDetected(t *testing.T) {
 			assert.Regexp(t, test.message, f.checkHistory(t, directory).Verdicts[test.promise].Examples)
 		})
 	}
+}
+
+func TestSynchronousWriteIsLostOnlyWithDisksThatMeetItsRule(t *testing.T) {
+	f := newFixture()
+	r := f.records["lost"]
+	r.Scope, r.Rule, r.Flags, r.ConfirmedBy = AnyTwoScope, AnyTwoCluster, 0, 0b011
+	for _, destroyed := range []api.NodeSet{0b001, 0b101} {
+		f.Wipes[0].Nodes = destroyed
+		assert.Regexp(t, "its rule needs survived", f.checkHistory(t, t.TempDir()).ListViolations())
+	}
+	f.Wipes[0].Nodes = 0b011
+	assert.Empty(t, f.checkHistory(t, t.TempDir()).ListViolations())
 }
 
 func TestOnlyWriteWhileFencedAllowsARepetition(t *testing.T) {
@@ -159,6 +192,7 @@ func TestOnlyWriteWhileFencedAllowsARepetition(t *testing.T) {
 	f.addMarker("first", newPosition(1, 1))
 	f.addMarker("last", newPosition(1, 3))
 	f.addMarker("repeated", newPosition(2, 2))
+	f.addFinal("repeated", newPosition(2, 2))
 	assert.Regexp(t, "a condition passed.*final position is 2:2.*operation 3 had already ended", f.checkHistory(t, t.TempDir()).Verdicts[Serializable].Examples)
 	for _, record := range f.records {
 		record.Item.Table = EventTable

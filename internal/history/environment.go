@@ -112,6 +112,13 @@ type Interval struct {
 	Start, End time.Duration
 }
 
+func (i Interval) overlaps(start, end time.Duration) bool { return start <= i.End && i.Start <= end }
+
+// containsFirstAttempt reports whether every execution of the write r began and ended within i.
+func (i Interval) containsFirstAttempt(r *Record) bool {
+	return r.Attempt == 0 && i.Start <= r.Start && r.End <= i.End
+}
+
 // DiskAudit says that, at Time, Node was down and its log and orphan logs ended at or before Last.
 type DiskAudit struct {
 	Node api.NodeID
@@ -133,9 +140,12 @@ type Environment struct {
 	Duration time.Duration
 	// Isolations holds the periods in which Nodes cannot have held a lease.
 	Isolations []Interval
+	// Partitions holds the periods in which messages could not make a round trip between Nodes and the others.
+	Partitions []Interval
 	// Absences holds the periods in which Nodes may not have been members.
 	Absences []Interval
-	// Wipes says that the disks of Nodes were destroyed by End. Every node held the writes acknowledged before Start.
+	// Wipes says that the disks of Nodes were destroyed together by End. Every node held the writes acknowledged
+	// before Start.
 	Wipes []Interval
 	// Audits is ascending in Time.
 	Audits []DiskAudit
@@ -162,6 +172,8 @@ func (e *Environment) GetGroup(index uint8) (group api.NodeSet) {
 	}
 	return group
 }
+
+func (e *Environment) getCluster() api.NodeSet { return api.NodeSet(1)<<len(e.Nodes) - 1 }
 
 func (e *Environment) isDeclaredLost(item Item, position api.Position) bool {
 	return slices.ContainsFunc(e.Losses, func(loss Loss) bool {

@@ -17,13 +17,22 @@ func (c *checker) checkReceipt(r *Record) {
 	hasValidFlags := r.Flags.Has(Degraded) == (step > 0) && r.Flags.Has(HasReason) == (step > 0) && r.Flags.Has(AtRisk) == (r.Rule == Async)
 	c.expect(HonestReceipts, hasValidFlags, "degraded, reason or at_risk contradicts the rule: %v", r)
 	c.expect(HonestReceipts, c.isRuleMet(r), "confirmed_by does not meet the rule: %v", r)
+	c.expect(HonestReceipts, !c.meetsAnyRule(r, Scopes[r.Scope].Steps[:step]), "confirmed_by meets an earlier step: %v", r)
 	c.checkDisks(r)
 }
 
+// meetsAnyRule reports whether receipt r certainly meets one of rules. Without a majority, a rule that
+// holds may still lack its grant.
+func (c *checker) meetsAnyRule(r *Record, rules []Rule) bool {
+	isMet := func(rule Rule) bool { return rule.isMet(r.ConfirmedBy, c.getCluster(), c.groups[r.Leader], r.Leader) }
+	return slices.ContainsFunc(rules, isMet) && isMet(MajorityCluster) &&
+		!slices.ContainsFunc(c.Absences, func(absence Interval) bool { return absence.overlaps(r.Start, r.End) })
+}
+
 func (c *checker) isRuleMet(r *Record) bool {
-	cluster, group := api.NodeSet(1)<<len(c.Nodes)-1, c.groups[r.Leader]
+	cluster, group := c.getCluster(), c.groups[r.Leader]
 	return r.Rule.isMet(r.ConfirmedBy, cluster, group, r.Leader) || slices.ContainsFunc(c.Absences, func(absence Interval) bool {
-		return absence.Start <= r.End && r.Start <= absence.End && r.Rule.isMet(r.ConfirmedBy, cluster&^absence.Nodes, group&^absence.Nodes, r.Leader)
+		return absence.overlaps(r.Start, r.End) && r.Rule.isMet(r.ConfirmedBy, cluster&^absence.Nodes, group&^absence.Nodes, r.Leader)
 	})
 }
 
@@ -51,8 +60,18 @@ func (c *checker) checkLeader(r *Record) {
 		hasValidLeader = c.epochs.mayHaveLed(r.Leader, max(first, r.Position.Epoch+1), last)
 	}
 	c.expect(SingleLeader, hasValidLeader, "node %d also accepted writes in the epoch of %v", c.epochs.getSpan(r.Position.Epoch).leader, r)
-	wasIsolated := r.Attempt == 0 && slices.ContainsFunc(c.Isolations, func(isolation Interval) bool {
-		return isolation.Nodes.Contains(api.NodeID(r.Leader)) && isolation.Start <= r.Start && r.End <= isolation.End
+	wasIsolated := slices.ContainsFunc(c.Isolations, func(isolation Interval) bool {
+		return isolation.containsFirstAttempt(r) && isolation.Nodes.Contains(api.NodeID(r.Leader))
 	})
 	c.expect(SingleLeader, !wasIsolated, "a leader without a majority accepted %v", r)
+}
+
+// checkPartitions verifies that a write made during a partition was confirmed on one side only.
+func (c *checker) checkPartitions(r *Record) {
+	for _, partition := range c.Partitions {
+		if partition.containsFirstAttempt(r) {
+			isOneSided := r.ConfirmedBy&partition.Nodes == 0 || r.ConfirmedBy&^partition.Nodes == 0
+			c.expect(ConfirmedOnDisk, isOneSided, "confirmed_by has nodes on both sides of a partition: %v", r)
+		}
+	}
 }

@@ -30,13 +30,14 @@ const (
 	Await               // AWAIT Argument, which is a position that write ID received.
 	Outcome             // OUTCOME of write ID.
 	Marker              // The final scan found the marker of write ID with version Position.
+	Final               // The final scan found the item in this state, given as in a Range.
 )
 
 // MaxStaleness is the bound of every Stale read.
 const MaxStaleness = 300 * time.Millisecond
 
 func (k Kind) String() string {
-	return [...]string{"put", "delete", "swap", "add", "get", "range", "stale", "after", "await", "outcome", "marker"}[k]
+	return [...]string{"put", "delete", "swap", "add", "get", "range", "stale", "after", "await", "outcome", "marker", "final"}[k]
 }
 
 // IsWrite reports whether k changes its item.

@@ -44,6 +44,10 @@ func (w *write) addAttempt(r *Record) {
 	}
 }
 
+func (w *write) wasAcknowledgedBefore(limit time.Duration) bool {
+	return w.receipt != nil && w.receipt.End < limit
+}
+
 // getShadowID returns what a read of the shadow key returns after w.
 func (w *write) getShadowID() uint64 {
 	if w.request == nil || w.request.Kind == Delete {
@@ -59,6 +63,8 @@ type timeline struct {
 	writes map[uint64]*write
 	// applied holds the writes that have a marker, ascending in position.
 	applied []*write
+	// final is the Final record, which is zero if the item has no rows.
+	final Record
 	// firstWriteStart is the lowest firstStart of the writes that a client sent.
 	firstWriteStart time.Duration
 	// repeatedVersions holds the positions in receipts of writes that were later repeated.
@@ -77,9 +83,13 @@ func (t *timeline) getWrite(id uint64) *write {
 func buildTimeline(item Item, records []*Record) *timeline {
 	t := &timeline{item: item, writes: map[uint64]*write{}, firstWriteStart: math.MaxInt64}
 	for _, record := range records {
-		if record.Kind == Marker {
+		switch record.Kind {
+		case Marker:
 			w := t.getWrite(record.ID)
 			w.position, t.applied = record.Position, append(t.applied, w)
+		case Final:
+			t.final = *record
+		default:
 		}
 	}
 	for _, record := range records {
@@ -106,10 +116,15 @@ func buildTimeline(item Item, records []*Record) *timeline {
 	return t
 }
 
+// listWritesAfter returns the applied writes that follow position.
+func (t *timeline) listWritesAfter(position api.Position) []*write {
+	return t.applied[sort.Search(len(t.applied), func(i int) bool { return position.Less(t.applied[i].position) }):]
+}
+
 // findSuccessor returns the position of the first applied write after position, or endOfLog.
 func (t *timeline) findSuccessor(position api.Position) api.Position {
-	if i := sort.Search(len(t.applied), func(i int) bool { return position.Less(t.applied[i].position) }); i < len(t.applied) {
-		return t.applied[i].position
+	if writes := t.listWritesAfter(position); len(writes) > 0 {
+		return writes[0].position
 	}
 	return endOfLog
 }

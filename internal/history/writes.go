@@ -3,6 +3,7 @@ package history
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/tervola/quorate/internal/api"
 )
@@ -33,16 +34,25 @@ func (c *checker) checkAppliedWrite(t *timeline, index int) {
 }
 
 func (c *checker) checkAttempt(t *timeline, r *Record) {
-	if r.Result == Conflict {
+	w := t.getWrite(r.ID)
+	if r.Start-w.firstStart > time.Minute {
+		c.Counts["resend after more than a minute"]++
+	}
+	switch r.Result {
+	case Conflict:
 		c.checkConflict(t, r)
+	case Aborted:
+		c.expect(FailuresInert, !w.wasAcknowledgedBefore(r.Start), "ABORTED denies the earlier receipt %v: %v", w.receipt, r)
+	default:
 	}
 	if r.Result != OK {
 		return
 	}
 	c.checkReceipt(r)
 	c.checkLeader(r)
+	c.checkPartitions(r)
 	c.order.addEnd(r.ID, r.End, r.Position)
-	w, isDeclaredLost := t.getWrite(r.ID), c.isDeclaredLost(r.Item, r.Position)
+	isDeclaredLost := c.isDeclaredLost(r.Item, r.Position)
 	switch {
 	case w.position == r.Position:
 		c.expect(ExactLosses, !isDeclaredLost, "LOSSES names a write that survived: %v", r)
@@ -56,15 +66,31 @@ func (c *checker) checkAttempt(t *timeline, r *Record) {
 		c.expect(AtMostOnce, false, "the write also took effect at %v: %v", w.position, r)
 	default:
 		t.hasHiddenWrite = true
-		c.Counts["acknowledged and lost"]++
-		wasLeaderWiped := slices.ContainsFunc(c.Wipes, func(wipe Interval) bool {
-			return wipe.Nodes.Contains(api.NodeID(r.Leader)) && r.Start <= wipe.End && wipe.Start <= r.End
-		})
-		c.expect(ExactLosses, r.Flags.Has(AtRisk), "a write was lost that was not at risk: %v", r)
-		c.expect(ExactLosses, wasLeaderWiped, "a write was lost although its leader's disk survived: %v", r)
+		c.checkLostWrite(r)
 		c.expect(ExactLosses, isDeclaredLost, "LOSSES omits a lost write: %v", r)
 		c.order.addStart(r.ID, w.earliest.Start, r.Position)
 	}
+}
+
+// checkLostWrite verifies that nodes of receipt r, which meet its rule by themselves, were destroyed together.
+func (c *checker) checkLostWrite(r *Record) {
+	c.Counts["acknowledged and lost under "+r.Rule.String()]++
+	index := slices.IndexFunc(c.Wipes, func(wipe Interval) bool {
+		return wipe.overlaps(r.Start, r.End) && r.Rule.isMet(r.ConfirmedBy&wipe.Nodes, c.getCluster(), c.groups[r.Leader], r.Leader)
+	})
+	if c.expect(ExactLosses, index >= 0, "a write was lost although a disk that its rule needs survived: %v", r) && r.ConfirmedBy&^c.Wipes[index].Nodes != 0 {
+		c.Counts["lost although a node in confirmed_by survived"]++
+	}
+}
+
+// checkFinalState verifies that the item's rows are those of its last applied write.
+func (c *checker) checkFinalState(t *timeline) {
+	last, final := t.getWrite(0), &t.final
+	if len(t.applied) > 0 {
+		last = t.applied[len(t.applied)-1]
+	}
+	isEqual := final.HeadID == last.id && final.Position == last.position && final.ShadowID == last.getShadowID() && final.Counter == last.counter
+	c.expect(FinalState, isEqual, "item %+v should end with write %d at %v and counter %d: %v", t.item, last.id, last.position, last.counter, final)
 }
 
 // isAllowedRepetition recognizes the documented exception to at-most-once: under write_while_fenced, an
@@ -123,6 +149,6 @@ func (c *checker) checkQuery(t *timeline, r *Record) {
 		c.expect(AtMostOnce, w.position == r.Position || c.isDeclaredLost(r.Item, r.Position) || isAllowedRepetition(w, r.Position),
 			"OUTCOME is committed, but the write's position is %v: %v", w.position, r)
 	case r.Kind == Outcome && (r.Result == NotFound || r.Result == Aborted):
-		c.expect(AtMostOnce, w.receipt == nil || w.receipt.End >= r.Start, "OUTCOME denies the earlier receipt %v: %v", w.receipt, r)
+		c.expect(AtMostOnce, !w.wasAcknowledgedBefore(r.Start), "OUTCOME denies the earlier receipt %v: %v", w.receipt, r)
 	}
 }
