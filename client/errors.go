@@ -35,7 +35,7 @@ func (c Code) Error() string { return string(c) }
 type Error struct {
 	Code    Code   `json:"code"`
 	Message string `json:"message"`
-	// RequestID is set for a write that was sent.
+	// RequestID is set for a write that was sent, except to a fenced table with write_while_fenced.
 	RequestID string `json:"id,omitempty"`
 	cause     error
 }

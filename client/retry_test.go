@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/client"
+	"github.com/tervola/quorate/internal/api"
 )
 
 func TestWriteIsResentWithItsIDThroughTheNextNode(t *testing.T) {
@@ -48,6 +49,21 @@ func TestErrorSpeaksForEveryAttempt(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestWriteToFencedTableIsSentOnceWithoutID(t *testing.T) {
+	node := startMockNode(t, func(command string) string {
+		if strings.HasPrefix(command, "TXN ID") {
+			return "-REFUSED " + api.FencedResendPrefix + "\r\n"
+		}
+		return closeConnection
+	})
+	database := newClient(t, client.Options{}, node)
+	_, err := database.Commit(t.Context(), client.WriteOptions{RequestID: "r1"}, client.Delete("t", "k"))
+	require.ErrorIs(t, err, client.ErrRefused)
+	_, err = database.Delete(t.Context(), "t", "k")
+	require.ErrorIs(t, err, client.ErrUnknown)
+	assert.Equal(t, []string{"TXN DELETE t k"}, node.getCommands()[2:])
 }
 
 func TestRetriesEndAtRetryTimeout(t *testing.T) {

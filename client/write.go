@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"math"
 	"slices"
 	"strconv"
@@ -43,7 +44,8 @@ type WriteOptions struct {
 	// Scope is a scope's name or text. The default is the table's default scope.
 	Scope string
 	// RequestID deduplicates the write for at least 5 minutes: a write that reuses one returns the
-	// first write's receipt. The default is a random ID.
+	// first write's receipt. The default is a random ID. A fenced table refuses a write that sets one,
+	// even with write_while_fenced.
 	RequestID string
 }
 
@@ -114,10 +116,21 @@ func (c *Client) Commit(ctx context.Context, options WriteOptions, operations ..
 	if len(operations) == 0 || len(operations) > api.MaxOperations {
 		return Receipt{}, newInvalidError("transaction has %d operations; the limit is 1 to %d", len(operations), api.MaxOperations)
 	}
-	if options.RequestID == "" {
-		options.RequestID = rand.Text()
+	if options.RequestID != "" {
+		return c.sendTransaction(ctx, options, operations)
 	}
-	command := newCommand("TXN", "ID", options.RequestID)
+	receipt, err := c.sendTransaction(ctx, WriteOptions{Scope: options.Scope, RequestID: rand.Text()}, operations)
+	// A fenced table with write_while_fenced accepts only writes without an ID. The refused one had no effect.
+	if refusal, ok := errors.AsType[*Error](err); ok && refusal.Code == ErrRefused && strings.HasPrefix(refusal.Message, api.FencedResendPrefix) {
+		return c.sendTransaction(ctx, options, operations)
+	}
+	return receipt, err
+}
+
+// sendTransaction resends after a node failure only if options.RequestID is set.
+func (c *Client) sendTransaction(ctx context.Context, options WriteOptions, operations []Operation) (Receipt, error) {
+	command := newCommand("TXN")
+	command.appendOption("ID", options.RequestID)
 	command.lane, command.hasEffect, command.requestID = writeLane+options.Scope, true, options.RequestID
 	command.appendOption("SCOPE", options.Scope)
 	for _, operation := range operations {

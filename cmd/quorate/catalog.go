@@ -37,7 +37,7 @@ type tableArguments struct {
 	DefaultScope     *string          `placeholder:"SCOPE" help:"Scope name or text for writes that give none (at first: strict)."`
 	MinimumRule      *string          `placeholder:"RULE" help:"Refuse writes whose scope has a step below this rule; empty allows any."`
 	GrantThreshold   *client.Duration `placeholder:"DURATION" help:"How long a weak rule waits for a majority before the leader takes a table grant (at first: 10ms)."`
-	WriteWhileFenced *bool            `negatable:"" help:"Admit unconditional writes while only ASYNC grants fence the table; a resent write can then apply twice."`
+	WriteWhileFenced *bool            `negatable:"" help:"Admit unconditional writes without a request ID while only ASYNC grants fence the table."`
 }
 
 type scopeArguments struct {

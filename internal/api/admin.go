@@ -71,7 +71,7 @@ type TableSettings struct {
 	MinimumRule *string `json:"minimum_rule,omitempty"`
 	// GrantThreshold is how long a weak rule waits for a majority before the leader requests a table grant.
 	GrantThreshold *Duration `json:"grant_threshold,omitempty"`
-	// WriteWhileFenced admits unconditional writes while only ASYNC grants fence the table.
+	// WriteWhileFenced admits unconditional writes without a request ID while only ASYNC grants fence the table.
 	WriteWhileFenced *bool `json:"write_while_fenced,omitempty"`
 }
 

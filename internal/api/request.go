@@ -19,6 +19,9 @@ const (
 	RequestIDRetention = 5 * time.Minute
 )
 
+// FencedResendPrefix starts the refusal of a write that a fenced table would accept under a new, generated ID.
+const FencedResendPrefix = "the request ID may belong to a missing write"
+
 // RequestID is the digest of a request ID's text. The zero value means no ID.
 type RequestID [16]byte
 
@@ -105,6 +108,9 @@ type Request struct {
 	Limit        int // 1 to MaxRangeRows.
 	MaxStaleness time.Duration
 	Position     Position
+	// FirstEpoch, chosen by the gateway, is the epoch of the first attempt of a KindWrite. It is 0 for a client's
+	// own ID, whose earlier attempts no node can know.
+	FirstEpoch uint64
 	// Session, chosen by the gateway, is shared by requests that must be sequenced in order; 0 if none.
 	Session uint64
 	// ReplyAllowance, chosen by the gateway, bounds the reply of a KindGet or KindRange; 0 is no bound.

@@ -92,8 +92,6 @@ func describeAbort(transaction *Transaction, isSafe, isDependent bool) *api.Erro
 		return errUnresolvedRead
 	case !isSafe:
 		return api.Errorf(api.CodeUnknown, "the write timed out, and its abort record has not reached a majority of the data nodes")
-	case transaction.Fenced:
-		return api.Errorf(api.CodeUnknown, "this attempt was aborted, but the table is fenced and an earlier attempt may still be merged")
 	case isRead || isDependent && transaction.isWrite:
 		return &api.Error{Code: api.CodeAborted, Message: "the request read a write that was then aborted", Dependent: true}
 	default:

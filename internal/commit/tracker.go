@@ -80,7 +80,6 @@ func (t *Tracker) AddWrite(now host.Time, write *Transaction, s *Scope, tables [
 func (t *Tracker) AddAwait(now host.Time, await *Transaction, s *Scope, original *Transaction) {
 	var tables []api.TableID
 	if original != nil {
-		await.Fenced = original.Fenced
 		if original.State == Pending {
 			await.dependOn([]*Transaction{original})
 		}

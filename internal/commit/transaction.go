@@ -48,8 +48,6 @@ type Transaction struct {
 	Results []int64
 	// Leader is the node that accepted the write.
 	Leader api.NodeID
-	// Fenced is set if an earlier attempt may be in an orphan log, so that an abort proves nothing.
-	Fenced bool
 	State  State
 
 	isWrite bool

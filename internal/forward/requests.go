@@ -13,7 +13,7 @@ import (
 // A request batch is encoded as follows. Integers are varints, and byte strings have a length prefix.
 //
 //	batch     = version shard run number epoch sequence state_version deferral_count operation_count request_count request...
-//	request   = kind tag session id[16] scope ( operation_count operation... | read )      by kind: write or other
+//	request   = kind tag session id[16] scope ( first_epoch operation_count operation... | read )      by kind: write or other
 //	read      = consistency reverse table key end limit max_staleness reply_allowance position
 //	operation = kind condition table key [version] [value ttl | delta min max]
 const (
@@ -25,7 +25,7 @@ const (
 
 // EstimateRequestSize returns an upper bound on the encoded size of request.
 func EstimateRequestSize(request *api.Request) int {
-	size := 46 + len(request.Scope)
+	size := 56 + len(request.Scope)
 	if request.Kind != api.KindWrite {
 		return size + 60 + len(request.Table) + len(request.Key) + len(request.End)
 	}
@@ -98,7 +98,7 @@ func appendRequest(buffer []byte, request *api.Request) []byte {
 	buffer = wire.AppendUint(wire.AppendUint(append(buffer, byte(request.Kind)), request.Tag), request.Session)
 	buffer = wire.AppendBytes(append(buffer, request.ID[:]...), request.Scope)
 	if request.Kind == api.KindWrite {
-		buffer = wire.AppendUint(buffer, uint64(len(request.Operations)))
+		buffer = wire.AppendUint(wire.AppendUint(buffer, request.FirstEpoch), uint64(len(request.Operations)))
 		for i := range request.Operations {
 			buffer = appendOperation(buffer, &request.Operations[i])
 		}
@@ -122,6 +122,7 @@ func readRequest(reader *wire.Reader, request *api.Request, unused []api.Operati
 		request.ReplyAllowance, request.Position = readAllowance(reader), reader.Position()
 		return unused
 	}
+	request.FirstEpoch = reader.Uint()
 	count := reader.Uint()
 	if count > uint64(len(unused)) {
 		reader.Fail()

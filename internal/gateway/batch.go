@@ -57,7 +57,10 @@ func (g *Gateway) sendQueued(now host.Time) (deadline host.Time) {
 
 func (g *Gateway) sendCall(call *Call, now host.Time) {
 	if call.firstSentAt == 0 {
-		call.firstSentAt = now
+		// No client learns a generated ID before the call completes, so no other node has sent it.
+		if call.firstSentAt = now; call.idSerial != 0 {
+			call.Request.FirstEpoch = g.view.State.Epoch
+		}
 	} else if call.isWrite() && now-call.firstSentAt > resendHorizon {
 		g.failCall(call, api.Errorf(api.CodeRefused, "the first attempt is more than %v old, so a resend might not be deduplicated", resendHorizon))
 		return

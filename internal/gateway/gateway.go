@@ -146,7 +146,7 @@ func (g *Gateway) SetView(view control.View) {
 
 // Submit starts call. call.Done runs exactly once, inside the machine, possibly before Submit returns.
 func (g *Gateway) Submit(call *Call) {
-	call.Request.Session, call.Request.ReplyAllowance = 0, 0
+	call.Request.Session, call.Request.ReplyAllowance, call.Request.FirstEpoch = 0, 0, 0
 	call.progress = progress{
 		size: forward.EstimateRequestSize(&call.Request), workWeight: g.estimateWorkWeight(&call.Request),
 		minAllowance: g.options.MinReplyAllowance, queuedAt: g.host.Now(),

@@ -27,7 +27,7 @@ func (g *Gateway) resolveCall(call *Call, response *api.Response, now host.Time)
 // failCall completes call with an error that is true of all its attempts; err speaks only for the last.
 //
 // CONFLICT and ABORTED also speak for earlier attempts: the leader had discarded their streams, did not
-// find the ID committed, and gives neither answer on a fenced table, where an orphan might still merge.
+// find the ID committed, and refuses a write whose earlier attempt might be an orphan.
 func (g *Gateway) failCall(call *Call, err *api.Error) {
 	coversEarlierAttempts := err.Code == api.CodeConflict || err.Code == api.CodeAborted
 	if call.isWrite() && (err.Code == api.CodeUnknown || call.ambiguous && !coversEarlierAttempts) {

@@ -31,15 +31,14 @@ func TestCase07FenceAwaitsSecondHolder(t *testing.T) {
 }
 
 // mergeWhilePending merges a1's orphans after request has been logged and before it aborts.
-func (s *scenario) mergeWhilePending(request api.Request) *call {
+func (s *scenario) mergeWhilePending(request api.Request) {
 	allowMerge := s.blockChannel("a1", host.ChannelMerge)
 	s.findNode("a1").start()
 	s.runFor(2 * time.Second)
-	pending := s.startAbortingWrite(request)
+	s.startAbortingWrite(request)
 	allowMerge()
 	s.requireCondition(func() bool { return s.eventCounts["orphan_merged"] > 0 })
 	require.Zero(s.t, s.eventCounts["abort_logged"])
-	return pending
 }
 
 // A put that is newer than an orphan is pending during the merge, and then aborts.
@@ -145,13 +144,24 @@ func TestCase24FenceIsNotResolvedBeforeTheEpochStarts(t *testing.T) {
 	s.requireValue("events", "k", "1")
 }
 
-// A resend on a table that accepts writes while fenced aborts, and its first attempt merges.
-func TestCase25AbortedResendOnFencedTableIsUnknown(t *testing.T) {
+// The first attempt of a put is an orphan that a later orphan overwrites, and its reply is lost. The gateway
+// and then the client resend it to a table that accepts writes while fenced.
+func TestCase25ResendIsNotLoggedOnFencedTable(t *testing.T) {
 	s := newScenario(t, threeByThree)
-	orphan, _ := s.createOrphan(newPut("events", "k", "1"))
-	s.requireError(api.CodeUnknown, s.mergeWhilePending(orphan.Request))
+	s.commitWrite("async", newPut("events", "other", "1"))
+	s.confineLog("a1")
+	put := s.startCall("c3", newWrite("async", newPut("events", "k", "1")))
+	s.dropMessages(matchPayload(host.ChannelReply, "ASYNC"))
+	s.requireCondition(func() bool { return len(s.oracle.writeList) == 2 })
+	s.startCall("a1", newWrite("async", newPut("events", "k", "2")))
+	s.runFor(20 * time.Millisecond)
+	s.killNodes("a1")
+	s.requireError(api.CodeUnknown, put)
+	s.requireError(api.CodeRefused, s.startCall("c3", put.Request))
+	s.commitWrite("majority", newPut("events", "other", "2"))
 	s.restartUntilLifted("a1")
-	s.requireValue("events", "k", "1")
+	require.EqualValues(t, 1, s.requireSuccess(s.startCall("c3", put.Request)).Receipt.Position.Epoch)
+	s.requireValue("events", "k", "2")
 }
 
 // A transaction reads a table that is not fenced and writes one that is.

@@ -96,10 +96,7 @@ func (o *serialOrder) replayTransaction(write *loggedWrite) {
 		return
 	}
 	for _, earlier := range o.effectiveByID[id] {
-		if !earlier.wasMerged || !o.mayWriteWhileFenced(origin, write) {
-			o.fail(CheckerAtMostOnce, "%v took effect at %v and again at %v", origin, earlier.version, write.version)
-		}
-		o.countEvent("write_while_fenced_applied_twice")
+		o.fail(CheckerAtMostOnce, "%v took effect at %v and again at %v", origin, earlier.version, write.version)
 	}
 	o.effectiveByID[id] = append(o.effectiveByID[id], write)
 	result := o.model.evaluateTransaction(origin, write.rank, write.version)
@@ -116,13 +113,6 @@ func (o *serialOrder) replayTransaction(write *loggedWrite) {
 			o.fail(CheckerSerializability, "%v: expected results %v", c, result.results)
 		}
 	}
-}
-
-// mayWriteWhileFenced reports whether write falls under the one documented exception to at-most-once.
-func (o *serialOrder) mayWriteWhileFenced(origin *call, write *loggedWrite) bool {
-	return !slices.ContainsFunc(origin.Request.Operations, readsKey) && slices.ContainsFunc(write.entry.Writes, func(keyWrite entry.Write) bool {
-		return o.tables[keyWrite.Table].WriteWhileFenced
-	})
 }
 
 func readsKey(operation api.Operation) bool {

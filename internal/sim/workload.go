@@ -90,17 +90,15 @@ func (w *workload) sendRequest(n *node, session *gateway.Session, request api.Re
 		return
 	}
 	// Stock Redis libraries resend after their own timeout, whatever has become of the first attempt.
-	if c := w.submit(n, session, request, w.learnFromResponse); request.Kind == api.KindWrite && w.random.drawBool(0.15) {
+	// A client learns a generated ID only from an UNKNOWN reply.
+	c := w.submit(n, session, request, w.learnFromResponse)
+	if request.Kind == api.KindWrite && request.ID != (api.RequestID{}) && w.random.drawBool(0.2) {
 		w.scheduleResend(c)
 	}
 }
 
 func (w *workload) scheduleResend(c *call) {
-	w.schedule(w.random.drawLogDuration(time.Millisecond, 2*time.Second), func() {
-		if c.Request.ID != (api.RequestID{}) {
-			w.sendRequest(w.drawGateway(), nil, c.Request)
-		}
-	})
+	w.schedule(w.random.drawLogDuration(time.Millisecond, 2*time.Second), func() { w.sendRequest(w.drawGateway(), nil, c.Request) })
 }
 
 func (w *workload) learnFromResponse(c *call) {
@@ -178,11 +176,12 @@ func (w *workload) takeUniqueValue() []byte {
 
 func (w *workload) drawWrite() api.Request {
 	request := api.Request{Kind: api.KindWrite, Scope: w.drawScope()}
-	if w.random.drawBool(0.8) {
+	isBlind := w.random.drawBool(w.blindProbability)
+	// Only a blind write without an ID can enter a fenced table.
+	if w.random.drawBool(0.8) && (!isBlind || w.random.drawBool(0.5)) {
 		request.ID = api.HashRequestID(w.takeUniqueValue())
 		w.requestIDs = append(w.requestIDs, request.ID)
 	}
-	isBlind := w.random.drawBool(w.blindProbability)
 	for range drawElement(w.random, 1, 1, 1, 2, 3) {
 		request.Operations = append(request.Operations, w.drawOperation(isBlind))
 	}

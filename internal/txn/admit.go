@@ -8,9 +8,8 @@ import (
 	"github.com/tervola/quorate/internal/values"
 )
 
-// resolveTables sets writtenTables. fenceError is the refusal that a fence causes, if any, and isFenced
-// says whether the write touches a fenced table at all.
-func (s *Sequencer) resolveTables(r *prefetchedRequest) (isFenced bool, fenceError, err *api.Error) {
+// resolveTables sets writtenTables. fenceError is the refusal that a fence causes, if any.
+func (s *Sequencer) resolveTables(r *prefetchedRequest) (fenceError, err *api.Error) {
 	s.writtenTables = s.writtenTables[:0]
 	var t, fenced *table
 	isBlind := true
@@ -18,7 +17,7 @@ func (s *Sequencer) resolveTables(r *prefetchedRequest) (isFenced bool, fenceErr
 		operation := &r.Operations[i]
 		if t == nil || t.ID != r.keys[i].table {
 			if t, err = s.catalog.resolve(operation.Table, r.keys[i].table); err != nil {
-				return false, nil, err
+				return nil, err
 			}
 		}
 		if operation.Kind != api.OpCheck && !slices.Contains(s.writtenTables, t) {
@@ -26,16 +25,23 @@ func (s *Sequencer) resolveTables(r *prefetchedRequest) (isFenced bool, fenceErr
 		}
 		isBlind = isBlind && !operation.ReadsKey()
 		if t.fenceError != nil {
-			fenced = t
+			if fenced == nil || t.lastFenceEpoch > fenced.lastFenceEpoch {
+				fenced = t
+			}
 			if t.hasSynchronousFence || !t.WriteWhileFenced {
 				fenceError = t.fenceError
 			}
 		}
 	}
-	if fenced != nil && !isBlind {
+	switch {
+	case fenced == nil || fenceError != nil:
+	case !isBlind:
 		fenceError = fenced.fenceError
+	case r.FirstEpoch <= fenced.lastFenceEpoch:
+		// An earlier attempt may be an orphan that later orphans have read, so the merge could skip neither.
+		fenceError = api.Errorf(api.CodeRefused, "%s: %s", api.FencedResendPrefix, fenced.fenceError.Message)
 	}
-	return fenced != nil, fenceError, nil
+	return fenceError, nil
 }
 
 // resolveScope returns the request's scope, or the default scope that all its written tables share.

@@ -27,6 +27,8 @@ type table struct {
 	fenceError *api.Error
 	// hasSynchronousFence is set if a write under a rule other than ASYNC may be missing.
 	hasSynchronousFence bool
+	// lastFenceEpoch is the latest epoch whose orphans may write this table.
+	lastFenceEpoch uint64
 }
 
 func newCatalog(state *control.State, getAwaited func(*control.Fence) api.NodeSet) *catalog {
@@ -53,7 +55,7 @@ func newCatalog(state *control.State, getAwaited func(*control.Fence) api.NodeSe
 					continue
 				}
 				t.hasSynchronousFence = t.hasSynchronousFence || !grant.Rule.Async
-				if t.fenceError == nil {
+				if t.lastFenceEpoch = max(t.lastFenceEpoch, fence.Epoch); t.fenceError == nil {
 					c.logged.Fenced = append(c.logged.Fenced, id)
 					t.fenceError = describeFence(t.Name, fence, state.FormatNodes(getAwaited(fence)))
 				}

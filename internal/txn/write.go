@@ -15,7 +15,7 @@ import (
 )
 
 func (s *Sequencer) sequenceWrite(r *prefetchedRequest) *api.Error {
-	isFenced, fenceError, err := s.resolveTables(r)
+	fenceError, err := s.resolveTables(r)
 	if err != nil {
 		return err
 	}
@@ -33,7 +33,7 @@ func (s *Sequencer) sequenceWrite(r *prefetchedRequest) *api.Error {
 		return err
 	}
 	pending := &pendingWrite{entry: entry.Entry{Kind: entry.KindWrite, ID: r.ID, WeakRules: writeScope.WeakRules}}
-	pending.entry.Writes, pending.links, pending.Fenced = pending.firstWrite[:0], pending.firstLink[:0], isFenced
+	pending.entry.Writes, pending.links = pending.firstWrite[:0], pending.firstLink[:0]
 	for i := range r.Operations {
 		if cause := s.evaluate(r, i, pending); cause != "" {
 			conflict := api.Errorf(api.CodeConflict, "operation %d on key %.128q: %s", i+1, r.Operations[i].Key, cause)
