@@ -70,6 +70,8 @@ func TestBadLineEndsTheImportAfterTheLinesBeforeIt(t *testing.T) {
 		`{"table":"t","key":"\ud800","value":""}`:      "surrogate",
 		`{"key":"k","value":{"base64":"!"}}`:           "base64",
 		`{"key":"k","value":"` + "\xe4" + `"}`:         "UTF-8",
+		`{"key":"k","value":"v","ttl_seconds":9.0}`:    `field "ttl_seconds": got JSON number 9.0, expected an unsigned 32-bit integer`,
+		`{"key":"k","value":"v","table":1}`:            `field "table": got JSON number, expected a string`,
 		`{"key":"k","value":"v"}`:                      "--table",
 		`{"table":"absent","key":"k","value":"v"}`:     `unknown table "absent"`,
 		`{"table":"t","key":"k","value":"v"} {}`:       "after the first value",

@@ -3,10 +3,12 @@ package strictjson
 
 import (
 	"bytes"
+	"encoding"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"reflect"
 	"strings"
 	"unicode/utf8"
 )
@@ -19,12 +21,33 @@ func Decode(data []byte, target any) error {
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(target); err != nil {
+		if mismatch, ok := errors.AsType[*json.UnmarshalTypeError](err); ok && mismatch.Field != "" {
+			return fmt.Errorf("field %q: got JSON %.64s, expected %s", mismatch.Field, mismatch.Value, describeType(mismatch.Type))
+		}
 		return err
 	}
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
 		return errors.New("unexpected data after the first value")
 	}
 	return nil
+}
+
+// describeType names the JSON values that decode into target.
+func describeType(target reflect.Type) string {
+	switch value := reflect.Zero(target); {
+	case reflect.PointerTo(target).Implements(reflect.TypeFor[encoding.TextUnmarshaler]()), target.Kind() == reflect.String:
+		return "a string"
+	case value.CanUint():
+		return fmt.Sprintf("an unsigned %d-bit integer without quotes, fraction or exponent", target.Bits())
+	case value.CanInt():
+		return fmt.Sprintf("a %d-bit integer without quotes, fraction or exponent", target.Bits())
+	case target.Kind() == reflect.Bool:
+		return "true or false"
+	case target.Kind() == reflect.Slice:
+		return "an array"
+	default:
+		return "an object"
+	}
 }
 
 // Bytes is a key or value. In JSON it is a string if it is valid UTF-8, or else {"base64": "..."}.
