@@ -81,6 +81,7 @@ func (e *Engine) BeginShutdown() { e.isShuttingDown = true }
 func (e *Engine) SetView(view control.View) {
 	previous := e.view.State
 	e.view, e.log.LastDictionary = view, uint64(view.State.LastDictionary)
+	e.transfer.SetLastDictionary(e.log.LastDictionary)
 	switch {
 	case previous == nil || previous.Version == view.State.Version:
 	case previous.Epoch != view.State.Epoch:
@@ -176,7 +177,9 @@ func (e *Engine) publishReport(now host.Time) (deadline host.Time) {
 	deadline = now + time.Second
 	report := e.report
 	e.log.FillReport(&report)
-	report.Unfit = e.isShuttingDown || e.lacksDiskSpace() || e.log.IsRebuilding() || now < e.unfitUntil
+	// A switchover overrides an earlier stall: the leader has just seen its successor confirm in time.
+	wasStalled := now < e.unfitUntil && e.view.State.Successor != e.view.Self
+	report.Unfit = e.isShuttingDown || e.lacksDiskSpace() || e.log.IsRebuilding() || wasStalled
 	if report.SealEpoch < e.view.SealEpoch {
 		if writeDuration := e.log.GetWriteDuration(now); e.log.Durable != e.log.Last && writeDuration < sealWriteTimeout && !e.log.IsDiskFull() {
 			deadline = now + sealWriteTimeout - writeDuration

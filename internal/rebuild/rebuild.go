@@ -46,6 +46,8 @@ type environment struct {
 	host    host.Host
 	store   storage.Store
 	options Options
+	// lastDictionary is that of the node's durable control state.
+	lastDictionary uint64
 }
 
 func (e *environment) sendMessage(to api.NodeID, m message) {
@@ -54,7 +56,7 @@ func (e *environment) sendMessage(to api.NodeID, m message) {
 
 // New returns an idle Transfer.
 func New(h host.Host, store storage.Store, options Options) *Transfer {
-	shared := &environment{h, store, Options{
+	shared := &environment{host: h, store: store, options: Options{
 		BytesPerSecond: cmp.Or(options.BytesPerSecond, 200<<20),
 		ChunkBytes:     min(cmp.Or(options.ChunkBytes, 256<<10), maxChunkBytes),
 		WindowChunks:   cmp.Or(options.WindowChunks, 32),
@@ -63,6 +65,10 @@ func New(h host.Host, store storage.Store, options Options) *Transfer {
 	}}
 	return &Transfer{source{environment: shared}, target{environment: shared}}
 }
+
+// SetLastDictionary records the last compression dictionary on this node's disk. A target accepts a checkpoint
+// only once it has every dictionary that the source had, so that its disk can be decoded alone.
+func (t *Transfer) SetLastDictionary(id uint64) { t.source.lastDictionary = id }
 
 // Receive handles a message from host.ChannelRebuild. A damaged message is treated as lost.
 func (t *Transfer) Receive(from api.NodeID, payload []byte) {

@@ -31,6 +31,16 @@ func TestTransferOverFaultyLink(t *testing.T) {
 	}
 }
 
+func TestInstallWaitsForDictionaries(t *testing.T) {
+	c := newTestCluster(t, 1, openMemoryStore, smallChunks)
+	c.source.SetLastDictionary(1)
+	result := c.startAttempt(0)
+	c.runFor(time.Second)
+	require.Zero(t, c.target.store.GetApplied())
+	c.target.SetLastDictionary(1)
+	c.requireInstalled(result)
+}
+
 func TestRateLimit(t *testing.T) {
 	const bytesPerSecond = 10_000
 	c := newTestCluster(t, 1, openMemoryStore, Options{ChunkBytes: 500, BytesPerSecond: bytesPerSecond})

@@ -98,7 +98,7 @@ func (s *source) beginSession(target api.NodeID) {
 
 func (s *source) sendManifest(current *session) {
 	s.extendSession(current)
-	s.sendMessage(current.target, message{kind: kindManifest, data: encodeManifest(current.checkpoint.GetManifest())})
+	s.sendMessage(current.target, message{kind: kindManifest, index: s.lastDictionary, data: encodeManifest(current.checkpoint.GetManifest())})
 }
 
 func (s *source) sendChunk(current *session, request message) {

@@ -81,6 +81,18 @@ func TestDeletedMemberStaysUntilDeletionIsDurable(t *testing.T) {
 	s.requireCondition(func() bool { return !witness.isRunning() })
 }
 
+// A leader resigns because its disk stalls. The disk recovers, and the operator asks for that node again.
+func TestSwitchoverElectsRecentlyStalledNode(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	s.findNode("a1").setStalled(true, host.QueueLog)
+	s.commitWrite("majority", newPut("bookings", "k", "1"))
+	second := s.waitForLeader(2)
+	s.findNode("a1").heal()
+	s.runFor(2 * time.Second)
+	s.requireSuccess(s.startCall(second, api.Request{Kind: api.KindSwitchover, Key: []byte("a1")}))
+	require.Equal(t, "a1", s.waitForLeader(3))
+}
+
 // A receipt or a compiled rule may still name a removed member's slot when the next member is added.
 func TestAddedMemberDoesNotTakeRemovedSlot(t *testing.T) {
 	s := newScenario(t, threeByThree)
