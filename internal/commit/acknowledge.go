@@ -79,6 +79,10 @@ func (t *Tracker) sendReceipt(transaction *Transaction) {
 			t.atRisk.PushBack(transaction.Index)
 		}
 	}
+	// The rule was evaluated for this leader. It need not hold for the one that accepted an inherited write.
+	if step.dependsOnLeader {
+		transaction.Leader = t.Leader
+	}
 	t.startResponse(transaction).Receipt = api.Receipt{
 		Position: transaction.Version, Rule: step.Rule.Text, ConfirmedBy: transaction.confirmedBy, Results: transaction.Results,
 		Degraded: transaction.metStep > 0, AtRisk: step.Rule.Async, Reason: reason, Leader: transaction.Leader,

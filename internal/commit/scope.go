@@ -1,7 +1,6 @@
 package commit
 
 import (
-	"slices"
 	"strings"
 	"time"
 
@@ -34,6 +33,8 @@ type step struct {
 	fingerprint uint64
 	// isWeak is set if the rule does not imply the base rule.
 	isWeak bool
+	// dependsOnLeader is set if the rule means other nodes under another leader.
+	dependsOnLeader bool
 	// startOffset is the sum of the earlier steps' timeouts.
 	startOffset   time.Duration
 	receiptCounts [api.ReasonOperator + 1]uint64
@@ -45,6 +46,7 @@ func NewScope(name string, compiled *scope.Scope, baseRule scope.Rule, state *mo
 	var offset time.Duration
 	for _, definition := range compiled.Steps {
 		next := step{Step: definition, fingerprint: definition.Rule.Fingerprint(), isWeak: !definition.Rule.Implies(baseRule), startOffset: offset}
+		next.dependsOnLeader = definition.Rule.Async || strings.Contains(definition.Rule.Text, "ORIGIN_GROUP")
 		if next.isWeak {
 			s.WeakRules = append(s.WeakRules, next.fingerprint)
 		}
@@ -124,9 +126,4 @@ func (s *Scope) GetStatus(now host.Time) api.ScopeStatus {
 		}
 	}
 	return status
-}
-
-// DependsOnLeader reports whether a step's rule means other nodes under another leader.
-func (s *Scope) DependsOnLeader() bool {
-	return slices.ContainsFunc(s.steps, func(each step) bool { return each.Rule.Async || strings.Contains(each.Rule.Text, "ORIGIN_GROUP") })
 }

@@ -20,6 +20,8 @@ type Tracker struct {
 	WaitingCount int
 	// Nodes is the set of data nodes.
 	Nodes api.NodeSet
+	// Leader is this node.
+	Leader api.NodeID
 
 	host             host.Host
 	grants           *Grants

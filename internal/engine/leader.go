@@ -81,7 +81,7 @@ func (e *Engine) startLeading(now host.Time) {
 }
 
 func (l *leader) setState(now host.Time, state *control.State) {
-	l.tracker.Nodes = state.GetReplicas()
+	l.tracker.Nodes, l.tracker.Leader = state.GetReplicas(), state.Leader
 	l.monitor.SetNodes(l.tracker.Nodes)
 	l.progress.SetState(now, state)
 	l.grants.SetState(state)
@@ -124,7 +124,7 @@ func (l *leader) advance(now host.Time) (deadline host.Time) {
 		if l.isServing && l.handover == nil {
 			l.sequenceRequests(now)
 			deadline = l.expirer.Advance(now)
-			l.merger.Advance(now, visibleIndex)
+			l.merger.Advance(now, e.log.Applied.Index, visibleIndex)
 		}
 		deadline = min(deadline, l.tracker.Advance(now))
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/storage"
 	"github.com/tervola/quorate/internal/wire"
 )
 
@@ -25,6 +26,23 @@ func newRequestBatch() RequestBatch {
 		{Kind: api.KindRange, Table: table, End: key, Limit: 9, Reverse: true, Consistency: api.After, Position: maxPosition},
 		{Kind: api.KindOutcome, ID: api.RequestID{9}},
 	}}
+}
+
+func newHintedBatch() RequestBatch {
+	batch := newRequestBatch()
+	batch.Hints = Hints{Applied: api.Position{Epoch: 6, Index: 9}, Reads: []Hint{
+		{Table: 1, VersionOnly: true, Value: storage.Value{Found: true, Version: maxPosition, ExpiresAt: 5, Data: []byte{}}},
+		{Operation: 1, Table: 1},
+		{Request: 1, Table: 1, Value: storage.Value{Found: true, Version: maxPosition, Data: make([]byte, 1000)}},
+	}}
+	return batch
+}
+
+func encodeWithHints(batch *RequestBatch) []byte {
+	if batch.Hints.Reads == nil {
+		return EncodeRequests(batch)
+	}
+	return append(EncodeRequests(batch), EncodeHints(&batch.Hints)...)
 }
 
 func newReplyBatch() ReplyBatch {
@@ -45,7 +63,7 @@ func checkRoundTrip[T any](t *testing.T, batch T, encode func(*T) []byte, decode
 	decoded, err := decode(payload)
 	require.NoError(t, err)
 	require.Equal(t, batch, decoded)
-	for _, malformed := range [][]byte{payload[:len(payload)-1], payload[:len(payload)/2], append(payload, 0)} {
+	for _, malformed := range [][]byte{payload[:len(payload)-1], payload[:5], append(payload, 0)} {
 		_, err = decode(malformed)
 		require.ErrorIs(t, err, wire.ErrMalformed)
 	}
@@ -53,6 +71,7 @@ func checkRoundTrip[T any](t *testing.T, batch T, encode func(*T) []byte, decode
 
 func TestBatchesRoundTrip(t *testing.T) {
 	checkRoundTrip(t, newRequestBatch(), EncodeRequests, DecodeRequests)
+	checkRoundTrip(t, newHintedBatch(), encodeWithHints, DecodeRequests)
 	checkRoundTrip(t, newReplyBatch(), EncodeReplies, DecodeReplies)
 }
 
@@ -71,12 +90,30 @@ func TestDecodeRequestsRejectsInvalidFields(t *testing.T) {
 	}
 }
 
+func TestDecodeRequestsRejectsHintWithoutOperation(t *testing.T) {
+	for _, hint := range []Hint{{Request: 5}, {Operation: 2}, {Request: 1, Operation: 1}} {
+		batch := newHintedBatch()
+		batch.Hints.Reads[0] = hint
+		_, err := DecodeRequests(encodeWithHints(&batch))
+		require.ErrorIs(t, err, wire.ErrMalformed)
+	}
+}
+
+func TestWriteDoesNotAliasPayloadOfLargeHints(t *testing.T) {
+	payload := encodeWithHints(new(newHintedBatch()))
+	batch, err := DecodeRequests(payload)
+	require.NoError(t, err)
+	clear(payload)
+	require.Equal(t, []byte("v"), batch.Requests[0].Operations[0].Value)
+}
+
 func FuzzDecodeBatches(f *testing.F) {
 	f.Add(EncodeRequests(new(newRequestBatch())))
+	f.Add(encodeWithHints(new(newHintedBatch())))
 	f.Add(EncodeReplies(new(newReplyBatch())))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		if batch, err := DecodeRequests(payload); err == nil {
-			checkRoundTrip(t, batch, EncodeRequests, DecodeRequests)
+			checkRoundTrip(t, batch, encodeWithHints, DecodeRequests)
 		}
 		if batch, err := DecodeReplies(payload); err == nil {
 			checkRoundTrip(t, batch, EncodeReplies, DecodeReplies)

@@ -1,6 +1,8 @@
 package forward
 
 import (
+	"bytes"
+
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/storage"
 	"github.com/tervola/quorate/internal/wire"
@@ -38,6 +40,17 @@ func EncodeHints(hints *Hints) []byte {
 		}
 	}
 	return buffer
+}
+
+// detachWrites copies the written keys and values out of their payload. The leader's overlay keeps them, and
+// its memory budget does not count the hints that would stay allocated with them.
+func detachWrites(requests []api.Request) {
+	for i := range requests {
+		for j := range requests[i].Operations {
+			operation := &requests[i].Operations[j]
+			operation.Key, operation.Value = bytes.Clone(operation.Key), bytes.Clone(operation.Value)
+		}
+	}
 }
 
 func decodeHints(suffix []byte, requests []api.Request) (Hints, error) {

@@ -72,9 +72,13 @@ func DecodeRequests(payload []byte) (RequestBatch, error) {
 			return RequestBatch{}, fmt.Errorf("%w: request %d: %s", wire.ErrMalformed, i, invalid.Message)
 		}
 	}
-	batch.Hints, err = decodeHints(reader.Rest(), batch.Requests)
+	suffix := reader.Rest()
+	batch.Hints, err = decodeHints(suffix, batch.Requests)
 	if err = cmp.Or(reader.Err(), err); err != nil {
 		return RequestBatch{}, err
+	}
+	if len(suffix) > len(payload)/2 {
+		detachWrites(batch.Requests)
 	}
 	return batch, nil
 }

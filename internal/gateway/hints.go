@@ -17,7 +17,9 @@ const (
 	hintTimeoutPerRead = 50 * time.Microsecond
 	maxHintJobs        = 8
 	maxHintCount       = 2048
-	maxHintValueBytes  = 2 << 10
+	// Longer values are omitted. A write's weight in the send window allows only for the digits of a counter.
+	maxHintValueBytes   = 2 << 10
+	maxHintCounterBytes = 20
 )
 
 // Store is the part of the node's storage.Store that hints are read from.
@@ -36,8 +38,13 @@ type outgoingBatch struct {
 // hintJob owns copies of its keys, because a call's buffers may be reused while the job runs.
 type hintJob struct {
 	forward.Hints
-	keys      [][]byte
+	keys      []hintKey
 	keyBuffer []byte
+}
+
+type hintKey struct {
+	name          []byte
+	maxValueBytes int
 }
 
 // transmit sends payload, the encoding of the batch under construction. Under load, which shows as a large
@@ -78,20 +85,20 @@ func (g *Gateway) flushOutbox(now host.Time) (deadline host.Time) {
 
 func (g *Gateway) planHints() *hintJob {
 	job := new(hintJob)
-	addRead := func(hint forward.Hint, tableName, key []byte) {
+	addRead := func(hint forward.Hint, tableName, key []byte, maxValueBytes int) {
 		if table := g.view.State.FindTable(string(tableName)); table != nil && len(job.Reads) < maxHintCount {
 			hint.Table, job.keyBuffer = table.ID, append(job.keyBuffer, key...)
-			job.Reads, job.keys = append(job.Reads, hint), append(job.keys, job.keyBuffer[len(job.keyBuffer)-len(key):])
+			job.Reads, job.keys = append(job.Reads, hint), append(job.keys, hintKey{job.keyBuffer[len(job.keyBuffer)-len(key):], maxValueBytes})
 		}
 	}
 	for i := range g.batch {
 		request := &g.batch[i]
 		if request.Kind == api.KindGet {
-			addRead(forward.Hint{Request: i}, request.Table, request.Key)
+			addRead(forward.Hint{Request: i}, request.Table, request.Key, maxHintValueBytes)
 		}
 		for j := range request.Operations {
 			if operation := &request.Operations[j]; request.Kind == api.KindWrite && operation.ReadsKey() {
-				addRead(forward.Hint{Request: i, Operation: j, VersionOnly: operation.Kind != api.OpAdd}, operation.Table, operation.Key)
+				addRead(forward.Hint{Request: i, Operation: j, VersionOnly: operation.Kind != api.OpAdd}, operation.Table, operation.Key, maxHintCounterBytes)
 			}
 		}
 	}
@@ -102,10 +109,10 @@ func (j *hintJob) readAll(store Store) (encoded []byte, err error) {
 	j.Applied = store.GetApplied()
 	for i := range j.Reads {
 		hint := &j.Reads[i]
-		if hint.Value, err = store.Get(hint.Table, j.keys[i], storage.ReadOptions{VersionOnly: hint.VersionOnly}); err != nil {
+		if hint.Value, err = store.Get(hint.Table, j.keys[i].name, storage.ReadOptions{VersionOnly: hint.VersionOnly}); err != nil {
 			return nil, err
 		}
-		if len(hint.Value.Data) > maxHintValueBytes {
+		if len(hint.Value.Data) > j.keys[i].maxValueBytes {
 			hint.VersionOnly, hint.Value.Data = true, nil
 		}
 	}

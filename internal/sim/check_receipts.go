@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -90,6 +91,7 @@ func (o *oracle) checkReceipt(leader *process, c *call, receipt *api.Receipt) {
 	if receipt.AtRisk != (receipt.Rule == "ASYNC") {
 		o.fail(CheckerReceipt, "the receipt for %v has rule %s and at_risk=%t", receipt.Position, receipt.Rule, receipt.AtRisk)
 	}
+	o.checkReceiptLeader(leader, receipt)
 	// A table's minimum rule applies at admission, not to a later duplicate or AWAIT.
 	isAdmittedByCall := c.Request.Kind == api.KindWrite && write.loggedAt >= c.invokedAt && write.version.Epoch == c.servedEpoch
 	// The catalog and the membership may have changed while the call was in progress.
@@ -109,6 +111,20 @@ func (o *oracle) checkReceipt(leader *process, c *call, receipt *api.Receipt) {
 		}
 	}
 	o.fail(checker, "%v gets %q from %s, with a rule that %s", c, formatResponse(&api.Response{Receipt: *receipt}), leader.node, cause)
+}
+
+// checkReceiptLeader checks that a receipt names the leader to which its rule refers, or else the one that
+// accepted the write.
+func (o *oracle) checkReceiptLeader(leader *process, receipt *api.Receipt) {
+	expected := leader.node.slot
+	for _, start := range leader.engineView.State.History {
+		if start.Epoch == receipt.Position.Epoch && receipt.Rule != "ASYNC" && !strings.Contains(receipt.Rule, "ORIGIN_GROUP") {
+			expected = start.Leader
+		}
+	}
+	if receipt.Leader != expected {
+		o.fail(CheckerReceipt, "the receipt for %v under %s names leader %d, expected %d", receipt.Position, receipt.Rule, receipt.Leader, expected)
+	}
 }
 
 func (o *oracle) countReceipt(receipt *api.Receipt, isOnMinority bool) {

@@ -63,7 +63,7 @@ func drawClusterConfig(random randomSource) clusterConfig {
 	config := clusterConfig{
 		topology:        drawElement(random, threeByThree, twoByTwo, twoByTwo, twoNodes, threeNodes, threeNodes),
 		engine:          drawEngineOptions(random),
-		gateway:         gateway.Options{MinHintBatch: 1, MinReplyAllowance: drawElement(random, 0, 1, 100), WindowBytes: drawElement(random, 0, 0, 256)},
+		gateway:         gateway.Options{MinHintBatch: drawElement(random, 1, 1, 1, 0), MinReplyAllowance: drawElement(random, 0, 1, 100), WindowBytes: drawElement(random, 0, 0, 256)},
 		linkDelay:       random.drawLogDuration(50*time.Microsecond, 3*time.Millisecond),
 		groupDelay:      drawElement(random, 0, time.Millisecond, 15*time.Millisecond),
 		diskDelay:       random.drawLogDuration(100*time.Microsecond, 4*time.Millisecond),

@@ -58,12 +58,8 @@ func (s *Sequencer) sequenceAwait(r *prefetchedRequest) *api.Error {
 // awaitReceipt answers the current request with a receipt once index meets awaitScope.
 func (s *Sequencer) awaitReceipt(awaitScope *commit.Scope, index uint64, version api.Position, results []int64, original *commit.Transaction) {
 	transaction := &commit.Transaction{Caller: s.caller, Index: index, Version: version, Results: results, Leader: s.state.Leader}
-	// An earlier leader is named only if the receipt's rule is equally true of it.
 	for _, start := range s.state.History {
-		if start.Epoch != version.Epoch || awaitScope.DependsOnLeader() {
-			continue
-		}
-		if s.state.GetMember(start.Leader) != nil || s.state.RemovedNames[start.Leader] != "" {
+		if start.Epoch == version.Epoch && (s.state.GetMember(start.Leader) != nil || s.state.RemovedNames[start.Leader] != "") {
 			transaction.Leader = start.Leader
 		}
 	}

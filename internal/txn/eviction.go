@@ -19,12 +19,15 @@ const (
 
 // eviction tracks which writes may leave the overlay.
 type eviction struct {
-	// The overlay holds every write of the epoch above evictedIndex.
-	evictedIndex uint64
+	// The overlay holds every write of the epoch above minHintIndex. That index rises even while a batch
+	// delays the eviction, or the batches of one stalled gateway could delay it without bound.
+	minHintIndex uint64
 	// delayedIndex is the applied index of hintRetention ago, and recent holds its later values.
 	delayedIndex uint64
 	recent       deque.Deque[appliedMark]
 	retainUntil  host.Time
+	// isOverBudget suspends the retention, which would otherwise prevent a spill or cause refusals.
+	isOverBudget bool
 }
 
 type appliedMark struct {
@@ -38,8 +41,10 @@ func (s *Sequencer) acceptsHints(hints *forward.Hints) bool {
 		return false
 	}
 	s.eviction.retainUntil = s.host.Now() + hintIdleTimeout
-	isAccepted := hints.Applied.Epoch == s.state.Epoch && hints.Applied.Index >= s.eviction.evictedIndex
-	if !isAccepted {
+	isAccepted := hints.Applied.Epoch == s.state.Epoch && hints.Applied.Index >= s.eviction.minHintIndex
+	if isAccepted {
+		s.host.CountEvent("read_hints_used")
+	} else {
 		s.host.CountEvent("read_hints_outdated")
 	}
 	return isAccepted
@@ -53,19 +58,19 @@ func (s *Sequencer) SetApplied(appliedIndex uint64) (visibleIndex uint64) {
 		s.appliedIndex = appliedIndex
 		e.recent.PushBack(appliedMark{appliedIndex, now})
 	}
-	for e.recent.Len() > 0 && (now >= e.retainUntil || now-e.recent.Front().time >= hintRetention) {
+	for e.recent.Len() > 0 && (e.isOverBudget || now >= e.retainUntil || now-e.recent.Front().time >= hintRetention) {
 		e.delayedIndex = e.recent.PopFront().index
 	}
 	for s.batches.Len() > 0 && s.batches.Front().isReleased {
 		s.batches.PopFront()
 	}
 	visibleIndex, storedIndex := e.delayedIndex, max(e.delayedIndex, s.spill.index)
+	e.minHintIndex = max(e.minHintIndex, storedIndex)
 	for batch := range s.batches.Iter() {
 		if !batch.isReleased {
 			visibleIndex, storedIndex = min(visibleIndex, batch.appliedIndex), min(storedIndex, batch.storedIndex)
 		}
 	}
 	s.overlay.evict(visibleIndex, storedIndex)
-	e.evictedIndex = max(e.evictedIndex, storedIndex)
 	return visibleIndex
 }
