@@ -1,7 +1,6 @@
 package control
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -139,7 +138,7 @@ func TestMembersAreReplacedOneAtATime(t *testing.T) {
 		require.NoError(t, c.proposeCommand("a1", Command{RemoveMember: removed.name}))
 		require.NoError(t, c.proposeCommand("a1", Command{AddMember: &Member{Name: added, Group: added[:1], Witness: added[0] == 'w'}}))
 		require.ErrorContains(t, c.proposeCommand("a1", Command{RemoveMember: "b2"}), "still being added")
-		c.waitUntil("the removed member to stop", func() bool { return errors.Is(removed.failure, ErrRemoved) })
+		require.ErrorIs(t, removed.failure, ErrRemoved)
 		node := c.addNode(added)
 		require.False(t, c.state.GetTopology().GetNodes().Contains(node.id))
 		c.startNodes(added)
