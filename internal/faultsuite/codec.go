@@ -57,8 +57,11 @@ func (c *codec) appendRequest(buffer []byte, r *history.Record) []byte {
 		return resp.AppendCommand(buffer, "OUTCOME", c.runPrefix+id)
 	default:
 	}
-	command := append(make([]string, 0, 24), "TXN", "SCOPE", scope, "ID", c.runPrefix+id,
-		"PUT", table, c.getMarkerPrefix()+id, number, "PUT", table, item+headSuffix, id+c.valuePadding)
+	command := append(make([]string, 0, 24), "TXN", "SCOPE", scope)
+	if hasRequestID(r) {
+		command = append(command, "ID", c.runPrefix+id)
+	}
+	command = append(command, "PUT", table, c.getMarkerPrefix()+id, number, "PUT", table, item+headSuffix, id+c.valuePadding)
 	switch {
 	case r.Kind == history.Add:
 		command = append(command, "ADD", table, item+counterSuffix, "1")

@@ -98,7 +98,7 @@ func (c *loadClient) sendLoad(ctx context.Context) {
 
 // drawLateResend selects 1% of the writes for a last attempt, which tests request IDs across restarts and rebuilds.
 func (c *loadClient) drawLateResend(first *history.Record) {
-	if !first.Kind.IsWrite() || first.Attempt > 0 || c.random.IntN(100) > 0 {
+	if !first.Kind.IsWrite() || !hasRequestID(first) || first.Attempt > 0 || c.random.IntN(100) > 0 {
 		return
 	}
 	delay := time.Duration(float64(minResendDelay) * math.Pow(float64(maxResendDelay/minResendDelay), c.random.Float64()))
@@ -173,6 +173,12 @@ func selectTable(scope uint8, ordinal int) uint8 {
 	return tables[ordinal%len(tables)]
 }
 
+// hasRequestID is false for half of the unconditional writes to a table with write_while_fenced, because a
+// fenced table refuses the others. The client never resends them.
+func hasRequestID(write *history.Record) bool {
+	return !history.Tables[write.Item.Table].WriteWhileFenced || write.Kind > history.Delete || write.ID%2 == 0
+}
+
 func newResend(previous *history.Record) history.Record {
 	return history.Record{
 		Item: previous.Item, Kind: previous.Kind, Scope: previous.Scope, Attempt: previous.Attempt + 1, ID: previous.ID, Argument: previous.Argument,
@@ -181,7 +187,7 @@ func newResend(previous *history.Record) history.Record {
 
 // drawFollowUp resends most writes with an unknown outcome. It resends or queries a few of the others.
 func (c *loadClient) drawFollowUp(previous *history.Record) (request history.Record, ok bool) {
-	if !previous.Kind.IsWrite() || previous.Attempt+1 == maxAttemptCount {
+	if !previous.Kind.IsWrite() || !hasRequestID(previous) || previous.Attempt+1 == maxAttemptCount {
 		return request, false
 	}
 	request = newResend(previous)

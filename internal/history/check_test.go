@@ -182,25 +182,26 @@ func TestSynchronousWriteIsLostOnlyWithDisksThatMeetItsRule(t *testing.T) {
 	assert.Empty(t, f.checkHistory(t, t.TempDir()).ListViolations())
 }
 
-func TestOnlyWriteWhileFencedAllowsARepetition(t *testing.T) {
-	f := &fixture{Environment: Environment{Nodes: newFixture().Nodes}, records: map[string]*Record{}}
-	f.addRecord("first", Record{Kind: Put, ID: 1, Position: newPosition(1, 1)})
-	f.addRecord("repeated", Record{Kind: Put, ID: 2, Position: newPosition(1, 2)})
-	f.addRecord("conflict", Record{Kind: Swap, ID: 3, Argument: newPosition(1, 1), Result: Conflict})
-	f.addRecord("read", Record{Kind: Get, ID: 4, Position: newPosition(1, 2), HeadID: 2})
-	f.addRecord("last", Record{Kind: Swap, ID: 5, Argument: newPosition(1, 2), Position: newPosition(1, 3)})
-	f.addMarker("first", newPosition(1, 1))
-	f.addMarker("last", newPosition(1, 3))
-	f.addMarker("repeated", newPosition(2, 2))
-	f.addFinal("repeated", newPosition(2, 2))
-	assert.Regexp(t, "a condition passed.*final position is 2:2.*operation 3 had already ended", f.checkHistory(t, t.TempDir()).Verdicts[Serializable].Examples)
-	for _, record := range f.records {
-		record.Item.Table = EventTable
+func TestRepetitionIsAViolationOnEveryTable(t *testing.T) {
+	f := newFixture()
+	f.addMarker("other item", newPosition(2, 26))
+	for table, settings := range Tables {
+		for _, record := range f.records {
+			record.Item.Table = uint8(table)
+		}
+		assert.Regexp(t, "also took effect at 2:26", f.checkHistory(t, t.TempDir()).Verdicts[AtMostOnce].Examples, settings.Name)
 	}
-	assert.Regexp(t, "no attempt was in flight", f.checkHistory(t, t.TempDir()).ListViolations())
-	f.addRecord("resend", Record{Kind: Put, ID: 2, Attempt: 1, Result: Unknown})
-	f.records["resend"].Item.Table = EventTable
+}
+
+func TestOnlyItsOwnEpochConflictsWithALostWrite(t *testing.T) {
+	f := newFixture()
+	conflict, lostRead, last := f.records["conflict"], f.records["read of lost"], f.records["last"]
+	f.addRecord("lost on other item", Record{Item: Item{Number: 1}, Kind: Put, ID: 20, Scope: AsyncScope, Result: Unknown})
+	f.records["lost on other item"].Start, f.records["lost on other item"].End = lostRead.Start, lostRead.End
+	conflict.Item.Number, conflict.Argument, conflict.Start, conflict.End = 1, newPosition(1, 25), lostRead.Start, lostRead.End
 	assert.Empty(t, f.checkHistory(t, t.TempDir()).ListViolations())
+	conflict.Start, conflict.End = last.End+1, last.End+2
+	assert.Regexp(t, "a condition failed that always held", f.checkHistory(t, t.TempDir()).ListViolations())
 }
 
 func TestPipelinedCommandsMustUseAnItemInOrder(t *testing.T) {

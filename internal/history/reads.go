@@ -34,7 +34,7 @@ func (c *checker) checkRead(t *timeline, r *Record) {
 		c.expect(ExactLosses, c.mayBeDestroyed(w, r), "read of a write that was then lost, although every step of its scope needs a surviving disk: %v", r)
 	default:
 		t.hasHiddenWrite = true
-		c.expect(promise, isAllowedRepetition(w, r.Position), "read of a write whose final position is %v: %v", w.position, r)
+		c.expect(promise, false, "read of a write whose final position is %v: %v", w.position, r)
 	}
 	if r.Flags.Has(InDoubt) {
 		c.Counts["read in_doubt"]++

@@ -65,10 +65,6 @@ type timeline struct {
 	applied []*write
 	// final is the Final record, which is zero if the item has no rows.
 	final Record
-	// firstWriteStart is the lowest firstStart of the writes that a client sent.
-	firstWriteStart time.Duration
-	// repeatedVersions holds the positions in receipts of writes that were later repeated.
-	repeatedVersions []api.Position
 	// hasHiddenWrite says that a reply depended on an execution that the markers do not show.
 	hasHiddenWrite bool
 }
@@ -81,7 +77,7 @@ func (t *timeline) getWrite(id uint64) *write {
 }
 
 func buildTimeline(item Item, records []*Record) *timeline {
-	t := &timeline{item: item, writes: map[uint64]*write{}, firstWriteStart: math.MaxInt64}
+	t := &timeline{item: item, writes: map[uint64]*write{}}
 	for _, record := range records {
 		switch record.Kind {
 		case Marker:
@@ -93,14 +89,8 @@ func buildTimeline(item Item, records []*Record) *timeline {
 		}
 	}
 	for _, record := range records {
-		if !record.Kind.IsWrite() {
-			continue
-		}
-		w := t.getWrite(record.ID)
-		w.addAttempt(record)
-		t.firstWriteStart = min(t.firstWriteStart, record.Start)
-		if record.Result == OK && isAllowedRepetition(w, record.Position) {
-			t.repeatedVersions = append(t.repeatedVersions, record.Position)
+		if record.Kind.IsWrite() {
+			t.getWrite(record.ID).addAttempt(record)
 		}
 	}
 	slices.SortFunc(t.applied, func(a, b *write) int {

@@ -1,7 +1,6 @@
 package history
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -19,11 +18,6 @@ func (c *checker) checkAppliedWrite(t *timeline, index int) {
 		previous = t.applied[index-1].position
 	}
 	c.expect(SingleLeader, previous != w.position, "two writes have position %v: %v", &w.position, w.request)
-	for _, version := range t.repeatedVersions {
-		if previous.Less(version) && version.Less(w.position) {
-			previous = version
-		}
-	}
 	if w.request.Kind == Swap {
 		c.expect(Serializable, w.request.Argument == previous, "a condition passed at %v although the version was %v: %v", &w.position, previous, w.request)
 	}
@@ -57,11 +51,6 @@ func (c *checker) checkAttempt(t *timeline, r *Record) {
 	case w.position == r.Position:
 		c.expect(ExactLosses, !isDeclaredLost, "LOSSES names a write that survived: %v", r)
 		c.expect(AtMostOnce, r.Kind != Add || r.Counter == w.counter, "expected counter %d from %v", w.counter, r)
-	case !isDeclaredLost && isAllowedRepetition(w, r.Position):
-		t.hasHiddenWrite = true
-		c.Counts["repeated under write_while_fenced"]++
-		_, lastEpoch := c.epochs.findEpochRange(r.Start, w.settledAt)
-		c.expect(AtMostOnce, w.position.Epoch <= lastEpoch, "no attempt was in flight in the epoch of the repetition at %v: %v", w.position, r)
 	case !isDeclaredLost && w.position != api.Position{}:
 		c.expect(AtMostOnce, false, "the write also took effect at %v: %v", w.position, r)
 	default:
@@ -93,18 +82,12 @@ func (c *checker) checkFinalState(t *timeline) {
 	c.expect(FinalState, isEqual, "item %+v should end with write %d at %v and counter %d: %v", t.item, last.id, last.position, last.counter, final)
 }
 
-// isAllowedRepetition recognizes the documented exception to at-most-once: under write_while_fenced, an
-// unconditional write that took effect at position may take effect again in a later epoch.
-func isAllowedRepetition(w *write, position api.Position) bool {
-	return w.request != nil && Tables[w.request.Item.Table].WriteWhileFenced && w.request.Kind <= Delete && position.Epoch < w.position.Epoch
-}
-
 // checkConflict verifies that the version in a failed condition had been replaced. The client had
 // observed that version before it sent the request.
 func (c *checker) checkConflict(t *timeline, r *Record) {
 	successor := t.findSuccessor(r.Argument)
-	if r.Kind == Swap && (c.isDeclaredLost(r.Item, r.Argument) || c.hasHiddenCause(t, r, successor)) {
-		c.Counts["CONFLICT near a lost or repeated write"]++
+	if r.Kind == Swap && (c.isDeclaredLost(r.Item, r.Argument) || c.hasLostCause(t, r, successor)) {
+		c.Counts["CONFLICT near a lost write"]++
 		return
 	}
 	if c.expect(Serializable, r.Kind == Swap && successor != endOfLog, "a condition failed that always held: %v", r) {
@@ -113,22 +96,21 @@ func (c *checker) checkConflict(t *timeline, r *Record) {
 	}
 }
 
-// hasHiddenCause reports whether an execution that the markers omit can have replaced the version in
-// conflict r before successor did. Such an execution was lost, or repeated under write_while_fenced.
-func (c *checker) hasHiddenCause(t *timeline, r *Record, successor api.Position) bool {
-	first, last := c.epochs.findEpochRange(t.firstWriteStart, r.End)
-	for epoch := max(first, r.Argument.Epoch); epoch <= min(last, successor.Epoch, uint64(len(c.epochs))); epoch++ {
-		epochEnd := api.Position{Epoch: epoch, Index: math.MaxUint64}
-		hasLoss := c.isDeclaredLost(r.Item, epochEnd)
-		if !hasLoss && t.findSuccessor(epochEnd) == endOfLog {
+// hasLostCause reports whether a lost write can have replaced the version in conflict r before successor did.
+func (c *checker) hasLostCause(t *timeline, r *Record, successor api.Position) bool {
+	for _, loss := range c.Losses {
+		if loss.Epoch < r.Argument.Epoch || loss.Epoch >= successor.Epoch || !slices.Contains(loss.Tables, Tables[r.Item.Table].Name) {
+			continue
+		}
+		// Only the leader of that epoch can have read a lost write.
+		if first, last := c.epochs.findEpochRange(r.Start, r.End); loss.Epoch < first || loss.Epoch > last {
 			continue
 		}
 		for _, w := range t.writes {
-			mayBeHidden := hasLoss && w.position.Epoch != epoch || isAllowedRepetition(w, epochEnd)
-			if !mayBeHidden || w.request == nil || w.id == r.ID || w.firstStart >= r.End {
+			if w.position.Epoch == loss.Epoch || w.request == nil || w.id == r.ID || w.firstStart >= r.End {
 				continue
 			}
-			if sentEpoch, settledEpoch := c.epochs.findEpochRange(w.firstStart, w.settledAt); sentEpoch <= epoch && epoch <= settledEpoch {
+			if sentEpoch, settledEpoch := c.epochs.findEpochRange(w.firstStart, w.settledAt); sentEpoch <= loss.Epoch && loss.Epoch <= settledEpoch {
 				return true
 			}
 		}
@@ -141,12 +123,11 @@ func (c *checker) checkQuery(t *timeline, r *Record) {
 	switch w := t.getWrite(r.ID); {
 	case r.Kind == Await && r.Result == OK:
 		c.checkReceipt(r)
-		c.expect(ExactLosses, !c.isDeclaredLost(r.Item, r.Argument) && (w.position == r.Argument || isAllowedRepetition(w, r.Argument)),
-			"AWAIT confirmed a lost write: %v", r)
+		c.expect(ExactLosses, !c.isDeclaredLost(r.Item, r.Argument) && w.position == r.Argument, "AWAIT confirmed a lost write: %v", r)
 	case r.Kind == Await && r.Result == Lost:
 		c.expect(ExactLosses, c.isDeclaredLost(r.Item, r.Argument) && w.position != r.Argument, "AWAIT reported a surviving write as lost: %v", r)
 	case r.Kind == Outcome && r.Result == OK:
-		c.expect(AtMostOnce, w.position == r.Position || c.isDeclaredLost(r.Item, r.Position) || isAllowedRepetition(w, r.Position),
+		c.expect(AtMostOnce, w.position == r.Position || c.isDeclaredLost(r.Item, r.Position),
 			"OUTCOME is committed, but the write's position is %v: %v", w.position, r)
 	case r.Kind == Outcome && (r.Result == NotFound || r.Result == Aborted):
 		c.expect(AtMostOnce, !w.wasAcknowledgedBefore(r.Start), "OUTCOME denies the earlier receipt %v: %v", w.receipt, r)
