@@ -70,11 +70,11 @@ func (o *serialOrder) findOrigin(write *loggedWrite) *call {
 	return nil
 }
 
-// mayHaveCommitted is false if write's own leader gave every attempt a definite error. A later leader's error
-// does not count: it may answer a resend after the write was lost.
+// mayHaveCommitted is false if write's own leader gave every attempt a definite error. A later leader's CONFLICT or
+// ABORTED does not count: it may answer a resend after the write was lost.
 func (o *serialOrder) mayHaveCommitted(write *loggedWrite) bool {
 	return slices.ContainsFunc(o.attempts[write.entry.ID], func(c *call) bool {
-		return c.invokedAt <= write.loggedAt && (c.mayHaveEffect() || c.servedEpoch > write.version.Epoch)
+		return c.invokedAt <= write.loggedAt && (c.mayHaveEffect() || c.servedEpoch > write.version.Epoch && c.hasError(api.CodeConflict, api.CodeAborted))
 	})
 }
 
