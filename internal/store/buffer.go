@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -156,14 +157,17 @@ func (w *writeBuffer) flush() error {
 	return w.pebbleDatabase.flush()
 }
 
+// flushPeriodically has a random phase, which also offsets the drains between its flushes. All nodes apply the
+// same log, so they would otherwise drain at the same index and delay every rule at once (journal/degrade-policy.md).
 func (w *writeBuffer) flushPeriodically(interval time.Duration) {
-	ticker := time.NewTicker(interval)
+	ticker := time.NewTicker(interval - rand.N(interval/2+1))
 	defer ticker.Stop()
 	for {
 		select {
 		case <-w.closing:
 			return
 		case <-ticker.C:
+			ticker.Reset(interval)
 			if err := w.flush(); err != nil {
 				w.health.setFailure(err)
 			}
