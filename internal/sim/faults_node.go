@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -92,7 +93,7 @@ func (f *faultInjector) restoreOldDisk(target *node) {
 		return
 	}
 	f.schedule(f.random.drawDuration(200*time.Millisecond, 1500*time.Millisecond), func() {
-		if !f.isStopped && target.getMember() != nil && f.toleratesLoss(target, nil) && f.isStampRefuted(target, info.Stamp) {
+		if !f.isStopped && target.getMember() != nil && f.toleratesLoss(target, nil) && f.isImageRefuted(target, info) {
 			f.tracef("fault: %s gets its disk image with stamp %v", target, info.Stamp)
 			f.countEvent("old_disk_restored")
 			target.replaceDisk(image)
@@ -102,11 +103,19 @@ func (f *faultInjector) restoreOldDisk(target *node) {
 	})
 }
 
-func (s *simulation) isStampRefuted(target *node, stamp control.Stamp) bool {
+// isImageRefuted considers every membership since the image's own. The image and the members that missed a
+// change can be a majority of an earlier one, and none of them could know better.
+func (s *simulation) isImageRefuted(target *node, image *control.DiskInfo) bool {
 	refuting := s.listMembers(func(n *node) bool {
-		return n != target && n.isRunning() && !n.isDamaged() && !n.isRemovalRequested && stamp.Less(n.process.control.GetStamp(target.slot))
+		return n != target && n.isRunning() && !n.isDamaged() && !n.isRemovalRequested && image.Stamp.Less(n.process.control.GetStamp(target.slot))
 	})
-	return 2*len(refuting) > len(s.state.Members)-1
+	for _, state := range s.oracle.controlStates {
+		members := slices.DeleteFunc(slices.Clone(refuting), func(n *node) bool { return state.FindMember(n.name) == nil })
+		if state.RosterVersion >= image.Roster.Version && 2*len(members) <= len(state.Members)-1 {
+			return false
+		}
+	}
+	return true
 }
 
 // isDamaged reports whether a member has lost its disk, or is about to, and has not been rebuilt.

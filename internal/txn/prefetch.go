@@ -160,6 +160,9 @@ func (p prefetcher) read(r *prefetchedRequest) (err error) {
 	case key.table == 0:
 	case r.Kind == api.KindGet:
 		key.hash = hashKey(key.table, r.Key)
+		if r.mergedIndex != 0 {
+			key.hint = nil // It may lack the merged write that AFTER names, and the overlay holds none.
+		}
 		err = p.readValue(key, r.Key, false)
 	case r.Kind == api.KindRange:
 		r.rows, r.next, err = p.store.ReadRange(storage.RangeQuery{

@@ -92,6 +92,7 @@ var mutations = []mutation{
 	{"hint_follows_spill", "txn/eviction.go", "max(e.minHintIndex, storedIndex)", "max(e.minHintIndex, visibleIndex)"},
 	{"overlay_outlives_hint", "txn/prefetch.go", "min(batch.storedIndex, hints.Applied.Index)", "batch.storedIndex"},
 	{"lift_awaits_hint", "txn/prefetch.go", "min(batch.appliedIndex, hints.Applied.Index)", "batch.appliedIndex"},
+	disableCondition("after_merge_ignores_hint", "txn/prefetch.go", "r.mergedIndex != 0"),
 	forceCondition("hint_has_value", "txn/prefetch.go", "versionOnly || !hint.VersionOnly"),
 	forceCondition("hint_names_table", "txn/prefetch.go", "hint.Table == key.table"),
 

@@ -1,0 +1,124 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/host"
+)
+
+// enableHints restarts c3 with a gateway that sends hints with every batch.
+func (s *scenario) enableHints() {
+	s.config.gateway.MinHintBatch = 1
+	s.killNodes("c3")
+	s.findNode("c3").start()
+	s.runFor(time.Second)
+}
+
+// blockDelivery drops what the named node receives on channel.
+func (s *scenario) blockDelivery(name string, channel host.Channel) {
+	receiver := newNodeSet(s.findNode(name))
+	s.dropMessages(matchChannels(matchOneWay(^receiver, receiver), channel))
+}
+
+// freezeHintedStore makes the leader retain applied writes for c3's hints, and stops c3's store from following.
+func (s *scenario) freezeHintedStore() {
+	s.requireSuccess(s.startCall("c3", newGet("sailings", "other")))
+	s.blockDelivery("c3", host.ChannelReplication)
+}
+
+// startDelayedCall sends request through c3. The leader prefetches it at once, but sequences it only after resume.
+func (s *scenario) startDelayedCall(request api.Request) (delayed *call, resume func()) {
+	leader := s.findLeader()
+	leader.setStalled(true, host.QueueRead)
+	s.startCall("c3", api.Request{Kind: api.KindOutcome, ID: api.RequestID{1}})
+	s.runFor(5 * time.Millisecond)
+	leader.stalledQueues[host.QueueRead] = false // Only the read that has already begun stays stalled.
+	delayed = s.startCall("c3", request)
+	s.runFor(5 * time.Millisecond)
+	return delayed, func() { leader.setStalled(false, host.QueueRead) }
+}
+
+// prepareMerge orphans a put of 5 to events/k. The returned function merges it, and waits for the leader's apply.
+func (s *scenario) prepareMerge() (position api.Position, merge func()) {
+	orphan, leader := s.createOrphan(newPut("events", "k", "5"))
+	position = orphan.Response.Receipt.Position
+	allowMerge := s.blockChannel("a1", host.ChannelMerge)
+	s.findNode("a1").start()
+	s.runFor(2 * time.Second)
+	return position, func() {
+		allowMerge()
+		s.requireCondition(func() bool { return s.oracle.writes[position].appliers.Contains(s.findNode(leader).index) })
+		s.runFor(5 * time.Millisecond)
+	}
+}
+
+// The leader has applied a put that a hint lacks, and the hinted increment waits beyond the retention.
+func TestOverlayOutlivesHint(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	s.enableHints()
+	s.freezeHintedStore()
+	s.commitWrite("MAJORITY CLUSTER ON visible", newPut("bookings", "k", "5"))
+	increment, resume := s.startDelayedCall(newWrite("majority", newIncrement("bookings", "k")))
+	s.runFor(300 * time.Millisecond)
+	resume()
+	require.Equal(t, []int64{6}, s.requireSuccess(increment).Receipt.Results)
+	require.Zero(t, s.eventCounts["read_hints_outdated"])
+}
+
+// An increment is prefetched before a merge. The overlay holds no merged write, so the fence must outlast it.
+func TestLiftAwaitsEarlierPrefetch(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	_, merge := s.prepareMerge()
+	increment, resume := s.startDelayedCall(newWrite("majority", newIncrement("events", "k")))
+	merge()
+	s.runFor(200 * time.Millisecond)
+	require.False(t, increment.isCompleted())
+	resume()
+	s.requireError(api.CodeRefused, increment)
+}
+
+// An increment arrives after a merge, with a hint from before it.
+func TestLiftAwaitsEarlierHint(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	s.enableHints()
+	_, merge := s.prepareMerge()
+	s.freezeHintedStore()
+	merge()
+	increment, resume := s.startDelayedCall(newWrite("majority", newIncrement("events", "k")))
+	s.runFor(300 * time.Millisecond)
+	require.False(t, increment.isCompleted())
+	resume()
+	s.requireError(api.CodeRefused, increment)
+}
+
+// AFTER names an orphan that the leader has merged, and the hint is from before the merge.
+func TestAfterReadIgnoresHintFromBeforeMerge(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	s.enableHints()
+	position, merge := s.prepareMerge()
+	s.freezeHintedStore()
+	merge()
+	read := newGet("events", "k")
+	read.Consistency, read.Position = api.After, position
+	require.True(t, s.requireSuccess(s.startCall("c3", read)).Found)
+}
+
+// A table is dropped and created again, and the gateway still resolves its name to the first ID.
+func TestHintForDroppedTableIsIgnored(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	s.enableHints()
+	s.blockDelivery("c3", host.ChannelControl)
+	for _, command := range []control.Command{{DropTable: "events"}, {CreateTable: &control.Table{Name: "events"}}} {
+		s.proposeOn(s.findLeader(), command, nil)
+		s.runFor(500 * time.Millisecond)
+	}
+	s.commitWrite("majority", newPut("events", "k", "1"))
+	s.runFor(50 * time.Millisecond)
+	require.True(t, s.requireSuccess(s.startCall("c3", newGet("events", "k"))).Found)
+	require.Positive(t, s.eventCounts["read_hints_used"])
+}
