@@ -37,8 +37,9 @@ Frequencies are from the first 10,000 to 40,000 seeds after the previous fix.
 | Pipeline reordered across a fence | 18 in 10,000 | A connection pipelines `PUT k 1` under `majority` and `PUT k 2` under `async`. The second is acknowledged and orphaned. The gateway took its `OUTCOME` of `in_doubt` for "not in the log", and resent the first. After the merge, k was 1. | A later call that is in doubt, or has been answered, blocks the resend. By the same reasoning, a pending write no longer counts as safe to resend, since it may abort. | `TestResendDoesNotFollowOrphanedLaterWrite` |
 | Control group stuck after a removal | 2 in 12,000 | The controller commits its own deletion and stops before the others learn of the commit. They still count it, and with one more member wiped they never have a majority again. | A leaving controller first transfers its role | `TestRemovedControllerLeavesWorkingMajority` |
 | Receipt names a new node for a removed one | 1 in 40,000 | a1 is removed and d12 takes its slot at once. The leader's engine has not yet seen either change, and sends a receipt with that slot. A node with the newer roster reads it as d12. | Slots rotate. A prompt reuse remains possible once all 64 have been used. | `TestAddedMemberDoesNotTakeRemovedSlot` |
+| `AFTER` read without the write that it names | 8 in 41,800 | The leader has merged an orphan, and finds that in its own store. The value comes from the hint of a gateway that has not applied the merge, and the overlay holds no merged writes. | Such a read ignores its hint | `TestAfterReadIgnoresHintFromBeforeMerge` |
 
-Three more, in the control plane, are in [two-planes.md](two-planes.md). One of them let two members diverge, and was noticed only through
+Four more, in the control plane, are in [two-planes.md](two-planes.md). One of them let two members diverge, and was noticed only through
 its consequences, so the `control_state` checker was added.
 
 None of them was in the design's rules for grants, fences or merges. All were in the parts that the abstract model had left out.
@@ -53,9 +54,33 @@ None of them was in the design's rules for grants, fences or merges. All were in
 - **A log grant can commit after its only disk is gone.** With two data nodes, the leader proposes the grant for itself alone and is
   wiped. The failover then waits for `recover`, even if the leader never used the grant, because nobody can know that. The injector
   cannot see proposals in flight, so these seeds are counted and end early (17 in 40,000).
+- **An old image from before a membership change** (1 in 41,800). A node was added to three, and one of the three then got an image
+  from before that. Two of its three peers had newer stamps, so the injector allowed it. But the image and the third peer, which had
+  been down throughout, were a majority of the old membership, and elected a second leader for epoch 2. To them it was a restart
+  with one node down, so no protocol can tell. The assumption in `docs/guarantees.md` was too weak: it must hold in every membership
+  since the image. The injector now checks that.
+- Clients resent a gateway's generated ID before any reply had told it to them. No real client can, and the rule for fenced tables
+  relies on that.
 - A final read saw an expiry that had committed but was not yet applied, so the oracle did not know of it. A last write now follows.
 - A client's resend kept its old gateway tag, so the oracle matched another call's receipt to it.
 - The final requests went to a table that a late command had dropped, or to no node while the only gateway was restarting.
+
+## Review of hints
+
+A model-written review of the gateways' point reads went through spills, aborts, merges, expiry, dropped tables, rebuilds and epochs.
+It concluded that no answer could be wrong, because the lift of a fence waits for every accepted hint. It missed the `AFTER` read above,
+which is served while the fence still stands; 4,000 seeds missed it too. It found four defects of resources:
+
+| Defect | Fix |
+|---|---|
+| Hints were accepted down to the last eviction, and each held the eviction there. One busy gateway whose store had stopped could grow the overlay until writes were refused | The limit for hints rises with time, whatever was evicted |
+| A spill needs the overlay's first write to be unapplied, which the retention prevented while the apply advanced | The retention ends when the overlay exceeds the spill budget, or half of its limit |
+| Each fetch of a merge waited for the retention, 100 ms | Fetches wait for the apply; only the lift waits longer |
+| A write in the overlay kept its batch allocated, with up to 128 KiB of hints that no budget counted | Writes are copied out of a batch that is mostly hints |
+
+Of the seven safeguards of hints, 600 seeds detected the removal of three. The others need a delayed prefetch at the moment of a merge or
+an eviction, or a table name that is used again, and have directed tests. The comparison of a hint's epoch has no mutation: a leader
+serves only after it has applied its first entry, so the index alone already excludes earlier epochs.
 
 ## What removing safeguards showed
 

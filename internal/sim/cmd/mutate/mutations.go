@@ -97,6 +97,7 @@ var mutations = []mutation{
 	forceCondition("hint_names_table", "txn/prefetch.go", "hint.Table == key.table"),
 
 	// Membership.
-	{"deleted_node_awaits_peer", "control/raftlog.go", "n.group.isDeleted = true", ""},
+	{"deleted_node_keeps_membership", "control/raftlog.go", "n.group.isDeleted = true", ""},
+	{"deleted_node_campaigns", "control/raftgroup.go", "n.applyEntries(m.GetEntries()))", "n.applyEntries(m.GetEntries()))\nif n.group.isDeleted { return }"},
 	disableCondition("deleted_node_awaits_majority", "control/diskcheck.go", "roster.Departing == n.config.Name"),
 }
