@@ -43,14 +43,8 @@ func (c *codec) appendRequest(buffer []byte, r *history.Record) []byte {
 	id, number := strconv.FormatUint(r.ID, 10), strconv.FormatUint(uint64(r.Item.Number), 10)
 	item := c.getItemPrefix() + number + "/"
 	switch r.Kind {
-	case history.Get:
-		return resp.AppendCommand(buffer, "GET", table, item+headSuffix)
-	case history.Range:
-		return resp.AppendCommand(buffer, "RANGE", table, item, item+endSuffix)
-	case history.Stale:
-		return resp.AppendCommand(buffer, "RANGE", table, item, item+endSuffix, "STALE", strconv.FormatInt(history.MaxStaleness.Milliseconds(), 10))
-	case history.After:
-		return resp.AppendCommand(buffer, "RANGE", table, item, item+endSuffix, "AFTER", r.Argument.String())
+	case history.Get, history.Range, history.Stale, history.After:
+		return resp.AppendCommand(buffer, buildRead(r, table, item)...)
 	case history.Await:
 		return resp.AppendCommand(buffer, "AWAIT", r.Argument.String(), "SCOPE", scope)
 	case history.Outcome:
@@ -73,6 +67,21 @@ func (c *codec) appendRequest(buffer []byte, r *history.Record) []byte {
 		return resp.AppendCommand(buffer, append(command, "DELETE", table, item+shadowSuffix)...)
 	}
 	return resp.AppendCommand(buffer, append(command, "PUT", table, item+shadowSuffix, id)...)
+}
+
+func buildRead(r *history.Record, table, item string) []string {
+	command := []string{"RANGE", table, item, item + endSuffix}
+	if r.ReadsOnlyHead() {
+		command = []string{"GET", table, item + headSuffix}
+	}
+	switch r.Kind {
+	case history.Stale:
+		return append(command, "STALE", strconv.FormatInt(history.MaxStaleness.Milliseconds(), 10))
+	case history.After:
+		return append(command, "AFTER", r.Argument.String())
+	default:
+		return command
+	}
 }
 
 // replyDecoder sets record.Result to Invalid if any field is malformed.

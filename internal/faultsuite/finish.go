@@ -90,8 +90,13 @@ func (r *Run) scanTables(ctx context.Context) error {
 
 // scanRows visits the rows whose keys start with prefix. visit returns false for a malformed row.
 func (r *Run) scanRows(ctx context.Context, table uint8, prefix string, visit func(client.Row) bool) error {
-	for page, err := range r.Admin.ScanPages(ctx, client.RangeQuery{Table: history.Tables[table].Name, Start: prefix, End: prefix + endSuffix, Limit: scanPageSize}) {
-		if err != nil {
+	query := client.RangeQuery{Table: history.Tables[table].Name, End: prefix + endSuffix, Limit: scanPageSize}
+	for page := (client.Page{Next: prefix}); page.Next != ""; {
+		query.Start = page.Next
+		if err := r.retryUntilSuccess(ctx, func() (err error) {
+			page, err = r.Admin.GetRange(ctx, query)
+			return err
+		}); err != nil {
 			return fmt.Errorf("scan prefix %q: %w", prefix, err)
 		}
 		for _, row := range page.Rows {

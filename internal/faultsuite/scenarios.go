@@ -109,10 +109,15 @@ func restoreOldDisk(s *script) {
 	})
 	s.endFaults()
 	s.waitUntilHealthy()
-	if node.Role == "data" && s.random.IntN(2) == 0 {
+	isLeader := node.Role == "data" && s.random.IntN(2) == 0
+	if isLeader {
 		runCommand(s, s.run.Admin.SwitchLeader, node.Name)
 	}
 	s.sleepBetween(500, 1500)
+	if isLeader { // It alone then holds some writes, whose loss an undetected copy would conceal.
+		s.injectFault("partition", names)
+		s.sleepBetween(100, 800)
+	}
 	s.injectFault("kill", names)
 	s.injectFault("wipe", names)
 	s.runStep(func() error {

@@ -96,9 +96,13 @@ func (c *loadClient) sendLoad(ctx context.Context) {
 	}
 }
 
-// drawLateResend selects 1% of the writes for a last attempt, which tests request IDs across restarts and rebuilds.
+// drawLateResend selects writes for a last attempt, which tests request IDs across fences, restarts and rebuilds.
 func (c *loadClient) drawLateResend(first *history.Record) {
-	if !first.Kind.IsWrite() || !hasRequestID(first) || first.Attempt > 0 || c.random.IntN(100) > 0 {
+	percent := 1
+	if first.Item.Table == history.EventTable && first.ConfirmedBy.Count() == 1 {
+		percent = 30 // It may be an orphan on a table that accepts writes before the merge.
+	}
+	if !first.Kind.IsWrite() || !hasRequestID(first) || first.Attempt > 0 || c.random.IntN(100) >= percent {
 		return
 	}
 	delay := time.Duration(float64(minResendDelay) * math.Pow(float64(maxResendDelay/minResendDelay), c.random.Float64()))
@@ -135,6 +139,7 @@ func (c *loadClient) drawRequest() history.Record {
 	if request.Kind == history.After && request.Argument == (api.Position{}) {
 		request.Kind = history.Stale
 	}
+	request.IsPointRead = (request.Kind == history.Stale || request.Kind == history.After) && c.random.IntN(2) == 0
 	return request
 }
 

@@ -28,8 +28,8 @@ const (
 )
 
 const (
-	maxExampleCount    = 5
-	parallelShardCount = 4
+	maxExampleCount       = 5
+	maxParallelShardCount = 16
 )
 
 // Verdict is the result for one Promise.

@@ -22,11 +22,11 @@ func (c *checker) checkRead(t *timeline, r *Record) {
 	if r.HeadID != 0 && !c.expect(FailuresInert, w.earliest != nil && w.earliest.Start < r.End, "read of a failed or unsent write: %v", r) {
 		return
 	}
-	c.expect(promise, r.Kind == Get || r.ShadowID == w.getShadowID(), "read of a partial transaction: %v", r)
+	c.expect(promise, r.ReadsOnlyHead() || r.ShadowID == w.getShadowID(), "read of a partial transaction: %v", r)
 	switch {
 	case w.position == r.Position:
 		// On a fenced table the counter may lack writes that were merged later.
-		isCounterValid := r.Kind == Get || r.Counter == w.counter || r.Flags.Has(InDoubt) && r.Counter < w.counter
+		isCounterValid := r.ReadsOnlyHead() || r.Counter == w.counter || r.Flags.Has(InDoubt) && r.Counter < w.counter
 		c.expect(promise, isCounterValid, "expected counter %d from %v", w.counter, r)
 	case isDeclaredLost && r.HeadID != 0:
 		t.hasHiddenWrite = true

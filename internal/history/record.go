@@ -91,6 +91,8 @@ type Record struct {
 	// ID is above 0. Only the attempts of one write, and the records that refer to it, share an ID.
 	ID       uint64
 	Argument api.Position
+	// IsPointRead makes a Stale or After read a Get instead of a Range.
+	IsPointRead bool
 	// Start precedes the send and End follows the reply, on one monotonic clock.
 	Start, End time.Duration
 
@@ -106,6 +108,9 @@ type Record struct {
 	Leader      uint8
 	Flags       Flags
 }
+
+// ReadsOnlyHead reports whether the read r is sent as a GET.
+func (r *Record) ReadsOnlyHead() bool { return r.Kind == Get || r.IsPointRead }
 
 // Flags holds the boolean fields of a reply.
 type Flags uint8

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 
 	"github.com/klauspost/compress/s2"
@@ -84,10 +85,10 @@ func (r *Recorder) Close() (err error) {
 	return err
 }
 
-// visitShards calls visit for every shard, parallelShardCount at a time.
+// visitShards calls visit for every shard, on up to maxParallelShardCount cores.
 func visitShards(visit func(shard int) error) error {
 	var group errgroup.Group
-	group.SetLimit(parallelShardCount)
+	group.SetLimit(min(runtime.GOMAXPROCS(0), maxParallelShardCount))
 	for shard := range shardCount {
 		group.Go(func() error { return visit(shard) })
 	}
