@@ -34,6 +34,7 @@ func TestPausedReplicaDegradesStrictAndFailsAll(t *testing.T) {
 
 	f.injectFault("resume", replica)
 	f.waitForReceipt(gateway, "bookings", "all", isAllCluster)
+	f.waitForReceipt(gateway, "bookings", "strict", isAllCluster)
 	f.checkHistory()
 	assert.True(t, f.getItem("bookings", "degraded").Found)
 	assert.False(t, f.getItem("bookings", "failed").Found)

@@ -78,9 +78,12 @@ try {
   await writeUntilShown("all", "#legend", /ALL CLUSTER: [1-9]/);
   await page.locator("#chart .segment").first().waitFor();
   // On a busy machine the monitor may keep the 20 ms scopes degraded, although every node is streaming.
-  await interceptStatus((status) => status.scopes.forEach((scope) => (scope.degraded = false)));
-  await waitForHealth("Healthy");
-  await page.unrouteAll({ behavior: "wait" });
+  // So the flag is set both ways, and the badge must follow it.
+  for (const isDegraded of [false, true, false]) {
+    await interceptStatus((status) => status.scopes.forEach((scope) => (scope.degraded = isDegraded && scope.name === "strict")));
+    await waitForHealth(isDegraded ? "Degraded" : "Healthy");
+    await page.unrouteAll({ behavior: "wait" });
+  }
 
   killNodes("c3");
   await waitForText("#groups tr", /c3\s*unreachable/);
