@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -61,6 +62,8 @@ func (c *Cluster) startNode(n *supervisedNode) error {
 	defer func() { _ = logFile.Close() }()
 	arguments := []string{"serve", "--config", c.GetConfigPath(), "--node", n.Name, "--data-dir", n.DataDirectory, "--fault-file", n.faultFile, "--supervised"}
 	command := exec.CommandContext(c.ctx, c.options.Executable, append(arguments, c.options.ServeArguments...)...)
+	// The last value of a variable wins, so a GOMAXPROCS in the supervisor's environment overrides this one.
+	command.Env = append([]string{fmt.Sprintf("GOMAXPROCS=%d", computeThreadLimit(len(c.nodes)))}, os.Environ()...)
 	// Its own process group keeps the terminal's signals from the node.
 	command.Stdout, command.Stderr, command.SysProcAttr = logFile, logFile, &syscall.SysProcAttr{Setpgid: true}
 	// The node exits when this pipe closes, which the kernel does even if the supervisor is killed.
@@ -73,6 +76,14 @@ func (c *Cluster) startNode(n *supervisedNode) error {
 	n.process = &process{Process: command.Process, exited: make(chan struct{})}
 	go c.waitForExit(n, n.process, command)
 	return c.saveManifest()
+}
+
+// computeThreadLimit returns the GOMAXPROCS of each of nodeCount processes that share this machine. With Go's default,
+// every node's collector and idle threads would use all cores. See journal/one-machine.md.
+func computeThreadLimit(nodeCount int) int {
+	const minThreadCount = 4
+	coreCount := runtime.GOMAXPROCS(0)
+	return min(coreCount, max(minThreadCount, 2*coreCount/nodeCount))
 }
 
 func (c *Cluster) waitForExit(n *supervisedNode, p *process, command *exec.Cmd) {
