@@ -2,7 +2,7 @@
 # Starts an empty Quorate cluster, runs each CASE of the booking workload on it in turn, and prints one line per case.
 # The generator is the quorate in PATH, so one generator can measure several versions. The last case also runs the
 # checks that scan all data. RATE (default 90000) is the rate of the cases without one of their own. BENCH_OPTIONS adds
-# arguments to quorate bench; see quorate.sh for the cluster's options.
+# arguments to quorate bench, and SERVER_OPTIONS to quorate dev.
 set -euo pipefail
 (($# >= 3)) || { echo "usage: $0 WORK_DIRECTORY INSTALL_PREFIX CASE..." >&2; exit 2; }
 work_directory=$1 install_prefix=$2
@@ -10,13 +10,18 @@ shift 2
 script_directory=$(dirname "$0")
 [[ ! -e $work_directory ]] || { echo "WORK_DIRECTORY $work_directory already exists" >&2; exit 1; }
 
+# Link faults need the proxy. With this retention the preload fills the log, so that the cases run on recycled segments.
+proxy_flag=--no-proxy
+[[ ! " $* " =~ \ (delay|bandwidth|flapping)\  ]] || proxy_flag=
+export SERVER_OPTIONS="$proxy_flag --set log_retention=256MiB ${SERVER_OPTIONS:-}"
+
 # set_case_flags CASE: sets the array flags.
 set_case_flags() {
-  flags=(--rate "${RATE:-90000}" --duration 15s)
+  flags=(--rate "${RATE:-90000}" --duration 10s)
   local fault_flags=(--rate "${RATE:-90000}" --duration 12s --fault)
   case $1 in
-  main) flags=(--rate 40000 --burst 90000@10s+10s --duration 30s) ;;
-  rate=*) flags=(--rate "${1#rate=}" --duration 15s) ;;
+  main) flags=(--rate 40000 --burst 90000@8s+8s --duration 24s) ;;
+  rate=*) flags=(--rate "${1#rate=}" --duration 10s) ;;
   group-strict) flags+=(--scope group_strict) ;;
   peak) flags=(--connections 9000 --processes 8 --pipeline 1 --duration 10s) ;;
   hot-key) flags=(--connections 9000 --processes 8 --pipeline 1 --duration 10s --hot-key-share 0.5) ;;
@@ -37,14 +42,23 @@ list_leader_group() {
     | map(select(.group == $group).name) | join(",")' "$cluster_file"
 }
 
+# A restore takes up to 12 s, so a case would otherwise start with the degraded scope of the previous one.
+wait_until_restored() {
+  local deadline=$((SECONDS + 20))
+  while ((SECONDS < deadline)) && curl -s '127.0.0.1:[25100-25108]/metrics' | grep -c '^quorate_scope_degraded.* 1$' >/dev/null; do
+    sleep 0.2
+  done
+}
+
 trap '"$script_directory/quorate.sh" stop "$work_directory" "$install_prefix"' EXIT
 "$script_directory/quorate.sh" start "$work_directory" "$install_prefix"
 ulimit -n "$(ulimit -Hn)"
 exit_status=0
 while (($# > 0)); do
+  wait_until_restored
   set_case_flags "$1"
   (($# == 1)) || flags+=(--skip-cluster-checks)
-  quorate bench --dir "$work_directory/cluster" --connections 60000 --quiet --json "${flags[@]}" ${BENCH_OPTIONS:-} \
+  quorate bench --dir "$work_directory/cluster" --connections 60000 --warmup 3s --quiet --json "${flags[@]}" ${BENCH_OPTIONS:-} \
     >"$work_directory/result.json" || exit_status=1
   jq -r --arg name "$1" -f "$script_directory/format-result.jq" "$work_directory/result.json"
   shift

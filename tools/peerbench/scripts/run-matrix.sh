@@ -3,7 +3,6 @@
 # installation in PEERS_DIRECTORY.
 (($# >= 3)) || { echo "usage: $0 peak|offered|pause|failover WORK_DIRECTORY PEERS_DIRECTORY [PEERBENCH_FLAG...]" >&2; exit 2; }
 phase=$1 work_directory=$2 peers_directory=$3 extra_flags=("${@:4}")
-export GOMAXPROCS=8
 
 run_peer() {
   local install_prefix=$peers_directory/${1/valkey/valkey-server}
@@ -21,16 +20,16 @@ peak)
     run_peer postgresql -rule $rule -connections 32
     run_postgresql_uniform -rule $rule
     run_peer mongodb -rule $rule -connections 256
-    run_peer valkey -rule $rule -connections 4096 -pipeline-depth 16
-    run_peer quorate -rule $rule -connections 4096 -pipeline-depth 16
+    run_peer valkey -rule $rule -connections 16384 -pipeline-depth 256
+    run_peer quorate -rule $rule -connections 16384 -pipeline-depth 256
   done
   run_peer etcd -connections 1024
   ;;
 offered)
   # The other databases peak below this rate.
   for rule in majority all; do
-    run_peer valkey -rule $rule -connections 4096 -pipeline-depth 16 -rate 40000
-    run_peer quorate -rule $rule -connections 4096 -pipeline-depth 16 -rate 40000
+    run_peer valkey -rule $rule -connections 4096 -pipeline-depth 64 -rate 40000
+    run_peer quorate -rule $rule -connections 4096 -pipeline-depth 64 -rate 40000
   done
   ;;
 pause)
@@ -39,7 +38,7 @@ pause)
     run_peer postgresql -rule all -connections 32 -rate 800 "${flags[@]}"
     run_postgresql_uniform -rule all -rate 5000 "${flags[@]}"
     run_peer mongodb -rule all -connections 256 -rate 1500 "${flags[@]}"
-    run_peer valkey -rule all -connections 4096 -pipeline-depth 16 -rate 20000 "${flags[@]}"
+    run_peer valkey -rule all -connections 4096 -pipeline-depth 64 -rate 20000 "${flags[@]}"
     run_peer etcd -connections 1024 -rate 8000 "${flags[@]}"
   done
   ;;
