@@ -41,6 +41,7 @@ type damper struct {
 	relapseCount int
 	hasAddedHold bool
 	holdAddedAt  host.Time
+	beganAt      host.Time
 	slowAt       host.Time
 	isRecurring  bool
 	// unsettledTime is the time spent in the current recurrenceWindow or marginalWindow. It counts as slow
@@ -54,8 +55,12 @@ func (d *damper) beginEpisode(now host.Time, wait time.Duration) {
 		d.relapseCount, d.hasAddedHold = min(d.relapseCount+1, maxRelapseCount), false
 	}
 	d.relapseCount = max(d.relapseCount-int((now-d.holdAddedAt)/relapseDecay), 0)
-	d.isRecurring, d.unsettledTime = now-d.slowAt < isolationTime, 0
+	d.beganAt, d.isRecurring, d.unsettledTime = now, now-d.slowAt < isolationTime, 0
 	d.addSlowTime(now, wait)
+}
+
+func (d *damper) isEarlyInRecurrence(now host.Time) bool {
+	return d.isRecurring && now-d.beganAt < recurrenceWindow
 }
 
 func (d *damper) addSlowTime(now host.Time, elapsed time.Duration) {

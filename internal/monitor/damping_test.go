@@ -94,6 +94,20 @@ func TestStallsOfDifferentReplicasEarnNoHold(t *testing.T) {
 	}
 }
 
+func TestCommonStallsDoNotDegradeDistantReplica(t *testing.T) {
+	tr := newHealthyTrace(t, PolicyPredictive, strictText)
+	distant := setFaultyLatency(12 * ms)
+	tr.advanceTime(5*time.Second, distant)
+	for tr.elapsed < time.Minute {
+		tr.advanceTime(tr.drawDuration(10*ms, 60*ms), addCommonLatency(tr.drawDuration(6*ms, 12*ms), distant))
+		tr.advanceTime(tr.drawDuration(200*ms, time.Second), distant)
+	}
+	assert.Empty(t, tr.events)
+
+	tr.advanceTime(3*strictTimeout+ms, setFaultyLatency(22*ms))
+	assert.Equal(t, 1, tr.state.Step)
+}
+
 func TestHoldDecaysAfterFault(t *testing.T) {
 	tr := newHealthyTrace(t, PolicyPredictive, strictText)
 	for range 3 {

@@ -48,6 +48,9 @@ type stepState struct {
 	// held holds the replicas that are slow or whose damper has not released them.
 	held    api.NodeSet
 	dampers [api.MaxMembers]damper
+	filters [api.MaxMembers]noiseFilter
+	// usualFallbackWait is the usual wait of the later steps. Any excess over it is common to the nodes.
+	usualFallbackWait movingAverage
 }
 
 // updateSteps returns the first step that is not degraded.
@@ -59,7 +62,7 @@ func (m *Monitor) updateSteps(now host.Time, elapsed time.Duration, state *Scope
 		wait, wasDegraded := m.waits.findForRule(&definition.Rule), step.isDegraded
 		switch policy := m.options.Policy; {
 		case policy == PolicyPredictive:
-			m.applyPrediction(now, elapsed, step, definition, wait, fallbackWait)
+			m.applyPrediction(now, elapsed, step, definition, fallbackWait)
 		case policy == PolicyThreshold || policy == PolicyPeriodic && now/checkPeriod != (now-elapsed)/checkPeriod:
 			step.isDegraded = m.lags.findForRule(&definition.Rule) > definition.Timeout
 		}
@@ -77,14 +80,15 @@ func (m *Monitor) updateSteps(now host.Time, elapsed time.Duration, state *Scope
 }
 
 // applyPrediction degrades a step that is slow, and restores it once its rule needs no held replica.
-func (m *Monitor) applyPrediction(now host.Time, elapsed time.Duration, step *stepState, definition *scope.Step, stepWait, fallbackWait time.Duration) {
+func (m *Monitor) applyPrediction(now host.Time, elapsed time.Duration, step *stepState, definition *scope.Step, fallbackWait time.Duration) {
 	timeout, nodes := definition.Timeout, definition.Rule.GetNodes()
+	waits, commonDelay := m.filterWaits(now, elapsed, step, definition, fallbackWait)
 	// A delay that is common to all nodes is no fault of one.
-	minFaultyWait := fallbackWait + timeout/4
+	minFaultyWait := fallbackWait - commonDelay + timeout/4
 	degradeWait, restoreWait := max(timeout*degradePercent/100, minFaultyWait), max(timeout*restorePercent/100, minFaultyWait)
-	isDamped, isAnySlow := now-m.startedAt > electionGrace, m.waits.selectAtLeast(nodes, degradeWait) != 0
+	isDamped, isAnySlow := now-m.startedAt > electionGrace, waits.selectAtLeast(nodes, degradeWait) != 0
 	for node := range nodes.All() {
-		switch wait, damper, isHeld := m.waits.get(node), &step.dampers[node], step.held.Contains(node); {
+		switch wait, damper, isHeld := waits.get(node), &step.dampers[node], step.held.Contains(node); {
 		case !isHeld && wait >= degradeWait:
 			if step.held = step.held.With(node); isDamped {
 				damper.beginEpisode(now, timeout)
@@ -100,7 +104,23 @@ func (m *Monitor) applyPrediction(now host.Time, elapsed time.Duration, step *st
 			damper.addSlowTime(now, elapsed)
 		}
 	}
-	step.isDegraded = stepWait >= degradeWait || step.isDegraded && !definition.Rule.IsMetBy(nodes&^step.held)
+	step.isDegraded = waits.findForRule(&definition.Rule) >= degradeWait || step.isDegraded && !definition.Rule.IsMetBy(nodes&^step.held)
+}
+
+// filterWaits returns the waits that count against the step's replicas, and the common delay that they omit.
+func (m *Monitor) filterWaits(now host.Time, elapsed time.Duration, step *stepState, definition *scope.Step, fallbackWait time.Duration) (waits nodeDurations, commonDelay time.Duration) {
+	step.usualFallbackWait.addSample(min(fallbackWait, definition.Timeout), elapsed, usualPeriod)
+	commonDelay = max(fallbackWait-time.Duration(step.usualFallbackWait), 0)
+	for node := range definition.Rule.GetNodes().All() {
+		wait := m.waits.get(node)
+		filtered := step.filters[node].filterWait(now, elapsed, definition.Timeout, wait, fallbackWait, commonDelay)
+		// A relapse is measured in full at first, so that it earns a hold instead of further transitions.
+		if !step.held.Contains(node) || !step.dampers[node].isEarlyInRecurrence(now) {
+			wait = filtered
+		}
+		waits.set(node, wait)
+	}
+	return waits, commonDelay
 }
 
 func (m *Monitor) describeTransition(now host.Time, state *ScopeState, to int) Event {
@@ -132,18 +152,20 @@ func (m *Monitor) updateReachability(now host.Time, state *ScopeState) {
 	state.Overloaded = state.overload.IsExcessive(now)
 }
 
-// updateCommitDelay moves the delay across its range in one second. A stalled replica gains nothing from
-// a delay, so it causes none.
-func (m *Monitor) updateCommitDelay(now host.Time, elapsed time.Duration, state *ScopeState) {
+// updateCommitDelay raises the delay from zero to its maximum as the time that a replica needs for its backlog
+// goes from MaxLagTime to twice that. The lag itself responds to a delay too late, and would make it oscillate
+// (journal/degrade-policy.md). A stalled replica gains nothing from a delay, so it causes none.
+func (m *Monitor) updateCommitDelay(now host.Time, state *ScopeState) {
 	control := state.definition.Lag
 	if control == nil {
 		return
 	}
-	change := -time.Duration(float64(control.MaxCommitDelay) * elapsed.Seconds())
+	var share float64
 	for node := range m.lags.selectAtLeast(m.nodes, control.MaxLagTime).All() {
-		if now-m.replicas[node].confirmedAt <= stallTimeout {
-			change = change.Abs()
+		if r := &m.replicas[node]; r.latency >= control.MaxLagTime && now-r.confirmedAt <= stallTimeout {
+			backlogSeconds := float64(m.history.totalBytes-r.oldest.totalBytes) / max(r.confirmRate.bytesPerSecond, 1)
+			share = max(share, backlogSeconds/max(control.MaxLagTime, updateInterval).Seconds()-1)
 		}
 	}
-	state.CommitDelay = min(max(state.CommitDelay+change, 0), control.MaxCommitDelay)
+	state.CommitDelay = time.Duration(min(share, 1) * float64(control.MaxCommitDelay))
 }

@@ -152,7 +152,7 @@ func (m *Monitor) Update(now host.Time) (events []Event) {
 	}
 	for _, state := range m.scopes {
 		m.updateReachability(now, state)
-		m.updateCommitDelay(now, elapsed, state)
+		m.updateCommitDelay(now, state)
 		if step := m.updateSteps(now, elapsed, state); step != state.Step {
 			events = append(events, m.describeTransition(now, state, step))
 			state.Step = step

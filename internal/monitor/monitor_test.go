@@ -98,6 +98,26 @@ func TestLagControlDelaysCommitsOnlyForProgressingReplica(t *testing.T) {
 	assert.Contains(t, tr.monitor.DescribeReplica(clockOrigin+tr.elapsed, faultyNode), "not confirming")
 }
 
+func TestLagControlSettlesInClosedLoop(t *testing.T) {
+	// Undelayed, the clients write 40,000 bytes per millisecond, four times what the replica's link carries.
+	const outstandingBytes, minLatency, linkBytes = 200_000, 5 * ms, 10_000
+	tr := newTrace(t, PolicyPredictive, "MAJORITY CLUSTER LAG CONTROL (max_lag_time=500ms, max_commit_delay=50ms)")
+	var linkBusyUntil time.Duration
+	runClients := func(duration time.Duration, check func()) {
+		for range duration / ms {
+			tr.appendBytes = int(outstandingBytes * ms / max(minLatency, tr.state.CommitDelay))
+			linkBusyUntil = max(linkBusyUntil, tr.elapsed) + ms*time.Duration(tr.appendBytes)/linkBytes
+			tr.advanceTime(ms, setFaultyLatency(linkBusyUntil-tr.elapsed))
+			check()
+		}
+	}
+	runClients(10*time.Second, func() {})
+	runClients(10*time.Second, func() {
+		require.InEpsilon(t, outstandingBytes*ms/linkBytes, tr.state.CommitDelay, 0.2)
+		require.Less(t, tr.monitor.GetLag(clockOrigin+tr.elapsed, faultyNode), time.Second)
+	})
+}
+
 func TestHistoryStaysBoundedForDays(t *testing.T) {
 	const probeInterval, probeCount = 100 * ms, 3 * 24 * 36000
 	monitor := New(Options{}, clockOrigin, 1)

@@ -52,6 +52,7 @@ type trace struct {
 	state          *ScopeState
 	random         *rand.Rand
 	appendInterval time.Duration
+	appendBytes    int
 	elapsed        time.Duration
 	inFlight       [nodeCount]deque.Deque[confirmation]
 
@@ -73,7 +74,7 @@ func newTrace(t testing.TB, policy Policy, scopeText string) *trace {
 	compiled, err := scope.Compile(scopeText, scope.Topology{Groups: []scope.Group{{Name: "a", Nodes: nodes}}})
 	require.NoError(t, err)
 	monitor := New(Options{Policy: policy}, clockOrigin, nodes)
-	return &trace{monitor: monitor, state: monitor.Track("test", compiled), random: rand.New(rand.NewPCG(1, 2)), appendInterval: ms}
+	return &trace{monitor: monitor, state: monitor.Track("test", compiled), random: rand.New(rand.NewPCG(1, 2)), appendInterval: ms, appendBytes: 40_000}
 }
 
 // newHealthyTrace returns a trace that has run for two seconds, beyond electionGrace.
@@ -89,7 +90,7 @@ func (tr *trace) advanceTime(duration time.Duration, getLatency latencyModel) {
 		tr.elapsed += ms
 		now := clockOrigin + tr.elapsed
 		if index := uint64(tr.elapsed / ms); tr.elapsed%tr.appendInterval == 0 {
-			tr.monitor.ObserveAppend(now, index, 40_000)
+			tr.monitor.ObserveAppend(now, index, tr.appendBytes)
 			for node := range api.NodeID(nodeCount) {
 				tr.inFlight[node].PushBack(confirmation{now + getLatency(node, tr.elapsed), index})
 			}
