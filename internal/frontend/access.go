@@ -101,14 +101,15 @@ func (a Access) GetState() *control.State { return a.state }
 
 // Execute checks and runs a data request. idText is its request ID, if any.
 func (a Access) Execute(ctx context.Context, request *api.Request, idText []byte) (api.Response, error) {
-	if err := a.prepareRequest(request, idText); err != nil {
+	if err := a.checkRequest(request, idText); err != nil {
 		return api.Response{}, err
 	}
+	a.server.codec.EncodeRequest(request)
 	return a.server.executeCall(ctx, request, idText, &gateway.Session{Output: a.Output})
 }
 
-// prepareRequest checks a client's request, and then replaces its values with their stored forms.
-func (a Access) prepareRequest(request *api.Request, idText []byte) error {
+// checkRequest validates and authorizes a client's request.
+func (a Access) checkRequest(request *api.Request, idText []byte) error {
 	if len(idText) > api.MaxRequestIDBytes || len(idText) == 0 && request.Kind == api.KindOutcome {
 		return fmt.Errorf("request ID has %d bytes; the limit is 1 to %d", len(idText), api.MaxRequestIDBytes)
 	}
@@ -128,7 +129,6 @@ func (a Access) prepareRequest(request *api.Request, idText []byte) error {
 	if err := request.Validate(); err != nil {
 		return err
 	}
-	a.server.codec.EncodeRequest(request)
 	return nil
 }
 

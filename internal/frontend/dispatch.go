@@ -96,12 +96,15 @@ func (d *dispatcher) forwardCommand(access Access, specification *commandSpecifi
 	call.Request.Operations, call.Session, call.BufferBytes = cmd.operations[:0], &d.connection.session, len(cmd.storage)
 	err := d.parser.parseCall(specification, d.arguments, call)
 	if err == nil {
-		err = access.prepareRequest(&call.Request, call.IDText)
+		err = access.checkRequest(&call.Request, call.IDText)
 	}
 	if err != nil {
 		cmd.recycle()
 		d.addReply(nil, err)
 		return
+	}
+	if call.IsShed = access.server.isOverloaded.Load(); !call.IsShed {
+		access.server.codec.EncodeRequest(&call.Request)
 	}
 	cmd.forwarded, cmd.weight = true, max(minCommandWeight, specification.weight, len(cmd.storage))
 	d.calls = append(d.calls, call)

@@ -83,6 +83,8 @@ type Server struct {
 	poller        *poller
 	// inputBytes is the size of the oversized read buffers; outputBytes is Stats.OutputBytes.
 	inputBytes, outputBytes atomic.Int64
+	// isOverloaded is the gateway's IsOverloaded at the last Advance.
+	isOverloaded atomic.Bool
 
 	// mutex guards inbox and publishedStats. While inbox is not empty, a wakeup of the loop is pending.
 	mutex          sync.Mutex
@@ -151,6 +153,7 @@ func (s *Server) Advance() host.Time {
 	clear(calls)
 	s.spareInbox = calls[:0]
 	deadline := s.gateway.Advance()
+	s.isOverloaded.Store(s.gateway.IsOverloaded())
 	if s.pollerPaused {
 		if nextBatchAt := s.gateway.GetNextBatchTime(); s.config.Host.Now() < nextBatchAt {
 			deadline = min(deadline, nextBatchAt)

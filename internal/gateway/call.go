@@ -18,6 +18,8 @@ type Call struct {
 	IDText []byte
 	// BufferBytes is the size of the caller's copy of the request, which holds its values uncompressed.
 	BufferBytes int
+	// IsShed makes Submit refuse the call. A caller that saw IsOverloaded sets it instead of compressing the values.
+	IsShed bool
 	// Session is the client's connection, or nil for a call that is ordered with no other.
 	Session *Session
 	Done    func(call *Call)

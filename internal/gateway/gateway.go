@@ -192,11 +192,20 @@ func (g *Gateway) GetStats() Stats {
 	return Stats{QueuedCount: g.queues.getCount(), InFlightCount: len(g.stream.inFlight), UsedBytes: g.usedBytes}
 }
 
+// IsOverloaded reports whether Submit currently refuses new calls because the leader is behind.
+func (g *Gateway) IsOverloaded() bool {
+	return g.stream.isOverloaded(g.host.Now(), g.queues.getCount())
+}
+
 func (g *Gateway) hasForwardedCalls() bool {
 	return g.queues.getCount() > 0 || len(g.stream.inFlight) > 0
 }
 
 func (g *Gateway) checkAdmission(call *Call) *api.Error {
+	if call.IsShed || g.stream.isOverloaded(call.queuedAt, g.queues.getCount()) {
+		g.host.CountEvent("gateway_overload_refusal")
+		return errLeaderOverloaded
+	}
 	if err := call.Request.ValidateStored(); err != nil {
 		return err
 	}
@@ -211,10 +220,6 @@ func (g *Gateway) checkAdmission(call *Call) *api.Error {
 	if g.usedBytes+call.getMemoryBytes() > budget {
 		g.host.CountEvent("gateway_overload_refusal")
 		return api.Errorf(api.CodeRefused, "overload: this node holds %d bytes of unanswered requests; the limit is %d", g.usedBytes, budget)
-	}
-	if g.stream.isOverloaded(call.queuedAt, g.queues.getCount()) {
-		g.host.CountEvent("gateway_overload_refusal")
-		return errLeaderOverloaded
 	}
 	return nil
 }

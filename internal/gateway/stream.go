@@ -22,7 +22,7 @@ const (
 	overloadDelay = time.Second
 	overloadBytes = 1 << 20
 	// During sustained overload they are refused earlier, but not with fewer than minOverloadCallCount waiting.
-	minOverloadCallCount = 4096
+	minOverloadCallCount = 1024
 )
 
 var errLeaderOverloaded = api.Errorf(api.CodeRefused, "overload: requests arrive faster than the write leader sequences them")
