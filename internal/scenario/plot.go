@@ -91,7 +91,7 @@ type panel struct {
 }
 
 func (r *Record) listPanels() []panel {
-	p99, survivingP99, p50 := &series{label: "p99, all clients", color: gray}, &series{label: "p99, clients of healthy nodes", color: blue},
+	p99, survivingP99, p50 := &series{label: "p99, all clients", color: gray}, &series{label: "p99, healthy gateways", color: blue},
 		&series{label: "median", color: lightBlue}
 	failed := &series{label: "failed", color: red, isArea: true}
 	degraded := &series{label: r.formatRules(true), color: orange, isArea: true}
