@@ -91,3 +91,6 @@ those races. Skipping aborted orphans seems not to be needed for any promise, si
 design's rule directly.
 
 One batch of results was invalid: the unmodified code failed, so every mutation looked detected. The tool now checks that first.
+
+Without the epoch check on messages, a sender looped on an index inside a frame, within one call, and the run grew to 117 GB. The
+simulator now fails a seed with a million pending events, and the tool limits each mutated program to 4 GiB.

@@ -25,9 +25,8 @@ func (s *scenario) blockDelivery(name string, channel host.Channel) {
 	s.dropMessages(matchChannels(matchOneWay(^receiver, receiver), channel))
 }
 
-// freezeHintedStore makes the leader retain applied writes for c3's hints, and stops c3's store from following.
+// freezeHintedStore stops c3's store from following the log.
 func (s *scenario) freezeHintedStore() {
-	s.requireSuccess(s.startCall("c3", newGet("sailings", "other")))
 	s.blockDelivery("c3", host.ChannelReplication)
 }
 
@@ -57,8 +56,8 @@ func (s *scenario) prepareMerge() (position api.Position, merge func()) {
 	}
 }
 
-// The leader has applied a put that a hint lacks, and the hinted increment waits beyond the retention.
-func TestOverlayOutlivesHint(t *testing.T) {
+// The leader has applied a put that a hint lacks, and evicted it from the overlay.
+func TestHintForChangedKeyIsIgnored(t *testing.T) {
 	s := newScenario(t, threeByThree)
 	s.enableHints()
 	s.freezeHintedStore()
@@ -82,18 +81,16 @@ func TestLiftAwaitsEarlierPrefetch(t *testing.T) {
 	s.requireError(api.CodeRefused, increment)
 }
 
-// An increment arrives after a merge, with a hint from before it.
-func TestLiftAwaitsEarlierHint(t *testing.T) {
+// An increment arrives after the fence has lifted, with a hint from before the merge.
+func TestHintFromBeforeMergeIsIgnored(t *testing.T) {
 	s := newScenario(t, threeByThree)
 	s.enableHints()
 	_, merge := s.prepareMerge()
 	s.freezeHintedStore()
 	merge()
-	increment, resume := s.startDelayedCall(newWrite("majority", newIncrement("events", "k")))
 	s.runFor(300 * time.Millisecond)
-	require.False(t, increment.isCompleted())
-	resume()
-	s.requireError(api.CodeRefused, increment)
+	increment := s.startCall("c3", newWrite("majority", newIncrement("events", "k")))
+	require.Equal(t, []int64{6}, s.requireSuccess(increment).Receipt.Results)
 }
 
 // AFTER names an orphan that the leader has merged, and the hint is from before the merge.

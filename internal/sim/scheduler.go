@@ -7,6 +7,9 @@ import (
 	"time"
 )
 
+// maxPendingEventCount ends an endless loop of sends before it exhausts the memory.
+const maxPendingEventCount = 1 << 20
+
 // scheduler runs actions in order of simulated time, and actions with one time in order of scheduling.
 type scheduler struct {
 	// now is the true time, which no node can read.
@@ -39,6 +42,9 @@ func (h *eventHeap) Pop() any {
 }
 
 func (s *scheduler) schedule(delay time.Duration, action func()) {
+	if len(s.events) >= maxPendingEventCount {
+		panic("too many pending events: a state machine does not return")
+	}
 	s.scheduledCount++
 	heap.Push(&s.events, &event{s.now + delay, s.scheduledCount, action})
 }

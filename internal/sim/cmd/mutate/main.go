@@ -22,7 +22,11 @@ import (
 	"github.com/tervola/quorate/internal/sim"
 )
 
-const maxListedTests = 4
+const (
+	maxListedTests = 4
+	// memoryLimiter runs a program with at most 4 GiB. Mutated code can allocate without bound inside one call.
+	memoryLimiter = `sh -c 'ulimit -d 4194304 && exec "$0" "$@"'`
+)
 
 var (
 	seedCount   = flag.Int("count", 3000, "most seeds to run for one safeguard")
@@ -124,7 +128,7 @@ func runGo(ctx context.Context, arguments ...string) ([]byte, error) {
 }
 
 func runSeeds(ctx context.Context, overlayPath string) (failed []sim.Result, err error) {
-	output, runErr := runGo(ctx, "run", "-overlay", overlayPath, "./internal/sim/cmd/simulate",
+	output, runErr := runGo(ctx, "run", "-exec", memoryLimiter, "-overlay", overlayPath, "./internal/sim/cmd/simulate",
 		"-json", "-max-failures", "1", "-count", strconv.Itoa(*seedCount), "-parallel", strconv.Itoa(*workerCount))
 	var summary sim.Summary
 	if err := json.Unmarshal(output, &summary); err != nil {
@@ -136,7 +140,7 @@ func runSeeds(ctx context.Context, overlayPath string) (failed []sim.Result, err
 var failedTestPattern = regexp.MustCompile(`(?m)^--- FAIL: Test(Case\d+|\w+)`)
 
 func runDirectedTests(ctx context.Context, overlayPath string) (failed []string, err error) {
-	output, err := runGo(ctx, "test", "-overlay", overlayPath, "-vet=off", "-skip", "Seed", "./internal/sim")
+	output, err := runGo(ctx, "test", "-exec", memoryLimiter, "-overlay", overlayPath, "-vet=off", "-skip", "Seed", "./internal/sim")
 	for _, match := range failedTestPattern.FindAllSubmatch(output, -1) {
 		failed, err = append(failed, string(match[1])), nil
 	}

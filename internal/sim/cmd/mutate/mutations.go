@@ -24,7 +24,7 @@ var mutations = []mutation{
 	forceCondition("abort_record_is_safe", "commit/abort.go", "record.Index <= t.grants.SafeIndex"),
 	disableCondition("commit_index_awaits_abort_record", "commit/tracker.go", "write.State == Pending"),
 	disableCondition("dependencies", "txn/overlay.go", "decider.State == commit.Pending"),
-	disableCondition("overlay_outlives_prefetch", "txn/eviction.go", "!batch.isReleased"),
+	{"overlay_outlives_prefetch", "txn/sequencer.go", "if s.batches.Len() > 0 {", "if false {"},
 	{"request_id_lookup", "txn/write.go", "case s.answerDuplicate(", "case false && s.answerDuplicate("},
 	{"spill_ends_with_epoch", "engine/leader.go", "l.sequencer.DropSpill()", ""},
 	disableCondition("truncation_drops_abort_records", "replication/reconcile.go", "a.recordIndex > end.Index"),
@@ -88,11 +88,10 @@ var mutations = []mutation{
 	forceCondition("after_needs_history", "engine/localread.go", "!isFenced && state.History.Contains(request.Position)"),
 
 	// Hints.
-	forceCondition("hint_is_recent", "txn/eviction.go", "hints.Applied.Index >= s.eviction.minHintIndex"),
-	{"hint_follows_spill", "txn/eviction.go", "max(e.minHintIndex, storedIndex)", "max(e.minHintIndex, visibleIndex)"},
-	{"overlay_outlives_hint", "txn/prefetch.go", "min(batch.storedIndex, hints.Applied.Index)", "batch.storedIndex"},
-	{"lift_awaits_hint", "txn/prefetch.go", "min(batch.appliedIndex, hints.Applied.Index)", "batch.appliedIndex"},
-	disableCondition("after_merge_ignores_hint", "txn/prefetch.go", "r.mergedIndex != 0"),
+	{"hint_key_is_unchanged", "txn/hints.go", "if isUnchanged &&", "if (isUnchanged || true) &&"},
+	disableCondition("hint_is_of_this_epoch", "txn/hints.go", "hints.Applied.Epoch != s.state.Epoch"),
+	disableCondition("hint_follows_merge", "txn/hints.go", "hints.Applied.Index < s.hintFilter.minIndex"),
+	forceCondition("hint_table_is_not_fenced", "txn/hints.go", "!slices.Contains(s.catalog.logged.Fenced, hint.Table)"),
 	forceCondition("hint_has_value", "txn/prefetch.go", "versionOnly || !hint.VersionOnly"),
 	forceCondition("hint_names_table", "txn/prefetch.go", "hint.Table == key.table"),
 
