@@ -124,7 +124,7 @@ func (l *leader) advance(now host.Time) (deadline host.Time) {
 		if l.isServing && l.handover == nil {
 			l.sequenceRequests(now)
 			deadline = l.expirer.Advance(now)
-			l.merger.Advance(now, e.log.Applied.Index, visibleIndex)
+			l.merger.Advance(now, visibleIndex)
 		}
 		deadline = min(deadline, l.tracker.Advance(now))
 	}

@@ -12,8 +12,8 @@ const minHintBytes = 4
 
 // Hints are point reads that a gateway made in its own store, so that the leader need not make them.
 type Hints struct {
-	// Applied is where the gateway's store stood before the first read. The leader uses Reads only if its
-	// overlay still holds every later write.
+	// Applied is where the gateway's store stood before the first read. The leader uses only the reads of
+	// keys that have no later write.
 	Applied api.Position
 	Reads   []Hint
 }

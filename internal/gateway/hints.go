@@ -13,8 +13,8 @@ import (
 const (
 	// A batch leaves without hints after hintTimeout plus hintTimeoutPerRead for each, so that a slow local
 	// disk does not delay the node's clients.
-	hintTimeout        = 3 * time.Millisecond
-	hintTimeoutPerRead = 50 * time.Microsecond
+	hintTimeout        = 5 * time.Millisecond
+	hintTimeoutPerRead = 200 * time.Microsecond
 	maxHintJobs        = 8
 	maxHintCount       = 2048
 	// Longer values are omitted. A write's weight in the send window allows only for the digits of a counter.

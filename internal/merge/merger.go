@@ -94,16 +94,15 @@ func (m *Merger) HandleReport(now host.Time, from api.NodeID, message *Message) 
 	return isFirst
 }
 
-// Advance takes the next step. The epoch has started. appliedIndex paces the fetches. The lift waits for
-// visibleIndex, up to which every request that is still to be sequenced sees the applied state.
-func (m *Merger) Advance(now host.Time, appliedIndex, visibleIndex uint64) {
+// Advance takes the next step. The epoch has started, and every request that is still to be sequenced
+// sees the applied state up to visibleIndex.
+func (m *Merger) Advance(now host.Time, visibleIndex uint64) {
 	for i := 0; m.job == nil && i < len(m.state.Fences); i++ {
 		m.start(now, &m.state.Fences[i])
 	}
 	j := m.job
 	switch {
-	case j == nil || now < j.retryAt || appliedIndex < j.loggedIndex || !j.hasLastMerged:
-	case j.nextIndex > j.lastIndex && visibleIndex < j.loggedIndex:
+	case j == nil || now < j.retryAt || visibleIndex < j.loggedIndex || !j.hasLastMerged:
 	case j.nextIndex > j.lastIndex:
 		j.retryAt = now + liftRetryInterval
 		m.link.ProposeAsLeader(control.LeaderCommand{Epoch: m.state.Epoch, LiftFence: &j.lift})

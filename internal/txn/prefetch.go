@@ -62,13 +62,7 @@ func (s *Sequencer) Prefetch(requests []api.Request, hints forward.Hints) *Batch
 	batch.appliedIndex, batch.storedIndex = s.appliedIndex, s.getStoredIndex()
 	s.batches.PushBack(batch)
 	reader := prefetcher{s.store, s.catalog, batch.storedIndex > batch.appliedIndex}
-	if s.acceptsHints(&hints) {
-		batch.appliedIndex, batch.storedIndex = min(batch.appliedIndex, hints.Applied.Index), min(batch.storedIndex, hints.Applied.Index)
-		for i := range hints.Reads {
-			hint := &hints.Reads[i]
-			batch.requests[hint.Request].keys[hint.Operation].hint = hint
-		}
-	}
+	s.attachHints(batch, &hints)
 	jobStart, readCount := 0, 0
 	for i := range requests {
 		if readCount += s.planReads(&batch.requests[i]); readCount >= readsPerJob || i == len(requests)-1 {
@@ -160,9 +154,6 @@ func (p prefetcher) read(r *prefetchedRequest) (err error) {
 	case key.table == 0:
 	case r.Kind == api.KindGet:
 		key.hash = hashKey(key.table, r.Key)
-		if r.mergedIndex != 0 {
-			key.hint = nil // It may lack the merged write that AFTER names, and the overlay holds none.
-		}
 		err = p.readValue(key, r.Key, false)
 	case r.Kind == api.KindRange:
 		r.rows, r.next, err = p.store.ReadRange(storage.RangeQuery{

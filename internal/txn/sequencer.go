@@ -44,7 +44,7 @@ type Sequencer struct {
 	batches      deque.Deque[*Batch]
 	appliedIndex uint64
 	spill        spill
-	eviction     eviction
+	hintFilter   hintFilter
 
 	// The remaining fields are scratch state of one request.
 	now           host.Time
@@ -58,7 +58,8 @@ type Sequencer struct {
 func NewSequencer(h host.Host, store storage.Store, appender Appender, tracker *commit.Tracker, m *monitor.Monitor, maxOverlayBytes int) *Sequencer {
 	return &Sequencer{
 		Scopes: newScopes(m), host: h, store: store, appender: appender, tracker: tracker, maxOverlayBytes: maxOverlayBytes,
-		overlay: overlay{newest: map[uint64]*keyLink{}, byID: map[api.RequestID]*pendingWrite{}, runKeyCount: sortedRunKeyCount},
+		overlay:    overlay{newest: map[uint64]*keyLink{}, byID: map[api.RequestID]*pendingWrite{}, runKeyCount: sortedRunKeyCount},
+		hintFilter: hintFilter{lastWrites: make([]uint64, maxOverlayBytes/overlayBytesPerSlot+1)},
 	}
 }
 
@@ -68,6 +69,9 @@ func (s *Sequencer) SetState(state *control.State, getAwaited func(*control.Fenc
 	previous := s.catalog
 	s.state, s.catalog = state, newCatalog(state, getAwaited)
 	s.Scopes.setState(state)
+	if previous != nil && len(previous.logged.Fenced) > 0 {
+		s.hintFilter.minIndex = s.appender.GetLastIndex()
+	}
 	if previous == nil || !reflect.DeepEqual(previous.logged, s.catalog.logged) {
 		s.appender.Append(&entry.Entry{Kind: entry.KindCatalog, Catalog: s.catalog.logged})
 	}
@@ -113,6 +117,21 @@ func (s *Sequencer) sequenceRequest(request *prefetchedRequest) *api.Error {
 	default:
 		return s.Administer(s.caller, request.Request)
 	}
+}
+
+// SetApplied records the applied index and evicts what no prefetch needs. It returns an index up to which
+// every request that is still to be sequenced sees the applied state.
+func (s *Sequencer) SetApplied(appliedIndex uint64) (visibleIndex uint64) {
+	s.appliedIndex = appliedIndex
+	for s.batches.Len() > 0 && s.batches.Front().isReleased {
+		s.batches.PopFront()
+	}
+	storedIndex := s.getStoredIndex()
+	if s.batches.Len() > 0 {
+		appliedIndex, storedIndex = s.batches.Front().appliedIndex, s.batches.Front().storedIndex
+	}
+	s.overlay.evict(appliedIndex, storedIndex)
+	return appliedIndex
 }
 
 func (s *Sequencer) getStoredIndex() uint64 { return max(s.appliedIndex, s.spill.index) }

@@ -151,53 +151,18 @@ func TestRangePagesMergeUnappliedWrites(t *testing.T) {
 	}
 }
 
-func TestHintIsUsedOnlyWhileOverlayHoldsAllLaterWrites(t *testing.T) {
+func TestHintIsUsedOnlyIfItsKeyHasNoLaterWrite(t *testing.T) {
 	f := newFixture(t)
 	f.write(newOperation(api.OpPut, "k", "5"))
 	f.applyAll()
 	// The hint differs from the store, so that each result shows its source.
 	f.hints = forward.Hints{Applied: f.store.GetApplied(), Reads: []forward.Hint{{Table: 1, Value: storage.Value{Found: true, Data: []byte("100")}}}}
+	f.write(newOperation(api.OpPut, "other", "1"))
+	f.applyAll()
 	add := newOperation(api.OpAdd, "k", "")
 	require.Equal(t, []int64{101}, f.write(add).Receipt.Results, "from the hint")
-	f.applyAll()
 	require.Equal(t, []int64{102}, f.write(add).Receipt.Results, "from the overlay")
 	f.applyAll()
-	require.Zero(t, f.host.Events["read_hints_outdated"])
-
-	f.host.Time += hintRetention
-	f.sequencer.SetApplied(f.GetLastIndex())
 	require.Zero(t, f.sequencer.GetOverlayBytes())
 	require.Equal(t, []int64{103}, f.write(add).Receipt.Results, "from the store")
-}
-
-func TestStalledGatewayDoesNotPinOverlay(t *testing.T) {
-	f := newFixture(t)
-	f.applyAll()
-	f.hints = forward.Hints{Applied: f.store.GetApplied(), Reads: []forward.Hint{{Table: 1}}}
-	read := api.Request{Kind: api.KindGet, Table: []byte("t"), Key: []byte("k")}
-	pending := f.prefetch(read)
-	f.write(newOperation(api.OpPut, "k", "5"))
-	f.applyAll()
-	for range 3 { // One batch with the same hints is always unreleased.
-		f.host.Time += hintRetention
-		f.sequencer.SetApplied(f.GetLastIndex())
-		next := f.prefetch(read)
-		require.Equal(t, "5", string(f.commitBatch(pending).Value))
-		pending = next
-	}
-	require.Zero(t, f.sequencer.GetOverlayBytes())
-}
-
-func TestRetentionForHintsDoesNotPreventSpill(t *testing.T) {
-	f := newFixture(t)
-	f.hints = forward.Hints{Reads: []forward.Hint{{Table: 1}}}
-	f.write(newOperation(api.OpPut, "applied", "1"))
-	f.applyAll()
-	f.write(newOperation(api.OpPut, "unapplied", "1"))
-	for range 2 {
-		f.sequencer.AdvanceSpill(1)
-		f.host.RunPending()
-		f.sequencer.SetApplied(f.store.GetApplied().Index)
-	}
-	require.Zero(t, f.sequencer.GetOverlayBytes())
 }

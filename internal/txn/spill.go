@@ -19,7 +19,6 @@ type spill struct {
 // AdvanceSpill moves resolved writes from the overlay to the store while the overlay exceeds maxBytes, and
 // discards the spilled writes once all are applied.
 func (s *Sequencer) AdvanceSpill(maxBytes int) {
-	s.eviction.isOverBudget = s.overlay.bytes > min(maxBytes, s.maxOverlayBytes/2)
 	switch {
 	case s.spill.isRunning:
 	case s.spill.index != 0 && s.spill.index <= s.appliedIndex:

@@ -156,6 +156,9 @@ func (s *Sequencer) logWrite(pending *pendingWrite, writeScope *commit.Scope) {
 	pending.Version = api.Position{Epoch: s.state.Epoch, Index: pending.Index}
 	pending.Caller, pending.Results, pending.Leader = s.caller, pending.entry.Results, s.state.Leader
 	s.overlay.add(pending)
+	for i := range pending.links {
+		*s.hintFilter.getSlot(pending.links[i].hash) = pending.Index
+	}
 
 	var grantThreshold time.Duration
 	s.tableIDs = s.tableIDs[:0]
