@@ -97,6 +97,10 @@ func (c *Client) runAttempt(ctx context.Context, command *command) (result attem
 	if ctx.Err() != nil {
 		return attemptResult{err: context.Cause(ctx)}
 	}
+	if command.lane != exclusiveLane {
+		c.pool.startWaiting()
+		defer c.pool.waitingCount.Add(-1)
+	}
 	generation := c.pool.generation.Load()
 	connection, err := c.pool.acquireConnection(ctx, command.lane, generation)
 	if err != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/client"
+	"github.com/tervola/quorate/internal/probe"
 	"github.com/tervola/quorate/internal/resp"
 )
 
@@ -23,7 +24,7 @@ const (
 const receiptReply = "%8\r\n+position\r\n+3:7\r\n+rule\r\n+ASYNC\r\n+degraded\r\n:1\r\n+reason\r\n+timeout\r\n" +
 	"+confirmed_by\r\n+a1,a2\r\n+at_risk\r\n:1\r\n+leader\r\n+a1\r\n+results\r\n*1\r\n:41\r\n"
 
-// mockNode is a RESP server that records every command other than HELLO.
+// mockNode is a RESP server that records every command other than HELLO and the probes.
 type mockNode struct {
 	address  string
 	mutex    sync.Mutex
@@ -58,7 +59,9 @@ func (n *mockNode) serveConnection(socket net.Conn, respond func(string) string)
 		reply := "%0\r\n"
 		if command := strings.Join(arguments, " "); arguments[0] != "HELLO" {
 			n.mutex.Lock()
-			n.commands = append(n.commands, command)
+			if command != "OUTCOME "+probe.RequestID {
+				n.commands = append(n.commands, command)
+			}
 			n.mutex.Unlock()
 			reply = respond(command)
 		}

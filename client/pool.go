@@ -16,6 +16,7 @@ const (
 	readLane  = "read"
 	writeLane = "write "
 	awaitLane = "await "
+	probeLane = "probe"
 	// exclusiveLane selects a connection that no other call uses meanwhile.
 	exclusiveLane = ""
 	// overflowLane is shared by the lanes beyond maxLaneCount.
@@ -34,6 +35,9 @@ type pool struct {
 	cancel func()
 	// generation counts the failovers. Modulo the number of addresses, it selects the current node.
 	generation atomic.Uint64
+	// waitingCount is the number of attempts on shared connections. activity signals that it has left 0.
+	waitingCount atomic.Int64
+	activity     chan struct{}
 	// idle holds connections of exclusiveLane.
 	idle  chan *connection
 	dials singleflight.Group
@@ -41,14 +45,22 @@ type pool struct {
 	mutex sync.Mutex
 	// lanes holds nil for a lane whose first dial has not succeeded.
 	lanes map[string]*connection
+	// dialContext bounds the dials of shared connections.
+	dialContext context.Context
+	cancelDials context.CancelCauseFunc
 }
 
 func newPool(options *Options) *pool {
 	ctx, cancel := context.WithCancelCause(context.Background())
-	return &pool{
+	p := &pool{
 		options: options, ctx: ctx, cancel: func() { cancel(errClosed) },
-		idle: make(chan *connection, maxIdleConnections), lanes: map[string]*connection{},
+		idle: make(chan *connection, maxIdleConnections), lanes: map[string]*connection{}, activity: make(chan struct{}, 1),
 	}
+	p.dialContext, p.cancelDials = context.WithCancelCause(ctx)
+	if len(options.Addresses) > 1 && !options.DisableProbes {
+		go p.watchNodes()
+	}
+	return p
 }
 
 // abandonNode moves to the next node, unless another call has already left that of generation.
@@ -107,7 +119,7 @@ func (p *pool) findLane(lane string) (string, *connection) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	current, exists := p.lanes[lane]
-	if !exists && len(p.lanes) >= maxLaneCount {
+	if !exists && len(p.lanes) >= maxLaneCount && lane != probeLane {
 		return overflowLane, p.lanes[overflowLane]
 	}
 	p.lanes[lane] = current
@@ -120,7 +132,10 @@ func (p *pool) reconnectLane(lane string, generation uint64) (*connection, error
 	} else if previous != nil {
 		previous.closeWhenIdle()
 	}
-	dialed, err := p.dialNode(p.ctx, generation)
+	p.mutex.Lock()
+	ctx := p.dialContext
+	p.mutex.Unlock()
+	dialed, err := p.dialNode(ctx, generation)
 	if err != nil {
 		p.abandonNode(generation)
 		return nil, err

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"net"
 	"strings"
 	"testing"
 	"time"
@@ -16,7 +17,7 @@ import (
 func TestWriteIsResentWithItsIDThroughTheNextNode(t *testing.T) {
 	for _, failure := range []string{closeConnection, sendNothing, "-UNKNOWN id=x\r\n", "-REFUSED no leader: partitioned\r\n", "?\r\n"} {
 		failing, healthy := startConstantNode(t, failure), startConstantNode(t, receiptReply)
-		database := newClient(t, client.Options{ReplyTimeout: time.Second}, failing, healthy)
+		database := newClient(t, client.Options{ReplyTimeout: time.Second, DisableProbes: true}, failing, healthy)
 		receipt, err := database.Commit(t.Context(), client.WriteOptions{}, client.Add("t", "k", 1))
 		require.NoError(t, err, failure)
 		assert.Equal(t, client.Receipt{
@@ -89,7 +90,7 @@ func TestCancelledWriteIsUnknownOnlyIfItWasSent(t *testing.T) {
 }
 
 func TestCallsWithShortDeadlinesStillLeaveASilentNode(t *testing.T) {
-	database := newClient(t, client.Options{ReplyTimeout: 300 * time.Millisecond}, startConstantNode(t, sendNothing), startConstantNode(t, receiptReply))
+	database := newClient(t, client.Options{ReplyTimeout: 300 * time.Millisecond, DisableProbes: true}, startConstantNode(t, sendNothing), startConstantNode(t, receiptReply))
 	require.Eventually(t, func() bool {
 		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 		defer cancel()
@@ -131,4 +132,35 @@ func TestWaitingScopeDoesNotDelayAnother(t *testing.T) {
 	require.ErrorIs(t, <-waiting, client.ErrUnknown)
 	_, err = database.Delete(t.Context(), "t", "k")
 	require.EqualError(t, err, "REFUSED the client is closed")
+}
+
+func TestClientLeavesOnlyANodeThatLagsBehindAnother(t *testing.T) {
+	answerProbes := func(otherReply string) func(string) string {
+		return func(command string) string {
+			if strings.HasPrefix(command, "OUTCOME") {
+				return "%0\r\n"
+			}
+			return otherReply
+		}
+	}
+	options := client.Options{ReplyTimeout: time.Hour, DialTimeout: time.Hour}
+	paused, healthy := startConstantNode(t, sendNothing), startMockNode(t, answerProbes(receiptReply))
+	_, err := newClient(t, options, paused, healthy).Put(t.Context(), "t", "k", nil)
+	require.NoError(t, err)
+	assert.Contains(t, healthy.getCommands(), paused.getCommands()[0], "the same request ID")
+
+	// The kernel accepts the connection, but nothing answers HELLO.
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer func() { _ = listener.Close() }()
+	_, err = newClient(t, options, &mockNode{address: listener.Addr().String()}, healthy).Put(t.Context(), "t", "k", nil)
+	require.NoError(t, err)
+
+	// The write waits, but no node answers probes sooner than this one.
+	waiting, silent := startMockNode(t, answerProbes(sendNothing)), startConstantNode(t, sendNothing)
+	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+	defer cancel()
+	_, err = newClient(t, options, waiting, silent).Put(ctx, "t", "k", nil)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	assert.NotContains(t, silent.getCommands(), waiting.getCommands()[0])
 }

@@ -49,6 +49,7 @@ type BenchTrafficFlags struct {
 	HotKeyShare     float64       `placeholder:"FRACTION" help:"Fraction of writes that go to one key."`
 	ExcludeGateway  []string      `placeholder:"NODE" help:"Nodes that get no connections; leader and replica are accepted."`
 	FailoverTimeout time.Duration `default:"2500ms" help:"Time without a reply after which a connection resends through another gateway."`
+	NoProbes        bool          `help:"Wait for --failover-timeout on a lagging gateway, as stock Redis clients do. By default connections leave it, as the Go client does."`
 	RequestTimeout  time.Duration `default:"10s" help:"Age at which a request counts as unanswered."`
 }
 
@@ -109,6 +110,7 @@ func (f *BenchTrafficFlags) buildTrafficSettings() (settings bench.Settings, err
 		PipelineDepth:    f.Pipeline,
 		Warmup:           f.Warmup,
 		FailoverTimeout:  f.FailoverTimeout,
+		ProbeGateways:    !f.NoProbes,
 		RequestTimeout:   f.RequestTimeout,
 	}
 	for i := 0; i < len(f.Burst) && err == nil; i++ {

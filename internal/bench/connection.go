@@ -18,7 +18,7 @@ const (
 
 var encodeBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// connection is one simulated client. When its gateway closes the stream or stops answering, it
+// connection is one simulated client. When its gateway closes the stream, stops answering or lags, it
 // connects to another gateway and resends its pending requests with the same request IDs.
 //
 // Lock order: connection.mutex is never held together with generator.mutex.
@@ -76,6 +76,12 @@ func (c *connection) flushRequests() {
 		}
 		return
 	}
+	health := &c.generator.health[c.gatewayIndex]
+	if health.isLagging.Load() {
+		_ = c.stream.Close()
+		return
+	}
+	health.isUsed.Store(true)
 	if c.sentCount == 0 {
 		c.waitStart = time.Now()
 	}
@@ -152,6 +158,15 @@ func (c *connection) closeStream() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.stream != nil {
+		_ = c.stream.Close()
+	}
+}
+
+// closeIfWaiting makes the connection move if it has sent a request to that gateway.
+func (c *connection) closeIfWaiting(gatewayIndex int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.sentCount > 0 && c.gatewayIndex == gatewayIndex {
 		_ = c.stream.Close()
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/tervola/quorate/client"
 	"github.com/tervola/quorate/internal/resp"
 )
 
@@ -30,27 +31,29 @@ var errRejected = errors.New("request rejected")
 
 // dialer opens authenticated streams to gateways.
 type dialer struct {
-	gateways  []Gateway
-	tlsConfig *tls.Config // nil selects plain TCP.
+	gateways []Gateway
+	// clientOptions holds the credentials. Its TLS is nil for plain TCP.
+	clientOptions client.Options
 	// handshake is AUTH or PING. Its reply shows that the gateway, not only its kernel, is running.
 	handshake []byte
 }
 
 func newDialer(gateways []Gateway, credentials Credentials) (*dialer, error) {
 	d := &dialer{gateways: gateways, handshake: resp.AppendCommand(nil, "PING")}
+	d.clientOptions.User, d.clientOptions.Password = credentials.User, credentials.Password
 	if credentials.User != "" {
 		d.handshake = resp.AppendCommand(nil, "AUTH", credentials.User, credentials.Password)
 	}
 	if credentials.usesTLS() {
-		d.tlsConfig = &tls.Config{MinVersion: tls.VersionTLS12}
+		d.clientOptions.TLS = &tls.Config{MinVersion: tls.VersionTLS12}
 	}
 	if credentials.CAFile != "" {
 		certificates, err := os.ReadFile(credentials.CAFile)
 		if err != nil {
 			return nil, fmt.Errorf("read CA file: %w", err)
 		}
-		d.tlsConfig.RootCAs = x509.NewCertPool()
-		if !d.tlsConfig.RootCAs.AppendCertsFromPEM(certificates) {
+		d.clientOptions.TLS.RootCAs = x509.NewCertPool()
+		if !d.clientOptions.TLS.RootCAs.AppendCertsFromPEM(certificates) {
 			return nil, fmt.Errorf("CA file %s contains no PEM certificate", credentials.CAFile)
 		}
 	}
@@ -82,8 +85,8 @@ func (d *dialer) performHandshake(socket net.Conn, address string, readBufferSiz
 	if err != nil {
 		return nil, err
 	}
-	if d.tlsConfig != nil {
-		config := d.tlsConfig.Clone()
+	if d.clientOptions.TLS != nil {
+		config := d.clientOptions.TLS.Clone()
 		config.ServerName, _, _ = net.SplitHostPort(address)
 		socket = tls.Client(socket, config)
 	}

@@ -34,6 +34,7 @@ type generator struct {
 	loadShare   float64
 	connections []connection
 	readers     sync.WaitGroup
+	health      []gatewayHealth
 
 	mutex    sync.Mutex
 	timeZero time.Time
@@ -56,6 +57,7 @@ func newGenerator(settings *Settings, dialer *dialer, index, count int) *generat
 		dialer:           dialer,
 		loadShare:        1 / float64(count),
 		connections:      make([]connection, (settings.ConnectionCount+count-1-index)/count),
+		health:           make([]gatewayHealth, len(dialer.gateways)),
 		workload:         newWorkload(settings, newRandom()),
 		recorder:         newRecorder(settings, dialer.gateways),
 		samples:          newSampleSet(),
@@ -104,7 +106,7 @@ func (g *generator) redialGateway(ctx context.Context, c *connection, gatewayInd
 	g.mutex.Lock()
 	failedRecently := time.Since(g.dialFailureTimes[gatewayIndex]) < retryDelay
 	g.mutex.Unlock()
-	if failedRecently {
+	if failedRecently || g.health[gatewayIndex].isLagging.Load() {
 		return false
 	}
 	err := c.openStream(ctx, gatewayIndex, g.settings.FailoverTimeout)
@@ -130,6 +132,9 @@ func (g *generator) generateLoad(ctx context.Context, timeZero time.Time, report
 	ctx, cancel := context.WithDeadline(ctx, timeZero.Add(g.settings.Duration+g.settings.RequestTimeout))
 	defer cancel()
 	background.Go(func() { g.closeUnresponsiveStreams(ctx) })
+	if g.settings.ProbeGateways && len(g.health) > 1 {
+		background.Go(func() { g.watchGateways(ctx) })
+	}
 
 	sleepUntil(ctx, timeZero.Add(-g.settings.Warmup))
 	var dispatcher sync.WaitGroup

@@ -217,3 +217,11 @@ func TestRunRejectsInvalidOptions(t *testing.T) {
 		require.ErrorContains(t, err, expectedError)
 	}
 }
+
+func TestProbesMoveConnectionsBeforeTheFailoverTimeout(t *testing.T) {
+	leader := newMockLeader(noDefect)
+	options, resumeGateway := startClusterWithStallingGateway(t, leader)
+	defer resumeGateway()
+	options.ProbeGateways, options.FailoverTimeout = true, time.Hour
+	assert.Positive(t, requireCorrectRun(t, options).Summary.ResendCount)
+}

@@ -68,6 +68,8 @@ type Settings struct {
 	RecoveryTime time.Duration `json:"recovery_time_ns"`
 	// FailoverTimeout is how long a connection waits for a reply before it moves to another gateway.
 	FailoverTimeout time.Duration `json:"failover_timeout_ns"`
+	// ProbeGateways makes connections leave a gateway that lags behind another, before FailoverTimeout.
+	ProbeGateways bool `json:"probe_gateways"`
 	// RequestTimeout is the age at which a request counts as unanswered.
 	RequestTimeout time.Duration `json:"request_timeout_ns"`
 }

@@ -1,0 +1,50 @@
+package probe
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestFindFasterGateway(t *testing.T) {
+	const ms, silent, failing, none = time.Millisecond, time.Hour, -1, -1
+	for name, test := range map[string]struct {
+		// roundTrips[0] is the current gateway's. No probe is answered before leaderStart.
+		roundTrips    []time.Duration
+		leaderStart   time.Duration
+		expectedIndex int
+		expectedTime  time.Duration
+	}{
+		"healthy":                {[]time.Duration{2 * ms, 2 * ms}, 0, none, 2 * ms},
+		"paused":                 {[]time.Duration{silent, 2 * ms}, 0, 1, 47 * ms},
+		"slow link":              {[]time.Duration{60 * ms, 2 * ms}, 0, 1, 47 * ms},
+		"slow cluster":           {[]time.Duration{300 * ms, 100 * ms}, 0, none, 300 * ms},
+		"failover":               {[]time.Duration{20 * ms, 2 * ms}, 380 * ms, none, 400 * ms},
+		"paused leader":          {[]time.Duration{silent, 2 * ms}, 380 * ms, 1, 407 * ms},
+		"silent first candidate": {[]time.Duration{silent, silent, 2 * ms}, 0, 2, 467 * ms},
+		"failed first candidate": {[]time.Duration{silent, failing, 2 * ms}, 0, 2, 67 * ms},
+		"failed current gateway": {[]time.Duration{failing, 2 * ms}, 0, none, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				start := time.Now()
+				index, found := FindFasterGateway(t.Context(), 0, len(test.roundTrips), func(ctx context.Context, index int) error {
+					if test.roundTrips[index] == failing {
+						return errors.New("connection refused")
+					}
+					SleepFor(ctx, max(test.leaderStart-time.Since(start), 0)+test.roundTrips[index])
+					return ctx.Err()
+				})
+				if !found {
+					index = none
+				}
+				require.Equal(t, test.expectedIndex, index)
+				require.Equal(t, test.expectedTime, time.Since(start))
+			})
+		})
+	}
+}
