@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/tervola/quorate/internal/api"
 )
 
 // oscillations each run one cycle whose two phases last 1 to 10 s.
@@ -67,6 +69,23 @@ func TestOverloadedClusterCausesFewTransitions(t *testing.T) {
 	}
 	tr.logFigures(t)
 	assert.LessOrEqual(t, tr.countPeakTransitionsPerMinute(), 4)
+}
+
+func TestClusterBeyondTimeoutCausesFewTransitions(t *testing.T) {
+	tr := newHealthyTrace(t, PolicyPredictive, strictText)
+	for tr.elapsed < time.Minute {
+		slowNode, excess := api.NodeID(tr.random.IntN(nodeCount)), tr.drawDuration(0, 30*ms)
+		tr.advanceTime(tr.drawDuration(20*ms, 100*ms), addCommonLatency(60*ms, func(node api.NodeID, _ time.Duration) time.Duration {
+			if node == slowNode {
+				return excess
+			}
+			return 0
+		}))
+	}
+	tr.advanceTime(15*time.Second, addCommonLatency(60*ms, setFaultyLatency(0)))
+	tr.logFigures(t)
+	assert.LessOrEqual(t, tr.countPeakTransitionsPerMinute(), 4)
+	assert.Zero(t, tr.state.Step)
 }
 
 func TestIsolatedPausesCostLittleDegradedTime(t *testing.T) {

@@ -97,7 +97,9 @@ func (m *Monitor) applyPrediction(now host.Time, elapsed time.Duration, step *st
 			if isAnySlow && wait < minFaultyWait {
 				damper.addNoiseTime(now, elapsed)
 			}
-			if damper.addFastTime(now, elapsed, wait >= timeout*marginalPercent/100) {
+			// While the later steps also exceed the timeout, an early restore gains no strict commit.
+			isRestoreUseful := fallbackWait < timeout || now-damper.slowAt >= marginalWindow
+			if damper.addFastTime(now, elapsed, wait >= timeout*marginalPercent/100) && isRestoreUseful {
 				step.held = step.held.Without(node)
 			}
 		case isDamped:
