@@ -6,7 +6,7 @@ Two targets conflict. A healthy cluster must give 99.9% of receipts at the first
 20 to 50 ms, so the hold after a stall must be almost zero. Lag that swings across the timeout must cause at most 4 transitions a
 minute, so the hold must exceed 10 s.
 
-The tables come from synthetic traces in simulated time, with a 20 ms timeout and one seed:
+The first two tables come from synthetic traces in simulated time, with a 20 ms timeout and one seed:
 `go test -v ./internal/monitor`. The parameters were chosen on these same traces, so they are not an independent evaluation.
 
 ## Options
@@ -44,7 +44,7 @@ Option 4 is in use. Against the other policies, on 127 s of the sine trace:
 | Plain threshold | 1,596 | 60.8 s | 0 s |
 | Predictive | 1 | 121.9 s | 0 s |
 
-## Costs
+## Costs of option 4 alone
 
 - Stability costs strict commits: twice the degraded time of the plain threshold above.
 - The 15 ms replica never reached the timeout while strict, but its jitter reaches the 18 ms threshold. It is degraded 98% of the
@@ -52,3 +52,76 @@ Option 4 is in use. Against the other policies, on 127 s of the sine trace:
 - On a shared machine with 54 to 66% CPU pressure, replicas stall several times a second. That is indistinguishable from flapping,
   and only 2 to 3% of receipts were at the first step at 5,000 to 12,000 writes/s, with a median latency of 8 to 14 ms.
 - One simulated millisecond with five nodes and six scopes takes 0.86 µs of CPU, the trace included.
+
+## Real processes
+
+Ten processes on one 32-core VM, at 40,000 `booking` writes/s with bursts to 90,000. [Monitor](../docs/monitor.md) has the method.
+Three defects showed that no synthetic trace had.
+
+### All nodes drained their write buffers at once
+
+The p99 of each 100 ms was 10 ms, but 35 to 80 ms every 2.5 s. Guesses, each with one short run:
+
+| Guess | Result |
+|---|---|
+| The shared disk | Wrong: on tmpfs the p99 was 48 ms against 29 |
+| Garbage collection | Wrong: marking took 5 to 8 ms on the leader, at other times |
+| Scheduling, since CPU pressure was 35% with a third of the cores idle | Two pinned cores per replica did not help. `GOMAXPROCS=5` cut the leader from 4.2 to 3.1 cores |
+| The store | Right. In execution traces, every node began 200 to 300 ms of draining at the same log index |
+
+A random size for each node's first drain removed the spikes, until the periodic flush realigned the nodes every 10 s. A random
+phase for that flush does both, and stayed.
+
+### A steady offset plus common noise earned a hold
+
+A replica with 8 ms of link delay left 43% of receipts strict. Stalls of the whole machine took it past 18 ms first, so it alone
+looked slow, and the settling windows turned that into a hold. To compare options on equal noise, I logged every append and
+confirmation of one healthy minute with two bursts. I replayed it through the monitor, with one replica's confirmations shifted.
+
+| Option | Strict, +0 / +4 / +8 / +12 ms (%) | Transitions, +0 / +8 ms | Timeouts in seven ramps of 2 ms/s |
+|---|---|---|---|
+| Timeout only, the upper bound | 99.2 / 98.9 / 96.9 / 91.0 | 0 / 0 | |
+| Option 4 | 96.9 / 74.3 / 1.8 / 0 | 138 / 3 | 0 to 789 |
+| 5: no hold unless 17 ms behind the majority | 97.1 / 95.0 / 86.5 / 6.1 | 144 / 472 | 0 to 1,441 |
+| 6: subtract the majority's wait above its average | 98.7 / 92.5 / 29.8 / 0 | 36 / 33 | 150 to 18,592 |
+| 7: subtract the replica's average offset | 97.0 / 96.3 / 84.5 / 18.3 | 134 / 114 | 400 to 1,309 |
+| 6 and 7 | 98.7 / 98.2 / 95.8 / 85.2 | 34 / 44 | 999 to 23,887 |
+| 8: both, but neither while the offset is rising | 98.7 / 98.3 / 95.9 / 66.6 | 34 / 42 | 0 to 721 |
+| 9: as 8, with held replicas unfiltered | 98.7 / 98.2 / 95.6 / 0 | 34 / 40 | 0 to 721 |
+| **10: as 8, with the first 250 ms of a relapse unfiltered** | 98.7 / 98.3 / 95.6 / 62.2 | 34 / 42 | 0 to 721 |
+
+Under noise, a steady replica and one halfway up a ramp have the same waits; only the trend separates them, hence option 8. That
+failed the synthetic test with all nodes slow and noisy (7 transitions against 4), because filtering also released held replicas.
+Option 9 passed it, but trapped a replica whose delay began during the run: 1.8% strict at +8 ms, against 90.7% under option 10.
+With seven other seeds of that test, option 10 had 5 transitions once, and option 4 never more than 3.
+
+Option 10 costs timeouts in common stalls: 0.62% of healthy commits against 0.25%. Over 124 replayed kills, the degrade came after
+16.8 ms at the median and 23.5 ms at worst, against 16.1 and 20.5 ms. On real processes, 8 ms of delay left 96% strict. The ramp had no
+timeout, against 87 before.
+
+Under overload, `group_strict` changed steps every 20 to 40 ms at waits of 60 ms. A restore now needs 2 s without slow time while
+the later steps also exceed the timeout. On a synthetic trace, that and option 10 give 1 transition a minute, and option 10 alone 5.
+The overloaded cluster was not measured again.
+
+### `LAG CONTROL` oscillated
+
+The delay moved across its range in one second, up while the lag exceeded the limit and down otherwise. But the lag is the age of
+the oldest entry, so it shows a change of rate one lag later. The delay is now proportional to the backlog divided by the replica's
+confirm rate, which responds at once. With 500 closed-loop clients, a 10 MB/s link and a limit of 500 ms:
+
+| Controller | Writes per second | Lag (s) | p99 (ms) |
+|---|---|---|---|
+| Integrating the lag | 9,000 to 63,000, with a period of 3.5 s | 0 to 1.3 | 53 |
+| Proportional to the backlog | 30,000 after 3 s | 0.63 to 0.66 after 3 s | 38; about 20 once settled |
+
+The price is a standing lag of one to two times the limit.
+
+### Which version each run used
+
+Option 4, with the random flush phase: one 12 s run per fault with its `majority` twin, the 60 s absence, the 10 minutes degraded,
+the idle restore, the 10 MB/s link, the network split and the three other policies, which do not use the filter. The rest used
+option 10. Of twelve short faults injected under it, three fell into bursts in which the scope was already degraded, and gave no
+figure. The healthy and swinging 10-minute runs omitted the two checks that scan all data. A first healthy run was discarded because
+another process exhausted the machine's memory; its first 155 s had 98.9% of receipts at the first step.
+
+The slow disk's first figure was 47 ms. Most of that was the injector, whose file the node polls; later runs count from the node's log line.
