@@ -70,8 +70,14 @@ func TestDeletedMemberStaysUntilDeletionIsDurable(t *testing.T) {
 	witness := s.findNode("w1")
 	witness.isRemovalRequested = true
 	s.proposeOn(s.findNode("a1"), control.Command{RemoveMember: "w1"}, nil)
-	s.requireCondition(func() bool { return witness.getMember() == nil })
+	s.requireCondition(func() bool { return witness.getMember().Leaving })
+	witness.setStalled(true, host.QueueControl) // The deletion reaches a1's and a2's logs, but does not commit.
+	s.runFor(20 * time.Millisecond)
 	s.stallControlDisks(true)
+	s.proposeOn(witness, control.Command{DropTable: "events"}, nil) // The witness's log becomes the longest.
+	s.runFor(20 * time.Millisecond)
+	witness.setStalled(false, host.QueueControl)
+	s.requireCondition(func() bool { return witness.getMember() == nil })
 	s.runFor(2 * time.Second)
 	s.killNodes("a1,a2")
 	s.stallControlDisks(false)
