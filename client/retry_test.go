@@ -17,7 +17,7 @@ import (
 func TestWriteIsResentWithItsIDThroughTheNextNode(t *testing.T) {
 	for _, failure := range []string{closeConnection, sendNothing, "-UNKNOWN id=x\r\n", "-REFUSED no leader: partitioned\r\n", "?\r\n"} {
 		failing, healthy := startConstantNode(t, failure), startConstantNode(t, receiptReply)
-		database := newClient(t, client.Options{ReplyTimeout: time.Second, DisableProbes: true}, failing, healthy)
+		database := newClient(t, client.Options{ReplyTimeout: time.Second, DisableProbes: failure == sendNothing}, failing, healthy)
 		receipt, err := database.Commit(t.Context(), client.WriteOptions{}, client.Add("t", "k", 1))
 		require.NoError(t, err, failure)
 		assert.Equal(t, client.Receipt{
