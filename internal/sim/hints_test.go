@@ -93,11 +93,12 @@ func TestHintFromBeforeMergeIsIgnored(t *testing.T) {
 	require.Equal(t, []int64{6}, s.requireSuccess(increment).Receipt.Results)
 }
 
-// AFTER names an orphan that the leader has merged, and the hint is from before the merge.
+// AFTER names an orphan that the leader has merged while its fence stands, and the hint is from before the merge.
 func TestAfterReadIgnoresHintFromBeforeMerge(t *testing.T) {
 	s := newScenario(t, threeByThree)
 	s.enableHints()
 	position, merge := s.prepareMerge()
+	s.dropMessages(matchPayload(host.ChannelControl, "LiftFence"))
 	s.freezeHintedStore()
 	merge()
 	read := newGet("events", "k")
