@@ -124,4 +124,4 @@ option 10. Of twelve short faults injected under it, three fell into bursts in w
 figure. The healthy and swinging 10-minute runs omitted the two checks that scan all data. A first healthy run was discarded because
 another process exhausted the machine's memory; its first 155 s had 98.9% of receipts at the first step.
 
-The slow disk's first figure was 47 ms. Most of that was the injector, whose file the node polls; later runs count from the node's log line.
+The slow disk's first figure was 47 ms. That included up to 100 ms until the node polls the injector's file; later runs count from the node's log line.
