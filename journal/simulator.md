@@ -37,7 +37,7 @@ Frequencies are from the first 10,000 to 40,000 seeds after the previous fix.
 | Pipeline reordered across a fence | 18 in 10,000 | A connection pipelines `PUT k 1` under `majority` and `PUT k 2` under `async`. The second is acknowledged and orphaned. The gateway took its `OUTCOME` of `in_doubt` for "not in the log", and resent the first. After the merge, k was 1. | A later call that is in doubt, or has been answered, blocks the resend. By the same reasoning, a pending write no longer counts as safe to resend, since it may abort. | `TestResendDoesNotFollowOrphanedLaterWrite` |
 | Control group stuck after a removal | 2 in 12,000 | The controller commits its own deletion and stops before the others learn of the commit. They still count it, and with one more member wiped they never have a majority again. | A leaving controller first transfers its role | `TestRemovedControllerLeavesWorkingMajority` |
 | Receipt names a new node for a removed one | 1 in 40,000 | a1 is removed and d12 takes its slot at once. The leader's engine has not yet seen either change, and sends a receipt with that slot. A node with the newer roster reads it as d12. | Slots rotate. A prompt reuse remains possible once all 64 have been used. | `TestAddedMemberDoesNotTakeRemovedSlot` |
-| `AFTER` read without the write that it names | 8 in 41,800 | The leader has merged an orphan, and finds that in its own store. The value comes from the hint of a gateway that has not applied the merge, and the overlay holds no merged writes. | Such a read ignores its hint | `TestAfterReadIgnoresHintFromBeforeMerge` |
+| `AFTER` read without the write that it names | 8 in 41,800 | The leader has merged an orphan, and finds that in its own store. The value comes from the hint of a gateway that has not applied the merge, and the overlay holds no merged writes. | No hint is used on a fenced table | `TestAfterReadIgnoresHintFromBeforeMerge` |
 
 Four more, in the control plane, are in [two-planes.md](two-planes.md). One of them let two members diverge, and was noticed only through
 its consequences, so the `control_state` checker was added.
@@ -67,7 +67,7 @@ None of them was in the design's rules for grants, fences or merges. All were in
 
 ## Review of hints
 
-A model-written review of the gateways' point reads went through spills, aborts, merges, expiry, dropped tables, rebuilds and epochs.
+In their first version, the overlay kept applied writes for 100 ms to cover what a gateway's store lacked. A model-written review went through spills, aborts, merges, expiry, dropped tables, rebuilds and epochs.
 It concluded that no answer could be wrong, because the lift of a fence waits for every accepted hint. It missed the `AFTER` read above,
 which is served while the fence still stands; 4,000 seeds missed it too. It found four defects of resources:
 
@@ -78,9 +78,10 @@ which is served while the fence still stands; 4,000 seeds missed it too. It foun
 | Each fetch of a merge waited for the retention, 100 ms | Fetches wait for the apply; only the lift waits longer |
 | A write in the overlay kept its batch allocated, with up to 128 KiB of hints that no budget counted | Writes are copied out of a batch that is mostly hints |
 
-Of the seven safeguards of hints, 600 seeds detected the removal of three. The others need a delayed prefetch at the moment of a merge or
-an eviction, or a table name that is used again, and have directed tests. The comparison of a hint's epoch has no mutation: a leader
-serves only after it has applied its first entry, so the index alone already excludes earlier epochs.
+The retention was then replaced by a table of each key hash's last write, because a batch that had waited lost its hints exactly under
+overload. That removed the first three defects with their fixes. A second review found nothing in it. Of its six safeguards, 800 seeds
+detect the removal of three. The others need a gateway that lags across a merge, or a table name that is used again, and have directed
+tests. After the change, the test of `AFTER` still passed but no longer reached its safeguard, which only the mutation showed.
 
 ## What removing safeguards showed
 

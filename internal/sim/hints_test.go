@@ -46,11 +46,12 @@ func (s *scenario) startDelayedCall(request api.Request) (delayed *call, resume 
 func (s *scenario) prepareMerge() (position api.Position, merge func()) {
 	orphan, leader := s.createOrphan(newPut("events", "k", "5"))
 	position = orphan.Response.Receipt.Position
-	allowMerge := s.blockChannel("a1", host.ChannelMerge)
-	s.findNode("a1").start()
+	holder := s.findNode("a1")
+	holder.setStalled(true, host.QueueBulk) // It reports its orphan log, but cannot read it.
+	holder.start()
 	s.runFor(2 * time.Second)
 	return position, func() {
-		allowMerge()
+		holder.setStalled(false, host.QueueBulk)
 		s.requireCondition(func() bool { return s.oracle.writes[position].appliers.Contains(s.findNode(leader).index) })
 		s.runFor(5 * time.Millisecond)
 	}
