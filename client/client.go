@@ -24,7 +24,8 @@ const maxRetryTimeout = api.RequestIDRetention / 2
 // Options configures a Client.
 type Options struct {
 	// Addresses lists client addresses of data nodes as HOST:PORT. The Client uses the first, and moves
-	// to the next whenever its node fails or lags. Shuffle the list to spread clients over the nodes.
+	// to the next whenever its node fails or lags. It returns to the first once that has recovered.
+	// Shuffle the list to spread clients over the nodes.
 	Addresses []string
 	// TLS is nil for plain text.
 	TLS            *tls.Config
@@ -37,8 +38,8 @@ type Options struct {
 	// RetryTimeout is the age of a call after which it starts no further attempt. The default is 15 s,
 	// and the limit is 150 s.
 	RetryTimeout time.Duration
-	// DisableProbes keeps the Client on a node that lags behind the others, until ReplyTimeout. That avoids
-	// the resends of a move, after which a conflict is reported as ErrUnknown.
+	// DisableProbes keeps the Client on a node that lags behind the others, until ReplyTimeout, and ends the
+	// returns to the first. That avoids the resends of a move, after which a conflict is reported as ErrUnknown.
 	DisableProbes bool
 }
 

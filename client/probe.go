@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"errors"
+	"sync/atomic"
+	"time"
 
 	"github.com/tervola/quorate/internal/probe"
 )
@@ -21,43 +23,68 @@ func (p *pool) startWaiting() {
 
 // watchNodes probes the current node for as long as attempts are waiting, until the Client closes.
 func (p *pool) watchNodes() {
+	nodeCount, returnAt := uint64(len(p.options.Addresses)), time.Now().Add(probe.ReturnInterval)
 	for {
 		select {
 		case <-p.ctx.Done():
 			return
 		case <-p.activity:
 		}
-		for probe.SleepFor(p.ctx, probe.Interval) && p.waitingCount.Load() > 0 {
+		for isWaiting := true; isWaiting && probe.SleepFor(p.ctx, probe.Interval); {
 			generation := p.generation.Load()
-			if offset, found := p.findFasterNode(generation); found && p.generation.CompareAndSwap(generation, generation+uint64(offset)) {
-				p.failSharedConnections(generation)
+			if isWaiting = p.waitingCount.Load() > 0; isWaiting {
+				p.leaveLaggingNode(generation)
+			}
+			if generation%nodeCount == 0 {
+				returnAt = time.Now().Add(probe.ReturnInterval)
+			} else if time.Now().After(returnAt) {
+				p.returnToFirstNode(generation, generation+nodeCount-generation%nodeCount)
+				returnAt = time.Now().Add(probe.ReturnInterval)
 			}
 		}
 	}
 }
 
-// findFasterNode returns the node as an offset from generation.
-func (p *pool) findFasterNode(generation uint64) (offset int, found bool) {
+func (p *pool) leaveLaggingNode(generation uint64) {
+	generations := make([]uint64, len(p.options.Addresses))
+	for i := range generations {
+		generations[i] = generation + uint64(i)
+	}
+	if index, _ := p.findFastestNode(generation, generations); index != 0 && p.generation.CompareAndSwap(generation, generations[index]) {
+		p.failSharedConnections(generation)
+	}
+}
+
+// returnToFirstNode lets the attempts on the current node finish there.
+func (p *pool) returnToFirstNode(generation, firstGeneration uint64) {
+	if index, isAnswered := p.findFastestNode(generation, []uint64{firstGeneration, generation}); index == 0 && isAnswered {
+		p.generation.CompareAndSwap(generation, firstGeneration)
+	}
+}
+
+// findFastestNode returns the index of a generation whose node outpaces that of generations[0], or else 0.
+// isAnswered says that the latter has answered a probe.
+func (p *pool) findFastestNode(current uint64, generations []uint64) (index int, isAnswered bool) {
 	ctx, cancel := context.WithCancel(p.ctx)
 	defer cancel()
 	command := newCommand("OUTCOME", probe.RequestID)
 	command.replyTimeout = p.options.ReplyTimeout
-	candidates := map[int]*connection{}
-	return probe.FindFasterGateway(ctx, 0, len(p.options.Addresses), func(probeContext context.Context, offset int) (err error) {
-		var target *connection
-		if offset == 0 {
-			target, err = p.getSharedConnection(probeContext, probeLane, generation)
-		} else if target = candidates[offset]; !isUsable(target, generation) {
-			if target, err = p.dialNode(probeContext, generation+uint64(offset)); err == nil {
-				candidates[offset] = target
-				context.AfterFunc(ctx, func() { target.fail(errRetired) })
+	targets, answers := make([]*connection, len(generations)), make([]atomic.Bool, len(generations))
+	index, _ = probe.FindFasterGateway(ctx, 0, len(generations), func(probeContext context.Context, i int) (err error) {
+		if generations[i] == current {
+			targets[i], err = p.getSharedConnection(probeContext, probeLane, current)
+		} else if !isUsable(targets[i], 0) {
+			if targets[i], err = p.dialNode(probeContext, generations[i]); err == nil {
+				context.AfterFunc(ctx, targets[i].closeWhenIdle)
 			}
 		}
 		if err == nil {
-			_, _, err = target.sendCommand(probeContext, command)
+			_, _, err = targets[i].sendCommand(probeContext, command)
 		}
+		answers[i].Store(err == nil)
 		return err
 	})
+	return index, answers[0].Load()
 }
 
 // failSharedConnections ends the dials and the attempts that wait for the node of generation.

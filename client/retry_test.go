@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -163,4 +164,23 @@ func TestClientLeavesOnlyANodeThatLagsBehindAnother(t *testing.T) {
 	_, err = newClient(t, options, waiting, silent).Put(ctx, "t", "k", nil)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 	assert.NotContains(t, silent.getCommands(), waiting.getCommands()[0])
+}
+
+func TestClientReturnsToItsFirstNodeOnceThatHasRecovered(t *testing.T) {
+	t.Parallel()
+	var hasRecovered atomic.Bool
+	first := startMockNode(t, func(string) string {
+		if hasRecovered.Load() {
+			return receiptReply
+		}
+		return closeConnection
+	})
+	second := startConstantNode(t, receiptReply)
+	database := newClient(t, client.Options{}, first, second)
+	require.Eventually(t, func() bool {
+		_, err := database.Put(t.Context(), "t", "k", nil)
+		hasRecovered.Store(true)
+		return assert.NoError(t, err) && len(first.getCommands()) > 1
+	}, time.Minute, 50*time.Millisecond)
+	assert.NotEmpty(t, second.getCommands())
 }

@@ -25,12 +25,15 @@ var encodeBuffers = sync.Pool{New: func() any { return new([]byte) }}
 type connection struct {
 	generator *generator
 	// wakeup ends the delay before an idle connection reconnects.
-	wakeup chan struct{}
+	wakeup            chan struct{}
+	firstGatewayIndex int
 
 	mutex  sync.Mutex
 	stream *stream // nil while reconnecting.
 	// gatewayIndex keeps naming the failed gateway while reconnecting.
 	gatewayIndex int
+	// isReturning says that the stream was closed in order to reconnect to firstGatewayIndex.
+	isReturning bool
 	// pending holds the unanswered requests in order. The first sentCount were written to stream.
 	pending   deque.Deque[request]
 	sentCount int
@@ -136,9 +139,12 @@ func (c *connection) readReplies() {
 // reconnectStream returns when a stream is open or ctx has ended.
 func (c *connection) reconnectStream(ctx context.Context) {
 	c.mutex.Lock()
-	resendCount, idle := c.sentCount, c.pending.Len() == 0
-	c.stream, c.sentCount = nil, 0
+	resendCount, idle, isReturning := c.sentCount, c.pending.Len() == 0, c.isReturning
+	c.stream, c.sentCount, c.isReturning = nil, 0, false
 	c.mutex.Unlock()
+	if isReturning && c.generator.redialGateway(ctx, c, c.firstGatewayIndex, resendCount) {
+		return
+	}
 	if idle {
 		select {
 		case <-ctx.Done():
@@ -167,6 +173,16 @@ func (c *connection) closeIfWaiting(gatewayIndex int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.sentCount > 0 && c.gatewayIndex == gatewayIndex {
+		_ = c.stream.Close()
+	}
+}
+
+// returnToFirstGateway makes an idle connection that has moved reconnect to its first gateway.
+func (c *connection) returnToFirstGateway() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.stream != nil && c.pending.Len() == 0 && c.gatewayIndex != c.firstGatewayIndex {
+		c.isReturning = true
 		_ = c.stream.Close()
 	}
 }

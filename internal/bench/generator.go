@@ -73,10 +73,10 @@ func (g *generator) openConnections(ctx context.Context, firstGateway int) error
 	group.SetLimit(dialConcurrency)
 	for i := range g.connections {
 		c := &g.connections[i]
-		c.generator, c.wakeup = g, make(chan struct{}, 1)
+		c.generator, c.wakeup, c.firstGatewayIndex = g, make(chan struct{}, 1), (firstGateway+i)%len(g.dialer.gateways)
 		c.pending.Grow(1)
 		group.Go(func() error {
-			if err := c.openStream(dialContext, (firstGateway+i)%len(g.dialer.gateways), sessionAttemptTimeout); err != nil {
+			if err := c.openStream(dialContext, c.firstGatewayIndex, sessionAttemptTimeout); err != nil {
 				return fmt.Errorf("open connection %d of %d: %w%s", i+1, len(g.connections), err, suggestDialRemedy(err))
 			}
 			g.readers.Go(func() { c.serveReplies(ctx) })

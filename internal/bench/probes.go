@@ -8,12 +8,16 @@ import (
 	"github.com/tervola/quorate/internal/probe"
 )
 
+const returnScanCount = 101
+
 // gatewayHealth is what the connections of one process know about a gateway.
 type gatewayHealth struct {
 	// isUsed is set by each request and cleared by each probe, so an unused gateway is not probed.
 	isUsed atomic.Bool
 	// isLagging makes a connection move as soon as it has a request.
 	isLagging atomic.Bool
+	// isAnswering says that the last probe succeeded, and lets connections return.
+	isAnswering atomic.Bool
 }
 
 // watchGateways probes each gateway as the Go client does, until ctx ends.
@@ -31,18 +35,26 @@ func (g *generator) watchGateways(ctx context.Context) {
 	}
 	send := func(ctx context.Context, gatewayIndex int) error {
 		_, err := probers[gatewayIndex].GetOutcome(ctx, probe.RequestID)
+		g.health[gatewayIndex].isAnswering.Store(err == nil)
 		return err
 	}
 	for i := range probers {
 		go g.watchGateway(ctx, i, send)
 	}
-	<-ctx.Done()
+	// Each scan gives one share of the connections its turn, which spreads the dials.
+	for scan := 0; probe.SleepFor(ctx, probe.ReturnInterval/returnScanCount); scan++ {
+		for i := scan % returnScanCount; i < len(g.connections); i += returnScanCount {
+			if health := &g.health[g.connections[i].firstGatewayIndex]; health.isAnswering.Load() && !health.isLagging.Load() {
+				g.connections[i].returnToFirstGateway()
+			}
+		}
+	}
 }
 
 func (g *generator) watchGateway(ctx context.Context, gatewayIndex int, send probe.Func) {
 	health := &g.health[gatewayIndex]
 	for probe.SleepFor(ctx, probe.Interval) {
-		if !health.isUsed.Swap(false) && !health.isLagging.Load() {
+		if !health.isUsed.Swap(false) && health.isAnswering.Load() && !health.isLagging.Load() {
 			continue
 		}
 		_, isLagging := probe.FindFasterGateway(ctx, gatewayIndex, len(g.health), send)

@@ -10,6 +10,9 @@ import (
 const (
 	// Interval is how long a client waits for a reply before it probes, and the time between two probes.
 	Interval = 40 * time.Millisecond
+	// ReturnInterval is how often a client that has moved tries its first gateway again. Otherwise clients
+	// would collect on the leader, whose gateway never lags behind it.
+	ReturnInterval = 5 * time.Second
 	// RequestID is the argument of OUTCOME, which serves as the probe: every user may send it, and the
 	// leader answers it at once.
 	RequestID = "quorate-probe"
