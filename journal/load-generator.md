@@ -23,8 +23,8 @@ These follow from reasoning; the alternatives were not built.
 - **Capacity conservation scans the tables.** It needs no record of what was sent, so it holds across shards, repeated runs and
   unknown outcomes.
 - **Each connection detects a silent gateway by itself,** as independent clients would, after 2.5 s: just above the default abort
-  timeout. A paused replica thus holds a ninth of the clients for that long, which dominates the overall p99. The result reports
-  those clients separately as well.
+  timeout. A paused replica thus held a ninth of the clients for that long, which dominated the overall p99. The result reports
+  those clients separately, and [probes](gateway-probes.md) now move them sooner.
 
 ## Measurements
 

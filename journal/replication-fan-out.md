@@ -54,9 +54,20 @@ not afford them (238 MB/s). A relay is now kept while it makes progress.
 Off (`compression = "none"`). Values arrive compressed, and without a codec the leader encodes a frame in its own
 loop, which saves two goroutine switches per commit. s2 or zstd still suit tables whose values are under 128 bytes.
 
-## Not built: point reads at the gateways
+## Longer intervals again
 
-Prefetch is still 39% of the leader's CPU at 90,000/s, and at 2 TB most of those reads will go to its disk. A
-gateway could read its own store and send the result with its applied index, for the leader to validate against
-the overlay. That would spread the reads over nine disks and keep every node's cache warm for a failover. It was
-left because the link, not the CPU, limits the leader on these machines, so the gain could not have been measured.
+Once [gateways made the point reads](gateway-reads.md), the leader's tunnel was the only limit. Fewer frames did not relieve it:
+
+| `batch_interval`, two runs each | Leader's tunnel at 90,000/s | p50 / p99 ms at 90,000/s | Completed of 120,000/s |
+|---|---|---|---|
+| Default, 2 ms under this load | 73, 76% | 35 / 77, 34 / 74 | 108,000, 95,000 |
+| 4 ms | 74, 75% | 46 / 178, 40 / 180 | 97,000, 120,000 |
+| 7 ms | 75, 72% | 50 / 148, 46 / 174 | 116,000, 120,000 |
+
+A longer interval helps a little beyond the design load, and doubles p99 at it. The limit of 2 ms stays.
+
+## The sequencer
+
+With 2,000 pipelined connections the tunnel is not the limit, and the peak is 161,000 to 165,000 writes/s. The engine loop is then 84% busy,
+at 5.2 µs per write. 30% of that is cache misses in the overlay's two maps, 13% allocation, 8% decoding and 7% encoding the frame. Not
+tried: a hash chain of sequence numbers that needs no deletes, and moving both codecs off the loop.

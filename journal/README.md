@@ -1,0 +1,46 @@
+# Journal
+
+One entry per design decision: the problem, the options with their measurements, the wrong guesses and the choice. Figures here are from
+the commit at which they were taken; [docs/](../docs) has the current ones. The tag `baseline` is commit fa5c2ac.
+
+| Entry | Decision, or what failed |
+|---|---|
+| **Protocol** | |
+| [Prior art](prior-art.md) | What other systems do, and what was taken from them |
+| [Two planes](two-planes.md) | Raft for metadata only, because it would truncate writes under weak rules |
+| [Lease and failover](lease-and-failover.md) | The lease's length, and who leads next |
+| [Disk check](disk-check.md) | Peers remember each disk's progress, since an old image looks valid by itself |
+| [Scope implication](scope-implication.md) | How to decide that one rule implies another |
+| [Gateway resends](gateway-resends.md) | What may be resent after a failover, in which order, and on a fenced table |
+| [Data plane structure](data-plane-structure.md) | One state machine without I/O |
+| **Monitor** | |
+| [Degrade policy](degrade-policy.md) | Four policies compared; slow crossings flap worse than square waves |
+| [Catch-up pacing](catch-up-pacing.md) | How fast a returning replica is fed |
+| [Overload](overload.md) | When and where to refuse |
+| **Speed** | |
+| [Store write path](store-write-path.md) | A write buffer and separate values in front of Pebble |
+| [Store reads](store-reads.md) | The row cache and the request ID index |
+| [Gateway reads](gateway-reads.md) | Gateways make the leader's point reads; the first variant collapsed on large data |
+| [Value compression](value-compression.md) | Once per value, at the gateway, with trained dictionaries |
+| [Replication fan-out](replication-fan-out.md) | Direct copies or relays, and the batch interval |
+| [Log segments](log-segments.md) | Direct I/O, preallocation and recycling |
+| [Client sockets](client-sockets.md) | A poller instead of a goroutine per connection |
+| [Peer transport](peer-transport.md) | Recovery from silent partitions; raw system calls, tried and removed |
+| [Event loop](event-loop.md) | How the state machines are hosted |
+| [Idle CPU](idle-cpu.md) | Where an idle node's time goes |
+| [Large inputs](large-inputs.md) | Keeping floods and large values from starving other clients |
+| [One machine](one-machine.md) | What limits ten nodes that share cores and a disk |
+| **Clients and operation** | |
+| [Why RESP](why-resp.md) | Redis's protocol with other commands |
+| [Go client](go-client.md) | What an error means after a resend |
+| [Gateway probes](gateway-probes.md) | Leaving a lagging gateway in 100 ms; clients first collected on the leader |
+| [Change feed](change-feed.md) | Cursors that survive failover and merge |
+| [Store faults](store-faults.md) | Full disks, damage and rebuilds |
+| [Backup and recovery](backup-and-recovery.md) | The format, and how a restored cluster starts |
+| **Checking** | |
+| [Simulator](simulator.md) | The oracle, and the bugs that it found |
+| [Fault suite](fault-suite.md) | Recorded runs on real processes |
+| [Fault proxy](fault-proxy.md) | Link faults on one machine |
+| [Load generator](load-generator.md) | An open loop over 60,000 sockets |
+| [Code review](code-review.md) | A model-written review of the server |
+| [Independent check](independent-check.md) | A model-written check of each promise, and of changed tests |
