@@ -103,6 +103,10 @@ Under overload, `group_strict` changed steps every 20 to 40 ms at waits of 60 ms
 the later steps also exceed the timeout. On a synthetic trace, that and option 10 give 1 transition a minute, and option 10 alone 5.
 The overloaded cluster was not measured again.
 
+The healthy target remains missed. Ten minutes gave 95.6% of receipts at the first step, and 0.39% after a timeout. Of 234
+degrades, 231 lasted under 0.25 s and 3.2 s in total. The other three, all in bursts, lasted 1.7, 3.7 and 10.1 s, and two of them named
+the leader itself. Treating the leader's own stalls differently was not tried.
+
 ### `LAG CONTROL` oscillated
 
 The delay moved across its range in one second, up while the lag exceeded the limit and down otherwise. But the lag is the age of
@@ -121,7 +125,7 @@ The price is a standing lag of one to two times the limit.
 Option 4, with the random flush phase: one 12 s run per fault with its `majority` twin, the 60 s absence, the 10 minutes degraded,
 the idle restore, the 10 MB/s link, the network split and the three other policies, which do not use the filter. The rest used
 option 10. Of twelve short faults injected under it, three fell into bursts in which the scope was already degraded, and gave no
-figure. The healthy and swinging 10-minute runs omitted the two checks that scan all data. A first healthy run was discarded because
+figure. The healthy and swinging 10-minute runs and the square wave omitted the two checks that scan all data. A first healthy run was discarded because
 another process exhausted the machine's memory; its first 155 s had 98.9% of receipts at the first step.
 
 The slow disk's first figure was 47 ms. That included up to 100 ms until the node polls the injector's file; later runs count from the node's log line.
