@@ -12,5 +12,5 @@ def format: if type == "number" then (. * 10 | round) / 10 else . end;
   "cores=\([$usage | .busy_cores, .generator_cores, ([.nodes[]?.cores] | max) | format] | join("/"))",
   "steal=\($usage.steal_percent | format)%",
   (.errors[]? | "\(.prefix)=\(.count)"),
-  (.checks[]? | select(.violation_count > 0 or .error) | "FAILED:\(.name)")
+  (.checks[]? | select(.violation_count > 0 or .error) | "FAILED:\(.name) \(.violation_count) \(.error // .examples[0])")
 ] | join(" ")
