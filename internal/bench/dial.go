@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/client"
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/resp"
 )
 
@@ -97,6 +98,9 @@ func (d *dialer) performHandshake(socket net.Conn, address string, readBufferSiz
 	}
 	if err != nil {
 		return nil, err
+	}
+	if hasErrorCode(replies[0], api.CodeRefused) { // The node is starting.
+		return nil, fmt.Errorf("handshake failed: %q", replies[0].Bytes)
 	}
 	if replies[0].Type == resp.TypeError {
 		return nil, fmt.Errorf("%w: %q", errRejected, replies[0].Bytes)
