@@ -64,6 +64,9 @@ None of them was in the design's rules for grants, fences or merges. All were in
 - A final read saw an expiry that had committed but was not yet applied, so the oracle did not know of it. A last write now follows.
 - A client's resend kept its old gateway tag, so the oracle matched another call's receipt to it.
 - The final requests went to a table that a late command had dropped, or to no node while the only gateway was restarting.
+- **No gateway for the final requests** (seed 51579, 1 in 102,000). Both data nodes began a shutdown just before the heal. The wait
+  after the heal covers the stop but not the restart, so the harness dereferenced a nil node. It now waits for a gateway, within the
+  same timeout (`TestFinalRequestsWaitForGateway`).
 
 ## Review of hints
 

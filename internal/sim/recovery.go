@@ -38,9 +38,8 @@ func (s *simulation) requireServiceWithoutOneNode() {
 	}
 	s.healAllExcept(absent)
 	for deadline := s.now + progressTimeout; s.failure == nil && s.toleratesLoss(absent, nil); s.runFor(retryInterval) {
-		// A kill that was scheduled before the heal may have stopped the only other data node.
 		isGateway := func(n *node) bool { return n != absent && n.hasGateway() }
-		if !s.requireProgress("restart a gateway", func() bool { return len(s.listMembers(isGateway)) > 0 }) {
+		if !s.requireGateway(isGateway) {
 			return
 		}
 		c := s.submit(s.drawMember(isGateway), nil, api.Request{Kind: api.KindStatus}, nil)
@@ -80,6 +79,12 @@ func (s *simulation) requireProgress(action string, condition func() bool) bool 
 		s.fail(CheckerProgress, "the healed cluster did not %s within %v: %s", action, progressTimeout, formatState(s.state))
 	}
 	return s.failure == nil
+}
+
+// requireGateway waits until a member satisfies isGateway. A shutdown that began before the heal stops its
+// node within settleDuration, but may restart it later.
+func (s *simulation) requireGateway(isGateway func(*node) bool) bool {
+	return s.requireProgress("restart a gateway", func() bool { return len(s.listMembers(isGateway)) > 0 })
 }
 
 // declareDestroyedDisksLost keeps doing the operator's one duty: it gives up the destroyed disks that a fence awaits.
@@ -141,7 +146,7 @@ func (s *simulation) runFinalRequests(version int) {
 // structureVersion differs from version.
 func (s *simulation) requireAnswers(version int, requests []api.Request) {
 	deadline := s.now + progressTimeout
-	for len(requests) > 0 && s.failure == nil && version == s.structureVersion {
+	for len(requests) > 0 && s.requireGateway((*node).hasGateway) && version == s.structureVersion {
 		var calls []*call
 		for _, request := range requests {
 			calls = append(calls, s.submit(s.drawMember((*node).hasGateway), nil, request, nil))

@@ -120,3 +120,13 @@ func TestLocalReadDoesNotFindADroppedTableEmpty(t *testing.T) {
 	s.runFor(time.Second)
 	s.requireError(api.CodeErr, s.startCall("c3", read))
 }
+
+// Shutdowns that began before the heal leave no data node running when the final requests start.
+func TestFinalRequestsWaitForGateway(t *testing.T) {
+	s := newScenario(t, topology{2, 1, true})
+	s.killNodes("a1,b1")
+	s.schedule(200*time.Millisecond, s.findNode("a1").start)
+	s.schedule(200*time.Millisecond, s.findNode("b1").start)
+	s.requireAnswers(s.structureVersion, []api.Request{newWrite("majority", newPut("bookings", "k", "1"))})
+	require.NotEmpty(t, s.oracle.calls)
+}
