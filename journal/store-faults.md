@@ -29,3 +29,26 @@ everything resumes unaided. A failed sync is never retried on the same file.
 
 On three local data nodes at 10,000 writes/s, a wiped node fetched and installed 480 MB in 3.4 s and ended with the same digest as the others.
 That is the largest rebuild of this version that was timed here.
+
+## Slow restarts
+
+In the soak, about 4 in 10 restarts of a loaded node took 12 to 25 s instead of 2 to 5 s, with only a compaction running. `pebble.Open` (v2.1.7)
+lets compactions start and then waits for them in `scanObsoleteFiles`. `TestOpenDoesNotWaitForCompaction` blocks every compaction, and the
+goroutine dump of the old code shows that wait.
+
+| Option | Result |
+|---|---|
+| `DisableAutomaticCompactions` during `Open` | Not built. Pebble copies its options, so it cannot be cleared afterwards |
+| A concurrency range of 0 during `Open` | Not built. Pebble rereads it only when it installs a version, so a store that opens in a write stall would never compact |
+| Wrap Pebble's default scheduler | Not built. Its only exported constructor is for tests and omits the granting goroutine |
+| Our own scheduler, started after `Open` | Chosen: `pebble_scheduler.go`. It applies Pebble's concurrency limit |
+
+A 483 MB database with 14 flushes in level 0, on 8 cores, three alternating runs each:
+
+| | Before | After |
+|---|---|---|
+| `openPebble` returns | 5.71, 5.95, 5.86 s | 13, 18, 12 ms |
+| Level 0 is compacted, with no write | 5.71, 5.95, 5.86 s | 5.97, 5.72, 6.07 s |
+
+The request index now loads while that compaction runs. A future Pebble format upgrade that waits for compactions inside `Open` would hang
+with this scheduler; run such an upgrade after `start`.

@@ -33,7 +33,8 @@ func openPebble(directory string, mode openMode, options Options, diskHealth *he
 		fs: &pebbleFS{FS: options.FS, health: diskHealth}, health: diskHealth, logger: options.Logger,
 	}
 	settings := newPebbleOptions(options, mode)
-	settings.FS, settings.Logger = p.fs, p
+	scheduler := newCompactionScheduler()
+	settings.FS, settings.Logger, settings.Experimental.CompactionScheduler = p.fs, p, scheduler
 	settings.EventListener = &pebble.EventListener{
 		BackgroundError: p.recordBackgroundError,
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
@@ -62,6 +63,7 @@ func openPebble(directory string, mode openMode, options Options, diskHealth *he
 		return nil, errors.Join(err, p.close())
 	}
 	p.fs.isEnabled.Store(true)
+	scheduler.start()
 	if p.source = p.db; mode == modePrimary {
 		return newWriteBuffer(p, options), nil
 	}
