@@ -67,6 +67,12 @@ None of them was in the design's rules for grants, fences or merges. All were in
 - **No gateway for the final requests** (seed 51579, 1 in 102,000). Both data nodes began a shutdown just before the heal. The wait
   after the heal covers the stop but not the restart, so the harness dereferenced a nil node. It now waits for a gateway, within the
   same timeout (`TestFinalRequestsWaitForGateway`).
+- **Two nodes absent instead of one** (seed 97893, 1 in 102,000). Of four members, b2 was down. The controller a1 applied b2's deletion,
+  and was killed 0.5 ms later, before the other two learned of the commit. The harness never restarted a deleted node, so with a1 cut
+  off it required service from two of the four members that they knew. This is the window after a deletion in
+  [two-planes.md](two-planes.md), and it remains: closing it needs a Raft configuration that takes effect on append. The harness now
+  restarts a node while it is `Departing`, under the same check and timeout, and `docs/guarantees.md` states the window
+  (`TestRestartedDepartingMemberRestoresMajority`).
 
 ## Review of hints
 

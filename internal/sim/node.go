@@ -95,9 +95,19 @@ func newNodeSet(nodes ...*node) (set api.NodeSet) {
 	return set
 }
 
-// start does nothing if the node is running or has been removed.
+// isDeparting reports whether the node has been deleted, but has the disk with which the others may still
+// need it to vote.
+func (n *node) isDeparting() bool {
+	if n.simulation.state.Departing != n.name {
+		return false
+	}
+	info, err := control.ReadDisk(n.disk.control)
+	return n.simulation.checkError("read the disk of "+n.name, err) && info != nil
+}
+
+// start does nothing if the node is running or its removal is complete.
 func (n *node) start() {
-	if n.isRunning() || n.getMember() == nil {
+	if n.isRunning() || n.getMember() == nil && !n.isDeparting() {
 		return
 	}
 	n.simulation.tracef("%s: start", n)

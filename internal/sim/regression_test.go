@@ -87,6 +87,27 @@ func TestDeletedMemberStaysUntilDeletionIsDurable(t *testing.T) {
 	s.requireCondition(func() bool { return !witness.isRunning() })
 }
 
+// The controller deletes a stopped member, and stops before the others learn of the commit. They are two of
+// the four members that they know, so they need the deleted member to restart.
+func TestRestartedDepartingMemberRestoresMajority(t *testing.T) {
+	s := newScenario(t, topology{1, 4, false})
+	controller := s.nodes[s.findNode("a1").process.control.GetController()]
+	removed := s.drawMember(func(n *node) bool { return n != controller && n.name != "a1" })
+	removed.kill()
+	removed.isRemovalRequested = true
+	s.proposeOn(controller, control.Command{RemoveMember: removed.name}, nil)
+	s.requireCondition(func() bool { return removed.getMember() == nil })
+	s.isolateNodes(controller.name)
+	controller.kill()
+	s.runFor(5 * time.Second)
+	require.Equal(t, removed.name, s.state.Departing)
+	removed.start()
+	require.True(t, removed.isRunning())
+	s.requireCondition(func() bool { return !removed.isRunning() })
+	s.runFor(2 * time.Second)
+	s.commitWrite("majority", newPut("bookings", "k", "1"))
+}
+
 // A leader resigns because its disk stalls. The disk recovers, and the operator asks for that node again.
 func TestSwitchoverElectsRecentlyStalledNode(t *testing.T) {
 	s := newScenario(t, threeByThree)
