@@ -52,3 +52,13 @@ A 483 MB database with 14 flushes in level 0, on 8 cores, three alternating runs
 
 The request index now loads while that compaction runs. A future Pebble format upgrade that waits for compactions inside `Open` would hang
 with this scheduler; run such an upgrade after `start`.
+
+`BenchmarkStore/put` with `-preload=500000`, in thousands of writes/s, alternating on 8 cores of a shared machine:
+
+| Writes | Before | After |
+|---|---|---|
+| 2 million | 580, 561, 555 | 573, 572, 576 |
+| 7 million | 674, 755, 632 | 651, 673, 597 |
+
+No run stalled, and compaction debt and read amplification were equal. The longer run was 3 to 11% slower in each pair. That is less than the
+spread of the old code's runs, so three pairs neither show nor exclude a small cost.
