@@ -80,6 +80,8 @@ execution of an unconditional write is also invisible unless a client saw the fi
 | `TestLeavingMemberStaysWhileNeeded` expects a second removal to be refused | Stricter |
 | Two client tests set `DisableProbes` (379485a) | As strict for the reply timeout, but four other failures lost their test with default options. Those use probes again |
 | The hint tests after 207b95c | Two tests went with the overlay retention that they bounded. The remaining one also requires that a write to another key keeps a hint valid. The simulator's directed tests are unchanged |
+| Harness: wait for a gateway before the final requests (c84fb97) | As strict: the wait has the progress timeout |
+| Harness: restart a departing member (4bc45bc) | Weaker for availability, equal for safety: service is no longer required when a departing member and another are both down. Accepted as a limit that the guarantees state. Judged from the diff alone |
 
 ## As a new user
 
