@@ -1,6 +1,30 @@
 # Ten nodes on one machine
 
-## Thread limit
+At 90,000 `booking` writes/s, p99 was 80 to 150 ms, and the closed-loop peak varied from 78,000 to 109,000/s with up to 15 of 32 cores
+idle. [The current figures](../docs/benchmarks-one-machine.md) follow from these experiments, each of one change.
 
-With Go's default, each of ten nodes takes all 32 cores for its own. `booking`, 60,000 connections, 90,000 writes/s: p99 was
-68, 76 and 56 ms with the default, and 40, 57, 35 and 32 ms with `GOMAXPROCS=6`. `quorate dev` now sets the limit.
+| Change | Without | With | Verdict |
+|---|---|---|---|
+| Gateways make the leader's point reads | Busiest node 4.7, 4.8, 5.0 cores | 3.4, 3.7, 3.5 | Total CPU, p99 and peak unchanged within noise |
+| `GOMAXPROCS=6` per node instead of 32 | p99 124 (5% steal), 46, 38 ms; peak 133, 130, 132 thousand/s | 36, 34, 36 ms; 143, 142, 131 | Now the default of `quorate dev` |
+| Recycled log segments (`log_retention=256MiB`) | Peak 141, 88, 86; first step 28, 80, 91% | 150, 152, 149; 95, 95, 94% | Used for the benchmarks |
+| Sleep 4 ms per 256 KiB of zero-fill | First step 28, 80, 91%; `put` p99 18, 16, 16 ms | 98, 99, 97%; 19, 27, 25 ms | Mixed; not kept |
+| No zero-fill | The same | 99, 98, 96%; 15, 18, 18 ms; peak 98, 93, 156 | Not kept; worth a test on separate disks |
+| tmpfs | `put` p99 18, 16, 16 ms | 10.7, 5.5, 5.2 ms | The disk sets that tail |
+
+The idle cores came from the disk: after about 15 s of writes to new blocks it slowed to 550–680 MB/s, and appends took 15 to 50 ms.
+
+I guessed that zero-filling also caused the `put` tail; it did not. Neither a 16 MiB write buffer, 2 GiB of `gc_headroom` nor a 1 ms
+`batch_interval` changed it (one run each). Which disk writes cause it is still unknown. In a replica's profile, 9% is Zstandard's
+encoder reset, which copies up to 256 KB of hash table per value.
+
+Valkey's first settings were unfair to it. With 64 sockets and one I/O thread instead of 256 and eight, its p99 at 40,000/s fell from
+39 to 24 ms; 256 writes per round trip raised its peak from 76,000 to 97,000/s (one run each).
+
+## A failed read-back
+
+At `a60fede`, one run that killed the leader's group failed `read_back`; the reply, capacity and replica checks passed. The script had not
+kept the reason. Eighteen more group kills at 90,000/s, on a smaller data set and with every written key read back, all passed.
+
+The generator had a defect that fits: it treated a starting node's `REFUSED` reply to the handshake as final, so the check ended with an error
+if it dialled a node that was still restarting. That is fixed, and the script prints the reason. This cause is likely, but not proven.
