@@ -66,6 +66,8 @@ Once [gateways made the point reads](gateway-reads.md), the leader's tunnel was 
 
 A longer interval helps a little beyond the design load, and doubles p99 at it. The limit of 2 ms stays.
 
+With no clients on the leader, 180,000 writes/s had p99 598 ms with the first variant of hints and 156 ms with the second, one run each.
+
 ## The sequencer
 
 With 2,000 pipelined connections the tunnel is not the limit, and the peak is 161,000 to 165,000 writes/s. The engine loop is then 84% busy,
