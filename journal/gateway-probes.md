@@ -32,6 +32,7 @@ and without probes.
 - Healthy, three alternating runs: p99 was 95, 262 and 65 ms without probes, and infinite (11% refused), 98 and 188 ms with them. Steal
   on the leader was 0.1, 0.5 and 0.04 cores against 1.5, 0.07 and 0.9, and explains that order, so the cost of probes is not resolved.
 - On these noisy machines, 3,000 to 9,000 connections moved in a healthy run of 8 s. Each move resends what was in flight.
+- The Go client, on a local cluster whose node had just been paused, completed a write in 114, 118 and 102 ms.
 
 ## Wrong guess
 
