@@ -102,7 +102,7 @@ example built as a separate module. 25 altered forms of `cluster.toml` and 40 of
 - In the 30-minute run, restarts took either 2 to 7 s or 12 to 25 s, and `kill-all` stopped writes for up to 27 s. The first guess,
   loading the request IDs, explains only the 2.5 s that copies of a store needed. In a slow start the only busy thread was a
   compaction: Pebble can begin one inside `Open`, and then waits for it. Short runs have too little data to show this. 4b2cbcd starts
-  compactions after `Open`; it has not yet run under this load.
+  compactions after `Open`; in a 9-minute run with it, the longest of five such gaps was 6.2 s.
 
 No run violated a promise: the 30-minute one, and 12 of 2 to 9 minutes on two to nine data nodes. One start of the booking test
 failed while another process had exhausted the machine's memory for 3 minutes; a suite that ran through the same stall passed.
