@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/resp"
+	"github.com/tervola/quorate/internal/sleep"
 )
 
 const (
@@ -162,9 +163,5 @@ func newInvalidError(format string, arguments ...any) *Error {
 
 // sleepWithJitter sleeps for up to maxDuration, and returns false if ctx ends first.
 func sleepWithJitter(ctx context.Context, maxDuration time.Duration) bool {
-	select {
-	case <-time.After(rand.N(maxDuration)):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
+	return sleep.For(ctx, rand.N(maxDuration))
 }

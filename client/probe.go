@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/probe"
+	"github.com/tervola/quorate/internal/sleep"
 )
 
 var errLagging = errors.New("the node lags behind another")
@@ -30,7 +31,7 @@ func (p *pool) watchNodes() {
 			return
 		case <-p.activity:
 		}
-		for isWaiting := true; isWaiting && probe.SleepFor(p.ctx, probe.Interval); {
+		for isWaiting := true; isWaiting && sleep.For(p.ctx, probe.Interval); {
 			generation := p.generation.Load()
 			if isWaiting = p.waitingCount.Load() > 0; isWaiting {
 				p.leaveLaggingNode(generation)

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/gammazero/deque"
+
+	"github.com/tervola/quorate/internal/sleep"
 )
 
 const (
@@ -152,7 +154,7 @@ func (c *connection) reconnectStream(ctx context.Context) {
 		case <-time.After(rand.N(maxIdleReconnectDelay)):
 		}
 	}
-	for gatewayIndex := c.gatewayIndex; ctx.Err() == nil; sleepUntil(ctx, time.Now().Add(rand.N(retryDelay))) {
+	for gatewayIndex := c.gatewayIndex; ctx.Err() == nil; sleep.Until(ctx, time.Now().Add(rand.N(retryDelay))) {
 		gatewayIndex = c.generator.dialer.chooseOtherGateway(gatewayIndex)
 		if c.generator.redialGateway(ctx, c, gatewayIndex, resendCount) {
 			return

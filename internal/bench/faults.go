@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/tervola/quorate/internal/sleep"
 )
 
 // resolveNodes replaces the aliases in the settings: "leader" is the current write leader, and
@@ -60,7 +62,7 @@ func (c *coordinator) injectFaults(ctx context.Context, timeZero time.Time) erro
 	for _, fault := range c.Faults {
 		group.Go(func() error {
 			for _, span := range fault.listOccurrences(c.Duration) {
-				if !sleepUntil(ctx, timeZero.Add(span.Start)) {
+				if !sleep.Until(ctx, timeZero.Add(span.Start)) {
 					break
 				}
 				if err := c.injectOccurrence(ctx, fault, timeZero.Add(span.Start+span.Length)); err != nil {
@@ -90,6 +92,6 @@ func (c *coordinator) injectOccurrence(ctx context.Context, fault Fault, end tim
 			return err
 		}
 	}
-	sleepUntil(ctx, end)
+	sleep.Until(ctx, end)
 	return nil
 }

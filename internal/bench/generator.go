@@ -11,6 +11,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/resp"
+	"github.com/tervola/quorate/internal/sleep"
 )
 
 const (
@@ -136,7 +137,7 @@ func (g *generator) generateLoad(ctx context.Context, timeZero time.Time, report
 		background.Go(func() { g.watchGateways(ctx) })
 	}
 
-	sleepUntil(ctx, timeZero.Add(-g.settings.Warmup))
+	sleep.Until(ctx, timeZero.Add(-g.settings.Warmup))
 	var dispatcher sync.WaitGroup
 	if g.settings.PipelineDepth > 0 {
 		dispatcher.Go(g.fillPipelines)
@@ -144,7 +145,7 @@ func (g *generator) generateLoad(ctx context.Context, timeZero time.Time, report
 		dispatcher.Go(func() { g.dispatchArrivals(ctx) })
 	}
 	for second := 1 - int(g.settings.Warmup.Seconds()); second <= int(g.settings.Duration.Seconds()); second++ {
-		if sleepUntil(ctx, timeZero.Add(time.Duration(second)*time.Second)) {
+		if sleep.Until(ctx, timeZero.Add(time.Duration(second)*time.Second)) {
 			g.mutex.Lock()
 			recent := g.recorder.takeRecent()
 			g.mutex.Unlock()
@@ -280,7 +281,7 @@ func (g *generator) applyReply(answered *request, reply resp.Value) (failure str
 
 // closeUnresponsiveStreams makes the connections that exceed FailoverTimeout reconnect.
 func (g *generator) closeUnresponsiveStreams(ctx context.Context) {
-	for sleepUntil(ctx, time.Now().Add(g.settings.FailoverTimeout/failoverScanCount)) {
+	for sleep.Until(ctx, time.Now().Add(g.settings.FailoverTimeout/failoverScanCount)) {
 		cutoff := time.Now().Add(-g.settings.FailoverTimeout)
 		for i := range g.connections {
 			if c := &g.connections[i]; c.isWaitingSince(cutoff) {

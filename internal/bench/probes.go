@@ -6,6 +6,7 @@ import (
 
 	"github.com/tervola/quorate/client"
 	"github.com/tervola/quorate/internal/probe"
+	"github.com/tervola/quorate/internal/sleep"
 )
 
 const returnScanCount = 101
@@ -42,7 +43,7 @@ func (g *generator) watchGateways(ctx context.Context) {
 		go g.watchGateway(ctx, i, send)
 	}
 	// Each scan gives one share of the connections its turn, which spreads the dials.
-	for scan := 0; probe.SleepFor(ctx, probe.ReturnInterval/returnScanCount); scan++ {
+	for scan := 0; sleep.For(ctx, probe.ReturnInterval/returnScanCount); scan++ {
 		for i := scan % returnScanCount; i < len(g.connections); i += returnScanCount {
 			if health := &g.health[g.connections[i].firstGatewayIndex]; health.isAnswering.Load() && !health.isLagging.Load() {
 				g.connections[i].returnToFirstGateway()
@@ -53,7 +54,7 @@ func (g *generator) watchGateways(ctx context.Context) {
 
 func (g *generator) watchGateway(ctx context.Context, gatewayIndex int, send probe.Func) {
 	health := &g.health[gatewayIndex]
-	for probe.SleepFor(ctx, probe.Interval) {
+	for sleep.For(ctx, probe.Interval) {
 		if !health.isUsed.Swap(false) && health.isAnswering.Load() && !health.isLagging.Load() {
 			continue
 		}

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/tervola/quorate/internal/sleep"
 )
 
 // Options configures Run on one machine.
@@ -220,7 +222,7 @@ func (c *coordinator) runGenerators(ctx context.Context) error {
 	}
 	if c.ShardCount > 1 {
 		c.printProgress("waiting for the last requests of the other shards")
-		sleepUntil(ctx, timeZero.Add(c.Duration+c.RequestTimeout))
+		sleep.Until(ctx, timeZero.Add(c.Duration+c.RequestTimeout))
 	}
 	return runStage(func(int) any { return true })
 }
@@ -247,9 +249,9 @@ func (c *coordinator) measureUsage(ctx context.Context, timeZero time.Time) {
 		generatorIDs[i] = process.command.Process.Pid
 	}
 	processIDs := append(slices.Collect(maps.Values(c.NodeProcessIDs)), generatorIDs...)
-	sleepUntil(ctx, timeZero)
+	sleep.Until(ctx, timeZero)
 	before := takeUsageSnapshot(processIDs)
-	sleepUntil(ctx, timeZero.Add(c.Duration))
+	sleep.Until(ctx, timeZero.Add(c.Duration))
 	c.shard.Usage = computeUsage(before, takeUsageSnapshot(processIDs), generatorIDs, c.NodeProcessIDs)
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/resp"
+	"github.com/tervola/quorate/internal/sleep"
 )
 
 const (
@@ -83,16 +84,7 @@ func retryAttempts(ctx context.Context, timeout time.Duration, attempt func() er
 		if err := attempt(); err == nil || errors.Is(err, errRejected) || time.Now().After(deadline) {
 			return err
 		}
-		sleepUntil(ctx, time.Now().Add(retryDelay))
+		sleep.Until(ctx, time.Now().Add(retryDelay))
 	}
 	return context.Cause(ctx)
-}
-
-// sleepUntil reports whether deadline was reached before ctx ended.
-func sleepUntil(ctx context.Context, deadline time.Time) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(time.Until(deadline)):
-	}
-	return ctx.Err() == nil
 }

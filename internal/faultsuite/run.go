@@ -18,6 +18,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/devcluster"
 	"github.com/tervola/quorate/internal/history"
+	"github.com/tervola/quorate/internal/sleep"
 )
 
 const (
@@ -215,7 +216,7 @@ func (r *Run) retryUntilSuccess(ctx context.Context, attempt func() error) error
 		if time.Now().After(deadline) {
 			return fmt.Errorf("no recovery within %v: %w", r.options.RecoveryTimeout, err)
 		}
-		if !sleepContext(ctx, pollInterval) {
+		if !sleep.For(ctx, pollInterval) {
 			return ctx.Err()
 		}
 	}

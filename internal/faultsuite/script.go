@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/client"
+	"github.com/tervola/quorate/internal/sleep"
 )
 
 // RunScenarios runs the named scenarios, or all, in shuffled rounds until duration has passed. The cluster
@@ -18,7 +19,7 @@ func (r *Run) RunScenarios(ctx context.Context, names []string, duration time.Du
 	for count := 0; err == nil && r.getElapsed() < duration; count++ {
 		if r.options.Cluster == nil {
 			start := r.getElapsed()
-			sleepContext(ctx, min(10*time.Second, duration-start))
+			sleep.For(ctx, min(10*time.Second, duration-start))
 			r.addEpisode("external", start)
 			err = ctx.Err()
 			continue
@@ -83,7 +84,7 @@ func (s *script) endFaults() {
 }
 
 func (s *script) sleepBetween(minMillis, maxMillis int) {
-	if s.err == nil && !sleepContext(s.ctx, time.Duration(minMillis+s.random.IntN(maxMillis-minMillis))*time.Millisecond) {
+	if s.err == nil && !sleep.For(s.ctx, time.Duration(minMillis+s.random.IntN(maxMillis-minMillis))*time.Millisecond) {
 		s.err = s.ctx.Err()
 	}
 }

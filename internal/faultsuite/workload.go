@@ -9,6 +9,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/history"
+	"github.com/tervola/quorate/internal/sleep"
 )
 
 const (
@@ -54,14 +55,6 @@ type lateResend struct {
 	due     time.Duration
 }
 
-func sleepContext(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
-	return ctx.Err() == nil
-}
-
 func (c *loadClient) sendLoad(ctx context.Context) {
 	defer c.switchGateway()
 	options := &c.run.options
@@ -69,7 +62,7 @@ func (c *loadClient) sendLoad(ctx context.Context) {
 	due := time.Duration(c.random.Float64() * meanInterval)
 	reconnectTime := time.Duration(c.random.Float64() * float64(connectionLifetime))
 	var batch, followUps []history.Record
-	for sleepContext(ctx, due-c.run.getElapsed()) {
+	for sleep.For(ctx, due-c.run.getElapsed()) {
 		now := c.run.getElapsed()
 		if now > reconnectTime {
 			c.switchGateway()

@@ -16,6 +16,7 @@ import (
 	"github.com/tervola/quorate/internal/gateway"
 	"github.com/tervola/quorate/internal/node/datadir"
 	"github.com/tervola/quorate/internal/node/eventloop"
+	"github.com/tervola/quorate/internal/sleep"
 	"github.com/tervola/quorate/internal/store"
 	"github.com/tervola/quorate/internal/wal"
 )
@@ -115,7 +116,7 @@ func (d *dataPlane) shutDown() {
 	ctx, cancel = context.WithTimeout(d.instance.ctx, handoverTimeout)
 	defer cancel()
 	for !hasOtherServingLeader(d.instance.getState(), view.Self) {
-		if !sleepUnlessDone(ctx, handoverPollInterval) {
+		if !sleep.For(ctx, handoverPollInterval) {
 			return
 		}
 	}

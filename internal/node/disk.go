@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/sleep"
 )
 
 const (
@@ -29,7 +30,7 @@ func (i *instance) watchDisk() {
 			isRebuilt = true
 			i.watchers.Go(i.node.removeRejectedFiles)
 		}
-		if !sleepUnlessDone(i.ctx, diskPollInterval) {
+		if !sleep.For(i.ctx, diskPollInterval) {
 			return
 		}
 	}

@@ -7,9 +7,9 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/sleep"
 	"github.com/tervola/quorate/internal/transport"
 )
 
@@ -84,18 +84,8 @@ func (c caller) waitUntilEmpty(ctx context.Context, addresses map[string]string,
 		if pending == nil {
 			return nil
 		}
-		if !sleepUnlessDone(ctx, probeInterval/4) {
+		if !sleep.For(ctx, probeInterval/4) {
 			return fmt.Errorf("nothing was initialized, because `quorate serve` must be running on every node: %w", pending)
 		}
-	}
-}
-
-// sleepUnlessDone returns false if ctx ends first.
-func sleepUnlessDone(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/node/datadir"
 	"github.com/tervola/quorate/internal/node/eventloop"
+	"github.com/tervola/quorate/internal/sleep"
 )
 
 const (
@@ -194,7 +195,7 @@ func (i *instance) deliverMessage(from api.NodeID, channel host.Channel, payload
 func (i *instance) watchMembership() {
 	plane := i.control
 	offerRoster := func(roster control.Roster) { plane.loop.Post(func() { plane.node.OfferRoster(roster) }) }
-	for isDue := true; isDue; isDue = sleepUnlessDone(i.ctx, membershipCheckInterval) {
+	for isDue := true; isDue; isDue = sleep.For(i.ctx, membershipCheckInterval) {
 		controller, err := callOnLoop(i.ctx, i, plane.loop, func(done func(api.NodeID)) { done(plane.node.GetController()) })
 		if err != nil || controller != api.NoNode {
 			continue

@@ -5,6 +5,8 @@ package probe
 import (
 	"context"
 	"time"
+
+	"github.com/tervola/quorate/internal/sleep"
 )
 
 const (
@@ -39,7 +41,7 @@ func FindFasterGateway(ctx context.Context, currentIndex, gatewayCount int, send
 		_ = send(ctx, currentIndex) // The client's own requests get the same failure.
 		cancel()
 	}()
-	for attempt := 0; SleepFor(ctx, headStart); attempt++ {
+	for attempt := 0; sleep.For(ctx, headStart); attempt++ {
 		candidateIndex := (currentIndex + 1 + attempt%(gatewayCount-1)) % gatewayCount
 		if outpacesCurrent(ctx, candidateIndex, send) {
 			return candidateIndex, true
@@ -62,14 +64,5 @@ func outpacesCurrent(ctx context.Context, candidateIndex int, send Func) bool {
 			firstReplyAt = time.Now()
 		}
 	}
-	return SleepFor(ctx, minLead-time.Since(firstReplyAt))
-}
-
-// SleepFor returns false if ctx has ended.
-func SleepFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
+	return sleep.For(ctx, minLead-time.Since(firstReplyAt))
 }

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/sleep"
 )
 
 func TestFindFasterGateway(t *testing.T) {
@@ -36,7 +38,7 @@ func TestFindFasterGateway(t *testing.T) {
 					if test.roundTrips[index] == failing {
 						return errors.New("connection refused")
 					}
-					SleepFor(ctx, max(test.leaderStart-time.Since(start), 0)+test.roundTrips[index])
+					sleep.For(ctx, max(test.leaderStart-time.Since(start), 0)+test.roundTrips[index])
 					return ctx.Err()
 				})
 				if !found {
