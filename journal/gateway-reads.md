@@ -46,3 +46,9 @@ write buffer. It takes 8 MB, and it removed the retention with its special cases
 
 The leader is still the limit at that size: 1.2 of its 4.2 cores read for its own clients, for batches without hints and for keys with a
 later write, and its compactions fall behind. Not tried: sending its own clients' reads to a replica.
+
+## After a failover
+
+A gateway resends its backlog on a new leader's first reply, and hints from before the epoch's first entry are rejected. So the leader
+holds that reply until it serves, for at most 100 ms. This follows from reasoning; its gain was not measured apart. At 90,000/s on separate
+machines, 6 of 9 leader failures caused overload refusals before hints, and 2 of 8 with them, on other machines.

@@ -54,7 +54,7 @@ None of them was in the design's rules for grants, fences or merges. All were in
 - **A log grant can commit after its only disk is gone.** With two data nodes, the leader proposes the grant for itself alone and is
   wiped. The failover then waits for `recover`, even if the leader never used the grant, because nobody can know that. The injector
   cannot see proposals in flight, so these seeds are counted and end early (17 in 40,000).
-- **An old image from before a membership change** (1 in 41,800). A node was added to three, and one of the three then got an image
+- **An old image from before a membership change** (seed 1280097 at 52f8e63, 1 in 41,800). A node was added to three, and one of the three then got an image
   from before that. Two of its three peers had newer stamps, so the injector allowed it. But the image and the third peer, which had
   been down throughout, were a majority of the old membership, and elected a second leader for epoch 2. To them it was a restart
   with one node down, so no protocol can tell. The assumption in `docs/guarantees.md` was too weak: it must hold in every membership
