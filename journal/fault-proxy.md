@@ -17,3 +17,9 @@ retransmit; they were not calibrated against real loss.
 
 Nodes exit when their standard input closes. `PR_SET_PDEATHSIG` is Linux only, and fires when the parent's thread exits. A paused
 node cannot read, but it has its own process group, to which the kernel sends SIGHUP and SIGCONT once it is orphaned.
+
+## A port that was free and then in use
+
+One parallel test run failed with `address already in use` on a proxy's port, 10 ms after the check of that port had passed. The check
+closed its listener and the proxy bound the port again. The likely cause, not reproduced, is that another test forked in between, and its
+child held the socket until `exec`. The proxy now keeps the check's listener.

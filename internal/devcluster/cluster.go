@@ -117,18 +117,19 @@ func Start(ctx context.Context, options Options) (c *Cluster, err error) {
 
 func (c *Cluster) startAll(ctx context.Context) error {
 	c.removeRuntimeFiles()
-	controlListener, err := c.choosePorts(ctx)
+	controlListener, proxyListeners, err := c.choosePorts(ctx)
 	if err != nil {
 		return err
 	}
 	c.network = newNetwork(c.config.Nodes, c.options.GroupRoundTrip)
+	c.startProxies(proxyListeners)
 	for _, configured := range c.config.Nodes {
 		c.nodes = append(c.nodes, newSupervisedNode(c.options.Directory, configured))
 	}
 	if err := c.startControlServer(controlListener); err != nil {
 		return err
 	}
-	if err := cmp.Or(saveConfig(c.GetConfigPath(), c.config), c.startProxies(ctx), c.healFaults()); err != nil {
+	if err := cmp.Or(saveConfig(c.GetConfigPath(), c.config), c.healFaults()); err != nil {
 		return err
 	}
 	if first := c.nodes[0]; c.options.BackupDirectory != "" {
@@ -155,17 +156,17 @@ func (c *Cluster) startAll(ctx context.Context) error {
 	return c.saveManifest()
 }
 
-// choosePorts sets c.config, and returns the listener of the control server.
-func (c *Cluster) choosePorts(ctx context.Context) (listener net.Listener, err error) {
+// choosePorts sets c.config, and returns the listeners of the control server and the proxies.
+func (c *Cluster) choosePorts(ctx context.Context) (listener net.Listener, proxyListeners []net.Listener, err error) {
 	for range maxPortAttempts {
 		basePort := cmp.Or(c.options.BasePort, minAutomaticPort+rand.IntN((maxAutomaticPort-minAutomaticPort)/portRangeSize)*portRangeSize)
 		if c.config, err = c.options.buildConfig(basePort); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		// Holding the control port reserves the range against other clusters, even while nodes are down.
 		if listener, err = listenOn(ctx, formatAddress(basePort+controlPortOffset)); err == nil {
-			if err = checkPorts(ctx, c.config.Nodes); err == nil {
-				return listener, nil
+			if proxyListeners, err = reservePorts(ctx, c.config.Nodes); err == nil {
+				return listener, proxyListeners, nil
 			}
 			_ = listener.Close()
 		}
@@ -173,7 +174,7 @@ func (c *Cluster) choosePorts(ctx context.Context) (listener net.Listener, err e
 			break
 		}
 	}
-	return nil, err
+	return nil, nil, err
 }
 
 func (c *Cluster) waitUntilReady(ctx context.Context) error {

@@ -105,18 +105,27 @@ func listenOn(ctx context.Context, address string) (net.Listener, error) {
 	return listener, nil
 }
 
-// checkPorts fails if another program listens on a node's address, so that nothing is sent to it.
-func checkPorts(ctx context.Context, nodes []config.Node) error {
+// reservePorts fails if another program listens on a node's address, so that nothing is sent to it. It returns
+// the listeners of the dial addresses, in the order of nodes. They stay open, because a concurrent fork can
+// keep a closed one bound for a moment.
+func reservePorts(ctx context.Context, nodes []config.Node) (proxyListeners []net.Listener, err error) {
 	for _, n := range nodes {
 		for _, address := range []string{n.ClientAddress, n.HTTPAddress, n.PeerAddress, cmp.Or(n.DialAddress, n.PeerAddress)} {
 			listener, err := listenOn(ctx, address)
-			if err != nil {
-				return err
+			switch {
+			case err != nil:
+				for _, opened := range proxyListeners {
+					_ = opened.Close()
+				}
+				return nil, err
+			case address == n.DialAddress:
+				proxyListeners = append(proxyListeners, listener)
+			default:
+				_ = listener.Close()
 			}
-			_ = listener.Close()
 		}
 	}
-	return nil
+	return proxyListeners, nil
 }
 
 // parseGroups returns the data nodes of a text such as "a=3,b=3".

@@ -25,19 +25,11 @@ const (
 	acceptBackoff    = 20 * time.Millisecond
 )
 
-// startProxies listens on each node's dial address. The handshake tells the proxy which node has dialled.
-func (c *Cluster) startProxies(ctx context.Context) error {
-	for _, target := range c.config.Nodes {
-		if target.DialAddress == "" {
-			continue
-		}
-		listener, err := listenOn(ctx, target.DialAddress)
-		if err != nil {
-			return err
-		}
-		c.servers.Go(func() { c.network.serveProxy(c.ctx, listener, target) })
+// startProxies serves each node's dial address. The handshake tells the proxy which node has dialled.
+func (c *Cluster) startProxies(listeners []net.Listener) {
+	for i, listener := range listeners {
+		c.servers.Go(func() { c.network.serveProxy(c.ctx, listener, c.config.Nodes[i]) })
 	}
-	return nil
 }
 
 func (n *network) serveProxy(ctx context.Context, listener net.Listener, target config.Node) {
