@@ -10,7 +10,7 @@ import (
 	"github.com/alecthomas/kong"
 )
 
-const version = "0.1.0"
+const version = "0.3.0"
 
 // Commands is the command line.
 type Commands struct {

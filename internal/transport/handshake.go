@@ -15,7 +15,7 @@ import (
 	"github.com/tervola/quorate/internal/nonblocking"
 )
 
-// Peer protocol, version 2. Integers are little-endian. Each side first sends one handshake:
+// Peer protocol, version 3. Integers are little-endian. Each side first sends one handshake:
 //
 //	"QRTP" | version u32 | size u32 | hello or helloReply in JSON
 //
@@ -25,7 +25,7 @@ import (
 //	acknowledgement:  bytes received since the handshake u64
 const (
 	protocolMagic        = "QRTP"
-	protocolVersion      = 2
+	protocolVersion      = 3
 	handshakeHeaderBytes = 12
 	maxHandshakeBytes    = 1 << 20
 	messageHeaderBytes   = 8
