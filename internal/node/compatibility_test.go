@@ -169,6 +169,9 @@ func TestWriteArchive(t *testing.T) {
 	n.options.DataDirectory = filepath.Join(directory, "data")
 	storePath := datadir.GetStorePath(n.options.DataDirectory)
 	startCluster([]*testNode{n})
+	// Request IDs belong to a user, so the user who will resend them sends them.
+	n.requireSuccess("ADMIN", api.AdminUserCreate, `{"name": "operator", "password": "archived", "rights": {"*": "admin"}}`)
+	n.user, n.password = "operator", "archived"
 	w := archiveWriter{n, archiveContents{Rows: map[string]archivedRow{}, Requests: map[string]string{}}}
 	for number := range 1300 {
 		w.putRow(fmt.Sprint("sample/", number%50), formatDocument(number))
@@ -182,8 +185,6 @@ func TestWriteArchive(t *testing.T) {
 	n.waitForMetric("quorate_ready", 1)
 	w.writeEveryKind("unflushed")
 	n.requireSuccess("ADMIN", api.AdminScopeCreate, `{"name": "archived", "text": "ALL CLUSTER"}`)
-	n.requireSuccess("ADMIN", api.AdminUserCreate, `{"name": "operator", "password": "archived", "rights": {"*": "admin"}}`)
-	n.user, n.password = "operator", "archived"
 	_, err := backup.Create(t.Context(), n.connectClient().RunAdminOperation, filepath.Join(directory, "backup"), nil)
 	require.NoError(t, err)
 	stopNodes(n)
