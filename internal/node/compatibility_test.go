@@ -110,7 +110,7 @@ func (n *testNode) checkArchivedContents(expected archiveContents, changeCount i
 	n.user, n.password = "operator", "archived"
 
 	for id, position := range expected.Requests {
-		require.Equal(t, position, n.requireSuccess("ADD", "bookings", "counter", "7", "SCOPE", "archived", "ID", id).GetField("position").GetText())
+		require.Equal(t, position, n.sendCounterTransaction(id, "SCOPE", "archived"))
 	}
 	rows := map[string]archivedRow{}
 	for _, row := range n.requireSuccess("RANGE", "bookings", "", "", "LIMIT", "10000").GetField("rows").Elements {
@@ -126,6 +126,15 @@ func (n *testNode) checkArchivedContents(expected archiveContents, changeCount i
 		require.Len(t, expiring, 2)
 		require.Equal(t, []string{"flushed/hold", "unflushed/hold"}, []string{string(expiring[0].Key), string(expiring[1].Key)})
 	})
+}
+
+// deletedKeys maps the ID of each counter transaction to the key that it deletes.
+var deletedKeys = map[string]string{"flushed": "sample/0", "unflushed": "sample/1"}
+
+func (n *testNode) sendCounterTransaction(id string, options ...string) (position string) {
+	command := append([]string{"TXN", "ID", id}, options...)
+	command = append(command, "ADD", "bookings", "counter", "7", "DELETE", "bookings", deletedKeys[id])
+	return n.requireSuccess(command...).GetField("position").GetText()
 }
 
 // archiveWriter sends writes and records their expected effect.
@@ -154,10 +163,9 @@ func (w *archiveWriter) writeEveryKind(prefix string) {
 	w.putRow(prefix+"/hold", "held", "TTL", "4000000000")
 	w.putRow("overwritten", incompressible)
 
-	deleted := fmt.Sprint("sample/", len(w.Requests))
-	w.Requests[prefix] = w.requireSuccess("TXN", "ID", prefix, "ADD", "bookings", "counter", "7", "DELETE", "bookings", deleted).GetField("position").GetText()
+	w.Requests[prefix] = w.sendCounterTransaction(prefix)
 	w.Rows["counter"] = archivedRow{fmt.Append(nil, 7*len(w.Requests)), w.Requests[prefix]}
-	delete(w.Rows, deleted)
+	delete(w.Rows, deletedKeys[prefix])
 	w.ChangeCount += 2
 }
 
