@@ -15,6 +15,26 @@ A false suspicion costs a dial and no message. Attempts start every 150 ms and o
 Through a proxy that silences connections for good, traffic resumed 209, 66 and 64 ms after partitions of 0.1, 1 and 4 s
 (`TestSilentConnectionIsReplaced`, one run). Connections are one-directional, so two nodes that dial each other need no tie-break.
 
+## Resuming a replaced connection
+
+"A false suspicion costs a dial and no message" was wrong: the bytes in the old socket were lost. Three patches then made suspicion
+rarer: faster acknowledgements, repeats while the receiver was busy, and a further second for a connection whose path worked. The last
+raised the recovery from a 100 ms partition from 205 to 1,207 ms, unnoticed because the test only logged its time.
+
+| Option | Verdict |
+|---|---|
+| Resend whole unacknowledged messages, and skip duplicates by number | Not built. A 16 MiB message on a link that stalls more often than it takes to cross would never arrive |
+| The dialer names the stream | Not built. It completes several handshakes at once, so it cannot tell a stream that its own other attempt has just created from one that survived, and could deliver a message to two runs of the peer |
+| **The acceptor names the stream, and one goroutine reads it across connections, from any byte** | Chosen |
+
+The sender keeps references to unacknowledged bytes, not copies. The repeats and the further second are deleted. The acknowledgement
+interval stays at 100 ms, since it now also bounds that memory. A receiver that blocks costs one dial each 300 ms, so
+`TestBlockedReceiverLosesNoMessage` no longer asserts a single connection; it asserts that no message is repeated instead.
+
+The stall timeout now starts when bytes begin to wait. It used to be sampled, and took 300 to 600 ms: one run of three resumed after 505 ms.
+`TestSilentConnectionIsReplaced` now requires the very message that was sent during the partition. Traffic resumed 204, 58 and 59 ms after
+partitions of 0.1, 1 and 4 s.
+
 ## Who writes
 
 Each link has a writer goroutine that sends all queued messages with one `writev`. Writing from the state machine would save a

@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"context"
+	"encoding/binary"
 	"io"
 
 	"github.com/tervola/quorate/internal/api"
@@ -13,12 +15,12 @@ const maxDirectBytes = 32 << 10
 
 // linkWriter writes to a link's current connection. Its user holds link.writeMutex.
 type linkWriter struct {
-	connection   *outboundConnection
-	monitor      *stallMonitor
-	counters     *Counters
-	messages     *messageWriter
-	directBatch  messageBatch
-	directBuffer []byte
+	connection      *outboundConnection
+	link            *link
+	closeConnection context.CancelFunc
+	messages        *messageWriter
+	directBatch     messageBatch
+	directBuffer    []byte
 }
 
 // drainingWriter makes TLS over a spool block again.
@@ -36,16 +38,23 @@ func (w drainingWriter) Write(data []byte) (int, error) {
 	return count, w.spool.Drain()
 }
 
-func newLinkWriter(connection *outboundConnection, monitor *stallMonitor, counters *Counters) *linkWriter {
+func newLinkWriter(l *link, connection *outboundConnection, closeConnection context.CancelFunc) *linkWriter {
 	connection.spool.Enable()
 	var blocking io.Writer = drainingWriter{connection.stream, connection.spool}
 	if connection.stream == connection.spool {
 		blocking = connection.spool.Connection
 	}
 	return &linkWriter{
-		connection: connection, monitor: monitor, counters: counters,
+		connection: connection, link: l, closeConnection: closeConnection,
 		messages: newMessageWriter(blocking),
 	}
+}
+
+// resumeStream starts the connection with the bytes that the peer has not acknowledged, and their offset.
+func (w *linkWriter) resumeStream() error {
+	offset, vectors := w.link.unacknowledged.getUnacknowledged()
+	w.messages.vectors = append([][]byte{binary.LittleEndian.AppendUint64(nil, offset)}, vectors...)
+	return w.messages.flush()
 }
 
 // SendDirectly is Send, but writes a small message on the calling goroutine if its link is idle. That takes as long as
@@ -70,7 +79,7 @@ func (l *link) writeIfIdle(parts [][]byte) bool {
 	w.encodeBatch(&w.directBatch)
 	w.directBuffer = w.messages.appendEncoded(w.directBuffer[:0])
 	if _, err := w.connection.stream.Write(w.directBuffer); err != nil {
-		w.monitor.closeConnection()
+		w.closeConnection()
 	} else if w.connection.spool.HasUnsent() {
 		sendWakeup(l.queue.ready)
 	}
@@ -97,8 +106,8 @@ func (l *link) setWriter(writer *linkWriter) {
 
 // encodeBatch empties batch, and counts it as sent.
 func (w *linkWriter) encodeBatch(batch *messageBatch) {
-	size := uint64(w.messages.encodeBatch(batch))
-	w.monitor.sentBytes.Add(size)
-	w.counters.SentBytes.Add(size)
+	size := w.messages.encodeBatch(batch)
+	w.link.unacknowledged.append(w.messages.vectors, size)
+	w.link.counters.SentBytes.Add(uint64(size))
 	batch.reset()
 }

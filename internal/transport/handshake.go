@@ -19,17 +19,18 @@ import (
 //
 //	"QRTP" | version u32 | size u32 | hello or helloReply in JSON
 //
-// A call ends there. Otherwise the dialer sends messages, and the acceptor sends acknowledgements:
+// A call ends there. Otherwise the dialer sends the offset u64 at which it continues its stream of messages,
+// and then that stream. The acceptor sends acknowledgements.
 //
 //	message:          size u32 | crc32c of the payload u32 | payload
-//	acknowledgement:  bytes received since the handshake u64
+//	acknowledgement:  bytes received of the stream u64
 const (
 	protocolMagic        = "QRTP"
 	protocolVersion      = 3
 	handshakeHeaderBytes = 12
 	maxHandshakeBytes    = 1 << 20
 	messageHeaderBytes   = 8
-	acknowledgementBytes = 8
+	offsetBytes          = 8
 	handshakeTimeout     = 3 * time.Second
 )
 
@@ -42,6 +43,8 @@ type hello struct {
 	From      Peer         `json:"from"`
 	To        string       `json:"to"`
 	Channel   host.Channel `json:"channel"`
+	// StreamID names the stream that the dialer offers to continue, if any.
+	StreamID string `json:"stream_id,omitempty"`
 	// Request makes the connection a call, which needs only From.Name and To.
 	Request []byte `json:"request,omitempty"`
 }
@@ -49,6 +52,10 @@ type hello struct {
 type helloReply struct {
 	Error    string `json:"error,omitempty"`
 	Response []byte `json:"response,omitempty"`
+	// StreamID equals hello.StreamID if the acceptor has that stream, of which it has read Offset bytes.
+	// Otherwise it names a new stream.
+	StreamID string `json:"stream_id,omitempty"`
+	Offset   uint64 `json:"offset,omitempty"`
 }
 
 func writeHandshake(writer io.Writer, value any) error {
@@ -98,7 +105,7 @@ type outboundConnection struct {
 	spool     *nonblocking.Spool
 	stream    net.Conn
 	roundTrip time.Duration
-	response  []byte
+	reply     helloReply
 }
 
 // close closes the socket without a TLS alert, which could block.
@@ -131,7 +138,7 @@ func (d *dialer) dial(ctx context.Context) (*outboundConnection, error) {
 		connection.close()
 		return nil, err
 	}
-	connection.roundTrip, connection.response = time.Since(start), reply.Response
+	connection.roundTrip, connection.reply = time.Since(start), reply
 	return connection, nil
 }
 
@@ -152,7 +159,7 @@ func Call(ctx context.Context, identity *tls.Config, caller string, target Peer,
 		return nil, fmt.Errorf("node %s: %w", target.Name, err)
 	}
 	connection.close()
-	return connection.response, nil
+	return connection.reply.Response, nil
 }
 
 // ReadCallerName consumes the handshake of a connection without TLS, and returns the dialer's name.

@@ -10,11 +10,8 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"sync/atomic"
 	"syscall"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/descriptors"
@@ -31,17 +28,6 @@ type inboundKey struct {
 	channel host.Channel
 }
 
-// inboundConnection counts the bytes that are read from it and acknowledges them.
-type inboundConnection struct {
-	peer          Peer
-	stream        net.Conn
-	cancel        context.CancelFunc
-	receivedBytes atomic.Uint64
-	progress      chan struct{}
-	// isReading is set during Read, which ends with a value on progress.
-	isReading atomic.Bool
-}
-
 func isDisconnection(err error) bool {
 	return errors.Is(err, io.EOF) || errors.Is(err, net.ErrClosed) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
 }
@@ -54,14 +40,13 @@ func (t *Transport) acceptConnections() {
 	if t.config.TLS != nil {
 		serverTLS = fairshare.LimitHandshakes(newPeerTLSConfig(t.config.TLS))
 	}
-	warnings := rate.Sometimes{Interval: 10 * time.Second}
 	for {
 		socket, err := t.config.Listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
 		if err != nil {
-			warnings.Do(func() { t.config.Logger.Warn("cannot accept a peer connection", "error", err) })
+			t.warnings.Do(func() { t.config.Logger.Warn("cannot accept a peer connection", "error", err) })
 			time.Sleep(redialDelay)
 			continue
 		}
@@ -74,39 +59,48 @@ func (t *Transport) acceptConnections() {
 			ctx, cancel := context.WithCancel(t.ctx)
 			defer cancel()
 			context.AfterFunc(ctx, func() { _ = socket.Close() })
-			stream, request, err := t.answerHandshake(socket, serverTLS)
+			connection := &inboundConnection{reader: nonblocking.WrapConnection(socket), close: cancel}
+			if serverTLS != nil {
+				connection.reader = tls.Server(connection.reader, serverTLS)
+			}
+			stream, err := t.answerHandshake(connection.reader)
 			hold.Release()
-			if err == nil && len(request.Request) == 0 {
-				connection := &inboundConnection{peer: request.From, stream: stream, cancel: cancel, progress: make(chan struct{}, 1)}
-				t.goroutines.Go(func() { connection.sendAcknowledgements(ctx) })
-				err = t.receiveMessages(connection, request.Channel)
+			if err == nil && stream != nil {
+				err = t.serveConnection(ctx, connection, stream)
 			}
-			if err != nil && !isDisconnection(err) && !errors.Is(err, io.ErrUnexpectedEOF) {
-				warnings.Do(func() {
-					t.config.Logger.Warn("closed a peer connection", "remote_address", socket.RemoteAddr(), "error", err)
-				})
-			}
+			t.logInboundError(err, "remote_address", socket.RemoteAddr())
 		})
 	}
 }
 
-func (t *Transport) answerHandshake(socket net.Conn, config *tls.Config) (stream net.Conn, request hello, err error) {
-	stream = nonblocking.WrapConnection(socket)
-	if config != nil {
-		stream = tls.Server(stream, config)
+func (t *Transport) logInboundError(err error, attributes ...any) {
+	if err != nil && !isDisconnection(err) && !errors.Is(err, io.ErrUnexpectedEOF) {
+		t.warnings.Do(func() { t.config.Logger.Warn("closed a peer connection", append(attributes, "error", err)...) })
 	}
+}
+
+// answerHandshake returns the stream that connection begins or continues, or nil after a call.
+func (t *Transport) answerHandshake(connection net.Conn) (stream *inboundStream, err error) {
+	var request hello
 	var reply helloReply
-	if err = socket.SetDeadline(time.Now().Add(handshakeTimeout)); err == nil {
-		err = readHandshake(stream, &request)
+	if err = connection.SetDeadline(time.Now().Add(handshakeTimeout)); err == nil {
+		err = readHandshake(connection, &request)
 	}
 	if err == nil {
-		reply.Response, err = t.handleHello(stream, &request)
+		reply.Response, err = t.handleHello(connection, &request)
 	}
 	if err != nil {
 		reply.Error = err.Error()
+	} else if len(request.Request) == 0 {
+		stream = t.findOrCreateStream(&request)
+		reply.StreamID, reply.Offset = stream.id, stream.offset.Load()
 	}
-	writeErr := errors.Join(socket.SetDeadline(time.Now().Add(handshakeTimeout)), writeHandshake(stream, reply), socket.SetDeadline(time.Time{}))
-	return stream, request, cmp.Or(err, writeErr)
+	writeErr := errors.Join(
+		connection.SetDeadline(time.Now().Add(handshakeTimeout)),
+		writeHandshake(connection, reply),
+		connection.SetDeadline(time.Time{}),
+	)
+	return stream, cmp.Or(err, writeErr)
 }
 
 func (t *Transport) handleHello(stream net.Conn, request *hello) (response []byte, err error) {
@@ -136,83 +130,72 @@ func (t *Transport) handleHello(stream net.Conn, request *hello) (response []byt
 	return nil, t.admitPeer(request.From)
 }
 
-func (t *Transport) receiveMessages(connection *inboundConnection, channel host.Channel) error {
-	reader := bufio.NewReaderSize(connection, readBufferBytes)
+// findOrCreateStream returns the stream that request continues, or else a new one that is not registered yet.
+func (t *Transport) findOrCreateStream(request *hello) *inboundStream {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	stream := t.inbound[inboundKey{request.From.ID, request.Channel}]
+	if stream == nil || stream.id != request.StreamID || stream.ctx.Err() != nil {
+		return newInboundStream(request.From, request.Channel)
+	}
+	return stream
+}
+
+// serveConnection attaches connection to stream, and acknowledges its bytes until ctx ends.
+func (t *Transport) serveConnection(ctx context.Context, connection *inboundConnection, stream *inboundStream) error {
 	// A dialer completes several handshakes but writes to only one, which supersedes its predecessor.
-	if _, err := reader.Peek(1); err != nil {
+	if err := binary.Read(connection.reader, binary.LittleEndian, &connection.offset); err != nil {
 		return err
 	}
-	key := inboundKey{connection.peer.ID, channel}
-	if err := t.registerInbound(key, connection); err != nil {
+	if err := t.registerStream(stream); err != nil {
 		return err
 	}
-	defer t.unregisterInbound(key, connection)
-	defer t.config.FlushReceived(channel)
+	defer context.AfterFunc(stream.ctx, connection.close)()
+	connection.progress = make(chan struct{}, 1)
+	stream.attach(connection)
+	stream.sendAcknowledgements(ctx, connection.reader, connection.progress)
+	return nil
+}
+
+// registerStream starts the delivery of a new stream, and ends the earlier one of its peer and channel.
+func (t *Transport) registerStream(stream *inboundStream) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if err := t.admitPeer(stream.peer); err != nil {
+		return err
+	}
+	if stream.ctx.Err() != nil {
+		return net.ErrClosed
+	}
+	key := inboundKey{stream.peer.ID, stream.channel}
+	previous := t.inbound[key]
+	if previous == stream {
+		return nil
+	}
+	if previous != nil {
+		previous.cancel()
+	}
+	t.inbound[key] = stream
+	t.goroutines.Go(func() {
+		defer context.AfterFunc(t.ctx, stream.cancel)()
+		defer stream.cancel()
+		t.logInboundError(t.receiveMessages(stream), "peer", stream.peer.Name)
+	})
+	return nil
+}
+
+func (t *Transport) receiveMessages(stream *inboundStream) error {
+	reader := bufio.NewReaderSize(stream, readBufferBytes)
+	defer t.config.FlushReceived(stream.channel)
 	for {
 		payload, err := readMessage(reader)
 		if err != nil {
 			return err
 		}
-		t.counters[channel].ReceivedBytes.Add(uint64(messageHeaderBytes + len(payload)))
-		t.config.Receive(key.node, channel, payload)
+		t.counters[stream.channel].ReceivedBytes.Add(uint64(messageHeaderBytes + len(payload)))
+		t.config.Receive(stream.peer.ID, stream.channel, payload)
 		if !hasBufferedMessage(reader) {
-			t.config.FlushReceived(channel)
-		}
-	}
-}
-
-func (t *Transport) registerInbound(key inboundKey, connection *inboundConnection) error {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if err := t.admitPeer(connection.peer); err != nil {
-		return err
-	}
-	if previous := t.inbound[key]; previous != nil {
-		previous.cancel()
-	}
-	t.inbound[key] = connection
-	return nil
-}
-
-func (t *Transport) unregisterInbound(key inboundKey, connection *inboundConnection) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.inbound[key] == connection {
-		delete(t.inbound, key)
-	}
-}
-
-// Read implements io.Reader.
-func (c *inboundConnection) Read(buffer []byte) (int, error) {
-	c.isReading.Store(true)
-	count, err := c.stream.Read(buffer)
-	c.isReading.Store(false)
-	c.receivedBytes.Add(uint64(count))
-	sendWakeup(c.progress)
-	return count, err
-}
-
-// sendAcknowledgements reports progress at once, but only once in each acknowledgementInterval of the wall
-// clock. So all busy connections of a process share one wakeup. It repeats the report while the receiver is busy,
-// because the sender would take that silence for a broken path, and lose its queued messages with the connection.
-func (c *inboundConnection) sendAcknowledgements(ctx context.Context) {
-	buffer := make([]byte, acknowledgementBytes)
-	for {
-		if c.isReading.Load() {
-			select {
-			case <-c.progress:
-			case <-ctx.Done():
-				return
-			}
-		}
-		binary.LittleEndian.PutUint64(buffer, c.receivedBytes.Load())
-		if _, err := c.stream.Write(buffer); err != nil {
-			return
-		}
-		select {
-		case <-time.After(acknowledgementInterval - time.Duration(time.Now().UnixNano())%acknowledgementInterval):
-		case <-ctx.Done():
-			return
+			t.config.FlushReceived(stream.channel)
 		}
 	}
 }

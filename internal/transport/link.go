@@ -30,6 +30,8 @@ type link struct {
 	logger   *slog.Logger
 	ctx      context.Context
 	cancel   context.CancelFunc
+	// unacknowledged belongs to the stream that dialer.hello.StreamID names. Both change only between connections.
+	unacknowledged *retransmissionBuffer
 	// writeMutex is held during each write. It guards writer, which is nil without a connection.
 	writeMutex sync.Mutex
 	writer     *linkWriter
@@ -70,6 +72,7 @@ func (l *link) deliverRemotely() {
 		nextAttempt := time.After(redialDelay)
 		connection, err := l.connect(l.ctx)
 		if err != nil {
+			l.beginStream("")
 			var dropped messageBatch
 			l.queue.swap(&dropped)
 			l.counters.DroppedMessages.Add(uint64(len(dropped.partCounts)))
@@ -83,12 +86,20 @@ func (l *link) deliverRemotely() {
 			l.counters.Connections.Add(1)
 			connection = l.serveConnection(connection)
 		}
+		if !l.unacknowledged.isEmpty() {
+			sendWakeup(l.queue.ready)
+		}
 		select {
 		case <-nextAttempt:
 		case <-l.ctx.Done():
 			return
 		}
 	}
+}
+
+// beginStream discards the unacknowledged bytes of the previous stream.
+func (l *link) beginStream(streamID string) {
+	l.dialer.hello.StreamID, l.unacknowledged = streamID, new(retransmissionBuffer)
 }
 
 // getDialErrorLevel separates a peer that is down from a likely configuration error.
@@ -134,14 +145,21 @@ func (l *link) connect(ctx context.Context) (*outboundConnection, error) {
 // serveConnection writes messages until connection fails, or until it stalls and a new connection
 // succeeds. It returns that replacement, if any.
 func (l *link) serveConnection(connection *outboundConnection) *outboundConnection {
+	if connection.reply.StreamID != l.dialer.hello.StreamID {
+		l.beginStream(connection.reply.StreamID)
+	}
+	l.unacknowledged.acknowledge(connection.reply.Offset)
 	ctx, cancel := context.WithCancel(l.ctx)
 	context.AfterFunc(ctx, connection.close)
 	monitor := startStallMonitor(ctx, cancel, l, connection)
-	l.setWriter(newLinkWriter(connection, monitor, l.counters))
 	l.connection.Store(connection)
-	var batch messageBatch
-	for more := true; more; {
-		more = l.writeQueued(&batch) == nil && l.waitForMessages(ctx)
+	writer := newLinkWriter(l, connection, cancel)
+	if writer.resumeStream() == nil {
+		l.setWriter(writer)
+		var batch messageBatch
+		for more := true; more; {
+			more = l.writeQueued(&batch) == nil && l.waitForMessages(ctx)
+		}
 	}
 	l.connection.Store(nil)
 	l.setWriter(nil)

@@ -8,7 +8,6 @@ import (
 	"hash/crc32"
 	"io"
 	"net"
-	"slices"
 
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/nonblocking"
@@ -18,7 +17,8 @@ const (
 	readBufferBytes = 64 << 10
 	tlsRecordBytes  = 16 << 10
 	// maxCopiedBytes is the largest batch that is copied into one buffer rather than written as a vector.
-	maxCopiedBytes = 4 << 10
+	maxCopiedBytes   = 4 << 10
+	headerBlockBytes = 512 * messageHeaderBytes
 )
 
 var (
@@ -30,7 +30,8 @@ var (
 type messageWriter struct {
 	buffer *bufio.Writer
 	// socket is nil with TLS.
-	socket  *net.TCPConn
+	socket *net.TCPConn
+	// headers is the unused rest of a block. A header is never overwritten, because it may be retransmitted.
 	headers []byte
 	vectors net.Buffers
 	// unwritten is the copy of vectors that WriteTo consumes. As a field it costs no allocation.
@@ -46,14 +47,20 @@ func newMessageWriter(stream io.Writer) *messageWriter {
 
 // encodeBatch prepares the next flush, and returns its size.
 func (w *messageWriter) encodeBatch(batch *messageBatch) int {
-	w.headers, w.vectors = slices.Grow(w.headers[:0], messageHeaderBytes*len(batch.partCounts)), w.vectors[:0]
+	w.vectors = w.vectors[:0]
 	for parts := range batch.iterateMessages {
 		checksum := uint32(0)
 		for _, part := range parts {
 			checksum = crc32.Update(checksum, checksumTable, part)
 		}
-		w.headers = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(w.headers, uint32(sumLengths(parts))), checksum)
-		w.vectors = append(append(w.vectors, w.headers[len(w.headers)-messageHeaderBytes:]), parts...)
+		if len(w.headers) == 0 {
+			w.headers = make([]byte, headerBlockBytes)
+		}
+		header := w.headers[:messageHeaderBytes]
+		w.headers = w.headers[messageHeaderBytes:]
+		binary.LittleEndian.PutUint32(header, uint32(sumLengths(parts)))
+		binary.LittleEndian.PutUint32(header[4:], checksum)
+		w.vectors = append(append(w.vectors, header), parts...)
 	}
 	return sumLengths(w.vectors)
 }

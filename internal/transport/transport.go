@@ -1,5 +1,6 @@
 // Package transport carries messages between nodes over TCP, with one connection for each sender,
-// receiver and channel. Delivery is best effort: a message may be lost, but is never duplicated or
+// receiver and channel. A replaced connection resumes its predecessor's stream of bytes. A message is
+// lost only if its queue is full, a dial fails or the peer restarts, and is never duplicated or
 // damaged. See journal/peer-transport.md.
 package transport
 
@@ -12,6 +13,9 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
@@ -59,6 +63,7 @@ type Transport struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
+	warnings   rate.Sometimes
 	counters   [host.ChannelCount]Counters
 	// links is written under mutex and read without it. A link is created by its first message.
 	links [api.MaxMembers][host.ChannelCount]atomic.Pointer[link]
@@ -69,7 +74,7 @@ type Transport struct {
 	// peers holds the members, and any other node of this cluster that has connected since the last
 	// change. The latter lets a node with an outdated member list answer a new member.
 	peers   map[api.NodeID]Peer
-	inbound map[inboundKey]*inboundConnection
+	inbound map[inboundKey]*inboundStream
 }
 
 // New starts a Transport. It serves only calls until SetPeers.
@@ -77,7 +82,8 @@ func New(config Config) *Transport {
 	if config.FlushReceived == nil {
 		config.FlushReceived = func(host.Channel) {}
 	}
-	t := &Transport{config: config, inbound: map[inboundKey]*inboundConnection{}}
+	t := &Transport{config: config, inbound: map[inboundKey]*inboundStream{}}
+	t.warnings.Interval = 10 * time.Second
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.goroutines.Go(t.acceptConnections)
 	return t
@@ -107,9 +113,9 @@ func (t *Transport) SetPeers(clusterID string, peers []Peer) {
 			t.self = peer
 		}
 	}
-	for _, connection := range t.inbound {
-		if t.admitPeer(connection.peer) != nil {
-			connection.cancel()
+	for _, stream := range t.inbound {
+		if t.admitPeer(stream.peer) != nil {
+			stream.cancel()
 		}
 	}
 	for node := range t.links {
@@ -156,7 +162,7 @@ func (t *Transport) getLink(to api.NodeID, channel host.Channel) *link {
 		return l
 	}
 	l := &link{
-		peer: peer, queue: newSendQueue(channel), counters: &t.counters[channel],
+		peer: peer, queue: newSendQueue(channel), counters: &t.counters[channel], unacknowledged: new(retransmissionBuffer),
 		logger: t.config.Logger.With("peer", peer.Name, "channel", GetChannelName(channel)),
 		dialer: dialer{
 			address: cmp.Or(t.config.DialAddresses[peer.Name], peer.Address), tls: t.config.TLS,

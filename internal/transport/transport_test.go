@@ -81,14 +81,15 @@ func TestSilentConnectionIsReplaced(t *testing.T) {
 	proxy := startPartitionProxy(t, b.peer.Address)
 	a := startNode(t, Peer{ID: 0, Name: "a"}, Config{DialAddresses: map[string]string{"b": proxy.address}})
 	joinNodes(a, b)
-	a.sendUntilReceived(t, b, "before")
+	a.Send(b.peer.ID, host.ChannelControl, []byte("before"))
+	b.receiveMessage(t)
 	for _, duration := range []time.Duration{100 * time.Millisecond, time.Second, handshakeTimeout + time.Second} {
 		proxy.phase.Add(1)
-		a.Send(b.peer.ID, host.ChannelControl, []byte("lost"))
+		a.Send(b.peer.ID, host.ChannelControl, []byte(duration.String()))
 		time.Sleep(duration)
 		proxy.phase.Add(1)
 		healTime := time.Now()
-		a.sendUntilReceived(t, b, duration.String())
+		require.Equal(t, duration.String(), string(b.receiveMessage(t).payload))
 		t.Logf("traffic resumed %s after a partition of %s", time.Since(healTime), duration)
 	}
 }
@@ -103,7 +104,8 @@ func TestBlockedReceiverLosesNoMessage(t *testing.T) {
 	for _, payload := range payloads {
 		require.True(t, bytes.Equal(payload, b.receiveMessage(t).payload))
 	}
-	require.EqualValues(t, 1, a.GetCounters(host.ChannelReplication).Connections.Load())
+	a.Send(b.peer.ID, host.ChannelReplication, []byte("no duplicate"))
+	require.Equal(t, "no duplicate", string(b.receiveMessage(t).payload))
 }
 
 func TestIdleConnectionIsKept(t *testing.T) {
