@@ -67,9 +67,12 @@ func (d *decoder) decodeOutcome(reply resp.Value) Outcome {
 
 // Loss says that acknowledged writes of Epoch to Tables above AfterIndex are lost, or in doubt.
 type Loss struct {
-	Epoch      uint64   `json:"epoch"`
-	AfterIndex uint64   `json:"after_index"`
-	Tables     []string `json:"tables"`
+	Epoch      uint64 `json:"epoch"`
+	AfterIndex uint64 `json:"after_index"`
+	// LastIndex, unless it is 0, limits the record to the writes up to that index that were still waiting for their
+	// scope in a restored backup. Await tells them from the others.
+	LastIndex uint64   `json:"last_index,omitempty"`
+	Tables    []string `json:"tables"`
 	// State is in_doubt while a fence stands, and otherwise lost.
 	State string `json:"state"`
 }
@@ -81,6 +84,7 @@ func (c *Client) ListLosses(ctx context.Context) ([]Loss, error) {
 			return Loss{
 				Epoch:      uint64(d.getField(loss, "epoch").Integer),
 				AfterIndex: uint64(d.getField(loss, "after_index").Integer),
+				LastIndex:  uint64(loss.GetField("last_index").Integer),
 				Tables:     decodeList(d.getField(loss, "tables"), resp.Value.GetText),
 				State:      d.getField(loss, "state").GetText(),
 			}

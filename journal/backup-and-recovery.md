@@ -36,3 +36,27 @@ With 200,000 rows (115 MB) on a shared machine, ten processes were ready 5 s aft
 
 `recover` writes into a new directory. Working in place would save a copy, but it applies entries above the commit index, so an
 interrupted run would spoil what may be the last copy of the data.
+
+## Suspended writes
+
+A model-written check of 0.2.0 took a backup while a write was [suspended](waiting-writes.md). The write was later acknowledged at 1:5, below the
+backup's 1:8. The restored cluster served `AFTER 1:5` without it, `AWAIT` said `ABORTED`, and `LOSSES` began at index 8. The store marks a suspended
+entry like an aborted one, and the export leaves out the intent that tells them apart. The options were compared by argument.
+
+| Option | Against |
+|---|---|
+| The backup waits until no write is suspended | Any user could stop backups, which suspension was built to prevent |
+| Export the intents and commit them, as `recover` does | The source may abort them. A backup would hold a write whose client received `ABORTED`, below its floor |
+| End the tail's loss record before the first suspended write | It names every table, and up to a minute of writes that the backup holds |
+| A loss record for each write | Tens of thousands of records in the control state, for ever |
+| Fail `AFTER` on every skipped entry | `POSITION` and a feed cursor can name an aborted entry in a healthy cluster |
+| **One record from the first suspended write to the last, and the store decides within it** | Chosen. `LOSSES` alone does not tell the lost writes from those in between. An aborted one in between is `LOST` too |
+
+The manifest's new field is optional, so the format version stays, and the commands and nodes of both releases work together. Without the field, the
+record spans the skipped entries of the last epoch that have no copy. `State.ExaminedEpoch` shows which earlier restores of a history have such a record.
+In a cluster that 0.2.0 restored, `AWAIT` and `AFTER` answer `LOST` without one, and its next restore or recovery adds it.
+
+`recover` had the opposite fault. A survivor that held its whole epoch and knew of the failover still committed the intents, which the new leader had dropped.
+
+The other consumers passed their new tests on 0.2.0 too: a restart, a rebuild, both repairs of a store, the feed, export, `verify`, expiry, a table drop,
+`OUTCOME`, and local reads and ranges (`internal/node/suspension_test.go`).

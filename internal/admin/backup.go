@@ -21,7 +21,7 @@ func (c *call) beginBackup(request backup.BeginRequest) (*backup.Description, er
 		return nil, api.Errorf(api.CodeRefused, "node %s has applied index %d, but a backup needs index %d; retry, or use another node",
 			c.GetName(), source.Store.GetApplied().Index, leader.LastIndex)
 	}
-	manifest, err := source.OpenSnapshot(request)
+	description, err := source.OpenSnapshot(request)
 	if err != nil {
 		return nil, err
 	}
@@ -30,18 +30,19 @@ func (c *call) beginBackup(request backup.BeginRequest) (*backup.Description, er
 	if !c.waitUntil(backupApplyTimeout, 5*time.Millisecond, func() bool {
 		return c.GetState().NextTable >= nextTable
 	}) {
-		_ = source.CloseSnapshot(manifest.ID) // The refusal is the more useful error.
+		_ = source.CloseSnapshot(description.Checkpoint.ID) // The refusal is the more useful error.
 		return nil, api.Errorf(api.CodeRefused, "the control state of node %s is behind; retry, or use another node",
 			c.GetName())
 	}
 	state := *c.GetState()
 	if state.Fences = before.Fences; before.Leader == api.NoNode || before.Epoch != leader.Epoch || state.Epoch != leader.Epoch {
-		if err := source.CloseSnapshot(manifest.ID); err != nil {
+		if err := source.CloseSnapshot(description.Checkpoint.ID); err != nil {
 			return nil, err
 		}
 		return nil, api.Errorf(api.CodeRefused, "a failover interrupted the start of the backup; retry")
 	}
-	return &backup.Description{Checkpoint: manifest, State: &state}, nil
+	description.State = &state
+	return description, nil
 }
 
 func (c *call) readBackup(request backup.ChunkRequest) ([]byte, error) {

@@ -143,8 +143,12 @@ func listWarnings(state *control.State, leader *api.LeaderStatus, awaited api.No
 			"its vote.", state.Departing))
 	}
 	for _, loss := range state.Losses {
-		warnings = append(warnings, fmt.Sprintf("Acknowledged writes of epoch %d above index %d to %s are lost.",
-			loss.Epoch, loss.AfterIndex, strings.Join(state.GetTableNames(loss.Tables), ", ")))
+		var limit string
+		if loss.LastIndex != 0 {
+			limit = fmt.Sprintf(" if they were suspended in the restored backup, up to index %d", loss.LastIndex)
+		}
+		warnings = append(warnings, fmt.Sprintf("Acknowledged writes of epoch %d above index %d to %s are lost%s.",
+			loss.Epoch, loss.AfterIndex, strings.Join(state.GetTableNames(loss.Tables), ", "), limit))
 	}
 	return slices.Compact(warnings)
 }

@@ -52,6 +52,9 @@ func OpenRecovery(paths []string) (*Recovery, error) {
 		}
 	}
 	r.Losses = append(r.Losses, listTailLosses(r.State, r.Position)...)
+	if err := r.addSkippedLosses(r.holder.store, r.State, r.State.ListUnexaminedEpochs()); err != nil {
+		return nil, errors.Join(err, r.Close())
+	}
 	return r, nil
 }
 
@@ -132,7 +135,7 @@ func (r *Recovery) CreateCluster(ctx context.Context, target *Target) error {
 			err = r.applyLog(ctx, data)
 		}
 		if err == nil {
-			err = r.commitIntents(data)
+			err = r.commitIntents(data, old.History)
 		}
 		for i := 0; err == nil && i < len(old.Fences); i++ {
 			err = r.mergeOrphans(ctx, data, &old.Fences[i], r.orphans[i])
@@ -165,8 +168,12 @@ func (r *Recovery) mergeOrphans(ctx context.Context, data *store.Store, fence *c
 	})
 }
 
-// commitIntents commits the suspended writes. One may have been acknowledged with its copy on nodes that are lost.
-func (r *Recovery) commitIntents(data *store.Store) error {
+// commitIntents commits the suspended writes. One may have been acknowledged with its copy on nodes that are lost,
+// unless the log reaches the end of its epoch: then the next leader has aborted it, and the new cluster does the same.
+func (r *Recovery) commitIntents(data *store.Store, history control.History) error {
+	if end, _ := history.FindEnd(r.Position.Epoch); end == r.Position.Index {
+		return nil
+	}
 	copies, err := data.ListIntents()
 	for i := 0; err == nil && i < len(copies); i++ {
 		err = r.applyCopy(data, copies[i])

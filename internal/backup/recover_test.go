@@ -122,3 +122,17 @@ func TestRecoveryCommitsSuspendedWrites(t *testing.T) {
 	}))
 	require.Equal(t, []string{"superseded@1:5", "undecided@1:1"}, rows)
 }
+
+// The survivor has all of epoch 1 and has learned of the failover, but lacks the entry that drops the intents.
+func TestRecoveryLeavesOutSuspendedWriteThatAFailoverAborted(t *testing.T) {
+	state, err := control.NewState("old", []control.Member{{Name: "b1", Group: "b"}}, []control.Table{{Name: "t"}}, nil)
+	require.NoError(t, err)
+	suspension := entry.EncodeFrame(entry.Header{Epoch: 1, FirstIndex: 2, Suspended: []uint64{1}}, []*entry.Entry{{}}, 0)
+	for fork, expected := range map[uint64][]string{2: nil, 3: {"suspended@1:1"}} {
+		state.Epoch, state.History = 2, control.History{{Epoch: 1, FirstIndex: 1}, {Epoch: 2, FirstIndex: fork + 1}}
+		rows, _ := recoverRows(t, writeSurvivor(t, state, "b1", func(log storage.Log) error {
+			return log.Append([]entry.Frame{newFrame(1, 1, "suspended"), suspension})
+		}))
+		require.Equal(t, expected, rows)
+	}
+}

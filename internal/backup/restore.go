@@ -28,6 +28,7 @@ func Restore(ctx context.Context, directory string, target *Target) (*Result, er
 		result.Losses = append(result.Losses, control.Loss{Epoch: fence.Epoch, AfterIndex: fence.AfterIndex, Tables: fence.GetTables()})
 	}
 	result.Losses = append(result.Losses, listTailLosses(m.State, result.Position)...)
+	// The first derivation validates target before the copy.
 	if err := result.deriveState(m.State, target); err != nil {
 		return nil, err
 	}
@@ -36,30 +37,42 @@ func Restore(ctx context.Context, directory string, target *Target) (*Result, er
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	err = target.createNode(ctx, result, func(data *store.Store) error {
-		if info, err := file.Stat(); err != nil || info.Size() != m.Checkpoint.GetSize() {
-			return errors.Join(fmt.Errorf("%w: %s does not have %d bytes", ErrDamaged, dataName, m.Checkpoint.GetSize()), err)
-		}
-		hash := sha256.New()
-		input := io.TeeReader(file, hash)
-		verify := func() error {
-			if hex.EncodeToString(hash.Sum(nil)) != m.DataSHA256 {
-				return fmt.Errorf("%w: %s does not match its checksum", ErrDamaged, dataName)
-			}
-			return nil
-		}
-		if m.FormatVersion == checkpointFormatVersion {
-			return target.installCheckpoint(ctx, data, m.Checkpoint, input, verify)
-		}
-		// The store must not parse damaged pages, so the checksum comes first.
-		if _, err := io.Copy(target.Progress.startCopy(m.Checkpoint.GetSize()), contextReader{ctx, input}); err != nil {
+		if err := target.loadData(ctx, data, m, file); err != nil {
 			return err
 		}
-		if err := verify(); err != nil {
+		if err := result.addSuspendedLosses(data, m); err != nil {
 			return err
 		}
-		return target.importPages(ctx, data, m.Checkpoint, io.NewSectionReader(file, 0, m.Checkpoint.GetSize()))
+		return result.deriveState(m.State, target)
 	})
 	return result, errors.Join(err, file.Close())
+}
+
+// loadData verifies file, the store.data of m, and copies it into data.
+func (t *Target) loadData(ctx context.Context, data *store.Store, m *Manifest, file *os.File) error {
+	if info, err := file.Stat(); err != nil || info.Size() != m.Checkpoint.GetSize() {
+		sizeErr := fmt.Errorf("%w: %s does not have %d bytes", ErrDamaged, dataName, m.Checkpoint.GetSize())
+		return errors.Join(sizeErr, err)
+	}
+	hash := sha256.New()
+	input := io.TeeReader(file, hash)
+	verify := func() error {
+		if hex.EncodeToString(hash.Sum(nil)) != m.DataSHA256 {
+			return fmt.Errorf("%w: %s does not match its checksum", ErrDamaged, dataName)
+		}
+		return nil
+	}
+	if m.FormatVersion == checkpointFormatVersion {
+		return t.installCheckpoint(ctx, data, m.Checkpoint, input, verify)
+	}
+	// The store must not parse damaged pages, so the checksum comes first.
+	if _, err := io.Copy(t.Progress.startCopy(m.Checkpoint.GetSize()), contextReader{ctx, input}); err != nil {
+		return err
+	}
+	if err := verify(); err != nil {
+		return err
+	}
+	return t.importPages(ctx, data, m.Checkpoint, io.NewSectionReader(file, 0, m.Checkpoint.GetSize()))
 }
 
 // contextReader fails once ctx has ended.

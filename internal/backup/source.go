@@ -39,6 +39,8 @@ type Description struct {
 	Checkpoint storage.Manifest `json:"checkpoint"`
 	// State has the catalog, a History that contains the checkpoint, and every fence that stood at it.
 	State *control.State `json:"state"`
+	// Suspended is nil if the node or the command was of release 0.2.0 or earlier.
+	Suspended *SuspendedWrites `json:"suspended,omitempty"`
 }
 
 // ChunkRequest is the argument of api.AdminBackupRead and api.AdminBackupEnd.
@@ -68,26 +70,31 @@ func NewSource(data *store.Store, budget *diskio.Budget) *Source {
 	return &Source{Store: data, budget: budget, open: map[uint64]*openSnapshot{}}
 }
 
-// OpenSnapshot takes a snapshot of everything that the store has applied.
-func (s *Source) OpenSnapshot(request BeginRequest) (storage.Manifest, error) {
+// OpenSnapshot takes a snapshot of everything that the store has applied. The caller sets the result's State.
+func (s *Source) OpenSnapshot(request BeginRequest) (*Description, error) {
 	if request.FormatVersion != formatVersion {
-		return storage.Manifest{}, fmt.Errorf(
+		return nil, fmt.Errorf(
 			"this node serves backups of format version %d; use the quorate command of its release", formatVersion)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.open) >= maxOpenSnapshots {
-		return storage.Manifest{}, fmt.Errorf("this node already serves %d backups; an abandoned one ends after %s", len(s.open), idleTimeout)
+		return nil, fmt.Errorf("this node already serves %d backups; an abandoned one ends after %s",
+			len(s.open), idleTimeout)
 	}
 	snapshot, err := s.Store.OpenSnapshot()
 	if err != nil {
-		return storage.Manifest{}, err
+		return nil, err
+	}
+	suspended, err := describeSuspended(snapshot)
+	if err != nil {
+		return nil, errors.Join(err, snapshot.Close())
 	}
 	id := rand.Uint64N(1 << 53) // It is exact in any JSON decoder.
 	s.open[id] = &openSnapshot{snapshot: snapshot, idleTimer: time.AfterFunc(idleTimeout, func() {
 		_ = s.CloseSnapshot(id)
 	})}
-	return storage.Manifest{ID: id, Applied: snapshot.Position}, nil
+	return &Description{Checkpoint: storage.Manifest{ID: id, Applied: snapshot.Position}, Suspended: suspended}, nil
 }
 
 // ReadChunk returns the next page of a snapshot's export, followed by its little-endian CRC-32.

@@ -39,12 +39,17 @@ type Result struct {
 	mergeEpoch uint64
 }
 
-// listTailLosses returns what is lost when the history ends at last.
-func listTailLosses(state *control.State, last api.Position) (losses []control.Loss) {
+func listTableIDs(state *control.State) []api.TableID {
 	tables := make([]api.TableID, len(state.Tables))
 	for i := range tables {
 		tables[i] = state.Tables[i].ID
 	}
+	return tables
+}
+
+// listTailLosses returns what is lost when the history ends at last.
+func listTailLosses(state *control.State, last api.Position) (losses []control.Loss) {
+	tables := listTableIDs(state)
 	for _, start := range state.History {
 		if end, _ := state.History.FindEnd(start.Epoch); end > last.Index && len(tables) > 0 {
 			losses = append(losses, control.Loss{Epoch: start.Epoch, AfterIndex: last.Index, Tables: tables})
@@ -68,7 +73,11 @@ func (r *Result) deriveState(old *control.State, target *Target) (err error) {
 		last = api.Position{Epoch: previous.Epoch, Index: last.Index + r.MergedCount}
 	}
 	r.State, err = control.NewRecoveredState(rand.Text(), target.Members, target.Name, &previous, last)
-	return err
+	if err != nil {
+		return err
+	}
+	r.State.ExaminedEpoch = r.mergeEpoch
+	return nil
 }
 
 // createNode lets fill write the target's store and complete result. The control records, which make the

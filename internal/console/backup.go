@@ -13,6 +13,13 @@ func (c *Console) PrintBackup(manifest *backup.Manifest) error {
 			state.GetTableNames(fence.GetTables()), fence.Epoch, fence.AfterIndex)
 	}
 	result := map[string]any{"position": checkpoint.Applied, "bytes": checkpoint.GetSize(), "fence_count": len(state.Fences)}
+	if suspended := manifest.Suspended; suspended != nil {
+		result["suspended_count"] = suspended.Count
+		if suspended.Count > 0 {
+			c.printNote("Note: the backup lacks %d writes to %v that were still waiting for their scope.",
+				suspended.Count, state.GetTableNames(suspended.Tables))
+		}
+	}
 	return c.printResult(result, func(r report) {
 		r.addLine("Backed up %d tables at position %s: %d bytes.", len(state.Tables), checkpoint.Applied, checkpoint.GetSize())
 	})
@@ -22,7 +29,12 @@ func (c *Console) PrintBackup(manifest *backup.Manifest) error {
 func (c *Console) PrintRecovery(result *backup.Result, source string, isCreated bool) error {
 	state, losses := result.State, []map[string]any{}
 	for _, loss := range result.Losses {
-		losses = append(losses, map[string]any{"epoch": loss.Epoch, "after_index": loss.AfterIndex, "tables": state.GetTableNames(loss.Tables)})
+		tables := state.GetTableNames(loss.Tables)
+		described := map[string]any{"epoch": loss.Epoch, "after_index": loss.AfterIndex, "tables": tables}
+		if loss.LastIndex != 0 {
+			described["last_index"] = loss.LastIndex
+		}
+		losses = append(losses, described)
 	}
 	fields := map[string]any{"created": isCreated, "source": source, "position": result.Position, "losses": losses}
 	if isCreated {
@@ -34,8 +46,13 @@ func (c *Console) PrintRecovery(result *backup.Result, source string, isCreated 
 	return c.printResult(fields, func(r report) {
 		r.addLine("The data of %s reaches position %s.", source, result.Position)
 		for _, loss := range result.Losses {
-			r.addLine("Lost, if there were any: writes to %v in epoch %d after %s.",
-				state.GetTableNames(loss.Tables), loss.Epoch, api.Position{Epoch: loss.Epoch, Index: loss.AfterIndex})
+			tables, after := state.GetTableNames(loss.Tables), api.Position{Epoch: loss.Epoch, Index: loss.AfterIndex}
+			if loss.LastIndex == 0 {
+				r.addLine("Lost, if there were any: writes to %v in epoch %d after %s.", tables, loss.Epoch, after)
+			} else {
+				r.addLine("Lost: writes to %v after %s and up to index %d that were still waiting for their scope.",
+					tables, after, loss.LastIndex)
+			}
 		}
 		r.addLine("Lost, if there were any: writes and catalog changes of later epochs.")
 		if !isCreated {

@@ -160,7 +160,11 @@ func (c *Console) PrintLosses(losses []client.Loss) error {
 		}
 		r.addRow("EPOCH", "AFTER INDEX", "STATE", "TABLES")
 		for _, loss := range losses {
-			r.addRow(loss.Epoch, loss.AfterIndex, loss.State, loss.Tables)
+			state := loss.State
+			if loss.LastIndex != 0 {
+				state += fmt.Sprintf(" if suspended, up to index %d", loss.LastIndex)
+			}
+			r.addRow(loss.Epoch, loss.AfterIndex, state, loss.Tables)
 		}
 	})
 }

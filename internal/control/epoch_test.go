@@ -107,7 +107,7 @@ func TestCase7And11FenceWaitsForEveryGrant(t *testing.T) {
 	lift := &LiftFence{FenceEpoch: 1, SurvivingIndex: 12, LostTables: lostTables}
 	require.NoError(t, s.liftFence(lift))
 	require.ErrorIs(t, s.liftFence(lift), errIgnored)
-	require.Equal(t, []Loss{{1, 12, []api.TableID{2}}}, s.Losses)
+	require.Equal(t, []Loss{{Epoch: 1, AfterIndex: 12, Tables: []api.TableID{2}}}, s.Losses)
 }
 
 func TestWipedNodeIsAwaitedUntilDeclaredLost(t *testing.T) {

@@ -42,7 +42,9 @@ type Predecessor struct {
 // Loss records that Epoch's acknowledged writes to Tables above AfterIndex are lost.
 type Loss struct {
 	Epoch, AfterIndex uint64
-	Tables            []api.TableID
+	// LastIndex, unless it is 0, limits the record to the writes up to that index that a backup left suspended.
+	LastIndex uint64 `json:",omitempty"`
+	Tables    []api.TableID
 }
 
 // GetEligible returns the nodes that may hold acknowledged writes behind the fence.
@@ -121,7 +123,8 @@ func (s *State) ListOrphanEpochs() []uint64 {
 // IsLost reports whether a loss record includes position, for any table.
 func (s *State) IsLost(position api.Position) bool {
 	return slices.ContainsFunc(s.Losses, func(loss Loss) bool {
-		return loss.Epoch == position.Epoch && loss.AfterIndex < position.Index
+		isBeyond := loss.LastIndex != 0 && loss.LastIndex < position.Index
+		return loss.Epoch == position.Epoch && loss.AfterIndex < position.Index && !isBeyond
 	})
 }
 

@@ -2,6 +2,7 @@ package control
 
 import (
 	"math/rand/v2"
+	"slices"
 
 	"github.com/tervola/quorate/internal/api"
 )
@@ -31,4 +32,23 @@ func DrawRestoredEpoch(lastEpoch uint64) uint64 {
 func (s *State) IsForeign(position api.Position) bool {
 	distance := max(position.Epoch, s.Epoch) - min(position.Epoch, s.Epoch)
 	return distance > foreignEpochDistance && !s.History.Contains(position)
+}
+
+// ListUnexaminedEpochs returns the epochs at which release 0.2.0 restored a backup. Their suspended writes are lost,
+// but in no loss record.
+func (s *State) ListUnexaminedEpochs() (epochs []uint64) {
+	for i := 1; i < len(s.History); i++ {
+		epoch := s.History[i-1].Epoch
+		if epoch > s.ExaminedEpoch && s.History[i].Epoch-epoch > foreignEpochDistance {
+			epochs = append(epochs, epoch)
+		}
+	}
+	return epochs
+}
+
+// MayBeLost reports whether a restore may have left out the write at position, although the History contains it. It has
+// done so if the store shows the entry as skipped, and has no copy of it.
+func (s *State) MayBeLost(position api.Position) bool {
+	precedesRestore := position.Epoch+foreignEpochDistance < s.Epoch
+	return precedesRestore && (s.IsLost(position) || slices.Contains(s.ListUnexaminedEpochs(), position.Epoch))
 }

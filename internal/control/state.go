@@ -60,6 +60,8 @@ type State struct {
 	GrantSequence uint64
 	Fences        []Fence
 	Losses        []Loss
+	// Losses includes the suspended writes of every restore up to ExaminedEpoch. Release 0.2.0 did not record them.
+	ExaminedEpoch uint64 `json:",omitempty"`
 }
 
 // Member is a data node or a witness.

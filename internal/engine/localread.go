@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/forward"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/storage"
@@ -56,7 +57,7 @@ func (e *Engine) startLocalRead(now host.Time, read localRead) bool {
 	var isRecent bool
 	if request.Consistency == api.Stale {
 		isRecent = e.freshness.IsWithin(now, request.MaxStaleness)
-	} else if !isFenced && state.History.Contains(request.Position) && state.History.Contains(e.log.Applied) {
+	} else if !isFenced && isSurviving(state, request.Position) && state.History.Contains(e.log.Applied) {
 		// Two positions of one history lie in one log, so their indexes are comparable.
 		if isRecent = request.Position.Index <= e.log.Applied.Index; !isRecent && now < read.deadline {
 			return false
@@ -84,6 +85,11 @@ func (e *Engine) startLocalRead(now host.Time, read localRead) bool {
 		read.done(response, !isUndecided && !store.IsDropped(table))
 	})
 	return true
+}
+
+// isSurviving reports whether state alone shows that no failover or restore has lost the write at position.
+func isSurviving(state *control.State, position api.Position) bool {
+	return state.History.Contains(position) && !state.MayBeLost(position)
 }
 
 func (e *Engine) isCaughtUp() bool {

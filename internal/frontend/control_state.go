@@ -31,9 +31,11 @@ var localOperations = []string{
 
 // Loss is one element of the LOSSES reply.
 type Loss struct {
-	Epoch      uint64   `json:"epoch"`
-	AfterIndex uint64   `json:"after_index"`
-	Tables     []string `json:"tables"`
+	Epoch      uint64 `json:"epoch"`
+	AfterIndex uint64 `json:"after_index"`
+	// LastIndex is as in control.Loss.
+	LastIndex uint64   `json:"last_index,omitempty"`
+	Tables    []string `json:"tables"`
 	// State is in_doubt while a fence stands, and lost for a loss record.
 	State string `json:"state"`
 }
@@ -63,10 +65,16 @@ func (a Access) ListLosses(ctx context.Context) ([]Loss, error) {
 	}
 	losses := []Loss{}
 	for _, loss := range state.Losses {
-		losses = append(losses, Loss{loss.Epoch, loss.AfterIndex, state.GetTableNames(loss.Tables), "lost"})
+		losses = append(losses, Loss{
+			Epoch: loss.Epoch, AfterIndex: loss.AfterIndex, LastIndex: loss.LastIndex,
+			Tables: state.GetTableNames(loss.Tables), State: "lost",
+		})
 	}
 	for _, fence := range state.Fences {
-		losses = append(losses, Loss{fence.Epoch, fence.AfterIndex, state.GetTableNames(fence.GetTables()), "in_doubt"})
+		losses = append(losses, Loss{
+			Epoch: fence.Epoch, AfterIndex: fence.AfterIndex,
+			Tables: state.GetTableNames(fence.GetTables()), State: "in_doubt",
+		})
 	}
 	return losses, nil
 }

@@ -133,10 +133,17 @@ func appendRangeReply(buffer []byte, protocol resp.Protocol, response *api.Respo
 func appendLosses(buffer []byte, protocol resp.Protocol, losses []Loss) []byte {
 	buffer = resp.AppendArrayHeader(buffer, len(losses))
 	for _, loss := range losses {
-		buffer = appendIntegerField(resp.AppendMapHeader(buffer, protocol, 4), "epoch", int64(loss.Epoch))
+		fieldCount := 4
+		if loss.LastIndex != 0 {
+			fieldCount++
+		}
+		buffer = appendIntegerField(resp.AppendMapHeader(buffer, protocol, fieldCount), "epoch", int64(loss.Epoch))
 		buffer = appendIntegerField(buffer, "after_index", int64(loss.AfterIndex))
 		buffer = resp.AppendCommand(resp.AppendBulk(buffer, "tables"), loss.Tables...)
 		buffer = appendTextField(buffer, "state", loss.State)
+		if loss.LastIndex != 0 {
+			buffer = appendIntegerField(buffer, "last_index", int64(loss.LastIndex))
+		}
 	}
 	return buffer
 }

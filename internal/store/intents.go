@@ -149,6 +149,16 @@ func (s *Store) ListIntents() (copies []*entry.Entry, err error) {
 	return copies, err
 }
 
+// ScanIntents visits the snapshot's undecided writes in their order, and returns the first error of visit.
+func (s *Snapshot) ScanIntents(visit func(write *entry.Entry, version api.Position) error) error {
+	return s.store.useDatabase(func() error {
+		if s.reader == nil {
+			return ErrClosed
+		}
+		return scanIntents(s.reader, visit)
+	})
+}
+
 func (a *applier) openIntent(write *entry.Entry, version api.Position) {
 	header := entry.Header{Epoch: version.Epoch, FirstIndex: version.Index}
 	frame := entry.EncodeFrame(header, []*entry.Entry{write}, entry.CompressionNone)

@@ -22,6 +22,9 @@ func (s *Sequencer) resolvePosition(r *prefetchedRequest) (uint64, *api.Error) {
 		return 0, api.Errorf(api.CodeErr, "no write has position %v", position)
 	case r.mergedIndex != 0:
 		return r.mergedIndex, nil
+	case r.isAborted && s.state.History.Contains(position) && s.state.MayBeLost(position):
+		return 0, api.Errorf(api.CodeLost,
+			"the write at %v had not committed in the backup that this cluster was restored from", position)
 	case s.state.History.Contains(position):
 		return position.Index, nil
 	}

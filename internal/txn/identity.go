@@ -178,7 +178,7 @@ func (s *Sequencer) sequenceOutcome(r *prefetchedRequest) {
 		response = &api.Response{Outcome: api.OutcomeConflict}
 	case isUnresolved(conflict):
 		response = &api.Response{Outcome: api.OutcomePending}
-	case write != nil || r.record.Aborted:
+	case write != nil || (r.record.Aborted && !s.state.MayBeLost(r.record.Version)):
 		response = &api.Response{Outcome: api.OutcomeAborted}
 	default:
 		response = &api.Response{Outcome: api.OutcomeNotFound}

@@ -1,0 +1,90 @@
+package backup
+
+import (
+	"slices"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/entry"
+	"github.com/tervola/quorate/internal/store"
+)
+
+// A suspended write has a position below the backup's, but takes effect only at a later copy. The source cluster may
+// acknowledge it after the snapshot, or abort it, so a restore leaves it out and records it as lost.
+// See journal/backup-and-recovery.md.
+
+// SuspendedWrites describes the writes that were undecided in a snapshot. They are all of the snapshot's epoch.
+type SuspendedWrites struct {
+	Count int `json:"count"`
+	// The remaining fields are zero if Count is. Tables is in ascending order.
+	FirstIndex uint64        `json:"first_index,omitempty"`
+	LastIndex  uint64        `json:"last_index,omitempty"`
+	Tables     []api.TableID `json:"tables,omitempty"`
+}
+
+func describeSuspended(snapshot *store.Snapshot) (*SuspendedWrites, error) {
+	suspended := &SuspendedWrites{}
+	err := snapshot.ScanIntents(func(write *entry.Entry, version api.Position) error {
+		if suspended.Count == 0 {
+			suspended.FirstIndex = version.Index
+		}
+		suspended.Count++
+		suspended.LastIndex = version.Index
+		for i := range write.Writes {
+			if offset, isListed := slices.BinarySearch(suspended.Tables, write.Writes[i].Table); !isListed {
+				suspended.Tables = slices.Insert(suspended.Tables, offset, write.Writes[i].Table)
+			}
+		}
+		return nil
+	})
+	return suspended, err
+}
+
+// addSuspendedLosses records the suspended writes that the backup of m lacks. data holds that backup.
+func (r *Result) addSuspendedLosses(data *store.Store, m *Manifest) error {
+	epochs := m.State.ListUnexaminedEpochs()
+	switch suspended := m.Suspended; {
+	case m.FormatVersion == checkpointFormatVersion: // Release 0.1.0 suspended no write.
+	case suspended == nil:
+		epochs = append(epochs, r.Position.Epoch)
+	case suspended.Count > 0:
+		r.Losses = append(r.Losses, control.Loss{
+			Epoch: r.Position.Epoch, AfterIndex: suspended.FirstIndex - 1, LastIndex: suspended.LastIndex,
+			Tables: suspended.Tables,
+		})
+	}
+	return r.addSkippedLosses(data, m.State, epochs)
+}
+
+// addSkippedLosses covers the epochs that a backup of release 0.2.0 ended. Such a backup does not tell a suspended
+// write from an aborted one, so each loss record spans every entry of its epoch that was skipped and has no copy.
+func (r *Result) addSkippedLosses(data *store.Store, state *control.State, epochs []uint64) error {
+	for _, start := range state.History {
+		if !slices.Contains(epochs, start.Epoch) {
+			continue
+		}
+		end, _ := state.History.FindEnd(start.Epoch)
+		skipped, err := data.ListAborted(start.FirstIndex, min(end, r.Position.Index))
+		if err != nil {
+			return err
+		}
+		loss := control.Loss{Epoch: start.Epoch, Tables: listTableIDs(state)}
+		for _, index := range skipped {
+			copyIndex, err := data.GetMergedIndex(api.Position{Epoch: start.Epoch, Index: index})
+			if err != nil {
+				return err
+			}
+			if copyIndex != 0 {
+				continue
+			}
+			if loss.LastIndex == 0 {
+				loss.AfterIndex = index - 1
+			}
+			loss.LastIndex = index
+		}
+		if loss.LastIndex != 0 {
+			r.Losses = append(r.Losses, loss)
+		}
+	}
+	return nil
+}
