@@ -38,6 +38,8 @@ type command struct {
 	hasEffect bool
 	requestID string
 	since     Position
+	// hasCallerID says that the caller chose requestID, so other calls may have sent it.
+	hasCallerID bool
 	// startTime is when the call began, if it runs several commands. They then share its RetryTimeout.
 	startTime time.Time
 }
@@ -182,6 +184,10 @@ func newCallError(ctx context.Context, lastErr error, command *command, mayHaveE
 	err.RequestID, err.Since = command.requestID, command.since
 	err.cause = errors.Join(err.cause, ctx.Err())
 	err.needsNewerSince = !mayHaveEffect && command.isSinceRefusal(err)
+	if command.hasCallerID && err.isAttemptOnly && !mayHaveEffect {
+		refusal := api.NewRefusedAttemptError([]byte(command.requestID), api.ParseError(err.Error()))
+		err.Code, err.Message = ErrUnknown, refusal.Message
+	}
 	if !mayHaveEffect || err.Code == ErrUnknown || err.Code == ErrConflict && command.requestID != "" {
 		return err
 	}

@@ -19,6 +19,8 @@ type transaction struct {
 	scope      string
 	operations []Operation
 	startTime  time.Time
+	// hasCallerID is as in command.
+	hasCallerID bool
 }
 
 // Commit runs operations as one atomic transaction. Each operation observes the ones before it.
@@ -27,7 +29,7 @@ func (c *Client) Commit(ctx context.Context, options WriteOptions, operations ..
 	if err != nil {
 		return Receipt{}, err
 	}
-	t := transaction{c, options.Scope, operations, time.Now()}
+	t := transaction{c, options.Scope, operations, time.Now(), options.RequestID != ""}
 	if options.RequestID == "" && options.Since == (Position{}) {
 		return t.sendAsNewRequest(ctx)
 	}
@@ -100,6 +102,7 @@ func (t *transaction) resolveOutcome(ctx context.Context, unknown *Error) (Recei
 func (t *transaction) sendRequest(ctx context.Context, requestID string, since Position) (Receipt, error) {
 	command := &command{
 		lane: writeLane + t.scope, hasEffect: true, requestID: requestID, since: since, startTime: t.startTime,
+		hasCallerID: t.hasCallerID,
 	}
 	command.appendText("TXN", "ID", requestID)
 	command.appendPosition("SINCE", since)

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+
+	"github.com/tervola/quorate/internal/api"
 )
 
 // Code is the class of an [Error]. Test for one with errors.Is(err, client.ErrConflict).
@@ -24,7 +26,8 @@ const (
 	// ErrAborted reports a write whose scope's floor was not met in time.
 	ErrAborted Code = "ABORTED"
 	// ErrUnknown reports a write that may have taken effect, or still may. Repeat it with Error.RequestID and
-	// Error.Since, or pass them to CancelSince. Any error of the repetition but ErrConflict speaks only for that call.
+	// Error.Since, or pass them to CancelSince. A write under the caller's own RequestID also gets it instead of
+	// ErrRefused if no leader has looked the ID up, because an earlier call may have used it.
 	ErrUnknown Code = "UNKNOWN"
 	// ErrLost reports, from Await, an acknowledged write that was later lost.
 	ErrLost Code = "LOST"
@@ -47,6 +50,8 @@ type Error struct {
 	cause error
 	// needsNewerSince says that no attempt had an effect, and that one with a newer SINCE may be admitted.
 	needsNewerSince bool
+	// isAttemptOnly says that the error was found without a lookup of the request ID, whose other attempts it ignores.
+	isAttemptOnly bool
 	// lastReply is the definite error of the last attempt, if the call is ErrUnknown only because of an earlier one.
 	lastReply *Error
 }
@@ -59,7 +64,11 @@ func (e *Error) Is(target error) bool { return target == e.Code }
 // Unwrap returns the network or context error that ended the call, or nil.
 func (e *Error) Unwrap() error { return e.cause }
 
+// parseErrorReply returns the error of the attempt that text answers.
 func parseErrorReply(text string) *Error {
+	if cause := api.ParseError(text).FindAttemptError(); cause != nil {
+		return &Error{Code: Code(cause.Code.String()), Message: cause.Message, isAttemptOnly: true}
+	}
 	code, message, _ := strings.Cut(text, " ")
 	err := &Error{Code: Code(code), Message: message}
 	if err.Code == ErrConflict {
@@ -73,5 +82,5 @@ func convertError(err error) *Error {
 	if reply, ok := errors.AsType[*Error](err); ok {
 		return new(*reply)
 	}
-	return &Error{Code: ErrRefused, Message: err.Error(), cause: err}
+	return &Error{Code: ErrRefused, Message: err.Error(), cause: err, isAttemptOnly: true}
 }

@@ -43,7 +43,9 @@ func (c *Client) Cancel(ctx context.Context, requestID string) (Outcome, error) 
 // CancelSince is Cancel for a write with that WriteOptions.Since. It fails with ErrUnknown if the cluster may have
 // forgotten the ID.
 func (c *Client) CancelSince(ctx context.Context, requestID string, since Position) (Outcome, error) {
-	return runAndDecode(ctx, c, newCancelCommand(requestID, since), (*decoder).decodeOutcome)
+	command := newCancelCommand(requestID, since)
+	command.hasCallerID = true
+	return runAndDecode(ctx, c, command, (*decoder).decodeOutcome)
 }
 
 func newCancelCommand(requestID string, since Position) *command {

@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 
@@ -9,8 +8,9 @@ import (
 	"github.com/tervola/quorate/internal/resp"
 )
 
+// hasErrorCode tests the error of the attempt that reply answers.
 func hasErrorCode(reply resp.Value, code api.Code) bool {
-	return reply.Type == resp.TypeError && bytes.HasPrefix(reply.Bytes, []byte(code.String()))
+	return reply.Type == resp.TypeError && api.ParseAttemptError(reply.GetText()).Code == code
 }
 
 func parsePositionField(reply resp.Value, name string) (api.Position, error) {

@@ -217,7 +217,8 @@ func (g *generator) applyReply(answered *request, reply resp.Value) (failure str
 	case hasErrorCode(reply, api.CodeConflict):
 		violation = g.workload.checkConflict(answered, reply)
 	case reply.Type == resp.TypeError:
-		return reply.GetText()
+		// A resend follows only a lost connection, so this is nearly always the only attempt.
+		return api.ParseAttemptError(reply.GetText()).Error()
 	case answered.kind == kindGet || answered.kind == kindAmendRead:
 		violation = g.workload.applyRead(answered, reply)
 	default:

@@ -132,7 +132,8 @@ func (g *replyGate) isProven(response *api.Response, proof *epochProof) bool {
 		return true
 	case response.Error != nil:
 		// These two say nothing about the data.
-		return response.Error.Code == api.CodeRefused || response.Error.Code == api.CodeUnknown
+		isAttemptRefused := response.Error.Code == api.CodeRefused && !response.Error.CoversAllAttempts()
+		return isAttemptRefused || response.Error.Code == api.CodeUnknown
 	case response.Kind == api.KindWrite || response.Kind == api.KindAwait || response.Kind == api.KindVerify:
 		return proof.coversReceipt(&response.Receipt)
 	default:

@@ -139,6 +139,10 @@ func (c *codec) decodeReply(r *history.Record, reply resp.Value) {
 }
 
 func (d replyDecoder) decodeError(text string) {
+	// A record is one attempt.
+	if cause := api.ParseError(text).FindAttemptError(); cause != nil {
+		text = cause.Error()
+	}
 	code, message, _ := strings.Cut(text, " ")
 	switch {
 	case code == "ERR" && strings.Contains(message, "was reused"):

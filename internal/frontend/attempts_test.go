@@ -1,6 +1,7 @@
 package frontend_test
 
 import (
+	"errors"
 	"sync/atomic"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/frontend"
 	"github.com/tervola/quorate/internal/frontend/frontendtest"
 )
 
@@ -18,23 +20,30 @@ func TestRefusedResendIsUnknown(t *testing.T) {
 		response.Error = failure.Load()
 		return response
 	}})
-	first, second := dialNode(t, node), dialNode(t, node)
-	require.Equal(t, expectedReceipt, first.runInline("PUT t k v ID committed"))
-	failure.Store(api.Errorf(api.CodeUnknown, "timeout"))
-	require.Contains(t, first.runInline("PUT t k v ID open"), "-UNKNOWN")
-	failure.Store(api.Errorf(api.CodeAborted, "timeout"))
-	require.Contains(t, first.runInline("PUT t k v ID aborted"), "-ABORTED")
-
-	failure.Store(api.Errorf(api.CodeRefused, "overload"))
-	for range 2 {
-		require.Contains(t, second.runInline("PUT t k v ID committed"), "-UNKNOWN id=committed ")
-		require.Contains(t, second.runInline("PUT t k v ID open"), "-UNKNOWN id=open ")
-		for _, command := range []string{
-			"PUT t k v ID aborted", "PUT t k v ID new", "PUT t k other ID committed", "PUT t k v",
-		} {
-			require.Equal(t, "-REFUSED overload", second.runInline(command))
-		}
+	client := dialNode(t, node)
+	refusal := api.Errorf(api.CodeRefused, "overload")
+	failure.Store(refusal)
+	require.Regexp(t, "^-UNKNOWN id=x .*: REFUSED overload$", client.runInline("PUT t k v ID x"))
+	require.Equal(t, "-REFUSED overload", client.runInline("PUT t k v"))
+	require.Equal(t, "-REFUSED overload", client.runInline("OUTCOME x"))
+	for _, definite := range []*api.Error{refusal.MarkAllAttempts(), api.Errorf(api.CodeAborted, "timeout")} {
+		failure.Store(definite)
+		require.Equal(t, "-"+definite.Error(), client.runInline("PUT t k v ID x"))
 	}
+}
+
+func TestRefusalBeforeTheGatewayDeniesNoResend(t *testing.T) {
+	client := dialNode(t, frontendtest.Start(t, frontendtest.Config{IsUnjoined: true}))
+	for command, expected := range map[string]string{
+		"ADD t k 1 ID r": "^-UNKNOWN id=r ", "CANCEL r": "^-UNKNOWN id=r ", "HELLO 3 AUTH app secret": "^-UNKNOWN ",
+		"PUT t k v": "^-REFUSED ", "GET t k": "^-REFUSED ",
+	} {
+		require.Regexp(t, expected, client.runInline(command))
+		reply, _ := frontend.RefuseInput([]byte(command+"\r\n"), errors.New("the node is starting"))
+		require.Regexp(t, expected, string(reply))
+	}
+	reply, _ := frontend.RefuseInput([]byte("*6\r\n$3\r\nPUT\r\n"), errors.New("the node is starting"))
+	require.Regexp(t, "^-UNKNOWN ", string(reply), "the rest of the command may hold an ID")
 }
 
 func TestRestartedNodeDeniesNoWriteOfItsLastProcess(t *testing.T) {

@@ -94,7 +94,7 @@ func (d *dispatcher) dispatchCommand(input []byte) (size int, err error) {
 	}
 	switch {
 	case err != nil:
-		d.addReply(nil, err)
+		d.addResult(specification, nil, err)
 	case c.insideMulti && !specification.runsInsideMulti:
 		d.addReply(nil, errInsideMulti)
 	case accessErr != nil && !specification.allowsAnonymous:
@@ -215,7 +215,7 @@ func (d *dispatcher) waitForCapacity() {
 // rejectInput sends cause as the last reply of a connection whose input cannot be parsed any further.
 func (c *connection) rejectInput(cause error) error {
 	d := dispatcher{connection: c}
-	d.addReply(nil, cause)
+	d.addReply(nil, explainRejection(nil, cause))
 	d.publishCommands()
 	return errQuit
 }

@@ -131,7 +131,6 @@ type Server struct {
 	heldCalls deque.Deque[submission]
 	stats     Stats
 	flushList flushList
-	attempts  attemptSet
 	// pollerPaused says that the poller waits to learn the time of the next batch.
 	pollerPaused bool
 }
@@ -257,9 +256,6 @@ func (s *Server) appendToInbox(calls []submission) (needsWakeup bool) {
 // startCall runs on the loop, as OnContactGap does. So no call passes it after that has ended the call's context.
 func (s *Server) startCall(next submission) {
 	call := next.call
-	if hasClientID(call) {
-		s.attempts.addAttempt(hashIdentity(call))
-	}
 	if next.ctx.Err() != nil {
 		call.Response = api.Response{Kind: call.Request.Kind, Error: explainCancellation(next.ctx)}
 		call.Done(call)
@@ -277,16 +273,17 @@ func (s *Server) startCall(next submission) {
 // finishCall makes a completed call's response final. It runs on the loop.
 func (s *Server) finishCall(call *gateway.Call) {
 	response := &call.Response
-	if hasClientID(call) {
-		s.settleAttempt(call)
-	} else if response.Error == nil {
+	if response.Error == nil {
 		if err := checkRead(s.GetState(), &call.Request); err != nil {
 			*response = api.Response{Kind: response.Kind, Error: err}
 		}
 	}
 	if response.Error == nil {
 		s.stats.SuccessCount++
-	} else {
-		s.stats.ErrorCounts[response.Error.Code]++
+		return
+	}
+	s.stats.ErrorCounts[response.Error.Code]++
+	if hasClientID(call) {
+		response.Error = response.Error.ExplainToResender(call.IDText)
 	}
 }

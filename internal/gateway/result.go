@@ -42,11 +42,10 @@ func (g *Gateway) failCall(call *Call, err *api.Error) {
 // ExplainError returns err, the error of the call's last attempt, or else an UNKNOWN. isAmbiguous says that an earlier
 // attempt may have been sequenced and was never answered.
 //
-// CONFLICT and ABORTED also speak for earlier attempts: the leader had discarded their streams, did not
+// An error with CoversAllAttempts stands: the leader had discarded the earlier attempts' streams, did not
 // find the ID committed, and refuses a write whose earlier attempt might be an orphan.
 func (c *Call) ExplainError(idText []byte, err *api.Error, isAmbiguous bool) *api.Error {
-	coversEarlierAttempts := err.Code == api.CodeConflict || err.Code == api.CodeAborted
-	isWriteUnknown := c.isWrite() && (err.Code == api.CodeUnknown || isAmbiguous && !coversEarlierAttempts)
+	isWriteUnknown := c.isWrite() && (err.Code == api.CodeUnknown || (isAmbiguous && !err.CoversAllAttempts()))
 	isCancelUnknown := c.Request.Kind == api.KindCancel && c.WasSent() && err.Code != api.CodeErr
 	cause, isSinceStale := err.Message, strings.HasPrefix(err.Message, api.StaleSincePrefix)
 	switch {
@@ -55,24 +54,17 @@ func (c *Call) ExplainError(idText []byte, err *api.Error, isAmbiguous bool) *ap
 	case isSinceStale && isAmbiguous:
 		return NewUnknownError(idText, "an earlier attempt was not answered, and "+cause)
 	case isSinceStale:
-		return formatUnknown(idText, cause)
+		return api.FormatUnknown(idText, cause)
 	case isWriteUnknown:
 		return NewUnknownError(idText, cause)
 	default:
-		return formatUnknown(idText, cause+"; the request may have taken effect, or may still: repeat CANCEL")
+		return api.FormatUnknown(idText, cause+"; the request may have taken effect, or may still: repeat CANCEL")
 	}
 }
 
 // NewUnknownError returns the error for a write that may have taken effect. idText may be empty.
 func NewUnknownError(idText []byte, cause string) *api.Error {
-	return formatUnknown(idText, cause+"; the write may have taken effect: resend it with the same ID, or send CANCEL")
-}
-
-func formatUnknown(idText []byte, message string) *api.Error {
-	if len(idText) == 0 {
-		return api.Errorf(api.CodeUnknown, "%s", message)
-	}
-	return api.Errorf(api.CodeUnknown, "id=%s %s", idText, message)
+	return api.FormatUnknown(idText, cause+"; the write may have taken effect: resend it with the same ID, or send CANCEL")
 }
 
 func (g *Gateway) completeCall(call *Call, response *api.Response) {

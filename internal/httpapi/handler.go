@@ -100,9 +100,14 @@ func (h *handler) serveOperation(writer http.ResponseWriter, request *http.Reque
 	if err == nil {
 		err = current.writeResult(writer, result)
 	}
-	if err != nil {
-		writeError(writer, frontend.ConvertError(err), current.requestID)
+	if err == nil {
+		return
 	}
+	failure := frontend.ConvertError(err)
+	if !current.isDecoded {
+		failure = current.explainEarlyRefusal(writer, failure)
+	}
+	writeError(writer, failure, current.requestID)
 }
 
 // rejectMisplacedArguments keeps a condition or an option outside the body from being ignored.

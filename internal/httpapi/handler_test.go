@@ -76,7 +76,7 @@ func TestWriteWithoutAnIDReachesATableThatIsWritableWhileFenced(t *testing.T) {
 	node.SetState(control.State{Epoch: 2})
 	assert.Equal(t, http.StatusOK, sendRequest(t, root, "POST /v1/put", putBody).Code)
 	const withID = `{"table": "t", "key": "k", "value": "v", "id": "r"}`
-	assert.Equal(t, http.StatusServiceUnavailable, sendRequest(t, root, "POST /v1/put", withID).Code)
+	assert.Equal(t, http.StatusGatewayTimeout, sendRequest(t, root, "POST /v1/put", withID).Code)
 }
 
 func TestReplyFormats(t *testing.T) {

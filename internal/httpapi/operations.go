@@ -23,6 +23,8 @@ type exchange struct {
 	bodyHold *fairshare.Hold
 	// requestID is set by a write, for its error reply.
 	requestID string
+	// isDecoded says that the operation has the fields of the body.
+	isDecoded bool
 	// readBytes is set by a read, to the size of its keys and values.
 	readBytes int
 }
@@ -30,16 +32,21 @@ type exchange struct {
 // operation returns the value to encode as the reply.
 type operation func(*exchange) (any, error)
 
+const deletePattern, addPattern, cancelPattern = "POST /v1/delete", "POST /v1/add", "POST /v1/cancel"
+
+// effectPatterns holds the routes that have an effect under a request ID.
+var effectPatterns = []string{putPattern, deletePattern, addPattern, transactionPattern, cancelPattern}
+
 var routes = map[string]operation{
 	putPattern:         newWriteOperation("put"),
-	"POST /v1/delete":  newWriteOperation("delete"),
-	"POST /v1/add":     newWriteOperation("add"),
+	deletePattern:      newWriteOperation("delete"),
+	addPattern:         newWriteOperation("add"),
 	transactionPattern: newOperation(runTransaction),
 	"POST /v1/get":     newOperation(runGet),
 	"POST /v1/range":   newOperation(runRange),
 	"POST /v1/await":   newOperation(runAwait),
 	"POST /v1/outcome": newOperation(runOutcome),
-	"POST /v1/cancel":  newOperation(runCancel),
+	cancelPattern:      newOperation(runCancel),
 	"GET /v1/position": runPosition,
 	"POST /v1/changes": newOperation(runChanges),
 	"GET /v1/losses":   runLosses,
@@ -59,6 +66,7 @@ func newOperation[T any](run func(*exchange, *T) (any, error)) operation {
 		if err := e.decodeBody(&message); err != nil {
 			return nil, err
 		}
+		e.isDecoded = true
 		return run(e, &message)
 	}
 }

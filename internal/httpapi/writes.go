@@ -1,12 +1,17 @@
 package httpapi
 
 import (
+	"cmp"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"math"
+	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/frontend"
@@ -49,12 +54,34 @@ func (e *exchange) requestWithGeneratedID(request api.Request) (any, error) {
 	attempt.Operations = slices.Clone(request.Operations) // An attempt replaces the values with their stored forms.
 	e.requestID = rand.Text()
 	receipt, err := e.requestReceipt(&attempt)
-	refusal, isError := errors.AsType[*api.Error](err)
-	if isError && refusal.Code == api.CodeRefused && strings.HasPrefix(refusal.Message, api.FencedResendPrefix) {
+	if err == nil {
+		return receipt, nil
+	}
+	failure := frontend.ConvertError(err)
+	failure = cmp.Or(failure.FindAttemptError(), failure) // The ID has had no other attempt.
+	if failure.Code == api.CodeRefused && strings.HasPrefix(failure.Message, api.FencedResendPrefix) {
 		e.requestID = ""
 		return e.requestReceipt(&request)
 	}
-	return receipt, err
+	return nil, failure
+}
+
+// explainEarlyRefusal returns the reply to a request that failed with err before its operation had decoded the body.
+// That may be a resend, unless the body is small enough to read, and has no ID.
+func (e *exchange) explainEarlyRefusal(writer http.ResponseWriter, err *api.Error) *api.Error {
+	if err.Code != api.CodeRefused || !slices.Contains(effectPatterns, e.request.Pattern) {
+		return err
+	}
+	var message struct {
+		ID string `json:"id"`
+	}
+	_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(bodyTimeout)) // As in runWithBody.
+	decoder := json.NewDecoder(io.LimitReader(e.request.Body, freeBodyBytes))
+	if decoder.Decode(&message) == nil && message.ID == "" {
+		return err
+	}
+	e.requestID = message.ID
+	return err.ExplainToResender([]byte(message.ID))
 }
 
 func convertSince(since *api.Position) api.Position {

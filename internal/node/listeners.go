@@ -16,7 +16,6 @@ import (
 	"github.com/tervola/quorate/internal/descriptors"
 	"github.com/tervola/quorate/internal/fairshare"
 	"github.com/tervola/quorate/internal/frontend"
-	"github.com/tervola/quorate/internal/resp"
 	"github.com/tervola/quorate/internal/transport"
 )
 
@@ -113,8 +112,9 @@ func (n *node) refuseClient(connection net.Conn, reason error) {
 	input := make([]byte, 4096)
 	count, err := connection.Read(input)
 	isRestarting := n.isRestart && errors.Is(reason, errStarting) || errors.Is(reason, errShuttingDown)
-	if err == nil && (!isRestarting || !frontend.StartsWithHandshake(input[:count])) {
-		_, _ = connection.Write(resp.AppendError(nil, "REFUSED "+reason.Error()))
+	reply, isHandshake := frontend.RefuseInput(input[:count], reason)
+	if err == nil && (!isRestarting || !isHandshake) {
+		_, _ = connection.Write(reply)
 	}
 	_ = connection.Close()
 }

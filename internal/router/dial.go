@@ -101,7 +101,7 @@ func sendHello(connection net.Conn, login credentials) error {
 	if err != nil || value.Type != resp.TypeError {
 		return err
 	}
-	failure := api.ParseError(value.GetText())
+	failure := api.ParseAttemptError(value.GetText())
 	if failure.Code == api.CodeNoAuth && login == (credentials{}) {
 		return nil
 	}

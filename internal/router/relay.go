@@ -141,7 +141,7 @@ func (p *pool) relayOnce(
 		_ = connection.Close()
 	}
 	if err == nil && value.Type == resp.TypeError {
-		err = api.ParseError(value.GetText())
+		err = api.ParseAttemptError(value.GetText())
 	}
 	return value, true, err
 }

@@ -52,7 +52,16 @@ func (o *serialOrder) checkRequests() {
 			o.checkConflictIsFinal(c)
 		case c.hasErrorText(api.CodeErr, "reused"):
 			o.checkReuse(c)
+		case c.hasError(api.CodeRefused) && c.Response.Error.CoversAllAttempts():
+			o.checkRefusal(c)
 		}
+	}
+}
+
+// checkRefusal checks a refusal that a client with its own ID gets as REFUSED, and not as UNKNOWN.
+func (o *serialOrder) checkRefusal(c *call) {
+	if earlier := findEarlierWrite(c, o.effectiveByID[c.getIdentity()]); earlier != nil {
+		o.fail(CheckerFinalOutcome, "%v, but its earlier attempt at %v took effect", c, earlier.version)
 	}
 }
 

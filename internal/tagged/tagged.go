@@ -124,7 +124,7 @@ func FinishReply(buffer []byte, start int) []byte {
 func DecodeReply(value resp.Value) (tag uint64, reply []byte, err error) {
 	switch {
 	case value.Type == resp.TypeError:
-		return 0, nil, api.ParseError(value.GetText())
+		return 0, nil, api.ParseAttemptError(value.GetText())
 	case len(value.Elements) != 2 || len(value.Elements[1].Bytes) < len("_\r\n"):
 		return 0, nil, fmt.Errorf("%w: expected a tag and a reply", resp.ErrProtocol)
 	default:

@@ -17,6 +17,8 @@ type catalogChecks struct {
 	// The remaining fields belong to a write. writtenTables lacks the tables that tableError reports as unknown.
 	tableError, fenceError, dictionaryError *api.Error
 	writtenTables                           []*table
+	// mayBeOrphan says that an earlier attempt under a client's ID may be among the writes that a fence waits for.
+	mayBeOrphan bool
 	// tableArray backs writtenTables for most writes.
 	tableArray [2]*table
 }
@@ -29,7 +31,7 @@ func (c *catalogChecks) evaluate(current *catalog, r *prefetchedRequest) {
 	}
 }
 
-// resolveTables sets writtenTables, and returns the values of fenceError and tableError.
+// resolveTables sets writtenTables and mayBeOrphan, and returns the values of fenceError and tableError.
 func (c *catalogChecks) resolveTables(r *prefetchedRequest) (fenceError, err *api.Error) {
 	c.writtenTables = c.tableArray[:0]
 	var t, fenced *table
@@ -56,6 +58,7 @@ func (c *catalogChecks) resolveTables(r *prefetchedRequest) (fenceError, err *ap
 			acceptsGeneratedID = acceptsGeneratedID && t.WriteWhileFenced
 		}
 	}
+	c.mayBeOrphan = fenced != nil && r.Origin != 0 && r.Since.Epoch <= fenced.lastFenceEpoch
 	switch {
 	case fenced == nil:
 	case hasSynchronousFence || !isBlind:

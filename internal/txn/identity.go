@@ -91,8 +91,25 @@ func (s *Sequencer) answerUnresolvable(r *prefetchedRequest, cause *api.Error) *
 	if isKnown {
 		return err
 	}
-	s.answerAtOnce(&api.Response{Error: cmp.Or(s.checkAge(r), cause)})
+	err = cmp.Or(s.checkAge(r), s.merged.checkAbsent(r.key))
+	if err == nil && r.checks.mayBeOrphan {
+		err = r.checks.fenceError
+	}
+	s.answerAtOnce(&api.Response{Error: cmp.Or(err, s.markRefusal(r, cause))})
 	return nil
+}
+
+// markRefusal follows a lookup that has found no outcome of r, and checkAge. It extends a refusal under a client's ID
+// to the earlier attempts, unless one of them may be in a log without this leader's knowing its outcome.
+func (s *Sequencer) markRefusal(r *prefetchedRequest, err *api.Error) *api.Error {
+	if err.Code != api.CodeRefused || r.Origin == 0 {
+		return err
+	}
+	if r.checks.mayBeOrphan || s.merged.checkAbsent(r.key) != nil || isUnresolved(s.findAttempt(r)) {
+		return err
+	}
+	s.host.CountEvent("all_attempts_refused")
+	return err.MarkAllAttempts()
 }
 
 // resolveResendScope returns the scope that r names, if it still exists. Otherwise nothing records the floor of the

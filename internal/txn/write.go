@@ -55,6 +55,14 @@ func (s *Sequencer) sequenceWrite(r *prefetchedRequest) *api.Error {
 		s.answerAtOnce(&api.Response{Error: err})
 		return nil
 	}
+	if err := s.sequenceNewWrite(r, writeScope); err != nil {
+		return s.markRefusal(r, err)
+	}
+	return nil
+}
+
+// sequenceNewWrite follows a lookup that has found no outcome of r.
+func (s *Sequencer) sequenceNewWrite(r *prefetchedRequest, writeScope *commit.Scope) *api.Error {
 	if err := cmp.Or(r.checks.fenceError, s.merged.checkAbsent(r.key), r.checks.dictionaryError); err != nil {
 		return err
 	}

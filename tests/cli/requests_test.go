@@ -136,7 +136,7 @@ func TestFencedTableAcceptsNewEventsByDefault(t *testing.T) {
 	_, err = c.database.Commit(t.Context(), client.WriteOptions{Scope: "async"}, client.Put("events", "client", nil))
 	require.NoError(t, err)
 	c.runCommand("put", "events", "command-line", "v", "--scope", "async")
-	c.requireFailure("REFUSED", "put", "events", "own-id", "v", "--scope", "async", "--id", "r1")
+	c.requireFailure("UNKNOWN id=r1", "put", "events", "own-id", "v", "--scope", "async", "--id", "r1")
 }
 
 func TestClientKeepsWritingWhenItsClusterIsReplaced(t *testing.T) {

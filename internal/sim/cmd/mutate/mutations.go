@@ -193,6 +193,8 @@ var mutations = []mutation{
 	{"identity_replay_by_origin", "txn/identity.go", "first.Origin != r.Origin", "true"},
 	{"identity_survives_merge", "entry/entry.go", "Fingerprint: original.Fingerprint, Origin: original.Origin,", ""},
 	disableCondition("identity_during_merge", "txn/mergedids.go", "m.indexes[id] != 0"),
+	disableCondition("refusal_spares_orphan", "txn/identity.go", "r.checks.mayBeOrphan || s.merged.checkAbsent(r.key) != nil"),
+	{"refusal_awaits_epoch", "engine/replygate.go", " && !response.Error.CoversAllAttempts()", ""},
 	{"age_since_after_fence", "txn/checks.go", "r.Since.Epoch > fenced.lastFenceEpoch", "r.Since.Epoch >= fenced.lastFenceEpoch"},
 	disableCondition("age_since_is_remembered", "txn/age.go", "forgotten != 0"),
 	{"age_of_orphan_position", "control/history.go", "index = min(index, h[i].FirstIndex-1)", ""},
