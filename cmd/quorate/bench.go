@@ -45,6 +45,7 @@ type BenchTrafficFlags struct {
 	Rate            float64       `default:"5000" help:"Writes per second, with Poisson arrivals."`
 	Burst           []string      `placeholder:"RATE@SPAN" help:"Another rate during SPAN = START[+LENGTH[/PERIOD]], such as 90000@10s+5s."`
 	Pipeline        int           `placeholder:"DEPTH" help:"Measure the peak instead: a closed loop with DEPTH operations outstanding per connection."`
+	PoolSize        int           `placeholder:"N" help:"Group the connections into pools of N, as go-redis does: one request at a time on each, with at most three resends after --failover-timeout."`
 	Warmup          time.Duration `default:"2s" help:"Length of the unmeasured load before time zero."`
 	HotKeyShare     float64       `placeholder:"FRACTION" help:"Fraction of writes that go to one key."`
 	ExcludeGateway  []string      `placeholder:"NODE" help:"Nodes that get no connections; leader and replica are accepted."`
@@ -111,6 +112,7 @@ func (f *BenchTrafficFlags) buildTrafficSettings() (settings bench.Settings, err
 		Rate:             f.Rate,
 		Bursts:           make([]bench.Burst, len(f.Burst)),
 		PipelineDepth:    f.Pipeline,
+		PoolSize:         f.PoolSize,
 		Warmup:           f.Warmup,
 		FailoverTimeout:  f.FailoverTimeout,
 		ProbeGateways:    f.Probes,

@@ -36,6 +36,8 @@ type connection struct {
 	// wakeup ends the delay before an idle connection reconnects.
 	wakeup            chan struct{}
 	firstGatewayIndex int
+	// pool is nil unless Settings.PoolSize is set.
+	pool *pool
 
 	// mutex also guards the I/O of stream.
 	mutex  sync.Mutex
@@ -166,7 +168,7 @@ func (c *connection) handleReply(reply resp.Value, now time.Time) error {
 	c.sentCount--
 	c.waitStart = now
 	c.mutex.Unlock()
-	next, ok := c.generator.handleReply(answered, reply, now)
+	next, ok := c.generator.handleReply(c, answered, reply, now)
 	if ok {
 		c.enqueueRequest(next)
 	}
@@ -175,6 +177,9 @@ func (c *connection) handleReply(reply resp.Value, now time.Time) error {
 
 // reconnectStream returns when a stream is open or ctx has ended.
 func (c *connection) reconnectStream(ctx context.Context) {
+	if c.pool != nil {
+		c.enforceSendLimit()
+	}
 	c.mutex.Lock()
 	resendCount, idle, isReturning := c.sentCount, c.pending.Len() == 0, c.isReturning
 	c.sentCount, c.isReturning = 0, false

@@ -71,6 +71,9 @@ func (g *generator) openConnections(ctx context.Context, firstGateway int) (err 
 	if err != nil {
 		return err
 	}
+	if g.settings.PoolSize > 0 {
+		g.createPools()
+	}
 	g.startReconnection = func(c *connection) { g.reconnections.Go(func() { c.reconnectStream(ctx) }) }
 	group, dialContext := errgroup.WithContext(ctx)
 	group.SetLimit(dialConcurrency)
@@ -94,9 +97,16 @@ func (g *generator) openConnections(ctx context.Context, firstGateway int) (err 
 func (g *generator) closeConnections() {
 	g.reconnections.Wait()
 	for i := range g.connections {
-		g.connections[i].releaseStream()
-		for unanswered := range g.connections[i].pending.IterPopFront() {
+		c := &g.connections[i]
+		c.releaseStream()
+		for unanswered := range c.pending.IterPopFront() {
 			g.recorder.recordFailure(&unanswered, time.Since(g.timeZero), errorUnanswered)
+		}
+		if c.pool == nil {
+			continue
+		}
+		for unsent := range c.pool.waiting.IterPopFront() {
+			g.recorder.recordFailure(&unsent, time.Since(g.timeZero), errorPoolTimeout)
 		}
 	}
 	if g.pollSet != nil {
@@ -189,7 +199,9 @@ func (g *generator) startOperation(intendedTime time.Duration) (first request, o
 }
 
 // handleReply checks and records a reply. It returns the connection's next request, if there is one.
-func (g *generator) handleReply(answered request, reply resp.Value, arrivalTime time.Time) (next request, ok bool) {
+func (g *generator) handleReply(
+	c *connection, answered request, reply resp.Value, arrivalTime time.Time,
+) (next request, ok bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	now, continues := arrivalTime.Sub(g.timeZero), answered.kind == kindAmendRead
@@ -199,11 +211,15 @@ func (g *generator) handleReply(answered request, reply resp.Value, arrivalTime 
 	case now-answered.intendedTime > g.settings.RequestTimeout:
 		g.recorder.recordFailure(&answered, now, errorUnanswered)
 	case continues:
+		answered.sendCount = 0
 		return answered, true
 	default:
 		g.recorder.recordSuccess(&answered, now, reply)
 	}
 	g.outstandingCount--
+	if c.pool != nil {
+		return g.releaseConnection(c, now)
+	}
 	if g.settings.PipelineDepth == 0 {
 		return request{}, false
 	}

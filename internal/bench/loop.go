@@ -87,9 +87,12 @@ func (g *generator) dispatchArrivals(arrivals *arrivalProcess) (startedCount int
 			g.recorder.measurements.SchedulingDelay.addCount(findBin(delay), 1)
 		}
 		first, ok := g.startOperation(arrivals.next)
+		c := &g.connections[arrivals.random.IntN(len(g.connections))]
+		if ok && c.pool != nil {
+			c = c.pool.acquireConnection(first)
+		}
 		g.mutex.Unlock()
-		if ok {
-			c := &g.connections[arrivals.random.IntN(len(g.connections))]
+		if ok && c != nil {
 			c.enqueueRequest(first)
 			c.flushRequests()
 		}

@@ -32,6 +32,9 @@ func (r *Result) FormatSummary() string {
 	if settings.PipelineDepth > 0 {
 		load = fmt.Sprintf("closed loop with pipeline depth %d", settings.PipelineDepth)
 	}
+	if settings.PoolSize > 0 {
+		load += fmt.Sprintf(" in pools of %d", settings.PoolSize)
+	}
 	text.AddRow("run", "%s, scope %s, %d connections, %s, %v, TLS %t", settings.Workload, settings.Scope, settings.ConnectionCount, load, settings.Duration, r.TLS)
 	text.AddRow("throughput", "%s (%.0f commits/s, %d conflicts)", formatRate(summary.WritesPerSecond), summary.CommitsPerSecond, summary.ConflictCount)
 	text.AddRow("success", "%.4f%% (%d reconnections, %d resends)", 100*summary.SuccessRate, summary.ReconnectCount, summary.ResendCount)

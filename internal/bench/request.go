@@ -36,6 +36,8 @@ type request struct {
 	kind requestKind
 	// withStages makes a write ask for its stage times. isSent says that the operation has a firstSendTime.
 	withStages, isSent bool
+	// sendCount counts the sends of this request, but not of its operation's earlier one.
+	sendCount int32
 	// gatewayIndex is the gateway of the operation's connection when the operation started.
 	gatewayIndex int32
 	// intendedTime is when the operation was due, relative to time zero.
@@ -140,6 +142,7 @@ func (r *request) markSent(now time.Duration) {
 		r.firstSendTime, r.isSent = now, true
 	}
 	r.lastSendTime = now
+	r.sendCount++
 }
 
 func appendIfVersion(buffer []byte, version api.Position) []byte {

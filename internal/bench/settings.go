@@ -64,6 +64,9 @@ type Settings struct {
 	// PipelineDepth, if positive, selects a closed loop with this many operations outstanding on each
 	// connection. Rate is then ignored.
 	PipelineDepth int `json:"pipeline_depth"`
+	// PoolSize, if positive, divides an open loop's connections into pools of this size. A pooled connection has one
+	// operation outstanding, and the pool's other operations wait for it.
+	PoolSize int `json:"pool_size,omitempty"`
 	// Warmup is unmeasured load that precedes time zero.
 	Warmup   time.Duration `json:"warmup_ns"`
 	Duration time.Duration `json:"duration_ns"`
@@ -88,6 +91,9 @@ func (s *Settings) Validate() error {
 	requireValid(s.PipelineDepth >= 0 && s.PipelineDepth <= maxPipelineDepth, "pipeline depth is %d; expected 0 to %d", s.PipelineDepth, maxPipelineDepth)
 	requireValid(s.PipelineDepth > 0 || isValidRate(s.Rate), "rate is %v; expected 1 to %d writes per second", s.Rate, maxRate)
 	requireValid(s.PipelineDepth == 0 || len(s.Bursts) == 0, "a burst needs an open loop, but pipeline depth is %d", s.PipelineDepth)
+	requireValid(s.PoolSize >= 0, "pool size is %d; expected at least 0", s.PoolSize)
+	requireValid(s.PipelineDepth == 0 || s.PoolSize == 0,
+		"a pool needs an open loop, but pipeline depth is %d", s.PipelineDepth)
 	requireValid(s.Duration >= windowLength && s.Duration <= maxDuration && s.Duration%IntervalLength == 0,
 		"duration is %v; expected a multiple of %v from %v to %v", s.Duration, IntervalLength, windowLength, maxDuration)
 	requireValid(s.Warmup >= 0 && s.RecoveryTime >= 0, "warmup is %v and recovery time is %v; neither may be negative", s.Warmup, s.RecoveryTime)
