@@ -16,6 +16,16 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/tervola/quorate/internal/clusterpin"
+)
+
+// Causes of an [Error], for errors.Is.
+var (
+	// ErrOtherCluster reports a node outside the Client's cluster. Nothing was sent to it.
+	ErrOtherCluster = clusterpin.ErrOtherCluster
+	// ErrMixedAddresses reports that Options.Addresses name several clusters, and Options.ClusterID none.
+	ErrMixedAddresses = clusterpin.ErrMixedSeeds
 )
 
 // maxRetryTimeout ends the resends of a write without SINCE well before the cluster may forget its request ID.
@@ -27,6 +37,9 @@ type Options struct {
 	// to the next whenever its node fails or lags. It returns to the first once that has recovered.
 	// Shuffle the list to spread clients over the nodes.
 	Addresses []string
+	// ClusterID names the only cluster to use, as in Status.ClusterID. The default is the one on which Addresses
+	// agree at the first connection. A restore or a recovery creates another cluster, which needs a new Client.
+	ClusterID string
 	// TLS is nil for plain text.
 	TLS            *tls.Config
 	User, Password string
@@ -112,6 +125,9 @@ func (c *Client) tryEachAddress(ctx context.Context) error {
 	}
 	return errors.Join(failures...)
 }
+
+// GetClusterID returns the ID of the only cluster that the Client uses, or "" before it has one.
+func (c *Client) GetClusterID() string { return c.pool.pin.GetID() }
 
 // Close closes the connections, and fails the calls in progress.
 func (c *Client) Close() { c.pool.cancel() }

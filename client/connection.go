@@ -3,15 +3,12 @@ package client
 import (
 	"bufio"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"os"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/gammazero/deque"
@@ -50,44 +47,6 @@ type connection struct {
 	mutex      sync.Mutex
 	unanswered deque.Deque[*attempt]
 	isRetired  bool
-}
-
-// dialConnection returns an authenticated connection that closes with the pool.
-func (p *pool) dialConnection(ctx context.Context, address string, generation uint64) (*connection, error) {
-	options := p.options
-	ctx, cancel := context.WithTimeoutCause(ctx, options.DialTimeout, fmt.Errorf("no reply within %v", options.DialTimeout))
-	defer cancel()
-	dial := new(net.Dialer).DialContext
-	if options.TLS != nil {
-		dial = (&tls.Dialer{Config: options.TLS}).DialContext
-	}
-	socket, err := dial(ctx, "tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	c := &connection{socket: socket, generation: generation, queue: make(chan *attempt, maxQueuedAttempts), abandonNode: func() { p.abandonNode(generation) }}
-	c.ctx, c.fail = context.WithCancelCause(p.ctx)
-	context.AfterFunc(c.ctx, func() { _ = socket.Close() })
-	go func() { c.fail(c.writeCommands()) }()
-	go func() { c.fail(c.readReplies()) }()
-
-	hello := newCommand("HELLO", "3")
-	if options.User != "" || options.Password != "" {
-		hello.appendText("AUTH", options.User, options.Password)
-	}
-	hello.replyTimeout = options.DialTimeout
-	if _, _, err := c.sendCommand(ctx, hello); err != nil {
-		c.fail(err)
-		if options.TLS == nil && isClosedByNode(err) {
-			err = fmt.Errorf("%w (the node may require TLS)", err)
-		}
-		return nil, err
-	}
-	return c, nil
-}
-
-func isClosedByNode(err error) bool {
-	return errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET)
 }
 
 // sendCommand returns an error reply as a *Error. isUnanswered says that the node may have received the

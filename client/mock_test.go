@@ -27,7 +27,7 @@ func formatPositionReply(position string) string {
 	return "%2\r\n+position\r\n+" + position + "\r\n+time\r\n:5\r\n"
 }
 
-// mockNode is a RESP server that records every command other than HELLO and POSITION.
+// mockNode is a RESP server that records every command other than CLUSTERID, HELLO and POSITION.
 type mockNode struct {
 	address  string
 	mutex    sync.Mutex
@@ -62,7 +62,7 @@ func startConstantNode(t *testing.T, reply string) *mockNode {
 	return startPositionNode(t, func(string) string { return reply })
 }
 
-// startPausedNode answers nothing but HELLO.
+// startPausedNode answers nothing but the handshake.
 func startPausedNode(t *testing.T) *mockNode {
 	return startMockNode(t, func(string) string { return sendNothing })
 }
@@ -76,7 +76,9 @@ func (n *mockNode) serveConnection(socket net.Conn, respond func(string) string)
 			arguments = append(arguments, element.GetText())
 		}
 		reply := "%0\r\n"
-		if command := strings.Join(arguments, " "); arguments[0] != "HELLO" {
+		if command := strings.Join(arguments, " "); command == "CLUSTERID" {
+			reply = "+mock\r\n"
+		} else if arguments[0] != "HELLO" {
 			n.mutex.Lock()
 			if command != "POSITION" {
 				n.commands = append(n.commands, command)

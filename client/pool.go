@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/tervola/quorate/internal/clusterpin"
 	"github.com/tervola/quorate/internal/probe"
 )
 
@@ -33,6 +34,7 @@ var errClosed = errors.New("the client is closed")
 // pool holds a Client's connections to its current node.
 type pool struct {
 	options *Options
+	pin     *clusterpin.Pin
 	// ctx ends when the Client closes.
 	ctx    context.Context
 	cancel func()
@@ -62,6 +64,7 @@ func newPool(options *Options) *pool {
 		idle: make(chan *connection, maxIdleConnections), lanes: map[string]*connection{}, activity: make(chan struct{}, 1),
 		detector: probe.Detector{Timing: probe.ClientTiming},
 	}
+	p.pin = clusterpin.New(options.ClusterID, options.Addresses, p.fetchClusterID)
 	p.dialContext, p.cancelDials = context.WithCancelCause(ctx)
 	if len(options.Addresses) > 1 && !options.DisableProbes {
 		go p.watchNodes()

@@ -41,15 +41,16 @@ type ClientCommands struct {
 
 // ConnectionFlags selects a cluster and a user.
 type ConnectionFlags struct {
-	Addr     []string `default:"127.0.0.1:7400" env:"QUORATE_ADDR" placeholder:"HOST:PORT" help:"Client addresses of data nodes, tried in order (default: 127.0.0.1:7400)."`
-	TLS      bool     `name:"tls" env:"QUORATE_TLS" help:"Use TLS with the system's certificate authorities."`
-	CA       string   `name:"ca" env:"QUORATE_CA" placeholder:"FILE" help:"Use TLS with this certificate authority."`
-	User     string   `env:"QUORATE_USER" placeholder:"NAME" help:"User name."`
-	Password string   `env:"QUORATE_PASSWORD" help:"Password; other local users can read a flag, so prefer the variable."`
+	Addr      []string `default:"127.0.0.1:7400" env:"QUORATE_ADDR" placeholder:"HOST:PORT" help:"Client addresses of data nodes, tried in order (default: 127.0.0.1:7400)."`
+	ClusterID string   `name:"cluster-id" env:"QUORATE_CLUSTER_ID" placeholder:"ID" help:"Use only this cluster (default: the one on which the addresses agree)."`
+	TLS       bool     `name:"tls" env:"QUORATE_TLS" help:"Use TLS with the system's certificate authorities."`
+	CA        string   `name:"ca" env:"QUORATE_CA" placeholder:"FILE" help:"Use TLS with this certificate authority."`
+	User      string   `env:"QUORATE_USER" placeholder:"NAME" help:"User name."`
+	Password  string   `env:"QUORATE_PASSWORD" help:"Password; other local users can read a flag, so prefer the variable."`
 }
 
 func (f *ConnectionFlags) getClientOptions() (options client.Options, err error) {
-	options = client.Options{Addresses: f.Addr, User: f.User, Password: f.Password}
+	options = client.Options{Addresses: f.Addr, ClusterID: f.ClusterID, User: f.User, Password: f.Password}
 	if f.TLS || f.CA != "" {
 		options.TLS, err = client.LoadTLS(f.CA)
 	}

@@ -28,6 +28,7 @@ const (
 type RouterCommand struct {
 	Listen      string     `required:"" placeholder:"HOST:PORT" help:"Address for clients."`
 	Addr        []string   `required:"" env:"QUORATE_ADDR" placeholder:"HOST:PORT" help:"Client addresses of data nodes. The router learns the others."`
+	ClusterID   string     `name:"cluster-id" env:"QUORATE_CLUSTER_ID" placeholder:"ID" help:"Use only this cluster (default: the one on which the addresses agree at the start)."`
 	HTTP        string     `name:"http" placeholder:"HOST:PORT" help:"Address for /readyz, /healthz and /metrics."`
 	TLS         bool       `name:"tls" env:"QUORATE_TLS" help:"Use TLS to the nodes, with the system's certificate authorities."`
 	CA          string     `name:"ca" env:"QUORATE_CA" placeholder:"FILE" help:"Use TLS to the nodes, with this certificate authority."`
@@ -59,7 +60,8 @@ func (c *RouterCommand) Run(ctx context.Context) error {
 
 func (c *RouterCommand) buildOptions() (options router.Options, err error) {
 	options = router.Options{
-		ListenAddress: c.Listen, HTTPAddress: c.HTTP, NodeAddresses: c.Addr, Pprof: c.Pprof, Version: version,
+		ListenAddress: c.Listen, HTTPAddress: c.HTTP, NodeAddresses: c.Addr, ClusterID: c.ClusterID,
+		Pprof: c.Pprof, Version: version,
 	}
 	for _, address := range append([]string{c.Listen}, c.Addr...) {
 		_, port, err := net.SplitHostPort(address)

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/tervola/quorate/internal/auth"
+	"github.com/tervola/quorate/internal/clusterpin"
 	"github.com/tervola/quorate/internal/resp"
 )
 
@@ -32,6 +33,7 @@ var redisReplacements = map[string]string{
 
 func addRedisCommands(table map[string]*commandSpecification) {
 	table["HELLO"] = &commandSpecification{allowsAnonymous: true, isHandshake: true, run: runHello}
+	table[clusterpin.CommandName] = &commandSpecification{allowsAnonymous: true, run: runClusterID}
 	table["QUIT"] = &commandSpecification{allowsAnonymous: true, runsInsideMulti: true, run: runQuit}
 	table["PING"] = &commandSpecification{run: runPing}
 	table["ECHO"] = &commandSpecification{syntax: "ECHO message", minArguments: 1, run: runPing}
@@ -107,6 +109,18 @@ func runHello(d *dispatcher, _ Access, arguments [][]byte) ([]byte, error) {
 	reply = appendTextField(appendTextField(reply, "mode", "standalone"), "role", "master")
 	reply = resp.AppendArrayHeader(resp.AppendBulk(reply, "modules"), 0)
 	return appendTextField(reply, "quorate_version", c.server.config.Version), nil
+}
+
+// runClusterID also answers on a node that waits for its disk check, which serves the status.
+func runClusterID(d *dispatcher, _ Access, arguments [][]byte) ([]byte, error) {
+	if len(arguments) > 0 {
+		return nil, newArityError(clusterpin.CommandName)
+	}
+	state := d.connection.server.GetAdminState()
+	if state == nil {
+		return nil, d.connection.server.getStartupRefusal()
+	}
+	return resp.AppendBulk(nil, state.ClusterID), nil
 }
 
 func runClient(d *dispatcher, _ Access, arguments [][]byte) ([]byte, error) {

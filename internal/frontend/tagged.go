@@ -110,7 +110,7 @@ func (d *dispatcher) addRouterStatus(access Access) error {
 	isAuthorized := access.server != nil
 	c.countRoute(isAuthorized && d.header.Route.ID != 0)
 	status := tagged.Status{
-		ClusterID: state.ClusterID, NodeName: state.GetNodeName(stats.Self), IsLeader: state.Leader == stats.Self,
+		NodeName: state.GetNodeName(stats.Self), IsLeader: state.Leader == stats.Self,
 		IsAuthorized: isAuthorized, WriteOutage: stats.Leader.WriteOutage, RouteCount: int(s.routeCount.Load()),
 		MaxClientDelay: s.config.MaxInputAge,
 	}

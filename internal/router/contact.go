@@ -1,9 +1,6 @@
 package router
 
 import (
-	"fmt"
-	"time"
-
 	"github.com/tervola/quorate/internal/api"
 )
 
@@ -12,36 +9,25 @@ import (
 // write whose stamp is old. Each status request carries the contact, and the node says whether its own is far ahead.
 // If so, the router first closes its clients' connections, whose unread requests would get a fresh stamp.
 
-// clusterChangeTimeout is how long the router's cluster must have been silent before it follows another one, as after
-// a restore.
-const clusterChangeTimeout = 5 * time.Second
-
 // contact is immutable.
 type contact struct {
-	clusterID string
-	position  api.Position
+	position api.Position
 }
 
-// observeStatus runs on the loop. sent is the contact that the request had. An error ends the connection to n.
-func (r *Router) observeStatus(n *nodeConnection, status *nodeStatus, sent *contact) error {
+// observeStatus runs on the loop. sent is the contact that the request had.
+func (r *Router) observeStatus(n *nodeConnection, status *nodeStatus, sent *contact) {
 	current := r.contact.Load()
-	if status.ClusterID != r.clusterID && time.Since(r.clusterSeenAt) < clusterChangeTimeout {
-		return fmt.Errorf("the node belongs to cluster %q, expected %q", status.ClusterID, r.clusterID)
-	}
-	r.clusterID, r.clusterSeenAt = status.ClusterID, status.receivedAt
 	previous := n.status.Swap(status)
 	r.maxClientDelay.Store(int64(status.MaxClientDelay))
 	if len(status.Addresses) > 0 {
 		r.addresses.setMembers(status.Addresses)
 	}
-	isOtherCluster := status.ClusterID != current.clusterID
-	isAhead := status.Contact.Epoch != 0 && (isOtherCluster || current.position.Less(status.Contact))
+	isAhead := current.position.Less(status.Contact)
 	// A gap after an earlier contact says nothing about the current one.
 	if isAhead && (!status.HasGap || sent == current) {
-		r.adoptContact(&contact{status.ClusterID, status.Contact}, status.HasGap || isOtherCluster)
+		r.adoptContact(&contact{status.Contact}, status.HasGap || current.position.Epoch == 0)
 	}
 	r.observeAccess(n, previous, status)
-	return nil
 }
 
 func (r *Router) adoptContact(next *contact, hasGap bool) {

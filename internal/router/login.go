@@ -190,7 +190,7 @@ func (r *Router) setPool(user string, p *pool) {
 
 // publishState runs on the loop.
 func (r *Router) publishState() {
-	state, pools := &control.State{Leader: api.NoNode}, *r.pools.Load()
+	state, pools := &control.State{ClusterID: r.dialer.pin.GetID(), Leader: api.NoNode}, *r.pools.Load()
 	for _, name := range slices.Sorted(maps.Keys(pools)) {
 		// Any user in the state denies anonymous clients, and this one admits nobody.
 		user := pools[name].user

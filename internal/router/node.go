@@ -157,8 +157,8 @@ func (n *nodeConnection) refreshStatus(ctx context.Context) error {
 		return err
 	}
 	status.measureLag(previous)
-	r.runOnLoop(func() { err = r.observeStatus(n, status, contact) })
-	return err
+	r.runOnLoop(func() { r.observeStatus(n, status, contact) })
+	return nil
 }
 
 func (s *nodeStatus) measureLag(previous *nodeStatus) {

@@ -51,6 +51,8 @@ type Options struct {
 	ListenAddress, HTTPAddress string
 	// NodeAddresses holds client addresses of data nodes, from which the router learns the others.
 	NodeAddresses []string
+	// ClusterID names the only cluster to use. The default is the one on which NodeAddresses agree at the start.
+	ClusterID string
 	// ServerTLS is for clients and NodeTLS for nodes. Each is nil for plain text.
 	ServerTLS, NodeTLS *tls.Config
 	// RequireAuth rejects anonymous clients even while the cluster has no users.
@@ -77,7 +79,7 @@ type Router struct {
 	loop      *eventloop.Loop
 	server    *frontend.Server
 	metrics   *metrics
-	dialer    dialer
+	dialer    *dialer
 	addresses addressBook
 	// anonymous also keeps the contact, and finds a node for logins, in a cluster that has users.
 	anonymous                  *pool
@@ -93,8 +95,6 @@ type Router struct {
 	// These fields belong to the loop. discardClients is nil until the router listens.
 	discardClients  func()
 	admitsAnonymous bool
-	clusterID       string
-	clusterSeenAt   time.Time
 }
 
 // Run serves until ctx ends, and then answers the commands that it has read.
@@ -120,7 +120,7 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	r.isServing.Store(true)
-	r.logger.Info("serving", "address", options.ListenAddress)
+	r.logger.Info("serving", "address", options.ListenAddress, "cluster_id", r.dialer.pin.GetID())
 	var draining sync.WaitGroup
 	defer draining.Wait()
 	ctx, stop := context.WithCancel(ctx)
@@ -144,7 +144,7 @@ func newRouter(ctx context.Context, options Options, upstreamCount int) (*Router
 		moveLog:        rate.Sometimes{First: 20, Interval: time.Second},
 		failureLog:     rate.Sometimes{Interval: 10 * time.Second},
 	}
-	r.dialer = dialer{options.NodeTLS, fairshare.Budget{Limit: upstreamCount, HeadroomDivisor: headroomDivisor}}
+	r.dialer = newDialer(&options, upstreamCount)
 	loop, err := eventloop.New(eventloop.Config{CountEvent: func(string) {}, Logger: r.logger})
 	if err != nil {
 		return nil, err
@@ -266,6 +266,9 @@ func (r *Router) reportMove(p *pool, from, to *nodeConnection, reason string) {
 // reportDialFailure follows a failed dial of a pool that has no node.
 func (r *Router) reportDialFailure(p *pool, err error) {
 	p.recordFailure(err)
+	if r.server.GetState() == nil {
+		r.server.SetStartupWait(nil, "the router reaches no node: "+err.Error())
+	}
 	if hasCode(err, api.CodeNoAuth) {
 		r.runOnLoop(func() { r.revokePool(p) })
 	} else if p.ctx.Err() == nil {

@@ -27,7 +27,7 @@ const (
 )
 
 const (
-	formatVersion = 1
+	formatVersion = 2
 	// lengthDigits is the width of a reply's length, which is known only once the reply has been encoded.
 	lengthDigits = 8
 )
@@ -51,9 +51,8 @@ type Header struct {
 
 // Status is what a router needs to choose a node. Without authentication it has no Addresses.
 type Status struct {
-	ClusterID string `json:"cluster_id"`
-	NodeName  string `json:"node"`
-	IsLeader  bool   `json:"is_leader"`
+	NodeName string `json:"node"`
+	IsLeader bool   `json:"is_leader"`
 	// IsAuthorized says that the connection may send commands.
 	IsAuthorized bool `json:"is_authorized"`
 	// MaxCommandBytes, unless 0, is the lower limit of a user without a write right.

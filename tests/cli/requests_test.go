@@ -14,8 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/client"
-	"github.com/tervola/quorate/internal/devcluster"
-	"github.com/tervola/quorate/internal/devcluster/clustertest"
 	"github.com/tervola/quorate/internal/resp"
 )
 
@@ -137,25 +135,6 @@ func TestFencedTableAcceptsNewEventsByDefault(t *testing.T) {
 	require.NoError(t, err)
 	c.runCommand("put", "events", "command-line", "v", "--scope", "async")
 	c.requireFailure("UNKNOWN id=r1", "put", "events", "own-id", "v", "--scope", "async", "--id", "r1")
-}
-
-func TestClientKeepsWritingWhenItsClusterIsReplaced(t *testing.T) {
-	c := startCluster(t)
-	replacement := clustertest.StartCluster(t, devcluster.Options{Groups: "a=1", NoWitness: true})
-	addresses := []string{c.addresses[0], replacement.GetManifest().GetDataNodes()[0].ClientAddress}
-	database := newClient(t, client.Options{Addresses: addresses, DisableProbes: true})
-	c.switchLeader("a2")
-	c.switchLeader("a3")
-	_, err := database.Put(t.Context(), "sailings", "s", []byte("100"))
-	require.NoError(t, err)
-	c.injectFault("kill", "a1")
-	item, err := database.Get(t.Context(), "sailings", "s", client.ReadOptions{})
-	require.NoError(t, err)
-	require.False(t, item.Found)
-	// The cached position is beyond the end of the replacement's log.
-	receipt, err := database.Commit(t.Context(), client.WriteOptions{}, client.Add("sailings", "s", 1))
-	require.NoError(t, err)
-	assert.Equal(t, []int64{1}, receipt.Results)
 }
 
 func TestIdleClientWritesAfterItsPositionIsForgotten(t *testing.T) {
