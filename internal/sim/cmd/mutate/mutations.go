@@ -176,7 +176,7 @@ var mutations = []mutation{
 	disableCondition("deferral_discards_session", "txn/sequencer.go", "deferrals.isBlocked(request.Session)"),
 	forceCondition("stale_bound", "engine/localread.go", "e.freshness.IsWithin(now, request.MaxStaleness)"),
 	forceCondition("after_awaits_apply", "engine/localread.go", "request.Position.Index <= e.log.Applied.Index"),
-	forceCondition("after_needs_history", "engine/localread.go", "!isFenced && state.History.Contains(request.Position)"),
+	forceCondition("after_needs_history", "engine/localread.go", "!isFenced && isSurviving(state, request.Position)"),
 
 	// Request identity and age.
 	forceCondition("identity_has_user", "api/identity.go", `r.User == ""`),
