@@ -211,7 +211,9 @@ func (r *Router) closeIdlePools() {
 		connectedUsers := r.server.ListConnectedUsers()
 		r.runOnLoop(func() {
 			for name, p := range *r.pools.Load() {
-				if !connectedUsers[name] && p.lastLoginAt.Load() < cutoff {
+				isIdle := !connectedUsers[name] && p.lastLoginAt.Load() < cutoff
+				// A connection that has changed its user may need the retirement later.
+				if isIdle && p != r.anonymous && r.forwarder.retireRoute(p.lane.unknownRoute) {
 					r.revokePool(p)
 				}
 			}

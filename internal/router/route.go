@@ -36,6 +36,8 @@ type lane struct {
 	route *route
 	// unretired is an earlier route whose attempts may still take effect, or zero.
 	unretired api.Route
+	// unknownRoute is the last route with a write that was answered with UNKNOWN, or nil. The earlier ones are retired.
+	unknownRoute *route
 	// closedAt is when the last open route was last known to work.
 	closedAt  host.Time
 	callCount int
@@ -46,6 +48,7 @@ type lane struct {
 type route struct {
 	// Route is zero until the route is open.
 	api.Route
+	lane *lane
 	// node is nil if the pool has no connection.
 	node *nodeConnection
 	// cancel ends the attempts to open the route, of which the last has ended with failure.
@@ -54,6 +57,8 @@ type route struct {
 	// hasEffects says that the route has carried a write or a CANCEL.
 	hasEffects bool
 	endedAt    host.Time
+	// isRetired is maintained only for a lane's unknownRoute. isRetiring says that retireRoute awaits the leader.
+	isRetired, isRetiring bool
 }
 
 func (r *route) isOpen() bool { return r.ID != 0 }
@@ -70,7 +75,7 @@ func (f *forwarder) replaceRoute(l *lane, node *nodeConnection) {
 		l.unretired = previous.Route
 	}
 	ctx, cancel := context.WithCancel(l.pool.ctx)
-	l.route = &route{node: node, cancel: cancel}
+	l.route = &route{lane: l, node: node, cancel: cancel}
 	if node != nil && node.status.Load().IsAuthorized {
 		go f.openRoute(ctx, l, l.route, l.unretired)
 	}
@@ -104,6 +109,9 @@ func (f *forwarder) finishOpening(l *lane, opened *route, position api.Position,
 	}
 	opened.Route = api.Route{ID: rand.Uint64() | 1, Epoch: position.Epoch, Index: position.Index}
 	l.unretired = api.Route{}
+	if l.unknownRoute != nil {
+		l.unknownRoute.isRetired = true
+	}
 	f.retryAt = 0
 	catchUpTime := min(time.Duration(l.callCount)*catchUpTimePerCall, maxCatchUpTime)
 	l.pool.catchUpUntil.Store(int64(f.host.Now() + catchUpTime))

@@ -34,6 +34,8 @@ type session struct {
 	// hasLargeReplies says that the reply to the last read was large.
 	hasLargeReplies bool
 	recovery        *recovery
+	// unknownRoute carried a write of this session that was answered with UNKNOWN, and may be unretired. It may be nil.
+	unknownRoute *route
 	// isScheduled and isHeld say that the session is in the forwarder's list of that name.
 	isScheduled, isHeld bool
 }
@@ -61,6 +63,7 @@ func (s *session) addCall(c *call, l *lane) {
 
 // removeCall follows the completion of c.
 func (s *session) removeCall(c *call) {
+	s.recordUnknownWrite(c)
 	s.memoryBytes -= c.getMemoryBytes()
 	if c.isOrdered() {
 		s.orderedCount--
@@ -117,7 +120,8 @@ func (f *forwarder) serveSession(s *session, now host.Time) {
 	if len(s.calls) == 0 {
 		return
 	}
-	canSend := current.isOpen() || current.node != nil && s.orderedCount == 0
+	hasRoute := current.isOpen() || (current.node != nil && s.orderedCount == 0)
+	canSend := hasRoute && !f.waitForEarlierLane(s, now)
 	isDone := canSend && (s.route == current || f.recoverSession(s, now)) && f.sendCalls(s)
 	if !isDone && !s.isHeld {
 		s.isHeld = true

@@ -1,0 +1,129 @@
+package cluster_test
+
+import (
+	"bytes"
+	"context"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/devcluster"
+	"github.com/tervola/quorate/internal/devcluster/clustertest"
+	"github.com/tervola/quorate/internal/loopback/loopbacktest"
+)
+
+// delayingProxy stands between a router and a node, and delays chosen input as a network could.
+type delayingProxy struct {
+	address, target string
+	// gates maps a text to a channel. A connection that sends the text forwards nothing further until that is closed.
+	gates sync.Map
+}
+
+func startDelayingProxy(t *testing.T, target string) *delayingProxy {
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	p := &delayingProxy{address: listener.Addr().String(), target: target}
+	require.Len(t, p.address, len(target))
+	go func() {
+		for accepted, err := listener.Accept(); err == nil; accepted, err = listener.Accept() {
+			go p.forwardConnection(t.Context(), accepted)
+		}
+	}()
+	return p
+}
+
+func (p *delayingProxy) delayText(text string) (release func()) {
+	gate := make(chan struct{})
+	p.gates.Store(text, gate)
+	return func() { close(gate) }
+}
+
+func (p *delayingProxy) forwardConnection(ctx context.Context, accepted net.Conn) {
+	defer accepted.Close()
+	dialed, err := new(net.Dialer).DialContext(ctx, "tcp", p.target)
+	if err != nil {
+		return
+	}
+	context.AfterFunc(ctx, func() { _ = dialed.Close() })
+	// The router must not learn the node's own address. A conflict stands in for a node's own UNKNOWN.
+	go copyChunks(accepted, dialed, func(chunk []byte) []byte {
+		chunk = bytes.ReplaceAll(chunk, []byte("-CONFLICT"), []byte("-UNKNOWN "))
+		return bytes.ReplaceAll(chunk, []byte(p.target), []byte(p.address))
+	})
+	copyChunks(dialed, accepted, func(chunk []byte) []byte {
+		for text, gate := range p.gates.Range {
+			if bytes.Contains(chunk, []byte(text.(string))) {
+				select {
+				case <-gate.(chan struct{}):
+				case <-ctx.Done():
+				}
+			}
+		}
+		return chunk
+	})
+}
+
+func copyChunks(output, input net.Conn, convertChunk func([]byte) []byte) {
+	buffer := make([]byte, 64<<10)
+	for count, err := input.Read(buffer); err == nil; count, err = input.Read(buffer) {
+		_, _ = output.Write(convertChunk(buffer[:count]))
+	}
+}
+
+func startRouter(t *testing.T, nodeAddress string) devcluster.Node {
+	address := loopbacktest.ReserveAddress(t)
+	arguments := []string{"router", "--listen", address, "--addr", nodeAddress}
+	router := devcluster.NewCommand(t.Context(), 0, clustertest.GetExecutable(), arguments)
+	router.Stderr = t.Output()
+	require.NoError(t, router.Start())
+	t.Cleanup(func() { _ = router.Wait() })
+	require.Eventually(t, func() bool {
+		connection, err := new(net.Dialer).DialContext(t.Context(), "tcp", address)
+		return err == nil && connection.Close() == nil
+	}, waitTimeout, pollInterval)
+	return devcluster.Node{ClientAddress: address}
+}
+
+// startProxiedNode returns a connection of root to a node that has the users of createUsers, and a router for it.
+func startProxiedNode(t *testing.T) (direct *rawConnection, proxy *delayingProxy, router devcluster.Node) {
+	t.Parallel()
+	options := devcluster.Options{Groups: "a=1", NoWitness: true}
+	node := clustertest.StartCluster(t, options).GetManifest().Nodes[0]
+	direct, proxy = createUsers(t, node, `{"bookings": "write"}`), startDelayingProxy(t, node.ClientAddress)
+	return direct, proxy, startRouter(t, proxy.address)
+}
+
+func TestUnknownWriteDoesNotFollowALaterUsersWrite(t *testing.T) {
+	direct, proxy, router := startProxiedNode(t)
+	dialAsUser(t, router, "root").requireSuccess("PING")
+	connection := dialAsUser(t, router, "app")
+	getValue := func() string { return direct.requireSuccess("GET bookings k").GetField("value").GetText() }
+
+	connection.requireSuccess("PUT bookings k initial")
+	releaseWrite, releaseLogins := proxy.delayText("earlier"), proxy.delayText("\r\napp\r\n")
+	require.Regexp(t, "^UNKNOWN", connection.runLine("PUT bookings k earlier").GetText())
+	connection.requireSuccess("AUTH root secret")
+	connection.sendLine("PUT bookings k later")
+	time.Sleep(300 * time.Millisecond) // A router that did not hold the write would commit it meanwhile.
+	releaseWrite()
+	require.Eventually(t, func() bool { return getValue() == "earlier" }, waitTimeout, pollInterval)
+	releaseLogins()
+	require.NotEmpty(t, connection.readReply().GetField("position").GetText())
+	require.Equal(t, "later", getValue())
+}
+
+func TestUserChangeRetiresARouteThatIsStillInUse(t *testing.T) {
+	_, proxy, router := startProxiedNode(t)
+	connection, other := dialAsUser(t, router, "app"), dialAsUser(t, router, "app")
+	require.Regexp(t, "^UNKNOWN", connection.runLine("PUT bookings k v IFEXISTS ID x").GetText())
+	connection.requireSuccess("AUTH root secret")
+	releaseRetirement := proxy.delayText("RETIRE")
+	require.Regexp(t, "^REFUSED .*before its last login", connection.runLine("PUT bookings k held").GetText())
+	releaseRetirement()
+	connection.requireSuccess("PUT bookings k later")
+	other.requireSuccess("PUT bookings k last")
+}
