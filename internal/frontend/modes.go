@@ -3,6 +3,7 @@ package frontend
 import (
 	"errors"
 	"fmt"
+	"hash/maphash"
 
 	"github.com/tervola/quorate/internal/auth"
 	"github.com/tervola/quorate/internal/resp"
@@ -16,6 +17,7 @@ import (
 //	MULTI               nothing runs until EXEC, DISCARD or RESET
 //	SELECT, except 0    no data command runs until SELECT 0 or RESET
 //	AUTH, HELLO AUTH    the connection is anonymous
+//	HELLO 3 AUTH        if AUTH then accepts the same credentials, the connection closes; see failedHello
 //	CLIENT REPLY OFF    the connection closes, because the client would match replies to the wrong commands
 //
 // WATCH needs no mode: it affects only a MULTI block, which never runs.
@@ -38,6 +40,17 @@ type connectionMode struct {
 	identity        auth.Identity
 	insideMulti     bool
 	hasFailedSelect bool
+	// failedHello is the hash of the credentials for which the last HELLO has failed to change the protocol, or 0.
+	// go-redis takes any error of HELLO for a server without RESP3, and continues with AUTH. Should that succeed, the
+	// failure was transient, and its pool would keep one connection with other reply types than the rest.
+	failedHello uint64
+}
+
+var credentialSeed = maphash.MakeSeed()
+
+// hashCredentials never returns 0.
+func hashCredentials(name, password string) uint64 {
+	return maphash.Comparable(credentialSeed, [2]string{name, password}) | 1
 }
 
 func newConnectionMode() connectionMode { return connectionMode{protocol: resp.RESP2} }
@@ -93,9 +106,14 @@ func runAuth(d *dispatcher, _ Access, arguments [][]byte) ([]byte, error) {
 		name = string(arguments[0])
 	}
 	d.prepareToBlock()
-	identity, err := c.server.Authenticate(c.accepted.GetRequestContext(), name, string(arguments[len(arguments)-1]))
+	password := string(arguments[len(arguments)-1])
+	identity, err := c.server.Authenticate(c.accepted.GetRequestContext(), name, password)
 	if err != nil {
 		return nil, err
+	}
+	if c.failedHello == hashCredentials(name, password) {
+		d.closeConnection() // Without a reply, so that the library connects again.
+		return nil, nil
 	}
 	c.identity = identity
 	return newOKReply(), d.identifyConnection()

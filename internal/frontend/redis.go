@@ -73,6 +73,7 @@ func runPing(_ *dispatcher, _ Access, arguments [][]byte) ([]byte, error) {
 func runHello(d *dispatcher, _ Access, arguments [][]byte) ([]byte, error) {
 	c, p := d.connection, &d.parser
 	p.reset(d.arguments)
+	c.failedHello = 0
 	if slices.ContainsFunc(arguments, func(argument []byte) bool { return isKeyword(argument, "AUTH") }) {
 		c.identity = auth.Identity{}
 	}
@@ -95,6 +96,9 @@ func runHello(d *dispatcher, _ Access, arguments [][]byte) ([]byte, error) {
 	err := p.finish(helloSyntax)
 	if err == nil && credentials != nil {
 		_, err = runAuth(d, Access{}, credentials)
+		if err != nil && protocol != c.protocol {
+			c.failedHello = hashCredentials(string(credentials[0]), string(credentials[1]))
+		}
 	}
 	if err == nil && c.needsAuthentication() {
 		_, err = c.server.GetAccess(c.identity)

@@ -1,0 +1,41 @@
+package frontend_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/frontend/frontendtest"
+)
+
+func TestTransientFailureOfHelloLeavesNoConnectionInRESP2(t *testing.T) {
+	rights := map[string]string{"*": "admin"}
+	app, other := newUser(t, "default", rights), newUser(t, "other", rights)
+	for name, before := range map[string]*control.State{
+		"starting": nil, "behind the first user": {}, "behind this user": {Users: []control.User{other}},
+	} {
+		node := frontendtest.Start(t, frontendtest.Config{IsUnjoined: true})
+		if before != nil {
+			node.SetState(*before)
+		}
+		fallback, repeating := dialNode(t, node), dialNode(t, node)
+		require.Regexp(t, "^-", fallback.runInline("HELLO 3 AUTH default secret"), name)
+		require.Regexp(t, "^-", repeating.runInline("HELLO 3 AUTH default secret"), name)
+		node.SetState(control.State{Users: []control.User{app, other}})
+
+		fallback.sendText("AUTH secret\r\nPUT t k v\r\n")
+		fallback.requireEOF()
+		require.Contains(t, repeating.runInline("HELLO 3 AUTH default secret"), "proto :3", name)
+		require.Equal(t, "OK", repeating.runInline("AUTH secret"), name)
+	}
+}
+
+func TestWrongPasswordInHelloCanBeCorrectedWithAuth(t *testing.T) {
+	node := frontendtest.Start(t, frontendtest.Config{})
+	node.SetState(control.State{Users: []control.User{newUser(t, "app", map[string]string{"*": "admin"})}})
+	client := dialNode(t, node)
+	require.Contains(t, client.runInline("HELLO 3 AUTH app wrong"), "-NOAUTH invalid")
+	require.Contains(t, client.runInline("AUTH app wrong"), "-NOAUTH invalid")
+	require.Equal(t, "OK", client.runInline("AUTH app secret"))
+}
