@@ -1,7 +1,6 @@
 package commit
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -33,11 +32,11 @@ const (
 	causeDependency   abortCause = "before a write that it had read was aborted"
 )
 
-// AbortRevocable aborts the writes that a successor might commit without their having met a step.
+// AbortRevocable aborts the writes that a successor would abort, so that their clients get a definite reply.
 func (t *Tracker) AbortRevocable(now host.Time) {
 	t.now = now
 	for _, l := range t.lanes {
-		for i := l.metCount; i < l.waiting.Len() && l.scope.RevocableSteps != nil; i++ {
+		for i := l.metCount; i < l.waiting.Len() && l.scope.IsRevocable; i++ {
 			if write := l.waiting.At(i); write.State == Pending {
 				t.expired = append(t.expired, write)
 			}
@@ -62,6 +61,8 @@ func (t *Tracker) abortExpired(cause abortCause) {
 		transaction := record.aborted[i]
 		record.add(transaction.dependents)
 		transaction.dependents = nil
+		t.bypassAborted(transaction)
+		t.queueIfSuspended(transaction)
 		if i < record.expiredCount {
 			record.directCount = len(record.aborted)
 		}
@@ -73,9 +74,6 @@ func (t *Tracker) abortExpired(cause abortCause) {
 		}
 	}
 	slices.Sort(indexes)
-	t.bypassAborted(slices.SortedStableFunc(slices.Values(record.aborted), func(left, right *Transaction) int {
-		return cmp.Compare(left.Index, right.Index)
-	}))
 	record.Index = t.logAbort(indexes)
 	t.aborts = append(t.aborts, record)
 	t.host.CountEvent("abort_logged")

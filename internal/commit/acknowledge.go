@@ -22,10 +22,10 @@ func (t *Tracker) acknowledgeDue(l *lane) {
 		l.blocked.PopFront()
 	}
 	t.answerAwaits(l)
-	for _, await := range t.copyAwaits {
+	for _, await := range t.laterAwaits {
 		await.lane.awaits = append(await.lane.awaits, await)
 	}
-	t.copyAwaits = nil
+	t.laterAwaits = nil
 }
 
 // tryAnswer reports whether transaction needs no further attention from its lane.
@@ -44,8 +44,11 @@ func (t *Tracker) tryAnswer(transaction *Transaction) bool {
 				t.deadline = min(t.deadline, delayEnd)
 				return false
 			}
-			t.recordMetStep(transaction, step)
+			t.recordMetStep(transaction, step, transaction.Index)
 		}
+	}
+	if transaction.waitsForDecision() && inForce == len(l.steps)-1 {
+		deadline += decisionTimeout
 	}
 	switch {
 	case transaction.isDue && transaction.State == Committed:
@@ -63,22 +66,61 @@ func (t *Tracker) tryAnswer(transaction *Transaction) bool {
 	return true
 }
 
-func (t *Tracker) recordMetStep(transaction *Transaction, step int) {
+func (t *Tracker) recordMetStep(transaction *Transaction, step int, index uint64) {
 	transaction.isDue, transaction.metStep = true, uint8(step)
-	transaction.confirmedBy = t.listConfirmers(transaction.Index, transaction.lane.scope.steps[step].Rule)
+	transaction.confirmedBy = t.listConfirmers(index, transaction.lane.scope.steps[step].Rule)
+}
+
+// findReceiptIndex returns the index at which the rule of a due receipt must hold. A rule that speaks of applied
+// writes concerns the copy of a suspended one.
+func (t *Tracker) findReceiptIndex(transaction *Transaction) uint64 {
+	write := transaction
+	if !write.isWrite {
+		write = transaction.original
+	}
+	index := t.findDurabilityIndex(transaction.Index, write)
+	if write.GetResumeIndex() > index && transaction.lane.scope.steps[transaction.metStep].Rule.HasVisibleTerm() {
+		return write.GetResumeIndex()
+	}
+	return index
+}
+
+// awaitLaterIndex reports whether a due receipt must wait until its rule holds at a later index. The request then
+// continues as an await of that index.
+func (t *Tracker) awaitLaterIndex(transaction *Transaction) bool {
+	if transaction.isContinued {
+		return false
+	}
+	index := t.findReceiptIndex(transaction)
+	if index == transaction.Index {
+		return false
+	}
+	if step := transaction.lane.findMetStep(index); step <= int(transaction.metStep) {
+		t.recordMetStep(transaction, step, index)
+		return false
+	}
+	t.markAnswered(transaction)
+	t.WaitingCount++
+	t.laterAwaits = append(t.laterAwaits, &Transaction{
+		Caller: transaction.Caller, Index: index, Version: transaction.Version, Results: transaction.Results,
+		Leader: transaction.Leader, IsReplayed: transaction.IsReplayed, lane: transaction.lane, admittedAt: t.now,
+		admittedStep: transaction.metStep, isContinued: true, continuesWrite: transaction.isWrite,
+	})
+	t.deadline = t.now
+	return true
 }
 
 func (t *Tracker) sendReceipt(transaction *Transaction) {
+	if t.awaitLaterIndex(transaction) {
+		return
+	}
 	s := transaction.lane.scope
 	step, reason := &s.steps[transaction.metStep], s.findReason(t.now, transaction)
-	if transaction.isWrite {
+	if transaction.isWrite || transaction.continuesWrite {
 		step.receiptCounts[reason]++
 		if step.Rule.Async && transaction.Index > t.grants.SafeIndex {
 			t.atRisk.PushBack(transaction.Index)
 		}
-	}
-	if t.awaitCopy(transaction) {
-		return
 	}
 	// The rule was evaluated for this leader. It need not hold for the one that accepted an inherited write.
 	if step.dependsOnLeader {

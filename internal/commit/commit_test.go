@@ -31,6 +31,7 @@ type fixture struct {
 	proposal         *control.SetGrants
 	responses        []*api.Response
 	abortedIndexes   []uint64
+	decidedIndexes   []uint64
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -46,6 +47,11 @@ func newFixture(t *testing.T) *fixture {
 		f.lastIndex++
 		return f.lastIndex
 	})
+	f.tracker.LogDecision = func(indexes []uint64) uint64 {
+		f.decidedIndexes = append(f.decidedIndexes, indexes...)
+		f.lastIndex++
+		return f.lastIndex
+	}
 	f.tracker.Nodes = allNodes
 	f.confirm(allNodes)
 	return f
@@ -170,7 +176,8 @@ func TestVisibleRuleWaitsForApply(t *testing.T) {
 	f := newFixture(t)
 	write := f.addWrite(f.compileScope("ALL CLUSTER ON visible"))
 	f.confirm(allNodes)
-	require.Equal(t, write.Index, f.tracker.GetCommitIndex())
+	f.confirm(0b00111)
+	require.Equal(t, f.lastIndex, f.tracker.GetCommitIndex())
 	require.Nil(t, f.findResponse(write))
 	f.applied = f.durable
 	f.advance(0)

@@ -43,6 +43,7 @@ func (t *Tracker) listConfirmers(index uint64, rule scope.Rule) api.NodeSet {
 // covers is sure to survive a failover, however many nodes hold the write. After a change of the membership, that
 // step's text may mean other nodes.
 func (t *Tracker) DescribeDurability(index uint64, original *Transaction) api.Receipt {
+	index = t.findDurabilityIndex(index, original)
 	async := scope.NewRule("ASYNC", api.NodeSet(0).With(t.Leader), 1)
 	receipt := api.Receipt{ConfirmedBy: t.listConfirmers(index, async), Rule: async.Text}
 	base := t.grants.base.Rule

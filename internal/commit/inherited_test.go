@@ -5,54 +5,53 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/entry"
+	"github.com/tervola/quorate/internal/scope"
 )
 
-func listRevoked(t *testing.T, logs []control.SealedLog, aborted []uint64, entries ...*entry.Entry) []uint64 {
-	inheritance := Inheritance{Logs: logs}
+// listRevoked examines entries from index 10 on, and then a frame with the lists of last.
+func listRevoked(
+	t *testing.T, fence *control.Fence, last entry.Header, entries ...*entry.Entry,
+) (aborted, suspended []uint64) {
+	inheritance := NewInheritance(fence)
 	frame := entry.EncodeFrame(entry.Header{Epoch: 1, FirstIndex: 10}, entries, entry.CompressionNone)
-	record := entry.EncodeFrame(entry.Header{Epoch: 1, FirstIndex: frame.LastIndex + 1, Aborted: aborted}, []*entry.Entry{{}}, 0)
+	last.Epoch, last.FirstIndex = 1, frame.LastIndex+1
 	require.NoError(t, inheritance.AddFrame(&frame))
-	require.NoError(t, inheritance.AddFrame(&record))
+	require.NoError(t, inheritance.AddFrame(new(entry.EncodeFrame(last, []*entry.Entry{{}}, entry.CompressionNone))))
 	return inheritance.ListRevoked()
 }
 
-func TestInheritedWriteIsRevokedOnlyWithProof(t *testing.T) {
-	certain, uncertain := control.SealedLog{Node: 1, LastIndex: 9}, control.SealedLog{Node: 2, LastIndex: 9, Uncertain: true}
-	otherUncertain := control.SealedLog{Node: 3, LastIndex: 9, Uncertain: true}
-	const allOrFour = "ALL CLUSTER DEGRADE ON (timeout=1s) TO ANY 4 CLUSTER"
-	for name, test := range map[string]struct {
-		scope     string
-		logs      []control.SealedLog
-		isRevoked bool
-	}{
-		"a certain log lacks it":       {"ALL CLUSTER", []control.SealedLog{certain}, true},
-		"every report has it":          {"ALL CLUSTER", []control.SealedLog{{Node: 1, LastIndex: 10}}, false},
-		"one uncertain log lacks it":   {"ALL CLUSTER", []control.SealedLog{uncertain}, false},
-		"two uncertain logs lack it":   {"ALL CLUSTER", []control.SealedLog{uncertain, otherUncertain}, true},
-		"a later step may be met":      {allOrFour, []control.SealedLog{certain, uncertain}, false},
-		"no step can be met":           {allOrFour, []control.SealedLog{certain, uncertain, otherUncertain}, true},
-		"the successor meets the step": {strictText, []control.SealedLog{certain, {Node: 2}, {Node: 3}}, false},
-	} {
-		write := &entry.Entry{Kind: entry.KindWrite, Steps: newFixture(t).compileScope(test.scope).RevocableSteps}
-		require.Equal(t, test.isRevoked, len(listRevoked(t, test.logs, nil, write)) == 1, name)
+func newInheritedWrite(needsDecision bool, dependencies ...uint64) *entry.Entry {
+	return &entry.Entry{Kind: entry.KindWrite, NeedsDecision: needsDecision, Dependencies: dependencies}
+}
+
+func TestSuccessorAbortsUndecidedWritesAndTheirDependents(t *testing.T) {
+	aborted, suspended := listRevoked(t, nil, entry.Header{Aborted: []uint64{14}, Decided: []uint64{15, 16}},
+		newInheritedWrite(true),
+		newInheritedWrite(false, 10),
+		newInheritedWrite(false, 9),
+		&entry.Entry{Kind: entry.KindCancel, Dependencies: []uint64{12, 11}},
+		newInheritedWrite(true), // 14
+		newInheritedWrite(true),
+		newInheritedWrite(true, 10),
+		newInheritedWrite(false, 15))
+	require.Equal(t, []uint64{10, 11, 13, 16}, aborted)
+	require.Empty(t, suspended)
+}
+
+func TestSuccessorSuspendsUndecidedWritesBehindAFence(t *testing.T) {
+	rule := scope.NewRule("ALL (a)", 0b11, 2)
+	fence := &control.Fence{Grants: []control.Grant{{Rule: rule, Tables: []api.TableID{1}}}}
+	newWeakWrite := func(table api.TableID, dependencies ...uint64) *entry.Entry {
+		write := newInheritedWrite(true, dependencies...)
+		write.WeakRules, write.Writes = []uint64{rule.Fingerprint()}, []entry.Write{{Table: table}}
+		return write
 	}
-}
-
-func TestRevocationFollowsDependenciesAndSkipsAbortedWrites(t *testing.T) {
-	unmet := &entry.Entry{Kind: entry.KindWrite, Steps: newFixture(t).compileScope("ALL CLUSTER").RevocableSteps}
-	revoked := listRevoked(t, []control.SealedLog{{Node: 1}}, []uint64{14}, unmet,
-		&entry.Entry{Kind: entry.KindWrite, Dependencies: []uint64{10}},
-		&entry.Entry{Kind: entry.KindWrite, Dependencies: []uint64{9}},
-		&entry.Entry{Kind: entry.KindCancel, Dependencies: []uint64{12, 11}}, unmet)
-	require.Equal(t, []uint64{10, 11, 13}, revoked)
-}
-
-func FuzzDecodeSteps(f *testing.F) {
-	f.Add([]byte{1, 31, 5, 2, 3, 1, 12, 2})
-	f.Fuzz(func(t *testing.T, encoded []byte) {
-		rules, _ := decodeSteps(encoded)
-		require.LessOrEqual(t, len(rules), len(encoded))
-	})
+	aborted, suspended := listRevoked(t, fence, entry.Header{Decided: []uint64{15}},
+		newWeakWrite(1), newWeakWrite(1, 10), newWeakWrite(2), newWeakWrite(1, 12), newInheritedWrite(false, 11),
+		newWeakWrite(1))
+	require.Equal(t, []uint64{12, 13, 14}, aborted)
+	require.Equal(t, []uint64{10, 11}, suspended)
 }

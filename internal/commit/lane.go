@@ -21,7 +21,7 @@ type lane struct {
 	// grantThreshold is how long waiting for the safe index may delay a step before it gets a table grant.
 	grantThreshold time.Duration
 	steps          []laneStep
-	// lastIndex is the index of the newest write, and stepInForce the step of the last one examined.
+	// lastIndex is the index of the newest write or decision, and stepInForce the step of the last one examined.
 	lastIndex   uint64
 	stepInForce int
 	usedAt      host.Time
@@ -33,6 +33,10 @@ type lane struct {
 	metCount int
 	// blocked holds writes that wait only for their dependencies.
 	blocked deque.Deque[*Transaction]
+	// Under a revocable scope, each write is blocked while it is in undecided, and then in decided until its
+	// decisionIndex is at most durableDecisionIndex.
+	undecided, decided   deque.Deque[*Transaction]
+	durableDecisionIndex uint64
 	// awaits holds duplicates and AWAIT requests, until a pass has examined and parked them.
 	awaits []*Transaction
 	parked parkedAwaits
@@ -53,7 +57,6 @@ func (l *lane) isEmpty() bool {
 // updateSteps recomputes how far each step is met, and returns the highest such index.
 func (l *lane) updateSteps(now host.Time, t *Tracker) (metIndex uint64) {
 	safeIndex := t.grants.SafeIndex
-	l.scope.updateIndexes(t)
 	for i := range l.steps {
 		state, definition := &l.steps[i], &l.scope.steps[i]
 		ruleIndex := definition.ruleIndex

@@ -28,6 +28,7 @@ func (f *fixture) addUserWrite(user string, s *Scope, table api.TableID) *Transa
 // newWeakScope returns an inline scope that the leader alone meets. Each number gives another rule.
 func newWeakScope(number int) *Scope {
 	rule := scope.NewRule(fmt.Sprint(number), api.NodeSet(number)<<5|1, 1)
+	rule.Async = true
 	definition := &scope.Scope{Steps: []scope.Step{{Rule: rule, Timeout: time.Minute}}}
 	s := NewScope(rule.Text, definition, scope.NewBaseRule(allNodes), new(monitor.ScopeState))
 	s.IsInline = true
@@ -90,6 +91,7 @@ func TestWaitersRefuseOnlyTheUserWhoHoldsThem(t *testing.T) {
 	f.addAwait("light", all, held)
 	require.Len(t, f.responses, 2)
 	f.confirm(allNodes)
+	f.confirm(allNodes) // The decision.
 	require.Zero(t, f.tracker.WaitingCount+f.tracker.waiterBytes.GetTotal())
 }
 

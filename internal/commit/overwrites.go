@@ -7,43 +7,89 @@ import "slices"
 // as that one may be suspended. A successor waits, is suspended and is resumed as a dependent is, but it survives the
 // abort of its predecessor.
 
-// MayBeSuspended reports whether a later write to one of the transaction's keys must follow it.
-func (t *Transaction) MayBeSuspended() bool { return t.isSuspendable && t.State == Pending }
+// KeyOrder is an element of the list, in index order, of the Pending writes to one key that may be suspended. Its
+// predecessor's write is a blocker of its own. Each key has its own list, so an abort costs one step for each key.
+type KeyOrder struct {
+	write                  *Transaction
+	predecessor, successor *KeyOrder
+}
 
-// Follow makes a write that has just been added wait for those of predecessors that are Pending.
-func (t *Transaction) Follow(predecessors []*Transaction) {
-	for _, predecessor := range predecessors {
-		if predecessor.State != Pending {
-			continue
-		}
-		t.isSuspendable = true
-		t.predecessors, predecessor.successors = append(t.predecessors, predecessor), appendBlocked(predecessor.successors, t)
-		t.countBlocker(predecessor)
+// IsPending reports whether a later write to the key must follow o, which may be nil.
+func (o *KeyOrder) IsPending() bool { return o != nil && o.write.State == Pending }
+
+// HasSuspendedPredecessor reports whether an entry with these predecessors must be suspended from the start.
+func HasSuspendedPredecessor(predecessors []*KeyOrder) bool {
+	return slices.ContainsFunc(predecessors, func(order *KeyOrder) bool {
+		return order != nil && order.write.waitsForResume()
+	})
+}
+
+// Follow makes a write that has just been added wait for the earlier writes to its keyCount keys. predecessors is
+// empty, or holds for each key the end of its list or nil. Follow returns the keys' new ends, or nil if the write
+// cannot be suspended.
+func (t *Transaction) Follow(keyCount int, predecessors []*KeyOrder) []KeyOrder {
+	t.isSuspendable = t.isSuspendable || slices.ContainsFunc(predecessors, (*KeyOrder).IsPending)
+	if !t.isSuspendable {
+		return nil
+	}
+	t.keyOrders = make([]KeyOrder, keyCount)
+	for i := range t.keyOrders {
+		t.keyOrders[i].write = t
+	}
+	for i, predecessor := range predecessors {
+		linkOrders(predecessor, &t.keyOrders[i])
+	}
+	return t.keyOrders
+}
+
+// linkOrders makes two elements adjacent. Either may be nil.
+func linkOrders(predecessor, successor *KeyOrder) {
+	if predecessor != nil {
+		predecessor.successor = successor
+	}
+	if successor != nil {
+		successor.predecessor = predecessor
+	}
+	if predecessor != nil && successor != nil {
+		successor.write.countBlocker(predecessor.write)
 	}
 }
 
-// bypassAborted lets the successors of aborted writes follow the predecessors of those. aborted is in index order, so
-// that a chain is handed on link by link.
-func (t *Tracker) bypassAborted(aborted []*Transaction) {
-	for _, write := range aborted {
-		for _, successor := range write.successors {
-			successor.Follow(slices.DeleteFunc(slices.Clone(write.predecessors), func(other *Transaction) bool {
-				return slices.Contains(successor.predecessors, other)
-			}))
-			if write.GetResumeIndex() != 0 {
-				successor.resumedBlockerCount--
-			}
-			t.bypassing = append(t.bypassing, successor)
-		}
-		write.predecessors, write.successors = nil, nil
+// unlinkKeys removes a resolved write from its keys' lists. Each successor then follows that key's predecessor.
+func (t *Transaction) unlinkKeys() {
+	for i := range t.keyOrders {
+		order := &t.keyOrders[i]
+		linkOrders(order.predecessor, order.successor)
+		order.predecessor, order.successor = nil, nil
 	}
+}
+
+// appendSuccessors appends a write once for each key in which it directly follows t.
+func (t *Transaction) appendSuccessors(writes []*Transaction) []*Transaction {
+	for i := range t.keyOrders {
+		if successor := t.keyOrders[i].successor; successor != nil {
+			writes = append(writes, successor.write)
+		}
+	}
+	return writes
+}
+
+// bypassAborted takes an aborted write out of the way of its successors.
+func (t *Tracker) bypassAborted(write *Transaction) {
+	earlierCount := len(t.bypassing)
+	t.bypassing = write.appendSuccessors(t.bypassing)
+	if write.GetResumeIndex() != 0 {
+		for _, successor := range t.bypassing[earlierCount:] {
+			successor.resumedBlockerCount--
+		}
+	}
+	write.unlinkKeys()
 }
 
 // releaseBypassing completes bypassAborted. It is a step of Advance, because nothing may abort a ready transaction.
 func (t *Tracker) releaseBypassing() {
 	for _, successor := range t.bypassing {
-		successor.blockerCount--
-		t.queueIfReady(successor)
+		t.releaseBlocker(successor)
 	}
 	t.bypassing = nil
 }

@@ -22,8 +22,8 @@ type Scope struct {
 	IsRemoved bool
 	// WeakRules is the immutable value of entry.Entry.WeakRules for this scope's transactions.
 	WeakRules []uint64
-	// RevocableSteps is the immutable value of entry.Entry.Steps for this scope's transactions.
-	RevocableSteps []byte
+	// IsRevocable is the immutable value of entry.Entry.NeedsDecision for this scope's transactions.
+	IsRevocable bool
 
 	steps []step
 	// nodes holds the data nodes for which the steps were compiled.
@@ -56,7 +56,7 @@ type step struct {
 // NewScope prepares compiled for a cluster whose base grant has baseRule.
 func NewScope(name string, compiled *scope.Scope, baseRule scope.Rule, state *monitor.ScopeState) *Scope {
 	s := &Scope{Name: name, Monitor: state, nodes: baseRule.GetNodes(), lanes: map[string]*lane{}}
-	s.RevocableSteps = encodeRevocableSteps(compiled.Steps, baseRule)
+	s.IsRevocable = isRevocable(compiled.Steps, baseRule)
 	var offset time.Duration
 	for _, definition := range compiled.Steps {
 		next := step{Step: definition, fingerprint: definition.Rule.Fingerprint(), isWeak: !definition.Rule.Implies(baseRule), startOffset: offset}

@@ -43,8 +43,9 @@ type suspender struct {
 	// marks holds recent safe indexes, oldest first. laggingIndex has been safe for suspensionLag.
 	marks        deque.Deque[safeMark]
 	laggingIndex uint64
-	// resumable waits for TakeResumable, and resumed, in order of resumeIndex, for the safe index.
-	resumable, resumed deque.Deque[*Transaction]
+	// resumable waits for TakeResumable, and resumed, in order of resumeIndex, for the safe index. resolved
+	// waits for TakeApplied.
+	resumable, resumed, resolved deque.Deque[*Transaction]
 }
 
 type safeMark struct {
@@ -65,14 +66,16 @@ func (t *Transaction) GetResumeIndex() uint64 {
 
 // HasSuspended reports whether an entry with these dependencies must be suspended from the start.
 func HasSuspended(dependencies []*Transaction) bool {
-	return slices.ContainsFunc(dependencies, func(other *Transaction) bool {
-		return other.suspension != nil && other.suspension.resumeIndex == 0
-	})
+	return slices.ContainsFunc(dependencies, (*Transaction).waitsForResume)
+}
+
+func (t *Transaction) waitsForResume() bool {
+	return t.suspension != nil && t.suspension.resumeIndex == 0
 }
 
 // IsLagging reports whether a write under s would be suspended now.
 func (t *Tracker) IsLagging(s *Scope) bool {
-	return s.RevocableSteps != nil && !slices.ContainsFunc(s.steps, func(candidate step) bool {
+	return s.IsRevocable && !slices.ContainsFunc(s.steps, func(candidate step) bool {
 		return candidate.Rule.FindIndex(t.durable, t.Nodes) >= t.suspender.laggingIndex
 	})
 }
@@ -121,14 +124,14 @@ func (t *Tracker) Suspend(write *Transaction, recordIndex uint64) {
 	write.blockerCount++
 }
 
-// queueIfResumable queues a suspended transaction whose blockers have all been resumed. Its copy carries no steps,
+// queueIfResumable queues a suspended transaction whose blockers have all been resumed. Its copy needs no decision,
 // so a successor would commit it: a revocable one must first have met a step.
 func (t *Tracker) queueIfResumable(write *Transaction) {
 	s := write.suspension
 	if s.isQueued || write.State != Pending || write.blockerCount-1 > write.resumedBlockerCount {
 		return
 	}
-	if write.isMet || write.lane == nil || write.lane.scope.RevocableSteps == nil {
+	if write.isMet || write.lane == nil || !write.lane.scope.IsRevocable {
 		s.isQueued = true
 		t.suspender.resumable.PushBack(write)
 	}
@@ -158,29 +161,29 @@ func (t *Tracker) Resume(write *Transaction, index uint64) {
 // releaseResumed lets the transactions commit whose copies are safe.
 func (t *Tracker) releaseResumed() {
 	for queue := &t.suspender.resumed; queue.Len() > 0 && queue.Front().GetResumeIndex() <= t.grants.SafeIndex; {
-		write := queue.PopFront()
-		write.blockerCount--
-		t.queueIfReady(write)
+		t.releaseBlocker(queue.PopFront())
 	}
 }
 
-// awaitCopy reports whether a due receipt must wait, because its rule speaks of applied writes and it was the copy
-// that replicas had to apply. The request then continues as an await of the copy.
-func (t *Tracker) awaitCopy(transaction *Transaction) bool {
-	write, s := transaction, transaction.lane.scope
-	if !write.isWrite {
-		write = transaction.original
+// queueIfSuspended hands a transaction that has just committed or aborted to TakeApplied.
+func (t *Tracker) queueIfSuspended(write *Transaction) {
+	if write.suspension != nil {
+		t.suspender.resolved.PushBack(write)
 	}
-	if write.GetResumeIndex() <= transaction.Index || !s.steps[transaction.metStep].Rule.HasVisibleTerm() {
-		return false
+}
+
+// TakeApplied returns the next suspended transaction whose copy or abort record is at most appliedIndex, or nil.
+func (t *Tracker) TakeApplied(appliedIndex uint64) *Transaction {
+	queue := &t.suspender.resolved
+	if queue.Len() == 0 {
+		return nil
 	}
-	t.markAnswered(transaction)
-	t.WaitingCount++
-	await := &Transaction{
-		Caller: transaction.Caller, Index: write.GetResumeIndex(), Version: transaction.Version,
-		Results: transaction.Results, Leader: transaction.Leader, IsReplayed: transaction.IsReplayed,
-		lane: transaction.lane, admittedAt: t.now, admittedStep: transaction.metStep,
+	outcomeIndex := queue.Front().GetResumeIndex()
+	if record := queue.Front().AbortRecord; record != nil {
+		outcomeIndex = record.Index
 	}
-	t.copyAwaits = append(t.copyAwaits, await)
-	return true
+	if outcomeIndex > appliedIndex {
+		return nil
+	}
+	return queue.PopFront()
 }

@@ -27,6 +27,8 @@ type Tracker struct {
 	Nodes api.NodeSet
 	// Leader is this node.
 	Leader api.NodeID
+	// LogDecision makes a frame decide the writes at indexes, and returns an index in that frame.
+	LogDecision func(indexes []uint64) uint64
 
 	host             host.Host
 	grants           *Grants
@@ -43,12 +45,15 @@ type Tracker struct {
 	suspender  suspender
 	aborts     []*abortRecord
 	outcomes   outcomeQueue
+	// grantedDecisionIndex is that of the newest decision that a table grant has made durable.
+	grantedDecisionIndex uint64
+	held                 deque.Deque[heldDependent]
 	// atRisk holds the indexes acknowledged under ASYNC above the safe index.
 	atRisk deque.Deque[uint64]
 
 	// The remaining fields are scratch state of one Advance.
-	now, deadline              host.Time
-	ready, expired, copyAwaits []*Transaction
+	now, deadline               host.Time
+	ready, expired, laterAwaits []*Transaction
 	// bypassing holds a successor once for each aborted predecessor that still counts as its blocker.
 	bypassing []*Transaction
 }
@@ -59,13 +64,16 @@ type unresolvedEntry struct {
 	index uint64
 }
 
-// isDecided reports whether every later leader applies, or skips, the entry as this one would.
-func (e unresolvedEntry) isDecided(safeIndex uint64) bool {
+// isResolved reports whether every later leader applies, or skips, the entry as this one would.
+func (e unresolvedEntry) isResolved(safeIndex uint64) bool {
 	write := e.write
 	if write.suspension != nil && e.index == write.Index {
 		return write.suspension.recordIndex <= safeIndex
 	}
-	return write.State == Committed || write.State == Aborted && write.AbortRecord.State != Pending
+	if write.State == Committed {
+		return write.decisionIndex <= safeIndex
+	}
+	return write.State == Aborted && write.AbortRecord.State != Pending
 }
 
 // NewTracker returns a Tracker that reads the nodes' progress from durable and applied.
@@ -128,8 +136,11 @@ func (t *Tracker) AddWrite(now host.Time, write *Transaction, s *Scope, tables [
 	l.lastIndex, l.grantThreshold = write.Index, grantThreshold
 	l.waiting.PushBack(write)
 	write.isWrite = true
-	write.isRevocable = s.RevocableSteps != nil || HasRevocable(dependencies)
-	write.isSuspendable = s.RevocableSteps != nil
+	write.isRevocable = s.IsRevocable || HasRevocable(dependencies)
+	write.isSuspendable = s.IsRevocable
+	if s.IsRevocable {
+		l.requireDecision(write)
+	}
 	write.dependOn(dependencies)
 	t.unresolved.PushBack(unresolvedEntry{write, write.Index})
 }
@@ -173,7 +184,7 @@ func (t *Tracker) AddRead(caller Caller, response *api.Response, dependencies []
 // GetCommitIndex returns the highest index up to which every entry is resolved and safe, or 0.
 func (t *Tracker) GetCommitIndex() uint64 {
 	for t.unresolved.Len() > 0 {
-		if first := t.unresolved.Front(); !first.isDecided(t.grants.SafeIndex) {
+		if first := t.unresolved.Front(); !first.isResolved(t.grants.SafeIndex) {
 			return min(t.grants.SafeIndex, first.index-1)
 		}
 		t.unresolved.PopFront()
@@ -194,12 +205,16 @@ func (t *Tracker) Advance(now host.Time) (deadline host.Time) {
 			continue
 		}
 		l.scope.updateForcedStep(now)
+		l.scope.updateIndexes(t)
+		t.decideMet(l)
 		metIndex := l.updateSteps(now, t)
+		t.releaseDecided(l, metIndex)
 		l.wakeAwaits(now)
 		t.markMet(l, metIndex)
 	}
 	t.markSafeIndex()
 	t.releaseResumed()
+	t.releaseHeld()
 	t.releaseBypassing()
 	t.resolveAborts()
 	t.resolveOutcomes()
@@ -238,6 +253,11 @@ func (t *Tracker) setMet(transaction *Transaction) {
 	t.queueIfReady(transaction)
 }
 
+func (t *Tracker) releaseBlocker(transaction *Transaction) {
+	transaction.blockerCount--
+	t.queueIfReady(transaction)
+}
+
 func (t *Tracker) queueIfReady(transaction *Transaction) {
 	if transaction.suspension != nil {
 		t.queueIfResumable(transaction)
@@ -252,21 +272,26 @@ func (t *Tracker) commitReady() {
 	for i := 0; i < len(t.ready); i++ {
 		transaction := t.ready[i]
 		transaction.State = Committed
-		for _, dependent := range transaction.listBlocked() {
+		for offset, dependent := range transaction.listBlocked() {
+			if offset < len(transaction.dependents) && t.holdDependent(transaction, dependent) {
+				continue
+			}
 			dependent.blockerCount--
 			if transaction.suspension != nil {
 				dependent.resumedBlockerCount--
 			}
 			t.queueIfReady(dependent)
 		}
-		transaction.dependents, transaction.predecessors, transaction.successors = nil, nil, nil
+		transaction.dependents = nil
+		transaction.unlinkKeys()
+		t.queueIfSuspended(transaction)
 		switch {
 		case transaction.isAnswered:
 		case transaction.response != nil:
 			*t.startResponse(transaction) = *transaction.response
 		case transaction.isDue:
 			if step := transaction.lane.findMetStep(transaction.Index); step <= int(transaction.metStep) {
-				t.recordMetStep(transaction, step)
+				t.recordMetStep(transaction, step, transaction.Index)
 			}
 			t.sendReceipt(transaction)
 		}

@@ -61,6 +61,8 @@ type Transaction struct {
 	isRevocable bool
 	// isSuspendable says that the write, or one that it waits for, has revocable steps.
 	isSuspendable bool
+	// isContinued marks the await that awaitLaterIndex made of a request, and continuesWrite that of a write.
+	isContinued, continuesWrite bool
 	// isMet is set once any step has been met. The transaction commits when blockerCount is also 0.
 	isMet bool
 	// isDue is set once the step in force has been met; metStep and confirmedBy then describe that moment.
@@ -69,12 +71,14 @@ type Transaction struct {
 	admittedStep, metStep uint8
 	// resumedBlockerCount of the blockerCount unresolved dependencies have been resumed.
 	blockerCount, resumedBlockerCount int32
-	confirmedBy                       api.NodeSet
-	admittedAt                        host.Time
-	lane                              *lane
-	dependents                        []*Transaction
-	// predecessors and successors link the writes to one key. A Pending predecessor is a blocker.
-	predecessors, successors []*Transaction
+	// decisionIndex is in the frame that holds the write's decision, or 0.
+	decisionIndex uint64
+	confirmedBy   api.NodeSet
+	admittedAt    host.Time
+	lane          *lane
+	dependents    []*Transaction
+	// keyOrders has an element for each written key if isSuspendable.
+	keyOrders []KeyOrder
 	// AbortRecord is set with State Aborted. Whatever relies on the abort must depend on it.
 	AbortRecord *Transaction
 	// response is the prepared answer of a read or a failed condition.
@@ -87,9 +91,9 @@ type Transaction struct {
 	parked *parkedAwait
 }
 
-// listBlocked returns the transactions of which t is a blocker.
+// listBlocked returns the transactions of which t is a blocker: its dependents, then its successors.
 func (t *Transaction) listBlocked() []*Transaction {
-	return append(slices.Clip(t.dependents), t.successors...)
+	return t.appendSuccessors(slices.Clip(t.dependents))
 }
 
 // dependOn makes t wait for dependencies, which are all Pending.

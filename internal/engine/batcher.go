@@ -32,10 +32,10 @@ type batcher struct {
 	// readTime returns the time of a frame in Unix milliseconds.
 	readTime func(now host.Time) int64
 	// entries are the unframed entries that end at lastIndex.
-	entries            []*entry.Entry
-	entryBytes         int
-	aborted, suspended []uint64
-	lastIndex          uint64
+	entries                     []*entry.Entry
+	entryBytes                  int
+	aborted, suspended, decided []uint64
+	lastIndex                   uint64
 	// effectiveIndex is the last entry that is not a no-op. Replicas can apply it once a frame or a notice has
 	// carried a commit index of at least publishIndex, the end of its frame.
 	effectiveIndex, publishIndex uint64
@@ -76,6 +76,15 @@ var noopEntry = &entry.Entry{Kind: entry.KindNoop}
 
 func (b *batcher) appendAbort(indexes []uint64) uint64 {
 	b.aborted = append(b.aborted, indexes...)
+	return b.Append(noopEntry)
+}
+
+// appendDecision needs no entry of its own if a frame is being filled.
+func (b *batcher) appendDecision(indexes []uint64) uint64 {
+	b.decided = append(b.decided, indexes...)
+	if len(b.entries) > 0 {
+		return b.lastIndex
+	}
 	return b.Append(noopEntry)
 }
 
@@ -135,13 +144,13 @@ func (b *batcher) cutFrame(now host.Time) {
 	entries, size, compression := b.entries, b.entryBytes, b.options.Compression
 	header := entry.Header{
 		Epoch: b.epoch, FirstIndex: b.lastIndex + 1 - uint64(len(entries)), CommitIndex: b.commitIndex,
-		UnixMillis: b.readTime(now), Aborted: b.aborted, Suspended: b.suspended,
+		UnixMillis: b.readTime(now), Aborted: b.aborted, Suspended: b.suspended, Decided: b.decided,
 	}
 	if b.effectiveIndex >= header.FirstIndex {
 		b.publishIndex = b.lastIndex
 	}
 	b.entries, b.entryBytes, b.aborted = make([]*entry.Entry, 0, len(entries)+len(entries)/2), 0, nil
-	b.suspended = nil
+	b.suspended, b.decided = nil, nil
 	b.framedAt = now
 	b.publishedAt, b.publishedIndex = now, b.commitIndex
 	if b.sampledIndex == 0 {

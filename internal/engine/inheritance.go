@@ -10,32 +10,35 @@ import (
 // inheritanceReadBytes bounds one read of the inherited entries.
 const inheritanceReadBytes = 4 << 20
 
-// examineInheritance starts leading once it has found the inherited writes that must be aborted.
+// examineInheritance starts leading once it has found the inherited writes that must not commit.
 func (e *Engine) examineInheritance() {
 	state, last := e.view.State, e.log.Last
 	if fork := state.History[len(state.History)-1].FirstIndex - 1; last.Index != fork {
 		e.resign("log_differs_from_fork", api.NoNode)
 		return
 	}
-	inheritance := commit.Inheritance{Logs: state.SealedLogs}
+	inheritance := commit.NewInheritance(state.FindFence(last.Epoch))
 	sender, log, firstIndex := e.sender, e.config.Log, e.log.CommitIndex+1
 	var err error
-	e.host.Run(host.QueueRead, func() { err = readInheritance(log, firstIndex, last, &inheritance) }, func() {
+	e.host.Run(host.QueueRead, func() { err = readInheritance(log, firstIndex, last, inheritance) }, func() {
 		// If the role has ended, the log may have been cut during the read.
 		if e.sender != sender || !host.CheckError(e.host, "read the inherited entries", err) {
 			return
 		}
-		revoked := inheritance.ListRevoked()
-		if len(revoked) > 0 {
+		aborted, suspended := inheritance.ListRevoked()
+		if len(aborted) > 0 {
 			e.host.CountEvent("inherited_write_aborted")
-			e.host.Logger().Info("aborting inherited writes that met no step of their scope", "count", len(revoked))
+			e.host.Logger().Info("aborting inherited writes without a commit decision", "count", len(aborted))
 		}
-		e.startLeading(e.host.Now(), revoked)
+		if len(suspended) > 0 {
+			e.host.CountEvent("inherited_write_suspended")
+		}
+		e.startLeading(e.host.Now(), aborted, suspended)
 		e.log.MarkComplete(state.Epoch)
 	})
 }
 
-// readInheritance adds the frames of last's epoch from firstIndex on. It blocks.
+// readInheritance adds the frames from firstIndex to last. It blocks.
 func readInheritance(log storage.Log, firstIndex uint64, last api.Position, inheritance *commit.Inheritance) error {
 	for firstIndex <= last.Index {
 		frames, err := log.Read(firstIndex, inheritanceReadBytes)
@@ -43,9 +46,6 @@ func readInheritance(log storage.Log, firstIndex uint64, last api.Position, inhe
 			return err
 		}
 		for i := range frames {
-			if frames[i].Epoch != last.Epoch {
-				continue
-			}
 			if err := inheritance.AddFrame(&frames[i]); err != nil {
 				return err
 			}

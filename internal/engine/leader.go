@@ -68,15 +68,15 @@ type leader struct {
 	passCount  int
 }
 
-// startLeading logs the epoch's first entry, whose frame aborts the inherited entries at the revoked indexes.
-func (e *Engine) startLeading(now host.Time, revoked []uint64) {
+// startLeading logs the epoch's first entry, whose frame aborts and suspends the inherited entries at those indexes.
+func (e *Engine) startLeading(now host.Time, aborted, suspended []uint64) {
 	state, config, last := e.view.State, &e.config, e.log.Last.Index
 	l := &leader{engine: e, startIndex: last + 1, electedAt: now, leaseHeldAt: now}
 	l.monitor = monitor.New(config.Options.Monitor, now, state.GetReplicas())
 	l.monitor.Inherit(e.listSuspects())
 	l.batcher = &batcher{
 		host: e.host, log: e.log, monitor: l.monitor, options: &config.Options, epoch: state.Epoch,
-		lastIndex: last, commitIndex: e.log.CommitIndex, aborted: revoked,
+		lastIndex: last, commitIndex: e.log.CommitIndex, aborted: aborted, suspended: suspended,
 	}
 	l.clock.frameTime = time.UnixMilli(e.log.MaxUnixMillis)
 	l.batcher.readTime = func(now host.Time) int64 { return l.clock.readFrameTime(now, &e.view.Time) }
@@ -84,6 +84,7 @@ func (e *Engine) startLeading(now host.Time, revoked []uint64) {
 	l.progress = replication.NewProgress(now, e.log, l.monitor)
 	l.grants = commit.NewGrants(e.host, config.Link, state.Epoch, l.startIndex)
 	l.tracker = commit.NewTracker(e.host, l.grants, &l.progress.Durable, &l.progress.Applied, l.batcher.appendAbort)
+	l.tracker.LogDecision = l.batcher.appendDecision
 	l.sequencer = txn.NewSequencer(e.host, config.Store, config.Log, l.batcher, l.tracker, l.monitor, config.Options.MaxOverlayBytes)
 	l.sequencer.Administer = l.administer
 	l.expirer = txn.NewExpirer(l.sequencer)

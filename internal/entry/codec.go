@@ -24,7 +24,7 @@ func appendEntry(buffer []byte, e *Entry) []byte {
 		buffer = wire.AppendPosition(buffer, e.Version)
 	case KindWrite:
 		buffer = wire.AppendList(wire.AppendList(buffer, e.Dependencies), e.WeakRules)
-		buffer = wire.AppendBytes(buffer, e.Steps)
+		buffer = wire.AppendBool(buffer, e.NeedsDecision)
 	}
 	buffer = wire.AppendFixed64(append(buffer, e.ID[:]...), e.Fingerprint)
 	buffer = wire.AppendList(wire.AppendUint(buffer, uint64(e.Origin)), e.Results)
@@ -53,8 +53,10 @@ func (d *Decoder) readEntry(reader *wire.Reader, version byte, e *Entry) {
 		e.Version = reader.Position()
 	case KindWrite:
 		e.Dependencies, e.WeakRules = wire.ReadList[uint64](reader), wire.ReadList[uint64](reader)
-		if version > firstFormatVersion {
-			e.Steps = reader.OptionalBytes()
+		if version == stepsFormatVersion {
+			reader.Bytes() // Its leader acknowledged it without a decision.
+		} else if version > stepsFormatVersion {
+			e.NeedsDecision = reader.Bool()
 		}
 	default:
 		reader.Fail()
@@ -77,7 +79,7 @@ func (d *Decoder) readEntry(reader *wire.Reader, version byte, e *Entry) {
 
 // EstimateSize returns an upper bound on the entry's encoded size, excluding a Catalog.
 func (e *Entry) EstimateSize() int {
-	size := 66 + len(e.Steps) + 10*(len(e.Results)+len(e.Dependencies)+len(e.WeakRules))
+	size := 66 + 10*(len(e.Results)+len(e.Dependencies)+len(e.WeakRules))
 	if e.Conflict != nil {
 		size += len(e.Conflict.Cause)
 	}

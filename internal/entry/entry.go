@@ -12,7 +12,7 @@ type Kind uint8
 
 // Entry kinds.
 const (
-	// KindNoop changes nothing. It publishes a commit index, probes replicas or is an abort record.
+	// KindNoop changes nothing. It publishes a commit index, probes replicas, or carries a header's lists.
 	KindNoop Kind = iota
 	// KindWrite is a transaction. Its position becomes the version of each key that it writes.
 	KindWrite
@@ -55,6 +55,8 @@ type Entry struct {
 	Kind Kind
 	// IsLaterConflict says that the ID of a KindConflict entry already has a conflict with another Fingerprint.
 	IsLaterConflict bool
+	// NeedsDecision says that a KindWrite entry commits only once the Header.Decided of a later frame has its index.
+	NeedsDecision bool
 	// Origin is api.Request.Origin of the attempt that a KindWrite or KindMerged entry came from.
 	Origin uint32
 	// ID is api.Request.DeriveKey, or zero for a write of the leader's own. Fingerprint is as in api.Request. An entry
@@ -70,9 +72,6 @@ type Entry struct {
 	// WeakRules holds the fingerprints of the steps of a KindWrite entry's scope that can be met
 	// through a table grant.
 	WeakRules []uint64
-	// Steps holds the rules of a KindWrite entry's scope if a later leader may have to abort it, as package commit
-	// encodes them.
-	Steps []byte
 	// Version is the original position of a KindMerged or KindResumed entry.
 	Version api.Position
 	Catalog *Catalog
@@ -100,6 +99,8 @@ type Header struct {
 	Aborted []uint64
 	// Suspended lists the indexes of entries, up to LastIndex, that take effect only through a later copy.
 	Suspended []uint64
+	// Decided lists the indexes of earlier entries with NeedsDecision that have met a step of their scope.
+	Decided []uint64
 }
 
 // ListSkipped returns the indexes that this batch makes apply skip. An earlier batch may have named them too.

@@ -10,15 +10,17 @@ import (
 	"github.com/tervola/quorate/internal/wire"
 )
 
-// Frame format, version 2. Fixed-width integers are little-endian.
+// Frame format, version 3. Fixed-width integers are little-endian.
 //
 //	size u32 | crc32c u32 | version u8 | compression u8 | header varints | entries
 //
 // size counts the whole frame. The checksum covers everything after it. Only the entries are compressed.
 // Frames of version 1, which release 0.1 wrote, lack the suspended indexes and some fields of entries.
+// Those of version 2, from release 0.2, lack the decided indexes, and have a scope's steps in place of NeedsDecision.
 const (
 	firstFormatVersion = 1
-	formatVersion      = 2
+	stepsFormatVersion = 2
+	formatVersion      = 3
 	prefixBytes        = 8
 	// MaxFrameBytes bounds a frame, and its entries after decompression.
 	MaxFrameBytes = 8 << 20
@@ -33,12 +35,12 @@ var ErrUnknownVersion = fmt.Errorf("%w: unsupported format version", ErrInvalidF
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
 // maxHeaderBytes bounds a frame without its entries and the elements of its lists.
-const maxHeaderBytes = prefixBytes + 2 + 7*binary.MaxVarintLen64
+const maxHeaderBytes = prefixBytes + 2 + 8*binary.MaxVarintLen64
 
 // EncodeFrame encodes entries, which must not be empty. It derives header.LastIndex.
 func EncodeFrame(header Header, entries []*Entry, compression Compression) Frame {
 	header.LastIndex = header.FirstIndex + uint64(len(entries)) - 1
-	size := maxHeaderBytes + binary.MaxVarintLen64*(len(header.Aborted)+len(header.Suspended))
+	size := maxHeaderBytes + binary.MaxVarintLen64*(len(header.Aborted)+len(header.Suspended)+len(header.Decided))
 	for _, logEntry := range entries {
 		size += logEntry.EstimateSize()
 	}
@@ -47,7 +49,7 @@ func EncodeFrame(header Header, entries []*Entry, compression Compression) Frame
 		data = wire.AppendUint(data, field)
 	}
 	data = wire.AppendList(wire.AppendInt(data, header.UnixMillis), header.Aborted)
-	data = wire.AppendList(data, header.Suspended)
+	data = wire.AppendList(wire.AppendList(data, header.Suspended), header.Decided)
 	headerSize := len(data)
 	for _, logEntry := range entries {
 		data = appendEntry(data, logEntry)
@@ -104,6 +106,9 @@ func splitFrame(data []byte) (header Header, compression Compression, body []byt
 	}
 	if version > firstFormatVersion {
 		header.Suspended = wire.ReadList[uint64](reader)
+	}
+	if version > stepsFormatVersion {
+		header.Decided = wire.ReadList[uint64](reader)
 	}
 	body = reader.Rest()
 	if reader.Err() != nil || header.CommitIndex >= header.FirstIndex || header.LastIndex < header.FirstIndex {

@@ -3,6 +3,7 @@ package entry
 import (
 	"bytes"
 	"encoding/binary"
+	"encoding/hex"
 	"hash/crc32"
 	"math"
 	"slices"
@@ -15,7 +16,10 @@ import (
 
 var (
 	compressions = []Compression{CompressionNone, CompressionS2, CompressionZstd}
-	sampleHeader = Header{Epoch: 3, FirstIndex: 1042, CommitIndex: 1000, UnixMillis: 1_800_000_000_000, Aborted: []uint64{1001, 1007}}
+	sampleHeader = Header{
+		Epoch: 3, FirstIndex: 1042, CommitIndex: 1000, UnixMillis: 1_800_000_000_000,
+		Aborted: []uint64{1001, 1007}, Suspended: []uint64{1002}, Decided: []uint64{1003, 1004},
+	}
 	sampleWrites = []Write{
 		{Table: 1, Key: []byte("key"), Value: bytes.Repeat([]byte("value"), 200), ExpiresAt: 1_800_000_060_000},
 		{Table: math.MaxUint32, Delete: true, Key: []byte{0}, Value: []byte{}},
@@ -26,7 +30,10 @@ var (
 		{Kind: KindMerged, ID: api.RequestID{2}, Writes: sampleWrites[1:], Version: api.Position{Epoch: 2, Index: 990}},
 		{Kind: KindCatalog, Catalog: &Catalog{NextTable: 4, Live: []api.TableID{1, 3}, Fenced: []api.TableID{3}}},
 		{Kind: KindDigest},
-		{Kind: KindWrite, ID: api.RequestID{3}, Fingerprint: math.MaxUint64, Origin: math.MaxUint32, Writes: sampleWrites[1:]},
+		{
+			Kind: KindWrite, ID: api.RequestID{3}, Fingerprint: math.MaxUint64, Origin: math.MaxUint32,
+			Writes: sampleWrites[1:], NeedsDecision: true,
+		},
 		{
 			Kind: KindConflict, ID: api.RequestID{4}, Fingerprint: 5, IsLaterConflict: true, Dependencies: []uint64{1043},
 			Conflict: &Conflict{api.Conflict{Operation: 2, Reason: api.ConflictBelowMin}, "cause"},
@@ -53,6 +60,19 @@ func TestFramesRoundTrip(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, sampleEntries, getPointers(entries))
 	}
+}
+
+// Release 0.2.0 encoded this write under ALL CLUSTER. It acknowledged such writes without a decision.
+func TestWriteOfVersion2NeedsNoDecision(t *testing.T) {
+	data, err := hex.DecodeString("3f00000039620b17020001050500000001040100000401ff0309000000000000" +
+		"000000000000000000000900000000000000000001ffffffff0f0101000000")
+	require.NoError(t, err)
+	frame, err := ParseFrame(data)
+	require.NoError(t, err)
+	require.Equal(t, Header{Epoch: 1, FirstIndex: 5, LastIndex: 5, Suspended: []uint64{4}}, frame.Header)
+	entries, err := frame.DecodeEntries()
+	require.NoError(t, err)
+	require.Equal(t, []Entry{{Kind: KindWrite, Fingerprint: 9, Writes: sampleWrites[1:]}}, entries)
 }
 
 func getPointers(entries []Entry) (pointers []*Entry) {

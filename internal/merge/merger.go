@@ -40,12 +40,14 @@ type report struct {
 	heardAt host.Time
 }
 
-// job reads the orphans twice: first for their abort records and gaps, then to merge them.
+// job reads the orphans twice: first for their abort records, decisions and gaps, then to merge them.
 type job struct {
 	selector
 	lift      control.LiftFence
 	holder    api.NodeID
 	isMerging bool
+	// intents holds the writes up to the fork whose decisions may be in the orphan log.
+	intents []storage.Intent
 	// nextIndex is the next orphan to fetch. The log is exhausted when it exceeds lastIndex.
 	nextIndex, lastIndex uint64
 	// gaps maps an index to the holders that lack it.
@@ -141,6 +143,9 @@ func (m *Merger) Advance(now host.Time, visibleIndex uint64) {
 		m.start(now, &m.state.Fences[i])
 	}
 	j := m.job
+	if j != nil && j.hasLastMerged && j.nextIndex > j.lastIndex && !j.isMerging && !j.isOutdated {
+		m.beginMerging(j)
+	}
 	switch {
 	case j == nil || now < j.retryAt || visibleIndex < j.loggedIndex || !j.hasLastMerged:
 	case j.isOutdated && !j.isLiftProposed:
@@ -180,7 +185,7 @@ func (m *Merger) start(now host.Time, fence *control.Fence) {
 	if awaited != 0 || len(lostTables) > 0 && !m.isLossDue(now, fence) {
 		return
 	}
-	j := &job{selector: selector{fence: fence, aborted: map[uint64]bool{}}, holder: api.NoNode, nextIndex: fence.AfterIndex + 1}
+	j := &job{selector: newSelector(fence), holder: api.NoNode, nextIndex: fence.AfterIndex + 1}
 	j.gaps = map[uint64]api.NodeSet{}
 	for node := range m.reported.All() {
 		j.lastIndex = max(j.lastIndex, m.findOrphanEnd(node, fence))
@@ -197,17 +202,32 @@ func (m *Merger) start(now host.Time, fence *control.Fence) {
 	m.job = j
 	var lastMerged uint64
 	var aborted []uint64
+	var intents []storage.Intent
 	history := m.state.History
 	host.RunChecked(m.host, host.QueueBulk, "read the merged and aborted indexes", func() (err error) {
 		lastMerged, err = m.store.GetLastMerged(fence.Epoch)
 		if err == nil {
 			aborted, err = listAbortedInHistory(m.store, history, fence)
 		}
+		if err == nil {
+			intents, err = m.store.ListEpochIntents(fence.Epoch)
+		}
 		return err
 	}, func() {
 		j.hasLastMerged, j.abortedInHistory = true, aborted
-		j.lastMerged = lastMerged
+		j.lastMerged, j.intents = lastMerged, intents
 	})
+}
+
+// beginMerging ends the job's first pass. The intents precede every orphan.
+func (m *Merger) beginMerging(j *job) {
+	j.nextIndex, j.isMerging, j.lostTables = j.fence.AfterIndex+1, true, j.lift.LostTables
+	for _, intent := range j.intents {
+		if resumed := j.selectCopy(entry.KindResumed, intent.Index, intent.Entry); resumed != nil {
+			m.host.CountEvent("inherited_write_resumed")
+			j.loggedIndex = m.appendEntry(resumed)
+		}
+	}
 }
 
 func (m *Merger) isLossDue(now host.Time, fence *control.Fence) bool {
@@ -230,16 +250,13 @@ func (m *Merger) HandleFrames(from api.NodeID, message *Message) error {
 			m.recordGap(j)
 			break
 		}
-		j.recordAborts(frame)
+		j.recordHeader(frame)
 		if j.isMerging {
 			if err := m.mergeFrame(frame); err != nil {
 				return err
 			}
 		}
 		j.nextIndex, j.retryAt = frame.LastIndex+1, 0
-	}
-	if j.nextIndex > j.lastIndex && !j.isMerging {
-		j.nextIndex, j.isMerging = j.fence.AfterIndex+1, true
 	}
 	return nil
 }

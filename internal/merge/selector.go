@@ -16,11 +16,18 @@ type selector struct {
 	// aborted holds the indexes that the whole orphan log aborts or suspends. A suspended write commits only
 	// once its copy is safe, and so is never an acknowledged orphan.
 	aborted map[uint64]bool
+	// decided holds the indexes that the whole orphan log decides. For lostTables, further decisions may be lost.
+	decided    map[uint64]bool
+	lostTables []api.TableID
 	// abortedInHistory holds the epoch's aborted indexes up to the fork, ascending. A later leader may have aborted
 	// an entry that orphans had read.
 	abortedInHistory []uint64
 	// merged holds the indexes selected so far, ascending.
 	merged []uint64
+}
+
+func newSelector(fence *control.Fence) selector {
+	return selector{fence: fence, aborted: map[uint64]bool{}, decided: map[uint64]bool{}}
 }
 
 // listAbortedInHistory reads selector.abortedInHistory from a store that has applied the fork.
@@ -48,9 +55,10 @@ func ConvertOrphans(
 	if err != nil {
 		return err
 	}
-	s := &selector{fence: fence, aborted: map[uint64]bool{}, abortedInHistory: aborted}
+	s := newSelector(fence)
+	s.abortedInHistory, s.lostTables = aborted, fence.GetTables()
 	if err := scan(func(frame *entry.Frame) error {
-		s.recordAborts(frame)
+		s.recordHeader(frame)
 		return nil
 	}); err != nil {
 		return err
@@ -58,7 +66,10 @@ func ConvertOrphans(
 	return scan(func(frame *entry.Frame) error { return s.convertFrame(frame, emit) })
 }
 
-func (s *selector) recordAborts(frame *entry.Frame) {
+func (s *selector) recordHeader(frame *entry.Frame) {
+	for _, index := range frame.Decided {
+		s.decided[index] = true
+	}
 	for _, index := range frame.ListSkipped() {
 		s.aborted[index] = true
 	}
@@ -77,25 +88,30 @@ func (s *selector) convertFrame(frame *entry.Frame, emit func(*entry.Entry) erro
 // convert returns the entry that merges the orphan at index, or nil if the orphan cannot have committed.
 // It is called in index order.
 func (s *selector) convert(index uint64, orphan *entry.Entry) *entry.Entry {
-	if orphan.Kind != entry.KindWrite || index <= s.fence.AfterIndex || s.aborted[index] || !s.hasGrant(orphan) {
+	if orphan.Kind != entry.KindWrite || index <= s.fence.AfterIndex {
 		return nil
 	}
-	for _, dependency := range orphan.Dependencies {
+	return s.selectCopy(entry.KindMerged, index, orphan)
+}
+
+// selectCopy returns a copy of the write at index if it may have committed, and otherwise nil.
+func (s *selector) selectCopy(kind entry.Kind, index uint64, write *entry.Entry) *entry.Entry {
+	if s.aborted[index] || !s.fence.HasGrantFor(write) || s.lacksDecision(index, write) {
+		return nil
+	}
+	for _, dependency := range write.Dependencies {
 		_, isMerged := slices.BinarySearch(s.merged, dependency)
 		_, isAborted := slices.BinarySearch(s.abortedInHistory, dependency)
-		if isAborted || dependency > s.fence.AfterIndex && !isMerged {
+		if !isMerged && (isAborted || dependency > s.fence.AfterIndex) {
 			return nil
 		}
 	}
 	s.merged = append(s.merged, index)
-	return new(entry.NewCopy(entry.KindMerged, orphan, api.Position{Epoch: s.fence.Epoch, Index: index}))
+	return new(entry.NewCopy(kind, write, api.Position{Epoch: s.fence.Epoch, Index: index}))
 }
 
-// hasGrant reports whether one of the fence's grants is for one of orphan's steps and lists all its tables.
-// A transaction that writes nothing never uses a table grant.
-func (s *selector) hasGrant(orphan *entry.Entry) bool {
-	return len(orphan.Writes) > 0 && slices.ContainsFunc(s.fence.Grants, func(grant control.Grant) bool {
-		return slices.Contains(orphan.WeakRules, grant.Rule.Fingerprint()) &&
-			!slices.ContainsFunc(orphan.Writes, func(write entry.Write) bool { return !slices.Contains(grant.Tables, write.Table) })
-	})
+// lacksDecision reports whether the write at index needs a decision that no acknowledgement can have rested on.
+func (s *selector) lacksDecision(index uint64, write *entry.Entry) bool {
+	isIntact := func(keyWrite entry.Write) bool { return !slices.Contains(s.lostTables, keyWrite.Table) }
+	return write.NeedsDecision && !s.decided[index] && slices.ContainsFunc(write.Writes, isIntact)
 }

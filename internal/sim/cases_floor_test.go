@@ -43,7 +43,7 @@ func TestHandoverAbortsWriteThatMetNoStep(t *testing.T) {
 }
 
 // The increment has met its own scope, but read the aborted write.
-func TestFailoverAbortsWriteThatReportsProveUnmet(t *testing.T) {
+func TestFailoverAbortsUndecidedWriteAndItsDependent(t *testing.T) {
 	s := newScenario(t, threeByThree)
 	s.withholdLog("c3")
 	waiting := s.startCall("b1", newWrite("all", newPut("bookings", "k", "5")))
@@ -56,39 +56,6 @@ func TestFailoverAbortsWriteThatReportsProveUnmet(t *testing.T) {
 	s.requireValue("bookings", "k", "")
 	s.requireValue("bookings", "l", "2")
 	s.requireSuccess(s.startCall("b1", api.Request{Kind: api.KindAwait, Position: independent.Position}))
-}
-
-// The first successor had no report from c3, and served the write. The second has one, but must not abort it.
-func TestLaterFailoverKeepsServedWrite(t *testing.T) {
-	s := newScenario(t, threeByThree)
-	resumeLog := s.withholdLog("c3")
-	heal := s.isolateNodes("c3")
-	s.startCall("a1", newWrite(longAllScope, newPut("bookings", "k", "1")))
-	s.runFor(10 * time.Millisecond)
-	s.killNodes("a1")
-	successor := s.waitForElection(2)
-	// Only the epoch's first frame leaves the successor, so no other node learns a commit index.
-	start := api.Position{Epoch: 2, Index: s.state.History[1].FirstIndex}
-	s.requireCondition(func() bool {
-		holderCount := 0
-		for _, n := range s.nodes {
-			if n.isDataNode() && n.disk.log.getLast() == start {
-				holderCount++
-			}
-		}
-		return holderCount == 7
-	})
-	s.confineLog(successor)
-	s.waitForLeader(2)
-	s.requireValue("bookings", "k", "1")
-	heal()
-	s.runFor(200 * time.Millisecond)
-	// Six members remain, so the failover needs the report of c3.
-	s.killNodes(successor + ",c1,c2")
-	s.waitForElection(3)
-	resumeLog()
-	s.waitForLeader(3)
-	s.requireValue("bookings", "k", "1")
 }
 
 // An orphan read a write that the successor then aborts.
@@ -108,15 +75,14 @@ func TestOrphanOfAbortedInheritedWriteIsNotMerged(t *testing.T) {
 	s.requireValue("events", "l", "2")
 }
 
-// No report proves the write unmet, so it commits. It is still not acknowledged below the table's minimum rule.
+// The minimum rule is raised after the write has committed.
 func TestInheritedWriteGetsNoReceiptBelowMinimumRule(t *testing.T) {
 	s := newScenario(t, threeByThree)
-	s.setMinimumRule("bookings", "ALL CLUSTER")
 	s.killNodes("c3")
-	write := newWrite("all", newPut("bookings", "k", "1"))
+	write := newWrite("majority", newPut("bookings", "k", "1"))
 	write.ID = api.RequestID{1}
-	s.startCall("a1", write)
-	s.runFor(10 * time.Millisecond)
+	s.requireSuccess(s.startCall("a1", write))
+	s.setMinimumRule("bookings", "ALL CLUSTER")
 	s.killNodes("a1")
 	s.waitForLeader(2)
 

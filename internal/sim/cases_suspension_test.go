@@ -149,7 +149,7 @@ func TestBusyKeyLeavesSuspension(t *testing.T) {
 	require.Equal(t, resumedCount, s.eventCounts["write_resumed"])
 }
 
-// No report proves the write unmet, but it cannot have been acknowledged without its copy.
+// The write cannot have been acknowledged without its copy.
 func TestFailoverDropsSuspendedWrite(t *testing.T) {
 	s := newScenario(t, threeByThree)
 	s.startSuspendedWrite("ALL CLUSTER ABORT ON (timeout=2s)", newPut("bookings", "k", "5"))

@@ -12,7 +12,9 @@ import (
 
 func TestWriteBecomesVisibleWithoutAnotherFrame(t *testing.T) {
 	s := newScenario(t, threeByThree)
-	receipt := s.commitWrite("ALL CLUSTER ON visible", newPut("bookings", "k", "1"))
+	const scope = "ALL CLUSTER ON visible DEGRADE ON (timeout=1s) TO MAJORITY CLUSTER" // It needs no decision.
+	receipt := s.commitWrite(scope, newPut("bookings", "k", "1"))
+	require.Equal(t, "ALL CLUSTER ON visible", receipt.Rule)
 	require.Equal(t, receipt.Position, s.findLeader().disk.log.getLast())
 }
 

@@ -4,45 +4,56 @@ import (
 	"slices"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/control"
 )
 
-// checkInheritedFloors checks P2 across failovers: a write under ALL CLUSTER never takes effect if the failover
-// that inherited it had a certain report from a node without it.
-func (o *serialOrder) checkInheritedFloors() {
-	successorEpochs := map[uint64]uint64{}
-	for _, frame := range o.appliedFrames {
-		if frame.epoch != frame.previous.Epoch {
-			successorEpochs[frame.previous.Epoch] = frame.epoch
+// checkFloors checks P2 for the writes without a receipt too: none takes effect before the disks that have stored it
+// meet a step of its scope. Only a loss record excuses that, since the lost disks may have acknowledged the write.
+func (o *serialOrder) checkFloors() {
+	statesByEpoch := map[uint64][]*control.State{}
+	for _, state := range o.controlStates {
+		if state.Leader != api.NoNode {
+			statesByEpoch[state.Epoch] = append(statesByEpoch[state.Epoch], state)
 		}
 	}
 	for _, write := range o.effective {
 		attempts := o.attempts[write.getIdentity()]
-		if len(attempts) == 0 || slices.ContainsFunc(attempts, func(c *call) bool { return string(c.Request.Scope) != "all" }) {
-			continue
-		}
-		if lacking := o.findReporterWithout(write, successorEpochs[write.version.Epoch]); lacking != nil {
-			o.fail(CheckerFloor, "%v took effect at %v, although %s reported a log without it", attempts[0], write.version, lacking)
+		hasMetStep := slices.ContainsFunc(statesByEpoch[write.version.Epoch], func(state *control.State) bool {
+			return slices.ContainsFunc(attempts, func(c *call) bool { return o.hasMetStep(write, c, state) })
+		})
+		if !hasMetStep && !isExpiry(write) && !o.mayHaveLostDecision(write) {
+			o.fail(CheckerFloor, "%v took effect at %v, but its holders %b meet no step of its scope",
+				attempts, write.version, write.floorHolders)
 		}
 	}
 }
 
-// findReporterWithout returns a founding node whose certain report for epoch's election lacks write, or nil.
-func (o *oracle) findReporterWithout(write *loggedWrite, epoch uint64) *node {
-	for version := uint64(1); version <= o.state.Version; version++ {
-		state := o.controlStates[version]
-		if state == nil || state.Epoch != epoch || state.Leader == api.NoNode {
-			continue
-		}
-		for _, log := range state.SealedLogs {
-			n := o.findNode(state.GetNodeName(log.Node))
-			isInRule := int(n.index) < len(o.config.topology.listMembers()) && !n.isRemovalRequested
-			if isInRule && !log.Uncertain && log.LastIndex < write.version.Index {
-				return n
-			}
-		}
-		break
+// hasMetStep reports whether write met a step of c's scope as state defines it. A step that any half of the data
+// nodes meets, or ASYNC, is also met by whatever a later leader applies.
+func (o *oracle) hasMetStep(write *loggedWrite, c *call, state *control.State) bool {
+	if c.invokedAt > write.loggedAt || hasLostScope(state, &c.Request) {
+		return false
 	}
-	return nil
+	context := newRuleContext(state, o.findNode(state.GetNodeName(state.Leader)))
+	return slices.ContainsFunc(listStepRules(state, findScopeName(state, &c.Request)), func(rule string) bool {
+		return rule == "ASYNC" || context.isRuleMet(rule, write.floorHolders, write.floorHolders) ||
+			context.isMetByEveryHalf(rule)
+	})
+}
+
+func (c ruleContext) isMetByEveryHalf(rule string) bool {
+	for subset := c.cluster; subset != 0; subset = (subset - 1) & c.cluster {
+		if 2*subset.Count() >= c.cluster.Count() && !c.isRuleMet(rule, subset, subset) {
+			return false
+		}
+	}
+	return true
+}
+
+// mayHaveLostDecision reports whether a merge took write, and its epoch got a loss record.
+func (o *oracle) mayHaveLostDecision(write *loggedWrite) bool {
+	isInEpoch := func(loss control.Loss) bool { return loss.Epoch == write.version.Epoch }
+	return write.wasMerged && slices.ContainsFunc(o.state.Losses, isInEpoch)
 }
 
 // checkStatedRule checks the rule in an OUTCOME or a CANCEL as it is sent. It is then a promise like a receipt's.

@@ -69,6 +69,8 @@ type loggedWrite struct {
 	// appliedIndex is the first log index at which the write took effect, or 0.
 	appliedIndex uint64
 	wasMerged    bool
+	// floorHolders had stored the write itself when it first took effect.
+	floorHolders api.NodeSet
 	// isSkipped says that a node has applied the write's frame without it.
 	isSkipped bool
 	// rank counts the effective writes up to and including this one in the serial order.
@@ -132,8 +134,9 @@ func (o *oracle) observeDurableFrame(n *node, previous api.Position, frame *entr
 func (o *oracle) recordWrites(frame *entry.Frame) []*loggedWrite {
 	entries, err := frame.DecodeEntries()
 	o.checkError("decode a stored frame", err)
-	if len(frame.ListSkipped()) > 0 {
-		o.tracef("log: %v aborts %v and suspends %v", frame.Last(), frame.Aborted, frame.Suspended)
+	if len(frame.ListSkipped())+len(frame.Decided) > 0 {
+		o.tracef("log: %v aborts %v, suspends %v and decides %v",
+			frame.Last(), frame.Aborted, frame.Suspended, frame.Decided)
 	}
 	writes := make([]*loggedWrite, len(entries))
 	for i := range entries {
@@ -177,6 +180,7 @@ func (o *oracle) observeApply(n *node, applied api.Position, frames []entry.Fram
 			if index := frame.FirstIndex + uint64(offset); write != nil && !slices.Contains(skipped, index) {
 				if write.appliers = write.appliers.With(n.index); write.appliedIndex == 0 {
 					write.appliedIndex, write.wasMerged = index, frame.Epoch != write.version.Epoch
+					write.floorHolders |= write.originalHolders
 					o.checkKeyOrder(write)
 				}
 			} else if write != nil {
@@ -210,6 +214,9 @@ func (o *oracle) observeCheckpoint(n *node, position api.Position) {
 		if write.appliers.Contains(n.index) || write.isSkipped && write.version.Index <= position.Index {
 			write.holders = write.holders.With(n.index)
 		}
+		if write.isSkipped && !write.isEffective() && write.version.Index <= position.Index {
+			write.floorHolders = write.floorHolders.With(n.index)
+		}
 	}
 }
 
@@ -226,7 +233,7 @@ func (o *oracle) checkHistory() {
 	order := o.replaySerialOrder()
 	order.checkCalls()
 	order.checkRequests()
-	order.checkInheritedFloors()
+	order.checkFloors()
 	order.checkSessionOrder()
 	for _, n := range o.listMembers((*node).hasGateway) {
 		order.checkReplica(n)

@@ -63,6 +63,12 @@ type SpilledEntry struct {
 	Entry    *entry.Entry
 }
 
+// Intent is an entry.KindWrite entry that apply has skipped, and that no later entry has decided.
+type Intent struct {
+	Index uint64
+	Entry *entry.Entry
+}
+
 // Store is a node's applied state. Apply, Spill and DropSpill are serialized by the caller. Every other
 // method may run concurrently with them, and sees each entry entirely or not at all. After a crash the
 // store holds a prefix of the applied frames that includes GetFlushedIndex.
@@ -98,6 +104,8 @@ type Store interface {
 	// FindIntent reports whether an undecided write changes a key of table in [start, end); an empty end is open.
 	// addedCount grows with each such write, before any read sees a later one. It does not wait for the disk.
 	FindIntent(table api.TableID, start, end []byte) (isFound bool, addedCount uint64)
+	// ListEpochIntents returns epoch's intents in index order. After that epoch, they are those behind its fence.
+	ListEpochIntents(epoch uint64) ([]Intent, error)
 	// ListAborted returns the applied indexes in [firstIndex, lastIndex] that were aborted or suspended, ascending.
 	ListAborted(firstIndex, lastIndex uint64) ([]uint64, error)
 	// GetMergedIndex returns the index of the first applied copy of the transaction with version, or 0.

@@ -90,12 +90,16 @@ func (a *applier) applyFrame(frame *entry.Frame, aborted []uint64) (digestPositi
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", storage.ErrCorrupt, err)
 	}
+	previousEpoch := a.progress.applied.Epoch
 	a.progress.advance(&frame.Header, &a.store.retention)
 	for i := range entries {
 		position := api.Position{Epoch: frame.Epoch, Index: frame.FirstIndex + uint64(i)}
 		_, isAborted := slices.BinarySearch(aborted, position.Index)
 		if err := a.applyEntry(&entries[i], position, isAborted); err != nil {
 			return nil, err
+		}
+		if entries[i].Kind == entry.KindCatalog {
+			a.closeEarlierIntents(&frame.Header, previousEpoch)
 		}
 		a.batchBytes += entries[i].EstimateSize()
 		if entries[i].Kind == entry.KindDigest && !isAborted {
@@ -131,7 +135,6 @@ func (a *applier) applyEntry(logEntry *entry.Entry, position api.Position, isAbo
 			return err
 		}
 	case logEntry.Kind == entry.KindCatalog:
-		a.closeEarlierIntents()
 		a.applyCatalog(logEntry.Catalog)
 	}
 	if logEntry.ID != (api.RequestID{}) {

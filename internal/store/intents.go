@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 
@@ -27,6 +26,8 @@ import (
 type intent struct {
 	version api.Position
 	keys    []intentKey
+	// firstTable is that of the first key, or 0.
+	firstTable api.TableID
 	// superseded holds the offsets of the keys that a later write has changed.
 	superseded []uint32
 }
@@ -52,6 +53,8 @@ type intentSet struct {
 	// Only the writer uses the remaining fields. released holds the keys that leave when the open batch has committed.
 	byIndex  map[uint64]*intent
 	released []intentKey
+	// releasedBelow maps a row key to an index below which all its elements of keys are in released.
+	releasedBelow map[string]uint64
 }
 
 // load replaces the set with the intents in source.
@@ -60,7 +63,7 @@ func (s *intentSet) load(source reader) error {
 	s.keys = btree.NewBTreeGOptions(isKeyLess, btree.Options{NoLocks: true})
 	s.addedCount++
 	s.mutex.Unlock()
-	s.byIndex, s.released = map[uint64]*intent{}, nil
+	s.byIndex, s.released, s.releasedBelow = map[uint64]*intent{}, nil, map[string]uint64{}
 	err := scanIntents(source, func(write *entry.Entry, version api.Position) error {
 		s.add(write, version)
 		return nil
@@ -94,6 +97,9 @@ func scanIntents(source reader, visit func(write *entry.Entry, version api.Posit
 
 func (s *intentSet) add(write *entry.Entry, version api.Position) {
 	added := &intent{version: version}
+	if len(write.Writes) > 0 {
+		added.firstTable = write.Writes[0].Table
+	}
 	s.byIndex[version.Index] = added
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -116,7 +122,7 @@ func (s *intentSet) publish() {
 	for _, key := range s.released {
 		s.keys.Delete(key)
 	}
-	s.released = nil
+	s.released, s.releasedBelow = nil, map[string]uint64{}
 }
 
 // FindIntent implements storage.Store.
@@ -181,29 +187,23 @@ func (a *applier) closeIntent(index uint64) {
 	}
 }
 
-// closeEarlierIntents drops the intents of the epochs before the one that is being applied.
-func (a *applier) closeEarlierIntents() {
-	byIndex := a.store.intents.byIndex
-	for _, index := range slices.Sorted(maps.Keys(byIndex)) {
-		if byIndex[index].version.Epoch < a.progress.applied.Epoch {
-			a.closeIntent(index)
-		}
-	}
-}
-
 // supersedeIntents records that a write with version has changed rowKey.
 func (a *applier) supersedeIntents(rowKey []byte, version api.Position) {
 	set := &a.store.intents
 	if len(set.byIndex) == 0 {
 		return
 	}
-	pivot := intentKey{rowKey: string(rowKey)}
+	pivot := intentKey{rowKey: string(rowKey), index: set.releasedBelow[string(rowKey)]}
 	set.keys.Ascend(pivot, func(key intentKey) bool {
 		if key.rowKey != pivot.rowKey || key.index >= version.Index {
 			return false
 		}
 		open := set.byIndex[key.index]
-		if open != nil && open.version.Less(version) && !slices.Contains(open.superseded, key.offset) {
+		if open != nil && !open.version.Less(version) {
+			return false // The later intents have later versions.
+		}
+		set.releasedBelow[key.rowKey] = key.index + 1
+		if open != nil && !slices.Contains(open.superseded, key.offset) {
 			open.superseded = append(open.superseded, key.offset)
 			slices.Sort(open.superseded)
 			a.batch.set(encodeIndexKey(prefixSuperseded, key.index), wire.AppendList(nil, open.superseded), nil)

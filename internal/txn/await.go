@@ -28,12 +28,15 @@ func (s *Sequencer) resolvePosition(r *prefetchedRequest) (uint64, *api.Error) {
 	case s.state.History.Contains(position):
 		return position.Index, nil
 	}
-	for _, fence := range s.state.Fences {
-		if fence.Epoch == position.Epoch {
-			return 0, api.Errorf(api.CodeUnknown, "position %v is in doubt until the fence of epoch %d is lifted", position, fence.Epoch)
-		}
+	if s.state.FindFence(position.Epoch) != nil {
+		return 0, describeDoubt(position)
 	}
 	return 0, api.Errorf(api.CodeLost, "the write at %v did not survive the end of its epoch", position)
+}
+
+func describeDoubt(position api.Position) *api.Error {
+	return api.Errorf(api.CodeUnknown, "position %v is in doubt until the fence of epoch %d is lifted",
+		position, position.Epoch)
 }
 
 func (s *Sequencer) resolveAwaitScope(r *prefetchedRequest) (*commit.Scope, *api.Error) {
@@ -62,6 +65,9 @@ func (s *Sequencer) sequenceAwait(r *prefetchedRequest) *api.Error {
 	if original == nil && r.isAborted && r.mergedIndex == 0 || original != nil && original.State == commit.Aborted {
 		if original != nil && original.AbortRecord.State == commit.Pending {
 			return api.Errorf(api.CodeUnknown, "the write at %v is being aborted", r.Position)
+		}
+		if s.state.FindFence(r.Position.Epoch) != nil {
+			return describeDoubt(r.Position)
 		}
 		return api.Errorf(api.CodeAborted, "the write at %v was aborted", r.Position)
 	}

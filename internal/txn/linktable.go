@@ -3,6 +3,7 @@ package txn
 import (
 	"math/bits"
 
+	"github.com/tervola/quorate/internal/commit"
 	"github.com/tervola/quorate/internal/entry"
 )
 
@@ -26,6 +27,8 @@ type keyLink struct {
 	// owner is nil unless the link is in the table. write is nil for the link of a request ID.
 	owner *pendingWrite
 	write *entry.Write
+	// order is nil unless owner may be suspended.
+	order *commit.KeyOrder
 }
 
 func newLinkTable(maxOverlayBytes int) linkTable {

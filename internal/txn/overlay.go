@@ -15,7 +15,7 @@ import (
 )
 
 // pendingWriteOverheadBytes approximates the memory of a pendingWrite, and keyOverheadBytes that of each further key.
-const pendingWriteOverheadBytes, keyOverheadBytes = 768, 104
+const pendingWriteOverheadBytes, keyOverheadBytes = 768, 112
 
 // overlayHeadroomDivisor lets one user fill eight ninths of the overlay, or of its part for suspended entries.
 const overlayHeadroomDivisor = 8
@@ -97,12 +97,34 @@ func (o *overlay) add(pending *pendingWrite) {
 
 // find returns the newest write to a key that has not aborted, or nil, and adds what that answer depends on.
 func (o *overlay) find(hash uint64, table api.TableID, key []byte, dependencies *dependencySet) *keyLink {
-	for link := *o.links.getBucket(hash); link != nil; link = link.older {
-		if link.hasKey(hash, table, key) && dependencies.observe(link.owner) {
-			return link
+	var aborted *keyLink
+	for link := *o.links.getBucket(hash); link != nil; {
+		candidate := link
+		link = link.older
+		if !candidate.hasKey(hash, table, key) {
+			continue
 		}
+		if dependencies.observe(candidate.owner) {
+			return candidate
+		}
+		aborted = o.keepLastAborted(aborted, candidate)
 	}
 	return nil
+}
+
+// keepLastAborted unlinks one of two consecutive aborted writes to a key, so that no later lookup visits both, and
+// returns the other. A reader needs only the later abort record, which is safe no sooner. newer may be nil.
+func (o *overlay) keepLastAborted(newer, older *keyLink) *keyLink {
+	switch {
+	case newer == nil:
+		return older
+	case newer.owner.AbortRecord.Index < older.owner.AbortRecord.Index:
+		o.links.removeLink(newer)
+		return older
+	default:
+		o.links.removeLink(older)
+		return newer
+	}
 }
 
 func (l *keyLink) hasKey(hash uint64, table api.TableID, key []byte) bool {
@@ -119,24 +141,29 @@ func (o *overlay) findByID(hash uint64, id api.RequestID) *pendingWrite {
 	return nil
 }
 
-// countIfSuspendable follows add, once the tracker has pending.
-func (o *overlay) countIfSuspendable(pending *pendingWrite) {
-	pending.wasSuspendable = pending.MayBeSuspended()
+// setKeyOrders follows add, with the result of commit.Transaction.Follow.
+func (o *overlay) setKeyOrders(pending *pendingWrite, orders []commit.KeyOrder) {
+	for i := range orders {
+		pending.links[i].order = &orders[i]
+	}
+	pending.wasSuspendable = len(orders) > 0
 	if pending.wasSuspendable {
 		o.suspendableCount++
 	}
 }
 
-// appendPredecessors appends the newest write to each of pending's keys, unless it can no longer be suspended.
-func (o *overlay) appendPredecessors(predecessors dependencySet, pending *pendingWrite) dependencySet {
+// appendPredecessors appends the argument of commit.Transaction.Follow for pending.
+func (o *overlay) appendPredecessors(predecessors []*commit.KeyOrder, pending *pendingWrite) []*commit.KeyOrder {
 	if o.suspendableCount == 0 {
 		return predecessors
 	}
 	for i, write := range pending.entry.Writes {
 		link := o.find(pending.links[i].hash, write.Table, write.Key, nil)
-		if link != nil && link.owner.MayBeSuspended() {
-			predecessors.observe(link.owner)
+		var predecessor *commit.KeyOrder
+		if link != nil && link.order.IsPending() {
+			predecessor = link.order
 		}
+		predecessors = append(predecessors, predecessor)
 	}
 	return predecessors
 }

@@ -69,7 +69,7 @@ type Sequencer struct {
 	horizon       storage.RequestHorizon
 	caller        commit.Caller
 	dependencies  dependencySet
-	predecessors  dependencySet
+	predecessors  []*commit.KeyOrder
 	writtenTables []*table
 	tableIDs      []api.TableID
 }

@@ -1,24 +1,18 @@
 package txn
 
 import (
-	"slices"
-	"time"
-
 	"github.com/tidwall/btree"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/commit"
 	"github.com/tervola/quorate/internal/entry"
-	"github.com/tervola/quorate/internal/host"
 )
 
 const (
 	// Suspended entries may take one part in suspendedShare of the overlay's budget.
 	suspendedShare = 8
-	// maxResumeCount bounds the work of one pass, so that a returning replica delays no other request.
-	maxResumeCount = 256
-	// releaseInterval paces the search for suspended entries whose outcome has been applied.
-	releaseInterval = 20 * time.Millisecond
+	// maxPassKeys bounds what one pass resumes or releases, so that a returning replica delays no other request.
+	maxPassKeys = 256
 )
 
 var errSuspendedFull = api.Errorf(api.CodeRefused,
@@ -27,13 +21,13 @@ var errSuspendedFull = api.Errorf(api.CodeRefused,
 // suspendedSet holds the entries that commit.Tracker has suspended. They stay in their overlay after the applied
 // index has passed them, until their copy or their abort record is applied too.
 type suspendedSet struct {
-	entries []*pendingWrite
 	byIndex map[uint64]*pendingWrite
 	// keys holds the written keys in order, so that a range visits only its own.
 	keys *btree.BTreeG[suspendedKey]
 	// lastResumeIndex is the index of the newest copy.
 	lastResumeIndex uint64
-	releaseAt       host.Time
+	// isReleasing says that the last release has reached maxPassKeys.
+	isReleasing bool
 }
 
 type suspendedKey struct {
@@ -61,16 +55,29 @@ func (s *suspendedSet) countKeys(pending *pendingWrite, sign int) {
 	}
 }
 
+// visitQueue visits the entries that take returns, up to maxPassKeys. It reports whether take may have more.
+func (s *suspendedSet) visitQueue(take func() *commit.Transaction, visit func(*pendingWrite)) (hasMore bool) {
+	for keyCount := 0; keyCount < maxPassKeys; {
+		write := take()
+		if write == nil {
+			return false
+		}
+		pending := s.byIndex[write.Index]
+		keyCount += max(len(pending.links), 1)
+		visit(pending)
+	}
+	return true
+}
+
 func (s *Sequencer) addSuspended(pending *pendingWrite) {
 	set := &s.overlay.suspended
-	set.entries = append(set.entries, pending)
 	set.byIndex[pending.Index] = pending
 	set.countKeys(pending, 1)
 	s.suspendedBytes.GetAccount(pending.Caller.User).Add(pending.bytes)
 }
 
 func (s *Sequencer) waitsForSuspended() bool {
-	return commit.HasSuspended(s.dependencies) || commit.HasSuspended(s.predecessors)
+	return commit.HasSuspended(s.dependencies) || commit.HasSuspendedPredecessor(s.predecessors)
 }
 
 // appendEntry logs the current request's entry. If that waits for a suspended one, its own frame suspends it.
@@ -101,16 +108,10 @@ func (s *Sequencer) checkSuspension(writeScope *commit.Scope) *api.Error {
 }
 
 // AdvanceSuspension logs the suspensions and resumptions that the tracker's last Advance has made due. It reports
-// whether any remain.
+// whether any remain, or any release.
 func (s *Sequencer) AdvanceSuspension() (hasMore bool) {
-	for count := 0; !hasMore; hasMore = count == maxResumeCount {
-		write := s.tracker.TakeResumable()
-		if write == nil {
-			break
-		}
-		s.resume(s.overlay.suspended.byIndex[write.Index])
-		count++
-	}
+	set := &s.overlay.suspended
+	hasMore = set.visitQueue(s.tracker.TakeResumable, s.resume) || set.isReleasing
 	suspended := s.tracker.SuspendLagging(s.appender.GetLastIndex() + 1)
 	for _, write := range suspended {
 		s.appender.Suspend(write.Index)
@@ -143,26 +144,18 @@ func (s *Sequencer) resume(pending *pendingWrite) {
 // releaseSuspended evicts the suspended entries whose outcome every prefetch sees at appliedIndex.
 func (s *Sequencer) releaseSuspended(appliedIndex uint64) {
 	set := &s.overlay.suspended
-	if len(set.entries) == 0 || s.host.Now() < set.releaseAt {
-		return
+	takeApplied := func() *commit.Transaction { return s.tracker.TakeApplied(appliedIndex) }
+	set.isReleasing = set.visitQueue(takeApplied, s.release)
+}
+
+func (s *Sequencer) release(pending *pendingWrite) {
+	set := &s.overlay.suspended
+	delete(set.byIndex, pending.Index)
+	set.countKeys(pending, -1)
+	s.suspendedBytes.GetAccount(pending.Caller.User).Add(-pending.bytes)
+	if pending.entry.Kind == entry.KindWrite {
+		s.overlay.remove(pending)
+	} else {
+		s.outcomes.remove(pending)
 	}
-	set.releaseAt = s.host.Now() + releaseInterval
-	set.entries = slices.DeleteFunc(set.entries, func(pending *pendingWrite) bool {
-		outcomeIndex := pending.GetResumeIndex()
-		if pending.State == commit.Aborted {
-			outcomeIndex = pending.AbortRecord.Index
-		}
-		if pending.State == commit.Pending || outcomeIndex > appliedIndex {
-			return false
-		}
-		delete(set.byIndex, pending.Index)
-		set.countKeys(pending, -1)
-		s.suspendedBytes.GetAccount(pending.Caller.User).Add(-pending.bytes)
-		if pending.entry.Kind == entry.KindWrite {
-			s.overlay.remove(pending)
-		} else {
-			s.outcomes.remove(pending)
-		}
-		return true
-	})
 }

@@ -70,7 +70,7 @@ func (s *Sequencer) sequenceNewWrite(r *prefetchedRequest, writeScope *commit.Sc
 		return s.describeRefusal(r, err)
 	}
 	pending := r.pending
-	pending.entry.WeakRules, pending.entry.Steps = writeScope.WeakRules, writeScope.RevocableSteps
+	pending.entry.WeakRules, pending.entry.NeedsDecision = writeScope.WeakRules, writeScope.IsRevocable
 	for i := 0; !r.isStatic && i < len(r.Operations); i++ {
 		if failure := s.evaluate(r, i, pending); failure != nil {
 			failure.Operation = i + 1
@@ -159,8 +159,7 @@ func (s *Sequencer) logWrite(pending *pendingWrite, writeScope *commit.Scope) {
 	}
 	slices.Sort(s.tableIDs)
 	s.tracker.AddWrite(s.now, &pending.Transaction, writeScope, s.tableIDs, grantThreshold, s.dependencies)
-	pending.Follow(s.predecessors)
-	s.overlay.countIfSuspendable(pending)
+	s.overlay.setKeyOrders(pending, pending.Follow(len(pending.links), s.predecessors))
 	if isSuspended {
 		s.suspendNew(pending)
 	}

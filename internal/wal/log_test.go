@@ -286,7 +286,7 @@ func TestNewerFrameFormatIsNotTreatedAsDamage(t *testing.T) {
 	require.NoError(t, errors.Join(log.Append(frames), log.Close()))
 	_, err := Open("log", options)
 	require.NotErrorIs(t, err, storage.ErrCorrupt)
-	require.ErrorContains(t, err, "format version 3")
+	require.ErrorContains(t, err, fmt.Sprint("format version ", data[8]))
 }
 
 func FuzzOverwriteSegment(f *testing.F) {

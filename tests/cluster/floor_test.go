@@ -36,3 +36,47 @@ func TestStoppedLeaderAbortsWritesThatMetNoStep(t *testing.T) {
 	f.injectFault("start", leader, stopped.Name)
 	f.checkHistory()
 }
+
+// The leader dies as soon as a majority holds the writes, which is usually before it has suspended them.
+func TestCrashedLeaderLeavesNoWriteThatMetNoStep(t *testing.T) {
+	f := startFixture(t, devcluster.Options{}, "strict")
+	leader := f.waitUntilHealthy()
+	survivor := f.findNodeInOtherGroup(leader)
+	leaderGroup := f.getNode(leader).Group
+	stopped := f.findNode(func(node devcluster.Node) bool { return node.Name != leader && node.Group == leaderGroup })
+	gateway := f.connectClient(leader)
+	f.injectFault("kill", stopped.Name)
+	rules := []string{"ALL CLUSTER", "ALL CLUSTER ON visible", "ALL ORIGIN_GROUP", "ALL (" + leaderGroup + ")"}
+	results := make(chan error, len(rules))
+	for _, rule := range rules {
+		writer := f.connectClient(leader)
+		options := client.WriteOptions{Scope: rule + " ABORT ON (timeout=60s)", RequestID: rule}
+		go func() {
+			_, err := writer.Commit(t.Context(), options, client.Put("bookings", rule, []byte("v")))
+			results <- err
+		}()
+	}
+	for _, rule := range rules {
+		f.waitUntil("the write is logged", func() bool {
+			outcome, err := gateway.GetOutcome(t.Context(), rule)
+			return err == nil && outcome.State == "pending"
+		})
+	}
+	_, err := f.putKey(gateway, "bookings", "later", "majority")
+	require.NoError(t, err)
+	f.injectFault("kill", leader)
+	for range rules {
+		require.Error(t, <-results)
+	}
+	f.waitForFailover(leader)
+	f.injectFault("start", leader, stopped.Name)
+	f.waitUntilHealthy()
+	require.True(t, f.getItem("bookings", "later").Found)
+	for _, rule := range rules {
+		require.False(t, f.getItem("bookings", rule).Found, rule)
+		outcome, err := f.connectClient(survivor).GetOutcome(t.Context(), rule)
+		require.NoError(t, err)
+		require.Equal(t, "aborted", outcome.State, rule)
+	}
+	f.checkHistory()
+}

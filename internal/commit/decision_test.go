@@ -1,0 +1,40 @@
+package commit
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+)
+
+func TestOnlyFloorsThatAMajorityDoesNotImplyNeedADecision(t *testing.T) {
+	for text, expectedCount := range map[string]int{
+		strictText: 0, "MAJORITY CLUSTER": 0, "ANY 2 CLUSTER": 0, "ASYNC": 0, "ALL CLUSTER": 1, "ANY 4 CLUSTER": 1,
+	} {
+		f := newFixture(t)
+		write := f.addWrite(f.compileScope(text))
+		f.confirm(allNodes)
+		require.Len(t, f.decidedIndexes, expectedCount, text)
+		require.Equal(t, expectedCount == 0, write.State == Committed, text)
+		f.confirm(0b00111)
+		require.Nil(t, f.findResponse(write).Error, text)
+	}
+}
+
+func TestAbortTimeoutDoesNotCoverTheDecision(t *testing.T) {
+	f := newFixture(t)
+	all := f.compileScope("ALL CLUSTER ABORT ON (timeout=10ms)")
+	write := f.addWrite(all)
+	f.confirm(allNodes)
+	f.advance(20 * time.Millisecond)
+	f.confirm(0b00111)
+	require.Equal(t, api.Receipt{Rule: "ALL CLUSTER", ConfirmedBy: allNodes}, f.findResponse(write).Receipt)
+
+	write = f.addWrite(all)
+	f.confirm(allNodes)
+	f.advance(10*time.Millisecond + decisionTimeout)
+	f.advance(abortRecordTimeout)
+	require.Equal(t, api.CodeUnknown, f.findResponse(write).Error.Code)
+}

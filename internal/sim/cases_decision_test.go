@@ -1,0 +1,184 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/host"
+)
+
+const originNodes = "a1,a2,a3"
+
+// Table events gets a table grant at once, and bookings gets none.
+func TestCrashAbortsWriteThatMetNoStep(t *testing.T) {
+	for _, test := range []struct{ scope, killed string }{
+		{"all", "c3"},
+		{"ALL CLUSTER ON visible", "c3"},
+		{"MAJORITY FOR EACH GROUP IN CLUSTER", "c2,c3"},
+		{"ALL CLUSTER DEGRADE ON (timeout=2ms) TO ANY 8 CLUSTER", "b3,c3"},
+		{"ALL (c)", "c3"},
+		{"ANY 1 (c)", "c1,c2,c3"},
+		{"ALL ORIGIN_GROUP", "a3"},
+		{"group_strict", "a2,a3"},
+	} {
+		for _, table := range []string{"bookings", "events"} {
+			t.Run(test.scope+"/"+table, func(t *testing.T) {
+				s := newScenario(t, threeByThree)
+				s.commitWrite(test.scope, newPut(table, "k", "1"))
+				s.runFor(50 * time.Millisecond)
+				s.killNodes(test.killed)
+				write := newWrite(test.scope, newPut(table, "k", "5"))
+				write.ID = api.RequestID{1}
+				s.startCall("a1", write)
+				s.startCall("a1", newWrite("majority", newIncrement(table, "k"), newPut("sailings", "copy", "6")))
+				s.runFor(10 * time.Millisecond)
+				position := s.oracle.writeList[1].version
+				s.killNodes("a1")
+				s.waitForLeader(2)
+				s.requireValue("sailings", "copy", "")
+				s.restartUntilLifted("a1," + test.killed)
+				s.requireValue(table, "k", "1")
+				outcome := s.requireSuccess(s.startCall("b1", api.Request{Kind: api.KindOutcome, ID: write.ID}))
+				require.Equal(t, api.OutcomeAborted, outcome.Outcome)
+				s.requireError(api.CodeAborted, s.startCall("b1", api.Request{Kind: api.KindAwait, Position: position}))
+			})
+		}
+	}
+}
+
+// The other nodes get the write, but not its decision.
+func TestWriteWaitsForItsDecision(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	s.findNode("c3").setStalled(true, host.QueueLog)
+	write := s.startCall("a1", newWrite("all", newPut("bookings", "k", "1")))
+	read := s.startCall("a1", newGet("bookings", "k"))
+	s.runFor(5 * time.Millisecond)
+	leader := newNodeSet(s.findNode("a1"))
+	s.dropMessages(matchChannels(matchOneWay(leader, ^leader), host.ChannelReplication))
+	s.findNode("c3").heal()
+	s.runFor(50 * time.Millisecond)
+	require.Equal(t, 9, s.oracle.writeList[0].holders.Count())
+	require.False(t, write.isCompleted() || read.isCompleted())
+	s.killNodes("a1")
+	s.waitForLeader(2)
+	s.requireValue("bookings", "k", "")
+}
+
+// The successor learns no commit index that covers the write.
+func TestCrashKeepsDecidedWrite(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	s.commitWrite("all", newPut("bookings", "k", "1"))
+	s.killNodes("a1")
+	s.waitForLeader(2)
+	s.requireValue("bookings", "k", "1")
+}
+
+// stallOriginGroup opens a table grant for group_strict on events. The leader's group then confirms nothing.
+func (s *scenario) stallOriginGroup() {
+	s.commitWrite("group_strict", newPut("events", "other", "1"))
+	s.runFor(50 * time.Millisecond)
+	for _, n := range s.getNodes("a2,a3") {
+		n.setStalled(true, host.QueueLog)
+	}
+}
+
+// confineDecision follows stallOriginGroup. The other groups hold the log so far, and get no more of it.
+func (s *scenario) confineDecision() {
+	s.runFor(5 * time.Millisecond)
+	s.confineLog(originNodes)
+	for _, n := range s.getNodes("a2,a3") {
+		n.setStalled(false, host.QueueLog)
+	}
+}
+
+func TestMergeResumesWriteWhoseDecisionIsBehindTheFence(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	s.stallOriginGroup()
+	write := s.startCall("a1", newWrite("group_strict", newPut("events", "k", "5"), newPut("events", "deleted", "1")))
+	increment := s.startCall("a1", newWrite("group_strict", newIncrement("events", "k")))
+	deletion := api.Operation{Kind: api.OpDelete, Table: []byte("events"), Key: []byte("deleted")}
+	overwrite := s.startCall("a1", newWrite("majority", deletion))
+	s.confineDecision()
+	await := api.Request{Kind: api.KindAwait, Position: s.requireSuccess(write).Receipt.Position}
+	s.requireSuccess(increment)
+	s.requireSuccess(overwrite)
+	s.commitWrite("group_strict", newIncrement("events", "k"))
+	s.killNodes(originNodes)
+	successor := s.waitForLeader(2)
+	s.requireError(api.CodeUnknown, s.startCall(successor, await))
+
+	// The intents outlast a further epoch.
+	s.network.removeAllFaults()
+	s.startNodes("a2")
+	s.runFor(time.Second)
+	s.killNodes(successor)
+	s.waitForLeader(3)
+	s.restartUntilLifted("a1,a3," + successor)
+	require.Positive(t, s.eventCounts["inherited_write_resumed"])
+	s.requireValue("events", "k", "7")
+	s.requireValue("events", "deleted", "")
+	s.requireSuccess(s.startCall("b1", await))
+}
+
+// A majority holds the write, the dependent and the conflict, but a successor would keep none without the decision.
+func TestMajorityReceiptWaitsForDecisionUnderTableGrant(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	s.stallOriginGroup()
+	request := newWrite("group_strict", newPut("events", "k", "5"))
+	request.ID = api.RequestID{1}
+	write := s.startCall("a1", request)
+	insert := newWrite("majority", newPut("events", "k", "0"))
+	insert.ID, insert.Operations[0].Condition = api.RequestID{2}, api.IfAbsent
+	conflict := s.startCall("a1", insert)
+	dependent := s.startCall("a1", newWrite("majority", newIncrement("events", "k"), newPut("bookings", "copy", "6")))
+	s.confineDecision()
+	await := s.startCall("a1", api.Request{Kind: api.KindAwait, Position: s.requireSuccess(write).Receipt.Position})
+	outcome := s.requireSuccess(s.startCall("a1", api.Request{Kind: api.KindOutcome, ID: request.ID}))
+	require.True(t, strings.HasSuffix(outcome.Receipt.Rule, "ORIGIN_GROUP"), outcome.Receipt.Rule)
+	s.runFor(50 * time.Millisecond)
+	require.False(t, dependent.isCompleted() || conflict.isCompleted() || await.isCompleted())
+	s.network.removeAllFaults()
+	s.requireSuccess(dependent)
+	s.requireError(api.CodeConflict, conflict)
+	require.Equal(t, "MAJORITY CLUSTER", s.requireSuccess(await).Receipt.Rule)
+}
+
+func TestOrphanWithoutDecisionIsNotMerged(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	s.stallOriginGroup()
+	heal := s.confineLog("a1")
+	s.startCall("a1", newWrite("group_strict", newPut("events", "k", "1")))
+	s.runFor(10 * time.Millisecond)
+	s.killNodes(originNodes)
+	heal()
+	s.waitForLeader(2)
+	require.Len(t, s.state.Fences, 1)
+	for _, n := range s.getNodes("a2,a3") {
+		n.heal()
+	}
+	s.startNodes("a1") // The others would lift the fence without its report.
+	s.runFor(time.Second)
+	s.restartUntilLifted("a2,a3")
+	s.requireValue("events", "k", "")
+}
+
+// Every node that stored the decision is declared lost, but the others still hold the acknowledged write.
+func TestLossKeepsWriteWhoseDecisionIsLost(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	s.stallOriginGroup()
+	write := s.startCall("a1", newWrite("group_strict", newPut("events", "k", "1")))
+	s.confineDecision()
+	s.requireSuccess(write)
+	s.killNodes(originNodes)
+	s.waitForLeader(2)
+	for name := range strings.SplitSeq(originNodes, ",") {
+		s.declareLost(s.findNode(name))
+	}
+	s.requireCondition(func() bool { return len(s.state.Fences) == 0 })
+	s.runFor(20 * time.Millisecond)
+	s.requireValue("events", "k", "1")
+}
