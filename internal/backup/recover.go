@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/commit"
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/entry"
 	"github.com/tervola/quorate/internal/merge"
@@ -132,7 +133,7 @@ func (r *Recovery) CreateCluster(ctx context.Context, target *Target) error {
 		manifest := checkpoint.GetManifest()
 		err := target.installCheckpoint(ctx, data, manifest, io.NewSectionReader(checkpoint, 0, manifest.GetSize()), ctx.Err)
 		if err == nil {
-			err = r.applyLog(ctx, data)
+			err = r.applyLog(ctx, data, old)
 		}
 		if err == nil {
 			err = r.commitIntents(data, old.History)
@@ -145,9 +146,30 @@ func (r *Recovery) CreateCluster(ctx context.Context, target *Target) error {
 	return errors.Join(err, checkpoint.Close())
 }
 
-// applyLog commits every entry without an abort record, as a failover does.
-func (r *Recovery) applyLog(ctx context.Context, data *store.Store) error {
-	var aborted []uint64
+// isAtEpochEnd reports whether a known failover has ended the last epoch of the log exactly at Position.
+func (r *Recovery) isAtEpochEnd(history control.History) bool {
+	end, _ := history.FindEnd(r.Position.Epoch)
+	return end == r.Position.Index
+}
+
+// listRevoked returns the writes that a known failover has aborted. Without one, a write that lacks its commit
+// decision may have been acknowledged with that decision on nodes that are lost.
+func (r *Recovery) listRevoked(ctx context.Context, old *control.State) ([]uint64, error) {
+	if !r.isAtEpochEnd(old.History) {
+		return nil, nil
+	}
+	inheritance := commit.NewInheritance(old.FindFence(r.Position.Epoch))
+	err := r.unapplied.visitFrames(ctx, inheritance.AddFrame)
+	aborted, _ := inheritance.ListRevoked()
+	return aborted, err
+}
+
+// applyLog commits every entry that neither an abort record nor a known failover has aborted.
+func (r *Recovery) applyLog(ctx context.Context, data *store.Store, old *control.State) error {
+	aborted, err := r.listRevoked(ctx, old)
+	if err != nil {
+		return err
+	}
 	for _, header := range r.holder.logState.Headers {
 		if header.LastIndex <= r.Position.Index {
 			aborted = append(aborted, header.ListSkipped()...)
@@ -171,10 +193,12 @@ func (r *Recovery) mergeOrphans(ctx context.Context, data *store.Store, fence *c
 // commitIntents commits the suspended writes. One may have been acknowledged with its copy on nodes that are lost,
 // unless the log reaches the end of its epoch: then the next leader has aborted it, and the new cluster does the same.
 func (r *Recovery) commitIntents(data *store.Store, history control.History) error {
-	if end, _ := history.FindEnd(r.Position.Epoch); end == r.Position.Index {
-		return nil
-	}
 	copies, err := data.ListIntents()
+	if r.isAtEpochEnd(history) {
+		// Those of earlier epochs wait for a merge.
+		isAborted := func(copied *entry.Entry) bool { return copied.Version.Epoch == r.Position.Epoch }
+		copies = slices.DeleteFunc(copies, isAborted)
+	}
 	for i := 0; err == nil && i < len(copies); i++ {
 		err = r.applyCopy(data, copies[i])
 	}

@@ -1,0 +1,49 @@
+package backup
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/entry"
+	"github.com/tervola/quorate/internal/storage"
+)
+
+func TestRecoveryAbortsUndecidedWriteOnlyAfterAKnownFailover(t *testing.T) {
+	newWrite := func(key string) *entry.Entry {
+		return &entry.Entry{
+			Kind: entry.KindWrite, NeedsDecision: true, WeakRules: []uint64{weakRule.Fingerprint()},
+			Writes: []entry.Write{{Table: 1, Key: []byte(key)}},
+		}
+	}
+	tables := []api.TableID{1}
+	catalog := &entry.Entry{Kind: entry.KindCatalog, Catalog: &entry.Catalog{NextTable: 2, Live: tables, Fenced: tables}}
+	frames := []entry.Frame{
+		entry.EncodeFrame(entry.Header{Epoch: 1, FirstIndex: 1}, []*entry.Entry{newWrite("met"), newWrite("open")}, 0),
+		entry.EncodeFrame(entry.Header{Epoch: 1, FirstIndex: 3, Decided: []uint64{1}}, []*entry.Entry{{}}, 0),
+		entry.EncodeFrame(entry.Header{Epoch: 2, FirstIndex: 4, Suspended: []uint64{2}}, []*entry.Entry{catalog}, 0),
+	}
+	history := control.History{{Epoch: 1, FirstIndex: 1}, {Epoch: 2, FirstIndex: 4}, {Epoch: 3, FirstIndex: 5}}
+	grant := control.Grant{Epoch: 1, Rule: weakRule, Eligible: 1, Tables: tables}
+	fences := []control.Fence{{Epoch: 1, AfterIndex: 3, Grants: []control.Grant{grant}}}
+	for name, test := range map[string]struct {
+		epochCount, frameCount int
+		fences                 []control.Fence
+		expected               []string
+	}{
+		"no failover":            {1, 2, nil, []string{"met@1:1", "open@1:2"}},
+		"failover":               {2, 2, nil, []string{"met@1:1"}},
+		"failover with a fence":  {2, 2, fences, []string{"met@1:1", "open@1:2"}},
+		"intent of a past epoch": {3, 3, fences, []string{"met@1:1", "open@1:2"}},
+	} {
+		state, err := control.NewState("old", []control.Member{{Name: "b1", Group: "b"}}, []control.Table{{Name: "t"}}, nil)
+		require.NoError(t, err)
+		state.Epoch, state.History, state.Fences = uint64(test.epochCount), history[:test.epochCount], test.fences
+		rows, _ := recoverRows(t, writeSurvivor(t, state, "b1", func(log storage.Log) error {
+			return log.Append(frames[:test.frameCount])
+		}))
+		require.Equal(t, test.expected, rows, name)
+	}
+}
