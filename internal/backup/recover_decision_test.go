@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,6 +10,7 @@ import (
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/entry"
 	"github.com/tervola/quorate/internal/storage"
+	"github.com/tervola/quorate/internal/store"
 )
 
 func TestRecoveryAbortsUndecidedWriteOnlyAfterAKnownFailover(t *testing.T) {
@@ -46,4 +48,26 @@ func TestRecoveryAbortsUndecidedWriteOnlyAfterAKnownFailover(t *testing.T) {
 		}))
 		require.Equal(t, test.expected, rows, name)
 	}
+}
+
+func TestBackupSpansTheIntentsOfEachEpoch(t *testing.T) {
+	data, err := store.NewMemoryDisk().Open()
+	require.NoError(t, err)
+	tables := []api.TableID{1}
+	catalog := &entry.Entry{Kind: entry.KindCatalog, Catalog: &entry.Catalog{NextTable: 2, Live: tables, Fenced: tables}}
+	start := entry.EncodeFrame(entry.Header{Epoch: 2, FirstIndex: 2, Suspended: []uint64{1}}, []*entry.Entry{catalog}, 0)
+	require.NoError(t, data.Apply([]entry.Frame{newFrame(1, 1, "fenced"), start, newFrame(2, 3, "new")}, []uint64{1, 3}))
+	snapshot, err := data.OpenSnapshot()
+	require.NoError(t, err)
+	suspended, err := describeSuspended(snapshot)
+	require.NoError(t, errors.Join(err, snapshot.Close()))
+	require.Equal(t, 2, suspended.Count)
+
+	result := &Result{Position: api.Position{Epoch: 2, Index: 3}}
+	description := Description{State: &control.State{}, Suspended: suspended}
+	require.NoError(t, result.addSuspendedLosses(data, &Manifest{FormatVersion: formatVersion, Description: description}))
+	expected := []control.Loss{
+		{Epoch: 1, LastIndex: 1, Tables: tables}, {Epoch: 2, AfterIndex: 2, LastIndex: 3, Tables: tables},
+	}
+	require.ElementsMatch(t, expected, result.Losses)
 }

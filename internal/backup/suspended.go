@@ -13,30 +13,41 @@ import (
 // acknowledge it after the snapshot, or abort it, so a restore leaves it out and records it as lost.
 // See journal/backup-and-recovery.md.
 
-// SuspendedWrites describes the writes that were undecided in a snapshot. They are all of the snapshot's epoch.
+// SuspendedWrites describes the writes that were undecided in a snapshot.
 type SuspendedWrites struct {
 	Count int `json:"count"`
-	// The remaining fields are zero if Count is. Tables is in ascending order.
+	// The next three fields describe those of the snapshot's epoch, and are zero without any. Tables is ascending.
 	FirstIndex uint64        `json:"first_index,omitempty"`
 	LastIndex  uint64        `json:"last_index,omitempty"`
 	Tables     []api.TableID `json:"tables,omitempty"`
+	// Fenced spans those of each earlier epoch, which waited for its merge.
+	Fenced []control.Loss `json:"fenced,omitempty"`
 }
 
 func describeSuspended(snapshot *store.Snapshot) (*SuspendedWrites, error) {
 	suspended := &SuspendedWrites{}
+	var spans []control.Loss
 	err := snapshot.ScanIntents(func(write *entry.Entry, version api.Position) error {
-		if suspended.Count == 0 {
-			suspended.FirstIndex = version.Index
+		if len(spans) == 0 || spans[len(spans)-1].Epoch != version.Epoch {
+			spans = append(spans, control.Loss{Epoch: version.Epoch, AfterIndex: version.Index - 1})
 		}
+		span := &spans[len(spans)-1]
 		suspended.Count++
-		suspended.LastIndex = version.Index
+		span.LastIndex = version.Index
 		for i := range write.Writes {
-			if offset, isListed := slices.BinarySearch(suspended.Tables, write.Writes[i].Table); !isListed {
-				suspended.Tables = slices.Insert(suspended.Tables, offset, write.Writes[i].Table)
+			if offset, isListed := slices.BinarySearch(span.Tables, write.Writes[i].Table); !isListed {
+				span.Tables = slices.Insert(span.Tables, offset, write.Writes[i].Table)
 			}
 		}
 		return nil
 	})
+	for _, span := range spans {
+		if span.Epoch == snapshot.Position.Epoch {
+			suspended.FirstIndex, suspended.LastIndex, suspended.Tables = span.AfterIndex+1, span.LastIndex, span.Tables
+		} else {
+			suspended.Fenced = append(suspended.Fenced, span)
+		}
+	}
 	return suspended, err
 }
 
@@ -47,11 +58,14 @@ func (r *Result) addSuspendedLosses(data *store.Store, m *Manifest) error {
 	case m.FormatVersion == checkpointFormatVersion: // Release 0.1.0 suspended no write.
 	case suspended == nil:
 		epochs = append(epochs, r.Position.Epoch)
-	case suspended.Count > 0:
+	case suspended.LastIndex > 0:
 		r.Losses = append(r.Losses, control.Loss{
 			Epoch: r.Position.Epoch, AfterIndex: suspended.FirstIndex - 1, LastIndex: suspended.LastIndex,
 			Tables: suspended.Tables,
 		})
+	}
+	if m.Suspended != nil {
+		r.Losses = append(r.Losses, m.Suspended.Fenced...)
 	}
 	return r.addSkippedLosses(data, m.State, epochs)
 }
