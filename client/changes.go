@@ -5,8 +5,13 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/feed/cursor"
 	"github.com/tervola/quorate/internal/resp"
 )
+
+// maxCommandBlock divides a longer Block among several commands, so that a silent node is left within that time and
+// Options.ReplyTimeout.
+const maxCommandBlock = 3 * time.Second
 
 // ChangesQuery selects committed writes.
 type ChangesQuery struct {
@@ -37,16 +42,47 @@ type ChangesPage struct {
 	Next Position
 }
 
-// GetChanges reads one page of the change feed.
+// GetChanges reads one page of the change feed. If the current node's log starts after query.After, it asks every data
+// node of the cluster, also those that are not in Options.Addresses.
 func (c *Client) GetChanges(ctx context.Context, query ChangesQuery) (ChangesPage, error) {
+	deadline := time.Now().Add(query.Block)
+	for {
+		isLast := query.Block <= maxCommandBlock || query.Block > api.MaxChangesBlock // A node rejects the latter.
+		if !isLast {
+			query.Block = maxCommandBlock
+		}
+		page, err := c.readPage(ctx, query)
+		query.After, query.Block = page.Next, time.Until(deadline)
+		if err != nil || len(page.Changes) > 0 || isLast || query.Block <= 0 {
+			return page, err
+		}
+	}
+}
+
+func (c *Client) readPage(ctx context.Context, query ChangesQuery) (ChangesPage, error) {
+	command := newChangesCommand(query)
+	reply, err := c.runCommand(ctx, command)
+	if cursor.IsTrimmed(err) {
+		if reply, err = c.readFromOtherNode(ctx, query); err != nil {
+			err = newCallError(ctx, err, command, false)
+		}
+	}
+	if err != nil {
+		return ChangesPage{}, err
+	}
+	return decodeReply(ctx, command, reply, func(d *decoder, reply resp.Value) ChangesPage {
+		changes := decodeList(d.getField(reply, "changes"), d.decodeChange)
+		return ChangesPage{changes, d.decodePosition(d.getField(reply, "next"))}
+	})
+}
+
+func newChangesCommand(query ChangesQuery) *command {
 	command := newCommand("CHANGES", query.After.String())
 	command.appendOption("TABLE", query.Table)
 	command.appendNumber("LIMIT", int64(query.Limit), 0)
 	command.appendMilliseconds("BLOCK", query.Block)
 	command.replyTimeout = min(max(query.Block, 0), api.MaxChangesBlock)
-	return runAndDecode(ctx, c, command, func(d *decoder, reply resp.Value) ChangesPage {
-		return ChangesPage{decodeList(d.getField(reply, "changes"), d.decodeChange), d.decodePosition(d.getField(reply, "next"))}
-	})
+	return command
 }
 
 func (d *decoder) decodeChange(change resp.Value) Change {

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/tervola/quorate/internal/clusterpin"
@@ -61,6 +62,8 @@ type Client struct {
 	options Options
 	pool    *pool
 	recent  positionCache
+	// fallbackAddress is the last node that has served a cursor which the current one lacked, or nil.
+	fallbackAddress atomic.Pointer[string]
 }
 
 // New returns a Client, which connects on first use.

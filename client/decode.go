@@ -16,6 +16,12 @@ func runAndDecode[Result any](ctx context.Context, c *Client, command *command, 
 	if err != nil {
 		return zero, err
 	}
+	return decodeReply(ctx, command, reply, decode)
+}
+
+func decodeReply[Result any](
+	ctx context.Context, command *command, reply resp.Value, decode func(*decoder, resp.Value) Result,
+) (zero Result, _ error) {
 	var d decoder
 	result := decode(&d, reply)
 	if d.err != nil {

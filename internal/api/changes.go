@@ -44,6 +44,9 @@ type ChangesPage struct {
 // ChangeOverheadBytes approximates the size of a change beyond its key and value, in memory or encoded.
 const ChangeOverheadBytes = 160
 
+// SmallPageBytes is the EstimateSize up to which a page is read and encoded without waiting for a turn.
+const SmallPageBytes = 16 << 10
+
 // EstimateSize approximates the size of the page, in memory or encoded.
 func (p *ChangesPage) EstimateSize() (size int) {
 	for i := range p.Changes {

@@ -11,6 +11,7 @@ import (
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/entry"
 	"github.com/tervola/quorate/internal/fairshare"
+	"github.com/tervola/quorate/internal/feed/cursor"
 	"github.com/tervola/quorate/internal/sleep"
 	"github.com/tervola/quorate/internal/storage"
 )
@@ -18,10 +19,7 @@ import (
 const (
 	// maxConcurrentReads bounds the cores and the memory that consumers take from the commit path.
 	maxConcurrentReads = 2
-	// Only maxLargePages pages grow beyond smallPageBytes at once, so a thousand consumers do not each hold
-	// most of a page while they share the reads.
-	maxLargePages, smallPageBytes = 4, 64 << 10
-	pollInterval                  = 10 * time.Millisecond
+	pollInterval       = 10 * time.Millisecond
 	// applyTimeout bounds the wait for the node to apply writes that a client may already know of.
 	applyTimeout = 500 * time.Millisecond
 )
@@ -50,29 +48,31 @@ type Cluster interface {
 
 // Feed implements frontend.Feed.
 type Feed struct {
-	log                       Log
-	store                     Store
-	cluster                   Cluster
-	readSlots, largePageSlots fairshare.Queue
-	cache                     frameCache
-	unappliedScan             unappliedScan
-	waitSet                   waitSet
+	log           Log
+	store         Store
+	cluster       Cluster
+	readSlots     fairshare.Queue
+	lagMark       lagMark
+	cache         frameCache
+	unappliedScan unappliedScan
+	waitSet       waitSet
 }
 
 // New returns a Feed.
 func New(log Log, store Store, cluster Cluster) *Feed {
 	return &Feed{
 		log: log, store: store, cluster: cluster,
-		readSlots:      fairshare.Queue{SlotCount: maxConcurrentReads},
-		largePageSlots: fairshare.Queue{SlotCount: maxLargePages},
+		readSlots: fairshare.Queue{SlotCount: maxConcurrentReads},
 	}
 }
 
 // ReadChanges implements frontend.Feed. A page is empty only if no applied write follows the cursor.
-// Pages share their keys and values, so the caller must not modify them.
+// Pages share their keys and values, so the caller must not modify them. A page takes ctx's fairshare.Turn before it
+// grows beyond api.SmallPageBytes.
 func (f *Feed) ReadChanges(ctx context.Context, request api.ChangesRequest) (api.ChangesPage, error) {
 	blockDeadline := time.Now().Add(request.Block)
 	reader := pageReader{Feed: f, request: request, page: api.ChangesPage{Next: request.After}}
+	reader.turn = fairshare.GetTurn(ctx)
 	if err := reader.readApplied(ctx); err != nil || reader.isFull() {
 		return reader.page, err
 	}
@@ -84,25 +84,32 @@ func (f *Feed) ReadChanges(ctx context.Context, request api.ChangesRequest) (api
 		err = reader.waitForChanges(ctx, blockDeadline)
 	}
 	if applied := f.store.GetApplied(); err == nil && (applied.Index < request.After.Index || applied.Epoch < request.After.Epoch) {
-		err = api.Errorf(api.CodeRefused, "this node is behind position %v: it has applied the log up to %v", request.After, applied)
+		err = cursor.NewBehindError(request.After, applied)
 	}
-	// A node that is cut off must not report an idle feed for ever.
 	if err == nil && reader.page.Next == request.After {
-		_, err = f.cluster.Execute(ctx, &api.Request{Kind: api.KindPosition})
+		err = f.checkLeader(ctx)
 	}
 	return reader.page, err
+}
+
+// findLatestWrite sets latestIndex and latestFoundAt, unless they are set.
+func (r *pageReader) findLatestWrite() (err error) {
+	if r.latestFoundAt.IsZero() {
+		r.latestIndex, err = r.findLastUnappliedWrite()
+		r.latestFoundAt = time.Now()
+	}
+	return err
 }
 
 // readLatestWrites waits for what is logged but not applied. Apply follows the acknowledgement, so that may include
 // the client's own latest write.
 func (r *pageReader) readLatestWrites(ctx context.Context) error {
-	lastWriteIndex, err := r.findLastUnappliedWrite()
-	if err != nil {
+	if err := r.findLatestWrite(); err != nil {
 		return err
 	}
-	index := max(lastWriteIndex, r.request.After.Index)
+	index := max(r.latestIndex, r.request.After.Index)
 	// The interval grows, so that a cursor from the future costs few wakeups.
-	for waited := time.Duration(0); waited < applyTimeout && r.store.GetApplied().Index < index; {
+	for waited := time.Since(r.latestFoundAt); waited < applyTimeout && r.store.GetApplied().Index < index; {
 		interval := min(max(pollInterval, waited/2), applyTimeout-waited)
 		if !sleep.For(ctx, interval) {
 			break
@@ -120,13 +127,15 @@ func (r *pageReader) waitForChanges(ctx context.Context, deadline time.Time) (er
 		isLast = blockContext.Err() != nil
 		wait := r.joinWait(r.request.Table)
 		err = r.readApplied(ctx)
-		switch {
-		case isLast || err != nil || len(r.page.Changes) > 0:
-		case r.isBehind:
-			sleep.For(blockContext, pollInterval)
-		default:
+		if !isLast && err == nil && len(r.page.Changes) == 0 {
+			var retry <-chan time.Time
+			if r.isBehind {
+				retry = time.After(pollInterval)
+			}
 			select {
 			case <-wait.ended:
+				err = wait.err
+			case <-retry:
 			case <-blockContext.Done():
 			}
 		}

@@ -1,17 +1,21 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/entry"
 	"github.com/tervola/quorate/internal/fairshare"
+	"github.com/tervola/quorate/internal/feed/cursor"
 	"github.com/tervola/quorate/internal/storage"
+	"github.com/tervola/quorate/internal/values"
 )
 
 // pageReader fills one page.
@@ -21,24 +25,22 @@ type pageReader struct {
 	// page.Changes holds every selected change in (request.After, page.Next].
 	page      api.ChangesPage
 	byteCount int
-	// nextEntryBytes is the size of the entry for which the page waits for one of largePageSlots.
-	nextEntryBytes int
-	// isLarge is set while the page has one of largePageSlots.
-	isLarge bool
+	// turn is taken only while the page has a change, so no blocked consumer holds one.
+	turn *fairshare.Turn
+	// needsTurn says that the next entry would make the page large.
+	needsTurn bool
+	// latestIndex is the last write that was logged but not applied at latestFoundAt, or 0.
+	latestIndex   uint64
+	latestFoundAt time.Time
 	// isBehind says that the last readApplied had a valid cursor, but could not reach the applied position.
 	isBehind bool
-}
-
-func (r *pageReader) needsLargePageSlot() bool {
-	size := r.byteCount + api.ChangeOverheadBytes*len(r.page.Changes) + r.nextEntryBytes
-	return !r.isLarge && !r.isFull() && size >= smallPageBytes
 }
 
 func (r *pageReader) isFull() bool {
 	return len(r.page.Changes) >= r.request.Limit || r.byteCount >= api.MaxRangeBytes
 }
 
-func (r *pageReader) canGrow() bool { return !r.isFull() && !r.needsLargePageSlot() }
+func (r *pageReader) canGrow() bool { return !r.isFull() && !r.needsTurn }
 
 // readApplied extends the page until it is full or reaches the position that is applied at the call.
 func (r *pageReader) readApplied(ctx context.Context) error {
@@ -47,12 +49,12 @@ func (r *pageReader) readApplied(ctx context.Context) error {
 	if r.request.Table != "" && state.FindTable(r.request.Table) == nil {
 		return fmt.Errorf("unknown table %.80q", r.request.Table)
 	}
-	if cursor := r.page.Next; !state.History.Contains(cursor) {
-		isAhead := len(state.History) == 0 || cursor.Epoch > state.History[len(state.History)-1].Epoch
-		if isAhead && !state.IsForeign(cursor) {
+	if next := r.page.Next; !state.History.Contains(next) {
+		isAhead := len(state.History) == 0 || next.Epoch > state.History[len(state.History)-1].Epoch
+		if isAhead && !state.IsForeign(next) {
 			return nil // The node has yet to learn of that epoch.
 		}
-		return fmt.Errorf("position %v is not in the log's history: resume from the `next` of a CHANGES reply, or from 0:0", cursor)
+		return fmt.Errorf("position %v is not in the log's history: resume from the `next` of a CHANGES reply, or from 0:0", next)
 	}
 	lastWriteIndex := uint64(math.MaxUint64)
 	if r.namesAllTables(state) {
@@ -72,17 +74,16 @@ func (r *pageReader) readApplied(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if r.needsLargePageSlot() {
-			release, err := r.largePageSlots.Acquire(ctx, fairshare.GetOwner(ctx))
-			if err != nil {
+		if r.needsTurn {
+			// The node applies the latest writes while the page waits, and not while it holds the turn.
+			if err := cmp.Or(r.findLatestWrite(), r.turn.Take(ctx)); err != nil {
 				return err
 			}
-			defer func() {
-				release()
-				r.isLarge, r.nextEntryBytes = false, 0
-			}()
-			r.isLarge, hasMore = true, true
+			r.needsTurn, hasMore = false, true
 		}
+	}
+	if len(r.page.Changes) == 0 {
+		r.turn.Release()
 	}
 	if r.page.Next.Index >= lastWriteIndex {
 		r.skipTo(applied)
@@ -108,8 +109,7 @@ func (r *pageReader) skipTo(position api.Position) {
 func (r *pageReader) skipTrimmed() error {
 	log, err := r.log.LoadState(math.MaxUint64)
 	if err == nil && (r.request.After != api.Position{} || len(r.page.Changes) > 0) {
-		return fmt.Errorf("the writes after position %v are no longer retained: this node's log starts after %v; "+
-			"try another node, or reload the tables and resume from 0:0", r.page.Next, log.Base)
+		return cursor.NewTrimmedError(r.page.Next, log.Base)
 	}
 	r.page.Next = log.Base
 	return err
@@ -128,17 +128,36 @@ func (r *pageReader) addFrame(state *control.State, frame *sharedFrame) (bool, e
 		if slices.ContainsFunc(logged.Writes, isTableUnknown) {
 			return false, nil // The control state lags the log. A later read names the table.
 		}
-		r.nextEntryBytes = logged.EstimateSize()
-		if r.needsLargePageSlot() {
+		r.needsTurn = !r.turn.IsTaken() && r.estimateSizeWith(state, logged) > api.SmallPageBytes
+		if r.needsTurn {
 			break
 		}
-		r.nextEntryBytes = 0
 		r.page.Next = api.Position{Epoch: frame.Epoch, Index: index}
 		if _, isAborted := slices.BinarySearch(aborted, index); !isAborted {
 			err = r.addEntry(state, frame, logged)
 		}
 	}
 	return r.canGrow(), err
+}
+
+// findSelectedTable returns the table of write, or nil if the request does not select it.
+func (r *pageReader) findSelectedTable(state *control.State, write *entry.Write) *control.Table {
+	table := state.GetTable(write.Table)
+	if table == nil || (r.request.Table != "" && table.Name != r.request.Table) {
+		return nil
+	}
+	return table
+}
+
+// estimateSizeWith returns the size that the page would have with logged, without decompressing its values.
+func (r *pageReader) estimateSizeWith(state *control.State, logged *entry.Entry) int {
+	size := r.byteCount + api.ChangeOverheadBytes*len(r.page.Changes)
+	for i := range logged.Writes {
+		if write := &logged.Writes[i]; r.findSelectedTable(state, write) != nil {
+			size += api.ChangeOverheadBytes + len(write.Key) + values.GetSize(write.Value)
+		}
+	}
+	return size
 }
 
 // addEntry adds logged, the entry of frame at page.Next.
@@ -153,8 +172,8 @@ func (r *pageReader) addEntry(state *control.State, frame *sharedFrame, logged *
 	}
 	for offset := range logged.Writes {
 		write := &logged.Writes[offset]
-		table := state.GetTable(write.Table)
-		if table == nil || r.request.Table != "" && table.Name != r.request.Table || slices.Contains(superseded, uint32(offset)) {
+		table := r.findSelectedTable(state, write)
+		if table == nil || slices.Contains(superseded, uint32(offset)) {
 			continue
 		}
 		row, err := r.loadRow(frame, write)

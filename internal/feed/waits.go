@@ -13,12 +13,15 @@ import (
 // not that of the consumers or of other tables' writes. The wait also records how far its table stayed idle, which
 // saves its consumers from reading that part of the log when they wake.
 
-// tableWait lasts until its table is written, or the control state can name more epochs or tables.
+// tableWait lasts until its table is written, the control state can name more epochs or tables, or
+// checkLeader fails.
 type tableWait struct {
 	// table is nil for the consumers of all tables.
 	table *api.TableID
 	state *control.State
+	// err is set before ended is closed, if the node cannot serve the wait.
 	ended chan struct{}
+	err   error
 	// startIndex was applied when the wait began.
 	startIndex uint64
 
@@ -31,6 +34,14 @@ type waitSet struct {
 	mutex sync.Mutex
 	// waits is keyed by table name. checkWaits is scheduled exactly while it is not nil.
 	waits map[string]*tableWait
+	// isCheckingLeader is set while checkLeaderForWaits runs, which last ended at leaderCheckedAt.
+	isCheckingLeader bool
+	leaderCheckedAt  time.Time
+}
+
+func (s *waitSet) endWait(tableName string) {
+	close(s.waits[tableName].ended)
+	delete(s.waits, tableName)
 }
 
 // joinWait must precede the read whose empty result the consumer waits on. Call leaveWait afterwards.
@@ -71,16 +82,19 @@ func (f *Feed) checkWaits() {
 	for tableName, wait := range set.waits {
 		hasNewNames := state.NextTable != wait.state.NextTable || len(state.History) != len(wait.state.History)
 		if wait.consumerCount == 0 || hasNewNames || f.store.GetLastWriteIndex(wait.table) > wait.idleThrough.Index {
-			close(wait.ended)
-			delete(set.waits, tableName)
+			set.endWait(tableName)
 		} else {
 			wait.idleThrough = applied
 		}
 	}
 	if len(set.waits) == 0 {
 		set.waits = nil
-	} else {
-		time.AfterFunc(pollInterval, f.checkWaits)
+		return
+	}
+	time.AfterFunc(pollInterval, f.checkWaits)
+	if !set.isCheckingLeader && time.Since(set.leaderCheckedAt) >= leaderCheckInterval {
+		set.isCheckingLeader = true
+		go f.checkLeaderForWaits()
 	}
 }
 

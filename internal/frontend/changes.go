@@ -5,15 +5,65 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/auth"
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/fairshare"
+	"github.com/tervola/quorate/internal/resp"
 )
 
-// ReadChanges returns a page of the change feed.
-func (a Access) ReadChanges(ctx context.Context, request api.ChangesRequest) (api.ChangesPage, error) {
+// A page above api.SmallPageBytes holds a turn from before it is read until it has been encoded, and while the output
+// budget is scarce until it has been sent. So any number of consumers of large changes wait, without memory or cores,
+// and none is refused for the unsent replies of the others.
+
+const (
+	pageSlotCount, userPageSlotCount = 8, 2
+	// A slow reader holds its turn for at most deliveryTimeout. That is long enough for the unsent pages of one user
+	// to reach minOutputAge before they fill the output pool.
+	deliveryTimeout, deliveryPollInterval = 250 * time.Millisecond, time.Millisecond
+)
+
+// ReadChanges returns a page of the change feed. Unless it fails, the caller releases turn; see FinishTurn.
+func (a Access) ReadChanges(
+	ctx context.Context, request api.ChangesRequest,
+) (page api.ChangesPage, turn *fairshare.Turn, err error) {
+	ctx, turn = fairshare.WithTurn(fairshare.WithOwner(ctx, a.GetOwner()), a.server.pageQueue)
+	page, err = a.readPage(ctx, request)
+	if err != nil {
+		turn.Release()
+	}
+	return page, turn, err
+}
+
+// FinishTurn releases the turn of an encoded page. While the output budget is scarce, it first waits for isSent.
+func (a Access) FinishTurn(turn *fairshare.Turn, isSent func() bool) {
+	defer turn.Release()
+	s := a.server
+	for start := time.Now(); turn.IsTaken() && time.Since(start) < deliveryTimeout; time.Sleep(deliveryPollInterval) {
+		if s.outputBytes.Load() <= s.getOutputBudget()/2 || isSent() {
+			return
+		}
+	}
+}
+
+func runChanges(d *dispatcher, access Access, _ [][]byte) ([]byte, error) {
+	d.parser.reset(d.arguments)
+	request := parseChanges(&d.parser)
+	if err := d.parser.finish(changesSyntax); err != nil {
+		return nil, err
+	}
+	c := d.connection
+	d.runConcurrently(pageWeight, func(ctx context.Context, protocol resp.Protocol, answer func([]byte, error)) {
+		page, turn, err := access.ReadChanges(ctx, request)
+		answer(appendChanges(make([]byte, 0, page.EstimateSize()), protocol, &page), err)
+		access.FinishTurn(turn, func() bool { return c.chargedBytes.Load()+c.socket.backlogBytes.Load() == 0 })
+	})
+	return nil, nil
+}
+
+func (a Access) readPage(ctx context.Context, request api.ChangesRequest) (api.ChangesPage, error) {
 	ctx, stop := a.server.watchAccess(ctx, func(state *control.State) error {
 		return a.checkFeedAccess(state, request.Table)
 	})
@@ -29,7 +79,7 @@ func (a Access) ReadChanges(ctx context.Context, request api.ChangesRequest) (ap
 	case a.server.feed == nil:
 		return api.ChangesPage{}, errors.New("this node serves no change feed")
 	}
-	page, err := a.server.feed.ReadChanges(fairshare.WithOwner(ctx, a.GetOwner()), request)
+	page, err := a.server.feed.ReadChanges(ctx, request)
 	a.server.waitForLoop(ctx)
 	if ctx.Err() != nil {
 		return api.ChangesPage{}, explainCancellation(ctx)

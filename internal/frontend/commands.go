@@ -114,12 +114,13 @@ func runLosses(d *dispatcher, access Access, arguments [][]byte) ([]byte, error)
 	if len(arguments) > 0 {
 		return nil, newArityError("LOSSES")
 	}
-	d.runConcurrently(getWeight, func(ctx context.Context, protocol resp.Protocol) ([]byte, error) {
+	d.runConcurrently(getWeight, func(ctx context.Context, protocol resp.Protocol, answer func([]byte, error)) {
 		if access.server.config.Upstream != nil {
-			return access.relayCommand(ctx, protocol, access.newRelayedCommand("LOSSES"))
+			answer(access.relayCommand(ctx, protocol, access.newRelayedCommand("LOSSES")))
+			return
 		}
 		losses, err := access.ListLosses(ctx)
-		return appendLosses(nil, protocol, losses), err
+		answer(appendLosses(nil, protocol, losses), err)
 	})
 	return nil, nil
 }
@@ -147,35 +148,21 @@ func runAdmin(d *dispatcher, access Access, arguments [][]byte) ([]byte, error) 
 	return resp.AppendBulk(nil, result), err
 }
 
-func runChanges(d *dispatcher, access Access, _ [][]byte) ([]byte, error) {
-	d.parser.reset(d.arguments)
-	request := parseChanges(&d.parser)
-	if err := d.parser.finish(changesSyntax); err != nil {
-		return nil, err
-	}
-	d.runConcurrently(pageWeight, func(ctx context.Context, protocol resp.Protocol) ([]byte, error) {
-		if access.server.config.Upstream != nil {
-			return access.relayChanges(ctx, protocol, request)
-		}
-		page, err := access.ReadChanges(ctx, request)
-		return appendChanges(make([]byte, 0, page.EstimateSize()), protocol, &page), err
-	})
-	return nil, nil
-}
-
 // runConcurrently answers the current command on its own goroutine, so that later commands run while it blocks.
-func (d *dispatcher) runConcurrently(weight int, run func(context.Context, resp.Protocol) ([]byte, error)) {
+// run calls answer once.
+func (d *dispatcher) runConcurrently(
+	weight int, run func(ctx context.Context, protocol resp.Protocol, answer func(reply []byte, err error)),
+) {
 	c := d.connection
 	cmd, ctx := newCommand(c), c.getHookContext()
 	cmd.weight = weight
 	d.addCommand(cmd)
 	d.publishCommands()
-	go func() {
-		reply, err := run(ctx, cmd.protocol)
+	go run(ctx, cmd.protocol, func(reply []byte, err error) {
 		if err == nil && !cmd.chargeOutput(len(reply)) {
 			err = errOutputOverload
 		}
 		cmd.setReply(reply, err)
 		c.flushReplies()
-	}()
+	})
 }

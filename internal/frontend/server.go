@@ -107,6 +107,7 @@ type Server struct {
 	registry      *registry
 	poller        *poller
 	adminQueues   *adminQueues
+	pageQueue     *fairshare.UserQueue
 	// inputPool holds the buffers of incomplete requests, and outputPool the replies that outputBytes sums.
 	inputPool, outputPool fairshare.Pool
 	// outputBytes is Stats.OutputBytes.
@@ -172,6 +173,7 @@ func New(config Config) *Server {
 		inputPool:     fairshare.Pool{Limit: cmp.Or(config.InputBudgetBytes, inputBudgetBytes), MinAge: minInputAge},
 		outputPool:    fairshare.Pool{Limit: 2 * cmp.Or(config.OutputBudgetBytes, outputBudgetBytes), MinAge: minOutputAge},
 		adminQueues:   newAdminQueues(),
+		pageQueue:     fairshare.NewUserQueue(pageSlotCount, userPageSlotCount),
 		gateway:       gateway.New(gatewayConfig),
 	}
 	s.forwarder = s.gateway

@@ -2,14 +2,13 @@ package frontend
 
 import (
 	"context"
-	"net/netip"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/auth"
+	"github.com/tervola/quorate/internal/fairshare"
 	"github.com/tervola/quorate/internal/gateway"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/resp"
@@ -32,7 +31,7 @@ type Upstream interface {
 	Forwarder
 	// Authenticate returns an identity that is valid in the Server's state.
 	Authenticate(ctx context.Context, name, password string) (auth.Identity, error)
-	// Relay returns a node's reply. An error reply is a *api.Error.
+	// Relay returns a node's reply to a command of ctx's fairshare.Owner. An error reply is a *api.Error.
 	Relay(ctx context.Context, command *RelayedCommand) (resp.Value, error)
 	// GetMaxInputAge replaces Config.MaxInputAge.
 	GetMaxInputAge() time.Duration
@@ -42,10 +41,9 @@ type Upstream interface {
 
 // RelayedCommand is a command that a node answers by itself.
 type RelayedCommand struct {
-	Identity      auth.Identity
-	ClientAddress netip.Addr
-	// Encode returns the command for the next attempt.
-	Encode       func() []byte
+	Identity auth.Identity
+	// Text is the command in RESP.
+	Text         []byte
 	IsRepeatable bool
 	// NodeAddress selects the node, unless it is empty. Relay sets it to the node that has answered.
 	NodeAddress string
@@ -100,35 +98,15 @@ func (d *dispatcher) waitForOtherUser() {
 }
 
 func (a Access) newRelayedCommand(arguments ...string) *RelayedCommand {
-	return &RelayedCommand{
-		Identity: a.identity, ClientAddress: a.Address, IsRepeatable: true,
-		Encode: func() []byte { return resp.AppendCommand(nil, arguments...) },
-	}
+	return &RelayedCommand{Identity: a.identity, Text: resp.AppendCommand(nil, arguments...), IsRepeatable: true}
 }
 
 func (a Access) relayCommand(ctx context.Context, protocol resp.Protocol, command *RelayedCommand) ([]byte, error) {
-	value, err := a.server.config.Upstream.Relay(ctx, command)
+	value, err := a.server.config.Upstream.Relay(fairshare.WithOwner(ctx, a.GetOwner()), command)
 	if err != nil && ctx.Err() != nil && command.IsRepeatable {
 		err = errConnectionClosing
 	}
 	return resp.AppendValue(nil, protocol, value), err
-}
-
-// relayChanges shortens BLOCK for a later attempt.
-func (a Access) relayChanges(ctx context.Context, protocol resp.Protocol, request api.ChangesRequest) ([]byte, error) {
-	command, deadline := a.newRelayedCommand(), time.Now().Add(request.Block)
-	block := request.Block
-	command.Encode = func() []byte {
-		arguments := []string{"CHANGES", request.After.String(), "LIMIT", strconv.Itoa(request.Limit)}
-		if request.Table != "" {
-			arguments = append(arguments, "TABLE", request.Table)
-		}
-		if block <= api.MaxChangesBlock {
-			block = max(time.Until(deadline)+time.Millisecond-1, 0)
-		}
-		return resp.AppendCommand(nil, append(arguments, "BLOCK", strconv.FormatInt(block.Milliseconds(), 10))...)
-	}
-	return a.relayCommand(ctx, protocol, command)
 }
 
 // relayAdmin keeps a backup on the node where it began.

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -27,6 +28,8 @@ type exchange struct {
 	isDecoded bool
 	// readBytes is set by a read, to the size of its keys and values.
 	readBytes int
+	// turn is set by a read of the change feed.
+	turn *fairshare.Turn
 }
 
 // operation returns the value to encode as the reply.
@@ -118,11 +121,12 @@ func runChanges(e *exchange, message *changesRequest) (any, error) {
 	if message.Position == nil {
 		return nil, errMissingPosition
 	}
-	page, err := e.access.ReadChanges(e.request.Context(), api.ChangesRequest{
+	page, turn, err := e.access.ReadChanges(e.request.Context(), api.ChangesRequest{
 		After: *message.Position, Table: string(message.Table), Limit: getOrDefault(message.Limit, api.DefaultPageLimit),
 		Block: time.Duration(message.BlockMillis) * time.Millisecond,
 	})
-	e.readBytes = page.EstimateSize()
+	e.readBytes, e.turn = page.EstimateSize(), turn
+	context.AfterFunc(e.request.Context(), turn.Release)
 	changes := make([]change, len(page.Changes))
 	for i, c := range page.Changes {
 		changes[i] = change{c.Position, c.Version, c.Table, c.GetOperation(), c.Key, newOptional(strictjson.ConvertBytes(c.Value), !c.Delete)}

@@ -28,6 +28,12 @@ func (b *addressBook) setMembers(addresses []string) {
 	b.members = addresses
 }
 
+func (b *addressBook) listMembers() []string {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.members
+}
+
 // listAddresses returns every address to try. The seeds remain, since the members' may be unreachable from here.
 func (b *addressBook) listAddresses() []string {
 	b.mutex.Lock()

@@ -1,9 +1,9 @@
 package router
 
 import (
-	"bufio"
 	"context"
 	"errors"
+	"io"
 	"net"
 	"slices"
 	"strings"
@@ -11,28 +11,53 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/fairshare"
+	"github.com/tervola/quorate/internal/feed/cursor"
 	"github.com/tervola/quorate/internal/frontend"
 	"github.com/tervola/quorate/internal/resp"
 	"github.com/tervola/quorate/internal/sleep"
 )
 
-// CHANGES, LOSSES and ADMIN are answered by a node itself, may block for minutes, and may have replies of megabytes.
-// Each is relayed on a connection that nothing else uses meanwhile, so closing that cancels it.
+// CHANGES, LOSSES and ADMIN are answered by a node itself, may block, and may have replies of megabytes. Each is relayed
+// on a connection that nothing else uses meanwhile, so closing that cancels it. A command first waits for one of its
+// user's slots, which bound the connections, the replies in progress, and the commands that a move repeats.
 
 const (
 	relayIdleTimeout = 5 * time.Second
-	// relayReadSlotCount bounds the replies that are being read, and so their memory.
-	relayReadSlotCount = 4
-	relayBufferBytes   = 1 << 10
+	relayBufferBytes = 8 << 10
 	// pinnedTimeout bounds a command for a node that the pool may not be watching.
 	pinnedTimeout = time.Minute
+	// A user gets as many slots of each kind as a node has for ADMIN.
+	relaySlotCount, userRelaySlotCount = 64, 8
+	relayQueueTimeout                  = 10 * time.Second
+	relayBudgetBytes                   = 16 << 20
 )
+
+var (
+	errRelayOverload = api.Errorf(api.CodeRefused,
+		"overload: the command waited %v in the router, behind others of its kind", relayQueueTimeout)
+	errRelayMemory = api.Errorf(api.CodeRefused,
+		"overload: this client has used its share of the router's memory for ADMIN and LOSSES")
+	errCutOff = api.Errorf(api.CodeRefused, "no leader: the router could not reach one within %v", requestTimeout)
+)
+
+// relayLimits bounds LOSSES and ADMIN. A slow change does not delay the reports that explain it.
+type relayLimits struct {
+	reports, changes *fairshare.UserQueue
+	commandBytes     fairshare.Budget
+}
+
+func newRelayLimits() *relayLimits {
+	return &relayLimits{
+		reports:      fairshare.NewUserQueue(relaySlotCount, userRelaySlotCount),
+		changes:      fairshare.NewUserQueue(relaySlotCount, userRelaySlotCount),
+		commandBytes: fairshare.Budget{Limit: relayBudgetBytes, HeadroomDivisor: headroomDivisor},
+	}
+}
 
 // relayConnection is an ordinary RESP3 connection to a node.
 type relayConnection struct {
 	net.Conn
 	address string
-	reader  *bufio.Reader
 }
 
 // Relay implements frontend.Upstream.
@@ -41,6 +66,46 @@ func (r *Router) Relay(ctx context.Context, command *frontend.RelayedCommand) (r
 	if p == nil || p.getIdentity() != command.Identity {
 		return resp.Value{}, errRevoked
 	}
+	limits, owner := r.relayLimits, fairshare.GetOwner(ctx)
+	if !limits.commandBytes.TryAcquire(owner, len(command.Text), 0) {
+		return resp.Value{}, errRelayMemory
+	}
+	defer limits.commandBytes.Release(owner, len(command.Text))
+	queue := limits.changes
+	if command.IsRepeatable {
+		queue = limits.reports
+	}
+	release, err := p.acquireRelaySlot(ctx, queue)
+	if err != nil {
+		return resp.Value{}, err
+	}
+	defer release()
+	return p.relayCommand(ctx, command)
+}
+
+// acquireRelaySlot fails as soon as the commands in the slots would for lack of a leader.
+func (p *pool) acquireRelaySlot(ctx context.Context, queue *fairshare.UserQueue) (release func(), err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer time.AfterFunc(relayQueueTimeout, func() { cancel(errRelayOverload) }).Stop()
+	defer time.AfterFunc(requestTimeout, func() {
+		if !reachesLeader(p.getActiveNode()) {
+			cancel(errCutOff)
+		}
+	}).Stop()
+	release, err = queue.Acquire(ctx, fairshare.GetOwner(ctx))
+	if err != nil {
+		return nil, describeRelayError(context.Cause(ctx))
+	}
+	return release, nil
+}
+
+func reachesLeader(node *nodeConnection) bool {
+	return node != nil && node.status.Load().Contact.Epoch != 0
+}
+
+// relayCommand repeats command while another attempt is safe and may succeed. A large reply takes ctx's fairshare.Turn.
+func (p *pool) relayCommand(ctx context.Context, command *frontend.RelayedCommand) (resp.Value, error) {
 	if command.NodeAddress != "" {
 		ctx, cancel := context.WithTimeout(ctx, pinnedTimeout)
 		defer cancel()
@@ -50,17 +115,18 @@ func (r *Router) Relay(ctx context.Context, command *frontend.RelayedCommand) (r
 	// failedAt is the start of the present run of failures.
 	failedAt := time.Now()
 	for {
-		startTime := time.Now()
+		startTime, startNode := time.Now(), p.getActiveNode()
 		value, wasSent, err := p.relayToActiveNode(ctx, command)
 		_, isReply := errors.AsType[*api.Error](err)
 		if wasSent && !command.IsRepeatable && err != nil && !isReply {
 			return value, api.Errorf(api.CodeUnknown, "the node may have run the operation, but: %v", err)
 		}
-		if wasSent && time.Since(startTime) > requestTimeout/2 && !isCutOff(err) {
-			failedAt = time.Now() // The node was working, or blocking, until now.
+		wasWorking := wasSent && time.Since(startTime) > requestTimeout/2 && !isCutOff(err)
+		if node := p.getActiveNode(); wasWorking || (isCutOff(err) && node != startNode && reachesLeader(node)) {
+			failedAt = time.Now()
 		}
 		mayRepeat := isTransient(err) && (command.IsRepeatable || !wasSent) && time.Since(failedAt) < requestTimeout
-		if !mayRepeat || !sleep.For(ctx, reopenBackoff) {
+		if !mayRepeat || cursor.IsBehind(err) || !sleep.For(ctx, reopenBackoff) {
 			return value, describeRelayError(err)
 		}
 	}
@@ -121,20 +187,22 @@ func (p *pool) relayToActiveNode(
 func (p *pool) relayOnce(
 	ctx context.Context, address string, command *frontend.RelayedCommand,
 ) (value resp.Value, wasSent bool, err error) {
-	owner := fairshare.Owner{User: p.login.user, Address: command.ClientAddress}
 	var connection *relayConnection
 	if command.IsRepeatable {
 		connection = p.takeIdleConnection(func(idle *relayConnection) bool { return idle.address == address })
 	}
 	if connection == nil {
-		dialed, err := p.router.dialer.dial(ctx, address, p.login, owner)
+		dialed, err := p.router.dialer.dial(ctx, address, p.login, fairshare.GetOwner(ctx))
 		if err != nil {
 			return value, false, err
 		}
-		connection = &relayConnection{dialed, address, bufio.NewReaderSize(dialed, relayBufferBytes)}
+		connection = &relayConnection{dialed, address}
 	}
 	stop := context.AfterFunc(ctx, func() { _ = connection.Close() })
-	value, err = p.router.exchangeCommand(ctx, connection, command.Encode(), owner)
+	_, err = connection.Write(command.Text)
+	if err == nil {
+		value, err = resp.NewReader(&turnReader{ctx: ctx, source: connection}, relayBufferBytes).ReadValue()
+	}
 	if stop() && err == nil {
 		p.addIdleConnection(connection)
 	} else {
@@ -146,22 +214,24 @@ func (p *pool) relayOnce(
 	return value, true, err
 }
 
-func (r *Router) exchangeCommand(
-	ctx context.Context, connection *relayConnection, command []byte, owner fairshare.Owner,
-) (resp.Value, error) {
-	_, err := connection.Write(command)
-	if err == nil {
-		_, err = connection.reader.Peek(1)
+// turnReader leaves the rest of a large reply in its socket until it has ctx's fairshare.Turn.
+type turnReader struct {
+	ctx       context.Context
+	source    io.Reader
+	byteCount int
+}
+
+func (r *turnReader) Read(buffer []byte) (int, error) {
+	if r.byteCount >= api.SmallPageBytes {
+		if err := fairshare.GetTurn(r.ctx).Take(r.ctx); err != nil {
+			return 0, err
+		}
+	} else {
+		buffer = buffer[:min(len(buffer), api.SmallPageBytes)]
 	}
-	if err != nil {
-		return resp.Value{}, err
-	}
-	release, err := r.relayReadQueue.Acquire(ctx, owner)
-	if err != nil {
-		return resp.Value{}, err
-	}
-	defer release()
-	return resp.NewReader(connection.reader, relayBufferBytes).ReadValue()
+	count, err := r.source.Read(buffer)
+	r.byteCount += count
+	return count, err
 }
 
 func (p *pool) addIdleConnection(connection *relayConnection) {

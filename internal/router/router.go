@@ -82,10 +82,11 @@ type Router struct {
 	dialer    *dialer
 	addresses addressBook
 	// anonymous also keeps the contact, and finds a node for logins, in a cluster that has users.
-	anonymous                  *pool
-	loginQueue, relayReadQueue fairshare.Queue
-	moveLog, failureLog        rate.Sometimes
-	isServing                  atomic.Bool
+	anonymous           *pool
+	loginQueue          fairshare.Queue
+	relayLimits         *relayLimits
+	moveLog, failureLog rate.Sometimes
+	isServing           atomic.Bool
 
 	// Only the loop changes these. pools is by user, and copied on each change.
 	pools          atomic.Pointer[map[string]*pool]
@@ -138,11 +139,11 @@ func Run(ctx context.Context, options Options) error {
 func newRouter(ctx context.Context, options Options, upstreamCount int) (*Router, error) {
 	r := &Router{
 		options: options, logger: options.Logger, ctx: ctx,
-		addresses:      addressBook{seeds: options.NodeAddresses, avoidedUntil: map[string]time.Time{}},
-		loginQueue:     fairshare.Queue{SlotCount: loginSlotCount},
-		relayReadQueue: fairshare.Queue{SlotCount: relayReadSlotCount},
-		moveLog:        rate.Sometimes{First: 20, Interval: time.Second},
-		failureLog:     rate.Sometimes{Interval: 10 * time.Second},
+		addresses:   addressBook{seeds: options.NodeAddresses, avoidedUntil: map[string]time.Time{}},
+		loginQueue:  fairshare.Queue{SlotCount: loginSlotCount},
+		relayLimits: newRelayLimits(),
+		moveLog:     rate.Sometimes{First: 20, Interval: time.Second},
+		failureLog:  rate.Sometimes{Interval: 10 * time.Second},
 	}
 	r.dialer = newDialer(&options, upstreamCount)
 	loop, err := eventloop.New(eventloop.Config{CountEvent: func(string) {}, Logger: r.logger})
@@ -157,6 +158,7 @@ func newRouter(ctx context.Context, options Options, upstreamCount int) (*Router
 		RequireAuth: options.RequireAuth, Version: options.Version,
 		IsRestart: true, InputBudgetBytes: inputBudgetBytes, OutputBudgetBytes: outputBudgetBytes,
 	})
+	r.server.SetHooks(nil, newFeed(r))
 	r.anonymous = r.newPool(credentials{})
 	r.pools.Store(&map[string]*pool{"": r.anonymous})
 	r.forwarder.lanes[""] = &r.anonymous.lane

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -28,19 +29,25 @@ import (
 // settleTime lets the clients of an input log in before the main job starts.
 const settleTime = 2 * time.Second
 
+var movesPattern = regexp.MustCompile(`(?m)^quorate_router_moves_total\S* (\d+)$`)
+
 // mainJob describes the cluster, and the `quorate bench` that runs without and then with each input.
 type mainJob struct {
-	executable, groups                   string
-	rate, connectionCount, openFileLimit int
-	duration                             time.Duration
+	executable, groups                                string
+	rate, connectionCount, openFileLimit, routerCount int
+	duration                                          time.Duration
 }
 
-// inputTarget is a cluster with users. The inputs go to target.gateway.
+// inputTarget is a cluster with users. The inputs go to entry, which is the first router or else target.gateway.
 type inputTarget struct {
 	*target
 	mainJob
 	cluster     *devcluster.Cluster
+	entry       devcluster.Node
 	peerAddress string
+	// Each of largeCursors precedes a change of 1 MiB, and probeCursor is the position of the last one.
+	largeCursors []string
+	probeCursor  atomic.Pointer[string]
 	// pausedName is empty while every node runs.
 	pausedName string
 	// position and newUsers are renewed before each run.
@@ -54,8 +61,9 @@ type observation struct {
 	p99            bench.Millis
 	failures       []error
 	errorCount     int64
+	moveCount      int
 	probeDurations []time.Duration
-	// gatewayCores and logBytes are those of the node that gets the input.
+	// gatewayCores and logBytes are those of the process that gets the input.
 	gatewayCores float64
 	logBytes     int64
 	peakMemory   []string
@@ -68,6 +76,7 @@ func (j mainJob) runInputs(ctx context.Context, directory string, selector *rege
 	defer func() { _ = os.RemoveAll(directory) }()
 	cluster, err := devcluster.Start(ctx, devcluster.Options{
 		Executable: j.executable, Directory: directory, Groups: j.groups, NoProxy: true, OpenFileLimit: j.openFileLimit,
+		RouterCount: j.routerCount,
 	})
 	if err != nil {
 		return err
@@ -82,15 +91,15 @@ func (j mainJob) runInputs(ctx context.Context, directory string, selector *rege
 	for _, probe := range inputProbes {
 		header += " " + probe.name + ", max ms |"
 	}
-	header += " Gateway cores | Log KiB | Peak MiB by node |"
-	fmt.Printf("Input to %s; %s leads. Pairs are without / with the input.\n\n", t.gateway.Name, t.leader.Name)
+	header += " Router moves | Entry cores | Log KiB | Peak MiB by process |"
+	fmt.Printf("Input to %s; %s leads. Pairs are without / with the input.\n\n", t.entry.Name, t.leader.Name)
 	fmt.Printf("%s\n%s|\n", header, strings.Repeat("|---", strings.Count(header, "|")-1))
 	// This process has the same limit as the nodes, unless a flag lowers theirs.
 	excessCount := descriptors.GetLimit() * 9 / 10
 	if j.openFileLimit != 0 {
 		excessCount = min(excessCount, j.openFileLimit*11/10)
 	}
-	for _, selected := range append(listInputs(excessCount), listLeaderInputs()...) {
+	for _, selected := range slices.Concat(listInputs(excessCount), listReaderInputs(), listLeaderInputs()) {
 		if selector.MatchString(selected.name) {
 			if err := t.reportInput(ctx, selected); err != nil {
 				return fmt.Errorf("%s: %w; %d nodes have exited", selected.name, err, t.countExits())
@@ -103,6 +112,10 @@ func (j mainJob) runInputs(ctx context.Context, directory string, selector *rege
 func (t *inputTarget) prepareCluster(ctx context.Context, directory string) (err error) {
 	if t.target, err = connectTarget(ctx, directory); err != nil {
 		return err
+	}
+	t.entry = t.gateway
+	if routers := t.listRouters(); len(routers) > 0 {
+		t.entry = routers[0]
 	}
 	configured, err := config.Load(t.cluster.GetConfigPath())
 	if err != nil {
@@ -121,13 +134,14 @@ func (t *inputTarget) prepareCluster(ctx context.Context, directory string) (err
 	})
 	for _, user := range []client.User{
 		{Name: writerUser, Password: password, Rights: map[string]string{"*": "write"}},
+		{Name: readerUser, Password: password, Rights: map[string]string{"*": "read"}},
 		{Name: powerlessUser, Password: password}, {Name: "unused", Password: password},
 	} {
 		if err == nil {
 			_, err = t.client.CreateUser(ctx, user)
 		}
 	}
-	for _, name := range []string{idleTable, probeTable} {
+	for _, name := range []string{idleTable, probeTable, largeProbeTable, largeTable} {
 		if err == nil {
 			_, err = t.client.CreateTable(ctx, client.TableSettings{Name: name})
 		}
@@ -135,7 +149,36 @@ func (t *inputTarget) prepareCluster(ctx context.Context, directory string) (err
 	if err == nil {
 		_, err = t.runBench(ctx, "preload")
 	}
+	if err == nil {
+		err = t.writeLargeRows(ctx)
+	}
 	return err
+}
+
+func (t *inputTarget) listRouters() (routers []devcluster.Node) {
+	for _, router := range t.cluster.GetManifest().Routers {
+		routers = append(routers, devcluster.Node{
+			Name: router.Name, PID: router.PID, LogFile: router.LogFile,
+			ClientAddress: router.ClientAddress, HTTPAddress: router.HTTPAddress,
+		})
+	}
+	return routers
+}
+
+func (t *inputTarget) listProcesses() []devcluster.Node {
+	return slices.Concat(t.cluster.GetManifest().Nodes, t.listRouters())
+}
+
+// countMoves returns how often the routers have moved any user to another node, or 0 for what cannot be read.
+func (t *inputTarget) countMoves(ctx context.Context) (count int) {
+	for _, router := range t.listRouters() {
+		text, _ := fetchPage(ctx, router.HTTPAddress, "/metrics")
+		for _, match := range movesPattern.FindAllSubmatch(text, -1) {
+			value, _ := strconv.Atoi(string(match[1]))
+			count += value
+		}
+	}
+	return count
 }
 
 func (t *inputTarget) runBench(ctx context.Context, arguments ...string) ([]byte, error) {
@@ -148,7 +191,7 @@ func (t *inputTarget) runBench(ctx context.Context, arguments ...string) ([]byte
 }
 
 func (t *inputTarget) countExits() (count int) {
-	for _, node := range t.cluster.GetManifest().Nodes {
+	for _, node := range t.listProcesses() {
 		if node.PID == 0 {
 			count++
 		}
@@ -186,8 +229,8 @@ func (t *inputTarget) reportInput(ctx context.Context, selected input) error {
 	for i := range inputProbes {
 		row += fmt.Sprintf(" %d / %d |", without.probeDurations[i].Milliseconds(), with.probeDurations[i].Milliseconds())
 	}
-	fmt.Printf("%s %.2f / %.2f | %d | %s |\n",
-		row, without.gatewayCores, with.gatewayCores, with.logBytes>>10, strings.Join(with.peakMemory, ", "))
+	fmt.Printf("%s %d / %d | %.2f / %.2f | %d | %s |\n", row, without.moveCount, with.moveCount,
+		without.gatewayCores, with.gatewayCores, with.logBytes>>10, strings.Join(with.peakMemory, ", "))
 	for _, failure := range with.failures[:min(len(with.failures), 3)] {
 		log.Printf("%s: %v", selected.name, failure)
 	}
@@ -201,10 +244,12 @@ func (t *inputTarget) observeRun(ctx context.Context, selected input) (*observat
 		return nil, err
 	}
 	t.position = receipt.Position.String()
+	t.probeCursor.Store(new(t.position))
+	startMoveCount := t.countMoves(ctx)
 	runContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var group sync.WaitGroup
-	nodes := t.cluster.GetManifest().Nodes
+	nodes := t.listProcesses()
 	result := &observation{
 		peakMemory: make([]string, len(nodes)), probeDurations: make([]time.Duration, len(inputProbes)),
 	}
@@ -218,7 +263,11 @@ func (t *inputTarget) observeRun(ctx context.Context, selected input) (*observat
 		group.Go(func() { result.probeDurations[i], failures[i] = probe.repeat(runContext, t) })
 	}
 	var gateways []string
-	for _, node := range t.cluster.GetManifest().GetDataNodes() {
+	entries := t.listRouters()
+	if len(entries) == 0 {
+		entries = t.cluster.GetManifest().GetDataNodes()
+	}
+	for _, node := range entries {
 		if node.Name != t.pausedName {
 			gateways = append(gateways, node.Name+"="+node.ClientAddress)
 		}
@@ -234,6 +283,7 @@ func (t *inputTarget) observeRun(ctx context.Context, selected input) (*observat
 	result.logBytes = logBytes - startLogBytes
 	cancel()
 	group.Wait()
+	result.moveCount = t.countMoves(ctx) - startMoveCount
 	var measured bench.Result
 	if err := errors.Join(benchErr, json.Unmarshal(output, &measured)); err != nil {
 		return nil, fmt.Errorf("quorate bench: %w", err)
@@ -248,13 +298,13 @@ func (t *inputTarget) observeRun(ctx context.Context, selected input) (*observat
 	return result, nil
 }
 
-// measureGateway returns the node's CPU time and the size of its log, or zeros for what cannot be read.
+// measureGateway returns the entry's CPU time and the size of its log, or zeros for what cannot be read.
 func (t *inputTarget) measureGateway() (cpuSeconds float64, logBytes int64) {
-	if process, err := procfs.NewProc(t.gateway.PID); err == nil {
+	if process, err := procfs.NewProc(t.entry.PID); err == nil {
 		statistics, _ := process.Stat()
 		cpuSeconds = statistics.CPUTime()
 	}
-	if info, err := os.Stat(t.gateway.LogFile); err == nil {
+	if info, err := os.Stat(t.entry.LogFile); err == nil {
 		logBytes = info.Size()
 	}
 	return cpuSeconds, logBytes

@@ -22,7 +22,9 @@ const (
 	password = "interfacebench"
 	// mainUser runs the main job and the probes. writerUser has the write right, and powerlessUser has none.
 	mainUser, writerUser, powerlessUser = "main", "writer", "powerless"
-	idleTable, probeTable               = "idle", "probe"
+	// readerUser has only the read right.
+	readerUser                             = "reader"
+	idleTable, probeTable, largeProbeTable = "idle", "probe", "largeprobe"
 )
 
 // pausedSuffix ends the name of an input whose two runs have a paused replica.
@@ -37,8 +39,8 @@ type input struct {
 	runClient func(t *inputTarget, socket *connection) error
 }
 
-func getClientAddress(t *inputTarget) string { return t.gateway.ClientAddress }
-func getHTTPAddress(t *inputTarget) string   { return t.gateway.HTTPAddress }
+func getClientAddress(t *inputTarget) string { return t.entry.ClientAddress }
+func getHTTPAddress(t *inputTarget) string   { return t.entry.HTTPAddress }
 func getPeerAddress(t *inputTarget) string   { return t.peerAddress }
 
 // sendAndHold returns a client that logs in as user unless that is empty, sends text, and discards any reply.

@@ -4,7 +4,11 @@ import (
 	"bufio"
 	"crypto/rand"
 	"fmt"
+	"io"
+	mathrand "math/rand/v2"
 	"strings"
+	"sync/atomic"
+	"time"
 
 	"github.com/tervola/quorate/internal/resp"
 )
@@ -55,11 +59,40 @@ func buildHeldAwait(t *inputTarget) []string {
 	return []string{"AWAIT", t.position, "SCOPE", "ALL CLUSTER ABORT ON (timeout=60s)"}
 }
 
+// Each client of overwriteWaitingKeys has waitingKeyCount keys. It sends overwriteCount transactions each overwriteInterval.
+const waitingKeyCount, overwriteCount, overwriteInterval = 30, 2, 100 * time.Millisecond
+
+// overwriteWaitingKeys writes keys under a scope that needs the paused replica, and then pairs of any client's keys.
+func overwriteWaitingKeys(clientCount int) func(*inputTarget, *connection) error {
+	var serial atomic.Int64
+	keyCount := clientCount * waitingKeyCount
+	return func(_ *inputTarget, socket *connection) error {
+		err := socket.logIn(writerUser)
+		go func() { _, _ = io.Copy(io.Discard, socket) }()
+		for count := 0; err == nil && count < waitingKeyCount; count++ {
+			key := formatKey("waiting", int(serial.Add(1))%keyCount)
+			err = socket.sendCommand([]string{"PUT", idleTable, key, "v", "SCOPE", "ALL CLUSTER ABORT ON (timeout=60s)"})
+		}
+		for count := 0; err == nil; count++ {
+			if count%overwriteCount == 0 {
+				time.Sleep(overwriteInterval)
+			}
+			first, second := mathrand.N(keyCount), 1+mathrand.N(keyCount-1)
+			err = socket.sendCommand([]string{
+				"TXN", "SCOPE", "majority", "PUT", idleTable, formatKey("waiting", first), "w",
+				"PUT", idleTable, formatKey("waiting", (first+second)%keyCount), "w",
+			})
+		}
+		return err
+	}
+}
+
 // listLeaderInputs returns the inputs whose work or memory falls on the write leader.
 func listLeaderInputs() []input {
 	return []input{
 		{"1,000 pipelined ADDs on 1 MiB", 10, getClientAddress, pipelineCommands(1000, buildLargeAdd)},
 		{"5,000 distinct weak scopes", 5, getClientAddress, pipelineCommands(1000, buildWeakPut)},
 		{"1,000 held AWAITs each" + pausedSuffix, 100, getClientAddress, pipelineCommands(1000, buildHeldAwait)},
+		{"Overwrites of 3,000 waiting keys" + pausedSuffix, 100, getClientAddress, overwriteWaitingKeys(100)},
 	}
 }

@@ -36,6 +36,7 @@ func main() {
 	flag.IntVar(&job.connectionCount, "connections", 900, "for inputs: the connections of the main job")
 	flag.StringVar(&job.groups, "groups", "a=1,b=1,c=1", "for inputs: the groups of the cluster")
 	flag.IntVar(&job.openFileLimit, "open-files", 0, "for inputs: each node's open file limit (default: inherited)")
+	flag.IntVar(&job.routerCount, "routers", 0, "for inputs: the routers of the main job; the first gets the inputs")
 	flag.Parse()
 	if err := runMode(context.Background(), flag.Arg(0), *directory, *executable, *filter, *duration, job); err != nil {
 		log.Fatal(err)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"time"
 
@@ -18,7 +19,7 @@ const (
 	newUserCount = 3
 )
 
-// inputProbe is another client's request to the node that gets the input. Each one uses a new connection.
+// inputProbe is another client's request to the node or router that gets the input. Each one uses a new connection.
 type inputProbe struct {
 	name string
 	run  func(ctx context.Context, t *inputTarget) error
@@ -41,7 +42,7 @@ func (t *inputTarget) createNewUsers(ctx context.Context) error {
 }
 
 func (t *inputTarget) connectAs(ctx context.Context, user string) (*connection, error) {
-	socket, err := dialNode(ctx, t.gateway.ClientAddress)
+	socket, err := dialNode(ctx, t.entry.ClientAddress)
 	if err != nil {
 		return nil, err
 	}
@@ -60,22 +61,37 @@ func probeLargePut(ctx context.Context, t *inputTarget) error {
 	if err != nil {
 		return err
 	}
-	return socket.runCommand("PUT", table, "probe", largeValue)
+	if err := socket.sendCommand([]string{"PUT", largeProbeTable, "probe", largeValue}); err != nil {
+		return err
+	}
+	reply, err := socket.reader.ReadValue()
+	if err != nil || reply.Type == resp.TypeError {
+		return errors.Join(err, errors.New(reply.GetText()))
+	}
+	t.probeCursor.Store(new(reply.GetField("position").GetText()))
+	return nil
 }
 
 func probeReadiness(ctx context.Context, t *inputTarget) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+t.gateway.HTTPAddress+"/readyz", nil)
+	_, err := fetchPage(ctx, t.entry.HTTPAddress, "/readyz")
+	return err
+}
+
+// fetchPage uses a new connection, and fails unless the status is 200.
+func fetchPage(ctx context.Context, address, path string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+path, nil)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
 	if err != nil {
-		return err
+		return nil, err
 	}
+	body, err := io.ReadAll(response.Body)
 	if response.StatusCode != http.StatusOK {
-		err = errors.New(response.Status)
+		err = fmt.Errorf("%s: %.200s", response.Status, body)
 	}
-	return errors.Join(err, response.Body.Close())
+	return body, errors.Join(err, response.Body.Close())
 }
 
 // probeFeed writes a key, and waits until the feed has it.

@@ -1,0 +1,49 @@
+package client
+
+import (
+	"context"
+	"math"
+
+	"github.com/tervola/quorate/internal/feed/cursor"
+	"github.com/tervola/quorate/internal/resp"
+)
+
+// readFromOtherNode serves a query whose cursor precedes the log of the current node. The other calls stay there.
+func (c *Client) readFromOtherNode(ctx context.Context, query ChangesQuery) (resp.Value, error) {
+	if address := c.fallbackAddress.Load(); address != nil {
+		if reply, err := c.runOnAddress(ctx, *address, newChangesCommand(query)); err == nil {
+			return reply, nil
+		}
+		c.fallbackAddress.CompareAndSwap(address, nil)
+	}
+	probe := ChangesQuery{After: query.After, Table: query.Table, Limit: 1}
+	search := cursor.Search{After: query.After, Seeds: c.options.Addresses}
+	search.Probe = func(ctx context.Context, address string) error {
+		_, err := c.runOnAddress(ctx, address, newChangesCommand(probe))
+		return err
+	}
+	status, _ := c.GetStatus(ctx) // Without the members, the search does not claim that no node has the cursor.
+	for _, node := range status.Nodes {
+		if node.Role == "data" {
+			search.Members = append(search.Members, node.ClientAddress)
+		}
+	}
+	address, failure := search.FindNode(ctx)
+	if failure != nil {
+		return resp.Value{}, parseErrorReply(failure.Error())
+	}
+	c.fallbackAddress.Store(&address)
+	return c.runOnAddress(ctx, address, newChangesCommand(query))
+}
+
+// runOnAddress makes one attempt, on a connection whose failure does not move the pool.
+func (c *Client) runOnAddress(ctx context.Context, address string, command *command) (resp.Value, error) {
+	connection, err := c.pool.dialConnection(ctx, address, math.MaxUint64)
+	if err != nil {
+		return resp.Value{}, err
+	}
+	defer connection.fail(errRetired)
+	command.replyTimeout += c.options.ReplyTimeout
+	reply, _, err := connection.sendCommand(ctx, command)
+	return reply, err
+}

@@ -1,0 +1,115 @@
+package fairshare
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+)
+
+// UserQueue is a Queue for slots that may be held for long. One user gets only a part of them, so another
+// finds one free. It is safe for concurrent use.
+type UserQueue struct {
+	userSlotCount int
+	shared        Queue
+
+	mutex sync.Mutex
+	// users has an entry for each user who holds or awaits a slot.
+	users map[string]*userSlots
+}
+
+type userSlots struct {
+	Queue
+	// referenceCount is guarded by UserQueue.mutex.
+	referenceCount int
+}
+
+// NewUserQueue returns a queue of slotCount slots, of which each user gets at most userSlotCount.
+func NewUserQueue(slotCount, userSlotCount int) *UserQueue {
+	return &UserQueue{userSlotCount: userSlotCount, shared: Queue{SlotCount: slotCount}, users: map[string]*userSlots{}}
+}
+
+// Acquire waits for a slot, or returns ctx's error. Call release exactly once.
+func (q *UserQueue) Acquire(ctx context.Context, owner Owner) (release func(), err error) {
+	releaseOwn, err := q.addReferences(owner.User, 1).Acquire(ctx, owner)
+	if err != nil {
+		q.addReferences(owner.User, -1)
+		return nil, err
+	}
+	releaseUser := func() {
+		releaseOwn()
+		q.addReferences(owner.User, -1)
+	}
+	releaseShared, err := q.shared.Acquire(ctx, owner)
+	if err != nil {
+		releaseUser()
+		return nil, err
+	}
+	return func() {
+		releaseShared()
+		releaseUser()
+	}, nil
+}
+
+func (q *UserQueue) addReferences(user string, count int) *userSlots {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	slots := q.users[user]
+	if slots == nil {
+		slots = &userSlots{Queue: Queue{SlotCount: q.userSlotCount}}
+		q.users[user] = slots
+	}
+	slots.referenceCount += count
+	if slots.referenceCount == 0 {
+		delete(q.users, user)
+	}
+	return slots
+}
+
+// Turn is a slot that a request takes only once its reply turns out to be large. The code that produces the reply takes
+// it, and the code that sends the reply releases it. Only one goroutine at a time may call Take.
+type Turn struct {
+	// queue is nil for a request without a limit.
+	queue   *UserQueue
+	release atomic.Pointer[func()]
+}
+
+type turnKey struct{}
+
+// WithTurn returns a context for a request that may take a slot of queue.
+func WithTurn(ctx context.Context, queue *UserQueue) (context.Context, *Turn) {
+	turn := &Turn{queue: queue}
+	return context.WithValue(ctx, turnKey{}, turn), turn
+}
+
+// GetTurn returns the turn of WithTurn, or else a new one that never waits.
+func GetTurn(ctx context.Context) *Turn {
+	if turn, exists := ctx.Value(turnKey{}).(*Turn); exists {
+		return turn
+	}
+	return new(Turn)
+}
+
+// Take waits for a slot on behalf of ctx's owner, unless the turn has one.
+func (t *Turn) Take(ctx context.Context) (err error) {
+	if t.IsTaken() {
+		return nil
+	}
+	release := func() {}
+	if t.queue != nil {
+		release, err = t.queue.Acquire(ctx, GetOwner(ctx))
+	}
+	if err == nil {
+		t.release.Store(&release)
+	}
+	return err
+}
+
+// IsTaken reports whether the turn has a slot.
+func (t *Turn) IsTaken() bool { return t.release.Load() != nil }
+
+// Release frees the slot, if the turn has one.
+func (t *Turn) Release() {
+	if release := t.release.Swap(nil); release != nil {
+		(*release)()
+	}
+}

@@ -1,0 +1,162 @@
+package router
+
+import (
+	"cmp"
+	"context"
+	"strconv"
+	"sync/atomic"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/fairshare"
+	"github.com/tervola/quorate/internal/feed/cursor"
+	"github.com/tervola/quorate/internal/frontend"
+	"github.com/tervola/quorate/internal/resp"
+	"github.com/tervola/quorate/internal/sleep"
+)
+
+// Consumers block in the router, not at a node. A consumer fetches its page without BLOCK, in one of its user's slots.
+// If the page is empty, it joins the watch of its user and table; see watch.go. So the connections, the unread replies
+// and the commands that a move repeats follow the number of slots and tables, and not that of the consumers.
+
+const (
+	fetchSlotCount, userFetchSlotCount = 256, 32
+	// discardSlotCount bounds the large pages that are being read for a watch or a search.
+	discardSlotCount, userDiscardSlotCount = 4, 2
+	// fallbackTimeout is how long the node that has served the last search may take, beyond BLOCK, before the next one.
+	fallbackTimeout = 2 * cursor.SearchTimeout
+)
+
+// feed implements frontend.Feed.
+type feed struct {
+	router                   *Router
+	fetchQueue, discardQueue *fairshare.UserQueue
+	watches                  watchSet
+	// fallbackAddress is the result of the last search, or nil.
+	fallbackAddress atomic.Pointer[string]
+}
+
+func newFeed(r *Router) *feed {
+	return &feed{
+		router: r, fetchQueue: fairshare.NewUserQueue(fetchSlotCount, userFetchSlotCount),
+		discardQueue: fairshare.NewUserQueue(discardSlotCount, userDiscardSlotCount),
+	}
+}
+
+// ReadChanges implements frontend.Feed. The front end checks afterwards that the consumer's login is still the pool's.
+func (f *feed) ReadChanges(ctx context.Context, request api.ChangesRequest) (api.ChangesPage, error) {
+	p := f.router.getPool(fairshare.GetOwner(ctx).User)
+	if p == nil {
+		return api.ChangesPage{}, errRevoked
+	}
+	blockContext, cancel := context.WithTimeout(ctx, request.Block)
+	defer cancel()
+	key := watchKey{p, request.Table}
+	var joined *watch
+	if request.Block >= minUnfetchedBlock {
+		joined = f.watches.joinCoveringWatch(key, request.After)
+	}
+	for ; ; joined = nil {
+		if joined == nil {
+			page, err := f.fetchInSlot(ctx, p, request)
+			if len(page.Changes) > 0 || blockContext.Err() != nil || (err != nil && !cursor.IsBehind(err)) {
+				return page, err
+			}
+			fairshare.GetTurn(ctx).Release()
+			if err == nil {
+				request.After = page.Next
+				joined = f.joinWatch(key, request.After)
+			}
+		}
+		if joined == nil {
+			sleep.For(blockContext, reopenBackoff) // The node has yet to apply the cursor, or the start of the watch.
+			continue
+		}
+		page, err := f.watches.waitForPage(blockContext, joined, request)
+		if len(page.Changes) > 0 || blockContext.Err() != nil || err != nil {
+			return page, err
+		}
+		request.After = page.Next
+	}
+}
+
+// fetchInSlot ignores request.Block.
+func (f *feed) fetchInSlot(ctx context.Context, p *pool, request api.ChangesRequest) (api.ChangesPage, error) {
+	release, err := p.acquireRelaySlot(ctx, f.fetchQueue)
+	if err != nil {
+		return api.ChangesPage{}, err
+	}
+	defer release()
+	request.Block = 0
+	return f.fetchPage(ctx, p, request)
+}
+
+// fetchPage asks the pool's active node, and then one that can serve the cursor.
+func (f *feed) fetchPage(ctx context.Context, p *pool, request api.ChangesRequest) (api.ChangesPage, error) {
+	page, activeErr := p.relayChanges(ctx, "", request)
+	if !cursor.IsTrimmed(activeErr) && !cursor.IsBehind(activeErr) {
+		return page, activeErr
+	}
+	if address := f.fallbackAddress.Load(); address != nil {
+		fallbackContext, cancel := context.WithTimeout(ctx, request.Block+fallbackTimeout)
+		defer cancel()
+		if page, err := p.relayChanges(fallbackContext, *address, request); err == nil {
+			return page, nil
+		}
+		f.fallbackAddress.CompareAndSwap(address, nil)
+		fairshare.GetTurn(ctx).Release()
+	}
+	search := cursor.Search{After: request.After, Members: f.router.addresses.listMembers()}
+	search.Seeds = f.router.addresses.seeds
+	search.Probe = func(ctx context.Context, address string) error {
+		ctx, turn := fairshare.WithTurn(ctx, f.discardQueue)
+		defer turn.Release()
+		_, err := p.relayChanges(ctx, address, api.ChangesRequest{After: request.After, Table: request.Table, Limit: 1})
+		return err
+	}
+	address, failure := search.FindNode(ctx)
+	switch {
+	case failure == nil:
+		f.fallbackAddress.Store(&address)
+		return p.relayChanges(ctx, address, request)
+	case cursor.IsBehind(activeErr):
+		return page, activeErr
+	default:
+		return page, failure
+	}
+}
+
+// relayChanges sends request to the node at address, or to the active one if that is empty.
+func (p *pool) relayChanges(ctx context.Context, address string, request api.ChangesRequest) (api.ChangesPage, error) {
+	arguments := []string{
+		"CHANGES", request.After.String(), "LIMIT", strconv.Itoa(request.Limit),
+		"BLOCK", strconv.FormatInt(request.Block.Milliseconds(), 10),
+	}
+	if request.Table != "" {
+		arguments = append(arguments, "TABLE", request.Table)
+	}
+	command := frontend.RelayedCommand{Text: resp.AppendCommand(nil, arguments...), IsRepeatable: true}
+	command.NodeAddress = address
+	value, err := p.relayCommand(ctx, &command)
+	if err != nil {
+		return api.ChangesPage{}, err
+	}
+	return decodeChanges(value)
+}
+
+// decodeChanges returns a page that aliases reply.
+func decodeChanges(reply resp.Value) (page api.ChangesPage, err error) {
+	err = page.Next.UnmarshalText(reply.GetField("next").Bytes)
+	elements := reply.GetField("changes").Elements
+	page.Changes = make([]api.Change, len(elements))
+	for i, element := range elements {
+		change := &page.Changes[i]
+		change.Table, change.Delete = element.GetField("table").GetText(), element.GetField("value").Type == resp.TypeNull
+		change.Key, change.Value = element.GetField("key").Bytes, element.GetField("value").Bytes
+		err = cmp.Or(err, change.Position.UnmarshalText(element.GetField("position").Bytes),
+			change.Version.UnmarshalText(element.GetField("version").Bytes))
+	}
+	if err != nil {
+		return api.ChangesPage{}, api.Errorf(api.CodeErr, "the node's reply to CHANGES is invalid: %v", err)
+	}
+	return page, nil
+}

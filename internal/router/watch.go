@@ -1,0 +1,150 @@
+package router
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/fairshare"
+)
+
+const (
+	// watchBlock is the BLOCK of a watch's commands. Each reply moves its cursor, so the log is not trimmed past it.
+	watchBlock = time.Second
+	// A consumer with a BLOCK below minUnfetchedBlock fetches a page first: its own latest write may reach a watch later.
+	minUnfetchedBlock = 500 * time.Millisecond
+)
+
+type watchKey struct {
+	pool *pool
+	// table is empty for every table.
+	table string
+}
+
+// watch waits at a node for the first change after start, for all blocked consumers of one user and table.
+type watch struct {
+	start api.Position
+	// ended is closed after err and page have been set. page is empty if it was large, so no consumer that waits for
+	// its turn keeps one in memory.
+	ended chan struct{}
+	err   error
+	page  api.ChangesPage
+
+	// watchSet.mutex guards these. The table has no change in (start, idleThrough].
+	idleThrough   api.Position
+	consumerCount int
+}
+
+// watchSet holds the watches that have not ended.
+type watchSet struct {
+	mutex   sync.Mutex
+	watches map[watchKey]*watch
+}
+
+// joinCoveringWatch returns a watch that has passed after, and so proves it to be a valid cursor, or nil.
+func (s *watchSet) joinCoveringWatch(key watchKey, after api.Position) *watch {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	w := s.watches[key]
+	if w == nil {
+		return nil
+	}
+	isInOneEpoch := w.start.Epoch == w.idleThrough.Epoch
+	isCovered := after == w.idleThrough || (isInOneEpoch && !after.Less(w.start) && after.Less(w.idleThrough))
+	if !isCovered {
+		return nil
+	}
+	w.consumerCount++
+	return w
+}
+
+// joinWatch takes a cursor that a node has returned. It returns nil if key's watch has started later.
+func (f *feed) joinWatch(key watchKey, after api.Position) *watch {
+	s := &f.watches
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	w := s.watches[key]
+	if w == nil {
+		if s.watches == nil {
+			s.watches = map[watchKey]*watch{}
+		}
+		w = &watch{start: after, idleThrough: after, ended: make(chan struct{})}
+		s.watches[key] = w
+		go f.runWatch(key, w)
+	}
+	if after.Less(w.start) {
+		return nil
+	}
+	w.consumerCount++
+	return w
+}
+
+func (f *feed) runWatch(key watchKey, w *watch) {
+	ctx := fairshare.WithOwner(key.pool.ctx, fairshare.Owner{User: key.pool.login.user})
+	ctx, turn := fairshare.WithTurn(ctx, f.discardQueue)
+	request := api.ChangesRequest{After: w.start, Table: key.table, Limit: api.DefaultPageLimit, Block: watchBlock}
+	for hasEnded := false; !hasEnded; {
+		page, err := f.fetchPage(ctx, key.pool, request)
+		turn.Release()
+		hasEnded = f.watches.advanceWatch(key, page, err)
+		request.After = page.Next
+	}
+}
+
+// advanceWatch takes a reply to the command of key's watch, and reports whether that has ended.
+func (s *watchSet) advanceWatch(key watchKey, page api.ChangesPage, err error) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	w := s.watches[key]
+	switch {
+	case err != nil:
+		w.err = err
+	case len(page.Changes) == 0:
+		w.idleThrough = page.Next
+		if w.consumerCount > 0 {
+			return false
+		}
+	default:
+		// The entry before a write is of the same epoch, since each epoch starts with one that is no write.
+		w.idleThrough = page.Changes[0].Position
+		w.idleThrough.Index--
+		if page.EstimateSize() <= api.SmallPageBytes {
+			w.page = page
+		}
+	}
+	delete(s.watches, key)
+	close(w.ended)
+	return true
+}
+
+// waitForPage leaves w when it or ctx ends. After an empty page, the consumer fetches from its Next.
+func (s *watchSet) waitForPage(ctx context.Context, w *watch, request api.ChangesRequest) (api.ChangesPage, error) {
+	select {
+	case <-w.ended:
+	case <-ctx.Done():
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	w.consumerCount--
+	if request.After.Less(w.idleThrough) {
+		request.After = w.idleThrough
+	}
+	return selectChanges(w.page, request), w.err
+}
+
+// selectChanges returns the part of page that request asks for. page has every change from request.After to its Next.
+func selectChanges(page api.ChangesPage, request api.ChangesRequest) api.ChangesPage {
+	first := slices.IndexFunc(page.Changes, func(change api.Change) bool { return request.After.Less(change.Position) })
+	if first < 0 {
+		return api.ChangesPage{Next: request.After}
+	}
+	page.Changes = page.Changes[first:]
+	for end := request.Limit; end < len(page.Changes); end++ {
+		if last := page.Changes[end-1].Position; page.Changes[end].Position != last {
+			return api.ChangesPage{Changes: page.Changes[:end], Next: last}
+		}
+	}
+	return page
+}

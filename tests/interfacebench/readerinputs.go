@@ -1,0 +1,113 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"github.com/tervola/quorate/client"
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/resp"
+	"github.com/tervola/quorate/internal/tagged"
+)
+
+// largeTable holds mediumKey with 2 KB, and largeChangeCount versions of largeKey.
+const (
+	largeTable, mediumKey = "large", "medium"
+	largeChangeCount      = 64
+)
+
+// writeLargeRows sets largeCursors.
+func (t *inputTarget) writeLargeRows(ctx context.Context) error {
+	receipt, err := t.client.Put(ctx, largeTable, mediumKey, []byte(largeValue[:2000]))
+	for err == nil && len(t.largeCursors) < largeChangeCount {
+		t.largeCursors = append(t.largeCursors, receipt.Position.String())
+		receipt, err = t.client.Commit(ctx, client.WriteOptions{Scope: "all"},
+			client.Put(largeTable, largeKey, []byte(largeValue)))
+	}
+	return err
+}
+
+// readSlowly returns a client of readerUser that keeps its pipeline full, and reads 80 KiB a second.
+func readSlowly(buildCommand func(*inputTarget) []string) func(*inputTarget, *connection) error {
+	const pipelineDepth, readBytes, readInterval = 1000, 4 << 10, 50 * time.Millisecond
+	return func(t *inputTarget, socket *connection) error {
+		err := socket.logIn(readerUser)
+		text := strings.Repeat(string(resp.AppendCommand(nil, buildCommand(t)...)), pipelineDepth)
+		go func() {
+			for err := error(nil); err == nil; {
+				_, err = io.WriteString(socket, text)
+			}
+		}()
+		for buffer := make([]byte, readBytes); err == nil; time.Sleep(readInterval) {
+			_, err = socket.Read(buffer)
+		}
+		return err
+	}
+}
+
+func buildOneLargeChange(t *inputTarget) []string {
+	return []string{"CHANGES", t.largeCursors[0], "TABLE", largeTable, "LIMIT", "1"}
+}
+
+func buildDistinctLargeChanges(t *inputTarget) []string {
+	cursor := t.largeCursors[rand.N(largeChangeCount-4)]
+	return []string{"CHANGES", cursor, "TABLE", largeTable, "LIMIT", fmt.Sprint(4 + rand.N(1000))}
+}
+
+// awaitLargeChanges blocks until the probe "PUT 1 MiB" has written again.
+func awaitLargeChanges(t *inputTarget, socket *connection) error {
+	err := socket.logIn(readerUser)
+	for source := bufio.NewReader(socket); err == nil; {
+		err = socket.sendCommand([]string{"CHANGES", *t.probeCursor.Load(), "TABLE", largeProbeTable, "BLOCK", "30000"})
+		if err == nil {
+			_, err = discardReply(source)
+		}
+	}
+	return err
+}
+
+// claimRoute poses as a router that sends its commands through the node. It changes its node with each connection.
+func claimRoute(_ *inputTarget, socket *connection) error {
+	const claimCount, claimInterval = 8, 250 * time.Millisecond
+	header := tagged.Header{Tag: 1, Protocol: resp.RESP3, Route: api.Route{ID: rand.Uint64() | 1}}
+	err := socket.logIn(powerlessUser)
+	for count := 0; err == nil && count < claimCount; count++ {
+		if _, err = socket.Write(tagged.AppendRequest(nil, &header, resp.AppendCommand(nil, tagged.StatusName))); err == nil {
+			_, err = socket.reader.ReadValue()
+		}
+		time.Sleep(claimInterval)
+	}
+	return err
+}
+
+// getAlternatingAddress returns the address of each of two replicas for three seconds.
+func getAlternatingAddress(t *inputTarget) string {
+	if time.Now().Unix()/3%2 == 0 {
+		return t.gateway.ClientAddress
+	}
+	return t.otherGateway.ClientAddress
+}
+
+// listReaderInputs returns the inputs of users who cannot write.
+func listReaderInputs() []input {
+	longArgument := `{"name": "` + strings.Repeat("t", 1_000_000) + `"}`
+	return []input{
+		{"Slow readers of 2 KB rows", 100, getClientAddress, readSlowly(useCommand("GET", largeTable, mediumKey))},
+		{"Slow readers of 1 MiB rows", 100, getClientAddress, readSlowly(useCommand("GET", largeTable, largeKey))},
+		{"Consumers that fetch one 1 MiB change", 2000, getClientAddress, repeatCommand(readerUser, buildOneLargeChange)},
+		{"Consumers that wait for 1 MiB changes", 2000, getClientAddress, awaitLargeChanges},
+		{"Consumers of distinct 4 MiB pages", 2000, getClientAddress,
+			repeatCommand(readerUser, buildDistinctLargeChanges)},
+		{"Slow consumers of 4 MiB pages", 500, getClientAddress, readSlowly(buildDistinctLargeChanges)},
+		{"Pipelined LOSSES", 100, getClientAddress, readSlowly(useCommand("LOSSES"))},
+		{"Many ADMIN reports", 5000, getClientAddress, repeatCommand(powerlessUser, useCommand("ADMIN", "status"))},
+		{"1 MB ADMIN arguments", 1000, getClientAddress,
+			repeatCommand(powerlessUser, useCommand("ADMIN", "table.drop", longArgument))},
+		{"Claimed routes", 10, getAlternatingAddress, claimRoute},
+	}
+}
