@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"math"
 
 	"github.com/tervola/quorate/internal/feed/cursor"
 	"github.com/tervola/quorate/internal/resp"
@@ -38,7 +37,7 @@ func (c *Client) readFromOtherNode(ctx context.Context, query ChangesQuery) (res
 
 // runOnAddress makes one attempt, on a connection whose failure does not move the pool.
 func (c *Client) runOnAddress(ctx context.Context, address string, command *command) (resp.Value, error) {
-	connection, err := c.pool.dialConnection(ctx, address, math.MaxUint64)
+	connection, err := c.pool.dialConnection(ctx, address, noGeneration)
 	if err != nil {
 		return resp.Value{}, err
 	}

@@ -65,6 +65,14 @@ func (q *UserQueue) addReferences(user string, count int) *userSlots {
 	return slots
 }
 
+// HasWaiters reports whether a request of user waits for one of the user's own slots.
+func (q *UserQueue) HasWaiters(user string) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	slots := q.users[user]
+	return slots != nil && slots.referenceCount > q.userSlotCount
+}
+
 // Turn is a slot that a request takes only once its reply turns out to be large. The code that produces the reply takes
 // it, and the code that sends the reply releases it. Only one goroutine at a time may call Take.
 type Turn struct {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -20,6 +21,8 @@ import (
 
 const (
 	pageSlotCount, userPageSlotCount = 8, 2
+	// pageBytesPerCoreSecond paces a user whose pages wait for each other. It takes about a tenth of a router's cores.
+	pageBytesPerCoreSecond = 32 << 20
 	// A slow reader holds its turn for at most deliveryTimeout. That is long enough for the unsent pages of one user
 	// to reach minOutputAge before they fill the output pool.
 	deliveryTimeout, deliveryPollInterval = 250 * time.Millisecond, time.Millisecond
@@ -37,11 +40,16 @@ func (a Access) ReadChanges(
 	return page, turn, err
 }
 
-// FinishTurn releases the turn of an encoded page. While the output budget is scarce, it first waits for isSent.
-func (a Access) FinishTurn(turn *fairshare.Turn, isSent func() bool) {
+// FinishTurn releases the turn of an encoded page of pageBytes, once its pace and the output budget allow that.
+func (a Access) FinishTurn(turn *fairshare.Turn, pageBytes int, isSent func() bool) {
 	defer turn.Release()
-	s := a.server
-	for start := time.Now(); turn.IsTaken() && time.Since(start) < deliveryTimeout; time.Sleep(deliveryPollInterval) {
+	s, start := a.server, time.Now()
+	slotBytesPerSecond := pageBytesPerCoreSecond * runtime.GOMAXPROCS(0) / userPageSlotCount
+	pacedUntil := start.Add(time.Duration(pageBytes) * time.Second / time.Duration(slotBytesPerSecond))
+	if turn.IsTaken() && s.pageQueue.HasWaiters(a.identity.Name) {
+		time.Sleep(time.Until(pacedUntil))
+	}
+	for ; turn.IsTaken() && time.Since(start) < deliveryTimeout; time.Sleep(deliveryPollInterval) {
 		if s.outputBytes.Load() <= s.getOutputBudget()/2 || isSent() {
 			return
 		}
@@ -57,8 +65,9 @@ func runChanges(d *dispatcher, access Access, _ [][]byte) ([]byte, error) {
 	c := d.connection
 	d.runConcurrently(pageWeight, func(ctx context.Context, protocol resp.Protocol, answer func([]byte, error)) {
 		page, turn, err := access.ReadChanges(ctx, request)
-		answer(appendChanges(make([]byte, 0, page.EstimateSize()), protocol, &page), err)
-		access.FinishTurn(turn, func() bool { return c.chargedBytes.Load()+c.socket.backlogBytes.Load() == 0 })
+		size := page.EstimateSize()
+		answer(appendChanges(make([]byte, 0, size), protocol, &page), err)
+		access.FinishTurn(turn, size, func() bool { return c.chargedBytes.Load()+c.socket.backlogBytes.Load() == 0 })
 	})
 	return nil, nil
 }

@@ -28,8 +28,8 @@ type exchange struct {
 	isDecoded bool
 	// readBytes is set by a read, to the size of its keys and values.
 	readBytes int
-	// turn is set by a read of the change feed.
-	turn *fairshare.Turn
+	// onEncoded, if set, is called once the reply has been encoded.
+	onEncoded func()
 }
 
 // operation returns the value to encode as the reply.
@@ -125,8 +125,13 @@ func runChanges(e *exchange, message *changesRequest) (any, error) {
 		After: *message.Position, Table: string(message.Table), Limit: getOrDefault(message.Limit, api.DefaultPageLimit),
 		Block: time.Duration(message.BlockMillis) * time.Millisecond,
 	})
-	e.readBytes, e.turn = page.EstimateSize(), turn
-	context.AfterFunc(e.request.Context(), turn.Release)
+	e.readBytes = page.EstimateSize()
+	stopRelease := context.AfterFunc(e.request.Context(), turn.Release)
+	e.onEncoded = func() {
+		if stopRelease() {
+			go e.access.FinishTurn(turn, e.readBytes, func() bool { return e.request.Context().Err() != nil })
+		}
+	}
 	changes := make([]change, len(page.Changes))
 	for i, c := range page.Changes {
 		changes[i] = change{c.Position, c.Version, c.Table, c.GetOperation(), c.Key, newOptional(strictjson.ConvertBytes(c.Value), !c.Delete)}

@@ -56,8 +56,8 @@ func (e *exchange) writeResult(writer http.ResponseWriter, result any) error {
 	e.handler.encodingBytes.Add(int64(e.readBytes))
 	err = e.runCodec(e.readBytes, func() (err error) { body, err = json.Marshal(result); return err })
 	e.handler.encodingBytes.Add(-int64(e.readBytes))
-	if e.turn != nil && e.turn.IsTaken() {
-		go e.access.FinishTurn(e.turn, func() bool { return false }) // The end of the request releases the turn.
+	if e.onEncoded != nil {
+		e.onEncoded()
 	}
 	if err == nil {
 		writeBody(writer, http.StatusOK, append(body, '\n'))

@@ -26,8 +26,9 @@ import (
 	"github.com/tervola/quorate/internal/sleep"
 )
 
-// settleTime lets the clients of an input log in before the main job starts.
-const settleTime = 2 * time.Second
+// settleTime lets the clients of an input log in before the main job starts. drainTime lets the commands of their
+// closed connections end before the next run.
+const settleTime, drainTime = 2 * time.Second, 5 * time.Second
 
 var movesPattern = regexp.MustCompile(`(?m)^quorate_router_moves_total\S* (\d+)$`)
 
@@ -220,6 +221,7 @@ func (t *inputTarget) reportInput(ctx context.Context, selected input) error {
 	if err != nil {
 		return err
 	}
+	sleep.For(ctx, drainTime)
 	after, err := t.client.GetStatus(ctx)
 	if err != nil {
 		return err
