@@ -13,7 +13,7 @@ the commit at which they were taken; [docs/](../docs) has the current ones. The 
 | [Reads without a trusted clock](clocks.md) | A majority confirms reads; why no local `STALE` read is safe; what a deposed leader can still acknowledge |
 | [Cluster time and expiry](cluster-time.md) | The middle wall clocks bound the time; a delete ignores versions and scopes |
 | [Disk check](disk-check.md) | Peers remember each disk's progress, since an old image looks valid by itself |
-| [Inherited writes](inherited-writes.md) | Which writes a change of leader can abort, and why not all |
+| [Inherited writes](inherited-writes.md) | Commit decisions, so that a successor aborts what met no floor |
 | [Rollbacks](rollbacks.md) | Every restarted node may have rolled back; the availability that this costs |
 | [Waiting writes](waiting-writes.md) | Intents, so that one slow rule does not stop apply |
 | [Scope implication](scope-implication.md) | How to decide that one rule implies another |

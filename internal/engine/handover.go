@@ -63,8 +63,8 @@ func (l *leader) resignIfDue(now host.Time) {
 	}
 }
 
-// advanceHandover reports whether the leader should resign now. Only this leader knows which writes have met no step,
-// so it aborts them first: its successor would have to commit them.
+// advanceHandover reports whether the leader should resign now. It first aborts the writes that have met no step.
+// Its successor would too, but the clients of a node that is stopping would get UNKNOWN.
 func (l *leader) advanceHandover(now host.Time) bool {
 	h := l.handover
 	if !h.hasAborted && now >= h.deadline {
