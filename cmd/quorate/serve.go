@@ -69,7 +69,7 @@ func (c *ServeCommand) Run(ctx context.Context) error {
 		Store: store.Options{
 			BlockCacheBytes: int64(tuning.BlockCache), RowCacheBytes: int64(tuning.RowCache),
 			WriteBufferBytes: int64(tuning.WriteBuffer), RequestIDRetention: tuning.RequestIDRetention.Duration,
-			CancelOpen: ctx.Done(),
+			RequestIDMemoryBytes: int64(tuning.RequestIDMemory), CancelOpen: ctx.Done(),
 		},
 	})
 }

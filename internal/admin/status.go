@@ -26,14 +26,15 @@ func (c *call) getStatus(struct{}) (api.ClusterStatus, error) {
 		ClusterID: state.ClusterID, AnsweredBy: c.GetName(), Leader: getLeadership(&leader).Leader, Epoch: cmp.Or(leader.Epoch, state.Epoch),
 		LastIndex: leader.LastIndex, SafeIndex: leader.SafeIndex, CommitIndex: leader.CommitIndex,
 		WaitingCount: leader.WaitingCount, AtRiskCount: leader.AtRiskCount,
-		Nodes:       c.describeNodes(state, leader.Replicas),
-		Scopes:      append([]api.ScopeStatus{}, leader.Scopes...),
-		Grants:      describeGrants(state, state.Grants),
-		Fences:      describeFences(state, &leader),
-		Events:      append([]api.ScopeEvent{}, leader.Events...),
-		Awaited:     state.ListNodeNames(awaited),
-		WriteOutage: leader.WriteOutage,
-		Warnings:    listWarnings(state, &leader, awaited),
+		OldestRequestIDAgeSeconds: leader.OldestRequestIDAgeSeconds,
+		Nodes:                     c.describeNodes(state, leader.Replicas),
+		Scopes:                    append([]api.ScopeStatus{}, leader.Scopes...),
+		Grants:                    describeGrants(state, state.Grants),
+		Fences:                    describeFences(state, &leader),
+		Events:                    append([]api.ScopeEvent{}, leader.Events...),
+		Awaited:                   state.ListNodeNames(awaited),
+		WriteOutage:               leader.WriteOutage,
+		Warnings:                  listWarnings(state, &leader, awaited),
 	}, nil
 }
 

@@ -19,6 +19,8 @@ type ClusterStatus struct {
 	Scopes      []ScopeStatus `json:"scopes"`
 	Grants      []GrantStatus `json:"grants"`
 	Fences      []FenceStatus `json:"fences"`
+	// OldestRequestIDAgeSeconds is the age of the oldest request ID that the leader remembers, or 0.
+	OldestRequestIDAgeSeconds int64 `json:"oldest_request_id_age_seconds"`
 	// Events holds the most recent scope transitions, oldest first.
 	Events   []ScopeEvent `json:"events"`
 	Warnings []string     `json:"warnings"`

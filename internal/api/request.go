@@ -17,6 +17,8 @@ const (
 	MaxRangeBytes = 4 << 20
 	// RequestIDRetention is the default of the minimum time for which a request ID is deduplicated.
 	RequestIDRetention = 15 * time.Minute
+	// RequestIDMemoryBytes is the default of the memory that later IDs must fill before one is forgotten.
+	RequestIDMemoryBytes = 128 << 20
 )
 
 // FencedResendPrefix starts the refusal of a write that a fenced table would accept with a recent SINCE.

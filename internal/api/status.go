@@ -12,6 +12,8 @@ type LeaderStatus struct {
 	OverlayBytes int64           `json:"overlay_bytes"`
 	Replicas     []ReplicaStatus `json:"replicas"`
 	Scopes       []ScopeStatus   `json:"scopes"`
+	// OldestRequestIDAgeSeconds is as in ClusterStatus.
+	OldestRequestIDAgeSeconds int64 `json:"oldest_request_id_age_seconds"`
 	// WriteOutage, unless empty, says why writes cannot commit.
 	WriteOutage string `json:"write_outage,omitempty"`
 	// Events holds the most recent scope transitions, oldest first.

@@ -25,6 +25,7 @@ type Tuning struct {
 	GCHeadroom         ByteSize           `toml:"gc_headroom"`
 	LogRetention       ByteSize           `toml:"log_retention"`
 	RequestIDRetention Duration           `toml:"request_id_retention"`
+	RequestIDMemory    ByteSize           `toml:"request_id_memory"`
 	BufferedLog        bool               `toml:"buffered_log"`
 	DiskReserve        OptionalSize       `toml:"disk_reserve,omitempty"`
 	MaxUnreplicated    ByteSize           `toml:"max_unreplicated_bytes"`
@@ -52,7 +53,7 @@ func NewDefaultTuning() Tuning {
 		GCHeadroom: 256 << 20, LogRetention: ByteSize(options.Replication.RetainBytes), MaxUnreplicated: ByteSize(options.MaxUnreplicatedBytes),
 		BatchInterval: Duration{options.BatchInterval}, Compression: compressionNames[options.Compression],
 		Lease: Duration{control.Options{}.WithDefaults().Lease}, RequestIDRetention: Duration{api.RequestIDRetention},
-		AutoHandover: true,
+		RequestIDMemory: api.RequestIDMemoryBytes, AutoHandover: true,
 	}
 }
 
@@ -82,6 +83,7 @@ func (t *Tuning) validateRanges() error {
 		checkRange("gc_headroom", t.GCHeadroom, 0, 8<<30),
 		checkRange("log_retention", t.LogRetention, 0, unlimited),
 		checkRange("request_id_retention", t.RequestIDRetention.Duration, time.Second, 6*time.Hour),
+		checkRange("request_id_memory", t.RequestIDMemory, 0, 64<<30),
 		checkRange("disk_reserve", t.DiskReserve, 0, unlimited),
 		checkRange("max_unreplicated_bytes", t.MaxUnreplicated, 1<<20, unlimited),
 		checkRange("rebuild_rate", cmp.Or(t.RebuildRate, 1<<20), 1<<20, 1<<40),

@@ -27,6 +27,9 @@ func (c *Console) PrintStatus(status client.Status) error {
 			r.addLine("FENCED: %s", describeFence(fence))
 			r.addLine("  %s", fence.Action)
 		}
+		if status.OldestRequestIDAgeSeconds > 0 {
+			r.addLine("The oldest request ID is %v old.", time.Duration(status.OldestRequestIDAgeSeconds)*time.Second)
+		}
 		r.addNodes(status.Nodes, status.Leader != "")
 		r.addScopes(status.Scopes)
 		r.addTable("GRANT", "EPOCH", "TABLES", "ELIGIBLE NODES")

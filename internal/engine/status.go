@@ -42,6 +42,7 @@ func (e *Engine) GetLeaderStatus() *api.LeaderStatus {
 		WaitingCount: l.tracker.WaitingCount, AtRiskCount: l.tracker.GetAtRiskCount(),
 		OverlayBytes: int64(l.sequencer.GetOverlayBytes()), Events: slices.Clone(l.reports.events),
 		Awaited: map[uint64]api.NodeSet{}, WriteOutage: l.outage.cause,
+		OldestRequestIDAgeSeconds: int64(e.config.Store.GetRequestHorizon().OldestAge.Seconds()),
 	}
 	for i := range state.Fences {
 		status.Awaited[state.Fences[i].Epoch] = l.merger.GetAwaited(&state.Fences[i])

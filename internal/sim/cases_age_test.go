@@ -20,11 +20,17 @@ const (
 
 // newShortRetentionScenario returns a cluster of three nodes, with the name of its leader and of another node.
 func newShortRetentionScenario(t *testing.T) (s *scenario, leader, replica string) {
+	return newRequestBudgetScenario(t, 0)
+}
+
+func newRequestBudgetScenario(t *testing.T, budgetBytes int64) (s *scenario, leader, replica string) {
 	s = newScenario(t, threeNodes)
+	s.config.requestIDMemoryBytes = budgetBytes
 	s.config.requestIDRetention = shortRetention
 	for _, n := range s.nodes {
 		n.kill()
 		n.disk.store.RequestIDRetention = shortRetention
+		n.disk.store.RequestIDMemoryBytes = budgetBytes
 		n.start()
 	}
 	leader = s.waitForLeader(2)
@@ -95,6 +101,25 @@ func TestAttemptWithoutSinceCannotOutlastItsID(t *testing.T) {
 			s.requireSuccess(s.startCall(replica, newWrite("majority", newPut("bookings", "new", "1"))))
 		})
 	}
+}
+
+// A proxy or a library holds the resend, so no gateway can tell its age.
+func TestLateResendIsReplayedUntilLaterIDsFillTheBudget(t *testing.T) {
+	const budgetCount = 20
+	s, leader, replica := newRequestBudgetScenario(t, 5*budgetCount)
+	booking := newIDWrite("", "x", "majority", newIncrement("sailings", "s"))
+	s.requireSuccess(s.startCall(leader, booking))
+	for range budgetCount - 1 {
+		s.runFor(time.Second)
+		s.commitWrite("majority", newPut("bookings", "k", "1"))
+	}
+	s.killNodes(leader)
+	s.waitForLeader(3)
+	s.runFor(beyondRetention)
+	require.True(t, s.requireSuccess(s.startCall(replica, booking)).Receipt.Replayed)
+	s.commitWrite("majority", newPut("bookings", "k", "1"))
+	s.runFor(time.Second)
+	s.requireOutcome(api.OutcomeNotFound, api.KindOutcome, booking)
 }
 
 // Nothing is logged during the pause, so nothing is forgotten, and no connection needs to be closed.

@@ -139,7 +139,7 @@ func (o *serialOrder) checkOutcome(c *call) {
 		}
 	case api.OutcomeNotFound, api.OutcomeAborted, api.OutcomeConflict:
 		earlier := findEarlierWrite(c, o.effectiveByKey[c.Request.DeriveKey()])
-		if earlier != nil && c.completedAt-earlier.loggedAt <= o.config.getRequestIDRetention() {
+		if earlier != nil && o.mustRemember(earlier, c) {
 			o.fail(CheckerOutcome, "%v, but its earlier attempt at %v took effect", c, earlier.version)
 		}
 	case api.OutcomePending, api.OutcomeInDoubt, api.OutcomeCancelled:

@@ -58,6 +58,25 @@ func (o *serialOrder) checkRequests() {
 	}
 }
 
+// maxRecordChargeBytes exceeds what the record of one simulated request counts toward the budget of request IDs.
+const maxRecordChargeBytes = 12
+
+// mustRemember reports whether write's ID cannot have been forgotten when c completed: it was within the retention,
+// or the calls that can have been logged after it do not fill the budget.
+func (o *serialOrder) mustRemember(write *loggedWrite, c *call) bool {
+	if c.completedAt-write.loggedAt <= o.config.getRequestIDRetention() {
+		return true
+	}
+	var laterBytes int64
+	for _, other := range o.calls {
+		hasRecord := other.Request.Kind == api.KindWrite || other.Request.Kind == api.KindCancel
+		if hasRecord && other.invokedAt <= c.completedAt {
+			laterBytes += maxRecordChargeBytes
+		}
+	}
+	return laterBytes < o.config.requestIDMemoryBytes
+}
+
 // checkRefusal checks a refusal that a client with its own ID gets as REFUSED, and not as UNKNOWN.
 func (o *serialOrder) checkRefusal(c *call) {
 	if earlier := findEarlierWrite(c, o.effectiveByID[c.getIdentity()]); earlier != nil {

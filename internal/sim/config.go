@@ -75,11 +75,16 @@ type clusterConfig struct {
 	inMemoryProbability, slowPreparationProbability float64
 	// requestIDRetention is 0 for the default.
 	requestIDRetention time.Duration
+	// requestIDMemoryBytes is store.Options.RequestIDMemoryBytes.
+	requestIDMemoryBytes int64
 }
 
 func (c *clusterConfig) getRequestIDRetention() time.Duration {
 	return cmp.Or(c.requestIDRetention, api.RequestIDRetention)
 }
+
+// The second of requestIDBudgets holds 40 IDs, and no seed fills the last.
+var requestIDBudgets = []int64{0, 200, 0, api.RequestIDMemoryBytes}
 
 func drawClusterConfig(random randomSource) clusterConfig {
 	config := clusterConfig{
@@ -93,6 +98,8 @@ func drawClusterConfig(random randomSource) clusterConfig {
 		hasClockDrift:      random.drawBool(0.8),
 		requestIDRetention: drawElement(random, 0, 0, time.Second),
 	}
+	// The low bits of linkDelay are random, and a further draw would change what each recorded seed does.
+	config.requestIDMemoryBytes = requestIDBudgets[int(config.linkDelay)%len(requestIDBudgets)]
 	config.inMemoryProbability = drawElement(random, 0, 0.5, 0.9, 1)
 	config.slowPreparationProbability = drawElement(random, 0, 0.01, 0.05)
 	for i := range 1 + random.IntN(3) {

@@ -24,6 +24,7 @@ type disk struct {
 func newDisk(n *node) *disk {
 	storeDisk := store.NewMemoryDisk()
 	storeDisk.RequestIDRetention = n.simulation.config.getRequestIDRetention()
+	storeDisk.RequestIDMemoryBytes = n.simulation.config.requestIDMemoryBytes
 	return &disk{control: control.NewMemoryDisk(), log: &modelLog{node: n, orphans: map[uint64][]entry.Frame{}}, store: storeDisk}
 }
 

@@ -63,8 +63,11 @@ func (w *workload) drawIDRequest(kind api.RequestKind) api.Request {
 }
 
 // keepsRetention reports whether a client may still send request. Without SINCE, it must not use an ID for longer
-// than the retention. The time until the attempt arrives is not its concern.
+// than the retention, unless the budget holds every ID. The time until the attempt arrives is not its concern.
 func (w *workload) keepsRetention(request *api.Request) bool {
+	if w.config.requestIDMemoryBytes == api.RequestIDMemoryBytes {
+		return true
+	}
 	firstUse, isUsed := w.ids.firstUses[request.DeriveKey()]
 	return !isUsed || request.Since != (api.Position{}) || w.now-firstUse <= w.config.getRequestIDRetention()
 }

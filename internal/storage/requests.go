@@ -48,6 +48,8 @@ type RequestHorizon struct {
 	// attempt that reached its gateway after the log had reached StaleIndex.
 	StaleIndex    uint64
 	MaxAttemptAge time.Duration
+	// OldestAge is the age of the oldest record, without the time in which no frame was logged; 0 if there is none.
+	OldestAge time.Duration
 }
 
 // ageMarkCount is how often the end of the log is marked within one maximum attempt age.

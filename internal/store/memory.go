@@ -25,9 +25,10 @@ const (
 // MemoryDisk is a simulated disk that holds one store. That store is deterministic, starts no goroutine,
 // and flushes only in Flush, Close and CreateCheckpoint.
 type MemoryDisk struct {
-	// RequestIDRetention is as in Options, for the stores that are opened later.
-	RequestIDRetention time.Duration
-	fs                 *vfs.MemFS
+	// RequestIDRetention and RequestIDMemoryBytes are as in Options, for the stores that are opened later.
+	RequestIDRetention   time.Duration
+	RequestIDMemoryBytes int64
+	fs                   *vfs.MemFS
 }
 
 // NewMemoryDisk returns an empty disk.
@@ -40,7 +41,7 @@ func NewMemoryDisk() *MemoryDisk {
 func (d *MemoryDisk) Open() (*Store, error) {
 	return openStore(d.fs, memoryRootPath, &Store{
 		health: new(health), openDatabase: d.openDatabase, runBackground: func(work func()) { work() },
-		retention: newRetentionPolicy(d.RequestIDRetention),
+		retention: newRetentionPolicy(d.RequestIDRetention, d.RequestIDMemoryBytes),
 	})
 }
 
@@ -48,6 +49,7 @@ func (d *MemoryDisk) Open() (*Store, error) {
 func (d *MemoryDisk) Clone() (*MemoryDisk, error) {
 	clone := NewMemoryDisk()
 	clone.RequestIDRetention = d.RequestIDRetention
+	clone.RequestIDMemoryBytes = d.RequestIDMemoryBytes
 	_, err := vfs.Clone(d.fs, clone.fs, memoryRootPath, memoryRootPath)
 	return clone, err
 }

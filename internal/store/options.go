@@ -26,6 +26,8 @@ type Options struct {
 	// RequestIDRetention is how long after its first attempt a request may be resent. The default is
 	// api.RequestIDRetention.
 	RequestIDRetention time.Duration
+	// RequestIDMemoryBytes keeps each ID beyond the retention, until the later ones take that much of the index.
+	RequestIDMemoryBytes int64
 	// MinAppliedIndex is an index that the store is known to have flushed. If it holds less, Open returns
 	// storage.ErrCorrupt and deletes no table.
 	MinAppliedIndex uint64

@@ -21,7 +21,7 @@ const (
 )
 
 // requestIndex maps a request ID to the log indexes that may hold it, so that looking up a new ID rarely reads
-// the database. It has no false negatives, and its size depends on the write rate alone.
+// the database. It has no false negatives, and its size depends on the number of retained IDs alone.
 type requestIndex struct {
 	// seed is random, so that clients cannot choose colliding IDs. It affects no result.
 	seed maphash.Seed
@@ -32,17 +32,8 @@ type requestIndex struct {
 
 	// Only the writer uses the remaining fields.
 
-	// expiryPeriodMillis is the granularity of request ID expiry.
-	expiryPeriodMillis int64
-	// periods lists the retained expiry periods that have records, oldest first.
-	periods []expiryPeriod
+	periods requestPeriods
 	hashed  []hashedRequest
-}
-
-// expiryPeriod says that the entries up to lastIndex were applied before endMillis on the retention clock.
-type expiryPeriod struct {
-	endMillis int64
-	lastIndex uint64
 }
 
 // indexedRequest is a request ID with the index of its entry.
@@ -51,34 +42,50 @@ type indexedRequest struct {
 	index uint64
 }
 
-func newRequestIndex(expiryPeriodMillis int64) *requestIndex {
-	r := &requestIndex{seed: maphash.MakeSeed(), expiryPeriodMillis: expiryPeriodMillis}
+func newRequestIndex(policy *retentionPolicy) *requestIndex {
+	r := &requestIndex{seed: maphash.MakeSeed(), periods: requestPeriods{policy: policy}}
 	r.filters.Store(new([]*requestFilter))
 	return r
 }
 
-func loadRequestIndex(source reader, expiryPeriodMillis int64) (*requestIndex, error) {
-	r := newRequestIndex(expiryPeriodMillis)
+func loadRequestIndex(source reader, policy *retentionPolicy) (*requestIndex, error) {
+	// A lightly loaded node has one record a block. The cache misses of their inserts overlap only in a batch.
+	const minBatchLength = 256
+	r := newRequestIndex(policy)
 	var requests []indexedRequest
+	appendRequest := func(id api.RequestID, record storage.RequestRecord) {
+		requests = append(requests, indexedRequest{id, record.Index})
+	}
 	err := source.scan(newPrefixSpan(prefixRequests), ascending, func(_, block []byte) error {
-		requests = requests[:0]
-		clockMillis, err := decodeRequestBlock(block, func(id api.RequestID, record storage.RequestRecord) {
-			requests = append(requests, indexedRequest{id, record.Index})
-		})
-		if len(requests) > 0 {
-			r.insertBlock(requests, clockMillis)
+		start := len(requests)
+		clockMillis, err := decodeRequestBlock(block, appendRequest)
+		if len(requests) > start {
+			r.countBlock(requests[start:], len(block), clockMillis)
+		}
+		if len(requests) >= minBatchLength {
+			r.insertRequests(requests)
+			requests = requests[:0]
 		}
 		return err
 	})
+	r.insertRequests(requests)
 	return r, err
 }
 
 // insertBlock adds at least one request, in ascending order above every index inserted before.
-func (r *requestIndex) insertBlock(requests []indexedRequest, clockMillis int64) {
-	if len(r.periods) == 0 {
+func (r *requestIndex) insertBlock(requests []indexedRequest, storedBytes int, clockMillis int64) {
+	r.countBlock(requests, storedBytes, clockMillis)
+	r.insertRequests(requests)
+}
+
+func (r *requestIndex) countBlock(requests []indexedRequest, storedBytes int, clockMillis int64) {
+	if r.periods.isEmpty() {
 		r.firstIndex.Store(requests[0].index)
 	}
-	r.extendPeriods(requests[len(requests)-1].index, clockMillis)
+	r.periods.addBlock(requests[len(requests)-1].index, len(requests), storedBytes, clockMillis)
+}
+
+func (r *requestIndex) insertRequests(requests []indexedRequest) {
 	r.hashed = r.hashed[:0]
 	for _, request := range requests {
 		r.hashed = append(r.hashed, hashedRequest{maphash.Comparable(r.seed, request.id), request.index})
@@ -127,20 +134,11 @@ func (r *requestIndex) findCandidates(id api.RequestID) (spans []indexSpan) {
 	return slices.CompactFunc(spans, func(left, right indexSpan) bool { return left.first == right.first })
 }
 
-// extendPeriods records the retention clock of the block that ends at lastIndex.
-func (r *requestIndex) extendPeriods(lastIndex uint64, clockMillis int64) {
-	if len(r.periods) == 0 || clockMillis >= r.periods[len(r.periods)-1].endMillis {
-		r.periods = append(r.periods, expiryPeriod{endMillis: clockMillis + r.expiryPeriodMillis})
-	}
-	r.periods[len(r.periods)-1].lastIndex = lastIndex
-}
-
-// expireBefore expires the periods that ended by clockMillis, and returns their indexes as [firstIndex, endIndex).
-func (r *requestIndex) expireBefore(clockMillis int64) (firstIndex, endIndex uint64) {
+// expire forgets the records that are due at clockMillis, and returns their indexes as [firstIndex, endIndex).
+func (r *requestIndex) expire(clockMillis int64) (firstIndex, endIndex uint64) {
 	firstIndex = r.firstIndex.Load()
-	for len(r.periods) > 0 && r.periods[0].endMillis <= clockMillis {
-		r.firstIndex.Store(r.periods[0].lastIndex + 1)
-		r.periods = r.periods[1:]
+	if lastIndex := r.periods.expire(clockMillis); lastIndex != 0 {
+		r.firstIndex.Store(lastIndex + 1)
 	}
 	endIndex = r.firstIndex.Load()
 	hasExpired := func(filter *requestFilter) bool { return filter.lastIndex < endIndex }

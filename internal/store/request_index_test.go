@@ -28,10 +28,10 @@ func isCandidate(index *requestIndex, request indexedRequest) bool {
 
 func TestRequestIndexFindsRetainedIDsInBoundedMemory(t *testing.T) {
 	const retainedCount, firstIndex = 20_000, 1<<32 - 190_000
-	index := newRequestIndex(1000)
+	index := newRequestIndex(&retentionPolicy{expiryPeriodMillis: 1000})
 	for number := range int64(30 * retainedCount) {
-		index.insertBlock([]indexedRequest{newIndexedRequest(firstIndex + uint64(number))}, number)
-		index.expireBefore(number - retainedCount)
+		index.insertBlock([]indexedRequest{newIndexedRequest(firstIndex + uint64(number))}, 0, number)
+		index.expire(number - retainedCount)
 	}
 	falseCount := 0
 	for number := range uint64(retainedCount) {
@@ -41,12 +41,12 @@ func TestRequestIndexFindsRetainedIDsInBoundedMemory(t *testing.T) {
 	}
 	require.Less(t, falseCount, retainedCount/100)
 	require.Less(t, index.getSize(), uint64(44*retainedCount))
-	index.expireBefore(40 * retainedCount)
+	index.expire(40 * retainedCount)
 	require.Zero(t, index.getSize())
 }
 
 func TestRequestIndexListsEachAttemptOnceInOrder(t *testing.T) {
-	index, repeated := newRequestIndex(1000), api.RequestID{15: 1}
+	index, repeated := newRequestIndex(new(retentionPolicy)), api.RequestID{15: 1}
 	var attempts []indexedRequest
 	for number := uint64(1); number < 50_000; number++ {
 		request := newIndexedRequest(number)
@@ -54,7 +54,7 @@ func TestRequestIndexListsEachAttemptOnceInOrder(t *testing.T) {
 			request.id = repeated
 			attempts = append(attempts, request)
 		}
-		index.insertBlock([]indexedRequest{request}, 0)
+		index.insertBlock([]indexedRequest{request}, 0, 0)
 	}
 	spans := index.findCandidates(repeated)
 	for i := 1; i < len(spans); i++ {
@@ -67,7 +67,7 @@ func TestRequestIndexListsEachAttemptOnceInOrder(t *testing.T) {
 
 func TestRequestIndexIsSearchedDuringInserts(t *testing.T) {
 	const count = 30_000
-	index := newRequestIndex(1000)
+	index := newRequestIndex(new(retentionPolicy))
 	var lastIndex atomic.Uint64
 	var readers sync.WaitGroup
 	readers.Go(func() {
@@ -76,28 +76,34 @@ func TestRequestIndexIsSearchedDuringInserts(t *testing.T) {
 		}
 	})
 	for number := uint64(1); number <= count; number++ {
-		index.insertBlock([]indexedRequest{newIndexedRequest(number)}, 0)
+		index.insertBlock([]indexedRequest{newIndexedRequest(number)}, 0, 0)
 		lastIndex.Store(number)
 	}
 	readers.Wait()
 }
 
-// BenchmarkRequestIndex plays 25 minutes at 90,000 writes/s under the default retention, and then looks up new IDs.
+// BenchmarkRequestIndex plays 135 million writes under the default settings, and then looks up new IDs. At 90,000
+// writes/s the retention decides what is kept, and at 1,000 the budget.
 func BenchmarkRequestIndex(b *testing.B) {
-	const rate, blockLength = 90_000, 180
-	retention := newRetentionPolicy(api.RequestIDRetention)
-	index := newRequestIndex(retention.expiryPeriodMillis)
+	b.Run("90000", func(b *testing.B) { benchmarkRequestIndex(b, 90_000) })
+	b.Run("1000", func(b *testing.B) { benchmarkRequestIndex(b, 1000) })
+}
+
+func benchmarkRequestIndex(b *testing.B, rate uint64) {
+	const blockLength = 180
+	retention := newRetentionPolicy(api.RequestIDRetention, api.RequestIDMemoryBytes)
+	index := newRequestIndex(&retention)
 	block := make([]indexedRequest, blockLength)
 	var lastIndex, peakBytes uint64
 	start := time.Now()
-	for lastIndex < 25*60*rate {
+	for lastIndex < 135_000_000 {
 		for i := range block {
 			lastIndex++
 			block[i] = newIndexedRequest(lastIndex)
 		}
 		clockMillis := int64(lastIndex * 1000 / rate)
-		index.insertBlock(block, clockMillis)
-		index.expireBefore(clockMillis - retention.recordMillis)
+		index.insertBlock(block, 0, clockMillis)
+		index.expire(clockMillis)
 		peakBytes = max(peakBytes, index.getSize())
 	}
 	insertNanos := float64(time.Since(start)) / float64(lastIndex)

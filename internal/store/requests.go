@@ -67,7 +67,7 @@ func (a *applier) writeRequestBlock() {
 	}
 	a.header = wire.AppendUint(wire.AppendInt(a.header[:0], a.progress.clockMillis), uint64(len(block.requests)))
 	a.batch.set(encodeIndexKey(prefixRequests, block.codec.index), a.header, block.records)
-	a.store.requests.insertBlock(block.requests, a.progress.clockMillis)
+	a.store.requests.insertBlock(block.requests, len(a.header)+len(block.records), a.progress.clockMillis)
 	*block = requestBlock{requests: block.requests[:0], records: block.records[:0]}
 }
 

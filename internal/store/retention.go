@@ -8,7 +8,7 @@ import (
 	"github.com/tervola/quorate/internal/wire"
 )
 
-// Request records expire by the retention clock, which is a function of the log: it stands still while no frame is
+// Request records age by the retention clock, which is a function of the log: it stands still while no frame is
 // logged, so a pause of the whole cluster forgets nothing. A client may resend for the configured retention. Its
 // attempt may then wait unread at a gateway for one maximum attempt age before the gateway discards it, and for a
 // second one between the gateway and the sequencer. Records outlast the sum. See journal/request-age.md.
@@ -18,7 +18,7 @@ const (
 	maxExpiryPeriod = 10 * time.Second
 )
 
-// retentionPolicy holds durations on the retention clock.
+// retentionPolicy decides when records expire. Its durations are on the retention clock.
 type retentionPolicy struct {
 	attemptAge   time.Duration
 	recordMillis int64
@@ -27,9 +27,11 @@ type retentionPolicy struct {
 	maxStepMillis int64
 	// expiryPeriodMillis is the granularity of the records' expiry.
 	expiryPeriodMillis int64
+	// budgetBytes is Options.RequestIDMemoryBytes.
+	budgetBytes int64
 }
 
-func newRetentionPolicy(retention time.Duration) retentionPolicy {
+func newRetentionPolicy(retention time.Duration, budgetBytes int64) retentionPolicy {
 	attemptAge := min(retention/2, maxAttemptAge)
 	maxStep := min(attemptAge/4, storage.MaxClockStep)
 	// The margins allow for a clock rate error of 10%, and for two whole steps: ten by default.
@@ -39,6 +41,7 @@ func newRetentionPolicy(retention time.Duration) retentionPolicy {
 		attemptAge:         attemptAge,
 		maxStepMillis:      maxStep.Milliseconds(),
 		expiryPeriodMillis: min(retention/8, maxExpiryPeriod).Milliseconds(),
+		budgetBytes:        budgetBytes,
 	}
 }
 
@@ -97,12 +100,12 @@ func (a *applier) expireRequests() {
 	s := a.store
 	s.horizonMutex.Lock()
 	defer s.horizonMutex.Unlock()
-	firstIndex, endIndex := s.requests.expireBefore(a.progress.clockMillis - s.retention.recordMillis)
+	firstIndex, endIndex := s.requests.expire(a.progress.clockMillis)
 	if firstIndex < endIndex {
 		a.batch.discardSpan(span{lower: encodeIndexKey(prefixRequests, firstIndex), upper: encodeIndexKey(prefixRequests, endIndex)})
 		a.progress.retention.forgottenIndex = max(a.progress.retention.forgottenIndex, endIndex-1)
 	}
-	s.publishRetention(&a.progress.retention)
+	s.publishRetention(&a.progress)
 }
 
 // loadRetention publishes the retention state of a database that was just opened.
@@ -114,14 +117,16 @@ func (s *Store) loadRetention() {
 	if firstIndex := s.requests.firstIndex.Load(); isLegacy && firstIndex != 0 {
 		state.forgottenIndex = firstIndex - 1
 	}
-	s.publishRetention(state)
+	s.publishRetention(&s.applier.progress)
 }
 
 // publishRetention requires horizonMutex.
-func (s *Store) publishRetention(state *retentionState) {
+func (s *Store) publishRetention(current *progress) {
+	state := &current.retention
 	s.horizon = storage.RequestHorizon{
 		ForgottenIndex: state.forgottenIndex, StaleIndex: state.marks.GetStaleIndex(),
 		MaxAttemptAge: s.retention.attemptAge,
+		OldestAge:     time.Duration(s.requests.periods.getOldestAgeMillis(current.clockMillis)) * time.Millisecond,
 	}
 	s.hasLegacyRequests.Store(state.lastLegacyIndex > state.forgottenIndex)
 	s.hasLaterConflicts.Store(state.lastLaterConflictIndex > state.forgottenIndex)

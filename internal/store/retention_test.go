@@ -12,7 +12,7 @@ import (
 // No gateway notices the time that passes within one frame.
 func TestTwoFramesAfterSilenceFitInTheRetentionMargin(t *testing.T) {
 	for _, retention := range []time.Duration{time.Second, 5 * time.Second, time.Minute, 6 * time.Hour} {
-		policy, state := newRetentionPolicy(retention), progress{}
+		policy, state := newRetentionPolicy(retention, 0), progress{}
 		for index := range uint64(2) {
 			frameMillis := int64(index+1) * time.Hour.Milliseconds()
 			state.advance(&entry.Header{FirstIndex: index + 1, LastIndex: index + 1, UnixMillis: frameMillis}, &policy)

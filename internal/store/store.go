@@ -72,7 +72,7 @@ func Open(directory string, options Options) (*Store, error) {
 		health:        diskHealth,
 		budget:        options.Budget,
 		runBackground: runGoroutine,
-		retention:     newRetentionPolicy(options.RequestIDRetention),
+		retention:     newRetentionPolicy(options.RequestIDRetention, options.RequestIDMemoryBytes),
 		openDatabase: func(directory string, mode openMode) (database, error) {
 			return openPebble(directory, mode, options, diskHealth)
 		},
@@ -111,7 +111,7 @@ func (s *Store) load() (err error) {
 	if err := s.database.get(catalogKey, s.applier.catalog.decode); err != nil {
 		return err
 	}
-	if s.requests, err = loadRequestIndex(s.database, s.retention.expiryPeriodMillis); err != nil {
+	if s.requests, err = loadRequestIndex(s.database, &s.retention); err != nil {
 		return err
 	}
 	s.loadRetention()

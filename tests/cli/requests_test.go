@@ -138,7 +138,7 @@ func TestFencedTableAcceptsNewEventsByDefault(t *testing.T) {
 }
 
 func TestIdleClientWritesAfterItsPositionIsForgotten(t *testing.T) {
-	c := startCluster(t, "request_id_retention=1s")
+	c := startCluster(t, "request_id_retention=1s", "request_id_memory=0")
 	first, err := c.database.Commit(t.Context(), client.WriteOptions{}, client.Add("sailings", "s", 1))
 	require.NoError(t, err)
 	waitUntil(t, func() bool {

@@ -14,7 +14,9 @@ import (
 	"github.com/tervola/quorate/internal/resp"
 )
 
-var shortRetention = devcluster.Options{Groups: "a=3", Settings: []string{"request_id_retention=2s"}}
+var shortRetention = devcluster.Options{
+	Groups: "a=3", Settings: []string{"request_id_retention=2s", "request_id_memory=0"},
+}
 
 func formatHTTPRequest(path, body string) string {
 	return fmt.Sprintf("POST %s HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s", path, len(body), body)

@@ -147,7 +147,7 @@ func TestBlockedChangesOutlastsItsNode(t *testing.T) {
 }
 
 func TestAttemptsInAPausedRouterNeverTakeEffectLater(t *testing.T) {
-	c := startRoutedCluster(t, "request_id_retention=2s")
+	c := startRoutedCluster(t, "request_id_retention=2s", "request_id_memory=0")
 	leader, _ := findLeaderAndReplica(t, c.Cluster)
 	survivor, open, openAdmin := dialAddress(t, leader.ClientAddress), c.dialRouter(), c.dialRouter()
 	open.requireSuccess("GET sailings s")

@@ -11,7 +11,8 @@ import (
 )
 
 func TestScenariosThatDestroyNoRecordLoseNothing(t *testing.T) {
-	f := startFixture(t, devcluster.Options{Groups: "a=3", Settings: []string{"request_id_retention=5s"}})
+	settings := []string{"request_id_retention=5s", "request_id_memory=0"}
+	f := startFixture(t, devcluster.Options{Groups: "a=3", Settings: settings})
 	names := []string{
 		"flip-last-record", "recent-disk", "damage-beside-orphans", "missing-mount", "clock-offset", "pause-past-retention",
 	}

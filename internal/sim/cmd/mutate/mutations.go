@@ -195,6 +195,8 @@ var mutations = []mutation{
 	disableCondition("identity_during_merge", "txn/mergedids.go", "m.indexes[id] != 0"),
 	disableCondition("refusal_spares_orphan", "txn/identity.go", "r.checks.mayBeOrphan || s.merged.checkAbsent(r.key) != nil"),
 	{"refusal_awaits_epoch", "engine/replygate.go", " && !response.Error.CoversAllAttempts()", ""},
+	forceCondition("age_budget_is_full", "store/request_periods.go",
+		"p.chargedBytes-p.old.Front().chargedBytes >= p.policy.budgetBytes"),
 	{"age_since_after_fence", "txn/checks.go", "r.Since.Epoch > fenced.lastFenceEpoch", "r.Since.Epoch >= fenced.lastFenceEpoch"},
 	disableCondition("age_since_is_remembered", "txn/age.go", "forgotten != 0"),
 	{"age_of_orphan_position", "control/history.go", "index = min(index, h[i].FirstIndex-1)", ""},
