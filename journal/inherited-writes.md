@@ -2,28 +2,9 @@
 
 **Problem.** With one replica dead, a write under `ALL CLUSTER` waits. If the leader then stopped, even by SIGTERM, its successor committed
 the write, because every inherited entry without an abort record did. A resend under `async` then got an `ASYNC` receipt on a table whose
-minimum rule was `ALL CLUSTER`. Before the change, 20 s of the fault suite's `stop-blocked-leader` gave 33 such commits and 51 such receipts.
+minimum rule was `ALL CLUSTER`. 20 s of the fault suite's `stop-blocked-leader` gave 33 such commits and 51 such receipts.
 
-## Who can know that a write met no step
-
-| Who | Knows | What it does now |
-|---|---|---|
-| The leader that logged it | Exactly | Aborts it before a handover, and waits up to 150 ms for the abort record |
-| Its successor | That some nodes lack it, from their seal reports | Aborts it if the other nodes cannot meet any step, even with one uncertain report wrong |
-
-The successor needs the steps, so the entry carries them, at 4 bytes for `ALL CLUSTER`. Writes that the start of any epoch satisfies carry
-none, so `strict` pays nothing on nine nodes. The aborts travel in the epoch's first frame, so that no log has the one without the other.
-
-Three cases that the first design missed, each now a test:
-
-- **Dependents.** A `strict` write that read the aborted one logged no dependencies. It now logs them if one is revocable.
-- **Orphans** that read the aborted write would have been merged, because a dependency below the fork counted as committed.
-- **An even number of data nodes.** I assumed that a successor always brings its log to a majority. Under the grant for half of the nodes it
-  does not. The new checker failed 7 of 2,500 seeds on it.
-
-Only the entries of the log's last epoch are examined: an earlier successor may already have served the others.
-
-## What remains, and why
+## One round cannot do it
 
 Take two executions. In one, c3 confirms a write, the leader acknowledges it, and both die. In the other, c3 dies a moment earlier, and the
 leader before any timeout. The survivors' disks and memories are the same in both, unless the leader tells them of c3's confirmation before it
@@ -31,9 +12,47 @@ acknowledges. The write must survive the first execution, so it survives the sec
 
 | Option | Cost | Verdict |
 |---|---|---|
-| Commit it, and give no receipt below its floor or the table's minimum rule | The client sees `UNKNOWN`, and `OUTCOME` says `MAJORITY CLUSTER` | Chosen |
+| Log the steps, and abort what the seal reports prove unmet | The dead node reports nothing, so the write commits. A checker that demands the floor of every effective write failed 29 of 1,000 seeds | Released in 0.2.0, then removed |
 | Keep it undecided until c3 returns | The dead leader is itself such a node, so every crash would block the keys of the last milliseconds until it returns | Rejected |
-| Acknowledge only after a commit record is on a majority | A second round and fsync for every such write. A weak rule could no longer commit without a majority, which is its purpose | Not built |
+| Suspend every such write from the start, and commit its [copy](waiting-writes.md) | Every value is logged twice | Not built |
+| One decided index per frame | A write that waits under one scope holds back those of every other | Not built |
+| A decision that must be safe | `group_strict` would wait for a distant majority, which it exists to avoid | Not built |
+| **A list of decided indexes, as durable as any acknowledged entry** | A second round, and a few bytes for each such write | Chosen |
+
+I first rejected a second round because weak rules could not afford it. But a floor that every log grant implies needs none, and the others
+can take theirs among the nodes of their own rule. p50 in ms of one client, 30 ms between groups, one run on a busy machine:
+
+| | `strict` | `any_two` | `all` | `group_strict` |
+|---|---|---|---|---|
+| 0.2.0 | 35 | 5.2 | 36 | 4.4 |
+| With decisions | 39 | 4.0 | 78 | 7.7 |
+
+With an even number of data nodes a successor may serve with half of them, so a majority needs a decision too. The two executions above
+apply, with the other half in the role of c3. An earlier checker failed 7 of 2,500 seeds until those floors counted.
+
+## Decisions under a table grant
+
+The entry can be on a majority while its decision is only in the leader's group. My first design let a fenced failover commit such a write,
+which would have kept the defect for `group_strict` between distant groups. What it took to remove that:
+
+- The successor **suspends** the write, the store keeps its intent while the table is fenced, and the merge resumes it if the orphan log has the
+  decision. A merged copy would not do: a later delete below the fork has left no tombstone, but it has superseded the intent's key.
+- **A dependent** that precedes the decision would be aborted by that successor. So it waits until the decision is safe, unless its own decision follows.
+- **A stronger statement** about the write, by `AWAIT`, `OUTCOME` or an earlier step, is evaluated at the decision's index until that is safe.
+
+## Other choices
+
+- The decision is logged as soon as a step holds, before the entry is safe, so a local round and a distant one overlap.
+- The abort timeout gets one more second once a write is decided. Otherwise a timeout between one and two round trips would abort every write.
+- A leader that hands over still aborts its unmet writes itself, so that its own clients get `ABORTED` and not `UNKNOWN`.
+- Entries of 0.2.0 were acknowledged without a decision, so they commit. Its handover has aborted the unmet ones before a clean stop.
+- The aborts travel in the epoch's first frame, so that no log has the one without the other. A write that read a revocable one logs its dependencies.
+
+## What remains, and why
+
+If all nodes that may hold a decision are given up, the two executions are again the same to the survivors, whatever the number of rounds: the
+last round's holders are gone. One of them acknowledged the write, and a copy has survived, so it commits. That takes a loss record or
+`quorate recover`, which aborts an undecided write only if it knows of a failover that did.
 
 ## Resends and AWAIT
 

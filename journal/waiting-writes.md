@@ -18,8 +18,7 @@ Only the last was built. The others fail by argument.
 
 - **When.** A write is suspended as soon as its scope trails the safe index by 200 ms. A timer for each write would let a client that repeats
   such writes keep apply that far behind for ever. With the scope as the unit, only the first 200 ms of a fault hold the index.
-- **The copy commits, not the confirmation.** A successor can then drop every intent, so a crash after those 200 ms aborts the write even if no
-  report proves it unmet ([inherited-writes.md](inherited-writes.md)).
+- **The copy commits, not the confirmation.** A successor can then drop every intent. The copy is the write's [decision](inherited-writes.md).
 - **Replicas do not tell a suspension from an abort** when they skip the entry. Each skipped write is an intent until a later frame decides it.
   `Apply` kept its arguments, at two more store writes for each aborted write.
 - **A write waits for an earlier one to its key** that may still be suspended, but does not abort with it. At first it did not wait, and the feed
@@ -32,3 +31,27 @@ Only the last was built. The others fail by argument.
 
 In 3,000 seeds, 910 suspended a write and 595 resumed one. No checker failed on them, and none was loosened: the oracle only learned that a
 checkpoint holds an intent.
+
+## Linear cost
+
+A write first had one list of predecessors for all its keys, and an abort handed that list to each successor. With 3,000 waiting keys and 2,000 two-key
+transactions a second on them, the lists grew toward all 3,000, and each hand-over searched one for the other. It also made a write wait for
+keys that it never touched. Each key now has its own doubly linked list, and an abort unlinks one element for each key.
+
+p99 in ms of a client with 500 writes/s to another table, over 15 s of that load, and over 5 s after the replica resumes. Nine nodes shared a machine
+with a load average of 30 to 70. Each of the last three runs had a control cluster beside it, with the same load but no waiting write.
+
+| | While the writes wait | After the replica resumes | Errors |
+|---|---|---|---|
+| 0.2.0 | 6,543; 5,146; 6,804 | 2,799; 185; 231 | 768; 585; 749 |
+| One list for each key | 51; 23; 15; 33; 36 | 100; 20; 12; 27; 31 | None |
+| Control | 16; 25; 39 | 9; 13; 21 | None |
+
+Reading the code showed three more such paths. I changed them together, and did not measure each. The same load on only two keys was
+too light to show any: p99 was under 20 ms before and after.
+
+| Path | Was | Now |
+|---|---|---|
+| A lookup in the overlay | Visited every aborted write to its key | Unlinks all but the one with the last abort record |
+| Release of suspended entries | Scanned all of them every 20 ms, and released any number at once | A queue in order of resolution, 256 keys a pass |
+| A resumed write in the store | Visited every intent on its key that the open batch had closed | Continues behind the last one visited |
