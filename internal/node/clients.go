@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"net"
 	"net/http"
 	"time"
@@ -41,11 +40,7 @@ type acceptedAtKey struct{}
 
 // newHTTPConnectionContext implements http.Server.ConnContext. Each request's context ends at discardClients.
 func newHTTPConnectionContext(_ context.Context, connection net.Conn) context.Context {
-	if secure, ok := connection.(*tls.Conn); ok {
-		connection = secure.NetConn()
-	}
-	accepted := connection.(*clientlistener.Conn)
-	accepted.OnDiscard(func() { _ = accepted.TCPConn.Close() })
+	accepted := clientlistener.AdoptHTTPConnection(connection)
 	return context.WithValue(accepted.GetRequestContext(), acceptedAtKey{}, time.Now())
 }
 

@@ -6,10 +6,16 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"time"
 
 	"github.com/tervola/quorate/internal/clientlistener"
+	"github.com/tervola/quorate/internal/fairshare"
 	"github.com/tervola/quorate/internal/httpapi"
 )
+
+// maxHTTPConnectionCount bounds the memory of HTTP connections, each of which may hold 40 KiB before it has sent a
+// request. A new one replaces the oldest, once that has had minHTTPConnectionAge for its request.
+const maxHTTPConnectionCount, minHTTPConnectionAge = 2048, 400 * time.Millisecond
 
 // startHTTP serves the health checks and the metrics, if the router has an address for them.
 func (r *Router) startHTTP(ctx context.Context, limits *clientlistener.Limits, config *tls.Config) (func(), error) {
@@ -26,6 +32,16 @@ func (r *Router) startHTTP(ctx context.Context, limits *clientlistener.Limits, c
 	}
 	mux := httpapi.NewMonitoringMux(r.metrics.registry, r.checkReadiness, r.options.Pprof)
 	server := httpapi.NewServer(mux, r.logger)
+	connections := &fairshare.Pool{Limit: maxHTTPConnectionCount, MinAge: minHTTPConnectionAge}
+	server.ConnContext = func(ctx context.Context, connection net.Conn) context.Context {
+		accepted := clientlistener.AdoptHTTPConnection(connection)
+		hold := &fairshare.Hold{Pool: connections, Revoke: accepted.Abort}
+		if !hold.Resize(accepted.GetOwner(), 1) {
+			accepted.Abort()
+		}
+		context.AfterFunc(accepted.Context, func() { hold.Release() })
+		return ctx
+	}
 	go func() {
 		err := server.Serve(listener)
 		if !errors.Is(err, http.ErrServerClosed) {
