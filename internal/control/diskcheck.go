@@ -2,6 +2,7 @@ package control
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
@@ -213,10 +214,13 @@ func (n *Node) OfferRoster(roster Roster) {
 // learnRoster adopts roster if it is more recent, and acts on what it says about this node. A departing node
 // keeps the membership that includes it.
 func (n *Node) learnRoster(roster Roster) {
+	if n.hasAppliedRoster(n.roster) && n.roster.FindMember(n.roster.Departing) != nil {
+		n.setRoster(n.latest.State.GetRoster())
+	}
 	if roster.Version <= n.roster.Version || roster.Departing == n.config.Name {
 		return
 	}
-	n.setRoster(roster)
+	n.setRoster(n.retainDepartingMember(roster))
 	member := roster.FindMember(n.config.Name)
 	switch {
 	case member == nil:
@@ -233,6 +237,21 @@ func (n *Node) learnRoster(roster Roster) {
 		n.rejectDisk(fmt.Errorf("%w: the disk has incarnation %d, and the cluster has %d", ErrReplaced, n.incarnation, member.Incarnation))
 	}
 	n.writer.raftDirty = true
+}
+
+// retainDepartingMember keeps the member that roster has just deleted as a peer, until this node applies that roster.
+// The roster's source may restart before the deletion's commit is on its disk. Disk checks and elections then follow
+// the earlier membership, and need that member's answers.
+func (n *Node) retainDepartingMember(roster Roster) Roster {
+	departing := n.roster.FindMember(roster.Departing)
+	if departing != nil && !n.hasAppliedRoster(roster) && roster.FindMember(roster.Departing) == nil {
+		roster.Members = append(slices.Clip(roster.Members), *departing)
+	}
+	return roster
+}
+
+func (n *Node) hasAppliedRoster(roster Roster) bool {
+	return n.latest.State != nil && n.latest.State.RosterVersion == roster.Version
 }
 
 func (n *Node) setRoster(roster Roster) {

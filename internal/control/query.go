@@ -40,7 +40,7 @@ type Roster struct {
 	// Version is the State.RosterVersion of Members.
 	Version uint64
 	Members []Member
-	// Departing is as in State.
+	// Departing is as in State. Members still lists it on a node that has not applied Version.
 	Departing string `json:",omitempty"`
 }
 
@@ -56,7 +56,7 @@ func (r Roster) FindMember(name string) *Member {
 
 // GetQuorumMembers returns the members whose majority grants a lease, seals an epoch or checks a disk.
 func (r Roster) GetQuorumMembers() api.NodeSet {
-	return selectMembers(r.Members, func(m *Member) bool { return !m.Joining })
+	return selectMembers(r.Members, func(m *Member) bool { return !m.Joining && m.Name != r.Departing })
 }
 
 // GetRoster returns the cluster's identity and members.

@@ -1,0 +1,57 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/host"
+)
+
+// forgetDeletion removes one of three members. The other two restart without the deletion's commit, but with a roster
+// that shows it. Their disk checks then need the removed member, which is stopped.
+func (s *scenario) forgetDeletion() (removed *node) {
+	leader := s.findLeader()
+	controller := s.nodes[leader.process.control.GetController()]
+	removed = s.drawMember(func(n *node) bool { return n != controller && n != leader })
+	follower := s.drawMember(func(n *node) bool { return n != controller && n != removed })
+	removed.isRemovalRequested = true
+	s.proposeOn(controller, control.Command{RemoveMember: removed.name}, nil)
+	s.requireCondition(func() bool {
+		return !s.hasGrant(func(grant control.Grant) bool { return grant.Eligible.Contains(removed.slot) })
+	})
+	follower.setStalled(true, host.QueueControl)
+	s.requireCondition(func() bool { return removed.getMember() == nil })
+	controller.setStalled(true, host.QueueControl)
+	removed.kill()
+	for _, n := range []*node{follower, controller} {
+		n.kill()
+		n.setStalled(false, host.QueueControl)
+		n.start()
+		s.runFor(200 * time.Millisecond)
+	}
+	for _, n := range []*node{follower, controller} {
+		require.Equal(s.t, removed.name, n.process.control.GetRoster().Departing)
+		require.NotNil(s.t, n.process.control.GetLatestState().FindMember(removed.name))
+	}
+	return removed
+}
+
+func TestDepartingMemberAnswersNodesThatForgotItsDeletion(t *testing.T) {
+	s := newScenario(t, topology{1, 3, false})
+	removed := s.forgetDeletion()
+	removed.start()
+	s.waitForLeader(2)
+	s.commitWrite("majority", newPut("bookings", "k", "1"))
+	s.requireCondition(func() bool { return !removed.isRunning() })
+}
+
+func TestDepartingMemberIsAwaitedUntilDeclaredLost(t *testing.T) {
+	s := newScenario(t, topology{1, 3, false})
+	removed := s.forgetDeletion()
+	s.declareAwaitedLost(removed.name)
+	s.waitForLeader(2)
+	s.commitWrite("majority", newPut("bookings", "k", "1"))
+}
