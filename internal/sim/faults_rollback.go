@@ -28,26 +28,37 @@ func (f *faultInjector) restoreOldDisk(target *node) {
 		f.checkError("copy a disk", err)
 		image.intactIncarnations = nil
 	}
-	f.scheduleRollback(target, age, takeImage, func() bool {
-		info, err := control.ReadDisk(image.control)
-		if !f.checkError("read a disk image", err) || info == nil {
-			return false
-		}
-		switch {
-		case f.toleratesRollback(target):
-			target.rollBackDisk(image)
-			// The image may bring back an incarnation whose disk was destroyed, before another has replaced it.
+	f.scheduleRollback(target, age, takeImage, func() bool { return f.restoreImage(target, image) })
+}
+
+// restoreImage stops target and gives it image, if the design tolerates that. It reports whether it did.
+func (s *simulation) restoreImage(target *node, image *disk) bool {
+	info, err := control.ReadDisk(image.control)
+	if !s.checkError("read a disk image", err) || info == nil {
+		return false
+	}
+	isRefuted := s.isImageRefuted(target, info)
+	switch {
+	case s.toleratesRollback(target):
+		target.rollBackDisk(image)
+		// The image may bring back an incarnation whose disk was destroyed, before another has replaced it.
+		if info.Incarnation == target.getMember().Incarnation {
 			target.lostIncarnation = min(target.lostIncarnation, info.Incarnation-1)
-		case f.toleratesLoss(target, nil) && f.isImageRefuted(target, info):
-			target.replaceDisk(image)
-			target.hasOldDisk = true
-		default:
-			return false
 		}
-		f.tracef("fault: %s gets its disk image with stamp %v", target, info.Stamp)
-		f.countEvent("old_disk_restored")
-		return true
-	})
+	case s.toleratesLoss(target, nil) && isRefuted:
+		target.replaceDisk(image)
+		target.hasOldDisk = true
+	default:
+		return false
+	}
+	s.tracef("fault: %s gets its disk image with stamp %v", target, info.Stamp)
+	s.countEvent("old_disk_restored")
+	if !isRefuted && slices.ContainsFunc(info.Roster.Members, func(member control.Member) bool {
+		return s.state.FindMember(member.Name) == nil
+	}) {
+		s.countEvent("unrefuted_image_from_before_a_removal")
+	}
+	return true
 }
 
 func (f *faultInjector) damageLogTail(target *node) {
