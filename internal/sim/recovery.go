@@ -81,6 +81,7 @@ func (s *simulation) healAndCheck() {
 	}
 	if s.failure == nil {
 		s.oracle.checkHistory()
+		s.isFullyChecked = true
 	}
 }
 
@@ -117,7 +118,7 @@ func (s *simulation) declareDestroyedDisksLost() {
 
 func (s *simulation) isRecovered() bool {
 	state := s.state
-	return state.Leader != api.NoNode && len(state.Fences) == 0 &&
+	return state.Leader != api.NoNode && len(state.Fences) == 0 && state.Departing == "" &&
 		!slices.ContainsFunc(state.Grants, func(grant control.Grant) bool { return grant.Epoch != state.Epoch }) &&
 		!slices.ContainsFunc(state.Members, func(member control.Member) bool {
 			return !member.CaughtUp || member.Leaving || member.Incarnation <= s.findNode(member.Name).lostIncarnation

@@ -51,7 +51,7 @@ func startScenario(t *testing.T, config clusterConfig) *scenario {
 	t.Cleanup(func() {
 		s.healAndCheck()
 		assert.Nil(t, s.failure)
-		assert.Zero(t, s.eventCounts["ended_without_log_grant"])
+		assert.True(t, s.isFullyChecked)
 		if t.Failed() {
 			t.Log(trace.String())
 		}

@@ -62,6 +62,8 @@ type Result struct {
 	Seed uint64
 	// Failure is nil if every check passed.
 	Failure *Failure
+	// IsFullyChecked says that the cluster recovered, and that the oracle checked the whole history.
+	IsFullyChecked bool
 	// Digest covers every message and its send time.
 	Digest        uint64
 	SimulatedTime time.Duration
@@ -75,7 +77,7 @@ func RunSeed(seed uint64, trace io.Writer) Result {
 	random := newRandomSource(seed)
 	s := newSimulation(drawClusterConfig(random), random, trace)
 	s.runRandomScenario()
-	return Result{seed, s.failure, s.digest, s.now, len(s.oracle.calls), s.eventCounts}
+	return Result{seed, s.failure, s.isFullyChecked, s.digest, s.now, len(s.oracle.calls), s.eventCounts}
 }
 
 func (s *simulation) runRandomScenario() {

@@ -12,6 +12,8 @@ import (
 func TestFixedSeedsPassAndReachRarePaths(t *testing.T) {
 	summary := RunSeeds(SeedRange{First: 1, Count: 250, WorkerCount: runtime.GOMAXPROCS(0)})
 	require.Equal(t, 250, summary.SeedCount)
+	skippedCount := summary.Events["ended_without_log_grant"].SeedCount
+	assert.Equal(t, summary.SeedCount-skippedCount-len(summary.Failed), summary.FullyCheckedCount)
 	for _, result := range summary.Failed {
 		t.Errorf("%v\nreplay: go run ./internal/sim/cmd/simulate -trace -seed %d", result.Failure, result.Seed)
 	}

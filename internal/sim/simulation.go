@@ -31,6 +31,8 @@ type simulation struct {
 	onEvent func(source *node, name string)
 	// failure is the first violation. Nothing runs after it.
 	failure *Failure
+	// isFullyChecked is as in Result.
+	isFullyChecked bool
 }
 
 // newSimulation bootstraps and starts a cluster. trace may be nil.

@@ -19,7 +19,9 @@ type SeedRange struct {
 // Summary totals the results of many seeds.
 type Summary struct {
 	SeedCount, CallCount int
-	SimulatedTime        time.Duration
+	// FullyCheckedCount counts the seeds that have run every check and passed.
+	FullyCheckedCount int
+	SimulatedTime     time.Duration
 	// Failed is ascending in Seed.
 	Failed []Result
 	// Events is keyed by the names in Result.EventCounts.
@@ -38,6 +40,8 @@ func (s *Summary) addResult(result Result) {
 	}
 	if result.Failure != nil {
 		s.Failed = append(s.Failed, result)
+	} else if result.IsFullyChecked {
+		s.FullyCheckedCount++
 	}
 }
 

@@ -69,6 +69,8 @@ func printSummary(summary *sim.Summary, elapsed time.Duration, printsEvents bool
 	}
 	fmt.Printf("%d seeds, %d requests and %v of simulated time in %v: %d failed\n", summary.SeedCount, summary.CallCount,
 		summary.SimulatedTime.Round(time.Second), elapsed.Round(time.Millisecond), len(summary.Failed))
+	fmt.Printf("%d seeds passed every check; %d ended in need of recover, and skipped some\n",
+		summary.FullyCheckedCount, summary.SeedCount-summary.FullyCheckedCount-len(summary.Failed))
 	if len(summary.Failed) > 0 {
 		fmt.Printf("failures by checker: %v; replay one with -trace -seed N\n", failureCounts)
 	}
