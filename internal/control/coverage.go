@@ -18,7 +18,8 @@ type Coverage struct {
 	Uncertain api.NodeSet
 	// Lost holds the nodes whose report is not expected, because their disk was replaced or declared lost.
 	Lost api.NodeSet
-	// Torn holds the reporters that have discarded an invalid last append, which they may have confirmed.
+	// Torn holds the reporters that may have lost their last confirmed appends: they have discarded an invalid one, or
+	// have returned after an operator gave them up.
 	Torn api.NodeSet
 }
 

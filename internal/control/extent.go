@@ -33,6 +33,17 @@ func (e Extent) CheckCovers(expected Extent) error {
 	return nil
 }
 
+// findEnd returns the last position of the log, the store and the orphan logs.
+func (e Extent) findEnd() api.Position {
+	end := e.Last
+	for _, orphan := range e.Orphans {
+		if end.Less(orphan) {
+			end = orphan
+		}
+	}
+	return end
+}
+
 // getExtent returns what the data files must hold. It omits the orphan logs that state has released, since
 // the engine deletes those without a new stamp. state is the durable one, or nil.
 func (r *stampRecord) getExtent(state *State) Extent {

@@ -17,6 +17,9 @@ import (
 // the disk has returned after a start on an empty directory. It then reports the last stamp that it found with
 // the log. That stamp passes the same test as in the disk check, against the record that the members had when
 // the predecessor was replaced, so an old image accounts for nothing. Its entries are merged all the same.
+//
+// An image that is a few milliseconds old passes that test. So the fence also keeps what each successor has found in
+// the node's files, which may refute a later one. And a disk that returns after it was declared lost is no proof.
 
 // Fence holds the table grants of Epoch that a failover could not cover.
 type Fence struct {
@@ -37,6 +40,12 @@ type Predecessor struct {
 	Incarnation uint64
 	// Stamp is its highest stamp that a majority knew of when a successor joined; zero if they knew none.
 	Stamp Stamp
+	// LogEnd is the last position that a successor has found in the node's files.
+	LogEnd api.Position `json:",omitzero"`
+	// IsDamaged says that a successor has found a part of its log destroyed, so a whole log can only be an image.
+	IsDamaged bool `json:",omitempty"`
+	// IsBarred says that an operator has given it up, perhaps before the fence existed.
+	IsBarred bool `json:",omitempty"`
 }
 
 // Loss records that Epoch's acknowledged writes to Tables above AfterIndex are lost.
@@ -83,7 +92,17 @@ func (f *Fence) IsAccountedBy(node api.NodeID, inheritedStamps []Stamp) bool {
 	isLast := func(stamp Stamp) bool {
 		return stamp.GetIncarnation() == predecessor.Incarnation && !stamp.Less(predecessor.Stamp)
 	}
-	return !f.Replaced.Contains(node) || predecessor.Incarnation != 0 && slices.ContainsFunc(inheritedStamps, isLast)
+	canBeAccounted := predecessor.Incarnation != 0 && !predecessor.IsDamaged && !f.Lost.Contains(node)
+	return !f.Replaced.Contains(node) || (canBeAccounted && slices.ContainsFunc(inheritedStamps, isLast))
+}
+
+// GetKnownEnd returns the last index of the fence's epoch that node's files are known to have held, or 0. A report
+// that ends before it accounts for nothing.
+func (f *Fence) GetKnownEnd(node api.NodeID) uint64 {
+	if end := f.Predecessors[node].LogEnd; end.Epoch == f.Epoch {
+		return end.Index
+	}
+	return 0
 }
 
 // Resolve evaluates the fence, given the reports of orphan logs that the current leader has. If every grant is covered
@@ -142,26 +161,33 @@ func (f *Fence) setPredecessor(node api.NodeID, predecessor Predecessor) {
 	f.Predecessors[node] = predecessor
 }
 
-// retireIncarnation records that member's current incarnation is being replaced. lastStamp is the member's
-// highest known stamp, which may be zero or belong to an earlier incarnation.
-func (s *State) retireIncarnation(member *Member, lastStamp Stamp) {
+// retireIncarnation records that member's current incarnation is being replaced, with what successor knows of the
+// earlier ones.
+func (s *State) retireIncarnation(member *Member, successor *joinRequest) {
 	if member.CaughtUp {
 		member.Predecessor = Predecessor{Incarnation: member.Incarnation}
 	}
-	member.Predecessor.observeStamp(lastStamp)
+	member.Predecessor.observeSuccessor(successor, s.Epoch)
 	for i := range s.Fences {
 		if fence := &s.Fences[i]; fence.GetEligible().Contains(member.ID) {
 			fence.markReplaced(member.ID, member)
 			predecessor := fence.Predecessors[member.ID]
-			predecessor.observeStamp(lastStamp)
+			predecessor.observeSuccessor(successor, fence.Epoch)
 			fence.setPredecessor(member.ID, predecessor)
 		}
 	}
 }
 
-func (p *Predecessor) observeStamp(stamp Stamp) {
-	if stamp.GetIncarnation() == p.Incarnation && p.Stamp.Less(stamp) {
+// observeSuccessor ignores what concerns another incarnation, or an epoch after lastEpoch.
+func (p *Predecessor) observeSuccessor(successor *joinRequest, lastEpoch uint64) {
+	if stamp := successor.LastStamp; stamp.GetIncarnation() == p.Incarnation && p.Stamp.Less(stamp) {
 		p.Stamp = stamp
+	}
+	if end := successor.LogEnd; end.Epoch <= lastEpoch && p.LogEnd.Less(end) {
+		p.LogEnd = end
+	}
+	if p.Incarnation != 0 && successor.DamagedIncarnation == p.Incarnation {
+		p.IsDamaged = true
 	}
 }
 
@@ -238,7 +264,8 @@ func (s *State) barMember(name string) error {
 		return fmt.Errorf("without node %q, nodes %s could not cover the log; wait for rebuilds to finish or use quorate recover",
 			name, s.FormatNodes(remaining))
 	}
-	err := s.replaceIncarnation(member, 0, Stamp{})
+	err := s.replaceIncarnation(member, &joinRequest{})
+	member.Predecessor.IsBarred = true
 	s.markPredecessorLost(member.ID)
 	return err
 }

@@ -15,6 +15,9 @@ type joinRequest struct {
 	Previous, Token uint64
 	// LastStamp is the member's highest stamp that the process has learned from its peers.
 	LastStamp Stamp `json:",omitzero"`
+	// LogEnd is the last position in the process's files, and DamagedIncarnation is as in Config.
+	LogEnd             api.Position `json:",omitzero"`
+	DamagedIncarnation uint64       `json:",omitempty"`
 }
 
 type memberIncarnation struct {
@@ -213,17 +216,18 @@ func (s *State) joinMember(request *joinRequest) error {
 	if member == nil || member.Incarnation != request.Previous || request.Token == 0 {
 		return errIgnored
 	}
-	return s.replaceIncarnation(member, request.Token, request.LastStamp)
+	return s.replaceIncarnation(member, request)
 }
 
 // replaceIncarnation bars the member's incarnation for good and starts one that counts toward nothing.
-func (s *State) replaceIncarnation(member *Member, token uint64, lastStamp Stamp) error {
+// successor is zero if no process has asked for that one.
+func (s *State) replaceIncarnation(member *Member, successor *joinRequest) error {
 	if s.getVoters().Without(member.ID) == 0 {
 		return fmt.Errorf("node %q is the only voter of the control group", member.Name)
 	}
-	s.retireIncarnation(member, lastStamp)
+	s.retireIncarnation(member, successor)
 	s.RosterVersion++
-	member.Incarnation, member.JoinToken, member.Learner, member.CaughtUp = s.RosterVersion, token, true, false
+	member.Incarnation, member.JoinToken, member.Learner, member.CaughtUp = s.RosterVersion, successor.Token, true, false
 	if s.Leader == member.ID {
 		// Not a resignation: the barred process may still be running elsewhere, with a lease.
 		return s.beginEpoch(&beginEpoch{Epoch: s.Epoch + 1, Successor: api.NoNode})

@@ -11,8 +11,8 @@ import (
 	"github.com/tervola/quorate/internal/wire"
 )
 
-// recordVersion is the first byte of every record. Version 1 has a shorter stampRecord.
-const recordVersion = 2
+// recordVersion is the first byte of every record. Version 1 has a shorter stampRecord, and version 2 fewer JSON fields.
+const recordVersion = 3
 
 // raftRecord is the value of RecordRaft. The log on disk is always compacted to the applied index, so a
 // restart replays nothing and never sees a State older than one that it has published.

@@ -45,8 +45,7 @@ func (m *Merger) recordGap(j *job) {
 	j.lastIndex = j.nextIndex - 1
 	// The coverage relied on the accounted nodes' orphans, so it proves nothing if some of those are left out.
 	for node := range (m.reported & j.fence.GetEligible()).All() {
-		isAccounted := j.fence.IsAccountedBy(node, m.reports[node].InheritedStamps)
-		if isAccounted && m.findOrphanEnd(node, j.fence) > j.lastIndex {
+		if m.isAccounted(node, j.fence) && m.findOrphanEnd(node, j.fence) > j.lastIndex {
 			j.lift.LostTables = j.fence.GetTables()
 		}
 	}

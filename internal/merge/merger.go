@@ -99,13 +99,14 @@ func (m *Merger) resolveFence(fence *control.Fence) (lostTables []api.TableID, a
 	var accounted, uncertain, torn api.NodeSet
 	for node := range m.reported.All() {
 		report := m.reports[node]
-		if fence.IsAccountedBy(node, report.InheritedStamps) {
+		if m.isAccounted(node, fence) {
 			accounted = accounted.With(node)
 		}
 		if report.CompleteEpoch == 0 || report.CompleteEpoch > fence.Epoch {
 			uncertain = uncertain.With(node)
 		}
-		if uncertain.Contains(node) && report.TornEpoch != 0 && report.TornEpoch <= fence.Epoch {
+		hasTornRecord := uncertain.Contains(node) && report.TornEpoch != 0 && report.TornEpoch <= fence.Epoch
+		if hasTornRecord || fence.Predecessors[node].IsBarred {
 			torn = torn.With(node)
 		}
 	}
@@ -113,6 +114,12 @@ func (m *Merger) resolveFence(fence *control.Fence) (lostTables []api.TableID, a
 	unreported := m.state.GetReplicas() &^ m.reported &^ fence.Lost
 	lost := fence.Replaced &^ unreported
 	return fence.Resolve(control.Coverage{Accounted: accounted, Uncertain: uncertain, Lost: lost, Torn: torn})
+}
+
+// isAccounted reports whether node's report accounts for its confirmations behind fence.
+func (m *Merger) isAccounted(node api.NodeID, fence *control.Fence) bool {
+	reachesKnownEnd := m.findOrphanEnd(node, fence) >= fence.GetKnownEnd(node)
+	return fence.IsAccountedBy(node, m.reports[node].InheritedStamps) && reachesKnownEnd
 }
 
 // GetSetAsideBytes returns the size of the files that node has set aside.

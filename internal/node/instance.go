@@ -153,7 +153,7 @@ func (i *instance) createMachines(disk control.Disk, roster *control.Roster) err
 		if i.data, err = openDataPlane(i, lineage.Stamps); err != nil {
 			return err
 		}
-		config.Extent = i.data.engine.GetExtent()
+		config.Extent, config.DamagedIncarnation = i.data.engine.GetExtent(), lineage.DamagedIncarnation
 	}
 	if err := config.Extent.CheckCovers(lineage.Extent); err != nil && !i.hasControl {
 		return fmt.Errorf("%w: %w", errDiskRejected, err)

@@ -31,6 +31,8 @@ type Lineage struct {
 	// Extent is what the files held when Stamps was last changed. It stands in for the disk stamp until the new
 	// incarnation has one.
 	Extent control.Extent
+	// DamagedIncarnation is as in control.Config.
+	DamagedIncarnation uint64 `json:",omitempty"`
 }
 
 // Findings describes a stopped node's files.
@@ -84,7 +86,10 @@ func Decide(findings *Findings) Plan {
 		plan.Log.OrphanedRun != storage.NoRun
 	switch {
 	case !isComplete:
-		plan.Lineage = Lineage{}
+		plan.Lineage = Lineage{DamagedIncarnation: findings.Lineage.DamagedIncarnation}
+		if !isWhole && info != nil {
+			plan.Lineage.DamagedIncarnation = info.Incarnation
+		}
 	case plan.StartsIncarnation:
 		plan.Lineage = inherit(findings, plan.Log, held)
 	}

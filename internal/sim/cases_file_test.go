@@ -129,10 +129,11 @@ func TestDiskThatReturnsAfterTheLossKeepsItsOrphans(t *testing.T) {
 
 func TestDiskThatReturnsJustAfterDeclareLostIsMerged(t *testing.T) {
 	s := newScenario(t, threeByThree)
-	s.createOrphan(newPut("events", "k", "1"))
+	orphan, _ := s.createOrphan(newPut("events", "k", "1"))
 	s.declareLost(s.findNode("a1"))
 	s.runFor(100 * time.Millisecond)
-	s.requireMergeWithoutLoss()
+	// The disk cannot be told from an image that lacks a later write, so the record begins after its last one.
+	s.requireLossAfter(orphan.Response.Receipt.Position)
 }
 
 // The second holder of an ASYNC write reports while the leader is already merging the first one's shorter log.

@@ -1,10 +1,14 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/host"
 )
 
 func (s *scenario) takeImage(n *node) *disk {
@@ -32,4 +36,118 @@ func TestRepeatedImagesLeaveTheFenceToTheOperator(t *testing.T) {
 	require.EqualValues(t, 2, holder.getMember().Incarnation)
 	awaited := s.findLeader().process.engine.GetLeaderStatus().Awaited[1]
 	require.Equal(t, "a1", s.state.FormatNodes(awaited))
+}
+
+// createOrphanAfterImage has a1 alone acknowledge two ASYNC writes, of which the image lacks the second. No stamp
+// tells the image from the disk. a1 is then stopped.
+func (s *scenario) createOrphanAfterImage() (image *disk, kept api.Position) {
+	s.t.Helper()
+	holder := s.findNode("a1")
+	s.confineLog("a1")
+	kept = s.commitWrite("async", newPut("events", "k", "1")).Position
+	holder.setStalled(true, host.QueueControl)
+	s.runFor(5 * time.Millisecond)
+	image = s.takeImage(holder)
+	s.commitWrite("async", newPut("events", "k", "2"))
+	holder.kill()
+	holder.setStalled(false, host.QueueControl)
+	s.network.removeAllFaults()
+	return image, kept
+}
+
+// requireLossAfter starts a1, and checks that its writes are merged up to kept, and reported as lost beyond it.
+func (s *scenario) requireLossAfter(kept api.Position) {
+	s.t.Helper()
+	s.restartUntilLifted("a1")
+	s.requireValue("events", "k", "1")
+	require.Len(s.t, s.state.Losses, 1)
+	require.Equal(s.t, kept, api.Position{Epoch: s.state.Losses[0].Epoch, Index: s.state.Losses[0].AfterIndex})
+}
+
+// rejoinWithoutReport starts a1 as a new incarnation whose reports the leader does not get.
+func (s *scenario) rejoinWithoutReport() {
+	s.t.Helper()
+	s.blockChannel("a1", host.ChannelMerge)
+	s.requireFenceAfterRejoin()
+}
+
+func TestRecentImageOfADeclaredNodeGetsALossRecord(t *testing.T) {
+	preparations := map[string]func(*scenario, *node){
+		"stopped": func(*scenario, *node) {},
+		"replaced by an empty node": func(s *scenario, holder *node) {
+			holder.wipeDisk()
+			s.rejoinWithoutReport()
+		},
+		"replaced by a node with its log": func(s *scenario, holder *node) {
+			holder.damageControlRecord()
+			s.rejoinWithoutReport()
+		},
+	}
+	for name, prepare := range preparations {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, threeByThree)
+			holder := s.findNode("a1")
+			image, kept := s.createOrphanAfterImage()
+			s.waitForLeader(2)
+			prepare(s, holder)
+			holder.rollBackDisk(image)
+			s.declareLost(holder)
+			s.runFor(200 * time.Millisecond)
+			s.requireLossAfter(kept)
+		})
+	}
+}
+
+// The failover itself awaits a1, so the declaration precedes the fence.
+func TestRecentImageOfANodeDeclaredBeforeTheFenceGetsALossRecord(t *testing.T) {
+	s := newScenario(t, topology{1, 3, false})
+	image, kept := s.createOrphanAfterImage()
+	s.findNode("a1").rollBackDisk(image)
+	s.killNodes("a2")
+	s.startNodes("a2")
+	s.declareAwaitedLost("a1")
+	s.waitForLeader(2)
+	s.requireLossAfter(kept)
+}
+
+// A successor has started from the disk, and what it has found there refutes the image.
+func TestImageThatReplacesASuccessorLiftsNoFence(t *testing.T) {
+	damages := map[string]func(*node){
+		"control": (*node).damageControlRecord,
+		"last frame": func(n *node) {
+			n.destroyFrames(len(n.disk.log.frames)-1, len(n.disk.log.frames))
+		},
+	}
+	for name, damage := range damages {
+		for _, precedesFence := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, precedesFence=%v", name, precedesFence), func(t *testing.T) {
+				s := newScenario(t, threeByThree)
+				holder := s.findNode("a1")
+				image, kept := s.createOrphanAfterImage()
+				if !precedesFence {
+					s.waitForLeader(2)
+				}
+				damage(holder)
+				s.rejoinWithoutReport()
+				holder.rollBackDisk(image)
+				s.network.removeAllFaults()
+				s.requireFenceAfterRejoin()
+				s.declareLost(holder)
+				s.requireLossAfter(kept)
+			})
+		}
+	}
+}
+
+// Each successor starts from the files of the one before.
+func TestSecondSuccessorLiftsTheFenceWithoutALoss(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	holder := s.findNode("a1")
+	s.createOrphan(newPut("events", "k", "1"))
+	holder.damageControlRecord()
+	s.rejoinWithoutReport()
+	holder.kill()
+	holder.damageControlRecord()
+	s.requireMergeWithoutLoss()
+	require.EqualValues(t, 3, holder.getMember().Incarnation)
 }
