@@ -151,3 +151,15 @@ func TestSecondSuccessorLiftsTheFenceWithoutALoss(t *testing.T) {
 	s.requireMergeWithoutLoss()
 	require.EqualValues(t, 3, holder.getMember().Incarnation)
 }
+
+// The image is as recent as the disk, so it passes the disk check, and the recovery must not await its replacement.
+func TestImageBeforeTheFirstStateIsNotTakenForRefuted(t *testing.T) {
+	t.Parallel()
+	s := &scenario{newSimulation(newScenarioConfig(topology{2, 2, true}), newRandomSource(1), nil), t}
+	s.findNode("b1").wipeDisk()
+	witness := s.findNode("w1")
+	require.True(t, s.restoreImage(witness, s.takeImage(witness)))
+	s.healAndCheck()
+	require.Nil(t, s.failure)
+	require.EqualValues(t, 1, witness.getMember().Incarnation)
+}

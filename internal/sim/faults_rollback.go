@@ -39,7 +39,8 @@ func (s *simulation) restoreImage(target *node, image *disk) bool {
 	}
 	isRefuted := s.isImageRefuted(target, info)
 	switch {
-	case s.toleratesRollback(target):
+	// Until a member has published a state, a second faulty disk has nothing to lose.
+	case s.toleratesRollback(target) || (len(s.oracle.controlStates) == 0 && s.toleratesLoss(target, nil)):
 		target.rollBackDisk(image)
 		// The image may bring back an incarnation whose disk was destroyed, before another has replaced it.
 		if info.Incarnation == target.getMember().Incarnation {
@@ -149,7 +150,8 @@ func (s *simulation) isImageRefuted(target *node, image *control.DiskInfo) bool 
 		return n != target && n.isRunning() && !n.isDamaged() && !n.isRemovalRequested &&
 			image.Stamp.Less(n.process.control.GetStamp(target.slot))
 	})
-	for _, state := range s.oracle.controlStates {
+	// No member may have published the latest state yet.
+	for _, state := range append(slices.Collect(maps.Values(s.oracle.controlStates)), s.state) {
 		isOutside := func(n *node) bool { return state.FindMember(n.name) == nil }
 		members := slices.DeleteFunc(slices.Clone(refuting), isOutside)
 		if state.RosterVersion >= image.Roster.Version && 2*len(members) <= len(state.Members)-1 {
