@@ -23,14 +23,16 @@ const (
 // time starts from the upper bound and is compared with the lower, so a wrong clock can only delay a deletion.
 //
 // Readings are carried forward by the leader's monotonic clock, which may have stopped or jumped since. So a
-// deletion uses the readings as they were received, and a write with a TTL waits until CheckedAt shows that
-// another member has read its clock after the write arrived.
+// deletion and a frame use the readings as they were received, and a write with a TTL waits until CheckedAt shows
+// that another member has read its clock after the write arrived.
 type ClusterTime struct {
-	// MeasuredAt is the local time at which LowerMicros and UpperMicros applied. All three bounds are Unix times.
+	// MeasuredAt is the local time at which LowerMicros and UpperMicros applied. All readings are Unix times.
 	MeasuredAt               host.Time
 	LowerMicros, UpperMicros int64
 	// The remaining fields are set only on the leader. A correct clock has shown PassedMicros or a later time.
 	PassedMicros int64
+	// UpperReadingMicros is the upper of the middle readings, as PassedMicros is the lower: not carried forward.
+	UpperReadingMicros int64
 	// UpperMicros is not before the true time of any event whose local time is below CheckedAt.
 	CheckedAt host.Time
 }
@@ -38,11 +40,6 @@ type ClusterTime struct {
 // GetUpperBound returns the upper bound at the local time now.
 func (t *ClusterTime) GetUpperBound(now host.Time) time.Time {
 	return time.UnixMicro(t.UpperMicros).Add(now - t.MeasuredAt)
-}
-
-// GetLowerBound returns the lower bound at the local time now. A jump of the local clock adds little to it.
-func (t *ClusterTime) GetLowerBound(now host.Time) time.Time {
-	return time.UnixMicro(t.LowerMicros).Add(min(now-t.MeasuredAt, maxClockSampleAge))
 }
 
 // clockSample is a member's wall time, read at some moment between two local times.
@@ -89,13 +86,15 @@ func (c *clockSamples) computeTime(own clockSample, peers api.NodeSet) (ClusterT
 		}
 	}
 	lowerRank, upperRank := (len(samples)-1)/2, len(samples)/2
+	getNoAge := func(clockSample) time.Duration { return 0 }
 	getMinAge := func(s clockSample) time.Duration { return now - s.receivedAt }
 	getMaxAge := func(s clockSample) time.Duration { return now - s.sentAt }
 	result := ClusterTime{
-		MeasuredAt:   now,
-		PassedMicros: selectReading(samples, lowerRank, func(clockSample) time.Duration { return 0 }),
-		LowerMicros:  selectReading(samples, lowerRank, getMinAge),
-		UpperMicros:  selectReading(samples, upperRank, getMaxAge),
+		MeasuredAt:         now,
+		PassedMicros:       selectReading(samples, lowerRank, getNoAge),
+		UpperReadingMicros: selectReading(samples, upperRank, getNoAge),
+		LowerMicros:        selectReading(samples, lowerRank, getMinAge),
+		UpperMicros:        selectReading(samples, upperRank, getMaxAge),
 	}
 	// Either the leader's clocks are correct and so is the bound, or this peer's are and the bound covers it.
 	agreementLimit := result.UpperMicros + clockTolerance.Microseconds()

@@ -14,9 +14,8 @@ const maxBoundJitter = time.Second
 type leaderClock struct {
 	// upperBound starts TTLs and is shown to readers. It ignores jitter, so no reader sees more than the whole TTL.
 	upperBound time.Time
-	// frameTime is the time of the log's last frame, which was cut at framedAt.
-	frameTime time.Time
-	framedAt  host.Time
+	// frameTime is the time of the log's last frame, and upperReading the ClusterTime.UpperReadingMicros at that frame.
+	frameTime, upperReading time.Time
 }
 
 func (c *leaderClock) readUpperBound(now host.Time, clusterTime *control.ClusterTime) (unixMillis int64) {
@@ -27,20 +26,23 @@ func (c *leaderClock) readUpperBound(now host.Time, clusterTime *control.Cluster
 	return c.upperBound.UnixMilli()
 }
 
-// readFrameTime never decreases, so it follows the lower bound: a time too far ahead could not be taken back. If the
-// log is far ahead all the same, its time runs at half speed until it is right, so that request IDs still expire.
-func (c *leaderClock) readFrameTime(now host.Time, clusterTime *control.ClusterTime) (unixMillis int64) {
-	elapsed := min(now-c.framedAt, 2*probeInterval)
-	c.framedAt = now
+// readFrameTime never decreases, so it follows a time that a correct clock has shown: one too far ahead could not be
+// taken back. The leader's monotonic clock may jump, and has no part in it.
+//
+// If the log is far ahead of that time, either the log or the lower reading is wrong. The log's time then runs at half
+// the speed of the upper reading, so that request IDs still expire.
+func (c *leaderClock) readFrameTime(_ host.Time, clusterTime *control.ClusterTime) (unixMillis int64) {
 	if clusterTime.PassedMicros == 0 {
 		return c.frameTime.UnixMilli()
 	}
-	bound := clusterTime.GetLowerBound(now)
-	if bound.After(c.frameTime) {
-		c.frameTime = bound
-	} else if c.frameTime.Sub(bound) > maxBoundJitter {
+	passed, upperReading := time.UnixMicro(clusterTime.PassedMicros), time.UnixMicro(clusterTime.UpperReadingMicros)
+	if passed.After(c.frameTime) {
+		c.frameTime = passed
+	} else if c.frameTime.Sub(passed) > maxBoundJitter && !c.upperReading.IsZero() {
+		elapsed := min(max(upperReading.Sub(c.upperReading), 0), 2*probeInterval)
 		c.frameTime = c.frameTime.Add(elapsed / 2)
 	}
+	c.upperReading = upperReading
 	return c.frameTime.UnixMilli()
 }
 

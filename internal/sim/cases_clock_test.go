@@ -2,6 +2,8 @@ package sim
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -251,6 +253,45 @@ func TestTwoClocksThatDisagreeDeleteNoRowEarly(t *testing.T) {
 			})
 		}
 	}
+}
+
+// jumpMonotonicClock moves the monotonic clock of the leader a1 ahead, and lets it log a frame.
+func (s *scenario) jumpMonotonicClock(jump time.Duration) {
+	leader, frameCount := s.findNode("a1"), len(s.oracle.frameTimes)
+	s.oracle.clockFaults.node, s.oracle.clockFaults.hasJumped = leader, true
+	leader.clock.offset += jump
+	s.startCall("a1", newWrite("majority", newPut("bookings", "k", "1")))
+	s.runFor(5 * time.Millisecond)
+	require.Greater(s.t, len(s.oracle.frameTimes), frameCount)
+}
+
+func (s *scenario) getLastFrameTime() time.Time {
+	return time.UnixMilli(slices.Max(slices.Collect(maps.Values(s.oracle.frameTimes))))
+}
+
+// The clocks of a scenario have no skew, so no frame may be ahead of the true time at all.
+func TestJumpOfTheLeadersClockMovesNoFrameAhead(t *testing.T) {
+	s := newScenario(t, threeNodes)
+	s.commitWrite("all", newPut("bookings", "k", "0"))
+	s.runFor(200 * time.Millisecond)
+	s.isolateNodes("a1") // No new reading can correct the jump.
+	s.jumpMonotonicClock(80 * time.Millisecond)
+	require.LessOrEqual(t, s.getLastFrameTime().Sub(wallOrigin), s.now)
+}
+
+func TestFrameTimeRunsAtHalfSpeedWhileTwoClocksDisagree(t *testing.T) {
+	s := newScenario(t, twoNodesAlone)
+	s.commitWrite("all", newPut("bookings", "k", "0"))
+	s.runFor(200 * time.Millisecond)
+	s.findNode("a1").setWallError(-time.Hour)
+	s.runFor(200 * time.Millisecond)
+	start := s.getLastFrameTime()
+	s.runFor(2 * time.Second)
+	require.InDelta(t, 1, s.getLastFrameTime().Sub(start).Seconds(), 0.1)
+	for range 40 {
+		s.jumpMonotonicClock(80 * time.Millisecond)
+	}
+	require.InDelta(t, 1.1, s.getLastFrameTime().Sub(start).Seconds(), 0.1)
 }
 
 // Two nodes cannot fail over, so the leader resumes with its epoch and with clocks that lack ten seconds.
