@@ -32,6 +32,27 @@ The first version waited for answers from a majority of the voters in the roster
 does not change the roster's version, so the joiner's list of voters can be stale for ever. It now waits for a majority of the members
 and one more round of queries.
 
+## A recent image in place of a lost disk
+
+The stamp test alone let an image that is a few milliseconds old account for its incarnation. Seed 66944 at `7bf8ece` lost an `ASYNC` write without
+a loss record, although a successor had held the write and an operator had run `declare-lost`. Two of 320,000 seeds at `23ab9a7` did the same
+after damage to a segment or an orphan log, without an operator. A lone rollback [cannot be noticed](rollbacks.md#what-is-unavoidable), but in these the cluster had evidence, and discarded it.
+
+| Option | Result |
+|---|---|
+| Only exclude the reports of nodes that were declared lost | Fixes that seed. The same faults without `declare-lost` still lose the write silently |
+| Record a loss whenever another incarnation ran in between | Not built: every failed mount would add a record, which the fault suite rejects |
+| Remember the first successor that had files, and record a loss if later files have not passed through it | Built first. The oracle rejected it: it gives up writes without an operator, while the real disk may still return. Waiting instead would stall on an intact disk whose successor crashed before its first stamp |
+| **A join reports what the files hold, and the fence keeps that** | Chosen |
+
+The join carries the end of the log, and the incarnation whose log a repair found damaged. A later report that ends earlier, or that claims that whole log,
+accounts for nothing, so the fence awaits `declare-lost`. An intact disk holds at least what any image of it does, so the test of the end never stops it.
+
+A node that was declared lost accounts for nothing either, and one that was given up before its fence existed counts like a torn append. Their entries are
+still merged. The cost is a loss record without a loss if the real disk returns just after `declare-lost`. No acknowledged write lies above its index.
+
+A wiped disk leaves no evidence. A recent image after a wipe equals the disk that returns after a failed mount, which must lift the fence by itself.
+
 ## A flipped bit in the only copy
 
 Records after a gap cannot be merged. They may have read what was in it, and entries list only their uncommitted dependencies. So one flipped bit

@@ -111,6 +111,21 @@ their first undecided write.
 On real processes, the first execution above passed 12 of 12 times, each time by waiting for the four holders
 (`TestRecentImageLosesNoConfirmedWrite`).
 
+## A roster that is ahead of the log
+
+In seed 84030 at `7bf8ece`, a controller applied the deletion of one of three members, told a restarting peer of the new roster, and restarted before that
+commit was on its disk. Both disk checks then needed the deleted member, since both logs showed the deletion as pending. But both rosters barred it, so
+nobody asked it, and nobody named it as awaited. It was running throughout.
+
+| Option | Result |
+|---|---|
+| Ignore a roster with a pending deletion | Not built: a node that has also missed an addition needs that roster to reach the controller |
+| Take the roster as proof that the entry has committed | Not built: it would be a second path into Raft's commit index |
+| **Keep the deleted member as a peer until the node has applied that roster** | Chosen. It is in no lease or failover quorum |
+
+The cluster now resumes when that member answers or is declared lost. The harness had also taken this cluster for recovered, because the last published state had a
+leader. It now requires the removal to be complete.
+
 ## A failed fsync
 
 After a failed fsync, Linux keeps the pages but marks them clean. A process that restarts reads a vote that is on no disk, and its own

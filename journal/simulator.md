@@ -73,6 +73,17 @@ None of them was in the design's rules for grants, fences or merges. All were in
   [two-planes.md](two-planes.md), and it remains: closing it needs a Raft configuration that takes effect on append. The harness now
   restarts a node while it is `Departing`, under the same check and timeout, and `docs/guarantees.md` states the window
   (`TestRestartedDepartingMemberRestoresMajority`).
+- **A forgotten destroyed disk** (seed 52877 at `7bf8ece`, and 2 of 320,000 at `23ab9a7`). A node got an image of its replaced incarnation, and then one of
+  its current incarnation. The first reset the harness's record that a disk had been destroyed, so its operator never ran `declare-lost`. The fence was
+  right to wait (`TestRepeatedImagesLeaveTheFenceToTheOperator`).
+- **An image that nothing refuted** (seed 511682 at `23ab9a7`). Before any member had published a state, "refuted in every membership" was vacuous. The
+  harness then awaited the replacement of a valid disk. The same image is now injected as a rollback.
+
+## The two restrictions of the injector
+
+An image no longer needs to be refuted unless another disk is damaged too. In seeds 300,001 to 303,000, 8 restored an unrefuted image from before a removal.
+The heal no longer starts a departing member: that happens only after the others have failed to serve for 10 s, and only if they provably need it. In those
+seeds, 46 waits for an absent member ended with its return and 63 with `declare-lost`. `simulate` counts the seeds that ran every check, 2,993 of these.
 
 ## Review of hints
 
