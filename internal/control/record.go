@@ -11,7 +11,7 @@ import (
 	"github.com/tervola/quorate/internal/wire"
 )
 
-// recordVersion is the first byte of every record. Version 1 has a shorter stampRecord, and version 2 fewer JSON fields.
+// recordVersion is the first byte of every record. Version 1 has a shorter stampRecord, and 2 has fewer JSON fields.
 const recordVersion = 3
 
 // raftRecord is the value of RecordRaft. The log on disk is always compacted to the applied index, so a
