@@ -25,11 +25,19 @@ type Outcome struct {
 	Rule        string   `json:"rule,omitempty"`
 	ConfirmedBy []string `json:"confirmed_by"`
 	AtRisk      bool     `json:"at_risk"`
+	// User is the user whose ID this is. It is empty in a cluster without users.
+	User string `json:"user,omitempty"`
 }
 
 // GetOutcome looks up a request ID of this user.
 func (c *Client) GetOutcome(ctx context.Context, requestID string) (Outcome, error) {
+	return c.GetOutcomeForUser(ctx, "", requestID)
+}
+
+// GetOutcomeForUser looks up a request ID of user, which needs the admin right on *. An empty user is this one.
+func (c *Client) GetOutcomeForUser(ctx context.Context, user, requestID string) (Outcome, error) {
 	command := newCommand("OUTCOME", requestID)
+	command.appendOption("FORUSER", user)
 	command.lane = readLane
 	return runAndDecode(ctx, c, command, (*decoder).decodeOutcome)
 }
@@ -43,7 +51,13 @@ func (c *Client) Cancel(ctx context.Context, requestID string) (Outcome, error) 
 // CancelSince is Cancel for a write with that WriteOptions.Since. It fails with ErrUnknown if the cluster may have
 // forgotten the ID.
 func (c *Client) CancelSince(ctx context.Context, requestID string, since Position) (Outcome, error) {
+	return c.CancelForUser(ctx, "", requestID, since)
+}
+
+// CancelForUser is CancelSince for a request ID of user, as in GetOutcomeForUser. since may be zero.
+func (c *Client) CancelForUser(ctx context.Context, user, requestID string, since Position) (Outcome, error) {
 	command := newCancelCommand(requestID, since)
+	command.appendOption("FORUSER", user)
 	command.hasCallerID = true
 	return runAndDecode(ctx, c, command, (*decoder).decodeOutcome)
 }
@@ -64,6 +78,7 @@ func (d *decoder) decodeOutcome(reply resp.Value) Outcome {
 		Rule:        reply.GetField("rule").GetText(),
 		ConfirmedBy: splitNodeNames(reply.GetField("confirmed_by")),
 		AtRisk:      reply.GetField("at_risk").Integer != 0,
+		User:        reply.GetField("user").GetText(),
 	}
 }
 

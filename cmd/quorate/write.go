@@ -141,27 +141,53 @@ func (c *AwaitCommand) Run(ctx context.Context, s *session) error {
 	return printWith(s.PrintReceipt)(s.Await(ctx, c.Position, c.Scope))
 }
 
+// RequestArguments selects a request ID.
+type RequestArguments struct {
+	ID      string  `arg:"" name:"request-id" help:"Request ID of a write."`
+	ForUser *string `placeholder:"NAME" help:"The user who sent the write (default: you). Needs the admin right on *."`
+}
+
+// getOwner returns "" for the caller. An empty flag, as from an unset shell variable, is an error.
+func (a *RequestArguments) getOwner() (string, error) {
+	switch {
+	case a.ForUser == nil:
+		return "", nil
+	case *a.ForUser == "":
+		return "", errors.New("--for-user is empty; expected a user name")
+	default:
+		return *a.ForUser, nil
+	}
+}
+
 // OutcomeCommand is `quorate outcome`.
 type OutcomeCommand struct {
-	ID string `arg:"" name:"request-id" help:"Request ID of a write."`
+	RequestArguments
 	ClientFlags
 }
 
 // Run implements the command.
 func (c *OutcomeCommand) Run(ctx context.Context, s *session) error {
-	return printWith(s.PrintOutcome)(s.GetOutcome(ctx, c.ID))
+	owner, err := c.getOwner()
+	if err != nil {
+		return err
+	}
+	return printWith(s.PrintOutcome)(s.GetOutcomeForUser(ctx, owner, c.ID))
 }
 
 // CancelCommand is `quorate cancel`.
 type CancelCommand struct {
-	ID string `arg:"" name:"request-id" help:"Request ID of a write."`
+	RequestArguments
 	SinceFlag
 	ClientFlags
 }
 
 // Run implements the command.
 func (c *CancelCommand) Run(ctx context.Context, s *session) error {
-	return printWith(s.PrintOutcome)(s.CancelSince(ctx, c.ID, client.Position(c.Since)))
+	owner, err := c.getOwner()
+	if err != nil {
+		return err
+	}
+	return printWith(s.PrintOutcome)(s.CancelForUser(ctx, owner, c.ID, client.Position(c.Since)))
 }
 
 // PositionCommand is `quorate position`.

@@ -80,11 +80,11 @@ const (
 	KindGet                             // Table, Key, Consistency
 	KindRange                           // Table, Key (start), End, Limit, Reverse, Consistency
 	KindAwait                           // Position, Scope
-	KindOutcome                         // ID, User
+	KindOutcome                         // ID, User, Key (the owner of ID, if that is another user)
 	KindStatus                          // Response.Value is a LeaderStatus in JSON.
 	KindVerify                          // Logs a digest marker; the receipt holds its position.
 	KindSwitchover                      // Key is the successor's name; answered when the handover starts.
-	KindCancel                          // ID, User, Since
+	KindCancel                          // As KindOutcome, and Since
 	KindPosition                        // Response.Version is a recent position.
 	KindStateVersion                    // Response.Value is the Version of the leader's control state, in decimal.
 	KindRetire                          // Ends Route. Response.Version is a recent position.

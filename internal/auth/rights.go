@@ -76,10 +76,15 @@ func GetHighestRight(state *control.State, userName string) (highest Right) {
 	return highest
 }
 
-// AuthorizeRequest checks the rights that a data request needs. One that names no table needs none.
+// AuthorizeRequest checks the rights that a data request needs. One that names no table or user needs none.
 func AuthorizeRequest(state *control.State, userName string, request *api.Request) error {
 	switch request.Kind {
-	case api.KindAwait, api.KindOutcome, api.KindCancel, api.KindPosition, api.KindStateVersion, api.KindRetire:
+	case api.KindOutcome, api.KindCancel:
+		if len(request.Key) == 0 || string(request.Key) == userName {
+			return nil
+		}
+		return Authorize(state, userName, Admin, AllTables)
+	case api.KindAwait, api.KindPosition, api.KindStateVersion, api.KindRetire:
 		return nil
 	case api.KindGet, api.KindRange:
 		return Authorize(state, userName, Read, request.Table)

@@ -135,6 +135,9 @@ func (c *Console) PrintChangesCursor(next client.Position) {
 func (c *Console) PrintOutcome(outcome client.Outcome) error {
 	return c.printResult(outcome, func(r report) {
 		r.addRow("state", outcome.State)
+		if outcome.User != "" {
+			r.addRow("user", outcome.User)
+		}
 		if outcome.Position != (client.Position{}) {
 			r.addRow("position", outcome.Position)
 		}

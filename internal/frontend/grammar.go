@@ -189,12 +189,23 @@ func parseAwait(p *argumentParser, call *gateway.Call) {
 
 func parseOutcome(p *argumentParser, call *gateway.Call) {
 	call.Request.Kind, call.IDText = api.KindOutcome, p.readNonEmpty("request ID")
+	for accepted := true; accepted; {
+		accepted = acceptIDOwner(p, &call.Request)
+	}
+}
+
+func acceptIDOwner(p *argumentParser, request *api.Request) bool {
+	if p.acceptOption("FORUSER") {
+		request.Key = p.readNonEmpty("user")
+		return true
+	}
+	return false
 }
 
 func parseCancel(p *argumentParser, call *gateway.Call) {
 	call.Request.Kind, call.IDText = api.KindCancel, p.readNonEmpty("request ID")
 	for accepted := true; accepted; {
-		accepted = acceptSince(p, &call.Request)
+		accepted = acceptSince(p, &call.Request) || acceptIDOwner(p, &call.Request)
 	}
 }
 

@@ -3,6 +3,7 @@ package frontend
 import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/gateway"
 	"github.com/tervola/quorate/internal/resp"
 )
 
@@ -43,7 +44,7 @@ func (e *replyEncoder) encodeReply(cmd *command) {
 	case response.Kind == api.KindRange:
 		e.buffer = appendRangeReply(e.buffer, protocol, response, cmd.withTTL)
 	case response.Kind == api.KindOutcome || response.Kind == api.KindCancel:
-		e.buffer = appendOutcomeReply(e.buffer, protocol, cmd.connection.server.GetState(), response)
+		e.buffer = appendOutcomeReply(e.buffer, protocol, cmd.connection.server.GetState(), &cmd.call)
 	case response.Kind == api.KindPosition || response.Kind == api.KindRetire:
 		e.buffer = appendPositionField(resp.AppendMapHeader(e.buffer, protocol, 2), "position", response.Version)
 		e.buffer = appendIntegerField(e.buffer, "time", response.UnixMillis)
@@ -78,12 +79,14 @@ func (e *replyEncoder) encodeReceiptFields(state *control.State, receipt *api.Re
 	e.buffer = appendFlagField(buffer, "replayed", receipt.Replayed)
 }
 
-func appendOutcomeReply(buffer []byte, protocol resp.Protocol, state *control.State, response *api.Response) []byte {
-	buffer = appendTextField(resp.AppendMapHeader(buffer, protocol, 5), "state", response.Outcome.String())
+func appendOutcomeReply(buffer []byte, protocol resp.Protocol, state *control.State, call *gateway.Call) []byte {
+	response := &call.Response
+	buffer = appendTextField(resp.AppendMapHeader(buffer, protocol, 6), "state", response.Outcome.String())
 	buffer = appendOptionalPosition(resp.AppendBulk(buffer, "position"), protocol, response.Version)
 	buffer = appendOptionalText(resp.AppendBulk(buffer, "rule"), protocol, response.Receipt.Rule)
 	buffer = appendTextField(buffer, "confirmed_by", state.FormatNodes(response.Receipt.ConfirmedBy))
-	return appendFlagField(buffer, "at_risk", response.Receipt.AtRisk)
+	buffer = appendFlagField(buffer, "at_risk", response.Receipt.AtRisk)
+	return appendOptionalText(resp.AppendBulk(buffer, "user"), protocol, call.Request.GetIDOwner())
 }
 
 func appendGetReply(buffer []byte, protocol resp.Protocol, response *api.Response) []byte {

@@ -89,7 +89,7 @@ func TestReplyFormats(t *testing.T) {
 		{"POST /v1/range", `{"table": "t", "start": "a"}`, `{"rows": [{"key": "a", "value": "a", "version": "3:1042", "ttl_ms": null}],
 			"next": null, "in_doubt": false}`},
 		{"POST /v1/cancel", `{"id": "r"}`, `{"state": "committed", "position": "3:1042", "rule": "ANY 2 CLUSTER",
-			"confirmed_by": ["a1", "a2"], "at_risk": false}`},
+			"confirmed_by": ["a1", "a2"], "at_risk": false, "user": null}`},
 		{"POST /v1/admin/table.list", `{}`, `["", "table.list", "{}"]`},
 		{"GET /v1/losses", "", `{"losses": []}`},
 	} {

@@ -72,7 +72,8 @@ type awaitRequest struct {
 }
 
 type outcomeRequest struct {
-	ID nonEmptyString `json:"id"`
+	ID      nonEmptyString `json:"id"`
+	ForUser nonEmptyString `json:"for_user"`
 }
 
 type cancelRequest struct {
@@ -134,6 +135,7 @@ type outcomeReply struct {
 	Rule        *string       `json:"rule"`
 	ConfirmedBy []string      `json:"confirmed_by"`
 	AtRisk      bool          `json:"at_risk"`
+	User        *string       `json:"user"`
 }
 
 type positionReply struct {

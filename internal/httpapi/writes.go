@@ -165,15 +165,16 @@ func runAwait(e *exchange, message *awaitRequest) (any, error) {
 }
 
 func runOutcome(e *exchange, message *outcomeRequest) (any, error) {
-	return e.requestOutcome(&api.Request{Kind: api.KindOutcome}, message.ID)
+	return e.requestOutcome(&api.Request{Kind: api.KindOutcome}, message)
 }
 
 func runCancel(e *exchange, message *cancelRequest) (any, error) {
-	return e.requestOutcome(&api.Request{Kind: api.KindCancel, Since: convertSince(message.Since)}, message.ID)
+	return e.requestOutcome(&api.Request{Kind: api.KindCancel, Since: convertSince(message.Since)}, &message.outcomeRequest)
 }
 
-func (e *exchange) requestOutcome(request *api.Request, requestID nonEmptyString) (any, error) {
-	response, err := e.access.Execute(e.request.Context(), request, []byte(requestID))
+func (e *exchange) requestOutcome(request *api.Request, message *outcomeRequest) (any, error) {
+	request.Key = []byte(message.ForUser)
+	response, err := e.access.Execute(e.request.Context(), request, []byte(message.ID))
 	if err != nil {
 		return nil, err
 	}
@@ -183,6 +184,7 @@ func (e *exchange) requestOutcome(request *api.Request, requestID nonEmptyString
 		Rule:        newOptional(response.Receipt.Rule, response.Receipt.Rule != ""),
 		ConfirmedBy: e.access.GetState().ListNodeNames(response.Receipt.ConfirmedBy),
 		AtRisk:      response.Receipt.AtRisk,
+		User:        newOptional(request.GetIDOwner(), request.GetIDOwner() != ""),
 	}, nil
 }
 

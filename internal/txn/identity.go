@@ -200,12 +200,24 @@ func (s *Sequencer) sequenceOutcome(r *prefetchedRequest) {
 	default:
 		response = &api.Response{Outcome: api.OutcomeNotFound}
 	}
-	if response.Outcome == api.OutcomeNotFound && r.Since != (api.Position{}) {
-		if err := s.checkSince(r.Since); err != nil {
+	if response.Outcome == api.OutcomeNotFound {
+		err := s.checkIDOwner(r)
+		if err == nil && r.Since != (api.Position{}) {
+			err = s.checkSince(r.Since)
+		}
+		if err != nil {
 			response = &api.Response{Error: err}
 		}
 	}
 	s.answerAtOnce(response)
+}
+
+// checkIDOwner keeps a mistyped user name from getting "not found" or "cancelled". The IDs of a dropped user remain.
+func (s *Sequencer) checkIDOwner(r *prefetchedRequest) *api.Error {
+	if len(r.Key) == 0 || r.record.Found || s.findAttempt(r) != nil || s.state.FindUser(string(r.Key)) != nil {
+		return nil
+	}
+	return api.Errorf(api.CodeErr, "user %.255q does not exist, and has no write with this request ID", r.Key)
 }
 
 // sequenceCancel aborts the ID's pending write, if there is one, and logs that no attempt may take effect.
@@ -222,7 +234,7 @@ func (s *Sequencer) sequenceCancel(r *prefetchedRequest) *api.Error {
 	if earlier := s.outcomes.cancellations[r.key]; s.observe(earlier) {
 		return s.answerAfterOutcome(earlier, cancelled)
 	}
-	if err := cmp.Or(s.checkAge(r), s.checkCancellation()); err != nil {
+	if err := cmp.Or(s.checkIDOwner(r), s.checkAge(r), s.checkCancellation()); err != nil {
 		s.answerAtOnce(&api.Response{Error: err})
 		return nil
 	}

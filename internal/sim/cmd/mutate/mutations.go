@@ -179,7 +179,7 @@ var mutations = []mutation{
 	forceCondition("after_needs_history", "engine/localread.go", "!isFenced && isSurviving(state, request.Position)"),
 
 	// Request identity and age.
-	forceCondition("identity_has_user", "api/identity.go", `r.User == ""`),
+	forceCondition("identity_has_user", "api/identity.go", `owner == ""`),
 	{"identity_has_fingerprint", "txn/identity.go", "return r.record.Fingerprint == r.Fingerprint", "return true"},
 	forceCondition("identity_of_pending_write", "txn/identity.go", "write.entry.Fingerprint == r.Fingerprint"),
 	{"identity_reuse_is_refused", "txn/identity.go", "case record.IsCommitted() || isWriteLive:", "case false:"},
