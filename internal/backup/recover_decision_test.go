@@ -40,7 +40,8 @@ func TestRecoveryAbortsUndecidedWriteOnlyAfterAKnownFailover(t *testing.T) {
 		"failover with a fence":  {2, 2, fences, []string{"met@1:1", "open@1:2"}},
 		"intent of a past epoch": {3, 3, fences, []string{"met@1:1", "open@1:2"}},
 	} {
-		state, err := control.NewState("old", []control.Member{{Name: "b1", Group: "b"}}, []control.Table{{Name: "t"}}, nil)
+		members := []control.Member{{Name: "b1", Group: "b"}}
+		state, err := control.NewState("old", members, []control.Table{{Name: "t"}}, nil)
 		require.NoError(t, err)
 		state.Epoch, state.History, state.Fences = uint64(test.epochCount), history[:test.epochCount], test.fences
 		rows, _ := recoverRows(t, writeSurvivor(t, state, "b1", func(log storage.Log) error {

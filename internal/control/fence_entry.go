@@ -11,6 +11,7 @@ import (
 func (f *Fence) HasGrantFor(write *entry.Entry) bool {
 	return len(write.Writes) > 0 && slices.ContainsFunc(f.Grants, func(grant Grant) bool {
 		isUnlisted := func(keyWrite entry.Write) bool { return !slices.Contains(grant.Tables, keyWrite.Table) }
-		return slices.Contains(write.WeakRules, grant.Rule.Fingerprint()) && !slices.ContainsFunc(write.Writes, isUnlisted)
+		isForStep := slices.Contains(write.WeakRules, grant.Rule.Fingerprint())
+		return isForStep && !slices.ContainsFunc(write.Writes, isUnlisted)
 	})
 }
