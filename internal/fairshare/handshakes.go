@@ -3,32 +3,99 @@ package fairshare
 import (
 	"context"
 	"crypto/tls"
+	"errors"
+	"net"
 	"runtime"
+	"sync"
+	"syscall"
 	"time"
 )
 
 const (
-	// A TLS handshake computes for about 0.25 ms, so these allow it about half of the cores.
+	// A TLS handshake computes for 0.25 to 0.6 ms, so these allow it at least half of the cores of an idle server.
 	handshakeInterval, handshakeSlotsPerCore = time.Millisecond, 2
-	handshakeQueueTimeout                    = 3 * time.Second
+	// On a busy server a turn lasts yieldFactor times the wait for a core longer, up to maxHandshakeInterval in all.
+	yieldFactor, maxHandshakeInterval = 2, 8 * time.Millisecond
+	handshakeQueueTimeout             = 3 * time.Second
 )
 
-// LimitHandshakes returns a copy of config for a server, whose handshakes take turns by address. Thousands of runnable
-// handshakes would delay a node's heartbeats beyond its lease. It returns nil for nil.
+var errClientGone = errors.New("the client closed the connection before its TLS handshake")
+
+// Handshakes makes TLS handshakes take turns by address, and yield to all other work. Thousands of runnable handshakes
+// would starve the established connections, and delay a node's heartbeats beyond its lease.
+type Handshakes struct{ queue Queue }
+
+// turnTimeKey is the context key of the time at which RunHandshake got its turn.
+type turnTimeKey struct{}
+
+// NewHandshakes returns a limit for the cores of this process.
+func NewHandshakes() *Handshakes {
+	// In order of arrival, each turn would go to a client whose timeout is about to end.
+	return &Handshakes{Queue{SlotCount: handshakeSlotsPerCore * runtime.GOMAXPROCS(0), IsLIFO: true}}
+}
+
+// LimitHandshakes returns a copy of config for a server, whose handshakes wait for a turn after the client's first
+// message, and end there if the client has gone. It returns nil for nil.
 func LimitHandshakes(config *tls.Config) *tls.Config {
 	if config == nil {
 		return nil
 	}
-	queue := &Queue{SlotCount: handshakeSlotsPerCore * runtime.GOMAXPROCS(0), MinHoldTime: handshakeInterval}
-	limited := config.Clone()
-	limited.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		ctx, cancel := context.WithTimeout(hello.Context(), handshakeQueueTimeout)
-		defer cancel()
-		release, err := queue.Acquire(ctx, Owner{Address: ParseAddress(hello.Conn.RemoteAddr().String())})
-		if err == nil {
-			release()
+	handshakes, limited := NewHandshakes(), config.Clone()
+	limited.GetConfigForClient = func(hello *tls.ClientHelloInfo) (_ *tls.Config, err error) {
+		// A client must not save its turn by delaying its first message.
+		turnTime, _ := hello.Context().Value(turnTimeKey{}).(time.Time)
+		if time.Since(turnTime) > maxHandshakeInterval {
+			err = handshakes.waitForTurn(hello.Context(), hello.Conn)
+		}
+		if err == nil && isClosedByPeer(hello.Conn) {
+			err = errClientGone
 		}
 		return nil, err
 	}
 	return limited
+}
+
+// RunHandshake takes the turn of LimitHandshakes before it reads anything. Clients that time out and dial again cost
+// much less that way.
+func (h *Handshakes) RunHandshake(ctx context.Context, secure *tls.Conn) error {
+	if err := h.waitForTurn(ctx, secure); err != nil {
+		return err
+	}
+	return secure.HandshakeContext(context.WithValue(ctx, turnTimeKey{}, time.Now()))
+}
+
+func (h *Handshakes) waitForTurn(ctx context.Context, connection net.Conn) error {
+	ctx, cancel := context.WithTimeout(ctx, handshakeQueueTimeout)
+	defer cancel()
+	release, err := h.queue.Acquire(ctx, Owner{Address: ParseAddress(connection.RemoteAddr().String())})
+	if err != nil {
+		return err
+	}
+	release = sync.OnceFunc(release)
+	time.AfterFunc(maxHandshakeInterval, release)
+	time.AfterFunc(handshakeInterval, func() {
+		// Every runnable goroutine runs first. That takes no time while a core is idle.
+		startTime := time.Now()
+		runtime.Gosched()
+		time.Sleep(min(yieldFactor*time.Since(startTime), maxHandshakeInterval))
+		release()
+	})
+	return nil
+}
+
+// isClosedByPeer reports whether the next read would end or fail. It neither waits nor consumes input.
+func isClosedByPeer(connection net.Conn) (isClosed bool) {
+	socket, hasDescriptor := connection.(syscall.Conn)
+	if !hasDescriptor {
+		return false
+	}
+	raw, err := socket.SyscallConn()
+	if err != nil {
+		return true
+	}
+	err = raw.Control(func(descriptor uintptr) {
+		count, _, err := syscall.Recvfrom(int(descriptor), make([]byte, 1), syscall.MSG_PEEK|syscall.MSG_DONTWAIT)
+		isClosed = (err == nil && count == 0) || errors.Is(err, syscall.ECONNRESET)
+	})
+	return isClosed || err != nil
 }

@@ -13,6 +13,8 @@ type Queue struct {
 	SlotCount int
 	// MinHoldTime keeps each slot taken for at least that long, and so bounds the rate too.
 	MinHoldTime time.Duration
+	// IsLIFO gives an address's turn to its newest waiter instead of its oldest.
+	IsLIFO bool
 
 	mutex sync.Mutex
 	// takenCount equals SlotCount while anyone waits.
@@ -103,7 +105,11 @@ func (q *Queue) releaseSlot() {
 		q.takenCount--
 		return
 	}
-	next := q.users.takeTurn().takeTurn().Front()
+	waiters := q.users.takeTurn().takeTurn()
+	next := waiters.Front()
+	if q.IsLIFO {
+		next = waiters.Back()
+	}
 	q.removeWaiter(next)
 	close(next.Value.(*waiter).granted)
 }

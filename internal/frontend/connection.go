@@ -94,7 +94,7 @@ func (c *connection) start() {
 	c.accepted.OnDiscard(c.abort)
 	if secure, ok := c.stream.(*tls.Conn); ok {
 		c.setReadTimeout(true)
-		if err := secure.HandshakeContext(c.accepted.Context); err != nil {
+		if err := c.server.registry.handshakes.RunHandshake(c.accepted.Context, secure); err != nil {
 			c.finish(err)
 			return
 		}

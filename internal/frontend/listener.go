@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tervola/quorate/internal/clientlistener"
+	"github.com/tervola/quorate/internal/fairshare"
 )
 
 const acceptBackoff = 20 * time.Millisecond
@@ -29,6 +30,7 @@ type registry struct {
 	// abortContext ends when Shutdown drops the remaining replies.
 	abortContext context.Context
 	abortCalls   context.CancelFunc
+	handshakes   *fairshare.Handshakes
 
 	mutex         sync.Mutex
 	connections   map[*connection]struct{}
@@ -37,7 +39,7 @@ type registry struct {
 }
 
 func newRegistry() *registry {
-	r := &registry{connections: map[*connection]struct{}{}}
+	r := &registry{connections: map[*connection]struct{}{}, handshakes: fairshare.NewHandshakes()}
 	r.shutdownContext, r.startShutdown = context.WithCancel(context.Background())
 	r.abortContext, r.abortCalls = context.WithCancel(context.Background())
 	return r

@@ -83,6 +83,9 @@ func (s *socket) Read(buffer []byte) (count int, err error) {
 	return max(count, 0), err
 }
 
+// SyscallConn implements syscall.Conn until the socket is first polled, and so during a TLS handshake.
+func (s *socket) SyscallConn() (syscall.RawConn, error) { return s.connection.accepted.SyscallConn() }
+
 // SetReadDeadline applies to a socket that is not polled.
 func (s *socket) SetReadDeadline(deadline time.Time) error { return s.file.SetReadDeadline(deadline) }
 
