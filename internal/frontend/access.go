@@ -97,6 +97,9 @@ func (s *Server) executeCall(ctx context.Context, call *gateway.Call) (api.Respo
 	request, idText := &api.Request{Kind: call.Request.Kind}, call.IDText // The gateway writes to call.Request.
 	result := make(chan api.Response, 1)
 	call.Done = func(call *gateway.Call) {
+		if call.Ticket.IsCounted() {
+			call.Ticket.Release(call.Response.Error)
+		}
 		s.finishCall(call)
 		now := s.readClock()
 		s.recordStages(call, now, now)
@@ -108,6 +111,7 @@ func (s *Server) executeCall(ctx context.Context, call *gateway.Call) (api.Respo
 	case response = <-result:
 		s.codec.DecodeResponse(&response)
 	case <-ctx.Done():
+		s.abandonCall(call)
 		response.Error = newUnansweredError(request, idText, ctx.Err().Error())
 		if revocation, ok := errors.AsType[*api.Error](context.Cause(ctx)); ok {
 			response.Error = revocation
@@ -172,10 +176,12 @@ func (a Access) Execute(ctx context.Context, request *api.Request, idText []byte
 		})
 		defer stop()
 	}
-	return a.server.executeCall(ctx, &gateway.Call{
+	call := &gateway.Call{
 		Request: *request, IDText: idText, BufferBytes: bufferBytes, Trace: trace,
 		Address: a.Address, Session: &gateway.Session{Output: a.Output},
-	})
+	}
+	a.server.admitSingleCall(call)
+	return a.server.executeCall(ctx, call)
 }
 
 // prepareRequest validates and authorizes a client's request, and completes its identity. The values must not be

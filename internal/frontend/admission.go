@@ -1,6 +1,8 @@
 package frontend
 
 import (
+	"errors"
+	"io"
 	"sync/atomic"
 	"time"
 
@@ -10,9 +12,13 @@ import (
 	"github.com/tervola/quorate/internal/overload"
 )
 
-// This file connects the RESP clients to package overload. A router does so for its own clients, whom it can tell apart,
+// This file connects the clients to package overload. A router does so for its own clients, whom it can tell apart,
 // so a node never pauses a router, and normally does not count what it sends. But any client can send tagged commands.
 // So while several users are active, a node counts those too, and takes a connection with many of them for an open loop.
+
+// minClientTimeout tells a client that has timed out from one that has closed only its sending half, and still reads.
+// Both look alike, but the second does so directly after its last command.
+const minClientTimeout = 50 * time.Millisecond
 
 // saturationPollInterval bounds how long a connection without replies stays paused after the backlog has gone.
 const saturationPollInterval = 100 * time.Millisecond
@@ -48,6 +54,10 @@ var errOverloaded = api.Errorf(api.CodeRefused, "overload: requests arrive faste
 // admissionState belongs to a connection's reader, except for pendingCount.
 type admissionState struct {
 	classifier overload.Classifier
+	// share is that of user, whose last data command was admitted at admittedAt. It is nil before the first.
+	share      *overload.Share
+	user       string
+	admittedAt host.Time
 	// pendingCount counts the admitted calls that the gateway has not completed.
 	pendingCount atomic.Int32
 }
@@ -58,40 +68,79 @@ func (d *dispatcher) admitCall(call *gateway.Call) {
 	isProbe := kind == api.KindPosition || kind == api.KindRetire
 	isShared := !isProbe && s.userActivity.observeRequest(d.readAt, call.Request.Credential)
 	isOpenLoop := state.classifier.IsOpenLoop
+	if state.share == nil || state.user != call.Request.User {
+		state.share, state.user = s.overload.GetShare(call.Request.User), call.Request.User
+	}
+	state.admittedAt = d.readAt
+	if !d.connection.inputAge.arrivedAfter.IsZero() {
+		state.admittedAt = s.readClock() // A pause is no part of the call's age.
+	}
 	if d.header.Tag != 0 && !isShared {
+		call.Ticket = overload.Ticket{Share: state.share, StartedAt: state.admittedAt}
 		return
 	}
 	if d.connection.router != nil {
 		isOpenLoop = state.pendingCount.Load() >= maxClosedTaggedCount
 	}
-	ticket, isAdmitted := s.overload.Admit(d.readAt, call.BufferBytes, kind == api.KindWrite, isOpenLoop)
+	ticket, isAdmitted := state.share.Admit(state.admittedAt, call.BufferBytes, kind == api.KindWrite, isOpenLoop)
 	call.Ticket, call.IsShed = ticket, !isAdmitted
 	if isAdmitted {
 		state.classifier.ObserveRequest(state.pendingCount.Add(1))
 	}
 }
 
-// startCalls starts the held calls and then calls, in order, as far as the controller allows.
-func (s *Server) startCalls(calls []submission) {
-	for s.heldCalls.Len() > 0 && s.overload.TrySubmit(s.heldCalls.Front().call.Ticket) {
-		s.startCall(s.heldCalls.PopFront())
+// admitSingleCall gives a ticket to the call of another protocol, whose client sends one at a time.
+func (s *Server) admitSingleCall(call *gateway.Call) {
+	share, isWrite := s.overload.GetShare(call.Request.User), call.Request.Kind == api.KindWrite
+	call.Ticket, _ = share.Admit(s.readClock(), call.BufferBytes, isWrite, false) // Only an open loop is refused.
+}
+
+// abandonCall is abandonCalls for a call of admitSingleCall. It ignores the server's own calls.
+func (s *Server) abandonCall(call *gateway.Call) {
+	if call.Ticket.IsCounted() {
+		call.Session.IsAbandoned.Store(true)
+		s.config.Post(func() { call.Ticket.ObserveTimeout(s.readClock(), 1) })
 	}
-	for _, next := range calls {
-		if s.heldCalls.Len() == 0 && s.overload.TrySubmit(next.call.Ticket) {
-			s.startCall(next)
-		} else {
-			s.heldCalls.PushBack(next)
+}
+
+// hasTimedOut reports whether the reader's error shows that the client waits for no further reply.
+func (c *connection) hasTimedOut(err error) bool {
+	return errors.Is(err, io.EOF) && c.server.readClock()-c.admission.admittedAt >= minClientTimeout
+}
+
+// abandonCalls drops the connection's calls that have not been sent, and reports their age to the controller.
+func (c *connection) abandonCalls() {
+	if c.session.IsAbandoned.Swap(true) || c.admission.pendingCount.Load() == 0 {
+		return
+	}
+	s := c.server
+	s.config.Post(func() {
+		oldest := c.pipeline.findUnansweredTicket()
+		if oldest != nil {
+			oldest.ObserveTimeout(s.readClock(), c.admission.pendingCount.Load())
+		}
+	})
+}
+
+// findUnansweredTicket runs on the loop, so the command that it finds cannot complete meanwhile.
+func (p *pipeline) findUnansweredTicket() *overload.Ticket {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for cmd := p.commands.first; cmd != nil; cmd = cmd.next {
+		if !cmd.ready.Load() && cmd.call.Ticket.IsCounted() {
+			return &cmd.call.Ticket
 		}
 	}
+	return nil
 }
 
 // releaseCall runs on the loop when call completes.
 func (c *connection) releaseCall(call *gateway.Call) {
-	if call.Ticket == (overload.Ticket{}) {
+	if !call.Ticket.IsCounted() {
 		return
 	}
 	c.admission.pendingCount.Add(-1)
-	c.server.overload.Release(call.Ticket, call.Response.Error)
+	call.Ticket.Release(call.Response.Error)
 }
 
 // IsCongested reports whether the server's clients ask for more than the cluster answers.
@@ -99,7 +148,8 @@ func (s *Server) IsCongested() bool { return s.overload.IsCongested() }
 
 func (s *Server) advanceOverload() (deadline host.Time) {
 	wasShedding := s.overload.IsShedding()
-	deadline = s.overload.Advance(s.readClock(), s.forwarder.GetStats().QueuedCount)
+	s.stats.Stats = s.forwarder.GetStats()
+	deadline = s.overload.Advance(s.readClock(), s.stats.QueuedCount, s.stats.IsStalled)
 	if isShedding := s.overload.IsShedding(); isShedding && !wasShedding {
 		s.logger.Warn("refusing requests that arrive faster than the cluster answers them")
 	} else if wasShedding && !isShedding {
@@ -115,7 +165,8 @@ func (c *connection) classifyRead(isDrained bool) {
 
 func (c *connection) mustPause() bool {
 	state := &c.admission
-	return c.router == nil && !state.classifier.IsOpenLoop && c.server.overload.MustPause(state.pendingCount.Load())
+	isClosedLoop := c.router == nil && state.share != nil && !state.classifier.IsOpenLoop
+	return isClosedLoop && state.share.MustPause(state.pendingCount.Load())
 }
 
 // pauseClosedLoop leaves a closed loop's further commands in its socket while the server's backlog is long.

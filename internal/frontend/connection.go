@@ -68,7 +68,7 @@ type connection struct {
 	hasReadTimeout bool
 	// router is nil until the first TAGGED, and constant from then on.
 	router *routerState
-	// In a router, forwardedIdentity is that of the last data command, if hasForwarded. backupAddress is the node of the
+	// forwardedIdentity is that of the last data command, if hasForwarded. In a router, backupAddress is the node of the
 	// last backup.
 	forwardedIdentity auth.Identity
 	hasForwarded      bool
@@ -139,6 +139,10 @@ func (c *connection) getHookContext() context.Context {
 func (c *connection) finish(err error) {
 	defer c.server.registry.removeConnection(c)
 	defer func() { _, _ = c.socket.Close(), c.accepted.Close() }()
+	defer c.abandonCalls()
+	if c.hasTimedOut(err) {
+		c.abandonCalls()
+	}
 	if c.cancelHooks != nil {
 		defer c.cancelHooks()
 		defer time.AfterFunc(closeTimeout, c.cancelHooks).Stop()

@@ -44,10 +44,11 @@ func TestSheddingNodeReadsConnectionsInTurnWithinItsBudget(t *testing.T) {
 
 	for !server.overload.IsShedding() {
 		loop.Time += time.Millisecond
-		ticket, _ := server.overload.Admit(loop.Time, 0, false, true)
-		server.overload.Admit(loop.Time, 0, false, true)
-		server.overload.Release(ticket, nil)
-		server.overload.Advance(loop.Time, 0)
+		share := server.overload.GetShare("")
+		ticket, _ := share.Admit(loop.Time, 0, false, true)
+		share.Admit(loop.Time, 0, false, true)
+		ticket.Release(nil)
+		server.overload.Advance(loop.Time, 0, false)
 	}
 	countReads(20) // This spends the credit.
 	readCounts, totalCount := countReads(50)

@@ -16,8 +16,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/gammazero/deque"
-
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/auth"
 	"github.com/tervola/quorate/internal/control"
@@ -128,10 +126,9 @@ type Server struct {
 	// forwarder is gateway or Config.Upstream.
 	forwarder  Forwarder
 	spareInbox []submission
-	// heldCalls have left inbox, and wait for the overload.Controller.
-	heldCalls deque.Deque[submission]
-	stats     Stats
-	flushList flushList
+	heldCalls  heldCalls
+	stats      Stats
+	flushList  flushList
 	// pollerPaused says that the poller waits to learn the time of the next batch.
 	pollerPaused bool
 }
@@ -172,6 +169,7 @@ func New(config Config) *Server {
 		registry:      newRegistry(),
 		inputPool:     fairshare.Pool{Limit: cmp.Or(config.InputBudgetBytes, inputBudgetBytes), MinAge: minInputAge},
 		outputPool:    fairshare.Pool{Limit: 2 * cmp.Or(config.OutputBudgetBytes, outputBudgetBytes), MinAge: minOutputAge},
+		heldCalls:     heldCalls{},
 		adminQueues:   newAdminQueues(),
 		pageQueue:     fairshare.NewUserQueue(pageSlotCount, userPageSlotCount),
 		gateway:       gateway.New(gatewayConfig),
@@ -253,23 +251,6 @@ func (s *Server) appendToInbox(calls []submission) (needsWakeup bool) {
 	defer s.mutex.Unlock()
 	s.inbox = append(s.inbox, calls...)
 	return len(s.inbox) == len(calls)
-}
-
-// startCall runs on the loop, as OnContactGap does. So no call passes it after that has ended the call's context.
-func (s *Server) startCall(next submission) {
-	call := next.call
-	if next.ctx.Err() != nil {
-		call.Response = api.Response{Kind: call.Request.Kind, Error: explainCancellation(next.ctx)}
-		call.Done(call)
-		return
-	}
-	if call.IsShed {
-		s.config.Host.CountEvent("gateway_overload_refusal")
-		call.Response = api.Response{Kind: call.Request.Kind, Error: errOverloaded}
-		call.Done(call)
-		return
-	}
-	s.forwarder.Submit(call)
 }
 
 // finishCall makes a completed call's response final. It runs on the loop.

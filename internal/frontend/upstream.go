@@ -84,12 +84,10 @@ func (cmd *command) keepCommand(arguments [][]byte) {
 	cmd.storage, cmd.call.Command, cmd.call.Protocol = storage, storage, cmd.protocol
 }
 
-// waitForOtherUser keeps a router's connection in order when its user changes, since each user has its own node.
+// waitForOtherUser keeps a connection in order when its user changes, since each user has its own queue of held calls,
+// and in a router its own node.
 func (d *dispatcher) waitForOtherUser() {
 	c := d.connection
-	if c.server.config.Upstream == nil {
-		return
-	}
 	if c.hasForwarded && c.identity != c.forwardedIdentity {
 		d.prepareToBlock()
 		c.pipeline.waitForWeight(0)

@@ -65,7 +65,11 @@ func (g *Gateway) sendQueued(now host.Time) (deadline host.Time) {
 		if call == nil {
 			break
 		}
-		g.sendCall(call, now)
+		if call.IsAbandoned() {
+			g.failCall(call, ErrAbandoned)
+		} else {
+			g.sendCall(call, now)
+		}
 	}
 	g.flushBatch(now)
 	return deadline

@@ -1,16 +1,21 @@
 package gateway
 
 import (
+	"net/netip"
+	"sync/atomic"
+
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/overload"
 	"github.com/tervola/quorate/internal/resp"
 	"github.com/tervola/quorate/internal/stages"
-	"net/netip"
 )
 
 // largeRequestBytes is the weight above which a call takes a bulk queue.
 const largeRequestBytes = 128 << 10
+
+// ErrAbandoned ends a call whose client has gone before it was sent.
+var ErrAbandoned = api.Errorf(api.CodeRefused, "overload: the client closed its connection while the request waited")
 
 // Call is one client request and its result. It belongs to the gateway from Submit until it, and every
 // earlier call of its Session, has completed. The caller may then reuse it.
@@ -83,6 +88,8 @@ type Output interface {
 type Session struct {
 	// Output, if set, holds back the session's large reads while it is congested.
 	Output Output
+	// IsAbandoned, which any goroutine may set, fails the session's calls instead of their next attempt.
+	IsAbandoned atomic.Bool
 	// Attachment belongs to a router's forwarder, which takes the place of the gateway.
 	Attachment any
 	// first is the oldest incomplete call. The list from first to last includes later completed calls.
@@ -99,6 +106,9 @@ type Session struct {
 
 // WasSent reports whether any attempt of the call has left for a leader.
 func (c *Call) WasSent() bool { return c.firstSentAt != 0 }
+
+// IsAbandoned reports whether the call's client has gone.
+func (c *Call) IsAbandoned() bool { return c.Session != nil && c.Session.IsAbandoned.Load() }
 
 // MarkSent is for a router's forwarder, and makes WasSent true.
 func (c *Call) MarkSent(now host.Time) { c.firstSentAt = now }

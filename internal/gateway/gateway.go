@@ -75,6 +75,8 @@ type Stats struct {
 	QueuedCount   int
 	InFlightCount int
 	UsedBytes     int
+	// IsStalled says that calls are waiting, and no leader takes them.
+	IsStalled bool
 	// HasContact is set once a leader has told this process where its log ends. Until then, OnContactGap may run.
 	HasContact bool
 	// Contact and StaleIndex are from one forward.Contact, and Self is this node.
@@ -232,9 +234,11 @@ func (g *Gateway) Advance() host.Time {
 
 // GetStats returns the current load.
 func (g *Gateway) GetStats() Stats {
+	now := g.host.Now()
 	return Stats{
+		IsStalled:   g.hasForwardedCalls() && (!g.stream.confirmed || g.stream.isSilentFor(suspectTimeout, now)),
 		QueuedCount: g.queues.getCount(), InFlightCount: len(g.stream.inFlight), UsedBytes: g.memory.GetTotal(),
-		HasContact: g.hasContact, Leader: g.getLeaderHealth(g.host.Now()),
+		HasContact: g.hasContact, Leader: g.getLeaderHealth(now),
 		Contact: g.contact, StaleIndex: g.staleIndex, Self: g.view.Self,
 	}
 }

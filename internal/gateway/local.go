@@ -41,7 +41,11 @@ func (g *Gateway) startLocalReads(now host.Time) {
 		if call == nil {
 			return
 		}
-		g.startLocalRead(call, now)
+		if call.IsAbandoned() {
+			g.failCall(call, ErrAbandoned)
+		} else {
+			g.startLocalRead(call, now)
+		}
 	}
 }
 

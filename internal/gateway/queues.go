@@ -73,6 +73,7 @@ func (q *sendQueues) popNext(allowLarge bool, isHeldBack func(*Call) bool, now h
 		}
 		queue.servedAt = now
 		if call.isLarge() && isHeldBack(call) {
+			queue.retireIfCongested()
 			q.congested.PushBack(q.bulk.PopFront())
 			continue
 		}
@@ -86,6 +87,15 @@ func (q *sendQueues) popNext(allowLarge bool, isHeldBack func(*Call) bool, now h
 		return call
 	}
 	return nil
+}
+
+// retireIfCongested removes the calls that wait for their own client from the caller's backlog.
+func (q *bulkQueue) retireIfCongested() {
+	if q.calls.Front().isCongested() {
+		for call := range q.calls.Iter() {
+			call.Ticket.Retire()
+		}
+	}
 }
 
 // popPipelined removes the next call that needs the pipeline window, or returns nil.

@@ -28,7 +28,7 @@ func TestFailoverResendsInOrderWithTheSameIDs(t *testing.T) {
 	f.answerRequests(resent, nil)
 	f.requireSuccess(calls...)
 	require.Zero(t, f.gateway.GetStats())
-	require.Equal(t, Session{number: session.number}, *session)
+	require.Equal(t, &Session{number: session.number}, session)
 }
 
 // A write may have committed, and its resend finds no lease or an unreachable floor (design case 2).

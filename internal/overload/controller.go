@@ -5,7 +5,9 @@
 // open loop ignores replies, so its backlog grows until some of it is refused. A Classifier tells the two apart for each
 // connection, and a Controller watches the backlog of all connections:
 //
-//   - While the backlog is long, closed-loop connections are not read, and their requests wait. They are never refused.
+//   - While the backlog is long, closed-loop connections are not read, and their requests wait, for up to MaxAge.
+//   - A pool that times out, closes and resends is a closed loop that waiting does not slow. Once a user's clients do
+//     that, its requests wait only for a part of their timeout, in the server and in the cluster.
 //   - When open-loop requests alone have outrun the replies for most of a second, the controller sheds: it refuses them
 //     whenever the backlog exceeds what the cluster answers within a short target latency. A burst or a stall, whose
 //     backlog stops growing, does not start this.
@@ -15,10 +17,10 @@ package overload
 
 import (
 	"math"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
 )
 
@@ -34,29 +36,23 @@ const (
 	saturationRoundTrips = 3
 	minSaturation        = 1024
 	submitFactor         = 2
+	// minWindow lets the window of a user whose clients time out grow from nothing.
+	minWindow = 16
 	// Whatever the saturation, memory requires a pause from these backlogs on.
 	maxDeepBacklog, maxShallowBacklog = 16 << 10, 32 << 10
 	// From longBacklog on, a delay is probably the server's own doing.
 	longBacklog = 4096
 	// With suspectDelay of backlog, clients may be timing out.
 	suspectDelay = time.Second
-	// After stallTimeout without an answered write, the waiting ones are no backlog: they wait for a node, not for a turn.
+	// After stallTimeout without an answered write, the waiting ones wait for a node, not for a turn.
 	stallTimeout = time.Second
 )
 
-// Ticket is a request's share of the backlog. The zero value belongs to a request that is not counted.
-type Ticket struct {
-	// end is Controller.startedCost with this request.
-	end, cost             int64
-	startedAt             host.Time
-	isWrite, isClosedLoop bool
-}
-
-// Controller belongs to one server. The zero value is ready to use. TrySubmit, Release and Advance belong to the server's loop;
-// the other methods are safe on any goroutine.
+// Controller belongs to one server. The zero value is ready to use. Advance belongs to the server's loop; the other
+// methods are safe on any goroutine.
 //
 // The backlog is startedCost - retiredCost. A request retires when it is answered, or when a later write is. So writes
-// that wait for a slow scope of their own do not count, as long as others pass them. But none retires
+// that wait for a slow scope of their own do not count, as long as others pass them. But none retires in that way
 // before it has left this server, whose queues are not in order of arrival.
 type Controller struct {
 	startedCost, retiredCost atomic.Int64
@@ -65,12 +61,16 @@ type Controller struct {
 	pendingWriteCount     atomic.Int64
 	// Advance sets these bounds on the backlog. admissionLimit is 0 unless the controller sheds.
 	saturation, suspectBacklog, admissionLimit atomic.Int64
+	// shares maps a user to its *Share, of which activeShareCount have a backlog.
+	shares           sync.Map
+	activeShareCount atomic.Int64
 
-	// answeredCost sums the answered requests. frontier is the highest Ticket.end of an answered write.
-	answeredCost, frontier int64
-	// submittedCost sums the closed-loop requests between TrySubmit and Release.
+	// submitted holds the tickets from TrySubmit until they retire, and submittedCost sums their windowCost.
+	submitted     ticketList
 	submittedCost int64
-	// overflowCost is the part of answeredCost that a full memory budget has refused. That is no service.
+	// frontier is the highest Ticket.number of an answered write.
+	frontier int64
+	// overflowCost is the part of retiredCost that was dropped, or refused for overload. That is no service.
 	// rejectedCost was refused for other causes. It is no sign of overload, but says nothing about the rate either.
 	overflowCost, rejectedCost int64
 	// newestStart is the latest start of a write that was answered since the last Advance, or 0.
@@ -78,6 +78,11 @@ type Controller struct {
 	// writeProgressAt is when a write was last answered, or none was pending.
 	writeProgressAt  host.Time
 	hadPendingWrites bool
+	// leaderStalledAt is when no leader last took requests.
+	leaderStalledAt host.Time
+	// isStalled says that no write has been answered for stallTimeout, and isWaitingForScopes that a leader has taken
+	// requests for all that time.
+	isStalled, isWaitingForScopes bool
 	// windowStart holds the counters at the start of the current window, and minLatency is that of its writes.
 	windowStart counters
 	minLatency  time.Duration
@@ -101,33 +106,6 @@ type window struct {
 	minLatency time.Duration
 }
 
-// Admit counts a request of size bytes, or reports that it must be refused.
-func (c *Controller) Admit(now host.Time, size int, isWrite, isOpenLoop bool) (ticket Ticket, isAdmitted bool) {
-	cost := int64(1 + size/bytesPerCost)
-	if isOpenLoop {
-		limit := c.admissionLimit.Load()
-		if limit != 0 && c.GetBacklog() >= limit {
-			c.refusedCost.Add(cost)
-			return Ticket{}, false
-		}
-		c.openCost.Add(cost)
-	}
-	if isWrite {
-		c.pendingWriteCount.Add(1)
-	}
-	end := c.startedCost.Add(cost)
-	return Ticket{end: end, cost: cost, startedAt: now, isWrite: isWrite, isClosedLoop: !isOpenLoop}, true
-}
-
-// MustPause reports whether a closed loop with pendingCount unanswered requests should wait before its next one.
-// A shallow one waits only if memory requires it, because waiting hides an open loop from its Classifier.
-func (c *Controller) MustPause(pendingCount int32) bool {
-	if pendingCount < minBatchCount {
-		return pendingCount > 0 && c.GetBacklog() >= maxShallowBacklog
-	}
-	return c.GetBacklog() >= min(c.getSaturation(), maxDeepBacklog)
-}
-
 func (c *Controller) getSaturation() int64 { return max(c.saturation.Load(), minSaturation) }
 
 // IsShedding reports whether open loops are limited.
@@ -139,42 +117,10 @@ func (c *Controller) IsCongested() bool { return c.IsShedding() || c.GetBacklog(
 // GetBacklog returns the cost that has started and not retired.
 func (c *Controller) GetBacklog() int64 { return c.startedCost.Load() - c.retiredCost.Load() }
 
-// TrySubmit reports whether an admitted request may go to the cluster now. If not, it and all later ones must wait.
-// Clients that send one request at a time are never paused, and enough of them would outlast their scopes' timeouts.
-func (c *Controller) TrySubmit(ticket Ticket) bool {
-	if !ticket.isClosedLoop {
-		return true
-	}
-	limit := submitFactor * c.getSaturation()
-	if c.submittedCost >= limit && ticket.end-c.retiredCost.Load() > limit {
-		return false
-	}
-	c.submittedCost += ticket.cost
-	return true
-}
-
-// Release follows the answer to a submitted request. err is nil for a success.
-func (c *Controller) Release(ticket Ticket, err *api.Error) {
-	c.answeredCost += ticket.cost
-	if ticket.isClosedLoop {
-		c.submittedCost -= ticket.cost
-	}
-	switch {
-	case err == nil || err.Code != api.CodeRefused:
-	case err.IsOverload():
-		c.overflowCost += ticket.cost
-	default:
-		c.rejectedCost += ticket.cost
-	}
-	if !ticket.isWrite {
-		return
-	}
-	c.pendingWriteCount.Add(-1)
-	// Other errors skip part of the commit path.
-	if err == nil || err.Code == api.CodeConflict {
-		c.frontier = max(c.frontier, ticket.end)
-		c.newestStart = max(c.newestStart, ticket.startedAt)
-	}
+// getWindow returns the cost that the cluster answers within delay, or within the target latency of a longer path.
+func (c *Controller) getWindow(delay time.Duration) int64 {
+	delay = max(delay, findTargetLatency(c.shedder.getBaseLatency()))
+	return int64(c.rate*delay.Seconds()) + minWindow
 }
 
 // getLowerLatency treats 0 as unknown.
@@ -185,9 +131,9 @@ func getLowerLatency(a, b time.Duration) time.Duration {
 	return min(a, b)
 }
 
-// Advance publishes the effect of Release. queuedCount requests have not been sent yet. It returns when it must run
-// again at the latest.
-func (c *Controller) Advance(now host.Time, queuedCount int) (deadline host.Time) {
+// Advance retires the requests that writes have passed. queuedCount submitted requests have not been sent yet, and
+// isLeaderStalled says that no leader takes any. It returns when it must run again at the latest.
+func (c *Controller) Advance(now host.Time, queuedCount int, isLeaderStalled bool) (deadline host.Time) {
 	if c.newestStart != 0 {
 		c.minLatency = getLowerLatency(c.minLatency, now-c.newestStart)
 		c.newestStart, c.writeProgressAt = 0, now
@@ -196,11 +142,17 @@ func (c *Controller) Advance(now host.Time, queuedCount int) (deadline host.Time
 		c.writeProgressAt = now
 	}
 	c.hadPendingWrites = c.pendingWriteCount.Load() > 0
-	if now-c.writeProgressAt > stallTimeout {
-		c.frontier = c.startedCost.Load()
+	if isLeaderStalled {
+		c.leaderStalledAt = now
 	}
-	passedCost := min(c.frontier, c.startedCost.Load()-int64(queuedCount))
-	c.retiredCost.Store(max(c.retiredCost.Load(), c.answeredCost, passedCost))
+	c.isStalled = now-c.writeProgressAt > stallTimeout
+	c.isWaitingForScopes = c.isStalled && now-c.leaderStalledAt > stallTimeout
+	if c.isWaitingForScopes {
+		c.frontier = c.submitted.lastNumber
+	}
+	for c.submitted.count > queuedCount && c.submitted.first.number <= c.frontier {
+		c.submitted.first.Retire()
+	}
 	if now-c.windowStart.time >= windowLength {
 		c.endWindow(now)
 	}

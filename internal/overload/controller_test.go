@@ -20,7 +20,7 @@ const (
 // queueModel is a FIFO queue of writes, followed by a link with a fixed delay.
 type queueModel struct {
 	controller      Controller
-	queue           deque.Deque[Ticket]
+	queue           deque.Deque[*Ticket]
 	link            deque.Deque[servedTicket]
 	now, linkDelay  time.Duration
 	isClosedLoop    bool
@@ -35,7 +35,7 @@ type queueModel struct {
 }
 
 type servedTicket struct {
-	Ticket
+	*Ticket
 	servedAt host.Time
 }
 
@@ -45,26 +45,29 @@ func newQueueModel() *queueModel {
 	return q
 }
 
+func (q *queueModel) getShare() *Share { return q.controller.GetShare("") }
+
 // runLoad resets the counters and runs with the given arrival and service counts per millisecond.
 func (q *queueModel) runLoad(duration time.Duration, arrivalCount, serviceCount int) {
 	q.maxLatency, q.servedCount, q.refusedCount = 0, 0, 0
 	for range duration / ms {
 		q.now += ms
 		for range q.stuckPerArrival * arrivalCount {
-			q.controller.Admit(q.now, 0, true, true)
+			stuck, _ := q.getShare().Admit(q.now, 0, true, true)
+			stuck.TrySubmit(q.now)
 		}
 		for range arrivalCount {
-			ticket, isAdmitted := q.controller.Admit(q.now, 0, true, !q.isClosedLoop)
+			ticket, isAdmitted := q.getShare().Admit(q.now, 0, true, !q.isClosedLoop)
 			switch {
 			case !isAdmitted:
 				q.refusedCount++
 			case q.queue.Len() == q.queueLimit && q.queueLimit > 0:
-				q.controller.Release(ticket, api.Errorf(api.CodeRefused, "overload: the budget is full"))
+				ticket.Release(api.Errorf(api.CodeRefused, "overload: the budget is full"))
 			default:
-				q.queue.PushBack(ticket)
+				q.queue.PushBack(&ticket)
 			}
 		}
-		for q.submittedCount < q.queue.Len() && q.controller.TrySubmit(q.queue.At(q.submittedCount)) {
+		for q.submittedCount < q.queue.Len() && q.queue.At(q.submittedCount).TrySubmit(q.now) {
 			q.submittedCount++
 		}
 		for range min(serviceCount, q.submittedCount) {
@@ -73,11 +76,11 @@ func (q *queueModel) runLoad(duration time.Duration, arrivalCount, serviceCount 
 		}
 		for q.link.Len() > 0 && q.now-q.link.Front().servedAt >= q.linkDelay {
 			ticket := q.link.PopFront().Ticket
-			q.controller.Release(ticket, nil)
-			q.maxLatency = max(q.maxLatency, q.now-ticket.startedAt)
+			ticket.Release(nil)
+			q.maxLatency = max(q.maxLatency, q.now-ticket.StartedAt)
 			q.servedCount++
 		}
-		q.controller.Advance(q.now, 0)
+		q.controller.Advance(q.now, 0, false)
 	}
 }
 
@@ -162,12 +165,12 @@ func TestClosedLoopIsPausedAndNeverRefused(t *testing.T) {
 	q := newQueueModel()
 	q.runLoad(3*time.Second, 2*capacity, capacity)
 	assert.True(t, q.controller.IsShedding())
-	assert.False(t, q.controller.MustPause(minBatchCount))
+	assert.False(t, q.getShare().MustPause(minBatchCount))
 	q.isClosedLoop = true
 	q.runLoad(5*time.Second, 3*capacity, capacity)
 	assert.Zero(t, q.refusedCount)
 	assert.False(t, q.controller.IsShedding())
-	assert.True(t, q.controller.MustPause(minBatchCount))
+	assert.True(t, q.getShare().MustPause(minBatchCount))
 	assert.Equal(t, 5000*capacity, q.servedCount)
 	assert.Less(t, q.submittedCount, 250*capacity)
 }
@@ -185,14 +188,14 @@ func TestWritesThatWaitForTheirScopeAreNoBacklog(t *testing.T) {
 	q.stuckPerArrival = 3
 	q.runLoad(10*time.Second, capacity/2, capacity)
 	assert.Zero(t, q.refusedCount)
-	assert.False(t, q.controller.MustPause(minBatchCount))
+	assert.False(t, q.getShare().MustPause(minBatchCount))
 
 	// Even if no write passes them.
 	q.stuckPerArrival = 0
 	q.runLoad(stallTimeout/2, capacity, 0)
-	assert.True(t, q.controller.MustPause(minBatchCount))
+	assert.True(t, q.getShare().MustPause(minBatchCount))
 	q.runLoad(stallTimeout, capacity, 0)
-	assert.False(t, q.controller.MustPause(minBatchCount))
+	assert.False(t, q.getShare().MustPause(minBatchCount))
 }
 
 func TestPipelineOfAClientThatConnectsDuringOverloadIsAnOpenLoop(t *testing.T) {

@@ -209,8 +209,18 @@ func (f *forwarder) GetNextBatchTime() host.Time {
 func (f *forwarder) GetStats() gateway.Stats {
 	return gateway.Stats{
 		QueuedCount: max(f.callCount-len(f.attempts), 0), InFlightCount: len(f.attempts),
-		UsedBytes: f.memory.GetTotal(),
+		UsedBytes: f.memory.GetTotal(), IsStalled: f.callCount > 0 && f.isLeaderSilent(),
 	}
+}
+
+// isLeaderSilent reports whether the node that the anonymous pool watches has missed a status, or reaches no leader.
+func (f *forwarder) isLeaderSilent() bool {
+	l := f.lanes[""]
+	if l == nil || l.route.node == nil {
+		return true
+	}
+	status := l.route.node.status.Load()
+	return status.Contact.Epoch == 0 || time.Since(status.receivedAt) > 2*activeStatusInterval
 }
 
 // sendAttempt gives c a new tag, and sends command for it through the link with that index.

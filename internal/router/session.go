@@ -135,6 +135,8 @@ func (f *forwarder) expireCalls(s *session, now host.Time) {
 		switch first := s.calls[0]; {
 		case l.isRevoked:
 			f.failCall(first, errRevoked)
+		case first.IsAbandoned():
+			f.failCall(first, gateway.ErrAbandoned)
 		case now-max(first.queuedAt, l.closedAt) >= requestTimeout:
 			f.failCall(first, l.explainClosedRoute())
 		default:
@@ -153,19 +155,36 @@ func (f *forwarder) sendCalls(s *session) bool {
 		if c.isCompleted {
 			continue
 		}
+		if c.IsAbandoned() {
+			f.failCall(c, gateway.ErrAbandoned)
+			return f.sendCalls(s)
+		}
 		limit := s.route.node.status.Load().MaxCommandBytes
 		if limit != 0 && len(c.Command) > limit {
 			f.failCall(c, api.Errorf(api.CodeErr,
 				"command is too large: %d bytes exceeds the limit of %d without a write right", len(c.Command), limit))
 			return f.sendCalls(s)
 		}
+		if c.isRead() && s.output.IsCongested() {
+			s.retireUnsentCalls()
+			return false
+		}
 		needsBulkLink := c.isLarge() || s.awaitedCount >= maxSmallCallCount
-		if needsBulkLink && s.linkIndex != bulkLink || c.isRead() && s.output.IsCongested() {
+		if needsBulkLink && s.linkIndex != bulkLink {
 			return false
 		}
 		f.sendCall(c, s)
 	}
 	return true
+}
+
+// retireUnsentCalls removes the calls that wait for their own client from the front end's backlog.
+func (s *session) retireUnsentCalls() {
+	for _, c := range s.calls[s.sentCount:] {
+		if !c.isCompleted {
+			c.Ticket.Retire()
+		}
+	}
 }
 
 func (s *session) chooseLink() {

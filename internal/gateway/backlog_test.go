@@ -1,0 +1,35 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/overload"
+)
+
+func TestReadThatWaitsForItsOwnClientIsNoBacklog(t *testing.T) {
+	f, controller := newFixture(t, Config{}), new(overload.Controller)
+	call := f.submitRequest(&Session{Output: &fakeOutput{isCongested: true}}, newGet("large"))
+	call.Ticket, _ = controller.GetShare("").Admit(0, 0, false, false)
+	require.True(t, call.Ticket.TrySubmit(0))
+	tag := f.receiveRequests()[0].Tag
+	require.EqualValues(t, 1, controller.GetBacklog())
+	f.sendResponses(api.Response{Tag: tag, Kind: api.KindGet, RequiredAllowance: api.MaxValueBytes})
+	require.Empty(t, f.runConnected(tickInterval))
+	require.Zero(t, controller.GetBacklog())
+}
+
+func TestAbandonedWriteIsNotResentAndNotDenied(t *testing.T) {
+	f, session := newFixture(t, Config{}), new(Session)
+	sent := f.submitRequest(session, newPut("sent", 1))
+	require.Len(t, f.receiveRequests(), 1)
+	f.setLeader(api.NoNode)
+	unsent := f.submitRequest(session, newPut("unsent", 1))
+	session.IsAbandoned.Store(true)
+	f.setLeader(2)
+	require.Empty(t, f.runConnected(2*tickInterval))
+	require.Equal(t, api.CodeUnknown, sent.Response.Error.Code)
+	require.Equal(t, api.CodeRefused, unsent.Response.Error.Code)
+}
