@@ -46,9 +46,39 @@ Three holes in the first design, found by reading:
 The simulator found a fourth, in one of 102,400 seeds. With a retention of 1 s, two frames after a long silence counted 1 s each, which
 outlasted a record before the gateway saw any gap. A frame now counts at most a quarter of the attempt age, which changes nothing from 8 s on.
 
+## Forgetting only when memory is full
+
+The bounds above start when an attempt reaches a node or a router. ioredis kept a resend for 18 minutes while both routers were down, and a
+paused HAProxy kept a first attempt as long. Each then ran a second time, although the store held almost no IDs.
+
+| Option | |
+|---|---|
+| A longer retention | Memory at 90,000 writes/s grows with it, and the limit only moves |
+| Stop the retention clock while no client writes | One other client keeps it running |
+| Keep only the IDs that clients chose | A block of records and a filter are dropped whole, so this needs a second index, and a second lookup for each write |
+| **Forget a record when it is past the retention and the later ones fill a budget** | Chosen. An outage removes only the oldest records, never those of the writes that were in flight |
+
+A record counts 5 bytes, or an eighth of its stored size if that is more, so a transaction of 1,000 `ADD`s cannot make the budget cost more than
+eight times its size on disk. Nodes need not agree on what they have forgotten: no applied state depends on a record, and a leader checks `SINCE`
+against its own store.
+
+The default of 128 MiB holds 26.8 million IDs: 7 hours at 1,000 writes/s, and 45 minutes at 10,000. It is a constant because a restart reads every
+record. `BenchmarkRequestIndex` and `BenchmarkLoadRequestIndex`, one run each on a loaded machine:
+
+| | Peak memory | Insert | Lookup of a new ID |
+|---|---|---|---|
+| 90,000 writes/s, where the retention decides as before | 489 MB | 127 ns | 1.9 µs |
+| 1,000 writes/s, with a full budget | 163 MB | 128 ns | 0.7 µs |
+
+Loading took 722 ns an ID from blocks of one record, which a light load produces, and 289 ns from blocks of 200. With the inserts of several blocks
+in one batch it took 250 and 124 ns. The second figure should not have changed, so much of that difference is the machine's load. A full budget thus adds an
+estimated 3 to 7 s to a restart.
+
+HAProxy's keepalives stop while a reply is unacknowledged, so the shipped configuration also sets `tcp-ut`. That matters once the budget is full.
+
 ## Evidence
 
-A third of the simulator's seeds keep IDs for 1 s, and a fault holds attempts in a node's sockets for up to 7 s. With one safeguard
+A third of the simulator's seeds keep IDs for 1 s, half of them without a budget, and a fault holds attempts in a node's sockets for up to 7 s. With one safeguard
 removed, and seeds from 1:
 
 | Removed | First failing seed | Checker |

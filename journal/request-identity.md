@@ -50,6 +50,10 @@ nothing: the ID may be among the missing writes, which may have been acknowledge
 **A read is not resent after any later observation** of its connection, whichever key that was on. Comparing keys is not enough: one
 transaction can write both.
 
+**An administrator names the user.** Since the key includes the user, an administrator's `CANCEL` of a service's ID cancelled an unrelated
+request, and printed `cancelled`. `FORUSER` selects the owner, and every reply names it. The leader checks the right again, and the name may be that
+of a dropped user. A name without a user and without a record is an error, or a typing mistake would get the same false `cancelled`.
+
 Generated IDs are a serial number encrypted with a random AES key of the process.
 
 ## What no implementation can do

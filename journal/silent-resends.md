@@ -12,18 +12,30 @@ any lookup, and the caller reads `REFUSED` as "no effect".
 
 | Option | |
 |---|---|
-| `UNKNOWN` for every refused write with an ID | True, but a minority could no longer refuse any conditional write |
 | Look in the node's own store | It lacks the latest writes, which are the ones that are resent |
-| **Remember the attempts that passed through this node** | Chosen. A library has one address, so its resend comes to the same node |
+| Remember the attempts that passed through this process | Release 0.2.0. The guess was that a library has one address. Behind HAProxy, ioredis resent through the other router, and got `REFUSED` for a committed write in 3 of 3 runs |
+| `UNKNOWN` for every refused or aborted write with an ID | Always true. But an unreachable floor and a minimum rule could no longer refuse any conditional write |
+| Log each refusal as the ID's outcome, like a conflict | Released programs retry under the same ID, and an overloaded leader cannot log |
+| **Only the leader's lookup justifies `REFUSED`** | Chosen |
 
-The node counts attempts by a hash of user, ID and fingerprint, in two maps of at most 524,288 entries, and forgets an attempt that had no
-effect. So a caller that repeats a refused write still gets `REFUSED`. A restart loses the maps. For 15 s after one, the node answers
-`UNKNOWN` to each write with an ID that it cannot forward. It also closes a connection instead of refusing its handshake, because a
-library would raise that refusal from the call that it is resending. `LOADING` would serve the libraries too, but the Go client
-of 0.1.0 takes any unknown code from `HELLO` as permanent.
+The leader marks a refusal that follows a lookup without result. The process that answers the client turns every unmarked refusal under a
+client's ID into `UNKNOWN`, so a new cause of refusal is safe by default. The two maps of attempts are gone, with their cost on each write.
 
-A load balancer can send the resend to another node. If that one has no leader, it can know nothing of the first attempt, and its
-`REFUSED` speaks only for the second. `NOAUTH` and `NOPERM` after a revocation do likewise.
+Reading every source of `REFUSED` found more of the kind than the load balancer:
+
+| Refusal of a write that had taken effect | Now |
+|---|---|
+| A deposed leader with stopped clocks finds no ID, and refuses for its floor or a minimum rule | A marked refusal waits for a confirmation of the epoch, as a read does |
+| A fenced table, whose missing writes include the first attempt; also `ERR` if the scope was dropped | Marked only if `SINCE` is in a later epoch than the fence |
+| A starting or stopping process, a witness, the connection limit, the input budget, and HTTP before the body is decoded | `UNKNOWN`, unless the command is complete and has no ID |
+| A refused `HELLO` or `AUTH`, which a library raises from the call that it is resending | `UNKNOWN`. For 15 s after a restart the connection still closes instead, so that the library connects again |
+
+The `UNKNOWN` quotes the refusal. A caller that has generated the ID knows all attempts, and unwraps it: the Go client, the command line, a
+router and the HTTP handler. They still give `REFUSED`, and do not retry an overload.
+
+**What remains.** An attempt that is still in a paused proxy when its resend is refused is the same bytes as the retry that the docs allow, so
+it can take effect afterwards. Only the third or fourth option, or `CANCEL`, excludes that. `NOAUTH` and `NOPERM` after a revocation speak only for
+their attempt: `UNKNOWN` would hide every missing right.
 
 **Observed** through a proxy, in `tests/stockclients`. The counter was 1 in every case.
 
