@@ -79,22 +79,19 @@ func runAdmin[Result any](ctx context.Context, c *Client, command *command, oper
 }
 
 func runAdminQuery[Result any](ctx context.Context, c *Client, operation string, argument any) (Result, error) {
+	c.selectNode(ctx)
 	return runAdmin[Result](ctx, c, &command{}, operation, argument)
 }
 
 // runAdminChange never resends an unanswered change, because it has no request ID.
 func runAdminChange[Result any](ctx context.Context, c *Client, operation string, argument any) (Result, error) {
+	c.selectNode(ctx)
 	return runAdmin[Result](ctx, c, &command{hasEffect: true, replyTimeout: adminTimeout}, operation, argument)
-}
-
-// GetStatus describes the cluster. It also succeeds while there is no leader.
-func (c *Client) GetStatus(ctx context.Context) (Status, error) {
-	return runAdminQuery[Status](ctx, c, api.AdminStatus, nil)
 }
 
 // ListSlowWrites returns the stage times of the slowest recent writes on the node that answers.
 func (c *Client) ListSlowWrites(ctx context.Context) (SlowWrites, error) {
-	return runAdminQuery[SlowWrites](ctx, c, api.AdminSlowWrites, nil)
+	return runAdmin[SlowWrites](ctx, c, &command{}, api.AdminSlowWrites, nil)
 }
 
 // ListTables returns the settings of every table.
@@ -187,7 +184,10 @@ func (c *Client) RemoveNode(ctx context.Context, name string, confirm ...Confirm
 
 // PreviewLoss returns what DeclareLost would give up, and changes nothing.
 func (c *Client) PreviewLoss(ctx context.Context, name string) (LossDeclaration, error) {
-	return runAdminQuery[LossDeclaration](ctx, c, api.AdminDeclareLost, api.DeclareLostArgument{Name: name})
+	c.selectNode(ctx)
+	// Without a leader the node takes longer than the default ReplyTimeout.
+	query := &command{replyTimeout: adminTimeout}
+	return runAdmin[LossDeclaration](ctx, c, query, api.AdminDeclareLost, api.DeclareLostArgument{Name: name})
 }
 
 // DeclareLost permanently gives up the acknowledged writes that only that node holds. It does nothing
@@ -207,6 +207,7 @@ func (c *Client) SwitchLeader(ctx context.Context, name string, confirm ...Confi
 func (c *Client) VerifyReplicas(ctx context.Context, reportProgress func(Verification)) (Verification, error) {
 	isMissing := func(digest api.ReplicaDigest) bool { return digest.State == api.DigestMissing }
 	var argument api.VerifyArgument
+	c.selectNode(ctx)
 	for round := 1; ; {
 		result, err := runAdmin[Verification](ctx, c, &command{replyTimeout: adminTimeout}, api.AdminVerify, argument)
 		switch {

@@ -6,6 +6,8 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 	jsonv1 "github.com/go-json-experiment/json/v1"
+
+	"github.com/tervola/quorate/internal/api"
 )
 
 // RunAdminOperation sends an ADMIN operation with argument in JSON, at most once, and returns the reply's bytes.
@@ -14,6 +16,10 @@ func (c *Client) RunAdminOperation(ctx context.Context, operation string, argume
 	err := command.appendAdmin(operation, argument)
 	if err != nil {
 		return nil, err
+	}
+	// The other operations of a backup must stay on the node where it began.
+	if operation == api.AdminBackupBegin {
+		c.selectNode(ctx)
 	}
 	reply, err := c.runCommand(ctx, command)
 	return reply.Bytes, err

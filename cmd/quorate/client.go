@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/alecthomas/kong"
 
@@ -12,6 +13,8 @@ import (
 	"github.com/tervola/quorate/internal/auth"
 	"github.com/tervola/quorate/internal/console"
 )
+
+const leaderCheckTimeout = time.Second
 
 // ClientCommands holds the commands that connect to a running cluster.
 type ClientCommands struct {
@@ -93,6 +96,20 @@ func (f *ClientFlags) AfterApply(command *kong.Context) error {
 		connected, err := f.connectClient(ctx)
 		return &session{connected, &console.Console{Output: os.Stdout, Diagnostics: os.Stderr, JSON: f.JSON}}, err
 	})
+}
+
+// checkReportAge follows a report that a node also gives while it is cut off, and returns err, the report's error.
+func (s *session) checkReportAge(ctx context.Context, err error) error {
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, leaderCheckTimeout)
+	defer cancel()
+	_, err = s.GetPosition(ctx)
+	if err != nil {
+		s.PrintOutdatedNote()
+	}
+	return nil
 }
 
 // printWith returns a function that prints the result of a call, or returns its error.

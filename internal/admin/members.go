@@ -40,6 +40,12 @@ func (c *call) declareLost(node api.DeclareLostArgument) (api.LossDeclaration, e
 	}
 	// Without the leader's answer, every eligible node counts as awaited.
 	leaderStatus, _ := c.fetchLeaderStatus(leaderStatusTimeout)
+	if state := c.GetState(); leaderStatus.Epoch == 0 {
+		unreachable := findUnreachable(state, c.describeNodes(state, nil))
+		if mayHaveOwnLeader(state, unreachable) {
+			return api.LossDeclaration{}, api.Errorf(api.CodeRefused, "%s", c.explainUnknownState(state, unreachable))
+		}
+	}
 	fences := slices.DeleteFunc(describeFences(c.GetState(), &leaderStatus), func(fence api.FenceStatus) bool {
 		return !slices.Contains(fence.Awaited, node.Name)
 	})

@@ -22,20 +22,58 @@ func (c *call) getStatus(struct{}) (api.ClusterStatus, error) {
 	// Without an answer the status is zero, and listWarnings says so.
 	leader, _ := c.fetchLeaderStatus(leaderStatusTimeout)
 	state, awaited := c.GetState(), c.GetAwaited()
-	return api.ClusterStatus{
+	nodes := c.describeNodes(state, leader.Replicas)
+	unreachable := findUnreachable(state, nodes)
+	status := api.ClusterStatus{
 		ClusterID: state.ClusterID, AnsweredBy: c.GetName(), Leader: getLeadership(&leader).Leader, Epoch: cmp.Or(leader.Epoch, state.Epoch),
 		LastIndex: leader.LastIndex, SafeIndex: leader.SafeIndex, CommitIndex: leader.CommitIndex,
 		WaitingCount: leader.WaitingCount, AtRiskCount: leader.AtRiskCount,
 		OldestRequestIDAgeSeconds: leader.OldestRequestIDAgeSeconds,
-		Nodes:                     c.describeNodes(state, leader.Replicas),
+		Nodes:                     nodes,
 		Scopes:                    append([]api.ScopeStatus{}, leader.Scopes...),
 		Grants:                    describeGrants(state, state.Grants),
 		Fences:                    describeFences(state, &leader),
 		Events:                    append([]api.ScopeEvent{}, leader.Events...),
 		Awaited:                   state.ListNodeNames(awaited),
 		WriteOutage:               leader.WriteOutage,
-		Warnings:                  listWarnings(state, &leader, awaited),
-	}, nil
+		Warnings:                  listWarnings(state, &leader, awaited, unreachable),
+	}
+	if leader.Epoch == 0 && mayHaveOwnLeader(state, unreachable) {
+		// Advice from a minority's outdated state could harm a healthy majority.
+		status.StateUnknown, status.Warnings = true, []string{c.explainUnknownState(state, unreachable)}
+		for i := range status.Fences {
+			status.Fences[i].Action = "This fence may have lifted since. Ask a node of the majority."
+		}
+	}
+	return status, nil
+}
+
+// findUnreachable takes a result of describeNodes.
+func findUnreachable(state *control.State, nodes []api.NodeStatus) (unreachable api.NodeSet) {
+	for i, node := range nodes {
+		if node.State == "unreachable" {
+			unreachable = unreachable.With(state.Members[i].ID)
+		}
+	}
+	return unreachable
+}
+
+// mayHaveOwnLeader reports whether nodes can elect a leader without any other member.
+func mayHaveOwnLeader(state *control.State, nodes api.NodeSet) bool {
+	members := state.GetRoster().GetQuorumMembers()
+	return 2*(nodes&members).Count() > members.Count()
+}
+
+func (c *call) explainUnknownState(state *control.State, unreachable api.NodeSet) string {
+	var addresses []string
+	for _, member := range state.Members {
+		if unreachable.Contains(member.ID) && !member.Witness {
+			addresses = append(addresses, member.ClientAddress)
+		}
+	}
+	return fmt.Sprintf("The state of the cluster is unknown: %s does not reach %s, which are a majority and may be "+
+		"working. Ask them at %s. If they are not running, start them.",
+		c.GetName(), state.FormatNodes(unreachable), strings.Join(addresses, ","))
 }
 
 // describeNodes probes, in parallel, the members that replicas does not describe.
@@ -102,8 +140,12 @@ func describeFences(state *control.State, leader *api.LeaderStatus) []api.FenceS
 	})
 }
 
-func listWarnings(state *control.State, leader *api.LeaderStatus, awaited api.NodeSet) []string {
-	const requirement = "A leader needs a majority of the members, and enough data nodes to cover each log grant: restart or reconnect the unreachable nodes."
+func listWarnings(state *control.State, leader *api.LeaderStatus, awaited, unreachable api.NodeSet) []string {
+	requirement := "A leader needs a majority of the members, and enough data nodes to cover each log grant."
+	if unreachable != 0 {
+		requirement += " Waiting for " + state.FormatNodes(unreachable) +
+			": start those that are not running, or repair the network."
+	}
 	warnings := []string{}
 	if leader.WriteOutage != "" {
 		warnings = append(warnings, fmt.Sprintf("Writes are refused: %s.", leader.WriteOutage))

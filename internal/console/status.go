@@ -2,7 +2,10 @@ package console
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -11,14 +14,22 @@ import (
 
 const maxPrintedEvents = 5
 
-// PrintStatus prints the state of the cluster, with the warnings and fences first.
+var errStateUnknown = errors.New("the state of the cluster is unknown: no node of a majority has answered")
+
+// PrintStatus prints the state of the cluster, with the warnings and fences first. If the state is unknown it fails
+// afterwards, unless it prints JSON, which has a field for that.
 func (c *Console) PrintStatus(status client.Status) error {
-	return c.printResult(status, func(r report) {
-		if status.Leader == "" {
+	err := c.printResult(status, func(r report) {
+		switch {
+		case status.StateUnknown:
+			r.addLine("State unknown: %s reaches only a minority. Its last knowledge is of epoch %d.",
+				status.AnsweredBy, status.Epoch)
+		case status.Leader == "":
 			r.addLine("No leader in epoch %d, as seen from %s.", status.Epoch, status.AnsweredBy)
-		} else {
-			r.addLine("Leader %s, epoch %d, commit index %d. Writes waiting: %d, at risk: %d.",
-				status.Leader, status.Epoch, status.CommitIndex, status.WaitingCount, status.AtRiskCount)
+		default:
+			r.addLine("Leader %s%s epoch %d, commit index %d. Writes waiting: %d, at risk: %d.", status.Leader,
+				describeUnreachableGroups(status.Nodes), status.Epoch, status.CommitIndex, status.WaitingCount,
+				status.AtRiskCount)
 		}
 		for _, warning := range status.Warnings {
 			r.addLine("WARNING: %s", warning)
@@ -37,7 +48,38 @@ func (c *Console) PrintStatus(status client.Status) error {
 			r.addRow(grant.Rule, grant.Epoch, cmp.Or(strings.Join(grant.Tables, ","), "(whole log)"), grant.Eligible)
 		}
 		r.addEvents(status.Events[max(len(status.Events)-maxPrintedEvents, 0):])
+		r.addRow()
+		r.addLine("Cluster ID %s", status.ClusterID)
 	})
+	if err == nil && status.StateUnknown && !c.JSON {
+		return errStateUnknown
+	}
+	return err
+}
+
+// describeUnreachableGroups returns the text between the leader's name and the epoch, with its punctuation.
+func describeUnreachableGroups(nodes []client.NodeStatus) string {
+	isReachable := map[string]bool{}
+	for _, node := range nodes {
+		if node.Role == "data" {
+			isReachable[node.Group] = isReachable[node.Group] || node.State != "unreachable"
+		}
+	}
+	var text strings.Builder
+	for _, group := range slices.Sorted(maps.Keys(isReachable)) {
+		if !isReachable[group] {
+			text.WriteString(" group " + group + " is unreachable;")
+		}
+	}
+	if text.Len() == 0 {
+		return ","
+	}
+	return ";" + text.String()
+}
+
+// PrintOutdatedNote follows a report that a node has given without reaching a leader.
+func (c *Console) PrintOutdatedNote() {
+	c.printNote("WARNING: no write leader has answered, so this is one node's last knowledge, and may be outdated.")
 }
 
 func describeFence(fence client.FenceStatus) string {

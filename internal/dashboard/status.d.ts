@@ -13,6 +13,7 @@ interface ClusterStatus {
   fences: { epoch: number; after_index: number; tables: string[]; action: string }[];
   events: { unix_micros: number; scope: string; degraded: boolean; rule: string; replica?: string; detail: string }[];
   warnings: string[];
+  state_unknown?: boolean;
   write_outage?: string;
 }
 

@@ -88,6 +88,7 @@ func openDataPlane(i *instance, inheritedStamps []control.Stamp) (d *dataPlane, 
 func (d *dataPlane) start() {
 	d.engineLoop.Start(d.engine)
 	d.gatewayLoop.Start(d.server)
+	d.instance.watchers.Go(d.instance.publishStartupState)
 	d.instance.watchers.Go(func() {
 		if err := d.server.Serve(d.clients, d.instance.node.clientTLS); err != nil {
 			d.instance.fail(err)

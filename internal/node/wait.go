@@ -1,6 +1,14 @@
 package node
 
-import "github.com/tervola/quorate/internal/api"
+import (
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/sleep"
+)
+
+// startupStatusDelay exceeds an ordinary start, during which a client is better served by a refusal that it retries.
+const startupStatusDelay = time.Second
 
 // memberWait is a result of control.Node.GetAwaited, with its description. It is immutable.
 type memberWait struct {
@@ -17,6 +25,13 @@ func (i *instance) publishWait(awaited api.NodeSet) {
 	i.wait.Store(wait)
 	if i.data != nil {
 		i.data.server.SetStartupWait(controlNode.GetLatestState(), wait.reason)
+	}
+}
+
+// publishStartupState lets a node serve its status while too few members are running to check its disk.
+func (i *instance) publishStartupState() {
+	if sleep.For(i.ctx, startupStatusDelay) {
+		i.control.loop.Post(func() { i.publishWait(i.control.node.GetAwaited()) })
 	}
 }
 

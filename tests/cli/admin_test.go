@@ -110,5 +110,6 @@ func TestDeclareLostNeedsConfirmation(t *testing.T) {
 
 	c.injectFault("kill", "a3")
 	c.waitForStatus(func(status client.Status) bool { return status.Leader == "" })
-	assert.Regexp(t, `(?s)^No leader.*WARNING.*a2 +a +reachable.*a3 +a +unreachable`, c.runCommand("status"))
+	output := c.requireFailure("is unknown", "status")
+	assert.Regexp(t, `(?s)^State unknown.*WARNING.*a2 +a +reachable.*a3 +a +unreachable`, output)
 }

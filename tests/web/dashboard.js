@@ -99,7 +99,7 @@ try {
   await waitForHealth("Fenced");
 
   killNodes("b1", "b2", "b3", "a3");
-  await waitForHealth("No leader");
+  await waitForHealth("Unknown");
 
   const markup = "<b>text</b>";
   await interceptStatus((status) => status.warnings.push(markup));

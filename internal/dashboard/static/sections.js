@@ -6,7 +6,8 @@ const HEALTHY_STATES = ["leader", "streaming", "witness"];
 /** @param {ClusterStatus} status */
 export function renderStatus(status) {
   getElement("source").textContent = `Seen from ${status.answered_by} at ${new Date().toLocaleTimeString()}`;
-  if (!status.leader) renderHealth("No leader", "bad");
+  if (status.state_unknown) renderHealth("Unknown", "warning");
+  else if (!status.leader) renderHealth("No leader", "bad");
   else if (status.write_outage) renderHealth("Writes refused", "bad");
   else if (status.fences.length > 0) renderHealth("Fenced", "bad");
   else if (status.scopes.some((scope) => scope.degraded || scope.unreachable) || !status.nodes.every(isHealthy)) renderHealth("Degraded", "warning");
@@ -48,7 +49,7 @@ function renderAlerts(status) {
 function renderSummary(status) {
   const formatCount = (/** @type {number} */ count) => (status.leader ? count.toLocaleString() : "unknown");
   const figures = [
-    ["Write leader", status.leader || "none"],
+    ["Write leader", status.leader || (status.state_unknown ? "unknown" : "none")],
     ["Epoch", String(status.epoch)],
     ["Commit index", formatCount(status.commit_index)],
     ["Writes waiting", formatCount(status.waiting_count)],
