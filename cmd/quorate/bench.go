@@ -151,7 +151,11 @@ func (f *BenchDataFlags) discoverCluster(ctx context.Context, options *bench.Opt
 		}
 	}
 	connected, err := f.connectClient(ctx)
-	if err == nil && (len(options.Gateways) == 0 || len(f.Gateway) > 0) {
+	if err != nil {
+		return connected, err
+	}
+	options.Credentials.ClusterID = connected.GetClusterID()
+	if len(options.Gateways) == 0 || len(f.Gateway) > 0 {
 		options.Gateways, err = f.listGateways(ctx, connected, options.Credentials)
 	}
 	return connected, err

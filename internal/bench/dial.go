@@ -13,6 +13,7 @@ import (
 
 	"github.com/tervola/quorate/client"
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/clusterpin"
 	"github.com/tervola/quorate/internal/resp"
 )
 
@@ -22,6 +23,8 @@ type Credentials struct {
 	TLS            bool
 	CAFile         string
 	User, Password string
+	// ClusterID, unless empty, names the only cluster whose gateways may be used.
+	ClusterID string
 }
 
 func (c Credentials) usesTLS() bool { return c.TLS || c.CAFile != "" }
@@ -43,6 +46,7 @@ type dialer struct {
 func newDialer(gateways []Gateway, credentials Credentials) (*dialer, error) {
 	d := &dialer{gateways: gateways, handshake: resp.AppendCommand(nil, "PING")}
 	d.clientOptions.User, d.clientOptions.Password = credentials.User, credentials.Password
+	d.clientOptions.ClusterID = credentials.ClusterID
 	if credentials.User != "" {
 		d.handshake = resp.AppendCommand(nil, "AUTH", credentials.User, credentials.Password)
 	}
@@ -88,7 +92,11 @@ func (d *dialer) performHandshake(dialed net.Conn, address string, readBufferSiz
 		opened.Conn = tls.Client(opened.socket, config)
 	}
 	opened.replies = resp.NewReader(opened.Conn, readBufferSize)
-	replies, err := opened.exchangeCommands(d.handshake, 1, deadline)
+	var replies []resp.Value
+	err := d.checkCluster(opened, deadline)
+	if err == nil {
+		replies, err = opened.exchangeCommands(d.handshake, 1, deadline)
+	}
 	if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted {
 		return nil, fmt.Errorf("%w: %w", errRejected, err)
 	}
@@ -103,6 +111,18 @@ func (d *dialer) performHandshake(dialed net.Conn, address string, readBufferSiz
 		return nil, fmt.Errorf("%w: %q", errRejected, replies[0].Bytes)
 	}
 	return opened, nil
+}
+
+func (d *dialer) checkCluster(opened *stream, deadline time.Time) error {
+	expectedID := d.clientOptions.ClusterID
+	if expectedID == "" {
+		return nil
+	}
+	replies, err := opened.exchangeCommands(resp.AppendCommand(nil, clusterpin.CommandName), 1, deadline)
+	if err != nil {
+		return err
+	}
+	return clusterpin.CheckReply(replies[0], expectedID)
 }
 
 // exchangeCommands sends commandCount encoded commands and returns their replies.

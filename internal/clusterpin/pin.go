@@ -86,8 +86,21 @@ func (p *Pin) CheckNode(ctx context.Context, address, id string) error {
 			return context.Cause(ctx)
 		}
 	}
-	if pinned := p.GetID(); pinned != id {
-		return fmt.Errorf("%w: its cluster ID is %.64q, expected %.64q", ErrOtherCluster, id, pinned)
+	return checkID(id, p.GetID())
+}
+
+// CheckReply is for a caller that knows expectedID already. It returns nil if reply, to CommandName, names that cluster.
+func CheckReply(reply resp.Value, expectedID string) error {
+	id, ok := DecodeReply(reply)
+	if !ok {
+		return fmt.Errorf("%s has failed: %q", CommandName, reply.Bytes)
+	}
+	return checkID(id, expectedID)
+}
+
+func checkID(id, expectedID string) error {
+	if id != expectedID {
+		return fmt.Errorf("%w: its cluster ID is %.64q, expected %.64q", ErrOtherCluster, id, expectedID)
 	}
 	return nil
 }
