@@ -109,9 +109,8 @@ type Server struct {
 	// inputPool holds the buffers of incomplete requests, and outputPool the replies that outputBytes sums.
 	inputPool, outputPool fairshare.Pool
 	// outputBytes is Stats.OutputBytes.
-	outputBytes atomic.Int64
-	// routeCount is tagged.Status.RouteCount.
-	routeCount   atomic.Int64
+	outputBytes  atomic.Int64
+	routeCounts  routeCounts
 	overload     overload.Controller
 	pausedCount  atomic.Int64
 	userActivity userActivity

@@ -37,11 +37,18 @@ var retireCommand = commandSpecification{syntax: tagged.RetireName, parse: func(
 
 // routerState is created by a connection's first TAGGED.
 type routerState struct {
-	// isCounted says that Server.routeCount includes the connection.
-	isCounted bool
-	// mutex guards isCounted, and sessions with their pendingCount.
+	// countedUser is the user in whose route count the connection is, or nil. The mutex of routeCounts guards it.
+	countedUser *string
+	// mutex guards sessions with their pendingCount.
 	mutex    sync.Mutex
 	sessions map[uint64]*taggedSession
+}
+
+// routeCounts holds tagged.Status.RouteCount by user. Any client can claim a route, so a count that users shared would
+// let one move another's traffic.
+type routeCounts struct {
+	mutex  sync.Mutex
+	byUser map[string]int
 }
 
 // taggedSession exists while it has incomplete calls.
@@ -62,7 +69,7 @@ func runTagged(d *dispatcher, access Access, arguments [][]byte) ([]byte, error)
 	}
 	if c.router == nil {
 		c.router = &routerState{sessions: map[uint64]*taggedSession{}}
-		context.AfterFunc(c.accepted.Context, func() { c.countRoute(false) })
+		context.AfterFunc(c.accepted.Context, func() { c.countRoute("", false) })
 	}
 	d.header = header
 	err = d.dispatchTagged(access, arguments[1])
@@ -108,11 +115,10 @@ func (d *dispatcher) addRouterStatus(access Access) error {
 		c.setReadTimeout(false) // An unauthenticated router keeps its connection while it asks.
 	}
 	isAuthorized := access.server != nil
-	c.countRoute(isAuthorized && d.header.Route.ID != 0)
+	routeCount := c.countRoute(c.identity.Name, isAuthorized && d.header.Route.ID != 0)
 	status := tagged.Status{
 		NodeName: state.GetNodeName(stats.Self), IsLeader: state.Leader == stats.Self,
-		IsAuthorized: isAuthorized, WriteOutage: stats.Leader.WriteOutage, RouteCount: int(s.routeCount.Load()),
-		MaxClientDelay: s.config.MaxInputAge,
+		IsAuthorized: isAuthorized, WriteOutage: stats.Leader.WriteOutage, MaxClientDelay: s.config.MaxInputAge,
 	}
 	if stats.HasContact && !stats.Leader.IsSilent {
 		status.Contact = stats.Contact
@@ -121,7 +127,10 @@ func (d *dispatcher) addRouterStatus(access Access) error {
 	if isAuthorized && access.GetHighestRight() < auth.Write {
 		status.MaxCommandBytes = readerLimits.MaxCommandBytes
 	}
-	if s.config.Store != nil {
+	if isAuthorized {
+		status.RouteCount = routeCount
+	}
+	if isAuthorized && s.config.Store != nil {
 		status.AppliedIndex = s.config.Store.GetApplied().Index
 	}
 	for _, member := range state.Members {
@@ -136,16 +145,26 @@ func (d *dispatcher) addRouterStatus(access Access) error {
 	return err
 }
 
-func (c *connection) countRoute(isCounted bool) {
-	c.router.mutex.Lock()
-	defer c.router.mutex.Unlock()
-	isCounted = isCounted && c.accepted.Context.Err() == nil
-	if isCounted && !c.router.isCounted {
-		c.server.routeCount.Add(1)
-	} else if !isCounted && c.router.isCounted {
-		c.server.routeCount.Add(-1)
+// countRoute replaces the connection's part in the counts, and returns the count of user.
+func (c *connection) countRoute(user string, isCounted bool) int {
+	counts := &c.server.routeCounts
+	counts.mutex.Lock()
+	defer counts.mutex.Unlock()
+	if previous := c.router.countedUser; previous != nil {
+		c.router.countedUser = nil
+		counts.byUser[*previous]--
+		if counts.byUser[*previous] == 0 {
+			delete(counts.byUser, *previous)
+		}
 	}
-	c.router.isCounted = isCounted
+	if isCounted && c.accepted.Context.Err() == nil {
+		if counts.byUser == nil {
+			counts.byUser = map[string]int{}
+		}
+		c.router.countedUser = &user
+		counts.byUser[user]++
+	}
+	return counts.byUser[user]
 }
 
 // newCommand returns a command with the tag and the protocol of the current header, if there is one.

@@ -1,14 +1,9 @@
 package router
 
 import (
-	"maps"
 	"slices"
 	"sync"
-	"time"
 )
-
-// avoidanceTimeout keeps the pools from returning to a node that lags again and again.
-const avoidanceTimeout = 20 * time.Second
 
 // addressBook holds what all pools know about the nodes. It is safe for concurrent use.
 type addressBook struct {
@@ -18,8 +13,6 @@ type addressBook struct {
 	mutex sync.Mutex
 	// members holds the client addresses of the data nodes, once a node has listed them.
 	members []string
-	// avoidedUntil is by node name.
-	avoidedUntil map[string]time.Time
 }
 
 func (b *addressBook) setMembers(addresses []string) {
@@ -48,18 +41,4 @@ func (b *addressBook) getNodeCount() int {
 		return len(b.seeds)
 	}
 	return len(b.members)
-}
-
-func (b *addressBook) avoidNode(name string) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	now := time.Now()
-	maps.DeleteFunc(b.avoidedUntil, func(_ string, until time.Time) bool { return until.Before(now) })
-	b.avoidedUntil[name] = now.Add(avoidanceTimeout)
-}
-
-func (b *addressBook) isAvoided(name string) bool {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return time.Now().Before(b.avoidedUntil[name])
 }

@@ -139,7 +139,7 @@ func Run(ctx context.Context, options Options) error {
 func newRouter(ctx context.Context, options Options, upstreamCount int) (*Router, error) {
 	r := &Router{
 		options: options, logger: options.Logger, ctx: ctx,
-		addresses:   addressBook{seeds: options.NodeAddresses, avoidedUntil: map[string]time.Time{}},
+		addresses:   addressBook{seeds: options.NodeAddresses},
 		loginQueue:  fairshare.Queue{SlotCount: loginSlotCount},
 		relayLimits: newRelayLimits(),
 		moveLog:     rate.Sometimes{First: 20, Interval: time.Second},

@@ -13,7 +13,7 @@ import (
 
 // A pool sends everything through one node. Spread over eight, 15,000 commands a second would arrive one at a time,
 // and the nodes would pay for a system call each, as they do without a router. Routers spread the load between them
-// instead: each node reports how many use it.
+// instead: each node reports how many use it for the same user.
 //
 // The pool also keeps authenticated connections to two standbys, so that a move costs no handshake. It moves at once
 // when its node fails or loses a race of probes, and at a review when a standby is better.
@@ -28,6 +28,8 @@ const (
 	rotationInterval = 10 * time.Second
 	// A node is farther than another if its round trip is more than twice as long, and distanceMargin more.
 	distanceMargin = 5 * time.Millisecond
+	// avoidanceTimeout keeps a pool from returning to a node that lags again and again.
+	avoidanceTimeout = 20 * time.Second
 	// raceTimeout returns to the maintenance of connections while no node reaches a leader.
 	raceTimeout = time.Second
 	// A congested router leaves a node that has replied within congestedSilence only once per congestedMoveInterval.
@@ -60,6 +62,8 @@ type selector struct {
 	// dialing holds the addresses whose result has not been taken from dialed.
 	dialing map[string]bool
 	dialed  chan dialResult
+	// avoidedUntil is by node name. Pools do not share it, because a user's own load can make its probes lag.
+	avoidedUntil map[string]time.Time
 	// addressIndex is the position of the last dial in the router's addresses.
 	addressIndex                 int
 	dialAt, reviewAt, rotationAt time.Time
@@ -77,6 +81,7 @@ func (p *pool) selectNodes(first *nodeConnection) {
 	s := &selector{
 		pool: p, dialing: map[string]bool{}, dialed: make(chan dialResult, 1+standbyCount),
 		addressIndex: rand.IntN(1 << 16), detector: probe.Detector{Timing: probe.RouterTiming},
+		avoidedUntil: map[string]time.Time{},
 	}
 	if first != nil {
 		s.standbys = append(s.standbys, first)
@@ -168,7 +173,7 @@ func (s *selector) isMoveFutile() bool {
 
 func (s *selector) getRank(n *nodeConnection) int {
 	status := n.status.Load()
-	isAvoided := s.router.addresses.isAvoided(status.NodeName)
+	isAvoided := time.Now().Before(s.avoidedUntil[status.NodeName])
 	switch {
 	case status.Contact.Epoch == 0 || time.Since(status.receivedAt) > 2*standbyStatusInterval:
 		return rankCutOff
@@ -304,7 +309,7 @@ func (s *selector) leaveLaggingNode() {
 		return nodes[index].sendProbe(ctx)
 	})
 	if isFaster && !s.isMoveFutile() {
-		s.router.addresses.avoidNode(s.active.status.Load().NodeName)
+		s.avoidedUntil[s.active.status.Load().NodeName] = time.Now().Add(avoidanceTimeout)
 		s.active.recordRoundTrip(raceTimeout)
 		s.moveTo(nodes[index], reasonLagging)
 	}

@@ -49,7 +49,8 @@ type Header struct {
 	ID    []byte
 }
 
-// Status is what a router needs to choose a node. Without authentication it has no Addresses.
+// Status is what a router needs to choose a node. Without authentication it has no AppliedIndex, RouteCount or
+// Addresses. It does have Contact, by which a router without users notices that it was paused; see journal/router.md.
 type Status struct {
 	NodeName string `json:"node"`
 	IsLeader bool   `json:"is_leader"`
@@ -64,7 +65,7 @@ type Status struct {
 	AppliedIndex uint64 `json:"applied_index"`
 	// WriteOutage, unless empty, says why writes cannot commit.
 	WriteOutage string `json:"write_outage"`
-	// RouteCount is the number of routers' connections whose last STATUS had a Route.
+	// RouteCount is the number of this user's connections whose last STATUS had a Route.
 	RouteCount int `json:"route_count"`
 	// MaxClientDelay is how long a client may be cut off, and how long its write may wait unread.
 	MaxClientDelay time.Duration `json:"max_client_delay_ns"`
