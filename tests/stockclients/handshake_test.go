@@ -3,6 +3,8 @@ package stockclients
 import (
 	"crypto/rand"
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -14,10 +16,15 @@ func TestGoRedisSpeaksRESP3AfterARefusedHello(t *testing.T) {
 	if user == "" {
 		t.Skip("HELLO can be refused only if it has credentials")
 	}
+	// For its first 15 s a router closes the handshakes that it cannot serve. No test restarts the second router.
+	config, err := os.Stat(filepath.Join(workDirectory, "cluster", "cluster.toml"))
+	require.NoError(t, err)
+	time.Sleep(time.Until(config.ModTime().Add(20 * time.Second)))
 	// The router needs no node for a password that it holds, so the user is new.
-	name, address := "user-"+rand.Text(), listRouters(t)[0].ClientAddress
+	name, address := "user-"+rand.Text(), listRouters(t)[1].ClientAddress
 	definition := fmt.Sprintf(`{"name": %q, "password": "secret", "rights": {"events": "write"}}`, name)
-	require.Contains(t, sendWithGoRedis(t.Context(), address, []string{"ADMIN", "user.create", definition}), "leader_applied")
+	reply := sendWithGoRedis(t.Context(), address, []string{"ADMIN", "user.create", definition})
+	require.Contains(t, reply, "leader_applied")
 	client := redis.NewClient(&redis.Options{Addr: address, Username: name, Password: "secret"})
 	defer client.Close()
 
