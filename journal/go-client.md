@@ -55,6 +55,17 @@ a silent node: nobody was waiting when the connection timed out. The connection'
 `Connect` first tried each address once, so that a mistyped address fails at once. A command straight after `quorate init` then
 failed. It now retries while a node answers that it is not ready.
 
+## Reports from a minority
+
+`status` asked the first address that accepted a connection. On the minority side of a split it said "No leader", and advised a restart of the healthy
+majority. `table list` omitted new tables without a sign.
+
+The client now gives its current node 250 ms, then asks every address, and takes the first status with a leader. Other administrative calls choose their node
+in the same way with `POSITION`. It does not dial the addresses in a minority's status: the operator chose whom to ask, and gets them printed.
+
+A node calls the state unknown only if the members that it cannot reach are a majority by themselves. With exactly half missing there is no leader on either
+side, and it names them. A refused connection is not taken for a dead node, since a firewall refuses too. So one survivor of three also says "unknown".
+
 ## Measured
 
 500 goroutines, 1 KB puts, `GOMAXPROCS=2`, three local data nodes, on a shared 32-core machine with a load average near 80:

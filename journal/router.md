@@ -50,11 +50,40 @@ that is only slow causes no error.
 `internal/router` has a seeded model of nodes that delay, refuse and lose commands. It fails without the retirement, without the order check, without
 the version check, if a lost attempt is not ambiguous, and if a session changes its link early. The simulator has no routers.
 
+### A change of user
+
+Routes are by user, and a connection can change its user. A model-written review suspected this sequence, and a proxy that delays one user's
+connections reproduced it: `PUT k earlier` gets `UNKNOWN`, `AUTH` selects another user, `PUT k later` commits, and then the first write overwrites it.
+
+| Option | Verdict |
+|---|---|
+| Let any user retire any route | One user could end another's route, and a full set could no longer fall back on "all of this user's routes" |
+| Retire the route at every `UNKNOWN` | Replaces the route of all of that user's connections, during the very overloads that cause `UNKNOWN` |
+| **Hold that connection until the earlier user's pool has retired the route, or the epoch has ended** | Chosen. Other connections pay one replaced route |
+
+An idle pool retires such a route before it closes. If the earlier user has been revoked, nobody can ask, and the connection gets `REFUSED` until the epoch ends.
+
+## One user's influence on another
+
+A node's count of routes was shared, and any user could claim routes: ten connections moved another user's traffic on both routers. The list of avoided
+nodes was shared too, although a user's own load can make its probes lag. Both are now by user. The price is that routers with different users no longer
+spread each other; they start on a random node.
+
+## A refused HELLO
+
+go-redis takes any error of `HELLO` for a server without RESP3, and continues with `AUTH`. Closing at a refusal would miss a node that is behind and answers
+`NOAUTH`, and closing at `NOAUTH` would turn a mistyped password into `EOF`. Only `HELLO` with credentials fails transiently on a connection that stays open. So
+the server closes when `AUTH` accepts the credentials that `HELLO` has just refused. A first test with go-redis passed on the old code, because a router
+closes refused handshakes anyway for its first 15 s.
+
 ## Age
 
 The router stamps calls with a recent log position, and closes its connections when the next one is far ahead, as a gateway does. It
 must do so before any client has logged in: a paused router's backlog can hold `AUTH` and an old write. So a node tells its position without
-authentication, from memory. Its `/metrics` shows as much.
+authentication, from memory. Its `/metrics` shows as much. Without authentication the status omits the applied index, the route count and the addresses.
+
+Hiding the position was considered, not built. A sealed position needs a key that all nodes share, and the control state has only password hashes, so each change
+of the key would look like a pause. A check at the first login would close the first connection after every idle period.
 
 ## Leaving a node
 
