@@ -89,7 +89,7 @@ func (p *Pin) CheckNode(ctx context.Context, address, id string) error {
 	return checkID(id, p.GetID())
 }
 
-// CheckReply is for a caller that knows expectedID already. It returns nil if reply, to CommandName, names that cluster.
+// CheckReply returns nil if reply, to CommandName, names expectedID. It serves a caller that has no Pin.
 func CheckReply(reply resp.Value, expectedID string) error {
 	id, ok := DecodeReply(reply)
 	if !ok {
