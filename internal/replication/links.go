@@ -162,9 +162,10 @@ func (m *linkMonitor) findSharedDelay(nodes api.NodeSet, getDelay func(api.NodeI
 
 // updateZones discounts commonDelay, which all links share and so is no distance.
 func (m *linkMonitor) updateZones(now host.Time, commonDelay time.Duration) {
-	var localBase time.Duration
+	var localBase, localDelay time.Duration
 	if offset := slices.IndexFunc(m.groups, func(group groupLink) bool { return group.isLocal }); offset >= 0 {
 		localBase = m.findLowest(m.groups[offset].nodes, (*link).getBase)
+		localDelay = m.findSharedDelay(m.groups[offset].nodes&m.sampled, m.getQueueDelay)
 	}
 	m.nearNodes = 0
 	for i := range m.groups {
@@ -173,8 +174,9 @@ func (m *linkMonitor) updateZones(now host.Time, commonDelay time.Duration) {
 		case lowest == noSample:
 		case lowest-commonDelay-localBase <= maxNearDelay:
 			group.distantCount = 0
-		case commonDelay > maxQueueingDelay:
-			// Connections share a full link unequally, and further zones would add to its load.
+		case max(commonDelay, localDelay) > maxQueueingDelay:
+			// Connections share a full link unequally, and further zones would add to its load. A queue
+			// toward the leader's own group shows that its link is full, even if another group's has drained.
 		default:
 			group.distantCount++
 			if group.distantCount == distantIntervalCount {
