@@ -8,7 +8,6 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/control"
-	"github.com/tervola/quorate/internal/scope"
 )
 
 // A command stops writes if the nodes that are available now meet one of the cluster's requirements before it, and
@@ -51,7 +50,7 @@ func (c *call) fetchAvailability(state *control.State) availability {
 		if replica.DiskFull {
 			nodes.diskFull = nodes.diskFull.With(member.ID)
 		}
-		if replica.State != "leader" && replica.State != "streaming" {
+		if !isConfirming(&replica) {
 			nodes.confirming = nodes.confirming.Without(member.ID)
 		}
 	}
@@ -127,15 +126,9 @@ func listUnmetRequirements(state *control.State, nodes availability) (unmet []un
 			unmet = append(unmet, unmetRequirement{"disk", cause})
 		}
 		topology.Leader = leader
-		for _, named := range listScopesInUse(state) {
-			compiled, err := scope.Compile(named.Text, topology)
-			if err != nil {
-				continue // Only a built-in scope that is no table's default can be impossible.
-			}
-			if floor := compiled.Steps[len(compiled.Steps)-1].Rule; !floor.IsMetBy(nodes.confirming) {
-				requirement := fmt.Sprintf("the floor %s of %s", floor.Text, named.Name)
-				cause := describeShortage(requirement, floor.GetNodes(), nodes.confirming)
-				unmet = append(unmet, unmetRequirement{named.Name, cause})
+		for _, floor := range state.ListFloors() {
+			if cause := explainUnmetFloor(state, topology, floor, nodes.confirming, "would be"); cause != "" {
+				unmet = append(unmet, unmetRequirement{floor.Subject, cause})
 			}
 		}
 	}
@@ -152,19 +145,4 @@ func findPossibleLeaders(state *control.State, dataNodes api.NodeSet, nodes avai
 		return candidates &^ nodes.diskFull
 	}
 	return candidates
-}
-
-// listScopesInUse returns the tables' default scopes and the named scopes, with a description as the name.
-func listScopesInUse(state *control.State) (scopes []control.NamedScope) {
-	for _, table := range state.Tables {
-		text := table.DefaultScope
-		if named := state.FindScope(text); named != nil {
-			text = named.Text
-		}
-		scopes = append(scopes, control.NamedScope{Name: fmt.Sprintf("table %q", table.Name), Text: text})
-	}
-	for _, named := range state.Scopes {
-		scopes = append(scopes, control.NamedScope{Name: fmt.Sprintf("scope %q", named.Name), Text: named.Text})
-	}
-	return scopes
 }

@@ -150,6 +150,7 @@ func listWarnings(state *control.State, leader *api.LeaderStatus, awaited, unrea
 	if leader.WriteOutage != "" {
 		warnings = append(warnings, fmt.Sprintf("Writes are refused: %s.", leader.WriteOutage))
 	}
+	warnings = append(warnings, listFloorWarnings(state, leader)...)
 	if awaited != 0 {
 		warnings = append(warnings, "A disk check or a failover is "+state.GetRoster().DescribeWait(awaited)+".")
 	}

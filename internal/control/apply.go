@@ -91,7 +91,7 @@ func (r replicatedState) applyProposal(p *proposal) replicatedState {
 	if err == nil {
 		next.Version++
 		next.GrantUpdateCount++
-		if p.Leader == nil || p.Leader.SetGrants == nil {
+		if p.Leader == nil || (p.Leader.SetGrants == nil && p.Leader.SetSentScopes == nil) {
 			next.GrantUpdateCount = 0
 		}
 		r.State = next

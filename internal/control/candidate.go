@@ -29,6 +29,8 @@ type sealReport struct {
 	Uncertain bool `json:",omitempty"`
 	// Torn says that the node has discarded an invalid last append, and has not caught up since it started.
 	Torn bool `json:",omitempty"`
+	// Rank is added by the controller, so that every member derives the same leader from the command.
+	Rank leaderRank `json:",omitzero"`
 }
 
 // candidate is the outcome of electing one reporter: the fork is the end of its log.
@@ -110,6 +112,7 @@ func (c *candidate) compare(other *candidate) int {
 		compareFlags(c.Unfit, other.Unfit),
 		compareFlags(c.wouldResign, other.wouldResign),
 		compareFlags(other.isSuccessor, c.isSuccessor),
+		c.Rank.compare(other.Rank),
 		compareFlags(other.isFavored, c.isFavored),
 		cmp.Compare(other.Position.Index, c.Position.Index),
 		cmp.Compare(c.Backlog/backlogResolution, other.Backlog/backlogResolution),

@@ -15,8 +15,8 @@ const (
 	witnessTransferDelay = time.Second
 	// witnessRetryDelay separates attempts, since each one suspends proposals.
 	witnessRetryDelay = 10 * time.Second
-	// A failover waits for a favored node's report for 1/favoredGraceDivisor of Options.Grace.
-	favoredGraceDivisor = 4
+	// A failover waits for 1/groupGraceDivisor of Options.Grace for a node that only its group makes better.
+	groupGraceDivisor = 4
 )
 
 // memberStatus is what a member last told the controller. Each part expires unless it is repeated.
@@ -97,12 +97,18 @@ func (n *Node) finishFailover(state *State) {
 	if !containsMajority(reported, n.quorum) || !n.isDue(c.failoverAt) {
 		return
 	}
+	awaited := state.GetCaughtUpReplicas().Without(state.getSuspectedLeader()) &^ reported
+	expected := n.selectAnswering(awaited)
+	available := expected | selectMembers(state.Members, func(m *Member) bool {
+		return reported.Contains(m.ID) && m.CaughtUp && !c.statuses[m.ID].report.Unfit
+	})
 	reports := make([]sealReport, 0, reported.Count())
 	for node := range reported.All() {
-		reports = append(reports, c.statuses[node].report)
+		report := c.statuses[node].report
+		report.Rank = n.rankLeader(node, available)
+		reports = append(reports, report)
 	}
-	favored := n.selectFavored(state)
-	winner := state.chooseLeader(reports, favored)
+	winner := state.chooseLeader(reports, 0)
 	if winner == nil {
 		c.awaited = state.findAwaitedByFailover(reports)
 		return
@@ -114,38 +120,28 @@ func (n *Node) finishFailover(state *State) {
 			c.graceUntil = n.now + n.options.FirstGrace
 		}
 	}
-	awaited := state.GetCaughtUpReplicas().Without(state.getSuspectedLeader()) &^ reported
 	canImprove := isFirst || winner.uncoveredCount > 0 || winner.Unfit || winner.Isolated || awaited.Contains(state.Successor)
-	if !canImprove && !winner.isSuccessor && !winner.isFavored && n.hasAnyAnswered(awaited&favored) {
-		canImprove = !n.isDue(c.graceUntil - n.options.Grace + n.options.Grace/favoredGraceDivisor)
-	}
-	if (awaited == 0 || !canImprove || n.isDue(c.graceUntil)) && n.takeTick(&c.failoverAt, n.options.getRaftTick()) {
-		n.submitProposal(&proposal{SetLeader: &setLeader{Epoch: state.Epoch, Reports: reports, Favored: favored}})
-	}
-}
-
-// selectFavored returns the preferred group, or else that of the previous leader, so that ORIGIN_GROUP keeps its meaning.
-func (n *Node) selectFavored(state *State) api.NodeSet {
-	if preferred := state.selectGroup(n.options.PreferredGroup); preferred != 0 || len(state.History) == 0 {
-		return preferred
-	}
-	previous := state.GetMember(state.History[len(state.History)-1].Leader)
-	if previous == nil {
-		return 0
-	}
-	return state.selectGroup(previous.Group)
-}
-
-// hasAnyAnswered reports whether one of nodes has answered the last Raft heartbeat. A node that failed with the
-// leader has not.
-func (n *Node) hasAnyAnswered(nodes api.NodeSet) bool {
-	for node := range nodes.All() {
-		heardAt := n.links[node].heardUntil - n.options.getLinkTimeout()
-		if node == n.self || n.now-heardAt <= n.options.getRaftTick() {
-			return true
+	for node := range expected.All() {
+		if rank := n.rankLeader(node, available); !canImprove && !winner.isSuccessor && rank.compare(winner.Rank) < 0 {
+			groupGraceUntil := c.graceUntil - n.options.Grace + n.options.Grace/groupGraceDivisor
+			canImprove = rank.Unmet != winner.Rank.Unmet || !n.isDue(groupGraceUntil)
 		}
 	}
-	return false
+	if (awaited == 0 || !canImprove || n.isDue(c.graceUntil)) && n.takeTick(&c.failoverAt, n.options.getRaftTick()) {
+		n.submitProposal(&proposal{SetLeader: &setLeader{Epoch: state.Epoch, Reports: reports}})
+	}
+}
+
+// selectAnswering returns those of nodes that have answered the last Raft heartbeat. A node that failed with the
+// leader has not.
+func (n *Node) selectAnswering(nodes api.NodeSet) api.NodeSet {
+	for node := range nodes.All() {
+		heardAt := n.links[node].heardUntil - n.options.getLinkTimeout()
+		if node != n.self && n.now-heardAt > n.options.getRaftTick() {
+			nodes = nodes.Without(node)
+		}
+	}
+	return nodes
 }
 
 // advanceMembership promotes a learner that has the control log, or deletes a member that has left.

@@ -1,6 +1,8 @@
 package control
 
 import (
+	"time"
+
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
 )
@@ -67,6 +69,10 @@ type LogReport struct {
 	Unfit        bool
 	// SlowNodes holds the replicas that a leader does not wait for. Its heartbeats tell any successor.
 	SlowNodes api.NodeSet
+	// LaggingNodes holds the data nodes that a leader finds unreachable or behind.
+	LaggingNodes api.NodeSet
+	// AppendDuration is how long the disk took for the last append to the log.
+	AppendDuration time.Duration
 }
 
 // Link is the engine's handle on its node's control plane. Its methods do not block.
@@ -83,10 +89,11 @@ type Link interface {
 
 // LeaderCommand is an idempotent command, ignored unless Epoch is State.Epoch. One other field is set.
 type LeaderCommand struct {
-	Epoch        uint64
-	SetGrants    *SetGrants    `json:",omitempty"`
-	MarkCaughtUp *MarkCaughtUp `json:",omitempty"`
-	LiftFence    *LiftFence    `json:",omitempty"`
+	Epoch         uint64
+	SetGrants     *SetGrants     `json:",omitempty"`
+	MarkCaughtUp  *MarkCaughtUp  `json:",omitempty"`
+	LiftFence     *LiftFence     `json:",omitempty"`
+	SetSentScopes *SetSentScopes `json:",omitempty"`
 }
 
 // SetGrants replaces the current epoch's grants, unless Sequence is at most State.GrantSequence.

@@ -18,7 +18,7 @@ type beginEpoch struct {
 type setLeader struct {
 	Epoch   uint64
 	Reports []sealReport
-	// Favored holds the nodes that win unless another is fitter, covers more grants, or is the named successor.
+	// Favored takes the place of sealReport.Rank in a command of release 0.2.0, which a member may still hold unapplied.
 	Favored api.NodeSet `json:",omitempty"`
 }
 
@@ -64,6 +64,8 @@ func (s *State) applyLeaderCommand(command *LeaderCommand) error {
 		return s.markCaughtUp(command.MarkCaughtUp)
 	case command.LiftFence != nil:
 		return s.liftFence(command.LiftFence)
+	case command.SetSentScopes != nil:
+		return s.setSentScopes(command.SetSentScopes)
 	}
 	return errIgnored
 }

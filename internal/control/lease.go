@@ -35,6 +35,7 @@ type lease struct {
 	// answeredAt is the latest of promises that a majority has reached, even if too late for a lease.
 	answeredAt      host.Time
 	survey          survey
+	succession      succession
 	length          leaseLength
 	unansweredCount int
 	confirmation    confirmation
@@ -49,8 +50,8 @@ type lease struct {
 
 // Resign implements Link.
 func (n *Node) Resign(epoch uint64, successor api.NodeID) {
-	if s := &n.lease.survey; s.isSlow && successor != api.NoNode {
-		n.candidacy.backoffUntil = n.host.Now() + candidacyBackoff
+	if successor != api.NoNode {
+		n.recordHandover(n.host.Now())
 	}
 	if epoch >= n.lease.resignation.Epoch {
 		n.lease.resignation, n.lease.proposeAt = beginEpoch{Epoch: epoch + 1, Resigned: true, Successor: successor}, 0
@@ -70,7 +71,7 @@ func (n *Node) advanceLease() {
 		return
 	}
 	if l.epoch != state.Epoch {
-		*l = lease{epoch: state.Epoch, length: newLeaseLength(n.now), survey: n.newSurvey()}
+		*l = lease{epoch: state.Epoch, length: newLeaseLength(n.now), survey: n.newSurvey(), succession: newSuccession(n.now)}
 	}
 	// The engine sees no new State while the disk is stalled. Only it can resign, so let the lease expire.
 	isStalled := n.writer.busySince != 0 && n.now-n.writer.busySince > stalledWriteTimeout
@@ -96,7 +97,7 @@ func (n *Node) sendHeartbeat() {
 		kind: kindHeartbeat, epoch: l.epoch, value: uint64(n.now), flag: l.unansweredCount < maxUnansweredHeartbeats, stampNodes: n.members,
 		leaseLength: length, body: appendUints(n.encodeClusterTime(), uint64(length), uint64(n.logReport.SlowNodes)),
 	}
-	n.advanceSurvey()
+	n.advanceSuccession()
 	if l.survey.startedAt != 0 {
 		heartbeat.body = wire.AppendBool(heartbeat.body, true)
 	}
@@ -134,7 +135,7 @@ func (n *Node) measureRenewal(answeredAt host.Time) {
 	l := &n.lease
 	duration := n.now - cmp.Or(l.answeredAt, answeredAt)
 	l.answeredAt = answeredAt
-	l.survey.meter.addRenewal(duration, n.options.HeartbeatInterval)
+	l.survey.meter.addRenewal(duration, n.options.HeartbeatInterval, n.logReport.AppendDuration)
 	isSlowest := l.length.addRenewal(duration)
 	if isSlowest && duration+renewalMargin > n.options.MinLease && n.options.MinLease < n.options.Lease {
 		n.host.CountEvent("lease_lengthened")

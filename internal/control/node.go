@@ -64,6 +64,7 @@ type Node struct {
 	detector   failureDetector
 	sealing    sealing
 	candidacy  candidacy
+	placement  placement
 	controller controller
 	proposer   proposer
 }
@@ -234,7 +235,7 @@ func (n *Node) publishView() {
 	if n.lease.epoch == state.Epoch && state.Leader == n.self {
 		view.PromisedAt, view.LeaseUntil = n.lease.promisedAt, n.lease.until
 		view.ConfirmedAt = n.lease.confirmation.confirmedAt
-		view.BetterLeaders = n.lease.survey.betterLeaders
+		view.BetterLeaders = n.lease.succession.betterLeaders
 	}
 	if view != n.view {
 		n.view = view
@@ -250,6 +251,7 @@ func (n *Node) setLatest(next replicatedState) {
 		n.detector.suspectAt = n.now + n.options.Lease
 		n.sealing = sealing{startedAt: n.now}
 		n.logEpochChange(previous)
+		n.observeElection(previous)
 	}
 	n.learnRoster(state.GetRoster())
 }

@@ -13,7 +13,8 @@ import (
 type State struct {
 	// Version grows with every change, identically on all members.
 	Version uint64
-	// GrantUpdateCount is the number of most recent versions that changed only Grants, on which no request depends.
+	// GrantUpdateCount is the number of most recent versions that changed only Grants or SentScopes, on which no
+	// request depends.
 	GrantUpdateCount uint64 `json:",omitempty"`
 	ClusterID        string
 	// Members is ascending in ID.
@@ -41,6 +42,9 @@ type State struct {
 	// Scopes includes the built-in scopes.
 	Scopes []NamedScope
 	Users  []User
+	// SentScopes holds, in ascending order, the scopes with ORIGIN_GROUP that clients have sent lately: the name of a
+	// named one, and the scope.Scope.FormatRules of any other.
+	SentScopes []string `json:",omitempty"`
 
 	// Epoch is the latest epoch that has begun. Leader is api.NoNode until its SetLeader commits.
 	Epoch  uint64

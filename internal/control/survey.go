@@ -9,11 +9,11 @@ import (
 	"github.com/tervola/quorate/internal/host"
 )
 
-// Every commit waits for the leader to run, and for a round trip from it to a majority. The sum is a node's delay. The
-// leader measures its own with each heartbeat. If that is high, if it is starved of CPU, or if it is outside the
-// preferred group, it starts a survey: for surveyDuration the other data nodes measure their delay with pings, and
-// report it in their promises. The leader then names those that should lead instead, and its engine hands over to one
-// that has kept up with the log.
+// Commits wait for the leader to run, for a round trip from it to a majority, and for its log's disk. The sum is a
+// node's delay. The leader measures its own with each heartbeat. If that is high, if it is starved of CPU, or if it is
+// outside the preferred group, it starts a survey: for surveyDuration the other data nodes measure their delay with
+// pings, and report it in their promises. The verdict names the nodes that are faster, and those that are not much
+// slower. placement.go decides whether one of them should lead.
 //
 // Leading is itself a load, so a successor may turn out as slow as its predecessor. Two rules keep leadership from
 // oscillating. A node that has handed over for being slow is no candidate for candidacyBackoff. And a successor that
@@ -42,9 +42,9 @@ type delayMeter struct {
 }
 
 // addRenewal records the time from one message that a majority has answered until it has answered the next, which was
-// due period later.
-func (m *delayMeter) addRenewal(duration, period time.Duration) {
-	m.samples[m.sampleCount%delaySampleCount] = max(duration-period, time.Microsecond)
+// due period later. appendDuration is the node's LogReport.AppendDuration.
+func (m *delayMeter) addRenewal(duration, period, appendDuration time.Duration) {
+	m.samples[m.sampleCount%delaySampleCount] = max(duration-period, time.Microsecond) + appendDuration
 	m.sampleCount++
 }
 
@@ -64,15 +64,14 @@ type survey struct {
 	cpu   cpuMeter
 	// lowestWaitPercent is the lowest cpu.waitPercent since the last survey.
 	lowestWaitPercent uint64
-	// lowestDelay is the lowest median since the last survey, or 0.
+	// lowestDelay is the lowest median since the start of the last survey, or 0.
 	lowestDelay time.Duration
 	// startedAt is that of the survey in progress, or 0. endedAt is that of the last one, or the start of the epoch.
 	startedAt, endedAt host.Time
 	backoffUntil       host.Time
 	reports            [api.MaxMembers]surveyReport
-	// betterLeaders is View.BetterLeaders. isSlow says that the leader's delay or CPU is the reason.
-	betterLeaders api.NodeSet
-	isSlow        bool
+	// faster and adequate are empty outside verdictDuration. adequate holds the nodes that are not much slower.
+	faster, adequate api.NodeSet
 }
 
 // surveyReport is what a member has last measured. delay is 0 if it is no candidate.
@@ -108,6 +107,7 @@ func (n *Node) advanceSurvey() {
 	if n.options.HandsOverWhenSlow {
 		s.cpu.update(n.now, n.config.ReadCPUTimes)
 	}
+	s.lowestDelay = min(cmp.Or(s.lowestDelay, delay), delay)
 	switch {
 	case delay == 0:
 	case s.startedAt == 0:
@@ -115,29 +115,30 @@ func (n *Node) advanceSurvey() {
 		if delay <= slowDelay && !s.cpu.isStarved && n.now-s.endedAt >= settlingTime {
 			s.backoffUntil = 0
 		}
-		s.lowestDelay = min(cmp.Or(s.lowestDelay, delay), delay)
 		if n.isSurveyDue(delay) {
 			s.startedAt, s.reports = n.now, [api.MaxMembers]surveyReport{}
+			s.lowestDelay = delay
 		}
 	case n.now-s.startedAt < surveyDuration:
 	case n.now-s.startedAt < surveyDuration+verdictDuration:
 		n.judgeSurvey(delay)
 	default:
-		*s = survey{meter: s.meter, cpu: s.cpu, lowestWaitPercent: s.cpu.waitPercent, endedAt: n.now}
+		*s = survey{meter: s.meter, cpu: s.cpu, lowestWaitPercent: s.cpu.waitPercent, lowestDelay: s.lowestDelay, endedAt: n.now}
 	}
 }
 
 func (n *Node) isSurveyDue(delay time.Duration) bool {
-	s, state := &n.lease.survey, n.latest.State
+	s := &n.lease.survey
 	isIntervalOver := n.now-s.endedAt >= surveyInterval
 	isSlow := n.options.HandsOverWhenSlow && delay > slowDelay && (isIntervalOver || isMuchSlower(delay, s.lowestDelay))
 	isStarved := s.cpu.isStarved && (isIntervalOver || s.cpu.waitPercent > s.lowestWaitPercent*3/2)
-	preferred := state.selectGroup(n.options.PreferredGroup)
+	preferred := n.selectPreferred()
 	isMisplaced := preferred != 0 && !preferred.Contains(n.self) && isIntervalOver
 	return (isSlow || isStarved || isMisplaced) && n.now >= s.backoffUntil
 }
 
-// judgeSurvey prefers the preferred group, and then the leader's own.
+// judgeSurvey counts a node as faster only if the leader was much slower throughout the survey. A stall that all nodes
+// share reaches the leader's median before it reaches their reports.
 func (n *Node) judgeSurvey(delay time.Duration) {
 	s, state := &n.lease.survey, n.latest.State
 	var reporters, faster, adequate api.NodeSet
@@ -151,7 +152,8 @@ func (n *Node) judgeSurvey(delay time.Duration) {
 			continue
 		}
 		adequate = adequate.With(node)
-		if n.options.HandsOverWhenSlow && isMuchSlower(delay, report.delay) || s.cpu.isStarvedBeside(report.cpuWaitPercent) {
+		isFaster := n.options.HandsOverWhenSlow && isMuchSlower(s.lowestDelay, report.delay)
+		if isFaster || s.cpu.isStarvedBeside(report.cpuWaitPercent) {
 			faster = faster.With(node)
 		}
 	}
@@ -159,23 +161,7 @@ func (n *Node) judgeSurvey(delay time.Duration) {
 	if 2*faster.Count() < reporters.Count() {
 		faster = 0
 	}
-	preferred, own := state.selectGroup(n.options.PreferredGroup), state.selectGroup(state.GetMember(n.self).Group)
-	better := cmp.Or(faster&preferred, faster&own, faster)
-	if better == 0 && !preferred.Contains(n.self) {
-		better = adequate & preferred
-	}
-	if better != 0 && s.betterLeaders == 0 {
-		report := s.reports[getFirstNode(better)]
-		n.host.Logger().Info("another node should lead", "candidates", state.FormatNodes(better), "is_slow", faster != 0,
-			"delay", delay, "candidate_delay", report.delay,
-			"cpu_wait_percent", s.cpu.waitPercent, "candidate_cpu_wait_percent", report.cpuWaitPercent)
-	}
-	s.betterLeaders, s.isSlow = better, faster != 0
-}
-
-// selectGroup returns the data nodes of the named group.
-func (s *State) selectGroup(name string) api.NodeSet {
-	return selectMembers(s.Members, func(m *Member) bool { return !m.Witness && m.Group == name })
+	s.faster, s.adequate = faster, adequate
 }
 
 // followSurvey runs for each heartbeat that a member answers, and returns what to report.
@@ -212,7 +198,7 @@ func (n *Node) receivePong(from api.NodeID, sentAt host.Time) {
 	c.answers[from] = max(c.answers[from], sentAt)
 	if answeredAt := n.findMajorityTime(&c.answers); answeredAt > c.answeredAt {
 		if c.answeredAt != 0 {
-			c.meter.addRenewal(n.now-c.answeredAt, n.options.getRaftTick())
+			c.meter.addRenewal(n.now-c.answeredAt, n.options.getRaftTick(), n.logReport.AppendDuration)
 		}
 		c.answeredAt = answeredAt
 	}

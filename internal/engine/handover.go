@@ -52,6 +52,7 @@ func (l *leader) resignIfDue(now host.Time) {
 	if (l.engine.isShuttingDown || l.isOnlyLocalDiskFull(now)) && now >= l.engine.nextHandoverAt {
 		l.beginHandover(now, api.NoNode)
 	}
+	l.checkPlacement(now)
 	l.handOverIfMisplaced(now)
 	if now-l.leaseHeldAt > leaseLossTimeout {
 		l.engine.resign("lease_lost", api.NoNode)

@@ -58,6 +58,7 @@ type leader struct {
 	rounds     roundPacer
 	clock      leaderClock
 	handover   *handover
+	placement  placement
 	reports    reports
 	logAges    logAges
 	outage     writeOutage

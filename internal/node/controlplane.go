@@ -60,11 +60,12 @@ func (c *controlPlane) recordCleanStop() error {
 	return c.node.RecordCleanStop()
 }
 
-// ReportLog implements control.Link. The indexes change thousands of times a second and are needed only
-// at the next heartbeat, so only a change of another field wakes the control loop.
+// ReportLog implements control.Link. The indexes and AppendDuration change thousands of times a second and are
+// needed only at the next heartbeat, so only a change of another field wakes the control loop.
 func (c *controlPlane) ReportLog(report control.LogReport) {
 	c.mutex.Lock()
 	c.report.DurableIndex, c.report.AppliedIndex = report.DurableIndex, report.AppliedIndex
+	c.report.AppendDuration = report.AppendDuration
 	isUrgent := c.report != report
 	c.report, c.isReportPending = report, true
 	c.mutex.Unlock()

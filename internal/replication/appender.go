@@ -2,6 +2,7 @@ package replication
 
 import (
 	"sync"
+	"time"
 
 	"github.com/tervola/quorate/internal/entry"
 	"github.com/tervola/quorate/internal/host"
@@ -15,12 +16,18 @@ import (
 // and damage depends. See journal/log-writer.md.
 
 // appendBatch is the frames of one call of storage.Log.Append.
-type appendBatch struct{ frames []entry.Frame }
+type appendBatch struct {
+	frames []entry.Frame
+	// duration is set by the worker.
+	duration time.Duration
+}
 
 // appender is the state that the loop shares with the log's worker.
 type appender struct {
 	// The loop owns these. The batchCount batches whose completion it has not seen hold Log.queued[:frameCount].
 	batchCount, frameCount int
+	// The worker owns writtenAt, the end of its last write.
+	writtenAt host.Time
 
 	mutex sync.Mutex
 	// isWriting says that the worker has a closed batch to finish.
@@ -86,12 +93,19 @@ func (l *Log) advanceAppend(now host.Time) {
 		l.busySince = now
 	}
 	var err error
-	l.host.Run(host.QueueLog, func() { err = a.writeBatch(batch, l.disk.Append) }, func() { l.finishAppend(batch, err) })
+	write := func() {
+		startedAt := max(now, a.writtenAt)
+		err = a.writeBatch(batch, l.disk.Append)
+		a.writtenAt = l.host.Now()
+		batch.duration = a.writtenAt - startedAt
+	}
+	l.host.Run(host.QueueLog, write, func() { l.finishAppend(batch, err) })
 }
 
 func (l *Log) finishAppend(batch *appendBatch, err error) {
 	a := &l.appender
 	a.batchCount--
+	l.AppendDuration = batch.duration
 	a.frameCount -= len(batch.frames)
 	if l.finishChange("append to the log", err) {
 		for i := range batch.frames {

@@ -94,6 +94,8 @@ func (s *simulation) runRandomScenario() {
 	clients.isStopped = true
 	if s.random.drawBool(0.5) {
 		s.requireServiceWithoutOneNode()
+	} else if s.random.drawBool(0.5) {
+		s.requireGroupFloor()
 	}
 	s.healAndCheck()
 }

@@ -32,6 +32,8 @@ type Scopes struct {
 	// useCount counts the calls of resolve. It was expiryUseCount at the last expiry, which repeats at expireAt.
 	useCount, expiryUseCount uint64
 	expireAt                 host.Time
+	// takenUseCount is useCount at the last TakeSentScopes.
+	takenUseCount uint64
 }
 
 type scopeSpelling struct {
@@ -46,6 +48,8 @@ type compiledScope struct {
 	err   *api.Error
 	// useNumber is Scopes.useCount at the last use.
 	useNumber uint64
+	// sentText is the element of control.State.SentScopes; empty unless the scope depends on the leader's group.
+	sentText string
 	// account is set for an inline scope. A removed one may still be among the cached spellings.
 	account   *fairshare.Account
 	isRemoved bool
@@ -81,6 +85,9 @@ func (s *Scopes) setState(state *control.State) {
 			tracked := s.monitor.Track(definition.Name, parsed)
 			compiled = s.newCompiledScope(definition.Name, definition.Text, parsed, tracked)
 		}
+		if scope.UsesOriginGroup(definition.Text) {
+			compiled.sentText = definition.Name
+		}
 		if compiled.scope != nil {
 			compiled.scope.Monitor.OperatorStep = definition.OperatorStep
 		}
@@ -94,7 +101,11 @@ func (s *Scopes) setState(state *control.State) {
 
 func (s *Scopes) newCompiledScope(name, text string, parsed *scope.Scope, state *monitor.ScopeState) *compiledScope {
 	baseRule := scope.NewBaseRule(s.topology.GetNodes())
-	return &compiledScope{text: text, scope: commit.NewScope(name, parsed, baseRule, state)}
+	compiled := &compiledScope{text: text, scope: commit.NewScope(name, parsed, baseRule, state)}
+	if scope.UsesOriginGroup(text) {
+		compiled.sentText = parsed.FormatRules()
+	}
+	return compiled
 }
 
 func (s *Scopes) untrackAll(scopes map[string]*compiledScope) {
@@ -117,6 +128,20 @@ func listTracked(scopes map[string]*compiledScope) []*commit.Scope {
 // List returns the catalog's scopes and then the inline scopes in use.
 func (s *Scopes) List() []*commit.Scope {
 	return append(listTracked(s.named), listTracked(s.inline)...)
+}
+
+// TakeSentScopes returns, in the form of control.State.SentScopes, the scopes that requests have used since its last call.
+func (s *Scopes) TakeSentScopes() (texts []string) {
+	for _, scopes := range []map[string]*compiledScope{s.named, s.inline} {
+		for _, compiled := range scopes {
+			if compiled.sentText != "" && compiled.useNumber > s.takenUseCount {
+				texts = append(texts, compiled.sentText)
+			}
+		}
+	}
+	s.takenUseCount = s.useCount
+	slices.Sort(texts)
+	return texts
 }
 
 func (s *Scopes) resolve(user string, spelling []byte) (*commit.Scope, *api.Error) {

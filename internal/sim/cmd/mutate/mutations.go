@@ -246,6 +246,14 @@ var mutations = []mutation{
 	{"freeze_limit_after_stall", "replication/sender.go", "target.flow.detectStall(now)", ""},
 	{"raise_source_timeout", "replication/follower.go", "f.observeLateMessage(now, session)", ""},
 	disableCondition("resigned_node_ranks_last", "control/candidate.go", "report.Unfit && s.Resigned"),
+	{"election_ranks_floors", "control/controller.go", "report.Rank = n.rankLeader(node, available)", ""},
+	disableCondition("handover_for_floors", "control/placement.go", "forFloors != 0"),
+	{"replica_settles", "control/placement.go", "unsettled = unsettled.With(node)", ""},
+	{"slow_handover_keeps_floors", "control/placement.go", "forSpeed &= timely", "forSpeed = timely"},
+	{"return_keeps_floors", "control/placement.go", "forGroup &= timely", "forGroup = timely"},
+	forceCondition("floor_backoff", "control/placement.go", "n.now >= n.placement.floorHandovers.until"),
+	disableCondition("return_backoff", "control/placement.go", "n.now < n.placement.departures.until"),
+	{"delay_includes_disk", "control/survey.go", " + appendDuration", ""},
 	forceCondition("handover_backoff", "engine/handover.go", "now >= l.engine.nextHandoverAt"),
 
 	// Membership.
