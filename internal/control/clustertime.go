@@ -53,8 +53,6 @@ type clockSamples struct {
 	samples [api.MaxMembers]clockSample
 	// pairedAt is since when exactly one other member has had a recent sample; 0 otherwise.
 	pairedAt host.Time
-	// anchor is the last reading of the wall clock that agreed with the monotonic clock, in a cluster of one member.
-	anchor clockSample
 }
 
 func (c *clockSamples) addSample(node api.NodeID, sample clockSample) {
@@ -63,16 +61,25 @@ func (c *clockSamples) addSample(node api.NodeID, sample clockSample) {
 	}
 }
 
-// carryAnchor returns the wall time by the monotonic clock, the only other clock of a sole member. After a step of
-// the wall clock the two disagree until the next epoch.
-func (c *clockSamples) carryAnchor(own clockSample) clockSample {
+// clockAnchor is the last reading of the wall clock that agreed with the monotonic clock, the only other clock of a
+// sole member. It outlasts an epoch, and through Config.WallClockStep a process. It is zero once other members' clocks
+// have been heard.
+type clockAnchor clockSample
+
+func newClockAnchor(config *Config) clockAnchor {
+	wallTime := config.Host.WallTime().Add(-config.WallClockStep)
+	return clockAnchor{sentAt: config.Host.Now(), unixMicros: wallTime.UnixMicro()}
+}
+
+// carryForward returns the wall time by the monotonic clock. After a step of the wall clock, it differs from own.
+func (a *clockAnchor) carryForward(own clockSample) clockSample {
 	carried := own
-	carried.unixMicros = c.anchor.unixMicros + (own.sentAt - c.anchor.sentAt).Microseconds()
+	carried.unixMicros = a.unixMicros + (own.sentAt - a.sentAt).Microseconds()
 	step := max(own.unixMicros-carried.unixMicros, carried.unixMicros-own.unixMicros)
-	if c.anchor.sentAt != 0 && step > clockTolerance.Microseconds() {
+	if a.sentAt != 0 && step > clockTolerance.Microseconds() {
 		return carried
 	}
-	c.anchor = own
+	*a = clockAnchor(own)
 	return own
 }
 
@@ -133,8 +140,10 @@ func (n *Node) updateClusterTime() {
 	own := clockSample{sentAt: n.now, receivedAt: n.now, unixMicros: n.host.WallTime().UnixMicro()}
 	peers, isAlone := n.members.Without(n.self), n.quorum.Count() == 1
 	if isAlone {
-		l.clocks.addSample(n.self, l.clocks.carryAnchor(own))
+		l.clocks.addSample(n.self, n.clockAnchor.carryForward(own))
 		peers = api.NodeSet(0).With(n.self)
+	} else {
+		n.clockAnchor = clockAnchor{}
 	}
 	next, isKnown := l.clocks.computeTime(own, peers)
 	if isAlone {
@@ -158,5 +167,6 @@ func (n *Node) encodeClusterTime() []byte {
 func (n *Node) adoptClusterTime(heartbeat *message) {
 	if unixMicros := heartbeat.unixMicros; unixMicros != 0 {
 		n.clusterTime = ClusterTime{MeasuredAt: n.now, LowerMicros: unixMicros, UpperMicros: unixMicros}
+		n.clockAnchor = clockAnchor{}
 	}
 }

@@ -34,6 +34,9 @@ type Config struct {
 	// Seed differs for each process. It seeds election timers, nonces and the join token.
 	Seed    uint64
 	Options Options
+	// WallClockStep is how far the wall clock has moved against the machine's uptime before this start, or 0 if that
+	// is not known. Only a cluster of one member uses it.
+	WallClockStep time.Duration
 	// ReadCPUTimes, if not nil, lets a leader notice that it lacks CPU.
 	ReadCPUTimes func() CPUTimes
 

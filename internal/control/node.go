@@ -53,6 +53,7 @@ type Node struct {
 	logReport LogReport
 	// clusterTime is computed by the leader, and otherwise taken from its last heartbeat.
 	clusterTime ClusterTime
+	clockAnchor clockAnchor
 
 	incoming   message
 	links      [api.MaxMembers]link
@@ -85,6 +86,7 @@ func New(config Config) (*Node, error) {
 		config: config, options: config.Options.WithDefaults(), host: config.Host,
 		random: rand.New(rand.NewPCG(config.Seed, xxh3.HashString(config.Name)+uint64(config.Host.WallTime().UnixNano()))),
 	}
+	n.clockAnchor = newClockAnchor(&config)
 	n.check.nonce = n.random.Uint64() | 1
 	n.group.controller = api.NoNode
 	switch {

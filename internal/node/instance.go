@@ -155,6 +155,7 @@ func (i *instance) createMachines(disk control.Disk, roster *control.Roster) err
 		}
 		config.Extent, config.DamagedIncarnation = i.data.engine.GetExtent(), lineage.DamagedIncarnation
 	}
+	config.WallClockStep = i.measureWallClockStep(roster)
 	if err := config.Extent.CheckCovers(lineage.Extent); err != nil && !i.hasControl {
 		return fmt.Errorf("%w: %w", errDiskRejected, err)
 	}

@@ -255,6 +255,18 @@ func TestTwoClocksThatDisagreeDeleteNoRowEarly(t *testing.T) {
 	}
 }
 
+func TestSoleMemberKeepsItsSecondClockAcrossEpochs(t *testing.T) {
+	s := newScenario(t, oneNode)
+	s.commitWrite("all", newExpiringPut("hold", "1", 900))
+	sole := s.findNode("a1")
+	sole.setWallError(time.Hour)
+	s.runFor(time.Second)
+	sole.process.control.Resign(s.state.Epoch, api.NoNode)
+	s.waitForLeader(2)
+	s.runFor(time.Second)
+	s.requireValue("bookings", "hold", "1")
+}
+
 // jumpMonotonicClock moves the monotonic clock of the leader a1 ahead, and lets it log a frame.
 func (s *scenario) jumpMonotonicClock(jump time.Duration) {
 	leader, frameCount := s.findNode("a1"), len(s.oracle.frameTimes)

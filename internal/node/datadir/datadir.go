@@ -4,6 +4,7 @@
 //	current/log       the data log and the orphan logs (wal), or a link to them in a log directory
 //	current/store     the applied state (store)
 //	current/origin    the cluster, node and incarnations that the log and the store come from
+//	current/clock     the wall time at which the machine booted
 //	rejected-TIME     files that were set aside, and the reason
 package datadir
 

@@ -40,6 +40,11 @@ func formatChecksum(encoded []byte) []byte {
 	return fmt.Appendf(nil, "%08x", crc32.ChecksumIEEE(encoded))
 }
 
+func cutChecksum(data []byte) (encoded []byte, isIntact bool) {
+	checksum, encoded, _ := bytes.Cut(data, []byte(" "))
+	return encoded, bytes.Equal(checksum, formatChecksum(encoded))
+}
+
 func getLogOriginPath(root string) string { return filepath.Join(GetLogPath(root), originName) }
 
 // ReadOrigin returns the zero Origin if every copy is absent or damaged.
@@ -91,8 +96,8 @@ func readOrigin(path string) (Origin, error) {
 }
 
 func decodeOrigin(data []byte) (origin Origin, err error) {
-	checksum, encoded, _ := bytes.Cut(data, []byte(" "))
-	if !bytes.Equal(checksum, formatChecksum(encoded)) {
+	encoded, isIntact := cutChecksum(data)
+	if !isIntact {
 		return Origin{}, nil
 	}
 	if err := json.Unmarshal(encoded, &origin); err != nil || origin.Version != originVersion {
@@ -116,7 +121,11 @@ func (d *Directory) WriteOrigin(origin Origin) error {
 
 func writeOrigin(path string, origin Origin) error {
 	origin.Version = originVersion
-	encoded, err := json.Marshal(origin)
+	return writeChecksummed(path, origin)
+}
+
+func writeChecksummed(path string, value any) error {
+	encoded, err := json.Marshal(value)
 	if err != nil {
 		return err
 	}

@@ -30,17 +30,18 @@ type clock struct {
 var processClock = newSystemClock()
 
 func newSystemClock() *clock {
-	start, bootStart := time.Now(), readBootTime()
+	start, bootStart := time.Now(), ReadUptime()
 	return &clock{
 		readGoClocks: func() (monotonic, wall time.Duration) {
 			now := time.Now()
 			return now.Sub(start), time.Duration(now.UnixNano() - start.UnixNano())
 		},
-		readBootClock: func() time.Duration { return readBootTime() - bootStart },
+		readBootClock: func() time.Duration { return ReadUptime() - bootStart },
 	}
 }
 
-func readBootTime() time.Duration {
+// ReadUptime returns the time since the machine booted, including suspend.
+func ReadUptime() time.Duration {
 	var reading unix.Timespec
 	if err := unix.ClockGettime(bootClockID, &reading); err != nil {
 		panic("clock_gettime failed, so leases cannot be timed: " + err.Error())

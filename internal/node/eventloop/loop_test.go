@@ -261,7 +261,7 @@ func BenchmarkShortDeadline(b *testing.B) {
 }
 
 func BenchmarkClock(b *testing.B) {
-	for name, read := range map[string]func() time.Duration{"cached": processClock.readTime, "system_call": readBootTime} {
+	for name, read := range map[string]func() time.Duration{"cached": processClock.readTime, "system_call": ReadUptime} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				read()
