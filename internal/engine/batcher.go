@@ -30,7 +30,7 @@ type batcher struct {
 	// replicas are the other data nodes.
 	replicas api.NodeSet
 	// readTime returns the time of a frame in Unix milliseconds.
-	readTime func(now host.Time) int64
+	readTime func() int64
 	// entries are the unframed entries that end at lastIndex.
 	entries                     []*entry.Entry
 	entryBytes                  int
@@ -144,7 +144,7 @@ func (b *batcher) cutFrame(now host.Time) {
 	entries, size, compression := b.entries, b.entryBytes, b.options.Compression
 	header := entry.Header{
 		Epoch: b.epoch, FirstIndex: b.lastIndex + 1 - uint64(len(entries)), CommitIndex: b.commitIndex,
-		UnixMillis: b.readTime(now), Aborted: b.aborted, Suspended: b.suspended, Decided: b.decided,
+		UnixMillis: b.readTime(), Aborted: b.aborted, Suspended: b.suspended, Decided: b.decided,
 	}
 	if b.effectiveIndex >= header.FirstIndex {
 		b.publishIndex = b.lastIndex

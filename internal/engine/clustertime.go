@@ -31,7 +31,7 @@ func (c *leaderClock) readUpperBound(now host.Time, clusterTime *control.Cluster
 //
 // If the log is far ahead of that time, either the log or the lower reading is wrong. The log's time then runs at half
 // the speed of the upper reading, so that request IDs still expire.
-func (c *leaderClock) readFrameTime(_ host.Time, clusterTime *control.ClusterTime) (unixMillis int64) {
+func (c *leaderClock) readFrameTime(clusterTime *control.ClusterTime) (unixMillis int64) {
 	if clusterTime.PassedMicros == 0 {
 		return c.frameTime.UnixMilli()
 	}

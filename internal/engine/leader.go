@@ -80,7 +80,7 @@ func (e *Engine) startLeading(now host.Time, aborted, suspended []uint64) {
 		lastIndex: last, commitIndex: e.log.CommitIndex, aborted: aborted, suspended: suspended,
 	}
 	l.clock.frameTime = time.UnixMilli(e.log.MaxUnixMillis)
-	l.batcher.readTime = func(now host.Time) int64 { return l.clock.readFrameTime(now, &e.view.Time) }
+	l.batcher.readTime = func() int64 { return l.clock.readFrameTime(&e.view.Time) }
 	l.batcher.pacer.MinInterval = config.Options.BatchInterval
 	l.progress = replication.NewProgress(now, e.log, l.monitor)
 	l.grants = commit.NewGrants(e.host, config.Link, state.Epoch, l.startIndex)
