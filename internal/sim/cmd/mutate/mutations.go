@@ -149,6 +149,10 @@ var mutations = []mutation{
 	{"loss_needs_declaration", "control/fence.go", "&^ coverage.Accounted &^ f.Lost", "&^ coverage.Accounted &^ f.Replaced"},
 	forceCondition("inherited_stamp_is_latest", "control/fence.go", "!stamp.Less(predecessor.Stamp)"),
 	forceCondition("inherited_stamp_is_predecessors", "control/fence.go", "stamp.GetIncarnation() == predecessor.Incarnation"),
+	forceCondition("declared_node_is_unaccounted", "control/fence.go", "!f.Lost.Contains(node)"),
+	forceCondition("damaged_log_refutes_image", "control/fence.go", "!predecessor.IsDamaged"),
+	forceCondition("known_end_refutes_image", "merge/merger.go", "m.findOrphanEnd(node, fence) >= fence.GetKnownEnd(node)"),
+	disableCondition("barred_node_is_a_loss", "merge/merger.go", "fence.Predecessors[node].IsBarred"),
 	{"stamp_covers_orphan_logs", "control/extent.go", "range expected.Orphans", "range expected.Orphans[:0]"},
 	{"stamp_announces_orphan_logs", "replication/reconcile.go", "removedEnds...", "removedEnds[:0]..."},
 	disableCondition("lost_orphans_are_kept", "replication/reconcile.go", "state.IsLost(orphan)"),
@@ -262,5 +266,6 @@ var mutations = []mutation{
 	// Membership.
 	{"deleted_node_keeps_membership", "control/raftlog.go", "n.group.isDeleted = true", ""},
 	{"deleted_node_campaigns", "control/raftgroup.go", "n.applyEntries(m.GetEntries()))", "n.applyEntries(m.GetEntries()))\nif n.group.isDeleted { return }"},
+	disableCondition("departing_member_stays_a_peer", "control/diskcheck.go", "departing != nil"),
 	disableCondition("deleted_node_awaits_majority", "control/diskcheck.go", "roster.Departing == n.config.Name"),
 }
