@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -21,8 +20,6 @@ import (
 
 const (
 	pageSlotCount, userPageSlotCount = 8, 2
-	// pageBytesPerCoreSecond paces a user whose pages wait for each other. It takes about a tenth of a router's cores.
-	pageBytesPerCoreSecond = 32 << 20
 	// A slow reader holds its turn for at most deliveryTimeout. That is long enough for the unsent pages of one user
 	// to reach minOutputAge before they fill the output pool.
 	deliveryTimeout, deliveryPollInterval = 250 * time.Millisecond, time.Millisecond
@@ -44,10 +41,8 @@ func (a Access) ReadChanges(
 func (a Access) FinishTurn(turn *fairshare.Turn, pageBytes int, isSent func() bool) {
 	defer turn.Release()
 	s, start := a.server, time.Now()
-	slotBytesPerSecond := pageBytesPerCoreSecond * runtime.GOMAXPROCS(0) / userPageSlotCount
-	pacedUntil := start.Add(time.Duration(pageBytes) * time.Second / time.Duration(slotBytesPerSecond))
 	if turn.IsTaken() && s.pageQueue.HasWaiters(a.identity.Name) {
-		time.Sleep(time.Until(pacedUntil))
+		time.Sleep(getSlotTime(pageBytes, userPageSlotCount))
 	}
 	for ; turn.IsTaken() && time.Since(start) < deliveryTimeout; time.Sleep(deliveryPollInterval) {
 		if s.outputBytes.Load() <= s.getOutputBudget()/2 || isSent() {

@@ -38,6 +38,8 @@ type readBuffer struct {
 	hold *fairshare.Hold
 	// isDropped says that readCommands has returned.
 	isDropped *atomic.Bool
+	// unpacedBytes have been read into a large buffer since paceInput last waited.
+	unpacedBytes int
 }
 
 // NewInputHold returns an empty share of the input budget for another protocol.
@@ -71,7 +73,11 @@ func (c *connection) readCommands() (err error) {
 		if c.worker == nil {
 			c.setReadTimeout(buffer.isLarge() || c.needsAuthentication())
 		}
+		previousBytes := len(buffer.data)
 		readErr := c.fillBuffer(&buffer)
+		if readErr == nil && buffer.isLarge() {
+			readErr = buffer.paceInput(len(buffer.data) - previousBytes)
+		}
 		if readErr == nil && len(buffer.data) == idleBufferBytes {
 			readErr = c.extendIdleRead(&buffer)
 		}

@@ -15,7 +15,7 @@ import (
 
 // maxHTTPConnectionCount bounds the memory of HTTP connections, each of which may hold 40 KiB before it has sent a
 // request. A new one replaces the oldest, once that has had minHTTPConnectionAge for its request.
-const maxHTTPConnectionCount, minHTTPConnectionAge = 2048, 400 * time.Millisecond
+const maxHTTPConnectionCount, minHTTPConnectionAge = 4096, 100 * time.Millisecond
 
 // startHTTP serves the health checks and the metrics, if the router has an address for them.
 func (r *Router) startHTTP(ctx context.Context, limits *clientlistener.Limits, config *tls.Config) (func(), error) {
