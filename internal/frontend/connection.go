@@ -45,6 +45,8 @@ type connection struct {
 	outputMutex sync.Mutex
 	outputHold  fairshare.Hold
 	outputBytes int
+	// outputRefusedAt is the host.Time at which the output budget last refused a reply, or 0.
+	outputRefusedAt atomic.Int64
 	// abandonedCount counts the revoked commands whose calls the gateway still holds. Until it is 0, the gateway may
 	// hold the later calls of session too, so no command is recycled.
 	abandonedCount atomic.Int32

@@ -50,6 +50,7 @@ func (cmd *command) completeCall(call *gateway.Call) {
 	size := forward.EstimateResponseSize(&call.Response) + values.GetExpansion(&call.Response)
 	if call.Request.Kind != api.KindWrite && !cmd.chargeOutput(size) {
 		call.Response = api.Response{Error: errOutputOverload}
+		c.outputRefusedAt.Store(int64(c.server.readClock()))
 	}
 	cmd.chargeIfBlocked(size, false)
 	c.server.finishCall(call)
@@ -109,6 +110,11 @@ func (c *connection) addOutputBytes(count int) bool {
 // IsCongested implements gateway.Output. Replies behind an unanswered command do not count, because that
 // command may be the read that would be held back.
 func (c *connection) IsCongested() bool {
+	// A refusal is small, so it would let a slow reader have rows fetched and discarded at full speed.
+	refusedAt := host.Time(c.outputRefusedAt.Load())
+	if refusedAt != 0 && c.server.readClock()-refusedAt < minOutputAge {
+		return true
+	}
 	unsentBytes := c.socket.backlogBytes.Load()
 	if c.pipeline.isFirstReady() {
 		unsentBytes += c.chargedBytes.Load()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/auth"
 	"github.com/tervola/quorate/internal/clientlistener"
 	"github.com/tervola/quorate/internal/control"
@@ -62,6 +63,7 @@ func (m *serverModel) connect(user string) *modelClient {
 	accepted := &clientlistener.Conn{Context: context.Background()}
 	client.connection = &connection{server: m.Server, accepted: accepted, stream: &client.replies}
 	client.connectionMode = newConnectionMode()
+	client.outputHold.Pool = &m.outputPool
 	client.identity = auth.Identity{Name: user}
 	return client
 }
@@ -196,4 +198,20 @@ func TestBacklogOfOneUserHoldsNoCallOfAnother(t *testing.T) {
 	m.cluster.calls = nil
 	m.advanceServer()
 	require.Len(t, m.cluster.calls, 100)
+}
+
+func TestRefusedReplyHoldsBackItsConnectionsReads(t *testing.T) {
+	m := newServerModel(t)
+	m.outputPool.Limit = largeReplyBytes
+	client := m.connect("first")
+	m.sendCommand(client, "GET t k")
+	m.advanceServer()
+	call := m.cluster.calls[0]
+	call.Response = api.Response{Kind: api.KindGet, Found: true, Value: make([]byte, 2*largeReplyBytes)}
+	call.Done(call)
+	m.advanceServer()
+	require.Contains(t, client.replies.String(), "-REFUSED overload")
+	require.True(t, client.IsCongested())
+	m.loop.Time += minOutputAge
+	require.False(t, client.IsCongested())
 }

@@ -41,3 +41,19 @@ func TestAbandonedWriteIsNotResentAndNotDenied(t *testing.T) {
 	require.Equal(t, api.CodeUnknown, sent.Response.Error.Code)
 	require.Equal(t, api.CodeRefused, unsent.Response.Error.Code)
 }
+
+func TestReadsOfUnknownOrLargeRowsAreSentFewAtATime(t *testing.T) {
+	for replyBytes, expectedCount := range map[int]int{100: 49, api.MaxValueBytes: 2} {
+		m := newModel(t, 1)
+		m.openRoute()
+		for range 50 {
+			m.submitCommand(0, "GET", "k", "")
+		}
+		m.forwarder.Advance()
+		require.Equal(t, 2, m.forwarder.GetStats().InFlightCount)
+		first := m.forwarder.getSession(m.sessions[0]).calls[0]
+		m.forwarder.completeCall(first, api.Response{Value: make([]byte, replyBytes)})
+		m.forwarder.Advance()
+		require.Equal(t, expectedCount, m.forwarder.GetStats().InFlightCount)
+	}
+}

@@ -301,7 +301,7 @@ func (f *forwarder) completeCall(c *call, response api.Response) {
 		f.largeMemory.Release(owner, size)
 	}
 	s.removeCall(c)
-	if s.isHeld && s.awaitedCount == 0 {
+	if s.isHeld && (s.awaitedCount == 0 || c.isRead()) {
 		f.scheduleSession(s)
 	}
 	f.countCall(s.lane, -1)

@@ -308,6 +308,7 @@ func TestOvertakenReadIsAnsweredOnlyIfItsRowHasNotChanged(t *testing.T) {
 	m.openRoute()
 	m.submitCommand(0, "PUT", "unchanged", "")
 	m.submitCommand(0, "PUT", "changed", "")
+	m.submitCommand(0, "GET", "other", "") // Its small reply opens the read window.
 	m.serveNode(0)
 	unchanged, changed := m.submitCommand(0, "GET", "unchanged", ""), m.submitCommand(0, "GET", "changed", "")
 	m.submitCommand(0, "PUT", "changed", "")

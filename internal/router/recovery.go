@@ -81,7 +81,7 @@ func (f *forwarder) recoverSession(s *session, now host.Time) bool {
 		}
 	}
 	s.route, s.recovery = current, nil
-	s.sentCount, s.awaitedCount = 0, 0
+	s.sentCount, s.awaitedCount, s.awaitedReadCount = 0, 0, 0
 	return true
 }
 

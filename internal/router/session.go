@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tervola/quorate/internal/api"
@@ -14,6 +15,9 @@ const (
 	// An idle session that sends bulkCallCount calls at once uses the bulk link too. On the other link, it has at most
 	// maxSmallCallCount unanswered.
 	bulkCallCount, maxSmallCallCount = 16, 64
+	// readWindowBytes bounds the expected replies of a session's unanswered reads. The nodes answer them all, however
+	// slowly the client reads.
+	readWindowBytes = 2 << 20
 )
 
 // session holds one client connection's calls. They are sequenced in order because they follow each other on one link:
@@ -31,9 +35,11 @@ type session struct {
 	linkIndex               int
 	// orderedCount and memoryBytes are sums over the incomplete calls.
 	orderedCount, memoryBytes int
-	// hasLargeReplies says that the reply to the last read was large.
-	hasLargeReplies bool
-	recovery        *recovery
+	// replyBytes is a decaying maximum of the sizes of the replies to reads, or 0 before the first.
+	replyBytes int
+	// awaitedReadCount is the part of awaitedCount that are reads.
+	awaitedReadCount int
+	recovery         *recovery
 	// unknownRoute carried a write of this session that was answered with UNKNOWN, and may be unretired. It may be nil.
 	unknownRoute *route
 	// isScheduled and isHeld say that the session is in the forwarder's list of that name.
@@ -69,10 +75,10 @@ func (s *session) removeCall(c *call) {
 		s.orderedCount--
 	}
 	if c.route != nil && c.route == s.route {
-		s.awaitedCount--
+		s.countAwaitedCall(c, -1)
 	}
 	if c.isRead() {
-		s.hasLargeReplies = len(c.Response.Value) > largeBytes
+		s.replyBytes = max(len(c.Response.Value), s.replyBytes/2, 1)
 	}
 	count := 0
 	for count < len(s.calls) && s.calls[count].isCompleted {
@@ -85,6 +91,19 @@ func (s *session) removeCall(c *call) {
 		s.calls = s.calls[count:]
 	}
 	s.sentCount = max(s.sentCount-count, 0)
+}
+
+// countAwaitedCall counts c as sent if sign is 1, and as completed if it is -1.
+func (s *session) countAwaitedCall(c *call, sign int) {
+	s.awaitedCount += sign
+	if c.isRead() {
+		s.awaitedReadCount += sign
+	}
+}
+
+// isReadWindowFull expects the largest row until the session has had a reply.
+func (s *session) isReadWindowFull() bool {
+	return s.awaitedReadCount*cmp.Or(s.replyBytes, api.MaxValueBytes) >= readWindowBytes
 }
 
 func (c *call) isRead() bool { return c.Request.Kind == api.KindGet || c.Request.Kind == api.KindRange }
@@ -170,7 +189,7 @@ func (f *forwarder) sendCalls(s *session) bool {
 			return false
 		}
 		needsBulkLink := c.isLarge() || s.awaitedCount >= maxSmallCallCount
-		if needsBulkLink && s.linkIndex != bulkLink {
+		if (needsBulkLink && s.linkIndex != bulkLink) || (c.isRead() && s.isReadWindowFull()) {
 			return false
 		}
 		f.sendCall(c, s)
@@ -189,7 +208,7 @@ func (s *session) retireUnsentCalls() {
 
 func (s *session) chooseLink() {
 	s.linkIndex = smallLink
-	if s.hasLargeReplies || len(s.calls) >= bulkCallCount || slices.ContainsFunc(s.calls, (*call).isLarge) {
+	if s.replyBytes > largeBytes || len(s.calls) >= bulkCallCount || slices.ContainsFunc(s.calls, (*call).isLarge) {
 		s.linkIndex = bulkLink
 	}
 }
@@ -209,6 +228,6 @@ func (f *forwarder) sendCall(c *call, s *session) {
 	}
 	c.MarkSent(f.host.Now())
 	s.route.hasEffects = s.route.hasEffects || c.hasEffect()
-	s.awaitedCount++
+	s.countAwaitedCall(c, 1)
 	f.sendAttempt(c, c.Command, s.route, s.linkIndex)
 }
