@@ -53,53 +53,43 @@ func main() {
 }
 
 func runRecoveryMatrix(ctx context.Context) error {
-	fmt.Println("| TLS | Capacity | Timeout | Fault | Recovery | Counting only timely replies | Errors | Router, MiB |")
+	fmt.Println("| TLS | Timeout | Fault | Capacity | Recovery | Counting only timely replies | Errors | Router, MiB |")
 	for tlsMode := range strings.SplitSeq(*tlsList, ",") {
-		capacity, err := findCapacity(ctx, tlsMode == "on")
-		if err != nil {
-			return err
-		}
 		for timeoutText := range strings.SplitSeq(*timeoutList, ",") {
 			timeout, err := time.ParseDuration(timeoutText)
 			if err != nil {
 				return err
 			}
 			for fault := range strings.SplitSeq(*faultList, ",") {
-				result, err := measureRecovery(ctx, tlsMode == "on", timeout, fault, capacity)
+				result, err := measureRecovery(ctx, tlsMode == "on", timeout, fault)
 				if err != nil {
 					return err
 				}
-				fmt.Printf("| %s | %.0f | %v | %s | %s |\n", tlsMode, capacity, timeout, fault, result)
+				fmt.Printf("| %s | %v | %s | %s |\n", tlsMode, timeout, fault, result)
 			}
 		}
 	}
 	return nil
 }
 
-func findCapacity(ctx context.Context, usesTLS bool) (float64, error) {
+func findCapacity(ctx context.Context, c *cluster) float64 {
 	if *fixedCapacity > 0 {
-		return *fixedCapacity, nil
+		return *fixedCapacity
 	}
-	c, err := startCluster(ctx, usesTLS)
-	if err != nil {
-		return 0, err
-	}
-	defer c.stop()
 	l := newLoad(ctx, c, time.Minute)
 	defer l.stop()
 	l.runClosedLoop(time.Second)
-	return max(l.runClosedLoop(warmupTime), l.runClosedLoop(warmupTime), l.runClosedLoop(warmupTime)), nil
+	return l.runClosedLoop(warmupTime)
 }
 
 // measureRecovery counts from the end of a stall or a burst, and from the kill of the leader.
-func measureRecovery(
-	ctx context.Context, usesTLS bool, timeout time.Duration, fault string, capacity float64,
-) (string, error) {
+func measureRecovery(ctx context.Context, usesTLS bool, timeout time.Duration, fault string) (string, error) {
 	c, err := startCluster(ctx, usesTLS)
 	if err != nil {
 		return "", err
 	}
 	defer c.stop()
+	capacity := findCapacity(ctx, c)
 	l, rate := newLoad(ctx, c, timeout), loadFraction*capacity
 	defer l.stop()
 	l.runOpenLoop(rate/4, time.Second)
@@ -120,5 +110,5 @@ func measureRecovery(
 	record := l.startRecord()
 	l.runOpenLoop(rate, observationTime)
 	peakBytes, err := c.readRouterPeakBytes()
-	return fmt.Sprintf("%s | %d", record.summarize(rate), peakBytes>>20), err
+	return fmt.Sprintf("%.0f | %s | %d", capacity, record.summarize(rate), peakBytes>>20), err
 }
