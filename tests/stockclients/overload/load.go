@@ -17,9 +17,8 @@ import (
 const (
 	keyCount              = 100_000
 	closedLoopWorkerCount = 1000
-	// Goodput has recovered once every later span of windowIntervalCount intervals has recoveredFraction of the load.
-	interval, windowIntervalCount = 100 * time.Millisecond, 10
-	recoveredFraction             = 0.95
+	// Goodput has recovered once every later interval has recoveredFraction of the load.
+	interval, recoveredFraction = time.Second, 0.95
 )
 
 // load sends transactions through pools with go-redis's default retries.
@@ -123,25 +122,19 @@ func (r *record) summarize(rate float64) string {
 		formatRecovery(r.successCounts[:], rate), formatRecovery(r.timelyCounts[:], rate), r.errorCount.Load())
 }
 
-// formatRecovery returns the start of the first window after which none falls short.
+// formatRecovery returns the start of the first interval from which none falls short.
 func formatRecovery(counts []atomic.Int64, rate float64) string {
 	var recoveryIndex int
 	var percentages []int
-	for start := range len(counts) - windowIntervalCount + 1 {
-		var sum int64
-		for offset := range windowIntervalCount {
-			sum += counts[start+offset].Load()
-		}
-		fraction := float64(sum) / (rate * (windowIntervalCount * interval).Seconds())
+	for index := range counts {
+		fraction := float64(counts[index].Load()) / (rate * interval.Seconds())
 		if fraction < recoveredFraction {
-			recoveryIndex = start + 1
+			recoveryIndex = index + 1
 		}
-		if start%windowIntervalCount == 0 {
-			percentages = append(percentages, int(100*fraction))
-		}
+		percentages = append(percentages, int(100*fraction))
 	}
-	text := fmt.Sprintf("%.1f s", (time.Duration(recoveryIndex) * interval).Seconds())
-	if recoveryIndex+windowIntervalCount > len(counts) {
+	text := (time.Duration(recoveryIndex) * interval).String()
+	if recoveryIndex == len(counts) {
 		text = "none"
 	}
 	if *isVerbose {
