@@ -184,6 +184,9 @@ func newCallError(ctx context.Context, lastErr error, command *command, mayHaveE
 	err.RequestID, err.Since = command.requestID, command.since
 	err.cause = errors.Join(err.cause, ctx.Err())
 	err.needsNewerSince = !mayHaveEffect && command.isSinceRefusal(err)
+	if !command.hasCallerID {
+		err.Message = strings.TrimSuffix(err.Message, api.AllAttemptsSuffix) // The caller knows of no ID.
+	}
 	if command.hasCallerID && err.isAttemptOnly && !mayHaveEffect {
 		refusal := api.NewRefusedAttemptError([]byte(command.requestID), api.ParseError(err.Error()))
 		err.Code, err.Message = ErrUnknown, refusal.Message

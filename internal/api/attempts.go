@@ -9,19 +9,20 @@ import "strings"
 // refusal from that reply. Both forms are text, because they pass through RESP. See journal/silent-resends.md.
 
 const (
-	allAttemptsSuffix    = "; no attempt with this ID has taken effect"
+	// AllAttemptsSuffix ends a refusal that the leader has marked.
+	AllAttemptsSuffix    = "; no attempt with this ID has taken effect"
 	refusedAttemptPrefix = "this attempt had no effect, but an earlier one may have: "
 )
 
 // MarkAllAttempts returns a copy of the refusal e that speaks for every attempt that has reached a leader.
 func (e *Error) MarkAllAttempts() *Error {
-	return &Error{Code: e.Code, Message: e.Message + allAttemptsSuffix}
+	return &Error{Code: e.Code, Message: e.Message + AllAttemptsSuffix}
 }
 
 // CoversAllAttempts reports whether e is true of the earlier attempts of a write too.
 func (e *Error) CoversAllAttempts() bool {
 	if e.Code == CodeRefused {
-		return strings.HasSuffix(e.Message, allAttemptsSuffix)
+		return strings.HasSuffix(e.Message, AllAttemptsSuffix)
 	}
 	return e.Code == CodeConflict || e.Code == CodeAborted
 }

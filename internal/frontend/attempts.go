@@ -81,5 +81,6 @@ func (d *dispatcher) addResult(specification *commandSpecification, reply []byte
 
 func (d *dispatcher) isRefusalOfRestart(err error) bool {
 	s := d.connection.server
-	return s.config.IsRestart && time.Since(s.startTime) < restartResendWindow && ConvertError(err).Code == api.CodeRefused
+	isRestarting := s.config.IsRestart && time.Since(s.startTime) < restartResendWindow
+	return isRestarting && ConvertError(err).Code == api.CodeRefused
 }

@@ -64,7 +64,8 @@ func (c *Call) ExplainError(idText []byte, err *api.Error, isAmbiguous bool) *ap
 
 // NewUnknownError returns the error for a write that may have taken effect. idText may be empty.
 func NewUnknownError(idText []byte, cause string) *api.Error {
-	return api.FormatUnknown(idText, cause+"; the write may have taken effect: resend it with the same ID, or send CANCEL")
+	const advice = "; the write may have taken effect: resend it with the same ID, or send CANCEL"
+	return api.FormatUnknown(idText, cause+advice)
 }
 
 func (g *Gateway) completeCall(call *Call, response *api.Response) {

@@ -17,7 +17,8 @@ func TestRefusalIsDefiniteOnlyWithoutAClientID(t *testing.T) {
 		return api.Response{Error: api.Errorf(api.CodeRefused, "overload")}
 	})
 	unjoined := New(Config{Backend: frontendtest.Start(t, frontendtest.Config{IsUnjoined: true}).Server})
-	for name, root := range map[string]http.Handler{"overloaded": overloaded, "unjoined": unjoined, "witness": New(Config{})} {
+	handlers := map[string]http.Handler{"overloaded": overloaded, "unjoined": unjoined, "witness": New(Config{})}
+	for name, root := range handlers {
 		assert.Equal(t, http.StatusServiceUnavailable, sendRequest(t, root, "POST /v1/put", putBody).Code, name)
 		resend := sendRequest(t, root, "POST /v1/put", withID)
 		assert.Equal(t, http.StatusGatewayTimeout, resend.Code, name)

@@ -169,7 +169,8 @@ func runOutcome(e *exchange, message *outcomeRequest) (any, error) {
 }
 
 func runCancel(e *exchange, message *cancelRequest) (any, error) {
-	return e.requestOutcome(&api.Request{Kind: api.KindCancel, Since: convertSince(message.Since)}, &message.outcomeRequest)
+	request := api.Request{Kind: api.KindCancel, Since: convertSince(message.Since)}
+	return e.requestOutcome(&request, &message.outcomeRequest)
 }
 
 func (e *exchange) requestOutcome(request *api.Request, message *outcomeRequest) (any, error) {

@@ -15,7 +15,7 @@ const (
 	minBudgetPeriodCount = 1024
 )
 
-// expiryPeriod holds the records up to lastIndex, which were applied in [startMillis, endMillis) on the retention clock.
+// expiryPeriod holds the records up to lastIndex, applied in [startMillis, endMillis) on the retention clock.
 type expiryPeriod struct {
 	startMillis, endMillis int64
 	lastIndex              uint64

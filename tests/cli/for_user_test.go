@@ -19,14 +19,15 @@ func TestAdministratorSettlesTheRequestOfAnotherUser(t *testing.T) {
 	manifest := clustertest.StartCluster(t, options).GetManifest()
 	node := manifest.GetDataNodes()[0]
 	logIn := func(address, user string) shell {
-		return shell{t: t, environment: []string{"QUORATE_ADDR=" + address, "QUORATE_USER=" + user, "QUORATE_PASSWORD=p"}}
+		return shell{t: t}.withEnvironment("QUORATE_ADDR="+address, "QUORATE_USER="+user, "QUORATE_PASSWORD=p")
 	}
 	anonymous := shell{t: t, environment: []string{"QUORATE_ADDR=" + node.ClientAddress}}
 	anonymous.withInput("p").runCommand("user", "create", "root", "--right", "*=admin")
 	root := logIn(node.ClientAddress, "root")
 	root.withInput("p").runCommand("user", "create", "app", "--right", "*=write,sailings=admin")
 
-	for id, address := range map[string]string{"node": node.ClientAddress, "router": manifest.Routers[0].ClientAddress} {
+	addresses := map[string]string{"node": node.ClientAddress, "router": manifest.Routers[0].ClientAddress}
+	for id, address := range addresses {
 		root, app := logIn(address, "root"), logIn(address, "app")
 		app.runCommand("put", "sailings", "k", "v", "--id", id)
 		require.Regexp(t, `not_found\nuser +root`, root.runCommand("outcome", id))
