@@ -86,6 +86,7 @@ removed, and seeds from 1:
 | The age of `SINCE` | 283 | `final_outcome` |
 | The age of the contact, as in 0.1.0 | 99 | `at_most_once` |
 | Closing connections at a gap, as in 0.1.0 | 1,682 | `at_most_once` |
+| The budget, as in 0.2.0 | 2 of the first 400 | `at_most_once`, `outcome` |
 | Requiring a later epoch than the fence's | 256 | `at_most_once` |
 | The fork as an orphan's age; the leader's own marks | none attributable | A directed test each |
 

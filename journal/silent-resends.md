@@ -33,6 +33,8 @@ Reading every source of `REFUSED` found more of the kind than the load balancer:
 The `UNKNOWN` quotes the refusal. A caller that has generated the ID knows all attempts, and unwraps it: the Go client, the command line, a
 router and the HTTP handler. They still give `REFUSED`, and do not retry an overload.
 
+Of seeds 1 to 400, 18 fail if a fence's refusal is marked. None fails without the confirmation of the epoch, which has a directed test.
+
 **What remains.** An attempt that is still in a paused proxy when its resend is refused is the same bytes as the retry that the docs allow, so
 it can take effect afterwards. Only the third or fourth option, or `CANCEL`, excludes that. `NOAUTH` and `NOPERM` after a revocation speak only for
 their attempt: `UNKNOWN` would hide every missing right.
