@@ -6,7 +6,7 @@ import (
 )
 
 // AdoptHTTPConnection returns the Conn below a connection of an http.Server, and has it closed when its Context ends.
-// Call it from ConnContext. A replaced connection would otherwise keep its descriptor, and so block every listener.
+// Call it once. A replaced connection would otherwise keep its descriptor, and so block every listener.
 func AdoptHTTPConnection(connection net.Conn) *Conn {
 	if secure, ok := connection.(*tls.Conn); ok {
 		connection = secure.NetConn()

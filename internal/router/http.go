@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/tervola/quorate/internal/clientlistener"
@@ -13,35 +14,85 @@ import (
 	"github.com/tervola/quorate/internal/httpapi"
 )
 
-// maxHTTPConnectionCount bounds the memory of HTTP connections, each of which may hold 40 KiB before it has sent a
-// request. A new one replaces the oldest, once that has had minHTTPConnectionAge for its request.
-const maxHTTPConnectionCount, minHTTPConnectionAge = 4096, 100 * time.Millisecond
+// Anyone can open as many HTTP connections as the router has descriptors. Were each to send 16 KiB of headers, they
+// would exceed its memory. So only largeRequestSlotCount requests at once are read beyond smallRequestBytes.
+const (
+	smallRequestBytes, largeRequestSlotCount = 2 << 10, 256
+	largeRequestTimeout                      = 10 * time.Second
+)
+
+// httpListener accepts *httpConnection values.
+type httpListener struct {
+	*clientlistener.Listener
+	largeRequests *fairshare.UserQueue
+}
+
+func (l httpListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	c := &httpConnection{Conn: clientlistener.AdoptHTTPConnection(connection)}
+	c.ctx, c.turn = fairshare.WithTurn(fairshare.WithOwner(c.Context, c.GetOwner()), l.largeRequests)
+	return c, nil
+}
+
+// httpConnection holds turn from the moment at which a request becomes large until its reply.
+type httpConnection struct {
+	*clientlistener.Conn
+	ctx  context.Context
+	turn *fairshare.Turn
+	// requestBytes have been read since the last write.
+	requestBytes atomic.Int64
+}
+
+func (c *httpConnection) Read(buffer []byte) (int, error) {
+	if freeBytes := smallRequestBytes - int(c.requestBytes.Load()); freeBytes > 0 {
+		buffer = buffer[:min(len(buffer), freeBytes)]
+	} else if err := c.takeTurn(); err != nil {
+		return 0, err
+	}
+	count, err := c.Conn.Read(buffer)
+	c.requestBytes.Add(int64(count))
+	if err != nil {
+		c.turn.Release() // Close may have preceded takeTurn.
+	}
+	return count, err
+}
+
+func (c *httpConnection) takeTurn() error {
+	ctx, cancel := context.WithTimeout(c.ctx, largeRequestTimeout)
+	defer cancel()
+	return c.turn.Take(ctx)
+}
+
+func (c *httpConnection) Write(data []byte) (int, error) {
+	c.requestBytes.Store(0)
+	c.turn.Release()
+	return c.Conn.Write(data)
+}
+
+func (c *httpConnection) Close() error {
+	defer c.turn.Release()
+	return c.Conn.Close()
+}
 
 // startHTTP serves the health checks and the metrics, if the router has an address for them.
 func (r *Router) startHTTP(ctx context.Context, limits *clientlistener.Limits, config *tls.Config) (func(), error) {
 	if r.options.HTTPAddress == "" {
 		return func() {}, nil
 	}
-	var listener net.Listener
-	listener, err := r.listen(ctx, r.options.HTTPAddress, limits)
+	accepting, err := r.listen(ctx, r.options.HTTPAddress, limits)
 	if err != nil {
 		return nil, err
 	}
+	largeRequests := fairshare.NewUserQueue(largeRequestSlotCount, largeRequestSlotCount)
+	var listener net.Listener = httpListener{accepting, largeRequests}
 	if config != nil {
 		listener = tls.NewListener(listener, config)
 	}
 	mux := httpapi.NewMonitoringMux(r.metrics.registry, r.checkReadiness, r.options.Pprof)
 	server := httpapi.NewServer(mux, r.logger)
-	connections := &fairshare.Pool{Limit: maxHTTPConnectionCount, MinAge: minHTTPConnectionAge}
-	server.ConnContext = func(ctx context.Context, connection net.Conn) context.Context {
-		accepted := clientlistener.AdoptHTTPConnection(connection)
-		hold := &fairshare.Hold{Pool: connections, Revoke: accepted.Abort}
-		if !hold.Resize(accepted.GetOwner(), 1) {
-			accepted.Abort()
-		}
-		context.AfterFunc(accepted.Context, func() { hold.Release() })
-		return ctx
-	}
 	go func() {
 		err := server.Serve(listener)
 		if !errors.Is(err, http.ErrServerClosed) {

@@ -3,6 +3,7 @@ package cli_test
 import (
 	"io"
 	"net"
+	"strings"
 	"testing"
 	"time"
 
@@ -22,12 +23,13 @@ func TestIdleHTTPConnectionsExcludeNoClientOfARouter(t *testing.T) {
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, cluster.Close()) })
 	router := cluster.GetManifest().Routers[0]
+	largeHeader := strings.Repeat("x", 8<<10) // Each request needs a turn, and must release it.
 	for range conventionalFileLimit {
 		connection, err := new(net.Dialer).DialContext(t.Context(), "tcp", router.HTTPAddress)
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = connection.Close() })
 		require.NoError(t, connection.SetDeadline(time.Now().Add(20*time.Second)))
-		_, err = io.WriteString(connection, "GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n")
+		_, err = io.WriteString(connection, "GET /healthz HTTP/1.1\r\nHost: localhost\r\nX: "+largeHeader+"\r\n\r\n")
 		require.NoError(t, err)
 		_, err = connection.Read(make([]byte, 1024))
 		require.NoError(t, err)
