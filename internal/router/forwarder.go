@@ -141,6 +141,9 @@ func (f *forwarder) Submit(submitted *gateway.Call) {
 func (f *forwarder) countCall(l *lane, sign int) {
 	f.callCount += sign
 	l.callCount += sign
+	if isLarge := l.callCount >= largeBacklogCount; isLarge != l.pool.hasLargeBacklog.Load() {
+		l.pool.hasLargeBacklog.Store(isLarge)
+	}
 	switch {
 	case l.callCount == 0 && l.isRevoked:
 		l.pool.close()

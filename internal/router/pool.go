@@ -27,6 +27,8 @@ type pool struct {
 	// isWaiting says that the pool has unanswered calls. activity signals that it has become true.
 	isWaiting atomic.Bool
 	activity  chan struct{}
+	// hasLargeBacklog says that the pool has at least largeBacklogCount unanswered calls.
+	hasLargeBacklog atomic.Bool
 	// catchUpUntil is the host.Time until which the calls that waited for the present route may still delay probes.
 	catchUpUntil atomic.Int64
 	// tenure is never nil.

@@ -30,6 +30,8 @@ const (
 	distanceMargin = 5 * time.Millisecond
 	// avoidanceTimeout keeps a pool from returning to a node that lags again and again.
 	avoidanceTimeout = 20 * time.Second
+	// A pool with largeBacklogCount unanswered calls counts as congested: a move would take maxCatchUpTime.
+	largeBacklogCount = int(maxCatchUpTime / catchUpTimePerCall)
 	// raceTimeout returns to the maintenance of connections while no node reaches a leader.
 	raceTimeout = time.Second
 	// A congested router leaves a node that has replied within congestedSilence only once per congestedMoveInterval.
@@ -166,8 +168,12 @@ func (s *selector) moveTo(next *nodeConnection, reason string) {
 // better, but the load would follow, and each move sends the whole backlog again.
 func (s *selector) isMoveFutile() bool {
 	now := s.router.loop.Now()
-	isReplying := now-time.Duration(s.active.repliedAt.Load()) < congestedSilence
-	isCongested := time.Since(s.movedAt) < congestedMoveInterval && s.router.server.IsCongested()
+	// Calls that wait for their scope get no reply, so the status shows whether their node works.
+	status := s.active.status.Load()
+	holdsBacklog := s.hasLargeBacklog.Load() && status.Contact.Epoch != 0 &&
+		time.Since(status.receivedAt) < congestedSilence
+	isReplying := holdsBacklog || now-time.Duration(s.active.repliedAt.Load()) < congestedSilence
+	isCongested := time.Since(s.movedAt) < congestedMoveInterval && (holdsBacklog || s.router.server.IsCongested())
 	return isReplying && (isCongested || now < time.Duration(s.catchUpUntil.Load()))
 }
 
