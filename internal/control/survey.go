@@ -17,7 +17,8 @@ import (
 //
 // Leading is itself a load, so a successor may turn out as slow as its predecessor. Two rules keep leadership from
 // oscillating. A node that has handed over for being slow is no candidate for candidacyBackoff. And a successor that
-// is never fast starts no survey for successorBackoff.
+// is never fast starts no survey for successorBackoff, unless it becomes much slower still or is outside the
+// preferred group.
 //
 // The measurements behind these values are in journal/leader-placement.md.
 const (
@@ -130,11 +131,14 @@ func (n *Node) advanceSurvey() {
 func (n *Node) isSurveyDue(delay time.Duration) bool {
 	s := &n.lease.survey
 	isIntervalOver := n.now-s.endedAt >= surveyInterval
-	isSlow := n.options.HandsOverWhenSlow && delay > slowDelay && (isIntervalOver || isMuchSlower(delay, s.lowestDelay))
+	if n.options.HandsOverWhenSlow && isMuchSlower(delay, s.lowestDelay) {
+		return true
+	}
+	isSlow := n.options.HandsOverWhenSlow && delay > slowDelay && isIntervalOver
 	isStarved := s.cpu.isStarved && (isIntervalOver || s.cpu.waitPercent > s.lowestWaitPercent*3/2)
 	preferred := n.selectPreferred()
 	isMisplaced := preferred != 0 && !preferred.Contains(n.self) && isIntervalOver
-	return (isSlow || isStarved || isMisplaced) && n.now >= s.backoffUntil
+	return ((isSlow || isStarved) && n.now >= s.backoffUntil) || isMisplaced
 }
 
 // judgeSurvey counts a node as faster only if the leader was much slower throughout the survey. A stall that all nodes

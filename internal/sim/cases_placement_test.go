@@ -250,3 +250,19 @@ func TestLeaderUndoesASwitchoverThatStopsWrites(t *testing.T) {
 	s.runFor(1500 * time.Millisecond)
 	s.requireLeader(3, "a,c")
 }
+
+// No node is ever fast here, so the successor cannot show that leading does not slow it.
+func TestSuccessorWithANewFaultHandsOverToo(t *testing.T) {
+	s := startPlacementScenario(t, threeByThree, "")
+	for _, n := range s.nodes {
+		n.extraDiskDelay = 60 * time.Millisecond
+	}
+	s.runFor(5 * time.Second)
+	for epoch := uint64(2); epoch <= 3; epoch++ {
+		leader := s.findLeader()
+		leader.extraDiskDelay = 600 * time.Millisecond
+		s.runFor(8 * time.Second)
+		require.Equal(t, epoch, s.state.Epoch)
+		require.NotEqual(t, leader.name, s.findLeader().name)
+	}
+}

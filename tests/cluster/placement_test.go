@@ -55,8 +55,8 @@ func TestLeadershipReturnsOnlyToAMajorityOfThePreferredGroup(t *testing.T) {
 	f.injectFault("stop", "a1", "a2", "a3")
 	f.waitForLeaderIn("b", "c")
 	f.injectFault("start", "a1")
-	// The leader surveys the preferred group within 13 s.
-	for deadline := time.Now().Add(15 * time.Second); time.Now().Before(deadline); time.Sleep(250 * time.Millisecond) {
+	// The leader surveys the preferred group twice meanwhile.
+	for deadline := time.Now().Add(26 * time.Second); time.Now().Before(deadline); time.Sleep(250 * time.Millisecond) {
 		status, err := f.Admin.GetStatus(t.Context())
 		require.NoError(t, err)
 		require.NotEqual(t, "a1", status.Leader)
