@@ -9,7 +9,7 @@ the commit at which they were taken; [docs/](../docs) has the current ones. The 
 | [Prior art](prior-art.md) | What other systems do, and what was taken from them |
 | [Two planes](two-planes.md) | Raft for metadata only, because it would truncate writes under weak rules |
 | [Lease and failover](lease-and-failover.md) | The lease's length, and who leads next |
-| [Leader placement](leader-placement.md) | How a slow leader finds a better one, and why a heartbeat does not show a lack of CPU |
+| [Leader placement](leader-placement.md) | How a slow leader finds a better one, why a heartbeat does not show a lack of CPU, and how floors rank the leaders |
 | [Reads without a trusted clock](clocks.md) | A majority confirms reads; why no local `STALE` read is safe; what a deposed leader can still acknowledge |
 | [Cluster time and expiry](cluster-time.md) | The middle wall clocks bound the time; a delete ignores versions and scopes |
 | [Disk check](disk-check.md) | Peers remember each disk's progress, since an old image looks valid by itself |

@@ -16,8 +16,6 @@ The leader's own figures cannot tell a slow leader from a slow cluster, so anoth
 | Any one faster candidate suffices | Three needless handovers in 30 minutes, all while other work held the machine at a load of 90 to 145: 46 to 91 ms against 11 to 31 for the chosen one of eight |
 | **Half of the candidates must be faster** | Chosen. The 30 minutes were not repeated with it |
 
-A slow disk causes no handover. The majority does not need the leader's disk, and `ALL` would wait for it under any leader.
-
 Rough times on ten processes of a busy machine, one run each:
 
 | Fault of the leader | Successor serves after | Errors |
@@ -31,6 +29,47 @@ CPU. A wait that has grown by half now starts the next survey at once.
 
 ## Staying in the group
 
-Handing back to the old group after each failover would cost a second gap. So the controller names the favored nodes in its command, and they rank
-above a longer log, but below fitness and coverage. The command carries them so that an older log replays to the same leader. The controller waits up to 25 ms
-for a favored node, and only for one that answered its last Raft heartbeat, so the loss of a whole group costs no wait.
+Handing back to the old group after each failover would cost a second gap. So the group is part of a candidate's rank, which counts
+above a longer log, but below fitness and coverage. The command carries the ranks, so that every member derives the same leader. The controller waits up to 25 ms
+for a node of a better group, and only for one that answered its last Raft heartbeat, so the loss of a whole group costs no wait.
+
+## Floors
+
+**Problem.** Staying in the group went too far. With a2 stopped and a1 killed, a3 led alone, and refused every `group_strict` write until a switchover,
+which `preferred_group` undid.
+
+One rank now serves elections and handovers: unmet floors, the preferred group, the last leader's group. An election cannot be enough, since it may have to take
+the longest log, and nodes fail later. So the leader compares itself with the others at each heartbeat.
+
+| Question | Choice | Rejected, and not built |
+|---|---|---|
+| Which floors? | Those in use cause a handover. Unused named scopes only rank | All named scopes: `group_strict` always exists, so in groups of two each restart would move the leader for nobody. The price is that a scope's first write can be refused |
+| How does a failover know the scopes that clients send? | The leader records them in the control state, without their timeouts | Heartbeats: a restart forgets them, and `switchover` and `status` need them too |
+| Conflicting floors | Counts, with the catalog's before any scope text | Moving only if no floor is lost: any user's text could pin the leader |
+| Flapping replicas | A node counts against the leader after 700 ms of lagging, and for a successor after 700 ms of keeping up | A survey: 2 s more of refusals |
+| Leaders that each lack the links to their own group | Each process backs off from 2 s to a minute | |
+
+On ten processes at 2,000 `group_strict` writes/s, with a2 and a3 killed, b1 served 1.5 s after a1 had been elected beside the dying a3. 2,257 writes
+failed (one run). A quarter of the simulator's seeds end by cutting off most of the leader's group where the topology allows it, and require `group_strict` to commit.
+
+## A slow disk
+
+The first version ignored the leader's disk, since a majority does not need it. But `ASYNC` does: with `slow-disk` at 400 ms, those writes took 1.2 s. The last
+append's duration is now part of a node's delay. The log's worker measures it, because the engine's own figure includes the wait for a busy loop, and would turn
+overload into a handover. The leader is judged by its lowest median during the survey: its window is shorter than the others', so it sees a shared stall first.
+
+The first run on real processes did not hand over in 6 s. That leader was itself a successor, and on the loaded machine never fast enough to end its
+minute of backoff. A delay that becomes much worse now starts a survey regardless. One run each, at 2,000 writes/s and a load of 100 on 32 cores:
+
+| Fault of the leader | Successor serves after | Errors |
+|---|---|---|
+| 50 ms of link delay | About 3 s | None |
+| `slow-disk` of 400 ms, `async` writes | 3.1 s | 830 writes, around the last second before the handover |
+
+The simulator shows such errors to be refusals: the monitor finds `ASYNC` unreachable once the leader's disk lags by a second.
+
+## Returning to a group that keeps failing
+
+Seven pauses of the preferred group's leader caused seven failovers. Every member now counts the elections that leave that group, so the failing node's own
+restarts reset nothing. The first return is prompt, and later ones wait for 1 to 16 minutes. In the simulator, seven pauses 18 s apart cause three failovers.
+The return no longer waits for a successor's minute of backoff, which a noisy machine started without any slow leader.

@@ -60,7 +60,7 @@ the machine's load.
   653 ms and 694 ms (100 seeds). Retrying after one tick, doubling each time, gives the 463 ms and 578 ms above.
 - **No copy before leading.** To elect a node that lacks the best log, the longer reports are ignored as if they had not
   arrived. Coverage of the remaining reports keeps that safe. Candidates are ranked by: direct links to a majority, fewest
-  fenced grants, fitness, being the named successor, longest log, smallest apply backlog, lowest ID.
+  fenced grants, fitness, being the named successor, [floors and group](leader-placement.md), longest log, smallest apply backlog, lowest ID.
 - **Links come first in that ranking** because a node that reaches the controller but no majority would win on its ID, fail to
   get a lease, and could win again. Each data node probes its peers while its seal is being written.
 - **The grace period (100 ms) applies only if it can help:** a grant is uncovered, the best candidate is unfit or poorly

@@ -75,3 +75,10 @@ With no clients on the leader, 180,000 writes/s had p99 598 ms with the first va
 With 2,000 pipelined connections the tunnel is not the limit, and the peak is 161,000 to 165,000 writes/s. The engine loop is then 84% busy,
 at 5.2 µs per write. 30% of that is cache misses in the overlay's two maps, 13% allocation, 8% decoding and 7% encoding the frame. Not
 tried: a hash chain of sequence numbers that needs no deletes, and moving both codecs off the loop.
+
+## A zone that split during a backlog
+
+`TestBacklogDrainsWithDeadRelays` took 2.9 to 3.9 s instead of under 1.2 with 4 of 150 seeds. One group had drained its share of the backlog, at 1 ms of
+queue, while the others still had 110 ms. The lowest queue then said that the leader's link was free, so a third group became a zone of its own, and its extra
+copies kept the link full. Taking the second lowest queue changed nothing, since a whole group was prompt. Now a queue toward the leader's own group also
+counts as a full link: 0 of 150.
