@@ -26,9 +26,10 @@ select the other. A certificate error was permanent in the Go client, so a forei
 serve. It is now a node's failure once a cluster is pinned.
 
 Release 0.2.0 lacks the command. A router refuses such a node. The Go client accepts it while no address states an ID, and pins the first ID after the upgrade.
+At first it pinned any ID, even a foreign node's while its own cluster was answering. The upgrade is a full stop, so an ID now counts only if no seed still lacks the command.
 
 ## Limits
 
-- Without an explicit ID, a process that starts while only a foreign node answers takes that cluster.
+- Without an explicit ID, a process that starts while only a foreign node answers takes that cluster. So does a Go client whose cluster runs 0.2.0 and is silent.
 - A copy of the data directories has the same ID.
 - The fault suite's raw connections do not check: waiting for a reply would keep their writes out of a paused node's backlog, which is a fault that it tests.

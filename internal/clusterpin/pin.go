@@ -113,10 +113,20 @@ func (p *Pin) recordAnswer(address, id string) {
 	p.answers[address] = id
 }
 
+func (p *Pin) forgetUnstatedAnswers() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	maps.DeleteFunc(p.answers, func(_, id string) bool { return id == UnstatedID })
+}
+
 // pinCluster asks every seed but answeredAddress. It serves several callers, so it outlasts ctx.
 func (p *Pin) pinCluster(ctx context.Context, answeredAddress string) error {
 	if isFinal(p.GetID()) {
 		return nil
+	}
+	isUpgrade := p.GetID() == UnstatedID
+	if isUpgrade {
+		p.forgetUnstatedAnswers()
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), seedTimeout)
 	defer cancel()
@@ -136,10 +146,12 @@ func (p *Pin) pinCluster(ctx context.Context, answeredAddress string) error {
 
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.GetID() == UnstatedID {
-		maps.DeleteFunc(p.answers, func(_, id string) bool { return id == UnstatedID })
-	}
 	ids := slices.Compact(slices.Sorted(maps.Values(p.answers)))
+	if isUpgrade && slices.Contains(ids, UnstatedID) {
+		// An upgrade stops every node first. The pinned cluster still runs, so the stated IDs belong to others.
+		clear(p.answers)
+		return nil
+	}
 	if len(ids) > 1 {
 		return p.newMixedSeedsError(ids)
 	}

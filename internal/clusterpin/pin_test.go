@@ -55,8 +55,10 @@ func TestClusterWithoutAnIDIsPinnedAfterItsUpgrade(t *testing.T) {
 		mixed := newPin("", map[string]string{"b": "own"})
 		require.ErrorIs(t, mixed.CheckNode(t.Context(), "a", UnstatedID), ErrMixedSeeds)
 
-		p := newPin("", map[string]string{"b": UnstatedID})
+		clusterIDs := map[string]string{"b": UnstatedID}
+		p := newPin("", clusterIDs)
 		require.NoError(t, p.CheckNode(t.Context(), "a", UnstatedID))
+		delete(clusterIDs, "b") // An upgrade stops every node first.
 		require.NoError(t, p.CheckNode(t.Context(), "a", "own"))
 		require.ErrorIs(t, p.CheckNode(t.Context(), "c", "other"), ErrOtherCluster)
 	})
@@ -70,4 +72,19 @@ func TestOnlyAMissingCommandMeansAnUnstatedID(t *testing.T) {
 		_, ok := DecodeReply(resp.Value{Type: resp.TypeError, Bytes: []byte(text)})
 		require.Equal(t, expected, ok, text)
 	}
+}
+
+func TestAnIDIsNotPinnedWhileTheClusterWithoutOneAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		clusterIDs := map[string]string{"a": UnstatedID, "b": UnstatedID}
+		p := newPin("", clusterIDs)
+		require.NoError(t, p.CheckNode(t.Context(), "a", UnstatedID))
+		require.ErrorIs(t, p.CheckNode(t.Context(), "c", "other"), ErrOtherCluster)
+		require.NoError(t, p.CheckNode(t.Context(), "b", UnstatedID))
+
+		// The upgrade stops every node, and the other cluster's node has gone.
+		clear(clusterIDs)
+		require.NoError(t, p.CheckNode(t.Context(), "a", "own"))
+		require.Equal(t, "own", p.GetID())
+	})
 }
