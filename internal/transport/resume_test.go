@@ -16,6 +16,11 @@ import (
 
 // startResettingProxy closes each connection after it has forwarded a random number of the dialer's bytes.
 func startResettingProxy(t *testing.T, target string, minBytes int) (address string) {
+	return startLimitingProxy(t, target, minBytes, func(server *net.TCPConn) { _ = server.CloseWrite() })
+}
+
+// startLimitingProxy forwards a random number of the dialer's bytes on each connection, and then calls handleLimit.
+func startLimitingProxy(t *testing.T, target string, minBytes int, handleLimit func(*net.TCPConn)) (address string) {
 	listener, random := listenOnLoopback(t, ""), rand.New(rand.NewPCG(1, 2))
 	go func() {
 		for {
@@ -31,7 +36,7 @@ func startResettingProxy(t *testing.T, target string, minBytes int) (address str
 			byteCount := int64(minBytes + random.IntN(minBytes))
 			go func() {
 				_, _ = io.CopyN(server, client, byteCount)
-				_ = server.(*net.TCPConn).CloseWrite()
+				handleLimit(server.(*net.TCPConn))
 			}()
 			go func() {
 				_, _ = io.Copy(client, server)
@@ -89,4 +94,33 @@ func TestRestartedReceiverGetsNoMessageAgain(t *testing.T) {
 	}, testTimeout, redialDelay)
 	a.Send(b.peer.ID, host.ChannelControl, []byte("second"))
 	require.Equal(t, "second", string(b.receiveMessage(t).payload))
+}
+
+// Each message blocks the receiver for longer than stallTimeout, so every connection is replaced.
+func TestSlowReceiverProgressesAndCostsFewConnections(t *testing.T) {
+	const messageCount = 5
+	issue := newIssuer(t)
+	a, b := startPair(t, Config{TLS: issue("a")}, Config{TLS: issue("b")})
+	connections, startTime := &a.GetCounters(host.ChannelReplication).Connections, time.Now()
+	buildPayload := func(number int) []byte { return bytes.Repeat([]byte{byte(number)}, 1<<20) }
+	for number := range messageCount {
+		a.Send(b.peer.ID, host.ChannelReplication, buildPayload(number))
+	}
+	for number := range messageCount {
+		time.Sleep(stallTimeout + acknowledgementInterval)
+		require.True(t, bytes.Equal(buildPayload(number), b.receiveMessage(t).payload), number)
+	}
+	require.LessOrEqual(t, connections.Load(), uint64(1+time.Since(startTime)/stallTimeout))
+}
+
+// Each connection stalls before it has carried two TLS records of the maximum size.
+func TestStallingConnectionsCompleteALongMessage(t *testing.T) {
+	issue := newIssuer(t)
+	b := startNode(t, Peer{ID: 1, Name: "b"}, Config{TLS: issue("b")})
+	address := startLimitingProxy(t, b.peer.Address, tlsRecordBytes, func(*net.TCPConn) {})
+	a := startNode(t, Peer{ID: 0, Name: "a"}, Config{TLS: issue("a"), DialAddresses: map[string]string{"b": address}})
+	joinNodes(a, b)
+	payload := bytes.Repeat([]byte("long"), tlsRecordBytes)
+	a.Send(b.peer.ID, host.ChannelReplication, payload)
+	require.True(t, bytes.Equal(payload, b.receiveMessage(t).payload))
 }
