@@ -24,6 +24,16 @@ type SuspendedWrites struct {
 	Fenced []control.Loss `json:"fenced,omitempty"`
 }
 
+// ListTables returns the tables of the suspended writes of every epoch, in ascending order.
+func (s *SuspendedWrites) ListTables() []api.TableID {
+	tables := slices.Clone(s.Tables)
+	for _, span := range s.Fenced {
+		tables = append(tables, span.Tables...)
+	}
+	slices.Sort(tables)
+	return slices.Compact(tables)
+}
+
 func describeSuspended(snapshot *store.Snapshot) (*SuspendedWrites, error) {
 	suspended := &SuspendedWrites{}
 	var spans []control.Loss

@@ -17,7 +17,7 @@ func (c *Console) PrintBackup(manifest *backup.Manifest) error {
 		result["suspended_count"] = suspended.Count
 		if suspended.Count > 0 {
 			c.printNote("Note: the backup lacks %d writes to %v that were still waiting for their scope.",
-				suspended.Count, state.GetTableNames(suspended.Tables))
+				suspended.Count, state.GetTableNames(suspended.ListTables()))
 		}
 	}
 	return c.printResult(result, func(r report) {
