@@ -100,6 +100,9 @@ try {
 
   killNodes("b1", "b2", "b3", "a3");
   await waitForHealth("Unknown");
+  await interceptStatus((status) => (status.state_unknown = false));
+  await waitForHealth("No leader");
+  await page.unrouteAll({ behavior: "wait" });
 
   const markup = "<b>text</b>";
   await interceptStatus((status) => status.warnings.push(markup));
