@@ -56,7 +56,7 @@ type State struct {
 	Resigned  bool
 	Successor api.NodeID
 	History   History
-	// SealedLogs holds what the reports that elected Leader say about the logs.
+	// SealedLogs holds the logs whose reports elected Leader.
 	SealedLogs []SealedLog `json:",omitempty"`
 	// Grants holds the open grants of Epoch and of earlier epochs. SetLeader opens the base grant.
 	Grants []Grant
@@ -134,12 +134,8 @@ type EpochStart struct {
 // next starts; the last is unbounded.
 type History []EpochStart
 
-// SealedLog says that Node has confirmed no entry of the history above LastIndex. Any one Uncertain log may be wrong.
-type SealedLog struct {
-	Node      api.NodeID
-	LastIndex uint64
-	Uncertain bool `json:",omitempty"`
-}
+// SealedLog says that Node has reported the end of its log.
+type SealedLog struct{ Node api.NodeID }
 
 // Grant allows Epoch's leader to rely on Rule, counting only the Eligible nodes.
 type Grant struct {
