@@ -157,12 +157,13 @@ func TestOrphanWithoutDecisionIsNotMerged(t *testing.T) {
 	heal()
 	s.waitForLeader(2)
 	require.Len(t, s.state.Fences, 1)
+	s.startNodes("a1") // The others would lift the fence without its report.
+	s.runFor(time.Second)
 	for _, n := range s.getNodes("a2,a3") {
 		n.heal()
 	}
-	s.startNodes("a1") // The others would lift the fence without its report.
-	s.runFor(time.Second)
-	s.restartUntilLifted("a2,a3")
+	s.requireCondition(func() bool { return len(s.state.Fences) == 0 })
+	s.runFor(20 * time.Millisecond)
 	s.requireValue("events", "k", "")
 }
 
