@@ -24,10 +24,10 @@ func newTwoGroupState(t *testing.T, table control.Table, sentScopes ...string) *
 
 func TestStatusWarnsOfUnmetFloorsInUse(t *testing.T) {
 	for expected, state := range map[string]*control.State{
-		"": newTwoGroupState(t, control.Table{}),
-		`MAJORITY ORIGIN_GROUP of table "t" is unreachable, with a2,a3 down`: newTwoGroupState(t, control.Table{DefaultScope: "group_strict"}),
-		`of scope "group_strict"`: newTwoGroupState(t, control.Table{}, "group_strict"),
-		"of the inline scope":     newTwoGroupState(t, control.Table{}, "ANY 2 ORIGIN_GROUP"),
+		"":                                    newTwoGroupState(t, control.Table{}),
+		`"t" is unreachable, with a2,a3 down`: newTwoGroupState(t, control.Table{DefaultScope: "group_strict"}),
+		`of scope "group_strict"`:             newTwoGroupState(t, control.Table{}, "group_strict"),
+		"of the inline scope":                 newTwoGroupState(t, control.Table{}, "ANY 2 ORIGIN_GROUP"),
 	} {
 		leader := api.LeaderStatus{Epoch: state.Epoch}
 		for _, name := range []string{"a1", "b1", "b2", "b3"} {
@@ -52,5 +52,5 @@ func TestSwitchoverNeedsConfirmationForAnInlineScopeInUse(t *testing.T) {
 	require.NoError(t, checkOutage(state, after, nodes))
 	state.SentScopes = []string{"ALL ORIGIN_GROUP"}
 	after.SentScopes = state.SentScopes
-	require.ErrorContains(t, checkOutage(state, after, nodes), `the inline scope "ALL ORIGIN_GROUP" would be unreachable`)
+	require.ErrorContains(t, checkOutage(state, after, nodes), `scope "ALL ORIGIN_GROUP" would be unreachable`)
 }

@@ -71,7 +71,8 @@ func (n *Node) advanceLease() {
 		return
 	}
 	if l.epoch != state.Epoch {
-		*l = lease{epoch: state.Epoch, length: newLeaseLength(n.now), survey: n.newSurvey(), succession: newSuccession(n.now)}
+		*l = lease{epoch: state.Epoch, length: newLeaseLength(n.now), survey: n.newSurvey()}
+		l.succession = newSuccession(n.now)
 	}
 	// The engine sees no new State while the disk is stalled. Only it can resign, so let the lease expire.
 	isStalled := n.writer.busySince != 0 && n.now-n.writer.busySince > stalledWriteTimeout

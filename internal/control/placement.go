@@ -103,7 +103,8 @@ func newSuccession(now host.Time) (s succession) {
 	return s
 }
 
-// observeLagging returns the nodes that have kept up for replicaSettlingTime, and those that have not lagged for as long.
+// observeLagging returns the nodes that have kept up for replicaSettlingTime, and those that have not lagged
+// for as long.
 func (s *succession) observeLagging(now host.Time, nodes, lagging api.NodeSet) (stable, possible api.NodeSet) {
 	for node := range (lagging ^ s.lagging).All() {
 		s.changedAt[node] = now
@@ -202,7 +203,8 @@ func (n *Node) findBetterLeaders(stable, possible api.NodeSet) (api.NodeSet, han
 		if rankStable.Unmet.compareInUse(ownPossible.Unmet) < 0 {
 			forFloors = forFloors.With(node)
 		}
-		if rankStable.Unmet.compareInUse(ownStable.Unmet) <= 0 && rankPossible.Unmet.compareInUse(ownPossible.Unmet) <= 0 {
+		if rankStable.Unmet.compareInUse(ownStable.Unmet) <= 0 &&
+			rankPossible.Unmet.compareInUse(ownPossible.Unmet) <= 0 {
 			forSpeed = forSpeed.With(node)
 		}
 		if rankStable.compare(ownStable) < 0 && rankPossible.compare(ownPossible) < 0 {

@@ -124,7 +124,10 @@ func (n *Node) advanceSurvey() {
 	case n.now-s.startedAt < surveyDuration+verdictDuration:
 		n.judgeSurvey(delay)
 	default:
-		*s = survey{meter: s.meter, cpu: s.cpu, lowestWaitPercent: s.cpu.waitPercent, lowestDelay: s.lowestDelay, endedAt: n.now}
+		*s = survey{
+			meter: s.meter, cpu: s.cpu, endedAt: n.now,
+			lowestWaitPercent: s.cpu.waitPercent, lowestDelay: s.lowestDelay,
+		}
 	}
 }
 

@@ -63,7 +63,7 @@ type Log struct {
 	busySince host.Time
 	// lastWriteDuration is that of the last append or truncation.
 	lastWriteDuration time.Duration
-	// AppendDuration is that of the last append on the worker. Unlike lastWriteDuration, it omits the wait for a busy loop.
+	// AppendDuration is that of the last append on the worker, so it omits the wait for a busy loop.
 	AppendDuration time.Duration
 	// retryAt is not 0 while the last change to the log failed for lack of space.
 	retryAt host.Time

@@ -157,7 +157,9 @@ func TestBriefOutagesOfTheGroupCauseNoHandover(t *testing.T) {
 // No node reaches its own group, so each leader believes that another group is better.
 func TestHandoversForFloorsBackOff(t *testing.T) {
 	s := startPlacementScenario(t, threeByThree, "", control.Table{Name: "local", DefaultScope: "group_strict"})
-	s.dropMessages(func(m *message) bool { return m.sender.node != m.receiver && m.sender.node.group == m.receiver.group })
+	s.dropMessages(func(m *message) bool {
+		return m.sender.node != m.receiver && m.sender.node.group == m.receiver.group
+	})
 	s.runFor(time.Minute)
 	epoch := s.state.Epoch
 	s.runFor(time.Minute)

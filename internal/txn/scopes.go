@@ -130,7 +130,7 @@ func (s *Scopes) List() []*commit.Scope {
 	return append(listTracked(s.named), listTracked(s.inline)...)
 }
 
-// TakeSentScopes returns, in the form of control.State.SentScopes, the scopes that requests have used since its last call.
+// TakeSentScopes returns, in the form of control.State.SentScopes, the scopes used since its last call.
 func (s *Scopes) TakeSentScopes() (texts []string) {
 	for _, scopes := range []map[string]*compiledScope{s.named, s.inline} {
 		for _, compiled := range scopes {

@@ -11,16 +11,23 @@ import (
 	"github.com/tervola/quorate/internal/devcluster"
 )
 
-// The delay is too short for the lease to expire.
-func TestLeaderWithSlowLinkIsReplaced(t *testing.T) {
-	options := devcluster.Options{Groups: "a=2,b=1", Settings: []string{"auto_handover=true"}}
-	f := startFixture(t, options, "strict", "majority")
-	leader := f.waitUntilHealthy()
-	require.NoError(t, f.InjectFault("delay", []string{leader}, "100ms"))
-	f.waitForFailover(leader)
-	f.waitForReceipts()
-	f.injectFault("heal")
-	f.checkHistory()
+// The link's delay is too short for the lease to expire, and the disk's for the leader to resign as stalled.
+func TestSlowLeaderIsReplaced(t *testing.T) {
+	for _, test := range []struct{ fault, delay, scope string }{
+		{"delay", "100ms", "majority"},
+		{"slow-disk", "400ms", "async"},
+	} {
+		t.Run(test.fault, func(t *testing.T) {
+			options := devcluster.Options{Groups: "a=2,b=1", Settings: []string{"auto_handover=true"}}
+			f := startFixture(t, options, "strict", test.scope)
+			leader := f.waitUntilHealthy()
+			require.NoError(t, f.InjectFault(test.fault, []string{leader}, test.delay))
+			f.waitForFailover(leader)
+			f.waitForReceipts()
+			f.injectFault("heal")
+			f.checkHistory()
+		})
+	}
 }
 
 // startPlacementFixture restores the server's default of auto_handover.
@@ -63,16 +70,5 @@ func TestLeadershipReturnsOnlyToAMajorityOfThePreferredGroup(t *testing.T) {
 	}
 	f.injectFault("start", "a2", "a3")
 	f.waitForLeaderIn("a")
-	f.checkHistory()
-}
-
-func TestLeaderWithSlowDiskIsReplaced(t *testing.T) {
-	options := devcluster.Options{Groups: "a=2,b=1", Settings: []string{"auto_handover=true"}}
-	f := startFixture(t, options, "strict", "async")
-	leader := f.waitUntilHealthy()
-	require.NoError(t, f.InjectFault("slow-disk", []string{leader}, "400ms"))
-	f.waitForFailover(leader)
-	f.waitForReceipts()
-	f.injectFault("heal")
 	f.checkHistory()
 }
