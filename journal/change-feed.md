@@ -21,6 +21,41 @@ decompression on the busiest node; it was not built.
 - **A node that is cut off looks idle.** The first version returned empty pages for ever, so a consumer never failed over. A reply
   whose cursor has not moved now needs an answer from the leader.
 
+## A node that cannot serve a cursor
+
+In 0.2.0 the check above ran only when `BLOCK` ended, so a node that was cut off kept a consumer silent for up to five minutes. A node that
+reached the leader but applied nothing looked idle for ever. Now one request for the leader's position, twice a second, serves all blocked
+consumers. They are refused if it fails, or if the node has not applied that position 4.5 s later. The gateway's own record of a silent leader
+would have cost no request, but does not show a stalled apply.
+
+A frozen node refuses nothing. The Go client's probes would find it in 100 ms, but at 25 requests a second for an idle consumer. So it divides
+`BLOCK` into commands of 3 s.
+
+| A cursor that precedes the node's log | |
+|---|---|
+| The node fetches the page from a peer | Not built. It would serve plain RESP and HTTP too, but needs a peer message of 4 MiB and its own flow control |
+| The client tries its next address | Not enough: the command line often has one, and a whole client should not leave a good node for its feed |
+| **Ask all members at once for one change, and remember who had it** | One search in `feed/cursor`, for the router and the Go client |
+
+The only node with the cursor may be down, so the search advises a reload only after every member has answered.
+
+## Consumers behind a router
+
+2,000 consumers of one 1 MiB change each had a connection to a node. The node encoded 2,000 copies at once, outside every slot, and each move
+of the router dialed and sent them all again.
+
+| Option | |
+|---|---|
+| Merge identical commands | Not built. Distinct cursors or limits defeat it, and a joined read may predate the consumer's own write |
+| Only slow the node's replies | Not built. The kernel would still hold up to a page for each connection, and a move would still repeat all |
+| **Block in the router; fetch in 32 slots for each user** | One blocked command for each user and table. 200 consumers held 481 to 725 connections before, and under 100 now |
+| Give the shared command's page to all who wait | Only up to 16 KiB. Large pages of 1,000 tables would stay in memory while their consumers wait for a turn |
+
+A page above 16 KiB now takes a turn before it is read, and keeps it until it is encoded. The old slots ended before the encoding, and judged an
+entry by its compressed size. While unread replies fill half of their budget, the turn includes the sending, so prompt readers wait instead of
+being refused. Turns alone left the router at 1.6 to 2.0 of five shared cores, and another user's p99 at 58 to 122 ms. Pacing a user whose
+pages wait for each other, at 32 MiB/s per core, gave 0.95 cores and 31 to 41 ms. These are single runs.
+
 ## Measured
 
 One Go consumer read a backlog of 435,960 changes of 1 KB in pages of 4 MiB, with `GOMAXPROCS=2`, on a shared, loaded machine. The

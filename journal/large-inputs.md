@@ -52,6 +52,21 @@ leader keeps nothing for connections that have closed. The simulator draws allow
 Expiry was quadratic: each scan for 2,000 keys passed all the keys that it had already deleted. At 17,000 keys/s it was slower than
 the write load. A write that is applied late can lie behind the cursor, so scans restart after 100 times the last restart's duration.
 
+## The same inputs through a router
+
+Single runs of 3 s, with three data nodes, a router, the main job and the input on five cores of a busy machine.
+
+| Input | Found | Change | After |
+|---|---|---|---|
+| 18,000 idle HTTP connections | The router never closed one that it had replaced, so both listeners waited for a descriptor: new clients for over 5 s | Close it, as a node does | |
+| 18,000 incomplete HTTP headers | 686 MiB, and 3.2 cores | At most 2,048 or 4,096 connections; replace the oldest | 363 and 421 MiB, but health checks were closed before their request |
+| | | The same, but none younger than 400 ms | The accept backlog overflowed, so that a dial took seconds |
+| | | **Read beyond 2 KiB in 256 slots** | See the manual |
+| 80 incomplete 8 MiB commands; 1,000 refused 1 MB `ADMIN` arguments | Neither meets the commit path's backpressure: other users' p99 122 and 295 ms | Pace each user's large commands at 32 MiB/s per core | 22 ms; see the manual |
+| 100,000 held `AWAIT`s | On starved cores, each move resent 45,000. Their earlier attempts filled the user's share at the leader, the refusals became a flood, and the main job was refused too | A pool with 8,000 unanswered calls moves at most every 10 s, while its node reports a leader | See the manual |
+
+The last change only makes that rarer: a move still leaves the earlier attempts at the leader until their timeout.
+
 ## Ranges over the overlay
 
 One write that waits 2 s for its abort holds back the commit index, and the overlay grows to 100,000 writes or more.

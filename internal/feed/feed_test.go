@@ -137,7 +137,7 @@ func TestLimitEndsAPageBetweenTransactions(t *testing.T) {
 	assert.Equal(t, next, f.requirePage(api.ChangesRequest{Table: "events"}, "1:2 1:2 put events c=vc"))
 }
 
-func TestLargePagesAreCompleteAndReleaseTheirSlots(t *testing.T) {
+func TestLargePagesAreComplete(t *testing.T) {
 	f := newFixture(t)
 	for range 3 {
 		f.applyFrame(slices.Repeat([]*entry.Entry{newPut(bookings, "a")}, 1000)...)

@@ -54,7 +54,8 @@ func (r *pageReader) readApplied(ctx context.Context) error {
 		if isAhead && !state.IsForeign(next) {
 			return nil // The node has yet to learn of that epoch.
 		}
-		return fmt.Errorf("position %v is not in the log's history: resume from the `next` of a CHANGES reply, or from 0:0", next)
+		return fmt.Errorf("position %v is not in the log's history: "+
+			"resume from the `next` of a CHANGES reply, or from 0:0", next)
 	}
 	lastWriteIndex := uint64(math.MaxUint64)
 	if r.namesAllTables(state) {

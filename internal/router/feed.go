@@ -150,7 +150,8 @@ func decodeChanges(reply resp.Value) (page api.ChangesPage, err error) {
 	page.Changes = make([]api.Change, len(elements))
 	for i, element := range elements {
 		change := &page.Changes[i]
-		change.Table, change.Delete = element.GetField("table").GetText(), element.GetField("value").Type == resp.TypeNull
+		change.Table = element.GetField("table").GetText()
+		change.Delete = element.GetField("operation").GetText() == "delete"
 		change.Key, change.Value = element.GetField("key").Bytes, element.GetField("value").Bytes
 		err = cmp.Or(err, change.Position.UnmarshalText(element.GetField("position").Bytes),
 			change.Version.UnmarshalText(element.GetField("version").Bytes))

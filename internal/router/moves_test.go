@@ -29,7 +29,8 @@ func TestLargeBacklogStaysWithANodeThatWorks(t *testing.T) {
 		}
 	})
 	assert.True(t, s.isMoveFutile())
-	for name, status := range map[string]*nodeStatus{"silent": {Status: working.Status}, "cut off": {receivedAt: future}} {
+	failed := map[string]*nodeStatus{"silent": {Status: working.Status}, "cut off": {receivedAt: future}}
+	for name, status := range failed {
 		s.active.status.Store(status)
 		assert.False(t, s.isMoveFutile(), name)
 	}

@@ -17,8 +17,8 @@ import (
 	"github.com/tervola/quorate/internal/sleep"
 )
 
-// CHANGES, LOSSES and ADMIN are answered by a node itself, may block, and may have replies of megabytes. Each is relayed
-// on a connection that nothing else uses meanwhile, so closing that cancels it. A command first waits for one of its
+// CHANGES, LOSSES and ADMIN are answered by a node itself, may block, and may have replies of megabytes. Each is
+// relayed on a connection that nothing else uses meanwhile, so closing that cancels it. It first waits for one of its
 // user's slots, which bound the connections, the replies in progress, and the commands that a move repeats.
 
 const (

@@ -13,7 +13,7 @@ import (
 const (
 	// watchBlock is the BLOCK of a watch's commands. Each reply moves its cursor, so the log is not trimmed past it.
 	watchBlock = time.Second
-	// A consumer with a BLOCK below minUnfetchedBlock fetches a page first: its own latest write may reach a watch later.
+	// Below minUnfetchedBlock a consumer fetches a page first: its own latest write may reach a watch later.
 	minUnfetchedBlock = 500 * time.Millisecond
 )
 

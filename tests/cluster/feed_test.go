@@ -1,11 +1,16 @@
 package cluster_test
 
 import (
+	"bufio"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -17,6 +22,7 @@ import (
 
 	"github.com/tervola/quorate/client"
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/devcluster"
 	"github.com/tervola/quorate/internal/devcluster/clustertest"
 	"github.com/tervola/quorate/internal/resp"
 )
@@ -40,17 +46,24 @@ func TestBlockedChangesLeavesANodeThatIsAway(t *testing.T) {
 	for _, fault := range []string{"partition", "pause"} {
 		t.Run(fault, func(t *testing.T) {
 			c := startRoutedCluster(t)
-			leader, replica := findLeaderAndReplica(t, c.Cluster)
-			direct, database := dialAddress(t, replica.ClientAddress), connectAddresses(t, replica.ClientAddress, leader.ClientAddress)
-			receipt, err := database.Commit(t.Context(), client.WriteOptions{Scope: "all"}, client.Put("bookings", "first", nil))
+			leader, _ := findLeaderAndReplica(t, c.Cluster)
+			routed, nodes := c.dialRouter(), c.GetManifest().GetDataNodes()
+			name := c.waitForReplica(routed)
+			replica := nodes[slices.IndexFunc(nodes, func(node devcluster.Node) bool { return node.Name == name })]
+			direct := dialAddress(t, replica.ClientAddress)
+			database := connectAddresses(t, replica.ClientAddress, leader.ClientAddress)
+			first := client.Put("bookings", "first", nil)
+			receipt, err := database.Commit(t.Context(), client.WriteOptions{Scope: "all"}, first)
 			require.NoError(t, err)
 			query := client.ChangesQuery{After: receipt.Position, Table: "bookings"}
 			_, err = database.GetChanges(t.Context(), query)
 			require.NoError(t, err)
-			injectFault(t, c.Cluster, fault+" "+replica.Name)
+			line := "CHANGES " + receipt.Position.String() + " TABLE bookings BLOCK 300000"
+			routed.sendLine(line)
+			c.injectFault(fault + " " + replica.Name)
 			dialAddress(t, leader.ClientAddress).requireSuccess("PUT bookings second v SCOPE majority")
 
-			direct.sendLine("CHANGES " + receipt.Position.String() + " TABLE bookings BLOCK 300000")
+			direct.sendLine(line)
 			ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 			defer cancel()
 			query.Block = api.MaxChangesBlock
@@ -58,6 +71,7 @@ func TestBlockedChangesLeavesANodeThatIsAway(t *testing.T) {
 			require.NoError(t, err)
 			require.Len(t, page.Changes, 1)
 			assert.Equal(t, "second", page.Changes[0].Key)
+			assert.Len(t, routed.readReply().GetField("changes").Elements, 1)
 			if fault == "partition" {
 				assert.Regexp(t, "^REFUSED no leader", direct.readReply().GetText())
 			}
@@ -155,6 +169,35 @@ func TestRouterBoundsTheCommandsThatItRelays(t *testing.T) {
 	}
 	reading.Wait()
 	assert.Less(t, c.getNodeConnectionCount(), maxConnectionCount)
+}
+
+// Each large page takes one of two turns, which a consumer that never reads must not keep.
+func TestUnreadLargePagesBlockNoConsumer(t *testing.T) {
+	const consumerCount = 5
+	t.Parallel()
+	node := clustertest.StartCluster(t, devcluster.Options{Groups: "a=1"}).GetManifest().GetDataNodes()[0]
+	database, large := connectAddresses(t, node.ClientAddress), []byte(strings.Repeat("x", api.MaxValueBytes))
+	for range 4 {
+		_, err := database.Put(t.Context(), "bookings", "large", large)
+		require.NoError(t, err)
+	}
+	request := formatHTTPRequest("/v1/changes", `{"position": "0:0"}`)
+	for range consumerCount {
+		dialAddress(t, node.ClientAddress).sendLine(strings.Repeat("CHANGES 0:0\r\n", 4))
+		dialAddress(t, node.HTTPAddress).sendLine(request)
+	}
+	for range consumerCount {
+		page, err := database.GetChanges(t.Context(), client.ChangesQuery{})
+		require.NoError(t, err)
+		require.Len(t, page.Changes, 4)
+		connection := dialAddress(t, node.HTTPAddress)
+		connection.sendLine(request)
+		response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+		require.NoError(t, err)
+		byteCount, err := io.Copy(io.Discard, response.Body)
+		require.NoError(t, errors.Join(err, response.Body.Close()))
+		require.Greater(t, byteCount, int64(4*len(large)))
+	}
 }
 
 // Consumers with every kind of BLOCK and LIMIT share the router's waits, while writes race with each of them.

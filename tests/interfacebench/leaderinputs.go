@@ -59,7 +59,8 @@ func buildHeldAwait(t *inputTarget) []string {
 	return []string{"AWAIT", t.position, "SCOPE", "ALL CLUSTER ABORT ON (timeout=60s)"}
 }
 
-// Each client of overwriteWaitingKeys has waitingKeyCount keys. It sends overwriteCount transactions each overwriteInterval.
+// Each client of overwriteWaitingKeys has waitingKeyCount keys. It sends overwriteCount transactions each
+// overwriteInterval.
 const waitingKeyCount, overwriteCount, overwriteInterval = 30, 2, 100 * time.Millisecond
 
 // overwriteWaitingKeys writes keys under a scope that needs the paused replica, and then pairs of any client's keys.

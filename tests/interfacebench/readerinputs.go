@@ -75,9 +75,10 @@ func awaitLargeChanges(t *inputTarget, socket *connection) error {
 func claimRoute(_ *inputTarget, socket *connection) error {
 	const claimCount, claimInterval = 8, 250 * time.Millisecond
 	header := tagged.Header{Tag: 1, Protocol: resp.RESP3, Route: api.Route{ID: rand.Uint64() | 1}}
+	request := tagged.AppendRequest(nil, &header, resp.AppendCommand(nil, tagged.StatusName))
 	err := socket.logIn(powerlessUser)
 	for count := 0; err == nil && count < claimCount; count++ {
-		if _, err = socket.Write(tagged.AppendRequest(nil, &header, resp.AppendCommand(nil, tagged.StatusName))); err == nil {
+		if _, err = socket.Write(request); err == nil {
 			_, err = socket.reader.ReadValue()
 		}
 		time.Sleep(claimInterval)
@@ -99,7 +100,8 @@ func listReaderInputs() []input {
 	return []input{
 		{"Slow readers of 2 KB rows", 100, getClientAddress, readSlowly(useCommand("GET", largeTable, mediumKey))},
 		{"Slow readers of 1 MiB rows", 100, getClientAddress, readSlowly(useCommand("GET", largeTable, largeKey))},
-		{"Consumers that fetch one 1 MiB change", 2000, getClientAddress, repeatCommand(readerUser, buildOneLargeChange)},
+		{"Consumers that fetch one 1 MiB change", 2000, getClientAddress,
+			repeatCommand(readerUser, buildOneLargeChange)},
 		{"Consumers that wait for 1 MiB changes", 2000, getClientAddress, awaitLargeChanges},
 		{"Consumers of distinct 4 MiB pages", 2000, getClientAddress,
 			repeatCommand(readerUser, buildDistinctLargeChanges)},

@@ -105,6 +105,6 @@ func (s Search) explainFailures(failures map[string]error) *api.Error {
 			oldest = base
 		}
 	}
-	return api.Errorf(api.CodeErr, "%s by any node: the longest log starts after %v; reload the tables and resume from 0:0",
-		prefix, oldest)
+	return api.Errorf(api.CodeErr,
+		"%s by any node: the longest log starts after %v; reload the tables and resume from 0:0", prefix, oldest)
 }
