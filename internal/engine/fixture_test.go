@@ -40,6 +40,7 @@ func newLeaderFixture(t *testing.T) *leaderFixture {
 	}
 	// The status lists the replicas of the view, and there are none.
 	e := &Engine{host: f, view: control.View{State: &control.State{Epoch: 1}}}
+	e.config.Store = opened
 	l := &leader{engine: e, batcher: new(batcher), grants: new(commit.Grants), progress: new(replication.Progress)}
 	l.tracker = commit.NewTracker(f, l.grants, &l.progress.Durable, &l.progress.Applied, nil)
 	l.sequencer = txn.NewSequencer(f, opened, nil, f, l.tracker, monitor.New(monitor.Options{}, f.Time, 1), 1<<20)
