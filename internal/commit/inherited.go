@@ -15,7 +15,12 @@ func HasRevocable(dependencies []*Transaction) bool {
 // Inheritance finds the writes that a new leader must not commit: those that lack their decision, and whatever read
 // them. It aborts them, unless the decision may be behind a fence. Then it suspends them, and the merge decides.
 type Inheritance struct {
-	fence   *control.Fence
+	// Holdings belongs to the log's last epoch. Set it before the first frame.
+	Holdings control.Holdings
+
+	fence *control.Fence
+	// epoch is that of the last frame added.
+	epoch   uint64
 	decoder entry.Decoder
 	// candidates holds, in index order, the entries that need a decision or have dependencies.
 	candidates       []inheritedEntry
@@ -36,6 +41,10 @@ func NewInheritance(fence *control.Fence) *Inheritance {
 
 // AddFrame examines the frame that follows the last one added. The caller adds the frames above its commit index.
 func (h *Inheritance) AddFrame(frame *entry.Frame) error {
+	if frame.Epoch != h.epoch {
+		// This frame's leader has resolved the earlier entries, and has committed those that it does not skip.
+		h.epoch, h.candidates = frame.Epoch, nil
+	}
 	for _, index := range frame.ListSkipped() {
 		h.skipped[index] = true
 	}
@@ -45,9 +54,11 @@ func (h *Inheritance) AddFrame(frame *entry.Frame) error {
 	entries, err := h.decoder.Decode(frame)
 	for offset := range entries {
 		if inherited := &entries[offset]; inherited.NeedsDecision || len(inherited.Dependencies) > 0 {
+			index := frame.FirstIndex + uint64(offset)
 			h.candidates = append(h.candidates, inheritedEntry{
-				index: frame.FirstIndex + uint64(offset), dependencies: inherited.Dependencies,
-				needsDecision: inherited.NeedsDecision, isFenced: h.fence != nil && h.fence.HasGrantFor(inherited),
+				index: index, dependencies: inherited.Dependencies,
+				needsDecision: inherited.NeedsDecision && !h.Holdings.ReplacesDecision(index, inherited),
+				isFenced:      h.fence != nil && h.fence.HasGrantFor(inherited),
 			})
 		}
 	}

@@ -134,8 +134,11 @@ type EpochStart struct {
 // next starts; the last is unbounded.
 type History []EpochStart
 
-// SealedLog says that Node has reported the end of its log.
-type SealedLog struct{ Node api.NodeID }
+// SealedLog says that Node has reported a log that holds the history up to LastIndex.
+type SealedLog struct {
+	Node      api.NodeID
+	LastIndex uint64
+}
 
 // Grant allows Epoch's leader to rely on Rule, counting only the Eligible nodes.
 type Grant struct {

@@ -178,7 +178,10 @@ func (e *Engine) Advance() (deadline host.Time) {
 	if e.sender != nil {
 		deadline = min(deadline, e.sender.Advance(now))
 		if len(e.view.State.Fences) > 0 || e.setAsideBytes > 0 {
-			e.reporter.Report(now, e.log.Orphans, e.log.CompleteEpoch, e.log.TornEpoch, e.setAsideBytes)
+			e.reporter.Report(now, merge.Message{
+				Orphans: e.log.Orphans, DurableIndex: e.log.Durable.Index, CompleteEpoch: e.log.CompleteEpoch,
+				TornEpoch: e.log.TornEpoch, SetAsideBytes: e.setAsideBytes,
+			})
 		}
 	}
 	deadline = min(deadline, e.log.Advance(now))

@@ -18,6 +18,7 @@ func (e *Engine) examineInheritance() {
 		return
 	}
 	inheritance := commit.NewInheritance(state.FindFence(last.Epoch))
+	inheritance.Holdings = state.GetSealedHoldings(last.Epoch)
 	sender, log, firstIndex := e.sender, e.config.Log, e.log.CommitIndex+1
 	var err error
 	e.host.Run(host.QueueRead, func() { err = readInheritance(log, firstIndex, last, inheritance) }, func() {

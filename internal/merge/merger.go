@@ -186,6 +186,19 @@ func (m *Merger) findOrphanEnd(node api.NodeID, fence *control.Fence) uint64 {
 	return fence.AfterIndex
 }
 
+// getHoldings returns how far each reporter holds the entries of the fence's epoch.
+func (m *Merger) getHoldings(fence *control.Fence) control.Holdings {
+	holdings := control.Holdings{Grants: fence.Grants}
+	for node := range m.reported.All() {
+		end := m.findOrphanEnd(node, fence)
+		if end == fence.AfterIndex {
+			end = min(end, m.reports[node].DurableIndex)
+		}
+		holdings.Logs = append(holdings.Logs, control.SealedLog{Node: node, LastIndex: end})
+	}
+	return holdings
+}
+
 // start begins a job if fence is resolved and a holder of its longest orphan log is responsive.
 func (m *Merger) start(now host.Time, fence *control.Fence) {
 	lostTables, awaited := m.resolveFence(fence)
@@ -193,7 +206,7 @@ func (m *Merger) start(now host.Time, fence *control.Fence) {
 		return
 	}
 	j := &job{selector: newSelector(fence), holder: api.NoNode, nextIndex: fence.AfterIndex + 1}
-	j.gaps = map[uint64]api.NodeSet{}
+	j.gaps, j.holdings = map[uint64]api.NodeSet{}, m.getHoldings(fence)
 	for node := range m.reported.All() {
 		j.lastIndex = max(j.lastIndex, m.findOrphanEnd(node, fence))
 	}

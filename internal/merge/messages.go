@@ -28,6 +28,8 @@ type Message struct {
 	Start api.Position
 	// Orphans holds the last position of each of the sender's orphan logs.
 	Orphans []api.Position
+	// DurableIndex is the end of the sender's log, which lies in the history.
+	DurableIndex uint64
 	// CompleteEpoch is as in replication.Log. The orphan log of an earlier epoch may be too short.
 	CompleteEpoch uint64
 	// TornEpoch is as in storage.LogState.
@@ -45,6 +47,7 @@ func (m *Message) encode() [][]byte {
 	for _, orphan := range m.Orphans {
 		header = wire.AppendPosition(header, orphan)
 	}
+	header = wire.AppendUint(header, m.DurableIndex)
 	header = wire.AppendUint(wire.AppendUint(header, m.CompleteEpoch), m.TornEpoch)
 	header = wire.AppendUint(wire.AppendUint(header, m.SetAsideBytes), uint64(len(m.InheritedStamps)))
 	for _, stamp := range m.InheritedStamps {
@@ -64,7 +67,7 @@ func DecodeMessage(payload []byte) (message Message, err error) {
 	for range reader.Count(2) {
 		message.Orphans = append(message.Orphans, reader.Position())
 	}
-	message.CompleteEpoch, message.TornEpoch = reader.Uint(), reader.Uint()
+	message.DurableIndex, message.CompleteEpoch, message.TornEpoch = reader.Uint(), reader.Uint(), reader.Uint()
 	message.SetAsideBytes = reader.Uint()
 	for range reader.Count(2) {
 		message.InheritedStamps = append(message.InheritedStamps, control.Stamp{Run: reader.Uint(), Counter: reader.Uint()})

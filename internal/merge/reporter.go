@@ -30,15 +30,13 @@ func NewReporter(h host.Host, disk storage.Log, view *control.View, inheritedSta
 	return &Reporter{host: h, disk: disk, leader: view.State.Leader, template: template}
 }
 
-// Report periodically sends the ends of the node's orphan logs. Call it while any fence stands, or
-// setAsideBytes is not 0.
-func (r *Reporter) Report(now host.Time, orphans []api.Position, completeEpoch, tornEpoch, setAsideBytes uint64) {
+// Report periodically sends report, which describes the node's files. Call it while any fence stands, or
+// report.SetAsideBytes is not 0.
+func (r *Reporter) Report(now host.Time, report Message) {
 	if now >= r.reportAt {
 		r.reportAt = now + reportInterval
-		report := r.template
-		report.Kind, report.Orphans = KindReport, orphans
-		report.CompleteEpoch, report.TornEpoch = completeEpoch, tornEpoch
-		report.SetAsideBytes = setAsideBytes
+		report.Kind, report.Epoch = KindReport, r.template.Epoch
+		report.Incarnation, report.InheritedStamps = r.template.Incarnation, r.template.InheritedStamps
 		r.host.Send(r.leader, host.ChannelMerge, report.encode()...)
 	}
 }

@@ -163,3 +163,46 @@ func TestImageBeforeTheFirstStateIsNotTakenForRefuted(t *testing.T) {
 	require.Nil(t, s.failure)
 	require.EqualValues(t, 1, witness.getMember().Incarnation)
 }
+
+// a1 meets the rule alone, and loses only the frame with the decision of an acknowledged write.
+func TestWriteOutlivesARollbackOfItsOnlyDecision(t *testing.T) {
+	for name, test := range map[string]struct{ isReplicated, missesFailover, failsAgain bool }{
+		"inherited":       {},
+		"inherited twice": {failsAgain: true},
+		"orphan":          {missesFailover: true},
+		"intent":          {missesFailover: true, isReplicated: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, topology{3, 1, true})
+			holder := s.findNode("a1")
+			heal := s.confineLog("a1")
+			s.commitWrite("group_strict", newPut("events", "k", "1"))
+			holder.setStalled(true, host.QueueControl)
+			if test.isReplicated {
+				heal()
+				s.runFor(150 * time.Millisecond)
+			}
+			s.runFor(5 * time.Millisecond)
+			write := s.startCall("a1", newWrite("group_strict", newPut("events", "k", "2")))
+			s.requireCondition(func() bool { return s.oracle.writeList[len(s.oracle.writeList)-1].loggedAt >= write.invokedAt })
+			s.confineLog("a1")
+			position := s.requireSuccess(write).Receipt.Position
+			holder.dropLastFrames(1)
+			require.Equal(t, position, holder.disk.log.getLast())
+			holder.setStalled(false, host.QueueControl)
+			if test.missesFailover {
+				s.waitForLeader(2)
+				require.Equal(t, test.isReplicated, s.state.Fences[0].AfterIndex == position.Index)
+			}
+			if test.failsAgain {
+				holder.start()
+				require.Equal(t, "a1", s.waitForElection(2))
+				s.requireCondition(func() bool { return holder.disk.log.getLast().Epoch == 2 })
+				holder.kill()
+			}
+			s.restartUntilLifted("a1")
+			s.runFor(time.Second)
+			s.requireValue("events", "k", "2")
+		})
+	}
+}
