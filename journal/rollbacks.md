@@ -111,6 +111,15 @@ their first undecided write.
 On real processes, the first execution above passed 12 of 12 times, each time by waiting for the four holders
 (`TestRecentImageLosesNoConfirmedWrite`).
 
+## A rollback of a commit decision
+
+One of 10,000 seeds (702220 at `bddad90`) lost an acknowledged write whose entry had survived. Its group was a single node, so the
+[decision](inherited-writes.md) had one copy, and a damaged tail took just that frame. The successor aborted the write.
+
+I first took this for the loss without a record, since one frame more would have destroyed the write too. A directed test showed that `AWAIT` then
+answers `ABORTED` for a write with a receipt, and that the loss is avoidable: a node that holds the entry and meets the rule alone proves the step. Its report now
+replaces the decision, at a failover and in a merge. A rule that needs two nodes has two copies of the decision. `quorate recover` does not use this.
+
 ## A roster that is ahead of the log
 
 In seed 84030 at `7bf8ece`, a controller applied the deletion of one of three members, told a restarting peer of the new roster, and restarted before that
