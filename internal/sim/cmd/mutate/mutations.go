@@ -44,6 +44,8 @@ var mutations = []mutation{
 	{"rule_covers_decision", "commit/decision.go", "max(index, decisionIndex)", "index"},
 	disableCondition("fence_suspends_undecided", "commit/inherited.go", "candidate.isFenced"),
 	disableCondition("fence_keeps_intents", "store/fenced_intents.go", "open.version.Epoch < previousEpoch"),
+	disableCondition("sole_holder_replaces_decision", "control/fence_entry.go", "log.LastIndex >= index"),
+	disableCondition("epoch_start_resolves_inheritance", "commit/inherited.go", "frame.Epoch != h.epoch"),
 	disableCondition("merge_needs_decision", "merge/selector.go", "s.lacksDecision(index, write)"),
 	forceCondition("loss_keeps_undecided", "merge/selector.go", "slices.ContainsFunc(write.Writes, isIntact)"),
 	disableCondition("fenced_intent_is_in_doubt", "txn/await.go", "s.state.FindFence(r.Position.Epoch) != nil"),
