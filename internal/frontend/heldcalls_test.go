@@ -51,7 +51,8 @@ func newServerModel(t *testing.T) *serverModel {
 	m := &serverModel{t: t, loop: hosttest.New()}
 	m.Server = New(Config{Host: m.loop, Post: func(call func()) { call() }})
 	rights := map[string]string{"*": "write"}
-	m.state.Store(&control.State{Users: []control.User{{Name: "first", Rights: rights}, {Name: "second", Rights: rights}}})
+	users := []control.User{{Name: "first", Rights: rights}, {Name: "second", Rights: rights}}
+	m.state.Store(&control.State{Users: users})
 	m.cluster = &stalledForwarder{queueForwarder: queueForwarder{Forwarder: m.forwarder}}
 	m.forwarder = m.cluster
 	return m

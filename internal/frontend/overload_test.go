@@ -15,7 +15,7 @@ import (
 	"github.com/tervola/quorate/internal/frontend/frontendtest"
 )
 
-// startWithoutLeader returns a node that queues every call until SetState, and the count of writes that reach its leader.
+// startWithoutLeader returns a node that queues every call until SetState, and counts the writes that it sends.
 func startWithoutLeader(t *testing.T) (*frontendtest.Node, *atomic.Int64) {
 	writeCount := new(atomic.Int64)
 	node := frontendtest.Start(t, frontendtest.Config{Respond: func(request *api.Request) api.Response {
