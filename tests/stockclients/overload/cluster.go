@@ -98,6 +98,9 @@ func (c *cluster) startNodes(ctx context.Context) error {
 		return err
 	}
 	c.nodes = manifest.Nodes
+	if *isAnonymous {
+		return nil
+	}
 	const userFormat = `{"name": %q, "password": %q, "rights": {"*": %q}}`
 	options := redis.Options{Addr: c.nodes[0].ClientAddress}
 	_, err = runCommand(ctx, options, "ADMIN", "user.create", fmt.Sprintf(userFormat, writerName, password, "admin"))
@@ -166,7 +169,11 @@ func (c *cluster) createCertificates(ctx context.Context) error {
 }
 
 func (c *cluster) getOptions(user string) redis.Options {
-	return redis.Options{Addr: c.address, TLSConfig: c.tlsConfig, Username: user, Password: password}
+	options := redis.Options{Addr: c.address, TLSConfig: c.tlsConfig}
+	if !*isAnonymous {
+		options.Username, options.Password = user, password
+	}
+	return options
 }
 
 func signalNodes(signal syscall.Signal, nodes ...node) (err error) {

@@ -28,6 +28,7 @@ var (
 	tlsList        = flag.String("tls", "off,on", "TLS between the clients and the router")
 	faultList      = flag.String("faults", "stall,failover,burst", "faults to inject")
 	slowRowBytes   = flag.Int("slow-readers", 0, "instead of faults, add slow readers of a row with this many bytes")
+	isAnonymous    = flag.Bool("anonymous", false, "create no users, so that a new connection needs no leader")
 	isVerbose      = flag.Bool("verbose", false, "print the goodput of each interval")
 )
 
