@@ -136,3 +136,42 @@ With that check, and every acknowledged key read back instead of a sample, eight
 
 A ninth, without that restart, was cut off after 100 s with its scan unfinished. That remains a defect: after such a collapse, routers work
 through abandoned requests for a minute or more, and new clients time out meanwhile.
+
+## Pools that time out, slow readers and handshakes
+
+A go-redis pool sends one request per connection, so it was a closed loop, and waited in one queue for all users without an age limit. But waiting
+does not slow it: it closes, dials and resends. Once the queue was longer than the timeout, every reply went to a closed connection. After a stall of
+1 s the window opened too, on the theory that the writes waited for a scope, and a router sent every resend into the paused node.
+
+| Option | Result |
+|---|---|
+| Only drop the requests of closed connections | Not enough: the oldest live request is about to time out, and the window alone was at least 2,048 requests |
+| A fixed age limit below 250 ms | Not built. It refuses 60,000 clients without a timeout, whose wait at the peak is longer |
+| LIFO for requests | Not built. It starves those clients, and each timeout still costs a TLS handshake |
+| The short limit only for connections that opened after a timeout | Not built. Each old connection would first waste one request |
+| A controller for each user | Not built. With a user for each pool, the minimum windows add up to no limit |
+| **One window, a queue for each user, and an age limit from the abandoned requests** | Chosen. A quarter of the timeout goes to the queue, and a quarter to the window |
+
+A held request is refused when its turn comes, not when it reaches the limit, so that a library's resends still cover a short failover. End of input
+does not tell a closed connection from a half-closed one, as with `nc`; the time since the last command does.
+
+**Slow readers.** Reads that waited for their own client filled the window for everyone. They now retire from the backlog. That left a second
+cause with 1 MiB rows: a reply that the output budget refuses is small, so its connection never became congested, and the rows were fetched
+and discarded at full speed. Another user's p50 / p99 stayed at 41 / 87 ms through a router, and the p99 at 34 ms at a node. With a pause of 2 s after
+a refusal, and a router's read window, they are 2.0 / 4.3 ms and 6.7 ms. The two changes were not measured apart.
+
+**Handshakes** are served newest first, because the oldest live one is about to time out. A turn lasts longer by a multiple of the time that
+`runtime.Gosched` takes. One run each, with a 2 s stall and one router core:
+
+| Version | 1,000 connections, 250 ms, 2,900 transactions/s | 6,000 connections, 1 s, 17,500 writes/s: goodput in % for 5 s, with a dial timeout of 5 s; of 1 s |
+|---|---|---|
+| 0.2.0 | | 0, 6, 56, 67, 75; not run |
+| Multiple of 16, up to 50 ms | 250 handshakes a second, which starved the pools: 95% after 3.8 s | |
+| Multiple of 2, up to 20 ms | 95% in the first second | 115, 86, 160, 106, 106; and 5, 4, 8, 49, 52 |
+| **The turn before the first read, up to 8 ms in all** | | 108, 135, 81, 94, 92; and 8, 9, 35, 28, 43 |
+
+The last case is not solved, and the last version's gain is within the noise. Its 6,000 failed dials a second took the generator's five cores to
+80%, and a quarter of the router's core in `accept` and `close` alone.
+
+The benchmark's first defaults, 1,000 connections and 64 operations, were too easy: 0.2.0 recovered without TLS. With passwords it also survives
+a stall, because each new connection's login waits for the leader and sends nothing; `-anonymous` removes that.
