@@ -58,7 +58,7 @@ type job struct {
 	lastMerged    uint64
 	hasLastMerged bool
 	retryAt       host.Time
-	// isOutdated says that a node has reported since the job began, which may reduce the loss. That matters only
+	// isOutdated says that a report or a declare-lost since the job began may change the loss. That matters only
 	// until isLiftProposed: the fence may lift at any moment afterwards, so nothing more can be merged.
 	isOutdated, isLiftProposed bool
 }
@@ -81,6 +81,9 @@ func (m *Merger) SetState(state *control.State) {
 		m.host.Logger().Info("lifted a fence", "epoch", m.job.fence.Epoch, "merged_writes", len(m.job.merged),
 			"surviving_index", m.job.lift.SurvivingIndex, "tables_with_losses", m.job.lift.LostTables)
 		m.job = nil
+	}
+	if j := m.job; j != nil && state.FindFence(j.fence.Epoch).Lost != j.fence.Lost {
+		j.isOutdated = true
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/merge"
 )
 
 func (s *scenario) takeImage(n *node) *disk {
@@ -98,6 +99,23 @@ func TestRecentImageOfADeclaredNodeGetsALossRecord(t *testing.T) {
 	}
 }
 
+// The leader has begun to merge the image's orphans, and expects no loss.
+func TestDeclarationDuringAMergeGetsALossRecord(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	holder := s.findNode("a1")
+	image, kept := s.createOrphanAfterImage()
+	holder.wipeDisk()
+	s.requireFenceAfterRejoin()
+	s.dropMessages(func(m *message) bool {
+		return m.channel == host.ChannelMerge && merge.Kind(m.payload[0]) == merge.KindFetch
+	})
+	holder.rollBackDisk(image)
+	s.requireFenceAfterRejoin()
+	s.declareLost(holder)
+	s.runFor(100 * time.Millisecond)
+	s.requireLossAfter(kept)
+}
+
 // The failover itself awaits a1, so the declaration precedes the fence.
 func TestRecentImageOfANodeDeclaredBeforeTheFenceGetsALossRecord(t *testing.T) {
 	s := newScenario(t, topology{1, 3, false})
@@ -184,7 +202,8 @@ func TestWriteOutlivesARollbackOfItsOnlyDecision(t *testing.T) {
 			}
 			s.runFor(5 * time.Millisecond)
 			write := s.startCall("a1", newWrite("group_strict", newPut("events", "k", "2")))
-			s.requireCondition(func() bool { return s.oracle.writeList[len(s.oracle.writeList)-1].loggedAt >= write.invokedAt })
+			isLogged := func() bool { return s.oracle.writeList[len(s.oracle.writeList)-1].loggedAt >= write.invokedAt }
+			s.requireCondition(isLogged)
 			s.confineLog("a1")
 			position := s.requireSuccess(write).Receipt.Position
 			holder.dropLastFrames(1)
