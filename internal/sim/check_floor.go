@@ -8,7 +8,7 @@ import (
 )
 
 // checkFloors checks P2 for the writes without a receipt too: none takes effect before the disks that have stored it
-// meet a step of its scope. Only a loss record excuses that, since the lost disks may have acknowledged the write.
+// meet a step of its scope. Only a loss record excuses that, and only if the lost disks alone may have met a step.
 func (o *serialOrder) checkFloors() {
 	statesByEpoch := map[uint64][]*control.State{}
 	for _, state := range o.controlStates {
@@ -21,7 +21,7 @@ func (o *serialOrder) checkFloors() {
 		hasMetStep := slices.ContainsFunc(statesByEpoch[write.version.Epoch], func(state *control.State) bool {
 			return slices.ContainsFunc(attempts, func(c *call) bool { return o.hasMetStep(write, c, state) })
 		})
-		if !hasMetStep && !isExpiry(write) && !o.mayHaveLostDecision(write) {
+		if !hasMetStep && !isExpiry(write) {
 			o.fail(CheckerFloor, "%v took effect at %v, but its holders %b meet no step of its scope",
 				attempts, write.version, write.floorHolders)
 		}
@@ -37,7 +37,8 @@ func (o *oracle) hasMetStep(write *loggedWrite, c *call, state *control.State) b
 	context := newRuleContext(state, o.findNode(state.GetNodeName(state.Leader)))
 	return slices.ContainsFunc(listStepRules(state, findScopeName(state, &c.Request)), func(rule string) bool {
 		return rule == "ASYNC" || context.isRuleMet(rule, write.floorHolders, write.floorHolders) ||
-			context.isMetByEveryHalf(rule)
+			context.isMetByEveryHalf(rule) ||
+			(o.mayHaveLostDecision(write) && context.canMinorityMeet(rule, context.cluster))
 	})
 }
 
