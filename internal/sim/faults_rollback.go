@@ -165,6 +165,7 @@ func (s *simulation) isImageRefuted(target *node, image *control.DiskInfo) bool 
 func (n *node) rollBackDisk(earlier *disk) {
 	n.kill()
 	n.isRollbackEvident = n.isRollbackEvident || n.hasEvidenceAgainst(earlier)
+	n.recordVanishedWrites()
 	n.disk, n.hasOldDisk, n.isRolledBack = earlier, true, true
 	n.disk.intactIncarnations = nil
 	n.simulation.oracle.recordRollback(n)
@@ -237,9 +238,45 @@ func (o *oracle) recordRollback(n *node) {
 	}
 }
 
-// recordNoticedRollback makes a rollback that the disk check has rejected an ordinary loss, which needs a loss record.
-func (n *node) recordNoticedRollback() {
+// recordVanishedWrites runs before the node's disk is replaced.
+func (n *node) recordVanishedWrites() {
+	info, err := control.ReadDisk(n.disk.control)
+	if !n.simulation.checkError("read the disk of "+n.name, err) || info == nil {
+		return
+	}
+	for _, write := range n.simulation.oracle.writeList {
+		if (write.holders &^ write.lostHolders).Contains(n.index) {
+			n.vanishedWrites[write] = info.Incarnation
+		}
+	}
+}
+
+// findRemountedIncarnation returns the incarnation of the disk that was rejected for reason, if the cluster must take
+// it for that incarnation's last disk, returning after a failed mount. Otherwise it returns 0.
+func (n *node) findRemountedIncarnation(reason error) uint64 {
+	s, member := n.simulation, n.getMember()
+	info, err := control.ReadDisk(n.disk.control)
+	if !s.checkError("read the disk of "+n.name, err) || info == nil || member == nil {
+		return 0
+	}
+	isRefutedBy := func(predecessor control.Predecessor) bool {
+		return predecessor.Incarnation == info.Incarnation && info.Stamp.Less(predecessor.Stamp)
+	}
+	isRefutedByFence := func(fence control.Fence) bool { return isRefutedBy(fence.Predecessors[n.slot]) }
+	isRefuted := isRefutedBy(member.Predecessor) || slices.ContainsFunc(s.state.Fences, isRefutedByFence)
+	if isRefuted || n.isDeclaredLost || !errors.Is(reason, control.ErrReplaced) {
+		return 0
+	}
+	return info.Incarnation
+}
+
+// recordNoticedRollback makes a rollback that the disk check has rejected for reason an ordinary loss, which needs a
+// loss record. That excludes the writes that vanished with the disk for which the rejected one passes.
+func (n *node) recordNoticedRollback(reason error) {
+	remounted := n.findRemountedIncarnation(reason)
 	for _, write := range n.rolledBackWrites {
-		write.wasRolledBack = false
+		if remounted == 0 || n.vanishedWrites[write] != remounted {
+			write.wasRolledBack = false
+		}
 	}
 }

@@ -38,6 +38,9 @@ type node struct {
 	rolledBackWrites []*loggedWrite
 	// isRollbackEvident says that the stamps or incarnations reveal the rollback of those writes.
 	isRollbackEvident bool
+	// vanishedWrites holds the writes of each disk that was wiped or overwritten, with that disk's incarnation, until a
+	// repair examines files of that incarnation. The cluster cannot tell such a disk from one that is not mounted.
+	vanishedWrites map[*loggedWrite]uint64
 	// isDeclaredLost and isRemovalRequested say that an operator's command may have taken effect.
 	isDeclaredLost, isRemovalRequested bool
 	// pendingDeclarationCount counts the declare-lost commands whose outcome is not known.
@@ -47,7 +50,7 @@ type node struct {
 func (s *simulation) addNode(member *control.Member) *node {
 	n := &node{
 		simulation: s, index: api.NodeID(len(s.nodes)), slot: member.ID, name: member.Name, group: member.Group,
-		isWitness: member.Witness, logger: s.newLogger(member.Name),
+		isWitness: member.Witness, logger: s.newLogger(member.Name), vanishedWrites: map[*loggedWrite]uint64{},
 	}
 	n.disk = newDisk(n)
 	s.nodes = append(s.nodes, n)
@@ -114,6 +117,7 @@ func (n *node) stopCleanly() {
 // replaceDisk kills the node and destroys its disk.
 func (n *node) replaceDisk(replacement *disk) {
 	n.kill()
+	n.recordVanishedWrites()
 	n.disk, n.hasOldDisk, n.isRolledBack = replacement, false, false
 	n.recordIncarnationLoss()
 	n.simulation.oracle.recordDiskLoss(n)

@@ -43,6 +43,9 @@ func (n *node) repairDisk(damage fileDamage) {
 	})
 	s.tracef("%s: repair %+v", n, plan)
 	if plan.StartsIncarnation {
+		maps.DeleteFunc(n.vanishedWrites, func(_ *loggedWrite, incarnation uint64) bool {
+			return info != nil && incarnation == info.Incarnation
+		})
 		d.lineage, d.control = plan.Lineage, control.NewMemoryDisk()
 		n.recordIncarnationLoss()
 	}
@@ -68,7 +71,7 @@ func (n *node) repairRejectedDisk(reason error) {
 	n.hasOldDisk, n.isRolledBack = false, false
 	// Any disk of a replaced incarnation is rejected, so that rejection alone does not reveal a rollback.
 	if !errors.Is(reason, control.ErrReplaced) || n.isRollbackEvident {
-		n.recordNoticedRollback()
+		n.recordNoticedRollback(reason)
 	}
 	n.rolledBackWrites, n.isRollbackEvident = nil, false
 	n.repairDisk(fileDamage{rejection: reason})
