@@ -29,8 +29,10 @@ type Config struct {
 	// Extent is what the data files hold at the start; zero on a witness. If Disk is empty, they are the
 	// files of an earlier incarnation.
 	Extent Extent
-	// DamagedIncarnation is that earlier incarnation if damage has destroyed a part of its log, or else 0.
+	// DamagedIncarnation is that earlier incarnation if damage or an old image has destroyed a part of its log, or else 0.
 	DamagedIncarnation uint64
+	// InheritedStamp is the last stamp that a repair has found with an undamaged log in those files, or zero.
+	InheritedStamp Stamp
 	// Seed differs for each process. It seeds election timers, nonces and the join token.
 	Seed    uint64
 	Options Options

@@ -185,6 +185,7 @@ func (n *Node) requestIncarnation(from api.NodeID, seen Stamp) {
 	request := &joinRequest{
 		Name: n.config.Name, Previous: n.roster.GetMember(n.self).Incarnation, Token: check.nonce, LastStamp: check.lastStamp,
 		LogEnd: n.config.Extent.findEnd(), DamagedIncarnation: n.config.DamagedIncarnation,
+		InheritedStamp: n.config.InheritedStamp,
 	}
 	n.sendDirect(from, message{kind: kindProposal, body: encodeJSON(proposal{Join: request})})
 }

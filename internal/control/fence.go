@@ -42,7 +42,8 @@ type Predecessor struct {
 	Stamp Stamp
 	// LogEnd is the last position that a successor has found in the node's files.
 	LogEnd api.Position `json:",omitzero"`
-	// IsDamaged says that a successor has found a part of its log destroyed, so a whole log can only be an image.
+	// IsDamaged says that a successor has found a part of its log destroyed, or an old image of it. A whole log may
+	// then be an image too.
 	IsDamaged bool `json:",omitempty"`
 	// IsBarred says that an operator has given it up, perhaps before the fence existed.
 	IsBarred bool `json:",omitempty"`
@@ -186,7 +187,8 @@ func (p *Predecessor) observeSuccessor(successor *joinRequest, lastEpoch uint64)
 	if end := successor.LogEnd; end.Epoch <= lastEpoch && p.LogEnd.Less(end) {
 		p.LogEnd = end
 	}
-	if p.Incarnation != 0 && successor.DamagedIncarnation == p.Incarnation {
+	isOldImage := successor.InheritedStamp.GetIncarnation() == p.Incarnation && successor.InheritedStamp.Less(p.Stamp)
+	if p.Incarnation != 0 && (successor.DamagedIncarnation == p.Incarnation || isOldImage) {
 		p.IsDamaged = true
 	}
 }

@@ -15,9 +15,10 @@ type joinRequest struct {
 	Previous, Token uint64
 	// LastStamp is the member's highest stamp that the process has learned from its peers.
 	LastStamp Stamp `json:",omitzero"`
-	// LogEnd is the last position in the process's files, and DamagedIncarnation is as in Config.
+	// LogEnd is the last position in the process's files. The other fields are as in Config.
 	LogEnd             api.Position `json:",omitzero"`
 	DamagedIncarnation uint64       `json:",omitempty"`
+	InheritedStamp     Stamp        `json:",omitzero"`
 }
 
 type memberIncarnation struct {

@@ -154,6 +154,7 @@ func (i *instance) createMachines(disk control.Disk, roster *control.Roster) err
 			return err
 		}
 		config.Extent, config.DamagedIncarnation = i.data.engine.GetExtent(), lineage.DamagedIncarnation
+		config.InheritedStamp = lineage.GetLastStamp()
 	}
 	config.WallClockStep = i.measureWallClockStep(roster)
 	if err := config.Extent.CheckCovers(lineage.Extent); err != nil && !i.hasControl {

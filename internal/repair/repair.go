@@ -35,6 +35,14 @@ type Lineage struct {
 	DamagedIncarnation uint64 `json:",omitempty"`
 }
 
+// GetLastStamp returns control.Config.InheritedStamp.
+func (l *Lineage) GetLastStamp() control.Stamp {
+	if len(l.Stamps) == 0 {
+		return control.Stamp{}
+	}
+	return l.Stamps[len(l.Stamps)-1]
+}
+
 // Findings describes a stopped node's files.
 type Findings struct {
 	// Rejection is the argument of control.Config.OnDiskRejected, or nil.
@@ -87,7 +95,7 @@ func Decide(findings *Findings) Plan {
 	switch {
 	case !isComplete:
 		plan.Lineage = Lineage{DamagedIncarnation: findings.Lineage.DamagedIncarnation}
-		if !isWhole && info != nil {
+		if info != nil {
 			plan.Lineage.DamagedIncarnation = info.Incarnation
 		}
 	case plan.StartsIncarnation:
@@ -144,5 +152,6 @@ func inherit(findings *Findings, selection storage.LogRepair, held control.Exten
 		})
 		extent = control.Extent{Last: selection.Applied, Orphans: slices.Concat(held.Orphans, ends)}
 	}
-	return Lineage{Stamps: stamps[max(len(stamps)-maxInheritedStamps, 0):], Extent: extent}
+	stamps = stamps[max(len(stamps)-maxInheritedStamps, 0):]
+	return Lineage{Stamps: stamps, Extent: extent, DamagedIncarnation: findings.Lineage.DamagedIncarnation}
 }

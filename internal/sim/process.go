@@ -61,6 +61,7 @@ func startProcess(n *node) (p *process, err error) {
 		Host: p.controlHost, Disk: n.disk.control, Name: n.name, Join: new(s.state.GetRoster()), Seed: s.random.Uint64(),
 		OnView: p.publishView, OnRoster: p.setRoster, OnDiskRejected: n.handleDiskRejection,
 		Options: s.config.control, DamagedIncarnation: n.disk.lineage.DamagedIncarnation,
+		InheritedStamp: n.disk.lineage.GetLastStamp(),
 	}
 	if n.isDataNode() {
 		if err = p.openDataPlane(); err != nil {

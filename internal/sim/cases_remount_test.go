@@ -1,0 +1,96 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/host"
+)
+
+// One execution wipes the only disk with a write, and later restores an image from just before it. In the other the
+// write is never sent, and the disk returns after a failed mount, which must lift the fence without an operator or a
+// loss record. Every disk then holds the same, so the first execution cannot be required to end differently.
+func TestWipeBeforeARecentImageEqualsAFailedMount(t *testing.T) {
+	for name, isWiped := range map[string]bool{"wipe and image": true, "failed mount": false} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, threeByThree)
+			holder := s.findNode("a1")
+			s.confineLog("a1")
+			s.commitWrite("async", newPut("events", "k", "1"))
+			holder.setStalled(true, host.QueueControl)
+			s.runFor(5 * time.Millisecond)
+			image := s.takeImage(holder)
+			returnDisk := holder.mountDisk
+			if isWiped {
+				s.commitWrite("async", newPut("events", "k", "2"))
+				holder.wipeDisk()
+				returnDisk = func() { holder.rollBackDisk(image) }
+			} else {
+				holder.kill()
+				holder.unmountDisk()
+			}
+			holder.setStalled(false, host.QueueControl)
+			s.network.removeAllFaults()
+			s.requireFenceAfterRejoin()
+			returnDisk()
+			s.requireMergeWithoutLoss()
+		})
+	}
+}
+
+// An old image has overwritten a1's disk, so the recent files that follow it may be an image too.
+func TestRecentImageAfterARefutedOneLiftsNoFence(t *testing.T) {
+	for name, startsEmpty := range map[string]bool{"refuted by the disk check": false, "refuted by the fence": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, threeByThree)
+			holder := s.findNode("a1")
+			oldImage := s.takeImage(holder)
+			s.commitWrite("", newPut("bookings", "k", "1"))
+			s.runFor(2 * time.Second)
+			recentImage, kept := s.createOrphanAfterImage()
+			if startsEmpty {
+				holder.wipeDisk()
+				s.requireFenceAfterRejoin()
+			}
+			holder.rollBackDisk(oldImage)
+			s.requireFenceAfterRejoin()
+			holder.rollBackDisk(recentImage)
+			s.requireFenceAfterRejoin()
+			s.declareLost(holder)
+			s.requireLossAfter(kept)
+		})
+	}
+}
+
+// The oracle must still require a loss record wherever the cluster can tell the image from a disk after a failed mount.
+func TestOracleExcusesOnlyAnImageThatPassesForTheVanishedDisk(t *testing.T) {
+	t.Run("declared lost", func(t *testing.T) {
+		s := newScenario(t, threeByThree)
+		holder := s.findNode("a1")
+		image, kept := s.createOrphanAfterImage()
+		lost := s.oracle.writeList[len(s.oracle.writeList)-1]
+		holder.wipeDisk()
+		s.rejoinWithoutReport()
+		holder.rollBackDisk(image)
+		s.declareLost(holder)
+		s.requireLossAfter(kept)
+		require.False(t, lost.wasRolledBack)
+	})
+	t.Run("write of a later incarnation", func(t *testing.T) {
+		s := newScenario(t, threeByThree)
+		holder := s.findNode("b1")
+		holder.kill()
+		image := s.takeImage(holder)
+		holder.wipeDisk()
+		holder.start()
+		s.requireCondition(s.isRecovered)
+		later := s.oracle.writes[s.commitWrite("all", newPut("bookings", "k", "1")).Position]
+		holder.rollBackDisk(image)
+		require.True(t, later.wasRolledBack)
+		holder.start()
+		s.runFor(time.Second)
+		require.False(t, later.wasRolledBack)
+	})
+}
