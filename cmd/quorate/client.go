@@ -94,6 +94,9 @@ type session struct {
 func (f *ClientFlags) AfterApply(command *kong.Context) error {
 	return command.BindToProvider(func(ctx context.Context) (*session, error) {
 		connected, err := f.connectClient(ctx)
+		if attempt, isAttempt := command.Selected().Target.Addr().Interface().(identifiedCommand); isAttempt {
+			err = explainConnectError(attempt.getRequestID(), err)
+		}
 		return &session{connected, &console.Console{Output: os.Stdout, Diagnostics: os.Stderr, JSON: f.JSON}}, err
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/client"
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/console"
 )
 
@@ -41,6 +42,20 @@ type WriteFlags struct {
 	Scope    string `placeholder:"SCOPE" help:"Scope name or text (default: the table's default scope)."`
 	ID       string `name:"id" placeholder:"ID" help:"Request ID; repeating the write with it has no further effect (default: random)."`
 	SinceFlag
+}
+
+// identifiedCommand may repeat an earlier attempt under the caller's request ID, which is empty if there is none.
+type identifiedCommand interface{ getRequestID() string }
+
+func (f *WriteFlags) getRequestID() string    { return f.ID }
+func (c *CancelCommand) getRequestID() string { return c.ID }
+
+// explainConnectError replaces a refusal, which would deny the earlier attempts under requestID too.
+func explainConnectError(requestID string, err error) error {
+	if requestID == "" || !errors.Is(err, client.ErrRefused) {
+		return err
+	}
+	return api.NewRefusedAttemptError([]byte(requestID), api.ParseError(err.Error()))
 }
 
 func (f *WriteFlags) commitOperation(ctx context.Context, s *session, operation client.Operation) error {
