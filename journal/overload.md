@@ -175,3 +175,18 @@ The last case is not solved, and the last version's gain is within the noise. It
 
 The benchmark's first defaults, 1,000 connections and 64 operations, were too easy: 0.2.0 recovered without TLS. With passwords it also survives
 a stall, because each new connection's login waits for the leader and sends nothing; `-anonymous` removes that.
+
+Goodput in each second after the fault, in % of the load, with a timeout of 250 ms and one run each. [The manual](../docs/latency.md#recovery-with-connection-pools) has all 18 cases.
+
+| Case | 0.2.0 | Now |
+|---|---|---|
+| Stall, no users | 0 for all 10 s | 9, 97, 101, 98, 100, 98, 102, 100, 100, 99 |
+| Stall, passwords | 96, 100, 100, 99, 100, 99, 100, 100, 99, 99 | 83, 99, 100, 97, 99, 103, 100, 99, 100, 100 |
+| Stall, passwords and TLS | 0, 0, 0, 0, 0, 0, 62, 92, 109, 100 | 29, 100, 111, 109, 101, 99, 100, 99, 100, 100 |
+| Burst, passwords (0.2.0 measured a capacity of 4,700, against 3,000) | 0, 99, 24, 44, 14, 7, 19, 0, 0, 5 | 116, 100, 100, 99, 99, 100, 99, 100, 86, 113 |
+| Stall, at a node | | 0, 89, 98, 101, 101, 100, 96, 101, 101, 94 |
+| Burst, at a node | | 87, 103, 97, 98, 103, 98, 98, 104, 65, 22 |
+
+The dip in the ninth second after a burst recurs, with 0.2.0 too. It may be a flush of the store on the nodes' one core, but was not examined.
+An earlier matrix, with 1,000 connections and 64 operations, had such dips too. In a run before that, which shared its cores with compilers, three bursts
+at 250 ms did not reach a steady 95% within 8 s, and the router moved between nodes about once a second.
