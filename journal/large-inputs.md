@@ -61,9 +61,10 @@ Single runs of 3 s, with three data nodes, a router, the main job and the input 
 | 18,000 idle HTTP connections | The router never closed one that it had replaced, so both listeners waited for a descriptor: new clients for over 5 s | Close it, as a node does | |
 | 18,000 incomplete HTTP headers | 686 MiB, and 3.2 cores | At most 2,048 or 4,096 connections; replace the oldest | 363 and 421 MiB, but health checks were closed before their request |
 | | | The same, but none younger than 400 ms | The accept backlog overflowed, so that a dial took seconds |
-| | | **Read beyond 2 KiB in 256 slots** | See the manual |
-| 80 incomplete 8 MiB commands; 1,000 refused 1 MB `ADMIN` arguments | Neither meets the commit path's backpressure: other users' p99 122 and 295 ms | Pace each user's large commands at 32 MiB/s per core | 22 ms; see the manual |
-| 100,000 held `AWAIT`s | On starved cores, each move resent 45,000. Their earlier attempts filled the user's share at the leader, the refusals became a flood, and the main job was refused too | A pool with 8,000 unanswered calls moves at most every 10 s, while its node reports a leader | See the manual |
+| | | At most 2,048 that have sent a byte; replace the oldest, at once or after 100 ms | 700 MiB, and over 11,000 errors of the main job |
+| | | **Read beyond 2 KiB in 256 slots** | No error, but still 666 MiB and 2.9 cores: unsolved |
+| 80 incomplete 8 MiB commands; 1,000 refused 1 MB `ADMIN` arguments | Neither meets the commit path's backpressure: other users' p99 122 and 295 ms | Pace each user's large commands at 32 MiB/s per core | 22 to 25 ms; but 496 ms for the 1,000, which is unsolved |
+| 100,000 held `AWAIT`s | On starved cores, each move resent 45,000. Their earlier attempts filled the user's share at the leader, the refusals became a flood, and the main job was refused too | A pool with 8,000 unanswered calls moves at most every 10 s, while its node reports a leader | No error on cores of its own, where one run before had none either. p99 299 ms |
 
 The last change only makes that rarer: a move still leaves the earlier attempts at the leader until their timeout.
 
