@@ -153,7 +153,9 @@ does not slow it: it closes, dials and resends. Once the queue was longer than t
 | **One window, a queue for each user, and an age limit from the abandoned requests** | Chosen. A quarter of the timeout goes to the queue, and a quarter to the window |
 
 A held request is refused when its turn comes, not when it reaches the limit, so that a library's resends still cover a short failover. End of input
-does not tell a closed connection from a half-closed one, as with `nc`; the time since the last command does.
+does not tell a closed connection from a half-closed one, as with `nc`. The first version judged by the time since the last command alone,
+and refused a shell pipeline whose input ended 100 ms later, during a failover. Now the user's clients must also be timing out, which takes 16
+connections. The benchmark was not repeated with that condition.
 
 **Slow readers.** Reads that waited for their own client filled the window for everyone. They now retire from the backlog. That left a second
 cause with 1 MiB rows: a reply that the output budget refuses is small, so its connection never became congested, and the rows were fetched

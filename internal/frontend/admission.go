@@ -16,8 +16,8 @@ import (
 // so a node never pauses a router, and normally does not count what it sends. But any client can send tagged commands.
 // So while several users are active, a node counts those too, and takes a connection with many of them for an open loop.
 
-// minClientTimeout tells a client that has timed out from one that has closed only its sending half, and still reads.
-// Both look alike, but the second does so directly after its last command.
+// minClientTimeout is the time after the last command within which the end of input is no timeout: the client has
+// closed only its sending half, and still reads. A later end may be either.
 const minClientTimeout = 50 * time.Millisecond
 
 // saturationPollInterval bounds how long a connection without replies stays paused after the backlog has gone.
@@ -103,14 +103,20 @@ func (s *Server) abandonCall(call *gateway.Call) {
 	}
 }
 
-// hasTimedOut reports whether the reader's error shows that the client waits for no further reply.
-func (c *connection) hasTimedOut(err error) bool {
+// mayHaveTimedOut reports whether the reader's error may be the close of a client that waits for no further reply.
+func (c *connection) mayHaveTimedOut(err error) bool {
 	return errors.Is(err, io.EOF) && c.server.readClock()-c.admission.admittedAt >= minClientTimeout
 }
 
-// abandonCalls drops the connection's calls that have not been sent, and reports their age to the controller.
+// abandonCalls drops the connection's calls that have not been sent.
 func (c *connection) abandonCalls() {
-	if c.session.IsAbandoned.Swap(true) || c.admission.pendingCount.Load() == 0 {
+	c.session.IsAbandoned.Store(true)
+	c.endInput()
+}
+
+// endInput reports the age of the connection's unanswered calls to the controller, once.
+func (c *connection) endInput() {
+	if c.session.HasInputEnded.Swap(true) || c.admission.pendingCount.Load() == 0 {
 		return
 	}
 	s := c.server

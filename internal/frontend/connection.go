@@ -142,8 +142,8 @@ func (c *connection) finish(err error) {
 	defer c.server.registry.removeConnection(c)
 	defer func() { _, _ = c.socket.Close(), c.accepted.Close() }()
 	defer c.abandonCalls()
-	if c.hasTimedOut(err) {
-		c.abandonCalls()
+	if c.mayHaveTimedOut(err) {
+		c.endInput()
 	}
 	if c.cancelHooks != nil {
 		defer c.cancelHooks()

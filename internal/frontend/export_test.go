@@ -1,9 +1,9 @@
 package frontend
 
-// CountAbandonedConnections counts the open connections whose clients have gone.
-func (s *Server) CountAbandonedConnections() (count int) {
+// CountEndedInputs counts the open connections whose clients may have gone.
+func (s *Server) CountEndedInputs() (count int) {
 	for _, c := range s.registry.listConnections() {
-		if c.session.IsAbandoned.Load() {
+		if c.session.HasInputEnded.Load() {
 			count++
 		}
 	}

@@ -19,7 +19,12 @@ type heldCalls map[*overload.Share]*deque.Deque[submission]
 func (s *Server) startCalls(calls []submission) {
 	now := s.readClock()
 	for share, queue := range s.heldCalls {
-		for queue.Len() > 0 && s.resolveHeldCall(queue.Front(), now) {
+		for queue.Len() > 0 {
+			session := queue.Front().call.Session // A refused call may be recycled at once.
+			if !s.resolveHeldCall(queue.Front(), now) {
+				break
+			}
+			countHeldCall(session, -1)
 			queue.PopFront()
 		}
 		if queue.Len() == 0 {
@@ -29,8 +34,10 @@ func (s *Server) startCalls(calls []submission) {
 	for _, next := range calls {
 		ticket := &next.call.Ticket
 		queue := s.heldCalls[ticket.Share]
-		// A STALE or AFTER read is ordered with no other call, and need not wait for a leader.
-		isIndependent := s.stats.IsStalled && next.call.Request.Consistency != api.Linearizable
+		// A STALE or AFTER read is ordered with no other call, and need not wait for a leader. It passes no call of its
+		// own connection: a router's forwarder would still hold that call after a flush has recycled it.
+		isIndependent := s.stats.IsStalled && next.call.Request.Consistency != api.Linearizable &&
+			(next.call.Session == nil || next.call.Session.HeldCount == 0)
 		if isIndependent || (queue == nil && ticket.TrySubmit(now)) {
 			s.startCall(next)
 			continue
@@ -39,7 +46,15 @@ func (s *Server) startCalls(calls []submission) {
 			queue = new(deque.Deque[submission])
 			s.heldCalls[ticket.Share] = queue
 		}
+		countHeldCall(next.call.Session, 1)
 		queue.PushBack(next)
+	}
+}
+
+// countHeldCall ignores the nil session of a router's own command.
+func countHeldCall(session *gateway.Session, sign int) {
+	if session != nil {
+		session.HeldCount += sign
 	}
 }
 

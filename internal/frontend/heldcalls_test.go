@@ -17,6 +17,7 @@ import (
 	"github.com/tervola/quorate/internal/gateway"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/host/hosttest"
+	"github.com/tervola/quorate/internal/overload"
 )
 
 const (
@@ -126,8 +127,8 @@ func (p *poolModel) runLoad(duration time.Duration, arrivalCount, serviceCount i
 				p.busy = append(p.busy, client)
 				continue
 			default:
-				require.True(p.t, client.hasTimedOut(io.EOF))
-				client.abandonCalls()
+				require.True(p.t, client.mayHaveTimedOut(io.EOF))
+				client.endInput()
 				client = p.connect("first")
 				p.waitingCount++
 			}
@@ -215,4 +216,37 @@ func TestRefusedReplyHoldsBackItsConnectionsReads(t *testing.T) {
 	require.True(t, client.IsCongested())
 	m.loop.Time += minOutputAge
 	require.False(t, client.IsCongested())
+}
+
+// A flush recycles a call once its pipeline's earlier ones are complete, so a forwarder must get them in that order.
+func TestStaleReadPassesNoHeldCallOfItsConnection(t *testing.T) {
+	m := newServerModel(t)
+	for range 5000 {
+		m.sendCommand(m.connect("first"), "GET t k")
+	}
+	m.cluster.isStalled = true
+	m.advanceServer()
+	m.cluster.calls = nil
+	pipelined, other := m.connect("first"), m.connect("first")
+	m.sendCommand(pipelined, "PUT t k v")
+	m.sendCommand(pipelined, "GET t pipelined STALE 1000")
+	m.sendCommand(other, "GET t other STALE 1000")
+	m.advanceServer()
+	require.Len(t, m.cluster.calls, 1)
+	require.Equal(t, "other", string(m.cluster.calls[0].Request.Key))
+}
+
+func TestCallWithoutASessionCanBeHeld(t *testing.T) {
+	m := newServerModel(t)
+	for range 5000 {
+		m.sendCommand(m.connect("first"), "GET t k")
+	}
+	for _, next := range m.inbox {
+		next.call.Session = nil
+	}
+	m.advanceServer()
+	require.NotEmpty(t, m.heldCalls)
+	m.loop.Time += 2 * overload.MaxAge
+	m.advanceServer()
+	require.Empty(t, m.heldCalls)
 }

@@ -3,6 +3,7 @@ package frontend_test
 import (
 	"context"
 	"net"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -28,18 +29,43 @@ func startWithoutLeader(t *testing.T) (*frontendtest.Node, *atomic.Int64) {
 	return node, writeCount
 }
 
-func TestWriteOfAClientThatHasTimedOutIsNotSent(t *testing.T) {
+func TestWritesOfAPoolThatHasTimedOutAreNotSent(t *testing.T) {
+	node, writeCount := startWithoutLeader(t)
+	clients := make([]*testClient, 64)
+	for i := range clients {
+		clients[i] = dialNode(t, node)
+	}
+	for _, client := range clients {
+		client.sendText("PUT t k v\r\n")
+	}
+	waitUntil(t, func() bool { return node.Server.GetStats().QueuedCount == len(clients) })
+	time.Sleep(100 * time.Millisecond) // This is the pool's timeout.
+	for _, client := range clients {
+		// The server cannot tell this from Close, but the test can read the result.
+		require.NoError(t, client.Conn.(*net.TCPConn).CloseWrite())
+	}
+	waitUntil(t, func() bool { return node.Server.CountEndedInputs() == len(clients) })
+	node.SetState(control.State{})
+	for _, client := range clients {
+		require.Contains(t, client.readReply(), "-REFUSED")
+	}
+	require.Zero(t, writeCount.Load())
+}
+
+func TestHalfClosedConnectionIsServedAfterAFailover(t *testing.T) {
+	const commandCount = 100
 	node, writeCount := startWithoutLeader(t)
 	client := dialNode(t, node)
-	client.sendText("PUT t k v\r\n")
-	waitUntil(t, func() bool { return node.Server.GetStats().QueuedCount == 1 })
-	time.Sleep(100 * time.Millisecond) // This is the client's timeout.
-	// The server cannot tell this from Close, but the test can read the result.
+	client.sendText(strings.Repeat("PUT t k v\r\n", commandCount))
+	waitUntil(t, func() bool { return node.Server.GetStats().QueuedCount == commandCount })
+	time.Sleep(100 * time.Millisecond) // The input ends later than the last command, as in a shell pipeline.
 	require.NoError(t, client.Conn.(*net.TCPConn).CloseWrite())
-	waitUntil(t, func() bool { return node.Server.CountAbandonedConnections() == 1 })
+	waitUntil(t, func() bool { return node.Server.CountEndedInputs() == 1 })
 	node.SetState(control.State{})
-	require.Contains(t, client.readReply(), "-REFUSED")
-	require.Zero(t, writeCount.Load())
+	for range commandCount {
+		require.Equal(t, expectedReceipt, client.readReply())
+	}
+	require.EqualValues(t, commandCount, writeCount.Load())
 }
 
 func TestWriteOfACancelledHTTPRequestIsNotSent(t *testing.T) {

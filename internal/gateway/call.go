@@ -90,6 +90,11 @@ type Session struct {
 	Output Output
 	// IsAbandoned, which any goroutine may set, fails the session's calls instead of their next attempt.
 	IsAbandoned atomic.Bool
+	// HasInputEnded says that the client has either gone or closed only its sending half. It acts as IsAbandoned only
+	// while the user's clients are timing out.
+	HasInputEnded atomic.Bool
+	// HeldCount belongs to the front end's loop, and counts the calls that it has yet to submit.
+	HeldCount int
 	// Attachment belongs to a router's forwarder, which takes the place of the gateway.
 	Attachment any
 	// first is the oldest incomplete call. The list from first to last includes later completed calls.
@@ -107,8 +112,11 @@ type Session struct {
 // WasSent reports whether any attempt of the call has left for a leader.
 func (c *Call) WasSent() bool { return c.firstSentAt != 0 }
 
-// IsAbandoned reports whether the call's client has gone.
-func (c *Call) IsAbandoned() bool { return c.Session != nil && c.Session.IsAbandoned.Load() }
+// IsAbandoned reports whether the call's client has gone. It belongs to the loop.
+func (c *Call) IsAbandoned() bool {
+	s := c.Session
+	return s != nil && (s.IsAbandoned.Load() || (s.HasInputEnded.Load() && c.Ticket.IsUserTimingOut()))
+}
 
 // MarkSent is for a router's forwarder, and makes WasSent true.
 func (c *Call) MarkSent(now host.Time) { c.firstSentAt = now }
