@@ -146,7 +146,7 @@ func (s *State) applyProposal(p *proposal) error {
 
 func (s *State) applyCommand(c *Command) error {
 	operations, fieldCount := *c, 0
-	operations.Author = nil
+	operations.Author, operations.SetsIsBarred = nil, false
 	for _, field := range reflect.ValueOf(operations).Fields() {
 		if !field.IsZero() {
 			fieldCount++
@@ -189,8 +189,8 @@ func (s *State) applyCommand(c *Command) error {
 	case c.RemoveMember != "":
 		return s.removeMember(c.RemoveMember)
 	case c.BarMember != "":
-		return s.barMember(c.BarMember)
+		return s.barMember(c.BarMember, c.SetsIsBarred)
 	default:
-		return s.declareLost(c.DeclareLost)
+		return s.declareLost(c.DeclareLost, c.SetsIsBarred)
 	}
 }

@@ -108,13 +108,14 @@ func (n *Node) findAwaitedByCheck() (awaited api.NodeSet) {
 	return awaited.Without(n.self) &^ responsive &^ check.waived
 }
 
-// convertDeclaration turns a DeclareLost of an awaited member into a BarMember.
+// convertDeclaration turns a DeclareLost of an awaited member into a BarMember, and sets Command.SetsIsBarred.
 func (n *Node) convertDeclaration(command Command) Command {
+	command.SetsIsBarred = command.DeclareLost != ""
 	member := n.roster.FindMember(command.DeclareLost)
 	if member == nil || member.ID == n.self || !n.GetAwaited().Contains(member.ID) {
 		return command
 	}
-	return Command{BarMember: member.Name}
+	return Command{BarMember: member.Name, SetsIsBarred: true}
 }
 
 // sendWaiver runs for as long as the BarMember of the member called name is pending.

@@ -22,6 +22,9 @@ var (
 // Command is an operator's change to State. Exactly one field other than Author is set. It is JSON-serializable.
 type Command struct {
 	Author *Author `json:",omitempty"`
+	// SetsIsBarred accompanies DeclareLost and BarMember. A command of release 0.2.0 lacks it, and leaves
+	// Predecessor.IsBarred unset, as on the members that applied it then.
+	SetsIsBarred bool `json:",omitempty"`
 
 	// CreateTable ignores ID. An empty DefaultScope means DefaultScopeName; GrantThreshold has no default.
 	CreateTable *Table      `json:",omitempty"`

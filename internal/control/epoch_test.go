@@ -94,7 +94,7 @@ func TestCase6ForkDropLowersHistoryAndFence(t *testing.T) {
 func TestCase7And11FenceWaitsForEveryGrant(t *testing.T) {
 	s := newServingState(t, newGroupGrant(), newAsyncGrant())
 	runFailover(t, s, newReports(s, ^(setA1|setA2), 10))
-	require.NoError(t, s.declareLost("a1"))
+	require.NoError(t, s.declareLost("a1", true))
 	require.EqualValues(t, 2, s.FindMember("a1").Incarnation)
 	// The successor of a1 reports, but does not account for its predecessor.
 	require.False(t, s.Fences[0].IsAccountedBy(0, nil))
@@ -120,8 +120,8 @@ func TestWipedNodeIsAwaitedUntilDeclaredLost(t *testing.T) {
 		_, awaited := s.Fences[0].Resolve(Coverage{Accounted: ^s.Fences[0].Replaced})
 		require.Equal(t, grant.Eligible&(setA1|setA2), awaited)
 
-		require.NoError(t, s.declareLost("a1"))
-		require.NoError(t, s.declareLost("a2"))
+		require.NoError(t, s.declareLost("a1", true))
+		require.NoError(t, s.declareLost("a2", true))
 		require.EqualValues(t, 3, s.RosterVersion, "DeclareLost barred a successor")
 		lostTables, _ := s.Fences[0].Resolve(Coverage{Accounted: ^s.Fences[0].Replaced})
 		require.Equal(t, grant.Tables, lostTables)

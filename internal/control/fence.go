@@ -238,7 +238,7 @@ func (s *State) liftFence(command *LiftFence) error {
 	return nil
 }
 
-func (s *State) declareLost(name string) error {
+func (s *State) declareLost(name string, setsIsBarred bool) error {
 	member := s.FindMember(name)
 	if member == nil {
 		return newUnknownError("node", name)
@@ -252,11 +252,11 @@ func (s *State) declareLost(name string) error {
 	if s.Leader == member.ID {
 		return fmt.Errorf("node %q is the write leader, so it is not lost", name)
 	}
-	return s.barMember(name)
+	return s.barMember(name, setsIsBarred)
 }
 
 // barMember gives up the member's incarnation, and the earlier ones that fences await.
-func (s *State) barMember(name string) error {
+func (s *State) barMember(name string, setsIsBarred bool) error {
 	member := s.FindMember(name)
 	if member == nil {
 		return newUnknownError("node", name)
@@ -267,7 +267,7 @@ func (s *State) barMember(name string) error {
 			name, s.FormatNodes(remaining))
 	}
 	err := s.replaceIncarnation(member, &joinRequest{})
-	member.Predecessor.IsBarred = true
+	member.Predecessor.IsBarred = setsIsBarred
 	s.markPredecessorLost(member.ID)
 	return err
 }
