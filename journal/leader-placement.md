@@ -52,6 +52,9 @@ the longest log, and nodes fail later. So the leader compares itself with the ot
 On ten processes at 2,000 `group_strict` writes/s, with a2 and a3 killed, b1 served 1.5 s after a1 had been elected beside the dying a3. 2,257 writes
 failed (one run). A quarter of the simulator's seeds end by cutting off most of the leader's group where the topology allows it, and require `group_strict` to commit.
 
+At first the scope of every request counted. A model-written review found that `AWAIT`, which needs no right at all, could thus move the leader out of the preferred
+group while a node was down. Only a request that writes counts now.
+
 ## A slow disk
 
 The first version ignored the leader's disk, since a majority does not need it. But `ASYNC` does: with `slow-disk` at 400 ms, those writes took 1.2 s. The last

@@ -7,6 +7,9 @@ import (
 
 // resolveScope returns the request's scope, or the default scope that all its written tables share.
 func (s *Sequencer) resolveScope(r *prefetchedRequest) (*commit.Scope, *api.Error) {
+	if len(r.Scope) > 0 && len(s.writtenTables) > 0 {
+		return s.Scopes.resolveSent(r.User, r.Scope)
+	}
 	if len(r.Scope) > 0 {
 		return s.Scopes.resolve(r.User, r.Scope)
 	}

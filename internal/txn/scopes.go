@@ -32,8 +32,6 @@ type Scopes struct {
 	// useCount counts the calls of resolve. It was expiryUseCount at the last expiry, which repeats at expireAt.
 	useCount, expiryUseCount uint64
 	expireAt                 host.Time
-	// takenUseCount is useCount at the last TakeSentScopes.
-	takenUseCount uint64
 }
 
 type scopeSpelling struct {
@@ -50,6 +48,8 @@ type compiledScope struct {
 	useNumber uint64
 	// sentText is the element of control.State.SentScopes; empty unless the scope depends on the leader's group.
 	sentText string
+	// isSent says that a write has named the scope since the last TakeSentScopes.
+	isSent bool
 	// account is set for an inline scope. A removed one may still be among the cached spellings.
 	account   *fairshare.Account
 	isRemoved bool
@@ -130,18 +130,27 @@ func (s *Scopes) List() []*commit.Scope {
 	return append(listTracked(s.named), listTracked(s.inline)...)
 }
 
-// TakeSentScopes returns, in the form of control.State.SentScopes, the scopes used since its last call.
+// TakeSentScopes returns, in the form of control.State.SentScopes, the scopes that writes have named since its last call.
 func (s *Scopes) TakeSentScopes() (texts []string) {
 	for _, scopes := range []map[string]*compiledScope{s.named, s.inline} {
 		for _, compiled := range scopes {
-			if compiled.sentText != "" && compiled.useNumber > s.takenUseCount {
+			if compiled.sentText != "" && compiled.isSent {
 				texts = append(texts, compiled.sentText)
 			}
+			compiled.isSent = false
 		}
 	}
-	s.takenUseCount = s.useCount
 	slices.Sort(texts)
 	return texts
+}
+
+// resolveSent is resolve for a request that writes. Only such a request, which needs a right, may move the leader.
+func (s *Scopes) resolveSent(user string, spelling []byte) (*commit.Scope, *api.Error) {
+	resolved, err := s.resolve(user, spelling)
+	if compiled := s.last.compiled; compiled != nil {
+		compiled.isSent = true
+	}
+	return resolved, err
 }
 
 func (s *Scopes) resolve(user string, spelling []byte) (*commit.Scope, *api.Error) {
