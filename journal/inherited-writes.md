@@ -29,6 +29,7 @@ can take theirs among the nodes of their own rule. p50 in ms of one client, 30 m
 
 With an even number of data nodes a successor may serve with half of them, so a majority needs a decision too. The two executions above
 apply, with the other half in the role of c3. An earlier checker failed 7 of 2,500 seeds until those floors counted.
+The second round cannot be limited to the time in which a half grant is open: the successor opens one for itself, after the first leader has acknowledged.
 
 ## Decisions under a table grant
 

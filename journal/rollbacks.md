@@ -118,7 +118,19 @@ One of 10,000 seeds (702220 at `bddad90`) lost an acknowledged write whose entry
 
 I first took this for the loss without a record, since one frame more would have destroyed the write too. A directed test showed that `AWAIT` then
 answers `ABORTED` for a write with a receipt, and that the loss is avoidable: a node that holds the entry and meets the rule alone proves the step. Its report now
-replaces the decision, at a failover and in a merge. A rule that needs two nodes has two copies of the decision. `quorate recover` does not use this.
+replaces the decision, at a failover and in a merge.
+
+That first fix took the rule from the open table grants, and assumed that a rule of two nodes has two copies of the decision. 23 of 240,000 seeds at
+`fafe561` were of this kind, all with an even number of data nodes. They and a model-written review showed what it had missed:
+
+- Half of two data nodes is one, so a decision is safe on one node without any table grant, even for `strict`. The entry now carries its own *proof*, a
+  node set and a count, which `quorate recover` uses too. On two nodes, the receipt of a suspended write waits until its copy meets the rule.
+- A repaired node reports an empty log. The end that it found in its files counts instead.
+- The rollback can take the write too, while other nodes still hold it (1041918, 1159461). That looks like a crash before the leader's `fsync`, after which
+  the floor is unmet. Both are served if the node stores the write again, so the successor and the merge wait up to a second for an uncertain reporter.
+
+If that node fails again within the second, the write is still aborted. A fence would wait for it without limit, but a log grant has none. Sending such
+frames only after the leader's `fsync` would prove the step when the leader is that node, but lets its disk delay every later write. Neither was built.
 
 ## A roster that is ahead of the log
 

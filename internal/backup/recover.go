@@ -158,7 +158,7 @@ func (r *Recovery) listRevoked(ctx context.Context, old *control.State) ([]uint6
 	if !r.isAtEpochEnd(old.History) {
 		return nil, nil
 	}
-	inheritance := commit.NewInheritance(old.FindFence(r.Position.Epoch))
+	inheritance := commit.NewInheritance(old.FindFence(r.Position.Epoch), old.SealedLogs)
 	err := r.unapplied.visitFrames(ctx, inheritance.AddFrame)
 	aborted, _ := inheritance.ListRevoked()
 	return aborted, err

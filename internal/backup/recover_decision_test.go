@@ -17,7 +17,7 @@ func TestRecoveryAbortsUndecidedWriteOnlyAfterAKnownFailover(t *testing.T) {
 	newWrite := func(key string) *entry.Entry {
 		return &entry.Entry{
 			Kind: entry.KindWrite, NeedsDecision: true, WeakRules: []uint64{weakRule.Fingerprint()},
-			Writes: []entry.Write{{Table: 1, Key: []byte(key)}},
+			Writes: []entry.Write{{Table: 1, Key: []byte(key)}}, Proof: &entry.Proof{Nodes: 0b10, Count: 1},
 		}
 	}
 	tables := []api.TableID{1}
@@ -33,17 +33,20 @@ func TestRecoveryAbortsUndecidedWriteOnlyAfterAKnownFailover(t *testing.T) {
 	for name, test := range map[string]struct {
 		epochCount, frameCount int
 		fences                 []control.Fence
+		logs                   []control.SealedLog
 		expected               []string
 	}{
-		"no failover":            {1, 2, nil, []string{"met@1:1", "open@1:2"}},
-		"failover":               {2, 2, nil, []string{"met@1:1"}},
-		"failover with a fence":  {2, 2, fences, []string{"met@1:1", "open@1:2"}},
-		"intent of a past epoch": {3, 3, fences, []string{"met@1:1", "open@1:2"}},
+		"no failover":            {1, 2, nil, nil, []string{"met@1:1", "open@1:2"}},
+		"failover":               {2, 2, nil, nil, []string{"met@1:1"}},
+		"failover with a proof":  {2, 2, nil, []control.SealedLog{{Node: 1, LastIndex: 2}}, []string{"met@1:1", "open@1:2"}},
+		"failover with a fence":  {2, 2, fences, nil, []string{"met@1:1", "open@1:2"}},
+		"intent of a past epoch": {3, 3, fences, nil, []string{"met@1:1", "open@1:2"}},
 	} {
 		members := []control.Member{{Name: "b1", Group: "b"}}
 		state, err := control.NewState("old", members, []control.Table{{Name: "t"}}, nil)
 		require.NoError(t, err)
 		state.Epoch, state.History, state.Fences = uint64(test.epochCount), history[:test.epochCount], test.fences
+		state.SealedLogs = test.logs
 		rows, _ := recoverRows(t, writeSurvivor(t, state, "b1", func(log storage.Log) error {
 			return log.Append(frames[:test.frameCount])
 		}))

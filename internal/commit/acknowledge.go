@@ -72,14 +72,16 @@ func (t *Tracker) recordMetStep(transaction *Transaction, step int, index uint64
 }
 
 // findReceiptIndex returns the index at which the rule of a due receipt must hold. A rule that speaks of applied
-// writes concerns the copy of a suspended one.
+// writes concerns the copy of a suspended one. So does any rule if that copy, without which the write is lost, may be
+// safe on one node.
 func (t *Tracker) findReceiptIndex(transaction *Transaction) uint64 {
 	write := transaction
 	if !write.isWrite {
 		write = transaction.original
 	}
 	index := t.findDurabilityIndex(transaction.Index, write)
-	if write.GetResumeIndex() > index && transaction.lane.scope.steps[transaction.metStep].Rule.HasVisibleTerm() {
+	s, isResumed := transaction.lane.scope, write.GetResumeIndex() > index
+	if isResumed && (s.steps[transaction.metStep].Rule.HasVisibleTerm() || isSafeOnOneNode(s.nodes)) {
 		return write.GetResumeIndex()
 	}
 	return index

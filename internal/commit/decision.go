@@ -1,8 +1,11 @@
 package commit
 
 import (
+	"slices"
 	"time"
 
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/entry"
 	"github.com/tervola/quorate/internal/scope"
 )
 
@@ -15,6 +18,7 @@ import (
 //
 // So a write without a decision was neither acknowledged nor read, and a successor aborts it: at once, or by the merge
 // if the decision may be behind a fence. The copy of a suspended write serves as its decision.
+// One rollback can destroy a decision that has one copy, so such a write's entry names the holders that replace it.
 // See journal/inherited-writes.md.
 
 // decisionTimeout extends the abort timeout of a write that has met a step, until its decision is durable.
@@ -33,6 +37,29 @@ func isRevocable(steps []scope.Step, baseRule scope.Rule) bool {
 	}
 	return true
 }
+
+// findProof returns nil if a decision under steps is durable only on two nodes or more.
+func findProof(steps []scope.Step, dataNodes api.NodeSet) *entry.Proof {
+	var sufficient api.NodeSet
+	for node := range dataNodes.All() {
+		alone := api.NodeSet(0).With(node)
+		if slices.ContainsFunc(steps, func(step scope.Step) bool { return step.Rule.IsMetBy(alone) }) {
+			sufficient |= alone
+		}
+	}
+	switch {
+	case sufficient != 0:
+		return &entry.Proof{Nodes: sufficient, Count: 1}
+	case isSafeOnOneNode(dataNodes):
+		// After a restart of either node, the failover waits for both reports.
+		return &entry.Proof{Nodes: dataNodes, Count: 2}
+	default:
+		return nil
+	}
+}
+
+// isSafeOnOneNode reports whether the grant for half of dataNodes needs only one.
+func isSafeOnOneNode(dataNodes api.NodeSet) bool { return dataNodes.Count() == 2 }
 
 // requireDecision blocks a new write under a revocable scope.
 func (l *lane) requireDecision(write *Transaction) {

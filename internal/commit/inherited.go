@@ -3,6 +3,7 @@ package commit
 import (
 	"slices"
 
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/entry"
 )
@@ -15,10 +16,8 @@ func HasRevocable(dependencies []*Transaction) bool {
 // Inheritance finds the writes that a new leader must not commit: those that lack their decision, and whatever read
 // them. It aborts them, unless the decision may be behind a fence. Then it suspends them, and the merge decides.
 type Inheritance struct {
-	// Holdings belongs to the log's last epoch. Set it before the first frame.
-	Holdings control.Holdings
-
 	fence *control.Fence
+	logs  []control.SealedLog
 	// epoch is that of the last frame added.
 	epoch   uint64
 	decoder entry.Decoder
@@ -31,12 +30,15 @@ type inheritedEntry struct {
 	index                   uint64
 	needsDecision, isFenced bool
 	dependencies            []uint64
+	proof                   *entry.Proof
 }
 
 // NewInheritance returns an Inheritance without frames. fence is that of the log's last epoch, or nil: the
-// first frame of that epoch has resolved the earlier ones.
-func NewInheritance(fence *control.Fence) *Inheritance {
-	return &Inheritance{fence: fence, decided: map[uint64]bool{}, skipped: map[uint64]bool{}}
+// first frame of that epoch has resolved the earlier ones. logs holds the reports of the failover.
+func NewInheritance(fence *control.Fence, logs []control.SealedLog) *Inheritance {
+	return &Inheritance{
+		fence: fence, logs: slices.Clone(logs), decided: map[uint64]bool{}, skipped: map[uint64]bool{},
+	}
 }
 
 // AddFrame examines the frame that follows the last one added. The caller adds the frames above its commit index.
@@ -54,21 +56,35 @@ func (h *Inheritance) AddFrame(frame *entry.Frame) error {
 	entries, err := h.decoder.Decode(frame)
 	for offset := range entries {
 		if inherited := &entries[offset]; inherited.NeedsDecision || len(inherited.Dependencies) > 0 {
-			index := frame.FirstIndex + uint64(offset)
 			h.candidates = append(h.candidates, inheritedEntry{
-				index: index, dependencies: inherited.Dependencies,
-				needsDecision: inherited.NeedsDecision && !h.Holdings.ReplacesDecision(index, inherited),
-				isFenced:      h.fence != nil && h.fence.HasGrantFor(inherited),
+				index: frame.FirstIndex + uint64(offset), dependencies: inherited.Dependencies, proof: inherited.Proof,
+				needsDecision: inherited.NeedsDecision, isFenced: h.fence != nil && h.fence.HasGrantFor(inherited),
 			})
 		}
 	}
 	return err
 }
 
+// UpdateLogs records how far the reporters have caught up since the failover.
+func (h *Inheritance) UpdateLogs(getDurableIndex func(api.NodeID) uint64) {
+	for i := range h.logs {
+		h.logs[i].LastIndex = max(h.logs[i].LastIndex, getDurableIndex(h.logs[i].Node))
+	}
+}
+
+// HasPendingProof reports whether ListRevoked would abort a write that an uncertain reporter may have acknowledged.
+func (h *Inheritance) HasPendingProof() bool {
+	return slices.ContainsFunc(h.candidates, func(candidate inheritedEntry) bool {
+		_, isPending := control.EvaluateProof(candidate.proof, candidate.index, h.logs)
+		return isPending && !candidate.isFenced && !h.decided[candidate.index] && !h.skipped[candidate.index]
+	})
+}
+
 // ListRevoked returns the indexes to abort and those to suspend, each ascending.
 func (h *Inheritance) ListRevoked() (aborted, suspended []uint64) {
 	for _, candidate := range h.candidates {
-		lacksDecision := candidate.needsDecision && !h.decided[candidate.index]
+		isProven, _ := control.EvaluateProof(candidate.proof, candidate.index, h.logs)
+		lacksDecision := candidate.needsDecision && !h.decided[candidate.index] && !isProven
 		switch {
 		case h.skipped[candidate.index]:
 		case candidate.dependsOnAny(aborted):

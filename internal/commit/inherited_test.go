@@ -15,7 +15,7 @@ import (
 func listRevoked(
 	t *testing.T, fence *control.Fence, last entry.Header, entries ...*entry.Entry,
 ) (aborted, suspended []uint64) {
-	inheritance := NewInheritance(fence)
+	inheritance := NewInheritance(fence, nil)
 	frame := entry.EncodeFrame(entry.Header{Epoch: 1, FirstIndex: 10}, entries, entry.CompressionNone)
 	last.Epoch, last.FirstIndex = 1, frame.LastIndex+1
 	require.NoError(t, inheritance.AddFrame(&frame))

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/entry"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/monitor"
 	"github.com/tervola/quorate/internal/scope"
@@ -22,8 +23,9 @@ type Scope struct {
 	IsRemoved bool
 	// WeakRules is the immutable value of entry.Entry.WeakRules for this scope's transactions.
 	WeakRules []uint64
-	// IsRevocable is the immutable value of entry.Entry.NeedsDecision for this scope's transactions.
+	// IsRevocable and Proof are the immutable values of entry.Entry.NeedsDecision and Proof for those transactions.
 	IsRevocable bool
+	Proof       *entry.Proof
 
 	steps []step
 	// nodes holds the data nodes for which the steps were compiled.
@@ -57,6 +59,9 @@ type step struct {
 func NewScope(name string, compiled *scope.Scope, baseRule scope.Rule, state *monitor.ScopeState) *Scope {
 	s := &Scope{Name: name, Monitor: state, nodes: baseRule.GetNodes(), lanes: map[string]*lane{}}
 	s.IsRevocable = isRevocable(compiled.Steps, baseRule)
+	if s.IsRevocable {
+		s.Proof = findProof(compiled.Steps, s.nodes)
+	}
 	var offset time.Duration
 	for _, definition := range compiled.Steps {
 		next := step{Step: definition, fingerprint: definition.Rule.Fingerprint(), isWeak: !definition.Rule.Implies(baseRule), startOffset: offset}

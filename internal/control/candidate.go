@@ -91,7 +91,7 @@ func (s *State) chooseLeader(reports []sealReport, favored api.NodeSet) *candida
 		return nil
 	}
 	for _, report := range logs {
-		best.sealedLogs = append(best.sealedLogs, SealedLog{report.Node, report.Position.Index})
+		best.sealedLogs = append(best.sealedLogs, SealedLog{report.Node, report.Position.Index, report.Uncertain})
 	}
 	return best
 }

@@ -2,6 +2,7 @@ package control
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/entry"
@@ -10,34 +11,28 @@ import (
 // HasGrantFor reports whether one of the fence's grants is for one of write's steps and lists all its tables.
 // A transaction that writes nothing never uses a table grant.
 func (f *Fence) HasGrantFor(write *entry.Entry) bool {
-	return slices.ContainsFunc(f.Grants, func(grant Grant) bool { return grant.isFor(write) })
-}
-
-func (g *Grant) isFor(write *entry.Entry) bool {
-	isUnlisted := func(keyWrite entry.Write) bool { return !slices.Contains(g.Tables, keyWrite.Table) }
-	isForStep := slices.Contains(write.WeakRules, g.Rule.Fingerprint())
-	return len(write.Writes) > 0 && isForStep && !slices.ContainsFunc(write.Writes, isUnlisted)
-}
-
-// Holdings says how far the logs of some nodes reach within one epoch.
-type Holdings struct {
-	// Grants holds that epoch's grants.
-	Grants []Grant
-	Logs   []SealedLog
-}
-
-// ReplacesDecision reports whether one node that holds the write at index meets a grant for it alone. The write has
-// then met a step. It must commit without its decision, because one rollback can destroy the only copy of that.
-func (h *Holdings) ReplacesDecision(index uint64, write *entry.Entry) bool {
-	return slices.ContainsFunc(h.Grants, func(grant Grant) bool {
-		return grant.isFor(write) && slices.ContainsFunc(h.Logs, func(log SealedLog) bool {
-			return log.LastIndex >= index && grant.Rule.IsMetBy(grant.Eligible&api.NodeSet(0).With(log.Node))
-		})
+	return len(write.Writes) > 0 && slices.ContainsFunc(f.Grants, func(grant Grant) bool {
+		isUnlisted := func(keyWrite entry.Write) bool { return !slices.Contains(grant.Tables, keyWrite.Table) }
+		isForStep := slices.Contains(write.WeakRules, grant.Rule.Fingerprint())
+		return isForStep && !slices.ContainsFunc(write.Writes, isUnlisted)
 	})
 }
 
-// GetSealedHoldings returns what the last failover knows of epoch, while that epoch's grants are open.
-func (s *State) GetSealedHoldings(epoch uint64) Holdings {
-	grants := slices.DeleteFunc(slices.Clone(s.Grants), func(grant Grant) bool { return grant.Epoch != epoch })
-	return Holdings{Grants: grants, Logs: s.SealedLogs}
+// ProofTimeout limits the wait for an uncertain log to complete a proof. Its node has just reported.
+const ProofTimeout = time.Second
+
+// EvaluateProof reports whether the logs that reach index prove that the write there has met a step. It must then
+// commit without its decision, because one rollback can destroy the only copy of that. The rollback may have taken
+// the node's copy of the write too, so isPending says that the proof will hold once the uncertain logs reach index.
+func EvaluateProof(proof *entry.Proof, index uint64, logs []SealedLog) (isProven, isPending bool) {
+	var holders, uncertain api.NodeSet
+	for _, log := range logs {
+		if log.LastIndex >= index {
+			holders = holders.With(log.Node)
+		} else if log.Uncertain {
+			uncertain = uncertain.With(log.Node)
+		}
+	}
+	isProven = proof.IsMetBy(holders)
+	return isProven, !isProven && proof.IsMetBy(holders|uncertain)
 }

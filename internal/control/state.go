@@ -138,6 +138,8 @@ type History []EpochStart
 type SealedLog struct {
 	Node      api.NodeID
 	LastIndex uint64
+	// Uncertain is as in Coverage.
+	Uncertain bool `json:",omitempty"`
 }
 
 // Grant allows Epoch's leader to rely on Rule, counting only the Eligible nodes.

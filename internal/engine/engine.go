@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/commit"
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/merge"
@@ -66,6 +67,10 @@ type Engine struct {
 
 // role holds the state machines of one epoch. At most one of leader and follower is set.
 type role struct {
+	// inheritance is set from the end of its examination until the node leads, at proofDeadline or earlier.
+	inheritance   *commit.Inheritance
+	proofDeadline host.Time
+
 	sender   *replication.Sender
 	reporter *merge.Reporter
 	leader   *leader
@@ -171,6 +176,12 @@ func (e *Engine) Advance() (deadline host.Time) {
 		}
 	}
 	deadline = now + time.Second
+	if e.inheritance != nil {
+		e.resolveInheritance(now)
+	}
+	if e.inheritance != nil {
+		deadline = e.proofDeadline
+	}
 	if e.leader != nil {
 		deadline = e.leader.advance(now)
 	}

@@ -3,6 +3,7 @@ package engine
 import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/commit"
+	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/storage"
 )
@@ -10,15 +11,14 @@ import (
 // inheritanceReadBytes bounds one read of the inherited entries.
 const inheritanceReadBytes = 4 << 20
 
-// examineInheritance starts leading once it has found the inherited writes that must not commit.
+// examineInheritance finds the inherited writes that must not commit.
 func (e *Engine) examineInheritance() {
 	state, last := e.view.State, e.log.Last
 	if fork := state.History[len(state.History)-1].FirstIndex - 1; last.Index != fork {
 		e.resign("log_differs_from_fork", api.NoNode)
 		return
 	}
-	inheritance := commit.NewInheritance(state.FindFence(last.Epoch))
-	inheritance.Holdings = state.GetSealedHoldings(last.Epoch)
+	inheritance := commit.NewInheritance(state.FindFence(last.Epoch), state.SealedLogs)
 	sender, log, firstIndex := e.sender, e.config.Log, e.log.CommitIndex+1
 	var err error
 	e.host.Run(host.QueueRead, func() { err = readInheritance(log, firstIndex, last, inheritance) }, func() {
@@ -26,17 +26,29 @@ func (e *Engine) examineInheritance() {
 		if e.sender != sender || !host.CheckError(e.host, "read the inherited entries", err) {
 			return
 		}
-		aborted, suspended := inheritance.ListRevoked()
-		if len(aborted) > 0 {
-			e.host.CountEvent("inherited_write_aborted")
-			e.host.Logger().Info("aborting inherited writes without a commit decision", "count", len(aborted))
-		}
-		if len(suspended) > 0 {
-			e.host.CountEvent("inherited_write_suspended")
-		}
-		e.startLeading(e.host.Now(), aborted, suspended)
-		e.log.MarkComplete(state.Epoch)
+		e.inheritance, e.proofDeadline = inheritance, e.host.Now()+control.ProofTimeout
+		e.resolveInheritance(e.host.Now())
 	})
+}
+
+// resolveInheritance starts leading, unless a replica that is catching up is about to prove an inherited write.
+func (e *Engine) resolveInheritance(now host.Time) {
+	inheritance := e.inheritance
+	inheritance.UpdateLogs(e.sender.GetDurableIndex)
+	if now < e.proofDeadline && inheritance.HasPendingProof() {
+		return
+	}
+	e.inheritance = nil
+	aborted, suspended := inheritance.ListRevoked()
+	if len(aborted) > 0 {
+		e.host.CountEvent("inherited_write_aborted")
+		e.host.Logger().Info("aborting inherited writes without a commit decision", "count", len(aborted))
+	}
+	if len(suspended) > 0 {
+		e.host.CountEvent("inherited_write_suspended")
+	}
+	e.startLeading(now, aborted, suspended)
+	e.log.MarkComplete(e.view.State.Epoch)
 }
 
 // readInheritance adds the frames from firstIndex to last. It blocks.

@@ -25,6 +25,9 @@ func appendEntry(buffer []byte, e *Entry) []byte {
 	case KindWrite:
 		buffer = wire.AppendList(wire.AppendList(buffer, e.Dependencies), e.WeakRules)
 		buffer = wire.AppendBool(buffer, e.NeedsDecision)
+		if e.NeedsDecision {
+			buffer = appendProof(buffer, e.Proof)
+		}
 	}
 	buffer = wire.AppendFixed64(append(buffer, e.ID[:]...), e.Fingerprint)
 	buffer = wire.AppendList(wire.AppendUint(buffer, uint64(e.Origin)), e.Results)
@@ -58,6 +61,9 @@ func (d *Decoder) readEntry(reader *wire.Reader, version byte, e *Entry) {
 		} else if version > stepsFormatVersion {
 			e.NeedsDecision = reader.Bool()
 		}
+		if e.NeedsDecision {
+			e.Proof = readProof(reader)
+		}
 	default:
 		reader.Fail()
 	}
@@ -77,9 +83,27 @@ func (d *Decoder) readEntry(reader *wire.Reader, version byte, e *Entry) {
 	e.Writes = slices.Clip(d.writes[start:])
 }
 
+func appendProof(buffer []byte, proof *Proof) []byte {
+	if proof == nil {
+		return append(buffer, 0)
+	}
+	return wire.AppendUint(append(buffer, proof.Count), uint64(proof.Nodes))
+}
+
+func readProof(reader *wire.Reader) *Proof {
+	count := reader.Byte()
+	if count == 0 {
+		return nil
+	}
+	return &Proof{Count: count, Nodes: api.NodeSet(reader.Uint())}
+}
+
 // EstimateSize returns an upper bound on the entry's encoded size, excluding a Catalog.
 func (e *Entry) EstimateSize() int {
 	size := 66 + 10*(len(e.Results)+len(e.Dependencies)+len(e.WeakRules))
+	if e.NeedsDecision {
+		size += 11
+	}
 	if e.Conflict != nil {
 		size += len(e.Conflict.Cause)
 	}

@@ -50,6 +50,17 @@ type Catalog struct {
 	Fenced []api.TableID
 }
 
+// Proof says that any Count of Nodes meet a step of a write's scope. If they hold the write, it needs no decision.
+type Proof struct {
+	Nodes api.NodeSet
+	Count uint8
+}
+
+// IsMetBy is false if p is nil.
+func (p *Proof) IsMetBy(holders api.NodeSet) bool {
+	return p != nil && (p.Nodes&holders).Count() >= int(p.Count)
+}
+
 // Entry is one log entry. Its index follows from its offset in its batch.
 type Entry struct {
 	Kind Kind
@@ -59,6 +70,8 @@ type Entry struct {
 	NeedsDecision bool
 	// Origin is api.Request.Origin of the attempt that a KindWrite or KindMerged entry came from.
 	Origin uint32
+	// Proof is immutable. It is nil unless NeedsDecision is set and one node may hold the only copy of the decision.
+	Proof *Proof
 	// ID is api.Request.DeriveKey, or zero for a write of the leader's own. Fingerprint is as in api.Request. An entry
 	// from a frame of version 1 has no fingerprint, and its ID does not depend on the user.
 	ID          api.RequestID

@@ -32,7 +32,7 @@ var (
 		{Kind: KindDigest},
 		{
 			Kind: KindWrite, ID: api.RequestID{3}, Fingerprint: math.MaxUint64, Origin: math.MaxUint32,
-			Writes: sampleWrites[1:], NeedsDecision: true,
+			Writes: sampleWrites[1:], NeedsDecision: true, Proof: &Proof{Nodes: 0b101, Count: 1},
 		},
 		{
 			Kind: KindConflict, ID: api.RequestID{4}, Fingerprint: 5, IsLaterConflict: true, Dependencies: []uint64{1043},

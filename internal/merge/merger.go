@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -48,6 +49,8 @@ type job struct {
 	isMerging bool
 	// intents holds the writes up to the fork whose decisions may be in the orphan log.
 	intents []storage.Intent
+	// Until proofDeadline, an undecided intent waits for the reporters that are catching up.
+	proofDeadline host.Time
 	// nextIndex is the next orphan to fetch. The log is exhausted when it exceeds lastIndex.
 	nextIndex, lastIndex uint64
 	// gaps maps an index to the holders that lack it.
@@ -105,7 +108,7 @@ func (m *Merger) resolveFence(fence *control.Fence) (lostTables []api.TableID, a
 		if m.isAccounted(node, fence) {
 			accounted = accounted.With(node)
 		}
-		if report.CompleteEpoch == 0 || report.CompleteEpoch > fence.Epoch {
+		if m.isUncertain(node, fence) {
 			uncertain = uncertain.With(node)
 		}
 		hasTornRecord := uncertain.Contains(node) && report.TornEpoch != 0 && report.TornEpoch <= fence.Epoch
@@ -117,6 +120,12 @@ func (m *Merger) resolveFence(fence *control.Fence) (lostTables []api.TableID, a
 	unreported := m.state.GetReplicas() &^ m.reported &^ fence.Lost
 	lost := fence.Replaced &^ unreported
 	return fence.Resolve(control.Coverage{Accounted: accounted, Uncertain: uncertain, Lost: lost, Torn: torn})
+}
+
+// isUncertain reports whether node's process may lack entries that the node confirmed in the fence's epoch.
+func (m *Merger) isUncertain(node api.NodeID, fence *control.Fence) bool {
+	completeEpoch := m.reports[node].CompleteEpoch
+	return completeEpoch == 0 || completeEpoch > fence.Epoch
 }
 
 // isAccounted reports whether node's report accounts for its confirmations behind fence.
@@ -154,6 +163,9 @@ func (m *Merger) Advance(now host.Time, visibleIndex uint64) {
 	}
 	j := m.job
 	if j != nil && j.hasLastMerged && j.nextIndex > j.lastIndex && !j.isMerging && !j.isOutdated {
+		if now < j.proofDeadline && m.hasPendingProof(j) {
+			return
+		}
 		m.beginMerging(j)
 	}
 	switch {
@@ -189,17 +201,16 @@ func (m *Merger) findOrphanEnd(node api.NodeID, fence *control.Fence) uint64 {
 	return fence.AfterIndex
 }
 
-// getHoldings returns how far each reporter holds the entries of the fence's epoch.
-func (m *Merger) getHoldings(fence *control.Fence) control.Holdings {
-	holdings := control.Holdings{Grants: fence.Grants}
+// listLogs returns selector.logs. A new incarnation's own log may be shorter than what it found in the node's files.
+func (m *Merger) listLogs(fence *control.Fence) (logs []control.SealedLog) {
 	for node := range m.reported.All() {
 		end := m.findOrphanEnd(node, fence)
 		if end == fence.AfterIndex {
-			end = min(end, m.reports[node].DurableIndex)
+			end = min(end, max(m.reports[node].DurableIndex, fence.GetKnownEnd(node)))
 		}
-		holdings.Logs = append(holdings.Logs, control.SealedLog{Node: node, LastIndex: end})
+		logs = append(logs, control.SealedLog{Node: node, LastIndex: end, Uncertain: m.isUncertain(node, fence)})
 	}
-	return holdings
+	return logs
 }
 
 // start begins a job if fence is resolved and a holder of its longest orphan log is responsive.
@@ -209,7 +220,7 @@ func (m *Merger) start(now host.Time, fence *control.Fence) {
 		return
 	}
 	j := &job{selector: newSelector(fence), holder: api.NoNode, nextIndex: fence.AfterIndex + 1}
-	j.gaps, j.holdings = map[uint64]api.NodeSet{}, m.getHoldings(fence)
+	j.gaps, j.logs = map[uint64]api.NodeSet{}, m.listLogs(fence)
 	for node := range m.reported.All() {
 		j.lastIndex = max(j.lastIndex, m.findOrphanEnd(node, fence))
 	}
@@ -221,6 +232,7 @@ func (m *Merger) start(now host.Time, fence *control.Fence) {
 	if !hasResponsiveHolder {
 		return
 	}
+	j.proofDeadline = now + control.ProofTimeout
 	j.lift = control.LiftFence{FenceEpoch: fence.Epoch, LostTables: lostTables}
 	m.job = j
 	var lastMerged uint64
@@ -242,9 +254,18 @@ func (m *Merger) start(now host.Time, fence *control.Fence) {
 	})
 }
 
+func (m *Merger) hasPendingProof(j *job) bool {
+	logs := m.listLogs(j.fence)
+	return slices.ContainsFunc(j.intents, func(intent storage.Intent) bool {
+		_, isPending := control.EvaluateProof(intent.Entry.Proof, intent.Index, logs)
+		return isPending && !j.decided[intent.Index]
+	})
+}
+
 // beginMerging ends the job's first pass. The intents precede every orphan.
 func (m *Merger) beginMerging(j *job) {
 	j.nextIndex, j.isMerging, j.lostTables = j.fence.AfterIndex+1, true, j.lift.LostTables
+	j.logs = append(j.logs, m.listLogs(j.fence)...)
 	for _, intent := range j.intents {
 		if resumed := j.selectCopy(entry.KindResumed, intent.Index, intent.Entry); resumed != nil {
 			m.host.CountEvent("inherited_write_resumed")

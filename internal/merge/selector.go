@@ -19,7 +19,8 @@ type selector struct {
 	// decided holds the indexes that the whole orphan log decides. For lostTables, further decisions may be lost.
 	decided    map[uint64]bool
 	lostTables []api.TableID
-	holdings   control.Holdings
+	// logs says how far each reporter holds the entries of the fence's epoch.
+	logs []control.SealedLog
 	// abortedInHistory holds the epoch's aborted indexes up to the fork, ascending. A later leader may have aborted
 	// an entry that orphans had read.
 	abortedInHistory []uint64
@@ -114,6 +115,6 @@ func (s *selector) selectCopy(kind entry.Kind, index uint64, write *entry.Entry)
 // lacksDecision reports whether the write at index needs a decision that no acknowledgement can have rested on.
 func (s *selector) lacksDecision(index uint64, write *entry.Entry) bool {
 	isIntact := func(keyWrite entry.Write) bool { return !slices.Contains(s.lostTables, keyWrite.Table) }
-	isDecided := s.decided[index] || s.holdings.ReplacesDecision(index, write)
-	return write.NeedsDecision && !isDecided && slices.ContainsFunc(write.Writes, isIntact)
+	isProven, _ := control.EvaluateProof(write.Proof, index, s.logs)
+	return write.NeedsDecision && !s.decided[index] && !isProven && slices.ContainsFunc(write.Writes, isIntact)
 }

@@ -30,9 +30,9 @@ type subscriber struct {
 	node      api.NodeID
 	session   Session
 	nextIndex uint64
-	// source and receivedIndex are those of the last Confirm.
-	source        api.NodeID
-	receivedIndex uint64
+	// source, receivedIndex and durableIndex are those of the last Confirm.
+	source                      api.NodeID
+	receivedIndex, durableIndex uint64
 	// relayedIndex is Append.RelayedIndex. announceAt is when a heartbeat must carry it; 0 if one has.
 	relayedIndex uint64
 	announceAt   host.Time
@@ -97,6 +97,7 @@ func (s *Sender) HandleConfirm(now host.Time, from api.NodeID, session Session, 
 	}
 	current.heardAt, current.source = now, confirm.Source
 	current.receivedIndex = max(current.receivedIndex, confirm.Received)
+	current.durableIndex = max(current.durableIndex, confirm.Durable)
 	if confirm.Source == s.self && confirm.Echo != 0 {
 		current.yield.addSample(now, now-confirm.Echo)
 	}
@@ -114,6 +115,14 @@ func (s *Sender) HandleConfirm(now host.Time, from api.NodeID, session Session, 
 	if confirm.Source == s.self && !confirm.Rebuilding {
 		s.subscribed = s.subscribed.With(from)
 	}
+}
+
+// GetDurableIndex returns the index that node has confirmed in its current session, or 0.
+func (s *Sender) GetDurableIndex(node api.NodeID) uint64 {
+	if s.subscribers[node] == nil {
+		return 0
+	}
+	return s.subscribers[node].durableIndex
 }
 
 // SetRedirected stops or resumes the frames to a subscriber that is about to change its source.

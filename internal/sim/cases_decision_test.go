@@ -40,7 +40,14 @@ func TestCrashAbortsWriteThatMetNoStep(t *testing.T) {
 				s.killNodes("a1")
 				s.waitForLeader(2)
 				s.requireValue("sailings", "copy", "")
-				s.restartUntilLifted("a1," + test.killed)
+				if test.scope == "ANY 1 (c)" {
+					// The write would meet its step if one of the restarted nodes caught up before the merge.
+					s.blockCatchUp(test.killed)
+				}
+				s.startNodes("a1," + test.killed)
+				s.requireCondition(func() bool { return len(s.state.Fences) == 0 })
+				s.network.removeAllFaults()
+				s.runFor(20 * time.Millisecond)
 				s.requireValue(table, "k", "1")
 				outcome := s.requireSuccess(s.startCall("b1", api.Request{Kind: api.KindOutcome, ID: write.ID}))
 				require.Equal(t, api.OutcomeAborted, outcome.Outcome)

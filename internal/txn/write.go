@@ -71,6 +71,7 @@ func (s *Sequencer) sequenceNewWrite(r *prefetchedRequest, writeScope *commit.Sc
 	}
 	pending := r.pending
 	pending.entry.WeakRules, pending.entry.NeedsDecision = writeScope.WeakRules, writeScope.IsRevocable
+	pending.entry.Proof = writeScope.Proof
 	for i := 0; !r.isStatic && i < len(r.Operations); i++ {
 		if failure := s.evaluate(r, i, pending); failure != nil {
 			failure.Operation = i + 1

@@ -1,0 +1,142 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/host"
+)
+
+var twoDataNodes = topology{2, 1, true}
+
+// requireSurvival restarts a1, and checks that write has put "2" under key k of table.
+func (s *scenario) requireSurvival(write *call, table string) {
+	s.t.Helper()
+	s.network.removeAllFaults()
+	if leader := s.findNode("a1"); !leader.isRunning() {
+		leader.start()
+	}
+	s.waitForLeader(2)
+	s.requireCondition(func() bool { return len(s.state.Fences) == 0 })
+	s.runFor(time.Second)
+	s.requireValue(table, "k", "2")
+	s.requireSuccess(s.startCall("b1", api.Request{Kind: api.KindAwait, Position: write.Response.Receipt.Position}))
+}
+
+func (s *scenario) blockCatchUp(names string) {
+	side := newNodeSet(s.getNodes(names)...)
+	s.dropMessages(matchChannels(matchOneWay(^side, side), host.ChannelRebuild, host.ChannelReplication))
+}
+
+// Half of two data nodes is one node, so the decision is safe on a1 alone, without a table grant.
+func TestWriteOutlivesARollbackOfItsDecisionUnderAHalfGrant(t *testing.T) {
+	rollbacks := map[string]func(*node, int){"dropped": (*node).dropLastFrames, "torn": (*node).tearLastFrames}
+	for name, rollBack := range rollbacks {
+		for _, scope := range []string{"group_strict", "strict"} {
+			t.Run(name+"/"+scope, func(t *testing.T) {
+				s := newScenario(t, twoDataNodes)
+				leader, replica := s.findNode("a1"), s.findNode("b1")
+				replica.setStalled(true, host.QueueLog)
+				s.requireCondition(func() bool { return len(s.state.Grants) == 2 })
+				s.runFor(20 * time.Millisecond)
+				leader.setStalled(true, host.QueueLog)
+				write := s.startCall("a1", newWrite(scope, newPut("bookings", "k", "2")))
+				s.runFor(5 * time.Millisecond)
+				s.confineLog("a1")
+				leader.setStalled(false, host.QueueLog)
+				replica.setStalled(false, host.QueueLog)
+				position := s.requireSuccess(write).Receipt.Position
+				rollBack(leader, 1)
+				require.Equal(t, position, leader.disk.log.getLast())
+				s.requireSurvival(write, "bookings")
+			})
+		}
+	}
+}
+
+func TestHalfGrantCommitsNoInheritedWriteBelowItsFloor(t *testing.T) {
+	for _, scope := range []string{"strict", "ALL (b)"} {
+		t.Run(scope, func(t *testing.T) {
+			s := newScenario(t, twoDataNodes)
+			s.confineLog("a1")
+			s.startCall("a1", newWrite(scope, newPut("bookings", "k", "2")))
+			s.runFor(5 * time.Millisecond)
+			s.killNodes("a1,b1")
+			s.startNodes("a1,b1")
+			s.waitForElection(2)
+			s.runFor(control.ProofTimeout + 100*time.Millisecond)
+			s.network.removeAllFaults()
+			s.waitForLeader(2)
+			s.requireValue("bookings", "k", "")
+		})
+	}
+}
+
+// The copy of a suspended write is its decision. It is safe on a1 alone, which is less than the receipt would state.
+func TestReceiptAwaitsASecondCopyOfAResumedWrite(t *testing.T) {
+	s := newScenario(t, twoDataNodes)
+	replica := s.findNode("b1")
+	replica.setStalled(true, host.QueueLog)
+	write := s.startCall("a1", newWrite("MAJORITY CLUSTER ABORT ON (timeout=5s)", newPut("bookings", "k", "2")))
+	s.runFor(5 * time.Millisecond)
+	heal := s.confineLog("a1")
+	s.runFor(2 * time.Second)
+	replica.setStalled(false, host.QueueLog)
+	s.runFor(time.Second)
+	require.Positive(t, s.eventCounts["write_resumed"])
+	require.False(t, write.isCompleted())
+	heal()
+	s.requireSuccess(write)
+}
+
+// commitWithOneDecision returns an acknowledged write that every node holds. Only a1 holds its decision.
+func (s *scenario) commitWithOneDecision() *call {
+	holder := s.findNode("a1")
+	s.commitWrite("group_strict", newPut("events", "k", "1"))
+	s.runFor(150 * time.Millisecond)
+	holder.setStalled(true, host.QueueLog)
+	write := s.startCall("a1", newWrite("group_strict", newPut("events", "k", "2")))
+	s.runFor(5 * time.Millisecond)
+	s.confineLog("a1")
+	holder.setStalled(false, host.QueueLog)
+	s.requireSuccess(write)
+	return write
+}
+
+// a1 returns as a new incarnation, and cannot catch up before the merge.
+func TestWriteOutlivesARollbackOfItsDecisionBeforeARepair(t *testing.T) {
+	s := newScenario(t, topology{3, 1, true}, trimEagerly)
+	holder := s.findNode("a1")
+	require.NoError(t, holder.process.store.Flush())
+	s.requireCondition(func() bool { return holder.disk.log.base.Index > 0 })
+	write := s.commitWithOneDecision()
+	holder.dropLastFrames(1)
+	require.Equal(t, write.Response.Receipt.Position, holder.disk.log.getLast())
+	holder.damageStore()
+	s.waitForLeader(2)
+	s.network.removeAllFaults()
+	s.blockCatchUp("a1")
+	holder.start()
+	s.requireCondition(func() bool { return len(s.state.Fences) == 0 })
+	s.requireSurvival(write, "events")
+}
+
+// a1 loses its copy of the write too, and gets it again from the successor.
+func TestWriteOutlivesARollbackOfItsSoleHolder(t *testing.T) {
+	for name, missesFailover := range map[string]bool{"inherited": false, "intent": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, topology{3, 1, true})
+			holder, write := s.findNode("a1"), s.commitWithOneDecision()
+			holder.dropLastFrames(2)
+			require.Less(t, holder.disk.log.getLast().Index, write.Response.Receipt.Position.Index)
+			if missesFailover {
+				s.waitForLeader(2)
+			}
+			s.requireSurvival(write, "events")
+		})
+	}
+}
