@@ -76,7 +76,9 @@ func TestWriteWithoutAnIDReachesATableThatIsWritableWhileFenced(t *testing.T) {
 	node.SetState(control.State{Epoch: 2})
 	assert.Equal(t, http.StatusOK, sendRequest(t, root, "POST /v1/put", putBody).Code)
 	const withID = `{"table": "t", "key": "k", "value": "v", "id": "r"}`
-	assert.Equal(t, http.StatusGatewayTimeout, sendRequest(t, root, "POST /v1/put", withID).Code)
+	refused := sendRequest(t, root, "POST /v1/put", withID)
+	assert.Equal(t, http.StatusGatewayTimeout, refused.Code)
+	assert.Contains(t, refused.Body.String(), "REFUSED "+api.FencedResendPrefix)
 }
 
 func TestReplyFormats(t *testing.T) {

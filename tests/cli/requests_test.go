@@ -134,7 +134,8 @@ func TestFencedTableAcceptsNewEventsByDefault(t *testing.T) {
 	_, err = c.database.Commit(t.Context(), client.WriteOptions{Scope: "async"}, client.Put("events", "client", nil))
 	require.NoError(t, err)
 	c.runCommand("put", "events", "command-line", "v", "--scope", "async")
-	c.requireFailure("UNKNOWN id=r1", "put", "events", "own-id", "v", "--scope", "async", "--id", "r1")
+	const refusedAttempt = "UNKNOWN id=r1 this attempt had no effect, but an earlier one may have: REFUSED"
+	c.requireFailure(refusedAttempt, "put", "events", "own-id", "v", "--scope", "async", "--id", "r1")
 }
 
 func TestIdleClientWritesAfterItsPositionIsForgotten(t *testing.T) {
