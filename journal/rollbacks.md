@@ -163,3 +163,18 @@ a fence, and no check failed.
 |---|---|---|---|
 | 951959470 | 1,248,686 | 0 | 1.1 s |
 | 4241024638 | 1,233,433 | 0 | 1.0 s |
+
+## An image that follows a wipe
+
+In seed 236213 at `23ab9a7`, a write's only holder was wiped, joined empty, and returned as a recent image with a damaged tail. `LOSSES` named the write, but the
+oracle also required `declare-lost`. A node that misses its mount, joins empty and returns with a torn tail presents the same files and messages, and its fence must
+lift by itself. So the oracle was wrong. The reviews below are model-written.
+
+| Replacement | Result |
+|---|---|
+| Excuse every image of an incarnation whose disk vanished | Rejected in review. It also excused the writes of other incarnations, a declared node, and an image after a refuted one, where a cluster can comply |
+| **Excuse only the writes that vanished with that incarnation's disk** | Chosen. A repair of that incarnation's files, a later stamp or `declare-lost` ends it. At `23ab9a7` seed 236213 then passes, and 326847, 430732 and 922295 still fail |
+
+The rejected version would have hidden a fault (seed 301589 of an earlier tree). An old image overwrote the only holder, was refuted, and joined. A recent image then
+lifted the fence with no loss record. A join now reports the old image, whether the disk check or only the fence's stamp refutes it. The price: if the wrong snapshot was
+mounted and the true disk follows, its writes are merged, but only after `declare-lost`. Evidence that is wiped before the join still reaches no fence (seed 1076547).

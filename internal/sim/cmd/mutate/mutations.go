@@ -158,6 +158,7 @@ var mutations = []mutation{
 	forceCondition("inherited_stamp_is_predecessors", "control/fence.go", "stamp.GetIncarnation() == predecessor.Incarnation"),
 	forceCondition("declared_node_is_unaccounted", "control/fence.go", "!f.Lost.Contains(node)"),
 	forceCondition("damaged_log_refutes_image", "control/fence.go", "!predecessor.IsDamaged"),
+	disableCondition("old_image_refutes_image", "control/fence.go", "successor.InheritedStamp.Less(p.Stamp)"),
 	forceCondition("known_end_refutes_image", "merge/merger.go", "m.findOrphanEnd(node, fence) >= fence.GetKnownEnd(node)"),
 	disableCondition("barred_node_is_a_loss", "merge/merger.go", "fence.Predecessors[node].IsBarred"),
 	{"stamp_covers_orphan_logs", "control/extent.go", "range expected.Orphans", "range expected.Orphans[:0]"},
