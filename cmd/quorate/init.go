@@ -10,7 +10,7 @@ import (
 
 	"github.com/tervola/quorate/internal/auth"
 	"github.com/tervola/quorate/internal/config"
-	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/node"
 )
 
@@ -33,7 +33,7 @@ func (c *InitCommand) Run(ctx context.Context) error {
 		return errors.New("--timeout is 0; expected a positive duration")
 	}
 	options := node.InitOptions{Members: cluster.GetMembers(), Name: cmp.Or(c.Node, cluster.Nodes[0].Name)}
-	if (control.Roster{Members: options.Members}).FindMember(options.Name) == nil {
+	if (metadata.Roster{Members: options.Members}).FindMember(options.Name) == nil {
 		return fmt.Errorf("%s has no node %.80q", c.Config, options.Name)
 	}
 	if options.TLS, err = loadNodeIdentity(cluster, options.Name); err != nil {
@@ -56,11 +56,11 @@ func (c *InitCommand) Run(ctx context.Context) error {
 
 func (c *InitCommand) initializeWithAdministrator(ctx context.Context, options node.InitOptions) (clusterID string, err error) {
 	password := cmp.Or(c.Password, rand.Text())
-	user := control.User{Name: cmp.Or(c.User, "admin"), Rights: map[string]string{auth.AllTables: auth.Admin.String()}}
+	user := metadata.User{Name: cmp.Or(c.User, "admin"), Rights: map[string]string{auth.AllTables: auth.Admin.String()}}
 	if user.PasswordHash, err = auth.HashPassword(password); err != nil {
 		return "", err
 	}
-	options.Users = []control.User{user}
+	options.Users = []metadata.User{user}
 	// A partial initialization can still form a cluster, which needs the password too.
 	if clusterID, err = node.Initialize(ctx, options); clusterID != "" && c.Password == "" {
 		fmt.Printf("The password of the administrator %q is shown only once: %s\n", user.Name, password)

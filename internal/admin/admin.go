@@ -19,6 +19,7 @@ import (
 	"github.com/tervola/quorate/internal/backup"
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/loglimit"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/strictjson"
 )
 
@@ -33,11 +34,11 @@ type Cluster interface {
 	// GetName returns the name of this node.
 	GetName() string
 	// GetState returns the node's latest control state, which is not nil.
-	GetState() *control.State
+	GetState() *metadata.State
 	// GetAwaited returns the result of control.Node.GetAwaited.
 	GetAwaited() api.NodeSet
 	// Propose commits command, with the errors of control.Node.Propose.
-	Propose(ctx context.Context, command control.Command) error
+	Propose(ctx context.Context, command metadata.Command) error
 	// Execute runs request on the write leader, once the leader's control state includes this node's.
 	Execute(ctx context.Context, request *api.Request) (api.Response, error)
 	// GetBackupSource returns this node's checkpoints.
@@ -45,9 +46,9 @@ type Cluster interface {
 	// ListSlowWrites returns the slowest recent writes of this node's clients.
 	ListSlowWrites() []api.SlowWrite
 	// ProbeNode returns nil if member's process answers.
-	ProbeNode(ctx context.Context, member *control.Member) error
+	ProbeNode(ctx context.Context, member *metadata.Member) error
 	// FetchDigest returns the state of member's digest at position, without waiting for it.
-	FetchDigest(ctx context.Context, member *control.Member, position api.Position) (api.ReplicaDigest, error)
+	FetchDigest(ctx context.Context, member *metadata.Member, position api.Position) (api.ReplicaDigest, error)
 }
 
 // Handler implements frontend.Admin.
@@ -71,7 +72,7 @@ type call struct {
 	// auditDetail is the argument, without secrets, of an operation that needs the admin right.
 	auditDetail any
 	// author is the access that requireAdmin has checked.
-	author *control.Author
+	author *metadata.Author
 }
 
 type operation func(c *call, body []byte) (any, error)
@@ -174,7 +175,7 @@ func (c *call) requireAdmin(table string, auditDetail any) error {
 }
 
 // commitCommand commits the command that changes the object called name, and waits for the write leader to apply it.
-func (c *call) commitCommand(name string, command control.Command) (api.CatalogChange, error) {
+func (c *call) commitCommand(name string, command metadata.Command) (api.CatalogChange, error) {
 	if name == "" {
 		return api.CatalogChange{}, errors.New("name is required")
 	}

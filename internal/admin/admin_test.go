@@ -15,22 +15,23 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/backup"
 	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/scope"
 )
 
 // mockCluster has the data nodes a1 and a2, of which only a1 answers probes, and no responsive leader.
 type mockCluster struct {
 	*admin.Handler
-	state      *control.State
+	state      *metadata.State
 	log        bytes.Buffer
-	proposals  []control.Command
+	proposals  []metadata.Command
 	proposeErr error
 	digests    [2]api.ReplicaDigest
 }
 
-func newMockCluster(t *testing.T, users ...control.User) *mockCluster {
-	members := []control.Member{{Name: "a1", Group: "a"}, {Name: "a2", Group: "a"}}
-	state, err := control.NewState("cluster", members, []control.Table{{Name: "events"}}, users)
+func newMockCluster(t *testing.T, users ...metadata.User) *mockCluster {
+	members := []metadata.Member{{Name: "a1", Group: "a"}, {Name: "a2", Group: "a"}}
+	state, err := metadata.NewState("cluster", members, []metadata.Table{{Name: "events"}}, users)
 	require.NoError(t, err)
 	cluster := &mockCluster{state: state}
 	cluster.Handler = admin.New(cluster, slog.New(slog.NewTextHandler(&cluster.log, nil)))
@@ -39,11 +40,11 @@ func newMockCluster(t *testing.T, users ...control.User) *mockCluster {
 
 func (*mockCluster) GetBackupSource() *backup.Source { return backup.NewSource(nil, nil) }
 
-func (*mockCluster) GetName() string            { return "a1" }
-func (*mockCluster) GetAwaited() api.NodeSet    { return 0 }
-func (c *mockCluster) GetState() *control.State { return c.state }
+func (*mockCluster) GetName() string             { return "a1" }
+func (*mockCluster) GetAwaited() api.NodeSet     { return 0 }
+func (c *mockCluster) GetState() *metadata.State { return c.state }
 
-func (c *mockCluster) Propose(_ context.Context, command control.Command) error {
+func (c *mockCluster) Propose(_ context.Context, command metadata.Command) error {
 	c.proposals = append(c.proposals, command)
 	return c.proposeErr
 }
@@ -52,14 +53,14 @@ func (*mockCluster) Execute(context.Context, *api.Request) (api.Response, error)
 	return api.Response{}, api.Errorf(api.CodeRefused, "no leader")
 }
 
-func (*mockCluster) ProbeNode(_ context.Context, member *control.Member) error {
+func (*mockCluster) ProbeNode(_ context.Context, member *metadata.Member) error {
 	if member.Name != "a1" {
 		return errors.New("timeout")
 	}
 	return nil
 }
 
-func (c *mockCluster) FetchDigest(_ context.Context, member *control.Member, _ api.Position) (api.ReplicaDigest, error) {
+func (c *mockCluster) FetchDigest(_ context.Context, member *metadata.Member, _ api.Position) (api.ReplicaDigest, error) {
 	return c.digests[member.ID], nil
 }
 
@@ -72,7 +73,7 @@ func runOperation[Result any](t *testing.T, cluster *mockCluster, operation, bod
 }
 
 func TestChangesNeedTheAdminRightAndAreLogged(t *testing.T) {
-	cluster := newMockCluster(t, control.User{Name: "app", PasswordHash: "hash", Rights: map[string]string{"*": "write", "events": "admin"}})
+	cluster := newMockCluster(t, metadata.User{Name: "app", PasswordHash: "hash", Rights: map[string]string{"*": "write", "events": "admin"}})
 	for _, operation := range []string{
 		api.AdminTableCreate, api.AdminTableAlter, api.AdminTableDrop, api.AdminScopeCreate, api.AdminScopeAlter, api.AdminScopeDrop,
 		api.AdminScopeDegrade, api.AdminScopeRestore, api.AdminUserList, api.AdminUserCreate, api.AdminUserAlter, api.AdminUserDrop,
@@ -85,8 +86,8 @@ func TestChangesNeedTheAdminRightAndAreLogged(t *testing.T) {
 	assert.Empty(t, cluster.proposals)
 	_, err := cluster.Handle(t.Context(), "app", api.AdminTableDrop, []byte(`{"name": "events"}`))
 	require.NoError(t, err)
-	author := &control.Author{Name: "app", PasswordHash: "hash", Table: "events"}
-	assert.Equal(t, []control.Command{{DropTable: "events", Author: author}}, cluster.proposals)
+	author := &metadata.Author{Name: "app", PasswordHash: "hash", Table: "events"}
+	assert.Equal(t, []metadata.Command{{DropTable: "events", Author: author}}, cluster.proposals)
 }
 
 func TestPasswordIsNeitherLoggedNorReplicated(t *testing.T) {
@@ -145,7 +146,7 @@ func TestProposalErrorsKeepTheirMeaning(t *testing.T) {
 
 func TestStatusWithoutALeaderProbesTheNodes(t *testing.T) {
 	cluster := newMockCluster(t)
-	cluster.state.Grants = []control.Grant{{Rule: scope.NewRule("half", 0b10, 1), Eligible: 0b10}}
+	cluster.state.Grants = []metadata.Grant{{Rule: scope.NewRule("half", 0b10, 1), Eligible: 0b10}}
 	status := runOperation[api.ClusterStatus](t, cluster, api.AdminStatus, "")
 	assert.Empty(t, status.Leader)
 	assert.Equal(t, []string{"reachable", "unreachable"}, []string{status.Nodes[0].State, status.Nodes[1].State})
@@ -156,7 +157,7 @@ func TestStatusWithoutALeaderProbesTheNodes(t *testing.T) {
 
 func TestStatusNamesTheNodeThatHadTheOnlyCurrentLog(t *testing.T) {
 	cluster := newMockCluster(t)
-	cluster.state.Grants = []control.Grant{{Rule: scope.NewRule("half", 0b10, 1), Eligible: 0b10}}
+	cluster.state.Grants = []metadata.Grant{{Rule: scope.NewRule("half", 0b10, 1), Eligible: 0b10}}
 	cluster.state.Members[1].CaughtUp = false
 	status := runOperation[api.ClusterStatus](t, cluster, api.AdminStatus, "")
 	assert.Regexp(t, "only current log was on a2.*quorate recover", status.Warnings[0])

@@ -8,44 +8,44 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/scope"
 )
 
 func (c *call) listTables(struct{}) ([]api.TableSettings, error) {
-	return convertAll(c.GetState().Tables, func(table control.Table) api.TableSettings {
+	return convertAll(c.GetState().Tables, func(table metadata.Table) api.TableSettings {
 		return api.TableSettings{
 			Name: table.Name, DefaultScope: &table.DefaultScope, MinimumRule: &table.MinimumRule,
 			GrantThreshold: (*api.Duration)(&table.GrantThreshold), WriteWhileFenced: &table.WriteWhileFenced,
-			Dictionary: new(string(cmp.Or(table.DictionaryMode, control.DictionaryStructure))),
+			Dictionary: new(string(cmp.Or(table.DictionaryMode, metadata.DictionaryStructure))),
 		}
 	}), nil
 }
 
 func (c *call) createTable(settings api.TableSettings) (api.CatalogChange, error) {
-	return c.changeTable(api.TableChange{TableSettings: settings}, control.Command{CreateTable: &control.Table{
+	return c.changeTable(api.TableChange{TableSettings: settings}, metadata.Command{CreateTable: &metadata.Table{
 		Name:             settings.Name,
-		DefaultScope:     *cmp.Or(settings.DefaultScope, new(control.DefaultScopeName)),
+		DefaultScope:     *cmp.Or(settings.DefaultScope, new(metadata.DefaultScopeName)),
 		MinimumRule:      *cmp.Or(settings.MinimumRule, new("")),
-		GrantThreshold:   *cmp.Or((*time.Duration)(settings.GrantThreshold), new(control.DefaultGrantThreshold)),
+		GrantThreshold:   *cmp.Or((*time.Duration)(settings.GrantThreshold), new(metadata.DefaultGrantThreshold)),
 		WriteWhileFenced: *cmp.Or(settings.WriteWhileFenced, new(false)),
-		DictionaryMode:   control.DictionaryMode(*cmp.Or(settings.Dictionary, new(""))),
+		DictionaryMode:   metadata.DictionaryMode(*cmp.Or(settings.Dictionary, new(""))),
 	}})
 }
 
 func (c *call) alterTable(settings api.TableChange) (api.CatalogChange, error) {
-	return c.changeTable(settings, control.Command{AlterTable: &control.AlterTable{
+	return c.changeTable(settings, metadata.Command{AlterTable: &metadata.AlterTable{
 		Name: settings.Name, DefaultScope: settings.DefaultScope, MinimumRule: settings.MinimumRule,
 		GrantThreshold: (*time.Duration)(settings.GrantThreshold), WriteWhileFenced: settings.WriteWhileFenced,
-		DictionaryMode: (*control.DictionaryMode)(settings.Dictionary),
+		DictionaryMode: (*metadata.DictionaryMode)(settings.Dictionary),
 	}})
 }
 
 func (c *call) dropTable(table api.NameArgument) (api.CatalogChange, error) {
-	return c.changeTable(api.TableChange{TableSettings: api.TableSettings{Name: table.Name}}, control.Command{DropTable: table.Name})
+	return c.changeTable(api.TableChange{TableSettings: api.TableSettings{Name: table.Name}}, metadata.Command{DropTable: table.Name})
 }
 
-func (c *call) changeTable(settings api.TableChange, command control.Command) (api.CatalogChange, error) {
+func (c *call) changeTable(settings api.TableChange, command metadata.Command) (api.CatalogChange, error) {
 	if err := c.requireAdmin(settings.Name, settings); err != nil {
 		return api.CatalogChange{}, err
 	}
@@ -59,7 +59,7 @@ func (c *call) changeTable(settings api.TableChange, command control.Command) (a
 }
 
 func (c *call) listScopes(struct{}) ([]api.ScopeDefinition, error) {
-	return convertAll(c.GetState().Scopes, func(named control.NamedScope) api.ScopeDefinition {
+	return convertAll(c.GetState().Scopes, func(named metadata.NamedScope) api.ScopeDefinition {
 		definition := api.ScopeDefinition{Name: named.Name, Text: named.Text}
 		if named.OperatorStep > 0 {
 			definition.OperatorStep = named.OperatorStep + 1
@@ -81,28 +81,28 @@ type (
 )
 
 func (c *call) createScope(definition scopeTextArgument) (api.CatalogChange, error) {
-	return c.commitCommand(definition.Name, control.Command{CreateScope: &control.NamedScope{Name: definition.Name, Text: definition.Text}})
+	return c.commitCommand(definition.Name, metadata.Command{CreateScope: &metadata.NamedScope{Name: definition.Name, Text: definition.Text}})
 }
 
 func (c *call) alterScope(change api.ScopeChange) (api.CatalogChange, error) {
-	command := control.Command{AlterScope: &control.NamedScope{Name: change.Name, Text: change.Text}}
+	command := metadata.Command{AlterScope: &metadata.NamedScope{Name: change.Name, Text: change.Text}}
 	return c.commitUnlessOutage(change.Name, command, change.Confirm)
 }
 
 func (c *call) dropScope(named api.NameArgument) (api.CatalogChange, error) {
-	return c.commitCommand(named.Name, control.Command{DropScope: named.Name})
+	return c.commitCommand(named.Name, metadata.Command{DropScope: named.Name})
 }
 
 func (c *call) degradeScope(definition scopeStepArgument) (api.CatalogChange, error) {
 	if step := definition.OperatorStep; step != 0 && step < 2 {
 		return api.CatalogChange{}, fmt.Errorf("step is %d; expected 2 or more, or restore the scope to return to step 1", step)
 	}
-	override := control.NamedScope{Name: definition.Name, OperatorStep: max(definition.OperatorStep-1, 0)}
-	return c.commitCommand(definition.Name, control.Command{DegradeScope: &override})
+	override := metadata.NamedScope{Name: definition.Name, OperatorStep: max(definition.OperatorStep-1, 0)}
+	return c.commitCommand(definition.Name, metadata.Command{DegradeScope: &override})
 }
 
 func (c *call) restoreScope(named api.NameArgument) (api.CatalogChange, error) {
-	return c.commitCommand(named.Name, control.Command{RestoreScope: named.Name})
+	return c.commitCommand(named.Name, metadata.Command{RestoreScope: named.Name})
 }
 
 func (c *call) explainScope(argument api.ExplainArgument) (explanation scope.Explanation, err error) {

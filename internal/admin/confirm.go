@@ -7,7 +7,7 @@ import (
 	"sync"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // A command stops writes if the nodes that are available now meet one of the cluster's requirements before it, and
@@ -24,7 +24,7 @@ type availability struct {
 type unmetRequirement struct{ subject, cause string }
 
 // fetchAvailability probes the members, because the leader notices a failure only after a timeout.
-func (c *call) fetchAvailability(state *control.State) availability {
+func (c *call) fetchAvailability(state *metadata.State) availability {
 	ctx, cancel := context.WithTimeout(c.ctx, leaderStatusTimeout)
 	defer cancel()
 	errs := make([]error, len(state.Members))
@@ -58,7 +58,7 @@ func (c *call) fetchAvailability(state *control.State) availability {
 }
 
 // commitUnlessOutage is commitCommand, except that a command that would stop writes needs isConfirmed.
-func (c *call) commitUnlessOutage(name string, command control.Command, isConfirmed bool) (api.CatalogChange, error) {
+func (c *call) commitUnlessOutage(name string, command metadata.Command, isConfirmed bool) (api.CatalogChange, error) {
 	before := c.GetState()
 	// commitCommand reports an invalid command.
 	if after, err := before.PreviewCommand(command); err == nil && !isConfirmed {
@@ -82,7 +82,7 @@ func (c *call) checkSwitchover(name string) error {
 }
 
 // checkOutage returns an error if nodes meet a requirement in the state before, but not in the state after.
-func checkOutage(before, after *control.State, nodes availability) error {
+func checkOutage(before, after *metadata.State, nodes availability) error {
 	alreadyUnmet := listUnmetRequirements(before, nodes)
 	for _, unmet := range listUnmetRequirements(after, nodes) {
 		hasSameSubject := func(other unmetRequirement) bool { return other.subject == unmet.subject }
@@ -94,7 +94,7 @@ func checkOutage(before, after *control.State, nodes availability) error {
 	return nil
 }
 
-func listUnmetRequirements(state *control.State, nodes availability) (unmet []unmetRequirement) {
+func listUnmetRequirements(state *metadata.State, nodes availability) (unmet []unmetRequirement) {
 	var members, witnesses api.NodeSet
 	for _, member := range state.Members {
 		if !member.Joining && !member.Leaving {
@@ -136,7 +136,7 @@ func listUnmetRequirements(state *control.State, nodes availability) (unmet []un
 }
 
 // findPossibleLeaders returns the leader, or the nodes that may succeed one that is absent or leaving.
-func findPossibleLeaders(state *control.State, dataNodes api.NodeSet, nodes availability) api.NodeSet {
+func findPossibleLeaders(state *metadata.State, dataNodes api.NodeSet, nodes availability) api.NodeSet {
 	candidates := dataNodes & nodes.confirming
 	switch {
 	case state.Leader != api.NoNode && dataNodes.Contains(state.Leader):

@@ -6,15 +6,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 func TestOutageDependsOnTheNodesThatAreDown(t *testing.T) {
-	members := []control.Member{{Name: "w1", Witness: true}}
+	members := []metadata.Member{{Name: "w1", Witness: true}}
 	for _, name := range []string{"a1", "a2", "b1", "b2", "c1"} {
-		members = append(members, control.Member{Name: name, Group: name[:1]})
+		members = append(members, metadata.Member{Name: name, Group: name[:1]})
 	}
-	state, err := control.NewState("test", members, []control.Table{{Name: "local", DefaultScope: "ALL ORIGIN_GROUP"}}, nil)
+	state, err := metadata.NewState("test", members, []metadata.Table{{Name: "local", DefaultScope: "ALL ORIGIN_GROUP"}}, nil)
 	require.NoError(t, err)
 	state.Leader = state.FindMember("a1").ID
 	selectNodes := func(names []string) (nodes api.NodeSet) {
@@ -39,7 +39,7 @@ func TestOutageDependsOnTheNodesThatAreDown(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			after := new(*state)
 			if test.removed != "" {
-				after, err = state.PreviewCommand(control.Command{RemoveMember: test.removed})
+				after, err = state.PreviewCommand(metadata.Command{RemoveMember: test.removed})
 				require.NoError(t, err)
 			} else {
 				after.Leader = state.FindMember(test.leader).ID

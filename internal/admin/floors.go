@@ -5,17 +5,17 @@ import (
 	"slices"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/scope"
 )
 
 // explainUnmetFloor returns "" if the confirming nodes meet floor under topology.Leader. verb is "is" or "would be".
 func explainUnmetFloor(
-	state *control.State, topology scope.Topology, floor control.Floor, confirming api.NodeSet, verb string,
+	state *metadata.State, topology scope.Topology, floor metadata.Floor, confirming api.NodeSet, verb string,
 ) string {
 	compiled, err := scope.Compile(floor.Text, topology)
 	switch {
-	case err != nil && floor.Use == control.UseNone:
+	case err != nil && floor.Use == metadata.UseNone:
 		return "" // A built-in scope, such as any_two, can be impossible in a small cluster.
 	case err != nil:
 		return fmt.Sprintf("%s %s invalid: %v", floor.Subject, verb, err)
@@ -28,7 +28,7 @@ func explainUnmetFloor(
 }
 
 // listFloorWarnings describes the floors in use that the leader cannot meet, once for each distinct scope text.
-func listFloorWarnings(state *control.State, leader *api.LeaderStatus) (warnings []string) {
+func listFloorWarnings(state *metadata.State, leader *api.LeaderStatus) (warnings []string) {
 	if leader.Epoch != state.Epoch || state.Leader == api.NoNode {
 		return nil
 	}
@@ -40,7 +40,7 @@ func listFloorWarnings(state *control.State, leader *api.LeaderStatus) (warnings
 	}
 	var texts []string
 	for _, floor := range state.ListFloors() {
-		if floor.Use == control.UseNone || slices.Contains(texts, floor.Text) {
+		if floor.Use == metadata.UseNone || slices.Contains(texts, floor.Text) {
 			continue
 		}
 		texts = append(texts, floor.Text)

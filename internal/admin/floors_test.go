@@ -6,28 +6,28 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // newTwoGroupState has a1 lead groups a and b of three nodes each.
-func newTwoGroupState(t *testing.T, table control.Table, sentScopes ...string) *control.State {
-	var members []control.Member
+func newTwoGroupState(t *testing.T, table metadata.Table, sentScopes ...string) *metadata.State {
+	var members []metadata.Member
 	for _, name := range []string{"a1", "a2", "a3", "b1", "b2", "b3"} {
-		members = append(members, control.Member{Name: name, Group: name[:1]})
+		members = append(members, metadata.Member{Name: name, Group: name[:1]})
 	}
 	table.Name = "t"
-	state, err := control.NewState("test", members, []control.Table{table}, nil)
+	state, err := metadata.NewState("test", members, []metadata.Table{table}, nil)
 	require.NoError(t, err)
 	state.Leader, state.SentScopes = state.FindMember("a1").ID, sentScopes
 	return state
 }
 
 func TestStatusWarnsOfUnmetFloorsInUse(t *testing.T) {
-	for expected, state := range map[string]*control.State{
-		"":                                    newTwoGroupState(t, control.Table{}),
-		`"t" is unreachable, with a2,a3 down`: newTwoGroupState(t, control.Table{DefaultScope: "group_strict"}),
-		`of scope "group_strict"`:             newTwoGroupState(t, control.Table{}, "group_strict"),
-		"of the inline scope":                 newTwoGroupState(t, control.Table{}, "ANY 2 ORIGIN_GROUP"),
+	for expected, state := range map[string]*metadata.State{
+		"":                                    newTwoGroupState(t, metadata.Table{}),
+		`"t" is unreachable, with a2,a3 down`: newTwoGroupState(t, metadata.Table{DefaultScope: "group_strict"}),
+		`of scope "group_strict"`:             newTwoGroupState(t, metadata.Table{}, "group_strict"),
+		"of the inline scope":                 newTwoGroupState(t, metadata.Table{}, "ANY 2 ORIGIN_GROUP"),
 	} {
 		leader := api.LeaderStatus{Epoch: state.Epoch}
 		for _, name := range []string{"a1", "b1", "b2", "b3"} {
@@ -44,7 +44,7 @@ func TestStatusWarnsOfUnmetFloorsInUse(t *testing.T) {
 }
 
 func TestSwitchoverNeedsConfirmationForAnInlineScopeInUse(t *testing.T) {
-	state := newTwoGroupState(t, control.Table{})
+	state := newTwoGroupState(t, metadata.Table{})
 	after := new(*state)
 	after.Leader = state.FindMember("b1").ID
 	running := state.GetReplicas().Without(state.FindMember("b2").ID)

@@ -7,7 +7,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/config"
-	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 const (
@@ -16,21 +16,21 @@ const (
 )
 
 func (c *call) addNode(node api.NodeDefinition) (api.CatalogChange, error) {
-	member := control.Member{
+	member := metadata.Member{
 		Name: node.Name, Group: node.Group, Witness: node.Witness,
 		PeerAddress: node.PeerAddress, ClientAddress: node.ClientAddress, HTTPAddress: node.HTTPAddress,
 	}
 	if err := config.ValidateAddresses(&member); err != nil {
 		return api.CatalogChange{}, err
 	}
-	if err := control.CheckLetterCase(c.GetState().Members, []control.Member{member}); err != nil {
+	if err := metadata.CheckLetterCase(c.GetState().Members, []metadata.Member{member}); err != nil {
 		return api.CatalogChange{}, err
 	}
-	return c.commitCommand(node.Name, control.Command{AddMember: &member})
+	return c.commitCommand(node.Name, metadata.Command{AddMember: &member})
 }
 
 func (c *call) removeNode(node api.NodeChange) (api.CatalogChange, error) {
-	return c.commitUnlessOutage(node.Name, control.Command{RemoveMember: node.Name}, node.Confirm)
+	return c.commitUnlessOutage(node.Name, metadata.Command{RemoveMember: node.Name}, node.Confirm)
 }
 
 func (c *call) declareLost(node api.DeclareLostArgument) (api.LossDeclaration, error) {
@@ -53,7 +53,7 @@ func (c *call) declareLost(node api.DeclareLostArgument) (api.LossDeclaration, e
 	if !node.Confirm || len(fences) == 0 && !declaration.Awaited {
 		return declaration, nil
 	}
-	_, err := c.commitCommand(node.Name, control.Command{DeclareLost: node.Name})
+	_, err := c.commitCommand(node.Name, metadata.Command{DeclareLost: node.Name})
 	declaration.Declared = true
 	return declaration, err
 }

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 const (
@@ -49,7 +49,7 @@ func (c *call) getStatus(struct{}) (api.ClusterStatus, error) {
 }
 
 // findUnreachable takes a result of describeNodes.
-func findUnreachable(state *control.State, nodes []api.NodeStatus) (unreachable api.NodeSet) {
+func findUnreachable(state *metadata.State, nodes []api.NodeStatus) (unreachable api.NodeSet) {
 	for i, node := range nodes {
 		if node.State == "unreachable" {
 			unreachable = unreachable.With(state.Members[i].ID)
@@ -59,12 +59,12 @@ func findUnreachable(state *control.State, nodes []api.NodeStatus) (unreachable 
 }
 
 // mayHaveOwnLeader reports whether nodes can elect a leader without any other member.
-func mayHaveOwnLeader(state *control.State, nodes api.NodeSet) bool {
+func mayHaveOwnLeader(state *metadata.State, nodes api.NodeSet) bool {
 	members := state.GetRoster().GetQuorumMembers()
 	return 2*(nodes&members).Count() > members.Count()
 }
 
-func (c *call) explainUnknownState(state *control.State, unreachable api.NodeSet) string {
+func (c *call) explainUnknownState(state *metadata.State, unreachable api.NodeSet) string {
 	var addresses []string
 	for _, member := range state.Members {
 		if unreachable.Contains(member.ID) && !member.Witness {
@@ -77,7 +77,7 @@ func (c *call) explainUnknownState(state *control.State, unreachable api.NodeSet
 }
 
 // describeNodes probes, in parallel, the members that replicas does not describe.
-func (c *call) describeNodes(state *control.State, replicas []api.ReplicaStatus) []api.NodeStatus {
+func (c *call) describeNodes(state *metadata.State, replicas []api.ReplicaStatus) []api.NodeStatus {
 	ctx, cancel := context.WithTimeout(c.ctx, probeTimeout)
 	defer cancel()
 	nodes := convertAll(state.Members, describeMember)
@@ -98,7 +98,7 @@ func (c *call) describeNodes(state *control.State, replicas []api.ReplicaStatus)
 	return nodes
 }
 
-func describeMember(member control.Member) api.NodeStatus {
+func describeMember(member metadata.Member) api.NodeStatus {
 	node := api.NodeStatus{Group: member.Group, Role: "data", ClientAddress: member.ClientAddress, HTTPAddress: member.HTTPAddress}
 	node.Name, node.State = member.Name, "reachable"
 	if member.Witness {
@@ -112,17 +112,17 @@ func describeMember(member control.Member) api.NodeStatus {
 	return node
 }
 
-func describeGrants(state *control.State, grants []control.Grant) []api.GrantStatus {
-	return convertAll(grants, func(grant control.Grant) api.GrantStatus {
+func describeGrants(state *metadata.State, grants []metadata.Grant) []api.GrantStatus {
+	return convertAll(grants, func(grant metadata.Grant) api.GrantStatus {
 		return api.GrantStatus{Epoch: grant.Epoch, Rule: grant.Rule.Text, Eligible: state.ListNodeNames(grant.Eligible), Tables: state.GetTableNames(grant.Tables)}
 	})
 }
 
-func describeFences(state *control.State, leader *api.LeaderStatus) []api.FenceStatus {
-	return convertAll(state.Fences, func(fence control.Fence) api.FenceStatus {
+func describeFences(state *metadata.State, leader *api.LeaderStatus) []api.FenceStatus {
+	return convertAll(state.Fences, func(fence metadata.Fence) api.FenceStatus {
 		awaited, isKnown := leader.Awaited[fence.Epoch]
 		if !isKnown {
-			_, awaited = fence.Resolve(control.Coverage{})
+			_, awaited = fence.Resolve(metadata.Coverage{})
 		}
 		action := "No action is needed: the leader is merging the recovered writes."
 		if awaited != 0 {
@@ -140,7 +140,7 @@ func describeFences(state *control.State, leader *api.LeaderStatus) []api.FenceS
 	})
 }
 
-func listWarnings(state *control.State, leader *api.LeaderStatus, awaited, unreachable api.NodeSet) []string {
+func listWarnings(state *metadata.State, leader *api.LeaderStatus, awaited, unreachable api.NodeSet) []string {
 	requirement := "A leader needs a majority of the members, and enough data nodes to cover each log grant."
 	if unreachable != 0 {
 		requirement += " Waiting for " + state.FormatNodes(unreachable) +

@@ -6,7 +6,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/auth"
-	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/strictjson"
 )
 
@@ -18,7 +18,7 @@ type userArgument struct {
 }
 
 func (c *call) listUsers(struct{}) ([]api.UserDefinition, error) {
-	return convertAll(c.GetState().Users, func(user control.User) api.UserDefinition {
+	return convertAll(c.GetState().Users, func(user metadata.User) api.UserDefinition {
 		return api.UserDefinition{Name: user.Name, Rights: user.Rights}
 	}), nil
 }
@@ -32,7 +32,7 @@ func (c *call) createUser(definition userArgument) (api.CatalogChange, error) {
 	case len(c.GetState().Users) == 0 && user.Rights[auth.AllTables] != auth.Admin.String():
 		err = fmt.Errorf("the first user ends anonymous access, so it needs the admin right on %q", auth.AllTables)
 	default:
-		return c.commitCommand(user.Name, control.Command{CreateUser: user})
+		return c.commitCommand(user.Name, metadata.Command{CreateUser: user})
 	}
 	return api.CatalogChange{}, err
 }
@@ -42,15 +42,15 @@ func (c *call) alterUser(definition userArgument) (api.CatalogChange, error) {
 	if err != nil {
 		return api.CatalogChange{}, err
 	}
-	return c.commitCommand(user.Name, control.Command{AlterUser: user})
+	return c.commitCommand(user.Name, metadata.Command{AlterUser: user})
 }
 
 func (c *call) dropUser(user api.NameArgument) (api.CatalogChange, error) {
-	return c.commitCommand(user.Name, control.Command{DropUser: user.Name})
+	return c.commitCommand(user.Name, metadata.Command{DropUser: user.Name})
 }
 
 // prepareUser authorizes a change of a user, and returns it with canonical rights and a hashed password.
-func (c *call) prepareUser(definition userArgument) (user *control.User, err error) {
+func (c *call) prepareUser(definition userArgument) (user *metadata.User, err error) {
 	password := string(definition.Password)
 	if password != "" {
 		definition.Password = "(redacted)"
@@ -58,7 +58,7 @@ func (c *call) prepareUser(definition userArgument) (user *control.User, err err
 	if err := c.requireAdmin(auth.AllTables, definition); err != nil {
 		return nil, err
 	}
-	user = &control.User{Name: definition.Name, Rights: map[string]string{}}
+	user = &metadata.User{Name: definition.Name, Rights: map[string]string{}}
 	for table, text := range definition.Rights {
 		if err := c.checkTableSpelling(definition.Name, table); err != nil {
 			return nil, err

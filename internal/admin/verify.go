@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 const (
@@ -24,7 +24,7 @@ func (c *call) verifyReplicas(argument api.VerifyArgument) (api.Verification, er
 		}
 		position = response.Receipt.Position
 	}
-	replicas := slices.DeleteFunc(slices.Clone(c.GetState().Members), func(member control.Member) bool { return member.Witness })
+	replicas := slices.DeleteFunc(slices.Clone(c.GetState().Members), func(member metadata.Member) bool { return member.Witness })
 	digests := make([]api.ReplicaDigest, len(replicas))
 	var fetches sync.WaitGroup
 	for i := range replicas {
@@ -34,7 +34,7 @@ func (c *call) verifyReplicas(argument api.VerifyArgument) (api.Verification, er
 	return api.Verification{Position: position, Result: compareDigests(digests), Nodes: digests}, nil
 }
 
-func (c *call) waitForDigest(member *control.Member, position api.Position) (digest api.ReplicaDigest) {
+func (c *call) waitForDigest(member *metadata.Member, position api.Position) (digest api.ReplicaDigest) {
 	c.waitUntil(digestTimeout, digestPollInterval, func() bool {
 		var err error
 		if digest, err = c.FetchDigest(c.ctx, member, position); err != nil {

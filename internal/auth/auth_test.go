@@ -13,14 +13,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 const simulatedHashTime = 50 * time.Millisecond
 
-func newState(passwordHash string) *control.State {
+func newState(passwordHash string) *metadata.State {
 	rights := map[string]string{"bookings": "write", "sailings": "read"}
-	return &control.State{Users: []control.User{{Name: "app", PasswordHash: passwordHash, Rights: rights}}}
+	return &metadata.State{Users: []metadata.User{{Name: "app", PasswordHash: passwordHash, Rights: rights}}}
 }
 
 // newCountingAuthenticator treats a password as its own hash.
@@ -93,7 +93,7 @@ func TestCatalogChangesInvalidateIdentitiesAndTheCache(t *testing.T) {
 		require.NoError(t, authenticator.CheckIdentity(state, identity))
 		require.Error(t, authenticator.CheckIdentity(state, Identity{}))
 		require.Error(t, authenticator.CheckIdentity(newState("new"), identity))
-		require.Error(t, authenticator.CheckIdentity(&control.State{}, identity))
+		require.Error(t, authenticator.CheckIdentity(&metadata.State{}, identity))
 		_, err = authenticator.Authenticate(t.Context(), newState("new"), "app", "old")
 		require.ErrorIs(t, err, errInvalidCredentials)
 		_, err = authenticator.Authenticate(t.Context(), state, "unknown", "old")
@@ -102,8 +102,8 @@ func TestCatalogChangesInvalidateIdentitiesAndTheCache(t *testing.T) {
 }
 
 func TestAnonymousUserIsRejectedWhenAuthenticationIsRequired(t *testing.T) {
-	require.NoError(t, NewAuthenticator(false).CheckIdentity(&control.State{}, Identity{}))
-	require.ErrorIs(t, NewAuthenticator(true).CheckIdentity(&control.State{}, Identity{}), errNoUsers)
+	require.NoError(t, NewAuthenticator(false).CheckIdentity(&metadata.State{}, Identity{}))
+	require.ErrorIs(t, NewAuthenticator(true).CheckIdentity(&metadata.State{}, Identity{}), errNoUsers)
 }
 
 func TestRightsApplyToEveryOperation(t *testing.T) {
@@ -122,13 +122,13 @@ func TestRightsApplyToEveryOperation(t *testing.T) {
 }
 
 func TestOnlyALossOfAccessIsARevocation(t *testing.T) {
-	newState := func(name, hash, right string) *control.State {
-		return &control.State{Users: []control.User{{Name: name, PasswordHash: hash, Rights: map[string]string{"t": right}}}}
+	newState := func(name, hash, right string) *metadata.State {
+		return &metadata.State{Users: []metadata.User{{Name: name, PasswordHash: hash, Rights: map[string]string{"t": right}}}}
 	}
 	before := newState("app", "hash", "write")
-	require.False(t, HasRevocation(&control.State{}, &control.State{}))
+	require.False(t, HasRevocation(&metadata.State{}, &metadata.State{}))
 	require.False(t, HasRevocation(before, newState("app", "hash", "admin")))
-	require.True(t, HasRevocation(&control.State{}, before))
+	require.True(t, HasRevocation(&metadata.State{}, before))
 	require.True(t, HasRevocation(before, newState("other", "hash", "write")))
 	require.True(t, HasRevocation(before, newState("app", "changed", "write")))
 	require.True(t, HasRevocation(before, newState("app", "hash", "read")))

@@ -8,8 +8,8 @@ import (
 	"sync"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/fairshare"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 var (
@@ -28,7 +28,7 @@ type Identity struct {
 }
 
 // NewIdentity returns an identity that is valid in a state that has user.
-func NewIdentity(user *control.User) Identity { return Identity{user.Name, user.PasswordHash} }
+func NewIdentity(user *metadata.User) Identity { return Identity{user.Name, user.PasswordHash} }
 
 // GetCredential returns the api.Request.Credential of the identity's requests.
 func (i Identity) GetCredential() uint64 { return computeCredential(i.passwordHash) }
@@ -56,7 +56,7 @@ func NewAuthenticator(required bool) *Authenticator {
 
 // CheckIdentity returns a *api.Error unless identity is valid in state. Calling it for each command
 // applies a dropped user or a changed password to open connections.
-func (a *Authenticator) CheckIdentity(state *control.State, identity Identity) error {
+func (a *Authenticator) CheckIdentity(state *metadata.State, identity Identity) error {
 	if identity.Name == "" && len(state.Users) == 0 {
 		if a.required {
 			return errNoUsers
@@ -72,7 +72,7 @@ func (a *Authenticator) CheckIdentity(state *control.State, identity Identity) e
 // Authenticate verifies a password, or returns a *api.Error. It may block for a few seconds, while ctx's
 // fairshare.Owner waits for its turn.
 func (a *Authenticator) Authenticate(
-	ctx context.Context, state *control.State, name, password string,
+	ctx context.Context, state *metadata.State, name, password string,
 ) (Identity, error) {
 	if len(state.Users) == 0 {
 		return Identity{}, errUnexpectedCredentials

@@ -10,7 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // Right is a level of access to a table. Each includes the ones before it.
@@ -49,7 +49,7 @@ func findRight(text string) Right {
 }
 
 // Authorize returns a *api.Error unless the authenticated user called userName has right on table.
-func Authorize[T string | []byte](state *control.State, userName string, right Right, table T) error {
+func Authorize[T string | []byte](state *metadata.State, userName string, right Right, table T) error {
 	if userName == "" && len(state.Users) == 0 {
 		return nil
 	}
@@ -64,7 +64,7 @@ func Authorize[T string | []byte](state *control.State, userName string, right R
 }
 
 // GetHighestRight returns the highest right that the authenticated user called userName has on any table.
-func GetHighestRight(state *control.State, userName string) (highest Right) {
+func GetHighestRight(state *metadata.State, userName string) (highest Right) {
 	if len(state.Users) == 0 {
 		return Admin
 	}
@@ -77,7 +77,7 @@ func GetHighestRight(state *control.State, userName string) (highest Right) {
 }
 
 // AuthorizeRequest checks the rights that a data request needs. One that names no table or user needs none.
-func AuthorizeRequest(state *control.State, userName string, request *api.Request) error {
+func AuthorizeRequest(state *metadata.State, userName string, request *api.Request) error {
 	switch request.Kind {
 	case api.KindOutcome, api.KindCancel:
 		if len(request.Key) == 0 || string(request.Key) == userName {
@@ -116,7 +116,7 @@ func computeCredential(passwordHash string) uint64 {
 }
 
 // CheckRequest checks that state still allows a request that a node has authorized, perhaps in an earlier state.
-func CheckRequest(state *control.State, request *api.Request) *api.Error {
+func CheckRequest(state *metadata.State, request *api.Request) *api.Error {
 	if request.Credential == 0 || request.Credential == anonymousCredential && len(state.Users) == 0 {
 		return nil
 	}
@@ -129,7 +129,7 @@ func CheckRequest(state *control.State, request *api.Request) *api.Error {
 }
 
 // HasRevocation reports whether state may deny a request that previous allowed.
-func HasRevocation(previous, state *control.State) bool {
+func HasRevocation(previous, state *metadata.State) bool {
 	if len(previous.Users) == 0 {
 		return len(state.Users) > 0
 	}

@@ -12,13 +12,13 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/fairshare"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // The clock is simulated, so the bound on the login's duration counts hashes.
 func TestWrongPasswordsDoNotDelayAFirstLogin(t *testing.T) {
-	state := &control.State{Users: []control.User{
+	state := &metadata.State{Users: []metadata.User{
 		{Name: "app", PasswordHash: "secret"}, {Name: "root", PasswordHash: "x"},
 	}}
 	for description, test := range map[string]struct {

@@ -10,9 +10,9 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/commit"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/entry"
 	"github.com/tervola/quorate/internal/merge"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/store"
 )
 
@@ -74,7 +74,7 @@ func (r *Recovery) addSurvivor(path string) error {
 }
 
 // planMerge selects the fence's longest orphan log, and records what may lie beyond it.
-func (r *Recovery) planMerge(fence *control.Fence) error {
+func (r *Recovery) planMerge(fence *metadata.Fence) error {
 	var longest frameRange
 	var reported, torn api.NodeSet
 	var highestIndex uint64
@@ -104,13 +104,13 @@ func (r *Recovery) planMerge(fence *control.Fence) error {
 		return nil
 	}
 	r.orphans = append(r.orphans, longest)
-	tables, awaited := fence.Resolve(control.Coverage{Accounted: reported &^ fence.Replaced, Torn: torn})
+	tables, awaited := fence.Resolve(metadata.Coverage{Accounted: reported &^ fence.Replaced, Torn: torn})
 	if awaited != 0 || longest.last.Index < highestIndex {
 		tables = fence.GetTables()
 	}
 	lastMerged, err := r.holder.store.GetLastMerged(fence.Epoch)
 	if len(tables) > 0 {
-		r.Losses = append(r.Losses, control.Loss{Epoch: fence.Epoch, AfterIndex: max(longest.last.Index, lastMerged), Tables: tables})
+		r.Losses = append(r.Losses, metadata.Loss{Epoch: fence.Epoch, AfterIndex: max(longest.last.Index, lastMerged), Tables: tables})
 	}
 	return err
 }
@@ -147,14 +147,14 @@ func (r *Recovery) CreateCluster(ctx context.Context, target *Target) error {
 }
 
 // isAtEpochEnd reports whether a known failover has ended the last epoch of the log exactly at Position.
-func (r *Recovery) isAtEpochEnd(history control.History) bool {
+func (r *Recovery) isAtEpochEnd(history metadata.History) bool {
 	end, _ := history.FindEnd(r.Position.Epoch)
 	return end == r.Position.Index
 }
 
 // listRevoked returns the writes that a known failover has aborted. Without one, a write that lacks its commit
 // decision may have been acknowledged with that decision on nodes that are lost.
-func (r *Recovery) listRevoked(ctx context.Context, old *control.State) ([]uint64, error) {
+func (r *Recovery) listRevoked(ctx context.Context, old *metadata.State) ([]uint64, error) {
 	if !r.isAtEpochEnd(old.History) {
 		return nil, nil
 	}
@@ -165,7 +165,7 @@ func (r *Recovery) listRevoked(ctx context.Context, old *control.State) ([]uint6
 }
 
 // applyLog commits every entry that neither an abort record nor a known failover has aborted.
-func (r *Recovery) applyLog(ctx context.Context, data *store.Store, old *control.State) error {
+func (r *Recovery) applyLog(ctx context.Context, data *store.Store, old *metadata.State) error {
 	aborted, err := r.listRevoked(ctx, old)
 	if err != nil {
 		return err
@@ -183,7 +183,7 @@ func (r *Recovery) applyLog(ctx context.Context, data *store.Store, old *control
 	})
 }
 
-func (r *Recovery) mergeOrphans(ctx context.Context, data *store.Store, fence *control.Fence, orphans frameRange) error {
+func (r *Recovery) mergeOrphans(ctx context.Context, data *store.Store, fence *metadata.Fence, orphans frameRange) error {
 	scan := func(visit func(*entry.Frame) error) error { return orphans.visitFrames(ctx, visit) }
 	return merge.ConvertOrphans(data, r.State.History, fence, scan, func(merged *entry.Entry) error {
 		return r.applyCopy(data, merged)
@@ -192,7 +192,7 @@ func (r *Recovery) mergeOrphans(ctx context.Context, data *store.Store, fence *c
 
 // commitIntents commits the suspended writes. One may have been acknowledged with its copy on nodes that are lost,
 // unless the log reaches the end of its epoch: then the next leader has aborted it, and the new cluster does the same.
-func (r *Recovery) commitIntents(data *store.Store, history control.History) error {
+func (r *Recovery) commitIntents(data *store.Store, history metadata.History) error {
 	copies, err := data.ListIntents()
 	if r.isAtEpochEnd(history) {
 		// Those of earlier epochs wait for a merge.

@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/entry"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/storage"
 	"github.com/tervola/quorate/internal/store"
 )
@@ -27,23 +27,23 @@ func TestRecoveryAbortsUndecidedWriteOnlyAfterAKnownFailover(t *testing.T) {
 		entry.EncodeFrame(entry.Header{Epoch: 1, FirstIndex: 3, Decided: []uint64{1}}, []*entry.Entry{{}}, 0),
 		entry.EncodeFrame(entry.Header{Epoch: 2, FirstIndex: 4, Suspended: []uint64{2}}, []*entry.Entry{catalog}, 0),
 	}
-	history := control.History{{Epoch: 1, FirstIndex: 1}, {Epoch: 2, FirstIndex: 4}, {Epoch: 3, FirstIndex: 5}}
-	grant := control.Grant{Epoch: 1, Rule: weakRule, Eligible: 1, Tables: tables}
-	fences := []control.Fence{{Epoch: 1, AfterIndex: 3, Grants: []control.Grant{grant}}}
+	history := metadata.History{{Epoch: 1, FirstIndex: 1}, {Epoch: 2, FirstIndex: 4}, {Epoch: 3, FirstIndex: 5}}
+	grant := metadata.Grant{Epoch: 1, Rule: weakRule, Eligible: 1, Tables: tables}
+	fences := []metadata.Fence{{Epoch: 1, AfterIndex: 3, Grants: []metadata.Grant{grant}}}
 	for name, test := range map[string]struct {
 		epochCount, frameCount int
-		fences                 []control.Fence
-		logs                   []control.SealedLog
+		fences                 []metadata.Fence
+		logs                   []metadata.SealedLog
 		expected               []string
 	}{
 		"no failover":            {1, 2, nil, nil, []string{"met@1:1", "open@1:2"}},
 		"failover":               {2, 2, nil, nil, []string{"met@1:1"}},
-		"failover with a proof":  {2, 2, nil, []control.SealedLog{{Node: 1, LastIndex: 2}}, []string{"met@1:1", "open@1:2"}},
+		"failover with a proof":  {2, 2, nil, []metadata.SealedLog{{Node: 1, LastIndex: 2}}, []string{"met@1:1", "open@1:2"}},
 		"failover with a fence":  {2, 2, fences, nil, []string{"met@1:1", "open@1:2"}},
 		"intent of a past epoch": {3, 3, fences, nil, []string{"met@1:1", "open@1:2"}},
 	} {
-		members := []control.Member{{Name: "b1", Group: "b"}}
-		state, err := control.NewState("old", members, []control.Table{{Name: "t"}}, nil)
+		members := []metadata.Member{{Name: "b1", Group: "b"}}
+		state, err := metadata.NewState("old", members, []metadata.Table{{Name: "t"}}, nil)
 		require.NoError(t, err)
 		state.Epoch, state.History, state.Fences = uint64(test.epochCount), history[:test.epochCount], test.fences
 		state.SealedLogs = test.logs
@@ -68,9 +68,9 @@ func TestBackupSpansTheIntentsOfEachEpoch(t *testing.T) {
 	require.Equal(t, 2, suspended.Count)
 
 	result := &Result{Position: api.Position{Epoch: 2, Index: 3}}
-	description := Description{State: &control.State{}, Suspended: suspended}
+	description := Description{State: &metadata.State{}, Suspended: suspended}
 	require.NoError(t, result.addSuspendedLosses(data, &Manifest{FormatVersion: formatVersion, Description: description}))
-	expected := []control.Loss{
+	expected := []metadata.Loss{
 		{Epoch: 1, LastIndex: 1, Tables: tables}, {Epoch: 2, AfterIndex: 2, LastIndex: 3, Tables: tables},
 	}
 	require.ElementsMatch(t, expected, result.Losses)

@@ -11,6 +11,7 @@ import (
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/control/filedisk"
 	"github.com/tervola/quorate/internal/entry"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/node/datadir"
 	"github.com/tervola/quorate/internal/scope"
 	"github.com/tervola/quorate/internal/storage"
@@ -24,7 +25,7 @@ func newFrame(epoch, index uint64, key string, aborted ...uint64) entry.Frame {
 	return entry.EncodeFrame(entry.Header{Epoch: epoch, FirstIndex: index, Aborted: aborted}, []*entry.Entry{write}, entry.CompressionNone)
 }
 
-func writeSurvivor(t *testing.T, state *control.State, name string, fill func(storage.Log) error) string {
+func writeSurvivor(t *testing.T, state *metadata.State, name string, fill func(storage.Log) error) string {
 	directory, err := datadir.Lock(t.TempDir())
 	require.NoError(t, err)
 	log, err := wal.Open(datadir.GetLogPath(directory.Path), wal.Options{})
@@ -36,7 +37,7 @@ func writeSurvivor(t *testing.T, state *control.State, name string, fill func(st
 }
 
 // recoverRows returns the new cluster's rows as key@version.
-func recoverRows(t *testing.T, paths ...string) (rows []string, losses []control.Loss) {
+func recoverRows(t *testing.T, paths ...string) (rows []string, losses []metadata.Loss) {
 	recovery, err := OpenRecovery(paths)
 	require.NoError(t, err)
 	target := &Target{Members: recovery.State.Members, Name: "b1", Directory: t.TempDir()}
@@ -54,18 +55,18 @@ func recoverRows(t *testing.T, paths ...string) (rows []string, losses []control
 }
 
 func TestRecoveryMergesOrphansAndSkipsAbortedWrites(t *testing.T) {
-	state, err := control.NewState("old", []control.Member{{Name: "a1", Group: "a"}, {Name: "b1", Group: "b"}}, []control.Table{{Name: "t"}}, nil)
+	state, err := metadata.NewState("old", []metadata.Member{{Name: "a1", Group: "a"}, {Name: "b1", Group: "b"}}, []metadata.Table{{Name: "t"}}, nil)
 	require.NoError(t, err)
 	tables := []api.TableID{1}
-	state.Epoch, state.History = 2, control.History{{Epoch: 1, FirstIndex: 1}, {Epoch: 2, FirstIndex: 2, Leader: 1}}
-	state.Fences = []control.Fence{{Epoch: 1, AfterIndex: 1, Grants: []control.Grant{{Epoch: 1, Rule: weakRule, Eligible: 1, Tables: tables}}}}
+	state.Epoch, state.History = 2, metadata.History{{Epoch: 1, FirstIndex: 1}, {Epoch: 2, FirstIndex: 2, Leader: 1}}
+	state.Fences = []metadata.Fence{{Epoch: 1, AfterIndex: 1, Grants: []metadata.Grant{{Epoch: 1, Rule: weakRule, Eligible: 1, Tables: tables}}}}
 	holder := writeSurvivor(t, state, "b1", func(log storage.Log) error {
 		return log.Append([]entry.Frame{newFrame(1, 1, "common"), newFrame(2, 2, "aborted"), newFrame(2, 3, "overwritten", 2)})
 	})
-	tailLoss := control.Loss{Epoch: 2, AfterIndex: 3, Tables: tables}
+	tailLoss := metadata.Loss{Epoch: 2, AfterIndex: 3, Tables: tables}
 	rows, losses := recoverRows(t, holder)
 	require.Equal(t, []string{"common@1:1", "overwritten@2:3"}, rows)
-	require.Equal(t, []control.Loss{{Epoch: 1, AfterIndex: 1, Tables: tables}, tailLoss}, losses)
+	require.Equal(t, []metadata.Loss{{Epoch: 1, AfterIndex: 1, Tables: tables}, tailLoss}, losses)
 
 	// a1 has its orphans still in its log, or has already moved them to an orphan log.
 	for _, lastIndex := range []uint64{4, 1} {
@@ -75,7 +76,7 @@ func TestRecoveryMergesOrphansAndSkipsAbortedWrites(t *testing.T) {
 		})
 		rows, losses = recoverRows(t, oldLeader, holder)
 		require.Equal(t, []string{"common@1:1", "orphan@1:4", "overwritten@2:3"}, rows)
-		require.Equal(t, []control.Loss{tailLoss}, losses)
+		require.Equal(t, []metadata.Loss{tailLoss}, losses)
 	}
 
 	// The orphan log of a1 lacks index 3.
@@ -88,7 +89,7 @@ func TestRecoveryMergesOrphansAndSkipsAbortedWrites(t *testing.T) {
 	})
 	rows, losses = recoverRows(t, withGap, holder)
 	require.Equal(t, []string{"before@1:2", "common@1:1", "overwritten@2:3"}, rows)
-	require.Equal(t, []control.Loss{{Epoch: 1, AfterIndex: 2, Tables: tables}, tailLoss}, losses)
+	require.Equal(t, []metadata.Loss{{Epoch: 1, AfterIndex: 2, Tables: tables}, tailLoss}, losses)
 
 	state.ClusterID = "other"
 	_, err = OpenRecovery([]string{holder, writeSurvivor(t, state, "a1", func(storage.Log) error { return nil })})
@@ -110,9 +111,9 @@ func FuzzDecodeManifest(f *testing.F) {
 
 // The survivor confirmed a suspended write. Its copy, on which the receipt waited, is on nodes that are lost.
 func TestRecoveryCommitsSuspendedWrites(t *testing.T) {
-	state, err := control.NewState("old", []control.Member{{Name: "b1", Group: "b"}}, []control.Table{{Name: "t"}}, nil)
+	state, err := metadata.NewState("old", []metadata.Member{{Name: "b1", Group: "b"}}, []metadata.Table{{Name: "t"}}, nil)
 	require.NoError(t, err)
-	state.History = control.History{{Epoch: 1, FirstIndex: 1}}
+	state.History = metadata.History{{Epoch: 1, FirstIndex: 1}}
 	suspension := entry.EncodeFrame(entry.Header{Epoch: 1, FirstIndex: 4, Suspended: []uint64{1, 2, 3}}, []*entry.Entry{{}}, 0)
 	rows, _ := recoverRows(t, writeSurvivor(t, state, "b1", func(log storage.Log) error {
 		return log.Append([]entry.Frame{
@@ -125,11 +126,11 @@ func TestRecoveryCommitsSuspendedWrites(t *testing.T) {
 
 // The survivor has all of epoch 1 and has learned of the failover, but lacks the entry that drops the intents.
 func TestRecoveryLeavesOutSuspendedWriteThatAFailoverAborted(t *testing.T) {
-	state, err := control.NewState("old", []control.Member{{Name: "b1", Group: "b"}}, []control.Table{{Name: "t"}}, nil)
+	state, err := metadata.NewState("old", []metadata.Member{{Name: "b1", Group: "b"}}, []metadata.Table{{Name: "t"}}, nil)
 	require.NoError(t, err)
 	suspension := entry.EncodeFrame(entry.Header{Epoch: 1, FirstIndex: 2, Suspended: []uint64{1}}, []*entry.Entry{{}}, 0)
 	for fork, expected := range map[uint64][]string{2: nil, 3: {"suspended@1:1"}} {
-		state.Epoch, state.History = 2, control.History{{Epoch: 1, FirstIndex: 1}, {Epoch: 2, FirstIndex: fork + 1}}
+		state.Epoch, state.History = 2, metadata.History{{Epoch: 1, FirstIndex: 1}, {Epoch: 2, FirstIndex: fork + 1}}
 		rows, _ := recoverRows(t, writeSurvivor(t, state, "b1", func(log storage.Log) error {
 			return log.Append([]entry.Frame{newFrame(1, 1, "suspended"), suspension})
 		}))

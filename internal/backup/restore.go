@@ -12,7 +12,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/storage"
 	"github.com/tervola/quorate/internal/store"
 )
@@ -25,7 +25,7 @@ func Restore(ctx context.Context, directory string, target *Target) (*Result, er
 	}
 	result := &Result{Position: m.Checkpoint.Applied}
 	for _, fence := range m.State.Fences {
-		result.Losses = append(result.Losses, control.Loss{Epoch: fence.Epoch, AfterIndex: fence.AfterIndex, Tables: fence.GetTables()})
+		result.Losses = append(result.Losses, metadata.Loss{Epoch: fence.Epoch, AfterIndex: fence.AfterIndex, Tables: fence.GetTables()})
 	}
 	result.Losses = append(result.Losses, listTailLosses(m.State, result.Position)...)
 	// The first derivation validates target before the copy.

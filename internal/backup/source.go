@@ -11,8 +11,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/diskio"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/storage"
 	"github.com/tervola/quorate/internal/store"
 )
@@ -38,7 +38,7 @@ type Description struct {
 	// Checkpoint lists the files whose concatenation is store.data. In the result it lists none.
 	Checkpoint storage.Manifest `json:"checkpoint"`
 	// State has the catalog, a History that contains the checkpoint, and every fence that stood at it.
-	State *control.State `json:"state"`
+	State *metadata.State `json:"state"`
 	// Suspended is nil if the node or the command was of release 0.2.0 or earlier.
 	Suspended *SuspendedWrites `json:"suspended,omitempty"`
 }

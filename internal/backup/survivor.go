@@ -14,6 +14,7 @@ import (
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/control/filedisk"
 	"github.com/tervola/quorate/internal/entry"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/node/datadir"
 	"github.com/tervola/quorate/internal/storage"
 	"github.com/tervola/quorate/internal/store"
@@ -94,7 +95,7 @@ func (s *survivor) completeHistory() error {
 		offset := slices.IndexFunc(whole.Headers, func(header entry.Header) bool { return header.Epoch == last.Epoch })
 		firstIndex = whole.Headers[offset].FirstIndex
 	}
-	start := control.EpochStart{Epoch: last.Epoch, FirstIndex: firstIndex, Leader: s.Self}
+	start := metadata.EpochStart{Epoch: last.Epoch, FirstIndex: firstIndex, Leader: s.Self}
 	state.Epoch, state.History = max(state.Epoch, last.Epoch), append(state.History.CutAt(firstIndex-1), start)
 	return err
 }
@@ -114,7 +115,7 @@ type frameRange struct {
 }
 
 // findUnapplied returns the frames that lie in history but not in the store.
-func (s *survivor) findUnapplied(history control.History) frameRange {
+func (s *survivor) findUnapplied(history metadata.History) frameRange {
 	applied := s.store.GetApplied()
 	frames := frameRange{applied.Index, applied, s.log.Read}
 	for _, header := range s.logState.Headers {
@@ -126,7 +127,7 @@ func (s *survivor) findUnapplied(history control.History) frameRange {
 }
 
 // findOrphans returns the frames behind fence. A node that never learned of the fence has them in its log.
-func (s *survivor) findOrphans(fence *control.Fence) frameRange {
+func (s *survivor) findOrphans(fence *metadata.Fence) frameRange {
 	frames := frameRange{fence.AfterIndex, api.Position{Epoch: fence.Epoch, Index: fence.AfterIndex}, s.log.Read}
 	for _, header := range s.logState.Headers {
 		if header.Epoch == fence.Epoch && frames.last.Less(header.Last()) {

@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/entry"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/store"
 )
 
@@ -21,7 +21,7 @@ type SuspendedWrites struct {
 	LastIndex  uint64        `json:"last_index,omitempty"`
 	Tables     []api.TableID `json:"tables,omitempty"`
 	// Fenced spans those of each earlier epoch, which waited for its merge.
-	Fenced []control.Loss `json:"fenced,omitempty"`
+	Fenced []metadata.Loss `json:"fenced,omitempty"`
 }
 
 // ListTables returns the tables of the suspended writes of every epoch, in ascending order.
@@ -36,10 +36,10 @@ func (s *SuspendedWrites) ListTables() []api.TableID {
 
 func describeSuspended(snapshot *store.Snapshot) (*SuspendedWrites, error) {
 	suspended := &SuspendedWrites{}
-	var spans []control.Loss
+	var spans []metadata.Loss
 	err := snapshot.ScanIntents(func(write *entry.Entry, version api.Position) error {
 		if len(spans) == 0 || spans[len(spans)-1].Epoch != version.Epoch {
-			spans = append(spans, control.Loss{Epoch: version.Epoch, AfterIndex: version.Index - 1})
+			spans = append(spans, metadata.Loss{Epoch: version.Epoch, AfterIndex: version.Index - 1})
 		}
 		span := &spans[len(spans)-1]
 		suspended.Count++
@@ -69,7 +69,7 @@ func (r *Result) addSuspendedLosses(data *store.Store, m *Manifest) error {
 	case suspended == nil:
 		epochs = append(epochs, r.Position.Epoch)
 	case suspended.LastIndex > 0:
-		r.Losses = append(r.Losses, control.Loss{
+		r.Losses = append(r.Losses, metadata.Loss{
 			Epoch: r.Position.Epoch, AfterIndex: suspended.FirstIndex - 1, LastIndex: suspended.LastIndex,
 			Tables: suspended.Tables,
 		})
@@ -82,7 +82,7 @@ func (r *Result) addSuspendedLosses(data *store.Store, m *Manifest) error {
 
 // addSkippedLosses covers the epochs that a backup of release 0.2.0 ended. Such a backup does not tell a suspended
 // write from an aborted one, so each loss record spans every entry of its epoch that was skipped and has no copy.
-func (r *Result) addSkippedLosses(data *store.Store, state *control.State, epochs []uint64) error {
+func (r *Result) addSkippedLosses(data *store.Store, state *metadata.State, epochs []uint64) error {
 	for _, start := range state.History {
 		if !slices.Contains(epochs, start.Epoch) {
 			continue
@@ -92,7 +92,7 @@ func (r *Result) addSkippedLosses(data *store.Store, state *control.State, epoch
 		if err != nil {
 			return err
 		}
-		loss := control.Loss{Epoch: start.Epoch, Tables: listTableIDs(state)}
+		loss := metadata.Loss{Epoch: start.Epoch, Tables: listTableIDs(state)}
 		for _, index := range skipped {
 			copyIndex, err := data.GetMergedIndex(api.Position{Epoch: start.Epoch, Index: index})
 			if err != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/control/filedisk"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/node/datadir"
 	"github.com/tervola/quorate/internal/storage"
 	"github.com/tervola/quorate/internal/store"
@@ -20,7 +21,7 @@ import (
 // Target is the one node of a new cluster that receives the data. The other members start empty and
 // rebuild from it.
 type Target struct {
-	Members []control.Member
+	Members []metadata.Member
 	Name    string
 	// Directory is the node's data directory. It must be absent or empty.
 	Directory string
@@ -29,17 +30,17 @@ type Target struct {
 
 // Result describes a new cluster.
 type Result struct {
-	State *control.State
+	State *metadata.State
 	// Position is the end of what survives of the old cluster's log.
 	Position api.Position
 	// Losses holds the elements of State.Losses that the old cluster did not have.
-	Losses                []control.Loss
+	Losses                []metadata.Loss
 	RowCount, MergedCount uint64
 	// mergeEpoch precedes the new cluster's first epoch. It is the epoch of the entries that Recover merges.
 	mergeEpoch uint64
 }
 
-func listTableIDs(state *control.State) []api.TableID {
+func listTableIDs(state *metadata.State) []api.TableID {
 	tables := make([]api.TableID, len(state.Tables))
 	for i := range tables {
 		tables[i] = state.Tables[i].ID
@@ -48,31 +49,31 @@ func listTableIDs(state *control.State) []api.TableID {
 }
 
 // listTailLosses returns what is lost when the history ends at last.
-func listTailLosses(state *control.State, last api.Position) (losses []control.Loss) {
+func listTailLosses(state *metadata.State, last api.Position) (losses []metadata.Loss) {
 	tables := listTableIDs(state)
 	for _, start := range state.History {
 		if end, _ := state.History.FindEnd(start.Epoch); end > last.Index && len(tables) > 0 {
-			losses = append(losses, control.Loss{Epoch: start.Epoch, AfterIndex: last.Index, Tables: tables})
+			losses = append(losses, metadata.Loss{Epoch: start.Epoch, AfterIndex: last.Index, Tables: tables})
 		}
 	}
 	return losses
 }
 
 // deriveState sets r.State from the other fields.
-func (r *Result) deriveState(old *control.State, target *Target) (err error) {
+func (r *Result) deriveState(old *metadata.State, target *Target) (err error) {
 	// A cluster that already had such names may keep them, since its scopes can refer to them.
-	caseErr := control.CheckLetterCase(nil, target.Members)
-	if caseErr != nil && control.CheckLetterCase(nil, old.Members) == nil {
+	caseErr := metadata.CheckLetterCase(nil, target.Members)
+	if caseErr != nil && metadata.CheckLetterCase(nil, old.Members) == nil {
 		return caseErr
 	}
-	r.mergeEpoch = cmp.Or(r.mergeEpoch, control.DrawRestoredEpoch(old.Epoch))
+	r.mergeEpoch = cmp.Or(r.mergeEpoch, metadata.DrawRestoredEpoch(old.Epoch))
 	previous, last := *old, r.Position
 	previous.Epoch, previous.Losses = r.mergeEpoch, slices.Concat(old.Losses, r.Losses)
 	if r.MergedCount > 0 {
-		previous.History = append(old.History.CutAt(last.Index), control.EpochStart{Epoch: previous.Epoch, FirstIndex: last.Index + 1, Leader: api.NoNode})
+		previous.History = append(old.History.CutAt(last.Index), metadata.EpochStart{Epoch: previous.Epoch, FirstIndex: last.Index + 1, Leader: api.NoNode})
 		last = api.Position{Epoch: previous.Epoch, Index: last.Index + r.MergedCount}
 	}
-	r.State, err = control.NewRecoveredState(rand.Text(), target.Members, target.Name, &previous, last)
+	r.State, err = metadata.NewRecoveredState(rand.Text(), target.Members, target.Name, &previous, last)
 	if err != nil {
 		return err
 	}

@@ -7,13 +7,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/clusterpin"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/frontend/frontendtest"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 func TestStreamOpensOnlyToTheExpectedCluster(t *testing.T) {
 	node := frontendtest.Start(t, frontendtest.Config{})
-	node.SetState(control.State{ClusterID: "own"})
+	node.SetState(metadata.State{ClusterID: "own"})
 	for clusterID, expected := range map[string]error{"own": nil, "other": clusterpin.ErrOtherCluster} {
 		d, err := newDialer([]Gateway{{Address: node.Address}}, Credentials{ClusterID: clusterID})
 		require.NoError(t, err)

@@ -18,8 +18,8 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/auth"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/frontend/frontendtest"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 func startMockCluster(t *testing.T, defect defect) Options {
@@ -120,7 +120,7 @@ func TestClosedLoopWithTLSAndCredentials(t *testing.T) {
 	})
 	hash, err := auth.HashPassword("correct password")
 	require.NoError(t, err)
-	nodes[0].SetState(control.State{Users: []control.User{{Name: "bench", PasswordHash: hash, Rights: map[string]string{"*": "write"}}}})
+	nodes[0].SetState(metadata.State{Users: []metadata.User{{Name: "bench", PasswordHash: hash, Rights: map[string]string{"*": "write"}}}})
 	options.Workload, options.ConnectionCount, options.PipelineDepth = WorkloadPut, 2, 8
 
 	for expectedError, credentials := range map[string]Credentials{"NOAUTH": {CAFile: caFile}, "certificate": {TLS: true}} {

@@ -20,7 +20,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/textfile"
 )
 
@@ -39,12 +39,12 @@ var hostNamePattern = regexp.MustCompile(`^(\*\.)?[\w.-]+$`)
 // Generate creates in directory the authority and, for each member, NAME.crt and NAME.key. With routerHosts, it creates
 // a pair for routers too. It keeps the pairs that exist, and returns the names of those that it created.
 func Generate(
-	directory string, members []control.Member, validity time.Duration, routerHosts ...string,
+	directory string, members []metadata.Member, validity time.Duration, routerHosts ...string,
 ) (created []string, err error) {
 	if validity <= 0 || validity > authorityValidity {
 		return nil, fmt.Errorf("validity is %.0f days; expected 1 to %.0f", validity.Hours()/24, authorityValidity.Hours()/24)
 	}
-	if slices.ContainsFunc(members, func(member control.Member) bool { return strings.EqualFold(member.Name, AuthorityName) }) {
+	if slices.ContainsFunc(members, func(member metadata.Member) bool { return strings.EqualFold(member.Name, AuthorityName) }) {
 		return nil, fmt.Errorf("node name %q is reserved for the authority's files", AuthorityName)
 	}
 	for _, member := range members {
@@ -87,7 +87,7 @@ func newTemplate(commonName string, validity time.Duration) *x509.Certificate {
 }
 
 // newNodeTemplate lists the node's name, which peers verify, and its hosts, which clients verify.
-func newNodeTemplate(member *control.Member, validity time.Duration) *x509.Certificate {
+func newNodeTemplate(member *metadata.Member, validity time.Duration) *x509.Certificate {
 	template := newTemplate(member.Name, validity)
 	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
 	template.DNSNames = []string{member.Name, "localhost"}

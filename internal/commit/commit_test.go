@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/host/hosttest"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/monitor"
 	"github.com/tervola/quorate/internal/scope"
 )
@@ -20,15 +20,15 @@ const (
 
 // fixture is the leader, node 0, of five data nodes whose epoch has started at index 1.
 type fixture struct {
-	control.Link
+	metadata.Link
 	t                *testing.T
 	host             *hosttest.Host
-	state            control.State
+	state            metadata.State
 	grants           *Grants
 	tracker          *Tracker
 	durable, applied api.NodeIndexes
 	lastIndex        uint64
-	proposal         *control.SetGrants
+	proposal         *metadata.SetGrants
 	responses        []*api.Response
 	abortedIndexes   []uint64
 	decidedIndexes   []uint64
@@ -36,9 +36,9 @@ type fixture struct {
 
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, host: hosttest.New(), lastIndex: 1}
-	f.state = control.State{Epoch: 1, Grants: []control.Grant{{Epoch: 1, Rule: scope.NewBaseRule(allNodes), Eligible: allNodes}}}
+	f.state = metadata.State{Epoch: 1, Grants: []metadata.Grant{{Epoch: 1, Rule: scope.NewBaseRule(allNodes), Eligible: allNodes}}}
 	for node := range allNodes.All() {
-		f.state.Members = append(f.state.Members, control.Member{ID: node, Group: "a", CaughtUp: true})
+		f.state.Members = append(f.state.Members, metadata.Member{ID: node, Group: "a", CaughtUp: true})
 	}
 	f.grants = NewGrants(f.host, f, 1, 1)
 	f.grants.SetState(&f.state)
@@ -57,7 +57,7 @@ func newFixture(t *testing.T) *fixture {
 	return f
 }
 
-func (f *fixture) ProposeAsLeader(command control.LeaderCommand) { f.proposal = command.SetGrants }
+func (f *fixture) ProposeAsLeader(command metadata.LeaderCommand) { f.proposal = command.SetGrants }
 
 func (f *fixture) AddResponse() *api.Response {
 	f.responses = append(f.responses, new(api.Response))
@@ -216,7 +216,7 @@ func TestReopenedGrantIsUnusableUntilItCommits(t *testing.T) {
 
 func TestWeakReceiptShowsNoMajorityWhileTheBaseGrantChanges(t *testing.T) {
 	f := newFixture(t)
-	f.state.Members = append(f.state.Members, control.Member{ID: 5, Group: "a", CaughtUp: true})
+	f.state.Members = append(f.state.Members, metadata.Member{ID: 5, Group: "a", CaughtUp: true})
 	f.grants.SetState(&f.state)
 	f.advance(0)
 	f.lastIndex++
@@ -231,7 +231,7 @@ func TestOutcomeStatesNoStepOfAnEarlierMembership(t *testing.T) {
 	write := f.addWrite(f.compileScope("ANY 2 CLUSTER"))
 	write.lane.steps[0].visibleIndex = write.Index
 	require.Equal(t, "ANY 2 CLUSTER", f.tracker.DescribeDurability(write.Index, write).Rule)
-	f.state.Members = append(f.state.Members, control.Member{ID: 5, Group: "a", CaughtUp: true})
+	f.state.Members = append(f.state.Members, metadata.Member{ID: 5, Group: "a", CaughtUp: true})
 	f.grants.SetState(&f.state)
 	require.Equal(t, "ASYNC", f.tracker.DescribeDurability(write.Index, write).Rule)
 }

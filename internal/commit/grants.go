@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/fairshare"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/scope"
 )
 
@@ -26,7 +26,7 @@ type Grants struct {
 	SafeIndex uint64
 
 	host        host.Host
-	link        control.Link
+	link        metadata.Link
 	epoch       uint64
 	startIndex  uint64
 	base        grant
@@ -38,7 +38,7 @@ type Grants struct {
 	// The leader relies only on usable: what it still desires, what has committed and what the one
 	// outstanding proposal, if any, keeps.
 	desired, committed, proposed, usable grantSet
-	proposal                             *control.SetGrants
+	proposal                             *metadata.SetGrants
 	proposedAt                           host.Time
 	sequence                             uint64
 	earlierOpen                          bool
@@ -48,7 +48,7 @@ type Grants struct {
 }
 
 // NewGrants returns the grants of an epoch whose first entry has startIndex. Call SetState next.
-func NewGrants(h host.Host, link control.Link, epoch, startIndex uint64) *Grants {
+func NewGrants(h host.Host, link metadata.Link, epoch, startIndex uint64) *Grants {
 	return &Grants{
 		host: h, link: link, epoch: epoch, startIndex: startIndex,
 		units: fairshare.Accounts{Limit: maxGrantUnits, HeadroomDivisor: 1},
@@ -56,7 +56,7 @@ func NewGrants(h host.Host, link control.Link, epoch, startIndex uint64) *Grants
 }
 
 // SetState records which grants have committed.
-func (g *Grants) SetState(state *control.State) {
+func (g *Grants) SetState(state *metadata.State) {
 	g.base = newLogGrant(scope.NewBaseRule(state.GetTopology().GetNodes()))
 	g.committed, g.earlierOpen, g.reviewAt = nil, false, 0
 	for _, open := range state.Grants {
@@ -121,7 +121,7 @@ func (g *Grants) UpdateDesired(now host.Time, healthy api.NodeSet, durable *api.
 	}
 	if g.proposal != nil && (g.proposedAt == 0 || now-g.proposedAt >= ProposalRetryInterval) {
 		g.proposedAt = now
-		g.link.ProposeAsLeader(control.LeaderCommand{Epoch: g.epoch, SetGrants: g.proposal})
+		g.link.ProposeAsLeader(metadata.LeaderCommand{Epoch: g.epoch, SetGrants: g.proposal})
 	}
 }
 
@@ -142,7 +142,7 @@ func (g *Grants) prepareProposal(durable *api.NodeIndexes) {
 		g.host.CountEvent("grant_narrowed")
 	}
 	g.sequence++
-	g.proposal, g.proposedAt = &control.SetGrants{Sequence: g.sequence, CloseEarlier: closeEarlier}, 0
+	g.proposal, g.proposedAt = &metadata.SetGrants{Sequence: g.sequence, CloseEarlier: closeEarlier}, 0
 	for _, open := range g.proposed {
 		open.Epoch = g.epoch
 		g.proposal.Grants = append(g.proposal.Grants, open.Grant)
@@ -161,7 +161,7 @@ func (g *Grants) listDesired(now host.Time, healthy api.NodeSet, durable *api.No
 	for _, need := range g.needs {
 		if eligible := healthy & need.rule.GetNodes(); len(need.neededAt) > 0 && need.rule.IsMetBy(eligible) {
 			tables := slices.Sorted(maps.Keys(need.neededAt))
-			desired = append(desired, grant{control.Grant{Rule: need.rule, Eligible: eligible, Tables: tables}, need.fingerprint})
+			desired = append(desired, grant{metadata.Grant{Rule: need.rule, Eligible: eligible, Tables: tables}, need.fingerprint})
 		}
 	}
 	return desired

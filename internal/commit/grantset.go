@@ -4,17 +4,17 @@ import (
 	"slices"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/scope"
 )
 
 type grant struct {
-	control.Grant
+	metadata.Grant
 	fingerprint uint64
 }
 
 func newLogGrant(rule scope.Rule) grant {
-	return grant{control.Grant{Rule: rule, Eligible: rule.GetNodes()}, rule.Fingerprint()}
+	return grant{metadata.Grant{Rule: rule, Eligible: rule.GetNodes()}, rule.Fingerprint()}
 }
 
 func (g *grant) isLogGrant() bool { return len(g.Tables) == 0 }

@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/entry"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // HasRevocable reports whether a successor may abort one of dependencies.
@@ -16,8 +16,8 @@ func HasRevocable(dependencies []*Transaction) bool {
 // Inheritance finds the writes that a new leader must not commit: those that lack their decision, and whatever read
 // them. It aborts them, unless the decision may be behind a fence. Then it suspends them, and the merge decides.
 type Inheritance struct {
-	fence *control.Fence
-	logs  []control.SealedLog
+	fence *metadata.Fence
+	logs  []metadata.SealedLog
 	// epoch is that of the last frame added.
 	epoch   uint64
 	decoder entry.Decoder
@@ -35,7 +35,7 @@ type inheritedEntry struct {
 
 // NewInheritance returns an Inheritance without frames. fence is that of the log's last epoch, or nil: the
 // first frame of that epoch has resolved the earlier ones. logs holds the reports of the failover.
-func NewInheritance(fence *control.Fence, logs []control.SealedLog) *Inheritance {
+func NewInheritance(fence *metadata.Fence, logs []metadata.SealedLog) *Inheritance {
 	return &Inheritance{
 		fence: fence, logs: slices.Clone(logs), decided: map[uint64]bool{}, skipped: map[uint64]bool{},
 	}
@@ -75,7 +75,7 @@ func (h *Inheritance) UpdateLogs(getDurableIndex func(api.NodeID) uint64) {
 // HasPendingProof reports whether ListRevoked would abort a write that an uncertain reporter may have acknowledged.
 func (h *Inheritance) HasPendingProof() bool {
 	return slices.ContainsFunc(h.candidates, func(candidate inheritedEntry) bool {
-		_, isPending := control.EvaluateProof(candidate.proof, candidate.index, h.logs)
+		_, isPending := metadata.EvaluateProof(candidate.proof, candidate.index, h.logs)
 		return isPending && !candidate.isFenced && !h.decided[candidate.index] && !h.skipped[candidate.index]
 	})
 }
@@ -83,7 +83,7 @@ func (h *Inheritance) HasPendingProof() bool {
 // ListRevoked returns the indexes to abort and those to suspend, each ascending.
 func (h *Inheritance) ListRevoked() (aborted, suspended []uint64) {
 	for _, candidate := range h.candidates {
-		isProven, _ := control.EvaluateProof(candidate.proof, candidate.index, h.logs)
+		isProven, _ := metadata.EvaluateProof(candidate.proof, candidate.index, h.logs)
 		lacksDecision := candidate.needsDecision && !h.decided[candidate.index] && !isProven
 		switch {
 		case h.skipped[candidate.index]:

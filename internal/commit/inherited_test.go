@@ -6,14 +6,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/entry"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/scope"
 )
 
 // listRevoked examines entries from index 10 on, and then a frame with the lists of last.
 func listRevoked(
-	t *testing.T, fence *control.Fence, last entry.Header, entries ...*entry.Entry,
+	t *testing.T, fence *metadata.Fence, last entry.Header, entries ...*entry.Entry,
 ) (aborted, suspended []uint64) {
 	inheritance := NewInheritance(fence, nil)
 	frame := entry.EncodeFrame(entry.Header{Epoch: 1, FirstIndex: 10}, entries, entry.CompressionNone)
@@ -43,7 +43,7 @@ func TestSuccessorAbortsUndecidedWritesAndTheirDependents(t *testing.T) {
 
 func TestSuccessorSuspendsUndecidedWritesBehindAFence(t *testing.T) {
 	rule := scope.NewRule("ALL (a)", 0b11, 2)
-	fence := &control.Fence{Grants: []control.Grant{{Rule: rule, Tables: []api.TableID{1}}}}
+	fence := &metadata.Fence{Grants: []metadata.Grant{{Rule: rule, Tables: []api.TableID{1}}}}
 	newWeakWrite := func(table api.TableID, dependencies ...uint64) *entry.Entry {
 		write := newInheritedWrite(true, dependencies...)
 		write.WeakRules, write.Writes = []uint64{rule.Fingerprint()}, []entry.Write{{Table: table}}

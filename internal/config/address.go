@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 var (
@@ -19,7 +19,7 @@ var (
 )
 
 // ValidateAddresses checks the addresses of a member that no configuration file describes.
-func ValidateAddresses(member *control.Member) error {
+func ValidateAddresses(member *metadata.Member) error {
 	node := Node{
 		Name: member.Name, Witness: member.Witness,
 		PeerAddress: member.PeerAddress, ClientAddress: member.ClientAddress, HTTPAddress: member.HTTPAddress,

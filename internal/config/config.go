@@ -13,7 +13,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/textfile"
 )
 
@@ -99,7 +99,7 @@ func (c *Config) Validate() error {
 			return fmt.Errorf("node %.80q: %w", c.Nodes[i].Name, err)
 		}
 	}
-	if _, err := control.NewState("validation", c.GetMembers(), nil, nil); err != nil {
+	if _, err := metadata.NewState("validation", c.GetMembers(), nil, nil); err != nil {
 		return err
 	}
 	return cmp.Or(c.Tuning.validateRanges(), c.ValidatePreferredGroup())
@@ -146,10 +146,10 @@ func (n *Node) validateAddresses(owners map[string]string) error {
 }
 
 // GetMembers returns the nodes as members without IDs.
-func (c *Config) GetMembers() []control.Member {
-	members := make([]control.Member, len(c.Nodes))
+func (c *Config) GetMembers() []metadata.Member {
+	members := make([]metadata.Member, len(c.Nodes))
 	for i, n := range c.Nodes {
-		members[i] = control.Member{
+		members[i] = metadata.Member{
 			Name: n.Name, Group: n.Group, Witness: n.Witness, PeerAddress: n.PeerAddress, ClientAddress: n.ClientAddress, HTTPAddress: n.HTTPAddress,
 		}
 	}

@@ -9,17 +9,17 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/backup"
-	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 func TestBackupNoteNamesTheTablesOfEverySuspendedWrite(t *testing.T) {
 	manifest := new(backup.Manifest)
-	manifest.State = &control.State{Tables: make([]control.Table, 2)}
+	manifest.State = &metadata.State{Tables: make([]metadata.Table, 2)}
 	for i, name := range []string{"events", "bookings"} {
 		manifest.State.Tables[i].ID, manifest.State.Tables[i].Name = api.TableID(i+1), name
 	}
 	manifest.Suspended = &backup.SuspendedWrites{
-		Count: 3, Tables: []api.TableID{2}, Fenced: []control.Loss{{Tables: []api.TableID{1, 2}}},
+		Count: 3, Tables: []api.TableID{2}, Fenced: []metadata.Loss{{Tables: []api.TableID{1, 2}}},
 	}
 	var diagnostics strings.Builder
 	require.NoError(t, (&Console{Output: io.Discard, Diagnostics: &diagnostics}).PrintBackup(manifest))

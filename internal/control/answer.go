@@ -9,6 +9,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // raftPosition is the term and index of a Raft entry.
@@ -36,7 +37,7 @@ type membership struct {
 // checkAnswer is what a member tells a starting node, besides its stamps.
 type checkAnswer struct {
 	// Roster is set if it is later than the starting node's.
-	Roster *Roster `json:",omitempty"`
+	Roster *metadata.Roster `json:",omitempty"`
 	// RecordedRun is the starting node's highest Run on the member's disk.
 	RecordedRun   uint64
 	Term          uint64
@@ -59,7 +60,7 @@ func (n *Node) describeRaftLog() *checkAnswer {
 	}
 	answer := &checkAnswer{
 		Term: log.term, Last: log.getLastPosition(), Applied: log.getAppliedPosition(),
-		Memberships: []membership{{log.appliedIndex, n.latest.State.getVoters()}},
+		Memberships: []membership{{log.appliedIndex, n.latest.State.GetVoters()}},
 	}
 	if answer.Last.Index <= log.appliedIndex {
 		return answer
@@ -76,9 +77,9 @@ func (n *Node) describeRaftLog() *checkAnswer {
 		if p == nil {
 			continue
 		}
-		pending = pending.applyProposal(p)
-		if p.changesVoters() {
-			answer.Memberships = append(answer.Memberships, membership{entry.GetIndex(), pending.State.getVoters()})
+		pending = pending.ApplyProposal(p)
+		if p.ChangesVoters() {
+			answer.Memberships = append(answer.Memberships, membership{entry.GetIndex(), pending.State.GetVoters()})
 		}
 	}
 	return answer
@@ -137,6 +138,6 @@ func (s *answerSet) listMemberships(own *checkAnswer) (memberships []api.NodeSet
 func isDecisive(peers api.NodeSet, self api.NodeID, memberships []api.NodeSet) bool {
 	return !slices.ContainsFunc(memberships, func(voters api.NodeSet) bool {
 		rest := voters &^ peers
-		return rest.Without(self) != 0 && containsMajority(rest, voters)
+		return rest.Without(self) != 0 && metadata.ContainsMajority(rest, voters)
 	})
 }

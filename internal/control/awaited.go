@@ -1,12 +1,11 @@
 package control
 
 import (
-	"fmt"
-	"strings"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // A disk check or a failover that has an ordinary majority still waits if a restarted node in that majority may
@@ -38,20 +37,7 @@ type awaiting struct {
 func (n *Node) GetAwaited() api.NodeSet { return n.awaiting.nodes }
 
 // GetLatestState returns the applied State, or nil. Before the first View it may be that of an old image.
-func (n *Node) GetLatestState() *State { return n.latest.State }
-
-// DescribeWait explains a nonzero result of Node.GetAwaited to an operator.
-func (r Roster) DescribeWait(awaited api.NodeSet) string {
-	var names []string
-	for _, member := range r.Members {
-		if awaited.Contains(member.ID) {
-			names = append(names, member.Name)
-		}
-	}
-	return fmt.Sprintf("waiting for %s: the other nodes cannot prove that a restarted node has kept all that it "+
-		"confirmed. Restart or reconnect an awaited node, or run `quorate node declare-lost NODE` for each one that "+
-		"will not return", strings.Join(names, ","))
-}
+func (n *Node) GetLatestState() *metadata.State { return n.latest.State }
 
 func (n *Node) advanceAwaiting() {
 	a := &n.awaiting
@@ -109,13 +95,13 @@ func (n *Node) findAwaitedByCheck() (awaited api.NodeSet) {
 }
 
 // convertDeclaration turns a DeclareLost of an awaited member into a BarMember, and sets Command.SetsIsBarred.
-func (n *Node) convertDeclaration(command Command) Command {
+func (n *Node) convertDeclaration(command metadata.Command) metadata.Command {
 	command.SetsIsBarred = command.DeclareLost != ""
 	member := n.roster.FindMember(command.DeclareLost)
 	if member == nil || member.ID == n.self || !n.GetAwaited().Contains(member.ID) {
 		return command
 	}
-	return Command{BarMember: member.Name, SetsIsBarred: true}
+	return metadata.Command{BarMember: member.Name, SetsIsBarred: true}
 }
 
 // sendWaiver runs for as long as the BarMember of the member called name is pending.

@@ -5,79 +5,18 @@ import (
 	"fmt"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/scope"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // ErrInitialized reports a Bootstrap of a disk that is not empty.
 var ErrInitialized = errors.New("the node is already initialized")
 
-// NewState returns the first State of a new cluster. Members and tables get their IDs in order.
-func NewState(clusterID string, members []Member, tables []Table, users []User) (*State, error) {
-	if clusterID == "" {
-		return nil, errors.New("the cluster ID is empty")
-	}
-	state := &State{
-		Version: 1, ClusterID: clusterID, RosterVersion: 1, NextTable: 1,
-		Epoch: 1, Leader: api.NoNode, Resigned: true, Successor: api.NoNode,
-	}
-	for _, builtin := range scope.Builtins {
-		state.Scopes = append(state.Scopes, NamedScope{Name: builtin.Name, Text: builtin.Text})
-	}
-	for i := range members {
-		member, err := state.insertMember(&members[i])
-		if err != nil {
-			return nil, err
-		}
-		member.CaughtUp = true
-	}
-	if state.GetReplicas() == 0 {
-		return nil, errors.New("the cluster has no data node")
-	}
-	for _, table := range tables {
-		if err := state.createTable(table); err != nil {
-			return nil, err
-		}
-	}
-	for i := range users {
-		if err := state.createUser(&users[i]); err != nil {
-			return nil, err
-		}
-	}
-	return state, nil
-}
-
-// NewRecoveredState returns the first State of a cluster that continues the data of another, up to last.
-// It keeps the catalog, History and Losses of previous, but no grant or fence: the caller merges what it
-// can and records the rest in Losses. Only the member called holder, which has the data, is bootstrapped.
-// The others join as empty nodes, and the cluster serves once enough of them have caught up for a log grant.
-func NewRecoveredState(clusterID string, members []Member, holder string, previous *State, last api.Position) (*State, error) {
-	state, err := NewState(clusterID, members, nil, nil)
-	if err != nil {
-		return nil, err
-	}
-	if member := state.FindMember(holder); member == nil || member.Witness {
-		return nil, newUnknownError("data node", holder)
-	}
-	if !previous.History.Contains(last) {
-		return nil, fmt.Errorf("position %s is outside the epoch history", last)
-	}
-	for i := range state.Members {
-		if member := &state.Members[i]; member.Name != holder {
-			member.CaughtUp, member.NeverCounted, member.Learner, member.Joining = false, !member.Witness, true, true
-		}
-	}
-	state.Tables, state.NextTable, state.Scopes, state.Users = previous.Tables, previous.NextTable, previous.Scopes, previous.Users
-	state.LastDictionary = previous.LastDictionary
-	state.Epoch, state.History, state.Losses = previous.Epoch+1, previous.History.CutAt(last.Index), previous.Losses
-	return state, nil
-}
-
 // Bootstrap initializes the empty disk of the member called name. Every founding member must get an
 // identical state. The disk stays empty if the call is interrupted.
-func Bootstrap(disk Disk, state *State, name string) error {
+func Bootstrap(disk Disk, state *metadata.State, name string) error {
 	member := state.FindMember(name)
 	if member == nil {
-		return newUnknownError("node", name)
+		return metadata.NewUnknownError("node", name)
 	}
 	if existing, err := ReadDisk(disk); err != nil {
 		return err
@@ -86,7 +25,7 @@ func Bootstrap(disk Disk, state *State, name string) error {
 	}
 	record := raftRecord{
 		sequence: 1, name: name, self: member.ID, incarnation: member.Incarnation,
-		term: 1, snapshotIndex: 1, snapshotTerm: 1, snapshot: encodeJSON(replicatedState{State: state}),
+		term: 1, snapshotIndex: 1, snapshotTerm: 1, snapshot: metadata.EncodeJSON(metadata.ReplicatedState{State: state}),
 	}
 	if err := disk.Save(RecordRaft, record.encode()); err != nil {
 		return err
@@ -99,12 +38,12 @@ type DiskInfo struct {
 	Name        string
 	Self        api.NodeID
 	Incarnation uint64
-	Roster      Roster
+	Roster      metadata.Roster
 	// State is nil if the incarnation has not yet received the control log.
-	State *State
-	Stamp Stamp
+	State *metadata.State
+	Stamp metadata.Stamp
 	// Extent is what the data files must hold.
-	Extent Extent
+	Extent metadata.Extent
 }
 
 // ReadDisk returns nil for an empty disk, and an error that wraps storage.ErrCorrupt for a damaged one.

@@ -3,6 +3,7 @@ package control
 import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // A process that stops cleanly writes a last stamp that covers all that it has confirmed, so damage cannot pass for a
@@ -36,8 +37,8 @@ func (n *Node) RecordCleanStop() error {
 		return err
 	}
 	last := n.buildStamp(contents.raft.sequence)
-	last.stamps[n.self] = Stamp{n.run, contents.stamp.stamps[n.self].Counter + 1}
-	last.recorder = n.chooseRecorder(contents.replicated.State.getVoters())
+	last.stamps[n.self] = metadata.Stamp{Run: n.run, Counter: contents.stamp.stamps[n.self].Counter + 1}
+	last.recorder = n.chooseRecorder(contents.replicated.State.GetVoters())
 	return n.config.Disk.Save(RecordStamp, last.encode())
 }
 
@@ -67,6 +68,6 @@ func (n *Node) confirmsCleanStop(peers api.NodeSet) bool {
 		return false
 	}
 	peers &^= n.check.answers.selectNodes((*checkAnswer).isEmpty)
-	hasMajority := containsMajority(peers.With(n.self), stop.voters)
+	hasMajority := metadata.ContainsMajority(peers.With(n.self), stop.voters)
 	return isDecisive(peers, n.self, memberships) || hasMajority && peers&stop.recorder != 0
 }

@@ -14,6 +14,8 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/scope"
 )
 
 const (
@@ -24,12 +26,12 @@ const (
 )
 
 // newTestState creates one member per name. The first letter is the group, and group w is the witness.
-func newTestState(t testing.TB, names string) *State {
-	var members []Member
+func newTestState(t testing.TB, names string) *metadata.State {
+	var members []metadata.Member
 	for name := range strings.FieldsSeq(names) {
-		members = append(members, Member{Name: name, Group: name[:1], Witness: name[0] == 'w'})
+		members = append(members, metadata.Member{Name: name, Group: name[:1], Witness: name[0] == 'w'})
 	}
-	state, err := NewState("test", members, []Table{{Name: "bookings"}, {Name: "events"}}, nil)
+	state, err := metadata.NewState("test", members, []metadata.Table{{Name: "bookings"}, {Name: "events"}}, nil)
 	require.NoError(t, err)
 	return state
 }
@@ -48,14 +50,14 @@ type testCluster struct {
 	// events is descending in time.
 	events       []testEvent
 	nodes        []*testNode
-	roster       Roster
+	roster       metadata.Roster
 	lossRate     float64
 	options      Options
 	messageCount int
 	eventCounts  map[string]int
 	// state is the latest published State, and leaseView the latest View with a lease.
-	state     *State
-	leaseView View
+	state     *metadata.State
+	leaseView metadata.View
 }
 
 type testNode struct {
@@ -73,7 +75,7 @@ type testNode struct {
 	// blocked holds the nodes that this one cannot send to.
 	blocked api.NodeSet
 	process *testProcess
-	view    View
+	view    metadata.View
 	failure error
 }
 
@@ -123,7 +125,7 @@ func (c *testCluster) startNodes(names string) {
 		p := &testProcess{cluster: c, owner: node}
 		var err error
 		p.Node, err = New(Config{
-			Host: p, Disk: node.disk, Name: name, Join: &c.roster, Extent: Extent{Last: api.Position{Index: node.logIndex}}, Seed: c.random.Uint64(), OnView: p.observeView,
+			Host: p, Disk: node.disk, Name: name, Join: &c.roster, Extent: metadata.Extent{Last: api.Position{Index: node.logIndex}}, Seed: c.random.Uint64(), OnView: p.observeView,
 			Options: c.options, ReadCPUTimes: p.readCPUTimes,
 			OnDiskRejected: func(error) {
 				c.wipeNodes(name)
@@ -207,7 +209,7 @@ func (c *testCluster) waitUntil(description string, condition func() bool) time.
 }
 
 func (c *testCluster) describeNodes() string {
-	lines := []string{string(encodeJSON(c.state))}
+	lines := []string{string(metadata.EncodeJSON(c.state))}
 	for _, node := range c.nodes {
 		if p := node.process; p != nil {
 			lines = append(lines, fmt.Sprintf("%s: phase %d, incarnation %d, %s, controller %d, term %d, applied %d of %d", node.name, p.phase,
@@ -231,14 +233,14 @@ func (c *testCluster) isCaughtUp() bool {
 
 func (c *testCluster) getLeaderName() string { return c.state.GetMember(c.state.Leader).Name }
 
-func (c *testCluster) proposeCommand(name string, command Command) (result error) {
+func (c *testCluster) proposeCommand(name string, command metadata.Command) (result error) {
 	p, isDone := c.getNode(name).process, false
 	p.scheduleCall(0, func() { p.Propose(command, func(err error) { result, isDone = err, true }) })
 	c.waitUntil("a command result", func() bool { return isDone })
 	return result
 }
 
-func (p *testProcess) observeView(view View) {
+func (p *testProcess) observeView(view metadata.View) {
 	c, previous := p.cluster, p.owner.view
 	p.owner.view = view
 	if previous.State != nil && (view.State.Version < previous.State.Version || view.Run < previous.Run) {
@@ -257,19 +259,19 @@ func (p *testProcess) observeView(view View) {
 	p.scheduleCall(0, func() { p.runEngine(view) })
 }
 
-func (p *testProcess) runEngine(view View) {
-	p.ReportLog(LogReport{
+func (p *testProcess) runEngine(view metadata.View) {
+	p.ReportLog(metadata.LogReport{
 		SealEpoch: view.SealEpoch, DurableIndex: p.owner.logIndex, Truncation: p.logReport.Truncation, SlowNodes: p.owner.slowNodes,
 	})
 	if view.BetterLeaders != 0 {
-		p.resignEpoch(view.State.Epoch, getFirstNode(view.BetterLeaders))
+		p.resignEpoch(view.State.Epoch, metadata.GetFirstNode(view.BetterLeaders))
 	}
 	for _, member := range view.State.Members {
 		if view.LeaseUntil != 0 && member.Leaving && member.ID == view.Self {
 			p.resignEpoch(view.State.Epoch, api.NoNode)
 		}
 		if view.LeaseUntil != 0 && !member.CaughtUp && !member.Learner && !member.Witness {
-			p.ProposeAsLeader(LeaderCommand{Epoch: view.State.Epoch, MarkCaughtUp: &MarkCaughtUp{member.ID, member.Incarnation}})
+			p.ProposeAsLeader(metadata.LeaderCommand{Epoch: view.State.Epoch, MarkCaughtUp: &metadata.MarkCaughtUp{Node: member.ID, Incarnation: member.Incarnation}})
 		}
 	}
 	if nodes := view.State.GetTopology().GetNodes(); view.LeaseUntil != 0 && (len(view.State.Grants) > 1 || view.State.Grants[0].Eligible != nodes) {
@@ -332,4 +334,11 @@ func (p *testProcess) Send(to api.NodeID, channel host.Channel, parts ...[]byte)
 			target.scheduleCall(delay, func() { target.Receive(p.owner.id, channel, parts[0]) })
 		}
 	}
+}
+
+// newGrantsCommand closes every grant except the base grant and tableGrants.
+func newGrantsCommand(s *metadata.State, tableGrants ...metadata.Grant) metadata.LeaderCommand {
+	nodes := s.GetTopology().GetNodes()
+	grants := append([]metadata.Grant{{Rule: scope.NewBaseRule(nodes), Eligible: nodes}}, tableGrants...)
+	return metadata.LeaderCommand{Epoch: s.Epoch, SetGrants: &metadata.SetGrants{Sequence: s.GrantSequence + 1, Grants: grants, CloseEarlier: true}}
 }

@@ -6,41 +6,14 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/wire"
 )
 
 const (
-	// maxClockSampleAge ends the use of a silent member's reading, which only the leader's clock carries forward.
-	maxClockSampleAge = 250 * time.Millisecond
 	// clockTolerance is how far two wall clocks may differ and still agree.
 	clockTolerance = 50 * time.Millisecond
 )
-
-// ClusterTime bounds the wall time although any one member's clocks are wrong. The zero value is unknown.
-//
-// Each answer to the leader carries the member's wall time. Of three or more readings, the two middle ones each
-// lie between two correct ones. Of two readings, the lower and the higher enclose the correct one. A row's expiry
-// time starts from the upper bound and is compared with the lower, so a wrong clock can only delay a deletion.
-//
-// Readings are carried forward by the leader's monotonic clock, which may have stopped or jumped since. So a
-// deletion and a frame use the readings as they were received, and a write with a TTL waits until CheckedAt shows
-// that another member has read its clock after the write arrived.
-type ClusterTime struct {
-	// MeasuredAt is the local time at which LowerMicros and UpperMicros applied. All readings are Unix times.
-	MeasuredAt               host.Time
-	LowerMicros, UpperMicros int64
-	// The remaining fields are set only on the leader. A correct clock has shown PassedMicros or a later time.
-	PassedMicros int64
-	// UpperReadingMicros is the upper of the middle readings, as PassedMicros is the lower: not carried forward.
-	UpperReadingMicros int64
-	// UpperMicros is not before the true time of any event whose local time is below CheckedAt.
-	CheckedAt host.Time
-}
-
-// GetUpperBound returns the upper bound at the local time now.
-func (t *ClusterTime) GetUpperBound(now host.Time) time.Time {
-	return time.UnixMicro(t.UpperMicros).Add(now - t.MeasuredAt)
-}
 
 // clockSample is a member's wall time, read at some moment between two local times.
 type clockSample struct {
@@ -84,11 +57,11 @@ func (a *clockAnchor) carryForward(own clockSample) clockSample {
 }
 
 // computeTime combines the recent samples of peers with the leader's own. It returns false if that is the only one.
-func (c *clockSamples) computeTime(own clockSample, peers api.NodeSet) (ClusterTime, bool) {
+func (c *clockSamples) computeTime(own clockSample, peers api.NodeSet) (metadata.ClusterTime, bool) {
 	now := own.receivedAt
 	samples := append(make([]clockSample, 0, api.MaxMembers), own)
 	for node := range peers.All() {
-		if sample := c.samples[node]; sample.sentAt != 0 && now-sample.receivedAt <= maxClockSampleAge {
+		if sample := c.samples[node]; sample.sentAt != 0 && now-sample.receivedAt <= metadata.MaxClockSampleAge {
 			samples = append(samples, sample)
 		}
 	}
@@ -96,7 +69,7 @@ func (c *clockSamples) computeTime(own clockSample, peers api.NodeSet) (ClusterT
 	getNoAge := func(clockSample) time.Duration { return 0 }
 	getMinAge := func(s clockSample) time.Duration { return now - s.receivedAt }
 	getMaxAge := func(s clockSample) time.Duration { return now - s.sentAt }
-	result := ClusterTime{
+	result := metadata.ClusterTime{
 		MeasuredAt:         now,
 		PassedMicros:       selectReading(samples, lowerRank, getNoAge),
 		UpperReadingMicros: selectReading(samples, upperRank, getNoAge),
@@ -118,7 +91,7 @@ func (c *clockSamples) computeTime(own clockSample, peers api.NodeSet) (ClusterT
 	}
 	// If the first two clocks disagree, a third is worth waiting for: rows would outlive their TTL by the difference.
 	isAmbiguous := result.UpperMicros-result.LowerMicros > time.Second.Microseconds()
-	if isAmbiguous && c.pairedAt != 0 && peers.Count() > 1 && now-c.pairedAt < maxClockSampleAge {
+	if isAmbiguous && c.pairedAt != 0 && peers.Count() > 1 && now-c.pairedAt < metadata.MaxClockSampleAge {
 		result.CheckedAt = 0
 	}
 	return result, len(samples) > 1
@@ -158,7 +131,7 @@ func (n *Node) encodeWallTime() []byte { return wire.AppendInt(nil, n.host.WallT
 
 // encodeClusterTime returns the body of a heartbeat, which is 0 while this leader has no recent bounds.
 func (n *Node) encodeClusterTime() []byte {
-	if n.clusterTime.CheckedAt == 0 || n.now-n.clusterTime.MeasuredAt > maxClockSampleAge {
+	if n.clusterTime.CheckedAt == 0 || n.now-n.clusterTime.MeasuredAt > metadata.MaxClockSampleAge {
 		return wire.AppendInt(nil, 0)
 	}
 	return wire.AppendInt(nil, n.clusterTime.GetUpperBound(n.now).UnixMicro())
@@ -166,7 +139,7 @@ func (n *Node) encodeClusterTime() []byte {
 
 func (n *Node) adoptClusterTime(heartbeat *message) {
 	if unixMicros := heartbeat.unixMicros; unixMicros != 0 {
-		n.clusterTime = ClusterTime{MeasuredAt: n.now, LowerMicros: unixMicros, UpperMicros: unixMicros}
+		n.clusterTime = metadata.ClusterTime{MeasuredAt: n.now, LowerMicros: unixMicros, UpperMicros: unixMicros}
 		n.clockAnchor = clockAnchor{}
 	}
 }

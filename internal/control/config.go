@@ -7,6 +7,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // Errors that a Node passes to Host.Fail.
@@ -25,14 +26,14 @@ type Config struct {
 	Name string
 	// Join is required if Disk is empty, and otherwise ignored. It is any Roster, however old, that
 	// contains Name and a live member.
-	Join *Roster
+	Join *metadata.Roster
 	// Extent is what the data files hold at the start; zero on a witness. If Disk is empty, they are the
 	// files of an earlier incarnation.
-	Extent Extent
+	Extent metadata.Extent
 	// DamagedIncarnation is that earlier incarnation if damage or an old image has destroyed a part of its log, or else 0.
 	DamagedIncarnation uint64
 	// InheritedStamp is the last stamp that a repair has found with an undamaged log in those files, or zero.
-	InheritedStamp Stamp
+	InheritedStamp metadata.Stamp
 	// Seed differs for each process. It seeds election timers, nonces and the join token.
 	Seed    uint64
 	Options Options
@@ -43,9 +44,9 @@ type Config struct {
 	ReadCPUTimes func() CPUTimes
 
 	// OnView receives each View.
-	OnView func(View)
+	OnView func(metadata.View)
 	// OnRoster, if not nil, receives the members and their addresses, also before the first View.
-	OnRoster func(Roster)
+	OnRoster func(metadata.Roster)
 	// OnAwaited, if not nil, receives each change of Node.GetAwaited.
 	OnAwaited func(api.NodeSet)
 	// OnDiskRejected says that the disk is older than its stamp, damaged or barred. The Node does nothing

@@ -3,6 +3,7 @@ package control
 import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // confirmation proves that no later epoch had a leader at some moment, without trusting any clock.
@@ -54,7 +55,7 @@ func (n *Node) receiveEpochQuery(from api.NodeID, query *message) {
 func (n *Node) receiveAnswer(from api.NodeID, answer *message) {
 	sentAt := host.Time(answer.value)
 	if n.lease.epoch == 0 || answer.epoch != n.lease.epoch || sentAt > n.now ||
-		n.latest.State.findIncarnation(memberIncarnation{from, answer.incarnation}) == nil {
+		n.latest.State.FindIncarnation(metadata.MemberIncarnation{Node: from, Incarnation: answer.incarnation}) == nil {
 		return
 	}
 	n.lease.clocks.addSample(from, clockSample{sentAt: sentAt, receivedAt: n.now, unixMicros: answer.unixMicros})
@@ -76,7 +77,7 @@ func (n *Node) countAnswer(from api.NodeID, sentAt host.Time) {
 
 // findMajorityTime returns the latest time that a majority of the quorum has reached in times, or 0.
 func (n *Node) findMajorityTime(times *[api.MaxMembers]host.Time) (latest host.Time) {
-	quorum := selectMembers(n.latest.State.Members, func(m *Member) bool { return !m.Joining })
+	quorum := metadata.SelectMembers(n.latest.State.Members, func(m *metadata.Member) bool { return !m.Joining })
 	for candidate := range quorum.All() {
 		if times[candidate] <= latest {
 			continue
@@ -87,7 +88,7 @@ func (n *Node) findMajorityTime(times *[api.MaxMembers]host.Time) (latest host.T
 				reached = reached.With(node)
 			}
 		}
-		if containsMajority(reached, quorum) {
+		if metadata.ContainsMajority(reached, quorum) {
 			latest = times[candidate]
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 const (
@@ -23,7 +24,7 @@ const (
 type memberStatus struct {
 	suspectedEpoch, sealedEpoch uint64
 	suspicionUntil, reportUntil host.Time
-	report                      sealReport
+	report                      metadata.SealReport
 }
 
 // controller is the volatile state of the Raft leader.
@@ -38,7 +39,7 @@ type controller struct {
 	// awaited holds the nodes for which the failover is waiting although it has a majority.
 	awaited api.NodeSet
 	// lastJoin is not proposed again before joinAt.
-	lastJoin           joinRequest
+	lastJoin           metadata.JoinRequest
 	joinAt, transferAt host.Time
 }
 
@@ -78,39 +79,39 @@ func (n *Node) advanceController() {
 	}
 }
 
-func (n *Node) startFailover(state *State) {
+func (n *Node) startFailover(state *metadata.State) {
 	c := &n.controller
-	suspecting := selectMembers(state.Members, func(m *Member) bool {
+	suspecting := metadata.SelectMembers(state.Members, func(m *metadata.Member) bool {
 		return c.statuses[m.ID].suspectedEpoch == state.Epoch && c.statuses[m.ID].suspicionUntil > n.now
 	})
-	if containsMajority(suspecting, n.quorum) && n.takeTick(&c.failoverAt, n.options.getRaftTick()) {
-		n.submitProposal(&proposal{BeginEpoch: &beginEpoch{Epoch: state.Epoch + 1, Successor: api.NoNode}})
+	if metadata.ContainsMajority(suspecting, n.quorum) && n.takeTick(&c.failoverAt, n.options.getRaftTick()) {
+		n.submitProposal(&metadata.Proposal{BeginEpoch: &metadata.BeginEpoch{Epoch: state.Epoch + 1, Successor: api.NoNode}})
 	}
 }
 
-func (n *Node) finishFailover(state *State) {
+func (n *Node) finishFailover(state *metadata.State) {
 	c := &n.controller
-	reported := selectMembers(state.Members, func(m *Member) bool {
+	reported := metadata.SelectMembers(state.Members, func(m *metadata.Member) bool {
 		return c.statuses[m.ID].sealedEpoch == state.Epoch && c.statuses[m.ID].reportUntil > n.now
 	})
 	c.awaited = 0
-	if !containsMajority(reported, n.quorum) || !n.isDue(c.failoverAt) {
+	if !metadata.ContainsMajority(reported, n.quorum) || !n.isDue(c.failoverAt) {
 		return
 	}
-	awaited := state.GetCaughtUpReplicas().Without(state.getSuspectedLeader()) &^ reported
+	awaited := state.GetCaughtUpReplicas().Without(state.GetSuspectedLeader()) &^ reported
 	expected := n.selectAnswering(awaited)
-	available := expected | selectMembers(state.Members, func(m *Member) bool {
+	available := expected | metadata.SelectMembers(state.Members, func(m *metadata.Member) bool {
 		return reported.Contains(m.ID) && m.CaughtUp && !c.statuses[m.ID].report.Unfit
 	})
-	reports := make([]sealReport, 0, reported.Count())
+	reports := make([]metadata.SealReport, 0, reported.Count())
 	for node := range reported.All() {
 		report := c.statuses[node].report
 		report.Rank = n.rankLeader(node, available)
 		reports = append(reports, report)
 	}
-	winner := state.chooseLeader(reports, 0)
+	winner := state.ChooseLeader(reports, 0)
 	if winner == nil {
-		c.awaited = state.findAwaitedByFailover(reports)
+		c.awaited = state.FindAwaitedByFailover(reports)
 		return
 	}
 	isFirst := len(state.Grants) == 0
@@ -120,15 +121,15 @@ func (n *Node) finishFailover(state *State) {
 			c.graceUntil = n.now + n.options.FirstGrace
 		}
 	}
-	canImprove := isFirst || winner.uncoveredCount > 0 || winner.Unfit || winner.Isolated || awaited.Contains(state.Successor)
+	canImprove := isFirst || winner.UncoveredCount > 0 || winner.Unfit || winner.Isolated || awaited.Contains(state.Successor)
 	for node := range expected.All() {
-		if rank := n.rankLeader(node, available); !canImprove && !winner.isSuccessor && rank.compare(winner.Rank) < 0 {
+		if rank := n.rankLeader(node, available); !canImprove && !winner.IsSuccessor && rank.Compare(winner.Rank) < 0 {
 			groupGraceUntil := c.graceUntil - n.options.Grace + n.options.Grace/groupGraceDivisor
 			canImprove = rank.Unmet != winner.Rank.Unmet || !n.isDue(groupGraceUntil)
 		}
 	}
 	if (awaited == 0 || !canImprove || n.isDue(c.graceUntil)) && n.takeTick(&c.failoverAt, n.options.getRaftTick()) {
-		n.submitProposal(&proposal{SetLeader: &setLeader{Epoch: state.Epoch, Reports: reports}})
+		n.submitProposal(&metadata.Proposal{SetLeader: &metadata.SetLeader{Epoch: state.Epoch, Reports: reports}})
 	}
 }
 
@@ -145,14 +146,14 @@ func (n *Node) selectAnswering(nodes api.NodeSet) api.NodeSet {
 }
 
 // advanceMembership promotes a learner that has the control log, or deletes a member that has left.
-func (n *Node) advanceMembership(state *State, member *Member) {
-	var p proposal
-	id := memberIncarnation{member.ID, member.Incarnation}
+func (n *Node) advanceMembership(state *metadata.State, member *metadata.Member) {
+	var p metadata.Proposal
+	id := metadata.MemberIncarnation{Node: member.ID, Incarnation: member.Incarnation}
 	switch {
 	// A deletion waits while it would leave the group without a reachable majority.
-	case state.canDelete(member) && containsMajority(n.getTwoWayPeers().With(n.self)&state.getVoters(), n.quorum.Without(member.ID)):
+	case state.CanDelete(member) && metadata.ContainsMajority(n.getTwoWayPeers().With(n.self)&state.GetVoters(), n.quorum.Without(member.ID)):
 		p.Delete = &id
-	case state.canPromote(member) && n.hasControlLog(member, retainedEntryCount):
+	case state.CanPromote(member) && n.hasControlLog(member, retainedEntryCount):
 		p.Promote = &id
 	default:
 		return
@@ -163,7 +164,7 @@ func (n *Node) advanceMembership(state *State, member *Member) {
 }
 
 // hasControlLog reports whether member has acknowledged the applied entries, except at most maxLag of them.
-func (n *Node) hasControlLog(member *Member, maxLag uint64) (result bool) {
+func (n *Node) hasControlLog(member *metadata.Member, maxLag uint64) (result bool) {
 	n.group.raw.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if id == getRaftID(member.ID, member.Incarnation) {
 			result = progress.Match > 0 && progress.Match+maxLag >= n.group.log.appliedIndex
@@ -172,7 +173,7 @@ func (n *Node) hasControlLog(member *Member, maxLag uint64) (result bool) {
 	return result
 }
 
-func (n *Node) transferToWitness(state *State, witness *Member) {
+func (n *Node) transferToWitness(state *metadata.State, witness *metadata.Member) {
 	c := &n.controller
 	isHealthy := state.Leader != api.NoNode && n.now < n.detector.heardAt+n.options.getRaftTick()
 	if !isHealthy || n.links[witness.ID].twoWayUntil <= n.now {
@@ -185,7 +186,7 @@ func (n *Node) transferToWitness(state *State, witness *Member) {
 }
 
 // logEpochChange records the start or the end of a failover. Only the controller counts it.
-func (n *Node) logEpochChange(previous *State) {
+func (n *Node) logEpochChange(previous *metadata.State) {
 	state, event := n.latest.State, "failover_started"
 	if state.Leader == api.NoNode {
 		n.host.Logger().Info("epoch begun", "epoch", state.Epoch, "resigned", state.Resigned)

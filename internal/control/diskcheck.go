@@ -6,6 +6,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // A process passes three steps before it takes part in anything. The first two need the answers of a decisive set of its
@@ -41,7 +42,7 @@ type diskCheck struct {
 	isVerified      bool
 	verifiedVersion uint64
 	// lastStamp is this member's highest stamp in the answers of phaseJoining.
-	lastStamp Stamp
+	lastStamp metadata.Stamp
 }
 
 // checkDataLog compares the data log with the node's own stamp.
@@ -100,7 +101,7 @@ func (n *Node) hasPassedCheck() bool {
 // hasMajorityWith reports whether this node and those of peers that have kept their disks are a majority.
 func (n *Node) hasMajorityWith(peers api.NodeSet) bool {
 	intact := peers &^ n.check.answers.selectNodes((*checkAnswer).isEmpty)
-	return containsMajority(intact.With(n.self), n.quorum)
+	return metadata.ContainsMajority(intact.With(n.self), n.quorum)
 }
 
 // isRecordedBy reports whether the sender of answer can never again overlook this process.
@@ -128,7 +129,7 @@ func (n *Node) answerStampQuery(from api.NodeID, query *message) {
 		answer.Roster = &n.roster
 	}
 	n.sendDirect(from, message{
-		kind: kindStampReply, value: query.value, stampNodes: n.members.With(from), body: encodeJSON(answer),
+		kind: kindStampReply, value: query.value, stampNodes: n.members.With(from), body: metadata.EncodeJSON(answer),
 	})
 }
 
@@ -155,7 +156,7 @@ func (n *Node) receiveStampReply(from api.NodeID, reply *message) {
 }
 
 // checkOwnStamp rejects the disk if member from has seen a later stamp of this node. Only durable stamps are sent.
-func (n *Node) checkOwnStamp(from api.NodeID, seen Stamp) {
+func (n *Node) checkOwnStamp(from api.NodeID, seen metadata.Stamp) {
 	own := n.GetStamp(n.self)
 	if n.phase != phaseJoining && seen.GetIncarnation() >= n.incarnation && own.Less(seen) {
 		n.rejectDisk(newStampError(n.incarnation, own, seen, from))
@@ -163,7 +164,7 @@ func (n *Node) checkOwnStamp(from api.NodeID, seen Stamp) {
 }
 
 // newStampError explains why the stamp that member from has seen refutes a disk with the stamp own.
-func newStampError(incarnation uint64, own, seen Stamp, from api.NodeID) error {
+func newStampError(incarnation uint64, own, seen metadata.Stamp, from api.NodeID) error {
 	if incarnation < seen.GetIncarnation() {
 		return fmt.Errorf("%w: member %d has seen incarnation %d", ErrReplaced, from, seen.GetIncarnation())
 	}
@@ -173,21 +174,21 @@ func newStampError(incarnation uint64, own, seen Stamp, from api.NodeID) error {
 // requestIncarnation records one answer to a joining node. Once a majority has answered, and the others have had
 // one round of queries to do so, the sender passes the request to the controller. The roster is now at least as
 // recent as the sender's.
-func (n *Node) requestIncarnation(from api.NodeID, seen Stamp) {
+func (n *Node) requestIncarnation(from api.NodeID, seen metadata.Stamp) {
 	check := &n.check
 	if check.lastStamp.Less(seen) {
 		check.lastStamp = seen
 	}
 	intact := check.answers.selectNodes(func(a *checkAnswer) bool { return !a.isEmpty() })
-	if !intact.Contains(from) || !containsMajority(intact, check.answers[from].Memberships[0].Voters) {
+	if !intact.Contains(from) || !metadata.ContainsMajority(intact, check.answers[from].Memberships[0].Voters) {
 		return
 	}
-	request := &joinRequest{
+	request := &metadata.JoinRequest{
 		Name: n.config.Name, Previous: n.roster.GetMember(n.self).Incarnation, Token: check.nonce, LastStamp: check.lastStamp,
-		LogEnd: n.config.Extent.findEnd(), DamagedIncarnation: n.config.DamagedIncarnation,
+		LogEnd: n.config.Extent.FindEnd(), DamagedIncarnation: n.config.DamagedIncarnation,
 		InheritedStamp: n.config.InheritedStamp,
 	}
-	n.sendDirect(from, message{kind: kindProposal, body: encodeJSON(proposal{Join: request})})
+	n.sendDirect(from, message{kind: kindProposal, body: metadata.EncodeJSON(metadata.Proposal{Join: request})})
 }
 
 func (n *Node) receiveForeignMessage(from api.NodeID, m *message) {
@@ -199,14 +200,14 @@ func (n *Node) receiveForeignMessage(from api.NodeID, m *message) {
 		n.host.CountEvent("foreign_cluster_refused")
 		n.host.Logger().Warn("ignoring a peer from another cluster", "member", from)
 	}
-	if n.phase != phaseRunning && containsMajority(n.check.foreign, n.quorum) {
+	if n.phase != phaseRunning && metadata.ContainsMajority(n.check.foreign, n.quorum) {
 		n.failOnError(fmt.Errorf("%w: a majority of the members is not in cluster %s", ErrForeignDisk, n.roster.ClusterID))
 	}
 }
 
 // OfferRoster passes on a peer's Roster that the host has obtained by other means. A node needs it when
 // every member that it knows is down, and it has missed the addition of the others.
-func (n *Node) OfferRoster(roster Roster) {
+func (n *Node) OfferRoster(roster metadata.Roster) {
 	n.now = n.host.Now()
 	if n.ensureStarted(); n.phase != phaseStopped && roster.ClusterID == n.roster.ClusterID {
 		n.learnRoster(roster)
@@ -215,7 +216,7 @@ func (n *Node) OfferRoster(roster Roster) {
 
 // learnRoster adopts roster if it is more recent, and acts on what it says about this node. A departing node
 // keeps the membership that includes it.
-func (n *Node) learnRoster(roster Roster) {
+func (n *Node) learnRoster(roster metadata.Roster) {
 	if n.hasAppliedRoster(n.roster) && n.roster.FindMember(n.roster.Departing) != nil {
 		n.setRoster(n.latest.State.GetRoster())
 	}
@@ -244,7 +245,7 @@ func (n *Node) learnRoster(roster Roster) {
 // retainDepartingMember keeps the member that roster has just deleted as a peer, until this node applies that roster.
 // The roster's source may restart before the deletion's commit is on its disk. Disk checks and elections then follow
 // the earlier membership, and need that member's answers.
-func (n *Node) retainDepartingMember(roster Roster) Roster {
+func (n *Node) retainDepartingMember(roster metadata.Roster) metadata.Roster {
 	departing := n.roster.FindMember(roster.Departing)
 	if departing != nil && !n.hasAppliedRoster(roster) && roster.FindMember(roster.Departing) == nil {
 		roster.Members = append(slices.Clip(roster.Members), *departing)
@@ -252,13 +253,13 @@ func (n *Node) retainDepartingMember(roster Roster) Roster {
 	return roster
 }
 
-func (n *Node) hasAppliedRoster(roster Roster) bool {
+func (n *Node) hasAppliedRoster(roster metadata.Roster) bool {
 	return n.latest.State != nil && n.latest.State.RosterVersion == roster.Version
 }
 
-func (n *Node) setRoster(roster Roster) {
+func (n *Node) setRoster(roster metadata.Roster) {
 	n.roster, n.quorum = roster, roster.GetQuorumMembers()
-	n.members = selectMembers(roster.Members, func(*Member) bool { return true })
+	n.members = metadata.SelectMembers(roster.Members, func(*metadata.Member) bool { return true })
 	if n.config.OnRoster != nil {
 		n.config.OnRoster(roster)
 	}
@@ -269,8 +270,8 @@ func (n *Node) announceRun() {
 	n.phase, n.check.queryAt = phaseAnnouncing, 0
 	// The stamp makes Run exceed that of every process that has passed phaseAnnouncing. The wall clock separates it
 	// from one that has not, and that an old image does not show.
-	wallMillis := uint64(max(n.host.WallTime().UnixMilli(), 0)) % (1 << (runTimeBits - 1))
-	n.run = max(n.GetStamp(n.self).Run+1, n.incarnation<<runTimeBits|wallMillis)
+	wallMillis := uint64(max(n.host.WallTime().UnixMilli(), 0)) % (1 << (metadata.RunTimeBits - 1))
+	n.run = max(n.GetStamp(n.self).Run+1, n.incarnation<<metadata.RunTimeBits|wallMillis)
 }
 
 func (n *Node) startRunning() {

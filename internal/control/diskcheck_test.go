@@ -6,13 +6,15 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // reportDurableIndex extends or truncates a node's data log and waits for its stamp to spread.
 func reportDurableIndex(c *testCluster, name string, index, truncation uint64) {
 	node := c.getNode(name)
 	node.logIndex = index
-	node.process.scheduleCall(0, func() { node.process.ReportLog(LogReport{DurableIndex: index, Truncation: truncation}) })
+	node.process.scheduleCall(0, func() { node.process.ReportLog(metadata.LogReport{DurableIndex: index, Truncation: truncation}) })
 	c.runFor(350 * millisecond)
 }
 
@@ -73,7 +75,7 @@ func TestEmptyNodesDoNotVouchForDisk(t *testing.T) {
 	c.runFor(5 * time.Second)
 	require.Equal(t, phaseChecking, c.getNode("a1").process.phase)
 	require.Equal(t, phaseJoining, c.getNode("b1").process.phase)
-	require.ErrorIs(t, c.proposeCommand("a1", Command{DropTable: "events"}), ErrUnavailable)
+	require.ErrorIs(t, c.proposeCommand("a1", metadata.Command{DropTable: "events"}), ErrUnavailable)
 }
 
 func TestForeignDiskIsRefused(t *testing.T) {
@@ -100,9 +102,9 @@ func TestCommandsTakeEffectOnceAndReachLaggingMemberBySnapshot(t *testing.T) {
 	c.blockLinks(nineNodes, "c3")
 	c.lossRate = 0.1
 	for i := range 100 {
-		require.NoError(t, c.proposeCommand("b1", Command{CreateTable: &Table{Name: fmt.Sprint("t", i)}}))
+		require.NoError(t, c.proposeCommand("b1", metadata.Command{CreateTable: &metadata.Table{Name: fmt.Sprint("t", i)}}))
 	}
-	require.ErrorContains(t, c.proposeCommand("b2", Command{CreateTable: &Table{Name: "t0"}}), "already exists")
+	require.ErrorContains(t, c.proposeCommand("b2", metadata.Command{CreateTable: &metadata.Table{Name: "t0"}}), "already exists")
 	for _, node := range c.nodes {
 		node.blocked = 0
 	}
@@ -110,18 +112,18 @@ func TestCommandsTakeEffectOnceAndReachLaggingMemberBySnapshot(t *testing.T) {
 	require.Positive(t, c.eventCounts["control_snapshot_installed"])
 
 	c.partitionNodes("b1", nineNodes)
-	require.ErrorIs(t, c.proposeCommand("b1", Command{DropTable: "t0"}), ErrTimeout)
-	require.ErrorIs(t, c.proposeCommand("b1", Command{DropTable: "t1"}), ErrUnavailable)
+	require.ErrorIs(t, c.proposeCommand("b1", metadata.Command{DropTable: "t0"}), ErrTimeout)
+	require.ErrorIs(t, c.proposeCommand("b1", metadata.Command{DropTable: "t1"}), ErrUnavailable)
 }
 
 func TestNodeJoinsMajorityWithMemberThatItNeverKnew(t *testing.T) {
 	c := startCluster(t, threeNodes, 1)
 	c.killNodes("c1")
-	require.NoError(t, c.proposeCommand("a1", Command{AddMember: &Member{Name: "d1", Group: "d"}}))
+	require.NoError(t, c.proposeCommand("a1", metadata.Command{AddMember: &metadata.Member{Name: "d1", Group: "d"}}))
 	added := c.addNode("d1")
 	c.startNodes("d1")
 	c.waitUntil("the added member", c.isCaughtUp)
-	require.NoError(t, c.proposeCommand("a1", Command{RemoveMember: "b1"}))
+	require.NoError(t, c.proposeCommand("a1", metadata.Command{RemoveMember: "b1"}))
 	c.runFor(2 * time.Second)
 	c.killNodes("a1")
 	c.startNodes("c1")
@@ -130,7 +132,7 @@ func TestNodeJoinsMajorityWithMemberThatItNeverKnew(t *testing.T) {
 	require.Equal(t, phaseChecking, p.phase)
 	p.scheduleCall(0, func() { p.OfferRoster(added.process.GetRoster()) })
 	c.waitUntil("the wait for a1", func() bool { return c.state.FormatNodes(p.GetAwaited()) == "a1" })
-	require.NoError(t, c.proposeCommand("c1", Command{DeclareLost: "a1"}))
+	require.NoError(t, c.proposeCommand("c1", metadata.Command{DeclareLost: "a1"}))
 	c.waitForLease(2)
 }
 
@@ -139,9 +141,9 @@ func TestMembersAreReplacedOneAtATime(t *testing.T) {
 	c.killNodes("b2")
 	for _, names := range [][2]string{{"a2", "a3"}, {"w1", "w2"}, {"b1", "b3"}} {
 		removed, added := c.getNode(names[0]), names[1]
-		require.NoError(t, c.proposeCommand("a1", Command{RemoveMember: removed.name}))
-		require.NoError(t, c.proposeCommand("a1", Command{AddMember: &Member{Name: added, Group: added[:1], Witness: added[0] == 'w'}}))
-		require.ErrorContains(t, c.proposeCommand("a1", Command{RemoveMember: "b2"}), "still being added")
+		require.NoError(t, c.proposeCommand("a1", metadata.Command{RemoveMember: removed.name}))
+		require.NoError(t, c.proposeCommand("a1", metadata.Command{AddMember: &metadata.Member{Name: added, Group: added[:1], Witness: added[0] == 'w'}}))
+		require.ErrorContains(t, c.proposeCommand("a1", metadata.Command{RemoveMember: "b2"}), "still being added")
 		require.ErrorIs(t, removed.failure, ErrRemoved)
 		node := c.addNode(added)
 		require.False(t, c.state.GetTopology().GetNodes().Contains(node.id))

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 var seedCount = flag.Uint64("seeds", 24, "number of seeds in each seeded test")
@@ -82,7 +83,9 @@ func TestFailoverWaitsForPromises(t *testing.T) {
 		c.startNodes(restarted)
 		witness := c.getNode("w1").process
 		c.waitUntil("a controller", witness.isController)
-		witness.scheduleCall(0, func() { witness.submitProposal(&proposal{BeginEpoch: &beginEpoch{Epoch: 2, Successor: api.NoNode}}) })
+		witness.scheduleCall(0, func() {
+			witness.submitProposal(&metadata.Proposal{BeginEpoch: &metadata.BeginEpoch{Epoch: 2, Successor: api.NoNode}})
+		})
 		oldLeaseEnd := c.leaseView.LeaseUntil
 		require.Greater(t, oldLeaseEnd, c.now+50*millisecond)
 		c.waitForLease(2)
@@ -114,7 +117,7 @@ func TestLeaderKeepsLease(t *testing.T) {
 				c.runFor(10 * millisecond)
 				require.Greater(t, c.leaseView.LeaseUntil, c.now)
 			}
-			require.NoError(t, c.proposeCommand("a1", Command{CreateTable: &Table{Name: "sailings"}}))
+			require.NoError(t, c.proposeCommand("a1", metadata.Command{CreateTable: &metadata.Table{Name: "sailings"}}))
 			require.NotNil(t, c.getNode("a1").view.State.FindTable("sailings"))
 			require.EqualValues(t, 1, c.state.Epoch)
 		})
@@ -181,7 +184,7 @@ func TestSingleNodeRestarts(t *testing.T) {
 	c.killNodes("a1")
 	c.startNodes("a1")
 	c.waitForLease(2)
-	require.NoError(t, c.proposeCommand("a1", Command{DropTable: "events"}))
+	require.NoError(t, c.proposeCommand("a1", metadata.Command{DropTable: "events"}))
 }
 
 func injectRandomFault(c *testCluster) {
@@ -202,7 +205,7 @@ func injectRandomFault(c *testCluster) {
 	case kind == 5 && c.state.Leader != api.NoNode:
 		resignLeader(c, node.id)
 	case kind == 6:
-		p, command := node.process, Command{CreateTable: &Table{Name: fmt.Sprint("t", c.random.Uint64())}}
+		p, command := node.process, metadata.Command{CreateTable: &metadata.Table{Name: fmt.Sprint("t", c.random.Uint64())}}
 		p.scheduleCall(0, func() {
 			p.Propose(command, func(err error) { require.NotContains(c.t, fmt.Sprint(err), "already exists") })
 		})
@@ -230,11 +233,11 @@ func TestMembershipChangesUnderRandomFaults(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := startCluster(t, "a1 a2 b1 b2 w1", seed)
 		for i, removed := range []string{"a1", "b1", "a2", "b2"} {
-			require.NoError(t, c.proposeCommand("w1", Command{RemoveMember: removed}))
+			require.NoError(t, c.proposeCommand("w1", metadata.Command{RemoveMember: removed}))
 			injectFaultsAndHeal(c, 15)
 			c.waitUntil("the deletion", func() bool { return errors.Is(c.getNode(removed).failure, ErrRemoved) })
 			added := fmt.Sprint("c", i)
-			require.NoError(t, c.proposeCommand("w1", Command{AddMember: &Member{Name: added, Group: "c"}}))
+			require.NoError(t, c.proposeCommand("w1", metadata.Command{AddMember: &metadata.Member{Name: added, Group: "c"}}))
 			c.killNodes(removed)
 			c.addNode(added)
 			injectFaultsAndHeal(c, 15)
@@ -259,11 +262,11 @@ func runRandomFaults(t *testing.T, seed uint64) *testCluster {
 	injectFaultsAndHeal(c, 100)
 	c.waitUntil("all members to catch up", c.isCaughtUp)
 	c.waitForLease(c.state.Epoch)
-	require.NoError(t, c.proposeCommand(strings.Fields(names)[1], Command{DropTable: "events"}))
+	require.NoError(t, c.proposeCommand(strings.Fields(names)[1], metadata.Command{DropTable: "events"}))
 	c.runFor(time.Second)
 	for _, node := range c.nodes {
 		require.NoError(t, node.failure)
-		require.Equal(t, encodeJSON(c.state), encodeJSON(node.view.State))
+		require.Equal(t, metadata.EncodeJSON(c.state), metadata.EncodeJSON(node.view.State))
 	}
 	require.Zero(t, c.eventCounts["disk_rejected"])
 	return c

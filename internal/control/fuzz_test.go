@@ -4,13 +4,15 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 func FuzzDecodeMessage(f *testing.F) {
-	bodies := [][]byte{nil, (&sealReport{Run: 1}).encode(), encodeJSON(newTestState(f, twoNodes).GetRoster()), []byte(`{"Join":{}}`)}
+	bodies := [][]byte{nil, encodeSealReport(&metadata.SealReport{Run: 1}), metadata.EncodeJSON(newTestState(f, twoNodes).GetRoster()), []byte(`{"Join":{}}`)}
 	for kind := range kindLimit {
 		for _, body := range bodies {
-			f.Add((&message{kind: kind, epoch: 3, stampNodes: allNodes, body: body}).encode(&stampTable{5: {1, 2}}))
+			f.Add((&message{kind: kind, epoch: 3, stampNodes: metadata.AllNodes, body: body}).encode(&stampTable{5: {Run: 1, Counter: 2}}))
 		}
 	}
 	f.Fuzz(func(t *testing.T, payload []byte) {
@@ -22,9 +24,9 @@ func FuzzDecodeMessage(f *testing.F) {
 		for _, record := range first.stamps {
 			stamps[record.node] = record.stamp
 		}
-		first.stampNodes = allNodes
+		first.stampNodes = metadata.AllNodes
 		require.NoError(t, second.decode(first.encode(&stamps)))
-		second.stampNodes = allNodes
+		second.stampNodes = metadata.AllNodes
 		require.Equal(t, first.encode(&stamps), second.encode(&stamps))
 	})
 }

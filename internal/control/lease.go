@@ -7,6 +7,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/wire"
 )
 
@@ -42,7 +43,7 @@ type lease struct {
 	clocks          clockSamples
 	heartbeatAt     host.Time
 	// resignation is the BeginEpoch that the last call of Resign requested.
-	resignation beginEpoch
+	resignation metadata.BeginEpoch
 	// quorumVersion is the State.PendingQuorumVersion that this leader can confirm from confirmAt on.
 	quorumVersion        uint64
 	confirmAt, proposeAt host.Time
@@ -54,7 +55,7 @@ func (n *Node) Resign(epoch uint64, successor api.NodeID) {
 		n.recordHandover(n.host.Now())
 	}
 	if epoch >= n.lease.resignation.Epoch {
-		n.lease.resignation, n.lease.proposeAt = beginEpoch{Epoch: epoch + 1, Resigned: true, Successor: successor}, 0
+		n.lease.resignation, n.lease.proposeAt = metadata.BeginEpoch{Epoch: epoch + 1, Resigned: true, Successor: successor}, 0
 	}
 }
 
@@ -66,7 +67,7 @@ func (n *Node) advanceLease() {
 	if hasResigned := l.resignation.Epoch > state.Epoch; state.Leader != n.self || hasResigned {
 		l.epoch, l.until = 0, 0
 		if state.Leader == n.self && n.takeTick(&l.proposeAt, n.options.HeartbeatInterval) {
-			n.submitProposal(&proposal{BeginEpoch: &l.resignation})
+			n.submitProposal(&metadata.Proposal{BeginEpoch: &l.resignation})
 		}
 		return
 	}
@@ -86,7 +87,7 @@ func (n *Node) advanceLease() {
 			l.quorumVersion, l.confirmAt = version, l.until
 		}
 		if n.isDue(l.confirmAt) && n.takeTick(&l.proposeAt, n.options.getRaftTick()) {
-			n.submitProposal(&proposal{ConfirmQuorum: &confirmQuorum{state.Epoch, version}})
+			n.submitProposal(&metadata.Proposal{ConfirmQuorum: &metadata.ConfirmQuorum{Epoch: state.Epoch, Version: version}})
 		}
 	}
 }

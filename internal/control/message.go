@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/wire"
 )
 
@@ -62,11 +63,11 @@ type message struct {
 
 	// Decoding sets the field that body holds.
 	raft        *raftpb.Message
-	proposal    *proposal
-	roster      *Roster
+	proposal    *metadata.Proposal
+	roster      *metadata.Roster
 	answer      *checkAnswer
 	log         *raftRecord
-	report      sealReport
+	report      metadata.SealReport
 	unixMicros  int64
 	leaseLength time.Duration
 	survey      surveyReport
@@ -75,11 +76,11 @@ type message struct {
 }
 
 // findStamp returns the received stamp of node, or the zero Stamp.
-func (m *message) findStamp(node api.NodeID) Stamp {
-	if record := findElement(m.stamps, func(record *nodeStamp) bool { return record.node == node }); record != nil {
+func (m *message) findStamp(node api.NodeID) metadata.Stamp {
+	if record := metadata.FindElement(m.stamps, func(record *nodeStamp) bool { return record.node == node }); record != nil {
 		return record.stamp
 	}
-	return Stamp{}
+	return metadata.Stamp{}
 }
 
 func (m *message) encode(stamps *stampTable) []byte {
@@ -128,11 +129,11 @@ func (m *message) decodeBody() error {
 		}
 		return reader.Err()
 	case m.kind == kindProposal:
-		m.proposal = &proposal{}
+		m.proposal = &metadata.Proposal{}
 		return json.Unmarshal(m.body, m.proposal)
 	case m.kind == kindSealReport:
 		reader := wire.NewReader(m.body)
-		m.report = sealReport{
+		m.report = metadata.SealReport{
 			Run: reader.Uint(), Backlog: reader.Uint(), Position: reader.Position(),
 			Unfit: reader.Bool(), Isolated: reader.Bool(), Uncertain: reader.Bool(), Torn: reader.Bool(),
 		}
@@ -146,7 +147,7 @@ func (m *message) decodeBody() error {
 		m.log.decode(reader, recordVersion)
 		return reader.Err()
 	case m.kind == kindRoster:
-		m.roster = &Roster{}
+		m.roster = &metadata.Roster{}
 		if err := json.Unmarshal(m.body, m.roster); err != nil {
 			return err
 		}
@@ -159,15 +160,15 @@ func (m *message) decodeBody() error {
 	case (m.kind == kindRelayRequest || m.kind == kindRelayed || m.kind == kindWaiver) && m.value >= api.MaxMembers:
 		return wire.ErrMalformed
 	}
-	hasInvalidID := func(member *Member) bool { return member.ID >= api.MaxMembers }
-	if m.roster != nil && findElement(m.roster.Members, hasInvalidID) != nil {
+	hasInvalidID := func(member *metadata.Member) bool { return member.ID >= api.MaxMembers }
+	if m.roster != nil && metadata.FindElement(m.roster.Members, hasInvalidID) != nil {
 		return wire.ErrMalformed
 	}
 	return nil
 }
 
 // encode omits Node and Incarnation, which the message's origin gives.
-func (r *sealReport) encode() []byte {
+func encodeSealReport(r *metadata.SealReport) []byte {
 	buffer := wire.AppendPosition(appendUints(make([]byte, 0, 32), r.Run, r.Backlog), r.Position)
 	for _, flag := range []bool{r.Unfit, r.Isolated, r.Uncertain, r.Torn} {
 		buffer = wire.AppendBool(buffer, flag)

@@ -3,6 +3,7 @@ package control
 import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // link is what this node knows about its paths to one peer. Each time is when the evidence expires.
@@ -52,7 +53,7 @@ func (n *Node) receiveMessage(from, relay api.NodeID, payload []byte) {
 	case n.isBarred(from, m.incarnation):
 		if m.kind != kindRoster && n.now >= n.links[from].rosterAt {
 			n.links[from].rosterAt = n.now + n.options.getRaftTick()
-			n.sendDirect(from, message{kind: kindRoster, body: encodeJSON(n.roster)})
+			n.sendDirect(from, message{kind: kindRoster, body: metadata.EncodeJSON(n.roster)})
 		}
 	case m.kind == kindStampReply:
 		n.receiveStampReply(from, m)
@@ -130,7 +131,7 @@ func (n *Node) observeLink(from, relay api.NodeID, hearsRecipient bool) {
 
 // getTwoWayPeers returns the members with which this node has recently exchanged messages directly.
 func (n *Node) getTwoWayPeers() api.NodeSet {
-	return selectMembers(n.roster.Members, func(m *Member) bool { return n.links[m.ID].twoWayUntil > n.now })
+	return metadata.SelectMembers(n.roster.Members, func(m *metadata.Member) bool { return n.links[m.ID].twoWayUntil > n.now })
 }
 
 func (n *Node) encodeMessage(to api.NodeID, m *message) []byte {
@@ -175,7 +176,7 @@ func (n *Node) drawNode(nodes api.NodeSet) api.NodeID {
 		return api.NoNode
 	}
 	for range n.random.IntN(nodes.Count()) {
-		nodes = nodes.Without(getFirstNode(nodes))
+		nodes = nodes.Without(metadata.GetFirstNode(nodes))
 	}
-	return getFirstNode(nodes)
+	return metadata.GetFirstNode(nodes)
 }

@@ -1,3 +1,5 @@
+// Package control is the control plane: the Raft group that replicates metadata.State, the write leader's lease,
+// failover and the disk check.
 package control
 
 import (
@@ -10,6 +12,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 type phase uint8
@@ -41,18 +44,18 @@ type Node struct {
 	// incarnation is 0 in phaseJoining, and run is 0 before phaseAnnouncing.
 	incarnation, run uint64
 	// roster is at least as recent as latest.State. members and quorum are derived from it.
-	roster          Roster
+	roster          metadata.Roster
 	members, quorum api.NodeSet
 
 	// latest is the applied state, and durable the one on disk. Their State is nil until a new
 	// incarnation receives its first snapshot.
-	latest, durable replicatedState
+	latest, durable metadata.ReplicatedState
 	// view is the last published View. Its State is nil until the node takes part in leases and failovers.
-	view View
+	view metadata.View
 	// logReport is the engine's last report. Until the first, DurableIndex is that of the disk stamp.
-	logReport LogReport
+	logReport metadata.LogReport
 	// clusterTime is computed by the leader, and otherwise taken from its last heartbeat.
-	clusterTime ClusterTime
+	clusterTime metadata.ClusterTime
 	clockAnchor clockAnchor
 
 	incoming   message
@@ -71,8 +74,8 @@ type Node struct {
 }
 
 var (
-	_ host.Machine = (*Node)(nil)
-	_ Link         = (*Node)(nil)
+	_ host.Machine  = (*Node)(nil)
+	_ metadata.Link = (*Node)(nil)
 )
 
 // New reads config.Disk and returns its Node. If the error wraps ErrCorrupt, the host proceeds as for
@@ -97,18 +100,18 @@ func New(config Config) (*Node, error) {
 		n.self, n.incarnation, n.roster = contents.raft.self, contents.raft.incarnation, contents.roster
 		n.latest, n.durable = contents.replicated, contents.replicated
 		if state := n.latest.State; state != nil {
-			n.check.cleanStop = cleanStop{contents.stamp.recorder, state.RosterVersion, state.getVoters()}
+			n.check.cleanStop = cleanStop{contents.stamp.recorder, state.RosterVersion, state.GetVoters()}
 		}
 		n.writer = diskWriter{raftSequence: contents.raft.sequence, stamp: contents.stamp, knownStamps: contents.stamp.stamps}
-		n.logReport = LogReport{DurableIndex: contents.stamp.logIndex, DurableEpoch: contents.stamp.logEpoch, Orphans: contents.stamp.orphans}
+		n.logReport = metadata.LogReport{DurableIndex: contents.stamp.logIndex, DurableEpoch: contents.stamp.logEpoch, Orphans: contents.stamp.orphans}
 	case config.Join == nil:
 		return nil, errors.New("the disk is empty and Config.Join is nil: an empty node never bootstraps a cluster")
 	case config.Join.FindMember(config.Name) == nil:
 		return nil, fmt.Errorf("%w: cluster %s has no node %q", ErrRemoved, config.Join.ClusterID, config.Name)
 	default:
 		n.phase, n.self, n.roster = phaseJoining, config.Join.FindMember(config.Name).ID, *config.Join
-		n.logReport = LogReport{
-			DurableIndex: config.Extent.Last.Index, DurableEpoch: config.Extent.Last.Epoch, Orphans: new(OrphanEnds(config.Extent.Orphans)),
+		n.logReport = metadata.LogReport{
+			DurableIndex: config.Extent.Last.Index, DurableEpoch: config.Extent.Last.Epoch, Orphans: new(metadata.OrphanEnds(config.Extent.Orphans)),
 		}
 		contents = &diskContents{}
 	}
@@ -117,21 +120,21 @@ func New(config Config) (*Node, error) {
 }
 
 // GetRoster returns the latest known members.
-func (n *Node) GetRoster() Roster { return n.roster }
+func (n *Node) GetRoster() metadata.Roster { return n.roster }
 
 // GetController returns the Raft leader, or api.NoNode if none is known.
 func (n *Node) GetController() api.NodeID { return n.group.controller }
 
 // GetStamp returns the highest stamp of node, which may be this one, that this node's disk holds.
-func (n *Node) GetStamp(node api.NodeID) Stamp { return n.writer.stamp.stamps[node] }
+func (n *Node) GetStamp(node api.NodeID) metadata.Stamp { return n.writer.stamp.stamps[node] }
 
 // ReportLog implements Link.
-func (n *Node) ReportLog(report LogReport) { n.logReport = report }
+func (n *Node) ReportLog(report metadata.LogReport) { n.logReport = report }
 
 // ProposeAsLeader implements Link.
-func (n *Node) ProposeAsLeader(command LeaderCommand) {
+func (n *Node) ProposeAsLeader(command metadata.LeaderCommand) {
 	n.now = n.host.Now()
-	n.submitProposal(&proposal{Leader: &command})
+	n.submitProposal(&metadata.Proposal{Leader: &command})
 }
 
 // Advance implements host.Machine.
@@ -222,13 +225,13 @@ func (n *Node) isParticipating() bool {
 	if n.durable.State == nil || !n.check.isVerified || n.durable.State.Version < n.check.verifiedVersion {
 		return false
 	}
-	member := n.durable.State.findIncarnation(memberIncarnation{n.self, n.incarnation})
+	member := n.durable.State.FindIncarnation(metadata.MemberIncarnation{Node: n.self, Incarnation: n.incarnation})
 	return member != nil && !member.Learner
 }
 
 func (n *Node) publishView() {
 	state := n.durable.State
-	view := View{
+	view := metadata.View{
 		State: state, LatestState: n.latest.State, Self: n.self, Incarnation: n.incarnation, Run: n.run,
 		// A durable BeginEpoch is the seal. Only the report to the controller waits for the promise.
 		SealEpoch: state.Epoch, StampedTruncation: n.writer.stampedTruncation, Time: n.clusterTime,
@@ -246,7 +249,7 @@ func (n *Node) publishView() {
 }
 
 // setLatest installs a newly applied state.
-func (n *Node) setLatest(next replicatedState) {
+func (n *Node) setLatest(next metadata.ReplicatedState) {
 	previous, state := n.latest.State, next.State
 	n.latest = next
 	if previous == nil || previous.Epoch != state.Epoch || previous.Leader != state.Leader {

@@ -2,11 +2,11 @@ package control
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // rankLeader orders the possible leaders for every election and every automatic handover. An election knows only who
@@ -48,23 +48,6 @@ func (b *backoff) recordEvent(now host.Time, policy backoffPolicy) {
 		b.delay = min(max(2*b.delay, policy.first), policy.limit)
 	}
 	b.until = now + b.delay
-}
-
-// leaderRank is how well a node would lead. The zero value is the best.
-type leaderRank struct {
-	Unmet              unmetFloors `json:",omitzero"`
-	IsOutsidePreferred bool        `json:",omitempty"`
-	// IsOutsideOrigin says that the node is not in the last leader's group, so ORIGIN_GROUP would change its meaning.
-	IsOutsideOrigin bool `json:",omitempty"`
-}
-
-// compare is negative if r is better.
-func (r leaderRank) compare(other leaderRank) int {
-	return cmp.Or(
-		slices.Compare(r.Unmet[:], other.Unmet[:]),
-		compareFlags(r.IsOutsidePreferred, other.IsOutsidePreferred),
-		compareFlags(r.IsOutsideOrigin, other.IsOutsideOrigin),
-	)
 }
 
 // placement is what a process remembers across epochs.
@@ -120,11 +103,11 @@ func (s *succession) observeLagging(now host.Time, nodes, lagging api.NodeSet) (
 }
 
 // rankLeader ranks node, given the data nodes that are available to confirm writes.
-func (n *Node) rankLeader(node api.NodeID, available api.NodeSet) leaderRank {
+func (n *Node) rankLeader(node api.NodeID, available api.NodeSet) metadata.LeaderRank {
 	state, floors := n.latest.State, &n.placement.floors
 	floors.setState(state)
-	preferred, origin := n.selectPreferred(), state.selectOriginGroup()
-	return leaderRank{
+	preferred, origin := n.selectPreferred(), state.SelectOriginGroup()
+	return metadata.LeaderRank{
 		Unmet:              floors.countUnmet(node, available),
 		IsOutsidePreferred: preferred != 0 && !preferred.Contains(node),
 		IsOutsideOrigin:    origin != 0 && !origin.Contains(node),
@@ -136,34 +119,17 @@ func (n *Node) selectPreferred() api.NodeSet {
 	if n.now < n.placement.departures.until {
 		return 0
 	}
-	return n.latest.State.selectGroup(n.options.PreferredGroup)
-}
-
-// selectGroup returns the data nodes of the named group.
-func (s *State) selectGroup(name string) api.NodeSet {
-	return selectMembers(s.Members, func(m *Member) bool { return !m.Witness && m.Group == name })
-}
-
-// selectOriginGroup returns the group of the last elected leader, or no node if there is none.
-func (s *State) selectOriginGroup() api.NodeSet {
-	if len(s.History) == 0 {
-		return 0
-	}
-	leader := s.GetMember(s.History[len(s.History)-1].Leader)
-	if leader == nil {
-		return 0
-	}
-	return s.selectGroup(leader.Group)
+	return n.latest.State.SelectGroup(n.options.PreferredGroup)
 }
 
 // observeElection runs when the latest State differs from previous, which may be nil, in its epoch or its leader.
-func (n *Node) observeElection(previous *State) {
+func (n *Node) observeElection(previous *metadata.State) {
 	state, departures := n.latest.State, &n.placement.departures
 	if previous == nil || state.Leader == api.NoNode {
 		return
 	}
-	preferred := state.selectGroup(n.options.PreferredGroup)
-	if previous.selectOriginGroup()&preferred == 0 || preferred.Contains(state.Leader) {
+	preferred := state.SelectGroup(n.options.PreferredGroup)
+	if previous.SelectOriginGroup()&preferred == 0 || preferred.Contains(state.Leader) {
 		return
 	}
 	departures.recordEvent(n.now, returnBackoff)
@@ -181,7 +147,7 @@ func (n *Node) advanceSuccession() {
 	better = n.selectBestLeaders(better, stable)
 	if better != 0 && s.betterLeaders == 0 {
 		survey := &n.lease.survey
-		report := survey.reports[getFirstNode(better)]
+		report := survey.reports[metadata.GetFirstNode(better)]
 		n.host.Logger().Info("another node should lead", "candidates", state.FormatNodes(better), "reason", reason,
 			"lagging", state.FormatNodes(s.lagging), "delay", survey.meter.getMedian(), "candidate_delay", report.delay,
 			"cpu_wait_percent", survey.cpu.waitPercent, "candidate_cpu_wait_percent", report.cpuWaitPercent)
@@ -200,14 +166,14 @@ func (n *Node) findBetterLeaders(stable, possible api.NodeSet) (api.NodeSet, han
 	var forFloors, forSpeed, forGroup api.NodeSet
 	for node := range (stable & n.latest.State.GetTopology().GetNodes()).Without(n.self).All() {
 		rankStable, rankPossible := n.rankLeader(node, stable), n.rankLeader(node, possible)
-		if rankStable.Unmet.compareInUse(ownPossible.Unmet) < 0 {
+		if rankStable.Unmet.CompareInUse(ownPossible.Unmet) < 0 {
 			forFloors = forFloors.With(node)
 		}
-		if rankStable.Unmet.compareInUse(ownStable.Unmet) <= 0 &&
-			rankPossible.Unmet.compareInUse(ownPossible.Unmet) <= 0 {
+		if rankStable.Unmet.CompareInUse(ownStable.Unmet) <= 0 &&
+			rankPossible.Unmet.CompareInUse(ownPossible.Unmet) <= 0 {
 			forSpeed = forSpeed.With(node)
 		}
-		if rankStable.compare(ownStable) < 0 && rankPossible.compare(ownPossible) < 0 {
+		if rankStable.Compare(ownStable) < 0 && rankPossible.Compare(ownPossible) < 0 {
 			forGroup = forGroup.With(node)
 		}
 	}
@@ -227,10 +193,10 @@ func (n *Node) findBetterLeaders(stable, possible api.NodeSet) (api.NodeSet, han
 
 // selectBestLeaders returns those of nodes that share the best rank.
 func (n *Node) selectBestLeaders(nodes, available api.NodeSet) (best api.NodeSet) {
-	var bestRank leaderRank
+	var bestRank metadata.LeaderRank
 	for node := range nodes.All() {
 		rank := n.rankLeader(node, available)
-		if best == 0 || rank.compare(bestRank) < 0 {
+		if best == 0 || rank.Compare(bestRank) < 0 {
 			best, bestRank = 0, rank
 		}
 		if rank == bestRank {

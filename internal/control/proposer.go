@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // Limits of Node.Propose.
@@ -16,7 +17,7 @@ const (
 
 // pendingCommand is one call of Propose.
 type pendingCommand struct {
-	command   Command
+	command   metadata.Command
 	done      func(error)
 	timeoutAt host.Time
 	// sequence is 0 unless an attempt has been submitted whose result is unknown.
@@ -38,9 +39,9 @@ type proposer struct {
 // Propose submits command, repeating it as needed; it takes effect at most once. It calls done, inside
 // the machine, with a validation error, ErrUnavailable, ErrTimeout or nil. Before a nil result, this node
 // and every responsive member have published a View that includes the command.
-func (n *Node) Propose(command Command, done func(error)) {
+func (n *Node) Propose(command metadata.Command, done func(error)) {
 	command = n.convertDeclaration(command)
-	switch size := len(encodeJSON(command)); {
+	switch size := len(metadata.EncodeJSON(command)); {
 	case size > maxCommandBytes:
 		done(fmt.Errorf("the command has %d bytes; the limit is %d", size, maxCommandBytes))
 	case n.phase == phaseStopped || n.view.State == nil && command.BarMember == "":
@@ -88,7 +89,7 @@ func (n *Node) advanceProposer() {
 
 func (n *Node) advanceCommand(c *pendingCommand) (isFinished bool, err error) {
 	p := &n.proposer
-	if result := n.latest.findResult(n.self); c.sequence != 0 && result != nil && result.ID == (commandID{n.run, c.sequence}) {
+	if result := n.latest.FindResult(n.self); c.sequence != 0 && result != nil && result.ID == (metadata.CommandID{Run: n.run, Sequence: c.sequence}) {
 		c.sequence = 0
 		if result.Error == "" {
 			c.version, c.committedAt, p.sendAt = n.latest.State.Version, n.now, 0
@@ -106,7 +107,7 @@ func (n *Node) advanceCommand(c *pendingCommand) (isFinished bool, err error) {
 			p.sequence++
 			c.sequence = p.sequence
 		}
-		n.submitProposal(&proposal{Operator: &operatorCommand{n.self, commandID{n.run, c.sequence}, c.command}})
+		n.submitProposal(&metadata.Proposal{Operator: &metadata.OperatorCommand{Node: n.self, ID: metadata.CommandID{Run: n.run, Sequence: c.sequence}, Command: c.command}})
 	}
 	return false, nil
 }
@@ -115,7 +116,7 @@ func (n *Node) advanceCommand(c *pendingCommand) (isFinished bool, err error) {
 // user on any node at once. It waits briefly for a silent member, and longer for this node and the leader.
 func (n *Node) awaitPublication(c *pendingCommand) bool {
 	n.links[n.self].publishedVersion = n.view.State.Version
-	awaited := n.quorum & selectMembers(n.roster.Members, func(m *Member) bool { return n.links[m.ID].publishedVersion < c.version })
+	awaited := n.quorum & metadata.SelectMembers(n.roster.Members, func(m *metadata.Member) bool { return n.links[m.ID].publishedVersion < c.version })
 	timeout := n.options.Grace
 	if awaited.Contains(n.self) || awaited.Contains(n.latest.State.Leader) {
 		timeout = 2 * n.options.Lease

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 const (
@@ -188,7 +189,7 @@ func (n *Node) deliverRaft(m *raftpb.Message) {
 	}
 	body, err := proto.Marshal(m)
 	n.failOnError(err)
-	envelope := message{kind: kindRaft, body: body, stampNodes: allNodes}
+	envelope := message{kind: kindRaft, body: body, stampNodes: metadata.AllNodes}
 	switch m.GetType() {
 	case raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgPreVote, raftpb.MsgPreVoteResp:
 		// Votes are never relayed, so the winner has direct links to a majority.
@@ -234,22 +235,22 @@ func (n *Node) receiveRaft(from api.NodeID, envelope *message) {
 }
 
 // submitProposal sends p to the controller once. It may be lost.
-func (n *Node) submitProposal(p *proposal) {
+func (n *Node) submitProposal(p *metadata.Proposal) {
 	switch {
 	case n.phase != phaseRunning || n.group.controller == api.NoNode:
 	case n.isController():
-		n.appendProposal(p, encodeJSON(p))
+		n.appendProposal(p, metadata.EncodeJSON(p))
 	default:
-		n.sendRouted(n.group.controller, message{kind: kindProposal, body: encodeJSON(p)})
+		n.sendRouted(n.group.controller, message{kind: kindProposal, body: metadata.EncodeJSON(p)})
 	}
 }
 
-func (n *Node) appendProposal(p *proposal, encoded []byte) {
+func (n *Node) appendProposal(p *metadata.Proposal, encoded []byte) {
 	switch {
 	case !n.isController() || n.group.isDeleted:
 	case p.ConfirmQuorum != nil && p.ConfirmQuorum.Version != n.latest.State.PendingQuorumVersion:
 		// The entry must travel with a commit index that covers the change, which a new controller may lack.
-	case !p.changesVoters():
+	case !p.ChangesVoters():
 		n.ignoreRaftError(n.group.raw.Propose(encoded))
 	case p.Join != nil && *p.Join == n.controller.lastJoin && n.now < n.controller.joinAt:
 		// Every member that the joining node reaches forwards the same request.

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // retainedEntryCount applied entries stay in memory, so that a follower that lags slightly needs no snapshot.
@@ -28,7 +29,7 @@ func getRaftNode(id uint64) api.NodeID {
 }
 
 // getConfState derives the Raft configuration, so that it can never disagree with Members.
-func (s *State) getConfState() *raftpb.ConfState {
+func getConfState(s *metadata.State) *raftpb.ConfState {
 	configuration := &raftpb.ConfState{}
 	for _, member := range s.Members {
 		if id := getRaftID(member.ID, member.Incarnation); !member.Learner {
@@ -44,7 +45,7 @@ func (s *State) getConfState() *raftpb.ConfState {
 // acknowledgements wait for. Its snapshot is always the latest applied state.
 type raftStorage struct {
 	*raft.MemoryStorage
-	latest                    *replicatedState
+	latest                    *metadata.ReplicatedState
 	term, vote                uint64
 	appliedIndex, appliedTerm uint64
 	// encoded caches latest in JSON; nil after a change.
@@ -53,7 +54,7 @@ type raftStorage struct {
 
 func (s *raftStorage) encodeLatest() []byte {
 	if len(s.encoded) == 0 && s.latest.State != nil {
-		s.encoded = encodeJSON(s.latest)
+		s.encoded = metadata.EncodeJSON(s.latest)
 	}
 	return s.encoded
 }
@@ -61,7 +62,7 @@ func (s *raftStorage) encodeLatest() []byte {
 // Snapshot implements raft.Storage.
 func (s *raftStorage) Snapshot() (*raftpb.Snapshot, error) {
 	return &raftpb.Snapshot{Data: s.encodeLatest(), Metadata: &raftpb.SnapshotMetadata{
-		ConfState: s.latest.State.getConfState(), Index: new(s.appliedIndex), Term: new(s.appliedTerm),
+		ConfState: getConfState(s.latest.State), Index: new(s.appliedIndex), Term: new(s.appliedTerm),
 	}}, nil
 }
 
@@ -103,7 +104,7 @@ func (n *Node) buildRaftRecord(sequence uint64) (record raftRecord, err error) {
 		snapshotIndex: log.appliedIndex, snapshotTerm: log.appliedTerm, snapshot: log.encodeLatest(),
 	}
 	if n.latest.State == nil || n.latest.State.RosterVersion < n.roster.Version {
-		record.roster = encodeJSON(n.roster)
+		record.roster = metadata.EncodeJSON(n.roster)
 	}
 	if lastIndex := log.getLastIndex(); lastIndex > log.appliedIndex {
 		record.entries, err = log.Entries(log.appliedIndex+1, lastIndex+1, math.MaxUint64)
@@ -154,7 +155,7 @@ func (n *Node) applyEntries(entries []*raftpb.Entry) error {
 }
 
 // decodeProposal returns nil for an empty entry.
-func decodeProposal(entry *raftpb.Entry) (*proposal, error) {
+func decodeProposal(entry *raftpb.Entry) (*metadata.Proposal, error) {
 	data := entry.GetData()
 	if entry.GetType() == raftpb.EntryConfChange {
 		change := &raftpb.ConfChange{}
@@ -166,7 +167,7 @@ func decodeProposal(entry *raftpb.Entry) (*proposal, error) {
 	if len(data) == 0 {
 		return nil, nil
 	}
-	p := &proposal{}
+	p := &metadata.Proposal{}
 	if err := json.Unmarshal(data, p); err != nil {
 		return nil, err
 	}
@@ -178,7 +179,7 @@ func (n *Node) applyEntry(entry *raftpb.Entry) error {
 	if p == nil {
 		return err
 	}
-	next := n.latest.applyProposal(p)
+	next := n.latest.ApplyProposal(p)
 	if n.latest.State.GetMember(n.self) != nil && next.State.GetMember(n.self) == nil {
 		n.group.isDeleted = true
 	}
@@ -188,8 +189,8 @@ func (n *Node) applyEntry(entry *raftpb.Entry) error {
 	if next.State != n.latest.State || p.Operator != nil {
 		n.group.log.encoded = nil
 	}
-	if p.changesVoters() {
-		n.applyConfiguration(n.latest.State.getConfState(), next.State.getConfState())
+	if p.ChangesVoters() {
+		n.applyConfiguration(getConfState(n.latest.State), getConfState(next.State))
 	}
 	n.setLatest(next)
 	return nil

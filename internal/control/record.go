@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/wire"
 )
 
@@ -37,7 +38,7 @@ type stampRecord struct {
 	logIndex, raftSequence uint64
 	// logEpoch and orphans are LogReport.DurableEpoch and LogReport.Orphans.
 	logEpoch uint64
-	orphans  *OrphanEnds
+	orphans  *metadata.OrphanEnds
 	// stamps holds this node's stamp and the highest known stamp of every other member.
 	stamps stampTable
 	// recorder is as in cleanStop.
@@ -70,9 +71,9 @@ func (r *raftRecord) decode(reader *wire.Reader, _ byte) {
 
 func (r *stampRecord) encode() []byte {
 	buffer := appendUints(append(make([]byte, 0, 192), recordVersion), r.logIndex, r.raftSequence)
-	buffer = r.stamps.appendTo(buffer, allNodes)
-	buffer = appendUints(buffer, r.logEpoch, uint64(len(r.orphans.list())))
-	for _, end := range r.orphans.list() {
+	buffer = r.stamps.appendTo(buffer, metadata.AllNodes)
+	buffer = appendUints(buffer, r.logEpoch, uint64(len(r.orphans.List())))
+	for _, end := range r.orphans.List() {
 		buffer = wire.AppendPosition(buffer, end)
 	}
 	return wire.AppendUint(buffer, uint64(r.recorder))
@@ -86,7 +87,7 @@ func (r *stampRecord) decode(reader *wire.Reader, version byte) {
 	if version == 1 {
 		return
 	}
-	r.logEpoch, r.orphans = reader.Uint(), new(OrphanEnds)
+	r.logEpoch, r.orphans = reader.Uint(), new(metadata.OrphanEnds)
 	for range reader.Count(2) {
 		*r.orphans = append(*r.orphans, reader.Position())
 	}
@@ -97,8 +98,8 @@ func (r *stampRecord) decode(reader *wire.Reader, version byte) {
 type diskContents struct {
 	raft       raftRecord
 	stamp      stampRecord
-	replicated replicatedState
-	roster     Roster
+	replicated metadata.ReplicatedState
+	roster     metadata.Roster
 }
 
 // loadDisk returns nil for an empty disk. If the records can be read but disagree, it returns them with the error.
@@ -118,7 +119,7 @@ func loadDisk(disk Disk) (*diskContents, error) {
 		contents.roster = contents.replicated.State.GetRoster()
 	}
 	if len(contents.raft.roster) > 0 {
-		contents.roster = Roster{}
+		contents.roster = metadata.Roster{}
 		if err := json.Unmarshal(contents.raft.roster, &contents.roster); err != nil {
 			return nil, fmt.Errorf("%w: control roster: %w", ErrCorrupt, err)
 		}
@@ -147,7 +148,7 @@ func loadRecord(disk Disk, record Record, decode func(*wire.Reader, byte)) (foun
 	return true, nil
 }
 
-func decodeSnapshot(data []byte) (replicated replicatedState, err error) {
+func decodeSnapshot(data []byte) (replicated metadata.ReplicatedState, err error) {
 	if err = json.Unmarshal(data, &replicated); err == nil && replicated.State == nil {
 		err = errors.New("it has no State")
 	}

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // An image that is a few milliseconds old passes the disk check, so every process assumes that an earlier one
@@ -71,7 +72,7 @@ func (n *Node) adoptLog(record *raftRecord) {
 		return
 	}
 	replicated, err := decodeSnapshot(record.snapshot)
-	if err != nil || replicated.State.findIncarnation(memberIncarnation{n.self, n.incarnation}) == nil {
+	if err != nil || replicated.State.FindIncarnation(metadata.MemberIncarnation{Node: n.self, Incarnation: n.incarnation}) == nil {
 		return // A departing node keeps the membership that includes it.
 	}
 	if record.snapshotIndex < log.appliedIndex {

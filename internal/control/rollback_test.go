@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 const fiveNodes = "a1 a2 b1 b2 c1"
@@ -42,7 +43,7 @@ func listByRole(c *testCluster) (names []string) {
 func startTableCreation(c *testCluster, controller, holder string) {
 	p, log := c.getNode(controller).process, c.getNode(holder).process.group.log
 	lastIndex := log.getLastIndex()
-	p.scheduleCall(0, func() { p.Propose(Command{CreateTable: &Table{Name: "sailings"}}, func(error) {}) })
+	p.scheduleCall(0, func() { p.Propose(metadata.Command{CreateTable: &metadata.Table{Name: "sailings"}}, func(error) {}) })
 	c.waitUntil("the entry", func() bool { return log.getLastIndex() > lastIndex })
 }
 
@@ -73,11 +74,11 @@ func TestRolledBackVoterRecoversCommittedEntry(t *testing.T) {
 	c.startNodes(faulty)
 	waitForRaft(c, faulty)
 	c.killNodes(holder)
-	require.NoError(t, waitForCommit(c, names[3], Command{DropTable: "sailings"}))
+	require.NoError(t, waitForCommit(c, names[3], metadata.Command{DropTable: "sailings"}))
 	require.Zero(t, c.eventCounts["disk_rejected"])
 }
 
-func waitForCommit(c *testCluster, name string, command Command) error {
+func waitForCommit(c *testCluster, name string, command metadata.Command) error {
 	c.runFor(2 * time.Second)
 	return c.proposeCommand(name, command)
 }
@@ -106,7 +107,7 @@ func TestRaftMessagesOfEarlierRunsAreDropped(t *testing.T) {
 	c := startCluster(t, threeNodes, 1)
 	p, peer := c.getNode("a1").process, c.getNode("b1")
 	isAdmitted := func(kind raftpb.MessageType, senderRun, recipientRun uint64) bool {
-		stamps := []nodeStamp{{peer.id, Stamp{Run: senderRun}}, {p.self, Stamp{Run: recipientRun}}}
+		stamps := []nodeStamp{{peer.id, metadata.Stamp{Run: senderRun}}, {p.self, metadata.Stamp{Run: recipientRun}}}
 		return p.isOfCurrentRuns(peer.id, &message{raft: &raftpb.Message{Type: &kind}, stamps: stamps})
 	}
 	require.True(t, isAdmitted(raftpb.MsgVoteResp, peer.view.Run, p.run))
@@ -142,7 +143,7 @@ func TestRaftStartsOnlyOncePeersHaveRecordedTheRun(t *testing.T) {
 func TestAnswerListsUncommittedMembership(t *testing.T) {
 	c := startCluster(t, fiveNodes, 1)
 	p := c.getNode("a1").process
-	context := encodeJSON(proposal{Join: &joinRequest{Name: "c1", Previous: 1, Token: 1}})
+	context := metadata.EncodeJSON(metadata.Proposal{Join: &metadata.JoinRequest{Name: "c1", Previous: 1, Token: 1}})
 	data, err := proto.Marshal(&raftpb.ConfChange{Context: context})
 	require.NoError(t, err)
 	last := p.group.log.getLastPosition()
@@ -162,7 +163,7 @@ func TestDecisiveSetHasAPeerInEveryMajority(t *testing.T) {
 		voters, peers := api.NodeSet(random.IntN(128)), api.NodeSet(random.IntN(128)).Without(self)
 		expected := true
 		for majority := range api.NodeSet(128) {
-			if majority&^voters == 0 && containsMajority(majority, voters) && majority&peers == 0 {
+			if majority&^voters == 0 && metadata.ContainsMajority(majority, voters) && majority&peers == 0 {
 				expected = voters == 1<<self
 			}
 		}
@@ -178,7 +179,7 @@ func TestOldImageDoesNotPassWithStaleMinority(t *testing.T) {
 	c.runFor(2 * time.Second)
 	node := c.getNode("b2")
 	image := node.disk.Clone()
-	require.NoError(t, c.proposeCommand("a1", Command{DropTable: "events"}))
+	require.NoError(t, c.proposeCommand("a1", metadata.Command{DropTable: "events"}))
 	c.runFor(time.Second)
 	c.killNodes("b2")
 	node.disk = image
@@ -226,7 +227,7 @@ func TestAvailabilityAfterPowerLoss(t *testing.T) {
 				require.Equal(t, absent, c.state.ListNodeNames(c.getNode(name).process.GetAwaited()))
 			}
 			for _, name := range absent {
-				require.NoError(t, c.proposeCommand(present[0], Command{DeclareLost: name}))
+				require.NoError(t, c.proposeCommand(present[0], metadata.Command{DeclareLost: name}))
 				c.runFor(2 * time.Second)
 			}
 			c.waitForLease(2)

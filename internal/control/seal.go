@@ -5,6 +5,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // failureDetector is a member's side of the lease protocol. Nothing in it waits for the disk.
@@ -25,7 +26,7 @@ type failureDetector struct {
 type sealing struct {
 	startedAt         host.Time
 	probeAt, reportAt host.Time
-	lastReport        sealReport
+	lastReport        metadata.SealReport
 }
 
 func (n *Node) receiveHeartbeat(from api.NodeID, heartbeat *message) {
@@ -86,7 +87,7 @@ func (n *Node) advanceSealing() {
 	if state.Leader != api.NoNode || n.detector.promisedEpoch >= state.Epoch {
 		return
 	}
-	report := sealReport{Run: n.run}
+	report := metadata.SealReport{Run: n.run}
 	if !state.GetMember(n.self).Witness {
 		// The probes run while the seal is being written. Their replies show whether this node could lead.
 		if n.takeTick(&s.probeAt, n.options.getRaftTick()) {
@@ -96,7 +97,7 @@ func (n *Node) advanceSealing() {
 		report.Position, report.Unfit = log.SealedPosition, log.Unfit
 		report.Uncertain = !n.isLogComplete()
 		report.Torn = log.HasTornAppend && !log.IsComplete
-		report.Isolated = !containsMajority(n.getTwoWayPeers().With(n.self), n.quorum)
+		report.Isolated = !metadata.ContainsMajority(n.getTwoWayPeers().With(n.self), n.quorum)
 		if log.SealEpoch != state.Epoch || report.Isolated && !n.isDue(s.startedAt+n.options.Grace) {
 			return
 		}
@@ -109,7 +110,7 @@ func (n *Node) advanceSealing() {
 	}
 	if n.takeTick(&s.reportAt, n.options.HeartbeatInterval) {
 		report.Backlog = report.Position.Index - min(n.logReport.AppliedIndex, report.Position.Index)
-		n.sendMemberStatus(message{kind: kindSealReport, epoch: state.Epoch, report: report, body: report.encode()})
+		n.sendMemberStatus(message{kind: kindSealReport, epoch: state.Epoch, report: report, body: encodeSealReport(&report)})
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // maxHeldMessages bounds the Raft messages that wait for a stalled disk. Raft repeats those that are dropped.
@@ -111,7 +112,7 @@ func (n *Node) writeRaftRecord() {
 	w.held, w.heldInFlight = nil, w.held
 	n.runWrite(func() error { return disk.Save(RecordRaft, value) }, func() {
 		// The disk keeps the previous record until the next write, and a dropped dictionary may hold text of rows.
-		if replicated.State.countContentDictionaries() < n.durable.State.countContentDictionaries() {
+		if replicated.State.CountContentDictionaries() < n.durable.State.CountContentDictionaries() {
 			w.raftDirty = true
 		}
 		w.raftBusy, w.raftSequence, n.durable = false, record.sequence, replicated
@@ -148,7 +149,7 @@ func (n *Node) prepareStamp() (save func() error, finish func()) {
 	next := n.buildStamp(w.raftSequence)
 	// Recording only peers' stamps makes no new stamp; otherwise an idle cluster would never stop writing.
 	if hasChanged {
-		next.stamps[n.self] = Stamp{n.run, own.Counter + 1}
+		next.stamps[n.self] = metadata.Stamp{Run: n.run, Counter: own.Counter + 1}
 	}
 	w.peersDirty, w.stampAt = false, n.now+n.options.StampInterval
 	disk := n.config.Disk

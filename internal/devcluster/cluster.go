@@ -19,7 +19,7 @@ import (
 
 	"github.com/tervola/quorate/internal/backup"
 	"github.com/tervola/quorate/internal/config"
-	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/node"
 )
 
@@ -30,9 +30,9 @@ const (
 	readyPollInterval = 25 * time.Millisecond
 )
 
-var initialTables = []control.Table{
-	{Name: "bookings", GrantThreshold: control.DefaultGrantThreshold},
-	{Name: "sailings", GrantThreshold: control.DefaultGrantThreshold},
+var initialTables = []metadata.Table{
+	{Name: "bookings", GrantThreshold: metadata.DefaultGrantThreshold},
+	{Name: "sailings", GrantThreshold: metadata.DefaultGrantThreshold},
 	{Name: "events", WriteWhileFenced: true},
 }
 

@@ -14,7 +14,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/config"
-	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 const (
@@ -116,7 +116,7 @@ func (o *Options) listNodes() ([]config.Node, error) {
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		// Initialize checks this too, but only after the directory has recorded the nodes.
-		return nodes, control.CheckLetterCase(nil, (&config.Config{Nodes: nodes}).GetMembers())
+		return nodes, metadata.CheckLetterCase(nil, (&config.Config{Nodes: nodes}).GetMembers())
 	case err != nil:
 		return nil, err
 	case o.Groups != "" && !slices.EqualFunc(nodes, existing.Nodes, func(a, b config.Node) bool { return a.Name == b.Name }):

@@ -4,7 +4,7 @@ import (
 	"cmp"
 
 	"github.com/tervola/quorate/internal/auth"
-	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // updateAccessVersion keeps a revocation ahead of the data that follows it. The control state and the log reach a node
@@ -12,8 +12,8 @@ import (
 // of its last revocation, and a replica takes nothing from it before its own control state has that version.
 //
 // A new process does not know when its users last changed, and names the version with which it starts.
-func (e *Engine) updateAccessVersion(previous, state *control.State) {
-	if previous != state && auth.HasRevocation(cmp.Or(previous, &control.State{}), state) {
+func (e *Engine) updateAccessVersion(previous, state *metadata.State) {
+	if previous != state && auth.HasRevocation(cmp.Or(previous, &metadata.State{}), state) {
 		e.log.AccessVersion = state.Version
 	}
 	e.log.StateVersion = state.Version

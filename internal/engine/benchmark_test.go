@@ -14,10 +14,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/entry"
 	"github.com/tervola/quorate/internal/forward"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/node/eventloop"
 	"github.com/tervola/quorate/internal/storage"
 )
@@ -89,7 +89,7 @@ func (*constantStore) GetRequestHorizon() storage.RequestHorizon {
 type benchmarkLeader struct {
 	loop                         *eventloop.Loop
 	engine                       *Engine
-	view                         control.View
+	view                         metadata.View
 	inFlightCounts               [benchmarkGatewayCount]atomic.Int64
 	committedCount, refusedCount atomic.Int64
 	responses                    []api.Response
@@ -111,11 +111,11 @@ func startBenchmarkLeader(b *testing.B) *benchmarkLeader {
 		Host: l.loop, Link: l, Log: delayingLog{}, Store: new(constantStore), Options: DefaultOptions(),
 	})
 	require.NoError(b, err)
-	l.view = control.View{LeaseUntil: math.MaxInt64, State: &control.State{
-		Epoch: 1, NextTable: 4, History: control.History{{Epoch: 1, FirstIndex: 1}},
-		Members: []control.Member{{Name: "a1", Group: "a", CaughtUp: true}},
-		Tables:  []control.Table{{ID: 1, Name: "bookings"}, {ID: 2, Name: "sailings"}, {ID: 3, Name: "events"}},
-		Scopes:  []control.NamedScope{{Name: "strict", Text: "ALL CLUSTER"}},
+	l.view = metadata.View{LeaseUntil: math.MaxInt64, State: &metadata.State{
+		Epoch: 1, NextTable: 4, History: metadata.History{{Epoch: 1, FirstIndex: 1}},
+		Members: []metadata.Member{{Name: "a1", Group: "a", CaughtUp: true}},
+		Tables:  []metadata.Table{{ID: 1, Name: "bookings"}, {ID: 2, Name: "sailings"}, {ID: 3, Name: "events"}},
+		Scopes:  []metadata.NamedScope{{Name: "strict", Text: "ALL CLUSTER"}},
 	}}
 	l.ConfirmEpoch()
 	l.loop.Start(l.engine)
@@ -134,8 +134,8 @@ func (l *benchmarkLeader) isServing() bool {
 	return <-result
 }
 
-func (*benchmarkLeader) ReportLog(control.LogReport) {}
-func (*benchmarkLeader) Resign(uint64, api.NodeID)   {}
+func (*benchmarkLeader) ReportLog(metadata.LogReport) {}
+func (*benchmarkLeader) Resign(uint64, api.NodeID)    {}
 
 func (l *benchmarkLeader) ConfirmEpoch() {
 	l.loop.Post(func() {
@@ -144,7 +144,7 @@ func (l *benchmarkLeader) ConfirmEpoch() {
 	})
 }
 
-func (l *benchmarkLeader) ProposeAsLeader(command control.LeaderCommand) {
+func (l *benchmarkLeader) ProposeAsLeader(command metadata.LeaderCommand) {
 	state := *l.view.State
 	state.Version++
 	state.Grants, state.GrantSequence = command.SetGrants.Grants, command.SetGrants.Sequence

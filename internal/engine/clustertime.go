@@ -3,8 +3,8 @@ package engine
 import (
 	"time"
 
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // maxBoundJitter is the largest decrease of a bound that counts as an effect of message delays.
@@ -18,7 +18,7 @@ type leaderClock struct {
 	frameTime, upperReading time.Time
 }
 
-func (c *leaderClock) readUpperBound(now host.Time, clusterTime *control.ClusterTime) (unixMillis int64) {
+func (c *leaderClock) readUpperBound(now host.Time, clusterTime *metadata.ClusterTime) (unixMillis int64) {
 	bound := clusterTime.GetUpperBound(now)
 	if bound.After(c.upperBound) || c.upperBound.Sub(bound) > maxBoundJitter {
 		c.upperBound = bound
@@ -31,7 +31,7 @@ func (c *leaderClock) readUpperBound(now host.Time, clusterTime *control.Cluster
 //
 // If the log is far ahead of that time, either the log or the lower reading is wrong. The log's time then runs at half
 // the speed of the upper reading, so that request IDs still expire.
-func (c *leaderClock) readFrameTime(clusterTime *control.ClusterTime) (unixMillis int64) {
+func (c *leaderClock) readFrameTime(clusterTime *metadata.ClusterTime) (unixMillis int64) {
 	if clusterTime.PassedMicros == 0 {
 		return c.frameTime.UnixMilli()
 	}

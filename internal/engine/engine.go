@@ -8,9 +8,9 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/commit"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/merge"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/rebuild"
 	"github.com/tervola/quorate/internal/replication"
 	"github.com/tervola/quorate/internal/storage"
@@ -27,12 +27,12 @@ const (
 // Config holds an Engine's dependencies.
 type Config struct {
 	Host    host.Host
-	Link    control.Link
+	Link    metadata.Link
 	Log     storage.Log
 	Store   storage.Store
 	Options Options
 	// InheritedStamps holds the last stamp of each earlier incarnation whose whole log is in Log.
-	InheritedStamps []control.Stamp
+	InheritedStamps []metadata.Stamp
 	// GetArrivalTime, if set, returns when the message in Receive reached this process.
 	GetArrivalTime func() host.Time
 }
@@ -45,8 +45,8 @@ type Engine struct {
 	transfer  *rebuild.Transfer
 	freshness replication.Freshness
 	// view.State is nil until the disk check has passed.
-	view   control.View
-	report control.LogReport
+	view   metadata.View
+	report metadata.LogReport
 
 	// The role exists only while the log is reconciled with the history of view's elected leader.
 	role
@@ -87,7 +87,7 @@ func New(config Config) (*Engine, error) {
 }
 
 // GetExtent returns how far the node's files reach.
-func (e *Engine) GetExtent() control.Extent { return e.log.GetExtent() }
+func (e *Engine) GetExtent() metadata.Extent { return e.log.GetExtent() }
 
 // ReportSetAside tells the engine the size of the node's set-aside files, for the leader's status.
 func (e *Engine) ReportSetAside(size uint64) { e.setAsideBytes = size }
@@ -110,7 +110,7 @@ func (e *Engine) AbortRevocable() {
 }
 
 // SetView follows the control plane.
-func (e *Engine) SetView(view control.View) {
+func (e *Engine) SetView(view metadata.View) {
 	previous := e.view.State
 	e.view, e.log.LastDictionary = view, uint64(view.State.LastDictionary)
 	e.transfer.SetLastDictionary(e.log.LastDictionary)

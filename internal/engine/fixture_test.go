@@ -9,10 +9,10 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/commit"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/entry"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/host/hosttest"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/monitor"
 	"github.com/tervola/quorate/internal/replication"
 	"github.com/tervola/quorate/internal/store"
@@ -33,13 +33,13 @@ func newLeaderFixture(t *testing.T) *leaderFixture {
 	opened, err := store.NewMemoryDisk().Open()
 	require.NoError(t, err)
 	f := &leaderFixture{Host: hosttest.New()}
-	state := &control.State{
-		Epoch: 1, NextTable: 2, History: control.History{{Epoch: 1, FirstIndex: 1}},
-		Members: []control.Member{{Name: "a1", Group: "a", CaughtUp: true}},
-		Tables:  []control.Table{{ID: 1, Name: "t", DefaultScope: "ALL CLUSTER"}},
+	state := &metadata.State{
+		Epoch: 1, NextTable: 2, History: metadata.History{{Epoch: 1, FirstIndex: 1}},
+		Members: []metadata.Member{{Name: "a1", Group: "a", CaughtUp: true}},
+		Tables:  []metadata.Table{{ID: 1, Name: "t", DefaultScope: "ALL CLUSTER"}},
 	}
 	// The status lists the replicas of the view, and there are none.
-	e := &Engine{host: f, view: control.View{State: &control.State{Epoch: 1}}}
+	e := &Engine{host: f, view: metadata.View{State: &metadata.State{Epoch: 1}}}
 	e.config.Store = opened
 	l := &leader{engine: e, batcher: new(batcher), grants: new(commit.Grants), progress: new(replication.Progress)}
 	l.tracker = commit.NewTracker(f, l.grants, &l.progress.Durable, &l.progress.Applied, nil)

@@ -3,8 +3,8 @@ package engine
 import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/commit"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/storage"
 )
 
@@ -26,7 +26,7 @@ func (e *Engine) examineInheritance() {
 		if e.sender != sender || !host.CheckError(e.host, "read the inherited entries", err) {
 			return
 		}
-		e.inheritance, e.proofDeadline = inheritance, e.host.Now()+control.ProofTimeout
+		e.inheritance, e.proofDeadline = inheritance, e.host.Now()+metadata.ProofTimeout
 		e.resolveInheritance(e.host.Now())
 	})
 }

@@ -6,9 +6,9 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/commit"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/merge"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/monitor"
 	"github.com/tervola/quorate/internal/replication"
 	"github.com/tervola/quorate/internal/txn"
@@ -95,7 +95,7 @@ func (e *Engine) startLeading(now host.Time, aborted, suspended []uint64) {
 	e.host.Logger().Info("elected write leader", "epoch", state.Epoch, "fork", e.log.Last)
 }
 
-func (l *leader) setState(now host.Time, state *control.State) {
+func (l *leader) setState(now host.Time, state *metadata.State) {
 	l.tracker.Nodes, l.tracker.Leader = state.GetReplicas(), state.Leader
 	l.monitor.SetNodes(l.tracker.Nodes)
 	l.batcher.replicas = l.tracker.Nodes.Without(state.Leader)
@@ -110,7 +110,7 @@ func (l *leader) setState(now host.Time, state *control.State) {
 
 // handOverIfLeaving waits until the epoch has started. A leaving node is elected if its log alone covers the grants,
 // and would be elected again and again while the others need longer than a handover to catch up.
-func (l *leader) handOverIfLeaving(now host.Time, state *control.State) {
+func (l *leader) handOverIfLeaving(now host.Time, state *metadata.State) {
 	if l.isServing && !state.GetTopology().GetNodes().Contains(state.Leader) {
 		l.beginHandover(now, api.NoNode)
 	}
@@ -196,7 +196,7 @@ func (l *leader) observeProgress(now host.Time) {
 	if now >= l.markAt {
 		l.markAt = now + commit.ProposalRetryInterval
 		for _, command := range l.progress.ListCaughtUp() {
-			e.config.Link.ProposeAsLeader(control.LeaderCommand{Epoch: e.view.State.Epoch, MarkCaughtUp: &command})
+			e.config.Link.ProposeAsLeader(metadata.LeaderCommand{Epoch: e.view.State.Epoch, MarkCaughtUp: &command})
 		}
 	}
 	if l.promisedAt < e.view.PromisedAt {

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/forward"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/storage"
 )
 
@@ -88,7 +88,7 @@ func (e *Engine) startLocalRead(now host.Time, read localRead) bool {
 }
 
 // isSurviving reports whether state alone shows that no failover or restore has lost the write at position.
-func isSurviving(state *control.State, position api.Position) bool {
+func isSurviving(state *metadata.State, position api.Position) bool {
 	return state.History.Contains(position) && !state.MayBeLost(position)
 }
 

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 const (
@@ -62,13 +62,13 @@ func (l *leader) checkPlacement(now host.Time) {
 	scopes := p.updateSentScopes(now, state, l.sequencer.Scopes.TakeSentScopes())
 	if l.isServing && now >= p.proposeAt && !slices.Equal(scopes, state.SentScopes) {
 		p.proposeAt = now + sentScopesInterval
-		command := control.LeaderCommand{Epoch: state.Epoch, SetSentScopes: &control.SetSentScopes{Scopes: scopes}}
+		command := metadata.LeaderCommand{Epoch: state.Epoch, SetSentScopes: &metadata.SetSentScopes{Scopes: scopes}}
 		l.engine.config.Link.ProposeAsLeader(command)
 	}
 }
 
 // updateSentScopes returns the value that state.SentScopes should have. A new scope text displaces none that is in use.
-func (p *placement) updateSentScopes(now host.Time, state *control.State, sent []string) []string {
+func (p *placement) updateSentScopes(now host.Time, state *metadata.State, sent []string) []string {
 	if p.sentAt == nil {
 		p.sentAt = map[string]host.Time{}
 		sent = slices.Concat(state.SentScopes, sent)

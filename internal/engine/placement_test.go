@@ -6,12 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 func TestSentScopesAreInheritedBoundedAndExpire(t *testing.T) {
 	const inherited = "ALL ORIGIN_GROUP"
-	state := &control.State{Scopes: []control.NamedScope{{Name: "local"}}, SentScopes: []string{inherited}}
+	state := &metadata.State{Scopes: []metadata.NamedScope{{Name: "local"}}, SentScopes: []string{inherited}}
 	var flood []string
 	for count := range 100 {
 		flood = append(flood, fmt.Sprintf("ANY %d ORIGIN_GROUP", count))

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/txn"
 )
 
@@ -56,7 +56,7 @@ func (l *leader) updateHintDemand(now host.Time) {
 }
 
 // sequence takes the stream's batches as far as their reads and operationBudget allow.
-func (s *stream) sequence(now host.Time, sequencer *txn.Sequencer, view *control.View, operationBudget *int) {
+func (s *stream) sequence(now host.Time, sequencer *txn.Sequencer, view *metadata.View, operationBudget *int) {
 	for s.openCount < s.batches.Len() && s.batches.At(s.openCount).StateVersion <= view.State.Version {
 		batch := s.batches.At(s.openCount)
 		batch.opened, batch.prepared = sequencer.OpenBatch(batch.Requests, batch.prepared), nil
@@ -106,6 +106,6 @@ func (b *queuedBatch) advanceHints(now host.Time, sequencer *txn.Sequencer) (isR
 	return b.awaitsHints || b.opened.IsReading()
 }
 
-func (b *queuedBatch) waitsForClock(view *control.View) bool {
+func (b *queuedBatch) waitsForClock(view *metadata.View) bool {
 	return b.summary.hasTTL && b.receivedAt >= view.Time.CheckedAt
 }

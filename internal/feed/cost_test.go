@@ -13,9 +13,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/entry"
 	"github.com/tervola/quorate/internal/feed"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 type countingLog struct {
@@ -34,7 +34,7 @@ type countingCluster struct {
 	callCount atomic.Int64
 }
 
-func (c *countingCluster) GetState() *control.State {
+func (c *countingCluster) GetState() *metadata.State {
 	c.callCount.Add(1)
 	return c.Cluster.GetState()
 }

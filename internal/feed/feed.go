@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/entry"
 	"github.com/tervola/quorate/internal/fairshare"
 	"github.com/tervola/quorate/internal/feed/cursor"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/sleep"
 	"github.com/tervola/quorate/internal/storage"
 )
@@ -41,7 +41,7 @@ type Store interface {
 
 // Cluster is the part of frontend.Server that gives access to the control state, the write leader and the dictionaries.
 type Cluster interface {
-	GetState() *control.State
+	GetState() *metadata.State
 	Execute(ctx context.Context, request *api.Request) (api.Response, error)
 	DecodeValue(stored []byte) ([]byte, *api.Error)
 }

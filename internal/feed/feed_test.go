@@ -12,9 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/entry"
 	"github.com/tervola/quorate/internal/feed"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/store"
 	"github.com/tervola/quorate/internal/wal"
 )
@@ -31,7 +31,7 @@ type fixture struct {
 	t         *testing.T
 	log       *wal.Log
 	store     *store.Store
-	state     atomic.Pointer[control.State]
+	state     atomic.Pointer[metadata.State]
 	last      api.Position
 	leaderErr error
 	// readCount counts the feed's reads of the log.
@@ -49,15 +49,15 @@ func newFixture(t *testing.T) *fixture {
 	t.Cleanup(func() { require.NoError(t, f.log.Close()) })
 	f.store, err = store.NewMemoryDisk().Open()
 	require.NoError(t, err)
-	f.state.Store(&control.State{
-		Tables:  []control.Table{{ID: bookings, Name: "bookings"}, {ID: events, Name: "events"}},
-		History: control.History{{Epoch: 1, FirstIndex: 1}}, NextTable: created,
+	f.state.Store(&metadata.State{
+		Tables:  []metadata.Table{{ID: bookings, Name: "bookings"}, {ID: events, Name: "events"}},
+		History: metadata.History{{Epoch: 1, FirstIndex: 1}}, NextTable: created,
 	})
 	f.Feed = feed.New(countingLog{f.log, &f.readCount}, f.store, f)
 	return f
 }
 
-func (f *fixture) GetState() *control.State { return f.state.Load() }
+func (f *fixture) GetState() *metadata.State { return f.state.Load() }
 
 func (f *fixture) Execute(context.Context, *api.Request) (api.Response, error) {
 	return api.Response{}, f.leaderErr
@@ -68,7 +68,7 @@ func (f *fixture) DecodeValue(stored []byte) ([]byte, *api.Error) {
 	return stored, nil
 }
 
-func (f *fixture) changeState(change func(*control.State)) {
+func (f *fixture) changeState(change func(*metadata.State)) {
 	state := *f.state.Load()
 	change(&state)
 	f.state.Store(&state)
@@ -76,8 +76,8 @@ func (f *fixture) changeState(change func(*control.State)) {
 
 func (f *fixture) startEpoch() {
 	f.last.Epoch++
-	f.changeState(func(state *control.State) {
-		state.History = append(state.History, control.EpochStart{Epoch: f.last.Epoch, FirstIndex: f.last.Index + 1})
+	f.changeState(func(state *metadata.State) {
+		state.History = append(state.History, metadata.EpochStart{Epoch: f.last.Epoch, FirstIndex: f.last.Index + 1})
 	})
 }
 
@@ -202,8 +202,8 @@ func TestCursorStopsBeforeATableThatTheNodeCannotName(t *testing.T) {
 	f := newFixture(t)
 	f.applyFrame(newPut(bookings, "a"), newPut(created, "b"), newPut(bookings, "c"))
 	next := f.requirePage(api.ChangesRequest{}, "1:1 1:1 put bookings a=va")
-	f.changeState(func(state *control.State) {
-		state.Tables, state.NextTable = append(state.Tables, control.Table{ID: created, Name: "created"}), created+1
+	f.changeState(func(state *metadata.State) {
+		state.Tables, state.NextTable = append(state.Tables, metadata.Table{ID: created, Name: "created"}), created+1
 	})
 	f.requirePage(api.ChangesRequest{After: next}, "1:2 1:2 put created b=vb", "1:3 1:3 put bookings c=vc")
 }

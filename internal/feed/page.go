@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/entry"
 	"github.com/tervola/quorate/internal/fairshare"
 	"github.com/tervola/quorate/internal/feed/cursor"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/storage"
 	"github.com/tervola/quorate/internal/values"
 )
@@ -94,7 +94,7 @@ func (r *pageReader) readApplied(ctx context.Context) error {
 }
 
 // namesAllTables is false if the applied log may have a later table with the name of one in state.
-func (r *pageReader) namesAllTables(state *control.State) bool {
+func (r *pageReader) namesAllTables(state *metadata.State) bool {
 	return r.store.GetNextTable() <= state.NextTable
 }
 
@@ -117,7 +117,7 @@ func (r *pageReader) skipTrimmed() error {
 }
 
 // addFrame adds whole entries, and reports whether the page can continue with the next frame.
-func (r *pageReader) addFrame(state *control.State, frame *sharedFrame) (bool, error) {
+func (r *pageReader) addFrame(state *metadata.State, frame *sharedFrame) (bool, error) {
 	entries, err := frame.decode()
 	if err != nil {
 		return false, err
@@ -142,7 +142,7 @@ func (r *pageReader) addFrame(state *control.State, frame *sharedFrame) (bool, e
 }
 
 // findSelectedTable returns the table of write, or nil if the request does not select it.
-func (r *pageReader) findSelectedTable(state *control.State, write *entry.Write) *control.Table {
+func (r *pageReader) findSelectedTable(state *metadata.State, write *entry.Write) *metadata.Table {
 	table := state.GetTable(write.Table)
 	if table == nil || (r.request.Table != "" && table.Name != r.request.Table) {
 		return nil
@@ -151,7 +151,7 @@ func (r *pageReader) findSelectedTable(state *control.State, write *entry.Write)
 }
 
 // estimateSizeWith returns the size that the page would have with logged, without decompressing its values.
-func (r *pageReader) estimateSizeWith(state *control.State, logged *entry.Entry) int {
+func (r *pageReader) estimateSizeWith(state *metadata.State, logged *entry.Entry) int {
 	size := r.byteCount + api.ChangeOverheadBytes*len(r.page.Changes)
 	for i := range logged.Writes {
 		if write := &logged.Writes[i]; r.findSelectedTable(state, write) != nil {
@@ -162,7 +162,7 @@ func (r *pageReader) estimateSizeWith(state *control.State, logged *entry.Entry)
 }
 
 // addEntry adds logged, the entry of frame at page.Next.
-func (r *pageReader) addEntry(state *control.State, frame *sharedFrame, logged *entry.Entry) (err error) {
+func (r *pageReader) addEntry(state *metadata.State, frame *sharedFrame, logged *entry.Entry) (err error) {
 	position := r.page.Next
 	version, superseded := position, []uint32(nil)
 	if logged.Kind == entry.KindMerged || logged.Kind == entry.KindResumed {

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // Blocked consumers do not poll. Those of one table share a wait, and one goroutine checks each wait once per
@@ -18,7 +18,7 @@ import (
 type tableWait struct {
 	// table is nil for the consumers of all tables.
 	table *api.TableID
-	state *control.State
+	state *metadata.State
 	// err is set before ended is closed, if the node cannot serve the wait.
 	ended chan struct{}
 	err   error
@@ -99,7 +99,7 @@ func (f *Feed) checkWaits() {
 }
 
 // findTableID returns nil, which selects all tables, unless state has a table called name.
-func findTableID(state *control.State, name string) *api.TableID {
+func findTableID(state *metadata.State, name string) *api.TableID {
 	if table := state.FindTable(name); table != nil {
 		return &table.ID
 	}

@@ -10,10 +10,10 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/auth"
 	"github.com/tervola/quorate/internal/clientlistener"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/fairshare"
 	"github.com/tervola/quorate/internal/forward"
 	"github.com/tervola/quorate/internal/gateway"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/stages"
 )
 
@@ -33,7 +33,7 @@ type Access struct {
 	// Address is the client's, which shares the user's part of each budget with its other addresses.
 	Address  netip.Addr
 	server   *Server
-	state    *control.State
+	state    *metadata.State
 	identity auth.Identity
 }
 
@@ -64,7 +64,7 @@ func (s *Server) Authenticate(ctx context.Context, name, password string) (auth.
 }
 
 func (s *Server) verifyPassword(
-	ctx context.Context, state *control.State, name, password string,
+	ctx context.Context, state *metadata.State, name, password string,
 ) (auth.Identity, error) {
 	if s.config.Upstream != nil {
 		return s.config.Upstream.Authenticate(ctx, name, password)
@@ -77,7 +77,7 @@ func (s *Server) GetAccess(identity auth.Identity) (Access, error) {
 	return s.checkAccess(s.GetState(), identity)
 }
 
-func (s *Server) checkAccess(state *control.State, identity auth.Identity) (Access, error) {
+func (s *Server) checkAccess(state *metadata.State, identity auth.Identity) (Access, error) {
 	if state == nil {
 		return Access{}, s.getStartupRefusal()
 	}
@@ -142,7 +142,7 @@ func newUnansweredError(request *api.Request, idText []byte, cause string) *api.
 }
 
 // GetState returns the control state in which the user was checked.
-func (a Access) GetState() *control.State { return a.state }
+func (a Access) GetState() *metadata.State { return a.state }
 
 // GetOwner returns the client to whom the command's resources are charged.
 func (a Access) GetOwner() fairshare.Owner {
@@ -168,7 +168,7 @@ func (a Access) Execute(ctx context.Context, request *api.Request, idText []byte
 	}
 	if !hasEffect(request) {
 		var stop func()
-		ctx, stop = a.server.watchAccess(ctx, func(state *control.State) error {
+		ctx, stop = a.server.watchAccess(ctx, func(state *metadata.State) error {
 			if err := auth.CheckRequest(state, request); err != nil {
 				return err
 			}

@@ -11,9 +11,9 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/clientlistener"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/gateway"
 	"github.com/tervola/quorate/internal/host/hosttest"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // queueForwarder answers calls in order, when told to.
@@ -37,7 +37,7 @@ func TestOverloadRefusesOpenLoopsAndNoClientThatWaits(t *testing.T) {
 	const openCount, servedPerStep, step = 8, 40, 10 * time.Millisecond
 	loop := hosttest.New()
 	server := New(Config{Host: loop, Post: func(func()) {}})
-	server.state.Store(&control.State{})
+	server.state.Store(&metadata.State{})
 	forwarder := &queueForwarder{Forwarder: server.forwarder}
 	server.forwarder = forwarder
 	connect := func() (*connection, *bytes.Buffer) {

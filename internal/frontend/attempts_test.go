@@ -8,9 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/frontend"
 	"github.com/tervola/quorate/internal/frontend/frontendtest"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 func TestRefusedResendIsUnknown(t *testing.T) {
@@ -53,6 +53,6 @@ func TestRestartedNodeDeniesNoWriteOfItsLastProcess(t *testing.T) {
 	require.Contains(t, client.runInline("GET t k"), "-REFUSED")
 	client.sendText("HELLO 3 AUTH app secret\r\nADD t k 1 ID r\r\n")
 	client.requireEOF()
-	node.SetState(control.State{})
+	node.SetState(metadata.State{})
 	require.Equal(t, expectedReceipt, dialNode(t, node).runInline("ADD t k 1 ID r"))
 }

@@ -9,8 +9,8 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/auth"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/fairshare"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/resp"
 )
 
@@ -68,7 +68,7 @@ func runChanges(d *dispatcher, access Access, _ [][]byte) ([]byte, error) {
 }
 
 func (a Access) readPage(ctx context.Context, request api.ChangesRequest) (api.ChangesPage, error) {
-	ctx, stop := a.server.watchAccess(ctx, func(state *control.State) error {
+	ctx, stop := a.server.watchAccess(ctx, func(state *metadata.State) error {
 		return a.checkFeedAccess(state, request.Table)
 	})
 	defer stop()
@@ -95,7 +95,7 @@ func (a Access) readPage(ctx context.Context, request api.ChangesRequest) (api.C
 func (s *Server) DecodeValue(stored []byte) ([]byte, *api.Error) { return s.codec.Decode(stored) }
 
 // checkFeedAccess checks that state lets the user follow the table that was called tableName when the request came.
-func (a Access) checkFeedAccess(state *control.State, tableName string) error {
+func (a Access) checkFeedAccess(state *metadata.State, tableName string) error {
 	if err := a.server.authenticator.CheckIdentity(state, a.identity); err != nil {
 		return err
 	}

@@ -9,8 +9,8 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/auth"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/frontend/frontendtest"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // startRejectingNode fails the test if any request reaches the leader.
@@ -23,10 +23,10 @@ func startRejectingNode(t *testing.T) *frontendtest.Node {
 
 func TestReplyFormats(t *testing.T) {
 	node := frontendtest.Start(t, frontendtest.Config{})
-	node.SetState(control.State{
-		Tables: []control.Table{{ID: 1, Name: "events"}},
-		Losses: []control.Loss{{Epoch: 1, AfterIndex: 5, Tables: []api.TableID{1, 2}}},
-		Fences: []control.Fence{{Epoch: 2, AfterIndex: 9, Grants: []control.Grant{{Tables: []api.TableID{1}}, {Tables: []api.TableID{1}}}}},
+	node.SetState(metadata.State{
+		Tables: []metadata.Table{{ID: 1, Name: "events"}},
+		Losses: []metadata.Loss{{Epoch: 1, AfterIndex: 5, Tables: []api.TableID{1, 2}}},
+		Fences: []metadata.Fence{{Epoch: 2, AfterIndex: 9, Grants: []metadata.Grant{{Tables: []api.TableID{1}}, {Tables: []api.TableID{1}}}}},
 	})
 	client := dialNode(t, node)
 	for command, expected := range map[string]string{
@@ -160,7 +160,7 @@ func TestAuthenticationAndRightsApplyToOpenConnections(t *testing.T) {
 	hash, err := auth.HashPassword("secret")
 	require.NoError(t, err)
 	setUser := func(hash, right string) {
-		node.SetState(control.State{Users: []control.User{{Name: "app", PasswordHash: hash, Rights: map[string]string{"t": right}}}})
+		node.SetState(metadata.State{Users: []metadata.User{{Name: "app", PasswordHash: hash, Rights: map[string]string{"t": right}}}})
 	}
 	setUser(hash, "write")
 	for _, command := range []string{"GET t k", "ADMIN status", "LOSSES", "HELLO 3", "AUTH app wrong"} {

@@ -20,8 +20,8 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/clientlistener"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/frontend/frontendtest"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/resp"
 )
 
@@ -204,12 +204,12 @@ func TestEachConnectionIsSequencedInOrderUnderMixedTraffic(t *testing.T) {
 
 func TestWaitingCommandsAreChargedBeforeCompression(t *testing.T) {
 	node := frontendtest.Start(t, frontendtest.Config{})
-	node.SetState(control.State{Leader: api.NoNode})
+	node.SetState(metadata.State{Leader: api.NoNode})
 	client := dialNode(t, node)
 	client.sendText(string(resp.AppendCommand(nil, "PUT", "t", "k", strings.Repeat("v", api.MaxValueBytes))))
 	waitUntil(t, func() bool { return node.Server.GetStats().QueuedCount == 1 })
 	assert.Greater(t, node.Server.GetStats().UsedBytes, api.MaxValueBytes)
-	node.SetState(control.State{})
+	node.SetState(metadata.State{})
 	require.Equal(t, expectedReceipt, client.readReply())
 	require.Zero(t, node.Server.GetStats().UsedBytes)
 }
@@ -217,7 +217,7 @@ func TestWaitingCommandsAreChargedBeforeCompression(t *testing.T) {
 // A node that sets its disk aside stops the loop, so no timeout of the gateway would end the call.
 func TestForcedShutdownEndsCallsWithoutAConnection(t *testing.T) {
 	node := frontendtest.Start(t, frontendtest.Config{})
-	node.SetState(control.State{Leader: api.NoNode})
+	node.SetState(metadata.State{Leader: api.NoNode})
 	result := make(chan error)
 	go func() {
 		_, err := node.Server.Execute(t.Context(), &api.Request{Operations: []api.Operation{{Key: []byte("k")}}})

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/sleep"
 )
 
@@ -41,7 +41,7 @@ type Loss struct {
 }
 
 // fetchState returns a control state that includes the one that the write leader had at some time during the call.
-func (a Access) fetchState(ctx context.Context) (*control.State, error) {
+func (a Access) fetchState(ctx context.Context) (*metadata.State, error) {
 	response, err := a.Execute(ctx, &api.Request{Kind: api.KindStateVersion}, nil)
 	if err != nil {
 		return nil, err

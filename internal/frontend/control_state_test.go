@@ -6,8 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/frontend/frontendtest"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 func TestLossesNeedsTheLeadersControlState(t *testing.T) {
@@ -15,11 +15,11 @@ func TestLossesNeedsTheLeadersControlState(t *testing.T) {
 	node := frontendtest.Start(t, frontendtest.Config{Respond: func(*api.Request) api.Response {
 		return api.Response{Value: []byte("7")}
 	}})
-	node.SetState(control.State{Version: 6})
+	node.SetState(metadata.State{Version: 6})
 	client := dialNode(t, node)
 	require.Contains(t, client.runInline("LOSSES"), "-REFUSED this node is behind")
 	require.Contains(t, client.runInline("ADMIN table.drop {}"), "-REFUSED this node is behind")
 	require.Contains(t, client.runInline("ADMIN status"), `"status"`)
-	node.SetState(control.State{Version: 7, Losses: []control.Loss{{Epoch: 1, AfterIndex: 5}}})
+	node.SetState(metadata.State{Version: 7, Losses: []metadata.Loss{{Epoch: 1, AfterIndex: 5}}})
 	require.Contains(t, client.runInline("LOSSES"), "state lost")
 }

@@ -5,15 +5,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/frontend/frontendtest"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 func TestTransientFailureOfHelloLeavesNoConnectionInRESP2(t *testing.T) {
 	rights := map[string]string{"*": "admin"}
 	app, other := newUser(t, "default", rights), newUser(t, "other", rights)
-	for name, before := range map[string]*control.State{
-		"starting": nil, "behind the first user": {}, "behind this user": {Users: []control.User{other}},
+	for name, before := range map[string]*metadata.State{
+		"starting": nil, "behind the first user": {}, "behind this user": {Users: []metadata.User{other}},
 	} {
 		node := frontendtest.Start(t, frontendtest.Config{IsUnjoined: true})
 		if before != nil {
@@ -22,7 +22,7 @@ func TestTransientFailureOfHelloLeavesNoConnectionInRESP2(t *testing.T) {
 		fallback, repeating := dialNode(t, node), dialNode(t, node)
 		require.Regexp(t, "^-", fallback.runInline("HELLO 3 AUTH default secret"), name)
 		require.Regexp(t, "^-", repeating.runInline("HELLO 3 AUTH default secret"), name)
-		node.SetState(control.State{Users: []control.User{app, other}})
+		node.SetState(metadata.State{Users: []metadata.User{app, other}})
 
 		fallback.sendText("AUTH secret\r\nPUT t k v\r\n")
 		fallback.requireEOF()
@@ -33,7 +33,7 @@ func TestTransientFailureOfHelloLeavesNoConnectionInRESP2(t *testing.T) {
 
 func TestWrongPasswordInHelloCanBeCorrectedWithAuth(t *testing.T) {
 	node := frontendtest.Start(t, frontendtest.Config{})
-	node.SetState(control.State{Users: []control.User{newUser(t, "app", map[string]string{"*": "admin"})}})
+	node.SetState(metadata.State{Users: []metadata.User{newUser(t, "app", map[string]string{"*": "admin"})}})
 	client := dialNode(t, node)
 	require.Contains(t, client.runInline("HELLO 3 AUTH app wrong"), "-NOAUTH invalid")
 	require.Contains(t, client.runInline("AUTH app wrong"), "-NOAUTH invalid")

@@ -13,10 +13,10 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/auth"
 	"github.com/tervola/quorate/internal/clientlistener"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/gateway"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/host/hosttest"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/overload"
 )
 
@@ -52,8 +52,8 @@ func newServerModel(t *testing.T) *serverModel {
 	m := &serverModel{t: t, loop: hosttest.New()}
 	m.Server = New(Config{Host: m.loop, Post: func(call func()) { call() }})
 	rights := map[string]string{"*": "write"}
-	users := []control.User{{Name: "first", Rights: rights}, {Name: "second", Rights: rights}}
-	m.state.Store(&control.State{Users: users})
+	users := []metadata.User{{Name: "first", Rights: rights}, {Name: "second", Rights: rights}}
+	m.state.Store(&metadata.State{Users: users})
 	m.cluster = &stalledForwarder{queueForwarder: queueForwarder{Forwarder: m.forwarder}}
 	m.forwarder = m.cluster
 	return m

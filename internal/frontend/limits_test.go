@@ -9,8 +9,8 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/auth"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/frontend/frontendtest"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // startWithUsers returns a node, and a function that connects as "heavy", "light" or "powerless".
@@ -19,7 +19,7 @@ func startWithUsers(t *testing.T, config frontendtest.Config) (*frontendtest.Nod
 	hash, err := auth.HashPassword("secret")
 	require.NoError(t, err)
 	rights := map[string]string{"t": "write"}
-	node.SetState(control.State{Users: []control.User{
+	node.SetState(metadata.State{Users: []metadata.User{
 		{Name: "heavy", PasswordHash: hash, Rights: rights}, {Name: "light", PasswordHash: hash, Rights: rights},
 		{Name: "powerless", PasswordHash: hash},
 	}})

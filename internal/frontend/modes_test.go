@@ -6,15 +6,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/auth"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/frontend/frontendtest"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // newUser returns a user whose password is "secret".
-func newUser(t *testing.T, name string, rights map[string]string) control.User {
+func newUser(t *testing.T, name string, rights map[string]string) metadata.User {
 	hash, err := auth.HashPassword("secret")
 	require.NoError(t, err)
-	return control.User{Name: name, PasswordHash: hash, Rights: rights}
+	return metadata.User{Name: name, PasswordHash: hash, Rights: rights}
 }
 
 func TestNothingRunsUntilMultiEnds(t *testing.T) {
@@ -46,7 +46,7 @@ func TestNoDataCommandRunsAfterAFailedSelect(t *testing.T) {
 
 func TestFailedAuthenticationEndsTheEarlierOne(t *testing.T) {
 	node := frontendtest.Start(t, frontendtest.Config{})
-	node.SetState(control.State{Users: []control.User{newUser(t, "app", map[string]string{"*": "admin"})}})
+	node.SetState(metadata.State{Users: []metadata.User{newUser(t, "app", map[string]string{"*": "admin"})}})
 	client := dialNode(t, node)
 	for _, command := range []string{
 		"AUTH other secret", "AUTH", "AUTH a b c", "HELLO 3 AUTH other", "HELLO 4 AUTH app secret",

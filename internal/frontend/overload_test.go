@@ -12,8 +12,8 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/auth"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/frontend/frontendtest"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // startWithoutLeader returns a node that queues every call until SetState, and counts the writes that it sends.
@@ -25,7 +25,7 @@ func startWithoutLeader(t *testing.T) (*frontendtest.Node, *atomic.Int64) {
 		}
 		return frontendtest.EchoKey(request)
 	}})
-	node.SetState(control.State{Leader: api.NoNode})
+	node.SetState(metadata.State{Leader: api.NoNode})
 	return node, writeCount
 }
 
@@ -45,7 +45,7 @@ func TestWritesOfAPoolThatHasTimedOutAreNotSent(t *testing.T) {
 		require.NoError(t, client.Conn.(*net.TCPConn).CloseWrite())
 	}
 	waitUntil(t, func() bool { return node.Server.CountEndedInputs() == len(clients) })
-	node.SetState(control.State{})
+	node.SetState(metadata.State{})
 	for _, client := range clients {
 		require.Contains(t, client.readReply(), "-REFUSED")
 	}
@@ -61,7 +61,7 @@ func TestHalfClosedConnectionIsServedAfterAFailover(t *testing.T) {
 	time.Sleep(100 * time.Millisecond) // The input ends later than the last command, as in a shell pipeline.
 	require.NoError(t, client.Conn.(*net.TCPConn).CloseWrite())
 	waitUntil(t, func() bool { return node.Server.CountEndedInputs() == 1 })
-	node.SetState(control.State{})
+	node.SetState(metadata.State{})
 	for range commandCount {
 		require.Equal(t, expectedReceipt, client.readReply())
 	}
@@ -82,7 +82,7 @@ func TestWriteOfACancelledHTTPRequestIsNotSent(t *testing.T) {
 	waitUntil(t, func() bool { return node.Server.GetStats().QueuedCount == 1 })
 	cancel()
 	require.Error(t, <-result)
-	node.SetState(control.State{})
+	node.SetState(metadata.State{})
 	waitUntil(t, func() bool { return node.Server.GetStats().QueuedCount == 0 })
 	require.Zero(t, writeCount.Load())
 }

@@ -2,8 +2,8 @@ package frontend
 
 import (
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/gateway"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/resp"
 )
 
@@ -17,7 +17,7 @@ type replyEncoder struct {
 }
 
 type receiptKey struct {
-	state            *control.State
+	state            *metadata.State
 	confirmedBy      api.NodeSet
 	leader           api.NodeID
 	reason           api.Reason
@@ -60,7 +60,7 @@ func (e *replyEncoder) encodeReply(cmd *command) {
 
 const receiptFieldCount = 9
 
-func (e *replyEncoder) encodeReceiptFields(state *control.State, receipt *api.Receipt) {
+func (e *replyEncoder) encodeReceiptFields(state *metadata.State, receipt *api.Receipt) {
 	key := receiptKey{state, receipt.ConfirmedBy, receipt.Leader, receipt.Reason, receipt.Degraded, receipt.AtRisk, receipt.Rule}
 	if key != e.sharedKey {
 		fields := appendTextField(e.sharedFields[:0], "rule", receipt.Rule)
@@ -79,7 +79,7 @@ func (e *replyEncoder) encodeReceiptFields(state *control.State, receipt *api.Re
 	e.buffer = appendFlagField(buffer, "replayed", receipt.Replayed)
 }
 
-func appendOutcomeReply(buffer []byte, protocol resp.Protocol, state *control.State, call *gateway.Call) []byte {
+func appendOutcomeReply(buffer []byte, protocol resp.Protocol, state *metadata.State, call *gateway.Call) []byte {
 	response := &call.Response
 	buffer = appendTextField(resp.AppendMapHeader(buffer, protocol, 6), "state", response.Outcome.String())
 	buffer = appendOptionalPosition(resp.AppendBulk(buffer, "position"), protocol, response.Version)

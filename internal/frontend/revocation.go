@@ -6,7 +6,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/auth"
-	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // A request is authorized when it is read, in a control state that may be outdated already. Three further checks
@@ -26,11 +26,11 @@ type watchSet struct {
 }
 
 type watch struct {
-	check  func(*control.State) error
+	check  func(*metadata.State) error
 	cancel context.CancelCauseFunc
 }
 
-func (w *watch) applyState(state *control.State) {
+func (w *watch) applyState(state *metadata.State) {
 	if err := w.check(state); err != nil {
 		w.cancel(err)
 	}
@@ -38,7 +38,7 @@ func (w *watch) applyState(state *control.State) {
 
 // watchAccess returns a context that ends, with check's error as its cause, once the control state fails check.
 // The caller must call the returned function when it stops waiting.
-func (s *Server) watchAccess(parent context.Context, check func(*control.State) error) (context.Context, func()) {
+func (s *Server) watchAccess(parent context.Context, check func(*metadata.State) error) (context.Context, func()) {
 	ctx, cancel := context.WithCancelCause(parent)
 	w, set := &watch{check, cancel}, &s.watchSet
 	set.mutex.Lock()
@@ -54,7 +54,7 @@ func (s *Server) watchAccess(parent context.Context, check func(*control.State) 
 }
 
 // revokeAccess runs on the loop after state has replaced previous.
-func (s *Server) revokeAccess(previous, state *control.State) {
+func (s *Server) revokeAccess(previous, state *metadata.State) {
 	if previous != nil && auth.HasRevocation(previous, state) {
 		for _, c := range s.registry.listConnections() {
 			c.revokeReads(state)
@@ -68,7 +68,7 @@ func (s *Server) revokeAccess(previous, state *control.State) {
 }
 
 // revokeReads replaces the unsent replies of the forwarded reads that state does not allow. It runs on the loop.
-func (c *connection) revokeReads(state *control.State) {
+func (c *connection) revokeReads(state *metadata.State) {
 	c.flushMutex.Lock()
 	defer c.flushMutex.Unlock()
 	c.pipeline.mutex.Lock()
@@ -90,7 +90,7 @@ func hasEffect(request *api.Request) bool {
 }
 
 // checkRead returns nil for a request with an effect.
-func checkRead(state *control.State, request *api.Request) *api.Error {
+func checkRead(state *metadata.State, request *api.Request) *api.Error {
 	if hasEffect(request) {
 		return nil
 	}

@@ -7,16 +7,16 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/auth"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/frontend/frontendtest"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 func TestRevocationEndsWaitingReads(t *testing.T) {
 	rights := map[string]string{"t": "write"}
 	user := newUser(t, "app", rights)
-	withoutRights := control.User{Name: user.Name, PasswordHash: user.PasswordHash}
+	withoutRights := metadata.User{Name: user.Name, PasswordHash: user.PasswordHash}
 	for name, test := range map[string]struct {
-		user     control.User
+		user     metadata.User
 		expected string
 	}{
 		"dropped":       {newUser(t, "other", rights), "NOAUTH"},
@@ -25,14 +25,14 @@ func TestRevocationEndsWaitingReads(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			node := frontendtest.Start(t, frontendtest.Config{})
-			node.SetState(control.State{Users: []control.User{user}})
+			node.SetState(metadata.State{Users: []metadata.User{user}})
 			answered, unanswered := dialNode(t, node), dialNode(t, node)
 			require.Equal(t, "OK", answered.runInline("AUTH app secret"))
 			require.Equal(t, "OK", unanswered.runInline("AUTH app secret"))
 			answered.sendText("CHANGES 0:0 TABLE t BLOCK 300000\r\nGET t k\r\nPUT t k v\r\n")
 			waitUntil(t, func() bool { return node.Server.GetStats().SuccessCount == 2 })
 
-			node.SetState(control.State{Users: []control.User{user}, Leader: api.NoNode})
+			node.SetState(metadata.State{Users: []metadata.User{user}, Leader: api.NoNode})
 			unanswered.sendText("GET t k\r\n")
 			identity, err := node.Server.Authenticate(t.Context(), "app", "secret")
 			require.NoError(t, err)
@@ -46,7 +46,7 @@ func TestRevocationEndsWaitingReads(t *testing.T) {
 			}()
 			waitUntil(t, func() bool { return node.Server.GetStats().QueuedCount == 2 })
 
-			node.SetState(control.State{Users: []control.User{test.user}, Leader: api.NoNode})
+			node.SetState(metadata.State{Users: []metadata.User{test.user}, Leader: api.NoNode})
 			require.Contains(t, answered.readReply(), test.expected)
 			require.Contains(t, answered.readReply(), test.expected)
 			require.Equal(t, expectedReceipt, answered.readReply(), "the write took effect before the revocation")
@@ -54,7 +54,7 @@ func TestRevocationEndsWaitingReads(t *testing.T) {
 			require.ErrorContains(t, <-result, test.expected)
 
 			// The gateway completes the revoked read later, and the connection's next commands are unaffected.
-			node.SetState(control.State{})
+			node.SetState(metadata.State{})
 			require.Equal(t, "RESET", unanswered.runInline("RESET"))
 			require.Equal(t, expectedReceipt, unanswered.runInline("PUT t k v"))
 		})
@@ -63,17 +63,17 @@ func TestRevocationEndsWaitingReads(t *testing.T) {
 
 func TestBlockedChangesEndsWithItsTable(t *testing.T) {
 	node := frontendtest.Start(t, frontendtest.Config{})
-	node.SetState(control.State{Tables: []control.Table{{ID: 1, Name: "t"}}})
+	node.SetState(metadata.State{Tables: []metadata.Table{{ID: 1, Name: "t"}}})
 	client := dialNode(t, node)
 	client.sendText("CHANGES 0:0 TABLE t BLOCK 300000\r\nGET t k\r\n")
 	waitUntil(t, func() bool { return node.Server.GetStats().SuccessCount == 1 })
-	node.SetState(control.State{Tables: []control.Table{{ID: 2, Name: "t"}}})
+	node.SetState(metadata.State{Tables: []metadata.Table{{ID: 2, Name: "t"}}})
 	require.Equal(t, `-ERR table "t" was dropped`, client.readReply())
 }
 
 func TestLeaderCanCheckTheRequestsOfAStaleNode(t *testing.T) {
 	rights := map[string]string{"*": "admin"}
-	leaderState := &control.State{Users: []control.User{newUser(t, "app", rights)}}
+	leaderState := &metadata.State{Users: []metadata.User{newUser(t, "app", rights)}}
 	node := frontendtest.Start(t, frontendtest.Config{Respond: func(request *api.Request) api.Response {
 		return api.Response{Error: auth.CheckRequest(leaderState, request)}
 	}})
@@ -82,7 +82,7 @@ func TestLeaderCanCheckTheRequestsOfAStaleNode(t *testing.T) {
 	for _, command := range commands {
 		require.Contains(t, client.runInline(command), "-NOAUTH", "anonymous %s", command)
 	}
-	node.SetState(control.State{Users: []control.User{newUser(t, "app", rights)}})
+	node.SetState(metadata.State{Users: []metadata.User{newUser(t, "app", rights)}})
 	require.Equal(t, "OK", client.runInline("AUTH app secret"))
 	for _, command := range commands {
 		require.Contains(t, client.runInline(command), "-NOAUTH", "%s with an earlier password", command)

@@ -14,8 +14,8 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/auth"
 	"github.com/tervola/quorate/internal/clientlistener"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/host/hosttest"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/resp"
 	"github.com/tervola/quorate/internal/stages"
 	"github.com/tervola/quorate/internal/values"
@@ -49,7 +49,7 @@ func generateStream(random *rand.Rand) (stream []byte) {
 func runSegments(stream []byte, getSize func() int) (output string, requests []string) {
 	server := &Server{authenticator: auth.NewAuthenticator(false), codec: values.NewCodec(nil)}
 	server.config = Config{Host: hosttest.New(), Stages: stages.NewRecorder(), MaxInputAge: time.Hour}
-	server.state.Store(&control.State{})
+	server.state.Store(&metadata.State{})
 	var replies bytes.Buffer
 	accepted := &clientlistener.Conn{Context: context.Background()}
 	c := &connection{isIdentified: true, server: server, accepted: accepted, stream: &replies}

@@ -18,10 +18,10 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/auth"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/fairshare"
 	"github.com/tervola/quorate/internal/gateway"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/overload"
 	"github.com/tervola/quorate/internal/stages"
 	"github.com/tervola/quorate/internal/values"
@@ -56,7 +56,7 @@ type Config struct {
 	// InputBudgetBytes and OutputBudgetBytes replace inputBudgetBytes and outputBudgetBytes, unless they are 0.
 	InputBudgetBytes, OutputBudgetBytes int
 	// Propose commits a compression dictionary, and may block. If it is nil, none is trained.
-	Propose func(control.Command) error
+	Propose func(metadata.Command) error
 	// RequireAuth rejects anonymous clients even while the cluster has no users.
 	RequireAuth bool
 	// Version is the product version that HELLO and INFO report.
@@ -100,7 +100,7 @@ type Server struct {
 	codec         *values.Codec
 	admin         Admin
 	feed          Feed
-	state         atomic.Pointer[control.State]
+	state         atomic.Pointer[metadata.State]
 	startupWait   atomic.Pointer[startupWait]
 	registry      *registry
 	poller        *poller
@@ -187,7 +187,7 @@ func New(config Config) *Server {
 func (s *Server) SetHooks(admin Admin, feed Feed) { s.admin, s.feed = admin, feed }
 
 // SetView applies a new control state.
-func (s *Server) SetView(view control.View) {
+func (s *Server) SetView(view metadata.View) {
 	s.gateway.SetView(view)
 	previous := s.state.Swap(view.State)
 	if previous != view.State {
@@ -226,7 +226,7 @@ func (s *Server) Advance() host.Time {
 }
 
 // GetState returns the latest control state, or nil before the first SetView.
-func (s *Server) GetState() *control.State { return s.state.Load() }
+func (s *Server) GetState() *metadata.State { return s.state.Load() }
 
 // GetStats returns the current load and counters.
 func (s *Server) GetStats() Stats {

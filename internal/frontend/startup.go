@@ -3,7 +3,7 @@ package frontend
 import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/auth"
-	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // A node whose disk check is waiting for an absent member serves no data. It may be the only kind of node that is
@@ -13,14 +13,14 @@ var startupOperations = []string{api.AdminStatus, api.AdminDeclareLost}
 
 // startupWait is immutable.
 type startupWait struct {
-	state *control.State
+	state *metadata.State
 	// refusal answers every other request.
 	refusal *api.Error
 }
 
 // SetStartupWait says why the node is waiting, or with an empty reason that it no longer knows. state is the one
 // on its disk. Neither matters after the first SetView.
-func (s *Server) SetStartupWait(state *control.State, reason string) {
+func (s *Server) SetStartupWait(state *metadata.State, reason string) {
 	wait := &startupWait{state, errNotJoined}
 	if reason != "" {
 		wait.refusal = api.Errorf(api.CodeRefused, "no leader: %s", reason)
@@ -29,7 +29,7 @@ func (s *Server) SetStartupWait(state *control.State, reason string) {
 }
 
 // GetAdminState returns GetState, or else the state of SetStartupWait, or else nil.
-func (s *Server) GetAdminState() *control.State {
+func (s *Server) GetAdminState() *metadata.State {
 	state, wait := s.GetState(), s.startupWait.Load()
 	if state == nil && wait != nil {
 		return wait.state

@@ -10,8 +10,8 @@ import (
 
 	"github.com/tervola/quorate/internal/auth"
 	"github.com/tervola/quorate/internal/clientlistener"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/host/hosttest"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/resp"
 	"github.com/tervola/quorate/internal/tagged"
 )
@@ -19,14 +19,14 @@ import (
 func TestTaggedOverloadIsRefusedOnlyBesideAnotherUser(t *testing.T) {
 	const servedPerStep, step = 40, 10 * time.Millisecond
 	rights := map[string]string{auth.AllTables: "write"}
-	users := []control.User{
+	users := []metadata.User{
 		{Name: "a", PasswordHash: "a", Rights: rights}, {Name: "b", PasswordHash: "b", Rights: rights},
 	}
 	request := tagged.AppendRequest(nil, &tagged.Header{Tag: 1, Protocol: resp.RESP3}, []byte("PUT t k v\r\n"))
 	for userCount := 1; userCount <= len(users); userCount++ {
 		loop := hosttest.New()
 		server := New(Config{Host: loop, Post: func(func()) {}})
-		server.state.Store(&control.State{Users: users})
+		server.state.Store(&metadata.State{Users: users})
 		forwarder := &queueForwarder{Forwarder: server.forwarder}
 		server.forwarder = forwarder
 		var replies [2]bytes.Buffer

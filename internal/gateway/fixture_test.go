@@ -7,10 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/forward"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/host/hosttest"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // fixture drives a Gateway, with the test acting as the leader.
@@ -18,7 +18,7 @@ type fixture struct {
 	t       *testing.T
 	host    *hosttest.Host
 	gateway *Gateway
-	state   control.State
+	state   metadata.State
 	done    map[*Call]bool
 	// reply holds the header of the last reply batch of the newest stream.
 	reply            forward.ReplyBatch
@@ -41,7 +41,7 @@ func (f *fixture) setLeader(leader api.NodeID) {
 	f.state.Epoch++
 	f.state.Leader = leader
 	state := f.state
-	f.gateway.SetView(control.View{State: &state, Run: 7})
+	f.gateway.SetView(metadata.View{State: &state, Run: 7})
 }
 
 func newPut(key string, valueBytes int) api.Request {

@@ -14,10 +14,10 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/fairshare"
 	"github.com/tervola/quorate/internal/forward"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/pacing"
 	"github.com/tervola/quorate/internal/stages"
 )
@@ -92,7 +92,7 @@ type Gateway struct {
 	readLocal      func(*api.Request, func(api.Response, bool))
 	getArrivalTime func() host.Time
 	options        Options
-	view           control.View
+	view           metadata.View
 
 	ids       *idGenerator
 	callCount uint64
@@ -164,7 +164,7 @@ func New(config Config) *Gateway {
 }
 
 // SetView tells the gateway which node leads.
-func (g *Gateway) SetView(view control.View) {
+func (g *Gateway) SetView(view metadata.View) {
 	previous := g.view.State
 	g.view = view
 	if previous != nil && previous.Epoch == view.State.Epoch && previous.Leader == view.State.Leader {

@@ -14,9 +14,9 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/auth"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/fairshare"
 	"github.com/tervola/quorate/internal/frontend/frontendtest"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/strictjson"
 )
 
@@ -73,7 +73,7 @@ func TestWriteWithoutAnIDReachesATableThatIsWritableWhileFenced(t *testing.T) {
 		}
 		return frontendtest.EchoKey(request)
 	})
-	node.SetState(control.State{Epoch: 2})
+	node.SetState(metadata.State{Epoch: 2})
 	assert.Equal(t, http.StatusOK, sendRequest(t, root, "POST /v1/put", putBody).Code)
 	const withID = `{"table": "t", "key": "k", "value": "v", "id": "r"}`
 	refused := sendRequest(t, root, "POST /v1/put", withID)
@@ -164,7 +164,7 @@ func TestBasicAuthenticationAndRights(t *testing.T) {
 	root, node := startHandler(t, nil)
 	hash, err := auth.HashPassword("secret")
 	require.NoError(t, err)
-	node.SetState(control.State{Users: []control.User{{Name: "app", PasswordHash: hash, Rights: map[string]string{"t": "read"}}}})
+	node.SetState(metadata.State{Users: []metadata.User{{Name: "app", PasswordHash: hash, Rights: map[string]string{"t": "read"}}}})
 	credentials := []string{"Authorization", "Basic " + base64.StdEncoding.EncodeToString([]byte("app:secret"))}
 	require.Equal(t, http.StatusUnauthorized, sendRequest(t, root, "GET /v1/status", "").Code)
 	require.Equal(t, http.StatusForbidden, sendRequest(t, root, "POST /v1/put", putBody, credentials...).Code)

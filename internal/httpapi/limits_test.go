@@ -14,7 +14,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/auth"
-	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 func formatTransaction(operation string, count int) string {
@@ -25,7 +25,7 @@ func TestBodyIsRefusedBeforeItIsDecoded(t *testing.T) {
 	root, node := startHandler(t, nil)
 	hash, err := auth.HashPassword("secret")
 	require.NoError(t, err)
-	node.SetState(control.State{Users: []control.User{
+	node.SetState(metadata.State{Users: []metadata.User{
 		{Name: "none", PasswordHash: hash},
 		{Name: "writer", PasswordHash: hash, Rights: map[string]string{"t": "write"}},
 	}})

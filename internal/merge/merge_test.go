@@ -7,14 +7,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/entry"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/scope"
 )
 
 func TestSelectorTakesOnlyEntriesThatMayHaveCommitted(t *testing.T) {
 	rule := scope.NewRule("ANY 2 CLUSTER", 0b11111, 2)
-	fence := &control.Fence{Epoch: 1, AfterIndex: 10, Grants: []control.Grant{{Rule: rule, Tables: []api.TableID{1}}}}
+	fence := &metadata.Fence{Epoch: 1, AfterIndex: 10, Grants: []metadata.Grant{{Rule: rule, Tables: []api.TableID{1}}}}
 	newOrphan := func(table api.TableID, fingerprint uint64, dependencies ...uint64) *entry.Entry {
 		return &entry.Entry{Kind: entry.KindWrite, Writes: []entry.Write{{Table: table}}, WeakRules: []uint64{fingerprint}, Dependencies: dependencies}
 	}
@@ -37,7 +37,7 @@ func TestSelectorTakesOnlyEntriesThatMayHaveCommitted(t *testing.T) {
 func FuzzDecodeMessage(f *testing.F) {
 	frame := entry.EncodeFrame(entry.Header{Epoch: 1, FirstIndex: 5}, []*entry.Entry{{}}, entry.CompressionNone)
 	seed := Message{Kind: KindFrames, Epoch: 2, Orphans: []api.Position{{Epoch: 1, Index: 5}}, Frames: []entry.Frame{frame}}
-	seed.InheritedStamps = []control.Stamp{{Run: 3, Counter: 4}}
+	seed.InheritedStamps = []metadata.Stamp{{Run: 3, Counter: 4}}
 	f.Add(slices.Concat(seed.encode()...))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		if message, err := DecodeMessage(payload); err == nil {

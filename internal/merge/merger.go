@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/entry"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/storage"
 )
 
@@ -24,10 +24,10 @@ const (
 // Merger resolves the fences, one at a time, on the leader of one epoch.
 type Merger struct {
 	host        host.Host
-	link        control.Link
+	link        metadata.Link
 	store       storage.Store
 	appendEntry func(*entry.Entry) uint64
-	state       *control.State
+	state       *metadata.State
 	// reported is the set of nodes whose current incarnation has an element in reports.
 	reported api.NodeSet
 	reports  [api.MaxMembers]*report
@@ -44,7 +44,7 @@ type report struct {
 // job reads the orphans twice: first for their abort records, decisions and gaps, then to merge them.
 type job struct {
 	selector
-	lift      control.LiftFence
+	lift      metadata.LiftFence
 	holder    api.NodeID
 	isMerging bool
 	// intents holds the writes up to the fork whose decisions may be in the orphan log.
@@ -67,12 +67,12 @@ type job struct {
 }
 
 // NewMerger returns a Merger that logs through appendEntry. Call SetState next.
-func NewMerger(h host.Host, link control.Link, store storage.Store, appendEntry func(*entry.Entry) uint64) *Merger {
+func NewMerger(h host.Host, link metadata.Link, store storage.Store, appendEntry func(*entry.Entry) uint64) *Merger {
 	return &Merger{host: h, link: link, store: store, appendEntry: appendEntry, lossAt: map[uint64]host.Time{}}
 }
 
 // SetState discards the reports of replaced incarnations, and the job of a lifted fence.
-func (m *Merger) SetState(state *control.State) {
+func (m *Merger) SetState(state *metadata.State) {
 	m.state = state
 	for node := range m.reported.All() {
 		if !m.isCurrent(node, m.reports[node].Incarnation) {
@@ -96,12 +96,12 @@ func (m *Merger) isCurrent(node api.NodeID, incarnation uint64) bool {
 }
 
 // GetAwaited returns the nodes that fence still waits for.
-func (m *Merger) GetAwaited(fence *control.Fence) api.NodeSet {
+func (m *Merger) GetAwaited(fence *metadata.Fence) api.NodeSet {
 	_, awaited := m.resolveFence(fence)
 	return awaited
 }
 
-func (m *Merger) resolveFence(fence *control.Fence) (lostTables []api.TableID, awaited api.NodeSet) {
+func (m *Merger) resolveFence(fence *metadata.Fence) (lostTables []api.TableID, awaited api.NodeSet) {
 	var accounted, uncertain, torn api.NodeSet
 	for node := range m.reported.All() {
 		report := m.reports[node]
@@ -119,17 +119,17 @@ func (m *Merger) resolveFence(fence *control.Fence) (lostTables []api.TableID, a
 	// The successor of a replaced incarnation may still hold what an uncertain reporter has lost.
 	unreported := m.state.GetReplicas() &^ m.reported &^ fence.Lost
 	lost := fence.Replaced &^ unreported
-	return fence.Resolve(control.Coverage{Accounted: accounted, Uncertain: uncertain, Lost: lost, Torn: torn})
+	return fence.Resolve(metadata.Coverage{Accounted: accounted, Uncertain: uncertain, Lost: lost, Torn: torn})
 }
 
 // isUncertain reports whether node's process may lack entries that the node confirmed in the fence's epoch.
-func (m *Merger) isUncertain(node api.NodeID, fence *control.Fence) bool {
+func (m *Merger) isUncertain(node api.NodeID, fence *metadata.Fence) bool {
 	completeEpoch := m.reports[node].CompleteEpoch
 	return completeEpoch == 0 || completeEpoch > fence.Epoch
 }
 
 // isAccounted reports whether node's report accounts for its confirmations behind fence.
-func (m *Merger) isAccounted(node api.NodeID, fence *control.Fence) bool {
+func (m *Merger) isAccounted(node api.NodeID, fence *metadata.Fence) bool {
 	reachesKnownEnd := m.findOrphanEnd(node, fence) >= fence.GetKnownEnd(node)
 	return fence.IsAccountedBy(node, m.reports[node].InheritedStamps) && reachesKnownEnd
 }
@@ -175,7 +175,7 @@ func (m *Merger) Advance(now host.Time, visibleIndex uint64) {
 	case j.nextIndex > j.lastIndex:
 		j.retryAt, j.isLiftProposed = now+liftRetryInterval, true
 		j.lift.SurvivingIndex = max(j.lastIndex, j.lastMerged)
-		m.link.ProposeAsLeader(control.LeaderCommand{Epoch: m.state.Epoch, LiftFence: new(j.lift)})
+		m.link.ProposeAsLeader(metadata.LeaderCommand{Epoch: m.state.Epoch, LiftFence: new(j.lift)})
 	default:
 		j.holder = m.chooseHolder(now, j)
 		if j.holder == api.NoNode {
@@ -192,7 +192,7 @@ func (m *Merger) isResponsive(now host.Time, node api.NodeID) bool {
 	return now-m.reports[node].heardAt <= holderTimeout
 }
 
-func (m *Merger) findOrphanEnd(node api.NodeID, fence *control.Fence) uint64 {
+func (m *Merger) findOrphanEnd(node api.NodeID, fence *metadata.Fence) uint64 {
 	for _, orphan := range m.reports[node].Orphans {
 		if orphan.Epoch == fence.Epoch {
 			return max(orphan.Index, fence.AfterIndex)
@@ -202,19 +202,19 @@ func (m *Merger) findOrphanEnd(node api.NodeID, fence *control.Fence) uint64 {
 }
 
 // listLogs returns selector.logs. A new incarnation's own log may be shorter than what it found in the node's files.
-func (m *Merger) listLogs(fence *control.Fence) (logs []control.SealedLog) {
+func (m *Merger) listLogs(fence *metadata.Fence) (logs []metadata.SealedLog) {
 	for node := range m.reported.All() {
 		end := m.findOrphanEnd(node, fence)
 		if end == fence.AfterIndex {
 			end = min(end, max(m.reports[node].DurableIndex, fence.GetKnownEnd(node)))
 		}
-		logs = append(logs, control.SealedLog{Node: node, LastIndex: end, Uncertain: m.isUncertain(node, fence)})
+		logs = append(logs, metadata.SealedLog{Node: node, LastIndex: end, Uncertain: m.isUncertain(node, fence)})
 	}
 	return logs
 }
 
 // start begins a job if fence is resolved and a holder of its longest orphan log is responsive.
-func (m *Merger) start(now host.Time, fence *control.Fence) {
+func (m *Merger) start(now host.Time, fence *metadata.Fence) {
 	lostTables, awaited := m.resolveFence(fence)
 	if awaited != 0 || len(lostTables) > 0 && !m.isLossDue(now, fence) {
 		return
@@ -232,8 +232,8 @@ func (m *Merger) start(now host.Time, fence *control.Fence) {
 	if !hasResponsiveHolder {
 		return
 	}
-	j.proofDeadline = now + control.ProofTimeout
-	j.lift = control.LiftFence{FenceEpoch: fence.Epoch, LostTables: lostTables}
+	j.proofDeadline = now + metadata.ProofTimeout
+	j.lift = metadata.LiftFence{FenceEpoch: fence.Epoch, LostTables: lostTables}
 	m.job = j
 	var lastMerged uint64
 	var aborted []uint64
@@ -257,7 +257,7 @@ func (m *Merger) start(now host.Time, fence *control.Fence) {
 func (m *Merger) hasPendingProof(j *job) bool {
 	logs := m.listLogs(j.fence)
 	return slices.ContainsFunc(j.intents, func(intent storage.Intent) bool {
-		_, isPending := control.EvaluateProof(intent.Entry.Proof, intent.Index, logs)
+		_, isPending := metadata.EvaluateProof(intent.Entry.Proof, intent.Index, logs)
 		return isPending && !j.decided[intent.Index]
 	})
 }
@@ -274,7 +274,7 @@ func (m *Merger) beginMerging(j *job) {
 	}
 }
 
-func (m *Merger) isLossDue(now host.Time, fence *control.Fence) bool {
+func (m *Merger) isLossDue(now host.Time, fence *metadata.Fence) bool {
 	if m.lossAt[fence.Epoch] == 0 {
 		m.lossAt[fence.Epoch] = now + lossGrace
 	}

@@ -4,8 +4,8 @@ package merge
 
 import (
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/entry"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/wire"
 )
 
@@ -35,7 +35,7 @@ type Message struct {
 	// TornEpoch is as in storage.LogState.
 	TornEpoch uint64
 	// InheritedStamps is as in control.Fence.IsAccountedBy.
-	InheritedStamps []control.Stamp
+	InheritedStamps []metadata.Stamp
 	// SetAsideBytes is the size of the files that the sender keeps outside its log and store.
 	SetAsideBytes uint64
 	Frames        []entry.Frame
@@ -70,7 +70,7 @@ func DecodeMessage(payload []byte) (message Message, err error) {
 	message.DurableIndex, message.CompleteEpoch, message.TornEpoch = reader.Uint(), reader.Uint(), reader.Uint()
 	message.SetAsideBytes = reader.Uint()
 	for range reader.Count(2) {
-		message.InheritedStamps = append(message.InheritedStamps, control.Stamp{Run: reader.Uint(), Counter: reader.Uint()})
+		message.InheritedStamps = append(message.InheritedStamps, metadata.Stamp{Run: reader.Uint(), Counter: reader.Uint()})
 	}
 	if message.Frames, err = entry.ParseFrames(reader.Rest()); err != nil {
 		return message, err

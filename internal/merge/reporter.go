@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/storage"
 )
 
@@ -25,7 +25,7 @@ type Reporter struct {
 }
 
 // NewReporter returns a Reporter for view's leader.
-func NewReporter(h host.Host, disk storage.Log, view *control.View, inheritedStamps []control.Stamp) *Reporter {
+func NewReporter(h host.Host, disk storage.Log, view *metadata.View, inheritedStamps []metadata.Stamp) *Reporter {
 	template := Message{Epoch: view.State.Epoch, Incarnation: view.Incarnation, InheritedStamps: inheritedStamps}
 	return &Reporter{host: h, disk: disk, leader: view.State.Leader, template: template}
 }

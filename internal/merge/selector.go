@@ -5,14 +5,14 @@ import (
 	"slices"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/entry"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/storage"
 )
 
 // selector picks the entries of an orphan log that may have committed.
 type selector struct {
-	fence *control.Fence
+	fence *metadata.Fence
 	// aborted holds the indexes that the whole orphan log aborts or suspends. A suspended write commits only
 	// once its copy is safe, and so is never an acknowledged orphan.
 	aborted map[uint64]bool
@@ -20,7 +20,7 @@ type selector struct {
 	decided    map[uint64]bool
 	lostTables []api.TableID
 	// logs says how far each reporter holds the entries of the fence's epoch.
-	logs []control.SealedLog
+	logs []metadata.SealedLog
 	// abortedInHistory holds the epoch's aborted indexes up to the fork, ascending. A later leader may have aborted
 	// an entry that orphans had read.
 	abortedInHistory []uint64
@@ -28,13 +28,13 @@ type selector struct {
 	merged []uint64
 }
 
-func newSelector(fence *control.Fence) selector {
+func newSelector(fence *metadata.Fence) selector {
 	return selector{fence: fence, aborted: map[uint64]bool{}, decided: map[uint64]bool{}}
 }
 
 // listAbortedInHistory reads selector.abortedInHistory from a store that has applied the fork.
-func listAbortedInHistory(store storage.Store, history control.History, fence *control.Fence) ([]uint64, error) {
-	offset := slices.IndexFunc(history, func(start control.EpochStart) bool { return start.Epoch == fence.Epoch })
+func listAbortedInHistory(store storage.Store, history metadata.History, fence *metadata.Fence) ([]uint64, error) {
+	offset := slices.IndexFunc(history, func(start metadata.EpochStart) bool { return start.Epoch == fence.Epoch })
 	if offset < 0 {
 		return nil, nil
 	}
@@ -50,7 +50,7 @@ func listAbortedInHistory(store storage.Store, history control.History, fence *c
 // ConvertOrphans merges offline: it calls emit with each entry that merges an orphan behind fence. It calls
 // scan twice, and scan visits every frame of the orphan log in order.
 func ConvertOrphans(
-	store storage.Store, history control.History, fence *control.Fence,
+	store storage.Store, history metadata.History, fence *metadata.Fence,
 	scan func(visit func(*entry.Frame) error) error, emit func(*entry.Entry) error,
 ) error {
 	aborted, err := listAbortedInHistory(store, history, fence)
@@ -115,6 +115,6 @@ func (s *selector) selectCopy(kind entry.Kind, index uint64, write *entry.Entry)
 // lacksDecision reports whether the write at index needs a decision that no acknowledgement can have rested on.
 func (s *selector) lacksDecision(index uint64, write *entry.Entry) bool {
 	isIntact := func(keyWrite entry.Write) bool { return !slices.Contains(s.lostTables, keyWrite.Table) }
-	isProven, _ := control.EvaluateProof(write.Proof, index, s.logs)
+	isProven, _ := metadata.EvaluateProof(write.Proof, index, s.logs)
 	return write.NeedsDecision && !s.decided[index] && !isProven && slices.ContainsFunc(write.Writes, isIntact)
 }

@@ -6,8 +6,8 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/backup"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/frontend"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // adminCluster implements admin.Cluster.
@@ -25,24 +25,24 @@ func (c adminCluster) ListSlowWrites() []api.SlowWrite {
 
 func (c adminCluster) GetName() string { return c.instance.node.self.Name }
 
-func (c adminCluster) GetState() *control.State { return c.GetAdminState() }
+func (c adminCluster) GetState() *metadata.State { return c.GetAdminState() }
 
 func (c adminCluster) GetAwaited() api.NodeSet { return c.instance.getWait().nodes }
 
-func (c adminCluster) Propose(ctx context.Context, command control.Command) error {
+func (c adminCluster) Propose(ctx context.Context, command metadata.Command) error {
 	return c.instance.proposeCommand(ctx, command)
 }
 
-func (c adminCluster) ProbeNode(ctx context.Context, member *control.Member) error {
+func (c adminCluster) ProbeNode(ctx context.Context, member *metadata.Member) error {
 	return c.callMember(ctx, member, callRequest{}).err
 }
 
-func (c adminCluster) FetchDigest(ctx context.Context, member *control.Member, position api.Position) (api.ReplicaDigest, error) {
+func (c adminCluster) FetchDigest(ctx context.Context, member *metadata.Member, position api.Position) (api.ReplicaDigest, error) {
 	result := c.callMember(ctx, member, callRequest{Digest: &position})
 	return result.Digest, result.err
 }
 
-func (c adminCluster) callMember(ctx context.Context, member *control.Member, request callRequest) callResult {
+func (c adminCluster) callMember(ctx context.Context, member *metadata.Member, request callRequest) callResult {
 	n := c.instance.node
 	addresses := map[string]string{member.Name: cmp.Or(n.getDialAddresses()[member.Name], member.PeerAddress)}
 	if member.Name == n.self.Name {

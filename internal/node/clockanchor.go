@@ -5,7 +5,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/node/datadir"
 	"github.com/tervola/quorate/internal/node/eventloop"
 )
@@ -18,7 +18,7 @@ const (
 
 // measureWallClockStep returns control.Config.WallClockStep. A cluster's only member has no other member's clock to
 // check its own against, so it compares the wall clock with the machine's uptime. See journal/cluster-time.md.
-func (i *instance) measureWallClockStep(roster *control.Roster) time.Duration {
+func (i *instance) measureWallClockStep(roster *metadata.Roster) time.Duration {
 	n := i.node
 	bootID, _ := os.ReadFile(bootIDPath) // Only Linux has it. Without it, every start counts as a new boot.
 	wallTime := n.clock.WallTime()
@@ -53,7 +53,7 @@ func (i *instance) measureWallClockStep(roster *control.Roster) time.Duration {
 }
 
 // hasOneMember does not count a member that has yet to join.
-func hasOneMember(roster *control.Roster) bool {
+func hasOneMember(roster *metadata.Roster) bool {
 	joinedCount := 0
 	for i := range roster.Members {
 		if !roster.Members[i].Joining {

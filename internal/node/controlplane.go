@@ -9,6 +9,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/node/eventloop"
 )
 
@@ -21,7 +22,7 @@ type controlPlane struct {
 
 	// mutex guards the engine's latest report, which the control loop collects whenever it runs.
 	mutex           sync.Mutex
-	report          control.LogReport
+	report          metadata.LogReport
 	isReportPending bool
 }
 
@@ -40,7 +41,7 @@ func (c *controlPlane) Advance() host.Time {
 }
 
 // hasLeader reports whether state, which may be nil, has a write leader that this node has no reason to doubt.
-func (c *controlPlane) hasLeader(state *control.State) bool {
+func (c *controlPlane) hasLeader(state *metadata.State) bool {
 	return state != nil && state.Leader != api.NoNode && c.hasController.Load()
 }
 
@@ -62,7 +63,7 @@ func (c *controlPlane) recordCleanStop() error {
 
 // ReportLog implements control.Link. The indexes and AppendDuration change thousands of times a second and are
 // needed only at the next heartbeat, so only a change of another field wakes the control loop.
-func (c *controlPlane) ReportLog(report control.LogReport) {
+func (c *controlPlane) ReportLog(report metadata.LogReport) {
 	c.mutex.Lock()
 	c.report.DurableIndex, c.report.AppliedIndex = report.DurableIndex, report.AppliedIndex
 	c.report.AppendDuration = report.AppendDuration
@@ -75,7 +76,7 @@ func (c *controlPlane) ReportLog(report control.LogReport) {
 }
 
 // ProposeAsLeader implements control.Link.
-func (c *controlPlane) ProposeAsLeader(command control.LeaderCommand) {
+func (c *controlPlane) ProposeAsLeader(command metadata.LeaderCommand) {
 	c.loop.Post(func() { c.node.ProposeAsLeader(command) })
 }
 
@@ -88,7 +89,7 @@ func (c *controlPlane) Resign(epoch uint64, successor api.NodeID) {
 }
 
 // proposeCommand commits command, and waits for its result.
-func (i *instance) proposeCommand(ctx context.Context, command control.Command) error {
+func (i *instance) proposeCommand(ctx context.Context, command metadata.Command) error {
 	result, err := callOnLoop(ctx, i, i.control.loop, func(done func(error)) { i.control.node.Propose(command, done) })
 	if err != nil {
 		return fmt.Errorf("%w: %w", control.ErrTimeout, err)

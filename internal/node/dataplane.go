@@ -10,11 +10,11 @@ import (
 	"github.com/tervola/quorate/internal/admin"
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/backup"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/engine"
 	"github.com/tervola/quorate/internal/feed"
 	"github.com/tervola/quorate/internal/frontend"
 	"github.com/tervola/quorate/internal/gateway"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/node/datadir"
 	"github.com/tervola/quorate/internal/node/eventloop"
 	"github.com/tervola/quorate/internal/sleep"
@@ -41,7 +41,7 @@ type dataPlane struct {
 	isShuttingDown          atomic.Bool
 }
 
-func openDataPlane(i *instance, inheritedStamps []control.Stamp) (d *dataPlane, err error) {
+func openDataPlane(i *instance, inheritedStamps []metadata.Stamp) (d *dataPlane, err error) {
 	n := i.node
 	d = &dataPlane{instance: i, clients: newHandoffListener()}
 	if err := n.placeLog(); err != nil {
@@ -79,7 +79,7 @@ func openDataPlane(i *instance, inheritedStamps []control.Stamp) (d *dataPlane, 
 		MaxInputAge: n.getMaxClientDelay(), IsRestart: d.engine.GetExtent().Last.Index > 0, OnContactGap: n.discardClients,
 		GetArrivalTime: d.gatewayLoop.GetArrivalTime, Stages: n.metrics.stages,
 		PostAndRun: d.gatewayLoop.PostAndRun,
-		Propose:    func(command control.Command) error { return i.proposeCommand(i.ctx, command) },
+		Propose:    func(command metadata.Command) error { return i.proposeCommand(i.ctx, command) },
 	})
 	d.server.SetHooks(admin.New(adminCluster{d.server, i, backup.NewSource(d.store, &n.ioBudget)}, n.logger), feed.New(d.log, d.store, d.server))
 	return d, nil
@@ -96,7 +96,7 @@ func (d *dataPlane) start() {
 	})
 }
 
-func (d *dataPlane) setView(view control.View) {
+func (d *dataPlane) setView(view metadata.View) {
 	// Most of a leader's views only renew the lease, which the gateway does not use.
 	if previous := d.instance.view.Load(); previous == nil || previous.LatestState != view.LatestState {
 		d.gatewayLoop.Post(func() { d.server.SetView(view.GetRoutingView()) })
@@ -139,9 +139,9 @@ func (d *dataPlane) shutDown() {
 }
 
 // hasOtherServingLeader reports whether a leader other than self has closed the earlier epochs' grants.
-func hasOtherServingLeader(state *control.State, self api.NodeID) bool {
+func hasOtherServingLeader(state *metadata.State, self api.NodeID) bool {
 	return state.Leader != api.NoNode && state.Leader != self &&
-		!slices.ContainsFunc(state.Grants, func(grant control.Grant) bool { return grant.Epoch < state.Epoch })
+		!slices.ContainsFunc(state.Grants, func(grant metadata.Grant) bool { return grant.Epoch < state.Epoch })
 }
 
 // closeClients drops the remaining client connections. The instance's context has ended.

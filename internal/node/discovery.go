@@ -14,6 +14,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/transport"
 )
 
@@ -27,15 +28,15 @@ const (
 // callRequest is a transport call. Without a field set it only asks for the node's Roster.
 type callRequest struct {
 	// Reserve is the ID of a cluster that is about to be bootstrapped.
-	Reserve   string         `json:"reserve,omitempty"`
-	Bootstrap *control.State `json:"bootstrap,omitempty"`
+	Reserve   string          `json:"reserve,omitempty"`
+	Bootstrap *metadata.State `json:"bootstrap,omitempty"`
 	// Digest asks for the store's digest at a position.
 	Digest *api.Position `json:"digest,omitempty"`
 }
 
 type callResponse struct {
 	// Roster is nil if the node belongs to no cluster.
-	Roster *control.Roster `json:"roster,omitempty"`
+	Roster *metadata.Roster `json:"roster,omitempty"`
 	// IsEmpty is set once the node has found its disk empty, and until it belongs to a cluster.
 	IsEmpty bool `json:"empty,omitempty"`
 	// RequiresAuthentication is set if the node serves no anonymous client.
@@ -45,13 +46,13 @@ type callResponse struct {
 }
 
 type bootstrapRequest struct {
-	state  *control.State
+	state  *metadata.State
 	result chan error
 }
 
 // discovery is the state by which an empty node comes to belong to a cluster.
 type discovery struct {
-	roster     atomic.Pointer[control.Roster]
+	roster     atomic.Pointer[metadata.Roster]
 	isEmpty    atomic.Bool
 	bootstraps chan bootstrapRequest
 
@@ -140,7 +141,7 @@ func (n *node) handleInitialization(callerName string, request callRequest) erro
 	switch {
 	case err != nil:
 		return err
-	case (control.Roster{Members: n.options.Members}).FindMember(callerName) == nil:
+	case (metadata.Roster{Members: n.options.Members}).FindMember(callerName) == nil:
 		return fmt.Errorf("caller %.64q is not a configured node", callerName)
 	case !n.discovery.isEmpty.Load():
 		return control.ErrInitialized
@@ -155,7 +156,7 @@ func (n *node) handleInitialization(callerName string, request callRequest) erro
 		return err
 	}
 	// Rebuilding the state validates it.
-	state, err := control.NewState(request.Bootstrap.ClusterID, request.Bootstrap.Members, request.Bootstrap.Tables, request.Bootstrap.Users)
+	state, err := metadata.NewState(request.Bootstrap.ClusterID, request.Bootstrap.Members, request.Bootstrap.Tables, request.Bootstrap.Users)
 	if err != nil {
 		return err
 	}
@@ -170,7 +171,7 @@ func (n *node) handleInitialization(callerName string, request callRequest) erro
 
 // waitForCluster returns the roster of the cluster that this empty node belongs to, once a peer names
 // one or Initialize has bootstrapped disk. It returns nil if ctx ends first.
-func (n *node) waitForCluster(ctx context.Context, disk control.Disk) *control.Roster {
+func (n *node) waitForCluster(ctx context.Context, disk control.Disk) *metadata.Roster {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	n.discovery.isEmpty.Store(true)
@@ -207,7 +208,7 @@ func (n *node) waitForCluster(ctx context.Context, disk control.Disk) *control.R
 
 // checkMembership explains why a node gets no answer from its peers: a majority of the configured nodes
 // belongs to another cluster, or a later roster exists, which it passes to offerRoster.
-func (n *node) checkMembership(ctx context.Context, offerRoster func(control.Roster)) error {
+func (n *node) checkMembership(ctx context.Context, offerRoster func(metadata.Roster)) error {
 	own, foreignCounts := n.discovery.roster.Load(), map[string]int{}
 	for result := range n.probePeers(ctx) {
 		switch other := result.Roster; {

@@ -16,6 +16,7 @@ import (
 	"github.com/tervola/quorate/internal/backup"
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/control/filedisk"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/node/datadir"
 )
 
@@ -74,7 +75,7 @@ func TestDeletedRowsLeaveNoTextOnTheWitnessOrInLaterBackups(t *testing.T) {
 	info, err := control.ReadDisk(disk)
 	require.NoError(t, err)
 	require.NoError(t, disk.Close())
-	for _, state := range []*control.State{manifest.State, info.State} {
+	for _, state := range []*metadata.State{manifest.State, info.State} {
 		require.Contains(t, string(state.Tables[0].Dictionaries[0].Data), "customer_name")
 		require.NotContains(t, string(state.Tables[0].Dictionaries[0].Data), name[:6])
 	}

@@ -16,9 +16,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/client"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/engine"
 	"github.com/tervola/quorate/internal/loopback/loopbacktest"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/node"
 	"github.com/tervola/quorate/internal/resp"
 )
@@ -34,7 +34,7 @@ const (
 type testNode struct {
 	t       *testing.T
 	options node.Options
-	member  control.Member
+	member  metadata.Member
 	cancel  context.CancelFunc
 	// result is nil while the node is not running.
 	result chan error
@@ -44,10 +44,10 @@ type testNode struct {
 
 // configureNodes returns stopped nodes with the given names. Names that start with "w" are witnesses.
 func configureNodes(t *testing.T, names ...string) (nodes []*testNode) {
-	members := make([]control.Member, len(names))
+	members := make([]metadata.Member, len(names))
 	for i, name := range names {
 		member := &members[i]
-		*member = control.Member{Name: name, Group: name[:1], Witness: name[0] == 'w'}
+		*member = metadata.Member{Name: name, Group: name[:1], Witness: name[0] == 'w'}
 		for _, address := range []*string{&member.PeerAddress, &member.ClientAddress, &member.HTTPAddress} {
 			*address = loopbacktest.ReserveAddress(t)
 		}
@@ -63,7 +63,7 @@ func configureNodes(t *testing.T, names ...string) (nodes []*testNode) {
 }
 
 func getInitOptions(nodes []*testNode) node.InitOptions {
-	return node.InitOptions{Members: nodes[0].options.Members, Tables: []control.Table{{Name: "bookings", DefaultScope: "majority"}}}
+	return node.InitOptions{Members: nodes[0].options.Members, Tables: []metadata.Table{{Name: "bookings", DefaultScope: "majority"}}}
 }
 
 // startCluster starts and initializes nodes, and waits until they are ready.

@@ -8,7 +8,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/sleep"
 	"github.com/tervola/quorate/internal/transport"
 )
@@ -23,9 +23,9 @@ var (
 // InitOptions configures Initialize.
 type InitOptions struct {
 	// Members get their IDs in order.
-	Members []control.Member
-	Tables  []control.Table
-	Users   []control.User
+	Members []metadata.Member
+	Tables  []metadata.Table
+	Users   []metadata.User
 	// TLS is the result of LoadTLS for the member called Name, or nil. Name defaults to the first member's.
 	Name string
 	TLS  *tls.Config
@@ -35,7 +35,7 @@ type InitOptions struct {
 // member answers or ctx ends, and changes nothing unless all of them are empty. With an error, the ID is
 // empty unless some nodes may have been initialized.
 func Initialize(ctx context.Context, options InitOptions) (clusterID string, err error) {
-	state, err := control.NewState(rand.Text(), options.Members, options.Tables, options.Users)
+	state, err := metadata.NewState(rand.Text(), options.Members, options.Tables, options.Users)
 	if err != nil {
 		return "", err
 	}
@@ -47,7 +47,7 @@ func Initialize(ctx context.Context, options InitOptions) (clusterID string, err
 	if err := c.waitUntilEmpty(ctx, addresses, len(state.Users) > 0); err != nil {
 		return "", err
 	}
-	if err := control.CheckLetterCase(nil, options.Members); err != nil {
+	if err := metadata.CheckLetterCase(nil, options.Members); err != nil {
 		return "", fmt.Errorf("nothing was initialized: %w", err)
 	}
 	// The reservation excludes a concurrent Initialize, and keeps a node from joining through a peer

@@ -16,6 +16,7 @@ import (
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/control/filedisk"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/node/datadir"
 	"github.com/tervola/quorate/internal/node/eventloop"
 	"github.com/tervola/quorate/internal/sleep"
@@ -49,7 +50,7 @@ type instance struct {
 	// hasControl says that the instance has started from control records, and not as a new incarnation.
 	hasControl bool
 	// view is nil until the disk check has passed.
-	view atomic.Pointer[control.View]
+	view atomic.Pointer[metadata.View]
 	wait atomic.Pointer[memberWait]
 }
 
@@ -109,7 +110,7 @@ func (i *instance) run(ctx context.Context) error {
 }
 
 // findCluster returns the roster to start with, or nil if it fails or ctx ends.
-func (i *instance) findCluster(ctx context.Context, disk control.Disk, info *control.DiskInfo) (*control.Roster, error) {
+func (i *instance) findCluster(ctx context.Context, disk control.Disk, info *control.DiskInfo) (*metadata.Roster, error) {
 	n := i.node
 	origin, err := n.directory.ReadOrigin()
 	roster := n.discovery.roster.Load()
@@ -133,7 +134,7 @@ func (i *instance) findCluster(ctx context.Context, disk control.Disk, info *con
 	return roster, nil
 }
 
-func (i *instance) createMachines(disk control.Disk, roster *control.Roster) error {
+func (i *instance) createMachines(disk control.Disk, roster *metadata.Roster) error {
 	n := i.node
 	lineage, err := n.checkOrigin(roster.ClusterID, i.hasControl)
 	if err != nil {
@@ -184,7 +185,7 @@ func (i *instance) fail(err error) {
 	}
 }
 
-func (i *instance) publishView(view control.View) {
+func (i *instance) publishView(view metadata.View) {
 	if i.data != nil {
 		i.data.setView(view)
 	}
@@ -194,7 +195,7 @@ func (i *instance) publishView(view control.View) {
 }
 
 // getState returns the latest control state, or nil before the disk check has passed.
-func (i *instance) getState() *control.State {
+func (i *instance) getState() *metadata.State {
 	if view := i.view.Load(); view != nil {
 		return view.LatestState
 	}
@@ -229,7 +230,7 @@ func (i *instance) getReceivingLoop(channel host.Channel) *eventloop.Loop {
 
 func (i *instance) watchMembership() {
 	plane := i.control
-	offerRoster := func(roster control.Roster) { plane.loop.Post(func() { plane.node.OfferRoster(roster) }) }
+	offerRoster := func(roster metadata.Roster) { plane.loop.Post(func() { plane.node.OfferRoster(roster) }) }
 	for isDue := true; isDue; isDue = sleep.For(i.ctx, membershipCheckInterval) {
 		controller, err := callOnLoop(i.ctx, i, plane.loop, func(done func(api.NodeID)) { done(plane.node.GetController()) })
 		if err != nil || controller != api.NoNode {

@@ -9,8 +9,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/node/eventloop"
 	"github.com/tervola/quorate/internal/stages"
 	"github.com/tervola/quorate/internal/transport"
@@ -122,7 +122,7 @@ func (c stateCollector) Collect(samples chan<- prometheus.Metric) {
 	}
 }
 
-func (w sampleWriter) writeView(view *control.View) {
+func (w sampleWriter) writeView(view *metadata.View) {
 	state := view.LatestState
 	w.writeGauge("quorate_epoch", "The latest epoch that has begun.", float64(state.Epoch))
 	w.writeGauge("quorate_incarnation", "Grows each time the node returns with an empty, older or damaged disk.", float64(view.Incarnation))
@@ -132,7 +132,7 @@ func (w sampleWriter) writeView(view *control.View) {
 	w.writeGauge("quorate_losses", "Loss records.", float64(len(state.Losses)))
 }
 
-func (w sampleWriter) writeClusterTime(clock *eventloop.Clock, clusterTime *control.ClusterTime) {
+func (w sampleWriter) writeClusterTime(clock *eventloop.Clock, clusterTime *metadata.ClusterTime) {
 	if clusterTime.MeasuredAt == 0 {
 		return
 	}

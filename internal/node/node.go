@@ -18,9 +18,9 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/clientlistener"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/diskio"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/node/datadir"
 	"github.com/tervola/quorate/internal/node/eventloop"
 	"github.com/tervola/quorate/internal/transport"
@@ -31,7 +31,7 @@ const repairBurst = 3
 
 type node struct {
 	options   Options
-	self      *control.Member
+	self      *metadata.Member
 	logger    *slog.Logger
 	directory *datadir.Directory
 	transport *transport.Transport
@@ -57,7 +57,7 @@ type node struct {
 // that a rebuild cannot repair, such as a failed fsync.
 func Run(ctx context.Context, options Options) (err error) {
 	n := &node{options: options, logger: cmp.Or(options.Logger, slog.Default())}
-	if n.self = (control.Roster{Members: options.Members}).FindMember(options.Name); n.self == nil {
+	if n.self = (metadata.Roster{Members: options.Members}).FindMember(options.Name); n.self == nil {
 		return fmt.Errorf("the configuration has no node %.64q", options.Name)
 	}
 	if address := findExposedAddress(n.self); address != "" && options.TLS == nil && !options.Insecure {
@@ -115,7 +115,7 @@ func (n *node) flushReceived(channel host.Channel) {
 	}
 }
 
-func (n *node) setRoster(roster control.Roster) {
+func (n *node) setRoster(roster metadata.Roster) {
 	peers := make([]transport.Peer, len(roster.Members))
 	for i, member := range roster.Members {
 		peers[i] = transport.Peer{ID: member.ID, Name: member.Name, Address: member.PeerAddress}

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/node"
 )
 
@@ -74,7 +75,7 @@ func TestUnsafeStartsAreRefused(t *testing.T) {
 
 	// The directory is still locked, so the node would not listen even without the address check.
 	exposed := options
-	exposed.Members = []control.Member{{Name: "b1", PeerAddress: "127.0.0.1:0", ClientAddress: ":0"}}
+	exposed.Members = []metadata.Member{{Name: "b1", PeerAddress: "127.0.0.1:0", ClientAddress: ":0"}}
 	require.ErrorContains(t, node.Run(t.Context(), exposed), "pass --insecure")
 
 	stopNodes(running)

@@ -10,6 +10,7 @@ import (
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/engine"
 	"github.com/tervola/quorate/internal/loopback"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/store"
 	"github.com/tervola/quorate/internal/textfile"
 	"github.com/tervola/quorate/internal/wal"
@@ -20,7 +21,7 @@ type Options struct {
 	Name string
 	// Members lists the configured nodes, this one included. Their IDs are ignored. The node listens on
 	// its own addresses, and uses the others only to find the cluster.
-	Members []control.Member
+	Members []metadata.Member
 	// DialAddresses overrides the peer addresses that this node dials, by name.
 	DialAddresses map[string]string
 	DataDirectory string
@@ -79,11 +80,11 @@ func LoadTLS(name, authorityPath, certificatePath, keyPath string) (*tls.Config,
 	return &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{certificate}, RootCAs: options.Roots}, nil
 }
 
-func getListenAddresses(member *control.Member) []string {
+func getListenAddresses(member *metadata.Member) []string {
 	return []string{member.PeerAddress, member.ClientAddress, member.HTTPAddress}
 }
 
 // findExposedAddress returns one of member's addresses that is not loopback, or "".
-func findExposedAddress(member *control.Member) string {
+func findExposedAddress(member *metadata.Member) string {
 	return loopback.FindExposed(getListenAddresses(member)...)
 }

@@ -5,8 +5,8 @@ import (
 	"fmt"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/gateway"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 var errLocalDiskFull = errors.New("this node's disk is full")
@@ -71,7 +71,7 @@ func (n *node) isRejoining(current *instance) bool {
 	return !current.hasControl && current.getState() == nil && n.setAsideBytes.Load() > 0
 }
 
-func checkLeaderContact(stats gateway.Stats, state *control.State) error {
+func checkLeaderContact(stats gateway.Stats, state *metadata.State) error {
 	switch leader := stats.Leader; {
 	case !leader.IsSilent && !leader.IsServing && leader.WriteOutage != "":
 		return errors.New("the write leader cannot start its epoch: " + leader.WriteOutage)

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // EpochRange is inclusive. The zero value is empty, since no entry has epoch 0.
@@ -18,13 +18,13 @@ func (r EpochRange) contains(epoch uint64) bool { return r.First <= epoch && epo
 // IsReleased reports whether a leader has everything that was acknowledged of the files that a Plan has set aside.
 // unmerged is that Plan's. The node of view has caught up, which covers the current epoch; an earlier one is
 // covered once its grants are closed and its fence has lifted without a loss.
-func IsReleased(unmerged EpochRange, view *control.View) bool {
+func IsReleased(unmerged EpochRange, view *metadata.View) bool {
 	state := view.State
 	member := state.GetMember(view.Self)
 	if member == nil || !member.CaughtUp || state.Leader == api.NoNode {
 		return false
 	}
-	return !slices.ContainsFunc(state.Grants, func(grant control.Grant) bool { return grant.Epoch < state.Epoch }) &&
-		!slices.ContainsFunc(state.Fences, func(fence control.Fence) bool { return unmerged.contains(fence.Epoch) }) &&
-		!slices.ContainsFunc(state.Losses, func(loss control.Loss) bool { return unmerged.contains(loss.Epoch) })
+	return !slices.ContainsFunc(state.Grants, func(grant metadata.Grant) bool { return grant.Epoch < state.Epoch }) &&
+		!slices.ContainsFunc(state.Fences, func(fence metadata.Fence) bool { return unmerged.contains(fence.Epoch) }) &&
+		!slices.ContainsFunc(state.Losses, func(loss metadata.Loss) bool { return unmerged.contains(loss.Epoch) })
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/storage"
 )
 
@@ -27,18 +28,18 @@ const maxInheritedStamps = 8
 // Lineage is what data files have inherited from earlier incarnations. It is stored beside them.
 type Lineage struct {
 	// Stamps holds the last stamp of each incarnation whose whole log the files hold.
-	Stamps []control.Stamp
+	Stamps []metadata.Stamp
 	// Extent is what the files held when Stamps was last changed. It stands in for the disk stamp until the new
 	// incarnation has one.
-	Extent control.Extent
+	Extent metadata.Extent
 	// DamagedIncarnation is as in control.Config.
 	DamagedIncarnation uint64 `json:",omitempty"`
 }
 
 // GetLastStamp returns control.Config.InheritedStamp.
-func (l *Lineage) GetLastStamp() control.Stamp {
+func (l *Lineage) GetLastStamp() metadata.Stamp {
 	if len(l.Stamps) == 0 {
-		return control.Stamp{}
+		return metadata.Stamp{}
 	}
 	return l.Stamps[len(l.Stamps)-1]
 }
@@ -127,8 +128,8 @@ func selectRun(findings *Findings) storage.LogRepair {
 }
 
 // measureLog returns how far the selected frames reach, and whether they include all uncommitted ones of the log.
-func measureLog(log *storage.LogSurvey, selection storage.LogRepair) (held control.Extent, isWhole bool) {
-	held = control.Extent{Last: selection.Applied, Orphans: log.Orphans}
+func measureLog(log *storage.LogSurvey, selection storage.LogRepair) (held metadata.Extent, isWhole bool) {
+	held = metadata.Extent{Last: selection.Applied, Orphans: log.Orphans}
 	last, selected := len(log.Runs)-1, max(selection.KeptRun, selection.OrphanedRun)
 	if selected != storage.NoRun {
 		held.Last, held.EpochEnds = log.Runs[selected].GetLast(), log.Runs[selected].EpochEnds
@@ -139,18 +140,18 @@ func measureLog(log *storage.LogSurvey, selection storage.LogRepair) (held contr
 }
 
 // inherit returns the lineage of a new incarnation that keeps the whole log.
-func inherit(findings *Findings, selection storage.LogRepair, held control.Extent) Lineage {
+func inherit(findings *Findings, selection storage.LogRepair, held metadata.Extent) Lineage {
 	stamps := slices.Clone(findings.Lineage.Stamps)
 	if findings.Control != nil {
 		stamps = append(stamps, findings.Control.Stamp)
 	}
-	extent := control.Extent{Last: held.Last, Orphans: held.Orphans}
+	extent := metadata.Extent{Last: held.Last, Orphans: held.Orphans}
 	if selection.OrphanedRun != storage.NoRun {
 		run := &findings.Log.Runs[selection.OrphanedRun]
 		ends := slices.DeleteFunc(slices.Clone(run.EpochEnds), func(end api.Position) bool {
 			return end.Index <= run.GetOrphanBase()
 		})
-		extent = control.Extent{Last: selection.Applied, Orphans: slices.Concat(held.Orphans, ends)}
+		extent = metadata.Extent{Last: selection.Applied, Orphans: slices.Concat(held.Orphans, ends)}
 	}
 	stamps = stamps[max(len(stamps)-maxInheritedStamps, 0):]
 	return Lineage{Stamps: stamps, Extent: extent, DamagedIncarnation: findings.Lineage.DamagedIncarnation}

@@ -9,9 +9,9 @@ import (
 	"github.com/gammazero/deque"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/entry"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // A leader that sends each frame to each replica saturates its link long before any other resource. Relays spread that
@@ -59,7 +59,7 @@ type fanOut struct {
 }
 
 // SetState gives the Sender of the leader its topology, which lets it use relays.
-func (s *Sender) SetState(state *control.State) {
+func (s *Sender) SetState(state *metadata.State) {
 	if s.fanOut == nil {
 		s.fanOut = &fanOut{Sender: s, policy: newRelayPolicy(s.log.host.Now(), s.log)}
 	}

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/entry"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/storage"
 )
 
@@ -75,7 +75,7 @@ type Follower struct {
 
 // NewFollower starts following view's leader. The numbers of its sessions start at now, which keeps them
 // above those of any earlier Follower of this process.
-func NewFollower(now host.Time, log *Log, checkpoints CheckpointFetcher, freshness *Freshness, view *control.View) *Follower {
+func NewFollower(now host.Time, log *Log, checkpoints CheckpointFetcher, freshness *Freshness, view *metadata.View) *Follower {
 	return &Follower{
 		log: log, checkpoints: checkpoints, freshness: freshness, epoch: view.State.Epoch, leader: view.State.Leader,
 		session: Session{view.Run, uint64(now)}, heardAt: now, effectiveIndex: log.Last.Index, rejoinIndex: math.MaxUint64,

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // The leader stamps what it sends, and each replica echoes the last stamp, so round trips include the queues of the
@@ -63,7 +63,7 @@ type groupLink struct {
 	separation   holdTimer
 }
 
-func (m *linkMonitor) setGroups(state *control.State) {
+func (m *linkMonitor) setGroups(state *metadata.State) {
 	previous, nodes := m.groups, state.GetReplicas().Without(state.Leader)
 	for node := range (nodes &^ m.nodes).All() {
 		m.links[node] = link{bases: [2]time.Duration{noSample, noSample}}

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/entry"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/storage"
 )
 
@@ -72,7 +72,7 @@ type Log struct {
 	applier    applier
 	truncation truncation
 	// reportedOrphans is LogReport.Orphans.
-	reportedOrphans *control.OrphanEnds
+	reportedOrphans *metadata.OrphanEnds
 	trimAt          host.Time
 	trimming        bool
 	rebuilding      bool

@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 const (
@@ -30,14 +30,14 @@ type Progress struct {
 
 	log       *Log
 	monitor   LagMonitor
-	state     *control.State
+	state     *metadata.State
 	nodes     api.NodeSet
 	replicas  [api.MaxMembers]replica
 	startedAt host.Time
 }
 
 type replica struct {
-	member  *control.Member
+	member  *metadata.Member
 	session Session
 	// Confirm is the newest of the member's current incarnation; heardAt is 0 before the first.
 	Confirm
@@ -63,7 +63,7 @@ func NewProgress(now host.Time, log *Log, monitor LagMonitor) *Progress {
 }
 
 // SetState follows the membership, and forgets the progress of replaced and removed incarnations.
-func (p *Progress) SetState(now host.Time, state *control.State) {
+func (p *Progress) SetState(now host.Time, state *metadata.State) {
 	previous := p.nodes
 	p.state, p.nodes = state, state.GetReplicas()
 	for node := range (previous | p.nodes).All() {
@@ -165,11 +165,11 @@ func (p *Progress) GetHealthy(now host.Time) api.NodeSet {
 }
 
 // ListCaughtUp returns the new incarnations that now hold the log as it stood when they rejoined.
-func (p *Progress) ListCaughtUp() []control.MarkCaughtUp {
-	var commands []control.MarkCaughtUp
+func (p *Progress) ListCaughtUp() []metadata.MarkCaughtUp {
+	var commands []metadata.MarkCaughtUp
 	for node := range p.nodes.All() {
 		if r := &p.replicas[node]; !r.member.CaughtUp && r.heardAt != 0 && r.Durable >= r.rejoinIndex {
-			commands = append(commands, control.MarkCaughtUp{Node: node, Incarnation: r.Incarnation})
+			commands = append(commands, metadata.MarkCaughtUp{Node: node, Incarnation: r.Incarnation})
 		}
 	}
 	return commands

@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/storage"
 )
 
@@ -21,7 +21,7 @@ type truncation struct {
 }
 
 // FillReport sets the fields of report that describe the log and the store.
-func (l *Log) FillReport(report *control.LogReport) {
+func (l *Log) FillReport(report *metadata.LogReport) {
 	report.DurableIndex, report.AppliedIndex, report.Truncation = l.Durable.Index, l.Applied.Index, l.truncation.count
 	report.DurableEpoch, report.Orphans = l.Durable.Epoch, l.reportedOrphans
 	report.HasTornAppend = l.TornEpoch != 0
@@ -31,18 +31,18 @@ func (l *Log) FillReport(report *control.LogReport) {
 }
 
 // GetExtent returns how far the files reach.
-func (l *Log) GetExtent() control.Extent {
-	return control.Extent{Last: l.Durable, Orphans: slices.Clone(l.Orphans), EpochEnds: slices.Clone(l.epochEnds)}
+func (l *Log) GetExtent() metadata.Extent {
+	return metadata.Extent{Last: l.Durable, Orphans: slices.Clone(l.Orphans), EpochEnds: slices.Clone(l.epochEnds)}
 }
 
 // setOrphans records the existing orphan logs, and reports them with those that are about to be written.
 func (l *Log) setOrphans(existing []api.Position, announced ...api.Position) {
 	l.Orphans = existing
-	l.reportedOrphans = new(control.OrphanEnds(slices.Concat(existing, announced)))
+	l.reportedOrphans = new(metadata.OrphanEnds(slices.Concat(existing, announced)))
 }
 
 // FindHistoryEnd returns the last durable position that lies in history.
-func (l *Log) FindHistoryEnd(history control.History) api.Position {
+func (l *Log) FindHistoryEnd(history metadata.History) api.Position {
 	for _, end := range slices.Backward(l.epochEnds) {
 		if lastIndex, ok := history.FindEnd(end.Epoch); ok {
 			return api.Position{Epoch: end.Epoch, Index: min(end.Index, lastIndex)}
@@ -53,7 +53,7 @@ func (l *Log) FindHistoryEnd(history control.History) api.Position {
 
 // Reconcile reports whether the log is a prefix of the history of view's elected leader. If it is not,
 // Reconcile takes the next step toward that: frames outside the history move to orphan logs or are dropped.
-func (l *Log) Reconcile(now host.Time, view *control.View) bool {
+func (l *Log) Reconcile(now host.Time, view *metadata.View) bool {
 	state := view.State
 	if state.Leader == api.NoNode || state.Epoch < l.Last.Epoch {
 		return false
@@ -108,7 +108,7 @@ func (l *Log) truncate(end api.Position, orphanEpochs []uint64) {
 }
 
 // listKeptEpochs returns the epochs whose entries outside the history may have been acknowledged.
-func listKeptEpochs(state *control.State) []uint64 {
+func listKeptEpochs(state *metadata.State) []uint64 {
 	epochs := state.ListOrphanEpochs()
 	for _, loss := range state.Losses {
 		epochs = append(epochs, loss.Epoch)
@@ -117,7 +117,7 @@ func listKeptEpochs(state *control.State) []uint64 {
 }
 
 // releaseTornEpoch clears TornEpoch once no fence can depend on the discarded append.
-func (l *Log) releaseTornEpoch(state *control.State) {
+func (l *Log) releaseTornEpoch(state *metadata.State) {
 	if l.TornEpoch == 0 || l.CompleteEpoch == 0 {
 		return
 	}
@@ -132,7 +132,7 @@ func (l *Log) releaseTornEpoch(state *control.State) {
 
 // releaseOrphans releases one orphan log that no fence can need. If a loss record includes some of its entries,
 // it may be their only copy, and is kept for an operator.
-func (l *Log) releaseOrphans(state *control.State) {
+func (l *Log) releaseOrphans(state *metadata.State) {
 	offset := slices.IndexFunc(l.Orphans, func(orphan api.Position) bool {
 		return orphan.Epoch < state.Epoch && !slices.Contains(state.ListOrphanEpochs(), orphan.Epoch)
 	})

@@ -12,9 +12,9 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/auth"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/fairshare"
 	"github.com/tervola/quorate/internal/frontend"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/sleep"
 )
 
@@ -190,7 +190,7 @@ func (r *Router) setPool(user string, p *pool) {
 
 // publishState runs on the loop.
 func (r *Router) publishState() {
-	state, pools := &control.State{ClusterID: r.dialer.pin.GetID(), Leader: api.NoNode}, *r.pools.Load()
+	state, pools := &metadata.State{ClusterID: r.dialer.pin.GetID(), Leader: api.NoNode}, *r.pools.Load()
 	for _, name := range slices.Sorted(maps.Keys(pools)) {
 		// Any user in the state denies anonymous clients, and this one admits nobody.
 		user := pools[name].user
@@ -201,7 +201,7 @@ func (r *Router) publishState() {
 			state.Users = append(state.Users, user)
 		}
 	}
-	r.server.SetView(control.View{State: state})
+	r.server.SetView(metadata.View{State: state})
 }
 
 // closeIdlePools runs until the router closes.

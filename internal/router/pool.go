@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/auth"
-	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // pool holds one user's connections to the nodes. They are authenticated as that user, so a node applies its rights and
@@ -18,7 +18,7 @@ type pool struct {
 	login  credentials
 	// user is the pool's entry in the router's own control.State. Its PasswordHash is random, so an auth.Identity ends
 	// with its pool.
-	user       control.User
+	user       metadata.User
 	credential uint64
 	ctx        context.Context
 	close      context.CancelFunc
@@ -70,7 +70,7 @@ func (r *Router) newPool(login credentials) *pool {
 	if login != (credentials{}) {
 		// The nodes check the user's real rights.
 		rights := map[string]string{auth.AllTables: auth.Admin.String()}
-		p.user = control.User{Name: login.user, PasswordHash: rand.Text(), Rights: rights}
+		p.user = metadata.User{Name: login.user, PasswordHash: rand.Text(), Rights: rights}
 	}
 	p.credential = p.getIdentity().GetCredential()
 	p.lastLoginAt.Store(time.Now().UnixNano())

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // findWaiter returns a running member that names target as awaited by a disk check or a failover, or nil.
@@ -69,7 +70,7 @@ func (s *simulation) resolveWait(absent, waiter *node) (isDeclared bool) {
 func (s *simulation) declareLostOn(proposer, target *node) {
 	target.isDeclaredLost = true
 	target.pendingDeclarationCount++
-	s.proposeOn(proposer, control.Command{DeclareLost: target.name}, func(err error) {
+	s.proposeOn(proposer, metadata.Command{DeclareLost: target.name}, func(err error) {
 		if !errors.Is(err, control.ErrTimeout) {
 			target.pendingDeclarationCount--
 		}

@@ -10,9 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/engine"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 var (
@@ -122,7 +122,7 @@ func TestDeposedLeaderWithStoppedClocksRefreshesNoReplica(t *testing.T) {
 func TestDeposedLeaderWithStoppedClocksGivesNoReceiptThatInvolvesAReplica(t *testing.T) {
 	s := newScenario(t, threeByThree)
 	s.commitWrite("any_two", newPut("events", "k", "1"))
-	s.requireCondition(func() bool { return s.hasGrant(func(grant control.Grant) bool { return !grant.IsLogGrant() }) })
+	s.requireCondition(func() bool { return s.hasGrant(func(grant metadata.Grant) bool { return !grant.IsLogGrant() }) })
 	s.runFor(20 * time.Millisecond)
 	resume := s.freezeNode("a1")
 	s.isolateNodes("a1,a2")
@@ -349,8 +349,8 @@ func TestExpiryIgnoresTheScopeOfItsTable(t *testing.T) {
 	for members, down := range map[topology]string{threeByThree: "c3", twoByTwo: "b1,b2"} {
 		t.Run(members.String(), func(t *testing.T) {
 			s := newScenario(t, members)
-			change := control.AlterTable{Name: "bookings", DefaultScope: new("all"), MinimumRule: new("ALL CLUSTER")}
-			s.propose(control.Command{AlterTable: &change}, nil)
+			change := metadata.AlterTable{Name: "bookings", DefaultScope: new("all"), MinimumRule: new("ALL CLUSTER")}
+			s.propose(metadata.Command{AlterTable: &change}, nil)
 			s.requireCondition(func() bool { return s.state.FindTable("bookings").MinimumRule != "" })
 			s.commitWrite("", newExpiringPut("k", "1", 1))
 			s.killNodes(down)

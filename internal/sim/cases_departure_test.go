@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // forgetDeletion removes one of three members. The other two restart without the deletion's commit, but with a roster
@@ -18,9 +18,9 @@ func (s *scenario) forgetDeletion() (removed *node) {
 	removed = s.drawMember(func(n *node) bool { return n != controller && n != leader })
 	follower := s.drawMember(func(n *node) bool { return n != controller && n != removed })
 	removed.isRemovalRequested = true
-	s.proposeOn(controller, control.Command{RemoveMember: removed.name}, nil)
+	s.proposeOn(controller, metadata.Command{RemoveMember: removed.name}, nil)
 	s.requireCondition(func() bool {
-		return !s.hasGrant(func(grant control.Grant) bool { return grant.Eligible.Contains(removed.slot) })
+		return !s.hasGrant(func(grant metadata.Grant) bool { return grant.Eligible.Contains(removed.slot) })
 	})
 	follower.setStalled(true, host.QueueControl)
 	s.requireCondition(func() bool { return removed.getMember() == nil })

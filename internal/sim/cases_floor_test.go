@@ -7,9 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/engine"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 const longAllScope = "ALL CLUSTER ABORT ON (timeout=30s)"
@@ -21,8 +21,8 @@ func (s *scenario) withholdLog(name string) (heal func()) {
 }
 
 func (s *scenario) setMinimumRule(table, rule string) {
-	change := &control.AlterTable{Name: table, DefaultScope: &rule, MinimumRule: &rule}
-	s.propose(control.Command{AlterTable: change}, nil)
+	change := &metadata.AlterTable{Name: table, DefaultScope: &rule, MinimumRule: &rule}
+	s.propose(metadata.Command{AlterTable: change}, nil)
 	s.requireCondition(func() bool { return s.state.FindTable(table).MinimumRule == rule })
 	s.runFor(100 * time.Millisecond)
 }

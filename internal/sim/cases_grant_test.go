@@ -6,13 +6,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/engine"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/monitor"
 )
 
-func isHalfGrant(grant control.Grant) bool { return grant.IsLogGrant() && grant.Eligible.Count() == 2 }
+func isHalfGrant(grant metadata.Grant) bool { return grant.IsLogGrant() && grant.Eligible.Count() == 2 }
 
 // Two nodes of the group hold a write, but only the grant for ASYNC is open.
 func TestCase01ReceiptNamesOnlyGrantedStep(t *testing.T) {
@@ -88,7 +88,7 @@ func TestCase28HalfGrantKeepsEarlierGrantsOpen(t *testing.T) {
 	s.commitWrite("majority", newPut("bookings", "k", "1"))
 	s.killNodes("a1,a2")
 	s.requireCondition(func() bool { return s.hasGrant(isHalfGrant) })
-	require.True(t, s.hasGrant(func(grant control.Grant) bool { return grant.Epoch == 1 }))
+	require.True(t, s.hasGrant(func(grant metadata.Grant) bool { return grant.Epoch == 1 }))
 	s.waitForLeader(2)
 	s.requireValue("bookings", "k", "1")
 }

@@ -11,10 +11,11 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // startPlacementScenario uses the server's default settings, and the tables that are given beside the usual ones.
-func startPlacementScenario(t *testing.T, members topology, preferredGroup string, tables ...control.Table) *scenario {
+func startPlacementScenario(t *testing.T, members topology, preferredGroup string, tables ...metadata.Table) *scenario {
 	config := newScenarioConfig(members)
 	config.control = control.Options{HandsOverWhenSlow: true, PreferredGroup: preferredGroup}
 	config.tables = append(config.tables, tables...)
@@ -71,14 +72,14 @@ func TestLeaderWithTheLongestLogHandsOverForItsFloor(t *testing.T) {
 
 func TestLeaderHandsOverWhenItsGroupFails(t *testing.T) {
 	for name, test := range map[string]struct {
-		table       control.Table
+		table       metadata.Table
 		scope, down string
 	}{
-		"default scope": {control.Table{DefaultScope: "group_strict"}, "strict", "a2,a3"},
-		"minimum rule":  {control.Table{DefaultScope: "all", MinimumRule: "ALL ORIGIN_GROUP"}, "strict", "a2"},
-		"named scope":   {control.Table{}, "group_strict", "a2,a3"},
-		"inline scope":  {control.Table{}, "ALL ORIGIN_GROUP ABORT ON (timeout=3s)", "a3"},
-		"other groups":  {control.Table{}, "ANY 5 NOT ORIGIN_GROUP", "b1,b2"},
+		"default scope": {metadata.Table{DefaultScope: "group_strict"}, "strict", "a2,a3"},
+		"minimum rule":  {metadata.Table{DefaultScope: "all", MinimumRule: "ALL ORIGIN_GROUP"}, "strict", "a2"},
+		"named scope":   {metadata.Table{}, "group_strict", "a2,a3"},
+		"inline scope":  {metadata.Table{}, "ALL ORIGIN_GROUP ABORT ON (timeout=3s)", "a3"},
+		"other groups":  {metadata.Table{}, "ANY 5 NOT ORIGIN_GROUP", "b1,b2"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			test.table.Name = "local"
@@ -135,7 +136,7 @@ func TestLeaderStaysUnlessAnotherMeetsMoreFloorsInUse(t *testing.T) {
 }
 
 func TestInlineScopesDoNotOutweighATable(t *testing.T) {
-	s := startPlacementScenario(t, threeByThree, "", control.Table{Name: "local", DefaultScope: "group_strict"})
+	s := startPlacementScenario(t, threeByThree, "", metadata.Table{Name: "local", DefaultScope: "group_strict"})
 	s.killNodes("b1,b2")
 	for _, scope := range []string{"ALL NOT ORIGIN_GROUP", "ANY 5 NOT ORIGIN_GROUP", "ANY 6 NOT ORIGIN_GROUP"} {
 		s.runWrites("c1", scope, time.Second)
@@ -156,7 +157,7 @@ func TestBriefOutagesOfTheGroupCauseNoHandover(t *testing.T) {
 
 // No node reaches its own group, so each leader believes that another group is better.
 func TestHandoversForFloorsBackOff(t *testing.T) {
-	s := startPlacementScenario(t, threeByThree, "", control.Table{Name: "local", DefaultScope: "group_strict"})
+	s := startPlacementScenario(t, threeByThree, "", metadata.Table{Name: "local", DefaultScope: "group_strict"})
 	s.dropMessages(func(m *message) bool {
 		return m.sender.node != m.receiver && m.sender.node.group == m.receiver.group
 	})
@@ -167,7 +168,7 @@ func TestHandoversForFloorsBackOff(t *testing.T) {
 }
 
 func TestSlowLeaderHandsOverOnlyWhereItsFloorsAreMet(t *testing.T) {
-	s := startPlacementScenario(t, threeByThree, "", control.Table{Name: "local", DefaultScope: "ALL ORIGIN_GROUP"})
+	s := startPlacementScenario(t, threeByThree, "", metadata.Table{Name: "local", DefaultScope: "ALL ORIGIN_GROUP"})
 	s.killNodes("b3,c3")
 	for _, n := range s.getNodes("a1,a2,a3") {
 		n.extraDiskDelay = 100 * time.Millisecond

@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // commitAndRollBack commits a put of 1 to table/k, which the named node then loses before any stamp records it.
@@ -77,7 +77,7 @@ func (s *scenario) removeNode(name string) {
 	s.t.Helper()
 	removed := s.findNode(name)
 	removed.isRemovalRequested = true
-	s.proposeOn(s.findLeader(), control.Command{RemoveMember: name}, nil)
+	s.proposeOn(s.findLeader(), metadata.Command{RemoveMember: name}, nil)
 	s.requireCondition(func() bool { return removed.getMember() == nil && s.state.Departing == "" })
 	s.runFor(500 * time.Millisecond)
 }
@@ -204,7 +204,7 @@ func TestLeavingLeaderStaysUntilItsEpochHasStarted(t *testing.T) {
 	s.commitWrite("async", newPut("events", "k", "1"))
 	leaving := s.findNode("a1")
 	leaving.isRemovalRequested = true
-	s.proposeOn(leaving, control.Command{RemoveMember: "a1"}, nil)
+	s.proposeOn(leaving, metadata.Command{RemoveMember: "a1"}, nil)
 	require.Equal(t, "a1", s.waitForElection(2))
 	s.runFor(2 * time.Second)
 	require.EqualValues(t, 2, s.state.Epoch)

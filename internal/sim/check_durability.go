@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/entry"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // checkDurability checks P1 and P5: an acknowledged write is missing only if destroyed disks alone met
@@ -74,7 +74,7 @@ func (o *oracle) isLossExplained(write *loggedWrite) bool {
 }
 
 func (o *oracle) isNamedByLossRecord(write *loggedWrite) bool {
-	return slices.ContainsFunc(o.state.Losses, func(loss control.Loss) bool {
+	return slices.ContainsFunc(o.state.Losses, func(loss metadata.Loss) bool {
 		return loss.Epoch == write.version.Epoch && loss.AfterIndex < write.version.Index &&
 			slices.ContainsFunc(write.entry.Writes, func(keyWrite entry.Write) bool { return slices.Contains(loss.Tables, keyWrite.Table) })
 	})

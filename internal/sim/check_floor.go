@@ -4,13 +4,13 @@ import (
 	"slices"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // checkFloors checks P2 for the writes without a receipt too: none takes effect before the disks that have stored it
 // meet a step of its scope. Only a loss record excuses that, and only if the lost disks alone may have met a step.
 func (o *serialOrder) checkFloors() {
-	statesByEpoch := map[uint64][]*control.State{}
+	statesByEpoch := map[uint64][]*metadata.State{}
 	for _, state := range o.controlStates {
 		if state.Leader != api.NoNode {
 			statesByEpoch[state.Epoch] = append(statesByEpoch[state.Epoch], state)
@@ -18,7 +18,7 @@ func (o *serialOrder) checkFloors() {
 	}
 	for _, write := range o.effective {
 		attempts := o.attempts[write.getIdentity()]
-		hasMetStep := slices.ContainsFunc(statesByEpoch[write.version.Epoch], func(state *control.State) bool {
+		hasMetStep := slices.ContainsFunc(statesByEpoch[write.version.Epoch], func(state *metadata.State) bool {
 			return slices.ContainsFunc(attempts, func(c *call) bool { return o.hasMetStep(write, c, state) })
 		})
 		if !hasMetStep && !isExpiry(write) {
@@ -30,7 +30,7 @@ func (o *serialOrder) checkFloors() {
 
 // hasMetStep reports whether write met a step of c's scope as state defines it. A step that any half of the data
 // nodes meets, or ASYNC, is also met by whatever a later leader applies.
-func (o *oracle) hasMetStep(write *loggedWrite, c *call, state *control.State) bool {
+func (o *oracle) hasMetStep(write *loggedWrite, c *call, state *metadata.State) bool {
 	if c.invokedAt > write.loggedAt || hasLostScope(state, &c.Request) {
 		return false
 	}
@@ -53,7 +53,7 @@ func (c ruleContext) isMetByEveryHalf(rule string) bool {
 
 // mayHaveLostDecision reports whether a merge took write, and its epoch got a loss record.
 func (o *oracle) mayHaveLostDecision(write *loggedWrite) bool {
-	isInEpoch := func(loss control.Loss) bool { return loss.Epoch == write.version.Epoch }
+	isInEpoch := func(loss metadata.Loss) bool { return loss.Epoch == write.version.Epoch }
 	return write.wasMerged && slices.ContainsFunc(o.state.Losses, isInEpoch)
 }
 

@@ -4,9 +4,9 @@ import (
 	"maps"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/entry"
 	"github.com/tervola/quorate/internal/merge"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // offerLog records the orphan logs that were reported to one process while it led.
@@ -40,7 +40,7 @@ func (o *offerLog) hasGapAt(node api.NodeID, position api.Position) bool {
 
 // checkLiftAgainstOffers checks that a leader gives up no entry that a node had offered when it decided to.
 // Entries beyond an index that every reporter lacks cannot be merged.
-func (p *process) checkLiftAgainstOffers(command *control.LeaderCommand) {
+func (p *process) checkLiftAgainstOffers(command *metadata.LeaderCommand) {
 	lift := command.LiftFence
 	if lift == nil || len(lift.LostTables) == 0 || p.offers.lifts[[2]uint64{command.Epoch, lift.FenceEpoch}] {
 		return

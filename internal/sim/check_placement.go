@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // groupScopeName is the scope that requireGroupFloor writes under. No fault changes its text.
@@ -20,7 +20,7 @@ func (s *simulation) requireGroupFloor() {
 	}
 	// The restarted nodes become certain of their logs, and the grants widen.
 	s.runFor(2 * time.Second)
-	index := slices.IndexFunc(s.state.Tables, func(table control.Table) bool { return table.MinimumRule == "" })
+	index := slices.IndexFunc(s.state.Tables, func(table metadata.Table) bool { return table.MinimumRule == "" })
 	if index < 0 || !s.isRecovered() {
 		return
 	}

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // checkDecidedHistory checks a cluster that waits for `quorate recover`, which will decide the fate of the writes
@@ -20,7 +20,7 @@ func (o *oracle) checkDecidedHistory() {
 	for _, write := range o.writeList {
 		position := cmp.Or(resumedAt[write], write.version)
 		epoch := position.Epoch
-		hasGrant := slices.ContainsFunc(o.state.Grants, func(grant control.Grant) bool { return grant.Epoch == epoch })
+		hasGrant := slices.ContainsFunc(o.state.Grants, func(grant metadata.Grant) bool { return grant.Epoch == epoch })
 		isSkipped := position.Index <= appliedIndex && o.state.History.Contains(position)
 		if write.isEffective() || isSkipped || !hasGrant && o.state.FindFence(epoch) == nil {
 			continue

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/entry"
 	"github.com/tervola/quorate/internal/forward"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/scope"
 )
 
@@ -157,7 +157,7 @@ func (o *oracle) countReceipt(receipt *api.Receipt, isOnMinority bool) {
 }
 
 // findScopeName returns the name or the text of the scope that request asks for.
-func findScopeName(state *control.State, request *api.Request) string {
+func findScopeName(state *metadata.State, request *api.Request) string {
 	switch {
 	case len(request.Scope) > 0:
 		return string(request.Scope)
@@ -172,7 +172,7 @@ func findScopeName(state *control.State, request *api.Request) string {
 }
 
 // hasLostScope reports whether state no longer defines the scope of request, or its tables no longer give one default.
-func hasLostScope(state *control.State, request *api.Request) bool {
+func hasLostScope(state *metadata.State, request *api.Request) bool {
 	isDropped := func(operation api.Operation) bool { return state.FindTable(string(operation.Table)) == nil }
 	if len(request.Scope) == 0 && slices.ContainsFunc(request.Operations, isDropped) {
 		return true
@@ -192,7 +192,7 @@ func hasLostScope(state *control.State, request *api.Request) bool {
 }
 
 // listMinimumRules returns the minimum rules of the tables in state that write changed.
-func listMinimumRules(state *control.State, write *loggedWrite) (rules []string) {
+func listMinimumRules(state *metadata.State, write *loggedWrite) (rules []string) {
 	for _, table := range state.Tables {
 		isInTable := func(keyWrite entry.Write) bool { return keyWrite.Table == table.ID }
 		if table.MinimumRule != "" && slices.ContainsFunc(write.entry.Writes, isInTable) {

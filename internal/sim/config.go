@@ -11,6 +11,7 @@ import (
 	"github.com/tervola/quorate/internal/engine"
 	"github.com/tervola/quorate/internal/entry"
 	"github.com/tervola/quorate/internal/gateway"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/monitor"
 	"github.com/tervola/quorate/internal/rebuild"
 	"github.com/tervola/quorate/internal/replication"
@@ -44,14 +45,14 @@ func (t topology) String() string {
 
 func getGroupName(index int) string { return string(rune('a' + index)) }
 
-func (t topology) listMembers() (members []control.Member) {
+func (t topology) listMembers() (members []metadata.Member) {
 	for group := range t.groupCount {
 		for number := range t.groupSize {
-			members = append(members, control.Member{Name: fmt.Sprint(getGroupName(group), number+1), Group: getGroupName(group)})
+			members = append(members, metadata.Member{Name: fmt.Sprint(getGroupName(group), number+1), Group: getGroupName(group)})
 		}
 	}
 	if t.hasWitness {
-		members = append(members, control.Member{Name: "w1", Witness: true})
+		members = append(members, metadata.Member{Name: "w1", Witness: true})
 	}
 	return members
 }
@@ -59,7 +60,7 @@ func (t topology) listMembers() (members []control.Member) {
 // clusterConfig describes a cluster without faults.
 type clusterConfig struct {
 	topology topology
-	tables   []control.Table
+	tables   []metadata.Table
 	control  control.Options
 	engine   engine.Options
 	gateway  gateway.Options
@@ -132,10 +133,10 @@ func drawEngineOptions(random randomSource) engine.Options {
 	return options
 }
 
-func drawTable(random randomSource, name string) control.Table {
-	table := control.Table{
+func drawTable(random randomSource, name string) metadata.Table {
+	table := metadata.Table{
 		Name: name, DefaultScope: drawElement(random, "strict", "group_strict", "majority", "any_two", "async"),
-		GrantThreshold:   drawElement(random, 0, 0, time.Millisecond, control.DefaultGrantThreshold),
+		GrantThreshold:   drawElement(random, 0, 0, time.Millisecond, metadata.DefaultGrantThreshold),
 		WriteWhileFenced: random.drawBool(0.4),
 	}
 	if random.drawBool(0.1) {

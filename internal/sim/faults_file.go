@@ -8,6 +8,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/entry"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // injectFileFault stops a node, applies damage, and restarts the node later. Damage to one file may cost the
@@ -15,7 +16,7 @@ import (
 // node's files may be the only copy of acknowledged writes.
 func (f *faultInjector) injectFileFault(target *node, damage func(*node)) {
 	awaited := f.drawMember(func(n *node) bool {
-		return slices.ContainsFunc(f.state.Fences, func(fence control.Fence) bool {
+		return slices.ContainsFunc(f.state.Fences, func(fence metadata.Fence) bool {
 			return fence.GetEligible().Contains(n.slot)
 		})
 	})

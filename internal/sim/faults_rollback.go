@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // A rollback takes from a disk what it had synced, and may leave no trace: an image of any age replaces the disk,
@@ -54,7 +55,7 @@ func (s *simulation) restoreImage(target *node, image *disk) bool {
 	}
 	s.tracef("fault: %s gets its disk image with stamp %v", target, info.Stamp)
 	s.countEvent("old_disk_restored")
-	if !isRefuted && slices.ContainsFunc(info.Roster.Members, func(member control.Member) bool {
+	if !isRefuted && slices.ContainsFunc(info.Roster.Members, func(member metadata.Member) bool {
 		return s.state.FindMember(member.Name) == nil
 	}) {
 		s.countEvent("unrefuted_image_from_before_a_removal")
@@ -259,10 +260,10 @@ func (n *node) findRemountedIncarnation(reason error) uint64 {
 	if !s.checkError("read the disk of "+n.name, err) || info == nil || member == nil {
 		return 0
 	}
-	isRefutedBy := func(predecessor control.Predecessor) bool {
+	isRefutedBy := func(predecessor metadata.Predecessor) bool {
 		return predecessor.Incarnation == info.Incarnation && info.Stamp.Less(predecessor.Stamp)
 	}
-	isRefutedByFence := func(fence control.Fence) bool { return isRefutedBy(fence.Predecessors[n.slot]) }
+	isRefutedByFence := func(fence metadata.Fence) bool { return isRefutedBy(fence.Predecessors[n.slot]) }
 	isRefuted := isRefutedBy(member.Predecessor) || slices.ContainsFunc(s.state.Fences, isRefutedByFence)
 	if isRefuted || n.isDeclaredLost || !errors.Is(reason, control.ErrReplaced) {
 		return 0

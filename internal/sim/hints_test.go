@@ -7,10 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/engine"
 	"github.com/tervola/quorate/internal/gateway"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // enableHints makes the leader ask every gateway for hints.
@@ -106,7 +106,7 @@ func TestAfterReadIgnoresHintFromBeforeMerge(t *testing.T) {
 func TestHintForDroppedTableIsIgnored(t *testing.T) {
 	s := newScenario(t, threeByThree, enableHints)
 	s.blockDelivery("c3", host.ChannelControl)
-	for _, command := range []control.Command{{DropTable: "events"}, {CreateTable: &control.Table{Name: "events"}}} {
+	for _, command := range []metadata.Command{{DropTable: "events"}, {CreateTable: &metadata.Table{Name: "events"}}} {
 		s.proposeOn(s.findLeader(), command, nil)
 		s.runFor(500 * time.Millisecond)
 	}

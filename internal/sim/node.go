@@ -8,6 +8,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // node is a machine. It outlives its processes and its disks.
@@ -47,7 +48,7 @@ type node struct {
 	pendingDeclarationCount int
 }
 
-func (s *simulation) addNode(member *control.Member) *node {
+func (s *simulation) addNode(member *metadata.Member) *node {
 	n := &node{
 		simulation: s, index: api.NodeID(len(s.nodes)), slot: member.ID, name: member.Name, group: member.Group,
 		isWitness: member.Witness, logger: s.newLogger(member.Name), vanishedWrites: map[*loggedWrite]uint64{},
@@ -60,10 +61,10 @@ func (s *simulation) addNode(member *control.Member) *node {
 func (n *node) String() string { return n.name }
 
 // getMember returns nil once the node has been removed.
-func (n *node) getMember() *control.Member { return n.simulation.state.FindMember(n.name) }
-func (n *node) isRunning() bool            { return n.process != nil }
-func (n *node) isDataNode() bool           { return !n.isWitness }
-func (n *node) hasGateway() bool           { return n.isDataNode() && n.isRunning() }
+func (n *node) getMember() *metadata.Member { return n.simulation.state.FindMember(n.name) }
+func (n *node) isRunning() bool             { return n.process != nil }
+func (n *node) isDataNode() bool            { return !n.isWitness }
+func (n *node) hasGateway() bool            { return n.isDataNode() && n.isRunning() }
 
 // newNodeSet returns the set of the nodes' indexes.
 func newNodeSet(nodes ...*node) (set api.NodeSet) {

@@ -9,14 +9,15 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // propose submits command on a random running member. done, which may be nil, is not called if that member dies.
-func (s *simulation) propose(command control.Command, done func(error)) {
+func (s *simulation) propose(command metadata.Command, done func(error)) {
 	s.proposeOn(s.drawMember((*node).isRunning), command, done)
 }
 
-func (s *simulation) proposeOn(n *node, command control.Command, done func(error)) {
+func (s *simulation) proposeOn(n *node, command metadata.Command, done func(error)) {
 	text, err := json.Marshal(command)
 	s.checkError("encode a command", err)
 	s.tracef("operator: %s on %v", text, n)
@@ -40,7 +41,7 @@ func (s *simulation) declareLost(target *node) {
 // declareAwaitedNodeLost waits for a fence, and then gives up one of its nodes, which may be intact.
 func (f *faultInjector) declareAwaitedNodeLost(*node) {
 	target := f.drawMember(func(n *node) bool {
-		return slices.ContainsFunc(f.state.Fences, func(fence control.Fence) bool { return fence.GetEligible().Contains(n.slot) })
+		return slices.ContainsFunc(f.state.Fences, func(fence metadata.Fence) bool { return fence.GetEligible().Contains(n.slot) })
 	})
 	switch {
 	case f.isStopped:
@@ -61,7 +62,7 @@ func (f *faultInjector) addMember(*node) {
 	if len(f.listMembers((*node).isDamaged)) == 0 {
 		f.addedNodeCount++
 		group := getGroupName(f.random.IntN(f.config.topology.groupCount + 1))
-		f.propose(control.Command{AddMember: &control.Member{Name: fmt.Sprint(group, 10+f.addedNodeCount), Group: group}}, nil)
+		f.propose(metadata.Command{AddMember: &metadata.Member{Name: fmt.Sprint(group, 10+f.addedNodeCount), Group: group}}, nil)
 	}
 }
 
@@ -73,23 +74,23 @@ func (f *faultInjector) removeMember(target *node) {
 		return
 	}
 	target.isRemovalRequested = true
-	f.propose(control.Command{RemoveMember: target.name}, func(err error) {
+	f.propose(metadata.Command{RemoveMember: target.name}, func(err error) {
 		target.isRemovalRequested = err == nil || errors.Is(err, control.ErrTimeout)
 	})
 }
 
 func (f *faultInjector) changeScope(*node) {
-	definition := &control.NamedScope{Name: customScopeName, Text: drawScopeText(f.random)}
+	definition := &metadata.NamedScope{Name: customScopeName, Text: drawScopeText(f.random)}
 	if f.state.FindScope(customScopeName) == nil {
 		f.scopes = append(f.scopes, customScopeName)
-		f.propose(control.Command{CreateScope: definition}, nil)
+		f.propose(metadata.Command{CreateScope: definition}, nil)
 		return
 	}
 	name := drawElement(f.random, "strict", "group_strict", customScopeName)
 	f.propose(drawElement(f.random,
-		control.Command{AlterScope: definition}, control.Command{AlterScope: definition}, control.Command{DropScope: customScopeName},
-		control.Command{DegradeScope: &control.NamedScope{Name: name}}, control.Command{DegradeScope: &control.NamedScope{Name: name}},
-		control.Command{RestoreScope: name},
+		metadata.Command{AlterScope: definition}, metadata.Command{AlterScope: definition}, metadata.Command{DropScope: customScopeName},
+		metadata.Command{DegradeScope: &metadata.NamedScope{Name: name}}, metadata.Command{DegradeScope: &metadata.NamedScope{Name: name}},
+		metadata.Command{RestoreScope: name},
 	), nil)
 }
 
@@ -98,12 +99,12 @@ func (f *faultInjector) changeTable(*node) {
 	switch choice := f.random.IntN(3); {
 	// The first table always stays, so that clients have one.
 	case choice == 0 && name != f.config.tables[0].Name:
-		f.propose(control.Command{DropTable: name}, nil)
+		f.propose(metadata.Command{DropTable: name}, nil)
 	case choice == 1:
 		settings := drawTable(f.random, name)
-		f.propose(control.Command{AlterTable: &control.AlterTable{Name: name, DefaultScope: &settings.DefaultScope, GrantThreshold: &settings.GrantThreshold}}, nil)
+		f.propose(metadata.Command{AlterTable: &metadata.AlterTable{Name: name, DefaultScope: &settings.DefaultScope, GrantThreshold: &settings.GrantThreshold}}, nil)
 	default:
 		f.addedTableCount++
-		f.propose(control.Command{CreateTable: new(drawTable(f.random, fmt.Sprint("t", 10+f.addedTableCount)))}, nil)
+		f.propose(metadata.Command{CreateTable: new(drawTable(f.random, fmt.Sprint("t", 10+f.addedTableCount)))}, nil)
 	}
 }

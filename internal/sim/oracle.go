@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/entry"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // oracle records what clients sent and received, what each disk stored and which disks were destroyed.
@@ -29,11 +29,11 @@ type oracle struct {
 	// appliedVersions maps a table and key to the newest version that any node applied.
 	appliedVersions map[string]api.Position
 	// controlStates holds the first control state that was published with each version.
-	controlStates map[uint64]*control.State
+	controlStates map[uint64]*metadata.State
 	// fencedTables holds the names of the tables that were ever fenced.
 	fencedTables map[string]bool
 	// tables holds every table that ever existed.
-	tables      map[api.TableID]control.Table
+	tables      map[api.TableID]metadata.Table
 	clockFaults clockFaults
 	// frameTimes holds the time of each frame by its last position.
 	frameTimes map[api.Position]int64
@@ -84,13 +84,13 @@ func newOracle(s *simulation) oracle {
 	return oracle{
 		simulation: s, frames: map[api.Position]*loggedFrame{}, writes: map[api.Position]*loggedWrite{},
 		appliedVersions: map[string]api.Position{},
-		appliedFrames:   map[uint64]*loggedFrame{}, fencedTables: map[string]bool{}, controlStates: map[uint64]*control.State{},
-		tables: map[api.TableID]control.Table{}, frameTimes: map[api.Position]int64{},
+		appliedFrames:   map[uint64]*loggedFrame{}, fencedTables: map[string]bool{}, controlStates: map[uint64]*metadata.State{},
+		tables: map[api.TableID]metadata.Table{}, frameTimes: map[api.Position]int64{},
 	}
 }
 
 // checkControlState checks that all members agree on each version of the control state.
-func (o *oracle) checkControlState(n *node, state *control.State) {
+func (o *oracle) checkControlState(n *node, state *metadata.State) {
 	if first := o.controlStates[state.Version]; first == nil {
 		o.controlStates[state.Version] = state
 	} else if !reflect.DeepEqual(first, state) {
@@ -98,7 +98,7 @@ func (o *oracle) checkControlState(n *node, state *control.State) {
 	}
 }
 
-func (o *oracle) observeTables(state *control.State) {
+func (o *oracle) observeTables(state *metadata.State) {
 	for _, table := range state.Tables {
 		o.tables[table.ID] = table
 		o.fencedTables[table.Name] = o.fencedTables[table.Name] || state.IsFenced(table.ID)

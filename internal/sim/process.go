@@ -10,6 +10,7 @@ import (
 	"github.com/tervola/quorate/internal/engine"
 	"github.com/tervola/quorate/internal/gateway"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/store"
 	"github.com/tervola/quorate/internal/wire"
 )
@@ -20,7 +21,7 @@ type process struct {
 	simulation *simulation
 	node       *node
 	// view is the last one that the control plane has published.
-	view control.View
+	view metadata.View
 	// peers maps the slots of this process's roster to nodes.
 	peers         [api.MaxMembers]*node
 	transmissions deque.Deque[transmission]
@@ -36,11 +37,11 @@ type process struct {
 	preparedAt time.Duration
 
 	// engineView is the engine's last view, and engineStates holds each State that it has had.
-	engineView   control.View
+	engineView   metadata.View
 	engineStates []timedState
 	offers       offerLog
 	// lastReport is the engine's last LogReport, which the control plane may not have received; nil before the first.
-	lastReport *control.LogReport
+	lastReport *metadata.LogReport
 	// calls holds the unanswered client calls.
 	calls   []*call
 	sockets sockets
@@ -50,7 +51,7 @@ type process struct {
 
 type timedState struct {
 	since time.Duration
-	state *control.State
+	state *metadata.State
 }
 
 func startProcess(n *node) (p *process, err error) {
@@ -98,7 +99,7 @@ func (p *process) openDataPlane() (err error) {
 	return err
 }
 
-func (p *process) setRoster(roster control.Roster) {
+func (p *process) setRoster(roster metadata.Roster) {
 	for _, member := range roster.Members {
 		// The roster may be the first sign of an added member.
 		if p.peers[member.ID] = p.simulation.findNode(member.Name); p.peers[member.ID] == nil {
@@ -107,7 +108,7 @@ func (p *process) setRoster(roster control.Roster) {
 	}
 }
 
-func (p *process) publishView(view control.View) {
+func (p *process) publishView(view metadata.View) {
 	if view.LatestState != p.view.LatestState {
 		p.simulation.oracle.checkControlState(p.node, view.LatestState)
 	}
@@ -192,13 +193,13 @@ func (p *process) stop() {
 // controlLink implements control.Link across the two machines' inboxes.
 type controlLink struct{ *process }
 
-func (l controlLink) ReportLog(report control.LogReport) {
+func (l controlLink) ReportLog(report metadata.LogReport) {
 	l.node.isRolledBack = l.node.isRolledBack && !report.IsComplete
 	l.lastReport = &report
 	l.controlHost.post(func() { l.control.ReportLog(report) })
 }
 
-func (l controlLink) ProposeAsLeader(command control.LeaderCommand) {
+func (l controlLink) ProposeAsLeader(command metadata.LeaderCommand) {
 	l.checkLiftAgainstOffers(&command)
 	l.controlHost.post(func() { l.control.ProposeAsLeader(command) })
 }

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 const (
@@ -102,7 +102,7 @@ func (s *simulation) requireGateway(isGateway func(*node) bool) bool {
 func (s *simulation) declareDestroyedDisksLost() {
 	var awaited api.NodeSet
 	for i := range s.state.Fences {
-		_, nodes := s.state.Fences[i].Resolve(control.Coverage{Accounted: ^s.state.Fences[i].Replaced})
+		_, nodes := s.state.Fences[i].Resolve(metadata.Coverage{Accounted: ^s.state.Fences[i].Replaced})
 		// A disk that has all that the awaited incarnation confirmed must lift the fence by itself.
 		for _, n := range s.listMembers(func(n *node) bool { return nodes.Contains(n.slot) }) {
 			if !slices.Contains(n.disk.intactIncarnations, s.state.Fences[i].Predecessors[n.slot].Incarnation) {
@@ -119,8 +119,8 @@ func (s *simulation) declareDestroyedDisksLost() {
 func (s *simulation) isRecovered() bool {
 	state := s.state
 	return state.Leader != api.NoNode && len(state.Fences) == 0 && state.Departing == "" &&
-		!slices.ContainsFunc(state.Grants, func(grant control.Grant) bool { return grant.Epoch != state.Epoch }) &&
-		!slices.ContainsFunc(state.Members, func(member control.Member) bool {
+		!slices.ContainsFunc(state.Grants, func(grant metadata.Grant) bool { return grant.Epoch != state.Epoch }) &&
+		!slices.ContainsFunc(state.Members, func(member metadata.Member) bool {
 			return !member.CaughtUp || member.Leaving || member.Incarnation <= s.findNode(member.Name).lostIncarnation
 		})
 }

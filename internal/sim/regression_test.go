@@ -7,10 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/engine"
 	"github.com/tervola/quorate/internal/gateway"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // A process spills a write, which becomes an orphan, and leads again before the merge.
@@ -53,7 +53,7 @@ func TestRemovedControllerLeavesWorkingMajority(t *testing.T) {
 	s.killNodes("a3")
 	s.runFor(time.Second)
 	s.findNode("w1").isRemovalRequested = true
-	s.proposeOn(s.findNode("a1"), control.Command{RemoveMember: "w1"}, nil)
+	s.proposeOn(s.findNode("a1"), metadata.Command{RemoveMember: "w1"}, nil)
 	witness := s.findNode("w1").process
 	s.requireCondition(func() bool { return witness.isStopped })
 	witness.hasLostSendBuffers = true
@@ -69,12 +69,12 @@ func TestDeletedMemberStaysUntilDeletionIsDurable(t *testing.T) {
 	s.runFor(time.Second)
 	witness := s.findNode("w1")
 	witness.isRemovalRequested = true
-	s.proposeOn(s.findNode("a1"), control.Command{RemoveMember: "w1"}, nil)
+	s.proposeOn(s.findNode("a1"), metadata.Command{RemoveMember: "w1"}, nil)
 	s.requireCondition(func() bool { return witness.getMember().Leaving })
 	witness.setStalled(true, host.QueueControl) // The deletion reaches a1's and a2's logs, but does not commit.
 	s.runFor(20 * time.Millisecond)
 	s.stallControlDisks(true)
-	s.proposeOn(witness, control.Command{DropTable: "events"}, nil) // The witness's log becomes the longest.
+	s.proposeOn(witness, metadata.Command{DropTable: "events"}, nil) // The witness's log becomes the longest.
 	s.runFor(20 * time.Millisecond)
 	witness.setStalled(false, host.QueueControl)
 	s.requireCondition(func() bool { return witness.getMember() == nil })
@@ -96,7 +96,7 @@ func TestRestartedDepartingMemberRestoresMajority(t *testing.T) {
 	removed := s.drawMember(func(n *node) bool { return n != controller && n.name != "a1" })
 	removed.kill()
 	removed.isRemovalRequested = true
-	s.proposeOn(controller, control.Command{RemoveMember: removed.name}, nil)
+	s.proposeOn(controller, metadata.Command{RemoveMember: removed.name}, nil)
 	s.requireCondition(func() bool { return removed.getMember() == nil })
 	s.isolateNodes(controller.name)
 	process := controller.process
@@ -128,8 +128,8 @@ func TestAddedMemberDoesNotTakeRemovedSlot(t *testing.T) {
 	s := newScenario(t, threeByThree)
 	removed := s.findNode("b1")
 	removed.isRemovalRequested = true
-	s.proposeOn(s.findLeader(), control.Command{RemoveMember: removed.name}, nil)
-	s.proposeOn(s.findLeader(), control.Command{AddMember: &control.Member{Name: "c4", Group: "c"}}, nil)
+	s.proposeOn(s.findLeader(), metadata.Command{RemoveMember: removed.name}, nil)
+	s.proposeOn(s.findLeader(), metadata.Command{AddMember: &metadata.Member{Name: "c4", Group: "c"}}, nil)
 	s.requireCondition(func() bool { return s.state.FindMember("c4") != nil })
 	require.NotEqual(t, removed.slot, s.findNode("c4").slot)
 }
@@ -140,7 +140,7 @@ func TestLocalReadDoesNotFindADroppedTableEmpty(t *testing.T) {
 	read := newGet("events", "k")
 	read.Consistency, read.Position = api.After, s.commitWrite("majority", newPut("events", "k", "1")).Position
 	s.findNode("c3").setStalled(true, host.QueueControl)
-	s.proposeOn(s.findLeader(), control.Command{DropTable: "events"}, nil)
+	s.proposeOn(s.findLeader(), metadata.Command{DropTable: "events"}, nil)
 	s.runFor(time.Second)
 	s.requireError(api.CodeErr, s.startCall("c3", read))
 }

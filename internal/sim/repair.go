@@ -8,6 +8,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/entry"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/repair"
 	"github.com/tervola/quorate/internal/storage"
 )
@@ -85,7 +86,7 @@ func (n *node) recordIncarnationLoss() {
 }
 
 // releaseRejectedFiles deletes what the server would.
-func (d *disk) releaseRejectedFiles(view *control.View) {
+func (d *disk) releaseRejectedFiles(view *metadata.View) {
 	if len(d.rejected) > 0 {
 		d.rejected = slices.DeleteFunc(slices.Clone(d.rejected), func(r rejectedFiles) bool {
 			return repair.IsReleased(r.unmerged, view)

@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // ruleContext evaluates canonical rule text without package scope, so that the oracle shares none of its
@@ -17,7 +17,7 @@ type ruleContext struct {
 	leader  *node
 }
 
-func newRuleContext(state *control.State, leader *node) ruleContext {
+func newRuleContext(state *metadata.State, leader *node) ruleContext {
 	context := ruleContext{groups: map[string]api.NodeSet{}, leader: leader}
 	for i := range state.Members {
 		if member := &state.Members[i]; !member.Witness && !member.Adding && !member.Leaving {
@@ -32,7 +32,7 @@ func newRuleContext(state *control.State, leader *node) ruleContext {
 var clausePattern = regexp.MustCompile(` (DEGRADE ON \(.*?\) TO |ABORT ON .*|LAG CONTROL .*)`)
 
 // listStepRules returns the rules of a scope, given by its name or its text.
-func listStepRules(state *control.State, scope string) []string {
+func listStepRules(state *metadata.State, scope string) []string {
 	if named := state.FindScope(scope); named != nil {
 		scope = named.Text
 	}

@@ -12,9 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/engine"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // scenario scripts one execution. Its methods take comma-separated node names. At the end of the test the
@@ -32,9 +32,9 @@ func newScenario(t *testing.T, members topology, configure ...func(*engine.Optio
 func newScenarioConfig(members topology, configure ...func(*engine.Options)) clusterConfig {
 	config := clusterConfig{
 		topology: members, engine: engine.DefaultOptions(), linkDelay: 200 * time.Microsecond, diskDelay: 200 * time.Microsecond,
-		tables: []control.Table{
-			{Name: "bookings", GrantThreshold: control.DefaultGrantThreshold},
-			{Name: "sailings", GrantThreshold: control.DefaultGrantThreshold},
+		tables: []metadata.Table{
+			{Name: "bookings", GrantThreshold: metadata.DefaultGrantThreshold},
+			{Name: "sailings", GrantThreshold: metadata.DefaultGrantThreshold},
 			{Name: "events", WriteWhileFenced: true},
 		},
 	}
@@ -143,17 +143,17 @@ func (s *scenario) requireCondition(condition func() bool) {
 	require.True(s.t, s.waitUntil(10*time.Second, condition), "timeout or failure: %v", s.failure)
 }
 
-func (s *scenario) hasGrant(matches func(control.Grant) bool) bool {
+func (s *scenario) hasGrant(matches func(metadata.Grant) bool) bool {
 	return slices.ContainsFunc(s.state.Grants, matches)
 }
 
-func isAsyncGrant(grant control.Grant) bool { return grant.Rule.Async }
+func isAsyncGrant(grant metadata.Grant) bool { return grant.Rule.Async }
 
 // waitForLeader returns the name of the leader of epoch, once it has closed the earlier grants.
 func (s *scenario) waitForLeader(epoch uint64) string {
 	s.t.Helper()
 	s.waitForElection(epoch)
-	s.requireCondition(func() bool { return !s.hasGrant(func(grant control.Grant) bool { return grant.Epoch < epoch }) })
+	s.requireCondition(func() bool { return !s.hasGrant(func(grant metadata.Grant) bool { return grant.Epoch < epoch }) })
 	s.runFor(20 * time.Millisecond)
 	return s.findLeader().name
 }

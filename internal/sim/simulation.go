@@ -7,6 +7,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // maxEventCount ends a run in which a machine spins or messages multiply.
@@ -23,7 +24,7 @@ type simulation struct {
 	// nodes holds every node that has ever been a member, by node.index.
 	nodes []*node
 	// state is the latest control state that any node has published.
-	state *control.State
+	state *metadata.State
 	// structureVersion grows whenever state changes its epoch, its members or its set of tables.
 	structureVersion int
 	eventCounts      map[string]int
@@ -41,7 +42,7 @@ func newSimulation(config clusterConfig, random randomSource, trace io.Writer) *
 	s.tracer = tracer{clock: &s.scheduler, output: trace}
 	s.network = network{simulation: s}
 	s.oracle = newOracle(s)
-	state, err := control.NewState("simulated", config.topology.listMembers(), config.tables, nil)
+	state, err := metadata.NewState("simulated", config.topology.listMembers(), config.tables, nil)
 	if !s.checkError("create the cluster", err) {
 		return s
 	}
@@ -92,7 +93,7 @@ func (s *simulation) runFor(duration time.Duration) {
 }
 
 // observeState follows the control state, and starts a node for each added member.
-func (s *simulation) observeState(state *control.State) {
+func (s *simulation) observeState(state *metadata.State) {
 	if state.Version <= s.state.Version {
 		return
 	}

@@ -10,7 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // tracer writes the readable trace, and keeps a digest that identifies the execution.
@@ -61,13 +61,13 @@ func (t *tracer) newLogger(nodeName string) *slog.Logger {
 	}))
 }
 
-func (t *tracer) traceState(state *control.State) {
+func (t *tracer) traceState(state *metadata.State) {
 	if t.output != nil {
 		t.tracef("state: %s", formatState(state))
 	}
 }
 
-func formatState(state *control.State) string {
+func formatState(state *metadata.State) string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "version=%d epoch=%d leader=%s history=%v grants=%s", state.Version, state.Epoch,
 		state.GetNodeName(state.Leader), state.History, formatGrants(state, state.Grants))
@@ -87,7 +87,7 @@ func formatState(state *control.State) string {
 	return text.String()
 }
 
-func formatGrants(state *control.State, grants []control.Grant) (texts []string) {
+func formatGrants(state *metadata.State, grants []metadata.Grant) (texts []string) {
 	for _, grant := range grants {
 		texts = append(texts, fmt.Sprintf("{%d %s on %s %v}", grant.Epoch, grant.Rule.Text, state.FormatNodes(grant.Eligible), grant.Tables))
 	}

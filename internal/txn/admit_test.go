@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 func TestValueForADroppedTableIsNotWrittenToItsSuccessor(t *testing.T) {
@@ -14,12 +14,12 @@ func TestValueForADroppedTableIsNotWrittenToItsSuccessor(t *testing.T) {
 	put := newOperation(api.OpPut, "k", "\xff\x28\xb5\x2f\xfd\x21\x07\x01\x09\x00\x00v")
 	f := newFixture(t)
 	state := *f.sequencer.state
-	state.Tables = []control.Table{{ID: 1, Name: "t", DefaultScope: "ALL CLUSTER", Dictionaries: []control.Dictionary{{ID: 7}}}}
+	state.Tables = []metadata.Table{{ID: 1, Name: "t", DefaultScope: "ALL CLUSTER", Dictionaries: []metadata.Dictionary{{ID: 7}}}}
 	f.sequencer.SetState(&state, nil)
 	require.Nil(t, f.write(put).Error)
 
 	recreated := state
-	recreated.Tables, recreated.NextTable = []control.Table{{ID: 2, Name: "t", DefaultScope: "ALL CLUSTER"}}, 3
+	recreated.Tables, recreated.NextTable = []metadata.Table{{ID: 2, Name: "t", DefaultScope: "ALL CLUSTER"}}, 3
 	f.sequencer.SetState(&recreated, nil)
 	lastIndex, err := f.GetLastIndex(), f.write(put).Error
 	require.NotNil(t, err)

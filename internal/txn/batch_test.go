@@ -8,9 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/forward"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/storage"
 )
 
@@ -49,7 +49,7 @@ func TestOpenBatchIsCheckedAgainstALaterCatalog(t *testing.T) {
 	f.applyAll()
 	batch := f.open(newIncrement("id"), f.prepare(newIncrement("id")))
 	state := *f.sequencer.state
-	state.Tables, state.NextTable = []control.Table{{ID: 2, Name: "t", DefaultScope: "ALL CLUSTER"}}, 3
+	state.Tables, state.NextTable = []metadata.Table{{ID: 2, Name: "t", DefaultScope: "ALL CLUSTER"}}, 3
 	f.sequencer.SetState(&state, nil)
 	require.ErrorContains(t, f.commitBatch(batch).Error, "unknown table")
 }

@@ -4,14 +4,14 @@ import (
 	"fmt"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/entry"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/scope"
 )
 
 // catalog is an immutable index of the tables of one control.State.
 type catalog struct {
-	state  *control.State
+	state  *metadata.State
 	seed   hashSeed
 	byName map[string]*table
 	byID   map[api.TableID]*table
@@ -23,7 +23,7 @@ type catalog struct {
 }
 
 type table struct {
-	*control.Table
+	*metadata.Table
 	defaultScope []byte
 	// minimumRule is nil if every rule is allowed.
 	minimumRule *scope.Rule
@@ -37,7 +37,7 @@ type table struct {
 	lastFenceEpoch uint64
 }
 
-func newCatalog(state *control.State, seed hashSeed, getAwaited func(*control.Fence) api.NodeSet) *catalog {
+func newCatalog(state *metadata.State, seed hashSeed, getAwaited func(*metadata.Fence) api.NodeSet) *catalog {
 	c := &catalog{byName: map[string]*table{}, logged: &entry.Catalog{NextTable: state.NextTable}, dictionaryTables: map[uint32]api.TableID{}}
 	c.state, c.seed = state, seed
 	c.byID = map[api.TableID]*table{}
@@ -71,7 +71,7 @@ func newCatalog(state *control.State, seed hashSeed, getAwaited func(*control.Fe
 	return c
 }
 
-func describeFence(tableName string, fence *control.Fence, awaited string) *api.Error {
+func describeFence(tableName string, fence *metadata.Fence, awaited string) *api.Error {
 	remedy := "they are being merged"
 	if awaited != "" {
 		remedy = fmt.Sprintf("awaiting %s: bring those nodes back, or give up their writes with 'quorate node declare-lost'", awaited)

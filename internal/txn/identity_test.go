@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/entry"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 var testID = api.HashRequestID([]byte("id"))
@@ -104,15 +104,15 @@ func TestRecordWithoutFingerprintMatchesByItsResults(t *testing.T) {
 func TestOutcomeOutlastsItsTableAndScope(t *testing.T) {
 	for _, test := range []struct {
 		name string
-		drop func(*control.State)
+		drop func(*metadata.State)
 	}{
-		{"table", func(state *control.State) { state.Tables = nil }},
-		{"scope", func(state *control.State) { state.Scopes = nil }},
+		{"table", func(state *metadata.State) { state.Tables = nil }},
+		{"scope", func(state *metadata.State) { state.Scopes = nil }},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			f := newFixture(t)
 			before := *f.sequencer.state
-			before.Scopes = []control.NamedScope{{Name: "custom", Text: "ALL CLUSTER"}}
+			before.Scopes = []metadata.NamedScope{{Name: "custom", Text: "ALL CLUSTER"}}
 			f.sequencer.SetState(&before, nil)
 			sendAttempt := func(id string, operations ...api.Operation) *api.Response {
 				return f.commitBatch(f.prefetch(api.Request{

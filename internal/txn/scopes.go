@@ -8,9 +8,9 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/commit"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/fairshare"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/monitor"
 	"github.com/tervola/quorate/internal/scope"
 )
@@ -63,7 +63,7 @@ func newScopes(m *monitor.Monitor) *Scopes {
 	}
 }
 
-func (s *Scopes) setState(state *control.State) {
+func (s *Scopes) setState(state *metadata.State) {
 	s.last = scopeSpelling{}
 	if topology := state.GetTopology(); !reflect.DeepEqual(topology, s.topology) {
 		s.topology = topology

@@ -9,10 +9,10 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/commit"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/entry"
 	"github.com/tervola/quorate/internal/fairshare"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/monitor"
 	"github.com/tervola/quorate/internal/storage"
 )
@@ -47,7 +47,7 @@ type Sequencer struct {
 	tracker       *commit.Tracker
 	// overlayBytes counts overlay and outcomes, and suspendedBytes their suspended entries.
 	overlayBytes, suspendedBytes fairshare.Accounts
-	state                        *control.State
+	state                        *metadata.State
 	catalog                      *catalog
 	seed                         hashSeed
 	overlay                      overlay
@@ -93,7 +93,7 @@ func NewSequencer(
 
 // SetState follows the control state, and logs the changes that affect apply. The first call therefore logs
 // the epoch's first entry. getAwaited returns the nodes that a fence waits for.
-func (s *Sequencer) SetState(state *control.State, getAwaited func(*control.Fence) api.NodeSet) {
+func (s *Sequencer) SetState(state *metadata.State, getAwaited func(*metadata.Fence) api.NodeSet) {
 	previous := s.catalog
 	s.state, s.catalog = state, newCatalog(state, s.seed, getAwaited)
 	s.Scopes.setState(state)

@@ -8,10 +8,10 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/commit"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/entry"
 	"github.com/tervola/quorate/internal/forward"
 	"github.com/tervola/quorate/internal/host/hosttest"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/monitor"
 	"github.com/tervola/quorate/internal/storage"
 	"github.com/tervola/quorate/internal/store"
@@ -40,10 +40,10 @@ func newFixture(t testing.TB) *fixture {
 	f := &fixture{t: t, host: hosttest.New(), store: opened, grants: new(commit.Grants)}
 	f.tracker = commit.NewTracker(f.host, f.grants, &f.durable, &f.durable, nil)
 	f.sequencer = NewSequencer(f.host, opened, nil, f, f.tracker, monitor.New(monitor.Options{}, f.host.Time, 1), 1<<20)
-	f.sequencer.SetState(&control.State{
-		Epoch: 1, NextTable: 2, History: control.History{{Epoch: 1, FirstIndex: 1}},
-		Members: []control.Member{{Name: "a1", Group: "a", CaughtUp: true}},
-		Tables:  []control.Table{{ID: 1, Name: "t", DefaultScope: "ALL CLUSTER"}},
+	f.sequencer.SetState(&metadata.State{
+		Epoch: 1, NextTable: 2, History: metadata.History{{Epoch: 1, FirstIndex: 1}},
+		Members: []metadata.Member{{Name: "a1", Group: "a", CaughtUp: true}},
+		Tables:  []metadata.Table{{ID: 1, Name: "t", DefaultScope: "ALL CLUSTER"}},
 	}, nil)
 	f.queue = NewQueue(f)
 	return f

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 const (
@@ -17,7 +17,7 @@ const (
 // Codec encodes and decodes values with the dictionaries of the control state. It is safe for concurrent
 // use, except that calls of SetState must be serialized.
 type Codec struct {
-	propose    func(control.Command) error
+	propose    func(metadata.Command) error
 	plain      *dictionary
 	catalog    atomic.Pointer[catalog]
 	isTraining atomic.Bool
@@ -40,22 +40,22 @@ type table struct {
 
 // NewCodec returns a Codec that submits the dictionaries that it trains through propose, which may block.
 // If propose is nil, it trains none.
-func NewCodec(propose func(control.Command) error) *Codec {
+func NewCodec(propose func(metadata.Command) error) *Codec {
 	c := &Codec{propose: propose}
 	c.plain, _ = newDictionary(nil) // It fails only on invalid data.
 	c.catalog.Store(new(catalog))
-	c.SetState(new(control.State))
+	c.SetState(new(metadata.State))
 	return c
 }
 
 // SetState follows the tables and their dictionaries.
-func (c *Codec) SetState(state *control.State) {
+func (c *Codec) SetState(state *metadata.State) {
 	previous := c.catalog.Load()
 	next := &catalog{lastID: state.LastDictionary, byID: map[uint32]*dictionary{0: c.plain}, tables: map[string]table{}}
 	for _, definition := range state.Tables {
 		t := table{dictionaries: []*dictionary{c.plain}, sampler: previous.tables[definition.Name].sampler}
-		t.isStructure = definition.DictionaryMode != control.DictionaryContent
-		t.canTrain = definition.CanAddDictionary(control.Dictionary{IsStructure: t.isStructure})
+		t.isStructure = definition.DictionaryMode != metadata.DictionaryContent
+		t.canTrain = definition.CanAddDictionary(metadata.Dictionary{IsStructure: t.isStructure})
 		if t.sampler == nil || t.sampler.table != definition.ID {
 			t.sampler = &sampler{table: definition.ID}
 		}

@@ -4,27 +4,27 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // Purger converts stored values so that they need no dictionary that their table's setting excludes.
 type Purger struct {
 	// State is the control state without those dictionaries.
-	State *control.State
+	State *metadata.State
 	codec *Codec
 	// replacements maps the ID of each excluded dictionary to the one that replaces it.
 	replacements map[uint32]*dictionary
 }
 
 // NewPurger does not modify state.
-func NewPurger(state *control.State) *Purger {
+func NewPurger(state *metadata.State) *Purger {
 	p := &Purger{State: new(*state), codec: NewCodec(nil), replacements: map[uint32]*dictionary{}}
 	p.codec.SetState(state)
 	p.State.Tables = slices.Clone(state.Tables)
 	for i := range p.State.Tables {
 		definition := &p.State.Tables[i]
 		allowed := p.codec.catalog.Load().tables[definition.Name].dictionaries
-		var kept []control.Dictionary
+		var kept []metadata.Dictionary
 		for _, stored := range definition.Dictionaries {
 			if definition.DictionaryMode.Allows(stored) {
 				kept = append(kept, stored)

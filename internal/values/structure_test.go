@@ -13,7 +13,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 func TestSplitStructureKeepsOnlyGenericFieldsAndPunctuation(t *testing.T) {
@@ -47,8 +47,8 @@ func generatePersonalDocument(random *rand.Rand) []byte {
 }
 
 // trainTable writes enough values for one round of training, and returns the stored form of a later one.
-func trainTable(state *control.State) (stored []byte) {
-	codec := NewCodec(func(command control.Command) error {
+func trainTable(state *metadata.State) (stored []byte) {
+	codec := NewCodec(func(command metadata.Command) error {
 		state.LastDictionary++
 		state.Tables[0].Dictionaries = append(state.Tables[0].Dictionaries, command.AddDictionary.Dictionary)
 		return nil
@@ -66,12 +66,12 @@ func trainTable(state *control.State) (stored []byte) {
 
 func TestOnlyTheContentModeKeepsTextOfRows(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		state := &control.State{Tables: []control.Table{{ID: 1, Name: "t", DictionaryMode: control.DictionaryNone}}}
+		state := &metadata.State{Tables: []metadata.Table{{ID: 1, Name: "t", DictionaryMode: metadata.DictionaryNone}}}
 		table := &state.Tables[0]
 		require.Zero(t, GetDictionaryID(trainTable(state)))
 		require.Empty(t, table.Dictionaries)
 
-		table.DictionaryMode = control.DictionaryContent
+		table.DictionaryMode = metadata.DictionaryContent
 		withContent := trainTable(state)
 		require.EqualValues(t, 1, GetDictionaryID(withContent))
 		require.True(t, bytes.Contains(table.Dictionaries[0].Data, []byte("ckenbush")))

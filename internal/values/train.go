@@ -12,7 +12,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 const (
@@ -64,8 +64,8 @@ func (c *Codec) sampleValue(t table, value []byte) {
 			if err != nil {
 				return
 			}
-			trained := control.Dictionary{ID: id, Data: data, IsStructure: t.isStructure}
-			_ = c.propose(control.Command{AddDictionary: &control.AddDictionary{Table: t.sampler.table,
+			trained := metadata.Dictionary{ID: id, Data: data, IsStructure: t.isStructure}
+			_ = c.propose(metadata.Command{AddDictionary: &metadata.AddDictionary{Table: t.sampler.table,
 				Dictionary: trained}})
 		}()
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 func encodeValue(codec *Codec, value []byte) []byte {
@@ -54,9 +54,9 @@ func FuzzRoundTrip(f *testing.F) {
 
 func TestTrainedDictionaryIsUsedAfterActivationDelay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		state := &control.State{Tables: []control.Table{{ID: 1, Name: "t"}}}
-		writer := NewCodec(func(command control.Command) error {
-			state.LastDictionary, state.Tables[0].Dictionaries = 1, []control.Dictionary{command.AddDictionary.Dictionary}
+		state := &metadata.State{Tables: []metadata.Table{{ID: 1, Name: "t"}}}
+		writer := NewCodec(func(command metadata.Command) error {
+			state.LastDictionary, state.Tables[0].Dictionaries = 1, []metadata.Dictionary{command.AddDictionary.Dictionary}
 			return nil
 		})
 		writer.SetState(state)

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 var fileDamages = map[string]func(t *testing.T, path string){
@@ -20,7 +21,7 @@ var fileDamages = map[string]func(t *testing.T, path string){
 
 // runOnEachFile calls test for each kind of damage to each file of an open, bootstrapped disk.
 func runOnEachFile(t *testing.T, test func(t *testing.T, disk *Disk, directory string, damage func())) {
-	state, err := control.NewState("cluster", []control.Member{{Name: "a1", Group: "a"}}, nil, nil)
+	state, err := metadata.NewState("cluster", []metadata.Member{{Name: "a1", Group: "a"}}, nil, nil)
 	require.NoError(t, err)
 	for name, damage := range fileDamages {
 		for _, file := range []string{"raft.0", "raft.1", "stamp.0", "stamp.1"} {

@@ -17,10 +17,10 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/clientlistener"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/forward"
 	"github.com/tervola/quorate/internal/frontend"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/node/eventloop"
 	"github.com/tervola/quorate/internal/sleep"
 )
@@ -68,7 +68,7 @@ func Start(t testing.TB, config Config) *Node {
 	node.Server.SetHooks(mockHooks{}, mockHooks{})
 	node.Loop.Start(node.Server)
 	if !config.IsUnjoined {
-		node.SetState(control.State{})
+		node.SetState(metadata.State{})
 	}
 
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
@@ -87,11 +87,11 @@ func Start(t testing.TB, config Config) *Node {
 }
 
 // SetState installs state's catalog, and returns once the server uses it.
-func (n *Node) SetState(state control.State) {
-	state.Members = []control.Member{{ID: 0, Name: "a1"}, {ID: 1, Name: "a2"}}
+func (n *Node) SetState(state metadata.State) {
+	state.Members = []metadata.Member{{ID: 0, Name: "a1"}, {ID: 1, Name: "a2"}}
 	installed := make(chan struct{})
 	n.Loop.Post(func() {
-		n.Server.SetView(control.View{State: &state})
+		n.Server.SetView(metadata.View{State: &state})
 		close(installed)
 	})
 	<-installed

@@ -7,14 +7,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/repair"
 )
 
 func FuzzDecodeOrigin(f *testing.F) {
 	directory, err := Lock(f.TempDir())
 	require.NoError(f, err)
-	lineage := repair.Lineage{Stamps: []control.Stamp{{Run: 1 << 60}}}
+	lineage := repair.Lineage{Stamps: []metadata.Stamp{{Run: 1 << 60}}}
 	written := Origin{Version: originVersion, ClusterID: "id", Name: "a1", Lineage: lineage}
 	require.NoError(f, directory.WriteOrigin(written))
 	read, err := directory.ReadOrigin()

@@ -1,4 +1,4 @@
-package control
+package metadata
 
 import "github.com/tervola/quorate/internal/api"
 
@@ -56,7 +56,7 @@ func (g *Grant) IsCoveredBy(coverage Coverage) bool {
 
 // countUncovered counts the table grants that are not covered. If a log grant is not, ok is false.
 func (s *State) countUncovered(coverage Coverage) (count int, ok bool) {
-	coverage.Accounted |= selectMembers(s.Members, func(m *Member) bool { return m.NeverCounted })
+	coverage.Accounted |= SelectMembers(s.Members, func(m *Member) bool { return m.NeverCounted })
 	for i := range s.Grants {
 		if grant := &s.Grants[i]; !grant.IsCoveredBy(coverage) {
 			if grant.IsLogGrant() {
@@ -71,7 +71,7 @@ func (s *State) countUncovered(coverage Coverage) (count int, ok bool) {
 // FindIrreplaceableNodes returns the nodes whose replaced incarnations may have held the only current log. If there
 // are any, no failover can succeed.
 func (s *State) FindIrreplaceableNodes() (nodes api.NodeSet) {
-	intact := s.GetCaughtUpReplicas() | selectMembers(s.Members, func(m *Member) bool { return m.NeverCounted })
+	intact := s.GetCaughtUpReplicas() | SelectMembers(s.Members, func(m *Member) bool { return m.NeverCounted })
 	for i := range s.Grants {
 		if grant := &s.Grants[i]; grant.IsLogGrant() && grant.Rule.IsMetBy(grant.Eligible&^intact) {
 			nodes |= grant.Eligible &^ intact
@@ -80,17 +80,17 @@ func (s *State) FindIrreplaceableNodes() (nodes api.NodeSet) {
 	return nodes
 }
 
-// findAwaitedByFailover returns the nodes whose reports a failover lacks only because others are uncertain.
+// FindAwaitedByFailover returns the nodes whose reports a failover lacks only because others are uncertain.
 // Call it if chooseLeader has found no candidate.
-func (s *State) findAwaitedByFailover(reports []sealReport) (awaited api.NodeSet) {
+func (s *State) FindAwaitedByFailover(reports []SealReport) (awaited api.NodeSet) {
 	var reported api.NodeSet
-	trusted := make([]sealReport, len(reports))
+	trusted := make([]SealReport, len(reports))
 	for i, report := range reports {
 		reported = reported.With(report.Node)
 		trusted[i] = report
 		trusted[i].Uncertain = false
 	}
-	if s.chooseLeader(trusted, 0) == nil {
+	if s.ChooseLeader(trusted, 0) == nil {
 		return 0
 	}
 	for i := range s.Grants {

@@ -1,4 +1,4 @@
-package control
+package metadata
 
 import (
 	"math/rand/v2"

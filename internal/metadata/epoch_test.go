@@ -1,7 +1,8 @@
-package control
+package metadata
 
 import (
 	"math"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -39,25 +40,25 @@ func newGrantsCommand(s *State, tableGrants ...Grant) LeaderCommand {
 // newServingState returns epoch 1 of nineNodes, led by a1.
 func newServingState(t *testing.T, tableGrants ...Grant) *State {
 	s := newTestState(t, nineNodes)
-	require.NoError(t, s.setLeader(&setLeader{Epoch: 1, Reports: newReports(s, allNodes, 0)}))
+	require.NoError(t, s.setLeader(&SetLeader{Epoch: 1, Reports: newReports(s, AllNodes, 0)}))
 	require.NoError(t, s.applyLeaderCommand(new(newGrantsCommand(s, tableGrants...))))
 	return s
 }
 
 // newReports returns reports from nodes whose logs end at index of epoch 1.
-func newReports(s *State, nodes api.NodeSet, index uint64) (reports []sealReport) {
+func newReports(s *State, nodes api.NodeSet, index uint64) (reports []SealReport) {
 	for _, member := range s.Members {
 		if nodes.Contains(member.ID) {
 			position := api.Position{Epoch: min(index, 1), Index: index}
-			reports = append(reports, sealReport{Node: member.ID, Incarnation: member.Incarnation, Run: 7, Position: position})
+			reports = append(reports, SealReport{Node: member.ID, Incarnation: member.Incarnation, Run: 7, Position: position})
 		}
 	}
 	return reports
 }
 
-func runFailover(t *testing.T, s *State, reports []sealReport) {
-	require.NoError(t, s.beginEpoch(&beginEpoch{Epoch: s.Epoch + 1, Successor: api.NoNode}))
-	require.NoError(t, s.setLeader(&setLeader{Epoch: s.Epoch, Reports: reports}))
+func runFailover(t *testing.T, s *State, reports []SealReport) {
+	require.NoError(t, s.beginEpoch(&BeginEpoch{Epoch: s.Epoch + 1, Successor: api.NoNode}))
+	require.NoError(t, s.setLeader(&SetLeader{Epoch: s.Epoch, Reports: reports}))
 }
 
 func TestHistoryQueries(t *testing.T) {
@@ -114,9 +115,9 @@ func TestWipedNodeIsAwaitedUntilDeclaredLost(t *testing.T) {
 	for _, grant := range []Grant{newAsyncGrant(), newGroupGrant()} {
 		s := newServingState(t, grant)
 		runFailover(t, s, newReports(s, ^(setA1|setA2), 10))
-		require.NoError(t, s.joinMember(&joinRequest{Name: "a1", Previous: 1, Token: 5}))
-		require.NoError(t, s.joinMember(&joinRequest{Name: "a2", Previous: 1, Token: 5}))
-		require.ErrorIs(t, s.joinMember(&joinRequest{Name: "a2", Previous: 1, Token: 5}), errIgnored)
+		require.NoError(t, s.joinMember(&JoinRequest{Name: "a1", Previous: 1, Token: 5}))
+		require.NoError(t, s.joinMember(&JoinRequest{Name: "a2", Previous: 1, Token: 5}))
+		require.ErrorIs(t, s.joinMember(&JoinRequest{Name: "a2", Previous: 1, Token: 5}), errIgnored)
 		_, awaited := s.Fences[0].Resolve(Coverage{Accounted: ^s.Fences[0].Replaced})
 		require.Equal(t, grant.Eligible&(setA1|setA2), awaited)
 
@@ -131,10 +132,10 @@ func TestWipedNodeIsAwaitedUntilDeclaredLost(t *testing.T) {
 func TestSuccessorAccountsOnlyWithThePredecessorsLastStamp(t *testing.T) {
 	s := newServingState(t, newAsyncGrant())
 	runFailover(t, s, newReports(s, ^setA1, 10))
-	last, interim := Stamp{1<<runTimeBits + 7, 40}, Stamp{2<<runTimeBits + 9, 3}
-	require.NoError(t, s.joinMember(&joinRequest{Name: "a1", Previous: 1, Token: 5, LastStamp: last}))
+	last, interim := Stamp{1<<RunTimeBits + 7, 40}, Stamp{2<<RunTimeBits + 9, 3}
+	require.NoError(t, s.joinMember(&JoinRequest{Name: "a1", Previous: 1, Token: 5, LastStamp: last}))
 	s.FindMember("a1").CaughtUp = true
-	require.NoError(t, s.joinMember(&joinRequest{Name: "a1", Previous: 2, Token: 6, LastStamp: interim}))
+	require.NoError(t, s.joinMember(&JoinRequest{Name: "a1", Previous: 2, Token: 6, LastStamp: interim}))
 	fence := &s.Fences[0]
 	require.True(t, fence.IsAccountedBy(0, []Stamp{last}))
 	require.True(t, fence.IsAccountedBy(0, []Stamp{interim, {last.Run, last.Counter + 1}}))
@@ -168,27 +169,27 @@ func TestCase12And28GrantCommands(t *testing.T) {
 
 func TestFailoverNeedsSealedMajorityAndLogCoverage(t *testing.T) {
 	s := newServingState(t)
-	require.Nil(t, s.chooseLeader(newReports(s, 0b00_0001_1111, 10), 0), "5 of 10 members")
+	require.Nil(t, s.ChooseLeader(newReports(s, 0b00_0001_1111, 10), 0), "5 of 10 members")
 	reports := newReports(s, 0b10_0011_1110, 10)
-	require.NotNil(t, s.chooseLeader(reports, 0))
-	require.NoError(t, s.joinMember(&joinRequest{Name: "a2", Previous: 1, Token: 5}))
-	require.Nil(t, s.chooseLeader(reports, 0), "a barred incarnation")
-	require.Nil(t, s.chooseLeader(newReports(s, 0b10_0011_1110, 10), 0), "an incarnation that has not caught up")
+	require.NotNil(t, s.ChooseLeader(reports, 0))
+	require.NoError(t, s.joinMember(&JoinRequest{Name: "a2", Previous: 1, Token: 5}))
+	require.Nil(t, s.ChooseLeader(reports, 0), "a barred incarnation")
+	require.Nil(t, s.ChooseLeader(newReports(s, 0b10_0011_1110, 10), 0), "an incarnation that has not caught up")
 }
 
 func TestUnfitHolderLeadsOnlyIfCoverageNeedsIt(t *testing.T) {
-	for _, holder := range []sealReport{{Unfit: true}, {Backlog: largeBacklog}} {
+	for _, holder := range []SealReport{{Unfit: true}, {Backlog: largeBacklog}} {
 		holder.Node, holder.Incarnation, holder.Position = 1, 1, api.Position{Epoch: 1, Index: 20}
 		s := newServingState(t)
 		reports := append(newReports(s, ^(setA1|setA2), 10), holder)
-		require.EqualValues(t, 2, s.chooseLeader(reports, 0).Node)
-		require.EqualValues(t, 1, newServingState(t, newGroupGrant()).chooseLeader(reports, 0).Node)
+		require.EqualValues(t, 2, s.ChooseLeader(reports, 0).Node)
+		require.EqualValues(t, 1, newServingState(t, newGroupGrant()).ChooseLeader(reports, 0).Node)
 	}
 }
 
 func TestIsolatedHolderIsOmittedEvenIfThatFencesTables(t *testing.T) {
 	s := newServingState(t, newGroupGrant())
-	holder := sealReport{Node: 1, Incarnation: 1, Position: api.Position{Epoch: 1, Index: 20}, Isolated: true}
+	holder := SealReport{Node: 1, Incarnation: 1, Position: api.Position{Epoch: 1, Index: 20}, Isolated: true}
 	runFailover(t, s, append(newReports(s, ^(setA1|setA2), 10), holder))
 	require.EqualValues(t, 2, s.Leader)
 	require.Len(t, s.Fences, 1)
@@ -199,8 +200,8 @@ func TestRecoveredClusterSurvivesRestartOfItsOnlyHolder(t *testing.T) {
 	s, err := NewRecoveredState("recovered", previous.Members[:3], "a3", previous, api.Position{Epoch: 1, Index: 50})
 	require.NoError(t, err)
 	require.Equal(t, previous.Tables, s.Tables)
-	require.ErrorIs(t, s.setLeader(&setLeader{Epoch: 2, Reports: newReports(s, setA1|setA2, 0)}), errIgnored)
-	require.NoError(t, s.setLeader(&setLeader{Epoch: 2, Reports: newReports(s, setA3, 50)}))
+	require.ErrorIs(t, s.setLeader(&SetLeader{Epoch: 2, Reports: newReports(s, setA1|setA2, 0)}), errIgnored)
+	require.NoError(t, s.setLeader(&SetLeader{Epoch: 2, Reports: newReports(s, setA3, 50)}))
 	runFailover(t, s, newReports(s, setA3, 50))
 	require.Equal(t, History{{1, 1, 0}, {3, 51, 2}}, s.History)
 	require.Empty(t, s.Fences)
@@ -212,12 +213,25 @@ func TestLeavingMemberStaysWhileNeeded(t *testing.T) {
 	require.False(t, s.GetTopology().GetNodes().Contains(0))
 	runFailover(t, s, newReports(s, ^setA1, 10))
 	require.NoError(t, s.applyLeaderCommand(new(newGrantsCommand(s))))
-	require.ErrorIs(t, s.deleteMember(&memberIncarnation{0, 1}), errIgnored)
+	require.ErrorIs(t, s.deleteMember(&MemberIncarnation{0, 1}), errIgnored)
 	require.NoError(t, s.liftFence(&LiftFence{FenceEpoch: 1}))
-	require.NoError(t, s.deleteMember(&memberIncarnation{0, 1}))
+	require.NoError(t, s.deleteMember(&MemberIncarnation{0, 1}))
 
 	require.ErrorContains(t, s.removeMember("w1"), `"a1" is still being removed`)
-	require.NoError(t, s.confirmQuorum(&confirmQuorum{s.Epoch, s.RosterVersion}))
+	require.NoError(t, s.confirmQuorum(&ConfirmQuorum{s.Epoch, s.RosterVersion}))
 	require.NoError(t, s.removeMember("w1"))
-	require.NoError(t, s.deleteMember(&memberIncarnation{9, 1}))
+	require.NoError(t, s.deleteMember(&MemberIncarnation{9, 1}))
+}
+
+const nineNodes = "a1 a2 a3 b1 b2 b3 c1 c2 c3 w1"
+
+// newTestState creates one member per name. The first letter is the group, and group w is the witness.
+func newTestState(t testing.TB, names string) *State {
+	var members []Member
+	for name := range strings.FieldsSeq(names) {
+		members = append(members, Member{Name: name, Group: name[:1], Witness: name[0] == 'w'})
+	}
+	state, err := NewState("test", members, []Table{{Name: "bookings"}, {Name: "events"}}, nil)
+	require.NoError(t, err)
+	return state
 }

@@ -1,4 +1,4 @@
-package control
+package metadata
 
 import (
 	"fmt"
@@ -10,8 +10,8 @@ import (
 	"github.com/tervola/quorate/internal/scope"
 )
 
-// findElement returns a pointer to the first matching element, or nil.
-func findElement[T any](elements []T, matches func(*T) bool) *T {
+// FindElement returns a pointer to the first matching element, or nil.
+func FindElement[T any](elements []T, matches func(*T) bool) *T {
 	for i := range elements {
 		if matches(&elements[i]) {
 			return &elements[i]
@@ -20,7 +20,7 @@ func findElement[T any](elements []T, matches func(*T) bool) *T {
 	return nil
 }
 
-func selectMembers(members []Member, matches func(*Member) bool) (nodes api.NodeSet) {
+func SelectMembers(members []Member, matches func(*Member) bool) (nodes api.NodeSet) {
 	for i := range members {
 		if matches(&members[i]) {
 			nodes = nodes.With(members[i].ID)
@@ -29,8 +29,8 @@ func selectMembers(members []Member, matches func(*Member) bool) (nodes api.Node
 	return nodes
 }
 
-// containsMajority reports whether nodes includes more than half of members.
-func containsMajority(nodes, members api.NodeSet) bool {
+// ContainsMajority reports whether nodes includes more than half of members.
+func ContainsMajority(nodes, members api.NodeSet) bool {
 	return 2*(nodes&members).Count() > members.Count()
 }
 
@@ -46,17 +46,17 @@ type Roster struct {
 
 // GetMember returns the member in slot node, or nil.
 func (r Roster) GetMember(node api.NodeID) *Member {
-	return findElement(r.Members, func(m *Member) bool { return m.ID == node })
+	return FindElement(r.Members, func(m *Member) bool { return m.ID == node })
 }
 
 // FindMember returns the member called name, or nil.
 func (r Roster) FindMember(name string) *Member {
-	return findElement(r.Members, func(m *Member) bool { return m.Name == name })
+	return FindElement(r.Members, func(m *Member) bool { return m.Name == name })
 }
 
 // GetQuorumMembers returns the members whose majority grants a lease, seals an epoch or checks a disk.
 func (r Roster) GetQuorumMembers() api.NodeSet {
-	return selectMembers(r.Members, func(m *Member) bool { return !m.Joining && m.Name != r.Departing })
+	return SelectMembers(r.Members, func(m *Member) bool { return !m.Joining && m.Name != r.Departing })
 }
 
 // GetRoster returns the cluster's identity and members.
@@ -72,22 +72,22 @@ func (s *State) FindMember(name string) *Member { return s.GetRoster().FindMembe
 
 // GetTable returns the table with that ID, or nil.
 func (s *State) GetTable(id api.TableID) *Table {
-	return findElement(s.Tables, func(t *Table) bool { return t.ID == id })
+	return FindElement(s.Tables, func(t *Table) bool { return t.ID == id })
 }
 
 // FindTable returns the table called name, or nil.
 func (s *State) FindTable(name string) *Table {
-	return findElement(s.Tables, func(t *Table) bool { return t.Name == name })
+	return FindElement(s.Tables, func(t *Table) bool { return t.Name == name })
 }
 
 // FindScope returns the catalog scope called name, in any letter case, or nil.
 func (s *State) FindScope(name string) *NamedScope {
-	return findElement(s.Scopes, func(n *NamedScope) bool { return strings.EqualFold(n.Name, name) })
+	return FindElement(s.Scopes, func(n *NamedScope) bool { return strings.EqualFold(n.Name, name) })
 }
 
 // FindUser returns the user called name, or nil.
 func (s *State) FindUser(name string) *User {
-	return findElement(s.Users, func(u *User) bool { return u.Name == name })
+	return FindElement(s.Users, func(u *User) bool { return u.Name == name })
 }
 
 // GetNodeName returns the name of node. A slot without a member appears as "#7".
@@ -147,12 +147,12 @@ func (s *State) GetTopology() scope.Topology {
 
 // GetReplicas returns all data members.
 func (s *State) GetReplicas() api.NodeSet {
-	return selectMembers(s.Members, func(m *Member) bool { return !m.Witness })
+	return SelectMembers(s.Members, func(m *Member) bool { return !m.Witness })
 }
 
 // GetCaughtUpReplicas returns the data members that count toward rules and coverage.
 func (s *State) GetCaughtUpReplicas() api.NodeSet {
-	return selectMembers(s.Members, func(m *Member) bool { return !m.Witness && m.CaughtUp })
+	return SelectMembers(s.Members, func(m *Member) bool { return !m.Witness && m.CaughtUp })
 }
 
 // IsLogGrant reports whether the grant applies to the whole log instead of listed tables.

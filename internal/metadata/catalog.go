@@ -1,4 +1,4 @@
-package control
+package metadata
 
 import (
 	"cmp"
@@ -40,7 +40,7 @@ func validateCreation(kind, name string, exists bool, count, limit int) error {
 	return validateName(kind, name)
 }
 
-func newUnknownError(kind, name string) error { return fmt.Errorf("unknown %s %.80q", kind, name) }
+func NewUnknownError(kind, name string) error { return fmt.Errorf("unknown %s %.80q", kind, name) }
 
 func (s *State) createTable(table Table) error {
 	if err := validateCreation("table", table.Name, s.FindTable(table.Name) != nil, len(s.Tables), maxTableCount); err != nil {
@@ -55,14 +55,14 @@ func (s *State) createTable(table Table) error {
 func (s *State) alterTable(change *AlterTable) error {
 	table := s.FindTable(change.Name)
 	if table == nil {
-		return newUnknownError("table", change.Name)
+		return NewUnknownError("table", change.Name)
 	}
 	if change.DefaultScope != nil {
 		table.DefaultScope = cmp.Or(strings.TrimSpace(*change.DefaultScope), DefaultScopeName)
 		if named := s.FindScope(table.DefaultScope); named != nil {
 			table.DefaultScope = named.Name
 		} else if scope.IsName(table.DefaultScope) {
-			return newUnknownError("scope", table.DefaultScope)
+			return NewUnknownError("scope", table.DefaultScope)
 		} else if err := s.validateScopeText(table.DefaultScope); err != nil {
 			return fmt.Errorf("default scope of table %q: %w", table.Name, err)
 		}
@@ -92,7 +92,7 @@ func (s *State) alterTable(change *AlterTable) error {
 func (s *State) dropTable(name string) error {
 	table := s.FindTable(name)
 	if table == nil {
-		return newUnknownError("table", name)
+		return NewUnknownError("table", name)
 	}
 	for _, fence := range s.Fences {
 		if slices.ContainsFunc(fence.Grants, func(g Grant) bool { return slices.Contains(g.Tables, table.ID) }) {
@@ -117,7 +117,7 @@ func (s *State) revokeRights(name string) {
 func (s *State) checkEachOrigin(check func(scope.Topology) error) error {
 	topology := s.GetTopology()
 	for _, group := range topology.Groups {
-		topology.Leader = getFirstNode(group.Nodes)
+		topology.Leader = GetFirstNode(group.Nodes)
 		if err := check(topology); err != nil {
 			return err
 		}
@@ -125,7 +125,7 @@ func (s *State) checkEachOrigin(check func(scope.Topology) error) error {
 	return nil
 }
 
-func getFirstNode(nodes api.NodeSet) api.NodeID {
+func GetFirstNode(nodes api.NodeSet) api.NodeID {
 	for node := range nodes.All() {
 		return node
 	}
@@ -198,7 +198,7 @@ func isBuiltinScope(name string) bool {
 func (s *State) findCustomScope(name string) (*NamedScope, error) {
 	named := s.FindScope(name)
 	if named == nil {
-		return nil, newUnknownError("scope", name)
+		return nil, NewUnknownError("scope", name)
 	}
 	if isBuiltinScope(named.Name) {
 		return nil, fmt.Errorf("scope %q is built in and cannot be altered or dropped; create a scope with another name", named.Name)
@@ -236,7 +236,7 @@ func (s *State) dropScope(name string) error {
 		return err
 	}
 	name = named.Name
-	if table := findElement(s.Tables, func(t *Table) bool { return t.DefaultScope == name }); table != nil {
+	if table := FindElement(s.Tables, func(t *Table) bool { return t.DefaultScope == name }); table != nil {
 		return fmt.Errorf("scope %q is the default scope of table %q", name, table.Name)
 	}
 	s.Scopes = slices.DeleteFunc(s.Scopes, func(n NamedScope) bool { return n.Name == name })
@@ -246,7 +246,7 @@ func (s *State) dropScope(name string) error {
 func (s *State) degradeScope(override *NamedScope) error {
 	named := s.FindScope(override.Name)
 	if named == nil {
-		return newUnknownError("scope", override.Name)
+		return NewUnknownError("scope", override.Name)
 	}
 	stepCount, err := s.countSteps(named.Text)
 	if err != nil {
@@ -263,7 +263,7 @@ func (s *State) degradeScope(override *NamedScope) error {
 func (s *State) restoreScope(name string) error {
 	named := s.FindScope(name)
 	if named == nil {
-		return newUnknownError("scope", name)
+		return NewUnknownError("scope", name)
 	}
 	named.OperatorStep = 0
 	return nil

@@ -1,4 +1,4 @@
-package control
+package metadata
 
 import (
 	"fmt"
@@ -58,8 +58,8 @@ func (t *Table) CanAddDictionary(dictionary Dictionary) bool {
 	return count < MaxTableDictionaries && t.DictionaryMode.Allows(dictionary)
 }
 
-// countContentDictionaries accepts a nil State.
-func (s *State) countContentDictionaries() (count int) {
+// CountContentDictionaries accepts a nil State.
+func (s *State) CountContentDictionaries() (count int) {
 	for i := 0; s != nil && i < len(s.Tables); i++ {
 		for _, dictionary := range s.Tables[i].Dictionaries {
 			if !dictionary.IsStructure {

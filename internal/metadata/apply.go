@@ -1,4 +1,4 @@
-package control
+package metadata
 
 import (
 	"cmp"
@@ -17,56 +17,56 @@ var errIgnored = errors.New("the command is stale")
 // retryableError is a refusal that ends by itself, so the proposer repeats the command until its timeout.
 type retryableError struct{ error }
 
-// proposal is the JSON payload of a Raft entry. Exactly one field is set. Applying one twice is harmless.
-type proposal struct {
-	Operator      *operatorCommand   `json:",omitempty"`
+// Proposal is the JSON payload of a Raft entry. Exactly one field is set. Applying one twice is harmless.
+type Proposal struct {
+	Operator      *OperatorCommand   `json:",omitempty"`
 	Leader        *LeaderCommand     `json:",omitempty"`
-	BeginEpoch    *beginEpoch        `json:",omitempty"`
-	SetLeader     *setLeader         `json:",omitempty"`
-	ConfirmQuorum *confirmQuorum     `json:",omitempty"`
-	Join          *joinRequest       `json:",omitempty"`
-	Promote       *memberIncarnation `json:",omitempty"`
-	Delete        *memberIncarnation `json:",omitempty"`
+	BeginEpoch    *BeginEpoch        `json:",omitempty"`
+	SetLeader     *SetLeader         `json:",omitempty"`
+	ConfirmQuorum *ConfirmQuorum     `json:",omitempty"`
+	Join          *JoinRequest       `json:",omitempty"`
+	Promote       *MemberIncarnation `json:",omitempty"`
+	Delete        *MemberIncarnation `json:",omitempty"`
 }
 
-// commandID orders the operator commands of one member.
-type commandID struct{ Run, Sequence uint64 }
+// CommandID orders the operator commands of one member.
+type CommandID struct{ Run, Sequence uint64 }
 
-func (id commandID) compare(other commandID) int {
+func (id CommandID) compare(other CommandID) int {
 	return cmp.Or(cmp.Compare(id.Run, other.Run), cmp.Compare(id.Sequence, other.Sequence))
 }
 
-type operatorCommand struct {
+type OperatorCommand struct {
 	Node    api.NodeID
-	ID      commandID
+	ID      CommandID
 	Command Command
 }
 
 // commandResult is the outcome of a member's last operator command. A member submits one at a time.
 type commandResult struct {
 	Node      api.NodeID
-	ID        commandID
+	ID        CommandID
 	Error     string `json:",omitempty"`
 	Retryable bool   `json:",omitempty"`
 }
 
-// replicatedState is the Raft state machine: State, and the results that deduplicate operator commands.
+// ReplicatedState is the Raft state machine: State, and the results that deduplicate operator commands.
 // It is immutable.
-type replicatedState struct {
+type ReplicatedState struct {
 	State   *State
 	Results []commandResult `json:",omitempty"`
 }
 
-// changesVoters reports whether the proposal may change the Raft configuration.
-func (p *proposal) changesVoters() bool {
+// ChangesVoters reports whether the proposal may change the Raft configuration.
+func (p *Proposal) ChangesVoters() bool {
 	if p.Operator != nil {
 		return p.Operator.Command.DeclareLost != "" || p.Operator.Command.BarMember != ""
 	}
 	return p.Join != nil || p.Promote != nil || p.Delete != nil
 }
 
-// encodeJSON encodes one of this package's types, for which encoding cannot fail.
-func encodeJSON(value any) []byte {
+// EncodeJSON encodes one of this package's types, for which encoding cannot fail.
+func EncodeJSON(value any) []byte {
 	data, err := json.Marshal(value)
 	if err != nil {
 		panic(fmt.Sprintf("encode %T: %v", value, err))
@@ -74,15 +74,15 @@ func encodeJSON(value any) []byte {
 	return data
 }
 
-func (r replicatedState) findResult(node api.NodeID) *commandResult {
-	return findElement(r.Results, func(result *commandResult) bool { return result.Node == node })
+func (r ReplicatedState) FindResult(node api.NodeID) *commandResult {
+	return FindElement(r.Results, func(result *commandResult) bool { return result.Node == node })
 }
 
-// applyProposal returns the state after p. A refused proposal leaves the State pointer unchanged.
-func (r replicatedState) applyProposal(p *proposal) replicatedState {
+// ApplyProposal returns the state after p. A refused proposal leaves the State pointer unchanged.
+func (r ReplicatedState) ApplyProposal(p *Proposal) ReplicatedState {
 	operator := p.Operator
 	if operator != nil {
-		if last := r.findResult(operator.Node); last != nil && operator.ID.compare(last.ID) <= 0 {
+		if last := r.FindResult(operator.Node); last != nil && operator.ID.compare(last.ID) <= 0 {
 			return r
 		}
 	}
@@ -122,7 +122,7 @@ func (s *State) clone() *State {
 }
 
 // applyProposal modifies an unpublished clone, which the caller discards after an error.
-func (s *State) applyProposal(p *proposal) error {
+func (s *State) applyProposal(p *Proposal) error {
 	switch {
 	case p.Operator != nil:
 		return s.applyCommand(&p.Operator.Command)

@@ -1,6 +1,6 @@
-// Package control is the control plane: the Raft group of all members, its replicated state, the write
-// leader's lease, failover and the disk check.
-package control
+// Package metadata holds the cluster's replicated state, the commands that change it, and the views that the
+// control plane and the data plane exchange. Its transitions are pure functions; package control orders them with Raft.
+package metadata
 
 import (
 	"time"

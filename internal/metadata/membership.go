@@ -1,4 +1,4 @@
-package control
+package metadata
 
 import (
 	"errors"
@@ -9,8 +9,8 @@ import (
 	"github.com/tervola/quorate/internal/api"
 )
 
-// joinRequest replaces the incarnation Previous of member Name with one for the process that chose Token.
-type joinRequest struct {
+// JoinRequest replaces the incarnation Previous of member Name with one for the process that chose Token.
+type JoinRequest struct {
 	Name            string
 	Previous, Token uint64
 	// LastStamp is the member's highest stamp that the process has learned from its peers.
@@ -21,23 +21,23 @@ type joinRequest struct {
 	InheritedStamp     Stamp        `json:",omitzero"`
 }
 
-type memberIncarnation struct {
+type MemberIncarnation struct {
 	Node        api.NodeID
 	Incarnation uint64
 }
 
-// confirmQuorum says that the lease of Epoch's leader rests on the quorum members of RosterVersion Version.
-type confirmQuorum struct{ Epoch, Version uint64 }
+// ConfirmQuorum says that the lease of Epoch's leader rests on the quorum members of RosterVersion Version.
+type ConfirmQuorum struct{ Epoch, Version uint64 }
 
-func (s *State) findIncarnation(id memberIncarnation) *Member {
+func (s *State) FindIncarnation(id MemberIncarnation) *Member {
 	if member := s.GetMember(id.Node); member != nil && member.Incarnation == id.Incarnation {
 		return member
 	}
 	return nil
 }
 
-func (s *State) getVoters() api.NodeSet {
-	return selectMembers(s.Members, func(m *Member) bool { return !m.Learner })
+func (s *State) GetVoters() api.NodeSet {
+	return SelectMembers(s.Members, func(m *Member) bool { return !m.Learner })
 }
 
 func getNamedNodes(grants []Grant) (nodes api.NodeSet) {
@@ -90,9 +90,9 @@ func (s *State) insertMember(definition *Member) (*Member, error) {
 			return nil, fmt.Errorf("node %q would be a second witness beside %q; the limit is 1", definition.Name, other.Name)
 		}
 	}
-	slot := getFirstNode(^used >> s.NextSlot << s.NextSlot)
+	slot := GetFirstNode(^used >> s.NextSlot << s.NextSlot)
 	if slot == api.NoNode {
-		slot = getFirstNode(^used)
+		slot = GetFirstNode(^used)
 	}
 	if slot == api.NoNode {
 		return nil, fmt.Errorf("cannot add node %q: members and fences use all %d slots", definition.Name, api.MaxMembers)
@@ -124,7 +124,7 @@ func (s *State) addMember(definition *Member) error {
 func (s *State) removeMember(name string) error {
 	member := s.FindMember(name)
 	if member == nil {
-		return newUnknownError("node", name)
+		return NewUnknownError("node", name)
 	}
 	if err := s.checkMembershipIdle(name); err != nil && !member.Joining {
 		return err
@@ -149,8 +149,8 @@ func (s *State) checkRemainingTopology() error {
 	return s.CheckTableRules()
 }
 
-// canDelete reports whether a Leaving member holds nothing that a failover or a fence could need.
-func (s *State) canDelete(member *Member) bool {
+// CanDelete reports whether a Leaving member holds nothing that a failover or a fence could need.
+func (s *State) CanDelete(member *Member) bool {
 	needed := getNamedNodes(s.Grants)
 	for i := range s.Fences {
 		needed |= s.Fences[i].GetEligible()
@@ -159,8 +159,8 @@ func (s *State) canDelete(member *Member) bool {
 		!needed.Contains(member.ID)
 }
 
-func (s *State) deleteMember(id *memberIncarnation) error {
-	if member := s.findIncarnation(*id); member == nil || !s.canDelete(member) {
+func (s *State) deleteMember(id *MemberIncarnation) error {
+	if member := s.FindIncarnation(*id); member == nil || !s.CanDelete(member) {
 		return errIgnored
 	}
 	s.RemovedNames = maps.Collect(maps.All(s.RemovedNames))
@@ -176,7 +176,7 @@ func (s *State) recordQuorumChange() {
 	s.PendingQuorumVersion = s.RosterVersion
 }
 
-func (s *State) confirmQuorum(command *confirmQuorum) error {
+func (s *State) confirmQuorum(command *ConfirmQuorum) error {
 	if command.Epoch != s.Epoch || command.Version != s.PendingQuorumVersion {
 		return errIgnored
 	}
@@ -191,18 +191,18 @@ func (s *State) finishQuorumChange() {
 	}
 }
 
-// canPromote also holds for a witness that votes: a second promotion is its MarkCaughtUp. Once that entry
+// CanPromote also holds for a witness that votes: a second promotion is its MarkCaughtUp. Once that entry
 // commits, a majority knows that the first did, so the group again tolerates the loss of the controller.
-func (s *State) canPromote(member *Member) bool {
+func (s *State) CanPromote(member *Member) bool {
 	if !member.Learner {
 		return member.Witness && !member.CaughtUp
 	}
 	return member.JoinToken != 0 && (!member.Joining || s.PendingQuorumVersion == 0 && !member.Leaving)
 }
 
-func (s *State) promoteMember(id *memberIncarnation) error {
-	member := s.findIncarnation(*id)
-	if member == nil || !s.canPromote(member) {
+func (s *State) promoteMember(id *MemberIncarnation) error {
+	member := s.FindIncarnation(*id)
+	if member == nil || !s.CanPromote(member) {
 		return errIgnored
 	}
 	if member.Joining {
@@ -212,7 +212,7 @@ func (s *State) promoteMember(id *memberIncarnation) error {
 	return nil
 }
 
-func (s *State) joinMember(request *joinRequest) error {
+func (s *State) joinMember(request *JoinRequest) error {
 	member := s.FindMember(request.Name)
 	if member == nil || member.Incarnation != request.Previous || request.Token == 0 {
 		return errIgnored
@@ -222,8 +222,8 @@ func (s *State) joinMember(request *joinRequest) error {
 
 // replaceIncarnation bars the member's incarnation for good and starts one that counts toward nothing.
 // successor is zero if no process has asked for that one.
-func (s *State) replaceIncarnation(member *Member, successor *joinRequest) error {
-	if s.getVoters().Without(member.ID) == 0 {
+func (s *State) replaceIncarnation(member *Member, successor *JoinRequest) error {
+	if s.GetVoters().Without(member.ID) == 0 {
 		return fmt.Errorf("node %q is the only voter of the control group", member.Name)
 	}
 	s.retireIncarnation(member, successor)
@@ -231,7 +231,7 @@ func (s *State) replaceIncarnation(member *Member, successor *joinRequest) error
 	member.Incarnation, member.JoinToken, member.Learner, member.CaughtUp = s.RosterVersion, successor.Token, true, false
 	if s.Leader == member.ID {
 		// Not a resignation: the barred process may still be running elsewhere, with a lease.
-		return s.beginEpoch(&beginEpoch{Epoch: s.Epoch + 1, Successor: api.NoNode})
+		return s.beginEpoch(&BeginEpoch{Epoch: s.Epoch + 1, Successor: api.NoNode})
 	}
 	return nil
 }

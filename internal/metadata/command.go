@@ -1,7 +1,6 @@
-package control
+package metadata
 
 import (
-	"errors"
 	"time"
 )
 
@@ -9,14 +8,6 @@ import (
 const (
 	DefaultGrantThreshold = 10 * time.Millisecond
 	DefaultScopeName      = "strict"
-)
-
-// Errors of Node.Propose. Any other error is a validation error: the command had no effect.
-var (
-	// ErrTimeout leaves the outcome unknown: the command may still take effect, at most once.
-	ErrTimeout = errors.New("the control group did not commit the command in time; it may still take effect")
-	// ErrUnavailable says that the command was never submitted.
-	ErrUnavailable = errors.New("the control group is unavailable; the command was not submitted")
 )
 
 // Command is an operator's change to State. Exactly one field other than Author is set. It is JSON-serializable.

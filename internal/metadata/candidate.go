@@ -1,4 +1,4 @@
-package control
+package metadata
 
 import (
 	"cmp"
@@ -14,8 +14,8 @@ const (
 	largeBacklog = 50_000
 )
 
-// sealReport says that a process is durably sealed and that its promise to the previous leader has ended.
-type sealReport struct {
+// SealReport says that a process is durably sealed and that its promise to the previous leader has ended.
+type SealReport struct {
 	Node             api.NodeID
 	Incarnation, Run uint64
 	// Position is the last durable position in the history; zero for a witness.
@@ -30,29 +30,29 @@ type sealReport struct {
 	// Torn says that the node has discarded an invalid last append, and has not caught up since it started.
 	Torn bool `json:",omitempty"`
 	// Rank is added by the controller, so that every member derives the same leader from the command.
-	Rank leaderRank `json:",omitzero"`
+	Rank LeaderRank `json:",omitzero"`
 }
 
 // candidate is the outcome of electing one reporter: the fork is the end of its log.
 type candidate struct {
-	sealReport
+	SealReport
 	// coverage omits the reporters whose log is longer, as if they had not answered.
 	coverage               Coverage
-	uncoveredCount         int
-	isSuccessor, isFavored bool
+	UncoveredCount         int
+	IsSuccessor, isFavored bool
 	// wouldResign says that the node has just resigned and is still unfit, for example because it is shutting down.
 	wouldResign bool
 	// sealedLogs is set in the chosen candidate.
 	sealedLogs []SealedLog
 }
 
-// chooseLeader returns the best candidate, or nil unless a majority has sealed and covers every log grant.
-func (s *State) chooseLeader(reports []sealReport, favored api.NodeSet) *candidate {
+// ChooseLeader returns the best candidate, or nil unless a majority has sealed and covers every log grant.
+func (s *State) ChooseLeader(reports []SealReport, favored api.NodeSet) *candidate {
 	var sealed api.NodeSet
 	coverage := Coverage{Lost: ^s.GetCaughtUpReplicas()}
-	logs := make([]sealReport, 0, len(reports))
+	logs := make([]SealReport, 0, len(reports))
 	for _, report := range reports {
-		member := s.findIncarnation(memberIncarnation{report.Node, report.Incarnation})
+		member := s.FindIncarnation(MemberIncarnation{report.Node, report.Incarnation})
 		if member == nil {
 			continue
 		}
@@ -64,16 +64,16 @@ func (s *State) chooseLeader(reports []sealReport, favored api.NodeSet) *candida
 			coverage.Torn = coverage.Torn.With(member.ID)
 		}
 		if !member.Witness && member.CaughtUp && s.History.Contains(report.Position) {
-			report.Unfit = report.Unfit || report.Backlog >= largeBacklog || member.Leaving || member.ID == s.getSuspectedLeader()
+			report.Unfit = report.Unfit || report.Backlog >= largeBacklog || member.Leaving || member.ID == s.GetSuspectedLeader()
 			logs = append(logs, report)
 		}
 	}
-	if !containsMajority(sealed, s.GetRoster().GetQuorumMembers()) {
+	if !ContainsMajority(sealed, s.GetRoster().GetQuorumMembers()) {
 		return nil
 	}
 	var best *candidate
 	for _, report := range logs {
-		next := &candidate{sealReport: report, coverage: coverage, isSuccessor: report.Node == s.Successor}
+		next := &candidate{SealReport: report, coverage: coverage, IsSuccessor: report.Node == s.Successor}
 		next.isFavored = favored.Contains(report.Node)
 		next.wouldResign = report.Unfit && s.Resigned && len(s.History) > 0 && s.History[len(s.History)-1].Leader == report.Node
 		for _, other := range logs {
@@ -82,7 +82,7 @@ func (s *State) chooseLeader(reports []sealReport, favored api.NodeSet) *candida
 			}
 		}
 		var ok bool
-		next.uncoveredCount, ok = s.countUncovered(next.coverage)
+		next.UncoveredCount, ok = s.countUncovered(next.coverage)
 		if ok && (best == nil || next.compare(best) < 0) {
 			best = next
 		}
@@ -96,8 +96,8 @@ func (s *State) chooseLeader(reports []sealReport, favored api.NodeSet) *candida
 	return best
 }
 
-// getSuspectedLeader returns the previous leader if the present failover began with its silence.
-func (s *State) getSuspectedLeader() api.NodeID {
+// GetSuspectedLeader returns the previous leader if the present failover began with its silence.
+func (s *State) GetSuspectedLeader() api.NodeID {
 	if s.Resigned || len(s.History) == 0 {
 		return api.NoNode
 	}
@@ -108,11 +108,11 @@ func (s *State) getSuspectedLeader() api.NodeID {
 func (c *candidate) compare(other *candidate) int {
 	return cmp.Or(
 		compareFlags(c.Isolated, other.Isolated),
-		cmp.Compare(c.uncoveredCount, other.uncoveredCount),
+		cmp.Compare(c.UncoveredCount, other.UncoveredCount),
 		compareFlags(c.Unfit, other.Unfit),
 		compareFlags(c.wouldResign, other.wouldResign),
-		compareFlags(other.isSuccessor, c.isSuccessor),
-		c.Rank.compare(other.Rank),
+		compareFlags(other.IsSuccessor, c.IsSuccessor),
+		c.Rank.Compare(other.Rank),
 		compareFlags(other.isFavored, c.isFavored),
 		cmp.Compare(other.Position.Index, c.Position.Index),
 		cmp.Compare(c.Backlog/backlogResolution, other.Backlog/backlogResolution),

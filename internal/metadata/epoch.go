@@ -1,4 +1,4 @@
-package control
+package metadata
 
 import (
 	"slices"
@@ -7,22 +7,22 @@ import (
 	"github.com/tervola/quorate/internal/scope"
 )
 
-// beginEpoch fixes the set of open grants and makes every member seal.
-type beginEpoch struct {
+// BeginEpoch fixes the set of open grants and makes every member seal.
+type BeginEpoch struct {
 	Epoch     uint64
 	Resigned  bool
 	Successor api.NodeID
 }
 
-// setLeader carries the one set of reports from which every member derives leader, fork and fences.
-type setLeader struct {
+// SetLeader carries the one set of reports from which every member derives leader, fork and fences.
+type SetLeader struct {
 	Epoch   uint64
-	Reports []sealReport
+	Reports []SealReport
 	// Favored takes the place of sealReport.Rank in a command of release 0.2.0, which a member may still hold unapplied.
 	Favored api.NodeSet `json:",omitempty"`
 }
 
-func (s *State) beginEpoch(command *beginEpoch) error {
+func (s *State) beginEpoch(command *BeginEpoch) error {
 	if command.Epoch != s.Epoch+1 || s.Leader == api.NoNode {
 		return errIgnored
 	}
@@ -31,11 +31,11 @@ func (s *State) beginEpoch(command *beginEpoch) error {
 	return nil
 }
 
-func (s *State) setLeader(command *setLeader) error {
+func (s *State) setLeader(command *SetLeader) error {
 	if command.Epoch != s.Epoch || s.Leader != api.NoNode {
 		return errIgnored
 	}
-	winner := s.chooseLeader(command.Reports, command.Favored)
+	winner := s.ChooseLeader(command.Reports, command.Favored)
 	if winner == nil {
 		return errIgnored
 	}
@@ -72,7 +72,7 @@ func (s *State) applyLeaderCommand(command *LeaderCommand) error {
 
 func (s *State) setGrants(command *SetGrants) error {
 	// Without a log grant, a failover would have nothing to cover and could elect any log.
-	if command.Sequence <= s.GrantSequence || findElement(command.Grants, (*Grant).IsLogGrant) == nil {
+	if command.Sequence <= s.GrantSequence || FindElement(command.Grants, (*Grant).IsLogGrant) == nil {
 		return errIgnored
 	}
 	s.GrantSequence = command.Sequence
@@ -85,7 +85,7 @@ func (s *State) setGrants(command *SetGrants) error {
 }
 
 func (s *State) markCaughtUp(command *MarkCaughtUp) error {
-	member := s.findIncarnation(memberIncarnation(*command))
+	member := s.FindIncarnation(MemberIncarnation(*command))
 	if member == nil || member.CaughtUp || member.Learner {
 		return errIgnored
 	}

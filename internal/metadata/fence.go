@@ -1,4 +1,4 @@
-package control
+package metadata
 
 import (
 	"fmt"
@@ -76,7 +76,7 @@ func (f *Fence) GetTables() (tables []api.TableID) {
 
 // FindFence returns epoch's fence, or nil.
 func (s *State) FindFence(epoch uint64) *Fence {
-	return findElement(s.Fences, func(fence *Fence) bool { return fence.Epoch == epoch })
+	return FindElement(s.Fences, func(fence *Fence) bool { return fence.Epoch == epoch })
 }
 
 // IsFenced reports whether any fence lists table.
@@ -164,7 +164,7 @@ func (f *Fence) setPredecessor(node api.NodeID, predecessor Predecessor) {
 
 // retireIncarnation records that member's current incarnation is being replaced, with what successor knows of the
 // earlier ones.
-func (s *State) retireIncarnation(member *Member, successor *joinRequest) {
+func (s *State) retireIncarnation(member *Member, successor *JoinRequest) {
 	if member.CaughtUp {
 		member.Predecessor = Predecessor{Incarnation: member.Incarnation}
 	}
@@ -180,7 +180,7 @@ func (s *State) retireIncarnation(member *Member, successor *joinRequest) {
 }
 
 // observeSuccessor ignores what concerns another incarnation, or an epoch after lastEpoch.
-func (p *Predecessor) observeSuccessor(successor *joinRequest, lastEpoch uint64) {
+func (p *Predecessor) observeSuccessor(successor *JoinRequest, lastEpoch uint64) {
 	if stamp := successor.LastStamp; stamp.GetIncarnation() == p.Incarnation && p.Stamp.Less(stamp) {
 		p.Stamp = stamp
 	}
@@ -241,7 +241,7 @@ func (s *State) liftFence(command *LiftFence) error {
 func (s *State) declareLost(name string, setsIsBarred bool) error {
 	member := s.FindMember(name)
 	if member == nil {
-		return newUnknownError("node", name)
+		return NewUnknownError("node", name)
 	}
 	if s.markPredecessorLost(member.ID) {
 		return nil
@@ -259,14 +259,14 @@ func (s *State) declareLost(name string, setsIsBarred bool) error {
 func (s *State) barMember(name string, setsIsBarred bool) error {
 	member := s.FindMember(name)
 	if member == nil {
-		return newUnknownError("node", name)
+		return NewUnknownError("node", name)
 	}
 	remaining := s.GetCaughtUpReplicas().Without(member.ID)
 	if _, ok := s.countUncovered(Coverage{Accounted: remaining}); !ok {
 		return fmt.Errorf("without node %q, nodes %s could not cover the log; wait for rebuilds to finish or use quorate recover",
 			name, s.FormatNodes(remaining))
 	}
-	err := s.replaceIncarnation(member, &joinRequest{})
+	err := s.replaceIncarnation(member, &JoinRequest{})
 	member.Predecessor.IsBarred = setsIsBarred
 	s.markPredecessorLost(member.ID)
 	return err

@@ -1,4 +1,4 @@
-package control
+package metadata
 
 import (
 	"cmp"
@@ -57,7 +57,7 @@ func (s *State) dropUser(name string) error {
 func (s *State) changeUser(name string, change func(*User) error) error {
 	user := s.FindUser(name)
 	if user == nil {
-		return newUnknownError("user", name)
+		return NewUnknownError("user", name)
 	}
 	isAdministrator := func(u User) bool { return u.Rights["*"] == "admin" }
 	wasAdministrator := isAdministrator(*user)

@@ -1,4 +1,4 @@
-package control
+package metadata
 
 import (
 	"encoding/json"
@@ -16,6 +16,6 @@ func TestLegacyDeclarationLeavesIsBarredUnset(t *testing.T) {
 		require.NoError(t, json.Unmarshal([]byte(text), &command))
 		require.NoError(t, s.applyCommand(&command))
 		require.EqualValues(t, 2, s.FindMember("a1").Incarnation)
-		require.NotContains(t, string(encodeJSON(s)), "IsBarred")
+		require.NotContains(t, string(EncodeJSON(s)), "IsBarred")
 	}
 }

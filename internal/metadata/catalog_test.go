@@ -1,4 +1,4 @@
-package control
+package metadata
 
 import (
 	"encoding/json"
@@ -12,11 +12,11 @@ func TestDroppedTableLeavesNoRight(t *testing.T) {
 	rights := map[string]string{"*": "read", "events": "write", "future": "admin"}
 	require.NoError(t, state.createUser(&User{Name: "app", PasswordHash: "hash", Rights: rights}))
 	applyEntry := func(command string) map[string]string {
-		p := new(proposal)
+		p := new(Proposal)
 		require.NoError(t, json.Unmarshal([]byte(`{"Operator": {"Command": `+command+`}}`), p))
-		return replicatedState{State: state}.applyProposal(p).State.FindUser("app").Rights
+		return ReplicatedState{State: state}.ApplyProposal(p).State.FindUser("app").Rights
 	}
-	dropTable := func(name string) map[string]string { return applyEntry(string(encodeJSON(Command{DropTable: name}))) }
+	dropTable := func(name string) map[string]string { return applyEntry(string(EncodeJSON(Command{DropTable: name}))) }
 	require.Equal(t, map[string]string{"*": "read", "future": "admin"}, dropTable("events"))
 	require.Equal(t, rights, dropTable("future"), "a refused command revokes nothing")
 	require.Equal(t, rights, dropTable("*"))
@@ -24,7 +24,7 @@ func TestDroppedTableLeavesNoRight(t *testing.T) {
 }
 
 func TestOperatorCommands(t *testing.T) {
-	replicated := replicatedState{State: newServingState(t)}
+	replicated := ReplicatedState{State: newServingState(t)}
 	administrator := map[string]string{"*": "admin"}
 	for i, step := range []struct {
 		command       Command
@@ -67,17 +67,17 @@ func TestOperatorCommands(t *testing.T) {
 		{Command{RemoveMember: "d1"}, ""},
 		{Command{DeclareLost: "z9"}, "unknown node"},
 	} {
-		previous, encoded := replicated, encodeJSON(replicated)
-		p := &proposal{Operator: &operatorCommand{Node: 1, ID: commandID{1, uint64(i + 1)}, Command: step.command}}
-		replicated = replicated.applyProposal(p)
-		if result := replicated.findResult(1); step.expectedError == "" {
+		previous, encoded := replicated, EncodeJSON(replicated)
+		p := &Proposal{Operator: &OperatorCommand{Node: 1, ID: CommandID{1, uint64(i + 1)}, Command: step.command}}
+		replicated = replicated.ApplyProposal(p)
+		if result := replicated.FindResult(1); step.expectedError == "" {
 			require.Empty(t, result.Error, "step %d", i)
 		} else {
 			require.Contains(t, result.Error, step.expectedError, "step %d", i)
 			require.Same(t, previous.State, replicated.State)
 		}
-		require.Equal(t, encoded, encodeJSON(previous), "step %d modified a published State", i)
-		require.Equal(t, replicated, replicated.applyProposal(p), "step %d took effect twice", i)
+		require.Equal(t, encoded, EncodeJSON(previous), "step %d modified a published State", i)
+		require.Equal(t, replicated, replicated.ApplyProposal(p), "step %d took effect twice", i)
 	}
 	require.Equal(t, &Table{ID: 4, Name: "t", DefaultScope: "strict"}, replicated.State.FindTable("t"))
 	require.Equal(t, &User{"root", "hash", map[string]string{"*": "admin", "t": "read"}}, replicated.State.FindUser("root"))

@@ -1,0 +1,21 @@
+package metadata
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/tervola/quorate/internal/api"
+)
+
+// DescribeWait explains a nonzero result of Node.GetAwaited to an operator.
+func (r Roster) DescribeWait(awaited api.NodeSet) string {
+	var names []string
+	for _, member := range r.Members {
+		if awaited.Contains(member.ID) {
+			names = append(names, member.Name)
+		}
+	}
+	return fmt.Sprintf("waiting for %s: the other nodes cannot prove that a restarted node has kept all that it "+
+		"confirmed. Restart or reconnect an awaited node, or run `quorate node declare-lost NODE` for each one that "+
+		"will not return", strings.Join(names, ","))
+}

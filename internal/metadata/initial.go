@@ -1,0 +1,70 @@
+package metadata
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/scope"
+)
+
+// NewState returns the first State of a new cluster. Members and tables get their IDs in order.
+func NewState(clusterID string, members []Member, tables []Table, users []User) (*State, error) {
+	if clusterID == "" {
+		return nil, errors.New("the cluster ID is empty")
+	}
+	state := &State{
+		Version: 1, ClusterID: clusterID, RosterVersion: 1, NextTable: 1,
+		Epoch: 1, Leader: api.NoNode, Resigned: true, Successor: api.NoNode,
+	}
+	for _, builtin := range scope.Builtins {
+		state.Scopes = append(state.Scopes, NamedScope{Name: builtin.Name, Text: builtin.Text})
+	}
+	for i := range members {
+		member, err := state.insertMember(&members[i])
+		if err != nil {
+			return nil, err
+		}
+		member.CaughtUp = true
+	}
+	if state.GetReplicas() == 0 {
+		return nil, errors.New("the cluster has no data node")
+	}
+	for _, table := range tables {
+		if err := state.createTable(table); err != nil {
+			return nil, err
+		}
+	}
+	for i := range users {
+		if err := state.createUser(&users[i]); err != nil {
+			return nil, err
+		}
+	}
+	return state, nil
+}
+
+// NewRecoveredState returns the first State of a cluster that continues the data of another, up to last.
+// It keeps the catalog, History and Losses of previous, but no grant or fence: the caller merges what it
+// can and records the rest in Losses. Only the member called holder, which has the data, is bootstrapped.
+// The others join as empty nodes, and the cluster serves once enough of them have caught up for a log grant.
+func NewRecoveredState(clusterID string, members []Member, holder string, previous *State, last api.Position) (*State, error) {
+	state, err := NewState(clusterID, members, nil, nil)
+	if err != nil {
+		return nil, err
+	}
+	if member := state.FindMember(holder); member == nil || member.Witness {
+		return nil, NewUnknownError("data node", holder)
+	}
+	if !previous.History.Contains(last) {
+		return nil, fmt.Errorf("position %s is outside the epoch history", last)
+	}
+	for i := range state.Members {
+		if member := &state.Members[i]; member.Name != holder {
+			member.CaughtUp, member.NeverCounted, member.Learner, member.Joining = false, !member.Witness, true, true
+		}
+	}
+	state.Tables, state.NextTable, state.Scopes, state.Users = previous.Tables, previous.NextTable, previous.Scopes, previous.Users
+	state.LastDictionary = previous.LastDictionary
+	state.Epoch, state.History, state.Losses = previous.Epoch+1, previous.History.CutAt(last.Index), previous.Losses
+	return state, nil
+}
