@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/resp"
+	"github.com/tervola/quorate/internal/codec/resp"
 	"github.com/tervola/quorate/internal/scope"
 )
 

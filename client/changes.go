@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/feed/cursor"
-	"github.com/tervola/quorate/internal/resp"
+	"github.com/tervola/quorate/internal/codec/resp"
+	"github.com/tervola/quorate/internal/frontend/feed/cursor"
 )
 
 // maxCommandBlock divides a longer Block among several commands, so that a silent node is left within that time and

@@ -18,7 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tervola/quorate/internal/clusterpin"
+	"github.com/tervola/quorate/internal/codec/clusterpin"
 )
 
 // Causes of an [Error], for errors.Is.

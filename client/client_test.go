@@ -12,15 +12,15 @@ import (
 
 	"github.com/tervola/quorate/client"
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/frontend/frontendtest"
+	"github.com/tervola/quorate/internal/frontend/respserver/respservertest"
 )
 
 func connectToFrontend(t *testing.T, respond func(*api.Request) api.Response) *client.Client {
-	return newClient(t, client.Options{Addresses: []string{frontendtest.Start(t, frontendtest.Config{Respond: respond}).Address}})
+	return newClient(t, client.Options{Addresses: []string{respservertest.Start(t, respservertest.Config{Respond: respond}).Address}})
 }
 
 func TestConcurrentCallsGetTheirOwnReplies(t *testing.T) {
-	database := connectToFrontend(t, frontendtest.EchoKey)
+	database := connectToFrontend(t, respservertest.EchoKey)
 	var callers sync.WaitGroup
 	for caller := range 300 {
 		callers.Go(func() {
@@ -48,7 +48,7 @@ func TestTransactionReachesTheLeaderUnchanged(t *testing.T) {
 			}
 		}
 		received <- text
-		return frontendtest.EchoKey(request)
+		return respservertest.EchoKey(request)
 	})
 	_, err := database.Commit(t.Context(), client.WriteOptions{Scope: "ANY 2 CLUSTER", RequestID: "r1"},
 		client.Put("a", "ID", nil).IfAbsent().WithTTL(1500*time.Millisecond), client.Delete("b", "k").IfVersion(version),
@@ -69,7 +69,7 @@ func TestGetDistinguishesEmptyAbsentAndInDoubt(t *testing.T) {
 }
 
 func TestInvalidWritesNameTheCause(t *testing.T) {
-	database := connectToFrontend(t, frontendtest.EchoKey)
+	database := connectToFrontend(t, respservertest.EchoKey)
 	put, add, version := client.Put("t", "k", nil), client.Add("t", "k", 1), client.Position{Epoch: 1, Index: 2}
 	_, err := database.Commit(t.Context(), client.WriteOptions{})
 	require.ErrorIs(t, err, client.ErrInvalid)
@@ -104,7 +104,7 @@ func TestInvalidWritesNameTheCause(t *testing.T) {
 }
 
 func TestInvalidQueriesAndArgumentsNameTheCause(t *testing.T) {
-	database, ctx := connectToFrontend(t, frontendtest.EchoKey), t.Context()
+	database, ctx := connectToFrontend(t, respservertest.EchoKey), t.Context()
 	getError := func(_ any, err error) error { return err }
 	bothOptions := client.ReadOptions{MaxStaleness: time.Second, After: client.Position{Epoch: 1, Index: 2}}
 	for expected, err := range map[string]error{
@@ -121,7 +121,7 @@ func TestInvalidQueriesAndArgumentsNameTheCause(t *testing.T) {
 }
 
 func TestOutcomeStatesTheRuleMetSoFar(t *testing.T) {
-	outcome, err := connectToFrontend(t, frontendtest.EchoKey).GetOutcome(t.Context(), "r1")
+	outcome, err := connectToFrontend(t, respservertest.EchoKey).GetOutcome(t.Context(), "r1")
 	require.NoError(t, err)
 	assert.Equal(t, client.Outcome{
 		State: "committed", Position: client.Position{Epoch: 3, Index: 1042},

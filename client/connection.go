@@ -13,7 +13,7 @@ import (
 
 	"github.com/gammazero/deque"
 
-	"github.com/tervola/quorate/internal/resp"
+	"github.com/tervola/quorate/internal/codec/resp"
 )
 
 const (

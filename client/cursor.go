@@ -3,8 +3,8 @@ package client
 import (
 	"context"
 
-	"github.com/tervola/quorate/internal/feed/cursor"
-	"github.com/tervola/quorate/internal/resp"
+	"github.com/tervola/quorate/internal/codec/resp"
+	"github.com/tervola/quorate/internal/frontend/feed/cursor"
 )
 
 // readFromOtherNode serves a query whose cursor precedes the log of the current node. The other calls stay there.

@@ -5,7 +5,7 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/tervola/quorate/internal/resp"
+	"github.com/tervola/quorate/internal/codec/resp"
 )
 
 // decoder keeps the first defect of a reply.

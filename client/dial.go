@@ -10,7 +10,7 @@ import (
 	"net"
 	"syscall"
 
-	"github.com/tervola/quorate/internal/clusterpin"
+	"github.com/tervola/quorate/internal/codec/clusterpin"
 )
 
 // noGeneration is that of a connection whose failure does not move the pool.

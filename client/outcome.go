@@ -3,7 +3,7 @@ package client
 import (
 	"context"
 
-	"github.com/tervola/quorate/internal/resp"
+	"github.com/tervola/quorate/internal/codec/resp"
 )
 
 // Await returns a receipt once the write at position meets scope; the empty scope is majority. It fails

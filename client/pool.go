@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
-	"github.com/tervola/quorate/internal/clusterpin"
-	"github.com/tervola/quorate/internal/probe"
+	"github.com/tervola/quorate/internal/codec/clusterpin"
+	"github.com/tervola/quorate/internal/flow/probe"
 )
 
 // A node answers a connection's commands in order, so commands that may wait for different things use

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/resp"
+	"github.com/tervola/quorate/internal/codec/resp"
 )
 
 // maxSinceAge leaves most of the retention of request IDs to a write's resends.

@@ -6,7 +6,7 @@ import (
 	"iter"
 	"time"
 
-	"github.com/tervola/quorate/internal/resp"
+	"github.com/tervola/quorate/internal/codec/resp"
 )
 
 // ReadOptions lets the connected node answer a read. Set at most one field. The zero value selects a

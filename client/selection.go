@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/resp"
-	"github.com/tervola/quorate/internal/sleep"
+	"github.com/tervola/quorate/internal/base/sleep"
+	"github.com/tervola/quorate/internal/codec/resp"
 )
 
 // A node that is cut off refuses data commands, so they move on by themselves. But it answers reports from its own

@@ -3,7 +3,7 @@ package client
 import (
 	"crypto/tls"
 
-	"github.com/tervola/quorate/internal/textfile"
+	"github.com/tervola/quorate/internal/base/textfile"
 )
 
 // LoadTLS returns an Options.TLS that trusts the PEM certificates in authorityPath or, if the path is

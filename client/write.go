@@ -4,7 +4,7 @@ import (
 	"context"
 	"strings"
 
-	"github.com/tervola/quorate/internal/resp"
+	"github.com/tervola/quorate/internal/codec/resp"
 )
 
 // Receipt acknowledges a write, and states how durable it is.

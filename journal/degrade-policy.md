@@ -7,7 +7,7 @@ Two targets conflict. A healthy cluster must give 99.9% of receipts at the first
 minute, so the hold must exceed 10 s.
 
 The first two tables come from synthetic traces in simulated time, with a 20 ms timeout and one seed:
-`go test -v ./internal/monitor`. The parameters were chosen on these same traces, so they are not an independent evaluation.
+`go test -v ./internal/engine/monitor`. The parameters were chosen on these same traces, so they are not an independent evaluation.
 
 ## Options
 

@@ -18,7 +18,7 @@ real-time check covers all keys in fixed memory, with at most 4 million time buc
 concurrent: 50 µs in short runs, 430 µs in a run of 30 minutes. A 15-minute run of 10.5 million requests wrote 424 MB of history,
 and the process peaked at 785 MB.
 
-Each of 31 seeded violations is detected by the intended check (`internal/history/check_test.go`).
+Each of 31 seeded violations is detected by the intended check (`internal/verify/historycheck/check_test.go`).
 
 ## Defects found in the product
 

@@ -17,7 +17,7 @@ over three 3 s windows and all replicas. Each row adds to the previous one.
 | Change | Leader | Replica | Witness |
 |---|---|---|---|
 | None | 14.7–16.6 | 5.5–7.0 | 5.9–6.6 |
-| Short peer reads and writes bypass the scheduler (`internal/nonblocking`) | 11.0–12.2 | 4.8–6.6 | 4.6–4.7 |
+| Short peer reads and writes bypass the scheduler (`internal/base/nonblocking`) | 11.0–12.2 | 4.8–6.6 | 4.6–4.7 |
 | A probe's confirmation replaces the heartbeat and the confirmation of its apply | 8.6–10.0 | 4.4–5.9 | 4.7–5.3 |
 | Transport acknowledgements share a timer expiry; no poll of the fault file; a lease renewal does not wake the gateway | 7.5–8.7 | 3.7–5.4 | 3.5–4.2 |
 

@@ -29,7 +29,7 @@ The question: does the clients' record really test each promise of the design an
 | An empty or old disk rejoins by itself; a lost group needs no action; membership changes | Operations | Suite: the cluster must recover after each scenario |
 | Failover and SIGTERM are only a pause for other nodes' clients | Commands, Operations | `TestFailoverLosesNothingAndCausesNoErrorOnSurvivors`. The suite reports gaps and errors, and sets no limit on them |
 | Minimum rules, refusals on a fenced table, the wait for `declare-lost`, clock drift | Guarantees | Not in the record: simulator and unit tests |
-| Damaged or full disks, restore, rights, limits, HTTP | Operations, Commands | Not in the record: `internal/node`, `internal/frontend`, `internal/httpapi` and `tests/cli`, without random faults |
+| Damaged or full disks, restore, rights, limits, HTTP | Operations, Commands | Not in the record: `internal/node`, `internal/frontend/respserver`, `internal/frontend/httpapi` and `tests/cli`, without random faults |
 
 The largest gap was not in the checker. Keys were replaced every 16,384 requests, which is 0.3 s at the full rate, and the final scan
 read only the markers. A merge takes longer than that, so at the full rate nothing would have read a row that a merge had changed.

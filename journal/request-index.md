@@ -3,7 +3,7 @@
 A retention of 15 minutes keeps records for 1,070 s with its margins: 96 million IDs at 90,000 writes/s. The budget was 500 MB a node.
 The earlier index ([store-reads.md](store-reads.md)) was one growing table of 8-byte slots on the Go heap.
 
-`go test ./internal/store -run XXX -bench RequestIndex` plays 25 minutes at that rate and then looks up new IDs. One run each, on a
+`go test ./internal/storage/kvstore -run XXX -bench RequestIndex` plays 25 minutes at that rate and then looks up new IDs. One run each, on a
 machine that other work loaded, so the times are rough.
 
 | Design | Peak | Insert | Lookup of a new ID | Lookups that read the store needlessly |

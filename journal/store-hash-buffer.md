@@ -26,7 +26,7 @@ process. Afterwards a goroutine sorts rows as they arrive.
 A quiet 32-core VM, three alternated runs, two stores at a time. CPU includes flushes, compactions and the collection of the generator's garbage.
 
 ```
-GOMAXPROCS=8 go test ./internal/store -run '^$' -bench Store/booking -benchtime 1x \
+GOMAXPROCS=8 go test ./internal/storage/kvstore -run '^$' -bench Store/booking -benchtime 1x \
     -preload 1000000 -writes 15000000 -rate 400000 -read-period 4 -buffer-mib 256
 ```
 

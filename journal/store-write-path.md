@@ -8,7 +8,7 @@ The target was 10 µs.
 
 All figures come from `BenchmarkStore` on a shared 32-core VM with a load average between 10 and 130. They are CPU time per write, with
 flushes, compactions and garbage collection. Identical runs differed by up to 17%, so smaller differences from one run mean little.
-The variants are switches in `internal/store/experiment.go` at 5e79cb6; f850ffe removes them. The old store is at the tag `baseline`.
+The variants are switches in `internal/storage/kvstore/experiment.go` at 5e79cb6; f850ffe removes them. The old store is at the tag `baseline`.
 
 ## What the profile showed
 

@@ -10,7 +10,7 @@ started, or while it was down.
 | Fixed ranges below the ephemeral ports, with a lock | What local clusters did. Other programs know nothing of the lock, and the ephemeral range is configurable |
 | One loopback address per cluster | Not built: macOS has only 127.0.0.1 |
 | Pass open listeners to the node | Not built: a dead node must refuse connections, and a held listener accepts them |
-| **A socket that stays bound and never listens** | Chosen (`internal/loopback`). The kernel selects the port for no listener and no connection, while the node can bind it by number |
+| **A socket that stays bound and never listens** | Chosen (`internal/base/loopback`). The kernel selects the port for no listener and no connection, while the node can bind it by number |
 
 A program that binds the same port by number can still take it. The reservation binds the wildcard address because of the BSDs' rule
 for `SO_REUSEADDR`; it is compiled for macOS, but was run only on Linux.

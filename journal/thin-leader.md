@@ -23,7 +23,7 @@ Coding a 56 KiB frame takes 19 µs, and decoding it with a data shard missing 51
 
 ## The routes in the simulator
 
-`go test ./internal/sim -run CompareFanOuts -compare-fan-outs -v` at 07df03a. Nine nodes, a write each 2 ms, and the fault hits a replica just as a
+`go test ./internal/verify/sim -run CompareFanOuts -compare-fan-outs -v` at 07df03a. Nine nodes, a write each 2 ms, and the fault hits a replica just as a
 frame is on its way to it. Each link sends 40 or 6 times the log rate. Times are in ms; lags are sampled each 2 ms.
 The faults are kill, pause, 50 ms of delay, a stalled disk, a cap in either direction, and flapping.
 

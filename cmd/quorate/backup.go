@@ -6,9 +6,9 @@ import (
 	"io"
 	"os"
 
-	"github.com/tervola/quorate/internal/backup"
-	"github.com/tervola/quorate/internal/config"
-	"github.com/tervola/quorate/internal/console"
+	"github.com/tervola/quorate/internal/cli/console"
+	"github.com/tervola/quorate/internal/node/backup"
+	"github.com/tervola/quorate/internal/node/config"
 )
 
 // BackupCommands holds the commands that copy a cluster's data.

@@ -11,8 +11,8 @@ import (
 
 	"github.com/tervola/quorate/client"
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/bench"
-	"github.com/tervola/quorate/internal/devcluster"
+	"github.com/tervola/quorate/internal/devtools/bench"
+	"github.com/tervola/quorate/internal/devtools/devcluster"
 )
 
 // BenchCommand is `quorate bench`.

@@ -5,8 +5,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/tervola/quorate/internal/certs"
-	"github.com/tervola/quorate/internal/config"
+	"github.com/tervola/quorate/internal/node/certs"
+	"github.com/tervola/quorate/internal/node/config"
 )
 
 // CertsCommand is `quorate certs`.

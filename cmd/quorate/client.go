@@ -10,8 +10,8 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/tervola/quorate/client"
-	"github.com/tervola/quorate/internal/auth"
-	"github.com/tervola/quorate/internal/console"
+	"github.com/tervola/quorate/internal/cli/console"
+	"github.com/tervola/quorate/internal/metadata/auth"
 )
 
 const leaderCheckTimeout = time.Second

@@ -6,7 +6,7 @@ import (
 	"fmt"
 
 	"github.com/tervola/quorate/client"
-	"github.com/tervola/quorate/internal/config"
+	"github.com/tervola/quorate/internal/node/config"
 )
 
 // StatusCommand is `quorate status`.

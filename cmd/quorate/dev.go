@@ -8,7 +8,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/tervola/quorate/internal/devcluster"
+	"github.com/tervola/quorate/internal/devtools/devcluster"
 )
 
 // DevDirectoryFlag selects a development cluster.

@@ -3,7 +3,7 @@ package main
 import (
 	"context"
 
-	"github.com/tervola/quorate/internal/devcluster"
+	"github.com/tervola/quorate/internal/devtools/devcluster"
 )
 
 // FaultCommand is `quorate fault`.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/tervola/quorate/internal/units"
+	"github.com/tervola/quorate/internal/base/units"
 )
 
 // listMappers replaces each of kong's decoders that can yield another value than the one written.

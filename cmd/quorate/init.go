@@ -8,10 +8,10 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tervola/quorate/internal/auth"
-	"github.com/tervola/quorate/internal/config"
 	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/metadata/auth"
 	"github.com/tervola/quorate/internal/node"
+	"github.com/tervola/quorate/internal/node/config"
 )
 
 // InitCommand is `quorate init`.

@@ -7,7 +7,7 @@ import (
 	"os"
 
 	"github.com/tervola/quorate/client"
-	"github.com/tervola/quorate/internal/jsonl"
+	"github.com/tervola/quorate/internal/cli/jsonl"
 )
 
 // ImportCommand is `quorate import`.

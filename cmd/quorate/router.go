@@ -12,9 +12,9 @@ import (
 	"runtime/debug"
 
 	"github.com/tervola/quorate/client"
-	"github.com/tervola/quorate/internal/loopback"
+	"github.com/tervola/quorate/internal/base/loopback"
+	"github.com/tervola/quorate/internal/base/textfile"
 	"github.com/tervola/quorate/internal/router"
-	"github.com/tervola/quorate/internal/textfile"
 )
 
 const (

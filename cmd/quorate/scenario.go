@@ -10,9 +10,9 @@ import (
 	"os"
 	"time"
 
-	"github.com/tervola/quorate/internal/bench"
-	"github.com/tervola/quorate/internal/devcluster"
-	"github.com/tervola/quorate/internal/scenario"
+	"github.com/tervola/quorate/internal/devtools/bench"
+	"github.com/tervola/quorate/internal/devtools/devcluster"
+	"github.com/tervola/quorate/internal/verify/scenario"
 )
 
 const scenarioSailingCount = 20000

@@ -9,10 +9,10 @@ import (
 	"runtime"
 	"syscall"
 
-	"github.com/tervola/quorate/internal/config"
 	"github.com/tervola/quorate/internal/node"
-	"github.com/tervola/quorate/internal/store"
-	"github.com/tervola/quorate/internal/wal"
+	"github.com/tervola/quorate/internal/node/config"
+	"github.com/tervola/quorate/internal/storage/kvstore"
+	"github.com/tervola/quorate/internal/storage/wal"
 )
 
 // ServeCommand is `quorate serve`.
@@ -66,7 +66,7 @@ func (c *ServeCommand) Run(ctx context.Context) error {
 		Engine:  tuning.GetEngineOptions(),
 		Control: tuning.GetControlOptions(),
 		Log:     wal.Options{Buffered: tuning.BufferedLog},
-		Store: store.Options{
+		Store: kvstore.Options{
 			BlockCacheBytes: int64(tuning.BlockCache), RowCacheBytes: int64(tuning.RowCache),
 			WriteBufferBytes: int64(tuning.WriteBuffer), RequestIDRetention: tuning.RequestIDRetention.Duration,
 			RequestIDMemoryBytes: int64(tuning.RequestIDMemory), CancelOpen: ctx.Done(),

@@ -9,7 +9,7 @@ import (
 
 	"github.com/tervola/quorate/client"
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/console"
+	"github.com/tervola/quorate/internal/cli/console"
 )
 
 // KeyArguments selects a key.

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/wire"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata"
-	"github.com/tervola/quorate/internal/wire"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/wire"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata"
-	"github.com/tervola/quorate/internal/wire"
 )
 
 const (

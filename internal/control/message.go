@@ -10,8 +10,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/wire"
 	"github.com/tervola/quorate/internal/metadata"
-	"github.com/tervola/quorate/internal/wire"
 )
 
 // messageVersion is the first byte of every message.

@@ -8,8 +8,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/wire"
 	"github.com/tervola/quorate/internal/metadata"
-	"github.com/tervola/quorate/internal/wire"
 )
 
 // recordVersion is the first byte of every record. Version 1 has a shorter stampRecord, and 2 has fewer JSON fields.

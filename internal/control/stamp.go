@@ -2,8 +2,8 @@ package control
 
 import (
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/wire"
 	"github.com/tervola/quorate/internal/metadata"
-	"github.com/tervola/quorate/internal/wire"
 )
 
 type stampTable [api.MaxMembers]metadata.Stamp

@@ -3,8 +3,8 @@ package engine
 import (
 	"cmp"
 
-	"github.com/tervola/quorate/internal/auth"
 	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/metadata/auth"
 )
 
 // updateAccessVersion keeps a revocation ahead of the data that follows it. The control state and the log reach a node

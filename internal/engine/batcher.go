@@ -6,11 +6,11 @@ import (
 	"github.com/gammazero/deque"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/entry"
+	"github.com/tervola/quorate/internal/codec/logentry"
+	"github.com/tervola/quorate/internal/engine/monitor"
+	"github.com/tervola/quorate/internal/engine/replication"
+	"github.com/tervola/quorate/internal/flow/pacing"
 	"github.com/tervola/quorate/internal/host"
-	"github.com/tervola/quorate/internal/monitor"
-	"github.com/tervola/quorate/internal/pacing"
-	"github.com/tervola/quorate/internal/replication"
 )
 
 const (
@@ -32,7 +32,7 @@ type batcher struct {
 	// readTime returns the time of a frame in Unix milliseconds.
 	readTime func() int64
 	// entries are the unframed entries that end at lastIndex.
-	entries                     []*entry.Entry
+	entries                     []*logentry.Entry
 	entryBytes                  int
 	aborted, suspended, decided []uint64
 	lastIndex                   uint64
@@ -47,17 +47,17 @@ type batcher struct {
 	sampledIndex uint64
 	sampledAt    host.Time
 	// encoding holds, in index order, the frames that are not yet appended. Data is nil until encoded.
-	encoding deque.Deque[*entry.Frame]
+	encoding deque.Deque[*logentry.Frame]
 	// unreplicated sums the entries above the safe index.
 	unreplicated replication.ByteWindow
 	isClosed     bool
 }
 
 // Append implements txn.Appender.
-func (b *batcher) Append(logEntry *entry.Entry) uint64 {
+func (b *batcher) Append(logEntry *logentry.Entry) uint64 {
 	b.lastIndex++
 	b.entries = append(b.entries, logEntry)
-	if logEntry.Kind != entry.KindNoop {
+	if logEntry.Kind != logentry.KindNoop {
 		b.effectiveIndex = b.lastIndex
 	}
 	if b.entryBytes += logEntry.EstimateSize(); b.entryBytes >= b.options.MaxBatchBytes {
@@ -72,7 +72,7 @@ func (b *batcher) GetLastIndex() uint64 { return b.lastIndex }
 // Suspend implements txn.Appender.
 func (b *batcher) Suspend(index uint64) { b.suspended = append(b.suspended, index) }
 
-var noopEntry = &entry.Entry{Kind: entry.KindNoop}
+var noopEntry = &logentry.Entry{Kind: logentry.KindNoop}
 
 func (b *batcher) appendAbort(indexes []uint64) uint64 {
 	b.aborted = append(b.aborted, indexes...)
@@ -142,14 +142,14 @@ func (b *batcher) observeConfirm(now host.Time, durableIndex uint64) {
 
 func (b *batcher) cutFrame(now host.Time) {
 	entries, size, compression := b.entries, b.entryBytes, b.options.Compression
-	header := entry.Header{
+	header := logentry.Header{
 		Epoch: b.epoch, FirstIndex: b.lastIndex + 1 - uint64(len(entries)), CommitIndex: b.commitIndex,
 		UnixMillis: b.readTime(), Aborted: b.aborted, Suspended: b.suspended, Decided: b.decided,
 	}
 	if b.effectiveIndex >= header.FirstIndex {
 		b.publishIndex = b.lastIndex
 	}
-	b.entries, b.entryBytes, b.aborted = make([]*entry.Entry, 0, len(entries)+len(entries)/2), 0, nil
+	b.entries, b.entryBytes, b.aborted = make([]*logentry.Entry, 0, len(entries)+len(entries)/2), 0, nil
 	b.suspended, b.decided = nil, nil
 	b.framedAt = now
 	b.publishedAt, b.publishedIndex = now, b.commitIndex
@@ -159,17 +159,17 @@ func (b *batcher) cutFrame(now host.Time) {
 	b.unreplicated.Add(b.lastIndex, size)
 	b.monitor.ObserveAppend(now, b.lastIndex, size)
 
-	slot := new(entry.Frame)
+	slot := new(logentry.Frame)
 	b.encoding.PushBack(slot)
-	var frame entry.Frame
-	encode := func() { frame = entry.EncodeFrame(header, entries, compression) }
+	var frame logentry.Frame
+	encode := func() { frame = logentry.EncodeFrame(header, entries, compression) }
 	appendEncoded := func() {
 		*slot = frame
 		for !b.isClosed && b.encoding.Len() > 0 && b.encoding.Front().Data != nil {
 			b.log.Append(*b.encoding.PopFront())
 		}
 	}
-	if size > maxInlineEncodeBytes && compression != entry.CompressionNone {
+	if size > maxInlineEncodeBytes && compression != logentry.CompressionNone {
 		b.host.Run(host.QueueRead, encode, appendEncoded)
 		return
 	}

@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tervola/quorate/internal/pacing"
-	"github.com/tervola/quorate/internal/replication"
+	"github.com/tervola/quorate/internal/engine/replication"
+	"github.com/tervola/quorate/internal/flow/pacing"
 )
 
 func TestFrameWaitsForTheRunningWriteWithinALimit(t *testing.T) {

@@ -14,11 +14,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/entry"
-	"github.com/tervola/quorate/internal/forward"
+	"github.com/tervola/quorate/internal/codec/forward"
+	"github.com/tervola/quorate/internal/codec/logentry"
+	"github.com/tervola/quorate/internal/codec/storedvalue"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/host/eventloop"
 	"github.com/tervola/quorate/internal/metadata"
-	"github.com/tervola/quorate/internal/node/eventloop"
 	"github.com/tervola/quorate/internal/storage"
 )
 
@@ -36,7 +37,7 @@ type delayingLog struct{ storage.Log }
 
 func (delayingLog) LoadState(uint64) (storage.LogState, error) { return storage.LogState{}, nil }
 
-func (delayingLog) Append([]entry.Frame) error {
+func (delayingLog) Append([]logentry.Frame) error {
 	time.Sleep(benchmarkSyncDelay)
 	return nil
 }
@@ -54,19 +55,19 @@ func (s *constantStore) GetApplied() api.Position {
 	return api.Position{Epoch: min(index, 1), Index: index}
 }
 
-func (s *constantStore) Apply(frames []entry.Frame, _ []uint64) error {
+func (s *constantStore) Apply(frames []logentry.Frame, _ []uint64) error {
 	s.appliedIndex.Store(frames[len(frames)-1].LastIndex)
 	return nil
 }
 
-func (*constantStore) Get(_ api.TableID, key []byte, options storage.ReadOptions) (storage.Value, error) {
+func (*constantStore) Get(_ api.TableID, key []byte, options storedvalue.ReadOptions) (storedvalue.Value, error) {
 	switch {
 	case key[0] == 's':
-		return storage.Value{Found: true, Data: []byte("1000000")}, nil
+		return storedvalue.Value{Found: true, Data: []byte("1000000")}, nil
 	case key[0] == 'n' && options.MemoryOnly:
-		return storage.Value{}, storage.ErrNotInMemory
+		return storedvalue.Value{}, storage.ErrNotInMemory
 	default:
-		return storage.Value{}, nil
+		return storedvalue.Value{}, nil
 	}
 }
 

@@ -7,14 +7,14 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/commit"
+	"github.com/tervola/quorate/internal/engine/commit"
+	"github.com/tervola/quorate/internal/engine/merge"
+	"github.com/tervola/quorate/internal/engine/rebuild"
+	"github.com/tervola/quorate/internal/engine/replication"
+	"github.com/tervola/quorate/internal/engine/txn"
 	"github.com/tervola/quorate/internal/host"
-	"github.com/tervola/quorate/internal/merge"
 	"github.com/tervola/quorate/internal/metadata"
-	"github.com/tervola/quorate/internal/rebuild"
-	"github.com/tervola/quorate/internal/replication"
 	"github.com/tervola/quorate/internal/storage"
-	"github.com/tervola/quorate/internal/txn"
 )
 
 const (

@@ -8,15 +8,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/commit"
-	"github.com/tervola/quorate/internal/entry"
+	"github.com/tervola/quorate/internal/codec/logentry"
+	"github.com/tervola/quorate/internal/engine/commit"
+	"github.com/tervola/quorate/internal/engine/monitor"
+	"github.com/tervola/quorate/internal/engine/replication"
+	"github.com/tervola/quorate/internal/engine/txn"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/host/hosttest"
 	"github.com/tervola/quorate/internal/metadata"
-	"github.com/tervola/quorate/internal/monitor"
-	"github.com/tervola/quorate/internal/replication"
-	"github.com/tervola/quorate/internal/store"
-	"github.com/tervola/quorate/internal/txn"
+	"github.com/tervola/quorate/internal/storage/kvstore"
 )
 
 // leaderFixture is a leader without a log or replicas. It is also that leader's host and txn.Appender.
@@ -26,11 +26,11 @@ type leaderFixture struct {
 	logOutput bytes.Buffer
 	// jobs holds the work that has not run, in order of submission.
 	jobs    []func()
-	entries []*entry.Entry
+	entries []*logentry.Entry
 }
 
 func newLeaderFixture(t *testing.T) *leaderFixture {
-	opened, err := store.NewMemoryDisk().Open()
+	opened, err := kvstore.NewMemoryDisk().Open()
 	require.NoError(t, err)
 	f := &leaderFixture{Host: hosttest.New()}
 	state := &metadata.State{
@@ -60,7 +60,7 @@ func (f *leaderFixture) Run(_ host.Queue, work, done func()) {
 	})
 }
 
-func (f *leaderFixture) Append(logEntry *entry.Entry) uint64 {
+func (f *leaderFixture) Append(logEntry *logentry.Entry) uint64 {
 	f.entries = append(f.entries, logEntry)
 	return f.GetLastIndex()
 }

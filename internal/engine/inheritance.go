@@ -2,7 +2,7 @@ package engine
 
 import (
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/commit"
+	"github.com/tervola/quorate/internal/engine/commit"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/storage"

@@ -5,13 +5,13 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/commit"
+	"github.com/tervola/quorate/internal/engine/commit"
+	"github.com/tervola/quorate/internal/engine/merge"
+	"github.com/tervola/quorate/internal/engine/monitor"
+	"github.com/tervola/quorate/internal/engine/replication"
+	"github.com/tervola/quorate/internal/engine/txn"
 	"github.com/tervola/quorate/internal/host"
-	"github.com/tervola/quorate/internal/merge"
 	"github.com/tervola/quorate/internal/metadata"
-	"github.com/tervola/quorate/internal/monitor"
-	"github.com/tervola/quorate/internal/replication"
-	"github.com/tervola/quorate/internal/txn"
 )
 
 const (

@@ -3,10 +3,10 @@ package engine
 import (
 	"time"
 
-	"github.com/tervola/quorate/internal/entry"
-	"github.com/tervola/quorate/internal/monitor"
-	"github.com/tervola/quorate/internal/rebuild"
-	"github.com/tervola/quorate/internal/replication"
+	"github.com/tervola/quorate/internal/codec/logentry"
+	"github.com/tervola/quorate/internal/engine/monitor"
+	"github.com/tervola/quorate/internal/engine/rebuild"
+	"github.com/tervola/quorate/internal/engine/replication"
 )
 
 // Options tunes an Engine. Start from DefaultOptions.
@@ -17,7 +17,7 @@ type Options struct {
 	// Compression compresses whole frames. It saves bandwidth when most values are under 128 bytes, which
 	// gateways do not compress. It is off because it costs the leader CPU and gains little on larger values.
 	// See journal/replication-fan-out.md.
-	Compression entry.Compression
+	Compression logentry.Compression
 	// BatchInterval is the minimum time between two frames under load, unless one reaches MaxBatchBytes first.
 	BatchInterval time.Duration
 	MaxBatchBytes int
@@ -45,7 +45,7 @@ func DefaultOptions() Options {
 			TailBytes: 16 << 20, WindowBytes: 8 << 20, RetainBytes: 4 << 30, ApplyInterval: 2 * time.Millisecond,
 			MinRelayedRate: 256 << 10,
 		},
-		Compression:          entry.CompressionNone,
+		Compression:          logentry.CompressionNone,
 		BatchInterval:        500 * time.Microsecond,
 		MaxBatchBytes:        256 << 10,
 		MaxOverlayBytes:      512 << 20,

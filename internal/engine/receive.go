@@ -2,9 +2,9 @@ package engine
 
 import (
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/engine/merge"
+	"github.com/tervola/quorate/internal/engine/replication"
 	"github.com/tervola/quorate/internal/host"
-	"github.com/tervola/quorate/internal/merge"
-	"github.com/tervola/quorate/internal/replication"
 )
 
 // Receive implements host.Machine.

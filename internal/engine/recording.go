@@ -1,6 +1,6 @@
 package engine
 
-import "github.com/tervola/quorate/internal/monitor"
+import "github.com/tervola/quorate/internal/engine/monitor"
 
 // StartConfirmationTrace records the inputs of the leader's monitor until the epoch ends or stop is called, which must
 // happen inside the machine. It returns nil if this node does not lead, or is already recording.

@@ -4,8 +4,8 @@ import (
 	"math"
 	"time"
 
+	"github.com/tervola/quorate/internal/flow/pacing"
 	"github.com/tervola/quorate/internal/host"
-	"github.com/tervola/quorate/internal/pacing"
 )
 
 const (

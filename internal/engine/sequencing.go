@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tervola/quorate/internal/engine/txn"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata"
-	"github.com/tervola/quorate/internal/txn"
 )
 
 const (

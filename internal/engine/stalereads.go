@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/engine/replication"
 	"github.com/tervola/quorate/internal/host"
-	"github.com/tervola/quorate/internal/replication"
 )
 
 const (

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/commit"
+	"github.com/tervola/quorate/internal/base/loglimit"
+	"github.com/tervola/quorate/internal/engine/commit"
+	"github.com/tervola/quorate/internal/engine/monitor"
 	"github.com/tervola/quorate/internal/host"
-	"github.com/tervola/quorate/internal/loglimit"
-	"github.com/tervola/quorate/internal/monitor"
 	"github.com/tervola/quorate/internal/scope"
 )
 

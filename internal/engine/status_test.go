@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/commit"
-	"github.com/tervola/quorate/internal/monitor"
+	"github.com/tervola/quorate/internal/engine/commit"
+	"github.com/tervola/quorate/internal/engine/monitor"
 )
 
 func TestOnlyALargeStatusIsReused(t *testing.T) {

@@ -6,11 +6,11 @@ import (
 	"github.com/gammazero/deque"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/commit"
-	"github.com/tervola/quorate/internal/forward"
+	"github.com/tervola/quorate/internal/codec/forward"
+	"github.com/tervola/quorate/internal/codec/stages"
+	"github.com/tervola/quorate/internal/engine/commit"
+	"github.com/tervola/quorate/internal/engine/txn"
 	"github.com/tervola/quorate/internal/host"
-	"github.com/tervola/quorate/internal/stages"
-	"github.com/tervola/quorate/internal/txn"
 )
 
 const (

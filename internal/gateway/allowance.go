@@ -2,7 +2,7 @@ package gateway
 
 import (
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/forward"
+	"github.com/tervola/quorate/internal/codec/forward"
 	"github.com/tervola/quorate/internal/host"
 )
 

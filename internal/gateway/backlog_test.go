@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/overload"
+	"github.com/tervola/quorate/internal/flow/overload"
 )
 
 func TestReadThatWaitsForItsOwnClientIsNoBacklog(t *testing.T) {

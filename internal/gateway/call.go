@@ -5,10 +5,10 @@ import (
 	"sync/atomic"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/resp"
+	"github.com/tervola/quorate/internal/codec/stages"
+	"github.com/tervola/quorate/internal/flow/overload"
 	"github.com/tervola/quorate/internal/host"
-	"github.com/tervola/quorate/internal/overload"
-	"github.com/tervola/quorate/internal/resp"
-	"github.com/tervola/quorate/internal/stages"
 )
 
 // largeRequestBytes is the weight above which a call takes a bulk queue.

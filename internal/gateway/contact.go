@@ -2,7 +2,7 @@ package gateway
 
 import (
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/forward"
+	"github.com/tervola/quorate/internal/codec/forward"
 )
 
 // A node's own clocks cannot tell how long a request has waited, because they may have stopped with the node. The

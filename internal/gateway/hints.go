@@ -2,9 +2,9 @@ package gateway
 
 import (
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/forward"
+	"github.com/tervola/quorate/internal/codec/forward"
+	"github.com/tervola/quorate/internal/codec/storedvalue"
 	"github.com/tervola/quorate/internal/host"
-	"github.com/tervola/quorate/internal/storage"
 )
 
 // When the leader asks for hints, a gateway reads the keys of each batch in its own store, which spreads the cold reads
@@ -26,7 +26,7 @@ const (
 // Store is the part of the node's storage.Store that hints are read from.
 type Store interface {
 	GetApplied() api.Position
-	Get(table api.TableID, key []byte, options storage.ReadOptions) (storage.Value, error)
+	Get(table api.TableID, key []byte, options storedvalue.ReadOptions) (storedvalue.Value, error)
 }
 
 // hintJob owns copies of its keys, because a call's buffers may be reused while the job runs.
@@ -38,7 +38,7 @@ type hintJob struct {
 
 type hintKey struct {
 	name    []byte
-	options storage.ReadOptions
+	options storedvalue.ReadOptions
 }
 
 // planHints returns jobs that together cover the batch under construction, or none.
@@ -70,7 +70,7 @@ func (g *Gateway) planHints() (jobs []*hintJob) {
 
 // addHintReads adds the reads of the request at offset in the batch.
 func (g *Gateway) addHintReads(job *hintJob, offset int) {
-	addRead := func(operation int, tableName, key []byte, options storage.ReadOptions) {
+	addRead := func(operation int, tableName, key []byte, options storedvalue.ReadOptions) {
 		if table := g.view.State.FindTable(string(tableName)); table != nil {
 			job.keyBuffer = append(job.keyBuffer, key...)
 			job.Reads = append(job.Reads, forward.Hint{Request: offset, Operation: operation, Table: table.ID})
@@ -79,14 +79,14 @@ func (g *Gateway) addHintReads(job *hintJob, offset int) {
 	}
 	request := &g.batch[offset]
 	if request.Kind == api.KindGet {
-		addRead(0, request.Table, request.Key, storage.ReadOptions{MaxValueBytes: maxHintValueBytes})
+		addRead(0, request.Table, request.Key, storedvalue.ReadOptions{MaxValueBytes: maxHintValueBytes})
 	}
 	if request.Kind != api.KindWrite || len(request.Operations) > forward.MaxHintedOperations {
 		return
 	}
 	for i := range request.Operations {
 		if operation := &request.Operations[i]; operation.ReadsKey() {
-			options := storage.ReadOptions{VersionOnly: operation.Kind != api.OpAdd, CounterOnly: true}
+			options := storedvalue.ReadOptions{VersionOnly: operation.Kind != api.OpAdd, CounterOnly: true}
 			addRead(i, operation.Table, operation.Key, options)
 		}
 	}

@@ -2,7 +2,7 @@ package gateway
 
 import (
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/fairshare"
+	"github.com/tervola/quorate/internal/flow/fairshare"
 )
 
 // headroomDivisor lets one user at one address fill eight ninths of a budget. The rest of the large one fits three of

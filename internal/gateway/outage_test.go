@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tervola/quorate/internal/forward"
+	"github.com/tervola/quorate/internal/codec/forward"
 )
 
 func TestFullBudgetIsBlamedOnItsCause(t *testing.T) {

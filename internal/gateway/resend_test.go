@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/forward"
+	"github.com/tervola/quorate/internal/codec/forward"
 )
 
 func TestFailoverResendsInOrderWithTheSameIDs(t *testing.T) {

@@ -8,9 +8,9 @@ import (
 	"github.com/gammazero/deque"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/forward"
+	"github.com/tervola/quorate/internal/codec/forward"
+	"github.com/tervola/quorate/internal/codec/stages"
 	"github.com/tervola/quorate/internal/host"
-	"github.com/tervola/quorate/internal/stages"
 )
 
 const (

@@ -5,14 +5,14 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/entry"
+	"github.com/tervola/quorate/internal/codec/logentry"
 )
 
 // HasGrantFor reports whether one of the fence's grants is for one of write's steps and lists all its tables.
 // A transaction that writes nothing never uses a table grant.
-func (f *Fence) HasGrantFor(write *entry.Entry) bool {
+func (f *Fence) HasGrantFor(write *logentry.Entry) bool {
 	return len(write.Writes) > 0 && slices.ContainsFunc(f.Grants, func(grant Grant) bool {
-		isUnlisted := func(keyWrite entry.Write) bool { return !slices.Contains(grant.Tables, keyWrite.Table) }
+		isUnlisted := func(keyWrite logentry.Write) bool { return !slices.Contains(grant.Tables, keyWrite.Table) }
 		isForStep := slices.Contains(write.WeakRules, grant.Rule.Fingerprint())
 		return isForStep && !slices.ContainsFunc(write.Writes, isUnlisted)
 	})
@@ -24,7 +24,7 @@ const ProofTimeout = time.Second
 // EvaluateProof reports whether the logs that reach index prove that the write there has met a step. It must then
 // commit without its decision, because one rollback can destroy the only copy of that. The rollback may have taken
 // the node's copy of the write too, so isPending says that the proof will hold once the uncertain logs reach index.
-func EvaluateProof(proof *entry.Proof, index uint64, logs []SealedLog) (isProven, isPending bool) {
+func EvaluateProof(proof *logentry.Proof, index uint64, logs []SealedLog) (isProven, isPending bool) {
 	var holders, uncertain api.NodeSet
 	for _, log := range logs {
 		if log.LastIndex >= index {

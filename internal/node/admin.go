@@ -5,14 +5,14 @@ import (
 	"context"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/backup"
-	"github.com/tervola/quorate/internal/frontend"
+	"github.com/tervola/quorate/internal/frontend/respserver"
 	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/node/backup"
 )
 
 // adminCluster implements admin.Cluster.
 type adminCluster struct {
-	*frontend.Server
+	*respserver.Server
 	instance *instance
 	backups  *backup.Source
 }

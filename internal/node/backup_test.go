@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tervola/quorate/internal/backup"
+	"github.com/tervola/quorate/internal/node/backup"
 )
 
 func (n *testNode) getTarget() *backup.Target {

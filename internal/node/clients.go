@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/clientlistener"
+	"github.com/tervola/quorate/internal/frontend/clientlistener"
 )
 
 // minClientDelay keeps a short request_id_retention from failing healthy clients. Request records outlive the

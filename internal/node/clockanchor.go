@@ -5,9 +5,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tervola/quorate/internal/host/eventloop"
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/node/datadir"
-	"github.com/tervola/quorate/internal/node/eventloop"
 )
 
 const (

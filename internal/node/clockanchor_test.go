@@ -11,9 +11,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tervola/quorate/internal/codec/resp"
+	"github.com/tervola/quorate/internal/host/eventloop"
 	"github.com/tervola/quorate/internal/node"
-	"github.com/tervola/quorate/internal/node/eventloop"
-	"github.com/tervola/quorate/internal/resp"
 )
 
 // startSoleMember returns a cluster of one member that has the row "hold", with a TTL of one hour.

@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/backup"
-	"github.com/tervola/quorate/internal/config"
+	"github.com/tervola/quorate/internal/node/backup"
+	"github.com/tervola/quorate/internal/node/config"
 )
 
 // fencedArchive is a killed cluster and its backup, which testdata/formats/write-fenced-archive.sh describes.

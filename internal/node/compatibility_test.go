@@ -16,11 +16,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/backup"
+	"github.com/tervola/quorate/internal/codec/storedvalue"
+	"github.com/tervola/quorate/internal/node/backup"
 	"github.com/tervola/quorate/internal/node/datadir"
-	"github.com/tervola/quorate/internal/storage"
-	"github.com/tervola/quorate/internal/store"
-	"github.com/tervola/quorate/internal/values"
+	"github.com/tervola/quorate/internal/storage/kvstore"
 )
 
 var archiveName = flag.String("write-archive", "", "create testdata/formats/NAME.zip with this version")
@@ -54,8 +53,8 @@ func TestArchivedFormatsAreReadable(t *testing.T) {
 		t.Run(filepath.Base(path)+"/data", func(t *testing.T) {
 			n := configureNodes(t, "a1")[0]
 			n.options.DataDirectory = filepath.Join(directory, "data")
-			n.useStore(func(data *store.Store) {
-				require.NotZero(t, values.GetDictionaryID(readStoredValue(t, data, "flushed/document").Data))
+			n.useStore(func(data *kvstore.Store) {
+				require.NotZero(t, storedvalue.GetDictionaryID(readStoredValue(t, data, "flushed/document").Data))
 				require.False(t, readStoredValue(t, data, "unflushed/document").Found)
 			})
 			n.checkArchivedContents(expected, expected.ChangeCount)
@@ -88,15 +87,15 @@ func extractArchive(t *testing.T, path string) (directory string, contents archi
 }
 
 // useStore opens the store of a stopped node.
-func (n *testNode) useStore(use func(*store.Store)) {
-	data, err := store.Open(datadir.GetStorePath(n.options.DataDirectory), store.Options{})
+func (n *testNode) useStore(use func(*kvstore.Store)) {
+	data, err := kvstore.Open(datadir.GetStorePath(n.options.DataDirectory), kvstore.Options{})
 	require.NoError(n.t, err)
 	defer func() { require.NoError(n.t, data.Close()) }()
 	use(data)
 }
 
-func readStoredValue(t *testing.T, data *store.Store, key string) storage.Value {
-	value, err := data.Get(bookingsID, []byte(key), storage.ReadOptions{})
+func readStoredValue(t *testing.T, data *kvstore.Store, key string) storedvalue.Value {
+	value, err := data.Get(bookingsID, []byte(key), storedvalue.ReadOptions{})
 	require.NoError(t, err)
 	return value
 }
@@ -120,7 +119,7 @@ func (n *testNode) checkArchivedContents(expected archiveContents, changeCount i
 	require.Len(t, n.requireSuccess("CHANGES", "0:0", "LIMIT", "10000").GetField("changes").Elements, changeCount)
 	n.writeRows(0, 1, "archived")
 	stopNodes(n)
-	n.useStore(func(data *store.Store) {
+	n.useStore(func(data *kvstore.Store) {
 		expiring, _, err := data.ScanExpired(bookingsID, nil, math.MaxInt64, 10)
 		require.NoError(t, err)
 		require.Len(t, expiring, 2)

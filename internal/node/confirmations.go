@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/tervola/quorate/internal/sleep"
+	"github.com/tervola/quorate/internal/base/sleep"
 )
 
 const maxTraceSeconds = 3600

@@ -9,8 +9,8 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/host/eventloop"
 	"github.com/tervola/quorate/internal/metadata"
-	"github.com/tervola/quorate/internal/node/eventloop"
 )
 
 // controlPlane is the host.Machine of the control loop, and the engine's control.Link to it.

@@ -7,19 +7,19 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tervola/quorate/internal/admin"
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/backup"
+	"github.com/tervola/quorate/internal/base/sleep"
 	"github.com/tervola/quorate/internal/engine"
-	"github.com/tervola/quorate/internal/feed"
-	"github.com/tervola/quorate/internal/frontend"
+	"github.com/tervola/quorate/internal/frontend/feed"
+	"github.com/tervola/quorate/internal/frontend/respserver"
 	"github.com/tervola/quorate/internal/gateway"
+	"github.com/tervola/quorate/internal/host/eventloop"
 	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/node/admin"
+	"github.com/tervola/quorate/internal/node/backup"
 	"github.com/tervola/quorate/internal/node/datadir"
-	"github.com/tervola/quorate/internal/node/eventloop"
-	"github.com/tervola/quorate/internal/sleep"
-	"github.com/tervola/quorate/internal/store"
-	"github.com/tervola/quorate/internal/wal"
+	"github.com/tervola/quorate/internal/storage/kvstore"
+	"github.com/tervola/quorate/internal/storage/wal"
 )
 
 const (
@@ -32,10 +32,10 @@ const (
 type dataPlane struct {
 	instance                *instance
 	log                     *wal.Log
-	store                   *store.Store
+	store                   *kvstore.Store
 	engineLoop, gatewayLoop *eventloop.Loop
 	engine                  *engine.Engine
-	server                  *frontend.Server
+	server                  *respserver.Server
 	clients                 *handoffListener
 	isDiskFull              atomic.Bool
 	isShuttingDown          atomic.Bool
@@ -73,7 +73,7 @@ func openDataPlane(i *instance, inheritedStamps []metadata.Stamp) (d *dataPlane,
 	if err != nil {
 		return nil, err
 	}
-	d.server = frontend.New(frontend.Config{
+	d.server = respserver.New(respserver.Config{
 		Host: d.gatewayLoop, Post: d.gatewayLoop.Post, ReadLocal: d.readLocal, RequireAuth: n.requiresAuthentication(), Version: n.options.Version,
 		Options: gateway.Options{BatchInterval: n.options.Engine.BatchInterval}, Store: d.store,
 		MaxInputAge: n.getMaxClientDelay(), IsRestart: d.engine.GetExtent().Last.Index > 0, OnContactGap: n.discardClients,

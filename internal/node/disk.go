@@ -5,9 +5,9 @@ import (
 	"math"
 	"time"
 
+	"github.com/tervola/quorate/internal/base/sleep"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/node/datadir"
-	"github.com/tervola/quorate/internal/sleep"
 )
 
 const (

@@ -14,13 +14,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/resp"
+	"github.com/tervola/quorate/internal/codec/storedvalue"
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/node"
 	"github.com/tervola/quorate/internal/node/datadir"
-	"github.com/tervola/quorate/internal/resp"
 	"github.com/tervola/quorate/internal/storage"
-	"github.com/tervola/quorate/internal/store"
-	"github.com/tervola/quorate/internal/values"
+	"github.com/tervola/quorate/internal/storage/kvstore"
 )
 
 // truncateFiles leaves size bytes of each file that matches pattern.
@@ -46,13 +46,13 @@ func requireRebuilt(n *testNode, position string) {
 		return len(entries) == 1
 	}, testTimeout, pollInterval, "the rejected files must be deleted")
 	stopNodes(n)
-	state, err := store.Open(datadir.GetStorePath(n.options.DataDirectory), store.Options{})
+	state, err := kvstore.Open(datadir.GetStorePath(n.options.DataDirectory), kvstore.Options{})
 	require.NoError(t, err)
 	rows, _, err := state.ReadRange(storage.RangeQuery{Table: 1, Limit: api.MaxRangeRows})
 	require.NoError(t, err)
 	require.NoError(t, state.Close())
 	require.Len(t, rows, rowCount)
-	codec := values.NewCodec(nil)
+	codec := storedvalue.NewCodec(nil)
 	for index, row := range rows {
 		key, value := formatRow(index)
 		decoded, err := codec.Decode(row.Value)

@@ -13,10 +13,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/backup"
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/control/filedisk"
 	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/node/backup"
 	"github.com/tervola/quorate/internal/node/datadir"
 )
 

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tervola/quorate/internal/node/eventloop"
-	"github.com/tervola/quorate/internal/sleep"
+	"github.com/tervola/quorate/internal/base/sleep"
+	"github.com/tervola/quorate/internal/host/eventloop"
 )
 
 // FaultPollInterval is the time within which a running node follows a change of Options.FaultFile.

@@ -16,11 +16,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/client"
+	"github.com/tervola/quorate/internal/base/loopback/loopbacktest"
+	"github.com/tervola/quorate/internal/codec/resp"
 	"github.com/tervola/quorate/internal/engine"
-	"github.com/tervola/quorate/internal/loopback/loopbacktest"
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/node"
-	"github.com/tervola/quorate/internal/resp"
 )
 
 const (

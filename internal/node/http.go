@@ -6,8 +6,8 @@ import (
 	"net"
 	"net/http"
 
-	"github.com/tervola/quorate/internal/dashboard"
-	"github.com/tervola/quorate/internal/httpapi"
+	"github.com/tervola/quorate/internal/frontend/httpapi"
+	"github.com/tervola/quorate/internal/node/dashboard"
 )
 
 var (

@@ -8,8 +8,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/tervola/quorate/internal/base/sleep"
 	"github.com/tervola/quorate/internal/metadata"
-	"github.com/tervola/quorate/internal/sleep"
 	"github.com/tervola/quorate/internal/transport"
 )
 

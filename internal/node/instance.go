@@ -13,13 +13,13 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/sleep"
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/control/filedisk"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/host/eventloop"
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/node/datadir"
-	"github.com/tervola/quorate/internal/node/eventloop"
-	"github.com/tervola/quorate/internal/sleep"
 )
 
 const (

@@ -12,10 +12,10 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/tervola/quorate/internal/clientlistener"
-	"github.com/tervola/quorate/internal/descriptors"
-	"github.com/tervola/quorate/internal/fairshare"
-	"github.com/tervola/quorate/internal/frontend"
+	"github.com/tervola/quorate/internal/base/descriptors"
+	"github.com/tervola/quorate/internal/flow/fairshare"
+	"github.com/tervola/quorate/internal/frontend/clientlistener"
+	"github.com/tervola/quorate/internal/frontend/respserver"
 	"github.com/tervola/quorate/internal/transport"
 )
 
@@ -112,7 +112,7 @@ func (n *node) refuseClient(connection net.Conn, reason error) {
 	input := make([]byte, 4096)
 	count, err := connection.Read(input)
 	isRestarting := n.isRestart && errors.Is(reason, errStarting) || errors.Is(reason, errShuttingDown)
-	reply, isHandshake := frontend.RefuseInput(input[:count], reason)
+	reply, isHandshake := respserver.RefuseInput(input[:count], reason)
 	if err == nil && (!isRestarting || !isHandshake) {
 		_, _ = connection.Write(reply)
 	}

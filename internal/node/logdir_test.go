@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tervola/quorate/internal/backup"
+	"github.com/tervola/quorate/internal/node/backup"
 	"github.com/tervola/quorate/internal/node/datadir"
 )
 

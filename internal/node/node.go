@@ -17,12 +17,12 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/clientlistener"
-	"github.com/tervola/quorate/internal/diskio"
+	"github.com/tervola/quorate/internal/frontend/clientlistener"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/host/eventloop"
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/node/datadir"
-	"github.com/tervola/quorate/internal/node/eventloop"
+	"github.com/tervola/quorate/internal/storage/diskio"
 	"github.com/tervola/quorate/internal/transport"
 )
 

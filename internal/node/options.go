@@ -7,13 +7,13 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/tervola/quorate/internal/base/loopback"
+	"github.com/tervola/quorate/internal/base/textfile"
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/engine"
-	"github.com/tervola/quorate/internal/loopback"
 	"github.com/tervola/quorate/internal/metadata"
-	"github.com/tervola/quorate/internal/store"
-	"github.com/tervola/quorate/internal/textfile"
-	"github.com/tervola/quorate/internal/wal"
+	"github.com/tervola/quorate/internal/storage/kvstore"
+	"github.com/tervola/quorate/internal/storage/wal"
 )
 
 // Options configures Run.
@@ -50,7 +50,7 @@ type Options struct {
 	Engine  engine.Options
 	Control control.Options
 	Log     wal.Options
-	Store   store.Options
+	Store   kvstore.Options
 }
 
 // LoadTLS reads the PEM files of the node called name, and checks that its peers will accept them.

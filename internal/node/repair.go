@@ -9,12 +9,12 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/control/filedisk"
-	"github.com/tervola/quorate/internal/diskio"
 	"github.com/tervola/quorate/internal/node/datadir"
-	"github.com/tervola/quorate/internal/repair"
+	"github.com/tervola/quorate/internal/node/repair"
 	"github.com/tervola/quorate/internal/storage"
-	"github.com/tervola/quorate/internal/store"
-	"github.com/tervola/quorate/internal/wal"
+	"github.com/tervola/quorate/internal/storage/diskio"
+	"github.com/tervola/quorate/internal/storage/kvstore"
+	"github.com/tervola/quorate/internal/storage/wal"
 )
 
 // Causes of a repair, besides storage.ErrCorrupt and storage.ErrDiverged.
@@ -128,11 +128,11 @@ func (n *node) readAppliedPosition() (api.Position, error) {
 	return data.GetApplied(), data.Close()
 }
 
-func (n *node) openStore(minAppliedIndex uint64) (*store.Store, error) {
+func (n *node) openStore(minAppliedIndex uint64) (*kvstore.Store, error) {
 	options := n.options.Store
 	options.Budget = &n.ioBudget
 	options.Logger, options.MinAppliedIndex = n.logger, minAppliedIndex
-	return store.Open(datadir.GetStorePath(n.directory.Path), options)
+	return kvstore.Open(datadir.GetStorePath(n.directory.Path), options)
 }
 
 func (n *node) getLogOptions() wal.Options {

@@ -15,11 +15,11 @@ import (
 
 	"github.com/tervola/quorate/client"
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/backup"
-	"github.com/tervola/quorate/internal/entry"
+	"github.com/tervola/quorate/internal/codec/logentry"
+	"github.com/tervola/quorate/internal/node/backup"
 	"github.com/tervola/quorate/internal/node/datadir"
-	"github.com/tervola/quorate/internal/store"
-	"github.com/tervola/quorate/internal/wal"
+	"github.com/tervola/quorate/internal/storage/kvstore"
+	"github.com/tervola/quorate/internal/storage/wal"
 )
 
 // orphanCount rows, after the first rowCount, are acknowledged by the leader alone.
@@ -232,7 +232,7 @@ func sweepFiles(t *testing.T, image *fencedImage, pattern string, onlyCopies []s
 
 // listUnappliedSegments returns the segments with frames that the store lacks: the tail, and sometimes its predecessor.
 func listUnappliedSegments(t *testing.T, root string) []string {
-	data, err := store.Open(copyDirectory(t, datadir.GetStorePath(root)), store.Options{})
+	data, err := kvstore.Open(copyDirectory(t, datadir.GetStorePath(root)), kvstore.Options{})
 	require.NoError(t, err)
 	applied := data.GetApplied()
 	require.NoError(t, data.Close())
@@ -335,10 +335,10 @@ func TestDivergedNodeKeepsItsFilesAndRejoins(t *testing.T) {
 	require.NoError(t, err)
 	state, err := log.LoadState(math.MaxUint64)
 	require.NoError(t, err)
-	var frames []entry.Frame
+	var frames []logentry.Frame
 	for index := state.Last.Index + 1; index < state.Last.Index+1000; index++ {
-		header := entry.Header{Epoch: state.Last.Epoch, FirstIndex: index, CommitIndex: index - 1}
-		frames = append(frames, entry.EncodeFrame(header, []*entry.Entry{{}}, entry.CompressionNone))
+		header := logentry.Header{Epoch: state.Last.Epoch, FirstIndex: index, CommitIndex: index - 1}
+		frames = append(frames, logentry.EncodeFrame(header, []*logentry.Entry{{}}, logentry.CompressionNone))
 	}
 	require.NoError(t, log.Append(frames))
 	require.NoError(t, log.Close())

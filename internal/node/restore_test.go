@@ -6,8 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/backup"
 	"github.com/tervola/quorate/internal/node"
+	"github.com/tervola/quorate/internal/node/backup"
 )
 
 func TestCopiesOfOneClusterShareNoLaterPosition(t *testing.T) {

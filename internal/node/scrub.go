@@ -8,8 +8,8 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/tervola/quorate/internal/base/sleep"
 	"github.com/tervola/quorate/internal/control/filedisk"
-	"github.com/tervola/quorate/internal/sleep"
 	"github.com/tervola/quorate/internal/storage"
 )
 

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/sleep"
 	"github.com/tervola/quorate/internal/node/datadir"
-	"github.com/tervola/quorate/internal/repair"
-	"github.com/tervola/quorate/internal/sleep"
+	"github.com/tervola/quorate/internal/node/repair"
 )
 
 const (

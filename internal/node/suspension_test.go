@@ -16,10 +16,10 @@ import (
 
 	"github.com/tervola/quorate/client"
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/backup"
-	"github.com/tervola/quorate/internal/jsonl"
+	"github.com/tervola/quorate/internal/cli/jsonl"
+	"github.com/tervola/quorate/internal/codec/resp"
+	"github.com/tervola/quorate/internal/node/backup"
 	"github.com/tervola/quorate/internal/node/datadir"
-	"github.com/tervola/quorate/internal/resp"
 )
 
 const waitingScope = "ALL CLUSTER ABORT ON (timeout=60s)"

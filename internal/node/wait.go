@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/sleep"
+	"github.com/tervola/quorate/internal/base/sleep"
 )
 
 // startupStatusDelay exceeds an ordinary start, during which a client is better served by a refusal that it retries.

@@ -13,10 +13,10 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/clusterpin"
-	"github.com/tervola/quorate/internal/fairshare"
-	"github.com/tervola/quorate/internal/nonblocking"
-	"github.com/tervola/quorate/internal/resp"
+	"github.com/tervola/quorate/internal/base/nonblocking"
+	"github.com/tervola/quorate/internal/codec/clusterpin"
+	"github.com/tervola/quorate/internal/codec/resp"
+	"github.com/tervola/quorate/internal/flow/fairshare"
 )
 
 // dialTimeout bounds a connection's TCP, TLS and authentication steps. A node may queue a login for 3 s.

@@ -7,11 +7,11 @@ import (
 	"sync/atomic"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/fairshare"
-	"github.com/tervola/quorate/internal/feed/cursor"
-	"github.com/tervola/quorate/internal/frontend"
-	"github.com/tervola/quorate/internal/resp"
-	"github.com/tervola/quorate/internal/sleep"
+	"github.com/tervola/quorate/internal/base/sleep"
+	"github.com/tervola/quorate/internal/codec/resp"
+	"github.com/tervola/quorate/internal/flow/fairshare"
+	"github.com/tervola/quorate/internal/frontend/feed/cursor"
+	"github.com/tervola/quorate/internal/frontend/respserver"
 )
 
 // Consumers block in the router, not at a node. A consumer fetches its page without BLOCK, in one of its user's slots.
@@ -134,7 +134,7 @@ func (p *pool) relayChanges(ctx context.Context, address string, request api.Cha
 	if request.Table != "" {
 		arguments = append(arguments, "TABLE", request.Table)
 	}
-	command := frontend.RelayedCommand{Text: resp.AppendCommand(nil, arguments...), IsRepeatable: true}
+	command := respserver.RelayedCommand{Text: resp.AppendCommand(nil, arguments...), IsRepeatable: true}
 	command.NodeAddress = address
 	value, err := p.relayCommand(ctx, &command)
 	if err != nil {

@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/fairshare"
+	"github.com/tervola/quorate/internal/codec/tagged"
+	"github.com/tervola/quorate/internal/flow/fairshare"
+	"github.com/tervola/quorate/internal/flow/pacing"
 	"github.com/tervola/quorate/internal/gateway"
 	"github.com/tervola/quorate/internal/host"
-	"github.com/tervola/quorate/internal/pacing"
-	"github.com/tervola/quorate/internal/tagged"
 )
 
 const (

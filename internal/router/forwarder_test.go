@@ -15,10 +15,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/resp"
+	"github.com/tervola/quorate/internal/codec/tagged"
 	"github.com/tervola/quorate/internal/gateway"
 	"github.com/tervola/quorate/internal/host/hosttest"
-	"github.com/tervola/quorate/internal/resp"
-	"github.com/tervola/quorate/internal/tagged"
 )
 
 // modelLink is a node's end of a link. It holds commands and replies until the model passes them on.

@@ -9,9 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tervola/quorate/internal/clientlistener"
-	"github.com/tervola/quorate/internal/fairshare"
-	"github.com/tervola/quorate/internal/httpapi"
+	"github.com/tervola/quorate/internal/flow/fairshare"
+	"github.com/tervola/quorate/internal/frontend/clientlistener"
+	"github.com/tervola/quorate/internal/frontend/httpapi"
 )
 
 // Anyone can open as many HTTP connections as the router has descriptors. Were each to send 16 KiB of headers, they

@@ -7,8 +7,8 @@ import (
 	"io"
 	"sync"
 
-	"github.com/tervola/quorate/internal/resp"
-	"github.com/tervola/quorate/internal/tagged"
+	"github.com/tervola/quorate/internal/codec/resp"
+	"github.com/tervola/quorate/internal/codec/tagged"
 )
 
 const (

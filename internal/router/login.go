@@ -11,11 +11,11 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/auth"
-	"github.com/tervola/quorate/internal/fairshare"
-	"github.com/tervola/quorate/internal/frontend"
+	"github.com/tervola/quorate/internal/base/sleep"
+	"github.com/tervola/quorate/internal/flow/fairshare"
+	"github.com/tervola/quorate/internal/frontend/respserver"
 	"github.com/tervola/quorate/internal/metadata"
-	"github.com/tervola/quorate/internal/sleep"
+	"github.com/tervola/quorate/internal/metadata/auth"
 )
 
 // The router knows no password hashes and no rights. A login that a node accepts becomes a pool, and a user in a
@@ -129,7 +129,7 @@ func (r *Router) openPool(ctx context.Context, login credentials) (*pool, error)
 		_, isRefusal := errors.AsType[*api.Error](err)
 		if isRefusal {
 			p.close()
-			return nil, frontend.ConvertError(err)
+			return nil, respserver.ConvertError(err)
 		}
 		if !sleep.For(ctx, dialInterval+rand.N(dialInterval)) {
 			p.close()

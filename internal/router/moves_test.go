@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/tagged"
+	"github.com/tervola/quorate/internal/codec/tagged"
 )
 
 func TestLargeBacklogStaysWithANodeThatWorks(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tervola/quorate/internal/auth"
 	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/metadata/auth"
 )
 
 // pool holds one user's connections to the nodes. They are authenticated as that user, so a node applies its rights and

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/resp"
+	"github.com/tervola/quorate/internal/codec/tagged"
 	"github.com/tervola/quorate/internal/gateway"
 	"github.com/tervola/quorate/internal/host"
-	"github.com/tervola/quorate/internal/resp"
-	"github.com/tervola/quorate/internal/tagged"
 )
 
 // A call whose reply is lost is resent, unless a later call of its connection has overtaken it: see

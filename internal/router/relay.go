@@ -10,11 +10,11 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/fairshare"
-	"github.com/tervola/quorate/internal/feed/cursor"
-	"github.com/tervola/quorate/internal/frontend"
-	"github.com/tervola/quorate/internal/resp"
-	"github.com/tervola/quorate/internal/sleep"
+	"github.com/tervola/quorate/internal/base/sleep"
+	"github.com/tervola/quorate/internal/codec/resp"
+	"github.com/tervola/quorate/internal/flow/fairshare"
+	"github.com/tervola/quorate/internal/frontend/feed/cursor"
+	"github.com/tervola/quorate/internal/frontend/respserver"
 )
 
 // CHANGES, LOSSES and ADMIN are answered by a node itself, may block, and may have replies of megabytes. Each is
@@ -61,7 +61,7 @@ type relayConnection struct {
 }
 
 // Relay implements frontend.Upstream.
-func (r *Router) Relay(ctx context.Context, command *frontend.RelayedCommand) (resp.Value, error) {
+func (r *Router) Relay(ctx context.Context, command *respserver.RelayedCommand) (resp.Value, error) {
 	p := r.getPool(command.Identity.Name)
 	if p == nil || p.getIdentity() != command.Identity {
 		return resp.Value{}, errRevoked
@@ -105,7 +105,7 @@ func reachesLeader(node *nodeConnection) bool {
 }
 
 // relayCommand repeats command while another attempt is safe and may succeed. A large reply takes ctx's fairshare.Turn.
-func (p *pool) relayCommand(ctx context.Context, command *frontend.RelayedCommand) (resp.Value, error) {
+func (p *pool) relayCommand(ctx context.Context, command *respserver.RelayedCommand) (resp.Value, error) {
 	if command.NodeAddress != "" {
 		ctx, cancel := context.WithTimeout(ctx, pinnedTimeout)
 		defer cancel()
@@ -152,7 +152,7 @@ func describeRelayError(err error) error {
 }
 
 func (p *pool) relayToActiveNode(
-	ctx context.Context, command *frontend.RelayedCommand,
+	ctx context.Context, command *respserver.RelayedCommand,
 ) (value resp.Value, wasSent bool, err error) {
 	waitContext, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
@@ -185,7 +185,7 @@ func (p *pool) relayToActiveNode(
 
 // relayOnce returns an error reply as a *api.Error.
 func (p *pool) relayOnce(
-	ctx context.Context, address string, command *frontend.RelayedCommand,
+	ctx context.Context, address string, command *respserver.RelayedCommand,
 ) (value resp.Value, wasSent bool, err error) {
 	var connection *relayConnection
 	if command.IsRepeatable {

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/frontend"
+	"github.com/tervola/quorate/internal/base/sleep"
+	"github.com/tervola/quorate/internal/frontend/respserver"
 	"github.com/tervola/quorate/internal/host"
-	"github.com/tervola/quorate/internal/sleep"
 )
 
 // A frozen node holds attempts that it will forward when it resumes. Their IDs keep them from taking effect twice. But
@@ -123,7 +123,7 @@ func (l *lane) explainClosedRoute() *api.Error {
 	case l.route.node == nil:
 		return newUnreachableError(*l.pool.lastFailure.Load())
 	case hasCode(l.route.failure, api.CodeRefused):
-		return frontend.ConvertError(l.route.failure)
+		return respserver.ConvertError(l.route.failure)
 	default:
 		return api.Errorf(api.CodeRefused, "no leader: the router could not reach one through %s within %v",
 			l.route.node.status.Load().NodeName, requestTimeout)

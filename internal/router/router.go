@@ -22,12 +22,12 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/clientlistener"
-	"github.com/tervola/quorate/internal/descriptors"
-	"github.com/tervola/quorate/internal/fairshare"
-	"github.com/tervola/quorate/internal/frontend"
-	"github.com/tervola/quorate/internal/node/eventloop"
-	"github.com/tervola/quorate/internal/sleep"
+	"github.com/tervola/quorate/internal/base/descriptors"
+	"github.com/tervola/quorate/internal/base/sleep"
+	"github.com/tervola/quorate/internal/flow/fairshare"
+	"github.com/tervola/quorate/internal/frontend/clientlistener"
+	"github.com/tervola/quorate/internal/frontend/respserver"
+	"github.com/tervola/quorate/internal/host/eventloop"
 )
 
 const (
@@ -65,7 +65,7 @@ type Options struct {
 
 // upstream implements frontend.Upstream.
 type upstream struct {
-	frontend.Forwarder
+	respserver.Forwarder
 	*Router
 }
 
@@ -77,7 +77,7 @@ type Router struct {
 	// ctx outlasts the drain of the clients.
 	ctx       context.Context
 	loop      *eventloop.Loop
-	server    *frontend.Server
+	server    *respserver.Server
 	metrics   *metrics
 	dialer    *dialer
 	addresses addressBook
@@ -153,7 +153,7 @@ func newRouter(ctx context.Context, options Options, upstreamCount int) (*Router
 	r.loop, r.metrics = loop, newMetrics(r)
 	r.forwarder = newForwarder(loop, loop.Post, r.metrics)
 	// Any start may be a restart, or a library may have sent its first attempt through another router.
-	r.server = frontend.New(frontend.Config{
+	r.server = respserver.New(respserver.Config{
 		Host: loop, Post: loop.Post, PostAndRun: loop.PostAndRun, Upstream: upstream{r.forwarder, r},
 		RequireAuth: options.RequireAuth, Version: options.Version,
 		IsRestart: true, InputBudgetBytes: inputBudgetBytes, OutputBudgetBytes: outputBudgetBytes,

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tervola/quorate/internal/probe"
-	"github.com/tervola/quorate/internal/sleep"
+	"github.com/tervola/quorate/internal/base/sleep"
+	"github.com/tervola/quorate/internal/flow/probe"
 )
 
 // A pool sends everything through one node. Spread over eight, 15,000 commands a second would arrive one at a time,

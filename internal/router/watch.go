@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/fairshare"
+	"github.com/tervola/quorate/internal/flow/fairshare"
 )
 
 const (

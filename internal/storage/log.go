@@ -7,7 +7,7 @@ import (
 	"fmt"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/entry"
+	"github.com/tervola/quorate/internal/codec/logentry"
 )
 
 var (
@@ -28,7 +28,7 @@ type LogState struct {
 	// Base is the position just before the first retained frame; zero for a new log.
 	Base api.Position
 	// Headers describes, in order, every retained frame that ends after the requested index.
-	Headers []entry.Header
+	Headers []logentry.Header
 	// Last is the end of the last frame, or Base if there is none.
 	Last api.Position
 	// Orphans holds the last position of each orphan log, in epoch order.
@@ -44,10 +44,10 @@ type Log interface {
 	// LoadState returns the contents, with the headers of the frames that end after afterIndex.
 	LoadState(afterIndex uint64) (LogState, error)
 	// Append writes frames that continue the log, with one sync.
-	Append(frames []entry.Frame) error
+	Append(frames []logentry.Frame) error
 	// Read returns consecutive frames, starting with the one that contains index, until their size
 	// reaches maxBytes. It returns none past the end of the log, and ErrTrimmed at or below Base.
-	Read(index uint64, maxBytes int) ([]entry.Frame, error)
+	Read(index uint64, maxBytes int) ([]logentry.Frame, error)
 	// Truncate removes the frames after last, which is Base or the end of a frame. It first adds those
 	// whose epoch is in orphanEpochs to that epoch's orphan log, which stays ordered by index and free of
 	// duplicates. A crash leaves each such frame in at least one of the two logs.
@@ -59,7 +59,7 @@ type Log interface {
 	Trim(maxIndex uint64, retainBytes int64) (api.Position, error)
 	// ReadOrphans returns frames of epoch's orphan log, starting with the first that ends at or after
 	// index, until their size reaches maxBytes.
-	ReadOrphans(epoch, index uint64, maxBytes int) ([]entry.Frame, error)
+	ReadOrphans(epoch, index uint64, maxBytes int) ([]logentry.Frame, error)
 	// DeleteOrphans removes epoch's orphan log.
 	DeleteOrphans(epoch uint64) error
 	// SetOrphansAside removes epoch's orphan log from the Log, and keeps its file for an operator.

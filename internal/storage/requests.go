@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/entry"
+	"github.com/tervola/quorate/internal/codec/logentry"
 )
 
 // RequestQuery identifies a request to Store.GetRequest.
@@ -28,7 +28,7 @@ type RequestRecord struct {
 	// Origin, Fingerprint and Conflict are as in entry.Entry.
 	Origin      uint32
 	Fingerprint uint64
-	Conflict    *entry.Conflict
+	Conflict    *logentry.Conflict
 	// Index is the entry's index in the log. It differs from Version.Index for a merged entry.
 	Index   uint64
 	Version api.Position

@@ -2,33 +2,11 @@ package storage
 
 import (
 	"errors"
+
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/entry"
+	"github.com/tervola/quorate/internal/codec/logentry"
+	"github.com/tervola/quorate/internal/codec/storedvalue"
 )
-
-// Value is the state of one key. Data is immutable.
-type Value struct {
-	Found     bool
-	Version   api.Position
-	ExpiresAt int64
-	Data      []byte
-	// OmittedBytes is the decompressed size of a value that ReadOptions left out of Data.
-	OmittedBytes int
-}
-
-// ReadOptions modifies Store.Get.
-type ReadOptions struct {
-	// VersionOnly allows the store to omit Value.Data.
-	VersionOnly bool
-	// CounterOnly omits a value that is no decimal int64, and the leading zeros of one that is.
-	CounterOnly bool
-	// MaxValueBytes, if positive, omits a value whose decompressed size exceeds it.
-	MaxValueBytes int
-	// Spilled includes spilled writes that are not yet applied. Only the write leader sets it.
-	Spilled bool
-	// MemoryOnly returns ErrNotInMemory in place of a read that may wait for the disk.
-	MemoryOnly bool
-}
 
 // ErrNotInMemory ends a MemoryOnly read. The store remains usable.
 var ErrNotInMemory = errors.New("the read may need the disk")
@@ -60,13 +38,13 @@ type ExpiredKey struct {
 // SpilledEntry is a committed entry.KindWrite entry that cannot be applied yet.
 type SpilledEntry struct {
 	Position api.Position
-	Entry    *entry.Entry
+	Entry    *logentry.Entry
 }
 
 // Intent is an entry.KindWrite entry that apply has skipped, and that no later entry has decided.
 type Intent struct {
 	Index uint64
-	Entry *entry.Entry
+	Entry *logentry.Entry
 }
 
 // Store is a node's applied state. Apply, Spill and DropSpill are serialized by the caller. Every other
@@ -81,11 +59,11 @@ type Store interface {
 	GetAppliedMillis() int64
 	// Apply applies whole frames that continue from GetApplied. Entries whose index is in aborted
 	// (ascending) change no key and are remembered as aborted.
-	Apply(frames []entry.Frame, aborted []uint64) error
+	Apply(frames []logentry.Frame, aborted []uint64) error
 	// GetFlushedIndex returns the applied index that survives a crash. It is called about once a second.
 	GetFlushedIndex() (uint64, error)
 
-	Get(table api.TableID, key []byte, options ReadOptions) (Value, error)
+	Get(table api.TableID, key []byte, options storedvalue.ReadOptions) (storedvalue.Value, error)
 	// ReadRange reads one snapshot until query.Limit rows or api.MaxRangeBytes. next is as in api.Response.
 	ReadRange(query RangeQuery) (rows []api.Row, next []byte, err error)
 	// GetRequest returns the applied or spilled record that decides a request. In order of precedence, that is a

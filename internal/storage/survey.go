@@ -2,7 +2,7 @@ package storage
 
 import (
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/entry"
+	"github.com/tervola/quorate/internal/codec/logentry"
 )
 
 // LogSurvey describes what is intact of a log that may be damaged.
@@ -28,7 +28,7 @@ type LogRun struct {
 }
 
 // AddFrame extends the run by the frame that header describes.
-func (r *LogRun) AddFrame(header *entry.Header) {
+func (r *LogRun) AddFrame(header *logentry.Header) {
 	if count := len(r.EpochEnds); count > 0 && r.EpochEnds[count-1].Epoch == header.Epoch {
 		r.EpochEnds = r.EpochEnds[:count-1]
 	}

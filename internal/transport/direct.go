@@ -6,8 +6,8 @@ import (
 	"io"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/nonblocking"
 	"github.com/tervola/quorate/internal/host"
-	"github.com/tervola/quorate/internal/nonblocking"
 )
 
 // maxDirectBytes bounds the time that SendDirectly takes from its caller.

@@ -17,8 +17,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/loopback/loopbacktest"
 	"github.com/tervola/quorate/internal/host"
-	"github.com/tervola/quorate/internal/loopback/loopbacktest"
 )
 
 const testTimeout = 20 * time.Second

@@ -11,8 +11,8 @@ import (
 	"net"
 	"time"
 
+	"github.com/tervola/quorate/internal/base/nonblocking"
 	"github.com/tervola/quorate/internal/host"
-	"github.com/tervola/quorate/internal/nonblocking"
 )
 
 // Peer protocol, version 3. Integers are little-endian. Each side first sends one handshake:

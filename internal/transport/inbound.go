@@ -14,10 +14,10 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/descriptors"
-	"github.com/tervola/quorate/internal/fairshare"
+	"github.com/tervola/quorate/internal/base/descriptors"
+	"github.com/tervola/quorate/internal/base/nonblocking"
+	"github.com/tervola/quorate/internal/flow/fairshare"
 	"github.com/tervola/quorate/internal/host"
-	"github.com/tervola/quorate/internal/nonblocking"
 )
 
 // minHandshakeAge is the time that a handshake has during a flood from its own address.

@@ -9,8 +9,8 @@ import (
 	"io"
 	"net"
 
+	"github.com/tervola/quorate/internal/base/nonblocking"
 	"github.com/tervola/quorate/internal/host"
-	"github.com/tervola/quorate/internal/nonblocking"
 )
 
 const (

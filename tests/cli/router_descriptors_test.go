@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/client"
-	"github.com/tervola/quorate/internal/devcluster"
-	"github.com/tervola/quorate/internal/devcluster/clustertest"
+	"github.com/tervola/quorate/internal/devtools/devcluster"
+	"github.com/tervola/quorate/internal/devtools/devcluster/clustertest"
 )
 
 // The connections have had a reply, so they would stay open for the idle timeout of minutes.

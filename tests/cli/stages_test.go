@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/client"
-	"github.com/tervola/quorate/internal/bench"
-	"github.com/tervola/quorate/internal/stages"
+	"github.com/tervola/quorate/internal/codec/stages"
+	"github.com/tervola/quorate/internal/devtools/bench"
 )
 
 func TestSlowWritesNameTheStageAndNoData(t *testing.T) {

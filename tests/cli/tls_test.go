@@ -11,10 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/client"
-	"github.com/tervola/quorate/internal/config"
-	"github.com/tervola/quorate/internal/devcluster"
-	"github.com/tervola/quorate/internal/devcluster/clustertest"
-	"github.com/tervola/quorate/internal/loopback/loopbacktest"
+	"github.com/tervola/quorate/internal/base/loopback/loopbacktest"
+	"github.com/tervola/quorate/internal/devtools/devcluster"
+	"github.com/tervola/quorate/internal/devtools/devcluster/clustertest"
+	"github.com/tervola/quorate/internal/node/config"
 )
 
 // tlsCluster is set up as in production, with certs, serve and init. Its shell is the administrator's.

@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/client"
-	"github.com/tervola/quorate/internal/devcluster/clustertest"
-	"github.com/tervola/quorate/internal/jsonl"
+	"github.com/tervola/quorate/internal/cli/jsonl"
+	"github.com/tervola/quorate/internal/devtools/devcluster/clustertest"
 )
 
 func TestExportAndImportKeepExpiryTimes(t *testing.T) {

@@ -3,7 +3,7 @@ package cli_test
 import (
 	"testing"
 
-	"github.com/tervola/quorate/internal/loopback/loopbacktest"
+	"github.com/tervola/quorate/internal/base/loopback/loopbacktest"
 )
 
 // An earlier run of the same command may have committed, so only a generated ID can be denied without a leader.

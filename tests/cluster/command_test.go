@@ -10,9 +10,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tervola/quorate/internal/devcluster"
-	"github.com/tervola/quorate/internal/devcluster/clustertest"
-	"github.com/tervola/quorate/internal/faultsuite"
+	"github.com/tervola/quorate/internal/devtools/devcluster"
+	"github.com/tervola/quorate/internal/devtools/devcluster/clustertest"
+	"github.com/tervola/quorate/internal/verify/faultsuite"
 )
 
 const lightLoad = "--rate=400 --connections=28 "

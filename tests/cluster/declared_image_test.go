@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/client"
-	"github.com/tervola/quorate/internal/devcluster"
+	"github.com/tervola/quorate/internal/devtools/devcluster"
 )
 
 // The image is taken after the partition, so no stamp refutes it. It returns while the loss still awaits reports.

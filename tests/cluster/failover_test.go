@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tervola/quorate/internal/devcluster"
-	"github.com/tervola/quorate/internal/history"
+	"github.com/tervola/quorate/internal/devtools/devcluster"
+	"github.com/tervola/quorate/internal/verify/historycheck"
 )
 
 func TestFailoverLosesNothingAndCausesNoErrorOnSurvivors(t *testing.T) {
@@ -67,5 +67,5 @@ func TestEveryScopeSurvivesRestartOfAllNodes(t *testing.T) {
 	f.injectFault("start", names...)
 	report := f.checkHistory()
 	assert.Empty(t, report.Losses)
-	assert.Positive(t, report.Verdicts[history.ConfirmedOnDisk].CheckCount)
+	assert.Positive(t, report.Verdicts[historycheck.ConfirmedOnDisk].CheckCount)
 }

@@ -22,9 +22,9 @@ import (
 
 	"github.com/tervola/quorate/client"
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/devcluster"
-	"github.com/tervola/quorate/internal/devcluster/clustertest"
-	"github.com/tervola/quorate/internal/resp"
+	"github.com/tervola/quorate/internal/codec/resp"
+	"github.com/tervola/quorate/internal/devtools/devcluster"
+	"github.com/tervola/quorate/internal/devtools/devcluster/clustertest"
 )
 
 func connectAddresses(t *testing.T, addresses ...string) *client.Client {

@@ -12,10 +12,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/client"
-	"github.com/tervola/quorate/internal/devcluster"
-	"github.com/tervola/quorate/internal/devcluster/clustertest"
-	"github.com/tervola/quorate/internal/faultsuite"
-	"github.com/tervola/quorate/internal/history"
+	"github.com/tervola/quorate/internal/devtools/devcluster"
+	"github.com/tervola/quorate/internal/devtools/devcluster/clustertest"
+	"github.com/tervola/quorate/internal/verify/faultsuite"
+	"github.com/tervola/quorate/internal/verify/historycheck"
 )
 
 const (
@@ -133,6 +133,6 @@ func (f *fixture) checkHistory() *faultsuite.Report {
 	report, err := f.Finish(f.t.Context())
 	require.NoError(f.t, err)
 	require.Empty(f.t, report.ListViolations())
-	require.Positive(f.t, report.Verdicts[history.Serializable].CheckCount)
+	require.Positive(f.t, report.Verdicts[historycheck.Serializable].CheckCount)
 	return report
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/client"
-	"github.com/tervola/quorate/internal/devcluster"
+	"github.com/tervola/quorate/internal/devtools/devcluster"
 )
 
 // The link's delay is too short for the lease to expire, and the disk's for the leader to resign as stalled.

@@ -6,8 +6,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tervola/quorate/internal/devcluster"
-	"github.com/tervola/quorate/internal/history"
+	"github.com/tervola/quorate/internal/devtools/devcluster"
+	"github.com/tervola/quorate/internal/verify/historycheck"
 )
 
 func TestScenariosThatDestroyNoRecordLoseNothing(t *testing.T) {
@@ -22,7 +22,7 @@ func TestScenariosThatDestroyNoRecordLoseNothing(t *testing.T) {
 	report := f.checkHistory()
 	assert.Len(t, report.Episodes, len(names))
 	assert.Empty(t, report.Losses)
-	for _, promise := range []history.Promise{history.FinalOutcomes, history.TimelyExpiry, history.MinimumRespected} {
+	for _, promise := range []historycheck.Promise{historycheck.FinalOutcomes, historycheck.TimelyExpiry, historycheck.MinimumRespected} {
 		assert.Contains(t, report.Verdicts, promise)
 	}
 }

@@ -10,9 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tervola/quorate/internal/devcluster"
-	"github.com/tervola/quorate/internal/devcluster/clustertest"
-	"github.com/tervola/quorate/internal/loopback/loopbacktest"
+	"github.com/tervola/quorate/internal/base/loopback/loopbacktest"
+	"github.com/tervola/quorate/internal/devtools/devcluster"
+	"github.com/tervola/quorate/internal/devtools/devcluster/clustertest"
 )
 
 // delayingProxy stands between a router and a node, and delays chosen input as a network could.

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/client"
-	"github.com/tervola/quorate/internal/devcluster"
+	"github.com/tervola/quorate/internal/devtools/devcluster"
 )
 
 // orphanFixture is a cluster whose old leader is partitioned, and alone holds acknowledged writes.

@@ -16,8 +16,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tervola/quorate/internal/devcluster"
-	"github.com/tervola/quorate/internal/devcluster/clustertest"
+	"github.com/tervola/quorate/internal/devtools/devcluster"
+	"github.com/tervola/quorate/internal/devtools/devcluster/clustertest"
 )
 
 const (

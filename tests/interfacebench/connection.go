@@ -11,7 +11,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/tervola/quorate/internal/resp"
+	"github.com/tervola/quorate/internal/codec/resp"
 )
 
 // connection is a RESP connection without retries. It closes when the context of dialNode ends.

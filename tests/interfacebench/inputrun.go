@@ -19,11 +19,11 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/tervola/quorate/client"
-	"github.com/tervola/quorate/internal/bench"
-	"github.com/tervola/quorate/internal/config"
-	"github.com/tervola/quorate/internal/descriptors"
-	"github.com/tervola/quorate/internal/devcluster"
-	"github.com/tervola/quorate/internal/sleep"
+	"github.com/tervola/quorate/internal/base/descriptors"
+	"github.com/tervola/quorate/internal/base/sleep"
+	"github.com/tervola/quorate/internal/devtools/bench"
+	"github.com/tervola/quorate/internal/devtools/devcluster"
+	"github.com/tervola/quorate/internal/node/config"
 )
 
 // settleTime lets the clients of an input log in before the main job starts. drainTime lets the commands of their

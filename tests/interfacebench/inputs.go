@@ -13,8 +13,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tervola/quorate/internal/resp"
-	"github.com/tervola/quorate/internal/sleep"
+	"github.com/tervola/quorate/internal/base/sleep"
+	"github.com/tervola/quorate/internal/codec/resp"
 )
 
 // The users of the mode "inputs" share a password and, on loopback, an address.

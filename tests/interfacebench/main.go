@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/client"
-	"github.com/tervola/quorate/internal/devcluster"
+	"github.com/tervola/quorate/internal/devtools/devcluster"
 )
 
 // target is the cluster under test.

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/client"
-	"github.com/tervola/quorate/internal/resp"
-	"github.com/tervola/quorate/internal/sleep"
+	"github.com/tervola/quorate/internal/base/sleep"
+	"github.com/tervola/quorate/internal/codec/resp"
 )
 
 const (

@@ -11,8 +11,8 @@ import (
 
 	"github.com/tervola/quorate/client"
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/resp"
-	"github.com/tervola/quorate/internal/tagged"
+	"github.com/tervola/quorate/internal/codec/resp"
+	"github.com/tervola/quorate/internal/codec/tagged"
 )
 
 // largeTable holds mediumKey with 2 KB, and largeChangeCount versions of largeKey.

@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tervola/quorate/internal/devcluster"
-	"github.com/tervola/quorate/internal/devcluster/clustertest"
+	"github.com/tervola/quorate/internal/devtools/devcluster"
+	"github.com/tervola/quorate/internal/devtools/devcluster/clustertest"
 )
 
 func TestMain(m *testing.M) { os.Exit(clustertest.RunTests(m)) }

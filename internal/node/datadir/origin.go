@@ -11,8 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tervola/quorate/internal/diskio"
-	"github.com/tervola/quorate/internal/repair"
+	"github.com/tervola/quorate/internal/node/repair"
+	"github.com/tervola/quorate/internal/storage/diskio"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/metadata"
-	"github.com/tervola/quorate/internal/repair"
+	"github.com/tervola/quorate/internal/node/repair"
 )
 
 func FuzzDecodeOrigin(f *testing.F) {

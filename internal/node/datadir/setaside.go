@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/tervola/quorate/internal/repair"
+	"github.com/tervola/quorate/internal/node/repair"
 )
 
 const (

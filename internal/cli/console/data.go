@@ -1,0 +1,173 @@
+package console
+
+import (
+	"fmt"
+
+	"github.com/tervola/quorate/client"
+	"github.com/tervola/quorate/internal/base/strictjson"
+)
+
+const inDoubtWarning = "warning: in doubt: the table is fenced, and an unreachable node may hold newer writes"
+
+// rowJSON has a null value and version for an absent key, and a null value for a delete.
+type rowJSON struct {
+	Key     strictjson.Bytes  `json:"key"`
+	Value   *strictjson.Bytes `json:"value"`
+	Version *client.Position  `json:"version"`
+}
+
+// storedRowJSON has a null TTL for a key that does not expire.
+type storedRowJSON struct {
+	rowJSON
+	TTLMillis *int64 `json:"ttl_ms"`
+}
+
+func convertStoredRow(row client.Row) storedRowJSON {
+	converted := storedRowJSON{rowJSON: convertRow(row)}
+	if row.TTL != 0 {
+		converted.TTLMillis = new(row.TTL.Milliseconds())
+	}
+	return converted
+}
+
+func convertRow(row client.Row) rowJSON {
+	return rowJSON{[]byte(row.Key), (*strictjson.Bytes)(&row.Value), &row.Version}
+}
+
+// PrintReceipt prints the acknowledgement of a write.
+func (c *Console) PrintReceipt(receipt client.Receipt) error {
+	return c.printResult(receipt, func(r report) {
+		r.addRow("position", receipt.Position)
+		r.addRow("rule", receipt.Rule)
+		r.addRow("degraded", receipt.Degraded)
+		r.addRow("reason", receipt.Reason)
+		r.addRow("confirmed_by", receipt.ConfirmedBy)
+		r.addRow("at_risk", receipt.AtRisk)
+		r.addRow("leader", receipt.Leader)
+		r.addRow("replayed", receipt.Replayed)
+		for _, result := range receipt.Results {
+			r.addRow("result", result)
+		}
+	})
+}
+
+// PrintItem prints the value and a newline, and fails for an absent key. As JSON, that has a null value.
+func (c *Console) PrintItem(item client.Item) error {
+	if c.JSON {
+		row := convertStoredRow(item.Row)
+		if !item.Found {
+			row.Value, row.Version = nil, nil
+		}
+		return c.printResult(struct {
+			storedRowJSON
+			InDoubt bool `json:"in_doubt"`
+		}{row, item.InDoubt}, nil)
+	}
+	if item.InDoubt {
+		c.printNote(inDoubtWarning)
+	}
+	if !item.Found {
+		return fmt.Errorf("key %q not found", item.Key)
+	}
+	text := string(item.Value)
+	if isTerminal(c.Output) {
+		text = quoteUnprintable(text)
+	}
+	_, err := fmt.Fprintln(c.Output, text)
+	return err
+}
+
+// PrintPage prints the rows of a range.
+func (c *Console) PrintPage(page client.Page) error {
+	result := struct {
+		Rows    []storedRowJSON   `json:"rows"`
+		Next    *strictjson.Bytes `json:"next"`
+		InDoubt bool              `json:"in_doubt"`
+	}{Rows: []storedRowJSON{}, InDoubt: page.InDoubt}
+	for _, row := range page.Rows {
+		result.Rows = append(result.Rows, convertStoredRow(row))
+	}
+	if page.Next != "" {
+		result.Next = new(strictjson.Bytes(page.Next))
+	}
+	err := c.printResult(result, func(r report) {
+		r.addRow("KEY", "VERSION", "VALUE")
+		for _, row := range page.Rows {
+			r.addRow(row.Key, row.Version, string(row.Value))
+		}
+	})
+	if !c.JSON && page.InDoubt {
+		c.printNote(inDoubtWarning)
+	}
+	if !c.JSON && page.Next != "" {
+		c.printNote("More rows may follow: pass %s as the start, or with --reverse as the end.", quoteUnprintable(page.Next))
+	}
+	return err
+}
+
+// PrintChanges prints one line per change or, as JSON, one line for the page.
+func (c *Console) PrintChanges(page client.ChangesPage) error {
+	type changeJSON struct {
+		Position  client.Position `json:"position"`
+		Table     string          `json:"table"`
+		Operation string          `json:"operation"`
+		rowJSON
+	}
+	changes := make([]changeJSON, len(page.Changes))
+	for i, change := range page.Changes {
+		if changes[i] = (changeJSON{change.Position, change.Table, "put", convertRow(change.Row)}); change.Deleted {
+			changes[i].Operation, changes[i].Value = "delete", nil
+		}
+	}
+	return c.printResult(map[string]any{"changes": changes, "next": page.Next}, func(r report) {
+		for i, change := range page.Changes {
+			r.addRow(change.Position, changes[i].Operation, change.Table, change.Key, string(change.Value))
+		}
+	})
+}
+
+// PrintChangesCursor says on Diagnostics that the printed changes end at next, before the end of the feed.
+func (c *Console) PrintChangesCursor(next client.Position) {
+	c.printNote("More changes may follow: continue from position %v.", next)
+}
+
+// PrintOutcome prints the state of a request ID.
+func (c *Console) PrintOutcome(outcome client.Outcome) error {
+	return c.printResult(outcome, func(r report) {
+		r.addRow("state", outcome.State)
+		if outcome.User != "" {
+			r.addRow("user", outcome.User)
+		}
+		if outcome.Position != (client.Position{}) {
+			r.addRow("position", outcome.Position)
+		}
+		if outcome.Rule != "" {
+			r.addRow("rule", outcome.Rule)
+			r.addRow("confirmed_by", outcome.ConfirmedBy)
+			r.addRow("at_risk", outcome.AtRisk)
+		}
+	})
+}
+
+// PrintPosition prints a position alone, so that a script can pass it to --since.
+func (c *Console) PrintPosition(position client.Position) error {
+	return c.printResult(map[string]any{"position": position}, func(r report) { r.addRow(position) })
+}
+
+// PrintLosses prints the loss records and the standing fences.
+func (c *Console) PrintLosses(losses []client.Loss) error {
+	return c.printResult(losses, func(r report) {
+		if len(losses) == 0 {
+			r.addLine("No write is lost or in doubt.")
+			return
+		}
+		r.addRow("EPOCH", "AFTER INDEX", "STATE", "TABLES")
+		for _, loss := range losses {
+			state := loss.State
+			if loss.LastIndex != 0 {
+				state += fmt.Sprintf(" if suspended, up to index %d", loss.LastIndex)
+			}
+			r.addRow(loss.Epoch, loss.AfterIndex, state, loss.Tables)
+		}
+	})
+}

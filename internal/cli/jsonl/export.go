@@ -1,0 +1,85 @@
+package jsonl
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/tervola/quorate/client"
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/strictjson"
+)
+
+// ExportOptions modifies Export.
+type ExportOptions struct {
+	// Tables defaults to every table.
+	Tables []string
+	Read   client.ReadOptions
+	// Progress receives a copy of the output.
+	Progress io.Writer
+}
+
+// ExportResult describes a finished export.
+type ExportResult struct {
+	RowCount int `json:"row_count"`
+	// InDoubt says that a table was fenced, so its newest writes may be missing.
+	InDoubt bool `json:"in_doubt"`
+}
+
+// Export writes each table in key order. Each page is a separate read, so the result is not a snapshot.
+func Export(ctx context.Context, source *client.Client, output io.Writer, options ExportOptions) (result ExportResult, err error) {
+	if len(options.Tables) == 0 {
+		tables, err := source.ListTables(ctx)
+		if err != nil {
+			return result, err
+		}
+		for _, table := range tables {
+			options.Tables = append(options.Tables, table.Name)
+		}
+	}
+	writer := bufio.NewWriterSize(io.MultiWriter(output, options.Progress), 256<<10)
+	encoder := json.NewEncoder(writer)
+	encoder.SetEscapeHTML(false)
+	for _, table := range options.Tables {
+		for page, err := range source.ScanPages(ctx, client.RangeQuery{Table: table, Limit: api.MaxRangeRows, ReadOptions: options.Read}) {
+			for i := 0; err == nil && i < len(page.Rows); i++ {
+				err = encoder.Encode(convertRow(table, &page.Rows[i], page.Time))
+			}
+			if err != nil {
+				return result, fmt.Errorf("the export is incomplete: table %q: %w", table, err)
+			}
+			result.RowCount += len(page.Rows)
+			result.InDoubt = result.InDoubt || page.InDoubt
+		}
+	}
+	return result, writer.Flush()
+}
+
+func convertRow(table string, exported *client.Row, readTime time.Time) record[any] {
+	converted := record[any]{
+		Table: table, Version: exported.Version,
+		Key: strictjson.ConvertBytes([]byte(exported.Key)), Value: strictjson.ConvertBytes(exported.Value),
+	}
+	if exported.TTL != 0 {
+		converted.ExpiresAt = new(readTime.Add(exported.TTL).UnixMilli())
+	}
+	return converted
+}
+
+// ExportFile exports to a new file, which it removes after a failure.
+func ExportFile(ctx context.Context, source *client.Client, path string, options ExportOptions) (ExportResult, error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return ExportResult{}, err
+	}
+	result, err := Export(ctx, source, file, options)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return result, errors.Join(err, os.Remove(path))
+	}
+	return result, nil
+}

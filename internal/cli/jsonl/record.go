@@ -1,0 +1,97 @@
+// Package jsonl imports and exports rows as JSON Lines, in constant memory.
+package jsonl
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/strictjson"
+)
+
+// minExpiresAt is in the year 2001. A smaller expires_at is in another unit than milliseconds.
+const minExpiresAt = 1e12
+
+// record is one line. Import ignores Version: each row gets a new one.
+type record[Field any] struct {
+	Table      string       `json:"table"`
+	Key        Field        `json:"key"`
+	Value      Field        `json:"value"`
+	Version    api.Position `json:"version"`
+	TTLSeconds *uint32      `json:"ttl_seconds,omitempty"`
+	// ExpiresAt is in Unix milliseconds.
+	ExpiresAt *int64 `json:"expires_at,omitempty"`
+}
+
+// row is a parsed line. At most one of ttl and expiresAt is set.
+type row struct {
+	table      string
+	key, value []byte
+	ttl        time.Duration
+	expiresAt  time.Time
+}
+
+// parseLine returns the row that a line describes. Its table may be empty.
+func parseLine(line []byte) (parsed row, err error) {
+	if !bytes.HasPrefix(line, []byte("{")) {
+		return parsed, fmt.Errorf(`expected one object per line, such as {"key": "k", "value": "v"}; got %.40q`, line)
+	}
+	var fields record[json.RawMessage]
+	err = strictjson.Decode(line, &fields)
+	if err != nil {
+		const expected = "one JSON object per line, with key, value and optionally table and ttl_seconds or expires_at"
+		return parsed, fmt.Errorf("%w; expected %s", err, expected)
+	}
+	parsed.table = fields.Table
+	parsed.key, err = parseField(fields.Key)
+	if err != nil {
+		return parsed, fmt.Errorf("key: %w", err)
+	}
+	parsed.value, err = parseField(fields.Value)
+	if err != nil {
+		return parsed, fmt.Errorf("value: %w", err)
+	}
+	request := api.Request{Operations: []api.Operation{{Key: parsed.key, Value: parsed.value}}}
+	if err := request.Validate(); err != nil {
+		return parsed, errors.New(err.Message)
+	}
+	err = parsed.setExpiry(fields.TTLSeconds, fields.ExpiresAt)
+	return parsed, err
+}
+
+func (r *row) setExpiry(ttlSeconds *uint32, expiresAt *int64) error {
+	switch {
+	case ttlSeconds != nil && expiresAt != nil:
+		return errors.New("ttl_seconds and expires_at are mutually exclusive")
+	case ttlSeconds != nil && *ttlSeconds == 0:
+		return errors.New("ttl_seconds is 0; expected 1 or more, or omit the field for no expiry")
+	case expiresAt != nil && (*expiresAt < minExpiresAt || *expiresAt >= 10*minExpiresAt):
+		return fmt.Errorf("expires_at is %d; expected Unix milliseconds, which have 13 digits", *expiresAt)
+	case ttlSeconds != nil:
+		r.ttl = time.Duration(*ttlSeconds) * time.Second
+	case expiresAt != nil:
+		r.expiresAt = time.UnixMilli(*expiresAt)
+	}
+	return nil
+}
+
+// parseField decodes a string or {"base64": "..."}. Any other JSON value stands for its own text.
+func parseField(field json.RawMessage) ([]byte, error) {
+	if field == nil {
+		return nil, errors.New("the field is missing")
+	}
+	if field[0] != '"' && !isBase64Object(field) {
+		return field, nil
+	}
+	var data strictjson.Bytes
+	err := data.UnmarshalJSON(field)
+	return data, err
+}
+
+func isBase64Object(field json.RawMessage) bool {
+	var members map[string]json.RawMessage
+	return bytes.Contains(field, []byte(`"base64"`)) && json.Unmarshal(field, &members) == nil && len(members) == 1 && members["base64"] != nil
+}

@@ -1,0 +1,85 @@
+// Package forward defines the messages between a gateway and the write leader.
+//
+// A gateway sends numbered request batches on a stream, and the leader sequences them in that order.
+// The leader opens a stream at Sequence 1 if it is newer than the gateway's last, and first discards what
+// it has not sequenced of the older one. It answers a gap, or an unknown stream, with Reset. After a Reset,
+// a gap in the replies or a change of leader, the gateway opens a new stream and resends every unanswered
+// request in its original order. The leader answers an empty request batch with a reply batch, so a
+// waiting gateway detects the loss of the last message in either direction by sending one.
+//
+// A leader that cannot sequence yet (no lease, epoch not started, handover) holds the batches, and
+// refuses their requests after HoldTimeout. A node that does not lead Epoch answers with Reset.
+//
+// A read whose reply exceeds its allowance is deferred: it gets api.Response.RequiredAllowance, and the
+// leader discards the later requests of its session that were sent before the gateway knew.
+package forward
+
+import (
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/stages"
+)
+
+const (
+	// HoldTimeout is how long the leader holds a request that it cannot sequence.
+	HoldTimeout = 2 * time.Second
+	// MaxShards bounds StreamID.Shard.
+	MaxShards = 16
+)
+
+// StreamID identifies a stream. Streams of one node and Shard are ordered by Run, then Number.
+type StreamID struct {
+	// Shard distinguishes independent gateways in one process.
+	Shard uint8
+	// Run is control.View.Run of the gateway's process.
+	Run    uint64
+	Number uint64
+}
+
+// RequestBatch travels on host.ChannelRequest.
+type RequestBatch struct {
+	Stream   StreamID
+	Epoch    uint64
+	Sequence uint64
+	// StateVersion is the gateway's control.State.Version, less its GrantUpdateCount. The leader holds the batch until
+	// it has applied that version, so a request never misses a table or scope that its gateway knew.
+	StateVersion uint64
+	// DeferralCount is how many deferrals of requests with a Session the gateway has received on this stream.
+	DeferralCount uint64
+	// HasServedInteractive says that the gateway has answered a client without a pipeline since its last batch.
+	HasServedInteractive bool
+	// HasHints says that Hints will follow for all requests.
+	HasHints bool
+	Requests []api.Request
+}
+
+// ReplyBatch travels on host.ChannelReply. Its responses are in no particular order.
+type ReplyBatch struct {
+	Stream StreamID
+	// Sequence counts the stream's reply batches from 1. It is 0 if Reset is set.
+	Sequence uint64
+	// Sequenced is the Sequence of the last request batch that the leader has sequenced or refused,
+	// together with all earlier ones. The gateway bounds the bytes that it sends beyond it.
+	Sequenced uint64
+	Reset     bool
+	Contact   Contact
+	Responses []api.Response
+	// Runs holds the leader's stage times for Responses.
+	Runs []stages.Run
+}
+
+// Contact describes the leader's log at the time of a reply. While the leader is not serving, it has
+// only WriteOutage.
+type Contact struct {
+	// Position is the end of the log.
+	Position api.Position
+	// StaleIndex was the end of the log about the maximum age of an attempt ago.
+	StaleIndex uint64
+	// WriteOutage, unless empty, says why writes cannot commit.
+	WriteOutage string
+	// HasInteractiveClients says that a recent batch of any gateway had HasServedInteractive.
+	HasInteractiveClients bool
+	// NeedsHints asks the gateway to read the keys of its batches.
+	NeedsHints bool
+}

@@ -1,0 +1,180 @@
+package forward
+
+import (
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/wire"
+	"github.com/tervola/quorate/internal/codec/stages"
+)
+
+// A reply batch is encoded as follows.
+//
+//	batch    = version shard run number sequence sequenced position stale_index reset response_count response... runs
+//	response = kind tag failed ( error | receipt | read | receipt read )      by kind
+//	error    = code dependent message conflict_operation conflict_reason
+//	receipt  = position new_rule [rule] confirmed_by results degraded at_risk replayed reason leader
+//	read     = found in_doubt outcome value version next expires_at unix_millis required_allowance row_count row...
+//	row      = key value version expires_at
+//
+// A receipt without new_rule repeats the rule of the previous receipt in its batch.
+const (
+	minResponseBytes = 6
+	minRowBytes      = 4
+)
+
+// EstimateResponseSize returns an upper bound on the encoded size of response.
+func EstimateResponseSize(response *api.Response) int {
+	if response.Error != nil {
+		return 28 + len(response.Error.Message)
+	}
+	size := 110 + len(response.Receipt.Rule) + 10*len(response.Receipt.Results) + len(response.Value) + len(response.Next)
+	for i := range response.Rows {
+		size += 38 + len(response.Rows[i].Key) + len(response.Rows[i].Value)
+	}
+	return size
+}
+
+func hasOnlyReceipt(kind api.RequestKind) bool {
+	return kind == api.KindWrite || kind == api.KindAwait || kind == api.KindVerify
+}
+
+func hasReceipt(kind api.RequestKind) bool {
+	return hasOnlyReceipt(kind) || kind == api.KindOutcome || kind == api.KindCancel
+}
+
+// EncodeReplies encodes batch with one allocation. It keeps no reference to batch.
+func EncodeReplies(batch *ReplyBatch) []byte {
+	size := maxHeaderBytes + len(batch.Runs)*stages.MaxEncodedRunBytes
+	for i := range batch.Responses {
+		size += EstimateResponseSize(&batch.Responses[i])
+	}
+	buffer := wire.AppendUint(appendHeader(make([]byte, 0, size), batch.Stream), batch.Sequence)
+	buffer = wire.AppendUint(buffer, batch.Sequenced)
+	buffer = wire.AppendUint(wire.AppendPosition(buffer, batch.Contact.Position), batch.Contact.StaleIndex)
+	buffer = wire.AppendBool(wire.AppendBytes(buffer, batch.Contact.WriteOutage), batch.Contact.HasInteractiveClients)
+	buffer = wire.AppendBool(buffer, batch.Contact.NeedsHints)
+	buffer = wire.AppendUint(wire.AppendBool(buffer, batch.Reset), uint64(len(batch.Responses)))
+	previousRule := ""
+	for i := range batch.Responses {
+		response := &batch.Responses[i]
+		buffer = wire.AppendUint(append(buffer, byte(response.Kind)), response.Tag)
+		buffer = wire.AppendBool(buffer, response.Error != nil)
+		if response.Error != nil {
+			buffer = appendError(buffer, response.Error)
+			continue
+		}
+		if hasReceipt(response.Kind) {
+			buffer = appendReceipt(buffer, &response.Receipt, previousRule)
+			previousRule = response.Receipt.Rule
+		}
+		if !hasOnlyReceipt(response.Kind) {
+			buffer = appendReadResult(buffer, response)
+		}
+	}
+	return stages.EncodeRuns(buffer, batch.Runs)
+}
+
+// DecodeReplies decodes and validates a batch. The result aliases payload.
+func DecodeReplies(payload []byte) (ReplyBatch, error) { return DecodeRepliesInto(payload, nil) }
+
+// DecodeRepliesInto is DecodeReplies that stores the responses in scratch if they fit its capacity.
+func DecodeRepliesInto(payload []byte, scratch []api.Response) (ReplyBatch, error) {
+	reader := wire.NewReader(payload)
+	stream, err := readHeader(reader)
+	if err != nil {
+		return ReplyBatch{}, err
+	}
+	batch := ReplyBatch{Stream: stream, Sequence: reader.Uint(), Sequenced: reader.Uint()}
+	batch.Contact = Contact{Position: reader.Position(), StaleIndex: reader.Uint(), WriteOutage: string(reader.Bytes())}
+	batch.Contact.HasInteractiveClients, batch.Contact.NeedsHints = reader.Bool(), reader.Bool()
+	batch.Reset = reader.Bool()
+	batch.Responses = append(scratch[:0], make([]api.Response, reader.Count(minResponseBytes))...)
+	previousRule := ""
+	for i := range batch.Responses {
+		response := &batch.Responses[i]
+		response.Kind, response.Tag = readEnum(reader, api.KindCount-1), reader.Uint()
+		hasFailed := reader.Bool()
+		if hasFailed {
+			response.Error = readError(reader)
+			continue
+		}
+		if hasReceipt(response.Kind) {
+			readReceipt(reader, &response.Receipt, previousRule)
+			previousRule = response.Receipt.Rule
+		}
+		if !hasOnlyReceipt(response.Kind) {
+			readReadResult(reader, response)
+		}
+	}
+	batch.Runs = stages.DecodeRuns(reader)
+	if err := reader.Err(); err != nil {
+		return ReplyBatch{}, err
+	}
+	return batch, nil
+}
+
+func readEnum[T ~uint8](reader *wire.Reader, last T) T {
+	value := T(reader.Byte())
+	if value > last {
+		reader.Fail()
+	}
+	return value
+}
+
+func appendError(buffer []byte, err *api.Error) []byte {
+	buffer = wire.AppendBytes(wire.AppendBool(append(buffer, byte(err.Code)), err.Dependent), err.Message)
+	return append(wire.AppendUint(buffer, uint64(err.Conflict.Operation)), byte(err.Conflict.Reason))
+}
+
+func readError(reader *wire.Reader) *api.Error {
+	err := &api.Error{Code: readEnum(reader, api.CodeLost), Dependent: reader.Bool(), Message: string(reader.Bytes())}
+	err.Conflict.Operation = int(min(reader.Uint(), api.MaxOperations))
+	err.Conflict.Reason = readEnum(reader, api.ConflictOverflow)
+	return err
+}
+
+func appendReceipt(buffer []byte, receipt *api.Receipt, previousRule string) []byte {
+	newRule := receipt.Rule != previousRule
+	buffer = wire.AppendBool(wire.AppendPosition(buffer, receipt.Position), newRule)
+	if newRule {
+		buffer = wire.AppendBytes(buffer, receipt.Rule)
+	}
+	buffer = wire.AppendList(wire.AppendUint(buffer, uint64(receipt.ConfirmedBy)), receipt.Results)
+	buffer = wire.AppendBool(wire.AppendBool(wire.AppendBool(buffer, receipt.Degraded), receipt.AtRisk), receipt.Replayed)
+	return append(buffer, byte(receipt.Reason), byte(receipt.Leader))
+}
+
+func readReceipt(reader *wire.Reader, receipt *api.Receipt, previousRule string) {
+	receipt.Position, receipt.Rule = reader.Position(), previousRule
+	if newRule := reader.Bool(); newRule {
+		receipt.Rule = string(reader.Bytes())
+	}
+	receipt.ConfirmedBy, receipt.Results = api.NodeSet(reader.Uint()), wire.ReadList[int64](reader)
+	receipt.Degraded, receipt.AtRisk, receipt.Replayed = reader.Bool(), reader.Bool(), reader.Bool()
+	receipt.Reason, receipt.Leader = readEnum(reader, api.ReasonOperator), api.NodeID(reader.Byte())
+}
+
+func appendReadResult(buffer []byte, response *api.Response) []byte {
+	buffer = append(wire.AppendBool(wire.AppendBool(buffer, response.Found), response.InDoubt), byte(response.Outcome))
+	buffer = wire.AppendBytes(wire.AppendPosition(wire.AppendBytes(buffer, response.Value), response.Version), response.Next)
+	buffer = wire.AppendInt(wire.AppendInt(buffer, response.ExpiresAt), response.UnixMillis)
+	buffer = wire.AppendUint(wire.AppendUint(buffer, uint64(response.RequiredAllowance)), uint64(len(response.Rows)))
+	for i := range response.Rows {
+		row := &response.Rows[i]
+		buffer = wire.AppendPosition(wire.AppendBytes(wire.AppendBytes(buffer, row.Key), row.Value), row.Version)
+		buffer = wire.AppendInt(buffer, row.ExpiresAt)
+	}
+	return buffer
+}
+
+func readReadResult(reader *wire.Reader, response *api.Response) {
+	response.Found, response.InDoubt, response.Outcome = reader.Bool(), reader.Bool(), readEnum(reader, api.OutcomeCancelled)
+	response.Value, response.Version, response.Next = reader.OptionalBytes(), reader.Position(), reader.OptionalBytes()
+	response.ExpiresAt, response.UnixMillis = reader.Int(), reader.Int()
+	response.RequiredAllowance = readAllowance(reader)
+	if count := reader.Count(minRowBytes); count > 0 {
+		response.Rows = make([]api.Row, count)
+	}
+	for i := range response.Rows {
+		response.Rows[i] = api.Row{Key: reader.Bytes(), Value: reader.Bytes(), Version: reader.Position(), ExpiresAt: reader.Int()}
+	}
+}

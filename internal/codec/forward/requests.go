@@ -1,0 +1,220 @@
+package forward
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/wire"
+)
+
+// A request batch is encoded as follows. Integers are varints, and byte strings have a length prefix.
+//
+//	batch     = version shard run number epoch sequence state_version deferral_count served_interactive has_hints
+//	            operation_count request_count request...
+//	request   = kind tag session id[16] user scope credential route [identity] ( write | read )      by kind
+//	route     = has_route [id:u64 epoch index]
+//	identity  = fingerprint:u64 since contact
+//	write     = first_epoch origin operation_count operation...
+//	read      = consistency reverse table key end limit max_staleness reply_allowance position
+//	operation = kind condition table key [version] [value ttl | delta min max]
+const (
+	formatVersion     = 4
+	minRequestBytes   = 20
+	minOperationBytes = 4
+	maxHeaderBytes    = 90
+)
+
+// EstimateRequestSize returns an upper bound on the encoded size of request.
+func EstimateRequestSize(request *api.Request) int {
+	size := 150 + len(request.User) + len(request.Scope)
+	if request.Kind != api.KindWrite {
+		return size + 60 + len(request.Table) + len(request.Key) + len(request.End)
+	}
+	for i := range request.Operations {
+		operation := &request.Operations[i]
+		size += 60 + len(operation.Table) + len(operation.Key) + len(operation.Value)
+	}
+	return size
+}
+
+// EncodeRequests encodes batch with one allocation. It keeps no reference to batch.
+func EncodeRequests(batch *RequestBatch) []byte {
+	size, operationCount := maxHeaderBytes, 0
+	for i := range batch.Requests {
+		request := &batch.Requests[i]
+		size += EstimateRequestSize(request)
+		if request.Kind == api.KindWrite {
+			operationCount += len(request.Operations)
+		}
+	}
+	buffer := appendHeader(make([]byte, 0, size), batch.Stream)
+	buffer = wire.AppendUint(wire.AppendUint(wire.AppendUint(buffer, batch.Epoch), batch.Sequence), batch.StateVersion)
+	buffer = wire.AppendBool(wire.AppendUint(buffer, batch.DeferralCount), batch.HasServedInteractive)
+	buffer = wire.AppendBool(buffer, batch.HasHints)
+	buffer = wire.AppendUint(wire.AppendUint(buffer, uint64(operationCount)), uint64(len(batch.Requests)))
+	for i := range batch.Requests {
+		buffer = appendRequest(buffer, &batch.Requests[i])
+	}
+	return buffer
+}
+
+// DecodeRequests decodes and validates a batch with two allocations. The result aliases payload.
+func DecodeRequests(payload []byte) (RequestBatch, error) {
+	reader := wire.NewReader(payload)
+	stream, err := readHeader(reader)
+	if err != nil {
+		return RequestBatch{}, err
+	}
+	batch := RequestBatch{Stream: stream, Epoch: reader.Uint(), Sequence: reader.Uint(), StateVersion: reader.Uint(), DeferralCount: reader.Uint()}
+	batch.HasServedInteractive, batch.HasHints = reader.Bool(), reader.Bool()
+	operations := make([]api.Operation, reader.Count(minOperationBytes))
+	batch.Requests = make([]api.Request, reader.Count(minRequestBytes))
+	previousUser, previousScope := "", []byte(nil)
+	for i := range batch.Requests {
+		batch.Requests[i].User = previousUser
+		operations = readRequest(reader, &batch.Requests[i], operations)
+		previousUser = batch.Requests[i].User
+		// With one copy of a repeated scope, the sequencer need not load the payload.
+		if scope := batch.Requests[i].Scope; scope != nil && bytes.Equal(scope, previousScope) {
+			batch.Requests[i].Scope = previousScope
+		} else if scope != nil {
+			previousScope = scope
+		}
+		if invalid := batch.Requests[i].ValidateStored(); invalid != nil {
+			return RequestBatch{}, fmt.Errorf("%w: request %d: %s", wire.ErrMalformed, i, invalid.Message)
+		}
+	}
+	if err := reader.Err(); err != nil {
+		return RequestBatch{}, err
+	}
+	return batch, nil
+}
+
+func appendHeader(buffer []byte, stream StreamID) []byte {
+	return wire.AppendUint(wire.AppendUint(append(buffer, formatVersion, stream.Shard), stream.Run), stream.Number)
+}
+
+func readHeader(reader *wire.Reader) (StreamID, error) {
+	if version := reader.Byte(); version != formatVersion {
+		return StreamID{}, fmt.Errorf("%w: forward format version %d, expected %d", wire.ErrMalformed, version, formatVersion)
+	}
+	stream := StreamID{Shard: reader.Byte(), Run: reader.Uint(), Number: reader.Uint()}
+	if stream.Shard >= MaxShards {
+		return StreamID{}, fmt.Errorf("%w: shard %d, expected less than %d", wire.ErrMalformed, stream.Shard, MaxShards)
+	}
+	return stream, nil
+}
+
+func appendRequest(buffer []byte, request *api.Request) []byte {
+	buffer = wire.AppendUint(wire.AppendUint(append(buffer, byte(request.Kind)), request.Tag), request.Session)
+	buffer = wire.AppendBytes(wire.AppendBytes(append(buffer, request.ID[:]...), request.User), request.Scope)
+	buffer = wire.AppendUint(buffer, request.Credential)
+	buffer = appendRoute(buffer, request.Route)
+	if request.Kind.HasIdentity() {
+		buffer = wire.AppendFixed64(buffer, request.Fingerprint)
+		buffer = wire.AppendPosition(wire.AppendPosition(buffer, request.Since), request.Contact)
+	}
+	if request.Kind == api.KindWrite {
+		buffer = wire.AppendUint(wire.AppendUint(buffer, request.FirstEpoch), uint64(request.Origin))
+		buffer = wire.AppendUint(buffer, uint64(len(request.Operations)))
+		for i := range request.Operations {
+			buffer = appendOperation(buffer, &request.Operations[i])
+		}
+		return buffer
+	}
+	buffer = wire.AppendBool(append(buffer, byte(request.Consistency)), request.Reverse)
+	buffer = wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(buffer, request.Table), request.Key), request.End)
+	buffer = wire.AppendInt(wire.AppendInt(buffer, int64(request.Limit)), int64(request.MaxStaleness))
+	return wire.AppendPosition(wire.AppendUint(buffer, uint64(request.ReplyAllowance)), request.Position)
+}
+
+// readRequest takes the request's operations from the front of unused, and returns the remainder. It keeps
+// request.User if that is the encoded name, which saves an allocation.
+func readRequest(reader *wire.Reader, request *api.Request, unused []api.Operation) []api.Operation {
+	request.Kind, request.Tag, request.Session = api.RequestKind(reader.Byte()), reader.Uint(), reader.Uint()
+	copy(request.ID[:], reader.Fixed(len(request.ID)))
+	if user := reader.Bytes(); string(user) != request.User {
+		request.User = string(user)
+	}
+	request.Scope = reader.OptionalBytes()
+	request.Credential = reader.Uint()
+	request.Route = readRoute(reader)
+	if request.Kind.HasIdentity() {
+		request.Fingerprint, request.Since, request.Contact = reader.Fixed64(), reader.Position(), reader.Position()
+	}
+	if request.Kind != api.KindWrite {
+		request.Consistency, request.Reverse = api.Consistency(reader.Byte()), reader.Bool()
+		request.Table, request.Key, request.End = reader.OptionalBytes(), reader.OptionalBytes(), reader.OptionalBytes()
+		request.Limit, request.MaxStaleness = int(reader.Int()), time.Duration(reader.Int())
+		request.ReplyAllowance, request.Position = readAllowance(reader), reader.Position()
+		return unused
+	}
+	request.FirstEpoch, request.Origin = reader.Uint(), uint32(reader.Uint())
+	count := reader.Uint()
+	if count > uint64(len(unused)) {
+		reader.Fail()
+		return nil
+	}
+	request.Operations = unused[:count:count]
+	for i := range request.Operations {
+		readOperation(reader, &request.Operations[i])
+	}
+	return unused[count:]
+}
+
+func appendOperation(buffer []byte, operation *api.Operation) []byte {
+	buffer = append(buffer, byte(operation.Kind), byte(operation.Condition))
+	buffer = wire.AppendBytes(wire.AppendBytes(buffer, operation.Table), operation.Key)
+	if operation.Condition == api.IfVersion {
+		buffer = wire.AppendPosition(buffer, operation.Version)
+	}
+	switch operation.Kind {
+	case api.OpPut:
+		return wire.AppendUint(wire.AppendBytes(buffer, operation.Value), uint64(operation.TTLSeconds))
+	case api.OpAdd:
+		return wire.AppendInt(wire.AppendInt(wire.AppendInt(buffer, operation.Delta), operation.Min), operation.Max)
+	default:
+		return buffer
+	}
+}
+
+func readOperation(reader *wire.Reader, operation *api.Operation) {
+	operation.Kind, operation.Condition = api.OperationKind(reader.Byte()), api.Condition(reader.Byte())
+	operation.Table, operation.Key = reader.OptionalBytes(), reader.OptionalBytes()
+	if operation.Condition == api.IfVersion {
+		operation.Version = reader.Position()
+	}
+	switch operation.Kind {
+	case api.OpPut:
+		operation.Value = reader.Bytes()
+		seconds := reader.Uint()
+		if seconds > math.MaxUint32 {
+			reader.Fail()
+		}
+		operation.TTLSeconds = uint32(seconds)
+	case api.OpAdd:
+		operation.Delta, operation.Min, operation.Max = reader.Int(), reader.Int(), reader.Int()
+	default:
+	}
+}
+
+func readAllowance(reader *wire.Reader) int { return int(min(reader.Uint(), api.MaxRangeBytes)) }
+
+func appendRoute(buffer []byte, route api.Route) []byte {
+	buffer = wire.AppendBool(buffer, route.ID != 0)
+	if route.ID == 0 {
+		return buffer
+	}
+	return wire.AppendUint(wire.AppendUint(wire.AppendFixed64(buffer, route.ID), route.Epoch), route.Index)
+}
+
+func readRoute(reader *wire.Reader) api.Route {
+	hasRoute := reader.Bool()
+	if !hasRoute {
+		return api.Route{}
+	}
+	return api.Route{ID: reader.Fixed64(), Epoch: reader.Uint(), Index: reader.Uint()}
+}

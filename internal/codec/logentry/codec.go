@@ -1,0 +1,114 @@
+package logentry
+
+import (
+	"slices"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/wire"
+)
+
+// minWriteBytes is the size of an encoded Write with an empty key and value.
+const minWriteBytes = 5
+
+func appendEntry(buffer []byte, e *Entry) []byte {
+	buffer = append(buffer, byte(e.Kind))
+	switch e.Kind {
+	case KindNoop, KindDigest:
+		return buffer
+	case KindCatalog:
+		buffer = wire.AppendUint(buffer, uint64(e.Catalog.NextTable))
+		return wire.AppendList(wire.AppendList(buffer, e.Catalog.Live), e.Catalog.Fenced)
+	case KindConflict, KindCancel:
+		return appendOutcome(buffer, e)
+	case KindMerged, KindResumed:
+		buffer = wire.AppendPosition(buffer, e.Version)
+	case KindWrite:
+		buffer = wire.AppendList(wire.AppendList(buffer, e.Dependencies), e.WeakRules)
+		buffer = wire.AppendBool(buffer, e.NeedsDecision)
+		if e.NeedsDecision {
+			buffer = appendProof(buffer, e.Proof)
+		}
+	}
+	buffer = wire.AppendFixed64(append(buffer, e.ID[:]...), e.Fingerprint)
+	buffer = wire.AppendList(wire.AppendUint(buffer, uint64(e.Origin)), e.Results)
+	buffer = wire.AppendUint(buffer, uint64(len(e.Writes)))
+	for i := range e.Writes {
+		write := &e.Writes[i]
+		buffer = wire.AppendBool(wire.AppendUint(buffer, uint64(write.Table)), write.Delete)
+		buffer = wire.AppendInt(wire.AppendBytes(wire.AppendBytes(buffer, write.Key), write.Value), write.ExpiresAt)
+	}
+	return buffer
+}
+
+func (d *Decoder) readEntry(reader *wire.Reader, version byte, e *Entry) {
+	*e = Entry{}
+	e.Kind = Kind(reader.Byte())
+	switch e.Kind {
+	case KindNoop, KindDigest:
+		return
+	case KindCatalog:
+		e.Catalog = &Catalog{api.TableID(reader.Uint()), wire.ReadList[api.TableID](reader), wire.ReadList[api.TableID](reader)}
+		return
+	case KindConflict, KindCancel:
+		readOutcome(reader, e)
+		return
+	case KindMerged, KindResumed:
+		e.Version = reader.Position()
+	case KindWrite:
+		e.Dependencies, e.WeakRules = wire.ReadList[uint64](reader), wire.ReadList[uint64](reader)
+		if version == stepsFormatVersion {
+			reader.Bytes() // Its leader acknowledged it without a decision.
+		} else if version > stepsFormatVersion {
+			e.NeedsDecision = reader.Bool()
+		}
+		if e.NeedsDecision {
+			e.Proof = readProof(reader)
+		}
+	default:
+		reader.Fail()
+	}
+	copy(e.ID[:], reader.Fixed(len(e.ID)))
+	if version > firstFormatVersion {
+		e.Fingerprint, e.Origin = reader.Fixed64(), uint32(reader.Uint())
+	}
+	e.Results = wire.ReadListInto(reader, &d.results)
+	start := len(d.writes)
+	for range reader.Count(minWriteBytes) {
+		d.writes = append(d.writes, Write{})
+		write := &d.writes[len(d.writes)-1]
+		write.Table, write.Delete = api.TableID(reader.Uint()), reader.Bool()
+		write.Key, write.Value = reader.Bytes(), reader.Bytes()
+		write.ExpiresAt = reader.Int()
+	}
+	e.Writes = slices.Clip(d.writes[start:])
+}
+
+func appendProof(buffer []byte, proof *Proof) []byte {
+	if proof == nil {
+		return append(buffer, 0)
+	}
+	return wire.AppendUint(append(buffer, proof.Count), uint64(proof.Nodes))
+}
+
+func readProof(reader *wire.Reader) *Proof {
+	count := reader.Byte()
+	if count == 0 {
+		return nil
+	}
+	return &Proof{Count: count, Nodes: api.NodeSet(reader.Uint())}
+}
+
+// EstimateSize returns an upper bound on the entry's encoded size, excluding a Catalog.
+func (e *Entry) EstimateSize() int {
+	size := 66 + 10*(len(e.Results)+len(e.Dependencies)+len(e.WeakRules))
+	if e.NeedsDecision {
+		size += 11
+	}
+	if e.Conflict != nil {
+		size += len(e.Conflict.Cause)
+	}
+	for i := range e.Writes {
+		size += 24 + len(e.Writes[i].Key) + len(e.Writes[i].Value)
+	}
+	return size
+}

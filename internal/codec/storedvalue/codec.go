@@ -1,0 +1,136 @@
+package storedvalue
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/metadata"
+)
+
+const (
+	// minCompressedBytes exceeds the length of any counter, which the leader must be able to read.
+	minCompressedBytes = 128
+	activationDelay    = time.Second
+)
+
+// Codec encodes and decodes values with the dictionaries of the control state. It is safe for concurrent
+// use, except that calls of SetState must be serialized.
+type Codec struct {
+	propose    func(metadata.Command) error
+	plain      *dictionary
+	catalog    atomic.Pointer[catalog]
+	isTraining atomic.Bool
+}
+
+// catalog is immutable.
+type catalog struct {
+	lastID uint32
+	byID   map[uint32]*dictionary
+	tables map[string]table
+}
+
+type table struct {
+	// dictionaries holds those that the table's mode allows in order of creation, after Codec.plain.
+	dictionaries []*dictionary
+	sampler      *sampler
+	// canTrain says that the table admits another dictionary, whose kind is isStructure.
+	canTrain, isStructure bool
+}
+
+// NewCodec returns a Codec that submits the dictionaries that it trains through propose, which may block.
+// If propose is nil, it trains none.
+func NewCodec(propose func(metadata.Command) error) *Codec {
+	c := &Codec{propose: propose}
+	c.plain, _ = newDictionary(nil) // It fails only on invalid data.
+	c.catalog.Store(new(catalog))
+	c.SetState(new(metadata.State))
+	return c
+}
+
+// SetState follows the tables and their dictionaries.
+func (c *Codec) SetState(state *metadata.State) {
+	previous := c.catalog.Load()
+	next := &catalog{lastID: state.LastDictionary, byID: map[uint32]*dictionary{0: c.plain}, tables: map[string]table{}}
+	for _, definition := range state.Tables {
+		t := table{dictionaries: []*dictionary{c.plain}, sampler: previous.tables[definition.Name].sampler}
+		t.isStructure = definition.DictionaryMode != metadata.DictionaryContent
+		t.canTrain = definition.CanAddDictionary(metadata.Dictionary{IsStructure: t.isStructure})
+		if t.sampler == nil || t.sampler.table != definition.ID {
+			t.sampler = &sampler{table: definition.ID}
+		}
+		for _, stored := range definition.Dictionaries {
+			d := previous.byID[stored.ID]
+			if d == nil {
+				if d, _ = newDictionary(stored.Data); d == nil {
+					continue // No value can have been encoded with an invalid dictionary.
+				}
+				d.usableAt = time.Now().Add(activationDelay)
+			}
+			next.byID[stored.ID] = d
+			if definition.DictionaryMode.Allows(stored) {
+				t.dictionaries = append(t.dictionaries, d)
+			}
+		}
+		next.tables[definition.Name] = t
+	}
+	c.catalog.Store(next)
+}
+
+// EncodeRequest replaces the values of request with their stored forms.
+func (c *Codec) EncodeRequest(request *api.Request) {
+	for i := range request.Operations {
+		operation := &request.Operations[i]
+		if len(operation.Value) < minCompressedBytes && !IsCompressed(operation.Value) {
+			continue
+		}
+		selected := c.plain
+		if t, ok := c.catalog.Load().tables[string(operation.Table)]; ok {
+			c.sampleValue(t, operation.Value)
+			for _, d := range t.dictionaries[1:] {
+				if time.Since(d.usableAt) >= 0 {
+					selected = d
+				}
+			}
+		}
+		operation.Value = selected.encode(operation.Value)
+	}
+}
+
+// Decode returns the value that stored represents.
+func (c *Codec) Decode(stored []byte) ([]byte, *api.Error) {
+	if !IsCompressed(stored) {
+		return stored, nil
+	}
+	id := GetDictionaryID(stored)
+	d := c.catalog.Load().byID[id]
+	if d == nil {
+		return nil, api.Errorf(api.CodeRefused, "this node lacks compression dictionary %d: its control state is behind, or the table was dropped", id)
+	}
+	value, err := d.decode(stored)
+	if err != nil {
+		return nil, api.Errorf(api.CodeErr, "decompress a stored value: %v", err)
+	}
+	return value, nil
+}
+
+// DecodeResponse replaces the stored forms in response with their values, or response with an error.
+func (c *Codec) DecodeResponse(response *api.Response) {
+	var err *api.Error
+	response.Value, err = c.Decode(response.Value)
+	for i := 0; err == nil && i < len(response.Rows); i++ {
+		response.Rows[i].Value, err = c.Decode(response.Rows[i].Value)
+	}
+	if err != nil {
+		*response = api.Response{Tag: response.Tag, Kind: response.Kind, Error: err}
+	}
+}
+
+// GetExpansion returns how many bytes DecodeResponse adds to response.
+func GetExpansion(response *api.Response) int {
+	expansion := GetSize(response.Value) - len(response.Value)
+	for i := range response.Rows {
+		expansion += GetSize(response.Rows[i].Value) - len(response.Rows[i].Value)
+	}
+	return expansion
+}

@@ -1,0 +1,85 @@
+package storedvalue
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/storedvalue/smallzstd"
+)
+
+// dictionary compresses with one zstd dictionary, or with none.
+type dictionary struct {
+	// usableAt gives the other gateways time to learn the dictionary before they must read with it.
+	usableAt           time.Time
+	encoders, decoders sync.Pool
+	// smallEncoders has no New function without a dictionary, or with one beyond the limits of package smallzstd.
+	smallEncoders sync.Pool
+}
+
+var frameBufferPool = sync.Pool{New: func() any { return new([]byte) }}
+
+func newDictionary(data []byte) (*dictionary, error) {
+	encoderOptions := []zstd.EOption{
+		zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(1),
+		zstd.WithSingleSegment(true), zstd.WithWindowSize(128 << 10), zstd.WithLowerEncoderMem(true),
+	}
+	decoderOptions := []zstd.DOption{zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(api.MaxValueBytes)}
+	if data != nil {
+		if _, err := zstd.InspectDictionary(data); err != nil {
+			return nil, fmt.Errorf("invalid compression dictionary: %w", err)
+		}
+		encoderOptions, decoderOptions = append(encoderOptions, zstd.WithEncoderDict(data)), append(decoderOptions, zstd.WithDecoderDicts(data))
+	}
+	// The constructors fail only on invalid options.
+	d := new(dictionary)
+	d.encoders.New = func() any {
+		created, _ := zstd.NewWriter(nil, encoderOptions...)
+		return created
+	}
+	if parsed, err := smallzstd.ParseDictionary(data); err == nil {
+		d.smallEncoders.New = func() any { return smallzstd.NewEncoder(parsed) }
+	}
+	d.decoders.New = func() any {
+		created, _ := zstd.NewReader(nil, decoderOptions...)
+		return created
+	}
+	return d, nil
+}
+
+// encode returns the stored form of value, which is value itself unless compression saves an eighth.
+func (d *dictionary) encode(value []byte) []byte {
+	buffer := frameBufferPool.Get().(*[]byte)
+	defer frameBufferPool.Put(buffer)
+	stored, hasFrame := d.appendFrame(append((*buffer)[:0], framePrefix[0]), value)
+	*buffer = stored
+	if !hasFrame || len(stored) > len(value)-len(value)/8 && !IsCompressed(value) {
+		return value
+	}
+	return slices.Clone(stored)
+}
+
+// appendFrame may omit a frame that would be no shorter than value, unless value starts like a stored form.
+func (d *dictionary) appendFrame(output, value []byte) (extended []byte, hasFrame bool) {
+	if d.smallEncoders.New != nil && len(value) <= smallzstd.MaxInputBytes && !IsCompressed(value) {
+		encoder := d.smallEncoders.Get().(*smallzstd.Encoder)
+		defer d.smallEncoders.Put(encoder)
+		return encoder.AppendFrame(output, value)
+	}
+	encoder := d.encoders.Get().(*zstd.Encoder)
+	defer d.encoders.Put(encoder)
+	return encoder.EncodeAll(value, output), true
+}
+
+func (d *dictionary) decode(stored []byte) ([]byte, error) {
+	if !IsCompressed(stored) {
+		return stored, nil
+	}
+	decoder := d.decoders.Get().(*zstd.Decoder)
+	defer d.decoders.Put(decoder)
+	return decoder.DecodeAll(stored[1:], nil)
+}

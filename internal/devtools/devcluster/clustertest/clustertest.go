@@ -1,0 +1,65 @@
+// Package clustertest starts development clusters in tests.
+package clustertest
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/devtools/devcluster"
+)
+
+const maxLogTailBytes = 4 << 10
+
+var executable string
+
+// RunTests builds the quorate binary, runs the tests and returns their exit code. Call it from TestMain.
+func RunTests(m *testing.M) int {
+	directory, err := os.MkdirTemp("", "quorate-test-")
+	if err == nil {
+		defer os.RemoveAll(directory)
+		executable = filepath.Join(directory, "quorate")
+		build := exec.CommandContext(context.Background(), "go", "build", "-buildvcs=false", "-o", executable, "github.com/tervola/quorate/cmd/quorate")
+		build.Stderr = os.Stderr
+		err = build.Run()
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "build quorate:", err)
+		return 1
+	}
+	return m.Run()
+}
+
+// GetExecutable returns the binary that RunTests has built.
+func GetExecutable() string { return executable }
+
+// StartCluster starts a cluster that is closed when the test ends. By default it uses free ports and a
+// temporary directory. If the test fails, the end of each node's log is printed.
+func StartCluster(t testing.TB, options devcluster.Options) *devcluster.Cluster {
+	t.Helper()
+	require.NotEmpty(t, executable, "TestMain must call clustertest.RunTests")
+	if options.Directory == "" {
+		options.Directory = t.TempDir()
+	}
+	options.Executable, options.Logger = executable, slog.New(slog.NewTextHandler(t.Output(), nil))
+	// Tests address the leader by name, and a starved machine could otherwise move it.
+	defaults := []string{"disk_reserve=16MiB", "gc_headroom=32MiB", "auto_handover=false"}
+	options.Settings = append(defaults, options.Settings...)
+	cluster, err := devcluster.Start(t.Context(), options)
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		for _, node := range cluster.GetManifest().Nodes {
+			if log, _ := os.ReadFile(node.LogFile); t.Failed() {
+				t.Logf("log of %s:\n%s", node.Name, log[max(0, len(log)-maxLogTailBytes):])
+			}
+		}
+		require.NoError(t, cluster.Close())
+	})
+	return cluster
+}

@@ -1,0 +1,168 @@
+package commit
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/flow/fairshare"
+	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/scope"
+)
+
+const (
+	// grantIdleTimeout is how long a table stays in a grant after it last needed it.
+	grantIdleTimeout    = 2 * time.Second
+	grantReviewInterval = 10 * time.Millisecond
+	// ProposalRetryInterval is how often the leader repeats a control command that has not taken effect.
+	ProposalRetryInterval = 50 * time.Millisecond
+)
+
+// Grants decides which grants one epoch's leader holds, and derives the safe index from them.
+type Grants struct {
+	// SafeIndex is the highest index that has met a log grant. It is 0 until the epoch's first entry has.
+	SafeIndex uint64
+
+	host        host.Host
+	link        metadata.Link
+	epoch       uint64
+	startIndex  uint64
+	base        grant
+	eligibility eligibility
+	needs       []*grantNeed
+	units       fairshare.Accounts
+	reviewAt    host.Time
+
+	// The leader relies only on usable: what it still desires, what has committed and what the one
+	// outstanding proposal, if any, keeps.
+	desired, committed, proposed, usable grantSet
+	proposal                             *metadata.SetGrants
+	proposedAt                           host.Time
+	sequence                             uint64
+	earlierOpen                          bool
+	// releaseIndex is the end of the log when desired last shrank. Nothing is closed until a remaining
+	// log grant is met there.
+	releaseIndex uint64
+}
+
+// NewGrants returns the grants of an epoch whose first entry has startIndex. Call SetState next.
+func NewGrants(h host.Host, link metadata.Link, epoch, startIndex uint64) *Grants {
+	return &Grants{
+		host: h, link: link, epoch: epoch, startIndex: startIndex,
+		units: fairshare.Accounts{Limit: maxGrantUnits, HeadroomDivisor: 1},
+	}
+}
+
+// SetState records which grants have committed.
+func (g *Grants) SetState(state *metadata.State) {
+	g.base = newLogGrant(scope.NewBaseRule(state.GetTopology().GetNodes()))
+	g.committed, g.earlierOpen, g.reviewAt = nil, false, 0
+	for _, open := range state.Grants {
+		if open.Epoch == g.epoch {
+			g.committed = append(g.committed, grant{open, open.Rule.Fingerprint()})
+		} else {
+			g.earlierOpen = true
+		}
+	}
+	if state.GrantSequence >= g.sequence {
+		g.proposal = nil
+	}
+}
+
+// IsEpochStarted reports whether the epoch's first entry is safe and earlier epochs' grants are closed.
+func (g *Grants) IsEpochStarted() bool { return g.SafeIndex != 0 && !g.earlierOpen }
+
+// IsReviewDue reports whether UpdateDesired should be called.
+func (g *Grants) IsReviewDue(now host.Time) bool { return now >= g.reviewAt }
+
+func (g *Grants) findLogIndex(durable *api.NodeIndexes) uint64 {
+	var index uint64
+	for i := range g.usable {
+		if open := &g.usable[i]; open.isLogGrant() {
+			index = max(index, open.Rule.FindIndex(durable, open.Eligible))
+		}
+	}
+	return index
+}
+
+// UpdateSafeIndex raises SafeIndex to what durable meets.
+func (g *Grants) UpdateSafeIndex(durable *api.NodeIndexes) {
+	if index := g.findLogIndex(durable); index >= g.startIndex && index > g.SafeIndex {
+		if g.SafeIndex == 0 {
+			g.reviewAt = 0
+		}
+		g.SafeIndex = index
+	}
+}
+
+// findEligible returns the eligible nodes of the usable grant for a rule, if it lists all of tables.
+func (g *Grants) findEligible(fingerprint uint64, tables []api.TableID) api.NodeSet {
+	if open := g.usable.find(fingerprint, false); open != nil && ContainsAllTables(open.Tables, tables) {
+		return open.Eligible
+	}
+	return 0
+}
+
+// UpdateDesired opens the grants that are needed and closes the others. lastIndex is the last sequenced index.
+func (g *Grants) UpdateDesired(now host.Time, healthy api.NodeSet, durable *api.NodeIndexes, lastIndex uint64) {
+	g.reviewAt = now + grantReviewInterval
+	desired := g.listDesired(now, healthy, durable)
+	if !desired.contains(g.usable) {
+		g.releaseIndex = lastIndex
+	}
+	g.desired = desired
+	g.usable = g.desired.intersect(g.committed)
+	if g.proposal != nil {
+		g.usable = g.usable.intersect(g.proposed)
+	} else {
+		g.prepareProposal(durable)
+	}
+	if g.proposal != nil && (g.proposedAt == 0 || now-g.proposedAt >= ProposalRetryInterval) {
+		g.proposedAt = now
+		g.link.ProposeAsLeader(metadata.LeaderCommand{Epoch: g.epoch, SetGrants: g.proposal})
+	}
+}
+
+func (g *Grants) prepareProposal(durable *api.NodeIndexes) {
+	g.proposed = g.desired
+	if g.findLogIndex(durable) < max(g.releaseIndex, g.startIndex) {
+		g.proposed = g.committed.computeUnion(g.desired)
+	}
+	closeEarlier := g.earlierOpen && g.SafeIndex != 0
+	widens, narrows := !g.committed.contains(g.proposed), !g.proposed.contains(g.committed)
+	if !closeEarlier && !widens && !narrows {
+		return
+	}
+	if widens {
+		g.host.CountEvent("grant_widened")
+	}
+	if narrows {
+		g.host.CountEvent("grant_narrowed")
+	}
+	g.sequence++
+	g.proposal, g.proposedAt = &metadata.SetGrants{Sequence: g.sequence, CloseEarlier: closeEarlier}, 0
+	for _, open := range g.proposed {
+		open.Epoch = g.epoch
+		g.proposal.Grants = append(g.proposal.Grants, open.Grant)
+	}
+}
+
+func (g *Grants) listDesired(now host.Time, healthy api.NodeSet, durable *api.NodeIndexes) grantSet {
+	desired := grantSet{g.base}
+	healthy &= g.base.Eligible
+	active := healthy | findAhead(durable, g.base.Eligible, g.SafeIndex)
+	desired[0].Eligible = g.eligibility.update(now, g.base.Rule, active)
+	if 2*healthy.Count() == g.base.Eligible.Count() {
+		desired = append(desired, newLogGrant(scope.NewRule("ALL OF HALF THE DATA NODES", healthy, healthy.Count())))
+	}
+	g.expireNeeds(now)
+	for _, need := range g.needs {
+		if eligible := healthy & need.rule.GetNodes(); len(need.neededAt) > 0 && need.rule.IsMetBy(eligible) {
+			tables := slices.Sorted(maps.Keys(need.neededAt))
+			desired = append(desired, grant{metadata.Grant{Rule: need.rule, Eligible: eligible, Tables: tables}, need.fingerprint})
+		}
+	}
+	return desired
+}

@@ -1,0 +1,106 @@
+package commit
+
+import (
+	"slices"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/logentry"
+	"github.com/tervola/quorate/internal/metadata"
+)
+
+// HasRevocable reports whether a successor may abort one of dependencies.
+func HasRevocable(dependencies []*Transaction) bool {
+	return slices.ContainsFunc(dependencies, func(dependency *Transaction) bool { return dependency.isRevocable })
+}
+
+// Inheritance finds the writes that a new leader must not commit: those that lack their decision, and whatever read
+// them. It aborts them, unless the decision may be behind a fence. Then it suspends them, and the merge decides.
+type Inheritance struct {
+	fence *metadata.Fence
+	logs  []metadata.SealedLog
+	// epoch is that of the last frame added.
+	epoch   uint64
+	decoder logentry.Decoder
+	// candidates holds, in index order, the entries that need a decision or have dependencies.
+	candidates       []inheritedEntry
+	decided, skipped map[uint64]bool
+}
+
+type inheritedEntry struct {
+	index                   uint64
+	needsDecision, isFenced bool
+	dependencies            []uint64
+	proof                   *logentry.Proof
+}
+
+// NewInheritance returns an Inheritance without frames. fence is that of the log's last epoch, or nil: the
+// first frame of that epoch has resolved the earlier ones. logs holds the reports of the failover.
+func NewInheritance(fence *metadata.Fence, logs []metadata.SealedLog) *Inheritance {
+	return &Inheritance{
+		fence: fence, logs: slices.Clone(logs), decided: map[uint64]bool{}, skipped: map[uint64]bool{},
+	}
+}
+
+// AddFrame examines the frame that follows the last one added. The caller adds the frames above its commit index.
+func (h *Inheritance) AddFrame(frame *logentry.Frame) error {
+	if frame.Epoch != h.epoch {
+		// This frame's leader has resolved the earlier entries, and has committed those that it does not skip.
+		h.epoch, h.candidates = frame.Epoch, nil
+	}
+	for _, index := range frame.ListSkipped() {
+		h.skipped[index] = true
+	}
+	for _, index := range frame.Decided {
+		h.decided[index] = true
+	}
+	entries, err := h.decoder.Decode(frame)
+	for offset := range entries {
+		if inherited := &entries[offset]; inherited.NeedsDecision || len(inherited.Dependencies) > 0 {
+			h.candidates = append(h.candidates, inheritedEntry{
+				index: frame.FirstIndex + uint64(offset), dependencies: inherited.Dependencies, proof: inherited.Proof,
+				needsDecision: inherited.NeedsDecision, isFenced: h.fence != nil && h.fence.HasGrantFor(inherited),
+			})
+		}
+	}
+	return err
+}
+
+// UpdateLogs records how far the reporters have caught up since the failover.
+func (h *Inheritance) UpdateLogs(getDurableIndex func(api.NodeID) uint64) {
+	for i := range h.logs {
+		h.logs[i].LastIndex = max(h.logs[i].LastIndex, getDurableIndex(h.logs[i].Node))
+	}
+}
+
+// HasPendingProof reports whether ListRevoked would abort a write that an uncertain reporter may have acknowledged.
+func (h *Inheritance) HasPendingProof() bool {
+	return slices.ContainsFunc(h.candidates, func(candidate inheritedEntry) bool {
+		_, isPending := metadata.EvaluateProof(candidate.proof, candidate.index, h.logs)
+		return isPending && !candidate.isFenced && !h.decided[candidate.index] && !h.skipped[candidate.index]
+	})
+}
+
+// ListRevoked returns the indexes to abort and those to suspend, each ascending.
+func (h *Inheritance) ListRevoked() (aborted, suspended []uint64) {
+	for _, candidate := range h.candidates {
+		isProven, _ := metadata.EvaluateProof(candidate.proof, candidate.index, h.logs)
+		lacksDecision := candidate.needsDecision && !h.decided[candidate.index] && !isProven
+		switch {
+		case h.skipped[candidate.index]:
+		case candidate.dependsOnAny(aborted):
+			aborted = append(aborted, candidate.index)
+		case lacksDecision && candidate.isFenced:
+			suspended = append(suspended, candidate.index)
+		case lacksDecision || candidate.dependsOnAny(suspended):
+			aborted = append(aborted, candidate.index)
+		}
+	}
+	return aborted, suspended
+}
+
+func (e *inheritedEntry) dependsOnAny(sortedIndexes []uint64) bool {
+	return slices.ContainsFunc(e.dependencies, func(index uint64) bool {
+		_, isFound := slices.BinarySearch(sortedIndexes, index)
+		return isFound
+	})
+}

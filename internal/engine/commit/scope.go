@@ -1,0 +1,184 @@
+package commit
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/logentry"
+	"github.com/tervola/quorate/internal/engine/monitor"
+	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/scope"
+)
+
+// Scope is a compiled scope with its state on the write leader. A transaction keeps the Scope that it was
+// admitted with, even if the definition or the membership changes.
+type Scope struct {
+	Name    string
+	Monitor *monitor.ScopeState
+	// IsInline says that a client, not the catalog, defined the scope.
+	IsInline bool
+	// IsRemoved says that no further request gets this scope.
+	IsRemoved bool
+	// WeakRules is the immutable value of entry.Entry.WeakRules for this scope's transactions.
+	WeakRules []uint64
+	// IsRevocable and Proof are the immutable values of entry.Entry.NeedsDecision and Proof for those transactions.
+	IsRevocable bool
+	Proof       *logentry.Proof
+
+	steps []step
+	// nodes holds the data nodes for which the steps were compiled.
+	nodes api.NodeSet
+	lanes map[string]*lane
+	// laneWithoutTables is lanes[""], which most writes use.
+	laneWithoutTables *lane
+	// passCount is that of the Tracker when the steps' indexes were computed.
+	passCount uint64
+	// forcedStep has been in force for every transaction since forcedAt. forcedReason outlasts it.
+	forcedStep   int
+	forcedAt     host.Time
+	forcedReason api.Reason
+}
+
+type step struct {
+	scope.Step
+	fingerprint uint64
+	// isWeak is set if the rule does not imply the base rule.
+	isWeak bool
+	// dependsOnLeader is set if the rule means other nodes under another leader.
+	dependsOnLeader bool
+	// The rule holds up to ruleIndex, and its visible terms up to visibleIndex.
+	ruleIndex, visibleIndex uint64
+	// startOffset is the sum of the earlier steps' timeouts.
+	startOffset   time.Duration
+	receiptCounts [api.ReasonOperator + 1]uint64
+}
+
+// NewScope prepares compiled for a cluster whose base grant has baseRule.
+func NewScope(name string, compiled *scope.Scope, baseRule scope.Rule, state *monitor.ScopeState) *Scope {
+	s := &Scope{Name: name, Monitor: state, nodes: baseRule.GetNodes(), lanes: map[string]*lane{}}
+	s.IsRevocable = isRevocable(compiled.Steps, baseRule)
+	if s.IsRevocable {
+		s.Proof = findProof(compiled.Steps, s.nodes)
+	}
+	var offset time.Duration
+	for _, definition := range compiled.Steps {
+		next := step{Step: definition, fingerprint: definition.Rule.Fingerprint(), isWeak: !definition.Rule.Implies(baseRule), startOffset: offset}
+		next.dependsOnLeader = definition.Rule.Async || strings.Contains(definition.Rule.Text, "ORIGIN_GROUP")
+		if next.isWeak {
+			s.WeakRules = append(s.WeakRules, next.fingerprint)
+		}
+		s.steps = append(s.steps, next)
+		offset += definition.Timeout
+	}
+	return s
+}
+
+// FindStepBelow returns the text of the first step that does not imply minimum, or "".
+func (s *Scope) FindStepBelow(minimum scope.Rule) string {
+	for i := range s.steps {
+		if !s.steps[i].Rule.Implies(minimum) {
+			return s.steps[i].Rule.Text
+		}
+	}
+	return ""
+}
+
+// RaiseFloor returns the text of a scope that waits as long as s, for both its floor and each of minimums.
+func (s *Scope) RaiseFloor(minimums []scope.Rule) string {
+	floor := &s.steps[len(s.steps)-1]
+	var rules []string
+	isImplied := floor.Rule.Async
+	for _, minimum := range minimums {
+		rules = append(rules, minimum.Text)
+		isImplied = isImplied || minimum.Implies(floor.Rule) && !floor.Rule.HasVisibleTerm()
+	}
+	if !isImplied {
+		rules = append(rules, floor.Rule.Text)
+	}
+	timeout := min(floor.startOffset+floor.Timeout, scope.MaxDuration)
+	return fmt.Sprintf("%s ABORT ON (timeout=%dms)", strings.Join(rules, " AND "), max(timeout.Milliseconds(), 1))
+}
+
+// GetFloor returns the text of the last step's rule.
+func (s *Scope) GetFloor() string { return s.steps[len(s.steps)-1].Rule.Text }
+
+// HasWaiting reports whether a request waits under s.
+func (s *Scope) HasWaiting() bool {
+	for _, l := range s.lanes {
+		if !l.isEmpty() {
+			return true
+		}
+	}
+	return false
+}
+
+// updateIndexes evaluates the rules once per pass, for all lanes.
+func (s *Scope) updateIndexes(t *Tracker) {
+	if s.passCount == t.passCount {
+		return
+	}
+	s.passCount = t.passCount
+	for i := range s.steps {
+		definition := &s.steps[i]
+		definition.ruleIndex = definition.Rule.FindIndex(t.durable, ^api.NodeSet(0))
+		definition.visibleIndex = definition.Rule.FindVisibleIndex(t.applied)
+	}
+}
+
+func (s *Scope) updateForcedStep(now host.Time) {
+	forced, reason := s.Monitor.GetStepInForce()
+	if forced != s.forcedStep {
+		s.forcedStep, s.forcedAt = forced, now
+	}
+	if forced > 0 {
+		s.forcedReason = reason
+	}
+}
+
+// findStepInForce returns t's step at now, and when that step's timer ends.
+func (s *Scope) findStepInForce(now host.Time, t *Transaction) (current int, deadline host.Time) {
+	deadline = t.admittedAt
+	for current = int(t.admittedStep); ; current++ {
+		start := deadline
+		deadline += s.steps[current].Timeout
+		if s.forcedStep > current {
+			deadline = min(deadline, max(start, s.forcedAt))
+		}
+		if now < deadline || current == len(s.steps)-1 {
+			return current, deadline
+		}
+	}
+}
+
+func (s *Scope) findReason(now host.Time, t *Transaction) api.Reason {
+	switch {
+	case t.metStep == 0:
+		return api.ReasonNone
+	case s.forcedReason == api.ReasonNone || t.admittedStep < t.metStep && now-t.admittedAt >= s.steps[t.metStep].startOffset:
+		return api.ReasonTimeout
+	default:
+		return s.forcedReason
+	}
+}
+
+// GetStatus describes the scope.
+func (s *Scope) GetStatus(now host.Time) api.ScopeStatus {
+	s.updateForcedStep(now)
+	status := api.ScopeStatus{
+		Name: s.Name, Degraded: s.forcedStep > 0, Rule: s.steps[s.forcedStep].Rule.Text,
+		Reason: api.ReasonNone.String(), TransitionCount: s.Monitor.TransitionCount, Unreachable: s.Monitor.Unreachable,
+	}
+	if status.Degraded {
+		status.Reason = s.forcedReason.String()
+	}
+	for i := range s.steps {
+		for reason, count := range s.steps[i].receiptCounts {
+			if count > 0 {
+				status.Commits = append(status.Commits, api.CommitCount{Rule: s.steps[i].Rule.Text, Reason: api.Reason(reason).String(), Count: count})
+			}
+		}
+	}
+	return status
+}

@@ -1,0 +1,306 @@
+package commit
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/gammazero/deque"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/flow/fairshare"
+	"github.com/tervola/quorate/internal/host"
+)
+
+const (
+	laneIdleTimeout = time.Second
+	// maxLaneTables bounds the sum of all lanes' tables. One user may hold half.
+	maxLaneTables = 2048
+)
+
+// Tracker resolves the transactions of one epoch. The leader calls it only while it holds the lease.
+type Tracker struct {
+	// WaitingCount is the number of requests that have not been answered.
+	WaitingCount int
+	// Nodes is the set of data nodes.
+	Nodes api.NodeSet
+	// Leader is this node.
+	Leader api.NodeID
+	// LogDecision makes a frame decide the writes at indexes, and returns an index in that frame.
+	LogDecision func(indexes []uint64) uint64
+
+	host             host.Host
+	grants           *Grants
+	durable, applied *api.NodeIndexes
+	// logAbort appends an abort record for indexes and returns the record's index.
+	logAbort func(indexes []uint64) uint64
+
+	lanes                   []*lane
+	laneTables, waiterBytes fairshare.Accounts
+	// passCount counts the calls of Advance.
+	passCount uint64
+	// unresolved is in index order. The first entry holds back the commit index.
+	unresolved deque.Deque[unresolvedEntry]
+	suspender  suspender
+	aborts     []*abortRecord
+	outcomes   outcomeQueue
+	// grantedDecisionIndex is that of the newest decision that a table grant has made durable.
+	grantedDecisionIndex uint64
+	held                 deque.Deque[heldDependent]
+	// atRisk holds the indexes acknowledged under ASYNC above the safe index.
+	atRisk deque.Deque[uint64]
+
+	// The remaining fields are scratch state of one Advance.
+	now, deadline               host.Time
+	ready, expired, laterAwaits []*Transaction
+	// bypassing holds a successor once for each aborted predecessor that still counts as its blocker.
+	bypassing []*Transaction
+}
+
+// unresolvedEntry is a write at its own index, or at that of its copy.
+type unresolvedEntry struct {
+	write *Transaction
+	index uint64
+}
+
+// isResolved reports whether every later leader applies, or skips, the entry as this one would.
+func (e unresolvedEntry) isResolved(safeIndex uint64) bool {
+	write := e.write
+	if write.suspension != nil && e.index == write.Index {
+		return write.suspension.recordIndex <= safeIndex
+	}
+	if write.State == Committed {
+		return write.decisionIndex <= safeIndex
+	}
+	return write.State == Aborted && write.AbortRecord.State != Pending
+}
+
+// NewTracker returns a Tracker that reads the nodes' progress from durable and applied.
+func NewTracker(h host.Host, grants *Grants, durable, applied *api.NodeIndexes, logAbort func([]uint64) uint64) *Tracker {
+	return &Tracker{
+		host: h, grants: grants, durable: durable, applied: applied, logAbort: logAbort,
+		laneTables:  fairshare.Accounts{Limit: maxLaneTables, HeadroomDivisor: 1},
+		waiterBytes: fairshare.Accounts{Limit: maxWaiterBytes, HeadroomDivisor: waiterHeadroomDivisor},
+	}
+}
+
+// findLane may add a lane. Tables matter only to a table grant, so a user who has no room for them gets the lane
+// without tables, whose steps are met at the safe index.
+func (t *Tracker) findLane(user string, s *Scope, tables []api.TableID) *lane {
+	if len(s.WeakRules) == 0 {
+		tables = nil
+	}
+	if len(tables) == 0 && s.laneWithoutTables != nil {
+		return s.laneWithoutTables
+	}
+	key := make([]byte, 0, 32)
+	for _, table := range tables {
+		key = binary.LittleEndian.AppendUint32(key, uint32(table))
+	}
+	if l := s.lanes[string(key)]; l != nil {
+		return l
+	}
+	account := t.laneTables.GetAccount(user)
+	if len(tables) > 0 && !account.HasRoom(len(tables)) {
+		t.host.CountEvent("lane_share_exhausted")
+		return t.findLane(user, s, nil)
+	}
+	l := &lane{
+		scope: s, key: string(key), tables: slices.Clone(tables), steps: make([]laneStep, len(s.steps)),
+		user: user, charge: newCharge(account, len(tables)),
+	}
+	s.lanes[l.key] = l
+	if len(tables) == 0 {
+		s.laneWithoutTables = l
+	}
+	t.lanes = append(t.lanes, l)
+	return l
+}
+
+func (t *Tracker) admit(now host.Time, transaction *Transaction, s *Scope, tables []api.TableID) *lane {
+	l := t.findLane(transaction.Caller.User, s, tables)
+	s.updateForcedStep(now)
+	l.usedAt = now
+	transaction.lane, transaction.admittedAt, transaction.admittedStep = l, now, uint8(s.forcedStep)
+	t.WaitingCount++
+	return l
+}
+
+// AddWrite tracks a logged write to tables (ascending). Its dependencies are Pending.
+func (t *Tracker) AddWrite(now host.Time, write *Transaction, s *Scope, tables []api.TableID, grantThreshold time.Duration, dependencies []*Transaction) {
+	l := t.admit(now, write, s, tables)
+	if l.waiting.Len() == 0 {
+		l.stepInForce = s.forcedStep
+	}
+	l.lastIndex, l.grantThreshold = write.Index, grantThreshold
+	l.waiting.PushBack(write)
+	write.isWrite = true
+	write.isRevocable = s.IsRevocable || HasRevocable(dependencies)
+	write.isSuspendable = s.IsRevocable
+	if s.IsRevocable {
+		l.requireDecision(write)
+	}
+	write.dependOn(dependencies)
+	t.unresolved.PushBack(unresolvedEntry{write, write.Index})
+}
+
+// AddAwait sends a receipt once await.Index meets s, and otherwise UNKNOWN. original is the write at that
+// index, which has not aborted, or nil if it is no longer in memory.
+func (t *Tracker) AddAwait(now host.Time, await *Transaction, s *Scope, original *Transaction) {
+	isSlow := t.IsLagging(s) || original != nil && HasSuspended([]*Transaction{original})
+	if !t.admitWaiter(await, 1, isSlow) {
+		return
+	}
+	var tables []api.TableID
+	await.original = original
+	if original != nil {
+		if original.State == Pending {
+			await.dependOn([]*Transaction{original})
+		}
+		// A merge takes an entry only for a grant of one of the entry's own steps.
+		if slices.Equal(s.WeakRules, original.lane.scope.WeakRules) {
+			tables = original.lane.tables
+		}
+	}
+	l := t.admit(now, await, s, tables)
+	l.awaits = append(l.awaits, await)
+}
+
+// AddRead sends response once dependencies, which are Pending, have committed.
+func (t *Tracker) AddRead(caller Caller, response *api.Response, dependencies []*Transaction) {
+	response.Tag, response.Kind = caller.Tag, caller.Kind
+	if len(dependencies) == 0 {
+		*caller.Respond() = *response
+		return
+	}
+	read := &Transaction{Caller: caller, isMet: true, response: new(*response)}
+	if t.admitWaiter(read, len(dependencies), HasSuspended(dependencies)) {
+		t.WaitingCount++
+		read.dependOn(dependencies)
+	}
+}
+
+// GetCommitIndex returns the highest index up to which every entry is resolved and safe, or 0.
+func (t *Tracker) GetCommitIndex() uint64 {
+	for t.unresolved.Len() > 0 {
+		if first := t.unresolved.Front(); !first.isResolved(t.grants.SafeIndex) {
+			return min(t.grants.SafeIndex, first.index-1)
+		}
+		t.unresolved.PopFront()
+	}
+	return t.grants.SafeIndex
+}
+
+// GetAtRiskCount returns the number of writes acknowledged under ASYNC that are not yet safe.
+func (t *Tracker) GetAtRiskCount() int { return t.atRisk.Len() }
+
+// Advance commits, acknowledges and aborts what is due, and returns when the next timer ends.
+func (t *Tracker) Advance(now host.Time) (deadline host.Time) {
+	t.now, t.deadline = now, math.MaxInt64
+	t.passCount++
+	for _, l := range t.lanes {
+		// An empty lane keeps its grant until its writes are safe.
+		if l.isEmpty() && l.lastIndex <= t.grants.SafeIndex {
+			continue
+		}
+		l.scope.updateForcedStep(now)
+		l.scope.updateIndexes(t)
+		t.decideMet(l)
+		metIndex := l.updateSteps(now, t)
+		t.releaseDecided(l, metIndex)
+		l.wakeAwaits(now)
+		t.markMet(l, metIndex)
+	}
+	t.markSafeIndex()
+	t.releaseResumed()
+	t.releaseHeld()
+	t.releaseBypassing()
+	t.resolveAborts()
+	t.resolveOutcomes()
+	t.commitReady()
+	t.lanes = slices.DeleteFunc(t.lanes, func(l *lane) bool {
+		t.acknowledgeDue(l)
+		isObsolete := l.scope.IsRemoved && l.lastIndex <= t.grants.SafeIndex
+		isIdle := l.isEmpty() && (isObsolete || now-l.usedAt > laneIdleTimeout)
+		if isIdle {
+			delete(l.scope.lanes, l.key)
+			l.scope.laneWithoutTables = l.scope.lanes[""]
+			l.charge.release()
+		}
+		return isIdle
+	})
+	t.abortExpired(causeTimeout)
+	for t.atRisk.Len() > 0 && t.atRisk.Front() <= t.grants.SafeIndex {
+		t.atRisk.PopFront()
+	}
+	return t.deadline
+}
+
+func (t *Tracker) markMet(l *lane, metIndex uint64) {
+	for ; l.metCount < l.waiting.Len() && l.waiting.At(l.metCount).Index <= metIndex; l.metCount++ {
+		t.setMet(l.waiting.At(l.metCount))
+	}
+	for _, await := range l.awaits {
+		if !await.isMet && await.Index <= metIndex {
+			t.setMet(await)
+		}
+	}
+}
+
+func (t *Tracker) setMet(transaction *Transaction) {
+	transaction.isMet = true
+	t.queueIfReady(transaction)
+}
+
+func (t *Tracker) releaseBlocker(transaction *Transaction) {
+	transaction.blockerCount--
+	t.queueIfReady(transaction)
+}
+
+func (t *Tracker) queueIfReady(transaction *Transaction) {
+	if transaction.suspension != nil {
+		t.queueIfResumable(transaction)
+	}
+	if transaction.isMet && transaction.blockerCount == 0 && transaction.State == Pending {
+		t.ready = append(t.ready, transaction)
+	}
+}
+
+// commitReady commits the ready transactions and, transitively, the dependents that they unblock.
+func (t *Tracker) commitReady() {
+	for i := 0; i < len(t.ready); i++ {
+		transaction := t.ready[i]
+		transaction.State = Committed
+		for offset, dependent := range transaction.listBlocked() {
+			if offset < len(transaction.dependents) && t.holdDependent(transaction, dependent) {
+				continue
+			}
+			dependent.blockerCount--
+			if transaction.suspension != nil {
+				dependent.resumedBlockerCount--
+			}
+			t.queueIfReady(dependent)
+		}
+		transaction.dependents = nil
+		transaction.unlinkKeys()
+		t.queueIfSuspended(transaction)
+		switch {
+		case transaction.isAnswered:
+		case transaction.response != nil:
+			*t.startResponse(transaction) = *transaction.response
+		case transaction.isDue:
+			if step := transaction.lane.findMetStep(transaction.Index); step <= int(transaction.metStep) {
+				t.recordMetStep(transaction, step, transaction.Index)
+			}
+			t.sendReceipt(transaction)
+		}
+	}
+	clear(t.ready)
+	t.ready = t.ready[:0]
+}
+
+func (t *Tracker) startResponse(transaction *Transaction) *api.Response {
+	t.markAnswered(transaction)
+	return transaction.Caller.Respond()
+}

@@ -1,0 +1,120 @@
+package merge
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/logentry"
+	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/storage"
+)
+
+// selector picks the entries of an orphan log that may have committed.
+type selector struct {
+	fence *metadata.Fence
+	// aborted holds the indexes that the whole orphan log aborts or suspends. A suspended write commits only
+	// once its copy is safe, and so is never an acknowledged orphan.
+	aborted map[uint64]bool
+	// decided holds the indexes that the whole orphan log decides. For lostTables, further decisions may be lost.
+	decided    map[uint64]bool
+	lostTables []api.TableID
+	// logs says how far each reporter holds the entries of the fence's epoch.
+	logs []metadata.SealedLog
+	// abortedInHistory holds the epoch's aborted indexes up to the fork, ascending. A later leader may have aborted
+	// an entry that orphans had read.
+	abortedInHistory []uint64
+	// merged holds the indexes selected so far, ascending.
+	merged []uint64
+}
+
+func newSelector(fence *metadata.Fence) selector {
+	return selector{fence: fence, aborted: map[uint64]bool{}, decided: map[uint64]bool{}}
+}
+
+// listAbortedInHistory reads selector.abortedInHistory from a store that has applied the fork.
+func listAbortedInHistory(store storage.Store, history metadata.History, fence *metadata.Fence) ([]uint64, error) {
+	offset := slices.IndexFunc(history, func(start metadata.EpochStart) bool { return start.Epoch == fence.Epoch })
+	if offset < 0 {
+		return nil, nil
+	}
+	skipped, err := store.ListAborted(history[offset].FirstIndex, fence.AfterIndex)
+	aborted := slices.DeleteFunc(skipped, func(index uint64) bool {
+		resumeIndex, readErr := store.GetMergedIndex(api.Position{Epoch: fence.Epoch, Index: index})
+		err = cmp.Or(err, readErr)
+		return resumeIndex != 0
+	})
+	return aborted, err
+}
+
+// ConvertOrphans merges offline: it calls emit with each entry that merges an orphan behind fence. It calls
+// scan twice, and scan visits every frame of the orphan log in order.
+func ConvertOrphans(
+	store storage.Store, history metadata.History, fence *metadata.Fence,
+	scan func(visit func(*logentry.Frame) error) error, emit func(*logentry.Entry) error,
+) error {
+	aborted, err := listAbortedInHistory(store, history, fence)
+	if err != nil {
+		return err
+	}
+	s := newSelector(fence)
+	s.abortedInHistory, s.lostTables = aborted, fence.GetTables()
+	if err := scan(func(frame *logentry.Frame) error {
+		s.recordHeader(frame)
+		return nil
+	}); err != nil {
+		return err
+	}
+	return scan(func(frame *logentry.Frame) error { return s.convertFrame(frame, emit) })
+}
+
+func (s *selector) recordHeader(frame *logentry.Frame) {
+	for _, index := range frame.Decided {
+		s.decided[index] = true
+	}
+	for _, index := range frame.ListSkipped() {
+		s.aborted[index] = true
+	}
+}
+
+func (s *selector) convertFrame(frame *logentry.Frame, emit func(*logentry.Entry) error) error {
+	orphans, err := frame.DecodeEntries()
+	for offset := 0; err == nil && offset < len(orphans); offset++ {
+		if merged := s.convert(frame.FirstIndex+uint64(offset), &orphans[offset]); merged != nil {
+			err = emit(merged)
+		}
+	}
+	return err
+}
+
+// convert returns the entry that merges the orphan at index, or nil if the orphan cannot have committed.
+// It is called in index order.
+func (s *selector) convert(index uint64, orphan *logentry.Entry) *logentry.Entry {
+	if orphan.Kind != logentry.KindWrite || index <= s.fence.AfterIndex {
+		return nil
+	}
+	return s.selectCopy(logentry.KindMerged, index, orphan)
+}
+
+// selectCopy returns a copy of the write at index if it may have committed, and otherwise nil.
+func (s *selector) selectCopy(kind logentry.Kind, index uint64, write *logentry.Entry) *logentry.Entry {
+	if s.aborted[index] || !s.fence.HasGrantFor(write) || s.lacksDecision(index, write) {
+		return nil
+	}
+	for _, dependency := range write.Dependencies {
+		_, isMerged := slices.BinarySearch(s.merged, dependency)
+		_, isAborted := slices.BinarySearch(s.abortedInHistory, dependency)
+		if !isMerged && (isAborted || dependency > s.fence.AfterIndex) {
+			return nil
+		}
+	}
+	s.merged = append(s.merged, index)
+	return new(logentry.NewCopy(kind, write, api.Position{Epoch: s.fence.Epoch, Index: index}))
+}
+
+// lacksDecision reports whether the write at index needs a decision that no acknowledgement can have rested on.
+func (s *selector) lacksDecision(index uint64, write *logentry.Entry) bool {
+	isIntact := func(keyWrite logentry.Write) bool { return !slices.Contains(s.lostTables, keyWrite.Table) }
+	isProven, _ := metadata.EvaluateProof(write.Proof, index, s.logs)
+	return write.NeedsDecision && !s.decided[index] && !isProven && slices.ContainsFunc(write.Writes, isIntact)
+}

@@ -1,0 +1,41 @@
+package replication
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/tervola/quorate/internal/codec/logentry"
+)
+
+func TestCatchUpOutrunsLiveWritesAndIsUnpacedWhenIdle(t *testing.T) {
+	const liveBytes = 16 << 20
+	oneSecondOfWrites := []logentry.Frame{{Data: make([]byte, liveBytes)}}
+	var pacer catchUpPacer
+	pacer.observeAppended(time.Second, liveBytes)
+	assert.Greater(t, pacer.computeInterval(oneSecondOfWrites, 0), time.Second/10)
+	assert.Less(t, pacer.computeInterval(oneSecondOfWrites, 0), time.Second/3)
+	pacer.observeAppended(2*time.Second, liveBytes+1000)
+	assert.Zero(t, pacer.computeInterval(oneSecondOfWrites, 0))
+}
+
+func TestCatchUpYieldsToAQueueButStillGains(t *testing.T) {
+	const liveBytes = 16 << 20
+	oneSecondOfWrites := []logentry.Frame{{Data: make([]byte, liveBytes)}}
+	var pacer catchUpPacer
+	pacer.observeAppended(time.Second, liveBytes)
+	var yield linkYield
+	now := time.Second
+	measureInterval := func(roundTrips ...time.Duration) time.Duration {
+		for end := now + time.Second; now < end; now += 5 * time.Millisecond {
+			for _, roundTrip := range roundTrips {
+				yield.addSample(now, roundTrip)
+			}
+		}
+		return pacer.computeInterval(oneSecondOfWrites, yield.yielded)
+	}
+	fullInterval := measureInterval(30 * time.Millisecond)
+	assert.InDelta(t, time.Second*2/3, measureInterval(60*time.Millisecond), float64(time.Millisecond))
+	assert.Equal(t, fullInterval, measureInterval(30*time.Millisecond, 90*time.Millisecond), "jitter is no queue")
+}

@@ -1,0 +1,271 @@
+package replication
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/gammazero/deque"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/logentry"
+	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/storage"
+)
+
+// Sender streams a reconciled log to the replicas that name this node as their source, for one epoch.
+type Sender struct {
+	log         *Log
+	epoch       uint64
+	self        api.NodeID
+	subscribed  api.NodeSet
+	subscribers [api.MaxMembers]*subscriber
+	pacer       catchUpPacer
+	// fanOut is nil unless this node leads.
+	fanOut *fanOut
+}
+
+type subscriber struct {
+	node      api.NodeID
+	session   Session
+	nextIndex uint64
+	// source, receivedIndex and durableIndex are those of the last Confirm.
+	source                      api.NodeID
+	receivedIndex, durableIndex uint64
+	// relayedIndex is Append.RelayedIndex. announceAt is when a heartbeat must carry it; 0 if one has.
+	relayedIndex uint64
+	announceAt   host.Time
+	// window holds what is not durable on the replica, and flow what has not reached it.
+	window          ByteWindow
+	flow            flowControl
+	yield           linkYield
+	reading         bool
+	sentAt, heardAt host.Time
+	// isDraining is set once the replica has asked to end the session.
+	isDraining bool
+	// isRedirected says that the leader has told the replica to fetch its backlog from a peer.
+	isRedirected bool
+	// pacedUntil is the earliest time for the next frames after some of a backlog.
+	pacedUntil host.Time
+}
+
+// ByteWindow sums the sizes of the log ranges above a moving index.
+type ByteWindow struct {
+	Bytes  int
+	ranges deque.Deque[sizedRange]
+}
+
+type sizedRange struct {
+	lastIndex uint64
+	bytes     int
+}
+
+// Add records a range that ends at lastIndex.
+func (w *ByteWindow) Add(lastIndex uint64, bytes int) {
+	w.ranges.PushBack(sizedRange{lastIndex, bytes})
+	w.Bytes += bytes
+}
+
+// Release drops the ranges that end at or below index.
+func (w *ByteWindow) Release(index uint64) {
+	for w.ranges.Len() > 0 && w.ranges.Front().lastIndex <= index {
+		w.Bytes -= w.ranges.PopFront().bytes
+	}
+}
+
+// NewSender returns a Sender without subscribers.
+func NewSender(log *Log, epoch uint64, self api.NodeID) *Sender {
+	return &Sender{log: log, epoch: epoch, self: self}
+}
+
+// Close makes the Sender ignore reads that are still running, since the log may now be truncated.
+func (s *Sender) Close() { s.subscribed = 0 }
+
+// HandleConfirm opens, advances or ends a replica's subscription.
+func (s *Sender) HandleConfirm(now host.Time, from api.NodeID, session Session, confirm *Confirm) {
+	current := s.subscribers[from]
+	if current == nil || current.session.isOlderThan(session) {
+		current = &subscriber{node: from, session: session, flow: newFlowControl(s.log.options.WindowBytes)}
+		if confirm.SilentSources != 0 {
+			// The link may be busy with the same frames from the silent source.
+			current.flow.limitBytes = current.flow.minBytes
+		}
+		s.subscribers[from] = current
+	} else if current.session != session {
+		return
+	}
+	current.heardAt, current.source = now, confirm.Source
+	current.receivedIndex = max(current.receivedIndex, confirm.Received)
+	current.durableIndex = max(current.durableIndex, confirm.Durable)
+	if confirm.Source == s.self && confirm.Echo != 0 {
+		current.yield.addSample(now, now-confirm.Echo)
+	}
+	if s.fanOut != nil {
+		s.fanOut.observeConfirm(now, from, confirm)
+	}
+	// Frames of an earlier session may have taken the replica further.
+	current.nextIndex = max(current.nextIndex, confirm.Received+1)
+	current.window.Release(confirm.Durable)
+	current.flow.recordReceived(now, confirm.Received)
+	if confirm.IsDraining && !current.isDraining {
+		current.isDraining, current.sentAt = true, 0
+	}
+	s.subscribed = s.subscribed.Without(from)
+	if confirm.Source == s.self && !confirm.Rebuilding {
+		s.subscribed = s.subscribed.With(from)
+	}
+}
+
+// GetDurableIndex returns the index that node has confirmed in its current session, or 0.
+func (s *Sender) GetDurableIndex(node api.NodeID) uint64 {
+	if s.subscribers[node] == nil {
+		return 0
+	}
+	return s.subscribers[node].durableIndex
+}
+
+// SetRedirected stops or resumes the frames to a subscriber that is about to change its source.
+func (s *Sender) SetRedirected(node api.NodeID, isRedirected bool) {
+	s.subscribers[node].isRedirected = isRedirected
+}
+
+// Advance sends each subscriber what its window allows.
+func (s *Sender) Advance(now host.Time) (deadline host.Time) {
+	deadline = math.MaxInt64
+	s.pacer.observeAppended(now, s.log.appendedBytes)
+	for node := range s.subscribed.All() {
+		target := s.subscribers[node]
+		if now-target.heardAt > silenceTimeout {
+			s.subscribed = s.subscribed.Without(node)
+		}
+		target.flow.detectStall(now)
+	}
+	var relayed api.NodeSet
+	if s.fanOut != nil {
+		relayed, deadline = s.fanOut.advance(now)
+	}
+	for node := range s.subscribed.All() {
+		target := s.subscribers[node]
+		for !relayed.Contains(node) && now >= target.pacedUntil && s.canSend(target) {
+			if s.log.tail.startsAtOrBefore(target.nextIndex) {
+				s.sendFromTail(now, target)
+			} else {
+				s.sendFromDisk(now, target)
+			}
+		}
+		needsAnnouncement := target.announceAt != 0 && target.receivedIndex < target.relayedIndex
+		if target.sentAt == 0 || now-target.sentAt >= target.getHeartbeatInterval() ||
+			needsAnnouncement && now >= target.announceAt {
+			s.send(now, target, nil)
+		} else if needsAnnouncement {
+			deadline = min(deadline, target.announceAt)
+		}
+		if now < target.pacedUntil {
+			deadline = min(deadline, target.pacedUntil)
+		}
+	}
+	return deadline
+}
+
+// getHeartbeatInterval is short while the limit is reached, since only a heartbeat can then reveal a gap.
+func (s *subscriber) getHeartbeatInterval() time.Duration {
+	if s.flow.hasCapacity() {
+		return 2 * heartbeatInterval
+	}
+	return heartbeatInterval / 2
+}
+
+func (s *subscriber) wantsFrames() bool { return !s.isDraining && !s.isRedirected }
+
+func (s *Sender) canSend(target *subscriber) bool {
+	return !target.reading && target.wantsFrames() &&
+		target.window.Bytes < s.log.options.WindowBytes && target.flow.hasCapacity() &&
+		s.log.Base.Index < target.nextIndex && target.nextIndex <= s.log.Last.Index
+}
+
+func (s *Sender) sendFromTail(now host.Time, target *subscriber) {
+	frames := s.log.tail.read(target.nextIndex, math.MaxUint64, target.flow.getChunkBytes())
+	s.send(now, target, frames)
+	if s.fanOut == nil && target.nextIndex <= s.log.Last.Index {
+		target.pacedUntil = now + s.pacer.computeInterval(frames, target.yield.yielded)
+	}
+}
+
+func (s *Sender) sendFromDisk(startedAt host.Time, target *subscriber) {
+	send := func(now host.Time, _ api.NodeSet, frames []logentry.Frame) {
+		s.send(now, target, frames)
+		target.pacedUntil = startedAt + s.pacer.computeInterval(frames, target.yield.yielded)
+	}
+	s.readFromDisk(api.NodeSet(0).With(target.node), math.MaxUint64, target.flow.getChunkBytes(), send)
+}
+
+type sendFunc func(now host.Time, nodes api.NodeSet, frames []logentry.Frame)
+
+// readFromDisk reads the next frames, up to lastIndex, of subscribers that all have the same nextIndex. It then calls
+// send if any of them still need those frames.
+func (s *Sender) readFromDisk(nodes api.NodeSet, lastIndex uint64, maxBytes int, send sendFunc) {
+	var targets []*subscriber
+	for node := range nodes.All() {
+		s.subscribers[node].reading = true
+		targets = append(targets, s.subscribers[node])
+	}
+	h, index := s.log.host, targets[0].nextIndex
+	var frames []logentry.Frame
+	var err error
+	h.Run(host.QueueBulk, func() { frames, err = s.log.disk.Read(index, maxBytes) }, func() {
+		for _, target := range targets {
+			target.reading = false
+			isCurrent := s.subscribers[target.node] == target && s.subscribed.Contains(target.node)
+			if !isCurrent || !target.wantsFrames() || target.nextIndex != index {
+				nodes = nodes.Without(target.node)
+			}
+		}
+		if nodes == 0 || errors.Is(err, storage.ErrTrimmed) || !host.CheckError(h, "read the log for a replica", err) {
+			return
+		}
+		h.CountEvent("catch_up_from_disk")
+		frames = slices.DeleteFunc(frames, func(frame logentry.Frame) bool { return frame.LastIndex > lastIndex })
+		if len(frames) > 0 {
+			send(h.Now(), nodes, frames)
+		}
+	})
+}
+
+func (s *Sender) send(now host.Time, target *subscriber, frames []logentry.Frame) {
+	message := Append{NextIndex: target.nextIndex, Frames: frames, Trimmed: len(frames) == 0 && target.nextIndex <= s.log.Base.Index}
+	message.IsLast, message.RelayedIndex = target.isDraining, target.relayedIndex
+	s.sendAppend(target, &message)
+	target.sentAt, target.announceAt = now, 0
+	if len(frames) > 0 {
+		target.recordSent(now, frames)
+	}
+}
+
+func (s *Sender) sendAppend(target *subscriber, message *Append) {
+	message.Prerequisites = s.getPrerequisites()
+	message.SentAt = s.log.host.Now()
+	s.log.host.Send(target.node, host.ChannelReplication, message.encode(s.epoch, target.session)...)
+}
+
+func (s *Sender) getPrerequisites() Prerequisites {
+	return Prerequisites{s.log.LastDictionary, s.log.AccessVersion}
+}
+
+func (s *subscriber) recordSent(now host.Time, frames []logentry.Frame) {
+	for i := range frames {
+		s.window.Add(frames[i].LastIndex, len(frames[i].Data))
+	}
+	lastIndex := frames[len(frames)-1].LastIndex
+	s.flow.recordSent(now, lastIndex, sumFrameBytes(frames))
+	s.nextIndex = lastIndex + 1
+}
+
+// GetCatchUpIndex returns the last index that has been sent to every subscriber.
+func (s *Sender) GetCatchUpIndex() uint64 {
+	index := uint64(math.MaxUint64)
+	for node := range s.subscribed.All() {
+		index = min(index, s.subscribers[node].nextIndex-1)
+	}
+	return index
+}

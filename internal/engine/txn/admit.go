@@ -1,0 +1,57 @@
+package txn
+
+import (
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/engine/commit"
+)
+
+// resolveScope returns the request's scope, or the default scope that all its written tables share.
+func (s *Sequencer) resolveScope(r *prefetchedRequest) (*commit.Scope, *api.Error) {
+	if len(r.Scope) > 0 && len(s.writtenTables) > 0 {
+		return s.Scopes.resolveSent(r.User, r.Scope)
+	}
+	if len(r.Scope) > 0 {
+		return s.Scopes.resolve(r.User, r.Scope)
+	}
+	if len(s.writtenTables) == 0 {
+		return s.Scopes.resolve(catalogUser, s.catalog.byName[string(r.Operations[0].Table)].defaultScope)
+	}
+	first := s.writtenTables[0]
+	for _, t := range s.writtenTables[1:] {
+		if t.DefaultScope != first.DefaultScope {
+			return nil, api.Errorf(api.CodeErr, "tables %q and %q have different default scopes; name one with SCOPE", first.Name, t.Name)
+		}
+	}
+	return s.Scopes.resolve(catalogUser, first.defaultScope)
+}
+
+// checkAdmission returns the reason to refuse a new write to writtenTables, or nil.
+func (s *Sequencer) checkAdmission(writeScope *commit.Scope) *api.Error {
+	for _, t := range s.writtenTables {
+		if err := t.checkMinimumRule(writeScope); err != nil {
+			return err
+		}
+	}
+	if err := s.checkCapacity(); err != nil {
+		return err
+	}
+	if !writeScope.Monitor.Unreachable {
+		return nil
+	}
+	cause := s.state.FormatNodes(writeScope.Monitor.Blocking)
+	if full := writeScope.Monitor.Blocking & s.DiskFullNodes; full != 0 {
+		cause += "; the disk is full on " + s.state.FormatNodes(full)
+	}
+	return api.Errorf(api.CodeRefused, "the floor %s is unreachable: not confirming in time: %s", writeScope.GetFloor(), cause)
+}
+
+// checkCapacity returns the reason to log nothing for a client now, or nil.
+func (s *Sequencer) checkCapacity() *api.Error {
+	if s.WriteRefusal == nil && !s.overlayBytes.GetAccount(s.caller.User).HasRoom(0) {
+		return errOverlayFull
+	}
+	return s.WriteRefusal
+}
+
+var errOverlayFull = api.Errorf(api.CodeRefused,
+	"overload: this user's share of the leader's memory budget for unapplied writes is full")

@@ -1,0 +1,105 @@
+package txn
+
+import (
+	"slices"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/logentry"
+	"github.com/tervola/quorate/internal/engine/commit"
+)
+
+var defaultAwaitScope = []byte("majority")
+
+// resolvePosition returns the log index that holds the write at r.Position.
+func (s *Sequencer) resolvePosition(r *prefetchedRequest) (uint64, *api.Error) {
+	position := r.Position
+	switch {
+	case position.Epoch != 0 && r.mergedIndex == 0 && s.state.IsForeign(position):
+		return 0, api.Errorf(api.CodeLost, "position %v is not in this cluster's history: a restore separates them",
+			position)
+	case position.Epoch == 0 || position.Index == 0 || position.Epoch > s.state.Epoch ||
+		position.Epoch == s.state.Epoch && (position.Index > s.appender.GetLastIndex() || !s.state.History.Contains(position)):
+		return 0, api.Errorf(api.CodeErr, "no write has position %v", position)
+	case r.mergedIndex != 0:
+		return r.mergedIndex, nil
+	case r.isAborted && s.state.History.Contains(position) && s.state.MayBeLost(position):
+		return 0, api.Errorf(api.CodeLost,
+			"the write at %v had not committed in the backup that this cluster was restored from", position)
+	case s.state.History.Contains(position):
+		return position.Index, nil
+	}
+	if s.state.FindFence(position.Epoch) != nil {
+		return 0, describeDoubt(position)
+	}
+	return 0, api.Errorf(api.CodeLost, "the write at %v did not survive the end of its epoch", position)
+}
+
+func describeDoubt(position api.Position) *api.Error {
+	return api.Errorf(api.CodeUnknown, "position %v is in doubt until the fence of epoch %d is lifted",
+		position, position.Epoch)
+}
+
+func (s *Sequencer) resolveAwaitScope(r *prefetchedRequest) (*commit.Scope, *api.Error) {
+	if len(r.Scope) == 0 {
+		return s.Scopes.resolve(r.User, defaultAwaitScope)
+	}
+	return s.Scopes.resolve(r.User, r.Scope)
+}
+
+func (s *Sequencer) sequenceAwait(r *prefetchedRequest) *api.Error {
+	awaitScope, err := s.resolveAwaitScope(r)
+	if err != nil {
+		return err
+	}
+	index, err := s.resolvePosition(r)
+	if err != nil {
+		return err
+	}
+	var original *commit.Transaction
+	if pending := s.overlay.findByIndex(index); pending != nil {
+		original = &pending.Transaction
+		r.awaitedTables = listWrittenTables(&pending.entry)
+	} else if r.refusal != nil {
+		return r.refusal
+	}
+	if original == nil && r.isAborted && r.mergedIndex == 0 || original != nil && original.State == commit.Aborted {
+		if original != nil && original.AbortRecord.State == commit.Pending {
+			return api.Errorf(api.CodeUnknown, "the write at %v is being aborted", r.Position)
+		}
+		if s.state.FindFence(r.Position.Epoch) != nil {
+			return describeDoubt(r.Position)
+		}
+		return api.Errorf(api.CodeAborted, "the write at %v was aborted", r.Position)
+	}
+	if slices.Contains(r.awaitedTables, unknownTable) && !s.meetsEveryMinimum(index) {
+		return api.Errorf(api.CodeUnknown,
+			"the write at %v has left the log, and has not met the minimum rule of a table that it may have changed", r.Position)
+	}
+	awaitScope, err = s.raiseToMinimum(awaitScope, s.catalog.listTables(r.awaitedTables))
+	if err != nil {
+		return err
+	}
+	s.awaitReceipt(awaitScope, index, r.Position, nil, original)
+	return nil
+}
+
+// awaitReceipt answers the current request with a receipt once index meets awaitScope.
+func (s *Sequencer) awaitReceipt(awaitScope *commit.Scope, index uint64, version api.Position, results []int64, original *commit.Transaction) *commit.Transaction {
+	transaction := &commit.Transaction{Caller: s.caller, Index: index, Version: version, Results: results, Leader: s.state.Leader}
+	for _, start := range s.state.History {
+		if start.Epoch == version.Epoch && (s.state.GetMember(start.Leader) != nil || s.state.RemovedNames[start.Leader] != "") {
+			transaction.Leader = start.Leader
+		}
+	}
+	s.tracker.AddAwait(s.now, transaction, awaitScope, original)
+	return transaction
+}
+
+func (s *Sequencer) sequenceVerify() *api.Error {
+	awaitScope, err := s.Scopes.resolve(catalogUser, defaultAwaitScope)
+	if err == nil {
+		index := s.appender.Append(&logentry.Entry{Kind: logentry.KindDigest})
+		s.awaitReceipt(awaitScope, index, api.Position{Epoch: s.state.Epoch, Index: index}, nil, nil)
+	}
+	return err
+}

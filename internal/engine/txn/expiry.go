@@ -1,0 +1,224 @@
+package txn
+
+import (
+	"maps"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/engine/commit"
+	"github.com/tervola/quorate/internal/engine/monitor"
+	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/scope"
+	"github.com/tervola/quorate/internal/storage"
+)
+
+const (
+	expiryScanInterval = 200 * time.Millisecond
+	// expiryRescanInterval follows a scan that reached its limit, and leaves the sequencer to clients.
+	expiryRescanInterval = 2 * time.Millisecond
+	expiryScanLimit      = 2000
+	// A scan from the start of the index passes every recently deleted key. The next one follows after
+	// restartIntervalFactor times its duration, and at most maxRestartInterval.
+	restartIntervalFactor = 100
+	maxRestartInterval    = time.Minute
+	// expiryTimeout aborts a delete, which a later scan repeats.
+	expiryTimeout = 10 * time.Second
+)
+
+// Expirer deletes expired rows, one scan's keys at a time.
+//
+// A scan reads the applied state, so it only proposes keys. The sequencer deletes a row if its current expiry time
+// has passed, whatever its version: an ADD keeps the TTL, and a PUT replaces it. No client waits for the delete, so
+// the table's scope and minimum rule do not apply. It commits with the safe index, and needs no table grant.
+type Expirer struct {
+	sequencer *Sequencer
+	scope     *commit.Scope
+	scanAt    host.Time
+	// cursors holds where each table's next scan resumes. It is cleared at restartAt, which also follows a write that
+	// was applied so late that it may expire before its table's cursor.
+	cursors   map[api.TableID][]byte
+	restartAt host.Time
+	// resumeIndex is the last copy of a suspended write that a restart has followed.
+	resumeIndex uint64
+	scanCount   int
+	// Every write up to markIndex that was unapplied when the mark was set has a TTL that began after markMillis.
+	markIndex                  uint64
+	markMillis, nextMarkMillis int64
+	// current is the scan whose keys are not sequenced yet, or nil.
+	current *expiryScan
+	// The next scan waits for the deletes of independent, which paces a mass expiry. It does not wait for the keys
+	// of dependent, whose unresolved writes may take as long as their scopes allow.
+	independent, dependent expiryResponses
+}
+
+type expiryScan struct {
+	// unixMillis is the time up to which rows have expired.
+	unixMillis int64
+	// The Tag of each request is its table's ID.
+	requests []api.Request
+	cursors  map[api.TableID][]byte
+	// batch is nil until the store has been read.
+	batch *Batch
+}
+
+// expiryResponses is a commit.Client.
+type expiryResponses struct {
+	waitingCount int
+	responses    []api.Response
+}
+
+// AddResponse implements commit.Client.
+func (r *expiryResponses) AddResponse() *api.Response {
+	r.waitingCount--
+	r.responses = append(r.responses, api.Response{})
+	return &r.responses[len(r.responses)-1]
+}
+
+// NewExpirer returns an Expirer that writes through sequencer.
+func NewExpirer(sequencer *Sequencer) *Expirer {
+	// A step without a table grant is met only up to the safe index.
+	rule := scope.NewRule("THE SAFE INDEX", ^api.NodeSet(0), 1)
+	definition := &scope.Scope{Steps: []scope.Step{{Rule: rule, Timeout: expiryTimeout}}}
+	return &Expirer{
+		sequencer: sequencer, scope: commit.NewScope("expiry", definition, rule, new(monitor.ScopeState)),
+		cursors: map[api.TableID][]byte{},
+	}
+}
+
+// Advance scans or sequences. The caller holds the lease, and knows that the time unixMillis has passed.
+func (e *Expirer) Advance(now host.Time, unixMillis int64) (deadline host.Time) {
+	if scan := e.current; scan != nil && scan.batch != nil && !scan.batch.IsReading() {
+		e.finishScan(now)
+	}
+	if e.current != nil {
+		return now + expiryScanInterval
+	}
+	if e.independent.waitingCount > 0 {
+		return now + expiryRescanInterval
+	}
+	if now < e.scanAt {
+		return e.scanAt
+	}
+	e.rewindFailedTables(&e.independent)
+	e.rewindFailedTables(&e.dependent)
+	e.restartAfterLateApply(unixMillis)
+	e.startScan(now, unixMillis)
+	return now + expiryScanInterval
+}
+
+// restartAfterLateApply clears the cursors once the writes are applied that a scan may have passed. The shortest
+// TTL is a second.
+func (e *Expirer) restartAfterLateApply(unixMillis int64) {
+	s := e.sequencer
+	if resumeIndex := s.overlay.suspended.lastResumeIndex; e.resumeIndex < resumeIndex && resumeIndex <= s.appliedIndex {
+		e.resumeIndex, e.restartAt = resumeIndex, 0
+	}
+	if s.appliedIndex < e.markIndex {
+		return
+	}
+	if e.markMillis != 0 && unixMillis >= e.markMillis+1000 {
+		e.restartAt = 0
+	}
+	e.markIndex, e.markMillis = s.appender.GetLastIndex(), e.nextMarkMillis
+	e.nextMarkMillis = unixMillis
+}
+
+// rewindFailedTables makes the next scan find the keys whose deletes or renewals have aborted.
+func (e *Expirer) rewindFailedTables(client *expiryResponses) {
+	for i := range client.responses {
+		if client.responses[i].Error != nil {
+			delete(e.cursors, api.TableID(client.responses[i].Tag))
+		}
+	}
+	client.responses = nil
+}
+
+func (e *Expirer) startScan(now host.Time, unixMillis int64) {
+	s, isRestart := e.sequencer, now >= e.restartAt
+	if isRestart {
+		clear(e.cursors)
+	}
+	// The first table rotates, so none is starved by the limit.
+	e.scanCount++
+	var tables []*table
+	for i := range s.state.Tables {
+		if t := s.catalog.byName[s.state.Tables[(e.scanCount+i)%len(s.state.Tables)].Name]; t.fenceError == nil {
+			tables = append(tables, t)
+		} else {
+			delete(e.cursors, t.ID) // A merged write may expire before it.
+		}
+	}
+	scan := &expiryScan{unixMillis: unixMillis, cursors: maps.Clone(e.cursors)}
+	e.current = scan
+	readTables := func() error { return scan.readTables(s.store, tables) }
+	host.RunChecked(s.host, host.QueueBulk, "list expired keys", readTables, func() {
+		if isRestart {
+			e.restartAt = now + min(restartIntervalFactor*(s.host.Now()-now), maxRestartInterval)
+		}
+		if len(scan.requests) > 0 {
+			s.host.CountEvent("keys_expired")
+		}
+		scan.batch = s.OpenBatch(scan.requests, nil)
+		s.Prefetch(scan.batch, false)
+	})
+}
+
+// finishScan sequences the deletes, and advances the cursor of each table that accepts them.
+func (e *Expirer) finishScan(now host.Time) {
+	s, scan := e.sequencer, e.current
+	e.current, e.scanAt = nil, now+expiryScanInterval
+	s.now = now
+	for i := range scan.batch.requests {
+		request := &scan.batch.requests[i]
+		t, err := s.catalog.resolve(request.Operations[0].Table, api.TableID(request.Tag))
+		if err != nil || t.fenceError != nil || s.WriteRefusal != nil || s.overlay.bytes > s.overlayBytes.Limit {
+			delete(scan.cursors, api.TableID(request.Tag))
+			continue
+		}
+		e.deleteIfExpired(request, scan.unixMillis)
+		if len(scan.requests) == expiryScanLimit {
+			e.scanAt = now + expiryRescanInterval
+		}
+	}
+	scan.batch.Release()
+	maps.Copy(e.cursors, scan.cursors)
+}
+
+func (e *Expirer) deleteIfExpired(r *prefetchedRequest, unixMillis int64) {
+	s, key, name := e.sequencer, &r.keys[0], r.Operations[0].Key
+	s.dependencies, s.predecessors, s.writtenTables = s.dependencies[:0], s.predecessors[:0], nil
+	s.readKey(key, name)
+	client := &e.independent
+	if len(s.dependencies) > 0 {
+		client = &e.dependent
+	}
+	client.waitingCount++
+	s.caller = commit.Caller{Client: client, Tag: r.Tag, Kind: r.Kind}
+	if key.value.ExpiresAt == 0 || key.value.ExpiresAt > unixMillis {
+		s.tracker.AddRead(s.caller, new(api.Response), s.dependencies)
+		return
+	}
+	pending := r.pending
+	s.predecessors = s.overlay.appendPredecessors(s.predecessors, pending)
+	s.logWrite(pending, e.scope)
+}
+
+// readTables runs outside the state machine.
+func (s *expiryScan) readTables(store storage.Store, tables []*table) error {
+	for i := 0; i < len(tables) && len(s.requests) < expiryScanLimit; i++ {
+		id, name := tables[i].ID, []byte(tables[i].Name)
+		keys, next, err := store.ScanExpired(id, s.cursors[id], s.unixMillis, expiryScanLimit-len(s.requests))
+		if err != nil {
+			return err
+		}
+		s.cursors[id] = next
+		for _, key := range keys {
+			// The condition only makes the prefetch read the row.
+			operations := []api.Operation{{
+				Kind: api.OpDelete, Condition: api.IfVersion, Table: name, Key: key.Key, Version: key.Version,
+			}}
+			s.requests = append(s.requests, api.Request{Tag: uint64(id), Kind: api.KindWrite, Operations: operations})
+		}
+	}
+	return nil
+}

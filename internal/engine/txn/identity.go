@@ -1,0 +1,260 @@
+package txn
+
+import (
+	"cmp"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/logentry"
+	"github.com/tervola/quorate/internal/engine/commit"
+	"github.com/tervola/quorate/internal/storage"
+)
+
+// A request is a key, which stands for the user and the ID, and a fingerprint of its operations. It has at most one
+// final outcome: a committed write or a logged conflict. A write takes the key for good, and so does a cancellation;
+// a conflict takes it only for its own fingerprint, so that a client can retry under one ID with a newer version.
+// Each lookup has two parts, the prefetched record and the overlays, and an attempt that has aborted counts only
+// once its abort record is safe: whatever follows it depends on that record. See journal/request-identity.md.
+
+var (
+	errReusedID = api.Errorf(api.CodeErr,
+		"the request ID was reused: it belongs to a write with other operations; choose a new ID")
+	errCancelled = api.Errorf(api.CodeAborted,
+		"the request ID was cancelled with CANCEL, so no write with it takes effect")
+	errCancelInDoubt = api.Errorf(api.CodeUnknown,
+		"a table is fenced, and the request may be among the writes that are missing")
+)
+
+// observe reports whether pending, which may be nil, has committed or may still commit. It makes the current request
+// depend on what decides that.
+func (s *Sequencer) observe(pending *pendingWrite) bool {
+	return pending != nil && s.dependencies.observe(pending)
+}
+
+// findAttempt returns the overlay's newest write with r's ID, or nil.
+func (s *Sequencer) findAttempt(r *prefetchedRequest) *pendingWrite {
+	return s.overlay.findByID(r.keyHash, r.key)
+}
+
+// answerAtOnce sends a response that depends on no unresolved entry.
+func (s *Sequencer) answerAtOnce(response *api.Response) { s.tracker.AddRead(s.caller, response, nil) }
+
+// matchesRecord reports whether the prefetched record is of r itself. A write that release 0.1 logged has no
+// fingerprint, and only the number of its results can tell it from r.
+func (r *prefetchedRequest) matchesRecord() bool {
+	if r.record.Fingerprint != 0 {
+		return r.record.Fingerprint == r.Fingerprint
+	}
+	resultCount := 0
+	for i := range r.Operations {
+		if r.Operations[i].Kind == api.OpAdd {
+			resultCount++
+		}
+	}
+	return resultCount == len(r.record.Results)
+}
+
+// answerKnownID reports whether r's ID already decides the reply, which is then either err or on its way.
+func (s *Sequencer) answerKnownID(r *prefetchedRequest, writeScope *commit.Scope) (isKnown bool, err *api.Error) {
+	record, write := &r.record, s.findAttempt(r)
+	conflict, cancellation := s.outcomes.conflicts[conflictKey{r.key, r.Fingerprint}], s.outcomes.cancellations[r.key]
+	isWriteLive := s.observe(write)
+	switch {
+	case record.IsCommitted() && r.matchesRecord():
+		err = s.answerResend(r, writeScope, record, nil)
+	case isWriteLive && write.entry.Fingerprint == r.Fingerprint:
+		first := storage.RequestRecord{
+			Index: write.Index, Version: write.Version, Results: write.Results, Origin: write.entry.Origin,
+		}
+		err = s.answerResend(r, writeScope, &first, &write.Transaction)
+	case record.Conflict != nil && record.Fingerprint == r.Fingerprint:
+		s.answerAtOnce(describeConflict(r, record.Conflict))
+	case s.observe(conflict):
+		err = s.answerAfterOutcome(conflict, describeConflict(r, conflict.entry.Conflict))
+	case record.IsCommitted() || isWriteLive:
+		s.host.CountEvent("request_id_reused")
+		s.answerAtOnce(&api.Response{Error: errReusedID})
+	case record.Cancelled:
+		s.answerAtOnce(&api.Response{Error: errCancelled})
+	case s.observe(cancellation):
+		err = s.answerAfterOutcome(cancellation, &api.Response{Error: errCancelled})
+	default:
+		return false, nil
+	}
+	s.host.CountEvent("duplicate_request")
+	return true, err
+}
+
+// answerUnresolvable answers a write whose table or scope is unknown, as cause says. If that was dropped after an
+// earlier attempt, the ID's outcome stands, and cause would wrongly say that the request has had no effect.
+func (s *Sequencer) answerUnresolvable(r *prefetchedRequest, cause *api.Error) *api.Error {
+	isKnown, err := s.answerKnownID(r, nil)
+	if isKnown {
+		return err
+	}
+	err = cmp.Or(s.checkAge(r), s.merged.checkAbsent(r.key))
+	if err == nil && r.checks.mayBeOrphan {
+		err = r.checks.fenceError
+	}
+	s.answerAtOnce(&api.Response{Error: cmp.Or(err, s.markRefusal(r, cause))})
+	return nil
+}
+
+// markRefusal follows a lookup that has found no outcome of r, and checkAge. It extends a refusal under a client's ID
+// to the earlier attempts, unless one of them may be in a log without this leader's knowing its outcome.
+func (s *Sequencer) markRefusal(r *prefetchedRequest, err *api.Error) *api.Error {
+	if err.Code != api.CodeRefused || r.Origin == 0 {
+		return err
+	}
+	if r.checks.mayBeOrphan || s.merged.checkAbsent(r.key) != nil || isUnresolved(s.findAttempt(r)) {
+		return err
+	}
+	s.host.CountEvent("all_attempts_refused")
+	return err.MarkAllAttempts()
+}
+
+// resolveResendScope returns the scope that r names, if it still exists. Otherwise nothing records the floor of the
+// first attempt, and only a receipt from every node is certain not to be below it.
+func (s *Sequencer) resolveResendScope(r *prefetchedRequest) (*commit.Scope, *api.Error) {
+	if len(r.Scope) > 0 {
+		named, err := s.Scopes.resolve(r.User, r.Scope)
+		if err == nil {
+			return named, nil
+		}
+	}
+	return s.Scopes.resolve(r.User, []byte("ALL CLUSTER"))
+}
+
+// answerResend sends the receipt of first once it meets writeScope, which is nil if r has an unknown table or
+// scope. original is as in commit.Tracker.AddAwait.
+func (s *Sequencer) answerResend(
+	r *prefetchedRequest, writeScope *commit.Scope, first *storage.RequestRecord, original *commit.Transaction,
+) (err *api.Error) {
+	if writeScope == nil {
+		writeScope, err = s.resolveResendScope(r)
+	}
+	if err != nil {
+		return err
+	}
+	writeScope, err = s.raiseToMinimum(writeScope, s.writtenTables)
+	if err != nil {
+		return err
+	}
+	await := s.awaitReceipt(writeScope, first.Index, first.Version, first.Results, original)
+	await.IsReplayed = first.Origin != r.Origin
+	return nil
+}
+
+// describeRefusal returns the reply to a write that is not admitted. If the last attempt was aborted, no attempt
+// so far has taken effect, and ABORTED says so where REFUSED would speak only for this one.
+func (s *Sequencer) describeRefusal(r *prefetchedRequest, refusal *api.Error) *api.Error {
+	write := s.findAttempt(r)
+	if isUnresolved(write) || write == nil && !r.record.Aborted {
+		return refusal
+	}
+	return api.Errorf(api.CodeAborted, "the write was aborted, and is not admitted again: %s", refusal.Message)
+}
+
+// findCommitted returns the reply of OUTCOME and CANCEL if a write with r's ID has committed, and otherwise nil.
+func (s *Sequencer) findCommitted(r *prefetchedRequest) *api.Response {
+	response, write := &api.Response{Outcome: api.OutcomeCommitted}, s.findAttempt(r)
+	switch {
+	case hasCommitted(write):
+		response.Version = write.Version
+		response.Receipt = s.tracker.DescribeDurability(write.Index, &write.Transaction)
+	case r.record.IsCommitted():
+		response.Version, response.Receipt = r.record.Version, s.tracker.DescribeDurability(r.record.Index, nil)
+	default:
+		return nil
+	}
+	return response
+}
+
+func hasCommitted(pending *pendingWrite) bool {
+	return pending != nil && pending.State == commit.Committed
+}
+
+// isUnresolved reports whether this leader or a later one may yet commit pending, which may be nil.
+func isUnresolved(pending *pendingWrite) bool {
+	return pending != nil && (pending.State == commit.Pending ||
+		pending.State == commit.Aborted && pending.AbortRecord.State == commit.Pending)
+}
+
+func (s *Sequencer) sequenceOutcome(r *prefetchedRequest) {
+	write := s.findAttempt(r)
+	conflict, cancellation := s.outcomes.firstConflicts[r.key], s.outcomes.cancellations[r.key]
+	response := s.findCommitted(r)
+	switch {
+	case response != nil:
+	case isUnresolved(write):
+		response = &api.Response{Outcome: api.OutcomePending, Version: write.Version}
+	case r.record.Cancelled || hasCommitted(cancellation):
+		response = &api.Response{Outcome: api.OutcomeCancelled}
+	case len(s.state.Fences) > 0:
+		response = &api.Response{Outcome: api.OutcomeInDoubt}
+	case r.record.Conflict != nil || hasCommitted(conflict):
+		response = &api.Response{Outcome: api.OutcomeConflict}
+	case isUnresolved(conflict):
+		response = &api.Response{Outcome: api.OutcomePending}
+	case write != nil || (r.record.Aborted && !s.state.MayBeLost(r.record.Version)):
+		response = &api.Response{Outcome: api.OutcomeAborted}
+	default:
+		response = &api.Response{Outcome: api.OutcomeNotFound}
+	}
+	if response.Outcome == api.OutcomeNotFound {
+		err := s.checkIDOwner(r)
+		if err == nil && r.Since != (api.Position{}) {
+			err = s.checkSince(r.Since)
+		}
+		if err != nil {
+			response = &api.Response{Error: err}
+		}
+	}
+	s.answerAtOnce(response)
+}
+
+// checkIDOwner keeps a mistyped user name from getting "not found" or "cancelled". The IDs of a dropped user remain.
+func (s *Sequencer) checkIDOwner(r *prefetchedRequest) *api.Error {
+	if len(r.Key) == 0 || r.record.Found || s.findAttempt(r) != nil || s.state.FindUser(string(r.Key)) != nil {
+		return nil
+	}
+	return api.Errorf(api.CodeErr, "user %.255q does not exist, and has no write with this request ID", r.Key)
+}
+
+// sequenceCancel aborts the ID's pending write, if there is one, and logs that no attempt may take effect.
+func (s *Sequencer) sequenceCancel(r *prefetchedRequest) *api.Error {
+	cancelled := &api.Response{Outcome: api.OutcomeCancelled}
+	if committed := s.findCommitted(r); committed != nil {
+		s.answerAtOnce(committed)
+		return nil
+	}
+	if r.record.Cancelled {
+		s.answerAtOnce(cancelled)
+		return nil
+	}
+	if earlier := s.outcomes.cancellations[r.key]; s.observe(earlier) {
+		return s.answerAfterOutcome(earlier, cancelled)
+	}
+	if err := cmp.Or(s.checkIDOwner(r), s.checkAge(r), s.checkCancellation()); err != nil {
+		s.answerAtOnce(&api.Response{Error: err})
+		return nil
+	}
+	if write := s.findAttempt(r); write != nil && write.State == commit.Pending {
+		s.host.CountEvent("pending_write_cancelled")
+		s.tracker.CancelWrite(s.now, &write.Transaction)
+	}
+	s.observe(s.findAttempt(r))
+	s.host.CountEvent("cancellation_logged")
+	return s.answerAfterOutcome(s.logOutcome(logentry.Entry{Kind: logentry.KindCancel, ID: r.key}), cancelled)
+}
+
+// checkCancellation returns the reason to log no cancellation now, or nil.
+func (s *Sequencer) checkCancellation() *api.Error {
+	switch {
+	case len(s.state.Fences) > 0:
+		return errCancelInDoubt
+	case s.tracker.HasOverdueOutcome():
+		return commit.ErrOutcomeOverdue
+	default:
+		return s.checkCapacity()
+	}
+}

@@ -1,0 +1,76 @@
+package txn
+
+import (
+	"math/bits"
+
+	"github.com/tervola/quorate/internal/codec/logentry"
+	"github.com/tervola/quorate/internal/engine/commit"
+)
+
+// overlayBytesPerBucket sizes a linkTable: 524,288 buckets with the default budget.
+const overlayBytesPerBucket = 1024
+
+// linkTable is a hash table whose elements hold their own hash and their neighbours in the bucket. A lookup mostly
+// reads one empty bucket, and a removal searches nothing. It never grows, because the overlay's budget bounds its load.
+// See journal/leader-loop.md.
+type linkTable struct {
+	// buckets holds the newest link of each list. Its length is a power of two.
+	buckets []*keyLink
+	// loadedCount keeps the compiler from removing the loads of loadBuckets.
+	loadedCount int
+}
+
+// keyLink is an element of the list, in index order, of the written keys and request IDs that share a bucket.
+type keyLink struct {
+	hash         uint64
+	older, newer *keyLink
+	// owner is nil unless the link is in the table. write is nil for the link of a request ID.
+	owner *pendingWrite
+	write *logentry.Write
+	// order is nil unless owner may be suspended.
+	order *commit.KeyOrder
+}
+
+func newLinkTable(maxOverlayBytes int) linkTable {
+	return linkTable{buckets: make([]*keyLink, 1<<bits.Len(uint(maxOverlayBytes/overlayBytesPerBucket/2)))}
+}
+
+func (t *linkTable) getBucket(hash uint64) **keyLink {
+	return &t.buckets[hash&uint64(len(t.buckets)-1)]
+}
+
+// loadBuckets brings buckets into the cache. These misses overlap, and those of one lookup after another would not.
+func (t *linkTable) loadBuckets(hashes []uint64) {
+	count := 0
+	for _, hash := range hashes {
+		if *t.getBucket(hash) != nil {
+			count++
+		}
+	}
+	t.loadedCount = count
+}
+
+func (t *linkTable) insertLink(link *keyLink, owner *pendingWrite) {
+	bucket := t.getBucket(link.hash)
+	link.owner, link.older = owner, *bucket
+	if link.older != nil {
+		link.older.newer = link
+	}
+	*bucket = link
+}
+
+// removeLink does nothing if link is not in the table.
+func (t *linkTable) removeLink(link *keyLink) {
+	if link.owner == nil {
+		return
+	}
+	if link.older != nil {
+		link.older.newer = link.newer
+	}
+	if link.newer != nil {
+		link.newer.older = link.older
+	} else {
+		*t.getBucket(link.hash) = link.older
+	}
+	link.owner, link.older, link.newer = nil, nil, nil
+}

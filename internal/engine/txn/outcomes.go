@@ -1,0 +1,117 @@
+package txn
+
+import (
+	"github.com/gammazero/deque"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/logentry"
+	"github.com/tervola/quorate/internal/engine/commit"
+)
+
+// outcomeOverlay indexes the conflicts and cancellations that a prefetch may not have seen in the store. They are
+// kept apart from the writes, because they are never spilled and must not hold back a spill.
+type outcomeOverlay struct {
+	// records is in index order. Each map holds the newest record of its key.
+	records                       deque.Deque[*pendingWrite]
+	conflicts                     map[conflictKey]*pendingWrite
+	firstConflicts, cancellations map[api.RequestID]*pendingWrite
+}
+
+type conflictKey struct {
+	key         api.RequestID
+	fingerprint uint64
+}
+
+func newOutcomeOverlay() outcomeOverlay {
+	return outcomeOverlay{
+		conflicts:      map[conflictKey]*pendingWrite{},
+		firstConflicts: map[api.RequestID]*pendingWrite{},
+		cancellations:  map[api.RequestID]*pendingWrite{},
+	}
+}
+
+func (o *outcomeOverlay) add(record *pendingWrite) {
+	logged := &record.entry
+	if logged.Kind == logentry.KindCancel {
+		o.cancellations[logged.ID] = record
+	} else {
+		o.conflicts[conflictKey{logged.ID, logged.Fingerprint}] = record
+		if !logged.IsLaterConflict {
+			o.firstConflicts[logged.ID] = record
+		}
+	}
+	record.bytes = logged.EstimateSize() + pendingWriteOverheadBytes
+	record.account.Add(record.bytes)
+	o.records.PushBack(record)
+}
+
+// evict drops the records up to appliedIndex, except suspended ones.
+func (o *outcomeOverlay) evict(appliedIndex uint64) {
+	for o.records.Len() > 0 && o.records.Front().Index <= appliedIndex {
+		if record := o.records.PopFront(); !record.IsSuspended() {
+			o.remove(record)
+		}
+	}
+}
+
+func (o *outcomeOverlay) remove(record *pendingWrite) {
+	deleteIfNewest(o.conflicts, conflictKey{record.entry.ID, record.entry.Fingerprint}, record)
+	deleteIfNewest(o.firstConflicts, record.entry.ID, record)
+	deleteIfNewest(o.cancellations, record.entry.ID, record)
+	record.account.Add(-record.bytes)
+}
+
+func deleteIfNewest[Key comparable](records map[Key]*pendingWrite, key Key, record *pendingWrite) {
+	if records[key] == record {
+		delete(records, key)
+	}
+}
+
+// answerConflict answers a write whose condition failed. If the client chose the ID, other attempts may be on their
+// way, so the conflict is logged first. The attempts under a generated ID are this gateway's, on discarded streams.
+func (s *Sequencer) answerConflict(r *prefetchedRequest, conflict *logentry.Conflict) *api.Error {
+	if r.Origin == 0 {
+		s.tracker.AddRead(s.caller, describeConflict(r, conflict), s.dependencies)
+		return nil
+	}
+	if s.tracker.HasOverdueOutcome() {
+		return commit.ErrOutcomeOverdue
+	}
+	// Depending on the ID's first conflict ensures that OUTCOME finds one whenever a later one has committed.
+	isLater := r.record.Conflict != nil || s.observe(s.outcomes.firstConflicts[r.key])
+	if err := s.checkSuspension(nil); err != nil {
+		return err
+	}
+	s.host.CountEvent("conflict_logged")
+	record := s.logOutcome(logentry.Entry{
+		Kind: logentry.KindConflict, ID: r.key, Fingerprint: r.Fingerprint, Conflict: conflict, IsLaterConflict: isLater,
+	})
+	return s.answerAfterOutcome(record, describeConflict(r, conflict))
+}
+
+// logOutcome logs a conflict or a cancellation that rests on the current request's dependencies.
+func (s *Sequencer) logOutcome(logged logentry.Entry) *pendingWrite {
+	record := &pendingWrite{entry: logged, account: s.overlayBytes.GetAccount(s.caller.User)}
+	record.Caller.User = s.caller.User
+	for _, dependency := range s.dependencies {
+		record.entry.Dependencies = append(record.entry.Dependencies, dependency.Index)
+	}
+	isSuspended := s.appendEntry(record)
+	s.outcomes.add(record)
+	s.tracker.AddOutcome(s.now, &record.Transaction, s.dependencies)
+	if isSuspended {
+		s.suspendNew(record)
+	}
+	return record
+}
+
+// answerAfterOutcome sends response once record, which has not aborted, has committed.
+func (s *Sequencer) answerAfterOutcome(record *pendingWrite, response *api.Response) *api.Error {
+	s.dependencies = s.dependencies[:0]
+	if record.State == commit.Pending && s.tracker.HasOverdueOutcome() {
+		return commit.ErrOutcomeOverdue
+	}
+	s.dependencies.observe(record)
+	s.tracker.AddRead(s.caller, response, s.dependencies)
+	return nil
+}

@@ -1,0 +1,167 @@
+package txn
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/forward"
+	"github.com/tervola/quorate/internal/codec/storedvalue"
+	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/storage"
+)
+
+// readsPerJob is how many store reads one worker performs before a batch is split between workers.
+const readsPerJob = 8
+
+// Prefetch starts the reads that an open batch still needs. If awaitsHints is set, the requests that hints may serve
+// wait for AddHints.
+func (s *Sequencer) Prefetch(batch *Batch, awaitsHints bool) (isWaiting bool) {
+	jobs := jobBuilder{sequencer: s, batch: batch}
+	for i := range batch.requests {
+		r := &batch.requests[i]
+		switch {
+		case r.isPrefetched:
+		case awaitsHints && len(r.Operations) <= forward.MaxHintedOperations && r.countUnreadKeys() > 0:
+			r.awaitsHints = true
+			batch.hintWaitCount++
+		default:
+			jobs.addRequest(r)
+		}
+	}
+	jobs.startJob()
+	return batch.hintWaitCount > 0
+}
+
+// IsReading reports whether a worker has unfinished reads of the batch.
+func (b *Batch) IsReading() bool { return b.jobCount > 0 }
+
+// jobBuilder divides the reads of one batch between workers.
+type jobBuilder struct {
+	sequencer *Sequencer
+	batch     *Batch
+	requests  []*prefetchedRequest
+	readCount int
+}
+
+func (b *jobBuilder) addRequest(r *prefetchedRequest) {
+	readCount := b.sequencer.planQuery(r) + r.countUnreadKeys()
+	if readCount == 0 && !r.needsRecord {
+		r.markPrefetched()
+		return
+	}
+	// A request that may be slow shares its job with no other.
+	if readCount >= readsPerJob {
+		b.startJob()
+	}
+	b.requests = append(b.requests, r)
+	b.readCount += readCount
+	if b.readCount >= readsPerJob {
+		b.startJob()
+	}
+}
+
+func (b *jobBuilder) startJob() {
+	s, batch, requests := b.sequencer, b.batch, b.requests
+	if len(requests) == 0 {
+		return
+	}
+	b.requests, b.readCount = nil, 0
+	batch.jobCount++
+	reader := &prefetcher{
+		host: s.host, store: s.store, awaitedTables: s.awaitedTables, isSpilled: s.getStoredIndex() > s.appliedIndex,
+	}
+	host.RunChecked(s.host, host.QueueRead, "prefetch", func() error { return reader.readAll(requests) }, func() {
+		batch.jobCount--
+		s.ReadLoad.addSample(reader.keyCount, reader.keyDuration)
+		for _, r := range requests {
+			r.markPrefetched()
+		}
+	})
+}
+
+// planQuery returns the cost of r.query, in point reads.
+func (s *Sequencer) planQuery(r *prefetchedRequest) (readCount int) {
+	switch {
+	case r.query == nil:
+		return 0
+	case r.Kind == api.KindRange:
+		r.rangeLimit = forward.GetRowLimit(r.Request) + s.countSpareRows(r.Request)
+		return readsPerJob
+	case r.Kind == api.KindAwait:
+		r.needsAwaitedTables = s.mayBeBelowMinimum(r) && !s.staysInOverlay(r.Position)
+	}
+	return 1
+}
+
+// prefetcher runs one job outside the state machine, so it holds only immutable or concurrent state.
+type prefetcher struct {
+	host          host.Host
+	store         storage.Store
+	awaitedTables *awaitedTableReader
+	isSpilled     bool
+	// The job has spent keyDuration on reading keyCount keys.
+	keyCount    int
+	keyDuration time.Duration
+}
+
+func (p *prefetcher) readAll(requests []*prefetchedRequest) error {
+	for _, r := range requests {
+		if err := p.read(r); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// read looks up a position before any row, so that the rows include a merged write that it finds.
+func (p *prefetcher) read(r *prefetchedRequest) error {
+	if r.query != nil && r.namesPosition() {
+		if err := p.readPosition(r); err != nil {
+			return err
+		}
+	}
+	if r.Kind == api.KindRange && r.keys[0].table != 0 {
+		return p.readRange(r)
+	}
+	keyCount, start := r.countUnreadKeys(), p.host.Now()
+	err := readPoints(p.store, r, storedvalue.ReadOptions{Spilled: p.isSpilled})
+	if keyCount > 0 {
+		p.keyCount += keyCount
+		p.keyDuration += p.host.Now() - start
+	}
+	return err
+}
+
+func (p *prefetcher) readRange(r *prefetchedRequest) (err error) {
+	r.rows, r.next, err = p.store.ReadRange(storage.RangeQuery{
+		Table: r.keys[0].table, Start: r.Key, End: r.End, Limit: r.rangeLimit, Reverse: r.Reverse, Spilled: p.isSpilled,
+		StopBytes: r.ReplyAllowance, SpareCount: r.rangeLimit - forward.GetRowLimit(r.Request),
+		MaxStepCount: forward.GetMaxStepCount(r.Request),
+	})
+	if errors.Is(err, storage.ErrStepLimit) {
+		r.requiredAllowance = forward.FindStepAllowance(r.Request)
+		return nil
+	}
+	stored := api.Response{Rows: r.rows[:min(len(r.rows), max(r.Limit, 0))], Next: r.next}
+	r.requiredAllowance = forward.FindRequiredAllowance(r.Request, &stored)
+	if r.requiredAllowance > 0 {
+		r.rows = nil
+	}
+	return err
+}
+
+func (p *prefetcher) readPosition(r *prefetchedRequest) error {
+	aborted, err := p.store.ListAborted(r.Position.Index, r.Position.Index)
+	if err != nil {
+		return err
+	}
+	r.isAborted = len(aborted) > 0
+	r.mergedIndex, err = p.store.GetMergedIndex(r.Position)
+	if err == nil && r.needsAwaitedTables {
+		index := cmp.Or(r.mergedIndex, r.Position.Index)
+		r.awaitedTables, r.refusal, err = p.awaitedTables.readTables(p.host.Now(), r.User, index)
+	}
+	return err
+}

@@ -1,0 +1,113 @@
+package txn
+
+import (
+	"github.com/gammazero/deque"
+
+	"github.com/tervola/quorate/internal/engine/commit"
+	"github.com/tervola/quorate/internal/host"
+)
+
+// A read can take long: a range over many tombstones, or a row on a busy disk. Only the requests of one session have
+// an order, so the other sessions of its stream overtake it, as those of other streams always do. A request that is not
+// ready starts a list of its session, which the session's later requests join. Each request is visited at most twice,
+// however long it waits.
+
+// Queue orders the requests of one gateway stream.
+type Queue struct {
+	Deferrals Deferrals
+
+	client commit.Client
+	// lastWaiting holds the end of each session's list.
+	lastWaiting map[uint64]*prefetchedRequest
+	// ready holds the first requests of lists, once they are prefetched or abandoned.
+	ready deque.Deque[*prefetchedRequest]
+}
+
+// NewQueue returns a Queue whose responses go to client, at once or later.
+func NewQueue(client commit.Client) *Queue {
+	return &Queue{client: client, lastWaiting: map[uint64]*prefetchedRequest{}}
+}
+
+// Admit continues with the requests of an open batch, whose predecessors in the stream are admitted.
+// It sequences those that are ready, until they have used up operationBudget, and reports whether it has
+// reached the end of the batch. The batch is released once all its requests are sequenced.
+func (s *Sequencer) Admit(now host.Time, q *Queue, batch *Batch, operationBudget *int) (isAdmitted bool) {
+	s.prepareSequencing(now)
+	if batch.queue == nil {
+		batch.queue = q
+		s.overlay.links.loadBuckets(batch.hashes)
+	}
+	for ; batch.admittedCount < len(batch.requests); batch.admittedCount++ {
+		if *operationBudget <= 0 {
+			return false
+		}
+		r := &batch.requests[batch.admittedCount]
+		*operationBudget -= len(r.keys)
+		switch last := q.lastWaiting[r.Session]; {
+		case last != nil:
+			last.nextInSession, q.lastWaiting[r.Session] = r, r
+		case r.isPrefetched:
+			s.sequenceOnce(q, r)
+		default:
+			r.isFirstInSession = true
+			if r.Session != 0 {
+				q.lastWaiting[r.Session] = r
+			}
+		}
+	}
+	batch.releaseIfSequenced()
+	return true
+}
+
+// SequenceReady sequences the admitted requests that no longer wait, until they have used up operationBudget.
+func (s *Sequencer) SequenceReady(now host.Time, q *Queue, operationBudget *int) {
+	if q.ready.Len() > 0 {
+		s.prepareSequencing(now)
+	}
+	for q.ready.Len() > 0 && *operationBudget > 0 {
+		r := q.ready.PopFront()
+		if !r.isSequenced {
+			*operationBudget -= len(r.keys)
+			s.sequenceOnce(q, r)
+			r.batch.releaseIfSequenced()
+		}
+		next := r.nextInSession
+		r.nextInSession = nil
+		if next == nil {
+			delete(q.lastWaiting, r.Session)
+		} else if next.isPrefetched || next.isSequenced {
+			q.ready.PushBack(next)
+		} else {
+			next.isFirstInSession = true
+		}
+	}
+}
+
+func (b *Batch) releaseIfSequenced() {
+	if b.sequencedCount == len(b.requests) {
+		b.Release()
+	}
+}
+
+// Abandon releases the batch, and lets the later requests of its sessions continue without its unsequenced ones.
+func (b *Batch) Abandon() {
+	for i := range b.requests {
+		r := &b.requests[i]
+		r.isSequenced, r.awaitsHints = true, false
+		r.endWait()
+	}
+	b.hintWaitCount = 0
+	b.Release()
+}
+
+func (r *prefetchedRequest) markPrefetched() {
+	r.isPrefetched = true
+	r.endWait()
+}
+
+func (r *prefetchedRequest) endWait() {
+	if r.isFirstInSession {
+		r.isFirstInSession = false
+		r.batch.queue.ready.PushBack(r)
+	}
+}

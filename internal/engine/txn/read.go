@@ -1,0 +1,89 @@
+package txn
+
+import (
+	"bytes"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/forward"
+	"github.com/tervola/quorate/internal/codec/storedvalue"
+)
+
+// A range prefetches spare rows beyond its limit, because unapplied deletes may remove some: minSpareRows,
+// and one for each such delete up to one per spareRowBytes of its allowance. If they are too few, the read
+// is deferred, or at the maximum allowance its page is short.
+const minSpareRows, spareRowBytes = 4, 64
+
+func (s *Sequencer) countSpareRows(request *api.Request) int {
+	return minSpareRows + min(s.overlay.deleteCount, request.ReplyAllowance/spareRowBytes)
+}
+
+func (s *Sequencer) sequenceRead(r *prefetchedRequest) *api.Error {
+	if r.requiredAllowance > 0 {
+		return nil
+	}
+	key := &r.keys[0]
+	t, err := s.catalog.resolve(r.Table, key.table)
+	if err != nil {
+		return err
+	}
+	if r.Consistency == api.After && r.Position != (api.Position{}) {
+		if _, err := s.resolvePosition(r); err != nil {
+			return err
+		}
+	}
+	if t.hasSynchronousFence && r.Consistency != api.Stale {
+		return t.fenceError
+	}
+	response := api.Response{InDoubt: t.fenceError != nil}
+	if r.Kind == api.KindGet {
+		s.readKey(key, r.Key)
+		response.Found, response.Value, response.Version = key.value.Found, key.value.Data, key.value.Version
+		response.ExpiresAt = key.value.ExpiresAt
+	} else {
+		response.Rows, response.Next = s.mergeRange(r, t.ID)
+	}
+	if r.requiredAllowance = forward.FindRequiredAllowance(r.Request, &response); r.requiredAllowance == 0 {
+		s.tracker.AddRead(s.caller, &response, s.dependencies)
+	}
+	return nil
+}
+
+// mergeRange applies the overlay to the span that the prefetch covered, until the page reaches the request's
+// limit or api.MaxRangeBytes. The read depends on the newest write to each key up to its cursor.
+func (s *Sequencer) mergeRange(r *prefetchedRequest, table api.TableID) (page []api.Row, next []byte) {
+	selector := keySelector{table: table, start: r.Key, end: r.End, isReverse: r.Reverse, limit: r.rangeLimit + 1}
+	if len(r.next) > 0 && r.Reverse {
+		selector.start = r.next
+	} else if len(r.next) > 0 {
+		selector.end = r.next
+	}
+	stored, written := r.rows, s.overlay.selectKeys(&selector)
+	// If the selection is truncated, the page must end before its last key.
+	isTruncated := len(written) == selector.limit
+	page = make([]api.Row, 0, min(r.Limit, len(stored)+len(written)))
+	var previousKey []byte
+	for size := 0; len(stored)+len(written) > 0; {
+		row, isPresent := api.Row{}, false
+		if len(written) == 0 || len(stored) > 0 && selector.compareKeys(stored[0].Key, written[0]) <= 0 {
+			row, isPresent, stored = stored[0], true, stored[1:]
+		}
+		if len(written) > 0 && (!isPresent || bytes.Equal(row.Key, written[0])) {
+			row.Key, written = written[0], written[1:]
+			hash := s.catalog.seed.hashKey(table, row.Key)
+			if link := s.overlay.find(hash, table, row.Key, &s.dependencies); link != nil {
+				row.Value, row.Version, isPresent = link.write.Value, link.owner.Version, !link.write.Delete
+				row.ExpiresAt = link.write.ExpiresAt
+			}
+		}
+		if isPresent && (len(page) == r.Limit || size >= api.MaxRangeBytes) || isTruncated && len(written) == 0 {
+			if r.Reverse {
+				return page, previousKey
+			}
+			return page, row.Key
+		}
+		if previousKey = row.Key; isPresent {
+			page, size = append(page, row), size+len(row.Key)+storedvalue.GetSize(row.Value)
+		}
+	}
+	return page, r.next
+}

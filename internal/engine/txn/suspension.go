@@ -1,0 +1,161 @@
+package txn
+
+import (
+	"github.com/tidwall/btree"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/logentry"
+	"github.com/tervola/quorate/internal/engine/commit"
+)
+
+const (
+	// Suspended entries may take one part in suspendedShare of the overlay's budget.
+	suspendedShare = 8
+	// maxPassKeys bounds what one pass resumes or releases, so that a returning replica delays no other request.
+	maxPassKeys = 256
+)
+
+var errSuspendedFull = api.Errorf(api.CodeRefused,
+	"overload: this user's share of the leader's memory budget for writes that wait for a lagging node is full")
+
+// suspendedSet holds the entries that commit.Tracker has suspended. They stay in their overlay after the applied
+// index has passed them, until their copy or their abort record is applied too.
+type suspendedSet struct {
+	byIndex map[uint64]*pendingWrite
+	// keys holds the written keys in order, so that a range visits only its own.
+	keys *btree.BTreeG[suspendedKey]
+	// lastResumeIndex is the index of the newest copy.
+	lastResumeIndex uint64
+	// isReleasing says that the last release has reached maxPassKeys.
+	isReleasing bool
+}
+
+type suspendedKey struct {
+	tableKey
+	writeCount int
+}
+
+func newSuspendedSet() suspendedSet {
+	isLess := func(left, right suspendedKey) bool { return compareTableKeys(left.tableKey, right.tableKey) < 0 }
+	keys := btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true})
+	return suspendedSet{byIndex: map[uint64]*pendingWrite{}, keys: keys}
+}
+
+// countKeys adds pending's keys if sign is 1, and removes them if it is -1.
+func (s *suspendedSet) countKeys(pending *pendingWrite, sign int) {
+	for _, write := range pending.entry.Writes {
+		counted := suspendedKey{tableKey: tableKey{write.Table, write.Key}}
+		previous, _ := s.keys.Get(counted)
+		counted.writeCount = previous.writeCount + sign
+		if counted.writeCount == 0 {
+			s.keys.Delete(counted)
+		} else {
+			s.keys.Set(counted)
+		}
+	}
+}
+
+// visitQueue visits the entries that take returns, up to maxPassKeys. It reports whether take may have more.
+func (s *suspendedSet) visitQueue(take func() *commit.Transaction, visit func(*pendingWrite)) (hasMore bool) {
+	for keyCount := 0; keyCount < maxPassKeys; {
+		write := take()
+		if write == nil {
+			return false
+		}
+		pending := s.byIndex[write.Index]
+		keyCount += max(len(pending.links), 1)
+		visit(pending)
+	}
+	return true
+}
+
+func (s *Sequencer) addSuspended(pending *pendingWrite) {
+	set := &s.overlay.suspended
+	set.byIndex[pending.Index] = pending
+	set.countKeys(pending, 1)
+	s.suspendedBytes.GetAccount(pending.Caller.User).Add(pending.bytes)
+}
+
+func (s *Sequencer) waitsForSuspended() bool {
+	return commit.HasSuspended(s.dependencies) || commit.HasSuspendedPredecessor(s.predecessors)
+}
+
+// appendEntry logs the current request's entry. If that waits for a suspended one, its own frame suspends it.
+func (s *Sequencer) appendEntry(pending *pendingWrite) (isSuspended bool) {
+	isSuspended = s.waitsForSuspended()
+	if isSuspended {
+		s.appender.Suspend(s.appender.GetLastIndex() + 1)
+	}
+	pending.Index = s.appender.Append(&pending.entry)
+	return isSuspended
+}
+
+// suspendNew completes appendEntry once the tracker has the entry.
+func (s *Sequencer) suspendNew(pending *pendingWrite) {
+	s.tracker.Suspend(&pending.Transaction, pending.Index)
+	s.addSuspended(pending)
+}
+
+// checkSuspension refuses an entry that would be suspended beyond the budget. writeScope is nil for an outcome record.
+func (s *Sequencer) checkSuspension(writeScope *commit.Scope) *api.Error {
+	if s.suspendedBytes.GetAccount(s.caller.User).HasRoom(0) {
+		return nil
+	}
+	if s.waitsForSuspended() || writeScope != nil && s.tracker.IsLagging(writeScope) {
+		return errSuspendedFull
+	}
+	return nil
+}
+
+// AdvanceSuspension logs the suspensions and resumptions that the tracker's last Advance has made due. It reports
+// whether any remain, or any release.
+func (s *Sequencer) AdvanceSuspension() (hasMore bool) {
+	set := &s.overlay.suspended
+	hasMore = set.visitQueue(s.tracker.TakeResumable, s.resume) || set.isReleasing
+	suspended := s.tracker.SuspendLagging(s.appender.GetLastIndex() + 1)
+	for _, write := range suspended {
+		s.appender.Suspend(write.Index)
+		pending := s.overlay.findByIndex(write.Index)
+		if pending == nil {
+			pending = s.outcomes.records.At(findOffset(&s.outcomes.records, write.Index))
+		}
+		s.addSuspended(pending)
+	}
+	if len(suspended) > 0 {
+		s.host.CountEvent("write_suspended")
+		s.appender.Append(&logentry.Entry{Kind: logentry.KindNoop})
+	}
+	return hasMore
+}
+
+func (s *Sequencer) resume(pending *pendingWrite) {
+	resumed := pending.entry
+	resumed.Dependencies = nil
+	if resumed.Kind == logentry.KindWrite {
+		resumed = logentry.NewCopy(logentry.KindResumed, &pending.entry, pending.Version)
+	}
+	index := s.appender.Append(&resumed)
+	s.host.CountEvent("write_resumed")
+	s.tracker.Resume(&pending.Transaction, index)
+	s.overlay.suspended.lastResumeIndex = index
+	s.hintFilter.recordWrite(pending, index)
+}
+
+// releaseSuspended evicts the suspended entries whose outcome every prefetch sees at appliedIndex.
+func (s *Sequencer) releaseSuspended(appliedIndex uint64) {
+	set := &s.overlay.suspended
+	takeApplied := func() *commit.Transaction { return s.tracker.TakeApplied(appliedIndex) }
+	set.isReleasing = set.visitQueue(takeApplied, s.release)
+}
+
+func (s *Sequencer) release(pending *pendingWrite) {
+	set := &s.overlay.suspended
+	delete(set.byIndex, pending.Index)
+	set.countKeys(pending, -1)
+	s.suspendedBytes.GetAccount(pending.Caller.User).Add(-pending.bytes)
+	if pending.entry.Kind == logentry.KindWrite {
+		s.overlay.remove(pending)
+	} else {
+		s.outcomes.remove(pending)
+	}
+}

@@ -1,0 +1,149 @@
+// Package feed serves CHANGES from a node's own log, up to its applied position. Applied entries are
+// never rolled back and are the same on every node, so a cursor stays valid across nodes and failovers.
+// See journal/change-feed.md.
+package feed
+
+import (
+	"context"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/sleep"
+	"github.com/tervola/quorate/internal/codec/logentry"
+	"github.com/tervola/quorate/internal/flow/fairshare"
+	"github.com/tervola/quorate/internal/frontend/feed/cursor"
+	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/storage"
+)
+
+const (
+	// maxConcurrentReads bounds the cores and the memory that consumers take from the commit path.
+	maxConcurrentReads = 2
+	pollInterval       = 10 * time.Millisecond
+	// applyTimeout bounds the wait for the node to apply writes that a client may already know of.
+	applyTimeout = 500 * time.Millisecond
+)
+
+// Log is the part of storage.Log that the feed reads.
+type Log interface {
+	LoadState(afterIndex uint64) (storage.LogState, error)
+	Read(index uint64, maxBytes int) ([]logentry.Frame, error)
+}
+
+// Store is the part of store.Store that says which logged writes had an effect.
+type Store interface {
+	GetApplied() api.Position
+	GetNextTable() api.TableID
+	GetLastWriteIndex(table *api.TableID) uint64
+	ListAborted(firstIndex, lastIndex uint64) ([]uint64, error)
+	ListSuperseded(index uint64) ([]uint32, error)
+}
+
+// Cluster is the part of frontend.Server that gives access to the control state, the write leader and the dictionaries.
+type Cluster interface {
+	GetState() *metadata.State
+	Execute(ctx context.Context, request *api.Request) (api.Response, error)
+	DecodeValue(stored []byte) ([]byte, *api.Error)
+}
+
+// Feed implements frontend.Feed.
+type Feed struct {
+	log           Log
+	store         Store
+	cluster       Cluster
+	readSlots     fairshare.Queue
+	lagMark       lagMark
+	cache         frameCache
+	unappliedScan unappliedScan
+	waitSet       waitSet
+}
+
+// New returns a Feed.
+func New(log Log, store Store, cluster Cluster) *Feed {
+	return &Feed{
+		log: log, store: store, cluster: cluster,
+		readSlots: fairshare.Queue{SlotCount: maxConcurrentReads},
+	}
+}
+
+// ReadChanges implements frontend.Feed. A page is empty only if no applied write follows the cursor.
+// Pages share their keys and values, so the caller must not modify them. A page takes ctx's fairshare.Turn before it
+// grows beyond api.SmallPageBytes.
+func (f *Feed) ReadChanges(ctx context.Context, request api.ChangesRequest) (api.ChangesPage, error) {
+	blockDeadline := time.Now().Add(request.Block)
+	reader := pageReader{Feed: f, request: request, page: api.ChangesPage{Next: request.After}}
+	reader.turn = fairshare.GetTurn(ctx)
+	if err := reader.readApplied(ctx); err != nil || reader.isFull() {
+		return reader.page, err
+	}
+	var err error
+	if len(reader.page.Changes) > 0 || request.Block < applyTimeout {
+		err = reader.readLatestWrites(ctx)
+	}
+	if err == nil && len(reader.page.Changes) == 0 && request.Block > 0 {
+		err = reader.waitForChanges(ctx, blockDeadline)
+	}
+	if applied := f.store.GetApplied(); err == nil && (applied.Index < request.After.Index || applied.Epoch < request.After.Epoch) {
+		err = cursor.NewBehindError(request.After, applied)
+	}
+	if err == nil && reader.page.Next == request.After {
+		err = f.checkLeader(ctx)
+	}
+	return reader.page, err
+}
+
+// findLatestWrite sets latestIndex and latestFoundAt, unless they are set.
+func (r *pageReader) findLatestWrite() (err error) {
+	if r.latestFoundAt.IsZero() {
+		r.latestIndex, err = r.findLastUnappliedWrite()
+		r.latestFoundAt = time.Now()
+	}
+	return err
+}
+
+// readLatestWrites waits for what is logged but not applied. Apply follows the acknowledgement, so that may include
+// the client's own latest write.
+func (r *pageReader) readLatestWrites(ctx context.Context) error {
+	if err := r.findLatestWrite(); err != nil {
+		return err
+	}
+	index := max(r.latestIndex, r.request.After.Index)
+	// The interval grows, so that a cursor from the future costs few wakeups.
+	for waited := time.Since(r.latestFoundAt); waited < applyTimeout && r.store.GetApplied().Index < index; {
+		interval := min(max(pollInterval, waited/2), applyTimeout-waited)
+		if !sleep.For(ctx, interval) {
+			break
+		}
+		waited += interval
+	}
+	return r.readApplied(ctx)
+}
+
+// waitForChanges returns once the page has a change, deadline has passed or ctx has ended.
+func (r *pageReader) waitForChanges(ctx context.Context, deadline time.Time) (err error) {
+	blockContext, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	for isLast := false; !isLast && err == nil && len(r.page.Changes) == 0; {
+		isLast = blockContext.Err() != nil
+		wait := r.joinWait(r.request.Table)
+		err = r.readApplied(ctx)
+		if !isLast && err == nil && len(r.page.Changes) == 0 {
+			var retry <-chan time.Time
+			if r.isBehind {
+				retry = time.After(pollInterval)
+			}
+			select {
+			case <-wait.ended:
+				err = wait.err
+			case <-retry:
+			case <-blockContext.Done():
+			}
+		}
+		idleThrough := r.leaveWait(wait)
+		isCovered := r.namesAllTables(wait.state) && r.page.Next.Index >= wait.startIndex
+		if err == nil && len(r.page.Changes) == 0 && isCovered {
+			r.skipTo(idleThrough)
+		}
+	}
+	return err
+}

@@ -1,0 +1,198 @@
+package feed
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidwall/btree"
+
+	"github.com/tervola/quorate/internal/codec/logentry"
+	"github.com/tervola/quorate/internal/codec/storedvalue"
+	"github.com/tervola/quorate/internal/flow/fairshare"
+	"github.com/tervola/quorate/internal/storage"
+)
+
+const (
+	readBytes = 256 << 10
+	// The cache is emptied at maxCacheBytes, and after cacheLifetime. So an idle feed holds no memory, and no frame
+	// is served for long after the log has dropped it.
+	maxCacheBytes = 32 << 20
+	cacheLifetime = time.Second
+	// entryOverheadBytes approximates a decoded entry beyond its encoding.
+	entryOverheadBytes = 256
+)
+
+// sharedFrame is decoded by the first consumer that needs it. Its entries must not be modified.
+type sharedFrame struct {
+	logentry.Frame
+	decode func() ([]logentry.Entry, error)
+	// rows maps each *entry.Write that a consumer has selected to its *sharedRow.
+	rows sync.Map
+}
+
+// sharedRow holds a write's key and decompressed value. Neither refers to the frame, which a page would keep alive.
+type sharedRow struct{ key, value []byte }
+
+// loadRow decompresses write, which belongs to frame, for the first consumer that needs it.
+func (f *Feed) loadRow(frame *sharedFrame, write *logentry.Write) (*sharedRow, error) {
+	cached, isCached := frame.rows.Load(write)
+	if isCached {
+		return cached.(*sharedRow), nil
+	}
+	value, err := f.cluster.DecodeValue(write.Value)
+	if err != nil {
+		return nil, err
+	}
+	if !storedvalue.IsCompressed(write.Value) {
+		value = bytes.Clone(value)
+	}
+	row := &sharedRow{key: bytes.Clone(write.Key), value: value}
+	frame.rows.Store(write, row)
+	f.cache.addBytes(entryOverheadBytes + len(row.key) + len(row.value))
+	return row, nil
+}
+
+// frameCache lets the consumers at the end of the log share one read, decode and decompression. It holds only applied
+// frames, which never change.
+type frameCache struct {
+	mutex sync.Mutex
+	// frames is keyed by last index.
+	frames    btree.Map[uint64, *sharedFrame]
+	byteCount int
+}
+
+// listFrames returns consecutive frames of about readBytes, from the one that holds index.
+func (c *frameCache) listFrames(index uint64) (frames []*sharedFrame) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	size := 0
+	c.frames.Ascend(index, func(_ uint64, frame *sharedFrame) bool {
+		if frame.FirstIndex > index {
+			return false
+		}
+		frames = append(frames, frame)
+		index = frame.LastIndex + 1
+		size += len(frame.Data)
+		return size < readBytes
+	})
+	return frames
+}
+
+func (c *frameCache) addFrame(frame *sharedFrame) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.frames.Len() == 0 {
+		time.AfterFunc(cacheLifetime, c.expireFrames)
+	}
+	c.frames.Set(frame.LastIndex, frame)
+	c.addBytesLocked(len(frame.Data))
+}
+
+func (c *frameCache) addBytes(count int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.addBytesLocked(count)
+}
+
+func (c *frameCache) addBytesLocked(count int) {
+	c.byteCount += count
+	if c.byteCount > maxCacheBytes {
+		c.frames.Clear()
+		c.byteCount = 0
+	}
+}
+
+func (c *frameCache) expireFrames() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.frames.Clear()
+	c.byteCount = 0
+}
+
+func (c *frameCache) shareFrame(frame logentry.Frame) *sharedFrame {
+	return &sharedFrame{Frame: frame, decode: sync.OnceValues(func() ([]logentry.Entry, error) {
+		entries, err := new(logentry.Decoder).Decode(&frame)
+		size := 0
+		for i := range entries {
+			size += entryOverheadBytes + entries[i].EstimateSize()
+		}
+		c.addBytes(size)
+		return entries, err
+	})}
+}
+
+// visitFrames visits about readBytes of frames, from the one that holds index. It reports whether there
+// were any, and visit returned true for all of them.
+func (f *Feed) visitFrames(ctx context.Context, index uint64, visit func(*sharedFrame) (bool, error)) (bool, error) {
+	release, err := f.readSlots.Acquire(ctx, fairshare.GetOwner(ctx))
+	if err != nil {
+		return false, err
+	}
+	defer release()
+	frames, err := f.loadFrames(index)
+	hasMore := len(frames) > 0
+	for i := 0; err == nil && hasMore && i < len(frames); i++ {
+		hasMore, err = visit(frames[i])
+	}
+	return hasMore, err
+}
+
+func (f *Feed) loadFrames(index uint64) ([]*sharedFrame, error) {
+	appliedIndex, history := f.store.GetApplied().Index, f.cluster.GetState().History
+	shared := f.cache.listFrames(index)
+	if len(shared) > 0 {
+		return shared, nil
+	}
+	frames, err := f.log.Read(index, readBytes)
+	for _, frame := range frames {
+		// During a rebuild the store may be ahead of a log that is not yet reset.
+		if frame.LastIndex > appliedIndex || !history.Contains(frame.Last()) {
+			break
+		}
+		shared = append(shared, f.cache.shareFrame(frame))
+		f.cache.addFrame(shared[len(shared)-1])
+	}
+	return shared, err
+}
+
+// unappliedScan lets concurrent callers share a scan that began after each of them had called.
+type unappliedScan struct {
+	startedCount atomic.Uint64
+	// mutex is held during a scan, and guards its result.
+	mutex     sync.Mutex
+	lastIndex uint64
+	err       error
+}
+
+// findLastUnappliedWrite returns the index of the last write in the first unapplied frames, or 0.
+func (f *Feed) findLastUnappliedWrite() (uint64, error) {
+	scan := &f.unappliedScan
+	startedCount := scan.startedCount.Load()
+	scan.mutex.Lock()
+	defer scan.mutex.Unlock()
+	if scan.startedCount.CompareAndSwap(startedCount, startedCount+1) {
+		scan.lastIndex, scan.err = f.scanUnapplied()
+	}
+	return scan.lastIndex, scan.err
+}
+
+func (f *Feed) scanUnapplied() (uint64, error) {
+	frames, err := f.log.Read(f.store.GetApplied().Index+1, readBytes)
+	if errors.Is(err, storage.ErrTrimmed) {
+		return 0, nil // Those frames have been applied meanwhile.
+	}
+	var decoder logentry.Decoder
+	for i := len(frames) - 1; i >= 0 && err == nil; i-- {
+		var entries []logentry.Entry
+		entries, err = decoder.Decode(&frames[i])
+		if slices.ContainsFunc(entries, func(logged logentry.Entry) bool { return len(logged.Writes) > 0 }) {
+			return frames[i].LastIndex, err
+		}
+	}
+	return 0, err
+}

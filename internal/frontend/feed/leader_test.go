@@ -1,0 +1,67 @@
+package feed_test
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/frontend/feed"
+)
+
+// mockLeader answers each request for the leader's position with respond.
+type mockLeader struct {
+	feed.Cluster
+	respond      func() (api.Position, error)
+	requestCount atomic.Int64
+}
+
+func (l *mockLeader) Execute(context.Context, *api.Request) (api.Response, error) {
+	l.requestCount.Add(1)
+	position, err := l.respond()
+	return api.Response{Version: position}, err
+}
+
+func TestBlockedConsumersAreRefusedByANodeThatCannotFollowTheLeader(t *testing.T) {
+	const consumerCount, faultDelay = 100, 10 * time.Second
+	applied := api.Position{Epoch: 1, Index: 1}
+	for expected, fault := range map[string]func() (api.Position, error){
+		"REFUSED no leader": func() (api.Position, error) {
+			return api.Position{}, api.Errorf(api.CodeRefused, "no leader")
+		},
+		"REFUSED this node is behind position 1:2": func() (api.Position, error) {
+			return api.Position{Epoch: 1, Index: 2}, nil
+		},
+	} {
+		t.Run(expected, func(t *testing.T) {
+			f := newFixture(t)
+			f.applyFrame(newPut(bookings, "a"))
+			synctest.Test(t, func(t *testing.T) {
+				faultTime := time.Now().Add(faultDelay)
+				leader := &mockLeader{Cluster: f, respond: func() (api.Position, error) {
+					if time.Now().Before(faultTime) {
+						return applied, nil
+					}
+					return fault()
+				}}
+				changes := feed.New(f.log, f.store, leader)
+				var consumers sync.WaitGroup
+				for range consumerCount {
+					consumers.Go(func() {
+						request := api.ChangesRequest{After: applied, Limit: 1, Block: api.MaxChangesBlock}
+						_, err := changes.ReadChanges(t.Context(), request)
+						assert.ErrorContains(t, err, expected)
+						assert.WithinRange(t, time.Now(), faultTime, faultTime.Add(6*time.Second))
+					})
+				}
+				consumers.Wait()
+				assert.Less(t, leader.requestCount.Load(), int64(consumerCount/2), "the consumers share each request")
+			})
+		})
+	}
+}

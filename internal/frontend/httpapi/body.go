@@ -1,0 +1,141 @@
+package httpapi
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/strictjson"
+	"github.com/tervola/quorate/internal/frontend/clientlistener"
+	"github.com/tervola/quorate/internal/frontend/respserver"
+	"github.com/tervola/quorate/internal/metadata/auth"
+)
+
+// The routes whose bodies may exceed maxSmallBodyBytes, besides adminPattern.
+const putPattern, transactionPattern = "POST /v1/put", "POST /v1/txn"
+
+const (
+	// The limits admit the largest request even if JSON escapes every byte as \u00XX.
+	maxBodyBytes      = 7 * api.MaxTransactionBytes
+	maxPutBodyBytes   = 7 * api.MaxValueBytes
+	maxSmallBodyBytes = 64 << 10
+	// maxTokenCount exceeds that of a transaction whose every operation has every field.
+	maxTokenCount = 40 * api.MaxOperations
+	// A body of up to freeBodyBytes is neither charged to the input budget nor measured before it is decoded.
+	freeBodyBytes = 4 << 10
+	bodyTimeout   = time.Minute
+)
+
+// runWithBody reads the request body within the user's limit and the input budget, and runs the operation.
+func (e *exchange) runWithBody(writer http.ResponseWriter, run operation) (any, error) {
+	controller := http.NewResponseController(writer)
+	_ = controller.SetReadDeadline(time.Now().Add(bodyTimeout)) // Every server connection supports it.
+	e.bodyHold = e.access.NewInputHold(e.abortConnection)
+	defer e.dropBody()
+	source := &pacedBody{e.request.Body, e.request.Context(), e.access.GetOwner(), &e.handler.bodyTurns, unpacedBytes}
+	if err := e.readBody(source); err != nil {
+		e.dropBody()
+		// Most clients read the reply only after they have sent the whole body.
+		_, _ = io.CopyN(io.Discard, source, 2*maxBodyBytes)
+		return nil, err
+	}
+	_ = controller.SetReadDeadline(time.Time{})
+	// Until here the connection could be replaced, so slow bodies keep no other client out.
+	if accepted := clientlistener.FindConn(e.request.Context()); accepted != nil {
+		if err := e.handler.config.Backend.IdentifyConnection(accepted, e.access.GetOwner().User); err != nil {
+			writer.Header().Set("Connection", "close")
+			return nil, api.Errorf(api.CodeRefused, "%v", err)
+		}
+	}
+	e.body = bytes.TrimPrefix(e.body, []byte("\ufeff"))
+	return run(e)
+}
+
+// getBodyLimit returns the size of the largest body that the user could use on this route.
+func (e *exchange) getBodyLimit() int {
+	switch pattern := e.request.Pattern; {
+	case pattern == adminPattern:
+		return e.access.GetMaxAdminBytes()
+	case pattern == transactionPattern && e.access.GetHighestRight() >= auth.Write:
+		return maxBodyBytes
+	case pattern == transactionPattern && e.access.GetHighestRight() == auth.Read, // The keys of checks are as large.
+		pattern == putPattern && e.access.GetHighestRight() >= auth.Write:
+		return maxPutBodyBytes
+	default:
+		return maxSmallBodyBytes
+	}
+}
+
+func (e *exchange) checkBodySize(size int64) error {
+	if size <= freeBodyBytes {
+		return nil
+	}
+	switch limit := e.getBodyLimit(); {
+	case size <= int64(limit):
+		return nil
+	case e.request.Pattern == putPattern && limit < maxPutBodyBytes:
+		return api.Errorf(api.CodeNoPerm, "user %q lacks the write right on every table", e.access.GetOwner().User)
+	default:
+		return fmt.Errorf("request body is too large: the limit for this operation and user is %d bytes", limit)
+	}
+}
+
+// readBody allocates only as the body arrives, so a declared length reserves nothing.
+func (e *exchange) readBody(source io.Reader) error {
+	declaredSize := e.request.ContentLength
+	for {
+		if err := e.checkBodySize(max(declaredSize, int64(len(e.body)))); err != nil {
+			return err
+		}
+		if len(e.body) == cap(e.body) {
+			size := min(max(4*len(e.body), freeBodyBytes), maxBodyBytes+1)
+			if declaredSize >= int64(len(e.body)) {
+				size = min(size, int(declaredSize)+1)
+			}
+			if size > freeBodyBytes && !e.bodyHold.Resize(e.access.GetOwner(), size) {
+				return respserver.ErrInputOverload
+			}
+			e.body = append(make([]byte, 0, size), e.body...)
+		}
+		count, err := source.Read(e.body[len(e.body):cap(e.body)])
+		e.body = e.body[:len(e.body)+count]
+		if errors.Is(err, io.EOF) {
+			return e.checkBodySize(int64(len(e.body)))
+		}
+		if err != nil {
+			return fmt.Errorf("read request body: %w", err)
+		}
+	}
+}
+
+// decodeBody drops the body, because the gateway charges the decoded request to its own budget.
+func (e *exchange) decodeBody(message any) error {
+	defer e.dropBody()
+	err := e.runCodec(len(e.body), func() error {
+		if len(e.body) > freeBodyBytes {
+			if err := strictjson.CheckSize(e.body, api.MaxOperations, maxTokenCount); err != nil {
+				return err
+			}
+		}
+		return strictjson.Decode(e.body, message)
+	})
+	if err != nil {
+		return fmt.Errorf("invalid JSON request body: %w", err)
+	}
+	return nil
+}
+
+func (e *exchange) dropBody() {
+	e.bodyHold.Release()
+	e.body = nil
+}
+
+func (e *exchange) abortConnection() {
+	if accepted := clientlistener.FindConn(e.request.Context()); accepted != nil {
+		accepted.Abort()
+	}
+}

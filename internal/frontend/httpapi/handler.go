@@ -1,0 +1,145 @@
+// Package httpapi serves the data commands and administrative operations as HTTP/JSON under /v1/, and
+// guards the node's whole HTTP address against requests from other web origins.
+package httpapi
+
+import (
+	_ "embed" // For the OpenAPI document.
+	"errors"
+	"fmt"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"runtime"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/flow/fairshare"
+	"github.com/tervola/quorate/internal/frontend/respserver"
+	"github.com/tervola/quorate/internal/metadata/auth"
+)
+
+//go:embed openapi.json
+var openAPIDocument []byte
+
+// Config holds the handler's dependencies.
+type Config struct {
+	// Backend is nil on a witness.
+	Backend *respserver.Server
+	// Fallback serves every path outside /v1/: metrics, health checks and the dashboard.
+	Fallback http.Handler
+	// AllowedHosts lists the names that the Host header may hold, besides localhost and IP addresses.
+	AllowedHosts []string
+}
+
+type handler struct {
+	config      Config
+	mux         *http.ServeMux
+	crossOrigin *http.CrossOriginProtection
+	// codecSlots bounds the cores that decode or encode large messages.
+	codecSlots fairshare.Queue
+	bodyTurns  fairshare.Queue
+	// encodingBytes is the size of the replies that are not yet encoded.
+	encodingBytes atomic.Int64
+}
+
+// New returns the root handler of a node's HTTP address.
+func New(config Config) http.Handler {
+	h := &handler{
+		config: config, mux: http.NewServeMux(), crossOrigin: http.NewCrossOriginProtection(),
+		codecSlots: fairshare.Queue{SlotCount: max(runtime.GOMAXPROCS(0)/2, 1)},
+		bodyTurns:  fairshare.Queue{SlotCount: 1, MinHoldTime: turnInterval},
+	}
+	for pattern, run := range routes {
+		h.mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
+			h.serveOperation(writer, request, run)
+		})
+	}
+	h.mux.HandleFunc("GET /v1/openapi.json", func(writer http.ResponseWriter, _ *http.Request) {
+		writeBody(writer, http.StatusOK, openAPIDocument)
+	})
+	return h
+}
+
+func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	writer.Header().Set("X-Content-Type-Options", "nosniff")
+	switch {
+	case !h.isAllowedHost(request.Host):
+		writeError(writer, api.Errorf(api.CodeNoPerm, "host %.255q is not a name of this node: use its IP address or configured name", request.Host), "")
+	case h.crossOrigin.Check(request) != nil:
+		writeError(writer, api.Errorf(api.CodeNoPerm, "cross-origin requests are not allowed"), "")
+	case h.config.Fallback == nil || strings.HasPrefix(request.URL.Path, "/v1/"):
+		h.mux.ServeHTTP(writer, request)
+	default:
+		h.config.Fallback.ServeHTTP(writer, request)
+	}
+}
+
+// isAllowedHost defeats DNS rebinding, where a web page's own host name resolves to this node.
+func (h *handler) isAllowedHost(hostHeader string) bool {
+	name := strings.TrimSuffix((&url.URL{Host: hostHeader}).Hostname(), ".")
+	if _, err := netip.ParseAddr(name); err == nil || hostHeader == "" || strings.EqualFold(name, "localhost") {
+		return true
+	}
+	return slices.ContainsFunc(h.config.AllowedHosts, func(allowed string) bool { return strings.EqualFold(allowed, name) })
+}
+
+func (h *handler) serveOperation(writer http.ResponseWriter, request *http.Request, run operation) {
+	current := exchange{handler: h, request: request}
+	var result any
+	err := rejectMisplacedArguments(request)
+	if err == nil {
+		current.access, err = h.authenticateRequest(request)
+	}
+	if err == nil {
+		current.access.Output = h
+		current.access.Address = fairshare.ParseAddress(request.RemoteAddr)
+		result, err = current.runWithBody(writer, run)
+	}
+	if err == nil {
+		err = current.writeResult(writer, result)
+	}
+	if err == nil {
+		return
+	}
+	failure := respserver.ConvertError(err)
+	if !current.isDecoded {
+		failure = current.explainEarlyRefusal(writer, failure)
+	}
+	writeError(writer, failure, current.requestID)
+}
+
+// rejectMisplacedArguments keeps a condition or an option outside the body from being ignored.
+func rejectMisplacedArguments(request *http.Request) error {
+	switch {
+	case request.Method != http.MethodPost:
+	case request.URL.RawQuery != "":
+		return fmt.Errorf("unexpected query %.64q: send the fields in the JSON body", request.URL.RawQuery)
+	case request.Header.Get("If-Match") != "" || request.Header.Get("If-None-Match") != "":
+		return errors.New("the headers If-Match and If-None-Match are not supported: use if_version or if_absent")
+	}
+	return nil
+}
+
+// The routes that only call frontend.Access.RunAdmin.
+const (
+	statusPattern = "GET /v1/status"
+	adminPattern  = "POST /v1/admin/{operation}"
+)
+
+func (h *handler) authenticateRequest(request *http.Request) (access respserver.Access, err error) {
+	if h.config.Backend == nil {
+		return access, api.Errorf(api.CodeRefused, "this node is a witness: send requests to a data node")
+	}
+	var identity auth.Identity
+	if name, password, ok := request.BasicAuth(); ok {
+		if identity, err = h.config.Backend.Authenticate(request.Context(), name, password); err != nil {
+			return access, err
+		}
+	}
+	if request.Pattern == statusPattern || request.Pattern == adminPattern {
+		return h.config.Backend.GetAdminAccess(identity)
+	}
+	return h.config.Backend.GetAccess(identity)
+}

@@ -1,0 +1,54 @@
+package httpapi
+
+import (
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/tervola/quorate/internal/base/loglimit"
+)
+
+const (
+	headerTimeout  = 10 * time.Second
+	idleTimeout    = 2 * time.Minute
+	maxHeaderBytes = 16 << 10
+)
+
+// NewServer returns a server that bounds what an unauthenticated client can make it hold or log.
+func NewServer(handler http.Handler, logger *slog.Logger) *http.Server {
+	return &http.Server{
+		Handler: handler, ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
+		ErrorLog: slog.NewLogLogger(loglimit.New(logger).Handler(), slog.LevelInfo),
+	}
+}
+
+// NewMonitoringMux serves /metrics, /healthz and /readyz, and Go's profiles if hasPprof is set.
+func NewMonitoringMux(registry prometheus.Gatherer, checkReadiness func() error, hasPprof bool) *http.ServeMux {
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", LimitReports(promhttp.HandlerFor(registry, promhttp.HandlerOpts{})))
+	mux.Handle("GET /healthz", NewHealthHandler(func() error { return nil }))
+	mux.Handle("GET /readyz", NewHealthHandler(checkReadiness))
+	if hasPprof {
+		mux.Handle("GET /debug/pprof/", LimitReports(http.HandlerFunc(pprof.Index)))
+		mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+		mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	}
+	return mux
+}
+
+// NewHealthHandler answers with status 503 and check's error, or with "ok".
+func NewHealthHandler(check func() error) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		err := check()
+		if err != nil {
+			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		_, _ = fmt.Fprintln(writer, "ok")
+	})
+}

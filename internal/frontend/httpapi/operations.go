@@ -1,0 +1,150 @@
+package httpapi
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/strictjson"
+	"github.com/tervola/quorate/internal/codec/forward"
+	"github.com/tervola/quorate/internal/flow/fairshare"
+	"github.com/tervola/quorate/internal/frontend/respserver"
+)
+
+// exchange is one authenticated request.
+type exchange struct {
+	handler *handler
+	request *http.Request
+	access  respserver.Access
+	// body is charged to bodyHold until dropBody.
+	body     []byte
+	bodyHold *fairshare.Hold
+	// requestID is set by a write, for its error reply.
+	requestID string
+	// isDecoded says that the operation has the fields of the body.
+	isDecoded bool
+	// readBytes is set by a read, to the size of its keys and values.
+	readBytes int
+	// onEncoded, if set, is called once the reply has been encoded.
+	onEncoded func()
+}
+
+// operation returns the value to encode as the reply.
+type operation func(*exchange) (any, error)
+
+const deletePattern, addPattern, cancelPattern = "POST /v1/delete", "POST /v1/add", "POST /v1/cancel"
+
+// effectPatterns holds the routes that have an effect under a request ID.
+var effectPatterns = []string{putPattern, deletePattern, addPattern, transactionPattern, cancelPattern}
+
+var routes = map[string]operation{
+	putPattern:         newWriteOperation("put"),
+	deletePattern:      newWriteOperation("delete"),
+	addPattern:         newWriteOperation("add"),
+	transactionPattern: newOperation(runTransaction),
+	"POST /v1/get":     newOperation(runGet),
+	"POST /v1/range":   newOperation(runRange),
+	"POST /v1/await":   newOperation(runAwait),
+	"POST /v1/outcome": newOperation(runOutcome),
+	cancelPattern:      newOperation(runCancel),
+	"GET /v1/position": runPosition,
+	"POST /v1/changes": newOperation(runChanges),
+	"GET /v1/losses":   runLosses,
+	statusPattern:      func(e *exchange) (any, error) { return runAdmin(e, "status") },
+
+	adminPattern: func(e *exchange) (any, error) { return runAdmin(e, e.request.PathValue("operation")) },
+}
+
+var (
+	errMissingTable    = errors.New("table is required")
+	errMissingPosition = errors.New("position is required")
+)
+
+func newOperation[T any](run func(*exchange, *T) (any, error)) operation {
+	return func(e *exchange) (any, error) {
+		var message T
+		if err := e.decodeBody(&message); err != nil {
+			return nil, err
+		}
+		e.isDecoded = true
+		return run(e, &message)
+	}
+}
+
+func (e *exchange) executeRead(request *api.Request, options readOptions) (api.Response, error) {
+	request.Table = []byte(options.Table)
+	switch {
+	case options.Table == "":
+		return api.Response{}, errMissingTable
+	case options.StaleMillis != nil && options.After != nil:
+		return api.Response{}, errors.New("stale_ms and after are mutually exclusive")
+	case options.StaleMillis != nil:
+		request.Consistency, request.MaxStaleness = api.Stale, time.Duration(*options.StaleMillis)*time.Millisecond
+	case options.After != nil:
+		request.Consistency, request.Position = api.After, *options.After
+	}
+	response, err := e.access.Execute(e.request.Context(), request, nil)
+	e.readBytes = forward.GetReadSize(&response)
+	return response, err
+}
+
+func runGet(e *exchange, message *getRequest) (any, error) {
+	response, err := e.executeRead(&api.Request{Kind: api.KindGet, Key: message.Key}, message.readOptions)
+	return getReply{
+		Value:     newOptional(strictjson.ConvertBytes(response.Value), response.Found),
+		Version:   newOptional(response.Version, response.Found),
+		InDoubt:   response.InDoubt,
+		TTLMillis: computeTTL(&response, response.ExpiresAt),
+	}, err
+}
+
+// computeTTL returns nil for a row that does not expire.
+func computeTTL(response *api.Response, expiresAt int64) *int64 {
+	return newOptional(max(expiresAt-response.UnixMillis, 0), expiresAt != 0)
+}
+
+func runRange(e *exchange, message *rangeRequest) (any, error) {
+	limit := getOrDefault(message.Limit, api.DefaultPageLimit)
+	request := api.Request{Kind: api.KindRange, Key: message.Start, End: message.End, Limit: limit, Reverse: message.Reverse}
+	response, err := e.executeRead(&request, message.readOptions)
+	rows := make([]rangeRow, len(response.Rows))
+	for i, row := range response.Rows {
+		rows[i] = rangeRow{row.Key, strictjson.ConvertBytes(row.Value), row.Version, computeTTL(&response, row.ExpiresAt)}
+	}
+	return rangeReply{rows, newOptional(byteString(response.Next), len(response.Next) > 0), response.InDoubt}, err
+}
+
+func runChanges(e *exchange, message *changesRequest) (any, error) {
+	if message.Position == nil {
+		return nil, errMissingPosition
+	}
+	page, turn, err := e.access.ReadChanges(e.request.Context(), api.ChangesRequest{
+		After: *message.Position, Table: string(message.Table), Limit: getOrDefault(message.Limit, api.DefaultPageLimit),
+		Block: time.Duration(message.BlockMillis) * time.Millisecond,
+	})
+	e.readBytes = page.EstimateSize()
+	stopRelease := context.AfterFunc(e.request.Context(), turn.Release)
+	e.onEncoded = func() {
+		if stopRelease() {
+			go e.access.FinishTurn(turn, e.readBytes, func() bool { return e.request.Context().Err() != nil })
+		}
+	}
+	changes := make([]change, len(page.Changes))
+	for i, c := range page.Changes {
+		changes[i] = change{c.Position, c.Version, c.Table, c.GetOperation(), c.Key, newOptional(strictjson.ConvertBytes(c.Value), !c.Delete)}
+	}
+	return changesReply{changes, page.Next}, err
+}
+
+func runLosses(e *exchange) (any, error) {
+	losses, err := e.access.ListLosses(e.request.Context())
+	return lossesReply{losses}, err
+}
+
+func runAdmin(e *exchange, name string) (any, error) {
+	result, err := e.access.RunAdmin(e.request.Context(), name, e.body)
+	return json.RawMessage(result), err
+}

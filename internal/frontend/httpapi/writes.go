@@ -1,0 +1,195 @@
+package httpapi
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/frontend/respserver"
+)
+
+var operationKinds = map[string]api.OperationKind{
+	"put": api.OpPut, "delete": api.OpDelete, "add": api.OpAdd, "check": api.OpCheck,
+}
+
+func newWriteOperation(name string) operation {
+	return newOperation(func(e *exchange, message *writeRequest) (any, error) {
+		operations := []transactionOperation{{name, message.operationFields}}
+		return runTransaction(e, &transactionRequest{message.writeOptions, operations})
+	})
+}
+
+func runTransaction(e *exchange, message *transactionRequest) (any, error) {
+	request := api.Request{Scope: []byte(message.Scope), Since: convertSince(message.Since)}
+	for i := range message.Operations {
+		converted, err := message.Operations[i].convertOperation()
+		if err != nil {
+			return nil, fmt.Errorf("operation %d: %w", i+1, err)
+		}
+		request.Operations = append(request.Operations, converted)
+	}
+	e.requestID = string(message.ID)
+	if e.requestID != "" {
+		return e.requestReceipt(&request)
+	}
+	if slices.ContainsFunc(request.Operations, func(o api.Operation) bool { return o.Kind == api.OpAdd }) {
+		return nil, errors.New(`a write that contains add needs an ID: set "id" to a unique string, such as a UUID`)
+	}
+	return e.requestWithGeneratedID(request)
+}
+
+// requestWithGeneratedID chooses the ID here, so that every error can name it. The leader cannot tell such an ID from
+// a client's, which a fenced table refuses even with write_while_fenced. The gateway then assigns one instead.
+func (e *exchange) requestWithGeneratedID(request api.Request) (any, error) {
+	attempt := request
+	attempt.Operations = slices.Clone(request.Operations) // An attempt replaces the values with their stored forms.
+	e.requestID = rand.Text()
+	receipt, err := e.requestReceipt(&attempt)
+	if err == nil {
+		return receipt, nil
+	}
+	failure := respserver.ConvertError(err)
+	failure = cmp.Or(failure.FindAttemptError(), failure) // The ID has had no other attempt.
+	if failure.Code == api.CodeRefused && strings.HasPrefix(failure.Message, api.FencedResendPrefix) {
+		e.requestID = ""
+		return e.requestReceipt(&request)
+	}
+	return nil, failure
+}
+
+// explainEarlyRefusal returns the reply to a request that failed with err before its operation had decoded the body.
+// That may be a resend, unless the body is small enough to read, and has no ID.
+func (e *exchange) explainEarlyRefusal(writer http.ResponseWriter, err *api.Error) *api.Error {
+	if err.Code != api.CodeRefused || !slices.Contains(effectPatterns, e.request.Pattern) {
+		return err
+	}
+	var message struct {
+		ID string `json:"id"`
+	}
+	_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(bodyTimeout)) // As in runWithBody.
+	decoder := json.NewDecoder(io.LimitReader(e.request.Body, freeBodyBytes))
+	if decoder.Decode(&message) == nil && message.ID == "" {
+		return err
+	}
+	e.requestID = message.ID
+	return err.ExplainToResender([]byte(message.ID))
+}
+
+func convertSince(since *api.Position) api.Position {
+	if since == nil {
+		return api.Position{}
+	}
+	return respserver.ConvertSince(*since)
+}
+
+func (o *transactionOperation) convertOperation() (api.Operation, error) {
+	kind, isKnown := operationKinds[strings.ToLower(o.Operation)]
+	if !isKnown {
+		return api.Operation{}, fmt.Errorf("invalid operation %.32q: expected put, delete, add or check", o.Operation)
+	}
+	err := o.validateFields(kind)
+	if err != nil {
+		return api.Operation{}, err
+	}
+	converted := api.Operation{
+		Kind: kind, Table: []byte(o.Table), Key: o.Key,
+		Value: getOrDefault(o.Value, nil), TTLSeconds: getOrDefault(o.TTLSeconds, 0),
+	}
+	if kind == api.OpAdd {
+		converted.Delta = *o.Delta
+		converted.Min = getOrDefault(o.Min, math.MinInt64)
+		converted.Max = getOrDefault(o.Max, math.MaxInt64)
+	}
+	switch {
+	case o.IfAbsent:
+		converted.Condition = api.IfAbsent
+	case o.IfExists:
+		converted.Condition = api.IfExists
+	case o.IfVersion != nil:
+		converted.Condition, converted.Version = api.IfVersion, *o.IfVersion
+	}
+	return converted, nil
+}
+
+func (o *operationFields) validateFields(kind api.OperationKind) error {
+	switch {
+	case o.Table == "":
+		return errMissingTable
+	case (kind == api.OpPut) != (o.Value != nil) || kind != api.OpPut && o.TTLSeconds != nil:
+		return errors.New("put requires value, and only put allows value and ttl_seconds")
+	case o.TTLSeconds != nil && *o.TTLSeconds == 0:
+		return errors.New("ttl_seconds is 0; expected 1 or more, or omit the field for no expiry")
+	case (kind == api.OpAdd) != (o.Delta != nil) || kind != api.OpAdd && (o.Min != nil || o.Max != nil):
+		return errors.New("add requires delta, and only add allows delta, min and max")
+	case o.IfAbsent && (kind == api.OpDelete || kind == api.OpAdd):
+		return errors.New("only put and check allow if_absent")
+	case o.IfVersion != nil && kind == api.OpAdd:
+		return errors.New("add does not allow if_version")
+	case o.IfAbsent && o.IfExists || o.IfVersion != nil && (o.IfAbsent || o.IfExists):
+		return errors.New("if_absent, if_exists and if_version are mutually exclusive")
+	default:
+		return nil
+	}
+}
+
+func (e *exchange) requestReceipt(request *api.Request) (any, error) {
+	response, err := e.access.Execute(e.request.Context(), request, []byte(e.requestID))
+	if err != nil {
+		return nil, err
+	}
+	receipt, state := response.Receipt, e.access.GetState()
+	return receiptReply{
+		Position: receipt.Position, Rule: receipt.Rule, Degraded: receipt.Degraded, Reason: receipt.Reason.String(),
+		ConfirmedBy: state.ListNodeNames(receipt.ConfirmedBy),
+		AtRisk:      receipt.AtRisk,
+		Leader:      state.GetNodeName(receipt.Leader),
+		Results:     append([]int64{}, receipt.Results...),
+		Replayed:    receipt.Replayed,
+	}, nil
+}
+
+func runAwait(e *exchange, message *awaitRequest) (any, error) {
+	if message.Position == nil {
+		return nil, errMissingPosition
+	}
+	return e.requestReceipt(&api.Request{Kind: api.KindAwait, Position: *message.Position, Scope: []byte(message.Scope)})
+}
+
+func runOutcome(e *exchange, message *outcomeRequest) (any, error) {
+	return e.requestOutcome(&api.Request{Kind: api.KindOutcome}, message)
+}
+
+func runCancel(e *exchange, message *cancelRequest) (any, error) {
+	request := api.Request{Kind: api.KindCancel, Since: convertSince(message.Since)}
+	return e.requestOutcome(&request, &message.outcomeRequest)
+}
+
+func (e *exchange) requestOutcome(request *api.Request, message *outcomeRequest) (any, error) {
+	request.Key = []byte(message.ForUser)
+	response, err := e.access.Execute(e.request.Context(), request, []byte(message.ID))
+	if err != nil {
+		return nil, err
+	}
+	return outcomeReply{
+		State:       response.Outcome.String(),
+		Position:    newOptional(response.Version, response.Version != api.Position{}),
+		Rule:        newOptional(response.Receipt.Rule, response.Receipt.Rule != ""),
+		ConfirmedBy: e.access.GetState().ListNodeNames(response.Receipt.ConfirmedBy),
+		AtRisk:      response.Receipt.AtRisk,
+		User:        newOptional(request.GetIDOwner(), request.GetIDOwner() != ""),
+	}, nil
+}
+
+func runPosition(e *exchange) (any, error) {
+	response, err := e.access.Execute(e.request.Context(), &api.Request{Kind: api.KindPosition}, nil)
+	return positionReply{response.Version, response.UnixMillis}, err
+}

@@ -1,0 +1,222 @@
+package respserver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"strconv"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/forward"
+	"github.com/tervola/quorate/internal/codec/stages"
+	"github.com/tervola/quorate/internal/flow/fairshare"
+	"github.com/tervola/quorate/internal/frontend/clientlistener"
+	"github.com/tervola/quorate/internal/gateway"
+	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/metadata/auth"
+)
+
+var (
+	errNotJoined         = api.Errorf(api.CodeRefused, "no leader: this node has not joined the cluster yet")
+	errConnectionClosing = api.Errorf(api.CodeRefused, "the connection is closing: repeat the command on another one")
+	// A silent resend without an ID would add twice, or conflict with its own first attempt.
+	errMissingID = errors.New("a write with a condition or ADD needs an ID, because client libraries resend silently: " +
+		"add ID <unique request ID>, such as a new UUID, at the end of the command or directly after TXN")
+)
+
+// Access runs one command as an authenticated user. RESP and HTTP both go through it, so rights and
+// argument rules are enforced in one implementation.
+type Access struct {
+	// Output, if set, can hold back the large reads of Execute.
+	Output gateway.Output
+	// Address is the client's, which shares the user's part of each budget with its other addresses.
+	Address  netip.Addr
+	server   *Server
+	state    *metadata.State
+	identity auth.Identity
+}
+
+// ConvertError returns the *api.Error in err's chain. Any other error becomes a CodeErr.
+func ConvertError(err error) *api.Error {
+	if apiErr, ok := errors.AsType[*api.Error](err); ok {
+		return apiErr
+	}
+	return &api.Error{Code: api.CodeErr, Message: err.Error()}
+}
+
+// Authenticate verifies a password. It may block for a few seconds. If ctx belongs to a connection, the login takes
+// turns with those of other addresses, and with those of the connections that have or have not failed before.
+func (s *Server) Authenticate(ctx context.Context, name, password string) (auth.Identity, error) {
+	state := s.GetAdminState()
+	if state == nil {
+		return auth.Identity{}, errNotJoined
+	}
+	accepted := clientlistener.FindConn(ctx)
+	if accepted == nil {
+		return s.verifyPassword(ctx, state, name, password)
+	}
+	class := strconv.FormatBool(accepted.HasFailedLogin.Load())
+	ctx = fairshare.WithOwner(ctx, fairshare.Owner{User: class, Address: accepted.GetOwner().Address})
+	identity, err := s.verifyPassword(ctx, state, name, password)
+	accepted.HasFailedLogin.Store(err != nil)
+	return identity, err
+}
+
+func (s *Server) verifyPassword(
+	ctx context.Context, state *metadata.State, name, password string,
+) (auth.Identity, error) {
+	if s.config.Upstream != nil {
+		return s.config.Upstream.Authenticate(ctx, name, password)
+	}
+	return s.authenticator.Authenticate(ctx, state, name, password)
+}
+
+// GetAccess checks that identity is valid in the current control state.
+func (s *Server) GetAccess(identity auth.Identity) (Access, error) {
+	return s.checkAccess(s.GetState(), identity)
+}
+
+func (s *Server) checkAccess(state *metadata.State, identity auth.Identity) (Access, error) {
+	if state == nil {
+		return Access{}, s.getStartupRefusal()
+	}
+	if err := s.authenticator.CheckIdentity(state, identity); err != nil {
+		return Access{}, err
+	}
+	return Access{server: s, state: state, identity: identity}, nil
+}
+
+// Execute runs request without checking any rights. Its error is a *api.Error, also in Response.Error.
+// If ctx ends first, a write's outcome is unknown and request's byte slices may still be read.
+func (s *Server) Execute(ctx context.Context, request *api.Request) (api.Response, error) {
+	return s.executeCall(ctx, &gateway.Call{Request: *request})
+}
+
+func (s *Server) executeCall(ctx context.Context, call *gateway.Call) (api.Response, error) {
+	request, idText := &api.Request{Kind: call.Request.Kind}, call.IDText // The gateway writes to call.Request.
+	result := make(chan api.Response, 1)
+	call.Done = func(call *gateway.Call) {
+		if call.Ticket.IsCounted() {
+			call.Ticket.Release(call.Response.Error)
+		}
+		s.finishCall(call)
+		now := s.readClock()
+		s.recordStages(call, now, now)
+		result <- call.Response
+	}
+	s.submitCalls(submission{ctx, call})
+	response := api.Response{Kind: request.Kind}
+	select {
+	case response = <-result:
+		s.codec.DecodeResponse(&response)
+	case <-ctx.Done():
+		s.abandonCall(call)
+		response.Error = newUnansweredError(request, idText, ctx.Err().Error())
+		if revocation, ok := errors.AsType[*api.Error](context.Cause(ctx)); ok {
+			response.Error = revocation
+		}
+	case <-s.registry.abortContext.Done():
+		response.Error = newUnansweredError(request, idText, "this node is stopping")
+	}
+	if response.Error != nil {
+		return response, response.Error
+	}
+	return response, nil
+}
+
+// explainCancellation returns the error of a read whose ctx has ended.
+func explainCancellation(ctx context.Context) *api.Error {
+	if revocation, ok := errors.AsType[*api.Error](context.Cause(ctx)); ok {
+		return revocation
+	}
+	return errConnectionClosing
+}
+
+func newUnansweredError(request *api.Request, idText []byte, cause string) *api.Error {
+	err := api.Errorf(api.CodeRefused, "no reply from the write leader: %s", cause)
+	if hasEffect(request) {
+		return gateway.NewUnknownError(idText, err.Message)
+	}
+	return err
+}
+
+// GetState returns the control state in which the user was checked.
+func (a Access) GetState() *metadata.State { return a.state }
+
+// GetOwner returns the client to whom the command's resources are charged.
+func (a Access) GetOwner() fairshare.Owner {
+	return fairshare.Owner{User: a.identity.Name, Address: a.Address}
+}
+
+// GetHighestRight returns the user's highest right on any table.
+func (a Access) GetHighestRight() auth.Right { return auth.GetHighestRight(a.state, a.identity.Name) }
+
+// Execute checks and runs a data request. idText is its request ID, if any.
+func (a Access) Execute(ctx context.Context, request *api.Request, idText []byte) (api.Response, error) {
+	trace := stages.Trace{ReadAt: a.server.readClock()}
+	err := a.prepareRequest(request, idText)
+	if err != nil {
+		return api.Response{}, err
+	}
+	bufferBytes := forward.EstimateRequestSize(request)
+	trace.ParsedAt = a.server.readClock()
+	a.server.codec.EncodeRequest(request)
+	trace.CompressedAt = a.server.readClock()
+	if request.Kind != api.KindWrite {
+		trace = stages.Trace{}
+	}
+	if !hasEffect(request) {
+		var stop func()
+		ctx, stop = a.server.watchAccess(ctx, func(state *metadata.State) error {
+			if err := auth.CheckRequest(state, request); err != nil {
+				return err
+			}
+			return nil
+		})
+		defer stop()
+	}
+	call := &gateway.Call{
+		Request: *request, IDText: idText, BufferBytes: bufferBytes, Trace: trace,
+		Address: a.Address, Session: &gateway.Session{Output: a.Output},
+	}
+	a.server.admitSingleCall(call)
+	return a.server.executeCall(ctx, call)
+}
+
+// prepareRequest validates and authorizes a client's request, and completes its identity. The values must not be
+// compressed yet.
+func (a Access) prepareRequest(request *api.Request, idText []byte) error {
+	namesRequest := request.Kind == api.KindOutcome || request.Kind == api.KindCancel
+	if len(idText) > api.MaxRequestIDBytes || len(idText) == 0 && namesRequest {
+		return fmt.Errorf("request ID has %d bytes; the limit is 1 to %d", len(idText), api.MaxRequestIDBytes)
+	}
+	if err := checkOperations(request.Operations, len(idText) > 0); err != nil {
+		return err
+	}
+	if err := auth.AuthorizeRequest(a.state, a.identity.Name, request); err != nil {
+		return err
+	}
+	if err := request.Validate(); err != nil {
+		return err
+	}
+	request.User, request.Credential = a.identity.Name, a.identity.GetCredential()
+	if request.Kind == api.KindWrite {
+		request.Fingerprint = api.ComputeFingerprint(request.Operations)
+	}
+	return nil
+}
+
+func checkOperations(operations []api.Operation, hasID bool) error {
+	for i := range operations {
+		switch operation := &operations[i]; {
+		case operation.Kind == api.OpAdd && operation.Min > operation.Max:
+			return fmt.Errorf("MIN %d exceeds MAX %d", operation.Min, operation.Max)
+		case operation.Kind == api.OpCheck && operation.Condition == api.Unconditional:
+			return errors.New("CHECK needs IFABSENT, IFEXISTS or IFVERSION")
+		case operation.ReadsKey() && !hasID:
+			return errMissingID
+		}
+	}
+	return nil
+}

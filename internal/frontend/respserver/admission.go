@@ -1,0 +1,199 @@
+package respserver
+
+import (
+	"errors"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/flow/overload"
+	"github.com/tervola/quorate/internal/gateway"
+	"github.com/tervola/quorate/internal/host"
+)
+
+// This file connects the clients to package overload. A router does so for its own clients, whom it can tell apart,
+// so a node never pauses a router, and normally does not count what it sends. But any client can send tagged commands.
+// So while several users are active, a node counts those too, and takes a connection with many of them for an open loop.
+
+// minClientTimeout is the time after the last command within which the end of input is no timeout: the client has
+// closed only its sending half, and still reads. A later end may be either.
+const minClientTimeout = 50 * time.Millisecond
+
+// saturationPollInterval bounds how long a connection without replies stays paused after the backlog has gone.
+const saturationPollInterval = 100 * time.Millisecond
+
+const (
+	// Several users are active for sharingTimeout after a command whose user differs from that of the previous one.
+	sharingTimeout = 10 * time.Second
+	// maxClosedTaggedCount is the number of unanswered tagged commands up to which a connection is not refused.
+	maxClosedTaggedCount = 8
+)
+
+// userActivity is safe for concurrent use.
+type userActivity struct {
+	lastCredential atomic.Uint64
+	// sharedUntil is a host.Time.
+	sharedUntil atomic.Int64
+}
+
+// observeRequest reports whether several users are active.
+func (a *userActivity) observeRequest(now host.Time, credential uint64) bool {
+	previous := a.lastCredential.Load()
+	if previous != credential {
+		a.lastCredential.Store(credential)
+	}
+	if previous != credential && previous != 0 {
+		a.sharedUntil.Store(int64(now + sharingTimeout))
+	}
+	return int64(now) < a.sharedUntil.Load()
+}
+
+var errOverloaded = api.Errorf(api.CodeRefused, "overload: requests arrive faster than the cluster answers them")
+
+// admissionState belongs to a connection's reader, except for pendingCount.
+type admissionState struct {
+	classifier overload.Classifier
+	// share is that of user, whose last data command was admitted at admittedAt. It is nil before the first.
+	share      *overload.Share
+	user       string
+	admittedAt host.Time
+	// pendingCount counts the admitted calls that the gateway has not completed.
+	pendingCount atomic.Int32
+}
+
+// admitCall gives call its ticket, or marks it for refusal.
+func (d *dispatcher) admitCall(call *gateway.Call) {
+	s, state, kind := d.connection.server, &d.connection.admission, call.Request.Kind
+	isProbe := kind == api.KindPosition || kind == api.KindRetire
+	isShared := !isProbe && s.userActivity.observeRequest(d.readAt, call.Request.Credential)
+	isOpenLoop := state.classifier.IsOpenLoop
+	if state.share == nil || state.user != call.Request.User {
+		state.share, state.user = s.overload.GetShare(call.Request.User), call.Request.User
+	}
+	state.admittedAt = d.readAt
+	if !d.connection.inputAge.arrivedAfter.IsZero() {
+		state.admittedAt = s.readClock() // A pause is no part of the call's age.
+	}
+	if d.header.Tag != 0 && !isShared {
+		call.Ticket = overload.Ticket{Share: state.share, StartedAt: state.admittedAt}
+		return
+	}
+	if d.connection.router != nil {
+		isOpenLoop = state.pendingCount.Load() >= maxClosedTaggedCount
+	}
+	ticket, isAdmitted := state.share.Admit(state.admittedAt, call.BufferBytes, kind == api.KindWrite, isOpenLoop)
+	call.Ticket, call.IsShed = ticket, !isAdmitted
+	if isAdmitted {
+		state.classifier.ObserveRequest(state.pendingCount.Add(1))
+	}
+}
+
+// admitSingleCall gives a ticket to the call of another protocol, whose client sends one at a time.
+func (s *Server) admitSingleCall(call *gateway.Call) {
+	share, isWrite := s.overload.GetShare(call.Request.User), call.Request.Kind == api.KindWrite
+	call.Ticket, _ = share.Admit(s.readClock(), call.BufferBytes, isWrite, false) // Only an open loop is refused.
+}
+
+// abandonCall is abandonCalls for a call of admitSingleCall. It ignores the server's own calls.
+func (s *Server) abandonCall(call *gateway.Call) {
+	if call.Ticket.IsCounted() {
+		call.Session.IsAbandoned.Store(true)
+		s.config.Post(func() { call.Ticket.ObserveTimeout(s.readClock(), 1) })
+	}
+}
+
+// mayHaveTimedOut reports whether the reader's error may be the close of a client that waits for no further reply.
+func (c *connection) mayHaveTimedOut(err error) bool {
+	return errors.Is(err, io.EOF) && c.server.readClock()-c.admission.admittedAt >= minClientTimeout
+}
+
+// abandonCalls drops the connection's calls that have not been sent.
+func (c *connection) abandonCalls() {
+	c.session.IsAbandoned.Store(true)
+	c.endInput()
+}
+
+// endInput reports the age of the connection's unanswered calls to the controller, once.
+func (c *connection) endInput() {
+	if c.session.HasInputEnded.Swap(true) || c.admission.pendingCount.Load() == 0 {
+		return
+	}
+	s := c.server
+	s.config.Post(func() {
+		oldest := c.pipeline.findUnansweredTicket()
+		if oldest != nil {
+			oldest.ObserveTimeout(s.readClock(), c.admission.pendingCount.Load())
+		}
+	})
+}
+
+// findUnansweredTicket runs on the loop, so the command that it finds cannot complete meanwhile.
+func (p *pipeline) findUnansweredTicket() *overload.Ticket {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for cmd := p.commands.first; cmd != nil; cmd = cmd.next {
+		if !cmd.ready.Load() && cmd.call.Ticket.IsCounted() {
+			return &cmd.call.Ticket
+		}
+	}
+	return nil
+}
+
+// releaseCall runs on the loop when call completes.
+func (c *connection) releaseCall(call *gateway.Call) {
+	if !call.Ticket.IsCounted() {
+		return
+	}
+	c.admission.pendingCount.Add(-1)
+	call.Ticket.Release(call.Response.Error)
+}
+
+// IsCongested reports whether the server's clients ask for more than the cluster answers.
+func (s *Server) IsCongested() bool { return s.overload.IsCongested() }
+
+func (s *Server) advanceOverload() (deadline host.Time) {
+	wasShedding := s.overload.IsShedding()
+	s.stats.Stats = s.forwarder.GetStats()
+	deadline = s.overload.Advance(s.readClock(), s.stats.QueuedCount, s.stats.IsStalled)
+	if isShedding := s.overload.IsShedding(); isShedding && !wasShedding {
+		s.logger.Warn("refusing requests that arrive faster than the cluster answers them")
+	} else if wasShedding && !isShedding {
+		s.logger.Info("no longer refusing requests for overload")
+	}
+	return deadline
+}
+
+// classifyRead follows the dispatch of one read.
+func (c *connection) classifyRead(isDrained bool) {
+	c.admission.classifier.ObserveRead(!c.inputAge.arrivedAfter.IsZero(), isDrained)
+}
+
+func (c *connection) mustPause() bool {
+	state := &c.admission
+	isClosedLoop := c.router == nil && state.share != nil && !state.classifier.IsOpenLoop
+	return isClosedLoop && state.share.MustPause(state.pendingCount.Load())
+}
+
+// pauseClosedLoop leaves a closed loop's further commands in its socket while the server's backlog is long.
+func (d *dispatcher) pauseClosedLoop() {
+	c := d.connection
+	if !c.mustPause() {
+		return
+	}
+	d.prepareToBlock()
+	c.server.pausedCount.Add(1)
+	defer c.server.pausedCount.Add(-1)
+	for c.mustPause() && !c.pipeline.aborted.Load() {
+		c.pipeline.waitForReply(saturationPollInterval)
+	}
+}
+
+// waitForReply returns when replies have been written, or after timeout.
+func (p *pipeline) waitForReply(timeout time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	timer := time.AfterFunc(timeout, func() { p.releaseWeight(0) })
+	defer timer.Stop()
+	p.shrunk.Wait()
+}

@@ -1,0 +1,86 @@
+package respserver
+
+import (
+	"errors"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/resp"
+	"github.com/tervola/quorate/internal/gateway"
+)
+
+// This file applies api.Error.ExplainToResender to each reply that a library may report for a resent command. Every
+// call that was parsed and authorized gets it in finishCall, whatever refused the call.
+
+// restartResendWindow is how long after its start a server closes the handshakes that it cannot serve. Libraries
+// reconnect within 10 s.
+const restartResendWindow = 15 * time.Second
+
+// hasClientID reports whether call has an effect under an ID that its client chose. A router's call is exempt: the
+// router applies the rule itself.
+func hasClientID(call *gateway.Call) bool {
+	return hasEffect(&call.Request) && len(call.IDText) > 0 && call.Request.Route.ID == 0
+}
+
+// explainRejection returns the reply to a command that cause has stopped before it became a call.
+func explainRejection(arguments [][]byte, cause error) error {
+	err := ConvertError(cause)
+	if err.Code != api.CodeRefused && !errors.Is(cause, errTooManyClients) {
+		return cause
+	}
+	if len(arguments) == 0 {
+		return api.NewRefusedAttemptError(nil, err)
+	}
+	specification := findCommand(arguments[0])
+	// A library reports a failed handshake as the result of the command that it is about to resend. It recognizes the
+	// text of errTooManyClients, and connects again.
+	if specification.isHandshake {
+		return err.ExplainToResender(nil)
+	}
+	var call gateway.Call
+	if specification.hasEffect && new(argumentParser).parseCall(specification, arguments, &call) == nil {
+		if hasClientID(&call) {
+			return api.NewRefusedAttemptError(call.IDText, err)
+		}
+	}
+	return cause
+}
+
+// RefuseInput returns the reply to the first command of a connection that no Server takes, and whether that command
+// is one that libraries send by themselves. input may end within the command.
+func RefuseInput(input []byte, reason error) (reply []byte, isHandshake bool) {
+	arguments, size, err := new(resp.Parser).Parse(input, commandLimits, nil)
+	if err != nil || size == 0 {
+		arguments = nil
+	}
+	reply = appendError(nil, explainRejection(arguments, api.Errorf(api.CodeRefused, "%v", reason)))
+	return reply, len(arguments) > 0 && findCommand(arguments[0]).isHandshake
+}
+
+// denyAccess answers a command of a client without access.
+func (d *dispatcher) denyAccess(specification *commandSpecification, accessErr error) {
+	if specification.changesMode {
+		_, _ = specification.run(d, Access{}, d.arguments[1:])
+	}
+	d.addResult(specification, nil, accessErr)
+}
+
+// addResult adds the reply of a command that has not become a call. If a restarted server refuses a handshake, it
+// closes the connection instead, so that the library connects again and its caller sees no error.
+func (d *dispatcher) addResult(specification *commandSpecification, reply []byte, err error) {
+	switch {
+	case err == nil && reply == nil:
+	case err == nil:
+		d.addReply(reply, nil)
+	case specification.isHandshake && d.isRefusalOfRestart(err):
+		d.closeConnection()
+	default:
+		d.addReply(nil, explainRejection(d.arguments, err))
+	}
+}
+
+func (d *dispatcher) isRefusalOfRestart(err error) bool {
+	s := d.connection.server
+	isRestarting := s.config.IsRestart && time.Since(s.startTime) < restartResendWindow
+	return isRestarting && ConvertError(err).Code == api.CodeRefused
+}

@@ -1,0 +1,58 @@
+package respserver_test
+
+import (
+	"errors"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/frontend/respserver"
+	"github.com/tervola/quorate/internal/frontend/respserver/respservertest"
+	"github.com/tervola/quorate/internal/metadata"
+)
+
+func TestRefusedResendIsUnknown(t *testing.T) {
+	var failure atomic.Pointer[api.Error]
+	node := respservertest.Start(t, respservertest.Config{Respond: func(request *api.Request) api.Response {
+		response := respservertest.EchoKey(request)
+		response.Error = failure.Load()
+		return response
+	}})
+	client := dialNode(t, node)
+	refusal := api.Errorf(api.CodeRefused, "overload")
+	failure.Store(refusal)
+	require.Regexp(t, "^-UNKNOWN id=x .*: REFUSED overload$", client.runInline("PUT t k v ID x"))
+	require.Equal(t, "-REFUSED overload", client.runInline("PUT t k v"))
+	require.Equal(t, "-REFUSED overload", client.runInline("OUTCOME x"))
+	for _, definite := range []*api.Error{refusal.MarkAllAttempts(), api.Errorf(api.CodeAborted, "timeout")} {
+		failure.Store(definite)
+		require.Equal(t, "-"+definite.Error(), client.runInline("PUT t k v ID x"))
+	}
+}
+
+func TestRefusalBeforeTheGatewayDeniesNoResend(t *testing.T) {
+	client := dialNode(t, respservertest.Start(t, respservertest.Config{IsUnjoined: true}))
+	for command, expected := range map[string]string{
+		"ADD t k 1 ID r": "^-UNKNOWN id=r ", "CANCEL r": "^-UNKNOWN id=r ", "HELLO 3 AUTH app secret": "^-UNKNOWN ",
+		"PUT t k v": "^-REFUSED ", "GET t k": "^-REFUSED ",
+	} {
+		require.Regexp(t, expected, client.runInline(command))
+		reply, _ := respserver.RefuseInput([]byte(command+"\r\n"), errors.New("the node is starting"))
+		require.Regexp(t, expected, string(reply))
+	}
+	reply, _ := respserver.RefuseInput([]byte("*6\r\n$3\r\nPUT\r\n"), errors.New("the node is starting"))
+	require.Regexp(t, "^-UNKNOWN ", string(reply), "the rest of the command may hold an ID")
+}
+
+func TestRestartedNodeDeniesNoWriteOfItsLastProcess(t *testing.T) {
+	node := respservertest.Start(t, respservertest.Config{IsRestart: true, IsUnjoined: true})
+	client := dialNode(t, node)
+	require.Contains(t, client.runInline("ADD t k 1 ID r"), "-UNKNOWN id=r ")
+	require.Contains(t, client.runInline("GET t k"), "-REFUSED")
+	client.sendText("HELLO 3 AUTH app secret\r\nADD t k 1 ID r\r\n")
+	client.requireEOF()
+	node.SetState(metadata.State{})
+	require.Equal(t, expectedReceipt, dialNode(t, node).runInline("ADD t k 1 ID r"))
+}

@@ -1,0 +1,75 @@
+package respserver
+
+import (
+	"errors"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/tervola/quorate/internal/base/nonblocking"
+)
+
+const (
+	// writeTimeout closes a connection whose client accepts less than backlogChunkBytes in that time.
+	writeTimeout      = 30 * time.Second
+	backlogChunkBytes = 256 << 10
+)
+
+// Write never blocks. What the kernel does not accept at once goes to a backlog, which a temporary
+// goroutine drains.
+func (s *socket) Write(data []byte) (int, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	remainder := data
+	if s.backlogBytes.Load() == 0 {
+		count, err := nonblocking.WriteSocket(s.descriptor, data[:min(len(data), backlogChunkBytes)])
+		if err != nil && !errors.Is(err, syscall.EAGAIN) {
+			return 0, err
+		}
+		if remainder = data[max(count, 0):]; len(remainder) == 0 {
+			return len(data), nil
+		}
+		go s.drainBacklog(s.getFileLocked())
+	}
+	for chunk := range slices.Chunk(remainder, backlogChunkBytes) {
+		if last := len(s.backlog) - 1; last >= 0 && len(s.backlog[last])+len(chunk) <= backlogChunkBytes {
+			s.backlog[last] = append(s.backlog[last], chunk...)
+		} else {
+			s.backlog = append(s.backlog, slices.Clone(chunk))
+		}
+	}
+	s.addBacklogBytes(len(remainder))
+	return len(data), nil
+}
+
+func (s *socket) addBacklogBytes(count int) {
+	s.connection.addOutputBytes(count) // A reply that is partly written cannot be refused any more.
+	s.backlogBytes.Add(int64(count))
+}
+
+func (s *socket) drainBacklog(file blockingFile) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for len(s.backlog) > 0 {
+		chunk := s.backlog[0]
+		s.backlog[0], s.backlog = nil, s.backlog[1:]
+		s.mutex.Unlock()
+		deadlineErr := file.SetWriteDeadline(time.Now().Add(writeTimeout))
+		if _, err := file.Write(chunk); errors.Join(deadlineErr, err) != nil {
+			s.abort()
+		}
+		s.mutex.Lock()
+		s.addBacklogBytes(-len(chunk))
+		s.backlogShrunk.Broadcast()
+	}
+	s.backlog = nil
+}
+
+// waitForEmptyBacklog blocks until the backlog has been written or dropped.
+func (s *socket) waitForEmptyBacklog() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for s.backlogBytes.Load() > 0 {
+		s.backlogShrunk.Wait()
+	}
+}

@@ -1,0 +1,120 @@
+package respserver
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/resp"
+	"github.com/tervola/quorate/internal/flow/fairshare"
+	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/metadata/auth"
+)
+
+// A page above api.SmallPageBytes holds a turn from before it is read until it has been encoded, and while the output
+// budget is scarce until it has been sent. So any number of consumers of large changes wait, without memory or cores,
+// and none is refused for the unsent replies of the others.
+
+const (
+	pageSlotCount, userPageSlotCount = 8, 2
+	// A slow reader holds its turn for at most deliveryTimeout. That is long enough for the unsent pages of one user
+	// to reach minOutputAge before they fill the output pool.
+	deliveryTimeout, deliveryPollInterval = 250 * time.Millisecond, time.Millisecond
+)
+
+// ReadChanges returns a page of the change feed. Unless it fails, the caller releases turn; see FinishTurn.
+func (a Access) ReadChanges(
+	ctx context.Context, request api.ChangesRequest,
+) (page api.ChangesPage, turn *fairshare.Turn, err error) {
+	ctx, turn = fairshare.WithTurn(fairshare.WithOwner(ctx, a.GetOwner()), a.server.pageQueue)
+	page, err = a.readPage(ctx, request)
+	if err != nil {
+		turn.Release()
+	}
+	return page, turn, err
+}
+
+// FinishTurn releases the turn of an encoded page of pageBytes, once its pace and the output budget allow that.
+func (a Access) FinishTurn(turn *fairshare.Turn, pageBytes int, isSent func() bool) {
+	defer turn.Release()
+	s, start := a.server, time.Now()
+	if turn.IsTaken() && s.pageQueue.HasWaiters(a.identity.Name) {
+		time.Sleep(getSlotTime(pageBytes, userPageSlotCount))
+	}
+	for ; turn.IsTaken() && time.Since(start) < deliveryTimeout; time.Sleep(deliveryPollInterval) {
+		if s.outputBytes.Load() <= s.getOutputBudget()/2 || isSent() {
+			return
+		}
+	}
+}
+
+func runChanges(d *dispatcher, access Access, _ [][]byte) ([]byte, error) {
+	d.parser.reset(d.arguments)
+	request := parseChanges(&d.parser)
+	if err := d.parser.finish(changesSyntax); err != nil {
+		return nil, err
+	}
+	c := d.connection
+	d.runConcurrently(pageWeight, func(ctx context.Context, protocol resp.Protocol, answer func([]byte, error)) {
+		page, turn, err := access.ReadChanges(ctx, request)
+		size := page.EstimateSize()
+		answer(appendChanges(make([]byte, 0, size), protocol, &page), err)
+		access.FinishTurn(turn, size, func() bool { return c.chargedBytes.Load()+c.socket.backlogBytes.Load() == 0 })
+	})
+	return nil, nil
+}
+
+func (a Access) readPage(ctx context.Context, request api.ChangesRequest) (api.ChangesPage, error) {
+	ctx, stop := a.server.watchAccess(ctx, func(state *metadata.State) error {
+		return a.checkFeedAccess(state, request.Table)
+	})
+	defer stop()
+	switch {
+	case ctx.Err() != nil:
+		return api.ChangesPage{}, explainCancellation(ctx)
+	case request.Limit < 1 || request.Limit > api.MaxRangeRows:
+		return api.ChangesPage{}, fmt.Errorf("LIMIT is %d; expected 1 to %d", request.Limit, api.MaxRangeRows)
+	case request.Block > api.MaxChangesBlock:
+		return api.ChangesPage{}, fmt.Errorf("BLOCK is %d ms; the limit is %d",
+			request.Block.Milliseconds(), api.MaxChangesBlock.Milliseconds())
+	case a.server.feed == nil:
+		return api.ChangesPage{}, errors.New("this node serves no change feed")
+	}
+	page, err := a.server.feed.ReadChanges(ctx, request)
+	a.server.waitForLoop(ctx)
+	if ctx.Err() != nil {
+		return api.ChangesPage{}, explainCancellation(ctx)
+	}
+	return page, err
+}
+
+// DecodeValue returns the value whose stored form is stored.
+func (s *Server) DecodeValue(stored []byte) ([]byte, *api.Error) { return s.codec.Decode(stored) }
+
+// checkFeedAccess checks that state lets the user follow the table that was called tableName when the request came.
+func (a Access) checkFeedAccess(state *metadata.State, tableName string) error {
+	if err := a.server.authenticator.CheckIdentity(state, a.identity); err != nil {
+		return err
+	}
+	if err := auth.Authorize(state, a.identity.Name, auth.Read, cmp.Or(tableName, auth.AllTables)); err != nil {
+		return err
+	}
+	if table := a.state.FindTable(tableName); table != nil && state.GetTable(table.ID) == nil {
+		return api.Errorf(api.CodeErr, "table %q was dropped", tableName)
+	}
+	return nil
+}
+
+// waitForLoop returns once the loop has applied every view that was posted before the call, or ctx has ended.
+func (s *Server) waitForLoop(ctx context.Context) {
+	reached := make(chan struct{})
+	s.config.Post(func() { close(reached) })
+	select {
+	case <-reached:
+	case <-s.registry.abortContext.Done():
+	case <-ctx.Done():
+	}
+}

@@ -1,0 +1,168 @@
+package respserver
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/tervola/quorate/internal/codec/resp"
+	"github.com/tervola/quorate/internal/codec/tagged"
+	"github.com/tervola/quorate/internal/gateway"
+)
+
+// commandSpecification describes a command. Exactly one of parse and run is set.
+type commandSpecification struct {
+	syntax string
+	// minArguments excludes the command's name.
+	minArguments    int
+	weight          int
+	allowsAnonymous bool
+	// changesMode makes the command run for a client without access too, which gets only the error for that.
+	changesMode     bool
+	runsInsideMulti bool
+	// isHandshake marks a command that libraries send by themselves on a new connection.
+	isHandshake bool
+	// usesData is set for the commands that this file defines.
+	usesData bool
+	// hasEffect marks a forwarded command that must not run once it is old.
+	hasEffect bool
+	// parse builds the call of a command that goes through the gateway.
+	parse func(p *argumentParser, call *gateway.Call)
+	// run answers on this node. It returns neither a reply nor an error if it has added its own command.
+	run func(d *dispatcher, access Access, arguments [][]byte) ([]byte, error)
+	// isAdmin says that the command only calls Access.RunAdmin.
+	isAdmin bool
+}
+
+const (
+	optionsSyntax     = "[SCOPE scope] [ID request-id] [SINCE position]"
+	consistencySyntax = "[STALE milliseconds | AFTER position]"
+	conditionSyntax   = "IFABSENT | IFEXISTS | IFVERSION version"
+	putSyntax         = "PUT table key value [" + conditionSyntax + "] [TTL seconds] " + optionsSyntax
+	deleteSyntax      = "DELETE table key [IFEXISTS | IFVERSION version] " + optionsSyntax
+	addSyntax         = "ADD table key delta [IFEXISTS] [MIN n] [MAX n] [SCOPE scope] ID request-id [SINCE position]"
+	transactionSyntax = "TXN " + optionsSyntax +
+		" (PUT ... | DELETE ... | ADD ... | CHECK table key (" + conditionSyntax + "))..."
+	getSyntax     = "GET table key " + consistencySyntax
+	rangeSyntax   = "RANGE table start end [LIMIT n] [REVERSE] [WITHTTL] " + consistencySyntax
+	changesSyntax = "CHANGES position [TABLE table] [LIMIT n] [BLOCK milliseconds]"
+	adminSyntax   = "ADMIN operation [json]"
+)
+
+var unknownCommand = commandSpecification{run: func(d *dispatcher, _ Access, _ [][]byte) ([]byte, error) {
+	const names = "PUT, DELETE, ADD, TXN, GET, RANGE, AWAIT, OUTCOME, CANCEL, POSITION, LOSSES and CHANGES"
+	return nil, fmt.Errorf("unknown command %.64q; the data commands are %s", d.arguments[0], names)
+}}
+
+// commandTable is built by init, because its commands refer to it through the reader.
+var commandTable map[string]*commandSpecification
+
+func init() { commandTable = buildCommandTable() }
+
+func findCommand(name []byte) *commandSpecification {
+	var buffer keywordBuffer
+	return cmp.Or(commandTable[string(buffer.convertToUpper(name))], &unknownCommand)
+}
+
+func buildCommandTable() map[string]*commandSpecification {
+	table := map[string]*commandSpecification{
+		"PUT":      {syntax: putSyntax, minArguments: 3, parse: parseSingleWrite},
+		"DELETE":   {syntax: deleteSyntax, minArguments: 2, parse: parseSingleWrite},
+		"ADD":      {syntax: addSyntax, minArguments: 3, parse: parseSingleWrite},
+		"TXN":      {syntax: transactionSyntax, minArguments: 1, parse: parseTransaction},
+		"GET":      {syntax: getSyntax, minArguments: 2, weight: getWeight, parse: parseGet},
+		"RANGE":    {syntax: rangeSyntax, minArguments: 3, weight: pageWeight, parse: parseRange},
+		"AWAIT":    {syntax: "AWAIT position [SCOPE scope]", minArguments: 1, parse: parseAwait},
+		"OUTCOME":  {syntax: "OUTCOME request-id [FORUSER user]", minArguments: 1, parse: parseOutcome},
+		"CANCEL":   {syntax: "CANCEL request-id [SINCE position] [FORUSER user]", minArguments: 1, parse: parseCancel},
+		"POSITION": {syntax: "POSITION", parse: parsePosition},
+		"LOSSES":   {run: runLosses},
+		"CHANGES":  {syntax: changesSyntax, minArguments: 1, run: runChanges},
+		"ADMIN":    {syntax: adminSyntax, minArguments: 1, run: runAdmin, isAdmin: true},
+	}
+	for _, specification := range table {
+		specification.usesData = true
+	}
+	for _, name := range []string{"PUT", "DELETE", "ADD", "TXN", "CANCEL"} {
+		table[name].hasEffect = true
+	}
+	table[tagged.CommandName] = &commandSpecification{allowsAnonymous: true, run: runTagged}
+	addRedisCommands(table)
+	addModeCommands(table)
+	for _, name := range []string{"POST", "HOST:"} {
+		table[name] = &commandSpecification{allowsAnonymous: true, runsInsideMulti: true, run: rejectHTTP}
+	}
+	return table
+}
+
+// rejectHTTP closes at the header of a request that a web page sent, so that its body does not run as commands.
+func rejectHTTP(d *dispatcher, _ Access, _ [][]byte) ([]byte, error) {
+	d.closeConnection()
+	return nil, errors.New("this port serves RESP; send HTTP to the node's HTTP address")
+}
+
+func failWith(err error) func(*dispatcher, Access, [][]byte) ([]byte, error) {
+	return func(*dispatcher, Access, [][]byte) ([]byte, error) { return nil, err }
+}
+
+func newArityError(syntax string) error {
+	return fmt.Errorf("wrong number of arguments; the syntax is %s", syntax)
+}
+
+func runLosses(d *dispatcher, access Access, arguments [][]byte) ([]byte, error) {
+	if len(arguments) > 0 {
+		return nil, newArityError("LOSSES")
+	}
+	d.runConcurrently(getWeight, func(ctx context.Context, protocol resp.Protocol, answer func([]byte, error)) {
+		if access.server.config.Upstream != nil {
+			answer(access.relayCommand(ctx, protocol, access.newRelayedCommand("LOSSES")))
+			return
+		}
+		losses, err := access.ListLosses(ctx)
+		answer(appendLosses(nil, protocol, losses), err)
+	})
+	return nil, nil
+}
+
+// runAdmin is a barrier in the pipeline, so that a table can be created and used in one round trip.
+func runAdmin(d *dispatcher, access Access, arguments [][]byte) ([]byte, error) {
+	if len(arguments) > 2 {
+		return nil, newArityError(adminSyntax)
+	}
+	var body []byte
+	if len(arguments) == 2 {
+		body = append(body, arguments[1]...)
+	}
+	d.prepareToBlock()
+	c := d.connection
+	c.pipeline.waitForWeight(0)
+	if c.inputAge.exceeds(c.server.getMaxInputAge()) {
+		d.closeConnection()
+		return nil, errOldInput
+	}
+	if c.server.config.Upstream != nil {
+		return c.relayAdmin(access, string(arguments[0]), body)
+	}
+	result, err := access.RunAdmin(c.getHookContext(), string(arguments[0]), body)
+	return resp.AppendBulk(nil, result), err
+}
+
+// runConcurrently answers the current command on its own goroutine, so that later commands run while it blocks.
+// run calls answer once.
+func (d *dispatcher) runConcurrently(
+	weight int, run func(ctx context.Context, protocol resp.Protocol, answer func(reply []byte, err error)),
+) {
+	c := d.connection
+	cmd, ctx := newCommand(c), c.getHookContext()
+	cmd.weight = weight
+	d.addCommand(cmd)
+	d.publishCommands()
+	go run(ctx, cmd.protocol, func(reply []byte, err error) {
+		if err == nil && !cmd.chargeOutput(len(reply)) {
+			err = errOutputOverload
+		}
+		cmd.setReply(reply, err)
+		c.flushReplies()
+	})
+}

@@ -1,0 +1,163 @@
+package respserver
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tervola/quorate/internal/codec/resp"
+	"github.com/tervola/quorate/internal/flow/fairshare"
+	"github.com/tervola/quorate/internal/frontend/clientlistener"
+	"github.com/tervola/quorate/internal/gateway"
+	"github.com/tervola/quorate/internal/metadata/auth"
+)
+
+const (
+	// readTimeout bounds the TLS handshake, authentication, and the upload of one large command.
+	readTimeout = 30 * time.Second
+	// closeTimeout bounds how long a closing connection waits for a blocked CHANGES, or discards input.
+	closeTimeout = 5 * time.Second
+	// discardIdleTimeout ends the discarding of input once the client has stopped sending.
+	discardIdleTimeout = 100 * time.Millisecond
+)
+
+// errQuit ends a connection after its outstanding replies.
+var errQuit = errors.New("connection closing")
+
+// connection is one client connection.
+type connection struct {
+	server   *Server
+	accepted *clientlistener.Conn
+	socket   socket
+	// stream is socket, or TLS over it.
+	stream   io.ReadWriter
+	pipeline pipeline
+	// flushMutex keeps concurrent flushes in order.
+	flushMutex sync.Mutex
+	// chargedBytes is the size of the large replies that are not yet encoded.
+	chargedBytes atomic.Int64
+	// outputMutex guards outputHold and outputBytes, which is the sum of chargedBytes and the socket's backlog.
+	outputMutex sync.Mutex
+	outputHold  fairshare.Hold
+	outputBytes int
+	// outputRefusedAt is the host.Time at which the output budget last refused a reply, or 0.
+	outputRefusedAt atomic.Int64
+	// abandonedCount counts the revoked commands whose calls the gateway still holds. Until it is 0, the gateway may
+	// hold the later calls of session too, so no command is recycled.
+	abandonedCount atomic.Int32
+
+	// These fields belong to the loop.
+	session        gateway.Session
+	listedForFlush bool
+
+	// These fields belong to the reader.
+	connectionMode
+	parser    resp.Parser
+	inputAge  inputAge
+	admission admissionState
+	// worker is the poller's goroutine while that acts as the reader, and otherwise nil.
+	worker *pollWorker
+	// readsBeforePolling is the number of small reads after which the connection enters the poller.
+	readsBeforePolling int
+	// isIdentified says that accepted is charged to a user.
+	isIdentified bool
+	// hasReadTimeout says that a read deadline is set.
+	hasReadTimeout bool
+	// router is nil until the first TAGGED, and constant from then on.
+	router *routerState
+	// forwardedIdentity is that of the last data command, if hasForwarded. In a router, backupAddress is the node of the
+	// last backup.
+	forwardedIdentity auth.Identity
+	hasForwarded      bool
+	backupAddress     string
+	// hookContext is created by the first ADMIN, LOSSES or CHANGES.
+	hookContext context.Context
+	cancelHooks context.CancelFunc
+}
+
+func newConnection(server *Server, accepted *clientlistener.Conn, tlsConfig *tls.Config) (*connection, error) {
+	c := &connection{server: server, accepted: accepted, connectionMode: newConnectionMode()}
+	c.admission.classifier = server.overload.NewClassifier()
+	c.pipeline.shrunk.L = &c.pipeline.mutex
+	c.stream, c.session.Output = &c.socket, c
+	c.outputHold = fairshare.Hold{Pool: &server.outputPool, Revoke: accepted.Abort}
+	if tlsConfig != nil {
+		c.stream = tls.Server(&c.socket, tlsConfig)
+	}
+	return c, c.socket.initialize(accepted.TCPConn, c)
+}
+
+func (c *connection) start() {
+	c.accepted.OnDiscard(c.abort)
+	if secure, ok := c.stream.(*tls.Conn); ok {
+		c.setReadTimeout(true)
+		if err := c.server.registry.handshakes.RunHandshake(c.accepted.Context, secure); err != nil {
+			c.finish(err)
+			return
+		}
+	}
+	// A new goroutine leaves the handshake's large stack behind.
+	go c.runReader()
+}
+
+// setReadTimeout starts readTimeout unless it is running, or stops it.
+func (c *connection) setReadTimeout(enabled bool) {
+	if enabled == c.hasReadTimeout {
+		return
+	}
+	c.hasReadTimeout = enabled
+	var deadline time.Time
+	if enabled {
+		deadline = time.Now().Add(readTimeout)
+	}
+	_ = c.socket.SetReadDeadline(deadline) // On a closed socket the next read fails too.
+}
+
+// abort ends the connection without its outstanding replies. It is safe on any goroutine.
+func (c *connection) abort() {
+	c.socket.abort()
+	c.pipeline.abort()
+}
+
+func (c *connection) getHookContext() context.Context {
+	if c.hookContext == nil {
+		ctx, cancel := context.WithCancel(c.accepted.Context)
+		stop := context.AfterFunc(c.server.registry.shutdownContext, cancel)
+		c.hookContext = ctx
+		c.cancelHooks = func() {
+			stop()
+			cancel()
+		}
+	}
+	return c.hookContext
+}
+
+// finish closes a connection whose reader stopped with err.
+func (c *connection) finish(err error) {
+	defer c.server.registry.removeConnection(c)
+	defer func() { _, _ = c.socket.Close(), c.accepted.Close() }()
+	defer c.abandonCalls()
+	if c.mayHaveTimedOut(err) {
+		c.endInput()
+	}
+	if c.cancelHooks != nil {
+		defer c.cancelHooks()
+		defer time.AfterFunc(closeTimeout, c.cancelHooks).Stop()
+	}
+	if !errors.Is(err, io.EOF) && !errors.Is(err, errQuit) && !errors.Is(err, os.ErrDeadlineExceeded) {
+		return
+	}
+	c.pipeline.waitForWeight(0)
+	if secure, ok := c.stream.(*tls.Conn); ok {
+		_ = secure.CloseWrite()
+	}
+	c.socket.waitForEmptyBacklog()
+	if !errors.Is(err, io.EOF) {
+		c.socket.discardInput()
+	}
+}

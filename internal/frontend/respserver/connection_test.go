@@ -1,0 +1,231 @@
+package respserver_test
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"net"
+	"net/http/httptest"
+	"runtime"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/resp"
+	"github.com/tervola/quorate/internal/frontend/clientlistener"
+	"github.com/tervola/quorate/internal/frontend/respserver/respservertest"
+	"github.com/tervola/quorate/internal/metadata"
+)
+
+// runWithAndWithoutTLS runs test against a node whose key "large" has a value of the maximum size.
+func runWithAndWithoutTLS(t *testing.T, test func(t *testing.T, node *respservertest.Node, dial func() *testClient)) {
+	largeValue := make([]byte, api.MaxValueBytes)
+	config := respservertest.Config{Respond: func(request *api.Request) api.Response {
+		response := respservertest.EchoKey(request)
+		if string(request.Key) == "large" {
+			response.Value = largeValue
+		}
+		return response
+	}}
+	t.Run("plain", func(t *testing.T) {
+		node := respservertest.Start(t, config)
+		test(t, node, func() *testClient { return dialNode(t, node) })
+	})
+	t.Run("tls", func(t *testing.T) {
+		certificateSource := httptest.NewTLSServer(nil)
+		certificateSource.Close()
+		clientConfig := &tls.Config{RootCAs: x509.NewCertPool(), ServerName: "127.0.0.1"}
+		clientConfig.RootCAs.AddCert(certificateSource.Certificate())
+		config.TLS = certificateSource.TLS
+		node := respservertest.Start(t, config)
+		test(t, node, func() *testClient { return newTestClient(t, tls.Client(dialNode(t, node).Conn, clientConfig)) })
+	})
+}
+
+// The clients write everything before reading, far beyond the pipeline limit and the socket buffers.
+func TestLongPipelinesAreAnsweredInOrder(t *testing.T) {
+	runWithAndWithoutTLS(t, func(t *testing.T, _ *respservertest.Node, dial func() *testClient) {
+		var input []byte
+		var expected []string
+		for i := range 5000 {
+			key := fmt.Sprintf("%0*d", i%1000, i)
+			input = resp.AppendCommand(resp.AppendCommand(resp.AppendCommand(input, "GET", "t", key), "ECHO", key), "PUT", "t", key, key)
+			expected = append(expected, "[value "+key+" version 3:1042 in_doubt :0 ttl_ms null]", key, expectedReceipt)
+		}
+		clients := []*testClient{dial(), dial()}
+		for _, client := range clients {
+			client.sendText(string(input))
+			require.NoError(t, client.Conn.(interface{ CloseWrite() error }).CloseWrite())
+		}
+		for _, client := range clients {
+			for _, reply := range expected {
+				require.Equal(t, reply, client.readReply())
+			}
+			client.requireEOF()
+		}
+	})
+}
+
+func TestCommandsOfEverySizeAndFragmentation(t *testing.T) {
+	runWithAndWithoutTLS(t, func(t *testing.T, _ *respservertest.Node, dial func() *testClient) {
+		client, other := dial(), dial()
+		for size := 1; size <= api.MaxValueBytes; size *= 2 {
+			message := strings.Repeat("m", size)
+			command := string(resp.AppendCommand(nil, "ECHO", message))
+			client.sendText(command[:len(command)/2])
+			require.Equal(t, "PONG", other.runInline("PING"))
+			client.sendText(command[len(command)/2:] + command)
+			require.Equal(t, message, client.readReply())
+			require.Equal(t, message, client.readReply())
+		}
+	})
+}
+
+func TestSlowReaderIsBoundedAndDoesNotBlockOthers(t *testing.T) {
+	runWithAndWithoutTLS(t, func(t *testing.T, node *respservertest.Node, dial func() *testClient) {
+		slow, other := dial(), dial()
+		slow.sendText(strings.Repeat("GET t large\r\n", 2000))
+		waitUntil(t, func() bool { return node.Server.GetStats().OutputBytes > 32<<20 })
+		for range 100 {
+			require.Equal(t, expectedReceipt, other.runInline("PUT t k v"))
+		}
+		require.Less(t, node.Server.GetStats().OutputBytes, int64(200<<20))
+		_ = slow.Close() // With unread input, closing TLS may report a reset.
+		waitUntil(t, func() bool {
+			stats := node.Server.GetStats()
+			return stats.OutputBytes == 0 && stats.ConnectionCount == 1
+		})
+	})
+}
+
+func TestProtocolErrorFollowsEarlierRepliesAndCloses(t *testing.T) {
+	runWithAndWithoutTLS(t, func(t *testing.T, _ *respservertest.Node, dial func() *testClient) {
+		client := dial()
+		require.Equal(t, expectedReceipt, client.runInline("PUT t k v\r\n*1\r\n$99999999999\r\nunread input"))
+		require.Contains(t, client.readReply(), "-ERR protocol error: command is too large")
+		client.requireEOF()
+	})
+}
+
+func TestShutdownAnswersReceivedCommands(t *testing.T) {
+	runWithAndWithoutTLS(t, func(t *testing.T, node *respservertest.Node, dial func() *testClient) {
+		client, idle := dial(), dial()
+		require.Equal(t, "PONG", idle.runInline("PING"))
+		client.sendText("CHANGES 0:0 BLOCK 100000\r\nPUT t k v\r\n")
+		waitUntil(t, func() bool { return node.Server.GetStats().SuccessCount == 1 })
+		node.Server.Shutdown(t.Context())
+		require.Contains(t, client.readReply(), "-REFUSED")
+		require.Equal(t, expectedReceipt, client.readReply())
+		client.requireEOF()
+		idle.requireEOF()
+	})
+}
+
+func TestIdleConnectionMemory(t *testing.T) {
+	const connectionCount = 300
+	measureMemory := func() int {
+		var stats runtime.MemStats
+		for range 3 { // Pools and stacks shrink over several cycles.
+			runtime.GC()
+		}
+		runtime.ReadMemStats(&stats)
+		return int(stats.HeapAlloc + stats.StackInuse)
+	}
+	runWithAndWithoutTLS(t, func(t *testing.T, _ *respservertest.Node, dial func() *testClient) {
+		before := measureMemory()
+		for range connectionCount {
+			require.Equal(t, expectedReceipt, dial().runCommand("PUT", "t", "k", strings.Repeat("v", 1024)))
+		}
+		connectionBytes := (measureMemory() - before) / connectionCount
+		t.Logf("%d bytes per connection, including the client's socket", connectionBytes)
+		require.Less(t, connectionBytes, 16000)
+	})
+}
+
+// exhaustedListener fails as a process at its open file limit does.
+type exhaustedListener struct {
+	net.Listener
+	failureCount int
+}
+
+func (l *exhaustedListener) Accept() (net.Conn, error) {
+	if l.failureCount--; l.failureCount >= 0 {
+		return nil, syscall.EMFILE
+	}
+	return l.Listener.Accept()
+}
+
+func TestServeSurvivesTheOpenFileLimit(t *testing.T) {
+	node := respservertest.Start(t, respservertest.Config{})
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	wrapped := clientlistener.New(listener.(*net.TCPListener), time.Minute, clientlistener.NewLimits(100))
+	go func() {
+		assert.NoError(t, node.Server.Serve(&exhaustedListener{wrapped, 3}, nil))
+	}()
+	node.Address = listener.Addr().String()
+	require.Equal(t, "PONG", dialNode(t, node).runInline("PING"))
+}
+
+// The mix makes connections enter and leave the poller while other connections share its rounds.
+func TestEachConnectionIsSequencedInOrderUnderMixedTraffic(t *testing.T) {
+	nextSerials := map[string]int{}
+	node := respservertest.Start(t, respservertest.Config{Respond: func(request *api.Request) api.Response {
+		table := string(request.Operations[0].Table)
+		assert.Equal(t, strconv.Itoa(nextSerials[table]), string(request.Operations[0].Key))
+		nextSerials[table]++
+		return respservertest.EchoKey(request)
+	}})
+	clients := make([]*testClient, 100)
+	for i := range clients {
+		clients[i] = dialNode(t, node)
+	}
+	rareCommands := map[int]string{0: "ADMIN status", 13: "ECHO " + strings.Repeat("m", 20<<10)}
+	for round := range 60 {
+		for i, client := range clients {
+			middle := cmp.Or(rareCommands[(round+i)%26], "PING")
+			client.sendText(fmt.Sprintf("DELETE t%d %d\r\n%s\r\nDELETE t%d %d\r\n", i, 2*round, middle, i, 2*round+1))
+		}
+		for _, client := range clients {
+			require.Equal(t, expectedReceipt, client.readReply())
+			require.NotRegexp(t, "^-", client.readReply())
+			require.Equal(t, expectedReceipt, client.readReply())
+		}
+	}
+}
+
+func TestWaitingCommandsAreChargedBeforeCompression(t *testing.T) {
+	node := respservertest.Start(t, respservertest.Config{})
+	node.SetState(metadata.State{Leader: api.NoNode})
+	client := dialNode(t, node)
+	client.sendText(string(resp.AppendCommand(nil, "PUT", "t", "k", strings.Repeat("v", api.MaxValueBytes))))
+	waitUntil(t, func() bool { return node.Server.GetStats().QueuedCount == 1 })
+	assert.Greater(t, node.Server.GetStats().UsedBytes, api.MaxValueBytes)
+	node.SetState(metadata.State{})
+	require.Equal(t, expectedReceipt, client.readReply())
+	require.Zero(t, node.Server.GetStats().UsedBytes)
+}
+
+// A node that sets its disk aside stops the loop, so no timeout of the gateway would end the call.
+func TestForcedShutdownEndsCallsWithoutAConnection(t *testing.T) {
+	node := respservertest.Start(t, respservertest.Config{})
+	node.SetState(metadata.State{Leader: api.NoNode})
+	result := make(chan error)
+	go func() {
+		_, err := node.Server.Execute(t.Context(), &api.Request{Operations: []api.Operation{{Key: []byte("k")}}})
+		result <- err
+	}()
+	waitUntil(t, func() bool { return node.Server.GetStats().QueuedCount == 1 })
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	node.Server.Shutdown(ctx)
+	require.ErrorContains(t, <-result, "UNKNOWN")
+}

@@ -1,0 +1,226 @@
+package respserver
+
+import (
+	"net"
+	"sync"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/resp"
+	"github.com/tervola/quorate/internal/codec/tagged"
+	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata/auth"
+)
+
+// maxBacklogBytes lets a client write a long pipeline before it reads any reply.
+const maxBacklogBytes = 32 << 20
+
+var (
+	// commandLimits exceeds the transaction limits, so that a slightly oversized command gets its error
+	// without losing the connection.
+	commandLimits = resp.Limits{MaxArguments: 32 << 10, MaxCommandBytes: 2*api.MaxTransactionBytes + 1<<20}
+	// readerLimits, for a user without a write right, admits the largest transaction of checks.
+	readerLimits    = resp.Limits{MaxArguments: commandLimits.MaxArguments, MaxCommandBytes: 2 << 20}
+	anonymousLimits = resp.Limits{MaxArguments: 64, MaxCommandBytes: 2000}
+)
+
+var dispatcherPool = sync.Pool{New: func() any { return new(dispatcher) }}
+
+// dispatcher starts the commands of one read, and publishes them together.
+type dispatcher struct {
+	connection *connection
+	readAt     host.Time
+	arguments  [][]byte
+	parser     argumentParser
+	commands   commandList
+	calls      []submission
+	// header is that of the current command if a router has sent it, and otherwise zero.
+	header tagged.Header
+	// hasLocalReply says that commands holds a reply that no completion will flush.
+	hasLocalReply bool
+	// isClosing says that the current command is the connection's last.
+	isClosing bool
+}
+
+// dispatchInput starts every complete command in input and returns their total size.
+func (c *connection) dispatchInput(input []byte) (consumed int, err error) {
+	d := dispatcherPool.Get().(*dispatcher)
+	d.connection, d.readAt = c, c.server.readClock()
+	for size := 1; size > 0 && consumed < len(input) && err == nil; consumed += size {
+		d.waitForCapacity()
+		if c.pipeline.aborted.Load() {
+			err = net.ErrClosed
+			break
+		}
+		size, err = d.dispatchCommand(input[consumed:])
+	}
+	d.publishCommands()
+	d.connection, d.isClosing = nil, false
+	dispatcherPool.Put(d)
+	return consumed, err
+}
+
+// dispatchCommand returns a size of 0 if the command at the start of input is incomplete.
+func (d *dispatcher) dispatchCommand(input []byte) (size int, err error) {
+	c, limits := d.connection, commandLimits
+	access, accessErr := c.server.GetAccess(c.identity)
+	if accessErr != nil {
+		limits = anonymousLimits
+	} else if len(input) > pooledBufferBytes && access.GetHighestRight() < auth.Write {
+		limits = readerLimits
+	}
+	if c.router != nil && accessErr == nil {
+		limits.MaxCommandBytes += maxTaggedOverheadBytes
+	}
+	if d.arguments, size, err = c.parser.Parse(input, limits, d.arguments); err != nil {
+		if accessErr != nil {
+			err = accessErr
+		}
+		d.publishCommands()
+		return 0, c.rejectInput(err)
+	}
+	if len(d.arguments) == 0 {
+		return size, nil
+	}
+	specification := findCommand(d.arguments[0])
+	if accessErr != nil && specification.isAdmin {
+		access, accessErr = c.server.GetAdminAccess(c.identity)
+	}
+	access.Address = c.accepted.GetOwner().Address
+	if accessErr == nil {
+		err = d.identifyConnection()
+	}
+	if specification.usesData && accessErr == nil {
+		d.waitForOtherUser()
+	}
+	switch {
+	case err != nil:
+		d.addResult(specification, nil, err)
+	case c.insideMulti && !specification.runsInsideMulti:
+		d.addReply(nil, errInsideMulti)
+	case accessErr != nil && !specification.allowsAnonymous:
+		d.denyAccess(specification, accessErr)
+	case len(d.arguments) <= specification.minArguments:
+		d.addReply(nil, newArityError(specification.syntax))
+	case c.hasFailedSelect && specification.usesData:
+		d.addReply(nil, errOtherDatabase)
+	case specification.hasEffect && c.inputAge.exceeds(c.server.getMaxInputAge()):
+		d.addReply(nil, errOldInput)
+		d.closeConnection()
+	case specification.parse != nil:
+		d.forwardCommand(access, specification)
+	default:
+		reply, err := specification.run(d, access, d.arguments[1:])
+		d.addResult(specification, reply, err)
+	}
+	if d.isClosing {
+		return size, errQuit
+	}
+	return size, nil
+}
+
+// closeConnection ends the connection after the reply to the current command.
+func (d *dispatcher) closeConnection() { d.isClosing = true }
+
+func (d *dispatcher) forwardCommand(access Access, specification *commandSpecification) {
+	cmd := d.newCommand()
+	isRouter := access.server.config.Upstream != nil
+	if isRouter {
+		cmd.keepCommand(d.arguments)
+	} else {
+		cmd.copyArguments(d.arguments)
+	}
+	call := &cmd.call
+	call.Request.Operations, call.Session, call.BufferBytes = cmd.operations[:0], &d.connection.session, len(cmd.storage)
+	call.Address = access.Address
+	err := d.parser.parseCall(specification, d.arguments, call)
+	if err == nil {
+		err = access.prepareRequest(&call.Request, call.IDText)
+	}
+	if err != nil {
+		cmd.recycle()
+		d.addReply(nil, err)
+		return
+	}
+	d.admitCall(call)
+	if !isRouter {
+		access.server.compressCall(call, d.readAt)
+	}
+	cmd.forwarded, cmd.weight = true, max(minCommandWeight, specification.weight, len(cmd.storage))
+	cmd.withTTL = d.parser.hasOption("WITHTTL")
+	d.calls = append(d.calls, submission{d.connection.accepted.Context, call})
+	d.addCommand(cmd)
+}
+
+func (d *dispatcher) addReply(reply []byte, err error) {
+	cmd := d.newCommand()
+	cmd.weight = max(minCommandWeight, len(reply))
+	if err == nil && !cmd.chargeOutput(len(reply)) {
+		err = errOutputOverload
+	}
+	cmd.chargeIfBlocked(len(reply), len(d.calls) > 0)
+	cmd.setReply(reply, err)
+	d.addCommand(cmd)
+	d.hasLocalReply = true
+}
+
+func (d *dispatcher) addCommand(cmd *command) {
+	if cmd.tag != 0 && cmd.forwarded {
+		d.applyHeader(cmd)
+		return
+	}
+	d.commands.appendList(commandList{cmd, cmd, cmd.weight})
+}
+
+// publishCommands moves the started commands to the pipeline, and then their calls to the gateway.
+func (d *dispatcher) publishCommands() {
+	c := d.connection
+	if d.commands.first != nil {
+		c.pipeline.pushCommands(d.commands)
+	}
+	if c.worker != nil {
+		c.worker.calls = append(c.worker.calls, d.calls...)
+	} else if len(d.calls) > 0 {
+		c.server.submitCalls(d.calls...)
+	}
+	if d.hasLocalReply {
+		c.flushReplies()
+	}
+	clear(d.calls)
+	d.commands, d.calls, d.hasLocalReply = commandList{}, d.calls[:0], false
+}
+
+// prepareToBlock precedes every wait of a reader, so that neither its earlier commands nor the poller's
+// other connections wait with it.
+func (d *dispatcher) prepareToBlock() {
+	d.connection.inputAge.noteBlock()
+	d.connection.leavePoller()
+	d.publishCommands()
+}
+
+// waitForCapacity applies backpressure to a client with too many commands or unread replies.
+func (d *dispatcher) waitForCapacity() {
+	c := d.connection
+	d.pauseClosedLoop()
+	d.waitForBlockedReplies()
+	if int(c.pipeline.weight.Load())+d.commands.weight >= maxPipelineWeight {
+		d.prepareToBlock()
+		c.pipeline.waitForWeight(maxPipelineWeight * 3 / 4)
+	}
+	if backlog := c.socket.backlogBytes.Load(); backlog > maxBacklogBytes || backlog > 0 && c.server.outputBytes.Load() > c.server.getOutputBudget() {
+		d.prepareToBlock()
+		c.socket.waitForEmptyBacklog()
+	}
+}
+
+// rejectInput sends cause as the last reply of a connection whose input cannot be parsed any further.
+func (c *connection) rejectInput(cause error) error {
+	d := dispatcher{connection: c}
+	d.addReply(nil, explainRejection(nil, cause))
+	d.publishCommands()
+	return errQuit
+}
+
+func (c *connection) needsAuthentication() bool {
+	state := c.server.GetState()
+	return state != nil && c.server.authenticator.CheckIdentity(state, c.identity) != nil
+}

@@ -1,0 +1,11 @@
+package respserver
+
+// CountEndedInputs counts the open connections whose clients may have gone.
+func (s *Server) CountEndedInputs() (count int) {
+	for _, c := range s.registry.listConnections() {
+		if c.session.HasInputEnded.Load() {
+			count++
+		}
+	}
+	return count
+}

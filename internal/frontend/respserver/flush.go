@@ -1,0 +1,205 @@
+package respserver
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/forward"
+	"github.com/tervola/quorate/internal/codec/storedvalue"
+	"github.com/tervola/quorate/internal/flow/fairshare"
+	"github.com/tervola/quorate/internal/gateway"
+	"github.com/tervola/quorate/internal/host"
+)
+
+const (
+	// flushGroupSize is the number of connections that one goroutine flushes.
+	flushGroupSize = 16
+	// maxInlineFlushBytes bounds the replies that the loop encodes itself, to save a goroutine switch.
+	maxInlineFlushBytes = 16 << 10
+	writeSizeBytes      = 64 << 10
+
+	// Above outputBudgetBytes, a connection with a backlog is not read and its large reads are refused.
+	// Above twice that, the largest owner loses the connection that has had unsent replies for longest.
+	// If that is less than minOutputAge, its large read is refused instead.
+	outputBudgetBytes = 256 << 20
+	minOutputAge      = 2 * time.Second
+	largeReplyBytes   = 16 << 10
+)
+
+var errOutputOverload = api.Errorf(api.CodeRefused, "overload: clients of this server have left too many replies unread")
+
+var encoderPool = sync.Pool{New: func() any { return new(replyEncoder) }}
+
+// flushList collects the connections that got responses since the last Advance. It belongs to the loop.
+type flushList struct {
+	connections   []*connection
+	responseBytes int
+}
+
+// completeCall is the Done function of a forwarded command.
+func (cmd *command) completeCall(call *gateway.Call) {
+	c := cmd.connection
+	c.releaseCall(call)
+	if cmd.revocation != nil {
+		c.abandonedCount.Add(-1)
+		return
+	}
+	size := forward.EstimateResponseSize(&call.Response) + storedvalue.GetExpansion(&call.Response)
+	if call.Request.Kind != api.KindWrite && !cmd.chargeOutput(size) {
+		call.Response = api.Response{Error: errOutputOverload}
+		c.outputRefusedAt.Store(int64(c.server.readClock()))
+	}
+	cmd.chargeIfBlocked(size, false)
+	c.server.finishCall(call)
+	c.server.flushList.responseBytes += size
+	cmd.markReady()
+}
+
+// markReady runs on the loop, and has the next Advance flush the reply.
+func (cmd *command) markReady() {
+	// An untagged command is in the pipeline, where a flush may recycle it as soon as it is ready.
+	c, isTagged := cmd.connection, cmd.tag != 0
+	cmd.ready.Store(true)
+	if isTagged {
+		cmd.finishTagged()
+	}
+	list := &c.server.flushList
+	if !c.listedForFlush {
+		c.listedForFlush = true
+		list.connections = append(list.connections, c)
+	}
+}
+
+func (s *Server) getOutputBudget() int64 {
+	return int64(cmp.Or(s.config.OutputBudgetBytes, outputBudgetBytes))
+}
+
+// chargeOutput accounts for a read's reply, and reports whether the output budget allows it.
+func (cmd *command) chargeOutput(size int) bool {
+	c := cmd.connection
+	if size < largeReplyBytes && (size < largeRouterReplyBytes || c.server.config.Upstream == nil) {
+		return true
+	}
+	if c.server.outputBytes.Load() > c.server.getOutputBudget() && c.socket.backlogBytes.Load() > 0 {
+		return false
+	}
+	if size < largeReplyBytes {
+		return true
+	}
+	if !c.addOutputBytes(size) {
+		c.addOutputBytes(-size)
+		return false
+	}
+	cmd.chargedBytes = int64(size)
+	c.chargedBytes.Add(cmd.chargedBytes)
+	return true
+}
+
+// addOutputBytes changes the size of the connection's unsent replies, and reports whether the pool has room for them.
+func (c *connection) addOutputBytes(count int) bool {
+	c.outputMutex.Lock()
+	defer c.outputMutex.Unlock()
+	c.server.outputBytes.Add(int64(count))
+	c.outputBytes += count
+	return c.outputHold.TryResize(c.accepted.GetOwner(), c.outputBytes)
+}
+
+// IsCongested implements gateway.Output. Replies behind an unanswered command do not count, because that
+// command may be the read that would be held back.
+func (c *connection) IsCongested() bool {
+	// A refusal is small, so it would let a slow reader have rows fetched and discarded at full speed.
+	refusedAt := host.Time(c.outputRefusedAt.Load())
+	if refusedAt != 0 && c.server.readClock()-refusedAt < minOutputAge {
+		return true
+	}
+	unsentBytes := c.socket.backlogBytes.Load()
+	if c.pipeline.isFirstReady() {
+		unsentBytes += c.chargedBytes.Load()
+	}
+	return unsentBytes > maxBacklogBytes || unsentBytes > 0 && c.server.outputBytes.Load() > c.server.getOutputBudget()/2
+}
+
+// ReserveOutput charges a read's reply of another protocol to the output budget, until release is called.
+// If the reply stays unread while others need the budget, abort must end it.
+func (a Access) ReserveOutput(size int, abort func()) (release func(), err error) {
+	if size < largeReplyBytes {
+		return func() {}, nil
+	}
+	s := a.server
+	hold := &fairshare.Hold{Pool: &s.outputPool, Revoke: abort}
+	if !hold.TryResize(a.GetOwner(), size) {
+		return nil, errOutputOverload
+	}
+	s.outputBytes.Add(int64(size))
+	return func() {
+		s.outputBytes.Add(-int64(size))
+		hold.Release()
+	}, nil
+}
+
+func (l *flushList) flushAll() {
+	for _, c := range l.connections {
+		c.listedForFlush = false
+	}
+	if len(l.connections) <= flushGroupSize && l.responseBytes <= maxInlineFlushBytes {
+		flushConnections(l.connections)
+	} else {
+		for group := range slices.Chunk(slices.Clone(l.connections), flushGroupSize) {
+			go flushConnections(group)
+		}
+	}
+	clear(l.connections)
+	*l = flushList{connections: l.connections[:0]}
+}
+
+func flushConnections(connections []*connection) {
+	for _, c := range connections {
+		c.flushReplies()
+	}
+}
+
+// flushReplies writes the replies of the pipeline's ready prefix. It never waits for the client.
+func (c *connection) flushReplies() {
+	c.flushMutex.Lock()
+	defer c.flushMutex.Unlock()
+	cmd := c.pipeline.popReady()
+	if cmd == nil {
+		return
+	}
+	encoder, weight := encoderPool.Get().(*replyEncoder), 0
+	for cmd != nil {
+		first, encodedAt := cmd, c.server.readClock()
+		for ; cmd != nil && len(encoder.buffer) < writeSizeBytes; cmd = cmd.next {
+			encoder.encodeCommand(cmd)
+		}
+		if _, err := c.stream.Write(encoder.buffer); err != nil {
+			c.abort()
+		}
+		encoder.buffer = encoder.buffer[:0]
+		weight += c.releaseCommands(first, cmd, encodedAt)
+	}
+	encoderPool.Put(encoder)
+	c.pipeline.releaseWeight(weight)
+}
+
+// releaseCommands follows the write of the replies from cmd up to end, and returns their weight.
+func (c *connection) releaseCommands(cmd, end *command, encodedAt host.Time) (weight int) {
+	now := c.server.readClock()
+	for cmd != end {
+		c.server.recordStages(&cmd.call, encodedAt, now)
+		if cmd.chargedBytes != 0 {
+			c.addOutputBytes(-int(cmd.chargedBytes))
+			c.chargedBytes.Add(-cmd.chargedBytes)
+		}
+		next := cmd.next
+		weight += cmd.weight
+		if c.abandonedCount.Load() == 0 && cmd.session == nil {
+			cmd.recycle()
+		}
+		cmd = next
+	}
+	return weight
+}

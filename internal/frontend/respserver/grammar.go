@@ -1,0 +1,226 @@
+package respserver
+
+import (
+	"math"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/gateway"
+)
+
+// Each accept function below consumes one optional clause, and reports whether it did.
+
+var (
+	operationNames = [...]string{api.OpPut: "PUT", api.OpDelete: "DELETE", api.OpAdd: "ADD", api.OpCheck: "CHECK"}
+	conditionNames = [...]string{api.IfAbsent: "IFABSENT", api.IfVersion: "IFVERSION", api.IfExists: "IFEXISTS"}
+)
+
+// ConvertSince returns the Request.Since for a position that a client gave. The zero value of that field means
+// no bound, but a client's 0:0 precedes every entry, as any position of epoch 0 does.
+func ConvertSince(position api.Position) api.Position {
+	if position == (api.Position{}) {
+		return api.Position{Index: 1}
+	}
+	return position
+}
+
+func parseSingleWrite(p *argumentParser, call *gateway.Call) {
+	operation := appendOperation(p, p.commandName, &call.Request)
+	for accepted := true; accepted; {
+		accepted = acceptWriteOption(p, call) || acceptModifier(p, operation)
+	}
+}
+
+func parseTransaction(p *argumentParser, call *gateway.Call) {
+	for accepted := true; accepted; {
+		accepted = acceptWriteOption(p, call)
+	}
+	for len(p.remaining) > 0 {
+		p.forgetOptions()
+		operation := appendOperation(p, p.readBytes("operation"), &call.Request)
+		for accepted := true; accepted; {
+			accepted = acceptModifier(p, operation)
+		}
+	}
+}
+
+// appendOperation reads the positional arguments of the operation called name.
+func appendOperation(p *argumentParser, name []byte, request *api.Request) *api.Operation {
+	request.Operations = append(request.Operations, api.Operation{})
+	operation := &request.Operations[len(request.Operations)-1]
+	for !isKeyword(name, operationNames[operation.Kind]) {
+		if operation.Kind == api.OpCheck {
+			rejectOperationName(p, name, len(request.Operations))
+			return operation
+		}
+		operation.Kind++
+	}
+	operation.Table, operation.Key = p.readBytes("table"), p.readBytes("key")
+	switch operation.Kind {
+	case api.OpPut:
+		operation.Value = p.readBytes("value")
+	case api.OpAdd:
+		operation.Min, operation.Max = math.MinInt64, math.MaxInt64
+		operation.Delta = p.readInteger("delta", math.MinInt64, math.MaxInt64)
+	default:
+	}
+	return operation
+}
+
+func rejectOperationName(p *argumentParser, name []byte, number int) {
+	if isKeyword(name, "ID") || isKeyword(name, "SCOPE") || isKeyword(name, "SINCE") || isKeyword(name, "WITHSTAGES") {
+		p.fail("option %q must precede the first operation", name)
+	}
+	p.fail("unexpected argument %.64q at operation %d", name, number)
+}
+
+func acceptModifier(p *argumentParser, operation *api.Operation) bool {
+	switch kind := operation.Kind; {
+	case p.acceptOption("IFABSENT"):
+		setCondition(p, operation, api.IfAbsent, kind == api.OpPut || kind == api.OpCheck)
+	case p.acceptOption("IFEXISTS"):
+		setCondition(p, operation, api.IfExists, true)
+	case p.acceptOption("IFVERSION"):
+		setCondition(p, operation, api.IfVersion, kind != api.OpAdd)
+		operation.Version = p.readPosition("version")
+	case kind == api.OpPut && p.acceptOption("TTL"):
+		operation.TTLSeconds = uint32(p.readInteger("TTL", 1, math.MaxUint32))
+	case kind == api.OpAdd && p.acceptOption("MIN"):
+		operation.Min = p.readInteger("MIN", math.MinInt64, math.MaxInt64)
+	case kind == api.OpAdd && p.acceptOption("MAX"):
+		operation.Max = p.readInteger("MAX", math.MinInt64, math.MaxInt64)
+	default:
+		return false
+	}
+	return true
+}
+
+func setCondition(p *argumentParser, operation *api.Operation, condition api.Condition, isAllowed bool) {
+	if !isAllowed {
+		p.fail("%s does not allow %s", operationNames[operation.Kind], conditionNames[condition])
+	}
+	if operation.Condition != api.Unconditional {
+		p.fail("%s and %s are mutually exclusive", conditionNames[operation.Condition], conditionNames[condition])
+	}
+	operation.Condition = condition
+}
+
+func acceptWriteOption(p *argumentParser, call *gateway.Call) bool {
+	if p.acceptOption("ID") {
+		call.IDText = p.readNonEmpty("request ID")
+		return true
+	}
+	if p.acceptOption("WITHSTAGES") {
+		call.Trace.IsRequested = true
+		return true
+	}
+	return acceptScope(p, &call.Request) || acceptSince(p, &call.Request)
+}
+
+func acceptScope(p *argumentParser, request *api.Request) bool {
+	if p.acceptOption("SCOPE") {
+		request.Scope = p.readNonEmpty("scope")
+		return true
+	}
+	return false
+}
+
+func acceptSince(p *argumentParser, request *api.Request) bool {
+	if p.acceptOption("SINCE") {
+		request.Since = ConvertSince(p.readPosition("SINCE"))
+		return true
+	}
+	return false
+}
+
+func acceptConsistency(p *argumentParser, request *api.Request) bool {
+	previous := request.Consistency
+	switch {
+	case p.acceptOption("STALE"):
+		request.Consistency, request.MaxStaleness = api.Stale, readMilliseconds(p, "STALE")
+	case p.acceptOption("AFTER"):
+		request.Consistency, request.Position = api.After, p.readPosition("AFTER")
+	default:
+		return false
+	}
+	if previous != api.Linearizable {
+		p.fail("STALE and AFTER are mutually exclusive")
+	}
+	return true
+}
+
+func acceptLimit(p *argumentParser, limit *int) bool {
+	if p.acceptOption("LIMIT") {
+		*limit = int(p.readInteger("LIMIT", 1, api.MaxRangeRows))
+		return true
+	}
+	return false
+}
+
+func readMilliseconds(p *argumentParser, name string) time.Duration {
+	return time.Duration(p.readInteger(name, 0, math.MaxUint32)) * time.Millisecond
+}
+
+func parseGet(p *argumentParser, call *gateway.Call) {
+	request := &call.Request
+	request.Kind, request.Table, request.Key = api.KindGet, p.readBytes("table"), p.readBytes("key")
+	for accepted := true; accepted; {
+		accepted = acceptConsistency(p, request)
+	}
+}
+
+func parseRange(p *argumentParser, call *gateway.Call) {
+	request := &call.Request
+	request.Kind, request.Table, request.Limit = api.KindRange, p.readBytes("table"), api.DefaultPageLimit
+	request.Key, request.End = p.readBytes("start"), p.readBytes("end")
+	for accepted := true; accepted; {
+		accepted = p.acceptOption("REVERSE") || p.acceptOption("WITHTTL") ||
+			acceptLimit(p, &request.Limit) || acceptConsistency(p, request)
+	}
+	request.Reverse = p.hasOption("REVERSE")
+}
+
+func parseAwait(p *argumentParser, call *gateway.Call) {
+	call.Request.Kind, call.Request.Position = api.KindAwait, p.readPosition("AWAIT")
+	for accepted := true; accepted; {
+		accepted = acceptScope(p, &call.Request)
+	}
+}
+
+func parseOutcome(p *argumentParser, call *gateway.Call) {
+	call.Request.Kind, call.IDText = api.KindOutcome, p.readNonEmpty("request ID")
+	for accepted := true; accepted; {
+		accepted = acceptIDOwner(p, &call.Request)
+	}
+}
+
+func acceptIDOwner(p *argumentParser, request *api.Request) bool {
+	if p.acceptOption("FORUSER") {
+		request.Key = p.readNonEmpty("user")
+		return true
+	}
+	return false
+}
+
+func parseCancel(p *argumentParser, call *gateway.Call) {
+	call.Request.Kind, call.IDText = api.KindCancel, p.readNonEmpty("request ID")
+	for accepted := true; accepted; {
+		accepted = acceptSince(p, &call.Request) || acceptIDOwner(p, &call.Request)
+	}
+}
+
+func parsePosition(_ *argumentParser, call *gateway.Call) { call.Request.Kind = api.KindPosition }
+
+func parseChanges(p *argumentParser) api.ChangesRequest {
+	request := api.ChangesRequest{After: p.readPosition("CHANGES"), Limit: api.DefaultPageLimit}
+	for {
+		switch {
+		case p.acceptOption("TABLE"):
+			request.Table = string(p.readNonEmpty("table"))
+		case p.acceptOption("BLOCK"):
+			request.Block = readMilliseconds(p, "BLOCK")
+		case !acceptLimit(p, &request.Limit):
+			return request
+		}
+	}
+}

@@ -1,0 +1,41 @@
+package respserver_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/frontend/respserver/respservertest"
+	"github.com/tervola/quorate/internal/metadata"
+)
+
+func TestTransientFailureOfHelloLeavesNoConnectionInRESP2(t *testing.T) {
+	rights := map[string]string{"*": "admin"}
+	app, other := newUser(t, "default", rights), newUser(t, "other", rights)
+	for name, before := range map[string]*metadata.State{
+		"starting": nil, "behind the first user": {}, "behind this user": {Users: []metadata.User{other}},
+	} {
+		node := respservertest.Start(t, respservertest.Config{IsUnjoined: true})
+		if before != nil {
+			node.SetState(*before)
+		}
+		fallback, repeating := dialNode(t, node), dialNode(t, node)
+		require.Regexp(t, "^-", fallback.runInline("HELLO 3 AUTH default secret"), name)
+		require.Regexp(t, "^-", repeating.runInline("HELLO 3 AUTH default secret"), name)
+		node.SetState(metadata.State{Users: []metadata.User{app, other}})
+
+		fallback.sendText("AUTH secret\r\nPUT t k v\r\n")
+		fallback.requireEOF()
+		require.Contains(t, repeating.runInline("HELLO 3 AUTH default secret"), "proto :3", name)
+		require.Equal(t, "OK", repeating.runInline("AUTH secret"), name)
+	}
+}
+
+func TestWrongPasswordInHelloCanBeCorrectedWithAuth(t *testing.T) {
+	node := respservertest.Start(t, respservertest.Config{})
+	node.SetState(metadata.State{Users: []metadata.User{newUser(t, "app", map[string]string{"*": "admin"})}})
+	client := dialNode(t, node)
+	require.Contains(t, client.runInline("HELLO 3 AUTH app wrong"), "-NOAUTH invalid")
+	require.Contains(t, client.runInline("AUTH app wrong"), "-NOAUTH invalid")
+	require.Equal(t, "OK", client.runInline("AUTH app secret"))
+}

@@ -1,0 +1,252 @@
+package respserver
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/flow/overload"
+	"github.com/tervola/quorate/internal/frontend/clientlistener"
+	"github.com/tervola/quorate/internal/gateway"
+	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/host/hosttest"
+	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/metadata/auth"
+)
+
+const (
+	modelStep = 10 * time.Millisecond
+	// modelCapacity and modelLoad are in requests per step.
+	modelCapacity, modelLoad = 24, 17
+)
+
+// stalledForwarder is a queueForwarder whose leader can stall.
+type stalledForwarder struct {
+	queueForwarder
+	isStalled bool
+}
+
+func (f *stalledForwarder) GetStats() gateway.Stats { return gateway.Stats{IsStalled: f.isStalled} }
+
+// serverModel drives a Server on a mock clock, in front of a FIFO cluster.
+type serverModel struct {
+	*Server
+	t       *testing.T
+	loop    *hosttest.Host
+	cluster *stalledForwarder
+}
+
+type modelClient struct {
+	*connection
+	replies bytes.Buffer
+	sentAt  host.Time
+}
+
+func newServerModel(t *testing.T) *serverModel {
+	m := &serverModel{t: t, loop: hosttest.New()}
+	m.Server = New(Config{Host: m.loop, Post: func(call func()) { call() }})
+	rights := map[string]string{"*": "write"}
+	users := []metadata.User{{Name: "first", Rights: rights}, {Name: "second", Rights: rights}}
+	m.state.Store(&metadata.State{Users: users})
+	m.cluster = &stalledForwarder{queueForwarder: queueForwarder{Forwarder: m.forwarder}}
+	m.forwarder = m.cluster
+	return m
+}
+
+func (m *serverModel) connect(user string) *modelClient {
+	client := &modelClient{}
+	// The connection stays charged to the anonymous user, since it has no listener.
+	accepted := &clientlistener.Conn{Context: context.Background()}
+	client.connection = &connection{server: m.Server, accepted: accepted, stream: &client.replies}
+	client.connectionMode = newConnectionMode()
+	client.outputHold.Pool = &m.outputPool
+	client.identity = auth.Identity{Name: user}
+	return client
+}
+
+func (m *serverModel) sendCommand(client *modelClient, line string) {
+	d := dispatcher{connection: client.connection, readAt: m.loop.Time, arguments: bytes.Fields([]byte(line))}
+	access, err := m.GetAccess(client.identity)
+	require.NoError(m.t, err)
+	d.forwardCommand(access, findCommand(d.arguments[0]))
+	d.publishCommands()
+	client.classifyRead(true)
+	client.sentAt = m.loop.Time
+}
+
+// advanceServer flushes on the calling goroutine, so that every reply has been written when it returns.
+func (m *serverModel) advanceServer() {
+	m.flushList.flushInline()
+	m.advanceOverload()
+	calls := m.inbox
+	m.inbox = nil
+	m.startCalls(calls)
+	m.flushList.flushInline()
+}
+
+func (l *flushList) flushInline() {
+	for _, c := range l.connections {
+		c.listedForFlush = false
+		c.flushReplies()
+	}
+	*l = flushList{}
+}
+
+// poolModel is a connection pool: after a timeout it closes the connection, and resends on a new one.
+type poolModel struct {
+	*serverModel
+	timeout    time.Duration
+	idle, busy []*modelClient
+	// waitingCount requests wait for a connection.
+	waitingCount int
+}
+
+func (p *poolModel) runLoad(duration time.Duration, arrivalCount, serviceCount int) (successCount, errorCount int) {
+	p.cluster.isStalled = serviceCount == 0
+	for range duration / modelStep {
+		p.loop.Time += modelStep
+		p.cluster.answerCalls(serviceCount)
+		p.advanceServer()
+		busy := p.busy
+		p.busy = nil
+		for _, client := range busy {
+			reply := client.replies.String()
+			client.replies.Reset()
+			switch {
+			case strings.HasPrefix(reply, "-"):
+				errorCount++
+			case reply != "":
+				successCount++
+			case p.loop.Time-client.sentAt < p.timeout:
+				p.busy = append(p.busy, client)
+				continue
+			default:
+				require.True(p.t, client.mayHaveTimedOut(io.EOF))
+				client.endInput()
+				client = p.connect("first")
+				p.waitingCount++
+			}
+			p.idle = append(p.idle, client)
+		}
+		for p.waitingCount += arrivalCount; p.waitingCount > 0 && len(p.idle) > 0; p.waitingCount-- {
+			p.sendCommand(p.idle[0], "PUT t k v")
+			p.busy = append(p.busy, p.idle[0])
+			p.idle = p.idle[1:]
+		}
+		p.advanceServer()
+	}
+	return successCount, errorCount
+}
+
+func newPoolModel(t *testing.T, connectionCount int, timeout time.Duration) *poolModel {
+	p := &poolModel{serverModel: newServerModel(t), timeout: timeout}
+	for range connectionCount {
+		p.idle = append(p.idle, p.connect("first"))
+	}
+	p.runLoad(time.Second, modelLoad, modelCapacity)
+	return p
+}
+
+func TestPoolsRecoverFromOverload(t *testing.T) {
+	for name, injectFault := range map[string]func(*poolModel){
+		"stall": func(p *poolModel) { p.runLoad(2*time.Second, modelLoad, 0) },
+		"burst": func(p *poolModel) { p.runLoad(4*time.Second, 2*modelCapacity, modelCapacity) },
+	} {
+		for _, timeout := range []time.Duration{250 * time.Millisecond, time.Second} {
+			p := newPoolModel(t, 4000, timeout)
+			injectFault(p)
+			p.runLoad(2*time.Second, modelLoad, modelCapacity)
+			successCount, _ := p.runLoad(time.Second, modelLoad, modelCapacity)
+			require.GreaterOrEqual(t, successCount, 95*modelLoad, "%s, %v", name, timeout)
+			p.runLoad(4*time.Second, modelLoad, modelCapacity)
+			successCount, errorCount := p.runLoad(time.Second, modelLoad, modelCapacity)
+			require.Equal(t, 100*modelLoad, successCount, "%s, %v", name, timeout)
+			require.Zero(t, errorCount)
+			require.Zero(t, p.GetStats().Backlog-modelLoad)
+		}
+	}
+}
+
+func TestClientsWithoutATimeoutAreRefusedOnlyAtTheAgeLimit(t *testing.T) {
+	p := newPoolModel(t, 6000, time.Hour)
+	_, errorCount := p.runLoad(6*time.Second, 2*modelCapacity, modelCapacity)
+	require.Zero(t, errorCount)
+
+	_, errorCount = p.runLoad(8*time.Second, modelLoad, 2)
+	require.Positive(t, errorCount)
+	for _, next := range p.heldCalls {
+		require.LessOrEqual(t, p.loop.Time-next.Front().call.Ticket.StartedAt, 4500*time.Millisecond)
+	}
+}
+
+func TestBacklogOfOneUserHoldsNoCallOfAnother(t *testing.T) {
+	m := newServerModel(t)
+	for range 5000 {
+		m.sendCommand(m.connect("first"), "GET t k")
+	}
+	m.advanceServer()
+	require.Less(t, len(m.cluster.calls), 5000)
+	second := m.connect("second")
+	for range 100 {
+		m.sendCommand(second, "PUT t k v")
+	}
+	require.False(t, second.mustPause())
+	m.cluster.calls = nil
+	m.advanceServer()
+	require.Len(t, m.cluster.calls, 100)
+}
+
+func TestRefusedReplyHoldsBackItsConnectionsReads(t *testing.T) {
+	m := newServerModel(t)
+	m.outputPool.Limit = largeReplyBytes
+	client := m.connect("first")
+	m.sendCommand(client, "GET t k")
+	m.advanceServer()
+	call := m.cluster.calls[0]
+	call.Response = api.Response{Kind: api.KindGet, Found: true, Value: make([]byte, 2*largeReplyBytes)}
+	call.Done(call)
+	m.advanceServer()
+	require.Contains(t, client.replies.String(), "-REFUSED overload")
+	require.True(t, client.IsCongested())
+	m.loop.Time += minOutputAge
+	require.False(t, client.IsCongested())
+}
+
+// A flush recycles a call once its pipeline's earlier ones are complete, so a forwarder must get them in that order.
+func TestStaleReadPassesNoHeldCallOfItsConnection(t *testing.T) {
+	m := newServerModel(t)
+	for range 5000 {
+		m.sendCommand(m.connect("first"), "GET t k")
+	}
+	m.cluster.isStalled = true
+	m.advanceServer()
+	m.cluster.calls = nil
+	pipelined, other := m.connect("first"), m.connect("first")
+	m.sendCommand(pipelined, "PUT t k v")
+	m.sendCommand(pipelined, "GET t pipelined STALE 1000")
+	m.sendCommand(other, "GET t other STALE 1000")
+	m.advanceServer()
+	require.Len(t, m.cluster.calls, 1)
+	require.Equal(t, "other", string(m.cluster.calls[0].Request.Key))
+}
+
+func TestCallWithoutASessionCanBeHeld(t *testing.T) {
+	m := newServerModel(t)
+	for range 5000 {
+		m.sendCommand(m.connect("first"), "GET t k")
+	}
+	for _, next := range m.inbox {
+		next.call.Session = nil
+	}
+	m.advanceServer()
+	require.NotEmpty(t, m.heldCalls)
+	m.loop.Time += 2 * overload.MaxAge
+	m.advanceServer()
+	require.Empty(t, m.heldCalls)
+}

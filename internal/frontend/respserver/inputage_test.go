@@ -1,0 +1,61 @@
+package respserver_test
+
+import (
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/frontend/respserver/respservertest"
+)
+
+// Four blocked pages fill the pipeline, so the node stops reading.
+var blockingCommands = strings.Repeat("CHANGES 0:0 BLOCK 300\r\n", 4)
+
+func TestWriteThatWaitedUnreadDoesNotRun(t *testing.T) {
+	node := respservertest.Start(t, respservertest.Config{MaxInputAge: time.Millisecond})
+	padding := strings.Repeat("\r\n", 100_000)
+	for _, input := range []string{"PUT t k v ID r", padding + "PUT t k v ID r", "ADMIN table.drop {}"} {
+		client := dialNode(t, node)
+		client.sendText(blockingCommands + "PING\r\n" + input + "\r\nPUT t k v\r\n")
+		for range 4 {
+			require.Contains(t, client.readReply(), "changes")
+		}
+		require.Equal(t, "PONG", client.readReply())
+		require.Contains(t, client.readReply(), "-UNKNOWN this attempt has no effect")
+		client.requireEOF()
+	}
+	require.Zero(t, node.Server.GetStats().SuccessCount)
+}
+
+func TestBackpressureDoesNotAgeLaterInput(t *testing.T) {
+	client := dialNode(t, respservertest.Start(t, respservertest.Config{MaxInputAge: time.Millisecond}))
+	client.sendText(blockingCommands + "PING\r\n")
+	for range 5 {
+		require.NotRegexp(t, "^-", client.readReply())
+	}
+	require.Equal(t, "PONG", client.runInline("PING"))
+	require.Equal(t, expectedReceipt, client.runInline("PUT t k v"))
+}
+
+func TestDiscardDropsCommandsThatWereReadButNotSubmitted(t *testing.T) {
+	runWithAndWithoutTLS(t, func(t *testing.T, node *respservertest.Node, dial func() *testClient) {
+		client := dial()
+		require.Equal(t, "PONG", client.runInline("PING"))
+		isStalled, resume := make(chan struct{}), make(chan struct{})
+		node.Loop.Post(func() {
+			close(isStalled)
+			<-resume
+			node.Listener.Discard()
+		})
+		<-isStalled
+		// The reply to PING shows that the reader has passed the first write on.
+		require.Equal(t, "PONG", client.runInline("PING\r\nPUT t k v\r\n"+blockingCommands+"PUT t k v"))
+		close(resume)
+		_, _ = io.Copy(io.Discard, client)
+		waitUntil(t, func() bool { return node.Server.GetStats().ConnectionCount == 0 })
+		require.Zero(t, node.Server.GetStats().SuccessCount)
+	})
+}

@@ -1,0 +1,151 @@
+package respserver
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tervola/quorate/internal/flow/fairshare"
+	"github.com/tervola/quorate/internal/frontend/clientlistener"
+)
+
+const acceptBackoff = 20 * time.Millisecond
+
+// errTooManyClients starts with the text that stock clients recognize.
+var errTooManyClients = errors.New("max number of clients reached: this user or address holds its share of connections")
+
+// registry tracks the open connections.
+type registry struct {
+	// shutdownContext ends when Shutdown starts.
+	shutdownContext context.Context
+	startShutdown   context.CancelFunc
+	// abortContext ends when Shutdown drops the remaining replies.
+	abortContext context.Context
+	abortCalls   context.CancelFunc
+	handshakes   *fairshare.Handshakes
+
+	mutex         sync.Mutex
+	connections   map[*connection]struct{}
+	rejectedCount uint64
+	openGroup     sync.WaitGroup
+}
+
+func newRegistry() *registry {
+	r := &registry{connections: map[*connection]struct{}{}, handshakes: fairshare.NewHandshakes()}
+	r.shutdownContext, r.startShutdown = context.WithCancel(context.Background())
+	r.abortContext, r.abortCalls = context.WithCancel(context.Background())
+	return r
+}
+
+func (r *registry) addConnection(c *connection) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.shutdownContext.Err() != nil {
+		return false
+	}
+	r.connections[c] = struct{}{}
+	r.openGroup.Add(1)
+	return true
+}
+
+func (r *registry) removeConnection(c *connection) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	delete(r.connections, c)
+	r.openGroup.Done()
+}
+
+// IdentifyConnection charges a connection to the user of its request. After an error, close the connection.
+func (s *Server) IdentifyConnection(accepted *clientlistener.Conn, user string) error {
+	if accepted.Identify(user) {
+		return nil
+	}
+	s.registry.mutex.Lock()
+	defer s.registry.mutex.Unlock()
+	s.registry.rejectedCount++
+	return errTooManyClients
+}
+
+// identifyConnection does nothing while the user stays the same. After an error the connection closes.
+func (d *dispatcher) identifyConnection() error {
+	c := d.connection
+	if c.isIdentified && c.accepted.GetOwner().User == c.identity.Name {
+		return nil
+	}
+	err := c.server.IdentifyConnection(c.accepted, c.identity.Name)
+	c.isIdentified = err == nil
+	if err != nil {
+		d.closeConnection()
+	}
+	return err
+}
+
+func (r *registry) listConnections() []*connection {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.Collect(maps.Keys(r.connections))
+}
+
+func (r *registry) getCounts() (openCount int, rejectedCount uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return len(r.connections), r.rejectedCount
+}
+
+// Serve accepts connections of type *clientlistener.Conn, with TLS unless tlsConfig is nil. It returns nil once
+// listener is closed, which Shutdown does. It outlasts temporary errors, such as the open file limit.
+func (s *Server) Serve(listener net.Listener, tlsConfig *tls.Config) error {
+	defer context.AfterFunc(s.registry.shutdownContext, func() { _ = listener.Close() })()
+	logLimiter := rate.Sometimes{Interval: 10 * time.Second}
+	for {
+		accepted, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return nil
+		}
+		if err != nil {
+			logLimiter.Do(func() { s.logger.Warn("cannot accept client connections; retrying", "error", err) })
+			time.Sleep(acceptBackoff)
+			continue
+		}
+		tcp, ok := accepted.(*clientlistener.Conn)
+		if !ok {
+			_ = accepted.Close()
+			return fmt.Errorf("listener returned a %T, expected a *clientlistener.Conn", accepted)
+		}
+		s.startConnection(tcp, tlsConfig)
+	}
+}
+
+func (s *Server) startConnection(tcp *clientlistener.Conn, tlsConfig *tls.Config) {
+	c, err := newConnection(s, tcp, tlsConfig)
+	if err == nil && s.registry.addConnection(c) {
+		go c.start()
+		return
+	}
+	_ = tcp.Close()
+}
+
+// Shutdown stops accepting and reading, answers the commands that were already read, and closes every
+// connection. The loop must keep running meanwhile. When ctx ends, the remaining replies are dropped.
+func (s *Server) Shutdown(ctx context.Context) {
+	s.registry.startShutdown()
+	connections := s.registry.listConnections()
+	for _, c := range connections {
+		c.socket.stopReading()
+	}
+	defer context.AfterFunc(ctx, func() {
+		s.registry.abortCalls()
+		for _, c := range connections {
+			c.abort()
+		}
+	})()
+	s.registry.openGroup.Wait()
+}

@@ -1,0 +1,211 @@
+package respserver
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tervola/quorate/internal/host"
+)
+
+const (
+	// A read above maxPolledReadBytes is worth a goroutine, which also spreads such reads over the cores.
+	maxPolledReadBytes = 16 << 10
+	// pollerReentryReads keeps a connection with mixed reads from entering and leaving each time.
+	pollerReentryReads = 8
+	// workerShare is the number of connections that one goroutine reads in a round.
+	workerShare = 32
+)
+
+// poller reads the connections that send small, complete commands, once per batch of the gateway. So a
+// command costs one read and no wakeup, and waits in the kernel instead of the gateway's queue. See
+// journal/client-sockets.md.
+//
+// The poller runs the same reader as a connection's own goroutine does. When that reader must wait, it
+// keeps the current goroutine, and the poller continues on a new one.
+type poller struct {
+	server *Server
+	// resumed brings the time of the next round. The loop sends one value for each round with calls.
+	resumed chan host.Time
+	// pause runs on the loop after each such round.
+	pause func()
+
+	// mutex guards the next three fields. set is nil before the first use, after Shutdown, and on a
+	// platform without epoll.
+	mutex       sync.Mutex
+	started     bool
+	set         *pollSet
+	connections map[int]*connection
+
+	// workerCount counts the round's unfinished workers. The last to finish starts the next round.
+	workerCount   atomic.Int64
+	roundHasCalls atomic.Bool
+	readBudget    readBudget
+}
+
+// pollWorker is a goroutine that reads its share of a round, unless a connection takes it over.
+type pollWorker struct {
+	unread   []*connection
+	calls    []submission
+	replaced bool
+}
+
+func newPoller(server *Server) *poller {
+	return &poller{
+		server: server, resumed: make(chan host.Time, 1), connections: map[int]*connection{},
+		pause: func() { server.pollerPaused = true }, readBudget: readBudget{countCores: countUsableCores},
+	}
+}
+
+// enterPoller reports whether the poller reads c from now on. If so, the caller is no longer its reader.
+func (c *connection) enterPoller() bool {
+	if c.worker != nil {
+		c.worker = nil
+		return true
+	}
+	if c.readsBeforePolling--; c.readsBeforePolling > 0 || c.needsAuthentication() {
+		return false
+	}
+	c.setReadTimeout(false)
+	c.readsBeforePolling = pollerReentryReads
+	return c.server.poller.addConnection(c)
+}
+
+// leavePoller makes the current goroutine c's own, unless it already is.
+func (c *connection) leavePoller() {
+	if c.worker == nil {
+		return
+	}
+	p, worker := c.server.poller, c.worker
+	worker.replaced, c.worker = true, nil
+	p.removeConnection(c)
+	// The connection's later calls must not overtake those that the worker holds.
+	p.collectCalls(worker)
+	go p.runWorker(worker.unread)
+}
+
+func (p *poller) addConnection(c *connection) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.started {
+		p.startLocked()
+	}
+	if p.set == nil || !c.socket.detachFile() {
+		return false
+	}
+	if p.set.addDescriptor(c.socket.descriptor) != nil {
+		c.socket.attachFile()
+		return false
+	}
+	p.connections[c.socket.descriptor] = c
+	return true
+}
+
+func (p *poller) removeConnection(c *connection) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.set.removeDescriptor(c.socket.descriptor)
+	delete(p.connections, c.socket.descriptor)
+	c.socket.attachFile()
+}
+
+func (p *poller) startLocked() {
+	p.started = true
+	set, err := newPollSet()
+	if err != nil {
+		if !errors.Is(err, errors.ErrUnsupported) {
+			p.server.logger.Warn("cannot poll client connections; each keeps a goroutine", "error", err)
+		}
+		return
+	}
+	p.set = set
+	context.AfterFunc(p.server.registry.shutdownContext, set.interruptWait)
+	p.workerCount.Store(1)
+	go p.runWorker(nil)
+}
+
+func (p *poller) runWorker(connections []*connection) {
+	worker := &pollWorker{unread: connections, calls: make([]submission, 0, len(connections))}
+	for !worker.replaced {
+		if len(worker.unread) == 0 {
+			if p.collectCalls(worker); p.workerCount.Add(-1) > 0 {
+				return
+			}
+			p.finishRound()
+			if worker.unread = p.startRound(); len(worker.unread) == 0 {
+				p.releaseConnections()
+				return
+			}
+		}
+		c := worker.unread[0]
+		c.worker, worker.unread = worker, worker.unread[1:]
+		c.runReader()
+	}
+}
+
+// startRound waits for readable connections, and returns the caller's share. That is empty after Shutdown.
+func (p *poller) startRound() []*connection {
+	descriptors := p.waitForDescriptors()
+	readable := make([]*connection, len(descriptors))
+	p.mutex.Lock()
+	for i, descriptor := range descriptors {
+		readable[i] = p.connections[descriptor]
+	}
+	p.mutex.Unlock()
+	p.workerCount.Store(1)
+	for ; len(readable) > workerShare; readable = readable[workerShare:] {
+		p.workerCount.Add(1)
+		go p.runWorker(readable[:workerShare])
+	}
+	return readable
+}
+
+// collectCalls moves worker's calls to the inbox. finishRound has the loop take them.
+func (p *poller) collectCalls(worker *pollWorker) {
+	if len(worker.calls) > 0 {
+		for _, next := range worker.calls {
+			next.call.IsPaced = true
+		}
+		p.server.appendToInbox(worker.calls)
+		p.roundHasCalls.Store(true)
+		clear(worker.calls)
+		worker.calls = worker.calls[:0]
+	}
+}
+
+// finishRound gives the calls to the gateway, and pauses until the gateway is ready for its next batch.
+func (p *poller) finishRound() {
+	if !p.roundHasCalls.Swap(false) {
+		return
+	}
+	server := p.server
+	server.config.PostAndRun(p.pause)
+	select {
+	case nextRoundAt := <-p.resumed:
+		if delay := nextRoundAt - server.readClock(); delay > 0 {
+			p.set.sleep(delay)
+		}
+	case <-server.registry.shutdownContext.Done():
+	}
+}
+
+// resumeWorker ends the pause in finishRound. During Shutdown there may be none to end.
+func (p *poller) resumeWorker(nextRoundAt host.Time) {
+	select {
+	case p.resumed <- nextRoundAt:
+	default:
+	}
+}
+
+// releaseConnections stops the poller, and gives each connection a goroutine on which to finish.
+func (p *poller) releaseConnections() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.set.close()
+	for _, c := range p.connections {
+		c.socket.attachFile()
+		go c.runReader()
+	}
+	p.set, p.connections = nil, nil
+}

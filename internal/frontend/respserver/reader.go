@@ -1,0 +1,210 @@
+package respserver
+
+import (
+	"cmp"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/flow/fairshare"
+)
+
+const (
+	idleBufferBytes   = 2 << 10
+	pooledBufferBytes = 128 << 10
+	// inputBudgetBytes bounds the buffers of incomplete RESP commands and of undecoded HTTP bodies.
+	inputBudgetBytes = 512 << 20
+	// minInputAge is the time that an upload has before a later one of the same user and address can replace it.
+	minInputAge = 500 * time.Millisecond
+	// revokedInputTimeout is the time that a reader has to drop a revoked buffer and say why.
+	revokedInputTimeout = 100 * time.Millisecond
+)
+
+// ErrInputOverload refuses a request that does not fit its owner's share of the input budget.
+var ErrInputOverload = api.Errorf(api.CodeRefused,
+	"overload: this server is receiving too many large requests, most of them from this client")
+
+var bufferPool = sync.Pool{New: func() any { return new([pooledBufferBytes]byte) }}
+
+// readBuffer holds a connection's unparsed input. It is larger than idle only within a command.
+type readBuffer struct {
+	data       []byte
+	idle       []byte
+	connection *connection
+	// hold is created by the first incomplete command that outgrows idle. Its age is that of the command.
+	hold *fairshare.Hold
+	// isDropped says that readCommands has returned.
+	isDropped *atomic.Bool
+	// unpacedBytes have been read into a large buffer since paceInput last waited.
+	unpacedBytes int
+}
+
+// NewInputHold returns an empty share of the input budget for another protocol.
+func (a Access) NewInputHold(revoke func()) *fairshare.Hold {
+	return &fairshare.Hold{Pool: &a.server.inputPool, Revoke: revoke}
+}
+
+// runReader runs commands until the connection ends, or is left to the poller.
+func (c *connection) runReader() {
+	if err := c.readCommands(); err != nil {
+		c.leavePoller()
+		c.finish(err)
+	}
+}
+
+// readCommands returns nil if the poller is to read the connection from now on.
+func (c *connection) readCommands() (err error) {
+	buffer := readBuffer{connection: c}
+	defer func() {
+		wasRevoked := !buffer.drop()
+		if wasRevoked || errors.Is(err, ErrInputOverload) {
+			err = c.rejectInput(ErrInputOverload)
+		}
+	}()
+	if c.worker != nil {
+		buffer.usePooledBuffer(nil)
+	} else {
+		buffer.useIdleBuffer()
+	}
+	for {
+		if c.worker == nil {
+			c.setReadTimeout(buffer.isLarge() || c.needsAuthentication())
+		}
+		previousBytes := len(buffer.data)
+		readErr := c.fillBuffer(&buffer)
+		if readErr == nil && buffer.isLarge() {
+			readErr = buffer.paceInput(len(buffer.data) - previousBytes)
+		}
+		if readErr == nil && len(buffer.data) == idleBufferBytes {
+			readErr = c.extendIdleRead(&buffer)
+		}
+		filled := len(buffer.data) == cap(buffer.data)
+		consumed, err := c.dispatchInput(buffer.data)
+		if err = cmp.Or(err, readErr); err != nil {
+			return err
+		}
+		c.classifyRead(consumed == len(buffer.data) && !filled)
+		c.inputAge.advanceMark(&c.socket, filled)
+		if consumed > maxPolledReadBytes {
+			c.readsBeforePolling = pollerReentryReads
+		} else if consumed == len(buffer.data) && !filled && buffer.releaseHold() && c.enterPoller() {
+			return nil
+		}
+		c.leavePoller()
+		if consumed > 0 && buffer.isLarge() {
+			c.setReadTimeout(false)
+		}
+		if !buffer.advance(consumed, filled) {
+			return ErrInputOverload
+		}
+	}
+}
+
+// fillBuffer reads from the socket at most once. Unless it fills the buffer, TLS then holds no complete record.
+func (c *connection) fillBuffer(buffer *readBuffer) error {
+	c.socket.readAllowance = 1
+	for len(buffer.data) < cap(buffer.data) {
+		count, err := c.stream.Read(buffer.data[len(buffer.data):cap(buffer.data)])
+		buffer.data = buffer.data[:len(buffer.data)+count]
+		if errors.Is(err, syscall.EAGAIN) {
+			break
+		}
+		if err != nil {
+			return err
+		}
+		c.socket.readAllowance = 0
+	}
+	return nil
+}
+
+// extendIdleRead adds the input that did not fit the idle buffer, without waiting. The first commands would otherwise
+// leave in a batch of their own, and the others wait for the next one.
+func (c *connection) extendIdleRead(buffer *readBuffer) error {
+	if cap(buffer.data) != idleBufferBytes || c.needsAuthentication() {
+		return nil
+	}
+	buffer.usePooledBuffer(buffer.data)
+	c.socket.skipsWait = true
+	defer func() { c.socket.skipsWait = false }()
+	return c.fillBuffer(buffer)
+}
+
+func (b *readBuffer) useIdleBuffer() {
+	if b.idle == nil {
+		b.idle = make([]byte, 0, idleBufferBytes)
+	}
+	b.replaceData(b.idle)
+}
+
+func (b *readBuffer) usePooledBuffer(contents []byte) {
+	if b.connection.server.config.Upstream != nil {
+		b.replaceData(append(routerBufferPool.Get().(*[routerBufferBytes]byte)[:0], contents...))
+		return
+	}
+	b.replaceData(append(bufferPool.Get().(*[pooledBufferBytes]byte)[:0], contents...))
+}
+
+func (b *readBuffer) isLarge() bool { return cap(b.data) > pooledBufferBytes }
+
+// advance drops the consumed prefix and makes room for the next read. It fails if the budget is full.
+func (b *readBuffer) advance(consumed int, filled bool) bool {
+	remainder := b.data[consumed:]
+	if consumed > 0 && !b.releaseHold() {
+		return false
+	}
+	switch {
+	case len(remainder) == 0:
+		b.useIdleBuffer()
+	case filled && cap(b.data) == idleBufferBytes:
+		b.usePooledBuffer(remainder)
+	case len(remainder) == cap(b.data):
+		if !b.reserveBytes(3 * len(remainder)) {
+			return false
+		}
+		b.replaceData(append(make([]byte, 0, 3*len(remainder)), remainder...))
+	case consumed > 0:
+		b.data = append(b.data[:0], remainder...)
+	}
+	return cap(b.data) == idleBufferBytes || b.reserveBytes(cap(b.data))
+}
+
+func (b *readBuffer) reserveBytes(size int) bool {
+	c := b.connection
+	if b.hold == nil {
+		isDropped := new(atomic.Bool)
+		b.isDropped = isDropped
+		b.hold = &fairshare.Hold{Pool: &c.server.inputPool, Revoke: func() {
+			c.socket.stopReading()
+			time.Sleep(revokedInputTimeout)
+			if !isDropped.Load() {
+				c.abort() // The reader is waiting for earlier commands.
+			}
+		}}
+	}
+	return b.hold.Resize(c.accepted.GetOwner(), size)
+}
+
+// releaseHold returns false if the hold was revoked.
+func (b *readBuffer) releaseHold() bool { return b.hold == nil || b.hold.Release() }
+
+// drop frees the buffer, and reports whether its hold was never revoked.
+func (b *readBuffer) drop() bool {
+	b.replaceData(nil)
+	if b.hold == nil {
+		return true
+	}
+	b.isDropped.Store(true)
+	return b.hold.Release()
+}
+
+func (b *readBuffer) replaceData(data []byte) {
+	if cap(b.data) == pooledBufferBytes {
+		bufferPool.Put((*[pooledBufferBytes]byte)(b.data[:pooledBufferBytes]))
+	} else if cap(b.data) == routerBufferBytes {
+		routerBufferPool.Put((*[routerBufferBytes]byte)(b.data[:routerBufferBytes]))
+	}
+	b.data = data
+}

@@ -1,0 +1,209 @@
+package respserver
+
+import (
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/resp"
+	"github.com/tervola/quorate/internal/gateway"
+	"github.com/tervola/quorate/internal/metadata"
+)
+
+// replyEncoder encodes the replies of one flush.
+type replyEncoder struct {
+	buffer []byte
+	// Consecutive receipts mostly differ only in position and results. sharedFields is the encoding
+	// of the other fields of the last one, and sharedKey identifies them.
+	sharedKey    receiptKey
+	sharedFields []byte
+}
+
+type receiptKey struct {
+	state            *metadata.State
+	confirmedBy      api.NodeSet
+	leader           api.NodeID
+	reason           api.Reason
+	degraded, atRisk bool
+	rule             string
+}
+
+func (e *replyEncoder) encodeReply(cmd *command) {
+	if cmd.revocation != nil {
+		e.buffer = appendError(e.buffer, cmd.revocation)
+		return
+	}
+	response, protocol := &cmd.call.Response, cmd.protocol
+	cmd.connection.server.codec.DecodeResponse(response)
+	switch {
+	case !cmd.forwarded:
+		e.buffer = append(e.buffer, cmd.storage...)
+	case response.Error != nil:
+		e.buffer = appendError(e.buffer, response.Error)
+	case cmd.call.Command != nil:
+		e.buffer = append(e.buffer, response.Value...)
+	case response.Kind == api.KindGet:
+		e.buffer = appendGetReply(e.buffer, protocol, response)
+	case response.Kind == api.KindRange:
+		e.buffer = appendRangeReply(e.buffer, protocol, response, cmd.withTTL)
+	case response.Kind == api.KindOutcome || response.Kind == api.KindCancel:
+		e.buffer = appendOutcomeReply(e.buffer, protocol, cmd.connection.server.GetState(), &cmd.call)
+	case response.Kind == api.KindPosition || response.Kind == api.KindRetire:
+		e.buffer = appendPositionField(resp.AppendMapHeader(e.buffer, protocol, 2), "position", response.Version)
+		e.buffer = appendIntegerField(e.buffer, "time", response.UnixMillis)
+	case cmd.call.Trace.IsRequested:
+		e.buffer = resp.AppendMapHeader(e.buffer, protocol, receiptFieldCount+1)
+		e.encodeReceiptFields(cmd.connection.server.GetState(), &response.Receipt)
+		e.buffer = appendStages(e.buffer, cmd)
+	default:
+		e.buffer = resp.AppendMapHeader(e.buffer, protocol, receiptFieldCount)
+		e.encodeReceiptFields(cmd.connection.server.GetState(), &response.Receipt)
+	}
+}
+
+const receiptFieldCount = 9
+
+func (e *replyEncoder) encodeReceiptFields(state *metadata.State, receipt *api.Receipt) {
+	key := receiptKey{state, receipt.ConfirmedBy, receipt.Leader, receipt.Reason, receipt.Degraded, receipt.AtRisk, receipt.Rule}
+	if key != e.sharedKey {
+		fields := appendTextField(e.sharedFields[:0], "rule", receipt.Rule)
+		fields = appendFlagField(fields, "degraded", receipt.Degraded)
+		fields = appendTextField(fields, "reason", receipt.Reason.String())
+		fields = appendTextField(fields, "confirmed_by", state.FormatNodes(receipt.ConfirmedBy))
+		fields = appendFlagField(fields, "at_risk", receipt.AtRisk)
+		fields = appendTextField(fields, "leader", state.GetNodeName(receipt.Leader))
+		e.sharedKey, e.sharedFields = key, resp.AppendBulk(fields, "results")
+	}
+	buffer := appendPositionField(e.buffer, "position", receipt.Position)
+	buffer = resp.AppendArrayHeader(append(buffer, e.sharedFields...), len(receipt.Results))
+	for _, result := range receipt.Results {
+		buffer = resp.AppendInteger(buffer, result)
+	}
+	e.buffer = appendFlagField(buffer, "replayed", receipt.Replayed)
+}
+
+func appendOutcomeReply(buffer []byte, protocol resp.Protocol, state *metadata.State, call *gateway.Call) []byte {
+	response := &call.Response
+	buffer = appendTextField(resp.AppendMapHeader(buffer, protocol, 6), "state", response.Outcome.String())
+	buffer = appendOptionalPosition(resp.AppendBulk(buffer, "position"), protocol, response.Version)
+	buffer = appendOptionalText(resp.AppendBulk(buffer, "rule"), protocol, response.Receipt.Rule)
+	buffer = appendTextField(buffer, "confirmed_by", state.FormatNodes(response.Receipt.ConfirmedBy))
+	buffer = appendFlagField(buffer, "at_risk", response.Receipt.AtRisk)
+	return appendOptionalText(resp.AppendBulk(buffer, "user"), protocol, call.Request.GetIDOwner())
+}
+
+func appendGetReply(buffer []byte, protocol resp.Protocol, response *api.Response) []byte {
+	if !response.Found && !response.InDoubt {
+		return resp.AppendNull(buffer, protocol)
+	}
+	buffer = resp.AppendBulk(resp.AppendMapHeader(buffer, protocol, 4), "value")
+	if response.Found {
+		buffer = appendPositionField(resp.AppendBulk(buffer, response.Value), "version", response.Version)
+	} else {
+		buffer = resp.AppendNull(resp.AppendBulk(resp.AppendNull(buffer, protocol), "version"), protocol)
+	}
+	buffer = appendFlagField(buffer, "in_doubt", response.InDoubt)
+	return appendTTL(resp.AppendBulk(buffer, "ttl_ms"), protocol, response.ExpiresAt, response.UnixMillis)
+}
+
+// appendTTL appends the milliseconds from now to expiresAt, or null if that is 0. A row that is due has 0 left.
+func appendTTL(buffer []byte, protocol resp.Protocol, expiresAt, now int64) []byte {
+	if expiresAt == 0 {
+		return resp.AppendNull(buffer, protocol)
+	}
+	return resp.AppendInteger(buffer, max(expiresAt-now, 0))
+}
+
+func appendRangeReply(buffer []byte, protocol resp.Protocol, response *api.Response, withTTL bool) []byte {
+	fieldCount, columnCount := 3, 3
+	if withTTL {
+		fieldCount, columnCount = 4, 4
+	}
+	buffer = resp.AppendBulk(resp.AppendMapHeader(buffer, protocol, fieldCount), "rows")
+	buffer = resp.AppendArrayHeader(buffer, len(response.Rows))
+	for _, row := range response.Rows {
+		buffer = resp.AppendBulk(resp.AppendArrayHeader(buffer, columnCount), row.Key)
+		buffer = appendPosition(resp.AppendBulk(buffer, row.Value), row.Version)
+		if withTTL {
+			buffer = appendTTL(buffer, protocol, row.ExpiresAt, response.UnixMillis)
+		}
+	}
+	buffer = appendOptionalText(resp.AppendBulk(buffer, "next"), protocol, response.Next)
+	buffer = appendFlagField(buffer, "in_doubt", response.InDoubt)
+	if withTTL {
+		buffer = appendIntegerField(buffer, "time", response.UnixMillis)
+	}
+	return buffer
+}
+
+func appendLosses(buffer []byte, protocol resp.Protocol, losses []Loss) []byte {
+	buffer = resp.AppendArrayHeader(buffer, len(losses))
+	for _, loss := range losses {
+		fieldCount := 4
+		if loss.LastIndex != 0 {
+			fieldCount++
+		}
+		buffer = appendIntegerField(resp.AppendMapHeader(buffer, protocol, fieldCount), "epoch", int64(loss.Epoch))
+		buffer = appendIntegerField(buffer, "after_index", int64(loss.AfterIndex))
+		buffer = resp.AppendCommand(resp.AppendBulk(buffer, "tables"), loss.Tables...)
+		buffer = appendTextField(buffer, "state", loss.State)
+		if loss.LastIndex != 0 {
+			buffer = appendIntegerField(buffer, "last_index", int64(loss.LastIndex))
+		}
+	}
+	return buffer
+}
+
+func appendChanges(buffer []byte, protocol resp.Protocol, page *api.ChangesPage) []byte {
+	buffer = resp.AppendArrayHeader(resp.AppendBulk(resp.AppendMapHeader(buffer, protocol, 2), "changes"), len(page.Changes))
+	for i := range page.Changes {
+		change := &page.Changes[i]
+		buffer = appendPositionField(resp.AppendMapHeader(buffer, protocol, 6), "position", change.Position)
+		buffer = appendPositionField(buffer, "version", change.Version)
+		buffer = appendTextField(buffer, "table", change.Table)
+		buffer = appendTextField(buffer, "operation", change.GetOperation())
+		buffer = appendTextField(buffer, "key", change.Key)
+		if change.Delete {
+			buffer = resp.AppendNull(resp.AppendBulk(buffer, "value"), protocol)
+		} else {
+			buffer = appendTextField(buffer, "value", change.Value)
+		}
+	}
+	return appendPositionField(buffer, "next", page.Next)
+}
+
+func appendError(buffer []byte, err error) []byte {
+	return resp.AppendError(buffer, ConvertError(err).Error())
+}
+
+func appendTextField[T resp.Text](buffer []byte, name string, value T) []byte {
+	return resp.AppendBulk(resp.AppendBulk(buffer, name), value)
+}
+
+func appendOptionalText[T resp.Text](buffer []byte, protocol resp.Protocol, text T) []byte {
+	if len(text) == 0 {
+		return resp.AppendNull(buffer, protocol)
+	}
+	return resp.AppendBulk(buffer, text)
+}
+
+func appendIntegerField(buffer []byte, name string, value int64) []byte {
+	return resp.AppendInteger(resp.AppendBulk(buffer, name), value)
+}
+
+func appendFlagField(buffer []byte, name string, value bool) []byte {
+	return resp.AppendFlag(resp.AppendBulk(buffer, name), value)
+}
+
+func appendPositionField(buffer []byte, name string, position api.Position) []byte {
+	return appendPosition(resp.AppendBulk(buffer, name), position)
+}
+
+func appendOptionalPosition(buffer []byte, protocol resp.Protocol, position api.Position) []byte {
+	if position == (api.Position{}) {
+		return resp.AppendNull(buffer, protocol)
+	}
+	return appendPosition(buffer, position)
+}
+
+func appendPosition(buffer []byte, position api.Position) []byte {
+	var text [41]byte
+	return resp.AppendBulk(buffer, position.AppendTo(text[:0]))
+}

@@ -1,0 +1,98 @@
+package respserver
+
+import (
+	"context"
+	"sync"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/metadata/auth"
+)
+
+// A request is authorized when it is read, in a control state that may be outdated already. Three further checks
+// end access for requests in progress; see journal/revocation.md.
+//
+//   - The write leader checks each request again, so a stale node can neither write nor read through it.
+//   - A replica accepts no log entry before it has the users that its source had (replication.Log.AccessVersion).
+//     So whoever has read local data, and then checks on the loop, sees every revocation that preceded the data.
+//   - A change of the users ends the reads that are waiting, with the error that a new one would get.
+//
+// A request with an effect keeps its own reply, which alone is true of it.
+
+// watchSet holds the goroutines that wait on behalf of a user.
+type watchSet struct {
+	mutex   sync.Mutex
+	watches map[*watch]struct{}
+}
+
+type watch struct {
+	check  func(*metadata.State) error
+	cancel context.CancelCauseFunc
+}
+
+func (w *watch) applyState(state *metadata.State) {
+	if err := w.check(state); err != nil {
+		w.cancel(err)
+	}
+}
+
+// watchAccess returns a context that ends, with check's error as its cause, once the control state fails check.
+// The caller must call the returned function when it stops waiting.
+func (s *Server) watchAccess(parent context.Context, check func(*metadata.State) error) (context.Context, func()) {
+	ctx, cancel := context.WithCancelCause(parent)
+	w, set := &watch{check, cancel}, &s.watchSet
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	set.watches[w] = struct{}{}
+	w.applyState(s.GetState())
+	return ctx, func() {
+		cancel(nil)
+		set.mutex.Lock()
+		defer set.mutex.Unlock()
+		delete(set.watches, w)
+	}
+}
+
+// revokeAccess runs on the loop after state has replaced previous.
+func (s *Server) revokeAccess(previous, state *metadata.State) {
+	if previous != nil && auth.HasRevocation(previous, state) {
+		for _, c := range s.registry.listConnections() {
+			c.revokeReads(state)
+		}
+	}
+	s.watchSet.mutex.Lock()
+	defer s.watchSet.mutex.Unlock()
+	for w := range s.watchSet.watches {
+		w.applyState(state)
+	}
+}
+
+// revokeReads replaces the unsent replies of the forwarded reads that state does not allow. It runs on the loop.
+func (c *connection) revokeReads(state *metadata.State) {
+	c.flushMutex.Lock()
+	defer c.flushMutex.Unlock()
+	c.pipeline.mutex.Lock()
+	defer c.pipeline.mutex.Unlock()
+	for cmd := c.pipeline.commands.first; cmd != nil; cmd = cmd.next {
+		if !cmd.forwarded || cmd.revocation != nil {
+			continue
+		}
+		cmd.revocation = checkRead(state, &cmd.call.Request)
+		if cmd.revocation != nil && !cmd.ready.Load() {
+			c.abandonedCount.Add(1)
+			cmd.markReady()
+		}
+	}
+}
+
+func hasEffect(request *api.Request) bool {
+	return request.Kind == api.KindWrite || request.Kind == api.KindCancel
+}
+
+// checkRead returns nil for a request with an effect.
+func checkRead(state *metadata.State, request *api.Request) *api.Error {
+	if hasEffect(request) {
+		return nil
+	}
+	return auth.CheckRequest(state, request)
+}

@@ -1,0 +1,90 @@
+package respserver_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/frontend/respserver/respservertest"
+	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/metadata/auth"
+)
+
+func TestRevocationEndsWaitingReads(t *testing.T) {
+	rights := map[string]string{"t": "write"}
+	user := newUser(t, "app", rights)
+	withoutRights := metadata.User{Name: user.Name, PasswordHash: user.PasswordHash}
+	for name, test := range map[string]struct {
+		user     metadata.User
+		expected string
+	}{
+		"dropped":       {newUser(t, "other", rights), "NOAUTH"},
+		"created again": {newUser(t, "app", rights), "NOAUTH"},
+		"right revoked": {withoutRights, "NOPERM"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			node := respservertest.Start(t, respservertest.Config{})
+			node.SetState(metadata.State{Users: []metadata.User{user}})
+			answered, unanswered := dialNode(t, node), dialNode(t, node)
+			require.Equal(t, "OK", answered.runInline("AUTH app secret"))
+			require.Equal(t, "OK", unanswered.runInline("AUTH app secret"))
+			answered.sendText("CHANGES 0:0 TABLE t BLOCK 300000\r\nGET t k\r\nPUT t k v\r\n")
+			waitUntil(t, func() bool { return node.Server.GetStats().SuccessCount == 2 })
+
+			node.SetState(metadata.State{Users: []metadata.User{user}, Leader: api.NoNode})
+			unanswered.sendText("GET t k\r\n")
+			identity, err := node.Server.Authenticate(t.Context(), "app", "secret")
+			require.NoError(t, err)
+			access, err := node.Server.GetAccess(identity)
+			require.NoError(t, err)
+			result := make(chan error)
+			go func() {
+				request := &api.Request{Kind: api.KindGet, Table: []byte("t"), Key: []byte("k")}
+				_, err := access.Execute(t.Context(), request, nil)
+				result <- err
+			}()
+			waitUntil(t, func() bool { return node.Server.GetStats().QueuedCount == 2 })
+
+			node.SetState(metadata.State{Users: []metadata.User{test.user}, Leader: api.NoNode})
+			require.Contains(t, answered.readReply(), test.expected)
+			require.Contains(t, answered.readReply(), test.expected)
+			require.Equal(t, expectedReceipt, answered.readReply(), "the write took effect before the revocation")
+			require.Contains(t, unanswered.readReply(), test.expected)
+			require.ErrorContains(t, <-result, test.expected)
+
+			// The gateway completes the revoked read later, and the connection's next commands are unaffected.
+			node.SetState(metadata.State{})
+			require.Equal(t, "RESET", unanswered.runInline("RESET"))
+			require.Equal(t, expectedReceipt, unanswered.runInline("PUT t k v"))
+		})
+	}
+}
+
+func TestBlockedChangesEndsWithItsTable(t *testing.T) {
+	node := respservertest.Start(t, respservertest.Config{})
+	node.SetState(metadata.State{Tables: []metadata.Table{{ID: 1, Name: "t"}}})
+	client := dialNode(t, node)
+	client.sendText("CHANGES 0:0 TABLE t BLOCK 300000\r\nGET t k\r\n")
+	waitUntil(t, func() bool { return node.Server.GetStats().SuccessCount == 1 })
+	node.SetState(metadata.State{Tables: []metadata.Table{{ID: 2, Name: "t"}}})
+	require.Equal(t, `-ERR table "t" was dropped`, client.readReply())
+}
+
+func TestLeaderCanCheckTheRequestsOfAStaleNode(t *testing.T) {
+	rights := map[string]string{"*": "admin"}
+	leaderState := &metadata.State{Users: []metadata.User{newUser(t, "app", rights)}}
+	node := respservertest.Start(t, respservertest.Config{Respond: func(request *api.Request) api.Response {
+		return api.Response{Error: auth.CheckRequest(leaderState, request)}
+	}})
+	client := dialNode(t, node)
+	commands := []string{"PUT t k v", "GET t k", "AWAIT 1:1", "OUTCOME r", "LOSSES", "ADMIN table.drop {}"}
+	for _, command := range commands {
+		require.Contains(t, client.runInline(command), "-NOAUTH", "anonymous %s", command)
+	}
+	node.SetState(metadata.State{Users: []metadata.User{newUser(t, "app", rights)}})
+	require.Equal(t, "OK", client.runInline("AUTH app secret"))
+	for _, command := range commands {
+		require.Contains(t, client.runInline(command), "-NOAUTH", "%s with an earlier password", command)
+	}
+}

@@ -1,0 +1,162 @@
+package respserver
+
+import (
+	"io"
+	"math"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tervola/quorate/internal/base/nonblocking"
+)
+
+// blockingFile is a descriptor that is registered with the Go runtime, so that goroutines can wait on it.
+type blockingFile interface {
+	io.ReadWriteCloser
+	SetReadDeadline(deadline time.Time) error
+	SetWriteDeadline(deadline time.Time) error
+}
+
+// socket is a TCP connection whose Write never blocks, and whose Read does not while the poller reads it.
+// TLS runs on top of it, and inherits both properties.
+//
+// Only the connection's reader calls Read, Close and detachFile.
+type socket struct {
+	// Conn supplies the addresses.
+	net.Conn
+	readingStopped atomic.Bool
+	// connection is charged for the backlog.
+	connection *connection
+	// backlogBytes includes the chunk being written. It is positive exactly while drainBacklog runs.
+	backlogBytes atomic.Int64
+
+	// These fields belong to the reader. Read fails with EAGAIN after readAllowance calls.
+	polled        bool
+	readAllowance int
+	readBytes     int64
+	// skipsWait makes Read behave as if the socket were polled.
+	skipsWait bool
+
+	mutex sync.Mutex
+	// descriptor is -1 once closed. Only the reader changes it, and so may use it without mutex.
+	descriptor int
+	// file owns descriptor. It is nil only while the socket is polled and has no backlog.
+	file          blockingFile
+	backlog       [][]byte
+	backlogShrunk sync.Cond
+}
+
+func (s *socket) initialize(tcp *net.TCPConn, c *connection) error {
+	s.Conn, s.file = tcp, tcp
+	s.connection = c
+	s.backlogShrunk.L = &s.mutex
+	s.readAllowance = math.MaxInt
+	raw, err := tcp.SyscallConn()
+	if err != nil {
+		return err
+	}
+	return raw.Control(func(descriptor uintptr) { s.descriptor = int(descriptor) })
+}
+
+// Read implements io.Reader.
+func (s *socket) Read(buffer []byte) (count int, err error) {
+	defer func() { s.readBytes += int64(count) }()
+	if s.readAllowance == 0 {
+		return 0, syscall.EAGAIN
+	}
+	s.readAllowance--
+	if s.readingStopped.Load() {
+		return 0, errQuit
+	}
+	if !s.polled && !s.skipsWait {
+		return s.file.Read(buffer)
+	}
+	count, err = nonblocking.ReadSocket(s.descriptor, buffer)
+	if count == 0 && err == nil {
+		err = io.EOF
+	}
+	return max(count, 0), err
+}
+
+// SyscallConn implements syscall.Conn until the socket is first polled, and so during a TLS handshake.
+func (s *socket) SyscallConn() (syscall.RawConn, error) { return s.connection.accepted.SyscallConn() }
+
+// SetReadDeadline applies to a socket that is not polled.
+func (s *socket) SetReadDeadline(deadline time.Time) error { return s.file.SetReadDeadline(deadline) }
+
+// SetWriteDeadline ignores the deadlines that TLS sets around its closing alert; drainBacklog has its own.
+func (s *socket) SetWriteDeadline(time.Time) error { return nil }
+
+// Close releases the descriptor of a socket that is not polled.
+func (s *socket) Close() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.descriptor = -1
+	return s.file.Close()
+}
+
+// stopReading makes the current Read and all later ones fail.
+func (s *socket) stopReading() {
+	s.readingStopped.Store(true)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.file != nil {
+		_ = s.file.SetReadDeadline(time.Unix(1, 0))
+	}
+}
+
+// abort makes all reads and writes fail. That wakes the reader, which calls Close.
+func (s *socket) abort() {
+	s.readingStopped.Store(true)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	_ = syscall.Shutdown(s.descriptor, syscall.SHUT_RDWR) // It fails if the connection has already ended.
+}
+
+// discardInput ends the output and reads until the client stops sending. Closing a socket with unread
+// input resets it, and the client would then lose the last replies.
+func (s *socket) discardInput() {
+	buffer := make([]byte, 1024)
+	err := syscall.Shutdown(s.descriptor, syscall.SHUT_WR)
+	for start := time.Now(); err == nil && time.Since(start) < closeTimeout; {
+		_ = s.file.SetReadDeadline(time.Now().Add(discardIdleTimeout))
+		_, err = s.file.Read(buffer)
+	}
+}
+
+// detachFile makes the socket polled, and reports whether it could. It removes the socket from the Go
+// runtime's epoll set, where each arrival would wake a thread; the only way is to close the descriptor.
+func (s *socket) detachFile() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.backlogBytes.Load() > 0 {
+		return false
+	}
+	duplicate, err := unix.FcntlInt(uintptr(s.descriptor), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return false
+	}
+	_ = s.file.Close() // The duplicate keeps the connection open.
+	s.descriptor, s.file, s.polled = duplicate, nil, true
+	return true
+}
+
+// attachFile undoes detachFile.
+func (s *socket) attachFile() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.polled = false
+	s.getFileLocked()
+}
+
+func (s *socket) getFileLocked() blockingFile {
+	if s.file == nil {
+		s.file = os.NewFile(uintptr(s.descriptor), "client connection")
+	}
+	return s.file
+}

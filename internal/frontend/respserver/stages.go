@@ -1,0 +1,51 @@
+package respserver
+
+import (
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/resp"
+	"github.com/tervola/quorate/internal/codec/stages"
+	"github.com/tervola/quorate/internal/gateway"
+	"github.com/tervola/quorate/internal/host"
+)
+
+// readClock is safe on any goroutine.
+func (s *Server) readClock() host.Time { return s.config.Host.Now() }
+
+// compressCall compresses the values of a call that was read at readAt and has just been parsed.
+func (s *Server) compressCall(call *gateway.Call, readAt host.Time) {
+	if call.Request.Kind != api.KindWrite {
+		return
+	}
+	call.Trace.ReadAt, call.Trace.ParsedAt = readAt, s.readClock()
+	if !call.IsShed {
+		s.codec.EncodeRequest(&call.Request)
+		call.Trace.CompressedAt = s.readClock()
+	}
+}
+
+// recordStages follows the reply to call, which was encoded at encodedAt and written at now.
+func (s *Server) recordStages(call *gateway.Call, encodedAt, now host.Time) {
+	if call.Trace.ReadAt == 0 {
+		return
+	}
+	s.config.Stages.RecordWrite(&call.Trace, encodedAt, now, func() api.SlowWrite {
+		write := api.SlowWrite{
+			User: call.Request.User, Result: "OK", Rule: call.Response.Receipt.Rule,
+			OperationCount: len(call.Request.Operations), RequestBytes: call.BufferBytes,
+		}
+		if call.Response.Error != nil {
+			write.Result = call.Response.Error.Code.String()
+		}
+		return write
+	})
+}
+
+// appendStages appends the receipt's field for WITHSTAGES: each stage before the reply's write, in microseconds.
+func appendStages(buffer []byte, cmd *command) []byte {
+	durations := cmd.call.Trace.ComputeDurations(cmd.connection.server.readClock())
+	buffer = resp.AppendMapHeader(resp.AppendBulk(buffer, "stages"), cmd.protocol, int(stages.ReplyWrite))
+	for stage := range stages.ReplyWrite {
+		buffer = appendIntegerField(buffer, stage.String(), durations[stage].Microseconds())
+	}
+	return buffer
+}

@@ -1,0 +1,134 @@
+package respserver
+
+import (
+	"errors"
+	"os"
+	"runtime"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tervola/quorate/internal/base/alarm"
+	"github.com/tervola/quorate/internal/base/nonblocking"
+)
+
+// maxRoundDescriptors bounds the connections of one round, and so the delay of the first one's calls. A round
+// is full only under overload, where a smaller one leaves the backlog in the sockets, unseen and not refused.
+const maxRoundDescriptors = 4096
+
+// pollSet is a level-triggered epoll instance.
+//
+// Its goroutine waits in the Go runtime's poller, because a thread that blocks in epoll_wait may be the one that was
+// watching the peers' sockets and the timers. The runtime would then notice those only after 10 ms. But a set that is
+// registered with the runtime wakes a thread at each arrival, also between rounds. So only a gate is registered:
+// another epoll instance, which holds the set as a one-shot member that is armed while the goroutine waits.
+type pollSet struct {
+	descriptor  int
+	gate        *os.File
+	rawGate     syscall.RawConn
+	isGateArmed bool
+	alarm       *alarm.Alarm
+	// attempt is pollOnce, bound once.
+	attempt                   func(gate uintptr) bool
+	events                    [maxRoundDescriptors]unix.EpollEvent
+	eventCount, maxEventCount int
+	ready                     [maxRoundDescriptors]int
+}
+
+func newPollSet() (*pollSet, error) {
+	roundAlarm, err := alarm.New()
+	if err != nil {
+		return nil, err
+	}
+	descriptor, setErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	gate, gateErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	memberErr := unix.EpollCtl(gate, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: unix.EPOLLONESHOT})
+	// os.NewFile registers only a descriptor in non-blocking mode.
+	modeErr := unix.SetNonblock(gate, true)
+	set := &pollSet{descriptor: descriptor, gate: os.NewFile(uintptr(gate), "epoll gate"), alarm: roundAlarm}
+	set.attempt = set.pollOnce
+	set.rawGate, err = set.gate.SyscallConn()
+	// SetReadDeadline fails if the registration did.
+	err = errors.Join(setErr, gateErr, memberErr, modeErr, err, set.gate.SetReadDeadline(time.Time{}))
+	if err != nil {
+		set.close()
+		return nil, err
+	}
+	return set, nil
+}
+
+func (s *pollSet) addDescriptor(descriptor int) error {
+	return unix.EpollCtl(s.descriptor, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(descriptor)})
+}
+
+func (s *pollSet) removeDescriptor(descriptor int) {
+	_ = unix.EpollCtl(s.descriptor, unix.EPOLL_CTL_DEL, descriptor, nil) // It cannot fail for a member.
+}
+
+// waitForInput returns up to maxCount readable descriptors, valid until the next call, or nil after interruptWait.
+// The next call starts with those that it has left out.
+func (s *pollSet) waitForInput(maxCount int) []int {
+	s.maxEventCount = min(maxCount, maxRoundDescriptors)
+	if s.rawGate.Read(s.attempt) != nil {
+		return nil
+	}
+	for i, event := range s.events[:s.eventCount] {
+		s.ready[i] = int(event.Fd)
+	}
+	return s.ready[:s.eventCount]
+}
+
+// pollOnce reports whether any descriptor is readable. If none is, it leaves the gate armed.
+func (s *pollSet) pollOnce(gate uintptr) bool {
+	if s.isGateArmed {
+		// Taking the gate's event disarms it.
+		count, _ := nonblocking.CallKernel(unix.SYS_EPOLL_PWAIT, int(gate), s.events[:1])
+		if count <= 0 {
+			return false
+		}
+		s.isGateArmed = false
+	}
+	s.eventCount, _ = nonblocking.CallKernel(unix.SYS_EPOLL_PWAIT, s.descriptor, s.events[:s.maxEventCount])
+	if s.eventCount > 0 {
+		return true
+	}
+	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT}
+	if err := unix.EpollCtl(int(gate), unix.EPOLL_CTL_MOD, s.descriptor, &event); err != nil {
+		panic(os.NewSyscallError("epoll_ctl", err))
+	}
+	s.isGateArmed = true
+	return false
+}
+
+// sleep returns early after interruptWait.
+func (s *pollSet) sleep(delay time.Duration) {
+	s.alarm.Set(delay)
+	s.alarm.Wait()
+}
+
+// interruptWait ends the current waitForInput or sleep, and all later ones.
+func (s *pollSet) interruptWait() {
+	s.alarm.Close()
+	_ = s.gate.Close()
+}
+
+func (s *pollSet) close() {
+	s.interruptWait()
+	_ = unix.Close(s.descriptor)
+}
+
+// countAllowedCores follows the CPU affinity, which can change while the process runs.
+func countAllowedCores() int {
+	var cores unix.CPUSet
+	err := unix.SchedGetaffinity(0, &cores)
+	if err != nil {
+		return runtime.NumCPU() // The machine has more cores than a CPUSet holds.
+	}
+	return cores.Count()
+}
+
+func countUnreadBytes(descriptor int) int {
+	count, _ := unix.IoctlGetInt(descriptor, unix.SIOCINQ) // If it fails, so does the next read.
+	return count
+}

@@ -1,0 +1,30 @@
+//go:build !linux
+
+package respserver
+
+import (
+	"errors"
+	"runtime"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// pollSet does not exist without epoll: every connection keeps its own goroutine.
+type pollSet struct{}
+
+func newPollSet() (*pollSet, error)      { return nil, errors.ErrUnsupported }
+func (*pollSet) addDescriptor(int) error { return errors.ErrUnsupported }
+func (*pollSet) removeDescriptor(int)    {}
+func (*pollSet) waitForInput(int) []int  { return nil }
+func (*pollSet) sleep(time.Duration)     {}
+func (*pollSet) interruptWait()          {}
+func (*pollSet) close()                  {}
+
+func countAllowedCores() int { return runtime.NumCPU() }
+
+func countUnreadBytes(descriptor int) int {
+	const fionread = 0x4004667f                        // As on macOS and the BSDs.
+	count, _ := unix.IoctlGetInt(descriptor, fionread) // If it fails, so does the next read.
+	return count
+}

@@ -1,0 +1,129 @@
+package respserver
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/resp"
+	"github.com/tervola/quorate/internal/flow/fairshare"
+	"github.com/tervola/quorate/internal/gateway"
+	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata/auth"
+)
+
+// This file holds what a Server does differently in a router. It parses and validates each command as a node does, but
+// passes it on as it came, and its reply too.
+
+// Forwarder takes calls toward the write leader. Its methods are those of gateway.Gateway, and run on the loop.
+type Forwarder interface {
+	Submit(call *gateway.Call)
+	Advance() host.Time
+	GetNextBatchTime() host.Time
+	GetStats() gateway.Stats
+}
+
+// Upstream is a router's connection to the nodes. Its Forwarder gets each call with its Command, and answers with the
+// encoded reply in Response.Value. Its other methods are safe on any goroutine.
+type Upstream interface {
+	Forwarder
+	// Authenticate returns an identity that is valid in the Server's state.
+	Authenticate(ctx context.Context, name, password string) (auth.Identity, error)
+	// Relay returns a node's reply to a command of ctx's fairshare.Owner. An error reply is a *api.Error.
+	Relay(ctx context.Context, command *RelayedCommand) (resp.Value, error)
+	// GetMaxInputAge replaces Config.MaxInputAge.
+	GetMaxInputAge() time.Duration
+	// GetNodeName returns the node that gets a user's commands, or "".
+	GetNodeName(user string) string
+}
+
+// RelayedCommand is a command that a node answers by itself.
+type RelayedCommand struct {
+	Identity auth.Identity
+	// Text is the command in RESP.
+	Text         []byte
+	IsRepeatable bool
+	// NodeAddress selects the node, unless it is empty. Relay sets it to the node that has answered.
+	NodeAddress string
+}
+
+// repeatableOperations change nothing, or the same thing again.
+var repeatableOperations = slices.Concat(localOperations, []string{api.AdminUserList})
+
+func (s *Server) getMaxInputAge() time.Duration {
+	if s.config.Upstream != nil {
+		return s.config.Upstream.GetMaxInputAge()
+	}
+	return s.config.MaxInputAge
+}
+
+// ListConnectedUsers returns the users to whom connections are charged.
+func (s *Server) ListConnectedUsers() map[string]bool {
+	users := map[string]bool{}
+	for _, c := range s.registry.listConnections() {
+		users[c.accepted.GetOwner().User] = true
+	}
+	return users
+}
+
+// keepCommand points arguments at a copy in cmd.storage, which holds the encoded command.
+func (cmd *command) keepCommand(arguments [][]byte) {
+	const maxFramingBytes = 16
+	size := maxFramingBytes
+	for _, argument := range arguments {
+		size += len(argument) + maxFramingBytes
+	}
+	storage := resp.AppendArrayHeader(slices.Grow(cmd.storage, size), len(arguments))
+	for i, argument := range arguments {
+		storage = resp.AppendBulk(storage, argument)
+		end := len(storage) - len("\r\n")
+		arguments[i] = storage[end-len(argument) : end : end]
+	}
+	cmd.storage, cmd.call.Command, cmd.call.Protocol = storage, storage, cmd.protocol
+}
+
+// waitForOtherUser keeps a connection in order when its user changes, since each user has its own queue of held calls,
+// and in a router its own node.
+func (d *dispatcher) waitForOtherUser() {
+	c := d.connection
+	if c.hasForwarded && c.identity != c.forwardedIdentity {
+		d.prepareToBlock()
+		c.pipeline.waitForWeight(0)
+	}
+	c.forwardedIdentity, c.hasForwarded = c.identity, true
+}
+
+func (a Access) newRelayedCommand(arguments ...string) *RelayedCommand {
+	return &RelayedCommand{Identity: a.identity, Text: resp.AppendCommand(nil, arguments...), IsRepeatable: true}
+}
+
+func (a Access) relayCommand(ctx context.Context, protocol resp.Protocol, command *RelayedCommand) ([]byte, error) {
+	value, err := a.server.config.Upstream.Relay(fairshare.WithOwner(ctx, a.GetOwner()), command)
+	if err != nil && ctx.Err() != nil && command.IsRepeatable {
+		err = errConnectionClosing
+	}
+	return resp.AppendValue(nil, protocol, value), err
+}
+
+// relayAdmin keeps a backup on the node where it began.
+func (c *connection) relayAdmin(access Access, operation string, body []byte) ([]byte, error) {
+	if len(body) > maxAdministratorArgumentBytes {
+		return nil, newArgumentSizeError(len(body), maxAdministratorArgumentBytes)
+	}
+	arguments, name := []string{"ADMIN", operation}, strings.ToLower(operation)
+	if body != nil {
+		arguments = append(arguments, string(body))
+	}
+	command := access.newRelayedCommand(arguments...)
+	command.IsRepeatable = slices.Contains(repeatableOperations, name)
+	if name == api.AdminBackupRead || name == api.AdminBackupEnd {
+		command.NodeAddress = c.backupAddress
+	}
+	reply, err := access.relayCommand(c.getHookContext(), c.protocol, command)
+	if name == api.AdminBackupBegin {
+		c.backupAddress = command.NodeAddress
+	}
+	return reply, err
+}

@@ -1,0 +1,222 @@
+// Package admin runs the operations of the ADMIN command on a data node. Their names, arguments and
+// results are in package api.
+package admin
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/loglimit"
+	"github.com/tervola/quorate/internal/base/strictjson"
+	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/metadata/auth"
+	"github.com/tervola/quorate/internal/node/backup"
+)
+
+// leaderApplyTimeout bounds the wait for the write leader to confirm a catalog change. It spans a failover.
+const leaderApplyTimeout = 3 * time.Second
+
+// The log holds that many characters of the argument of a change, and of an operation that changed nothing.
+const maxChangeLogLength, maxAttemptLogLength = 8192, 512
+
+// Cluster is a node's access to its cluster. Its methods are safe for concurrent use.
+type Cluster interface {
+	// GetName returns the name of this node.
+	GetName() string
+	// GetState returns the node's latest control state, which is not nil.
+	GetState() *metadata.State
+	// GetAwaited returns the result of control.Node.GetAwaited.
+	GetAwaited() api.NodeSet
+	// Propose commits command, with the errors of control.Node.Propose.
+	Propose(ctx context.Context, command metadata.Command) error
+	// Execute runs request on the write leader, once the leader's control state includes this node's.
+	Execute(ctx context.Context, request *api.Request) (api.Response, error)
+	// GetBackupSource returns this node's checkpoints.
+	GetBackupSource() *backup.Source
+	// ListSlowWrites returns the slowest recent writes of this node's clients.
+	ListSlowWrites() []api.SlowWrite
+	// ProbeNode returns nil if member's process answers.
+	ProbeNode(ctx context.Context, member *metadata.Member) error
+	// FetchDigest returns the state of member's digest at position, without waiting for it.
+	FetchDigest(ctx context.Context, member *metadata.Member, position api.Position) (api.ReplicaDigest, error)
+}
+
+// Handler implements frontend.Admin.
+type Handler struct {
+	cluster Cluster
+	logger  *slog.Logger
+	// limitedLogger takes the operations that changed nothing, which a client can repeat without bound.
+	limitedLogger *slog.Logger
+}
+
+// New returns a Handler that logs every change, and at a limited rate every attempt at one, to logger.
+func New(cluster Cluster, logger *slog.Logger) *Handler {
+	return &Handler{cluster, logger, loglimit.New(logger)}
+}
+
+// call is one operation in progress.
+type call struct {
+	Cluster
+	ctx  context.Context
+	user string
+	// auditDetail is the argument, without secrets, of an operation that needs the admin right.
+	auditDetail any
+	// author is the access that requireAdmin has checked.
+	author *metadata.Author
+}
+
+type operation func(c *call, body []byte) (any, error)
+
+var operations = map[string]operation{
+	api.AdminStatus:       newOperation((*call).getStatus),
+	api.AdminTableList:    newOperation((*call).listTables),
+	api.AdminTableCreate:  newOperation((*call).createTable),
+	api.AdminTableAlter:   newOperation((*call).alterTable),
+	api.AdminTableDrop:    newOperation((*call).dropTable),
+	api.AdminScopeList:    newOperation((*call).listScopes),
+	api.AdminScopeExplain: newOperation((*call).explainScope),
+	api.AdminScopeCreate:  newClusterOperation((*call).createScope),
+	api.AdminScopeAlter:   newClusterOperation((*call).alterScope),
+	api.AdminScopeDrop:    newClusterOperation((*call).dropScope),
+	api.AdminScopeDegrade: newClusterOperation((*call).degradeScope),
+	api.AdminScopeRestore: newClusterOperation((*call).restoreScope),
+	api.AdminUserList:     newClusterOperation((*call).listUsers),
+	api.AdminUserCreate:   newOperation((*call).createUser),
+	api.AdminUserAlter:    newOperation((*call).alterUser),
+	api.AdminUserDrop:     newClusterOperation((*call).dropUser),
+	api.AdminNodeAdd:      newClusterOperation((*call).addNode),
+	api.AdminNodeRemove:   newClusterOperation((*call).removeNode),
+	api.AdminDeclareLost:  newClusterOperation((*call).declareLost),
+	api.AdminSwitchover:   newClusterOperation((*call).switchLeader),
+	api.AdminBackupBegin:  newClusterOperation((*call).beginBackup),
+	api.AdminBackupRead:   newClusterOperation((*call).readBackup),
+	api.AdminBackupEnd:    newClusterOperation((*call).endBackup),
+	api.AdminVerify:       newClusterOperation((*call).verifyReplicas),
+	api.AdminSlowWrites:   newClusterOperation((*call).listSlowWrites),
+}
+
+// newOperation returns an operation that any authenticated user may start. An empty body is the zero argument.
+func newOperation[Argument, Result any](run func(*call, Argument) (Result, error)) operation {
+	return func(c *call, body []byte) (any, error) {
+		var argument Argument
+		if len(bytes.TrimSpace(body)) > 0 {
+			if err := strictjson.Decode(body, &argument); err != nil {
+				return nil, fmt.Errorf("invalid JSON argument: %w", err)
+			}
+		}
+		return run(c, argument)
+	}
+}
+
+// newClusterOperation returns an operation that needs the admin right on every table.
+func newClusterOperation[Argument, Result any](run func(*call, Argument) (Result, error)) operation {
+	return newOperation(func(c *call, argument Argument) (any, error) {
+		if err := c.requireAdmin(auth.AllTables, argument); err != nil {
+			return nil, err
+		}
+		return run(c, argument)
+	})
+}
+
+// Handle implements frontend.Admin.
+func (h *Handler) Handle(ctx context.Context, user, name string, body []byte) ([]byte, error) {
+	name = strings.ToLower(name)
+	run := operations[name]
+	if run == nil {
+		return nil, fmt.Errorf("unknown ADMIN operation %.64q: expected one of %s", name, strings.Join(slices.Sorted(maps.Keys(operations)), ", "))
+	}
+	c := &call{Cluster: h.cluster, ctx: ctx, user: user}
+	result, err := run(c, body)
+	if c.auditDetail != nil {
+		h.logOperation(c, name, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if data, isBinary := result.([]byte); isBinary {
+		return data, nil
+	}
+	return json.Marshal(result)
+}
+
+// logOperation has one call site for each kind of line, so that repeating one kind hides no other.
+func (h *Handler) logOperation(c *call, name string, err error) {
+	const message = "administrative operation"
+	detail, _ := json.Marshal(c.auditDetail) // It was decoded from JSON.
+	listAttributes := func(maxLength int) []any {
+		return []any{"user", c.user, "operation", name, "argument", fmt.Sprintf("%.*s", maxLength, detail), "error", err}
+	}
+	failure, isAPIError := errors.AsType[*api.Error](err)
+	switch {
+	case err == nil && name != api.AdminUserList && name != api.AdminSlowWrites || isAPIError && failure.Code == api.CodeUnknown:
+		h.logger.Info(message, listAttributes(maxChangeLogLength)...)
+	case isAPIError && failure.Code == api.CodeNoPerm:
+		h.limitedLogger.Info(message, listAttributes(maxAttemptLogLength)...)
+	default:
+		h.limitedLogger.Info(message, listAttributes(maxAttemptLogLength)...)
+	}
+}
+
+// requireAdmin checks the admin right on table, and marks the call to be logged with auditDetail.
+func (c *call) requireAdmin(table string, auditDetail any) error {
+	state := c.GetState()
+	c.auditDetail, c.author = auditDetail, state.NewAuthor(c.user, table)
+	return auth.Authorize(state, c.user, auth.Admin, table)
+}
+
+// commitCommand commits the command that changes the object called name, and waits for the write leader to apply it.
+func (c *call) commitCommand(name string, command metadata.Command) (api.CatalogChange, error) {
+	if name == "" {
+		return api.CatalogChange{}, errors.New("name is required")
+	}
+	command.Author = c.author
+	switch err := c.Propose(c.ctx, command); {
+	case errors.Is(err, control.ErrTimeout):
+		return api.CatalogChange{}, api.Errorf(api.CodeUnknown, "%v", err)
+	case errors.Is(err, control.ErrUnavailable):
+		return api.CatalogChange{}, api.Errorf(api.CodeRefused, "%v", err)
+	case err != nil:
+		return api.CatalogChange{}, err
+	}
+	_, err := c.fetchLeaderStatus(leaderApplyTimeout)
+	return api.CatalogChange{LeaderApplied: err == nil}, nil
+}
+
+func (c *call) fetchLeaderStatus(timeout time.Duration) (status api.LeaderStatus, err error) {
+	ctx, cancel := context.WithTimeout(c.ctx, timeout)
+	defer cancel()
+	response, err := c.Execute(ctx, &api.Request{Kind: api.KindStatus})
+	if err == nil {
+		err = json.Unmarshal(response.Value, &status)
+	}
+	return status, err
+}
+
+// waitUntil polls condition, and returns false if timeout passes or the call ends before it holds.
+func (c *call) waitUntil(timeout, pollInterval time.Duration, condition func() bool) bool {
+	for deadline := time.Now().Add(timeout); !condition(); time.Sleep(pollInterval) {
+		if c.ctx.Err() != nil || time.Now().After(deadline) {
+			return false
+		}
+	}
+	return true
+}
+
+// convertAll returns a slice that is never nil, so that its JSON form is an array.
+func convertAll[From, To any](values []From, convert func(From) To) []To {
+	results := make([]To, len(values))
+	for i, value := range values {
+		results[i] = convert(value)
+	}
+	return results
+}

@@ -1,0 +1,55 @@
+package admin
+
+import (
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/node/backup"
+)
+
+// backupApplyTimeout bounds the wait for this node to apply what the leader had logged when a backup began.
+const backupApplyTimeout = 5 * time.Second
+
+func (c *call) beginBackup(request backup.BeginRequest) (*backup.Description, error) {
+	// A fence that this state lacks was lifted, and so merged, before the leader reported its last index.
+	before, source := c.GetState(), c.GetBackupSource()
+	leader, err := c.fetchLeaderStatus(leaderApplyTimeout)
+	if err != nil {
+		return nil, err
+	}
+	if !c.waitUntil(backupApplyTimeout, 5*time.Millisecond, func() bool { return source.Store.GetApplied().Index >= leader.LastIndex }) {
+		return nil, api.Errorf(api.CodeRefused, "node %s has applied index %d, but a backup needs index %d; retry, or use another node",
+			c.GetName(), source.Store.GetApplied().Index, leader.LastIndex)
+	}
+	description, err := source.OpenSnapshot(request)
+	if err != nil {
+		return nil, err
+	}
+	// The catalog must have every table ID that the snapshot uses, but the control state can lag the log.
+	nextTable := source.Store.GetNextTable()
+	if !c.waitUntil(backupApplyTimeout, 5*time.Millisecond, func() bool {
+		return c.GetState().NextTable >= nextTable
+	}) {
+		_ = source.CloseSnapshot(description.Checkpoint.ID) // The refusal is the more useful error.
+		return nil, api.Errorf(api.CodeRefused, "the control state of node %s is behind; retry, or use another node",
+			c.GetName())
+	}
+	state := *c.GetState()
+	if state.Fences = before.Fences; before.Leader == api.NoNode || before.Epoch != leader.Epoch || state.Epoch != leader.Epoch {
+		if err := source.CloseSnapshot(description.Checkpoint.ID); err != nil {
+			return nil, err
+		}
+		return nil, api.Errorf(api.CodeRefused, "a failover interrupted the start of the backup; retry")
+	}
+	description.State = &state
+	return description, nil
+}
+
+func (c *call) readBackup(request backup.ChunkRequest) ([]byte, error) {
+	c.auditDetail = nil // The start and the end of the backup are logged.
+	return c.GetBackupSource().ReadChunk(request)
+}
+
+func (c *call) endBackup(request backup.ChunkRequest) (struct{}, error) {
+	return struct{}{}, c.GetBackupSource().CloseSnapshot(request.ID)
+}

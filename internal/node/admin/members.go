@@ -1,0 +1,100 @@
+package admin
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/node/config"
+)
+
+const (
+	switchoverTimeout      = 10 * time.Second
+	switchoverPollInterval = 5 * time.Millisecond
+)
+
+func (c *call) addNode(node api.NodeDefinition) (api.CatalogChange, error) {
+	member := metadata.Member{
+		Name: node.Name, Group: node.Group, Witness: node.Witness,
+		PeerAddress: node.PeerAddress, ClientAddress: node.ClientAddress, HTTPAddress: node.HTTPAddress,
+	}
+	if err := config.ValidateAddresses(&member); err != nil {
+		return api.CatalogChange{}, err
+	}
+	if err := metadata.CheckLetterCase(c.GetState().Members, []metadata.Member{member}); err != nil {
+		return api.CatalogChange{}, err
+	}
+	return c.commitCommand(node.Name, metadata.Command{AddMember: &member})
+}
+
+func (c *call) removeNode(node api.NodeChange) (api.CatalogChange, error) {
+	return c.commitUnlessOutage(node.Name, metadata.Command{RemoveMember: node.Name}, node.Confirm)
+}
+
+func (c *call) declareLost(node api.DeclareLostArgument) (api.LossDeclaration, error) {
+	member := c.GetState().FindMember(node.Name)
+	if member == nil {
+		return api.LossDeclaration{}, fmt.Errorf("unknown node %.80q", node.Name)
+	}
+	// Without the leader's answer, every eligible node counts as awaited.
+	leaderStatus, _ := c.fetchLeaderStatus(leaderStatusTimeout)
+	if state := c.GetState(); leaderStatus.Epoch == 0 {
+		unreachable := findUnreachable(state, c.describeNodes(state, nil))
+		if mayHaveOwnLeader(state, unreachable) {
+			return api.LossDeclaration{}, api.Errorf(api.CodeRefused, "%s", c.explainUnknownState(state, unreachable))
+		}
+	}
+	fences := slices.DeleteFunc(describeFences(c.GetState(), &leaderStatus), func(fence api.FenceStatus) bool {
+		return !slices.Contains(fence.Awaited, node.Name)
+	})
+	declaration := api.LossDeclaration{Fences: fences, Awaited: c.GetAwaited().Contains(member.ID)}
+	if !node.Confirm || len(fences) == 0 && !declaration.Awaited {
+		return declaration, nil
+	}
+	_, err := c.commitCommand(node.Name, metadata.Command{DeclareLost: node.Name})
+	declaration.Declared = true
+	return declaration, err
+}
+
+func (c *call) switchLeader(node api.NodeChange) (api.Leadership, error) {
+	// The leader names the epoch, because this node's state may lag.
+	before, err := c.fetchLeaderStatus(switchoverTimeout)
+	if err != nil {
+		return api.Leadership{}, err
+	}
+	if getLeadership(&before).Leader == node.Name {
+		return getLeadership(&before), nil
+	}
+	if !node.Confirm {
+		if err := c.checkSwitchover(node.Name); err != nil {
+			return api.Leadership{}, err
+		}
+	}
+	if _, err := c.Execute(c.ctx, &api.Request{Kind: api.KindSwitchover, Key: []byte(node.Name)}); err != nil {
+		return api.Leadership{}, err
+	}
+	var after api.LeaderStatus
+	if !c.waitUntil(switchoverTimeout, switchoverPollInterval, func() bool {
+		after, _ = c.fetchLeaderStatus(leaderApplyTimeout)
+		return after.Epoch > before.Epoch
+	}) {
+		return api.Leadership{}, api.Errorf(api.CodeUnknown, "the handover began, but no new leader answered within %v", switchoverTimeout)
+	}
+	leadership := getLeadership(&after)
+	if leadership.Leader != node.Name {
+		return leadership, api.Errorf(api.CodeRefused, "node %q was not ready in time, so %s leads epoch %d", node.Name, leadership.Leader, leadership.Epoch)
+	}
+	return leadership, nil
+}
+
+func getLeadership(status *api.LeaderStatus) api.Leadership {
+	leadership := api.Leadership{Epoch: status.Epoch}
+	for _, replica := range status.Replicas {
+		if replica.State == "leader" {
+			leadership.Leader = replica.Name
+		}
+	}
+	return leadership
+}

@@ -1,0 +1,220 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/logentry"
+	"github.com/tervola/quorate/internal/engine/commit"
+	"github.com/tervola/quorate/internal/engine/merge"
+	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/storage/kvstore"
+)
+
+// Recovery is the best that a set of stopped nodes still holds of their cluster.
+type Recovery struct {
+	// Result has Position and Losses, and the old cluster's State until CreateCluster succeeds.
+	Result
+	survivors []*survivor
+	// holder has the longest log in the history; unapplied is the part of it that its store lacks.
+	holder    *survivor
+	unapplied frameRange
+	// orphans holds the longest orphan log of each of State.Fences.
+	orphans []frameRange
+}
+
+// OpenRecovery locks and examines the data directories at paths. It changes none of their data.
+func OpenRecovery(paths []string) (*Recovery, error) {
+	r := &Recovery{}
+	for _, path := range paths {
+		if err := r.addSurvivor(path); err != nil {
+			return nil, errors.Join(fmt.Errorf("%s: %w", path, err), r.Close())
+		}
+	}
+	for _, s := range r.survivors {
+		if s.store == nil {
+			continue
+		}
+		if unapplied := s.findUnapplied(r.State.History); r.holder == nil || r.Position.Less(unapplied.last) {
+			r.holder, r.unapplied, r.Position = s, unapplied, unapplied.last
+		}
+	}
+	if r.holder == nil {
+		return nil, errors.Join(errors.New("none of the directories belongs to a data node"), r.Close())
+	}
+	for i := range r.State.Fences {
+		if err := r.planMerge(&r.State.Fences[i]); err != nil {
+			return nil, errors.Join(err, r.Close())
+		}
+	}
+	r.Losses = append(r.Losses, listTailLosses(r.State, r.Position)...)
+	if err := r.addSkippedLosses(r.holder.store, r.State, r.State.ListUnexaminedEpochs()); err != nil {
+		return nil, errors.Join(err, r.Close())
+	}
+	return r, nil
+}
+
+func (r *Recovery) addSurvivor(path string) error {
+	s := &survivor{}
+	r.survivors = append(r.survivors, s)
+	switch err := s.openFiles(path); {
+	case err != nil:
+		return err
+	case r.State != nil && s.State.ClusterID != r.State.ClusterID:
+		return fmt.Errorf("it belongs to cluster %s, but an earlier directory belongs to cluster %s", s.State.ClusterID, r.State.ClusterID)
+	case r.State == nil || s.State.Version > r.State.Version:
+		r.State = s.State
+	}
+	return nil
+}
+
+// planMerge selects the fence's longest orphan log, and records what may lie beyond it.
+func (r *Recovery) planMerge(fence *metadata.Fence) error {
+	var longest frameRange
+	var reported, torn api.NodeSet
+	var highestIndex uint64
+	for _, s := range r.survivors {
+		if s.store == nil {
+			continue
+		}
+		held := s.findOrphans(fence)
+		highestIndex = max(highestIndex, held.last.Index)
+		orphans, err := held.cutAtGap()
+		if err != nil {
+			return err
+		}
+		if longest.last.Less(orphans.last) {
+			longest = orphans
+		}
+		if member := r.State.GetMember(s.Self); member != nil && member.Incarnation == s.Incarnation {
+			reported = reported.With(s.Self)
+		}
+		if epoch := s.logState.TornEpoch; epoch != 0 && epoch <= fence.Epoch {
+			torn = torn.With(s.Self)
+		}
+	}
+	if r.Position.Index < fence.AfterIndex {
+		// The orphans may depend on missing entries. The loss of the log's tail includes them.
+		r.orphans = append(r.orphans, frameRange{})
+		return nil
+	}
+	r.orphans = append(r.orphans, longest)
+	tables, awaited := fence.Resolve(metadata.Coverage{Accounted: reported &^ fence.Replaced, Torn: torn})
+	if awaited != 0 || longest.last.Index < highestIndex {
+		tables = fence.GetTables()
+	}
+	lastMerged, err := r.holder.store.GetLastMerged(fence.Epoch)
+	if len(tables) > 0 {
+		r.Losses = append(r.Losses, metadata.Loss{Epoch: fence.Epoch, AfterIndex: max(longest.last.Index, lastMerged), Tables: tables})
+	}
+	return err
+}
+
+// GetHolderName returns the name of the node whose log reaches Position.
+func (r *Recovery) GetHolderName() string { return r.holder.Name }
+
+// CreateCluster makes target the first node of a new cluster. Call it at most once.
+func (r *Recovery) CreateCluster(ctx context.Context, target *Target) error {
+	old := r.State
+	// The first derivation validates target before the copy.
+	if err := r.deriveState(old, target); err != nil {
+		return err
+	}
+	checkpoint, err := r.holder.store.CreateCheckpoint(1)
+	if err != nil {
+		return err
+	}
+	err = target.createNode(ctx, &r.Result, func(data *kvstore.Store) error {
+		manifest := checkpoint.GetManifest()
+		err := target.installCheckpoint(ctx, data, manifest, io.NewSectionReader(checkpoint, 0, manifest.GetSize()), ctx.Err)
+		if err == nil {
+			err = r.applyLog(ctx, data, old)
+		}
+		if err == nil {
+			err = r.commitIntents(data, old.History)
+		}
+		for i := 0; err == nil && i < len(old.Fences); i++ {
+			err = r.mergeOrphans(ctx, data, &old.Fences[i], r.orphans[i])
+		}
+		return errors.Join(err, r.deriveState(old, target))
+	})
+	return errors.Join(err, checkpoint.Close())
+}
+
+// isAtEpochEnd reports whether a known failover has ended the last epoch of the log exactly at Position.
+func (r *Recovery) isAtEpochEnd(history metadata.History) bool {
+	end, _ := history.FindEnd(r.Position.Epoch)
+	return end == r.Position.Index
+}
+
+// listRevoked returns the writes that a known failover has aborted. Without one, a write that lacks its commit
+// decision may have been acknowledged with that decision on nodes that are lost.
+func (r *Recovery) listRevoked(ctx context.Context, old *metadata.State) ([]uint64, error) {
+	if !r.isAtEpochEnd(old.History) {
+		return nil, nil
+	}
+	inheritance := commit.NewInheritance(old.FindFence(r.Position.Epoch), old.SealedLogs)
+	err := r.unapplied.visitFrames(ctx, inheritance.AddFrame)
+	aborted, _ := inheritance.ListRevoked()
+	return aborted, err
+}
+
+// applyLog commits every entry that neither an abort record nor a known failover has aborted.
+func (r *Recovery) applyLog(ctx context.Context, data *kvstore.Store, old *metadata.State) error {
+	aborted, err := r.listRevoked(ctx, old)
+	if err != nil {
+		return err
+	}
+	for _, header := range r.holder.logState.Headers {
+		if header.LastIndex <= r.Position.Index {
+			aborted = append(aborted, header.ListSkipped()...)
+		}
+	}
+	slices.Sort(aborted)
+	return r.unapplied.visitFrames(ctx, func(frame *logentry.Frame) error {
+		start, _ := slices.BinarySearch(aborted, frame.FirstIndex)
+		end, _ := slices.BinarySearch(aborted, frame.LastIndex+1)
+		return data.Apply([]logentry.Frame{*frame}, aborted[start:end])
+	})
+}
+
+func (r *Recovery) mergeOrphans(ctx context.Context, data *kvstore.Store, fence *metadata.Fence, orphans frameRange) error {
+	scan := func(visit func(*logentry.Frame) error) error { return orphans.visitFrames(ctx, visit) }
+	return merge.ConvertOrphans(data, r.State.History, fence, scan, func(merged *logentry.Entry) error {
+		return r.applyCopy(data, merged)
+	})
+}
+
+// commitIntents commits the suspended writes. One may have been acknowledged with its copy on nodes that are lost,
+// unless the log reaches the end of its epoch: then the next leader has aborted it, and the new cluster does the same.
+func (r *Recovery) commitIntents(data *kvstore.Store, history metadata.History) error {
+	copies, err := data.ListIntents()
+	if r.isAtEpochEnd(history) {
+		// Those of earlier epochs wait for a merge.
+		isAborted := func(copied *logentry.Entry) bool { return copied.Version.Epoch == r.Position.Epoch }
+		copies = slices.DeleteFunc(copies, isAborted)
+	}
+	for i := 0; err == nil && i < len(copies); i++ {
+		err = r.applyCopy(data, copies[i])
+	}
+	return err
+}
+
+func (r *Recovery) applyCopy(data *kvstore.Store, logged *logentry.Entry) error {
+	r.MergedCount++
+	header := logentry.Header{Epoch: r.mergeEpoch, FirstIndex: r.Position.Index + r.MergedCount, UnixMillis: time.Now().UnixMilli()}
+	return data.Apply([]logentry.Frame{logentry.EncodeFrame(header, []*logentry.Entry{logged}, logentry.CompressionNone)}, nil)
+}
+
+// Close releases the directories.
+func (r *Recovery) Close() (err error) {
+	for _, s := range r.survivors {
+		err = errors.Join(err, s.closeFiles())
+	}
+	return err
+}

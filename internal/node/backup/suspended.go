@@ -1,0 +1,114 @@
+package backup
+
+import (
+	"slices"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/logentry"
+	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/storage/kvstore"
+)
+
+// A suspended write has a position below the backup's, but takes effect only at a later copy. The source cluster may
+// acknowledge it after the snapshot, or abort it, so a restore leaves it out and records it as lost.
+// See journal/backup-and-recovery.md.
+
+// SuspendedWrites describes the writes that were undecided in a snapshot.
+type SuspendedWrites struct {
+	Count int `json:"count"`
+	// The next three fields describe those of the snapshot's epoch, and are zero without any. Tables is ascending.
+	FirstIndex uint64        `json:"first_index,omitempty"`
+	LastIndex  uint64        `json:"last_index,omitempty"`
+	Tables     []api.TableID `json:"tables,omitempty"`
+	// Fenced spans those of each earlier epoch, which waited for its merge.
+	Fenced []metadata.Loss `json:"fenced,omitempty"`
+}
+
+// ListTables returns the tables of the suspended writes of every epoch, in ascending order.
+func (s *SuspendedWrites) ListTables() []api.TableID {
+	tables := slices.Clone(s.Tables)
+	for _, span := range s.Fenced {
+		tables = append(tables, span.Tables...)
+	}
+	slices.Sort(tables)
+	return slices.Compact(tables)
+}
+
+func describeSuspended(snapshot *kvstore.Snapshot) (*SuspendedWrites, error) {
+	suspended := &SuspendedWrites{}
+	var spans []metadata.Loss
+	err := snapshot.ScanIntents(func(write *logentry.Entry, version api.Position) error {
+		if len(spans) == 0 || spans[len(spans)-1].Epoch != version.Epoch {
+			spans = append(spans, metadata.Loss{Epoch: version.Epoch, AfterIndex: version.Index - 1})
+		}
+		span := &spans[len(spans)-1]
+		suspended.Count++
+		span.LastIndex = version.Index
+		for i := range write.Writes {
+			if offset, isListed := slices.BinarySearch(span.Tables, write.Writes[i].Table); !isListed {
+				span.Tables = slices.Insert(span.Tables, offset, write.Writes[i].Table)
+			}
+		}
+		return nil
+	})
+	for _, span := range spans {
+		if span.Epoch == snapshot.Position.Epoch {
+			suspended.FirstIndex, suspended.LastIndex, suspended.Tables = span.AfterIndex+1, span.LastIndex, span.Tables
+		} else {
+			suspended.Fenced = append(suspended.Fenced, span)
+		}
+	}
+	return suspended, err
+}
+
+// addSuspendedLosses records the suspended writes that the backup of m lacks. data holds that backup.
+func (r *Result) addSuspendedLosses(data *kvstore.Store, m *Manifest) error {
+	epochs := m.State.ListUnexaminedEpochs()
+	switch suspended := m.Suspended; {
+	case m.FormatVersion == checkpointFormatVersion: // Release 0.1.0 suspended no write.
+	case suspended == nil:
+		epochs = append(epochs, r.Position.Epoch)
+	case suspended.LastIndex > 0:
+		r.Losses = append(r.Losses, metadata.Loss{
+			Epoch: r.Position.Epoch, AfterIndex: suspended.FirstIndex - 1, LastIndex: suspended.LastIndex,
+			Tables: suspended.Tables,
+		})
+	}
+	if m.Suspended != nil {
+		r.Losses = append(r.Losses, m.Suspended.Fenced...)
+	}
+	return r.addSkippedLosses(data, m.State, epochs)
+}
+
+// addSkippedLosses covers the epochs that a backup of release 0.2.0 ended. Such a backup does not tell a suspended
+// write from an aborted one, so each loss record spans every entry of its epoch that was skipped and has no copy.
+func (r *Result) addSkippedLosses(data *kvstore.Store, state *metadata.State, epochs []uint64) error {
+	for _, start := range state.History {
+		if !slices.Contains(epochs, start.Epoch) {
+			continue
+		}
+		end, _ := state.History.FindEnd(start.Epoch)
+		skipped, err := data.ListAborted(start.FirstIndex, min(end, r.Position.Index))
+		if err != nil {
+			return err
+		}
+		loss := metadata.Loss{Epoch: start.Epoch, Tables: listTableIDs(state)}
+		for _, index := range skipped {
+			copyIndex, err := data.GetMergedIndex(api.Position{Epoch: start.Epoch, Index: index})
+			if err != nil {
+				return err
+			}
+			if copyIndex != 0 {
+				continue
+			}
+			if loss.LastIndex == 0 {
+				loss.AfterIndex = index - 1
+			}
+			loss.LastIndex = index
+		}
+		if loss.LastIndex != 0 {
+			r.Losses = append(r.Losses, loss)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,148 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/storedvalue"
+	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/control/filedisk"
+	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/node/datadir"
+	"github.com/tervola/quorate/internal/storage"
+	"github.com/tervola/quorate/internal/storage/kvstore"
+)
+
+// Target is the one node of a new cluster that receives the data. The other members start empty and
+// rebuild from it.
+type Target struct {
+	Members []metadata.Member
+	Name    string
+	// Directory is the node's data directory. It must be absent or empty.
+	Directory string
+	Progress  ProgressFunc
+}
+
+// Result describes a new cluster.
+type Result struct {
+	State *metadata.State
+	// Position is the end of what survives of the old cluster's log.
+	Position api.Position
+	// Losses holds the elements of State.Losses that the old cluster did not have.
+	Losses                []metadata.Loss
+	RowCount, MergedCount uint64
+	// mergeEpoch precedes the new cluster's first epoch. It is the epoch of the entries that Recover merges.
+	mergeEpoch uint64
+}
+
+func listTableIDs(state *metadata.State) []api.TableID {
+	tables := make([]api.TableID, len(state.Tables))
+	for i := range tables {
+		tables[i] = state.Tables[i].ID
+	}
+	return tables
+}
+
+// listTailLosses returns what is lost when the history ends at last.
+func listTailLosses(state *metadata.State, last api.Position) (losses []metadata.Loss) {
+	tables := listTableIDs(state)
+	for _, start := range state.History {
+		if end, _ := state.History.FindEnd(start.Epoch); end > last.Index && len(tables) > 0 {
+			losses = append(losses, metadata.Loss{Epoch: start.Epoch, AfterIndex: last.Index, Tables: tables})
+		}
+	}
+	return losses
+}
+
+// deriveState sets r.State from the other fields.
+func (r *Result) deriveState(old *metadata.State, target *Target) (err error) {
+	// A cluster that already had such names may keep them, since its scopes can refer to them.
+	caseErr := metadata.CheckLetterCase(nil, target.Members)
+	if caseErr != nil && metadata.CheckLetterCase(nil, old.Members) == nil {
+		return caseErr
+	}
+	r.mergeEpoch = cmp.Or(r.mergeEpoch, metadata.DrawRestoredEpoch(old.Epoch))
+	previous, last := *old, r.Position
+	previous.Epoch, previous.Losses = r.mergeEpoch, slices.Concat(old.Losses, r.Losses)
+	if r.MergedCount > 0 {
+		previous.History = append(old.History.CutAt(last.Index), metadata.EpochStart{Epoch: previous.Epoch, FirstIndex: last.Index + 1, Leader: api.NoNode})
+		last = api.Position{Epoch: previous.Epoch, Index: last.Index + r.MergedCount}
+	}
+	r.State, err = metadata.NewRecoveredState(rand.Text(), target.Members, target.Name, &previous, last)
+	if err != nil {
+		return err
+	}
+	r.State.ExaminedEpoch = r.mergeEpoch
+	return nil
+}
+
+// createNode lets fill write the target's store and complete result. The control records, which make the
+// directory a member of a cluster, are written last.
+func (t *Target) createNode(ctx context.Context, result *Result, fill func(*kvstore.Store) error) error {
+	return fillDirectory(t.Directory, func() (err error) {
+		directory, err := datadir.Lock(t.Directory)
+		if err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, directory.Close()) }()
+		data, err := kvstore.Open(datadir.GetStorePath(t.Directory), kvstore.Options{})
+		if err != nil {
+			return err
+		}
+		if err = fill(data); err == nil {
+			err = errors.Join(data.Flush(), result.countRows(ctx, data))
+		}
+		if err = errors.Join(err, data.Close()); err != nil {
+			return err
+		}
+		disk, err := filedisk.Open(datadir.GetControlPath(t.Directory))
+		if err != nil {
+			return err
+		}
+		return errors.Join(control.Bootstrap(disk, result.State, t.Name), disk.Close())
+	})
+}
+
+// countRows reads every row, which finds damage that the store's files had before they were copied.
+func (r *Result) countRows(ctx context.Context, data *kvstore.Store) error {
+	snapshot, err := data.OpenSnapshot()
+	if err != nil {
+		return err
+	}
+	for _, table := range r.State.Tables {
+		if err = snapshot.Scan(table.ID, func([]byte, storedvalue.Value) error {
+			r.RowCount++
+			return ctx.Err()
+		}); err != nil {
+			err = fmt.Errorf("read table %q: %w", table.Name, err)
+			break
+		}
+	}
+	return errors.Join(err, snapshot.Close())
+}
+
+// installCheckpoint copies stream into data, and commits it unless verify fails.
+func (t *Target) installCheckpoint(ctx context.Context, data *kvstore.Store, manifest storage.Manifest, stream io.Reader, verify func() error) error {
+	installer, err := data.BeginInstall(manifest)
+	if err != nil {
+		return err
+	}
+	output, buffer := io.MultiWriter(installer, t.Progress.startCopy(manifest.GetSize())), make([]byte, chunkBytes)
+	for copiedBytes := int64(chunkBytes); copiedBytes == chunkBytes && err == nil; {
+		copiedBytes, err = io.CopyBuffer(output, io.LimitReader(stream, chunkBytes), buffer)
+		err = errors.Join(err, ctx.Err())
+	}
+	if err == nil {
+		err = verify()
+	}
+	if err == nil {
+		err = installer.Commit()
+	}
+	return errors.Join(err, installer.Close())
+}

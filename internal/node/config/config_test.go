@@ -1,0 +1,117 @@
+package config_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding/unicode"
+
+	"github.com/tervola/quorate/internal/codec/logentry"
+	"github.com/tervola/quorate/internal/engine"
+	"github.com/tervola/quorate/internal/engine/monitor"
+	"github.com/tervola/quorate/internal/engine/replication"
+	"github.com/tervola/quorate/internal/node/config"
+)
+
+const oneNode = `[[node]]
+name = "a1"
+group = "a"
+peer_address = ":7600"
+client_address = ":7400"
+`
+
+func TestShippedExampleIsValid(t *testing.T) {
+	cluster, err := config.Load("../../../deploy/cluster.toml")
+	require.NoError(t, err)
+	require.Len(t, cluster.GetMembers(), 10)
+	_, certificate, _ := cluster.TLS.GetPaths("b2")
+	require.True(t, strings.HasPrefix(certificate, "../../../deploy/certs/b2."), certificate)
+}
+
+func TestDefaultsAndEquivalentSpellings(t *testing.T) {
+	expected, err := config.Parse([]byte(oneNode))
+	require.NoError(t, err)
+	require.Equal(t, "127.0.0.1:7400", expected.Nodes[0].ClientAddress)
+	require.Equal(t, engine.DefaultOptions(), expected.Tuning.GetEngineOptions())
+	respelled, err := config.Parse([]byte("\ufeff" + strings.NewReplacer("\n", "\r\n\r\n", "name", "NAME", "node", "Node").Replace(oneNode)))
+	require.NoError(t, err)
+	require.Equal(t, expected, respelled)
+	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(oneNode)
+	require.NoError(t, err)
+	generatedByFirstRelease := config.GeneratedHeader + "[tuning]\nrow_cache = '0B'\n" + oneNode
+	for _, text := range []string{utf16, generatedByFirstRelease} {
+		respelled, err = config.Parse([]byte(text))
+		require.NoError(t, err)
+		require.Equal(t, expected, respelled)
+	}
+}
+
+func TestErrorsNameTheCause(t *testing.T) {
+	for expected, text := range map[string]string{
+		"no [[node]]":                                     "",
+		`line 6: unknown key "node.port"`:                 oneNode + "port = 1",
+		"line 2":                                          strings.Replace(oneNode, `"a1"`, `"a1`, 1),
+		`peer_address is ":70000"`:                        strings.Replace(oneNode, "7600", "70000", 1),
+		"is a wildcard":                                   strings.Replace(oneNode, ":7600", "0.0.0.0:7600", 1),
+		`client_address is ""`:                            strings.Replace(oneNode, "client_", "http_", 1),
+		`already the peer_address of node "a1"`:           oneNode + strings.Replace(oneNode, "a1", "a2", 1),
+		`node "a1" already exists`:                        oneNode + strings.ReplaceAll(oneNode, "00", "01"),
+		"no data node":                                    oneNode + "witness = true",
+		"[tls] needs ca, certificate and key":             oneNode + "[tls]\nca = 'ca.pem'",
+		`invalid size "large"`:                            oneNode + "[tuning]\nblock_cache = 'large'",
+		"write_buffer is 64B, expected 1MiB to 1GiB":      oneNode + "[tuning]\nwrite_buffer = '64B'",
+		`log_retention: invalid size "64": missing unit`:  oneNode + "[tuning]\nlog_retention = 0x40",
+		`line 7: tuning.row_cache: invalid size "1,5GiB"`: oneNode + "[tuning]\nrow_cache = '1,5GiB'",
+		"cannot be 0":                                     oneNode + "[tuning]\ndisk_reserve = '0B'",
+		`rebuild_rate: invalid size "0"`:                  oneNode + "[tuning]\nrebuild_rate = 0",
+		`unknown monitor policy "1"`:                      oneNode + "[tuning]\nmonitor_policy = 1",
+		`keys "LEASE" and "lease"`:                        oneNode + "[tuning]\nlease = '1s'\nLEASE = '2s'",
+		`keys "Group" and "group"`:                        oneNode + "Group = 'b'",
+		`keys "Node" and "node"`: oneNode + strings.NewReplacer("node", "Node", "a1", "a2",
+			"00", "01").Replace(oneNode),
+		"expected an IP address":                   strings.Replace(oneNode, ":7600", "010.0.0.1:7600", 1),
+		"or a host name":                           strings.Replace(oneNode, ":7600", " db1:7600", 1),
+		"127.0.0.1:7600 is already":                strings.Replace(oneNode, ":7400", ":07600", 1),
+		"UTF-16":                                   "[\x00[\x00",
+		`preferred_group is "x", but no data node`: oneNode + "[tuning]\npreferred_group = 'x'",
+		"min_lease is 1s, expected 150ms to 350ms": oneNode + "[tuning]\nmin_lease = '1s'",
+		"lease is 1ms, expected 200ms":             oneNode + "[tuning]\nlease = '1ms'",
+		"request_id_retention is 0s, expected 1s":  oneNode + "[tuning]\nrequest_id_retention = '0s'",
+		"missing unit":                             oneNode + "[tuning]\nbatch_interval = 5",
+		`compression is "gzip", expected one of n`: oneNode + "[tuning]\ncompression = 'gzip'",
+	} {
+		_, err := config.Parse([]byte(text))
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+func TestSettingsOverrideTuning(t *testing.T) {
+	tuning, expected := config.NewDefaultTuning(), engine.DefaultOptions()
+	require.NoError(t, tuning.ApplySettings([]string{"relay=true", "log_retention=10MB", "batch_interval=2ms", "compression=ZSTD", "monitor_policy=periodic"}))
+	expected.Replication.SeparatesGroups, expected.Replication.RetainBytes, expected.BatchInterval = true, 10_000_000, 2*time.Millisecond
+	expected.Compression, expected.Monitor.Policy = logentry.CompressionZstd, monitor.PolicyPeriodic
+	expected.Replication.FanOut = replication.FanOutRotate
+	require.Equal(t, expected, tuning.GetEngineOptions())
+	require.NoError(t, tuning.ApplySettings([]string{"fan_out=stripe"}))
+	require.Equal(t, replication.FanOutStripe, tuning.GetEngineOptions().Replication.FanOut)
+	require.ErrorContains(t, tuning.ApplySettings([]string{"fan_out=tree"}), "expected one of auto, direct, rotate, stripe")
+	require.ErrorContains(t, tuning.ApplySettings([]string{"relay"}), "expected KEY=VALUE")
+	require.ErrorContains(t, tuning.ApplySettings([]string{"relay=yes"}), `invalid setting "relay=yes"`)
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add(oneNode + "[tuning]\nblock_cache = '1.5GB'\nlease = '1s'\n[tls]\nca = 'a'\ncertificate = 'b'\nkey = 'c'")
+	f.Fuzz(func(t *testing.T, text string) {
+		cluster, err := config.Parse([]byte(text))
+		if err != nil {
+			return
+		}
+		encoded, err := cluster.Encode()
+		require.NoError(t, err)
+		decoded, err := config.Parse(encoded)
+		require.NoError(t, err)
+		require.Equal(t, cluster, decoded)
+	})
+}

@@ -1,0 +1,176 @@
+package config
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/units"
+	"github.com/tervola/quorate/internal/codec/logentry"
+	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/engine"
+	"github.com/tervola/quorate/internal/engine/monitor"
+	"github.com/tervola/quorate/internal/engine/replication"
+)
+
+// Tuning is the [tuning] table. docs/configuration.md describes each key.
+type Tuning struct {
+	BlockCache         OptionalSize       `toml:"block_cache,omitempty"`
+	RowCache           OptionalSize       `toml:"row_cache,omitempty"`
+	WriteBuffer        OptionalSize       `toml:"write_buffer,omitempty"`
+	GCHeadroom         ByteSize           `toml:"gc_headroom"`
+	LogRetention       ByteSize           `toml:"log_retention"`
+	RequestIDRetention Duration           `toml:"request_id_retention"`
+	RequestIDMemory    ByteSize           `toml:"request_id_memory"`
+	BufferedLog        bool               `toml:"buffered_log"`
+	DiskReserve        OptionalSize       `toml:"disk_reserve,omitempty"`
+	MaxUnreplicated    ByteSize           `toml:"max_unreplicated_bytes"`
+	RebuildRate        OptionalSize       `toml:"rebuild_rate,omitempty"`
+	ScrubRate          OptionalSize       `toml:"scrub_rate,omitempty"`
+	BatchInterval      Duration           `toml:"batch_interval"`
+	Compression        string             `toml:"compression"`
+	FanOut             replication.FanOut `toml:"fan_out"`
+	Relay              bool               `toml:"relay"`
+	MonitorPolicy      monitor.Policy     `toml:"monitor_policy"`
+	Lease              Duration           `toml:"lease"`
+	MinLease           Duration           `toml:"min_lease,omitempty"`
+	AutoHandover       bool               `toml:"auto_handover"`
+	PreferredGroup     string             `toml:"preferred_group,omitempty"`
+	TrustClocks        bool               `toml:"trust_clocks"`
+}
+
+// compressionNames is indexed by entry.Compression.
+var compressionNames = []string{"none", "s2", "zstd"}
+
+// NewDefaultTuning returns the production settings.
+func NewDefaultTuning() Tuning {
+	options := engine.DefaultOptions()
+	return Tuning{
+		GCHeadroom: 256 << 20, LogRetention: ByteSize(options.Replication.RetainBytes), MaxUnreplicated: ByteSize(options.MaxUnreplicatedBytes),
+		BatchInterval: Duration{options.BatchInterval}, Compression: compressionNames[options.Compression],
+		Lease: Duration{control.Options{}.WithDefaults().Lease}, RequestIDRetention: Duration{api.RequestIDRetention},
+		RequestIDMemory: api.RequestIDMemoryBytes, AutoHandover: true,
+	}
+}
+
+// ApplySettings applies overrides of the form KEY=VALUE.
+func (t *Tuning) ApplySettings(settings []string) error {
+	for _, setting := range settings {
+		key, value, found := strings.Cut(setting, "=")
+		if !found {
+			return fmt.Errorf("invalid setting %.80q: expected KEY=VALUE, such as block_cache=1GiB", setting)
+		}
+		if err := t.setText(strings.TrimSpace(key), strings.TrimSpace(value)); err != nil {
+			return fmt.Errorf("invalid setting %.80q: %w", setting, err)
+		}
+	}
+	return t.validateRanges()
+}
+
+func (t *Tuning) validateRanges() error {
+	if t.Compression = strings.ToLower(t.Compression); !slices.Contains(compressionNames, t.Compression) {
+		return fmt.Errorf("compression is %.32q, expected one of %s", t.Compression, strings.Join(compressionNames, ", "))
+	}
+	const unlimited = 1 << 50
+	return cmp.Or(
+		checkRange("block_cache", cmp.Or(t.BlockCache, 1<<20), 1<<20, 1<<40),
+		checkRange("row_cache", cmp.Or(t.RowCache, 32<<20), 32<<20, 1<<40),
+		checkRange("write_buffer", cmp.Or(t.WriteBuffer, 1<<20), 1<<20, 1<<30),
+		checkRange("gc_headroom", t.GCHeadroom, 0, 8<<30),
+		checkRange("log_retention", t.LogRetention, 0, unlimited),
+		checkRange("request_id_retention", t.RequestIDRetention.Duration, time.Second, 6*time.Hour),
+		checkRange("request_id_memory", t.RequestIDMemory, 0, 64<<30),
+		checkRange("disk_reserve", t.DiskReserve, 0, unlimited),
+		checkRange("max_unreplicated_bytes", t.MaxUnreplicated, 1<<20, unlimited),
+		checkRange("rebuild_rate", cmp.Or(t.RebuildRate, 1<<20), 1<<20, 1<<40),
+		checkRange("scrub_rate", cmp.Or(t.ScrubRate, 1<<20), 1<<20, 1<<40),
+		checkRange("batch_interval", t.BatchInterval.Duration, 0, 100*time.Millisecond),
+		checkRange("lease", t.Lease.Duration, 200*time.Millisecond, time.Minute),
+		checkRange("min_lease", cmp.Or(t.MinLease, t.Lease).Duration, 150*time.Millisecond, t.Lease.Duration),
+	)
+}
+
+func checkRange[T cmp.Ordered](key string, value, minimum, maximum T) error {
+	if value < minimum || value > maximum {
+		return fmt.Errorf("%s is %v, expected %v to %v", key, value, minimum, maximum)
+	}
+	return nil
+}
+
+// GetControlOptions returns the settings of the control plane.
+func (t *Tuning) GetControlOptions() control.Options {
+	return control.Options{
+		Lease: t.Lease.Duration, MinLease: t.MinLease.Duration,
+		HandsOverWhenSlow: t.AutoHandover, PreferredGroup: t.PreferredGroup,
+	}
+}
+
+// GetEngineOptions returns the engine's defaults with these settings applied.
+func (t *Tuning) GetEngineOptions() engine.Options {
+	options := engine.DefaultOptions()
+	options.Replication.RetainBytes = int64(t.LogRetention)
+	options.Replication.FanOut, options.Replication.SeparatesGroups = t.FanOut, t.Relay
+	if t.Relay && t.FanOut == replication.FanOutAuto {
+		options.Replication.FanOut = replication.FanOutRotate
+	}
+	options.Monitor.Policy, options.Rebuild.BytesPerSecond = t.MonitorPolicy, int64(t.RebuildRate)
+	options.BatchInterval, options.MaxUnreplicatedBytes = t.BatchInterval.Duration, int(t.MaxUnreplicated)
+	options.TrustClocks = t.TrustClocks
+	options.Compression = logentry.Compression(slices.Index(compressionNames, t.Compression))
+	return options
+}
+
+// ByteSize is a number of bytes, written like "512MiB" or "10MB".
+type ByteSize int64
+
+func (s ByteSize) String() string {
+	suffixes := []string{"B", "KiB", "MiB", "GiB", "TiB"}
+	for s != 0 && s%1024 == 0 && len(suffixes) > 1 {
+		s, suffixes = s/1024, suffixes[1:]
+	}
+	return strconv.FormatInt(int64(s), 10) + suffixes[0]
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (s ByteSize) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (s *ByteSize) UnmarshalText(text []byte) error {
+	size, err := units.ParseSize(string(text))
+	*s = ByteSize(size)
+	return err
+}
+
+// OptionalSize is a size that cannot be turned off. It is 0, for its component's default, only if it is absent.
+type OptionalSize int64
+
+func (s OptionalSize) String() string { return ByteSize(s).String() }
+
+// MarshalText implements encoding.TextMarshaler.
+func (s OptionalSize) MarshalText() ([]byte, error) { return ByteSize(s).MarshalText() }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (s *OptionalSize) UnmarshalText(text []byte) error {
+	size, err := units.ParseSize(string(text))
+	if err == nil && size == 0 {
+		return fmt.Errorf("invalid size %.32q: this setting cannot be 0; omit it for the default", text)
+	}
+	*s = OptionalSize(size)
+	return err
+}
+
+// Duration is written like "500us". It is a struct so that a number without a unit is rejected.
+type Duration struct{ time.Duration }
+
+// MarshalText implements encoding.TextMarshaler.
+func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Duration) UnmarshalText(text []byte) (err error) {
+	d.Duration, err = units.ParseDuration(string(text))
+	return err
+}

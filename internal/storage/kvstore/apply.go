@@ -1,0 +1,175 @@
+package kvstore
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/logentry"
+	"github.com/tervola/quorate/internal/storage"
+)
+
+// maxBatchBytes ends a batch at the next frame boundary, because frames can decompress to many times their size.
+const maxBatchBytes = 4 << 20
+
+// applier turns frames into batches. Every batch ends at a frame boundary and holds the progress record.
+type applier struct {
+	store *Store
+	// progress and catalog include the open batch.
+	progress progress
+	catalog  *catalog
+	// failure is permanent, because progress may be ahead of the database after an error.
+	failure error
+
+	batch        batch // The open batch.
+	batchBytes   int
+	requestBlock requestBlock
+	expirySweep  expirySweep
+	// digestWork holds the digest computations that start once Apply has released the store's mutex.
+	digestWork []func()
+
+	decoder     logentry.Decoder
+	key, header []byte
+}
+
+// Apply implements storage.Store.
+func (s *Store) Apply(frames []logentry.Frame, aborted []uint64) error {
+	last := s.GetApplied()
+	for i := range frames {
+		if frames[i].FirstIndex != last.Index+1 || frames[i].Epoch < last.Epoch {
+			return fmt.Errorf("apply: frame at %d:%d does not continue from %v", frames[i].Epoch, frames[i].FirstIndex, last)
+		}
+		last = frames[i].Last()
+	}
+	err := s.useDatabase(func() error {
+		if s.applier.failure == nil {
+			s.applier.failure = s.applier.applyFrames(frames, aborted)
+		}
+		return s.applier.failure
+	})
+	if err != nil {
+		return fmt.Errorf("apply frames up to %v: %w", last, err)
+	}
+	for _, work := range s.applier.digestWork {
+		s.runBackground(work)
+	}
+	s.applier.digestWork = nil
+	s.pruneStaging()
+	return s.pruneSpill()
+}
+
+func (a *applier) applyFrames(frames []logentry.Frame, aborted []uint64) error {
+	for len(frames) > 0 {
+		// A digest needs a snapshot, so its frame ends the batch.
+		var digestPositions []api.Position
+		err := a.store.database.update(func(changes batch) (err error) {
+			a.batch, a.batchBytes = changes, 0
+			for ; len(frames) > 0 && a.batchBytes < maxBatchBytes && len(digestPositions) == 0 && err == nil; frames = frames[1:] {
+				digestPositions, err = a.applyFrame(&frames[0], aborted)
+			}
+			a.writeRequestBlock()
+			a.expireRequests()
+			changes.set(progressKey, a.progress.encode(), nil)
+			return err
+		})
+		if err == nil && len(digestPositions) > 0 {
+			err = a.prepareDigest(digestPositions)
+		}
+		if err != nil {
+			return err
+		}
+		a.publish()
+	}
+	return a.expirySweep.advance(a.store.database, a.progress)
+}
+
+func (a *applier) applyFrame(frame *logentry.Frame, aborted []uint64) (digestPositions []api.Position, err error) {
+	// Another core received the frame, and the decoder would wait for each entry's cache miss in turn.
+	prefetchBytes(frame.Data)
+	entries, err := a.decoder.Decode(frame)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", storage.ErrCorrupt, err)
+	}
+	previousEpoch := a.progress.applied.Epoch
+	a.progress.advance(&frame.Header, &a.store.retention)
+	for i := range entries {
+		position := api.Position{Epoch: frame.Epoch, Index: frame.FirstIndex + uint64(i)}
+		_, isAborted := slices.BinarySearch(aborted, position.Index)
+		if err := a.applyEntry(&entries[i], position, isAborted); err != nil {
+			return nil, err
+		}
+		if entries[i].Kind == logentry.KindCatalog {
+			a.closeEarlierIntents(&frame.Header, previousEpoch)
+		}
+		a.batchBytes += entries[i].EstimateSize()
+		if entries[i].Kind == logentry.KindDigest && !isAborted {
+			digestPositions = append(digestPositions, position)
+		}
+	}
+	for _, index := range frame.Aborted {
+		a.closeIntent(index)
+	}
+	return digestPositions, nil
+}
+
+func (a *applier) applyEntry(logEntry *logentry.Entry, position api.Position, isAborted bool) error {
+	for i := range logEntry.Writes {
+		a.store.lastWrites.unpublished[logEntry.Writes[i].Table] = position.Index
+	}
+	switch {
+	case isAborted:
+		a.batch.set(encodeIndexKey(prefixAborted, position.Index), nil, nil)
+		if logEntry.Kind == logentry.KindWrite {
+			a.openIntent(logEntry, position)
+		}
+	case logEntry.Kind == logentry.KindWrite:
+		for i := range logEntry.Writes {
+			a.applyWrite(&logEntry.Writes[i], position)
+		}
+	case logEntry.Kind == logentry.KindMerged:
+		if err := a.applyMerged(logEntry, position.Index); err != nil {
+			return err
+		}
+	case logEntry.Kind == logentry.KindResumed:
+		if err := a.applyResumed(logEntry, position.Index); err != nil {
+			return err
+		}
+	case logEntry.Kind == logentry.KindCatalog:
+		a.applyCatalog(logEntry.Catalog)
+	}
+	if logEntry.ID != (api.RequestID{}) {
+		a.addRequest(logEntry, position, isAborted)
+	}
+	return nil
+}
+
+// applyWrite changes a key without reading it.
+func (a *applier) applyWrite(write *logentry.Write, version api.Position) {
+	if a.catalog.isDropped(write.Table) {
+		return
+	}
+	a.key = appendTableKey(a.key[:0], prefixRow, write.Table, write.Key)
+	a.supersedeIntents(a.key, version)
+	a.header = appendRowHeader(a.header[:0], version, write.ExpiresAt)
+	if write.Delete {
+		a.batch.delete(a.key)
+		if a.catalog.isFenced(write.Table) {
+			a.batch.set(encodeTableKey(prefixTombstone, write.Table, write.Key), a.header, nil)
+		}
+		return
+	}
+	a.batch.set(a.key, a.header, write.Value)
+	if write.ExpiresAt > 0 {
+		a.batch.set(encodeExpiryKey(write.Table, uint64(write.ExpiresAt), write.Key), nil, nil)
+		a.expirySweep.addedCount++
+	}
+}
+
+func (a *applier) publish() {
+	applied := a.progress.applied
+	a.store.intents.publish()
+	a.store.catalog.Store(a.catalog)
+	a.store.appliedMillis.Store(a.progress.frameMillis)
+	a.store.lastWrites.publish()
+	a.store.applied.Store(&applied)
+}

@@ -1,0 +1,224 @@
+package kvstore
+
+import (
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tervola/quorate/internal/codec/storedvalue"
+	"github.com/tervola/quorate/internal/storage"
+)
+
+// rowCacheBytesPerFilterByte bounds the rowFilter, which has its own memory.
+const rowCacheBytesPerFilterByte = 4
+
+// writeBuffer implements database in front of Pebble, in place of Pebble's memtable. It appends committed batches to
+// a generation, which has a hash index and is sorted only for scans. A full generation is drained: the last record of
+// each key goes to Pebble as one sorted batch, which is too large for a memtable and is flushed as it is. So a write
+// costs a copy and a hash insert, and an overwritten one costs nothing more. See journal/store-hash-buffer.md.
+type writeBuffer struct {
+	// pebbleDatabase holds a prefix of the committed batches.
+	*pebbleDatabase
+	cache           *rowCache
+	filter          *rowFilter
+	generationBytes int
+
+	// view holds every committed batch that Pebble, the row cache or the filter may lack. It has a reference to each
+	// of its generations. It changes when a drain starts and when it ends, under viewMutex.
+	view      atomic.Pointer[bufferView]
+	viewMutex sync.Mutex
+	// hasScannedRows starts the sorts in the background that keep a scan of rows short.
+	hasScannedRows atomic.Bool
+	// sortRequests has room for one request.
+	sortRequests chan struct{}
+
+	// writeMutex serializes changes of active and the start of drains. A batch holds it until it ends.
+	writeMutex sync.Mutex
+	active     *generation
+	chunks     chunkPool
+	// activeByteLimit is the size at which active is drained. It and the first flushTimer are partly random: all nodes
+	// apply the same log, so they would otherwise drain at the same index and delay every rule at once
+	// (journal/degrade-policy.md).
+	activeByteLimit int
+	// flushTimer fires once active is flushInterval old.
+	flushTimer    *time.Timer
+	flushInterval time.Duration
+	// batchFailure is permanent, because the records of a failed batch stay in active.
+	batchFailure error
+	// drainResult holds the outcome of the last drain, and is empty while one runs. An error is permanent.
+	drainResult chan error
+	// batchMemory belongs to the running drain, or else to the holder of writeMutex.
+	batchMemory batchMemory
+
+	closing chan struct{}
+	workers sync.WaitGroup
+}
+
+func newWriteBuffer(base *pebbleDatabase, options Options) *writeBuffer {
+	const spareChunkCount = 4
+	w := &writeBuffer{
+		pebbleDatabase:  base,
+		cache:           newRowCache(base, options.RowCacheBytes),
+		filter:          newRowFilter(base, options.RowCacheBytes/rowCacheBytesPerFilterByte),
+		generationBytes: int(options.WriteBufferBytes),
+		sortRequests:    make(chan struct{}, 1),
+		chunks:          make(chunkPool, options.WriteBufferBytes/chunkBytes+spareChunkCount),
+		drainResult:     make(chan error, 1),
+		closing:         make(chan struct{}),
+		batchMemory:     batchMemory{reads: base.reads},
+		flushInterval:   options.FlushInterval,
+		flushTimer:      time.NewTimer(options.FlushInterval - rand.N(options.FlushInterval/2+1)),
+	}
+	w.active = newGeneration(w.chunks, nil)
+	w.activeByteLimit = w.generationBytes - rand.N(w.generationBytes/2)
+	w.view.Store(&bufferView{w.active})
+	w.drainResult <- nil
+	w.workers.Go(w.flushPeriodically)
+	w.workers.Go(func() { w.filter.buildOnRequest(w.closing) })
+	w.workers.Go(w.sortOnRequest)
+	return w
+}
+
+// acquireView returns the current view, which the caller releases.
+func (w *writeBuffer) acquireView() *bufferView {
+	for {
+		if view := w.view.Load(); view.tryAcquire() {
+			return view
+		}
+	}
+}
+
+func (w *writeBuffer) setView(view *bufferView) {
+	w.viewMutex.Lock()
+	defer w.viewMutex.Unlock()
+	w.view.Store(view)
+}
+
+// isCurrent reports whether no drain has started or ended since view was acquired, so that Pebble holds
+// nothing newer: neither a later generation nor a write-through batch.
+func (w *writeBuffer) isCurrent(view *bufferView) bool { return w.view.Load() == view }
+
+// getBufferedBytes returns the size of the generations.
+func (w *writeBuffer) getBufferedBytes() (byteCount uint64) {
+	for _, current := range w.view.Load().listGenerations() {
+		byteCount += uint64(current.committed.Load().byteCount)
+	}
+	return byteCount
+}
+
+func (w *writeBuffer) get(key []byte, visit func(value []byte) error) error {
+	view := w.acquireView()
+	defer view.release()
+	return view.getState().get(w.pebbleDatabase, key, visit)
+}
+
+// readRow consults the write buffer, the filter, the caches and then Pebble.
+func (w *writeBuffer) readRow(key []byte, options storedvalue.ReadOptions) (value storedvalue.Value, err error) {
+	visit := func(data []byte) (err error) {
+		value, err = copyRow(data, options)
+		return err
+	}
+	setBits(&w.cache.readTables, getTableBit(key))
+	hash := hashKey(key)
+	epoch := w.cache.epoch.Load()
+	view := w.acquireView()
+	data, isDelete, isBuffered := view.getState().findValue(hash, key)
+	if isBuffered && !isDelete {
+		err = visit(data)
+	}
+	view.release()
+	if isBuffered || !w.filter.mayContain(hash) {
+		return value, err
+	}
+	isCached, err := w.cache.getCached(hash, key, visit)
+	if isCached {
+		return value, err
+	}
+	if summary := w.cache.summaries.readSummary(hash, key, options); summary.Found {
+		return summary, nil
+	}
+	if options.MemoryOnly {
+		return value, storage.ErrNotInMemory
+	}
+	var loaded storedvalue.Value // It escapes to the heap, which value must not.
+	err = w.cache.loadRow(epoch, hash, key, func(data []byte) (err error) {
+		loaded, err = copyRow(data, options)
+		return err
+	})
+	return loaded, err
+}
+
+func (w *writeBuffer) scan(keys span, order direction, visit func(key, value []byte) error) error {
+	if sectionRows.overlapsSpan(keys) && !w.hasScannedRows.Load() {
+		w.hasScannedRows.Store(true)
+	}
+	for {
+		view := w.acquireView()
+		runs := view.getState().listRuns(keys)
+		err := scanRuns(runs, w.pebbleDatabase, func() bool { return w.isCurrent(view) }, keys, order, visit)
+		view.release()
+		if !errors.Is(err, errStaleView) {
+			return err
+		}
+	}
+}
+
+// sortOnRequest sorts the rows of the active generation, so that a later scan has few left to sort.
+func (w *writeBuffer) sortOnRequest() {
+	for {
+		select {
+		case <-w.closing:
+			return
+		case <-w.sortRequests:
+			view := w.acquireView()
+			view[0].mergeRuns(sectionRows)
+			view.release()
+		}
+	}
+}
+
+func (w *writeBuffer) flush() error {
+	// A batch that is waiting for writeMutex must not also wait for the drain that is running.
+	err := w.waitForDrain()
+	if err == nil {
+		w.writeMutex.Lock()
+		err = w.startDrain()
+		w.writeMutex.Unlock()
+	}
+	if err == nil {
+		err = w.waitForDrain()
+	}
+	if err != nil {
+		return err
+	}
+	return w.pebbleDatabase.flush()
+}
+
+func (w *writeBuffer) flushPeriodically() {
+	defer w.flushTimer.Stop()
+	for {
+		select {
+		case <-w.closing:
+			return
+		case <-w.flushTimer.C:
+			if err := w.flush(); err != nil {
+				w.health.setFailure(err)
+			}
+		}
+	}
+}
+
+// close requires that no read is in progress and no snapshot is open.
+func (w *writeBuffer) close() error {
+	close(w.closing)
+	w.workers.Wait()
+	err := w.waitForDrain()
+	// The garbage collector does not release this memory.
+	w.cache.suspend()
+	w.view.Load().release()
+	w.chunks.trimChunks(0)
+	defer w.batchMemory.releaseMemory()
+	return errors.Join(err, w.pebbleDatabase.close())
+}

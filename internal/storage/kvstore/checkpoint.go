@@ -1,0 +1,125 @@
+package kvstore
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/storage"
+	"github.com/tervola/quorate/internal/storage/diskio"
+)
+
+// checkpoint implements storage.Checkpoint over a directory of immutable files.
+type checkpoint struct {
+	fs        vfs.FS
+	directory string
+	manifest  storage.Manifest
+	// endOffsets holds the stream offset of the end of each file.
+	endOffsets []int64
+	// verifyOnce checks each file's block checksums before its last byte is read, so that damage on this
+	// disk never reaches another node.
+	verifyOnce []func() error
+}
+
+// transferPressure gives the copy of a checkpoint half of the disk's time, since the cluster lacks a replica meanwhile.
+const transferPressure = 1.0 / 3
+
+func (s *Store) newTransferTask() diskio.Task {
+	return diskio.Task{Budget: s.budget, GetPressure: func() float64 { return transferPressure }}
+}
+
+// CreateCheckpoint implements storage.Checkpointer.
+func (s *Store) CreateCheckpoint(id uint64) (storage.Checkpoint, error) {
+	files := diskio.PacedReadFS{FS: s.root.fs, Task: s.newTransferTask()}
+	result := &checkpoint{fs: files, directory: s.root.getPath(checkpointsName, strconv.FormatUint(id, 16))}
+	result.manifest.ID = id
+	applied := s.GetApplied()
+	err := s.Flush()
+	if err == nil {
+		err = s.useDatabase(func() error { return s.database.writeCheckpoint(result.directory) })
+	}
+	if err == nil {
+		err = result.listFiles()
+	}
+	if err == nil {
+		result.manifest.Applied, err = s.readCheckpointPosition(result.directory)
+	}
+	if err == nil && result.manifest.Applied.Index < applied.Index {
+		err = fmt.Errorf("%w: the manifest ends at %v, but the store has flushed %v",
+			storage.ErrCorrupt, result.manifest.Applied, applied)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("create checkpoint: %w", errors.Join(err, result.Close()))
+	}
+	return result, nil
+}
+
+func (s *Store) readCheckpointPosition(directory string) (api.Position, error) {
+	source, err := s.openDatabase(directory, modeReadOnly)
+	if err != nil {
+		return api.Position{}, err
+	}
+	state, err := readProgress(source)
+	return state.applied, errors.Join(err, source.close())
+}
+
+func (c *checkpoint) listFiles() error {
+	names, err := c.fs.List(c.directory)
+	if err != nil {
+		return err
+	}
+	slices.Sort(names)
+	var offset int64
+	for _, name := range names {
+		path := c.fs.PathJoin(c.directory, name)
+		info, err := c.fs.Stat(path)
+		if err != nil {
+			return err
+		}
+		offset += info.Size()
+		c.manifest.Files = append(c.manifest.Files, storage.CheckpointFile{Name: name, Size: info.Size()})
+		c.endOffsets = append(c.endOffsets, offset)
+		c.verifyOnce = append(c.verifyOnce, sync.OnceValue(func() error { return verifyFile(c.fs, path) }))
+	}
+	return nil
+}
+
+func (c *checkpoint) GetManifest() storage.Manifest { return c.manifest }
+
+func (c *checkpoint) ReadAt(buffer []byte, offset int64) (readCount int, err error) {
+	for readCount < len(buffer) {
+		i, _ := slices.BinarySearch(c.endOffsets, offset+1)
+		if i == len(c.endOffsets) {
+			return readCount, io.EOF
+		}
+		remaining := c.endOffsets[i] - offset
+		size := int(min(remaining, int64(len(buffer)-readCount)))
+		if err := c.readFileAt(i, buffer[readCount:readCount+size], c.manifest.Files[i].Size-remaining); err != nil {
+			return readCount, fmt.Errorf("read checkpoint file %s: %w", c.manifest.Files[i].Name, err)
+		}
+		readCount, offset = readCount+size, offset+int64(size)
+	}
+	return readCount, nil
+}
+
+func (c *checkpoint) readFileAt(fileIndex int, buffer []byte, offset int64) error {
+	if offset+int64(len(buffer)) == c.manifest.Files[fileIndex].Size {
+		if err := c.verifyOnce[fileIndex](); err != nil {
+			return err
+		}
+	}
+	file, err := c.fs.Open(c.fs.PathJoin(c.directory, c.manifest.Files[fileIndex].Name))
+	if err != nil {
+		return err
+	}
+	_, err = file.ReadAt(buffer, offset)
+	return errors.Join(err, file.Close())
+}
+
+func (c *checkpoint) Close() error { return c.fs.RemoveAll(c.directory) }

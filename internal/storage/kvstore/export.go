@@ -1,0 +1,135 @@
+package kvstore
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/wire"
+)
+
+// A checkpoint's files keep overwritten and deleted rows until a compaction rewrites them. A backup must not, so
+// it is an export: the live keys of a snapshot, in pages. A page is a sequence of length-prefixed keys and
+// values in key order. It omits the two other kinds of key that can name a deleted row: tombstones, which only
+// a merge needs, and the expiry index, which Import derives from the rows. It omits intents, which are not committed.
+var exportedSpans = []span{
+	{lower: []byte{0}, upper: []byte{prefixTombstone}},
+	{lower: []byte{prefixTombstone + 1}, upper: []byte{prefixIntent}},
+	{lower: []byte{prefixExpiry + 1}, upper: []byte{0xff}},
+}
+
+// ExportPage returns the page that follows the key after, which is nil at the start. The last page is empty.
+func (s *Snapshot) ExportPage(after []byte) (page []byte, err error) {
+	start := string(getSuccessor(after))
+	err = s.store.useDatabase(func() (err error) {
+		if s.reader == nil {
+			return ErrClosed
+		}
+		for i := 0; err == nil && i < len(exportedSpans) && len(page) < scanPageBytes; i++ {
+			keys := exportedSpans[i]
+			keys.lower = []byte(max(start, string(keys.lower)))
+			err = s.reader.scan(keys, ascending, func(key, value []byte) error {
+				page = wire.AppendBytes(wire.AppendBytes(page, key), value)
+				if len(page) >= scanPageBytes {
+					return errStopScan
+				}
+				return nil
+			})
+		}
+		return err
+	})
+	return page, err
+}
+
+// GetNextTable returns a table ID above every one that the applied log has used.
+func (s *Store) GetNextTable() api.TableID { return s.nextCatalog.Load().NextTable }
+
+func isRowKey(key []byte) bool { return len(key) >= tablePrefixBytes && key[0] == prefixRow }
+
+func visitPage(page []byte, visit func(key, value []byte) error) error {
+	reader := wire.NewReader(page)
+	for reader.Len() > 0 {
+		key := reader.Bytes()
+		value := reader.Bytes()
+		if len(key) == 0 {
+			reader.Fail()
+			break
+		}
+		if err := visit(key, value); err != nil {
+			return err
+		}
+	}
+	return checkRecord(reader, "exported page")
+}
+
+// ConvertPage replaces the data of each row in page with the result of convert, and keeps its version and
+// expiry time. lastKey is the argument of the next ExportPage.
+func ConvertPage(page []byte, convert func(data []byte) ([]byte, error)) (converted, lastKey []byte, err error) {
+	converted = make([]byte, 0, len(page))
+	var row []byte
+	err = visitPage(page, func(key, value []byte) error {
+		lastKey = key
+		if isRowKey(key) {
+			decoded, err := decodeRow(value)
+			if err != nil {
+				return err
+			}
+			data, err := convert(decoded.Data)
+			if err != nil {
+				return err
+			}
+			row = append(appendRowHeader(row[:0], decoded.Version, decoded.ExpiresAt), data...)
+			value = row
+		}
+		converted = wire.AppendBytes(wire.AppendBytes(converted, key), value)
+		return nil
+	})
+	return converted, lastKey, err
+}
+
+// Import fills an empty store that is not otherwise in use, until readPage returns io.EOF. After an error or a
+// crash the store must be discarded.
+func (s *Store) Import(readPage func() ([]byte, error)) error {
+	for {
+		page, err := readPage()
+		if errors.Is(err, io.EOF) {
+			break
+		}
+		if err != nil {
+			return err
+		}
+		err = s.health.runUntilBlocked(s.runBackground, func() error { return s.importPage(page) })
+		if err != nil {
+			return fmt.Errorf("import a page: %w", err)
+		}
+	}
+	if err := s.Flush(); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err := s.unload(); err != nil {
+		return err
+	}
+	return s.load()
+}
+
+func (s *Store) importPage(page []byte) error {
+	return s.useDatabase(func() error {
+		return s.database.update(func(changes batch) error {
+			return visitPage(page, func(key, value []byte) error {
+				changes.set(key, nil, value)
+				if !isRowKey(key) {
+					return nil
+				}
+				row, err := decodeRow(value)
+				if row.ExpiresAt > 0 {
+					changes.set(encodeExpiryKey(decodeTable(key), uint64(row.ExpiresAt), key[tablePrefixBytes:]), nil,
+						nil)
+				}
+				return err
+			})
+		})
+	})
+}

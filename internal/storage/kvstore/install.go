@@ -1,0 +1,210 @@
+package kvstore
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"regexp"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tervola/quorate/internal/storage"
+	"github.com/tervola/quorate/internal/storage/diskio"
+)
+
+const (
+	// partialName is the staged file that is being written. It gets its own name once it is complete and
+	// synced, so after a crash every file with a name from the manifest is valid.
+	partialName = ".partial"
+	// maxFileBytes keeps the sum of a manifest's sizes from overflowing.
+	maxFileBytes = 1 << 38
+)
+
+// fileNamePattern excludes separators, "." and "..", and partialName.
+var fileNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)
+
+// installer implements storage.Installer.
+type installer struct {
+	store    *Store
+	manifest storage.Manifest
+	// The files before fileIndex are complete. partial, if not nil, holds fileOffset bytes of the next.
+	fileIndex  int
+	partial    vfs.File
+	fileOffset int64
+	offset     int64
+	buffer     []byte
+}
+
+func validateManifest(manifest *storage.Manifest) error {
+	for i, file := range manifest.Files {
+		switch {
+		case !fileNamePattern.MatchString(file.Name):
+			return fmt.Errorf("invalid checkpoint file name %.140q", file.Name)
+		case i > 0 && file.Name <= manifest.Files[i-1].Name:
+			return fmt.Errorf("checkpoint file %q is repeated or out of order", file.Name)
+		case file.Size < 0 || file.Size > maxFileBytes:
+			return fmt.Errorf("checkpoint file %q has invalid size %d", file.Name, file.Size)
+		}
+	}
+	return nil
+}
+
+// BeginInstall implements storage.Checkpointer. A transfer resumes after its last complete file.
+func (s *Store) BeginInstall(manifest storage.Manifest) (storage.Installer, error) {
+	if err := validateManifest(&manifest); err != nil {
+		return nil, err
+	}
+	s.stagedIndex.Store(manifest.Applied.Index)
+	hash := sha256.Sum256(fmt.Append(nil, manifest))
+	if err := s.root.prepareStaging(binary.AppendUvarint(hash[:], manifest.Applied.Index)); err != nil {
+		return nil, fmt.Errorf("prepare staging directory: %w", err)
+	}
+	result := &installer{store: s, manifest: manifest}
+	for _, file := range manifest.Files {
+		if info, err := s.root.fs.Stat(s.root.getPath(stagingName, file.Name)); err != nil || info.Size() != file.Size {
+			break
+		}
+		result.fileIndex++
+		result.offset += file.Size
+	}
+	return result, nil
+}
+
+// prepareStaging empties the staging directory unless it belongs to the manifest with this identity.
+func (d rootDirectory) prepareStaging(identity []byte) error {
+	staged, err := readFile(d.fs, d.getPath(stagingIdentityName))
+	if ignoreNotExist(err) != nil {
+		return err
+	}
+	if !bytes.Equal(staged, identity) {
+		// The old files are durably gone before the new identity exists.
+		if err := errors.Join(d.remove(stagingIdentityName, stagingName), diskio.SyncDirectory(d.fs, d.path)); err != nil {
+			return err
+		}
+		if err := writeFile(d.fs, d.getPath(stagingIdentityName), identity); err != nil {
+			return err
+		}
+	}
+	return errors.Join(d.fs.MkdirAll(d.getPath(stagingName), 0o700), diskio.SyncDirectory(d.fs, d.path))
+}
+
+// readStagedIndex returns the applied index of the staged checkpoint, or 0.
+func (d rootDirectory) readStagedIndex() (uint64, error) {
+	identity, err := readFile(d.fs, d.getPath(stagingIdentityName))
+	index, _ := binary.Uvarint(identity[min(len(identity), sha256.Size):])
+	return index, ignoreNotExist(err)
+}
+
+// pruneStaging deletes the files of an abandoned transfer, once the store has reached them through the log.
+func (s *Store) pruneStaging() {
+	index := s.stagedIndex.Load()
+	if index == 0 || index > s.GetApplied().Index || !s.stagedIndex.CompareAndSwap(index, 0) {
+		return
+	}
+	// After a failure the files stay until the next Open. The rename keeps a long deletion out of Apply.
+	if ignoreNotExist(s.root.rename(stagingName, obsoleteName)) == nil && s.root.remove(stagingIdentityName) == nil {
+		s.runBackground(func() { _ = s.useDatabase(func() error { return s.root.remove(obsoleteName) }) })
+	}
+}
+
+func (i *installer) GetOffset() int64 { return i.offset }
+
+// Write also creates the empty files that follow data in the stream.
+func (i *installer) Write(data []byte) (writtenCount int, err error) {
+	for i.fileIndex < len(i.manifest.Files) {
+		file := i.manifest.Files[i.fileIndex]
+		size := int(min(file.Size-i.fileOffset, int64(len(data)-writtenCount)))
+		if size == 0 && file.Size > 0 {
+			break
+		}
+		if err := i.appendToFile(file, data[writtenCount:writtenCount+size]); err != nil {
+			return writtenCount, fmt.Errorf("stage checkpoint file %s: %w", file.Name, err)
+		}
+		writtenCount += size
+	}
+	if writtenCount < len(data) {
+		return writtenCount, fmt.Errorf("checkpoint stream exceeds its size of %d bytes", i.offset)
+	}
+	return writtenCount, nil
+}
+
+func (i *installer) appendToFile(file storage.CheckpointFile, data []byte) error {
+	root := i.store.root
+	partialPath := root.getPath(stagingName, partialName)
+	if i.partial == nil {
+		created, err := root.fs.Create(partialPath, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		i.partial = diskio.PaceWrites(created, i.store.newTransferTask())
+	}
+	i.buffer = append(i.buffer[:0], data...) // vfs.File.Write may modify its argument.
+	if _, err := i.partial.Write(i.buffer); err != nil {
+		return err
+	}
+	i.offset += int64(len(data))
+	if i.fileOffset += int64(len(data)); i.fileOffset < file.Size {
+		return nil
+	}
+	if err := errors.Join(i.partial.Sync(), i.Close()); err != nil {
+		return err
+	}
+	i.fileIndex, i.fileOffset = i.fileIndex+1, 0
+	return root.fs.Rename(partialPath, root.getPath(stagingName, file.Name))
+}
+
+func (i *installer) Close() error {
+	partial := i.partial
+	if partial == nil {
+		return nil
+	}
+	i.partial = nil
+	return partial.Close()
+}
+
+func (i *installer) Commit() error {
+	root := i.store.root
+	if _, err := i.Write(nil); err != nil {
+		return err
+	}
+	if i.fileIndex < len(i.manifest.Files) {
+		return fmt.Errorf("checkpoint is incomplete: %d of %d bytes are staged", i.offset, i.manifest.GetSize())
+	}
+	if err := diskio.SyncDirectory(root.fs, root.getPath(stagingName)); err != nil {
+		return err
+	}
+	applied, err := i.store.readCheckpointPosition(root.getPath(stagingName))
+	if err == nil && applied != i.manifest.Applied {
+		err = fmt.Errorf("applied position is %v, expected %v", applied, i.manifest.Applied)
+	}
+	if err != nil {
+		// The cause is not wrapped: damage to the staged files is not damage to this store.
+		return errors.Join(errors.New("staged checkpoint is invalid: "+err.Error()), root.remove(stagingIdentityName, stagingName))
+	}
+	if err := i.store.replaceDatabase(); err != nil {
+		return fmt.Errorf("%w: install checkpoint at %v: %w", storage.ErrCorrupt, applied, err)
+	}
+	return nil
+}
+
+// replaceDatabase makes the staging directory the database. Readers wait, and then see the new contents.
+func (s *Store) replaceDatabase() error {
+	s.mutex.Lock()
+	err := ErrClosed
+	if s.database != nil {
+		err = errors.Join(s.unload(), s.root.rename(stagingName, installingName))
+	}
+	if err == nil {
+		if err = s.load(); err != nil {
+			err = errors.Join(err, s.unload())
+		}
+	}
+	s.mutex.Unlock()
+	if err != nil {
+		return err
+	}
+	s.stagedIndex.Store(0)
+	return s.root.remove(stagingIdentityName, obsoleteName)
+}

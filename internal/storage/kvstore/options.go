@@ -1,0 +1,66 @@
+package kvstore
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/storage/diskio"
+)
+
+// Options configures Open. A zero field selects its default. Sizes are limits: an idle store uses a few MiB.
+type Options struct {
+	// BlockCacheBytes bounds the cache of decompressed blocks. The default is 512 MiB.
+	BlockCacheBytes int64
+	// RowCacheBytes bounds the cache of rows, which only point reads fill. The filter of row keys takes up to a quarter
+	// as much again. The default is 256 MiB.
+	RowCacheBytes int64
+	// WriteBufferBytes is the amount of writes that is coalesced, sorted and flushed together. Up to three
+	// times as much is in memory. The default is 256 MiB.
+	WriteBufferBytes int64
+	// FlushInterval bounds the age of applied frames that a restart must replay. The default is 10 s.
+	FlushInterval time.Duration
+	// RequestIDRetention is how long after its first attempt a request may be resent. The default is
+	// api.RequestIDRetention.
+	RequestIDRetention time.Duration
+	// RequestIDMemoryBytes keeps each ID beyond the retention, until the later ones take that much of the index.
+	RequestIDMemoryBytes int64
+	// MinAppliedIndex is an index that the store is known to have flushed. If it holds less, Open returns
+	// storage.ErrCorrupt and deletes no table.
+	MinAppliedIndex uint64
+	// CancelOpen, once closed, makes Open fail instead of waiting for disk space.
+	CancelOpen <-chan struct{}
+	// Budget, if set, paces flushes, compactions, deletions, scrubs and checkpoint transfers.
+	Budget *diskio.Budget
+	// FS is the file system. The default is the operating system's.
+	FS vfs.FS
+	// Logger receives write stalls and background errors. The default discards them.
+	Logger *slog.Logger
+}
+
+func (o *Options) setDefaults() {
+	o.BlockCacheBytes = cmp.Or(o.BlockCacheBytes, 512<<20)
+	o.RowCacheBytes = cmp.Or(o.RowCacheBytes, 256<<20)
+	o.WriteBufferBytes = cmp.Or(o.WriteBufferBytes, 256<<20)
+	o.FlushInterval = cmp.Or(o.FlushInterval, 10*time.Second)
+	o.RequestIDRetention = cmp.Or(o.RequestIDRetention, api.RequestIDRetention)
+	o.FS = cmp.Or(o.FS, vfs.Default)
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+}
+
+// Metrics describes the storage engine. Counters start at zero when the store is opened or replaced.
+type Metrics struct {
+	DiskBytes uint64
+	// WrittenBytes counts the bytes that flushes and compactions wrote to files.
+	WrittenBytes uint64
+	// CompactionDebtBytes estimates the compaction work that is outstanding.
+	CompactionDebtBytes uint64
+	// ReadAmplification is the number of sorted runs that a read may have to consult.
+	ReadAmplification int
+	WriteStallCount   uint64
+	// RequestIndexBytes is the memory used by the index of request IDs.
+	RequestIndexBytes uint64
+}

@@ -1,0 +1,308 @@
+package kvstore
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/batchrepr"
+
+	"github.com/tervola/quorate/internal/storage"
+	"github.com/tervola/quorate/internal/storage/diskio"
+)
+
+// pebbleDatabase implements database. Pebble's own write-ahead log is off: the data log replaces it.
+type pebbleDatabase struct {
+	pebbleReader
+	db         *pebble.DB
+	fs         *pebbleFS
+	scheduler  *compactionScheduler
+	health     *health
+	logger     *slog.Logger
+	stallCount atomic.Uint64
+}
+
+func openPebble(directory string, mode openMode, options Options, diskHealth *health) (database, error) {
+	if mode == modeReadOnly {
+		diskHealth = new(health) // Damage to a checkpoint does not fail the store.
+	}
+	p := &pebbleDatabase{
+		fs: newPebbleFS(options, diskHealth), health: diskHealth, logger: options.Logger,
+		scheduler: newCompactionScheduler(), pebbleReader: pebbleReader{reads: new(readTracker)},
+	}
+	settings := newPebbleOptions(options, mode)
+	settings.FS, settings.Logger, settings.Experimental.CompactionScheduler = p.fs, p, p.scheduler
+	settings.EventListener = &pebble.EventListener{
+		BackgroundError: p.recordBackgroundError,
+		DataCorruption: func(info pebble.DataCorruptionInfo) {
+			p.health.setFailure(fmt.Errorf("%w: %s: %w", storage.ErrCorrupt, info.Path, info.Details))
+		},
+		BlobFileRewriteBegin: func(info pebble.BlobFileRewriteInfo) {
+			p.fs.rewriteInput.Store(new(p.fs.PathJoin(directory, info.Input.DiskFileNum.String()+blobExtension)))
+		},
+		WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
+			p.stallCount.Add(1)
+			p.logger.Warn("store write stall", "reason", info.Reason)
+		},
+	}
+	names, err := p.fs.List(directory)
+	if ignoreNotExist(err) != nil {
+		return nil, err
+	}
+	if mode == modePrimary {
+		if err := prepareDirectory(options.FS, directory, names); err != nil {
+			return nil, err
+		}
+		if err := checkAppliedIndex(directory, options); err != nil {
+			return nil, err
+		}
+		if err := options.FS.Remove(getBallastPath(options.FS, directory)); ignoreNotExist(err) != nil {
+			return nil, err
+		}
+		p.fs.waitDuringOpen = newSpaceWaiter(options)
+	}
+	opened := make(chan *pebble.DB, 1)
+	err = diskHealth.runUntilBlocked(runGoroutine, func() error {
+		db, err := pebble.Open(directory, settings)
+		opened <- db
+		return classifyOpenError(err)
+	})
+	if err != nil {
+		closeAbandoned(opened)
+		return nil, err
+	}
+	p.db = <-opened
+	if err := p.checkBlobFileCount(names); err != nil {
+		return nil, errors.Join(err, p.close())
+	}
+	p.fs.isEnabled.Store(true)
+	p.scheduler.start()
+	p.source = p.db
+	var result database = p
+	// The leader waits for the flushes of a spill, so they always count as behind.
+	getBufferedBytes := func() uint64 { return uint64(options.WriteBufferBytes) }
+	if mode == modePrimary {
+		if err := writeBallast(options.FS, getBallastPath(options.FS, directory), p.getMetrics().DiskBytes); err != nil {
+			p.logger.Warn("cannot reserve disk space for the next start", "error", err)
+		}
+		buffer := newWriteBuffer(p, options)
+		result, getBufferedBytes = buffer, buffer.getBufferedBytes
+	}
+	if options.Budget != nil && mode != modeReadOnly {
+		p.fs.gauge.start(p.db, getBufferedBytes, options.WriteBufferBytes)
+	}
+	return result, nil
+}
+
+// closeAbandoned releases the directory's lock if pebble.Open succeeds although its background work has failed.
+// That failure may also block Open or Close for ever, so the wait is bounded.
+func closeAbandoned(opened <-chan *pebble.DB) {
+	closed := make(chan struct{})
+	go func() {
+		defer close(closed)
+		if db := <-opened; db != nil {
+			_ = db.Close() // The caller already has the cause.
+		}
+	}()
+	select {
+	case <-closed:
+	case <-time.After(10 * retryInterval):
+	}
+}
+
+// classifyError wraps the storage package's sentinel errors around Pebble's.
+func classifyError(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case pebble.IsCorruptionError(err):
+		return fmt.Errorf("%w: %w", storage.ErrCorrupt, err)
+	case diskio.IsOutOfSpace(err):
+		return fmt.Errorf("%w: %w", storage.ErrDiskFull, err)
+	}
+	return err
+}
+
+// classifyOpenError also treats missing and unparsable files as corruption; Pebble does not mark them all.
+// A database from a later release is not corrupt.
+func classifyOpenError(err error) error {
+	if err == nil || strings.Contains(err.Error(), "unknown format major version") {
+		return err
+	}
+	if errno, isSystemError := errors.AsType[syscall.Errno](err); !isSystemError || errno == syscall.ENOENT {
+		return fmt.Errorf("%w: %w", storage.ErrCorrupt, err)
+	}
+	return classifyError(err)
+}
+
+func (p *pebbleDatabase) recordBackgroundError(err error) {
+	p.fs.shouldPause.Store(true)
+	if p.health.getFailure() == nil {
+		p.logger.Error("store flush or compaction failed", "error", err)
+	}
+	if pebble.IsCorruptionError(err) || errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EROFS) {
+		p.health.setFailure(classifyError(err))
+	}
+}
+
+// Infof implements pebble.Logger.
+func (p *pebbleDatabase) Infof(format string, arguments ...any) {
+	p.logger.Debug("pebble", "message", fmt.Sprintf(format, arguments...))
+}
+
+// Errorf implements pebble.Logger.
+func (p *pebbleDatabase) Errorf(format string, arguments ...any) {
+	p.logger.Error("pebble", "message", fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf implements pebble.Logger. It must not return, so it blocks its goroutine; the node learns of
+// the failure from its next Apply or GetFlushedIndex, and stops.
+func (p *pebbleDatabase) Fatalf(format string, arguments ...any) {
+	p.Errorf(format, arguments...)
+	p.health.setFailure(errors.New("storage engine failed: " + fmt.Sprintf(format, arguments...)))
+	select {}
+}
+
+func (p *pebbleDatabase) flush() error { return classifyError(p.db.Flush()) }
+
+func (p *pebbleDatabase) getFlushed(key []byte, visit func(value []byte) error) error {
+	options := &pebble.IterOptions{LowerBound: key, UpperBound: getSuccessor(key), OnlyReadGuaranteedDurable: true}
+	return p.iterate(options, pebbleCursor{order: ascending}, func(_, value []byte) error { return visit(value) })
+}
+
+func (p *pebbleDatabase) writeCheckpoint(directory string) error {
+	return classifyError(p.db.Checkpoint(directory))
+}
+
+func (p *pebbleDatabase) newSnapshot() snapshotReader {
+	return pebbleReader{p.db.NewSnapshot(), p.reads}
+}
+
+func (p *pebbleDatabase) update(build func(changes batch) error) error {
+	changes := p.wrapBatch(p.db.NewIndexedBatch())
+	changes.recordError(build(changes))
+	return changes.commit()
+}
+
+// newBatchIn returns a batch that cannot be read, and that is encoded in memory for as long as it fits. Pebble reads
+// memory until the batch is flushed and the reads that began before then have ended.
+func (p *pebbleDatabase) newBatchIn(memory []byte) *pebbleBatch {
+	changes := p.wrapBatch(p.db.NewBatch())
+	clear(memory[:batchrepr.HeaderLen])
+	changes.recordError(changes.changes.SetRepr(memory[:batchrepr.HeaderLen]))
+	return changes
+}
+
+func (p *pebbleDatabase) wrapBatch(changes *pebble.Batch) *pebbleBatch {
+	return &pebbleBatch{pebbleReader{changes, p.reads}, changes, p.health.getFailure()}
+}
+
+func (p *pebbleDatabase) getMetrics() Metrics {
+	metrics := p.db.Metrics()
+	return Metrics{
+		DiskBytes: metrics.DiskSpaceUsage(), WrittenBytes: p.fs.writtenBytes.Load(), CompactionDebtBytes: metrics.Compact.EstimatedDebt,
+		ReadAmplification: metrics.ReadAmp(), WriteStallCount: p.stallCount.Load(),
+	}
+}
+
+func (p *pebbleDatabase) close() error {
+	p.fs.gauge.stop()
+	return classifyError(p.db.Close())
+}
+
+// pebbleReader implements reader for a database, a snapshot or an indexed batch.
+type pebbleReader struct {
+	source pebble.Reader
+	// reads counts the reads of the database and all its snapshots.
+	reads *readTracker
+}
+
+func (r pebbleReader) get(key []byte, visit func(value []byte) error) error {
+	defer r.reads.endRead(r.reads.beginRead())
+	value, closer, err := r.source.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return classifyError(err)
+	}
+	return errors.Join(visit(value), classifyError(closer.Close()))
+}
+
+func (r pebbleReader) scan(keys span, order direction, visit func(key, value []byte) error) error {
+	if bytes.Compare(keys.lower, keys.upper) >= 0 {
+		return nil
+	}
+	options := &pebble.IterOptions{LowerBound: keys.lower, UpperBound: keys.upper}
+	cursor := pebbleCursor{order: order}
+	if keys.maxStepCount > 0 {
+		cursor.limitKey = limitSteps(options, keys, order)
+	}
+	return r.iterate(options, cursor, visit)
+}
+
+func (r pebbleReader) iterate(
+	options *pebble.IterOptions, cursor pebbleCursor, visit func(key, value []byte) error,
+) error {
+	defer r.reads.endRead(r.reads.beginRead())
+	iterator, err := r.source.NewIter(options)
+	if err != nil {
+		return classifyError(err)
+	}
+	cursor.iterator = iterator
+	for cursor.seekStart(options); cursor.state == pebble.IterValid; cursor.advance() {
+		var value []byte
+		if !cursor.omitsValues {
+			value, err = iterator.ValueAndErr()
+		}
+		if err == nil {
+			err = visit(iterator.Key(), value)
+		}
+		if err != nil {
+			break
+		}
+	}
+	return errors.Join(classifyError(ignoreStop(err)), classifyError(iterator.Close()), cursor.checkLimit())
+}
+
+func (r pebbleReader) close() error { return classifyError(r.source.Close()) }
+
+// pebbleBatch implements batch. commit reports the errors of the earlier calls.
+type pebbleBatch struct {
+	pebbleReader
+	changes *pebble.Batch
+	err     error
+}
+
+func (b *pebbleBatch) set(key, header, data []byte) {
+	operation := b.changes.SetDeferred(len(key), len(header)+len(data))
+	copy(operation.Key, key)
+	copy(operation.Value[copy(operation.Value, header):], data)
+	b.recordError(operation.Finish())
+}
+
+func (b *pebbleBatch) delete(key []byte) { b.recordError(b.changes.Delete(key, nil)) }
+
+func (b *pebbleBatch) deleteSpan(keys span) {
+	b.recordError(b.changes.DeleteRange(keys.lower, keys.upper, nil))
+}
+
+func (b *pebbleBatch) discardSpan(keys span) { b.deleteSpan(keys) }
+
+func (b *pebbleBatch) recordError(err error) {
+	if b.err == nil {
+		b.err = err
+	}
+}
+
+func (b *pebbleBatch) commit() error {
+	if b.err != nil {
+		return b.err
+	}
+	return classifyError(b.changes.Commit(pebble.NoSync))
+}

@@ -1,0 +1,157 @@
+package kvstore
+
+import (
+	"bufio"
+	"errors"
+	"path"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tervola/quorate/internal/storage/diskio"
+)
+
+// flushCategory is what Pebble passes to Create for the output of a flush.
+const flushCategory = "pebble-memtable-flush"
+
+// fileBufferPool holds buffers that turn Pebble's 4 KiB writes into few system calls.
+var fileBufferPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, diskio.StepBytes) }}
+
+// pebbleFS is the file system that Pebble sees. It makes Pebble wait for disk space: Pebble itself retries a
+// failed flush without a pause, and treats a failed manifest write as fatal. Syncs are never retried:
+// a failed sync may have dropped data.
+type pebbleFS struct {
+	vfs.FS
+	health *health
+	budget *diskio.Budget
+	gauge  *pressureGauge
+	// isEnabled is false while the database opens. A full disk then goes to waitDuringOpen, if that is set.
+	isEnabled atomic.Bool
+	// waitDuringOpen pauses, and reports whether to retry.
+	waitDuringOpen func() bool
+	// shouldPause delays the next Create, and so the retry of a failed flush or compaction.
+	shouldPause  atomic.Bool
+	writtenBytes atomic.Uint64
+	// rewriteInput is the path of the blob file that Pebble is about to rewrite.
+	rewriteInput       atomic.Pointer[string]
+	hasCreatedBlobFile atomic.Bool
+}
+
+func newPebbleFS(options Options, diskHealth *health) *pebbleFS {
+	return &pebbleFS{FS: options.FS, health: diskHealth, budget: options.Budget, gauge: newPressureGauge()}
+}
+
+// retryWhileFull repeats operation until it ends in anything but a lack of space.
+func (f *pebbleFS) retryWhileFull(operation func() error) error {
+	err := operation()
+	for diskio.IsOutOfSpace(err) && !f.isEnabled.Load() && f.waitDuringOpen != nil && f.waitDuringOpen() {
+		err = operation()
+	}
+	if !diskio.IsOutOfSpace(err) || !f.isEnabled.Load() {
+		return err
+	}
+	f.health.blockedCount.Add(1)
+	defer f.health.blockedCount.Add(-1)
+	for diskio.IsOutOfSpace(err) {
+		time.Sleep(retryInterval)
+		err = operation()
+	}
+	return err
+}
+
+func (f *pebbleFS) Create(name string, category vfs.DiskWriteCategory) (file vfs.File, err error) {
+	if f.shouldPause.Swap(false) {
+		time.Sleep(retryInterval)
+	}
+	if err := f.prepareCreate(name, category); err != nil {
+		return nil, err
+	}
+	err = f.retryWhileFull(func() (err error) {
+		file, err = f.FS.Create(name, category)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	file = &retryingFile{file, f}
+	if isDataFile(name) && f.budget != nil {
+		file = diskio.PaceWrites(file, f.newWriteTask(category))
+	}
+	buffer := fileBufferPool.Get().(*bufio.Writer)
+	buffer.Reset(file)
+	return &bufferedFile{file, buffer}, nil
+}
+
+// isDataFile reports whether name is a table or a blob file. Pebble's other files are small.
+func isDataFile(name string) bool {
+	extension := path.Ext(name)
+	return extension == tableExtension || extension == blobExtension
+}
+
+func (f *pebbleFS) newWriteTask(category vfs.DiskWriteCategory) diskio.Task {
+	getPressure := func() float64 { return f.gauge.getPressures().compaction }
+	if category == flushCategory {
+		getPressure = func() float64 { return f.gauge.getPressures().flush }
+	}
+	return diskio.Task{Budget: f.budget, GetPressure: getPressure}
+}
+
+// Remove frees a data file in steps, unless a write is waiting for its space.
+func (f *pebbleFS) Remove(name string) error {
+	if !isDataFile(name) {
+		return f.FS.Remove(name)
+	}
+	getPressure := func() float64 {
+		return max(f.gauge.getPressures().removal, float64(f.health.blockedCount.Load()))
+	}
+	return diskio.RemoveFile(f.FS, name, &diskio.Task{Budget: f.budget, GetPressure: getPressure})
+}
+
+func (f *pebbleFS) Rename(oldName, newName string) error {
+	return f.retryWhileFull(func() error { return f.FS.Rename(oldName, newName) })
+}
+
+func (f *pebbleFS) Unwrap() vfs.FS { return f.FS }
+
+type retryingFile struct {
+	vfs.File
+	fs *pebbleFS
+}
+
+func (f *retryingFile) Write(data []byte) (writtenCount int, err error) {
+	err = f.fs.retryWhileFull(func() error {
+		count, err := f.File.Write(data[writtenCount:])
+		writtenCount += count
+		return err
+	})
+	f.fs.writtenBytes.Add(uint64(writtenCount))
+	return writtenCount, err
+}
+
+// bufferedFile is a file that Pebble writes sequentially, and reads only after closing or syncing it.
+type bufferedFile struct {
+	vfs.File
+	buffer *bufio.Writer // nil once closed.
+}
+
+func (f *bufferedFile) Write(data []byte) (int, error) { return f.buffer.Write(data) }
+func (f *bufferedFile) Sync() error                    { return errors.Join(f.buffer.Flush(), f.File.Sync()) }
+func (f *bufferedFile) SyncData() error                { return errors.Join(f.buffer.Flush(), f.File.SyncData()) }
+
+func (f *bufferedFile) SyncTo(length int64) (isFullSync bool, err error) {
+	if err := f.buffer.Flush(); err != nil {
+		return false, err
+	}
+	return f.File.SyncTo(length)
+}
+
+func (f *bufferedFile) Close() (err error) {
+	if f.buffer != nil {
+		err = f.buffer.Flush()
+		fileBufferPool.Put(f.buffer)
+		f.buffer = nil
+	}
+	return errors.Join(err, f.File.Close())
+}

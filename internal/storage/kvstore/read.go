@@ -1,0 +1,98 @@
+package kvstore
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/storedvalue"
+	"github.com/tervola/quorate/internal/storage"
+)
+
+// Get implements storage.Store.
+func (s *Store) Get(table api.TableID, key []byte, options storedvalue.ReadOptions) (value storedvalue.Value, err error) {
+	rowKey := encodeTableKey(prefixRow, table, key)
+	err = s.useDatabase(func() (err error) {
+		if options.Spilled && s.spill != nil {
+			if options.MemoryOnly {
+				return storage.ErrNotInMemory
+			}
+			isSpilled, err := s.visitSpilled(rowKey, func(row []byte) (err error) {
+				if len(row) > 0 {
+					value, err = copyRow(row, options)
+				}
+				return err
+			})
+			if isSpilled || err != nil {
+				return err
+			}
+		}
+		value, err = readRow(s.database, rowKey, options)
+		return err
+	})
+	return value, err
+}
+
+// rangePage collects the result of ReadRange.
+type rangePage struct {
+	query storage.RangeQuery
+	rows  []api.Row
+	// byteCount is the size of the keys and decompressed values of rows.
+	byteCount int
+	next      []byte
+}
+
+func (p *rangePage) addRow(rowKey, data []byte) error {
+	key := rowKey[tablePrefixBytes:]
+	value, err := decodeRow(data)
+	if err != nil {
+		return err
+	}
+	rowBytes := len(key) + storedvalue.GetSize(value.Data)
+	isFull := len(p.rows) >= p.query.Limit || p.query.StopBytes > 0 && p.byteCount > p.query.StopBytes
+	if p.query.StopBytes > 0 && len(p.rows) >= p.query.Limit-p.query.SpareCount {
+		isFull = isFull || p.byteCount+rowBytes > p.query.StopBytes
+	}
+	if len(p.rows) > 0 && (isFull || p.byteCount+rowBytes > api.MaxRangeBytes) {
+		if p.next = bytes.Clone(key); p.query.Reverse {
+			p.next = p.rows[len(p.rows)-1].Key
+		}
+		return errStopScan
+	}
+	p.byteCount += rowBytes
+	row := slices.Concat(key, value.Data)
+	p.rows = append(p.rows, api.Row{
+		Key: row[:len(key):len(key)], Value: row[len(key):], Version: value.Version, ExpiresAt: value.ExpiresAt,
+	})
+	return nil
+}
+
+// ReadRange implements storage.Store.
+func (s *Store) ReadRange(query storage.RangeQuery) (rows []api.Row, next []byte, err error) {
+	keys := span{lower: encodeTableKey(prefixRow, query.Table, query.Start), upper: encodeTableKey(prefixRow, query.Table, query.End)}
+	if len(query.End) == 0 {
+		keys.upper = newTableSpan(prefixRow, query.Table).upper
+	}
+	page, isStopped := rangePage{query: query}, false
+	err = s.useDatabase(func() error {
+		if !query.Spilled || s.spill == nil {
+			keys.maxStepCount = query.MaxStepCount
+			err := s.database.scan(keys, direction(query.Reverse), page.addRow)
+			isStopped = errors.Is(err, storage.ErrStepLimit)
+			if isStopped {
+				return nil // It is no failure of the store.
+			}
+			return err
+		}
+		// In this order, an entry that was pruned from the first snapshot is in the second.
+		spilled := s.spill.database.newSnapshot()
+		applied := s.database.newSnapshot()
+		err := scanWithSpill(applied, spilled, keys, direction(query.Reverse), page.addRow)
+		return errors.Join(err, applied.close(), spilled.close())
+	})
+	if isStopped {
+		return nil, nil, storage.ErrStepLimit
+	}
+	return page.rows, page.next, err
+}

@@ -1,0 +1,119 @@
+package kvstore
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// pickSharedKey returns keys that share long prefixes, end in zero bytes, and are prefixes of each other.
+func pickSharedKey(random *rand.Rand) []byte {
+	prefixBytes := []int{0, 5, 6, 7, 13, 14, 300}[random.IntN(7)]
+	key := append([]byte{prefixRow}, bytes.Repeat([]byte{0xff}, prefixBytes)...)
+	for range random.IntN(10) {
+		key = append(key, []byte{0, 0, 1, 7, 0xff}[random.IntN(5)])
+	}
+	return key
+}
+
+func TestEveryStateOfAGenerationMatchesAMap(t *testing.T) {
+	for seed := range *seedCount {
+		random := rand.New(rand.NewPCG(seed, 0))
+		tested := newGeneration(nil, nil)
+		expected := map[string]string{}
+		var checks []func()
+		for range 12 {
+			for range 1 << random.IntN(12) {
+				key, value := pickSharedKey(random), fmt.Sprint(random.Uint64())
+				tested.addRecord(key, nil, []byte(value), false)
+				expected[string(key)] = value
+			}
+			tested.commitBatch()
+			state, rows := (&bufferView{tested}).getState(), maps.Clone(expected)
+			checks = append(checks, func() { checkBufferState(t, state, rows) })
+			var merger sync.WaitGroup
+			if random.IntN(3) == 0 {
+				merger.Go(func() { tested.mergeRuns(sectionRows) })
+			}
+			checks[random.IntN(len(checks))]()
+			merger.Wait()
+		}
+		checks[len(checks)-1]()
+		var drainedKeys []string
+		for _, r := range tested.sortBetween(new(generationState), tested.committed.Load()) {
+			drainedKeys = append(drainedKeys, string(tested.arena.getKey(r)))
+		}
+		require.Equal(t, slices.Sorted(maps.Keys(expected)), drainedKeys, "seed %d", seed)
+		tested.releaseReference()
+	}
+}
+
+func checkBufferState(t *testing.T, state bufferState, expected map[string]string) {
+	var keys []string
+	scanned, found := map[string]string{}, map[string]string{}
+	rows := newPrefixSpan(prefixRow)
+	empty, err := NewMemoryDisk().openDatabase("empty", modePrimary)
+	require.NoError(t, err)
+	isCurrent := func() bool { return true }
+	err = scanRuns(state.listRuns(rows), empty, isCurrent, rows, ascending, func(key, value []byte) error {
+		keys = append(keys, string(key))
+		scanned[string(key)] = string(value)
+		return state.get(empty, key, func(value []byte) error {
+			found[string(key)] = string(value)
+			return nil
+		})
+	})
+	require.NoError(t, err)
+	require.Equal(t, slices.Sorted(maps.Keys(expected)), keys)
+	require.True(t, maps.Equal(expected, scanned), "a scan returned an unexpected value")
+	require.True(t, maps.Equal(expected, found), "a point read returned an unexpected value")
+}
+
+func TestArenaHoldsValuesAroundTheChunkSize(t *testing.T) {
+	tested := arena{pool: make(chunkPool, 1)}
+	defer tested.pool.trimChunks(0)
+	defer tested.releaseChunks()
+	expected := map[record][]byte{}
+	sizes := []int{0, chunkBytes - recordAlignment, 0, 1, chunkBytes, 0, chunkBytes / 2, chunkBytes / 2, 3}
+	for i, size := range sizes {
+		value := bytes.Repeat([]byte{byte(i)}, size)
+		expected[tested.addRecord([]byte("key"), value[:size/2], value[size/2:], false)] = value
+	}
+	for r, value := range expected {
+		stored, isDelete := tested.getValue(r)
+		require.False(t, isDelete)
+		require.True(t, bytes.Equal(value, stored), "the value of %d bytes differs", len(value))
+	}
+}
+
+func TestScansDuringMergesSeeEveryCommittedKey(t *testing.T) {
+	tested := newGeneration(nil, nil)
+	defer tested.releaseReference()
+	var isDone atomic.Bool
+	var merger sync.WaitGroup
+	defer merger.Wait()
+	defer isDone.Store(true)
+	merger.Go(func() {
+		for !isDone.Load() {
+			tested.mergeRuns(sectionRows)
+			runtime.Gosched()
+		}
+	})
+	for count := 1; count <= 3000; count++ {
+		tested.addRecord(fmt.Append([]byte{prefixRow}, count*7919%10007), nil, nil, false)
+		tested.commitBatch()
+		sortedCount := 0
+		for _, cursor := range (&bufferView{tested}).getState().listRuns(newPrefixSpan(prefixRow)) {
+			sortedCount += len(cursor.records)
+		}
+		require.Equal(t, count, sortedCount)
+	}
+}

@@ -1,0 +1,170 @@
+package kvstore
+
+import (
+	"bytes"
+	"encoding/binary"
+	"sync"
+	"sync/atomic"
+)
+
+const (
+	ringShardCount = 16
+	// ringBytesPerBucket gives the index one slot for every 128 bytes of the cache.
+	ringBytesPerBucket = 1 << 10
+	// An entry is: key size u32 | value size u32 | key | value, padded to a multiple of the header's size.
+	ringHeaderBytes = 8
+	// A slot has ringTagBits of the hash, below an entry's position in units of ringHeaderBytes.
+	ringTagBits = 12
+	ringTagMask = 1<<ringTagBits - 1
+	// minRingShardBytes exceeds the largest entry.
+	minRingShardBytes = 4 * maxCachedBytes
+)
+
+// ringCache is a cache outside the Go heap that evicts the oldest entry. An update costs a sequential write and one
+// cache line of the index, which the caller can prefetch, and compares no key.
+type ringCache struct{ shards [ringShardCount]ringShard }
+
+// ringBucket is one cache line of an index. No two of its slots have the same tag, so a key has at most one entry:
+// an update replaces whichever entry has its tag. A free slot is 0.
+type ringBucket [8]uint64
+
+// ringShard appends entries to a ring. A position counts all bytes ever appended, so that it is never reused.
+type ringShard struct {
+	mutex sync.Mutex
+	// memory holds buckets and then ring. It is mapped at the first insert.
+	memory  []byte
+	buckets []ringBucket
+	ring    []byte
+	// end is the position of the next entry. The entries from end-len(ring) are intact. It starts above 0.
+	end       uint64
+	byteCount int
+	// prefetchedBuckets is buckets, for use without mutex.
+	prefetchedBuckets atomic.Pointer[[]ringBucket]
+	_                 [cacheLineBytes]byte
+}
+
+func newRingCache(byteCount int64) *ringCache {
+	created := new(ringCache)
+	for i := range created.shards {
+		created.shards[i].byteCount = max(int(byteCount)/ringShardCount, minRingShardBytes) &^ (pageBytes - 1)
+	}
+	return created
+}
+
+// getShard, getBucket and the tag use different bits of a hash.
+func (c *ringCache) getShard(hash uint64) *ringShard {
+	return &c.shards[hash>>ringTagBits%ringShardCount]
+}
+
+func (s *ringShard) getBucket(hash uint64) *ringBucket {
+	return &s.buckets[scaleHash(hash, len(s.buckets))]
+}
+
+// findSlot returns the slot with the tag of hash, or else the one with the oldest entry.
+func (s *ringShard) findSlot(hash uint64) (slot *uint64, hasTag bool) {
+	bucket := s.getBucket(hash)
+	oldest := 0
+	for i, current := range bucket {
+		if current != 0 && (current^hash)&ringTagMask == 0 {
+			return &bucket[i], true
+		}
+		if current < bucket[oldest] {
+			oldest = i
+		}
+	}
+	return &bucket[oldest], false
+}
+
+// appendValue appends the value of key, whose hashKey is hash, to buffer.
+func (c *ringCache) appendValue(buffer []byte, hash uint64, key []byte) (result []byte, isFound bool) {
+	s := c.getShard(hash)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.memory == nil {
+		return buffer, false
+	}
+	slot, hasTag := s.findSlot(hash)
+	position := *slot >> ringTagBits * ringHeaderBytes
+	if !hasTag || position+uint64(len(s.ring)) < s.end {
+		return buffer, false
+	}
+	stored := s.ring[position%uint64(len(s.ring)):]
+	keySize := binary.LittleEndian.Uint32(stored)
+	valueSize := binary.LittleEndian.Uint32(stored[4:])
+	if !bytes.Equal(stored[ringHeaderBytes:][:keySize], key) {
+		return buffer, false
+	}
+	return append(buffer, stored[ringHeaderBytes+keySize:][:valueSize]...), true
+}
+
+// setValue stores a value of at most maxCachedBytes, unless isCurrent, which may be nil, returns false. No other
+// operation on key comes between that call and the insert.
+func (c *ringCache) setValue(hash uint64, key, value []byte, isCurrent func() bool) {
+	s := c.getShard(hash)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if isCurrent != nil && !isCurrent() {
+		return
+	}
+	if s.memory == nil {
+		s.mapShard()
+	}
+	size := uint64(ringHeaderBytes+len(key)+len(value)+ringHeaderBytes-1) &^ (ringHeaderBytes - 1)
+	offset := s.end % uint64(len(s.ring))
+	if remaining := uint64(len(s.ring)) - offset; size > remaining {
+		s.end += remaining
+		offset = 0
+	}
+	stored := s.ring[offset:]
+	binary.LittleEndian.PutUint32(stored, uint32(len(key)))
+	binary.LittleEndian.PutUint32(stored[4:], uint32(len(value)))
+	copy(stored[ringHeaderBytes:], key)
+	copy(stored[ringHeaderBytes+len(key):], value)
+	slot, _ := s.findSlot(hash)
+	*slot = s.end/ringHeaderBytes<<ringTagBits | hash&ringTagMask
+	s.end += size
+}
+
+func (s *ringShard) mapShard() {
+	indexBytes := s.byteCount / ringBytesPerBucket * cacheLineBytes
+	s.memory = mapMemory(s.byteCount)
+	s.buckets = castTable[ringBucket](s.memory[:indexBytes])
+	s.ring = s.memory[indexBytes:]
+	s.end = uint64(len(s.ring))
+	s.prefetchedBuckets.Store(new(s.buckets))
+}
+
+func (c *ringCache) deleteKey(hash uint64) {
+	s := c.getShard(hash)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.memory == nil {
+		return
+	}
+	if slot, hasTag := s.findSlot(hash); hasTag {
+		*slot = 0
+	}
+}
+
+// prefetchKeys overlaps the cache misses of operations on hashes. It must not run concurrently with reset.
+func (c *ringCache) prefetchKeys(hashes []uint64) {
+	for _, hash := range hashes {
+		if buckets := c.getShard(hash).prefetchedBuckets.Load(); buckets != nil {
+			atomic.LoadUint64(&(*buckets)[scaleHash(hash, len(*buckets))][0])
+		}
+	}
+}
+
+// reset empties the cache and releases its memory.
+func (c *ringCache) reset() {
+	for i := range c.shards {
+		s := &c.shards[i]
+		s.mutex.Lock()
+		if s.memory != nil {
+			s.prefetchedBuckets.Store(nil)
+			unmapMemory(s.memory)
+			s.memory, s.buckets, s.ring = nil, nil, nil
+		}
+		s.mutex.Unlock()
+	}
+}

@@ -1,0 +1,79 @@
+package kvstore
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/codec/storedvalue"
+)
+
+func TestRingCacheReturnsTheLastValueOrNothing(t *testing.T) {
+	for name, hashCount := range map[string]uint64{"distinct hashes": 1 << 20, "colliding hashes": 50} {
+		cache, random := newRingCache(0), rand.New(rand.NewPCG(1, 0))
+		expected, hitCount := map[string]string{}, 0
+		for step := range 50_000 {
+			number := random.Uint64N(2000)
+			key, hash := fmt.Append(nil, number), rand.NewPCG(number%hashCount, 0).Uint64()
+			switch choice := random.IntN(10); {
+			case choice < 1:
+				cache.deleteKey(hash)
+				delete(expected, string(key))
+			case choice < 5:
+				value := strings.Repeat(fmt.Sprint(step), random.IntN(400))
+				cache.setValue(hash, key, []byte(value), nil)
+				expected[string(key)] = value
+			}
+			value, isFound := cache.appendValue(nil, hash, key)
+			if isFound {
+				hitCount++
+				lastValue, isPresent := expected[string(key)]
+				require.True(t, isPresent && lastValue == string(value), "%s: key %s at step %d", name, key, step)
+			}
+		}
+		require.Greater(t, hitCount, 20_000, name)
+		cache.reset()
+	}
+}
+
+// delayedReader calls afterRead between a read and the visit of its result.
+type delayedReader struct {
+	pointReader
+	afterRead func()
+}
+
+func (r delayedReader) get(key []byte, visit func(value []byte) error) error {
+	var loaded []byte
+	err := r.pointReader.get(key, func(value []byte) error {
+		loaded = append(loaded, value...)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	r.afterRead()
+	return visit(loaded)
+}
+
+func TestSlowReadDoesNotCacheAnOverwrittenRow(t *testing.T) {
+	for _, valueBytes := range []int{10, 2 * maxCachedBytes} {
+		f := newPebbleFixture(t)
+		writeRow := func() {
+			require.NoError(t, applyEntries(f.Store, 0, newWriteEntry(newPut(1, "k", strings.Repeat("v", valueBytes)))))
+			require.NoError(t, f.Flush())
+		}
+		writeRow()
+		require.NoError(t, f.Close())
+		f.openStore()
+		cache := f.database.(*writeBuffer).cache
+		cache.base = delayedReader{cache.base, writeRow}
+		for _, expectedIndex := range []uint64{1, 2} {
+			value, err := f.Get(1, []byte("k"), storedvalue.ReadOptions{VersionOnly: true})
+			require.NoError(t, err)
+			require.Equal(t, expectedIndex, value.Version.Index)
+		}
+	}
+}

@@ -1,0 +1,147 @@
+package kvstore
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tervola/quorate/internal/storage/diskio"
+)
+
+// Pebble proves a key absent by consulting every level, and reads a block of the last one. rowFilter proves most such
+// keys absent with one word of memory. It is not stored: a background scan of Pebble's keys builds it, and every drain
+// adds its keys. It is built again when it has twice its first keys and is full, which also forgets the deleted ones.
+// A store with too many keys for maxBytes has no filter. See journal/store-row-filter.md.
+
+const (
+	// Pebble's tables take about 30 bytes per row, beside the blob files. So a new filter has 120 bits per key, and a
+	// store has none if maxBytes would give it less than 5.
+	tableBytesPerNewFilterByte = 2
+	maxTableBytesPerFilterByte = 48
+	// The smallest filter has one part in filterSizeRange of maxBytes.
+	filterSizeRange = 64
+	// filterScanKeyCount keys are read with one iterator, which keeps obsolete files from being deleted.
+	filterScanKeyCount = 16 << 10
+)
+
+// rowFilter has no false negatives for the rows that are in Pebble and that no record of the write buffer hides.
+type rowFilter struct {
+	base     *pebbleDatabase
+	maxBytes int
+	// complete is nil until a scan has ended.
+	complete atomic.Pointer[keyFilter]
+
+	// commitMutex is held from the addition of a batch's keys until Pebble has committed it, and to change the filters.
+	// So a key is either added to partial, or is in Pebble before the scan begins.
+	commitMutex sync.Mutex
+	// partial is the filter of the scan in progress, or nil.
+	partial *keyFilter
+
+	// buildRequests has room for one request, which every drain sends. It starts a scan if the filter is missing
+	// or full.
+	buildRequests chan struct{}
+	// rebuildKeyCount is the keyCount at which complete is replaced. Only buildOnRequest uses it.
+	rebuildKeyCount int64
+}
+
+func newRowFilter(base *pebbleDatabase, maxBytes int64) *rowFilter {
+	return &rowFilter{base: base, maxBytes: int(maxBytes), buildRequests: make(chan struct{}, 1)}
+}
+
+// mayContain reports whether Pebble may hold the row whose key has hash.
+func (f *rowFilter) mayContain(hash uint64) bool {
+	complete := f.complete.Load()
+	return complete == nil || complete.mayContain(hash)
+}
+
+// addKeys requires commitMutex.
+func (f *rowFilter) addKeys(hashes []uint64) {
+	for _, filter := range [...]*keyFilter{f.complete.Load(), f.partial} {
+		if filter != nil {
+			filter.addKeys(hashes)
+		}
+	}
+}
+
+// buildOnRequest returns once closing is closed.
+func (f *rowFilter) buildOnRequest(closing <-chan struct{}) {
+	for {
+		select {
+		case <-closing:
+			return
+		case <-f.buildRequests:
+		}
+		if complete := f.complete.Load(); complete != nil && complete.keyCount.Load() < f.rebuildKeyCount {
+			continue
+		}
+		err := f.buildFilter(closing)
+		if err != nil && !errors.Is(err, ErrClosed) {
+			f.base.logger.Warn("cannot build the store's filter of row keys", "error", err)
+		}
+	}
+}
+
+// buildFilter replaces the complete filter. If the scan fails, it leaves none.
+func (f *rowFilter) buildFilter(closing <-chan struct{}) error {
+	tableBytes := int(f.base.db.Metrics().Total().TablesSize)
+	if tableBytes/maxTableBytesPerFilterByte > f.maxBytes {
+		f.setFilters(nil, nil)
+		return nil
+	}
+	byteCount := min(max(tableBytes/tableBytesPerNewFilterByte, f.maxBytes/filterSizeRange), f.maxBytes)
+	built := newKeyFilter(byteCount)
+	f.setFilters(f.complete.Load(), built)
+	err := f.scanKeys(built, closing)
+	if err != nil {
+		f.setFilters(nil, nil)
+		return err
+	}
+	f.rebuildKeyCount = max(2*built.keyCount.Load(), int64(byteCount))
+	f.setFilters(built, nil)
+	return nil
+}
+
+func (f *rowFilter) setFilters(complete, partial *keyFilter) {
+	f.commitMutex.Lock()
+	defer f.commitMutex.Unlock()
+	f.complete.Store(complete)
+	f.partial = partial
+}
+
+// scanKeys adds the key of every row that Pebble holds throughout the call, within the budget for background I/O.
+func (f *rowFilter) scanKeys(target *keyFilter, closing <-chan struct{}) (err error) {
+	task := diskio.Task{Budget: f.base.fs.budget}
+	for remaining := newPrefixSpan(prefixRow); err == nil && remaining.lower != nil; {
+		select {
+		case <-closing:
+			return ErrClosed
+		default:
+		}
+		err = task.RunStep(func() (err error) {
+			remaining.lower, err = f.scanPage(target, remaining)
+			return err
+		})
+	}
+	return err
+}
+
+// scanPage adds the first filterScanKeyCount of keys, and returns where to continue, or nil. It loads no value.
+func (f *rowFilter) scanPage(target *keyFilter, keys span) (next []byte, err error) {
+	var hashes []uint64
+	options := &pebble.IterOptions{LowerBound: keys.lower, UpperBound: keys.upper}
+	err = f.base.iterate(options, pebbleCursor{order: ascending, omitsValues: true}, func(key, _ []byte) error {
+		hashes = append(hashes, hashKey(key))
+		if len(hashes) < filterScanKeyCount {
+			return nil
+		}
+		next = getSuccessor(key)
+		return errStopScan
+	})
+	for part := range slices.Chunk(hashes, prefetchCount) {
+		target.addKeys(part)
+	}
+	return next, err
+}

@@ -1,0 +1,97 @@
+package kvstore
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/codec/logentry"
+	"github.com/tervola/quorate/internal/codec/storedvalue"
+	"github.com/tervola/quorate/internal/storage"
+)
+
+// applyKeys puts the keys [firstNumber, firstNumber+count) into table 1.
+func applyKeys(t *testing.T, s *Store, firstNumber, count int) {
+	var writes []logentry.Write
+	for number := range count {
+		writes = append(writes, newPut(1, fmt.Sprint(firstNumber+number), "v"))
+	}
+	require.NoError(t, applyEntries(s, 0, newWriteEntry(writes...)))
+}
+
+func requireKeys(t *testing.T, s *Store, count int) {
+	for number := range count {
+		value, err := s.Get(1, fmt.Append(nil, number), storedvalue.ReadOptions{})
+		if err != nil || !value.Found {
+			require.Fail(t, "missing row", "key %d: %v", number, err)
+		}
+	}
+}
+
+func TestAbsentKeysAreAnsweredFromMemoryAfterARestart(t *testing.T) {
+	const keyCount = filterScanKeyCount + 100
+	f := newPebbleFixture(t)
+	applyKeys(t, f.Store, 0, keyCount)
+	require.NoError(t, f.Close())
+	f.openStore()
+	require.NoError(t, f.Flush())
+	filter := f.database.(*writeBuffer).filter
+	require.Eventually(t, func() bool { return filter.complete.Load() != nil }, testTimeout, pollInterval)
+
+	requireKeys(t, f.Store, keyCount)
+	missCount := 0
+	for number := range 1000 {
+		value, err := f.Get(1, fmt.Append(nil, keyCount+number), storedvalue.ReadOptions{MemoryOnly: true})
+		require.False(t, value.Found)
+		if errors.Is(err, storage.ErrNotInMemory) {
+			missCount++
+		}
+	}
+	require.Less(t, missCount, 100)
+}
+
+// The filter starts with room for 4,096 keys, so it is built again while rows arrive on both sides of its scan.
+func TestFilterKeepsEveryKeyWhileItGrows(t *testing.T) {
+	const batchCount, keysPerBatch = 100, 400
+	f := newPebbleFixture(t)
+	filter := f.database.(*writeBuffer).filter
+	require.NoError(t, f.Flush())
+	require.Eventually(t, func() bool { return filter.complete.Load() != nil }, testTimeout, pollInterval)
+	first := filter.complete.Load()
+	for batchIndex := range batchCount {
+		applyKeys(t, f.Store, batchIndex*keysPerBatch, keysPerBatch)
+	}
+	require.NoError(t, f.Flush())
+	require.Eventually(t, func() bool { return filter.complete.Load() != first }, testTimeout, pollInterval)
+	for number := range batchCount * keysPerBatch {
+		if !filter.mayContain(hashKey(encodeTableKey(prefixRow, 1, fmt.Append(nil, number)))) {
+			require.Fail(t, "missing key", "key %d", number)
+		}
+	}
+}
+
+func TestDrainAddsKeysToTheFilterThatIsBeingBuilt(t *testing.T) {
+	f := newPebbleFixture(t)
+	filter := f.database.(*writeBuffer).filter
+	require.NoError(t, f.Flush())
+	require.Eventually(t, func() bool { return filter.complete.Load() != nil }, testTimeout, pollInterval)
+	built := newKeyFilter(pageBytes)
+	filter.setFilters(filter.complete.Load(), built)
+	applyKeys(t, f.Store, 0, 100)
+	require.NoError(t, f.Flush())
+	for number := range 100 {
+		require.True(t, built.mayContain(hashKey(encodeTableKey(prefixRow, 1, fmt.Append(nil, number)))))
+	}
+}
+
+func TestStoreWithTooManyKeysHasNoFilter(t *testing.T) {
+	f := newPebbleFixture(t)
+	applyKeys(t, f.Store, 0, 1000)
+	require.NoError(t, f.Flush())
+	filter := newRowFilter(f.database.(*writeBuffer).pebbleDatabase, 8)
+	require.NoError(t, filter.buildFilter(nil))
+	require.Nil(t, filter.complete.Load())
+	require.True(t, filter.mayContain(0))
+}

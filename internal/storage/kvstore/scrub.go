@@ -1,0 +1,116 @@
+package kvstore
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"slices"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tervola/quorate/internal/storage"
+	"github.com/tervola/quorate/internal/storage/diskio"
+)
+
+// Scrub checks the manifest, and every block of the tables and blob files that are live at the call. It returns
+// storage.ErrCorrupt for damage. It calls throttle with the size of each read, and returns throttle's first error.
+func (s *Store) Scrub(throttle func(byteCount int) error) error {
+	scrubbed := s.getDatabase()
+	names, err := s.listLiveFiles()
+	if err == nil {
+		err = s.useDatabase(s.checkManifestMarker)
+	}
+	files := &throttledFS{FS: diskio.PacedReadFS{FS: s.root.fs, Task: diskio.Task{Budget: s.budget}}, throttle: throttle}
+	for i := 0; err == nil && i < len(names); i++ {
+		err = verifyUnlessRemoved(files, s.root.getPath(dataName, names[i]))
+	}
+	switch {
+	case files.throttleErr != nil:
+		return files.throttleErr
+	case err == nil || s.getDatabase() != scrubbed: // An installed checkpoint reuses the names.
+		return nil
+	case errors.Is(err, storage.ErrCorrupt) || errors.Is(err, storage.ErrDiskFull):
+		return err
+	case errors.Is(err, syscall.EIO):
+		return fmt.Errorf("%w: %w", storage.ErrCorrupt, err)
+	}
+	return classifyOpenError(err)
+}
+
+// verifyUnlessRemoved accepts a file that is gone, and so may have been truncated during the reads: it has been
+// compacted. If it was deleted instead, the next scrub notices.
+func verifyUnlessRemoved(files vfs.FS, path string) error {
+	err := verifyFile(files, path)
+	if err == nil {
+		return nil
+	}
+	_, statErr := files.Stat(path)
+	if errors.Is(statErr, fs.ErrNotExist) {
+		return nil
+	}
+	return ignoreNotExist(err)
+}
+
+func (s *Store) getDatabase() database {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.database
+}
+
+// listLiveFiles makes a checkpoint, which reads the manifest and omits the files that are still being written.
+// It does not keep it, since its links would pin the space of compacted files for the whole scrub.
+func (s *Store) listLiveFiles() (names []string, err error) {
+	live, err := s.CreateCheckpoint(rand.Uint64())
+	if err != nil {
+		return nil, err
+	}
+	for _, file := range live.GetManifest().Files {
+		names = append(names, file.Name)
+	}
+	return names, live.Close()
+}
+
+// checkManifestMarker looks for the file that only the next Open would read. A listing can miss a marker that Pebble
+// is replacing, which it does too seldom to affect two.
+func (s *Store) checkManifestMarker() error {
+	directory := s.root.getPath(dataName)
+	for range 2 {
+		names, err := s.root.fs.List(directory)
+		if err != nil || slices.ContainsFunc(names, isManifestMarker) {
+			return err
+		}
+	}
+	return fmt.Errorf("%w: %s has no %s* file", storage.ErrCorrupt, directory, manifestMarkerPrefix)
+}
+
+// throttledFS calls throttle before each read of a file. It serves one goroutine.
+type throttledFS struct {
+	vfs.FS
+	throttle    func(byteCount int) error
+	throttleErr error
+}
+
+func (f *throttledFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.Open(name, options...)
+	if err != nil {
+		return nil, err
+	}
+	return throttledFile{file, f}, nil
+}
+
+type throttledFile struct {
+	vfs.File
+	fs *throttledFS
+}
+
+func (f throttledFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if f.fs.throttleErr == nil {
+		f.fs.throttleErr = f.fs.throttle(len(buffer))
+	}
+	if f.fs.throttleErr != nil {
+		return 0, f.fs.throttleErr
+	}
+	return f.File.ReadAt(buffer, offset)
+}

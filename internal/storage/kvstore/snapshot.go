@@ -1,0 +1,100 @@
+package kvstore
+
+import (
+	"errors"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/wire"
+	"github.com/tervola/quorate/internal/codec/storedvalue"
+)
+
+// scanPageBytes is the amount that a snapshot scan reads before it calls its visitor.
+const scanPageBytes = 1 << 20
+
+// Snapshot is the store's rows at one applied position. It retains disk space until it is closed. Its
+// scans fail with ErrClosed once the store is closed or rebuilt. It is not safe for concurrent use.
+type Snapshot struct {
+	// Position is the end of the last frame that the snapshot includes.
+	Position api.Position
+	store    *Store
+	reader   snapshotReader // nil once released.
+}
+
+// OpenSnapshot returns a snapshot of the applied state.
+func (s *Store) OpenSnapshot() (snapshot *Snapshot, err error) {
+	err = s.useDatabase(func() (err error) {
+		snapshot, err = s.newSnapshot()
+		return err
+	})
+	return snapshot, err
+}
+
+// newSnapshot requires s.mutex.
+func (s *Store) newSnapshot() (*Snapshot, error) {
+	source := s.database.newSnapshot()
+	state, err := readProgress(source)
+	if err != nil {
+		return nil, errors.Join(err, source.close())
+	}
+	snapshot := &Snapshot{Position: state.applied, store: s, reader: source}
+	s.snapshots.Store(snapshot, nil)
+	return snapshot, nil
+}
+
+// Scan visits the rows of table in key order, and returns the first error of visit. key and value.Data
+// are valid only during the call. visit may block: it delays neither Apply nor a rebuild.
+func (s *Snapshot) Scan(table api.TableID, visit func(key []byte, value storedvalue.Value) error) error {
+	return s.scanRows(newTableSpan(prefixRow, table), func(rowKey []byte, value storedvalue.Value) error {
+		return visit(rowKey[tablePrefixBytes:], value)
+	})
+}
+
+func (s *Snapshot) scanRows(keys span, visit func(rowKey []byte, value storedvalue.Value) error) error {
+	var page []byte
+	for hasMore := true; hasMore; {
+		page, hasMore = page[:0], false
+		rowCount := 0
+		err := s.store.useDatabase(func() error {
+			if s.reader == nil {
+				return ErrClosed
+			}
+			return s.reader.scan(keys, ascending, func(key, row []byte) error {
+				page = wire.AppendBytes(wire.AppendBytes(page, key), row)
+				if rowCount++; len(page) < scanPageBytes {
+					return nil
+				}
+				keys.lower, hasMore = getSuccessor(key), true
+				return errStopScan
+			})
+		})
+		for reader := wire.NewReader(page); err == nil && rowCount > 0; rowCount-- {
+			key := reader.Bytes()
+			var value storedvalue.Value
+			if value, err = decodeRow(reader.Bytes()); err == nil {
+				err = visit(key, value)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Close releases the snapshot. It may be called more than once.
+func (s *Snapshot) Close() error {
+	s.store.mutex.RLock()
+	defer s.store.mutex.RUnlock()
+	return s.release()
+}
+
+// release requires the store's mutex.
+func (s *Snapshot) release() error {
+	source := s.reader
+	if source == nil {
+		return nil
+	}
+	s.reader = nil
+	s.store.snapshots.Delete(s)
+	return source.close()
+}

@@ -1,0 +1,47 @@
+package kvstore
+
+import (
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/codec/logentry"
+	"github.com/tervola/quorate/internal/storage"
+)
+
+func TestRangeStopsAtItsStepLimit(t *testing.T) {
+	const deletedCount = 500
+	f := newPebbleFixture(t)
+	// A compaction would remove or hide the tombstones.
+	f.database.(*writeBuffer).scheduler.runningCount.Store(math.MaxInt32)
+	var puts, deletes []logentry.Write
+	for index := range uint64(deletedCount) {
+		puts = append(puts, newPut(1, formatRowKey(index), "v"))
+		deletes = append(deletes, logentry.Write{Table: 1, Key: []byte(formatRowKey(index)), Delete: true})
+	}
+	puts = append(puts, newPut(1, "a", "v"), newPut(1, "z", "v"))
+	require.NoError(t, applyEntries(f.Store, 0, newWriteEntry(puts...)))
+	require.NoError(t, f.Flush())
+	require.NoError(t, applyEntries(f.Store, 0, newWriteEntry(deletes...)))
+
+	for _, location := range []string{"write buffer", "table"} {
+		for _, isReverse := range []bool{false, true} {
+			query := storage.RangeQuery{Table: 1, Limit: 2, Reverse: isReverse, MaxStepCount: deletedCount / 2}
+			_, _, err := f.ReadRange(query)
+			require.ErrorIs(t, err, storage.ErrStepLimit, location)
+			for _, query.MaxStepCount = range []int{0, 3 * deletedCount} {
+				rows, next, err := f.ReadRange(query)
+				require.NoError(t, err, location)
+				require.Len(t, rows, 2)
+				require.Empty(t, next)
+			}
+		}
+		require.NoError(t, f.Flush())
+	}
+
+	unflushed := newPebbleFixture(t)
+	require.NoError(t, applyEntries(unflushed.Store, 0, newWriteEntry(deletes...)))
+	_, _, err := unflushed.ReadRange(storage.RangeQuery{Table: 1, Limit: 1, MaxStepCount: deletedCount / 2})
+	require.ErrorIs(t, err, storage.ErrStepLimit)
+}

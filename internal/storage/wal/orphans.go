@@ -1,0 +1,100 @@
+package wal
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/tervola/quorate/internal/codec/logentry"
+)
+
+// ReadOrphans implements storage.Log.
+func (l *Log) ReadOrphans(epoch, index uint64, maxBytes int) ([]logentry.Frame, error) {
+	return l.readFrames(l.newOrphanFinder(epoch), index, maxBytes)
+}
+
+func (l *Log) newOrphanFinder(epoch uint64) segmentFinder {
+	return func(index uint64) (*segment, error) {
+		if orphan := l.orphans[epoch]; orphan != nil && index <= orphan.last.Index {
+			return orphan, nil
+		}
+		return nil, nil
+	}
+}
+
+// DeleteOrphans implements storage.Log.
+func (l *Log) DeleteOrphans(epoch uint64) error {
+	return l.releaseOrphans(epoch, l.directory.removeDurably)
+}
+
+// SetOrphansAside implements storage.Log.
+func (l *Log) SetOrphansAside(epoch uint64) error {
+	return l.releaseOrphans(epoch, l.options.SetAside)
+}
+
+func (l *Log) releaseOrphans(epoch uint64, release func(path string) error) error {
+	orphan := l.orphans[epoch]
+	if l.failure != nil || orphan == nil {
+		return l.failure
+	}
+	l.mutex.Lock()
+	delete(l.orphans, epoch)
+	l.generation++
+	l.mutex.Unlock()
+	return l.recordFailure("release orphans of", release(orphan.path))
+}
+
+// saveOrphans adds the log's frames from index on, whose epoch is in epochs, to their orphan logs.
+func (l *Log) saveOrphans(index uint64, epochs []uint64) error {
+	for _, epoch := range slices.Compact(slices.Sorted(slices.Values(epochs))) {
+		found := false
+		err := l.scanFrames(l.findSegment, index, func(frame *logentry.Frame) bool {
+			index, found = frame.FirstIndex, frame.Epoch == epoch
+			return frame.Epoch < epoch
+		})
+		if err == nil && found {
+			err = l.rewriteOrphans(epoch, index)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// rewriteOrphans replaces epoch's orphan log by a file with a higher sequence, which also holds the
+// log's frames of that epoch from firstIndex on.
+func (l *Log) rewriteOrphans(epoch, firstIndex uint64) error {
+	orphan, err := l.writeOrphans(epoch, func(w *fileWriter) {
+		w.copyFrames(l.newOrphanFinder(epoch), 0, firstIndex)
+		w.copyFrames(l.findSegment, firstIndex, math.MaxUint64)
+		w.copyFrames(l.newOrphanFinder(epoch), w.target.last.Index+1, math.MaxUint64)
+	})
+	if err != nil {
+		return err
+	}
+	return l.installOrphans(orphan)
+}
+
+// writeOrphans creates an orphan log with the next sequence, from the frames of epoch that fill copies.
+func (l *Log) writeOrphans(epoch uint64, fill func(*fileWriter)) (*segment, error) {
+	l.lastOrphanSequence++
+	target := &segment{fileHeader: fileHeader{sequence: l.lastOrphanSequence, salt: rand.Uint64(), end: blockBytes}}
+	return target, l.writeFile(target, orphanExtension, func(w *fileWriter) {
+		w.epoch = epoch
+		fill(w)
+	})
+}
+
+// installOrphans makes orphan the orphan log of its epoch, and removes the file that it supersedes.
+func (l *Log) installOrphans(orphan *segment) error {
+	l.mutex.Lock()
+	previous := l.orphans[orphan.last.Epoch]
+	l.orphans[orphan.last.Epoch] = orphan
+	l.generation++
+	l.mutex.Unlock()
+	if previous == nil {
+		return nil
+	}
+	return l.directory.removeDurably(previous.path)
+}

@@ -1,0 +1,77 @@
+package historycheck
+
+import (
+	"math"
+	"sync"
+	"time"
+)
+
+// epochSpan says what the receipts of one epoch prove about it.
+type epochSpan struct {
+	// The epoch had started at startedBy, and had not ended at activeAt. Both are 0 without evidence.
+	startedBy, activeAt time.Duration
+	// leader is named by a receipt that cannot have been inherited. It is valid if hasLeader is set.
+	leader    uint8
+	hasLeader bool
+}
+
+// epochSpans is keyed by epoch, which is large in a restored cluster. An epoch without receipts is absent.
+type epochSpans map[uint64]epochSpan
+
+func readEpochSpans(directory string, environment *Environment) (spans epochSpans, err error) {
+	spans = epochSpans{}
+	var mutex sync.Mutex
+	err = visitShards(func(shard int) error {
+		return readBatches(directory, shard, func(batch []Record) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			for i := range batch {
+				if r := &batch[i]; r.Kind.IsWrite() && r.Result == OK {
+					environment.backdateAttempt(r)
+					span := spans[r.Position.Epoch]
+					span.addReceipt(r, environment.mayBeInherited(r))
+					spans[r.Position.Epoch] = span
+				}
+			}
+		})
+	})
+	return spans, err
+}
+
+func (s *epochSpan) addReceipt(r *Record, mayBeInherited bool) {
+	if s.startedBy == 0 || r.End < s.startedBy {
+		s.startedBy = r.End
+	}
+	if r.Attempt == 0 {
+		s.activeAt = max(s.activeAt, r.Start)
+	}
+	if !mayBeInherited {
+		s.leader, s.hasLeader = r.Leader, true
+	}
+}
+
+func (s epochSpans) getSpan(epoch uint64) epochSpan { return s[epoch] }
+
+// findEpochRange bounds the epochs that were current between start and end.
+func (s epochSpans) findEpochRange(start, end time.Duration) (first, last uint64) {
+	last = math.MaxUint64
+	for epoch, span := range s {
+		if span.startedBy != 0 && span.startedBy < start {
+			first = max(first, epoch)
+		}
+		if span.activeAt > end {
+			last = min(last, epoch)
+		}
+	}
+	return first, last
+}
+
+// mayHaveLed reports whether node can be the leader of an epoch in [first, last].
+func (s epochSpans) mayHaveLed(node uint8, first, last uint64) bool {
+	for epoch := first; epoch <= last; epoch++ {
+		if span := s.getSpan(epoch); !span.hasLeader || span.leader == node {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,86 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/logentry"
+	"github.com/tervola/quorate/internal/metadata"
+)
+
+// checkDurability checks P1 and P5: an acknowledged write is missing only if destroyed disks alone met
+// the rule of each of its receipts, and the loss records name exactly the missing writes.
+func (o *oracle) checkDurability() {
+	for _, write := range o.writeList {
+		switch {
+		case write.isEffective():
+			if o.isNamedByLossRecord(write) {
+				o.fail(CheckerLossRecord, "a loss record in %+v names the write at %v, which took effect", o.state.Losses, write.version)
+			}
+			if write.wasMerged && len(write.receipts) > 0 {
+				o.countEvent("acknowledged_write_merged")
+			}
+		case len(write.receipts) > 0 && !write.isUndecided:
+			o.checkLostWrite(write)
+		}
+	}
+}
+
+func (o *oracle) checkLossIsPermitted(write *loggedWrite) {
+	for _, receipt := range write.receipts {
+		if !receipt.context.canMinorityMeet(receipt.rule, o.getUnavailableHolders(write)) {
+			o.fail(CheckerDurability, "the write at %v, acknowledged by %s under %s, is lost; of its holders %b, only %b lost their disks",
+				write.version, receipt.context.leader, receipt.rule, write.holders, write.lostHolders)
+		}
+	}
+}
+
+func (o *oracle) checkLostWrite(write *loggedWrite) {
+	o.checkLossIsPermitted(write)
+	if !o.isLossExplained(write) {
+		o.fail(CheckerLossRecord, "no loss record in %+v names the lost write at %v", o.state.Losses, write.version)
+	}
+	if !write.wasRolledBack {
+		o.checkLossWasUnavoidable(write)
+	}
+	o.countEvent("acknowledged_write_lost_with_its_disks")
+}
+
+// getUnavailableHolders returns the holders whose copy of write is destroyed, unusable or given up.
+func (o *oracle) getUnavailableHolders(write *loggedWrite) api.NodeSet {
+	return write.lostHolders | write.blockedHolders | write.holders&o.getDeclaredNodes()
+}
+
+func (o *oracle) getDeclaredNodes() api.NodeSet {
+	return newNodeSet(slices.DeleteFunc(slices.Clone(o.nodes), func(n *node) bool { return !n.isDeclaredLost })...)
+}
+
+// checkLossWasUnavoidable checks that an operator gave up a holder of write, and that no node has deleted its copy.
+func (o *oracle) checkLossWasUnavoidable(write *loggedWrite) {
+	if write.holders&o.getDeclaredNodes() == 0 {
+		o.fail(CheckerDurability, "the write at %v is lost, but none of its holders %b was declared lost", write.version, write.holders)
+	}
+	for _, n := range o.listMembers(func(n *node) bool { return (write.originalHolders &^ write.lostHolders).Contains(n.index) }) {
+		if n.unmountedDisk == nil && !n.disk.holdsWrite(write.version) {
+			o.fail(CheckerDurability, "%s has deleted its copy of the lost write at %v", n, write.version)
+		}
+		o.countEvent("lost_write_kept_for_operator")
+	}
+}
+
+// isLossExplained excuses a missing loss record after a rollback: no node can report a write of which no trace remains.
+func (o *oracle) isLossExplained(write *loggedWrite) bool {
+	return o.isNamedByLossRecord(write) || write.wasRolledBack && !write.isRollbackTraced
+}
+
+func (o *oracle) isNamedByLossRecord(write *loggedWrite) bool {
+	return slices.ContainsFunc(o.state.Losses, func(loss metadata.Loss) bool {
+		return loss.Epoch == write.version.Epoch && loss.AfterIndex < write.version.Index &&
+			slices.ContainsFunc(write.entry.Writes, func(keyWrite logentry.Write) bool { return slices.Contains(loss.Tables, keyWrite.Table) })
+	})
+}
+
+// isPermittedLoss reports whether write may have committed, and been read, before P5 allowed its loss.
+func (o *oracle) isPermittedLoss(write *loggedWrite) bool {
+	return write != nil && !write.isEffective() && o.getUnavailableHolders(write) != 0 && o.isLossExplained(write)
+}

@@ -1,0 +1,152 @@
+// Command mutate removes each safeguard of the protocol in turn, and prints a Markdown table of the
+// simulator checks that notice. It builds with `go -overlay`, so no source file changes. Run it from the
+// root of the repository.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/tervola/quorate/internal/verify/sim"
+)
+
+const (
+	maxListedTests = 4
+	// memoryLimiter runs a program with at most 4 GiB. Mutated code can allocate without bound inside one call.
+	memoryLimiter = `sh -c 'ulimit -d 4194304 && GOMEMLIMIT=2GiB exec "$0" "$@"'`
+)
+
+var (
+	seedCount   = flag.Int("count", 3000, "most seeds to run for one safeguard")
+	workerCount = flag.Int("parallel", runtime.GOMAXPROCS(0), "number of seeds that run at a time")
+	namePattern = flag.String("run", "", "regular expression that selects safeguards by name")
+)
+
+func main() {
+	flag.Parse()
+	log.SetFlags(0)
+	pattern, err := regexp.Compile(*namePattern)
+	if err != nil {
+		log.Fatalf("invalid -run: %v", err)
+	}
+	if err := checkUnmodified(context.Background()); err != nil {
+		log.Fatal(err)
+	}
+	fmt.Println("| Safeguard removed | File | First failing seed | Checker | Failing directed tests |\n|---|---|---|---|---|")
+	var problems []error
+	for _, m := range mutations {
+		if pattern.MatchString(m.name) {
+			if err := m.printDetection(context.Background()); err != nil {
+				problems = append(problems, fmt.Errorf("%s: %w", m.name, err))
+			}
+		}
+	}
+	if err := errors.Join(problems...); err != nil {
+		log.Fatal(err)
+	}
+}
+
+// checkUnmodified returns an error if the code fails without any mutation, since every row would then mislead.
+func checkUnmodified(ctx context.Context) error {
+	failedSeeds, failedTests, err := runChecks(ctx, "")
+	if len(failedSeeds)+len(failedTests) > 0 {
+		return fmt.Errorf("the unmodified code fails %d seeds and the tests %v", len(failedSeeds), failedTests)
+	}
+	return err
+}
+
+func runChecks(ctx context.Context, overlayPath string) (failedSeeds []sim.Result, failedTests []string, err error) {
+	if failedSeeds, err = runSeeds(ctx, overlayPath); err == nil {
+		failedTests, err = runDirectedTests(ctx, overlayPath)
+	}
+	return failedSeeds, failedTests, err
+}
+
+// printDetection prints one row, and returns an error if the mutation does not apply or nothing detects it.
+func (m mutation) printDetection(ctx context.Context) (err error) {
+	directory, err := os.MkdirTemp("", "quorate-mutation-")
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
+	overlayPath, err := m.writeOverlay(directory)
+	if err != nil {
+		return err
+	}
+	failedSeeds, failedTests, err := runChecks(ctx, overlayPath)
+	if err != nil {
+		return err
+	}
+	detection := fmt.Sprintf("none of %d | ", *seedCount)
+	if len(failedSeeds) > 0 {
+		detection = fmt.Sprintf("%d | `%s`", failedSeeds[0].Seed, failedSeeds[0].Failure.Checker)
+	}
+	if extraCount := len(failedTests) - maxListedTests; extraCount > 0 {
+		failedTests = append(failedTests[:maxListedTests], fmt.Sprint(extraCount, " more"))
+	}
+	fmt.Printf("| `%s` | `%s` | %s | %s |\n", m.name, m.file, detection, strings.Join(failedTests, ", "))
+	if len(failedSeeds)+len(failedTests) == 0 {
+		return errors.New("neither a seed nor a directed test fails")
+	}
+	return nil
+}
+
+func (m mutation) writeOverlay(directory string) (overlayPath string, err error) {
+	sourcePath := filepath.Join("internal", m.file)
+	source, err := os.ReadFile(sourcePath)
+	if err != nil {
+		return "", err
+	}
+	if count := strings.Count(string(source), m.original); count != 1 {
+		return "", fmt.Errorf("%s contains %q %d times, expected once; update mutations.go", sourcePath, m.original, count)
+	}
+	mutatedPath, overlayPath := filepath.Join(directory, "mutated.go"), filepath.Join(directory, "overlay.json")
+	mutated := strings.Replace(string(source), m.original, m.replacement, 1)
+	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{sourcePath: mutatedPath}})
+	return overlayPath, errors.Join(err, os.WriteFile(mutatedPath, []byte(mutated), 0o600), os.WriteFile(overlayPath, overlay, 0o600))
+}
+
+// runGo returns the standard output of a go command. An error includes its standard error.
+func runGo(ctx context.Context, arguments ...string) ([]byte, error) {
+	output, err := exec.CommandContext(ctx, "go", arguments...).Output()
+	if exitError, ok := errors.AsType[*exec.ExitError](err); ok {
+		err = fmt.Errorf("go %s: %w: %s", arguments[0], err, exitError.Stderr)
+	}
+	return output, err
+}
+
+func runSeeds(ctx context.Context, overlayPath string) (failed []sim.Result, err error) {
+	output, runErr := runGo(ctx, "run", "-exec", memoryLimiter, "-overlay", overlayPath, "./internal/verify/sim/cmd/simulate",
+		"-json", "-max-failures", "1", "-count", strconv.Itoa(*seedCount), "-parallel", strconv.Itoa(*workerCount))
+	var summary sim.Summary
+	if err := json.Unmarshal(output, &summary); err != nil {
+		return nil, errors.Join(runErr, err)
+	}
+	return summary.Failed, nil
+}
+
+var failedTestPattern = regexp.MustCompile(`(?m)^--- FAIL: Test(Case\d+|\w+)`)
+
+func runDirectedTests(ctx context.Context, overlayPath string) (failed []string, err error) {
+	// One test for each core would exceed the memory limit on a large machine.
+	output, err := runGo(ctx, "test", "-exec", memoryLimiter, "-overlay", overlayPath, "-vet=off", "-skip", "Seed",
+		"-parallel", "4", "./internal/verify/sim", "./internal/control", "./internal/metadata",
+		"./internal/engine", "./internal/engine/txn")
+	for _, match := range failedTestPattern.FindAllSubmatch(output, -1) {
+		failed, err = append(failed, string(match[1])), nil
+	}
+	slices.Sort(failed)
+	return failed, err
+}

@@ -1,0 +1,61 @@
+package sim
+
+import (
+	"errors"
+
+	"github.com/tervola/quorate/internal/codec/logentry"
+	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/node/repair"
+	"github.com/tervola/quorate/internal/storage/kvstore"
+)
+
+// disk holds everything that survives a node's crash.
+type disk struct {
+	control *control.MemoryDisk
+	log     *modelLog
+	store   *kvstore.MemoryDisk
+	lineage repair.Lineage
+	// rejected is immutable, like intactIncarnations.
+	rejected []rejectedFiles
+	// intactIncarnations holds the replaced incarnations of which no fault has taken any entry from this disk.
+	intactIncarnations []uint64
+}
+
+func newDisk(n *node) *disk {
+	storeDisk := kvstore.NewMemoryDisk()
+	storeDisk.RequestIDRetention = n.simulation.config.getRequestIDRetention()
+	storeDisk.RequestIDMemoryBytes = n.simulation.config.requestIDMemoryBytes
+	return &disk{control: control.NewMemoryDisk(), log: &modelLog{node: n, orphans: map[uint64][]logentry.Frame{}}, store: storeDisk}
+}
+
+func (d *disk) clone() (*disk, error) {
+	storeImage, err := d.store.Clone()
+	image := *d
+	image.control, image.log, image.store = d.control.Clone(), d.log.clone(), storeImage
+	return &image, err
+}
+
+// observedStore shows every apply to the oracle, and flushes the store at seeded times.
+type observedStore struct {
+	*kvstore.Store
+	node *node
+}
+
+func (o observedStore) Apply(frames []logentry.Frame, aborted []uint64) error {
+	o.node.simulation.oracle.observeApply(o.node, o.GetApplied(), frames, aborted)
+	return errors.Join(o.Store.Apply(frames, aborted), o.flushWithProbability(0.01))
+}
+
+func (o observedStore) GetFlushedIndex() (uint64, error) {
+	if err := o.flushWithProbability(0.6); err != nil {
+		return 0, err
+	}
+	return o.Store.GetFlushedIndex()
+}
+
+func (o observedStore) flushWithProbability(probability float64) error {
+	if o.node.simulation.random.drawBool(probability) {
+		return o.Flush()
+	}
+	return nil
+}

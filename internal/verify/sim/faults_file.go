@@ -1,0 +1,196 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/logentry"
+	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
+)
+
+// injectFileFault stops a node, applies damage, and restarts the node later. Damage to one file may cost the
+// incarnation, so it needs the margin of a wipe. It prefers a node that a fence awaits to target, since that
+// node's files may be the only copy of acknowledged writes.
+func (f *faultInjector) injectFileFault(target *node, damage func(*node)) {
+	awaited := f.drawMember(func(n *node) bool {
+		return slices.ContainsFunc(f.state.Fences, func(fence metadata.Fence) bool {
+			return fence.GetEligible().Contains(n.slot)
+		})
+	})
+	if awaited != nil && f.random.drawBool(0.7) {
+		target = awaited
+	}
+	f.damageFiles(target, damage)
+}
+
+func (f *faultInjector) damageFiles(target *node, damage func(*node)) {
+	if target.isDataNode() && target.unmountedDisk == nil && !target.hasOldDisk && f.toleratesLoss(target, nil) {
+		target.kill()
+		damage(target)
+		f.scheduleRepair(target.start)
+	}
+}
+
+func newFileFault(damage func(*node)) func(*faultInjector, *node) {
+	return func(f *faultInjector, target *node) { f.injectFileFault(target, damage) }
+}
+
+func (n *node) damageStore() {
+	n.markIntact()
+	n.repairDisk(fileDamage{isStoreDamaged: true})
+}
+
+func (n *node) damageControlRecord() {
+	n.markIntact()
+	n.repairDisk(fileDamage{isControlDamaged: true})
+}
+
+// damageSegment makes consecutive frames unreadable, often among the last few.
+func (n *node) damageSegment() {
+	random, frameCount := n.simulation.random, len(n.disk.log.frames)
+	if frameCount == 0 {
+		return
+	}
+	start := frameCount - 1 - random.IntN(min(frameCount, drawElement(random, 4, frameCount)))
+	n.destroyFrames(start, start+1+random.IntN(min(frameCount-start, drawElement(random, 2, frameCount))))
+}
+
+// destroyFrames makes the log's frames at the offsets [start, end) unreadable.
+func (n *node) destroyFrames(start, end int) {
+	frames := n.disk.log.frames
+	// The frames after a gap stay on the disk, but cannot be merged.
+	n.recordFrameLoss(frames[start:end], frames[start:])
+	n.repairDisk(fileDamage{holeStart: start, holeEnd: end})
+}
+
+// damageNextOrphanLog waits for an orphan log, since most last only for milliseconds.
+func (f *faultInjector) damageNextOrphanLog(*node) {
+	target := f.drawMember(func(n *node) bool { return len(n.disk.log.orphans) > 0 })
+	switch {
+	case f.isStopped:
+	case target == nil:
+		f.schedule(2*time.Millisecond, func() { f.damageNextOrphanLog(nil) })
+	default:
+		f.damageFiles(target, (*node).damageOrphanLog)
+	}
+}
+
+// damageOrphanLog truncates an orphan log, which the server notices, or deletes one, which only the stamp reveals.
+func (n *node) damageOrphanLog() {
+	s, orphans := n.simulation, n.disk.log.orphans
+	if len(orphans) == 0 {
+		return
+	}
+	epoch := drawElement(s.random, slices.Sorted(maps.Keys(orphans))...)
+	frames, keptCount := orphans[epoch], s.random.IntN(len(orphans[epoch]))
+	if s.random.drawBool(0.5) {
+		n.deleteOrphanLog(epoch)
+		return
+	}
+	n.recordFrameLoss(frames[keptCount:], frames[keptCount:])
+	orphans[epoch] = frames[:keptCount]
+	if keptCount == 0 {
+		delete(orphans, epoch)
+	}
+	n.repairDisk(fileDamage{areOrphansLost: true})
+}
+
+func (n *node) deleteOrphanLog(epoch uint64) {
+	s, d := n.simulation, n.disk
+	info, err := control.ReadDisk(d.control)
+	// The server compares the files of a node that has no stamp yet with their lineage, before the disk check.
+	if !s.checkError("read the disk of "+n.name, err) || info == nil || info.State == nil {
+		return
+	}
+	s.countEvent("orphan_log_removed")
+	frames := d.log.orphans[epoch]
+	n.recordFrameLoss(frames, frames)
+	delete(d.log.orphans, epoch)
+	if slices.Contains(info.State.ListOrphanEpochs(), epoch) && !n.endsEpochAtOrAfter(frames[len(frames)-1].Last()) {
+		n.hasOldDisk = true
+		n.recordIncarnationLoss()
+	}
+}
+
+// endsEpochAtOrAfter reports whether the store, or the log beyond it, reaches position within its epoch. That is so
+// after a crash during a truncation, and for entries that were saved as orphans and then fetched again.
+func (n *node) endsEpochAtOrAfter(position api.Position) bool {
+	data, err := n.disk.store.Open()
+	if !n.simulation.checkError("open the store of "+n.name, err) {
+		return false
+	}
+	applied := data.GetApplied()
+	reaches := func(end api.Position) bool { return end.Epoch == position.Epoch && !end.Less(position) }
+	return reaches(applied) || slices.ContainsFunc(n.disk.log.frames, func(frame logentry.Frame) bool {
+		return frame.LastIndex > applied.Index && reaches(frame.Last())
+	})
+}
+
+// recordFrameLoss records that destroyed is gone from the node's disk, and that it cannot offer unusable.
+func (n *node) recordFrameLoss(destroyed, unusable []logentry.Frame) {
+	n.disk.intactIncarnations = nil
+	for _, write := range n.simulation.oracle.writeList {
+		if containsPosition(unusable, write.version) {
+			write.blockedHolders = write.blockedHolders.With(n.index)
+		}
+		if containsPosition(destroyed, write.version) {
+			write.lostHolders = write.lostHolders.With(n.index)
+		}
+	}
+}
+
+// markIntact records that the disk has everything that its incarnation has confirmed.
+func (n *node) markIntact() {
+	const maxCount = 4 // Well below what repair.Lineage remembers.
+	info, err := control.ReadDisk(n.disk.control)
+	if n.simulation.checkError("read the disk of "+n.name, err) && info != nil {
+		marks := append(slices.Clip(n.disk.intactIncarnations), info.Incarnation)
+		n.disk.intactIncarnations = marks[max(len(marks)-maxCount, 0):]
+	}
+}
+
+// loseMount starts a node on an empty directory, and returns its disk some time after it has rejoined.
+func (f *faultInjector) loseMount(target *node) {
+	f.injectFileFault(target, func(n *node) {
+		n.unmountDisk()
+		f.scheduleRepair(func() { f.returnDisk(n) })
+	})
+}
+
+func (f *faultInjector) returnDisk(n *node) {
+	switch member := n.getMember(); {
+	case f.isStopped || member == nil || n.hasOldDisk:
+		// The disk never returns, or an image has taken its place.
+		n.unmountedDisk = nil
+		f.oracle.recordDiskLoss(n)
+	case member.Incarnation > n.lostIncarnation && f.toleratesLoss(n, nil):
+		n.mountDisk()
+		f.scheduleRepair(n.start)
+	default:
+		f.schedule(50*time.Millisecond, func() { f.returnDisk(n) })
+	}
+}
+
+// unmountDisk leaves the stopped node an empty directory.
+func (n *node) unmountDisk() {
+	n.markIntact()
+	n.recordIncarnationLoss()
+	n.unmountedDisk, n.disk = n.disk, newDisk(n)
+}
+
+// mountDisk puts the node's disk back, which hides the directory of the interim incarnation for good.
+func (n *node) mountDisk() {
+	n.kill()
+	n.simulation.tracef("fault: the disk of %s returns", n)
+	n.simulation.countEvent("disk_returned")
+	n.recordIncarnationLoss()
+	n.disk, n.unmountedDisk, n.hasOldDisk, n.isRolledBack = n.unmountedDisk, nil, true, false
+	for _, write := range n.simulation.oracle.writeList {
+		if write.holders.Contains(n.index) && !n.disk.holdsWrite(write.version) {
+			write.lostHolders = write.lostHolders.With(n.index)
+		}
+	}
+}

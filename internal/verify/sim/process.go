@@ -1,0 +1,211 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/gammazero/deque"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/wire"
+	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/engine"
+	"github.com/tervola/quorate/internal/gateway"
+	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/storage/kvstore"
+)
+
+// process is one run of a node: the production state machines, connected as the server connects them.
+type process struct {
+	workQueues
+	simulation *simulation
+	node       *node
+	// view is the last one that the control plane has published.
+	view metadata.View
+	// peers maps the slots of this process's roster to nodes.
+	peers         [api.MaxMembers]*node
+	transmissions deque.Deque[transmission]
+
+	hosts                                []*machineHost
+	controlHost, engineHost, gatewayHost *machineHost
+	control                              *control.Node
+	// engine, gateway and store are nil on a witness.
+	engine  *engine.Engine
+	gateway *gateway.Gateway
+	store   *kvstore.Store
+	// preparedAt is when the last request batch reaches the engine.
+	preparedAt time.Duration
+
+	// engineView is the engine's last view, and engineStates holds each State that it has had.
+	engineView   metadata.View
+	engineStates []timedState
+	offers       offerLog
+	// lastReport is the engine's last LogReport, which the control plane may not have received; nil before the first.
+	lastReport *metadata.LogReport
+	// calls holds the unanswered client calls.
+	calls   []*call
+	sockets sockets
+
+	isStopped, hasLostSendBuffers bool
+}
+
+type timedState struct {
+	since time.Duration
+	state *metadata.State
+}
+
+func startProcess(n *node) (p *process, err error) {
+	s := n.simulation
+	p = &process{simulation: s, node: n}
+	p.controlHost = p.addHost()
+	config := control.Config{
+		Host: p.controlHost, Disk: n.disk.control, Name: n.name, Join: new(s.state.GetRoster()), Seed: s.random.Uint64(),
+		OnView: p.publishView, OnRoster: p.setRoster, OnDiskRejected: n.handleDiskRejection,
+		Options: s.config.control, DamagedIncarnation: n.disk.lineage.DamagedIncarnation,
+		InheritedStamp: n.disk.lineage.GetLastStamp(),
+	}
+	if n.isDataNode() {
+		if err = p.openDataPlane(); err != nil {
+			return nil, err
+		}
+		config.Extent = p.engine.GetExtent()
+	}
+	p.control, err = control.New(config)
+	p.controlHost.machine = p.control
+	p.setAllPaused(false)
+	return p, err
+}
+
+func (p *process) addHost() *machineHost {
+	h := &machineHost{process: p}
+	p.hosts = append(p.hosts, h)
+	return h
+}
+
+func (p *process) openDataPlane() (err error) {
+	if p.store, err = p.node.disk.store.Open(); err != nil {
+		return err
+	}
+	p.engineHost, p.gatewayHost = p.addHost(), p.addHost()
+	p.gateway = gateway.New(gateway.Config{
+		Host: p.gatewayHost, Store: p.store, ReadLocal: p.readLocal, IDKey: api.HashRequestID(wire.AppendUint(nil, p.simulation.random.Uint64())),
+		OnContactGap: p.closeSockets, Options: p.simulation.config.gateway,
+	})
+	p.engine, err = engine.New(engine.Config{
+		Host: p.engineHost, Link: controlLink{p}, Log: p.node.disk.log, Store: observedStore{p.store, p.node},
+		Options: p.simulation.config.engine, InheritedStamps: p.node.disk.lineage.Stamps,
+	})
+	p.engineHost.machine, p.gatewayHost.machine = p.engine, p.gateway
+	return err
+}
+
+func (p *process) setRoster(roster metadata.Roster) {
+	for _, member := range roster.Members {
+		// The roster may be the first sign of an added member.
+		if p.peers[member.ID] = p.simulation.findNode(member.Name); p.peers[member.ID] == nil {
+			p.peers[member.ID] = p.simulation.addNode(&member)
+		}
+	}
+}
+
+func (p *process) publishView(view metadata.View) {
+	if view.LatestState != p.view.LatestState {
+		p.simulation.oracle.checkControlState(p.node, view.LatestState)
+	}
+	p.view = view
+	p.node.rolledBackWrites, p.node.isRollbackEvident = nil, false
+	p.node.disk.releaseRejectedFiles(&view)
+	p.simulation.observeState(view.LatestState)
+	if p.node.isWitness {
+		p.node.isRolledBack = false
+		return
+	}
+	p.gatewayHost.post(func() { p.gateway.SetView(view.GetRoutingView()) })
+	p.engineHost.post(func() {
+		if view.State != p.engineView.State {
+			p.engineStates = append(p.engineStates, timedState{p.simulation.now, view.State})
+		}
+		p.engineView = view
+		p.engine.SetView(view)
+		p.simulation.oracle.checkSingleLease(p)
+	})
+}
+
+func (p *process) readLocal(request *api.Request, done func(api.Response, bool)) {
+	p.engineHost.post(func() {
+		p.engine.ReadLocal(request, func(response api.Response, served bool) {
+			if served {
+				p.simulation.countEvent("local_read_served")
+			}
+			p.gatewayHost.post(func() { done(response, served) })
+		})
+	})
+}
+
+func (p *process) receive(sender *node, channel host.Channel, payload []byte) {
+	// The transport refuses a peer that the roster lacks. A server without a controller asks the nodes in
+	// its configuration file for their rosters.
+	if p.peers[sender.slot] != sender {
+		if sender.isRunning() && p.control.GetController() == api.NoNode {
+			roster := sender.process.control.GetRoster()
+			p.controlHost.post(func() { p.control.OfferRoster(roster) })
+		}
+		return
+	}
+	var h *machineHost
+	switch channel {
+	case host.ChannelControl:
+		h = p.controlHost
+	case host.ChannelReply:
+		h = p.gatewayHost
+	default:
+		h = p.engineHost
+	}
+	if h != nil && channel == host.ChannelRequest {
+		p.receiveRequests(sender, payload)
+	} else if h != nil {
+		h.post(func() {
+			h.machine.Receive(sender.slot, channel, payload)
+			if channel == host.ChannelMerge {
+				p.observeOffer(sender, payload)
+			}
+		})
+	}
+}
+
+func (p *process) setAllPaused(isPaused bool) {
+	for _, h := range p.hosts {
+		h.setPaused(isPaused)
+	}
+}
+
+// stop abandons the machines. A change to the log that is in progress takes effect in part.
+func (p *process) stop() {
+	p.isStopped, p.hasLostSendBuffers = true, p.simulation.random.drawBool(0.5)
+	if jobs, log := p.serial[host.QueueLog], p.node.disk.log; len(jobs) > 0 && jobs[0].work != nil {
+		p.simulation.countEvent("log_operation_interrupted")
+		log.isCrashing = true
+		jobs[0].work()
+		log.isCrashing = false
+	}
+}
+
+// controlLink implements control.Link across the two machines' inboxes.
+type controlLink struct{ *process }
+
+func (l controlLink) ReportLog(report metadata.LogReport) {
+	l.node.isRolledBack = l.node.isRolledBack && !report.IsComplete
+	l.lastReport = &report
+	l.controlHost.post(func() { l.control.ReportLog(report) })
+}
+
+func (l controlLink) ProposeAsLeader(command metadata.LeaderCommand) {
+	l.checkLiftAgainstOffers(&command)
+	l.controlHost.post(func() { l.control.ProposeAsLeader(command) })
+}
+
+func (l controlLink) ConfirmEpoch() { l.controlHost.post(l.control.ConfirmEpoch) }
+
+func (l controlLink) Resign(epoch uint64, successor api.NodeID) {
+	l.controlHost.post(func() { l.control.Resign(epoch, successor) })
+}

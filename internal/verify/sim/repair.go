@@ -1,0 +1,161 @@
+package sim
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/logentry"
+	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/node/repair"
+	"github.com/tervola/quorate/internal/storage"
+)
+
+// fileDamage is what the server's examination of a stopped node's files would find.
+type fileDamage struct {
+	// rejection is as in repair.Findings.
+	rejection                        error
+	isControlDamaged, isStoreDamaged bool
+	// The log's frames at the offsets [holeStart, holeEnd) are unreadable.
+	holeStart, holeEnd int
+	areOrphansLost     bool
+}
+
+// rejectedFiles models one rejected-TIME directory. It is immutable.
+type rejectedFiles struct {
+	frames   []logentry.Frame
+	unmerged repair.EpochRange
+}
+
+// repairDisk carries out the production policy's plan for the stopped node.
+func (n *node) repairDisk(damage fileDamage) {
+	s, d := n.simulation, n.disk
+	info, err := control.ReadDisk(d.control)
+	data, storeErr := d.store.Open()
+	if !s.checkError("read the disk of "+n.name, errors.Join(err, storeErr)) {
+		return
+	}
+	survey, runs := d.log.survey(damage)
+	plan := repair.Decide(&repair.Findings{
+		Rejection: damage.rejection, Control: info, IsControlDamaged: damage.isControlDamaged,
+		Applied: data.GetApplied(), IsStoreDamaged: damage.isStoreDamaged, Log: survey, Lineage: d.lineage,
+	})
+	s.tracef("%s: repair %+v", n, plan)
+	if plan.StartsIncarnation {
+		maps.DeleteFunc(n.vanishedWrites, func(_ *loggedWrite, incarnation uint64) bool {
+			return info != nil && incarnation == info.Incarnation
+		})
+		d.lineage, d.control = plan.Lineage, control.NewMemoryDisk()
+		n.recordIncarnationLoss()
+	}
+	if damage.isStoreDamaged {
+		d.store = newDisk(n).store
+	}
+	setAside := d.log.repair(plan.Log, survey, runs)
+	d.rejected = append(slices.Clip(d.rejected), rejectedFiles{setAside, plan.Unmerged})
+	switch {
+	case !plan.StartsIncarnation:
+		s.countEvent("disk_repaired_in_place")
+	case len(plan.Lineage.Stamps) > 0:
+		s.countEvent("whole_log_inherited")
+	default:
+		s.countEvent("part_of_log_inherited")
+	}
+}
+
+func (n *node) repairRejectedDisk(reason error) {
+	if !errors.Is(reason, control.ErrReplaced) {
+		n.disk.intactIncarnations = nil
+	}
+	n.hasOldDisk, n.isRolledBack = false, false
+	// Any disk of a replaced incarnation is rejected, so that rejection alone does not reveal a rollback.
+	if !errors.Is(reason, control.ErrReplaced) || n.isRollbackEvident {
+		n.recordNoticedRollback(reason)
+	}
+	n.rolledBackWrites, n.isRollbackEvident = nil, false
+	n.repairDisk(fileDamage{rejection: reason})
+}
+
+// recordIncarnationLoss records that the current incarnation will not run again.
+func (n *node) recordIncarnationLoss() {
+	if member := n.getMember(); member != nil {
+		n.lostIncarnation = member.Incarnation
+	}
+}
+
+// releaseRejectedFiles deletes what the server would.
+func (d *disk) releaseRejectedFiles(view *metadata.View) {
+	if len(d.rejected) > 0 {
+		d.rejected = slices.DeleteFunc(slices.Clone(d.rejected), func(r rejectedFiles) bool {
+			return repair.IsReleased(r.unmerged, view)
+		})
+	}
+}
+
+// survey returns what wal.SurveyLog would, and the frames of each run.
+func (l *modelLog) survey(damage fileDamage) (survey storage.LogSurvey, runs [][]logentry.Frame) {
+	addRun := func(base api.Position, frames []logentry.Frame) {
+		run := storage.LogRun{Base: base}
+		if base == l.resetBase {
+			run.CommitIndex = base.Index
+		}
+		for i := range frames {
+			run.AddFrame(&frames[i].Header)
+		}
+		survey.Runs, runs = append(survey.Runs, run), append(runs, frames)
+	}
+	switch {
+	case damage.holeStart == damage.holeEnd:
+		addRun(l.base, l.frames)
+	case damage.holeEnd == len(l.frames):
+		addRun(l.base, l.frames[:damage.holeStart])
+		survey.IsEndLost = true
+	default:
+		addRun(l.base, l.frames[:damage.holeStart])
+		addRun(l.frames[damage.holeEnd-1].Last(), l.frames[damage.holeEnd:])
+	}
+	survey.AreOrphansLost = damage.areOrphansLost
+	for _, epoch := range slices.Sorted(maps.Keys(l.orphans)) {
+		survey.Orphans = append(survey.Orphans, l.orphans[epoch][len(l.orphans[epoch])-1].Last())
+	}
+	return survey, runs
+}
+
+// repair does what wal.Survey.Repair would, and returns the frames that it sets aside.
+func (l *modelLog) repair(plan storage.LogRepair, survey storage.LogSurvey, runs [][]logentry.Frame) []logentry.Frame {
+	var setAside []logentry.Frame
+	l.base, l.frames = plan.Applied, nil
+	for offset, frames := range runs {
+		if offset == plan.KeptRun {
+			l.base, l.frames = survey.Runs[offset].Base, slices.Clone(frames)
+			continue
+		}
+		setAside = append(setAside, frames...)
+		for _, frame := range frames {
+			if offset == plan.OrphanedRun && frame.LastIndex > survey.Runs[offset].GetOrphanBase() {
+				l.addOrphan(frame)
+			}
+		}
+	}
+	if plan.KeptRun == storage.NoRun {
+		l.resetBase = plan.Applied
+	}
+	return setAside
+}
+
+// holdsWrite reports whether any file of the disk has the entry at version.
+func (d *disk) holdsWrite(version api.Position) bool {
+	frames := slices.Concat(d.log.frames, d.log.orphans[version.Epoch], d.log.setAside)
+	for _, rejected := range d.rejected {
+		frames = append(frames, rejected.frames...)
+	}
+	return containsPosition(frames, version)
+}
+
+func containsPosition(frames []logentry.Frame, position api.Position) bool {
+	return slices.ContainsFunc(frames, func(frame logentry.Frame) bool {
+		return frame.Epoch == position.Epoch && frame.FirstIndex <= position.Index && position.Index <= frame.LastIndex
+	})
+}
