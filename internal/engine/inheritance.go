@@ -3,8 +3,8 @@ package engine
 import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/engine/commit"
+	"github.com/tervola/quorate/internal/engine/merge"
 	"github.com/tervola/quorate/internal/host"
-	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/storage"
 )
 
@@ -26,7 +26,7 @@ func (e *Engine) examineInheritance() {
 		if e.sender != sender || !host.CheckError(e.host, "read the inherited entries", err) {
 			return
 		}
-		e.inheritance, e.proofDeadline = inheritance, e.host.Now()+metadata.ProofTimeout
+		e.inheritance, e.proofDeadline = inheritance, e.host.Now()+merge.ProofTimeout
 		e.resolveInheritance(e.host.Now())
 	})
 }

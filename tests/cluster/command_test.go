@@ -22,7 +22,7 @@ func runFaultSuite(t *testing.T, flags string) (report faultsuite.Report, diagno
 	arguments := append([]string{
 		"fault-suite", "--json", "--no-limits", "--dir", t.TempDir(),
 	}, strings.Fields(flags)...)
-	command := exec.CommandContext(t.Context(), clustertest.GetExecutable(), arguments...)
+	command := exec.CommandContext(t.Context(), clustertest.GetProgram("quorate-verify"), arguments...)
 	var stderr bytes.Buffer
 	command.Stderr = &stderr
 	output, err := command.Output()

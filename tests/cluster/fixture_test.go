@@ -23,7 +23,7 @@ const (
 	pollInterval = 20 * time.Millisecond
 )
 
-func TestMain(m *testing.M) { os.Exit(clustertest.RunTests(m)) }
+func TestMain(m *testing.M) { os.Exit(clustertest.RunTests(m, "quorate-verify")) }
 
 type fixture struct {
 	*faultsuite.Run

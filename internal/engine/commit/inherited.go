@@ -5,6 +5,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/logentry"
+	"github.com/tervola/quorate/internal/engine/merge"
 	"github.com/tervola/quorate/internal/metadata"
 )
 
@@ -58,7 +59,7 @@ func (h *Inheritance) AddFrame(frame *logentry.Frame) error {
 		if inherited := &entries[offset]; inherited.NeedsDecision || len(inherited.Dependencies) > 0 {
 			h.candidates = append(h.candidates, inheritedEntry{
 				index: frame.FirstIndex + uint64(offset), dependencies: inherited.Dependencies, proof: inherited.Proof,
-				needsDecision: inherited.NeedsDecision, isFenced: h.fence != nil && h.fence.HasGrantFor(inherited),
+				needsDecision: inherited.NeedsDecision, isFenced: h.fence != nil && merge.HasGrantFor(h.fence, inherited),
 			})
 		}
 	}
@@ -75,7 +76,7 @@ func (h *Inheritance) UpdateLogs(getDurableIndex func(api.NodeID) uint64) {
 // HasPendingProof reports whether ListRevoked would abort a write that an uncertain reporter may have acknowledged.
 func (h *Inheritance) HasPendingProof() bool {
 	return slices.ContainsFunc(h.candidates, func(candidate inheritedEntry) bool {
-		_, isPending := metadata.EvaluateProof(candidate.proof, candidate.index, h.logs)
+		_, isPending := merge.EvaluateProof(candidate.proof, candidate.index, h.logs)
 		return isPending && !candidate.isFenced && !h.decided[candidate.index] && !h.skipped[candidate.index]
 	})
 }
@@ -83,7 +84,7 @@ func (h *Inheritance) HasPendingProof() bool {
 // ListRevoked returns the indexes to abort and those to suspend, each ascending.
 func (h *Inheritance) ListRevoked() (aborted, suspended []uint64) {
 	for _, candidate := range h.candidates {
-		isProven, _ := metadata.EvaluateProof(candidate.proof, candidate.index, h.logs)
+		isProven, _ := merge.EvaluateProof(candidate.proof, candidate.index, h.logs)
 		lacksDecision := candidate.needsDecision && !h.decided[candidate.index] && !isProven
 		switch {
 		case h.skipped[candidate.index]:

@@ -232,7 +232,7 @@ func (m *Merger) start(now host.Time, fence *metadata.Fence) {
 	if !hasResponsiveHolder {
 		return
 	}
-	j.proofDeadline = now + metadata.ProofTimeout
+	j.proofDeadline = now + ProofTimeout
 	j.lift = metadata.LiftFence{FenceEpoch: fence.Epoch, LostTables: lostTables}
 	m.job = j
 	var lastMerged uint64
@@ -257,7 +257,7 @@ func (m *Merger) start(now host.Time, fence *metadata.Fence) {
 func (m *Merger) hasPendingProof(j *job) bool {
 	logs := m.listLogs(j.fence)
 	return slices.ContainsFunc(j.intents, func(intent storage.Intent) bool {
-		_, isPending := metadata.EvaluateProof(intent.Entry.Proof, intent.Index, logs)
+		_, isPending := EvaluateProof(intent.Entry.Proof, intent.Index, logs)
 		return isPending && !j.decided[intent.Index]
 	})
 }

@@ -98,7 +98,7 @@ func (s *selector) convert(index uint64, orphan *logentry.Entry) *logentry.Entry
 
 // selectCopy returns a copy of the write at index if it may have committed, and otherwise nil.
 func (s *selector) selectCopy(kind logentry.Kind, index uint64, write *logentry.Entry) *logentry.Entry {
-	if s.aborted[index] || !s.fence.HasGrantFor(write) || s.lacksDecision(index, write) {
+	if s.aborted[index] || !HasGrantFor(s.fence, write) || s.lacksDecision(index, write) {
 		return nil
 	}
 	for _, dependency := range write.Dependencies {
@@ -115,6 +115,6 @@ func (s *selector) selectCopy(kind logentry.Kind, index uint64, write *logentry.
 // lacksDecision reports whether the write at index needs a decision that no acknowledgement can have rested on.
 func (s *selector) lacksDecision(index uint64, write *logentry.Entry) bool {
 	isIntact := func(keyWrite logentry.Write) bool { return !slices.Contains(s.lostTables, keyWrite.Table) }
-	isProven, _ := metadata.EvaluateProof(write.Proof, index, s.logs)
+	isProven, _ := EvaluateProof(write.Proof, index, s.logs)
 	return write.NeedsDecision && !s.decided[index] && !isProven && slices.ContainsFunc(write.Writes, isIntact)
 }

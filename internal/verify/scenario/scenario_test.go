@@ -19,7 +19,7 @@ import (
 	"github.com/tervola/quorate/internal/devtools/devcluster/clustertest"
 )
 
-func TestMain(m *testing.M) { os.Exit(clustertest.RunTests(m)) }
+func TestMain(m *testing.M) { os.Exit(clustertest.RunTests(m, "quorate-verify")) }
 
 func TestSwingingLagAlternatesPhasesOfOneToTenSeconds(t *testing.T) {
 	schedule := Schedule{Name: SwingingLag, HealthyDuration: 5 * time.Second, FaultDuration: 10 * time.Minute, Seed: 7}
@@ -76,7 +76,7 @@ func TestTimelineDrawsFailedWritesAndEscapesText(t *testing.T) {
 
 func TestCommandRecordsDegradeOfPausedReplica(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "timeline.svg")
-	command := exec.CommandContext(t.Context(), clustertest.GetExecutable(), "scenario", SlowReplica, "--fault", "pause replica",
+	command := exec.CommandContext(t.Context(), clustertest.GetProgram("quorate-verify"), "scenario", SlowReplica, "--fault", "pause replica",
 		"--groups", "a=3", "--exclude-gateway", "replica", "--rate", "200", "--connections", "10", "--keys", "1000",
 		"--healthy-duration", "1s", "--fault-duration", "3s", "--recovery-duration", "1s", "--json", "--quiet", "--output", path)
 	command.Stderr = t.Output()

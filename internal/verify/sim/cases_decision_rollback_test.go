@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/engine/merge"
 	"github.com/tervola/quorate/internal/host"
-	"github.com/tervola/quorate/internal/metadata"
 )
 
 var twoDataNodes = topology{2, 1, true}
@@ -68,7 +68,7 @@ func TestHalfGrantCommitsNoInheritedWriteBelowItsFloor(t *testing.T) {
 			s.killNodes("a1,b1")
 			s.startNodes("a1,b1")
 			s.waitForElection(2)
-			s.runFor(metadata.ProofTimeout + 100*time.Millisecond)
+			s.runFor(merge.ProofTimeout + 100*time.Millisecond)
 			s.network.removeAllFaults()
 			s.waitForLeader(2)
 			s.requireValue("bookings", "k", "")

@@ -15,7 +15,7 @@ func TestFixedSeedsPassAndReachRarePaths(t *testing.T) {
 	skippedCount := summary.Events["ended_without_log_grant"].SeedCount
 	assert.Equal(t, summary.SeedCount-skippedCount-len(summary.Failed), summary.FullyCheckedCount)
 	for _, result := range summary.Failed {
-		t.Errorf("%v\nreplay: go run ./internal/verify/sim/cmd/simulate -trace -seed %d", result.Failure, result.Seed)
+		t.Errorf("%v\nreplay: go run ./cmd/quorate-verify simulate --trace --seed %d", result.Failure, result.Seed)
 	}
 	expectedEvents := append([]string{
 		"acknowledged_write_merged", "acknowledged_write_lost_with_its_disks", "catch_up_from_disk", "source_changed",

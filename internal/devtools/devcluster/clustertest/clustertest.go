@@ -19,13 +19,18 @@ const maxLogTailBytes = 4 << 10
 
 var executable string
 
-// RunTests builds the quorate binary, runs the tests and returns their exit code. Call it from TestMain.
-func RunTests(m *testing.M) int {
+// RunTests builds quorate and the further programs of cmd/, runs the tests and returns their exit code. Call it from
+// TestMain.
+func RunTests(m *testing.M, programs ...string) int {
 	directory, err := os.MkdirTemp("", "quorate-test-")
 	if err == nil {
 		defer os.RemoveAll(directory)
 		executable = filepath.Join(directory, "quorate")
-		build := exec.CommandContext(context.Background(), "go", "build", "-buildvcs=false", "-o", executable, "github.com/tervola/quorate/cmd/quorate")
+		arguments := []string{"build", "-buildvcs=false", "-o", directory}
+		for _, program := range append(programs, "quorate") {
+			arguments = append(arguments, "github.com/tervola/quorate/cmd/"+program)
+		}
+		build := exec.CommandContext(context.Background(), "go", arguments...)
 		build.Stderr = os.Stderr
 		err = build.Run()
 	}
@@ -38,6 +43,9 @@ func RunTests(m *testing.M) int {
 
 // GetExecutable returns the binary that RunTests has built.
 func GetExecutable() string { return executable }
+
+// GetProgram returns a further program that RunTests has built.
+func GetProgram(name string) string { return filepath.Join(filepath.Dir(executable), name) }
 
 // StartCluster starts a cluster that is closed when the test ends. By default it uses free ports and a
 // temporary directory. If the test fails, the end of each node's log is printed.

@@ -1,4 +1,4 @@
-package main
+package cli
 
 import (
 	"context"
@@ -76,7 +76,7 @@ func (c *BenchRunCommand) Run(ctx context.Context) error {
 	if c.ShardCount < 1 {
 		return fmt.Errorf("--shard-count is %d; expected at least 1", c.ShardCount)
 	}
-	settings, err := c.buildTrafficSettings()
+	settings, err := c.BuildTrafficSettings()
 	settings.Duration, settings.RecoveryTime, settings.Faults = c.Duration, c.RecoveryTime, make([]bench.Fault, len(c.Fault))
 	for i := 0; i < len(c.Fault) && err == nil; i++ {
 		settings.Faults[i], err = bench.ParseFault(c.Fault[i])
@@ -93,7 +93,7 @@ func (c *BenchRunCommand) Run(ctx context.Context) error {
 		SkipPreload:       c.SkipPreload,
 		SkipClusterChecks: c.SkipClusterChecks,
 	}
-	if err := c.prepareRun(ctx, &options); err != nil {
+	if err := c.PrepareRun(ctx, &options); err != nil {
 		return err
 	}
 	result, err := bench.Run(ctx, options)
@@ -103,7 +103,7 @@ func (c *BenchRunCommand) Run(ctx context.Context) error {
 	return reportBenchResult(result, c.JSON, c.Output)
 }
 
-func (f *BenchTrafficFlags) buildTrafficSettings() (settings bench.Settings, err error) {
+func (f *BenchTrafficFlags) BuildTrafficSettings() (settings bench.Settings, err error) {
 	settings = bench.Settings{
 		ExcludedGateways: f.ExcludeGateway,
 		Scope:            f.Scope,
@@ -124,8 +124,8 @@ func (f *BenchTrafficFlags) buildTrafficSettings() (settings bench.Settings, err
 	return settings, err
 }
 
-// prepareRun fills in the cluster, the data set, the generator command and the replica check of options.
-func (f *BenchDataFlags) prepareRun(ctx context.Context, options *bench.Options) error {
+// PrepareRun fills in the cluster, the data set, the generator command and the replica check of options.
+func (f *BenchDataFlags) PrepareRun(ctx context.Context, options *bench.Options) error {
 	executable, err := os.Executable()
 	if err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/tervola/quorate/internal/cli"
 	"github.com/tervola/quorate/internal/devtools/bench"
 	"github.com/tervola/quorate/internal/devtools/devcluster"
 	"github.com/tervola/quorate/internal/verify/scenario"
@@ -17,7 +18,7 @@ import (
 
 const scenarioSailingCount = 20000
 
-// ScenarioCommand is `quorate scenario`.
+// ScenarioCommand is `quorate-verify scenario`.
 type ScenarioCommand struct {
 	Name             string         `arg:"" enum:"slow-replica,swinging-lag,network-split,rising-lag,healthy" help:"One of ${enum}."`
 	Output           string         `type:"path" placeholder:"FILE" help:"Where to write the SVG timeline (default: NAME.svg)."`
@@ -31,9 +32,9 @@ type ScenarioCommand struct {
 	Seed             uint64         `default:"1" help:"Seed of swinging-lag."`
 	Keys             int            `default:"100000" help:"Number of preloaded bookings."`
 
-	BenchTrafficFlags `group:"Load flags" set:"probes=true"`
-	LocalClusterFlags `group:"Local cluster flags"`
-	NoProxy           bool `group:"Local cluster flags" help:"Connect the nodes directly. This is faster, but rules out link faults."`
+	cli.BenchTrafficFlags `group:"Load flags" set:"probes=true"`
+	cli.LocalClusterFlags `group:"Local cluster flags"`
+	NoProxy               bool `group:"Local cluster flags" help:"Connect the nodes directly. This is faster, but rules out link faults."`
 }
 
 // Run implements the command.
@@ -46,7 +47,7 @@ func (c *ScenarioCommand) Run(ctx context.Context) error {
 		Name: c.Name, Fault: c.Fault, SwingPhase: c.SwingPhase, Seed: c.Seed,
 		HealthyDuration: c.HealthyDuration, FaultDuration: *cmp.Or(c.FaultDuration, &defaultFaultDuration), RecoveryDuration: c.RecoveryDuration,
 	}
-	settings, err := c.buildTrafficSettings()
+	settings, err := c.BuildTrafficSettings()
 	if err := errors.Join(err, schedule.Validate()); err != nil {
 		return err
 	}
@@ -68,17 +69,17 @@ func (c *ScenarioCommand) runOnNewCluster(ctx context.Context, schedule scenario
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
-	cluster, err := c.startCluster(ctx, devcluster.Options{Directory: directory, NoProxy: c.NoProxy})
+	cluster, err := c.StartCluster(ctx, devcluster.Options{Directory: directory, NoProxy: c.NoProxy})
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, cluster.Close()) }()
-	data := BenchDataFlags{Dir: directory, Workload: bench.WorkloadBooking, Keys: c.Keys, Sailings: scenarioSailingCount, Quiet: c.Quiet}
+	data := cli.BenchDataFlags{Dir: directory, Workload: bench.WorkloadBooking, Keys: c.Keys, Sailings: scenarioSailingCount, Quiet: c.Quiet}
 	// Discovery would omit a node that the new leader has not heard yet.
 	for _, node := range cluster.GetManifest().GetDataNodes() {
 		data.Gateway = append(data.Gateway, node.Name+"="+node.ClientAddress)
 	}
-	if err := data.prepareRun(ctx, &load); err != nil {
+	if err := data.PrepareRun(ctx, &load); err != nil {
 		return nil, err
 	}
 	return scenario.Run(ctx, cluster, schedule, load)

@@ -1,20 +1,17 @@
-// Command mutate removes each safeguard of the protocol in turn, and prints a Markdown table of the
-// simulator checks that notice. It builds with `go -overlay`, so no source file changes. Run it from the
-// root of the repository.
-package main
+// Package mutation removes each safeguard of the protocol in turn, and reports the simulator checks that notice.
+// It builds with `go -overlay`, so no source file changes. It runs in the root of the repository.
+package mutation
 
 import (
 	"context"
 	"encoding/json"
 	"errors"
-	"flag"
 	"fmt"
-	"log"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -28,54 +25,50 @@ const (
 	memoryLimiter = `sh -c 'ulimit -d 4194304 && GOMEMLIMIT=2GiB exec "$0" "$@"'`
 )
 
-var (
-	seedCount   = flag.Int("count", 3000, "most seeds to run for one safeguard")
-	workerCount = flag.Int("parallel", runtime.GOMAXPROCS(0), "number of seeds that run at a time")
-	namePattern = flag.String("run", "", "regular expression that selects safeguards by name")
-)
+// Runner runs the seeds and the directed tests on mutated code.
+type Runner struct {
+	// SeedCount is the most seeds for one mutation, of which WorkerCount run at a time.
+	SeedCount, WorkerCount int
+}
 
-func main() {
-	flag.Parse()
-	log.SetFlags(0)
-	pattern, err := regexp.Compile(*namePattern)
-	if err != nil {
-		log.Fatalf("invalid -run: %v", err)
+// PrintDetections writes a Markdown table with a row for each mutation whose name matches pattern.
+func (r Runner) PrintDetections(ctx context.Context, output io.Writer, pattern *regexp.Regexp) error {
+	if err := r.checkUnmodified(ctx); err != nil {
+		return err
 	}
-	if err := checkUnmodified(context.Background()); err != nil {
-		log.Fatal(err)
-	}
-	fmt.Println("| Safeguard removed | File | First failing seed | Checker | Failing directed tests |\n|---|---|---|---|---|")
+	fmt.Fprintln(output, "| Safeguard removed | File | First failing seed | Checker | Failing directed tests |")
+	fmt.Fprintln(output, "|---|---|---|---|---|")
 	var problems []error
 	for _, m := range mutations {
 		if pattern.MatchString(m.name) {
-			if err := m.printDetection(context.Background()); err != nil {
+			if err := r.printDetection(ctx, output, m); err != nil {
 				problems = append(problems, fmt.Errorf("%s: %w", m.name, err))
 			}
 		}
 	}
-	if err := errors.Join(problems...); err != nil {
-		log.Fatal(err)
-	}
+	return errors.Join(problems...)
 }
 
 // checkUnmodified returns an error if the code fails without any mutation, since every row would then mislead.
-func checkUnmodified(ctx context.Context) error {
-	failedSeeds, failedTests, err := runChecks(ctx, "")
+func (r Runner) checkUnmodified(ctx context.Context) error {
+	failedSeeds, failedTests, err := r.runChecks(ctx, "")
 	if len(failedSeeds)+len(failedTests) > 0 {
 		return fmt.Errorf("the unmodified code fails %d seeds and the tests %v", len(failedSeeds), failedTests)
 	}
 	return err
 }
 
-func runChecks(ctx context.Context, overlayPath string) (failedSeeds []sim.Result, failedTests []string, err error) {
-	if failedSeeds, err = runSeeds(ctx, overlayPath); err == nil {
+func (r Runner) runChecks(
+	ctx context.Context, overlayPath string,
+) (failedSeeds []sim.Result, failedTests []string, err error) {
+	if failedSeeds, err = r.runSeeds(ctx, overlayPath); err == nil {
 		failedTests, err = runDirectedTests(ctx, overlayPath)
 	}
 	return failedSeeds, failedTests, err
 }
 
 // printDetection prints one row, and returns an error if the mutation does not apply or nothing detects it.
-func (m mutation) printDetection(ctx context.Context) (err error) {
+func (r Runner) printDetection(ctx context.Context, output io.Writer, m mutation) (err error) {
 	directory, err := os.MkdirTemp("", "quorate-mutation-")
 	if err != nil {
 		return err
@@ -85,18 +78,18 @@ func (m mutation) printDetection(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	failedSeeds, failedTests, err := runChecks(ctx, overlayPath)
+	failedSeeds, failedTests, err := r.runChecks(ctx, overlayPath)
 	if err != nil {
 		return err
 	}
-	detection := fmt.Sprintf("none of %d | ", *seedCount)
+	detection := fmt.Sprintf("none of %d | ", r.SeedCount)
 	if len(failedSeeds) > 0 {
 		detection = fmt.Sprintf("%d | `%s`", failedSeeds[0].Seed, failedSeeds[0].Failure.Checker)
 	}
 	if extraCount := len(failedTests) - maxListedTests; extraCount > 0 {
 		failedTests = append(failedTests[:maxListedTests], fmt.Sprint(extraCount, " more"))
 	}
-	fmt.Printf("| `%s` | `%s` | %s | %s |\n", m.name, m.file, detection, strings.Join(failedTests, ", "))
+	fmt.Fprintf(output, "| `%s` | `%s` | %s | %s |\n", m.name, m.file, detection, strings.Join(failedTests, ", "))
 	if len(failedSeeds)+len(failedTests) == 0 {
 		return errors.New("neither a seed nor a directed test fails")
 	}
@@ -127,9 +120,9 @@ func runGo(ctx context.Context, arguments ...string) ([]byte, error) {
 	return output, err
 }
 
-func runSeeds(ctx context.Context, overlayPath string) (failed []sim.Result, err error) {
-	output, runErr := runGo(ctx, "run", "-exec", memoryLimiter, "-overlay", overlayPath, "./internal/verify/sim/cmd/simulate",
-		"-json", "-max-failures", "1", "-count", strconv.Itoa(*seedCount), "-parallel", strconv.Itoa(*workerCount))
+func (r Runner) runSeeds(ctx context.Context, overlayPath string) (failed []sim.Result, err error) {
+	output, runErr := runGo(ctx, "run", "-exec", memoryLimiter, "-overlay", overlayPath, "./cmd/quorate-verify",
+		"simulate", "--json", "--max-failures", "1", "--count", strconv.Itoa(r.SeedCount), "--parallel", strconv.Itoa(r.WorkerCount))
 	var summary sim.Summary
 	if err := json.Unmarshal(output, &summary); err != nil {
 		return nil, errors.Join(runErr, err)

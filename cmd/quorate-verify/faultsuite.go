@@ -12,11 +12,12 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/tervola/quorate/internal/cli"
 	"github.com/tervola/quorate/internal/devtools/devcluster"
 	"github.com/tervola/quorate/internal/verify/faultsuite"
 )
 
-// FaultSuiteCommand is `quorate fault-suite`.
+// FaultSuiteCommand is `quorate-verify fault-suite`.
 type FaultSuiteCommand struct {
 	Duration        time.Duration `default:"2m" help:"How long to send load and inject faults."`
 	Rate            int           `default:"2000" help:"Writes a second. Reads add a third of that."`
@@ -36,11 +37,11 @@ type FaultSuiteCommand struct {
 	MaxUncausedElections int           `group:"Limits" default:"0" help:"Elections in a scenario beyond one for each fault that can reach a leader."`
 	NoLimits             bool          `group:"Limits" help:"Only report gaps and elections, as on a machine that is busy with other work."`
 
-	LocalClusterFlags `group:"Local cluster flags" set:"routers=2"`
-	External          bool `group:"External cluster flags" help:"Load and check the cluster at --addr, and inject no faults. Its rows stay in the fault_suite_* tables."`
-	IntactDisks       bool `group:"External cluster flags" help:"Your faults destroy no disk, so every lost write is a violation."`
-	MaxDown           int  `group:"External cluster flags" help:"Number of nodes that may be down at the start and at the end."`
-	ConnectionFlags   `group:"External cluster flags"`
+	cli.LocalClusterFlags `group:"Local cluster flags" set:"routers=2"`
+	External              bool `group:"External cluster flags" help:"Load and check the cluster at --addr, and inject no faults. Its rows stay in the fault_suite_* tables."`
+	IntactDisks           bool `group:"External cluster flags" help:"Your faults destroy no disk, so every lost write is a violation."`
+	MaxDown               int  `group:"External cluster flags" help:"Number of nodes that may be down at the start and at the end."`
+	cli.ConnectionFlags   `group:"External cluster flags"`
 }
 
 // Run implements the command.
@@ -73,7 +74,7 @@ func (c *FaultSuiteCommand) Run(ctx context.Context) (err error) {
 	options.HistoryDirectory = filepath.Join(directory, "history")
 	if !c.External {
 		err = c.runLocalSuite(ctx, options, directory)
-	} else if options.Client, err = c.getClientOptions(); err == nil {
+	} else if options.Client, err = c.GetClientOptions(); err == nil {
 		err = c.runSuite(ctx, options)
 	}
 	if err != nil {
@@ -88,7 +89,7 @@ func (c *FaultSuiteCommand) Run(ctx context.Context) (err error) {
 func (c *FaultSuiteCommand) runLocalSuite(ctx context.Context, options faultsuite.Options, directory string) (err error) {
 	// A short log makes wiped nodes rebuild from a checkpoint.
 	c.Set = append([]string{"log_retention=64MiB"}, c.Set...)
-	if options.Cluster, err = c.startCluster(ctx, devcluster.Options{Directory: filepath.Join(directory, "suite-cluster"), Logger: options.Logger}); err != nil {
+	if options.Cluster, err = c.StartCluster(ctx, devcluster.Options{Directory: filepath.Join(directory, "suite-cluster"), Logger: options.Logger}); err != nil {
 		return err
 	}
 	return errors.Join(c.runSuite(ctx, options), options.Cluster.Close())

@@ -1,4 +1,4 @@
-package main
+package cli
 
 import (
 	"context"
@@ -52,7 +52,7 @@ type ConnectionFlags struct {
 	Password  string   `env:"QUORATE_PASSWORD" help:"Password; other local users can read a flag, so prefer the variable."`
 }
 
-func (f *ConnectionFlags) getClientOptions() (options client.Options, err error) {
+func (f *ConnectionFlags) GetClientOptions() (options client.Options, err error) {
 	options = client.Options{Addresses: f.Addr, ClusterID: f.ClusterID, User: f.User, Password: f.Password}
 	if f.TLS || f.CA != "" {
 		options.TLS, err = client.LoadTLS(f.CA)
@@ -62,7 +62,7 @@ func (f *ConnectionFlags) getClientOptions() (options client.Options, err error)
 
 // connectClient fails at once if no node accepts the connection.
 func (f *ConnectionFlags) connectClient(ctx context.Context) (connected *client.Client, err error) {
-	options, err := f.getClientOptions()
+	options, err := f.GetClientOptions()
 	if err != nil {
 		return nil, err
 	}

@@ -1,14 +1,11 @@
-// Command simulate runs a range of simulator seeds, or prints the trace of one.
 package main
 
 import (
 	"encoding/json"
-	"flag"
 	"fmt"
-	"log"
 	"maps"
 	"os"
-	"runtime"
+	"os/signal"
 	"runtime/debug"
 	"slices"
 	"time"
@@ -19,39 +16,45 @@ import (
 // maxPrintedFailures applies to each checker.
 const maxPrintedFailures = 5
 
-func main() {
-	var seeds sim.SeedRange
-	flag.Uint64Var(&seeds.First, "seed", 1, "first seed")
-	flag.Uint64Var(&seeds.Count, "count", 1000, "number of seeds")
-	flag.IntVar(&seeds.WorkerCount, "parallel", runtime.GOMAXPROCS(0), "number of seeds that run at a time")
-	flag.IntVar(&seeds.MaxFailures, "max-failures", 0, "stop after this many failed seeds; 0 runs all")
-	printsTrace := flag.Bool("trace", false, "run only the first seed, and print its trace")
-	printsEvents := flag.Bool("events", true, "print how often each rare path was reached")
-	printsJSON := flag.Bool("json", false, "print the summary as JSON")
-	flag.Parse()
-	log.SetFlags(0)
-	if flag.NArg() > 0 || seeds.WorkerCount < 1 || seeds.Count == 0 {
-		log.Fatal("expected only flags, with -parallel and -count of at least 1; see -help")
+// SimulateCommand is `quorate-verify simulate`.
+type SimulateCommand struct {
+	Seed        uint64 `default:"1" help:"First seed."`
+	Count       uint64 `default:"1000" help:"Number of seeds."`
+	Parallel    int    `default:"${cores}" help:"Number of seeds that run at a time."`
+	MaxFailures int    `help:"Stop after this many failed seeds (default: run all)."`
+	Trace       bool   `help:"Run only the first seed, and print its trace."`
+	Events      bool   `default:"true" negatable:"" help:"Print how often each rare path was reached."`
+	JSON        bool   `name:"json" help:"Print the summary as JSON."`
+}
+
+// Run implements the command.
+func (c *SimulateCommand) Run() error {
+	if c.Parallel < 1 || c.Count == 0 {
+		return fmt.Errorf("--parallel is %d and --count is %d; expected at least 1", c.Parallel, c.Count)
 	}
 	// The live heap is a few MiB per seed, so the default target would collect hundreds of times a second.
 	debug.SetGCPercent(1600)
+	// The simulator takes no context, so a signal must end the process.
+	signal.Reset()
 
-	if *printsTrace {
-		if sim.RunSeed(seeds.First, os.Stdout).Failure != nil {
-			os.Exit(1)
+	if c.Trace {
+		if sim.RunSeed(c.Seed, os.Stdout).Failure != nil {
+			return fmt.Errorf("seed %d failed", c.Seed)
 		}
-		return
+		return nil
 	}
 	start := time.Now()
+	seeds := sim.SeedRange{First: c.Seed, Count: c.Count, WorkerCount: c.Parallel, MaxFailures: c.MaxFailures}
 	summary := sim.RunSeeds(seeds)
-	if !*printsJSON {
-		printSummary(&summary, time.Since(start), *printsEvents)
+	if !c.JSON {
+		printSummary(&summary, time.Since(start), c.Events)
 	} else if err := json.NewEncoder(os.Stdout).Encode(summary); err != nil {
-		log.Fatal(err)
+		return err
 	}
 	if len(summary.Failed) > 0 {
-		os.Exit(1)
+		return fmt.Errorf("%d seeds failed", len(summary.Failed))
 	}
+	return nil
 }
 
 func printSummary(summary *sim.Summary, elapsed time.Duration, printsEvents bool) {
@@ -72,6 +75,6 @@ func printSummary(summary *sim.Summary, elapsed time.Duration, printsEvents bool
 	fmt.Printf("%d seeds passed every check; %d ended in need of recover, and skipped some\n",
 		summary.FullyCheckedCount, summary.SeedCount-summary.FullyCheckedCount-len(summary.Failed))
 	if len(summary.Failed) > 0 {
-		fmt.Printf("failures by checker: %v; replay one with -trace -seed N\n", failureCounts)
+		fmt.Printf("failures by checker: %v; replay one with --trace --seed N\n", failureCounts)
 	}
 }

@@ -1,4 +1,4 @@
-package main
+package mutation
 
 import (
 	"testing"
@@ -7,7 +7,7 @@ import (
 )
 
 func TestEveryMutationMatchesTheSource(t *testing.T) {
-	t.Chdir("../../../../..")
+	t.Chdir("../../..")
 	directory := t.TempDir()
 	for _, m := range mutations {
 		_, err := m.writeOverlay(directory)

@@ -1,4 +1,4 @@
-package main
+package cli
 
 import (
 	"context"
@@ -25,8 +25,8 @@ type LocalClusterFlags struct {
 	Set       settingList   `placeholder:"KEY=VALUE" help:"Override keys of the configuration's [tuning] table."`
 }
 
-// startCluster completes options with the flags and this executable.
-func (f *LocalClusterFlags) startCluster(ctx context.Context, options devcluster.Options) (_ *devcluster.Cluster, err error) {
+// StartCluster completes options with the flags and this executable.
+func (f *LocalClusterFlags) StartCluster(ctx context.Context, options devcluster.Options) (_ *devcluster.Cluster, err error) {
 	if options.Executable, err = os.Executable(); err != nil {
 		return nil, err
 	}
@@ -66,7 +66,7 @@ func (c *DevCommand) Run(ctx context.Context) error {
 		options.ServeArguments = []string{"--pprof"}
 		options.RouterArguments = options.ServeArguments
 	}
-	cluster, err := c.startCluster(ctx, options)
+	cluster, err := c.StartCluster(ctx, options)
 	if err != nil {
 		return err
 	}

@@ -1,4 +1,4 @@
-package main
+package mutation
 
 // mutation removes one safeguard: it replaces the only occurrence of original in a file under internal/.
 type mutation struct{ name, file, original, replacement string }
@@ -44,7 +44,7 @@ var mutations = []mutation{
 	{"rule_covers_decision", "engine/commit/decision.go", "max(index, decisionIndex)", "index"},
 	disableCondition("fence_suspends_undecided", "engine/commit/inherited.go", "lacksDecision && candidate.isFenced"),
 	disableCondition("fence_keeps_intents", "storage/kvstore/fenced_intents.go", "open.version.Epoch < previousEpoch"),
-	disableCondition("sole_holder_replaces_decision", "metadata/fence_entry.go", "log.LastIndex >= index"),
+	disableCondition("sole_holder_replaces_decision", "engine/merge/evidence.go", "log.LastIndex >= index"),
 	{"both_nodes_replace_decision", "engine/commit/decision.go", "case isSafeOnOneNode(dataNodes):", "case false:"},
 	disableCondition("copy_meets_rule_on_two_nodes", "engine/commit/acknowledge.go", "isSafeOnOneNode(s.nodes)"),
 	disableCondition("successor_awaits_proof", "engine/inheritance.go", "inheritance.HasPendingProof()"),
@@ -131,7 +131,7 @@ var mutations = []mutation{
 	{"orphan_log", "engine/replication/reconcile.go", "l.truncate(end, listKeptEpochs(state))", "l.truncate(end, nil)"},
 	disableCondition("fence_awaits_reports", "metadata/fence.go", "awaited != 0"),
 	{"merge_skips_aborted", "engine/merge/selector.go", "s.aborted[index] ||", ""},
-	disableCondition("merge_needs_grant", "engine/merge/selector.go", "!s.fence.HasGrantFor(write)"),
+	disableCondition("merge_needs_grant", "engine/merge/selector.go", "!HasGrantFor(s.fence, write)"),
 	disableCondition("merge_needs_dependencies", "engine/merge/selector.go", "dependency > s.fence.AfterIndex"),
 	disableCondition("lift_awaits_apply", "engine/merge/merger.go", "visibleIndex < j.loggedIndex"),
 	{"lift_awaits_earlier_reads", "engine/leader.go", "l.merger.Advance(now, visibleIndex)", "l.merger.Advance(now, max(visibleIndex, e.log.Applied.Index))"},

@@ -1,0 +1,22 @@
+package main
+
+import (
+	"context"
+	"os"
+	"regexp"
+
+	"github.com/tervola/quorate/internal/verify/mutation"
+)
+
+// MutateCommand is `quorate-verify mutate`. It needs the go command, and the repository's root as its directory.
+type MutateCommand struct {
+	Count    int            `default:"3000" help:"Most seeds to run for one safeguard."`
+	Parallel int            `default:"${cores}" help:"Number of seeds that run at a time."`
+	Pattern  *regexp.Regexp `name:"run" default:"." help:"Regular expression that selects safeguards by name."`
+}
+
+// Run implements the command.
+func (c *MutateCommand) Run(ctx context.Context) error {
+	runner := mutation.Runner{SeedCount: c.Count, WorkerCount: c.Parallel}
+	return runner.PrintDetections(ctx, os.Stdout, c.Pattern)
+}
