@@ -187,16 +187,9 @@ func (p *pool) relayToActiveNode(
 func (p *pool) relayOnce(
 	ctx context.Context, address string, command *respserver.RelayedCommand,
 ) (value resp.Value, wasSent bool, err error) {
-	var connection *relayConnection
-	if command.IsRepeatable {
-		connection = p.takeIdleConnection(func(idle *relayConnection) bool { return idle.address == address })
-	}
-	if connection == nil {
-		dialed, err := p.router.dialer.dial(ctx, address, p.login, fairshare.GetOwner(ctx))
-		if err != nil {
-			return value, false, err
-		}
-		connection = &relayConnection{dialed, address}
+	connection, err := p.acquireConnection(ctx, address, command.IsRepeatable)
+	if err != nil {
+		return value, false, err
 	}
 	stop := context.AfterFunc(ctx, func() { _ = connection.Close() })
 	_, err = connection.Write(command.Text)
@@ -212,6 +205,23 @@ func (p *pool) relayOnce(
 		err = api.ParseAttemptError(value.GetText())
 	}
 	return value, true, err
+}
+
+// acquireConnection reuses an idle connection only if mayReuse is set, because the node may have closed it. A new
+// connection replaces an idle one, so the pool never has more than it has used at once, whichever nodes they lead to.
+func (p *pool) acquireConnection(ctx context.Context, address string, mayReuse bool) (*relayConnection, error) {
+	idle := p.takeIdleConnection(func(idle *relayConnection) bool { return mayReuse && idle.address == address })
+	if idle != nil {
+		return idle, nil
+	}
+	if replaced := p.takeIdleConnection(func(*relayConnection) bool { return true }); replaced != nil {
+		_ = replaced.Close()
+	}
+	dialed, err := p.router.dialer.dial(ctx, address, p.login, fairshare.GetOwner(ctx))
+	if err != nil {
+		return nil, err
+	}
+	return &relayConnection{dialed, address}, nil
 }
 
 // turnReader leaves the rest of a large reply in its socket until it has ctx's fairshare.Turn.
