@@ -115,4 +115,6 @@ type LiftFence struct {
 	FenceEpoch     uint64
 	SurvivingIndex uint64
 	LostTables     []api.TableID
+	// Basis makes the command conditional on the fence that the leader has resolved. Release 0.2.0 logged none.
+	Basis *LiftBasis `json:",omitempty"`
 }

@@ -49,6 +49,24 @@ type Predecessor struct {
 	IsBarred bool `json:",omitempty"`
 }
 
+// LiftBasis holds the fields of a Fence on which a LiftFence rests. They only advance, so a basis that no longer holds
+// never holds again.
+type LiftBasis struct {
+	Lost         api.NodeSet                `json:",omitempty"`
+	Predecessors map[api.NodeID]Predecessor `json:",omitempty"`
+}
+
+// HoldsFor reports whether fence has gained no declare-lost and no finding about a predecessor. A node that is replaced
+// after its report changes nothing: the merge already has what it held.
+func (b *LiftBasis) HoldsFor(fence *Fence) bool {
+	for node, predecessor := range b.Predecessors {
+		if fence.Predecessors[node] != predecessor {
+			return false
+		}
+	}
+	return fence.Lost == b.Lost
+}
+
 // Loss records that Epoch's acknowledged writes to Tables above AfterIndex are lost.
 type Loss struct {
 	Epoch, AfterIndex uint64
@@ -227,8 +245,12 @@ func (g *Grant) equals(other Grant) bool {
 }
 
 func (s *State) liftFence(command *LiftFence) error {
+	fence := s.FindFence(command.FenceEpoch)
 	// While earlier grants are open, the next fork may still drop below the merged entries.
-	if s.FindFence(command.FenceEpoch) == nil || slices.ContainsFunc(s.Grants, func(g Grant) bool { return g.Epoch < s.Epoch }) {
+	if fence == nil || slices.ContainsFunc(s.Grants, func(g Grant) bool { return g.Epoch < s.Epoch }) {
+		return errIgnored
+	}
+	if command.Basis != nil && !command.Basis.HoldsFor(fence) {
 		return errIgnored
 	}
 	s.Fences = slices.DeleteFunc(s.Fences, func(f Fence) bool { return f.Epoch == command.FenceEpoch })

@@ -61,8 +61,8 @@ type job struct {
 	lastMerged    uint64
 	hasLastMerged bool
 	retryAt       host.Time
-	// isOutdated says that a report or a declare-lost since the job began may change the loss. That matters only
-	// until isLiftProposed: the fence may lift at any moment afterwards, so nothing more can be merged.
+	// isOutdated says that a report or a change of the fence since the job began may change the loss. While
+	// isLiftProposed the fence may lift at any moment, so nothing more can be merged. A change voids that proposal.
 	isOutdated, isLiftProposed bool
 }
 
@@ -85,8 +85,8 @@ func (m *Merger) SetState(state *metadata.State) {
 			"surviving_index", m.job.lift.SurvivingIndex, "tables_with_losses", m.job.lift.LostTables)
 		m.job = nil
 	}
-	if j := m.job; j != nil && state.FindFence(j.fence.Epoch).Lost != j.fence.Lost {
-		j.isOutdated = true
+	if j := m.job; j != nil && !j.lift.Basis.HoldsFor(state.FindFence(j.fence.Epoch)) {
+		j.isOutdated, j.isLiftProposed = true, false
 	}
 }
 
@@ -233,7 +233,8 @@ func (m *Merger) start(now host.Time, fence *metadata.Fence) {
 		return
 	}
 	j.proofDeadline = now + ProofTimeout
-	j.lift = metadata.LiftFence{FenceEpoch: fence.Epoch, LostTables: lostTables}
+	basis := &metadata.LiftBasis{Lost: fence.Lost, Predecessors: fence.Predecessors}
+	j.lift = metadata.LiftFence{FenceEpoch: fence.Epoch, LostTables: lostTables, Basis: basis}
 	m.job = j
 	var lastMerged uint64
 	var aborted []uint64

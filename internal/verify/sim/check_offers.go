@@ -14,8 +14,8 @@ type offerLog struct {
 	reports [api.MaxMembers]merge.Message
 	// orphans holds each reporter's orphan logs as they were when its report arrived.
 	orphans [api.MaxMembers]map[uint64][]logentry.Frame
-	// lifts holds the leader's epoch and the fence's of each LiftFence that the process has proposed.
-	lifts map[[2]uint64]bool
+	// lifts holds each encoded command with a LiftFence that the process has proposed.
+	lifts map[string]bool
 }
 
 func (p *process) observeOffer(sender *node, payload []byte) {
@@ -42,13 +42,17 @@ func (o *offerLog) hasGapAt(node api.NodeID, position api.Position) bool {
 // Entries beyond an index that every reporter lacks cannot be merged.
 func (p *process) checkLiftAgainstOffers(command *metadata.LeaderCommand) {
 	lift := command.LiftFence
-	if lift == nil || len(lift.LostTables) == 0 || p.offers.lifts[[2]uint64{command.Epoch, lift.FenceEpoch}] {
+	if lift == nil || len(lift.LostTables) == 0 {
+		return
+	}
+	encoded := string(metadata.EncodeJSON(command))
+	if p.offers.lifts[encoded] {
 		return
 	}
 	if p.offers.lifts == nil {
-		p.offers.lifts = map[[2]uint64]bool{}
+		p.offers.lifts = map[string]bool{}
 	}
-	p.offers.lifts[[2]uint64{command.Epoch, lift.FenceEpoch}] = true
+	p.offers.lifts[encoded] = true
 	firstLost := api.Position{Epoch: lift.FenceEpoch, Index: lift.SurvivingIndex + 1}
 	for _, member := range p.engineView.State.Members {
 		report := &p.offers.reports[member.ID]
