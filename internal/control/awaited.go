@@ -10,7 +10,8 @@ import (
 
 // A disk check or a failover that has an ordinary majority still waits if a restarted node in that majority may
 // have forgotten something that only absent members know. The node that waits tells all others, so that any of
-// them can name the absent members, and can take an operator's DeclareLost for one.
+// them can name the absent members, and can take an operator's DeclareLost for one. A report ends when its sender
+// withdraws it or starts a new Run. It expires only if the sender falls silent.
 //
 // That command cannot commit while disk checks keep Raft from a majority. So its proposer first sends a waiver,
 // with which the checks in progress count the member as empty.
@@ -22,14 +23,20 @@ const awaitDelay = time.Second
 type awaiting struct {
 	// since is when this node's own wait began; 0 if it has none.
 	since host.Time
-	// reports holds each member's wait, this node's included.
-	reports [api.MaxMembers]struct {
-		nodes api.NodeSet
-		until host.Time
-	}
-	// nodes is the union of the reports that have not expired.
+	// own is what this node has last reported, and reports what each peer has.
+	own     api.NodeSet
+	reports [api.MaxMembers]waitReport
+	// nodes is the union of own and the reports in force.
 	nodes              api.NodeSet
 	reportAt, waiverAt host.Time
+}
+
+// waitReport is a peer's latest kindAwaited message.
+type waitReport struct {
+	nodes api.NodeSet
+	// run is that of the sender's stamp. nonce identifies its process, by whose clock sentAt orders the reports.
+	run, nonce    uint64
+	sentAt, until host.Time
 }
 
 // GetAwaited returns the absent members for which a disk check or a failover is waiting although it has a
@@ -41,25 +48,14 @@ func (n *Node) GetLatestState() *metadata.State { return n.latest.State }
 
 func (n *Node) advanceAwaiting() {
 	a := &n.awaiting
-	own := n.findAwaitedByCheck()
-	if n.isController() && n.latest.State.Leader == api.NoNode {
-		own |= n.controller.awaited
-	}
-	switch {
-	case own == 0:
-		a.since, a.reports[n.self].until = 0, 0
-	case a.since == 0:
-		a.since = n.now
-	case n.now-a.since >= awaitDelay && n.takeTick(&a.reportAt, n.options.getRaftTick()):
-		n.recordAwaited(n.self, own)
-		n.sendToPeers(n.members, message{kind: kindAwaited, value: uint64(own)})
-	}
-	var nodes api.NodeSet
+	n.reportOwnWait()
+	nodes := a.own
 	for node := range n.members.All() {
-		if a.reports[node].until > n.now {
-			nodes |= a.reports[node].nodes & n.members
+		if report := &a.reports[node]; report.until > n.now && report.run >= n.writer.knownStamps[node].Run {
+			nodes |= report.nodes
 		}
 	}
+	nodes &= n.members
 	if nodes == a.nodes {
 		return
 	}
@@ -73,9 +69,42 @@ func (n *Node) advanceAwaiting() {
 	}
 }
 
-func (n *Node) recordAwaited(reporter api.NodeID, nodes api.NodeSet) {
-	report := &n.awaiting.reports[reporter]
-	report.nodes, report.until = nodes, n.now+n.options.getLinkTimeout()
+// reportOwnWait sends every change at once, the end of the wait included, and repeats a wait that continues.
+func (n *Node) reportOwnWait() {
+	a := &n.awaiting
+	own := n.findAwaitedByCheck()
+	if n.isController() && n.latest.State.Leader == api.NoNode {
+		own |= n.controller.awaited
+	}
+	if own == 0 {
+		a.since = 0
+	} else if a.since == 0 {
+		a.since = n.now
+	}
+	if n.now-a.since < awaitDelay {
+		own = 0
+	}
+	isRepeatDue := own != 0 && n.takeTick(&a.reportAt, n.options.getRaftTick())
+	if own == a.own && !isRepeatDue {
+		return
+	}
+	a.own = own
+	n.sendToPeers(n.members, message{
+		kind: kindAwaited, value: n.check.nonce, epoch: uint64(n.now), stampNodes: api.NodeSet(0).With(n.self),
+		body: appendUints(nil, uint64(own)),
+	})
+}
+
+func (n *Node) receiveWaitReport(from api.NodeID, m *message) {
+	report := waitReport{
+		nodes: m.awaited, run: m.findStamp(from).Run, nonce: m.value,
+		sentAt: host.Time(m.epoch), until: n.now + n.options.getLinkTimeout(),
+	}
+	latest := &n.awaiting.reports[from]
+	isOvertaken := report.run < latest.run || (report.nonce == latest.nonce && report.sentAt < latest.sentAt)
+	if !isOvertaken {
+		*latest = report
+	}
 }
 
 // findAwaitedByCheck returns the silent voters that keep this process from voting.

@@ -15,7 +15,7 @@ import (
 )
 
 // messageVersion is the first byte of every message.
-const messageVersion = 2
+const messageVersion = 3
 
 type messageKind uint8
 
@@ -36,7 +36,7 @@ const (
 	kindRelayRequest                          // value: destination; body: a message
 	kindRelayed                               // value: origin; body: a message
 	kindForeignCluster                        // no fields: the answer to another cluster's kindStampQuery
-	kindAwaited                               // value: the api.NodeSet for which the sender is waiting
+	kindAwaited                               // value: nonce; epoch: send time; stamps: the sender's; body: the awaited nodes
 	kindWaiver                                // value and epoch: the ID and incarnation of a member that is declared lost
 	kindLogQuery                              // no fields
 	kindLogReply                              // body: the sender's raftRecord
@@ -73,6 +73,7 @@ type message struct {
 	survey      surveyReport
 	isSurvey    bool
 	slowNodes   api.NodeSet
+	awaited     api.NodeSet
 }
 
 // findStamp returns the received stamp of node, or the zero Stamp.
@@ -127,6 +128,10 @@ func (m *message) decodeBody() error {
 			m.survey.delay = time.Duration(min(reader.Uint(), uint64(time.Hour)))
 			m.survey.cpuWaitPercent = min(reader.Uint(), maxWaitPercent)
 		}
+		return reader.Err()
+	case m.kind == kindAwaited:
+		reader := wire.NewReader(m.body)
+		m.awaited = api.NodeSet(reader.Uint())
 		return reader.Err()
 	case m.kind == kindProposal:
 		m.proposal = &metadata.Proposal{}

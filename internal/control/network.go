@@ -62,7 +62,7 @@ func (n *Node) receiveMessage(from, relay api.NodeID, payload []byte) {
 	case m.kind == kindLogReply:
 		n.adoptLog(m.log)
 	case m.kind == kindAwaited:
-		n.recordAwaited(from, api.NodeSet(m.value))
+		n.receiveWaitReport(from, m)
 	case m.kind == kindWaiver:
 		n.receiveWaiver(m)
 	case n.phase == phaseRunning:

@@ -166,6 +166,8 @@ var mutations = []mutation{
 	disableCondition("lost_orphans_are_kept", "engine/replication/reconcile.go", "state.IsLost(orphan)"),
 	disableCondition("loss_awaits_running_nodes", "engine/merge/merger.go", "!m.isLossDue(now, fence)"),
 	disableCondition("lossy_merge_uses_late_report", "engine/merge/merger.go", "j.isOutdated && !j.isLiftProposed"),
+	disableCondition("lift_is_conditional", "metadata/fence.go", "!command.Basis.HoldsFor(fence)"),
+	disableCondition("finding_voids_lift", "metadata/fence.go", "fence.Predecessors[node] != predecessor"),
 	disableCondition("repair_keeps_log", "node/repair/repair.go", "run.Contains(selection.Applied)"),
 	{"repair_saves_orphans", "node/repair/repair.go", "selection.OrphanedRun = offset", "selection.OrphanedRun = min(offset, storage.NoRun)"},
 	{"repair_inherits_stamp", "node/repair/repair.go", "if findings.Control != nil {", "if false {"},
@@ -188,6 +190,9 @@ var mutations = []mutation{
 	forceCondition("view_awaits_adopted_log", "control/rollback.go", "!n.group.log.getAppliedPosition().isBefore(check.firstPosition)"),
 	{"restart_voids_acknowledgements", "control/rollback.go", "if mayHaveCounted {", "if false && mayHaveCounted {"},
 	forceCondition("earlier_run_is_ignored", "control/rollback.go", "envelope.findStamp(from).Run == n.writer.knownStamps[from].Run"),
+	{"end_of_wait_is_reported", "control/awaited.go", "own == a.own &&", "(own == a.own || own == 0) &&"},
+	forceCondition("wait_ends_with_run", "control/awaited.go", "report.run >= n.writer.knownStamps[node].Run"),
+	forceCondition("wait_reports_are_ordered", "control/awaited.go", "!isOvertaken"),
 	forceCondition("clean_stop_needs_recorder", "control/cleanstop.go", "peers&stop.recorder != 0"),
 
 	// Gateway and replica reads.
