@@ -46,7 +46,8 @@ type Catalog struct {
 	// writes to it are ignored.
 	NextTable api.TableID
 	Live      []api.TableID
-	// A delete on a table in Fenced leaves a tombstone, kept until the table leaves Fenced.
+	// A delete on a table in Fenced leaves a tombstone, kept until the table leaves Fenced. A table that was
+	// dropped before its fence arose is listed too, because that keeps the intents of its writes for the merge.
 	Fenced []api.TableID
 }
 

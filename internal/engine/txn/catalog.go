@@ -2,6 +2,7 @@ package txn
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/logentry"
@@ -56,13 +57,15 @@ func newCatalog(state *metadata.State, seed hashSeed, getAwaited func(*metadata.
 		fence := &state.Fences[i]
 		for _, grant := range fence.Grants {
 			for _, id := range grant.Tables {
+				if !slices.Contains(c.logged.Fenced, id) {
+					c.logged.Fenced = append(c.logged.Fenced, id)
+				}
 				t := c.byID[id]
 				if t == nil {
 					continue
 				}
 				t.hasSynchronousFence = t.hasSynchronousFence || !grant.Rule.Async
 				if t.lastFenceEpoch = max(t.lastFenceEpoch, fence.Epoch); t.fenceError == nil {
-					c.logged.Fenced = append(c.logged.Fenced, id)
 					t.fenceError = describeFence(t.Name, fence, state.FormatNodes(getAwaited(fence)))
 				}
 			}

@@ -44,6 +44,8 @@ var mutations = []mutation{
 	{"rule_covers_decision", "engine/commit/decision.go", "max(index, decisionIndex)", "index"},
 	disableCondition("fence_suspends_undecided", "engine/commit/inherited.go", "lacksDecision && candidate.isFenced"),
 	disableCondition("fence_keeps_intents", "storage/kvstore/fenced_intents.go", "open.version.Epoch < previousEpoch"),
+	{"dropped_table_keeps_intents", "engine/txn/catalog.go", "!slices.Contains(c.logged.Fenced, id)",
+		"c.byID[id] != nil && !slices.Contains(c.logged.Fenced, id)"},
 	disableCondition("sole_holder_replaces_decision", "engine/merge/evidence.go", "log.LastIndex >= index"),
 	{"both_nodes_replace_decision", "engine/commit/decision.go", "case isSafeOnOneNode(dataNodes):", "case false:"},
 	disableCondition("copy_meets_rule_on_two_nodes", "engine/commit/acknowledge.go", "isSafeOnOneNode(s.nodes)"),
