@@ -63,8 +63,12 @@ majority. `table list` omitted new tables without a sign.
 The client now gives its current node 250 ms, then asks every address, and takes the first status with a leader. Other administrative calls choose their node
 in the same way with `POSITION`. It does not dial the addresses in a minority's status: the operator chose whom to ask, and gets them printed.
 
-A node calls the state unknown only if the members that it cannot reach are a majority by themselves. With exactly half missing there is no leader on either
+A node calls the state unknown if the members that it cannot reach are a majority by themselves. With exactly half missing there is no leader on either
 side, and it names them. A refused connection is not taken for a dead node, since a firewall refuses too. So one survivor of three also says "unknown".
+
+Reachability alone was not enough. In a one-way partition of `quorate dev` the minority's probes are answered, on connections that it opens itself, while no
+message of the majority arrives: it said "No leader" again. The answer to a probe now carries the member's epoch and whether a leader answers it, and either
+makes the state unknown. Fetching the status through that member would show the leader, but needs a second, authenticated path for requests.
 
 ## Measured
 

@@ -24,8 +24,9 @@ type ClusterStatus struct {
 	// Events holds the most recent scope transitions, oldest first.
 	Events   []ScopeEvent `json:"events"`
 	Warnings []string     `json:"warnings"`
-	// StateUnknown says that AnsweredBy reaches no leader, and that the members it does not reach are a majority, which
-	// may have one. The other fields are then that node's last knowledge.
+	// StateUnknown says that AnsweredBy reaches no leader, although there may be one: the members that it does not
+	// reach are a majority, or another member reports a leader or a later epoch. The other fields are then that node's
+	// last knowledge.
 	StateUnknown bool `json:"state_unknown,omitempty"`
 	// WriteOutage, unless empty, says why the leader cannot commit writes. Warnings has it too.
 	WriteOutage string `json:"write_outage,omitempty"`

@@ -7,6 +7,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/frontend/respserver"
 	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/node/admin"
 	"github.com/tervola/quorate/internal/node/backup"
 )
 
@@ -33,8 +34,9 @@ func (c adminCluster) Propose(ctx context.Context, command metadata.Command) err
 	return c.instance.proposeCommand(ctx, command)
 }
 
-func (c adminCluster) ProbeNode(ctx context.Context, member *metadata.Member) error {
-	return c.callMember(ctx, member, callRequest{}).err
+func (c adminCluster) ProbeNode(ctx context.Context, member *metadata.Member) (admin.Health, error) {
+	result := c.callMember(ctx, member, callRequest{Health: true})
+	return result.Health, result.err
 }
 
 func (c adminCluster) FetchDigest(ctx context.Context, member *metadata.Member, position api.Position) (api.ReplicaDigest, error) {

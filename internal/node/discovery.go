@@ -15,6 +15,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/node/admin"
 	"github.com/tervola/quorate/internal/transport"
 )
 
@@ -32,6 +33,8 @@ type callRequest struct {
 	Bootstrap *metadata.State `json:"bootstrap,omitempty"`
 	// Digest asks for the store's digest at a position.
 	Digest *api.Position `json:"digest,omitempty"`
+	// Health asks for the node's admin.Health.
+	Health bool `json:"health,omitempty"`
 }
 
 type callResponse struct {
@@ -43,6 +46,8 @@ type callResponse struct {
 	RequiresAuthentication bool `json:"requires_authentication,omitempty"`
 	// Digest answers callRequest.Digest.
 	Digest api.ReplicaDigest `json:"digest,omitzero"`
+	// Health answers callRequest.Health.
+	Health admin.Health `json:"health,omitzero"`
 }
 
 type bootstrapRequest struct {
@@ -127,6 +132,9 @@ func (n *node) handleCall(callerName string, data []byte) ([]byte, error) {
 	}
 	if request.Digest != nil {
 		return json.Marshal(callResponse{Digest: n.getDigest(*request.Digest)})
+	}
+	if request.Health {
+		return json.Marshal(callResponse{Health: n.getHealth()})
 	}
 	if request != (callRequest{}) {
 		if err := n.handleInitialization(callerName, request); err != nil {

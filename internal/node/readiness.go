@@ -7,6 +7,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/gateway"
 	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/node/admin"
 )
 
 var errLocalDiskFull = errors.New("this node's disk is full")
@@ -24,6 +25,17 @@ func (n *node) checkReadiness() error {
 		return errLocalDiskFull
 	}
 	return nil
+}
+
+func (n *node) getHealth() (health admin.Health) {
+	if err := n.checkReadiness(); err != nil {
+		health.NotReadyReason = err.Error()
+	}
+	if current := n.instance.Load(); current != nil && current.getState() != nil {
+		health.Epoch = current.getState().Epoch
+		health.ReachesLeader = current.data != nil && n.checkReadPath() == nil
+	}
+	return health
 }
 
 // explainStart returns the reason why the node has no instance.

@@ -59,3 +59,14 @@ func TestStatusNamesTheAbsentHalfAfterARestart(t *testing.T) {
 	})
 	assert.Regexp(t, `(?s)^No leader.*a2 +a +reachable.*b1 +b +unreachable`, output)
 }
+
+func TestOneWayPartitionDoesNotHideTheLeader(t *testing.T) {
+	c := startCluster(t)
+	c.injectFault("partition", "--one-way", "a2,a3")
+	majority := c.withEnvironment("QUORATE_ADDR=" + strings.Join(c.addresses[1:], ","))
+	majority.waitForStatus(func(status client.Status) bool { return status.Leader != "" && status.Leader != "a1" })
+
+	output := c.withEnvironment("QUORATE_ADDR="+c.addresses[0]).requireFailure("is unknown", "status")
+	assert.Regexp(t, "(?s)^State unknown.*"+c.addresses[1], output)
+	assert.NotRegexp(t, "(?i)restart|declare-lost|recover", output)
+}

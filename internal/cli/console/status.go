@@ -14,7 +14,7 @@ import (
 
 const maxPrintedEvents = 5
 
-var errStateUnknown = errors.New("the state of the cluster is unknown: no node of a majority has answered")
+var errStateUnknown = errors.New("the state of the cluster is unknown: every node that has answered is cut off")
 
 // PrintStatus prints the state of the cluster, with the warnings and fences first. If the state is unknown it fails
 // afterwards, unless it prints JSON, which has a field for that.
@@ -22,7 +22,7 @@ func (c *Console) PrintStatus(status client.Status) error {
 	err := c.printResult(status, func(r report) {
 		switch {
 		case status.StateUnknown:
-			r.addLine("State unknown: %s reaches only a minority. Its last knowledge is of epoch %d.",
+			r.addLine("State unknown: %s is cut off. Its last knowledge is of epoch %d.",
 				status.AnsweredBy, status.Epoch)
 		case status.Leader == "":
 			r.addLine("No leader in epoch %d, as seen from %s.", status.Epoch, status.AnsweredBy)

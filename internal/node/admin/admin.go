@@ -45,10 +45,20 @@ type Cluster interface {
 	GetBackupSource() *backup.Source
 	// ListSlowWrites returns the slowest recent writes of this node's clients.
 	ListSlowWrites() []api.SlowWrite
-	// ProbeNode returns nil if member's process answers.
-	ProbeNode(ctx context.Context, member *metadata.Member) error
+	// ProbeNode succeeds if member's process answers.
+	ProbeNode(ctx context.Context, member *metadata.Member) (Health, error)
 	// FetchDigest returns the state of member's digest at position, without waiting for it.
 	FetchDigest(ctx context.Context, member *metadata.Member, position api.Position) (api.ReplicaDigest, error)
+}
+
+// Health is a node's answer to a probe.
+type Health struct {
+	// Epoch is that of the node's latest control state, or 0 before its disk check.
+	Epoch uint64 `json:"epoch,omitempty"`
+	// ReachesLeader says that a write leader answers the node's requests. A witness sends none.
+	ReachesLeader bool `json:"reaches_leader,omitempty"`
+	// NotReadyReason is empty while /readyz succeeds.
+	NotReadyReason string `json:"not_ready_reason,omitempty"`
 }
 
 // Handler implements frontend.Admin.

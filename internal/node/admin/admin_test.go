@@ -53,11 +53,11 @@ func (*mockCluster) Execute(context.Context, *api.Request) (api.Response, error)
 	return api.Response{}, api.Errorf(api.CodeRefused, "no leader")
 }
 
-func (*mockCluster) ProbeNode(_ context.Context, member *metadata.Member) error {
+func (*mockCluster) ProbeNode(_ context.Context, member *metadata.Member) (admin.Health, error) {
 	if member.Name != "a1" {
-		return errors.New("timeout")
+		return admin.Health{}, errors.New("timeout")
 	}
-	return nil
+	return admin.Health{}, nil
 }
 
 func (c *mockCluster) FetchDigest(_ context.Context, member *metadata.Member, _ api.Position) (api.ReplicaDigest, error) {

@@ -30,7 +30,7 @@ func (c *call) fetchAvailability(state *metadata.State) availability {
 	errs := make([]error, len(state.Members))
 	var probes sync.WaitGroup
 	for i := range state.Members {
-		probes.Go(func() { errs[i] = c.ProbeNode(ctx, &state.Members[i]) })
+		probes.Go(func() { _, errs[i] = c.ProbeNode(ctx, &state.Members[i]) })
 	}
 	// Without the leader's answer, every reachable data node counts as confirming.
 	leader, _ := c.fetchLeaderStatus(leaderStatusTimeout)

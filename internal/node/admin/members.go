@@ -41,9 +41,12 @@ func (c *call) declareLost(node api.DeclareLostArgument) (api.LossDeclaration, e
 	// Without the leader's answer, every eligible node counts as awaited.
 	leaderStatus, _ := c.fetchLeaderStatus(leaderStatusTimeout)
 	if state := c.GetState(); leaderStatus.Epoch == 0 {
-		unreachable := findUnreachable(state, c.describeNodes(state, nil))
-		if mayHaveOwnLeader(state, unreachable) {
-			return api.LossDeclaration{}, api.Errorf(api.CodeRefused, "%s", c.explainUnknownState(state, unreachable))
+		nodes, healths := c.describeNodes(state, nil)
+		if c.GetAwaited().Contains(member.ID) {
+			clear(healths) // The wait is this node's own, so a member with a later state would not declare the loss.
+		}
+		if cause := c.explainUnknownState(state, findUnreachable(state, nodes), healths); cause != "" {
+			return api.LossDeclaration{}, api.Errorf(api.CodeRefused, "%s", cause)
 		}
 	}
 	fences := slices.DeleteFunc(describeFences(c.GetState(), &leaderStatus), func(fence api.FenceStatus) bool {

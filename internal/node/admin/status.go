@@ -22,7 +22,7 @@ func (c *call) getStatus(struct{}) (api.ClusterStatus, error) {
 	// Without an answer the status is zero, and listWarnings says so.
 	leader, _ := c.fetchLeaderStatus(leaderStatusTimeout)
 	state, awaited := c.GetState(), c.GetAwaited()
-	nodes := c.describeNodes(state, leader.Replicas)
+	nodes, healths := c.describeNodes(state, leader.Replicas)
 	unreachable := findUnreachable(state, nodes)
 	status := api.ClusterStatus{
 		ClusterID: state.ClusterID, AnsweredBy: c.GetName(), Leader: getLeadership(&leader).Leader, Epoch: cmp.Or(leader.Epoch, state.Epoch),
@@ -38,9 +38,9 @@ func (c *call) getStatus(struct{}) (api.ClusterStatus, error) {
 		WriteOutage:               leader.WriteOutage,
 		Warnings:                  listWarnings(state, &leader, awaited, unreachable),
 	}
-	if leader.Epoch == 0 && mayHaveOwnLeader(state, unreachable) {
+	if cause := c.explainUnknownState(state, unreachable, healths); leader.Epoch == 0 && cause != "" {
 		// Advice from a minority's outdated state could harm a healthy majority.
-		status.StateUnknown, status.Warnings = true, []string{c.explainUnknownState(state, unreachable)}
+		status.StateUnknown, status.Warnings = true, []string{cause}
 		for i := range status.Fences {
 			status.Fences[i].Action = "This fence may have lifted since. Ask a node of the majority."
 		}
@@ -64,23 +64,45 @@ func mayHaveOwnLeader(state *metadata.State, nodes api.NodeSet) bool {
 	return 2*(nodes&members).Count() > members.Count()
 }
 
-func (c *call) explainUnknownState(state *metadata.State, unreachable api.NodeSet) string {
+// explainUnknownState returns why there may be a leader although none has answered this node, or "". An answered probe
+// does not show that the member's own messages arrive here, so the content of healths counts too.
+func (c *call) explainUnknownState(state *metadata.State, unreachable api.NodeSet, healths []Health) string {
+	const prefix = "The state of the cluster is unknown: "
+	var informed api.NodeSet
+	for i, member := range state.Members {
+		if member.Name != c.GetName() && (healths[i].ReachesLeader || healths[i].Epoch > state.Epoch) {
+			informed = informed.With(member.ID)
+		}
+	}
+	switch {
+	case mayHaveOwnLeader(state, unreachable):
+		return fmt.Sprintf(prefix+"%s does not reach %s, which are a majority and may be working. Ask them at %s. "+
+			"If they are not running, start them.",
+			c.GetName(), state.FormatNodes(unreachable), joinClientAddresses(state, unreachable|informed))
+	case informed != 0:
+		return fmt.Sprintf(prefix+"no leader answers %s, but a leader or a later epoch is known to %s. Ask at %s.",
+			c.GetName(), state.FormatNodes(informed), joinClientAddresses(state, unreachable|informed))
+	}
+	return ""
+}
+
+func joinClientAddresses(state *metadata.State, nodes api.NodeSet) string {
 	var addresses []string
 	for _, member := range state.Members {
-		if unreachable.Contains(member.ID) && !member.Witness {
+		if nodes.Contains(member.ID) && !member.Witness {
 			addresses = append(addresses, member.ClientAddress)
 		}
 	}
-	return fmt.Sprintf("The state of the cluster is unknown: %s does not reach %s, which are a majority and may be "+
-		"working. Ask them at %s. If they are not running, start them.",
-		c.GetName(), state.FormatNodes(unreachable), strings.Join(addresses, ","))
+	return strings.Join(addresses, ",")
 }
 
-// describeNodes probes, in parallel, the members that replicas does not describe.
-func (c *call) describeNodes(state *metadata.State, replicas []api.ReplicaStatus) []api.NodeStatus {
+// describeNodes probes, in parallel, the members that replicas does not describe. Both results are in the order of
+// state.Members, and a Health is zero unless its member has answered a probe.
+func (c *call) describeNodes(state *metadata.State, replicas []api.ReplicaStatus) ([]api.NodeStatus, []Health) {
 	ctx, cancel := context.WithTimeout(c.ctx, probeTimeout)
 	defer cancel()
 	nodes := convertAll(state.Members, describeMember)
+	healths := make([]Health, len(nodes))
 	var probes sync.WaitGroup
 	for i := range nodes {
 		node := &nodes[i]
@@ -89,13 +111,15 @@ func (c *call) describeNodes(state *metadata.State, replicas []api.ReplicaStatus
 			continue
 		}
 		probes.Go(func() {
-			if c.ProbeNode(ctx, &state.Members[i]) != nil {
+			var err error
+			healths[i], err = c.ProbeNode(ctx, &state.Members[i])
+			if err != nil {
 				node.State = "unreachable"
 			}
 		})
 	}
 	probes.Wait()
-	return nodes
+	return nodes, healths
 }
 
 func describeMember(member metadata.Member) api.NodeStatus {
