@@ -78,13 +78,17 @@ type dialResult struct {
 	node    *nodeConnection
 }
 
-// selectNodes runs until the pool closes. first is its connection so far, or nil.
-func (p *pool) selectNodes(first *nodeConnection) {
-	s := &selector{
+func (p *pool) newSelector() *selector {
+	return &selector{
 		pool: p, dialing: map[string]bool{}, dialed: make(chan dialResult, 1+standbyCount),
 		addressIndex: rand.IntN(1 << 16), detector: probe.Detector{Timing: probe.RouterTiming},
 		avoidedUntil: map[string]time.Time{},
 	}
+}
+
+// selectNodes runs until the pool closes. first is its connection so far, or nil.
+func (p *pool) selectNodes(first *nodeConnection) {
+	s := p.newSelector()
 	if first != nil {
 		s.standbys = append(s.standbys, first)
 	}
