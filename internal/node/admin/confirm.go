@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -12,6 +13,7 @@ import (
 
 // A command stops writes if the nodes that are available now meet one of the cluster's requirements before it, and
 // not after it. A requirement that is unmet already does not count, so no repair needs a confirmation.
+// But a node that is only slow must not excuse a command, so the same must hold once such nodes have recovered.
 
 // availability describes the members at one time.
 type availability struct {
@@ -23,8 +25,9 @@ type availability struct {
 // unmetRequirement has a subject that identifies it across states.
 type unmetRequirement struct{ subject, cause string }
 
-// fetchAvailability probes the members, because the leader notices a failure only after a timeout.
-func (c *call) fetchAvailability(state *metadata.State) availability {
+// fetchAvailabilities probes the members, because the leader notices a failure only after a timeout. It returns the
+// present availability, that after the lagging replicas have caught up, and that after the silent members have too.
+func (c *call) fetchAvailabilities(state *metadata.State) []availability {
 	ctx, cancel := context.WithTimeout(c.ctx, leaderStatusTimeout)
 	defer cancel()
 	errs := make([]error, len(state.Members))
@@ -36,9 +39,12 @@ func (c *call) fetchAvailability(state *metadata.State) availability {
 	leader, _ := c.fetchLeaderStatus(leaderStatusTimeout)
 	probes.Wait()
 	var nodes availability
+	var silent api.NodeSet
 	for i, member := range state.Members {
 		if errs[i] == nil {
 			nodes.reachable = nodes.reachable.With(member.ID)
+		} else if errors.Is(errs[i], context.DeadlineExceeded) {
+			silent = silent.With(member.ID)
 		}
 	}
 	nodes.confirming = nodes.reachable & state.GetCaughtUpReplicas()
@@ -54,7 +60,10 @@ func (c *call) fetchAvailability(state *metadata.State) availability {
 			nodes.confirming = nodes.confirming.Without(member.ID)
 		}
 	}
-	return nodes
+	assumeRecovery := func(reachable api.NodeSet) availability {
+		return availability{reachable, reachable & state.GetCaughtUpReplicas(), nodes.diskFull}
+	}
+	return []availability{nodes, assumeRecovery(nodes.reachable), assumeRecovery(nodes.reachable | silent)}
 }
 
 // commitUnlessOutage is commitCommand, except that a command that would stop writes needs isConfirmed.
@@ -62,7 +71,7 @@ func (c *call) commitUnlessOutage(name string, command metadata.Command, isConfi
 	before := c.GetState()
 	// commitCommand reports an invalid command.
 	if after, err := before.PreviewCommand(command); err == nil && !isConfirmed {
-		if err := checkOutage(before, after, c.fetchAvailability(before)); err != nil {
+		if err := checkOutage(before, after, c.fetchAvailabilities(before)...); err != nil {
 			return api.CatalogChange{}, err
 		}
 	}
@@ -78,17 +87,19 @@ func (c *call) checkSwitchover(name string) error {
 	}
 	after := *before
 	after.Leader = member.ID
-	return checkOutage(before, &after, c.fetchAvailability(before))
+	return checkOutage(before, &after, c.fetchAvailabilities(before)...)
 }
 
-// checkOutage returns an error if nodes meet a requirement in the state before, but not in the state after.
-func checkOutage(before, after *metadata.State, nodes availability) error {
-	alreadyUnmet := listUnmetRequirements(before, nodes)
-	for _, unmet := range listUnmetRequirements(after, nodes) {
-		hasSameSubject := func(other unmetRequirement) bool { return other.subject == unmet.subject }
-		if !slices.ContainsFunc(alreadyUnmet, hasSameSubject) {
-			return api.Errorf(api.CodeRefused,
-				`this command would stop writes: %s; to run it anyway, pass --yes, or "confirm": true`, unmet.cause)
+// checkOutage returns an error if one of availabilities meets a requirement in the state before, but not after.
+func checkOutage(before, after *metadata.State, availabilities ...availability) error {
+	for _, nodes := range availabilities {
+		alreadyUnmet := listUnmetRequirements(before, nodes)
+		for _, unmet := range listUnmetRequirements(after, nodes) {
+			hasSameSubject := func(other unmetRequirement) bool { return other.subject == unmet.subject }
+			if !slices.ContainsFunc(alreadyUnmet, hasSameSubject) {
+				return api.Errorf(api.CodeRefused,
+					`this command would stop writes: %s; to run it anyway, pass --yes, or "confirm": true`, unmet.cause)
+			}
 		}
 	}
 	return nil

@@ -1,0 +1,63 @@
+package admin_test
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/node/admin"
+)
+
+// slowCluster has the leader a1, the slow node a2 and the stopped node a3.
+type slowCluster struct {
+	mockCluster
+	// slowState is the leader's description of a2, and slowProbeErr the result of its probe.
+	slowState    string
+	slowProbeErr error
+}
+
+func (c *slowCluster) Execute(context.Context, *api.Request) (response api.Response, err error) {
+	response.Value, err = json.Marshal(api.LeaderStatus{Epoch: 1, Replicas: []api.ReplicaStatus{
+		{Name: "a1", State: "leader"}, {Name: "a2", State: c.slowState}, {Name: "a3", State: "unreachable"},
+	}})
+	return response, err
+}
+
+func (c *slowCluster) ProbeNode(_ context.Context, member *metadata.Member) (admin.Health, error) {
+	return admin.Health{}, map[string]error{"a2": c.slowProbeErr, "a3": syscall.ECONNREFUSED}[member.Name]
+}
+
+func TestSlowNodeDoesNotExcuseACommandThatStopsWrites(t *testing.T) {
+	for name, cluster := range map[string]*slowCluster{
+		"lagging": {slowState: "catching_up"},
+		"silent":  {slowState: "streaming", slowProbeErr: context.DeadlineExceeded},
+	} {
+		t.Run(name, func(t *testing.T) {
+			members := []metadata.Member{{Name: "a1", Group: "a"}, {Name: "a2", Group: "a"}, {Name: "a3", Group: "a"}}
+			tables := []metadata.Table{{Name: "events", DefaultScope: "majority"}, {Name: "stopped", DefaultScope: "all"}}
+			state, err := metadata.NewState("cluster", members, tables, nil)
+			require.NoError(t, err)
+			state.Leader = state.FindMember("a1").ID
+			cluster.state, cluster.Handler = state, admin.New(cluster, slog.New(slog.DiscardHandler))
+			setDefaultScope := func(table, scope string) error {
+				body := fmt.Appendf(nil, `{"name": %q, "default_scope": %q}`, table, scope)
+				_, err := cluster.Handle(t.Context(), "", api.AdminTableAlter, body)
+				return err
+			}
+			require.ErrorContains(t, setDefaultScope("events", "all"), "with a3 down or behind")
+			require.Empty(t, cluster.proposals)
+
+			// Repairs need no confirmation, although they take effect only once a2 has recovered.
+			require.NoError(t, setDefaultScope("stopped", "majority"))
+			_, err = cluster.Handle(t.Context(), "", api.AdminNodeRemove, []byte(`{"name": "a3"}`))
+			require.NoError(t, err)
+		})
+	}
+}
