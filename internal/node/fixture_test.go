@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/client"
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/loopback/loopbacktest"
 	"github.com/tervola/quorate/internal/codec/resp"
 	"github.com/tervola/quorate/internal/engine"
@@ -138,6 +140,22 @@ func (n *testNode) getMetric(sample string) float64 {
 func (n *testNode) waitForMetric(sample string, minimum float64) {
 	n.t.Helper()
 	require.Eventually(n.t, func() bool { return n.getMetric(sample) >= minimum }, testTimeout, pollInterval, "%s on %s", sample, n.member.Name)
+}
+
+// waitUntilAllConfirm precedes a write under the scope "all" that follows a restart. A node is ready while it is still
+// catching up, and the leader refuses such a write if the node has been behind for long.
+func (n *testNode) waitUntilAllConfirm() {
+	n.t.Helper()
+	connection := n.connectClient()
+	require.Eventually(n.t, func() bool {
+		status, err := connection.GetStatus(n.t.Context())
+		isBehind := func(member client.NodeStatus) bool {
+			return member.Role == "data" && (member.State == "unreachable" || member.DurableIndex < status.CommitIndex)
+		}
+		isUnreachable := func(scope api.ScopeStatus) bool { return scope.Name == "all" && scope.Unreachable }
+		return err == nil && status.Leader != "" && !slices.ContainsFunc(status.Nodes, isBehind) &&
+			!slices.ContainsFunc(status.Scopes, isUnreachable)
+	}, testTimeout, pollInterval)
 }
 
 // findRoles returns the write leader and one other data node.

@@ -79,6 +79,7 @@ func TestLogMovesWithoutARepair(t *testing.T) {
 		moved.options.LogDirectory = directory
 		startNodes(moved)
 		moved.requireRows(10*step + 10)
+		moved.waitUntilAllConfirm()
 		require.Negative(t, moved.getMetric(repairs))
 		for _, candidate := range directories[:2] {
 			segments, err := filepath.Glob(filepath.Join(candidate, "*", "*.log"))
@@ -115,6 +116,7 @@ func TestOneFaultOfEitherDiskLosesNoMajorityWrite(t *testing.T) {
 			stopNodes(faulty)
 			oldData, oldLog := copyDirectory(t, faulty.options.DataDirectory), copyDirectory(t, faulty.options.LogDirectory)
 			startNodes(faulty)
+			holder.waitUntilAllConfirm()
 			holder.writeRows(10, 20, "all")
 			stopNodes(lagging)
 			holder.writeRows(20, 30, "majority")
@@ -124,6 +126,7 @@ func TestOneFaultOfEitherDiskLosesNoMajorityWrite(t *testing.T) {
 			for _, n := range nodes {
 				n.requireRows(30)
 			}
+			faulty.waitUntilAllConfirm()
 			faulty.writeRows(30, 31, "all")
 			waitUntilReleased(faulty)
 			entries, err := os.ReadDir(faulty.options.LogDirectory)
