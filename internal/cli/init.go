@@ -20,7 +20,7 @@ type InitCommand struct {
 	Node     string        `placeholder:"NAME" help:"The node whose TLS certificate is on this machine (default: the first)."`
 	User     string        `env:"QUORATE_USER" help:"Create this administrator, which turns authentication on (default: admin, if the nodes require one or a password is given)."`
 	Password string        `env:"QUORATE_PASSWORD" help:"The administrator's password (default: generate and print one)."`
-	Timeout  time.Duration `default:"30s" help:"How long to wait for every node to answer."`
+	Timeout  time.Duration `default:"30s" help:"How long to wait for every node to answer, and then as long to become ready."`
 }
 
 // Run implements the command.
@@ -39,6 +39,18 @@ func (c *InitCommand) Run(ctx context.Context) error {
 	if options.TLS, err = loadNodeIdentity(cluster, options.Name); err != nil {
 		return err
 	}
+	if err := c.initializeCluster(ctx, options); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	if err := node.WaitUntilReady(ctx, options); err != nil {
+		return fmt.Errorf("the cluster is initialized, but not ready yet; check it with `quorate status`: %w", err)
+	}
+	return nil
+}
+
+func (c *InitCommand) initializeCluster(ctx context.Context, options node.InitOptions) error {
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
 	clusterID, err := "", node.ErrUserRequired

@@ -31,6 +31,16 @@ type InitOptions struct {
 	TLS  *tls.Config
 }
 
+func (o *InitOptions) getCaller() caller { return caller{cmp.Or(o.Name, o.Members[0].Name), o.TLS} }
+
+func (o *InitOptions) getPeerAddresses() map[string]string {
+	addresses := map[string]string{}
+	for _, member := range o.Members {
+		addresses[member.Name] = member.PeerAddress
+	}
+	return addresses
+}
+
 // Initialize forms a new cluster from running, empty nodes, and returns its ID. It waits until every
 // member answers or ctx ends, and changes nothing unless all of them are empty. With an error, the ID is
 // empty unless some nodes may have been initialized.
@@ -39,11 +49,7 @@ func Initialize(ctx context.Context, options InitOptions) (clusterID string, err
 	if err != nil {
 		return "", err
 	}
-	addresses := map[string]string{}
-	for _, member := range state.Members {
-		addresses[member.Name] = member.PeerAddress
-	}
-	c := caller{cmp.Or(options.Name, state.Members[0].Name), options.TLS}
+	c, addresses := options.getCaller(), options.getPeerAddresses()
 	if err := c.waitUntilEmpty(ctx, addresses, len(state.Users) > 0); err != nil {
 		return "", err
 	}
@@ -60,6 +66,30 @@ func Initialize(ctx context.Context, options InitOptions) (clusterID string, err
 		return state.ClusterID, fmt.Errorf("some nodes were not initialized. If a majority was, the others join by themselves; otherwise empty every data directory and repeat: %w", err)
 	}
 	return state.ClusterID, nil
+}
+
+// WaitUntilReady follows a successful Initialize, which returns before the nodes have opened their files and elected a
+// leader. It waits until every member has been ready once. If ctx ends first, it returns the reasons of the others.
+func WaitUntilReady(ctx context.Context, options InitOptions) error {
+	c, addresses := options.getCaller(), options.getPeerAddresses()
+	for {
+		var pending error
+		// A probe outlives ctx, so that the last round reports each node's own error.
+		results := c.callNodes(context.WithoutCancel(ctx), addresses, callRequest{Health: true}, probeTimeout)
+		for result := range results {
+			switch reason := result.Health.NotReadyReason; {
+			case result.err != nil:
+				pending = errors.Join(pending, result.err)
+			case reason != "":
+				pending = errors.Join(pending, fmt.Errorf("node %s: %s", result.name, reason))
+			default:
+				delete(addresses, result.name)
+			}
+		}
+		if pending == nil || !sleep.For(ctx, probeInterval/4) {
+			return pending
+		}
+	}
 }
 
 func joinErrors(results <-chan callResult) (err error) {

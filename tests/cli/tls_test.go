@@ -26,6 +26,13 @@ type tlsCluster struct {
 }
 
 func startTLSCluster(t *testing.T) *tlsCluster {
+	c := initializeTLSCluster(t)
+	c.runCommand("table", "create", "sailings")
+	c.waitForStatus(isEveryNodeStreaming)
+	return c
+}
+
+func initializeTLSCluster(t *testing.T) *tlsCluster {
 	c := &tlsCluster{directory: t.TempDir(), config: config.Config{
 		TLS: &config.TLS{CA: "tls/ca.crt", Certificate: "tls/{node}.crt", Key: "tls/{node}.key"}, Tuning: config.NewDefaultTuning(),
 	}}
@@ -36,8 +43,6 @@ func startTLSCluster(t *testing.T) *tlsCluster {
 	require.NoError(t, err)
 	c.options = client.Options{Addresses: []string{c.config.Nodes[1].ClientAddress}, TLS: trust, User: "admin", Password: "admin-password"}
 	c.shell = c.withEnvironment("QUORATE_ADDR=" + c.options.Addresses[0])
-	c.runCommand("table", "create", "sailings")
-	c.waitForStatus(isEveryNodeStreaming)
 	return c
 }
 
