@@ -20,6 +20,13 @@ The node applies the command to a copy of the control state, and compares which 
 majorities, the floors of tables and named scopes, and a leader with disk space. Refusing whenever a requirement is unmet afterwards would
 have refused repairs too. It probes the members itself, since the leader needs 300 ms to notice a kill. A node can still fail just after the check.
 
+One snapshot was too little. On a loaded machine with one of three nodes killed, a second lagged for a moment, so `MAJORITY CLUSTER` counted as unmet
+already, and a change to `ALL CLUSTER` was accepted. The comparison now also runs with the lagging replicas caught up, and again with the members whose
+probe timed out. Whatever is met after the command now is met in those cases too, so a complete repair still needs no confirmation.
+
+`init` returned once each node had stored its control records, and the next command of the guide was refused if the nodes took more than 4 s to open their
+other files. It now waits until each has been ready. A longer retry in the client would have helped only our own client.
+
 ## No free byte
 
 Pebble writes a new manifest when it opens. A read-only open that is upgraded later would need a second state in the whole store, so the store
