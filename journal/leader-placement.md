@@ -76,3 +76,17 @@ The simulator shows such errors to be refusals: the monitor finds `ASYNC` unreac
 Seven pauses of the preferred group's leader caused seven failovers. Every member now counts the elections that leave that group, so the failing node's own
 restarts reset nothing. The first return is prompt, and later ones wait for 1 to 16 minutes. In the simulator, seven pauses 18 s apart cause three failovers.
 The return no longer waits for a successor's minute of backoff, which a noisy machine started without any slow leader.
+
+## A handover that fenced tables
+
+A model-written check killed a leader's two group peers and the controller, with slow disks on all members. In one of three runs the leader
+handed over for its floor before the command that closes its `MAJORITY ORIGIN_GROUP` grant had committed. The two dead nodes met that rule
+by themselves, so the successor fenced the table, and `strict` writes stopped too. The seeds missed it, because a fence is a legal result.
+
+| Option | Verdict |
+|---|---|
+| Close the grants during the drain | Not built. No write is sequenced meanwhile, so a slow control plane would stop all writes |
+| Let a resignation close the table grants | Not built. It is sound only if the whole log is safe, and needs a field in the lease messages and in a Raft command |
+| **Begin no automatic handover, and refuse a switchover, until the healthy nodes cover the table grants** | Chosen. The leader narrows them by itself, and serves until then |
+
+A leader that stops or loses its disk cannot wait, so that can still fence a table, as its crash would.

@@ -42,7 +42,10 @@ func (l *leader) beginSwitchover(name string) *api.Error {
 		return api.Errorf(api.CodeErr, "%.128q is not a data node", name)
 	case !(l.progress.GetHealthy(now) & view.State.GetTopology().GetNodes()).Contains(member.ID):
 		return api.Errorf(api.CodeRefused, "node %q is unreachable or has not caught up", name)
-	case member.ID != view.Self:
+	case member.ID == view.Self:
+	case !l.grants.AreCoveredBy(l.progress.GetHealthy(now)):
+		return api.Errorf(api.CodeRefused, "a switchover now would fence tables until unreachable nodes return; try again")
+	default:
 		l.beginHandover(now, member.ID)
 	}
 	return nil

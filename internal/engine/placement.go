@@ -34,8 +34,13 @@ func (l *leader) handOverIfMisplaced(now host.Time) {
 	if view.BetterLeaders == 0 || !l.isServing || l.handover != nil {
 		return
 	}
+	healthy := l.progress.GetHealthy(now)
+	// The leader is about to drop failed nodes from its table grants. A successor would have to await those nodes.
+	if !l.grants.AreCoveredBy(healthy) {
+		return
+	}
 	successor := api.NoNode
-	for node := range (view.BetterLeaders & l.progress.GetHealthy(now)).All() {
+	for node := range (view.BetterLeaders & healthy).All() {
 		if successor == api.NoNode || l.progress.Durable[node] > l.progress.Durable[successor] {
 			successor = node
 		}

@@ -74,6 +74,13 @@ func (g *Grants) SetState(state *metadata.State) {
 // IsEpochStarted reports whether the epoch's first entry is safe and earlier epochs' grants are closed.
 func (g *Grants) IsEpochStarted() bool { return g.SafeIndex != 0 && !g.earlierOpen }
 
+// AreCoveredBy reports whether a failover that only nodes answer would fence no table.
+func (g *Grants) AreCoveredBy(nodes api.NodeSet) bool {
+	return !slices.ContainsFunc(slices.Concat(g.committed, g.proposed), func(open grant) bool {
+		return !open.isLogGrant() && !open.IsCoveredBy(metadata.Coverage{Accounted: nodes})
+	})
+}
+
 // IsReviewDue reports whether UpdateDesired should be called.
 func (g *Grants) IsReviewDue(now host.Time) bool { return now >= g.reviewAt }
 

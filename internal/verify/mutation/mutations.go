@@ -270,6 +270,7 @@ var mutations = []mutation{
 	{"raise_source_timeout", "engine/replication/follower.go", "f.observeLateMessage(now, session)", ""},
 	disableCondition("resigned_node_ranks_last", "metadata/candidate.go", "report.Unfit && s.Resigned"),
 	{"election_ranks_floors", "control/controller.go", "report.Rank = n.rankLeader(node, available)", ""},
+	disableCondition("handover_fences_no_table", "engine/placement.go", "!l.grants.AreCoveredBy(healthy)"),
 	disableCondition("handover_for_floors", "control/placement.go", "forFloors != 0"),
 	{"replica_settles", "control/placement.go", "unsettled = unsettled.With(node)", ""},
 	{"slow_handover_keeps_floors", "control/placement.go", "forSpeed &= timely", "forSpeed = timely"},
