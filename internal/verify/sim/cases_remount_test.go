@@ -64,6 +64,41 @@ func TestRecentImageAfterARefutedOneLiftsNoFence(t *testing.T) {
 	}
 }
 
+// In one execution an old image overwrites the only disk with a write, and a recent image follows, so the fence must
+// await the operator. In the other the write is never sent, and the old image is mounted while the disk is absent.
+// Every disk then holds the same, so the second execution cannot be required to end differently.
+func TestOldImageDuringAFailedMountEqualsTwoImages(t *testing.T) {
+	for name, isOverwritten := range map[string]bool{"two images": true, "failed mount": false} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, threeByThree)
+			holder := s.findNode("a1")
+			oldImage := s.takeImage(holder)
+			s.runFor(2 * time.Second)
+			s.confineLog("a1")
+			kept := s.commitWrite("async", newPut("events", "k", "1")).Position
+			holder.setStalled(true, host.QueueControl)
+			s.runFor(5 * time.Millisecond)
+			recentImage := s.takeImage(holder)
+			returnDisk := holder.mountDisk
+			if isOverwritten {
+				s.commitWrite("async", newPut("events", "k", "2"))
+				returnDisk = func() { holder.rollBackDisk(recentImage) }
+			} else {
+				holder.kill()
+				holder.unmountDisk()
+			}
+			holder.rollBackDisk(oldImage)
+			holder.setStalled(false, host.QueueControl)
+			s.network.removeAllFaults()
+			s.requireFenceAfterRejoin()
+			returnDisk()
+			s.requireFenceAfterRejoin()
+			s.declareDestroyedDisksLost()
+			s.requireLossAfter(kept)
+		})
+	}
+}
+
 // The oracle must still require a loss record wherever the cluster can tell the image from a disk after a failed mount.
 func TestOracleExcusesOnlyAnImageThatPassesForTheVanishedDisk(t *testing.T) {
 	t.Run("declared lost", func(t *testing.T) {

@@ -194,3 +194,21 @@ func (n *node) mountDisk() {
 		}
 	}
 }
+
+// recordRefutedImage updates refutedIncarnations for the disk that was rejected for reason.
+func (n *node) recordRefutedImage(reason error) {
+	if n.unmountedDisk == nil || n.findRemountedIncarnation(reason) != 0 {
+		return
+	}
+	info, err := control.ReadDisk(n.disk.control)
+	if n.simulation.checkError("read the disk of "+n.name, err) && info != nil {
+		n.refutedIncarnations = append(n.refutedIncarnations, info.Incarnation)
+	}
+}
+
+// mustAccountFor reports whether the node's disk must lift a fence that awaits predecessor without an operator. It must
+// if it has all that predecessor confirmed, unless a refuted image has run in its absence and has told the cluster.
+func (n *node) mustAccountFor(predecessor metadata.Predecessor) bool {
+	isDistrusted := predecessor.IsDamaged && slices.Contains(n.refutedIncarnations, predecessor.Incarnation)
+	return slices.Contains(n.disk.intactIncarnations, predecessor.Incarnation) && !isDistrusted
+}

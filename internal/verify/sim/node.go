@@ -42,6 +42,9 @@ type node struct {
 	// vanishedWrites holds the writes of each disk that was wiped or overwritten, with that disk's incarnation, until a
 	// repair examines files of that incarnation. The cluster cannot tell such a disk from one that is not mounted.
 	vanishedWrites map[*loggedWrite]uint64
+	// refutedIncarnations holds those of which a refuted image has run while the node's disk was unmounted. The cluster
+	// cannot tell that disk, when it returns, from a recent image.
+	refutedIncarnations []uint64
 	// isDeclaredLost and isRemovalRequested say that an operator's command may have taken effect.
 	isDeclaredLost, isRemovalRequested bool
 	// pendingDeclarationCount counts the declare-lost commands whose outcome is not known.

@@ -103,9 +103,8 @@ func (s *simulation) declareDestroyedDisksLost() {
 	var awaited api.NodeSet
 	for i := range s.state.Fences {
 		_, nodes := s.state.Fences[i].Resolve(metadata.Coverage{Accounted: ^s.state.Fences[i].Replaced})
-		// A disk that has all that the awaited incarnation confirmed must lift the fence by itself.
 		for _, n := range s.listMembers(func(n *node) bool { return nodes.Contains(n.slot) }) {
-			if !slices.Contains(n.disk.intactIncarnations, s.state.Fences[i].Predecessors[n.slot].Incarnation) {
+			if !n.mustAccountFor(s.state.Fences[i].Predecessors[n.slot]) {
 				awaited = awaited.With(n.slot)
 			}
 		}

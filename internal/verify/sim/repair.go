@@ -75,6 +75,7 @@ func (n *node) repairRejectedDisk(reason error) {
 		n.recordNoticedRollback(reason)
 	}
 	n.rolledBackWrites, n.isRollbackEvident = nil, false
+	n.recordRefutedImage(reason)
 	n.repairDisk(fileDamage{rejection: reason})
 }
 
