@@ -38,3 +38,12 @@ with the stamp, and the stamp with the peers' records.
 An image younger than the window above is not detected; [Rollbacks](rollbacks.md) makes that harmless. Two wiped members of three leave no
 majority, and the cluster waits for `quorate recover`. The random-fault test hit this in 4 of 4,000 seeds, because it judged
 by a stale view that the first wiped member had recovered. With that corrected, 10,000 seeds pass.
+
+## A removed node that kept another from joining
+
+In seed 4379898 of d3c102d, a removed node with an empty disk and a member with an empty disk both asked for an incarnation, each 50 ms. A join is a
+change of Raft's configuration, of which only one may be pending. The removed node's request, which could have no effect, always came first, and
+the failover waited for the other node for ever. The controller now appends only a join that its latest state accepts.
+
+Seed 4382884 of the same commit was the oracle's error. It recorded a checkpoint's writes when the log was reset, and a crash before that reset,
+followed by a repair that kept the store, skipped the record. The repair now makes it too.

@@ -252,6 +252,8 @@ func (n *Node) appendProposal(p *metadata.Proposal, encoded []byte) {
 		// The entry must travel with a commit index that covers the change, which a new controller may lack.
 	case !p.ChangesVoters():
 		n.ignoreRaftError(n.group.raw.Propose(encoded))
+	case p.Join != nil && !n.latest.State.AcceptsJoin(p.Join):
+		// A removed node repeats its request, which would keep another node's out of Raft's one slot.
 	case p.Join != nil && *p.Join == n.controller.lastJoin && n.now < n.controller.joinAt:
 		// Every member that the joining node reaches forwards the same request.
 	default:

@@ -212,12 +212,17 @@ func (s *State) promoteMember(id *MemberIncarnation) error {
 	return nil
 }
 
-func (s *State) joinMember(request *JoinRequest) error {
+// AcceptsJoin reports whether request is for the present incarnation of a member.
+func (s *State) AcceptsJoin(request *JoinRequest) bool {
 	member := s.FindMember(request.Name)
-	if member == nil || member.Incarnation != request.Previous || request.Token == 0 {
+	return member != nil && member.Incarnation == request.Previous && request.Token != 0
+}
+
+func (s *State) joinMember(request *JoinRequest) error {
+	if !s.AcceptsJoin(request) {
 		return errIgnored
 	}
-	return s.replaceIncarnation(member, request)
+	return s.replaceIncarnation(s.FindMember(request.Name), request)
 }
 
 // replaceIncarnation bars the member's incarnation for good and starts one that counts toward nothing.

@@ -142,6 +142,8 @@ func (l *modelLog) repair(plan storage.LogRepair, survey storage.LogSurvey, runs
 	}
 	if plan.KeptRun == storage.NoRun {
 		l.resetBase = plan.Applied
+		// A crash may have come between the installation of a checkpoint and the reset of the log.
+		l.node.simulation.oracle.observeCheckpoint(l.node, plan.Applied)
 	}
 	return setAside
 }
