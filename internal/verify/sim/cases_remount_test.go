@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/host"
 )
 
@@ -112,6 +113,25 @@ func TestOracleExcusesOnlyAnImageThatPassesForTheVanishedDisk(t *testing.T) {
 		s.declareLost(holder)
 		s.requireLossAfter(kept)
 		require.False(t, lost.wasRolledBack)
+	})
+	t.Run("declared lost during the merge", func(t *testing.T) {
+		s := newScenario(t, threeByThree)
+		_, heal := s.mergeImageWithoutLift()
+		lost := s.oracle.writeList[1]
+		require.True(t, s.oracle.isLossExplained(lost))
+		s.declareLost(s.findNode("a1"))
+		s.requireCondition(func() bool { return s.state.Fences[0].Lost != 0 })
+		require.False(t, s.oracle.isLossExplained(lost))
+		heal()
+	})
+	t.Run("later stamp that no join has recorded", func(t *testing.T) {
+		s := newScenario(t, threeByThree)
+		holder := s.findNode("b1")
+		image := s.takeImage(holder)
+		s.runFor(time.Second)
+		holder.wipeDisk()
+		holder.rollBackDisk(image)
+		require.Zero(t, holder.findRemountedIncarnation(control.ErrReplaced))
 	})
 	t.Run("write of a later incarnation", func(t *testing.T) {
 		s := newScenario(t, threeByThree)

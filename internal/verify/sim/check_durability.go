@@ -70,7 +70,18 @@ func (o *oracle) checkLossWasUnavoidable(write *loggedWrite) {
 
 // isLossExplained excuses a missing loss record after a rollback: no node can report a write of which no trace remains.
 func (o *oracle) isLossExplained(write *loggedWrite) bool {
-	return o.isNamedByLossRecord(write) || write.wasRolledBack && !write.isRollbackTraced
+	isUntraced := write.wasRolledBack && !write.isRollbackTraced && !o.wasRemountDeclaredLost(write)
+	return o.isNamedByLossRecord(write) || isUntraced
+}
+
+// wasRemountDeclaredLost reports whether an operator gave up one of write.remountedSlots while its fence stood.
+func (o *oracle) wasRemountDeclaredLost(write *loggedWrite) bool {
+	for _, state := range o.controlStates {
+		if fence := state.FindFence(write.version.Epoch); fence != nil && fence.Lost&write.remountedSlots != 0 {
+			return true
+		}
+	}
+	return false
 }
 
 func (o *oracle) isNamedByLossRecord(write *loggedWrite) bool {

@@ -4,11 +4,12 @@ import (
 	"slices"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/logentry"
 	"github.com/tervola/quorate/internal/metadata"
 )
 
 // checkFloors checks P2 for the writes without a receipt too: none takes effect before the disks that have stored it
-// meet a step of its scope. Only a loss record excuses that, and only if the lost disks alone may have met a step.
+// meet a step of its scope. Only a loss record for its tables excuses that, and only if a minority can meet a step.
 func (o *serialOrder) checkFloors() {
 	statesByEpoch := map[uint64][]*metadata.State{}
 	for _, state := range o.controlStates {
@@ -51,10 +52,12 @@ func (c ruleContext) isMetByEveryHalf(rule string) bool {
 	return true
 }
 
-// mayHaveLostDecision reports whether a merge took write, and its epoch got a loss record.
+// mayHaveLostDecision reports whether a merge took write, and a loss record of its epoch lists all its tables.
 func (o *oracle) mayHaveLostDecision(write *loggedWrite) bool {
-	isInEpoch := func(loss metadata.Loss) bool { return loss.Epoch == write.version.Epoch }
-	return write.wasMerged && slices.ContainsFunc(o.state.Losses, isInEpoch)
+	return write.wasMerged && slices.ContainsFunc(o.state.Losses, func(loss metadata.Loss) bool {
+		isUnlisted := func(keyWrite logentry.Write) bool { return !slices.Contains(loss.Tables, keyWrite.Table) }
+		return loss.Epoch == write.version.Epoch && !slices.ContainsFunc(write.entry.Writes, isUnlisted)
+	})
 }
 
 // checkStatedRule checks the rule in an OUTCOME or a CANCEL as it is sent. It is then a promise like a receipt's.

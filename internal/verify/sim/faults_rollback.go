@@ -250,6 +250,21 @@ func (n *node) recordVanishedWrites() {
 			n.vanishedWrites[write] = info.Incarnation
 		}
 	}
+	n.recordSpreadStamp(*info)
+}
+
+// recordSpreadStamp updates spreadStamps for the disk that info describes.
+func (n *node) recordSpreadStamp(info control.DiskInfo) {
+	for _, peer := range n.simulation.listMembers((*node).isRunning) {
+		seen := peer.process.control.GetStamp(n.slot)
+		if seen.GetIncarnation() != info.Incarnation || seen.Counter == 0 || !n.spreadStamps[info.Incarnation].Less(seen) {
+			continue
+		}
+		info.Stamp = metadata.Stamp{Run: seen.Run, Counter: seen.Counter - 1}
+		if n.simulation.isImageRefuted(n, &info) {
+			n.spreadStamps[info.Incarnation] = seen
+		}
+	}
 }
 
 // findRemountedIncarnation returns the incarnation of the disk that was rejected for reason, if the cluster must take
@@ -264,7 +279,8 @@ func (n *node) findRemountedIncarnation(reason error) uint64 {
 		return predecessor.Incarnation == info.Incarnation && info.Stamp.Less(predecessor.Stamp)
 	}
 	isRefutedByFence := func(fence metadata.Fence) bool { return isRefutedBy(fence.Predecessors[n.slot]) }
-	isRefuted := isRefutedBy(member.Predecessor) || slices.ContainsFunc(s.state.Fences, isRefutedByFence)
+	isRefuted := info.Stamp.Less(n.spreadStamps[info.Incarnation]) ||
+		isRefutedBy(member.Predecessor) || slices.ContainsFunc(s.state.Fences, isRefutedByFence)
 	if isRefuted || n.isDeclaredLost || !errors.Is(reason, control.ErrReplaced) {
 		return 0
 	}
@@ -278,6 +294,8 @@ func (n *node) recordNoticedRollback(reason error) {
 	for _, write := range n.rolledBackWrites {
 		if remounted == 0 || n.vanishedWrites[write] != remounted {
 			write.wasRolledBack = false
+		} else {
+			write.remountedSlots = write.remountedSlots.With(n.slot)
 		}
 	}
 }

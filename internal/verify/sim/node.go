@@ -45,6 +45,8 @@ type node struct {
 	// refutedIncarnations holds those of which a refuted image has run while the node's disk was unmounted. The cluster
 	// cannot tell that disk, when it returns, from a recent image.
 	refutedIncarnations []uint64
+	// spreadStamps holds, by incarnation, the highest stamp that a majority had stored when such a disk vanished.
+	spreadStamps map[uint64]metadata.Stamp
 	// isDeclaredLost and isRemovalRequested say that an operator's command may have taken effect.
 	isDeclaredLost, isRemovalRequested bool
 	// pendingDeclarationCount counts the declare-lost commands whose outcome is not known.
@@ -55,6 +57,7 @@ func (s *simulation) addNode(member *metadata.Member) *node {
 	n := &node{
 		simulation: s, index: api.NodeID(len(s.nodes)), slot: member.ID, name: member.Name, group: member.Group,
 		isWitness: member.Witness, logger: s.newLogger(member.Name), vanishedWrites: map[*loggedWrite]uint64{},
+		spreadStamps: map[uint64]metadata.Stamp{},
 	}
 	n.disk = newDisk(n)
 	s.nodes = append(s.nodes, n)

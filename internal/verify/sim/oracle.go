@@ -64,6 +64,8 @@ type loggedWrite struct {
 	wasRolledBack bool
 	// isRollbackTraced says that this rollback left an invalid record, which no later one has removed.
 	isRollbackTraced bool
+	// remountedSlots holds the slots of the holders whose rollback passes for a disk's return after a failed mount.
+	remountedSlots api.NodeSet
 	// isUndecided says that the run has ended before any leader could apply or discard the write.
 	isUndecided bool
 	// appliedIndex is the first log index at which the write took effect, or 0.
