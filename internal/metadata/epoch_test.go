@@ -102,10 +102,10 @@ func TestCase7And11FenceWaitsForEveryGrant(t *testing.T) {
 	_, awaited := s.Fences[0].Resolve(Coverage{Accounted: ^(setA1 | setA2)})
 	require.Equal(t, setA2, awaited)
 
-	lostTables, awaited := s.Fences[0].Resolve(Coverage{Accounted: ^setA1})
+	abandoned, awaited := s.Fences[0].Resolve(Coverage{Accounted: ^setA1})
 	require.Zero(t, awaited)
 	require.NoError(t, s.applyLeaderCommand(new(newGrantsCommand(s))))
-	lift := &LiftFence{FenceEpoch: 1, SurvivingIndex: 12, LostTables: lostTables}
+	lift := &LiftFence{FenceEpoch: 1, SurvivingIndex: 12, LostTables: ListGrantTables(abandoned)}
 	require.NoError(t, s.liftFence(lift))
 	require.ErrorIs(t, s.liftFence(lift), errIgnored)
 	require.Equal(t, []Loss{{Epoch: 1, AfterIndex: 12, Tables: []api.TableID{2}}}, s.Losses)
@@ -124,8 +124,8 @@ func TestWipedNodeIsAwaitedUntilDeclaredLost(t *testing.T) {
 		require.NoError(t, s.declareLost("a1", true))
 		require.NoError(t, s.declareLost("a2", true))
 		require.EqualValues(t, 3, s.RosterVersion, "DeclareLost barred a successor")
-		lostTables, _ := s.Fences[0].Resolve(Coverage{Accounted: ^s.Fences[0].Replaced})
-		require.Equal(t, grant.Tables, lostTables)
+		abandoned, _ := s.Fences[0].Resolve(Coverage{Accounted: ^s.Fences[0].Replaced})
+		require.Equal(t, grant.Tables, ListGrantTables(abandoned))
 	}
 }
 

@@ -84,9 +84,12 @@ func (f *Fence) GetEligible() (nodes api.NodeSet) {
 }
 
 // GetTables returns the fenced tables in ascending order.
-func (f *Fence) GetTables() (tables []api.TableID) {
-	for i := range f.Grants {
-		tables = append(tables, f.Grants[i].Tables...)
+func (f *Fence) GetTables() []api.TableID { return ListGrantTables(f.Grants) }
+
+// ListGrantTables returns the tables of grants in ascending order.
+func ListGrantTables(grants []Grant) (tables []api.TableID) {
+	for i := range grants {
+		tables = append(tables, grants[i].Tables...)
 	}
 	slices.Sort(tables)
 	return slices.Compact(tables)
@@ -125,22 +128,21 @@ func (f *Fence) GetKnownEnd(node api.NodeID) uint64 {
 }
 
 // Resolve evaluates the fence, given the reports of orphan logs that the current leader has. If every grant is covered
-// or abandoned, it returns the tables of the abandoned ones in ascending order. Otherwise it returns the nodes whose
-// report or DeclareLost is awaited. A grant that may rest on a torn append awaits nobody, but its tables are returned too.
-func (f *Fence) Resolve(coverage Coverage) (lostTables []api.TableID, awaited api.NodeSet) {
-	for i := range f.Grants {
-		if grant := &f.Grants[i]; !grant.IsCoveredBy(coverage) {
+// or abandoned, it returns the abandoned ones. Otherwise it returns the nodes whose report or DeclareLost is awaited.
+// A grant that may rest on a torn append awaits nobody, but is abandoned too.
+func (f *Fence) Resolve(coverage Coverage) (abandoned []Grant, awaited api.NodeSet) {
+	for _, grant := range f.Grants {
+		if !grant.IsCoveredBy(coverage) {
 			awaited |= grant.Eligible &^ coverage.Accounted &^ f.Lost
-			lostTables = append(lostTables, grant.Tables...)
+			abandoned = append(abandoned, grant)
 		} else if grant.mayRestOnTornAppend(coverage) {
-			lostTables = append(lostTables, grant.Tables...)
+			abandoned = append(abandoned, grant)
 		}
 	}
 	if awaited != 0 {
 		return nil, awaited
 	}
-	slices.Sort(lostTables)
-	return slices.Compact(lostTables), 0
+	return abandoned, 0
 }
 
 // ListOrphanEpochs returns, in ascending order, the epochs that have a fence or may still get one.

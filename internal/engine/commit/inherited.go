@@ -59,7 +59,8 @@ func (h *Inheritance) AddFrame(frame *logentry.Frame) error {
 		if inherited := &entries[offset]; inherited.NeedsDecision || len(inherited.Dependencies) > 0 {
 			h.candidates = append(h.candidates, inheritedEntry{
 				index: frame.FirstIndex + uint64(offset), dependencies: inherited.Dependencies, proof: inherited.Proof,
-				needsDecision: inherited.NeedsDecision, isFenced: h.fence != nil && merge.HasGrantFor(h.fence, inherited),
+				needsDecision: inherited.NeedsDecision,
+				isFenced:      h.fence != nil && merge.HasGrantFor(h.fence.Grants, inherited),
 			})
 		}
 	}

@@ -9,10 +9,10 @@ import (
 	"github.com/tervola/quorate/internal/metadata"
 )
 
-// HasGrantFor reports whether one of fence's grants is for one of write's steps and lists all its tables.
+// HasGrantFor reports whether one of grants is for one of write's steps and lists all its tables.
 // A transaction that writes nothing never uses a table grant.
-func HasGrantFor(fence *metadata.Fence, write *logentry.Entry) bool {
-	return len(write.Writes) > 0 && slices.ContainsFunc(fence.Grants, func(grant metadata.Grant) bool {
+func HasGrantFor(grants []metadata.Grant, write *logentry.Entry) bool {
+	return len(write.Writes) > 0 && slices.ContainsFunc(grants, func(grant metadata.Grant) bool {
 		isUnlisted := func(keyWrite logentry.Write) bool { return !slices.Contains(grant.Tables, keyWrite.Table) }
 		isForStep := slices.Contains(write.WeakRules, grant.Rule.Fingerprint())
 		return isForStep && !slices.ContainsFunc(write.Writes, isUnlisted)

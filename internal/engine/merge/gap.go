@@ -46,7 +46,7 @@ func (m *Merger) recordGap(j *job) {
 	// The coverage relied on the accounted nodes' orphans, so it proves nothing if some of those are left out.
 	for node := range (m.reported & j.fence.GetEligible()).All() {
 		if m.isAccounted(node, j.fence) && m.findOrphanEnd(node, j.fence) > j.lastIndex {
-			j.lift.LostTables = j.fence.GetTables()
+			j.abandoned = j.fence.Grants
 		}
 	}
 }

@@ -101,7 +101,7 @@ func (m *Merger) GetAwaited(fence *metadata.Fence) api.NodeSet {
 	return awaited
 }
 
-func (m *Merger) resolveFence(fence *metadata.Fence) (lostTables []api.TableID, awaited api.NodeSet) {
+func (m *Merger) resolveFence(fence *metadata.Fence) (abandoned []metadata.Grant, awaited api.NodeSet) {
 	var accounted, uncertain, torn api.NodeSet
 	for node := range m.reported.All() {
 		report := m.reports[node]
@@ -148,7 +148,7 @@ func (m *Merger) HandleReport(now host.Time, from api.NodeID, message *Message) 
 		return false
 	}
 	isFirst = !m.reported.Contains(from)
-	if j := m.job; isFirst && j != nil && len(j.lift.LostTables) > 0 {
+	if j := m.job; isFirst && j != nil && len(j.abandoned) > 0 {
 		j.isOutdated = true
 	}
 	m.reported, m.reports[from] = m.reported.With(from), &report{*message, now}
@@ -174,7 +174,7 @@ func (m *Merger) Advance(now host.Time, visibleIndex uint64) {
 		m.job = nil
 	case j.nextIndex > j.lastIndex:
 		j.retryAt, j.isLiftProposed = now+liftRetryInterval, true
-		j.lift.SurvivingIndex = max(j.lastIndex, j.lastMerged)
+		j.lift.SurvivingIndex, j.lift.LostTables = max(j.lastIndex, j.lastMerged), metadata.ListGrantTables(j.abandoned)
 		m.link.ProposeAsLeader(metadata.LeaderCommand{Epoch: m.state.Epoch, LiftFence: new(j.lift)})
 	default:
 		j.holder = m.chooseHolder(now, j)
@@ -215,12 +215,12 @@ func (m *Merger) listLogs(fence *metadata.Fence) (logs []metadata.SealedLog) {
 
 // start begins a job if fence is resolved and a holder of its longest orphan log is responsive.
 func (m *Merger) start(now host.Time, fence *metadata.Fence) {
-	lostTables, awaited := m.resolveFence(fence)
-	if awaited != 0 || len(lostTables) > 0 && !m.isLossDue(now, fence) {
+	abandoned, awaited := m.resolveFence(fence)
+	if awaited != 0 || (len(abandoned) > 0 && !m.isLossDue(now, fence)) {
 		return
 	}
 	j := &job{selector: newSelector(fence), holder: api.NoNode, nextIndex: fence.AfterIndex + 1}
-	j.gaps, j.logs = map[uint64]api.NodeSet{}, m.listLogs(fence)
+	j.gaps, j.logs, j.abandoned = map[uint64]api.NodeSet{}, m.listLogs(fence), abandoned
 	for node := range m.reported.All() {
 		j.lastIndex = max(j.lastIndex, m.findOrphanEnd(node, fence))
 	}
@@ -234,7 +234,7 @@ func (m *Merger) start(now host.Time, fence *metadata.Fence) {
 	}
 	j.proofDeadline = now + ProofTimeout
 	basis := &metadata.LiftBasis{Lost: fence.Lost, Predecessors: fence.Predecessors}
-	j.lift = metadata.LiftFence{FenceEpoch: fence.Epoch, LostTables: lostTables, Basis: basis}
+	j.lift = metadata.LiftFence{FenceEpoch: fence.Epoch, Basis: basis}
 	m.job = j
 	var lastMerged uint64
 	var aborted []uint64
@@ -265,7 +265,7 @@ func (m *Merger) hasPendingProof(j *job) bool {
 
 // beginMerging ends the job's first pass. The intents precede every orphan.
 func (m *Merger) beginMerging(j *job) {
-	j.nextIndex, j.isMerging, j.lostTables = j.fence.AfterIndex+1, true, j.lift.LostTables
+	j.nextIndex, j.isMerging = j.fence.AfterIndex+1, true
 	j.logs = append(j.logs, m.listLogs(j.fence)...)
 	for _, intent := range j.intents {
 		if resumed := j.selectCopy(logentry.KindResumed, intent.Index, intent.Entry); resumed != nil {

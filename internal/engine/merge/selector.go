@@ -16,9 +16,10 @@ type selector struct {
 	// aborted holds the indexes that the whole orphan log aborts or suspends. A suspended write commits only
 	// once its copy is safe, and so is never an acknowledged orphan.
 	aborted map[uint64]bool
-	// decided holds the indexes that the whole orphan log decides. For lostTables, further decisions may be lost.
-	decided    map[uint64]bool
-	lostTables []api.TableID
+	// decided holds the indexes that the whole orphan log decides.
+	decided map[uint64]bool
+	// abandoned holds the fence's grants under which further entries and decisions may be lost.
+	abandoned []metadata.Grant
 	// logs says how far each reporter holds the entries of the fence's epoch.
 	logs []metadata.SealedLog
 	// abortedInHistory holds the epoch's aborted indexes up to the fork, ascending. A later leader may have aborted
@@ -58,7 +59,7 @@ func ConvertOrphans(
 		return err
 	}
 	s := newSelector(fence)
-	s.abortedInHistory, s.lostTables = aborted, fence.GetTables()
+	s.abortedInHistory, s.abandoned = aborted, fence.Grants
 	if err := scan(func(frame *logentry.Frame) error {
 		s.recordHeader(frame)
 		return nil
@@ -98,7 +99,7 @@ func (s *selector) convert(index uint64, orphan *logentry.Entry) *logentry.Entry
 
 // selectCopy returns a copy of the write at index if it may have committed, and otherwise nil.
 func (s *selector) selectCopy(kind logentry.Kind, index uint64, write *logentry.Entry) *logentry.Entry {
-	if s.aborted[index] || !HasGrantFor(s.fence, write) || s.lacksDecision(index, write) {
+	if s.aborted[index] || !HasGrantFor(s.fence.Grants, write) || s.lacksDecision(index, write) {
 		return nil
 	}
 	for _, dependency := range write.Dependencies {
@@ -114,7 +115,6 @@ func (s *selector) selectCopy(kind logentry.Kind, index uint64, write *logentry.
 
 // lacksDecision reports whether the write at index needs a decision that no acknowledgement can have rested on.
 func (s *selector) lacksDecision(index uint64, write *logentry.Entry) bool {
-	isIntact := func(keyWrite logentry.Write) bool { return !slices.Contains(s.lostTables, keyWrite.Table) }
 	isProven, _ := EvaluateProof(write.Proof, index, s.logs)
-	return write.NeedsDecision && !s.decided[index] && !isProven && slices.ContainsFunc(write.Writes, isIntact)
+	return write.NeedsDecision && !s.decided[index] && !isProven && !HasGrantFor(s.abandoned, write)
 }

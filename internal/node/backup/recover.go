@@ -104,10 +104,11 @@ func (r *Recovery) planMerge(fence *metadata.Fence) error {
 		return nil
 	}
 	r.orphans = append(r.orphans, longest)
-	tables, awaited := fence.Resolve(metadata.Coverage{Accounted: reported &^ fence.Replaced, Torn: torn})
+	abandoned, awaited := fence.Resolve(metadata.Coverage{Accounted: reported &^ fence.Replaced, Torn: torn})
 	if awaited != 0 || longest.last.Index < highestIndex {
-		tables = fence.GetTables()
+		abandoned = fence.Grants
 	}
+	tables := metadata.ListGrantTables(abandoned)
 	lastMerged, err := r.holder.store.GetLastMerged(fence.Epoch)
 	if len(tables) > 0 {
 		r.Losses = append(r.Losses, metadata.Loss{Epoch: fence.Epoch, AfterIndex: max(longest.last.Index, lastMerged), Tables: tables})

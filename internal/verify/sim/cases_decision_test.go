@@ -40,7 +40,7 @@ func TestCrashAbortsWriteThatMetNoStep(t *testing.T) {
 				s.killNodes("a1")
 				s.waitForLeader(2)
 				s.requireValue("sailings", "copy", "")
-				if test.scope == "ANY 1 (c)" {
+				if test.scope == "ANY 1 (c)" && len(s.state.Fences) > 0 {
 					// The write would meet its step if one of the restarted nodes caught up before the merge.
 					s.blockCatchUp(test.killed)
 				}
@@ -55,6 +55,44 @@ func TestCrashAbortsWriteThatMetNoStep(t *testing.T) {
 			})
 		}
 	}
+}
+
+// suspendWriteForGroupC leaves an undecided write under ANY 1 (c) behind a fence that has an ASYNC grant too. Every
+// node outside group c holds it. stopGroup makes that group unreachable first, and a1 is killed afterwards.
+func (s *scenario) suspendWriteForGroupC(stopGroup func(names string)) *loggedWrite {
+	s.t.Helper()
+	s.commitWrite("async", newPut("events", "k", "0"))
+	s.commitWrite("ANY 1 (c)", newPut("events", "k", "1"))
+	s.runFor(50 * time.Millisecond)
+	stopGroup("c1,c2,c3")
+	s.startCall("a1", newWrite("ANY 1 (c)", newPut("events", "k", "5")))
+	s.runFor(10 * time.Millisecond)
+	s.killNodes("a1")
+	s.waitForLeader(2)
+	require.Len(s.t, s.state.Fences[0].Grants, 2)
+	return s.oracle.writeList[2]
+}
+
+// A restarted node of group c may have confirmed the write and rolled back. It meets the step by catching up.
+func TestInheritedWriteCommitsOnceARestartedNodeMeetsItsStep(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	write := s.suspendWriteForGroupC(s.killNodes)
+	s.restartUntilLifted("a1,c1,c2,c3")
+	s.requireValue("events", "k", "5")
+	require.NotZero(t, write.floorHolders&newNodeSet(s.getNodes("c1,c2,c3")...))
+}
+
+// The loss concerns only the ASYNC grant. Group c has never restarted, and reports that it lacks the write.
+func TestLossUnderAnotherGrantCommitsNoUnmetWrite(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	s.suspendWriteForGroupC(func(names string) { s.isolateNodes(names) })
+	s.network.removeAllFaults()
+	s.blockCatchUp("c1,c2,c3")
+	s.declareLost(s.findNode("a1"))
+	s.requireCondition(func() bool { return len(s.state.Fences) == 0 })
+	s.runFor(20 * time.Millisecond)
+	require.Len(t, s.state.Losses, 1)
+	s.requireValue("events", "k", "1")
 }
 
 // The other nodes get the write, but not its decision.
