@@ -40,6 +40,8 @@ which would have kept the defect for `group_strict` between distant groups. What
   decision. A merged copy would not do: a later delete below the fork has left no tombstone, but it has superseded the intent's key.
 - **A dependent** that precedes the decision would be aborted by that successor. So it waits until the decision is safe, unless its own decision follows.
 - **A stronger statement** about the write, by `AWAIT`, `OUTCOME` or an earlier step, is evaluated at the decision's index until that is safe.
+- **A dropped table** stays in the log's list of fenced tables. At first it did not, so the store closed the intent, and the merge aborted an acknowledged write on its
+  other tables too. That took no disk fault, and failed 4 of 480,000 seeds at `d3c102d` (3174424, 3201573, 4252719, 4332601).
 
 ## Other choices
 
@@ -54,6 +56,9 @@ which would have kept the defect for `group_strict` between distant groups. What
 If all nodes that may hold a decision are given up, the two executions are again the same to the survivors, whatever the number of rounds: the
 last round's holders are gone. One of them acknowledged the write, and a copy has survived, so it commits. That takes a loss record or
 `quorate recover`, which aborts an undecided write only if it knows of a failover that did.
+
+At first any loss on a write's tables sufficed. A model-written review of the floor checker showed that a lost `ASYNC` leader then committed a write under `ANY 1 (c)`,
+although all of group c had reported without it. A merge now needs the loss of a grant for one of the write's own steps. Only a directed test checks that.
 
 ## Resends and AWAIT
 

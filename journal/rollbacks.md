@@ -177,4 +177,26 @@ lift by itself. So the oracle was wrong. The reviews below are model-written.
 
 The rejected version would have hidden a fault (seed 301589 of an earlier tree). An old image overwrote the only holder, was refuted, and joined. A recent image then
 lifted the fence with no loss record. A join now reports the old image, whether the disk check or only the fence's stamp refutes it. The price: if the wrong snapshot was
-mounted and the true disk follows, its writes are merged, but only after `declare-lost`. Evidence that is wiped before the join still reaches no fence (seed 1076547).
+mounted and the true disk follows, its writes are merged, but only after `declare-lost`.
+
+A second review found the exemption too wide in two places where a cluster can comply. It trusted the stamp that the join had recorded, so it would have excused a join
+that records none. And it outlasted a `declare-lost` during the merge. It now uses the stamps on the peers' disks, and ends with any `declare-lost` under the fence.
+
+Evidence that is wiped before the join reaches no fence, since only the wiped disk held it. The result is that of a wipe and a recent image. The oracle does not excuse
+it, so such a seed fails unless its operator acts before the lift, as in seed 1076547.
+
+## A lift that races new evidence
+
+In that seed `declare-lost` committed during a merge. Restarting the merge closed most of the interval, but not the time after the lift had been proposed: the
+operator got `OK`, and no loss record. A successor that joined with a longer log in that time was ignored too.
+
+| Option | Result |
+|---|---|
+| Add a loss record when the lift is applied | Not built: the merge takes undecided writes only under a loss, so it must run again |
+| A revision number in the fence | Not built: a member with a snapshot of 0.2.0 and one that replays its log would count differently |
+| **The lift names the declarations and predecessors that it rests on** | Chosen. It is ignored if they have changed, so the leader can safely merge again |
+
+## A wait that has ended
+
+A member's report of awaited nodes ended only by expiry, 250 ms after it had arrived. In seeds 1087258, 1221811 and 3154336 a healed cluster therefore still named a node,
+and `declare-lost` would have barred it. The sender now withdraws its report at once, a new run voids those of earlier ones, and an overtaken report is ignored.
