@@ -52,6 +52,9 @@ process. Its output was cut before the assertion. On 8 cores:
 None of these runs lost or misreported a write; the first failure was probably of the same kind. The detector's own code took 57% of the CPU. The package now runs at most six tests at once; their
 timeouts, faults and assertions are unchanged. CI also repeats failed assertions at the end of its output.
 
+The test still fails when the machine is starved. With 12 clusters on one core, threads waited up to 2 s, leases ended every few seconds, and subtests
+timed out or had a read refused, with the code of 0.2.0 too. A profile has no hot spot; the largest part, 13%, is the test's own frequent scrubbing.
+
 ## A fence that lifted before a holder had reported
 
 Seed 30047 at e0ec4e2 lost an `ANY 2` write. One holder lost the end of its log without a trace, and caught up. The other, which the fence

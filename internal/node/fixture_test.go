@@ -150,7 +150,7 @@ func (n *testNode) waitUntilAllConfirm() {
 	require.Eventually(n.t, func() bool {
 		status, err := connection.GetStatus(n.t.Context())
 		isBehind := func(member client.NodeStatus) bool {
-			return member.Role == "data" && (member.State == "unreachable" || member.DurableIndex < status.CommitIndex)
+			return member.Role == "data" && member.State != "leader" && member.State != "streaming"
 		}
 		isUnreachable := func(scope api.ScopeStatus) bool { return scope.Name == "all" && scope.Unreachable }
 		return err == nil && status.Leader != "" && !slices.ContainsFunc(status.Nodes, isBehind) &&
