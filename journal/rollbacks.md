@@ -182,8 +182,12 @@ mounted and the true disk follows, its writes are merged, but only after `declar
 A second review found the exemption too wide in two places where a cluster can comply. It trusted the stamp that the join had recorded, so it would have excused a join
 that records none. And it outlasted a `declare-lost` during the merge. It now uses the stamps on the peers' disks, and ends with any `declare-lost` under the fence.
 
-Evidence that is wiped before the join reaches no fence, since only the wiped disk held it. The result is that of a wipe and a recent image. The oracle does not excuse
-it, so such a seed fails unless its operator acts before the lift, as in seed 1076547.
+Evidence that is wiped before the join reaches no fence. A peer may have seen the old image's query, but that looks like a delayed one. The result is that of a wipe
+and a recent image. The oracle does not excuse it, so such a seed fails unless its operator acts before the lift, as in seed 1076547.
+
+The price above also contradicted the simulated operator, who never gave up an intact disk: 17 of 480,000 seeds at `d3c102d` kept their fence (3060090). A failed mount, an
+old image and the true disk present the same files and messages as two images, so only one of the two demands can stand. I kept the one that reports a loss. The operator now
+acts if a refuted image has run in the disk's absence and the fence has recorded it.
 
 ## A lift that races new evidence
 

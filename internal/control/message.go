@@ -36,7 +36,7 @@ const (
 	kindRelayRequest                          // value: destination; body: a message
 	kindRelayed                               // value: origin; body: a message
 	kindForeignCluster                        // no fields: the answer to another cluster's kindStampQuery
-	kindAwaited                               // value: nonce; epoch: send time; stamps: the sender's; body: the awaited nodes
+	kindAwaited                               // value: nonce; epoch: send time; stamps: the sender's; body: nodes
 	kindWaiver                                // value and epoch: the ID and incarnation of a member that is declared lost
 	kindLogQuery                              // no fields
 	kindLogReply                              // body: the sender's raftRecord

@@ -257,7 +257,8 @@ func (n *node) recordVanishedWrites() {
 func (n *node) recordSpreadStamp(info control.DiskInfo) {
 	for _, peer := range n.simulation.listMembers((*node).isRunning) {
 		seen := peer.process.control.GetStamp(n.slot)
-		if seen.GetIncarnation() != info.Incarnation || seen.Counter == 0 || !n.spreadStamps[info.Incarnation].Less(seen) {
+		isLater := seen.GetIncarnation() == info.Incarnation && n.spreadStamps[info.Incarnation].Less(seen)
+		if !isLater || seen.Counter == 0 {
 			continue
 		}
 		info.Stamp = metadata.Stamp{Run: seen.Run, Counter: seen.Counter - 1}
