@@ -14,11 +14,13 @@ import (
 	"github.com/tervola/quorate/internal/frontend/httpapi"
 )
 
-// Anyone can open as many HTTP connections as the router has descriptors. Were each to send 16 KiB of headers, they
-// would exceed its memory. So only largeRequestSlotCount requests at once are read beyond smallRequestBytes.
+// Anyone can open as many HTTP connections as the router has descriptors. Were each to wait in the http.Server, or to
+// send maxRequestBytes, they would exceed its memory. So they wait in a clientlistener.RequestGate, and only
+// largeRequestSlotCount requests at once are read beyond smallRequestBytes.
 const (
-	smallRequestBytes, largeRequestSlotCount = 2 << 10, 256
-	largeRequestTimeout                      = 10 * time.Second
+	smallRequestBytes, maxRequestBytes = 2 << 10, 16 << 10
+	largeRequestSlotCount              = 256
+	httpRequestTimeout                 = 10 * time.Second
 )
 
 // httpListener accepts *httpConnection values.
@@ -61,7 +63,7 @@ func (c *httpConnection) Read(buffer []byte) (int, error) {
 }
 
 func (c *httpConnection) takeTurn() error {
-	ctx, cancel := context.WithTimeout(c.ctx, largeRequestTimeout)
+	ctx, cancel := context.WithTimeout(c.ctx, httpRequestTimeout)
 	defer cancel()
 	return c.turn.Take(ctx)
 }
@@ -93,8 +95,9 @@ func (r *Router) startHTTP(ctx context.Context, limits *clientlistener.Limits, c
 	}
 	mux := httpapi.NewMonitoringMux(r.metrics.registry, r.checkReadiness, r.options.Pprof)
 	server := httpapi.NewServer(mux, r.logger)
+	server.SetKeepAlivesEnabled(false)
 	go func() {
-		err := server.Serve(listener)
+		err := server.Serve(clientlistener.NewRequestGate(listener, maxRequestBytes, httpRequestTimeout))
 		if !errors.Is(err, http.ErrServerClosed) {
 			r.logger.Error("the HTTP server has stopped", "error", err)
 		}
