@@ -14,7 +14,7 @@ import (
 	"github.com/tervola/quorate/internal/devtools/devcluster/clustertest"
 )
 
-// The connections have had a reply, so they would stay open for the idle timeout of minutes.
+// The first connections have had a reply, and the others never complete a request.
 func TestIdleHTTPConnectionsExcludeNoClientOfARouter(t *testing.T) {
 	cluster, err := devcluster.Start(t.Context(), devcluster.Options{
 		Executable: clustertest.GetExecutable(), Directory: t.TempDir(), Groups: "a=1", NoWitness: true, NoProxy: true,
@@ -33,6 +33,12 @@ func TestIdleHTTPConnectionsExcludeNoClientOfARouter(t *testing.T) {
 		require.NoError(t, err)
 		_, err = connection.Read(make([]byte, 1024))
 		require.NoError(t, err)
+	}
+	for range conventionalFileLimit {
+		connection, err := new(net.Dialer).DialContext(t.Context(), "tcp", router.HTTPAddress)
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = connection.Close() })
+		_, _ = io.WriteString(connection, "GET /healthz HTTP/1.1\r\nX: "+largeHeader) // It may have been replaced.
 	}
 	database := newClient(t, client.Options{Addresses: []string{router.ClientAddress}})
 	_, err = database.Put(t.Context(), "bookings", "k", []byte("v"))

@@ -171,6 +171,7 @@ func listInputs(excessCount int) []input {
 			repeatCommand(powerlessUser, useCommand("ADMIN", "table.drop", longArgument))},
 		{"ADMIN status", 200, getClientAddress, repeatCommand(powerlessUser, useCommand("ADMIN", "status"))},
 		{"Metrics scrapes", 200, getHTTPAddress, repeatRequest(useText(metrics))},
+		{"Many metrics scrapes", excessCount, getHTTPAddress, repeatRequest(useText(metrics))},
 		{"39 held AWAITs each" + pausedSuffix, 4, getClientAddress, sendAndHold(powerlessUser, formatAwaits)},
 		{"Idle feed consumers", min(10_000, excessCount/3*2), getClientAddress,
 			repeatCommand(writerUser, buildIdleChanges)},

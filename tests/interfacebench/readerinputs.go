@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -97,6 +98,7 @@ func getAlternatingAddress(t *inputTarget) string {
 // listReaderInputs returns the inputs of users who cannot write.
 func listReaderInputs() []input {
 	longArgument := `{"name": "` + strings.Repeat("t", 1_000_000) + `"}`
+	manyArguments := append([]string{"ECHO"}, slices.Repeat([]string{strings.Repeat("t", 1000)}, 1000)...)
 	return []input{
 		{"Slow readers of 2 KB rows", 100, getClientAddress, readSlowly(useCommand("GET", largeTable, mediumKey))},
 		{"Slow readers of 1 MiB rows", 100, getClientAddress, readSlowly(useCommand("GET", largeTable, largeKey))},
@@ -110,6 +112,8 @@ func listReaderInputs() []input {
 		{"Many ADMIN reports", 5000, getClientAddress, repeatCommand(powerlessUser, useCommand("ADMIN", "status"))},
 		{"1 MB ADMIN arguments", 1000, getClientAddress,
 			repeatCommand(powerlessUser, useCommand("ADMIN", "table.drop", longArgument))},
+		{"1 MB commands of 1,000 arguments", 1000, getClientAddress,
+			repeatCommand(powerlessUser, useCommand(manyArguments...))},
 		{"Claimed routes", 10, getAlternatingAddress, claimRoute},
 	}
 }

@@ -69,6 +69,16 @@ func (p *Parser) Parse(input []byte, limits Limits, scratch [][]byte) (arguments
 	return arguments, offset, nil
 }
 
+// CountMissingBytes returns how many bytes the last argument lacks of its declared length, or 0 if it has none yet.
+// input is the incomplete command of the last call of Parse, which has checked that length against its limits.
+func (p *Parser) CountMissingBytes(input []byte) int {
+	if p.offset == 0 || p.offset >= len(input) || input[0] != '*' {
+		return 0
+	}
+	length, start, _ := parseLength(input, p.offset+1) // Both are 0 for an incomplete length.
+	return max(start+length+len("\r\n")-len(input), 0)
+}
+
 func newArgumentCountError(count int, limits Limits) error {
 	return newProtocolError("command has %d arguments; the limit is %d", count, limits.MaxArguments)
 }

@@ -65,7 +65,7 @@ func (d *dispatcher) dispatchCommand(input []byte) (size int, err error) {
 	access, accessErr := c.server.GetAccess(c.identity)
 	if accessErr != nil {
 		limits = anonymousLimits
-	} else if len(input) > pooledBufferBytes && access.GetHighestRight() < auth.Write {
+	} else if len(input) >= pooledBufferBytes && access.GetHighestRight() < auth.Write {
 		limits = readerLimits
 	}
 	if c.router != nil && accessErr == nil {

@@ -1,12 +1,16 @@
 package respserver
 
 import (
+	"context"
 	"runtime"
 	"time"
+
+	"github.com/tervola/quorate/internal/flow/fairshare"
 )
 
 // The commit path slows the large commands that reach it. One that is refused, or never completed, meets no such limit,
-// and could be sent again as fast as a socket carries it. So each user's input of large commands is paced.
+// and could be sent again as fast as a socket carries it. So each user's input of large commands is paced, and
+// so is the input that a closing connection discards.
 
 const (
 	// bulkBytesPerCoreSecond is each user's pace for large commands, and for large pages that wait for each other. It
@@ -14,8 +18,23 @@ const (
 	bulkBytesPerCoreSecond = 32 << 20
 	// A user's slots let a single command be read without a pause.
 	inputSlotCount, userInputSlotCount = 16, 4
-	minPacedInputBytes                 = 256 << 10
+	minPacedInputBytes                 = 128 << 10
 )
+
+// inputQueues lets the commands that have a grown buffer finish before many others get one. Commands that all grew in
+// turn would fill the input budget before any was complete, and then replace each other.
+type inputQueues struct {
+	// A slot of paced is held for the getSlotTime of the input. The one slot that a user has of starting is held by a
+	// command that waits in paced for the first time.
+	paced, starting *fairshare.UserQueue
+}
+
+func newInputQueues() inputQueues {
+	return inputQueues{
+		paced:    fairshare.NewUserQueue(inputSlotCount, userInputSlotCount),
+		starting: fairshare.NewUserQueue(inputSlotCount, 1),
+	}
+}
 
 // getSlotTime returns how long byteCount bytes occupy one of a user's slotCount slots, at bulkBytesPerCoreSecond.
 func getSlotTime(byteCount, slotCount int) time.Duration {
@@ -23,19 +42,50 @@ func getSlotTime(byteCount, slotCount int) time.Duration {
 	return time.Duration(byteCount*slotCount) * time.Second / time.Duration(bytesPerSecond)
 }
 
-// paceInput follows a read of byteCount bytes into a large buffer. It fails only if the connection has ended.
-func (b *readBuffer) paceInput(byteCount int) error {
-	b.unpacedBytes += byteCount
-	if b.unpacedBytes < minPacedInputBytes {
+// inputPacer belongs to a connection's reader.
+type inputPacer struct {
+	// unpacedBytes have been read since the last wait. It is negative while bytes of paceGrowth have yet to be read.
+	unpacedBytes int
+}
+
+// paceRead follows a read of byteCount bytes. It fails only if ctx has ended.
+func (p *inputPacer) paceRead(ctx context.Context, c *connection, byteCount int) error {
+	p.unpacedBytes += byteCount
+	if p.unpacedBytes < minPacedInputBytes {
 		return nil
 	}
-	c := b.connection
+	return p.waitForSlot(ctx, c)
+}
+
+// waitForSlot leaves the slot taken for the time of unpacedBytes, unless they are below minPacedInputBytes.
+func (p *inputPacer) waitForSlot(ctx context.Context, c *connection) error {
 	c.inputAge.noteBlock()
-	release, err := c.server.inputQueue.Acquire(c.accepted.Context, c.accepted.GetOwner())
+	release, err := c.server.inputQueues.paced.Acquire(ctx, c.accepted.GetOwner())
 	if err != nil {
 		return err
 	}
-	time.AfterFunc(getSlotTime(b.unpacedBytes, userInputSlotCount), release)
-	b.unpacedBytes = 0
+	if p.unpacedBytes < minPacedInputBytes {
+		release()
+		return nil
+	}
+	time.AfterFunc(getSlotTime(p.unpacedBytes, userInputSlotCount), release)
+	p.unpacedBytes = 0
 	return nil
+}
+
+// paceGrowth precedes the growth of a buffer. It waits once for the next prepaidBytes, so that paceRead does not.
+func (p *inputPacer) paceGrowth(c *connection, prepaidBytes int, isFirstGrowth bool) error {
+	ctx, owner, queues := c.accepted.Context, c.accepted.GetOwner(), &c.server.inputQueues
+	defer func() { p.unpacedBytes -= prepaidBytes }()
+	if !isFirstGrowth || !queues.paced.HasWaiters(owner.User) {
+		return p.paceRead(ctx, c, prepaidBytes)
+	}
+	c.inputAge.noteBlock()
+	release, err := queues.starting.Acquire(ctx, owner)
+	if err != nil {
+		return err
+	}
+	defer release()
+	p.unpacedBytes += prepaidBytes
+	return p.waitForSlot(ctx, c)
 }

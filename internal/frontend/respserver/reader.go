@@ -38,8 +38,8 @@ type readBuffer struct {
 	hold *fairshare.Hold
 	// isDropped says that readCommands has returned.
 	isDropped *atomic.Bool
-	// unpacedBytes have been read into a large buffer since paceInput last waited.
-	unpacedBytes int
+	// pacer counts the bytes of a large buffer.
+	pacer inputPacer
 }
 
 // NewInputHold returns an empty share of the input budget for another protocol.
@@ -76,7 +76,7 @@ func (c *connection) readCommands() (err error) {
 		previousBytes := len(buffer.data)
 		readErr := c.fillBuffer(&buffer)
 		if readErr == nil && buffer.isLarge() {
-			readErr = buffer.paceInput(len(buffer.data) - previousBytes)
+			readErr = buffer.pacer.paceRead(c.accepted.Context, c, len(buffer.data)-previousBytes)
 		}
 		if readErr == nil && len(buffer.data) == idleBufferBytes {
 			readErr = c.extendIdleRead(&buffer)
@@ -161,14 +161,29 @@ func (b *readBuffer) advance(consumed int, filled bool) bool {
 	case filled && cap(b.data) == idleBufferBytes:
 		b.usePooledBuffer(remainder)
 	case len(remainder) == cap(b.data):
-		if !b.reserveBytes(3 * len(remainder)) {
+		if !b.growBuffer() {
 			return false
 		}
-		b.replaceData(append(make([]byte, 0, 3*len(remainder)), remainder...))
 	case consumed > 0:
 		b.data = append(b.data[:0], remainder...)
 	}
 	return cap(b.data) == idleBufferBytes || b.reserveBytes(cap(b.data))
+}
+
+// growBuffer makes room for the whole of an argument at once. It first waits for its pace, in the smaller buffer.
+func (b *readBuffer) growBuffer() bool {
+	c := b.connection
+	missingBytes := c.parser.CountMissingBytes(b.data)
+	size := max(3*len(b.data), len(b.data)+missingBytes+idleBufferBytes)
+	if size <= pooledBufferBytes {
+		missingBytes = 0 // Only a large buffer's reads are paced.
+	}
+	isFirstGrowth := cap(b.data) == routerBufferBytes || cap(b.data) == pooledBufferBytes
+	if b.pacer.paceGrowth(c, missingBytes, isFirstGrowth) != nil || !b.reserveBytes(size) {
+		return false
+	}
+	b.replaceData(append(make([]byte, 0, size), b.data...))
+	return true
 }
 
 func (b *readBuffer) reserveBytes(size int) bool {

@@ -106,7 +106,7 @@ type Server struct {
 	poller        *poller
 	adminQueues   *adminQueues
 	pageQueue     *fairshare.UserQueue
-	inputQueue    *fairshare.UserQueue
+	inputQueues   inputQueues
 	// inputPool holds the buffers of incomplete requests, and outputPool the replies that outputBytes sums.
 	inputPool, outputPool fairshare.Pool
 	// outputBytes is Stats.OutputBytes.
@@ -172,7 +172,7 @@ func New(config Config) *Server {
 		heldCalls:     heldCalls{},
 		adminQueues:   newAdminQueues(),
 		pageQueue:     fairshare.NewUserQueue(pageSlotCount, userPageSlotCount),
-		inputQueue:    fairshare.NewUserQueue(inputSlotCount, userInputSlotCount),
+		inputQueues:   newInputQueues(),
 		gateway:       gateway.New(gatewayConfig),
 	}
 	s.forwarder = s.gateway

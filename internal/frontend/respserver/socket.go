@@ -1,6 +1,8 @@
 package respserver
 
 import (
+	"cmp"
+	"context"
 	"io"
 	"math"
 	"net"
@@ -121,11 +123,16 @@ func (s *socket) abort() {
 // discardInput ends the output and reads until the client stops sending. Closing a socket with unread
 // input resets it, and the client would then lose the last replies.
 func (s *socket) discardInput() {
-	buffer := make([]byte, 1024)
+	buffer := routerBufferPool.Get().(*[routerBufferBytes]byte)
+	defer routerBufferPool.Put(buffer)
+	ctx, cancel := context.WithTimeout(s.connection.accepted.Context, closeTimeout)
+	defer cancel()
+	var pacer inputPacer
 	err := syscall.Shutdown(s.descriptor, syscall.SHUT_WR)
 	for start := time.Now(); err == nil && time.Since(start) < closeTimeout; {
 		_ = s.file.SetReadDeadline(time.Now().Add(discardIdleTimeout))
-		_, err = s.file.Read(buffer)
+		count, readErr := s.file.Read(buffer[:])
+		err = cmp.Or(readErr, pacer.paceRead(ctx, s.connection, count))
 	}
 }
 
