@@ -8,12 +8,22 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"regexp"
 	"slices"
 	"time"
+
+	"github.com/tervola/quorate/internal/flow/fairshare"
 )
 
-// minRequestBufferBytes holds the request of a usual health check.
-const minRequestBufferBytes = 256
+const (
+	// minRequestBufferBytes holds the request of a usual health check.
+	minRequestBufferBytes = 256
+	// 1,000 requests a second pass a gate. A flood would otherwise reconnect as fast as it is answered.
+	gateSlotCount, gateInterval = 8, 8 * time.Millisecond
+)
+
+// healthCheckPattern matches the requests that take turns with all others, so that a flood of scrapes delays none.
+var healthCheckPattern = regexp.MustCompile(`^(GET|HEAD) /(healthz|readyz)`)
 
 var errRequestSize = errors.New("the HTTP request is too large, or does not state its length")
 
@@ -24,6 +34,7 @@ type RequestGate struct {
 	net.Listener
 	maxRequestBytes int
 	timeout         time.Duration
+	queue           fairshare.Queue
 	// ctx ends at Close. complete and failures carry the results of Accept.
 	ctx      context.Context
 	cancel   context.CancelFunc
@@ -35,6 +46,7 @@ type RequestGate struct {
 func NewRequestGate(listener net.Listener, maxRequestBytes int, timeout time.Duration) *RequestGate {
 	g := &RequestGate{
 		Listener: listener, maxRequestBytes: maxRequestBytes, timeout: timeout,
+		queue:    fairshare.Queue{SlotCount: gateSlotCount, MinHoldTime: gateInterval},
 		complete: make(chan net.Conn), failures: make(chan error),
 	}
 	g.ctx, g.cancel = context.WithCancel(context.Background())
@@ -79,7 +91,7 @@ func (g *RequestGate) acceptConnections() {
 func (g *RequestGate) admitConnection(connection net.Conn) {
 	_ = connection.SetDeadline(time.Now().Add(g.timeout)) // If it fails, so does the read.
 	request, err := readRequest(connection, g.maxRequestBytes)
-	if err != nil || connection.SetDeadline(time.Time{}) != nil {
+	if err != nil || connection.SetDeadline(time.Time{}) != nil || g.waitForTurn(connection, request) != nil {
 		_ = connection.Close()
 		return
 	}
@@ -88,6 +100,18 @@ func (g *RequestGate) admitConnection(connection net.Conn) {
 	case <-g.ctx.Done():
 		_ = connection.Close()
 	}
+}
+
+func (g *RequestGate) waitForTurn(connection net.Conn, request []byte) error {
+	ctx, cancel := context.WithTimeout(g.ctx, g.timeout)
+	defer cancel()
+	owner := fairshare.Owner{Address: fairshare.ParseAddress(connection.RemoteAddr().String())}
+	owner.User = string(healthCheckPattern.Find(request))
+	release, err := g.queue.Acquire(ctx, owner)
+	if err == nil {
+		release()
+	}
+	return err
 }
 
 // readRequest returns all that it has read of source: a whole request or a malformed header, and perhaps more.

@@ -102,3 +102,17 @@ func TestRequestGateClosesAtItsTimeout(t *testing.T) {
 	_, err := sendText("").Read(make([]byte, 1))
 	require.ErrorIs(t, err, io.EOF)
 }
+
+// A slow machine only makes the requests take longer.
+func TestRequestGatePacesRequests(t *testing.T) {
+	const roundCount = 10
+	gate, sendText := startGate(t, time.Minute)
+	start := time.Now()
+	for range gateSlotCount*roundCount + 1 {
+		sendText("GET /metrics HTTP/1.1\r\n\r\n")
+		accepted, err := gate.Accept()
+		require.NoError(t, err)
+		require.NoError(t, accepted.Close())
+	}
+	require.GreaterOrEqual(t, time.Since(start), roundCount*gateInterval)
+}
