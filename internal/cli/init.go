@@ -20,7 +20,7 @@ type InitCommand struct {
 	Node     string        `placeholder:"NAME" help:"The node whose TLS certificate is on this machine (default: the first)."`
 	User     string        `env:"QUORATE_USER" help:"Create this administrator, which turns authentication on (default: admin, if the nodes require one or a password is given)."`
 	Password string        `env:"QUORATE_PASSWORD" help:"The administrator's password (default: generate and print one)."`
-	Timeout  time.Duration `default:"30s" help:"How long to wait for every node to answer, and then as long to become ready."`
+	Timeout  time.Duration `default:"30s" help:"How long to wait for every node to answer, and again to be ready."`
 }
 
 // Run implements the command.

@@ -41,7 +41,7 @@ func TestSlowNodeDoesNotExcuseACommandThatStopsWrites(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			members := []metadata.Member{{Name: "a1", Group: "a"}, {Name: "a2", Group: "a"}, {Name: "a3", Group: "a"}}
-			tables := []metadata.Table{{Name: "events", DefaultScope: "majority"}, {Name: "stopped", DefaultScope: "all"}}
+			tables := []metadata.Table{{Name: "events", DefaultScope: "majority"}, {Name: "logs", DefaultScope: "all"}}
 			state, err := metadata.NewState("cluster", members, tables, nil)
 			require.NoError(t, err)
 			state.Leader = state.FindMember("a1").ID
@@ -55,7 +55,7 @@ func TestSlowNodeDoesNotExcuseACommandThatStopsWrites(t *testing.T) {
 			require.Empty(t, cluster.proposals)
 
 			// Repairs need no confirmation, although they take effect only once a2 has recovered.
-			require.NoError(t, setDefaultScope("stopped", "majority"))
+			require.NoError(t, setDefaultScope("logs", "majority"))
 			_, err = cluster.Handle(t.Context(), "", api.AdminNodeRemove, []byte(`{"name": "a3"}`))
 			require.NoError(t, err)
 		})
