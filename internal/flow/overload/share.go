@@ -28,6 +28,8 @@ type Ticket struct {
 	// cost is 0 for a request that is not counted.
 	cost                             int64
 	isWrite, isClosedLoop, isRetired bool
+	// isResend is set by MarkFirstRequest.
+	isResend bool
 	// number is the order of submission, or 0 before it. windowCost is the ticket's part of Share.submittedCost.
 	number, windowCost int64
 	previous, next     *Ticket

@@ -135,6 +135,8 @@ type Conn struct {
 	Context context.Context
 	// HasFailedLogin makes the connection's later logins wait behind those of others.
 	HasFailedLogin atomic.Bool
+	// HasSentRequest says that a data request has arrived over HTTP.
+	HasSentRequest atomic.Bool
 	cancel         context.CancelCauseFunc
 	limits         *Limits
 	address        netip.Addr

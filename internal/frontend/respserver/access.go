@@ -180,7 +180,7 @@ func (a Access) Execute(ctx context.Context, request *api.Request, idText []byte
 		Request: *request, IDText: idText, BufferBytes: bufferBytes, Trace: trace,
 		Address: a.Address, Session: &gateway.Session{Output: a.Output},
 	}
-	a.server.admitSingleCall(call)
+	a.server.admitSingleCall(ctx, call)
 	return a.server.executeCall(ctx, call)
 }
 

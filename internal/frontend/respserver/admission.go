@@ -1,6 +1,7 @@
 package respserver
 
 import (
+	"context"
 	"errors"
 	"io"
 	"sync/atomic"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/flow/overload"
+	"github.com/tervola/quorate/internal/frontend/clientlistener"
 	"github.com/tervola/quorate/internal/gateway"
 	"github.com/tervola/quorate/internal/host"
 )
@@ -15,10 +17,6 @@ import (
 // This file connects the clients to package overload. A router does so for its own clients, whom it can tell apart,
 // so a node never pauses a router, and normally does not count what it sends. But any client can send tagged commands.
 // So while several users are active, a node counts those too, and takes a connection with many of them for an open loop.
-
-// minClientTimeout is the time after the last command within which the end of input is no timeout: the client has
-// closed only its sending half, and still reads. A later end may be either.
-const minClientTimeout = 50 * time.Millisecond
 
 // saturationPollInterval bounds how long a connection without replies stays paused after the backlog has gone.
 const saturationPollInterval = 100 * time.Millisecond
@@ -68,7 +66,8 @@ func (d *dispatcher) admitCall(call *gateway.Call) {
 	isProbe := kind == api.KindPosition || kind == api.KindRetire
 	isShared := !isProbe && s.userActivity.observeRequest(d.readAt, call.Request.Credential)
 	isOpenLoop := state.classifier.IsOpenLoop
-	if state.share == nil || state.user != call.Request.User {
+	isFirstRequest := state.share == nil
+	if isFirstRequest || state.user != call.Request.User {
 		state.share, state.user = s.overload.GetShare(call.Request.User), call.Request.User
 	}
 	state.admittedAt = d.readAt
@@ -84,28 +83,36 @@ func (d *dispatcher) admitCall(call *gateway.Call) {
 	}
 	ticket, isAdmitted := state.share.Admit(state.admittedAt, call.BufferBytes, kind == api.KindWrite, isOpenLoop)
 	call.Ticket, call.IsShed = ticket, !isAdmitted
+	if isFirstRequest {
+		call.Ticket.MarkFirstRequest()
+	}
 	if isAdmitted {
 		state.classifier.ObserveRequest(state.pendingCount.Add(1))
 	}
 }
 
 // admitSingleCall gives a ticket to the call of another protocol, whose client sends one at a time.
-func (s *Server) admitSingleCall(call *gateway.Call) {
+func (s *Server) admitSingleCall(ctx context.Context, call *gateway.Call) {
 	share, isWrite := s.overload.GetShare(call.Request.User), call.Request.Kind == api.KindWrite
 	call.Ticket, _ = share.Admit(s.readClock(), call.BufferBytes, isWrite, false) // Only an open loop is refused.
+	if accepted := clientlistener.FindConn(ctx); accepted != nil && !accepted.HasSentRequest.Swap(true) {
+		call.Ticket.MarkFirstRequest()
+	}
 }
 
 // abandonCall is abandonCalls for a call of admitSingleCall. It ignores the server's own calls.
 func (s *Server) abandonCall(call *gateway.Call) {
 	if call.Ticket.IsCounted() {
 		call.Session.IsAbandoned.Store(true)
-		s.config.Post(func() { call.Ticket.ObserveTimeout(s.readClock(), 1) })
+		endedAt := s.readClock()
+		s.config.Post(func() { call.Ticket.ObserveInputEnd(endedAt, 1) })
 	}
 }
 
 // mayHaveTimedOut reports whether the reader's error may be the close of a client that waits for no further reply.
+// One whose input ends directly after its last command has closed only its sending half, and still reads.
 func (c *connection) mayHaveTimedOut(err error) bool {
-	return errors.Is(err, io.EOF) && c.server.readClock()-c.admission.admittedAt >= minClientTimeout
+	return errors.Is(err, io.EOF) && c.server.readClock()-c.admission.admittedAt >= overload.MinClientTimeout
 }
 
 // abandonCalls drops the connection's calls that have not been sent.
@@ -119,11 +126,11 @@ func (c *connection) endInput() {
 	if c.session.HasInputEnded.Swap(true) || c.admission.pendingCount.Load() == 0 {
 		return
 	}
-	s := c.server
-	s.config.Post(func() {
+	endedAt := c.server.readClock()
+	c.server.config.Post(func() {
 		oldest := c.pipeline.findUnansweredTicket()
 		if oldest != nil {
-			oldest.ObserveTimeout(s.readClock(), c.admission.pendingCount.Load())
+			oldest.ObserveInputEnd(endedAt, c.admission.pendingCount.Load())
 		}
 	})
 }

@@ -52,6 +52,19 @@ func TestWritesOfAPoolThatHasTimedOutAreNotSent(t *testing.T) {
 	require.Zero(t, writeCount.Load())
 }
 
+func TestWriteOfOneResetConnectionIsNotSent(t *testing.T) {
+	node, writeCount := startWithoutLeader(t)
+	client := dialNode(t, node)
+	client.sendText("PUT t k v\r\n")
+	waitUntil(t, func() bool { return node.Server.GetStats().QueuedCount == 1 })
+	require.NoError(t, client.Conn.(*net.TCPConn).SetLinger(0))
+	require.NoError(t, client.Close())
+	waitUntil(t, func() bool { return node.Server.GetStats().ConnectionCount == 0 })
+	node.SetState(metadata.State{})
+	waitUntil(t, func() bool { return node.Server.GetStats().QueuedCount == 0 })
+	require.Zero(t, writeCount.Load())
+}
+
 func TestHalfClosedConnectionIsServedAfterAFailover(t *testing.T) {
 	const commandCount = 100
 	node, writeCount := startWithoutLeader(t)

@@ -27,6 +27,7 @@ var (
 	dialTimeout    = flag.Duration("dial-timeout", 0, "0 uses the read timeout; go-redis's default is 5s")
 	tlsList        = flag.String("tls", "off,on", "TLS between the clients and the router")
 	faultList      = flag.String("faults", "stall,failover,burst", "faults to inject")
+	faultTime      = flag.Duration("fault-time", 2*time.Second, "length of a stall or a burst")
 	slowRowBytes   = flag.Int("slow-readers", 0, "instead of faults, add slow readers of a row with this many bytes")
 	isAnonymous    = flag.Bool("anonymous", false, "create no users, so that a new connection needs no leader")
 	isVerbose      = flag.Bool("verbose", false, "print the goodput of each interval")
@@ -34,7 +35,7 @@ var (
 
 const (
 	loadFraction, burstFactor = 0.7, 2
-	warmupTime, faultTime     = 3 * time.Second, 2 * time.Second
+	warmupTime                = 3 * time.Second
 	observationTime           = 10 * time.Second
 	// gcPercent keeps the stacks of the waiting requests from saturating this process, which stands for many.
 	gcPercent = 800
@@ -97,11 +98,11 @@ func measureRecovery(ctx context.Context, usesTLS bool, timeout time.Duration, f
 	l.runOpenLoop(rate, warmupTime)
 	switch fault {
 	case "stall":
-		err = c.stallNodes(func() { l.runOpenLoop(rate, faultTime) })
+		err = c.stallNodes(func() { l.runOpenLoop(rate, *faultTime) })
 	case "failover":
 		err = c.killLeader()
 	case "burst":
-		l.runOpenLoop(burstFactor*capacity, faultTime)
+		l.runOpenLoop(burstFactor*capacity, *faultTime)
 	default:
 		err = fmt.Errorf("unknown fault %q, expected stall, failover or burst", fault)
 	}
