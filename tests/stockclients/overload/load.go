@@ -4,8 +4,12 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/tls"
+	"errors"
 	"fmt"
+	"log"
 	mathrand "math/rand/v2"
+	"net"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -17,6 +21,7 @@ import (
 const (
 	keyCount              = 100_000
 	closedLoopWorkerCount = 1000
+	connectorCount        = 32
 	// Goodput has recovered once every later interval has recoveredFraction of the load.
 	interval, recoveredFraction = time.Second, 0.95
 )
@@ -41,13 +46,25 @@ type record struct {
 func newLoad(ctx context.Context, c *cluster, timeout time.Duration) *load {
 	l := &load{timeout: timeout}
 	l.ctx, l.cancel = context.WithCancel(ctx)
-	for range *poolCount {
+	for index := range *poolCount {
 		options := c.getOptions(writerName)
 		options.PoolSize, options.ReadTimeout, options.DialTimeout = *poolSize, timeout, cmp.Or(*dialTimeout, timeout)
+		if *addressCount > 1 {
+			options.Dialer = newDialer(net.IPv4(127, 0, 0, byte(1+index%*addressCount)), c.tlsConfig)
+		}
 		l.pools = append(l.pools, redis.NewClient(&options))
 	}
 	l.startRecord()
 	return l
+}
+
+// newDialer needs no timeout, because go-redis puts DialTimeout in the context.
+func newDialer(source net.IP, tlsConfig *tls.Config) func(context.Context, string, string) (net.Conn, error) {
+	dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: source}}
+	if tlsConfig == nil {
+		return dialer.DialContext
+	}
+	return (&tls.Dialer{NetDialer: dialer, Config: tlsConfig}).DialContext
 }
 
 func (l *load) stop() {
@@ -55,6 +72,34 @@ func (l *load) stop() {
 	for _, pool := range l.pools {
 		_ = pool.Close() // The measurement has ended.
 	}
+}
+
+// openConnections fills every pool, connectorCount of them at a time.
+func (l *load) openConnections() error {
+	var connectors sync.WaitGroup
+	results, startTime := make([]error, connectorCount), time.Now()
+	for first := range connectorCount {
+		connectors.Go(func() {
+			for index := first; index < len(l.pools) && results[first] == nil; index += connectorCount {
+				results[first] = fillPool(l.ctx, l.pools[index])
+			}
+		})
+	}
+	connectors.Wait()
+	connectionCount := len(l.pools) * *poolSize
+	log.Printf("opened %.0f connections per second", float64(connectionCount)/time.Since(startTime).Seconds())
+	return errors.Join(results...)
+}
+
+func fillPool(ctx context.Context, pool *redis.Client) error {
+	for range *poolSize {
+		connection := pool.Conn()
+		defer connection.Close() // It returns to the pool once all are open.
+		if err := connection.Ping(ctx).Err(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (l *load) startRecord() *record {

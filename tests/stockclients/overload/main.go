@@ -28,6 +28,8 @@ var (
 	tlsList        = flag.String("tls", "off,on", "TLS between the clients and the router")
 	faultList      = flag.String("faults", "stall,failover,burst", "faults to inject")
 	faultTime      = flag.Duration("fault-time", 2*time.Second, "length of a stall or a burst")
+	opensAll       = flag.Bool("preconnect", false, "open every connection before the load starts, and report the rate")
+	addressCount   = flag.Int("addresses", 1, "loopback source addresses, up to 254; one lacks ports for many dials")
 	slowRowBytes   = flag.Int("slow-readers", 0, "instead of faults, add slow readers of a row with this many bytes")
 	isAnonymous    = flag.Bool("anonymous", false, "create no users, so that a new connection needs no leader")
 	isVerbose      = flag.Bool("verbose", false, "print the goodput of each interval")
@@ -94,6 +96,11 @@ func measureRecovery(ctx context.Context, usesTLS bool, timeout time.Duration, f
 	capacity := findCapacity(ctx, c)
 	l, rate := newLoad(ctx, c, timeout), loadFraction*capacity
 	defer l.stop()
+	if *opensAll {
+		if err = l.openConnections(); err != nil {
+			return "", err
+		}
+	}
 	l.runOpenLoop(rate/4, time.Second)
 	l.runOpenLoop(rate, warmupTime)
 	switch fault {
