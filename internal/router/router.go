@@ -120,6 +120,7 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
+	listener.DefersOpen = serverTLS != nil
 	r.isServing.Store(true)
 	r.logger.Info("serving", "address", options.ListenAddress, "cluster_id", r.dialer.pin.GetID())
 	var draining sync.WaitGroup

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"net/netip"
 	"runtime"
 	"sync"
 	"syscall"
@@ -25,7 +26,7 @@ var errClientGone = errors.New("the client closed the connection before its TLS 
 // would starve the established connections, and delay a node's heartbeats beyond its lease.
 type Handshakes struct{ queue Queue }
 
-// turnTimeKey is the context key of the time at which RunHandshake got its turn.
+// turnTimeKey is the context key of the time at which Schedule got its turn.
 type turnTimeKey struct{}
 
 // NewHandshakes returns a limit for the cores of this process.
@@ -55,22 +56,31 @@ func LimitHandshakes(config *tls.Config) *tls.Config {
 	return limited
 }
 
-// RunHandshake takes the turn of LimitHandshakes before it reads anything. Clients that time out and dial again cost
-// much less that way.
-func (h *Handshakes) RunHandshake(ctx context.Context, secure *tls.Conn) error {
-	if err := h.waitForTurn(ctx, secure); err != nil {
-		return err
-	}
-	return secure.HandshakeContext(context.WithValue(ctx, turnTimeKey{}, time.Now()))
+// Schedule calls start on a new goroutine at the next turn of address, or with an error once ctx or the wait has ended.
+// start should pass its context to HandshakeContext, which then takes no further turn in LimitHandshakes.
+// Clients that time out and dial again cost much less that way.
+func (h *Handshakes) Schedule(ctx context.Context, address netip.Addr, start func(context.Context, error)) {
+	h.queue.AcquireAsync(ctx, Owner{Address: address}, handshakeQueueTimeout, func(release func(), err error) {
+		if err != nil {
+			start(ctx, err)
+			return
+		}
+		endTurnLater(release)
+		start(context.WithValue(ctx, turnTimeKey{}, time.Now()), nil)
+	})
 }
 
 func (h *Handshakes) waitForTurn(ctx context.Context, connection net.Conn) error {
 	ctx, cancel := context.WithTimeout(ctx, handshakeQueueTimeout)
 	defer cancel()
 	release, err := h.queue.Acquire(ctx, Owner{Address: ParseAddress(connection.RemoteAddr().String())})
-	if err != nil {
-		return err
+	if err == nil {
+		endTurnLater(release)
 	}
+	return err
+}
+
+func endTurnLater(release func()) {
 	release = sync.OnceFunc(release)
 	time.AfterFunc(maxHandshakeInterval, release)
 	time.AfterFunc(handshakeInterval, func() {
@@ -80,7 +90,6 @@ func (h *Handshakes) waitForTurn(ctx context.Context, connection net.Conn) error
 		time.Sleep(min(yieldFactor*time.Since(startTime), maxHandshakeInterval))
 		release()
 	})
-	return nil
 }
 
 // isClosedByPeer reports whether the next read would end or fail. It neither waits nor consumes input.

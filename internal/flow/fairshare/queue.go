@@ -53,49 +53,69 @@ func (r *rotation[Key, Value]) takeTurn() *Value {
 
 type waiter struct {
 	owner Owner
-	// granted is closed under Queue.mutex.
-	granted chan struct{}
+	// wake runs once isGranted is set, both under Queue.mutex.
+	wake      func()
+	isGranted bool
 }
 
 // Acquire waits for a slot, or returns ctx's error. Call release exactly once.
 func (q *Queue) Acquire(ctx context.Context, owner Owner) (release func(), err error) {
-	if element := q.takeSlotOrEnqueue(owner); element != nil {
+	granted := make(chan struct{})
+	if element := q.takeSlotOrEnqueue(owner, func() { close(granted) }); element != nil {
 		select {
-		case <-element.Value.(*waiter).granted:
+		case <-granted:
 		case <-ctx.Done():
 			if q.cancelWait(element) {
 				return nil, ctx.Err()
 			}
 		}
 	}
-	if q.MinHoldTime == 0 {
-		return q.releaseSlot, nil
-	}
-	earliestRelease := time.Now().Add(q.MinHoldTime)
-	return func() { time.AfterFunc(time.Until(earliestRelease), q.releaseSlot) }, nil
+	return q.newRelease(), nil
 }
 
-func (q *Queue) takeSlotOrEnqueue(owner Owner) *list.Element {
+// AcquireAsync is Acquire with a timeout, and needs no goroutine while it waits. It calls done on a new one.
+func (q *Queue) AcquireAsync(ctx context.Context, owner Owner, timeout time.Duration, done func(func(), error)) {
+	ctx, endWait := context.WithTimeout(ctx, timeout)
+	element := q.takeSlotOrEnqueue(owner, endWait)
+	if element == nil {
+		endWait()
+	}
+	context.AfterFunc(ctx, func() {
+		if element != nil && q.cancelWait(element) {
+			done(nil, ctx.Err())
+		} else {
+			done(q.newRelease(), nil)
+		}
+	})
+}
+
+func (q *Queue) newRelease() func() {
+	if q.MinHoldTime == 0 {
+		return q.releaseSlot
+	}
+	earliestRelease := time.Now().Add(q.MinHoldTime)
+	return func() { time.AfterFunc(time.Until(earliestRelease), q.releaseSlot) }
+}
+
+func (q *Queue) takeSlotOrEnqueue(owner Owner, wake func()) *list.Element {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.takenCount < q.SlotCount {
 		q.takenCount++
 		return nil
 	}
-	return q.users.getOrAdd(owner.User).getOrAdd(owner.Address).PushBack(&waiter{owner, make(chan struct{})})
+	return q.users.getOrAdd(owner.User).getOrAdd(owner.Address).PushBack(&waiter{owner: owner, wake: wake})
 }
 
 // cancelWait returns false if the waiter has already been given a slot.
 func (q *Queue) cancelWait(element *list.Element) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	select {
-	case <-element.Value.(*waiter).granted:
+	if element.Value.(*waiter).isGranted {
 		return false
-	default:
-		q.removeWaiter(element)
-		return true
 	}
+	q.removeWaiter(element)
+	return true
 }
 
 func (q *Queue) releaseSlot() {
@@ -111,7 +131,9 @@ func (q *Queue) releaseSlot() {
 		next = waiters.Back()
 	}
 	q.removeWaiter(next)
-	close(next.Value.(*waiter).granted)
+	granted := next.Value.(*waiter)
+	granted.isGranted = true
+	granted.wake()
 }
 
 func (q *Queue) removeWaiter(element *list.Element) {

@@ -44,9 +44,8 @@ func NewLimits(descriptorCount int) *Limits {
 	return limits
 }
 
-// admitConnection waits until tcp fits the limits, or closes it and returns nil.
-func (l *Listener) admitConnection(ctx context.Context, tcp *net.TCPConn) *Conn {
-	c := &Conn{TCPConn: tcp, limits: l.limits, address: fairshare.ParseAddress(tcp.RemoteAddr().String())}
+// admitConnection waits until c fits the limits, or closes it and returns false.
+func (l *Listener) admitConnection(ctx context.Context, c *Conn) bool {
 	c.Context, c.cancel = context.WithCancelCause(ctx)
 	c.hold = &fairshare.Hold{Pool: &l.limits.unidentified, Revoke: c.Abort}
 	// The listener stands for the user, so that a flood of one protocol replaces no connection of the other.
@@ -54,9 +53,8 @@ func (l *Listener) admitConnection(ctx context.Context, tcp *net.TCPConn) *Conn 
 	l.limits.open <- struct{}{}
 	if !isAdmitted {
 		_ = c.Close()
-		return nil
 	}
-	return c
+	return isAdmitted
 }
 
 // GetOwner returns the client's address, and the user of the last Identify. It is safe on any goroutine.
@@ -86,7 +84,7 @@ func (c *Conn) Abort() { c.cancel(errAborted) }
 
 // Close implements net.Conn.
 func (c *Conn) Close() error {
-	err := c.TCPConn.Close()
+	err := c.closeSocket()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.isClosed {

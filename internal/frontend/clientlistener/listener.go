@@ -33,6 +33,10 @@ var ErrDiscarded = errors.New("this node was out of contact with its cluster")
 // Listener is a net.Listener of *Conn. One goroutine at a time may call Accept.
 type Listener struct {
 	*net.TCPListener
+	// DefersOpen lets Accept return connections that need Conn.Open. One that is closed before that costs no system call
+	// except accept and close. Set it, before the first Accept, if connections wait for a TLS handshake. Otherwise it
+	// only adds calls. See journal/overload.md.
+	DefersOpen     bool
 	name           string
 	limits         *Limits
 	silenceTimeout time.Duration
@@ -79,19 +83,34 @@ func (l *Listener) Accept() (net.Conn, error) {
 			}
 			l.drained = current
 		}
-		tcp, err := l.AcceptTCP()
+		accepted, err := l.acceptSocket()
 		switch {
 		case errors.Is(err, os.ErrDeadlineExceeded):
 			_ = l.SetDeadline(time.Time{})
 		case err != nil:
 			return nil, err
-		default:
-			l.setTimeouts(tcp)
-			if accepted := l.admitConnection(current.ctx, tcp); accepted != nil {
-				return accepted, nil
-			}
+		case l.admitConnection(current.ctx, accepted):
+			return accepted, nil
 		}
 	}
+}
+
+func (l *Listener) acceptSocket() (c *Conn, err error) {
+	c = &Conn{limits: l.limits, silenceTimeout: l.silenceTimeout}
+	if l.DefersOpen {
+		// After any error, including an empty backlog, AcceptTCP waits or reports it.
+		c.descriptor, c.address, err = acceptDescriptor(l.TCPListener)
+		if err == nil {
+			return c, nil
+		}
+	}
+	c.TCPConn, err = l.AcceptTCP()
+	if err != nil {
+		return nil, err
+	}
+	c.address = fairshare.ParseAddress(c.RemoteAddr().String())
+	c.setTimeouts()
+	return c, nil
 }
 
 // drainBacklog closes the connections that wait to be accepted.
@@ -118,19 +137,23 @@ func (l *Listener) drainBacklog() error {
 
 // setTimeouts covers an idle connection with keepalives, and one with unacknowledged output with the user timeout.
 // The calls fail only for a connection that has already ended.
-func (l *Listener) setTimeouts(tcp *net.TCPConn) {
-	idle := l.silenceTimeout / 2
-	_ = tcp.SetKeepAliveConfig(net.KeepAliveConfig{
+func (c *Conn) setTimeouts() {
+	idle := c.silenceTimeout / 2
+	_ = c.SetKeepAliveConfig(net.KeepAliveConfig{
 		Enable: true, Idle: idle, Interval: idle / keepAliveCount, Count: keepAliveCount,
 	})
-	if raw, err := tcp.SyscallConn(); err == nil {
-		_ = raw.Control(func(descriptor uintptr) { _ = setUserTimeout(int(descriptor), l.silenceTimeout) })
+	if raw, err := c.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) { _ = setUserTimeout(int(descriptor), c.silenceTimeout) })
 	}
 }
 
 // Conn is an accepted connection.
 type Conn struct {
+	// TCPConn may be nil until Open if Listener.DefersOpen is set. Meanwhile the Conn owns descriptor, which is -1
+	// once closed, and Open and Close belong to one goroutine at a time.
 	*net.TCPConn
+	descriptor     int
+	silenceTimeout time.Duration
 	// Context has ended when Discard or Abort returns. No request of the connection may be submitted from then on.
 	Context context.Context
 	// HasFailedLogin makes the connection's later logins wait behind those of others.
@@ -148,6 +171,32 @@ type Conn struct {
 	hold        *fairshare.Hold
 	isClosed    bool
 	stopWaiting func() bool
+}
+
+// Open sets TCPConn, unless Accept has. After an error, call Close.
+func (c *Conn) Open() error {
+	if c.TCPConn != nil {
+		return nil
+	}
+	file := os.NewFile(uintptr(c.descriptor), "client connection")
+	c.descriptor = -1
+	duplicate, err := net.FileConn(file)
+	_ = file.Close() // The duplicate keeps the connection open.
+	if err != nil {
+		return err
+	}
+	c.TCPConn = duplicate.(*net.TCPConn)
+	c.setTimeouts()
+	return nil
+}
+
+func (c *Conn) closeSocket() error {
+	if c.TCPConn != nil {
+		return c.TCPConn.Close()
+	}
+	descriptor := c.descriptor
+	c.descriptor = -1
+	return syscall.Close(descriptor)
 }
 
 // OnDiscard runs abort on a new goroutine when Context ends, unless Close precedes that. Call it once, before Close.

@@ -92,11 +92,11 @@ func newConnection(server *Server, accepted *clientlistener.Conn, tlsConfig *tls
 	return c, c.socket.initialize(accepted.TCPConn, c)
 }
 
-func (c *connection) start() {
+func (c *connection) start(handshakeContext context.Context) {
 	c.accepted.OnDiscard(c.abort)
 	if secure, ok := c.stream.(*tls.Conn); ok {
 		c.setReadTimeout(true)
-		if err := c.server.registry.handshakes.RunHandshake(c.accepted.Context, secure); err != nil {
+		if err := secure.HandshakeContext(handshakeContext); err != nil {
 			c.finish(err)
 			return
 		}

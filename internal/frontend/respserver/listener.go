@@ -120,17 +120,31 @@ func (s *Server) Serve(listener net.Listener, tlsConfig *tls.Config) error {
 			_ = accepted.Close()
 			return fmt.Errorf("listener returned a %T, expected a *clientlistener.Conn", accepted)
 		}
-		s.startConnection(tcp, tlsConfig)
+		if tlsConfig == nil {
+			go s.startConnection(tcp.Context, tcp, nil)
+			continue
+		}
+		s.registry.handshakes.Schedule(tcp.Context, tcp.GetOwner().Address, func(ctx context.Context, err error) {
+			if err != nil {
+				_ = tcp.Close()
+				return
+			}
+			s.startConnection(ctx, tcp, tlsConfig)
+		})
 	}
 }
 
-func (s *Server) startConnection(tcp *clientlistener.Conn, tlsConfig *tls.Config) {
-	c, err := newConnection(s, tcp, tlsConfig)
-	if err == nil && s.registry.addConnection(c) {
-		go c.start()
+func (s *Server) startConnection(handshakeContext context.Context, tcp *clientlistener.Conn, tlsConfig *tls.Config) {
+	var c *connection
+	err := tcp.Open()
+	if err == nil {
+		c, err = newConnection(s, tcp, tlsConfig)
+	}
+	if err != nil || !s.registry.addConnection(c) {
+		_ = tcp.Close()
 		return
 	}
-	_ = tcp.Close()
+	c.start(handshakeContext)
 }
 
 // Shutdown stops accepting and reading, answers the commands that were already read, and closes every
