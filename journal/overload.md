@@ -178,7 +178,7 @@ The last case is not solved, and the last version's gain is within the noise. It
 The benchmark's first defaults, 1,000 connections and 64 operations, were too easy: 0.2.0 recovered without TLS. With passwords it also survives
 a stall, because each new connection's login waits for the leader and sends nothing; `-anonymous` removes that.
 
-Goodput in each second after the fault, in % of the load, with a timeout of 250 ms and one run each. [The manual](../docs/latency.md#recovery-with-connection-pools) has all 18 cases.
+Goodput in each second after the fault, in % of the load, with a timeout of 250 ms and one run each.
 
 | Case | 0.2.0 | Now |
 |---|---|---|
@@ -192,3 +192,57 @@ Goodput in each second after the fault, in % of the load, with a timeout of 250 
 The dip in the ninth second after a burst recurs, with 0.2.0 too. It may be a flush of the store on the nodes' one core, but was not examined.
 An earlier matrix, with 1,000 connections and 64 operations, had such dips too. In a run before that, which shared its cores with compilers, three bursts
 at 250 ms did not reach a steady 95% within 8 s, and the router moved between nodes about once a second.
+
+## A process that exits is no timeout
+
+One exit of a process with 16 or more busy connections set the age limit, and 40 to 86% of the requests of that user's other clients were then
+refused for up to 30 s. No single close tells an exit from a timeout: a closed loop's requests also start, and so time out, together.
+
+| Option | Result |
+|---|---|
+| End the limit when the backlog is empty | Not built. It still refuses the clients that wait at the moment of the exit |
+| Compare the spread of the closes with that of the ages | Not built. An exit during a stall has equal ages too |
+| Require a second mass abandonment | Not built. A rolling restart has several |
+| **Count only a new connection's first request, sent within 1 s of a mass abandonment** | Chosen. That is the cycle which the limit must end |
+
+It adds no threshold, and takes one more timeout to detect. The slowest of the 18 cases without TLS went from 1 s to 2 s, in one run each.
+A process that is killed before any reply, directly after another, still looks like a pool.
+
+The test with 64 connections had replaced one with a single connection, which contradicted serving a half-close. A model-written review found it correct
+but not the strictest possible: it lacked a single reset, which is unambiguous, and the boundary at 16. Both now have tests.
+
+## The cost of a dial
+
+On one router core, with TLS and passwords, 6,000 open connections, 1 s timeouts and a 1 s stall, which ends nearly all of them:
+
+| Work | CPU time |
+|---|---|
+| A write | 43 to 48 µs |
+| A connection, with handshake and login | 0.65 to 0.9 ms; 1.1 ms in one run on a busy VM |
+| A dial that times out before its turn, estimated from profiles | About 115 µs before, and 35 to 40 µs now |
+
+The guess that handshakes were the bottleneck was wrong: they had 17% of the core, and failed dials about 40%. The keys are ECDSA P-256 already.
+go-redis sets no session cache, so it does not resume, and resumption would keep the key exchange, the largest part. `HELLO` took 2 to 4% of the core.
+
+A waiting connection now has no goroutine, and in a router it is a bare descriptor. A short listen backlog would make failed dials free, but lets
+one address lock out the others, and was not built. Goodput in each second, in %, one run each, at 21,000 to 23,000 as the capacity:
+
+| Turns per core | Failed dials | One source address | 20 source addresses |
+|---|---|---|---|
+| 2, up to 8 ms each | Expensive | 0, 18, 18, 5, 23, 35, 17, 27, 27, 62 | 8, 49, 48, 47, 60, 29, 65, 73, 34, 86 |
+| 16, of 1 ms, without yielding | Expensive | 0, 0, 1, 7, 8, 20, 17, 6, 31, 49 | |
+| 32, until the next `Gosched` returns | Expensive | 0, 1, 3, 10, 24, 87, 60, 91, 46, 93 | |
+| 4, the same | Cheap | 25, 66, 42, 50, 73, 78, 106, 103, 94, 109 | |
+| 16, the same | Cheap | 11, 62, 32, 34, 68, 74, 65, 91, 115, 88 | |
+| 32, the same | Cheap | 0, 38, 23, 28, 74, 78, 75, 93, 70, 114 | |
+| 128, the same | Cheap | 8, 15, 38, 41, 36, 27, 70, 52, 151, 137 | |
+| 4, up to 8 ms | Cheap | 0, 28, 35, 5, 47, 86, 49, 28, 63, 80 | 0, 26, 63, 58, 64, 84, 88, 68, 69, 68 |
+| **2, up to 8 ms** | **Cheap** | 3, 40, 48, 24, 101, 95, 42, 82, 107, 105 | 0, 21, 58, 42, 113, 82, 92, 71, 64, 63 |
+
+The pacing stayed, because no variant met the target, and longer batches delay everyone during a flood. The load leaves 30% of the core,
+4,000 failed dials a second take over half of that, and 6,000 connections need at least 4 s of all of it. With one source address, 29% of the
+generator's time was the kernel's search for a free port.
+
+**The later dips.** In a profile of one, at 81%, the three nodes spent 150 ms of their shared core in store flushes, which coincide because they
+hold the same data. At a node, goodput collapses when the load is based on a capacity of 2,800, with the previous estimator too. Then 37% of
+the nodes' time is in reading the clients, since a transaction is parsed before it is refused, and 18% in replies and `accept`. That is not solved.
