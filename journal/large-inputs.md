@@ -68,6 +68,41 @@ Single runs of 3 s, with three data nodes, a router, the main job and the input 
 
 The last change only makes that rarer: a move still leaves the earlier attempts at the leader until their timeout.
 
+That first pass (commit 01e3df5, load average 100 to 270) missed the p99 target on 13 of 32 inputs, and the memory target on two.
+
+### With the input on its own cores
+
+Single runs of 3 s. The servers had 7 or 8 cores, the main job 1 or 2, and the input 2. The disk was shared, and stalled some runs
+without any input for 400 ms. The "before" runs also shared their cores with builds. Only afterwards did it turn out that every
+server had inherited `GOMAXPROCS=2` from the tool's two cores.
+
+| Input | Cause | Change | p99 ms; router MiB, before | After |
+|---|---|---|---|---|
+| 18,000 incomplete HTTP headers | Each connection's stack and buffers in `net/http` took the router beyond its memory limit | A gate passes only whole requests, one for each connection | 16,382 errors; 713 | No error, 141 to 260; 398 to 417 |
+| 18,000 incomplete small bodies | The same | The same | 7,799 and an election; 643 | 36, 47; 269, 264 |
+| 18,000 scrapers (new) | Refused beyond 450 waiters, they reconnected at once | The gate passes 1,000 requests a second | 762, 647; 264, 257 | 20, 18; 286, 316 |
+| 1,000 `ADMIN` arguments of 1 MB | All buffers grew in turn, filled the input budget and replaced each other. Half of the router's CPU time then discarded their input, unpaced and 1 KiB at a time | Wait once, then grow to the declared size; pace the discarding | 664, 320; 427, 401 | 18, 5.8; 202, 353 |
+| 1,000 commands of 1,000 arguments (new) | No size is declared, so they still grew in turn | A user's new commands wait behind the started ones | 999; 602 | 11, 2.9; 193, 225 |
+
+The guess for the `ADMIN` arguments was garbage from copies, or the polling in `Hold.Resize`. The profile gave each about 5 to 8%.
+
+The final pass (commit bc7fac3) had no error and no election, at most 429 MiB, and 8 misses of 36. These remain:
+
+- **Incomplete HTTP requests** exceed the descriptors, so thousands a second replace each other. The profile shows assists of the garbage
+  collector, which scans 15,000 stacks. Separate cores for the router changed nothing (209 ms).
+- **Large pages** gave 42 to 56 ms against 5 to 6, with both of the router's threads busy. Earlier runs of the same inputs gave 22 to 51 ms at about one
+  core. Not profiled. The busy table (2.2 times), slow readers of 1 MiB (2.5) and idle consumers (98 ms, at idle CPU use) were not repeated.
+- **18,000 connections of one user** gave 23 ms in that pass, but 56 to 90 ms in four earlier runs. In two of them another user's first login
+  was closed: its password hash takes about as long as the 100 ms for which an unidentified connection is protected.
+- **100,000 held `AWAIT`s** gave 12 and 8 ms, so the 299 ms came from starved cores. The first of those runs had an election, of unknown cause.
+  A move still leaves the earlier attempts at the leader.
+
+### Relay connections
+
+A test saw 103 to 116 connections to the nodes, where a user's slots allow about 50. The slots bound only the connections in use. Idle ones
+stayed for 5 s, so each move left a full set, and each `ADMIN` change, which never reuses one, left another: 46 after 40 changes in sequence.
+A new connection now replaces an idle one, so a pool never has more than it has used at once.
+
 ## Ranges over the overlay
 
 One write that waits 2 s for its abort holds back the commit index, and the overlay grows to 100,000 writes or more.
