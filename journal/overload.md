@@ -213,12 +213,12 @@ but not the strictest possible: it lacked a single reset, which is unambiguous, 
 
 ## The cost of a dial
 
-On one router core, with TLS and passwords, 6,000 open connections, 1 s timeouts and a 1 s stall, which ends nearly all of them:
+On one router core of a busy VM, with TLS and passwords, 6,000 open connections, 1 s timeouts and a 1 s stall, which ends nearly all of them:
 
 | Work | CPU time |
 |---|---|
 | A write | 43 to 48 µs |
-| A connection, with handshake and login | 0.65 to 0.9 ms; 1.1 ms in one run on a busy VM |
+| A connection, with handshake and login | 0.65 to 0.9 ms; 1.1 ms in one run |
 | A dial that times out before its turn, estimated from profiles | About 115 µs before, and 35 to 40 µs now |
 
 The guess that handshakes were the bottleneck was wrong: they had 17% of the core, and failed dials about 40%. The keys are ECDSA P-256 already.
@@ -242,6 +242,22 @@ one address lock out the others, and was not built. Goodput in each second, in %
 The pacing stayed, because no variant met the target, and longer batches delay everyone during a flood. The load leaves 30% of the core,
 4,000 failed dials a second take over half of that, and 6,000 connections need at least 4 s of all of it. With one source address, 29% of the
 generator's time was the kernel's search for a free port.
+
+Once the VM was quiet, the measured capacity rose to 47,000 to 88,000, but connections only to about 1,600 a second. At 70% of that capacity,
+the builds do not differ clearly, except in memory. The generator's own load was not recorded in these runs.
+
+| Build | Capacity | Goodput in each second, % | Router, MiB |
+|---|---|---|---|
+| Expensive | 88,000 | 45, 59, 61, 106, 88, 95, 91, 81, 72, 73 | 299 |
+| Expensive | 85,000 | 70, 86, 97, 53, 75, 64, 69, 72, 72, 66 | 304 |
+| Cheap | 47,000 | 100, 141, 136, 113, 103, 101, 96, 103, 100, 99 | 213 |
+| Cheap | 86,000 | 73, 82, 81, 53, 87, 72, 76, 71, 70, 62 | 241 |
+| Cheap | 73,000 | 91, 82, 99, 98, 88, 61, 83, 87, 84, 81 | 226 |
+| Cheap, a stall of 2 s | 67,000 | 65, 74, 74, 65, 46, 82, 71, 71, 74, 83 | 265 |
+| Cheap, a dial timeout of 5 s | 73,000 | 50, 91, 80, 64, 63, 60, 56, 57, 28, 69 | 239 |
+| Cheap, two router cores | 96,000 | 39, 25, 101, 100, 86, 64, 18, 78, 86, 23 | 253 |
+
+With the capacity fixed at 21,000, the last two settings recovered at once, without an error.
 
 **The later dips.** In a profile of one, at 81%, the three nodes spent 150 ms of their shared core in store flushes, which coincide because they
 hold the same data. At a node, goodput collapses when the load is based on a capacity of 2,800, with the previous estimator too. Then 37% of
