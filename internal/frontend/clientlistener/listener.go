@@ -186,6 +186,10 @@ func (c *Conn) Open() error {
 		return err
 	}
 	c.TCPConn = duplicate.(*net.TCPConn)
+	if c.RemoteAddr() == nil {
+		// The client has reset the connection. net.FileConn ignores that error of getpeername.
+		return syscall.ENOTCONN
+	}
 	c.setTimeouts()
 	return nil
 }
