@@ -14,7 +14,11 @@ import (
 // write is never sent, and the disk returns after a failed mount, which must lift the fence without an operator or a
 // loss record. Every disk then holds the same, so the first execution cannot be required to end differently.
 func TestWipeBeforeARecentImageEqualsAFailedMount(t *testing.T) {
-	for name, isWiped := range map[string]bool{"wipe and image": true, "failed mount": false} {
+	for name, restoreImage := range map[string]func(*node, *disk){
+		"wipe and image":                (*node).rollBackDisk,
+		"wipe and image as a disk loss": (*node).replaceDiskWithImage,
+		"failed mount":                  nil,
+	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t, threeByThree)
 			holder := s.findNode("a1")
@@ -24,10 +28,10 @@ func TestWipeBeforeARecentImageEqualsAFailedMount(t *testing.T) {
 			s.runFor(5 * time.Millisecond)
 			image := s.takeImage(holder)
 			returnDisk := holder.mountDisk
-			if isWiped {
+			if restoreImage != nil {
 				s.commitWrite("async", newPut("events", "k", "2"))
 				holder.wipeDisk()
-				returnDisk = func() { holder.rollBackDisk(image) }
+				returnDisk = func() { restoreImage(holder, image) }
 			} else {
 				holder.kill()
 				holder.unmountDisk()

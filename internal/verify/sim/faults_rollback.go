@@ -48,8 +48,7 @@ func (s *simulation) restoreImage(target *node, image *disk) bool {
 			target.lostIncarnation = min(target.lostIncarnation, info.Incarnation-1)
 		}
 	case s.toleratesLoss(target, nil) && isRefuted:
-		target.replaceDisk(image)
-		target.hasOldDisk = true
+		target.replaceDiskWithImage(image)
 	default:
 		return false
 	}
@@ -160,6 +159,12 @@ func (s *simulation) isImageRefuted(target *node, image *control.DiskInfo) bool 
 		}
 	}
 	return true
+}
+
+// replaceDiskWithImage treats an image that the disk check must reject as the loss of the node's disk.
+func (n *node) replaceDiskWithImage(image *disk) {
+	n.replaceDisk(image)
+	n.hasOldDisk = true
 }
 
 // rollBackDisk kills the node and gives it an earlier state of its disk, which may pass the disk check.
@@ -297,6 +302,17 @@ func (n *node) recordNoticedRollback(reason error) {
 			write.wasRolledBack = false
 		} else {
 			write.remountedSlots = write.remountedSlots.With(n.slot)
+		}
+	}
+}
+
+// recordUnnoticedImage applies the exclusion of recordNoticedRollback to an image that was injected as the loss of a
+// disk, because the stamps of a later incarnation refute it.
+func (n *node) recordUnnoticedImage(reason error) {
+	remounted := n.findRemountedIncarnation(reason)
+	for write, incarnation := range n.vanishedWrites {
+		if incarnation == remounted && !write.wasRolledBack && !n.disk.holdsWrite(write.version) {
+			write.wasRolledBack, write.remountedSlots = true, write.remountedSlots.With(n.slot)
 		}
 	}
 }

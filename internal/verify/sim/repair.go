@@ -73,6 +73,8 @@ func (n *node) repairRejectedDisk(reason error) {
 	// Any disk of a replaced incarnation is rejected, so that rejection alone does not reveal a rollback.
 	if !errors.Is(reason, control.ErrReplaced) || n.isRollbackEvident {
 		n.recordNoticedRollback(reason)
+	} else {
+		n.recordUnnoticedImage(reason)
 	}
 	n.rolledBackWrites, n.isRollbackEvident = nil, false
 	n.recordRefutedImage(reason)
