@@ -86,7 +86,7 @@ func (*constantStore) GetRequestHorizon() storage.RequestHorizon {
 	return storage.RequestHorizon{MaxAttemptAge: time.Hour}
 }
 
-// benchmarkLeader is the engine of a cluster with one data node, on a real loop. It is also the engine's control.Link.
+// benchmarkLeader is the engine of a cluster with one data node, on a real loop. It is also the engine's metadata.Link.
 type benchmarkLeader struct {
 	loop                         *eventloop.Loop
 	engine                       *Engine

@@ -53,7 +53,7 @@ type leader struct {
 	// proof advances only while the lease holds.
 	proof  epochProof
 	markAt host.Time
-	// promisedAt is the last control.View.PromisedAt that progress has followed.
+	// promisedAt is the last metadata.View.PromisedAt that progress has followed.
 	promisedAt host.Time
 	rounds     roundPacer
 	clock      leaderClock

@@ -12,9 +12,9 @@ import (
 
 const (
 	placementCheckInterval = 50 * time.Millisecond
-	// sentScopeLifetime is how long a scope stays in control.State.SentScopes after its last use, or an election.
+	// sentScopeLifetime is how long a scope stays in metadata.State.SentScopes after its last use, or an election.
 	sentScopeLifetime = 10 * time.Minute
-	// sentScopesInterval separates two proposals of control.SetSentScopes.
+	// sentScopesInterval separates two proposals of metadata.SetSentScopes.
 	sentScopesInterval = 500 * time.Millisecond
 	// maxSentInlineScopes bounds what clients' scope texts add to the control state.
 	maxSentInlineScopes = 16
@@ -24,11 +24,11 @@ const (
 type placement struct {
 	checkAt, proposeAt host.Time
 	lagging            api.NodeSet
-	// sentAt holds the last use of each element that control.State.SentScopes should have; nil before the first check.
+	// sentAt holds the last use of each element that metadata.State.SentScopes should have; nil before the first check.
 	sentAt map[string]host.Time
 }
 
-// handOverIfMisplaced hands over to the most advanced of control.View.BetterLeaders that keeps up with the log.
+// handOverIfMisplaced hands over to the most advanced of metadata.View.BetterLeaders that keeps up with the log.
 func (l *leader) handOverIfMisplaced(now host.Time) {
 	view := &l.engine.view
 	if view.BetterLeaders == 0 || !l.isServing || l.handover != nil {
@@ -98,7 +98,7 @@ func (p *placement) updateSentScopes(now host.Time, state *metadata.State, sent 
 	return slices.Sorted(maps.Keys(p.sentAt))
 }
 
-// getLaggingNodes returns control.LogReport.LaggingNodes.
+// getLaggingNodes returns metadata.LogReport.LaggingNodes.
 func (e *Engine) getLaggingNodes() api.NodeSet {
 	if e.leader == nil {
 		return 0

@@ -41,7 +41,7 @@ type arrival struct {
 type epochProof struct {
 	epoch  uint64
 	leader api.NodeID
-	// confirmedAt is as in control.View, and timelyIndex as in replication.Progress.
+	// confirmedAt is as in metadata.View, and timelyIndex as in replication.Progress.
 	confirmedAt            host.Time
 	safeIndex, timelyIndex uint64
 }

@@ -49,7 +49,7 @@ const (
 // Host serves one state machine. Call its methods only from that machine. Work may call Now.
 type Host interface {
 	Now() Time
-	// WallTime may be wrong by any amount. Expiry and retention use control.ClusterTime.
+	// WallTime may be wrong by any amount. Expiry and retention use metadata.ClusterTime.
 	WallTime() time.Time
 	// Send transmits the concatenation of parts as one message, to any node including this one. It
 	// never blocks. The message may be lost, and after a reconnection it may overtake earlier

@@ -13,7 +13,7 @@ import (
 	"github.com/tervola/quorate/internal/metadata"
 )
 
-// controlPlane is the host.Machine of the control loop, and the engine's control.Link to it.
+// controlPlane is the host.Machine of the control loop, and the engine's metadata.Link to it.
 type controlPlane struct {
 	loop *eventloop.Loop
 	node *control.Node
@@ -61,7 +61,7 @@ func (c *controlPlane) recordCleanStop() error {
 	return c.node.RecordCleanStop()
 }
 
-// ReportLog implements control.Link. The indexes and AppendDuration change thousands of times a second and are
+// ReportLog implements metadata.Link. The indexes and AppendDuration change thousands of times a second and are
 // needed only at the next heartbeat, so only a change of another field wakes the control loop.
 func (c *controlPlane) ReportLog(report metadata.LogReport) {
 	c.mutex.Lock()
@@ -75,15 +75,15 @@ func (c *controlPlane) ReportLog(report metadata.LogReport) {
 	}
 }
 
-// ProposeAsLeader implements control.Link.
+// ProposeAsLeader implements metadata.Link.
 func (c *controlPlane) ProposeAsLeader(command metadata.LeaderCommand) {
 	c.loop.Post(func() { c.node.ProposeAsLeader(command) })
 }
 
-// ConfirmEpoch implements control.Link.
+// ConfirmEpoch implements metadata.Link.
 func (c *controlPlane) ConfirmEpoch() { c.loop.Post(c.node.ConfirmEpoch) }
 
-// Resign implements control.Link.
+// Resign implements metadata.Link.
 func (c *controlPlane) Resign(epoch uint64, successor api.NodeID) {
 	c.loop.Post(func() { c.node.Resign(epoch, successor) })
 }

@@ -26,7 +26,7 @@ const (
 	fallbackTimeout = 2 * cursor.SearchTimeout
 )
 
-// feed implements frontend.Feed.
+// feed implements respserver.Feed.
 type feed struct {
 	router                   *Router
 	fetchQueue, discardQueue *fairshare.UserQueue
@@ -42,7 +42,7 @@ func newFeed(r *Router) *feed {
 	}
 }
 
-// ReadChanges implements frontend.Feed. The front end checks afterwards that the consumer's login is still the pool's.
+// ReadChanges implements respserver.Feed. The front end checks afterwards that the consumer's login is still the pool's.
 func (f *feed) ReadChanges(ctx context.Context, request api.ChangesRequest) (api.ChangesPage, error) {
 	p := f.router.getPool(fairshare.GetOwner(ctx).User)
 	if p == nil {

@@ -110,7 +110,7 @@ func (c *call) getIDText() []byte {
 	return c.header.ID
 }
 
-// Submit implements frontend.Forwarder.
+// Submit implements respserver.Forwarder.
 func (f *forwarder) Submit(submitted *gateway.Call) {
 	c := &call{Call: submitted, session: f.getSession(submitted.Session), queuedAt: f.host.Now()}
 	l := f.lanes[c.Request.User]
@@ -175,7 +175,7 @@ func newOverloadError(budget *fairshare.Budget) *api.Error {
 		budget.GetTotal(), budget.Limit)
 }
 
-// Advance implements frontend.Forwarder.
+// Advance implements respserver.Forwarder.
 func (f *forwarder) Advance() host.Time {
 	now := f.host.Now()
 	if len(f.held) > 0 && now >= f.retryAt {
@@ -200,7 +200,7 @@ func (f *forwarder) Advance() host.Time {
 	return now + time.Hour
 }
 
-// GetNextBatchTime implements frontend.Forwarder.
+// GetNextBatchTime implements respserver.Forwarder.
 func (f *forwarder) GetNextBatchTime() host.Time {
 	if len(f.attempts) < pacing.MinRequestCount {
 		return 0
@@ -208,7 +208,7 @@ func (f *forwarder) GetNextBatchTime() host.Time {
 	return f.flushedAt + batchInterval
 }
 
-// GetStats implements frontend.Forwarder.
+// GetStats implements respserver.Forwarder.
 func (f *forwarder) GetStats() gateway.Stats {
 	return gateway.Stats{
 		QueuedCount: max(f.callCount-len(f.attempts), 0), InFlightCount: len(f.attempts),

@@ -19,7 +19,7 @@ import (
 )
 
 // The router knows no password hashes and no rights. A login that a node accepts becomes a pool, and a user in a
-// control.State that the router makes up for its front end. Removing the user from that state ends the access of its
+// metadata.State that the router makes up for its front end. Removing the user from that state ends the access of its
 // connections, by the same means as on a node.
 
 const (
@@ -37,7 +37,7 @@ var (
 	errInvalidLogin  = api.Errorf(api.CodeNoAuth, "invalid user name or password")
 )
 
-// Authenticate implements frontend.Upstream.
+// Authenticate implements respserver.Upstream.
 func (r *Router) Authenticate(ctx context.Context, name, password string) (auth.Identity, error) {
 	login := credentials{name, password}
 	if name == "" {

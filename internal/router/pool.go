@@ -16,7 +16,7 @@ import (
 type pool struct {
 	router *Router
 	login  credentials
-	// user is the pool's entry in the router's own control.State. Its PasswordHash is random, so an auth.Identity ends
+	// user is the pool's entry in the router's own metadata.State. Its PasswordHash is random, so an auth.Identity ends
 	// with its pool.
 	user       metadata.User
 	credential uint64

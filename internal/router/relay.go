@@ -60,7 +60,7 @@ type relayConnection struct {
 	address string
 }
 
-// Relay implements frontend.Upstream.
+// Relay implements respserver.Upstream.
 func (r *Router) Relay(ctx context.Context, command *respserver.RelayedCommand) (resp.Value, error) {
 	p := r.getPool(command.Identity.Name)
 	if p == nil || p.getIdentity() != command.Identity {

@@ -39,7 +39,7 @@ const (
 	minClientDelay = 15 * time.Second
 	// The connections to the nodes get 1/upstreamDivisor of the descriptors, and otherDescriptorCount remain unused.
 	upstreamDivisor, otherDescriptorCount = 5, 32
-	// inputBudgetBytes and outputBudgetBytes are as in frontend.Config.
+	// inputBudgetBytes and outputBudgetBytes are as in respserver.Config.
 	inputBudgetBytes, outputBudgetBytes = 48 << 20, 32 << 20
 )
 
@@ -63,7 +63,7 @@ type Options struct {
 	Logger  *slog.Logger
 }
 
-// upstream implements frontend.Upstream.
+// upstream implements respserver.Upstream.
 type upstream struct {
 	respserver.Forwarder
 	*Router
@@ -234,12 +234,12 @@ func (r *Router) deliverReplies(group []reply, mustWait bool) {
 	}
 }
 
-// GetMaxInputAge implements frontend.Upstream.
+// GetMaxInputAge implements respserver.Upstream.
 func (r *Router) GetMaxInputAge() time.Duration {
 	return max(time.Duration(r.maxClientDelay.Load()), minClientDelay)
 }
 
-// GetNodeName implements frontend.Upstream.
+// GetNodeName implements respserver.Upstream.
 func (r *Router) GetNodeName(user string) string {
 	p := r.getPool(user)
 	if p == nil {

@@ -25,7 +25,7 @@ type RequestRecord struct {
 	Found     bool
 	Aborted   bool
 	Cancelled bool
-	// Origin, Fingerprint and Conflict are as in entry.Entry.
+	// Origin, Fingerprint and Conflict are as in logentry.Entry.
 	Origin      uint32
 	Fingerprint uint64
 	Conflict    *logentry.Conflict

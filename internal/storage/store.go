@@ -35,13 +35,13 @@ type ExpiredKey struct {
 	Version api.Position
 }
 
-// SpilledEntry is a committed entry.KindWrite entry that cannot be applied yet.
+// SpilledEntry is a committed logentry.KindWrite entry that cannot be applied yet.
 type SpilledEntry struct {
 	Position api.Position
 	Entry    *logentry.Entry
 }
 
-// Intent is an entry.KindWrite entry that apply has skipped, and that no later entry has decided.
+// Intent is an logentry.KindWrite entry that apply has skipped, and that no later entry has decided.
 type Intent struct {
 	Index uint64
 	Entry *logentry.Entry

@@ -32,7 +32,7 @@ const (
 type StreamID struct {
 	// Shard distinguishes independent gateways in one process.
 	Shard uint8
-	// Run is control.View.Run of the gateway's process.
+	// Run is metadata.View.Run of the gateway's process.
 	Run    uint64
 	Number uint64
 }
@@ -42,7 +42,7 @@ type RequestBatch struct {
 	Stream   StreamID
 	Epoch    uint64
 	Sequence uint64
-	// StateVersion is the gateway's control.State.Version, less its GrantUpdateCount. The leader holds the batch until
+	// StateVersion is the gateway's metadata.State.Version, less its GrantUpdateCount. The leader holds the batch until
 	// it has applied that version, so a request never misses a table or scope that its gateway knew.
 	StateVersion uint64
 	// DeferralCount is how many deferrals of requests with a Session the gateway has received on this stream.

@@ -21,9 +21,9 @@ type Scope struct {
 	IsInline bool
 	// IsRemoved says that no further request gets this scope.
 	IsRemoved bool
-	// WeakRules is the immutable value of entry.Entry.WeakRules for this scope's transactions.
+	// WeakRules is the immutable value of logentry.Entry.WeakRules for this scope's transactions.
 	WeakRules []uint64
-	// IsRevocable and Proof are the immutable values of entry.Entry.NeedsDecision and Proof for those transactions.
+	// IsRevocable and Proof are the immutable values of logentry.Entry.NeedsDecision and Proof for those transactions.
 	IsRevocable bool
 	Proof       *logentry.Proof
 

@@ -34,7 +34,7 @@ type Message struct {
 	CompleteEpoch uint64
 	// TornEpoch is as in storage.LogState.
 	TornEpoch uint64
-	// InheritedStamps is as in control.Fence.IsAccountedBy.
+	// InheritedStamps is as in metadata.Fence.IsAccountedBy.
 	InheritedStamps []metadata.Stamp
 	// SetAsideBytes is the size of the files that the sender keeps outside its log and store.
 	SetAsideBytes uint64

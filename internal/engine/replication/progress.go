@@ -126,7 +126,7 @@ func (p *Progress) HandleConfirm(now host.Time, from api.NodeID, session Session
 	}
 }
 
-// RenewLease follows the times of control.View. It tells each replica at once how recent a state freshIndex is.
+// RenewLease follows the times of metadata.View. It tells each replica at once how recent a state freshIndex is.
 func (p *Progress) RenewLease(now, promisedAt, leaseUntil host.Time, freshIndex uint64) {
 	for node := range p.nodes.All() {
 		if p.replicas[node].clock.renewLease(promisedAt, leaseUntil) {

@@ -32,7 +32,7 @@ func (c *replicaClock) addReading(reading clockReading) {
 	}
 }
 
-// renewLease takes the leader's times, as in control.View, and reports whether promised has changed.
+// renewLease takes the leader's times, as in metadata.View, and reports whether promised has changed.
 func (c *replicaClock) renewLease(promisedAt, leaseUntil host.Time) (hasChanged bool) {
 	for c.later.Len() > 0 && c.later.Front().receivedAt < promisedAt {
 		c.promised, hasChanged = c.later.PopFront(), true

@@ -10,7 +10,7 @@ import (
 	"github.com/tervola/quorate/internal/scope"
 )
 
-// catalog is an immutable index of the tables of one control.State.
+// catalog is an immutable index of the tables of one metadata.State.
 type catalog struct {
 	state  *metadata.State
 	seed   hashSeed

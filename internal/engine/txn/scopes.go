@@ -46,7 +46,7 @@ type compiledScope struct {
 	err   *api.Error
 	// useNumber is Scopes.useCount at the last use.
 	useNumber uint64
-	// sentText is the element of control.State.SentScopes; empty unless the scope depends on the leader's group.
+	// sentText is the element of metadata.State.SentScopes; empty unless the scope depends on the leader's group.
 	sentText string
 	// isSent says that a write has named the scope since the last TakeSentScopes.
 	isSent bool
@@ -130,7 +130,7 @@ func (s *Scopes) List() []*commit.Scope {
 	return append(listTracked(s.named), listTracked(s.inline)...)
 }
 
-// TakeSentScopes returns, in the form of control.State.SentScopes, the scopes that writes have named since its last call.
+// TakeSentScopes returns, in the form of metadata.State.SentScopes, the scopes that writes have named since its last call.
 func (s *Scopes) TakeSentScopes() (texts []string) {
 	for _, scopes := range []map[string]*compiledScope{s.named, s.inline} {
 		for _, compiled := range scopes {

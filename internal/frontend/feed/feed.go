@@ -30,7 +30,7 @@ type Log interface {
 	Read(index uint64, maxBytes int) ([]logentry.Frame, error)
 }
 
-// Store is the part of store.Store that says which logged writes had an effect.
+// Store is the part of kvstore.Store that says which logged writes had an effect.
 type Store interface {
 	GetApplied() api.Position
 	GetNextTable() api.TableID
@@ -39,14 +39,14 @@ type Store interface {
 	ListSuperseded(index uint64) ([]uint32, error)
 }
 
-// Cluster is the part of frontend.Server that gives access to the control state, the write leader and the dictionaries.
+// Cluster is the part of respserver.Server that gives access to the control state, the write leader and the dictionaries.
 type Cluster interface {
 	GetState() *metadata.State
 	Execute(ctx context.Context, request *api.Request) (api.Response, error)
 	DecodeValue(stored []byte) ([]byte, *api.Error)
 }
 
-// Feed implements frontend.Feed.
+// Feed implements respserver.Feed.
 type Feed struct {
 	log           Log
 	store         Store
@@ -66,7 +66,7 @@ func New(log Log, store Store, cluster Cluster) *Feed {
 	}
 }
 
-// ReadChanges implements frontend.Feed. A page is empty only if no applied write follows the cursor.
+// ReadChanges implements respserver.Feed. A page is empty only if no applied write follows the cursor.
 // Pages share their keys and values, so the caller must not modify them. A page takes ctx's fairshare.Turn before it
 // grows beyond api.SmallPageBytes.
 func (f *Feed) ReadChanges(ctx context.Context, request api.ChangesRequest) (api.ChangesPage, error) {

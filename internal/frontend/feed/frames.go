@@ -31,7 +31,7 @@ const (
 type sharedFrame struct {
 	logentry.Frame
 	decode func() ([]logentry.Entry, error)
-	// rows maps each *entry.Write that a consumer has selected to its *sharedRow.
+	// rows maps each *logentry.Write that a consumer has selected to its *sharedRow.
 	rows sync.Map
 }
 

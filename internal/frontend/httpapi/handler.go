@@ -122,7 +122,7 @@ func rejectMisplacedArguments(request *http.Request) error {
 	return nil
 }
 
-// The routes that only call frontend.Access.RunAdmin.
+// The routes that only call respserver.Access.RunAdmin.
 const (
 	statusPattern = "GET /v1/status"
 	adminPattern  = "POST /v1/admin/{operation}"

@@ -61,7 +61,7 @@ type Health struct {
 	NotReadyReason string `json:"not_ready_reason,omitempty"`
 }
 
-// Handler implements frontend.Admin.
+// Handler implements respserver.Admin.
 type Handler struct {
 	cluster Cluster
 	logger  *slog.Logger
@@ -138,7 +138,7 @@ func newClusterOperation[Argument, Result any](run func(*call, Argument) (Result
 	})
 }
 
-// Handle implements frontend.Admin.
+// Handle implements respserver.Admin.
 func (h *Handler) Handle(ctx context.Context, user, name string, body []byte) ([]byte, error) {
 	name = strings.ToLower(name)
 	run := operations[name]

@@ -43,7 +43,7 @@ type Tuning struct {
 	TrustClocks        bool               `toml:"trust_clocks"`
 }
 
-// compressionNames is indexed by entry.Compression.
+// compressionNames is indexed by logentry.Compression.
 var compressionNames = []string{"none", "s2", "zstd"}
 
 // NewDefaultTuning returns the production settings.

@@ -30,7 +30,7 @@ func GetControlPath(root string) string { return filepath.Join(root, currentName
 // GetLogPath returns the directory for wal.Open.
 func GetLogPath(root string) string { return filepath.Join(root, currentName, logName) }
 
-// GetStorePath returns the directory for store.Open.
+// GetStorePath returns the directory for kvstore.Open.
 func GetStorePath(root string) string { return filepath.Join(root, currentName, storeName) }
 
 // Directory is a data directory that this process has locked, together with its log directory.

@@ -8,7 +8,7 @@
 //
 // The incarnation continues if the node still holds everything that it has confirmed and voted for. Otherwise a
 // new one starts, with whatever is intact. If that is the whole log, the new incarnation inherits its
-// predecessor's last stamp, with which it can lift a fence (see control.Fence).
+// predecessor's last stamp, with which it can lift a fence (see metadata.Fence).
 package repair
 
 import (

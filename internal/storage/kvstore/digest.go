@@ -30,7 +30,7 @@ type Digest struct {
 	Hash string `json:"hash"`
 }
 
-// digestJob serves the entry.KindDigest entries of one frame.
+// digestJob serves the logentry.KindDigest entries of one frame.
 type digestJob struct {
 	positions []api.Position
 	isEvicted atomic.Bool
@@ -57,7 +57,7 @@ func (l *digestList) addJob(positions []api.Position) *digestJob {
 	return job
 }
 
-// GetDigest returns the digest for the entry.KindDigest entry at position. It does not block: poll it
+// GetDigest returns the digest for the logentry.KindDigest entry at position. It does not block: poll it
 // until Digest.Ready or an error.
 func (s *Store) GetDigest(position api.Position) (Digest, error) {
 	if position.Index > s.GetApplied().Index {

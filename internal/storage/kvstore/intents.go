@@ -14,7 +14,7 @@ import (
 	"github.com/tervola/quorate/internal/storage"
 )
 
-// A write that apply skips is kept as an intent until the log decides it: by its copy (entry.KindResumed), by an
+// A write that apply skips is kept as an intent until the log decides it: by its copy (logentry.KindResumed), by an
 // abort record, or by the start of a later epoch. An aborted write is thus an intent for the few frames up to its
 // abort record. Intents serve two purposes:
 //

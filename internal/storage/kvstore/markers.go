@@ -63,7 +63,7 @@ func (s *Store) readMarker(key []byte, decode func(*wire.Reader)) error {
 	})
 }
 
-// ListSuperseded returns, for the applied entry.KindMerged entry at index, the ascending offsets in
+// ListSuperseded returns, for the applied logentry.KindMerged entry at index, the ascending offsets in
 // its Writes of the writes that had no effect. The change feed omits them.
 func (s *Store) ListSuperseded(index uint64) (offsets []uint32, err error) {
 	err = s.readMarker(encodeIndexKey(prefixSuperseded, index), func(reader *wire.Reader) { offsets = wire.ReadList[uint32](reader) })

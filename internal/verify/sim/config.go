@@ -76,7 +76,7 @@ type clusterConfig struct {
 	inMemoryProbability, slowPreparationProbability float64
 	// requestIDRetention is 0 for the default.
 	requestIDRetention time.Duration
-	// requestIDMemoryBytes is store.Options.RequestIDMemoryBytes.
+	// requestIDMemoryBytes is kvstore.Options.RequestIDMemoryBytes.
 	requestIDMemoryBytes int64
 }
 

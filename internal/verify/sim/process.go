@@ -190,7 +190,7 @@ func (p *process) stop() {
 	}
 }
 
-// controlLink implements control.Link across the two machines' inboxes.
+// controlLink implements metadata.Link across the two machines' inboxes.
 type controlLink struct{ *process }
 
 func (l controlLink) ReportLog(report metadata.LogReport) {

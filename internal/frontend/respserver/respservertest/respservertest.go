@@ -1,4 +1,4 @@
-// Package respservertest runs a frontend.Server on loopback against a mock write leader.
+// Package respservertest runs a respserver.Server on loopback against a mock write leader.
 package respservertest
 
 import (
