@@ -183,7 +183,8 @@ A second review found the exemption too wide in two places where a cluster can c
 that records none. And it outlasted a `declare-lost` during the merge. It now uses the stamps on the peers' disks, and ends with any `declare-lost` under the fence.
 
 The injector restores an image in two ways: as a rollback, or as the loss of a disk if a second rollback is not tolerated just then. The exemption covered only the
-first, so seed 8103256 at `d31b929` failed on the same execution, which the cluster cannot see differently. It now covers both, under the same conditions.
+first, so seed 8103256 at `d31b929` failed on the same execution, which the cluster cannot see differently. It now covers both, under the same conditions. A review found my first
+version too wide, because it also ran for a true disk after a failed mount.
 
 Evidence that is wiped before the join reaches no fence. A peer may have seen the old image's query, but that looks like a delayed one. The result is that of a wipe
 and a recent image. The oracle does not excuse it, so such a seed fails unless its operator acts before the lift, as in seed 1076547.

@@ -164,7 +164,7 @@ func (s *simulation) isImageRefuted(target *node, image *control.DiskInfo) bool 
 // replaceDiskWithImage treats an image that the disk check must reject as the loss of the node's disk.
 func (n *node) replaceDiskWithImage(image *disk) {
 	n.replaceDisk(image)
-	n.hasOldDisk = true
+	n.hasOldDisk, n.lossImage = true, image
 }
 
 // rollBackDisk kills the node and gives it an earlier state of its disk, which may pass the disk check.
@@ -310,6 +310,9 @@ func (n *node) recordNoticedRollback(reason error) {
 // disk, because the stamps of a later incarnation refute it.
 func (n *node) recordUnnoticedImage(reason error) {
 	remounted := n.findRemountedIncarnation(reason)
+	if remounted == 0 {
+		return
+	}
 	for write, incarnation := range n.vanishedWrites {
 		if incarnation == remounted && !write.wasRolledBack && !n.disk.holdsWrite(write.version) {
 			write.wasRolledBack, write.remountedSlots = true, write.remountedSlots.With(n.slot)

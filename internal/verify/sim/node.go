@@ -37,6 +37,8 @@ type node struct {
 	hasOldDisk, isRolledBack bool
 	// rolledBackWrites holds the writes that a rollback has removed, until the disk check has passed or failed.
 	rolledBackWrites []*loggedWrite
+	// lossImage is the disk that replaceDiskWithImage has given the node, until the disk check rejects it.
+	lossImage *disk
 	// isRollbackEvident says that the stamps or incarnations reveal the rollback of those writes.
 	isRollbackEvident bool
 	// vanishedWrites holds the writes of each disk that was wiped or overwritten, with that disk's incarnation, until a

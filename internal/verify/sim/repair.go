@@ -73,9 +73,10 @@ func (n *node) repairRejectedDisk(reason error) {
 	// Any disk of a replaced incarnation is rejected, so that rejection alone does not reveal a rollback.
 	if !errors.Is(reason, control.ErrReplaced) || n.isRollbackEvident {
 		n.recordNoticedRollback(reason)
-	} else {
+	} else if n.lossImage == n.disk {
 		n.recordUnnoticedImage(reason)
 	}
+	n.lossImage = nil
 	n.rolledBackWrites, n.isRollbackEvident = nil, false
 	n.recordRefutedImage(reason)
 	n.repairDisk(fileDamage{rejection: reason})
