@@ -261,3 +261,14 @@ func TestDamagedHistoryIsAnError(t *testing.T) {
 	_, err := Check(directory, &f.Environment)
 	require.ErrorContains(t, err, getShardPath(directory, 0))
 }
+
+func TestInheritedReceiptNeedsHalfOfThePresentMembers(t *testing.T) {
+	threeRemoved := Interval{Nodes: 0b100100100, Start: time.Second, End: 2 * time.Second}
+	e := Environment{Nodes: make([]Node, 9), Absences: []Interval{threeRemoved}}
+	mayBeInherited := func(confirmedBy api.NodeSet, at time.Duration) bool {
+		return e.mayBeInherited(&Record{Scope: AsyncScope, ConfirmedBy: confirmedBy, Start: at, End: at + time.Millisecond})
+	}
+	assert.True(t, mayBeInherited(0b1011, 1500*time.Millisecond))
+	assert.False(t, mayBeInherited(0b11, 1500*time.Millisecond))
+	assert.False(t, mayBeInherited(0b1011, 3*time.Second))
+}
