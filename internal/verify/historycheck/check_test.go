@@ -271,4 +271,7 @@ func TestInheritedReceiptNeedsHalfOfThePresentMembers(t *testing.T) {
 	assert.True(t, mayBeInherited(0b1011, 1500*time.Millisecond))
 	assert.False(t, mayBeInherited(0b11, 1500*time.Millisecond))
 	assert.False(t, mayBeInherited(0b1011, 3*time.Second))
+	assert.False(t, mayBeInherited(threeRemoved.Nodes, 1500*time.Millisecond))
+	e.Absences[0].Nodes = 0b100100
+	assert.False(t, mayBeInherited(0b1011, 1500*time.Millisecond))
 }

@@ -207,12 +207,11 @@ func (e *Environment) isDeclaredLost(item Item, position api.Position) bool {
 // mayBeInherited reports whether receipt r may name a later leader than the one that accepted the write.
 // That needs a scope that refers to the leader, and a write that at least half of the members at that time hold.
 func (e *Environment) mayBeInherited(r *Record) bool {
-	memberCount := len(e.Nodes)
-	for _, absence := range e.Absences {
-		if absence.overlaps(r.Start, r.End) {
-			memberCount = min(memberCount, len(e.Nodes)-absence.Nodes.Count())
-		}
+	isHalfDuring := func(absence Interval) bool {
+		members := e.getCluster() &^ absence.Nodes
+		return absence.overlaps(r.Start, r.End) && 2*(r.ConfirmedBy&members).Count() >= members.Count()
 	}
+	isHalf := r.ConfirmedBy.Count() >= len(e.Nodes)/2 || slices.ContainsFunc(e.Absences, isHalfDuring)
 	refersToLeader := slices.ContainsFunc(Scopes[r.Scope].Steps, func(rule Rule) bool { return rule >= AllOriginGroup })
-	return refersToLeader && r.ConfirmedBy.Count() >= memberCount/2
+	return refersToLeader && isHalf
 }
