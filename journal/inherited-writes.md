@@ -43,6 +43,9 @@ which would have kept the defect for `group_strict` between distant groups. What
 - **A dropped table** stays in the log's list of fenced tables. At first it did not, so the store closed the intent, and the merge aborted an acknowledged write on its
   other tables too. That took no disk fault, and failed 4 of 480,000 seeds at `d3c102d` (3174424, 3201573, 4252719, 4332601).
 
+A proof does not settle a write that has read a suspended one. At `f943b06`, seed 9101935 of 144,000 aborted such a write, which the isolated leader had
+acknowledged, with no disk fault: the proof kept it from being suspended, and its dependency kept it from committing. It is now suspended too.
+
 ## Other choices
 
 - The decision is logged as soon as a step holds, before the entry is safe, so a local round and a distant one overlap.

@@ -86,14 +86,16 @@ func (h *Inheritance) HasPendingProof() bool {
 func (h *Inheritance) ListRevoked() (aborted, suspended []uint64) {
 	for _, candidate := range h.candidates {
 		isProven, _ := merge.EvaluateProof(candidate.proof, candidate.index, h.logs)
-		lacksDecision := candidate.needsDecision && !h.decided[candidate.index] && !isProven
+		isUndecided := candidate.needsDecision && !h.decided[candidate.index]
+		// A proof shows only that the write has met a step. It commits no earlier than the writes that it has read.
+		isInDoubt := (isUndecided && !isProven) || candidate.dependsOnAny(suspended)
 		switch {
 		case h.skipped[candidate.index]:
 		case candidate.dependsOnAny(aborted):
 			aborted = append(aborted, candidate.index)
-		case lacksDecision && candidate.isFenced:
+		case isInDoubt && isUndecided && candidate.isFenced:
 			suspended = append(suspended, candidate.index)
-		case lacksDecision || candidate.dependsOnAny(suspended):
+		case isInDoubt:
 			aborted = append(aborted, candidate.index)
 		}
 	}

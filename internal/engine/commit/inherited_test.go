@@ -11,47 +11,23 @@ import (
 	"github.com/tervola/quorate/internal/scope"
 )
 
-// listRevoked examines entries from index 10 on, and then a frame with the lists of last.
-func listRevoked(
-	t *testing.T, fence *metadata.Fence, last logentry.Header, entries ...*logentry.Entry,
-) (aborted, suspended []uint64) {
-	inheritance := NewInheritance(fence, nil)
-	frame := logentry.EncodeFrame(logentry.Header{Epoch: 1, FirstIndex: 10}, entries, logentry.CompressionNone)
-	last.Epoch, last.FirstIndex = 1, frame.LastIndex+1
-	require.NoError(t, inheritance.AddFrame(&frame))
-	require.NoError(t, inheritance.AddFrame(new(logentry.EncodeFrame(last, []*logentry.Entry{{}}, logentry.CompressionNone))))
-	return inheritance.ListRevoked()
-}
-
-func newInheritedWrite(needsDecision bool, dependencies ...uint64) *logentry.Entry {
-	return &logentry.Entry{Kind: logentry.KindWrite, NeedsDecision: needsDecision, Dependencies: dependencies}
-}
-
-func TestSuccessorAbortsUndecidedWritesAndTheirDependents(t *testing.T) {
-	aborted, suspended := listRevoked(t, nil, logentry.Header{Aborted: []uint64{14}, Decided: []uint64{15, 16}},
-		newInheritedWrite(true),
-		newInheritedWrite(false, 10),
-		newInheritedWrite(false, 9),
-		&logentry.Entry{Kind: logentry.KindCancel, Dependencies: []uint64{12, 11}},
-		newInheritedWrite(true), // 14
-		newInheritedWrite(true),
-		newInheritedWrite(true, 10),
-		newInheritedWrite(false, 15))
-	require.Equal(t, []uint64{10, 11, 13, 16}, aborted)
-	require.Empty(t, suspended)
-}
-
-func TestSuccessorSuspendsUndecidedWritesBehindAFence(t *testing.T) {
-	rule := scope.NewRule("ALL (a)", 0b11, 2)
-	fence := &metadata.Fence{Grants: []metadata.Grant{{Rule: rule, Tables: []api.TableID{1}}}}
-	newWeakWrite := func(table api.TableID, dependencies ...uint64) *logentry.Entry {
-		write := newInheritedWrite(true, dependencies...)
-		write.WeakRules, write.Writes = []uint64{rule.Fingerprint()}, []logentry.Write{{Table: table}}
-		return write
+// Node 1 has decided and acknowledged both writes under a table grant. Node 0 has their entries but no decision, and
+// its copy alone proves that the second has met a step.
+func TestProvenWriteIsSuspendedWithTheWriteThatItRead(t *testing.T) {
+	rule := scope.NewRule("MAJORITY (b)", 0b10, 1)
+	fence := &metadata.Fence{Epoch: 1, AfterIndex: 2}
+	fence.Grants = []metadata.Grant{{Epoch: 1, Rule: rule, Eligible: 0b10, Tables: []api.TableID{1}}}
+	newWrite := func(provingNodes api.NodeSet, dependencies ...uint64) *logentry.Entry {
+		return &logentry.Entry{
+			Kind: logentry.KindWrite, Writes: []logentry.Write{{Table: 1, Key: []byte("k")}}, Dependencies: dependencies,
+			WeakRules: []uint64{rule.Fingerprint()}, NeedsDecision: true, Proof: &logentry.Proof{Nodes: provingNodes, Count: 1},
+		}
 	}
-	aborted, suspended := listRevoked(t, fence, logentry.Header{Decided: []uint64{15}},
-		newWeakWrite(1), newWeakWrite(1, 10), newWeakWrite(2), newWeakWrite(1, 12), newInheritedWrite(false, 11),
-		newWeakWrite(1))
-	require.Equal(t, []uint64{12, 13, 14}, aborted)
-	require.Equal(t, []uint64{10, 11}, suspended)
+	entries := []*logentry.Entry{newWrite(0b10), newWrite(0b11, 1)}
+	frame := logentry.EncodeFrame(logentry.Header{Epoch: 1, FirstIndex: 1}, entries, logentry.CompressionNone)
+	inheritance := NewInheritance(fence, []metadata.SealedLog{{Node: 0, LastIndex: 2}})
+	require.NoError(t, inheritance.AddFrame(&frame))
+	aborted, suspended := inheritance.ListRevoked()
+	require.Empty(t, aborted)
+	require.Equal(t, []uint64{1, 2}, suspended)
 }
