@@ -143,9 +143,9 @@ type partitionProxy struct {
 	phase atomic.Int32
 }
 
-func startPartitionProxy(t testing.TB, target string) *partitionProxy {
+// startProxy connects each client to target, and calls serve, which must not block.
+func startProxy(t testing.TB, target string, serve func(client, server net.Conn)) (address string) {
 	listener := listenOnLoopback(t, "")
-	proxy := &partitionProxy{address: listener.Addr().String()}
 	go func() {
 		for {
 			client, err := listener.Accept()
@@ -157,11 +157,19 @@ func startPartitionProxy(t testing.TB, target string) *partitionProxy {
 				return
 			}
 			context.AfterFunc(t.Context(), func() { _, _ = client.Close(), server.Close() })
-			phase := proxy.phase.Load()
-			go proxy.forwardBytes(client, server, phase)
-			go proxy.forwardBytes(server, client, phase)
+			serve(client, server)
 		}
 	}()
+	return listener.Addr().String()
+}
+
+func startPartitionProxy(t testing.TB, target string) *partitionProxy {
+	proxy := new(partitionProxy)
+	proxy.address = startProxy(t, target, func(client, server net.Conn) {
+		phase := proxy.phase.Load()
+		go proxy.forwardBytes(client, server, phase)
+		go proxy.forwardBytes(server, client, phase)
+	})
 	return proxy
 }
 

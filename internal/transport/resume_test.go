@@ -2,7 +2,6 @@ package transport
 
 import (
 	"bytes"
-	"context"
 	"io"
 	"math/rand/v2"
 	"net"
@@ -21,30 +20,18 @@ func startResettingProxy(t *testing.T, target string, minBytes int) (address str
 
 // startLimitingProxy forwards a random number of the dialer's bytes on each connection, and then calls handleLimit.
 func startLimitingProxy(t *testing.T, target string, minBytes int, handleLimit func(*net.TCPConn)) (address string) {
-	listener, random := listenOnLoopback(t, ""), rand.New(rand.NewPCG(1, 2))
-	go func() {
-		for {
-			client, err := listener.Accept()
-			if err != nil {
-				return
-			}
-			server, err := new(net.Dialer).DialContext(t.Context(), "tcp", target)
-			if err != nil {
-				return
-			}
-			context.AfterFunc(t.Context(), func() { _, _ = client.Close(), server.Close() })
-			byteCount := int64(minBytes + random.IntN(minBytes))
-			go func() {
-				_, _ = io.CopyN(server, client, byteCount)
-				handleLimit(server.(*net.TCPConn))
-			}()
-			go func() {
-				_, _ = io.Copy(client, server)
-				_ = client.Close()
-			}()
-		}
-	}()
-	return listener.Addr().String()
+	random := rand.New(rand.NewPCG(1, 2))
+	return startProxy(t, target, func(client, server net.Conn) {
+		byteCount := int64(minBytes + random.IntN(minBytes))
+		go func() {
+			_, _ = io.CopyN(server, client, byteCount)
+			handleLimit(server.(*net.TCPConn))
+		}()
+		go func() {
+			_, _ = io.Copy(client, server)
+			_ = client.Close()
+		}()
+	})
 }
 
 // The last message is longer than any connection lasts, so it arrives only if a stream resumes within a message.

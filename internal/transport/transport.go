@@ -1,7 +1,8 @@
 // Package transport carries messages between nodes over TCP, with one connection for each sender,
 // receiver and channel. A replaced connection resumes its predecessor's stream of bytes. A message is
-// lost only if its queue is full, a dial fails or the peer restarts, and is never duplicated or
-// damaged. See journal/peer-transport.md.
+// lost only if its queue is full, a dial fails, the peer restarts or has not yet seen the stream's
+// first byte. It is never duplicated or damaged.
+// See journal/peer-transport.md.
 package transport
 
 import (
