@@ -292,3 +292,38 @@ stretches that allowance from at most 2.5 s to three or four retentions. Requiri
 
 After this review, the allowance was limited to a frozen leader and to scopes with a step below the majority; it still does not ask for the
 position. `old_stream_is_discarded` is back, with a test.
+
+## Waiting writes, the router and leader placement in 0.3.0
+
+Two model-written checks, by models that wrote none of the product. Each has its own clients and checker, and uses real processes.
+
+| Check | Commit | Size | Result |
+|---|---|---|---|
+| Floors, suspended writes, restores, IDs, upgrades from 0.2.0 | 182f707 | 1.46 million requests, 764 faults | The command line said `REFUSED` for a committed `--id` when it could not connect. Fixed |
+| The same again | 4b4a1d2 | 1.30 million requests, 450 faults | No violation |
+| The router and leader placement | 182f707 | 4.5 million requests, 308 faults | No wrong answer. Four defects, all fixed: a handover fenced tables; a process's exit looked like timeouts; late half-closes were dropped; `status` erred in a one-way partition |
+| 20 of its scenarios again, on quiet machines | d31b929 | | No failure |
+
+The first detects four faults of 0.2.0, but not the missing loss record after `declare-lost`, whose fix only the project's own tests show. After one
+cycle it relaxed real-time order for `ASYNC` writes that a frozen, deposed leader logs; nobody has reviewed that. The second saw up to seven delayed attempts
+a run commit after a `REFUSED`, which the guarantees allow. Neither covers TLS or HAProxy.
+
+### A second leader that was none
+
+One of six runs of the fault suite (seed 1023297452) reported 49 receipts of a second leader. With three of nine nodes removed, b1 had handed over to a1,
+which answered resends of inherited writes with three of six copies. The checker asked for half of nine. My first correction also accepted removed
+nodes and three of seven; a model-written review found that. The recorded history passes the reviewed version.
+
+### Seeds found what the checks did not
+
+| Commit | Seeds | Failed | Causes |
+|---|---|---|---|
+| 23ab9a7 | 320,000 | 9 | Recent images, frame times, and errors of the harness |
+| fafe561 | 240,000 | 28 | 23 aborted an acknowledged write whose new commit decision had been rolled back |
+| d3c102d | 480,000 | 24 | 17 were a contradiction in the oracle; 4 aborted an acknowledged write after a table drop |
+| 9844d67 | 288,000 | 0 | |
+| d31b929 | 144,000 | 1 | The oracle |
+| f943b06 | 144,000 | 1 | An acknowledged write that had read a suspended one was aborted |
+| 03ba470 | 480,000 | 1 | Open: [a sole holder that cannot catch up](inherited-writes.md#open) |
+
+The decisions' first version had passed 8,000 seeds, and 288,000 clean seeds did not show the last two faults. A change of the commit protocol needs a million.

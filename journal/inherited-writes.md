@@ -71,3 +71,15 @@ a minimum rule that the scope does not satisfy. For an entry that has left the l
 all tables. Naming those rules in its receipt was tried first, and failed the fault suite: 64,226 `AWAIT`s under `majority` got `ALL CLUSTER`.
 
 Reading this code also showed that a minimum rule of `ASYNC` refused every stronger scope, since `MAJORITY CLUSTER` does not imply "the leader".
+
+## Open
+
+In seed 10313561 at `03ba470`, one node meets `ALL ORIGIN_GROUP` alone and acknowledges a write. It then loses the write and its decision with the end of its log,
+restarts, reports, and is cut off from the log for over a second. The successor has the write, waits for the proof until `ProofTimeout`, and aborts it.
+0.2.0 would have committed that copy.
+
+| Option | Verdict |
+|---|---|
+| Commit at the timeout | Brings back a write that never met its floor, after an ordinary crash |
+| Wait without a limit | Stops every table for one node |
+| Fence the table until that node has caught up | Not built yet. It needs a grant to count as uncovered while its only holder is uncertain, and a counterpart for the log grant of two nodes |

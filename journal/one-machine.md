@@ -44,3 +44,24 @@ The profile has no large item left but the sockets: a replica spends 19% in writ
 
 Not explained: in the 65 ms kill, all replicas confirmed 50 ms late once. The killed node restarts on the same disk. At 100 writes/s, p99 is 9 to
 12 ms where 0.1.0 has 4; the guess is that paced flushes of the preload now reach into the run.
+
+## After commit decisions, resumable connections and the new tree
+
+A check for regressions: 90,000 writes/s, 60,000 clients through six routers, a replica paused for 4 s, on a machine of its own, alternated with 23ab9a7.
+Every run passed its answer checks. Times are in ms.
+
+| | 23ab9a7 | 9844d67 |
+|---|---|---|
+| 90 s on the disk, 1 million bookings: worst window | Infinite (380,123 refused), 135, infinite (160,603 refused) | 729, 926, 455; none refused |
+| Strict receipts outside the fault, % | 4, 83, 23 | 52, 27, 56 |
+| Mean wait for a majority | 80, 12, 73 | 26, 42, 22 |
+| CPU per write, µs; steal, % | 190, 176, 187; 8.8, 0.3, 0.2 | 176, 181, 174; 1.0, 0.9, 0.2 |
+
+| | 23ab9a7 | 4b4a1d2 |
+|---|---|---|
+| 20 s on tmpfs, 300,000 bookings: worst window | 65, 664, 27 | 234, 63, 34 |
+| Steal, % | 5.7, 28.7, 3.4 | 22.1, 15.1, 2.3 |
+| The last pair: p99; CPU per write, µs | 20.0; 187 | 20.7; 188 |
+
+Both versions are far worse on this disk than the 39 to 174 ms known for 23ab9a7, and the time is in the wait for a majority, which is 1 to 6 ms on tmpfs. No run
+without a database was made, so whether the disk or the nodes' own writes cause that is not known. The runs show no change in CPU, and are too noisy to show one in latency.
