@@ -60,3 +60,12 @@ That is 26 µs per request, of which system calls are 65%: the write 38% (loopba
 the read 6% and the poll 5%. Values are 5% and reply parsing 4%.
 
 Connections also shared the time of each gateway's last failed dial. Independent clients cannot, so each now backs off by itself.
+
+## Pooled clients
+
+Pipelined connections send regardless of replies, so a server sees an open loop. A go-redis pool keeps one request on each connection, and looks like
+closed loops although its demand is open. That is why `bench` recovered from stalls that left real pools at zero goodput. `--pool-size` imitates such a pool.
+
+My first test blocked the mock gateway and counted resends at the mock leader. The block also stops the gateway's loop, so no resend could have arrived,
+and the count would have asserted nothing. The limits are tested on the pool itself instead. The published recovery figures come from real go-redis
+([overload](overload.md)); `--pool-size` has run only against mock gateways.
