@@ -61,7 +61,8 @@ connections reproduced it: `PUT k earlier` gets `UNKNOWN`, `AUTH` selects anothe
 | Retire the route at every `UNKNOWN` | Replaces the route of all of that user's connections, during the very overloads that cause `UNKNOWN` |
 | **Hold that connection until the earlier user's pool has retired the route, or the epoch has ended** | Chosen. Other connections pay one replaced route |
 
-An idle pool retires such a route before it closes. If the earlier user has been revoked, nobody can ask, and the connection gets `REFUSED` until the epoch ends.
+An idle pool retires such a route before it closes. If the earlier user has been revoked, nobody can ask. The connection used to get `REFUSED` until the epoch ended.
+That reply was true, since those commands were never sent, and the earlier write had been `UNKNOWN`. Now the connection is refused once and closed.
 
 ## One user's influence on another
 
@@ -79,11 +80,10 @@ closes refused handshakes anyway for its first 15 s.
 ## Age
 
 The router stamps calls with a recent log position, and closes its connections when the next one is far ahead, as a gateway does. It
-must do so before any client has logged in: a paused router's backlog can hold `AUTH` and an old write. So a node tells its position without
-authentication, from memory. Its `/metrics` shows as much. Without authentication the status omits the applied index, the route count and the addresses.
-
-Hiding the position was considered, not built. A sealed position needs a key that all nodes share, and the control state has only password hashes, so each change
-of the key would look like a pause. A check at the first login would close the first connection after every idle period.
+must do so before any client has logged in: a paused router's backlog can hold `AUTH` and an old write. So a node told its position without
+authentication. Now it sends it encrypted, and any node can open it. The key comes from a password hash, the only secret in the control state. If that
+password changes while nobody is logged in at a router, the router closes its unauthenticated connections once. A check at the first login instead would close the
+first connection after every idle period.
 
 ## Leaving a node
 

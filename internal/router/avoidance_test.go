@@ -47,7 +47,7 @@ func connectMockNode(t *testing.T, p *pool, name string, isSilent bool) *nodeCon
 	n.ctx, n.close = context.WithCancelCause(p.ctx)
 	n.links[smallLink] = startLink(n.ctx, n.close, connection, n.deliverReplies)
 	n.status.Store(&nodeStatus{
-		Status:     tagged.Status{NodeName: name, Contact: api.Position{Epoch: 1}},
+		Status:     tagged.Status{NodeName: name, HasContact: true, Contact: api.Position{Epoch: 1}},
 		receivedAt: time.Now().Add(time.Hour), // No stall of the test ages it.
 	})
 	return n

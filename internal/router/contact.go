@@ -12,7 +12,11 @@ import (
 // contact is immutable.
 type contact struct {
 	position api.Position
+	// sealed is a tagged.Status.SealedContact, or nil.
+	sealed []byte
 }
+
+func (c *contact) isEmpty() bool { return c.position.Epoch == 0 && c.sealed == nil }
 
 // observeStatus runs on the loop. sent is the contact that the request had.
 func (r *Router) observeStatus(n *nodeConnection, status *nodeStatus, sent *contact) {
@@ -25,7 +29,12 @@ func (r *Router) observeStatus(n *nodeConnection, status *nodeStatus, sent *cont
 	isAhead := current.position.Less(status.Contact)
 	// A gap after an earlier contact says nothing about the current one.
 	if isAhead && (!status.HasGap || sent == current) {
-		r.adoptContact(&contact{status.Contact}, status.HasGap || current.position.Epoch == 0)
+		r.adoptContact(&contact{status.Contact, current.sealed}, status.HasGap || current.isEmpty())
+	}
+	// Once a user has logged in, only a position can cross a gap, since calls are stamped with it at once.
+	mayCrossGap := sent == current && len(*r.pools.Load()) == 1
+	if status.SealedContact != nil && (!status.HasGap || mayCrossGap) {
+		r.adoptContact(&contact{current.position, status.SealedContact}, status.HasGap || current.isEmpty())
 	}
 	r.observeAccess(n, previous, status)
 }

@@ -223,7 +223,7 @@ func (f *forwarder) isLeaderSilent() bool {
 		return true
 	}
 	status := l.route.node.status.Load()
-	return status.Contact.Epoch == 0 || time.Since(status.receivedAt) > 2*activeStatusInterval
+	return !status.HasContact || time.Since(status.receivedAt) > 2*activeStatusInterval
 }
 
 // sendAttempt gives c a new tag, and sends command for it through the link with that index.

@@ -19,7 +19,7 @@ func TestLargeBacklogStaysWithANodeThatWorks(t *testing.T) {
 	future := time.Now().Add(time.Hour) // No stall of the test ages it.
 	s := &selector{pool: r.newPool(credentials{}), active: new(nodeConnection), movedAt: future}
 	s.active.repliedAt.Store(int64(r.loop.Now() - time.Minute))
-	working := &nodeStatus{Status: tagged.Status{Contact: api.Position{Epoch: 1}}, receivedAt: future}
+	working := &nodeStatus{Status: tagged.Status{HasContact: true, Contact: api.Position{Epoch: 1}}, receivedAt: future}
 	s.active.status.Store(working)
 	assert.False(t, s.isMoveFutile())
 

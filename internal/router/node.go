@@ -143,7 +143,7 @@ func (n *nodeConnection) refreshStatus(ctx context.Context) error {
 	defer cancel()
 	r, previous := n.pool.router, n.status.Load()
 	contact := r.contact.Load()
-	header := tagged.Header{Contact: contact.position}
+	header := tagged.Header{Contact: contact.position, ID: contact.sealed}
 	if n.isActive() && previous.IsAuthorized {
 		header.Route.ID = 1
 	}

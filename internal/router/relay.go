@@ -101,7 +101,7 @@ func (p *pool) acquireRelaySlot(ctx context.Context, queue *fairshare.UserQueue)
 }
 
 func reachesLeader(node *nodeConnection) bool {
-	return node != nil && node.status.Load().Contact.Epoch != 0
+	return node != nil && node.status.Load().HasContact
 }
 
 // relayCommand repeats command while another attempt is safe and may succeed. A large reply takes ctx's fairshare.Turn.

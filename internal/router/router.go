@@ -174,7 +174,7 @@ func newRouter(ctx context.Context, options Options, upstreamCount int) (*Router
 func (r *Router) waitForContact(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, firstContactTimeout)
 	defer cancel()
-	for r.contact.Load().position.Epoch == 0 && ctx.Err() == nil {
+	for r.contact.Load().isEmpty() && ctx.Err() == nil {
 		sleep.For(ctx, retryInterval)
 	}
 }
@@ -290,7 +290,7 @@ func (r *Router) checkReadiness() error {
 		return errors.New("this router is starting or shutting down")
 	case time.Since(status.receivedAt) > standbyStatusInterval+activeStatusInterval*2:
 		return fmt.Errorf("node %s does not answer, and no other is better", status.NodeName)
-	case status.Contact.Epoch == 0:
+	case !status.HasContact:
 		return fmt.Errorf("node %s reaches no write leader, and no other is better", status.NodeName)
 	case status.WriteOutage != "":
 		return errors.New("writes are refused: " + status.WriteOutage)

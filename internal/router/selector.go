@@ -174,7 +174,7 @@ func (s *selector) isMoveFutile() bool {
 	now := s.router.loop.Now()
 	// Calls that wait for their scope get no reply, so the status shows whether their node works.
 	status := s.active.status.Load()
-	holdsBacklog := s.hasLargeBacklog.Load() && status.Contact.Epoch != 0 &&
+	holdsBacklog := s.hasLargeBacklog.Load() && status.HasContact &&
 		time.Since(status.receivedAt) < congestedSilence
 	isReplying := holdsBacklog || now-time.Duration(s.active.repliedAt.Load()) < congestedSilence
 	isCongested := time.Since(s.movedAt) < congestedMoveInterval && (holdsBacklog || s.router.server.IsCongested())
@@ -185,7 +185,7 @@ func (s *selector) getRank(n *nodeConnection) int {
 	status := n.status.Load()
 	isAvoided := time.Now().Before(s.avoidedUntil[status.NodeName])
 	switch {
-	case status.Contact.Epoch == 0 || time.Since(status.receivedAt) > 2*standbyStatusInterval:
+	case !status.HasContact || time.Since(status.receivedAt) > 2*standbyStatusInterval:
 		return rankCutOff
 	case isAvoided && s.isLastProbeSlow(n):
 		return rankSlow

@@ -37,7 +37,24 @@ func (f *forwarder) waitForEarlierLane(s *session, now host.Time) bool {
 	for len(s.calls) > 0 && now-s.calls[0].queuedAt >= requestTimeout {
 		f.failCall(s.calls[0], errEarlierWritePending)
 	}
+	if !f.isLoggedIn(earlier.lane.pool.login.user) {
+		f.endSession(s)
+	}
 	return true
+}
+
+// isLoggedIn reports whether the router may still send requests as user.
+func (f *forwarder) isLoggedIn(user string) bool {
+	l := f.lanes[user]
+	return l != nil && (user != "" || l.pool.router.admitsAnonymous)
+}
+
+// endSession closes a connection whose earlier route nobody can retire, after it has refused the unsent calls.
+func (f *forwarder) endSession(s *session) {
+	s.output.(interface{ CloseAfterReplies() }).CloseAfterReplies()
+	for len(s.calls) > 0 {
+		f.failCall(s.calls[0], errEarlierWritePending)
+	}
 }
 
 // retireRoute reports whether r is nil or retired, and otherwise asks the leader to retire it. If r is still in use,

@@ -40,6 +40,8 @@ func TestRoutesOfOneUserAreInvisibleToAnother(t *testing.T) {
 	}
 	anonymous := dialAddress(t, node.ClientAddress).claimRoute()
 	assert.Zero(t, anonymous.RouteCount)
+	assert.Zero(t, anonymous.Contact)
+	assert.NotEqual(t, anonymous.SealedContact, dialAddress(t, node.ClientAddress).claimRoute().SealedContact)
 	assert.Zero(t, anonymous.AppliedIndex)
 	assert.Empty(t, anonymous.Addresses)
 	assert.Equal(t, 1, root.claimRoute().RouteCount)

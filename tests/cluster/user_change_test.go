@@ -3,6 +3,7 @@ package cluster_test
 import (
 	"bytes"
 	"context"
+	"io"
 	"net"
 	"sync"
 	"testing"
@@ -126,4 +127,26 @@ func TestUserChangeRetiresARouteThatIsStillInUse(t *testing.T) {
 	releaseRetirement()
 	connection.requireSuccess("PUT bookings k later")
 	other.requireSuccess("PUT bookings k last")
+}
+
+func TestUserChangeAwayFromARevokedUserEndsTheConnection(t *testing.T) {
+	direct, proxy, router := startProxiedNode(t)
+	connection := dialAsUser(t, router, "app")
+	connection.requireSuccess("PUT bookings k initial")
+	releaseWrite := proxy.delayText("earlier")
+	connection.sendLine("PUT bookings k earlier")
+	time.Sleep(300 * time.Millisecond) // The router sends the write meanwhile.
+	direct.requireSuccess(`ADMIN user.drop '{"name": "app"}'`)
+	require.Regexp(t, "^UNKNOWN", connection.readReply().GetText())
+
+	connection.requireSuccess("AUTH root secret")
+	require.Regexp(t, "^REFUSED .*before its last login", connection.runLine("PUT bookings refused v").GetText())
+	_, err := connection.Read(make([]byte, 1))
+	require.ErrorIs(t, err, io.EOF)
+
+	dialAsUser(t, router, "root").requireSuccess("PUT bookings k later")
+	releaseWrite()
+	time.Sleep(300 * time.Millisecond) // A node that accepted the delayed write would commit it meanwhile.
+	require.Equal(t, "later", direct.requireSuccess("GET bookings k").GetField("value").GetText())
+	require.Empty(t, direct.requireSuccess("GET bookings refused").GetField("value").GetText())
 }

@@ -49,8 +49,8 @@ type Header struct {
 	ID    []byte
 }
 
-// Status is what a router needs to choose a node. Without authentication it has no AppliedIndex, RouteCount or
-// Addresses. It does have Contact, by which a router without users notices that it was paused; see journal/router.md.
+// Status is what a router needs to choose a node. Without authentication it has no Contact, AppliedIndex, RouteCount
+// or Addresses.
 type Status struct {
 	NodeName string `json:"node"`
 	IsLeader bool   `json:"is_leader"`
@@ -58,8 +58,11 @@ type Status struct {
 	IsAuthorized bool `json:"is_authorized"`
 	// MaxCommandBytes, unless 0, is the lower limit of a user without a write right.
 	MaxCommandBytes int `json:"max_command_bytes"`
-	// Contact is a recent end of the leader's log, or zero while the node does not reach a leader.
-	Contact api.Position `json:"contact"`
+	// HasContact says that the node reaches a leader. Contact is then a recent end of its log.
+	HasContact bool         `json:"has_contact"`
+	Contact    api.Position `json:"contact"`
+	// SealedContact replaces Contact without authentication. It is opaque, and returns in the Header.ID of a STATUS.
+	SealedContact []byte `json:"sealed_contact"`
 	// HasGap says that Contact is so far ahead of Header.Contact that the router's unread requests may be too old.
 	HasGap       bool   `json:"has_gap"`
 	AppliedIndex uint64 `json:"applied_index"`

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -202,4 +203,12 @@ func (c *connection) releaseCommands(cmd, end *command, encodedAt host.Time) (we
 		cmd = next
 	}
 	return weight
+}
+
+// CloseAfterReplies stops reading, and closes the connection once the commands that were read have been answered.
+func (c *connection) CloseAfterReplies() {
+	c.socket.stopReading()
+	c.socket.mutex.Lock()
+	defer c.socket.mutex.Unlock()
+	_ = syscall.Shutdown(c.socket.descriptor, syscall.SHUT_RD) // It wakes the poller, and fails on a closed socket.
 }

@@ -121,8 +121,14 @@ func (d *dispatcher) addRouterStatus(access Access) error {
 		IsAuthorized: isAuthorized, WriteOutage: stats.Leader.WriteOutage, MaxClientDelay: s.config.MaxInputAge,
 	}
 	if stats.HasContact && !stats.Leader.IsSilent {
-		status.Contact = stats.Contact
-		status.HasGap = state.History.FindSharedIndex(d.header.Contact) < stats.StaleIndex
+		status.HasContact = true
+		status.HasGap = state.History.FindSharedIndex(d.header.Contact) < stats.StaleIndex &&
+			state.History.FindSharedIndex(openContact(state, d.header.ID)) < stats.StaleIndex
+		if isAuthorized {
+			status.Contact = stats.Contact
+		} else {
+			status.SealedContact = sealContact(state, stats.Contact)
+		}
 	}
 	if isAuthorized && access.GetHighestRight() < auth.Write {
 		status.MaxCommandBytes = readerLimits.MaxCommandBytes
