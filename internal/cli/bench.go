@@ -34,6 +34,8 @@ type BenchDataFlags struct {
 	Keys           int      `default:"1000000" help:"Number of preloaded bookings, or of keys for put."`
 	Sailings       int      `default:"20000" help:"Number of sailings."`
 	Incompressible bool     `help:"Write values of random bytes instead of JSON."`
+	UUIDKeys       bool     `name:"uuid-keys" help:"End keys with a random UUID instead of 16 hexadecimal digits."`
+	SteadyRows     bool     `help:"Hold the number of rows steady: preload a shipment for each booking, and cancel as many bookings as are made."`
 	TablePrefix    string   `allowempty:"" help:"Prefix for the names of the tables bookings, sailings and events, which must exist."`
 	Quiet          bool     `help:"Print no progress."`
 }
@@ -48,6 +50,8 @@ type BenchTrafficFlags struct {
 	PoolSize        int           `placeholder:"N" help:"Group the connections into pools of N, as go-redis does: one request at a time on each, with at most three resends after --failover-timeout."`
 	Warmup          time.Duration `default:"2s" help:"Length of the unmeasured load before time zero."`
 	HotKeyShare     float64       `placeholder:"FRACTION" help:"Fraction of writes that go to one key."`
+	ColdKeyShare    float64       `placeholder:"FRACTION" help:"Fraction of reads, amendments and unconditional writes whose key is uniform over all preloaded rows."`
+	TTL             time.Duration `name:"ttl" help:"TTL of every unconditional write, in whole seconds (default: none)."`
 	ExcludeGateway  []string      `placeholder:"NODE" help:"Nodes that get no connections; leader and replica are accepted."`
 	FailoverTimeout time.Duration `default:"2500ms" help:"Time without a reply after which a connection resends through another gateway."`
 	Probes          bool          `negatable:"" default:"${probes=false}" help:"Share probes among a process's connections and leave a lagging gateway, as the Go client does. Otherwise each waits for --failover-timeout, as a stock Redis client does."`
@@ -108,6 +112,8 @@ func (f *BenchTrafficFlags) BuildTrafficSettings() (settings bench.Settings, err
 		ExcludedGateways: f.ExcludeGateway,
 		Scope:            f.Scope,
 		HotKeyShare:      f.HotKeyShare,
+		ColdKeyShare:     f.ColdKeyShare,
+		TTL:              f.TTL,
 		ConnectionCount:  f.Connections,
 		Rate:             f.Rate,
 		Bursts:           make([]bench.Burst, len(f.Burst)),
@@ -139,7 +145,7 @@ func (f *BenchDataFlags) PrepareRun(ctx context.Context, options *bench.Options)
 // discoverCluster fills in the cluster and the data set of options, and returns a client of that cluster.
 func (f *BenchDataFlags) discoverCluster(ctx context.Context, options *bench.Options) (*client.Client, error) {
 	options.Workload, options.TablePrefix = f.Workload, f.TablePrefix
-	options.Incompressible = f.Incompressible
+	options.Incompressible, options.UUIDKeys, options.SteadyRows = f.Incompressible, f.UUIDKeys, f.SteadyRows
 	options.KeyCount, options.SailingCount = f.Keys, f.Sailings
 	options.Credentials = bench.Credentials{TLS: f.TLS, CAFile: f.CA, User: f.User, Password: f.Password}
 	if !f.Quiet {

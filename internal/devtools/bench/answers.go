@@ -37,10 +37,13 @@ func (w *workload) applyReceipt(r *request, receipt resp.Value) (api.Position, e
 	return position, nil
 }
 
-// checkConflict returns an error if no other write can have caused a CONFLICT reply to r. A new
+// applyConflict records a CONFLICT reply to r, and returns an error if no other write can have caused it. A new
 // booking's key is unique and capacity never runs out, so only updates can conflict.
-func (w *workload) checkConflict(r *request, reply resp.Value) error {
+func (w *workload) applyConflict(r *request, reply resp.Value) error {
 	own := w.findBooking(r.keyID)
+	if r.kind == kindCancel && own != nil {
+		own.hasCancelConflict = true
+	}
 	if (r.kind == kindAmendWrite || r.kind == kindCancel) && (own == nil || own.updateCount > 1) {
 		return nil
 	}

@@ -231,7 +231,7 @@ func (g *generator) applyReply(answered *request, reply resp.Value) (failure str
 	var violation error
 	switch {
 	case hasErrorCode(reply, api.CodeConflict):
-		violation = g.workload.checkConflict(answered, reply)
+		violation = g.workload.applyConflict(answered, reply)
 	case reply.Type == resp.TypeError:
 		// A resend follows only a lost connection, so this is nearly always the only attempt.
 		return api.ParseAttemptError(reply.GetText()).Error()
@@ -245,7 +245,7 @@ func (g *generator) applyReply(answered *request, reply resp.Value) (failure str
 	}
 	g.replyCheck.CheckedCount++
 	if violation != nil {
-		g.replyCheck.addViolation("%s: %v", answered.appendKey(nil), violation)
+		g.replyCheck.addViolation("%s: %v", g.schema.appendKey(nil, answered), violation)
 		return "INCORRECT " + violation.Error()
 	}
 	return ""

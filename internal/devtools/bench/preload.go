@@ -16,9 +16,11 @@ import (
 
 const (
 	// initialCapacity is so large that no sailing sells out: every booking is a real write.
-	initialCapacity    = 1_000_000_000_000
-	preloadBatchSize   = 100
-	preloadConcurrency = 16
+	initialCapacity  = 1_000_000_000_000
+	preloadBatchSize = 100
+	// Each gateway compresses the values of its own sessions.
+	minPreloadConcurrency        = 16
+	preloadConcurrencyPerGateway = 8
 	// setupScope commits the unmeasured writes.
 	setupScope = "majority"
 )
@@ -46,6 +48,12 @@ func (c *coordinator) prepareDataSet(ctx context.Context) error {
 	markerKey, description := "bench:data-set:"+c.Workload, fmt.Sprintf("--keys %d", c.KeyCount)
 	if isBooking {
 		description += fmt.Sprintf(" --sailings %d", c.SailingCount)
+	}
+	if isBooking && c.SteadyRows {
+		description += " --steady-rows"
+	}
+	if c.UUIDKeys {
+		description += " --uuid-keys"
 	}
 	marker, err := session.executeCommand(ctx, "GET", c.schema.bookings, markerKey)
 	skip := c.SkipPreload || c.ShardCount > 1
@@ -82,9 +90,19 @@ func (c *coordinator) writeDataSet(ctx context.Context) error {
 	if err != nil || c.Workload != WorkloadBooking {
 		return err
 	}
+	if c.SteadyRows {
+		if err := c.writeRows(ctx, "shipments", c.KeyCount, c.appendShipment); err != nil {
+			return err
+		}
+	}
 	return c.writeRows(ctx, "sailings", c.SailingCount, func(buffer []byte, index int, _ *rand.Rand) []byte {
 		return c.schema.appendSailingOperation(buffer, "PUT", int32(index), initialCapacity-reserved[index].Load())
 	})
+}
+
+func (c *coordinator) appendShipment(buffer []byte, index int, random *rand.Rand) []byte {
+	value := document{seed: random.Uint64(), size: drawValueSize(random)}
+	return c.schema.appendPut(buffer, &request{kind: kindTrack, keyID: uint64(index), document: value})
 }
 
 // writeRows writes rowCount rows in concurrent transactions. appendRow appends the 4 arguments of a PUT
@@ -92,7 +110,8 @@ func (c *coordinator) writeDataSet(ctx context.Context) error {
 func (c *coordinator) writeRows(ctx context.Context, noun string, rowCount int, appendRow func([]byte, int, *rand.Rand) []byte) error {
 	progress := rate.Sometimes{Interval: time.Second}
 	batchCount := (rowCount + preloadBatchSize - 1) / preloadBatchSize
-	return c.runTasks(ctx, batchCount, preloadConcurrency, func(ctx context.Context, session *session, batchIndex int) error {
+	concurrency := max(minPreloadConcurrency, preloadConcurrencyPerGateway*len(c.dialer.gateways))
+	return c.runTasks(ctx, batchCount, concurrency, func(ctx context.Context, session *session, batchIndex int) error {
 		first := batchIndex * preloadBatchSize
 		count := min(preloadBatchSize, rowCount-first)
 		progress.Do(func() { c.printProgress("preloading %s: %d of %d", noun, first, rowCount) })

@@ -87,7 +87,7 @@ func runAssignment(ctx context.Context, decoder *json.Decoder, encoder *json.Enc
 	}
 	measurements := &g.recorder.measurements
 	measurements.Checks = []Check{g.replyCheck, runCheck("read_back", func(check *Check) error {
-		return g.samples.checkSamples(ctx, dialer, g.schema, check)
+		return g.samples.checkSamples(ctx, dialer, g.schema, g.timeZero, check)
 	})}
 	return measurements, nil
 }

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math/bits"
 	"slices"
+	"time"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/resp"
@@ -69,7 +70,9 @@ func (s *sampleSet) observeCancel(r *request) {
 }
 
 // checkSamples reads every sampled key back.
-func (s *sampleSet) checkSamples(ctx context.Context, dialer *dialer, schema *schema, check *Check) error {
+func (s *sampleSet) checkSamples(
+	ctx context.Context, dialer *dialer, schema *schema, timeZero time.Time, check *Check,
+) error {
 	session := newSession(dialer)
 	defer session.close()
 	for batch := range slices.Chunk(slices.Collect(maps.Values(s.samples)), readBackBatchSize) {
@@ -82,12 +85,16 @@ func (s *sampleSet) checkSamples(ctx context.Context, dialer *dialer, schema *sc
 			return err
 		}
 		for i, written := range batch {
+			key := schema.appendKey(nil, &written.request)
 			if replies[i].GetField("in_doubt").Integer != 0 {
-				return fmt.Errorf("GET %s is in_doubt because its table is fenced", written.request.appendKey(nil))
+				return fmt.Errorf("GET %s is in_doubt because its table is fenced", key)
+			}
+			if replies[i].GetField("value").Type == resp.TypeNull && schema.mayHaveExpired(&written.request, time.Since(timeZero)) {
+				continue
 			}
 			check.CheckedCount++
 			if err := written.compareReply(schema, replies[i]); err != nil {
-				check.addViolation("%s, acknowledged at %v: %v", written.request.appendKey(nil), written.position, err)
+				check.addViolation("%s, acknowledged at %v: %v", key, written.position, err)
 			}
 		}
 	}

@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/resp"
 )
@@ -54,13 +56,19 @@ type request struct {
 type schema struct {
 	bookings, sailings, events string
 	scope                      string
+	hasUUIDKeys                bool
+	// ttl is Settings.TTL.
+	ttl time.Duration
 	// appendValue appends the value that a document determines.
 	appendValue func(document, []byte) []byte
 }
 
 func newSchema(settings *Settings) *schema {
 	prefix := settings.TablePrefix
-	s := &schema{prefix + "bookings", prefix + "sailings", prefix + "events", settings.Scope, document.appendJSON}
+	s := &schema{
+		bookings: prefix + "bookings", sailings: prefix + "sailings", events: prefix + "events",
+		scope: settings.Scope, hasUUIDKeys: settings.UUIDKeys, ttl: settings.TTL, appendValue: document.appendJSON,
+	}
 	if settings.Incompressible {
 		s.appendValue = document.appendRandom
 	}
@@ -74,7 +82,11 @@ func (s *schema) appendRequest(buffer []byte, r *request) []byte {
 	}
 	switch r.kind {
 	case kindPut, kindTrack:
-		buffer = s.appendPut(resp.AppendArrayHeader(buffer, 8+flagCount), r)
+		if s.ttl == 0 {
+			return s.appendOptions(s.appendPut(resp.AppendArrayHeader(buffer, 8+flagCount), r), r)
+		}
+		buffer = s.appendPut(resp.AppendArrayHeader(buffer, 10+flagCount), r)
+		buffer = resp.AppendBulkInteger(resp.AppendBulk(buffer, "TTL"), int64(s.ttl/time.Second))
 		return s.appendOptions(buffer, r)
 	case kindAmendWrite:
 		buffer = s.appendPut(resp.AppendArrayHeader(buffer, 10+flagCount), r)
@@ -122,8 +134,8 @@ func (s *schema) appendTarget(buffer []byte, verb string, r *request) []byte {
 	if r.kind == kindTrack {
 		table = s.events
 	}
-	var key [32]byte
-	return resp.AppendBulk(resp.AppendBulk(resp.AppendBulk(buffer, verb), table), r.appendKey(key[:0]))
+	var key [64]byte
+	return resp.AppendBulk(resp.AppendBulk(resp.AppendBulk(buffer, verb), table), s.appendKey(key[:0], r))
 }
 
 // appendOptions appends 4 arguments, and WITHSTAGES if r has it.
@@ -150,7 +162,7 @@ func appendIfVersion(buffer []byte, version api.Position) []byte {
 	return resp.AppendBulk(resp.AppendBulk(buffer, "IFVERSION"), version.AppendTo(text[:0]))
 }
 
-func (r *request) appendKey(buffer []byte) []byte {
+func (s *schema) appendKey(buffer []byte, r *request) []byte {
 	prefix := bookingKeyPrefix
 	switch r.kind {
 	case kindPut:
@@ -159,7 +171,28 @@ func (r *request) appendKey(buffer []byte) []byte {
 		prefix = shipmentKeyPrefix
 	default:
 	}
+	if s.hasUUIDKeys {
+		return appendUUID(append(buffer, prefix...), r.keyID)
+	}
 	return appendHex(append(buffer, prefix...), hashKeyID(r.keyID))
+}
+
+// appendUUID appends a 128-bit hash of keyID in the text form of a UUID.
+func appendUUID(buffer []byte, keyID uint64) []byte {
+	var encoded [8]byte
+	binary.BigEndian.PutUint64(encoded[:], keyID)
+	hash := xxh3.Hash128(encoded[:]).Bytes()
+	buffer = hex.AppendEncode(buffer, hash[:4])
+	for _, group := range [...][]byte{hash[4:6], hash[6:8], hash[8:10], hash[10:]} {
+		buffer = hex.AppendEncode(append(buffer, '-'), group)
+	}
+	return buffer
+}
+
+// mayHaveExpired reports whether the TTL of the write r can have ended by now, which is relative to time zero.
+func (s *schema) mayHaveExpired(r *request, now time.Duration) bool {
+	isUnconditional := r.kind == kindPut || r.kind == kindTrack
+	return isUnconditional && s.ttl > 0 && now >= r.intendedTime+s.ttl
 }
 
 // hashKeyID is a bijection that spreads consecutive IDs evenly over the key space, so that the store

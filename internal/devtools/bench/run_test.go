@@ -54,6 +54,14 @@ func TestRepeatedBookingRunsPassChecks(t *testing.T) {
 	require.ErrorContains(t, Preload(t.Context(), options), `preloaded with "--keys 250 --sailings 40"`)
 }
 
+func TestLargeDataSettingsPassChecks(t *testing.T) {
+	options := startMockCluster(t, noDefect)
+	options.UUIDKeys, options.SteadyRows, options.ColdKeyShare, options.TTL = true, true, 0.5, time.Hour
+	requireCorrectRun(t, options)
+	options.UUIDKeys = false
+	require.ErrorContains(t, Preload(t.Context(), options), "--steady-rows --uuid-keys")
+}
+
 func TestChecksDetectDefects(t *testing.T) {
 	for defect, checkName := range map[defect]string{
 		losesWrites: "read_back", corruptsValues: "read_back", repeatsAdds: "capacity_conservation",

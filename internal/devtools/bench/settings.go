@@ -53,6 +53,16 @@ type Settings struct {
 	SailingCount int `json:"sailing_count"`
 	// Incompressible replaces the JSON of each value, after its first two fields, with random bytes.
 	Incompressible bool `json:"incompressible,omitempty"`
+	// UUIDKeys gives keys the 128 bits and the text of a random UUID, instead of 16 hexadecimal digits.
+	UUIDKeys bool `json:"uuid_keys,omitempty"`
+	// SteadyRows bounds the row count of the booking workload. The data set has a shipment for each booking, and only
+	// those are tracked. A generator cancels each of its bookings before it leaves its history.
+	SteadyRows bool `json:"steady_rows,omitempty"`
+	// ColdKeyShare is the fraction of reads, amendments and unconditional writes that draw their key uniformly from
+	// the data set.
+	ColdKeyShare float64 `json:"cold_key_share,omitempty"`
+	// TTL, if positive, is that of every unconditional write.
+	TTL time.Duration `json:"ttl_ns,omitempty"`
 	// HotKeyShare is the fraction of writes that is redirected to one key: a PUT of one key, or a
 	// booking on one sailing.
 	HotKeyShare float64 `json:"hot_key_share"`
@@ -87,6 +97,8 @@ func (s *Settings) Validate() error {
 	requireValid := problems.requireValid
 	requireValid(s.Scope != "", "scope is empty; expected a scope name or scope text")
 	requireValid(s.HotKeyShare >= 0 && s.HotKeyShare <= 1, "hot key share is %v; expected 0 to 1", s.HotKeyShare)
+	requireValid(s.ColdKeyShare >= 0 && s.ColdKeyShare <= 1, "cold key share is %v; expected 0 to 1", s.ColdKeyShare)
+	requireValid(s.TTL >= 0 && s.TTL%time.Second == 0, "TTL is %v; expected 0 or more whole seconds", s.TTL)
 	requireValid(s.ConnectionCount > 0, "connection count is %d; expected at least 1", s.ConnectionCount)
 	requireValid(s.PipelineDepth >= 0 && s.PipelineDepth <= maxPipelineDepth, "pipeline depth is %d; expected 0 to %d", s.PipelineDepth, maxPipelineDepth)
 	requireValid(s.PipelineDepth > 0 || isValidRate(s.Rate), "rate is %v; expected 1 to %d writes per second", s.Rate, maxRate)

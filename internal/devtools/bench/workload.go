@@ -30,6 +30,8 @@ type booking struct {
 	// updateCount is the number of amendments and cancellations sent.
 	updateCount int32
 	cancelSent  bool
+	// hasCancelConflict says that the last cancellation failed its condition, so the row still exists.
+	hasCancelConflict bool
 }
 
 // workload draws the operations of one generator. It is not safe for concurrent use.
@@ -73,7 +75,7 @@ func (w *workload) drawRequest(intendedTime time.Duration) request {
 	r := request{kind: kindPut, intendedTime: intendedTime, document: document{seed: w.random.Uint64(), size: meanValueSize}}
 	useHotKey := w.random.Float64() < w.settings.HotKeyShare
 	if w.settings.Workload == WorkloadPut {
-		if !useHotKey {
+		if !useHotKey && !w.selectColdKey(&r) {
 			r.keyID = uint64(w.keys.findRank(w.random.Float64()))
 		}
 		return r
@@ -90,6 +92,9 @@ func (w *workload) drawRequest(intendedTime time.Duration) request {
 		w.selectBooking(&r, kindAmendRead)
 	case choice < bookShare+amendShare+trackShare:
 		w.selectBooking(&r, kindTrack)
+		if w.settings.SteadyRows {
+			r.keyID %= uint64(w.settings.KeyCount)
+		}
 	default:
 		w.cancelBooking(&r)
 	}
@@ -101,16 +106,51 @@ func (w *workload) drawSailing(elapsed time.Duration) int32 {
 	return int32((w.sailings.findRank(w.random.Float64()) + rotation) % w.settings.SailingCount)
 }
 
+// selectColdKey reports whether it has pointed r at a uniformly drawn key of the data set.
+func (w *workload) selectColdKey(r *request) bool {
+	if w.settings.ColdKeyShare == 0 || w.random.Float64() >= w.settings.ColdKeyShare {
+		return false
+	}
+	r.keyID = w.random.Uint64N(uint64(w.settings.KeyCount))
+	return true
+}
+
+// cancelOldestBooking reports whether it has made r cancel the booking that a new one would evict from the history.
+func (w *workload) cancelOldestBooking(r *request) bool {
+	oldest := w.findBooking(w.firstKeyID + w.bookingCount - bookingHistoryLength)
+	if oldest != nil && oldest.hasCancelConflict {
+		oldest.cancelSent, oldest.hasCancelConflict = false, false
+	}
+	return w.cancelOwnBooking(r, bookingHistoryLength-1)
+}
+
+// cancelOwnBooking is selectOwnBooking for a cancellation.
+func (w *workload) cancelOwnBooking(r *request, age uint64) bool {
+	selected := w.selectOwnBooking(r, age)
+	if selected == nil {
+		return false
+	}
+	r.kind, selected.cancelSent = kindCancel, true
+	selected.updateCount++
+	return true
+}
+
 func (w *workload) createBooking(r *request, sailing int32) {
+	if w.settings.SteadyRows && w.cancelOldestBooking(r) {
+		return
+	}
 	r.kind, r.keyID = kindBook, w.firstKeyID+w.bookingCount
 	r.document.reservation = reservation{sailing, 1 + w.random.Int32N(maxQuantity)}
 	w.bookingCount++
 	*w.findBooking(r.keyID) = booking{reservation: r.document.reservation}
 }
 
-// selectBooking points r at an active booking, by a Zipf distribution over age.
+// selectBooking points r at an active booking, by a Zipf distribution over age unless the key is cold.
 func (w *workload) selectBooking(r *request, kind requestKind) {
 	r.kind = kind
+	if w.selectColdKey(r) {
+		return
+	}
 	ownCount := min(w.bookingCount, bookingHistoryLength)
 	for range maxSelectionAttempts {
 		age := uint64(w.keys.findRank(w.random.Float64()))
@@ -129,9 +169,7 @@ func (w *workload) selectBooking(r *request, kind requestKind) {
 // While none is active, it books instead.
 func (w *workload) cancelBooking(r *request) {
 	for range maxSelectionAttempts {
-		if selected := w.selectOwnBooking(r, uint64(w.keys.findRank(w.random.Float64()))); selected != nil {
-			r.kind, selected.cancelSent = kindCancel, true
-			selected.updateCount++
+		if w.cancelOwnBooking(r, uint64(w.keys.findRank(w.random.Float64()))) {
 			return
 		}
 	}

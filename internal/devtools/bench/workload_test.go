@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/resp"
 )
 
 func newSeededRandom() *rand.Rand { return rand.New(rand.NewPCG(1, 2)) }
@@ -79,6 +80,56 @@ func TestBookingMix(t *testing.T) {
 	for kind, expected := range map[requestKind]int{kindBook: 25000, kindAmendRead: 20000, kindTrack: 50000, kindCancel: 5000, kindGet: 10000} {
 		assert.InEpsilon(t, expected, counts[kind], 0.05, "kind %d", kind)
 	}
+}
+
+func TestSteadyRowsBoundsTheRowCount(t *testing.T) {
+	settings := newTestSettings()
+	settings.SteadyRows = true
+	w, rows := newWorkload(&settings, newSeededRandom()), map[sampleKey]bool{}
+	for i := range 10 * bookingHistoryLength {
+		switch r := w.drawRequest(0); {
+		case r.kind == kindBook:
+			w.findBooking(r.keyID).version = api.Position{Epoch: 1, Index: 1}
+			rows[getSampleKey(&r)] = true
+		case r.kind == kindTrack:
+			rows[getSampleKey(&r)] = true
+		case r.kind == kindCancel && i%3 == 0:
+			w.findBooking(r.keyID).updateCount++ // A concurrent amendment.
+			require.NoError(t, w.applyConflict(&r, resp.Value{}))
+		case r.kind == kindCancel:
+			delete(rows, getSampleKey(&r))
+		}
+	}
+	require.Greater(t, int(w.bookingCount), bookingHistoryLength*3/2)
+	for key := range rows {
+		require.True(t, key.keyID < uint64(settings.KeyCount) || w.findBooking(key.keyID) != nil)
+	}
+}
+
+func TestColdKeysAreUniform(t *testing.T) {
+	settings := newTestSettings()
+	settings.Workload, settings.KeyCount, settings.ColdKeyShare = WorkloadPut, 1000000, 1
+	w := newWorkload(&settings, newSeededRandom())
+	var decileCounts [10]int
+	for range 10000 {
+		decileCounts[w.drawRequest(0).keyID/100000]++
+	}
+	for _, count := range decileCounts {
+		assert.InEpsilon(t, 1000, count, 0.1)
+	}
+}
+
+func TestUUIDKeyFormat(t *testing.T) {
+	key := newSchema(&Settings{UUIDKeys: true}).appendKey(nil, &request{kind: kindBook, keyID: 7})
+	assert.Regexp(t, `^bench:booking:[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$`, string(key))
+}
+
+func TestOnlyUnconditionalWritesPastTheirTTLMayBeAbsent(t *testing.T) {
+	schema := newSchema(&Settings{TTL: time.Minute})
+	assert.True(t, schema.mayHaveExpired(&request{kind: kindTrack}, time.Minute))
+	assert.False(t, schema.mayHaveExpired(&request{kind: kindTrack, intendedTime: time.Second}, time.Minute))
+	assert.False(t, schema.mayHaveExpired(&request{kind: kindBook}, time.Hour))
+	assert.False(t, newSchema(&Settings{}).mayHaveExpired(&request{kind: kindTrack}, time.Hour))
 }
 
 func TestHotSailingMoves(t *testing.T) {
