@@ -27,6 +27,7 @@ const (
 	AdminBackupBegin  = "backup.begin"      // backup.BeginRequest -> backup.Description
 	AdminBackupRead   = "backup.read"       // backup.ChunkRequest -> bytes and their CRC-32, not JSON
 	AdminBackupEnd    = "backup.end"        // backup.ChunkRequest -> empty object
+	AdminArchiveRead  = "archive.read"      // archive.ReadRequest -> catalogs and frames, not JSON
 	AdminVerify       = "verify"            // VerifyArgument -> Verification
 	AdminSlowWrites   = "slow-writes"       // none -> SlowWrites
 )

@@ -18,6 +18,7 @@ import (
 	"github.com/tervola/quorate/internal/node/admin"
 	"github.com/tervola/quorate/internal/node/backup"
 	"github.com/tervola/quorate/internal/node/datadir"
+	"github.com/tervola/quorate/internal/storage/archive"
 	"github.com/tervola/quorate/internal/storage/kvstore"
 	"github.com/tervola/quorate/internal/storage/wal"
 )
@@ -33,6 +34,7 @@ type dataPlane struct {
 	instance                *instance
 	log                     *wal.Log
 	store                   *kvstore.Store
+	archive                 *archive.Source
 	engineLoop, gatewayLoop *eventloop.Loop
 	engine                  *engine.Engine
 	server                  *respserver.Server
@@ -66,8 +68,10 @@ func openDataPlane(i *instance, inheritedStamps []metadata.Stamp) (d *dataPlane,
 	if d.gatewayLoop, err = i.createLoop("gateway"); err != nil {
 		return nil, err
 	}
+	d.archive = &archive.Source{Log: d.log, Store: d.store}
+	log := archivedLog{d.log, d.archive, 2 * n.options.Engine.Replication.RetainBytes}
 	d.engine, err = engine.New(engine.Config{
-		Host: d.engineLoop, Link: i.control, Log: d.log, Store: d.store, Options: n.options.Engine, InheritedStamps: inheritedStamps,
+		Host: d.engineLoop, Link: i.control, Log: log, Store: d.store, Options: n.options.Engine, InheritedStamps: inheritedStamps,
 		GetArrivalTime: d.engineLoop.GetArrivalTime,
 	})
 	if err != nil {
@@ -81,7 +85,9 @@ func openDataPlane(i *instance, inheritedStamps []metadata.Stamp) (d *dataPlane,
 		PostAndRun: d.gatewayLoop.PostAndRun,
 		Propose:    func(command metadata.Command) error { return i.proposeCommand(i.ctx, command) },
 	})
-	d.server.SetHooks(admin.New(adminCluster{d.server, i, backup.NewSource(d.store, &n.ioBudget)}, n.logger), feed.New(d.log, d.store, d.server))
+	backups := backup.NewSource(d.store, &n.ioBudget)
+	backups.Archive = d.archive
+	d.server.SetHooks(admin.New(adminCluster{d.server, i, backups}, n.logger), feed.New(d.log, d.store, d.server))
 	return d, nil
 }
 
@@ -100,6 +106,9 @@ func (d *dataPlane) setView(view metadata.View) {
 	// Most of a leader's views only renew the lease, which the gateway does not use.
 	if previous := d.instance.view.Load(); previous == nil || previous.LatestState != view.LatestState {
 		d.gatewayLoop.Post(func() { d.server.SetView(view.GetRoutingView()) })
+		d.engineLoop.Post(func() {
+			d.archive.Catalogs.RecordState(view.LatestState, d.engine.GetExtent().Last.Index, d.engineLoop.WallTime())
+		})
 	}
 	// The gateway comes first, so that it learns of a revoked right before the engine accepts any later write.
 	d.engineLoop.Post(func() { d.engine.SetView(view) })

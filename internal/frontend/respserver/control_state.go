@@ -23,10 +23,10 @@ const (
 
 var errStateLag = api.Errorf(api.CodeRefused, "this node is behind the write leader's control state")
 
-// localOperations change nothing, and must also work on a node that is cut off.
+// localOperations change nothing. They must also work on a node that is cut off, or ask the write leader themselves.
 var localOperations = []string{
 	api.AdminStatus, api.AdminTableList, api.AdminScopeList, api.AdminScopeExplain,
-	api.AdminBackupRead, api.AdminBackupEnd,
+	api.AdminBackupRead, api.AdminBackupEnd, api.AdminArchiveRead,
 }
 
 // Loss is one element of the LOSSES reply.

@@ -111,6 +111,7 @@ var operations = map[string]operation{
 	api.AdminBackupBegin:  newClusterOperation((*call).beginBackup),
 	api.AdminBackupRead:   newClusterOperation((*call).readBackup),
 	api.AdminBackupEnd:    newClusterOperation((*call).endBackup),
+	api.AdminArchiveRead:  newClusterOperation((*call).readArchive),
 	api.AdminVerify:       newClusterOperation((*call).verifyReplicas),
 	api.AdminSlowWrites:   newClusterOperation((*call).listSlowWrites),
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/storage"
+	"github.com/tervola/quorate/internal/storage/archive"
 	"github.com/tervola/quorate/internal/storage/diskio"
 	"github.com/tervola/quorate/internal/storage/kvstore"
 )
@@ -52,10 +53,12 @@ type ChunkRequest struct {
 
 // Source serves snapshots of a node's store to `quorate backup`. It is safe for concurrent use.
 type Source struct {
-	Store  *kvstore.Store
-	budget *diskio.Budget
-	mutex  sync.Mutex
-	open   map[uint64]*openSnapshot
+	Store *kvstore.Store
+	// Archive serves the log that follows a snapshot.
+	Archive *archive.Source
+	budget  *diskio.Budget
+	mutex   sync.Mutex
+	open    map[uint64]*openSnapshot
 }
 
 type openSnapshot struct {

@@ -20,6 +20,8 @@ type applier struct {
 	catalog  *catalog
 	// failure is permanent, because progress may be ahead of the database after an error.
 	failure error
+	// replay is set during Replay.
+	replay *ReplayOptions
 
 	batch        batch // The open batch.
 	batchBytes   int
@@ -126,6 +128,10 @@ func (a *applier) applyEntry(logEntry *logentry.Entry, position api.Position, is
 		for i := range logEntry.Writes {
 			a.applyWrite(&logEntry.Writes[i], position)
 		}
+	case a.replay != nil && (logEntry.Kind == logentry.KindMerged || logEntry.Kind == logentry.KindResumed):
+		if err := a.replayCopy(logEntry, position.Index); err != nil {
+			return err
+		}
 	case logEntry.Kind == logentry.KindMerged:
 		if err := a.applyMerged(logEntry, position.Index); err != nil {
 			return err
@@ -145,7 +151,7 @@ func (a *applier) applyEntry(logEntry *logentry.Entry, position api.Position, is
 
 // applyWrite changes a key without reading it.
 func (a *applier) applyWrite(write *logentry.Write, version api.Position) {
-	if a.catalog.isDropped(write.Table) {
+	if a.catalog.isDropped(write.Table) || a.replay.excludesTable(write.Table) {
 		return
 	}
 	a.key = appendTableKey(a.key[:0], prefixRow, write.Table, write.Key)

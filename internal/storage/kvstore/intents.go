@@ -221,13 +221,6 @@ func (a *applier) applyResumed(resumed *logentry.Entry, index uint64) error {
 	}
 	a.closeIntent(resumed.Version.Index)
 	a.batch.set(encodeMergedKey(resumed.Version), wire.AppendUint(nil, index), nil)
-	if len(open.superseded) > 0 {
-		a.batch.set(encodeIndexKey(prefixSuperseded, index), wire.AppendList(nil, open.superseded), nil)
-	}
-	for offset := range resumed.Writes {
-		if !slices.Contains(open.superseded, uint32(offset)) {
-			a.applyWrite(&resumed.Writes[offset], resumed.Version)
-		}
-	}
+	a.applyCopy(resumed, index, open.superseded)
 	return nil
 }

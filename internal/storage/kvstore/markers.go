@@ -1,6 +1,8 @@
 package kvstore
 
 import (
+	"slices"
+
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/wire"
 	"github.com/tervola/quorate/internal/codec/logentry"
@@ -9,12 +11,9 @@ import (
 // applyMerged applies the writes of a merged entry that are newer than their keys. An entry that was
 // merged before changes nothing.
 func (a *applier) applyMerged(merged *logentry.Entry, index uint64) error {
-	markerKey, isRepeated := encodeMergedKey(merged.Version), false
-	if err := a.batch.get(markerKey, func([]byte) error { isRepeated = true; return nil }); err != nil {
+	isRepeated, err := a.markCopied(merged.Version, index)
+	if err != nil {
 		return err
-	}
-	if !isRepeated {
-		a.batch.set(markerKey, wire.AppendUint(nil, index), nil)
 	}
 	var superseded []uint32
 	for i := range merged.Writes {
@@ -25,14 +24,32 @@ func (a *applier) applyMerged(merged *logentry.Entry, index uint64) error {
 		}
 		if isRepeated || !current.Less(merged.Version) || a.catalog.isDropped(write.Table) {
 			superseded = append(superseded, uint32(i))
-		} else {
-			a.applyWrite(write, merged.Version)
 		}
 	}
+	a.applyCopy(merged, index, superseded)
+	return nil
+}
+
+// markCopied records that the entry at index is the copy of the transaction with version, unless it already has one.
+func (a *applier) markCopied(version api.Position, index uint64) (isRepeated bool, err error) {
+	markerKey := encodeMergedKey(version)
+	err = a.batch.get(markerKey, func([]byte) error { isRepeated = true; return nil })
+	if err == nil && !isRepeated {
+		a.batch.set(markerKey, wire.AppendUint(nil, index), nil)
+	}
+	return isRepeated, err
+}
+
+// applyCopy applies the writes of the copy at index, except those at the offsets superseded.
+func (a *applier) applyCopy(copied *logentry.Entry, index uint64, superseded []uint32) {
 	if len(superseded) > 0 {
 		a.batch.set(encodeIndexKey(prefixSuperseded, index), wire.AppendList(nil, superseded), nil)
 	}
-	return nil
+	for offset := range copied.Writes {
+		if !slices.Contains(superseded, uint32(offset)) {
+			a.applyWrite(&copied.Writes[offset], copied.Version)
+		}
+	}
 }
 
 // readLastVersion returns the newer of the versions of a key's row and tombstone.

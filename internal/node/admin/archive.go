@@ -1,0 +1,45 @@
+package admin
+
+import (
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/metadata/auth"
+	"github.com/tervola/quorate/internal/storage/archive"
+)
+
+// archiveStateTimeout bounds the wait for this node's control state to include the write leader's.
+const archiveStateTimeout = time.Second
+
+// readArchive asks the leader first. That reveals a node that is cut off, and shows which control state describes
+// the tables, dictionaries and losses of the applied log.
+func (c *call) readArchive(request archive.ReadRequest) ([]byte, error) {
+	if request.After != nil {
+		c.auditDetail = nil // An archiver repeats the operation many times a second.
+	}
+	source := c.GetBackupSource().Archive
+	appliedIndex := source.Store.GetApplied().Index
+	var position, version api.Response
+	var queries errgroup.Group
+	for kind, response := range map[api.RequestKind]*api.Response{api.KindPosition: &position, api.KindStateVersion: &version} {
+		queries.Go(func() (err error) {
+			*response, err = c.Execute(c.ctx, &api.Request{Kind: kind})
+			return err
+		})
+	}
+	if err := queries.Wait(); err != nil {
+		return nil, err
+	}
+	leaderVersion, _ := strconv.ParseUint(string(version.Value), 10, 64) // The leader has formatted it.
+	isCurrent := func() bool { return source.Catalogs.GetVersion() >= leaderVersion }
+	if !c.waitUntil(archiveStateTimeout, 2*time.Millisecond, isCurrent) {
+		return nil, api.Errorf(api.CodeRefused, "the control state of node %s is behind", c.GetName())
+	}
+	if err := auth.Authorize(c.GetState(), c.user, auth.Admin, auth.AllTables); err != nil {
+		return nil, err
+	}
+	return source.ReadBatch(request, appliedIndex, position.Version.Index)
+}

@@ -1,0 +1,211 @@
+package archive
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/loglimit"
+	"github.com/tervola/quorate/internal/base/sleep"
+)
+
+// The archive trails the log by segmentInterval and one upload, and by nodeTimeout more when its node stalls.
+const (
+	segmentInterval = 2 * time.Second
+	maxSegmentBytes = 16 << 20
+	// pollInterval keeps each read of a node small.
+	pollInterval   = 50 * time.Millisecond
+	retryInterval  = 250 * time.Millisecond
+	reportInterval = time.Minute
+	// drainTimeout bounds each of the last read and the last upload, after the archiver was told to stop.
+	drainTimeout = 4 * time.Second
+)
+
+// Archiver copies a cluster's log into an archive.
+type Archiver struct {
+	archive   *Archive
+	clusterID string
+	nodes     nodeSelector
+	logger    *slog.Logger
+
+	// pending holds the frames that follow the archive's last segment. It is nil until a new archive has its start.
+	pending *Segment
+	// catalogVersion is that of the last stored catalog. No frame of pending needs a later one.
+	catalogVersion uint64
+	// archivedAt is the time of the archive's last frame.
+	archivedAt            time.Time
+	flushedAt, reportedAt time.Time
+}
+
+// NewArchiver continues archive, which must be empty or belong to the cluster of nodes.
+func NewArchiver(ctx context.Context, archive *Archive, clusterID string, nodes []Node, logger *slog.Logger) (*Archiver, error) {
+	a := &Archiver{archive: archive, clusterID: clusterID, nodes: nodeSelector{nodes: nodes}, logger: logger}
+	if err := archive.pinCluster(ctx, clusterID); err != nil {
+		return nil, err
+	}
+	return a, a.resumeFromArchive(ctx)
+}
+
+// pinCluster lets the first archiver claim the archive for its cluster.
+func (a *Archive) pinCluster(ctx context.Context, clusterID string) error {
+	const name = "cluster"
+	names, err := a.store.ListNames(ctx, "")
+	if err != nil {
+		return err
+	}
+	if len(names) > 0 && !slices.Contains(names, name) {
+		return fmt.Errorf("%s is neither empty nor an archive: it lacks the object %q", a, name)
+	}
+	err = a.store.CreateObject(ctx, name, finishObject(append(beginObject(len(clusterID)), clusterID...)))
+	if !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	var pinnedID string
+	err = a.readObject(ctx, name, func(body []byte) error {
+		pinnedID = string(body)
+		return nil
+	})
+	if err == nil && pinnedID != clusterID {
+		return fmt.Errorf("%w: %s is of cluster %s, but the nodes are of cluster %s; a restored cluster needs a new archive",
+			ErrOtherCluster, a, pinnedID, clusterID)
+	}
+	return err
+}
+
+func (a *Archiver) resumeFromArchive(ctx context.Context) error {
+	last, err := a.archive.ReadLastSegment(ctx)
+	if last != nil && err == nil {
+		a.continueAfter(last)
+	}
+	return err
+}
+
+func (a *Archiver) continueAfter(stored *Segment) {
+	a.pending = newSegment(a.clusterID, stored.GetLast())
+	a.catalogVersion, a.archivedAt = stored.CatalogVersion, stored.GetLastTime()
+	a.flushedAt = time.Now()
+	if time.Since(a.reportedAt) >= reportInterval {
+		a.reportProgress()
+	}
+}
+
+func (a *Archiver) reportProgress() {
+	a.reportedAt = time.Now()
+	a.logger.Info("archived the log", "position", a.pending.After, "log_time", a.archivedAt)
+}
+
+// Run copies until ctx ends, and then what the leader has logged so far. It retries after every failure but a gap.
+func (a *Archiver) Run(ctx context.Context) error {
+	limitedLogger := loglimit.New(a.logger)
+	for ctx.Err() == nil {
+		err := a.flushIfDue(ctx)
+		if err == nil {
+			_, err = a.copyBatch(ctx)
+		}
+		if errors.Is(err, ErrGap) {
+			return errors.Join(err, a.flushSegment(ctx))
+		}
+		if err != nil && ctx.Err() == nil {
+			limitedLogger.Warn("the archive is not advancing", "log_time", a.archivedAt, "error", err)
+			sleep.For(ctx, retryInterval)
+		}
+	}
+	ctx = context.WithoutCancel(ctx)
+	if err := runWithTimeout(ctx, a.copyLoggedFrames); err != nil {
+		a.logger.Warn("stopping before the end of the log", "error", err)
+	}
+	if err := runWithTimeout(ctx, a.flushSegment); err != nil || a.pending == nil {
+		return err
+	}
+	a.reportProgress()
+	return nil
+}
+
+func runWithTimeout(ctx context.Context, run func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
+	defer cancel()
+	return run(ctx)
+}
+
+// copyLoggedFrames returns once the archive has what the leader had logged at the call.
+func (a *Archiver) copyLoggedFrames(ctx context.Context) error {
+	leaderIndex, err := a.copyBatch(ctx)
+	for err == nil && (a.pending == nil || a.pending.After.Index < leaderIndex) {
+		if a.pending != nil && a.pending.GetLast().Index >= leaderIndex {
+			err = a.flushSegment(ctx)
+		} else if err = a.flushIfDue(ctx); err == nil {
+			_, err = a.copyBatch(ctx)
+		}
+	}
+	return err
+}
+
+// copyBatch extends pending, and returns the end of the leader's log. It pauses if the node has no more.
+func (a *Archiver) copyBatch(ctx context.Context) (leaderIndex uint64, err error) {
+	var after *api.Position
+	if a.pending != nil {
+		after = new(a.pending.GetLast())
+	}
+	received, err := a.nodes.readBatch(ctx, a.clusterID, ReadRequest{after, a.catalogVersion, a.archivedAt})
+	if err != nil {
+		return 0, err
+	}
+	for _, catalog := range received.Catalogs {
+		if err := a.storeCatalog(ctx, catalog); err != nil {
+			return 0, err
+		}
+	}
+	if a.pending != nil {
+		a.pending.appendSegment(received.segment)
+	} else if len(received.segment.Frames) > 0 {
+		a.pending = received.segment
+	}
+	if len(received.segment.Frames) == 0 || received.segment.GetLast().Index >= received.AppliedIndex {
+		sleep.For(ctx, pollInterval)
+	}
+	return received.LeaderIndex, nil
+}
+
+func (a *Archiver) storeCatalog(ctx context.Context, catalog Catalog) error {
+	catalog.PreviousVersion = a.catalogVersion
+	body, err := json.Marshal(catalog)
+	if err != nil {
+		return err
+	}
+	data := finishObject(append(beginObject(len(body)), body...))
+	err = a.archive.store.CreateObject(ctx, formatCatalogName(catalog.State.Version), data)
+	if err != nil && !errors.Is(err, fs.ErrExist) { // A version has the same state on every node.
+		return err
+	}
+	a.catalogVersion = catalog.State.Version
+	return nil
+}
+
+func (a *Archiver) flushIfDue(ctx context.Context) error {
+	isFull := a.pending != nil && a.pending.GetFrameBytes() >= maxSegmentBytes
+	if isFull || time.Since(a.flushedAt) >= segmentInterval {
+		return a.flushSegment(ctx)
+	}
+	return nil
+}
+
+func (a *Archiver) flushSegment(ctx context.Context) error {
+	if a.pending == nil || len(a.pending.Frames) == 0 {
+		return nil
+	}
+	a.pending.CatalogVersion = a.catalogVersion
+	err := a.archive.store.CreateObject(ctx, formatSegmentName(a.pending.After.Index+1), a.pending.encodeObject())
+	if errors.Is(err, fs.ErrExist) {
+		return a.resumeFromArchive(ctx) // Another archiver, or an attempt whose reply was lost, has written it.
+	}
+	if err == nil {
+		a.continueAfter(a.pending)
+	}
+	return err
+}

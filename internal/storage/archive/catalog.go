@@ -1,0 +1,78 @@
+package archive
+
+import (
+	"reflect"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tervola/quorate/internal/metadata"
+)
+
+// maxRecordedCatalogs bounds the changes that a node remembers for an archiver that is behind.
+const maxRecordedCatalogs = 1024
+
+// Catalog is a control state, with the point at which a node learned of it. The control plane and the log have no
+// common order, so that point dates the changes that log no entry: those of users, scopes and tables' settings.
+type Catalog struct {
+	State      *metadata.State `json:"state"`
+	ObservedAt time.Time       `json:"observed_at"`
+	// LogIndex is the end of the node's log at ObservedAt.
+	LogIndex uint64 `json:"log_index"`
+	// PreviousVersion is the State.Version of the preceding catalog in the archive, or 0.
+	PreviousVersion uint64 `json:"previous_version"`
+}
+
+// CatalogRecorder remembers a node's recent catalogs. An archiver that was stopped thus still gets the name and the
+// dictionaries of a table that has been dropped meanwhile. The zero value is ready, and safe for concurrent use.
+type CatalogRecorder struct {
+	mutex sync.Mutex
+	// catalogs is ascending in version. Its last element equals the state of version in every field that a restore keeps.
+	catalogs []Catalog
+	version  uint64
+}
+
+// RecordState takes each new control state, with the end of the node's log.
+func (r *CatalogRecorder) RecordState(state *metadata.State, logIndex uint64, now time.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if state.Version <= r.version {
+		return
+	}
+	r.version = state.Version
+	if count := len(r.catalogs); count > 0 && isSameCatalog(r.catalogs[count-1].State, state) {
+		return
+	}
+	r.catalogs = append(r.catalogs, Catalog{State: state, ObservedAt: now.UTC(), LogIndex: logIndex})
+	if len(r.catalogs) > maxRecordedCatalogs {
+		r.catalogs = slices.Delete(r.catalogs, 0, 1)
+	}
+}
+
+// isSameCatalog ignores the fields that change with the load.
+func isSameCatalog(left, right *metadata.State) bool {
+	clearVolatileFields := func(state metadata.State) *metadata.State {
+		state.Version, state.GrantUpdateCount, state.GrantSequence = 0, 0, 0
+		state.Grants, state.SentScopes = nil, nil
+		return &state
+	}
+	return reflect.DeepEqual(clearVolatileFields(*left), clearVolatileFields(*right))
+}
+
+// GetVersion returns the highest State.Version that RecordState has seen.
+func (r *CatalogRecorder) GetVersion() uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.version
+}
+
+// listCatalogs returns the catalogs above afterVersion, and the latest state. RecordState must have been called.
+func (r *CatalogRecorder) listCatalogs(afterVersion uint64) ([]Catalog, *metadata.State) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	start := len(r.catalogs)
+	for start > 0 && r.catalogs[start-1].State.Version > afterVersion {
+		start--
+	}
+	return slices.Clone(r.catalogs[start:]), r.catalogs[len(r.catalogs)-1].State
+}

@@ -1,0 +1,119 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/storage"
+)
+
+const (
+	// nodeTimeout is how long a node may take to answer, or to apply what the leader has logged, before others are asked.
+	nodeTimeout = 2 * time.Second
+	// readTimeout bounds the transfer of one batch.
+	readTimeout = 30 * time.Second
+)
+
+// AdminFunc runs an ADMIN operation and returns its reply.
+type AdminFunc func(ctx context.Context, operation string, argument any) ([]byte, error)
+
+// Node is a data node, or a router, from which an archiver can read.
+type Node struct {
+	Address  string
+	RunAdmin AdminFunc
+}
+
+func (n Node) readBatch(ctx context.Context, clusterID string, request ReadRequest) (*batch, error) {
+	reply, err := n.RunAdmin(ctx, api.AdminArchiveRead, request)
+	if err != nil {
+		return nil, err
+	}
+	received, err := decodeBatch(reply)
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("invalid reply to %s: %w", api.AdminArchiveRead, err)
+	case received.segment.ClusterID != clusterID:
+		return nil, fmt.Errorf("the node is of cluster %s, expected %s", received.segment.ClusterID, clusterID)
+	case request.After != nil && received.segment.After != *request.After:
+		return nil, fmt.Errorf("%w: the node's log starts after %v", storage.ErrTrimmed, received.segment.After)
+	}
+	return received, nil
+}
+
+// nodeSelector reads from one node until it fails or lags.
+type nodeSelector struct {
+	nodes   []Node
+	current int
+	// The current node must apply markedIndex, a position of the leader, within nodeTimeout of markedAt.
+	markedIndex uint64
+	markedAt    time.Time
+}
+
+type nodeReply struct {
+	node  int
+	batch *batch
+	err   error
+}
+
+// readBatch returns the first answer. It asks the next node whenever one fails, and all of them after nodeTimeout.
+// The error matches ErrGap if every node has trimmed the requested frames.
+func (s *nodeSelector) readBatch(ctx context.Context, clusterID string, request ReadRequest) (*batch, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	replies, askedCount := make(chan nodeReply, len(s.nodes)), 0
+	askNodes := func(count int) {
+		for end := min(askedCount+count, len(s.nodes)); askedCount < end; askedCount++ {
+			node := (s.current + askedCount) % len(s.nodes)
+			go func() {
+				received, err := s.nodes[node].readBatch(ctx, clusterID, request)
+				replies <- nodeReply{node, received, err}
+			}()
+		}
+	}
+	askNodes(1)
+	timeouts := time.Tick(nodeTimeout)
+	var failures []error
+	trimmedCount := 0
+	for len(failures) < len(s.nodes) {
+		select {
+		case <-timeouts:
+			if askedCount == len(s.nodes) && len(failures) > trimmedCount {
+				// A silent node must not delay the next attempt at one that has refused.
+				time.AfterFunc(nodeTimeout, cancel)
+			}
+			askNodes(len(s.nodes))
+		case reply := <-replies:
+			if reply.err == nil {
+				s.selectNode(reply)
+				return reply.batch, nil
+			}
+			if errors.Is(reply.err, storage.ErrTrimmed) {
+				trimmedCount++
+			}
+			failures = append(failures, fmt.Errorf("%s: %w", s.nodes[reply.node].Address, reply.err))
+			askNodes(1)
+		}
+	}
+	err := errors.Join(failures...)
+	if trimmedCount == len(s.nodes) {
+		return nil, fmt.Errorf("%w: no node retains the log after %v; start an archive at a new location, "+
+			"and then take a backup:\n%w", ErrGap, *request.After, err)
+	}
+	return nil, err
+}
+
+// selectNode stays with the node of reply, unless that lags the leader.
+func (s *nodeSelector) selectNode(reply nodeReply) {
+	isLagging := reply.node == s.current && reply.batch.AppliedIndex < s.markedIndex
+	if isLagging && time.Since(s.markedAt) < nodeTimeout {
+		return
+	}
+	s.current = reply.node
+	if isLagging {
+		s.current = (s.current + 1) % len(s.nodes)
+	}
+	s.markedIndex, s.markedAt = reply.batch.LeaderIndex, time.Now()
+}

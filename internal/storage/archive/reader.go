@@ -1,0 +1,158 @@
+package archive
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"iter"
+	"math"
+	"slices"
+
+	"github.com/tervola/quorate/internal/base/wire"
+	"github.com/tervola/quorate/internal/storage/objectstore"
+)
+
+// Archive reads the objects at one location. It keeps no state, and is safe for concurrent use.
+type Archive struct{ store *objectstore.Store }
+
+// Open takes a location as objectstore.Open does.
+func Open(location string) (*Archive, error) {
+	store, err := objectstore.Open(location)
+	if err != nil {
+		return nil, err
+	}
+	return &Archive{store}, nil
+}
+
+// String returns the location.
+func (a *Archive) String() string { return a.store.String() }
+
+// readObject passes the verified body of an object to decode.
+func (a *Archive) readObject(ctx context.Context, name string, decode func(body []byte) error) error {
+	data, err := a.store.ReadObject(ctx, name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %s is missing", ErrGap, a.store.FormatName(name))
+	}
+	if err != nil {
+		return err
+	}
+	body, err := verifyObject(data)
+	if err == nil {
+		err = decode(body)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %s: %w", ErrDamaged, a.store.FormatName(name), err)
+	}
+	return nil
+}
+
+var errMisnamed = errors.New("its contents do not match its name")
+
+func (a *Archive) readSegment(ctx context.Context, firstIndex uint64) (segment *Segment, err error) {
+	err = a.readObject(ctx, formatSegmentName(firstIndex), func(body []byte) (err error) {
+		segment, err = decodeSegment(wire.NewReader(body))
+		if err == nil && (len(segment.Frames) == 0 || segment.After.Index+1 != firstIndex) {
+			return errMisnamed
+		}
+		return err
+	})
+	return segment, err
+}
+
+// ReadSegment returns the segment that holds the entry at index. If none does, the error matches ErrGap.
+func (a *Archive) ReadSegment(ctx context.Context, index uint64) (*Segment, error) {
+	segment, err := a.readNearestSegment(ctx, index, descending)
+	if err == nil && (segment == nil || segment.GetLast().Index < index) {
+		return nil, fmt.Errorf("%w: %s lacks index %d", ErrGap, a, index)
+	}
+	return segment, err
+}
+
+// ReadFirstSegment returns nil for an empty archive.
+func (a *Archive) ReadFirstSegment(ctx context.Context) (*Segment, error) {
+	return a.readNearestSegment(ctx, 0, ascending)
+}
+
+// ReadLastSegment returns nil for an empty archive.
+func (a *Archive) ReadLastSegment(ctx context.Context) (*Segment, error) {
+	return a.readNearestSegment(ctx, math.MaxUint64, descending)
+}
+
+func (a *Archive) readNearestSegment(ctx context.Context, index uint64, order direction) (*Segment, error) {
+	firstIndex, err := a.findSegment(ctx, index, order)
+	if firstIndex == 0 {
+		return nil, err
+	}
+	return a.readSegment(ctx, firstIndex)
+}
+
+// ScanSegments yields the segments of a cluster that end after afterIndex, in order and without a gap, or else an error.
+// It reads ahead.
+func (a *Archive) ScanSegments(ctx context.Context, clusterID string, afterIndex uint64) iter.Seq2[*Segment, error] {
+	return func(yield func(*Segment, error) bool) {
+		startIndex, err := a.findSegment(ctx, afterIndex+1, descending)
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		lastIndex := afterIndex
+		for segment, err := range objectstore.Prefetch(ctx, a.listSegments(ctx, startIndex, ascending), a.readSegment) {
+			if err == nil {
+				err = a.checkContinuity(segment, clusterID, lastIndex)
+			}
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			if segment.GetLast().Index <= lastIndex {
+				continue
+			}
+			lastIndex = segment.GetLast().Index
+			if !yield(segment, nil) {
+				return
+			}
+		}
+	}
+}
+
+func (a *Archive) checkContinuity(segment *Segment, clusterID string, lastIndex uint64) error {
+	if segment.ClusterID != clusterID {
+		return fmt.Errorf("%w: %s is of cluster %s, expected %s", ErrOtherCluster,
+			a.store.FormatName(formatSegmentName(segment.After.Index+1)), segment.ClusterID, clusterID)
+	}
+	if segment.After.Index > lastIndex {
+		return fmt.Errorf("%w: it lacks indexes %d to %d, which would start in or before %s", ErrGap,
+			lastIndex+1, segment.After.Index, a.store.FormatName(formatSegmentName(lastIndex+1)))
+	}
+	return nil
+}
+
+// ReadCatalog returns the catalog that a Segment or another Catalog names.
+func (a *Archive) ReadCatalog(ctx context.Context, version uint64) (catalog Catalog, err error) {
+	err = a.readObject(ctx, formatCatalogName(version), func(body []byte) error {
+		if err := json.Unmarshal(body, &catalog); err != nil {
+			return err
+		}
+		if catalog.State == nil || catalog.State.Version != version || catalog.PreviousVersion >= version {
+			return errMisnamed
+		}
+		return nil
+	})
+	return catalog, err
+}
+
+// ListCatalogs returns, in ascending order, the catalog of lastVersion and its predecessors above afterVersion.
+func (a *Archive) ListCatalogs(ctx context.Context, afterVersion, lastVersion uint64) (catalogs []Catalog, err error) {
+	for version := lastVersion; version > afterVersion; {
+		catalog, err := a.ReadCatalog(ctx, version)
+		if err != nil {
+			return nil, err
+		}
+		catalogs = append(catalogs, catalog)
+		version = catalog.PreviousVersion
+	}
+	slices.Reverse(catalogs)
+	return catalogs, nil
+}

@@ -1,0 +1,142 @@
+package archive
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/wire"
+	"github.com/tervola/quorate/internal/codec/logentry"
+	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/storage"
+)
+
+const (
+	maxBatchBytes    = 4 << 20
+	maxBatchCatalogs = 16
+)
+
+// ReadRequest is the argument of api.AdminArchiveRead.
+type ReadRequest struct {
+	// After is nil to start at the oldest frame that the node retains.
+	After *api.Position `json:"after,omitempty"`
+	// CatalogVersion is that of the last catalog in the archive.
+	CatalogVersion uint64 `json:"catalog_version"`
+	// ArchivedAt is the time of the last frame in the archive.
+	ArchivedAt time.Time `json:"archived_at,omitzero"`
+}
+
+// batch is the result of api.AdminArchiveRead.
+type batch struct {
+	// LeaderIndex is the end of the leader's log, some time after the node had applied AppliedIndex.
+	AppliedIndex uint64 `json:"applied_index"`
+	LeaderIndex  uint64 `json:"leader_index"`
+	// Catalogs follow the request's. If the segment has frames, they include every one that the node has.
+	Catalogs []Catalog `json:"catalogs"`
+	// segment starts later than requested if the node has trimmed its log. It has no CatalogVersion.
+	segment *Segment
+}
+
+func (b *batch) encodeObject() ([]byte, error) {
+	header, err := json.Marshal(b)
+	buffer := beginObject(len(header) + typicalHeaderBytes + b.segment.GetFrameBytes())
+	return finishObject(b.segment.appendTo(wire.AppendBytes(buffer, header))), err
+}
+
+func decodeBatch(data []byte) (*batch, error) {
+	body, err := verifyObject(data)
+	if err != nil {
+		return nil, err
+	}
+	b, reader := &batch{}, wire.NewReader(body)
+	if err := json.Unmarshal(reader.Bytes(), b); err != nil {
+		return nil, err
+	}
+	if slices.ContainsFunc(b.Catalogs, func(catalog Catalog) bool { return catalog.State == nil }) {
+		return nil, errors.New("a catalog has no state")
+	}
+	b.segment, err = decodeSegment(reader)
+	return b, err
+}
+
+// Log is the part of storage.Log that a Source reads.
+type Log interface {
+	LoadState(afterIndex uint64) (storage.LogState, error)
+	Read(index uint64, maxBytes int) ([]logentry.Frame, error)
+}
+
+// Store is the part of kvstore.Store that says which logged writes had an effect.
+type Store interface {
+	GetApplied() api.Position
+	ListAborted(firstIndex, lastIndex uint64) ([]uint64, error)
+	CollectSuperseded(firstIndex, lastIndex uint64) (map[uint64][]uint32, error)
+}
+
+// Source serves a node's applied log to archivers. It is safe for concurrent use.
+type Source struct {
+	Log      Log
+	Store    Store
+	Catalogs CatalogRecorder
+	lastRead atomic.Pointer[ReadProgress]
+}
+
+// ReadProgress describes an archiver's latest request.
+type ReadProgress struct {
+	AfterIndex             uint64
+	ReceivedAt, ArchivedAt time.Time
+}
+
+// GetReadProgress returns nil if the node has served no archiver.
+func (s *Source) GetReadProgress() *ReadProgress { return s.lastRead.Load() }
+
+// ReadBatch answers request with frames up to appliedIndex. After the store had applied that index, the leader must
+// have reported leaderIndex, and a state version that s.Catalogs has reached.
+func (s *Source) ReadBatch(request ReadRequest, appliedIndex, leaderIndex uint64) ([]byte, error) {
+	catalogs, state := s.Catalogs.listCatalogs(request.CatalogVersion)
+	log, err := s.Log.LoadState(math.MaxUint64)
+	if err != nil {
+		return nil, err
+	}
+	segment := newSegment(state.ClusterID, log.Base)
+	if request.After != nil && request.After.Index >= log.Base.Index {
+		segment.After = *request.After
+	}
+	s.lastRead.Store(&ReadProgress{segment.After.Index, time.Now(), request.ArchivedAt})
+	if len(catalogs) > maxBatchCatalogs {
+		catalogs = catalogs[:maxBatchCatalogs]
+	} else if err := s.fillSegment(segment, appliedIndex, state.History); err != nil {
+		return nil, err
+	}
+	return (&batch{appliedIndex, leaderIndex, catalogs, segment}).encodeObject()
+}
+
+func (s *Source) fillSegment(segment *Segment, appliedIndex uint64, history metadata.History) (err error) {
+	if !history.Contains(segment.After) {
+		return fmt.Errorf("position %v is not in the history of cluster %s", segment.After, segment.ClusterID)
+	}
+	firstIndex := segment.After.Index + 1
+	if firstIndex > appliedIndex {
+		return nil
+	}
+	if segment.Frames, err = s.Log.Read(firstIndex, maxBatchBytes); err != nil {
+		return err
+	}
+	segment.Frames = logentry.CutUnapplied(segment.Frames, appliedIndex, history.Contains)
+	lastIndex := segment.GetLast().Index
+	if len(segment.Frames) == 0 {
+		return nil
+	}
+	if segment.Aborted, err = s.Store.ListAborted(firstIndex, lastIndex); err != nil {
+		return err
+	}
+	segment.Superseded, err = s.Store.CollectSuperseded(firstIndex, lastIndex)
+	for _, index := range segment.Aborted {
+		delete(segment.Superseded, index) // The list of an intent is temporary.
+	}
+	return err
+}

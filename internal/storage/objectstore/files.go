@@ -1,0 +1,111 @@
+package objectstore
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tervola/quorate/internal/storage/diskio"
+)
+
+// temporaryPrefix starts the name of a file that is being written, or that a crash has left.
+const temporaryPrefix = ".incomplete-"
+
+const syncStepBytes = 1 << 20
+
+// fileBackend creates files that only their owner can read, since they hold password hashes.
+type fileBackend struct{}
+
+func (fileBackend) createObject(ctx context.Context, key string, data []byte) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	directory := filepath.Dir(key)
+	if err := createDirectory(directory); err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(directory, temporaryPrefix)
+	if err != nil {
+		return err
+	}
+	err = errors.Join(writeInSteps(file, data), file.Close())
+	if err == nil {
+		err = os.Link(file.Name(), key) // Unlike a rename, it fails if key exists.
+	}
+	return errors.Join(err, os.Remove(file.Name()), diskio.SyncDirectory(vfs.Default, directory))
+}
+
+// writeInSteps syncs after each step, because the sync of a log on the same device waits for every earlier byte.
+func writeInSteps(file *os.File, data []byte) error {
+	for step := range slices.Chunk(data, syncStepBytes) {
+		if _, err := file.Write(step); err != nil {
+			return err
+		}
+		if err := file.Sync(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// createDirectory is a durable os.MkdirAll.
+func createDirectory(directory string) error {
+	if _, err := os.Stat(directory); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	parent := filepath.Dir(directory)
+	if err := createDirectory(parent); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	return diskio.SyncDirectory(vfs.Default, parent)
+}
+
+func (fileBackend) readObject(ctx context.Context, key string) ([]byte, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	data, err := os.ReadFile(key)
+	if pathErr, isPathError := errors.AsType[*fs.PathError](err); isPathError {
+		return nil, pathErr.Err // Store adds the path.
+	}
+	return data, err
+}
+
+func (fileBackend) listNames(_ context.Context, key string) (names []string, err error) {
+	entries, err := os.ReadDir(key)
+	for _, entry := range entries {
+		if name := entry.Name(); name != "lost+found" && !strings.HasPrefix(name, temporaryPrefix) {
+			names = append(names, name)
+		}
+	}
+	return names, ignoreMissing(err)
+}
+
+func (fileBackend) deleteObject(ctx context.Context, key string) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	return ignoreMissing(os.Remove(key))
+}
+
+// deleteEmptyDirectory does not use os.Remove, which would also delete a symbolic link to a directory that is in use.
+func (fileBackend) deleteEmptyDirectory(key string) { _ = syscall.Rmdir(key) }
+
+func (fileBackend) formatKey(key string) string { return key }
+
+func ignoreMissing(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
