@@ -154,6 +154,9 @@ func (w sampleWriter) writeDataPlane(d *dataPlane) {
 		w.writeGauge("quorate_store_compaction_debt_bytes", "Estimated outstanding compaction work.", float64(store.CompactionDebtBytes))
 		w.writeGauge("quorate_store_read_amplification", "Sorted runs that a read may consult.", float64(store.ReadAmplification))
 		w.writeGauge("quorate_store_request_index_bytes", "Memory of the request ID index.", float64(store.RequestIndexBytes))
+		w.writeGauge("quorate_store_row_filter_bytes", "Memory of the filter of row keys; 0 until it is built.",
+			float64(store.RowFilterBytes))
+		w.writeGauge("quorate_store_row_filter_keys", "Keys in the filter of row keys.", float64(store.RowFilterKeyCount))
 		w.writeCounter("quorate_store_written_bytes_total", "Bytes written by flushes and compactions.", float64(store.WrittenBytes))
 		w.writeCounter("quorate_store_write_stalls_total", "Write stalls of the store.", float64(store.WriteStallCount))
 	}

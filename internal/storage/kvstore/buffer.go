@@ -108,6 +108,15 @@ func (w *writeBuffer) getBufferedBytes() (byteCount uint64) {
 	return byteCount
 }
 
+func (w *writeBuffer) getMetrics() Metrics {
+	metrics := w.pebbleDatabase.getMetrics()
+	if filter := w.filter.complete.Load(); filter != nil {
+		metrics.RowFilterBytes = uint64(8 * len(filter.words))
+		metrics.RowFilterKeyCount = uint64(filter.keyCount.Load())
+	}
+	return metrics
+}
+
 func (w *writeBuffer) get(key []byte, visit func(value []byte) error) error {
 	view := w.acquireView()
 	defer view.release()

@@ -20,6 +20,7 @@ const (
 	stagingIdentityName = "staging.identity" // The hash of the incoming checkpoint's manifest, and its applied index.
 	installingName      = "installing"       // A complete checkpoint. Its existence commits the install.
 	obsoleteName        = "obsolete"         // A replaced database; deleted by Open.
+	scrubCursorName     = "scrub.cursor"     // The name of the last file that a scrub verified.
 )
 
 // rootDirectory is the directory that a store owns.

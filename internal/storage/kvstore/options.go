@@ -63,4 +63,8 @@ type Metrics struct {
 	WriteStallCount   uint64
 	// RequestIndexBytes is the memory used by the index of request IDs.
 	RequestIndexBytes uint64
+	// RowFilterBytes is the memory of the filter of row keys. It is 0 until the filter is built.
+	RowFilterBytes uint64
+	// RowFilterKeyCount estimates the keys in that filter, including those deleted since it was built.
+	RowFilterKeyCount uint64
 }

@@ -205,6 +205,8 @@ func (p *pebbleDatabase) wrapBatch(changes *pebble.Batch) *pebbleBatch {
 
 func (p *pebbleDatabase) getMetrics() Metrics {
 	metrics := p.db.Metrics()
+	// Pebble v2.1.7 starts Local.LiveSize at 0 when it opens a database.
+	metrics.BlobFiles.Local.LiveSize = metrics.BlobFiles.LiveSize
 	return Metrics{
 		DiskBytes: metrics.DiskSpaceUsage(), WrittenBytes: p.fs.writtenBytes.Load(), CompactionDebtBytes: metrics.Compact.EstimatedDebt,
 		ReadAmplification: metrics.ReadAmp(), WriteStallCount: p.stallCount.Load(),

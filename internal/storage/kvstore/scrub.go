@@ -14,8 +14,12 @@ import (
 	"github.com/tervola/quorate/internal/storage/diskio"
 )
 
+// scrubCursorIntervalBytes bounds the reads that a scrub repeats after a crash.
+const scrubCursorIntervalBytes = 1 << 30
+
 // Scrub checks the manifest, and every block of the tables and blob files that are live at the call. It returns
 // storage.ErrCorrupt for damage. It calls throttle with the size of each read, and returns throttle's first error.
+// It starts where an interrupted scrub ended, so restarts that are more frequent than passes leave no file unread.
 func (s *Store) Scrub(throttle func(byteCount int) error) error {
 	scrubbed := s.getDatabase()
 	names, err := s.listLiveFiles()
@@ -23,8 +27,8 @@ func (s *Store) Scrub(throttle func(byteCount int) error) error {
 		err = s.useDatabase(s.checkManifestMarker)
 	}
 	files := &throttledFS{FS: diskio.PacedReadFS{FS: s.root.fs, Task: diskio.Task{Budget: s.budget}}, throttle: throttle}
-	for i := 0; err == nil && i < len(names); i++ {
-		err = verifyUnlessRemoved(files, s.root.getPath(dataName, names[i]))
+	if err == nil {
+		err = s.verifyFromCursor(files, names)
 	}
 	switch {
 	case files.throttleErr != nil:
@@ -37,6 +41,29 @@ func (s *Store) Scrub(throttle func(byteCount int) error) error {
 		return fmt.Errorf("%w: %w", storage.ErrCorrupt, err)
 	}
 	return classifyOpenError(err)
+}
+
+// verifyFromCursor verifies each of the sorted names once. The cursor only rotates their order, so a missing, damaged or
+// unwritable one is no error.
+func (s *Store) verifyFromCursor(files *throttledFS, names []string) error {
+	cursorPath := s.root.getPath(scrubCursorName)
+	cursor, _ := readFile(s.root.fs, cursorPath)
+	start, _ := slices.BinarySearch(names, string(getSuccessor(cursor)))
+	savedReadBytes := 0
+	for _, name := range slices.Concat(names[start:], names[:start]) {
+		err := verifyUnlessRemoved(files, s.root.getPath(dataName, name))
+		if err == nil {
+			cursor = []byte(name)
+		}
+		if files.throttleErr != nil || files.readBytes-savedReadBytes >= scrubCursorIntervalBytes {
+			_ = writeFile(s.root.fs, cursorPath, cursor)
+			savedReadBytes = files.readBytes
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // verifyUnlessRemoved accepts a file that is gone, and so may have been truncated during the reads: it has been
@@ -90,6 +117,7 @@ type throttledFS struct {
 	vfs.FS
 	throttle    func(byteCount int) error
 	throttleErr error
+	readBytes   int
 }
 
 func (f *throttledFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
@@ -112,5 +140,6 @@ func (f throttledFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	if f.fs.throttleErr != nil {
 		return 0, f.fs.throttleErr
 	}
+	f.fs.readBytes += len(buffer)
 	return f.File.ReadAt(buffer, offset)
 }

@@ -44,6 +44,46 @@ func TestScrubIsQuietDuringWritesAndStopsWhenTold(t *testing.T) {
 	require.ErrorIs(t, s.Scrub(func(int) error { return errStop }), errStop)
 }
 
+func TestInterruptedScrubsReachTheLastFile(t *testing.T) {
+	f := newPebbleFixture(t)
+	for range 4 {
+		require.NoError(t, errors.Join(applyRows(f.Store, 20, testValueBytes), f.Flush()))
+	}
+	names, err := f.listLiveFiles()
+	require.NoError(t, err)
+	names = slices.DeleteFunc(names, func(name string) bool { return path.Ext(name) != blobExtension })
+	damaged, err := f.fs.OpenReadWrite(f.root.getPath(dataName, names[len(names)-1]), vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = damaged.WriteAt([]byte("damage"), 100)
+	require.NoError(t, errors.Join(err, damaged.Close()))
+
+	errStop := errors.New("stop")
+	for range 2 * len(names) {
+		remainingBytes := 40 * testValueBytes
+		err = f.Scrub(func(byteCount int) error {
+			remainingBytes -= byteCount
+			if remainingBytes < 0 {
+				return errStop
+			}
+			return nil
+		})
+		if !errors.Is(err, errStop) {
+			break
+		}
+		require.NoError(t, f.Close())
+		f.openStore()
+	}
+	require.ErrorIs(t, err, storage.ErrCorrupt)
+}
+
+func TestDiskBytesIncludeValuesAfterARestart(t *testing.T) {
+	f, _ := newClosedFixture(t, blobExtension)
+	f.openStore()
+	metrics, err := f.GetMetrics()
+	require.NoError(t, err)
+	require.InEpsilon(t, 200*testValueBytes, metrics.DiskBytes, 0.3)
+}
+
 // The footers hold the files' format versions, and an OPTIONS file the database's.
 func TestFlippedVersionIsDamageOrHarmless(t *testing.T) {
 	t.Parallel()
