@@ -10,7 +10,20 @@ import (
 // minWriteBytes is the size of an encoded Write with an empty key and value.
 const minWriteBytes = 5
 
-func appendEntry(buffer []byte, e *Entry) []byte {
+// appendEntries appends the entries of one frame.
+func appendEntries(buffer []byte, entries []*Entry) []byte {
+	users := make(frameUsers, 0, 16)
+	for _, e := range entries {
+		buffer = appendFields(buffer, e)
+		if e.Kind == KindWrite || e.Kind == KindMerged || e.Kind == KindResumed {
+			buffer, users = users.appendUser(buffer, e.User)
+		}
+	}
+	return buffer
+}
+
+// appendFields appends e without its User.
+func appendFields(buffer []byte, e *Entry) []byte {
 	buffer = append(buffer, byte(e.Kind))
 	switch e.Kind {
 	case KindNoop, KindDigest:
@@ -81,6 +94,9 @@ func (d *Decoder) readEntry(reader *wire.Reader, version byte, e *Entry) {
 		write.ExpiresAt = reader.Int()
 	}
 	e.Writes = slices.Clip(d.writes[start:])
+	if version > stepsFormatVersion {
+		e.User = d.readUser(reader)
+	}
 }
 
 func appendProof(buffer []byte, proof *Proof) []byte {
@@ -100,7 +116,7 @@ func readProof(reader *wire.Reader) *Proof {
 
 // EstimateSize returns an upper bound on the entry's encoded size, excluding a Catalog.
 func (e *Entry) EstimateSize() int {
-	size := 66 + 10*(len(e.Results)+len(e.Dependencies)+len(e.WeakRules))
+	size := 70 + len(e.User) + 10*(len(e.Results)+len(e.Dependencies)+len(e.WeakRules))
 	if e.NeedsDecision {
 		size += 11
 	}

@@ -35,10 +35,14 @@ type Write struct {
 	Table  api.TableID
 	Delete bool
 	Key    []byte
-	Value  []byte
+	// Value and ExpiresAt are empty in a client's delete. In an expiry they are those of the deleted row.
+	Value []byte
 	// ExpiresAt is in Unix milliseconds; 0 means never. The key is readable until a later entry deletes it.
 	ExpiresAt int64
 }
+
+// IsExpiry reports whether the leader deleted the row because its TTL had ended.
+func (w *Write) IsExpiry() bool { return w.Delete && w.ExpiresAt != 0 }
 
 // Catalog is the part of the control state that affects apply.
 type Catalog struct {
@@ -77,7 +81,9 @@ type Entry struct {
 	// from a frame of version 1 has no fingerprint, and its ID does not depend on the user.
 	ID          api.RequestID
 	Fingerprint uint64
-	// The next two fields belong to KindWrite and KindMerged. Writes has at most one element per key.
+	// The next three fields belong to KindWrite and its copies. User is as in api.Request. Writes has at most one
+	// element per key.
+	User    string
 	Writes  []Write
 	Results []int64
 	// Dependencies lists the indexes of the entries and abort records that a KindWrite, KindConflict or KindCancel
@@ -97,7 +103,7 @@ type Entry struct {
 func NewCopy(kind Kind, original *Entry, version api.Position) Entry {
 	return Entry{
 		Kind: kind, Version: version, ID: original.ID, Fingerprint: original.Fingerprint, Origin: original.Origin,
-		Writes: original.Writes, Results: original.Results,
+		User: original.User, Writes: original.Writes, Results: original.Results,
 	}
 }
 

@@ -16,7 +16,8 @@ import (
 //
 // size counts the whole frame. The checksum covers everything after it. Only the entries are compressed.
 // Frames of version 1, which release 0.1 wrote, lack the suspended indexes and some fields of entries.
-// Those of version 2, from release 0.2, lack the decided indexes, and have a scope's steps in place of NeedsDecision.
+// Those of version 2, from release 0.2, lack the decided indexes and the users, and have a scope's steps in place of
+// NeedsDecision.
 const (
 	firstFormatVersion = 1
 	stepsFormatVersion = 2
@@ -51,9 +52,7 @@ func EncodeFrame(header Header, entries []*Entry, compression Compression) Frame
 	data = wire.AppendList(wire.AppendInt(data, header.UnixMillis), header.Aborted)
 	data = wire.AppendList(wire.AppendList(data, header.Suspended), header.Decided)
 	headerSize := len(data)
-	for _, logEntry := range entries {
-		data = appendEntry(data, logEntry)
-	}
+	data = appendEntries(data, entries)
 	if compression != CompressionNone && len(data)-headerSize >= minCompressedBytes {
 		data[prefixBytes+1] = byte(compression)
 		data = slices.Clone(compression.appendCompressed(data[:headerSize:headerSize], data[headerSize:]))
@@ -135,6 +134,9 @@ type Decoder struct {
 	entries []Entry
 	writes  []Write
 	results []int64
+	users   frameUsers
+	// internedUsers maps each name to itself.
+	internedUsers map[string]string
 }
 
 // Decode returns the frame's entries, which are valid until the next call.
@@ -155,7 +157,7 @@ func (d *Decoder) Decode(frame *Frame) ([]Entry, error) {
 	count := int(frame.LastIndex-frame.FirstIndex) + 1
 	reader, version := wire.NewReader(body), frame.Data[prefixBytes]
 	d.entries, d.writes = slices.Grow(d.entries[:0], count)[:count], d.writes[:0]
-	d.results = d.results[:0]
+	d.results, d.users = d.results[:0], d.users[:0]
 	for i := range d.entries {
 		d.readEntry(reader, version, &d.entries[i])
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/hex"
+	"fmt"
 	"hash/crc32"
 	"math"
 	"slices"
@@ -27,12 +28,12 @@ var (
 	sampleEntries = []*Entry{
 		{Kind: KindNoop},
 		{Kind: KindWrite, ID: api.RequestID{1}, Writes: sampleWrites, Results: []int64{math.MinInt64, 41}, Dependencies: []uint64{1040}, WeakRules: []uint64{math.MaxUint64}},
-		{Kind: KindMerged, ID: api.RequestID{2}, Writes: sampleWrites[1:], Version: api.Position{Epoch: 2, Index: 990}},
+		{Kind: KindMerged, User: "booking", ID: api.RequestID{2}, Writes: sampleWrites[1:], Version: api.Position{Epoch: 2, Index: 990}},
 		{Kind: KindCatalog, Catalog: &Catalog{NextTable: 4, Live: []api.TableID{1, 3}, Fenced: []api.TableID{3}}},
 		{Kind: KindDigest},
 		{
 			Kind: KindWrite, ID: api.RequestID{3}, Fingerprint: math.MaxUint64, Origin: math.MaxUint32,
-			Writes: sampleWrites[1:], NeedsDecision: true, Proof: &Proof{Nodes: 0b101, Count: 1},
+			User: "booking", Writes: sampleWrites[1:], NeedsDecision: true, Proof: &Proof{Nodes: 0b101, Count: 1},
 		},
 		{
 			Kind: KindConflict, ID: api.RequestID{4}, Fingerprint: 5, IsLaterConflict: true, Dependencies: []uint64{1043},
@@ -75,6 +76,26 @@ func TestWriteOfVersion2NeedsNoDecision(t *testing.T) {
 	require.Equal(t, []Entry{{Kind: KindWrite, Fingerprint: 9, Writes: sampleWrites[1:]}}, entries)
 }
 
+func TestFrameHoldsEachUserNameOnce(t *testing.T) {
+	const entryCount, nameBytes = 600, 8
+	var decoder Decoder
+	for _, userCount := range []int{1, 127, 300, 2} {
+		var named, anonymous []*Entry
+		for i := range entryCount {
+			named = append(named, &Entry{Kind: KindWrite, User: fmt.Sprintf("user%04d", i%userCount), Writes: sampleWrites[1:]})
+			anonymous = append(anonymous, &Entry{Kind: KindWrite, Writes: sampleWrites[1:]})
+		}
+		frame := EncodeFrame(sampleHeader, named, CompressionNone)
+		entries, err := decoder.Decode(&frame)
+		require.NoError(t, err)
+		require.Equal(t, named, getPointers(entries))
+		if userCount < 128 {
+			baseBytes := len(EncodeFrame(sampleHeader, anonymous, CompressionNone).Data)
+			require.Len(t, frame.Data, baseBytes+userCount*(1+nameBytes))
+		}
+	}
+}
+
 func getPointers(entries []Entry) (pointers []*Entry) {
 	for i := range entries {
 		pointers = append(pointers, &entries[i])
@@ -84,7 +105,7 @@ func getPointers(entries []Entry) (pointers []*Entry) {
 
 func TestEstimateSizeIsAnUpperBound(t *testing.T) {
 	for _, logEntry := range sampleEntries {
-		require.GreaterOrEqual(t, logEntry.EstimateSize(), len(appendEntry(nil, logEntry)))
+		require.GreaterOrEqual(t, logEntry.EstimateSize(), len(appendEntries(nil, []*Entry{logEntry})))
 	}
 }
 

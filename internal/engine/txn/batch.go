@@ -76,6 +76,8 @@ type prefetchedRequest struct {
 	// pending is the entry of a write. Its Writes are final if isStatic is set, and otherwise once it is evaluated.
 	pending  *pendingWrite
 	isStatic bool
+	// isExpiry says that the request is the Expirer's, which logs the value that it deletes.
+	isExpiry bool
 	checks   catalogChecks
 	// requiredAllowance is positive for a read that is to be deferred.
 	requiredAllowance int
@@ -264,6 +266,9 @@ func (r *prefetchedRequest) countUnreadKeys() (count int) {
 func (r *prefetchedRequest) describeRead(offset int) (name []byte, options storedvalue.ReadOptions) {
 	if r.Kind == api.KindGet {
 		return r.Key, forward.NewReadOptions(r.Request)
+	}
+	if r.isExpiry {
+		return r.Operations[offset].Key, storedvalue.ReadOptions{}
 	}
 	return r.Operations[offset].Key, storedvalue.ReadOptions{VersionOnly: !r.keys[offset].isCounter, CounterOnly: true}
 }

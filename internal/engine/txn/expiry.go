@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/storedvalue"
 	"github.com/tervola/quorate/internal/engine/commit"
 	"github.com/tervola/quorate/internal/engine/monitor"
 	"github.com/tervola/quorate/internal/host"
@@ -17,6 +18,8 @@ const (
 	// expiryRescanInterval follows a scan that reached its limit, and leaves the sequencer to clients.
 	expiryRescanInterval = 2 * time.Millisecond
 	expiryScanLimit      = 2000
+	// expiryScanBytes ends a scan early, because each delete carries its row's value.
+	expiryScanBytes = 2 << 20
 	// A scan from the start of the index passes every recently deleted key. The next one follows after
 	// restartIntervalFactor times its duration, and at most maxRestartInterval.
 	restartIntervalFactor = 100
@@ -57,6 +60,8 @@ type expiryScan struct {
 	// The Tag of each request is its table's ID.
 	requests []api.Request
 	cursors  map[api.TableID][]byte
+	// valueBytes is the decompressed size of the values that requests delete.
+	valueBytes int
 	// batch is nil until the store has been read.
 	batch *Batch
 }
@@ -159,6 +164,9 @@ func (e *Expirer) startScan(now host.Time, unixMillis int64) {
 			s.host.CountEvent("keys_expired")
 		}
 		scan.batch = s.OpenBatch(scan.requests, nil)
+		for i := range scan.batch.requests {
+			scan.batch.requests[i].isExpiry = true
+		}
 		s.Prefetch(scan.batch, false)
 	})
 }
@@ -176,7 +184,7 @@ func (e *Expirer) finishScan(now host.Time) {
 			continue
 		}
 		e.deleteIfExpired(request, scan.unixMillis)
-		if len(scan.requests) == expiryScanLimit {
+		if scan.isFull() {
 			e.scanAt = now + expiryRescanInterval
 		}
 	}
@@ -199,15 +207,21 @@ func (e *Expirer) deleteIfExpired(r *prefetchedRequest, unixMillis int64) {
 		return
 	}
 	pending := r.pending
+	write := &pending.entry.Writes[0]
+	write.Value, write.ExpiresAt = key.value.Data, key.value.ExpiresAt
 	s.predecessors = s.overlay.appendPredecessors(s.predecessors, pending)
 	s.logWrite(pending, e.scope)
 }
 
+func (s *expiryScan) isFull() bool {
+	return len(s.requests) >= expiryScanLimit || s.valueBytes >= expiryScanBytes
+}
+
 // readTables runs outside the state machine.
 func (s *expiryScan) readTables(store storage.Store, tables []*table) error {
-	for i := 0; i < len(tables) && len(s.requests) < expiryScanLimit; i++ {
+	for i := 0; i < len(tables) && !s.isFull(); i++ {
 		id, name := tables[i].ID, []byte(tables[i].Name)
-		keys, next, err := store.ScanExpired(id, s.cursors[id], s.unixMillis, expiryScanLimit-len(s.requests))
+		keys, next, err := s.listKeys(store, id)
 		if err != nil {
 			return err
 		}
@@ -221,4 +235,23 @@ func (s *expiryScan) readTables(store storage.Store, tables []*table) error {
 		}
 	}
 	return nil
+}
+
+// listKeys returns the expired keys of table id that fit the scan, and the cursor that follows them.
+func (s *expiryScan) listKeys(store storage.Store, id api.TableID) (keys []storage.ExpiredKey, next []byte, err error) {
+	keys, next, err = store.ScanExpired(id, s.cursors[id], s.unixMillis, expiryScanLimit-len(s.requests))
+	if err != nil {
+		return nil, nil, err
+	}
+	for i, key := range keys {
+		if s.valueBytes >= expiryScanBytes {
+			return store.ScanExpired(id, s.cursors[id], s.unixMillis, i)
+		}
+		value, err := store.Get(id, key.Key, storedvalue.ReadOptions{MaxValueBytes: 1})
+		if err != nil {
+			return nil, nil, err
+		}
+		s.valueBytes += value.OmittedBytes + len(value.Data)
+	}
+	return keys, next, nil
 }

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -76,4 +77,42 @@ func TestExpiryJudgesTheCurrentRow(t *testing.T) {
 		require.Nil(t, f.write(test.unapplied).Error)
 		require.Equal(t, test.expectedDeleteCount, f.runExpirer(NewExpirer(f.sequencer), 2*time.Second), name)
 	}
+}
+
+func TestExpiryCarriesTheLastValue(t *testing.T) {
+	f := newFixture(t)
+	f.writeExpiringKey("counter", 1)
+	expiresAt := f.entries[len(f.entries)-1].Writes[0].ExpiresAt
+	f.applyAll()
+	add := newOperation(api.OpAdd, "counter", "")
+	add.Delta = 41
+	require.Nil(t, f.write(add).Error)
+	require.Equal(t, 1, f.runExpirer(NewExpirer(f.sequencer), 2*time.Second))
+	write := &f.entries[len(f.entries)-1].Writes[0]
+	require.True(t, write.IsExpiry())
+	require.Equal(t, "42", string(write.Value))
+	require.Equal(t, expiresAt, write.ExpiresAt)
+}
+
+func TestExpiryScanIsBoundedInBytes(t *testing.T) {
+	const keyCount, keysPerScan = 9, 4
+	f := newFixture(t)
+	f.sequencer.overlayBytes.Limit = 64 << 20
+	value := strings.Repeat("v", expiryScanBytes/keysPerScan)
+	for index := range keyCount {
+		operation := newOperation(api.OpPut, fmt.Sprint(index), value)
+		operation.TTLSeconds = 1
+		f.sequencer.UnixMillis = f.host.WallTime().UnixMilli()
+		require.Nil(t, f.write(operation).Error)
+	}
+	f.applyAll()
+	expirer, deleteCount := NewExpirer(f.sequencer), 0
+	expirer.restartAt = f.host.Time + maxRestartInterval
+	for range 1500 {
+		count := f.runExpirer(expirer, time.Millisecond)
+		require.LessOrEqual(t, count, keysPerScan)
+		deleteCount += count
+	}
+	require.Equal(t, keyCount, deleteCount)
+	require.Equal(t, value, string(f.entries[len(f.entries)-1].Writes[0].Value))
 }

@@ -21,6 +21,7 @@ func (r *prefetchedRequest) planWrites() {
 	pending := newPendingWrite(len(r.Operations))
 	pending.entry.Kind, pending.entry.ID = logentry.KindWrite, r.key
 	pending.entry.Fingerprint, pending.entry.Origin = r.Fingerprint, r.Origin
+	pending.entry.User = r.User
 	pending.idLink.hash = r.keyHash
 	r.pending, r.isStatic = pending, true
 	for i := range r.Operations {

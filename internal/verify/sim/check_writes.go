@@ -86,7 +86,12 @@ func (o *serialOrder) mayHaveCommitted(write *loggedWrite) bool {
 func (o *serialOrder) replayExpiry(write *loggedWrite) {
 	for i := range write.entry.Writes {
 		key := o.getWrittenKey(&write.entry.Writes[i])
-		if current := o.model.getState(key, write.rank); current.expiresAfter == 0 || current.expiresAfter > write.loggedAt {
+		current := o.model.getState(key, write.rank)
+		if deleted := &write.entry.Writes[i]; !deleted.IsExpiry() || string(deleted.Value) != current.value {
+			o.fail(CheckerSerializability, "entry %v expires %v with the value %.40q and the expiry time %d, but its state is %v",
+				write.version, key, deleted.Value, deleted.ExpiresAt, current.row)
+		}
+		if current.expiresAfter == 0 || current.expiresAfter > write.loggedAt {
 			o.fail(CheckerSerializability, "entry %v expires %v at %v, but its state %v may expire only after %v (0 = never)",
 				write.version, key, write.loggedAt, current.row, current.expiresAfter)
 		}
@@ -99,6 +104,9 @@ func (o *serialOrder) replayTransaction(write *loggedWrite) {
 	if origin == nil {
 		o.fail(CheckerNoEffect, "the write at %v took effect, but its attempts were %v", write.version, o.attempts[id])
 		return
+	}
+	if write.entry.User != origin.Request.User {
+		o.fail(CheckerSerializability, "%v is logged at %v with the user %q", origin, write.version, write.entry.User)
 	}
 	o.checkIDIsUnused(write, origin)
 	o.effectiveByKey[id.key] = append(o.effectiveByKey[id.key], write)
