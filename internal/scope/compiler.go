@@ -13,7 +13,9 @@ import (
 // compiler turns rule syntax into terms. It keeps the first error and continues.
 type compiler struct {
 	topology Topology
-	err      error
+	// isPGD says that the text names a commit kind.
+	isPGD bool
+	err   error
 }
 
 func (c *compiler) fail(position lexer.Position, format string, arguments ...any) {
@@ -36,15 +38,18 @@ func (t Topology) findOrigin() (leader, group api.NodeSet) {
 	return leader, group
 }
 
-func (c *compiler) compileRule(syntax *ruleSyntax) Rule {
-	if syntax.Async {
-		leader, _ := c.topology.findOrigin()
-		return Rule{Text: "ASYNC", Async: true, Terms: []Term{{Nodes: leader, Count: 1}}}
-	}
+func (c *compiler) compileRule(syntax []*termSyntax) Rule {
 	var rule Rule
 	var texts []string
-	for i := range syntax.Terms {
-		text, terms := c.compileTerm(&syntax.Terms[i])
+	for _, term := range syntax {
+		if term.Async {
+			if len(syntax) > 1 {
+				c.fail(term.Pos, "ASYNC cannot be joined with another term by AND")
+			}
+			leader, _ := c.topology.findOrigin()
+			return Rule{Text: "ASYNC", Async: true, Terms: []Term{{Nodes: leader, Count: 1}}}
+		}
+		text, terms := c.compileTerm(term)
 		texts, rule.Terms = append(texts, text), append(rule.Terms, terms...)
 	}
 	rule.Text = strings.Join(texts, " AND ")
@@ -69,14 +74,19 @@ func (c *compiler) compileTerm(syntax *termSyntax) (text string, terms []Term) {
 		text += "NOT "
 	}
 	targetText, targets := c.compileTarget(&syntax.Target)
-	if text += targetText; syntax.Visible {
+	if syntax.Target.WithLeader {
+		c.fail(syntax.Pos, "WITH LEADER is not supported, because no rule can require the leader's disk: write CLUSTER")
+	}
+	text += targetText
+	isVisible := c.compileOptions(syntax.Options)
+	if isVisible {
 		text += " ON visible"
 	}
 	for _, nodes := range targets {
 		if syntax.Not {
 			nodes = c.topology.GetNodes() &^ nodes
 		}
-		term := Term{nodes, max(getCount(nodes), 1), syntax.Visible}
+		term := Term{nodes, max(getCount(nodes), 1), isVisible}
 		if term.Count > nodes.Count() {
 			c.fail(syntax.Pos, "%s can never be met: it needs %d of %d data nodes", text, term.Count, nodes.Count())
 		}
@@ -89,7 +99,7 @@ func (c *compiler) compileTerm(syntax *termSyntax) (text string, terms []Term) {
 func (c *compiler) compileTarget(syntax *targetSyntax) (text string, targets []api.NodeSet) {
 	groups := c.topology.Groups
 	switch {
-	case syntax.Origin:
+	case syntax.Origin || syntax.SpacedOrigin:
 		_, origin := c.topology.findOrigin()
 		return "ORIGIN_GROUP", []api.NodeSet{origin}
 	case syntax.Pooled != nil:
@@ -126,7 +136,7 @@ func (t Topology) findGroups(name string) (matches []Group) {
 func (c *compiler) resolveGroups(list *groupList) (text string, groups []Group) {
 	var names []string
 	for _, syntax := range list.Groups {
-		matches := c.topology.findGroups(syntax.Name.Value)
+		matches := c.topology.findGroups(removeQuotes(syntax.Name.Value))
 		switch {
 		case len(matches) == 0:
 			c.fail(syntax.Name.Pos, "unknown group %q", syntax.Name.Value)

@@ -3,6 +3,7 @@ package scope
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 
 	"github.com/alecthomas/participle/v2"
@@ -14,45 +15,55 @@ import (
 // MaxTextBytes bounds the text of a scope or a rule.
 const MaxTextBytes = api.MaxScopeBytes
 
+// scopeSyntax is a flat list, because the precedence of AND depends on the terms: see pgd.go.
 type scopeSyntax struct {
-	First     ruleSyntax       `parser:"@@"`
-	Fallbacks []fallbackSyntax `parser:"@@*"`
-	Abort     *timerSyntax     `parser:"('ABORT' 'ON' @@)?"`
-	Lag       *lagSyntax       `parser:"('LAG' 'CONTROL' @@)?"`
+	First   *termSyntax     `parser:"@@"`
+	Clauses []*clauseSyntax `parser:"@@*"`
 }
 
-type fallbackSyntax struct {
-	Timer timerSyntax `parser:"'DEGRADE' 'ON' @@"`
-	Rule  ruleSyntax  `parser:"'TO' @@"`
+type clauseSyntax struct {
+	Pos      lexer.Position
+	And      *termSyntax    `parser:"'AND' @@"`
+	Degrade  *parameterList `parser:"| 'DEGRADE' 'ON' @@"`
+	Fallback *termSyntax    `parser:"'TO' @@"`
+	Abort    *parameterList `parser:"| 'ABORT' 'ON' @@"`
+	Lag      *parameterList `parser:"| 'LAG' 'CONTROL' @@"`
 }
 
-type timerSyntax struct {
-	Timeout lexer.Token `parser:"'(' 'timeout' '=' @Number ')'"`
+type parameterList struct {
+	Pos        lexer.Position
+	Parameters []*parameterSyntax `parser:"'(' @@ (',' @@)* ')'"`
 }
 
-type lagSyntax struct {
-	MaxLagTime     lexer.Token `parser:"'(' 'max_lag_time' '=' @Number ','"`
-	MaxCommitDelay lexer.Token `parser:"'max_commit_delay' '=' @Number ')'"`
-}
-
-type ruleSyntax struct {
-	Pos   lexer.Position
-	Async bool         `parser:"@'ASYNC'"`
-	Terms []termSyntax `parser:"| @@ ('AND' @@)*"`
+type parameterSyntax struct {
+	Name  lexer.Token `parser:"@Name '='"`
+	Value lexer.Token `parser:"@(Number | Name | String)"`
+	Unit  string      `parser:"@Name?"`
 }
 
 type termSyntax struct {
 	Pos      lexer.Position
-	All      bool         `parser:"( @'ALL'"`
-	Majority bool         `parser:"| @'MAJORITY'"`
-	Any      lexer.Token  `parser:"| 'ANY' @Number )"`
-	Not      bool         `parser:"@'NOT'?"`
-	Target   targetSyntax `parser:"@@"`
-	Visible  bool         `parser:"('ON' ('durable' | @'visible'))?"`
+	Async    bool          `parser:"@'ASYNC' | @'ASYNCHRONOUS' 'COMMIT' |"`
+	All      bool          `parser:"( @'ALL'"`
+	Majority bool          `parser:"| @'MAJORITY'"`
+	Any      lexer.Token   `parser:"| 'ANY' @Number )"`
+	Not      bool          `parser:"@'NOT'?"`
+	Target   targetSyntax  `parser:"@@"`
+	Options  []*termOption `parser:"@@*"`
+}
+
+// termOption is a level or a commit kind.
+type termOption struct {
+	Pos        lexer.Position
+	Level      lexer.Token    `parser:"'ON' @Name"`
+	Kind       string         `parser:"| @('SYNCHRONOUS_COMMIT' | 'CAMO' | ('SYNCHRONOUS' | 'GROUP' | 'QUORUM') 'COMMIT')"`
+	Parameters *parameterList `parser:"@@?"`
 }
 
 type targetSyntax struct {
-	Origin       bool       `parser:"@'ORIGIN_GROUP' | 'CLUSTER'"`
+	Origin       bool       `parser:"@'ORIGIN_GROUP'"`
+	SpacedOrigin bool       `parser:"| @'ORIGIN' 'GROUP'"`
+	WithLeader   bool       `parser:"| 'CLUSTER' (@'WITH' 'LEADER')?"`
 	Pooled       *groupList `parser:"| @@"`
 	ForEach      bool       `parser:"| @'FOR' 'EACH' 'GROUP'"`
 	ForEachGroup *groupList `parser:"('IN' 'CLUSTER' | @@)"`
@@ -63,7 +74,7 @@ type groupList struct {
 }
 
 type groupSyntax struct {
-	Name lexer.Token `parser:"@(Name | Number)"`
+	Name lexer.Token `parser:"@(Name | Number | String)"`
 }
 
 var (
@@ -71,6 +82,7 @@ var (
 		participle.Lexer(lexer.MustSimple([]lexer.SimpleRule{
 			{Name: "Name", Pattern: `[A-Za-z_][\w.-]*`},
 			{Name: "Number", Pattern: `-?[0-9][\w.µ-]*`},
+			{Name: "String", Pattern: `'[^']*'|"[^"]*"`},
 			{Name: "Punctuation", Pattern: `[(),=]`},
 			{Name: "whitespace", Pattern: `[\s\x{feff}]+`},
 		})),
@@ -78,7 +90,6 @@ var (
 		participle.UseLookahead(0),
 	}
 	scopeParser = participle.MustBuild[scopeSyntax](parserOptions...)
-	ruleParser  = participle.MustBuild[ruleSyntax](parserOptions...)
 )
 
 // checkTextSize also applies to canonical text, which is stored and must compile again.
@@ -89,34 +100,40 @@ func checkTextSize(text string) error {
 	return nil
 }
 
-// syntaxNames replaces the names of syntax types in the parser's messages.
-var syntaxNames = strings.NewReplacer(
-	"RuleSyntax", "ALL, MAJORITY, ANY or ASYNC",
-	"TermSyntax", "ALL, MAJORITY or ANY",
-	"TargetSyntax (\"ON\" (\"durable\" | \"visible\"))?", "CLUSTER, ORIGIN_GROUP, FOR EACH GROUP or (group, ...)",
-	"TimerSyntax \"TO\" RuleSyntax", "(timeout=duration)",
-	"TimerSyntax", "(timeout=duration)",
-	"LagSyntax", "(max_lag_time=duration, max_commit_delay=duration)",
-	"GroupSyntax (\",\" GroupSyntax)* \")\"", "a group name",
-	"GroupSyntax", "a group name",
-	"GroupList", "(group, ...)",
-	`token "<EOF>"`, "end of text",
-	"lexer: ", "",
+// expectationPattern matches the end of a parser's message, from its first name of a syntax type.
+var expectationPattern = regexp.MustCompile(`(\(expected (?:"[^"]*" )*)([A-Z]\w+).*$`)
+
+// syntaxNames describes the syntax types in the parser's messages.
+var syntaxNames = map[string]string{
+	"TermSyntax":      "ALL, MAJORITY, ANY or ASYNC",
+	"TargetSyntax":    "CLUSTER, ORIGIN_GROUP, FOR EACH GROUP or (group, ...)",
+	"ParameterList":   "parameters, such as (timeout=20ms)",
+	"ParameterSyntax": "name=value",
+	"GroupSyntax":     "a group name",
+	"GroupList":       "(group, ...)",
+}
+
+var tokenNames = strings.NewReplacer(
+	`token "<EOF>"`, "end of text", "lexer: ", "", "(<number> | <name> | <string>) <name>?", "a value", "<name>", "durable or visible",
 )
 
-func parseText[T any](parser *participle.Parser[T], text string) (*T, error) {
+func parseText(text string) (*scopeSyntax, error) {
 	if err := checkTextSize(text); err != nil {
 		return nil, err
 	}
-	syntax, err := parser.ParseString("", text)
-	if parseErr, ok := errors.AsType[participle.Error](err); ok {
-		message := parseErr.Message()
-		if parseErr.Position().Offset == 0 {
-			message += " (expected RuleSyntax)"
-		}
-		return nil, newColumnError(parseErr.Position(), "%s", syntaxNames.Replace(message))
+	syntax, err := scopeParser.ParseString("", text)
+	parseErr, isParseErr := errors.AsType[participle.Error](err)
+	if !isParseErr {
+		return syntax, err
 	}
-	return syntax, err
+	message := parseErr.Message()
+	if parseErr.Position().Offset == 0 {
+		message += " (expected TermSyntax)"
+	}
+	if match := expectationPattern.FindStringSubmatch(message); match != nil {
+		message = strings.TrimSuffix(message, match[0]) + match[1] + syntaxNames[match[2]] + ")"
+	}
+	return nil, newColumnError(parseErr.Position(), "%s", tokenNames.Replace(message))
 }
 
 func newColumnError(position lexer.Position, format string, arguments ...any) error {

@@ -9,7 +9,7 @@ import (
 
 // UsesOriginGroup reports whether the text of a scope or rule may name the leader's group.
 func UsesOriginGroup(text string) bool {
-	return strings.Contains(strings.ToUpper(text), "ORIGIN_GROUP")
+	return strings.Contains(strings.ToUpper(text), "ORIGIN")
 }
 
 // GetFloor returns the rule of the last step.

@@ -6,8 +6,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/alecthomas/participle/v2/lexer"
-
 	"github.com/tervola/quorate/internal/api"
 )
 
@@ -91,52 +89,69 @@ func Validate(text string, topology Topology) error {
 
 // CompileRule compiles a single rule.
 func CompileRule(text string, topology Topology) (Rule, error) {
-	syntax, err := parseText(ruleParser, text)
+	syntax, err := parseText(text)
 	if err != nil {
 		return Rule{}, err
 	}
-	c := compiler{topology: topology}
-	rule := c.compileRule(syntax)
+	terms := []*termSyntax{syntax.First}
+	for _, clause := range syntax.Clauses {
+		if clause.And == nil {
+			return Rule{}, newColumnError(clause.Pos, "a rule has no DEGRADE ON, ABORT ON or LAG CONTROL clause")
+		}
+		terms = append(terms, clause.And)
+	}
+	c := compiler{topology: topology, isPGD: syntax.hasKind()}
+	rule := c.compileRule(terms)
 	return rule, cmp.Or(c.err, checkTextSize(rule.Text))
 }
 
 func compileScope(text string, topology Topology, rejectsImpliedSteps bool) (*Scope, error) {
-	syntax, err := parseText(scopeParser, text)
+	syntax, err := parseText(text)
 	if err != nil {
 		return nil, err
 	}
-	if len(syntax.Fallbacks) >= MaxSteps {
-		return nil, newColumnError(syntax.Fallbacks[MaxSteps-1].Rule.Pos, "a scope has at most %d steps", MaxSteps)
+	c := compiler{topology: topology, isPGD: syntax.hasKind()}
+	var planned plan
+	if c.isPGD {
+		planned = c.planChains(syntax)
+	} else {
+		planned = c.planSteps(syntax)
+		c.checkLagControlAmbiguity(syntax)
 	}
-	c := compiler{topology: topology}
-	scope := &Scope{Steps: []Step{{c.compileRule(&syntax.First), DefaultAbortTimeout}}}
-	parts := []string{scope.Steps[0].Rule.Text}
-	for i, fallback := range syntax.Fallbacks {
-		scope.Steps[i].Timeout = c.parseDuration(fallback.Timer.Timeout)
-		rule := c.compileRule(&fallback.Rule)
+	if len(planned.steps) > MaxSteps {
+		return nil, newColumnError(planned.steps[MaxSteps].terms[0].Pos, "a scope has at most %d steps", MaxSteps)
+	}
+	scope := &Scope{Lag: planned.lag}
+	for _, step := range planned.steps {
+		rule := c.compileRule(step.terms)
 		for _, earlier := range scope.Steps {
 			if rejectsImpliedSteps && c.err == nil && rule.Implies(earlier.Rule) && rule.selectVisible().Implies(earlier.Rule.selectVisible()) {
-				c.fail(fallback.Rule.Pos, "step %s implies the earlier step %s, so it is no fallback", rule.Text, earlier.Rule.Text)
+				c.fail(step.terms[0].Pos, "step %s implies the earlier step %s, so it is no fallback", rule.Text, earlier.Rule.Text)
 			}
 		}
-		parts = append(parts, "DEGRADE ON (timeout="+scope.Steps[i].Timeout.String()+") TO", rule.Text)
-		scope.Steps = append(scope.Steps, Step{rule, DefaultAbortTimeout})
+		scope.Steps = append(scope.Steps, Step{rule, step.timeout})
 	}
-	if syntax.Abort != nil {
-		if timeout := c.parseDuration(syntax.Abort.Timeout); timeout != DefaultAbortTimeout {
-			scope.Steps[len(scope.Steps)-1].Timeout = timeout
-			parts = append(parts, "ABORT ON (timeout="+timeout.String()+")")
-		}
-	}
-	if syntax.Lag != nil {
-		scope.Lag = &LagControl{c.parseDuration(syntax.Lag.MaxLagTime), c.parseDuration(syntax.Lag.MaxCommitDelay)}
-		parts = append(parts, "LAG CONTROL (max_lag_time="+scope.Lag.MaxLagTime.String()+", max_commit_delay="+scope.Lag.MaxCommitDelay.String()+")")
-	}
-	scope.Text = strings.Join(parts, " ")
+	scope.Text = scope.formatText()
 	if err := cmp.Or(c.err, checkTextSize(scope.Text)); err != nil {
 		return nil, err
 	}
 	return scope, nil
+}
+
+func (s *Scope) formatText() string {
+	var parts []string
+	for i, step := range s.Steps {
+		parts = append(parts, step.Rule.Text)
+		if i < len(s.Steps)-1 {
+			parts = append(parts, "DEGRADE ON (timeout="+step.Timeout.String()+") TO")
+		} else if step.Timeout != DefaultAbortTimeout {
+			parts = append(parts, "ABORT ON (timeout="+step.Timeout.String()+")")
+		}
+	}
+	if s.Lag != nil {
+		parts = append(parts, "LAG CONTROL (max_lag_time="+s.Lag.MaxLagTime.String()+", max_commit_delay="+s.Lag.MaxCommitDelay.String()+")")
+	}
+	return strings.Join(parts, " ")
 }
 
 func (r Rule) selectVisible() (visible Rule) {
@@ -146,12 +161,4 @@ func (r Rule) selectVisible() (visible Rule) {
 		}
 	}
 	return visible
-}
-
-func (c *compiler) parseDuration(token lexer.Token) time.Duration {
-	duration, err := time.ParseDuration(strings.ToLower(token.Value))
-	if err != nil || duration <= 0 || duration > MaxDuration {
-		c.fail(token.Pos, "invalid duration %q: expected a positive value with a unit, such as 20ms, of at most %v", token.Value, MaxDuration)
-	}
-	return duration
 }

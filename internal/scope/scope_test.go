@@ -1,6 +1,7 @@
 package scope
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -43,7 +44,7 @@ var invalidScopes = []struct{ text, expectedError string }{
 	{"ALL CLUSTER ALL", "column 13: "},
 	{"ALL ()", "column 6: "},
 	{"ALL CLUSTER ON received", "column 16: "},
-	{"ASYNC AND ALL CLUSTER", "column 7: "},
+	{"ASYNC AND ALL CLUSTER", "column 1: ASYNC cannot be joined"},
 	{"ALL (a, x)", `column 9: unknown group "x"`},
 	{"ANY 0 CLUSTER", "column 5: invalid count"},
 	{"ANY -1 CLUSTER", "column 5: invalid count"},
@@ -128,13 +129,19 @@ func FuzzCompile(f *testing.F) {
 	for _, test := range validRules {
 		f.Add(test.text + " DEGRADE ON (timeout=1.5ms) TO ASYNC LAG CONTROL (max_lag_time=1m, max_commit_delay=5us)")
 	}
-	for _, test := range invalidScopes {
+	for _, test := range slices.Concat(invalidScopes, invalidPGDScopes) {
+		f.Add(test.text)
+	}
+	for _, test := range validPGDScopes {
 		f.Add(test.text)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
 		compiled, err := Compile(text, testTopology)
 		if err != nil {
 			require.Regexp(t, `^(column [1-9]\d*: |text of )`, err.Error())
+			if !strings.Contains(text, "expected") {
+				require.NotRegexp(t, `\(expected (\)|.*(Syntax|List|Option)\b)`, err.Error())
+			}
 			return
 		}
 		recompiled, err := Compile(compiled.Text, testTopology)
