@@ -21,12 +21,14 @@ const (
 	awaitLane  = "await "
 	cancelLane = "cancel"
 	probeLane  = "probe"
+	// snapshotLane keeps reads from waiting for a log entry.
+	snapshotLane = "snapshot"
 	// exclusiveLane selects a connection that no other call uses meanwhile.
 	exclusiveLane = ""
 	// overflowLane is shared by the lanes beyond maxLaneCount.
 	overflowLane       = "overflow"
 	maxLaneCount       = 16
-	maxIdleConnections = 2
+	maxIdleConnections = 4
 )
 
 var errClosed = errors.New("the client is closed")

@@ -16,6 +16,8 @@ type ReadOptions struct {
 	MaxStaleness time.Duration
 	// After accepts any state that includes the write at this position.
 	After Position
+	// At selects the state of the Snapshot with this ID.
+	At string
 }
 
 // Row is a key with its value and version.
@@ -64,6 +66,7 @@ func newReadCommand(options ReadOptions, arguments ...string) *command {
 	}
 	command.appendMilliseconds("STALE", options.MaxStaleness)
 	command.appendPosition("AFTER", options.After)
+	command.appendOption("AT", options.At)
 	return command
 }
 
@@ -96,7 +99,7 @@ func (c *Client) GetRange(ctx context.Context, query RangeQuery) (Page, error) {
 	})
 }
 
-// ScanPages yields every page of query, and ends after an error. Each page is a separate read.
+// ScanPages yields every page of query, and ends after an error. The pages show one state only if query.At is set.
 func (c *Client) ScanPages(ctx context.Context, query RangeQuery) iter.Seq2[Page, error] {
 	return func(yield func(Page, error) bool) {
 		for rest := query; ; {

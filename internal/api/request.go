@@ -88,6 +88,7 @@ const (
 	KindPosition                        // Response.Version is a recent position.
 	KindStateVersion                    // Response.Value is the Version of the leader's control state, in decimal.
 	KindRetire                          // Ends Route. Response.Version is a recent position.
+	KindSnapshot                        // Snapshot. Response.GetSnapshotID is the result.
 	// KindCount is the number of kinds.
 	KindCount
 )
@@ -100,6 +101,7 @@ const (
 	Linearizable Consistency = iota
 	Stale                    // MaxStaleness applies.
 	After                    // Position applies.
+	AtSnapshot               // Snapshot applies.
 )
 
 // Request is a client command within the limits above. Its byte slices are immutable.
@@ -117,6 +119,7 @@ type Request struct {
 	Limit        int // 1 to MaxRangeRows.
 	MaxStaleness time.Duration
 	Position     Position
+	Snapshot     *SnapshotRequest // Immutable; set if UsesSnapshot.
 	// User is the authenticated user's name, or empty. With ID it is the request's identity.
 	User string
 	// Credential identifies the password that User gave, so that the leader can check the request against its own

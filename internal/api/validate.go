@@ -22,7 +22,7 @@ func (r *Request) ValidateStored() *Error { return r.validateLimits(maxFramingBy
 // validateLimits does not count the first framingBytes of a value that starts with StoredFormMarker.
 func (r *Request) validateLimits(framingBytes int) *Error {
 	switch {
-	case r.Kind >= KindCount || r.Consistency > After:
+	case r.Kind >= KindCount || r.Consistency > AtSnapshot:
 		return Errorf(CodeErr, "invalid request kind %d or consistency %d", r.Kind, r.Consistency)
 	case len(r.Scope) > MaxScopeBytes:
 		return newLimitError("scope", len(r.Scope), MaxScopeBytes)
@@ -30,6 +30,11 @@ func (r *Request) validateLimits(framingBytes int) *Error {
 		return newLimitError("table name", len(r.Table), MaxTableNameBytes)
 	case r.MaxStaleness < 0:
 		return Errorf(CodeErr, "STALE must not be negative")
+	}
+	if r.UsesSnapshot() {
+		if err := r.validateSnapshot(); err != nil {
+			return err
+		}
 	}
 	switch r.Kind {
 	case KindWrite:

@@ -23,6 +23,7 @@ type ClientCommands struct {
 	Delete   DeleteCommand   `cmd:"" group:"Data" help:"Remove a key."`
 	Add      AddCommand      `cmd:"" group:"Data" help:"Add to a counter."`
 	Range    RangeCommand    `cmd:"" group:"Data" help:"Print the keys in [start, end)."`
+	Snapshot SnapshotCommand `cmd:"" group:"Data" help:"Take a snapshot of all tables, for --at."`
 	Await    AwaitCommand    `cmd:"" group:"Data" help:"Wait until an earlier write meets a scope."`
 	Outcome  OutcomeCommand  `cmd:"" group:"Data" help:"Look up a request ID."`
 	Cancel   CancelCommand   `cmd:"" group:"Data" help:"Make the outcome of a request ID final."`

@@ -6,7 +6,6 @@ import (
 	"io"
 	"os"
 
-	"github.com/tervola/quorate/client"
 	"github.com/tervola/quorate/internal/cli/jsonl"
 )
 
@@ -41,7 +40,7 @@ type ExportCommand struct {
 // Run implements the command.
 func (c *ExportCommand) Run(ctx context.Context, s *session) (err error) {
 	bar := s.NewProgressBar("Exporting", -1)
-	options := jsonl.ExportOptions{Tables: c.Tables, Read: client.ReadOptions(c.ReadFlags), Progress: bar}
+	options := jsonl.ExportOptions{Tables: c.Tables, Read: c.getReadOptions(), Progress: bar}
 	var result jsonl.ExportResult
 	if c.Output != "-" {
 		result, err = jsonl.ExportFile(ctx, s.Client, c.Output, options)

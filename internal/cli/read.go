@@ -9,6 +9,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/tervola/quorate/client"
+	"github.com/tervola/quorate/internal/api"
 )
 
 const (
@@ -29,10 +30,19 @@ func (n *positiveInteger) Decode(ctx *kong.DecodeContext) error {
 	return err
 }
 
-// ReadFlags is convertible to client.ReadOptions.
+// ReadFlags selects the state that a command reads.
 type ReadFlags struct {
 	MaxStaleness time.Duration   `name:"stale" xor:"consistency" placeholder:"DURATION" help:"Accept a state that is at most this old, such as 500ms."`
 	After        client.Position `xor:"consistency" placeholder:"POSITION" help:"Accept any state that includes this write."`
+	At           api.SnapshotID  `xor:"consistency" placeholder:"SNAPSHOT" help:"Read the state that 'quorate snapshot' has printed."`
+}
+
+func (f *ReadFlags) getReadOptions() client.ReadOptions {
+	options := client.ReadOptions{MaxStaleness: f.MaxStaleness, After: f.After}
+	if f.At != (api.SnapshotID{}) {
+		options.At = f.At.String()
+	}
+	return options
 }
 
 // GetCommand is `quorate get`.
@@ -44,7 +54,7 @@ type GetCommand struct {
 
 // Run implements the command.
 func (c *GetCommand) Run(ctx context.Context, s *session) error {
-	return printWith(s.PrintItem)(s.Get(ctx, c.Table, c.Key, client.ReadOptions(c.ReadFlags)))
+	return printWith(s.PrintItem)(s.Get(ctx, c.Table, c.Key, c.getReadOptions()))
 }
 
 // RangeCommand is `quorate range`.
@@ -60,7 +70,7 @@ type RangeCommand struct {
 
 // Run implements the command.
 func (c *RangeCommand) Run(ctx context.Context, s *session) error {
-	query := client.RangeQuery{Table: c.Table, Start: c.Start, End: c.End, Limit: int(c.Limit), Reverse: c.Reverse, ReadOptions: client.ReadOptions(c.ReadFlags)}
+	query := client.RangeQuery{Table: c.Table, Start: c.Start, End: c.End, Limit: int(c.Limit), Reverse: c.Reverse, ReadOptions: c.getReadOptions()}
 	return printWith(s.PrintPage)(s.GetRange(ctx, query))
 }
 

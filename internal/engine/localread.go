@@ -1,19 +1,18 @@
 package engine
 
 import (
-	"errors"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/codec/forward"
+	"github.com/tervola/quorate/internal/engine/storeread"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/storage"
 )
 
-// localReadTimeout is how long an AFTER read waits for the local apply before it goes to the leader.
+// localReadTimeout is how long an AFTER or AT read waits for the local apply before it goes to the leader.
 const localReadTimeout = 10 * time.Millisecond
 
 type localRead struct {
@@ -22,7 +21,7 @@ type localRead struct {
 	deadline host.Time
 }
 
-// ReadLocal answers a STALE or AFTER read from the node's own store. If the store is not recent enough, it
+// ReadLocal answers a STALE, AFTER or AT read from the node's own store. If the store is not recent enough, it
 // calls done with served false, and the read must go to the leader.
 func (e *Engine) ReadLocal(request *api.Request, done func(response api.Response, served bool)) {
 	now := e.host.Now()
@@ -53,6 +52,9 @@ func (e *Engine) startLocalRead(now host.Time, read localRead) bool {
 		return true
 	}
 	table := state.FindTable(string(request.Table)).ID
+	if request.Consistency == api.AtSnapshot {
+		return e.startSnapshotRead(now, table, read)
+	}
 	isFenced := state.IsFenced(table) || e.config.Store.IsFenced(table)
 	var isRecent bool
 	if request.Consistency == api.Stale {
@@ -67,17 +69,16 @@ func (e *Engine) startLocalRead(now host.Time, read localRead) bool {
 		read.done(api.Response{}, false)
 		return true
 	}
-	response := api.Response{Tag: request.Tag, Kind: request.Kind, UnixMillis: e.readClusterTime(e.host.Now())}
-	store := e.config.Store
+	store, unixMillis := e.config.Store, e.readClusterTime(e.host.Now())
+	var response api.Response
 	var isUndecided bool
-	host.RunChecked(e.host, host.QueueRead, "read the store", func() error {
+	host.RunChecked(e.host, host.QueueRead, "read the store", func() (err error) {
 		hasIntent, addedBefore := findIntent(store, table, request)
-		err := readStore(store, table, request, &response)
+		response, err = storeread.ReadRows(store, table, request)
 		_, addedAfter := findIntent(store, table, request)
 		isUndecided = hasIntent || addedAfter != addedBefore
-		response.InDoubt = isFenced || store.IsFenced(table)
-		if required := max(response.RequiredAllowance, forward.FindRequiredAllowance(request, &response)); required > 0 {
-			response = api.Response{RequiredAllowance: required}
+		if response.RequiredAllowance == 0 {
+			response.InDoubt, response.UnixMillis = isFenced || store.IsFenced(table), unixMillis
 		}
 		return err
 	}, func() {
@@ -104,22 +105,23 @@ func findIntent(store storage.Store, table api.TableID, request *api.Request) (i
 	return store.FindIntent(table, request.Key, append(slices.Clip(request.Key), 0))
 }
 
-func readStore(store storage.Store, table api.TableID, request *api.Request, response *api.Response) (err error) {
-	if request.Kind == api.KindRange {
-		query := storage.RangeQuery{
-			Table: table, Start: request.Key, End: request.End, Limit: forward.GetRowLimit(request), Reverse: request.Reverse, StopBytes: request.ReplyAllowance,
-			MaxStepCount: forward.GetMaxStepCount(request),
-		}
-		response.Rows, response.Next, err = store.ReadRange(query)
-		if errors.Is(err, storage.ErrStepLimit) {
-			response.RequiredAllowance = forward.FindStepAllowance(request)
-			return nil
-		}
-		return err
+// startSnapshotRead is startLocalRead for a read with api.AtSnapshot. Errors are left to the leader, which may still
+// hold a snapshot that this node has lost.
+func (e *Engine) startSnapshotRead(now host.Time, table api.TableID, read localRead) bool {
+	if read.request.Snapshot.ID.Position.Index > e.log.Applied.Index && now < read.deadline {
+		return false
 	}
-	value, err := store.Get(table, request.Key, forward.NewReadOptions(request))
-	response.RequiredAllowance = forward.FindValueAllowance(&value)
-	response.Found, response.Value, response.Version = value.Found, value.Data, value.Version
-	response.ExpiresAt = value.ExpiresAt
-	return err
+	store, unixMillis := e.config.Store, e.readClusterTime(now)
+	var result storeread.SnapshotResult
+	host.RunChecked(e.host, host.QueueRead, "read a snapshot", func() (err error) {
+		result, err = storeread.ReadSnapshot(store, table, read.request, unixMillis)
+		return err
+	}, func() {
+		isServed := result.Response.Error == nil && !store.IsDropped(table)
+		if !isServed {
+			e.host.CountEvent("snapshot_read_forwarded")
+		}
+		read.done(result.Response, isServed)
+	})
+	return true
 }

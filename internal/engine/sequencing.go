@@ -40,10 +40,21 @@ func (l *leader) sequenceRequests(now host.Time) (deadline host.Time) {
 		s.sequence(now, l.sequencer, &e.view, &operationBudget)
 		start = l.recordSequencing(s, start)
 	}
+	deadline = l.advanceSnapshots(now)
 	if operationBudget <= 0 {
 		return now
 	}
-	return math.MaxInt64
+	return deadline
+}
+
+// advanceSnapshots ends a frame at each snapshot's entry, because a store has a state only between frames.
+func (l *leader) advanceSnapshots(now host.Time) (deadline host.Time) {
+	previousIndex := l.batcher.lastIndex
+	deadline = l.sequencer.AdvanceSnapshots(now)
+	if l.batcher.lastIndex > previousIndex && len(l.batcher.entries) > 0 {
+		l.batcher.cutFrame(now)
+	}
+	return deadline
 }
 
 func (l *leader) updateHintDemand(now host.Time) {

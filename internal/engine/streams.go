@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/gammazero/deque"
@@ -159,7 +160,7 @@ func (s *stream) flush(h host.Host, unixMillis int64) {
 	for rest := responses; len(rest) > 0 || s.isReplyDue; s.isReplyDue = false {
 		count := 0
 		for size := 0; count < len(rest) && size < maxReplyBytes; count++ {
-			rest[count].UnixMillis = unixMillis
+			rest[count].UnixMillis = cmp.Or(rest[count].UnixMillis, unixMillis)
 			size += forward.EstimateResponseSize(&rest[count])
 		}
 		s.reply.Sequence++

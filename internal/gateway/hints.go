@@ -78,7 +78,7 @@ func (g *Gateway) addHintReads(job *hintJob, offset int) {
 		}
 	}
 	request := &g.batch[offset]
-	if request.Kind == api.KindGet {
+	if request.Kind == api.KindGet && request.Consistency != api.AtSnapshot {
 		addRead(0, request.Table, request.Key, storedvalue.ReadOptions{MaxValueBytes: maxHintValueBytes})
 	}
 	if request.Kind != api.KindWrite || len(request.Operations) > forward.MaxHintedOperations {

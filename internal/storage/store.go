@@ -5,7 +5,6 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/logentry"
-	"github.com/tervola/quorate/internal/codec/storedvalue"
 )
 
 // ErrNotInMemory ends a MemoryOnly read. The store remains usable.
@@ -52,6 +51,7 @@ type Intent struct {
 // store holds a prefix of the applied frames that includes GetFlushedIndex.
 type Store interface {
 	Checkpointer
+	RowReader
 
 	// GetApplied returns the end of the last applied frame. It does not block.
 	GetApplied() api.Position
@@ -63,9 +63,9 @@ type Store interface {
 	// GetFlushedIndex returns the applied index that survives a crash. It is called about once a second.
 	GetFlushedIndex() (uint64, error)
 
-	Get(table api.TableID, key []byte, options storedvalue.ReadOptions) (storedvalue.Value, error)
-	// ReadRange reads one snapshot until query.Limit rows or api.MaxRangeBytes. next is as in api.Response.
-	ReadRange(query RangeQuery) (rows []api.Row, next []byte, err error)
+	// FindSnapshot returns the snapshot of an applied logentry.KindSnapshot entry, or nil if the store lacks it or its
+	// lease has ended at unixMillis. It does not block.
+	FindSnapshot(id api.SnapshotID, unixMillis int64) Snapshot
 	// GetRequest returns the applied or spilled record that decides a request. In order of precedence, that is a
 	// committed write or a conflict with its fingerprint, another committed write, a cancellation, another conflict,
 	// and the last aborted write. A committed write without a fingerprint has every fingerprint.

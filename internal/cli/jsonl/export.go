@@ -12,6 +12,7 @@ import (
 
 	"github.com/tervola/quorate/client"
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/sleep"
 	"github.com/tervola/quorate/internal/base/strictjson"
 )
 
@@ -31,7 +32,7 @@ type ExportResult struct {
 	InDoubt bool `json:"in_doubt"`
 }
 
-// Export writes each table in key order. Each page is a separate read, so the result is not a snapshot.
+// Export writes each table in key order. Unless options.Read is set, it takes a snapshot and reads that.
 func Export(ctx context.Context, source *client.Client, output io.Writer, options ExportOptions) (result ExportResult, err error) {
 	if len(options.Tables) == 0 {
 		tables, err := source.ListTables(ctx)
@@ -41,6 +42,18 @@ func Export(ctx context.Context, source *client.Client, output io.Writer, option
 		for _, table := range tables {
 			options.Tables = append(options.Tables, table.Name)
 		}
+	}
+	if options.Read == (client.ReadOptions{}) {
+		snapshot, err := source.TakeSnapshot(ctx, api.DefaultSnapshotTTL)
+		if err != nil {
+			return result, fmt.Errorf("take a snapshot: %w", err)
+		}
+		options.Read.At = snapshot.ID
+	}
+	if options.Read.At != "" {
+		renewalCtx, stopRenewal := context.WithCancel(ctx)
+		defer stopRenewal()
+		go renewSnapshot(renewalCtx, source, options.Read.At)
 	}
 	writer := bufio.NewWriterSize(io.MultiWriter(output, options.Progress), 256<<10)
 	encoder := json.NewEncoder(writer)
@@ -58,6 +71,14 @@ func Export(ctx context.Context, source *client.Client, output io.Writer, option
 		}
 	}
 	return result, writer.Flush()
+}
+
+// renewSnapshot runs until ctx ends. If the renewals fail, the next page after the expiry reports that.
+func renewSnapshot(ctx context.Context, source *client.Client, id string) {
+	const renewalInterval = 10 * time.Second
+	for sleep.For(ctx, renewalInterval) {
+		_, _ = source.RenewSnapshot(ctx, id, api.DefaultSnapshotTTL)
+	}
 }
 
 func convertRow(table string, exported *client.Row, readTime time.Time) record[any] {

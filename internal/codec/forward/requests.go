@@ -18,7 +18,8 @@ import (
 //	route     = has_route [id:u64 epoch index]
 //	identity  = fingerprint:u64 since contact
 //	write     = first_epoch origin operation_count operation...
-//	read      = consistency reverse table key end limit max_staleness reply_allowance position
+//	read      = consistency reverse table key end limit max_staleness reply_allowance position [snapshot]
+//	snapshot  = position unix_millis ttl
 //	operation = kind condition table key [version] [value ttl | delta min max]
 const (
 	formatVersion     = 4
@@ -31,7 +32,7 @@ const (
 func EstimateRequestSize(request *api.Request) int {
 	size := 150 + len(request.User) + len(request.Scope)
 	if request.Kind != api.KindWrite {
-		return size + 60 + len(request.Table) + len(request.Key) + len(request.End)
+		return size + 60 + maxSnapshotBytes + len(request.Table) + len(request.Key) + len(request.End)
 	}
 	for i := range request.Operations {
 		operation := &request.Operations[i]
@@ -128,7 +129,8 @@ func appendRequest(buffer []byte, request *api.Request) []byte {
 	buffer = wire.AppendBool(append(buffer, byte(request.Consistency)), request.Reverse)
 	buffer = wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(buffer, request.Table), request.Key), request.End)
 	buffer = wire.AppendInt(wire.AppendInt(buffer, int64(request.Limit)), int64(request.MaxStaleness))
-	return wire.AppendPosition(wire.AppendUint(buffer, uint64(request.ReplyAllowance)), request.Position)
+	buffer = wire.AppendPosition(wire.AppendUint(buffer, uint64(request.ReplyAllowance)), request.Position)
+	return appendSnapshot(buffer, request)
 }
 
 // readRequest takes the request's operations from the front of unused, and returns the remainder. It keeps
@@ -150,6 +152,7 @@ func readRequest(reader *wire.Reader, request *api.Request, unused []api.Operati
 		request.Table, request.Key, request.End = reader.OptionalBytes(), reader.OptionalBytes(), reader.OptionalBytes()
 		request.Limit, request.MaxStaleness = int(reader.Int()), time.Duration(reader.Int())
 		request.ReplyAllowance, request.Position = readAllowance(reader), reader.Position()
+		readSnapshot(reader, request)
 		return unused
 	}
 	request.FirstEpoch, request.Origin = reader.Uint(), uint32(reader.Uint())

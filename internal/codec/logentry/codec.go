@@ -33,6 +33,8 @@ func appendFields(buffer []byte, e *Entry) []byte {
 		return wire.AppendList(wire.AppendList(buffer, e.Catalog.Live), e.Catalog.Fenced)
 	case KindConflict, KindCancel:
 		return appendOutcome(buffer, e)
+	case KindSnapshot:
+		return appendSnapshots(buffer, e.Snapshots)
 	case KindMerged, KindResumed:
 		buffer = wire.AppendPosition(buffer, e.Version)
 	case KindWrite:
@@ -64,6 +66,9 @@ func (d *Decoder) readEntry(reader *wire.Reader, version byte, e *Entry) {
 		return
 	case KindConflict, KindCancel:
 		readOutcome(reader, e)
+		return
+	case KindSnapshot:
+		e.Snapshots = readSnapshots(reader)
 		return
 	case KindMerged, KindResumed:
 		e.Version = reader.Position()
@@ -119,6 +124,9 @@ func (e *Entry) EstimateSize() int {
 	size := 70 + len(e.User) + 10*(len(e.Results)+len(e.Dependencies)+len(e.WeakRules))
 	if e.NeedsDecision {
 		size += 11
+	}
+	if e.Snapshots != nil {
+		size += e.Snapshots.estimateSize()
 	}
 	if e.Conflict != nil {
 		size += len(e.Conflict.Cause)

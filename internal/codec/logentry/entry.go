@@ -28,6 +28,8 @@ const (
 	KindCancel
 	// KindResumed is the copy that commits a suspended transaction. It leaves out the keys that later ones have written.
 	KindResumed
+	// KindSnapshot creates and renews snapshots on every node. It is the last entry of its batch.
+	KindSnapshot
 )
 
 // Write is the result of an operation: replicas apply it without reading.
@@ -97,6 +99,8 @@ type Entry struct {
 	Catalog *Catalog
 	// Conflict belongs to KindConflict.
 	Conflict *Conflict
+	// Snapshots belongs to KindSnapshot.
+	Snapshots *Snapshots
 }
 
 // NewCopy returns the KindMerged or KindResumed entry that logs the transaction at version again.

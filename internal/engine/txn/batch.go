@@ -8,6 +8,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/forward"
 	"github.com/tervola/quorate/internal/codec/storedvalue"
+	"github.com/tervola/quorate/internal/engine/storeread"
 	"github.com/tervola/quorate/internal/storage"
 )
 
@@ -87,7 +88,7 @@ type prefetchedRequest struct {
 	*query
 }
 
-// query holds the reads of a RANGE, or of a request that names a position.
+// query holds the reads of a RANGE, or of a request that names a position or a snapshot.
 type query struct {
 	// rangeLimit allows for the rows that unapplied deletes may remove.
 	rangeLimit int
@@ -101,6 +102,8 @@ type query struct {
 	needsAwaitedTables bool
 	// refusal is set if the prefetch exceeded a limit of the user.
 	refusal *api.Error
+	// snapshotResult answers a read with api.AtSnapshot.
+	snapshotResult *storeread.SnapshotResult
 }
 
 type prefetchedKey struct {
@@ -215,6 +218,10 @@ func (r *prefetchedRequest) planReads(c *catalog) {
 	}
 	key := &r.keys[0]
 	key.table = c.findID(r.Table)
+	if r.Consistency == api.AtSnapshot {
+		r.query = new(query)
+		return
+	}
 	if r.Kind == api.KindGet {
 		key.hash, key.needsValue = c.seed.hashKey(key.table, r.Key), key.table != 0
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/forward"
 	"github.com/tervola/quorate/internal/codec/storedvalue"
+	"github.com/tervola/quorate/internal/engine/storeread"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/storage"
 )
@@ -71,6 +72,7 @@ func (b *jobBuilder) startJob() {
 	batch.jobCount++
 	reader := &prefetcher{
 		host: s.host, store: s.store, awaitedTables: s.awaitedTables, isSpilled: s.getStoredIndex() > s.appliedIndex,
+		unixMillis: s.UnixMillis,
 	}
 	host.RunChecked(s.host, host.QueueRead, "prefetch", func() error { return reader.readAll(requests) }, func() {
 		batch.jobCount--
@@ -101,6 +103,7 @@ type prefetcher struct {
 	store         storage.Store
 	awaitedTables *awaitedTableReader
 	isSpilled     bool
+	unixMillis    int64
 	// The job has spent keyDuration on reading keyCount keys.
 	keyCount    int
 	keyDuration time.Duration
@@ -117,6 +120,11 @@ func (p *prefetcher) readAll(requests []*prefetchedRequest) error {
 
 // read looks up a position before any row, so that the rows include a merged write that it finds.
 func (p *prefetcher) read(r *prefetchedRequest) error {
+	if r.Consistency == api.AtSnapshot {
+		result, err := storeread.ReadSnapshot(p.store, r.keys[0].table, r.Request, p.unixMillis)
+		r.snapshotResult = &result
+		return err
+	}
 	if r.query != nil && r.namesPosition() {
 		if err := p.readPosition(r); err != nil {
 			return err

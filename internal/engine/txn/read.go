@@ -26,6 +26,10 @@ func (s *Sequencer) sequenceRead(r *prefetchedRequest) *api.Error {
 	if err != nil {
 		return err
 	}
+	if r.Consistency == api.AtSnapshot {
+		s.sequenceSnapshotRead(r)
+		return nil
+	}
 	if r.Consistency == api.After && r.Position != (api.Position{}) {
 		if _, err := s.resolvePosition(r); err != nil {
 			return err

@@ -62,6 +62,7 @@ type Sequencer struct {
 	applyMarks    deque.Deque[applyMark]
 	spill         spill
 	hintFilter    hintFilter
+	snapshots     snapshotQueue
 	retiredRoutes retiredRoutes
 
 	// The remaining fields are scratch state of one request.
@@ -88,6 +89,7 @@ func NewSequencer(
 		seed:           hashSeed(h.WallTime().UnixNano()),
 		merged:         mergedIDs{indexes: map[api.RequestID]uint64{}},
 		outcomes:       newOutcomeOverlay(),
+		snapshots:      newSnapshotQueue(),
 	}
 }
 
@@ -163,6 +165,8 @@ func (s *Sequencer) sequenceRequest(request *prefetchedRequest) *api.Error {
 		return nil
 	case api.KindRetire:
 		return s.sequenceRetire(request.Request)
+	case api.KindSnapshot:
+		return s.sequenceSnapshot(*request.Snapshot)
 	case api.KindVerify:
 		return s.sequenceVerify()
 	default:

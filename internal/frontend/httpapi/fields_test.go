@@ -40,6 +40,8 @@ func listFieldValues(t *testing.T, schemas map[string]schema, field schema) fiel
 	switch name := path.Base(field.Reference); {
 	case name == "Position":
 		values = fieldValues{[2]string{`"1:2"`, `"1:3"`}, []string{`""`, `"1"`, `"1:-2"`, `"1:2:3"`, `" 1:2"`, `0`}}
+	case name == "Snapshot":
+		values = fieldValues{[2]string{`"s1-2-3"`, `"s1-2-4"`}, []string{`""`, `"1:2"`, `0`}}
 	case name == "Bytes":
 		values = fieldValues{[2]string{`"k"`, `{"base64": "/w=="}`}, []string{`1`, `{}`, `{"base64": "!"}`, `"\ud800"`}}
 	case field.Reference != "":
@@ -134,7 +136,8 @@ func TestEveryFieldReachesTheBackend(t *testing.T) {
 		if field != "id" {
 			recorded.ID = api.RequestID{} // It may be random.
 		}
-		received <- fmt.Sprintf("%+v", recorded)
+		recorded.Snapshot = nil // Its address would be printed.
+		received <- fmt.Sprintf("%+v %+v", recorded, request.Snapshot)
 		return respservertest.EchoKey(request)
 	})
 	node.Server.SetHooks(nil, feedFunc(func(request api.ChangesRequest) { received <- fmt.Sprintf("%+v", request) }))

@@ -48,9 +48,10 @@ type transactionRequest struct {
 }
 
 type readOptions struct {
-	Table       string        `json:"table"`
-	StaleMillis *uint32       `json:"stale_ms"`
-	After       *api.Position `json:"after"`
+	Table       string          `json:"table"`
+	StaleMillis *uint32         `json:"stale_ms"`
+	After       *api.Position   `json:"after"`
+	At          *api.SnapshotID `json:"at"`
 }
 
 type getRequest struct {

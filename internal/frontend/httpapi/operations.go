@@ -55,6 +55,8 @@ var routes = map[string]operation{
 	"GET /v1/losses":   runLosses,
 	statusPattern:      func(e *exchange) (any, error) { return runAdmin(e, "status") },
 
+	"POST /v1/snapshot": newOperation(runSnapshot),
+
 	adminPattern: func(e *exchange) (any, error) { return runAdmin(e, e.request.PathValue("operation")) },
 }
 
@@ -81,6 +83,10 @@ func (e *exchange) executeRead(request *api.Request, options readOptions) (api.R
 		return api.Response{}, errMissingTable
 	case options.StaleMillis != nil && options.After != nil:
 		return api.Response{}, errors.New("stale_ms and after are mutually exclusive")
+	case options.At != nil && (options.StaleMillis != nil || options.After != nil):
+		return api.Response{}, errors.New("at, stale_ms and after are mutually exclusive")
+	case options.At != nil:
+		request.Consistency, request.Snapshot = api.AtSnapshot, &api.SnapshotRequest{ID: *options.At}
 	case options.StaleMillis != nil:
 		request.Consistency, request.MaxStaleness = api.Stale, time.Duration(*options.StaleMillis)*time.Millisecond
 	case options.After != nil:

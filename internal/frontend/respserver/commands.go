@@ -37,7 +37,7 @@ type commandSpecification struct {
 
 const (
 	optionsSyntax     = "[SCOPE scope] [ID request-id] [SINCE position]"
-	consistencySyntax = "[STALE milliseconds | AFTER position]"
+	consistencySyntax = "[STALE milliseconds | AFTER position | AT snapshot]"
 	conditionSyntax   = "IFABSENT | IFEXISTS | IFVERSION version"
 	putSyntax         = "PUT table key value [" + conditionSyntax + "] [TTL seconds] " + optionsSyntax
 	deleteSyntax      = "DELETE table key [IFEXISTS | IFVERSION version] " + optionsSyntax
@@ -51,7 +51,7 @@ const (
 )
 
 var unknownCommand = commandSpecification{run: func(d *dispatcher, _ Access, _ [][]byte) ([]byte, error) {
-	const names = "PUT, DELETE, ADD, TXN, GET, RANGE, AWAIT, OUTCOME, CANCEL, POSITION, LOSSES and CHANGES"
+	const names = "PUT, DELETE, ADD, TXN, GET, RANGE, SNAPSHOT, AWAIT, OUTCOME, CANCEL, POSITION, LOSSES and CHANGES"
 	return nil, fmt.Errorf("unknown command %.64q; the data commands are %s", d.arguments[0], names)
 }}
 
@@ -73,6 +73,7 @@ func buildCommandTable() map[string]*commandSpecification {
 		"TXN":      {syntax: transactionSyntax, minArguments: 1, parse: parseTransaction},
 		"GET":      {syntax: getSyntax, minArguments: 2, weight: getWeight, parse: parseGet},
 		"RANGE":    {syntax: rangeSyntax, minArguments: 3, weight: pageWeight, parse: parseRange},
+		"SNAPSHOT": {syntax: snapshotSyntax, parse: parseSnapshot},
 		"AWAIT":    {syntax: "AWAIT position [SCOPE scope]", minArguments: 1, parse: parseAwait},
 		"OUTCOME":  {syntax: "OUTCOME request-id [FORUSER user]", minArguments: 1, parse: parseOutcome},
 		"CANCEL":   {syntax: "CANCEL request-id [SINCE position] [FORUSER user]", minArguments: 1, parse: parseCancel},

@@ -140,11 +140,13 @@ func acceptConsistency(p *argumentParser, request *api.Request) bool {
 		request.Consistency, request.MaxStaleness = api.Stale, readMilliseconds(p, "STALE")
 	case p.acceptOption("AFTER"):
 		request.Consistency, request.Position = api.After, p.readPosition("AFTER")
+	case p.acceptOption("AT"):
+		request.Consistency, request.Snapshot = api.AtSnapshot, &api.SnapshotRequest{ID: p.readSnapshotID("AT")}
 	default:
 		return false
 	}
 	if previous != api.Linearizable {
-		p.fail("STALE and AFTER are mutually exclusive")
+		p.fail("AT, STALE and AFTER are mutually exclusive")
 	}
 	return true
 }

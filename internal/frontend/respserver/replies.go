@@ -48,6 +48,8 @@ func (e *replyEncoder) encodeReply(cmd *command) {
 	case response.Kind == api.KindPosition || response.Kind == api.KindRetire:
 		e.buffer = appendPositionField(resp.AppendMapHeader(e.buffer, protocol, 2), "position", response.Version)
 		e.buffer = appendIntegerField(e.buffer, "time", response.UnixMillis)
+	case response.Kind == api.KindSnapshot:
+		e.buffer = appendSnapshotReply(e.buffer, protocol, response.GetSnapshotID())
 	case cmd.call.Trace.IsRequested:
 		e.buffer = resp.AppendMapHeader(e.buffer, protocol, receiptFieldCount+1)
 		e.encodeReceiptFields(cmd.connection.server.GetState(), &response.Receipt)

@@ -86,6 +86,11 @@ func AuthorizeRequest(state *metadata.State, userName string, request *api.Reque
 		return Authorize(state, userName, Admin, AllTables)
 	case api.KindAwait, api.KindPosition, api.KindStateVersion, api.KindRetire:
 		return nil
+	case api.KindSnapshot:
+		if GetHighestRight(state, userName) >= Read {
+			return nil
+		}
+		return Authorize(state, userName, Read, AllTables)
 	case api.KindGet, api.KindRange:
 		return Authorize(state, userName, Read, request.Table)
 	case api.KindWrite:

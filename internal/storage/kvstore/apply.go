@@ -27,8 +27,10 @@ type applier struct {
 	batchBytes   int
 	requestBlock requestBlock
 	expirySweep  expirySweep
-	// digestWork holds the digest computations that start once Apply has released the store's mutex.
-	digestWork []func()
+	// loggedSnapshots is the logentry.KindSnapshot entry of the last frame of the open batch, or nil.
+	loggedSnapshots *logentry.Snapshots
+	// backgroundWork starts once Apply has released the store's mutex.
+	backgroundWork []func()
 
 	decoder     logentry.Decoder
 	key, header []byte
@@ -52,21 +54,21 @@ func (s *Store) Apply(frames []logentry.Frame, aborted []uint64) error {
 	if err != nil {
 		return fmt.Errorf("apply frames up to %v: %w", last, err)
 	}
-	for _, work := range s.applier.digestWork {
+	for _, work := range s.applier.backgroundWork {
 		s.runBackground(work)
 	}
-	s.applier.digestWork = nil
+	s.applier.backgroundWork = nil
 	s.pruneStaging()
 	return s.pruneSpill()
 }
 
 func (a *applier) applyFrames(frames []logentry.Frame, aborted []uint64) error {
 	for len(frames) > 0 {
-		// A digest needs a snapshot, so its frame ends the batch.
+		// The frame of a digest or of a snapshot ends the batch.
 		var digestPositions []api.Position
 		err := a.store.database.update(func(changes batch) (err error) {
 			a.batch, a.batchBytes = changes, 0
-			for ; len(frames) > 0 && a.batchBytes < maxBatchBytes && len(digestPositions) == 0 && err == nil; frames = frames[1:] {
+			for ; len(frames) > 0 && !a.isBatchComplete() && len(digestPositions) == 0 && err == nil; frames = frames[1:] {
 				digestPositions, err = a.applyFrame(&frames[0], aborted)
 			}
 			a.writeRequestBlock()
@@ -77,12 +79,19 @@ func (a *applier) applyFrames(frames []logentry.Frame, aborted []uint64) error {
 		if err == nil && len(digestPositions) > 0 {
 			err = a.prepareDigest(digestPositions)
 		}
+		if err == nil {
+			err = a.updateSnapshots()
+		}
 		if err != nil {
 			return err
 		}
 		a.publish()
 	}
 	return a.expirySweep.advance(a.store.database, a.progress)
+}
+
+func (a *applier) isBatchComplete() bool {
+	return a.batchBytes >= maxBatchBytes || a.loggedSnapshots != nil
 }
 
 func (a *applier) applyFrame(frame *logentry.Frame, aborted []uint64) (digestPositions []api.Position, err error) {
@@ -142,6 +151,8 @@ func (a *applier) applyEntry(logEntry *logentry.Entry, position api.Position, is
 		}
 	case logEntry.Kind == logentry.KindCatalog:
 		a.applyCatalog(logEntry.Catalog)
+	case logEntry.Kind == logentry.KindSnapshot:
+		a.loggedSnapshots = logEntry.Snapshots
 	}
 	if logEntry.ID != (api.RequestID{}) {
 		a.addRequest(logEntry, position, isAborted)

@@ -61,8 +61,8 @@ func (w *writeBuffer) writeThrough(changes *bufferBatch) error {
 	source.referenceCount.Add(1)
 	defer source.releaseReference()
 	source.indexRecords()
-	drained := drainedBatch{source: &source.arena}
-	drained.records = source.sortBetween(source.committed.Load(), &source.written)
+	source.written.byteCount = source.arena.byteCount
+	drained := newDrainedBatch(source, source.committed.Load(), &source.written)
 	drained.records = slices.DeleteFunc(drained.records, func(r record) bool {
 		return changes.isDeleted(source.arena.getKey(r), r)
 	})
@@ -76,7 +76,7 @@ func (w *writeBuffer) writeThrough(changes *bufferBatch) error {
 	}
 	w.cache.suspend()
 	defer w.cache.resume()
-	return w.commitRecords(drained, nil)
+	return w.commitBatches([]drainedBatch{drained}, nil)
 }
 
 func (b *bufferBatch) set(key, header, data []byte) {

@@ -28,28 +28,24 @@ func (w *writeBuffer) startDrain() error {
 	return nil
 }
 
-// drainGeneration moves full to Pebble, in one batch unless it has open snapshots.
+// drainGeneration moves full to Pebble. A batch ends at the state of each open snapshot.
 func (w *writeBuffer) drainGeneration(full, next *generation) error {
 	update := w.cache.beginUpdate()
-	drainedState := new(generationState)
-	drainThrough := func(state *generationState, discarded []span) error {
-		records := full.sortBetween(drainedState, state)
-		drainedState = state
-		return w.commitRecords(drainedBatch{source: &full.arena, records: records, spansAfter: discarded}, update)
-	}
+	var batches []drainedBatch
+	start := new(generationState)
 	for _, snapshot := range full.snapshots {
 		if snapshot.isClosed() {
 			continue
 		}
-		err := drainThrough(snapshot.drainedState, nil)
-		if err == nil {
-			err = snapshot.replaceContents(w.pebbleDatabase.newSnapshot())
-		}
-		if err != nil {
-			return err
-		}
+		drained := newDrainedBatch(full, start, snapshot.drainedState)
+		drained.snapshot = snapshot
+		batches = append(batches, drained)
+		// The state refers to the generation's lists of records, which the snapshot must not keep in memory.
+		start, snapshot.drainedState = snapshot.drainedState, nil
 	}
-	err := drainThrough(full.committed.Load(), full.discarded)
+	last := newDrainedBatch(full, start, full.committed.Load())
+	last.spansAfter = full.discarded
+	err := w.commitBatches(append(batches, last), update)
 	if err != nil {
 		return err
 	}
@@ -70,16 +66,52 @@ type drainedBatch struct {
 	source                  *arena
 	records                 run
 	spansBefore, spansAfter []span
+	// maxBytes bounds the encoded batch, because Pebble's encoding of a record is shorter than the arena's.
+	maxBytes int
+	// snapshot, if set, has the state that follows the batch.
+	snapshot *bufferSnapshot
 }
 
-// commitRecords writes one Pebble batch, and starts its flush. It updates the filter and, unless update is nil, the row
-// cache from each few records while they are in the CPU's cache.
-func (w *writeBuffer) commitRecords(drained drainedBatch, update *cacheUpdate) error {
-	source := drained.source
-	// Pebble's encoding of a record is shorter than the arena's.
-	changes := w.newBatchIn(w.batchMemory.reuseMemory(source.byteCount))
+func newDrainedBatch(source *generation, start, end *generationState) drainedBatch {
+	return drainedBatch{
+		source: &source.arena, records: source.sortBetween(start, end), maxBytes: end.byteCount - start.byteCount + pageBytes,
+	}
+}
+
+// commitBatches writes Pebble batches, and starts their flush. It encodes all before it commits the first, so that they
+// share few flushes.
+func (w *writeBuffer) commitBatches(batches []drainedBatch, update *cacheUpdate) error {
+	totalBytes := 0
+	for _, drained := range batches {
+		totalBytes += drained.maxBytes
+	}
+	memory := w.batchMemory.reuseMemory(totalBytes)
 	w.filter.commitMutex.Lock()
 	defer w.filter.commitMutex.Unlock()
+	encoded := make([]*pebbleBatch, len(batches))
+	for i, drained := range batches {
+		encoded[i] = w.newBatchIn(memory[:drained.maxBytes:drained.maxBytes])
+		memory = memory[drained.maxBytes:]
+		w.encodeRecords(encoded[i], drained, update)
+	}
+	for i, drained := range batches {
+		err := encoded[i].commit()
+		if err == nil && drained.snapshot != nil {
+			err = drained.snapshot.replaceContents(w.pebbleDatabase.newSnapshot())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	flushed, err := w.db.AsyncFlush()
+	w.batchMemory.flushed = flushed
+	return classifyError(err)
+}
+
+// encodeRecords updates the filter and, unless update is nil, the row cache from each few records while they are in the
+// CPU's cache.
+func (w *writeBuffer) encodeRecords(changes *pebbleBatch, drained drainedBatch, update *cacheUpdate) {
+	source := drained.source
 	for _, keys := range drained.spansBefore {
 		changes.deleteSpan(keys)
 	}
@@ -114,10 +146,4 @@ func (w *writeBuffer) commitRecords(drained drainedBatch, update *cacheUpdate) e
 	for _, keys := range drained.spansAfter {
 		changes.deleteSpan(keys)
 	}
-	err := changes.commit()
-	if err != nil {
-		return err
-	}
-	w.batchMemory.flushed, err = w.db.AsyncFlush()
-	return classifyError(err)
 }

@@ -142,7 +142,7 @@ func (m *runMerge) visitThrough(baseKey, baseValue []byte, visit func(key, value
 	for {
 		key, value, isDelete := baseKey, baseValue, false
 		for _, cursor := range slices.Backward(m.cursors) {
-			if next := m.getNext(cursor); key == nil || !m.isBefore(key, cursor.getKey(next)) {
+			if next := m.getNext(cursor); key == nil || !m.order.isBefore(key, cursor.getKey(next)) {
 				key = cursor.getKey(next)
 				value, isDelete = cursor.getValue(next)
 			}
@@ -163,8 +163,8 @@ func (m *runMerge) visitThrough(baseKey, baseValue []byte, visit func(key, value
 	}
 }
 
-func (m *runMerge) isBefore(first, second []byte) bool {
-	if m.order == descending {
+func (d direction) isBefore(first, second []byte) bool {
+	if d == descending {
 		first, second = second, first
 	}
 	return bytes.Compare(first, second) < 0

@@ -81,7 +81,7 @@ func (a *applier) prepareDigest(positions []api.Position) error {
 	if err != nil {
 		return err
 	}
-	a.digestWork = append(a.digestWork, func() {
+	a.backgroundWork = append(a.backgroundWork, func() {
 		result, err := job.hashRows(snapshot)
 		err = errors.Join(err, snapshot.Close())
 		if errors.Is(err, storage.ErrCorrupt) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tidwall/btree"
 
@@ -22,8 +23,9 @@ import (
 //   - The node really holds a write that it has confirmed, so a checkpoint carries it, and a recovery can commit it.
 //     A recovery may lack the abort record, and then leaves out the keys that later writes have superseded.
 
-// intent is an undecided write. Only the writer uses it.
+// intent is an undecided write. Snapshots read its version and outcome, and only the writer uses the rest.
 type intent struct {
+	outcome atomic.Uint32
 	version api.Position
 	keys    []intentKey
 	// firstTable is that of the first key, or 0.
@@ -37,6 +39,7 @@ type intentKey struct {
 	rowKey string
 	index  uint64
 	offset uint32
+	owner  *intent
 }
 
 func isKeyLess(left, right intentKey) bool {
@@ -83,16 +86,20 @@ func (s *intentSet) load(source reader) error {
 
 func scanIntents(source reader, visit func(write *logentry.Entry, version api.Position) error) error {
 	return source.scan(newPrefixSpan(prefixIntent), ascending, func(_, data []byte) error {
-		frame, err := logentry.ParseFrame(slices.Clone(data))
-		if err != nil {
-			return fmt.Errorf("%w: store intent: %w", storage.ErrCorrupt, err)
-		}
-		entries, err := frame.DecodeEntries()
-		if err != nil {
-			return fmt.Errorf("%w: store intent: %w", storage.ErrCorrupt, err)
-		}
-		return visit(&entries[0], frame.Last())
+		return visitIntent(data, visit)
 	})
+}
+
+func visitIntent(data []byte, visit func(write *logentry.Entry, version api.Position) error) error {
+	frame, err := logentry.ParseFrame(slices.Clone(data))
+	if err != nil {
+		return fmt.Errorf("%w: store intent: %w", storage.ErrCorrupt, err)
+	}
+	entries, err := frame.DecodeEntries()
+	if err != nil {
+		return fmt.Errorf("%w: store intent: %w", storage.ErrCorrupt, err)
+	}
+	return visit(&entries[0], frame.Last())
 }
 
 func (s *intentSet) add(write *logentry.Entry, version api.Position) {
@@ -106,7 +113,7 @@ func (s *intentSet) add(write *logentry.Entry, version api.Position) {
 	s.addedCount++
 	for offset := range write.Writes {
 		rowKey := encodeTableKey(prefixRow, write.Writes[offset].Table, write.Writes[offset].Key)
-		key := intentKey{string(rowKey), version.Index, uint32(offset)}
+		key := intentKey{string(rowKey), version.Index, uint32(offset), added}
 		added.keys = append(added.keys, key)
 		s.keys.Set(key)
 	}
@@ -179,6 +186,7 @@ func (a *applier) closeIntent(index uint64) {
 	if closed == nil {
 		return
 	}
+	closed.outcome.CompareAndSwap(intentUndecided, intentAborted)
 	delete(set.byIndex, index)
 	set.released = append(set.released, closed.keys...)
 	a.batch.delete(encodeIndexKey(prefixIntent, index))
@@ -219,6 +227,7 @@ func (a *applier) applyResumed(resumed *logentry.Entry, index uint64) error {
 	if open == nil {
 		return fmt.Errorf("%w: entry %d resumes the write at %v, which has no intent", storage.ErrCorrupt, index, resumed.Version)
 	}
+	open.outcome.Store(intentCommitted)
 	a.closeIntent(resumed.Version.Index)
 	a.batch.set(encodeMergedKey(resumed.Version), wire.AppendUint(nil, index), nil)
 	a.applyCopy(resumed, index, open.superseded)

@@ -68,12 +68,17 @@ func (p *rangePage) addRow(rowKey, data []byte) error {
 	return nil
 }
 
-// ReadRange implements storage.Store.
-func (s *Store) ReadRange(query storage.RangeQuery) (rows []api.Row, next []byte, err error) {
+func newRangeSpan(query storage.RangeQuery) span {
 	keys := span{lower: encodeTableKey(prefixRow, query.Table, query.Start), upper: encodeTableKey(prefixRow, query.Table, query.End)}
 	if len(query.End) == 0 {
 		keys.upper = newTableSpan(prefixRow, query.Table).upper
 	}
+	return keys
+}
+
+// ReadRange implements storage.Store.
+func (s *Store) ReadRange(query storage.RangeQuery) (rows []api.Row, next []byte, err error) {
+	keys := newRangeSpan(query)
 	page, isStopped := rangePage{query: query}, false
 	err = s.useDatabase(func() error {
 		if !query.Spilled || s.spill == nil {

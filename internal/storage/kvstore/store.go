@@ -23,7 +23,7 @@ var ErrClosed = errors.New("store was closed or replaced by a checkpoint")
 type Store struct {
 	root         rootDirectory
 	openDatabase opener
-	// runBackground runs a digest computation.
+	// runBackground runs work that must not delay Apply.
 	runBackground func(work func())
 	retention     retentionPolicy
 	budget        *diskio.Budget
@@ -54,6 +54,7 @@ type Store struct {
 	stagedIndex atomic.Uint64
 
 	snapshots sync.Map // The set of open *Snapshot.
+	leased    leasedSnapshots
 	digests   digestList
 	// health is never tripped for a store in memory.
 	health *health
@@ -115,6 +116,7 @@ func (s *Store) load() (err error) {
 		return err
 	}
 	s.loadRetention()
+	s.leased.reset()
 	if err := s.intents.load(s.database); err != nil {
 		return err
 	}

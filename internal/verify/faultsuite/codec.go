@@ -55,13 +55,18 @@ func (c *codec) appendIdentity(command []string, r *historycheck.Record) []strin
 	return append(command, "SINCE", r.Since.String())
 }
 
-func (c *codec) appendRequest(buffer []byte, r *historycheck.Record) []byte {
+// appendRequest uses snapshot only for historycheck.At.
+func (c *codec) appendRequest(buffer []byte, r *historycheck.Record, snapshot string) []byte {
 	table, scope := historycheck.Tables[r.Item.Table].Name, historycheck.Scopes[r.Scope].Text
 	id, number := strconv.FormatUint(r.ID, 10), strconv.FormatUint(uint64(r.Item.Number), 10)
 	item := c.getItemPrefix() + number + "/"
 	switch r.Kind {
 	case historycheck.Get, historycheck.Range, historycheck.Stale, historycheck.After:
 		return resp.AppendCommand(buffer, buildRead(r, table, item)...)
+	case historycheck.At:
+		return resp.AppendCommand(buffer, append(buildRead(r, table, item), "AT", snapshot)...)
+	case historycheck.Snapshot:
+		return resp.AppendCommand(buffer, "SNAPSHOT")
 	case historycheck.Await:
 		return resp.AppendCommand(buffer, "AWAIT", r.Argument.String(), "SCOPE", scope)
 	case historycheck.Outcome:
@@ -131,6 +136,8 @@ func (c *codec) decodeReply(r *historycheck.Record, reply resp.Value) {
 		if r.Result == historycheck.OK {
 			d.decodeCommittedOutcome(reply)
 		}
+	case r.Kind == historycheck.Snapshot:
+		r.Position = d.parsePosition(reply.GetField("position"))
 	case r.Kind.IsRead() || r.Kind == historycheck.ExpiringGet:
 		d.decodeRead(reply)
 	default:

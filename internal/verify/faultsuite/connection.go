@@ -32,6 +32,8 @@ type connection struct {
 	socket  net.Conn
 	reader  *resp.Reader
 	buffer  []byte
+	// snapshot is the last one that the connection has taken.
+	snapshot string
 }
 
 // ensureConnected tries each node at most once.
@@ -89,7 +91,7 @@ func (c *connection) switchGateway() {
 func (c *connection) exchangeBatch(requests []historycheck.Record) {
 	c.buffer = c.buffer[:0]
 	for i := range requests {
-		c.buffer = c.run.codec.appendRequest(c.buffer, &requests[i])
+		c.buffer = c.run.codec.appendRequest(c.buffer, &requests[i], c.snapshot)
 	}
 	start := c.run.getElapsed()
 	err := c.sendBytes(c.buffer)
@@ -103,6 +105,9 @@ func (c *connection) exchangeBatch(requests []historycheck.Record) {
 		record.Gateway, record.Start, record.End, record.Result = uint8(c.gateway), start, c.run.getElapsed(), historycheck.Disconnected
 		if err == nil {
 			c.run.codec.decodeReply(record, reply)
+		}
+		if record.Kind == historycheck.Snapshot {
+			c.snapshot = reply.GetField("snapshot").GetText()
 		}
 		c.run.recorder.Append(record)
 		c.run.observer.observeReply(record, reply)

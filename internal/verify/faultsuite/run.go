@@ -241,6 +241,7 @@ func (r *Run) startClients(ctx context.Context) {
 		}
 		r.clients.Go(func() { c.sendLoad(ctx) })
 	}
+	r.startSnapshotClients(ctx)
 }
 
 func (r *Run) stopClients() {

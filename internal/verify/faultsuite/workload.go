@@ -81,15 +81,19 @@ func (c *loadClient) sendLoad(ctx context.Context) {
 	}
 }
 
-func (c *loadClient) drawRequest() historycheck.Record {
-	id := c.run.lastID.Add(1)
+func (c *loadClient) drawItem(id uint64) historycheck.Item {
 	// The rank is log-uniform, so the busiest item gets an eighth of its table's requests.
 	rank := uint32(math.Pow(activeItemCount, c.random.Float64())) - 1
 	generation := uint32(id / generationRequestCount)
 	if rank >= minLongLivedRank && rank%2 == 1 {
 		generation -= generation % longLivedGenerationCount
 	}
-	item := historycheck.Item{Table: c.table, Number: generation*activeItemCount + rank}
+	return historycheck.Item{Table: c.table, Number: generation*activeItemCount + rank}
+}
+
+func (c *loadClient) drawRequest() historycheck.Record {
+	id := c.run.lastID.Add(1)
+	item := c.drawItem(id)
 	request := historycheck.Record{Item: item, Kind: drawElement(c.random, requestKinds...), Scope: c.scope, ID: id}
 	request.IssuedAt = c.run.getElapsed()
 	if c.table == historycheck.StrongTable && c.random.IntN(expiringRowInterval) == 0 {

@@ -24,6 +24,7 @@ const (
 	DeclaredLosses   Promise = "P5 no loss without declare-lost"
 	Serializable     Promise = "strict serializability"
 	Linearizable     Promise = "linearizability without positions"
+	ExactSnapshots   Promise = "a snapshot is the state at its position"
 	AtMostOnce       Promise = "at most once"
 	FinalOutcomes    Promise = "conflicts and cancellations are final"
 	DistinctRequests Promise = "an ID names one request"
@@ -166,6 +167,8 @@ func (c *checker) checkItem(item Item, records []*Record) {
 		case record.Kind.IsRead():
 			c.Counts["read "+record.Result.String()]++
 			c.checkRead(t, record)
+		case record.Kind == Snapshot:
+			c.checkSnapshot(record)
 		default:
 			c.Counts[record.Kind.String()+" "+record.Result.String()]++
 			c.checkQuery(t, record)

@@ -8,6 +8,10 @@ import (
 
 // checkRead verifies that a read returned a state of its item, and that the state was recent enough.
 func (c *checker) checkRead(t *timeline, r *Record) {
+	if r.Result == Lost && r.Kind == At {
+		c.Counts["read of a lost snapshot"]++
+		return
+	}
 	if r.Result == Lost {
 		c.expect(ExactLosses, r.Kind == After && c.isDeclaredLost(r.Item, r.Argument), "LOSSES omits the position of %v", r)
 	}
@@ -58,6 +62,10 @@ func (c *checker) mayBeDestroyed(w *write, r *Record) bool {
 
 // checkRecency verifies that the state that r returned had not been replaced too long before.
 func (c *checker) checkRecency(t *timeline, r *Record) {
+	if r.Kind == At {
+		c.checkSnapshotRead(t, r)
+		return
+	}
 	if r.Kind == After {
 		// A lost write is included only by a state of its own epoch.
 		isIncluded := !r.Position.Less(r.Argument) && (r.Position.Epoch == r.Argument.Epoch || !c.isDeclaredLost(r.Item, r.Argument))

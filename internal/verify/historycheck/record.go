@@ -28,6 +28,8 @@ const (
 	Range                   // Reads the head, the shadow and the counter.
 	Stale                   // A Range with STALE MaxStaleness.
 	After                   // A Range with AFTER Argument.
+	At                      // A Range of the Snapshot that has position Argument, and was requested at IssuedAt.
+	Snapshot                // Takes a snapshot.
 	Await                   // AWAIT Argument, which is a position that write ID received.
 	Outcome                 // OUTCOME of write ID.
 	Cancel                  // CANCEL of write ID.
@@ -43,7 +45,7 @@ const MaxStaleness = 300 * time.Millisecond
 
 func (k Kind) String() string {
 	return [...]string{
-		"put", "delete", "swap", "claim", "add", "get", "range", "stale", "after",
+		"put", "delete", "swap", "claim", "add", "get", "range", "stale", "after", "at", "snapshot",
 		"await", "outcome", "cancel", "reuse", "expiring put", "expiring get", "marker", "final",
 	}[k]
 }
@@ -52,7 +54,7 @@ func (k Kind) String() string {
 func (k Kind) IsWrite() bool { return k <= Add }
 
 // IsRead reports whether k returns the state of its item.
-func (k Kind) IsRead() bool { return k >= Get && k <= After }
+func (k Kind) IsRead() bool { return k >= Get && k <= At }
 
 // Result classifies a reply.
 type Result uint8
@@ -111,7 +113,7 @@ type Record struct {
 	Since api.Position
 	// IssuedAt precedes the first attempt of write ID. TTL is that of an ExpiringPut.
 	IssuedAt, TTL time.Duration
-	// IsPointRead makes a Stale or After read a Get instead of a Range.
+	// IsPointRead makes a Stale, After or At read a Get instead of a Range.
 	IsPointRead bool
 	// Start precedes the send and End follows the reply, on one monotonic clock.
 	Start, End time.Duration

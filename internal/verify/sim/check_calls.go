@@ -40,6 +40,8 @@ func (o *serialOrder) checkCalls() {
 			o.checkWriteCall(c)
 		case api.KindGet, api.KindRange:
 			o.checkRead(c)
+		case api.KindSnapshot:
+			o.checkSnapshot(c)
 		case api.KindAwait:
 			o.checkPositionError(c)
 		case api.KindOutcome, api.KindCancel:

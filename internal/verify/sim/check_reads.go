@@ -84,6 +84,10 @@ func (o *serialOrder) findMinRank(c *call) (int, Checker) {
 }
 
 func (o *serialOrder) checkRead(c *call) {
+	if c.Request.Consistency == api.AtSnapshot {
+		o.checkSnapshotRead(c)
+		return
+	}
 	if o.checkPositionError(c); !c.hasSucceeded() {
 		return
 	}

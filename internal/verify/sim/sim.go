@@ -38,6 +38,7 @@ const (
 	CheckerStaleRead       Checker = "stale_read"      // A STALE read is within its bound.
 	CheckerClusterTime     Checker = "cluster_time"    // Frame times ascend and have passed; a row expires on time.
 	CheckerAfterRead       Checker = "after_read"      // An AFTER read includes its position.
+	CheckerSnapshot        Checker = "snapshot"        // A snapshot is the state at its position, which respects real time.
 	CheckerSessionOrder    Checker = "session_order"   // A connection's pipelined requests use a key, and read, in order.
 	CheckerControlState    Checker = "control_state"   // All members agree on each version of the control state.
 	CheckerDiskCheck       Checker = "disk_check"      // An intact disk passes the disk check.
@@ -80,13 +81,14 @@ func RunSeed(seed uint64, trace io.Writer) Result {
 	return Result{seed, s.failure, s.isFullyChecked, s.digest, s.now, len(s.oracle.calls), s.eventCounts}
 }
 
-func (s *simulation) runRandomScenario() {
+func (s *simulation) runRandomScenario() { s.runRandomFaults(newWorkload(s)) }
+
+func (s *simulation) runRandomFaults(clients *workload) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			s.fail(CheckerCrash, "panic: %v\n%s", cause, debug.Stack())
 		}
 	}()
-	clients := newWorkload(s)
 	s.schedule(0, clients.runBursts)
 	faults := newFaultInjector(clients)
 	s.schedule(s.random.drawDuration(0, 700*time.Millisecond), faults.runFaults)

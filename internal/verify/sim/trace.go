@@ -117,7 +117,10 @@ func formatID(request *api.Request) string {
 }
 
 func formatRequest(request *api.Request) string {
-	consistency := [...]string{"", " STALE " + request.MaxStaleness.String(), " AFTER " + request.Position.String()}[request.Consistency]
+	consistency := [...]string{"", " STALE " + request.MaxStaleness.String(), " AFTER " + request.Position.String(), " AT "}[request.Consistency]
+	if request.Consistency == api.AtSnapshot {
+		consistency += request.Snapshot.ID.Position.String()
+	}
 	switch request.Kind {
 	case api.KindWrite:
 		var operations []string
@@ -137,6 +140,8 @@ func formatRequest(request *api.Request) string {
 		return "CANCEL " + formatID(request)
 	case api.KindPosition:
 		return "POSITION"
+	case api.KindSnapshot:
+		return "SNAPSHOT"
 	case api.KindSwitchover:
 		return "SWITCHOVER " + string(request.Key)
 	case api.KindVerify:

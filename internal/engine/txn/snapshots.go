@@ -1,0 +1,203 @@
+package txn
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/gammazero/deque"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/logentry"
+	"github.com/tervola/quorate/internal/engine/commit"
+	"github.com/tervola/quorate/internal/engine/storeread"
+	"github.com/tervola/quorate/internal/flow/fairshare"
+	"github.com/tervola/quorate/internal/host"
+)
+
+// A snapshot is a log entry, at which every node keeps its store's state. The entry follows every acknowledged write,
+// also one above the commit index, and is answered once the leader has applied it. See journal/snapshots.md.
+
+const (
+	// The requests of one snapshotInterval share an entry. That bounds the snapshots up to api.DefaultSnapshotTTL.
+	snapshotInterval = 10 * time.Millisecond
+	// maxLongLeases bounds the snapshots that last longer. One user may hold half.
+	maxLongLeases = 256
+	// snapshotTimeout is how long requests wait for their entry to be applied.
+	snapshotTimeout = 4 * time.Second
+)
+
+var (
+	errSnapshotOverdue = api.Errorf(api.CodeRefused,
+		"the snapshot was not committed within %v, because a majority of the data nodes is not confirming", snapshotTimeout)
+	errTooManySnapshots = api.Errorf(api.CodeRefused,
+		"this user's share of the %d snapshots that last over %d seconds is in use: give a lower TTL, or wait for one to expire",
+		maxLongLeases, api.DefaultSnapshotTTL/time.Second)
+	errSnapshotTooOld = api.Errorf(api.CodeErr, "a snapshot cannot be renewed beyond an age of %v", api.MaxSnapshotAge)
+)
+
+// snapshotQueue holds the unanswered api.KindSnapshot requests of one epoch.
+type snapshotQueue struct {
+	// waiting is in order of arrival. Its first loggedCount elements have an index.
+	waiting     deque.Deque[*snapshotWaiter]
+	loggedCount int
+	// loggedAt is the time of the last entry.
+	loggedAt host.Time
+	// overdueIndex is the last entry that has timed out. No request is admitted until it is applied.
+	overdueIndex uint64
+
+	longLeases   []longLease
+	longAccounts fairshare.Accounts
+}
+
+type snapshotWaiter struct {
+	caller commit.Caller
+	// request.ID of a new snapshot is zero until it is logged.
+	request   api.SnapshotRequest
+	index     uint64
+	arrivedAt host.Time
+}
+
+// longLease counts toward account until ExpiresAt. Its ID is zero until it is logged.
+type longLease struct {
+	logentry.SnapshotLease
+	account *fairshare.Account
+}
+
+func newSnapshotQueue() snapshotQueue {
+	return snapshotQueue{longAccounts: fairshare.Accounts{Limit: maxLongLeases, HeadroomDivisor: 1}}
+}
+
+func (s *Sequencer) sequenceSnapshot(request api.SnapshotRequest) *api.Error {
+	q := &s.snapshots
+	if q.overdueIndex > s.store.GetApplied().Index {
+		return errSnapshotOverdue
+	}
+	finalAge := request.TTL
+	if request.ID != (api.SnapshotID{}) {
+		if s.store.FindSnapshot(request.ID, s.UnixMillis) == nil {
+			return storeread.ErrSnapshotLost
+		}
+		finalAge += time.Duration(s.UnixMillis-request.ID.UnixMillis) * time.Millisecond
+	}
+	if finalAge > api.MaxSnapshotAge {
+		return errSnapshotTooOld
+	}
+	if finalAge > api.DefaultSnapshotTTL && !q.admitLongLease(s.caller.User, request, s.UnixMillis) {
+		return errTooManySnapshots
+	}
+	q.waiting.PushBack(&snapshotWaiter{caller: s.caller, request: request, arrivedAt: s.now})
+	return nil
+}
+
+// admitLongLease charges user once for each snapshot, and reports whether its share has room.
+func (q *snapshotQueue) admitLongLease(user string, request api.SnapshotRequest, unixMillis int64) bool {
+	q.longLeases = slices.DeleteFunc(q.longLeases, func(lease longLease) bool {
+		isExpired := lease.ExpiresAt <= unixMillis
+		if isExpired {
+			lease.account.Add(-1)
+		}
+		return isExpired
+	})
+	account, expiresAt := q.longAccounts.GetAccount(user), unixMillis+request.TTL.Milliseconds()
+	for i := range q.longLeases {
+		if lease := &q.longLeases[i]; lease.ID == request.ID && lease.account == account {
+			lease.ExpiresAt = max(lease.ExpiresAt, expiresAt)
+			return true
+		}
+	}
+	if !account.HasRoom(1) {
+		return false
+	}
+	account.Add(1)
+	q.longLeases = append(q.longLeases, longLease{logentry.SnapshotLease{ID: request.ID, ExpiresAt: expiresAt}, account})
+	return true
+}
+
+// AdvanceSnapshots logs and answers the api.KindSnapshot requests that are due. Call it after sequencing.
+func (s *Sequencer) AdvanceSnapshots(now host.Time) (deadline host.Time) {
+	q := &s.snapshots
+	if q.waiting.Len() == 0 {
+		return math.MaxInt64
+	}
+	if q.loggedCount < q.waiting.Len() && now >= q.loggedAt+snapshotInterval {
+		s.logSnapshots()
+		q.loggedAt = now
+	}
+	q.answerWaiters(now, s.store.GetApplied().Index)
+	switch {
+	case q.loggedCount < q.waiting.Len():
+		return q.loggedAt + snapshotInterval
+	case q.loggedCount > 0:
+		return q.waiting.Front().arrivedAt + snapshotTimeout
+	default:
+		return math.MaxInt64
+	}
+}
+
+// logSnapshots logs one entry for all requests that have none.
+func (s *Sequencer) logSnapshots() {
+	q := &s.snapshots
+	position := api.Position{Epoch: s.state.Epoch, Index: s.appender.GetLastIndex() + 1}
+	createdID := api.SnapshotID{Position: position, UnixMillis: s.UnixMillis}
+	logged := &logentry.Snapshots{IncompleteTables: s.catalog.listIncompleteTables()}
+	offsets := map[api.SnapshotID]int{}
+	for ; q.loggedCount < q.waiting.Len(); q.loggedCount++ {
+		waiter := q.waiting.At(q.loggedCount)
+		waiter.index = position.Index
+		waiter.request.ID = cmp.Or(waiter.request.ID, createdID)
+		id := waiter.request.ID
+		if _, hasLease := offsets[id]; !hasLease {
+			offsets[id] = len(logged.Leases)
+			logged.Leases = append(logged.Leases, logentry.SnapshotLease{ID: id})
+		}
+		lease := &logged.Leases[offsets[id]]
+		lease.ExpiresAt = max(lease.ExpiresAt, s.UnixMillis+waiter.request.TTL.Milliseconds())
+	}
+	for i := range q.longLeases {
+		q.longLeases[i].ID = cmp.Or(q.longLeases[i].ID, createdID)
+	}
+	s.appender.Append(&logentry.Entry{Kind: logentry.KindSnapshot, Snapshots: logged})
+}
+
+func (c *catalog) listIncompleteTables() (ids []api.TableID) {
+	for _, id := range c.logged.Fenced {
+		if t := c.byID[id]; t != nil && t.hasSynchronousFence {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+func (q *snapshotQueue) answerWaiters(now host.Time, appliedIndex uint64) {
+	for ; q.loggedCount > 0; q.loggedCount-- {
+		waiter := q.waiting.Front()
+		switch {
+		case waiter.index <= appliedIndex:
+			response := waiter.caller.Respond()
+			response.Version, response.UnixMillis = waiter.request.ID.Position, waiter.request.ID.UnixMillis
+		case now-waiter.arrivedAt >= snapshotTimeout:
+			q.overdueIndex = waiter.index
+			waiter.caller.Respond().Error = errSnapshotOverdue
+		default:
+			return
+		}
+		q.waiting.PopFront()
+	}
+}
+
+// sequenceSnapshotRead answers a read that a replica could not. If it needs the outcome of a write, the response waits
+// for that, and makes the gateway resend the read.
+func (s *Sequencer) sequenceSnapshotRead(r *prefetchedRequest) {
+	result := r.snapshotResult
+	r.requiredAllowance = result.Response.RequiredAllowance
+	if r.requiredAllowance > 0 {
+		return
+	}
+	if pending := s.overlay.suspended.byIndex[result.UndecidedIndex]; pending != nil && pending.State == commit.Pending {
+		s.host.CountEvent("snapshot_read_waited")
+		s.dependencies = append(s.dependencies, &pending.Transaction)
+	}
+	s.tracker.AddRead(s.caller, &result.Response, s.dependencies)
+}

@@ -1,0 +1,56 @@
+package sim
+
+import (
+	"flag"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/tervola/quorate/internal/api"
+)
+
+var snapshotSeedCount = flag.Uint64("snapshot-seeds", 80, "number of seeds of TestSnapshotsUnderRandomFaults")
+
+// takeSnapshots takes count snapshots, and reads each through random nodes, also after its TTL.
+func (w *workload) takeSnapshots(count int) {
+	if count == 0 {
+		return
+	}
+	w.schedule(w.random.drawDuration(0, 200*time.Millisecond), func() { w.takeSnapshots(count - 1) })
+	n := w.drawGateway()
+	if n == nil || w.isStopped {
+		return
+	}
+	w.submit(n, nil, api.Request{Kind: api.KindSnapshot, Snapshot: &api.SnapshotRequest{TTL: 3 * time.Second}}, func(c *call) {
+		for i := 0; i < 6 && c.hasSucceeded(); i++ {
+			read := api.Request{
+				Kind: drawElement(w.random, api.KindGet, api.KindRange), Table: w.drawTableName(), Key: w.drawKey(),
+				Reverse: w.random.drawBool(0.3), Limit: drawElement(w.random, 2, 100),
+				Consistency: api.AtSnapshot, Snapshot: &api.SnapshotRequest{ID: c.Response.GetSnapshotID()},
+			}
+			w.schedule(w.random.drawLogDuration(time.Millisecond, 5*time.Second), func() { w.sendRequest(w.drawGateway(), nil, read) })
+		}
+	})
+}
+
+func TestSnapshotsUnderRandomFaults(t *testing.T) {
+	t.Parallel()
+	eventCounts := map[string]int{}
+	for seed := range *snapshotSeedCount {
+		random := newRandomSource(seed)
+		s := newSimulation(drawClusterConfig(random), random, nil)
+		clients := newWorkload(s)
+		clients.takeSnapshots(200)
+		s.runRandomFaults(clients)
+		assert.Nil(t, s.failure, "seed %d: %v", seed, s.failure)
+		for name, count := range s.eventCounts {
+			eventCounts[name] += count
+		}
+	}
+	for _, name := range []string{"snapshot_read", "snapshot_read_forwarded", "snapshot_read_waited"} {
+		assert.Positive(t, eventCounts[name], name)
+		t.Log(name, eventCounts[name])
+	}
+	t.Log("snapshot_read_in_doubt", eventCounts["snapshot_read_in_doubt"])
+}
