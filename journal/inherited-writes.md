@@ -72,14 +72,25 @@ all tables. Naming those rules in its receipt was tried first, and failed the fa
 
 Reading this code also showed that a minimum rule of `ASYNC` refused every stronger scope, since `MAJORITY CLUSTER` does not imply "the leader".
 
-## Open
+## A sole holder that loses the write too
 
 In seed 10313561 at `03ba470`, one node meets `ALL ORIGIN_GROUP` alone and acknowledges a write. It then loses the write and its decision with the end of its log,
-restarts, reports, and is cut off from the log for over a second. The successor has the write, waits for the proof until `ProofTimeout`, and aborts it.
+restarts, reports, and is cut off from the log for over a second. The successor has the write, waits for the proof for one second, and aborts it.
 0.2.0 would have committed that copy.
 
 | Option | Verdict |
 |---|---|
 | Commit at the timeout | Brings back a write that never met its floor, after an ordinary crash |
 | Wait without a limit | Stops every table for one node |
-| Fence the table until that node has caught up | Not built yet. It needs a grant to count as uncovered while its only holder is uncertain, and a counterpart for the log grant of two nodes |
+| With two data nodes, require the decision on both | A write that is decided as the replica dies holds back `commit_index` until its abort timeout. Not built |
+| **Treat the node's grant as uncovered until it has caught up** | Chosen. It stops no more than the node's absence would have |
+
+- **A table grant** is fenced if an uncertain reporter meets it alone. The merge awaits that node only for an intent without a decision or a proof.
+  Catching up and `declare-lost` both commit the write. The fence arises even if the node's log reaches the fork, because a proven write may have read a suspended one.
+  So a quick restart of a sole holder costs its granted tables a fence until its first report.
+- **The log grant of one of two nodes** delays the epoch's first frame. The leader runs meanwhile, since a checkpoint needs its directives, and `status` names the node.
+- **Reports outlast their epoch** (`EarlierLogs`). The holder could catch up, lead the next epoch alone, and abort a `strict` write for lack of the other node's report.
+- **A cluster that shrinks to two nodes** has entries without a proof in flight. Their decisions need both nodes.
+
+I found the last two by reading, not by a seed. One row of `TestCrashAbortsWriteThatMetNoStep` relied on the timeout: it restarted the nodes of `ANY 1 (c)`,
+which makes the execution indistinguishable from a rollback. It now cuts them off instead, and another test checks that the fence awaits the restarted ones.

@@ -50,7 +50,13 @@ type batcher struct {
 	encoding deque.Deque[*logentry.Frame]
 	// unreplicated sums the entries above the safe index.
 	unreplicated replication.ByteWindow
-	isClosed     bool
+	// No frame is cut before isStarted, or appended after isClosed.
+	isStarted, isClosed bool
+}
+
+// startFraming makes the first frame abort and suspend the inherited entries at those indexes.
+func (b *batcher) startFraming(aborted, suspended []uint64) {
+	b.isStarted, b.aborted, b.suspended = true, aborted, suspended
 }
 
 // Append implements txn.Appender.
@@ -60,7 +66,7 @@ func (b *batcher) Append(logEntry *logentry.Entry) uint64 {
 	if logEntry.Kind != logentry.KindNoop {
 		b.effectiveIndex = b.lastIndex
 	}
-	if b.entryBytes += logEntry.EstimateSize(); b.entryBytes >= b.options.MaxBatchBytes {
+	if b.entryBytes += logEntry.EstimateSize(); b.entryBytes >= b.options.MaxBatchBytes && b.isStarted {
 		b.cutFrame(b.host.Now())
 	}
 	return b.lastIndex
@@ -92,6 +98,8 @@ func (b *batcher) appendDecision(indexes []uint64) uint64 {
 // set, it announces a commit index that replicas need, and appends a no-op when a probe is due.
 func (b *batcher) advance(now host.Time, waitingCount int, mayAppend bool) (deadline host.Time) {
 	switch {
+	case !b.isStarted:
+		return now + probeInterval
 	case len(b.entries) > 0 && waitingCount < pacing.MinRequestCount:
 	case len(b.entries) > 0:
 		deadline = b.framedAt + b.getFrameInterval()

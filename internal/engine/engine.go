@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/engine/commit"
 	"github.com/tervola/quorate/internal/engine/merge"
 	"github.com/tervola/quorate/internal/engine/rebuild"
 	"github.com/tervola/quorate/internal/engine/replication"
@@ -67,10 +66,6 @@ type Engine struct {
 
 // role holds the state machines of one epoch. At most one of leader and follower is set.
 type role struct {
-	// inheritance is set from the end of its examination until the node leads, at proofDeadline or earlier.
-	inheritance   *commit.Inheritance
-	proofDeadline host.Time
-
 	sender   *replication.Sender
 	reporter *merge.Reporter
 	leader   *leader
@@ -176,12 +171,6 @@ func (e *Engine) Advance() (deadline host.Time) {
 		}
 	}
 	deadline = now + time.Second
-	if e.inheritance != nil {
-		e.resolveInheritance(now)
-	}
-	if e.inheritance != nil {
-		deadline = e.proofDeadline
-	}
 	if e.leader != nil {
 		deadline = e.leader.advance(now)
 	}

@@ -3,7 +3,6 @@ package engine
 import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/engine/commit"
-	"github.com/tervola/quorate/internal/engine/merge"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/storage"
 )
@@ -18,7 +17,7 @@ func (e *Engine) examineInheritance() {
 		e.resign("log_differs_from_fork", api.NoNode)
 		return
 	}
-	inheritance := commit.NewInheritance(state.FindFence(last.Epoch), state.SealedLogs)
+	inheritance := commit.NewInheritance(state, last.Epoch)
 	sender, log, firstIndex := e.sender, e.config.Log, e.log.CommitIndex+1
 	var err error
 	e.host.Run(host.QueueRead, func() { err = readInheritance(log, firstIndex, last, inheritance) }, func() {
@@ -26,29 +25,31 @@ func (e *Engine) examineInheritance() {
 		if e.sender != sender || !host.CheckError(e.host, "read the inherited entries", err) {
 			return
 		}
-		e.inheritance, e.proofDeadline = inheritance, e.host.Now()+merge.ProofTimeout
-		e.resolveInheritance(e.host.Now())
+		e.startLeading(e.host.Now(), inheritance)
+		e.log.MarkComplete(e.view.State.Epoch)
 	})
 }
 
-// resolveInheritance starts leading, unless a replica that is catching up is about to prove an inherited write.
-func (e *Engine) resolveInheritance(now host.Time) {
-	inheritance := e.inheritance
-	inheritance.UpdateLogs(e.sender.GetDurableIndex)
-	if now < e.proofDeadline && inheritance.HasPendingProof() {
+// resolveInheritance releases the epoch's first frame, unless a node must first catch up to prove an inherited write.
+func (l *leader) resolveInheritance() {
+	if l.inheritance == nil {
 		return
 	}
-	e.inheritance = nil
-	aborted, suspended := inheritance.ListRevoked()
+	l.inheritance.UpdateLogs(&l.progress.Durable)
+	if l.inheritance.FindAwaited() != 0 {
+		return
+	}
+	aborted, suspended := l.inheritance.ListRevoked()
+	h := l.engine.host
 	if len(aborted) > 0 {
-		e.host.CountEvent("inherited_write_aborted")
-		e.host.Logger().Info("aborting inherited writes without a commit decision", "count", len(aborted))
+		h.CountEvent("inherited_write_aborted")
+		h.Logger().Info("aborting inherited writes without a commit decision", "count", len(aborted))
 	}
 	if len(suspended) > 0 {
-		e.host.CountEvent("inherited_write_suspended")
+		h.CountEvent("inherited_write_suspended")
 	}
-	e.startLeading(now, aborted, suspended)
-	e.log.MarkComplete(e.view.State.Epoch)
+	l.inheritance = nil
+	l.batcher.startFraming(aborted, suspended)
 }
 
 // readInheritance adds the frames from firstIndex to last. It blocks.

@@ -43,8 +43,10 @@ type leader struct {
 	tracker   *commit.Tracker
 	merger    *merge.Merger
 
-	startIndex uint64
-	electedAt  host.Time
+	// inheritance is nil once it is resolved. Until then the leader logs nothing, and only lets replicas catch up.
+	inheritance *commit.Inheritance
+	startIndex  uint64
+	electedAt   host.Time
 	// isServing is set once the epoch has started and every inherited entry is applied.
 	isServing bool
 	// diskSpaceAt is when the disk last had space; 0 if it was full at the election, when no node was fitter.
@@ -69,15 +71,15 @@ type leader struct {
 	passCount  int
 }
 
-// startLeading logs the epoch's first entry, whose frame aborts and suspends the inherited entries at those indexes.
-func (e *Engine) startLeading(now host.Time, aborted, suspended []uint64) {
+// startLeading logs the epoch's first entry, whose frame resolves inheritance.
+func (e *Engine) startLeading(now host.Time, inheritance *commit.Inheritance) {
 	state, config, last := e.view.State, &e.config, e.log.Last.Index
-	l := &leader{engine: e, startIndex: last + 1, electedAt: now, leaseHeldAt: now}
+	l := &leader{engine: e, inheritance: inheritance, startIndex: last + 1, electedAt: now, leaseHeldAt: now}
 	l.monitor = monitor.New(config.Options.Monitor, now, state.GetReplicas())
 	l.monitor.Inherit(e.listSuspects())
 	l.batcher = &batcher{
 		host: e.host, log: e.log, monitor: l.monitor, options: &config.Options, epoch: state.Epoch,
-		lastIndex: last, commitIndex: e.log.CommitIndex, aborted: aborted, suspended: suspended,
+		lastIndex: last, commitIndex: e.log.CommitIndex,
 	}
 	l.clock.frameTime = time.UnixMilli(e.log.MaxUnixMillis)
 	l.batcher.readTime = func() int64 { return l.clock.readFrameTime(&e.view.Time) }
@@ -90,6 +92,7 @@ func (e *Engine) startLeading(now host.Time, aborted, suspended []uint64) {
 	l.sequencer.Administer = l.administer
 	l.expirer = txn.NewExpirer(l.sequencer)
 	l.merger = merge.NewMerger(e.host, config.Link, config.Store, l.sequencer.AppendMerged)
+	l.resolveInheritance()
 	l.setState(now, state)
 	e.leader = l
 	e.host.Logger().Info("elected write leader", "epoch", state.Epoch, "fork", e.log.Last)
@@ -137,6 +140,7 @@ func (l *leader) advance(now host.Time) (deadline host.Time) {
 	e := l.engine
 	l.advanceRounds(now) // The round overlaps the rest.
 	l.observeProgress(now)
+	l.resolveInheritance()
 	visibleIndex := l.sequencer.SetApplied(now, e.log.Applied.Index)
 	if !l.isServing && l.grants.IsEpochStarted() && e.log.Applied.Index >= l.startIndex {
 		l.isServing = true

@@ -38,10 +38,13 @@ func (l *leader) checkOutage(now host.Time) {
 	switch {
 	case refusal != nil:
 		outage.cause = refusal.Message
-	case now-outage.safeIndexAt > majorityStallTimeout:
-		outage.cause = "no majority of the data nodes confirms writes" + l.explainLags(now)
-	default:
+	case now-outage.safeIndexAt <= majorityStallTimeout:
 		outage.cause = ""
+	case l.inheritance != nil:
+		outage.cause = fmt.Sprintf("waiting for %s to catch up: it has restarted, and may have lost writes that it acknowledged",
+			l.engine.view.State.FormatNodes(l.inheritance.FindAwaited()))
+	default:
+		outage.cause = "no majority of the data nodes confirms writes" + l.explainLags(now)
 	}
 }
 

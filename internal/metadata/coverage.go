@@ -36,6 +36,27 @@ func (g *Grant) mayRestOnTornAppend(coverage Coverage) bool {
 	return false
 }
 
+// FindSoleHolders returns the nodes that meet the grant alone, and so may have held the only copy of a commit decision.
+// A scope with an ASYNC step needs no decisions.
+func (g *Grant) FindSoleHolders() (nodes api.NodeSet) {
+	if g.Rule.Async {
+		return 0
+	}
+	for node := range g.Eligible.All() {
+		if g.Rule.IsMetBy(api.NodeSet(0).With(node)) {
+			nodes = nodes.With(node)
+		}
+	}
+	return nodes
+}
+
+// needsFence reports whether only a merge can tell which writes survive that have relied on a table grant. After a
+// torn append it determines the last surviving index. An uncertain sole holder may have lost the decision of a write
+// that the successor has, so the merge keeps that write undecided until the node has caught up.
+func (g *Grant) needsFence(coverage Coverage) bool {
+	return !g.IsCoveredBy(coverage) || g.mayRestOnTornAppend(coverage) || g.FindSoleHolders()&coverage.Uncertain != 0
+}
+
 // IsCoveredBy reports whether every write that met the grant, and that any node can still report, is on an
 // accounted node, even if one uncertain report is wrong.
 func (g *Grant) IsCoveredBy(coverage Coverage) bool {

@@ -39,6 +39,7 @@ func (s *State) setLeader(command *SetLeader) error {
 	if winner == nil {
 		return errIgnored
 	}
+	s.EarlierLogs = s.listEarlierLogs()
 	s.History = append(s.History.CutAt(winner.Position.Index), EpochStart{Epoch: s.Epoch, FirstIndex: winner.Position.Index + 1, Leader: winner.Node})
 	s.updateFences(winner.coverage)
 	s.Leader, s.LeaderRun = winner.Node, winner.Run
@@ -48,6 +49,21 @@ func (s *State) setLeader(command *SetLeader) error {
 	nodes := s.GetTopology().GetNodes()
 	s.Grants = append(s.Grants, Grant{Epoch: s.Epoch, Rule: scope.NewBaseRule(nodes), Eligible: nodes})
 	return nil
+}
+
+// listEarlierLogs returns the EarlierLogs of the next epoch.
+func (s *State) listEarlierLogs() (logs []SealedLog) {
+	var lastIndexes api.NodeIndexes
+	for _, log := range slices.Concat(s.EarlierLogs, s.SealedLogs) {
+		fork := s.History[len(s.History)-1].FirstIndex - 1
+		lastIndexes[log.Node] = max(lastIndexes[log.Node], min(log.LastIndex, fork))
+	}
+	for node := range s.GetReplicas().All() {
+		if lastIndexes[node] != 0 {
+			logs = append(logs, SealedLog{Node: node, LastIndex: lastIndexes[node]})
+		}
+	}
+	return logs
 }
 
 // CutAt returns a copy of the history without the epochs that start beyond fork.

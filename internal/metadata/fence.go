@@ -213,11 +213,10 @@ func (p *Predecessor) observeSuccessor(successor *JoinRequest, lastEpoch uint64)
 	}
 }
 
-// updateFences fences the table grants that are not covered, and fits every fence to the history. It also fences those
-// that may rest on a torn append, since only the merge determines the last index that survives.
+// updateFences fences the table grants that need it, and fits every fence to the history.
 func (s *State) updateFences(coverage Coverage) {
 	for _, grant := range s.Grants {
-		if grant.IsLogGrant() || grant.IsCoveredBy(coverage) && !grant.mayRestOnTornAppend(coverage) {
+		if grant.IsLogGrant() || !grant.needsFence(coverage) {
 			continue
 		}
 		if s.FindFence(grant.Epoch) == nil {

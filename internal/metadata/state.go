@@ -58,6 +58,9 @@ type State struct {
 	History   History
 	// SealedLogs holds the logs whose reports elected Leader.
 	SealedLogs []SealedLog `json:",omitempty"`
+	// EarlierLogs holds the longest log that each member has reported to an earlier failover, as far as it is still in
+	// the history. A write that those reports have proven stays proven if their epoch never starts.
+	EarlierLogs []SealedLog `json:",omitempty"`
 	// Grants holds the open grants of Epoch and of earlier epochs. SetLeader opens the base grant.
 	Grants []Grant
 	// GrantSequence is the Sequence of Epoch's last SetGrants; SetLeader resets it to 0.

@@ -80,9 +80,9 @@ func (t *Tracker) findReceiptIndex(transaction *Transaction) uint64 {
 		write = transaction.original
 	}
 	index := t.findDurabilityIndex(transaction.Index, write)
-	s, isResumed := transaction.lane.scope, write.GetResumeIndex() > index
-	if isResumed && (s.steps[transaction.metStep].Rule.HasVisibleTerm() || isSafeOnOneNode(s.nodes)) {
-		return write.GetResumeIndex()
+	rule, resumeIndex := &transaction.lane.scope.steps[transaction.metStep].Rule, write.GetResumeIndex()
+	if resumeIndex > index && (rule.HasVisibleTerm() || resumeIndex > t.grants.redundantIndex) {
+		return resumeIndex
 	}
 	return index
 }

@@ -96,7 +96,12 @@ func (t *Tracker) decideMet(l *lane) {
 
 // releaseDecided lets the lane's writes commit whose decisions are durable. metIndex is the result of updateSteps.
 func (t *Tracker) releaseDecided(l *lane, metIndex uint64) {
-	l.durableDecisionIndex = max(l.durableDecisionIndex, metIndex, t.grants.SafeIndex)
+	safeIndex := t.grants.SafeIndex
+	if !isSafeOnOneNode(l.scope.nodes) {
+		// The cluster may since have shrunk to two data nodes, for which these entries carry no proof.
+		safeIndex = t.grants.redundantIndex
+	}
+	l.durableDecisionIndex = max(l.durableDecisionIndex, metIndex, safeIndex)
 	for l.decided.Len() > 0 && l.decided.Front().decisionIndex <= l.durableDecisionIndex {
 		write := l.decided.PopFront()
 		if write.decisionIndex > t.grants.SafeIndex {

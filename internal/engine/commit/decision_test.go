@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/scope"
 )
 
 func TestOnlyFloorsThatAMajorityDoesNotImplyNeedADecision(t *testing.T) {
@@ -37,4 +39,25 @@ func TestAbortTimeoutDoesNotCoverTheDecision(t *testing.T) {
 	f.advance(10*time.Millisecond + decisionTimeout)
 	f.advance(abortRecordTimeout)
 	require.Equal(t, api.CodeUnknown, f.findResponse(write).Error.Code)
+}
+
+// The entry was logged for five data nodes, so it names no holders that could replace a lost decision.
+func TestDecisionWithoutProofNeedsTwoCopiesAfterTheClusterShrinks(t *testing.T) {
+	f := newFixture(t)
+	write := f.addWrite(f.compileScope("ALL CLUSTER"))
+	f.confirm(allNodes)
+	require.Len(t, f.decidedIndexes, 1)
+	f.state.Members = f.state.Members[:2]
+	f.state.Grants = []metadata.Grant{
+		{Epoch: 1, Rule: scope.NewBaseRule(0b11), Eligible: 0b11}, {Epoch: 1, Rule: scope.NewRule("", 0b1, 1), Eligible: 0b1},
+	}
+	f.grants.SetState(&f.state)
+	for node, expected := range []State{Pending, Committed} {
+		f.durable[node] = f.lastIndex
+		f.grants.UpdateDesired(f.host.Time, 0b1, &f.durable, f.lastIndex)
+		f.grants.UpdateSafeIndex(&f.durable)
+		f.tracker.Advance(f.host.Time)
+		require.Equal(t, f.lastIndex, f.grants.SafeIndex)
+		require.Equal(t, expected, write.State)
+	}
 }

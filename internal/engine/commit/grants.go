@@ -24,6 +24,9 @@ const (
 type Grants struct {
 	// SafeIndex is the highest index that has met a log grant. It is 0 until the epoch's first entry has.
 	SafeIndex uint64
+	// redundantIndex is the part of SafeIndex that does not rest on the grant for one of two data nodes. One rollback
+	// can destroy the rest.
+	redundantIndex uint64
 
 	host        host.Host
 	link        metadata.Link
@@ -101,6 +104,11 @@ func (g *Grants) UpdateSafeIndex(durable *api.NodeIndexes) {
 			g.reviewAt = 0
 		}
 		g.SafeIndex = index
+	}
+	for i := range g.usable {
+		if open := &g.usable[i]; open.isLogGrant() && (open.Eligible.Count() > 1 || open.fingerprint == g.base.fingerprint) {
+			g.redundantIndex = max(g.redundantIndex, min(g.SafeIndex, open.Rule.FindIndex(durable, open.Eligible)))
+		}
 	}
 }
 

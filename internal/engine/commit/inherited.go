@@ -19,6 +19,8 @@ func HasRevocable(dependencies []*Transaction) bool {
 type Inheritance struct {
 	fence *metadata.Fence
 	logs  []metadata.SealedLog
+	// soleHolders holds the nodes that meet an earlier epoch's log grant alone: one half of two data nodes.
+	soleHolders api.NodeSet
 	// epoch is that of the last frame added.
 	epoch   uint64
 	decoder logentry.Decoder
@@ -34,12 +36,19 @@ type inheritedEntry struct {
 	proof                   *logentry.Proof
 }
 
-// NewInheritance returns an Inheritance without frames. fence is that of the log's last epoch, or nil: the
-// first frame of that epoch has resolved the earlier ones. logs holds the reports of the failover.
-func NewInheritance(fence *metadata.Fence, logs []metadata.SealedLog) *Inheritance {
-	return &Inheritance{
-		fence: fence, logs: slices.Clone(logs), decided: map[uint64]bool{}, skipped: map[uint64]bool{},
+// NewInheritance returns an Inheritance without frames, for the last failover in state and a log that ends in
+// lastEpoch. Only that epoch's fence matters, since its first frame has resolved the earlier epochs.
+func NewInheritance(state *metadata.State, lastEpoch uint64) *Inheritance {
+	h := &Inheritance{
+		fence: state.FindFence(lastEpoch), logs: slices.Concat(state.SealedLogs, state.EarlierLogs),
+		decided: map[uint64]bool{}, skipped: map[uint64]bool{},
 	}
+	for _, open := range state.Grants {
+		if open.IsLogGrant() && open.Epoch < state.Epoch {
+			h.soleHolders |= open.FindSoleHolders()
+		}
+	}
+	return h
 }
 
 // AddFrame examines the frame that follows the last one added. The caller adds the frames above its commit index.
@@ -68,24 +77,33 @@ func (h *Inheritance) AddFrame(frame *logentry.Frame) error {
 }
 
 // UpdateLogs records how far the reporters have caught up since the failover.
-func (h *Inheritance) UpdateLogs(getDurableIndex func(api.NodeID) uint64) {
+func (h *Inheritance) UpdateLogs(durable *api.NodeIndexes) {
 	for i := range h.logs {
-		h.logs[i].LastIndex = max(h.logs[i].LastIndex, getDurableIndex(h.logs[i].Node))
+		h.logs[i].LastIndex = max(h.logs[i].LastIndex, durable[h.logs[i].Node])
 	}
 }
 
-// HasPendingProof reports whether ListRevoked would abort a write that an uncertain reporter may have acknowledged.
-func (h *Inheritance) HasPendingProof() bool {
-	return slices.ContainsFunc(h.candidates, func(candidate inheritedEntry) bool {
-		_, isPending := merge.EvaluateProof(candidate.proof, candidate.index, h.logs)
-		return isPending && !candidate.isFenced && !h.decided[candidate.index] && !h.skipped[candidate.index]
-	})
+// FindAwaited returns the nodes that must catch up before the epoch starts. Each may have lost a decision that was
+// safe, on which any table and any later entry may depend. The failover could not have done without them either.
+func (h *Inheritance) FindAwaited() (awaited api.NodeSet) {
+	for i := range h.candidates {
+		awaited |= h.findAwaitedProvers(&h.candidates[i])
+	}
+	return awaited
 }
 
-// ListRevoked returns the indexes to abort and those to suspend, each ascending.
+func (h *Inheritance) findAwaitedProvers(candidate *inheritedEntry) api.NodeSet {
+	if h.decided[candidate.index] || h.skipped[candidate.index] {
+		return 0
+	}
+	return merge.FindAwaitedProvers(candidate.proof, candidate.index, h.logs, h.soleHolders)
+}
+
+// ListRevoked returns the indexes to abort and those to suspend, each ascending. It keeps the writes that
+// FindAwaited waits for, so only a recovery, which gives up the awaited nodes, may call it earlier.
 func (h *Inheritance) ListRevoked() (aborted, suspended []uint64) {
 	for _, candidate := range h.candidates {
-		isProven, _ := merge.EvaluateProof(candidate.proof, candidate.index, h.logs)
+		isProven := merge.IsProven(candidate.proof, candidate.index, h.logs) || h.findAwaitedProvers(&candidate) != 0
 		isUndecided := candidate.needsDecision && !h.decided[candidate.index]
 		// A proof shows only that the write has met a step. It commits no earlier than the writes that it has read.
 		isInDoubt := (isUndecided && !isProven) || candidate.dependsOnAny(suspended)

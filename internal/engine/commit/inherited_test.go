@@ -25,7 +25,8 @@ func TestProvenWriteIsSuspendedWithTheWriteThatItRead(t *testing.T) {
 	}
 	entries := []*logentry.Entry{newWrite(0b10), newWrite(0b11, 1)}
 	frame := logentry.EncodeFrame(logentry.Header{Epoch: 1, FirstIndex: 1}, entries, logentry.CompressionNone)
-	inheritance := NewInheritance(fence, []metadata.SealedLog{{Node: 0, LastIndex: 2}})
+	state := &metadata.State{Fences: []metadata.Fence{*fence}, SealedLogs: []metadata.SealedLog{{Node: 0, LastIndex: 2}}}
+	inheritance := NewInheritance(state, 1)
 	require.NoError(t, inheritance.AddFrame(&frame))
 	aborted, suspended := inheritance.ListRevoked()
 	require.Empty(t, aborted)

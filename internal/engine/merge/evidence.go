@@ -2,7 +2,6 @@ package merge
 
 import (
 	"slices"
-	"time"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/logentry"
@@ -19,21 +18,32 @@ func HasGrantFor(grants []metadata.Grant, write *logentry.Entry) bool {
 	})
 }
 
-// ProofTimeout limits the wait for an uncertain log to complete a proof. Its node has just reported.
-const ProofTimeout = time.Second
+// IsProven reports whether the logs that reach index prove that the write there has met a step. It must then commit
+// without its decision, because one rollback can destroy the only copy of that.
+func IsProven(proof *logentry.Proof, index uint64, logs []metadata.SealedLog) bool {
+	return proof.IsMetBy(findHolders(index, logs))
+}
 
-// EvaluateProof reports whether the logs that reach index prove that the write there has met a step. It must then
-// commit without its decision, because one rollback can destroy the only copy of that. The rollback may have taken
-// the node's copy of the write too, so isPending says that the proof will hold once the uncertain logs reach index.
-func EvaluateProof(proof *logentry.Proof, index uint64, logs []metadata.SealedLog) (isProven, isPending bool) {
-	var holders, uncertain api.NodeSet
+// FindAwaitedProvers returns those of soleHolders that will prove the write at index by catching up. Each of them may
+// have lost the write in the rollback that took its decision, so the write must not be aborted.
+func FindAwaitedProvers(proof *logentry.Proof, index uint64, logs []metadata.SealedLog, soleHolders api.NodeSet) (awaited api.NodeSet) {
+	holders := findHolders(index, logs)
+	if proof.IsMetBy(holders) {
+		return 0
+	}
+	for _, log := range logs {
+		if log.Uncertain && soleHolders.Contains(log.Node) && proof.IsMetBy(holders.With(log.Node)) {
+			awaited = awaited.With(log.Node)
+		}
+	}
+	return awaited
+}
+
+func findHolders(index uint64, logs []metadata.SealedLog) (holders api.NodeSet) {
 	for _, log := range logs {
 		if log.LastIndex >= index {
 			holders = holders.With(log.Node)
-		} else if log.Uncertain {
-			uncertain = uncertain.With(log.Node)
 		}
 	}
-	isProven = proof.IsMetBy(holders)
-	return isProven, !isProven && proof.IsMetBy(holders|uncertain)
+	return holders
 }

@@ -1,7 +1,6 @@
 package merge
 
 import (
-	"slices"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -34,6 +33,8 @@ type Merger struct {
 	job      *job
 	// lossAt holds the end of lossGrace for each fence that could only be lifted with a loss.
 	lossAt map[uint64]host.Time
+	// undecided holds, by the epoch of their fence, the intents for which a job has found no decision.
+	undecided map[uint64][]storage.Intent
 }
 
 type report struct {
@@ -49,8 +50,6 @@ type job struct {
 	isMerging bool
 	// intents holds the writes up to the fork whose decisions may be in the orphan log.
 	intents []storage.Intent
-	// Until proofDeadline, an undecided intent waits for the reporters that are catching up.
-	proofDeadline host.Time
 	// nextIndex is the next orphan to fetch. The log is exhausted when it exceeds lastIndex.
 	nextIndex, lastIndex uint64
 	// gaps maps an index to the holders that lack it.
@@ -68,7 +67,10 @@ type job struct {
 
 // NewMerger returns a Merger that logs through appendEntry. Call SetState next.
 func NewMerger(h host.Host, link metadata.Link, store storage.Store, appendEntry func(*logentry.Entry) uint64) *Merger {
-	return &Merger{host: h, link: link, store: store, appendEntry: appendEntry, lossAt: map[uint64]host.Time{}}
+	return &Merger{
+		host: h, link: link, store: store, appendEntry: appendEntry,
+		lossAt: map[uint64]host.Time{}, undecided: map[uint64][]storage.Intent{},
+	}
 }
 
 // SetState discards the reports of replaced incarnations, and the job of a lifted fence.
@@ -83,6 +85,7 @@ func (m *Merger) SetState(state *metadata.State) {
 		m.host.CountEvent("fence_lifted")
 		m.host.Logger().Info("lifted a fence", "epoch", m.job.fence.Epoch, "merged_writes", len(m.job.merged),
 			"surviving_index", m.job.lift.SurvivingIndex, "tables_with_losses", m.job.lift.LostTables)
+		delete(m.undecided, m.job.fence.Epoch)
 		m.job = nil
 	}
 	if j := m.job; j != nil && !j.lift.Basis.HoldsFor(state.FindFence(j.fence.Epoch)) {
@@ -119,7 +122,11 @@ func (m *Merger) resolveFence(fence *metadata.Fence) (abandoned []metadata.Grant
 	// The successor of a replaced incarnation may still hold what an uncertain reporter has lost.
 	unreported := m.state.GetReplicas() &^ m.reported &^ fence.Lost
 	lost := fence.Replaced &^ unreported
-	return fence.Resolve(metadata.Coverage{Accounted: accounted, Uncertain: uncertain, Lost: lost, Torn: torn})
+	abandoned, awaited = fence.Resolve(metadata.Coverage{Accounted: accounted, Uncertain: uncertain, Lost: lost, Torn: torn})
+	if awaited == 0 {
+		awaited = m.findAwaitedProvers(fence, abandoned, m.listLogs(fence))
+	}
+	return abandoned, awaited
 }
 
 // isUncertain reports whether node's process may lack entries that the node confirmed in the fence's epoch.
@@ -163,7 +170,10 @@ func (m *Merger) Advance(now host.Time, visibleIndex uint64) {
 	}
 	j := m.job
 	if j != nil && j.hasLastMerged && j.nextIndex > j.lastIndex && !j.isMerging && !j.isOutdated {
-		if now < j.proofDeadline && m.hasPendingProof(j) {
+		m.undecided[j.fence.Epoch] = j.listUndecided()
+		if m.findAwaitedProvers(j.fence, j.abandoned, j.logs) != 0 {
+			m.host.CountEvent("merge_awaits_proof")
+			m.job = nil
 			return
 		}
 		m.beginMerging(j)
@@ -232,7 +242,6 @@ func (m *Merger) start(now host.Time, fence *metadata.Fence) {
 	if !hasResponsiveHolder {
 		return
 	}
-	j.proofDeadline = now + ProofTimeout
 	basis := &metadata.LiftBasis{Lost: fence.Lost, Predecessors: fence.Predecessors}
 	j.lift = metadata.LiftFence{FenceEpoch: fence.Epoch, Basis: basis}
 	m.job = j
@@ -255,18 +264,9 @@ func (m *Merger) start(now host.Time, fence *metadata.Fence) {
 	})
 }
 
-func (m *Merger) hasPendingProof(j *job) bool {
-	logs := m.listLogs(j.fence)
-	return slices.ContainsFunc(j.intents, func(intent storage.Intent) bool {
-		_, isPending := EvaluateProof(intent.Entry.Proof, intent.Index, logs)
-		return isPending && !j.decided[intent.Index]
-	})
-}
-
 // beginMerging ends the job's first pass. The intents precede every orphan.
 func (m *Merger) beginMerging(j *job) {
 	j.nextIndex, j.isMerging = j.fence.AfterIndex+1, true
-	j.logs = append(j.logs, m.listLogs(j.fence)...)
 	for _, intent := range j.intents {
 		if resumed := j.selectCopy(logentry.KindResumed, intent.Index, intent.Entry); resumed != nil {
 			m.host.CountEvent("inherited_write_resumed")

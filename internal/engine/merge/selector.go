@@ -115,6 +115,6 @@ func (s *selector) selectCopy(kind logentry.Kind, index uint64, write *logentry.
 
 // lacksDecision reports whether the write at index needs a decision that no acknowledgement can have rested on.
 func (s *selector) lacksDecision(index uint64, write *logentry.Entry) bool {
-	isProven, _ := EvaluateProof(write.Proof, index, s.logs)
+	isProven := IsProven(write.Proof, index, s.logs)
 	return write.NeedsDecision && !s.decided[index] && !isProven && !HasGrantFor(s.abandoned, write)
 }

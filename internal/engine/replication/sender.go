@@ -117,14 +117,6 @@ func (s *Sender) HandleConfirm(now host.Time, from api.NodeID, session Session, 
 	}
 }
 
-// GetDurableIndex returns the index that node has confirmed in its current session, or 0.
-func (s *Sender) GetDurableIndex(node api.NodeID) uint64 {
-	if s.subscribers[node] == nil {
-		return 0
-	}
-	return s.subscribers[node].durableIndex
-}
-
 // SetRedirected stops or resumes the frames to a subscriber that is about to change its source.
 func (s *Sender) SetRedirected(node api.NodeID, isRedirected bool) {
 	s.subscribers[node].isRedirected = isRedirected

@@ -159,7 +159,7 @@ func (r *Recovery) listRevoked(ctx context.Context, old *metadata.State) ([]uint
 	if !r.isAtEpochEnd(old.History) {
 		return nil, nil
 	}
-	inheritance := commit.NewInheritance(old.FindFence(r.Position.Epoch), old.SealedLogs)
+	inheritance := commit.NewInheritance(old, r.Position.Epoch)
 	err := r.unapplied.visitFrames(ctx, inheritance.AddFrame)
 	aborted, _ := inheritance.ListRevoked()
 	return aborted, err

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/engine/merge"
 	"github.com/tervola/quorate/internal/host"
 )
 
@@ -32,6 +31,22 @@ func (s *scenario) blockCatchUp(names string) {
 	s.dropMessages(matchChannels(matchOneWay(^side, side), host.ChannelRebuild, host.ChannelReplication))
 }
 
+// commitUnderHalfGrant returns an acknowledged write that both data nodes hold. Only a1 holds its decision.
+func (s *scenario) commitUnderHalfGrant(scope string) *call {
+	leader, replica := s.findNode("a1"), s.findNode("b1")
+	replica.setStalled(true, host.QueueLog)
+	s.requireCondition(func() bool { return len(s.state.Grants) == 2 })
+	s.runFor(20 * time.Millisecond)
+	leader.setStalled(true, host.QueueLog)
+	write := s.startCall("a1", newWrite(scope, newPut("bookings", "k", "2")))
+	s.runFor(5 * time.Millisecond)
+	s.confineLog("a1")
+	leader.setStalled(false, host.QueueLog)
+	replica.setStalled(false, host.QueueLog)
+	s.requireSuccess(write)
+	return write
+}
+
 // Half of two data nodes is one node, so the decision is safe on a1 alone, without a table grant.
 func TestWriteOutlivesARollbackOfItsDecisionUnderAHalfGrant(t *testing.T) {
 	rollbacks := map[string]func(*node, int){"dropped": (*node).dropLastFrames, "torn": (*node).tearLastFrames}
@@ -39,19 +54,9 @@ func TestWriteOutlivesARollbackOfItsDecisionUnderAHalfGrant(t *testing.T) {
 		for _, scope := range []string{"group_strict", "strict"} {
 			t.Run(name+"/"+scope, func(t *testing.T) {
 				s := newScenario(t, twoDataNodes)
-				leader, replica := s.findNode("a1"), s.findNode("b1")
-				replica.setStalled(true, host.QueueLog)
-				s.requireCondition(func() bool { return len(s.state.Grants) == 2 })
-				s.runFor(20 * time.Millisecond)
-				leader.setStalled(true, host.QueueLog)
-				write := s.startCall("a1", newWrite(scope, newPut("bookings", "k", "2")))
-				s.runFor(5 * time.Millisecond)
-				s.confineLog("a1")
-				leader.setStalled(false, host.QueueLog)
-				replica.setStalled(false, host.QueueLog)
-				position := s.requireSuccess(write).Receipt.Position
+				leader, write := s.findNode("a1"), s.commitUnderHalfGrant(scope)
 				rollBack(leader, 1)
-				require.Equal(t, position, leader.disk.log.getLast())
+				require.Equal(t, write.Response.Receipt.Position, leader.disk.log.getLast())
 				s.requireSurvival(write, "bookings")
 			})
 		}
@@ -68,7 +73,7 @@ func TestHalfGrantCommitsNoInheritedWriteBelowItsFloor(t *testing.T) {
 			s.killNodes("a1,b1")
 			s.startNodes("a1,b1")
 			s.waitForElection(2)
-			s.runFor(merge.ProofTimeout + 100*time.Millisecond)
+			s.runFor(1100 * time.Millisecond)
 			s.network.removeAllFaults()
 			s.waitForLeader(2)
 			s.requireValue("bookings", "k", "")

@@ -30,7 +30,13 @@ func TestCrashAbortsWriteThatMetNoStep(t *testing.T) {
 				s := newScenario(t, threeByThree)
 				s.commitWrite(test.scope, newPut(table, "k", "1"))
 				s.runFor(50 * time.Millisecond)
-				s.killNodes(test.killed)
+				// A sole holder that restarts under a table grant may have rolled back, so its report refutes no write.
+				hasSoleHolders := test.scope == "ANY 1 (c)" && table == "events"
+				if hasSoleHolders {
+					s.isolateNodes(test.killed)
+				} else {
+					s.killNodes(test.killed)
+				}
 				write := newWrite(test.scope, newPut(table, "k", "5"))
 				write.ID = api.RequestID{1}
 				s.startCall("a1", write)
@@ -40,8 +46,9 @@ func TestCrashAbortsWriteThatMetNoStep(t *testing.T) {
 				s.killNodes("a1")
 				s.waitForLeader(2)
 				s.requireValue("sailings", "copy", "")
-				if test.scope == "ANY 1 (c)" && len(s.state.Fences) > 0 {
-					// The write would meet its step if one of the restarted nodes caught up before the merge.
+				if hasSoleHolders {
+					// The write would meet its step if one of those nodes caught up before the merge.
+					s.network.removeAllFaults()
 					s.blockCatchUp(test.killed)
 				}
 				s.startNodes("a1," + test.killed)
@@ -77,6 +84,10 @@ func (s *scenario) suspendWriteForGroupC(stopGroup func(names string)) *loggedWr
 func TestInheritedWriteCommitsOnceARestartedNodeMeetsItsStep(t *testing.T) {
 	s := newScenario(t, threeByThree)
 	write := s.suspendWriteForGroupC(s.killNodes)
+	s.blockCatchUp("c1,c2,c3")
+	s.startNodes("a1,c1,c2,c3")
+	s.runFor(blockedCatchUpDuration)
+	require.Equal(t, "c1,c2,c3", s.state.FormatNodes(s.getLeaderStatus().Awaited[1]))
 	s.restartUntilLifted("a1,c1,c2,c3")
 	s.requireValue("events", "k", "5")
 	require.NotZero(t, write.floorHolders&newNodeSet(s.getNodes("c1,c2,c3")...))

@@ -1,0 +1,35 @@
+package merge
+
+import (
+	"slices"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/storage"
+)
+
+// An intent without a decision may have been acknowledged by a sole holder that has since rolled back, or it may never
+// have met a step. No report tells the two apart, so the fence awaits that node. Once it has caught up, the write has
+// met the step in either case. If it is declared lost instead, its grant is abandoned. Both commit the write.
+
+// listUndecided follows the job's first pass.
+func (j *job) listUndecided() []storage.Intent {
+	return slices.DeleteFunc(slices.Clone(j.intents), func(intent storage.Intent) bool {
+		return j.decided[intent.Index] || j.aborted[intent.Index]
+	})
+}
+
+// findAwaitedProvers returns the nodes that must catch up before the undecided intents of fence can be resolved.
+func (m *Merger) findAwaitedProvers(fence *metadata.Fence, abandoned []metadata.Grant, logs []metadata.SealedLog) (awaited api.NodeSet) {
+	for _, intent := range m.undecided[fence.Epoch] {
+		if HasGrantFor(abandoned, intent.Entry) {
+			continue
+		}
+		for i := range fence.Grants {
+			if HasGrantFor(fence.Grants[i:i+1], intent.Entry) {
+				awaited |= FindAwaitedProvers(intent.Entry.Proof, intent.Index, logs, fence.Grants[i].FindSoleHolders())
+			}
+		}
+	}
+	return awaited
+}

@@ -1,0 +1,108 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/host"
+)
+
+// blockedCatchUpDuration exceeds every timeout of a failover and a merge.
+const blockedCatchUpDuration = 8 * time.Second
+
+// restartWithoutWrite takes write and its decision from a1's log, and starts a1, which cannot catch up.
+func (s *scenario) restartWithoutWrite(write *call, missesFailover bool) {
+	s.t.Helper()
+	holder := s.findNode("a1")
+	holder.dropLastFrames(2)
+	require.Less(s.t, holder.disk.log.getLast().Index, write.Response.Receipt.Position.Index)
+	if missesFailover {
+		s.waitForLeader(2)
+	}
+	s.network.removeAllFaults()
+	s.blockCatchUp("a1")
+	holder.start()
+	s.waitForElection(2)
+	s.runFor(blockedCatchUpDuration)
+}
+
+func (s *scenario) getLeaderStatus() *api.LeaderStatus {
+	return s.findLeader().process.engine.GetLeaderStatus()
+}
+
+func TestTableIsFencedUntilItsSoleHolderHasCaughtUp(t *testing.T) {
+	for name, test := range map[string]struct {
+		members        topology
+		missesFailover bool
+	}{
+		"two nodes":   {twoDataNodes, false},
+		"three nodes": {topology{3, 1, true}, false},
+		"late report": {topology{3, 1, true}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, test.members)
+			write := s.commitWithOneDecision()
+			s.restartWithoutWrite(write, test.missesFailover)
+			require.Equal(t, "a1", s.state.FormatNodes(s.getLeaderStatus().Awaited[1]))
+			s.requireError(api.CodeRefused, s.startCall("b1", newGet("events", "k")))
+			s.commitWrite("ANY 1 CLUSTER", newPut("bookings", "k", "1"))
+			s.requireSurvival(write, "events")
+		})
+	}
+}
+
+func TestWriteOutlivesASoleHolderThatIsLostBeforeItCatchesUp(t *testing.T) {
+	s := newScenario(t, topology{3, 1, true})
+	write := s.commitWithOneDecision()
+	s.restartWithoutWrite(write, false)
+	s.killNodes("a1")
+	s.declareLost(s.findNode("a1"))
+	s.requireCondition(func() bool { return len(s.state.Fences) == 0 })
+	s.runFor(20 * time.Millisecond)
+	s.requireValue("events", "k", "2")
+}
+
+func TestFenceWithoutUndecidedWritesAwaitsNoCatchUp(t *testing.T) {
+	s := newScenario(t, topology{3, 1, true})
+	s.commitWrite("group_strict", newPut("events", "k", "1"))
+	s.runFor(500 * time.Millisecond)
+	holder := s.findNode("a1")
+	holder.setStalled(true, host.QueueLog)
+	s.commitWrite("majority", newPut("bookings", "k", "1"))
+	s.commitWrite("majority", newPut("bookings", "k", "2"))
+	holder.kill()
+	s.blockCatchUp("a1")
+	holder.heal()
+	s.waitForElection(2)
+	require.Len(t, s.state.Fences, 1)
+	require.Less(t, holder.disk.log.getLast().Index, s.state.Fences[0].AfterIndex)
+	s.requireCondition(func() bool { return len(s.state.Fences) == 0 })
+}
+
+func TestEpochStartsOnceTheHolderOfAHalfGrantHasCaughtUp(t *testing.T) {
+	for _, scope := range []string{"group_strict", "strict"} {
+		t.Run(scope, func(t *testing.T) {
+			s := newScenario(t, twoDataNodes)
+			write := s.commitUnderHalfGrant(scope)
+			s.restartWithoutWrite(write, false)
+			require.Contains(t, s.getLeaderStatus().WriteOutage, "waiting for a1 to catch up")
+			s.requireSurvival(write, "bookings")
+		})
+	}
+}
+
+// a1 catches up, but gets no frame of epoch 2. It then leads without a report of b1, which the proof needs.
+func TestProofOutlastsAnEpochThatNeverStarted(t *testing.T) {
+	s := newScenario(t, twoDataNodes)
+	holder, write := s.findNode("a1"), s.commitUnderHalfGrant("strict")
+	holder.dropLastFrames(2)
+	s.network.removeAllFaults()
+	holder.start()
+	s.requireCondition(func() bool { return holder.disk.log.getLast() == write.Response.Receipt.Position })
+	s.killNodes("b1")
+	require.Equal(t, "a1", s.waitForLeader(3))
+	s.requireValue("bookings", "k", "2")
+}
