@@ -13,6 +13,8 @@ type UserCommand struct {
 	Alter  userAlterCommand  `cmd:"" help:"Change a user's rights or password."`
 	Drop   userDropCommand   `cmd:"" help:"Delete a user."`
 	List   userListCommand   `cmd:"" help:"List the users and their rights."`
+
+	ResetPassword userResetPasswordCommand `cmd:"" help:"Replace a lost administrator password from standard input, through a stopped node."`
 	ClientFlags
 }
 

@@ -90,6 +90,7 @@ func (i *instance) run(ctx context.Context) error {
 	i.watchers.Go(i.watchMembership)
 	i.watchers.Go(i.watchDisk)
 	i.watchers.Go(i.watchSetAside)
+	i.watchers.Go(i.applyPasswordReset)
 	i.watchers.Go(func() { i.scrubFiles(disk) })
 	n.logger.Info("started", "cluster_id", roster.ClusterID, "client_address", n.self.ClientAddress, "http_address", n.self.HTTPAddress)
 	select {

@@ -1,0 +1,95 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tervola/quorate/internal/base/sleep"
+	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/control/filedisk"
+	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/metadata/auth"
+	"github.com/tervola/quorate/internal/node/datadir"
+)
+
+const passwordResetRetryInterval = 50 * time.Millisecond
+
+// RequestPasswordReset makes the stopped node in dataDirectory change an administrator's password at its next start.
+// The change goes through Raft, because an edit of one node's control state would make it diverge.
+func RequestPasswordReset(dataDirectory, userName string, readPassword func() (string, error)) (err error) {
+	info := filedisk.Salvage(datadir.GetControlPath(dataDirectory))
+	if info == nil || info.State == nil {
+		return fmt.Errorf("%s is not the readable data directory of a member", dataDirectory)
+	}
+	directory, err := datadir.Lock(dataDirectory)
+	if err != nil {
+		return fmt.Errorf("%w; the node must be stopped", err)
+	}
+	defer func() { err = errors.Join(err, directory.Close()) }()
+	user, err := findAdministrator(info.State, userName)
+	if err != nil {
+		return err
+	}
+	password, err := readPassword()
+	if err != nil {
+		return err
+	}
+	hash, err := auth.HashPassword(password)
+	if err != nil {
+		return err
+	}
+	return directory.WritePasswordReset(datadir.PasswordReset{User: userName, PreviousHash: user.PasswordHash, NewHash: hash})
+}
+
+func findAdministrator(state *metadata.State, name string) (*metadata.User, error) {
+	var names []string
+	for _, user := range state.Users {
+		if auth.Authorize(state, user.Name, auth.Admin, auth.AllTables) != nil {
+			continue
+		}
+		if user.Name == name {
+			return &user, nil
+		}
+		names = append(names, user.Name)
+	}
+	return nil, fmt.Errorf("%.80q is not a user with the admin right on %q: those are %q", name, auth.AllTables, names)
+}
+
+// applyPasswordReset completes RequestPasswordReset.
+func (i *instance) applyPasswordReset() {
+	n := i.node
+	reset, err := n.directory.ReadPasswordReset()
+	if reset == nil && err == nil {
+		return
+	}
+	if err == nil {
+		err = i.proposePasswordReset(reset)
+	}
+	if i.ctx.Err() != nil {
+		return
+	}
+	err = errors.Join(err, n.directory.RemovePasswordReset())
+	if err != nil {
+		n.logger.Error("the password reset is not confirmed: repeat it unless the new password works", "error", err)
+		return
+	}
+	n.logger.Warn("reset a password as 'quorate user reset-password' requested", "user", reset.User)
+}
+
+func (i *instance) proposePasswordReset(reset *datadir.PasswordReset) error {
+	command := metadata.Command{
+		Author:    &metadata.Author{Name: reset.User, PasswordHash: reset.PreviousHash, Table: auth.AllTables},
+		AlterUser: &metadata.User{Name: reset.User, PasswordHash: reset.NewHash},
+	}
+	for sleep.For(i.ctx, passwordResetRetryInterval) {
+		if i.getState() == nil {
+			continue
+		}
+		err := i.proposeCommand(i.ctx, command)
+		if !errors.Is(err, control.ErrTimeout) && !errors.Is(err, control.ErrUnavailable) {
+			return err
+		}
+	}
+	return i.ctx.Err()
+}
