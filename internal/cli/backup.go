@@ -1,11 +1,13 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"io"
 	"os"
+	"time"
 
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/cli/console"
 	"github.com/tervola/quorate/internal/node/backup"
 	"github.com/tervola/quorate/internal/node/config"
@@ -13,24 +15,90 @@ import (
 
 // BackupCommands holds the commands that copy a cluster's data.
 type BackupCommands struct {
-	Backup  BackupCommand  `cmd:"" group:"Backup" help:"Copy a running cluster's state at one position."`
-	Restore RestoreCommand `cmd:"" group:"Backup" help:"Create the first node of a new cluster from a backup."`
+	Backup  BackupCommand  `cmd:"" group:"Backup" help:"Copy a running cluster's state at one position; verify or prune such copies."`
+	Archive ArchiveCommand `cmd:"" group:"Backup" help:"Copy the committed log continuously, for a restore to any time."`
+	Restore RestoreCommand `cmd:"" group:"Backup" help:"Create the first node of a new cluster from a backup and an archive."`
 	Recover RecoverCommand `cmd:"" group:"Backup" help:"Create the first node of a new cluster from stopped nodes, after losing a majority."`
 }
 
-func newProgressFunc(output *console.Console, description string) backup.ProgressFunc {
-	return func(totalBytes int64) io.Writer { return output.NewProgressBar(description, totalBytes) }
+// OfflineFlags belongs to the commands that connect to no cluster.
+type OfflineFlags struct {
+	JSON bool `name:"json" help:"Print JSON."`
+}
+
+func (f OfflineFlags) newConsole() *console.Console {
+	return &console.Console{Output: os.Stdout, Diagnostics: os.Stderr, JSON: f.JSON}
 }
 
 // BackupCommand is `quorate backup`.
 type BackupCommand struct {
-	Output string `required:"" placeholder:"D" help:"An absent or empty directory on this machine."`
+	Create backupCreateCommand `cmd:"" default:"withargs" help:"Write a backup. This is the default."`
+	Verify backupVerifyCommand `cmd:"" help:"Read a backup, an archive or both, and name any damage or gap."`
+	Prune  backupPruneCommand  `cmd:"" help:"Delete the backups and archive objects that a recent restore point cannot need."`
+}
+
+// Help implements kong.HelpProvider.
+func (*BackupCommand) Help() string {
+	return `A LOCATION is a directory or s3://BUCKET/PREFIX. 'quorate backup create --help' lists the flags of the first two:
+
+    quorate backup --addr HOST:PORT --output /backups/monday
+    quorate backup --output /backups/tuesday --base /backups/monday
+    quorate backup verify /backups/tuesday --archive /archive
+    quorate backup prune /backups --keep 168h --archive /archive --yes`
+}
+
+type backupCreateCommand struct {
+	Output string          `required:"" placeholder:"LOCATION" help:"A directory or s3://BUCKET/PREFIX that is empty, or holds an interrupted backup."`
+	Base   string          `placeholder:"LOCATION" help:"Omit the rows that are unchanged since this backup, which must have the same parent directory."`
+	Rate   config.ByteSize `default:"100MB" help:"Bytes of the store that the node reads per second; 0 for no limit."`
 	ClientFlags
 }
 
-// Run implements the command.
-func (c *BackupCommand) Run(ctx context.Context, s *session) error {
-	return printWith(s.PrintBackup)(backup.Create(ctx, s.RunAdminOperation, c.Output, newProgressFunc(s.Console, "Backing up")))
+func (c *backupCreateCommand) Run(ctx context.Context, s *session) error {
+	progress := s.NewStepProgress()
+	options := &backup.CreateOptions{Base: c.Base, BytesPerSecond: int64(c.Rate), Progress: progress.BeginStep}
+	manifest, err := backup.Create(ctx, s.RunAdminOperation, c.Output, options)
+	progress.FinishStep()
+	return printWith(s.PrintBackup)(manifest, err)
+}
+
+type backupVerifyCommand struct {
+	Backup  string `arg:"" optional:"" help:"The location of a backup."`
+	Archive string `placeholder:"LOCATION" help:"Read this archive from the backup on or, without one, from its start."`
+	OfflineFlags
+}
+
+func (c *backupVerifyCommand) Run(ctx context.Context) error {
+	output := c.newConsole()
+	progress := output.NewStepProgress()
+	verification, err := backup.Verify(ctx, c.Backup, c.Archive, progress.BeginStep)
+	progress.FinishStep()
+	return printWith(output.PrintBackupVerification)(verification, err)
+}
+
+type backupPruneCommand struct {
+	Parent  string        `arg:"" help:"The directory or S3 prefix that holds the backups."`
+	Keep    time.Duration `required:"" placeholder:"DURATION" help:"How far back a restore must stay possible, such as 168h."`
+	Archive string        `placeholder:"LOCATION" help:"Prune this archive too."`
+	Yes     bool          `help:"Delete. Without it, only list what would be kept and deleted."`
+	OfflineFlags
+}
+
+func (c *backupPruneCommand) Run(ctx context.Context) error {
+	output := c.newConsole()
+	progress := output.NewStepProgress()
+	result, err := backup.Prune(ctx, c.Parent, backup.PruneOptions{
+		Cutoff: time.Now().Add(-c.Keep), Archive: c.Archive, IsDryRun: !c.Yes, Progress: progress.BeginStep,
+	})
+	progress.FinishStep()
+	return printWith(output.PrintPruneResult)(result, err)
+}
+
+// PointFlags is convertible to backup.Point.
+type PointFlags struct {
+	Archive  string        `placeholder:"LOCATION" help:"Replay this archive after the backup; by default to its end."`
+	Time     *time.Time    `name:"to-time" placeholder:"RFC3339" help:"Include only the writes up to this time, such as 2027-01-08T14:30:00Z."`
+	Position *api.Position `name:"to-position" placeholder:"POSITION" help:"Include only the writes up to and including this position."`
 }
 
 // TargetFlags selects the first node of a new cluster.
@@ -38,14 +106,10 @@ type TargetFlags struct {
 	Config  string `placeholder:"FILE" help:"The new cluster's configuration file."`
 	Node    string `placeholder:"NAME" help:"The data node that receives the data. The others rebuild from it."`
 	DataDir string `placeholder:"D" help:"That node's data directory, which must be absent or empty."`
-	JSON    bool   `name:"json" help:"Print JSON."`
+	OfflineFlags
 }
 
-func (f *TargetFlags) newConsole() *console.Console {
-	return &console.Console{Output: os.Stdout, Diagnostics: os.Stderr, JSON: f.JSON}
-}
-
-func (f *TargetFlags) loadTarget() (*backup.Target, error) {
+func (f *TargetFlags) loadTarget(progress *console.StepProgress) (*backup.Target, error) {
 	if f.Config == "" || f.Node == "" || f.DataDir == "" {
 		return nil, errors.New("--config, --node and --data-dir are required to create the new cluster")
 	}
@@ -53,26 +117,33 @@ func (f *TargetFlags) loadTarget() (*backup.Target, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &backup.Target{Members: cluster.GetMembers(), Name: f.Node, Directory: f.DataDir, Progress: newProgressFunc(f.newConsole(), "Copying")}, nil
+	return &backup.Target{
+		Members: cluster.GetMembers(), Name: f.Node, Directory: f.DataDir,
+		Store: cluster.Tuning.GetStoreOptions(), Progress: progress.BeginStep,
+	}, nil
 }
 
 // RestoreCommand is `quorate restore`.
 type RestoreCommand struct {
-	Input string `required:"" placeholder:"D" help:"The directory that 'quorate backup' wrote."`
+	Input string `placeholder:"LOCATION" help:"A backup. It can be omitted if the archive began with the cluster."`
+	PointFlags
 	TargetFlags
 }
 
 // Run implements the command.
 func (c *RestoreCommand) Run(ctx context.Context) error {
-	target, err := c.loadTarget()
+	progress := c.newConsole().NewStepProgress()
+	target, err := c.loadTarget(progress)
 	if err != nil {
 		return err
 	}
+	target.Point = backup.Point(c.PointFlags)
 	result, err := backup.Restore(ctx, c.Input, target)
+	progress.FinishStep()
 	if err != nil {
 		return err
 	}
-	return c.newConsole().PrintRecovery(result, c.Input, true)
+	return c.newConsole().PrintRecovery(result, cmp.Or(c.Input, c.Archive), true)
 }
 
 // RecoverCommand is `quorate recover`.
@@ -90,11 +161,14 @@ func (c *RecoverCommand) Run(ctx context.Context) (err error) {
 	}
 	defer func() { err = errors.Join(err, recovery.Close()) }()
 	if c.Yes {
-		target, err := c.loadTarget()
+		progress := c.newConsole().NewStepProgress()
+		target, err := c.loadTarget(progress)
 		if err != nil {
 			return err
 		}
-		if err := recovery.CreateCluster(ctx, target); err != nil {
+		err = recovery.CreateCluster(ctx, target)
+		progress.FinishStep()
+		if err != nil {
 			return err
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/tervola/quorate/client"
 )
@@ -50,7 +51,6 @@ type scopeArguments struct {
 
 type (
 	tableCreateCommand  tableArguments
-	tableDropCommand    nameArgument
 	tableListCommand    struct{}
 	scopeCreateCommand  scopeArguments
 	scopeDropCommand    nameArgument
@@ -58,6 +58,10 @@ type (
 	scopeRestoreCommand nameArgument
 	scopeExplainCommand struct {
 		Scope string `arg:"" help:"Scope name or text."`
+	}
+	tableDropCommand struct {
+		Name string `arg:""`
+		Yes  bool   `help:"Confirm that the rows are to be deleted."`
 	}
 	tableAlterCommand struct {
 		Settings tableArguments `embed:""`
@@ -82,6 +86,9 @@ func (c *tableAlterCommand) Run(ctx context.Context, s *session) error {
 }
 
 func (c *tableDropCommand) Run(ctx context.Context, s *session) error {
+	if !c.Yes {
+		return fmt.Errorf("dropping table %q deletes all its rows; add --yes to do that", c.Name)
+	}
 	return printWith(s.PrintCatalogChange)(s.DropTable(ctx, c.Name))
 }
 

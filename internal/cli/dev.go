@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/devtools/devcluster"
+	"github.com/tervola/quorate/internal/node/backup"
 )
 
 // DevDirectoryFlag selects a development cluster.
@@ -41,8 +42,9 @@ type DevCommand struct {
 	LocalClusterFlags
 	BasePort int    `default:"7400" help:"The first node's client port. All ports lie within 500 above it. 0 selects free ports."`
 	NoProxy  bool   `help:"Connect the nodes directly. This is faster, but rules out link faults."`
-	Restore  string `placeholder:"D" help:"Create the cluster from the backup in this directory."`
-	Pprof    bool   `help:"Serve Go profiles under /debug/pprof/ on each node's HTTP address."`
+	Restore  string `placeholder:"LOCATION" help:"Create the cluster from this backup."`
+	PointFlags
+	Pprof bool `help:"Serve Go profiles under /debug/pprof/ on each node's HTTP address."`
 }
 
 const devInstructions = `Quorate is ready: %[1]d nodes, with data and logs in %[2]s. Ctrl-C stops them.
@@ -61,6 +63,7 @@ Dashboard: http://%[6]s/
 func (c *DevCommand) Run(ctx context.Context) error {
 	options := devcluster.Options{
 		Directory: c.Dir, BasePort: c.BasePort, NoProxy: c.NoProxy, BackupDirectory: c.Restore, Logger: slog.Default(),
+		RestorePoint: backup.Point(c.PointFlags),
 	}
 	if c.Pprof {
 		options.ServeArguments = []string{"--pprof"}

@@ -11,7 +11,6 @@ import (
 
 	"github.com/tervola/quorate/internal/node"
 	"github.com/tervola/quorate/internal/node/config"
-	"github.com/tervola/quorate/internal/storage/kvstore"
 	"github.com/tervola/quorate/internal/storage/wal"
 )
 
@@ -58,6 +57,8 @@ func (c *ServeCommand) Run(ctx context.Context) error {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		go maintainMemoryLimit(ctx, int64(tuning.GCHeadroom))
 	}
+	storeOptions := tuning.GetStoreOptions()
+	storeOptions.CancelOpen = ctx.Done()
 	return node.Run(ctx, node.Options{
 		Name: c.Node, Members: cluster.GetMembers(), DialAddresses: cluster.GetDialAddresses(), DataDirectory: c.DataDir,
 		TLS: identity, Insecure: c.Insecure, Pprof: c.Pprof, FaultFile: c.FaultFile, Version: version,
@@ -66,11 +67,7 @@ func (c *ServeCommand) Run(ctx context.Context) error {
 		Engine:  tuning.GetEngineOptions(),
 		Control: tuning.GetControlOptions(),
 		Log:     wal.Options{Buffered: tuning.BufferedLog},
-		Store: kvstore.Options{
-			BlockCacheBytes: int64(tuning.BlockCache), RowCacheBytes: int64(tuning.RowCache),
-			WriteBufferBytes: int64(tuning.WriteBuffer), RequestIDRetention: tuning.RequestIDRetention.Duration,
-			RequestIDMemoryBytes: int64(tuning.RequestIDMemory), CancelOpen: ctx.Done(),
-		},
+		Store:   storeOptions,
 	})
 }
 

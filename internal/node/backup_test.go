@@ -21,7 +21,7 @@ func TestRestoredClusterHasTheSameRowsAndVersions(t *testing.T) {
 	old[0].writeRows(0, rowCount, "async")
 	position := old[0].runCommand("ADD", "bookings", "counter", "1", "ID", "once").GetField("position").GetText()
 	connection := old[1].connectClient()
-	_, err := backup.Create(t.Context(), connection.RunAdminOperation, directory, nil)
+	manifest, err := backup.Create(t.Context(), connection.RunAdminOperation, directory, nil)
 	require.NoError(t, err)
 	_, err = backup.Create(t.Context(), connection.RunAdminOperation, directory, nil)
 	require.ErrorContains(t, err, "not empty")
@@ -31,7 +31,7 @@ func TestRestoredClusterHasTheSameRowsAndVersions(t *testing.T) {
 	stopNodes(old...)
 
 	nodes := configureNodes(t, "x1", "y1", "z1")
-	for _, name := range []string{"store.data", "manifest.json", "SHA256SUMS"} {
+	for _, name := range []string{manifest.Checkpoint.Files[0].Name, "manifest.json", "SHA256SUMS"} {
 		path := filepath.Join(directory, name)
 		original, err := os.ReadFile(path)
 		require.NoError(t, err)
@@ -41,6 +41,7 @@ func TestRestoredClusterHasTheSameRowsAndVersions(t *testing.T) {
 			require.NoError(t, os.WriteFile(path, damaged, 0o600))
 			_, err = backup.Restore(t.Context(), directory, nodes[1].getTarget())
 			require.ErrorIs(t, err, backup.ErrDamaged, name)
+			require.ErrorContains(t, err, name)
 		}
 		require.NoError(t, os.WriteFile(path, original, 0o600))
 	}

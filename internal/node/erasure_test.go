@@ -55,8 +55,12 @@ func TestDeletedRowsLeaveNoTextOnTheWitnessOrInLaterBackups(t *testing.T) {
 	n.requireSuccess("PUT", "bookings", "overwritten", "surviving text")
 
 	directory, manifest := n.createBackup()
-	compressed, err := os.ReadFile(filepath.Join(directory, "store.data"))
-	require.NoError(t, err)
+	var compressed []byte
+	for _, file := range manifest.Checkpoint.Files {
+		part, err := os.ReadFile(filepath.Join(directory, file.Name))
+		require.NoError(t, err)
+		compressed = append(compressed, part...)
+	}
 	stream, err := zstd.NewReader(bytes.NewReader(compressed))
 	require.NoError(t, err)
 	defer stream.Close()

@@ -21,7 +21,7 @@ func TestTableChangesApplyOnEveryNodeAtOnce(t *testing.T) {
 	third.runCommand("put", "ports", "k", "v", "--scope", "async")
 	assert.Regexp(t, `ports +all +- +0s +false`, second.runCommand("table", "list"))
 
-	second.runCommand("table", "drop", "ports")
+	second.runCommand("table", "drop", "ports", "--yes")
 	third.requireFailure("unknown table", "get", "ports", "k")
 	second.runCommand("table", "create", "ports")
 	third.requireFailure("not found", "get", "ports", "k")

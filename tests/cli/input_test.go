@@ -20,7 +20,7 @@ func TestPasswordFilesAndRightsOfDroppedTables(t *testing.T) {
 	root.withInput("p").runCommand("user", "create", "application", "--right", "ports=write")
 	root.runCommand("table", "create", "ports")
 	assert.Equal(t, []int64{10}, runJSON[client.Receipt](application, "add", "ports", "k", "010").Results)
-	root.runCommand("table", "drop", "ports")
+	root.runCommand("table", "drop", "ports", "--yes")
 	root.runCommand("table", "create", "ports")
 	application.requireFailure("NOPERM", "get", "ports", "k")
 }

@@ -108,7 +108,7 @@ func TestRightsApplyToRESPAndHTTPOverTLS(t *testing.T) {
 	c.runCommand("user", "alter", "app", "--right", "sailings=none,*=write")
 	assert.Regexp(t, `app +\*=write\n`, c.runCommand("user", "list"))
 	app.runCommand("put", "sailings", "k", "v")
-	app.requireFailure("NOPERM", "table", "drop", "sailings")
+	app.requireFailure("NOPERM", "table", "drop", "sailings", "--yes")
 	assert.Equal(t, http.StatusOK, c.postHTTP("app", "first", "/v1/put", put))
 	assert.Equal(t, http.StatusForbidden, c.postHTTP("app", "first", "/v1/admin/table.drop", `{"name": "sailings"}`))
 

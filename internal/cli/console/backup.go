@@ -1,6 +1,8 @@
 package console
 
 import (
+	"time"
+
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/node/backup"
 )
@@ -13,6 +15,10 @@ func (c *Console) PrintBackup(manifest *backup.Manifest) error {
 			state.GetTableNames(fence.GetTables()), fence.Epoch, fence.AfterIndex)
 	}
 	result := map[string]any{"position": checkpoint.Applied, "bytes": checkpoint.GetSize(), "fence_count": len(state.Fences)}
+	result["time"] = manifest.GetTime()
+	if manifest.Base != nil {
+		result["base"] = manifest.Base.Name
+	}
 	if suspended := manifest.Suspended; suspended != nil {
 		result["suspended_count"] = suspended.Count
 		if suspended.Count > 0 {
@@ -37,6 +43,13 @@ func (c *Console) PrintRecovery(result *backup.Result, source string, isCreated 
 		losses = append(losses, described)
 	}
 	fields := map[string]any{"created": isCreated, "source": source, "position": result.Position, "losses": losses}
+	if replay := result.Replay; replay != nil {
+		fields["replay"] = replay
+		if len(replay.OmittedTables) > 0 {
+			c.printNote("Warning: tables %v are omitted. They were created and dropped while no archiver ran.",
+				state.GetTableNames(replay.OmittedTables))
+		}
+	}
 	if isCreated {
 		fields["cluster_id"], fields["row_count"], fields["merged_count"] = state.ClusterID, result.RowCount, result.MergedCount
 		if err := state.CheckTableRules(); err != nil {
@@ -45,6 +58,9 @@ func (c *Console) PrintRecovery(result *backup.Result, source string, isCreated 
 	}
 	return c.printResult(fields, func(r report) {
 		r.addLine("The data of %s reaches position %s.", source, result.Position)
+		if replay := result.Replay; replay != nil {
+			r.addLine("Replayed %d archived entries, up to %s.", replay.EntryCount, formatLogTime(replay.LogTime))
+		}
 		for _, loss := range result.Losses {
 			tables, after := state.GetTableNames(loss.Tables), api.Position{Epoch: loss.Epoch, Index: loss.AfterIndex}
 			if loss.LastIndex == 0 {
@@ -61,5 +77,45 @@ func (c *Console) PrintRecovery(result *backup.Result, source string, isCreated 
 		}
 		r.addLine("Created cluster %s with %d rows, after merging %d orphaned writes.", state.ClusterID, result.RowCount, result.MergedCount)
 		r.addLine("The other nodes start with empty data directories and rebuild from this one; 'quorate init' is not needed.")
+	})
+}
+
+func formatLogTime(logTime time.Time) string { return logTime.UTC().Format("2006-01-02T15:04:05.000Z") }
+
+// PrintBackupVerification describes an intact backup or archive.
+func (c *Console) PrintBackupVerification(verification *backup.Verification) error {
+	return c.printResult(verification, func(r report) {
+		if summary := verification.Backup; summary != nil {
+			r.addLine("The backup is intact. It is at position %s, %s.", summary.Position, formatLogTime(summary.Time))
+		}
+		switch extent := verification.Archive; {
+		case extent == nil:
+		case extent.SegmentCount == 0:
+			r.addLine("The archive has nothing after position %s.", extent.After)
+		default:
+			r.addLine("The archive is intact from position %s to %s, %s.", extent.After, extent.Last, formatLogTime(extent.LastTime))
+		}
+	})
+}
+
+// PrintPruneResult lists the backups of a directory, and what became of each.
+func (c *Console) PrintPruneResult(result *backup.PruneResult) error {
+	return c.printResult(result, func(r report) {
+		r.addRow("ACTION", "BACKUP", "TIME", "POSITION", "BYTES", "BASE")
+		addRows := func(action string, backups []backup.Summary) {
+			for _, b := range backups {
+				r.addRow(action, b.Name, formatLogTime(b.Time), b.Position, b.Bytes, b.Base)
+			}
+		}
+		addRows("delete", result.Deleted)
+		addRows("keep", result.Kept)
+		if len(result.Ignored) > 0 {
+			r.addLine("Ignored, since they are no complete backups: %q.", result.Ignored)
+		}
+		if result.IsDryRun {
+			r.addLine("Add --yes to delete %d backups and %d archive objects.", len(result.Deleted), result.ArchiveObjectCount)
+		} else {
+			r.addLine("Deleted %d backups and %d archive objects.", len(result.Deleted), result.ArchiveObjectCount)
+		}
 	})
 }

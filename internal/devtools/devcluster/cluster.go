@@ -51,8 +51,9 @@ type Options struct {
 	NoProxy        bool
 	// Settings holds KEY=VALUE overrides of config.Tuning.
 	Settings []string
-	// BackupDirectory, if not empty, is restored into a new cluster.
+	// If BackupDirectory or RestorePoint is set, the cluster is new, and created by backup.Restore.
 	BackupDirectory string
+	RestorePoint    backup.Point
 	// ServeArguments are appended to each node's command line.
 	ServeArguments []string
 	// RouterCount routers run beside the nodes, with RouterArguments.
@@ -143,11 +144,8 @@ func (c *Cluster) startAll(ctx context.Context) error {
 	if err := cmp.Or(saveConfig(c.GetConfigPath(), c.config), c.healFaults()); err != nil {
 		return err
 	}
-	if first := c.nodes[0]; c.options.BackupDirectory != "" {
-		target := &backup.Target{Members: c.config.GetMembers(), Name: first.Name, Directory: first.DataDirectory}
-		if _, err := backup.Restore(ctx, c.options.BackupDirectory, target); err != nil {
-			return err
-		}
+	if err := c.restoreFirstNode(ctx); err != nil {
+		return err
 	}
 	for _, n := range c.nodes {
 		if err := c.startNode(n); err != nil {

@@ -70,11 +70,9 @@ type connection struct {
 	hasReadTimeout bool
 	// router is nil until the first TAGGED, and constant from then on.
 	router *routerState
-	// forwardedIdentity is that of the last data command, if hasForwarded. In a router, backupAddress is the node of the
-	// last backup.
+	// forwardedIdentity is that of the last data command, if hasForwarded.
 	forwardedIdentity auth.Identity
 	hasForwarded      bool
-	backupAddress     string
 	// hookContext is created by the first ADMIN, LOSSES or CHANGES.
 	hookContext context.Context
 	cancelHooks context.CancelFunc

@@ -105,6 +105,7 @@ type Server struct {
 	registry      *registry
 	poller        *poller
 	adminQueues   *adminQueues
+	backupNodes   backupNodes
 	pageQueue     *fairshare.UserQueue
 	inputQueues   inputQueues
 	// inputPool holds the buffers of incomplete requests, and outputPool the replies that outputBytes sums.

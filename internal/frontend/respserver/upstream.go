@@ -119,11 +119,11 @@ func (c *connection) relayAdmin(access Access, operation string, body []byte) ([
 	command := access.newRelayedCommand(arguments...)
 	command.IsRepeatable = slices.Contains(repeatableOperations, name)
 	if name == api.AdminBackupRead || name == api.AdminBackupEnd {
-		command.NodeAddress = c.backupAddress
+		command.NodeAddress = c.server.backupNodes.findAddress(body)
 	}
 	reply, err := access.relayCommand(c.getHookContext(), c.protocol, command)
-	if name == api.AdminBackupBegin {
-		c.backupAddress = command.NodeAddress
+	if name == api.AdminBackupBegin && err == nil {
+		c.server.backupNodes.addBackup(reply, command.NodeAddress)
 	}
 	return reply, err
 }

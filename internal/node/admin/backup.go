@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/node/backup"
 )
 
@@ -13,6 +14,9 @@ const backupApplyTimeout = 5 * time.Second
 func (c *call) beginBackup(request backup.BeginRequest) (*backup.Description, error) {
 	// A fence that this state lacks was lifted, and so merged, before the leader reported its last index.
 	before, source := c.GetState(), c.GetBackupSource()
+	if description := source.FindResumable(request); description != nil {
+		return description, nil
+	}
 	leader, err := c.fetchLeaderStatus(leaderApplyTimeout)
 	if err != nil {
 		return nil, err
@@ -21,28 +25,20 @@ func (c *call) beginBackup(request backup.BeginRequest) (*backup.Description, er
 		return nil, api.Errorf(api.CodeRefused, "node %s has applied index %d, but a backup needs index %d; retry, or use another node",
 			c.GetName(), source.Store.GetApplied().Index, leader.LastIndex)
 	}
-	description, err := source.OpenSnapshot(request)
-	if err != nil {
-		return nil, err
-	}
-	// The catalog must have every table ID that the snapshot uses, but the control state can lag the log.
-	nextTable := source.Store.GetNextTable()
-	if !c.waitUntil(backupApplyTimeout, 5*time.Millisecond, func() bool {
-		return c.GetState().NextTable >= nextTable
-	}) {
-		_ = source.CloseSnapshot(description.Checkpoint.ID) // The refusal is the more useful error.
-		return nil, api.Errorf(api.CodeRefused, "the control state of node %s is behind; retry, or use another node",
-			c.GetName())
-	}
-	state := *c.GetState()
-	if state.Fences = before.Fences; before.Leader == api.NoNode || before.Epoch != leader.Epoch || state.Epoch != leader.Epoch {
-		if err := source.CloseSnapshot(description.Checkpoint.ID); err != nil {
-			return nil, err
+	return source.OpenSnapshot(request, func() (*metadata.State, error) {
+		// The catalog must have every table ID that the snapshot uses, but the control state can lag the log.
+		nextTable := source.Store.GetNextTable()
+		if !c.waitUntil(backupApplyTimeout, 5*time.Millisecond, func() bool { return c.GetState().NextTable >= nextTable }) {
+			return nil, api.Errorf(api.CodeRefused, "the control state of node %s is behind; retry, or use another node",
+				c.GetName())
 		}
-		return nil, api.Errorf(api.CodeRefused, "a failover interrupted the start of the backup; retry")
-	}
-	description.State = &state
-	return description, nil
+		state := *c.GetState()
+		state.Fences = before.Fences
+		if before.Leader == api.NoNode || before.Epoch != leader.Epoch || state.Epoch != leader.Epoch {
+			return nil, api.Errorf(api.CodeRefused, "a failover interrupted the start of the backup; retry")
+		}
+		return &state, nil
+	})
 }
 
 func (c *call) readBackup(request backup.ChunkRequest) ([]byte, error) {

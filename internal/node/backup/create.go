@@ -1,89 +1,175 @@
 package backup
 
 import (
+	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/binary"
-	"encoding/hex"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"hash/crc32"
-	"io"
-	"os"
-	"path/filepath"
+	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/storedvalue"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/storage"
+	"github.com/tervola/quorate/internal/storage/archive"
 	"github.com/tervola/quorate/internal/storage/kvstore"
+	"github.com/tervola/quorate/internal/storage/objectstore"
 )
 
-// AdminFunc runs an ADMIN operation, always on the same node, and returns its reply.
-type AdminFunc func(ctx context.Context, operation string, argument any) ([]byte, error)
-
-// Create writes a backup into directory, which must be absent or empty. The backup is the state at one
-// position, and includes every write acknowledged before the call, except those behind a fence. It holds no
-// deleted row, and no dictionary that a table's setting excludes.
-func Create(ctx context.Context, runAdmin AdminFunc, directory string, progress ProgressFunc) (*Manifest, error) {
-	m := &Manifest{FormatVersion: formatVersion, CreatedAt: time.Now().UTC()}
-	return m, fillDirectory(directory, func() error {
-		reply, err := runAdmin(ctx, api.AdminBackupBegin, BeginRequest{formatVersion})
-		if err != nil {
-			return err
-		}
-		if err := json.Unmarshal(reply, &m.Description); err != nil {
-			return fmt.Errorf("invalid reply to %s: %w", api.AdminBackupBegin, err)
-		}
-		defer func() {
-			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
-			defer cancel()
-			_, _ = runAdmin(ctx, api.AdminBackupEnd, ChunkRequest{ID: m.Checkpoint.ID}) // Otherwise idleTimeout ends it.
-		}()
-		purger, hash := storedvalue.NewPurger(m.State), sha256.New()
-		if err := createFile(directory, dataName, func(output io.Writer) error {
-			stream, err := newStreamWriter(io.MultiWriter(output, hash, progress.startCopy(unknownSize)))
-			if err != nil {
-				return err
-			}
-			err = downloadPages(ctx, runAdmin, m.Checkpoint.ID, purger, stream)
-			return errors.Join(err, stream.Close())
-		}); err != nil {
-			return err
-		}
-		info, err := os.Stat(filepath.Join(directory, dataName))
-		if err != nil {
-			return err
-		}
-		m.State = purger.State
-		m.Checkpoint.Files = []storage.CheckpointFile{{Name: dataName, Size: info.Size()}}
-		m.DataSHA256 = hex.EncodeToString(hash.Sum(nil))
-		return m.save(directory)
-	})
+// CreateOptions modifies Create.
+type CreateOptions struct {
+	// Base, if not empty, is the location of an earlier backup, whose unchanged rows the new one omits.
+	Base string
+	// BytesPerSecond, if not 0, limits how fast the node reads its store.
+	BytesPerSecond int64
+	Progress       ProgressFunc
 }
 
-func downloadPages(ctx context.Context, runAdmin AdminFunc, id uint64, purger *storedvalue.Purger, stream io.Writer) error {
-	request := ChunkRequest{ID: id}
-	for number := 1; ; number++ {
-		reply, err := runAdmin(ctx, api.AdminBackupRead, request)
-		if err != nil {
-			return fmt.Errorf("read page %d of the snapshot: %w", number, err)
-		}
-		length := len(reply) - checksumBytes
-		if length < 0 || crc32.ChecksumIEEE(reply[:length]) != binary.LittleEndian.Uint32(reply[length:]) {
-			return fmt.Errorf("page %d of the snapshot was damaged in transit", number)
-		}
-		if length == 0 {
-			return nil
-		}
-		page, lastKey, err := kvstore.ConvertPage(reply[:length], purger.Convert)
-		if err != nil {
-			return err
-		}
-		if err := writePage(stream, page); err != nil {
-			return err
-		}
-		request.After = lastKey
+// Create writes a backup to location, which must be empty or hold an interrupted backup. runAdmin must always reach the
+// same node, and options may be nil. The backup is the state at one position, and includes every write acknowledged
+// before it first began, except those behind a fence. It holds no deleted row, and no dictionary that a table's setting
+// excludes.
+func Create(ctx context.Context, runAdmin archive.AdminFunc, location string, options *CreateOptions) (*Manifest, error) {
+	options = cmp.Or(options, &CreateOptions{})
+	store, err := objectstore.Open(location)
+	if err != nil {
+		return nil, err
 	}
+	d := &download{runAdmin: runAdmin, store: store, limiter: rate.NewLimiter(rate.Inf, 1)}
+	if options.BytesPerSecond > 0 {
+		d.limiter.SetLimit(rate.Limit(options.BytesPerSecond) / kvstore.ExportPageBytes)
+	}
+	if d.storedParts, err = listInterruptedParts(ctx, store); err != nil {
+		return nil, err
+	}
+	base, err := openBase(ctx, store, options.Base)
+	if err != nil {
+		return nil, err
+	}
+	m, err := d.beginSnapshot(ctx, base)
+	if err != nil {
+		return nil, err
+	}
+	if base != nil {
+		err = base.checkIncrement(m)
+	}
+	if err == nil {
+		d.progress = options.Progress.beginStep("Backing up", unknownSize)
+		err = d.copySnapshot(ctx, m)
+	}
+	if err != nil && d.hasStoredPart.Load() {
+		return nil, fmt.Errorf("%w\nrepeat the command within %s to resume the backup, or delete %s", err, resumeTimeout, store)
+	}
+	endContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
+	defer cancel()
+	_, _ = runAdmin(endContext, api.AdminBackupEnd, ChunkRequest{ID: d.snapshotID}) // Otherwise a timeout ends it.
+	return m, err
+}
+
+// listInterruptedParts fails if store holds anything but parts.
+func listInterruptedParts(ctx context.Context, store *objectstore.Store) ([]partName, error) {
+	names, err := store.ListNames(ctx, "")
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		if name != partDirectory {
+			return nil, fmt.Errorf("%s is not empty: it holds %q", store, name)
+		}
+	}
+	return listParts(ctx, store)
+}
+
+// openBase returns nil if location is empty.
+func openBase(ctx context.Context, output *objectstore.Store, location string) (*storedBackup, error) {
+	if location == "" {
+		return nil, nil
+	}
+	base, err := openBackup(ctx, location)
+	switch {
+	case err != nil:
+		return nil, err
+	case base.store.Resolve("..").String() != output.Resolve("..").String():
+		return nil, fmt.Errorf("the base %s and the new backup %s must have the same parent directory", base.store, output)
+	case base.FormatVersion <= streamFormatVersion:
+		return nil, fmt.Errorf("the base %s is of an earlier release; take a full backup", base.store)
+	}
+	return base, nil
+}
+
+// checkIncrement fails unless the rows of b can complete m.
+func (b *storedBackup) checkIncrement(m *Manifest) error {
+	position := b.Checkpoint.Applied
+	isEarlier := m.State.History.Contains(position) && position.Index <= m.Checkpoint.Applied.Index
+	if b.State.ClusterID != m.State.ClusterID || !isEarlier {
+		return fmt.Errorf("the base %s is no earlier backup of cluster %s; take a full backup", b.store, m.State.ClusterID)
+	}
+	for _, old := range b.State.Tables {
+		table := m.State.GetTable(old.ID)
+		isExcluded := func(dictionary metadata.Dictionary) bool { return !table.DictionaryMode.Allows(dictionary) }
+		if table != nil && slices.ContainsFunc(old.Dictionaries, isExcluded) {
+			return fmt.Errorf("the base %s uses a dictionary that table %q now excludes; take a full backup", b.store, old.Name)
+		}
+	}
+	return nil
+}
+
+// beginSnapshot opens a snapshot on the node, or finds the one of d.storedParts. base may be nil.
+func (d *download) beginSnapshot(ctx context.Context, base *storedBackup) (*Manifest, error) {
+	m := &Manifest{FormatVersion: formatVersion, CreatedAt: time.Now().UTC()}
+	request := BeginRequest{FormatVersion: formatVersion}
+	if base != nil {
+		request.Base = base.Checkpoint.Applied
+		m.Base = &BaseReference{base.store.GetBaseName(), request.Base}
+	}
+	for _, part := range d.storedParts {
+		request.ResumeIDs = append(request.ResumeIDs, part.snapshotID)
+	}
+	request.ResumeIDs = slices.Compact(request.ResumeIDs)
+	reply, err := d.runAdmin(ctx, api.AdminBackupBegin, request)
+	if err != nil {
+		return nil, err
+	}
+	if err := json.Unmarshal(reply, &m.Description); err != nil {
+		return nil, fmt.Errorf("invalid reply to %s: %w", api.AdminBackupBegin, err)
+	}
+	d.snapshotID, d.purger = m.Checkpoint.ID, storedvalue.NewPurger(m.State)
+	d.hasStoredPart.Store(slices.Contains(request.ResumeIDs, d.snapshotID))
+	m.State = d.purger.State
+	return m, nil
+}
+
+func (d *download) copySnapshot(ctx context.Context, m *Manifest) error {
+	rangeParts := make([][]partName, m.RangeCount)
+	group, groupContext := errgroup.WithContext(ctx)
+	for keyRange := range rangeParts {
+		group.Go(func() (err error) {
+			rangeParts[keyRange], err = d.copyRange(groupContext, keyRange)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for _, part := range slices.Concat(rangeParts...) {
+		m.Checkpoint.Files = append(m.Checkpoint.Files, storage.CheckpointFile{Name: part.String(), Size: part.size})
+	}
+	// The base may have been pruned during the copy.
+	if err := (&storedBackup{Manifest: m, store: d.store}).openBases(ctx); err != nil {
+		return err
+	}
+	if err := m.save(ctx, d.store); err != nil {
+		return err
+	}
+	// Only the run that has saved the manifest deletes, so concurrent runs cannot damage each other's backup.
+	for _, part := range d.storedParts {
+		if part.snapshotID != d.snapshotID {
+			_ = d.store.DeleteObject(ctx, part.String()) // The backup is complete without this.
+		}
+	}
+	return nil
 }

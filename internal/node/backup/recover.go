@@ -132,7 +132,7 @@ func (r *Recovery) CreateCluster(ctx context.Context, target *Target) error {
 	}
 	err = target.createNode(ctx, &r.Result, func(data *kvstore.Store) error {
 		manifest := checkpoint.GetManifest()
-		err := target.installCheckpoint(ctx, data, manifest, io.NewSectionReader(checkpoint, 0, manifest.GetSize()), ctx.Err)
+		err := installCheckpoint(ctx, data, manifest, io.NewSectionReader(checkpoint, 0, manifest.GetSize()), target.Progress)
 		if err == nil {
 			err = r.applyLog(ctx, data, old)
 		}

@@ -15,6 +15,7 @@ import (
 	"github.com/tervola/quorate/internal/node/datadir"
 	"github.com/tervola/quorate/internal/scope"
 	"github.com/tervola/quorate/internal/storage"
+	"github.com/tervola/quorate/internal/storage/objectstore"
 	"github.com/tervola/quorate/internal/storage/wal"
 )
 
@@ -100,11 +101,13 @@ func TestRecoveryMergesOrphansAndSkipsAbortedWrites(t *testing.T) {
 
 func FuzzDecodeManifest(f *testing.F) {
 	f.Add([]byte(`{"format_version": 1, "state": {}, "checkpoint": {"Files": [{"Name": "a", "Size": 1}]}}`))
+	store, err := objectstore.Open(f.TempDir())
+	require.NoError(f, err)
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		if m, err := decodeManifest(encoded, new(Manifest).formatChecksums(encoded)); err == nil {
+		if m, err := decodeManifest(store, encoded, string(new(Manifest).formatChecksums(encoded))); err == nil {
 			require.NotNil(t, m.State)
 		}
-		_, err := decodeManifest(encoded, "")
+		_, err := decodeManifest(store, encoded, "")
 		require.ErrorIs(t, err, ErrDamaged)
 	})
 }

@@ -2,107 +2,157 @@ package backup
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"fmt"
-	"io"
-	"os"
-	"path/filepath"
+	"slices"
+	"time"
 
-	"github.com/klauspost/compress/zstd"
-
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/metadata"
-	"github.com/tervola/quorate/internal/storage"
+	"github.com/tervola/quorate/internal/storage/archive"
 	"github.com/tervola/quorate/internal/storage/kvstore"
 )
 
-// Restore verifies the backup in directory and makes target the first node of a new cluster.
-func Restore(ctx context.Context, directory string, target *Target) (*Result, error) {
-	m, err := ReadManifest(directory)
+// Point selects a state after a backup. The zero value is the backup's own.
+type Point struct {
+	// Archive is the location of the log that follows the backup.
+	Archive string
+	// At most one of Time and Position is set, and the entries up to it are included. The default is the archive's end.
+	Time     *time.Time
+	Position *api.Position
+}
+
+// Restore makes target the first node of a new cluster, from the backup at location and target.Point. location may be
+// empty if the archive has the whole log.
+func Restore(ctx context.Context, location string, target *Target) (*Result, error) {
+	in, err := openInput(ctx, location, target.Point, target.Progress)
 	if err != nil {
 		return nil, err
 	}
-	result := &Result{Position: m.Checkpoint.Applied}
-	for _, fence := range m.State.Fences {
-		result.Losses = append(result.Losses, metadata.Loss{Epoch: fence.Epoch, AfterIndex: fence.AfterIndex, Tables: fence.GetTables()})
-	}
-	result.Losses = append(result.Losses, listTailLosses(m.State, result.Position)...)
-	// The first derivation validates target before the copy.
-	if err := result.deriveState(m.State, target); err != nil {
+	// This derivation validates target before the copy.
+	if err := (&Result{Position: in.manifest.Checkpoint.Applied}).deriveState(in.manifest.State, target); err != nil {
 		return nil, err
 	}
-	file, err := os.Open(filepath.Join(directory, dataName))
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
-	}
-	err = target.createNode(ctx, result, func(data *kvstore.Store) error {
-		if err := target.loadData(ctx, data, m, file); err != nil {
+	result := &Result{}
+	return result, target.createNode(ctx, result, func(data *kvstore.Store) error {
+		if err := in.loadState(ctx, data, result); err != nil {
 			return err
 		}
-		if err := result.addSuspendedLosses(data, m); err != nil {
-			return err
-		}
-		return result.deriveState(m.State, target)
+		return result.deriveState(result.State, target)
 	})
-	return result, errors.Join(err, file.Close())
 }
 
-// loadData verifies file, the store.data of m, and copies it into data.
-func (t *Target) loadData(ctx context.Context, data *kvstore.Store, m *Manifest, file *os.File) error {
-	if info, err := file.Stat(); err != nil || info.Size() != m.Checkpoint.GetSize() {
-		sizeErr := fmt.Errorf("%w: %s does not have %d bytes", ErrDamaged, dataName, m.Checkpoint.GetSize())
-		return errors.Join(sizeErr, err)
-	}
-	hash := sha256.New()
-	input := io.TeeReader(file, hash)
-	verify := func() error {
-		if hex.EncodeToString(hash.Sum(nil)) != m.DataSHA256 {
-			return fmt.Errorf("%w: %s does not match its checksum", ErrDamaged, dataName)
-		}
-		return nil
-	}
-	if m.FormatVersion == checkpointFormatVersion {
-		return t.installCheckpoint(ctx, data, m.Checkpoint, input, verify)
-	}
-	// The store must not parse damaged pages, so the checksum comes first.
-	if _, err := io.Copy(t.Progress.startCopy(m.Checkpoint.GetSize()), contextReader{ctx, input}); err != nil {
-		return err
-	}
-	if err := verify(); err != nil {
-		return err
-	}
-	return t.importPages(ctx, data, m.Checkpoint, io.NewSectionReader(file, 0, m.Checkpoint.GetSize()))
+// input is a backup, an archive, or both.
+type input struct {
+	backup *storedBackup
+	// manifest is that of backup, or else describes an empty store.
+	manifest *Manifest
+	archive  *archive.Archive
+	point    Point
+	// tables holds the values of tableIDs, which maps each selected name to the tables that have had it, oldest first.
+	tables   kvstore.TableFilter
+	tableIDs map[string][]api.TableID
+	progress ProgressFunc
 }
 
-// contextReader fails once ctx has ended.
-type contextReader struct {
-	ctx context.Context
-	io.Reader
-}
-
-func (r contextReader) Read(buffer []byte) (int, error) {
-	if err := r.ctx.Err(); err != nil {
-		return 0, err
+func openInput(ctx context.Context, location string, point Point, progress ProgressFunc) (in *input, err error) {
+	switch {
+	case location == "" && point.Archive == "":
+		return nil, errors.New("neither a backup nor an archive was given")
+	case point.Time != nil && point.Position != nil:
+		return nil, errors.New("--to-time and --to-position are mutually exclusive")
+	case point.Archive == "" && point != Point{}:
+		return nil, errors.New("--to-time and --to-position need --archive")
 	}
-	return r.Reader.Read(buffer)
-}
-
-func (t *Target) importPages(ctx context.Context, data *kvstore.Store, manifest storage.Manifest, input io.Reader) error {
-	stream, err := zstd.NewReader(io.TeeReader(input, t.Progress.startCopy(manifest.GetSize())))
-	if err != nil {
-		return err
-	}
-	defer stream.Close()
-	err = data.Import(func() ([]byte, error) {
-		if err := ctx.Err(); err != nil {
+	in = &input{point: point, progress: progress}
+	in.manifest = &Manifest{Description: Description{State: &metadata.State{}, Suspended: &SuspendedWrites{}}}
+	if location != "" {
+		if in.backup, err = openBackup(ctx, location); err != nil {
 			return nil, err
 		}
-		return readPage(stream)
-	})
-	if err == nil && data.GetApplied() != manifest.Applied {
-		err = fmt.Errorf("%w: %s ends at position %v, expected %v", ErrDamaged, dataName, data.GetApplied(),
-			manifest.Applied)
+		in.manifest = in.backup.Manifest
 	}
-	return err
+	if point.Archive != "" {
+		err = in.openArchive(ctx)
+	}
+	return in, err
+}
+
+// openArchive refuses what it can before the backup is loaded, which may take hours.
+func (in *input) openArchive(ctx context.Context) (err error) {
+	if in.archive, err = archive.Open(in.point.Archive); err != nil {
+		return err
+	}
+	clusterID, err := in.archive.ReadClusterID(ctx)
+	if err != nil {
+		return err
+	}
+	m := in.manifest
+	if in.backup == nil {
+		m.State.ClusterID = clusterID
+	}
+	if m.State.ClusterID != clusterID {
+		return fmt.Errorf("%w: %s is of cluster %s, but the backup is of cluster %s",
+			archive.ErrOtherCluster, in.archive, clusterID, m.State.ClusterID)
+	}
+	if err := in.checkStart(m.Checkpoint.Applied, m.LogTime); err != nil {
+		return err
+	}
+	// Damage to the last segment matters only if the replay reaches it.
+	if last, err := in.archive.ReadLastSegment(ctx); err == nil && last != nil && m.Checkpoint.Applied.Less(last.GetLast()) {
+		return in.checkEnd(last.GetLast(), last.GetLastTime())
+	}
+	return nil
+}
+
+// checkStart fails if the point precedes the backup's last entry.
+func (in *input) checkStart(position api.Position, logTime time.Time) error {
+	p := in.point
+	if (p.Position != nil && p.Position.Index < position.Index) || (p.Time != nil && p.Time.Before(logTime)) {
+		return fmt.Errorf("the backup is at %s, after the restore point; use an earlier backup", formatPoint(position, logTime))
+	}
+	return nil
+}
+
+// checkEnd fails if the point follows the last available entry.
+func (in *input) checkEnd(position api.Position, logTime time.Time) error {
+	p := in.point
+	if (p.Position != nil && p.Position.Index > position.Index) || (p.Time != nil && p.Time.After(logTime)) {
+		return fmt.Errorf("%w: %s has nothing after %s, which precedes the restore point",
+			archive.ErrGap, in.archive, formatPoint(position, logTime))
+	}
+	return nil
+}
+
+func formatPoint(position api.Position, logTime time.Time) string {
+	return fmt.Sprintf("position %v (%s)", position, logTime.UTC().Format(time.RFC3339Nano))
+}
+
+// loadState fills data, which is empty, and describes it in result. result.State is of the old cluster.
+func (in *input) loadState(ctx context.Context, data *kvstore.Store, result *Result) error {
+	if in.backup != nil {
+		if err := in.backup.loadData(ctx, data, in.tables, in.progress); err != nil {
+			return err
+		}
+	}
+	result.State, result.Position = in.manifest.State, data.GetApplied()
+	if err := result.addSuspendedLosses(data, in.manifest); err != nil {
+		return err
+	}
+	if in.archive != nil {
+		if err := in.replayArchive(ctx, data, result); err != nil {
+			return err
+		}
+	}
+	var losses []metadata.Loss
+	for _, fence := range result.State.Fences {
+		lastMerged, err := data.GetLastMerged(fence.Epoch)
+		if err != nil {
+			return err
+		}
+		afterIndex := max(fence.AfterIndex, lastMerged)
+		losses = append(losses, metadata.Loss{Epoch: fence.Epoch, AfterIndex: afterIndex, Tables: fence.GetTables()})
+	}
+	result.Losses = slices.Concat(losses, listTailLosses(result.State, result.Position), result.Losses)
+	return nil
 }

@@ -1,5 +1,5 @@
-// Package backup copies a cluster's data out of a running node, and starts a new cluster from such a copy
-// or from the disks that survived the loss of a majority.
+// Package backup copies a cluster's data out of a running node. It starts a new cluster from such a copy and the
+// archived log that follows it, or from the disks that survived the loss of a majority.
 package backup
 
 import (
@@ -8,9 +8,11 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/storage"
 	"github.com/tervola/quorate/internal/storage/archive"
@@ -21,10 +23,14 @@ import (
 const (
 	chunkBytes    = 2 << 20
 	checksumBytes = 4
-	// A snapshot retains disk space as the store changes, so they are few and an abandoned one is released.
+	// rangeCount bounds the key ranges of a backup, which are read in parallel.
+	rangeCount = 4
+	// A snapshot retains disk space as the store changes, so they are few. An unused one is released after
+	// resumeTimeout, or after idleTimeout if another backup needs its slot.
 	maxOpenSnapshots = 2
 	idleTimeout      = 30 * time.Second
-	// exportPressure allows three quarters of the time. Much of a page's is CPU, and its reads are small and serial.
+	resumeTimeout    = 15 * time.Minute
+	// exportPressure allows each range about half of the time. Much of a page's is CPU, and its reads are small.
 	exportPressure = 2.0 / 3
 )
 
@@ -32,12 +38,19 @@ const (
 type BeginRequest struct {
 	// FormatVersion keeps the command of another release from saving a stream that it cannot describe.
 	FormatVersion int `json:"format_version"`
+	// Base is the position of an earlier backup of this cluster. The rows that are unchanged since then lack values.
+	Base api.Position `json:"base,omitzero"`
+	// ResumeIDs names snapshots of interrupted backups. If one with the same Base is still open, it is the result.
+	ResumeIDs []uint64 `json:"resume_ids,omitempty"`
 }
 
 // Description is the result of api.AdminBackupBegin.
 type Description struct {
-	// Checkpoint lists the files whose concatenation is store.data. In the result it lists none.
+	// Checkpoint lists the parts or, up to streamFormatVersion, the files in dataName. In the result it lists none.
 	Checkpoint storage.Manifest `json:"checkpoint"`
+	// LogTime is not before the time of the checkpoint's last entry.
+	LogTime    time.Time `json:"log_time,omitzero"`
+	RangeCount int       `json:"range_count,omitempty"`
 	// State has the catalog, a History that contains the checkpoint, and every fence that stood at it.
 	State *metadata.State `json:"state"`
 	// Suspended is nil if the node or the command was of release 0.2.0 or earlier.
@@ -47,7 +60,9 @@ type Description struct {
 // ChunkRequest is the argument of api.AdminBackupRead and api.AdminBackupEnd.
 type ChunkRequest struct {
 	ID uint64 `json:"id"`
-	// After is the last key of the previous chunk.
+	// KeyRange is below Description.RangeCount.
+	KeyRange int `json:"range,omitempty"`
+	// After is the last key of the range's previous chunk.
 	After []byte `json:"after,omitempty"`
 }
 
@@ -62,10 +77,16 @@ type Source struct {
 }
 
 type openSnapshot struct {
-	// mutex guards snapshot.
-	mutex     sync.Mutex
-	snapshot  *kvstore.Snapshot
-	idleTimer *time.Timer
+	description          Description
+	base, unchangedBelow api.Position
+	// Range i holds the keys in (bounds[i], bounds[i+1]]. The first and the last bound are nil.
+	bounds [][]byte
+	// mutex is held for reading during each use of snapshot, and for writing to close it.
+	mutex    sync.RWMutex
+	snapshot *kvstore.Snapshot
+	// Source.mutex guards the remaining fields.
+	usedAt      time.Time
+	resumeTimer *time.Timer
 }
 
 // NewSource returns a Source for data. Its reads count toward budget, which may be nil.
@@ -73,50 +94,107 @@ func NewSource(data *kvstore.Store, budget *diskio.Budget) *Source {
 	return &Source{Store: data, budget: budget, open: map[uint64]*openSnapshot{}}
 }
 
-// OpenSnapshot takes a snapshot of everything that the store has applied. The caller sets the result's State.
-func (s *Source) OpenSnapshot(request BeginRequest) (*Description, error) {
+// FindResumable returns the description of the snapshot that request can continue, or nil.
+func (s *Source) FindResumable(request BeginRequest) *Description {
+	for _, id := range request.ResumeIDs {
+		if open := s.useSnapshot(id); open != nil && open.base == request.Base {
+			return &open.description
+		}
+	}
+	return nil
+}
+
+// OpenSnapshot takes a snapshot of everything that the store has applied, and then calls getState.
+func (s *Source) OpenSnapshot(request BeginRequest, getState func() (*metadata.State, error)) (*Description, error) {
 	if request.FormatVersion != formatVersion {
 		return nil, fmt.Errorf(
 			"this node serves backups of format version %d; use the quorate command of its release", formatVersion)
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if len(s.open) >= maxOpenSnapshots {
-		return nil, fmt.Errorf("this node already serves %d backups; an abandoned one ends after %s",
-			len(s.open), idleTimeout)
 	}
 	snapshot, err := s.Store.OpenSnapshot()
 	if err != nil {
 		return nil, err
 	}
-	suspended, err := describeSuspended(snapshot)
+	open := &openSnapshot{snapshot: snapshot, base: request.Base}
+	open.description.LogTime = time.UnixMilli(s.Store.GetAppliedMillis()).UTC()
+	open.description.State, err = getState()
+	if err == nil {
+		err = open.describeContents(s.Store)
+	}
+	if err == nil {
+		err = s.addSnapshot(open)
+	}
 	if err != nil {
 		return nil, errors.Join(err, snapshot.Close())
 	}
+	return &open.description, nil
+}
+
+func (o *openSnapshot) describeContents(data *kvstore.Store) (err error) {
 	id := rand.Uint64N(1 << 53) // It is exact in any JSON decoder.
-	s.open[id] = &openSnapshot{snapshot: snapshot, idleTimer: time.AfterFunc(idleTimeout, func() {
-		_ = s.CloseSnapshot(id)
-	})}
-	return &Description{Checkpoint: storage.Manifest{ID: id, Applied: snapshot.Position}, Suspended: suspended}, nil
+	o.description.Checkpoint = storage.Manifest{ID: id, Applied: o.snapshot.Position}
+	if o.description.Suspended, err = describeSuspended(o.snapshot); err != nil {
+		return err
+	}
+	if o.unchangedBelow, err = o.snapshot.FindUnchangedBound(o.base); err != nil {
+		return err
+	}
+	splitKeys, err := data.ListSplitKeys(rangeCount)
+	o.bounds = slices.Concat([][]byte{nil}, splitKeys, [][]byte{nil})
+	o.description.RangeCount = len(splitKeys) + 1
+	return err
+}
+
+func (s *Source) addSnapshot(added *openSnapshot) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for id, open := range s.open {
+		if len(s.open) >= maxOpenSnapshots && time.Since(open.usedAt) > idleTimeout {
+			if err := s.closeLocked(id); err != nil {
+				return err
+			}
+		}
+	}
+	if len(s.open) >= maxOpenSnapshots {
+		return fmt.Errorf("this node already serves %d backups; an abandoned one ends after %s", len(s.open), idleTimeout)
+	}
+	id := added.description.Checkpoint.ID
+	added.usedAt = time.Now()
+	added.resumeTimer = time.AfterFunc(resumeTimeout, func() { _ = s.CloseSnapshot(id) })
+	s.open[id] = added
+	return nil
+}
+
+// useSnapshot restarts the timeouts of a snapshot. It returns nil if that is not open.
+func (s *Source) useSnapshot(id uint64) *openSnapshot {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	open := s.open[id]
+	if open != nil {
+		open.usedAt = time.Now()
+		open.resumeTimer.Reset(resumeTimeout)
+	}
+	return open
 }
 
 // ReadChunk returns the next page of a snapshot's export, followed by its little-endian CRC-32.
 func (s *Source) ReadChunk(request ChunkRequest) ([]byte, error) {
-	s.mutex.Lock()
-	open := s.open[request.ID]
-	s.mutex.Unlock()
+	open := s.useSnapshot(request.ID)
 	if open == nil {
 		return nil, errors.New("the backup's snapshot no longer exists: it was idle for too long, or the node restarted")
 	}
-	open.mutex.Lock()
-	defer open.mutex.Unlock()
-	// A page can take long if it skips many deleted rows.
-	open.idleTimer.Stop()
-	defer open.idleTimer.Reset(idleTimeout)
+	if count := open.description.RangeCount; request.KeyRange < 0 || request.KeyRange >= count {
+		return nil, fmt.Errorf("range is %d; expected 0 to %d", request.KeyRange, count-1)
+	}
+	query := kvstore.ExportQuery{After: request.After, Through: open.bounds[request.KeyRange+1], UnchangedBelow: open.unchangedBelow}
+	if len(query.After) == 0 {
+		query.After = open.bounds[request.KeyRange]
+	}
+	open.mutex.RLock()
+	defer open.mutex.RUnlock()
 	var page []byte
 	task := diskio.Task{Budget: s.budget, GetPressure: func() float64 { return exportPressure }}
 	err := task.RunStep(func() (err error) {
-		page, err = open.snapshot.ExportPage(request.After)
+		page, err = open.snapshot.ExportPage(query)
 		return err
 	})
 	if err != nil {
@@ -128,14 +206,18 @@ func (s *Source) ReadChunk(request ChunkRequest) ([]byte, error) {
 // CloseSnapshot releases a snapshot if it is still open.
 func (s *Source) CloseSnapshot(id uint64) error {
 	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.closeLocked(id)
+}
+
+func (s *Source) closeLocked(id uint64) error {
 	open := s.open[id]
-	delete(s.open, id)
-	s.mutex.Unlock()
 	if open == nil {
 		return nil
 	}
+	delete(s.open, id)
+	open.resumeTimer.Stop()
 	open.mutex.Lock()
 	defer open.mutex.Unlock()
-	open.idleTimer.Stop()
 	return open.snapshot.Close()
 }

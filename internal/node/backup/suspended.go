@@ -34,6 +34,14 @@ func (s *SuspendedWrites) ListTables() []api.TableID {
 	return slices.Compact(tables)
 }
 
+// listLosses takes the epoch of the snapshot.
+func (s *SuspendedWrites) listLosses(epoch uint64) (losses []metadata.Loss) {
+	if s.LastIndex > 0 {
+		losses = []metadata.Loss{{Epoch: epoch, AfterIndex: s.FirstIndex - 1, LastIndex: s.LastIndex, Tables: s.Tables}}
+	}
+	return append(losses, s.Fenced...)
+}
+
 func describeSuspended(snapshot *kvstore.Snapshot) (*SuspendedWrites, error) {
 	suspended := &SuspendedWrites{}
 	var spans []metadata.Loss
@@ -68,14 +76,8 @@ func (r *Result) addSuspendedLosses(data *kvstore.Store, m *Manifest) error {
 	case m.FormatVersion == checkpointFormatVersion: // Release 0.1.0 suspended no write.
 	case suspended == nil:
 		epochs = append(epochs, r.Position.Epoch)
-	case suspended.LastIndex > 0:
-		r.Losses = append(r.Losses, metadata.Loss{
-			Epoch: r.Position.Epoch, AfterIndex: suspended.FirstIndex - 1, LastIndex: suspended.LastIndex,
-			Tables: suspended.Tables,
-		})
-	}
-	if m.Suspended != nil {
-		r.Losses = append(r.Losses, m.Suspended.Fenced...)
+	default:
+		r.Losses = append(r.Losses, suspended.listLosses(r.Position.Epoch)...)
 	}
 	return r.addSkippedLosses(data, m.State, epochs)
 }
@@ -88,27 +90,40 @@ func (r *Result) addSkippedLosses(data *kvstore.Store, state *metadata.State, ep
 			continue
 		}
 		end, _ := state.History.FindEnd(start.Epoch)
-		skipped, err := data.ListAborted(start.FirstIndex, min(end, r.Position.Index))
+		span := metadata.Loss{
+			Epoch: start.Epoch, AfterIndex: start.FirstIndex - 1, LastIndex: min(end, r.Position.Index),
+			Tables: listTableIDs(state),
+		}
+		if err := r.addUncommittedSpan(data, span, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addUncommittedSpan records the part of span from its first to its last entry that was skipped, has no copy, and is
+// not known to be aborted.
+func (r *Result) addUncommittedSpan(data *kvstore.Store, span metadata.Loss, isAborted map[uint64]bool) error {
+	skipped, err := data.ListAborted(span.AfterIndex+1, span.LastIndex)
+	if err != nil {
+		return err
+	}
+	span.LastIndex = 0
+	for _, index := range skipped {
+		copyIndex, err := data.GetMergedIndex(api.Position{Epoch: span.Epoch, Index: index})
 		if err != nil {
 			return err
 		}
-		loss := metadata.Loss{Epoch: start.Epoch, Tables: listTableIDs(state)}
-		for _, index := range skipped {
-			copyIndex, err := data.GetMergedIndex(api.Position{Epoch: start.Epoch, Index: index})
-			if err != nil {
-				return err
-			}
-			if copyIndex != 0 {
-				continue
-			}
-			if loss.LastIndex == 0 {
-				loss.AfterIndex = index - 1
-			}
-			loss.LastIndex = index
+		if copyIndex != 0 || isAborted[index] {
+			continue
 		}
-		if loss.LastIndex != 0 {
-			r.Losses = append(r.Losses, loss)
+		if span.LastIndex == 0 {
+			span.AfterIndex = index - 1
 		}
+		span.LastIndex = index
+	}
+	if span.LastIndex != 0 {
+		r.Losses = append(r.Losses, span)
 	}
 	return nil
 }

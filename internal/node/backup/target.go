@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/tervola/quorate/internal/api"
@@ -26,7 +28,23 @@ type Target struct {
 	Name    string
 	// Directory is the node's data directory. It must be absent or empty.
 	Directory string
-	Progress  ProgressFunc
+	// Store should have the node's settings for request IDs, since a replay lets them expire.
+	Store kvstore.Options
+	// Point selects the state that Restore creates.
+	Point    Point
+	Progress ProgressFunc
+}
+
+const unknownSize = -1
+
+// ProgressFunc begins a step of totalBytes, which may be unknownSize, and returns a writer that counts its bytes.
+type ProgressFunc func(step string, totalBytes int64) io.Writer
+
+func (p ProgressFunc) beginStep(step string, totalBytes int64) io.Writer {
+	if p == nil {
+		return io.Discard
+	}
+	return p(step, totalBytes)
 }
 
 // Result describes a new cluster.
@@ -37,6 +55,8 @@ type Result struct {
 	// Losses holds the elements of State.Losses that the old cluster did not have.
 	Losses                []metadata.Loss
 	RowCount, MergedCount uint64
+	// Replay is nil unless an archive was replayed.
+	Replay *ReplaySummary
 	// mergeEpoch precedes the new cluster's first epoch. It is the epoch of the entries that Recover merges.
 	mergeEpoch uint64
 }
@@ -91,12 +111,12 @@ func (t *Target) createNode(ctx context.Context, result *Result, fill func(*kvst
 			return err
 		}
 		defer func() { err = errors.Join(err, directory.Close()) }()
-		data, err := kvstore.Open(datadir.GetStorePath(t.Directory), kvstore.Options{})
+		data, err := kvstore.Open(datadir.GetStorePath(t.Directory), t.Store)
 		if err != nil {
 			return err
 		}
 		if err = fill(data); err == nil {
-			err = errors.Join(data.Flush(), result.countRows(ctx, data))
+			err = errors.Join(data.Flush(), result.countRows(ctx, data, t.Progress.beginStep("Checking", unknownSize)))
 		}
 		if err = errors.Join(err, data.Close()); err != nil {
 			return err
@@ -110,14 +130,19 @@ func (t *Target) createNode(ctx context.Context, result *Result, fill func(*kvst
 }
 
 // countRows reads every row, which finds damage that the store's files had before they were copied.
-func (r *Result) countRows(ctx context.Context, data *kvstore.Store) error {
+func (r *Result) countRows(ctx context.Context, data *kvstore.Store, progress io.Writer) error {
 	snapshot, err := data.OpenSnapshot()
 	if err != nil {
 		return err
 	}
 	for _, table := range r.State.Tables {
-		if err = snapshot.Scan(table.ID, func([]byte, storedvalue.Value) error {
+		if err = snapshot.Scan(table.ID, func(_ []byte, row storedvalue.Value) error {
 			r.RowCount++
+			id := storedvalue.GetDictionaryID(row.Data)
+			if id != 0 && !slices.ContainsFunc(table.Dictionaries, func(d metadata.Dictionary) bool { return d.ID == id }) {
+				return fmt.Errorf("the row at %v needs dictionary %d, which no catalog has", row.Version, id)
+			}
+			_, _ = progress.Write(row.Data)
 			return ctx.Err()
 		}); err != nil {
 			err = fmt.Errorf("read table %q: %w", table.Name, err)
@@ -127,22 +152,48 @@ func (r *Result) countRows(ctx context.Context, data *kvstore.Store) error {
 	return errors.Join(err, snapshot.Close())
 }
 
-// installCheckpoint copies stream into data, and commits it unless verify fails.
-func (t *Target) installCheckpoint(ctx context.Context, data *kvstore.Store, manifest storage.Manifest, stream io.Reader, verify func() error) error {
+// installCheckpoint copies stream into data.
+func installCheckpoint(
+	ctx context.Context, data *kvstore.Store, manifest storage.Manifest, stream io.Reader, progress ProgressFunc,
+) error {
 	installer, err := data.BeginInstall(manifest)
 	if err != nil {
 		return err
 	}
-	output, buffer := io.MultiWriter(installer, t.Progress.startCopy(manifest.GetSize())), make([]byte, chunkBytes)
+	output, buffer := io.MultiWriter(installer, progress.beginStep("Copying", manifest.GetSize())), make([]byte, chunkBytes)
 	for copiedBytes := int64(chunkBytes); copiedBytes == chunkBytes && err == nil; {
 		copiedBytes, err = io.CopyBuffer(output, io.LimitReader(stream, chunkBytes), buffer)
 		err = errors.Join(err, ctx.Err())
 	}
 	if err == nil {
-		err = verify()
-	}
-	if err == nil {
 		err = installer.Commit()
 	}
 	return errors.Join(err, installer.Close())
+}
+
+// fillDirectory runs fill on a directory that is absent or empty, and empties it again if fill fails.
+func fillDirectory(directory string, fill func() error) error {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	listEntries := func() ([]os.DirEntry, error) {
+		entries, err := os.ReadDir(directory)
+		return slices.DeleteFunc(entries, func(e os.DirEntry) bool { return e.Name() == "lost+found" }), err
+	}
+	// The marker excludes a concurrent run, whose files the cleanup would otherwise delete.
+	marker := filepath.Join(directory, "incomplete")
+	if err := os.Mkdir(marker, 0o700); err != nil {
+		return fmt.Errorf("directory %s is in use, or holds an interrupted copy: %w", directory, err)
+	}
+	if entries, err := listEntries(); err != nil || len(entries) > 1 {
+		return errors.Join(fmt.Errorf("directory %s is not empty", directory), err, os.Remove(marker))
+	}
+	err := fill()
+	if err != nil {
+		entries, _ := listEntries()
+		for _, created := range entries {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(directory, created.Name())))
+		}
+	}
+	return errors.Join(err, os.RemoveAll(marker))
 }

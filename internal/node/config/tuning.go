@@ -15,6 +15,7 @@ import (
 	"github.com/tervola/quorate/internal/engine"
 	"github.com/tervola/quorate/internal/engine/monitor"
 	"github.com/tervola/quorate/internal/engine/replication"
+	"github.com/tervola/quorate/internal/storage/kvstore"
 )
 
 // Tuning is the [tuning] table. docs/configuration.md describes each key.
@@ -122,6 +123,14 @@ func (t *Tuning) GetEngineOptions() engine.Options {
 	options.TrustClocks = t.TrustClocks
 	options.Compression = logentry.Compression(slices.Index(compressionNames, t.Compression))
 	return options
+}
+
+// GetStoreOptions returns the settings of the store.
+func (t *Tuning) GetStoreOptions() kvstore.Options {
+	return kvstore.Options{
+		BlockCacheBytes: int64(t.BlockCache), RowCacheBytes: int64(t.RowCache), WriteBufferBytes: int64(t.WriteBuffer),
+		RequestIDRetention: t.RequestIDRetention.Duration, RequestIDMemoryBytes: int64(t.RequestIDMemory),
+	}
 }
 
 // ByteSize is a number of bytes, written like "512MiB" or "10MB".

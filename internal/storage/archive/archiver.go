@@ -54,23 +54,18 @@ func NewArchiver(ctx context.Context, archive *Archive, clusterID string, nodes 
 
 // pinCluster lets the first archiver claim the archive for its cluster.
 func (a *Archive) pinCluster(ctx context.Context, clusterID string) error {
-	const name = "cluster"
 	names, err := a.store.ListNames(ctx, "")
 	if err != nil {
 		return err
 	}
-	if len(names) > 0 && !slices.Contains(names, name) {
-		return fmt.Errorf("%s is neither empty nor an archive: it lacks the object %q", a, name)
+	if len(names) > 0 && !slices.Contains(names, clusterName) {
+		return fmt.Errorf("%s is neither empty nor an archive: it lacks the object %q", a, clusterName)
 	}
-	err = a.store.CreateObject(ctx, name, finishObject(append(beginObject(len(clusterID)), clusterID...)))
+	err = a.store.CreateObject(ctx, clusterName, finishObject(append(beginObject(len(clusterID)), clusterID...)))
 	if !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	var pinnedID string
-	err = a.readObject(ctx, name, func(body []byte) error {
-		pinnedID = string(body)
-		return nil
-	})
+	pinnedID, err := a.ReadClusterID(ctx)
 	if err == nil && pinnedID != clusterID {
 		return fmt.Errorf("%w: %s is of cluster %s, but the nodes are of cluster %s; a restored cluster needs a new archive",
 			ErrOtherCluster, a, pinnedID, clusterID)

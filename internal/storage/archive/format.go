@@ -2,6 +2,7 @@
 // are never rolled back and are the same on every node, so any node can continue an archive, across failovers.
 // See journal/point-in-time-recovery.md.
 //
+//	cluster                       the cluster's ID
 //	log/00000000012/345/678901    a Segment, named by its first index
 //	catalog/00000000000000000042  a Catalog, named by its State.Version
 //

@@ -10,7 +10,7 @@ import (
 	"strings"
 )
 
-const logDirectory, catalogDirectory = "log", "catalog"
+const clusterName, logDirectory, catalogDirectory = "cluster", "log", "catalog"
 
 // segmentPathPattern matches a segment and its directories. The levels keep each listing short.
 var segmentPathPattern = regexp.MustCompile(`^log/\d{11}(/\d{3}(/\d{6})?)?$`)
@@ -21,6 +21,17 @@ func formatSegmentName(firstIndex uint64) string {
 
 func formatCatalogName(version uint64) string {
 	return fmt.Sprintf("%s/%020d", catalogDirectory, version)
+}
+
+// listCatalogVersions returns the versions of the stored catalogs, in ascending order.
+func (a *Archive) listCatalogVersions(ctx context.Context) (versions []uint64, err error) {
+	names, err := a.store.ListNames(ctx, catalogDirectory)
+	for _, name := range names {
+		if version, err := strconv.ParseUint(name, 10, 64); err == nil {
+			versions = append(versions, version)
+		}
+	}
+	return versions, err
 }
 
 // direction is the sign of the comparison of an element with the one before it.

@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"github.com/tervola/quorate/internal/base/wire"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/storage/objectstore"
 )
 
@@ -46,6 +47,18 @@ func (a *Archive) readObject(ctx context.Context, name string, decode func(body 
 		return fmt.Errorf("%w: %s: %w", ErrDamaged, a.store.FormatName(name), err)
 	}
 	return nil
+}
+
+// ReadClusterID returns the ID of the only cluster whose log the archive takes.
+func (a *Archive) ReadClusterID(ctx context.Context) (clusterID string, err error) {
+	err = a.readObject(ctx, clusterName, func(body []byte) error {
+		clusterID = string(body)
+		return nil
+	})
+	if errors.Is(err, ErrGap) {
+		return "", fmt.Errorf("%s is no archive: it lacks the object %q", a, clusterName)
+	}
+	return clusterID, err
 }
 
 var errMisnamed = errors.New("its contents do not match its name")
@@ -129,8 +142,7 @@ func (a *Archive) checkContinuity(segment *Segment, clusterID string, lastIndex 
 	return nil
 }
 
-// ReadCatalog returns the catalog that a Segment or another Catalog names.
-func (a *Archive) ReadCatalog(ctx context.Context, version uint64) (catalog Catalog, err error) {
+func (a *Archive) readCatalog(ctx context.Context, version uint64) (catalog Catalog, err error) {
 	err = a.readObject(ctx, formatCatalogName(version), func(body []byte) error {
 		if err := json.Unmarshal(body, &catalog); err != nil {
 			return err
@@ -146,7 +158,7 @@ func (a *Archive) ReadCatalog(ctx context.Context, version uint64) (catalog Cata
 // ListCatalogs returns, in ascending order, the catalog of lastVersion and its predecessors above afterVersion.
 func (a *Archive) ListCatalogs(ctx context.Context, afterVersion, lastVersion uint64) (catalogs []Catalog, err error) {
 	for version := lastVersion; version > afterVersion; {
-		catalog, err := a.ReadCatalog(ctx, version)
+		catalog, err := a.readCatalog(ctx, version)
 		if err != nil {
 			return nil, err
 		}
@@ -155,4 +167,20 @@ func (a *Archive) ListCatalogs(ctx context.Context, afterVersion, lastVersion ui
 	}
 	slices.Reverse(catalogs)
 	return catalogs, nil
+}
+
+// ListIntactStates returns the states above afterVersion, in ascending order. It skips damaged catalogs, which a replay
+// reports if it needs them.
+func (a *Archive) ListIntactStates(ctx context.Context, afterVersion uint64) (states []*metadata.State, err error) {
+	versions, err := a.listCatalogVersions(ctx)
+	start, _ := slices.BinarySearch(versions, afterVersion+1)
+	for _, version := range versions[start:] {
+		catalog, err := a.readCatalog(ctx, version)
+		if err == nil {
+			states = append(states, catalog.State)
+		} else if !errors.Is(err, ErrDamaged) {
+			return nil, err
+		}
+	}
+	return states, err
 }

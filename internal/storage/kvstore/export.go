@@ -1,9 +1,8 @@
 package kvstore
 
 import (
-	"errors"
 	"fmt"
-	"io"
+	"iter"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/wire"
@@ -19,23 +18,45 @@ var exportedSpans = []span{
 	{lower: []byte{prefixExpiry + 1}, upper: []byte{0xff}},
 }
 
-// ExportPage returns the page that follows the key after, which is nil at the start. The last page is empty.
-func (s *Snapshot) ExportPage(after []byte) (page []byte, err error) {
-	start := string(getSuccessor(after))
+// Pages yields an export in key order. A consumer stops at the first error.
+type Pages = iter.Seq2[[]byte, error]
+
+// ExportPageBytes is about how much of the store one exported page covers.
+const ExportPageBytes = 256 << 10
+
+// ExportQuery selects the keys in (After, Through]. An empty bound is open.
+type ExportQuery struct {
+	After, Through []byte
+	// A row whose version is below UnchangedBelow is exported with an empty value, which MergePages fills in.
+	UnchangedBelow api.Position
+}
+
+// ExportPage returns the first page of query, which is empty if there is no key. Calls may run concurrently.
+func (s *Snapshot) ExportPage(query ExportQuery) (page []byte, err error) {
+	page = make([]byte, 0, ExportPageBytes+ExportPageBytes/16)
+	scannedBytes := 0
+	addKey := func(key, value []byte) error {
+		scannedBytes += len(key) + len(value)
+		if isRowKey(key) && wire.NewReader(value).Position().Less(query.UnchangedBelow) {
+			value = nil
+		}
+		page = wire.AppendBytes(wire.AppendBytes(page, key), value)
+		if scannedBytes >= ExportPageBytes {
+			return errStopScan
+		}
+		return nil
+	}
 	err = s.store.useDatabase(func() (err error) {
 		if s.reader == nil {
 			return ErrClosed
 		}
-		for i := 0; err == nil && i < len(exportedSpans) && len(page) < scanPageBytes; i++ {
+		for i := 0; err == nil && i < len(exportedSpans) && scannedBytes < ExportPageBytes; i++ {
 			keys := exportedSpans[i]
-			keys.lower = []byte(max(start, string(keys.lower)))
-			err = s.reader.scan(keys, ascending, func(key, value []byte) error {
-				page = wire.AppendBytes(wire.AppendBytes(page, key), value)
-				if len(page) >= scanPageBytes {
-					return errStopScan
-				}
-				return nil
-			})
+			keys.lower = []byte(max(string(getSuccessor(query.After)), string(keys.lower)))
+			if len(query.Through) > 0 {
+				keys.upper = []byte(min(string(getSuccessor(query.Through)), string(keys.upper)))
+			}
+			err = s.reader.scan(keys, ascending, addKey)
 		}
 		return err
 	})
@@ -70,7 +91,7 @@ func ConvertPage(page []byte, convert func(data []byte) ([]byte, error)) (conver
 	var row []byte
 	err = visitPage(page, func(key, value []byte) error {
 		lastKey = key
-		if isRowKey(key) {
+		if isRowKey(key) && len(value) > 0 {
 			decoded, err := decodeRow(value)
 			if err != nil {
 				return err
@@ -88,18 +109,14 @@ func ConvertPage(page []byte, convert func(data []byte) ([]byte, error)) (conver
 	return converted, lastKey, err
 }
 
-// Import fills an empty store that is not otherwise in use, until readPage returns io.EOF. After an error or a
+// Import fills an empty store that is not otherwise in use. After an error or a
 // crash the store must be discarded.
-func (s *Store) Import(readPage func() ([]byte, error)) error {
-	for {
-		page, err := readPage()
-		if errors.Is(err, io.EOF) {
-			break
-		}
+func (s *Store) Import(pages Pages, tables TableFilter) error {
+	for page, err := range pages {
 		if err != nil {
 			return err
 		}
-		err = s.health.runUntilBlocked(s.runBackground, func() error { return s.importPage(page) })
+		err = s.health.runUntilBlocked(s.runBackground, func() error { return s.importPage(page, tables) })
 		if err != nil {
 			return fmt.Errorf("import a page: %w", err)
 		}
@@ -115,10 +132,13 @@ func (s *Store) Import(readPage func() ([]byte, error)) error {
 	return s.load()
 }
 
-func (s *Store) importPage(page []byte) error {
+func (s *Store) importPage(page []byte, tables TableFilter) error {
 	return s.useDatabase(func() error {
 		return s.database.update(func(changes batch) error {
 			return visitPage(page, func(key, value []byte) error {
+				if isRowKey(key) && !tables.Includes(decodeTable(key)) {
+					return nil
+				}
 				changes.set(key, nil, value)
 				if !isRowKey(key) {
 					return nil

@@ -2,7 +2,6 @@ package kvstore
 
 import (
 	"bytes"
-	"io"
 	"math"
 	"testing"
 
@@ -13,6 +12,24 @@ import (
 	"github.com/tervola/quorate/internal/codec/storedvalue"
 	"github.com/tervola/quorate/internal/storage"
 )
+
+func exportPages(t require.TestingT, snapshot *Snapshot, queries ...ExportQuery) Pages {
+	return func(yield func([]byte, error) bool) {
+		for _, query := range queries {
+			for {
+				page, err := snapshot.ExportPage(query)
+				require.NoError(t, err)
+				if len(page) == 0 {
+					break
+				}
+				query.After, err = GetLastKey(page)
+				if !yield(page, err) {
+					return
+				}
+			}
+		}
+	}
+}
 
 func TestExportHoldsTheLiveRowsAndNoDeletedOne(t *testing.T) {
 	openEmpty := func() *Store {
@@ -43,17 +60,13 @@ func TestExportHoldsTheLiveRowsAndNoDeletedOne(t *testing.T) {
 	snapshot, err := source.OpenSnapshot()
 	require.NoError(t, err)
 
-	var after []byte
-	require.NoError(t, target.Import(func() ([]byte, error) {
-		page, err := snapshot.ExportPage(after)
-		require.NoError(t, err)
-		if len(page) == 0 {
-			return nil, io.EOF
+	require.NoError(t, target.Import(func(yield func([]byte, error) bool) {
+		for page := range exportPages(t, snapshot, ExportQuery{}) {
+			require.False(t, bytes.Contains(page, []byte("erased")))
+			page, _, err := ConvertPage(page, func(data []byte) ([]byte, error) { return data[:3], nil })
+			require.True(t, yield(page, err))
 		}
-		require.False(t, bytes.Contains(page, []byte("erased")))
-		page, after, err = ConvertPage(page, func(data []byte) ([]byte, error) { return data[:3], nil })
-		return page, err
-	}))
+	}, nil))
 	require.Equal(t, source.GetApplied(), target.GetApplied())
 	row, err := target.Get(1, []byte("b"), storedvalue.ReadOptions{})
 	require.NoError(t, err)

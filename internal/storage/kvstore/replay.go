@@ -29,13 +29,18 @@ func (s *Store) CollectSuperseded(firstIndex, lastIndex uint64) (map[uint64][]ui
 type ReplayOptions struct {
 	// Superseded is the result of the source's CollectSuperseded.
 	Superseded map[uint64][]uint32
-	// Tables, unless it is nil, holds the only tables whose rows are written.
-	Tables []api.TableID
+	Tables     TableFilter
 }
+
+// TableFilter holds the only tables whose rows are written. If it is nil, all are.
+type TableFilter []api.TableID
+
+// Includes reports whether the rows of table are written.
+func (f TableFilter) Includes(table api.TableID) bool { return f == nil || slices.Contains(f, table) }
 
 // excludesTable is false if o is nil.
 func (o *ReplayOptions) excludesTable(table api.TableID) bool {
-	return o != nil && o.Tables != nil && !slices.Contains(o.Tables, table)
+	return o != nil && !o.Tables.Includes(table)
 }
 
 // Replay is Apply for frames that another store has applied. It fails if the disk is full, and the store must then be

@@ -1,0 +1,28 @@
+package cli
+
+import (
+	"context"
+	"log/slog"
+
+	"github.com/tervola/quorate/internal/node/backup"
+	"github.com/tervola/quorate/internal/storage/archive"
+)
+
+// ArchiveCommand is `quorate archive`.
+type ArchiveCommand struct {
+	Output          string `required:"" placeholder:"LOCATION" help:"A directory or s3://BUCKET/PREFIX that is empty, or holds this cluster's archive."`
+	ConnectionFlags `group:"Connection flags"`
+}
+
+// Run implements the command.
+func (c *ArchiveCommand) Run(ctx context.Context) error {
+	output, err := archive.Open(c.Output)
+	if err != nil {
+		return err
+	}
+	options, err := c.GetClientOptions()
+	if err != nil {
+		return err
+	}
+	return backup.ArchiveLog(ctx, output, options, slog.Default())
+}

@@ -1,0 +1,23 @@
+package devcluster
+
+import (
+	"context"
+
+	"github.com/tervola/quorate/internal/node/backup"
+)
+
+// restoreFirstNode does nothing unless the options ask for a restore.
+func (c *Cluster) restoreFirstNode(ctx context.Context) error {
+	options, first := &c.options, c.nodes[0]
+	if options.BackupDirectory == "" && options.RestorePoint == (backup.Point{}) {
+		return nil
+	}
+	result, err := backup.Restore(ctx, options.BackupDirectory, &backup.Target{
+		Members: c.config.GetMembers(), Name: first.Name, Directory: first.DataDirectory,
+		Store: c.config.Tuning.GetStoreOptions(), Point: options.RestorePoint,
+	})
+	if err == nil {
+		options.Logger.Info("restored the data", "position", result.Position, "row_count", result.RowCount)
+	}
+	return err
+}

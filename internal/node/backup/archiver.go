@@ -1,0 +1,52 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/tervola/quorate/client"
+	"github.com/tervola/quorate/internal/storage/archive"
+)
+
+// ArchiveLog copies the log of the cluster at options.Addresses to output, as archive.Archiver.Run does.
+func ArchiveLog(ctx context.Context, output *archive.Archive, options client.Options, logger *slog.Logger) (err error) {
+	if options.ClusterID, err = identifyCluster(ctx, options); err != nil {
+		return err
+	}
+	options.RetryTimeout = time.Nanosecond // The archiver selects the next node itself.
+	options.DisableProbes = true
+	var nodes []archive.Node
+	for _, address := range options.Addresses {
+		nodeOptions := options
+		nodeOptions.Addresses = []string{address}
+		connected, err := client.New(nodeOptions)
+		if err != nil {
+			return err
+		}
+		defer connected.Close()
+		nodes = append(nodes, archive.Node{Address: address, RunAdmin: connected.RunAdminOperation})
+	}
+	archiver, err := archive.NewArchiver(ctx, output, options.ClusterID, nodes, logger)
+	if err != nil {
+		return err
+	}
+	return archiver.Run(ctx)
+}
+
+// identifyCluster also fails if the user lacks the admin right, which no retry would change.
+func identifyCluster(ctx context.Context, options client.Options) (clusterID string, err error) {
+	connected, err := client.New(options)
+	if err != nil {
+		return "", err
+	}
+	defer connected.Close()
+	if err := connected.Connect(ctx); err != nil {
+		return "", err
+	}
+	if _, err := connected.ListUsers(ctx); errors.Is(err, client.ErrNoPermission) || errors.Is(err, client.ErrNoAuth) {
+		return "", err
+	}
+	return connected.GetClusterID(), nil
+}

@@ -1,0 +1,119 @@
+package backup
+
+import (
+	"slices"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/storage/archive"
+)
+
+// The log says exactly which tables exist and which are fenced at a position. The rest of the control state has no
+// position, so it comes from the catalogs around the restore point:
+//
+//   - Users, scopes and settings, from the last catalog before the point that has the log's tables.
+//   - Dictionaries, the epoch history and the losses of earlier epochs, from the latest catalog. They only grow, and a
+//     node may learn of them after the entries that depend on them.
+
+// catalogHistory is not empty, and ascending in version.
+type catalogHistory []archive.Catalog
+
+// loggedCatalog is the part of kvstore.Store that describes the last applied catalog entry.
+type loggedCatalog interface {
+	GetApplied() api.Position
+	GetNextTable() api.TableID
+	IsDropped(table api.TableID) bool
+	IsFenced(table api.TableID) bool
+}
+
+func (h catalogHistory) getLatest() *metadata.State { return h[len(h)-1].State }
+
+// deriveState returns the control state at the position of logged, and the tables that no catalog defines.
+func (h catalogHistory) deriveState(
+	logged loggedCatalog, precedesPoint func(archive.Catalog) bool,
+) (_ *metadata.State, omitted []api.TableID) {
+	var live []api.TableID
+	for table := api.TableID(1); table < logged.GetNextTable(); table++ {
+		if !logged.IsDropped(table) {
+			live = append(live, table)
+		}
+	}
+	offset := h.findInForce(logged.GetNextTable(), live, precedesPoint)
+	state, latest := *h[offset].State, h.getLatest()
+	state.Epoch, state.History = latest.Epoch, latest.History
+	state.NextTable, state.LastDictionary = latest.NextTable, latest.LastDictionary
+	isLater := func(loss metadata.Loss) bool { return loss.Epoch >= logged.GetApplied().Epoch }
+	state.Losses = slices.DeleteFunc(slices.Clone(latest.Losses), isLater)
+	state.Fences = h[offset:].listFences(logged, live)
+	state.Tables = nil
+	for _, id := range live {
+		if table := h.findDefinition(id, offset); table != nil {
+			state.Tables = append(state.Tables, *table)
+		} else {
+			omitted = append(omitted, id)
+		}
+	}
+	return &state, omitted
+}
+
+// findInForce returns the offset of the last catalog before the point, or of the nearest that has exactly these tables.
+func (h catalogHistory) findInForce(
+	nextTable api.TableID, live []api.TableID, precedesPoint func(archive.Catalog) bool,
+) (offset int) {
+	var matching []int
+	for i, catalog := range h {
+		if precedesPoint(catalog) {
+			offset = i
+		}
+		if catalog.State.NextTable == nextTable && slices.Equal(slices.Sorted(slices.Values(listTableIDs(catalog.State))), live) {
+			matching = append(matching, i)
+		}
+	}
+	if len(matching) > 0 {
+		return min(max(offset, matching[0]), matching[len(matching)-1])
+	}
+	if h[offset].State.Version == 0 {
+		return offset + 1 // Without a backup, the first element is an empty state.
+	}
+	return offset
+}
+
+// findDefinition returns the settings of a table that are nearest to h[offset], with all its dictionaries; or nil.
+func (h catalogHistory) findDefinition(id api.TableID, offset int) (definition *metadata.Table) {
+	for i, catalog := range h {
+		table := catalog.State.GetTable(id)
+		if table == nil {
+			continue
+		}
+		if definition == nil || i <= offset {
+			definition = new(*table)
+		}
+		definition.Dictionaries = table.Dictionaries
+	}
+	return definition
+}
+
+// listFences returns the fences whose merge the log has not completed. h starts with the catalog in force.
+func (h catalogHistory) listFences(logged loggedCatalog, live []api.TableID) []metadata.Fence {
+	var standing metadata.State
+	position := logged.GetApplied()
+	for _, catalog := range slices.Backward(h) {
+		for _, fence := range catalog.State.Fences {
+			isStanding := fence.Epoch < position.Epoch && slices.ContainsFunc(fence.GetTables(), logged.IsFenced)
+			if isStanding && standing.FindFence(fence.Epoch) == nil {
+				standing.Fences = append(standing.Fences, fence)
+			}
+		}
+	}
+	// If the archive has missed the catalog of a fence, that fence is taken to be of the last failover.
+	unexplained := slices.DeleteFunc(slices.Clone(live), func(table api.TableID) bool {
+		return !logged.IsFenced(table) || standing.IsFenced(table)
+	})
+	if history := h.getLatest().History.CutAt(position.Index); len(unexplained) > 0 && len(history) > 1 {
+		standing.Fences = append(standing.Fences, metadata.Fence{
+			Epoch: history[len(history)-2].Epoch, AfterIndex: history[len(history)-1].FirstIndex - 1,
+			Grants: []metadata.Grant{{Tables: unexplained}},
+		})
+	}
+	return standing.Fences
+}

@@ -1,0 +1,117 @@
+package backup
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"sync/atomic"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/storedvalue"
+	"github.com/tervola/quorate/internal/storage/archive"
+	"github.com/tervola/quorate/internal/storage/kvstore"
+	"github.com/tervola/quorate/internal/storage/objectstore"
+)
+
+// download copies the key ranges of one snapshot into parts. The parts are a function of the snapshot.
+type download struct {
+	runAdmin   archive.AdminFunc
+	snapshotID uint64
+	purger     *storedvalue.Purger
+	// limiter counts pages.
+	limiter  *rate.Limiter
+	store    *objectstore.Store
+	progress io.Writer
+	// storedParts holds what earlier runs have stored, of any snapshot.
+	storedParts []partName
+	// hasStoredPart says that a later run would have something to resume.
+	hasStoredPart atomic.Bool
+}
+
+// copyRange returns the parts of keyRange, of which it stores those that are missing.
+func (d *download) copyRange(ctx context.Context, keyRange int) ([]partName, error) {
+	parts, lastKey, err := d.findStoredPrefix(ctx, keyRange)
+	if err != nil {
+		return nil, err
+	}
+	request := ChunkRequest{ID: d.snapshotID, KeyRange: keyRange, After: lastKey}
+	var data []byte
+	for {
+		data, err = d.fetchPart(ctx, &request, data[:0])
+		if err != nil || len(data) == 0 {
+			return parts, err
+		}
+		checksum := sha256.Sum256(data)
+		part := partName{d.snapshotID, keyRange, len(parts), int64(len(data)), checksum[:]}
+		if err := d.store.CreateObject(ctx, part.String(), data); err != nil && !errors.Is(err, fs.ErrExist) {
+			return nil, err
+		}
+		d.hasStoredPart.Store(true)
+		parts = append(parts, part)
+	}
+}
+
+// findStoredPrefix returns the consecutive parts of keyRange that earlier runs have stored, and their last key.
+func (d *download) findStoredPrefix(ctx context.Context, keyRange int) (parts []partName, lastKey []byte, err error) {
+	for _, part := range d.storedParts {
+		if part.snapshotID == d.snapshotID && part.keyRange == keyRange && part.sequence == len(parts) {
+			parts = append(parts, part)
+		}
+	}
+	if len(parts) == 0 {
+		return nil, nil, nil
+	}
+	pages, err := readPart(ctx, d.store, parts[len(parts)-1].String(), io.Discard)
+	if err != nil {
+		return nil, nil, err
+	}
+	for page, err := range pages {
+		if err == nil {
+			lastKey, err = kvstore.GetLastKey(page)
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+	}
+	return parts, lastKey, nil
+}
+
+// fetchPart appends the next part to buffer, and advances request. At the end of the range it appends nothing.
+func (d *download) fetchPart(ctx context.Context, request *ChunkRequest, buffer []byte) ([]byte, error) {
+	for pageBytes := 0; pageBytes < partBytes; {
+		page, err := d.fetchPage(ctx, *request)
+		if err != nil || len(page) == 0 {
+			return buffer, err
+		}
+		if err := d.limiter.Wait(ctx); err != nil {
+			return nil, err
+		}
+		page, request.After, err = kvstore.ConvertPage(page, d.purger.Convert)
+		if err != nil {
+			return nil, err
+		}
+		_, _ = d.progress.Write(page)
+		buffer = appendPage(buffer, page)
+		pageBytes += len(page)
+	}
+	return buffer, nil
+}
+
+func (d *download) fetchPage(ctx context.Context, request ChunkRequest) ([]byte, error) {
+	reply, err := d.runAdmin(ctx, api.AdminBackupRead, request)
+	if err != nil {
+		return nil, fmt.Errorf("read a page of the snapshot: %w", err)
+	}
+	length := len(reply) - checksumBytes
+	if length < 0 || crc32.ChecksumIEEE(reply[:length]) != binary.LittleEndian.Uint32(reply[length:]) {
+		return nil, errors.New("a page of the snapshot was damaged in transit")
+	}
+	return reply[:length], nil
+}

@@ -1,0 +1,177 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/storage/archive"
+	"github.com/tervola/quorate/internal/storage/objectstore"
+)
+
+// PruneOptions modifies Prune.
+type PruneOptions struct {
+	// Cutoff is the earliest time that must stay restorable.
+	Cutoff time.Time
+	// Archive, if not empty, is the location of an archive that is pruned too.
+	Archive  string
+	IsDryRun bool
+	Progress ProgressFunc
+}
+
+// Summary describes a stored backup.
+type Summary struct {
+	Name     string       `json:"name"`
+	Time     time.Time    `json:"time"`
+	Position api.Position `json:"position"`
+	Bytes    int64        `json:"bytes"`
+	Base     string       `json:"base,omitempty"`
+}
+
+func (b *storedBackup) getSummary() Summary {
+	base := cmp.Or(b.Base, &BaseReference{})
+	return Summary{b.store.GetBaseName(), b.GetTime(), b.Checkpoint.Applied, b.Checkpoint.GetSize(), base.Name}
+}
+
+// PruneResult lists backups in order of time.
+type PruneResult struct {
+	Kept    []Summary `json:"kept"`
+	Deleted []Summary `json:"deleted"`
+	// Ignored names what is no complete backup: other files, and running, interrupted or damaged backups.
+	Ignored            []string `json:"ignored"`
+	ArchiveObjectCount int      `json:"archive_object_count"`
+	IsDryRun           bool     `json:"dry_run"`
+}
+
+// Prune deletes the backups in the directory at location that no restore to options.Cutoff or later needs. For each
+// cluster it keeps the anchor, which is its last backup before the cutoff, all later ones, and their bases. It deletes
+// nothing unless the anchors are intact.
+func Prune(ctx context.Context, location string, options PruneOptions) (*PruneResult, error) {
+	result := &PruneResult{Kept: []Summary{}, Deleted: []Summary{}, Ignored: []string{}, IsDryRun: options.IsDryRun}
+	backups, err := result.listBackups(ctx, location)
+	if err != nil {
+		return nil, err
+	}
+	anchors, obsolete := result.selectObsolete(backups, options.Cutoff)
+	for i := 0; i < len(anchors) && !options.IsDryRun; i++ {
+		if err = anchors[i].openBases(ctx); err == nil {
+			err = anchors[i].verifyData(ctx, options.Progress)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("nothing was deleted: %w", err)
+		}
+	}
+	if options.Archive != "" {
+		if result.ArchiveObjectCount, err = pruneArchive(ctx, anchors, options); err != nil {
+			return nil, err
+		}
+	}
+	// An increment goes before its base, so an interruption leaves none without it.
+	for i := len(obsolete) - 1; i >= 0 && !options.IsDryRun; i-- {
+		if err := obsolete[i].deleteObjects(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return result, nil
+}
+
+// listBackups returns the backups in order of time, and sets r.Ignored.
+func (r *PruneResult) listBackups(ctx context.Context, location string) (backups []*storedBackup, err error) {
+	parent, err := objectstore.Open(location)
+	if err != nil {
+		return nil, err
+	}
+	names, err := parent.ListNames(ctx, "")
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		b := &storedBackup{store: parent.Resolve(name)}
+		switch b.Manifest, err = readManifest(ctx, b.store); {
+		case errors.Is(err, ErrDamaged), errors.Is(err, syscall.ENOTDIR):
+			r.Ignored = append(r.Ignored, name)
+		case err != nil:
+			return nil, err
+		default:
+			backups = append(backups, b)
+		}
+	}
+	if len(backups) == 0 {
+		return nil, fmt.Errorf("no subdirectory of %s is a complete backup", parent)
+	}
+	slices.SortStableFunc(backups, func(left, right *storedBackup) int {
+		leftIndex, rightIndex := left.Checkpoint.Applied.Index, right.Checkpoint.Applied.Index
+		return cmp.Or(left.GetTime().Compare(right.GetTime()), cmp.Compare(leftIndex, rightIndex))
+	})
+	return backups, nil
+}
+
+// selectObsolete sets r.Kept and r.Deleted.
+func (r *PruneResult) selectObsolete(backups []*storedBackup, cutoff time.Time) (anchors, obsolete []*storedBackup) {
+	baseNames := map[string]string{}
+	for _, b := range backups {
+		baseNames[b.store.GetBaseName()] = b.getSummary().Base
+	}
+	isKept, hasAnchor := map[string]bool{}, map[string]bool{}
+	for _, b := range slices.Backward(backups) {
+		if hasAnchor[b.State.ClusterID] {
+			continue
+		}
+		if !b.GetTime().After(cutoff) {
+			hasAnchor[b.State.ClusterID] = true
+			anchors = append(anchors, b)
+		}
+		for name := b.store.GetBaseName(); name != "" && !isKept[name]; name = baseNames[name] {
+			isKept[name] = true
+		}
+	}
+	for _, b := range backups {
+		if summary := b.getSummary(); isKept[summary.Name] {
+			r.Kept = append(r.Kept, summary)
+		} else {
+			r.Deleted = append(r.Deleted, summary)
+			obsolete = append(obsolete, b)
+		}
+	}
+	return anchors, obsolete
+}
+
+// pruneArchive deletes nothing unless the archive's cluster has an anchor.
+func pruneArchive(ctx context.Context, anchors []*storedBackup, options PruneOptions) (objectCount int, err error) {
+	pruned, err := archive.Open(options.Archive)
+	if err != nil {
+		return 0, err
+	}
+	clusterID, err := pruned.ReadClusterID(ctx)
+	if err != nil {
+		return 0, err
+	}
+	for _, anchor := range anchors {
+		if anchor.State.ClusterID == clusterID {
+			return pruned.Prune(ctx, anchor.Checkpoint.Applied.Index, anchor.State.Version, options.IsDryRun)
+		}
+	}
+	return 0, nil
+}
+
+// deleteObjects deletes the manifest last, so that the next Prune completes an interrupted one.
+func (b *storedBackup) deleteObjects(ctx context.Context) error {
+	parts, err := b.store.ListNames(ctx, partDirectory)
+	var names []string
+	for _, part := range parts {
+		if parsed, isValid := parsePartName(partDirectory + "/" + part); isValid {
+			names = append(names, parsed.String())
+		}
+	}
+	for _, name := range append(names, dataName, checksumsName, manifestName) {
+		if err == nil {
+			err = b.store.DeleteObject(ctx, name)
+		}
+	}
+	return err
+}

@@ -1,0 +1,118 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/tervola/quorate/internal/storage/kvstore"
+	"github.com/tervola/quorate/internal/storage/objectstore"
+)
+
+// storedBackup is a complete backup whose manifest has been verified.
+type storedBackup struct {
+	*Manifest
+	store *objectstore.Store
+	// base is set by openBases, unless the backup is full.
+	base *storedBackup
+}
+
+func openBackup(ctx context.Context, location string) (*storedBackup, error) {
+	store, err := objectstore.Open(location)
+	if err != nil {
+		return nil, err
+	}
+	b := &storedBackup{store: store}
+	if b.Manifest, err = readManifest(ctx, store); err != nil {
+		return nil, err
+	}
+	return b, b.openBases(ctx)
+}
+
+// openBases reads the manifests down to the full backup.
+func (b *storedBackup) openBases(ctx context.Context) (err error) {
+	isVisited := map[string]bool{}
+	for ; b.Base != nil; b = b.base {
+		base := &storedBackup{store: b.store.Resolve("../" + b.Base.Name)}
+		if base.Manifest, err = readManifest(ctx, base.store); err != nil {
+			return fmt.Errorf("open the base of %s: %w", b.store, err)
+		}
+		isSame := base.State.ClusterID == b.State.ClusterID && base.Checkpoint.Applied == b.Base.Position
+		if !isSame || isVisited[b.Base.Name] {
+			return newDamageError(base.store, manifestName, "is not the base of %s, at %v", b.store, b.Base.Position)
+		}
+		isVisited[b.Base.Name] = true
+		b.base = base
+	}
+	return nil
+}
+
+// getTotalBytes includes the bases. b may be nil.
+func (b *storedBackup) getTotalBytes() int64 {
+	if b == nil {
+		return 0
+	}
+	return b.Checkpoint.GetSize() + b.base.getTotalBytes()
+}
+
+// scanPages yields the whole state. progress receives the bytes of every part, from several goroutines.
+func (b *storedBackup) scanPages(ctx context.Context, progress io.Writer) kvstore.Pages {
+	if b.base == nil {
+		return b.scanOwnPages(ctx, progress)
+	}
+	return kvstore.MergePages(b.scanOwnPages(ctx, progress), b.base.scanPages(ctx, progress))
+}
+
+func (b *storedBackup) scanOwnPages(ctx context.Context, progress io.Writer) kvstore.Pages {
+	names := func(yield func(string, error) bool) {
+		for _, file := range b.Checkpoint.Files {
+			if !yield(file.Name, nil) {
+				return
+			}
+		}
+	}
+	read := func(ctx context.Context, name string) (kvstore.Pages, error) {
+		return readPart(ctx, b.store, name, progress)
+	}
+	return func(yield func([]byte, error) bool) {
+		for pages, err := range objectstore.Prefetch(ctx, names, read) {
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for page, err := range pages {
+				if !yield(page, err) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// loadData copies the backup into data, which is empty.
+func (b *storedBackup) loadData(
+	ctx context.Context, data *kvstore.Store, tables kvstore.TableFilter, progress ProgressFunc,
+) (err error) {
+	if b.FormatVersion <= streamFormatVersion {
+		err = b.loadDataFile(ctx, data, tables, progress)
+	} else {
+		err = data.Import(b.scanPages(ctx, progress.beginStep("Loading", b.getTotalBytes())), tables)
+	}
+	if expected := b.Checkpoint.Applied; err == nil && data.GetApplied() != expected {
+		return newDamageError(b.store, "", "ends at position %v, expected %v", data.GetApplied(), expected)
+	}
+	return err
+}
+
+// verifyData reads everything that loadData would read.
+func (b *storedBackup) verifyData(ctx context.Context, progress ProgressFunc) error {
+	if b.FormatVersion <= streamFormatVersion {
+		return b.useDataFile(ctx, progress, func(io.Reader) error { return nil })
+	}
+	for _, err := range b.scanPages(ctx, progress.beginStep("Verifying", b.getTotalBytes())) {
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
