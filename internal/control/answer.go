@@ -45,6 +45,10 @@ type checkAnswer struct {
 	// Memberships holds the voters at Applied, and after each later entry that changes them. Such an entry may
 	// have committed without this member's knowledge.
 	Memberships []membership
+	// Evidence concerns the starting node. HasRecordedRejection says that the member's disk holds all that a query
+	// with IsRejected has proved.
+	Evidence             rollbackEvidence `json:",omitzero"`
+	HasRecordedRejection bool             `json:",omitempty"`
 
 	receivedAt host.Time
 }
@@ -55,7 +59,7 @@ func (a *checkAnswer) isEmpty() bool { return len(a.Memberships) == 0 }
 // describeRaftLog returns this node's answer, without the fields that depend on the recipient.
 func (n *Node) describeRaftLog() *checkAnswer {
 	log := n.group.log
-	if n.latest.State == nil {
+	if n.latest.State == nil || n.check.rejection != nil {
 		return &checkAnswer{}
 	}
 	answer := &checkAnswer{

@@ -18,6 +18,8 @@ import (
 //     term and their log, as rollback.go explains.
 //  3. phaseRunning: once that log is applied, the process is verified.
 //
+// A process that fails the first step enters phaseRejected, as evidence.go explains.
+//
 // A peer that has lost its disk answers as empty. It is then the one faulty disk, and waiting for it cannot help.
 // A new incarnation has forgotten nothing, so it only writes its Run. cleanstop.go has a shorter proof.
 
@@ -43,20 +45,41 @@ type diskCheck struct {
 	verifiedVersion uint64
 	// lastStamp is this member's highest stamp in the answers of phaseJoining.
 	lastStamp metadata.Stamp
+	query     checkQuery
+	// evidence merges what the answers hold against this node.
+	evidence rollbackEvidence
+	// rejection is set from phaseRejected on.
+	rejection error
 }
 
 // checkDataLog compares the data log with the node's own stamp.
 func (n *Node) checkDataLog() {
 	if err := n.config.Extent.CheckCovers(n.writer.stamp.getExtent(n.durable.State)); err != nil {
 		n.rejectDisk(err)
+		n.finishRejection() // No member may be running.
 	}
 }
 
+// rejectDisk tells the members. A process that has passed phaseChecking then stops at once.
 func (n *Node) rejectDisk(reason error) {
+	if n.phase == phaseRejected || n.phase == phaseStopped {
+		return
+	}
+	n.host.Logger().Warn("the disk failed its check; the node will rejoin as a new incarnation", "reason", reason)
+	n.check.rejection = reason
+	n.check.query.markRejected(n.incarnation, reason)
+	n.sendStampQuery(n.members)
+	if n.phase == phaseChecking {
+		n.phase = phaseRejected
+		return
+	}
+	n.finishRejection()
+}
+
+func (n *Node) finishRejection() {
 	if n.stop() {
 		n.host.CountEvent("disk_rejected")
-		n.host.Logger().Warn("the disk failed its check; the node will rejoin as a new incarnation", "reason", reason)
-		n.config.OnDiskRejected(reason)
+		n.config.OnDiskRejected(n.check.rejection)
 	}
 }
 
@@ -117,6 +140,7 @@ func (n *Node) isResponsive(answer *checkAnswer) bool {
 func (n *Node) sendStampQuery(nodes api.NodeSet) {
 	n.sendToPeers(nodes, message{
 		kind: kindStampQuery, value: n.check.nonce, epoch: n.roster.Version, stampNodes: api.NodeSet(0).With(n.self),
+		body: metadata.EncodeJSON(n.check.query),
 	})
 }
 
@@ -125,6 +149,9 @@ func (n *Node) answerStampQuery(from api.NodeID, query *message) {
 	n.mergeStamps(from, query.stamps)
 	answer := n.describeRaftLog()
 	answer.RecordedRun = n.GetStamp(from).Run
+	isDurable := n.recordEvidence(from, query.value, query.query)
+	answer.HasRecordedRejection = isDurable && query.query.IsRejected
+	answer.Evidence = n.writer.knownEvidence[from]
 	if query.epoch < n.roster.Version && !answer.isEmpty() {
 		answer.Roster = &n.roster
 	}
@@ -139,6 +166,10 @@ func (n *Node) receiveStampReply(from api.NodeID, reply *message) {
 		return
 	}
 	n.mergeStamps(from, reply.stamps)
+	check.evidence.merge(reply.answer.Evidence)
+	if n.phase == phaseRejected && reply.answer.HasRecordedRejection {
+		n.finishRejection()
+	}
 	// A delayed answer must not replace one that has recorded this process.
 	previous := check.answers[from]
 	isDelayed := n.phase == phaseAnnouncing && previous != nil &&
@@ -185,7 +216,7 @@ func (n *Node) requestIncarnation(from api.NodeID, seen metadata.Stamp) {
 	}
 	request := &metadata.JoinRequest{
 		Name: n.config.Name, Previous: n.roster.GetMember(n.self).Incarnation, Token: check.nonce, LastStamp: check.lastStamp,
-		LogEnd: n.config.Extent.FindEnd(), DamagedIncarnation: n.config.DamagedIncarnation,
+		LogEnd: n.config.Extent.FindEnd(), DamagedIncarnation: n.getDamagedIncarnation(),
 		InheritedStamp: n.config.InheritedStamp,
 	}
 	n.sendDirect(from, message{kind: kindProposal, body: metadata.EncodeJSON(metadata.Proposal{Join: request})})
@@ -268,6 +299,7 @@ func (n *Node) setRoster(roster metadata.Roster) {
 // announceRun chooses the Run, which makes the writer save a stamp.
 func (n *Node) announceRun() {
 	n.phase, n.check.queryAt = phaseAnnouncing, 0
+	n.check.query = checkQuery{}
 	// The stamp makes Run exceed that of every process that has passed phaseAnnouncing. The wall clock separates it
 	// from one that has not, and that an old image does not show.
 	wallMillis := uint64(max(n.host.WallTime().UnixMilli(), 0)) % (1 << (metadata.RunTimeBits - 1))

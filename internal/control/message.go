@@ -28,7 +28,7 @@ const (
 	kindSuspicion                             // epoch; flag: its leader is silent
 	kindSealReport                            // epoch; body: a sealReport
 	kindStamps                                // stamps: gossip
-	kindStampQuery                            // value: nonce; epoch: the sender's Roster.Version; stamps: the sender's
+	kindStampQuery                            // value: nonce; epoch: the sender's Roster.Version; stamps: the sender's; body: a checkQuery
 	kindStampReply                            // value: nonce; stamps: all; body: a checkAnswer
 	kindRoster                                // body: a Roster that bars the recipient's incarnation
 	kindVersionQuery                          // no fields
@@ -65,6 +65,7 @@ type message struct {
 	raft        *raftpb.Message
 	proposal    *metadata.Proposal
 	roster      *metadata.Roster
+	query       *checkQuery
 	answer      *checkAnswer
 	log         *raftRecord
 	report      metadata.SealReport
@@ -156,6 +157,9 @@ func (m *message) decodeBody() error {
 		if err := json.Unmarshal(m.body, m.roster); err != nil {
 			return err
 		}
+	case m.kind == kindStampQuery:
+		m.query = &checkQuery{}
+		return json.Unmarshal(m.body, m.query)
 	case m.kind == kindStampReply:
 		m.answer = &checkAnswer{}
 		if err := json.Unmarshal(m.body, m.answer); err != nil {

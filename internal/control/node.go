@@ -19,6 +19,7 @@ type phase uint8
 
 const (
 	phaseChecking   phase = iota // Comparing the disk's stamp with the peers' records.
+	phaseRejected                // Waiting until a member has recorded that the disk failed that comparison.
 	phaseJoining                 // The disk is empty: requesting a new incarnation.
 	phaseAnnouncing              // Waiting until this node and its peers have recorded the new Run.
 	phaseRunning                 // Stepping Raft.
@@ -99,10 +100,12 @@ func New(config Config) (*Node, error) {
 		}
 		n.self, n.incarnation, n.roster = contents.raft.self, contents.raft.incarnation, contents.roster
 		n.latest, n.durable = contents.replicated, contents.replicated
+		n.check.query.FoundStamp = contents.stamp.stamps[n.self]
 		if state := n.latest.State; state != nil {
 			n.check.cleanStop = cleanStop{contents.stamp.recorder, state.RosterVersion, state.GetVoters()}
 		}
 		n.writer = diskWriter{raftSequence: contents.raft.sequence, stamp: contents.stamp, knownStamps: contents.stamp.stamps}
+		n.writer.knownEvidence = contents.stamp.evidence
 		n.logReport = metadata.LogReport{DurableIndex: contents.stamp.logIndex, DurableEpoch: contents.stamp.logEpoch, Orphans: contents.stamp.orphans}
 	case config.Join == nil:
 		return nil, errors.New("the disk is empty and Config.Join is nil: an empty node never bootstraps a cluster")
@@ -113,6 +116,7 @@ func New(config Config) (*Node, error) {
 		n.logReport = metadata.LogReport{
 			DurableIndex: config.Extent.Last.Index, DurableEpoch: config.Extent.Last.Epoch, Orphans: new(metadata.OrphanEnds(config.Extent.Orphans)),
 		}
+		n.check.query = newJoinQuery(&config)
 		contents = &diskContents{}
 	}
 	n.clusterHash = xxh3.HashString(n.roster.ClusterID)
@@ -235,7 +239,7 @@ func (n *Node) publishView() {
 		State: state, LatestState: n.latest.State, Self: n.self, Incarnation: n.incarnation, Run: n.run,
 		// A durable BeginEpoch is the seal. Only the report to the controller waits for the promise.
 		SealEpoch: state.Epoch, StampedTruncation: n.writer.stampedTruncation, Time: n.clusterTime,
-		SlowNodes: n.detector.slowNodes,
+		SlowNodes: n.detector.slowNodes, RollbackEpoch: n.check.evidence.Epoch,
 	}
 	if n.lease.epoch == state.Epoch && state.Leader == n.self {
 		view.PromisedAt, view.LeaseUntil = n.lease.promisedAt, n.lease.until

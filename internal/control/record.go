@@ -12,7 +12,7 @@ import (
 	"github.com/tervola/quorate/internal/metadata"
 )
 
-// recordVersion is the first byte of every record. Version 1 has a shorter stampRecord, and 2 has fewer JSON fields.
+// recordVersion is the first byte of every record. Versions 1 and 2 have shorter stampRecords and fewer JSON fields.
 const recordVersion = 3
 
 // raftRecord is the value of RecordRaft. The log on disk is always compacted to the applied index, so a
@@ -43,6 +43,7 @@ type stampRecord struct {
 	stamps stampTable
 	// recorder is as in cleanStop.
 	recorder api.NodeSet
+	evidence evidenceTable
 }
 
 func (r *raftRecord) encode() []byte {
@@ -76,7 +77,7 @@ func (r *stampRecord) encode() []byte {
 	for _, end := range r.orphans.List() {
 		buffer = wire.AppendPosition(buffer, end)
 	}
-	return wire.AppendUint(buffer, uint64(r.recorder))
+	return r.evidence.appendTo(wire.AppendUint(buffer, uint64(r.recorder)))
 }
 
 func (r *stampRecord) decode(reader *wire.Reader, version byte) {
@@ -92,6 +93,9 @@ func (r *stampRecord) decode(reader *wire.Reader, version byte) {
 		*r.orphans = append(*r.orphans, reader.Position())
 	}
 	r.recorder = api.NodeSet(reader.Uint())
+	if version > 2 {
+		r.evidence.decode(reader)
+	}
 }
 
 // diskContents is a decoded disk that agrees with its own stamp.

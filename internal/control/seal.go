@@ -56,6 +56,7 @@ func (n *Node) makePromise(heartbeat *message) bool {
 	d.promisedUntil = max(d.promisedUntil, n.now+n.limitLease(heartbeat))
 	if heartbeat.flag {
 		d.suspectAt = d.promisedUntil
+		n.writer.knownEvidence.closeEpochs(heartbeat.epoch)
 	}
 	return true
 }
@@ -96,7 +97,7 @@ func (n *Node) advanceSealing() {
 		log := &n.logReport
 		report.Position, report.Unfit = log.SealedPosition, log.Unfit
 		report.Uncertain = !n.isLogComplete()
-		report.Torn = log.HasTornAppend && !log.IsComplete
+		report.Torn = (log.HasTornAppend || n.mayLackOrphans(state)) && !log.IsComplete
 		report.Isolated = !metadata.ContainsMajority(n.getTwoWayPeers().With(n.self), n.quorum)
 		if log.SealEpoch != state.Epoch || report.Isolated && !n.isDue(s.startedAt+n.options.Grace) {
 			return

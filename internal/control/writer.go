@@ -31,6 +31,9 @@ type diskWriter struct {
 	peersDirty  bool
 	stampAt     host.Time
 	gossipAt    host.Time
+	// knownEvidence is ahead of stamp.evidence. evidenceNonces identifies the process that last gave any.
+	knownEvidence  evidenceTable
+	evidenceNonces [api.MaxMembers]uint64
 }
 
 func (w *diskWriter) isRaftDurable() bool { return !w.raftDirty && !w.raftBusy }
@@ -133,7 +136,7 @@ func (n *Node) buildStamp(raftSequence uint64) *stampRecord {
 	report := &n.logReport
 	return &stampRecord{
 		logIndex: report.DurableIndex, logEpoch: report.DurableEpoch, orphans: report.Orphans,
-		raftSequence: raftSequence, stamps: n.writer.knownStamps,
+		raftSequence: raftSequence, stamps: n.writer.knownStamps, evidence: n.writer.knownEvidence,
 	}
 }
 
@@ -143,7 +146,8 @@ func (n *Node) prepareStamp() (save func() error, finish func()) {
 	own := w.stamp.stamps[n.self]
 	isUrgent := own.Run != n.run || report.Truncation != w.stampedTruncation
 	hasChanged := isUrgent || !w.stamp.matchesLog(&report) || w.raftSequence != w.stamp.raftSequence
-	if !hasChanged && !w.peersDirty || !isUrgent && !n.isDue(w.stampAt) {
+	isStampDue := isUrgent || ((hasChanged || w.peersDirty) && n.isDue(w.stampAt))
+	if !isStampDue && w.knownEvidence == w.stamp.evidence {
 		return nil, nil
 	}
 	next := n.buildStamp(w.raftSequence)

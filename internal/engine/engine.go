@@ -180,7 +180,7 @@ func (e *Engine) Advance() (deadline host.Time) {
 		if len(e.view.State.Fences) > 0 || e.setAsideBytes > 0 {
 			e.reporter.Report(now, merge.Message{
 				Orphans: e.log.Orphans, DurableIndex: e.log.Durable.Index, CompleteEpoch: e.log.CompleteEpoch,
-				TornEpoch: e.log.TornEpoch, SetAsideBytes: e.setAsideBytes,
+				TornEpoch: e.view.GetTornEpoch(e.log.TornEpoch), SetAsideBytes: e.setAsideBytes,
 			})
 		}
 	}

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -37,6 +38,19 @@ type View struct {
 	SlowNodes api.NodeSet
 	// BetterLeaders holds the nodes to one of which this leader should hand over now.
 	BetterLeaders api.NodeSet
+	// RollbackEpoch, if not 0, says that members have seen an old image or a damaged log of this node. Its present files
+	// may lack confirmations of that epoch and of earlier ones.
+	RollbackEpoch uint64
+}
+
+// GetTornEpoch returns the epoch from which the node may have lost its last appends, or 0. logTornEpoch is
+// storage.LogState.TornEpoch.
+func (v View) GetTornEpoch(logTornEpoch uint64) uint64 {
+	const firstEpoch = 1
+	if slices.ContainsFunc(v.State.Fences, func(fence Fence) bool { return fence.Epoch <= v.RollbackEpoch }) {
+		return firstEpoch
+	}
+	return logTornEpoch
 }
 
 // GetRoutingView returns the View for a gateway, which follows the leader even while the local disk is stalled.

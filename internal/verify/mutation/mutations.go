@@ -151,6 +151,9 @@ var mutations = []mutation{
 	disableCondition("fenced_await_is_unknown", "engine/txn/await.go", "s.state.FindFence(position.Epoch) != nil"),
 
 	// Disks.
+	disableCondition("evidence_reaches_join", "control/evidence.go", "n.check.evidence.refutes(n.config.InheritedStamp)"),
+	disableCondition("evidence_reaches_failover", "control/seal.go", "n.mayLackOrphans(state)"),
+	disableCondition("evidence_reaches_merge", "metadata/dataplane.go", "fence.Epoch <= v.RollbackEpoch"),
 	disableCondition("old_image_check", "control/diskcheck.go", "own.Less(seen)"),
 	{"new_incarnation_is_unaccounted", "metadata/candidate.go", "!member.Witness && member.CaughtUp", "!member.Witness"},
 	forceCondition("caught_up_holds_log", "engine/replication/progress.go", "r.Durable >= r.rejoinIndex"),

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -203,6 +204,22 @@ func (n *node) recordRefutedImage(reason error) {
 	info, err := control.ReadDisk(n.disk.control)
 	if n.simulation.checkError("read the disk of "+n.name, err) && info != nil {
 		n.refutedIncarnations = append(n.refutedIncarnations, info.Incarnation)
+	}
+}
+
+// recordOldImage updates refutedIncarnations when a process starts. Its first query may tell the members that its disk
+// is older than the unmounted one, even if it never learns that.
+func (n *node) recordOldImage() {
+	if n.unmountedDisk == nil {
+		return
+	}
+	image, imageErr := control.ReadDisk(n.disk.control)
+	unmounted, unmountedErr := control.ReadDisk(n.unmountedDisk.control)
+	if !n.simulation.checkError("read the disks of "+n.name, errors.Join(imageErr, unmountedErr)) {
+		return
+	}
+	if image != nil && unmounted != nil && image.Stamp.Less(unmounted.Stamp) && image.Incarnation == unmounted.Incarnation {
+		n.refutedIncarnations = append(n.refutedIncarnations, image.Incarnation)
 	}
 }
 

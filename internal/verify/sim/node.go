@@ -94,6 +94,7 @@ func (n *node) start() {
 	}
 	n.simulation.tracef("%s: start", n)
 	n.rebootClock()
+	n.recordOldImage()
 	process, err := startProcess(n)
 	if n.simulation.checkError("start "+n.name, err) {
 		n.process = process
