@@ -94,3 +94,15 @@ restarts, reports, and is cut off from the log for over a second. The successor 
 
 I found the last two by reading, not by a seed. One row of `TestCrashAbortsWriteThatMetNoStep` relied on the timeout: it restarted the nodes of `ANY 1 (c)`,
 which makes the execution indistinguishable from a rollback. It now cuts them off instead, and another test checks that the fence awaits the restarted ones.
+
+## A copy on one of two nodes
+
+The copy of a suspended write is its decision, and a successor drops every intent. A directed test lost an acknowledged write by rolling back the one node that had
+the copy. A successor could resume such intents, but they may not fit in its first frame. So the copy must reach both nodes. If the other node lacks even the
+original, the write is aborted at once, because an unresolved copy holds back `commit_index`.
+
+## Open
+
+While one of two data nodes holds the only current log, abort records, cancellations and conflicts have one copy too. In a directed test, a rollback of that disk
+took an abort record, and the write then committed by its proof, after `ABORTED`. Waiting for a second copy would turn every such reply into `UNKNOWN` while a node is down.
+No seed finds this: the injector never rolls back a node that meets a log grant alone.

@@ -29,6 +29,7 @@ const (
 	causeTimeout      abortCause = "within the scope's timeout"
 	causeCancellation abortCause = "before it was cancelled with CANCEL"
 	causeHandover     abortCause = "before the leader handed over"
+	causeSingleNode   abortCause = "because it waited for an earlier write, and now only one data node confirms"
 	causeDependency   abortCause = "before a write that it had read was aborted"
 )
 

@@ -72,8 +72,7 @@ func (t *Tracker) recordMetStep(transaction *Transaction, step int, index uint64
 }
 
 // findReceiptIndex returns the index at which the rule of a due receipt must hold. A rule that speaks of applied
-// writes concerns the copy of a suspended one. So does any rule if that copy, without which the write is lost, may be
-// safe on one node.
+// writes concerns the copy of a suspended one.
 func (t *Tracker) findReceiptIndex(transaction *Transaction) uint64 {
 	write := transaction
 	if !write.isWrite {
@@ -81,7 +80,7 @@ func (t *Tracker) findReceiptIndex(transaction *Transaction) uint64 {
 	}
 	index := t.findDurabilityIndex(transaction.Index, write)
 	rule, resumeIndex := &transaction.lane.scope.steps[transaction.metStep].Rule, write.GetResumeIndex()
-	if resumeIndex > index && (rule.HasVisibleTerm() || resumeIndex > t.grants.redundantIndex) {
+	if resumeIndex > index && rule.HasVisibleTerm() {
 		return resumeIndex
 	}
 	return index

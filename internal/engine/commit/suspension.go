@@ -20,6 +20,9 @@ import (
 // For the same reason, whatever read a suspended write is suspended too, in the same frame or an earlier one.
 // Such a dependent is resumed right after what it read, before its own step is met if any epoch's start would
 // meet that step. Otherwise the writes to a busy key would never leave the slow path.
+//
+// With two data nodes, one rollback can destroy a copy that is safe. So there it must reach both nodes, and a write
+// that the other node is not confirming is aborted instead of resumed.
 // See journal/waiting-writes.md.
 
 const (
@@ -46,6 +49,8 @@ type suspender struct {
 	// resumable waits for TakeResumable, and resumed, in order of resumeIndex, for the safe index. resolved
 	// waits for TakeApplied.
 	resumable, resumed, resolved deque.Deque[*Transaction]
+	// unresumable waits for the next Advance, which aborts it.
+	unresumable []*Transaction
 }
 
 type safeMark struct {
@@ -140,7 +145,11 @@ func (t *Tracker) queueIfResumable(write *Transaction) {
 // TakeResumable returns the next transaction to resume, or nil. The caller logs its copy and calls Resume.
 func (t *Tracker) TakeResumable() *Transaction {
 	for queue := &t.suspender.resumable; queue.Len() > 0; {
-		if write := queue.PopFront(); write.State == Pending {
+		switch write := queue.PopFront(); {
+		case write.State != Pending:
+		case write.isWrite && t.grants.redundantIndex < min(write.Index, t.grants.SafeIndex):
+			t.suspender.unresumable = append(t.suspender.unresumable, write)
+		default:
 			return write
 		}
 	}
@@ -160,9 +169,21 @@ func (t *Tracker) Resume(write *Transaction, index uint64) {
 
 // releaseResumed lets the transactions commit whose copies are safe.
 func (t *Tracker) releaseResumed() {
-	for queue := &t.suspender.resumed; queue.Len() > 0 && queue.Front().GetResumeIndex() <= t.grants.SafeIndex; {
+	for queue := &t.suspender.resumed; queue.Len() > 0 && t.isCopyDurable(queue.Front()); {
 		t.releaseBlocker(queue.PopFront())
 	}
+}
+
+func (t *Tracker) isCopyDurable(resumed *Transaction) bool {
+	if resumed.isWrite && resumed.State == Pending {
+		return resumed.GetResumeIndex() <= t.grants.redundantIndex
+	}
+	return resumed.GetResumeIndex() <= t.grants.SafeIndex
+}
+
+func (t *Tracker) abortUnresumable() {
+	t.expired, t.suspender.unresumable = t.suspender.unresumable, nil
+	t.abortExpired(causeSingleNode)
 }
 
 // queueIfSuspended hands a transaction that has just committed or aborted to TakeApplied.

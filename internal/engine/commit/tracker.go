@@ -231,6 +231,7 @@ func (t *Tracker) Advance(now host.Time) (deadline host.Time) {
 		return isIdle
 	})
 	t.abortExpired(causeTimeout)
+	t.abortUnresumable()
 	for t.atRisk.Len() > 0 && t.atRisk.Front() <= t.grants.SafeIndex {
 		t.atRisk.PopFront()
 	}

@@ -106,3 +106,36 @@ func TestProofOutlastsAnEpochThatNeverStarted(t *testing.T) {
 	require.Equal(t, "a1", s.waitForLeader(3))
 	s.requireValue("bookings", "k", "2")
 }
+
+// The write is suspended behind one that aborts. Its copy, which serves as its decision, would be on a1 alone.
+func TestSuspendedWriteIsNotResumedOnOneOfTwoNodes(t *testing.T) {
+	for _, rule := range []string{"ALL ORIGIN_GROUP", "ASYNC"} {
+		t.Run(rule, func(t *testing.T) {
+			s := newScenario(t, twoDataNodes)
+			s.confineLog("a1")
+			s.requireCondition(func() bool { return len(s.state.Grants) == 2 })
+			s.startCall("a1", newWrite("ALL CLUSTER ABORT ON (timeout=2s)", newPut("bookings", "k", "1")))
+			s.runFor(5 * time.Millisecond)
+			write := s.startCall("a1", newWrite(rule+" ABORT ON (timeout=20s)", newPut("bookings", "k", "2")))
+			s.requireCondition(write.isCompleted)
+			s.findNode("a1").dropLastFrames(1)
+			s.requireError(api.CodeAborted, write)
+		})
+	}
+}
+
+// Both nodes hold the write, but only a1 holds its copy.
+func TestReadAwaitsASecondCopyOfAResumedWrite(t *testing.T) {
+	s := newScenario(t, twoDataNodes)
+	replica := s.findNode("b1")
+	replica.setStalled(true, host.QueueLog)
+	s.startCall("a1", newWrite("MAJORITY CLUSTER ABORT ON (timeout=5s)", newPut("bookings", "k", "2")))
+	s.runFor(5 * time.Millisecond)
+	s.confineLog("a1")
+	s.runFor(2 * time.Second)
+	read := s.startCall("a1", newGet("bookings", "k"))
+	replica.setStalled(false, host.QueueLog)
+	s.requireCondition(func() bool { return s.eventCounts["write_resumed"] > 0 })
+	s.runFor(50 * time.Millisecond)
+	require.False(t, read.isCompleted())
+}
