@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -33,6 +34,9 @@ var (
 	cacheMiB      = flag.Int64("cache-mib", 0, "size of each of the caches in BenchmarkStore; 0 is the default")
 	bufferMiB     = flag.Int64("buffer-mib", 0, "size of the write buffer in BenchmarkStore; 0 is the default")
 	rangeInterval = flag.Duration("range-interval", 0, "pause between BenchmarkStore's ranges; 0 is no ranges")
+	usesLongKeys  = flag.Bool("long-keys", false, "BenchmarkStore's keys have 128 random bits instead of 64")
+	coldShare     = flag.Float64("cold-share", 0, "fraction of BenchmarkStore's keys that is uniform over all bookings")
+	eventTTL      = flag.Duration("ttl", 0, "TTL of BenchmarkStore's events, which no leader deletes; 0 is none")
 	isRecovering  = flag.Bool("recovery", false, "BenchmarkStore also measures reopening, a checkpoint, a digest and ranges")
 )
 
@@ -153,6 +157,12 @@ func BenchmarkStore(b *testing.B) {
 				generateEntry = w.generatePut
 			}
 			measureWrites(b, s, w, generateEntry)
+			if *eventTTL > 0 {
+				measureExpiryScan(b, s)
+			}
+			if testing.Verbose() {
+				b.Log(s.database.(*writeBuffer).db.Metrics())
+			}
 			require.NoError(b, s.Close())
 			if *isRecovering {
 				measureRecovery(b, directory)
@@ -166,10 +176,12 @@ func measureWrites(b *testing.B, s *Store, w *workload, generateEntry func() *lo
 	require.NoError(b, err)
 	var run benchmarkRun
 	startTime, startProcessTime := time.Now(), readClock(b, unix.CLOCK_PROCESS_CPUTIME_ID)
+	startIO := readProcessIO(b)
 	stopRanges := startRanges(b, s)
 	run.applyWorkload(b, s, w, *writeCount, generateEntry)
 	stopRanges()
 	processTime := readClock(b, unix.CLOCK_PROCESS_CPUTIME_ID) - startProcessTime
+	endIO := readProcessIO(b)
 	after, err := s.GetMetrics()
 	require.NoError(b, err)
 
@@ -183,6 +195,9 @@ func measureWrites(b *testing.B, s *Store, w *workload, generateEntry func() *lo
 	reportMean(run.readTime, run.readCount, "us/read")
 	reportMean(run.lookupTime, run.lookupCount, "us/id-lookup")
 	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(float64(endIO.SyscR-startIO.SyscR)/float64(*writeCount), "preads/write")
+	b.ReportMetric(float64(endIO.RChar-startIO.RChar)/float64(*writeCount), "pread-B/write")
+	b.ReportMetric(float64(before.WrittenBytes)/float64(*preloadCount), "load-B/row")
 	b.ReportMetric(100*float64(run.missCount)/float64(max(run.readCount, 1)), "miss-%")
 	b.ReportMetric(float64(after.WrittenBytes-before.WrittenBytes)/float64(*writeCount), "disk-B/write")
 	b.ReportMetric(float64(*writeCount)/time.Since(startTime).Seconds(), "writes/s")
@@ -193,6 +208,31 @@ func measureWrites(b *testing.B, s *Store, w *workload, generateEntry func() *lo
 	b.ReportMetric(float64(after.DiskBytes)/1e9, "disk-GB")
 	b.ReportMetric(float64(after.CompactionDebtBytes)/1e9, "debt-GB")
 	b.ReportMetric(float64(after.RequestIndexBytes)/1e6, "id-index-MB")
+}
+
+// readProcessIO returns zeros on a system without /proc.
+func readProcessIO(b *testing.B) (counters procfs.ProcIO) {
+	process, err := procfs.Self()
+	if err == nil {
+		counters, err = process.IO()
+	}
+	if err != nil {
+		b.Log(err)
+	}
+	return counters
+}
+
+func measureExpiryScan(b *testing.B, s *Store) {
+	const scanCount, scanLimit = 50, 2000
+	var cursor []byte
+	startTime, rowCount := time.Now(), 0
+	for range scanCount {
+		expired, next, err := s.ScanExpired(eventsTable, cursor, s.GetAppliedMillis(), scanLimit)
+		require.NoError(b, err)
+		cursor = next
+		rowCount += len(expired)
+	}
+	b.ReportMetric(float64(rowCount)/time.Since(startTime).Seconds(), "expired-rows/s")
 }
 
 func readRandomRange(b *testing.B, s *Store) {
@@ -229,6 +269,11 @@ func measureRecovery(b *testing.B, directory string) {
 	s, err := Open(directory, Options{})
 	require.NoError(b, err)
 	b.ReportMetric(time.Since(startTime).Seconds(), "reopen-s")
+	require.NoError(b, s.Flush())
+	for s.database.(*writeBuffer).filter.complete.Load() == nil {
+		time.Sleep(pollInterval)
+	}
+	b.ReportMetric(time.Since(startTime).Seconds(), "filter-ready-s")
 
 	startTime = time.Now()
 	checkpoint, err := s.CreateCheckpoint(1)
@@ -256,5 +301,12 @@ func measureRecovery(b *testing.B, directory string) {
 		readRandomRange(b, s)
 	}
 	b.ReportMetric(float64(time.Since(startTime).Microseconds())/rangeCount, "us/range-of-100")
+
+	w := &workload{random: rand.New(rand.NewPCG(1, 0)), lastIndex: s.GetApplied().Index}
+	require.NoError(b, s.Apply(w.generateGroup(200_000, w.generateInsert).frames, nil))
+	startTime = time.Now()
+	dropAll := &logentry.Entry{Kind: logentry.KindCatalog, Catalog: &logentry.Catalog{NextTable: eventsTable + 1}}
+	require.NoError(b, applyEntries(s, 0, dropAll))
+	b.ReportMetric(time.Since(startTime).Seconds()*1000, "drop-ms")
 	require.NoError(b, s.Close())
 }

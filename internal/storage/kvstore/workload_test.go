@@ -2,11 +2,14 @@ package kvstore
 
 import (
 	"encoding/binary"
+	"encoding/hex"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"strconv"
 	"sync"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/logentry"
@@ -68,6 +71,10 @@ type workload struct {
 }
 
 func formatKey(number uint64) []byte {
+	if *usesLongKeys {
+		hash := xxh3.Hash128(binary.BigEndian.AppendUint64(nil, number)).Bytes()
+		return hex.AppendEncode(nil, hash[:])
+	}
 	return strconv.AppendUint(append(make([]byte, 0, 18), "k-"...), number*0x9e3779b97f4a7c15, 16)
 }
 
@@ -77,6 +84,9 @@ func (w *workload) pickZipf(count uint64) uint64 {
 }
 
 func (w *workload) pickRecentKey() []byte {
+	if w.random.Float64() < *coldShare {
+		return formatKey(1 + w.random.Uint64N(w.bookingCount))
+	}
 	if w.isScattered { // The newest 1% of the bookings get a third of the picks.
 		return formatKey(w.bookingCount - uint64(math.Pow(w.random.Float64(), 4)*float64(w.bookingCount)))
 	}
@@ -110,7 +120,11 @@ func (w *workload) generatePut() *logentry.Entry {
 func (w *workload) generateBooking() *logentry.Entry {
 	choice := w.random.IntN(100)
 	if choice < 50 {
-		return newWriteEntry(logentry.Write{Table: eventsTable, Key: w.pickRecentKey(), Value: w.pickDocument()})
+		event := logentry.Write{Table: eventsTable, Key: w.pickRecentKey(), Value: w.pickDocument()}
+		if *eventTTL > 0 {
+			event.ExpiresAt = int64(w.lastIndex*1000/simulatedRate) + eventTTL.Milliseconds()
+		}
+		return newWriteEntry(event)
 	}
 	result := newWriteEntry(logentry.Write{Table: bookingsTable, Key: w.pickRecentKey(), Delete: true})
 	if choice < 70 {
