@@ -202,6 +202,13 @@ func (c *Client) SwitchLeader(ctx context.Context, name string, confirm ...Confi
 	return runAdminChange[Leadership](ctx, c, api.AdminSwitchover, change)
 }
 
+// CancelVerification ends every comparison of VerifyReplicas that is in progress on a reachable replica.
+func (c *Client) CancelVerification(ctx context.Context) (Verification, error) {
+	c.selectNode(ctx)
+	query := &command{replyTimeout: adminTimeout}
+	return runAdmin[Verification](ctx, c, query, api.AdminVerify, api.VerifyArgument{Cancel: true})
+}
+
 // VerifyReplicas compares the rows of every replica at one position. Each replica reads all of its data.
 // reportProgress, unless nil, receives the pending result every few seconds.
 func (c *Client) VerifyReplicas(ctx context.Context, reportProgress func(Verification)) (Verification, error) {

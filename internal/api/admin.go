@@ -149,6 +149,8 @@ type Leadership struct {
 // VerifyArgument continues the comparison at Position. The zero position starts a new one.
 type VerifyArgument struct {
 	Position Position `json:"position"`
+	// Cancel instead ends every comparison that is in progress.
+	Cancel bool `json:"cancel,omitempty"`
 }
 
 // Values of Verification.Result.
@@ -159,6 +161,7 @@ const (
 	VerifyPending = "pending"
 	// VerifyIncomplete says that a replica has no digest, and that the others are identical.
 	VerifyIncomplete = "incomplete"
+	VerifyCancelled  = "cancelled"
 )
 
 // Verification compares the replicas' rows at one position.
@@ -174,7 +177,8 @@ const (
 	DigestPending     = "pending"
 	DigestUnreachable = "unreachable"
 	// DigestMissing says that the node passed the position by a restart or a rebuild, or could not read its rows.
-	DigestMissing = "missing"
+	DigestMissing   = "missing"
+	DigestCancelled = "cancelled"
 )
 
 // ReplicaDigest summarizes one replica's rows.
@@ -184,4 +188,6 @@ type ReplicaDigest struct {
 	RowCount uint64 `json:"row_count"`
 	Hash     string `json:"hash"`
 	Error    string `json:"error,omitempty"`
+	// ProgressPercent estimates the part of the rows that the RowCount of a pending digest covers.
+	ProgressPercent int `json:"progress_percent,omitempty"`
 }

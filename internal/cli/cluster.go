@@ -35,10 +35,16 @@ func (c *SwitchoverCommand) Run(ctx context.Context, s *session) error {
 }
 
 // VerifyCommand is `quorate verify`.
-type VerifyCommand struct{ ClientFlags }
+type VerifyCommand struct {
+	ClientFlags
+	Cancel bool `help:"End the comparisons that are in progress, including those of an interrupted command."`
+}
 
 // Run implements the command.
-func (*VerifyCommand) Run(ctx context.Context, s *session) error {
+func (c *VerifyCommand) Run(ctx context.Context, s *session) error {
+	if c.Cancel {
+		return printWith(s.PrintVerifyCancellation)(s.CancelVerification(ctx))
+	}
 	return printWith(s.PrintVerification)(s.VerifyReplicas(ctx, s.PrintVerifyProgress))
 }
 

@@ -3,12 +3,14 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/frontend/respserver"
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/node/admin"
 	"github.com/tervola/quorate/internal/node/backup"
+	"github.com/tervola/quorate/internal/storage/kvstore"
 )
 
 // adminCluster implements admin.Cluster.
@@ -39,8 +41,10 @@ func (c adminCluster) ProbeNode(ctx context.Context, member *metadata.Member) (a
 	return result.Health, result.err
 }
 
-func (c adminCluster) FetchDigest(ctx context.Context, member *metadata.Member, position api.Position) (api.ReplicaDigest, error) {
-	result := c.callMember(ctx, member, callRequest{Digest: &position})
+func (c adminCluster) FetchDigest(
+	ctx context.Context, member *metadata.Member, argument api.VerifyArgument,
+) (api.ReplicaDigest, error) {
+	result := c.callMember(ctx, member, callRequest{Digest: &argument.Position, CancelDigests: argument.Cancel})
 	return result.Digest, result.err
 }
 
@@ -53,15 +57,23 @@ func (c adminCluster) callMember(ctx context.Context, member *metadata.Member, r
 	return <-caller{n.self.Name, n.options.TLS}.callNodes(ctx, addresses, request, probeTimeout)
 }
 
-func (n *node) getDigest(position api.Position) api.ReplicaDigest {
-	if current := n.instance.Load(); current != nil && current.data != nil {
-		digest, err := current.data.store.GetDigest(position)
-		if err != nil {
-			return api.ReplicaDigest{State: api.DigestMissing, Error: err.Error()}
-		}
-		if digest.Ready {
-			return api.ReplicaDigest{State: api.DigestReady, RowCount: digest.RowCount, Hash: digest.Hash}
-		}
+func (n *node) answerDigestCall(request *callRequest) api.ReplicaDigest {
+	current := n.instance.Load()
+	if current == nil || current.data == nil {
+		return api.ReplicaDigest{State: api.DigestPending}
 	}
-	return api.ReplicaDigest{State: api.DigestPending}
+	if request.CancelDigests {
+		current.data.store.CancelDigests()
+		return api.ReplicaDigest{State: api.DigestCancelled}
+	}
+	digest, err := current.data.store.GetDigest(*request.Digest)
+	switch {
+	case errors.Is(err, kvstore.ErrDigestCancelled):
+		return api.ReplicaDigest{State: api.DigestCancelled}
+	case err != nil:
+		return api.ReplicaDigest{State: api.DigestMissing, Error: err.Error()}
+	case digest.Ready:
+		return api.ReplicaDigest{State: api.DigestReady, RowCount: digest.RowCount, Hash: digest.Hash}
+	}
+	return api.ReplicaDigest{State: api.DigestPending, RowCount: digest.RowCount, ProgressPercent: int(100 * digest.Progress)}
 }

@@ -33,6 +33,8 @@ type callRequest struct {
 	Bootstrap *metadata.State `json:"bootstrap,omitempty"`
 	// Digest asks for the store's digest at a position.
 	Digest *api.Position `json:"digest,omitempty"`
+	// CancelDigests, with Digest, ends the store's digests instead.
+	CancelDigests bool `json:"cancel_digests,omitempty"`
 	// Health asks for the node's admin.Health.
 	Health bool `json:"health,omitempty"`
 }
@@ -131,7 +133,7 @@ func (n *node) handleCall(callerName string, data []byte) ([]byte, error) {
 		return nil, fmt.Errorf("invalid call: %w", err)
 	}
 	if request.Digest != nil {
-		return json.Marshal(callResponse{Digest: n.getDigest(*request.Digest)})
+		return json.Marshal(callResponse{Digest: n.answerDigestCall(&request)})
 	}
 	if request.Health {
 		return json.Marshal(callResponse{Health: n.getHealth()})

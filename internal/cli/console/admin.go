@@ -3,6 +3,7 @@ package console
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -108,10 +109,20 @@ func (c *Console) PrintVerifyProgress(verification client.Verification) {
 	var names []string
 	for _, node := range verification.Nodes {
 		if node.State == api.DigestPending {
-			names = append(names, node.Name)
+			names = append(names, fmt.Sprintf("%s (%d%%)", node.Name, node.ProgressPercent))
 		}
 	}
-	c.printNote("Waiting for %s to reach %v and hash the rows.", strings.Join(names, ","), verification.Position)
+	c.printNote("Waiting for %s to reach %v and hash the rows.", strings.Join(names, ", "), verification.Position)
+}
+
+// PrintVerifyCancellation prints which replicas have ended their digests.
+func (c *Console) PrintVerifyCancellation(verification client.Verification) error {
+	return c.printResult(verification, func(r report) {
+		r.addTable("NODE", "STATE")
+		for _, node := range verification.Nodes {
+			r.addRow(node.Name, node.State)
+		}
+	})
 }
 
 // PrintVerification prints each replica's digest, and fails unless all of them are present and equal.
@@ -132,6 +143,8 @@ func (c *Console) PrintVerification(verification client.Verification) error {
 		return err
 	case verification.Result == api.VerifyDifferent:
 		return errors.New("the replicas differ")
+	case verification.Result == api.VerifyCancelled:
+		return errors.New("the comparison was cancelled")
 	default:
 		return errors.New("some replicas could not be compared; the others are identical")
 	}

@@ -47,8 +47,8 @@ type Cluster interface {
 	ListSlowWrites() []api.SlowWrite
 	// ProbeNode succeeds if member's process answers.
 	ProbeNode(ctx context.Context, member *metadata.Member) (Health, error)
-	// FetchDigest returns the state of member's digest at position, without waiting for it.
-	FetchDigest(ctx context.Context, member *metadata.Member, position api.Position) (api.ReplicaDigest, error)
+	// FetchDigest returns the state of member's digest, without waiting for it, or cancels its digests.
+	FetchDigest(ctx context.Context, member *metadata.Member, argument api.VerifyArgument) (api.ReplicaDigest, error)
 }
 
 // Health is a node's answer to a probe.

@@ -60,7 +60,7 @@ func (*mockCluster) ProbeNode(_ context.Context, member *metadata.Member) (admin
 	return admin.Health{}, nil
 }
 
-func (c *mockCluster) FetchDigest(_ context.Context, member *metadata.Member, _ api.Position) (api.ReplicaDigest, error) {
+func (c *mockCluster) FetchDigest(_ context.Context, member *metadata.Member, _ api.VerifyArgument) (api.ReplicaDigest, error) {
 	return c.digests[member.ID], nil
 }
 
@@ -167,6 +167,7 @@ func TestVerifyIsIdenticalOnlyIfEveryReplicaAgrees(t *testing.T) {
 	cluster, first := newMockCluster(t), api.ReplicaDigest{State: api.DigestReady, Hash: "01"}
 	for expected, second := range map[string]api.ReplicaDigest{
 		api.VerifyIdentical: first, api.VerifyDifferent: {State: api.DigestReady, Hash: "02"}, api.VerifyIncomplete: {State: api.DigestMissing},
+		api.VerifyCancelled: {State: api.DigestCancelled},
 	} {
 		cluster.digests = [2]api.ReplicaDigest{first, second}
 		assert.Equal(t, expected, runOperation[api.Verification](t, cluster, api.AdminVerify, `{"position": "1:5"}`).Result)

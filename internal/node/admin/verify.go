@@ -16,31 +16,30 @@ const (
 )
 
 func (c *call) verifyReplicas(argument api.VerifyArgument) (api.Verification, error) {
-	position := argument.Position
-	if position == (api.Position{}) {
+	if argument.Position == (api.Position{}) && !argument.Cancel {
 		response, err := c.Execute(c.ctx, &api.Request{Kind: api.KindVerify})
 		if err != nil {
 			return api.Verification{}, err
 		}
-		position = response.Receipt.Position
+		argument.Position = response.Receipt.Position
 	}
 	replicas := slices.DeleteFunc(slices.Clone(c.GetState().Members), func(member metadata.Member) bool { return member.Witness })
 	digests := make([]api.ReplicaDigest, len(replicas))
 	var fetches sync.WaitGroup
 	for i := range replicas {
-		fetches.Go(func() { digests[i] = c.waitForDigest(&replicas[i], position) })
+		fetches.Go(func() { digests[i] = c.waitForDigest(&replicas[i], argument) })
 	}
 	fetches.Wait()
-	return api.Verification{Position: position, Result: compareDigests(digests), Nodes: digests}, nil
+	return api.Verification{Position: argument.Position, Result: compareDigests(digests), Nodes: digests}, nil
 }
 
-func (c *call) waitForDigest(member *metadata.Member, position api.Position) (digest api.ReplicaDigest) {
+func (c *call) waitForDigest(member *metadata.Member, argument api.VerifyArgument) (digest api.ReplicaDigest) {
 	c.waitUntil(digestTimeout, digestPollInterval, func() bool {
 		var err error
-		if digest, err = c.FetchDigest(c.ctx, member, position); err != nil {
+		if digest, err = c.FetchDigest(c.ctx, member, argument); err != nil {
 			digest = api.ReplicaDigest{State: api.DigestUnreachable, Error: err.Error()}
 		}
-		return digest.State == api.DigestReady || digest.State == api.DigestMissing
+		return digest.State != api.DigestPending && digest.State != api.DigestUnreachable
 	})
 	digest.Name = member.Name
 	return digest
@@ -56,6 +55,8 @@ func compareDigests(digests []api.ReplicaDigest) string {
 	switch {
 	case len(hashes) > 1:
 		return api.VerifyDifferent
+	case stateCounts[api.DigestCancelled] > 0:
+		return api.VerifyCancelled
 	case stateCounts[api.DigestPending] > 0:
 		return api.VerifyPending
 	case stateCounts[api.DigestReady] < len(digests):

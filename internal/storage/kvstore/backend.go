@@ -65,6 +65,8 @@ type database interface {
 	// writeCheckpoint creates a directory that holds the flushed state and can be opened as a database.
 	writeCheckpoint(directory string) error
 	getMetrics() Metrics
+	// estimateBytes returns the disk space of the flushed part of keys, or 0 if it is unknown.
+	estimateBytes(keys span) uint64
 	// close discards batches that are not flushed.
 	close() error
 }

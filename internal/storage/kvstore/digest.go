@@ -1,11 +1,11 @@
 package kvstore
 
 import (
+	"bytes"
 	"encoding/hex"
 	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 
@@ -18,14 +18,22 @@ import (
 // maxDigestCount bounds the digests that are retained or being computed.
 const maxDigestCount = 8
 
+// digestProgressBytes are hashed between two reports of progress.
+const digestProgressBytes = 64 << 10
+
 // ErrNoDigest reports an applied position without a digest.
 var ErrNoDigest = errors.New("no digest at this position: the node has since restarted, been rebuilt or computed newer digests")
 
+// ErrDigestCancelled reports a digest that CancelDigests ended.
+var ErrDigestCancelled = errors.New("the digest was cancelled")
+
 // Digest summarizes the tables, keys, values, versions and expiry times of all rows.
 type Digest struct {
-	// Ready is false, and the other fields are zero, until the entry is applied and the rows are hashed.
+	// Ready is false, and Hash is empty, until the entry is applied and all rows are hashed.
 	Ready    bool   `json:"ready"`
 	RowCount uint64 `json:"row_count"`
+	// Progress estimates the fraction of the rows that RowCount covers, until Ready.
+	Progress float64 `json:"progress"`
 	// Hash is a 128-bit XXH3 hash in hexadecimal.
 	Hash string `json:"hash"`
 }
@@ -33,10 +41,12 @@ type Digest struct {
 // digestJob serves the logentry.KindDigest entries of one frame.
 type digestJob struct {
 	positions []api.Position
-	isEvicted atomic.Bool
-	// result and err are guarded by digestList.mutex.
+	// The remaining fields are guarded by digestList.mutex.
 	result Digest
-	err    error
+	// err ends the computation at its next report of progress.
+	err error
+	// lastKey is the last row that result.RowCount covers, until result.Ready.
+	lastKey []byte
 }
 
 type digestList struct {
@@ -49,7 +59,7 @@ func (l *digestList) addJob(positions []api.Position) *digestJob {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if len(l.jobs) == maxDigestCount {
-		l.jobs[0].isEvicted.Store(true)
+		l.jobs[0].err = ErrNoDigest
 		l.jobs = l.jobs[1:]
 	}
 	job := &digestJob{positions: positions}
@@ -63,14 +73,39 @@ func (s *Store) GetDigest(position api.Position) (Digest, error) {
 	if position.Index > s.GetApplied().Index {
 		return Digest{}, nil
 	}
+	job := s.digests.copyJob(position)
+	if job.result.Ready || job.err != nil || job.lastKey == nil {
+		return job.result, job.err
+	}
+	err := s.useDatabase(func() error {
+		rows := newPrefixSpan(prefixRow)
+		hashedBytes := s.database.estimateBytes(span{lower: rows.lower, upper: job.lastKey})
+		job.result.Progress = float64(hashedBytes) / float64(max(s.database.estimateBytes(rows), hashedBytes, 1))
+		return nil
+	})
+	return job.result, err
+}
+
+func (l *digestList) copyJob(position api.Position) digestJob {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, job := range l.jobs {
+		if slices.Contains(job.positions, position) {
+			return *job
+		}
+	}
+	return digestJob{err: ErrNoDigest}
+}
+
+// CancelDigests ends every digest that is being computed. It does not block.
+func (s *Store) CancelDigests() {
 	s.digests.mutex.Lock()
 	defer s.digests.mutex.Unlock()
 	for _, job := range s.digests.jobs {
-		if slices.Contains(job.positions, position) {
-			return job.result, job.err
+		if !job.result.Ready && job.err == nil {
+			job.err = ErrDigestCancelled
 		}
 	}
-	return Digest{}, ErrNoDigest
 }
 
 // prepareDigest takes the snapshot for the digest entries at positions.
@@ -82,7 +117,7 @@ func (a *applier) prepareDigest(positions []api.Position) error {
 		return err
 	}
 	a.backgroundWork = append(a.backgroundWork, func() {
-		result, err := job.hashRows(snapshot)
+		result, err := s.digests.hashRows(job, snapshot)
 		err = errors.Join(err, snapshot.Close())
 		if errors.Is(err, storage.ErrCorrupt) {
 			s.health.setFailure(err) // Pebble does not report a damaged blob file to its listener.
@@ -94,19 +129,33 @@ func (a *applier) prepareDigest(positions []api.Position) error {
 	return nil
 }
 
-func (j *digestJob) hashRows(snapshot *Snapshot) (Digest, error) {
+// reportProgress returns the error of a job that was cancelled or evicted.
+func (l *digestList) reportProgress(job *digestJob, rowCount uint64, lastKey []byte) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	job.result.RowCount = rowCount
+	job.lastKey = bytes.Clone(lastKey)
+	return job.err
+}
+
+// hashRows reads within the budget for background I/O.
+func (l *digestList) hashRows(job *digestJob, snapshot *Snapshot) (Digest, error) {
+	snapshot.task.Budget = snapshot.store.budget
+	unreportedBytes := 0
 	hasher := xxh3.New()
 	var row []byte
 	var rowCount uint64
 	err := snapshot.scanRows(newPrefixSpan(prefixRow), func(rowKey []byte, value storedvalue.Value) error {
-		if j.isEvicted.Load() {
-			return ErrNoDigest
-		}
 		row = appendRowHeader(wire.AppendBytes(row[:0], rowKey), value.Version, value.ExpiresAt)
 		row = wire.AppendBytes(row, value.Data)
 		rowCount++
 		_, err := hasher.Write(row)
-		return err
+		unreportedBytes += len(row)
+		if err != nil || unreportedBytes < digestProgressBytes {
+			return err
+		}
+		unreportedBytes = 0
+		return l.reportProgress(job, rowCount, rowKey)
 	})
 	if err != nil {
 		return Digest{}, err

@@ -165,6 +165,7 @@ func (m *memoryDatabase) update(build func(changes batch) error) error {
 
 func (m *memoryDatabase) newSnapshot() snapshotReader { return m.current.Load() }
 func (m *memoryDatabase) getMetrics() Metrics         { return Metrics{} }
+func (m *memoryDatabase) estimateBytes(span) uint64   { return 0 }
 func (m *memoryDatabase) close() error                { return nil }
 
 // memoryBatch changes a private copy of the tree.

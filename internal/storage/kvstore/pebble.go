@@ -213,6 +213,11 @@ func (p *pebbleDatabase) getMetrics() Metrics {
 	}
 }
 
+func (p *pebbleDatabase) estimateBytes(keys span) uint64 {
+	byteCount, _ := p.db.EstimateDiskUsage(keys.lower, keys.upper) // A read of the keys reports the error.
+	return byteCount
+}
+
 func (p *pebbleDatabase) close() error {
 	p.fs.gauge.stop()
 	return classifyError(p.db.Close())

@@ -6,10 +6,11 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/wire"
 	"github.com/tervola/quorate/internal/codec/storedvalue"
+	"github.com/tervola/quorate/internal/storage/diskio"
 )
 
 // scanPageBytes is the amount that a snapshot scan reads before it calls its visitor.
-const scanPageBytes = 1 << 20
+const scanPageBytes = diskio.StepBytes
 
 // Snapshot is the store's rows at one applied position. It retains disk space until it is closed. Its
 // scans fail with ErrClosed once the store is closed or rebuilt. It is not safe for concurrent use.
@@ -18,6 +19,8 @@ type Snapshot struct {
 	Position api.Position
 	store    *Store
 	reader   snapshotReader // nil once released.
+	// task paces the reads of the scans. The zero value never pauses.
+	task diskio.Task
 }
 
 // OpenSnapshot returns a snapshot of the applied state.
@@ -54,10 +57,7 @@ func (s *Snapshot) scanRows(keys span, visit func(rowKey []byte, value storedval
 	for hasMore := true; hasMore; {
 		page, hasMore = page[:0], false
 		rowCount := 0
-		err := s.store.useDatabase(func() error {
-			if s.reader == nil {
-				return ErrClosed
-			}
+		err := s.runReadStep(func() error {
 			return s.reader.scan(keys, ascending, func(key, row []byte) error {
 				page = wire.AppendBytes(wire.AppendBytes(page, key), row)
 				if rowCount++; len(page) < scanPageBytes {
@@ -79,6 +79,18 @@ func (s *Snapshot) scanRows(keys span, visit func(rowKey []byte, value storedval
 		}
 	}
 	return nil
+}
+
+// runReadStep pauses after it has released the store's mutex.
+func (s *Snapshot) runReadStep(read func() error) error {
+	return s.task.RunStep(func() error {
+		return s.store.useDatabase(func() error {
+			if s.reader == nil {
+				return ErrClosed
+			}
+			return read()
+		})
+	})
 }
 
 // Close releases the snapshot. It may be called more than once.
