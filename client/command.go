@@ -91,15 +91,20 @@ func (c *Client) runCommand(ctx context.Context, command *command) (resp.Value, 
 	// The wall clock is checked too, because the monotonic clock may stop while the machine is suspended.
 	retryDeadline := cmp.Or(command.startTime, time.Now()).Add(command.replyTimeout + c.options.RetryTimeout)
 	command.replyTimeout += c.options.ReplyTimeout
-	mayHaveEffect := false
+	mayHaveEffect, hasUnansweredAttempt := false, false
 	for backoff := minBackoff; ; backoff = min(2*backoff, maxBackoff) {
 		result := c.runAttempt(ctx, command)
 		if result.err == nil {
 			return result.reply, nil
 		}
 		mayHaveEffect = mayHaveEffect || result.mayHaveEffect
+		hasUnansweredAttempt = hasUnansweredAttempt || result.isUnanswered
 		mayRetry := result.isNodeFailure && (!mayHaveEffect || command.requestID != "")
 		if !mayRetry || !sleepWithJitter(ctx, backoff) || time.Now().After(retryDeadline) || time.Now().After(retryDeadline.Round(0)) {
+			if hasUnansweredAttempt && command.requestID != "" {
+				c.unanswered.addID(command.requestID)
+			}
+			mayHaveEffect = mayHaveEffect || c.unanswered.mayContradict(command.requestID, result.err)
 			return resp.Value{}, newCallError(ctx, result.err, command, mayHaveEffect)
 		}
 	}
@@ -109,6 +114,7 @@ type attemptResult struct {
 	reply         resp.Value
 	err           error
 	mayHaveEffect bool
+	isUnanswered  bool
 	// isNodeFailure says that another node, or a later attempt, may give a final answer.
 	isNodeFailure bool
 }
@@ -126,12 +132,11 @@ func (c *Client) runAttempt(ctx context.Context, command *command) (result attem
 	if err != nil {
 		result = attemptResult{err: err, isNodeFailure: !isPermanent(err)}
 	} else {
-		var isUnanswered bool
-		result.reply, isUnanswered, result.err = connection.sendCommand(ctx, command)
-		result.mayHaveEffect = command.hasEffect && (isUnanswered || command.isAmbiguous(result.err))
+		result.reply, result.isUnanswered, result.err = connection.sendCommand(ctx, command)
+		result.mayHaveEffect = command.hasEffect && (result.isUnanswered || command.isAmbiguous(result.err))
 		result.isNodeFailure = command.isNodeFailure(result.err)
 		if generation = connection.generation; command.lane == exclusiveLane {
-			if isUnanswered {
+			if result.isUnanswered {
 				connection.fail(result.err)
 			}
 			c.pool.releaseConnection(connection)

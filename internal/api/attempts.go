@@ -8,6 +8,9 @@ import "strings"
 // that answers the client turns every other refusal into UNKNOWN. A caller that knows all of its attempts recovers the
 // refusal from that reply. Both forms are text, because they pass through RESP. See journal/silent-resends.md.
 
+// CancelledMessage is the message of the only ABORTED that is final.
+const CancelledMessage = "the request ID was cancelled with CANCEL, so no write with it takes effect"
+
 const (
 	// AllAttemptsSuffix ends a refusal that the leader has marked.
 	AllAttemptsSuffix    = "; no attempt with this ID has taken effect"

@@ -122,4 +122,10 @@ type Response struct {
 	// RequiredAllowance, if positive, says that a read was deferred because its reply exceeds
 	// Request.ReplyAllowance. No other field is then set.
 	RequiredAllowance int
+	// NeedsRenewal says that a write was deferred because its client may have been answered since it was sent.
+	// No other field is then set.
+	NeedsRenewal bool
 }
+
+// IsDeferred reports whether the gateway must send the request again, followed by the later ones of its session.
+func (r *Response) IsDeferred() bool { return r.RequiredAllowance > 0 || r.NeedsRenewal }

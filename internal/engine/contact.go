@@ -36,6 +36,7 @@ func (l *leader) describeContact(now host.Time) forward.Contact {
 		WriteOutage: l.outage.cause,
 
 		HasInteractiveClients: now < l.interactiveUntil,
+		UnloggedCount:         l.sequencer.GetUnloggedCount(),
 		NeedsHints:            l.needsHints,
 	}
 }

@@ -128,7 +128,7 @@ func (g *replyGate) findArrival(tag uint64) arrival {
 
 func (g *replyGate) isProven(response *api.Response, proof *epochProof) bool {
 	switch {
-	case response.Tag <= g.confirmedTag || response.RequiredAllowance > 0:
+	case response.Tag <= g.confirmedTag || response.IsDeferred():
 		return true
 	case response.Error != nil:
 		// These two say nothing about the data.

@@ -44,11 +44,15 @@ func (c *Call) raiseAllowance(response *api.Response) {
 	c.observeReply(response.RequiredAllowance)
 }
 
-// requeueDeferred queues a read that the leader deferred, followed by the later calls of its session,
+// requeueDeferred queues a call that the leader deferred, followed by the later calls of its session,
 // which the leader discards.
 func (g *Gateway) requeueDeferred(deferred *Call, response *api.Response, now host.Time) {
-	g.host.CountEvent("gateway_read_deferred")
-	deferred.raiseAllowance(response)
+	if response.NeedsRenewal {
+		g.host.CountEvent("gateway_write_renewed")
+	} else {
+		g.host.CountEvent("gateway_read_deferred")
+		deferred.raiseAllowance(response)
+	}
 	deferred.queuedAt = now
 	if deferred.session != nil {
 		g.stream.deferralCount++

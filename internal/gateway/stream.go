@@ -47,6 +47,7 @@ type stream struct {
 	windowBytes   int
 	orderCheck    orderCheck
 	deferralCount uint64 // As in forward.RequestBatch.
+	known         forward.Known
 	// hasServedInteractive is that of the next request batch, and hasInteractiveClients that of the last reply.
 	hasServedInteractive, hasInteractiveClients bool
 	// needsHints is that of the last reply.
@@ -148,6 +149,7 @@ func (g *Gateway) acceptReplies(batch *forward.ReplyBatch, now host.Time) {
 	s := &g.stream
 	s.confirmed, s.receivedSequence, s.receivedAt, s.silentSince = true, batch.Sequence, now, 0
 	g.updateContact(batch)
+	s.known = forward.Known{LastIndex: batch.Contact.Position.Index, UnloggedCount: batch.Contact.UnloggedCount}
 	g.repliedAt = now
 	s.hasInteractiveClients, s.needsHints = batch.Contact.HasInteractiveClients, batch.Contact.NeedsHints
 	g.leaderHealth = LeaderHealth{IsServing: batch.Contact.Position != api.Position{}, WriteOutage: batch.Contact.WriteOutage}
@@ -168,7 +170,7 @@ func (g *Gateway) acceptReplies(batch *forward.ReplyBatch, now host.Time) {
 			continue
 		}
 		call.Trace.SetReply(arrivedAt, leaderStages)
-		if s.removeCall(call); response.RequiredAllowance > 0 {
+		if s.removeCall(call); response.IsDeferred() {
 			g.requeueDeferred(call, response, now)
 		} else {
 			s.observeCompletion(call)

@@ -11,7 +11,8 @@
 // refuses their requests after HoldTimeout. A node that does not lead Epoch answers with Reset.
 //
 // A read whose reply exceeds its allowance is deferred: it gets api.Response.RequiredAllowance, and the
-// leader discards the later requests of its session that were sent before the gateway knew.
+// leader discards the later requests of its session that were sent before the gateway knew. A write is deferred
+// in the same way, with api.Response.NeedsRenewal.
 package forward
 
 import (
@@ -47,12 +48,16 @@ type RequestBatch struct {
 	StateVersion uint64
 	// DeferralCount is how many deferrals of requests with a Session the gateway has received on this stream.
 	DeferralCount uint64
+	Known         Known
 	// HasServedInteractive says that the gateway has answered a client without a pipeline since its last batch.
 	HasServedInteractive bool
 	// HasHints says that Hints will follow for all requests.
 	HasHints bool
 	Requests []api.Request
 }
+
+// Known repeats the Contact of the stream's last reply, and so names events that precede a request batch.
+type Known struct{ LastIndex, UnloggedCount uint64 }
 
 // ReplyBatch travels on host.ChannelReply. Its responses are in no particular order.
 type ReplyBatch struct {
@@ -76,6 +81,8 @@ type Contact struct {
 	Position api.Position
 	// StaleIndex was the end of the log about the maximum age of an attempt ago.
 	StaleIndex uint64
+	// UnloggedCount counts the attempts under clients' IDs that this leader has answered without logging a write.
+	UnloggedCount uint64
 	// WriteOutage, unless empty, says why writes cannot commit.
 	WriteOutage string
 	// HasInteractiveClients says that a recent batch of any gateway had HasServedInteractive.

@@ -8,8 +8,9 @@ import (
 
 // A reply batch is encoded as follows.
 //
-//	batch    = version shard run number sequence sequenced position stale_index reset response_count response... runs
-//	response = kind tag failed ( error | receipt | read | receipt read )      by kind
+//	batch    = version shard run number sequence sequenced position stale_index unlogged_count reset
+//	            response_count response... runs
+//	response = kind tag needs_renewal [failed ( error | receipt | read | receipt read )]      by kind
 //	error    = code dependent message conflict_operation conflict_reason
 //	receipt  = position new_rule [rule] confirmed_by results degraded at_risk replayed reason leader
 //	read     = found in_doubt outcome value version next expires_at unix_millis required_allowance row_count row...
@@ -17,14 +18,14 @@ import (
 //
 // A receipt without new_rule repeats the rule of the previous receipt in its batch.
 const (
-	minResponseBytes = 6
+	minResponseBytes = 3
 	minRowBytes      = 4
 )
 
 // EstimateResponseSize returns an upper bound on the encoded size of response.
 func EstimateResponseSize(response *api.Response) int {
 	if response.Error != nil {
-		return 28 + len(response.Error.Message)
+		return 29 + len(response.Error.Message)
 	}
 	size := 110 + len(response.Receipt.Rule) + 10*len(response.Receipt.Results) + len(response.Value) + len(response.Next)
 	for i := range response.Rows {
@@ -50,6 +51,7 @@ func EncodeReplies(batch *ReplyBatch) []byte {
 	buffer := wire.AppendUint(appendHeader(make([]byte, 0, size), batch.Stream), batch.Sequence)
 	buffer = wire.AppendUint(buffer, batch.Sequenced)
 	buffer = wire.AppendUint(wire.AppendPosition(buffer, batch.Contact.Position), batch.Contact.StaleIndex)
+	buffer = wire.AppendUint(buffer, batch.Contact.UnloggedCount)
 	buffer = wire.AppendBool(wire.AppendBytes(buffer, batch.Contact.WriteOutage), batch.Contact.HasInteractiveClients)
 	buffer = wire.AppendBool(buffer, batch.Contact.NeedsHints)
 	buffer = wire.AppendUint(wire.AppendBool(buffer, batch.Reset), uint64(len(batch.Responses)))
@@ -57,6 +59,10 @@ func EncodeReplies(batch *ReplyBatch) []byte {
 	for i := range batch.Responses {
 		response := &batch.Responses[i]
 		buffer = wire.AppendUint(append(buffer, byte(response.Kind)), response.Tag)
+		buffer = wire.AppendBool(buffer, response.NeedsRenewal)
+		if response.NeedsRenewal {
+			continue
+		}
 		buffer = wire.AppendBool(buffer, response.Error != nil)
 		if response.Error != nil {
 			buffer = appendError(buffer, response.Error)
@@ -84,7 +90,8 @@ func DecodeRepliesInto(payload []byte, scratch []api.Response) (ReplyBatch, erro
 		return ReplyBatch{}, err
 	}
 	batch := ReplyBatch{Stream: stream, Sequence: reader.Uint(), Sequenced: reader.Uint()}
-	batch.Contact = Contact{Position: reader.Position(), StaleIndex: reader.Uint(), WriteOutage: string(reader.Bytes())}
+	batch.Contact = Contact{Position: reader.Position(), StaleIndex: reader.Uint(), UnloggedCount: reader.Uint()}
+	batch.Contact.WriteOutage = string(reader.Bytes())
 	batch.Contact.HasInteractiveClients, batch.Contact.NeedsHints = reader.Bool(), reader.Bool()
 	batch.Reset = reader.Bool()
 	batch.Responses = append(scratch[:0], make([]api.Response, reader.Count(minResponseBytes))...)
@@ -92,6 +99,10 @@ func DecodeRepliesInto(payload []byte, scratch []api.Response) (ReplyBatch, erro
 	for i := range batch.Responses {
 		response := &batch.Responses[i]
 		response.Kind, response.Tag = readEnum(reader, api.KindCount-1), reader.Uint()
+		response.NeedsRenewal = reader.Bool()
+		if response.NeedsRenewal {
+			continue
+		}
 		hasFailed := reader.Bool()
 		if hasFailed {
 			response.Error = readError(reader)

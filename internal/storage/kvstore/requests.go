@@ -71,62 +71,15 @@ func (a *applier) writeRequestBlock() {
 	*block = requestBlock{requests: block.requests[:0], records: block.records[:0]}
 }
 
-// Ranks of the records that a lookup finds. The highest decides the request.
-const (
-	rankAbsent = iota
-	rankAborted
-	rankOtherConflict
-	rankCancelled
-	rankOtherWrite
-	rankSameRequest
-)
-
-// requestLookup selects the record that decides one request.
-type requestLookup struct {
-	fingerprint uint64
-	// avoidsDisk ends the lookup with storage.ErrNotInMemory at the first candidate.
-	avoidsDisk bool
-	record     storage.RequestRecord
-	rank       int
-}
-
-func (l *requestLookup) rankRecord(record *storage.RequestRecord) int {
-	switch {
-	case !record.Found:
-		return rankAbsent
-	case record.Aborted:
-		return rankAborted
-	case record.Cancelled:
-		return rankCancelled
-	case record.Fingerprint == l.fingerprint || record.Fingerprint == 0:
-		return rankSameRequest
-	case record.Conflict != nil:
-		return rankOtherConflict
-	default:
-		return rankOtherWrite
-	}
-}
-
-// offerRecord is called in index order for each key. It keeps the first record of a rank, but the last aborted one.
-func (l *requestLookup) offerRecord(record storage.RequestRecord) {
-	rank := l.rankRecord(&record)
-	if rank > l.rank || rank == l.rank && rank == rankAborted {
-		l.record, l.rank = record, rank
-	}
-}
-
-// searchKey offers the applied records under key that accepts returns true for.
+// searchKey collects the applied records under key that accepts returns true for.
 func (s *Store) searchKey(lookup *requestLookup, key api.RequestID, accepts func(storage.RequestRecord) bool) error {
-	if lookup.rank == rankSameRequest {
-		return nil
-	}
 	for _, indexes := range s.requests.findCandidates(key) {
 		if lookup.avoidsDisk {
 			return storage.ErrNotInMemory
 		}
 		err := scanRequests(s.database, indexes, func(id api.RequestID, record storage.RequestRecord) {
 			if id == key && accepts(record) {
-				lookup.offerRecord(record)
+				lookup.records = append(lookup.records, record)
 			}
 		})
 		if err != nil {
@@ -146,7 +99,7 @@ func isLegacyRecord(record storage.RequestRecord) bool {
 
 // GetRequest implements storage.Store.
 func (s *Store) GetRequest(query storage.RequestQuery) (storage.RequestRecord, error) {
-	lookup := requestLookup{fingerprint: query.Fingerprint}
+	var lookup requestLookup
 	err := s.useDatabase(func() error {
 		// A database in memory reads every candidate, so its result does not depend on the seed of the index.
 		_, isOnDisk := s.database.(*writeBuffer)
@@ -159,7 +112,9 @@ func (s *Store) GetRequest(query storage.RequestQuery) (storage.RequestRecord, e
 		if err == nil {
 			err = s.searchKey(&lookup, query.Key, isAnyRecord)
 		}
-		lookup.offerRecord(spilled)
+		if spilled.Found {
+			lookup.records = append(lookup.records, spilled)
+		}
 		if err == nil && s.hasLaterConflicts.Load() {
 			err = s.searchKey(&lookup, deriveConflictKey(query.Key, query.Fingerprint), isConflictRecord)
 		}
@@ -168,7 +123,7 @@ func (s *Store) GetRequest(query storage.RequestQuery) (storage.RequestRecord, e
 		}
 		return err
 	})
-	return lookup.record, err
+	return lookup.selectRecord(query.Fingerprint), err
 }
 
 func (s *Store) readSpilledRequest(id api.RequestID) (storage.RequestRecord, error) {

@@ -1,0 +1,56 @@
+package txn
+
+import "github.com/tervola/quorate/internal/api"
+
+// A gateway that loses its leader answers UNKNOWN, but its batch may still be in the network. The client resends through
+// another gateway and gets REFUSED or ABORTED. If the batch then arrived and committed, that reply would be wrong.
+//
+// So each batch says what its gateway had heard from this leader when it was sent. A write is logged only if that
+// includes every other attempt under its ID. Otherwise it is deferred, and its gateway sends it again only if the client
+// is still waiting. Nothing here is durable, because a batch is valid in one epoch. See journal/delayed-attempts.md.
+
+// unloggedSlotCount bounds the memory of unloggedAttempts. IDs that share a slot can cost each other one round trip.
+const unloggedSlotCount = 1 << 16
+
+// unloggedAttempts numbers the attempts under clients' IDs that have not become a write in the log.
+type unloggedAttempts struct {
+	count uint64
+	// lastNumbers holds the number of each slot's last attempt. It is nil while count is 0.
+	lastNumbers []uint64
+}
+
+func (u *unloggedAttempts) addAttempt(keyHash uint64) {
+	if u.lastNumbers == nil {
+		u.lastNumbers = make([]uint64, unloggedSlotCount)
+	}
+	u.count++
+	u.lastNumbers[keyHash%unloggedSlotCount] = u.count
+}
+
+// hasAttemptAfter reports whether an attempt with keyHash may have followed the first knownCount ones.
+func (u *unloggedAttempts) hasAttemptAfter(knownCount, keyHash uint64) bool {
+	return u.count > knownCount && u.lastNumbers[keyHash%unloggedSlotCount] > knownCount
+}
+
+// GetUnloggedCount returns forward.Contact.UnloggedCount.
+func (s *Sequencer) GetUnloggedCount() uint64 { return s.unlogged.count }
+
+// mayPrecedeOtherAttempt reports whether r may have been sent before the leader saw another attempt under its ID.
+func (s *Sequencer) mayPrecedeOtherAttempt(r *prefetchedRequest) bool {
+	known, loggedIndex := r.batch.Known, r.record.Index
+	if aborted := s.findAttempt(r); aborted != nil {
+		loggedIndex = max(loggedIndex, aborted.Index)
+	}
+	return loggedIndex > known.LastIndex || s.unlogged.hasAttemptAfter(known.UnloggedCount, r.keyHash)
+}
+
+// sequenceAttempt is sequenceWrite, and records an attempt that leaves no write in the log.
+func (s *Sequencer) sequenceAttempt(r *prefetchedRequest) *api.Error {
+	err := s.sequenceWrite(r)
+	// A lookup prefers the ID's conflict to an aborted write, and so would not show the index of this one.
+	isInLookup := r.pending.Index != 0 && r.record.Conflict == nil && s.outcomes.firstConflicts[r.key] == nil
+	if r.Origin != 0 && !r.needsRenewal && !isInLookup {
+		s.unlogged.addAttempt(r.keyHash)
+	}
+	return err
+}
