@@ -56,6 +56,7 @@ the commit at which they were taken; [docs/](../docs) has the current ones. The 
 | [One machine](one-machine.md) | What limits ten nodes that share cores and a disk |
 | **Clients and operation** | |
 | [Why RESP](why-resp.md) | Redis's protocol with other commands |
+| [Delayed attempts](delayed-attempts.md) | Which attempts can still commit after `REFUSED` or `ABORTED`, and why |
 | [Silent resends](silent-resends.md) | What Redis libraries resend, and why a refused resend is `UNKNOWN` |
 | [Requests in sockets](client-request-age.md) | Pauses, partitions and backpressure must not keep a request beyond its ID |
 | [Connection modes](connection-modes.md) | Commands after a failed `MULTI`, `SELECT` or `AUTH` |
