@@ -71,7 +71,7 @@ func (s *stream) sequence(now host.Time, sequencer *txn.Sequencer, view *metadat
 	for s.openCount < s.batches.Len() && s.batches.At(s.openCount).StateVersion <= view.State.Version {
 		batch := s.batches.At(s.openCount)
 		batch.opened, batch.prepared = sequencer.OpenBatch(batch.Requests, batch.prepared), nil
-		batch.opened.DeferralCount = batch.DeferralCount
+		batch.opened.DeferralCount, batch.opened.Known = batch.DeferralCount, batch.Known
 		s.openCount++
 	}
 	s.advanceReads(now, sequencer)

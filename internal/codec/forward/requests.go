@@ -13,7 +13,7 @@ import (
 // A request batch is encoded as follows. Integers are varints, and byte strings have a length prefix.
 //
 //	batch     = version shard run number epoch sequence state_version deferral_count served_interactive has_hints
-//	            operation_count request_count request...
+//	            known_index known_unlogged_count operation_count request_count request...
 //	request   = kind tag session id[16] user scope credential route [identity] ( write | read )      by kind
 //	route     = has_route [id:u64 epoch index]
 //	identity  = fingerprint:u64 since contact
@@ -25,7 +25,7 @@ const (
 	formatVersion     = 4
 	minRequestBytes   = 20
 	minOperationBytes = 4
-	maxHeaderBytes    = 90
+	maxHeaderBytes    = 110
 )
 
 // EstimateRequestSize returns an upper bound on the encoded size of request.
@@ -55,6 +55,7 @@ func EncodeRequests(batch *RequestBatch) []byte {
 	buffer = wire.AppendUint(wire.AppendUint(wire.AppendUint(buffer, batch.Epoch), batch.Sequence), batch.StateVersion)
 	buffer = wire.AppendBool(wire.AppendUint(buffer, batch.DeferralCount), batch.HasServedInteractive)
 	buffer = wire.AppendBool(buffer, batch.HasHints)
+	buffer = wire.AppendUint(wire.AppendUint(buffer, batch.Known.LastIndex), batch.Known.UnloggedCount)
 	buffer = wire.AppendUint(wire.AppendUint(buffer, uint64(operationCount)), uint64(len(batch.Requests)))
 	for i := range batch.Requests {
 		buffer = appendRequest(buffer, &batch.Requests[i])
@@ -71,6 +72,7 @@ func DecodeRequests(payload []byte) (RequestBatch, error) {
 	}
 	batch := RequestBatch{Stream: stream, Epoch: reader.Uint(), Sequence: reader.Uint(), StateVersion: reader.Uint(), DeferralCount: reader.Uint()}
 	batch.HasServedInteractive, batch.HasHints = reader.Bool(), reader.Bool()
+	batch.Known = Known{LastIndex: reader.Uint(), UnloggedCount: reader.Uint()}
 	operations := make([]api.Operation, reader.Count(minOperationBytes))
 	batch.Requests = make([]api.Request, reader.Count(minRequestBytes))
 	previousUser, previousScope := "", []byte(nil)

@@ -28,8 +28,9 @@ const maxPreparedValueBytes = 16 << 10
 
 // Batch is a group of requests on its way through the sequencer.
 type Batch struct {
-	// DeferralCount is as in forward.RequestBatch.
+	// DeferralCount and Known are as in forward.RequestBatch.
 	DeferralCount uint64
+	Known         forward.Known
 
 	requests []prefetchedRequest
 	// hashes holds the hash of every key and request ID.
@@ -80,7 +81,8 @@ type prefetchedRequest struct {
 	// isExpiry says that the request is the Expirer's, which logs the value that it deletes.
 	isExpiry bool
 	checks   catalogChecks
-	// requiredAllowance is positive for a read that is to be deferred.
+	// needsRenewal is set for a write, and requiredAllowance is positive for a read, that is to be deferred.
+	needsRenewal      bool
 	requiredAllowance int
 	needsRecord       bool
 	record            storage.RequestRecord

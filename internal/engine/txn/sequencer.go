@@ -64,6 +64,7 @@ type Sequencer struct {
 	hintFilter    hintFilter
 	snapshots     snapshotQueue
 	retiredRoutes retiredRoutes
+	unlogged      unloggedAttempts
 
 	// The remaining fields are scratch state of one request.
 	now           host.Time
@@ -125,15 +126,16 @@ func (s *Sequencer) sequenceOnce(q *Queue, request *prefetchedRequest) {
 	s.dependencies, s.predecessors = s.dependencies[:0], s.predecessors[:0]
 	if err := s.sequenceRequest(request); err != nil {
 		s.caller.Respond().Error = err
-	} else if request.requiredAllowance > 0 {
-		s.caller.Respond().RequiredAllowance = request.requiredAllowance
+	} else if request.requiredAllowance > 0 || request.needsRenewal {
+		response := s.caller.Respond()
+		response.RequiredAllowance, response.NeedsRenewal = request.requiredAllowance, request.needsRenewal
 		if request.Session != 0 {
 			deferrals.blockSession(request.Session)
 		}
 	}
 }
 
-// sequenceRequest returns an error that depends on no unresolved write, sets request.requiredAllowance, or
+// sequenceRequest returns an error that depends on no unresolved write, defers the request, or
 // arranges the response itself.
 func (s *Sequencer) sequenceRequest(request *prefetchedRequest) *api.Error {
 	if request.checks.catalog != s.catalog {
@@ -147,7 +149,7 @@ func (s *Sequencer) sequenceRequest(request *prefetchedRequest) *api.Error {
 	}
 	switch request.Kind {
 	case api.KindWrite:
-		return s.sequenceWrite(request)
+		return s.sequenceAttempt(request)
 	case api.KindGet, api.KindRange:
 		return s.sequenceRead(request)
 	case api.KindAwait:

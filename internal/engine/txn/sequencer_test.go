@@ -75,6 +75,7 @@ func (f *fixture) prepare(request api.Request) *Batch {
 func (f *fixture) open(request api.Request, prepared *Batch) *Batch {
 	batch := f.sequencer.OpenBatch([]api.Request{request}, prepared)
 	batch.DeferralCount = f.deferralCount
+	batch.Known.LastIndex, batch.Known.UnloggedCount = f.sequencer.appender.GetLastIndex(), f.sequencer.GetUnloggedCount()
 	if f.sequencer.Prefetch(batch, f.hints != nil) {
 		require.False(f.t, f.sequencer.AddHints(batch, f.hints))
 	}

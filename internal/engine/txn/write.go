@@ -70,6 +70,10 @@ func (s *Sequencer) sequenceNewWrite(r *prefetchedRequest, writeScope *commit.Sc
 	if err := s.checkAdmission(writeScope); err != nil {
 		return s.describeRefusal(r, err)
 	}
+	if s.mayPrecedeOtherAttempt(r) {
+		r.needsRenewal = true
+		return nil
+	}
 	pending := r.pending
 	pending.entry.WeakRules, pending.entry.NeedsDecision = writeScope.WeakRules, writeScope.IsRevocable
 	pending.entry.Proof = writeScope.Proof
