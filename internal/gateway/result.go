@@ -2,10 +2,12 @@ package gateway
 
 import (
 	"strings"
+	"time"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/forward"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/scope"
 )
 
 // resolveCall handles the leader's response to call's latest attempt.
@@ -16,7 +18,7 @@ func (g *Gateway) resolveCall(call *Call, response *api.Response, now host.Time)
 		return
 	}
 	// A resend would follow any later command of the connection, so it is allowed only if there is none.
-	if err.Dependent && call.nextInSession == nil && now-call.firstSentAt < g.options.LeaderTimeout {
+	if err.Dependent && call.nextInSession == nil && now-call.firstSentAt < g.getResendTimeout(call) {
 		g.host.CountEvent("gateway_dependent_resend")
 		call.ambiguous = call.ambiguous || err.Code == api.CodeUnknown
 		call.queuedAt = now
@@ -24,6 +26,15 @@ func (g *Gateway) resolveCall(call *Call, response *api.Response, now host.Time)
 		return
 	}
 	g.failCall(call, err)
+}
+
+// getResendTimeout bounds the resends after a Dependent error. A read of a snapshot gets one even if the write that it
+// has waited for commits.
+func (g *Gateway) getResendTimeout(call *Call) time.Duration {
+	if call.Request.Consistency == api.AtSnapshot {
+		return scope.MaxDuration + g.options.LeaderTimeout
+	}
+	return g.options.LeaderTimeout
 }
 
 // failCall completes call with an error that is true of all its attempts; err speaks only for the last.

@@ -220,7 +220,7 @@ func TestSnapshotReadWaitsForASuspendedWrite(t *testing.T) {
 	id := f.takeSnapshot(f.replica, 0)
 	require.NoError(t, f.getError(f.replica, "right", id))
 	calls.Go(func() error {
-		time.Sleep(300 * time.Millisecond)
+		time.Sleep(5 * time.Second) // Longer than a gateway resends other requests.
 		return f.cluster.InjectFault("resume", f.thirdNode.Name)
 	})
 	f.requireValue(f.replica, id, "waiting")

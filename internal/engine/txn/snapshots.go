@@ -195,9 +195,13 @@ func (s *Sequencer) sequenceSnapshotRead(r *prefetchedRequest) {
 	if r.requiredAllowance > 0 {
 		return
 	}
-	if pending := s.overlay.suspended.byIndex[result.UndecidedIndex]; pending != nil && pending.State == commit.Pending {
+	switch pending := s.overlay.suspended.byIndex[result.UndecidedIndex]; {
+	case pending == nil:
+	case pending.State == commit.Pending:
 		s.host.CountEvent("snapshot_read_waited")
 		s.dependencies = append(s.dependencies, &pending.Transaction)
+	case pending.State == commit.Aborted && pending.AbortRecord.State == commit.Pending:
+		s.dependencies = append(s.dependencies, pending.AbortRecord)
 	}
 	s.tracker.AddRead(s.caller, &result.Response, s.dependencies)
 }
