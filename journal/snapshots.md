@@ -1,0 +1,40 @@
+# Snapshots
+
+**Problem.** No two reads shared a state. A list read through an index table showed bookings in the wrong state 5 to 11% of the time, and an export
+mixed the states of its pages.
+
+## Options
+
+Only the last was built. The others fail by argument.
+
+| Option | Why not |
+|---|---|
+| One node keeps a store snapshot, and the ID names it | Every read must reach that node, and its failure ends the snapshot |
+| Versions in the row keys | Every write and compaction pays, also without snapshots, and the stored format changes |
+| Undo records | Apply would have to read each key that it writes |
+| **A log entry at which every node keeps its store's state** | Chosen. It follows the writes that were acknowledged above the commit index, and outlives a failover |
+
+## Decisions within it
+
+- **Intents.** My first design served the applied state, without the suspended writes. That is not serializable. Let a `RANGE` read a suspended write
+  W and a key that T then overwrites: it shows W without T, and the snapshot T without W. So a snapshot holds every write that was logged before it and
+  ever commits. A read of an undecided key waits, as a default read does. The values come from the snapshot's own intent records, so memory holds only keys and outcomes.
+  Making `SNAPSHOT` wait instead would let one user's `ALL CLUSTER` writes stop it for all.
+- **Number.** A limit per request would refuse a service that takes one for each list. So the requests of 10 ms share an entry, which bounds those of a
+  minute at 6,000. Only longer ones count toward a user's share.
+- **Renewal.** An export has no known length, and a long `TTL` would keep overwritten rows for hours after its client has died. It renews one minute instead.
+- **Expiry** follows the time of the applied log, so it needs no message and no timer.
+- **The write buffer.** A drain stopped at each open snapshot and waited for a flush there. It now encodes all its batches first, and asks for one flush.
+- **Restarts.** Pebble's snapshots are not stored. A node that lacks one asks the leader, and the read fails only if the leader lacks it too.
+
+## Results
+
+1,500 simulator seeds made 180,551 reads of snapshots, of which 18,153 were `in_doubt`; reads waited for a write 6,345 times. No checker failed.
+
+Three data nodes and a witness on six pinned cores of a shared machine, with their files in memory, took 20,000 booking writes/s. p99 of the writes
+in ms, over alternating runs of 12 s:
+
+| Beside the writes | p99 |
+|---|---|
+| Nothing | 10.4; 8.6; 7.8 |
+| `quorate export` through a replica, at 60 to 75 MB/s | 10.5; 8.1; 7.4 |
