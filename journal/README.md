@@ -16,6 +16,8 @@ the commit at which they were taken; [docs/](../docs) has the current ones. The 
 | [Inherited writes](inherited-writes.md) | Commit decisions, so that a successor aborts what met no floor |
 | [Rollbacks](rollbacks.md) | Every restarted node may have rolled back; the availability that this costs |
 | [Waiting writes](waiting-writes.md) | Intents, so that one slow rule does not stop apply |
+| [Snapshots](snapshots.md) | A log entry that every node keeps; why the applied state alone is not serializable |
+| [PGD's rules](pgd-rules.md) | A commit kind selects the dialect |
 | [Scope implication](scope-implication.md) | How to decide that one rule implies another |
 | [Gateway resends](gateway-resends.md) | What may be resent after a failover, in which order, and on a fenced table |
 | [Request identity](request-identity.md) | User, ID and fingerprint; conflicts and cancellations as log entries |
@@ -75,6 +77,7 @@ the commit at which they were taken; [docs/](../docs) has the current ones. The 
 | [Torn appends](torn-appends.md) | A loss record for a damaged last record; gaps in orphan logs |
 | [Backup and recovery](backup-and-recovery.md) | The format, and how a restored cluster starts |
 | [Restored positions](restored-positions.md) | Each restore continues at a random epoch |
+| [Routine operation](routine-operation.md) | Reloading TLS files, resetting a password and acknowledging a loss |
 | [Ambiguous input](ambiguous-input.md) | Flags, sizes, passwords and names that were misread; rights on a dropped table |
 | **Checking** | |
 | [Simulator](simulator.md) | The oracle, and the bugs that it found |
