@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -9,8 +10,8 @@ import (
 	"github.com/tervola/quorate/internal/frontend/feed/cursor"
 )
 
-// maxCommandBlock divides a longer Block among several commands, so that a silent node is left within that time and
-// Options.ReplyTimeout.
+// maxCommandBlock divides a longer Block among several commands. Each moves the cursor, so the log is not trimmed past
+// it, and without probes a silent node is still left within that time and Options.ReplyTimeout.
 const maxCommandBlock = 3 * time.Second
 
 // ChangesQuery selects committed writes.
@@ -18,6 +19,11 @@ type ChangesQuery struct {
 	// After is the Next of the previous page, or any write's position. The zero value selects the oldest
 	// retained write.
 	After Position
+	// StartsNow selects only writes that follow the call. It is ignored unless After is zero.
+	StartsNow bool
+	// Consumer, unless empty, names a cursor that the cluster keeps. After then acknowledges every change up to it, and
+	// the page follows the last acknowledged change. After and StartsNow say where a new consumer starts.
+	Consumer string
 	// Table is empty for every table.
 	Table string
 	// Limit is 1,000 by default. A page never splits a transaction, so it may hold more changes.
@@ -26,6 +32,8 @@ type ChangesQuery struct {
 	Block time.Duration
 }
 
+func (q *ChangesQuery) isRelative() bool { return q.StartsNow && q.After == Position{} }
+
 // Change is the write of one key. Version differs from Position only for a write that was merged after
 // a failover.
 type Change struct {
@@ -33,6 +41,14 @@ type Change struct {
 	Table    string
 	Row
 	Deleted bool
+	// Expired says that the row was deleted because its TTL had ended. Value is then its last value.
+	Expired bool
+	// Time is the cluster's time when the write was logged. It never decreases from one change to the next.
+	Time time.Time
+	// User is empty for an anonymous write and an expiry.
+	User string
+	// ExpiresAt is zero for a row without a TTL.
+	ExpiresAt time.Time
 }
 
 // ChangesPage holds changes in log order.
@@ -46,6 +62,16 @@ type ChangesPage struct {
 // node of the cluster, also those that are not in Options.Addresses.
 func (c *Client) GetChanges(ctx context.Context, query ChangesQuery) (ChangesPage, error) {
 	deadline := time.Now().Add(query.Block)
+	if query.isRelative() && query.Block > 0 {
+		// A blocked command that is repeated on another node must keep its start.
+		first := query
+		first.Block = 0
+		page, err := c.readPage(ctx, first)
+		if err != nil || len(page.Changes) > 0 {
+			return page, err
+		}
+		query.After = page.Next
+	}
 	for {
 		isLast := query.Block <= maxCommandBlock || query.Block > api.MaxChangesBlock // A node rejects the latter.
 		if !isLast {
@@ -61,7 +87,7 @@ func (c *Client) GetChanges(ctx context.Context, query ChangesQuery) (ChangesPag
 
 func (c *Client) readPage(ctx context.Context, query ChangesQuery) (ChangesPage, error) {
 	command := newChangesCommand(query)
-	reply, err := c.runCommand(ctx, command)
+	reply, err := c.runBlockingCommand(ctx, *command)
 	if cursor.IsTrimmed(err) {
 		if reply, err = c.readFromOtherNode(ctx, query); err != nil {
 			err = newCallError(ctx, err, command, false)
@@ -76,8 +102,24 @@ func (c *Client) readPage(ctx context.Context, query ChangesQuery) (ChangesPage,
 	})
 }
 
+// runBlockingCommand starts a read again whenever the pool leaves the node on which it waits.
+func (c *Client) runBlockingCommand(ctx context.Context, read command) (resp.Value, error) {
+	read.startTime = time.Now()
+	for {
+		nodeContext, stop := c.pool.followNode(ctx)
+		reply, err := c.runCommand(nodeContext, new(read))
+		hasMoved := errors.Is(context.Cause(nodeContext), errLagging)
+		stop()
+		if err == nil || !hasMoved || time.Since(read.startTime) > read.replyTimeout+c.options.RetryTimeout {
+			return reply, err
+		}
+	}
+}
+
 func newChangesCommand(query ChangesQuery) *command {
-	command := newCommand("CHANGES", query.After.String())
+	start := api.ChangesRequest{After: api.Position(query.After), StartsNow: query.isRelative()}
+	command := newCommand("CHANGES", start.FormatStart())
+	command.appendOption("CONSUMER", query.Consumer)
 	command.appendOption("TABLE", query.Table)
 	command.appendNumber("LIMIT", int64(query.Limit), 0)
 	command.appendMilliseconds("BLOCK", query.Block)
@@ -86,7 +128,7 @@ func newChangesCommand(query ChangesQuery) *command {
 }
 
 func (d *decoder) decodeChange(change resp.Value) Change {
-	return Change{
+	decoded := Change{
 		Position: d.decodePosition(d.getField(change, "position")),
 		Table:    d.getField(change, "table").GetText(),
 		Row: Row{
@@ -94,5 +136,15 @@ func (d *decoder) decodeChange(change resp.Value) Change {
 			Version: d.decodePosition(d.getField(change, "version")),
 		},
 		Deleted: d.getField(change, "operation").GetText() == "delete",
+		Expired: change.GetField("expired").Integer == 1,
+		User:    change.GetField("user").GetText(),
 	}
+	// A node of release 0.2 sends neither time.
+	if unixMillis := change.GetField("time").Integer; unixMillis != 0 {
+		decoded.Time = time.UnixMilli(unixMillis)
+	}
+	if unixMillis := change.GetField("expires_at").Integer; unixMillis != 0 {
+		decoded.ExpiresAt = time.UnixMilli(unixMillis)
+	}
+	return decoded
 }

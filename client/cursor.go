@@ -15,8 +15,9 @@ func (c *Client) readFromOtherNode(ctx context.Context, query ChangesQuery) (res
 		}
 		c.fallbackAddress.CompareAndSwap(address, nil)
 	}
-	probe := ChangesQuery{After: query.After, Table: query.Table, Limit: 1}
-	search := cursor.Search{After: query.After, Seeds: c.options.Addresses}
+	probe := query
+	probe.Limit, probe.Block = 1, 0
+	search := cursor.Search{After: query.After, Consumer: query.Consumer, Seeds: c.options.Addresses}
 	search.Probe = func(ctx context.Context, address string) error {
 		_, err := c.runOnAddress(ctx, address, newChangesCommand(probe))
 		return err

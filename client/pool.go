@@ -42,8 +42,10 @@ type pool struct {
 	cancel func()
 	// generation counts the failovers. Modulo the number of addresses, it selects the current node.
 	generation atomic.Uint64
-	// waitingCount is the number of attempts on shared connections. activity signals that it has left 0.
+	// waitingCount is the number of attempts on shared connections. activity signals that it has left 0, or that
+	// followNode has set needsProbe.
 	waitingCount atomic.Int64
+	needsProbe   atomic.Bool
 	activity     chan struct{}
 	// idle holds connections of exclusiveLane.
 	idle  chan *connection

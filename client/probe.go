@@ -10,16 +10,37 @@ import (
 	"github.com/tervola/quorate/internal/flow/probe"
 )
 
+// blockedProbeInterval is the time between the probes for a command that may block, and so cannot be judged by its delay.
+const blockedProbeInterval = 200 * time.Millisecond
+
 var errLagging = errors.New("the node lags behind another")
 
 // startWaiting counts an attempt on a shared connection. The caller decrements waitingCount when it ends.
 func (p *pool) startWaiting() {
 	if p.waitingCount.Add(1) == 1 {
-		select {
-		case p.activity <- struct{}{}:
-		default:
-		}
+		p.signalActivity()
 	}
+}
+
+func (p *pool) signalActivity() {
+	select {
+	case p.activity <- struct{}{}:
+	default:
+	}
+}
+
+// followNode returns a context that also ends once the pool has left its current node, which is probed meanwhile.
+func (p *pool) followNode(ctx context.Context) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	generation, nodeCount := p.generation.Load(), uint64(len(p.options.Addresses))
+	go func() {
+		defer cancel(errLagging)
+		for sleep.For(ctx, blockedProbeInterval) && (p.generation.Load()-generation)%nodeCount == 0 {
+			p.needsProbe.Store(true)
+			p.signalActivity()
+		}
+	}()
+	return ctx, func() { cancel(nil) }
 }
 
 // watchNodes probes the current node for as long as attempts are waiting, until the Client closes.
@@ -33,7 +54,8 @@ func (p *pool) watchNodes() {
 		}
 		for isWaiting := true; isWaiting && sleep.For(p.ctx, p.detector.Timing.Interval); {
 			generation := p.generation.Load()
-			if isWaiting = p.waitingCount.Load() > 0; isWaiting {
+			isWaiting = p.needsProbe.Swap(false) || p.waitingCount.Load() > 0
+			if isWaiting {
 				p.leaveLaggingNode(generation)
 			}
 			if generation%nodeCount == 0 {

@@ -11,10 +11,35 @@ const (
 // ChangesRequest asks for the committed writes that follow a position.
 type ChangesRequest struct {
 	After Position // The zero position selects the oldest retained write.
-	Table string   // Empty selects every table.
-	Limit int      // 1 to MaxRangeRows. A page never splits a transaction, so it may exceed Limit.
+	// StartsNow selects the end of the leader's log in place of After, which is then zero.
+	StartsNow bool
+	// Consumer, unless empty, names a cursor that the cluster keeps. It moves forward to After, and the page follows it.
+	// A new one starts as After and StartsNow say.
+	Consumer string
+	Table    string // Empty selects every table.
+	Limit    int    // 1 to MaxRangeRows. A page never splits a transaction, so it may exceed Limit.
 	// Block is how long to wait if there is no change yet.
 	Block time.Duration
+}
+
+// NowPosition is the text that selects ChangesRequest.StartsNow.
+const NowPosition = "$"
+
+// SetStart parses a position or NowPosition.
+func (r *ChangesRequest) SetStart(text string) (err error) {
+	r.After, r.StartsNow = Position{}, text == NowPosition
+	if !r.StartsNow {
+		r.After, err = ParsePosition(text)
+	}
+	return err
+}
+
+// FormatStart returns the text that SetStart parses.
+func (r *ChangesRequest) FormatStart() string {
+	if r.StartsNow {
+		return NowPosition
+	}
+	return r.After.String()
 }
 
 // Change is the write of one key.
@@ -25,6 +50,29 @@ type Change struct {
 	Table      string
 	Delete     bool
 	Key, Value []byte
+	// UnixMillis is the time of the log at Position. It never decreases along the log.
+	UnixMillis int64
+	// User is empty for an anonymous write, an expiry, and a write of release 0.2 or earlier.
+	User string
+	// ExpiresAt is in Unix milliseconds, or 0. A delete has one, and a Value, only if it is an expiry.
+	ExpiresAt int64
+}
+
+// IsExpiry reports whether the row was deleted because its TTL had ended.
+func (c *Change) IsExpiry() bool { return c.Delete && c.ExpiresAt != 0 }
+
+// HasValue is false for a client's delete.
+func (c *Change) HasValue() bool { return !c.Delete || c.IsExpiry() }
+
+// Consumer is a named consumer of the change feed.
+type Consumer struct {
+	Name string `json:"name"`
+	User string `json:"user"`
+	// Table is empty for every table.
+	Table    string   `json:"table"`
+	Position Position `json:"position"`
+	// LagMillis is the age of the log at Position, or 0 if Table has no later write.
+	LagMillis int64 `json:"lag_ms"`
 }
 
 // GetOperation returns "put" or "delete".
@@ -42,7 +90,7 @@ type ChangesPage struct {
 }
 
 // ChangeOverheadBytes approximates the size of a change beyond its key and value, in memory or encoded.
-const ChangeOverheadBytes = 160
+const ChangeOverheadBytes = 256
 
 // SmallPageBytes is the EstimateSize up to which a page is read and encoded without waiting for a turn.
 const SmallPageBytes = 16 << 10

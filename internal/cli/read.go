@@ -12,12 +12,6 @@ import (
 	"github.com/tervola/quorate/internal/api"
 )
 
-const (
-	followBlockTime = 10 * time.Second
-	// catchUpBlockTime is how long 'changes' waits for a node that has not applied the leader's position.
-	catchUpBlockTime = time.Second
-)
-
 // positiveInteger is 0 only for a flag that was omitted.
 type positiveInteger int
 
@@ -72,74 +66,4 @@ type RangeCommand struct {
 func (c *RangeCommand) Run(ctx context.Context, s *session) error {
 	query := client.RangeQuery{Table: c.Table, Start: c.Start, End: c.End, Limit: int(c.Limit), Reverse: c.Reverse, ReadOptions: c.getReadOptions()}
 	return printWith(s.PrintPage)(s.GetRange(ctx, query))
-}
-
-// ChangesCommand is `quorate changes`.
-type ChangesCommand struct {
-	Position client.Position `arg:"" optional:"" help:"Print the writes after this position (default: 0:0, the oldest retained)."`
-	Table    string          `placeholder:"TABLE" help:"Print only this table's writes."`
-	Limit    positiveInteger `placeholder:"N" help:"Stop after one page of this many changes, rounded up to whole transactions. With --follow, the size of each page."`
-	Follow   bool            `help:"Print further changes until interrupted."`
-	ClientFlags
-}
-
-// Run implements the command.
-func (c *ChangesCommand) Run(ctx context.Context, s *session) error {
-	query := client.ChangesQuery{After: c.Position, Table: c.Table, Limit: int(c.Limit)}
-	if c.Follow {
-		return followChanges(ctx, s, query)
-	}
-	if c.Limit == 0 {
-		return printAllChanges(ctx, s, query)
-	}
-	page, err := s.GetChanges(ctx, query)
-	err = printWith(s.PrintChanges)(page, err)
-	if err == nil && len(page.Changes) > 0 {
-		s.PrintChangesCursor(page.Next)
-	}
-	return err
-}
-
-// printAllChanges ends at the leader's present position, since the feed of a busy cluster has no end.
-func printAllChanges(ctx context.Context, s *session, query client.ChangesQuery) error {
-	end, err := s.GetPosition(ctx)
-	if err != nil {
-		return err
-	}
-	for pageCount := 0; ; {
-		page, err := s.GetChanges(ctx, query)
-		if err != nil {
-			return err
-		}
-		isComplete := !page.Next.Less(end)
-		isStalled := !isComplete && page.Next == query.After && query.Block > 0
-		if len(page.Changes) > 0 || pageCount == 0 && (isComplete || isStalled) {
-			pageCount++
-			err = s.PrintChanges(page)
-		}
-		if isStalled {
-			s.PrintChangesCursor(page.Next)
-		}
-		if err != nil || isComplete || isStalled {
-			return err
-		}
-		query.After, query.Block = page.Next, 0
-		if len(page.Changes) == 0 {
-			query.Block = catchUpBlockTime
-		}
-	}
-}
-
-func followChanges(ctx context.Context, s *session, query client.ChangesQuery) error {
-	for {
-		page, err := s.GetChanges(ctx, query)
-		if ctx.Err() != nil {
-			return nil //nolint:nilerr // An interrupt is the normal end of --follow.
-		}
-		err = printWith(s.PrintChanges)(page, err)
-		if err != nil {
-			return err
-		}
-		query.After, query.Block = page.Next, followBlockTime
-	}
 }

@@ -48,6 +48,10 @@ func (c *ServeCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	feedArchive, err := tuning.OpenArchive()
+	if err != nil {
+		return err
+	}
 	if c.Supervised {
 		go exitWithSupervisor()
 	}
@@ -62,7 +66,7 @@ func (c *ServeCommand) Run(ctx context.Context) error {
 	return node.Run(ctx, node.Options{
 		Name: c.Node, Members: cluster.GetMembers(), DialAddresses: cluster.GetDialAddresses(), DataDirectory: c.DataDir,
 		TLS: identity, Insecure: c.Insecure, Pprof: c.Pprof, FaultFile: c.FaultFile, Version: version,
-		Logger: logger, LogDirectory: c.LogDir,
+		Logger: logger, LogDirectory: c.LogDir, FeedArchive: feedArchive,
 		DiskReserveBytes: uint64(tuning.DiskReserve), ScrubBytesPerSecond: int64(tuning.ScrubRate),
 		Engine:  tuning.GetEngineOptions(),
 		Control: tuning.GetControlOptions(),

@@ -159,6 +159,8 @@ func (s *State) applyCommand(c *Command) error {
 		return errAuthorRevoked
 	case c.AddDictionary != nil:
 		return s.addDictionary(c.AddDictionary)
+	case c.CreateConsumerTable:
+		return s.createConsumerTable()
 	case c.CreateTable != nil:
 		return s.createTable(*c.CreateTable)
 	case c.AlterTable != nil:

@@ -26,6 +26,8 @@ type Command struct {
 	LegacyDropTable string `json:"DropTable,omitempty"`
 	// AddDictionary comes from a gateway, not from an operator.
 	AddDictionary *AddDictionary `json:",omitempty"`
+	// CreateConsumerTable comes from the node that serves the first named consumer.
+	CreateConsumerTable bool `json:",omitempty"`
 
 	// CreateScope and AlterScope use Name and Text.
 	CreateScope *NamedScope `json:",omitempty"`

@@ -38,6 +38,7 @@ type dataPlane struct {
 	engineLoop, gatewayLoop *eventloop.Loop
 	engine                  *engine.Engine
 	server                  *respserver.Server
+	feed                    *feed.Feed
 	clients                 *handoffListener
 	isDiskFull              atomic.Bool
 	isShuttingDown          atomic.Bool
@@ -87,7 +88,8 @@ func openDataPlane(i *instance, inheritedStamps []metadata.Stamp) (d *dataPlane,
 	})
 	backups := backup.NewSource(d.store, &n.ioBudget)
 	backups.Archive = d.archive
-	d.server.SetHooks(admin.New(adminCluster{d.server, i, backups}, n.logger), feed.New(d.log, d.store, d.server))
+	d.feed = d.newFeed()
+	d.server.SetHooks(admin.New(adminCluster{d.server, i, backups}, n.logger), d.feed)
 	return d, nil
 }
 

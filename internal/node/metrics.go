@@ -181,6 +181,7 @@ func (w sampleWriter) writeDataPlane(d *dataPlane) {
 	if status, err := d.getLeaderStatus(ctx); err == nil {
 		if w.writeFlag("quorate_is_leader", "1 on the write leader.", status != nil); status != nil {
 			w.writeLeaderStatus(status)
+			w.writeConsumers(ctx, d.feed)
 		}
 	}
 }

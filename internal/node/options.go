@@ -12,6 +12,7 @@ import (
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/engine"
 	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/storage/archive"
 	"github.com/tervola/quorate/internal/storage/kvstore"
 	"github.com/tervola/quorate/internal/storage/wal"
 )
@@ -43,8 +44,10 @@ type Options struct {
 	// not 0, is the time between its passes, which otherwise grows with their duration.
 	ScrubBytesPerSecond int64
 	ScrubPause          time.Duration
-	Version             string
-	Logger              *slog.Logger
+	// FeedArchive, unless nil, serves CHANGES for cursors that precede the log.
+	FeedArchive *archive.Archive
+	Version     string
+	Logger      *slog.Logger
 
 	// Engine starts from engine.DefaultOptions. A zero value of the other three selects their defaults.
 	Engine  engine.Options

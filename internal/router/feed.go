@@ -50,6 +50,14 @@ func (f *feed) ReadChanges(ctx context.Context, request api.ChangesRequest) (api
 	}
 	blockContext, cancel := context.WithTimeout(ctx, request.Block)
 	defer cancel()
+	if request.StartsNow || request.Consumer != "" {
+		// Only a node can resolve these to a cursor.
+		page, err := f.fetchInSlot(ctx, p, request)
+		if err != nil || len(page.Changes) > 0 || blockContext.Err() != nil {
+			return page, err
+		}
+		request.After, request.StartsNow, request.Consumer = page.Next, false, ""
+	}
 	key := watchKey{p, request.Table}
 	var joined *watch
 	if request.Block >= minUnfetchedBlock {
@@ -105,12 +113,14 @@ func (f *feed) fetchPage(ctx context.Context, p *pool, request api.ChangesReques
 		f.fallbackAddress.CompareAndSwap(address, nil)
 		fairshare.GetTurn(ctx).Release()
 	}
-	search := cursor.Search{After: request.After, Members: f.router.addresses.listMembers()}
+	search := cursor.Search{After: request.After, Consumer: request.Consumer, Members: f.router.addresses.listMembers()}
 	search.Seeds = f.router.addresses.seeds
+	probe := request
+	probe.Limit, probe.Block = 1, 0
 	search.Probe = func(ctx context.Context, address string) error {
 		ctx, turn := fairshare.WithTurn(ctx, f.discardQueue)
 		defer turn.Release()
-		_, err := p.relayChanges(ctx, address, api.ChangesRequest{After: request.After, Table: request.Table, Limit: 1})
+		_, err := p.relayChanges(ctx, address, probe)
 		return err
 	}
 	address, failure := search.FindNode(ctx)
@@ -128,8 +138,11 @@ func (f *feed) fetchPage(ctx context.Context, p *pool, request api.ChangesReques
 // relayChanges sends request to the node at address, or to the active one if that is empty.
 func (p *pool) relayChanges(ctx context.Context, address string, request api.ChangesRequest) (api.ChangesPage, error) {
 	arguments := []string{
-		"CHANGES", request.After.String(), "LIMIT", strconv.Itoa(request.Limit),
+		"CHANGES", request.FormatStart(), "LIMIT", strconv.Itoa(request.Limit),
 		"BLOCK", strconv.FormatInt(request.Block.Milliseconds(), 10),
+	}
+	if request.Consumer != "" {
+		arguments = append(arguments, "CONSUMER", request.Consumer)
 	}
 	if request.Table != "" {
 		arguments = append(arguments, "TABLE", request.Table)
@@ -153,6 +166,8 @@ func decodeChanges(reply resp.Value) (page api.ChangesPage, err error) {
 		change.Table = element.GetField("table").GetText()
 		change.Delete = element.GetField("operation").GetText() == "delete"
 		change.Key, change.Value = element.GetField("key").Bytes, element.GetField("value").Bytes
+		change.UnixMillis, change.ExpiresAt = element.GetField("time").Integer, element.GetField("expires_at").Integer
+		change.User = element.GetField("user").GetText()
 		err = cmp.Or(err, change.Position.UnmarshalText(element.GetField("position").Bytes),
 			change.Version.UnmarshalText(element.GetField("version").Bytes))
 	}

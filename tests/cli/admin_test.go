@@ -88,9 +88,11 @@ func TestMergedWriteAppearsOnceInTheChangeFeed(t *testing.T) {
 	c.runCommand("verify")
 	for _, address := range c.addresses {
 		var versions []string
-		for _, change := range runJSON[struct{ Changes []map[string]string }](c.shell, "changes", "--addr", address).Changes {
-			if change["key"] == "orphan" {
-				versions = append(versions, change["version"])
+		for _, change := range runJSON[struct {
+			Changes []struct{ Key, Version string }
+		}](c.shell, "changes", "--addr", address).Changes {
+			if change.Key == "orphan" {
+				versions = append(versions, change.Version)
 			}
 		}
 		assert.Equal(t, []string{orphan}, versions)

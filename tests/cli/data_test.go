@@ -53,7 +53,7 @@ func TestExpiryIsADeleteInTheChangeFeed(t *testing.T) {
 	require.NoError(t, err)
 	assert.Greater(t, time.Since(start), 1990*time.Millisecond)
 	require.Len(t, page.Changes, 1)
-	assert.Regexp(t, `^\S+ +delete +bookings +expiring *\n$`, c.runCommand("changes", held.Position.String()))
+	assert.Regexp(t, `^\S+ +delete +bookings +expiring +held\n$`, c.runCommand("changes", held.Position.String()))
 	c.requireFailure("not found", "get", "bookings", "expiring")
 	assert.Equal(t, "paid\n", c.runCommand("get", "bookings", "confirmed"))
 }

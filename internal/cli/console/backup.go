@@ -27,7 +27,7 @@ func (c *Console) PrintBackup(manifest *backup.Manifest) error {
 		}
 	}
 	return c.printResult(result, func(r report) {
-		r.addLine("Backed up %d tables at position %s: %d bytes.", len(state.Tables), checkpoint.Applied, checkpoint.GetSize())
+		r.addLine("Backed up %d tables at position %s: %d bytes.", len(state.ListClientTables()), checkpoint.Applied, checkpoint.GetSize())
 	})
 }
 

@@ -105,32 +105,6 @@ func (c *Console) PrintPage(page client.Page) error {
 	return err
 }
 
-// PrintChanges prints one line per change or, as JSON, one line for the page.
-func (c *Console) PrintChanges(page client.ChangesPage) error {
-	type changeJSON struct {
-		Position  client.Position `json:"position"`
-		Table     string          `json:"table"`
-		Operation string          `json:"operation"`
-		rowJSON
-	}
-	changes := make([]changeJSON, len(page.Changes))
-	for i, change := range page.Changes {
-		if changes[i] = (changeJSON{change.Position, change.Table, "put", convertRow(change.Row)}); change.Deleted {
-			changes[i].Operation, changes[i].Value = "delete", nil
-		}
-	}
-	return c.printResult(map[string]any{"changes": changes, "next": page.Next}, func(r report) {
-		for i, change := range page.Changes {
-			r.addRow(change.Position, changes[i].Operation, change.Table, change.Key, string(change.Value))
-		}
-	})
-}
-
-// PrintChangesCursor says on Diagnostics that the printed changes end at next, before the end of the feed.
-func (c *Console) PrintChangesCursor(next client.Position) {
-	c.printNote("More changes may follow: continue from position %v.", next)
-}
-
 // PrintOutcome prints the state of a request ID.
 func (c *Console) PrintOutcome(outcome client.Outcome) error {
 	return c.printResult(outcome, func(r report) {

@@ -1,6 +1,6 @@
-// Package feed serves CHANGES from a node's own log, up to its applied position. Applied entries are
-// never rolled back and are the same on every node, so a cursor stays valid across nodes and failovers.
-// See journal/change-feed.md.
+// Package feed serves CHANGES from a node's own log, up to its applied position, and from the archive before that log.
+// Applied entries are never rolled back and are the same on every node, so a cursor stays valid across nodes and
+// failovers. See journal/change-feed.md.
 package feed
 
 import (
@@ -11,8 +11,8 @@ import (
 	"github.com/tervola/quorate/internal/base/sleep"
 	"github.com/tervola/quorate/internal/codec/logentry"
 	"github.com/tervola/quorate/internal/flow/fairshare"
+	"github.com/tervola/quorate/internal/frontend/feed/consumers"
 	"github.com/tervola/quorate/internal/frontend/feed/cursor"
-	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/storage"
 )
 
@@ -30,27 +30,35 @@ type Log interface {
 	Read(index uint64, maxBytes int) ([]logentry.Frame, error)
 }
 
-// Store is the part of kvstore.Store that says which logged writes had an effect.
-type Store interface {
-	GetApplied() api.Position
-	GetNextTable() api.TableID
-	GetLastWriteIndex(table *api.TableID) uint64
+// Effects says which logged writes had no effect.
+type Effects interface {
 	ListAborted(firstIndex, lastIndex uint64) ([]uint64, error)
 	ListSuperseded(index uint64) ([]uint32, error)
 }
 
-// Cluster is the part of respserver.Server that gives access to the control state, the write leader and the dictionaries.
+// Store is the part of kvstore.Store that describes the applied log.
+type Store interface {
+	Effects
+	GetAppliedMillis() int64
+	GetApplied() api.Position
+	GetNextTable() api.TableID
+	GetLastWriteIndex(table *api.TableID) uint64
+}
+
+// Cluster gives access to the control state, the write leader and the dictionaries.
 type Cluster interface {
-	GetState() *metadata.State
-	Execute(ctx context.Context, request *api.Request) (api.Response, error)
+	consumers.Cluster
 	DecodeValue(stored []byte) ([]byte, *api.Error)
 }
 
 // Feed implements respserver.Feed.
 type Feed struct {
-	log           Log
-	store         Store
-	cluster       Cluster
+	log       Log
+	store     Store
+	cluster   Cluster
+	consumers *consumers.Registry
+	// archiveReader is nil without an archive.
+	archiveReader *archiveReader
 	readSlots     fairshare.Queue
 	lagMark       lagMark
 	cache         frameCache
@@ -61,9 +69,14 @@ type Feed struct {
 // New returns a Feed.
 func New(log Log, store Store, cluster Cluster) *Feed {
 	return &Feed{
-		log: log, store: store, cluster: cluster,
+		log: log, store: store, cluster: cluster, consumers: consumers.NewRegistry(cluster),
 		readSlots: fairshare.Queue{SlotCount: maxConcurrentReads},
 	}
+}
+
+// SetArchive makes the feed read source for cursors that precede the log. Call it before ReadChanges.
+func (f *Feed) SetArchive(source Archive) {
+	f.archiveReader = &archiveReader{archive: source, downloadSlot: fairshare.Queue{SlotCount: 1}}
 }
 
 // ReadChanges implements respserver.Feed. A page is empty only if no applied write follows the cursor.
@@ -71,12 +84,15 @@ func New(log Log, store Store, cluster Cluster) *Feed {
 // grows beyond api.SmallPageBytes.
 func (f *Feed) ReadChanges(ctx context.Context, request api.ChangesRequest) (api.ChangesPage, error) {
 	blockDeadline := time.Now().Add(request.Block)
+	var err error
+	if request.After, err = f.findStart(ctx, &request); err != nil {
+		return api.ChangesPage{}, err
+	}
 	reader := pageReader{Feed: f, request: request, page: api.ChangesPage{Next: request.After}}
 	reader.turn = fairshare.GetTurn(ctx)
 	if err := reader.readApplied(ctx); err != nil || reader.isFull() {
 		return reader.page, err
 	}
-	var err error
 	if len(reader.page.Changes) > 0 || request.Block < applyTimeout {
 		err = reader.readLatestWrites(ctx)
 	}

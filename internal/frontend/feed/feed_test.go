@@ -2,6 +2,7 @@ package feed_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -34,6 +35,8 @@ type fixture struct {
 	state     atomic.Pointer[metadata.State]
 	last      api.Position
 	leaderErr error
+	// leaderPosition is the end of the leader's log.
+	leaderPosition api.Position
 	// readCount counts the feed's reads of the log.
 	readCount atomic.Int64
 	// decodeCount counts the values that the feed has decoded.
@@ -60,8 +63,10 @@ func newFixture(t *testing.T) *fixture {
 func (f *fixture) GetState() *metadata.State { return f.state.Load() }
 
 func (f *fixture) Execute(context.Context, *api.Request) (api.Response, error) {
-	return api.Response{}, f.leaderErr
+	return api.Response{Version: f.leaderPosition}, f.leaderErr
 }
+
+func (f *fixture) Propose(context.Context, metadata.Command) error { return errors.ErrUnsupported }
 
 func (f *fixture) DecodeValue(stored []byte) ([]byte, *api.Error) {
 	f.decodeCount.Add(1)

@@ -15,6 +15,7 @@ import (
 	"github.com/tervola/quorate/internal/codec/storedvalue"
 	"github.com/tervola/quorate/internal/flow/fairshare"
 	"github.com/tervola/quorate/internal/storage"
+	"github.com/tervola/quorate/internal/storage/archive"
 )
 
 const (
@@ -30,7 +31,8 @@ const (
 // sharedFrame is decoded by the first consumer that needs it. Its entries must not be modified.
 type sharedFrame struct {
 	logentry.Frame
-	decode func() ([]logentry.Entry, error)
+	effects Effects
+	decode  func() ([]logentry.Entry, error)
 	// rows maps each *logentry.Write that a consumer has selected to its *sharedRow.
 	rows sync.Map
 }
@@ -114,8 +116,8 @@ func (c *frameCache) expireFrames() {
 	c.byteCount = 0
 }
 
-func (c *frameCache) shareFrame(frame logentry.Frame) *sharedFrame {
-	return &sharedFrame{Frame: frame, decode: sync.OnceValues(func() ([]logentry.Entry, error) {
+func (c *frameCache) shareFrame(frame logentry.Frame, effects Effects) *sharedFrame {
+	return &sharedFrame{Frame: frame, effects: effects, decode: sync.OnceValues(func() ([]logentry.Entry, error) {
 		entries, err := new(logentry.Decoder).Decode(&frame)
 		size := 0
 		for i := range entries {
@@ -127,14 +129,33 @@ func (c *frameCache) shareFrame(frame logentry.Frame) *sharedFrame {
 }
 
 // visitFrames visits about readBytes of frames, from the one that holds index. It reports whether there
-// were any, and visit returned true for all of them.
-func (f *Feed) visitFrames(ctx context.Context, index uint64, visit func(*sharedFrame) (bool, error)) (bool, error) {
+// were any, and visit returned true for all of them. Its error matches storage.ErrTrimmed if the log starts later, and
+// either the archive lacks index or usesArchive is false.
+func (f *Feed) visitFrames(ctx context.Context, index uint64, usesArchive bool, visit frameVisitor) (bool, error) {
+	hasMore, logErr := f.visitInSlot(ctx, func() ([]*sharedFrame, error) { return f.loadFrames(index) }, visit)
+	if !errors.Is(logErr, storage.ErrTrimmed) || !usesArchive || f.archiveReader == nil {
+		return hasMore, logErr
+	}
+	segment, err := f.archiveReader.loadSegment(ctx, f.cluster.GetState().ClusterID, index)
+	if errors.Is(err, archive.ErrGap) {
+		return false, logErr
+	}
+	if err != nil {
+		return false, archiveError{err}
+	}
+	return f.visitInSlot(ctx, func() ([]*sharedFrame, error) { return listArchivedFrames(segment, index), nil }, visit)
+}
+
+// frameVisitor reports whether to continue with the next frame.
+type frameVisitor func(*sharedFrame) (bool, error)
+
+func (f *Feed) visitInSlot(ctx context.Context, load func() ([]*sharedFrame, error), visit frameVisitor) (bool, error) {
 	release, err := f.readSlots.Acquire(ctx, fairshare.GetOwner(ctx))
 	if err != nil {
 		return false, err
 	}
 	defer release()
-	frames, err := f.loadFrames(index)
+	frames, err := load()
 	hasMore := len(frames) > 0
 	for i := 0; err == nil && hasMore && i < len(frames); i++ {
 		hasMore, err = visit(frames[i])
@@ -149,12 +170,8 @@ func (f *Feed) loadFrames(index uint64) ([]*sharedFrame, error) {
 		return shared, nil
 	}
 	frames, err := f.log.Read(index, readBytes)
-	for _, frame := range frames {
-		// During a rebuild the store may be ahead of a log that is not yet reset.
-		if frame.LastIndex > appliedIndex || !history.Contains(frame.Last()) {
-			break
-		}
-		shared = append(shared, f.cache.shareFrame(frame))
+	for _, frame := range logentry.CutUnapplied(frames, appliedIndex, history.Contains) {
+		shared = append(shared, f.cache.shareFrame(frame, f.store))
 		f.cache.addFrame(shared[len(shared)-1])
 	}
 	return shared, err

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -46,16 +45,15 @@ func (r *pageReader) canGrow() bool { return !r.isFull() && !r.needsTurn }
 func (r *pageReader) readApplied(ctx context.Context) error {
 	applied, state := r.store.GetApplied(), r.cluster.GetState()
 	r.isBehind = false
-	if r.request.Table != "" && state.FindTable(r.request.Table) == nil {
-		return fmt.Errorf("unknown table %.80q", r.request.Table)
+	if err := checkTable(state, r.request.Table); err != nil {
+		return err
 	}
 	if next := r.page.Next; !state.History.Contains(next) {
 		isAhead := len(state.History) == 0 || next.Epoch > state.History[len(state.History)-1].Epoch
 		if isAhead && !state.IsForeign(next) {
 			return nil // The node has yet to learn of that epoch.
 		}
-		return fmt.Errorf("position %v is not in the log's history: "+
-			"resume from the `next` of a CHANGES reply, or from 0:0", next)
+		return newHistoryError(next)
 	}
 	lastWriteIndex := uint64(math.MaxUint64)
 	if r.namesAllTables(state) {
@@ -63,7 +61,7 @@ func (r *pageReader) readApplied(ctx context.Context) error {
 	}
 	for hasMore := true; hasMore && r.page.Next.Index < min(applied.Index, lastWriteIndex); {
 		var err error
-		hasMore, err = r.visitFrames(ctx, r.page.Next.Index+1, func(frame *sharedFrame) (bool, error) {
+		hasMore, err = r.visitFrames(ctx, r.page.Next.Index+1, !r.selectsOldest(), func(frame *sharedFrame) (bool, error) {
 			if frame.LastIndex > applied.Index || !state.History.Contains(frame.Last()) {
 				return false, nil
 			}
@@ -71,6 +69,9 @@ func (r *pageReader) readApplied(ctx context.Context) error {
 		})
 		if errors.Is(err, storage.ErrTrimmed) {
 			hasMore, err = true, r.skipTrimmed()
+		}
+		if failure, isArchiveError := errors.AsType[archiveError](err); isArchiveError {
+			return cursor.NewArchiveError(r.page.Next, failure)
 		}
 		if err != nil {
 			return err
@@ -106,10 +107,15 @@ func (r *pageReader) skipTo(position api.Position) {
 	}
 }
 
+// selectsOldest reports whether the page may start at the oldest entry of the node's log.
+func (r *pageReader) selectsOldest() bool {
+	return r.request.After == api.Position{} && len(r.page.Changes) == 0
+}
+
 // skipTrimmed moves to the oldest retained entry, if that is what the request asks for.
 func (r *pageReader) skipTrimmed() error {
 	log, err := r.log.LoadState(math.MaxUint64)
-	if err == nil && (r.request.After != api.Position{} || len(r.page.Changes) > 0) {
+	if err == nil && !r.selectsOldest() {
 		return cursor.NewTrimmedError(r.page.Next, log.Base)
 	}
 	r.page.Next = log.Base
@@ -122,7 +128,7 @@ func (r *pageReader) addFrame(state *metadata.State, frame *sharedFrame) (bool, 
 	if err != nil {
 		return false, err
 	}
-	aborted, err := r.store.ListAborted(frame.FirstIndex, frame.LastIndex)
+	aborted, err := frame.effects.ListAborted(frame.FirstIndex, frame.LastIndex)
 	isTableUnknown := func(write logentry.Write) bool { return write.Table >= state.NextTable }
 	for index := r.page.Next.Index + 1; err == nil && index <= frame.LastIndex && r.canGrow(); index++ {
 		logged := &entries[index-frame.FirstIndex]
@@ -144,7 +150,10 @@ func (r *pageReader) addFrame(state *metadata.State, frame *sharedFrame) (bool, 
 // findSelectedTable returns the table of write, or nil if the request does not select it.
 func (r *pageReader) findSelectedTable(state *metadata.State, write *logentry.Write) *metadata.Table {
 	table := state.GetTable(write.Table)
-	if table == nil || (r.request.Table != "" && table.Name != r.request.Table) {
+	if table == nil || table.Name == metadata.ConsumerTableName {
+		return nil
+	}
+	if r.request.Table != "" && table.Name != r.request.Table {
 		return nil
 	}
 	return table
@@ -167,7 +176,7 @@ func (r *pageReader) addEntry(state *metadata.State, frame *sharedFrame, logged 
 	version, superseded := position, []uint32(nil)
 	if logged.Kind == logentry.KindMerged || logged.Kind == logentry.KindResumed {
 		version = logged.Version
-		if superseded, err = r.store.ListSuperseded(position.Index); err != nil {
+		if superseded, err = frame.effects.ListSuperseded(position.Index); err != nil {
 			return err
 		}
 	}
@@ -184,6 +193,7 @@ func (r *pageReader) addEntry(state *metadata.State, frame *sharedFrame, logged 
 		r.byteCount += len(row.key) + len(row.value)
 		r.page.Changes = append(r.page.Changes, api.Change{
 			Position: position, Version: version, Table: table.Name, Delete: write.Delete, Key: row.key, Value: row.value,
+			UnixMillis: frame.UnixMillis, User: logged.User, ExpiresAt: write.ExpiresAt,
 		})
 	}
 	return nil

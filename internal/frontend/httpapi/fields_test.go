@@ -40,6 +40,8 @@ func listFieldValues(t *testing.T, schemas map[string]schema, field schema) fiel
 	switch name := path.Base(field.Reference); {
 	case name == "Position":
 		values = fieldValues{[2]string{`"1:2"`, `"1:3"`}, []string{`""`, `"1"`, `"1:-2"`, `"1:2:3"`, `" 1:2"`, `0`}}
+	case name == "FeedPosition":
+		values = fieldValues{[2]string{`"0:0"`, `"$"`}, []string{`""`, `"1"`, `"1:-2"`, `"1:2:3"`, `" 1:2"`, `"$$"`, `0`}}
 	case name == "Snapshot":
 		values = fieldValues{[2]string{`"s1-2-3"`, `"s1-2-4"`}, []string{`""`, `"1:2"`, `0`}}
 	case name == "Bytes":

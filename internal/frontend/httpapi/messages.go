@@ -83,7 +83,8 @@ type cancelRequest struct {
 }
 
 type changesRequest struct {
-	Position    *api.Position  `json:"position"`
+	Position    nonEmptyString `json:"position"`
+	Consumer    nonEmptyString `json:"consumer"`
 	Table       nonEmptyString `json:"table"`
 	Limit       *int           `json:"limit"`
 	BlockMillis uint32         `json:"block_ms"`
@@ -149,12 +150,16 @@ type lossesReply struct {
 }
 
 type change struct {
-	Position  api.Position `json:"position"`
-	Version   api.Position `json:"version"`
-	Table     string       `json:"table"`
-	Operation string       `json:"operation"`
-	Key       byteString   `json:"key"`
-	Value     any          `json:"value"`
+	Position   api.Position `json:"position"`
+	Version    api.Position `json:"version"`
+	Table      string       `json:"table"`
+	Operation  string       `json:"operation"`
+	Key        byteString   `json:"key"`
+	Value      any          `json:"value"`
+	UnixMillis int64        `json:"time"`
+	User       *string      `json:"user"`
+	ExpiresAt  *int64       `json:"expires_at"`
+	Expired    bool         `json:"expired"`
 }
 
 type changesReply struct {

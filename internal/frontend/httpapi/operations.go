@@ -124,13 +124,17 @@ func runRange(e *exchange, message *rangeRequest) (any, error) {
 }
 
 func runChanges(e *exchange, message *changesRequest) (any, error) {
-	if message.Position == nil {
+	if message.Position == "" {
 		return nil, errMissingPosition
 	}
-	page, turn, err := e.access.ReadChanges(e.request.Context(), api.ChangesRequest{
-		After: *message.Position, Table: string(message.Table), Limit: getOrDefault(message.Limit, api.DefaultPageLimit),
-		Block: time.Duration(message.BlockMillis) * time.Millisecond,
-	})
+	request := api.ChangesRequest{
+		Consumer: string(message.Consumer), Table: string(message.Table),
+		Limit: getOrDefault(message.Limit, api.DefaultPageLimit), Block: time.Duration(message.BlockMillis) * time.Millisecond,
+	}
+	if err := request.SetStart(string(message.Position)); err != nil {
+		return nil, err
+	}
+	page, turn, err := e.access.ReadChanges(e.request.Context(), request)
 	e.readBytes = page.EstimateSize()
 	stopRelease := context.AfterFunc(e.request.Context(), turn.Release)
 	e.onEncoded = func() {
@@ -140,7 +144,11 @@ func runChanges(e *exchange, message *changesRequest) (any, error) {
 	}
 	changes := make([]change, len(page.Changes))
 	for i, c := range page.Changes {
-		changes[i] = change{c.Position, c.Version, c.Table, c.GetOperation(), c.Key, newOptional(strictjson.ConvertBytes(c.Value), !c.Delete)}
+		changes[i] = change{
+			Position: c.Position, Version: c.Version, Table: c.Table, Operation: c.GetOperation(), Key: c.Key,
+			Value: newOptional(strictjson.ConvertBytes(c.Value), c.HasValue()), UnixMillis: c.UnixMillis,
+			User: newOptional(c.User, c.User != ""), ExpiresAt: newOptional(c.ExpiresAt, c.ExpiresAt != 0), Expired: c.IsExpiry(),
+		}
 	}
 	return changesReply{changes, page.Next}, err
 }

@@ -1,6 +1,7 @@
 package respserver
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -51,6 +52,15 @@ func (a Access) FinishTurn(turn *fairshare.Turn, pageBytes int, isSent func() bo
 	}
 }
 
+// maxLibraryBlock is below go-redis's default read timeout, which is 3 or 5 s, depending on its release.
+const maxLibraryBlock = 2 * time.Second
+
+// hasDefaultReplyTimeout takes the LIB-NAME of CLIENT SETINFO. go-redis extends its timeout only for the blocking
+// commands of Redis, so it gets an empty page where it would report an I/O timeout.
+func hasDefaultReplyTimeout(libraryName []byte) bool {
+	return bytes.HasPrefix(libraryName, []byte("go-redis"))
+}
+
 func runChanges(d *dispatcher, access Access, _ [][]byte) ([]byte, error) {
 	d.parser.reset(d.arguments)
 	request := parseChanges(&d.parser)
@@ -58,6 +68,9 @@ func runChanges(d *dispatcher, access Access, _ [][]byte) ([]byte, error) {
 		return nil, err
 	}
 	c := d.connection
+	if c.hasReplyTimeout && request.Block <= api.MaxChangesBlock {
+		request.Block = min(request.Block, maxLibraryBlock)
+	}
 	d.runConcurrently(pageWeight, func(ctx context.Context, protocol resp.Protocol, answer func([]byte, error)) {
 		page, turn, err := access.ReadChanges(ctx, request)
 		size := page.EstimateSize()

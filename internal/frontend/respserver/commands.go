@@ -46,7 +46,7 @@ const (
 		" (PUT ... | DELETE ... | ADD ... | CHECK table key (" + conditionSyntax + "))..."
 	getSyntax     = "GET table key " + consistencySyntax
 	rangeSyntax   = "RANGE table start end [LIMIT n] [REVERSE] [WITHTTL] " + consistencySyntax
-	changesSyntax = "CHANGES position [TABLE table] [LIMIT n] [BLOCK milliseconds]"
+	changesSyntax = "CHANGES (position | $) [CONSUMER name] [TABLE table] [LIMIT n] [BLOCK milliseconds]"
 	adminSyntax   = "ADMIN operation [json]"
 )
 

@@ -39,7 +39,7 @@ func TestReplyFormats(t *testing.T) {
 		"CANCEL r":              "[state committed position 3:1042 rule ANY 2 CLUSTER confirmed_by a1,a2 at_risk :0 user null]",
 		"POSITION":              "[position 3:1042 time :0]",
 		"LOSSES":                "[[epoch :1 after_index :5 tables [events #2] state lost] [epoch :2 after_index :9 tables [events] state in_doubt]]",
-		"CHANGES 1:2 TABLE t":   "[changes [[position 1:2 version 1:2 table t operation delete key k value null]] next 1:2]",
+		"CHANGES 1:2 TABLE t":   "[changes [[position 1:2 version 1:2 table t operation delete key k value null time :0 user null expires_at null expired :0]] next 1:2]",
 		"ADMIN status {}":       `["","status","{}"]`,
 		"ping":                  "PONG",
 		"ECHO x":                "x",

@@ -66,6 +66,8 @@ type connection struct {
 	readsBeforePolling int
 	// isIdentified says that accepted is charged to a user.
 	isIdentified bool
+	// hasReplyTimeout says that the client's library gives up on a reply after a few seconds.
+	hasReplyTimeout bool
 	// hasReadTimeout says that a read deadline is set.
 	hasReadTimeout bool
 	// router is nil until the first TAGGED, and constant from then on.

@@ -214,9 +214,14 @@ func parseCancel(p *argumentParser, call *gateway.Call) {
 func parsePosition(_ *argumentParser, call *gateway.Call) { call.Request.Kind = api.KindPosition }
 
 func parseChanges(p *argumentParser) api.ChangesRequest {
-	request := api.ChangesRequest{After: p.readPosition("CHANGES"), Limit: api.DefaultPageLimit}
+	request := api.ChangesRequest{Limit: api.DefaultPageLimit}
+	if err := request.SetStart(string(p.readBytes("position"))); err != nil {
+		p.fail("CHANGES: %w", err)
+	}
 	for {
 		switch {
+		case p.acceptOption("CONSUMER"):
+			request.Consumer = string(p.readNonEmpty("consumer"))
 		case p.acceptOption("TABLE"):
 			request.Table = string(p.readNonEmpty("table"))
 		case p.acceptOption("BLOCK"):

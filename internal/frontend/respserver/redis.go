@@ -133,7 +133,12 @@ func runClient(d *dispatcher, _ Access, arguments [][]byte) ([]byte, error) {
 	}
 	var buffer keywordBuffer
 	switch string(buffer.convertToUpper(arguments[0])) {
-	case "SETNAME", "SETINFO", "NO-EVICT", "NO-TOUCH":
+	case "SETINFO":
+		if len(arguments) == 3 && isKeyword(arguments[1], "LIB-NAME") {
+			d.connection.hasReplyTimeout = hasDefaultReplyTimeout(arguments[2])
+		}
+		return newOKReply(), nil
+	case "SETNAME", "NO-EVICT", "NO-TOUCH":
 		return newOKReply(), nil
 	case "GETNAME":
 		return resp.AppendNull(nil, d.connection.protocol), nil

@@ -50,6 +50,9 @@ func findRight(text string) Right {
 
 // Authorize returns a *api.Error unless the authenticated user called userName has right on table.
 func Authorize[T string | []byte](state *metadata.State, userName string, right Right, table T) error {
+	if string(table) == metadata.ConsumerTableName {
+		return api.Errorf(api.CodeErr, "unknown table %q", metadata.ConsumerTableName)
+	}
 	if userName == "" && len(state.Users) == 0 {
 		return nil
 	}

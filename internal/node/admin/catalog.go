@@ -13,7 +13,7 @@ import (
 )
 
 func (c *call) listTables(struct{}) ([]api.TableSettings, error) {
-	return convertAll(c.GetState().Tables, func(table metadata.Table) api.TableSettings {
+	return convertAll(c.GetState().ListClientTables(), func(table metadata.Table) api.TableSettings {
 		return api.TableSettings{
 			Name: table.Name, DefaultScope: &table.DefaultScope, MinimumRule: &table.MinimumRule,
 			GrantThreshold: (*api.Duration)(&table.GrantThreshold), WriteWhileFenced: &table.WriteWhileFenced,

@@ -15,6 +15,7 @@ import (
 	"github.com/tervola/quorate/internal/engine"
 	"github.com/tervola/quorate/internal/engine/monitor"
 	"github.com/tervola/quorate/internal/engine/replication"
+	"github.com/tervola/quorate/internal/storage/archive"
 	"github.com/tervola/quorate/internal/storage/kvstore"
 )
 
@@ -25,6 +26,7 @@ type Tuning struct {
 	WriteBuffer        OptionalSize       `toml:"write_buffer,omitempty"`
 	GCHeadroom         ByteSize           `toml:"gc_headroom"`
 	LogRetention       ByteSize           `toml:"log_retention"`
+	Archive            string             `toml:"archive,omitempty"`
 	RequestIDRetention Duration           `toml:"request_id_retention"`
 	RequestIDMemory    ByteSize           `toml:"request_id_memory"`
 	BufferedLog        bool               `toml:"buffered_log"`
@@ -76,6 +78,9 @@ func (t *Tuning) validateRanges() error {
 	if t.Compression = strings.ToLower(t.Compression); !slices.Contains(compressionNames, t.Compression) {
 		return fmt.Errorf("compression is %.32q, expected one of %s", t.Compression, strings.Join(compressionNames, ", "))
 	}
+	if _, err := t.OpenArchive(); err != nil {
+		return err
+	}
 	const unlimited = 1 << 50
 	return cmp.Or(
 		checkRange("block_cache", cmp.Or(t.BlockCache, 1<<20), 1<<20, 1<<40),
@@ -100,6 +105,18 @@ func checkRange[T cmp.Ordered](key string, value, minimum, maximum T) error {
 		return fmt.Errorf("%s is %v, expected %v to %v", key, value, minimum, maximum)
 	}
 	return nil
+}
+
+// OpenArchive returns nil if no archive is set. It does not access the location.
+func (t *Tuning) OpenArchive() (*archive.Archive, error) {
+	if t.Archive == "" {
+		return nil, nil
+	}
+	opened, err := archive.Open(t.Archive)
+	if err != nil {
+		return nil, fmt.Errorf("archive: %w", err)
+	}
+	return opened, nil
 }
 
 // GetControlOptions returns the settings of the control plane.

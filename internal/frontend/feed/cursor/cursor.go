@@ -16,8 +16,10 @@ import (
 const SearchTimeout = 5 * time.Second
 
 const (
-	behindPrefix  = "this node is behind position "
-	trimmedMarker = " are no longer retained: this node's log starts after "
+	behindPrefix   = "this node is behind position "
+	positionPrefix = "the writes after position "
+	trimmedMarker  = " are no longer retained: this node's log starts after "
+	archiveMarker  = " are not in this node's log, and it cannot read the archive: "
 )
 
 // NewBehindError returns the refusal of a node that has not applied position.
@@ -30,11 +32,21 @@ func IsBehind(err error) bool { return err != nil && strings.Contains(err.Error(
 
 // NewTrimmedError returns the error of a node whose log starts after base, which follows position.
 func NewTrimmedError(position, base api.Position) *api.Error {
-	return api.Errorf(api.CodeErr, "the writes after position %v"+trimmedMarker+"%v; try another node", position, base)
+	return api.Errorf(api.CodeErr, positionPrefix+"%v"+trimmedMarker+"%v; try another node", position, base)
 }
 
-// IsTrimmed reports whether err has the text of a NewTrimmedError.
+// NewArchiveError returns the refusal of a node whose log starts after position, and whose archive fails with cause.
+func NewArchiveError(position api.Position, cause error) *api.Error {
+	return api.Errorf(api.CodeRefused, positionPrefix+"%v"+archiveMarker+"%v", position, cause)
+}
+
+// IsTrimmed reports whether err has the text of a NewTrimmedError or a NewArchiveError.
 func IsTrimmed(err error) bool {
+	return isGone(err) || (err != nil && strings.Contains(err.Error(), archiveMarker))
+}
+
+// isGone reports whether err has the text of a NewTrimmedError.
+func isGone(err error) bool {
 	_, isTrimmed := parseBase(err)
 	return isTrimmed
 }
@@ -51,7 +63,9 @@ func parseBase(err error) (base api.Position, isTrimmed bool) {
 
 // Search describes the nodes that may serve a cursor.
 type Search struct {
-	After api.Position
+	// After and Consumer are as in api.ChangesRequest.
+	After    api.Position
+	Consumer string
 	// Members holds the client addresses of all data nodes. Seeds holds the addresses that the caller was given, which
 	// may be all that it can reach.
 	Members, Seeds []string
@@ -84,14 +98,17 @@ func (s Search) FindNode(ctx context.Context) (string, *api.Error) {
 }
 
 func (s Search) explainFailures(failures map[string]error) *api.Error {
-	isUndecided := func(address string) bool { return !IsTrimmed(failures[address]) }
+	isUndecided := func(address string) bool { return !isGone(failures[address]) }
 	seeds := slices.Compact(slices.Sorted(slices.Values(s.Seeds)))
 	haveSeedsDecided := len(seeds) >= len(s.Members) && !slices.ContainsFunc(seeds, isUndecided)
 	// The seeds stand for the members only if no member answers at its own address, as behind address translation.
 	isTranslated := haveSeedsDecided && !slices.ContainsFunc(s.Members, func(address string) bool {
 		return IsTrimmed(failures[address])
 	})
-	prefix := fmt.Sprintf("the writes after position %v are no longer retained", s.After)
+	prefix := fmt.Sprintf(positionPrefix+"%v are no longer retained", s.After)
+	if s.Consumer != "" {
+		prefix = fmt.Sprintf("the writes after the cursor of consumer %q are no longer retained", s.Consumer)
+	}
 	if len(s.Members) == 0 {
 		return api.Errorf(api.CodeRefused, "%s by any node that has answered, and the other nodes are unknown", prefix)
 	}
@@ -105,6 +122,9 @@ func (s Search) explainFailures(failures map[string]error) *api.Error {
 			oldest = base
 		}
 	}
-	return api.Errorf(api.CodeErr,
-		"%s by any node: the longest log starts after %v; reload the tables and resume from 0:0", prefix, oldest)
+	remedy := "reload the tables and resume from 0:0"
+	if s.Consumer != "" {
+		remedy = "drop the consumer, create it again and reload the tables"
+	}
+	return api.Errorf(api.CodeErr, "%s by any node: the longest log starts after %v; %s", prefix, oldest, remedy)
 }

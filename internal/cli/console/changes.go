@@ -1,0 +1,62 @@
+package console
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/tervola/quorate/client"
+)
+
+// PrintChanges prints one line per change or, as JSON, one line for the page.
+func (c *Console) PrintChanges(page client.ChangesPage) error {
+	type changeJSON struct {
+		Position  client.Position `json:"position"`
+		Table     string          `json:"table"`
+		Operation string          `json:"operation"`
+		rowJSON
+		UnixMillis int64   `json:"time"`
+		User       *string `json:"user"`
+		ExpiresAt  *int64  `json:"expires_at"`
+		Expired    bool    `json:"expired"`
+	}
+	changes := make([]changeJSON, len(page.Changes))
+	for i, change := range page.Changes {
+		changes[i] = changeJSON{
+			Position: change.Position, Table: change.Table, Operation: "put", rowJSON: convertRow(change.Row),
+			UnixMillis: change.Time.UnixMilli(), Expired: change.Expired,
+		}
+		if change.Deleted {
+			changes[i].Operation = "delete"
+		}
+		if change.Deleted && !change.Expired {
+			changes[i].Value = nil
+		}
+		if change.User != "" {
+			changes[i].User = &change.User
+		}
+		if !change.ExpiresAt.IsZero() {
+			changes[i].ExpiresAt = new(change.ExpiresAt.UnixMilli())
+		}
+	}
+	return c.printResult(map[string]any{"changes": changes, "next": page.Next}, func(r report) {
+		for i, change := range page.Changes {
+			r.addRow(change.Position, changes[i].Operation, change.Table, change.Key, string(change.Value))
+		}
+	})
+}
+
+// PrintChangesCursor says on Diagnostics that the printed changes end at next, before the end of the feed.
+func (c *Console) PrintChangesCursor(next client.Position) {
+	c.printNote("More changes may follow: continue from position %v.", next)
+}
+
+// PrintConsumers prints the named consumers of the change feed.
+func (c *Console) PrintConsumers(consumers []client.Consumer) error {
+	return c.printResult(consumers, func(r report) {
+		r.addRow("CONSUMER", "USER", "TABLE", "POSITION", "LAG")
+		for _, consumer := range consumers {
+			lag := time.Duration(consumer.LagMillis) * time.Millisecond
+			r.addRow(consumer.Name, cmp.Or(consumer.User, "-"), cmp.Or(consumer.Table, "*"), consumer.Position, lag)
+		}
+	})
+}

@@ -1,0 +1,202 @@
+// Package consumers keeps the cursors of the change feed's named consumers, as rows of metadata.ConsumerTableName.
+// Every change is a conditional write through the leader, so any number of nodes can serve one consumer.
+package consumers
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/metadata/auth"
+)
+
+const (
+	// MaxCount bounds the consumers of a cluster, and MaxUserCount those of one user.
+	MaxCount, MaxUserCount = 1000, 100
+
+	formatVersion = 1
+	// creationKey is rewritten by every creation, so that two cannot both take the last free slot. It sorts before
+	// every valid name, and is therefore read before them.
+	creationKey = "$"
+	// maxAttemptCount bounds the repetitions after a concurrent change or a failover.
+	maxAttemptCount = 16
+)
+
+// Cluster runs requests and commands without checking rights.
+type Cluster interface {
+	GetState() *metadata.State
+	Execute(ctx context.Context, request *api.Request) (api.Response, error)
+	Propose(ctx context.Context, command metadata.Command) error
+}
+
+// Cursor is a position up to which a consumer has processed the feed.
+type Cursor struct {
+	Position api.Position `json:"position"`
+	// UnixMillis is the time of the log at Position.
+	UnixMillis int64 `json:"time"`
+}
+
+// Consumer is one row. Its key is Name, and its value the JSON of the other exported fields.
+type Consumer struct {
+	Name          string `json:"-"`
+	FormatVersion int    `json:"format_version"`
+	User          string `json:"user"`
+	// Table is empty for every table.
+	Table string `json:"table"`
+	Cursor
+	rowVersion api.Position
+}
+
+// Registry is safe for concurrent use.
+type Registry struct {
+	cluster Cluster
+	// creationSlot serializes this node's creations, which would otherwise conflict on creationKey.
+	creationSlot chan struct{}
+}
+
+// NewRegistry returns a Registry.
+func NewRegistry(cluster Cluster) *Registry {
+	return &Registry{cluster: cluster, creationSlot: make(chan struct{}, 1)}
+}
+
+// checkAccess admits the consumer's user and administrators. If that user does not exist, it admits every reader of the
+// table, so that a consumer survives the creation of the first user and the replacement of its own.
+func (c *Consumer) checkAccess(state *metadata.State, user string) error {
+	if user == c.User || auth.Authorize(state, user, auth.Admin, auth.AllTables) == nil {
+		return nil
+	}
+	if state.FindUser(c.User) != nil {
+		return api.Errorf(api.CodeNoPerm, "consumer %q belongs to another user", c.Name)
+	}
+	if c.Table == "" {
+		return auth.Authorize(state, user, auth.Read, auth.AllTables)
+	}
+	return auth.Authorize(state, user, auth.Read, c.Table)
+}
+
+// AdvanceCursor moves the consumer called update.Name forward to update.Cursor, on behalf of update.User, and returns
+// its position. If the consumer does not exist, it is created at the result of getFirstCursor.
+func (r *Registry) AdvanceCursor(
+	ctx context.Context, update Consumer, getFirstCursor func() (Cursor, error),
+) (position api.Position, err error) {
+	err = repeatAttempt(ctx, update.Name, func() error {
+		stored, err := r.findConsumer(ctx, update.User, update.Name)
+		if err != nil {
+			return err
+		}
+		if stored != nil {
+			position, err = r.updateConsumer(ctx, stored, &update)
+			return err
+		}
+		created := update
+		if created.Cursor, err = getFirstCursor(); err != nil {
+			return err
+		}
+		position = created.Position
+		return r.createConsumer(ctx, &created)
+	})
+	return position, err
+}
+
+func (r *Registry) updateConsumer(ctx context.Context, stored, update *Consumer) (api.Position, error) {
+	if stored.Table != update.Table {
+		return api.Position{}, fmt.Errorf("consumer %q follows %s, but the request selects %s",
+			stored.Name, describeTable(stored.Table), describeTable(update.Table))
+	}
+	if !stored.Position.Less(update.Position) {
+		return stored.Position, nil
+	}
+	stored.Cursor = update.Cursor
+	if r.cluster.GetState().FindUser(stored.User) == nil {
+		stored.User = update.User
+	}
+	return stored.Position, r.commitOperations(ctx, update.User, stored.newPut())
+}
+
+func describeTable(name string) string {
+	if name == "" {
+		return "every table"
+	}
+	return fmt.Sprintf("table %q", name)
+}
+
+func (r *Registry) createConsumer(ctx context.Context, created *Consumer) error {
+	select {
+	case r.creationSlot <- struct{}{}:
+		defer func() { <-r.creationSlot }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if r.cluster.GetState().FindTable(metadata.ConsumerTableName) == nil {
+		if err := r.cluster.Propose(ctx, metadata.Command{CreateConsumerTable: true}); err != nil {
+			return api.Errorf(api.CodeRefused, "no leader: cannot create consumer %q: %v", created.Name, err)
+		}
+	}
+	all, creationVersion, err := r.readAll(ctx, created.User)
+	if err != nil {
+		return err
+	}
+	otherCount, userCount := 0, 0
+	for i := range all {
+		if all[i].Name == created.Name {
+			continue
+		}
+		otherCount++
+		if all[i].User == created.User {
+			userCount++
+		}
+	}
+	if otherCount >= MaxCount || userCount >= MaxUserCount {
+		return fmt.Errorf("cannot create consumer %q: the limit is %d for each user and %d in all; "+
+			"delete unused ones with 'quorate consumer drop'", created.Name, MaxUserCount, MaxCount)
+	}
+	marker := newOperation(api.OpPut, creationKey, creationVersion)
+	return r.commitOperations(ctx, created.User, marker, created.newPut())
+}
+
+// DropConsumer deletes the consumer called name, on behalf of user.
+func (r *Registry) DropConsumer(ctx context.Context, user, name string) error {
+	wasFound := false
+	return repeatAttempt(ctx, name, func() error {
+		stored, err := r.findConsumer(ctx, user, name)
+		if err == nil && stored == nil && !wasFound {
+			return metadata.NewUnknownError("consumer", name)
+		}
+		if stored == nil {
+			return err
+		}
+		wasFound = true
+		return r.commitOperations(ctx, user, newOperation(api.OpDelete, name, stored.rowVersion))
+	})
+}
+
+// ListConsumers returns the consumers that user may use, in the order of their names.
+func (r *Registry) ListConsumers(ctx context.Context, user string) ([]Consumer, error) {
+	all, _, err := r.readAll(ctx, user)
+	state := r.cluster.GetState()
+	return slices.DeleteFunc(all, func(c Consumer) bool { return c.checkAccess(state, user) != nil }), err
+}
+
+// ListAllConsumers returns the consumers of every user.
+func (r *Registry) ListAllConsumers(ctx context.Context) ([]Consumer, error) {
+	all, _, err := r.readAll(ctx, "")
+	return all, err
+}
+
+// repeatAttempt runs attempt, which reads and then writes conditionally, until its write has a definite result.
+func repeatAttempt(ctx context.Context, name string, attempt func() error) error {
+	for count := 1; ; count++ {
+		err := attempt()
+		failure, isReply := errors.AsType[*api.Error](err)
+		if !isReply || !slices.Contains([]api.Code{api.CodeConflict, api.CodeAborted, api.CodeUnknown}, failure.Code) {
+			return err
+		}
+		if count == maxAttemptCount || ctx.Err() != nil {
+			return api.Errorf(api.CodeRefused, "consumer %q was not saved in %d attempts; the last one ended with %v",
+				name, count, failure.Code)
+		}
+	}
+}

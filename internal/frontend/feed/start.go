@@ -1,0 +1,118 @@
+package feed
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/sleep"
+	"github.com/tervola/quorate/internal/flow/fairshare"
+	"github.com/tervola/quorate/internal/frontend/feed/consumers"
+	"github.com/tervola/quorate/internal/frontend/feed/cursor"
+	"github.com/tervola/quorate/internal/metadata"
+)
+
+// findStart returns the position after which request's page starts.
+func (f *Feed) findStart(ctx context.Context, request *api.ChangesRequest) (api.Position, error) {
+	switch {
+	case request.Consumer != "":
+		return f.advanceConsumer(ctx, request)
+	case request.StartsNow:
+		return f.findPresentPosition(ctx)
+	default:
+		return request.After, nil
+	}
+}
+
+// findPresentPosition returns an applied position that follows every write that was acknowledged before the call, and
+// precedes every write that is sent after it. The node's applied position alone may precede the former.
+func (f *Feed) findPresentPosition(ctx context.Context) (api.Position, error) {
+	response, err := f.cluster.Execute(ctx, &api.Request{Kind: api.KindPosition})
+	if err != nil {
+		return api.Position{}, err
+	}
+	position := response.Version
+	history, err := f.waitUntilApplied(ctx, position, lagTimeout)
+	if err != nil {
+		return api.Position{}, err
+	}
+	// A failover may have discarded the end of the leader's log. Then the page starts at the fork.
+	for i := len(history) - 1; i > 0 && !history.Contains(position); i-- {
+		if history[i-1].Epoch <= position.Epoch {
+			return api.Position{Epoch: history[i-1].Epoch, Index: history[i].FirstIndex - 1}, nil
+		}
+	}
+	return position, nil
+}
+
+// waitUntilApplied waits until the node has applied position or a later one, and returns a history that holds the latter.
+func (f *Feed) waitUntilApplied(
+	ctx context.Context, position api.Position, timeout time.Duration,
+) (metadata.History, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for interval := time.Millisecond; ; interval = min(2*interval, 10*pollInterval) {
+		applied, history := f.store.GetApplied(), f.cluster.GetState().History
+		if !applied.Less(position) && history.Contains(applied) {
+			return history, nil
+		}
+		if !sleep.For(ctx, interval) {
+			return nil, cursor.NewBehindError(position, applied)
+		}
+	}
+}
+
+// advanceConsumer saves request.After as the cursor of request.Consumer, unless the saved one is later.
+func (f *Feed) advanceConsumer(ctx context.Context, request *api.ChangesRequest) (api.Position, error) {
+	state := f.cluster.GetState()
+	if err := checkTable(state, request.Table); err != nil {
+		return api.Position{}, err
+	}
+	if state.IsForeign(request.After) {
+		return api.Position{}, newHistoryError(request.After)
+	}
+	// Only an applied position is saved, because no failover can remove that from the history.
+	history, err := f.waitUntilApplied(ctx, request.After, applyTimeout)
+	if err != nil {
+		return api.Position{}, err
+	}
+	if !history.Contains(request.After) {
+		return api.Position{}, newHistoryError(request.After)
+	}
+	update := consumers.Consumer{Name: request.Consumer, User: fairshare.GetOwner(ctx).User, Table: request.Table}
+	update.Cursor = f.newCursor(ctx, request.After)
+	return f.consumers.AdvanceCursor(ctx, update, func() (consumers.Cursor, error) {
+		if !request.StartsNow {
+			return update.Cursor, nil
+		}
+		position, err := f.findPresentPosition(ctx)
+		return f.newCursor(ctx, position), err
+	})
+}
+
+// newCursor dates an applied position by the entry that follows it, which is the oldest that a consumer has yet to
+// process. Without a readable one, it takes the time of the node's last applied entry.
+func (f *Feed) newCursor(ctx context.Context, position api.Position) consumers.Cursor {
+	dated := consumers.Cursor{Position: position, UnixMillis: f.store.GetAppliedMillis()}
+	if position.Index < f.store.GetApplied().Index {
+		// The page's own read of that frame reports any error.
+		_, _ = f.visitFrames(ctx, position.Index+1, position.Index > 0, func(frame *sharedFrame) (bool, error) {
+			dated.UnixMillis = frame.UnixMillis
+			return false, nil
+		})
+	}
+	return dated
+}
+
+func checkTable(state *metadata.State, name string) error {
+	if name != "" && state.FindTable(name) == nil {
+		return metadata.NewUnknownError("table", name)
+	}
+	return nil
+}
+
+func newHistoryError(position api.Position) error {
+	return fmt.Errorf("position %v is not in the log's history: "+
+		"resume from the `next` of a CHANGES reply, or from 0:0", position)
+}

@@ -1,0 +1,35 @@
+package node
+
+import (
+	"context"
+
+	"github.com/tervola/quorate/internal/frontend/feed"
+	"github.com/tervola/quorate/internal/frontend/respserver"
+	"github.com/tervola/quorate/internal/metadata"
+)
+
+// feedCluster implements feed.Cluster.
+type feedCluster struct {
+	*respserver.Server
+	instance *instance
+}
+
+func (c feedCluster) Propose(ctx context.Context, command metadata.Command) error {
+	return c.instance.proposeCommand(ctx, command)
+}
+
+func (d *dataPlane) newFeed() *feed.Feed {
+	changes := feed.New(d.log, d.store, feedCluster{d.server, d.instance})
+	if source := d.instance.node.options.FeedArchive; source != nil {
+		changes.SetArchive(source)
+	}
+	return changes
+}
+
+func (w sampleWriter) writeConsumers(ctx context.Context, changes *feed.Feed) {
+	consumers, _ := changes.ListAllConsumers(ctx) // A leader that cannot read has alerts of its own.
+	for _, consumer := range consumers {
+		w.writeGauge("quorate_consumer_lag_seconds", "Age of a named consumer's cursor, or 0 if no change follows it.",
+			float64(consumer.LagMillis)/1000, "consumer", consumer.Name)
+	}
+}
