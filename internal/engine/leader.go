@@ -174,6 +174,7 @@ func (l *leader) advance(now host.Time) (deadline host.Time) {
 		s.refuseExpired(now)
 		// A gateway resends its backlog on the first reply. Until the epoch has started, that would only queue.
 		if l.isServing || now-l.electedAt > firstReplyTimeout {
+			l.tracker.WithholdAborts(s.reply.Responses)
 			s.reply.Responses = s.gate.filterResponses(s.reply.Responses, l.proof, &l.rounds)
 			s.flush(e.host, unixMillis)
 		}

@@ -107,6 +107,9 @@ func (s *Sequencer) markRefusal(r *prefetchedRequest, err *api.Error) *api.Error
 	if r.checks.mayBeOrphan || s.merged.checkAbsent(r.key) != nil || isUnresolved(s.findAttempt(r)) {
 		return err
 	}
+	if s.tracker.IsSafeIndexOnOneNode() && (r.record.Aborted || s.findAttempt(r) != nil) {
+		return err
+	}
 	s.host.CountEvent("all_attempts_refused")
 	return err.MarkAllAttempts()
 }

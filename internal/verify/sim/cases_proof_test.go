@@ -119,7 +119,8 @@ func TestSuspendedWriteIsNotResumedOnOneOfTwoNodes(t *testing.T) {
 			write := s.startCall("a1", newWrite(rule+" ABORT ON (timeout=20s)", newPut("bookings", "k", "2")))
 			s.requireCondition(write.isCompleted)
 			s.findNode("a1").dropLastFrames(1)
-			s.requireError(api.CodeAborted, write)
+			s.requireError(api.CodeUnknown, write)
+			require.Zero(t, s.eventCounts["write_resumed"])
 		})
 	}
 }
@@ -138,4 +139,39 @@ func TestReadAwaitsASecondCopyOfAResumedWrite(t *testing.T) {
 	s.requireCondition(func() bool { return s.eventCounts["write_resumed"] > 0 })
 	s.runFor(50 * time.Millisecond)
 	require.False(t, read.isCompleted())
+}
+
+// Both nodes hold the write, which proves it to a successor that lacks the abort record.
+func TestAbortOnOneOfTwoNodesIsUnknown(t *testing.T) {
+	for name, rollsBack := range map[string]bool{"rollback": true, "catch-up": false} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, twoDataNodes)
+			replica := s.findNode("b1")
+			replica.setStalled(true, host.QueueLog)
+			s.requireCondition(func() bool { return len(s.state.Grants) == 2 })
+			s.runFor(20 * time.Millisecond)
+			write := newWrite("ALL CLUSTER ABORT ON (timeout=20s)", newPut("bookings", "k", "2"))
+			write.ID = api.RequestID{1}
+			first := s.startCall("a1", write)
+			s.runFor(5 * time.Millisecond)
+			s.confineLog("a1")
+			s.confineLog("b1")
+			replica.setStalled(false, host.QueueLog)
+			s.runFor(5 * time.Millisecond)
+			cancel := api.Request{Kind: api.KindCancel, ID: write.ID}
+			await := api.Request{Kind: api.KindAwait, Position: s.oracle.writeList[0].version}
+			for _, request := range []api.Request{cancel, write, await, {Kind: api.KindOutcome, ID: write.ID}} {
+				s.requireError(api.CodeUnknown, s.startCall("a1", request))
+			}
+			s.requireError(api.CodeUnknown, first)
+			if rollsBack {
+				s.findNode("a1").dropLastFrames(1)
+				return
+			}
+			s.network.removeAllFaults()
+			s.runFor(time.Second)
+			require.Equal(t, api.OutcomeCancelled, s.requireSuccess(s.startCall("a1", cancel)).Outcome)
+			s.requireError(api.CodeAborted, s.startCall("a1", await))
+		})
+	}
 }

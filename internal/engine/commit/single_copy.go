@@ -1,0 +1,36 @@
+package commit
+
+import "github.com/tervola/quorate/internal/api"
+
+// While one of two data nodes serves alone, a rollback of its disk can destroy an abort record or a cancellation that
+// is safe, and the write may then commit. So no reply may promise that a write has had no effect because of one.
+
+var errAbortOnOneNode = api.Errorf(api.CodeUnknown,
+	"the request was aborted or cancelled, but that is not final while only one of two data nodes confirms")
+
+// IsSafeIndexOnOneNode reports whether some safe entries rest on the grant for one of two data nodes.
+func (t *Tracker) IsSafeIndexOnOneNode() bool { return t.grants.redundantIndex < t.grants.SafeIndex }
+
+// WithholdAborts makes those of responses UNKNOWN that may rest on a record with one copy.
+func (t *Tracker) WithholdAborts(responses []api.Response) {
+	if !t.IsSafeIndexOnOneNode() {
+		return
+	}
+	for i := range responses {
+		if response := &responses[i]; reportsAbort(response) {
+			t.host.CountEvent("abort_withheld")
+			response.Error = errAbortOnOneNode
+		}
+	}
+}
+
+func reportsAbort(response *api.Response) bool {
+	switch response.Kind {
+	case api.KindWrite, api.KindAwait:
+		return response.Error != nil && response.Error.Code == api.CodeAborted
+	case api.KindOutcome, api.KindCancel:
+		return response.Error == nil && (response.Outcome == api.OutcomeAborted || response.Outcome == api.OutcomeCancelled)
+	default:
+		return false
+	}
+}
