@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/tervola/quorate/internal/base/transitions"
 )
 
 const (
@@ -26,6 +28,8 @@ type Interval struct {
 	DegradedCount  int64     `json:"degraded_count,omitempty"`
 	// TimeoutCount is the part of DegradedCount with the reason "timeout".
 	TimeoutCount int64 `json:"timeout_count,omitempty"`
+	// Halves splits FirstStepCount and DegradedCount by halfIntervalLength.
+	Halves [2]transitions.Bucket `json:"halves"`
 	// ReceiptMask has one bit for each millisecond of the interval in which a receipt arrived,
 	// whenever its write was sent.
 	ReceiptMask [2]uint64 `json:"receipt_mask"`
@@ -37,6 +41,8 @@ func (i *Interval) addInterval(other *Interval) {
 	i.FirstStepCount += other.FirstStepCount
 	i.DegradedCount += other.DegradedCount
 	i.TimeoutCount += other.TimeoutCount
+	i.Halves[0].Add(other.Halves[0])
+	i.Halves[1].Add(other.Halves[1])
 	i.ReceiptMask[0] |= other.ReceiptMask[0]
 	i.ReceiptMask[1] |= other.ReceiptMask[1]
 }

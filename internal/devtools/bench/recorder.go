@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tervola/quorate/internal/base/transitions"
 	"github.com/tervola/quorate/internal/codec/resp"
 )
 
@@ -88,6 +89,8 @@ func (r *recorder) recordReceipt(finished *request, now time.Duration, receipt r
 	countReceipt(&r.recent)
 	if interval := r.findInterval(finished.intendedTime); interval != nil {
 		countReceipt(interval)
+		half := finished.intendedTime % IntervalLength / halfIntervalLength
+		interval.Halves[half].Add(transitions.Bucket{FirstStepCount: 1 - degraded, DegradedCount: degraded})
 		r.measurements.addReceipts(receipt.GetField("rule").Bytes, reason, 1)
 		if finished.withStages {
 			r.measurements.Stages.addSample(finished, now, receipt.GetField("stages"))

@@ -53,6 +53,8 @@ func (r *Result) FormatSummary() string {
 	for _, receipts := range summary.Receipts {
 		text.AddRow("  receipts", "%d %s (reason %s)", receipts.Count, receipts.Rule, receipts.Reason)
 	}
+	text.AddRow("transitions", "%d, at most %d in a minute; degraded for %g s",
+		summary.Transitions.Count, summary.Transitions.PeakPerMinute, summary.Transitions.DegradedSeconds)
 	if summary.SchedulingDelay.Count > 0 {
 		text.AddRow("scheduling delay", "%s", formatPercentiles(summary.SchedulingDelay))
 	}

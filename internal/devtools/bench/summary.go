@@ -16,8 +16,9 @@ type Summary struct {
 	SuccessRate float64 `json:"success_rate"`
 	WriteFigures
 	// FirstStepShare is the fraction of receipts at the first step, outside faults and their recovery time.
-	FirstStepShare float64     `json:"first_step_share_outside_faults"`
-	Reads          Percentiles `json:"reads"`
+	FirstStepShare float64           `json:"first_step_share_outside_faults"`
+	Transitions    TransitionFigures `json:"transitions"`
+	Reads          Percentiles       `json:"reads"`
 	// SuccessfulWrites omits the failed writes. FailureDelay is the time until a failed request's error.
 	SuccessfulWrites Percentiles `json:"successful_writes"`
 	FailureDelay     Percentiles `json:"failure_delay"`
@@ -119,6 +120,7 @@ func (r *Result) computeSummary() {
 		SuccessRate:      computeRatio(successCount+reads.Count-int64(m.Reads[infiniteBin]), figures.Writes.Count+reads.Count),
 		WriteFigures:     figures,
 		FirstStepShare:   computeRatio(healthyFirstStepCount, healthyReceiptCount),
+		Transitions:      computeTransitions(m.Intervals),
 		Reads:            reads,
 		SchedulingDelay:  m.SchedulingDelay.computePercentiles(),
 		Stages:           m.Stages.computeReport(),

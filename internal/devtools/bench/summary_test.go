@@ -53,6 +53,7 @@ func TestSummaryOfPausedRun(t *testing.T) {
 	assert.InDelta(t, 298, float64(summary.LongestWriteGap), 0)
 	assert.InDelta(t, 1, summary.FirstStepShare, 0)
 	assert.Equal(t, int64(651), summary.FaultedWrites.Count)
+	assert.Equal(t, TransitionFigures{Count: 2, PeakPerMinute: 2, DegradedSeconds: 0.5}, summary.Transitions)
 	require.Len(t, summary.Faults, 2)
 	assert.Equal(t, int64(300), summary.Faults[0].TimeoutCount)
 	assert.InEpsilon(t, 290, float64(summary.Faults[0].Writes.WorstWindowP99), 1.0/64)

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/transitions"
 )
 
 // oscillations each run one cycle whose two phases last 1 to 10 s.
@@ -49,7 +50,12 @@ func TestPhasesOfLightPacketLossCauseFewEvents(t *testing.T) {
 		tr.advanceTime(tr.drawDuration(time.Second, 10*time.Second), setFaultyLatency(0))
 	}
 	tr.advanceTime(15*time.Second, setFaultyLatency(0))
-	assert.LessOrEqual(t, countPeakPerMinute(tr.eventTimes), 4)
+	recorded := tr.getRecording(t)
+	for _, policy := range []Policy{PolicyTimeoutOnly, PolicyPredictive} {
+		result := recorded.replay(t, policy)
+		t.Logf("%v: %v, at most %d in a minute", policy, result, transitions.CountPeakPerMinute(result.listTransitions()))
+	}
+	assert.LessOrEqual(t, transitions.CountPeakPerMinute(tr.eventTimes), 4)
 	assert.LessOrEqual(t, len(tr.events), 10)
 	assert.Zero(t, tr.state.Step)
 }
@@ -71,9 +77,9 @@ func TestOscillatingLagCausesFewTransitions(t *testing.T) {
 			}
 			tr.advanceTime(15*time.Second, setFaultyLatency(0))
 			tr.logFigures(t)
-			assert.LessOrEqual(t, countPeakPerMinute(tr.eventTimes), 4)
+			assert.LessOrEqual(t, transitions.CountPeakPerMinute(tr.eventTimes), 4)
 			assert.LessOrEqual(t, len(tr.events), 10)
-			assert.LessOrEqual(t, countPeakPerMinute(tr.getRecording(t).replay(t, PolicyPredictive).listTransitions()), 4)
+			assert.LessOrEqual(t, transitions.CountPeakPerMinute(tr.getRecording(t).replay(t, PolicyPredictive).listTransitions()), 4)
 			assert.Zero(t, tr.state.Step)
 		})
 	}
@@ -85,7 +91,7 @@ func TestSwingsBelowTheTimeoutCauseFewTransitions(t *testing.T) {
 		return 11*ms - time.Duration(float64(8*ms)*math.Cos(elapsed.Seconds()))
 	}))
 	tr.logFigures(t)
-	assert.LessOrEqual(t, countPeakPerMinute(tr.eventTimes), 4)
+	assert.LessOrEqual(t, transitions.CountPeakPerMinute(tr.eventTimes), 4)
 }
 
 func TestCommonStallsDoNotEndTheSkipOfASlowReplica(t *testing.T) {
@@ -105,7 +111,7 @@ func TestLatencyNearThresholdCausesFewTransitions(t *testing.T) {
 	tr := newHealthyTrace(t, PolicyPredictive, strictText)
 	tr.advanceTime(2*time.Minute, delayFaultyNode(func(time.Duration) time.Duration { return 15*ms + tr.drawJitter() }))
 	tr.logFigures(t)
-	assert.LessOrEqual(t, countPeakPerMinute(tr.eventTimes), 4)
+	assert.LessOrEqual(t, transitions.CountPeakPerMinute(tr.eventTimes), 4)
 }
 
 func TestOverloadedClusterCausesFewTransitions(t *testing.T) {
@@ -115,7 +121,7 @@ func TestOverloadedClusterCausesFewTransitions(t *testing.T) {
 		tr.advanceTime(30*ms, addCommonLatency(common, setFaultyLatency(8*tr.drawJitter())))
 	}
 	tr.logFigures(t)
-	assert.LessOrEqual(t, countPeakPerMinute(tr.eventTimes), 4)
+	assert.LessOrEqual(t, transitions.CountPeakPerMinute(tr.eventTimes), 4)
 }
 
 func TestClusterBeyondTimeoutCausesFewTransitions(t *testing.T) {
@@ -131,7 +137,7 @@ func TestClusterBeyondTimeoutCausesFewTransitions(t *testing.T) {
 	}
 	tr.advanceTime(15*time.Second, addCommonLatency(60*ms, setFaultyLatency(0)))
 	tr.logFigures(t)
-	assert.LessOrEqual(t, countPeakPerMinute(tr.eventTimes), 4)
+	assert.LessOrEqual(t, transitions.CountPeakPerMinute(tr.eventTimes), 4)
 	assert.Zero(t, tr.state.Step)
 }
 

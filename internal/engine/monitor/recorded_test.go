@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/transitions"
 )
 
 // These tests add faults to traces of healthy clusters. They take other traces with -traces.
@@ -63,10 +64,10 @@ func TestRecordedSwingingLagCausesFewTransitions(t *testing.T) {
 		})
 		result := swinging.replay(t, PolicyPredictive)
 		// Only the monitor's transitions count: a stall of the recorded machines can fill a bucket under any policy.
-		transitions := result.selectSpan(0, swingDuration).listTransitions()
+		times := result.selectSpan(0, swingDuration).listTransitions()
 		noise := r.replay(t, PolicyTimeoutOnly).listTransitions()
 		t.Log(result)
-		assert.LessOrEqual(t, countPeakPerMinute(transitions), 4+countPeakPerMinute(noise))
+		assert.LessOrEqual(t, transitions.CountPeakPerMinute(times), 4+transitions.CountPeakPerMinute(noise))
 		assert.Greater(t, result.selectSpan(swingDuration+15*time.Second, time.Hour).getStrictPercent(), 50.0)
 	})
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/transitions"
 	"github.com/tervola/quorate/internal/scope"
 )
 
@@ -204,16 +205,18 @@ func (r receipts) findFirst(t *testing.T, reason api.Reason) time.Duration {
 	return r[index].appendedAt + r[index].latency
 }
 
-// listTransitions returns the changes that a client sees. A bucket of 250 ms is strict with 90% of its receipts at the
-// first step, degraded with at most 50%, and otherwise as the one before.
-func (r receipts) listTransitions() (times []time.Duration) {
-	const bucket = 250 * ms
-	for start := time.Duration(0); start < r[len(r)-1].appendedAt; start += bucket {
-		percent, isDegraded := r.selectSpan(start, start+bucket).getStrictPercent(), len(times)%2 == 1
-		if isDegraded && percent >= 90 || !isDegraded && percent <= 50 {
-			times = append(times, start)
+// listTransitions returns the times of the changes that a client sees.
+func (r receipts) listTransitions() []time.Duration {
+	buckets := make([]transitions.Bucket, r[len(r)-1].appendedAt/transitions.BucketLength+1)
+	for _, element := range r {
+		bucket := &buckets[element.appendedAt/transitions.BucketLength]
+		if element.reason == api.ReasonNone {
+			bucket.FirstStepCount += int64(element.writeCount)
+		} else {
+			bucket.DegradedCount += int64(element.writeCount)
 		}
 	}
+	times, _ := transitions.List(buckets)
 	return times
 }
 

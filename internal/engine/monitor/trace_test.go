@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/transitions"
 	"github.com/tervola/quorate/internal/scope"
 )
 
@@ -144,21 +145,10 @@ func (tr *trace) drawJitter() time.Duration {
 	return time.Duration(tr.random.ExpFloat64() * float64(ms/2))
 }
 
-func countPeakPerMinute(times []time.Duration) (peak int) {
-	first := 0
-	for last := range times {
-		for times[last]-times[first] > time.Minute {
-			first++
-		}
-		peak = max(peak, last-first+1)
-	}
-	return peak
-}
-
 func (tr *trace) logFigures(t *testing.T) {
 	t.Helper()
 	t.Logf("%d events, at most %d per minute; degraded for %v and timing out for %v of %v",
-		len(tr.events), countPeakPerMinute(tr.eventTimes), tr.degradedTime, tr.timeoutTime, tr.elapsed)
+		len(tr.events), transitions.CountPeakPerMinute(tr.eventTimes), tr.degradedTime, tr.timeoutTime, tr.elapsed)
 }
 
 func addCommonLatency(common time.Duration, getLatency latencyModel) latencyModel {
