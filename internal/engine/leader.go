@@ -103,10 +103,10 @@ func (l *leader) setState(now host.Time, state *metadata.State) {
 	l.monitor.SetNodes(l.tracker.Nodes)
 	l.batcher.replicas = l.tracker.Nodes.Without(state.Leader)
 	l.progress.SetState(now, state)
-	l.engine.sender.SetState(state)
 	l.grants.SetState(state)
 	l.merger.SetState(state)
 	l.sequencer.SetState(state, l.merger.GetAwaited)
+	l.engine.sender.SetState(state, l.monitor.GetShortestTimeout())
 	l.publishPreparer()
 	l.handOverIfLeaving(now, state)
 }

@@ -58,21 +58,20 @@ type fanOut struct {
 	backlogAt host.Time
 }
 
-// SetState gives the Sender of the leader its topology, which lets it use relays.
-func (s *Sender) SetState(state *metadata.State) {
+// SetState gives the Sender of the leader its topology, which lets it use relays. Their goal is that every replica
+// confirms within timeout.
+func (s *Sender) SetState(state *metadata.State, timeout time.Duration) {
 	if s.fanOut == nil {
-		s.fanOut = &fanOut{Sender: s, policy: newRelayPolicy(s.log.host.Now(), s.log)}
+		s.fanOut = &fanOut{Sender: s, links: linkMonitor{estimator: &s.estimator}, policy: newRelayPolicy(s.log.host.Now(), s.log)}
 	}
 	s.fanOut.links.setGroups(state)
+	s.fanOut.policy.setTimeout(timeout)
 }
 
 func (f *fanOut) observeConfirm(now host.Time, from api.NodeID, confirm *Confirm) {
 	f.reachability[from].recordHeard(confirm.HeardRelays)
 	for relay := range confirm.HeardRelays.All() {
 		f.relays[relay].forwardedAt = now
-	}
-	if confirm.Source == f.self && confirm.Echo != 0 {
-		f.links.addSample(from, now-confirm.Echo)
 	}
 }
 
@@ -81,9 +80,6 @@ func (f *fanOut) advance(now host.Time) (members api.NodeSet, deadline host.Time
 	deadline = math.MaxInt64
 	f.releaseChunks()
 	f.reviewReachability(now)
-	if f.links.endInterval(now) {
-		f.updatePolicy(now)
-	}
 	for node := range f.selectRelayed().All() {
 		if f.subscribers[node].wantsFrames() && now >= f.reachability[node].bypass.endsAt {
 			members = members.With(node)
@@ -156,7 +152,7 @@ func (f *fanOut) chargeBacklog(now host.Time, target, median *subscriber, byteCo
 	if target.nextIndex == median.nextIndex {
 		return
 	}
-	interval := f.pacer.computeBacklogInterval(byteCount)
+	interval := computePacedInterval(byteCount, backlogRateFactor*f.estimator.logRate, f.estimator.logRate)
 	if target.nextIndex < median.nextIndex && median.flow.getDelay(now) > maxQueueDelay/2 {
 		// The main cohort needs the link. Once it has caught up, its members can feed the others.
 		interval *= 2 * backlogRateFactor

@@ -10,14 +10,7 @@ import (
 	"github.com/tervola/quorate/internal/metadata"
 )
 
-// The leader stamps what it sends, and each replica echoes the last stamp, so round trips include the queues of the
-// network and exclude the disk. Only the lowest round trip of an interval counts, as in CoDel (RFC 8289): a process
-// that is briefly descheduled raises some samples, but only a standing queue raises them all.
-
 const (
-	linkInterval = 50 * time.Millisecond
-	// A link's base round trip is the lowest of the last one or two baseWindows.
-	baseWindow = 10 * time.Second
 	// A group is distant if its round trip exceeds that within the leader's group by maxNearDelay, for
 	// distantIntervalCount intervals in a row.
 	maxNearDelay         = 6 * time.Millisecond
@@ -31,6 +24,7 @@ const (
 
 // linkMonitor derives the leader's queueing delay and the zones from round trips.
 type linkMonitor struct {
+	estimator *pathEstimator
 	// nodes holds the data nodes but the leader. groupNodes holds those in the group of each.
 	nodes      api.NodeSet
 	groupNodes [api.MaxMembers]api.NodeSet
@@ -39,20 +33,9 @@ type linkMonitor struct {
 	nearNodes api.NodeSet
 	// queueDelay is that of the last interval on the links to most replicas, or to a whole group if that is higher.
 	queueDelay time.Duration
-
-	links [api.MaxMembers]link
-	// sampled have a round trip in the present interval.
-	sampled              api.NodeSet
-	intervalAt, windowAt host.Time
+	// slowestDelay is that of the last interval on the two slowest links.
+	slowestDelay time.Duration
 }
-
-type link struct {
-	// lowest is that of the last interval with a sample. bases holds the present window's lowest, then the previous.
-	lowest time.Duration
-	bases  [2]time.Duration
-}
-
-func (l *link) getBase() time.Duration { return min(l.bases[0], l.bases[1], l.lowest) }
 
 type groupLink struct {
 	name    string
@@ -65,11 +48,7 @@ type groupLink struct {
 
 func (m *linkMonitor) setGroups(state *metadata.State) {
 	previous, nodes := m.groups, state.GetReplicas().Without(state.Leader)
-	for node := range (nodes &^ m.nodes).All() {
-		m.links[node] = link{bases: [2]time.Duration{noSample, noSample}}
-	}
 	m.nodes, m.groups = nodes, nil
-	m.sampled &= nodes
 	for node := range nodes.All() {
 		name := state.GetMember(node).Group
 		hasName := func(group groupLink) bool { return group.name == name }
@@ -91,50 +70,23 @@ func (m *linkMonitor) setGroups(state *metadata.State) {
 	}
 }
 
-func (m *linkMonitor) addSample(node api.NodeID, roundTrip time.Duration) {
-	if !m.nodes.Contains(node) {
-		return
-	}
-	l := &m.links[node]
-	roundTrip = max(roundTrip, 0)
-	if !m.sampled.Contains(node) || roundTrip < l.lowest {
-		l.lowest = roundTrip
-	}
-	l.bases[0] = min(l.bases[0], roundTrip)
-	m.sampled = m.sampled.With(node)
-}
-
-// resetBases takes the latest round trips for those of links without a queue.
-func (m *linkMonitor) resetBases() {
-	for node := range m.nodes.All() {
-		m.links[node].bases = [2]time.Duration{m.links[node].lowest, noSample}
+// update follows an interval in which the estimator has sampled those nodes.
+func (m *linkMonitor) update(now host.Time, sampled api.NodeSet) {
+	sampled &= m.nodes
+	m.queueDelay = m.findSharedDelay(sampled)
+	m.slowestDelay = findSlowestDelay(sampled, m.estimator.getQueueDelay)
+	if sampled != 0 {
+		m.updateZones(now, sampled)
 	}
 }
 
-func (m *linkMonitor) getRoundTrip(node api.NodeID) time.Duration { return m.links[node].lowest }
-
-// endInterval updates queueDelay and nearNodes, and reports whether they were due.
-func (m *linkMonitor) endInterval(now host.Time) bool {
-	if now-m.intervalAt < linkInterval {
-		return false
+// findSlowestDelay returns the second highest delay. A strict receipt needs every replica, but a queue on one link is
+// that replica's problem, which no route solves.
+func findSlowestDelay(nodes api.NodeSet, getDelay func(api.NodeID) time.Duration) time.Duration {
+	if nodes.Count() < 2 {
+		return 0
 	}
-	m.queueDelay = 0
-	if m.sampled != 0 {
-		m.queueDelay = m.findSharedDelay(m.sampled, m.getQueueDelay)
-		m.updateZones(now, sortDelays(m.sampled, m.getQueueDelay)[0])
-	}
-	m.intervalAt, m.sampled = now, 0
-	if now-m.windowAt >= baseWindow {
-		m.windowAt = now
-		for node := range m.nodes.All() {
-			m.links[node].bases = [2]time.Duration{noSample, m.links[node].bases[0]}
-		}
-	}
-	return true
-}
-
-func (m *linkMonitor) getQueueDelay(node api.NodeID) time.Duration {
-	return m.links[node].lowest - m.links[node].getBase()
+	return max(sortDelays(nodes, getDelay)[nodes.Count()-2], 0)
 }
 
 func sortDelays(nodes api.NodeSet, getDelay func(api.NodeID) time.Duration) (delays []time.Duration) {
@@ -147,7 +99,8 @@ func sortDelays(nodes api.NodeSet, getDelay func(api.NodeID) time.Duration) (del
 
 // findSharedDelay returns the delay on the links to most of nodes, or to a whole group if that is higher. It needs two
 // links that agree, since a queue on one link is that replica's problem.
-func (m *linkMonitor) findSharedDelay(nodes api.NodeSet, getDelay func(api.NodeID) time.Duration) time.Duration {
+func (m *linkMonitor) findSharedDelay(nodes api.NodeSet) time.Duration {
+	getDelay := m.estimator.getQueueDelay
 	var delay time.Duration
 	if nodes.Count() >= 2 {
 		delay = max(delay, sortDelays(nodes, getDelay)[(nodes.Count()-1)/2])
@@ -161,16 +114,17 @@ func (m *linkMonitor) findSharedDelay(nodes api.NodeSet, getDelay func(api.NodeI
 }
 
 // updateZones discounts commonDelay, which all links share and so is no distance.
-func (m *linkMonitor) updateZones(now host.Time, commonDelay time.Duration) {
+func (m *linkMonitor) updateZones(now host.Time, sampled api.NodeSet) {
+	commonDelay := findLowest(sampled, m.estimator.getQueueDelay)
 	var localBase, localDelay time.Duration
 	if offset := slices.IndexFunc(m.groups, func(group groupLink) bool { return group.isLocal }); offset >= 0 {
-		localBase = m.findLowest(m.groups[offset].nodes, (*link).getBase)
-		localDelay = m.findSharedDelay(m.groups[offset].nodes&m.sampled, m.getQueueDelay)
+		localBase = findLowest(m.groups[offset].nodes, m.estimator.getBase)
+		localDelay = m.findSharedDelay(m.groups[offset].nodes & sampled)
 	}
 	m.nearNodes = 0
 	for i := range m.groups {
 		group := &m.groups[i]
-		switch lowest := m.findLowest(group.nodes&m.sampled, func(l *link) time.Duration { return l.lowest }); {
+		switch lowest := findLowest(group.nodes&sampled, m.estimator.getRoundTrip); {
 		case lowest == noSample:
 		case lowest-commonDelay-localBase <= maxNearDelay:
 			group.distantCount = 0
@@ -189,10 +143,10 @@ func (m *linkMonitor) updateZones(now host.Time, commonDelay time.Duration) {
 	}
 }
 
-func (m *linkMonitor) findLowest(nodes api.NodeSet, getDelay func(*link) time.Duration) time.Duration {
+func findLowest(nodes api.NodeSet, getDelay func(api.NodeID) time.Duration) time.Duration {
 	lowest := noSample
 	for node := range nodes.All() {
-		lowest = min(lowest, getDelay(&m.links[node]))
+		lowest = min(lowest, getDelay(node))
 	}
 	return lowest
 }

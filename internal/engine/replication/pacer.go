@@ -4,17 +4,15 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/codec/logentry"
-	"github.com/tervola/quorate/internal/host"
 )
 
 // Above minPacedRate of live writes, a replica is fed from the log files at catchUpBaseRate plus
 // catchUpRateFactor times the live rate. It thus catches up in at most half of its absence. Rates are in bytes
 // per second; see journal/catch-up-pacing.md.
 const (
-	minPacedRate       = 1 << 20
-	catchUpBaseRate    = 24 << 20
-	catchUpRateFactor  = 3
-	rateSampleInterval = 100 * time.Millisecond
+	minPacedRate      = 1 << 20
+	catchUpBaseRate   = 24 << 20
+	catchUpRateFactor = 3
 	// While its round trips show a queue of maxYieldDelay, the rate falls toward minCatchUpRateFactor times the live
 	// rate, since the source's own clients and confirmations wait in that queue.
 	minCatchUpRateFactor = 1.5
@@ -22,59 +20,30 @@ const (
 	yieldRecoveryStep    = 1.0 / 16
 )
 
-// catchUpPacer keeps catch-up from taking the source's disk, link and processors from live writes.
+// catchUpPacer keeps one catch-up from taking the source's disk, link and processors from live writes.
 type catchUpPacer struct {
-	sampledAt    host.Time
-	sampledBytes int64
-	liveRate     float64
+	// yielded is 0 at the full rate, and 1 at the lowest.
+	yielded float64
 }
 
-func (p *catchUpPacer) observeAppended(now host.Time, totalBytes int64) {
-	if elapsed := now - p.sampledAt; elapsed >= rateSampleInterval {
-		*p = catchUpPacer{now, totalBytes, float64(totalBytes-p.sampledBytes) / elapsed.Seconds()}
+// observeQueue takes the queueing delay of the last linkInterval.
+func (p *catchUpPacer) observeQueue(queueDelay time.Duration) {
+	if queueDelay > maxYieldDelay {
+		p.yielded += (1 - p.yielded) / 2
+	} else {
+		p.yielded = max(p.yielded-yieldRecoveryStep, 0)
 	}
 }
 
-// computeInterval returns the minimum time from reading frames to reading the next ones. yielded is that of
-// linkYield.
-func (p *catchUpPacer) computeInterval(frames []logentry.Frame, yielded float64) time.Duration {
-	fullRate := catchUpBaseRate + catchUpRateFactor*p.liveRate
-	return p.computeIntervalAt(sumFrameBytes(frames), (1-yielded)*fullRate+yielded*minCatchUpRateFactor*p.liveRate)
+// computeInterval returns the minimum time from reading frames to reading the next ones.
+func (p *catchUpPacer) computeInterval(frames []logentry.Frame, liveRate float64) time.Duration {
+	fullRate := catchUpBaseRate + catchUpRateFactor*liveRate
+	return computePacedInterval(sumFrameBytes(frames), (1-p.yielded)*fullRate+p.yielded*minCatchUpRateFactor*liveRate, liveRate)
 }
 
-// computeBacklogInterval is computeInterval for a leader whose link has little to spare.
-func (p *catchUpPacer) computeBacklogInterval(byteCount int) time.Duration {
-	return p.computeIntervalAt(byteCount, backlogRateFactor*p.liveRate)
-}
-
-func (p *catchUpPacer) computeIntervalAt(byteCount int, rate float64) time.Duration {
-	if p.liveRate < minPacedRate {
+func computePacedInterval(byteCount int, rate, liveRate float64) time.Duration {
+	if liveRate < minPacedRate {
 		return 0
 	}
 	return time.Duration(float64(byteCount) / rate * float64(time.Second))
-}
-
-// linkYield follows the round trips of one catch-up.
-type linkYield struct {
-	// yielded is 0 at the full rate, and 1 at the lowest.
-	yielded float64
-	// base is the lowest round trip, and lowest that since intervalAt, which is 0 before the first.
-	base, lowest time.Duration
-	intervalAt   host.Time
-}
-
-func (y *linkYield) addSample(now host.Time, roundTrip time.Duration) {
-	if y.intervalAt == 0 {
-		y.base, y.lowest, y.intervalAt = roundTrip, roundTrip, now
-	}
-	y.base, y.lowest = min(y.base, roundTrip), min(y.lowest, roundTrip)
-	if now-y.intervalAt < linkInterval {
-		return
-	}
-	if y.lowest-y.base > maxYieldDelay {
-		y.yielded += (1 - y.yielded) / 2
-	} else {
-		y.yielded = max(y.yielded-yieldRecoveryStep, 0)
-	}
-	y.lowest, y.intervalAt = noSample, now
 }

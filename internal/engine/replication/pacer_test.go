@@ -13,27 +13,27 @@ func TestCatchUpOutrunsLiveWritesAndIsUnpacedWhenIdle(t *testing.T) {
 	const liveBytes = 16 << 20
 	oneSecondOfWrites := []logentry.Frame{{Data: make([]byte, liveBytes)}}
 	var pacer catchUpPacer
-	pacer.observeAppended(time.Second, liveBytes)
-	assert.Greater(t, pacer.computeInterval(oneSecondOfWrites, 0), time.Second/10)
-	assert.Less(t, pacer.computeInterval(oneSecondOfWrites, 0), time.Second/3)
-	pacer.observeAppended(2*time.Second, liveBytes+1000)
-	assert.Zero(t, pacer.computeInterval(oneSecondOfWrites, 0))
+	assert.Greater(t, pacer.computeInterval(oneSecondOfWrites, liveBytes), time.Second/10)
+	assert.Less(t, pacer.computeInterval(oneSecondOfWrites, liveBytes), time.Second/3)
+	assert.Zero(t, pacer.computeInterval(oneSecondOfWrites, 1000))
 }
 
 func TestCatchUpYieldsToAQueueButStillGains(t *testing.T) {
 	const liveBytes = 16 << 20
 	oneSecondOfWrites := []logentry.Frame{{Data: make([]byte, liveBytes)}}
 	var pacer catchUpPacer
-	pacer.observeAppended(time.Second, liveBytes)
-	var yield linkYield
+	var estimator pathEstimator
 	now := time.Second
 	measureInterval := func(roundTrips ...time.Duration) time.Duration {
 		for end := now + time.Second; now < end; now += 5 * time.Millisecond {
 			for _, roundTrip := range roundTrips {
-				yield.addSample(now, roundTrip)
+				estimator.addSample(0, roundTrip)
+			}
+			if _, hasEnded := estimator.endInterval(now, 0); hasEnded {
+				pacer.observeQueue(estimator.getQueueDelay(0))
 			}
 		}
-		return pacer.computeInterval(oneSecondOfWrites, yield.yielded)
+		return pacer.computeInterval(oneSecondOfWrites, liveBytes)
 	}
 	fullInterval := measureInterval(30 * time.Millisecond)
 	assert.InDelta(t, time.Second*2/3, measureInterval(60*time.Millisecond), float64(time.Millisecond))

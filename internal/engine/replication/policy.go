@@ -17,15 +17,11 @@ import (
 const (
 	// maxQueueingDelay is about what a further hop costs where links are slow enough to fill.
 	maxQueueingDelay = 3 * time.Millisecond
-	// overloadDelay ends direct fan-out, if both the round trips and the sockets' backlogs show it.
-	overloadDelay = 10 * time.Millisecond
 	// minQueueingDelay is the least that counts as a queue.
 	minQueueingDelay = maxQueueingDelay / 2
 	maxQueuedCount   = 20
 	// A larger cohort than maxRotatedCount keeps its stripes, since one relay takes too long to send all its copies.
-	maxRotatedCount = 12
-	// rateDecay is the share of the rate that is forgotten in each linkInterval.
-	rateDecay        = 0.1
+	maxRotatedCount  = 12
 	minLevelDuration = time.Second
 
 	minRetestInterval  = 10 * time.Second
@@ -62,10 +58,10 @@ type relayPolicy struct {
 	unsettledAt host.Time
 	// limitRates holds the limit of each level but the last; 0 if it has none. Each level below level has one.
 	limitRates [levelRotate]float64
-	// rate follows a rise of the log rate at once, and a fall slowly. No limit is below minRate.
+	// rate is the last pathEstimator.logRate. No limit is below minRate.
 	rate, minRate float64
-	sampledAt     host.Time
-	sampledBytes  int64
+	// overloadDelay ends direct fan-out, if both the round trips and the sockets' backlogs show it.
+	overloadDelay time.Duration
 	// queuedCount rises in each linkInterval with a queue that has not shrunk, and falls in each without a queue.
 	queuedCount int
 	queueDelay  time.Duration
@@ -87,12 +83,14 @@ func newRelayPolicy(now host.Time, log *Log) relayPolicy {
 	return p
 }
 
-// update takes the bytes that the log has grown by in total, and the last linkMonitor.queueDelay.
-func (p *relayPolicy) update(now host.Time, appendedBytes int64, queueDelay time.Duration) {
-	if p.sampledAt != 0 {
-		p.rate = max(float64(appendedBytes-p.sampledBytes)/(now-p.sampledAt).Seconds(), p.rate*(1-rateDecay))
-	}
-	p.sampledAt, p.sampledBytes = now, appendedBytes
+// setTimeout leaves half of a step's timeout for the round trip and the disk.
+func (p *relayPolicy) setTimeout(timeout time.Duration) {
+	p.overloadDelay = max(timeout/2, maxQueueingDelay)
+}
+
+// update takes the last pathEstimator.logRate and linkMonitor.slowestDelay.
+func (p *relayPolicy) update(now host.Time, rate float64, queueDelay time.Duration) {
+	p.rate = rate
 	p.observeQueue(now, queueDelay)
 	switch {
 	case p.isOverloaded(queueDelay):
@@ -123,12 +121,12 @@ func (p *relayPolicy) observeQueue(now host.Time, queueDelay time.Duration) {
 	case queueDelay <= minQueueingDelay:
 		p.queuedCount = max(p.queuedCount-1, 0)
 	case queueDelay < p.queueDelay:
-	case queueDelay > overloadDelay:
+	case queueDelay > p.overloadDelay:
 		p.queuedCount = min(p.queuedCount+maxQueuedCount/5, maxQueuedCount)
 	default:
 		p.queuedCount = min(p.queuedCount+1, maxQueuedCount)
 	}
-	if queueDelay > overloadDelay {
+	if queueDelay > p.overloadDelay {
 		p.unsettledAt = now
 	}
 	p.queueDelay = queueDelay
@@ -136,7 +134,7 @@ func (p *relayPolicy) observeQueue(now host.Time, queueDelay time.Duration) {
 
 // isOverloaded gives stripes time to drain the queue that direct fan-out has left.
 func (p *relayPolicy) isOverloaded(queueDelay time.Duration) bool {
-	isDirectOverloaded := p.level == levelDirect && queueDelay > overloadDelay
+	isDirectOverloaded := p.level == levelDirect && queueDelay > p.overloadDelay
 	return p.rate > p.minRate && (isDirectOverloaded || p.level == levelStripe && p.queuedCount >= maxQueuedCount)
 }
 
@@ -157,22 +155,27 @@ func (p *relayPolicy) advanceRetest(now host.Time, queueDelay time.Duration) {
 
 func (f *fanOut) updatePolicy(now host.Time) {
 	if f.log.options.FanOut != FanOutAuto {
+		// A fixed route has no retest, but its repairs and zones must follow a path that has become longer.
+		if now >= f.policy.retest.endsAt {
+			f.policy.retest.endsAt = now + minRetestInterval
+			f.estimator.resetBases()
+		}
 		return
 	}
 	previous, wasRetesting := f.getRoute(), f.policy.retestStep > 0
-	queueDelay := f.links.queueDelay
-	if previous == FanOutDirect && queueDelay > overloadDelay {
+	queueDelay := f.links.slowestDelay
+	if previous == FanOutDirect && queueDelay > f.policy.overloadDelay {
 		queueDelay = min(queueDelay, f.measureNetworkDelay())
 	}
-	f.policy.update(now, f.log.appendedBytes, queueDelay)
+	f.policy.update(now, f.estimator.logRate, queueDelay)
 	if f.policy.retestStep > 0 && !wasRetesting {
 		// A delay that relays have not removed belongs to the path.
-		f.links.resetBases()
+		f.estimator.resetBases()
 	}
 	if route := f.getRoute(); route != previous {
 		f.log.host.CountEvent("fan_out_changed")
 		f.log.host.Logger().Info("changed the log's fan-out", "fan_out", route,
-			"log_bytes_per_second", int64(f.policy.rate), "queue_delay", f.links.queueDelay)
+			"log_bytes_per_second", int64(f.policy.rate), "queue_delay", f.links.slowestDelay)
 	}
 }
 
@@ -180,9 +183,9 @@ func (f *fanOut) updatePolicy(now host.Time) {
 // trip is spent waiting for a processor, and relays would add to that.
 func (f *fanOut) measureNetworkDelay() time.Duration {
 	rate := max(f.policy.rate, f.policy.minRate, 1)
-	return f.links.findSharedDelay(f.subscribed&f.links.nodes, func(node api.NodeID) time.Duration {
+	return findSlowestDelay(f.subscribed&f.links.nodes, func(node api.NodeID) time.Duration {
 		byteCount := f.log.host.GetNetworkBacklog(node, host.ChannelReplication)
-		return time.Duration(float64(byteCount)/rate*float64(time.Second)) - f.links.links[node].getBase()
+		return time.Duration(float64(byteCount)/rate*float64(time.Second)) - f.estimator.getBase(node)
 	})
 }
 

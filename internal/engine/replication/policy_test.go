@@ -11,11 +11,11 @@ import (
 type policyModel struct {
 	policy          relayPolicy
 	now, queueDelay time.Duration
-	appendedBytes   int64
 }
 
 // run returns the number of changes of level, and the highest queueing delay.
 func (m *policyModel) run(duration time.Duration, capacity float64) (changeCount int, maxDelay time.Duration) {
+	m.policy.setTimeout(20 * time.Millisecond)
 	copies := [...]float64{levelDirect: 8, levelStripe: 1.5, levelRotate: 1}
 	for end := m.now + duration; m.now < end; {
 		level := m.policy.level
@@ -24,10 +24,9 @@ func (m *policyModel) run(duration time.Duration, capacity float64) (changeCount
 			load += (copies[level-1] - load) * float64(m.policy.retestStep) / retestStepCount
 		}
 		m.now += linkInterval
-		m.appendedBytes += 1 << 20
 		m.queueDelay = max(m.queueDelay+time.Duration((load/capacity-1)*float64(linkInterval)), 0)
 		maxDelay = max(maxDelay, m.queueDelay)
-		m.policy.update(m.now, m.appendedBytes, m.queueDelay)
+		m.policy.update(m.now, 20<<20, m.queueDelay)
 		if m.policy.level != level {
 			changeCount++
 		}

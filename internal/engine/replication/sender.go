@@ -21,7 +21,7 @@ type Sender struct {
 	self        api.NodeID
 	subscribed  api.NodeSet
 	subscribers [api.MaxMembers]*subscriber
-	pacer       catchUpPacer
+	estimator   pathEstimator
 	// fanOut is nil unless this node leads.
 	fanOut *fanOut
 }
@@ -39,7 +39,7 @@ type subscriber struct {
 	// window holds what is not durable on the replica, and flow what has not reached it.
 	window          ByteWindow
 	flow            flowControl
-	yield           linkYield
+	pacer           catchUpPacer
 	reading         bool
 	sentAt, heardAt host.Time
 	// isDraining is set once the replica has asked to end the session.
@@ -92,6 +92,7 @@ func (s *Sender) HandleConfirm(now host.Time, from api.NodeID, session Session, 
 			current.flow.limitBytes = current.flow.minBytes
 		}
 		s.subscribers[from] = current
+		s.estimator.startSession(from)
 	} else if current.session != session {
 		return
 	}
@@ -99,7 +100,7 @@ func (s *Sender) HandleConfirm(now host.Time, from api.NodeID, session Session, 
 	current.receivedIndex = max(current.receivedIndex, confirm.Received)
 	current.durableIndex = max(current.durableIndex, confirm.Durable)
 	if confirm.Source == s.self && confirm.Echo != 0 {
-		current.yield.addSample(now, now-confirm.Echo)
+		s.estimator.addSample(from, now-confirm.Echo)
 	}
 	if s.fanOut != nil {
 		s.fanOut.observeConfirm(now, from, confirm)
@@ -125,7 +126,7 @@ func (s *Sender) SetRedirected(node api.NodeID, isRedirected bool) {
 // Advance sends each subscriber what its window allows.
 func (s *Sender) Advance(now host.Time) (deadline host.Time) {
 	deadline = math.MaxInt64
-	s.pacer.observeAppended(now, s.log.appendedBytes)
+	s.updateEstimates(now)
 	for node := range s.subscribed.All() {
 		target := s.subscribers[node]
 		if now-target.heardAt > silenceTimeout {
@@ -160,6 +161,21 @@ func (s *Sender) Advance(now host.Time) (deadline host.Time) {
 	return deadline
 }
 
+// updateEstimates passes each interval's measurements to the controllers.
+func (s *Sender) updateEstimates(now host.Time) {
+	sampled, hasEnded := s.estimator.endInterval(now, s.log.appendedBytes)
+	if !hasEnded {
+		return
+	}
+	for node := range sampled.All() {
+		s.subscribers[node].pacer.observeQueue(s.estimator.getQueueDelay(node))
+	}
+	if s.fanOut != nil {
+		s.fanOut.links.update(now, sampled)
+		s.fanOut.updatePolicy(now)
+	}
+}
+
 // getHeartbeatInterval is short while the limit is reached, since only a heartbeat can then reveal a gap.
 func (s *subscriber) getHeartbeatInterval() time.Duration {
 	if s.flow.hasCapacity() {
@@ -180,14 +196,14 @@ func (s *Sender) sendFromTail(now host.Time, target *subscriber) {
 	frames := s.log.tail.read(target.nextIndex, math.MaxUint64, target.flow.getChunkBytes())
 	s.send(now, target, frames)
 	if s.fanOut == nil && target.nextIndex <= s.log.Last.Index {
-		target.pacedUntil = now + s.pacer.computeInterval(frames, target.yield.yielded)
+		target.pacedUntil = now + target.pacer.computeInterval(frames, s.estimator.logRate)
 	}
 }
 
 func (s *Sender) sendFromDisk(startedAt host.Time, target *subscriber) {
 	send := func(now host.Time, _ api.NodeSet, frames []logentry.Frame) {
 		s.send(now, target, frames)
-		target.pacedUntil = startedAt + s.pacer.computeInterval(frames, target.yield.yielded)
+		target.pacedUntil = startedAt + target.pacer.computeInterval(frames, s.estimator.logRate)
 	}
 	s.readFromDisk(api.NodeSet(0).With(target.node), math.MaxUint64, target.flow.getChunkBytes(), send)
 }
