@@ -101,8 +101,12 @@ The copy of a suspended write is its decision, and a successor drops every inten
 the copy. A successor could resume such intents, but they may not fit in its first frame. So the copy must reach both nodes. If the other node lacks even the
 original, the write is aborted at once, because an unresolved copy holds back `commit_index`.
 
-## Open
+## An abort on one of two nodes
 
 While one of two data nodes holds the only current log, abort records, cancellations and conflicts have one copy too. In a directed test, a rollback of that disk
-took an abort record, and the write then committed by its proof, after `ABORTED`. Waiting for a second copy would turn every such reply into `UNKNOWN` while a node is down.
-No seed finds this: the injector never rolls back a node that meets a log grant alone.
+took an abort record, and the write then committed by its proof, after `ABORTED`. A successor cannot tell a lost abort record from a lost decision. So while any safe
+entry has one copy, every reply that reports an abort or a cancellation is `UNKNOWN`. That includes older aborts, since the store does not keep their records' indexes.
+
+`CONFLICT` stays available. It remains true of its attempt, and its record has one disk, exactly like the writes that are acknowledged then. If that disk rolls back, a resend is evaluated again.
+
+Only directed tests cover these two sections: the injector never rolls back a node that meets a log grant alone.
