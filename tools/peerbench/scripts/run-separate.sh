@@ -1,0 +1,107 @@
+#!/usr/bin/env bash
+# Runs the booking workload on separate machines, without TLS. Start it on all of them at once: machines 0 to 8 hold data,
+# 9 is the witness, and each later one runs a generator and its router. Machine I is reachable as ${HOST_PREFIX}I.
+# Each generator writes OUTPUT_DIRECTORY/NAME.json; "quorate bench merge" combines them.
+# Needs MACHINE_INDEX, MACHINE_COUNT, HOST_PREFIX, DATA_DIRECTORY and OUTPUT_DIRECTORY. The generator is the quorate in PATH.
+# RATE, DURATION_SECONDS, KEY_COUNT, SERVER_OPTIONS, ROUTER_OPTIONS, BENCH_OPTIONS and DATA_OPTIONS (for the preload too) are optional.
+# Each FAULT is SECONDS:pause|kill:replica|leader, and lasts 4 s.
+set -euo pipefail
+(($# >= 2)) || { echo "usage: $0 NAME SERVER_BINARY [FAULT...]" >&2; exit 2; }
+name=$1 server_binary=$2
+faults=("${@:3}")
+duration=${DURATION_SECONDS:-300} key_count=${KEY_COUNT:-1000000}
+fault_seconds=4 connect_seconds=9 generator_count=$((MACHINE_COUNT - 10))
+node_names=(a1 a2 a3 b1 b2 b3 c1 c2 c3 w1)
+work_directory=$DATA_DIRECTORY/quorate-$name
+export QUORATE_ADDR=${HOST_PREFIX}0:7400,${HOST_PREFIX}3:7400,${HOST_PREFIX}6:7400
+
+write_configuration() {
+  for index in "${!node_names[@]}"; do
+    local host=$HOST_PREFIX$index node_name=${node_names[index]}
+    printf '[[node]]\nname = "%s"\npeer_address = "%s:7600"\nhttp_address = "%s:7500"\n' "$node_name" "$host" "$host"
+    if [[ $node_name == w1 ]]; then
+      echo 'witness = true'
+    else
+      printf 'group = "%s"\nclient_address = "%s:7400"\n' "${node_name:0:1}" "$host"
+    fi
+  done >"$work_directory/cluster.toml"
+}
+
+start_server() {
+  if ((MACHINE_INDEX < 10)); then
+    "$server_binary" serve --insecure --config "$work_directory/cluster.toml" --node "${node_names[MACHINE_INDEX]}" \
+      --data-dir "$work_directory/data" ${SERVER_OPTIONS:-} &
+  else
+    "$server_binary" router --insecure --listen 127.0.0.1:7401 --http "$HOST_PREFIX$MACHINE_INDEX:7500" ${ROUTER_OPTIONS:-} &
+  fi >>"$OUTPUT_DIRECTORY/$name.log" 2>&1
+  server_pid=$!
+}
+
+sleep_until() { sleep "$(jq -n "[$1 - now, 0] | max")"; }
+
+# The machines agree on the start and the end through rows of the cluster.
+wait_for_row() {
+  local deadline=$((SECONDS + 45 + key_count / 20000))
+  until timeout 2 quorate get events "$1:$name" 2>/dev/null; do
+    ((SECONDS < deadline)) || { echo "no $1 time for $name after $SECONDS s" >&2; return 1; }
+    sleep 0.5
+  done
+}
+
+prepare_cluster() {
+  quorate init --config "$work_directory/cluster.toml" --timeout 60s
+  for table in bookings sailings events; do quorate table create $table; done
+  quorate bench preload --keys "$key_count" --quiet ${DATA_OPTIONS:-}
+  quorate put events "start:$name" $((EPOCHSECONDS + connect_seconds))
+}
+
+report_completion() {
+  quorate add events "finished:$name" 1
+  (($(quorate get events "finished:$name") < generator_count)) || quorate put events "end:$name" $((EPOCHSECONDS + 3))
+}
+
+inject_faults() {
+  for fault in "${faults[@]}"; do
+    IFS=: read -r offset action role <<<"$fault"
+    sleep_until $((start_time + offset - 1))
+    target=$(quorate status --json | jq -r .leader)
+    [[ $role == leader ]] || target=$([[ $target == c3 ]] && echo b3 || echo c3)
+    [[ $target == "${node_names[MACHINE_INDEX]}" ]] || continue
+    sleep_until $((start_time + offset))
+    kill "$([[ $action == pause ]] && echo -STOP || echo -KILL)" "$server_pid"
+    sleep $fault_seconds
+    if [[ $action == pause ]]; then kill -CONT "$server_pid"; else start_server; fi
+  done
+}
+
+generate_load() {
+  local flags=()
+  for fault in "${faults[@]}"; do
+    IFS=: read -r offset action role <<<"$fault"
+    flags+=(--fault "$action $role@${offset}s+${fault_seconds}s")
+  done
+  quorate bench --gateway 127.0.0.1:7401 --connections 60000 --rate "${RATE:-90000}" --keys "$key_count" --warmup 3s \
+    --duration "${duration}s" --shard-count $generator_count --shard-index $((MACHINE_INDEX - 10)) \
+    --start-at "$(date -u -d "@$start_time" +%FT%TZ)" --skip-preload --skip-cluster-checks --quiet \
+    --output "$OUTPUT_DIRECTORY/$name.json" "${flags[@]}" ${DATA_OPTIONS:-} ${BENCH_OPTIONS:-} >/dev/null
+}
+
+mkdir "$work_directory"
+trap 'kill -KILL ${server_pid:-} 2>/dev/null || true; wait 2>/dev/null; rm -r "$work_directory"' EXIT
+ulimit -n "$(ulimit -Hn)"
+write_configuration
+if ((MACHINE_INDEX < 10)); then
+  start_server
+  start_time=$(wait_for_row start)
+  inject_faults
+  sleep_until $((start_time + duration))
+else
+  ((MACHINE_INDEX > 10)) || prepare_cluster >/dev/null
+  start_time=$(wait_for_row start)
+  start_server
+  generate_load || exit_status=1
+  report_completion >/dev/null
+fi
+end_time=$(wait_for_row end)
+sleep_until "$end_time"
+exit "${exit_status:-0}"
