@@ -6,7 +6,9 @@ import (
 	"io"
 	"os"
 
+	"github.com/tervola/quorate/client"
 	"github.com/tervola/quorate/internal/cli/jsonl"
+	"github.com/tervola/quorate/internal/node/backup"
 )
 
 // ImportCommand is `quorate import`.
@@ -34,21 +36,44 @@ type ExportCommand struct {
 	Tables []string `arg:"" optional:"" name:"table" help:"Table names (default: every table)."`
 	Output string   `default:"-" placeholder:"FILE" help:"New file to write (default: standard output)."`
 	ReadFlags
+	Input      string `group:"From a backup" placeholder:"LOCATION" help:"Read this backup instead of a cluster."`
+	PointFlags `group:"From a backup"`
+	WorkDir    string `group:"From a backup" placeholder:"D" help:"A directory with room for the tables (default: the system's temporary one)."`
 	ClientFlags
 }
 
 // Run implements the command.
-func (c *ExportCommand) Run(ctx context.Context, s *session) (err error) {
-	bar := s.NewProgressBar("Exporting", -1)
-	options := jsonl.ExportOptions{Tables: c.Tables, Read: c.getReadOptions(), Progress: bar}
-	var result jsonl.ExportResult
-	if c.Output != "-" {
-		result, err = jsonl.ExportFile(ctx, s.Client, c.Output, options)
-	} else {
-		if s.IsOutputTerminal() {
-			options.Progress = io.Discard
-		}
-		result, err = jsonl.Export(ctx, s.Client, s.Output, options)
+func (c *ExportCommand) Run(ctx context.Context) (err error) {
+	output := OfflineFlags{JSON: c.JSON}.newConsole()
+	progress := output.NewStepProgress()
+	beginStep := progress.BeginStep
+	if c.Output == "-" && output.IsOutputTerminal() {
+		beginStep = func(string, int64) io.Writer { return io.Discard }
 	}
-	return printWith(s.PrintExport)(result, errors.Join(err, bar.Finish()))
+	export := func(writer io.Writer) (jsonl.ExportResult, error) {
+		defer progress.FinishStep()
+		return c.exportRows(ctx, writer, beginStep)
+	}
+	if c.Output == "-" {
+		return printWith(output.PrintExport)(export(output.Output))
+	}
+	return printWith(output.PrintExport)(jsonl.ExportFile(c.Output, export))
+}
+
+func (c *ExportCommand) exportRows(ctx context.Context, writer io.Writer, beginStep backup.ProgressFunc) (jsonl.ExportResult, error) {
+	readOptions := c.getReadOptions()
+	if c.Input != "" || c.PointFlags != (PointFlags{}) {
+		if readOptions != (client.ReadOptions{}) {
+			return jsonl.ExportResult{}, errors.New("--at, --after and --stale cannot be combined with --input or --archive")
+		}
+		return jsonl.Extract(ctx, writer, backup.ExtractOptions{
+			Backup: c.Input, Point: backup.Point(c.PointFlags), Tables: c.Tables, WorkDirectory: c.WorkDir, Progress: beginStep,
+		})
+	}
+	connected, err := c.connectClient(ctx)
+	if err != nil {
+		return jsonl.ExportResult{}, err
+	}
+	options := jsonl.ExportOptions{Tables: c.Tables, Read: readOptions, Progress: beginStep("Exporting", -1)}
+	return jsonl.Export(ctx, connected, writer, options)
 }

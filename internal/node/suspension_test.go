@@ -80,12 +80,7 @@ func requireReceipt(t *testing.T, position string, replies <-chan resp.Value) {
 }
 
 func restoreSingleNode(t *testing.T, directory string) *testNode {
-	n := configureNodes(t, "x1")[0]
-	_, err := backup.Restore(t.Context(), directory, n.getTarget())
-	require.NoError(t, err)
-	startNodes(n)
-	n.waitForMetric("quorate_ready", 1)
-	return n
+	return restoreToPoint(t, directory, backup.Point{})
 }
 
 // isListedAsLost reports whether a record of LOSSES includes position.

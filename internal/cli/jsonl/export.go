@@ -55,9 +55,7 @@ func Export(ctx context.Context, source *client.Client, output io.Writer, option
 		defer stopRenewal()
 		go renewSnapshot(renewalCtx, source, options.Read.At)
 	}
-	writer := bufio.NewWriterSize(io.MultiWriter(output, options.Progress), 256<<10)
-	encoder := json.NewEncoder(writer)
-	encoder.SetEscapeHTML(false)
+	encoder, flush := newRowEncoder(io.MultiWriter(output, options.Progress))
 	for _, table := range options.Tables {
 		for page, err := range source.ScanPages(ctx, client.RangeQuery{Table: table, Limit: api.MaxRangeRows, ReadOptions: options.Read}) {
 			for i := 0; err == nil && i < len(page.Rows); i++ {
@@ -70,7 +68,7 @@ func Export(ctx context.Context, source *client.Client, output io.Writer, option
 			result.InDoubt = result.InDoubt || page.InDoubt
 		}
 	}
-	return result, writer.Flush()
+	return result, flush()
 }
 
 // renewSnapshot runs until ctx ends. If the renewals fail, the next page after the expiry reports that.
@@ -81,24 +79,32 @@ func renewSnapshot(ctx context.Context, source *client.Client, id string) {
 	}
 }
 
+func newRowEncoder(output io.Writer) (encoder *json.Encoder, flush func() error) {
+	writer := bufio.NewWriterSize(output, 256<<10)
+	encoder = json.NewEncoder(writer)
+	encoder.SetEscapeHTML(false)
+	return encoder, writer.Flush
+}
+
+func newRecord(table string, key, value []byte, version api.Position) record[any] {
+	return record[any]{Table: table, Version: version, Key: strictjson.ConvertBytes(key), Value: strictjson.ConvertBytes(value)}
+}
+
 func convertRow(table string, exported *client.Row, readTime time.Time) record[any] {
-	converted := record[any]{
-		Table: table, Version: exported.Version,
-		Key: strictjson.ConvertBytes([]byte(exported.Key)), Value: strictjson.ConvertBytes(exported.Value),
-	}
+	converted := newRecord(table, []byte(exported.Key), exported.Value, exported.Version)
 	if exported.TTL != 0 {
 		converted.ExpiresAt = new(readTime.Add(exported.TTL).UnixMilli())
 	}
 	return converted
 }
 
-// ExportFile exports to a new file, which it removes after a failure.
-func ExportFile(ctx context.Context, source *client.Client, path string, options ExportOptions) (ExportResult, error) {
+// ExportFile runs export on a new file, which it removes after a failure.
+func ExportFile(path string, export func(io.Writer) (ExportResult, error)) (ExportResult, error) {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return ExportResult{}, err
 	}
-	result, err := Export(ctx, source, file, options)
+	result, err := export(file)
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return result, errors.Join(err, os.Remove(path))
 	}

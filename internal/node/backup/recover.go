@@ -207,9 +207,14 @@ func (r *Recovery) commitIntents(data *kvstore.Store, history metadata.History) 
 }
 
 func (r *Recovery) applyCopy(data *kvstore.Store, logged *logentry.Entry) error {
+	return data.Apply([]logentry.Frame{r.encodeNextCopy(logged, time.Now())}, nil)
+}
+
+// encodeNextCopy counts logged as merged, and returns its frame.
+func (r *Result) encodeNextCopy(logged *logentry.Entry, logTime time.Time) logentry.Frame {
 	r.MergedCount++
-	header := logentry.Header{Epoch: r.mergeEpoch, FirstIndex: r.Position.Index + r.MergedCount, UnixMillis: time.Now().UnixMilli()}
-	return data.Apply([]logentry.Frame{logentry.EncodeFrame(header, []*logentry.Entry{logged}, logentry.CompressionNone)}, nil)
+	header := logentry.Header{Epoch: r.mergeEpoch, FirstIndex: r.Position.Index + r.MergedCount, UnixMillis: logTime.UnixMilli()}
+	return logentry.EncodeFrame(header, []*logentry.Entry{logged}, logentry.CompressionNone)
 }
 
 // Close releases the directories.

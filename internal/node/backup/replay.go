@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -33,7 +32,7 @@ type replay struct {
 	summary ReplaySummary
 	// catalogs starts with the backup's state, and covers the replayed frames.
 	catalogs catalogHistory
-	// isAborted holds the indexes in the backup that replayed frames have aborted.
+	// isAborted holds the indexes that replayed frames have aborted.
 	isAborted map[uint64]bool
 }
 
@@ -61,7 +60,7 @@ func (in *input) replayArchive(ctx context.Context, data *kvstore.Store, result 
 		return nil
 	}
 	result.State, r.summary.OmittedTables = r.catalogs.deriveState(data, r.precedesPoint)
-	if err := r.updateSuspendedLosses(result); err != nil {
+	if err := r.resolveSuspended(ctx, result); err != nil {
 		return err
 	}
 	err := data.Flush()
@@ -128,9 +127,7 @@ func (r *replay) applySegment(ctx context.Context, segment *archive.Segment) err
 	}
 	for i := range frames {
 		for _, index := range frames[i].Aborted {
-			if index <= r.manifest.Checkpoint.Applied.Index {
-				r.isAborted[index] = true
-			}
+			r.isAborted[index] = true
 		}
 	}
 	start := r.data.GetApplied()
@@ -180,26 +177,4 @@ func findLastPosition(table api.TableID, start api.Position, frames []logentry.F
 		}
 	}
 	return last
-}
-
-// updateSuspendedLosses replaces the spans of the backup's suspended writes with those of the writes that are undecided
-// at the restore point.
-func (r *replay) updateSuspendedLosses(result *Result) error {
-	spans := result.Losses
-	result.Losses = nil
-	for _, span := range spans {
-		if err := result.addUncommittedSpan(r.data, span, r.isAborted); err != nil {
-			return err
-		}
-	}
-	snapshot, err := r.data.OpenSnapshot()
-	if err != nil {
-		return err
-	}
-	suspended, err := describeSuspended(snapshot)
-	if err := errors.Join(err, snapshot.Close()); err != nil {
-		return err
-	}
-	result.Losses = append(result.Losses, suspended.listLosses(result.Position.Epoch)...)
-	return r.data.DiscardIntents()
 }

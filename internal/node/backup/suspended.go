@@ -101,29 +101,27 @@ func (r *Result) addSkippedLosses(data *kvstore.Store, state *metadata.State, ep
 	return nil
 }
 
-// addUncommittedSpan records the part of span from its first to its last entry that was skipped, has no copy, and is
-// not known to be aborted.
+// addUncommittedSpan records the part of span from the first to the last result of listUncommitted.
 func (r *Result) addUncommittedSpan(data *kvstore.Store, span metadata.Loss, isAborted map[uint64]bool) error {
-	skipped, err := data.ListAborted(span.AfterIndex+1, span.LastIndex)
-	if err != nil {
-		return err
+	indexes, err := listUncommitted(data, span, isAborted)
+	if len(indexes) > 0 {
+		span.AfterIndex, span.LastIndex = indexes[0]-1, indexes[len(indexes)-1]
+		r.Losses = append(r.Losses, span)
 	}
-	span.LastIndex = 0
+	return err
+}
+
+// listUncommitted returns the indexes in span of the entries that were skipped, have no copy, and may not have aborted.
+func listUncommitted(data *kvstore.Store, span metadata.Loss, isAborted map[uint64]bool) (indexes []uint64, err error) {
+	skipped, err := data.ListAborted(span.AfterIndex+1, span.LastIndex)
 	for _, index := range skipped {
 		copyIndex, err := data.GetMergedIndex(api.Position{Epoch: span.Epoch, Index: index})
 		if err != nil {
-			return err
+			return nil, err
 		}
-		if copyIndex != 0 || isAborted[index] {
-			continue
+		if copyIndex == 0 && !isAborted[index] {
+			indexes = append(indexes, index)
 		}
-		if span.LastIndex == 0 {
-			span.AfterIndex = index - 1
-		}
-		span.LastIndex = index
 	}
-	if span.LastIndex != 0 {
-		r.Losses = append(r.Losses, span)
-	}
-	return nil
+	return indexes, err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -45,17 +46,17 @@ func (n Node) readBatch(ctx context.Context, clusterID string, request ReadReque
 
 // nodeSelector reads from one node until it fails or lags.
 type nodeSelector struct {
-	nodes   []Node
-	current int
+	// nodes starts with the current node. One that fails or lags moves to the end.
+	nodes []Node
 	// The current node must apply markedIndex, a position of the leader, within nodeTimeout of markedAt.
 	markedIndex uint64
 	markedAt    time.Time
 }
 
 type nodeReply struct {
-	node  int
-	batch *batch
-	err   error
+	offset int
+	batch  *batch
+	err    error
 }
 
 // readBatch returns the first answer. It asks the next node whenever one fails, and all of them after nodeTimeout.
@@ -66,10 +67,10 @@ func (s *nodeSelector) readBatch(ctx context.Context, clusterID string, request 
 	replies, askedCount := make(chan nodeReply, len(s.nodes)), 0
 	askNodes := func(count int) {
 		for end := min(askedCount+count, len(s.nodes)); askedCount < end; askedCount++ {
-			node := (s.current + askedCount) % len(s.nodes)
+			offset, node := askedCount, s.nodes[askedCount]
 			go func() {
-				received, err := s.nodes[node].readBatch(ctx, clusterID, request)
-				replies <- nodeReply{node, received, err}
+				received, err := node.readBatch(ctx, clusterID, request)
+				replies <- nodeReply{offset, received, err}
 			}()
 		}
 	}
@@ -93,7 +94,7 @@ func (s *nodeSelector) readBatch(ctx context.Context, clusterID string, request 
 			if errors.Is(reply.err, storage.ErrTrimmed) {
 				trimmedCount++
 			}
-			failures = append(failures, fmt.Errorf("%s: %w", s.nodes[reply.node].Address, reply.err))
+			failures = append(failures, fmt.Errorf("%s: %w", s.nodes[reply.offset].Address, reply.err))
 			askNodes(1)
 		}
 	}
@@ -105,15 +106,16 @@ func (s *nodeSelector) readBatch(ctx context.Context, clusterID string, request 
 	return nil, err
 }
 
-// selectNode stays with the node of reply, unless that lags the leader.
+// selectNode continues with the node of reply, unless that lags the leader.
 func (s *nodeSelector) selectNode(reply nodeReply) {
-	isLagging := reply.node == s.current && reply.batch.AppliedIndex < s.markedIndex
-	if isLagging && time.Since(s.markedAt) < nodeTimeout {
+	switch nodes, offset := s.nodes, reply.offset; {
+	case offset > 0:
+		s.nodes = slices.Concat(nodes[offset:offset+1], nodes[1:offset], nodes[offset+1:], nodes[:1])
+	case reply.batch.AppliedIndex >= s.markedIndex:
+	case time.Since(s.markedAt) < nodeTimeout:
 		return
-	}
-	s.current = reply.node
-	if isLagging {
-		s.current = (s.current + 1) % len(s.nodes)
+	default:
+		s.nodes = slices.Concat(nodes[1:], nodes[:1])
 	}
 	s.markedIndex, s.markedAt = reply.batch.LeaderIndex, time.Now()
 }

@@ -5,6 +5,7 @@ package faultsuite
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -128,6 +129,7 @@ type Run struct {
 	imagedNodes, removedNodes []string
 	lastID                    atomic.Uint64
 	cancelLoad                context.CancelFunc
+	stopArchiver              func() error
 	clients                   sync.WaitGroup
 	// Every node has applied the surviving writes that were acknowledged before replicatedUntil.
 	replicatedUntil time.Duration
@@ -165,6 +167,10 @@ func Start(ctx context.Context, options Options) (r *Run, err error) {
 	if err != nil {
 		r.Admin.Close()
 		return nil, err
+	}
+	if err := r.startArchiver(ctx); err != nil {
+		r.Admin.Close()
+		return nil, errors.Join(err, r.recorder.Close())
 	}
 	r.startClients(ctx)
 	return r, nil
@@ -253,6 +259,7 @@ func (r *Run) stopClients() {
 func (r *Run) Close() error {
 	r.stopClients()
 	r.Admin.Close()
+	_ = r.stopArchiver() // Finish reports its error.
 	return r.recorder.Close()
 }
 
