@@ -77,6 +77,7 @@ QUORATE_ADDR=$(quorate status --addr 127.0.0.1:25000 --json |
   jq -r '[.nodes[] | select(.role == "data").client_address] | join(",")')
 export QUORATE_ADDR
 quorate bench preload --dir "$cluster_directory" --keys "${KEYS:-400000}" --quiet
+DURATION=3s run_load warm-up
 
 for _ in $(seq "${ROUNDS:-2}"); do
   replica=$(get_address '.name != $leader')
@@ -92,7 +93,7 @@ done
 # The archiver reads from the leader, so it must fail over too.
 start_archiver "$(get_address '.name == $leader')"
 epoch=$(quorate status --json | jq .epoch)
-run_load failover --duration 20s --fault "kill leader@5s+5s" &
+DURATION=20s run_load failover --fault "kill leader@5s+5s" &
 load_pid=$!
 wait_until has_failed_over
 sleep 12
