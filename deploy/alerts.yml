@@ -27,6 +27,13 @@ groups:
           summary: A loss record was added within the last hour.
           runbook: docs/operations.md#a-fence
 
+      - alert: QuorateArchiveBehind
+        expr: time() - (max by (job) (max_over_time(quorate_archived_timestamp_seconds[1d])) > 0) > 30
+        labels: {severity: critical}
+        annotations:
+          summary: The archive is over 30 s behind. It gets a gap once the nodes trim their logs.
+          runbook: docs/backup.md#archive
+
       - alert: QuorateRequestsFailing
         expr: >
           sum by (job) (rate(quorate_requests_total{result=~"REFUSED|ABORTED|UNKNOWN"}[2m]))

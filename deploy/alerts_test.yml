@@ -33,6 +33,7 @@ tests:
       - {series: quorate_losses, values: 0x120 1x20}
       - {series: 'quorate_requests_total{result="OK"}', values: 0+95x140}
       - {series: 'quorate_requests_total{result="REFUSED"}', values: 0+5x140}
+      - {series: quorate_archived_timestamp_seconds, values: 1x140}
       - {series: quorate_disk_full, values: 1x140}
       - {series: quorate_disk_available_bytes, values: 1000-1x140}
       - {series: quorate_ready, values: 0x140}
@@ -50,4 +51,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 70m
-        exp_samples: [{labels: "{}", value: 18}]
+        exp_samples: [{labels: "{}", value: 19}]

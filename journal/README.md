@@ -75,6 +75,7 @@ the commit at which they were taken; [docs/](../docs) has the current ones. The 
 | [Store faults](store-faults.md) | Full disks, damage and rebuilds |
 | [Disk repair](disk-repair.md) | A damaged node keeps what is intact; late disks, set-aside files and the scrubber |
 | [Torn appends](torn-appends.md) | A loss record for a damaged last record; gaps in orphan logs |
+| [Point-in-time recovery](point-in-time-recovery.md) | An archive of applied frames with their effects; dating the catalog; incremental backups |
 | [Backup and recovery](backup-and-recovery.md) | The format, and how a restored cluster starts |
 | [Restored positions](restored-positions.md) | Each restore continues at a random epoch |
 | [Routine operation](routine-operation.md) | Reloading TLS files, resetting a password and acknowledging a loss |
