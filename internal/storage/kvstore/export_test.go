@@ -61,7 +61,8 @@ func TestExportHoldsTheLiveRowsAndNoDeletedOne(t *testing.T) {
 	require.NoError(t, err)
 
 	require.NoError(t, target.Import(func(yield func([]byte, error) bool) {
-		for page := range exportPages(t, snapshot, ExportQuery{}) {
+		for page, err := range exportPages(t, snapshot, ExportQuery{}) {
+			require.NoError(t, err)
 			require.False(t, bytes.Contains(page, []byte("erased")))
 			page, _, err := ConvertPage(page, func(data []byte) ([]byte, error) { return data[:3], nil })
 			require.True(t, yield(page, err))
