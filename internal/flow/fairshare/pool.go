@@ -63,6 +63,18 @@ func (h *Hold) TryResize(owner Owner, amount int) bool {
 // Release empties the hold, and reports whether it was never revoked.
 func (h *Hold) Release() bool { return h.TryResize(Owner{}, 0) }
 
+// ChangeOwner keeps the amount, and restarts the hold's age if owner is a new one.
+func (h *Hold) ChangeOwner(owner Owner) {
+	p := h.Pool
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if amount := h.amount; h.owner != owner {
+		p.setAmount(h, 0)
+		h.owner = owner
+		p.setAmount(h, amount)
+	}
+}
+
 func (h *Hold) resize(owner Owner, amount int) (isGranted, canRetry bool) {
 	p := h.Pool
 	p.mutex.Lock()

@@ -63,6 +63,16 @@ func (c *Conn) GetOwner() fairshare.Owner {
 	return fairshare.Owner{User: user, Address: c.address}
 }
 
+// StartLogin moves an unidentified connection to an owner of its own kind, so that a flood of silent connections does
+// not replace it while its password is verified.
+func (c *Conn) StartLogin() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.hold != nil && c.hold.Pool == &c.limits.unidentified {
+		c.hold.ChangeOwner(fairshare.Owner{User: "login", Address: c.address})
+	}
+}
+
 // Identify charges the connection to user, who is "" in a cluster without users. It reports whether that user may have
 // another connection. If not, close it.
 func (c *Conn) Identify(user string) bool {

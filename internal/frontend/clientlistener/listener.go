@@ -25,7 +25,11 @@ import (
 	"github.com/tervola/quorate/internal/flow/fairshare"
 )
 
-const keepAliveCount = 4
+const (
+	keepAliveCount = 4
+	// maxUnsentBytes lets the server notice a slow reader before it has produced 4 MiB of replies for each connection.
+	maxUnsentBytes = 128 << 10
+)
 
 // ErrDiscarded is the cause of the end of a Conn's context.
 var ErrDiscarded = errors.New("this node was out of contact with its cluster")
@@ -109,7 +113,7 @@ func (l *Listener) acceptSocket() (c *Conn, err error) {
 		return nil, err
 	}
 	c.address = fairshare.ParseAddress(c.RemoteAddr().String())
-	c.setTimeouts()
+	c.setSocketOptions()
 	return c, nil
 }
 
@@ -135,15 +139,18 @@ func (l *Listener) drainBacklog() error {
 	return &net.OpError{Op: "accept", Net: "tcp", Addr: l.Addr(), Err: acceptErr}
 }
 
-// setTimeouts covers an idle connection with keepalives, and one with unacknowledged output with the user timeout.
+// setSocketOptions covers an idle connection with keepalives, and one with unacknowledged output with the user timeout.
 // The calls fail only for a connection that has already ended.
-func (c *Conn) setTimeouts() {
+func (c *Conn) setSocketOptions() {
 	idle := c.silenceTimeout / 2
 	_ = c.SetKeepAliveConfig(net.KeepAliveConfig{
 		Enable: true, Idle: idle, Interval: idle / keepAliveCount, Count: keepAliveCount,
 	})
 	if raw, err := c.SyscallConn(); err == nil {
-		_ = raw.Control(func(descriptor uintptr) { _ = setUserTimeout(int(descriptor), c.silenceTimeout) })
+		_ = raw.Control(func(descriptor uintptr) {
+			_ = setUserTimeout(int(descriptor), c.silenceTimeout)
+			_ = limitUnsentBytes(int(descriptor), maxUnsentBytes)
+		})
 	}
 }
 
@@ -190,7 +197,7 @@ func (c *Conn) Open() error {
 		// The client has reset the connection. net.FileConn ignores that error of getpeername.
 		return syscall.ENOTCONN
 	}
-	c.setTimeouts()
+	c.setSocketOptions()
 	return nil
 }
 

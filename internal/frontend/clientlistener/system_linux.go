@@ -34,3 +34,8 @@ func acceptDescriptor(listener *net.TCPListener) (descriptor int, address netip.
 	}
 	return descriptor, fairshare.ParseAddress(netip.AddrPortFrom(address, 0).String()), cmp.Or(controlErr, err)
 }
+
+// limitUnsentBytes makes a write block once the kernel holds that many bytes that it has not sent yet.
+func limitUnsentBytes(descriptor, byteCount int) error {
+	return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, byteCount)
+}
