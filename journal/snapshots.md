@@ -38,3 +38,8 @@ in ms, over alternating runs of 12 s:
 |---|---|
 | Nothing | 10.4; 8.6; 7.8 |
 | `quorate export` through a replica, at 60 to 75 MB/s | 10.5; 8.1; 7.4 |
+| 100 lists a second with `STALE`, on another cluster | 10.0; 7.0; 11.7; 9.0; 21.3; 5.4 |
+| The same lists, each with a new snapshot, which is the highest possible rate | 9.7; 25.9; 21.3; 32.3; 12.2; 16.6 |
+
+So one snapshot costs nothing measurable, but the highest rate about doubles p99, and leaves p50 at 2 ms. A profile showed no single cause. Flushes then keep a
+version of a busy key for each snapshot, and the small batches pass through Pebble's memtable. A longer interval between snapshots was not tried.
