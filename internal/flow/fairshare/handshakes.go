@@ -11,6 +11,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/tervola/quorate/internal/base/tlsreload"
 )
 
 const (
@@ -85,7 +87,7 @@ func LimitHandshakes(config *tls.Config) *tls.Config {
 		if err == nil && isClosedByPeer(hello.Conn) {
 			err = errClientGone
 		}
-		return nil, err
+		return tlsreload.GetCurrent(config), err
 	}
 	return limited
 }
