@@ -36,9 +36,11 @@ func (c *InitCommand) Run(ctx context.Context) error {
 	if (metadata.Roster{Members: options.Members}).FindMember(options.Name) == nil {
 		return fmt.Errorf("%s has no node %.80q", c.Config, options.Name)
 	}
-	if options.TLS, err = loadNodeIdentity(cluster, options.Name); err != nil {
+	identity, err := loadNodeIdentity(cluster, options.Name)
+	if err != nil {
 		return err
 	}
+	options.TLS = identity.NewConfig()
 	if err := c.initializeCluster(ctx, options); err != nil {
 		return err
 	}

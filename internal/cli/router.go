@@ -47,7 +47,7 @@ func (c *RouterCommand) Run(ctx context.Context) error {
 		return err
 	}
 	options.Logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel}))
-	ignoreHangups(options.Logger)
+	reloadOnHangup(options.Logger, nil)
 	if c.Supervised {
 		go exitWithSupervisor()
 	}

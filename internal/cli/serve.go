@@ -2,13 +2,11 @@ package cli
 
 import (
 	"context"
-	"crypto/tls"
 	"log/slog"
 	"os"
-	"os/signal"
 	"runtime"
-	"syscall"
 
+	"github.com/tervola/quorate/internal/base/tlsreload"
 	"github.com/tervola/quorate/internal/node"
 	"github.com/tervola/quorate/internal/node/config"
 	"github.com/tervola/quorate/internal/storage/wal"
@@ -32,7 +30,6 @@ type ServeCommand struct {
 // Run implements the command.
 func (c *ServeCommand) Run(ctx context.Context) error {
 	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})).With("node", c.Node)
-	ignoreHangups(logger)
 	cluster, err := config.Load(c.Config)
 	if err != nil {
 		return err
@@ -52,6 +49,7 @@ func (c *ServeCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	reloadOnHangup(logger, identity)
 	if c.Supervised {
 		go exitWithSupervisor()
 	}
@@ -75,22 +73,11 @@ func (c *ServeCommand) Run(ctx context.Context) error {
 	})
 }
 
-// ignoreHangups keeps the node running when its terminal closes, or a tool signals a reload.
-func ignoreHangups(logger *slog.Logger) {
-	hangups := make(chan os.Signal, 1)
-	signal.Notify(hangups, syscall.SIGHUP)
-	go func() {
-		for range hangups {
-			logger.Info("ignored SIGHUP: a change of the configuration needs a restart")
-		}
-	}()
-}
-
 // loadNodeIdentity returns nil if the cluster does not use TLS.
-func loadNodeIdentity(cluster *config.Config, name string) (*tls.Config, error) {
+func loadNodeIdentity(cluster *config.Config, name string) (*tlsreload.Source, error) {
 	if cluster.TLS == nil {
 		return nil, nil
 	}
 	authority, certificate, key := cluster.TLS.GetPaths(name)
-	return node.LoadTLS(name, authority, certificate, key)
+	return tlsreload.NewSource(func() (tlsreload.Credentials, error) { return node.LoadTLS(name, authority, certificate, key) })
 }

@@ -54,7 +54,7 @@ func (c adminCluster) callMember(ctx context.Context, member *metadata.Member, r
 	if member.Name == n.self.Name {
 		addresses[member.Name] = n.self.PeerAddress
 	}
-	return <-caller{n.self.Name, n.options.TLS}.callNodes(ctx, addresses, request, probeTimeout)
+	return <-caller{n.self.Name, n.options.TLS.NewConfig()}.callNodes(ctx, addresses, request, probeTimeout)
 }
 
 func (n *node) answerDigestCall(request *callRequest) api.ReplicaDigest {

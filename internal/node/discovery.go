@@ -124,7 +124,7 @@ func (c caller) callNodes(ctx context.Context, addresses map[string]string, requ
 }
 
 func (n *node) probePeers(ctx context.Context) <-chan callResult {
-	return caller{n.self.Name, n.options.TLS}.callNodes(ctx, n.getDialAddresses(), callRequest{}, probeTimeout)
+	return caller{n.self.Name, n.options.TLS.NewConfig()}.callNodes(ctx, n.getDialAddresses(), callRequest{}, probeTimeout)
 }
 
 func (n *node) handleCall(callerName string, data []byte) ([]byte, error) {

@@ -61,7 +61,7 @@ func (n *node) listHostNames() (names []string) {
 		}
 	}
 	if n.options.TLS != nil {
-		names = append(names, n.options.TLS.Certificates[0].Leaf.DNSNames...)
+		names = append(names, n.options.TLS.GetCredentials().Config.Certificates[0].Leaf.DNSNames...)
 	}
 	return names
 }

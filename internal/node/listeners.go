@@ -50,14 +50,14 @@ func (n *node) startServers(ctx context.Context) (stop func(), err error) {
 		return nil, fmt.Errorf("node %q has no peer address", n.self.Name)
 	}
 	n.transport = transport.New(transport.Config{
-		Name: n.self.Name, Listener: peerListener, TLS: n.options.TLS, DialAddresses: n.getDialAddresses(),
+		Name: n.self.Name, Listener: peerListener, TLS: n.options.TLS.NewConfig(), DialAddresses: n.getDialAddresses(),
 		Receive: n.receiveMessage, FlushReceived: n.flushReceived, HandleCall: n.handleCall, Logger: n.logger,
 		// A leader with a longer lease than its peers' promises could overlap its successor.
 		Settings: "lease=" + n.options.Control.WithDefaults().Lease.String(),
 	})
 	var servers sync.WaitGroup
 	limits := clientlistener.NewLimits(descriptors.Divide(descriptors.GetLimit()).Clients)
-	n.clientTLS = fairshare.LimitHandshakes(n.options.TLS)
+	n.clientTLS = fairshare.LimitHandshakes(n.options.TLS.NewConfig())
 	if clientListener != nil {
 		clientListener = n.wrapClientListener(clientListener, limits)
 		servers.Go(func() { n.acceptClients(clientListener) })

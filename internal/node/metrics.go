@@ -96,9 +96,10 @@ func (c stateCollector) Collect(samples chan<- prometheus.Metric) {
 	w.writeCounter("quorate_background_io_seconds_total", backgroundHelp, pausedTime.Seconds(), "state", "paused")
 	certificateExpiry := math.Inf(1)
 	if n.options.TLS != nil {
-		certificateExpiry = float64(n.options.TLS.Certificates[0].Leaf.NotAfter.Unix())
+		certificateExpiry = float64(n.options.TLS.GetCredentials().ExpiresAt.Unix())
 	}
-	w.writeGauge("quorate_certificate_expiry_timestamp_seconds", "When the node's certificate expires; infinite without TLS.", certificateExpiry)
+	w.writeGauge("quorate_certificate_expiry_timestamp_seconds", "When the node's certificate or its authority expires; infinite without TLS.", certificateExpiry)
+	w.writeFlag("quorate_tls_reload_failed", "1 if the last SIGHUP found invalid TLS files.", n.options.TLS.HasFailed())
 	for channel := range host.ChannelCount {
 		counters, name := n.transport.GetCounters(channel), transport.GetChannelName(channel)
 		w.writeCounter("quorate_peer_sent_bytes_total", "Bytes sent to other nodes.", float64(counters.SentBytes.Load()), "channel", name)
@@ -149,6 +150,7 @@ func (w sampleWriter) writeDataPlane(d *dataPlane) {
 	w.writeGauge("quorate_applied_index", "The last index applied to the store.", float64(d.store.GetApplied().Index))
 	w.writeGauge("quorate_oldest_request_id_age_seconds", "Age of the oldest request ID that the store remembers.",
 		d.store.GetRequestHorizon().OldestAge.Seconds())
+	w.writeGauge("quorate_snapshots", "Snapshots that the store keeps for clients.", float64(d.store.CountSnapshots()))
 	if store, err := d.store.GetMetrics(); err == nil {
 		w.writeGauge("quorate_store_bytes", "Size of the store.", float64(store.DiskBytes))
 		w.writeGauge("quorate_store_compaction_debt_bytes", "Estimated outstanding compaction work.", float64(store.CompactionDebtBytes))

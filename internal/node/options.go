@@ -5,10 +5,12 @@ import (
 	"crypto/x509"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/tervola/quorate/internal/base/loopback"
 	"github.com/tervola/quorate/internal/base/textfile"
+	"github.com/tervola/quorate/internal/base/tlsreload"
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/engine"
 	"github.com/tervola/quorate/internal/metadata"
@@ -28,8 +30,8 @@ type Options struct {
 	DataDirectory string
 	// LogDirectory, if set, holds the log instead of DataDirectory. A log that is elsewhere is moved at the start.
 	LogDirectory string
-	// TLS is the result of LoadTLS, or nil for plain text.
-	TLS *tls.Config
+	// TLS holds the result of LoadTLS. It is nil for plain text.
+	TLS *tlsreload.Source
 	// Insecure allows addresses other than loopback without TLS or authentication.
 	Insecure bool
 	// Pprof serves Go's profiles under /debug/pprof/. It is off because they need no authentication and
@@ -57,30 +59,45 @@ type Options struct {
 }
 
 // LoadTLS reads the PEM files of the node called name, and checks that its peers will accept them.
-func LoadTLS(name, authorityPath, certificatePath, keyPath string) (*tls.Config, error) {
+func LoadTLS(name, authorityPath, certificatePath, keyPath string) (loaded tlsreload.Credentials, err error) {
 	certificate, err := textfile.ReadKeyPair(certificatePath, keyPath)
 	if err != nil {
-		return nil, fmt.Errorf("load TLS certificate %s: %w", certificatePath, err)
+		return loaded, fmt.Errorf("load TLS certificate %s: %w", certificatePath, err)
 	}
 	authorities, err := textfile.ReadAuthorities(authorityPath)
 	if err != nil {
-		return nil, err
+		return loaded, err
 	}
 	options := x509.VerifyOptions{DNSName: name, Roots: authorities, Intermediates: x509.NewCertPool()}
 	for _, encoded := range certificate.Certificate[1:] {
 		intermediate, err := x509.ParseCertificate(encoded)
 		if err != nil {
-			return nil, fmt.Errorf("load TLS certificate %s: %w", certificatePath, err)
+			return loaded, fmt.Errorf("load TLS certificate %s: %w", certificatePath, err)
 		}
 		options.Intermediates.AddCert(intermediate)
 	}
+	var chains [][]*x509.Certificate
 	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
 		options.KeyUsages = []x509.ExtKeyUsage{usage}
-		if _, err := certificate.Leaf.Verify(options); err != nil {
-			return nil, fmt.Errorf("TLS certificate %s must be valid for the DNS name %q, as a server and as a client: %w", certificatePath, name, err)
+		chains, err = certificate.Leaf.Verify(options)
+		if err != nil {
+			return loaded, fmt.Errorf("TLS certificate %s must be valid for the DNS name %q, as a server and as a client: %w", certificatePath, name, err)
 		}
 	}
-	return &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{certificate}, RootCAs: options.Roots}, nil
+	loaded.Config = &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{certificate}, RootCAs: options.Roots}
+	loaded.ExpiresAt = findExpiry(chains)
+	return loaded, nil
+}
+
+// findExpiry returns when the last of chains stops being valid.
+func findExpiry(chains [][]*x509.Certificate) (expiresAt time.Time) {
+	for _, chain := range chains {
+		first := slices.MinFunc(chain, func(left, right *x509.Certificate) int { return left.NotAfter.Compare(right.NotAfter) })
+		if first.NotAfter.After(expiresAt) {
+			expiresAt = first.NotAfter
+		}
+	}
+	return expiresAt
 }
 
 func getListenAddresses(member *metadata.Member) []string {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/base/nonblocking"
+	"github.com/tervola/quorate/internal/base/tlsreload"
 	"github.com/tervola/quorate/internal/host"
 )
 
@@ -143,6 +144,7 @@ func (d *dialer) dial(ctx context.Context) (*outboundConnection, error) {
 }
 
 func newPeerTLSConfig(identity *tls.Config) *tls.Config {
+	identity = tlsreload.GetCurrent(identity)
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, Certificates: identity.Certificates, RootCAs: identity.RootCAs,
 		ClientCAs: identity.RootCAs, ClientAuth: tls.RequireAndVerifyClientCert,

@@ -16,6 +16,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/descriptors"
 	"github.com/tervola/quorate/internal/base/nonblocking"
+	"github.com/tervola/quorate/internal/base/tlsreload"
 	"github.com/tervola/quorate/internal/flow/fairshare"
 	"github.com/tervola/quorate/internal/host"
 )
@@ -38,7 +39,8 @@ func (t *Transport) acceptConnections() {
 	handshakes := &fairshare.Pool{Limit: shares.PeerHandshakes, MinAge: minHandshakeAge}
 	var serverTLS *tls.Config
 	if t.config.TLS != nil {
-		serverTLS = fairshare.LimitHandshakes(newPeerTLSConfig(t.config.TLS))
+		getCurrent := func() *tls.Config { return newPeerTLSConfig(t.config.TLS) }
+		serverTLS = fairshare.LimitHandshakes(tlsreload.NewDynamicConfig(getCurrent))
 	}
 	for {
 		socket, err := t.config.Listener.Accept()
