@@ -165,6 +165,7 @@ func (w sampleWriter) writeDataPlane(d *dataPlane) {
 
 	clients := d.server.GetStats()
 	w.writeGauge("quorate_client_connections", "Open RESP connections.", float64(clients.ConnectionCount))
+	w.writeCounter("quorate_failed_logins_total", "Logins with invalid credentials.", float64(clients.FailedLoginCount))
 	w.writeCounter("quorate_client_connections_rejected_total", "RESP connections refused at the limit.", float64(clients.RejectedConnectionCount))
 	w.writeGauge("quorate_client_output_bytes", "Replies that wait for slow readers.", float64(clients.OutputBytes))
 	w.writeGauge("quorate_gateway_pending_requests", "Requests that the gateway has not answered.", float64(clients.QueuedCount+clients.InFlightCount))

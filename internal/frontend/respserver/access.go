@@ -61,6 +61,9 @@ func (s *Server) Authenticate(ctx context.Context, name, password string) (auth.
 	ctx = fairshare.WithOwner(ctx, fairshare.Owner{User: class, Address: accepted.GetOwner().Address})
 	identity, err := s.verifyPassword(ctx, state, name, password)
 	accepted.HasFailedLogin.Store(err != nil)
+	if failure, isFailure := errors.AsType[*api.Error](err); isFailure && failure.Code == api.CodeNoAuth {
+		s.failedLoginCount.Add(1)
+	}
 	return identity, err
 }
 

@@ -79,6 +79,8 @@ type Stats struct {
 	gateway.Stats
 	ConnectionCount         int
 	RejectedConnectionCount uint64
+	// FailedLoginCount counts the RESP and HTTP logins with invalid credentials.
+	FailedLoginCount uint64
 	// OutputBytes is the size of the replies that wait for slow readers.
 	OutputBytes int64
 	// Backlog and IsShedding are those of the overload.Controller. PausedCount connections wait for it.
@@ -92,22 +94,23 @@ type Stats struct {
 // Server serves clients. SetView, Receive and Advance run on Config.Host's loop; every other method is
 // safe on any goroutine.
 type Server struct {
-	config        Config
-	logger        *slog.Logger
-	authenticator *auth.Authenticator
-	startTime     time.Time
-	watchSet      watchSet
-	codec         *storedvalue.Codec
-	admin         Admin
-	feed          Feed
-	state         atomic.Pointer[metadata.State]
-	startupWait   atomic.Pointer[startupWait]
-	registry      *registry
-	poller        *poller
-	adminQueues   *adminQueues
-	backupNodes   backupNodes
-	pageQueue     *fairshare.UserQueue
-	inputQueues   inputQueues
+	config           Config
+	logger           *slog.Logger
+	authenticator    *auth.Authenticator
+	failedLoginCount atomic.Uint64
+	startTime        time.Time
+	watchSet         watchSet
+	codec            *storedvalue.Codec
+	admin            Admin
+	feed             Feed
+	state            atomic.Pointer[metadata.State]
+	startupWait      atomic.Pointer[startupWait]
+	registry         *registry
+	poller           *poller
+	adminQueues      *adminQueues
+	backupNodes      backupNodes
+	pageQueue        *fairshare.UserQueue
+	inputQueues      inputQueues
 	// inputPool holds the buffers of incomplete requests, and outputPool the replies that outputBytes sums.
 	inputPool, outputPool fairshare.Pool
 	// outputBytes is Stats.OutputBytes.
@@ -235,6 +238,7 @@ func (s *Server) GetStats() Stats {
 	stats := s.publishedStats
 	s.mutex.Unlock()
 	stats.ConnectionCount, stats.RejectedConnectionCount = s.registry.getCounts()
+	stats.FailedLoginCount = s.failedLoginCount.Load()
 	stats.OutputBytes = s.outputBytes.Load()
 	stats.Backlog, stats.IsShedding = s.overload.GetBacklog(), s.overload.IsShedding()
 	stats.PausedCount = s.pausedCount.Load()
