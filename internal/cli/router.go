@@ -10,10 +10,12 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"time"
 
 	"github.com/tervola/quorate/client"
 	"github.com/tervola/quorate/internal/base/loopback"
 	"github.com/tervola/quorate/internal/base/textfile"
+	"github.com/tervola/quorate/internal/base/tlsreload"
 	"github.com/tervola/quorate/internal/router"
 )
 
@@ -47,7 +49,17 @@ func (c *RouterCommand) Run(ctx context.Context) error {
 		return err
 	}
 	options.Logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel}))
-	reloadOnHangup(options.Logger, nil)
+	source, err := tlsreload.NewSource(c.loadTLS)
+	if err != nil {
+		return err
+	}
+	if c.TLS || c.CA != "" {
+		options.NodeTLS = source.NewConfig()
+	}
+	if c.Certificate != "" {
+		options.ServerTLS = source.NewConfig()
+	}
+	reloadOnHangup(options.Logger, source)
 	if c.Supervised {
 		go exitWithSupervisor()
 	}
@@ -69,28 +81,32 @@ func (c *RouterCommand) buildOptions() (options router.Options, err error) {
 			return options, fmt.Errorf("invalid address %.80q: expected HOST:PORT", address)
 		}
 	}
-	if c.TLS || c.CA != "" {
-		options.NodeTLS, err = client.LoadTLS(c.CA)
-		if err != nil {
-			return options, err
-		}
-	}
-	if c.Certificate != "" {
-		pair, err := textfile.ReadKeyPair(c.Certificate, c.Key)
-		if err != nil {
-			return options, fmt.Errorf("load TLS certificate %s: %w", c.Certificate, err)
-		}
-		options.ServerTLS = &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{pair}}
-	}
 	exposed := loopback.FindExposed(c.Listen, c.HTTP)
 	if exposed == "" || c.Insecure {
 		return options, nil
 	}
-	if options.ServerTLS == nil {
+	if c.Certificate == "" {
 		return options, fmt.Errorf("address %s is not loopback: give --certificate and --key, or --insecure", exposed)
 	}
 	options.RequireAuth = loopback.FindExposed(c.Listen) != ""
 	return options, nil
+}
+
+// loadTLS reads the nodes' authorities and the router's own certificate.
+func (c *RouterCommand) loadTLS() (loaded tlsreload.Credentials, err error) {
+	loaded.Config, err = client.LoadTLS(c.CA)
+	if err != nil || c.Certificate == "" {
+		return loaded, err
+	}
+	pair, err := textfile.ReadKeyPair(c.Certificate, c.Key)
+	if err != nil {
+		return loaded, fmt.Errorf("load TLS certificate %s: %w", c.Certificate, err)
+	}
+	if now := time.Now(); now.Before(pair.Leaf.NotBefore) || now.After(pair.Leaf.NotAfter) {
+		return loaded, fmt.Errorf("TLS certificate %s is valid only from %v to %v", c.Certificate, pair.Leaf.NotBefore, pair.Leaf.NotAfter)
+	}
+	loaded.Config.Certificates, loaded.ExpiresAt = []tls.Certificate{pair}, pair.Leaf.NotAfter
+	return loaded, nil
 }
 
 // exitWithSupervisor ends the process when its standard input closes.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/nonblocking"
+	"github.com/tervola/quorate/internal/base/tlsreload"
 	"github.com/tervola/quorate/internal/codec/clusterpin"
 	"github.com/tervola/quorate/internal/codec/resp"
 	"github.com/tervola/quorate/internal/flow/fairshare"
@@ -122,7 +123,7 @@ func (d *dialer) openSocket(
 	spool := &nonblocking.Spool{Connection: nonblocking.WrapConnection(tcp).(*nonblocking.Connection)}
 	connection := &socket{spool, spool, release}
 	if d.tls != nil {
-		config := d.tls.Clone()
+		config := tlsreload.GetCurrent(d.tls).Clone()
 		config.ServerName, _, _ = net.SplitHostPort(address)
 		connection.Conn = tls.Client(spool, config)
 	}
