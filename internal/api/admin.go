@@ -20,6 +20,8 @@ const (
 	AdminUserCreate   = "user.create"       // UserDefinition -> CatalogChange
 	AdminUserAlter    = "user.alter"        // UserDefinition -> CatalogChange
 	AdminUserDrop     = "user.drop"         // NameArgument -> CatalogChange
+	AdminConsumerList = "consumer.list"     // none -> []Consumer
+	AdminConsumerDrop = "consumer.drop"     // NameArgument -> CatalogChange
 	AdminNodeAdd      = "node.add"          // NodeDefinition -> CatalogChange
 	AdminNodeRemove   = "node.remove"       // NodeChange -> CatalogChange
 	AdminDeclareLost  = "node.declare-lost" // DeclareLostArgument -> LossDeclaration

@@ -109,3 +109,23 @@ func followChanges(ctx context.Context, s *session, query client.ChangesQuery) e
 		query.After, query.Block = page.Next, followBlockTime
 	}
 }
+
+// ConsumerCommand is `quorate consumer`.
+type ConsumerCommand struct {
+	List consumerListCommand `cmd:"" help:"List the named consumers with their cursors and lags."`
+	Drop consumerDropCommand `cmd:"" help:"Delete a named consumer."`
+	ClientFlags
+}
+
+type (
+	consumerListCommand struct{}
+	consumerDropCommand nameArgument
+)
+
+func (*consumerListCommand) Run(ctx context.Context, s *session) error {
+	return printWith(s.PrintConsumers)(s.ListConsumers(ctx))
+}
+
+func (c *consumerDropCommand) Run(ctx context.Context, s *session) error {
+	return printWith(s.PrintCatalogChange)(s.DropConsumer(ctx, c.Name))
+}

@@ -37,6 +37,7 @@ type ClientCommands struct {
 	Table      TableCommand      `cmd:"" group:"Administration" help:"Create, alter, drop or list tables."`
 	Scope      ScopeCommand      `cmd:"" group:"Administration" help:"Define, explain, degrade or restore commit scopes."`
 	User       UserCommand       `cmd:"" group:"Administration" help:"Create, alter, drop or list users."`
+	Consumer   ConsumerCommand   `cmd:"" group:"Administration" help:"List or drop the change feed's named consumers."`
 	Node       NodeCommand       `cmd:"" group:"Administration" help:"Add or remove a member, or declare it lost."`
 	Switchover SwitchoverCommand `cmd:"" group:"Administration" help:"Make a node the write leader."`
 	Verify     VerifyCommand     `cmd:"" group:"Administration" help:"Compare every replica's rows at one position."`

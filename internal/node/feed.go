@@ -6,6 +6,7 @@ import (
 	"github.com/tervola/quorate/internal/frontend/feed"
 	"github.com/tervola/quorate/internal/frontend/respserver"
 	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/node/admin"
 )
 
 // feedCluster implements feed.Cluster.
@@ -25,6 +26,8 @@ func (d *dataPlane) newFeed() *feed.Feed {
 	}
 	return changes
 }
+
+func (c adminCluster) GetConsumers() admin.Consumers { return c.instance.data.feed }
 
 func (w sampleWriter) writeConsumers(ctx context.Context, changes *feed.Feed) {
 	consumers, _ := changes.ListAllConsumers(ctx) // A leader that cannot read has alerts of its own.

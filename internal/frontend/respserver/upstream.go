@@ -50,7 +50,7 @@ type RelayedCommand struct {
 }
 
 // repeatableOperations change nothing, or the same thing again.
-var repeatableOperations = slices.Concat(localOperations, []string{api.AdminUserList})
+var repeatableOperations = slices.Concat(localOperations, []string{api.AdminUserList, api.AdminConsumerList})
 
 func (s *Server) getMaxInputAge() time.Duration {
 	if s.config.Upstream != nil {

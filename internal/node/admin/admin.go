@@ -43,6 +43,8 @@ type Cluster interface {
 	Execute(ctx context.Context, request *api.Request) (api.Response, error)
 	// GetBackupSource returns this node's checkpoints.
 	GetBackupSource() *backup.Source
+	// GetConsumers returns the change feed's named consumers.
+	GetConsumers() Consumers
 	// ListSlowWrites returns the slowest recent writes of this node's clients.
 	ListSlowWrites() []api.SlowWrite
 	// ProbeNode succeeds if member's process answers.
@@ -104,6 +106,8 @@ var operations = map[string]operation{
 	api.AdminUserCreate:   newOperation((*call).createUser),
 	api.AdminUserAlter:    newOperation((*call).alterUser),
 	api.AdminUserDrop:     newClusterOperation((*call).dropUser),
+	api.AdminConsumerList: newOperation((*call).listConsumers),
+	api.AdminConsumerDrop: newOperation((*call).dropConsumer),
 	api.AdminNodeAdd:      newClusterOperation((*call).addNode),
 	api.AdminNodeRemove:   newClusterOperation((*call).removeNode),
 	api.AdminDeclareLost:  newClusterOperation((*call).declareLost),

@@ -40,6 +40,8 @@ func newMockCluster(t *testing.T, users ...metadata.User) *mockCluster {
 
 func (*mockCluster) GetBackupSource() *backup.Source { return backup.NewSource(nil, nil) }
 
+func (*mockCluster) GetConsumers() admin.Consumers { return nil }
+
 func (*mockCluster) GetName() string             { return "a1" }
 func (*mockCluster) GetAwaited() api.NodeSet     { return 0 }
 func (c *mockCluster) GetState() *metadata.State { return c.state }
