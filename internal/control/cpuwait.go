@@ -18,6 +18,8 @@ const (
 type CPUTimes struct {
 	// Waiting is the time that they were runnable but had no CPU.
 	Running, Waiting time.Duration
+	// CoreCount is how many of them may run at once, or 0 if that is unknown.
+	CoreCount uint64
 }
 
 // cpuMeter measures how much a process waits for a CPU. A node's delay does not show that: the kernel favors the
@@ -28,6 +30,8 @@ type cpuMeter struct {
 	// waitPercent is the last cpuWindow's waiting time relative to its running time.
 	waitPercent uint64
 	isStarved   bool
+	// usedCores is its running time relative to the elapsed time.
+	usedCores float64
 }
 
 // update does nothing if read is nil.
@@ -41,6 +45,7 @@ func (m *cpuMeter) update(now host.Time, read func() CPUTimes) {
 		// The totals fall when a thread exits.
 		running, waiting := max(times.Running-m.times.Running, 1), max(times.Waiting-m.times.Waiting, 0)
 		m.waitPercent = uint64(min(100*float64(waiting)/float64(running), maxWaitPercent))
+		m.usedCores = running.Seconds() / elapsed.Seconds()
 		// A process that is almost idle waits longer than it runs on any busy machine.
 		m.isStarved = waiting >= max(running, elapsed)*starvedPercent/100
 	}
@@ -50,4 +55,10 @@ func (m *cpuMeter) update(now host.Time, read func() CPUTimes) {
 // isStarvedBeside reports whether the process is starved, and a node with waitPercent would be far from it.
 func (m *cpuMeter) isStarvedBeside(waitPercent uint64) bool {
 	return m.isStarved && m.waitPercent > 3*waitPercent
+}
+
+// isOverloadedFor reports whether the process is starved although it gets half of coreCount cores or more. Its load is
+// then the cause, and would starve a successor with that many too.
+func (m *cpuMeter) isOverloadedFor(coreCount uint64) bool {
+	return m.isStarved && coreCount != 0 && 2*m.usedCores >= float64(coreCount)
 }

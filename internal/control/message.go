@@ -128,6 +128,7 @@ func (m *message) decodeBody() error {
 		if m.kind == kindPromise && reader.Len() > 0 {
 			m.survey.delay = time.Duration(min(reader.Uint(), uint64(time.Hour)))
 			m.survey.cpuWaitPercent = min(reader.Uint(), maxWaitPercent)
+			m.survey.coreCount = reader.Uint()
 		}
 		return reader.Err()
 	case m.kind == kindAwaited:

@@ -36,7 +36,7 @@ func (n *Node) receiveHeartbeat(from api.NodeID, heartbeat *message) {
 		body := appendUints(n.encodeWallTime(), uint64(n.limitLease(heartbeat)))
 		report := n.followSurvey(heartbeat.isSurvey)
 		if report.delay != 0 {
-			body = appendUints(body, uint64(report.delay), report.cpuWaitPercent)
+			body = appendUints(body, uint64(report.delay), report.cpuWaitPercent, report.coreCount)
 		}
 		n.sendDirect(from, message{
 			kind: kindPromise, epoch: heartbeat.epoch, value: heartbeat.value, stampNodes: api.NodeSet(0).With(n.self),

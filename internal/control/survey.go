@@ -77,8 +77,8 @@ type survey struct {
 
 // surveyReport is what a member has last measured. delay is 0 if it is no candidate.
 type surveyReport struct {
-	delay          time.Duration
-	cpuWaitPercent uint64
+	delay                     time.Duration
+	cpuWaitPercent, coreCount uint64
 }
 
 // candidacy is a member's side.
@@ -159,6 +159,9 @@ func (n *Node) judgeSurvey(delay time.Duration) {
 			continue
 		}
 		adequate = adequate.With(node)
+		if s.cpu.isOverloadedFor(report.coreCount) {
+			continue
+		}
 		isFaster := n.options.HandsOverWhenSlow && isMuchSlower(s.lowestDelay, report.delay)
 		if isFaster || s.cpu.isStarvedBeside(report.cpuWaitPercent) {
 			faster = faster.With(node)
@@ -181,7 +184,7 @@ func (n *Node) followSurvey(isSurveyed bool) surveyReport {
 		return surveyReport{}
 	}
 	c.cpu.update(n.now, n.config.ReadCPUTimes)
-	return surveyReport{c.meter.getMedian(), c.cpu.waitPercent}
+	return surveyReport{c.meter.getMedian(), c.cpu.waitPercent, c.cpu.times.CoreCount}
 }
 
 func (n *Node) isCandidate() bool {

@@ -129,6 +129,7 @@ func (p *testProcess) readCPUTimes() CPUTimes {
 	seconds := (p.Now() - node.cpuReadAt).Seconds()
 	node.cpuTimes.Running += time.Duration(seconds * float64(node.cpuLoad.Running))
 	node.cpuTimes.Waiting += time.Duration(seconds * float64(node.cpuLoad.Waiting))
+	node.cpuTimes.CoreCount = 4
 	node.cpuReadAt = p.Now()
 	return node.cpuTimes
 }
@@ -141,6 +142,7 @@ func TestOnlyAStarvedLeaderHandsOverForCPU(t *testing.T) {
 		expectedEpoch  uint64
 	}{
 		"starved":                {starved, busy, 2},
+		"overloaded":             {CPUTimes{Running: 3 * time.Second, Waiting: 6 * time.Second}, busy, 1},
 		"all are starved":        {starved, starved, 1},
 		"saturated":              {CPUTimes{Running: 8 * time.Second, Waiting: 2 * time.Second}, busy, 1},
 		"idle on a busy machine": {CPUTimes{Running: 10 * millisecond, Waiting: 100 * millisecond}, idle, 1},

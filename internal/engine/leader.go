@@ -10,6 +10,7 @@ import (
 	"github.com/tervola/quorate/internal/engine/monitor"
 	"github.com/tervola/quorate/internal/engine/replication"
 	"github.com/tervola/quorate/internal/engine/txn"
+	"github.com/tervola/quorate/internal/flow/overload"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata"
 )
@@ -64,6 +65,7 @@ type leader struct {
 	reports    reports
 	logAges    logAges
 	outage     writeOutage
+	issuer     overload.Issuer
 	// interactiveUntil is the end of forward.Contact.HasInteractiveClients.
 	interactiveUntil host.Time
 	// needsHints is as in forward.Contact.
@@ -89,6 +91,7 @@ func (e *Engine) startLeading(now host.Time, inheritance *commit.Inheritance) {
 	l.tracker = commit.NewTracker(e.host, l.grants, &l.progress.Durable, &l.progress.Applied, l.batcher.appendAbort)
 	l.tracker.LogDecision = l.batcher.appendDecision
 	l.sequencer = txn.NewSequencer(e.host, config.Store, config.Log, l.batcher, l.tracker, l.monitor, config.Options.MaxOverlayBytes)
+	l.issuer.SpareRate = config.Options.SpareRate
 	l.sequencer.Administer = l.administer
 	l.expirer = txn.NewExpirer(l.sequencer)
 	l.merger = merge.NewMerger(e.host, config.Link, config.Store, l.sequencer.AppendMerged)
@@ -167,6 +170,7 @@ func (l *leader) advance(now host.Time) (deadline host.Time) {
 	deadline = min(deadline, l.batcher.advance(now, l.tracker.WaitingCount, l.handover == nil && (hasLease || !l.isServing)))
 	l.recordProgress()
 	l.checkOutage(now)
+	l.advanceCredits(now)
 	contact := l.describeContact(now)
 	unixMillis := e.readClusterTime(now)
 	for _, s := range l.streams {

@@ -7,6 +7,7 @@ import (
 	"github.com/tervola/quorate/internal/engine/monitor"
 	"github.com/tervola/quorate/internal/engine/rebuild"
 	"github.com/tervola/quorate/internal/engine/replication"
+	"github.com/tervola/quorate/internal/flow/overload"
 )
 
 // Options tunes an Engine. Start from DefaultOptions.
@@ -27,6 +28,8 @@ type Options struct {
 	SpillBytes int
 	// MaxUnreplicatedBytes of log above the safe index make the leader refuse writes.
 	MaxUnreplicatedBytes int
+	// SpareRate is as in overload.Issuer.
+	SpareRate uint64
 	// MaxReadLoad is how many workers the leader's point reads may keep busy before it asks the gateways for hints.
 	// With 0 it always asks.
 	MaxReadLoad float64
@@ -51,6 +54,7 @@ func DefaultOptions() Options {
 		MaxOverlayBytes:      512 << 20,
 		SpillBytes:           64 << 20,
 		MaxUnreplicatedBytes: 8 << 30,
+		SpareRate:            overload.DefaultSpareRate,
 		MaxReadLoad:          2,
 		StalledDiskTimeout:   2 * time.Second,
 	}

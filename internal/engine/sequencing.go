@@ -42,8 +42,10 @@ func (l *leader) sequenceRequests(now host.Time) (deadline host.Time) {
 	}
 	deadline = l.advanceSnapshots(now)
 	if operationBudget <= 0 {
+		l.issuer.ObserveLoopDelay(l.streams.getLoopDelay(now))
 		return now
 	}
+	l.issuer.ObserveLoopDelay(0)
 	return deadline
 }
 

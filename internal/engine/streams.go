@@ -43,6 +43,7 @@ type stream struct {
 	isReplyDue bool
 	isReplaced bool
 	gate       replyGate
+	credits    streamCredits
 	timeline   stages.Timeline
 }
 
@@ -84,6 +85,7 @@ func (set *streamSet) accept(now host.Time, from api.NodeID, batch *queuedBatch)
 	s.receivedSequence++
 	s.isReplyDue = s.isReplyDue || len(batch.Requests) == 0
 	batch.receivedAt = now
+	s.credits.observeRequests(batch.Requests)
 	s.batches.PushBack(batch)
 	s.queuedBytes += batch.bytes
 	return true
@@ -164,6 +166,7 @@ func (s *stream) flush(h host.Host, unixMillis int64) {
 			size += forward.EstimateResponseSize(&rest[count])
 		}
 		s.reply.Sequence++
+		s.reply.Credits = s.credits.TakeCredits()
 		s.reply.Responses, rest = rest[:count], rest[count:]
 		s.reply.Runs = s.timeline.AppendRuns(s.reply.Runs[:0], s.reply.Responses, h.Now())
 		h.Send(s.node, host.ChannelReply, forward.EncodeReplies(&s.reply))

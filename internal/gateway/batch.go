@@ -120,6 +120,7 @@ func (g *Gateway) flushBatch(now host.Time) {
 		g.stream.sentSequence, g.batchWeight, now, g.stream.pipeline.closeBatch(now),
 	})
 	g.stream.unsequencedBytes += g.batchWeight
+	g.stream.unsettled.PushBack(tagRange{g.stream.sentSequence, g.batch[0].Tag, g.lastTag})
 	clear(g.batch)
 	g.batch, g.batchWeight = g.batch[:0], 0
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/tervola/quorate/internal/codec/forward"
 	"github.com/tervola/quorate/internal/codec/stages"
 	"github.com/tervola/quorate/internal/flow/fairshare"
+	"github.com/tervola/quorate/internal/flow/overload"
 	"github.com/tervola/quorate/internal/flow/pacing"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata"
@@ -72,11 +73,9 @@ type Config struct {
 
 // Stats is a snapshot of a Gateway's load.
 type Stats struct {
-	QueuedCount   int
+	overload.Upstream
 	InFlightCount int
 	UsedBytes     int
-	// IsStalled says that calls are waiting, and no leader takes them.
-	IsStalled bool
 	// HasContact is set once a leader has told this process where its log ends. Until then, OnContactGap may run.
 	HasContact bool
 	// Contact and StaleIndex are from one forward.Contact, and Self is this node.
@@ -104,6 +103,8 @@ type Gateway struct {
 	// leaderHealth is that of the last reply, which arrived at repliedAt.
 	leaderHealth LeaderHealth
 	repliedAt    host.Time
+	// credits are the last of any leader, or nil.
+	credits *overload.Credits
 
 	// memory holds every admitted call that has not completed, and largeMemory the large ones among them.
 	memory, largeMemory fairshare.Budget
@@ -236,8 +237,11 @@ func (g *Gateway) Advance() host.Time {
 func (g *Gateway) GetStats() Stats {
 	now := g.host.Now()
 	return Stats{
-		IsStalled:   g.hasForwardedCalls() && (!g.stream.confirmed || g.stream.isSilentFor(suspectTimeout, now)),
-		QueuedCount: g.queues.getCount(), InFlightCount: len(g.stream.inFlight), UsedBytes: g.memory.GetTotal(),
+		Upstream: overload.Upstream{
+			Credits: g.credits, RoundTrip: g.stream.pipeline.roundTrip, QueuedCount: g.queues.getCount(),
+			IsStalled: g.hasForwardedCalls() && (!g.stream.confirmed || g.stream.isSilentFor(suspectTimeout, now)),
+		},
+		InFlightCount: len(g.stream.inFlight), UsedBytes: g.memory.GetTotal(),
 		HasContact: g.hasContact, Leader: g.getLeaderHealth(now),
 		Contact: g.contact, StaleIndex: g.staleIndex, Self: g.view.Self,
 	}

@@ -43,6 +43,8 @@ type stream struct {
 	// unsequenced holds the non-empty batches above ReplyBatch.Sequenced, and unsequencedBytes their weight.
 	unsequenced      deque.Deque[sentBatch]
 	unsequencedBytes int
+	// unsettled holds the non-empty batches above ReplyBatch.Settled.
+	unsettled deque.Deque[tagRange]
 	// windowBytes limits unsequencedBytes. It is below Options.WindowBytes only during the slow start.
 	windowBytes   int
 	orderCheck    orderCheck
@@ -177,6 +179,7 @@ func (g *Gateway) acceptReplies(batch *forward.ReplyBatch, now host.Time) {
 			g.resolveCall(call, response, now)
 		}
 	}
+	g.acceptCredits(batch)
 }
 
 func (s *stream) removeCall(call *Call) {

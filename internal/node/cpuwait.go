@@ -2,6 +2,7 @@ package node
 
 import (
 	"os"
+	"runtime"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -11,6 +12,7 @@ import (
 
 // readCPUTimes implements control.Config.ReadCPUTimes. It returns zeros where the kernel keeps no such statistics.
 func readCPUTimes() (times control.CPUTimes) {
+	times.CoreCount = uint64(runtime.GOMAXPROCS(0))
 	threads, _ := procfs.AllThreads(os.Getpid())
 	for _, thread := range threads {
 		if statistics, err := thread.Schedstat(); err == nil {

@@ -19,7 +19,7 @@ func TestCallsThatWaitForTheirOwnClientAreNoBacklog(t *testing.T) {
 	m.sessions[0].Output = congested{}
 	for _, name := range []string{"GET", "PUT"} {
 		c := m.submitCommand(0, name, "k", "")
-		c.Ticket, _ = controller.GetShare("").Admit(0, 0, name == "PUT", false)
+		c.Ticket, _ = controller.GetShare("").Admit(0, &c.Request, 0, false)
 		require.True(t, c.Ticket.TrySubmit(0))
 	}
 	m.forwarder.Advance()

@@ -10,6 +10,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/tagged"
 	"github.com/tervola/quorate/internal/flow/fairshare"
+	"github.com/tervola/quorate/internal/flow/overload"
 	"github.com/tervola/quorate/internal/flow/pacing"
 	"github.com/tervola/quorate/internal/gateway"
 	"github.com/tervola/quorate/internal/host"
@@ -211,8 +212,10 @@ func (f *forwarder) GetNextBatchTime() host.Time {
 // GetStats implements respserver.Forwarder.
 func (f *forwarder) GetStats() gateway.Stats {
 	return gateway.Stats{
-		QueuedCount: max(f.callCount-len(f.attempts), 0), InFlightCount: len(f.attempts),
-		UsedBytes: f.memory.GetTotal(), IsStalled: f.callCount > 0 && f.isLeaderSilent(),
+		Upstream: overload.Upstream{
+			QueuedCount: max(f.callCount-len(f.attempts), 0), IsStalled: f.callCount > 0 && f.isLeaderSilent(),
+		},
+		InFlightCount: len(f.attempts), UsedBytes: f.memory.GetTotal(),
 	}
 }
 

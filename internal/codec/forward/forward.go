@@ -20,6 +20,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/stages"
+	"github.com/tervola/quorate/internal/flow/overload"
 )
 
 const (
@@ -67,6 +68,10 @@ type ReplyBatch struct {
 	// Sequenced is the Sequence of the last request batch that the leader has sequenced or refused,
 	// together with all earlier ones. The gateway bounds the bytes that it sends beyond it.
 	Sequenced uint64
+	// Settled is the Sequence up to which the commit index has passed every batch's entries. Those requests use no credit.
+	Settled uint64
+	// Credits is nil if the last ones of the stream still apply.
+	Credits   *overload.Credits
 	Reset     bool
 	Contact   Contact
 	Responses []api.Response

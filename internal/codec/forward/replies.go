@@ -8,7 +8,7 @@ import (
 
 // A reply batch is encoded as follows.
 //
-//	batch    = version shard run number sequence sequenced position stale_index unlogged_count reset
+//	batch    = version shard run number sequence sequenced settled credits position stale_index unlogged_count reset
 //	            response_count response... runs
 //	response = kind tag needs_renewal [failed ( error | receipt | read | receipt read )]      by kind
 //	error    = code dependent message conflict_operation conflict_reason
@@ -44,12 +44,13 @@ func hasReceipt(kind api.RequestKind) bool {
 
 // EncodeReplies encodes batch with one allocation. It keeps no reference to batch.
 func EncodeReplies(batch *ReplyBatch) []byte {
-	size := maxHeaderBytes + len(batch.Runs)*stages.MaxEncodedRunBytes
+	size := maxHeaderBytes + estimateCreditsSize(batch.Credits) + len(batch.Runs)*stages.MaxEncodedRunBytes
 	for i := range batch.Responses {
 		size += EstimateResponseSize(&batch.Responses[i])
 	}
 	buffer := wire.AppendUint(appendHeader(make([]byte, 0, size), batch.Stream), batch.Sequence)
 	buffer = wire.AppendUint(buffer, batch.Sequenced)
+	buffer = appendCredits(wire.AppendUint(buffer, batch.Settled), batch.Credits)
 	buffer = wire.AppendUint(wire.AppendPosition(buffer, batch.Contact.Position), batch.Contact.StaleIndex)
 	buffer = wire.AppendUint(buffer, batch.Contact.UnloggedCount)
 	buffer = wire.AppendBool(wire.AppendBytes(buffer, batch.Contact.WriteOutage), batch.Contact.HasInteractiveClients)
@@ -90,6 +91,7 @@ func DecodeRepliesInto(payload []byte, scratch []api.Response) (ReplyBatch, erro
 		return ReplyBatch{}, err
 	}
 	batch := ReplyBatch{Stream: stream, Sequence: reader.Uint(), Sequenced: reader.Uint()}
+	batch.Settled, batch.Credits = reader.Uint(), readCredits(reader)
 	batch.Contact = Contact{Position: reader.Position(), StaleIndex: reader.Uint(), UnloggedCount: reader.Uint()}
 	batch.Contact.WriteOutage = string(reader.Bytes())
 	batch.Contact.HasInteractiveClients, batch.Contact.NeedsHints = reader.Bool(), reader.Bool()

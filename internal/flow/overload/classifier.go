@@ -24,7 +24,7 @@ type Classifier struct {
 // While requests wait for long, a new connection may be a client that has timed out, and resends its backlog at once.
 // That looks like a deep closed loop, but if it were paused it would time out again, and so would every other client.
 func (c *Controller) NewClassifier() Classifier {
-	return Classifier{isSuspect: c.IsShedding() || c.GetBacklog() >= max(c.suspectBacklog.Load(), longBacklog)}
+	return Classifier{isSuspect: c.IsCongested()}
 }
 
 // ObserveRequest follows a request, with which pendingCount are unanswered.

@@ -1,6 +1,7 @@
 package overload
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -17,70 +18,100 @@ const (
 	capacity = 20
 )
 
-// queueModel is a FIFO queue of writes, followed by a link with a fixed delay.
+// queueModel is a Queue in front of a leader, which is a FIFO queue of writes followed by a link with a fixed delay.
 type queueModel struct {
 	controller      Controller
-	queue           deque.Deque[*Ticket]
-	link            deque.Deque[servedTicket]
+	held            Queue[*modelRequest]
+	issuer          Issuer
+	recipient       Recipient
+	upstream        Upstream
+	queue, link     deque.Deque[*modelRequest]
 	now, linkDelay  time.Duration
 	isClosedLoop    bool
 	stuckPerArrival int
-	// submittedCount of queue have passed TrySubmit.
-	submittedCount int
-	// queueLimit, unless 0, is a memory budget.
-	queueLimit int
+	debt            float64
 
 	maxLatency                time.Duration
 	servedCount, refusedCount int
 }
 
-type servedTicket struct {
-	*Ticket
-	servedAt host.Time
+type modelRequest struct {
+	Ticket
+	sentAt, servedAt host.Time
+	isStuck          bool
 }
 
+func (r *modelRequest) GetTicket() *Ticket { return &r.Ticket }
+func (r *modelRequest) IsAbandoned() bool  { return false }
+
 func newQueueModel() *queueModel {
-	q := &queueModel{now: time.Hour, linkDelay: 2 * ms}
+	q := &queueModel{now: time.Hour, linkDelay: 2 * ms, issuer: Issuer{SpareRate: DefaultSpareRate}}
 	q.runLoad(time.Second, capacity/2, capacity)
 	return q
 }
 
 func (q *queueModel) getShare() *Share { return q.controller.GetShare("") }
 
+func (q *queueModel) sendWrite(isStuck bool) {
+	ticket, isAdmitted := q.getShare().Admit(q.now, &api.Request{Kind: api.KindWrite}, 0, !q.isClosedLoop)
+	request := &modelRequest{Ticket: ticket, isStuck: isStuck}
+	if !isAdmitted {
+		q.refusedCount++
+	} else if !q.held.HoldRequest(q.now, request) {
+		q.releaseRequest(request, nil)
+	}
+}
+
+func (q *queueModel) releaseRequest(request *modelRequest, refusal *api.Error) {
+	if refusal != nil {
+		request.Release(refusal)
+		q.refusedCount++
+	} else if !request.isStuck {
+		request.sentAt = q.now
+		q.recipient.ObserveRequest("")
+		q.queue.PushBack(request)
+	}
+}
+
+func (q *queueModel) runLeader(serviceCount int) {
+	for range min(serviceCount, q.queue.Len()) {
+		q.queue.Front().servedAt = q.now
+		q.link.PushBack(q.queue.PopFront())
+	}
+	if q.queue.Len() > 0 {
+		q.issuer.ObserveLoopDelay(q.now - q.queue.Front().sentAt)
+	} else {
+		q.issuer.ObserveLoopDelay(0)
+	}
+	if q.issuer.IsDue(q.now) {
+		q.issuer.IssueCredits(q.now, q.debt, slices.Values([]*Recipient{&q.recipient}))
+		q.upstream.Credits = q.recipient.TakeCredits()
+	}
+}
+
 // runLoad resets the counters and runs with the given arrival and service counts per millisecond.
 func (q *queueModel) runLoad(duration time.Duration, arrivalCount, serviceCount int) {
 	q.maxLatency, q.servedCount, q.refusedCount = 0, 0, 0
+	q.upstream.RoundTrip = q.linkDelay
 	for range duration / ms {
 		q.now += ms
+		q.held.ReleaseRequests(q.now, q.releaseRequest)
 		for range q.stuckPerArrival * arrivalCount {
-			stuck, _ := q.getShare().Admit(q.now, 0, true, true)
-			stuck.TrySubmit(q.now)
+			q.sendWrite(true)
 		}
 		for range arrivalCount {
-			ticket, isAdmitted := q.getShare().Admit(q.now, 0, true, !q.isClosedLoop)
-			switch {
-			case !isAdmitted:
-				q.refusedCount++
-			case q.queue.Len() == q.queueLimit && q.queueLimit > 0:
-				ticket.Release(api.Errorf(api.CodeRefused, "overload: the budget is full"))
-			default:
-				q.queue.PushBack(&ticket)
-			}
+			q.sendWrite(false)
 		}
-		for q.submittedCount < q.queue.Len() && q.queue.At(q.submittedCount).TrySubmit(q.now) {
-			q.submittedCount++
-		}
-		for range min(serviceCount, q.submittedCount) {
-			q.submittedCount--
-			q.link.PushBack(servedTicket{q.queue.PopFront(), q.now})
+		if serviceCount > 0 {
+			q.runLeader(serviceCount)
 		}
 		for q.link.Len() > 0 && q.now-q.link.Front().servedAt >= q.linkDelay {
-			ticket := q.link.PopFront().Ticket
-			ticket.Release(nil)
-			q.maxLatency = max(q.maxLatency, q.now-ticket.StartedAt)
+			request := q.link.PopFront()
+			request.Release(nil)
+			q.maxLatency = max(q.maxLatency, q.now-request.StartedAt)
 			q.servedCount++
 		}
-		q.controller.Advance(q.now, 0, false)
+		q.controller.Advance(q.now, q.upstream)
 	}
 }
 
@@ -89,15 +120,11 @@ func TestOverloadKeepsGoodputAndBoundsLatency(t *testing.T) {
 		for _, arrivalCount := range []int{capacity * 3 / 2, 2 * capacity, 5 * capacity} {
 			q := newQueueModel()
 			q.linkDelay = linkDelay
-			if linkDelay < maxLatencyFactor*minTargetLatency {
-				// A longer link is found even if it begins with the overload.
-				q.runLoad(2*baseWindowCount*windowLength, 1, capacity)
-			}
 			q.runLoad(20*time.Second, arrivalCount, capacity)
 			q.runLoad(10*time.Second, arrivalCount, capacity)
 			q.runLoad(10*time.Second, arrivalCount, capacity)
 			assert.Greater(t, q.servedCount, 9900*capacity, "%v, %d", linkDelay, arrivalCount)
-			assert.Less(t, q.maxLatency, 2*linkDelay+2*minTargetLatency, "%v, %d", linkDelay, arrivalCount)
+			assert.Less(t, q.maxLatency, 2*linkDelay+50*ms, "%v, %d", linkDelay, arrivalCount)
 			q.runLoad(3*time.Second, capacity/2, capacity)
 			assert.False(t, q.controller.IsShedding())
 		}
@@ -109,15 +136,15 @@ func TestDoubleLoadIsUnderControlWithinTwoSeconds(t *testing.T) {
 	q.runLoad(2*time.Second, 2*capacity, capacity)
 	assert.Equal(t, 2000*capacity-capacity, q.servedCount)
 	q.runLoad(time.Second, 2*capacity, capacity)
-	assert.Less(t, q.maxLatency, 2*minTargetLatency)
+	assert.Less(t, q.maxLatency, 50*ms)
 }
 
 func TestFullMemoryBudgetDoesNotHideOverload(t *testing.T) {
 	q := newQueueModel()
-	q.queueLimit = 300 * capacity
+	q.controller.MaxBytes = 300 * capacity * bytesPerCost
 	q.runLoad(2*time.Second, 2*capacity, capacity)
 	q.runLoad(time.Second, 2*capacity, capacity)
-	assert.Less(t, q.maxLatency, 2*minTargetLatency)
+	assert.Less(t, q.maxLatency, 50*ms)
 }
 
 func TestBacklogAfterStallIsNotRefused(t *testing.T) {
@@ -172,11 +199,12 @@ func TestClosedLoopIsPausedAndNeverRefused(t *testing.T) {
 	assert.False(t, q.controller.IsShedding())
 	assert.True(t, q.getShare().MustPause(minBatchCount))
 	assert.Equal(t, 5000*capacity, q.servedCount)
-	assert.Less(t, q.submittedCount, 250*capacity)
+	assert.Less(t, q.queue.Len(), 250*capacity)
 }
 
 func TestClosedLoopFillsALongPath(t *testing.T) {
-	q := &queueModel{now: time.Hour, linkDelay: 400 * ms, isClosedLoop: true}
+	q := newQueueModel()
+	q.linkDelay, q.isClosedLoop = 400*ms, true
 	q.runLoad(time.Second, 1, capacity)
 	q.runLoad(10*time.Second, capacity, capacity)
 	q.runLoad(2*time.Second, capacity, capacity)
@@ -192,9 +220,9 @@ func TestWritesThatWaitForTheirScopeAreNoBacklog(t *testing.T) {
 
 	// Even if no write passes them.
 	q.stuckPerArrival = 0
-	q.runLoad(stallTimeout/2, capacity, 0)
+	q.runLoad(longDelay/2, capacity, 0)
 	assert.True(t, q.getShare().MustPause(minBatchCount))
-	q.runLoad(stallTimeout, capacity, 0)
+	q.runLoad(longDelay, capacity, 0)
 	assert.False(t, q.getShare().MustPause(minBatchCount))
 }
 
@@ -245,4 +273,49 @@ func TestClassifier(t *testing.T) {
 		}
 		assert.Equal(t, test.isOpenLoop, c.IsOpenLoop, name)
 	}
+}
+
+func TestDebtShrinksTheWindowAndRefusesNoClosedLoop(t *testing.T) {
+	q := newQueueModel()
+	q.isClosedLoop, q.debt = true, 0.5
+	q.runLoad(time.Second, capacity, capacity)
+	assert.Equal(t, MaxServiceTime, q.upstream.Credits.ServiceTime)
+	q.debt = 1
+	q.runLoad(2*time.Second, capacity, capacity)
+	assert.Less(t, q.getShare().window.Load(), int64(5*capacity))
+	assert.Zero(t, q.refusedCount)
+	q.debt = 0
+	q.runLoad(300*ms, capacity, 2*capacity)
+	assert.Greater(t, q.upstream.Credits.ServiceTime, MaxServiceTime*9/10)
+}
+
+func TestBacklogOfRepeatedLeaderChangesIsNotRefused(t *testing.T) {
+	q := newQueueModel()
+	for range 5 {
+		q.upstream.IsStalled = true
+		q.runLoad(400*ms, 90, 0)
+		assert.Zero(t, q.refusedCount)
+		q.upstream.IsStalled = false
+		q.runLoad(time.Second, 90, 110)
+		assert.Zero(t, q.refusedCount)
+	}
+}
+
+func TestSpareRateIsDividedByUserAndThenByStream(t *testing.T) {
+	issuer, recipients := Issuer{SpareRate: 1200}, []*Recipient{{}, {}, {}}
+	for _, recipient := range recipients {
+		recipient.ObserveRequest("everywhere")
+	}
+	recipients[0].ObserveRequest("local")
+	issuer.IssueCredits(0, 0, slices.Values(recipients))
+	credits := recipients[0].TakeCredits()
+	assert.Equal(t, []UserCredit{{"everywhere", 200}, {"local", 600}}, credits.Users)
+	assert.EqualValues(t, 400, credits.getSpareRate("new"))
+	assert.Nil(t, recipients[0].TakeCredits())
+
+	for range activeIssueCount {
+		recipients[0].ObserveRequest("local")
+		issuer.IssueCredits(0, 0, slices.Values(recipients))
+	}
+	assert.Equal(t, []UserCredit{{"local", 1200}}, recipients[0].TakeCredits().Users)
 }

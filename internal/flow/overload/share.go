@@ -1,22 +1,33 @@
 package overload
 
 import (
+	"cmp"
 	"sync/atomic"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
 )
 
-// Share is one user's part of a Controller. Each bound on the backlog applies to a user only once that user holds an
-// equal part of it, so a user with few requests is never paused, held or refused for those of another.
+// Share is one user's part of a Controller. It has its own window, so a user is never paused, held or refused for the
+// requests of another. A bound on memory applies to a user only once that user holds an equal part of it.
 //
 // Admit and MustPause are safe on any goroutine; the other methods belong to the server's loop.
 type Share struct {
 	controller *Controller
-	backlog    atomic.Int64
-	// submittedCost sums the user's tickets in Controller.submitted that count toward the window.
+	user       string
+	// openBacklog is the open loops' part of backlog.
+	backlog, openBacklog atomic.Int64
+	// window bounds submittedCost, which sums the user's tickets in Controller.submitted.
+	window        atomic.Int64
 	submittedCost int64
-	timeouts      timeoutEstimate
+	// These are sums since the last sample. refusedCost was not admitted, and servedCost has retired without a refusal.
+	refusedCost atomic.Int64
+	servedCost  int64
+	// rate is the cost that is served per second, in the samples in which any is.
+	rate       float64
+	shedder    shedder
+	isShedding atomic.Bool
+	timeouts   timeoutEstimate
 }
 
 // Ticket is a request's part of the backlog. It must not be copied between TrySubmit and Release.
@@ -26,13 +37,13 @@ type Ticket struct {
 	StartedAt host.Time
 
 	// cost is 0 for a request that is not counted.
-	cost                             int64
-	isWrite, isClosedLoop, isRetired bool
+	cost                           int64
+	isWrite, isOpenLoop, isRetired bool
 	// isResend is set by MarkFirstRequest.
 	isResend bool
-	// number is the order of submission, or 0 before it. windowCost is the ticket's part of Share.submittedCost.
-	number, windowCost int64
-	previous, next     *Ticket
+	// number is the order of submission, or 0 before it.
+	number         int64
+	previous, next *Ticket
 }
 
 // IsCounted reports whether the ticket comes from Admit.
@@ -42,9 +53,40 @@ func (t *Ticket) IsCounted() bool { return t.cost != 0 }
 func (c *Controller) GetShare(user string) *Share {
 	share, exists := c.shares.Load(user)
 	if !exists {
-		share, _ = c.shares.LoadOrStore(user, &Share{controller: c})
+		created := &Share{controller: c, user: user}
+		created.updateWindow(new(Upstream))
+		share, _ = c.shares.LoadOrStore(user, created)
 	}
 	return share.(*Share)
+}
+
+func (s *Share) updateWindow(upstream *Upstream) {
+	credits := cmp.Or(upstream.Credits, initialCredits)
+	credit := (s.rate + float64(credits.getSpareRate(s.user))) * credits.ServiceTime.Seconds()
+	// A queue on the way to the leader raises the round trip too, so its part is bounded.
+	inTransit := s.rate * min(upstream.RoundTrip, longDelay).Seconds()
+	s.window.Store(int64(credit*cmp.Or(s.shedder.windowScale, 1)+inTransit) + minWindow)
+}
+
+// getLongBacklog returns what is served in longDelay, and at least a window. It stays within reach of the memory limit.
+func (s *Share) getLongBacklog() int64 {
+	c := s.controller
+	return min(max(int64(s.rate*longDelay.Seconds()), s.window.Load()), c.getPart(c.getMaxBacklog())/2)
+}
+
+func (s *Share) takeSample(now host.Time) {
+	c := s.controller
+	rate := float64(s.servedCost) / (now - c.sampledAt).Seconds()
+	if rate > 0 {
+		s.rate += rateWeight * (rate - s.rate)
+	}
+	s.shedder.observeSample(&sample{
+		end: now, servedCost: s.servedCost, refusedCost: s.refusedCost.Swap(0), rate: rate, meanRate: s.rate,
+		openBacklog: s.openBacklog.Load(), longBacklog: s.getLongBacklog(),
+		wasStalled: c.wasStalled,
+	})
+	s.servedCost = 0
+	s.isShedding.Store(s.shedder.isActive())
 }
 
 // getPart returns a user's part of limit.
@@ -56,7 +98,13 @@ func (s *Share) exceedsBacklog(limit int64) bool {
 	return s.controller.GetBacklog() >= limit && s.backlog.Load() >= s.controller.getPart(limit)
 }
 
-func (s *Share) addBacklog(cost int64) {
+// countBacklog adds the ticket to the backlog if sign is 1, and removes it if sign is -1.
+func (t *Ticket) countBacklog(sign int64) {
+	s, cost := t.Share, sign*t.cost
+	s.controller.backlog.Add(cost)
+	if t.isOpenLoop {
+		s.openBacklog.Add(cost)
+	}
 	switch s.backlog.Add(cost) {
 	case cost:
 		s.controller.activeShareCount.Add(1)
@@ -66,63 +114,66 @@ func (s *Share) addBacklog(cost int64) {
 }
 
 // Admit counts a request of size bytes, or reports that it must be refused.
-func (s *Share) Admit(now host.Time, size int, isWrite, isOpenLoop bool) (ticket Ticket, isAdmitted bool) {
-	c, cost := s.controller, int64(1+size/bytesPerCost)
-	if isOpenLoop {
-		limit := c.admissionLimit.Load()
-		if limit != 0 && s.exceedsBacklog(limit) {
-			c.refusedCost.Add(cost)
-			return Ticket{Share: s, StartedAt: now}, false
-		}
-		c.openCost.Add(cost)
+func (s *Share) Admit(now host.Time, request *api.Request, size int, isOpenLoop bool) (ticket Ticket, isAdmitted bool) {
+	cost := int64(1 + size/bytesPerCost + len(request.Operations)/operationsPerCost)
+	if isOpenLoop && s.mustRefuse() {
+		s.refusedCost.Add(cost)
+		return Ticket{Share: s, StartedAt: now}, false
 	}
-	if isWrite {
-		c.pendingWriteCount.Add(1)
-	}
-	c.startedCost.Add(cost)
-	s.addBacklog(cost)
-	return Ticket{Share: s, StartedAt: now, cost: cost, isWrite: isWrite, isClosedLoop: !isOpenLoop}, true
+	ticket = Ticket{Share: s, StartedAt: now, cost: cost, isWrite: request.Kind == api.KindWrite, isOpenLoop: isOpenLoop}
+	ticket.countBacklog(1)
+	return ticket, true
+}
+
+func (s *Share) mustRefuse() bool {
+	return (s.isShedding.Load() && s.backlog.Load() >= s.window.Load()) || s.exceedsBacklog(s.controller.getMaxBacklog())
 }
 
 // MustPause reports whether a closed loop with pendingCount unanswered requests should wait before its next one.
-// A shallow one waits only if memory requires it, because waiting hides an open loop from its Classifier.
+// A deep one leaves half of the window to the user's other clients. A shallow one waits only if memory requires it,
+// because waiting hides an open loop from its Classifier.
 func (s *Share) MustPause(pendingCount int32) bool {
 	if pendingCount < minBatchCount {
 		return pendingCount > 0 && s.exceedsBacklog(maxShallowBacklog)
 	}
-	return s.exceedsBacklog(min(s.controller.getSaturation(), maxDeepBacklog))
+	backlog := s.backlog.Load()
+	if s.isShedding.Load() {
+		backlog -= s.openBacklog.Load() // Open loops then fill the window at all times.
+	}
+	return backlog >= s.window.Load()/2 || s.exceedsBacklog(maxDeepBacklog)
 }
 
 // TrySubmit reports whether the request may go to the cluster now. If not, it and its user's later ones must wait.
-// Clients that send one request at a time are never paused, and enough of them would outlast their scopes' timeouts.
 func (t *Ticket) TrySubmit(now host.Time) bool {
 	if !t.IsCounted() {
 		return true
 	}
-	s, c := t.Share, t.Share.controller
-	ageLimit := s.timeouts.getAgeLimit(now)
-	isTimingOut := ageLimit < MaxAge
-	if t.isClosedLoop || isTimingOut {
-		window, isUnbounded := submitFactor*c.getSaturation(), c.isStalled
-		if isTimingOut {
-			// What has been sent cannot be dropped when its client leaves.
-			window, isUnbounded = min(window, c.getWindow(ageLimit)), c.isWaitingForScopes
-		}
-		if !isUnbounded && c.submittedCost >= window && s.submittedCost >= c.getPart(window) {
-			return false
-		}
-		t.windowCost = t.cost
-		s.submittedCost += t.cost
-		c.submittedCost += t.cost
+	s := t.Share
+	window := s.window.Load()
+	// What has been sent cannot be dropped when its client leaves.
+	if ageLimit := s.timeouts.getAgeLimit(now); ageLimit < MaxAge {
+		window = min(window, int64(s.rate*ageLimit.Seconds())+minWindow*t.cost)
 	}
-	c.submitted.pushBack(t)
+	if s.submittedCost >= window {
+		return false
+	}
+	s.submittedCost += t.cost
+	s.controller.submitted.pushBack(t)
+	if t.isWrite {
+		s.controller.hasProgress = s.controller.hasProgress || s.controller.pendingWriteCount == 0
+		s.controller.pendingWriteCount++
+	}
 	return true
 }
 
-// IsTooOld reports whether the request's client would probably time out before the reply. It is for a request that
-// has waited for TrySubmit.
-func (t *Ticket) IsTooOld(now host.Time) bool {
+// isTooOld reports whether the client of a request that has waited would probably time out before the reply.
+func (t *Ticket) isTooOld(now host.Time) bool {
 	return t.IsCounted() && now-t.StartedAt > t.Share.timeouts.getAgeLimit(now)
+}
+
+// isShed reports whether the request is part of the backlog at which shedding began.
+func (t *Ticket) isShed() bool {
+	return t.isOpenLoop && t.Share.shedder.isActive() && t.StartedAt <= t.Share.shedder.startedAt
 }
 
 // Retire removes a submitted request from the backlog, because it waits for something other than its turn.
@@ -131,36 +182,30 @@ func (t *Ticket) Retire() {
 	if !t.IsCounted() || t.isRetired {
 		return
 	}
-	s, c := t.Share, t.Share.controller
 	t.isRetired = true
-	if t.number != 0 {
-		c.submitted.remove(t)
+	t.countBacklog(-1)
+	if s := t.Share; t.number != 0 {
+		s.controller.submitted.remove(t)
+		s.submittedCost -= t.cost
+		s.servedCost += t.cost
 	}
-	s.submittedCost -= t.windowCost
-	c.submittedCost -= t.windowCost
-	c.retiredCost.Add(t.cost)
-	s.addBacklog(-t.cost)
 }
 
-// Release follows the answer to a counted request. err is nil for a success.
+// Release follows the answer to a request. err is nil for a success.
 func (t *Ticket) Release(err *api.Error) {
-	c := t.Share.controller
-	switch {
-	case err == nil || t.isRetired:
-	case t.number == 0 || err.IsOverload():
-		c.overflowCost += t.cost
-	case err.Code == api.CodeRefused:
-		c.rejectedCost += t.cost
+	s := t.Share
+	if err != nil && err.Code == api.CodeRefused && !t.isRetired && t.number != 0 {
+		s.servedCost -= t.cost
 	}
 	t.Retire()
-	if !t.isWrite {
+	if !t.isWrite || t.number == 0 {
 		return
 	}
-	c.pendingWriteCount.Add(-1)
+	c := s.controller
+	c.pendingWriteCount--
 	// Other errors skip part of the commit path.
 	if err == nil || err.Code == api.CodeConflict {
-		c.frontier = max(c.frontier, t.number)
-		c.newestStart = max(c.newestStart, t.StartedAt)
+		c.frontier, c.hasProgress = max(c.frontier, t.number), true
 	}
 }
 

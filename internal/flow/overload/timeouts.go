@@ -14,8 +14,7 @@ const (
 	// MinClientTimeout is the age below which the end of a request's connection is no timeout.
 	MinClientTimeout = 50 * time.Millisecond
 	// In a mass abandonment, minAbandonedCount connections abandon one part in abandonedDivisor of their user's backlog
-	// within timeoutPeriod.
-	timeoutPeriod                       = time.Second
+	// within longDelay.
 	minAbandonedCount, abandonedDivisor = 16, 8
 	// The wait in the server and that in the cluster each get one part in timeoutDivisor of the clients' timeout.
 	timeoutDivisor = 4
@@ -48,7 +47,7 @@ type abandonmentCounter struct {
 
 // addConnection returns the highest age of the mass abandonment that the connection completes, and otherwise 0.
 func (c *abandonmentCounter) addConnection(now host.Time, oldest *Ticket, pendingCount int32) time.Duration {
-	if c.connectionCount == 0 || now-c.periodStart > timeoutPeriod {
+	if c.connectionCount == 0 || now-c.periodStart > longDelay {
 		*c = abandonmentCounter{periodStart: now}
 	}
 	c.connectionCount++
@@ -65,7 +64,7 @@ func (c *abandonmentCounter) addConnection(now host.Time, oldest *Ticket, pendin
 // a resend.
 func (t *Ticket) MarkFirstRequest() {
 	abandonedAt := host.Time(t.Share.timeouts.abandonedAt.Load())
-	t.isResend = abandonedAt != 0 && t.StartedAt-abandonedAt <= timeoutPeriod
+	t.isResend = abandonedAt != 0 && t.StartedAt-abandonedAt <= longDelay
 }
 
 // ObserveInputEnd follows the end of a connection's input at endedAt. The connection has pendingCount unanswered
@@ -82,7 +81,7 @@ func (t *Ticket) ObserveInputEnd(endedAt host.Time, pendingCount int32) {
 		return
 	}
 	if timeout := e.resends.addConnection(endedAt, t, pendingCount); timeout != 0 {
-		e.ageLimit = min(e.getAgeLimit(endedAt), max(timeout/timeoutDivisor, minTargetLatency))
+		e.ageLimit = min(e.getAgeLimit(endedAt), max(timeout/timeoutDivisor, MinClientTimeout/2))
 		e.limitedAt = endedAt
 	}
 }

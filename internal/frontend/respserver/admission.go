@@ -47,8 +47,6 @@ func (a *userActivity) observeRequest(now host.Time, credential uint64) bool {
 	return int64(now) < a.sharedUntil.Load()
 }
 
-var errOverloaded = api.Errorf(api.CodeRefused, "overload: requests arrive faster than the cluster answers them")
-
 // admissionState belongs to a connection's reader, except for pendingCount.
 type admissionState struct {
 	classifier overload.Classifier
@@ -81,7 +79,7 @@ func (d *dispatcher) admitCall(call *gateway.Call) {
 	if d.connection.router != nil {
 		isOpenLoop = state.pendingCount.Load() >= maxClosedTaggedCount
 	}
-	ticket, isAdmitted := state.share.Admit(state.admittedAt, call.BufferBytes, kind == api.KindWrite, isOpenLoop)
+	ticket, isAdmitted := state.share.Admit(state.admittedAt, &call.Request, call.BufferBytes, isOpenLoop)
 	call.Ticket, call.IsShed = ticket, !isAdmitted
 	if isFirstRequest {
 		call.Ticket.MarkFirstRequest()
@@ -93,8 +91,8 @@ func (d *dispatcher) admitCall(call *gateway.Call) {
 
 // admitSingleCall gives a ticket to the call of another protocol, whose client sends one at a time.
 func (s *Server) admitSingleCall(ctx context.Context, call *gateway.Call) {
-	share, isWrite := s.overload.GetShare(call.Request.User), call.Request.Kind == api.KindWrite
-	call.Ticket, _ = share.Admit(s.readClock(), call.BufferBytes, isWrite, false) // Only an open loop is refused.
+	share := s.overload.GetShare(call.Request.User)
+	call.Ticket, _ = share.Admit(s.readClock(), &call.Request, call.BufferBytes, false) // Only an open loop is refused.
 	if accepted := clientlistener.FindConn(ctx); accepted != nil && !accepted.HasSentRequest.Swap(true) {
 		call.Ticket.MarkFirstRequest()
 	}
@@ -165,7 +163,7 @@ func (s *Server) IsCongested() bool { return s.overload.IsCongested() }
 func (s *Server) advanceOverload() (deadline host.Time) {
 	wasShedding := s.overload.IsShedding()
 	s.stats.Stats = s.forwarder.GetStats()
-	deadline = s.overload.Advance(s.readClock(), s.stats.QueuedCount, s.stats.IsStalled)
+	deadline = s.overload.Advance(s.readClock(), s.stats.Upstream)
 	if isShedding := s.overload.IsShedding(); isShedding && !wasShedding {
 		s.logger.Warn("refusing requests that arrive faster than the cluster answers them")
 	} else if wasShedding && !isShedding {

@@ -32,7 +32,9 @@ type stalledForwarder struct {
 	isStalled bool
 }
 
-func (f *stalledForwarder) GetStats() gateway.Stats { return gateway.Stats{IsStalled: f.isStalled} }
+func (f *stalledForwarder) GetStats() gateway.Stats {
+	return gateway.Stats{Upstream: overload.Upstream{IsStalled: f.isStalled}}
+}
 
 // serverModel drives a Server on a mock clock, in front of a FIFO cluster.
 type serverModel struct {
@@ -180,8 +182,10 @@ func TestClientsWithoutATimeoutAreRefusedOnlyAtTheAgeLimit(t *testing.T) {
 
 	_, errorCount = p.runLoad(8*time.Second, modelLoad, 2)
 	require.Positive(t, errorCount)
-	for _, next := range p.heldCalls {
-		require.LessOrEqual(t, p.loop.Time-next.Front().call.Ticket.StartedAt, 4500*time.Millisecond)
+	for _, client := range p.busy {
+		if client.session.HeldCount > 0 {
+			require.LessOrEqual(t, p.loop.Time-client.sentAt, 4500*time.Millisecond)
+		}
 	}
 }
 
@@ -245,8 +249,8 @@ func TestCallWithoutASessionCanBeHeld(t *testing.T) {
 		next.call.Session = nil
 	}
 	m.advanceServer()
-	require.NotEmpty(t, m.heldCalls)
+	require.Less(t, len(m.cluster.calls), 5000)
 	m.loop.Time += 2 * overload.MaxAge
 	m.advanceServer()
-	require.Empty(t, m.heldCalls)
+	require.EqualValues(t, len(m.cluster.calls), m.overload.GetBacklog())
 }

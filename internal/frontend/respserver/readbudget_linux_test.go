@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/flow/overload"
 	"github.com/tervola/quorate/internal/host/hosttest"
 )
 
@@ -45,10 +47,11 @@ func TestSheddingNodeReadsConnectionsInTurnWithinItsBudget(t *testing.T) {
 	for !server.overload.IsShedding() {
 		loop.Time += time.Millisecond
 		share := server.overload.GetShare("")
-		ticket, _ := share.Admit(loop.Time, 0, false, true)
-		share.Admit(loop.Time, 0, false, true)
+		ticket, _ := share.Admit(loop.Time, new(api.Request), 0, true)
+		share.Admit(loop.Time, new(api.Request), 0, true)
+		ticket.TrySubmit(loop.Time)
 		ticket.Release(nil)
-		server.overload.Advance(loop.Time, 0, false)
+		server.overload.Advance(loop.Time, overload.Upstream{})
 	}
 	countReads(20) // This spends the credit.
 	readCounts, totalCount := countReads(50)

@@ -130,7 +130,7 @@ type Server struct {
 	// forwarder is gateway or Config.Upstream.
 	forwarder  Forwarder
 	spareInbox []submission
-	heldCalls  heldCalls
+	heldCalls  overload.Queue[submission]
 	stats      Stats
 	flushList  flushList
 	// pollerPaused says that the poller waits to learn the time of the next batch.
@@ -173,12 +173,12 @@ func New(config Config) *Server {
 		registry:      newRegistry(),
 		inputPool:     fairshare.Pool{Limit: cmp.Or(config.InputBudgetBytes, inputBudgetBytes), MinAge: minInputAge},
 		outputPool:    fairshare.Pool{Limit: 2 * cmp.Or(config.OutputBudgetBytes, outputBudgetBytes), MinAge: minOutputAge},
-		heldCalls:     heldCalls{},
 		adminQueues:   newAdminQueues(),
 		pageQueue:     fairshare.NewUserQueue(pageSlotCount, userPageSlotCount),
 		inputQueues:   newInputQueues(),
 		gateway:       gateway.New(gatewayConfig),
 	}
+	s.overload.MaxBytes = config.Options.MaxBytes
 	s.forwarder = s.gateway
 	if config.Upstream != nil {
 		s.forwarder = config.Upstream

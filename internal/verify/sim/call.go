@@ -15,8 +15,8 @@ import (
 type call struct {
 	gateway.Call
 	number int
-	// isSubmitted is set once the gateway has the call.
-	isSubmitted bool
+	// isSubmitted is set once the gateway has the call, and isDiscarded if it never will.
+	isSubmitted, isDiscarded bool
 	// firstTag is the Tag of the gateway's first attempt, or 0.
 	firstTag uint64
 	// completedAt is 0 while the call is unanswered, and stays 0 if its gateway dies.
@@ -71,6 +71,7 @@ func (s *simulation) submit(n *node, session *gateway.Session, request api.Reque
 	c.invokedEpoch = s.getElectedEpoch()
 	c.Done = func(*gateway.Call) {
 		c.completedAt = s.now
+		c.Ticket.Release(c.Response.Error)
 		p.calls = slices.DeleteFunc(p.calls, func(other *call) bool { return other == c })
 		o.completedCalls = append(o.completedCalls, c)
 		s.tracef("%s: %v", n, c)

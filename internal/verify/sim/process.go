@@ -30,9 +30,10 @@ type process struct {
 	controlHost, engineHost, gatewayHost *machineHost
 	control                              *control.Node
 	// engine, gateway and store are nil on a witness.
-	engine  *engine.Engine
-	gateway *gateway.Gateway
-	store   *kvstore.Store
+	engine    *engine.Engine
+	gateway   *gateway.Gateway
+	store     *kvstore.Store
+	admission admission
 	// preparedAt is when the last request batch reaches the engine.
 	preparedAt time.Duration
 
@@ -95,7 +96,8 @@ func (p *process) openDataPlane() (err error) {
 		Host: p.engineHost, Link: controlLink{p}, Log: p.node.disk.log, Store: observedStore{p.store, p.node},
 		Options: p.simulation.config.engine, InheritedStamps: p.node.disk.lineage.Stamps,
 	})
-	p.engineHost.machine, p.gatewayHost.machine = p.engine, p.gateway
+	p.admission.Gateway, p.admission.host = p.gateway, p.gatewayHost
+	p.engineHost.machine, p.gatewayHost.machine = p.engine, &p.admission
 	return err
 }
 

@@ -47,8 +47,7 @@ func (p *process) readSockets() {
 	for _, c := range p.sockets.unread {
 		p.gatewayHost.post(func() {
 			if slices.Contains(p.calls, c) {
-				c.isSubmitted = true
-				p.gateway.Submit(&c.Call)
+				p.admission.admitCall(c)
 			}
 		})
 	}
@@ -60,6 +59,7 @@ func (p *process) closeSockets() {
 	p.sockets.unread = nil
 	p.calls = slices.DeleteFunc(p.calls, func(c *call) bool {
 		if !c.isSubmitted {
+			c.isDiscarded = true
 			p.simulation.countEvent("unread_call_discarded")
 		}
 		return !c.isSubmitted

@@ -1,0 +1,88 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/gammazero/deque"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/forward"
+	"github.com/tervola/quorate/internal/flow/overload"
+	"github.com/tervola/quorate/internal/host"
+)
+
+// This file is the leader's side of package overload.
+
+// streamCredits holds what a stream's replies say about admission.
+type streamCredits struct {
+	overload.Recipient
+	// unsettled holds the values of forward.ReplyBatch.Sequenced above Settled. Both fields of its elements ascend.
+	unsettled    deque.Deque[sequencedMark]
+	lastSequence uint64
+}
+
+// sequencedMark says that the entries of the batches up to sequence are at or below lastIndex.
+type sequencedMark struct{ sequence, lastIndex uint64 }
+
+// observeRequests ignores the kinds that servers send by themselves.
+func (c *streamCredits) observeRequests(requests []api.Request) {
+	var previous *api.Request
+	for i := range requests {
+		request := &requests[i]
+		isLoad := request.Kind == api.KindWrite || request.Kind == api.KindGet || request.Kind == api.KindRange
+		if isLoad && (previous == nil || previous.User != request.User) {
+			c.ObserveRequest(request.User)
+			previous = request
+		}
+	}
+}
+
+func (c *streamCredits) updateReply(reply *forward.ReplyBatch, lastIndex, commitIndex uint64) {
+	if reply.Sequenced > c.lastSequence {
+		c.lastSequence = reply.Sequenced
+		if c.unsettled.Len() > 0 && c.unsettled.Back().lastIndex == lastIndex {
+			c.unsettled.PopBack()
+		}
+		c.unsettled.PushBack(sequencedMark{reply.Sequenced, lastIndex})
+	}
+	for c.unsettled.Len() > 0 && c.unsettled.Front().lastIndex <= commitIndex {
+		reply.Settled = c.unsettled.PopFront().sequence
+	}
+}
+
+// advanceCredits precedes the replies of each pass.
+func (l *leader) advanceCredits(now host.Time) {
+	for _, s := range l.streams {
+		s.credits.updateReply(&s.reply, l.batcher.lastIndex, l.batcher.commitIndex)
+	}
+	if l.issuer.IsDue(now) {
+		l.issuer.IssueCredits(now, l.measureDebt(), l.visitRecipients)
+	}
+}
+
+func (l *leader) visitRecipients(visit func(*overload.Recipient) bool) {
+	for _, s := range l.streams {
+		if !visit(&s.credits.Recipient) {
+			return
+		}
+	}
+}
+
+// measureDebt returns the used fraction of the fullest budget at whose end writes are refused or stall.
+func (l *leader) measureDebt() float64 {
+	config := &l.engine.config
+	return max(
+		float64(l.sequencer.GetOverlayBytes())/float64(config.Options.MaxOverlayBytes),
+		float64(l.batcher.unreplicated.Bytes)/float64(config.Options.MaxUnreplicatedBytes),
+	)
+}
+
+// getLoopDelay returns the age of the oldest batch that the sequencer has not reached.
+func (set streamSet) getLoopDelay(now host.Time) (delay time.Duration) {
+	for _, s := range set {
+		if s.admittedCount < s.openCount {
+			delay = max(delay, now-s.batches.At(s.admittedCount).receivedAt)
+		}
+	}
+	return delay
+}

@@ -1,0 +1,55 @@
+package sim
+
+import (
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/forward"
+	"github.com/tervola/quorate/internal/flow/overload"
+	"github.com/tervola/quorate/internal/gateway"
+	"github.com/tervola/quorate/internal/host"
+)
+
+// admission is a gateway behind the admission control, connected as in the front end. Its clients are open loops.
+type admission struct {
+	*gateway.Gateway
+	host       host.Host
+	controller overload.Controller
+	held       overload.Queue[*call]
+}
+
+// GetTicket implements overload.Request.
+func (c *call) GetTicket() *overload.Ticket { return &c.Ticket }
+
+func (a *admission) admitCall(c *call) {
+	now, share := a.host.Now(), a.controller.GetShare(c.Request.User)
+	ticket, isAdmitted := share.Admit(now, &c.Request, forward.EstimateRequestSize(&c.Request), true)
+	c.Ticket, c.IsShed = ticket, !isAdmitted
+	if a.held.HoldRequest(now, c) {
+		a.host.CountEvent("call_waits_for_credit")
+	} else {
+		a.startCall(c, nil)
+	}
+}
+
+func (a *admission) startCall(c *call, refusal *api.Error) {
+	if c.IsShed {
+		refusal = overload.ErrOverloaded
+	}
+	if c.isDiscarded {
+		c.Ticket.Release(gateway.ErrAbandoned)
+		return
+	}
+	c.isSubmitted = true
+	if refusal == nil {
+		a.Submit(&c.Call)
+		return
+	}
+	c.Response = api.Response{Kind: c.Request.Kind, Error: refusal}
+	c.Done(&c.Call)
+}
+
+// Advance implements host.Machine.
+func (a *admission) Advance() host.Time {
+	deadline := a.controller.Advance(a.host.Now(), a.GetStats().Upstream)
+	a.held.ReleaseRequests(a.host.Now(), a.startCall)
+	return min(deadline, a.Gateway.Advance())
+}
