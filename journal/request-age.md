@@ -65,6 +65,7 @@ against its own store.
 That left a wrong reply. A leader forgot an ID and accepted it again, and a successor that had both records answered from the older: 12 of 16 pairs of
 records differed in `TestReusedForgottenIDHasOneAnswerOnEveryNode`. "The newest wins" alone is wrong too, since a conflict outlives a later write under its ID,
 and a merged write shares its ID with one that was accepted during the fence. So a lookup ignores a record only if it would have decided the request of a later one.
+The first version took the copy of a suspended conflict for such a later record, and so forgot a write in 2 of 1,000 seeds. An original conflict now has a flag.
 
 The default of 128 MiB holds 26.8 million IDs: 7 hours at 1,000 writes/s, and 45 minutes at 10,000. It is a constant because a restart reads every
 record. `BenchmarkRequestIndex` and `BenchmarkLoadRequestIndex`, one run each on a loaded machine:

@@ -37,7 +37,7 @@ var (
 		},
 		{
 			Kind: KindConflict, ID: api.RequestID{4}, Fingerprint: 5, IsLaterConflict: true, Dependencies: []uint64{1043},
-			Conflict: &Conflict{api.Conflict{Operation: 2, Reason: api.ConflictBelowMin}, "cause"},
+			Conflict: &Conflict{api.Conflict{Operation: 2, Reason: api.ConflictBelowMin}, "cause", true},
 		},
 		{Kind: KindCancel, ID: api.RequestID{5}},
 	}

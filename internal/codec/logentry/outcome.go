@@ -9,22 +9,31 @@ import (
 type Conflict struct {
 	api.Conflict
 	Cause string
+	// IsOriginal is false in the copy of a suspended entry, and in every entry of release 0.2.0.
+	IsOriginal bool
 }
+
+// originalFlag is Conflict.IsOriginal in the byte of the reason.
+const originalFlag = 0x80
 
 // AppendConflict appends operation | reason u8 | cause.
 func AppendConflict(buffer []byte, conflict *Conflict) []byte {
 	buffer = wire.AppendUint(buffer, uint64(conflict.Operation))
 	buffer = append(buffer, byte(conflict.Reason))
+	if conflict.IsOriginal {
+		buffer[len(buffer)-1] |= originalFlag
+	}
 	return wire.AppendBytes(buffer, conflict.Cause)
 }
 
 // ReadConflict reads what AppendConflict appends. The result does not alias the reader's data.
 func ReadConflict(reader *wire.Reader) *Conflict {
-	operation, reason := reader.Uint(), api.ConflictReason(reader.Byte())
+	operation, flagged := reader.Uint(), reader.Byte()
+	reason, isOriginal := api.ConflictReason(flagged&^originalFlag), flagged&originalFlag != 0
 	if operation > api.MaxOperations || reason > api.ConflictOverflow {
 		reader.Fail()
 	}
-	return &Conflict{api.Conflict{Operation: int(operation), Reason: reason}, string(reader.Bytes())}
+	return &Conflict{api.Conflict{Operation: int(operation), Reason: reason}, string(reader.Bytes()), isOriginal}
 }
 
 // appendOutcome appends the fields of a KindConflict or KindCancel entry.

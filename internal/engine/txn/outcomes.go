@@ -83,6 +83,7 @@ func (s *Sequencer) answerConflict(r *prefetchedRequest, conflict *logentry.Conf
 		return err
 	}
 	s.host.CountEvent("conflict_logged")
+	conflict.IsOriginal = true
 	record := s.logOutcome(logentry.Entry{
 		Kind: logentry.KindConflict, ID: r.key, Fingerprint: r.Fingerprint, Conflict: conflict, IsLaterConflict: isLater,
 	})

@@ -131,6 +131,9 @@ func (s *Sequencer) AdvanceSuspension() (hasMore bool) {
 func (s *Sequencer) resume(pending *pendingWrite) {
 	resumed := pending.entry
 	resumed.Dependencies = nil
+	if conflict := resumed.Conflict; conflict != nil {
+		resumed.Conflict = &logentry.Conflict{Conflict: conflict.Conflict, Cause: conflict.Cause}
+	}
 	if resumed.Kind == logentry.KindWrite {
 		resumed = logentry.NewCopy(logentry.KindResumed, &pending.entry, pending.Version)
 	}

@@ -62,7 +62,9 @@ func (l *requestLookup) isSuperseded(earlier *storage.RequestRecord) bool {
 		return false // It decides no request, and has the lowest rank.
 	}
 	return slices.ContainsFunc(l.records, func(later storage.RequestRecord) bool {
-		wouldDecide := earlier.Conflict == nil || earlier.Fingerprint == later.Fingerprint
+		// The copy of a suspended conflict has no version, and may follow a write or a cancellation that it preceded.
+		mayBeCopy := later.Conflict != nil && !later.Conflict.IsOriginal
+		wouldDecide := (earlier.Conflict == nil && !mayBeCopy) || earlier.Fingerprint == later.Fingerprint
 		return wouldDecide && wasInLogBefore(earlier, &later)
 	})
 }

@@ -21,7 +21,7 @@ func TestReusedForgottenIDHasOneAnswerOnEveryNode(t *testing.T) {
 		"conflict":     {Kind: logentry.KindConflict, ID: id, Fingerprint: 1, Conflict: &logentry.Conflict{}},
 		"cancellation": {Kind: logentry.KindCancel, ID: id},
 	}
-	entries["conflict"].Conflict.Operation = 1
+	entries["conflict"].Conflict.IsOriginal = true
 	findIndexes := func(budgetBytes int64, older, newer logentry.Entry) (indexes []uint64) {
 		disk := NewMemoryDisk()
 		disk.RequestIDRetention, disk.RequestIDMemoryBytes = 8*time.Second, budgetBytes
@@ -54,12 +54,15 @@ func TestRecordIsSupersededOnlyIfItsSuccessorCouldHaveFoundIt(t *testing.T) {
 	first, aborted, conflict := newRecord(1, 10, 2, 10), newRecord(1, 20, 2, 20), newRecord(2, 5, 2, 5)
 	aborted.Aborted, conflict.Conflict = true, &logentry.Conflict{}
 	merged, laterMerged := newRecord(2, 30, 1, 12), newRecord(3, 50, 2, 40)
+	resumedConflict := newRecord(2, 25, 2, 25)
+	resumedConflict.Conflict = &logentry.Conflict{}
 	for name, test := range map[string]struct{ expected, other storage.RequestRecord }{
-		"an aborted reuse":                {aborted, first},
-		"a conflict before another write": {conflict, aborted},
-		"a write during a fence":          {first, merged},
-		"the write behind that fence":     {merged, first},
-		"writes behind two fences":        {merged, laterMerged},
+		"a write before a resumed conflict": {first, resumedConflict},
+		"an aborted reuse":                  {aborted, first},
+		"a conflict before another write":   {conflict, aborted},
+		"a write during a fence":            {first, merged},
+		"the write behind that fence":       {merged, first},
+		"writes behind two fences":          {merged, laterMerged},
 	} {
 		lookup := requestLookup{records: []storage.RequestRecord{test.other, test.expected}}
 		assert.Equal(t, test.expected, lookup.selectRecord(test.expected.Fingerprint), name)
