@@ -42,3 +42,17 @@ A version above the base's position is not enough to find a change: a merged or 
 
 Four key ranges are read at once. A part's name holds its snapshot, range and checksum, so a resume needs only a listing. It does not survive the node's restart,
 which ends the snapshot.
+
+## Measurements
+
+Each is one run on a shared machine, with the files in memory.
+
+`run-recovery.sh` on eight pinned cores, at 40,000 writes/s with 6,000 connections: after a leader kill, the restore's 1,004,902 rows equalled the snapshot. It replayed 870,176
+entries at 672,000 a second, with the final flush. Its p99 figures say nothing: between 12 and 223 ms, in step with the machine's other load.
+
+| One idle node with 1,020,000 rows | Time, s | Stored, MB | CPU of the node, s | CPU of the command, s |
+|---|---|---|---|---|
+| Full backup at the default rate | 4.3 | 312 | 2.2 | 4.6 |
+| Full backup, `--rate 0` | 2.2 | 312 | 1.3 | 4.6 |
+| Incremental backup without a change, `--rate 0` | 0.7 | 7.6 | 0.9 | 0.8 |
+| `backup verify` of those two | 0.4 | | | 1.2 |

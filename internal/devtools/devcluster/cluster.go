@@ -105,9 +105,14 @@ func Start(ctx context.Context, options Options) (c *Cluster, err error) {
 		return nil, fmt.Errorf("cannot lock %s; another `quorate dev` may be running there: %w", options.Directory, err)
 	}
 	c.ctx, c.cancel = context.WithCancel(context.WithoutCancel(ctx))
-	ctx, cancel := context.WithTimeout(ctx, startTimeout)
-	defer cancel()
+	// A restore, and the rebuilds after it, take as long as their data needs.
+	if !options.isRestore() {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, startTimeout)
+		defer cancel()
+	}
 	ctx, c.abortStart = context.WithCancelCause(ctx)
+	defer c.abortStart(nil)
 	if err := c.startAll(ctx); err != nil {
 		if cause := context.Cause(ctx); cause != nil && !errors.Is(cause, context.DeadlineExceeded) {
 			err = cause

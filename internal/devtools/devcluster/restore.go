@@ -6,10 +6,14 @@ import (
 	"github.com/tervola/quorate/internal/node/backup"
 )
 
+func (o *Options) isRestore() bool {
+	return o.BackupDirectory != "" || o.RestorePoint != backup.Point{}
+}
+
 // restoreFirstNode does nothing unless the options ask for a restore.
 func (c *Cluster) restoreFirstNode(ctx context.Context) error {
 	options, first := &c.options, c.nodes[0]
-	if options.BackupDirectory == "" && options.RestorePoint == (backup.Point{}) {
+	if !options.isRestore() {
 		return nil
 	}
 	result, err := backup.Restore(ctx, options.BackupDirectory, &backup.Target{
