@@ -87,8 +87,8 @@ const (
 	KindCancel                          // As KindOutcome, and Since
 	KindPosition                        // Response.Version is a recent position.
 	KindStateVersion                    // Response.Value is the Version of the leader's control state, in decimal.
-	KindRetire                          // Ends Route. Response.Version is a recent position.
 	KindSnapshot                        // Snapshot. Response.GetSnapshotID is the result.
+	KindRetire                          // Unused.
 	// KindCount is the number of kinds.
 	KindCount
 )
@@ -137,8 +137,6 @@ type Request struct {
 	// FirstEpoch, chosen by the gateway, is the epoch of the first attempt of a KindWrite. It is 0 for a client's
 	// own ID, whose earlier attempts no node can know.
 	FirstEpoch uint64
-	// Route is set in a router's request, whose Contact and Origin the router has chosen instead of the gateway.
-	Route Route
 	// Session, chosen by the gateway, is shared by requests that must be sequenced in order; 0 if none.
 	Session uint64
 	// ReplyAllowance, chosen by the gateway, bounds the reply of a KindGet or KindRange; 0 is no bound.

@@ -129,3 +129,14 @@ type Response struct {
 
 // IsDeferred reports whether the gateway must send the request again, followed by the later ones of its session.
 func (r *Response) IsDeferred() bool { return r.RequiredAllowance > 0 || r.NeedsRenewal }
+
+// ParseError is the inverse of Error.Error. Text without a known code becomes a CodeErr.
+func ParseError(text string) *Error {
+	prefix, message, _ := strings.Cut(text, " ")
+	for code := range CodeLost + 1 {
+		if prefix == code.String() {
+			return &Error{Code: code, Message: message}
+		}
+	}
+	return &Error{Code: CodeErr, Message: text}
+}

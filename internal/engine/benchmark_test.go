@@ -164,14 +164,14 @@ func (l *benchmarkLeader) receiveReplies() {
 				l.committedCount.Add(1)
 			}
 		}
-		l.inFlightCounts[batch.Stream.Shard].Add(-int64(len(batch.Responses)))
+		l.inFlightCounts[batch.Stream.Router].Add(-int64(len(batch.Responses)))
 	}
 }
 
 // runGateway sends writeCount writes at writeRate a second, with their reads, and waits for the replies.
 func (l *benchmarkLeader) runGateway(shard uint8, writeCount, writeRate int) {
 	generator := newBookingGenerator(uint64(shard))
-	batch := forward.RequestBatch{Stream: forward.StreamID{Shard: shard, Number: 1}, Epoch: 1}
+	batch := forward.RequestBatch{Stream: forward.StreamID{Router: uint64(shard), Number: 1}, Epoch: 1}
 	start, inFlightCount := time.Now(), &l.inFlightCounts[shard]
 	for sentCount := 0; sentCount < writeCount || inFlightCount.Load() > 0; time.Sleep(benchmarkBatchInterval) {
 		dueCount := min(int(time.Since(start).Seconds()*float64(writeRate)), writeCount)

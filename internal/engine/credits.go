@@ -52,7 +52,7 @@ func (c *streamCredits) updateReply(reply *forward.ReplyBatch, lastIndex, commit
 
 // advanceCredits precedes the replies of each pass.
 func (l *leader) advanceCredits(now host.Time) {
-	for _, s := range l.streams {
+	for _, s := range l.streams.ready {
 		s.credits.updateReply(&s.reply, l.batcher.lastIndex, l.batcher.commitIndex)
 	}
 	if l.issuer.IsDue(now) {
@@ -61,7 +61,7 @@ func (l *leader) advanceCredits(now host.Time) {
 }
 
 func (l *leader) visitRecipients(visit func(*overload.Recipient) bool) {
-	for _, s := range l.streams {
+	for _, s := range l.streams.listStreams() {
 		if !visit(&s.credits.Recipient) {
 			return
 		}
@@ -78,8 +78,8 @@ func (l *leader) measureDebt() float64 {
 }
 
 // getLoopDelay returns the age of the oldest batch that the sequencer has not reached.
-func (set streamSet) getLoopDelay(now host.Time) (delay time.Duration) {
-	for _, s := range set {
+func (set *streamSet) getLoopDelay(now host.Time) (delay time.Duration) {
+	for _, s := range set.ready {
 		if s.admittedCount < s.openCount {
 			delay = max(delay, now-s.batches.At(s.admittedCount).receivedAt)
 		}

@@ -173,7 +173,7 @@ func (l *leader) advance(now host.Time) (deadline host.Time) {
 	l.advanceCredits(now)
 	contact := l.describeContact(now)
 	unixMillis := e.readClusterTime(now)
-	for _, s := range l.streams {
+	for _, s := range l.streams.ready {
 		s.reply.Contact = contact
 		s.refuseExpired(now)
 		// A gateway resends its backlog on the first reply. Until the epoch has started, that would only queue.
@@ -184,6 +184,7 @@ func (l *leader) advance(now host.Time) (deadline host.Time) {
 		}
 	}
 	deadline = min(deadline, l.advanceRounds(now))
+	l.streams.removeIdle(now, l.grants.SafeIndex)
 	if l.tracker.WaitingCount > 0 || !l.isServing || l.handover != nil || l.streams.hasOpenBatches() {
 		deadline = min(deadline, now+busyTickInterval)
 	}

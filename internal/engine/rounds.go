@@ -46,7 +46,7 @@ func (p *roundPacer) takeRound(now, answeredAt host.Time, isBusy bool) (isDue bo
 // advanceRounds asks the control plane to confirm the epoch when a request waits for that.
 func (l *leader) advanceRounds(now host.Time) (deadline host.Time) {
 	e := l.engine
-	for _, s := range l.streams {
+	for _, s := range l.streams.ready {
 		l.rounds.requireRound(s.gate.ttlAt)
 		if !e.config.Options.TrustClocks {
 			l.rounds.requireRound(s.gate.readAt)

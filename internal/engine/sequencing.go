@@ -35,8 +35,9 @@ func (l *leader) sequenceRequests(now host.Time) (deadline host.Time) {
 	l.updateHintDemand(now)
 	l.passCount++
 	start, operationBudget := e.host.Now(), maxPassOperations
-	for i := range l.streams {
-		s := l.streams[(l.passCount+i)%len(l.streams)]
+	ready := l.streams.ready // A response can add to the list.
+	for i := range ready {
+		s := ready[(l.passCount+i)%len(ready)]
 		s.sequence(now, l.sequencer, &e.view, &operationBudget)
 		start = l.recordSequencing(s, start)
 	}

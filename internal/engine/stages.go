@@ -15,11 +15,7 @@ func (l *leader) recordArrival(from api.NodeID, batch *forward.RequestBatch) {
 	if getArrivalTime := l.engine.config.GetArrivalTime; getArrivalTime != nil {
 		arrivedAt = getArrivalTime()
 	}
-	for _, s := range l.streams {
-		if s.node == from && s.reply.Stream == batch.Stream {
-			s.timeline.AddBatch(batch.Sequence, batch.Requests, arrivedAt, now)
-		}
-	}
+	l.streams.findStream(from, batch.Stream).timeline.AddBatch(batch.Sequence, batch.Requests, arrivedAt, now)
 }
 
 // recordSequencing follows a call of s.sequence that began at start. It returns the start of the next one.
@@ -27,6 +23,7 @@ func (l *leader) recordSequencing(s *stream, start host.Time) host.Time {
 	if !s.timeline.IsSequencingNew(s.reply.Sequenced) {
 		return start
 	}
+	s.lastIndex = l.batcher.lastIndex
 	end := l.engine.host.Now()
 	s.timeline.MarkSequenced(s.reply.Sequenced, l.batcher.lastIndex, start, end)
 	return end
@@ -35,7 +32,7 @@ func (l *leader) recordSequencing(s *stream, start host.Time) host.Time {
 // recordProgress runs after the batcher's turn, and before replies are sent.
 func (l *leader) recordProgress() {
 	now := l.engine.host.Now()
-	for _, s := range l.streams {
+	for _, s := range l.streams.ready {
 		s.timeline.MarkProgress(l.engine.log.Last.Index, l.grants.SafeIndex, now)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/forward"
 	"github.com/tervola/quorate/internal/engine/commit"
 	"github.com/tervola/quorate/internal/engine/monitor"
 )
@@ -17,7 +18,7 @@ func TestOnlyALargeStatusIsReused(t *testing.T) {
 	var previous string
 	isCurrent := func() bool {
 		f.leader.batcher.lastIndex++
-		client := new(stream)
+		client := newStream(new(streamSet), 0, forward.StreamID{})
 		require.Nil(t, f.leader.administer(commit.Caller{Client: client}, &api.Request{Kind: api.KindStatus}))
 		status := string(client.reply.Responses[0].Value)
 		isChanged := status != previous

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/gammazero/deque"
 
@@ -22,12 +21,16 @@ const (
 
 var errNotServing = api.Errorf(api.CodeRefused, "no leader: the elected node could not sequence the request within %v", forward.HoldTimeout)
 
-// streamSet holds the newest stream of each gateway, in order of first contact.
-type streamSet []*stream
-
 // stream is the leader's end of one gateway's stream.
 type stream struct {
+	set *streamSet
+	// node gets the replies.
 	node api.NodeID
+	// isReady says that the stream is in set.ready, as it was last at visitedAt.
+	isReady   bool
+	visitedAt host.Time
+	// lastIndex was the end of the log when a batch was last sequenced.
+	lastIndex uint64
 	// receivedSequence is the Sequence of the last request batch.
 	receivedSequence uint64
 	batches          deque.Deque[*queuedBatch]
@@ -61,27 +64,14 @@ type queuedBatch struct {
 
 // accept queues batch, and reports false if its stream must be reset.
 func (set *streamSet) accept(now host.Time, from api.NodeID, batch *queuedBatch) bool {
-	offset := slices.IndexFunc(*set, func(s *stream) bool { return s.node == from && s.reply.Stream.Shard == batch.Stream.Shard })
-	if offset < 0 {
-		offset = len(*set)
-		*set = append(*set, newStream(from, batch.Stream))
-	}
-	s := (*set)[offset]
-	current := s.reply.Stream
-	if current.Run < batch.Stream.Run || current.Run == batch.Stream.Run && current.Number < batch.Stream.Number {
-		for s.batches.Len() > 0 {
-			s.popBatch()
-		}
-		s.isReplaced = true
-		s = newStream(from, batch.Stream)
-		(*set)[offset] = s
-	}
+	s := set.findStream(from, batch.Stream)
 	if s.reply.Stream != batch.Stream || batch.Sequence != s.receivedSequence+1 || s.queuedBytes > maxStreamBytes {
 		return false
 	}
 	if !s.gate.addArrival(now, &batch.summary) {
 		return false
 	}
+	s.markReady()
 	s.receivedSequence++
 	s.isReplyDue = s.isReplyDue || len(batch.Requests) == 0
 	batch.receivedAt = now
@@ -92,8 +82,8 @@ func (set *streamSet) accept(now host.Time, from api.NodeID, batch *queuedBatch)
 }
 
 // acceptHints keeps hints if their batch may need them.
-func (set streamSet) acceptHints(from api.NodeID, hints *forward.Hints) {
-	for _, s := range set {
+func (set *streamSet) acceptHints(from api.NodeID, hints *forward.Hints) {
+	for _, s := range set.ready {
 		if s.node != from || s.reply.Stream != hints.Stream {
 			continue
 		}
@@ -106,8 +96,8 @@ func (set streamSet) acceptHints(from api.NodeID, hints *forward.Hints) {
 	}
 }
 
-func newStream(node api.NodeID, id forward.StreamID) *stream {
-	s := &stream{node: node, reply: forward.ReplyBatch{Stream: id}}
+func newStream(set *streamSet, node api.NodeID, id forward.StreamID) *stream {
+	s := &stream{set: set, node: node, reply: forward.ReplyBatch{Stream: id}}
 	s.queue = txn.NewQueue(s)
 	return s
 }
@@ -117,6 +107,7 @@ func (s *stream) AddResponse() *api.Response {
 	if s.isReplaced {
 		return new(api.Response)
 	}
+	s.markReady()
 	s.reply.Responses = append(s.reply.Responses, api.Response{})
 	return &s.reply.Responses[len(s.reply.Responses)-1]
 }
@@ -133,10 +124,6 @@ func (s *stream) popBatch() {
 	s.openCount = max(s.openCount-1, 0)
 	s.prefetchedCount = max(s.prefetchedCount-1, 0)
 	s.admittedCount = max(s.admittedCount-1, 0)
-}
-
-func (set streamSet) hasOpenBatches() bool {
-	return slices.ContainsFunc(set, func(s *stream) bool { return s.openCount > 0 })
 }
 
 // refuseExpired refuses the requests that have been held for forward.HoldTimeout.

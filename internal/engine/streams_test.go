@@ -40,7 +40,7 @@ func (f *streamFixture) acceptBatch(deferralCount uint64, requests ...api.Reques
 }
 
 func (f *streamFixture) runPass() {
-	f.leader.streams[0].sequence(f.Time, f.leader.sequencer, &f.leader.engine.view, new(maxPassOperations))
+	f.leader.streams.ready[0].sequence(f.Time, f.leader.sequencer, &f.leader.engine.view, new(maxPassOperations))
 }
 
 func (f *streamFixture) runJobs() {
@@ -62,7 +62,7 @@ func TestSlowPrefetchDelaysOnlyItsOwnSession(t *testing.T) {
 		f.runJobs()
 	}
 	require.Equal(t, expected, f.listWrittenKeys())
-	s := f.leader.streams[0]
+	s := f.leader.streams.ready[0]
 	require.Zero(t, s.reply.Sequenced)
 
 	f.slowJob()
@@ -96,7 +96,7 @@ func TestOvertakingDiscardsOnlyWhatPrecedesTheResend(t *testing.T) {
 func TestExpiredBatchRefusesNoSequencedRequest(t *testing.T) {
 	f := newStreamFixture(t)
 	f.runJobs()
-	s := f.leader.streams[0]
+	s := f.leader.streams.ready[0]
 	s.refuseExpired(f.Time + forward.HoldTimeout)
 	require.Equal(t, []api.Response{{Tag: 2, Kind: api.KindRange, Error: errNotServing}}, s.reply.Responses)
 }
@@ -115,20 +115,20 @@ func TestBusyWorkersDelayNoRequestThatNeedsNone(t *testing.T) {
 	for range 3 {
 		f.runJobs()
 	}
-	require.Equal(t, f.sequence, f.leader.streams[0].reply.Sequenced)
-	require.Len(t, f.leader.streams[0].reply.Responses, 2*maxReadingBatches, "the RANGE waits for a write")
+	require.Equal(t, f.sequence, f.leader.streams.ready[0].reply.Sequenced)
+	require.Len(t, f.leader.streams.ready[0].reply.Responses, 2*maxReadingBatches, "the RANGE waits for a write")
 }
 
 func TestSessionContinuesAfterItsRefusedRequest(t *testing.T) {
 	f := newStreamFixture(t)
 	f.Time += forward.HoldTimeout
 	f.acceptBatch(0, newPut(4, slowSession, "later"))
-	f.leader.streams[0].refuseExpired(f.Time)
+	f.leader.streams.ready[0].refuseExpired(f.Time)
 	f.runPass()
 	f.slowJob()
 	f.runPass()
 	require.Equal(t, []string{"before", "after", "later"}, f.listWrittenKeys())
-	require.Len(t, f.leader.streams[0].reply.Responses, 1, "only the refusal")
+	require.Len(t, f.leader.streams.ready[0].reply.Responses, 1, "only the refusal")
 }
 
 func TestOnePassSequencesABoundedPartOfABacklog(t *testing.T) {

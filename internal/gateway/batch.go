@@ -76,6 +76,9 @@ func (g *Gateway) sendQueued(now host.Time) (deadline host.Time) {
 }
 
 func (g *Gateway) sendCall(call *Call, now host.Time) {
+	if call.ambiguous {
+		g.resendCount++
+	}
 	if call.firstSentAt == 0 {
 		// No client learns a generated ID before the call completes, so no other node has sent it.
 		if call.firstSentAt = now; call.idSerial != 0 {

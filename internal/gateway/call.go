@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/codec/resp"
 	"github.com/tervola/quorate/internal/codec/stages"
 	"github.com/tervola/quorate/internal/flow/overload"
 	"github.com/tervola/quorate/internal/host"
@@ -34,9 +33,7 @@ type Call struct {
 	IsShed bool
 	// IsPaced says that the caller collects calls until GetNextBatchTime itself, so that pacing does not hold this one.
 	IsPaced bool
-	// Command is the encoded command, and Protocol that of its reply. Only a router sets them.
-	Command  []byte
-	Protocol resp.Protocol
+	Command []byte // Unused.
 	// Session is the client's connection, or nil for a call that is ordered with no other.
 	Session *Session
 	Done    func(call *Call)
@@ -95,12 +92,14 @@ type Session struct {
 	HasInputEnded atomic.Bool
 	// HeldCount belongs to the front end's loop, and counts the calls that it has yet to submit.
 	HeldCount int
-	// Attachment belongs to a router's forwarder, which takes the place of the gateway.
+	// Attachment belongs to a router, and names the gateway of the last call.
 	Attachment any
 	// first is the oldest incomplete call. The list from first to last includes later completed calls.
 	first, last *Call
 	// number is api.Request.Session; 0 until the first call is sent.
 	number uint64
+	// unknownStreamNumber is the first stream whose confirmation rules out the attempts of a failed call.
+	unknownStreamNumber uint64
 	// memoryBytes and cost are the sums of getMemoryBytes and getCost of the incomplete calls.
 	memoryBytes, cost int
 	// A call that was queued before pipelinedUntil is not interactive.
@@ -117,9 +116,6 @@ func (c *Call) IsAbandoned() bool {
 	s := c.Session
 	return s != nil && (s.IsAbandoned.Load() || (s.HasInputEnded.Load() && c.Ticket.IsUserTimingOut()))
 }
-
-// MarkSent is for a router's forwarder, and makes WasSent true.
-func (c *Call) MarkSent(now host.Time) { c.firstSentAt = now }
 
 // getWeight returns the call's share of a window, in bytes. It is constant while the call is in flight.
 func (c *Call) getWeight() int { return c.size + c.workWeight + c.Request.ReplyAllowance }

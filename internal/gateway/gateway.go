@@ -16,7 +16,6 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/forward"
 	"github.com/tervola/quorate/internal/codec/stages"
-	"github.com/tervola/quorate/internal/flow/fairshare"
 	"github.com/tervola/quorate/internal/flow/overload"
 	"github.com/tervola/quorate/internal/flow/pacing"
 	"github.com/tervola/quorate/internal/host"
@@ -66,6 +65,10 @@ type Config struct {
 	// last contact, so that unread requests may be older than the remembered IDs. Once it returns, the caller
 	// submits no request that had reached the node before. It may be nil.
 	OnContactGap func()
+	// GetContact replaces the gateway's own contact in a router, which must notice a gap before any login.
+	GetContact func() api.Position
+	// Memory, if set, replaces Options.MaxBytes with a budget that several gateways share.
+	Memory *Memory
 	// GetArrivalTime returns when the message in Receive reached this process. The default is Host.Now.
 	GetArrivalTime func() host.Time
 	Options        Options
@@ -93,26 +96,31 @@ type Gateway struct {
 	options        Options
 	view           metadata.View
 
-	ids       *idGenerator
-	callCount uint64
+	ids         *idGenerator
+	callCount   uint64
+	resendCount uint64
 	// contact is api.Request.Contact for new calls.
 	contact      api.Position
 	staleIndex   uint64
 	hasContact   bool
 	onContactGap func()
+	getContact   func() api.Position
 	// leaderHealth is that of the last reply, which arrived at repliedAt.
 	leaderHealth LeaderHealth
 	repliedAt    host.Time
 	// credits are the last of any leader, or nil.
 	credits *overload.Credits
 
-	// memory holds every admitted call that has not completed, and largeMemory the large ones among them.
-	memory, largeMemory fairshare.Budget
-	queues              sendQueues
-	local               localReads
-	stream              stream
-	scopeTexts          scopeTexts
-	workRates           workRates
+	// memory holds the incompleteCount calls that were admitted and have not completed.
+	memory          *Memory
+	incompleteCount int
+	queues          sendQueues
+	local           localReads
+	stream          stream
+	scopeTexts      scopeTexts
+	workRates       workRates
+	// confirmedStreamNumber is that of the last stream that a leader has answered.
+	confirmedStreamNumber uint64
 	// lastStreamNumber and lastTag only grow, so no reply can match a later stream or attempt.
 	lastStreamNumber uint64
 	lastTag          uint64
@@ -146,9 +154,11 @@ func New(config Config) *Gateway {
 	g := &Gateway{host: config.Host, readLocal: config.ReadLocal, options: options, workRates: workRates{}}
 	g.scopeTexts = scopeTexts{recent: map[string]bool{}, reused: map[string]bool{}}
 	g.queues.bySession, g.local.queues.bySession = map[*Session]*bulkQueue{}, map[*Session]*bulkQueue{}
-	g.memory = fairshare.Budget{Limit: options.MaxBytes, HeadroomDivisor: headroomDivisor}
-	// Large requests get only half of the budget, so they cannot exclude small ones.
-	g.largeMemory = fairshare.Budget{Limit: options.MaxBytes / 2, HeadroomDivisor: headroomDivisor}
+	g.memory = cmp.Or(config.Memory, NewMemory(options.MaxBytes))
+	g.getContact = config.GetContact
+	if g.getContact == nil {
+		g.getContact = func() api.Position { return g.contact }
+	}
 	g.ids, g.onContactGap = newIDGenerator(config.IDKey), config.OnContactGap
 	g.batchTimes = new(stages.Batch)
 	g.getArrivalTime = config.GetArrivalTime
@@ -173,7 +183,6 @@ func (g *Gateway) SetView(view metadata.View) {
 	}
 	g.closeStream()
 	g.reopenAt = 0
-	g.failOutdatedRoutes()
 }
 
 // Submit starts call. call.Done runs exactly once, inside the machine, possibly before Submit returns.
@@ -193,9 +202,7 @@ func (g *Gateway) Submit(call *Call) {
 	g.callCount++
 	call.number = g.callCount
 	g.ids.assignID(call)
-	if call.Request.Route.ID == 0 {
-		call.Request.Contact = g.contact
-	}
+	call.Request.Contact = g.getContact()
 	if call.Request.Consistency == api.Linearizable {
 		call.joinSession()
 		call.isPipelined = isPipelined
@@ -227,7 +234,7 @@ func (g *Gateway) Advance() host.Time {
 	} else if g.view.State != nil {
 		g.maintainStream(now, idleProbeInterval)
 	}
-	if g.memory.GetTotal() == 0 {
+	if !g.HasCalls() {
 		deadline = g.getIdleDeadline(now)
 	}
 	return deadline
@@ -241,7 +248,7 @@ func (g *Gateway) GetStats() Stats {
 			Credits: g.credits, RoundTrip: g.stream.pipeline.roundTrip, QueuedCount: g.queues.getCount(),
 			IsStalled: g.hasForwardedCalls() && (!g.stream.confirmed || g.stream.isSilentFor(suspectTimeout, now)),
 		},
-		InFlightCount: len(g.stream.inFlight), UsedBytes: g.memory.GetTotal(),
+		InFlightCount: len(g.stream.inFlight), UsedBytes: g.memory.all.GetTotal(),
 		HasContact: g.hasContact, Leader: g.getLeaderHealth(now),
 		Contact: g.contact, StaleIndex: g.staleIndex, Self: g.view.Self,
 	}
@@ -258,9 +265,6 @@ func (g *Gateway) checkAdmission(call *Call) *api.Error {
 	}
 	if g.view.State == nil {
 		return api.Errorf(api.CodeRefused, "no leader: this node has not joined the cluster yet")
-	}
-	if g.hasOutdatedRoute(call) {
-		return errRouteEnded
 	}
 	return g.reserveMemory(call)
 }

@@ -39,7 +39,6 @@ func (g *idGenerator) encrypt(serial uint64) []byte {
 func (g *idGenerator) assignID(call *Call) {
 	request := &call.Request
 	switch {
-	case request.Route.ID != 0:
 	case !call.isWrite():
 		request.Origin = 0
 	case len(call.IDText) == 0 && request.ID == (api.RequestID{}):

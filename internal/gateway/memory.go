@@ -9,6 +9,17 @@ import (
 // the largest transactions.
 const headroomDivisor = 16
 
+// Memory bounds the incomplete calls. Large ones get only half of it, so they cannot exclude small ones.
+type Memory struct{ all, large fairshare.Budget }
+
+// NewMemory returns a budget of maxBytes.
+func NewMemory(maxBytes int) *Memory {
+	return &Memory{
+		all:   fairshare.Budget{Limit: maxBytes, HeadroomDivisor: headroomDivisor},
+		large: fairshare.Budget{Limit: maxBytes / 2, HeadroomDivisor: headroomDivisor},
+	}
+}
+
 func (c *Call) getOwner() fairshare.Owner {
 	return fairshare.Owner{User: c.Request.User, Address: c.Address}
 }
@@ -19,15 +30,16 @@ func (g *Gateway) reserveMemory(call *Call) *api.Error {
 		sessionBytes = call.Session.memoryBytes
 	}
 	call.isChargedAsLarge = size > largeRequestBytes
-	if call.isChargedAsLarge && !g.largeMemory.TryAcquire(owner, size, sessionBytes) {
-		return g.refuseOverload(&g.largeMemory)
+	if call.isChargedAsLarge && !g.memory.large.TryAcquire(owner, size, sessionBytes) {
+		return g.refuseOverload(&g.memory.large)
 	}
-	if !g.memory.TryAcquire(owner, size, sessionBytes) {
+	if !g.memory.all.TryAcquire(owner, size, sessionBytes) {
 		if call.isChargedAsLarge {
-			g.largeMemory.Release(owner, size)
+			g.memory.large.Release(owner, size)
 		}
-		return g.refuseOverload(&g.memory)
+		return g.refuseOverload(&g.memory.all)
 	}
+	g.incompleteCount++
 	if call.Session != nil {
 		call.Session.memoryBytes += size
 		call.Session.cost += call.getCost()
@@ -44,10 +56,11 @@ func (g *Gateway) refuseOverload(budget *fairshare.Budget) *api.Error {
 
 func (g *Gateway) releaseMemory(call *Call) {
 	owner, size := call.getOwner(), call.getMemoryBytes()
-	g.memory.Release(owner, size)
+	g.memory.all.Release(owner, size)
 	if call.isChargedAsLarge {
-		g.largeMemory.Release(owner, size)
+		g.memory.large.Release(owner, size)
 	}
+	g.incompleteCount--
 	if call.Session != nil {
 		call.Session.memoryBytes -= size
 		call.Session.cost -= call.getCost()

@@ -96,30 +96,26 @@ func (g *Gateway) finishOrderCheck() {
 	}
 	for _, call := range failed {
 		g.host.CountEvent("gateway_resend_overtaken")
-		err := errOvertaken
-		if call.Request.Route.ID != 0 {
-			err = errRouteEnded
-		}
-		g.failCall(call, err)
+		g.failCall(call, errOvertaken)
 	}
 }
 
 func (c *orderCheck) findOvertaken(session *Session) (overtaken []*Call) {
-	var sent []Attempt
+	var sent []endedAttempt
 	for call := session.first; call != nil; call = call.nextInSession {
 		if call.firstSentAt != 0 {
 			outcome, isKnown := c.outcomes[call]
-			sent = append(sent, Attempt{call, call.completed, outcome, isKnown})
+			sent = append(sent, endedAttempt{call, call.completed, outcome, isKnown})
 		}
 	}
-	for _, index := range FindOvertaken(sent) {
+	for _, index := range findOvertakenAttempts(sent) {
 		overtaken = append(overtaken, sent[index].Call)
 	}
 	return overtaken
 }
 
-// Attempt is a call that was sent on a path that can deliver nothing any more.
-type Attempt struct {
+// endedAttempt is a call that was sent on a path that can deliver nothing any more.
+type endedAttempt struct {
 	Call        *Call
 	IsCompleted bool
 	// Outcome is what the leader has said about a write since.
@@ -127,10 +123,10 @@ type Attempt struct {
 	IsOutcomeKnown bool
 }
 
-// FindOvertaken takes one connection's attempts in order. It returns the indexes of the unanswered ones whose resend
+// findOvertakenAttempts takes one connection's attempts in order. It returns the indexes of the unanswered ones whose resend
 // could be sequenced after a later call that writes one of their keys, or reads one, and of the unanswered reads that
 // precede an observation.
-func FindOvertaken(attempts []Attempt) (indexes []int) {
+func findOvertakenAttempts(attempts []endedAttempt) (indexes []int) {
 	later, hasLaterObservation := keyUses{writes: keySet{}, reads: keySet{}}, false
 	for index, attempt := range slices.Backward(attempts) {
 		call, outcome, isKnown := attempt.Call, attempt.Outcome, attempt.IsOutcomeKnown
@@ -153,7 +149,7 @@ func FindOvertaken(attempts []Attempt) (indexes []int) {
 }
 
 // observesState reports whether the call's reply shows, or will show, something of the state at its position.
-func (a Attempt) observesState() bool {
+func (a endedAttempt) observesState() bool {
 	c := a.Call
 	if err := c.Response.Error; a.IsCompleted && err != nil {
 		return err.Code == api.CodeConflict

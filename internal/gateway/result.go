@@ -39,23 +39,22 @@ func (g *Gateway) getResendTimeout(call *Call) time.Duration {
 
 // failCall completes call with an error that is true of all its attempts; err speaks only for the last.
 func (g *Gateway) failCall(call *Call, err *api.Error) {
-	explained := call.ExplainError(g.ids.getText(call), err, call.ambiguous)
+	explained := call.explainError(g.ids.getText(call), err, call.ambiguous)
 	if explained != err {
 		g.host.CountEvent("gateway_unknown_outcome")
 	}
-	if err.Message == api.RetiredRouteMessage {
-		// The router resends the call, and needs only the code.
-		explained = &api.Error{Code: explained.Code, Message: err.Message}
+	if call.ambiguous {
+		g.recordUnknownCall(call)
 	}
 	g.completeCall(call, &api.Response{Kind: call.Request.Kind, Error: explained})
 }
 
-// ExplainError returns err, the error of the call's last attempt, or else an UNKNOWN. isAmbiguous says that an earlier
+// explainError returns err, the error of the call's last attempt, or else an UNKNOWN. isAmbiguous says that an earlier
 // attempt may have been sequenced and was never answered.
 //
 // An error with CoversAllAttempts stands: the leader had discarded the earlier attempts' streams, did not
 // find the ID committed, and refuses a write whose earlier attempt might be an orphan.
-func (c *Call) ExplainError(idText []byte, err *api.Error, isAmbiguous bool) *api.Error {
+func (c *Call) explainError(idText []byte, err *api.Error, isAmbiguous bool) *api.Error {
 	isWriteUnknown := c.isWrite() && (err.Code == api.CodeUnknown || (isAmbiguous && !err.CoversAllAttempts()))
 	isCancelUnknown := c.Request.Kind == api.KindCancel && c.WasSent() && err.Code != api.CodeErr
 	cause, isSinceStale := err.Message, strings.HasPrefix(err.Message, api.StaleSincePrefix)

@@ -133,11 +133,14 @@ func (g *Gateway) Receive(from api.NodeID, _ host.Channel, payload []byte) {
 		g.host.Logger().Error("dropped a reply batch", "from", from, "error", err)
 		return
 	}
+	// A node adds Stream.Router to a router's batches, and may only have relayed this one.
+	mayBeRelayed := batch.Stream.Router != 0
+	batch.Stream.Router = 0
 	g.responses = batch.Responses
 	defer clear(g.responses)
 	s, now := &g.stream, g.host.Now()
 	switch {
-	case !s.isOpen() || batch.Stream != s.id || from != g.view.State.Leader:
+	case !s.isOpen() || batch.Stream != s.id || (from != g.view.State.Leader && !mayBeRelayed):
 	case batch.Reset || batch.Sequence > s.receivedSequence+1:
 		g.host.CountEvent("gateway_stream_reset")
 		g.closeStream()
@@ -152,7 +155,7 @@ func (g *Gateway) acceptReplies(batch *forward.ReplyBatch, now host.Time) {
 	s.confirmed, s.receivedSequence, s.receivedAt, s.silentSince = true, batch.Sequence, now, 0
 	g.updateContact(batch)
 	s.known = forward.Known{LastIndex: batch.Contact.Position.Index, UnloggedCount: batch.Contact.UnloggedCount}
-	g.repliedAt = now
+	g.repliedAt, g.confirmedStreamNumber = now, s.id.Number
 	s.hasInteractiveClients, s.needsHints = batch.Contact.HasInteractiveClients, batch.Contact.NeedsHints
 	g.leaderHealth = LeaderHealth{IsServing: batch.Contact.Position != api.Position{}, WriteOutage: batch.Contact.WriteOutage}
 	for s.unsequenced.Len() > 0 && s.unsequenced.Front().sequence <= batch.Sequenced {

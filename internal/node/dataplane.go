@@ -13,6 +13,7 @@ import (
 	"github.com/tervola/quorate/internal/frontend/feed"
 	"github.com/tervola/quorate/internal/frontend/respserver"
 	"github.com/tervola/quorate/internal/gateway"
+	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/host/eventloop"
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/node/admin"
@@ -83,8 +84,8 @@ func openDataPlane(i *instance, inheritedStamps []metadata.Stamp) (d *dataPlane,
 		Options: gateway.Options{BatchInterval: n.options.Engine.BatchInterval}, Store: d.store,
 		MaxInputAge: n.getMaxClientDelay(), IsRestart: d.engine.GetExtent().Last.Index > 0, OnContactGap: n.discardClients,
 		GetArrivalTime: d.gatewayLoop.GetArrivalTime, Stages: n.metrics.stages,
-		PostAndRun: d.gatewayLoop.PostAndRun,
-		Propose:    func(command metadata.Command) error { return i.proposeCommand(i.ctx, command) },
+		PostAndRun: d.gatewayLoop.PostAndRun, SendRequests: d.sendRequests,
+		Propose: func(command metadata.Command) error { return i.proposeCommand(i.ctx, command) },
 	})
 	backups := backup.NewSource(d.store, &n.ioBudget)
 	backups.Archive = d.archive
@@ -114,6 +115,16 @@ func (d *dataPlane) setView(view metadata.View) {
 	}
 	// The gateway comes first, so that it learns of a revoked right before the engine accepts any later write.
 	d.engineLoop.Post(func() { d.engine.SetView(view) })
+}
+
+// sendRequests has the leader prepare a router's batch on the goroutine of its link, so routers share no such goroutine.
+func (d *dataPlane) sendRequests(leader api.NodeID, payload []byte) {
+	if view := d.instance.view.Load(); view == nil || view.Self != leader {
+		d.instance.node.transport.Send(leader, host.ChannelRequest, payload)
+		return
+	}
+	d.engineLoop.QueueMessage(leader, host.ChannelRequest, payload)
+	d.engineLoop.RunPending()
 }
 
 func (d *dataPlane) readLocal(request *api.Request, done func(api.Response, bool)) {

@@ -1,7 +1,9 @@
 package router
 
 import (
+	"bufio"
 	"context"
+	"io"
 	"log/slog"
 	"net"
 	"testing"
@@ -10,8 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/codec/resp"
-	"github.com/tervola/quorate/internal/codec/tagged"
+	"github.com/tervola/quorate/internal/codec/routerlink"
 	"github.com/tervola/quorate/internal/flow/fairshare"
 )
 
@@ -22,15 +23,10 @@ func answerProbes(listener net.Listener, isSilent bool) {
 		return
 	}
 	defer func() { _ = connection.Close() }()
-	for reader := resp.NewReader(connection, 4096); ; {
-		request, err := reader.ReadValue()
-		if err != nil {
-			return
-		}
-		if header, err := tagged.DecodeHeader(request.Elements[1].Bytes); err == nil && !isSilent {
-			output, start := tagged.StartReply(nil, header.Tag)
-			_, _ = connection.Write(tagged.FinishReply(append(output, "+OK\r\n"...), start))
-		}
+	if isSilent {
+		_, _ = io.Copy(io.Discard, connection)
+	} else {
+		_, _ = io.Copy(connection, connection) // An answer has the kind and the tag of its query.
 	}
 }
 
@@ -45,15 +41,16 @@ func connectMockNode(t *testing.T, p *pool, name string, isSilent bool) *nodeCon
 	connection, err := p.router.dialer.openSocket(t.Context(), n.address, fairshare.Owner{}, skipHandshake)
 	require.NoError(t, err)
 	n.ctx, n.close = context.WithCancelCause(p.ctx)
-	n.links[smallLink] = startLink(n.ctx, n.close, connection, n.deliverReplies)
+	n.link = &link{connection: connection, ctx: n.ctx, fail: n.close}
+	n.link.start(bufio.NewReader(connection), p.deliverMessages)
 	n.status.Store(&nodeStatus{
-		Status:     tagged.Status{NodeName: name, HasContact: true, Contact: api.Position{Epoch: 1}},
+		Status:     routerlink.Status{NodeName: name, HasContact: true, Contact: api.Position{Epoch: 1}},
 		receivedAt: time.Now().Add(time.Hour), // No stall of the test ages it.
 	})
 	return n
 }
 
-func TestNodeThatOneUserAvoidsKeepsAnotherUsersRoute(t *testing.T) {
+func TestNodeThatOneUserAvoidsKeepsAnotherUsersNode(t *testing.T) {
 	r, err := newRouter(t.Context(), Options{Logger: slog.New(slog.DiscardHandler)}, 100)
 	require.NoError(t, err)
 	t.Cleanup(func() { r.loop.Close() })

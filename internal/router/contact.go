@@ -12,7 +12,7 @@ import (
 // contact is immutable.
 type contact struct {
 	position api.Position
-	// sealed is a tagged.Status.SealedContact, or nil.
+	// sealed is a routerlink.Status.SealedContact, or nil.
 	sealed []byte
 }
 
@@ -21,11 +21,8 @@ func (c *contact) isEmpty() bool { return c.position.Epoch == 0 && c.sealed == n
 // observeStatus runs on the loop. sent is the contact that the request had.
 func (r *Router) observeStatus(n *nodeConnection, status *nodeStatus, sent *contact) {
 	current := r.contact.Load()
-	previous := n.status.Swap(status)
+	n.status.Store(status)
 	r.maxClientDelay.Store(int64(status.MaxClientDelay))
-	if len(status.Addresses) > 0 {
-		r.addresses.setMembers(status.Addresses)
-	}
 	isAhead := current.position.Less(status.Contact)
 	// A gap after an earlier contact says nothing about the current one.
 	if isAhead && (!status.HasGap || sent == current) {
@@ -36,7 +33,7 @@ func (r *Router) observeStatus(n *nodeConnection, status *nodeStatus, sent *cont
 	if status.SealedContact != nil && (!status.HasGap || mayCrossGap) {
 		r.adoptContact(&contact{current.position, status.SealedContact}, status.HasGap || current.isEmpty())
 	}
-	r.observeAccess(n, previous, status)
+	r.observeAccess(n, status)
 }
 
 func (r *Router) adoptContact(next *contact, hasGap bool) {
@@ -46,26 +43,17 @@ func (r *Router) adoptContact(next *contact, hasGap bool) {
 		r.logger.Info("closed the client connections, whose unread requests may be older than the remembered IDs")
 	}
 	r.contact.Store(next)
-	r.forwarder.contact = next.position
-	if hasGap {
-		r.forwarder.latestPosition = api.Position{}
-	}
-	r.forwarder.observePosition(next.position)
 }
 
-// observeAccess follows the users, and renews a route that cannot carry commands.
-func (r *Router) observeAccess(n *nodeConnection, previous, status *nodeStatus) {
-	p, current := n.pool, n.pool.lane.route
+// observeAccess follows the users.
+func (r *Router) observeAccess(n *nodeConnection, status *nodeStatus) {
+	p := n.pool
 	if !status.IsAuthorized {
 		r.revokePool(p)
 	}
-	isFirst := r.server.GetState() == nil
-	if p == r.anonymous && (isFirst || n == current.node && status.IsAuthorized != r.admitsAnonymous) {
+	hasChanged := n.isActive() && status.IsAuthorized != r.admitsAnonymous
+	if p == r.anonymous && (hasChanged || r.server.GetState() == nil) {
 		r.admitsAnonymous = status.IsAuthorized
 		r.publishState()
-	}
-	isOutdated := current.isOpen() && current.Epoch < status.Contact.Epoch
-	if n == current.node && (isOutdated || status.IsAuthorized != previous.IsAuthorized) {
-		r.forwarder.replaceRoute(&p.lane, n)
 	}
 }

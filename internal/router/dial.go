@@ -60,12 +60,6 @@ type socket struct {
 	release func()
 }
 
-// HasUnsent implements spooledConnection.
-func (s *socket) HasUnsent() bool { return s.spool.HasUnsent() }
-
-// Drain implements spooledConnection.
-func (s *socket) Drain() error { return s.spool.Drain() }
-
 // Close implements net.Conn. It sends no TLS alert, which could block.
 func (s *socket) Close() error {
 	defer s.release()

@@ -76,7 +76,7 @@ func (f *feed) ReadChanges(ctx context.Context, request api.ChangesRequest) (api
 			}
 		}
 		if joined == nil {
-			sleep.For(blockContext, reopenBackoff) // The node has yet to apply the cursor, or the start of the watch.
+			sleep.For(blockContext, retryInterval) // The node has yet to apply the cursor, or the start of the watch.
 			continue
 		}
 		page, err := f.watches.waitForPage(blockContext, joined, request)

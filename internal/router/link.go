@@ -1,42 +1,32 @@
 package router
 
 import (
-	"bytes"
+	"bufio"
 	"context"
 	"fmt"
-	"io"
 	"sync"
 
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/resp"
-	"github.com/tervola/quorate/internal/codec/tagged"
+	"github.com/tervola/quorate/internal/codec/routerlink"
 )
 
 const (
 	linkBufferBytes = 32 << 10
-	// maxReplyGroupBytes bounds the replies that a link reads ahead of the loop.
-	maxReplyGroupBytes = 256 << 10
+	// maxGroupBytes bounds the messages that a link reads ahead of the loop.
+	maxGroupBytes = 256 << 10
 	// maxRetainedBytes is the largest output buffer that a link keeps between writes.
 	maxRetainedBytes = 256 << 10
-	// firstExchangeTag separates the tags of link.exchange from those of the forwarder.
-	firstExchangeTag = 1 << 62
 )
 
-// reply is a node's encoded answer to the command with that tag.
-type reply struct {
-	tag  uint64
-	data []byte
+type message struct {
+	routerlink.Header
+	body []byte
 }
 
-// spooledConnection is a connection whose Write never blocks, as in nonblocking.Spool.
-type spooledConnection interface {
-	io.ReadWriter
-	HasUnsent() bool
-	Drain() error
-}
-
-// link is a connection that carries tagged commands. Its methods are safe for concurrent use.
+// link is a connection that speaks package routerlink. Its methods are safe for concurrent use.
 type link struct {
-	connection spooledConnection
+	connection *socket
 	// ctx is that of the link's nodeConnection, which fail ends.
 	ctx  context.Context
 	fail context.CancelCauseFunc
@@ -50,28 +40,39 @@ type link struct {
 	lastTag uint64
 }
 
-// startLink serves connection until ctx ends. deliver gets the replies to enqueue, and returns once it has handled
-// them if mustWait is set.
-func startLink(
-	ctx context.Context, fail context.CancelCauseFunc, connection *socket, deliver func(group []reply, mustWait bool),
-) *link {
-	l := &link{
-		connection: connection, ctx: ctx, fail: fail, wakeup: make(chan struct{}, 1),
-		waiters: map[uint64]chan []byte{}, lastTag: firstExchangeTag,
+// requestLink switches connection to messages, and returns its reader. If ctx ends first, it closes connection.
+func requestLink(ctx context.Context, connection *socket, routerID string) (*bufio.Reader, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
+	_, err := connection.Write(resp.AppendCommand(nil, routerlink.CommandName, routerlink.Version, routerID))
+	if err != nil {
+		return nil, err
 	}
-	connection.spool.Enable()
-	context.AfterFunc(ctx, func() { _ = connection.Close() })
-	go func() { fail(l.readReplies(deliver)) }()
-	go func() { fail(l.drainSpool()) }()
-	return l
+	reader := bufio.NewReaderSize(connection, linkBufferBytes)
+	line, _, err := reader.ReadLine()
+	if err == nil && string(line) != "+OK" {
+		err = api.Errorf(api.CodeRefused, "no leader: a node has answered the router with %.200q", line)
+	}
+	return reader, err
 }
 
-// enqueue adds a command to the output, which flush sends.
-func (l *link) enqueue(header *tagged.Header, command []byte) {
+// start serves the link until its context ends. deliver gets the messages that answer no exchange, and returns once it
+// has handled them if mustWait is set.
+func (l *link) start(reader *bufio.Reader, deliver func(group []message, mustWait bool)) {
+	l.wakeup, l.waiters = make(chan struct{}, 1), map[uint64]chan []byte{}
+	l.connection.spool.Enable()
+	context.AfterFunc(l.ctx, func() { _ = l.connection.Close() })
+	go func() { l.fail(fmt.Errorf("receive from the node: %w", l.readMessages(reader, deliver))) }()
+	go func() { l.fail(fmt.Errorf("send to the node: %w", l.drainSpool())) }()
+}
+
+// enqueue adds a message to the output, which flush sends.
+func (l *link) enqueue(kind routerlink.Kind, tag uint64, body []byte) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.ctx.Err() == nil {
-		l.output = tagged.AppendRequest(l.output, header, command)
+		l.output = routerlink.AppendMessage(l.output, kind, tag, body)
 	}
 }
 
@@ -85,7 +86,7 @@ func (l *link) flush() {
 	_, err := l.connection.Write(l.output)
 	if err != nil {
 		l.fail(fmt.Errorf("send to the node: %w", err))
-	} else if l.connection.HasUnsent() {
+	} else if l.connection.spool.HasUnsent() {
 		signal(l.wakeup)
 	}
 	l.output = l.output[:0]
@@ -102,33 +103,25 @@ func signal(channel chan struct{}) {
 	}
 }
 
-// exchange sends a command without arguments, and waits for its reply. An error reply is a *api.Error.
-func (l *link) exchange(ctx context.Context, header tagged.Header, commandName string) (resp.Value, error) {
+// exchange sends a status query or a probe, and waits for its answer.
+func (l *link) exchange(ctx context.Context, kind routerlink.Kind, body []byte) ([]byte, error) {
 	result := make(chan []byte, 1)
 	l.mutex.Lock()
 	l.lastTag++
-	header.Tag, header.Protocol = l.lastTag, resp.RESP3
-	l.waiters[header.Tag] = result
+	tag := l.lastTag
+	l.waiters[tag] = result
 	l.mutex.Unlock()
-	defer l.takeWaiter(header.Tag)
-	l.enqueue(&header, resp.AppendCommand(nil, commandName))
+	defer l.takeWaiter(tag)
+	l.enqueue(kind, tag, body)
 	l.flush()
 	select {
-	case data := <-result:
-		return decodeReply(data)
+	case answer := <-result:
+		return answer, nil
 	case <-ctx.Done():
-		return resp.Value{}, context.Cause(ctx)
+		return nil, context.Cause(ctx)
 	case <-l.ctx.Done():
-		return resp.Value{}, context.Cause(l.ctx)
+		return nil, context.Cause(l.ctx)
 	}
-}
-
-func decodeReply(data []byte) (resp.Value, error) {
-	failure := tagged.FindError(data)
-	if failure != nil {
-		return resp.Value{}, failure
-	}
-	return resp.NewReader(bytes.NewReader(data), len(data)).ReadValue()
 }
 
 func (l *link) takeWaiter(tag uint64) chan []byte {
@@ -144,47 +137,44 @@ func (l *link) drainSpool() (err error) {
 	for err == nil {
 		select {
 		case <-l.wakeup:
-			err = l.connection.Drain()
+			err = l.connection.spool.Drain()
 		case <-l.ctx.Done():
-			return nil
+			err = l.ctx.Err()
 		}
 	}
-	return fmt.Errorf("send to the node: %w", err)
+	return err
 }
 
-func (l *link) readReplies(deliver func([]reply, bool)) error {
-	reader := resp.NewReader(l.connection, linkBufferBytes)
-	for {
-		group, size, err := l.readGroup(reader)
-		if len(group) > 0 {
-			deliver(group, size >= maxReplyGroupBytes)
-		}
+// readMessages delivers the messages that precede an exchange's answer before it ends that exchange.
+func (l *link) readMessages(reader *bufio.Reader, deliver func([]message, bool)) error {
+	var group []message
+	for unhandledBytes := 0; ; {
+		header, err := routerlink.ReadHeader(reader)
 		if err != nil {
-			return fmt.Errorf("receive from the node: %w", err)
+			return err
 		}
-	}
-}
-
-// readGroup waits for a reply, and reads those that have arrived with it.
-func (l *link) readGroup(reader *resp.Reader) (group []reply, size int, err error) {
-	for size == 0 || reader.Buffered() > 0 && size < maxReplyGroupBytes {
-		value, err := reader.ReadValue()
+		body, err := header.ReadBody(reader)
 		if err != nil {
-			return group, size, err
+			return err
 		}
-		tag, data, err := tagged.DecodeReply(value)
-		if err != nil {
-			return group, size, err
+		isAnswer := header.Kind == routerlink.KindStatus || header.Kind == routerlink.KindProbe
+		if !isAnswer {
+			group = append(group, message{header, body})
+			unhandledBytes += len(body)
 		}
-		size += len(data)
-		if tag < firstExchangeTag {
-			group = append(group, reply{tag, bytes.Clone(data)})
+		mustWait := unhandledBytes >= maxGroupBytes
+		if len(group) > 0 && (isAnswer || mustWait || reader.Buffered() == 0) {
+			deliver(group, mustWait)
+			group = nil
+		}
+		if mustWait {
+			unhandledBytes = 0
+		}
+		if !isAnswer {
 			continue
 		}
-		result := l.takeWaiter(tag)
-		if result != nil {
-			result <- bytes.Clone(data)
+		if result := l.takeWaiter(header.Tag); result != nil {
+			result <- body
 		}
 	}
-	return group, size, nil
 }

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"crypto/subtle"
@@ -90,7 +91,7 @@ func (p *pool) verifyLogin(ctx context.Context) bool {
 			break
 		}
 		attemptContext, stop := joinContexts(ctx, current.ctx)
-		_, err = current.node.fetchPosition(attemptContext, api.Route{})
+		err = current.node.probeLeader(attemptContext)
 		stop()
 		if current.ctx.Err() == nil {
 			return !hasCode(err, api.CodeNoAuth)
@@ -169,9 +170,6 @@ func (r *Router) revokePool(p *pool) {
 	if r.getPool(p.login.user) == p {
 		r.setPool(p.login.user, nil)
 	}
-	if p.lane.callCount == 0 {
-		p.close()
-	}
 }
 
 // setPool runs on the loop. A nil pool removes the user.
@@ -179,10 +177,9 @@ func (r *Router) setPool(user string, p *pool) {
 	pools := maps.Clone(*r.pools.Load())
 	if p == nil {
 		delete(pools, user)
-		delete(r.forwarder.lanes, user)
 	} else {
 		pools[user] = p
-		r.forwarder.lanes[user] = &p.lane
+		r.forwarder.lanes = append(r.forwarder.lanes, p.lane)
 	}
 	r.pools.Store(&pools)
 	r.publishState()
@@ -201,7 +198,23 @@ func (r *Router) publishState() {
 			state.Users = append(state.Users, user)
 		}
 	}
+	r.addLaneStates(state)
 	r.server.SetView(metadata.View{State: state})
+}
+
+// addLaneStates gives merged the newest members, and every user's tables. Of two with one name, the newer comes last.
+func (r *Router) addLaneStates(merged *metadata.State) {
+	var states []*metadata.State
+	for _, l := range r.forwarder.lanes {
+		if l.state != nil {
+			states = append(states, l.state)
+		}
+	}
+	slices.SortFunc(states, func(a, b *metadata.State) int { return cmp.Compare(a.Version, b.Version) })
+	for _, state := range states {
+		merged.Members, merged.RemovedNames = state.Members, state.RemovedNames
+		merged.Tables = append(merged.Tables, state.Tables...)
+	}
 }
 
 // closeIdlePools runs until the router closes.
@@ -212,8 +225,7 @@ func (r *Router) closeIdlePools() {
 		r.runOnLoop(func() {
 			for name, p := range *r.pools.Load() {
 				isIdle := !connectedUsers[name] && p.lastLoginAt.Load() < cutoff
-				// A connection that has changed its user may need the retirement later.
-				if isIdle && p != r.anonymous && r.forwarder.retireRoute(p.lane.unknownRoute) {
+				if isIdle && p != r.anonymous {
 					r.revokePool(p)
 				}
 			}

@@ -11,8 +11,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/codec/resp"
-	"github.com/tervola/quorate/internal/codec/tagged"
+	"github.com/tervola/quorate/internal/codec/routerlink"
 	"github.com/tervola/quorate/internal/flow/fairshare"
 )
 
@@ -27,13 +26,6 @@ const (
 	roundTripSampleCount      = 4
 )
 
-// Each node gets two links, so that large commands and long pipelines delay neither small commands nor probes.
-const (
-	smallLink = iota
-	bulkLink
-	linkCount
-)
-
 var (
 	errSilentNode = fmt.Errorf("the node has not answered for %v", statusTimeout)
 	errUnneeded   = errors.New("the router no longer needs the connection")
@@ -43,16 +35,14 @@ var (
 type nodeConnection struct {
 	pool    *pool
 	address string
-	// ctx ends when either link fails, or at close.
+	// ctx ends when the link fails, or at close.
 	ctx   context.Context
 	close context.CancelCauseFunc
-	links [linkCount]*link
+	link  *link
 	// status is the last one, and never nil.
 	status atomic.Pointer[nodeStatus]
 	// exchangeCount is the number of relayed commands that rely on this connection to notice a failure of the node.
 	exchangeCount atomic.Int64
-	// repliedAt is the host.Time of the last reply to a client's call.
-	repliedAt atomic.Int64
 
 	mutex sync.Mutex
 	// roundTrips holds the times of the last probes that were answered, or are 0.
@@ -62,7 +52,7 @@ type nodeConnection struct {
 
 // nodeStatus is immutable.
 type nodeStatus struct {
-	tagged.Status
+	routerlink.Status
 	receivedAt time.Time
 	// isLagging says that the node has not applied markIndex, which the log had reached at markedAt, in time.
 	isLagging bool
@@ -70,9 +60,17 @@ type nodeStatus struct {
 	markedAt  time.Time
 }
 
-func (n *nodeConnection) deliverReplies(group []reply, mustWait bool) {
-	n.repliedAt.Store(int64(n.pool.router.loop.Now()))
-	n.pool.router.deliverReplies(group, mustWait)
+func (p *pool) deliverMessages(group []message, mustWait bool) {
+	receive := func() {
+		for _, received := range group {
+			p.lane.receiveMessage(received)
+		}
+	}
+	if mustWait {
+		p.router.runOnLoop(receive)
+	} else {
+		p.router.loop.PostAndRun(receive)
+	}
 }
 
 // connectNode returns a connection that lasts until the pool closes at the latest. ctx bounds only the dial.
@@ -80,19 +78,20 @@ func (p *pool) connectNode(ctx context.Context, address string) (*nodeConnection
 	n := &nodeConnection{pool: p, address: address}
 	n.ctx, n.close = context.WithCancelCause(p.ctx)
 	n.status.Store(new(nodeStatus))
-	for i := range n.links {
-		connection, err := p.router.dialer.dial(ctx, address, p.login, fairshare.Owner{User: p.login.user})
-		if err != nil {
-			n.close(err)
-			return nil, err
-		}
-		n.links[i] = startLink(n.ctx, n.close, connection, n.deliverReplies)
+	connection, err := p.router.dialer.dial(ctx, address, p.login, fairshare.Owner{User: p.login.user})
+	if err != nil {
+		n.close(err)
+		return nil, err
 	}
-	// The node raises a connection's limits after its first tagged command. The reply matches no call.
-	greeting := &tagged.Header{Tag: firstExchangeTag, Protocol: resp.RESP3}
-	n.links[bulkLink].enqueue(greeting, resp.AppendCommand(nil, tagged.StatusName))
-	n.links[bulkLink].flush()
-	err := n.refreshStatus(ctx)
+	reader, err := requestLink(ctx, connection, p.routerID)
+	if err != nil {
+		n.close(err)
+		return nil, errors.Join(err, connection.Close())
+	}
+	n.link = &link{connection: connection, ctx: n.ctx, fail: n.close}
+	n.link.start(reader, p.deliverMessages)
+	context.AfterFunc(n.ctx, p.router.wakeLoop)
+	err = n.refreshStatus(ctx)
 	if err != nil {
 		n.close(err)
 		return nil, fmt.Errorf("ask %s for its status: %w", address, err)
@@ -109,7 +108,7 @@ func (n *nodeConnection) watchStatus() error {
 	for tickCount := 0; ; tickCount++ {
 		isStandbyTick := tickCount%int(standbyStatusInterval/activeStatusInterval) == 0
 		if isStandbyTick {
-			go n.checkIdlePaths()
+			go n.measureStandby()
 		}
 		select {
 		case <-ticker.C:
@@ -125,34 +124,27 @@ func (n *nodeConnection) watchStatus() error {
 	}
 }
 
-// checkIdlePaths measures a standby's round trip. A node closes an unauthenticated connection that is silent.
-func (n *nodeConnection) checkIdlePaths() {
+func (n *nodeConnection) measureStandby() {
 	ctx, cancel := context.WithTimeout(n.ctx, standbyStatusInterval)
 	defer cancel()
-	if !n.status.Load().IsAuthorized {
-		_, _ = n.links[bulkLink].exchange(ctx, tagged.Header{}, tagged.StatusName) // A failure ends n.ctx.
-	}
 	if !n.isActive() && n.sendProbe(ctx) != nil {
 		n.recordRoundTrip(standbyStatusInterval)
 	}
 }
 
-// refreshStatus returns once the router has adopted the node's contact.
+// refreshStatus returns once the router has adopted the node's contact and control state.
 func (n *nodeConnection) refreshStatus(ctx context.Context) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, statusTimeout, errSilentNode)
 	defer cancel()
 	r, previous := n.pool.router, n.status.Load()
 	contact := r.contact.Load()
-	header := tagged.Header{Contact: contact.position, ID: contact.sealed}
-	if n.isActive() && previous.IsAuthorized {
-		header.Route.ID = 1
-	}
-	value, err := n.links[smallLink].exchange(ctx, header, tagged.StatusName)
+	query, _ := json.Marshal(routerlink.StatusQuery{Contact: contact.position, SealedContact: contact.sealed})
+	answer, err := n.link.exchange(ctx, routerlink.KindStatus, query)
 	if err != nil {
 		return err
 	}
 	status := &nodeStatus{receivedAt: time.Now()}
-	err = json.Unmarshal(value.Bytes, &status.Status)
+	err = json.Unmarshal(answer, &status.Status)
 	if err != nil {
 		return err
 	}
@@ -173,9 +165,9 @@ func (s *nodeStatus) measureLag(previous *nodeStatus) {
 func (n *nodeConnection) sendProbe(ctx context.Context) (err error) {
 	startTime := time.Now()
 	if n.status.Load().IsAuthorized {
-		_, err = n.fetchPosition(ctx, api.Route{})
+		err = n.probeLeader(ctx)
 	} else {
-		_, err = n.links[smallLink].exchange(ctx, tagged.Header{}, tagged.StatusName)
+		_, err = n.link.exchange(ctx, routerlink.KindStatus, []byte("{}"))
 	}
 	if err == nil {
 		n.recordRoundTrip(time.Since(startTime))
@@ -183,20 +175,16 @@ func (n *nodeConnection) sendProbe(ctx context.Context) (err error) {
 	return err
 }
 
-// fetchPosition returns the end of the leader's log. Unless route is zero, the leader has retired it by then.
-func (n *nodeConnection) fetchPosition(ctx context.Context, route api.Route) (api.Position, error) {
-	commandName := "POSITION"
-	if route.ID != 0 {
-		commandName = tagged.RetireName
+// probeLeader has the leader check the pool's login, and revokes the pool if that has ended.
+func (n *nodeConnection) probeLeader(ctx context.Context) error {
+	answer, err := n.link.exchange(ctx, routerlink.KindProbe, nil)
+	if len(answer) > 0 {
+		err = api.ParseError(string(answer))
 	}
-	value, err := n.links[smallLink].exchange(ctx, tagged.Header{Route: route}, commandName)
 	if hasCode(err, api.CodeNoAuth) {
 		n.pool.router.runOnLoop(func() { n.pool.router.revokePool(n.pool) })
 	}
-	if err != nil {
-		return api.Position{}, err
-	}
-	return api.ParsePosition(value.GetField("position").GetText())
+	return err
 }
 
 func (n *nodeConnection) recordRoundTrip(roundTrip time.Duration) {

@@ -16,6 +16,8 @@ import (
 type pool struct {
 	router *Router
 	login  credentials
+	// routerID tells the leader that the streams on all of the pool's links are of one gateway.
+	routerID string
 	// user is the pool's entry in the router's own metadata.State. Its PasswordHash is random, so an auth.Identity ends
 	// with its pool.
 	user       metadata.User
@@ -24,20 +26,16 @@ type pool struct {
 	close      context.CancelFunc
 	// lastLoginAt is in Unix nanoseconds.
 	lastLoginAt atomic.Int64
-	// isWaiting says that the pool has unanswered calls. activity signals that it has become true.
+	// isWaiting says that the pool has unanswered local reads. activity signals that it has become true.
 	isWaiting atomic.Bool
 	activity  chan struct{}
-	// hasLargeBacklog says that the pool has at least largeBacklogCount unanswered calls.
-	hasLargeBacklog atomic.Bool
-	// catchUpUntil is the host.Time until which the calls that waited for the present route may still delay probes.
-	catchUpUntil atomic.Int64
 	// tenure is never nil.
 	tenure atomic.Pointer[tenure]
 	// lastFailure explains why the pool has no active node.
 	lastFailure atomic.Pointer[error]
 
 	// lane belongs to the loop.
-	lane lane
+	lane *lane
 
 	// mutex guards idle, the connections of relayed commands from oldest to newest.
 	mutex sync.Mutex
@@ -65,7 +63,7 @@ func newTenure(parent context.Context, node *nodeConnection) *tenure {
 }
 
 func (r *Router) newPool(login credentials) *pool {
-	p := &pool{router: r, login: login, activity: make(chan struct{}, 1)}
+	p := &pool{router: r, login: login, routerID: rand.Text(), activity: make(chan struct{}, 1)}
 	p.ctx, p.close = context.WithCancel(r.ctx)
 	if login != (credentials{}) {
 		// The nodes check the user's real rights.
@@ -75,14 +73,14 @@ func (r *Router) newPool(login credentials) *pool {
 	p.credential = p.getIdentity().GetCredential()
 	p.lastLoginAt.Store(time.Now().UnixNano())
 	p.tenure.Store(newTenure(p.ctx, nil))
-	p.lane = lane{pool: p, route: &route{cancel: func() {}}}
+	p.lane = r.newLane(p)
 	p.recordFailure(errNotConnected)
 	return p
 }
 
 func (p *pool) getIdentity() auth.Identity { return auth.NewIdentity(&p.user) }
 
-// getActiveNode returns the node that gets the pool's commands, or nil.
+// getActiveNode returns the node for the commands that need no leader, or nil.
 func (p *pool) getActiveNode() *nodeConnection { return p.tenure.Load().node }
 
 func (p *pool) recordFailure(err error) { p.lastFailure.Store(&err) }

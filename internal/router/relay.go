@@ -126,7 +126,7 @@ func (p *pool) relayCommand(ctx context.Context, command *respserver.RelayedComm
 			failedAt = time.Now()
 		}
 		mayRepeat := isTransient(err) && (command.IsRepeatable || !wasSent) && time.Since(failedAt) < requestTimeout
-		if !mayRepeat || cursor.IsBehind(err) || !sleep.For(ctx, reopenBackoff) {
+		if !mayRepeat || cursor.IsBehind(err) || !sleep.For(ctx, retryInterval) {
 			return value, describeRelayError(err)
 		}
 	}

@@ -1,10 +1,9 @@
 // Package router gives a stock Redis library, which has one address and often no timeout, a node that works.
 //
-//	clients ──RESP──> frontend ──> forwarder ──tagged commands──> one replica's gateway ──> write leader
-//	                                   ^                                 ^
-//	                          selector: which node, for each user ──probes
+//	clients ──RESP──> front end ──> each user's gateway ──batches──> write leader
+//	                      └──STALE, AFTER, AT, CHANGES, ADMIN──> the replica that the user's selector has chosen
 //
-// It runs a node's RESP server, with a forwarder in place of the gateway. It has no credentials and no files, and holds
+// It runs a node's RESP server and gateway. It has no credentials and no files, and holds
 // nothing that outlives its clients' connections. See journal/router.md.
 package router
 
@@ -27,10 +26,15 @@ import (
 	"github.com/tervola/quorate/internal/flow/fairshare"
 	"github.com/tervola/quorate/internal/frontend/clientlistener"
 	"github.com/tervola/quorate/internal/frontend/respserver"
+	"github.com/tervola/quorate/internal/gateway"
 	"github.com/tervola/quorate/internal/host/eventloop"
 )
 
 const (
+	// requestTimeout is how long a relayed command waits for a node, as a gateway does for a leader.
+	requestTimeout  = 4500 * time.Millisecond
+	retryInterval   = 20 * time.Millisecond
+	headroomDivisor = 16
 	// firstContactTimeout is how long the router waits for the cluster before it listens, and refuses, nevertheless.
 	firstContactTimeout = 3 * time.Second
 	// drainTimeout covers a command that has just started to wait for a leader.
@@ -147,22 +151,22 @@ func newRouter(ctx context.Context, options Options, upstreamCount int) (*Router
 		failureLog:  rate.Sometimes{Interval: 10 * time.Second},
 	}
 	r.dialer = newDialer(&options, upstreamCount)
-	loop, err := eventloop.New(eventloop.Config{CountEvent: func(string) {}, Logger: r.logger})
+	loop, err := eventloop.New(eventloop.Config{CountEvent: r.countEvent, Logger: r.logger})
 	if err != nil {
 		return nil, err
 	}
 	r.loop, r.metrics = loop, newMetrics(r)
-	r.forwarder = newForwarder(loop, loop.Post, r.metrics)
+	r.forwarder = &forwarder{router: r, memory: gateway.NewMemory(callBudgetBytes)}
 	// Any start may be a restart, or a library may have sent its first attempt through another router.
 	r.server = respserver.New(respserver.Config{
 		Host: loop, Post: loop.Post, PostAndRun: loop.PostAndRun, Upstream: upstream{r.forwarder, r},
-		RequireAuth: options.RequireAuth, Version: options.Version,
+		RequireAuth: options.RequireAuth, Version: options.Version, Options: gateway.Options{MaxBytes: callBudgetBytes},
 		IsRestart: true, InputBudgetBytes: inputBudgetBytes, OutputBudgetBytes: outputBudgetBytes,
 	})
 	r.server.SetHooks(nil, newFeed(r))
 	r.anonymous = r.newPool(credentials{})
 	r.pools.Store(&map[string]*pool{"": r.anonymous})
-	r.forwarder.lanes[""] = &r.anonymous.lane
+	r.forwarder.lanes = []*lane{r.anonymous.lane}
 	r.contact.Store(new(contact))
 	loop.Start(r.server)
 	go r.anonymous.selectNodes(nil)
@@ -221,17 +225,17 @@ func (r *Router) runOnLoop(call func()) {
 	}
 }
 
-func (r *Router) deliverReplies(group []reply, mustWait bool) {
-	receive := func() {
-		for _, received := range group {
-			r.forwarder.receiveReply(received)
-		}
+// wakeLoop has the lanes look at their connections again.
+func (r *Router) wakeLoop() { r.loop.Post(func() {}) }
+
+func (r *Router) countEvent(name string) {
+	if name == "gateway_resend_overtaken" {
+		r.metrics.overtaken.Inc()
 	}
-	if mustWait {
-		r.runOnLoop(receive)
-	} else {
-		r.loop.PostAndRun(receive)
-	}
+}
+
+func newUnreachableError(cause error) *api.Error {
+	return api.Errorf(api.CodeRefused, "no leader: the router reaches no node: %v", cause)
 }
 
 // GetMaxInputAge implements respserver.Upstream.

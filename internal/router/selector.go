@@ -11,10 +11,7 @@ import (
 	"github.com/tervola/quorate/internal/flow/probe"
 )
 
-// A pool sends everything through one node. Spread over eight, 15,000 commands a second would arrive one at a time,
-// and the nodes would pay for a system call each, as they do without a router. Routers spread the load between them
-// instead: each node reports how many use it for the same user.
-//
+// A pool has one active node for the commands that need no leader, and for the others while it cannot reach the leader.
 // The pool also keeps authenticated connections to two standbys, so that a move costs no handshake. It moves at once
 // when its node fails or loses a race of probes, and at a review when a standby is better.
 
@@ -24,18 +21,14 @@ const (
 	dialInterval = 100 * time.Millisecond
 	// A review follows the last by one to two reviewIntervals, so that routers do not all move to the same node.
 	reviewInterval = time.Second
-	// rotationInterval is how often a good standby is replaced, so that a pool finds the nearest and least used nodes.
+	// rotationInterval is how often a good standby is replaced, so that a pool finds the nearest nodes.
 	rotationInterval = 10 * time.Second
 	// A node is farther than another if its round trip is more than twice as long, and distanceMargin more.
 	distanceMargin = 5 * time.Millisecond
 	// avoidanceTimeout keeps a pool from returning to a node that lags again and again.
 	avoidanceTimeout = 20 * time.Second
-	// A pool with largeBacklogCount unanswered calls counts as congested: a move would take maxCatchUpTime.
-	largeBacklogCount = int(maxCatchUpTime / catchUpTimePerCall)
 	// raceTimeout returns to the maintenance of connections while no node reaches a leader.
 	raceTimeout = time.Second
-	// A congested router leaves a node that has replied within congestedSilence only once per congestedMoveInterval.
-	congestedSilence, congestedMoveInterval = 500 * time.Millisecond, 10 * time.Second
 )
 
 // Reasons for a move, which label a metric.
@@ -69,7 +62,6 @@ type selector struct {
 	// addressIndex is the position of the last dial in the router's addresses.
 	addressIndex                 int
 	dialAt, reviewAt, rotationAt time.Time
-	movedAt                      time.Time
 	detector                     probe.Detector
 }
 
@@ -150,9 +142,9 @@ func (s *selector) listNodes() []*nodeConnection {
 func (s *selector) moveTo(next *nodeConnection, reason string) {
 	previous := s.active
 	s.standbys = slices.DeleteFunc(s.standbys, func(n *nodeConnection) bool { return n == next })
-	s.active, s.movedAt = next, time.Now()
+	s.active = next
 	ended := s.tenure.Swap(newTenure(s.ctx, next))
-	s.router.loop.Post(func() { s.router.forwarder.replaceRoute(&s.lane, next) })
+	s.router.wakeLoop()
 	close(ended.ended)
 	if previous == nil || reason != reasonReview {
 		ended.cancel()
@@ -166,19 +158,6 @@ func (s *selector) moveTo(next *nodeConnection, reason string) {
 		s.standbys = append(s.standbys, previous)
 	}
 	s.router.reportMove(s.pool, previous, next, reason)
-}
-
-// isMoveFutile reports whether the router's own load explains its node's delay. An idle standby then always looks
-// better, but the load would follow, and each move sends the whole backlog again.
-func (s *selector) isMoveFutile() bool {
-	now := s.router.loop.Now()
-	// Calls that wait for their scope get no reply, so the status shows whether their node works.
-	status := s.active.status.Load()
-	holdsBacklog := s.hasLargeBacklog.Load() && status.HasContact &&
-		time.Since(status.receivedAt) < congestedSilence
-	isReplying := holdsBacklog || now-time.Duration(s.active.repliedAt.Load()) < congestedSilence
-	isCongested := time.Since(s.movedAt) < congestedMoveInterval && (holdsBacklog || s.router.server.IsCongested())
-	return isReplying && (isCongested || now < time.Duration(s.catchUpUntil.Load()))
 }
 
 func (s *selector) getRank(n *nodeConnection) int {
@@ -209,16 +188,7 @@ func (s *selector) isLastProbeSlow(n *nodeConnection) bool {
 
 // compareNodes returns a negative number if the pool would rather use a than b.
 func (s *selector) compareNodes(a, b *nodeConnection) int {
-	// A node's count includes this pool if it is active there, and would after a move.
-	countOtherRoutes := func(n *nodeConnection) int {
-		if n == s.active {
-			return max(n.status.Load().RouteCount-1, 0)
-		}
-		return n.status.Load().RouteCount
-	}
-	return cmp.Or(
-		cmp.Compare(s.getRank(a), s.getRank(b)), compareDistances(a.getRoundTrip(), b.getRoundTrip()),
-		cmp.Compare(countOtherRoutes(a), countOtherRoutes(b)))
+	return cmp.Or(cmp.Compare(s.getRank(a), s.getRank(b)), compareDistances(a.getRoundTrip(), b.getRoundTrip()))
 }
 
 func compareDistances(a, b time.Duration) int {
@@ -237,7 +207,7 @@ func (s *selector) reviewNodes() {
 	// Only a better rank justifies a move to a node whose distance is not known yet.
 	best := s.standbys[0]
 	isKnown := best.getRoundTrip() != 0 || s.getRank(best) < s.getRank(s.active)
-	if isKnown && s.compareNodes(best, s.active) < 0 && !s.isMoveFutile() {
+	if isKnown && s.compareNodes(best, s.active) < 0 {
 		s.moveTo(best, reasonReview)
 		return
 	}
@@ -247,8 +217,7 @@ func (s *selector) reviewNodes() {
 	if isDue && hasAlternative && worst.exchangeCount.Load() == 0 {
 		s.rotationAt = now.Add(rotationInterval)
 		s.standbys = s.standbys[:len(s.standbys)-1]
-		// Replies to the calls that have just been moved may still be useful.
-		time.AfterFunc(lateReplyTimeout, func() { worst.close(errUnneeded) })
+		worst.close(errUnneeded)
 	}
 }
 
@@ -318,7 +287,7 @@ func (s *selector) leaveLaggingNode() {
 	index, isFaster := s.detector.FindFasterGateway(ctx, 0, len(nodes), func(ctx context.Context, index int) error {
 		return nodes[index].sendProbe(ctx)
 	})
-	if isFaster && !s.isMoveFutile() {
+	if isFaster {
 		s.avoidedUntil[s.active.status.Load().NodeName] = time.Now().Add(avoidanceTimeout)
 		s.active.recordRoundTrip(raceTimeout)
 		s.moveTo(nodes[index], reasonLagging)

@@ -91,7 +91,6 @@ func TestRouterAnswersAsANodeDoes(t *testing.T) {
 		require.Equal(t, large, changes[0].GetField("value").GetText())
 	}
 
-	// Two pipelines, of which the second starts with a small command and so changes its link.
 	var lines []string
 	for i := range 2000 {
 		lines = append(lines, fmt.Sprintf("ADD t counter 1 ID add-%d", i))
@@ -223,7 +222,7 @@ func TestLargestCommandsLeaveARoutersConnectionsOpen(t *testing.T) {
 		return connection.readReply()
 	}
 	reply := runCommand(reader, "TXN", "PUT", "bookings", "a", value, "PUT", "bookings", "b", value)
-	require.Regexp(t, "^ERR command is too large", reply.GetText())
+	require.Regexp(t, "^NOPERM", reply.GetText())
 	for connection, limit := range map[*rawConnection]int{reader: 2 << 20, root: 9 << 20} {
 		reply = runCommand(connection, "GET", "bookings", "k", "STALE", strings.Repeat("0", limit-70)+"5")
 		require.Equal(t, resp.TypeNull, reply.Type, reply.GetText())
@@ -239,7 +238,7 @@ func TestRouterOutlastsItsClusterAndDrains(t *testing.T) {
 	c.injectFault("stop a1,a2,a3")
 	c.waitForReadiness(http.StatusServiceUnavailable)
 	refusal := connection.runLine("PUT bookings b w").GetText()
-	require.Regexp(t, "^REFUSED no leader: the router reaches no node", refusal)
+	require.Regexp(t, "^REFUSED no leader", refusal)
 	c.injectFault("start a1,a2,a3")
 	c.waitForReadiness(http.StatusOK)
 	require.Eventually(t, func() bool {

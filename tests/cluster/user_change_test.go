@@ -50,9 +50,8 @@ func (p *delayingProxy) forwardConnection(ctx context.Context, accepted net.Conn
 		return
 	}
 	context.AfterFunc(ctx, func() { _ = dialed.Close() })
-	// The router must not learn the node's own address. A conflict stands in for a node's own UNKNOWN.
+	// The router must not learn the node's own address.
 	go copyChunks(accepted, dialed, func(chunk []byte) []byte {
-		chunk = bytes.ReplaceAll(chunk, []byte("-CONFLICT"), []byte("-UNKNOWN "))
 		return bytes.ReplaceAll(chunk, []byte(p.target), []byte(p.address))
 	})
 	copyChunks(dialed, accepted, func(chunk []byte) []byte {
@@ -108,25 +107,14 @@ func TestUnknownWriteDoesNotFollowALaterUsersWrite(t *testing.T) {
 	releaseWrite, releaseLogins := proxy.delayText("earlier"), proxy.delayText("\r\napp\r\n")
 	require.Regexp(t, "^UNKNOWN", connection.runLine("PUT bookings k earlier").GetText())
 	connection.requireSuccess("AUTH root secret")
-	connection.sendLine("PUT bookings k later")
-	time.Sleep(300 * time.Millisecond) // A router that did not hold the write would commit it meanwhile.
+	require.Regexp(t, "^REFUSED .*before its last login", connection.runLine("PUT bookings k later").GetText())
 	releaseWrite()
 	require.Eventually(t, func() bool { return getValue() == "earlier" }, waitTimeout, pollInterval)
 	releaseLogins()
-	require.NotEmpty(t, connection.readReply().GetField("position").GetText())
+	require.Eventually(t, func() bool {
+		return connection.runLine("PUT bookings k later").GetField("position").GetText() != ""
+	}, waitTimeout, pollInterval)
 	require.Equal(t, "later", getValue())
-}
-
-func TestUserChangeRetiresARouteThatIsStillInUse(t *testing.T) {
-	_, proxy, router := startProxiedNode(t)
-	connection, other := dialAsUser(t, router, "app"), dialAsUser(t, router, "app")
-	require.Regexp(t, "^UNKNOWN", connection.runLine("PUT bookings k v IFEXISTS ID x").GetText())
-	connection.requireSuccess("AUTH root secret")
-	releaseRetirement := proxy.delayText("RETIRE")
-	require.Regexp(t, "^REFUSED .*before its last login", connection.runLine("PUT bookings k held").GetText())
-	releaseRetirement()
-	connection.requireSuccess("PUT bookings k later")
-	other.requireSuccess("PUT bookings k last")
 }
 
 func TestUserChangeAwayFromARevokedUserEndsTheConnection(t *testing.T) {

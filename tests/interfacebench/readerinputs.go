@@ -11,9 +11,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/client"
-	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/resp"
-	"github.com/tervola/quorate/internal/codec/tagged"
 )
 
 // largeTable holds mediumKey with 2 KB, and largeChangeCount versions of largeKey.
@@ -72,29 +70,6 @@ func awaitLargeChanges(t *inputTarget, socket *connection) error {
 	return err
 }
 
-// claimRoute poses as a router that sends its commands through the node. It changes its node with each connection.
-func claimRoute(_ *inputTarget, socket *connection) error {
-	const claimCount, claimInterval = 8, 250 * time.Millisecond
-	header := tagged.Header{Tag: 1, Protocol: resp.RESP3, Route: api.Route{ID: rand.Uint64() | 1}}
-	request := tagged.AppendRequest(nil, &header, resp.AppendCommand(nil, tagged.StatusName))
-	err := socket.logIn(powerlessUser)
-	for count := 0; err == nil && count < claimCount; count++ {
-		if _, err = socket.Write(request); err == nil {
-			_, err = socket.reader.ReadValue()
-		}
-		time.Sleep(claimInterval)
-	}
-	return err
-}
-
-// getAlternatingAddress returns the address of each of two replicas for three seconds.
-func getAlternatingAddress(t *inputTarget) string {
-	if time.Now().Unix()/3%2 == 0 {
-		return t.gateway.ClientAddress
-	}
-	return t.otherGateway.ClientAddress
-}
-
 // listReaderInputs returns the inputs of users who cannot write.
 func listReaderInputs() []input {
 	longArgument := `{"name": "` + strings.Repeat("t", 1_000_000) + `"}`
@@ -114,6 +89,5 @@ func listReaderInputs() []input {
 			repeatCommand(powerlessUser, useCommand("ADMIN", "table.drop", longArgument))},
 		{"1 MB commands of 1,000 arguments", 1000, getClientAddress,
 			repeatCommand(powerlessUser, useCommand(manyArguments...))},
-		{"Claimed routes", 10, getAlternatingAddress, claimRoute},
 	}
 }

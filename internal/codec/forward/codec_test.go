@@ -71,7 +71,6 @@ func TestBatchesRoundTrip(t *testing.T) {
 
 func TestDecodeRequestsRejectsInvalidFields(t *testing.T) {
 	for expected, corrupt := range map[string]func(*RequestBatch){
-		"shard":          func(b *RequestBatch) { b.Stream.Shard = MaxShards },
 		"operation kind": func(b *RequestBatch) { b.Requests[2].Operations[0].Kind = 9 },
 		"value is too":   func(b *RequestBatch) { b.Requests[0].Operations[0].Value = make([]byte, api.MaxValueBytes+1) },
 		"request kind":   func(b *RequestBatch) { b.Requests[1].Kind = 99 },

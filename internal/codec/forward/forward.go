@@ -23,20 +23,21 @@ import (
 	"github.com/tervola/quorate/internal/flow/overload"
 )
 
-const (
-	// HoldTimeout is how long the leader holds a request that it cannot sequence.
-	HoldTimeout = 2 * time.Second
-	// MaxShards bounds StreamID.Shard.
-	MaxShards = 16
-)
+// HoldTimeout is how long the leader holds a request that it cannot sequence.
+const HoldTimeout = 2 * time.Second
 
-// StreamID identifies a stream. Streams of one node and Shard are ordered by Run, then Number.
+// StreamID identifies a stream.
 type StreamID struct {
-	// Shard distinguishes independent gateways in one process.
-	Shard uint8
-	// Run is metadata.View.Run of the gateway's process.
+	// Router is 0 for a node's gateway. Otherwise it stands for one user at one router.
+	Router uint64
+	// Run is metadata.View.Run of a node's process.
 	Run    uint64
 	Number uint64
+}
+
+// Precedes orders the streams of one gateway.
+func (id StreamID) Precedes(other StreamID) bool {
+	return id.Run < other.Run || (id.Run == other.Run && id.Number < other.Number)
 }
 
 // RequestBatch travels on host.ChannelRequest.

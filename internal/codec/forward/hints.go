@@ -10,7 +10,7 @@ import (
 
 // Hints travel on host.ChannelRequest, after the request batch that announces them.
 //
-//	hints = marker version shard run number sequence first_request end_request applied hint_count hint...
+//	hints = marker version router run number sequence first_request end_request applied hint_count hint...
 //	hint  = request operation table found [version_only version expires_at value]
 const (
 	// hintsMarker is no formatVersion.

@@ -8,7 +8,7 @@ import (
 
 // A reply batch is encoded as follows.
 //
-//	batch    = version shard run number sequence sequenced settled credits position stale_index unlogged_count reset
+//	batch    = version router run number sequence sequenced settled credits position stale_index unlogged_count reset
 //	            response_count response... runs
 //	response = kind tag needs_renewal [failed ( error | receipt | read | receipt read )]      by kind
 //	error    = code dependent message conflict_operation conflict_reason
@@ -78,6 +78,14 @@ func EncodeReplies(batch *ReplyBatch) []byte {
 		}
 	}
 	return stages.EncodeRuns(buffer, batch.Runs)
+}
+
+// PeekReplies returns the Stream and Sequenced of an encoded batch, without validating the rest.
+func PeekReplies(payload []byte) (stream StreamID, sequenced uint64) {
+	reader := wire.NewReader(payload)
+	stream, _ = readHeader(reader) // The stream is then zero, and DecodeReplies reports the error.
+	reader.Uint()
+	return stream, reader.Uint()
 }
 
 // DecodeReplies decodes and validates a batch. The result aliases payload.

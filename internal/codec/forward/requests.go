@@ -12,10 +12,9 @@ import (
 
 // A request batch is encoded as follows. Integers are varints, and byte strings have a length prefix.
 //
-//	batch     = version shard run number epoch sequence state_version deferral_count served_interactive has_hints
+//	batch     = version router run number epoch sequence state_version deferral_count served_interactive has_hints
 //	            known_index known_unlogged_count operation_count request_count request...
-//	request   = kind tag session id[16] user scope credential route [identity] ( write | read )      by kind
-//	route     = has_route [id:u64 epoch index]
+//	request   = kind tag session id[16] user scope credential [identity] ( write | read )      by kind
 //	identity  = fingerprint:u64 since contact
 //	write     = first_epoch origin operation_count operation...
 //	read      = consistency reverse table key end limit max_staleness reply_allowance position [snapshot]
@@ -25,7 +24,7 @@ const (
 	formatVersion     = 4
 	minRequestBytes   = 20
 	minOperationBytes = 4
-	maxHeaderBytes    = 110
+	maxHeaderBytes    = 120
 )
 
 // EstimateRequestSize returns an upper bound on the encoded size of request.
@@ -97,25 +96,21 @@ func DecodeRequests(payload []byte) (RequestBatch, error) {
 }
 
 func appendHeader(buffer []byte, stream StreamID) []byte {
-	return wire.AppendUint(wire.AppendUint(append(buffer, formatVersion, stream.Shard), stream.Run), stream.Number)
+	buffer = wire.AppendUint(append(buffer, formatVersion), stream.Router)
+	return wire.AppendUint(wire.AppendUint(buffer, stream.Run), stream.Number)
 }
 
 func readHeader(reader *wire.Reader) (StreamID, error) {
 	if version := reader.Byte(); version != formatVersion {
 		return StreamID{}, fmt.Errorf("%w: forward format version %d, expected %d", wire.ErrMalformed, version, formatVersion)
 	}
-	stream := StreamID{Shard: reader.Byte(), Run: reader.Uint(), Number: reader.Uint()}
-	if stream.Shard >= MaxShards {
-		return StreamID{}, fmt.Errorf("%w: shard %d, expected less than %d", wire.ErrMalformed, stream.Shard, MaxShards)
-	}
-	return stream, nil
+	return StreamID{Router: reader.Uint(), Run: reader.Uint(), Number: reader.Uint()}, nil
 }
 
 func appendRequest(buffer []byte, request *api.Request) []byte {
 	buffer = wire.AppendUint(wire.AppendUint(append(buffer, byte(request.Kind)), request.Tag), request.Session)
 	buffer = wire.AppendBytes(wire.AppendBytes(append(buffer, request.ID[:]...), request.User), request.Scope)
 	buffer = wire.AppendUint(buffer, request.Credential)
-	buffer = appendRoute(buffer, request.Route)
 	if request.Kind.HasIdentity() {
 		buffer = wire.AppendFixed64(buffer, request.Fingerprint)
 		buffer = wire.AppendPosition(wire.AppendPosition(buffer, request.Since), request.Contact)
@@ -145,7 +140,6 @@ func readRequest(reader *wire.Reader, request *api.Request, unused []api.Operati
 	}
 	request.Scope = reader.OptionalBytes()
 	request.Credential = reader.Uint()
-	request.Route = readRoute(reader)
 	if request.Kind.HasIdentity() {
 		request.Fingerprint, request.Since, request.Contact = reader.Fixed64(), reader.Position(), reader.Position()
 	}
@@ -207,19 +201,3 @@ func readOperation(reader *wire.Reader, operation *api.Operation) {
 }
 
 func readAllowance(reader *wire.Reader) int { return int(min(reader.Uint(), api.MaxRangeBytes)) }
-
-func appendRoute(buffer []byte, route api.Route) []byte {
-	buffer = wire.AppendBool(buffer, route.ID != 0)
-	if route.ID == 0 {
-		return buffer
-	}
-	return wire.AppendUint(wire.AppendUint(wire.AppendFixed64(buffer, route.ID), route.Epoch), route.Index)
-}
-
-func readRoute(reader *wire.Reader) api.Route {
-	hasRoute := reader.Bool()
-	if !hasRoute {
-		return api.Route{}
-	}
-	return api.Route{ID: reader.Fixed64(), Epoch: reader.Uint(), Index: reader.Uint()}
-}

@@ -79,7 +79,11 @@ func (d *dictionary) decode(stored []byte) ([]byte, error) {
 	if !IsCompressed(stored) {
 		return stored, nil
 	}
+	return d.appendDecoded(nil, stored)
+}
+
+func (d *dictionary) appendDecoded(output, stored []byte) ([]byte, error) {
 	decoder := d.decoders.Get().(*zstd.Decoder)
 	defer d.decoders.Put(decoder)
-	return decoder.DecodeAll(stored[1:], nil)
+	return decoder.DecodeAll(stored[1:], output)
 }

@@ -59,12 +59,11 @@ type Sequencer struct {
 	// evictedIndex is at or above every write that the overlays have dropped.
 	evictedIndex uint64
 	// applyMarks holds the applied indexes of the last evictionDelay, and the one before.
-	applyMarks    deque.Deque[applyMark]
-	spill         spill
-	hintFilter    hintFilter
-	snapshots     snapshotQueue
-	retiredRoutes retiredRoutes
-	unlogged      unloggedAttempts
+	applyMarks deque.Deque[applyMark]
+	spill      spill
+	hintFilter hintFilter
+	snapshots  snapshotQueue
+	unlogged   unloggedAttempts
 
 	// The remaining fields are scratch state of one request.
 	now           host.Time
@@ -144,9 +143,6 @@ func (s *Sequencer) sequenceRequest(request *prefetchedRequest) *api.Error {
 	if request.checks.accessError != nil {
 		return request.checks.accessError
 	}
-	if s.isRouteRetired(request.Request) {
-		return errRetiredRoute
-	}
 	switch request.Kind {
 	case api.KindWrite:
 		return s.sequenceAttempt(request)
@@ -165,8 +161,6 @@ func (s *Sequencer) sequenceRequest(request *prefetchedRequest) *api.Error {
 	case api.KindStateVersion:
 		s.sequenceStateVersion()
 		return nil
-	case api.KindRetire:
-		return s.sequenceRetire(request.Request)
 	case api.KindSnapshot:
 		return s.sequenceSnapshot(*request.Snapshot)
 	case api.KindVerify:

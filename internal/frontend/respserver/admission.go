@@ -7,45 +7,16 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/flow/overload"
 	"github.com/tervola/quorate/internal/frontend/clientlistener"
 	"github.com/tervola/quorate/internal/gateway"
 	"github.com/tervola/quorate/internal/host"
 )
 
-// This file connects the clients to package overload. A router does so for its own clients, whom it can tell apart,
-// so a node never pauses a router, and normally does not count what it sends. But any client can send tagged commands.
-// So while several users are active, a node counts those too, and takes a connection with many of them for an open loop.
+// This file connects the clients to package overload. A router does so for its own clients.
 
 // saturationPollInterval bounds how long a connection without replies stays paused after the backlog has gone.
 const saturationPollInterval = 100 * time.Millisecond
-
-const (
-	// Several users are active for sharingTimeout after a command whose user differs from that of the previous one.
-	sharingTimeout = 10 * time.Second
-	// maxClosedTaggedCount is the number of unanswered tagged commands up to which a connection is not refused.
-	maxClosedTaggedCount = 8
-)
-
-// userActivity is safe for concurrent use.
-type userActivity struct {
-	lastCredential atomic.Uint64
-	// sharedUntil is a host.Time.
-	sharedUntil atomic.Int64
-}
-
-// observeRequest reports whether several users are active.
-func (a *userActivity) observeRequest(now host.Time, credential uint64) bool {
-	previous := a.lastCredential.Load()
-	if previous != credential {
-		a.lastCredential.Store(credential)
-	}
-	if previous != credential && previous != 0 {
-		a.sharedUntil.Store(int64(now + sharingTimeout))
-	}
-	return int64(now) < a.sharedUntil.Load()
-}
 
 // admissionState belongs to a connection's reader, except for pendingCount.
 type admissionState struct {
@@ -60,9 +31,7 @@ type admissionState struct {
 
 // admitCall gives call its ticket, or marks it for refusal.
 func (d *dispatcher) admitCall(call *gateway.Call) {
-	s, state, kind := d.connection.server, &d.connection.admission, call.Request.Kind
-	isProbe := kind == api.KindPosition || kind == api.KindRetire
-	isShared := !isProbe && s.userActivity.observeRequest(d.readAt, call.Request.Credential)
+	s, state := d.connection.server, &d.connection.admission
 	isOpenLoop := state.classifier.IsOpenLoop
 	isFirstRequest := state.share == nil
 	if isFirstRequest || state.user != call.Request.User {
@@ -71,13 +40,6 @@ func (d *dispatcher) admitCall(call *gateway.Call) {
 	state.admittedAt = d.readAt
 	if !d.connection.inputAge.arrivedAfter.IsZero() {
 		state.admittedAt = s.readClock() // A pause is no part of the call's age.
-	}
-	if d.header.Tag != 0 && !isShared {
-		call.Ticket = overload.Ticket{Share: state.share, StartedAt: state.admittedAt}
-		return
-	}
-	if d.connection.router != nil {
-		isOpenLoop = state.pendingCount.Load() >= maxClosedTaggedCount
 	}
 	ticket, isAdmitted := state.share.Admit(state.admittedAt, &call.Request, call.BufferBytes, isOpenLoop)
 	call.Ticket, call.IsShed = ticket, !isAdmitted
@@ -157,9 +119,6 @@ func (c *connection) releaseCall(call *gateway.Call) {
 	call.Ticket.Release(call.Response.Error)
 }
 
-// IsCongested reports whether the server's clients ask for more than the cluster answers.
-func (s *Server) IsCongested() bool { return s.overload.IsCongested() }
-
 func (s *Server) advanceOverload() (deadline host.Time) {
 	wasShedding := s.overload.IsShedding()
 	s.stats.Stats = s.forwarder.GetStats()
@@ -179,7 +138,7 @@ func (c *connection) classifyRead(isDrained bool) {
 
 func (c *connection) mustPause() bool {
 	state := &c.admission
-	isClosedLoop := c.router == nil && state.share != nil && !state.classifier.IsOpenLoop
+	isClosedLoop := state.share != nil && !state.classifier.IsOpenLoop
 	return isClosedLoop && state.share.MustPause(state.pendingCount.Load())
 }
 

@@ -16,10 +16,9 @@ import (
 // reconnect within 10 s.
 const restartResendWindow = 15 * time.Second
 
-// hasClientID reports whether call has an effect under an ID that its client chose. A router's call is exempt: the
-// router applies the rule itself.
+// hasClientID reports whether call has an effect under an ID that its client chose.
 func hasClientID(call *gateway.Call) bool {
-	return hasEffect(&call.Request) && len(call.IDText) > 0 && call.Request.Route.ID == 0
+	return hasEffect(&call.Request) && len(call.IDText) > 0
 }
 
 // explainRejection returns the reply to a command that cause has stopped before it became a call.

@@ -7,7 +7,7 @@ import (
 	"fmt"
 
 	"github.com/tervola/quorate/internal/codec/resp"
-	"github.com/tervola/quorate/internal/codec/tagged"
+	"github.com/tervola/quorate/internal/codec/routerlink"
 	"github.com/tervola/quorate/internal/gateway"
 )
 
@@ -88,7 +88,7 @@ func buildCommandTable() map[string]*commandSpecification {
 	for _, name := range []string{"PUT", "DELETE", "ADD", "TXN", "CANCEL"} {
 		table[name].hasEffect = true
 	}
-	table[tagged.CommandName] = &commandSpecification{allowsAnonymous: true, run: runTagged}
+	table[routerlink.CommandName] = &commandSpecification{allowsAnonymous: true, run: runRouter}
 	addRedisCommands(table)
 	addModeCommands(table)
 	for _, name := range []string{"POST", "HOST:"} {

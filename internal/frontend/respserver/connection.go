@@ -70,8 +70,6 @@ type connection struct {
 	hasReplyTimeout bool
 	// hasReadTimeout says that a read deadline is set.
 	hasReadTimeout bool
-	// router is nil until the first TAGGED, and constant from then on.
-	router *routerState
 	// forwardedIdentity is that of the last data command, if hasForwarded.
 	forwardedIdentity auth.Identity
 	hasForwarded      bool

@@ -6,7 +6,6 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/resp"
-	"github.com/tervola/quorate/internal/codec/tagged"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata/auth"
 )
@@ -33,8 +32,6 @@ type dispatcher struct {
 	parser     argumentParser
 	commands   commandList
 	calls      []submission
-	// header is that of the current command if a router has sent it, and otherwise zero.
-	header tagged.Header
 	// hasLocalReply says that commands holds a reply that no completion will flush.
 	hasLocalReply bool
 	// isClosing says that the current command is the connection's last.
@@ -67,9 +64,6 @@ func (d *dispatcher) dispatchCommand(input []byte) (size int, err error) {
 		limits = anonymousLimits
 	} else if len(input) >= pooledBufferBytes && access.GetHighestRight() < auth.Write {
 		limits = readerLimits
-	}
-	if c.router != nil && accessErr == nil {
-		limits.MaxCommandBytes += maxTaggedOverheadBytes
 	}
 	if d.arguments, size, err = c.parser.Parse(input, limits, d.arguments); err != nil {
 		if accessErr != nil {
@@ -122,13 +116,8 @@ func (d *dispatcher) dispatchCommand(input []byte) (size int, err error) {
 func (d *dispatcher) closeConnection() { d.isClosing = true }
 
 func (d *dispatcher) forwardCommand(access Access, specification *commandSpecification) {
-	cmd := d.newCommand()
-	isRouter := access.server.config.Upstream != nil
-	if isRouter {
-		cmd.keepCommand(d.arguments)
-	} else {
-		cmd.copyArguments(d.arguments)
-	}
+	cmd := newCommand(d.connection)
+	cmd.copyArguments(d.arguments)
 	call := &cmd.call
 	call.Request.Operations, call.Session, call.BufferBytes = cmd.operations[:0], &d.connection.session, len(cmd.storage)
 	call.Address = access.Address
@@ -142,9 +131,7 @@ func (d *dispatcher) forwardCommand(access Access, specification *commandSpecifi
 		return
 	}
 	d.admitCall(call)
-	if !isRouter {
-		access.server.compressCall(call, d.readAt)
-	}
+	access.server.compressCall(call, d.readAt)
 	cmd.forwarded, cmd.weight = true, max(minCommandWeight, specification.weight, len(cmd.storage))
 	cmd.withTTL = d.parser.hasOption("WITHTTL")
 	d.calls = append(d.calls, submission{d.connection.accepted.Context, call})
@@ -152,7 +139,7 @@ func (d *dispatcher) forwardCommand(access Access, specification *commandSpecifi
 }
 
 func (d *dispatcher) addReply(reply []byte, err error) {
-	cmd := d.newCommand()
+	cmd := newCommand(d.connection)
 	cmd.weight = max(minCommandWeight, len(reply))
 	if err == nil && !cmd.chargeOutput(len(reply)) {
 		err = errOutputOverload
@@ -164,10 +151,6 @@ func (d *dispatcher) addReply(reply []byte, err error) {
 }
 
 func (d *dispatcher) addCommand(cmd *command) {
-	if cmd.tag != 0 && cmd.forwarded {
-		d.applyHeader(cmd)
-		return
-	}
 	d.commands.appendList(commandList{cmd, cmd, cmd.weight})
 }
 

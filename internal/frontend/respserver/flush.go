@@ -61,12 +61,8 @@ func (cmd *command) completeCall(call *gateway.Call) {
 
 // markReady runs on the loop, and has the next Advance flush the reply.
 func (cmd *command) markReady() {
-	// An untagged command is in the pipeline, where a flush may recycle it as soon as it is ready.
-	c, isTagged := cmd.connection, cmd.tag != 0
+	c := cmd.connection // A flush may recycle cmd as soon as it is ready.
 	cmd.ready.Store(true)
-	if isTagged {
-		cmd.finishTagged()
-	}
 	list := &c.server.flushList
 	if !c.listedForFlush {
 		c.listedForFlush = true
@@ -174,7 +170,7 @@ func (c *connection) flushReplies() {
 	for cmd != nil {
 		first, encodedAt := cmd, c.server.readClock()
 		for ; cmd != nil && len(encoder.buffer) < writeSizeBytes; cmd = cmd.next {
-			encoder.encodeCommand(cmd)
+			encoder.encodeReply(cmd)
 		}
 		if _, err := c.stream.Write(encoder.buffer); err != nil {
 			c.abort()
@@ -197,7 +193,7 @@ func (c *connection) releaseCommands(cmd, end *command, encodedAt host.Time) (we
 		}
 		next := cmd.next
 		weight += cmd.weight
-		if c.abandonedCount.Load() == 0 && cmd.session == nil {
+		if c.abandonedCount.Load() == 0 {
 			cmd.recycle()
 		}
 		cmd = next

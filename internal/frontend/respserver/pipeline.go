@@ -31,9 +31,6 @@ type command struct {
 	// If forwarded is set, storage holds call's arguments. Otherwise it holds the encoded reply.
 	forwarded bool
 	storage   []byte
-	// tag is set in a router's command, and session while the gateway may hold its call; see tagged.go.
-	tag     uint64
-	session *taggedSession
 	// withTTL is RANGE's option, which affects only the encoding of the reply.
 	withTTL bool
 	// revocation replaces the reply of a forwarded read. Only the loop sets it, under the connection's flushMutex.

@@ -51,6 +51,8 @@ type Config struct {
 	ReadLocal func(request *api.Request, done func(response api.Response, served bool))
 	// Store is as in gateway.Config.
 	Store gateway.Store
+	// SendRequests passes a router's batch to the leader, from any goroutine. If it is nil, routers are refused.
+	SendRequests func(leader api.NodeID, payload []byte)
 	// Upstream, if set, makes the Server that of a router. Its state then holds only the users who have logged in.
 	Upstream Upstream
 	// InputBudgetBytes and OutputBudgetBytes replace inputBudgetBytes and outputBudgetBytes, unless they are 0.
@@ -114,11 +116,10 @@ type Server struct {
 	// inputPool holds the buffers of incomplete requests, and outputPool the replies that outputBytes sums.
 	inputPool, outputPool fairshare.Pool
 	// outputBytes is Stats.OutputBytes.
-	outputBytes  atomic.Int64
-	routeCounts  routeCounts
-	overload     overload.Controller
-	pausedCount  atomic.Int64
-	userActivity userActivity
+	outputBytes atomic.Int64
+	links       *routerLinks
+	overload    overload.Controller
+	pausedCount atomic.Int64
 
 	// mutex guards inbox and publishedStats. While inbox is not empty, a wakeup of the loop is pending.
 	mutex          sync.Mutex
@@ -170,6 +171,7 @@ func New(config Config) *Server {
 		startTime:     time.Now(),
 		watchSet:      watchSet{watches: map[*watch]struct{}{}},
 		codec:         storedvalue.NewCodec(config.Propose),
+		links:         newRouterLinks(),
 		registry:      newRegistry(),
 		inputPool:     fairshare.Pool{Limit: cmp.Or(config.InputBudgetBytes, inputBudgetBytes), MinAge: minInputAge},
 		outputPool:    fairshare.Pool{Limit: 2 * cmp.Or(config.OutputBudgetBytes, outputBudgetBytes), MinAge: minOutputAge},
@@ -193,16 +195,19 @@ func (s *Server) SetHooks(admin Admin, feed Feed) { s.admin, s.feed = admin, fee
 // SetView applies a new control state.
 func (s *Server) SetView(view metadata.View) {
 	s.gateway.SetView(view)
-	previous := s.state.Swap(view.State)
-	if previous != view.State {
-		s.codec.SetState(view.State)
+	if previous := s.state.Load(); previous != view.State {
+		s.codec.SetState(view.State) // Whoever sees the state has its dictionaries.
+		s.state.Store(view.State)
 		s.revokeAccess(previous, view.State)
+		s.links.publishState(previous, view.State)
 	}
 }
 
 // Receive implements host.Machine.
 func (s *Server) Receive(from api.NodeID, channel host.Channel, payload []byte) {
-	s.gateway.Receive(from, channel, payload)
+	if !s.links.forwardReplies(payload) {
+		s.gateway.Receive(from, channel, payload)
+	}
 }
 
 // Advance implements host.Machine.
@@ -225,6 +230,7 @@ func (s *Server) Advance() host.Time {
 	s.mutex.Lock()
 	s.publishedStats = s.stats
 	s.mutex.Unlock()
+	s.links.flushAll()
 	s.flushList.flushAll()
 	return deadline
 }

@@ -14,8 +14,7 @@ import (
 	"github.com/tervola/quorate/internal/metadata/auth"
 )
 
-// This file holds what a Server does differently in a router. It parses and validates each command as a node does, but
-// passes it on as it came, and its reply too.
+// This file holds what a Server does differently in a router.
 
 // Forwarder takes calls toward the write leader. Its methods are those of gateway.Gateway, and run on the loop.
 type Forwarder interface {
@@ -25,8 +24,7 @@ type Forwarder interface {
 	GetStats() gateway.Stats
 }
 
-// Upstream is a router's connection to the nodes. Its Forwarder gets each call with its Command, and answers with the
-// encoded reply in Response.Value. Its other methods are safe on any goroutine.
+// Upstream is a router's connection to the nodes. The methods beyond Forwarder are safe on any goroutine.
 type Upstream interface {
 	Forwarder
 	// Authenticate returns an identity that is valid in the Server's state.
@@ -66,22 +64,6 @@ func (s *Server) ListConnectedUsers() map[string]bool {
 		users[c.accepted.GetOwner().User] = true
 	}
 	return users
-}
-
-// keepCommand points arguments at a copy in cmd.storage, which holds the encoded command.
-func (cmd *command) keepCommand(arguments [][]byte) {
-	const maxFramingBytes = 16
-	size := maxFramingBytes
-	for _, argument := range arguments {
-		size += len(argument) + maxFramingBytes
-	}
-	storage := resp.AppendArrayHeader(slices.Grow(cmd.storage, size), len(arguments))
-	for i, argument := range arguments {
-		storage = resp.AppendBulk(storage, argument)
-		end := len(storage) - len("\r\n")
-		arguments[i] = storage[end-len(argument) : end : end]
-	}
-	cmd.storage, cmd.call.Command, cmd.call.Protocol = storage, storage, cmd.protocol
 }
 
 // waitForOtherUser keeps a connection in order when its user changes, since each user has its own queue of held calls,

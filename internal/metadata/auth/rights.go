@@ -87,7 +87,7 @@ func AuthorizeRequest(state *metadata.State, userName string, request *api.Reque
 			return nil
 		}
 		return Authorize(state, userName, Admin, AllTables)
-	case api.KindAwait, api.KindPosition, api.KindStateVersion, api.KindRetire:
+	case api.KindAwait, api.KindPosition, api.KindStateVersion:
 		return nil
 	case api.KindSnapshot:
 		if GetHighestRight(state, userName) >= Read {

@@ -16,7 +16,7 @@ type model struct {
 	// rows holds a tombstone as a value that is not Found.
 	rows       map[modelKey]storedvalue.Value
 	catalog    logentry.Catalog
-	requests   map[api.RequestID]storage.RequestRecord
+	requests   map[api.RequestID][]storage.RequestRecord
 	aborted    []uint64
 	merged     map[api.Position]uint64
 	superseded map[uint64][]uint32
@@ -36,7 +36,7 @@ type loggedEntry struct {
 
 func replayModel(entries []loggedEntry) *model {
 	m := &model{
-		rows: map[modelKey]storedvalue.Value{}, requests: map[api.RequestID]storage.RequestRecord{},
+		rows: map[modelKey]storedvalue.Value{}, requests: map[api.RequestID][]storage.RequestRecord{},
 		merged: map[api.Position]uint64{}, superseded: map[uint64][]uint32{},
 	}
 	for _, logged := range entries {
@@ -51,12 +51,12 @@ func (m *model) isDropped(table api.TableID) bool {
 
 func (m *model) applyEntry(logged loggedEntry) {
 	index, version := logged.position.Index, cmp.Or(logged.Version, logged.position)
-	if previous := m.requests[logged.ID]; logged.ID != (api.RequestID{}) && (!previous.Found || previous.Aborted) {
+	if logged.ID != (api.RequestID{}) {
 		record := storage.RequestRecord{Found: true, Aborted: logged.isAborted, Index: index, Version: version}
 		if !logged.isAborted {
 			record.Results = logged.Results
 		}
-		m.requests[logged.ID] = record
+		m.requests[logged.ID] = append(m.requests[logged.ID], record)
 	}
 	if logged.isAborted {
 		m.aborted = append(m.aborted, index)

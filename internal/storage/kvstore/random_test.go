@@ -182,9 +182,8 @@ func (r *randomRun) compareWithModel() {
 	expected.catalog = logentry.Catalog{} // The spill does not know of dropped tables.
 	for _, logged := range r.spilled {
 		if logged.position.Index > appliedIndex {
-			if expected.requests[logged.ID].Index > appliedIndex {
-				delete(expected.requests, logged.ID)
-			}
+			isSpilled := func(record storage.RequestRecord) bool { return record.Index > appliedIndex }
+			expected.requests[logged.ID] = slices.DeleteFunc(expected.requests[logged.ID], isSpilled)
 			expected.applyEntry(logged)
 		}
 	}
@@ -192,7 +191,8 @@ func (r *randomRun) compareWithModel() {
 	for number := range requestCount {
 		record, err := r.GetRequest(storage.RequestQuery{Key: newRequestID(number)})
 		require.NoError(r.t, err)
-		require.Equal(r.t, expected.requests[newRequestID(number)], record)
+		lookup := requestLookup{records: expected.requests[newRequestID(number)]}
+		require.Equal(r.t, lookup.selectRecord(0), record)
 	}
 }
 

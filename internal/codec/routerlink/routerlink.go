@@ -1,0 +1,105 @@
+// Package routerlink defines the protocol between a router and a data node. A link is a client connection that has sent
+// ROUTER, and has the rights of the user who has logged in there. So a router needs no credentials of its own.
+//
+//	ROUTER version router_id           answered with +OK, after which both sides send only messages
+//	message = length:u32 kind tag:u64 body[length]
+package routerlink
+
+import (
+	"bufio"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/host"
+)
+
+// CommandName starts a link whose protocol has Version.
+const (
+	CommandName = "ROUTER"
+	Version     = "3"
+)
+
+const headerBytes = 13
+
+// Kind selects the body of a message.
+type Kind uint8
+
+// Kinds, each with the body from the router and the body from the node. An answer repeats the tag.
+const (
+	// KindBatch has a forward.RequestBatch for the leader, or a forward.ReplyBatch from it, and no tag.
+	KindBatch Kind = iota
+	// KindLocalRead has the same with one read for the node's own store. An empty answer leaves the read to the leader.
+	KindLocalRead
+	// KindStatus has a StatusQuery, or a Status, in JSON. It needs no login.
+	KindStatus
+	// KindProbe has the leader check the link's user. The answer is empty, or the text of an api.Error.
+	KindProbe
+	// KindState has the user's part of each new metadata.State in JSON. Only the node sends it.
+	KindState
+	kindCount
+)
+
+// StatusQuery holds the router's last Status.Contact and Status.SealedContact.
+type StatusQuery struct {
+	Contact       api.Position `json:"contact"`
+	SealedContact []byte       `json:"sealed_contact"`
+}
+
+// Status is what a router needs to choose a node. Without a login it has no Contact or AppliedIndex.
+type Status struct {
+	NodeName string `json:"node"`
+	IsLeader bool   `json:"is_leader"`
+	// IsAuthorized says that the link may send requests.
+	IsAuthorized bool `json:"is_authorized"`
+	// HasContact says that the node reaches a leader. Contact is then a recent end of its log.
+	HasContact bool         `json:"has_contact"`
+	Contact    api.Position `json:"contact"`
+	// SealedContact replaces Contact without a login. It is opaque.
+	SealedContact []byte `json:"sealed_contact"`
+	// HasGap says that Contact is so far ahead of the query's that the router's unread requests may be too old.
+	HasGap       bool   `json:"has_gap"`
+	AppliedIndex uint64 `json:"applied_index"`
+	// WriteOutage, unless empty, says why writes cannot commit.
+	WriteOutage string `json:"write_outage"`
+	// MaxClientDelay is how long a client may be cut off, and how long its write may wait unread.
+	MaxClientDelay time.Duration `json:"max_client_delay_ns"`
+}
+
+// Header precedes a body of BodyBytes.
+type Header struct {
+	BodyBytes int
+	Kind      Kind
+	Tag       uint64
+}
+
+// AppendMessage appends a header and body.
+func AppendMessage(buffer []byte, kind Kind, tag uint64, body []byte) []byte {
+	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(body)))
+	buffer = binary.LittleEndian.AppendUint64(append(buffer, byte(kind)), tag)
+	return append(buffer, body...)
+}
+
+// ReadHeader reads and validates the next header.
+func ReadHeader(reader *bufio.Reader) (Header, error) {
+	data, err := reader.Peek(headerBytes)
+	if err != nil {
+		return Header{}, err
+	}
+	length, kind := binary.LittleEndian.Uint32(data), Kind(data[4])
+	if length > host.MaxMessageBytes || kind >= kindCount {
+		return Header{}, fmt.Errorf("invalid message of kind %d with %d bytes on a router's link", kind, length)
+	}
+	header := Header{int(length), kind, binary.LittleEndian.Uint64(data[5:])}
+	_, err = reader.Discard(headerBytes)
+	return header, err
+}
+
+// ReadBody returns the body that follows h in a new buffer.
+func (h Header) ReadBody(reader io.Reader) ([]byte, error) {
+	body := make([]byte, h.BodyBytes)
+	_, err := io.ReadFull(reader, body)
+	return body, err
+}

@@ -1,0 +1,93 @@
+package engine
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/forward"
+	"github.com/tervola/quorate/internal/host"
+)
+
+// routerStreamTimeout is how long the leader keeps a router's idle stream, at least. Forgetting one is safe: a stream
+// carries requests only after its first batch was answered, so its delayed batches are then reset.
+const routerStreamTimeout = 10 * time.Second
+
+// gatewayKey identifies a node's gateway, or a router's, whichever node its batches come from.
+type gatewayKey struct {
+	node   api.NodeID
+	router uint64
+}
+
+func newGatewayKey(from api.NodeID, id forward.StreamID) gatewayKey {
+	if id.Router != 0 {
+		return gatewayKey{api.NoNode, id.Router}
+	}
+	return gatewayKey{node: from}
+}
+
+// streamSet holds the newest stream of each gateway. The zero value is ready.
+type streamSet struct {
+	byGateway map[gatewayKey]*stream
+	// ready holds the streams that a pass visits: those with a batch, a response or an entry that is not safe.
+	ready    []*stream
+	expireAt host.Time
+}
+
+// findStream returns the gateway's newest stream, which is a new one if id is newer than the last.
+func (set *streamSet) findStream(from api.NodeID, id forward.StreamID) *stream {
+	key := newGatewayKey(from, id)
+	if s := set.byGateway[key]; s != nil {
+		if !s.reply.Stream.Precedes(id) {
+			return s
+		}
+		for s.batches.Len() > 0 {
+			s.popBatch()
+		}
+		s.isReplaced = true
+		set.ready = slices.DeleteFunc(set.ready, func(other *stream) bool { return other == s })
+	}
+	if set.byGateway == nil {
+		set.byGateway = map[gatewayKey]*stream{}
+	}
+	set.byGateway[key] = newStream(set, from, id)
+	return set.byGateway[key]
+}
+
+func (s *stream) markReady() {
+	if !s.isReady {
+		s.isReady = true
+		s.set.ready = append(s.set.ready, s)
+	}
+}
+
+// removeIdle follows the replies of a pass.
+func (set *streamSet) removeIdle(now host.Time, safeIndex uint64) {
+	set.ready = slices.DeleteFunc(set.ready, func(s *stream) bool {
+		hasReply := s.isReplyDue || len(s.reply.Responses) > 0 || len(s.gate.held) > 0
+		s.isReady = hasReply || s.batches.Len() > 0 || s.lastIndex > safeIndex
+		s.visitedAt = now
+		return !s.isReady
+	})
+	if now < set.expireAt {
+		return
+	}
+	set.expireAt = now + routerStreamTimeout
+	maps.DeleteFunc(set.byGateway, func(key gatewayKey, s *stream) bool {
+		s.isReplaced = key.router != 0 && now-s.visitedAt > routerStreamTimeout
+		return s.isReplaced
+	})
+}
+
+func (set *streamSet) hasOpenBatches() bool {
+	return slices.ContainsFunc(set.ready, func(s *stream) bool { return s.openCount > 0 })
+}
+
+// listStreams returns every stream, in an order that does not depend on the map's.
+func (set *streamSet) listStreams() []*stream {
+	return slices.SortedFunc(maps.Values(set.byGateway), func(a, b *stream) int {
+		return cmp.Or(cmp.Compare(a.reply.Stream.Router, b.reply.Stream.Router), cmp.Compare(a.node, b.node))
+	})
+}

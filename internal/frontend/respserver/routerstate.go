@@ -1,0 +1,94 @@
+package respserver
+
+import (
+	"encoding/json"
+
+	"github.com/tervola/quorate/internal/codec/forward"
+	"github.com/tervola/quorate/internal/codec/routerlink"
+	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/metadata/auth"
+)
+
+// publishState runs on the loop, so a router has a state before any reply that depends on it.
+func (r *routerLinks) publishState(previous, state *metadata.State) {
+	hasSameLeader := previous != nil && previous.Epoch == state.Epoch && previous.Leader == state.Leader
+	if hasSameLeader && previous.Version >= state.Version-state.GrantUpdateCount {
+		return
+	}
+	encodedByUser := map[string][]byte{}
+	for l := range r.open {
+		l.sendState(state, encodedByUser)
+	}
+}
+
+func (l *routerLink) sendState(state *metadata.State, encodedByUser map[string][]byte) {
+	if l.server.authenticator.CheckIdentity(state, l.identity) != nil {
+		return
+	}
+	user := l.identity.Name
+	if encodedByUser[user] == nil {
+		encodedByUser[user], _ = json.Marshal(selectRouterState(state, user)) // The control plane stores it as JSON too.
+	}
+	l.enqueue(routerlink.KindState, 0, encodedByUser[user])
+}
+
+// selectRouterState returns what a gateway needs of state: no user, and only the tables that user may read.
+func selectRouterState(state *metadata.State, user string) *metadata.State {
+	selected := &metadata.State{
+		Version: state.Version, GrantUpdateCount: state.GrantUpdateCount, Epoch: state.Epoch, Leader: state.Leader,
+		RemovedNames: state.RemovedNames,
+	}
+	for _, member := range state.Members {
+		selected.Members = append(selected.Members, metadata.Member{
+			ID: member.ID, Name: member.Name, Witness: member.Witness, ClientAddress: member.ClientAddress,
+		})
+	}
+	for _, table := range state.Tables {
+		if auth.Authorize(state, user, auth.Read, table.Name) == nil {
+			selected.Tables = append(selected.Tables, metadata.Table{
+				ID: table.ID, Name: table.Name, DictionaryMode: table.DictionaryMode, Dictionaries: table.Dictionaries,
+			})
+		}
+	}
+	return selected
+}
+
+func (l *routerLink) answerStatus(tag uint64, body []byte) error {
+	var query routerlink.StatusQuery
+	if err := json.Unmarshal(body, &query); err != nil {
+		return err
+	}
+	answer, err := json.Marshal(l.describeStatus(&query))
+	l.runOnLoop(func() {
+		// The replies to these batches were lost, or have taken another link.
+		cutoff := l.server.readClock() - forward.HoldTimeout
+		l.releaseBatches(func(batch reservedBatch) bool { return batch.sentAt < cutoff })
+		l.enqueue(routerlink.KindStatus, tag, answer)
+	})
+	return err
+}
+
+func (l *routerLink) describeStatus(query *routerlink.StatusQuery) *routerlink.Status {
+	s := l.server
+	state, stats := s.GetState(), s.GetStats()
+	status := &routerlink.Status{
+		NodeName: state.GetNodeName(stats.Self), IsLeader: state.Leader == stats.Self,
+		IsAuthorized: s.authenticator.CheckIdentity(state, l.identity) == nil,
+		HasContact:   stats.HasContact && !stats.Leader.IsSilent,
+		WriteOutage:  stats.Leader.WriteOutage, MaxClientDelay: s.config.MaxInputAge,
+	}
+	if status.IsAuthorized && s.config.Store != nil {
+		status.AppliedIndex = s.config.Store.GetApplied().Index
+	}
+	if !status.HasContact {
+		return status
+	}
+	status.HasGap = state.History.FindSharedIndex(query.Contact) < stats.StaleIndex &&
+		state.History.FindSharedIndex(openContact(state, query.SealedContact)) < stats.StaleIndex
+	if status.IsAuthorized {
+		status.Contact = stats.Contact
+	} else {
+		status.SealedContact = sealContact(state, stats.Contact)
+	}
+	return status
+}

@@ -1,0 +1,39 @@
+package gateway
+
+// A router runs one Gateway for each user, and chooses the connection that carries its stream. This file holds what
+// that needs beyond a node's gateway.
+
+// ReopenStream follows a change of the connection to the leader. The new stream replaces the old one there, so a batch
+// that is still on the old connection is never sequenced after its resend.
+func (g *Gateway) ReopenStream() {
+	g.closeStream()
+	g.reopenAt = 0
+}
+
+// IsStreamSilent reports whether the leader has left the open stream unanswered for leaderSilenceTimeout.
+func (g *Gateway) IsStreamSilent() bool {
+	return g.stream.isSilentFor(leaderSilenceTimeout, g.host.Now())
+}
+
+// HasCalls reports whether any call is incomplete.
+func (g *Gateway) HasCalls() bool { return g.incompleteCount > 0 }
+
+// ReleaseSession reports whether session may continue on another Gateway, which has no order with this one. It may not
+// while the leader can still sequence one of its calls, even one that has been answered with UNKNOWN.
+func (g *Gateway) ReleaseSession(session *Session) bool {
+	if session.first != nil || session.unknownStreamNumber > g.confirmedStreamNumber {
+		return false
+	}
+	session.number, session.unknownStreamNumber = 0, 0
+	return true
+}
+
+// recordUnknownCall precedes the failure of a call with an unanswered attempt.
+func (g *Gateway) recordUnknownCall(call *Call) {
+	if call.session != nil && !g.stream.confirmed {
+		call.session.unknownStreamNumber = g.confirmedStreamNumber + 1
+	}
+}
+
+// GetResendCount returns the number of attempts that have followed an unanswered one.
+func (g *Gateway) GetResendCount() uint64 { return g.resendCount }

@@ -1,0 +1,180 @@
+package router
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/routerlink"
+	"github.com/tervola/quorate/internal/flow/fairshare"
+	"github.com/tervola/quorate/internal/gateway"
+	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
+)
+
+// leaderDialTimeout is how long a lane waits for its own link to the leader before it sends through a replica.
+const leaderDialTimeout = 250 * time.Millisecond
+
+// lane runs one user's gateway, and is its host.Host. It belongs to the loop.
+type lane struct {
+	host.Host
+	pool    *pool
+	gateway *gateway.Gateway
+	// state is the newest that any of the pool's links has brought, or nil. So a replica announces a frozen leader's
+	// successor.
+	state *metadata.State
+	// leader is the last dial of the present leader, or nil.
+	leader *leaderDial
+	// path carries the gateway's stream. It is leader.node, or else the pool's active node, or nil.
+	path  *nodeConnection
+	reads localReads
+	// resendCount is the part of the gateway's count that the metrics have.
+	resendCount uint64
+	// isRevoked says that the lane gets no further calls.
+	isRevoked bool
+}
+
+type leaderDial struct {
+	name string
+	// node is nil unless the dial has succeeded. endedAt is 0 until it has succeeded or failed.
+	node    *nodeConnection
+	endedAt host.Time
+	// relayAt is when a replica takes the place of a missing node.
+	relayAt host.Time
+}
+
+func (r *Router) newLane(p *pool) *lane {
+	l := &lane{Host: r.loop, pool: p, reads: localReads{pending: map[uint64]localRead{}}}
+	config := gateway.Config{
+		Host: l, ReadLocal: l.startLocalRead, Memory: r.forwarder.memory,
+		GetContact: func() api.Position { return r.contact.Load().position },
+	}
+	_, _ = rand.Read(config.IDKey[:]) // It never fails.
+	l.gateway = gateway.New(config)
+	return l
+}
+
+// Send implements host.Host for the gateway, which sends only to the leader.
+func (l *lane) Send(_ api.NodeID, _ host.Channel, parts ...[]byte) {
+	if l.path != nil {
+		l.path.link.enqueue(routerlink.KindBatch, 0, parts[0])
+		l.path.link.flush()
+	}
+}
+
+func (l *lane) receiveMessage(received message) {
+	switch {
+	case received.Kind == routerlink.KindBatch:
+		l.gateway.Receive(api.NoNode, host.ChannelReply, received.body)
+	case received.Kind == routerlink.KindLocalRead:
+		l.finishLocalRead(received.Tag, received.body)
+	case received.Kind == routerlink.KindState:
+		state := new(metadata.State)
+		if err := json.Unmarshal(received.body, state); err != nil {
+			l.Logger().Error("dropped a node's control state", "error", err)
+			return
+		}
+		l.setState(state)
+	}
+}
+
+func (l *lane) setState(state *metadata.State) {
+	if l.state != nil && state.Version <= l.state.Version {
+		return
+	}
+	var addresses []string
+	for _, member := range state.Members {
+		if !member.Witness && member.ClientAddress != "" {
+			addresses = append(addresses, member.ClientAddress)
+		}
+	}
+	if l.state == nil && l.pool.login.user != "" {
+		go l.pool.warmLogins(addresses)
+	}
+	l.state = state
+	l.gateway.SetView(metadata.View{State: state, Self: api.NoNode})
+	r := l.pool.router
+	r.addresses.setMembers(addresses)
+	if r.server.GetState() != nil {
+		r.publishState()
+	}
+}
+
+// warmLogins has each node verify the pool's password, so that no failover waits for the slow hash.
+func (p *pool) warmLogins(addresses []string) {
+	for _, address := range addresses {
+		connection, err := p.router.dialer.dial(p.ctx, address, p.login, fairshare.Owner{User: p.login.user})
+		if err == nil {
+			_ = connection.Close()
+		}
+	}
+}
+
+func (l *lane) advance() (deadline host.Time) {
+	if path := l.selectPath(l.Now()); path != l.path {
+		l.path = path
+		l.gateway.ReopenStream()
+	}
+	l.moveLocalReads()
+	deadline = l.gateway.Advance()
+	if count := l.gateway.GetResendCount(); count > l.resendCount {
+		l.pool.router.metrics.resends.Add(float64(count - l.resendCount))
+		l.resendCount = count
+	}
+	if l.reads.node != nil {
+		l.reads.node.link.flush()
+	}
+	return deadline
+}
+
+// selectPath also maintains the link to the leader.
+func (l *lane) selectPath(now host.Time) *nodeConnection {
+	var member *metadata.Member
+	if r := l.pool.router; l.state != nil && (l.pool != r.anonymous || r.admitsAnonymous || l.gateway.HasCalls()) {
+		member = l.state.GetMember(l.state.Leader)
+	}
+	if l.leader != nil && (member == nil || member.Name != l.leader.name) {
+		if l.leader.node != nil {
+			l.leader.node.close(errUnneeded)
+		}
+		l.leader = nil
+	}
+	if member == nil {
+		return nil
+	}
+	if l.leader == nil {
+		l.dialLeader(member, now+leaderDialTimeout)
+	}
+	dial, active := l.leader, l.pool.getActiveNode()
+	if dial.node != nil && dial.node == l.path && l.gateway.IsStreamSilent() && reachesLeader(active) {
+		dial.node.close(errSilentNode)
+	}
+	if dial.node != nil && dial.node.ctx.Err() == nil {
+		return dial.node
+	}
+	if dial.endedAt != 0 && now >= dial.endedAt+dialInterval {
+		l.dialLeader(member, now)
+	}
+	if dial.endedAt == 0 && now < dial.relayAt {
+		return nil
+	}
+	return active
+}
+
+func (l *lane) dialLeader(member *metadata.Member, relayAt host.Time) {
+	dial, p := &leaderDial{name: member.Name, relayAt: relayAt}, l.pool
+	l.leader = dial
+	go func() {
+		node, err := p.connectNode(p.ctx, member.ClientAddress)
+		if err != nil && p.ctx.Err() == nil {
+			p.router.failureLog.Do(func() { p.router.logger.Warn("cannot reach the leader directly", "error", err) })
+		}
+		p.router.loop.Post(func() {
+			dial.node, dial.endedAt = node, l.Now()
+			if node != nil && l.leader != dial {
+				node.close(errUnneeded)
+			}
+		})
+	}()
+}

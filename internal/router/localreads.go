@@ -1,0 +1,69 @@
+package router
+
+import (
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/forward"
+	"github.com/tervola/quorate/internal/codec/routerlink"
+)
+
+// localReads holds a lane's reads that need no leader. The pool's active node answers them from its store, or leaves
+// them to the leader.
+type localReads struct {
+	// node has been sent every pending read. It may be nil.
+	node    *nodeConnection
+	pending map[uint64]localRead
+	lastTag uint64
+}
+
+type localRead struct {
+	body []byte
+	done func(response api.Response, isServed bool)
+}
+
+// startLocalRead implements gateway.Config.ReadLocal.
+func (l *lane) startLocalRead(request *api.Request, done func(api.Response, bool)) {
+	reads := &l.reads
+	if reads.node == nil {
+		done(api.Response{}, false)
+		return
+	}
+	body := forward.EncodeRequests(&forward.RequestBatch{Requests: []api.Request{*request}})
+	reads.lastTag++
+	reads.pending[reads.lastTag] = localRead{body, done}
+	reads.node.link.enqueue(routerlink.KindLocalRead, reads.lastTag, body)
+	if !l.pool.isWaiting.Swap(true) {
+		signal(l.pool.activity)
+	}
+}
+
+// finishLocalRead takes the first answer of any node.
+func (l *lane) finishLocalRead(tag uint64, answer []byte) {
+	read, isPending := l.reads.pending[tag]
+	if !isPending {
+		return
+	}
+	delete(l.reads.pending, tag)
+	l.pool.isWaiting.Store(len(l.reads.pending) > 0)
+	batch, err := forward.DecodeReplies(answer)
+	if err != nil || len(batch.Responses) != 1 {
+		read.done(api.Response{}, false)
+		return
+	}
+	read.done(batch.Responses[0], true)
+}
+
+// moveLocalReads repeats the pending reads if the pool has another active node.
+func (l *lane) moveLocalReads() {
+	active := l.pool.getActiveNode()
+	if active == l.reads.node {
+		return
+	}
+	l.reads.node = active
+	for tag, read := range l.reads.pending {
+		if active == nil {
+			l.finishLocalRead(tag, nil)
+		} else {
+			active.link.enqueue(routerlink.KindLocalRead, tag, read.body)
+		}
+	}
+}
