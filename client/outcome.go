@@ -92,6 +92,8 @@ type Loss struct {
 	Tables    []string `json:"tables"`
 	// State is in_doubt while a fence stands, and otherwise lost.
 	State string `json:"state"`
+	// Time, unless it is 0, is the Unix time in milliseconds of the failover that followed these writes.
+	Time int64 `json:"time,omitempty"`
 }
 
 // ListLosses returns the loss records and the standing fences.
@@ -104,6 +106,7 @@ func (c *Client) ListLosses(ctx context.Context) ([]Loss, error) {
 				LastIndex:  uint64(loss.GetField("last_index").Integer),
 				Tables:     decodeList(d.getField(loss, "tables"), resp.Value.GetText),
 				State:      d.getField(loss, "state").GetText(),
+				Time:       loss.GetField("time").Integer,
 			}
 		})
 	})

@@ -14,6 +14,7 @@ the commit at which they were taken; [docs/](../docs) has the current ones. The 
 | [Cluster time and expiry](cluster-time.md) | The middle wall clocks bound the time; a delete ignores versions and scopes |
 | [Disk check](disk-check.md) | Peers remember each disk's progress, since an old image looks valid by itself |
 | [Inherited writes](inherited-writes.md) | Commit decisions, so that a successor aborts what met no floor |
+| [Fence timeout](fence-timeout.md) | How a table gives up a missing leader without an operator |
 | [Rollbacks](rollbacks.md) | Every restarted node may have rolled back; the availability that this costs |
 | [Waiting writes](waiting-writes.md) | Intents, so that one slow rule does not stop apply |
 | [Snapshots](snapshots.md) | A log entry that every node keeps; why the applied state alone is not serializable |

@@ -186,12 +186,41 @@ The injector restores an image in two ways: as a rollback, or as the loss of a d
 first, so seed 8103256 at `d31b929` failed on the same execution, which the cluster cannot see differently. It now covers both, under the same conditions. A review found my first
 version too wide, because it also ran for a true disk after a failed mount.
 
-Evidence that is wiped before the join reaches no fence. A peer may have seen the old image's query, but that looks like a delayed one. The result is that of a wipe
-and a recent image. The oracle does not excuse it, so such a seed fails unless its operator acts before the lift, as in seed 1076547.
-
 The price above also contradicted the simulated operator, who never gave up an intact disk: 17 of 480,000 seeds at `d3c102d` kept their fence (3060090). A failed mount, an
 old image and the true disk present the same files and messages as two images, so only one of the two demands can stand. I kept the one that reports a loss. The operator now
 acts if a refuted image has run in the disk's absence and the fence has recorded it.
+
+## Evidence that is wiped before the join
+
+The refuted node alone knew of its old image until it joined. If it was wiped first, a recent image lifted the fence without a loss record (seed 1076547 of an
+earlier tree). Directed tests showed a second form, which the oracle excuses: with no join at all, the recent image passed its check as the same incarnation.
+
+| Option | Result |
+|---|---|
+| Join before the repair | Not built: it needs a controller, and only renames the interval |
+| The members raise the node's stamp, so that every later image is refuted | Not built: after a wrong snapshot, the true disk would lose its vote. On several nodes, that needs `quorate recover` |
+| **Each member stores what the image's query proves, and tells the node's later processes** | Chosen. The same incarnation keeps its vote, and its fence lifts with a loss record. A new one accounts for nothing |
+
+I had thought that such a query looks like a delayed one. That holds only if it carries the last stamp of a run. In that case the refuted process repeats it with its
+verdict, and repairs its files once one member has synced the evidence. Twelve directed cases failed before and pass now. My first version also took a process that
+was replaced after announcing its run for an old image, which kept a fence for the operator in 1 of 400 seeds.
+
+Three executions remain without a record. In each, the members that lift the fence have the state of an execution in which no disk lost anything.
+
+- No query of the old image arrives, or only one that an earlier process may have sent. The image might as well not have run.
+- Every member that has the evidence is unreachable during the later process's check. They might have crashed without it, and a minority must not block a lift.
+- The node was only wiped. That equals a failed mount, after which its fence must lift without a loss. Recording one there is possible, but a loss commits
+  undecided writes, so a single harmless fault would then break P2.
+
+## Other exceptions
+
+These items of [the guarantees](../docs/guarantees.md#exceptions) had no argument of their own.
+
+| Item | Why it stays |
+|---|---|
+| A read reflects a write that is later lost | A read after an `ASYNC` receipt must show the write, and the leader can be destroyed at any moment. Only a wait for a majority would avoid it, and the client that chose the rule already holds a receipt for the same write. This is a choice, not a proof |
+| `UNKNOWN` without a majority | The leader has the same state whether its frame or the confirmations were dropped. In the second case the others can elect a successor that commits the write |
+| `in_doubt` | The missing writes are only on unreachable disks. The alternative is to refuse the read, which a client can do on seeing the mark |
 
 ## A lift that races new evidence
 

@@ -96,6 +96,8 @@ type TableSettings struct {
 	GrantThreshold *Duration `json:"grant_threshold,omitempty"`
 	// WriteWhileFenced admits unconditional writes without a request ID while only ASYNC grants fence the table.
 	WriteWhileFenced *bool `json:"write_while_fenced,omitempty"`
+	// DeclareLostAfter is how long a fence awaits a missing leader's ASYNC writes. With 0, it awaits an operator.
+	DeclareLostAfter *Duration `json:"declare_lost_after,omitempty"`
 	// Dictionary is what compression dictionaries may hold: "structure" (no text of any row), "content" or "none".
 	Dictionary *string `json:"dictionary,omitempty"`
 }

@@ -63,6 +63,8 @@ type FenceStatus struct {
 	Grants     []GrantStatus `json:"grants"`
 	// Awaited holds the nodes that must return or be declared lost.
 	Awaited []string `json:"awaited"`
+	// DeclareLostAt, unless it is 0, is the Unix time in milliseconds from which the ASYNC grants await nobody.
+	DeclareLostAt int64 `json:"declare_lost_at,omitempty"`
 	// Action tells an operator how to lift the fence.
 	Action string `json:"action"`
 }

@@ -41,6 +41,7 @@ type tableArguments struct {
 	MinimumRule      *string          `placeholder:"RULE" help:"Refuse writes whose scope has a step below this rule; empty allows any."`
 	GrantThreshold   *client.Duration `placeholder:"DURATION" help:"How long a weak rule waits for a majority before the leader takes a table grant (at first: 10ms)."`
 	WriteWhileFenced *bool            `negatable:"" help:"Admit unconditional writes without a request ID while only ASYNC grants fence the table."`
+	DeclareLostAfter *client.Duration `placeholder:"DURATION" help:"Give up a missing leader's ASYNC writes this long after the failover (at first: 0, which waits for an operator)."`
 	Dictionary       *string          `placeholder:"MODE" help:"What compression dictionaries may hold: structure (at first; no text of any row), content (smaller values, but fragments outlive their rows) or none."`
 }
 

@@ -58,6 +58,8 @@ type Node struct {
 	// clusterTime is computed by the leader, and otherwise taken from its last heartbeat.
 	clusterTime metadata.ClusterTime
 	clockAnchor clockAnchor
+	// timeFenceAt limits the rate of TimeFence proposals.
+	timeFenceAt host.Time
 
 	incoming   message
 	links      [api.MaxMembers]link
@@ -158,6 +160,7 @@ func (n *Node) Advance() host.Time {
 		n.advanceVerification()
 		if n.phase == phaseRunning && n.isParticipating() {
 			n.advanceLease()
+			n.advanceFenceTimes()
 			n.advanceDetector()
 			n.advanceSealing()
 			n.advanceCandidacy()
@@ -262,6 +265,7 @@ func (n *Node) setLatest(next metadata.ReplicatedState) {
 		n.logEpochChange(previous)
 		n.observeElection(previous)
 	}
+	n.logNewLosses(previous)
 	n.learnRoster(state.GetRoster())
 }
 

@@ -76,11 +76,17 @@ func (s *State) alterTable(change *AlterTable) error {
 	if change.WriteWhileFenced != nil {
 		table.WriteWhileFenced = *change.WriteWhileFenced
 	}
+	if change.DeclareLostAfter != nil {
+		table.DeclareLostAfter = *change.DeclareLostAfter
+	}
 	if change.DictionaryMode != nil {
 		table.DictionaryMode = *change.DictionaryMode
 	}
 	if err := table.DictionaryMode.validate(); err != nil {
 		return err
+	}
+	if table.DeclareLostAfter < 0 {
+		return fmt.Errorf("declare_lost_after %s of table %q is negative; 0 turns it off", table.DeclareLostAfter, table.Name)
 	}
 	if table.GrantThreshold < 0 {
 		return fmt.Errorf("grant threshold %s of table %q is negative", table.GrantThreshold, table.Name)

@@ -58,6 +58,7 @@ type AlterTable struct {
 	DefaultScope     *string         `json:",omitempty"`
 	MinimumRule      *string         `json:",omitempty"`
 	GrantThreshold   *time.Duration  `json:",omitempty"`
+	DeclareLostAfter *time.Duration  `json:",omitempty"`
 	WriteWhileFenced *bool           `json:",omitempty"`
 	DictionaryMode   *DictionaryMode `json:",omitempty"`
 }

@@ -107,6 +107,7 @@ type LeaderCommand struct {
 	SetGrants     *SetGrants     `json:",omitempty"`
 	MarkCaughtUp  *MarkCaughtUp  `json:",omitempty"`
 	LiftFence     *LiftFence     `json:",omitempty"`
+	TimeFence     *TimeFence     `json:",omitempty"`
 	SetSentScopes *SetSentScopes `json:",omitempty"`
 }
 

@@ -80,6 +80,8 @@ func (s *State) applyLeaderCommand(command *LeaderCommand) error {
 		return s.markCaughtUp(command.MarkCaughtUp)
 	case command.LiftFence != nil:
 		return s.liftFence(command.LiftFence)
+	case command.TimeFence != nil:
+		return s.timeFence(command.TimeFence)
 	case command.SetSentScopes != nil:
 		return s.setSentScopes(command.SetSentScopes)
 	}

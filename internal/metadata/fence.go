@@ -10,7 +10,7 @@ import (
 
 // A fence lifts without a loss once nodes that cover its grants have accounted for their confirmations, and
 // with a loss only after an operator has declared every other eligible node lost, or a reporter has discarded a last
-// append on which an acknowledgement may rest.
+// append on which an acknowledgement may rest. ASYNC grants can also expire, as fencetime.go explains.
 //
 // An incarnation accounts for itself by reporting its orphan logs. A new incarnation does not account for its
 // predecessor, unless it has inherited that one's whole log: only the store or a control file was damaged, or
@@ -33,6 +33,10 @@ type Fence struct {
 	Predecessors map[api.NodeID]Predecessor `json:",omitempty"`
 	// Lost is the subset of Replaced that an operator has declared lost.
 	Lost api.NodeSet `json:",omitempty"`
+	// StartMicros is a Unix time shortly after the failover, or 0 until a leader has recorded one.
+	StartMicros int64 `json:",omitempty"`
+	// IsExpired says that State.GetFenceTimeout has passed since then, so the ASYNC grants await nobody.
+	IsExpired bool `json:",omitempty"`
 }
 
 // Predecessor is a replaced incarnation that has counted toward rules.
@@ -73,6 +77,8 @@ type Loss struct {
 	// LastIndex, unless it is 0, limits the record to the writes up to that index that a backup left suspended.
 	LastIndex uint64 `json:",omitempty"`
 	Tables    []api.TableID
+	// UnixMicros is the StartMicros of the fence that ended in this loss, or 0.
+	UnixMicros int64 `json:",omitempty"`
 }
 
 // GetEligible returns the nodes that may hold acknowledged writes behind the fence.
@@ -133,7 +139,9 @@ func (f *Fence) GetKnownEnd(node api.NodeID) uint64 {
 func (f *Fence) Resolve(coverage Coverage) (abandoned []Grant, awaited api.NodeSet) {
 	for _, grant := range f.Grants {
 		if !grant.IsCoveredBy(coverage) {
-			awaited |= grant.Eligible &^ coverage.Accounted &^ f.Lost
+			if !grant.Rule.Async || !f.IsExpired {
+				awaited |= grant.Eligible &^ coverage.Accounted &^ f.Lost
+			}
 			abandoned = append(abandoned, grant)
 		} else if grant.mayRestOnTornAppend(coverage) {
 			abandoned = append(abandoned, grant)
@@ -254,10 +262,12 @@ func (s *State) liftFence(command *LiftFence) error {
 	if command.Basis != nil && !command.Basis.HoldsFor(fence) {
 		return errIgnored
 	}
-	s.Fences = slices.DeleteFunc(s.Fences, func(f Fence) bool { return f.Epoch == command.FenceEpoch })
 	if len(command.LostTables) > 0 {
-		s.Losses = append(s.Losses, Loss{Epoch: command.FenceEpoch, AfterIndex: command.SurvivingIndex, Tables: command.LostTables})
+		s.Losses = append(s.Losses, Loss{
+			Epoch: fence.Epoch, AfterIndex: command.SurvivingIndex, Tables: command.LostTables, UnixMicros: fence.StartMicros,
+		})
 	}
+	s.Fences = slices.DeleteFunc(s.Fences, func(f Fence) bool { return f.Epoch == command.FenceEpoch })
 	return nil
 }
 

@@ -108,8 +108,10 @@ type Table struct {
 	DefaultScope, MinimumRule string
 	GrantThreshold            time.Duration
 	WriteWhileFenced          bool
-	DictionaryMode            DictionaryMode `json:",omitempty"`
-	Dictionaries              []Dictionary   `json:",omitempty"`
+	// DeclareLostAfter is how long a fence awaits the table's ASYNC writes; 0 means without limit.
+	DeclareLostAfter time.Duration  `json:",omitempty"`
+	DictionaryMode   DictionaryMode `json:",omitempty"`
+	Dictionaries     []Dictionary   `json:",omitempty"`
 }
 
 // NamedScope is a catalog scope. Name is in lower case.

@@ -26,13 +26,21 @@ func (c *Console) PrintCatalogChange(change client.CatalogChange) error {
 // PrintTables prints the result of client.Client.ListTables.
 func (c *Console) PrintTables(tables []client.TableSettings) error {
 	return c.printResult(tables, func(r report) {
-		r.addRow("TABLE", "DEFAULT SCOPE", "MINIMUM RULE", "GRANT THRESHOLD", "WRITE WHILE FENCED", "DICTIONARY")
+		r.addRow("TABLE", "DEFAULT SCOPE", "MINIMUM RULE", "GRANT THRESHOLD", "WRITE WHILE FENCED", "DICTIONARY",
+			"DECLARE LOST AFTER")
 		for _, table := range tables {
 			r.addRow(table.Name, *table.DefaultScope, cmp.Or(*table.MinimumRule, "-"), *table.GrantThreshold,
 				*table.WriteWhileFenced,
-				*cmp.Or(table.Dictionary, new("-")))
+				*cmp.Or(table.Dictionary, new("-")), formatTimeout(table.DeclareLostAfter))
 		}
 	})
+}
+
+func formatTimeout(timeout *client.Duration) string {
+	if timeout == nil || *timeout == 0 {
+		return "off"
+	}
+	return timeout.String()
 }
 
 // PrintScopes prints the named scopes.

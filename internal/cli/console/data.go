@@ -2,6 +2,7 @@ package console
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/tervola/quorate/client"
 	"github.com/tervola/quorate/internal/base/strictjson"
@@ -135,13 +136,17 @@ func (c *Console) PrintLosses(losses []client.Loss) error {
 			r.addLine("No write is lost or in doubt.")
 			return
 		}
-		r.addRow("EPOCH", "AFTER INDEX", "STATE", "TABLES")
+		r.addRow("EPOCH", "AFTER INDEX", "STATE", "TABLES", "FAILOVER")
 		for _, loss := range losses {
 			state := loss.State
 			if loss.LastIndex != 0 {
 				state += fmt.Sprintf(" if suspended, up to index %d", loss.LastIndex)
 			}
-			r.addRow(loss.Epoch, loss.AfterIndex, state, loss.Tables)
+			failoverTime := "-"
+			if loss.Time != 0 {
+				failoverTime = time.UnixMilli(loss.Time).UTC().Format(time.RFC3339)
+			}
+			r.addRow(loss.Epoch, loss.AfterIndex, state, loss.Tables, failoverTime)
 		}
 	})
 }

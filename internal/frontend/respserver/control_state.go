@@ -38,6 +38,8 @@ type Loss struct {
 	Tables    []string `json:"tables"`
 	// State is in_doubt while a fence stands, and lost for a loss record.
 	State string `json:"state"`
+	// Time, unless it is 0, is the Unix time in milliseconds of the failover that followed these writes.
+	Time int64 `json:"time,omitempty"`
 }
 
 // fetchState returns a control state that includes the one that the write leader had at some time during the call.
@@ -67,13 +69,13 @@ func (a Access) ListLosses(ctx context.Context) ([]Loss, error) {
 	for _, loss := range state.Losses {
 		losses = append(losses, Loss{
 			Epoch: loss.Epoch, AfterIndex: loss.AfterIndex, LastIndex: loss.LastIndex,
-			Tables: state.GetTableNames(loss.Tables), State: "lost",
+			Tables: state.GetTableNames(loss.Tables), State: "lost", Time: loss.UnixMicros / 1000,
 		})
 	}
 	for _, fence := range state.Fences {
 		losses = append(losses, Loss{
 			Epoch: fence.Epoch, AfterIndex: fence.AfterIndex,
-			Tables: state.GetTableNames(fence.GetTables()), State: "in_doubt",
+			Tables: state.GetTableNames(fence.GetTables()), State: "in_doubt", Time: fence.StartMicros / 1000,
 		})
 	}
 	return losses, nil

@@ -142,12 +142,18 @@ func appendLosses(buffer []byte, protocol resp.Protocol, losses []Loss) []byte {
 		if loss.LastIndex != 0 {
 			fieldCount++
 		}
+		if loss.Time != 0 {
+			fieldCount++
+		}
 		buffer = appendIntegerField(resp.AppendMapHeader(buffer, protocol, fieldCount), "epoch", int64(loss.Epoch))
 		buffer = appendIntegerField(buffer, "after_index", int64(loss.AfterIndex))
 		buffer = resp.AppendCommand(resp.AppendBulk(buffer, "tables"), loss.Tables...)
 		buffer = appendTextField(buffer, "state", loss.State)
 		if loss.LastIndex != 0 {
 			buffer = appendIntegerField(buffer, "last_index", int64(loss.LastIndex))
+		}
+		if loss.Time != 0 {
+			buffer = appendIntegerField(buffer, "time", loss.Time)
 		}
 	}
 	return buffer

@@ -17,7 +17,8 @@ func (c *call) listTables(struct{}) ([]api.TableSettings, error) {
 		return api.TableSettings{
 			Name: table.Name, DefaultScope: &table.DefaultScope, MinimumRule: &table.MinimumRule,
 			GrantThreshold: (*api.Duration)(&table.GrantThreshold), WriteWhileFenced: &table.WriteWhileFenced,
-			Dictionary: new(string(cmp.Or(table.DictionaryMode, metadata.DictionaryStructure))),
+			DeclareLostAfter: (*api.Duration)(&table.DeclareLostAfter),
+			Dictionary:       new(string(cmp.Or(table.DictionaryMode, metadata.DictionaryStructure))),
 		}
 	}), nil
 }
@@ -29,6 +30,7 @@ func (c *call) createTable(settings api.TableSettings) (api.CatalogChange, error
 		MinimumRule:      *cmp.Or(settings.MinimumRule, new("")),
 		GrantThreshold:   *cmp.Or((*time.Duration)(settings.GrantThreshold), new(metadata.DefaultGrantThreshold)),
 		WriteWhileFenced: *cmp.Or(settings.WriteWhileFenced, new(false)),
+		DeclareLostAfter: *cmp.Or((*time.Duration)(settings.DeclareLostAfter), new(time.Duration)),
 		DictionaryMode:   metadata.DictionaryMode(*cmp.Or(settings.Dictionary, new(""))),
 	}})
 }
@@ -37,7 +39,8 @@ func (c *call) alterTable(settings api.TableChange) (api.CatalogChange, error) {
 	return c.changeTable(settings, metadata.Command{AlterTable: &metadata.AlterTable{
 		Name: settings.Name, DefaultScope: settings.DefaultScope, MinimumRule: settings.MinimumRule,
 		GrantThreshold: (*time.Duration)(settings.GrantThreshold), WriteWhileFenced: settings.WriteWhileFenced,
-		DictionaryMode: (*metadata.DictionaryMode)(settings.Dictionary),
+		DeclareLostAfter: (*time.Duration)(settings.DeclareLostAfter),
+		DictionaryMode:   (*metadata.DictionaryMode)(settings.Dictionary),
 	}})
 }
 

@@ -157,9 +157,16 @@ func describeFences(state *metadata.State, leader *api.LeaderStatus) []api.Fence
 			action += fmt.Sprintf(" The present disk of %s does not provably hold the writes: it was empty, damaged or an old image. "+
 				"What it holds is merged before any loss is recorded.", state.FormatNodes(replaced))
 		}
+		var declareLostAt int64
+		if timeout := state.GetFenceTimeout(&fence); timeout != 0 && fence.StartMicros != 0 && !fence.IsExpired {
+			expiry := time.UnixMicro(fence.StartMicros).Add(timeout).UTC()
+			declareLostAt = expiry.UnixMilli()
+			action += " Under declare_lost_after, missing ASYNC writes are given up at " + expiry.Format(time.RFC3339) + "."
+		}
 		return api.FenceStatus{
 			Epoch: fence.Epoch, AfterIndex: fence.AfterIndex, Tables: state.GetTableNames(fence.GetTables()),
 			Grants: describeGrants(state, fence.Grants), Awaited: state.ListNodeNames(awaited), Action: action,
+			DeclareLostAt: declareLostAt,
 		}
 	})
 }

@@ -48,7 +48,7 @@ func (o *oracle) checkLostWrite(write *loggedWrite) {
 
 // getUnavailableHolders returns the holders whose copy of write is destroyed, unusable or given up.
 func (o *oracle) getUnavailableHolders(write *loggedWrite) api.NodeSet {
-	return write.lostHolders | write.blockedHolders | write.holders&o.getDeclaredNodes()
+	return write.lostHolders | write.blockedHolders | write.holders&o.getDeclaredNodes() | o.getExpiredHolder(write)
 }
 
 func (o *oracle) getDeclaredNodes() api.NodeSet {
@@ -57,7 +57,7 @@ func (o *oracle) getDeclaredNodes() api.NodeSet {
 
 // checkLossWasUnavoidable checks that an operator gave up a holder of write, and that no node has deleted its copy.
 func (o *oracle) checkLossWasUnavoidable(write *loggedWrite) {
-	if write.holders&o.getDeclaredNodes() == 0 {
+	if write.holders&o.getDeclaredNodes() == 0 && o.getExpiredHolder(write) == 0 {
 		o.fail(CheckerDurability, "the write at %v is lost, but none of its holders %b was declared lost", write.version, write.holders)
 	}
 	for _, n := range o.listMembers(func(n *node) bool { return (write.originalHolders &^ write.lostHolders).Contains(n.index) }) {

@@ -142,6 +142,9 @@ func drawTable(random randomSource, name string) metadata.Table {
 	if random.drawBool(0.1) {
 		table.DefaultScope, table.MinimumRule = "strict", "MAJORITY CLUSTER"
 	}
+	if random.drawBool(0.2) {
+		table.DeclareLostAfter = random.drawLogDuration(10*time.Millisecond, 2*time.Second)
+	}
 	return table
 }
 

@@ -27,6 +27,7 @@ type simulation struct {
 	state *metadata.State
 	// structureVersion grows whenever state changes its epoch, its members or its set of tables.
 	structureVersion int
+	fenceHistories   map[uint64]fenceHistory
 	eventCounts      map[string]int
 	// onEvent, if not nil, observes Host.CountEvent. It runs inside a machine, so it may only schedule.
 	onEvent func(source *node, name string)
@@ -39,6 +40,7 @@ type simulation struct {
 // newSimulation bootstraps and starts a cluster. trace may be nil.
 func newSimulation(config clusterConfig, random randomSource, trace io.Writer) *simulation {
 	s := &simulation{random: random, config: config, eventCounts: map[string]int{}}
+	s.fenceHistories = map[uint64]fenceHistory{}
 	s.tracer = tracer{clock: &s.scheduler, output: trace}
 	s.network = network{simulation: s}
 	s.oracle = newOracle(s)
@@ -105,6 +107,7 @@ func (s *simulation) observeState(state *metadata.State) {
 		s.structureVersion++
 	}
 	s.oracle.observeTables(state)
+	s.observeFences(state)
 	for i := range state.Members {
 		member := &state.Members[i]
 		n, old := s.findNode(member.Name), previous.FindMember(member.Name)

@@ -1,0 +1,59 @@
+package metadata
+
+import (
+	"time"
+)
+
+// A table can limit how long a fence awaits its ASYNC writes. The leader supplies the cluster time, so the limit
+// outlasts a failover, and one wrong clock can only lengthen it. Unlike DeclareLost, the expiry bars no incarnation:
+// a node that returns keeps its vote, its store and its orphans, and a synchronous grant still awaits it.
+
+// TimeFence gives FenceEpoch's fence the cluster time, as measured after the fence was created.
+type TimeFence struct {
+	FenceEpoch uint64
+	// PassedMicros and UpperMicros are as in ClusterTime.
+	PassedMicros, UpperMicros int64
+}
+
+// GetFenceTimeout returns the longest DeclareLostAfter of the tables in fence's ASYNC grants. One log holds the writes
+// of them all, so it returns 0 if any has none.
+func (s *State) GetFenceTimeout(fence *Fence) (timeout time.Duration) {
+	for _, grant := range fence.Grants {
+		if !grant.Rule.Async {
+			continue
+		}
+		for _, id := range grant.Tables {
+			table := s.GetTable(id)
+			if table == nil {
+				continue
+			}
+			if table.DeclareLostAfter == 0 {
+				return 0
+			}
+			timeout = max(timeout, table.DeclareLostAfter)
+		}
+	}
+	return timeout
+}
+
+// NeedsFenceTime reports whether a TimeFence with passedMicros would change fence.
+func (s *State) NeedsFenceTime(fence *Fence, passedMicros int64) bool {
+	if fence.StartMicros == 0 {
+		return true
+	}
+	timeout := s.GetFenceTimeout(fence)
+	return !fence.IsExpired && timeout != 0 && passedMicros-fence.StartMicros >= timeout.Microseconds()
+}
+
+func (s *State) timeFence(command *TimeFence) error {
+	fence := s.FindFence(command.FenceEpoch)
+	switch {
+	case fence == nil || !s.NeedsFenceTime(fence, command.PassedMicros):
+		return errIgnored
+	case fence.StartMicros == 0:
+		fence.StartMicros = command.UpperMicros
+	default:
+		fence.IsExpired = true
+	}
+	return nil
+}
