@@ -196,6 +196,11 @@ func (c *Client) DeclareLost(ctx context.Context, name string) (LossDeclaration,
 	return runAdminChange[LossDeclaration](ctx, c, api.AdminDeclareLost, api.DeclareLostArgument{Name: name, Confirm: true})
 }
 
+// AcknowledgeLosses ends the warning about the loss records of epoch. ListLosses still returns them.
+func (c *Client) AcknowledgeLosses(ctx context.Context, epoch uint64) (CatalogChange, error) {
+	return runAdminChange[CatalogChange](ctx, c, api.AdminLossAcknowledge, api.EpochArgument{Epoch: epoch})
+}
+
 // SwitchLeader returns once the named node serves as the write leader.
 func (c *Client) SwitchLeader(ctx context.Context, name string, confirm ...Confirmation) (Leadership, error) {
 	change := api.NodeChange{Name: name, Confirm: slices.Contains(confirm, Confirmed)}

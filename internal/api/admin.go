@@ -32,7 +32,14 @@ const (
 	AdminArchiveRead  = "archive.read"      // archive.ReadRequest -> catalogs and frames, not JSON
 	AdminVerify       = "verify"            // VerifyArgument -> Verification
 	AdminSlowWrites   = "slow-writes"       // none -> SlowWrites
+
+	AdminLossAcknowledge = "loss.acknowledge" // EpochArgument -> CatalogChange
 )
+
+// EpochArgument names the loss records of one epoch.
+type EpochArgument struct {
+	Epoch uint64 `json:"epoch"`
+}
 
 // NameArgument names a table, scope, user or node.
 type NameArgument struct {

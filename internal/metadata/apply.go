@@ -190,6 +190,8 @@ func (s *State) applyCommand(c *Command) error {
 		return s.addMember(c.AddMember)
 	case c.RemoveMember != "":
 		return s.removeMember(c.RemoveMember)
+	case c.AcknowledgeLosses != 0:
+		return s.acknowledgeLosses(c.AcknowledgeLosses)
 	case c.BarMember != "":
 		return s.barMember(c.BarMember, c.SetsIsBarred)
 	default:

@@ -50,6 +50,8 @@ type Command struct {
 	DeclareLost string `json:",omitempty"`
 	// BarMember gives it up without a fence. Node.Propose substitutes it for the DeclareLost of an awaited member.
 	BarMember string `json:",omitempty"`
+	// AcknowledgeLosses is the epoch of the loss records.
+	AcknowledgeLosses uint64 `json:",omitempty"`
 }
 
 // AlterTable changes the settings of table Name that are not nil.

@@ -77,6 +77,8 @@ type Loss struct {
 	// LastIndex, unless it is 0, limits the record to the writes up to that index that a backup left suspended.
 	LastIndex uint64 `json:",omitempty"`
 	Tables    []api.TableID
+	// IsAcknowledged says that an operator has ended the warning in the status.
+	IsAcknowledged bool `json:",omitempty"`
 	// UnixMicros is the StartMicros of the fence that ended in this loss, or 0.
 	UnixMicros int64 `json:",omitempty"`
 }

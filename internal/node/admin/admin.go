@@ -118,6 +118,8 @@ var operations = map[string]operation{
 	api.AdminArchiveRead:  newClusterOperation((*call).readArchive),
 	api.AdminVerify:       newClusterOperation((*call).verifyReplicas),
 	api.AdminSlowWrites:   newClusterOperation((*call).listSlowWrites),
+
+	api.AdminLossAcknowledge: newClusterOperation((*call).acknowledgeLosses),
 }
 
 // newOperation returns an operation that any authenticated user may start. An empty body is the zero argument.

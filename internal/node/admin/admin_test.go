@@ -79,7 +79,7 @@ func TestChangesNeedTheAdminRightAndAreLogged(t *testing.T) {
 	for _, operation := range []string{
 		api.AdminTableCreate, api.AdminTableAlter, api.AdminTableDrop, api.AdminScopeCreate, api.AdminScopeAlter, api.AdminScopeDrop,
 		api.AdminScopeDegrade, api.AdminScopeRestore, api.AdminUserList, api.AdminUserCreate, api.AdminUserAlter, api.AdminUserDrop,
-		api.AdminNodeAdd, api.AdminNodeRemove, api.AdminDeclareLost, api.AdminSwitchover, api.AdminVerify,
+		api.AdminNodeAdd, api.AdminNodeRemove, api.AdminDeclareLost, api.AdminSwitchover, api.AdminVerify, api.AdminLossAcknowledge,
 	} {
 		_, err := cluster.Handle(t.Context(), "app", operation, nil)
 		require.ErrorContains(t, err, "NOPERM", operation)

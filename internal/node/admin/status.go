@@ -218,6 +218,9 @@ func listWarnings(state *metadata.State, leader *api.LeaderStatus, awaited, unre
 			"its vote.", state.Departing))
 	}
 	for _, loss := range state.Losses {
+		if loss.IsAcknowledged {
+			continue
+		}
 		var limit string
 		if loss.LastIndex != 0 {
 			limit = fmt.Sprintf(" if they were suspended in the restored backup, up to index %d", loss.LastIndex)
