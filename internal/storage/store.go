@@ -62,6 +62,9 @@ type Store interface {
 	Apply(frames []logentry.Frame, aborted []uint64) error
 	// GetFlushedIndex returns the applied index that survives a crash. It is called about once a second.
 	GetFlushedIndex() (uint64, error)
+	// GetPressure rises from 0 to 1 with the backlog of flushes and compactions. It is below 0.5 while they keep up. At 1,
+	// Apply is about to wait for them, or the disk is full. It does not block.
+	GetPressure() float64
 
 	// FindSnapshot returns the snapshot of an applied logentry.KindSnapshot entry, or nil if the store lacks it or its
 	// lease has ended at unixMillis. It does not block.

@@ -108,6 +108,16 @@ func (w *writeBuffer) getBufferedBytes() (byteCount uint64) {
 	return byteCount
 }
 
+// getPressure implements Store.GetPressure. The writer waits if it fills a generation during the previous one's drain.
+func (w *writeBuffer) getPressure() float64 {
+	pressure := w.fs.gauge.getAdmissionPressure()
+	if view := w.view.Load(); view[1] != nil {
+		minByteLimit := w.generationBytes * 3 / 4
+		pressure = max(pressure, float64(view[0].committed.Load().byteCount)/float64(minByteLimit))
+	}
+	return min(pressure, 1)
+}
+
 func (w *writeBuffer) getMetrics() Metrics {
 	metrics := w.pebbleDatabase.getMetrics()
 	if filter := w.filter.complete.Load(); filter != nil {

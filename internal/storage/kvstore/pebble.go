@@ -21,6 +21,7 @@ import (
 type pebbleDatabase struct {
 	pebbleReader
 	db         *pebble.DB
+	directory  string
 	fs         *pebbleFS
 	scheduler  *compactionScheduler
 	health     *health
@@ -33,7 +34,7 @@ func openPebble(directory string, mode openMode, options Options, diskHealth *he
 		diskHealth = new(health) // Damage to a checkpoint does not fail the store.
 	}
 	p := &pebbleDatabase{
-		fs: newPebbleFS(options, diskHealth), health: diskHealth, logger: options.Logger,
+		directory: directory, fs: newPebbleFS(options, diskHealth), health: diskHealth, logger: options.Logger,
 		scheduler: newCompactionScheduler(), pebbleReader: pebbleReader{reads: new(readTracker)},
 	}
 	settings := newPebbleOptions(options, mode)
@@ -95,7 +96,7 @@ func openPebble(directory string, mode openMode, options Options, diskHealth *he
 		result, getBufferedBytes = buffer, buffer.getBufferedBytes
 	}
 	if options.Budget != nil && mode != modeReadOnly {
-		p.fs.gauge.start(p.db, getBufferedBytes, options.WriteBufferBytes)
+		p.fs.gauge.start(func() pressures { return p.measurePressures(getBufferedBytes(), options.WriteBufferBytes) })
 	}
 	return result, nil
 }

@@ -19,6 +19,9 @@ var adaptiveCompression = block.CompressionProfile{
 	AdaptiveReductionCutoffPercent: 12,
 }
 
+// targetGarbageRatio is the part of the blob files that may be unreferenced before Pebble rewrites them.
+const targetGarbageRatio = 0.3
+
 // newPebbleOptions returns the settings of the LSM tree. journal/store-write-path.md and store-hash-buffer.md have
 // the measurements.
 func newPebbleOptions(options Options, mode openMode) *pebble.Options {
@@ -55,7 +58,7 @@ func newPebbleOptions(options Options, mode openMode) *pebble.Options {
 	// Values are kept in blob files, so that most compactions rewrite keys only.
 	result.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{
-			Enabled: true, MinimumSize: 64, TargetGarbageRatio: 0.3, RewriteMinimumAge: options.FlushInterval,
+			Enabled: true, MinimumSize: 64, TargetGarbageRatio: targetGarbageRatio, RewriteMinimumAge: options.FlushInterval,
 			// A compaction rewrites values once its output would refer to more blob files than this.
 			// A higher limit writes less, but each reference costs memory and manifest space.
 			MaxBlobReferenceDepth: 200,

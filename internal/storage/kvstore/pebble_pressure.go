@@ -2,6 +2,7 @@ package kvstore
 
 import (
 	"context"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,7 +16,14 @@ const pressureInterval = 50 * time.Millisecond
 
 // pressures holds diskio.Task.GetPressure for each kind of background work. Each reaches 1 well before Pebble would
 // stall a write.
-type pressures struct{ flush, compaction, removal float64 }
+type pressures struct {
+	flush, compaction, removal float64
+	// admission is Pebble's part of Store.GetPressure.
+	admission float64
+}
+
+// maxL0FlushCount is the content of L0, in flushes, at which the admission pressure is 1. Pebble stalls at 100 sublevels.
+const maxL0FlushCount = 80
 
 var fullPressures = pressures{flush: 1, compaction: 1, removal: 1}
 
@@ -42,6 +50,35 @@ func computePressures(metrics *pebble.Metrics, bufferedBytes uint64, writeBuffer
 	return result
 }
 
+// computeAdmissionPressure counts L0 also by its size, because compactions within L0 reduce only its sublevels. The debt
+// of a lower level reaches L0, whose compactions Pebble then postpones.
+//
+// The disk's part is 0.5 when the free space equals what background work has yet to free. Slower writes would not
+// help a disk that is full of live data: the node's disk reserve handles that.
+func computeAdmissionPressure(metrics *pebble.Metrics, availableBytes uint64, writeBufferBytes int64) float64 {
+	top, blobs := &metrics.Levels[0], &metrics.BlobFiles
+	flushCount := max(float64(top.Sublevels), float64(top.AggregateSize())/float64(writeBufferBytes))
+	excessGarbageBytes := max(float64(blobs.ValueSize)-float64(blobs.ReferencedValueSize)/(1-targetGarbageRatio), 0)
+	reclaimableBytes := excessGarbageBytes + float64(metrics.Table.ObsoleteSize+blobs.ObsoleteSize)
+	return max(flushCount/maxL0FlushCount, reclaimableBytes/(reclaimableBytes+float64(availableBytes)+1))
+}
+
+// measurePressures reads Pebble's metrics and the free space.
+func (p *pebbleDatabase) measurePressures(bufferedBytes uint64, writeBufferBytes int64) pressures {
+	usage, err := p.fs.GetDiskUsage(p.directory)
+	if err != nil {
+		usage.AvailBytes = math.MaxUint64 // A write reports a failed disk.
+	}
+	metrics := p.db.Metrics()
+	result := computePressures(metrics, bufferedBytes, writeBufferBytes)
+	result.admission = computeAdmissionPressure(metrics, usage.AvailBytes, writeBufferBytes)
+	// Background work has no pauses left when admission begins to slow.
+	minPressure := scaleBetween(result.admission, 0.25, 0.5)
+	result.compaction = max(result.compaction, minPressure)
+	result.removal = max(result.removal, minPressure)
+	return result
+}
+
 // pressureGauge reads Pebble's metrics on its own goroutine, since Pebble may hold its locks in a file operation.
 // It does so only while somebody asks.
 type pressureGauge struct {
@@ -56,7 +93,7 @@ func newPressureGauge() *pressureGauge {
 	return &pressureGauge{requests: make(chan struct{}, 1), cancel: func() {}}
 }
 
-func (g *pressureGauge) start(db *pebble.DB, getBufferedBytes func() uint64, writeBufferBytes int64) {
+func (g *pressureGauge) start(measure func() pressures) {
 	ctx, cancel := context.WithCancel(context.Background())
 	g.cancel = cancel
 	g.latest.Store(new(pressures))
@@ -66,7 +103,7 @@ func (g *pressureGauge) start(db *pebble.DB, getBufferedBytes func() uint64, wri
 			select {
 			case <-ctx.Done():
 			case <-g.requests:
-				g.latest.Store(new(computePressures(db.Metrics(), getBufferedBytes(), writeBufferBytes)))
+				g.latest.Store(new(measure()))
 			}
 		}
 	})
@@ -80,12 +117,21 @@ func (g *pressureGauge) stop() {
 
 // getPressures is at its maximum while the database opens or closes, since the node is waiting for that.
 func (g *pressureGauge) getPressures() pressures {
-	select {
-	case g.requests <- struct{}{}:
-	default:
-	}
+	sendRequest(g.requests)
 	if latest := g.latest.Load(); latest != nil {
 		return *latest
 	}
 	return fullPressures
+}
+
+// getAdmissionPressure requests a measurement only if writes may be slowed. Otherwise flushes request enough of them.
+func (g *pressureGauge) getAdmissionPressure() float64 {
+	latest := g.latest.Load()
+	if latest == nil {
+		return 0
+	}
+	if latest.admission >= 0.5 {
+		sendRequest(g.requests)
+	}
+	return latest.admission
 }

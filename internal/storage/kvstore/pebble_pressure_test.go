@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 )
 
@@ -34,4 +35,36 @@ func TestPressureIsFullBeforePebbleStalls(t *testing.T) {
 	} {
 		require.GreaterOrEqual(t, pressure, 1.0)
 	}
+}
+
+func TestAdmissionPressureFollowsL0AndReclaimableSpace(t *testing.T) {
+	const bufferBytes, largeDiskBytes = 1 << 20, 1 << 40
+	var metrics pebble.Metrics
+	metrics.Levels[0].Sublevels = 10
+	metrics.BlobFiles.ValueSize, metrics.BlobFiles.ReferencedValueSize = 1000*bufferBytes, 800*bufferBytes
+	require.Less(t, computeAdmissionPressure(&metrics, bufferBytes, bufferBytes), 0.5)
+
+	metrics.BlobFiles.ValueSize *= 2
+	require.Less(t, computeAdmissionPressure(&metrics, largeDiskBytes, bufferBytes), 0.5)
+	require.Greater(t, computeAdmissionPressure(&metrics, bufferBytes, bufferBytes), 0.99)
+
+	metrics.Levels[0].EstimatedReferencesSize = maxL0FlushCount * bufferBytes
+	require.InDelta(t, 1, computeAdmissionPressure(&metrics, largeDiskBytes, bufferBytes), 0.01)
+}
+
+func TestPressureRisesWhileADrainIsBlocked(t *testing.T) {
+	s, err := Open(testDirectory, Options{FS: emptyBallastFS{vfs.NewMem()}, WriteBufferBytes: 1 << 20})
+	require.NoError(t, err)
+	buffer := s.database.(*writeBuffer)
+	buffer.filter.commitMutex.Lock()
+	buffer.writeMutex.Lock()
+	require.NoError(t, buffer.startDrain())
+	buffer.writeMutex.Unlock()
+	require.Zero(t, s.GetPressure())
+	require.NoError(t, applyRows(s, 6, 100<<10))
+	require.Greater(t, s.GetPressure(), 0.5)
+	buffer.filter.commitMutex.Unlock()
+	require.NoError(t, s.Flush())
+	require.Zero(t, s.GetPressure())
+	require.NoError(t, s.Close())
 }

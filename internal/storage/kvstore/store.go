@@ -195,6 +195,18 @@ func (s *Store) GetFlushedIndex() (uint64, error) {
 	return flushed.applied.Index, err
 }
 
+// GetPressure implements storage.Store.
+func (s *Store) GetPressure() float64 {
+	if !s.mutex.TryRLock() {
+		return 0
+	}
+	defer s.mutex.RUnlock()
+	if buffer, isOnDisk := s.database.(*writeBuffer); isOnDisk {
+		return buffer.getPressure()
+	}
+	return 0
+}
+
 // GetMetrics returns the storage engine's current figures.
 func (s *Store) GetMetrics() (metrics Metrics, err error) {
 	err = s.useDatabase(func() error {
