@@ -4,7 +4,7 @@ package descriptors
 import "syscall"
 
 const (
-	maxStoreFiles     = 4096
+	maxStoreFiles     = 32768
 	maxPeerHandshakes = 256
 	// maxOtherCount covers the members' connections, the log, checkpoints and backups, and probes of members.
 	maxOtherCount = 512

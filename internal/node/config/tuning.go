@@ -145,6 +145,7 @@ func (t *Tuning) GetEngineOptions() engine.Options {
 // GetStoreOptions returns the settings of the store.
 func (t *Tuning) GetStoreOptions() kvstore.Options {
 	return kvstore.Options{
+		MemoryBytes:     GetMemoryBytes(),
 		BlockCacheBytes: int64(t.BlockCache), RowCacheBytes: int64(t.RowCache), WriteBufferBytes: int64(t.WriteBuffer),
 		RequestIDRetention: t.RequestIDRetention.Duration, RequestIDMemoryBytes: int64(t.RequestIDMemory),
 	}

@@ -87,7 +87,7 @@ func (a *applier) applyFrames(frames []logentry.Frame, aborted []uint64) error {
 		}
 		a.publish()
 	}
-	return a.expirySweep.advance(a.store.database, a.progress)
+	return a.advanceSweep()
 }
 
 func (a *applier) isBatchComplete() bool {
@@ -178,7 +178,7 @@ func (a *applier) applyWrite(write *logentry.Write, version api.Position) {
 	a.batch.set(a.key, a.header, write.Value)
 	if write.ExpiresAt > 0 {
 		a.batch.set(encodeExpiryKey(write.Table, uint64(write.ExpiresAt), write.Key), nil, nil)
-		a.expirySweep.addedCount++
+		a.expirySweep.added.includeTime(write.Table, write.ExpiresAt)
 	}
 }
 

@@ -11,9 +11,6 @@ import (
 	"github.com/tervola/quorate/internal/storage"
 )
 
-// rowCacheBytesPerFilterByte bounds the rowFilter, which has its own memory.
-const rowCacheBytesPerFilterByte = 4
-
 // writeBuffer implements database in front of Pebble, in place of Pebble's memtable. It appends committed batches to
 // a generation, which has a hash index and is sorted only for scans. A full generation is drained: the last record of
 // each key goes to Pebble as one sorted batch, which is too large for a memtable and is flushed as it is. So a write
@@ -61,7 +58,7 @@ func newWriteBuffer(base *pebbleDatabase, options Options) *writeBuffer {
 	w := &writeBuffer{
 		pebbleDatabase:  base,
 		cache:           newRowCache(base, options.RowCacheBytes),
-		filter:          newRowFilter(base, options.RowCacheBytes/rowCacheBytesPerFilterByte),
+		filter:          newRowFilter(base, options),
 		generationBytes: int(options.WriteBufferBytes),
 		sortRequests:    make(chan struct{}, 1),
 		chunks:          make(chunkPool, options.WriteBufferBytes/chunkBytes+spareChunkCount),
@@ -78,6 +75,7 @@ func newWriteBuffer(base *pebbleDatabase, options Options) *writeBuffer {
 	w.workers.Go(w.flushPeriodically)
 	w.workers.Go(func() { w.filter.buildOnRequest(w.closing) })
 	w.workers.Go(w.sortOnRequest)
+	sendRequest(w.filter.buildRequests)
 	return w
 }
 

@@ -13,10 +13,12 @@ import (
 
 // Options configures Open. A zero field selects its default. Sizes are limits: an idle store uses a few MiB.
 type Options struct {
+	// MemoryBytes is the memory of the machine or of the process's control group. The filter of row keys takes up to a
+	// sixteenth of it. Below 8 GiB, which is the default, the defaults of the next three sizes shrink in proportion.
+	MemoryBytes int64
 	// BlockCacheBytes bounds the cache of decompressed blocks. The default is 512 MiB.
 	BlockCacheBytes int64
-	// RowCacheBytes bounds the cache of rows, which only point reads fill. The filter of row keys takes up to a quarter
-	// as much again. The default is 256 MiB.
+	// RowCacheBytes bounds the cache of rows, which only point reads fill. The default is 256 MiB.
 	RowCacheBytes int64
 	// WriteBufferBytes is the amount of writes that is coalesced, sorted and flushed together. Up to three
 	// times as much is in memory. The default is 256 MiB.
@@ -42,9 +44,12 @@ type Options struct {
 }
 
 func (o *Options) setDefaults() {
-	o.BlockCacheBytes = cmp.Or(o.BlockCacheBytes, 512<<20)
-	o.RowCacheBytes = cmp.Or(o.RowCacheBytes, 256<<20)
-	o.WriteBufferBytes = cmp.Or(o.WriteBufferBytes, 256<<20)
+	const fullSizeMemoryBytes = 8 << 30
+	o.MemoryBytes = cmp.Or(o.MemoryBytes, fullSizeMemoryBytes)
+	usedMemoryBytes := min(o.MemoryBytes, fullSizeMemoryBytes)
+	o.BlockCacheBytes = cmp.Or(o.BlockCacheBytes, usedMemoryBytes/16)
+	o.RowCacheBytes = cmp.Or(o.RowCacheBytes, usedMemoryBytes/32)
+	o.WriteBufferBytes = cmp.Or(o.WriteBufferBytes, usedMemoryBytes/32)
 	o.FlushInterval = cmp.Or(o.FlushInterval, 10*time.Second)
 	o.RequestIDRetention = cmp.Or(o.RequestIDRetention, api.RequestIDRetention)
 	o.FS = cmp.Or(o.FS, vfs.Default)

@@ -14,14 +14,14 @@ import (
 // Pebble proves a key absent by consulting every level, and reads a block of the last one. rowFilter proves most such
 // keys absent with one word of memory. It is not stored: a background scan of Pebble's keys builds it, and every drain
 // adds its keys. It is built again when it has twice its first keys and is full, which also forgets the deleted ones.
-// A store with too many keys for maxBytes has no filter. See journal/store-row-filter.md.
+// Beyond maxBytes, only its false positives grow. See journal/store-row-filter.md.
 
 const (
-	// Pebble's tables take about 30 bytes per row, beside the blob files. So a new filter has 120 bits per key, and a
-	// store has none if maxBytes would give it less than 5.
-	tableBytesPerNewFilterByte = 2
-	maxTableBytesPerFilterByte = 48
-	// The smallest filter has one part in filterSizeRange of maxBytes.
+	// Pebble's tables take 30 to 90 bytes per row, beside the blob files. So a new filter has at least 120 bits per key
+	// while it is small, which saves scans, and at least 20 until it reaches maxBytes.
+	tableBytesPerSmallFilterByte = 2
+	tableBytesPerLargeFilterByte = 12
+	// The smallest filter has one part in filterSizeRange of smallBytes.
 	filterSizeRange = 64
 	// filterScanKeyCount keys are read with one iterator, which keeps obsolete files from being deleted.
 	filterScanKeyCount = 16 << 10
@@ -29,8 +29,8 @@ const (
 
 // rowFilter has no false negatives for the rows that are in Pebble and that no record of the write buffer hides.
 type rowFilter struct {
-	base     *pebbleDatabase
-	maxBytes int
+	base                 *pebbleDatabase
+	smallBytes, maxBytes int
 	// complete is nil until a scan has ended.
 	complete atomic.Pointer[keyFilter]
 
@@ -47,8 +47,17 @@ type rowFilter struct {
 	rebuildKeyCount int64
 }
 
-func newRowFilter(base *pebbleDatabase, maxBytes int64) *rowFilter {
-	return &rowFilter{base: base, maxBytes: int(maxBytes), buildRequests: make(chan struct{}, 1)}
+func newRowFilter(base *pebbleDatabase, options Options) *rowFilter {
+	return &rowFilter{
+		base: base, smallBytes: int(options.RowCacheBytes / 4), maxBytes: int(options.MemoryBytes / 16),
+		buildRequests: make(chan struct{}, 1),
+	}
+}
+
+// chooseSize returns the bytes of a new filter, for tables of tableBytes.
+func (f *rowFilter) chooseSize(tableBytes int) int {
+	smallBytes := min(max(tableBytes/tableBytesPerSmallFilterByte, f.smallBytes/filterSizeRange), f.smallBytes)
+	return min(max(smallBytes, tableBytes/tableBytesPerLargeFilterByte), f.maxBytes)
 }
 
 // mayContain reports whether Pebble may hold the row whose key has hash.
@@ -87,11 +96,7 @@ func (f *rowFilter) buildOnRequest(closing <-chan struct{}) {
 // buildFilter replaces the complete filter. If the scan fails, it leaves none.
 func (f *rowFilter) buildFilter(closing <-chan struct{}) error {
 	tableBytes := int(f.base.db.Metrics().Total().TablesSize)
-	if tableBytes/maxTableBytesPerFilterByte > f.maxBytes {
-		f.setFilters(nil, nil)
-		return nil
-	}
-	byteCount := min(max(tableBytes/tableBytesPerNewFilterByte, f.maxBytes/filterSizeRange), f.maxBytes)
+	byteCount := f.chooseSize(tableBytes)
 	built := newKeyFilter(byteCount)
 	f.setFilters(f.complete.Load(), built)
 	err := f.scanKeys(built, closing)
@@ -114,6 +119,10 @@ func (f *rowFilter) setFilters(complete, partial *keyFilter) {
 // scanKeys adds the key of every row that Pebble holds throughout the call, within the budget for background I/O.
 func (f *rowFilter) scanKeys(target *keyFilter, closing <-chan struct{}) (err error) {
 	task := diskio.Task{Budget: f.base.fs.budget}
+	if f.complete.Load() == nil {
+		// Until the scan ends, each absent key costs random reads, which load the disk more than the scan does.
+		task.GetPressure = func() float64 { return 1 }
+	}
 	for remaining := newPrefixSpan(prefixRow); err == nil && remaining.lower != nil; {
 		select {
 		case <-closing:

@@ -86,12 +86,19 @@ func TestDrainAddsKeysToTheFilterThatIsBeingBuilt(t *testing.T) {
 	}
 }
 
-func TestStoreWithTooManyKeysHasNoFilter(t *testing.T) {
-	f := newPebbleFixture(t)
-	applyKeys(t, f.Store, 0, 1000)
-	require.NoError(t, f.Flush())
-	filter := newRowFilter(f.database.(*writeBuffer).pebbleDatabase, 8)
-	require.NoError(t, filter.buildFilter(nil))
-	require.Nil(t, filter.complete.Load())
-	require.True(t, filter.mayContain(0))
+func TestFilterGrowsWithTheStoreUpToItsShareOfMemory(t *testing.T) {
+	options := Options{MemoryBytes: 64 << 30}
+	options.setDefaults()
+	filter := newRowFilter(nil, options)
+	require.Equal(t, 1<<20, filter.chooseSize(0))
+	require.Equal(t, 1<<30, filter.chooseSize(12<<30))
+	require.Equal(t, 4<<30, filter.chooseSize(100<<30))
+}
+
+func TestDefaultSizesFitASmallMachine(t *testing.T) {
+	options := Options{MemoryBytes: 2 << 30}
+	options.setDefaults()
+	filterBytes := int64(newRowFilter(nil, options).maxBytes)
+	totalBytes := options.BlockCacheBytes + options.RowCacheBytes + 3*options.WriteBufferBytes + filterBytes
+	require.LessOrEqual(t, totalBytes, options.MemoryBytes/4)
 }

@@ -105,7 +105,7 @@ func (s *Store) load() (err error) {
 	if s.database, err = s.openDatabase(s.root.getPath(dataName), modePrimary); err != nil {
 		return err
 	}
-	s.applier = applier{store: s, catalog: new(catalog)}
+	s.applier = applier{store: s, catalog: new(catalog), expirySweep: expirySweep{added: expiryBounds{}}}
 	if s.applier.progress, err = readProgress(s.database); err != nil {
 		return err
 	}

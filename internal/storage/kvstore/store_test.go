@@ -65,8 +65,9 @@ func TestRequestRetentionIgnoresClockJumps(t *testing.T) {
 
 func TestStaleExpiryKeysAreDeleted(t *testing.T) {
 	runOnBackends(t, func(t *testing.T, newFixture func() *fixture) {
-		const liveCount = 3 * minSweepKeys
+		const liveCount = expiryPageKeyCount + 10
 		s := newFixture()
+		s.runBackground = func(work func()) { work() }
 		for i := range 2 * liveCount {
 			// Expired rows of table 1, which nobody deletes, precede one overwritten row of table 2.
 			write := newPut(api.TableID(1+i/liveCount), fmt.Sprint(min(i, liveCount)), "value")
