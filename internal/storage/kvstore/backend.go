@@ -29,6 +29,10 @@ type pointReader interface {
 // reader reads ordered keys.
 type reader interface {
 	pointReader
+	scanner
+}
+
+type scanner interface {
 	// scan visits one consistent state of keys until visit returns an error.
 	scan(keys span, order direction, visit func(key, value []byte) error) error
 }

@@ -95,7 +95,7 @@ func (w *writeBuffer) setView(view *bufferView) {
 }
 
 // isCurrent reports whether no drain has started or ended since view was acquired, so that Pebble holds
-// nothing newer: neither a later generation nor a write-through batch.
+// no later generation.
 func (w *writeBuffer) isCurrent(view *bufferView) bool { return w.view.Load() == view }
 
 // getBufferedBytes returns the size of the generations.
@@ -173,8 +173,9 @@ func (w *writeBuffer) scan(keys span, order direction, visit func(key, value []b
 	}
 	for {
 		view := w.acquireView()
-		runs := view.getState().listRuns(keys)
-		err := scanRuns(runs, w.pebbleDatabase, func() bool { return w.isCurrent(view) }, keys, order, visit)
+		state := view.getState()
+		isCurrent := func() bool { return w.isCurrent(view) }
+		err := scanRuns(state.listRuns(keys), state.maskBase(w.pebbleDatabase), isCurrent, keys, order, visit)
 		view.release()
 		if !errors.Is(err, errStaleView) {
 			return err
@@ -233,7 +234,7 @@ func (w *writeBuffer) close() error {
 	w.workers.Wait()
 	err := w.waitForDrain()
 	// The garbage collector does not release this memory.
-	w.cache.suspend()
+	w.cache.reset()
 	w.view.Load().release()
 	w.chunks.trimChunks(0)
 	defer w.batchMemory.releaseMemory()

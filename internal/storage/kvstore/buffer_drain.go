@@ -49,6 +49,9 @@ func (w *writeBuffer) drainGeneration(full, next *generation) error {
 	if err != nil {
 		return err
 	}
+	if full.committed.Load().deleted.overlapsSpan(newPrefixSpan(prefixRow)) {
+		w.cache.reset()
+	}
 	w.setView(&bufferView{next})
 	full.releaseReference()
 	sendRequest(w.filter.buildRequests)
@@ -73,9 +76,18 @@ type drainedBatch struct {
 }
 
 func newDrainedBatch(source *generation, start, end *generationState) drainedBatch {
-	return drainedBatch{
+	drained := drainedBatch{
 		source: &source.arena, records: source.sortBetween(start, end), maxBytes: end.byteCount - start.byteCount + pageBytes,
 	}
+	for _, deleted := range end.deleted[len(start.deleted):] {
+		drained.spansBefore = append(drained.spansBefore, deleted.keys)
+	}
+	if len(drained.spansBefore) > 0 {
+		drained.records = slices.DeleteFunc(drained.records, func(r record) bool {
+			return end.deleted.isHidden(source.arena.getKey(r), r)
+		})
+	}
+	return drained
 }
 
 // commitBatches writes Pebble batches, and starts their flush. It encodes all before it commits the first, so that they
@@ -108,8 +120,7 @@ func (w *writeBuffer) commitBatches(batches []drainedBatch, update *cacheUpdate)
 	return classifyError(err)
 }
 
-// encodeRecords updates the filter and, unless update is nil, the row cache from each few records while they are in the
-// CPU's cache.
+// encodeRecords updates the filter and the row cache from each few records while they are in the CPU's cache.
 func (w *writeBuffer) encodeRecords(changes *pebbleBatch, drained drainedBatch, update *cacheUpdate) {
 	source := drained.source
 	for _, keys := range drained.spansBefore {
@@ -139,9 +150,7 @@ func (w *writeBuffer) encodeRecords(changes *pebbleBatch, drained drainedBatch, 
 			}
 		}
 		w.filter.addKeys(addedHashes)
-		if update != nil {
-			update.updateRows(source, rows, rowHashes)
-		}
+		update.updateRows(source, rows, rowHashes)
 	}
 	for _, keys := range drained.spansAfter {
 		changes.deleteSpan(keys)

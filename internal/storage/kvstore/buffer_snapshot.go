@@ -77,7 +77,8 @@ func (s *bufferSnapshot) get(key []byte, visit func(value []byte) error) error {
 
 func (s *bufferSnapshot) scan(keys span, order direction, visit func(key, value []byte) error) error {
 	return s.useContents(func(contents *snapshotContents) error {
-		return scanRuns(contents.getRuns(), contents.base, func() bool { return true }, keys, order, visit)
+		base := contents.state.maskBase(contents.base)
+		return scanRuns(contents.getRuns(), base, func() bool { return true }, keys, order, visit)
 	})
 }
 

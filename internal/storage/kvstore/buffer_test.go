@@ -181,8 +181,8 @@ func TestRowsSurviveBlobRewriteCrashAndCheckpoint(t *testing.T) {
 	require.Equal(t, expected.listRows(query), target.readAllPages(query))
 }
 
-// A scan that began during a drain must not lay the drained records over a later write-through batch.
-func TestScanAcrossWriteThroughSeesWholeBatches(t *testing.T) {
+// A scan that began before a drain must not lay the drained records over a later batch.
+func TestScanAcrossLaterDrainSeesWholeBatches(t *testing.T) {
 	buffer := newPebbleFixture(t).database.(*writeBuffer)
 	setRows := func(changes batch, value string, keys ...string) error {
 		for _, key := range keys {
@@ -192,22 +192,14 @@ func TestScanAcrossWriteThroughSeesWholeBatches(t *testing.T) {
 	}
 	require.NoError(t, buffer.update(func(changes batch) error { return setRows(changes, "old", "a") }))
 
-	buffer.filter.commitMutex.Lock() // It blocks the end of the drain.
-	result := make(chan error)
-	go func() {
-		result <- buffer.update(func(changes batch) error {
-			changes.deleteSpan(newTableSpan(prefixRow, 2))
-			return setRows(changes, "new", "a", "b")
-		})
-	}()
 	view := buffer.acquireView()
-	for ; view[1] == nil; view = buffer.acquireView() {
-		view.release()
-		runtime.Gosched()
-	}
 	defer view.release()
-	buffer.filter.commitMutex.Unlock()
-	require.NoError(t, <-result)
+	require.NoError(t, buffer.flush())
+	require.NoError(t, buffer.update(func(changes batch) error {
+		changes.deleteSpan(newTableSpan(prefixRow, 2))
+		return setRows(changes, "new", "a", "b")
+	}))
+	require.NoError(t, buffer.flush())
 
 	var rows []string
 	keys, isCurrent := newTableSpan(prefixRow, 1), func() bool { return buffer.isCurrent(view) }

@@ -58,7 +58,11 @@ func (v *bufferView) getState() bufferState {
 // findValue returns the last record of key, whose hashKey is hash.
 func (s bufferState) findValue(hash uint64, key []byte) (value []byte, isDelete, isFound bool) {
 	for i, current := range s.view.listGenerations() {
-		if found := current.index.findRecord(&current.arena, hash, key, s.states[i].last); found != 0 {
+		found := current.index.findRecord(&current.arena, hash, key, s.states[i].last)
+		if s.states[i].deleted.isHidden(key, found) {
+			return nil, true, true
+		}
+		if found != 0 {
 			value, isDelete = current.arena.getValue(found)
 			return value, isDelete, true
 		}
@@ -88,7 +92,7 @@ func (s bufferState) listRuns(keys span) (runs []runCursor) {
 			}
 			order := current.orders[part].getOrder(&current.arena, s.states[i].records[part])
 			for _, sorted := range slices.Backward(order) {
-				runs = append(runs, runCursor{&current.arena, sorted.records})
+				runs = append(runs, runCursor{&current.arena, s.removeHidden(i, sorted.records, keys)})
 			}
 		}
 	}
@@ -98,7 +102,7 @@ func (s bufferState) listRuns(keys span) (runs []runCursor) {
 // scanRuns visits base as overridden by runs. It returns errStaleView, having visited nothing, unless
 // isCurrent still holds once the scan of base has begun.
 func scanRuns(
-	runs []runCursor, base reader, isCurrent func() bool,
+	runs []runCursor, base scanner, isCurrent func() bool,
 	keys span, order direction, visit func(key, value []byte) error,
 ) error {
 	merge := runMerge{order: order, maxStepCount: keys.maxStepCount}

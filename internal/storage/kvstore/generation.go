@@ -39,6 +39,7 @@ func (s section) overlapsSpan(keys span) bool {
 type generationState struct {
 	// records lists each section's records in ascending order of address.
 	records [sectionCount][]record
+	deleted deletedSpans
 	// last is the highest record, or 0.
 	last record
 	// byteCount is the size of the arena.

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/storage"
 )
 
 // A new filter holds filterGrowthFactor times the retained IDs, up to largeFilterCapacity. Beyond that it holds one
@@ -46,30 +45,6 @@ func newRequestIndex(policy *retentionPolicy) *requestIndex {
 	r := &requestIndex{seed: maphash.MakeSeed(), periods: requestPeriods{policy: policy}}
 	r.filters.Store(new([]*requestFilter))
 	return r
-}
-
-func loadRequestIndex(source reader, policy *retentionPolicy) (*requestIndex, error) {
-	// A lightly loaded node has one record a block. The cache misses of their inserts overlap only in a batch.
-	const minBatchLength = 256
-	r := newRequestIndex(policy)
-	var requests []indexedRequest
-	appendRequest := func(id api.RequestID, record storage.RequestRecord) {
-		requests = append(requests, indexedRequest{id, record.Index})
-	}
-	err := source.scan(newPrefixSpan(prefixRequests), ascending, func(_, block []byte) error {
-		start := len(requests)
-		clockMillis, err := decodeRequestBlock(block, appendRequest)
-		if len(requests) > start {
-			r.countBlock(requests[start:], len(block), clockMillis)
-		}
-		if len(requests) >= minBatchLength {
-			r.insertRequests(requests)
-			requests = requests[:0]
-		}
-		return err
-	})
-	r.insertRequests(requests)
-	return r, err
 }
 
 // insertBlock adds at least one request, in ascending order above every index inserted before.

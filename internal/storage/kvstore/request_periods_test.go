@@ -93,7 +93,7 @@ func BenchmarkLoadRequestIndex(b *testing.B) {
 			}
 			require.NoError(b, s.Flush())
 			for b.Loop() {
-				_, err = loadRequestIndex(s.database, &s.retention)
+				_, err = loadRequestIndex(s.database, &s.retention, 7)
 				require.NoError(b, err)
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*requestCount), "ns/ID")

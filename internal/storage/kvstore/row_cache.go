@@ -23,7 +23,7 @@ type rowCache struct {
 	// readTables has bit (table ID mod 64) set if the table was read since the last drain. Written rows
 	// of those tables enter the cache. cachedTables has the bit of every table that was ever cached.
 	readTables, cachedTables atomic.Uint64
-	// epoch changes when a drain begins. It is odd while the cache is suspended.
+	// epoch changes when a drain begins.
 	epoch atomic.Uint64
 }
 
@@ -53,7 +53,7 @@ func (c *rowCache) getCached(hash uint64, key []byte, visit func(value []byte) e
 
 // loadRow reads a row from Pebble, and caches it. The caller loaded readEpoch before it searched the write buffer.
 func (c *rowCache) loadRow(readEpoch, hash uint64, key []byte, visit func(value []byte) error) error {
-	isCurrent := func() bool { return readEpoch%2 == 0 && readEpoch == c.epoch.Load() }
+	isCurrent := func() bool { return readEpoch == c.epoch.Load() }
 	return c.base.get(key, func(value []byte) error {
 		if len(value) > maxCachedBytes {
 			c.summaries.setRow(hash, key, value, isCurrent)
@@ -73,7 +73,7 @@ type cacheUpdate struct {
 
 // beginUpdate is called once the drained generation is complete.
 func (c *rowCache) beginUpdate() *cacheUpdate {
-	c.epoch.Add(2)
+	c.epoch.Add(1)
 	readTables := c.readTables.Swap(0)
 	return &cacheUpdate{c, readTables, c.cachedTables.Or(readTables) | readTables}
 }
@@ -95,11 +95,8 @@ func (u *cacheUpdate) updateRows(source *arena, records run, hashes []uint64) {
 	}
 }
 
-// suspend empties the cache and keeps it empty until resume, for a change that bypasses the write buffer.
-func (c *rowCache) suspend() {
-	c.epoch.Add(1)
+// reset empties the cache and releases its memory. It runs in a drain, or after the last one.
+func (c *rowCache) reset() {
 	c.rows.reset()
 	c.summaries.rows.reset()
 }
-
-func (c *rowCache) resume() { c.epoch.Add(1) }

@@ -112,7 +112,7 @@ func (s *Store) load() (err error) {
 	if err := s.database.get(catalogKey, s.applier.catalog.decode); err != nil {
 		return err
 	}
-	if s.requests, err = loadRequestIndex(s.database, &s.retention); err != nil {
+	if s.requests, err = loadRequestIndex(s.database, &s.retention, largeFilterCapacity); err != nil {
 		return err
 	}
 	s.loadRetention()

@@ -1,0 +1,86 @@
+package kvstore
+
+import (
+	"bytes"
+	"slices"
+)
+
+// deletedSpan is a call of batch.deleteSpan. It hides its generation's records up to last, the older generation and
+// Pebble, until the drain makes it a range deletion.
+type deletedSpan struct {
+	keys span
+	last record
+}
+
+type deletedSpans []deletedSpan
+
+// isHidden reports whether a span deletes r, a record of key. r is 0 for anything older than the spans' generation.
+func (d deletedSpans) isHidden(key []byte, r record) bool {
+	for _, deleted := range d {
+		if r <= deleted.last && deleted.keys.contains(key) {
+			return true
+		}
+	}
+	return false
+}
+
+func (d deletedSpans) overlapsSpan(keys span) bool {
+	return slices.ContainsFunc(d, func(deleted deletedSpan) bool { return deleted.keys.overlapsSpan(keys) })
+}
+
+func (s span) overlapsSpan(other span) bool {
+	return bytes.Compare(s.lower, other.upper) < 0 && bytes.Compare(other.lower, s.upper) < 0
+}
+
+// removeHidden returns a run of the generation at generationIndex, without the records in keys that spans hide.
+func (s bufferState) removeHidden(generationIndex int, records run, keys span) run {
+	own := s.states[generationIndex].deleted
+	var newer deletedSpans
+	if generationIndex > 0 {
+		newer = s.states[0].deleted
+	}
+	if !own.overlapsSpan(keys) && !newer.overlapsSpan(keys) {
+		return records
+	}
+	return slices.DeleteFunc(slices.Clone(records), func(r record) bool {
+		key := s.view[generationIndex].arena.getKey(r)
+		return own.isHidden(key, r) || newer.isHidden(key, 0)
+	})
+}
+
+// maskBase returns base without the state's deleted spans.
+func (s bufferState) maskBase(base scanner) scanner {
+	for i := range s.view.listGenerations() {
+		for _, deleted := range s.states[i].deleted {
+			base = maskedScanner{base, deleted.keys}
+		}
+	}
+	return base
+}
+
+// maskedScanner scans each side of hidden separately. So a consistent scan across tables needs a snapshot as base.
+type maskedScanner struct {
+	base   scanner
+	hidden span
+}
+
+func (m maskedScanner) scan(keys span, order direction, visit func(key, value []byte) error) error {
+	if !m.hidden.overlapsSpan(keys) {
+		return m.base.scan(keys, order, visit)
+	}
+	parts := []span{{keys.lower, m.hidden.lower, keys.maxStepCount}, {m.hidden.upper, keys.upper, keys.maxStepCount}}
+	if order == descending {
+		slices.Reverse(parts)
+	}
+	var visitErr error // Carries errStopScan out of the scan of base.
+	for _, part := range parts {
+		err := m.base.scan(part, order, func(key, value []byte) error {
+			visitErr = visit(key, value)
+			return visitErr
+		})
+		if err != nil || visitErr != nil {
+			return err
+		}
+	}
+	return nil
+}
