@@ -151,6 +151,8 @@ func (w sampleWriter) writeDataPlane(d *dataPlane) {
 	w.writeGauge("quorate_oldest_request_id_age_seconds", "Age of the oldest request ID that the store remembers.",
 		d.store.GetRequestHorizon().OldestAge.Seconds())
 	w.writeGauge("quorate_snapshots", "Snapshots that the store keeps for clients.", float64(d.store.CountSnapshots()))
+	w.writeGauge("quorate_store_pressure", "The store's backlog from 0 to 1. Above 0.5, a leader slows admission.",
+		d.store.GetPressure())
 	if store, err := d.store.GetMetrics(); err == nil {
 		w.writeGauge("quorate_store_bytes", "Size of the store.", float64(store.DiskBytes))
 		w.writeGauge("quorate_store_compaction_debt_bytes", "Estimated outstanding compaction work.", float64(store.CompactionDebtBytes))
