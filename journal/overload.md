@@ -262,3 +262,24 @@ With the capacity fixed at 21,000, the last two settings recovered at once, with
 **The later dips.** In a profile of one, at 81%, the three nodes spent 150 ms of their shared core in store flushes, which coincide because they
 hold the same data. At a node, goodput collapses when the load is based on a capacity of 2,800, with the previous estimator too. Then 37% of
 the nodes' time is in reading the clients, since a transaction is parsed before it is refused, and 18% in replies and `accept`. That is not solved.
+
+## Redials, socket buffers and logins
+
+After the 1 s stall, handshakes had 16% of the router's core, and the pools waited for them. One run each, on pinned cores of a shared VM, at 31,500 writes/s
+unless stated:
+
+| Turns per core | Connections per second when idle | Goodput in each second, % | Errors |
+|---|---|---|---|
+| 2, at 28,000 to 35,000 writes/s, four runs | 1,200 to 1,460 | Steady after 2, 7 and 9 s, and never | 8,200 to 23,200 |
+| 16 for everyone, up to 8 ms each | 1,880 | 12, 47, 58, 60, 56, 103, 146, 128, 135, 133 | 3,800 |
+| 64, the same | 1,770 | 0 or 1 throughout | 87,500 |
+| **16 until `Gosched` returns, only for an address whose connection has just timed out** | 1,400 | 12, 54, 63, 66, 71, 86, 77, 106, 102, 126 | 11,300 |
+| 48, the same | 1,370 | 4, 32, 63, 66, 96, 88, 82, 92, 119, 97 | 9,400 |
+
+The gain is within the noise. Reopening 6,000 connections takes 4.3 s of the whole core, and the load needs 70 to 85% of it.
+
+A slow reader's socket took up to 4 MiB of replies before the server noticed it. `TCP_NOTSENT_LOWAT` of 128 KiB ends that: another user's p99 in the first 10 s
+was 2.4 ms against 2.0 alone, where it had been 70 against 3.6. That build also had a window for each user.
+
+A first login was closed beside 18,000 connections, probably because its password hash outlasted the 100 ms for which a new connection is safe from its own address.
+A connection that has begun to log in now competes only with others that have.

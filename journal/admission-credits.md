@@ -1,0 +1,45 @@
+# Admission credits
+
+## Problem
+
+Each server inferred the cluster's state from its own replies, as [overload.md](overload.md) describes. The leader's debts reached admission only
+as refusals, each server's minimum window of 2,048 added up over 200 routers, and all users shared one window. Open loops had no window at all,
+so a leader change's backlog reached the successor at once, and only the longest stall was excused: 47,787 refusals in one run. A leader that its own
+load starved of CPU handed over to an equal machine.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A window of unsequenced requests | Not built. It misses the links and disks, and a signal for those would throttle `ASYNC` writes whenever a majority lags |
+| A window that the leader raises and halves | Not built. Each stall of a disk would halve it, and delay the main job afterwards |
+| The leader measures each user's rate on each stream | Not built. It sees compressed sizes, and would pay for each request |
+| **The leader sends a time and a spare rate, and the gateway adds its own measured rate** | Chosen |
+
+A user's window is `(rate + spare rate) × time`, plus a round trip. The time is 200 ms, and halves with each tenth of the leader's pressure. The spare
+rate of 20,000 a second is divided by user, and then by stream. A request uses credit until it is answered or the commit index has passed it, so a
+suspended write uses none. Eight operations cost as much as a request: before, a transaction of 128 cost about 2, and the minimum window held longer than a timeout of 250 ms.
+
+## What failed in the model of `flow/overload`
+
+| Version | Result | Change |
+|---|---|---|
+| Shedding scaled the whole window | Goodput of 68 to 71% on a path of 300 ms | The round trip's part stays: above 99% |
+| A window was released after each second without a commit, and counted as service | 78,000 refusals after a stall of 4 s | Only a committed write ends that state |
+| Every new peak of the backlog counted as growth | 35,000 refusals of a burst of 100 ms | Only peaks above half of the threshold count |
+
+## Counts
+
+A *controller* is state that a measurement changes over time, and that changes a limit, a rate or a route. *Timing constants* are the uses of
+`time.Microsecond` to `time.Hour` outside tests. Both are for `frontend`, `flow`, `gateway`, `router` and `engine/txn`, across the one commit.
+
+| | Before | After |
+|---|---|---|
+| Controllers of admission | 9: rate, base latency, growth detector, shedding limit, extra latency, stall detector, classifier, timeout estimate, read budget | 8: the issuer replaces the base latency, and one window scale the limit and the extra latency |
+| Timing constants | 151 (54, 31, 16, 37, 13) | 144 (54, 24, 16, 37, 13) |
+
+The other controllers of those packages are unchanged, among them the gateway's slow start, pipeline window and work rates.
+
+## Handover
+
+A starved leader that still gets half as many cores as a candidate has is overloaded, and stays. This has a directed test, and was not run on separate machines.
