@@ -68,7 +68,7 @@ func TestOverloadRefusesOpenLoopsAndNoClientThatWaits(t *testing.T) {
 				sendWrite(waiting)
 			}
 			forwarder.answerCalls(servedPerStep)
-			server.Advance()
+			(&serverModel{Server: server}).advanceServer()
 		}
 	}
 
