@@ -11,7 +11,7 @@ const (
 	minRisingCount = 3
 	// The window shrinks by shrinkFactor, down to minWindowScale, in each sample that has goodRateShare of the rate at
 	// the full window. It grows by growthFactor in any other.
-	shrinkFactor, growthFactor, minWindowScale, goodRateShare = 0.8, 1.5, 0.125, 0.95
+	shrinkFactor, growthFactor, minWindowScale, goodRateShare = 0.8, 1.25, 0.125, 0.85
 	// Shedding ends after a longDelay in which less than 1/exitDivisor of the served cost was refused.
 	exitDivisor = 8
 	// maxSheddingTime ends the refusals of a closed loop that passes for an open one, and keeps them up by spinning.
