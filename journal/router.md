@@ -1,5 +1,7 @@
 # The router
 
+This is the router of release 0.2.0. [The router as gateway](router-gateway.md) has replaced its tagged commands and routes.
+
 ## Problem
 
 A stock Redis library has one address and often no timeout. When its node froze, it waited 3 s or more, while the Go client left in

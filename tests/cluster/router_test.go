@@ -33,7 +33,7 @@ func (c *routedCluster) dialRouter() *rawConnection { return dialAddress(c.t, c.
 
 func (c *routedCluster) injectFault(fault string) { injectFault(c.t, c.Cluster, fault) }
 
-// waitForReplica returns the node to which the router sends connection's commands, once that is not the leader.
+// waitForReplica returns the node to which the router sends connection's local reads, once that is not the leader.
 func (c *routedCluster) waitForReplica(connection *rawConnection) (name string) {
 	require.Eventually(c.t, func() bool {
 		leader := connection.requireSuccess("PUT events probe v").GetField("leader").GetText()

@@ -1,0 +1,147 @@
+// Package router_test checks a router's links to real nodes.
+package router_test
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"net"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/forward"
+	"github.com/tervola/quorate/internal/codec/resp"
+	"github.com/tervola/quorate/internal/codec/routerlink"
+	"github.com/tervola/quorate/internal/devtools/devcluster"
+	"github.com/tervola/quorate/internal/devtools/devcluster/clustertest"
+	"github.com/tervola/quorate/internal/metadata"
+)
+
+func TestMain(m *testing.M) { os.Exit(clustertest.RunTests(m)) }
+
+func dialAddress(t *testing.T, address string) net.Conn {
+	connection, err := new(net.Dialer).DialContext(t.Context(), "tcp", address)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = connection.Close() })
+	require.NoError(t, connection.SetDeadline(time.Now().Add(time.Minute)))
+	return connection
+}
+
+func requireSuccess(t *testing.T, connection net.Conn, line string) resp.Value {
+	t.Helper()
+	_, err := fmt.Fprint(connection, line, "\r\n")
+	require.NoError(t, err)
+	reply, err := resp.NewReader(connection, 4096).ReadValue()
+	require.NoError(t, err)
+	require.NotEqual(t, resp.TypeError, reply.Type, reply.GetText())
+	return reply
+}
+
+// link is a router's link of the user "app", with one stream.
+type link struct {
+	net.Conn
+	reader *bufio.Reader
+	state  metadata.State
+}
+
+func openLink(t *testing.T, address, routerID string) *link {
+	l := &link{Conn: dialAddress(t, address)}
+	requireSuccess(t, l, "AUTH app secret")
+	_, err := l.Write(resp.AppendCommand(nil, routerlink.CommandName, routerlink.Version, routerID))
+	require.NoError(t, err)
+	l.reader = bufio.NewReader(l)
+	_, _, err = l.reader.ReadLine()
+	require.NoError(t, err)
+	body, err := l.readMessage(routerlink.KindState)
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(body, &l.state))
+	return l
+}
+
+func (l *link) readMessage(kind routerlink.Kind) ([]byte, error) {
+	for {
+		header, err := routerlink.ReadHeader(l.reader)
+		if err != nil {
+			return nil, err
+		}
+		if body, err := header.ReadBody(l.reader); err != nil || header.Kind == kind {
+			return body, err
+		}
+	}
+}
+
+func (l *link) sendRequest(kind routerlink.Kind, request api.Request) ([]byte, error) {
+	request.Tag = 1
+	batch := forward.RequestBatch{
+		Stream: forward.StreamID{Number: 1}, Epoch: l.state.Epoch, Sequence: 1, Requests: []api.Request{request},
+	}
+	if _, err := l.Write(routerlink.AppendMessage(nil, kind, 0, forward.EncodeRequests(&batch))); err != nil {
+		return nil, err
+	}
+	return l.readMessage(kind)
+}
+
+func newWrite(table, value string) api.Request {
+	return api.Request{
+		Kind: api.KindWrite, ID: api.HashRequestID([]byte("x")), Fingerprint: 1, User: "root",
+		Operations: []api.Operation{{Table: []byte(table), Key: []byte("k"), Value: []byte(value)}},
+	}
+}
+
+func TestLinkHasOnlyTheRightsOfItsUser(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.StartCluster(t, devcluster.Options{Groups: "a=1", NoWitness: true})
+	address := cluster.GetManifest().Nodes[0].ClientAddress
+	root := dialAddress(t, address)
+	const format = `ADMIN user.create '{"name": %q, "password": "secret", "rights": %s}'`
+	requireSuccess(t, root, fmt.Sprintf(format, "root", `{"*": "admin"}`))
+	requireSuccess(t, root, "AUTH root secret")
+	requireSuccess(t, root, fmt.Sprintf(format, "app", `{"bookings": "write"}`))
+
+	l := openLink(t, address, "state")
+	require.Empty(t, l.state.Users)
+	require.Len(t, l.state.Tables, 1)
+	read := api.Request{Kind: api.KindGet, Table: []byte("sailings"), Key: []byte("k"), ReplyAllowance: 100}
+	staleRead := read
+	staleRead.Consistency, staleRead.MaxStaleness = api.Stale, time.Hour
+	answer, err := l.sendRequest(routerlink.KindLocalRead, staleRead)
+	require.NoError(t, err)
+	require.Empty(t, answer)
+
+	for name, request := range map[string]api.Request{
+		"read": read, "write": newWrite("sailings", "v"), "switchover": {Kind: api.KindSwitchover},
+	} {
+		answer, err := openLink(t, address, name).sendRequest(routerlink.KindBatch, request)
+		require.NoError(t, err, name)
+		batch, err := forward.DecodeReplies(answer)
+		require.NoError(t, err, name)
+		require.Equal(t, api.CodeNoPerm, batch.Responses[0].Error.Code, name)
+	}
+
+	withoutID := newWrite("bookings", "v")
+	withoutID.ID = api.RequestID{}
+	for name, request := range map[string]api.Request{
+		"damaged value":    newWrite("bookings", "\xff\x28\xb5\x2f\xfd\x20\x05damaged"),
+		"unbounded read":   {Kind: api.KindGet, Table: []byte("bookings"), Key: []byte("k")},
+		"write without ID": withoutID,
+	} {
+		_, err := openLink(t, address, name).sendRequest(routerlink.KindBatch, request)
+		require.Error(t, err, name)
+	}
+	require.Equal(t, resp.TypeNull, requireSuccess(t, root, "GET bookings k").Type)
+}
+
+func TestRouterFollowsTheSuccessorOfAPausedLeader(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.StartCluster(t, devcluster.Options{Groups: "a=3", RouterCount: 1})
+	connection := dialAddress(t, cluster.GetManifest().Routers[0].ClientAddress)
+	paused := requireSuccess(t, connection, "ADD sailings s 1 ID first").GetField("leader").GetText()
+	require.NoError(t, cluster.InjectFault("pause", paused))
+	receipt := requireSuccess(t, connection, "ADD sailings s 1 ID second")
+	require.NotEqual(t, paused, receipt.GetField("leader").GetText())
+	require.EqualValues(t, 2, receipt.GetField("results").Elements[0].Integer)
+}
