@@ -68,6 +68,7 @@ the commit at which they were taken; [docs/](../docs) has the current ones. The 
 | [Go client](go-client.md) | What an error means after a resend, and where its `SINCE` comes from |
 | [Strict JSON](strict-json.md) | Null and repeated fields are errors; a test derived from the OpenAPI file |
 | [Expiry in exports, and holds](export-expiry.md) | Absolute times by the cluster's clock; why a hold has no TTL |
+| [The router as gateway](router-gateway.md) | Batches straight to the leader, without trusting the application's machine |
 | [Router](router.md) | No credentials, one node per user, and routes that the leader retires |
 | [Cluster pinning](cluster-pinning.md) | An address proves nothing, so every connection checks the cluster ID first |
 | [Gateway probes](gateway-probes.md) | Leaving a lagging gateway in 100 ms; clients first collected on the leader |

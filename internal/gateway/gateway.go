@@ -67,6 +67,8 @@ type Config struct {
 	OnContactGap func()
 	// GetContact replaces the gateway's own contact in a router, which must notice a gap before any login.
 	GetContact func() api.Position
+	// AddsSince gives each write with a generated ID a SINCE, so that a fenced table can accept it.
+	AddsSince bool
 	// Memory, if set, replaces Options.MaxBytes with a budget that several gateways share.
 	Memory *Memory
 	// GetArrivalTime returns when the message in Receive reached this process. The default is Host.Now.
@@ -105,6 +107,7 @@ type Gateway struct {
 	hasContact   bool
 	onContactGap func()
 	getContact   func() api.Position
+	addsSince    bool
 	// leaderHealth is that of the last reply, which arrived at repliedAt.
 	leaderHealth LeaderHealth
 	repliedAt    host.Time
@@ -155,7 +158,7 @@ func New(config Config) *Gateway {
 	g.scopeTexts = scopeTexts{recent: map[string]bool{}, reused: map[string]bool{}}
 	g.queues.bySession, g.local.queues.bySession = map[*Session]*bulkQueue{}, map[*Session]*bulkQueue{}
 	g.memory = cmp.Or(config.Memory, NewMemory(options.MaxBytes))
-	g.getContact = config.GetContact
+	g.getContact, g.addsSince = config.GetContact, config.AddsSince
 	if g.getContact == nil {
 		g.getContact = func() api.Position { return g.contact }
 	}

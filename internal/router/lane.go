@@ -47,7 +47,7 @@ type leaderDial struct {
 func (r *Router) newLane(p *pool) *lane {
 	l := &lane{Host: r.loop, pool: p, reads: localReads{pending: map[uint64]localRead{}}}
 	config := gateway.Config{
-		Host: l, ReadLocal: l.startLocalRead, Memory: r.forwarder.memory,
+		Host: l, ReadLocal: l.startLocalRead, Memory: r.forwarder.memory, AddsSince: true,
 		GetContact: func() api.Position { return r.contact.Load().position },
 	}
 	_, _ = rand.Read(config.IDKey[:]) // It never fails.
@@ -64,12 +64,12 @@ func (l *lane) Send(_ api.NodeID, _ host.Channel, parts ...[]byte) {
 }
 
 func (l *lane) receiveMessage(received message) {
-	switch {
-	case received.Kind == routerlink.KindBatch:
+	switch received.Kind {
+	case routerlink.KindBatch:
 		l.gateway.Receive(api.NoNode, host.ChannelReply, received.body)
-	case received.Kind == routerlink.KindLocalRead:
+	case routerlink.KindLocalRead:
 		l.finishLocalRead(received.Tag, received.body)
-	case received.Kind == routerlink.KindState:
+	case routerlink.KindState:
 		state := new(metadata.State)
 		if err := json.Unmarshal(received.body, state); err != nil {
 			l.Logger().Error("dropped a node's control state", "error", err)

@@ -2,10 +2,12 @@ package cluster_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,6 +21,8 @@ import (
 // delayingProxy stands between a router and a node, and delays chosen input as a network could.
 type delayingProxy struct {
 	address, target string
+	// advertised, if set, replaces address in what the router learns about the node.
+	advertised atomic.Pointer[string]
 	// gates maps a text to a channel. A connection that sends the text forwards nothing further until that is closed.
 	gates sync.Map
 }
@@ -52,7 +56,7 @@ func (p *delayingProxy) forwardConnection(ctx context.Context, accepted net.Conn
 	context.AfterFunc(ctx, func() { _ = dialed.Close() })
 	// The router must not learn the node's own address.
 	go copyChunks(accepted, dialed, func(chunk []byte) []byte {
-		return bytes.ReplaceAll(chunk, []byte(p.target), []byte(p.address))
+		return bytes.ReplaceAll(chunk, []byte(p.target), []byte(*cmp.Or(p.advertised.Load(), &p.address)))
 	})
 	copyChunks(dialed, accepted, func(chunk []byte) []byte {
 		for text, gate := range p.gates.Range {
@@ -137,4 +141,14 @@ func TestUserChangeAwayFromARevokedUserEndsTheConnection(t *testing.T) {
 	time.Sleep(300 * time.Millisecond) // A node that accepted the delayed write would commit it meanwhile.
 	require.Equal(t, "later", direct.requireSuccess("GET bookings k").GetField("value").GetText())
 	require.Empty(t, direct.requireSuccess("GET bookings refused").GetField("value").GetText())
+}
+
+func TestRouterWritesThroughItsSeedIfTheLeadersAddressIsUnreachable(t *testing.T) {
+	t.Parallel()
+	node := clustertest.StartCluster(t, devcluster.Options{Groups: "a=1", NoWitness: true}).GetManifest().Nodes[0]
+	proxy := startDelayingProxy(t, node.ClientAddress)
+	proxy.advertised.Store(new(loopbacktest.ReserveAddress(t)))
+	connection := dialAddress(t, startRouter(t, proxy.address).ClientAddress)
+	connection.requireSuccess("PUT bookings k v")
+	require.Equal(t, "v", connection.requireSuccess("GET bookings k").GetField("value").GetText())
 }
