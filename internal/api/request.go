@@ -88,7 +88,6 @@ const (
 	KindPosition                        // Response.Version is a recent position.
 	KindStateVersion                    // Response.Value is the Version of the leader's control state, in decimal.
 	KindSnapshot                        // Snapshot. Response.GetSnapshotID is the result.
-	KindRetire                          // Unused.
 	// KindCount is the number of kinds.
 	KindCount
 )

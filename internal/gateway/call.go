@@ -33,7 +33,6 @@ type Call struct {
 	IsShed bool
 	// IsPaced says that the caller collects calls until GetNextBatchTime itself, so that pacing does not hold this one.
 	IsPaced bool
-	Command []byte // Unused.
 	// Session is the client's connection, or nil for a call that is ordered with no other.
 	Session *Session
 	Done    func(call *Call)

@@ -37,15 +37,13 @@ func (e *replyEncoder) encodeReply(cmd *command) {
 		e.buffer = append(e.buffer, cmd.storage...)
 	case response.Error != nil:
 		e.buffer = appendError(e.buffer, response.Error)
-	case cmd.call.Command != nil:
-		e.buffer = append(e.buffer, response.Value...)
 	case response.Kind == api.KindGet:
 		e.buffer = appendGetReply(e.buffer, protocol, response)
 	case response.Kind == api.KindRange:
 		e.buffer = appendRangeReply(e.buffer, protocol, response, cmd.withTTL)
 	case response.Kind == api.KindOutcome || response.Kind == api.KindCancel:
 		e.buffer = appendOutcomeReply(e.buffer, protocol, cmd.connection.server.GetState(), &cmd.call)
-	case response.Kind == api.KindPosition || response.Kind == api.KindRetire:
+	case response.Kind == api.KindPosition:
 		e.buffer = appendPositionField(resp.AppendMapHeader(e.buffer, protocol, 2), "position", response.Version)
 		e.buffer = appendIntegerField(e.buffer, "time", response.UnixMillis)
 	case response.Kind == api.KindSnapshot:

@@ -74,6 +74,8 @@ type clusterConfig struct {
 	// inMemoryProbability is the share of the leader's point reads that need no worker, and
 	// slowPreparationProbability that of the request batches that reach the engine late after those reads.
 	inMemoryProbability, slowPreparationProbability float64
+	// hasRouters is described in router.go.
+	hasRouters bool
 	// requestIDRetention is 0 for the default.
 	requestIDRetention time.Duration
 	// requestIDMemoryBytes is kvstore.Options.RequestIDMemoryBytes.
@@ -101,6 +103,7 @@ func drawClusterConfig(random randomSource) clusterConfig {
 	}
 	// The low bits of linkDelay are random, and a further draw would change what each recorded seed does.
 	config.requestIDMemoryBytes = requestIDBudgets[int(config.linkDelay)%len(requestIDBudgets)]
+	config.hasRouters = config.linkDelay%5 == 0
 	config.inMemoryProbability = drawElement(random, 0, 0.5, 0.9, 1)
 	config.slowPreparationProbability = drawElement(random, 0, 0.01, 0.05)
 	for i := range 1 + random.IntN(3) {

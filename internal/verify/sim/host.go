@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"log/slog"
 	"slices"
 	"time"
@@ -51,6 +52,9 @@ func (h *machineHost) CountEvent(name string) {
 
 func (h *machineHost) Send(to api.NodeID, channel host.Channel, parts ...[]byte) {
 	s, receiver, payload := h.simulation, h.peers[to], slices.Concat(parts...)
+	if receiver != nil && channel == host.ChannelRequest && s.config.hasRouters {
+		receiver, payload = h.routeRequests(receiver, payload)
+	}
 	if receiver == nil || h.isStopped {
 		return
 	}
@@ -59,7 +63,7 @@ func (h *machineHost) Send(to api.NodeID, channel host.Channel, parts ...[]byte)
 		h.recordFirstTags()
 	}
 	if channel == host.ChannelReply {
-		s.oracle.observeReplies(h.process, receiver, payload)
+		s.oracle.observeReplies(h.process, cmp.Or(s.findRouter(channel, payload), receiver), payload)
 	}
 	s.network.send(&message{h.process, receiver, channel, payload})
 }

@@ -30,10 +30,11 @@ type process struct {
 	controlHost, engineHost, gatewayHost *machineHost
 	control                              *control.Node
 	// engine, gateway and store are nil on a witness.
-	engine    *engine.Engine
-	gateway   *gateway.Gateway
-	store     *kvstore.Store
-	admission admission
+	engine     *engine.Engine
+	gateway    *gateway.Gateway
+	store      *kvstore.Store
+	admission  admission
+	routerPath routerPath
 	// preparedAt is when the last request batch reaches the engine.
 	preparedAt time.Duration
 
@@ -90,7 +91,7 @@ func (p *process) openDataPlane() (err error) {
 	p.engineHost, p.gatewayHost = p.addHost(), p.addHost()
 	p.gateway = gateway.New(gateway.Config{
 		Host: p.gatewayHost, Store: p.store, ReadLocal: p.readLocal, IDKey: api.HashRequestID(wire.AppendUint(nil, p.simulation.random.Uint64())),
-		OnContactGap: p.closeSockets, Options: p.simulation.config.gateway,
+		OnContactGap: p.closeSockets, AddsSince: p.simulation.config.hasRouters, Options: p.simulation.config.gateway,
 	})
 	p.engine, err = engine.New(engine.Config{
 		Host: p.engineHost, Link: controlLink{p}, Log: p.node.disk.log, Store: observedStore{p.store, p.node},
@@ -152,6 +153,9 @@ func (p *process) receive(sender *node, channel host.Channel, payload []byte) {
 			roster := sender.process.control.GetRoster()
 			p.controlHost.post(func() { p.control.OfferRoster(roster) })
 		}
+		return
+	}
+	if p.relayForRouter(sender, channel, payload) {
 		return
 	}
 	var h *machineHost
