@@ -1,0 +1,47 @@
+# Store: work that grew with the data
+
+## Problem
+
+A model-written study of the store at 2 TB found that the row filter was dropped at 35 to 100 million rows, that an expiry backlog stalled `Apply`,
+that a restart loaded request IDs on one core, and that a table drop waited for a drain.
+
+All figures are single runs of `BenchmarkStore` on tmpfs, with the flags of [the sizing page](../docs/sizing.md), on a shared machine with a load average of up to 50.
+Before and after were not alternated. Differences of a quarter in CPU time mean nothing here.
+
+## Changes
+
+They were measured in one build, each by the figure that only it affects.
+
+| Change | Figure | Before | After |
+|---|---|---|---|
+| The expiry sweep reads in the background, and stops at a table's first live row | `Apply` per write, with a backlog (`-ttl 10s`) | 5.2 µs | 0.7 µs |
+| Request IDs load in up to 17 segments, a filter each | Open, 70 million IDs | 9.7 s | 1.8 s |
+| A generation holds span deletions, which replaces the write-through path | `Apply` of a table drop | 359 ms | 0.06 ms |
+| `ScanExpired` has 16 reads in flight, and no iterator open during them | Rows per second | 513,000 | 109,000 |
+
+The last row is probably slower because the old sweep had read the backlog into the row cache, inside `Apply`. Neither run waited for a disk.
+
+The row filter now grows to a sixteenth of the memory and is never dropped. Its first scan starts at the open and is not paced. It takes 14 s for
+66 million rows, as an unpaced one did before. Storing the filter at a clean stop would need a hash whose seed can be stored. Not built.
+
+The pressure counts L0 by bytes as well as sublevels: one run ended with 1.9 GB in 4 sublevels, after compactions within L0.
+
+## Geometry: nothing adopted
+
+The model divides the write buffer, the base level and the files by 128. It loads 12 million rows, and measures 4 million writes at 100,000/s.
+
+| Variant | Written per loaded row | Written per write | Read per write | CPU per write | Disk | L0 sublevels |
+|---|---|---|---|---|---|---|
+| Default | 1,046 B | 1,293 B | 14.4 KB | 28 µs | 7.1 GB | 17 |
+| Base level four times as large | 1,088 B | 1,105 B | 14.7 KB | 24 µs | 6.9 GB | 37 |
+| Blob reference depth 1,000 instead of 200 | 773 B | 985 B | 16.7 KB | 45 µs | 7.9 GB | 18 |
+
+The larger base level ended with twice the debt, so it may only have postponed its writes. The greater depth writes a quarter less, but one `Apply` took 10 s, against 2.7 s.
+By default, L3 to L6 wrote 0.6, 0.8, 1.1 and 1.2 GB of tables for 0.6 GB of keys, and the disk held 1.4 times the tables and the values that they reference.
+
+## What remains
+
+- Value rewrites still read a block and an index for each value. Pebble v2.1.7, the latest release that was available, caches five blob readers and has no option for that.
+- A version check still reads the value. A second key per row would avoid that on the leader, but double the keys that nine nodes compact.
+- Every node reads one row for each write with a TTL, when it is due. A logged bound from the leader could replace those reads with a range deletion.
+- On 2.7 GB a write costs 2.2 µs and 214 bytes: `Apply` 0.6 µs, the drain 0.5, the flush with its file writes 0.6, and compaction 0.2. None was reduced.
