@@ -37,6 +37,7 @@ The model divides the write buffer, the base level and the files by 128. It load
 | Blob reference depth 1,000 instead of 200 | 773 B | 985 B | 16.7 KB | 45 µs | 7.9 GB | 18 |
 
 The larger base level ended with twice the debt, so it may only have postponed its writes. The greater depth writes a quarter less, but one `Apply` took 10 s, against 2.7 s.
+At full scale and 60 million rows, that base level without Bloom filters in L6 wrote 737 bytes per write against 456, and took 9.7 µs against 5.4.
 By default, L3 to L6 wrote 0.6, 0.8, 1.1 and 1.2 GB of tables for 0.6 GB of keys, and the disk held 1.4 times the tables and the values that they reference.
 
 ## What remains
