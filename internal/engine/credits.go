@@ -75,7 +75,6 @@ func (l *leader) measureDebt() float64 {
 		float64(l.sequencer.GetOverlayBytes())/float64(config.Options.MaxOverlayBytes),
 		float64(l.batcher.unreplicated.Bytes)/float64(config.Options.MaxUnreplicatedBytes),
 		config.Store.GetPressure(),
-		config.Store.GetPressure(),
 	)
 }
 

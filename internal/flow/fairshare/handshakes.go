@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"maps"
 	"net"
 	"net/netip"
 	"runtime"
@@ -21,25 +20,13 @@ const (
 	// On a busy server a turn lasts yieldFactor times the wait for a core longer, up to maxHandshakeInterval in all.
 	yieldFactor, maxHandshakeInterval = 2, 8 * time.Millisecond
 	handshakeQueueTimeout             = 3 * time.Second
-	// For redialPeriod after a timeout, an address shares redialSlotsPerCore turns in each round of the scheduler.
-	redialPeriod, redialSlotsPerCore = 10 * time.Second, 16
 )
 
 var errClientGone = errors.New("the client closed the connection before its TLS handshake")
 
 // Handshakes makes TLS handshakes take turns by address, and yield to all other work. Thousands of runnable handshakes
 // would starve the established connections, and delay a node's heartbeats beyond its lease.
-//
-// But a pool whose connections have timed out sends nothing until it has new ones, and each of its dials that times out
-// costs CPU time too. So such an address shares the cores equally with the established connections instead.
-type Handshakes struct {
-	queue, redials Queue
-
-	mutex sync.Mutex
-	// timedOutAt holds the last ObserveTimeout of each address. Those before prunedAt less redialPeriod are removed.
-	timedOutAt map[netip.Addr]time.Time
-	prunedAt   time.Time
-}
+type Handshakes struct{ queue Queue }
 
 // turnTimeKey is the context key of the time at which Schedule got its turn.
 type turnTimeKey struct{}
@@ -47,28 +34,7 @@ type turnTimeKey struct{}
 // NewHandshakes returns a limit for the cores of this process.
 func NewHandshakes() *Handshakes {
 	// In order of arrival, each turn would go to a client whose timeout is about to end.
-	return &Handshakes{
-		queue:      Queue{SlotCount: handshakeSlotsPerCore * runtime.GOMAXPROCS(0), IsLIFO: true},
-		redials:    Queue{SlotCount: redialSlotsPerCore * runtime.GOMAXPROCS(0), IsLIFO: true},
-		timedOutAt: map[netip.Addr]time.Time{},
-	}
-}
-
-// ObserveTimeout follows the close of an authenticated connection from address that had waited for a reply.
-func (h *Handshakes) ObserveTimeout(address netip.Addr) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.timedOutAt[address] = time.Now()
-	if time.Since(h.prunedAt) > redialPeriod {
-		h.prunedAt = time.Now()
-		maps.DeleteFunc(h.timedOutAt, func(_ netip.Addr, at time.Time) bool { return time.Since(at) > redialPeriod })
-	}
-}
-
-func (h *Handshakes) isRedial(address netip.Addr) bool {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return time.Since(h.timedOutAt[address]) < redialPeriod
+	return &Handshakes{Queue{SlotCount: handshakeSlotsPerCore * runtime.GOMAXPROCS(0), IsLIFO: true}}
 }
 
 // LimitHandshakes returns a copy of config for a server, whose handshakes wait for a turn after the client's first
@@ -96,16 +62,12 @@ func LimitHandshakes(config *tls.Config) *tls.Config {
 // start should pass its context to HandshakeContext, which then takes no further turn in LimitHandshakes.
 // Clients that time out and dial again cost much less that way.
 func (h *Handshakes) Schedule(ctx context.Context, address netip.Addr, start func(context.Context, error)) {
-	queue, endTurn := &h.queue, endTurnLater
-	if h.isRedial(address) {
-		queue, endTurn = &h.redials, endTurnAfterYield
-	}
-	queue.AcquireAsync(ctx, Owner{Address: address}, handshakeQueueTimeout, func(release func(), err error) {
+	h.queue.AcquireAsync(ctx, Owner{Address: address}, handshakeQueueTimeout, func(release func(), err error) {
 		if err != nil {
 			start(ctx, err)
 			return
 		}
-		endTurn(release)
+		endTurnLater(release)
 		start(context.WithValue(ctx, turnTimeKey{}, time.Now()), nil)
 	})
 }
@@ -118,14 +80,6 @@ func (h *Handshakes) waitForTurn(ctx context.Context, connection net.Conn) error
 		endTurnLater(release)
 	}
 	return err
-}
-
-// endTurnAfterYield passes through the global run queue, in which the goroutines with network input wait.
-func endTurnAfterYield(release func()) {
-	time.AfterFunc(handshakeInterval, func() {
-		runtime.Gosched()
-		release()
-	})
 }
 
 func endTurnLater(release func()) {

@@ -5,12 +5,8 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
-	"net/netip"
-	"runtime"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -60,26 +56,5 @@ func TestLIFOQueueServesTheNewestWaiter(t *testing.T) {
 		}
 		release()
 		require.Equal(t, []int{2, 1, 0}, []int{<-served, <-served, <-served})
-	})
-}
-
-func TestAddressGetsMoreTurnsOnlyAfterATimeout(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		handshakes, coreCount := NewHandshakes(), runtime.GOMAXPROCS(0)
-		countImmediateTurns := func(address netip.Addr) int {
-			var turnCount atomic.Int64
-			for range 2 * redialSlotsPerCore * coreCount {
-				handshakes.Schedule(t.Context(), address, func(context.Context, error) { turnCount.Add(1) })
-			}
-			synctest.Wait()
-			defer time.Sleep(time.Second)
-			return int(turnCount.Load()) / coreCount
-		}
-		pool, other := netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("192.0.2.2")
-		handshakes.ObserveTimeout(pool)
-		require.Equal(t, redialSlotsPerCore, countImmediateTurns(pool))
-		require.Equal(t, handshakeSlotsPerCore, countImmediateTurns(other))
-		time.Sleep(redialPeriod)
-		require.Equal(t, handshakeSlotsPerCore, countImmediateTurns(pool))
 	})
 }

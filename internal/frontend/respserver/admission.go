@@ -87,9 +87,6 @@ func (c *connection) endInput() {
 		return
 	}
 	endedAt := c.server.readClock()
-	if endedAt-c.admission.admittedAt >= overload.MinClientTimeout {
-		c.server.registry.handshakes.ObserveTimeout(c.accepted.GetOwner().Address)
-	}
 	c.server.config.Post(func() {
 		oldest := c.pipeline.findUnansweredTicket()
 		if oldest != nil {
