@@ -30,6 +30,7 @@ the commit at which they were taken; [docs/](../docs) has the current ones. The 
 | [Catch-up pacing](catch-up-pacing.md) | How fast a returning replica is fed |
 | [Catch-up over a slow link](catch-up-convergence.md) | Why a replica with spare bandwidth never caught up |
 | [Saying why writes stop](write-outages.md) | Readiness, confirmation of commands, and full disks |
+| [Admission credits](admission-credits.md) | A window for each user, which the leader scales |
 | [Overload](overload.md) | Slowing closed loops and refusing open ones |
 | **Speed** | |
 | [Store write path](store-write-path.md) | A write buffer and separate values in front of Pebble |

@@ -28,6 +28,18 @@ suspended write uses none. Eight operations cost as much as a request: before, a
 | A window was released after each second without a commit, and counted as service | 78,000 refusals after a stall of 4 s | Only a committed write ends that state |
 | Every new peak of the backlog counted as growth | 35,000 refusals of a burst of 100 ms | Only peaks above half of the threshold count |
 
+## Measurements
+
+Pinned cores of a busy VM, alternated. Three nodes share four cores, and 1,000 connections offer twice the build's own peak.
+
+| Build | Peak, 1,000 writes/s | Goodput, 1,000 writes/s | Refusal p99, ms |
+|---|---|---|---|
+| Before | 56, 90, 78 | 69, 103, 72 | 1,130, 406, 565 |
+| Credits; shedding keeps 95% of the rate | 64, 90, 68, 95, 83 | 87, 110, 81, 85, 98 | 2,097, 438, 1,458, 582, 573 |
+| **85%, and slower growth** | 92, 71, 69 | 113, 75, 59 | 207, 901, 1,245 |
+
+The noise exceeds the differences. A burst of pools directly at nodes that share one core had fallen to 11% in one run before. With credits, its worst seconds were 92% and 97% in two runs.
+
 ## Counts
 
 A *controller* is state that a measurement changes over time, and that changes a limit, a rate or a route. *Timing constants* are the uses of

@@ -273,10 +273,11 @@ unless stated:
 | 2, at 28,000 to 35,000 writes/s, four runs | 1,200 to 1,460 | Steady after 2, 7 and 9 s, and never | 8,200 to 23,200 |
 | 16 for everyone, up to 8 ms each | 1,880 | 12, 47, 58, 60, 56, 103, 146, 128, 135, 133 | 3,800 |
 | 64, the same | 1,770 | 0 or 1 throughout | 87,500 |
-| **16 until `Gosched` returns, only for an address whose connection has just timed out** | 1,400 | 12, 54, 63, 66, 71, 86, 77, 106, 102, 126 | 11,300 |
+| 16 until `Gosched` returns, only for an address whose connection has just timed out (7be7cd8) | 1,400 | 12, 54, 63, 66, 71, 86, 77, 106, 102, 126 | 11,300 |
 | 48, the same | 1,370 | 4, 32, 63, 66, 96, 88, 82, 92, 119, 97 | 9,400 |
 
-The gain is within the noise. Reopening 6,000 connections takes 4.3 s of the whole core, and the load needs 70 to 85% of it.
+The gain is within the noise, and with 2,000 connections and a timeout of 250 ms, two of three runs did not recover, against one of three without those turns. So they were
+removed. Reopening 6,000 connections takes 4.3 s of the whole core, and the load alone keeps it 70 to 95% busy.
 
 A slow reader's socket took up to 4 MiB of replies before the server noticed it. `TCP_NOTSENT_LOWAT` of 128 KiB ends that: another user's p99 in the first 10 s
 was 2.4 ms against 2.0 alone, where it had been 70 against 3.6. That build also had a window for each user.
