@@ -11,16 +11,28 @@ import (
 // admission is a gateway behind the admission control, connected as in the front end. Its clients are open loops.
 type admission struct {
 	*gateway.Gateway
-	host       host.Host
-	controller overload.Controller
-	held       overload.Queue[*call]
+	host          host.Host
+	controller    overload.Controller
+	held          overload.Queue[*call]
+	sessionShares map[*gateway.Session]*overload.Share
 }
 
 // GetTicket implements overload.Request.
 func (c *call) GetTicket() *overload.Ticket { return &c.Ticket }
 
+// getShare keeps a session in one queue, and so in order. The front end instead drains a connection whose user changes.
+func (a *admission) getShare(c *call) *overload.Share {
+	if a.sessionShares == nil {
+		a.sessionShares = map[*gateway.Session]*overload.Share{}
+	}
+	if c.Session == nil || a.sessionShares[c.Session] == nil {
+		a.sessionShares[c.Session] = a.controller.GetShare(c.Request.User)
+	}
+	return a.sessionShares[c.Session]
+}
+
 func (a *admission) admitCall(c *call) {
-	now, share := a.host.Now(), a.controller.GetShare(c.Request.User)
+	now, share := a.host.Now(), a.getShare(c)
 	ticket, isAdmitted := share.Admit(now, &c.Request, forward.EstimateRequestSize(&c.Request), true)
 	c.Ticket, c.IsShed = ticket, !isAdmitted
 	if a.held.HoldRequest(now, c) {

@@ -132,6 +132,7 @@ func drawEngineOptions(random randomSource) engine.Options {
 	options.SpillBytes = drawElement(random, 1, 1024, options.SpillBytes)
 	if random.drawBool(0.1) {
 		options.MaxOverlayBytes, options.MaxUnreplicatedBytes = 16<<10, 4<<10
+		options.SpareRate = 0
 	}
 	return options
 }
