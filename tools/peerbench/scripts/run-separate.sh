@@ -49,8 +49,8 @@ wait_for_row() {
 }
 
 prepare_cluster() {
-  quorate init --config "$work_directory/cluster.toml" --timeout 60s
-  for table in bookings sailings events; do quorate table create $table; done
+  "$server_binary" init --config "$work_directory/cluster.toml" --timeout 60s
+  for table in bookings sailings events; do "$server_binary" table create $table; done
   quorate bench preload --keys "$key_count" --quiet ${DATA_OPTIONS:-}
   quorate put events "start:$name" $((EPOCHSECONDS + connect_seconds))
 }
