@@ -40,6 +40,13 @@ three alternating runs of 8 s. The cores were nearly saturated, which probably s
 
 So a round trip is gone, but only 4% of the CPU. The leader's process pays 10 µs more per write, for the links and their checks.
 
+With pauses of 2 s, at 8,000 writes/s from 2,000 connections. No run had an error. p99 in ms of the second in which the pause began:
+
+| Paused | Through a replica | Straight to the leader |
+|---|---|---|
+| The replica that most routers use | 33, 31, 32 | 26, 29, 28 |
+| The leader | 252, 238, 223 | 215, 205, 213 |
+
 ## Simulator
 
 In a fifth of the seeds every gateway runs as a router's: its stream moves between the direct path and random relays. The selector, the dials and the node's checks are not
