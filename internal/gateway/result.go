@@ -56,7 +56,9 @@ func (g *Gateway) failCall(call *Call, err *api.Error) {
 // find the ID committed, and refuses a write whose earlier attempt might be an orphan.
 func (c *Call) explainError(idText []byte, err *api.Error, isAmbiguous bool) *api.Error {
 	isWriteUnknown := c.isWrite() && (err.Code == api.CodeUnknown || (isAmbiguous && !err.CoversAllAttempts()))
-	isCancelUnknown := c.Request.Kind == api.KindCancel && c.WasSent() && err.Code != api.CodeErr
+	// A router leaves the check of rights to the leader.
+	isDenied := !isAmbiguous && (err.Code == api.CodeNoPerm || err.Code == api.CodeNoAuth)
+	isCancelUnknown := c.Request.Kind == api.KindCancel && c.WasSent() && err.Code != api.CodeErr && !isDenied
 	cause, isSinceStale := err.Message, strings.HasPrefix(err.Message, api.StaleSincePrefix)
 	switch {
 	case !isWriteUnknown && !isCancelUnknown:
