@@ -117,7 +117,7 @@ func (c *Client) runBlockingCommand(ctx context.Context, read command) (resp.Val
 }
 
 func newChangesCommand(query ChangesQuery) *command {
-	start := api.ChangesRequest{After: api.Position(query.After), StartsNow: query.isRelative()}
+	start := api.ChangesRequest{After: query.After, StartsNow: query.isRelative()}
 	command := newCommand("CHANGES", start.FormatStart())
 	command.appendOption("CONSUMER", query.Consumer)
 	command.appendOption("TABLE", query.Table)

@@ -157,3 +157,11 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within 30 days."
           runbook: docs/operations.md#renewing-certificates
+
+      - alert: QuorateConsumerLagging
+        expr: quorate_consumer_lag_seconds > 60
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The change feed's consumer {{ $labels.consumer }} is over a minute behind."
+          runbook: docs/clients.md#consuming-the-change-feed

@@ -47,8 +47,9 @@ tests:
       - {series: 'quorate_loop_busy_seconds_total{loop="engine"}', values: 0+27x140}
       - {series: quorate_client_connections_rejected_total, values: 0+1x140}
       - {series: quorate_clock_offset_seconds, values: -5x140}
+      - {series: 'quorate_consumer_lag_seconds{consumer="mail"}', values: 61x140}
       - {series: quorate_certificate_expiry_timestamp_seconds, values: 86400x140}
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 70m
-        exp_samples: [{labels: "{}", value: 19}]
+        exp_samples: [{labels: "{}", value: 20}]

@@ -76,3 +76,33 @@ consumer per table.
 frames, but each copied and decompressed every value, outside the two read slots. Now the first consumer of a write decompresses it within its
 slot, and the others share the result.
 The ratio fell to 1.7, 1.9 and 1.7 at `7bf8ece`, which has other changes too. The consumers still take 2.5 cores.
+
+## The user and the expired value
+
+| The user of a write | |
+|---|---|
+| The name in each entry | Up to 65 bytes per write, on nine nodes |
+| A number from the control state | Not built. Dropped users' names must be kept for ever, and released control states need a migration that is equal on every member |
+| **Each name once per frame, and its number in the entry** | One byte per entry below 128 users in a frame. An orphan log or an archive reads without a catalog. A frame with one write pays the whole name |
+
+An expiry logs the value that it deletes: a replica applies without reading, and the archive has no store. 2,000 keys of one scan could then be 2 GiB,
+so a scan also ends at 2 MiB. A row that expires now costs its size in the log twice. The effect on a mass expiry was not measured.
+
+## Named consumers
+
+| Where the cursor is | |
+|---|---|
+| The control state | Not built. Each acknowledgement would be a Raft entry, and would invalidate the leader's catalog and its prepared batches |
+| A new entry kind | Not built. It needs its own apply, merge, backup and digest code |
+| **A row of a hidden table** | A read and a conditional write for each page. Replication, backups and failover need nothing new |
+
+The next request acknowledges a page, so there is no further command, and every `CHANGES` stays repeatable. Only an applied position is saved.
+`$` is the end of the leader's log once the node has applied it: the node's own position would repeat writes that were acknowledged before.
+
+## A frozen node
+
+A waiting `CHANGES` asks for one probe each 200 ms, and starts again when the client leaves its node. Time from a SIGSTOP to the next change, in two
+trials on a shared machine: 398 and 399 ms for the Go client, 398 and 397 ms for the command line.
+
+go-redis extends its read timeout only for commands that it knows. Ending every `BLOCK` early would break a script that waits once, so only a connection
+that names that library gets the early empty page.

@@ -81,6 +81,9 @@ func TestReadmeExamples(t *testing.T) {
 
 func TestAlertRulesUseExportedMetrics(t *testing.T) {
 	cluster := clustertest.StartCluster(t, devcluster.Options{Groups: "a=1", NoWitness: true})
+	address := cluster.GetManifest().Nodes[0].ClientAddress
+	createConsumer := exec.CommandContext(t.Context(), clustertest.GetExecutable(), "changes", "--consumer", "mail", "--addr", address)
+	require.NoError(t, createConsumer.Run())
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+cluster.GetManifest().Nodes[0].HTTPAddress+"/metrics", nil)
 	require.NoError(t, err)
 	names := metricPattern.FindAllString(readDocument(t, "deploy/alerts.yml")+readDocument(t, "docs/operations.md"), -1)

@@ -42,6 +42,9 @@ func TestGoRedis(t *testing.T) {
 	checkCommands(t, func(arguments ...string) (any, error) {
 		return client.Do(t.Context(), convertArguments(arguments)...).Result()
 	}, redis.Nil)
+	page, err := client.Do(t.Context(), "CHANGES", "$", "TABLE", "sailings", "BLOCK", "10000").Result()
+	require.NoError(t, err)
+	require.Contains(t, page, "next")
 }
 
 func TestRueidis(t *testing.T) {
