@@ -30,7 +30,7 @@ func (r *Run) Finish(ctx context.Context) (*Report, error) {
 		return nil, err
 	}
 	for _, step := range []func(context.Context) error{
-		r.awaitAtRiskWrites, r.scanTables, r.loadLosses, r.verifyReplicas, r.checkRecovery, r.dropUsers,
+		r.awaitAtRiskWrites, r.scanTables, r.checkConsumer, r.loadLosses, r.verifyReplicas, r.checkRecovery, r.dropUsers,
 	} {
 		if err := step(ctx); err != nil {
 			return nil, err

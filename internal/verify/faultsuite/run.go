@@ -115,6 +115,7 @@ type Run struct {
 	codec     codec
 	recorder  *historycheck.Recorder
 	observer  *observer
+	consumer  *feedConsumer
 	// Clients read only environment.Nodes and gateways, which never change.
 	environment historycheck.Environment
 	gateways    []historycheck.Node
@@ -216,6 +217,9 @@ func (r *Run) prepareCluster(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := r.createConsumer(ctx); err != nil {
+		return err
+	}
 	return r.createUsers(ctx)
 }
 
@@ -248,6 +252,7 @@ func (r *Run) startClients(ctx context.Context) {
 		r.clients.Go(func() { c.sendLoad(ctx) })
 	}
 	r.startSnapshotClients(ctx)
+	r.clients.Go(func() { r.runConsumer(ctx) })
 }
 
 func (r *Run) stopClients() {
