@@ -90,3 +90,17 @@ by themselves, so the successor fenced the table, and `strict` writes stopped to
 | **Begin no automatic handover, and refuse a switchover, until the healthy nodes cover the table grants** | Chosen. The leader narrows them by itself, and serves until then |
 
 A leader that stops or loses its disk cannot wait, so that can still fence a table, as its crash would.
+
+## Open: handovers on machines with steal
+
+One set of separate machines with up to 3 cores of steal, 90,000 writes/s for 25 s, alternated, with no injected fault:
+
+| Router | p50, ms | p99, ms | Strict, % | Leader changes |
+|---|---|---|---|---|
+| Through a replica | 29, 24, 23 | 106, 147, 88 | 85, 92, 94 | 1, 2, 1 |
+| As the gateway | 19, 21, 33 | 221, 211, 393 | 57, 86, 45 | 1, 3, 2 |
+| A model without a database, rotating relays | 12 | 30 | 98 | |
+
+In later runs, leaders that waited for a CPU for 75 to 88% of their running time handed over to replicas that waited 3 to 20%, and several of those then
+waited as long. A 60 s run at `f740561` had four such handovers, and 623,148 refusals after the last. A really starved leader waited 760%, so
+`starvedPercent` is probably too low. The two routers have not been compared with `auto_handover=false`.
