@@ -70,3 +70,15 @@ against 5.5 and 5.3. The clients' latency in those runs was the busy machine's, 
 ## What remains
 
 At 90,000/s the nine logs write about 270 MB/s, and all files about 550. At 250,000/s that would be 1.5 GB/s, which is more than this device takes.
+
+## The same traffic without a database
+
+`diskbench -steady` syncs 72 KiB each 2 ms on nine logs, beside nine even store writers of 33 MB/s. Times until all nine have a frame, in ms; one run of 20 s each, on a shared machine:
+
+| Stores | p50 | p99 | Worst second's p99 |
+|---|---|---|---|
+| None | 1.4 | 8.6 | 40 |
+| Overwriting | 1.6 | 4.6 | 8 |
+| Growing | 1.4 | 5.5 | 14 |
+
+The worst run had no store writes, so other work decided it. The disk carries these bytes for 20 s. Deletions, and 90 s on a quiet machine, were not run, so the cause of the long runs' stalls is still unknown.

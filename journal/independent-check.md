@@ -327,3 +327,9 @@ nodes and three of seven; a model-written review found that. The recorded histor
 | 03ba470 | 480,000 | 1 | Open: [a sole holder that cannot catch up](inherited-writes.md#open) |
 
 The decisions' first version had passed 8,000 seeds, and 288,000 clean seeds did not show the last two faults. A change of the commit protocol needs a million.
+
+## The router as gateway
+
+A model-written recorder used go-redis against `471c7d2`, with nine data nodes and two routers, through 34 faults in 110 s. It found no violation in 333,710 write attempts,
+225,022 reads and 938 snapshots, and detected all 12 planted ones. `LOSSES` covered all 57 lost `ASYNC` receipts. The data was on tmpfs, TLS was off, and the check was not repeated
+after the later commits.

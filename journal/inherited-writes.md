@@ -110,3 +110,9 @@ entry has one copy, every reply that reports an abort or a cancellation is `UNKN
 `CONFLICT` stays available. It remains true of its attempt, and its record has one disk, exactly like the writes that are acknowledged then. If that disk rolls back, a resend is evaluated again.
 
 Only directed tests cover these two sections: the injector never rolls back a node that meets a log grant alone.
+
+## Open: merged writes on one of two nodes
+
+A model-written review reproduced this with a directed test. With two data nodes, a fence lifts and the orphan log is deleted while only the leader has the merged entries.
+A rollback of the leader then loses an acknowledged write, without a loss record. Lifting only once the returned node has caught up passed that test and 1,500 seeds, but is not merged.
+It may miss an expired `ASYNC` grant, and a node outside the fence's grants.

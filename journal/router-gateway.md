@@ -52,3 +52,13 @@ With pauses of 2 s, at 8,000 writes/s from 2,000 connections. No run had an erro
 In a fifth of the seeds every gateway runs as a router's: its stream moves between the direct path and random relays. The selector, the dials and the node's checks are not
 simulated. The first version passed 1,500 seeds although it dropped every relayed reply; a directed test showed that. Those seeds also exposed the
 [resumed conflict](request-age.md) that hid a write.
+
+## Open
+
+The first router was deleted before the [comparison on separate machines](leader-placement.md#open-handovers-on-machines-with-steal), in which its p99 was better in all three pairs.
+Every run had leader changes, so the cause is not isolated. In a profile at 82,000 writes/s, checking values took 14% of the leader's CPU.
+
+A model-written review found these by reading. None was reproduced.
+
+- `checkRequest` decodes and samples values before authorization, with any dictionary. So a user can influence another table's dictionary, and perhaps probe it.
+- `DecodeRequests` allocates about 120 bytes for an operation of 4, and only the batch's body is charged. Decompression is limited for each request, but not for a batch.

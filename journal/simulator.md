@@ -115,3 +115,15 @@ One batch of results was invalid: the unmodified code failed, so every mutation 
 
 Without the epoch check on messages, a sender looped on an index inside a frame, within one call, and the run grew to 117 GB. The
 simulator now fails a seed with a million pending events, and the tool limits each mutated program to 4 GiB.
+
+## Seeds after routers' streams and credits
+
+| Commit | Seeds | Failed | Cause |
+|---|---|---|---|
+| `5e5499b` | 228,800 | 0 | |
+| Before `3f533a4` | 1,500 | 3 | A resumed conflict hid the write under its ID, so a resend ran again. Fixed |
+| `f740561` | About 160,000 | 32, such as 12421359 | `session_order`: the simulator's admission split one session between its users' queues. With only that file of `de415bc`, all 32 pass. The server's own guard for a change of user is not simulated |
+| `c59d2b9` | 144,000 | 1: 13488975 | **Open.** `replica_state` finds a row of a dropped table. The drop seems to commit 16 ms before the check, with 15 ms between groups, so the check may precede the catalog entry. That is not confirmed |
+
+**Open:** the injector never rolls back a node that meets a log grant alone. Without that restriction in `toleratesAbsence`, 24 of 3,000 seeds of an earlier tree reached
+the case. Seeds 375, 2518 and 2694 failed `apply_order`, and are not diagnosed. Seeds 1874 and 2045 failed `session_order` between two users, like the 32 above.

@@ -149,3 +149,18 @@ and 86 and 90 against 96 ms. The steal differed as much between the runs, and an
 A checkpoint had up to 8 MiB in flight, which is 80 ms of a 100 MiB/s link. The chunks in flight now follow the delay. Adding or removing one chunk per reply
 oscillated, with waits of 39 ms and 60% of the link at a round trip of 30 ms. Computing the limit from the delay keeps the wait under 20 ms with over 90% of the link.
 Catch-up slows toward 1.5 times the live rate while its round trips show a queue. Both are tested on models of a link, and were not measured alone on machines.
+
+## Fixed routes under steal
+
+`7e8313a` at 90,000 writes/s, on one set of machines whose steal varied from 0 to 3 cores. One run each of 20 to 45 s, so they do not rank the routes. Cells are p50 / p99 in ms, and strict receipts.
+
+| Route | Quorate | A model without a database, 15 s |
+|---|---|---|
+| `auto`, mostly direct | 16 / 55; 95% | |
+| `direct` | 27 / 114; 84% | 17 / 52; 87% |
+| `stripe` | 24 / 60; 89% | 18 / 42; 86% |
+| `rotate` | 23 / 70; 32% | 14 / 32; 97% |
+| `rotate`, `batch_interval=2ms` | 25 / 55; 49% | |
+
+From the model I expected `rotate` to win, since it sends the fewest packets. It did not: each of its runs had a replica with 3 cores of steal. One of the model's ten generators
+failed, so the model also carried less load.
