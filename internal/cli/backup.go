@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"os"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -19,15 +18,6 @@ type BackupCommands struct {
 	Archive ArchiveCommand `cmd:"" group:"Backup" help:"Copy the committed log continuously, for a restore to any time."`
 	Restore RestoreCommand `cmd:"" group:"Backup" help:"Create the first node of a new cluster from a backup and an archive."`
 	Recover RecoverCommand `cmd:"" group:"Backup" help:"Create the first node of a new cluster from stopped nodes, after losing a majority."`
-}
-
-// OfflineFlags belongs to the commands that connect to no cluster.
-type OfflineFlags struct {
-	JSON bool `name:"json" help:"Print JSON."`
-}
-
-func (f OfflineFlags) newConsole() *console.Console {
-	return &console.Console{Output: os.Stdout, Diagnostics: os.Stderr, JSON: f.JSON}
 }
 
 // BackupCommand is `quorate backup`.
@@ -65,7 +55,7 @@ func (c *backupCreateCommand) Run(ctx context.Context, s *session) error {
 type backupVerifyCommand struct {
 	Backup  string `arg:"" optional:"" help:"The location of a backup."`
 	Archive string `placeholder:"LOCATION" help:"Read this archive from the backup on or, without one, from its start."`
-	OfflineFlags
+	FormatFlag
 }
 
 func (c *backupVerifyCommand) Run(ctx context.Context) error {
@@ -81,7 +71,7 @@ type backupPruneCommand struct {
 	Keep    time.Duration `required:"" placeholder:"DURATION" help:"How far back a restore must stay possible, such as 168h."`
 	Archive string        `placeholder:"LOCATION" help:"Prune this archive too."`
 	Yes     bool          `help:"Delete. Without it, only list what would be kept and deleted."`
-	OfflineFlags
+	FormatFlag
 }
 
 func (c *backupPruneCommand) Run(ctx context.Context) error {
@@ -106,7 +96,7 @@ type TargetFlags struct {
 	Config  string `placeholder:"FILE" help:"The new cluster's configuration file."`
 	Node    string `placeholder:"NAME" help:"The data node that receives the data. The others rebuild from it."`
 	DataDir string `placeholder:"D" help:"That node's data directory, which must be absent or empty."`
-	OfflineFlags
+	FormatFlag
 }
 
 func (f *TargetFlags) loadTarget(progress *console.StepProgress) (*backup.Target, error) {

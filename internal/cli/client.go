@@ -80,10 +80,19 @@ func (f *ConnectionFlags) connectClient(ctx context.Context) (connected *client.
 	return connected, err
 }
 
+// FormatFlag selects the format of a command's result.
+type FormatFlag struct {
+	JSON bool `name:"json" help:"Print JSON."`
+}
+
+func (f FormatFlag) newConsole() *console.Console {
+	return &console.Console{Output: os.Stdout, Diagnostics: os.Stderr, JSON: f.JSON}
+}
+
 // ClientFlags gives a *session to the Run method of the command that embeds it, and of its subcommands.
 type ClientFlags struct {
 	ConnectionFlags `group:"Connection flags"`
-	JSON            bool `name:"json" help:"Print JSON."`
+	FormatFlag
 }
 
 // session lasts until the process exits.
@@ -99,7 +108,7 @@ func (f *ClientFlags) AfterApply(command *kong.Context) error {
 		if attempt, isAttempt := command.Selected().Target.Addr().Interface().(identifiedCommand); isAttempt {
 			err = explainConnectError(attempt.getRequestID(), err)
 		}
-		return &session{connected, &console.Console{Output: os.Stdout, Diagnostics: os.Stderr, JSON: f.JSON}}, err
+		return &session{connected, f.newConsole()}, err
 	})
 }
 

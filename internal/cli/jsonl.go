@@ -44,7 +44,7 @@ type ExportCommand struct {
 
 // Run implements the command.
 func (c *ExportCommand) Run(ctx context.Context) (err error) {
-	output := OfflineFlags{JSON: c.JSON}.newConsole()
+	output := c.newConsole()
 	progress := output.NewStepProgress()
 	beginStep := progress.BeginStep
 	if c.Output == "-" && output.IsOutputTerminal() {
