@@ -104,8 +104,9 @@ func (o operator) restoreCluster(flags ...string) operator {
 	o.startCommand(append(arguments, flags...)...)
 	var manifest devcluster.Manifest
 	require.Eventually(o.t, func() bool {
-		data, _ := os.ReadFile(directory + "/cluster.json")
-		return json.Unmarshal(data, &manifest) == nil
+		var err error
+		manifest, err = devcluster.ReadManifest(directory)
+		return err == nil
 	}, testTimeout, pollInterval)
 	return operator{o.t, []string{manifest.Nodes[0].ClientAddress}}
 }
