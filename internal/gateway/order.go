@@ -100,39 +100,21 @@ func (g *Gateway) finishOrderCheck() {
 	}
 }
 
+// findOvertaken returns the session's unanswered calls whose resend could be sequenced after a later call that writes
+// one of their keys, or reads one, and its unanswered reads that precede an observation.
 func (c *orderCheck) findOvertaken(session *Session) (overtaken []*Call) {
-	var sent []endedAttempt
+	var sent []*Call
 	for call := session.first; call != nil; call = call.nextInSession {
 		if call.firstSentAt != 0 {
-			outcome, isKnown := c.outcomes[call]
-			sent = append(sent, endedAttempt{call, call.completed, outcome, isKnown})
+			sent = append(sent, call)
 		}
 	}
-	for _, index := range findOvertakenAttempts(sent) {
-		overtaken = append(overtaken, sent[index].Call)
-	}
-	return overtaken
-}
-
-// endedAttempt is a call that was sent on a path that can deliver nothing any more.
-type endedAttempt struct {
-	Call        *Call
-	IsCompleted bool
-	// Outcome is what the leader has said about a write since.
-	Outcome        api.Outcome
-	IsOutcomeKnown bool
-}
-
-// findOvertakenAttempts takes one connection's attempts in order. It returns the indexes of the unanswered ones whose resend
-// could be sequenced after a later call that writes one of their keys, or reads one, and of the unanswered reads that
-// precede an observation.
-func findOvertakenAttempts(attempts []endedAttempt) (indexes []int) {
 	later, hasLaterObservation := keyUses{writes: keySet{}, reads: keySet{}}, false
-	for index, attempt := range slices.Backward(attempts) {
-		call, outcome, isKnown := attempt.Call, attempt.Outcome, attempt.IsOutcomeKnown
+	for _, call := range slices.Backward(sent) {
+		outcome, isKnown := c.outcomes[call]
 		isOvertaken := later.conflictsWith(&call.Request) || call.isRead() && hasLaterObservation
-		if !attempt.IsCompleted && outcome != api.OutcomeCommitted && isOvertaken {
-			indexes = append(indexes, index)
+		if !call.completed && outcome != api.OutcomeCommitted && isOvertaken {
+			overtaken = append(overtaken, call)
 		}
 		isLogged := outcome == api.OutcomeCommitted || outcome == api.OutcomePending
 		mayTakeEffect := call.isWrite() && (!isKnown || isLogged || outcome == api.OutcomeInDoubt)
@@ -140,18 +122,17 @@ func findOvertakenAttempts(attempts []endedAttempt) (indexes []int) {
 			later.writes.addWrites(&call.Request)
 		}
 		// A logged conflict is replayed, so it has read its keys as if it had been answered.
-		if mayTakeEffect || attempt.IsCompleted || outcome == api.OutcomeConflict || outcome == api.OutcomeCancelled {
+		if mayTakeEffect || call.completed || outcome == api.OutcomeConflict || outcome == api.OutcomeCancelled {
 			later.addReads(&call.Request)
-			hasLaterObservation = hasLaterObservation || attempt.observesState()
+			hasLaterObservation = hasLaterObservation || call.observesState()
 		}
 	}
-	return indexes
+	return overtaken
 }
 
 // observesState reports whether the call's reply shows, or will show, something of the state at its position.
-func (a endedAttempt) observesState() bool {
-	c := a.Call
-	if err := c.Response.Error; a.IsCompleted && err != nil {
+func (c *Call) observesState() bool {
+	if err := c.Response.Error; c.completed && err != nil {
 		return err.Code == api.CodeConflict
 	}
 	return c.isRead() || slices.ContainsFunc(c.Request.Operations, func(operation api.Operation) bool {

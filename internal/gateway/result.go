@@ -39,7 +39,7 @@ func (g *Gateway) getResendTimeout(call *Call) time.Duration {
 
 // failCall completes call with an error that is true of all its attempts; err speaks only for the last.
 func (g *Gateway) failCall(call *Call, err *api.Error) {
-	explained := call.explainError(g.ids.getText(call), err, call.ambiguous)
+	explained := call.explainError(g.ids.getText(call), err)
 	if explained != err {
 		g.host.CountEvent("gateway_unknown_outcome")
 	}
@@ -49,12 +49,12 @@ func (g *Gateway) failCall(call *Call, err *api.Error) {
 	g.completeCall(call, &api.Response{Kind: call.Request.Kind, Error: explained})
 }
 
-// explainError returns err, the error of the call's last attempt, or else an UNKNOWN. isAmbiguous says that an earlier
-// attempt may have been sequenced and was never answered.
+// explainError returns err, the error of the call's last attempt, or else an UNKNOWN.
 //
 // An error with CoversAllAttempts stands: the leader had discarded the earlier attempts' streams, did not
 // find the ID committed, and refuses a write whose earlier attempt might be an orphan.
-func (c *Call) explainError(idText []byte, err *api.Error, isAmbiguous bool) *api.Error {
+func (c *Call) explainError(idText []byte, err *api.Error) *api.Error {
+	isAmbiguous := c.ambiguous
 	isWriteUnknown := c.isWrite() && (err.Code == api.CodeUnknown || (isAmbiguous && !err.CoversAllAttempts()))
 	// A router leaves the check of rights to the leader.
 	isDenied := !isAmbiguous && (err.Code == api.CodeNoPerm || err.Code == api.CodeNoAuth)
