@@ -30,7 +30,7 @@ func (s *Server) startCalls(calls []submission) {
 	}
 }
 
-// countHeldCall ignores the nil session of a router's own command.
+// countHeldCall ignores the nil session of a call from Server.Execute.
 func countHeldCall(session *gateway.Session, sign int) {
 	if session != nil {
 		session.HeldCount += sign

@@ -67,7 +67,7 @@ func (s *Server) ListConnectedUsers() map[string]bool {
 }
 
 // waitForOtherUser keeps a connection in order when its user changes, since each user has its own queue of held calls,
-// and in a router its own node.
+// and in a router its own gateway.
 func (d *dispatcher) waitForOtherUser() {
 	c := d.connection
 	if c.hasForwarded && c.identity != c.forwardedIdentity {
