@@ -46,17 +46,14 @@ func (s *Snapshot) ExportPage(query ExportQuery) (page []byte, err error) {
 		}
 		return nil
 	}
-	err = s.store.useDatabase(func() (err error) {
-		if s.reader == nil {
-			return ErrClosed
-		}
+	err = s.useReader(func(source reader) (err error) {
 		for i := 0; err == nil && i < len(exportedSpans) && scannedBytes < ExportPageBytes; i++ {
 			keys := exportedSpans[i]
 			keys.lower = []byte(max(string(getSuccessor(query.After)), string(keys.lower)))
 			if len(query.Through) > 0 {
 				keys.upper = []byte(min(string(getSuccessor(query.Through)), string(keys.upper)))
 			}
-			err = s.reader.scan(keys, ascending, addKey)
+			err = source.scan(keys, ascending, addKey)
 		}
 		return err
 	})

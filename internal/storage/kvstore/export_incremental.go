@@ -18,12 +18,9 @@ import (
 // A merged or resumed write keeps its version, which may precede base although it was applied later.
 func (s *Snapshot) FindUnchangedBound(base api.Position) (api.Position, error) {
 	bound := api.Position{Epoch: base.Epoch, Index: base.Index + 1}
-	err := s.store.useDatabase(func() error {
-		if s.reader == nil {
-			return ErrClosed
-		}
+	err := s.useReader(func(source reader) error {
 		keys := span{lower: []byte{prefixMerged}, upper: encodeMergedKey(bound)}
-		return s.reader.scan(keys, ascending, func(key, value []byte) error {
+		return source.scan(keys, ascending, func(key, value []byte) error {
 			if copyIndex := wire.NewReader(value).Uint(); copyIndex <= base.Index {
 				return nil
 			}

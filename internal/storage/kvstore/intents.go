@@ -164,12 +164,7 @@ func (s *Store) ListIntents() (copies []*logentry.Entry, err error) {
 
 // ScanIntents visits the snapshot's undecided writes in their order, and returns the first error of visit.
 func (s *Snapshot) ScanIntents(visit func(write *logentry.Entry, version api.Position) error) error {
-	return s.store.useDatabase(func() error {
-		if s.reader == nil {
-			return ErrClosed
-		}
-		return scanIntents(s.reader, visit)
-	})
+	return s.useReader(func(source reader) error { return scanIntents(source, visit) })
 }
 
 func (a *applier) openIntent(write *logentry.Entry, version api.Position) {

@@ -44,11 +44,8 @@ func (s *leasedSnapshot) close() error {
 func (s *leasedSnapshot) useRows(use func(rows *resolvedRows) error) error {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	err := s.rows.store.useDatabase(func() error {
-		if s.rows.reader == nil {
-			return ErrClosed
-		}
-		return use(&resolvedRows{applied: s.rows.reader, intentKeys: s.intentKeys, epoch: s.id.Position.Epoch})
+	err := s.rows.useReader(func(source reader) error {
+		return use(&resolvedRows{applied: source, intentKeys: s.intentKeys, epoch: s.id.Position.Epoch})
 	})
 	if errors.Is(err, ErrClosed) {
 		return storage.ErrSnapshotClosed

@@ -57,8 +57,8 @@ func (s *Snapshot) scanRows(keys span, visit func(rowKey []byte, value storedval
 	for hasMore := true; hasMore; {
 		page, hasMore = page[:0], false
 		rowCount := 0
-		err := s.runReadStep(func() error {
-			return s.reader.scan(keys, ascending, func(key, row []byte) error {
+		err := s.runReadStep(func(source reader) error {
+			return source.scan(keys, ascending, func(key, row []byte) error {
 				page = wire.AppendBytes(wire.AppendBytes(page, key), row)
 				if rowCount++; len(page) < scanPageBytes {
 					return nil
@@ -82,14 +82,17 @@ func (s *Snapshot) scanRows(keys span, visit func(rowKey []byte, value storedval
 }
 
 // runReadStep pauses after it has released the store's mutex.
-func (s *Snapshot) runReadStep(read func() error) error {
-	return s.task.RunStep(func() error {
-		return s.store.useDatabase(func() error {
-			if s.reader == nil {
-				return ErrClosed
-			}
-			return read()
-		})
+func (s *Snapshot) runReadStep(read func(source reader) error) error {
+	return s.task.RunStep(func() error { return s.useReader(read) })
+}
+
+// useReader calls use under the store's mutex, or returns ErrClosed if the snapshot has been released.
+func (s *Snapshot) useReader(use func(source reader) error) error {
+	return s.store.useDatabase(func() error {
+		if s.reader == nil {
+			return ErrClosed
+		}
+		return use(s.reader)
 	})
 }
 
