@@ -30,9 +30,9 @@ type subscriber struct {
 	node      api.NodeID
 	session   Session
 	nextIndex uint64
-	// source, receivedIndex and durableIndex are those of the last Confirm.
-	source                      api.NodeID
-	receivedIndex, durableIndex uint64
+	// source and receivedIndex are those of the last Confirm.
+	source        api.NodeID
+	receivedIndex uint64
 	// relayedIndex is Append.RelayedIndex. announceAt is when a heartbeat must carry it; 0 if one has.
 	relayedIndex uint64
 	announceAt   host.Time
@@ -98,7 +98,6 @@ func (s *Sender) HandleConfirm(now host.Time, from api.NodeID, session Session, 
 	}
 	current.heardAt, current.source = now, confirm.Source
 	current.receivedIndex = max(current.receivedIndex, confirm.Received)
-	current.durableIndex = max(current.durableIndex, confirm.Durable)
 	if confirm.Source == s.self && confirm.Echo != 0 {
 		s.estimator.addSample(from, now-confirm.Echo)
 	}
