@@ -6,7 +6,6 @@ import (
 	"errors"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/frontend/respserver"
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/node/admin"
 	"github.com/tervola/quorate/internal/node/backup"
@@ -15,9 +14,8 @@ import (
 
 // adminCluster implements admin.Cluster.
 type adminCluster struct {
-	*respserver.Server
-	instance *instance
-	backups  *backup.Source
+	feedCluster
+	backups *backup.Source
 }
 
 func (c adminCluster) GetBackupSource() *backup.Source { return c.backups }
@@ -31,10 +29,6 @@ func (c adminCluster) GetName() string { return c.instance.node.self.Name }
 func (c adminCluster) GetState() *metadata.State { return c.GetAdminState() }
 
 func (c adminCluster) GetAwaited() api.NodeSet { return c.instance.getWait().nodes }
-
-func (c adminCluster) Propose(ctx context.Context, command metadata.Command) error {
-	return c.instance.proposeCommand(ctx, command)
-}
 
 func (c adminCluster) ProbeNode(ctx context.Context, member *metadata.Member) (admin.Health, error) {
 	result := c.callMember(ctx, member, callRequest{Health: true})

@@ -89,8 +89,9 @@ func openDataPlane(i *instance, inheritedStamps []metadata.Stamp) (d *dataPlane,
 	})
 	backups := backup.NewSource(d.store, &n.ioBudget)
 	backups.Archive = d.archive
-	d.feed = d.newFeed()
-	d.server.SetHooks(admin.New(adminCluster{d.server, i, backups}, n.logger), d.feed)
+	cluster := feedCluster{d.server, i}
+	d.feed = d.newFeed(cluster)
+	d.server.SetHooks(admin.New(adminCluster{cluster, backups}, n.logger), d.feed)
 	return d, nil
 }
 

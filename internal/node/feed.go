@@ -19,8 +19,8 @@ func (c feedCluster) Propose(ctx context.Context, command metadata.Command) erro
 	return c.instance.proposeCommand(ctx, command)
 }
 
-func (d *dataPlane) newFeed() *feed.Feed {
-	changes := feed.New(d.log, d.store, feedCluster{d.server, d.instance})
+func (d *dataPlane) newFeed(cluster feedCluster) *feed.Feed {
+	changes := feed.New(d.log, d.store, cluster)
 	if source := d.instance.node.options.FeedArchive; source != nil {
 		changes.SetArchive(source)
 	}
