@@ -28,10 +28,7 @@ import (
 )
 
 func connectAddresses(t *testing.T, addresses ...string) *client.Client {
-	connected, err := client.New(client.Options{Addresses: addresses})
-	require.NoError(t, err)
-	t.Cleanup(connected.Close)
-	return connected
+	return clustertest.NewClient(t, client.Options{Addresses: addresses})
 }
 
 func (c *routedCluster) getNodeConnectionCount() int {

@@ -89,10 +89,7 @@ func (f *fixture) findNodeInOtherGroup(name string) string {
 
 func (f *fixture) connectClient(name string) *client.Client {
 	f.t.Helper()
-	connected, err := client.New(client.Options{Addresses: []string{f.getNode(name).ClientAddress}, RetryTimeout: time.Millisecond})
-	require.NoError(f.t, err)
-	f.t.Cleanup(connected.Close)
-	return connected
+	return clustertest.NewClient(f.t, client.Options{Addresses: []string{f.getNode(name).ClientAddress}, RetryTimeout: time.Millisecond})
 }
 
 // waitForFailover returns a client of a node outside the old leader's group.

@@ -12,13 +12,14 @@ import (
 
 	"github.com/tervola/quorate/client"
 	"github.com/tervola/quorate/internal/devtools/devcluster"
+	"github.com/tervola/quorate/internal/devtools/devcluster/clustertest"
 	"github.com/tervola/quorate/internal/frontend/feed/consumers"
 	"github.com/tervola/quorate/internal/metadata"
 )
 
 func TestCursorMovesOnlyForwardAndSurvivesAFailover(t *testing.T) {
 	f := startFixture(t, devcluster.Options{RouterCount: 1})
-	routed := f.newClient(client.Options{Addresses: []string{f.getRouterAddress()}})
+	routed := clustertest.NewClient(t, client.Options{Addresses: []string{f.getRouterAddress()}})
 	assert.JSONEq(t, "[]", f.runCommand("consumer", "list", "--json"))
 	earlier := f.putKey("earlier")
 	newQuery := func(after client.Position) client.ChangesQuery {
@@ -77,7 +78,7 @@ func TestConsumersAreAuthorizedAndBounded(t *testing.T) {
 		user := client.User{Name: name, Password: password, Rights: map[string]string{table: right}}
 		_, err := f.database.CreateUser(t.Context(), user)
 		require.NoError(t, err)
-		return f.newClient(client.Options{Addresses: f.addresses, User: name, Password: password})
+		return clustertest.NewClient(t, client.Options{Addresses: f.addresses, User: name, Password: password})
 	}
 	f.database = createUser("admin", "*", "admin")
 	owner, other := createUser("owner", "bookings", "write"), createUser("other", "bookings", "read")
@@ -108,7 +109,7 @@ func TestConsumersAreAuthorizedAndBounded(t *testing.T) {
 	var creators sync.WaitGroup
 	var createdCount atomic.Int64
 	for node, address := range f.addresses {
-		database := f.newClient(client.Options{Addresses: []string{address}, User: "other", Password: password})
+		database := clustertest.NewClient(t, client.Options{Addresses: []string{address}, User: "other", Password: password})
 		creators.Go(func() {
 			for number := 0; ; {
 				name := fmt.Sprint(node, "-", number)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/tervola/quorate/client"
 	"github.com/tervola/quorate/internal/devtools/devcluster"
+	"github.com/tervola/quorate/internal/devtools/devcluster/clustertest"
 	"github.com/tervola/quorate/internal/storage/archive"
 )
 
@@ -27,7 +28,7 @@ func TestExpiryIsDescribedThroughEveryInterface(t *testing.T) {
 	assert.Empty(t, f.runCommand("changes", "$"))
 	_, reply := f.sendHTTP(http.MethodPost, leader.HTTPAddress+"/v1/changes", `{"position": "$"}`)
 	assert.Contains(t, reply, `"changes":[]`)
-	routed := f.newClient(client.Options{Addresses: []string{f.getRouterAddress()}})
+	routed := clustertest.NewClient(t, client.Options{Addresses: []string{f.getRouterAddress()}})
 	f.requireKeys(routed, client.ChangesQuery{StartsNow: true})
 
 	put := f.commitOperations(client.Put("bookings", "quote", []byte("last")).WithTTL(time.Second))
@@ -84,10 +85,10 @@ func TestConsumersLeaveAFrozenNode(t *testing.T) {
 	f := startFixture(t, devcluster.Options{RouterCount: 1})
 	leader, replicas := f.listNodes()
 	// No timeout can end a call within waitTimeout.
-	routed := f.newClient(client.Options{Addresses: []string{f.getRouterAddress()}, ReplyTimeout: time.Hour})
+	routed := clustertest.NewClient(t, client.Options{Addresses: []string{f.getRouterAddress()}, ReplyTimeout: time.Hour})
 	for _, frozen := range replicas {
 		addresses := []string{frozen.ClientAddress, leader.ClientAddress}
-		direct := f.newClient(client.Options{Addresses: addresses, ReplyTimeout: time.Hour})
+		direct := clustertest.NewClient(t, client.Options{Addresses: addresses, ReplyTimeout: time.Hour})
 		start := f.putKey("start")
 		command := f.newCommand("changes", start.String(), "--follow", "--addr", strings.Join(addresses, ","))
 		output, err := command.StdoutPipe()
@@ -114,7 +115,7 @@ func TestConsumersLeaveAFrozenNode(t *testing.T) {
 		}
 		require.NoError(t, f.InjectFault("pause", frozen.Name))
 		frozenAt := time.Now()
-		f.database = f.newClient(client.Options{Addresses: []string{leader.ClientAddress}})
+		f.database = clustertest.NewClient(t, client.Options{Addresses: []string{leader.ClientAddress}})
 		f.putKey("after")
 		for range cap(finished) {
 			select {

@@ -42,16 +42,8 @@ func startFixture(t *testing.T, options devcluster.Options) *fixture {
 	for _, node := range f.GetManifest().GetDataNodes() {
 		f.addresses = append(f.addresses, node.ClientAddress)
 	}
-	f.database = f.newClient(client.Options{Addresses: f.addresses})
+	f.database = clustertest.NewClient(t, client.Options{Addresses: f.addresses})
 	return f
-}
-
-func (f *fixture) newClient(options client.Options) *client.Client {
-	f.t.Helper()
-	database, err := client.New(options)
-	require.NoError(f.t, err)
-	f.t.Cleanup(database.Close)
-	return database
 }
 
 func (f *fixture) getRouterAddress() string { return f.GetManifest().Routers[0].ClientAddress }

@@ -19,10 +19,7 @@ import (
 func TestMain(m *testing.M) { os.Exit(clustertest.RunTests(m)) }
 
 func connectClient(t *testing.T, node devcluster.Node) *client.Client {
-	connected, err := client.New(client.Options{Addresses: []string{node.ClientAddress}})
-	require.NoError(t, err)
-	t.Cleanup(connected.Close)
-	return connected
+	return clustertest.NewClient(t, client.Options{Addresses: []string{node.ClientAddress}})
 }
 
 func runCommand(node devcluster.Node, arguments ...string) (string, error) {

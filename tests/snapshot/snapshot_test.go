@@ -51,12 +51,9 @@ func startFixture(t *testing.T) *fixture {
 func getPassword(user string) string { return strings.Repeat(user, 4) }
 
 func (f *fixture) connect(address, user string) *client.Client {
-	connected, err := client.New(client.Options{
+	return clustertest.NewClient(f.t, client.Options{
 		Addresses: []string{address}, User: user, Password: getPassword(user), ReplyTimeout: time.Minute,
 	})
-	require.NoError(f.t, err)
-	f.t.Cleanup(connected.Close)
-	return connected
 }
 
 func (f *fixture) requireChange(_ client.CatalogChange, err error) {

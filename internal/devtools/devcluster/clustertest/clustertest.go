@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tervola/quorate/client"
 	"github.com/tervola/quorate/internal/devtools/devcluster"
 )
 
@@ -70,4 +71,13 @@ func StartCluster(t testing.TB, options devcluster.Options) *devcluster.Cluster 
 		require.NoError(t, cluster.Close())
 	})
 	return cluster
+}
+
+// NewClient returns a client that is closed when the test ends.
+func NewClient(t testing.TB, options client.Options) *client.Client {
+	t.Helper()
+	database, err := client.New(options)
+	require.NoError(t, err)
+	t.Cleanup(database.Close)
+	return database
 }
