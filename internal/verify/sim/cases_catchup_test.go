@@ -65,7 +65,7 @@ func newCatchUpScenario(t *testing.T, members topology, replica string, keyCount
 }
 
 func (s *catchUpScenario) getReplicaStatus() api.ReplicaStatus {
-	for _, status := range s.findLeader().process.engine.GetLeaderStatus().Replicas {
+	for _, status := range s.getLeaderStatus().Replicas {
 		if status.Name == s.replica.name {
 			return status
 		}

@@ -55,7 +55,7 @@ func TestCase10NothingIsServedBeforeEarlierGrantsClose(t *testing.T) {
 	s.killNodes("a1")
 	read := s.startCall(s.waitForElection(2), newGet("bookings", "k"))
 	s.runFor(time.Second)
-	require.Positive(t, s.findLeader().process.engine.GetLeaderStatus().SafeIndex)
+	require.Positive(t, s.getLeaderStatus().SafeIndex)
 	require.False(t, read.isCompleted())
 	allowClose()
 	s.requireSuccess(read)

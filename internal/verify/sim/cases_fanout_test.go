@@ -145,7 +145,7 @@ func (s *streamScenario) listBlamed(offset int) (names []string) {
 }
 
 func (s *streamScenario) getScopeEvents() []api.ScopeEvent {
-	return s.findLeader().process.engine.GetLeaderStatus().Events
+	return s.getLeaderStatus().Events
 }
 
 func (s *streamScenario) delayNode(target *node) (heal func()) {

@@ -35,7 +35,7 @@ func TestRepeatedImagesLeaveTheFenceToTheOperator(t *testing.T) {
 	require.True(t, s.restoreImage(holder, secondImage))
 	s.requireFenceAfterRejoin()
 	require.EqualValues(t, 2, holder.getMember().Incarnation)
-	awaited := s.findLeader().process.engine.GetLeaderStatus().Awaited[1]
+	awaited := s.getLeaderStatus().Awaited[1]
 	require.Equal(t, "a1", s.state.FormatNodes(awaited))
 }
 
