@@ -111,8 +111,11 @@ entry has one copy, every reply that reports an abort or a cancellation is `UNKN
 
 Only directed tests cover these two sections: the injector never rolls back a node that meets a log grant alone.
 
-## Open: merged writes on one of two nodes
+## A merge on one of two nodes
 
-A model-written review reproduced this with a directed test. With two data nodes, a fence lifts and the orphan log is deleted while only the leader has the merged entries.
-A rollback of the leader then loses an acknowledged write, without a loss record. Lifting only once the returned node has caught up passed that test and 1,500 seeds, but is not merged.
-It may miss an expired `ASYNC` grant, and a node outside the fence's grants.
+In a model-written review, a fence lifted while only the leader had the merged entry. The returned node deleted its orphan log, and a rollback of the leader then lost
+an acknowledged write with no loss record. The lift now awaits that node's copy, unless `declare-lost` or `declare_lost_after` gives it up. So with two data nodes a
+fence lasts until the returned node has caught up.
+
+With the injector's restriction removed, 11 of seeds 1 to 1,500 reached such a rollback, and one failed `apply_order`. The oracle has no model yet of applied frames that had one copy,
+so the restriction remains.

@@ -95,6 +95,7 @@ func (e *Engine) startLeading(now host.Time, inheritance *commit.Inheritance) {
 	l.sequencer.Administer = l.administer
 	l.expirer = txn.NewExpirer(l.sequencer)
 	l.merger = merge.NewMerger(e.host, config.Link, config.Store, l.sequencer.AppendMerged)
+	l.merger.GetRedundantIndex = l.grants.GetRedundantIndex
 	l.resolveInheritance()
 	l.setState(now, state)
 	e.leader = l

@@ -8,6 +8,9 @@ import "github.com/tervola/quorate/internal/api"
 var errAbortOnOneNode = api.Errorf(api.CodeUnknown,
 	"the request was aborted or cancelled, but that is not final while only one of two data nodes confirms")
 
+// GetRedundantIndex returns the part of SafeIndex that outlasts one rollback.
+func (g *Grants) GetRedundantIndex() uint64 { return g.redundantIndex }
+
 // IsSafeIndexOnOneNode reports whether some safe entries rest on the grant for one of two data nodes.
 func (t *Tracker) IsSafeIndexOnOneNode() bool { return t.grants.redundantIndex < t.grants.SafeIndex }
 

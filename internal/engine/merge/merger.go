@@ -22,6 +22,9 @@ const (
 
 // Merger resolves the fences, one at a time, on the leader of one epoch.
 type Merger struct {
+	// GetRedundantIndex returns the part of the safe index that outlasts one rollback. Set it before Advance.
+	GetRedundantIndex func() uint64
+
 	host        host.Host
 	link        metadata.Link
 	store       storage.Store
@@ -31,6 +34,8 @@ type Merger struct {
 	reported api.NodeSet
 	reports  [api.MaxMembers]*report
 	job      *job
+	// lastAppendedIndex is the highest loggedIndex of any job.
+	lastAppendedIndex uint64
 	// lossAt holds the end of lossGrace for each fence that could only be lifted with a loss.
 	lossAt map[uint64]host.Time
 	// undecided holds, by the epoch of their fence, the intents for which a job has found no decision.
@@ -101,7 +106,7 @@ func (m *Merger) isCurrent(node api.NodeID, incarnation uint64) bool {
 // GetAwaited returns the nodes that fence still waits for.
 func (m *Merger) GetAwaited(fence *metadata.Fence) api.NodeSet {
 	_, awaited := m.resolveFence(fence)
-	return awaited
+	return awaited | m.findAwaitedCopiers(fence)
 }
 
 func (m *Merger) resolveFence(fence *metadata.Fence) (abandoned []metadata.Grant, awaited api.NodeSet) {
@@ -182,6 +187,7 @@ func (m *Merger) Advance(now host.Time, visibleIndex uint64) {
 	case j == nil || now < j.retryAt || visibleIndex < j.loggedIndex || !j.hasLastMerged:
 	case j.isOutdated && !j.isLiftProposed:
 		m.job = nil
+	case m.findAwaitedCopiers(m.state.FindFence(j.fence.Epoch)) != 0:
 	case j.nextIndex > j.lastIndex:
 		j.retryAt, j.isLiftProposed = now+liftRetryInterval, true
 		j.lift.SurvivingIndex, j.lift.LostTables = max(j.lastIndex, j.lastMerged), metadata.ListGrantTables(j.abandoned)
@@ -270,9 +276,14 @@ func (m *Merger) beginMerging(j *job) {
 	for _, intent := range j.intents {
 		if resumed := j.selectCopy(logentry.KindResumed, intent.Index, intent.Entry); resumed != nil {
 			m.host.CountEvent("inherited_write_resumed")
-			j.loggedIndex = m.appendEntry(resumed)
+			m.appendCopy(resumed)
 		}
 	}
+}
+
+func (m *Merger) appendCopy(entry *logentry.Entry) {
+	m.lastAppendedIndex = m.appendEntry(entry)
+	m.job.loggedIndex = m.lastAppendedIndex
 }
 
 func (m *Merger) isLossDue(now host.Time, fence *metadata.Fence) bool {
@@ -309,7 +320,7 @@ func (m *Merger) HandleFrames(from api.NodeID, message *Message) error {
 func (m *Merger) mergeFrame(frame *logentry.Frame) error {
 	return m.job.convertFrame(frame, func(merged *logentry.Entry) error {
 		m.host.CountEvent("orphan_merged")
-		m.job.loggedIndex = m.appendEntry(merged)
+		m.appendCopy(merged)
 		return nil
 	})
 }

@@ -1,0 +1,26 @@
+package merge
+
+import (
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/metadata"
+)
+
+// findAwaitedCopiers returns the node that must store the merged entries before fence lifts. With two data nodes they
+// can be safe on the leader alone. The lift deletes the orphan logs, so one rollback would then lose them.
+func (m *Merger) findAwaitedCopiers(fence *metadata.Fence) (awaited api.NodeSet) {
+	j := m.job
+	if j == nil || j.fence.Epoch != fence.Epoch || !j.isMerging || j.nextIndex <= j.lastIndex {
+		return 0
+	}
+	// An earlier leader's merged entries precede the epoch's first entry.
+	startIndex := m.state.History[len(m.state.History)-1].FirstIndex
+	if m.GetRedundantIndex() >= max(m.lastAppendedIndex, startIndex) {
+		return 0
+	}
+	for _, grant := range fence.Grants {
+		if !grant.Rule.Async || !fence.IsExpired {
+			awaited |= grant.Eligible
+		}
+	}
+	return awaited.Without(m.state.Leader) &^ fence.Lost
+}
