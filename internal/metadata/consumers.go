@@ -24,5 +24,13 @@ func (s *State) ListClientTables() []Table {
 	return slices.DeleteFunc(slices.Clone(s.Tables), func(t Table) bool { return t.Name == ConsumerTableName })
 }
 
+// FindClientTable returns the table of ListClientTables called name, or nil.
+func (s *State) FindClientTable(name string) *Table {
+	if name == ConsumerTableName {
+		return nil
+	}
+	return s.FindTable(name)
+}
+
 // ValidateConsumerName applies the rules for the names of tables and users.
 func ValidateConsumerName(name string) error { return validateName("consumer", name) }

@@ -13,6 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tervola/quorate/internal/devtools/devcluster"
+	"github.com/tervola/quorate/internal/devtools/devcluster/clustertest"
 	"github.com/tervola/quorate/internal/storage/objectstore/s3test"
 )
 
@@ -154,4 +156,20 @@ func TestPruneKeepsBasesAndNeedsAnIntactBackup(t *testing.T) {
 	o.runCommand("backup", "prune", ".", "--keep=0", "--yes")
 	requireEntries("3 4 5 notes")
 	require.Equal(t, o.runCommand("export"), o.runCommand("export", "--input", "5"))
+}
+
+func TestExportOfABackupOmitsTheConsumers(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.StartCluster(t, devcluster.Options{Groups: "a=1", NoWitness: true})
+	o := selectNodes(t, cluster, func(string) bool { return true })
+	backup, rows := filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "rows.jsonl")
+	o.runCommand("put", "bookings", "k", "v")
+	o.runCommand("changes", "0:0", "--consumer", "mirror")
+	o.runCommand("backup", "--output", backup)
+	exported := o.runCommand("export", "--input", backup)
+	require.Equal(t, o.runCommand("export"), exported)
+	require.NoError(t, os.WriteFile(rows, []byte(exported), 0o600))
+	o.runCommand("import", rows)
+	o.requireFailure("unknown table", "export", "$consumers", "--input", backup)
+	o.requireFailure("unknown table", "export", "$consumers")
 }

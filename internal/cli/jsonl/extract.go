@@ -23,7 +23,7 @@ func Extract(ctx context.Context, output io.Writer, options backup.ExtractOption
 		return ExportResult{}, err
 	}
 	result := ExportResult{RowCount: int(extracted.RowCount)}
-	for _, table := range extracted.State.Tables {
+	for _, table := range extracted.State.ListClientTables() {
 		isSelected := len(options.Tables) == 0 || slices.Contains(options.Tables, table.Name)
 		result.InDoubt = result.InDoubt || (isSelected && extracted.State.IsFenced(table.ID))
 	}

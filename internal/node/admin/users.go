@@ -87,7 +87,7 @@ func (c *call) checkTableSpelling(userName, table string) error {
 	if state.FindTable(table) != nil || user != nil && user.Rights[table] != "" {
 		return nil
 	}
-	for _, existing := range state.Tables {
+	for _, existing := range state.ListClientTables() {
 		if strings.EqualFold(existing.Name, table) {
 			return fmt.Errorf("unknown table %q in a right: it differs only in letter case from %q", table,
 				existing.Name)

@@ -66,7 +66,7 @@ func (in *input) selectTables(ctx context.Context, names []string) (err error) {
 	in.tableIDs = map[string][]api.TableID{}
 	for _, name := range names {
 		for _, state := range append([]*metadata.State{in.manifest.State}, states...) {
-			if table := state.FindTable(name); table != nil && !slices.Contains(in.tables, table.ID) {
+			if table := state.FindClientTable(name); table != nil && !slices.Contains(in.tables, table.ID) {
 				in.tables = append(in.tables, table.ID)
 				in.tableIDs[name] = append(in.tableIDs[name], table.ID)
 			}
@@ -93,7 +93,7 @@ func (in *input) visitTables(ctx context.Context, data *kvstore.Store, result *R
 		err = snapshot.Scan(tables[i].ID, func(key []byte, row storedvalue.Value) error {
 			value, err := codec.Decode(row.Data)
 			if err != nil {
-				return fmt.Errorf("decode the row of table %q at %v: %w", tables[i].Name, row.Version, err)
+				return fmt.Errorf("decode key %.64q of table %q at %v: %w", key, tables[i].Name, row.Version, err)
 			}
 			row.Data = value
 			result.RowCount++
@@ -105,7 +105,7 @@ func (in *input) visitTables(ctx context.Context, data *kvstore.Store, result *R
 
 func (in *input) findTables(result *Result, names []string) (tables []metadata.Table, err error) {
 	if len(names) == 0 {
-		return result.State.Tables, nil
+		return result.State.ListClientTables(), nil
 	}
 	for _, name := range names {
 		if table := result.State.FindTable(name); table != nil && in.tables.Includes(table.ID) {

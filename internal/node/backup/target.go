@@ -137,7 +137,9 @@ func (r *Result) countRows(ctx context.Context, data *kvstore.Store, progress io
 	}
 	for _, table := range r.State.Tables {
 		if err = snapshot.Scan(table.ID, func(_ []byte, row storedvalue.Value) error {
-			r.RowCount++
+			if table.Name != metadata.ConsumerTableName {
+				r.RowCount++
+			}
 			id := storedvalue.GetDictionaryID(row.Data)
 			if id != 0 && !slices.ContainsFunc(table.Dictionaries, func(d metadata.Dictionary) bool { return d.ID == id }) {
 				return fmt.Errorf("the row at %v needs dictionary %d, which no catalog has", row.Version, id)
