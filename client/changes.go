@@ -47,6 +47,8 @@ type Change struct {
 	Time time.Time
 	// User is empty for an anonymous write and an expiry.
 	User string
+	// Error, unless empty, says why the stored value cannot be decompressed. Value is then nil.
+	Error string
 	// ExpiresAt is zero for a row without a TTL.
 	ExpiresAt time.Time
 }
@@ -138,6 +140,7 @@ func (d *decoder) decodeChange(change resp.Value) Change {
 		Deleted: d.getField(change, "operation").GetText() == "delete",
 		Expired: change.GetField("expired").Integer == 1,
 		User:    change.GetField("user").GetText(),
+		Error:   change.GetField("error").GetText(),
 	}
 	// A node of release 0.2 sends neither time.
 	if unixMillis := change.GetField("time").Integer; unixMillis != 0 {

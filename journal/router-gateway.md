@@ -58,7 +58,4 @@ simulated. The first version passed 1,500 seeds although it dropped every relaye
 The first router was deleted before the [comparison on separate machines](leader-placement.md#open-handovers-on-machines-with-steal), in which its p99 was better in all three pairs.
 Every run had leader changes, so the cause is not isolated. In a profile at 82,000 writes/s, checking values took 14% of the leader's CPU.
 
-A model-written review found these by reading. None was reproduced.
-
-- `checkRequest` decodes and samples values before authorization, with any dictionary. So a user can influence another table's dictionary, and perhaps probe it.
-- `DecodeRequests` allocates about 120 bytes for an operation of 4, and only the batch's body is charged. Decompression is limited for each request, but not for a batch.
+The node [no longer decompresses](untrusted-values.md) the values.

@@ -56,13 +56,15 @@ type Change struct {
 	User string
 	// ExpiresAt is in Unix milliseconds, or 0. A delete has one, and a Value, only if it is an expiry.
 	ExpiresAt int64
+	// Error, unless empty, says why the value cannot be decompressed.
+	Error string
 }
 
 // IsExpiry reports whether the row was deleted because its TTL had ended.
 func (c *Change) IsExpiry() bool { return c.Delete && c.ExpiresAt != 0 }
 
-// HasValue is false for a client's delete.
-func (c *Change) HasValue() bool { return !c.Delete || c.IsExpiry() }
+// HasValue is false for a client's delete, and with an Error.
+func (c *Change) HasValue() bool { return c.Error == "" && (!c.Delete || c.IsExpiry()) }
 
 // Consumer is a named consumer of the change feed.
 type Consumer struct {

@@ -7,17 +7,17 @@ const (
 	MaxRequestIDBytes = 256
 )
 
-// A stored form that differs from its value starts with StoredFormMarker, and is at most maxFramingBytes longer.
+// A stored form that differs from its value starts with StoredFormMarker, and is at most MaxFramingBytes longer.
 const (
 	StoredFormMarker = 0xff
-	maxFramingBytes  = 128
+	MaxFramingBytes  = 128
 )
 
 // Validate returns a CodeErr error if the request has an invalid enum value or exceeds a limit.
 func (r *Request) Validate() *Error { return r.validateLimits(0) }
 
 // ValidateStored is Validate for a request whose values are in their stored forms.
-func (r *Request) ValidateStored() *Error { return r.validateLimits(maxFramingBytes) }
+func (r *Request) ValidateStored() *Error { return r.validateLimits(MaxFramingBytes) }
 
 // validateLimits does not count the first framingBytes of a value that starts with StoredFormMarker.
 func (r *Request) validateLimits(framingBytes int) *Error {

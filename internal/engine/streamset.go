@@ -4,16 +4,11 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/forward"
 	"github.com/tervola/quorate/internal/host"
 )
-
-// routerStreamTimeout is how long the leader keeps a router's idle stream, at least. Forgetting one is safe: a stream
-// carries requests only after its first batch was answered, so its delayed batches are then reset.
-const routerStreamTimeout = 10 * time.Second
 
 // gatewayKey identifies a node's gateway, or a router's, whichever node its batches come from.
 type gatewayKey struct {
@@ -74,9 +69,9 @@ func (set *streamSet) removeIdle(now host.Time, safeIndex uint64) {
 	if now < set.expireAt {
 		return
 	}
-	set.expireAt = now + routerStreamTimeout
+	set.expireAt = now + forward.RouterStreamTimeout
 	maps.DeleteFunc(set.byGateway, func(key gatewayKey, s *stream) bool {
-		s.isReplaced = key.router != 0 && now-s.visitedAt > routerStreamTimeout
+		s.isReplaced = key.router != 0 && now-s.visitedAt > forward.RouterStreamTimeout
 		return s.isReplaced
 	})
 }

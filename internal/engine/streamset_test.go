@@ -25,8 +25,8 @@ func TestIdleRouterStreamsAreSkippedAndThenForgotten(t *testing.T) {
 	set.removeIdle(1, 0)
 	require.Empty(t, set.ready)
 	answered.AddResponse()
-	set.removeIdle(2*routerStreamTimeout, 0)
+	set.removeIdle(2*forward.RouterStreamTimeout, 0)
 	require.Len(t, set.ready, 1)
 	require.Len(t, set.byGateway, 2, "the node's own stream and the answered one")
-	require.False(t, set.accept(2*routerStreamTimeout, 0, newBatch(8, 2)), "a delayed batch of a forgotten stream")
+	require.False(t, set.accept(2*forward.RouterStreamTimeout, 0, newBatch(8, 2)), "a delayed batch of a forgotten stream")
 }

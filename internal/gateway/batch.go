@@ -12,7 +12,7 @@ import (
 
 const (
 	// A batch ends with the request that takes its weight to maxBatchBytes.
-	maxBatchBytes = 1 << 20
+	maxBatchBytes = forward.MaxBatchBytes
 	// Batches are paced only while pacingCallCount calls are in flight and less than pacingBytes is queued.
 	pacingCallCount = pacing.MinRequestCount
 	pacingBytes     = 128 << 10

@@ -167,7 +167,7 @@ func decodeChanges(reply resp.Value) (page api.ChangesPage, err error) {
 		change.Delete = element.GetField("operation").GetText() == "delete"
 		change.Key, change.Value = element.GetField("key").Bytes, element.GetField("value").Bytes
 		change.UnixMillis, change.ExpiresAt = element.GetField("time").Integer, element.GetField("expires_at").Integer
-		change.User = element.GetField("user").GetText()
+		change.User, change.Error = element.GetField("user").GetText(), element.GetField("error").GetText()
 		err = cmp.Or(err, change.Position.UnmarshalText(element.GetField("position").Bytes),
 			change.Version.UnmarshalText(element.GetField("version").Bytes))
 	}

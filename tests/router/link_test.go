@@ -7,11 +7,15 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tervola/quorate/client"
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/forward"
 	"github.com/tervola/quorate/internal/codec/resp"
@@ -92,15 +96,21 @@ func newWrite(table, value string) api.Request {
 	}
 }
 
-func TestLinkHasOnlyTheRightsOfItsUser(t *testing.T) {
-	t.Parallel()
-	cluster := clustertest.StartCluster(t, devcluster.Options{Groups: "a=1", NoWitness: true})
-	address := cluster.GetManifest().Nodes[0].ClientAddress
+// createUsers returns a connection of the user "root". The user "app" may write the table bookings.
+func createUsers(t *testing.T, address string) net.Conn {
 	root := dialAddress(t, address)
 	const format = `ADMIN user.create '{"name": %q, "password": "secret", "rights": %s}'`
 	requireSuccess(t, root, fmt.Sprintf(format, "root", `{"*": "admin"}`))
 	requireSuccess(t, root, "AUTH root secret")
 	requireSuccess(t, root, fmt.Sprintf(format, "app", `{"bookings": "write"}`))
+	return root
+}
+
+func TestLinkHasOnlyTheRightsOfItsUser(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.StartCluster(t, devcluster.Options{Groups: "a=1", NoWitness: true})
+	address := cluster.GetManifest().Nodes[0].ClientAddress
+	root := createUsers(t, address)
 
 	l := openLink(t, address, "state")
 	require.Empty(t, l.state.Users)
@@ -125,7 +135,7 @@ func TestLinkHasOnlyTheRightsOfItsUser(t *testing.T) {
 	withoutID := newWrite("bookings", "v")
 	withoutID.ID = api.RequestID{}
 	for name, request := range map[string]api.Request{
-		"damaged value":    newWrite("bookings", "\xff\x28\xb5\x2f\xfd\x20\x05damaged"),
+		"damaged header":   newWrite("bookings", "\xff\x28\xb5\x2f\xfd\xe0"),
 		"unbounded read":   {Kind: api.KindGet, Table: []byte("bookings"), Key: []byte("k")},
 		"write without ID": withoutID,
 	} {
@@ -133,6 +143,55 @@ func TestLinkHasOnlyTheRightsOfItsUser(t *testing.T) {
 		require.Error(t, err, name)
 	}
 	require.Equal(t, resp.TypeNull, requireSuccess(t, root, "GET bookings k").Type)
+}
+
+func TestDamagedValueFailsOnlyTheReadsOfItsRow(t *testing.T) {
+	t.Parallel()
+	const cause = "the stored value cannot be decompressed"
+	manifest := clustertest.StartCluster(t, devcluster.Options{Groups: "a=1", NoWitness: true, RouterCount: 1}).GetManifest()
+	address := manifest.Nodes[0].ClientAddress
+	root, l := createUsers(t, address), openLink(t, address, "damage")
+	write := newWrite("bookings", "\xff\x28\xb5\x2f\xfd\x20\x05damaged")
+	require.NoError(t, write.Contact.UnmarshalText(requireSuccess(t, root, "PUT bookings a v").GetField("position").Bytes))
+	_, err := l.sendRequest(routerlink.KindBatch, write)
+	require.NoError(t, err)
+	requireSuccess(t, root, "PUT bookings z v SCOPE all")
+
+	for _, address := range []string{address, manifest.Routers[0].ClientAddress} {
+		reader := clustertest.NewClient(t, client.Options{Addresses: []string{address}, User: "root", Password: "secret"})
+		var page client.ChangesPage
+		require.Eventually(t, func() bool {
+			page, err = reader.GetChanges(t.Context(), client.ChangesQuery{})
+			return err != nil || len(page.Changes) == 3
+		}, time.Minute, 10*time.Millisecond)
+		require.NoError(t, err)
+		require.Contains(t, page.Changes[1].Error, cause)
+		require.Nil(t, page.Changes[1].Value)
+		require.Empty(t, page.Changes[2].Error)
+	}
+
+	runCommand := func(arguments ...string) (string, error) {
+		command := exec.CommandContext(t.Context(), clustertest.GetExecutable(), arguments...)
+		command.Env = append(os.Environ(), "QUORATE_ADDR="+address, "QUORATE_USER=root", "QUORATE_PASSWORD=secret")
+		output, err := command.CombinedOutput()
+		return string(output), err
+	}
+	backup := filepath.Join(t.TempDir(), "backup")
+	for _, line := range []string{"verify", "backup --output " + backup, "backup verify " + backup, "get bookings z"} {
+		output, err := runCommand(strings.Fields(line)...)
+		require.NoError(t, err, output)
+	}
+	for line, expected := range map[string]string{
+		"get bookings k": cause, "range bookings": `key "k": ` + cause, "export": `key "k": ` + cause,
+		"export --input " + backup: `key "k" of table "bookings"`,
+	} {
+		output, err := runCommand(strings.Fields(line)...)
+		require.Error(t, err, line)
+		require.Contains(t, output, expected)
+	}
+	requireSuccess(t, root, "DELETE bookings k")
+	output, err := runCommand("export")
+	require.NoError(t, err, output)
 }
 
 func TestRouterFollowsTheSuccessorOfAPausedLeader(t *testing.T) {

@@ -18,17 +18,18 @@ func (c *Console) PrintChanges(page client.ChangesPage) error {
 		User       *string `json:"user"`
 		ExpiresAt  *int64  `json:"expires_at"`
 		Expired    bool    `json:"expired"`
+		Error      string  `json:"error,omitempty"`
 	}
 	changes := make([]changeJSON, len(page.Changes))
 	for i, change := range page.Changes {
 		changes[i] = changeJSON{
 			Position: change.Position, Table: change.Table, Operation: "put", rowJSON: convertRow(change.Row),
-			UnixMillis: change.Time.UnixMilli(), Expired: change.Expired,
+			UnixMillis: change.Time.UnixMilli(), Expired: change.Expired, Error: change.Error,
 		}
 		if change.Deleted {
 			changes[i].Operation = "delete"
 		}
-		if change.Deleted && !change.Expired {
+		if change.Deleted && !change.Expired || change.Error != "" {
 			changes[i].Value = nil
 		}
 		if change.User != "" {
@@ -41,6 +42,9 @@ func (c *Console) PrintChanges(page client.ChangesPage) error {
 	return c.printResult(map[string]any{"changes": changes, "next": page.Next}, func(r report) {
 		for i, change := range page.Changes {
 			r.addRow(change.Position, changes[i].Operation, change.Table, change.Key, string(change.Value))
+			if change.Error != "" {
+				c.printNote("The change at %v has no value: %s.", change.Position, change.Error)
+			}
 		}
 	})
 }

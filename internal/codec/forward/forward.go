@@ -26,6 +26,11 @@ import (
 // HoldTimeout is how long the leader holds a request that it cannot sequence.
 const HoldTimeout = 2 * time.Second
 
+// RouterStreamTimeout is how long the leader keeps a router's idle stream: at least that, and at most twice that.
+// Forgetting one is safe: a stream carries requests only after its first batch was answered, so its delayed batches are
+// then reset.
+const RouterStreamTimeout = 10 * time.Second
+
 // StreamID identifies a stream.
 type StreamID struct {
 	// Router is 0 for a node's gateway. Otherwise it stands for one user at one router.

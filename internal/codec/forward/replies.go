@@ -80,12 +80,12 @@ func EncodeReplies(batch *ReplyBatch) []byte {
 	return stages.EncodeRuns(buffer, batch.Runs)
 }
 
-// PeekReplies returns the Stream and Sequenced of an encoded batch, without validating the rest.
-func PeekReplies(payload []byte) (stream StreamID, sequenced uint64) {
+// PeekReplies returns the Stream, Sequenced and Reset of an encoded batch, without validating the rest.
+func PeekReplies(payload []byte) (stream StreamID, sequenced uint64, isReset bool) {
 	reader := wire.NewReader(payload)
 	stream, _ = readHeader(reader) // The stream is then zero, and DecodeReplies reports the error.
-	reader.Uint()
-	return stream, reader.Uint()
+	isReset = reader.Uint() == 0
+	return stream, reader.Uint(), isReset
 }
 
 // DecodeReplies decodes and validates a batch. The result aliases payload.

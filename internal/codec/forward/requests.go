@@ -27,15 +27,25 @@ const (
 	maxHeaderBytes    = 120
 )
 
+// MaxBatchBytes ends a batch with the request that takes the sum of EstimateRequestSize to it, or earlier.
+const MaxBatchBytes = 1 << 20
+
+// These bound the memory of a decoded batch, which may be 30 times its encoding.
+const (
+	requestBytes, operationBytes = 150, 60
+	maxRequestCount              = MaxBatchBytes/requestBytes + 1
+	maxOperationCount            = MaxBatchBytes/operationBytes + api.MaxOperations
+)
+
 // EstimateRequestSize returns an upper bound on the encoded size of request.
 func EstimateRequestSize(request *api.Request) int {
-	size := 150 + len(request.User) + len(request.Scope)
+	size := requestBytes + len(request.User) + len(request.Scope)
 	if request.Kind != api.KindWrite {
 		return size + 60 + maxSnapshotBytes + len(request.Table) + len(request.Key) + len(request.End)
 	}
 	for i := range request.Operations {
 		operation := &request.Operations[i]
-		size += 60 + len(operation.Table) + len(operation.Key) + len(operation.Value)
+		size += operationBytes + len(operation.Table) + len(operation.Key) + len(operation.Value)
 	}
 	return size
 }
@@ -65,15 +75,12 @@ func EncodeRequests(batch *RequestBatch) []byte {
 // DecodeRequests decodes and validates a batch with two allocations. The result aliases payload.
 func DecodeRequests(payload []byte) (RequestBatch, error) {
 	reader := wire.NewReader(payload)
-	stream, err := readHeader(reader)
+	batch, requestCount, operationCount, err := readBatchHeader(reader)
 	if err != nil {
 		return RequestBatch{}, err
 	}
-	batch := RequestBatch{Stream: stream, Epoch: reader.Uint(), Sequence: reader.Uint(), StateVersion: reader.Uint(), DeferralCount: reader.Uint()}
-	batch.HasServedInteractive, batch.HasHints = reader.Bool(), reader.Bool()
-	batch.Known = Known{LastIndex: reader.Uint(), UnloggedCount: reader.Uint()}
-	operations := make([]api.Operation, reader.Count(minOperationBytes))
-	batch.Requests = make([]api.Request, reader.Count(minRequestBytes))
+	operations := make([]api.Operation, operationCount)
+	batch.Requests = make([]api.Request, requestCount)
 	previousUser, previousScope := "", []byte(nil)
 	for i := range batch.Requests {
 		batch.Requests[i].User = previousUser
@@ -93,6 +100,28 @@ func DecodeRequests(payload []byte) (RequestBatch, error) {
 		return RequestBatch{}, err
 	}
 	return batch, nil
+}
+
+// CountRequests returns the numbers of requests and operations for which DecodeRequests would allocate.
+func CountRequests(payload []byte) (requestCount, operationCount int, err error) {
+	_, requestCount, operationCount, err = readBatchHeader(wire.NewReader(payload))
+	return requestCount, operationCount, err
+}
+
+func readBatchHeader(reader *wire.Reader) (batch RequestBatch, requestCount, operationCount int, err error) {
+	stream, err := readHeader(reader)
+	if err != nil {
+		return batch, 0, 0, err
+	}
+	batch = RequestBatch{Stream: stream, Epoch: reader.Uint(), Sequence: reader.Uint(), StateVersion: reader.Uint(), DeferralCount: reader.Uint()}
+	batch.HasServedInteractive, batch.HasHints = reader.Bool(), reader.Bool()
+	batch.Known = Known{LastIndex: reader.Uint(), UnloggedCount: reader.Uint()}
+	operationCount, requestCount = reader.Count(minOperationBytes), reader.Count(minRequestBytes)
+	if requestCount > maxRequestCount || operationCount > maxOperationCount {
+		return batch, 0, 0, fmt.Errorf("%w: a batch has %d requests and %d operations; the limits are %d and %d",
+			wire.ErrMalformed, requestCount, operationCount, maxRequestCount, maxOperationCount)
+	}
+	return batch, requestCount, operationCount, nil
 }
 
 func appendHeader(buffer []byte, stream StreamID) []byte {

@@ -2,49 +2,58 @@ package storedvalue
 
 import (
 	"fmt"
+	"slices"
+
+	"github.com/klauspost/compress/zstd"
 
 	"github.com/tervola/quorate/internal/api"
 )
 
-// CheckRequest fails unless the stored forms in request, which a router has made, decode to values within the limits.
-// A damaged one would stop every reader of the change feed. It also samples the values for dictionaries.
-func (c *Codec) CheckRequest(request *api.Request) error {
-	current, totalBytes := c.catalog.Load(), 0
-	buffer := frameBufferPool.Get().(*[]byte)
-	defer frameBufferPool.Put(buffer)
-	for i := range request.Operations {
-		operation := &request.Operations[i]
-		value, err := current.decodeInto(buffer, operation.Value)
-		if err != nil {
-			return fmt.Errorf("operation %d has an invalid stored value: %w", i+1, err)
+// A router's stored forms are not decompressed on their way into the log; see journal/untrusted-values.md. Their headers
+// bound what a reader holds and decodes, and a frame that then fails to decode gives an error for its row alone.
+
+// CheckSizes fails unless the sizes that the stored forms of operations state are within the limits, and cover the
+// stored forms themselves.
+func CheckSizes(operations []api.Operation) error {
+	totalBytes := 0
+	for i := range operations {
+		stored := operations[i].Value
+		valueBytes := len(stored)
+		if IsCompressed(stored) {
+			var header zstd.Header
+			if err := header.Decode(stored[1:]); err != nil || !header.SingleSegment {
+				return fmt.Errorf("the stored value of operation %d has an invalid header", i+1)
+			}
+			valueBytes = int(min(header.FrameContentSize, api.MaxValueBytes+1))
 		}
-		totalBytes += len(operation.Key) + len(value)
-		if len(value) > api.MaxValueBytes || totalBytes > api.MaxTransactionBytes {
+		totalBytes += len(operations[i].Key) + valueBytes
+		switch {
+		case len(stored) > valueBytes+api.MaxFramingBytes:
+			return fmt.Errorf("the stored value of operation %d has %d bytes, but states a size of %d", i+1, len(stored), valueBytes)
+		case valueBytes > api.MaxValueBytes || totalBytes > api.MaxTransactionBytes:
 			return fmt.Errorf("operation %d exceeds the size limit of a value or a transaction", i+1)
-		}
-		if len(value) >= minCompressedBytes {
-			c.sampleValue(current.tables[string(operation.Table)], value)
 		}
 	}
 	return nil
 }
 
-// decodeInto returns nil for a dictionary that was dropped with its table. The leader refuses such a value.
-func (c *catalog) decodeInto(buffer *[]byte, stored []byte) (value []byte, err error) {
-	if !IsCompressed(stored) {
-		return stored, nil
+// SampleStored is the sampling of EncodeRequest for the stored forms of an authorized write. It decodes only the few
+// that become samples, and only with a dictionary of their own table.
+func (c *Codec) SampleStored(operations []api.Operation) {
+	current := c.catalog.Load()
+	for i := range operations {
+		stored := operations[i].Value
+		if len(stored) < minCompressedBytes && !IsCompressed(stored) {
+			continue
+		}
+		t := current.tables[string(operations[i].Table)]
+		if !c.countValue(t) {
+			continue
+		}
+		if d := current.byID[GetDictionaryID(stored)]; slices.Contains(t.dictionaries, d) {
+			if value, err := d.decode(stored); err == nil {
+				c.addSample(t, value)
+			}
+		}
 	}
-	header := parseHeader(stored)
-	if header.DictionaryID > c.lastID {
-		return nil, fmt.Errorf("dictionary %d does not exist", header.DictionaryID)
-	}
-	d := c.byID[header.DictionaryID]
-	if d == nil {
-		return nil, nil
-	}
-	*buffer, err = d.appendDecoded((*buffer)[:0], stored)
-	if err == nil && uint64(len(*buffer)) != header.FrameContentSize {
-		err = fmt.Errorf("it has %d bytes, but its header states %d", len(*buffer), header.FrameContentSize)
-	}
-	return *buffer, err
 }

@@ -86,7 +86,9 @@ func (c *Codec) EncodeRequest(request *api.Request) {
 		}
 		selected := c.plain
 		if t, ok := c.catalog.Load().tables[string(operation.Table)]; ok {
-			c.sampleValue(t, operation.Value)
+			if c.countValue(t) {
+				c.addSample(t, operation.Value)
+			}
 			for _, d := range t.dictionaries[1:] {
 				if time.Since(d.usableAt) >= 0 {
 					selected = d
@@ -97,7 +99,7 @@ func (c *Codec) EncodeRequest(request *api.Request) {
 	}
 }
 
-// Decode returns the value that stored represents.
+// Decode returns the value that stored represents. An error is permanent if its code is api.CodeErr.
 func (c *Codec) Decode(stored []byte) ([]byte, *api.Error) {
 	if !IsCompressed(stored) {
 		return stored, nil
@@ -109,7 +111,7 @@ func (c *Codec) Decode(stored []byte) ([]byte, *api.Error) {
 	}
 	value, err := d.decode(stored)
 	if err != nil {
-		return nil, api.Errorf(api.CodeErr, "decompress a stored value: %v", err)
+		return nil, api.Errorf(api.CodeErr, "the stored value cannot be decompressed; overwrite or delete the row: %v", err)
 	}
 	return value, nil
 }
@@ -119,7 +121,10 @@ func (c *Codec) DecodeResponse(response *api.Response) {
 	var err *api.Error
 	response.Value, err = c.Decode(response.Value)
 	for i := 0; err == nil && i < len(response.Rows); i++ {
-		response.Rows[i].Value, err = c.Decode(response.Rows[i].Value)
+		row := &response.Rows[i]
+		if row.Value, err = c.Decode(row.Value); err != nil {
+			err = api.Errorf(err.Code, "key %.1024q: %s", row.Key, err.Message)
+		}
 	}
 	if err != nil {
 		*response = api.Response{Tag: response.Tag, Kind: response.Kind, Error: err}

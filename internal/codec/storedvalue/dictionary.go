@@ -12,6 +12,9 @@ import (
 	"github.com/tervola/quorate/internal/codec/storedvalue/smallzstd"
 )
 
+// decoderSlackBytes is the spare capacity that the decoder's fastest copy loop needs.
+const decoderSlackBytes = 16
+
 // dictionary compresses with one zstd dictionary, or with none.
 type dictionary struct {
 	// usableAt gives the other gateways time to learn the dictionary before they must read with it.
@@ -28,7 +31,9 @@ func newDictionary(data []byte) (*dictionary, error) {
 		zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(1),
 		zstd.WithSingleSegment(true), zstd.WithWindowSize(128 << 10), zstd.WithLowerEncoderMem(true),
 	}
-	decoderOptions := []zstd.DOption{zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(api.MaxValueBytes)}
+	decoderOptions := []zstd.DOption{
+		zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(api.MaxValueBytes), zstd.WithDecodeAllCapLimit(true),
+	}
 	if data != nil {
 		if _, err := zstd.InspectDictionary(data); err != nil {
 			return nil, fmt.Errorf("invalid compression dictionary: %w", err)
@@ -75,15 +80,17 @@ func (d *dictionary) appendFrame(output, value []byte) (extended []byte, hasFram
 	return encoder.EncodeAll(value, output), true
 }
 
+// decode returns exactly GetSize bytes, on which every limit of a reply relies, or an error.
 func (d *dictionary) decode(stored []byte) ([]byte, error) {
 	if !IsCompressed(stored) {
 		return stored, nil
 	}
-	return d.appendDecoded(nil, stored)
-}
-
-func (d *dictionary) appendDecoded(output, stored []byte) ([]byte, error) {
 	decoder := d.decoders.Get().(*zstd.Decoder)
 	defer d.decoders.Put(decoder)
-	return decoder.DecodeAll(stored[1:], output)
+	size := GetSize(stored)
+	value, err := decoder.DecodeAll(stored[1:], make([]byte, 0, size+decoderSlackBytes))
+	if err == nil && len(value) != size {
+		err = fmt.Errorf("it has %d bytes, but its header states %d", len(value), size)
+	}
+	return value, err
 }

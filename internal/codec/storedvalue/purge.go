@@ -4,8 +4,12 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/metadata"
 )
+
+// truncatedFrame states a size of 1 and no dictionary, and ends inside its block.
+const truncatedFrame = "\xff\x28\xb5\x2f\xfd\x20\x01\x09\x00\x00"
 
 // Purger converts stored values so that they need no dictionary that their table's setting excludes.
 type Purger struct {
@@ -37,15 +41,18 @@ func NewPurger(state *metadata.State) *Purger {
 	return p
 }
 
-// Convert returns a stored form of the same value that p.State can decode.
+// Convert returns a stored form of the same value that p.State can decode. One that cannot be decoded remains so.
 func (p *Purger) Convert(stored []byte) ([]byte, error) {
 	replacement := p.replacements[GetDictionaryID(stored)]
 	if replacement == nil {
 		return stored, nil
 	}
-	value, err := p.codec.Decode(stored)
-	if err != nil {
+	switch value, err := p.codec.Decode(stored); {
+	case err == nil:
+		return replacement.encode(value), nil
+	case err.Code == api.CodeErr:
+		return []byte(truncatedFrame), nil
+	default:
 		return nil, fmt.Errorf("convert a stored value: %w", err)
 	}
-	return replacement.encode(value), nil
 }

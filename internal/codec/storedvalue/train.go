@@ -36,13 +36,18 @@ type sampler struct {
 	samples    [][]byte
 }
 
+// countValue reports whether the table's next value belongs to a round.
+func (c *Codec) countValue(t table) bool {
+	if c.propose == nil || !t.canTrain {
+		return false
+	}
+	roundStart := t.sampler.valueCount.Add(1) &^ (sampleCount - 1)
+	isPowerOfFour := bits.OnesCount64(roundStart) == 1 && bits.TrailingZeros64(roundStart)%2 == 0
+	return roundStart >= firstRound && (isPowerOfFour || roundStart%maxRoundPeriod == 0)
+}
+
 // add returns the samples when value completes a round.
 func (s *sampler) add(value []byte) (samples [][]byte) {
-	roundStart := s.valueCount.Add(1) &^ (sampleCount - 1)
-	isPowerOfFour := bits.OnesCount64(roundStart) == 1 && bits.TrailingZeros64(roundStart)%2 == 0
-	if roundStart < firstRound || !isPowerOfFour && roundStart%maxRoundPeriod != 0 {
-		return nil
-	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.samples = append(s.samples, bytes.Clone(value[:min(len(value), maxSampleBytes)])); len(s.samples) == sampleCount {
@@ -51,10 +56,7 @@ func (s *sampler) add(value []byte) (samples [][]byte) {
 	return samples
 }
 
-func (c *Codec) sampleValue(t table, value []byte) {
-	if c.propose == nil || !t.canTrain {
-		return
-	}
+func (c *Codec) addSample(t table, value []byte) {
 	if samples := t.sampler.add(value); samples != nil && c.isTraining.CompareAndSwap(false, true) {
 		id := c.catalog.Load().lastID + 1
 		go func() {

@@ -48,6 +48,7 @@ func FuzzRoundTrip(f *testing.F) {
 			require.NoError(t, err)
 			require.True(t, bytes.Equal(value, decoded))
 			require.Len(t, value, GetSize(stored))
+			require.NoError(t, CheckSizes([]api.Operation{{Value: stored}}))
 		}
 	})
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/logentry"
 	"github.com/tervola/quorate/internal/codec/storedvalue"
 	"github.com/tervola/quorate/internal/flow/fairshare"
@@ -38,7 +39,11 @@ type sharedFrame struct {
 }
 
 // sharedRow holds a write's key and decompressed value. Neither refers to the frame, which a page would keep alive.
-type sharedRow struct{ key, value []byte }
+type sharedRow struct {
+	key, value []byte
+	// errorText is api.Change.Error.
+	errorText string
+}
 
 // loadRow decompresses write, which belongs to frame, for the first consumer that needs it.
 func (f *Feed) loadRow(frame *sharedFrame, write *logentry.Write) (*sharedRow, error) {
@@ -46,14 +51,17 @@ func (f *Feed) loadRow(frame *sharedFrame, write *logentry.Write) (*sharedRow, e
 	if isCached {
 		return cached.(*sharedRow), nil
 	}
-	value, err := f.cluster.DecodeValue(write.Value)
-	if err != nil {
+	row := &sharedRow{key: bytes.Clone(write.Key)}
+	switch value, err := f.cluster.DecodeValue(write.Value); {
+	case err == nil && storedvalue.IsCompressed(write.Value):
+		row.value = value
+	case err == nil:
+		row.value = bytes.Clone(value)
+	case err.Code == api.CodeErr:
+		row.errorText = err.Message // The entry never changes, so an error would stop every consumer for good.
+	default:
 		return nil, err
 	}
-	if !storedvalue.IsCompressed(write.Value) {
-		value = bytes.Clone(value)
-	}
-	row := &sharedRow{key: bytes.Clone(write.Key), value: value}
 	frame.rows.Store(write, row)
 	f.cache.addBytes(entryOverheadBytes + len(row.key) + len(row.value))
 	return row, nil

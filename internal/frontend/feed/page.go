@@ -190,10 +190,10 @@ func (r *pageReader) addEntry(state *metadata.State, frame *sharedFrame, logged 
 		if err != nil {
 			return err
 		}
-		r.byteCount += len(row.key) + len(row.value)
+		r.byteCount += len(row.key) + storedvalue.GetSize(write.Value)
 		r.page.Changes = append(r.page.Changes, api.Change{
 			Position: position, Version: version, Table: table.Name, Delete: write.Delete, Key: row.key, Value: row.value,
-			UnixMillis: frame.UnixMillis, User: logged.User, ExpiresAt: write.ExpiresAt,
+			UnixMillis: frame.UnixMillis, User: logged.User, ExpiresAt: write.ExpiresAt, Error: row.errorText,
 		})
 	}
 	return nil

@@ -160,6 +160,7 @@ type change struct {
 	User       *string      `json:"user"`
 	ExpiresAt  *int64       `json:"expires_at"`
 	Expired    bool         `json:"expired"`
+	Error      string       `json:"error,omitempty"`
 }
 
 type changesReply struct {

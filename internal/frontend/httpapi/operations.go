@@ -148,6 +148,7 @@ func runChanges(e *exchange, message *changesRequest) (any, error) {
 			Position: c.Position, Version: c.Version, Table: c.Table, Operation: c.GetOperation(), Key: c.Key,
 			Value: newOptional(strictjson.ConvertBytes(c.Value), c.HasValue()), UnixMillis: c.UnixMillis,
 			User: newOptional(c.User, c.User != ""), ExpiresAt: newOptional(c.ExpiresAt, c.ExpiresAt != 0), Expired: c.IsExpiry(),
+			Error: c.Error,
 		}
 	}
 	return changesReply{changes, page.Next}, err

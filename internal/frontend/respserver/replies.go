@@ -161,7 +161,7 @@ func appendChanges(buffer []byte, protocol resp.Protocol, page *api.ChangesPage)
 	buffer = resp.AppendArrayHeader(resp.AppendBulk(resp.AppendMapHeader(buffer, protocol, 2), "changes"), len(page.Changes))
 	for i := range page.Changes {
 		change := &page.Changes[i]
-		buffer = appendPositionField(resp.AppendMapHeader(buffer, protocol, 10), "position", change.Position)
+		buffer = appendPositionField(resp.AppendMapHeader(buffer, protocol, 10+min(len(change.Error), 1)), "position", change.Position)
 		buffer = appendPositionField(buffer, "version", change.Version)
 		buffer = appendTextField(buffer, "table", change.Table)
 		buffer = appendTextField(buffer, "operation", change.GetOperation())
@@ -180,6 +180,9 @@ func appendChanges(buffer []byte, protocol resp.Protocol, page *api.ChangesPage)
 			buffer = resp.AppendInteger(buffer, change.ExpiresAt)
 		}
 		buffer = appendFlagField(buffer, "expired", change.IsExpiry())
+		if change.Error != "" {
+			buffer = appendTextField(buffer, "error", change.Error)
+		}
 	}
 	return appendPositionField(buffer, "next", page.Next)
 }

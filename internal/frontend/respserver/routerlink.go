@@ -10,18 +10,18 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/gammazero/deque"
-
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/sleep"
 	"github.com/tervola/quorate/internal/codec/forward"
 	"github.com/tervola/quorate/internal/codec/routerlink"
 	"github.com/tervola/quorate/internal/flow/fairshare"
+	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata/auth"
 )
 
 // This file holds a node's end of a router's link; see package routerlink. Any client can open one, so nothing in it is
-// trusted. routerrequests.go checks its requests, and routerstate.go tells it about the cluster.
+// trusted. routerrequests.go checks its requests, routerstreams.go accounts for what the leader holds of them, and
+// routerstate.go tells it about the cluster.
 
 const (
 	linkBufferBytes = 16 << 10
@@ -39,17 +39,20 @@ var errLinkOverload = api.Errorf(api.CodeRefused, "overload: this user's routers
 
 // routerLinks belongs to the loop, except for budget.
 type routerLinks struct {
-	budget fairshare.Budget
-	open   map[*routerLink]bool
-	// byRouter holds the link that has carried the last batch of each forward.StreamID.Router.
-	byRouter  map[uint64]*routerLink
+	budget    fairshare.Budget
+	open      map[*routerLink]bool
 	unflushed []*routerLink
+	// streams is keyed by forward.StreamID.Router, and streamBudget counts its elements.
+	streams      map[uint64]*routerStream
+	streamBudget fairshare.Budget
+	expireAt     host.Time
 }
 
 func newRouterLinks() *routerLinks {
 	return &routerLinks{
 		budget: fairshare.Budget{Limit: linkBudgetBytes, HeadroomDivisor: 16},
-		open:   map[*routerLink]bool{}, byRouter: map[uint64]*routerLink{},
+		open:   map[*routerLink]bool{}, streams: map[uint64]*routerStream{},
+		streamBudget: fairshare.Budget{Limit: maxRouterStreamCount, HeadroomDivisor: 1},
 	}
 }
 
@@ -61,10 +64,10 @@ type routerLink struct {
 	// router is forward.StreamID.Router. It depends on the user, so no other user can replace the link's streams.
 	router     uint64
 	probeCount atomic.Int32
-
-	// The remaining fields belong to the loop.
-	output      []byte
-	unsequenced deque.Deque[reservedBatch]
+	// stream is nil until the first batch. The link's goroutine waits while the loop sets it.
+	stream *routerStream
+	// output belongs to the loop.
+	output []byte
 }
 
 // runRouter serves the connection as a link until it ends.
@@ -101,12 +104,8 @@ func (l *routerLink) register() {
 }
 
 func (l *routerLink) unregister() {
-	links := l.server.links
-	delete(links.open, l)
-	if links.byRouter[l.router] == l {
-		delete(links.byRouter, l.router)
-	}
-	l.releaseBatches(func(reservedBatch) bool { return true })
+	delete(l.server.links.open, l)
+	l.leaveStream()
 }
 
 func (l *routerLink) readMessages() error {

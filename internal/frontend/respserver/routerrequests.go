@@ -1,12 +1,15 @@
 package respserver
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/forward"
 	"github.com/tervola/quorate/internal/codec/routerlink"
+	"github.com/tervola/quorate/internal/codec/storedvalue"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/metadata/auth"
 )
 
@@ -17,22 +20,30 @@ import (
 // decodedRequestBytes and decodedOperationBytes approximate the leader's memory beyond the encoded batch.
 const decodedRequestBytes, decodedOperationBytes = 512, 128
 
-// reservedBatch holds weight bytes of the links' budget until the leader has sequenced or discarded the batch.
-type reservedBatch struct {
-	streamNumber, sequence uint64
-	weight                 int
-	sentAt                 host.Time
+// decodeBatch returns a batch of the link's user, for which it has reserved weight bytes of the budget. That excludes
+// allowance, the size of the replies.
+func (l *routerLink) decodeBatch(body []byte) (batch forward.RequestBatch, weight, allowance int, err error) {
+	requestCount, operationCount, err := forward.CountRequests(body)
+	weight = len(body) + (requestCount+1)*decodedRequestBytes + operationCount*decodedOperationBytes
+	if err == nil {
+		err = l.reserveBytes(weight)
+	}
+	if err != nil {
+		return batch, 0, 0, err
+	}
+	if batch, err = forward.DecodeRequests(body); err == nil {
+		allowance, err = l.checkBatch(&batch)
+	}
+	if err != nil {
+		l.releaseBytes(weight)
+	}
+	return batch, weight, allowance, err
 }
 
-// decodeBatch returns a batch of the link's user, with its share of the budget.
-func (l *routerLink) decodeBatch(body []byte) (batch forward.RequestBatch, weight int, err error) {
-	batch, err = forward.DecodeRequests(body)
-	if err != nil {
-		return batch, 0, err
-	}
+func (l *routerLink) checkBatch(batch *forward.RequestBatch) (allowance int, err error) {
 	// The router may have learned a dictionary from another node.
 	if !l.waitUntil(func() bool { return l.server.GetState().Version >= batch.StateVersion }) {
-		return batch, 0, errStateLag
+		return 0, errStateLag
 	}
 	batch.Stream = forward.StreamID{Router: l.router, Number: batch.Stream.Number}
 	batch.HasHints = false
@@ -41,11 +52,11 @@ func (l *routerLink) decodeBatch(body []byte) (batch forward.RequestBatch, weigh
 		request := &batch.Requests[i]
 		request.User, request.Credential = l.identity.Name, credential
 		if err := l.checkRequest(request); err != nil {
-			return batch, 0, err
+			return 0, err
 		}
-		weight += decodedRequestBytes + len(request.Operations)*decodedOperationBytes + request.ReplyAllowance
+		allowance += request.ReplyAllowance
 	}
-	return batch, weight + len(body) + decodedRequestBytes, nil
+	return allowance, nil
 }
 
 func isRead(request *api.Request) bool {
@@ -60,34 +71,53 @@ func (l *routerLink) checkRequest(request *api.Request) error {
 		return errors.New("a request's reply allowance is missing or unexpected")
 	case !isRead(request) && request.Consistency != api.Linearizable:
 		return errors.New("only a read has a consistency level")
+	case usesConsumerTable(request):
+		return metadata.NewUnknownError("table", metadata.ConsumerTableName)
 	case request.Kind != api.KindWrite:
 		return nil
 	case request.Fingerprint == 0:
 		return errors.New("a write has no fingerprint")
 	}
-	if err := checkOperations(request.Operations, true); err != nil {
-		return err
+	err := cmp.Or(checkOperations(request.Operations, true), storedvalue.CheckSizes(request.Operations))
+	if err == nil && auth.CheckRequest(l.server.GetState(), request) == nil {
+		l.server.codec.SampleStored(request.Operations)
 	}
-	return l.server.codec.CheckRequest(request)
+	return err
+}
+
+// usesConsumerTable matters in a cluster without users, whose leader checks no right.
+func usesConsumerTable(request *api.Request) bool {
+	for i := range request.Operations {
+		if string(request.Operations[i].Table) == metadata.ConsumerTableName {
+			return true
+		}
+	}
+	return string(request.Table) == metadata.ConsumerTableName
 }
 
 func (l *routerLink) forwardBatch(body []byte) error {
 	s := l.server
-	batch, weight, err := l.decodeBatch(body)
+	if l.stream == nil && !l.joinStream() {
+		return errLinkOverload
+	}
+	batch, weight, allowance, err := l.decodeBatch(body)
 	if err != nil {
 		return err
 	}
 	payload := forward.EncodeRequests(&batch)
 	if len(payload) > host.MaxMessageBytes {
-		return errors.New("a batch exceeds the size limit of a message")
+		err = errors.New("a batch exceeds the size limit of a message")
+	} else if allowance > 0 {
+		err = l.reserveBytes(allowance)
 	}
-	if err := l.reserveBytes(weight); err != nil {
+	if err != nil {
+		l.releaseBytes(weight)
 		return err
 	}
-	reserved := reservedBatch{batch.Stream.Number, batch.Sequence, weight, s.readClock()}
+	reserved := reservedBatch{batch.Stream.Number, batch.Sequence, l.owner, weight + allowance, s.readClock()}
 	s.config.PostAndRun(func() {
-		s.links.byRouter[l.router] = l
-		l.unsequenced.PushBack(reserved)
+		l.stream.link = l
+		l.stream.unsequenced.PushBack(reserved)
 	})
 	if leader := s.GetState().Leader; leader != api.NoNode {
 		s.config.SendRequests(leader, payload)
@@ -95,30 +125,14 @@ func (l *routerLink) forwardBatch(body []byte) error {
 	return nil
 }
 
-// forwardReplies runs on the loop, and reports whether payload is a router's.
-func (r *routerLinks) forwardReplies(payload []byte) bool {
-	stream, sequenced := forward.PeekReplies(payload)
-	if l := r.byRouter[stream.Router]; l != nil {
-		l.enqueue(routerlink.KindBatch, 0, payload)
-		l.releaseBatches(func(batch reservedBatch) bool {
-			return batch.streamNumber < stream.Number || (batch.streamNumber == stream.Number && batch.sequence <= sequenced)
-		})
-	}
-	return stream.Router != 0
-}
-
-func (l *routerLink) releaseBatches(hasEnded func(reservedBatch) bool) {
-	for l.unsequenced.Len() > 0 && hasEnded(l.unsequenced.Front()) {
-		l.releaseBytes(l.unsequenced.PopFront().weight)
-	}
-}
-
 func (l *routerLink) startLocalRead(tag uint64, body []byte) error {
 	s := l.server
-	batch, weight, err := l.decodeBatch(body)
+	batch, weight, allowance, err := l.decodeBatch(body)
 	if err != nil {
 		return err
 	}
+	l.releaseBytes(weight)
+	weight += allowance
 	if len(batch.Requests) != 1 || batch.Requests[0].Consistency == api.Linearizable {
 		return errors.New("a local read must be one request that needs no leader")
 	}

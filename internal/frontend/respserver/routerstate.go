@@ -3,7 +3,6 @@ package respserver
 import (
 	"encoding/json"
 
-	"github.com/tervola/quorate/internal/codec/forward"
 	"github.com/tervola/quorate/internal/codec/routerlink"
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/metadata/auth"
@@ -59,12 +58,7 @@ func (l *routerLink) answerStatus(tag uint64, body []byte) error {
 		return err
 	}
 	answer, err := json.Marshal(l.describeStatus(&query))
-	l.runOnLoop(func() {
-		// The replies to these batches were lost, or have taken another link.
-		cutoff := l.server.readClock() - forward.HoldTimeout
-		l.releaseBatches(func(batch reservedBatch) bool { return batch.sentAt < cutoff })
-		l.enqueue(routerlink.KindStatus, tag, answer)
-	})
+	l.runOnLoop(func() { l.enqueue(routerlink.KindStatus, tag, answer) })
 	return err
 }
 

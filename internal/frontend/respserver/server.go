@@ -230,6 +230,7 @@ func (s *Server) Advance() host.Time {
 	s.mutex.Lock()
 	s.publishedStats = s.stats
 	s.mutex.Unlock()
+	s.links.expireStreams(s.readClock())
 	s.links.flushAll()
 	s.flushList.flushAll()
 	return deadline

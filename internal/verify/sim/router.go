@@ -55,7 +55,7 @@ func (s *simulation) findRouter(channel host.Channel, payload []byte) *node {
 	if !s.config.hasRouters || (channel != host.ChannelRequest && channel != host.ChannelReply) {
 		return nil
 	}
-	stream, _ := forward.PeekReplies(payload) // Both kinds of batch start with the stream.
+	stream, _, _ := forward.PeekReplies(payload) // Both kinds of batch start with the stream.
 	return s.nodes[stream.Router-1]
 }
 

@@ -34,6 +34,9 @@ type Config struct {
 	DescriptorCount int
 	MaxInputAge     time.Duration
 	IsRestart       bool
+	// SendRequests and Propose are as in respserver.Config.
+	SendRequests func(leader api.NodeID, payload []byte)
+	Propose      func(metadata.Command) error
 	// IsUnjoined leaves the first SetState to the test.
 	IsUnjoined bool
 }
@@ -63,7 +66,7 @@ func Start(t testing.TB, config Config) *Node {
 	require.NoError(t, err)
 	node.Server = respserver.New(respserver.Config{
 		Host: node.Loop, Post: node.Loop.Post, PostAndRun: node.Loop.PostAndRun, MaxInputAge: config.MaxInputAge,
-		IsRestart: config.IsRestart,
+		IsRestart: config.IsRestart, SendRequests: config.SendRequests, Propose: config.Propose,
 	})
 	node.Server.SetHooks(mockHooks{}, mockHooks{})
 	node.Loop.Start(node.Server)

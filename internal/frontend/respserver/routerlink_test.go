@@ -1,0 +1,202 @@
+package respserver_test
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/forward"
+	"github.com/tervola/quorate/internal/codec/routerlink"
+	"github.com/tervola/quorate/internal/codec/storedvalue"
+	"github.com/tervola/quorate/internal/frontend/respserver/respservertest"
+	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/metadata/auth"
+)
+
+// linkFixture is a node whose leader answers no router's batch by itself.
+type linkFixture struct {
+	*respservertest.Node
+	t         *testing.T
+	sent      chan []byte
+	proposals chan metadata.Command
+}
+
+func newLinkFixture(t *testing.T) *linkFixture {
+	f := &linkFixture{t: t, sent: make(chan []byte, 1), proposals: make(chan metadata.Command, 8)}
+	f.Node = respservertest.Start(t, respservertest.Config{
+		SendRequests: func(_ api.NodeID, payload []byte) { f.sent <- payload },
+		Propose: func(command metadata.Command) error {
+			f.proposals <- command
+			return nil
+		},
+	})
+	return f
+}
+
+type testLink struct {
+	*testClient
+	fixture *linkFixture
+	ended   chan struct{}
+}
+
+// openLink first runs the inline commands.
+func (f *linkFixture) openLink(routerID string, commands ...string) *testLink {
+	l := &testLink{dialNode(f.t, f.Node), f, make(chan struct{})}
+	for _, line := range commands {
+		require.Equal(f.t, "OK", l.runInline(line))
+	}
+	l.sendText(fmt.Sprintf("%s %s %s\r\n", routerlink.CommandName, routerlink.Version, routerID))
+	line, err := bufio.NewReader(l.Conn).ReadString('\n')
+	require.NoError(f.t, err)
+	require.Equal(f.t, "+OK\r\n", line)
+	go func() {
+		defer close(l.ended)
+		_, _ = io.Copy(io.Discard, l.Conn)
+	}()
+	return l
+}
+
+// sendBatch returns the stream on which the leader gets requests, or the zero value if the node ends the link.
+func (l *testLink) sendBatch(streamNumber uint64, requests ...api.Request) forward.StreamID {
+	batch := forward.RequestBatch{Stream: forward.StreamID{Number: streamNumber}, Sequence: 1, Requests: requests}
+	_, _ = l.Write(routerlink.AppendMessage(nil, routerlink.KindBatch, 0, forward.EncodeRequests(&batch)))
+	select {
+	case payload := <-l.fixture.sent:
+		stream, _, _ := forward.PeekReplies(payload) // Both kinds of batch start with the stream.
+		return stream
+	case <-l.ended:
+		return forward.StreamID{}
+	}
+}
+
+func (f *linkFixture) runOnLoop(call func()) {
+	done := make(chan struct{})
+	f.Loop.Post(func() {
+		call()
+		close(done)
+	})
+	<-done
+}
+
+func (f *linkFixture) receiveReply(reply forward.ReplyBatch) {
+	f.runOnLoop(func() { f.Server.Receive(0, host.ChannelReply, forward.EncodeReplies(&reply)) })
+}
+
+func (f *linkFixture) closeLinks(links ...*testLink) {
+	for _, l := range links {
+		_ = l.Close()
+	}
+	waitUntil(f.t, func() bool { return f.Server.GetStats().ConnectionCount == 0 })
+	f.runOnLoop(func() {})
+}
+
+func newStoredWrite(table string, values ...[]byte) api.Request {
+	request := api.Request{Kind: api.KindWrite, ID: api.RequestID{1}, Fingerprint: 1}
+	for _, value := range values {
+		request.Operations = append(request.Operations, api.Operation{Table: []byte(table), Key: []byte("k"), Value: value})
+	}
+	return request
+}
+
+func TestBatchIsChargedUntilTheLeaderHasDroppedIt(t *testing.T) {
+	t.Parallel()
+	f := newLinkFixture(t)
+	f.runOnLoop(func() { f.Server.ExpireRouterStreams(time.Hour) }) // No expiry is due before that.
+	l, write := f.openLink("r"), newStoredWrite("t", nil)
+	first := l.sendBatch(1, write)
+	weight := f.Server.GetLinkBytes()
+	require.Positive(t, weight)
+
+	second := l.sendBatch(2, write)
+	f.receiveReply(forward.ReplyBatch{Stream: second, Reset: true})
+	require.Equal(t, 2*weight, f.Server.GetLinkBytes(), "a batch of another epoch replaces no stream")
+	f.closeLinks(l)
+	require.Equal(t, 2*weight, f.Server.GetLinkBytes(), "the leader keeps the batches of an ended link")
+	f.receiveReply(forward.ReplyBatch{Stream: first, Sequence: 1, Sequenced: 1})
+	require.Equal(t, weight, f.Server.GetLinkBytes())
+	f.runOnLoop(func() { f.Server.ExpireRouterStreams(2 * time.Hour) })
+	require.Zero(t, f.Server.GetLinkBytes())
+}
+
+func TestStreamsAreLimitedAcrossReconnects(t *testing.T) {
+	t.Parallel()
+	f := newLinkFixture(t)
+	f.runOnLoop(func() {
+		f.Server.SetMaxRouterStreams(6)
+		f.Server.ExpireRouterStreams(time.Hour)
+	})
+	opensStream := func(routerID string) bool {
+		l := f.openLink(routerID)
+		defer f.closeLinks(l)
+		return l.sendBatch(1).Router != 0
+	}
+	require.True(t, opensStream("first"))
+	require.True(t, opensStream("second"))
+	require.False(t, opensStream("third"))
+	require.True(t, opensStream("first"), "a router that dials again keeps its stream")
+	f.runOnLoop(func() { f.Server.ExpireRouterStreams(2 * time.Hour) })
+	require.True(t, opensStream("third"))
+}
+
+func TestLinkRefusesBatchesBeyondTheLimits(t *testing.T) {
+	t.Parallel()
+	const frameStart = "\xff\x28\xb5\x2f\xfd"
+	largest := newStoredWrite("t", make([]byte, api.MaxValueBytes))
+	storedvalue.NewCodec(nil).EncodeRequest(&largest)
+	compressed := largest.Operations[0].Value
+	longest := newStoredWrite("t", make([][]byte, api.MaxOperations)...)
+	for name, requests := range map[string][]api.Request{
+		"operation count":  slices.Repeat([]api.Request{longest}, 100),
+		"request count":    slices.Repeat([]api.Request{{Kind: api.KindPosition}}, 10_000),
+		"transaction size": {newStoredWrite("t", slices.Repeat([][]byte{compressed}, 5)...)},
+		"value size":       {newStoredWrite("t", []byte(frameStart+"\xa0\x01\x00\x10\x00\x01\x00\x00"))},
+		"no size":          {newStoredWrite("t", []byte(frameStart+"\x00\x00\x01\x00\x00"))},
+		// A value of one byte after 1,000 empty blocks, which a RANGE would count as one byte.
+		"padding":        {newStoredWrite("t", []byte(frameStart+"\x20\x01"+strings.Repeat("\x00", 3000)+"\x09\x00\x00v"))},
+		"consumer write": {newStoredWrite(metadata.ConsumerTableName, nil)},
+		"consumer read":  {{Kind: api.KindGet, Table: []byte(metadata.ConsumerTableName), Key: []byte("k"), ReplyAllowance: 1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newLinkFixture(t)
+			require.Zero(t, f.openLink("r").sendBatch(1, requests...))
+			waitUntil(t, func() bool { return f.Server.GetLinkBytes() == 0 })
+			require.NotZero(t, f.openLink("r").sendBatch(1, largest, longest))
+		})
+	}
+}
+
+func TestOnlyAuthorizedWritesTrainADictionary(t *testing.T) {
+	t.Parallel()
+	f := newLinkFixture(t)
+	hash, err := auth.HashPassword("secret")
+	require.NoError(t, err)
+	f.SetState(metadata.State{
+		Users:  []metadata.User{{Name: "app", PasswordHash: hash, Rights: map[string]string{"own": "write", "other": "read"}}},
+		Tables: []metadata.Table{{ID: 1, Name: "other"}, {ID: 2, Name: "own"}},
+	})
+	l, random, codec := f.openLink("r", "AUTH app secret"), rand.New(rand.NewPCG(1, 2)), storedvalue.NewCodec(nil)
+	for _, table := range []string{"other", "own"} {
+		for range 1500 {
+			write := newStoredWrite(table, fmt.Appendf(nil, `{"reference":"%d","customer_account":%d,"status":"confirmed",`+
+				`"origin_port":"FIHEL","destination_port":"NLRTM","description":"%s"}`,
+				random.Uint32(), random.Uint32(), strings.Repeat("timber ", 10)))
+			codec.EncodeRequest(&write)
+			require.NotZero(t, l.sendBatch(1, write))
+		}
+	}
+	select {
+	case command := <-f.proposals:
+		require.EqualValues(t, 2, command.AddDictionary.Table)
+	case <-time.After(testTimeout):
+		require.Fail(t, "no dictionary was proposed")
+	}
+}

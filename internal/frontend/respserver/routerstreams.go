@@ -1,0 +1,108 @@
+package respserver
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/gammazero/deque"
+
+	"github.com/tervola/quorate/internal/codec/forward"
+	"github.com/tervola/quorate/internal/codec/routerlink"
+	"github.com/tervola/quorate/internal/flow/fairshare"
+	"github.com/tervola/quorate/internal/host"
+)
+
+// maxRouterStreamCount bounds the streams that one node's links give the leader. A user may have half of them, and a
+// third from one address.
+const maxRouterStreamCount = 8192
+
+// routerStream holds the charges for what the leader keeps of one forward.StreamID.Router. The leader does not learn
+// of a link's end, so they outlast it. It belongs to the loop.
+type routerStream struct {
+	// owner is charged for the stream itself.
+	owner fairshare.Owner
+	// link has carried the last batch, and gets the replies. It is nil once it has ended.
+	link *routerLink
+	// linkCount links have joined and not ended. The last one ended at leftAt.
+	linkCount   int
+	leftAt      host.Time
+	unsequenced deque.Deque[reservedBatch]
+}
+
+// reservedBatch holds weight bytes of the links' budget until the leader has sequenced or discarded the batch.
+type reservedBatch struct {
+	streamNumber, sequence uint64
+	owner                  fairshare.Owner
+	weight                 int
+	sentAt                 host.Time
+}
+
+// joinStream sets l.stream, and reports false if that would exceed the owner's share.
+func (l *routerLink) joinStream() bool {
+	links := l.server.links
+	var hasJoined atomic.Bool // At a shutdown, runOnLoop returns early.
+	l.runOnLoop(func() {
+		if links.streams[l.router] == nil && links.streamBudget.TryAcquire(l.owner, 1, 0) {
+			links.streams[l.router] = &routerStream{owner: l.owner}
+		}
+		if l.stream = links.streams[l.router]; l.stream != nil {
+			l.stream.linkCount++
+			hasJoined.Store(true)
+		}
+	})
+	return hasJoined.Load()
+}
+
+// leaveStream runs on the loop.
+func (l *routerLink) leaveStream() {
+	stream := l.stream
+	if stream == nil {
+		return
+	}
+	stream.linkCount--
+	stream.leftAt = l.server.readClock()
+	if stream.link == l {
+		stream.link = nil
+	}
+}
+
+// forwardReplies runs on the loop, and reports whether payload is a router's.
+func (r *routerLinks) forwardReplies(payload []byte) bool {
+	id, sequenced, isReset := forward.PeekReplies(payload)
+	stream := r.streams[id.Router]
+	if stream == nil {
+		return id.Router != 0
+	}
+	if stream.link != nil {
+		stream.link.enqueue(routerlink.KindBatch, 0, payload)
+	}
+	// A reset does not say that the leader has discarded the earlier batches.
+	if !isReset {
+		r.releaseBatches(stream, func(batch reservedBatch) bool {
+			return batch.streamNumber < id.Number || (batch.streamNumber == id.Number && batch.sequence <= sequenced)
+		})
+	}
+	return true
+}
+
+func (r *routerLinks) releaseBatches(stream *routerStream, hasEnded func(reservedBatch) bool) {
+	for stream.unsequenced.Len() > 0 && hasEnded(stream.unsequenced.Front()) {
+		batch := stream.unsequenced.PopFront()
+		r.budget.Release(batch.owner, batch.weight)
+	}
+}
+
+// expireStreams releases what the leader has dropped by now, although no reply has said so.
+func (r *routerLinks) expireStreams(now host.Time) {
+	if now < r.expireAt {
+		return
+	}
+	r.expireAt = now + time.Second
+	for router, stream := range r.streams {
+		r.releaseBatches(stream, func(batch reservedBatch) bool { return now-batch.sentAt > forward.HoldTimeout })
+		if stream.linkCount == 0 && now-stream.leftAt > 2*forward.RouterStreamTimeout {
+			delete(r.streams, router)
+			r.streamBudget.Release(stream.owner, 1)
+		}
+	}
+}

@@ -1,0 +1,32 @@
+# Untrusted values and batches
+
+**Problem.** Any user can speak a [router's link](router-gateway.md), and so send any bytes as a compressed value. The node decompressed each one, because a damaged value stopped
+the feed for every consumer. That took 14% of the leader's CPU at 82,000 writes/s, and a model-written review found it unsafe too. It ran before authorization and with any table's
+dictionary, so a user could train or probe another table's. A batch of 16 MiB could ask for hundreds of GiB of output.
+
+| Option | Verdict |
+|---|---|
+| Decompress after authorization, with a limit for each batch | Not built. It keeps the CPU time |
+| Treat a frame that fails to decode as the value itself | Not built. No reader would fail, but an encoder's bug would become a wrong answer in place of an error |
+| **Check the header, and confine a failure to its row** | Chosen |
+
+The header must state a size within the limits, and the frame may exceed it by 128 bytes at most. The full decode had missed the second rule: a frame padded with empty blocks
+decodes well, and a `RANGE` counted it as one byte. A reader decodes into a buffer of the stated size, so appended frames cannot expand further.
+
+| Reader of a damaged value | Result |
+|---|---|
+| `GET`, `RANGE`, `export` | An error; the last two name the key. Deleting the row ends it. For a backup, that needs a restore |
+| The feed | The change has `error` and no value |
+| A backup that drops a dictionary | Writes a damaged frame without a dictionary. It used to fail |
+| Replicas, `verify`, the archive, restore, conditions | Never decompress |
+| Dictionary training | Decodes only the 256 values of a round, after authorization and with that table's dictionaries, and skips a failure |
+
+## The budget of the links
+
+| Gap | Change |
+|---|---|
+| An operation of 4 bytes decodes to 120, so one message could take 480 MiB, uncharged | The header's counts are limited to those of a gateway's largest batch, and charged before the decode |
+| The end of a link released its batches, which the leader still held. So did the reset of a batch with a higher stream number and a wrong epoch | The charges belong to the stream, until a reply or the leader's hold timeout |
+| Each new router ID left a stream on the leader for 10 to 20 s | 8,192 for each node, shared by user and address, and counted for that time after the link's end |
+
+The gateway's rate limits on costly requests, such as new scope texts, still run only in the router.
