@@ -21,6 +21,7 @@ func (*FaultCommand) Help() string {
 	kill NODE...          SIGKILL; the node stays down until start
 	stop NODE...          SIGTERM; a write leader hands over first
 	start NODE...
+	replace ROUTER...     start a router that takes over from the running one
 	pause NODE...         SIGSTOP
 	freeze NODE...        pause, and hide the pause from the node's clocks
 	resume NODE...

@@ -37,6 +37,7 @@ type RouterCommand struct {
 	Certificate string     `and:"pair" placeholder:"FILE" help:"Serve TLS with this certificate."`
 	Key         string     `and:"pair" placeholder:"FILE" help:"The certificate's private key."`
 	Insecure    bool       `help:"Allow addresses other than loopback without TLS and authentication."`
+	TakeOver    bool       `help:"Replace the router that serves --listen on this machine, if any, and keep its connections open."`
 	LogLevel    slog.Level `default:"info" help:"Least severe level to log: debug, info, warn or error."`
 	Pprof       bool       `help:"Serve Go profiles under /debug/pprof/, without authentication."`
 	Supervised  bool       `hidden:"" help:"Exit when standard input closes."`
@@ -60,6 +61,12 @@ func (c *RouterCommand) Run(ctx context.Context) error {
 		options.ServerTLS = source.NewConfig()
 	}
 	reloadOnHangup(options.Logger, source)
+	restartOnSignal(options.Logger)
+	options.OnTakeover = func(pid int) {
+		if err := notifyMainProcess(pid); err != nil {
+			options.Logger.Error("cannot tell systemd about the new router", "error", err)
+		}
+	}
 	if c.Supervised {
 		go exitWithSupervisor()
 	}
@@ -73,7 +80,7 @@ func (c *RouterCommand) Run(ctx context.Context) error {
 func (c *RouterCommand) buildOptions() (options router.Options, err error) {
 	options = router.Options{
 		ListenAddress: c.Listen, HTTPAddress: c.HTTP, NodeAddresses: c.Addr, ClusterID: c.ClusterID,
-		Pprof: c.Pprof, Version: version,
+		Pprof: c.Pprof, Version: version, TakesOver: c.TakeOver,
 	}
 	for _, address := range append([]string{c.Listen}, c.Addr...) {
 		_, port, err := net.SplitHostPort(address)

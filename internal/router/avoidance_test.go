@@ -51,7 +51,7 @@ func connectMockNode(t *testing.T, p *pool, name string, isSilent bool) *nodeCon
 }
 
 func TestNodeThatOneUserAvoidsKeepsAnotherUsersNode(t *testing.T) {
-	r, err := newRouter(t.Context(), Options{Logger: slog.New(slog.DiscardHandler)}, 100)
+	r, err := newRouter(t.Context(), Options{Logger: slog.New(slog.DiscardHandler)}, 100, nil)
 	require.NoError(t, err)
 	t.Cleanup(func() { r.loop.Close() })
 	startOnFirstNode := func(user string, isLagging bool) (s *selector, first *nodeConnection) {

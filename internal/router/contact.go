@@ -37,8 +37,10 @@ func (r *Router) observeStatus(n *nodeConnection, status *nodeStatus, sent *cont
 }
 
 func (r *Router) adoptContact(next *contact, hasGap bool) {
-	if hasGap && r.discardClients != nil {
-		r.discardClients()
+	if hasGap && len(r.discardClients) > 0 {
+		for _, discard := range r.discardClients {
+			discard()
+		}
 		r.metrics.contactGaps.Inc()
 		r.logger.Info("closed the client connections, whose unread requests may be older than the remembered IDs")
 	}

@@ -79,15 +79,12 @@ func (c *httpConnection) Close() error {
 	return c.Conn.Close()
 }
 
-// startHTTP serves the health checks and the metrics, if the router has an address for them.
-func (r *Router) startHTTP(ctx context.Context, limits *clientlistener.Limits, config *tls.Config) (func(), error) {
-	if r.options.HTTPAddress == "" {
-		return func() {}, nil
+// startHTTP serves the health checks and the metrics, unless socket is nil.
+func (r *Router) startHTTP(socket *net.TCPListener, limits *clientlistener.Limits, config *tls.Config) (stop func()) {
+	if socket == nil {
+		return func() {}
 	}
-	accepting, err := r.listen(ctx, r.options.HTTPAddress, limits)
-	if err != nil {
-		return nil, err
-	}
+	accepting := clientlistener.New(socket, r.GetMaxInputAge(), limits)
 	largeRequests := fairshare.NewUserQueue(largeRequestSlotCount, largeRequestSlotCount)
 	var listener net.Listener = httpListener{accepting, largeRequests}
 	if config != nil {
@@ -102,5 +99,5 @@ func (r *Router) startHTTP(ctx context.Context, limits *clientlistener.Limits, c
 			r.logger.Error("the HTTP server has stopped", "error", err)
 		}
 	}()
-	return func() { _ = server.Close() }, nil
+	return func() { _ = server.Close() }
 }

@@ -13,18 +13,13 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/base/descriptors"
-	"github.com/tervola/quorate/internal/base/sleep"
 	"github.com/tervola/quorate/internal/flow/fairshare"
-	"github.com/tervola/quorate/internal/frontend/clientlistener"
 	"github.com/tervola/quorate/internal/frontend/respserver"
 	"github.com/tervola/quorate/internal/gateway"
 	"github.com/tervola/quorate/internal/host/eventloop"
@@ -35,14 +30,8 @@ const (
 	requestTimeout  = 4500 * time.Millisecond
 	retryInterval   = 20 * time.Millisecond
 	headroomDivisor = 16
-	// firstContactTimeout is how long the router waits for the cluster before it listens, and refuses, nevertheless.
-	firstContactTimeout = 3 * time.Second
-	// drainTimeout covers a command that has just started to wait for a leader.
-	drainTimeout = requestTimeout + 500*time.Millisecond
 	// minClientDelay is the lowest Status.MaxClientDelay of any cluster.
 	minClientDelay = 15 * time.Second
-	// The connections to the nodes get 1/upstreamDivisor of the descriptors, and otherDescriptorCount remain unused.
-	upstreamDivisor, otherDescriptorCount = 5, 32
 	// inputBudgetBytes and outputBudgetBytes are as in respserver.Config.
 	inputBudgetBytes, outputBudgetBytes = 48 << 20, 32 << 20
 )
@@ -61,6 +50,10 @@ type Options struct {
 	ServerTLS, NodeTLS *tls.Config
 	// RequireAuth rejects anonymous clients even while the cluster has no users.
 	RequireAuth bool
+	// TakesOver replaces the router that serves ListenAddress, if there is one, and keeps its connections open.
+	TakesOver bool
+	// OnTakeover, if set, gets the ID of the process that is replacing this one.
+	OnTakeover func(pid int)
 	// Pprof serves Go's profiles under /debug/pprof/, as in node.Options.
 	Pprof   bool
 	Version string
@@ -97,51 +90,12 @@ type Router struct {
 	contact        atomic.Pointer[contact]
 	maxClientDelay atomic.Int64
 
-	// These fields belong to the loop. discardClients is nil until the router listens.
-	discardClients  func()
+	// These fields belong to the loop. discardClients is empty until the router has clients.
+	discardClients  []func()
 	admitsAnonymous bool
 }
 
-// Run serves until ctx ends, and then answers the commands that it has read.
-func Run(ctx context.Context, options Options) error {
-	routerContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	defer cancel()
-	upstreamCount := descriptors.GetLimit() / upstreamDivisor
-	r, err := newRouter(routerContext, options, upstreamCount)
-	if err != nil {
-		return err
-	}
-	defer r.loop.Close()
-	limits := clientlistener.NewLimits(descriptors.GetLimit() - upstreamCount - otherDescriptorCount)
-	serverTLS := fairshare.LimitHandshakes(options.ServerTLS)
-	stopHTTP, err := r.startHTTP(ctx, limits, serverTLS)
-	if err != nil {
-		return err
-	}
-	defer stopHTTP()
-	r.waitForContact(ctx)
-	listener, err := r.listenForClients(ctx, limits)
-	if err != nil {
-		return err
-	}
-	listener.DefersOpen = serverTLS != nil
-	r.isServing.Store(true)
-	r.logger.Info("serving", "address", options.ListenAddress, "cluster_id", r.dialer.pin.GetID())
-	var draining sync.WaitGroup
-	defer draining.Wait()
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	draining.Go(func() {
-		<-ctx.Done()
-		r.isServing.Store(false)
-		drainContext, cancel := context.WithTimeout(routerContext, drainTimeout)
-		defer cancel()
-		r.server.Shutdown(drainContext)
-	})
-	return r.server.Serve(listener, serverTLS)
-}
-
-func newRouter(ctx context.Context, options Options, upstreamCount int) (*Router, error) {
+func newRouter(ctx context.Context, options Options, upstreamCount int, previous *predecessor) (*Router, error) {
 	r := &Router{
 		options: options, logger: options.Logger, ctx: ctx,
 		addresses:   addressBook{seeds: options.NodeAddresses},
@@ -168,42 +122,14 @@ func newRouter(ctx context.Context, options Options, upstreamCount int) (*Router
 	r.pools.Store(&map[string]*pool{"": r.anonymous})
 	r.forwarder.lanes = []*lane{r.anonymous.lane}
 	r.contact.Store(new(contact))
+	if previous != nil {
+		r.contact.Store(&contact{previous.offer.Contact, previous.offer.SealedContact})
+		r.discardClients = []func(){previous.discardInput}
+	}
 	loop.Start(r.server)
 	go r.anonymous.selectNodes(nil)
 	go r.closeIdlePools()
 	return r, nil
-}
-
-// waitForContact spares the first clients a refusal, and the loss of their connections at the first contact.
-func (r *Router) waitForContact(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, firstContactTimeout)
-	defer cancel()
-	for r.contact.Load().isEmpty() && ctx.Err() == nil {
-		sleep.For(ctx, retryInterval)
-	}
-}
-
-// listenForClients runs on the loop, so that every connection follows the contact that the router has then.
-func (r *Router) listenForClients(
-	ctx context.Context, limits *clientlistener.Limits,
-) (listener *clientlistener.Listener, err error) {
-	r.runOnLoop(func() {
-		listener, err = r.listen(ctx, r.options.ListenAddress, limits)
-		if err == nil {
-			r.discardClients = listener.Discard
-		}
-	})
-	return listener, err
-}
-
-func (r *Router) listen(
-	ctx context.Context, address string, limits *clientlistener.Limits,
-) (*clientlistener.Listener, error) {
-	tcp, err := new(net.ListenConfig).Listen(context.WithoutCancel(ctx), "tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	return clientlistener.New(tcp.(*net.TCPListener), r.GetMaxInputAge(), limits), nil
 }
 
 // runOnLoop returns once call has run. If the router has closed, call may never run instead.

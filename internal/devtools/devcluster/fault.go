@@ -17,7 +17,7 @@ const (
 	OneWayFlag        = "--one-way"
 	maxFaultDelay     = time.Hour
 	minBytesPerSecond = 1000
-	actionNames       = "kill, stop, start, pause, freeze, resume, wipe, flip-bit, truncate, flip-last-record, " +
+	actionNames       = "kill, stop, start, replace, pause, freeze, resume, wipe, flip-bit, truncate, flip-last-record, " +
 		"save-image, restore-image, unmount, mount, delay, loss, bandwidth, slow-disk, " +
 		"clock-ahead, clock-behind, partition or heal"
 )
@@ -37,7 +37,7 @@ func (c *Cluster) InjectFault(arguments ...string) error {
 	}
 	var err error
 	switch action, operands := strings.ToLower(arguments[0]), arguments[1:]; action {
-	case "kill", "stop", "start", "pause", "freeze", "resume":
+	case "kill", "stop", "start", "replace", "pause", "freeze", "resume":
 		err = c.injectProcessFault(action, operands)
 	case "wipe", "flip-last-record", "restore-image", "unmount", "mount":
 		err = c.injectDiskFault(diskFaults[action], operands)
@@ -67,7 +67,7 @@ func (c *Cluster) findNodes(operands []string) ([]*supervisedNode, error) {
 	nodes, err := c.findProcesses(operands)
 	for _, n := range nodes {
 		if n.Role == routerRole {
-			return nil, fmt.Errorf("%s is a router: its faults are kill, stop, start, pause, freeze and resume", n.Name)
+			return nil, fmt.Errorf("%s is a router: its faults are kill, stop, start, replace, pause, freeze and resume", n.Name)
 		}
 	}
 	return nodes, err
@@ -103,6 +103,8 @@ func (c *Cluster) injectProcessFault(action string, operands []string) error {
 		c.endNodes(nodes, syscall.SIGTERM)
 	case "kill":
 		c.endNodes(nodes, syscall.SIGKILL)
+	case "replace":
+		err = errors.Join(err, c.replaceRouters(nodes))
 	case "start":
 		for _, n := range nodes {
 			err = errors.Join(err, c.startNode(n))

@@ -57,6 +57,11 @@ func (c *Cluster) startNode(n *supervisedNode) error {
 	if n.process != nil {
 		return nil
 	}
+	return c.startProcess(n)
+}
+
+// startProcess requires c.mutex.
+func (c *Cluster) startProcess(n *supervisedNode) error {
 	logFile, err := os.OpenFile(n.LogFile, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
@@ -108,7 +113,9 @@ func (c *Cluster) waitForExit(n *supervisedNode, p *process, command *exec.Cmd) 
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	n.process = nil
+	if n.process == p {
+		n.process = nil
+	}
 	if err := c.saveManifest(); err != nil {
 		c.options.Logger.Error("cannot update "+manifestName, "error", err)
 	}

@@ -2,6 +2,7 @@ package devcluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -60,6 +61,9 @@ func (c *Cluster) listArguments(n *supervisedNode) []string {
 		return append(arguments, c.options.ServeArguments...)
 	}
 	arguments := []string{"router", "--listen", n.ClientAddress, "--http", n.HTTPAddress, "--supervised"}
+	if n.process != nil {
+		arguments = append(arguments, "--take-over")
+	}
 	for _, dataNode := range c.buildManifest().GetDataNodes() {
 		arguments = append(arguments, "--addr", dataNode.ClientAddress)
 	}
@@ -83,6 +87,33 @@ func (c *Cluster) startRouters(ctx context.Context) error {
 		}
 		return nodes
 	})
+}
+
+// replaceRouters has a new process take over from each router, and waits for the previous one to exit.
+func (c *Cluster) replaceRouters(routers []*supervisedNode) error {
+	for _, r := range routers {
+		c.mutex.Lock()
+		previous, err := r.process, fmt.Errorf("%s is not a running router", r.Name)
+		if previous != nil && r.Role == routerRole && !r.isPaused {
+			previous.isExitExpected.Store(true)
+			err = c.startProcess(r)
+		}
+		next := r.process
+		c.mutex.Unlock()
+		if err != nil {
+			return err
+		}
+		select {
+		case <-previous.exited:
+		case <-next.exited:
+			c.mutex.Lock()
+			r.process = previous
+			err = c.saveManifest()
+			c.mutex.Unlock()
+			return errors.Join(fmt.Errorf("router %s exited: %s", r.Name, readLastLine(r.LogFile)), err)
+		}
+	}
+	return nil
 }
 
 // describeRouters requires c.mutex.

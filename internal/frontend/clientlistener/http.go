@@ -12,6 +12,6 @@ func AdoptHTTPConnection(connection net.Conn) *Conn {
 		connection = secure.NetConn()
 	}
 	accepted := connection.(*Conn)
-	accepted.OnDiscard(func() { _ = accepted.TCPConn.Close() })
+	accepted.OnDiscard(func() { _ = accepted.Socket.Close() })
 	return accepted
 }

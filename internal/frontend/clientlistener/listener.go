@@ -108,12 +108,13 @@ func (l *Listener) acceptSocket() (c *Conn, err error) {
 			return c, nil
 		}
 	}
-	c.TCPConn, err = l.AcceptTCP()
+	tcp, err := l.AcceptTCP()
 	if err != nil {
 		return nil, err
 	}
+	c.Socket = tcp
 	c.address = fairshare.ParseAddress(c.RemoteAddr().String())
-	c.setSocketOptions()
+	c.setSocketOptions(tcp)
 	return c, nil
 }
 
@@ -141,9 +142,9 @@ func (l *Listener) drainBacklog() error {
 
 // setSocketOptions covers an idle connection with keepalives, and one with unacknowledged output with the user timeout.
 // The calls fail only for a connection that has already ended.
-func (c *Conn) setSocketOptions() {
+func (c *Conn) setSocketOptions(tcp *net.TCPConn) {
 	idle := c.silenceTimeout / 2
-	_ = c.SetKeepAliveConfig(net.KeepAliveConfig{
+	_ = tcp.SetKeepAliveConfig(net.KeepAliveConfig{
 		Enable: true, Idle: idle, Interval: idle / keepAliveCount, Count: keepAliveCount,
 	})
 	if raw, err := c.SyscallConn(); err == nil {
@@ -156,9 +157,9 @@ func (c *Conn) setSocketOptions() {
 
 // Conn is an accepted connection.
 type Conn struct {
-	// TCPConn may be nil until Open if Listener.DefersOpen is set. Meanwhile the Conn owns descriptor, which is -1
+	// Socket may be nil until Open if Listener.DefersOpen is set. Meanwhile the Conn owns descriptor, which is -1
 	// once closed, and Open and Close belong to one goroutine at a time.
-	*net.TCPConn
+	Socket
 	descriptor     int
 	silenceTimeout time.Duration
 	// Context has ended when Discard or Abort returns. No request of the connection may be submitted from then on.
@@ -180,9 +181,9 @@ type Conn struct {
 	stopWaiting func() bool
 }
 
-// Open sets TCPConn, unless Accept has. After an error, call Close.
+// Open sets Socket, unless Accept has. After an error, call Close.
 func (c *Conn) Open() error {
-	if c.TCPConn != nil {
+	if c.Socket != nil {
 		return nil
 	}
 	file := os.NewFile(uintptr(c.descriptor), "client connection")
@@ -192,18 +193,19 @@ func (c *Conn) Open() error {
 	if err != nil {
 		return err
 	}
-	c.TCPConn = duplicate.(*net.TCPConn)
+	tcp := duplicate.(*net.TCPConn)
+	c.Socket = tcp
 	if c.RemoteAddr() == nil {
 		// The client has reset the connection. net.FileConn ignores that error of getpeername.
 		return syscall.ENOTCONN
 	}
-	c.setSocketOptions()
+	c.setSocketOptions(tcp)
 	return nil
 }
 
 func (c *Conn) closeSocket() error {
-	if c.TCPConn != nil {
-		return c.TCPConn.Close()
+	if c.Socket != nil {
+		return c.Socket.Close()
 	}
 	descriptor := c.descriptor
 	c.descriptor = -1

@@ -44,7 +44,7 @@ func TestDiscardEndsAcceptedAndWaitingConnections(t *testing.T) {
 	listener := listen(t, time.Minute)
 	clients := []net.Conn{sendText(t, listener, "old")}
 	old := acceptConnection(t, listener)
-	old.OnDiscard(func() { _ = old.TCPConn.Close() })
+	old.OnDiscard(func() { _ = old.Socket.Close() })
 	for range 20 {
 		clients = append(clients, sendText(t, listener, "old"))
 	}

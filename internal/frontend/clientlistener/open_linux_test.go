@@ -24,7 +24,7 @@ func TestDeferredConnectionCanBeOpenedOrClosedUnread(t *testing.T) {
 			accepted, err := listener.Accept()
 			require.NoError(t, err)
 			require.Equal(t, "127.0.0.1", accepted.(*Conn).GetOwner().Address.String())
-			if accepted.(*Conn).TCPConn == nil {
+			if accepted.(*Conn).Socket == nil {
 				return client, accepted.(*Conn)
 			}
 			// Accept ran before the kernel had queued the connection.

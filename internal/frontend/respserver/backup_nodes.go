@@ -14,12 +14,30 @@ const maxBackupNodes = 256
 type backupNodes struct {
 	mutex sync.Mutex
 	// entries is in order of the last use.
-	entries []backupNode
+	entries []BackupNode
 }
 
-type backupNode struct {
-	snapshotID uint64
-	address    string
+// BackupNode is the client address of the node that serves a backup.
+type BackupNode struct {
+	SnapshotID uint64 `json:"snapshot_id"`
+	Address    string `json:"address"`
+}
+
+// ListBackupNodes returns the backups that have begun through this router.
+func (s *Server) ListBackupNodes() []BackupNode {
+	s.backupNodes.mutex.Lock()
+	defer s.backupNodes.mutex.Unlock()
+	return slices.Clone(s.backupNodes.entries)
+}
+
+// AddBackupNodes continues the backups of another router.
+func (s *Server) AddBackupNodes(entries ...BackupNode) { s.backupNodes.addEntries(entries...) }
+
+func (b *backupNodes) addEntries(entries ...BackupNode) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.entries = append(b.entries, entries...)
+	b.entries = b.entries[max(len(b.entries)-maxBackupNodes, 0):]
 }
 
 // addBackup takes the bulk string that a node has answered to api.AdminBackupBegin.
@@ -27,9 +45,7 @@ func (b *backupNodes) addBackup(reply []byte, address string) {
 	var description struct{ Checkpoint struct{ ID uint64 } }
 	_, body, _ := bytes.Cut(reply, []byte("\n"))
 	_ = json.Unmarshal(body, &description) // The client reports an invalid reply.
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.entries = append(b.entries[max(len(b.entries)+1-maxBackupNodes, 0):], backupNode{description.Checkpoint.ID, address})
+	b.addEntries(BackupNode{description.Checkpoint.ID, address})
 }
 
 // findAddress takes the argument of a later operation. It returns "" for an unknown backup, which any node can refuse.
@@ -38,11 +54,11 @@ func (b *backupNodes) findAddress(argument []byte) string {
 	_ = json.Unmarshal(argument, &request)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	offset := slices.IndexFunc(b.entries, func(entry backupNode) bool { return entry.snapshotID == request.ID })
+	offset := slices.IndexFunc(b.entries, func(entry BackupNode) bool { return entry.SnapshotID == request.ID })
 	if offset < 0 {
 		return ""
 	}
 	used := b.entries[offset]
 	b.entries = append(slices.Delete(b.entries, offset, offset+1), used)
-	return used.address
+	return used.Address
 }

@@ -50,6 +50,8 @@ type connection struct {
 	// abandonedCount counts the revoked commands whose calls the gateway still holds. Until it is 0, the gateway may
 	// hold the later calls of session too, so no command is recycled.
 	abandonedCount atomic.Int32
+	// hasStarted says that the TLS handshake, if any, is complete.
+	hasStarted atomic.Bool
 
 	// These fields belong to the loop.
 	session        gateway.Session
@@ -87,7 +89,7 @@ func newConnection(server *Server, accepted *clientlistener.Conn, tlsConfig *tls
 	if tlsConfig != nil {
 		c.stream = tls.Server(&c.socket, tlsConfig)
 	}
-	return c, c.socket.initialize(accepted.TCPConn, c)
+	return c, c.socket.initialize(accepted.Socket, c)
 }
 
 func (c *connection) start(handshakeContext context.Context) {
@@ -99,6 +101,7 @@ func (c *connection) start(handshakeContext context.Context) {
 			return
 		}
 	}
+	c.markStarted()
 	// A new goroutine leaves the handshake's large stack behind.
 	go c.runReader()
 }
@@ -125,7 +128,11 @@ func (c *connection) abort() {
 func (c *connection) getHookContext() context.Context {
 	if c.hookContext == nil {
 		ctx, cancel := context.WithCancel(c.accepted.Context)
-		stop := context.AfterFunc(c.server.registry.shutdownContext, cancel)
+		endContext := c.server.registry.shutdownContext
+		if c.server.config.Upstream != nil {
+			endContext = c.server.registry.abortContext // A router's client has no other address to repeat a command on.
+		}
+		stop := context.AfterFunc(endContext, cancel)
 		c.hookContext = ctx
 		c.cancelHooks = func() {
 			stop()
@@ -135,10 +142,12 @@ func (c *connection) getHookContext() context.Context {
 	return c.hookContext
 }
 
+func (c *connection) closeSocket() { _, _ = c.socket.Close(), c.accepted.Close() }
+
 // finish closes a connection whose reader stopped with err.
 func (c *connection) finish(err error) {
 	defer c.server.registry.removeConnection(c)
-	defer func() { _, _ = c.socket.Close(), c.accepted.Close() }()
+	defer c.closeSocket()
 	defer c.abandonCalls()
 	if c.mayHaveTimedOut(err) {
 		c.endInput()

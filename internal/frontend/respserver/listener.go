@@ -9,6 +9,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -31,6 +32,10 @@ type registry struct {
 	abortContext context.Context
 	abortCalls   context.CancelFunc
 	handshakes   *fairshare.Handshakes
+	// export is nil until ExportConnections.
+	export atomic.Pointer[ExportFunc]
+	// startGroup counts the connections that have been accepted, but not yet added.
+	startGroup sync.WaitGroup
 
 	mutex         sync.Mutex
 	connections   map[*connection]struct{}
@@ -48,7 +53,7 @@ func newRegistry() *registry {
 func (r *registry) addConnection(c *connection) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.shutdownContext.Err() != nil {
+	if r.shutdownContext.Err() != nil && r.export.Load() == nil {
 		return false
 	}
 	r.connections[c] = struct{}{}
@@ -120,6 +125,7 @@ func (s *Server) Serve(listener net.Listener, tlsConfig *tls.Config) error {
 			_ = accepted.Close()
 			return fmt.Errorf("listener returned a %T, expected a *clientlistener.Conn", accepted)
 		}
+		s.registry.startGroup.Add(1)
 		if tlsConfig == nil {
 			go s.startConnection(tcp.Context, tcp, nil)
 			continue
@@ -127,6 +133,7 @@ func (s *Server) Serve(listener net.Listener, tlsConfig *tls.Config) error {
 		s.registry.handshakes.Schedule(tcp.Context, tcp.GetOwner().Address, func(ctx context.Context, err error) {
 			if err != nil {
 				_ = tcp.Close()
+				s.registry.startGroup.Done()
 				return
 			}
 			s.startConnection(ctx, tcp, tlsConfig)
@@ -140,7 +147,9 @@ func (s *Server) startConnection(handshakeContext context.Context, tcp *clientli
 	if err == nil {
 		c, err = newConnection(s, tcp, tlsConfig)
 	}
-	if err != nil || !s.registry.addConnection(c) {
+	isAdded := err == nil && s.registry.addConnection(c)
+	s.registry.startGroup.Done()
+	if !isAdded {
 		_ = tcp.Close()
 		return
 	}
@@ -150,16 +159,26 @@ func (s *Server) startConnection(handshakeContext context.Context, tcp *clientli
 // Shutdown stops accepting and reading, answers the commands that were already read, and closes every
 // connection. The loop must keep running meanwhile. When ctx ends, the remaining replies are dropped.
 func (s *Server) Shutdown(ctx context.Context) {
-	s.registry.startShutdown()
-	connections := s.registry.listConnections()
-	for _, c := range connections {
-		c.socket.stopReading()
+	s.endConnections(ctx, func(c *connection) { c.socket.stopReading() })
+}
+
+// GetShutdownContext returns a context that ends when Shutdown or ExportConnections starts.
+func (s *Server) GetShutdownContext() context.Context { return s.registry.shutdownContext }
+
+func (s *Server) endConnections(ctx context.Context, stopReader func(*connection)) {
+	r := s.registry
+	r.startShutdown()
+	for _, c := range r.listConnections() {
+		stopReader(c)
 	}
 	defer context.AfterFunc(ctx, func() {
-		s.registry.abortCalls()
-		for _, c := range connections {
+		for _, c := range r.listConnections() {
 			c.abort()
 		}
+		r.abortCalls()
 	})()
-	s.registry.openGroup.Wait()
+	if r.export.Load() != nil {
+		r.startGroup.Wait()
+	}
+	r.openGroup.Wait()
 }

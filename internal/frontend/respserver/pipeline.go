@@ -110,6 +110,8 @@ type pipeline struct {
 	mutex    sync.Mutex
 	shrunk   sync.Cond
 	commands commandList
+	// releaseCount changes whenever replies have been written.
+	releaseCount int
 	// aborted is set under mutex.
 	aborted atomic.Bool
 }
@@ -149,6 +151,7 @@ func (p *pipeline) releaseWeight(weight int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.commands.weight -= weight
+	p.releaseCount++
 	p.weight.Store(int64(p.commands.weight))
 	p.shrunk.Broadcast()
 }

@@ -3,6 +3,7 @@ package respserver
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -49,8 +50,14 @@ func (a Access) NewInputHold(revoke func()) *fairshare.Hold {
 
 // runReader runs commands until the connection ends, or is left to the poller.
 func (c *connection) runReader() {
-	if err := c.readCommands(); err != nil {
-		c.leavePoller()
+	err := c.readCommands()
+	if err == nil {
+		return
+	}
+	c.leavePoller()
+	if errors.Is(err, interruptedError{}) {
+		c.exportConnection()
+	} else {
 		c.finish(err)
 	}
 }
@@ -84,6 +91,9 @@ func (c *connection) readCommands() (err error) {
 		filled := len(buffer.data) == cap(buffer.data)
 		consumed, err := c.dispatchInput(buffer.data)
 		if err = cmp.Or(err, readErr); err != nil {
+			if errors.Is(err, interruptedError{}) {
+				c.socket.prefix = slices.Concat(buffer.data[consumed:], c.socket.prefix)
+			}
 			return err
 		}
 		c.classifyRead(consumed == len(buffer.data) && !filled)

@@ -3,6 +3,7 @@ package respserver
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"math"
 	"net"
@@ -15,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tervola/quorate/internal/base/nonblocking"
+	"github.com/tervola/quorate/internal/frontend/clientlistener"
 )
 
 // blockingFile is a descriptor that is registered with the Go runtime, so that goroutines can wait on it.
@@ -31,7 +33,7 @@ type blockingFile interface {
 type socket struct {
 	// Conn supplies the addresses.
 	net.Conn
-	readingStopped atomic.Bool
+	readingStopped, isInterrupted atomic.Bool
 	// connection is charged for the backlog.
 	connection *connection
 	// backlogBytes includes the chunk being written. It is positive exactly while drainBacklog runs.
@@ -43,6 +45,8 @@ type socket struct {
 	readBytes     int64
 	// skipsWait makes Read behave as if the socket were polled.
 	skipsWait bool
+	// prefix is input that has been read from descriptor but not parsed, of a connection that changes its process.
+	prefix []byte
 
 	mutex sync.Mutex
 	// descriptor is -1 once closed. Only the reader changes it, and so may use it without mutex.
@@ -51,9 +55,10 @@ type socket struct {
 	file          blockingFile
 	backlog       [][]byte
 	backlogShrunk sync.Cond
+	wasResumed    bool
 }
 
-func (s *socket) initialize(tcp *net.TCPConn, c *connection) error {
+func (s *socket) initialize(tcp clientlistener.Socket, c *connection) error {
 	s.Conn, s.file = tcp, tcp
 	s.connection = c
 	s.backlogShrunk.L = &s.mutex
@@ -75,8 +80,20 @@ func (s *socket) Read(buffer []byte) (count int, err error) {
 	if s.readingStopped.Load() {
 		return 0, errQuit
 	}
+	if s.isInterrupted.Load() {
+		return 0, interruptedError{}
+	}
+	if len(s.prefix) > 0 {
+		count = copy(buffer, s.prefix)
+		s.prefix = s.prefix[count:]
+		return count, nil
+	}
 	if !s.polled && !s.skipsWait {
-		return s.file.Read(buffer)
+		count, err = s.file.Read(buffer)
+		if errors.Is(err, os.ErrDeadlineExceeded) && s.isInterrupted.Load() {
+			err = interruptedError{}
+		}
+		return count, err
 	}
 	count, err = nonblocking.ReadSocket(s.descriptor, buffer)
 	if count == 0 && err == nil {

@@ -1,0 +1,174 @@
+package respserver
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"math"
+	"net/netip"
+	"syscall"
+	"time"
+
+	"github.com/tervola/quorate/internal/codec/resp"
+	"github.com/tervola/quorate/internal/frontend/clientlistener"
+	"github.com/tervola/quorate/internal/gateway"
+	"github.com/tervola/quorate/internal/metadata/auth"
+)
+
+// This file moves open connections from one Server to another, between two commands; see package takeover.
+
+// ConnectionState is what a Server knows about a connection without unanswered commands, except for its login.
+type ConnectionState struct {
+	Address         netip.Addr    `json:"address"`
+	Protocol        resp.Protocol `json:"protocol"`
+	InsideMulti     bool          `json:"inside_multi"`
+	HasFailedSelect bool          `json:"has_failed_select"`
+	HasReplyTimeout bool          `json:"has_reply_timeout"`
+	// Input is the start of an incomplete command.
+	Input []byte `json:"input"`
+	// InputAge is how long Input and the socket's unread bytes may have waited. It is 0 if there are none.
+	InputAge time.Duration `json:"input_age_ns"`
+}
+
+// Stream is a connection whose Read and Write block, and may run concurrently.
+type Stream interface {
+	io.ReadWriteCloser
+	CloseWrite() error
+}
+
+// ExportedConnection is the argument of an ExportFunc.
+type ExportedConnection struct {
+	ConnectionState
+	Identity auth.Identity
+	// Session belongs to the loop.
+	Session *gateway.Session
+	// Descriptor is the socket, until the ExportFunc returns.
+	Descriptor int
+	// PlainText is nil without TLS. It belongs to an ExportFunc that succeeds.
+	PlainText Stream
+}
+
+// ExportFunc passes a connection on. If it fails, the Server closes the connection. Calls are concurrent.
+type ExportFunc func(*ExportedConnection) error
+
+// interruptedError ends the reads of a connection that is to be exported. It is temporary, so TLS stays usable.
+type interruptedError struct{}
+
+func (interruptedError) Error() string   { return "the connection is moving to another process" }
+func (interruptedError) Timeout() bool   { return true }
+func (interruptedError) Temporary() bool { return true }
+
+// ExportConnections is a Shutdown that passes each connection to export instead of closing it. Serve must have returned.
+func (s *Server) ExportConnections(ctx context.Context, export ExportFunc) {
+	s.registry.export.Store(&export)
+	s.endConnections(ctx, func(c *connection) {
+		if c.hasStarted.Load() {
+			c.socket.interruptReading()
+		}
+	})
+}
+
+// markStarted follows the TLS handshake, which an interruption would end.
+func (c *connection) markStarted() {
+	c.hasStarted.Store(true)
+	if c.server.registry.export.Load() != nil {
+		c.socket.interruptReading()
+	}
+}
+
+// exportConnection replaces finish for a reader that was interrupted.
+func (c *connection) exportConnection() {
+	c.inputAge.noteBlock()
+	c.pipeline.waitForWeight(0)
+	c.socket.waitForEmptyBacklog()
+	exported := &ExportedConnection{Identity: c.identity, Session: &c.session, Descriptor: c.socket.descriptor}
+	exported.ConnectionState = ConnectionState{
+		Address: c.accepted.GetOwner().Address, Protocol: c.protocol, InsideMulti: c.insideMulti,
+		HasFailedSelect: c.hasFailedSelect, HasReplyTimeout: c.hasReplyTimeout, Input: c.socket.prefix,
+	}
+	if len(exported.Input) > 0 || countUnreadBytes(c.socket.descriptor) > 0 {
+		exported.InputAge = time.Since(c.inputAge.arrivedAfter)
+	}
+	if secure, ok := c.stream.(*tls.Conn); ok {
+		c.socket.resumeReading()
+		exported.PlainText = plainTextStream{secure, c}
+	}
+	registry := c.server.registry
+	// failedHello is a hash that no other process can compute.
+	if c.socket.readingStopped.Load() || c.failedHello != 0 || (*registry.export.Load())(exported) != nil {
+		c.finish(errQuit)
+		return
+	}
+	if exported.PlainText == nil {
+		c.closeSocket()
+	}
+	registry.removeConnection(c)
+}
+
+// interruptReading makes the current Read and all later ones fail with interruptedError, until resumeReading.
+func (s *socket) interruptReading() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.wasResumed {
+		return
+	}
+	s.isInterrupted.Store(true)
+	if s.file != nil {
+		_ = s.file.SetReadDeadline(time.Unix(1, 0))
+	}
+}
+
+func (s *socket) resumeReading() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isInterrupted.Store(false)
+	s.wasResumed, s.prefix, s.readAllowance = true, nil, math.MaxInt
+	_ = s.file.SetReadDeadline(time.Time{})
+}
+
+// plainTextStream implements Stream for a connection that the Server no longer reads.
+type plainTextStream struct {
+	*tls.Conn
+	connection *connection
+}
+
+func (s plainTextStream) Write(data []byte) (int, error) {
+	defer s.connection.socket.waitForEmptyBacklog()
+	return s.Conn.Write(data)
+}
+
+func (s plainTextStream) CloseWrite() error {
+	err, socket := s.Conn.CloseWrite(), &s.connection.socket
+	socket.waitForEmptyBacklog()
+	socket.mutex.Lock()
+	defer socket.mutex.Unlock()
+	return errors.Join(err, syscall.Shutdown(socket.descriptor, syscall.SHUT_WR))
+}
+
+func (s plainTextStream) Close() error {
+	s.connection.closeSocket()
+	return nil
+}
+
+// ImportConnection serves a connection that another Server has exported, without TLS. It does not block.
+func (s *Server) ImportConnection(accepted *clientlistener.Conn, state ConnectionState, identity auth.Identity) {
+	c, err := newConnection(s, accepted, nil)
+	c.connectionMode = connectionMode{
+		protocol: state.Protocol, identity: identity, insideMulti: state.InsideMulti, hasFailedSelect: state.HasFailedSelect,
+	}
+	c.hasReplyTimeout, c.socket.prefix = state.HasReplyTimeout, state.Input
+	if state.InputAge > 0 {
+		arrivedAfter := time.Now().Add(-state.InputAge)
+		c.inputAge = inputAge{arrivedAfter: arrivedAfter, markTime: arrivedAfter}
+	}
+	if err == nil && !c.needsAuthentication() {
+		err = s.IdentifyConnection(accepted, identity.Name)
+		c.isIdentified = true
+	}
+	if err != nil || !s.registry.addConnection(c) {
+		_ = accepted.Close()
+		return
+	}
+	c.start(accepted.Context)
+}

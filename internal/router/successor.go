@@ -1,0 +1,114 @@
+package router
+
+import (
+	"context"
+	"errors"
+	"net"
+
+	"github.com/tervola/quorate/internal/base/sleep"
+	"github.com/tervola/quorate/internal/frontend/respserver"
+	"github.com/tervola/quorate/internal/router/takeover"
+)
+
+// This file holds what a router does for the one that replaces it; see package takeover.
+
+var errUnorderedSession = errors.New("the leader may still sequence a write that has been answered with UNKNOWN")
+
+// waitForSuccessor returns the channel to a process that accepts on sockets too, or nil when ctx ends.
+func (r *Router) waitForSuccessor(ctx context.Context, sockets *listeningSockets) *takeover.Channel {
+	if sockets.successors == nil {
+		<-ctx.Done()
+		return nil
+	}
+	defer context.AfterFunc(ctx, func() { _ = sockets.successors.Close() })()
+	for hasTime := true; hasTime; hasTime = sleep.For(ctx, retryInterval) {
+		channel, err := r.offerSockets(ctx, sockets)
+		if err == nil {
+			return channel
+		}
+		if ctx.Err() == nil {
+			r.failureLog.Do(func() { r.logger.Warn("another process has failed to take over", "error", err) })
+		}
+	}
+	return nil
+}
+
+func (r *Router) offerSockets(ctx context.Context, sockets *listeningSockets) (*takeover.Channel, error) {
+	connection, err := sockets.successors.AcceptUnix()
+	if err != nil {
+		return nil, err
+	}
+	channel, err := takeover.NewChannel(connection)
+	if err != nil {
+		return nil, err
+	}
+	defer context.AfterFunc(ctx, func() { _ = channel.Close() })()
+	contact := r.contact.Load()
+	offer := takeover.Offer{
+		Version: takeover.Version, ClusterID: r.dialer.pin.GetID(), HTTPAddress: r.options.HTTPAddress,
+		Contact: contact.position, SealedContact: contact.sealed, BackupNodes: r.server.ListBackupNodes(),
+	}
+	for _, p := range *r.pools.Load() {
+		offer.Logins = append(offer.Logins, p.exportLogin())
+	}
+	descriptors := []int{takeover.GetDescriptor(sockets.successors), takeover.GetDescriptor(sockets.clients)}
+	if sockets.http != nil {
+		descriptors = append(descriptors, takeover.GetDescriptor(sockets.http))
+	}
+	if err = channel.Send(offer, descriptors...); err == nil {
+		_, err = channel.Receive(new(takeover.Ready))
+	}
+	if err != nil {
+		return nil, errors.Join(err, channel.Close())
+	}
+	return channel, nil
+}
+
+func (p *pool) exportLogin() takeover.Login {
+	return takeover.Login{User: p.login.user, Password: []byte(p.login.password)}
+}
+
+// exportConnections leaves the TLS connections in relay.
+func (r *Router) exportConnections(channel *takeover.Channel, relay *takeover.Relay) {
+	ctx, cancel := context.WithTimeout(r.ctx, takeover.Timeout)
+	defer cancel()
+	defer channel.Close()
+	defer context.AfterFunc(ctx, func() { _ = channel.Close() })()
+	r.server.ExportConnections(ctx, func(c *respserver.ExportedConnection) error {
+		isReleased := false
+		r.runOnLoop(func() {
+			l, _ := c.Session.Attachment.(*lane)
+			isReleased = l == nil || l.gateway.ReleaseSession(c.Session)
+		})
+		if !isReleased {
+			return errUnorderedSession
+		}
+		message := takeover.Connection{ConnectionState: c.ConnectionState}
+		if p := r.getPool(c.Identity.Name); p != nil && p.getIdentity() == c.Identity {
+			message.Login = p.exportLogin()
+		}
+		send := func(descriptor int) error { return channel.Send(message, descriptor) }
+		if c.PlainText != nil {
+			return relay.AddStream(c.PlainText, send)
+		}
+		return send(c.Descriptor)
+	})
+}
+
+// listeningSockets has nil for each socket that is not open.
+type listeningSockets struct {
+	clients, http *net.TCPListener
+	successors    *net.UnixListener
+}
+
+// close leaves open the duplicates that another process holds.
+func (s *listeningSockets) close() {
+	for _, listener := range []*net.TCPListener{s.clients, s.http} {
+		if listener != nil {
+			_ = listener.Close()
+		}
+	}
+	if s.successors != nil {
+		_ = s.successors.Close()
+	}
+}

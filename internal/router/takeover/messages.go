@@ -1,0 +1,42 @@
+package takeover
+
+import (
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/frontend/respserver"
+)
+
+// Version is that of the messages. A new field needs no new version if a process may ignore it, and do without it.
+const Version = 1
+
+// Offer accompanies the listeners for successors, for clients and, if HTTPAddress is set, for HTTP.
+type Offer struct {
+	Version     int    `json:"version"`
+	ClusterID   string `json:"cluster_id"`
+	HTTPAddress string `json:"http_address"`
+	// Contact and SealedContact precede all unread input, so the successor notices a pause of its predecessor.
+	Contact       api.Position `json:"contact"`
+	SealedContact []byte       `json:"sealed_contact"`
+	Logins        []Login      `json:"logins"`
+	// BackupNodes is as in respserver.Server.ListBackupNodes.
+	BackupNodes []respserver.BackupNode `json:"backup_nodes"`
+}
+
+// Login is empty for the anonymous user. Password need not be UTF-8.
+type Login struct {
+	User     string `json:"user"`
+	Password []byte `json:"password"`
+}
+
+// Ready says that the successor accepts connections.
+type Ready struct{}
+
+// Connection accompanies a client's socket, or for TLS a socket that a Relay feeds with its plain text.
+type Connection struct {
+	respserver.ConnectionState
+	Login Login `json:"login"`
+}
+
+// Timeout bounds a takeover from Dial on. It is the lowest age that any cluster allows unread input to reach.
+const Timeout = 15 * time.Second

@@ -1,0 +1,138 @@
+package takeover
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/tervola/quorate/internal/base/sleep"
+	"github.com/tervola/quorate/internal/frontend/respserver"
+)
+
+const (
+	relayBufferBytes = 4 << 10
+	// lingerTimeout is how long a client may take to close a connection whose last reply has been sent.
+	lingerTimeout     = 5 * time.Second
+	heartbeatInterval = time.Second
+)
+
+var errPaused = errors.New("the process was paused, so unread requests may be older than the remembered IDs")
+
+// Relay decrypts and encrypts for the successor, because crypto/tls cannot move a session to another process. It uses
+// no protocol of the cluster, so it may outlast any number of upgrades.
+type Relay struct {
+	// maxPause is the age that unread input may reach.
+	maxPause time.Duration
+	// start sets startTime at the first AddStream.
+	start     func()
+	startTime time.Time
+	// heartbeatAt is a time.Duration since startTime. It stops advancing at a pause of maxPause.
+	heartbeatAt atomic.Int64
+	streamCount atomic.Int64
+	streams     sync.WaitGroup
+}
+
+// NewRelay returns a Relay that passes no more input once ctx has ended for maxPause, or the process was paused for as
+// long. The successor notices a pause of the whole machine.
+func NewRelay(ctx context.Context, maxPause time.Duration) *Relay {
+	r := &Relay{maxPause: maxPause}
+	r.start = sync.OnceFunc(func() {
+		r.startTime = time.Now()
+		go r.runHeartbeat(ctx)
+	})
+	return r
+}
+
+func (r *Relay) runHeartbeat(ctx context.Context) {
+	for sleep.For(ctx, heartbeatInterval) {
+		now := time.Since(r.startTime)
+		if r.wasPaused() {
+			return
+		}
+		r.heartbeatAt.Store(int64(now))
+	}
+}
+
+func (r *Relay) wasPaused() bool {
+	return time.Since(r.startTime)-time.Duration(r.heartbeatAt.Load()) > r.maxPause
+}
+
+// AddStream calls send with the successor's end of a socket pair. Unless it fails, the Relay closes stream.
+func (r *Relay) AddStream(stream respserver.Stream, send func(descriptor int) error) error {
+	r.start()
+	pair, err := syscall.Socketpair(syscall.AF_UNIX, pairType, 0)
+	if err != nil {
+		return os.NewSyscallError("socketpair", err)
+	}
+	defer syscall.Close(pair[1])
+	file := os.NewFile(uintptr(pair[0]), "relay socket")
+	successor, err := net.FileConn(file)
+	_ = file.Close() // The duplicate keeps the socket open.
+	if err != nil {
+		return err
+	}
+	if err := send(pair[1]); err != nil {
+		return errors.Join(err, successor.Close())
+	}
+	r.streamCount.Add(1)
+	r.streams.Go(func() {
+		defer r.streamCount.Add(-1)
+		r.copyStreams(stream, successor.(*net.UnixConn))
+	})
+	return nil
+}
+
+func (r *Relay) copyStreams(client, successor respserver.Stream) {
+	closeBoth := func() { _, _ = client.Close(), successor.Close() }
+	defer closeBoth()
+	inputEnded := make(chan struct{})
+	go func() {
+		defer close(inputEnded)
+		if errors.Is(r.copyUntilError(successor, client), io.EOF) {
+			_ = successor.CloseWrite()
+		} else {
+			_ = successor.Close()
+		}
+	}()
+	_ = r.copyUntilError(client, successor)
+	_ = client.CloseWrite()
+	defer time.AfterFunc(lingerTimeout, closeBoth).Stop()
+	<-inputEnded
+}
+
+func (r *Relay) copyUntilError(destination io.Writer, source io.Reader) error {
+	buffer := make([]byte, relayBufferBytes)
+	for {
+		count, readErr := source.Read(buffer)
+		if r.wasPaused() {
+			return errPaused
+		}
+		if count > 0 {
+			if _, err := destination.Write(buffer[:count]); err != nil {
+				return err
+			}
+		}
+		if readErr != nil {
+			return readErr
+		}
+	}
+}
+
+// CountStreams returns the number of open connections.
+func (r *Relay) CountStreams() int { return int(r.streamCount.Load()) }
+
+// Wait returns when every connection has ended, or ctx has. No AddStream may follow or overlap it.
+func (r *Relay) Wait(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		r.streams.Wait()
+	}()
+	<-ctx.Done()
+}

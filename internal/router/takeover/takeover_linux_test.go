@@ -1,0 +1,94 @@
+package takeover
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"io"
+	"net"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func newSocketPair(t *testing.T) (pair [2]*net.UnixConn) {
+	descriptors, err := syscall.Socketpair(syscall.AF_UNIX, pairType, 0)
+	require.NoError(t, err)
+	for index, descriptor := range descriptors {
+		pair[index] = openSocket(t, os.NewFile(uintptr(descriptor), "socket"))
+	}
+	return pair
+}
+
+func openSocket(t *testing.T, file *os.File) *net.UnixConn {
+	defer file.Close()
+	connection, err := net.FileConn(file)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = connection.Close() })
+	return connection.(*net.UnixConn)
+}
+
+func TestDescriptorsStayWithTheirMessages(t *testing.T) {
+	pair, payload := newSocketPair(t), newSocketPair(t)
+	sender, receiver := &Channel{connection: pair[0]}, &Channel{connection: pair[1]}
+	sizes := []int{0, 1, 3 << 20, 5, 70_000, 0}
+	go func() {
+		defer sender.Close()
+		for index, size := range sizes {
+			descriptor := GetDescriptor(payload[0])
+			_ = sender.Send(make([]byte, size), []int{descriptor, descriptor}[:index%3]...)
+		}
+	}()
+	for index, size := range sizes {
+		var message []byte
+		files, err := receiver.Receive(&message)
+		require.NoError(t, err)
+		require.Len(t, files, index%3)
+		require.Equal(t, size, len(message))
+		CloseFiles(files)
+	}
+	_, err := receiver.Receive(new([]byte))
+	require.ErrorIs(t, err, io.EOF)
+}
+
+func TestRelayPassesNoInputAfterAPause(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel() // No heartbeat changes heartbeatAt.
+	relay, client := NewRelay(ctx, time.Hour), newSocketPair(t)
+	var successor *net.UnixConn
+	require.NoError(t, relay.AddStream(client[1], func(descriptor int) error {
+		duplicate, err := syscall.Dup(descriptor)
+		successor = openSocket(t, os.NewFile(uintptr(duplicate), "socket"))
+		return err
+	}))
+	_, err := client[0].Write([]byte("young"))
+	require.NoError(t, err)
+	_, err = io.ReadFull(successor, make([]byte, len("young")))
+	require.NoError(t, err)
+
+	relay.heartbeatAt.Store(int64(-2 * time.Hour))
+	_, err = client[0].Write([]byte("old"))
+	require.NoError(t, err)
+	remainder, err := io.ReadAll(successor)
+	require.NoError(t, err)
+	require.Empty(t, remainder)
+	relay.Wait(t.Context())
+	require.Zero(t, relay.CountStreams())
+}
+
+func FuzzDecodeBody(f *testing.F) {
+	f.Add([]byte("\x1b\x00\x00\x00" + `{"input":"YQ==","login":{}}`))
+	f.Add([]byte("\xff\xff\xff\xff"))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		if len(input) < headerBytes {
+			return
+		}
+		length, body := binary.LittleEndian.Uint32(input), input[headerBytes:]
+		if decodeBody(bytes.NewReader(body), length, new(Connection)) == nil {
+			require.LessOrEqual(t, int(length), len(body))
+		}
+	})
+}
