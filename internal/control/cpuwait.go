@@ -8,8 +8,12 @@ import (
 
 const (
 	cpuWindow = 750 * time.Millisecond
-	// A leader is starved if it waits for a CPU for starvedPercent of its running time, and of the elapsed time.
-	starvedPercent = 75
+	// A leader is starved if it waits for a CPU for starvedRatio times its running time, so that it gets at most a third
+	// of what it asks for. Leading alone causes a ratio near 1 on machines with steal, which no successor improves.
+	starvedRatio = 2
+	// A process that is almost idle waits longer than it runs on any busy machine. So the wait must also reach
+	// minStarvedPercent of the elapsed time.
+	minStarvedPercent = 75
 	// maxWaitPercent bounds what a message reports.
 	maxWaitPercent = 10_000
 )
@@ -46,8 +50,7 @@ func (m *cpuMeter) update(now host.Time, read func() CPUTimes) {
 		running, waiting := max(times.Running-m.times.Running, 1), max(times.Waiting-m.times.Waiting, 0)
 		m.waitPercent = uint64(min(100*float64(waiting)/float64(running), maxWaitPercent))
 		m.usedCores = running.Seconds() / elapsed.Seconds()
-		// A process that is almost idle waits longer than it runs on any busy machine.
-		m.isStarved = waiting >= max(running, elapsed)*starvedPercent/100
+		m.isStarved = waiting >= max(starvedRatio*running, elapsed*minStarvedPercent/100)
 	}
 	m.times, m.readAt = times, now
 }

@@ -53,7 +53,7 @@ func TestLeaderStaysUnlessAnotherNodeIsMuchFaster(t *testing.T) {
 func TestOneGoodReportAmongManyCausesNoHandover(t *testing.T) {
 	c := startCluster(t, nineNodes, 1)
 	for _, node := range c.nodes {
-		node.cpuLoad = CPUTimes{Running: time.Second, Waiting: time.Second}
+		node.cpuLoad = CPUTimes{Running: time.Second, Waiting: 3 * time.Second}
 	}
 	c.getNode("b2").cpuLoad.Waiting = 0
 	c.runFor(30 * time.Second)
@@ -143,6 +143,7 @@ func TestOnlyAStarvedLeaderHandsOverForCPU(t *testing.T) {
 	}{
 		"starved":                {starved, busy, 2},
 		"overloaded":             {CPUTimes{Running: 3 * time.Second, Waiting: 6 * time.Second}, busy, 1},
+		"leading under steal":    {CPUTimes{Running: 1500 * millisecond, Waiting: 1320 * millisecond}, busy, 1},
 		"all are starved":        {starved, starved, 1},
 		"saturated":              {CPUTimes{Running: 8 * time.Second, Waiting: 2 * time.Second}, busy, 1},
 		"idle on a busy machine": {CPUTimes{Running: 10 * millisecond, Waiting: 100 * millisecond}, idle, 1},
