@@ -127,3 +127,9 @@ simulator now fails a seed with a million pending events, and the tool limits ea
 
 **Open:** the injector never rolls back a node that meets a log grant alone. Without that restriction in `toleratesAbsence`, 24 of 3,000 seeds of an earlier tree reached
 the case. Seeds 375, 2518 and 2694 failed `apply_order`, and are not diagnosed. Seeds 1874 and 2045 failed `session_order` between two users, like the 32 above.
+
+## A final check ahead of the leader
+
+Seed 13488975 at `c59d2b9` found a row of a dropped table. The drop committed on the witness 16 ms before the final check, and the witness was 15 ms from the leader,
+which had not logged it yet. The oracle compared the stores with the latest control state of any member, so it was wrong. The harness now first requires every store to
+apply each drop, within the progress timeout, and then compares every row as before (`TestFinalCheckAwaitsADropThatTheLeaderHasNotSeen`).

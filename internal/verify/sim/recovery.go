@@ -139,6 +139,8 @@ func (s *simulation) runFinalRequests(version int) {
 	s.requireProgress("answer every call", func() bool {
 		return !slices.ContainsFunc(s.nodes, func(n *node) bool { return n.isRunning() && len(n.process.calls) > 0 })
 	})
+	// s.state may be ahead of the leader's, and no request to a live table waits for the entry that drops another.
+	s.requireProgress("apply every table drop", func() bool { return version != s.structureVersion || s.areDropsApplied() })
 	for _, table := range s.state.Tables {
 		write.Operations = append(write.Operations, api.Operation{Table: []byte(table.Name), Key: []byte("final"), Value: []byte("1")})
 	}
@@ -156,6 +158,16 @@ func (s *simulation) runFinalRequests(version int) {
 	s.requireExpiry(version)
 	// The reads may have seen an expiry, which must be applied before the oracle can know of it.
 	s.requireAnswers(version, []api.Request{write})
+}
+
+func (s *simulation) areDropsApplied() bool {
+	for id := range s.oracle.tables {
+		lacksDrop := func(n *node) bool { return n.hasGateway() && !n.process.store.IsDropped(id) }
+		if s.state.GetTable(id) == nil && len(s.listMembers(lacksDrop)) > 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // requireAnswers repeats each request, on random gateways, until it has a definite answer or
