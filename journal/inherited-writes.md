@@ -109,13 +109,28 @@ entry has one copy, every reply that reports an abort or a cancellation is `UNKN
 
 `CONFLICT` stays available. It remains true of its attempt, and its record has one disk, exactly like the writes that are acknowledged then. If that disk rolls back, a resend is evaluated again.
 
-Only directed tests cover these two sections: the injector never rolls back a node that meets a log grant alone.
-
 ## A merge on one of two nodes
 
 In a model-written review, a fence lifted while only the leader had the merged entry. The returned node deleted its orphan log, and a rollback of the leader then lost
-an acknowledged write with no loss record. The lift now awaits that node's copy, unless `declare-lost` or `declare_lost_after` gives it up. So with two data nodes a
+an acknowledged write with no loss record. The lift now awaits that node's copy, unless `declare-lost` gives it up. So with two data nodes a
 fence lasts until the returned node has caught up.
 
-With the injector's restriction removed, 11 of seeds 1 to 1,500 reached such a rollback, and one failed `apply_order`. The oracle has no model yet of applied frames that had one copy,
-so the restriction remains.
+The first version missed two cases, each now a directed test: a fence that expired after the node had offered its orphans, and a leader that merges its own
+orphans while the other node, which no grant names, is down. `declare-lost` now accepts that node too. Lifting at once, and reinstating the fence if a later fork
+drops below the lift, would cost no availability. It was not built: every rule for a fence's incarnations would need a second form.
+
+## Rollbacks of a sole holder in the simulator
+
+The injector used to spare a node that meets a log grant alone. Without that restriction about 1 seed in 1,000 failed `apply_order`, and the oracle was wrong:
+the node had applied frames that no other disk had, lost them, and reused their indexes. The oracle now reverts such frames, so each of their writes
+must pass the checks for a lost write. It never reverts a frame that a second node has applied, or that the store has flushed.
+
+That model found two defects. Of 600 seeds with two data nodes and frequent rollbacks, 4 failed by the first.
+
+| Defect | Fix |
+|---|---|
+| A write that is safe on one node needs no table grant, so no fence reported it after a damaged last record | The failover records the loss, from the fork, for every epoch that it cuts. A cluster of one data node gets the same |
+| A store can flush a skipped entry without the frame that aborts it. If that frame is then lost, the other node commits the entry by its proof, and the stores differ. Found by reading, after two seeds had applied one frame in two ways | `commit_index` passes the entry only once the record is on both nodes or under the leader's disk stamp, so its loss is noticed. That delays apply by up to 100 ms, only while one node serves alone |
+
+For the second, a check at startup cannot tell a lost record from a checkpoint that ends before it. Applying an entry only together with its record
+would starve apply under a stream of unmet writes.

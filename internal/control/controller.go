@@ -129,7 +129,8 @@ func (n *Node) finishFailover(state *metadata.State) {
 		}
 	}
 	if (awaited == 0 || !canImprove || n.isDue(c.graceUntil)) && n.takeTick(&c.failoverAt, n.options.getRaftTick()) {
-		n.submitProposal(&metadata.Proposal{SetLeader: &metadata.SetLeader{Epoch: state.Epoch, Reports: reports}})
+		command := &metadata.SetLeader{Epoch: state.Epoch, Reports: reports, RecordsTornLogs: true}
+		n.submitProposal(&metadata.Proposal{SetLeader: command})
 	}
 }
 

@@ -29,7 +29,7 @@ func (n *Node) logNewLosses(previous *metadata.State) {
 		return
 	}
 	for _, loss := range state.Losses[len(previous.Losses):] {
-		n.host.Logger().Warn("a fence has lifted with a loss: any write acknowledged after after_index is lost",
+		n.host.Logger().Warn("recorded a loss: any write acknowledged after after_index is lost",
 			"epoch", loss.Epoch, "after_index", loss.AfterIndex, "tables", state.GetTableNames(loss.Tables))
 	}
 }

@@ -246,7 +246,7 @@ func (n *Node) publishView() {
 	}
 	if n.lease.epoch == state.Epoch && state.Leader == n.self {
 		view.PromisedAt, view.LeaseUntil = n.lease.promisedAt, n.lease.until
-		view.ConfirmedAt = n.lease.confirmation.confirmedAt
+		view.ConfirmedAt, view.StampedIndex = n.lease.confirmation.confirmedAt, n.writer.stamp.logIndex
 		view.BetterLeaders = n.lease.succession.betterLeaders
 	}
 	if view != n.view {

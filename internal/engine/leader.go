@@ -167,7 +167,7 @@ func (l *leader) advance(now host.Time) (deadline host.Time) {
 		}
 		l.proof = l.getEpochProof()
 	}
-	l.batcher.commitIndex = max(l.batcher.commitIndex, l.tracker.GetCommitIndex())
+	l.batcher.commitIndex = max(l.batcher.commitIndex, l.findCommitIndex())
 	deadline = min(deadline, l.batcher.advance(now, l.tracker.WaitingCount, l.handover == nil && (hasLease || !l.isServing)))
 	l.recordProgress()
 	l.checkOutage(now)
@@ -191,6 +191,16 @@ func (l *leader) advance(now host.Time) (deadline host.Time) {
 	}
 	l.resignIfDue(now)
 	return deadline
+}
+
+// findCommitIndex keeps a store from skipping an entry whose record can vanish unnoticed. While one of two data nodes
+// holds that record alone, a successor without it may commit the entry, and the stores would differ.
+func (l *leader) findCommitIndex() uint64 {
+	commitIndex := l.tracker.GetCommitIndex()
+	if !l.tracker.IsSafeIndexOnOneNode() {
+		return commitIndex
+	}
+	return l.engine.log.LimitCommitIndex(commitIndex, max(l.grants.GetRedundantIndex(), l.engine.view.StampedIndex))
 }
 
 // observeProgress derives the safe index, the grants and the scopes' steps from the confirmations.

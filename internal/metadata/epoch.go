@@ -20,6 +20,8 @@ type SetLeader struct {
 	Reports []SealReport
 	// Favored takes the place of sealReport.Rank in a command of release 0.2.0, which a member may still hold unapplied.
 	Favored api.NodeSet `json:",omitempty"`
+	// RecordsTornLogs is false in such a command, whose replay must add no loss record.
+	RecordsTornLogs bool `json:",omitempty"`
 }
 
 func (s *State) beginEpoch(command *BeginEpoch) error {
@@ -40,8 +42,12 @@ func (s *State) setLeader(command *SetLeader) error {
 		return errIgnored
 	}
 	s.EarlierLogs = s.listEarlierLogs()
+	previous := s.History
 	s.History = append(s.History.CutAt(winner.Position.Index), EpochStart{Epoch: s.Epoch, FirstIndex: winner.Position.Index + 1, Leader: winner.Node})
 	s.updateFences(winner.coverage)
+	if command.RecordsTornLogs {
+		s.Losses = append(s.Losses, s.listTornLogLosses(previous, winner.Position.Index, winner.coverage)...)
+	}
 	s.Leader, s.LeaderRun = winner.Node, winner.Run
 	s.GrantSequence = 0
 	s.SealedLogs = winner.sealedLogs

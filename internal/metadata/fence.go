@@ -281,7 +281,8 @@ func (s *State) declareLost(name string, setsIsBarred bool) error {
 	if s.markPredecessorLost(member.ID) {
 		return nil
 	}
-	if !slices.ContainsFunc(s.Fences, func(f Fence) bool { return (f.GetEligible() &^ f.Replaced).Contains(member.ID) }) {
+	isEligible := func(f Fence) bool { return (f.GetEligible() &^ f.Replaced).Contains(member.ID) }
+	if isAwaited := slices.ContainsFunc(s.Fences, isEligible) || setsIsBarred && s.isAwaitedCopier(member); !isAwaited {
 		return nil
 	}
 	if s.Leader == member.ID {

@@ -6,7 +6,8 @@ import (
 )
 
 // findAwaitedCopiers returns the node that must store the merged entries before fence lifts. With two data nodes they
-// can be safe on the leader alone. The lift deletes the orphan logs, so one rollback would then lose them.
+// can be safe on the leader alone. The lift deletes the orphan logs, so one rollback would then lose them. An expired
+// fence has given up only the writes that no node has offered.
 func (m *Merger) findAwaitedCopiers(fence *metadata.Fence) (awaited api.NodeSet) {
 	j := m.job
 	if j == nil || j.fence.Epoch != fence.Epoch || !j.isMerging || j.nextIndex <= j.lastIndex {
@@ -17,10 +18,14 @@ func (m *Merger) findAwaitedCopiers(fence *metadata.Fence) (awaited api.NodeSet)
 	if m.GetRedundantIndex() >= max(m.lastAppendedIndex, startIndex) {
 		return 0
 	}
+	hasOrphans := max(j.lastIndex, j.lastMerged) > fence.AfterIndex
 	for _, grant := range fence.Grants {
-		if !grant.Rule.Async || !fence.IsExpired {
-			awaited |= grant.Eligible
+		if hasOrphans || !grant.Rule.Async || !fence.IsExpired {
+			awaited |= grant.Eligible &^ fence.Lost
 		}
 	}
-	return awaited.Without(m.state.Leader) &^ fence.Lost
+	if hasOrphans {
+		awaited |= m.state.GetCaughtUpReplicas()
+	}
+	return awaited.Without(m.state.Leader) & m.state.GetReplicas()
 }

@@ -80,3 +80,13 @@ func listAborted(aborts []abort, lastIndex uint64) []uint64 {
 	slices.Sort(indexes)
 	return slices.Compact(indexes)
 }
+
+// LimitCommitIndex lowers commitIndex below each entry that a frame above finalIndex aborts or suspends.
+func (l *Log) LimitCommitIndex(commitIndex, finalIndex uint64) uint64 {
+	for _, a := range l.aborts {
+		if a.recordIndex > finalIndex {
+			commitIndex = min(commitIndex, a.index-1)
+		}
+	}
+	return commitIndex
+}

@@ -71,7 +71,9 @@ func (o *oracle) checkLossWasUnavoidable(write *loggedWrite) {
 // isLossExplained excuses a missing loss record after a rollback: no node can report a write of which no trace remains.
 func (o *oracle) isLossExplained(write *loggedWrite) bool {
 	isUntraced := write.wasRolledBack && !write.isRollbackTraced && !o.wasRemountDeclaredLost(write)
-	return o.isNamedByLossRecord(write) || isUntraced
+	isLive := func(keyWrite logentry.Write) bool { return o.state.GetTable(keyWrite.Table) != nil }
+	isDroppedAndLost := !slices.ContainsFunc(write.entry.Writes, isLive) && o.state.IsLost(write.version)
+	return o.isNamedByLossRecord(write) || isUntraced || isDroppedAndLost
 }
 
 // wasRemountDeclaredLost reports whether an operator gave up one of write.remountedSlots while its fence stood.

@@ -21,8 +21,9 @@ func (o *oracle) checkDecidedHistory() {
 		position := cmp.Or(resumedAt[write], write.version)
 		epoch := position.Epoch
 		hasGrant := slices.ContainsFunc(o.state.Grants, func(grant metadata.Grant) bool { return grant.Epoch == epoch })
-		isSkipped := position.Index <= appliedIndex && o.state.History.Contains(position)
-		if write.isEffective() || isSkipped || !hasGrant && o.state.FindFence(epoch) == nil {
+		isInHistory := o.state.History.Contains(position)
+		isSkipped := position.Index <= appliedIndex && isInHistory
+		if write.isEffective() || isSkipped || !isInHistory && !hasGrant && o.state.FindFence(epoch) == nil {
 			continue
 		}
 		cutoff = min(cutoff, write.loggedAt)

@@ -51,7 +51,7 @@ func (o *serialOrder) listObservedRows(c *call) map[tableKey]row {
 // listLostRows returns the states of key that c's leader may have served and that were then lost under P5.
 func (o *serialOrder) listLostRows(c *call, key tableKey) (rows []row) {
 	for _, write := range o.lost {
-		if write.version.Epoch != c.servedEpoch || write.loggedAt > c.completedAt {
+		if !write.mayHaveReached(c) || write.loggedAt > c.completedAt {
 			continue
 		}
 		for _, keyWrite := range write.entry.Writes {
@@ -74,7 +74,7 @@ func (o *serialOrder) findMinRank(c *call) (int, Checker) {
 		return o.acknowledged.findRankBefore(c.invokedAt - c.Request.MaxStaleness), CheckerStaleRead
 	case api.After:
 		write := o.writes[c.Request.Position]
-		if !write.isEffective() && write.version.Epoch != c.servedEpoch {
+		if !write.isEffective() && !write.mayHaveReached(c) {
 			o.fail(CheckerAfterRead, "%v, but that write is lost", c)
 		}
 		return write.rank, CheckerAfterRead

@@ -100,7 +100,14 @@ func (s *simulation) toleratesLoss(lost, removed *node) bool {
 
 // toleratesAbsence is toleratesLoss for a node that keeps its disk.
 func (s *simulation) toleratesAbsence(lost, removed *node) bool {
-	var members, dataNodes, damaged api.NodeSet
+	damaged, isMinority := s.findDamaged(lost, removed)
+	return isMinority && !s.meetsLogGrant(damaged)
+}
+
+// findDamaged returns the slots of lost and of the damaged nodes, and whether they are a minority of the members and no
+// majority of the data nodes.
+func (s *simulation) findDamaged(lost, removed *node) (damaged api.NodeSet, isMinority bool) {
+	var members, dataNodes api.NodeSet
 	for _, n := range s.listMembers(matchAnyNode) {
 		member := n.getMember()
 		// A joining member is in no majority, but its promotion may commit just after it has been wiped.
@@ -119,8 +126,7 @@ func (s *simulation) toleratesAbsence(lost, removed *node) bool {
 			members, damaged = members.With(n.slot), damaged.With(n.slot)
 		}
 	}
-	return 2*damaged.Count() < members.Count() && 2*(damaged&s.state.GetReplicas()).Count() < max(dataNodes.Count(), 3) &&
-		!s.meetsLogGrant(damaged)
+	return damaged, 2*damaged.Count() < members.Count() && 2*(damaged&s.state.GetReplicas()).Count() < max(dataNodes.Count(), 3)
 }
 
 func (s *simulation) meetsLogGrant(slots api.NodeSet) bool {

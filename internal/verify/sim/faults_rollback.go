@@ -135,12 +135,13 @@ func (f *faultInjector) confineToMajority(target *node, duration time.Duration) 
 	return outsiders, f.network.addFault(&linkFault{matches: matchBothWays(side, ^side), lossProbability: 1})
 }
 
-// toleratesRollback reports whether target's would be the only faulty disk.
+// toleratesRollback reports whether target's would be the only faulty disk. It may hold the only current log.
 func (s *simulation) toleratesRollback(target *node) bool {
 	isFaulty := func(n *node) bool {
-		return n != target && n.isDamaged() && (!n.getMember().Adding || n.lostIncarnation != 0 || n.isDeclaredLost)
+		return n != target && n.isDamaged() && (!n.getMember().Adding || n.lostIncarnation != 0 || n.isDeclaredLost || n.isRolledBack)
 	}
-	return s.toleratesLoss(target, nil) && len(s.listMembers(isFaulty)) == 0
+	_, isMinority := s.findDamaged(target, nil)
+	return isMinority && len(s.listMembers(isFaulty)) == 0
 }
 
 // isImageRefuted reports whether a majority of the other members has a later stamp, in every membership since the
@@ -175,6 +176,7 @@ func (n *node) rollBackDisk(earlier *disk) {
 	n.disk, n.hasOldDisk, n.isRolledBack = earlier, true, true
 	n.disk.intactIncarnations = nil
 	n.simulation.oracle.recordRollback(n)
+	n.simulation.oracle.revertDestroyedFrames(n)
 }
 
 // hasEvidenceAgainst reports whether earlier, which is about to replace the node's disk, belongs to another

@@ -35,18 +35,25 @@ type oracle struct {
 	// tables holds every table that ever existed.
 	tables      map[api.TableID]metadata.Table
 	clockFaults clockFaults
+	// destroyedConflicts holds when a rollback destroyed the only copy of a request's conflict record.
+	destroyedConflicts map[identity]time.Duration
 	// frameTimes holds the time of each frame by its last position.
 	frameTimes map[api.Position]int64
 }
 
 type loggedFrame struct {
-	data     []byte
-	epoch    uint64
-	previous api.Position
+	data            []byte
+	first, previous api.Position
 	// writes[i] belongs to the frame's entry i, and is nil unless that is a transaction.
 	writes []*loggedWrite
 	// aborted holds the indexes that the first node to apply the frame skipped.
 	aborted []uint64
+	// skipped holds the indexes that the frame's header aborts or suspends.
+	skipped []uint64
+	// conflicts holds the requests whose conflict the frame records.
+	conflicts []identity
+	// holders have stored the frame. appliers have applied it, or have installed a checkpoint that includes it.
+	holders, appliers api.NodeSet
 }
 
 // loggedWrite is a transaction that reached a disk. Merged copies share the original's record.
@@ -71,6 +78,8 @@ type loggedWrite struct {
 	// appliedIndex is the first log index at which the write took effect, or 0.
 	appliedIndex uint64
 	wasMerged    bool
+	// revertedAt is when a rollback destroyed the only applied copy, or 0.
+	revertedAt time.Duration
 	// floorHolders had stored the write itself when it first took effect.
 	floorHolders api.NodeSet
 	// isSkipped says that a node has applied the write's frame without it.
@@ -88,6 +97,7 @@ func newOracle(s *simulation) oracle {
 		appliedVersions: map[string]api.Position{},
 		appliedFrames:   map[uint64]*loggedFrame{}, fencedTables: map[string]bool{}, controlStates: map[uint64]*metadata.State{},
 		tables: map[api.TableID]metadata.Table{}, frameTimes: map[api.Position]int64{},
+		destroyedConflicts: map[identity]time.Duration{},
 	}
 }
 
@@ -116,13 +126,15 @@ func (o *oracle) observeDurableFrame(n *node, previous api.Position, frame *loge
 	position := getFirstPosition(frame)
 	logged := o.frames[position]
 	if logged == nil {
-		logged = &loggedFrame{data: frame.Data, epoch: frame.Epoch, previous: previous, writes: o.recordWrites(frame)}
+		logged = &loggedFrame{data: frame.Data, first: position, previous: previous, skipped: frame.ListSkipped()}
+		logged.writes, logged.conflicts = o.recordEntries(frame)
 		o.frames[position] = logged
 		o.checkFrameTime(previous, frame)
 	}
 	if !bytes.Equal(logged.data, frame.Data) || logged.previous != previous {
 		o.fail(CheckerOrder, "%s stores frame %v after %v; another log has different bytes or has it after %v", n, position, previous, logged.previous)
 	}
+	logged.holders = logged.holders.With(n.index)
 	for _, write := range logged.writes {
 		if write != nil {
 			write.holders = write.holders.With(n.index)
@@ -133,14 +145,14 @@ func (o *oracle) observeDurableFrame(n *node, previous api.Position, frame *loge
 	}
 }
 
-func (o *oracle) recordWrites(frame *logentry.Frame) []*loggedWrite {
+func (o *oracle) recordEntries(frame *logentry.Frame) (writes []*loggedWrite, conflicts []identity) {
 	entries, err := frame.DecodeEntries()
 	o.checkError("decode a stored frame", err)
 	if len(frame.ListSkipped())+len(frame.Decided) > 0 {
 		o.tracef("log: %v aborts %v, suspends %v and decides %v",
 			frame.Last(), frame.Aborted, frame.Suspended, frame.Decided)
 	}
-	writes := make([]*loggedWrite, len(entries))
+	writes = make([]*loggedWrite, len(entries))
 	for i := range entries {
 		logEntry, position := &entries[i], api.Position{Epoch: frame.Epoch, Index: frame.FirstIndex + uint64(i)}
 		switch logEntry.Kind {
@@ -155,10 +167,11 @@ func (o *oracle) recordWrites(frame *logentry.Frame) []*loggedWrite {
 			}
 		case logentry.KindConflict, logentry.KindCancel:
 			o.tracef("log: %v is the outcome of ID %x: conflict %v", position, logEntry.ID[:4], logEntry.Conflict)
+			conflicts = append(conflicts, identity{logEntry.ID, logEntry.Fingerprint})
 		default:
 		}
 	}
-	return writes
+	return writes, conflicts
 }
 
 // observeApply checks P4: every node applies the same frames, in order and without gaps, and skips the
@@ -178,6 +191,7 @@ func (o *oracle) observeApply(n *node, applied api.Position, frames []logentry.F
 			o.fail(CheckerOrder, "%s applies frame %v and skips %v; another node applied a different frame or skipped %v",
 				n, getFirstPosition(frame), skipped, first.aborted)
 		}
+		logged.appliers = logged.appliers.With(n.index)
 		for offset, write := range logged.writes {
 			if index := frame.FirstIndex + uint64(offset); write != nil && !slices.Contains(skipped, index) {
 				if write.appliers = write.appliers.With(n.index); write.appliedIndex == 0 {
@@ -208,6 +222,11 @@ func (o *oracle) checkKeyOrder(applied *loggedWrite) {
 
 // observeCheckpoint records that n has installed a checkpoint that ends at position.
 func (o *oracle) observeCheckpoint(n *node, position api.Position) {
+	for firstIndex, frame := range o.appliedFrames {
+		if firstIndex <= position.Index {
+			frame.appliers = frame.appliers.With(n.index)
+		}
+	}
 	for _, write := range o.writeList {
 		if write.isEffective() && write.appliedIndex <= position.Index {
 			write.appliers = write.appliers.With(n.index)
