@@ -104,7 +104,7 @@ func (c *Client) runCommand(ctx context.Context, command *command) (resp.Value, 
 			if hasUnansweredAttempt && command.requestID != "" {
 				c.unanswered.addID(command.requestID)
 			}
-			mayHaveEffect = mayHaveEffect || c.unanswered.mayContradict(command.requestID, result.err)
+			mayHaveEffect = mayHaveEffect || command.hasCallerID && c.unanswered.mayContradict(command.requestID, result.err)
 			return resp.Value{}, newCallError(ctx, result.err, command, mayHaveEffect)
 		}
 	}

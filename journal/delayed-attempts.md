@@ -9,7 +9,7 @@ after such a reply committed as a retry. In the simulator, a gateway that was cu
 | Was resent by a gateway | The leader discards the older stream |
 | Got any reply, `UNKNOWN` included, before the resend was sent | New: the leader defers it, and its gateway no longer has it |
 | Got no reply, within one call of the Go client or the command line | `CANCEL` for a generated ID; otherwise the call ends with `UNKNOWN` |
-| Got no reply, in an earlier call of the same Go client | New: the client remembers the last 65,536 such IDs, and reports their refusals as `UNKNOWN` |
+| Got no reply, in an earlier call of the same Go client | New: the client reports their refusals as `UNKNOWN`. A map forgot them after 65,536 to 131,072 IDs; a Bloom filter of 2 MiB forgets none, and errs only toward `UNKNOWN` |
 | Got no reply, and another process or a Redis library resends it | Only the caller's `CANCEL` |
 
 ## The deferral
