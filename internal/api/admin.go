@@ -32,6 +32,8 @@ const (
 	AdminArchiveRead  = "archive.read"      // archive.ReadRequest -> catalogs and frames, not JSON
 	AdminVerify       = "verify"            // VerifyArgument -> Verification
 	AdminSlowWrites   = "slow-writes"       // none -> SlowWrites
+	AdminScopeAdvise  = "scope.advise"      // AdviceArgument -> ScopeAdvice
+	AdminHistory      = "history"           // HistoryArgument -> History
 
 	AdminLossAcknowledge = "loss.acknowledge" // EpochArgument -> CatalogChange
 )

@@ -25,6 +25,7 @@ type ScopeCommand struct {
 	Drop    scopeDropCommand    `cmd:"" help:"Delete a scope that is no table's default."`
 	List    scopeListCommand    `cmd:"" help:"List the scopes."`
 	Explain scopeExplainCommand `cmd:"" help:"Show which failures each step survives and stays available under."`
+	Advise  scopeAdviseCommand  `cmd:"" help:"Show the strict share and the p99 that each timeout would have given."`
 	Degrade scopeDegradeCommand `cmd:"" help:"Bring a later step into force, until 'scope restore'."`
 	Restore scopeRestoreCommand `cmd:"" help:"Return control of a scope to the monitor."`
 	ClientFlags

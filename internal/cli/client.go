@@ -35,7 +35,7 @@ type ClientCommands struct {
 
 	Status     StatusCommand     `cmd:"" group:"Administration" help:"Show the leader, replicas, scopes, grants and fences."`
 	Table      TableCommand      `cmd:"" group:"Administration" help:"Create, alter, drop or list tables."`
-	Scope      ScopeCommand      `cmd:"" group:"Administration" help:"Define, explain, degrade or restore commit scopes."`
+	Scope      ScopeCommand      `cmd:"" group:"Administration" help:"Define, explain, tune, degrade or restore commit scopes."`
 	User       UserCommand       `cmd:"" group:"Administration" help:"Create, alter, drop or list users."`
 	Consumer   ConsumerCommand   `cmd:"" group:"Administration" help:"List or drop the change feed's named consumers."`
 	Node       NodeCommand       `cmd:"" group:"Administration" help:"Add or remove a member, or declare it lost."`

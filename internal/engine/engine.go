@@ -10,6 +10,7 @@ import (
 	"github.com/tervola/quorate/internal/engine/merge"
 	"github.com/tervola/quorate/internal/engine/rebuild"
 	"github.com/tervola/quorate/internal/engine/replication"
+	"github.com/tervola/quorate/internal/engine/telemetry"
 	"github.com/tervola/quorate/internal/engine/txn"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata"
@@ -34,6 +35,8 @@ type Config struct {
 	InheritedStamps []metadata.Stamp
 	// GetArrivalTime, if set, returns when the message in Receive reached this process.
 	GetArrivalTime func() host.Time
+	// Telemetry may be nil.
+	Telemetry *telemetry.Recorder
 }
 
 // Engine implements host.Machine.

@@ -89,7 +89,7 @@ func (e *Engine) startLeading(now host.Time, inheritance *commit.Inheritance) {
 	l.progress = replication.NewProgress(now, e.log, l.monitor)
 	l.grants = commit.NewGrants(e.host, config.Link, state.Epoch, l.startIndex)
 	l.tracker = commit.NewTracker(e.host, l.grants, &l.progress.Durable, &l.progress.Applied, l.batcher.appendAbort)
-	l.tracker.LogDecision = l.batcher.appendDecision
+	l.tracker.LogDecision, l.tracker.Telemetry = l.batcher.appendDecision, config.Telemetry
 	l.sequencer = txn.NewSequencer(e.host, config.Store, config.Log, l.batcher, l.tracker, l.monitor, config.Options.MaxOverlayBytes)
 	l.issuer.SpareRate = config.Options.SpareRate
 	l.sequencer.Administer = l.administer
@@ -107,6 +107,7 @@ func (l *leader) setState(now host.Time, state *metadata.State) {
 	l.monitor.SetNodes(l.tracker.Nodes)
 	l.batcher.replicas = l.tracker.Nodes.Without(state.Leader)
 	l.progress.SetState(now, state)
+	l.engine.config.Telemetry.SetState(state)
 	l.grants.SetState(state)
 	l.merger.SetState(state)
 	l.sequencer.SetState(state, l.merger.GetAwaited)
@@ -188,6 +189,9 @@ func (l *leader) advance(now host.Time) (deadline host.Time) {
 	l.streams.removeIdle(now, l.grants.SafeIndex)
 	if l.tracker.WaitingCount > 0 || !l.isServing || l.handover != nil || l.streams.hasOpenBatches() {
 		deadline = min(deadline, now+busyTickInterval)
+	}
+	if hasLease {
+		e.config.Telemetry.EndPass(now, deadline, e.log.Last.Index, &l.progress.Durable, &l.progress.Applied)
 	}
 	l.resignIfDue(now)
 	return deadline

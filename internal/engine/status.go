@@ -32,6 +32,23 @@ type reports struct {
 
 // GetLeaderStatus returns nil unless the node is the write leader.
 func (e *Engine) GetLeaderStatus() *api.LeaderStatus {
+	status, l := e.GetReplicaStatus(), e.leader
+	if status == nil {
+		return nil
+	}
+	now, state := e.host.Now(), e.view.State
+	status.Events, status.Awaited = slices.Clone(l.reports.events), map[uint64]api.NodeSet{}
+	for i := range state.Fences {
+		status.Awaited[state.Fences[i].Epoch] = l.merger.GetAwaited(&state.Fences[i])
+	}
+	for _, tracked := range l.sequencer.Scopes.List() {
+		status.Scopes = append(status.Scopes, tracked.GetStatus(now))
+	}
+	return status
+}
+
+// GetReplicaStatus is GetLeaderStatus without the scopes, the events and the fences, whose cost clients can raise.
+func (e *Engine) GetReplicaStatus() *api.LeaderStatus {
 	l := e.leader
 	if l == nil {
 		return nil
@@ -40,28 +57,29 @@ func (e *Engine) GetLeaderStatus() *api.LeaderStatus {
 	status := &api.LeaderStatus{
 		Epoch: state.Epoch, LastIndex: l.batcher.lastIndex, SafeIndex: l.grants.SafeIndex, CommitIndex: l.batcher.commitIndex,
 		WaitingCount: l.tracker.WaitingCount, AtRiskCount: l.tracker.GetAtRiskCount(),
-		OverlayBytes: int64(l.sequencer.GetOverlayBytes()), Events: slices.Clone(l.reports.events),
-		Awaited: map[uint64]api.NodeSet{}, WriteOutage: l.outage.cause,
+		OverlayBytes: int64(l.sequencer.GetOverlayBytes()), WriteOutage: l.outage.cause,
 		OldestRequestIDAgeSeconds: int64(e.config.Store.GetRequestHorizon().OldestAge.Seconds()),
-	}
-	for i := range state.Fences {
-		status.Awaited[state.Fences[i].Epoch] = l.merger.GetAwaited(&state.Fences[i])
 	}
 	for node := range state.GetReplicas().All() {
 		replica := l.progress.GetStatus(now, node)
 		replica.SetAsideBytes = l.merger.GetSetAsideBytes(now, node)
 		status.Replicas = append(status.Replicas, replica)
 	}
-	for _, tracked := range l.sequencer.Scopes.List() {
-		status.Scopes = append(status.Scopes, tracked.GetStatus(now))
-	}
 	return status
+}
+
+// readEventTime returns the cluster's time, which the history uses too, or else the node's own.
+func (e *Engine) readEventTime() time.Time {
+	if e.view.Time.MeasuredAt == 0 {
+		return e.host.WallTime()
+	}
+	return e.view.Time.GetUpperBound(e.host.Now())
 }
 
 func (l *leader) recordEvent(event *monitor.Event) {
 	h, r := l.engine.host, &l.reports
 	record := api.ScopeEvent{
-		UnixMicros: h.WallTime().Add(-event.Age).UnixMicro(), Scope: event.Scope, Degraded: event.ToStep >= event.FromStep,
+		UnixMicros: l.engine.readEventTime().Add(-event.Age).UnixMicro(), Scope: event.Scope, Degraded: event.ToStep >= event.FromStep,
 		Rule: event.Rule, Reason: event.Reason.String(), Detail: event.Detail,
 	}
 	if member := l.engine.view.State.GetMember(event.Node); member != nil {
@@ -83,6 +101,7 @@ func (l *leader) recordEvent(event *monitor.Event) {
 	}
 	logger.Info(name, "scope", record.Scope, "rule", record.Rule, "reason", record.Reason,
 		"replica", record.Replica, "age", event.Age, "detail", record.Detail)
+	l.engine.config.Telemetry.AddTransition(record)
 	r.events = append(r.events[max(len(r.events)+1-maxStatusEvents, 0):], record)
 }
 

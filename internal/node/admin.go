@@ -9,6 +9,7 @@ import (
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/node/admin"
 	"github.com/tervola/quorate/internal/node/backup"
+	"github.com/tervola/quorate/internal/node/history"
 	"github.com/tervola/quorate/internal/storage/kvstore"
 )
 
@@ -24,6 +25,14 @@ func (c adminCluster) ListSlowWrites() []api.SlowWrite {
 	return c.instance.node.metrics.stages.ListSlowWrites()
 }
 
+func (c adminCluster) GetHistory() *history.Store { return c.instance.data.history.store }
+
+func (c adminCluster) FetchRecentHistory(ctx context.Context) error {
+	return c.instance.data.history.fetchRecent(ctx)
+}
+
+func (c adminCluster) RecordEvent(event api.ClusterEvent) { c.instance.data.history.recordEvent(event) }
+
 func (c adminCluster) GetName() string { return c.instance.node.self.Name }
 
 func (c adminCluster) GetState() *metadata.State { return c.GetAdminState() }
@@ -31,19 +40,18 @@ func (c adminCluster) GetState() *metadata.State { return c.GetAdminState() }
 func (c adminCluster) GetAwaited() api.NodeSet { return c.instance.getWait().nodes }
 
 func (c adminCluster) ProbeNode(ctx context.Context, member *metadata.Member) (admin.Health, error) {
-	result := c.callMember(ctx, member, callRequest{Health: true})
+	result := c.instance.node.callMember(ctx, member, callRequest{Health: true})
 	return result.Health, result.err
 }
 
 func (c adminCluster) FetchDigest(
 	ctx context.Context, member *metadata.Member, argument api.VerifyArgument,
 ) (api.ReplicaDigest, error) {
-	result := c.callMember(ctx, member, callRequest{Digest: &argument.Position, CancelDigests: argument.Cancel})
+	result := c.instance.node.callMember(ctx, member, callRequest{Digest: &argument.Position, CancelDigests: argument.Cancel})
 	return result.Digest, result.err
 }
 
-func (c adminCluster) callMember(ctx context.Context, member *metadata.Member, request callRequest) callResult {
-	n := c.instance.node
+func (n *node) callMember(ctx context.Context, member *metadata.Member, request callRequest) callResult {
 	addresses := map[string]string{member.Name: cmp.Or(n.getDialAddresses()[member.Name], member.PeerAddress)}
 	if member.Name == n.self.Name {
 		addresses[member.Name] = n.self.PeerAddress

@@ -40,6 +40,7 @@ type dataPlane struct {
 	engine                  *engine.Engine
 	server                  *respserver.Server
 	feed                    *feed.Feed
+	history                 *historyKeeper
 	clients                 *handoffListener
 	isDiskFull              atomic.Bool
 	isShuttingDown          atomic.Bool
@@ -72,9 +73,10 @@ func openDataPlane(i *instance, inheritedStamps []metadata.Stamp) (d *dataPlane,
 	}
 	d.archive = &archive.Source{Log: d.log, Store: d.store}
 	log := archivedLog{d.log, d.archive, 2 * n.options.Engine.Replication.RetainBytes}
+	d.history = newHistoryKeeper(d)
 	d.engine, err = engine.New(engine.Config{
 		Host: d.engineLoop, Link: i.control, Log: log, Store: d.store, Options: n.options.Engine, InheritedStamps: inheritedStamps,
-		GetArrivalTime: d.engineLoop.GetArrivalTime,
+		GetArrivalTime: d.engineLoop.GetArrivalTime, Telemetry: d.history.recorder,
 	})
 	if err != nil {
 		return nil, err
@@ -98,6 +100,7 @@ func openDataPlane(i *instance, inheritedStamps []metadata.Stamp) (d *dataPlane,
 func (d *dataPlane) start() {
 	d.engineLoop.Start(d.engine)
 	d.gatewayLoop.Start(d.server)
+	d.history.start()
 	d.instance.watchers.Go(d.instance.publishStartupState)
 	d.instance.watchers.Go(func() {
 		if err := d.server.Serve(d.clients, d.instance.node.clientTLS); err != nil {
@@ -109,6 +112,7 @@ func (d *dataPlane) start() {
 func (d *dataPlane) setView(view metadata.View) {
 	// Most of a leader's views only renew the lease, which the gateway does not use.
 	if previous := d.instance.view.Load(); previous == nil || previous.LatestState != view.LatestState {
+		d.history.offerState(view.LatestState)
 		d.gatewayLoop.Post(func() { d.server.SetView(view.GetRoutingView()) })
 		d.engineLoop.Post(func() {
 			d.archive.Catalogs.RecordState(view.LatestState, d.engine.GetExtent().Last.Index, d.engineLoop.WallTime())
@@ -151,6 +155,9 @@ func (d *dataPlane) shutDown() {
 	d.engineLoop.Post(d.engine.BeginShutdown)
 	if view == nil || view.State.GetReplicas().Count() == 1 {
 		return
+	}
+	if view.State.Leader == view.Self {
+		defer d.history.handOver()
 	}
 	ctx, cancel = context.WithTimeout(d.instance.ctx, handoverTimeout)
 	defer cancel()

@@ -16,6 +16,7 @@ import (
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/node/admin"
+	"github.com/tervola/quorate/internal/node/history"
 	"github.com/tervola/quorate/internal/transport"
 )
 
@@ -37,6 +38,8 @@ type callRequest struct {
 	CancelDigests bool `json:"cancel_digests,omitempty"`
 	// Health asks for the node's admin.Health.
 	Health bool `json:"health,omitempty"`
+	// History is one step of an exchange of history records.
+	History *history.Message `json:"history_v1,omitempty"`
 }
 
 type callResponse struct {
@@ -50,6 +53,8 @@ type callResponse struct {
 	Digest api.ReplicaDigest `json:"digest,omitzero"`
 	// Health answers callRequest.Health.
 	Health admin.Health `json:"health,omitzero"`
+	// History answers callRequest.History. It is nil if the node keeps no history.
+	History *history.Message `json:"history_v1,omitempty"`
 }
 
 type bootstrapRequest struct {
@@ -134,6 +139,9 @@ func (n *node) handleCall(callerName string, data []byte) ([]byte, error) {
 	}
 	if request.Digest != nil {
 		return json.Marshal(callResponse{Digest: n.answerDigestCall(&request)})
+	}
+	if request.History != nil {
+		return json.Marshal(callResponse{History: n.answerHistoryCall(callerName, request.History)})
 	}
 	if request.Health {
 		return json.Marshal(callResponse{Health: n.getHealth()})

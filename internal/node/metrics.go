@@ -21,6 +21,7 @@ const scrapeTimeout = 2 * time.Second
 type metrics struct {
 	registry    *prometheus.Registry
 	stages      *stages.Recorder
+	commits     commitMetrics
 	events      *prometheus.CounterVec
 	workSeconds [host.QueueCount]prometheus.Observer
 }
@@ -116,6 +117,7 @@ func (c stateCollector) Collect(samples chan<- prometheus.Metric) {
 	}
 	if view := current.view.Load(); view != nil {
 		w.writeView(view)
+		w.writeCommits(&n.metrics.commits, view.LatestState)
 		w.writeClusterTime(&n.clock, &view.Time)
 	}
 	if current.data != nil {

@@ -68,9 +68,13 @@ func (c *Cluster) injectFileFault(action string, operands []string) error {
 	return c.injectDiskFault(func(d disk) error { return d.damageFile(pattern, fileFaults[action]) }, operands[:1])
 }
 
-// ListFiles returns the files of a data directory that are not empty, as relative paths.
+// ListFiles returns the files of a data directory that are not empty, as relative paths. It omits the history, so that
+// a fault in a random file always hits one that the node depends on.
 func ListFiles(directory string) (paths []string, err error) {
 	err = fs.WalkDir(os.DirFS(directory), ".", func(name string, entry fs.DirEntry, err error) error {
+		if name == datadir.GetHistoryPath(".") {
+			return fs.SkipDir
+		}
 		if err != nil || !entry.Type().IsRegular() {
 			return err
 		}

@@ -105,7 +105,7 @@ func (t *Tracker) awaitLaterIndex(transaction *Transaction) bool {
 	t.laterAwaits = append(t.laterAwaits, &Transaction{
 		Caller: transaction.Caller, Index: index, Version: transaction.Version, Results: transaction.Results,
 		Leader: transaction.Leader, IsReplayed: transaction.IsReplayed, lane: transaction.lane, admittedAt: t.now,
-		admittedStep: transaction.metStep, isContinued: true, continuesWrite: transaction.isWrite,
+		admittedStep: transaction.metStep, isContinued: true, continuesWrite: transaction.isWrite, Timer: transaction.Timer,
 	})
 	t.deadline = t.now
 	return true
@@ -119,6 +119,7 @@ func (t *Tracker) sendReceipt(transaction *Transaction) {
 	step, reason := &s.steps[transaction.metStep], s.findReason(t.now, transaction)
 	if transaction.isWrite || transaction.continuesWrite {
 		step.receiptCounts[reason]++
+		t.Telemetry.AddReceipt(t.now, transaction.Timer, int(transaction.metStep))
 		if step.Rule.Async && transaction.Index > t.grants.SafeIndex {
 			t.atRisk.PushBack(transaction.Index)
 		}

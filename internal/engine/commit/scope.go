@@ -8,6 +8,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/logentry"
 	"github.com/tervola/quorate/internal/engine/monitor"
+	"github.com/tervola/quorate/internal/engine/telemetry"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/scope"
 )
@@ -15,8 +16,9 @@ import (
 // Scope is a compiled scope with its state on the write leader. A transaction keeps the Scope that it was
 // admitted with, even if the definition or the membership changes.
 type Scope struct {
-	Name    string
-	Monitor *monitor.ScopeState
+	Name      string
+	Monitor   *monitor.ScopeState
+	Telemetry *telemetry.Scope
 	// IsInline says that a client, not the catalog, defined the scope.
 	IsInline bool
 	// IsRemoved says that no further request gets this scope.
@@ -58,6 +60,7 @@ type step struct {
 // NewScope prepares compiled for a cluster whose base grant has baseRule.
 func NewScope(name string, compiled *scope.Scope, baseRule scope.Rule, state *monitor.ScopeState) *Scope {
 	s := &Scope{Name: name, Monitor: state, nodes: baseRule.GetNodes(), lanes: map[string]*lane{}}
+	s.Telemetry = &telemetry.Scope{Name: name, Definition: compiled}
 	s.IsRevocable = isRevocable(compiled.Steps, baseRule)
 	if s.IsRevocable {
 		s.Proof = findProof(compiled.Steps, s.nodes)

@@ -9,6 +9,7 @@ import (
 	"github.com/gammazero/deque"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/engine/telemetry"
 	"github.com/tervola/quorate/internal/flow/fairshare"
 	"github.com/tervola/quorate/internal/host"
 )
@@ -29,6 +30,8 @@ type Tracker struct {
 	Leader api.NodeID
 	// LogDecision makes a frame decide the writes at indexes, and returns an index in that frame.
 	LogDecision func(indexes []uint64) uint64
+	// Telemetry may be nil.
+	Telemetry *telemetry.Recorder
 
 	host             host.Host
 	grants           *Grants

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/engine/telemetry"
 	"github.com/tervola/quorate/internal/host"
 )
 
@@ -52,7 +53,9 @@ type Transaction struct {
 	Results []int64
 	// Leader is the node that accepted the write.
 	Leader api.NodeID
-	State  State
+	// Timer is set for a write that this leader has admitted.
+	Timer telemetry.Timer
+	State State
 	// IsReplayed is api.Receipt.Replayed.
 	IsReplayed bool
 

@@ -92,7 +92,17 @@ func (s *Sequencer) sequenceNewWrite(r *prefetchedRequest, writeScope *commit.Sc
 		return err
 	}
 	s.logWrite(pending, writeScope)
+	s.startTimer(r, writeScope)
 	return nil
+}
+
+// startTimer follows logWrite, which may have left tables out of tableIDs.
+func (s *Sequencer) startTimer(r *prefetchedRequest, writeScope *commit.Scope) {
+	s.tableIDs = s.tableIDs[:0]
+	for _, t := range r.checks.writtenTables {
+		s.tableIDs = append(s.tableIDs, t.ID)
+	}
+	r.pending.Timer = s.tracker.Telemetry.AddWrite(s.now, writeScope.Telemetry, r.pending.Index, s.tableIDs)
 }
 
 // checksUnwrittenTable reports whether r reads a table that a fence for its writes would not cover. A deposed leader

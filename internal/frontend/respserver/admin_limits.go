@@ -25,7 +25,9 @@ var errAdminOverload = api.Errorf(api.CodeRefused,
 	"overload: the operation waited %v behind other ADMIN operations", adminQueueTimeout)
 
 // reportOperations are open to every user.
-var reportOperations = []string{api.AdminStatus, api.AdminTableList, api.AdminScopeList, api.AdminScopeExplain}
+var reportOperations = []string{
+	api.AdminStatus, api.AdminTableList, api.AdminScopeList, api.AdminScopeExplain, api.AdminScopeAdvise, api.AdminHistory,
+}
 
 // adminQueues keeps reports from delaying a change, and a slow change from delaying the reports that explain it.
 type adminQueues struct{ reports, changes fairshare.Queue }

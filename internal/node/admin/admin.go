@@ -21,6 +21,7 @@ import (
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/metadata/auth"
 	"github.com/tervola/quorate/internal/node/backup"
+	"github.com/tervola/quorate/internal/node/history"
 )
 
 // leaderApplyTimeout bounds the wait for the write leader to confirm a catalog change. It spans a failover.
@@ -47,6 +48,11 @@ type Cluster interface {
 	GetConsumers() Consumers
 	// ListSlowWrites returns the slowest recent writes of this node's clients.
 	ListSlowWrites() []api.SlowWrite
+	// GetHistory returns this node's copy of the history, and FetchRecentHistory adds the leader's newest records to it.
+	GetHistory() *history.Store
+	FetchRecentHistory(ctx context.Context) error
+	// RecordEvent adds an event to the history.
+	RecordEvent(event api.ClusterEvent)
 	// ProbeNode succeeds if member's process answers.
 	ProbeNode(ctx context.Context, member *metadata.Member) (Health, error)
 	// FetchDigest returns the state of member's digest, without waiting for it, or cancels its digests.
@@ -84,7 +90,8 @@ type call struct {
 	// auditDetail is the argument, without secrets, of an operation that needs the admin right.
 	auditDetail any
 	// author is the access that requireAdmin has checked.
-	author *metadata.Author
+	author      *metadata.Author
+	hasProposed bool
 }
 
 type operation func(c *call, body []byte) (any, error)
@@ -118,6 +125,8 @@ var operations = map[string]operation{
 	api.AdminArchiveRead:  newClusterOperation((*call).readArchive),
 	api.AdminVerify:       newClusterOperation((*call).verifyReplicas),
 	api.AdminSlowWrites:   newClusterOperation((*call).listSlowWrites),
+	api.AdminScopeAdvise:  newOperation((*call).adviseScope),
+	api.AdminHistory:      newOperation((*call).getHistory),
 
 	api.AdminLossAcknowledge: newClusterOperation((*call).acknowledgeLosses),
 }
@@ -177,6 +186,7 @@ func (h *Handler) logOperation(c *call, name string, err error) {
 	switch {
 	case err == nil && name != api.AdminUserList && name != api.AdminSlowWrites || isAPIError && failure.Code == api.CodeUnknown:
 		h.logger.Info(message, listAttributes(maxChangeLogLength)...)
+		c.recordAction(name, detail, err)
 	case isAPIError && failure.Code == api.CodeNoPerm:
 		h.limitedLogger.Info(message, listAttributes(maxAttemptLogLength)...)
 	default:

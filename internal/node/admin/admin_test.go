@@ -16,6 +16,7 @@ import (
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/node/admin"
 	"github.com/tervola/quorate/internal/node/backup"
+	"github.com/tervola/quorate/internal/node/history"
 	"github.com/tervola/quorate/internal/scope"
 )
 
@@ -27,6 +28,7 @@ type mockCluster struct {
 	proposals  []metadata.Command
 	proposeErr error
 	digests    [2]api.ReplicaDigest
+	history    *history.Store
 }
 
 func newMockCluster(t *testing.T, users ...metadata.User) *mockCluster {

@@ -5,6 +5,7 @@
 //	current/store     the applied state (store)
 //	current/origin    the cluster, node and incarnations that the log and the store come from
 //	current/clock     the wall time at which the machine booted
+//	current/history   recent samples, events and advice, which the other nodes have too
 //	rejected-TIME     files that were set aside, and the reason
 package datadir
 
@@ -32,6 +33,9 @@ func GetLogPath(root string) string { return filepath.Join(root, currentName, lo
 
 // GetStorePath returns the directory for kvstore.Open.
 func GetStorePath(root string) string { return filepath.Join(root, currentName, storeName) }
+
+// GetHistoryPath returns the directory for history.Files.
+func GetHistoryPath(root string) string { return filepath.Join(root, currentName, "history") }
 
 // Directory is a data directory that this process has locked, together with its log directory.
 type Directory struct {

@@ -76,6 +76,8 @@ type clusterConfig struct {
 	inMemoryProbability, slowPreparationProbability float64
 	// hasRouters is described in router.go.
 	hasRouters bool
+	// recordsTelemetry is for a scenario that takes the data.
+	recordsTelemetry bool
 	// requestIDRetention is 0 for the default.
 	requestIDRetention time.Duration
 	// requestIDMemoryBytes is kvstore.Options.RequestIDMemoryBytes.

@@ -9,6 +9,7 @@ import (
 	"github.com/tervola/quorate/internal/base/wire"
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/engine"
+	"github.com/tervola/quorate/internal/engine/telemetry"
 	"github.com/tervola/quorate/internal/gateway"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata"
@@ -30,9 +31,11 @@ type process struct {
 	controlHost, engineHost, gatewayHost *machineHost
 	control                              *control.Node
 	// engine, gateway and store are nil on a witness.
-	engine     *engine.Engine
-	gateway    *gateway.Gateway
-	store      *kvstore.Store
+	engine  *engine.Engine
+	gateway *gateway.Gateway
+	store   *kvstore.Store
+	// telemetry is nil unless clusterConfig.recordsTelemetry is set.
+	telemetry  *telemetry.Recorder
 	admission  admission
 	routerPath routerPath
 	// preparedAt is when the last request batch reaches the engine.
@@ -93,9 +96,12 @@ func (p *process) openDataPlane() (err error) {
 		Host: p.gatewayHost, Store: p.store, ReadLocal: p.readLocal, IDKey: api.HashRequestID(wire.AppendUint(nil, p.simulation.random.Uint64())),
 		OnContactGap: p.closeSockets, AddsSince: p.simulation.config.hasRouters, Options: p.simulation.config.gateway,
 	})
+	if p.simulation.config.recordsTelemetry {
+		p.telemetry = new(telemetry.Recorder)
+	}
 	p.engine, err = engine.New(engine.Config{
 		Host: p.engineHost, Link: controlLink{p}, Log: p.node.disk.log, Store: observedStore{p.store, p.node},
-		Options: p.simulation.config.engine, InheritedStamps: p.node.disk.lineage.Stamps,
+		Options: p.simulation.config.engine, InheritedStamps: p.node.disk.lineage.Stamps, Telemetry: p.telemetry,
 	})
 	p.admission.Gateway, p.admission.host = p.gateway, p.gatewayHost
 	p.engineHost.machine, p.gatewayHost.machine = p.engine, &p.admission

@@ -1,0 +1,37 @@
+package client
+
+import (
+	"context"
+
+	"github.com/tervola/quorate/internal/api"
+)
+
+type (
+	// AdviceArgument names a scope, and optionally a target share from 0 to 1 and a period.
+	AdviceArgument = api.AdviceArgument
+	// ScopeAdvice says what other timeouts would have given a scope's recorded writes.
+	ScopeAdvice = api.ScopeAdvice
+	// AdvicePoint is an element of ScopeAdvice.Curve.
+	AdvicePoint = api.AdvicePoint
+	// NodeCost is an element of ScopeAdvice.Nodes.
+	NodeCost = api.NodeCost
+	// History holds the last hour's samples and the event log.
+	History = api.History
+	// Sample is an element of History.Samples.
+	Sample = api.Sample
+	// WriteStats describes the writes of a Sample.
+	WriteStats = api.WriteStats
+	// ClusterEvent is an element of History.Events and of Status.Log.
+	ClusterEvent = api.ClusterEvent
+)
+
+// AdviseScope returns the lowest timeout of a scope's first step that would have given a share of strict receipts.
+func (c *Client) AdviseScope(ctx context.Context, argument AdviceArgument) (ScopeAdvice, error) {
+	c.selectNode(ctx)
+	return runAdmin[ScopeAdvice](ctx, c, &command{replyTimeout: adminTimeout}, api.AdminScopeAdvise, argument)
+}
+
+// GetHistory returns what was added since the History with that cursor, or everything for the empty cursor.
+func (c *Client) GetHistory(ctx context.Context, cursor string) (History, error) {
+	return runAdminQuery[History](ctx, c, api.AdminHistory, api.HistoryArgument{Cursor: cursor})
+}

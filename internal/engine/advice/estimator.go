@@ -1,0 +1,198 @@
+package advice
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/engine/monitor"
+	"github.com/tervola/quorate/internal/engine/telemetry"
+	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/scope"
+)
+
+const (
+	// monitorInterval paces the replayed monitor, whose updates are most of the Estimator's work.
+	monitorInterval = time.Millisecond
+	// MaxScopeCount bounds the scopes that are followed at one time.
+	MaxScopeCount = 8
+	// idleTimeout exceeds the monitor's memory of a fault. A scope without writes, and a timeout that no lag has come near,
+	// are no longer followed after it.
+	idleTimeout = 45 * time.Second
+)
+
+// Estimator turns the batches of one engine into Periods. It is deterministic.
+type Estimator struct {
+	options  monitor.Options
+	state    *metadata.State
+	replicas api.NodeSet
+	// monitor gets the inputs of the leader's own, and tracks each scope once for each of its levels.
+	monitor   *monitor.Monitor
+	updatedAt host.Time
+	// recentLag is the highest lag at a confirmation since updatedAt.
+	recentLag time.Duration
+	pass      pass
+	scopes    map[*telemetry.Scope]*scopeEstimator
+	// periods holds the writes that were resolved since the last TakePeriods.
+	periods  map[periodKey]*Period
+	peakLags [api.MaxMembers]time.Duration
+}
+
+type periodKey struct {
+	scope, rules string
+	epoch        uint64
+}
+
+// pass is the state of the leader at the end of a pass of its loop.
+type pass struct {
+	telemetry.Progress
+	previousDurable, previousApplied api.NodeIndexes
+	now                              host.Time
+	// dueAt is when this pass was due, if that is before now. In between, the loop did not run and no timer ended.
+	dueAt      host.Time
+	hasChanges bool
+}
+
+// NewEstimator returns an Estimator for leaders whose monitor has options.
+func NewEstimator(options monitor.Options) *Estimator {
+	return &Estimator{options: options, scopes: map[*telemetry.Scope]*scopeEstimator{}, periods: map[periodKey]*Period{}}
+}
+
+// AddBatch replays the batch that follows the previous one.
+func (e *Estimator) AddBatch(batch *telemetry.Batch) {
+	if batch.IsFirst {
+		e.EndEpoch()
+	}
+	e.state, e.replicas = batch.State, batch.State.GetReplicas()
+	if len(batch.Observations) == 0 {
+		return
+	}
+	if e.monitor == nil {
+		e.monitor = monitor.New(e.options, batch.Observations[0].Time, e.replicas)
+	}
+	e.monitor.SetNodes(e.replicas)
+	for i := range batch.Observations {
+		e.addObservation(&batch.Observations[i])
+	}
+	for key, s := range e.scopes {
+		if e.pass.now-s.writtenAt > idleTimeout {
+			e.removeScope(key)
+		}
+	}
+}
+
+// EndEpoch resolves the waiting writes, for which no confirmation will be seen any more.
+func (e *Estimator) EndEpoch() {
+	for key := range e.scopes {
+		e.removeScope(key)
+	}
+	e.monitor, e.pass = nil, pass{}
+}
+
+func (e *Estimator) addObservation(o *telemetry.Observation) {
+	switch o.Kind {
+	case telemetry.KindWrites:
+		if s := e.findScope(o.Scope); s != nil {
+			s.addWrites(o)
+		}
+	case telemetry.KindFramed:
+		e.monitor.ObserveAppend(o.Time, o.Index, 0)
+	case telemetry.KindDurable:
+		lag := e.monitor.GetLag(o.Time, o.Node)
+		e.peakLags[o.Node], e.recentLag = max(e.peakLags[o.Node], lag), max(e.recentLag, lag)
+		e.monitor.ObserveConfirm(o.Time, o.Node, o.Index)
+		e.pass.Durable[o.Node], e.pass.hasChanges = o.Index, true
+	case telemetry.KindApplied:
+		e.pass.Applied[o.Node], e.pass.hasChanges = o.Index, true
+	case telemetry.KindPassEnd:
+		e.endPass(o.Time, host.Time(o.Index))
+	}
+}
+
+func (e *Estimator) endPass(now, deadline host.Time) {
+	p := &e.pass
+	p.now, p.dueAt = now, min(p.dueAt, now)
+	isUpdateDue := now-e.updatedAt >= monitorInterval
+	if isUpdateDue {
+		e.updatedAt = now
+		e.updateMonitor(now)
+	}
+	if p.hasChanges || isUpdateDue {
+		for _, s := range e.scopes {
+			s.advance(p)
+		}
+		p.previousDurable, p.previousApplied = p.Durable, p.Applied
+	}
+	p.dueAt, p.hasChanges = deadline, false
+}
+
+func (e *Estimator) updateMonitor(now host.Time) {
+	lag := e.recentLag
+	e.recentLag = 0
+	for node := range e.replicas.All() {
+		lag = max(lag, e.monitor.GetLag(now, node))
+	}
+	for _, s := range e.scopes {
+		s.trackLevels(now, lag)
+	}
+	e.monitor.Update(now)
+}
+
+// findScope returns nil for a scope that is inline, has no timeout to choose, or exceeds MaxScopeCount.
+func (e *Estimator) findScope(key *telemetry.Scope) *scopeEstimator {
+	if s := e.scopes[key]; s != nil {
+		return s
+	}
+	if len(key.Definition.Steps) < 2 || !scope.IsName(key.Name) {
+		return nil
+	}
+	for other := range e.scopes {
+		if other.Name == key.Name {
+			e.removeScope(other)
+		}
+	}
+	if len(e.scopes) >= MaxScopeCount {
+		return nil
+	}
+	e.scopes[key] = newScopeEstimator(e, key)
+	return e.scopes[key]
+}
+
+func (e *Estimator) removeScope(key *telemetry.Scope) {
+	s := e.scopes[key]
+	s.addOverdue(s.getPeriod(e.periods), &e.pass)
+	for s.trackedCount > 0 {
+		s.untrackLevel()
+	}
+	delete(e.scopes, key)
+}
+
+// TakePeriods returns the writes that were resolved since its last call.
+func (e *Estimator) TakePeriods() []*Period {
+	periods := listPeriods(e.periods)
+	clear(e.periods)
+	return periods
+}
+
+// ListOverdue returns the writes that have long been waiting for their first step, as if they never meet it. A later
+// TakePeriods has them again, so that a fault in progress counts before MaxTimeout has passed.
+func (e *Estimator) ListOverdue() []*Period {
+	periods := map[periodKey]*Period{}
+	for _, s := range e.scopes {
+		s.addOverdue(s.getPeriod(periods), &e.pass)
+	}
+	return listPeriods(periods)
+}
+
+func listPeriods(periods map[periodKey]*Period) []*Period {
+	return slices.DeleteFunc(slices.Collect(maps.Values(periods)), func(p *Period) bool { return p.GetWriteCount() == 0 })
+}
+
+// TakePeakLags returns each node's highest lag at a confirmation since its last call.
+func (e *Estimator) TakePeakLags() [api.MaxMembers]time.Duration {
+	peaks := e.peakLags
+	clear(e.peakLags[:])
+	return peaks
+}

@@ -1,0 +1,95 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/metadata/auth"
+	"github.com/tervola/quorate/internal/node/history"
+	"github.com/tervola/quorate/internal/scope"
+)
+
+const (
+	historyFetchTimeout = 2 * time.Second
+	// minMissCount writes must be able to miss the target for a share to be known within about a third of its distance to 1.
+	minMissCount = 10
+)
+
+// directActions have an effect without a command of the control plane.
+var directActions = []string{api.AdminSwitchover, api.AdminBackupBegin, api.AdminConsumerDrop}
+
+// Propose marks the call as an operator's action.
+func (c *call) Propose(ctx context.Context, command metadata.Command) error {
+	c.hasProposed = true
+	return c.Cluster.Propose(ctx, command)
+}
+
+// recordAction adds an operation that has succeeded, or may have, to the event log, unless it only reads.
+func (c *call) recordAction(name string, argument []byte, err error) {
+	if !c.hasProposed && !slices.Contains(directActions, name) {
+		return
+	}
+	message := fmt.Sprintf("%s ran %s %s through %s", cmp.Or(c.user, "An anonymous user"), name, argument, c.GetName())
+	if err != nil {
+		message += ", with an unknown outcome"
+	}
+	c.RecordEvent(api.ClusterEvent{Kind: api.EventOperator, Epoch: c.GetState().Epoch, Message: message})
+}
+
+// filterEvents removes the operators' actions, which name users and their rights, unless the caller is an administrator.
+func (c *call) filterEvents(events []api.ClusterEvent) []api.ClusterEvent {
+	if auth.Authorize(c.GetState(), c.user, auth.Admin, auth.AllTables) == nil {
+		return events
+	}
+	return slices.DeleteFunc(events, func(event api.ClusterEvent) bool { return event.Kind == api.EventOperator })
+}
+
+func (c *call) getHistory(argument api.HistoryArgument) (history.Page, error) {
+	page := c.GetHistory().GetPage(argument.Cursor)
+	page.Events = c.filterEvents(page.Events)
+	return page, nil
+}
+
+func (c *call) adviseScope(argument api.AdviceArgument) (result api.ScopeAdvice, err error) {
+	state, targetShare := c.GetState(), *cmp.Or(argument.StrictShare, new(api.DefaultStrictShare))
+	period, named := cmp.Or(time.Duration(argument.Last), history.AdviceRetention), state.FindScope(argument.Name)
+	switch {
+	case argument.Name == "":
+		return result, errors.New("name is required")
+	case named == nil:
+		return result, fmt.Errorf("unknown scope %.80q: advice needs the name of a scope", argument.Name)
+	case targetShare <= 0 || targetShare > 1:
+		return result, fmt.Errorf("strict_share is %v; expected a fraction above 0 and at most 1, such as 0.999", targetShare)
+	case period < 0 || period > history.AdviceRetention:
+		return result, fmt.Errorf("last is %v; expected a positive duration of at most %v", period, history.AdviceRetention)
+	}
+	definition, err := scope.Compile(named.Text, state.GetTopology())
+	if err != nil {
+		return result, err
+	}
+	if len(definition.Steps) < 2 {
+		return result, fmt.Errorf("scope %q has no DEGRADE ON, and so no timeout to choose: it is %s", named.Name, definition.Text)
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, historyFetchTimeout)
+	defer cancel()
+	fetchErr := c.FetchRecentHistory(ctx)
+	result, err = c.GetHistory().ComputeAdvice(named.Name, definition, targetShare, period)
+	result.Warnings = []string{}
+	if fetchErr != nil {
+		result.Warnings = append(result.Warnings, fmt.Sprintf("The newest writes may be missing: %v.", fetchErr))
+	}
+	if targetShare < 1 && float64(result.WriteCount)*(1-targetShare) < minMissCount {
+		result.Warnings = append(result.Warnings, fmt.Sprintf("%d writes are too few to predict this share; it takes at least %.0f.",
+			result.WriteCount, minMissCount/(1-targetShare)))
+	}
+	if named.OperatorStep > 0 {
+		result.Warnings = append(result.Warnings, "An operator has degraded the scope. The figures apply after `scope restore`.")
+	}
+	return result, err
+}

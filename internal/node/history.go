@@ -1,0 +1,266 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/loglimit"
+	"github.com/tervola/quorate/internal/base/sleep"
+	"github.com/tervola/quorate/internal/engine/telemetry"
+	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/node/datadir"
+	"github.com/tervola/quorate/internal/node/history"
+)
+
+const (
+	collectInterval     = 250 * time.Millisecond
+	historySaveInterval = 30 * time.Second
+	// historyHandoverTimeout bounds what the last exchange adds to a shutdown.
+	historyHandoverTimeout = 250 * time.Millisecond
+	// maxQueuedStateCount bounds the control states that wait for a comparison. Beyond it, changes are compared together.
+	maxQueuedStateCount = 64
+)
+
+var errHistoryUnavailable = errors.New("the node keeps no history of this cluster yet")
+
+// historyKeeper connects a data node's history to its engine, its peers and its files.
+type historyKeeper struct {
+	data  *dataPlane
+	store *history.Store
+	// recorder belongs to the engine's loop.
+	recorder *telemetry.Recorder
+	// loaded is closed once the store has the saved records. No exchange precedes that.
+	loaded chan struct{}
+	states chan *metadata.State
+	// exchangeRequests starts the next exchange early.
+	exchangeRequests chan struct{}
+
+	samplerMutex sync.Mutex
+	sampler      *history.Sampler
+	batches      []telemetry.Batch
+}
+
+func newHistoryKeeper(d *dataPlane) *historyKeeper {
+	n := d.instance.node
+	k := &historyKeeper{
+		data: d, store: history.NewStore(n.self.Name, d.instance.readClusterTime), recorder: new(telemetry.Recorder),
+		loaded: make(chan struct{}), states: make(chan *metadata.State, maxQueuedStateCount), exchangeRequests: make(chan struct{}, 1),
+	}
+	k.sampler = history.NewSampler(k.store, n.options.Engine.Monitor)
+	k.sampler.OnReceipts = n.metrics.commits.addBatch
+	return k
+}
+
+// readClusterTime returns the node's own wall time until it knows the cluster's.
+func (i *instance) readClusterTime() time.Time {
+	if view := i.view.Load(); view != nil && view.Time.MeasuredAt != 0 {
+		return view.Time.GetUpperBound(i.node.clock.Now())
+	}
+	return i.node.clock.WallTime()
+}
+
+func (k *historyKeeper) start() {
+	i := k.data.instance
+	i.watchers.Go(k.maintainFiles)
+	i.watchers.Go(k.followPeers)
+	i.watchers.Go(k.followStates)
+	i.watchers.Go(func() {
+		for sleep.For(i.ctx, collectInterval) {
+			k.collectTelemetry(i.ctx, false)
+		}
+	})
+}
+
+func (k *historyKeeper) maintainFiles() {
+	i := k.data.instance
+	logger := loglimit.New(i.node.logger)
+	files := history.Files{
+		Store: k.store, Directory: datadir.GetHistoryPath(i.node.directory.Path), ClusterID: i.node.discovery.roster.Load().ClusterID,
+	}
+	if err := files.Load(); err != nil {
+		logger.Info("cannot read the saved history; the other nodes will supply it", "error", err)
+	}
+	close(k.loaded)
+	for isRunning := true; isRunning; {
+		isRunning = sleep.For(i.ctx, historySaveInterval)
+		k.store.RemoveExpired()
+		if k.data.isDiskFull.Load() {
+			continue
+		}
+		if err := files.Save(); err != nil {
+			logger.Info("cannot save the history", "error", err)
+		}
+	}
+}
+
+// offerState does not block the control loop.
+func (k *historyKeeper) offerState(state *metadata.State) {
+	select {
+	case k.states <- state:
+	default:
+	}
+}
+
+func (k *historyKeeper) followStates() {
+	var previous *metadata.State
+	for {
+		select {
+		case <-k.data.instance.ctx.Done():
+			return
+		case next := <-k.states:
+			if previous != nil {
+				for _, event := range history.ListChanges(previous, next) {
+					k.store.AddEvent(event)
+				}
+			}
+			previous = next
+		}
+	}
+}
+
+// collectTelemetry passes what the engine has recorded to the sampler.
+func (k *historyKeeper) collectTelemetry(ctx context.Context, needsAdvice bool) {
+	k.samplerMutex.Lock()
+	defer k.samplerMutex.Unlock()
+	type collection struct {
+		now     host.Time
+		batches []telemetry.Batch
+		status  *api.LeaderStatus
+	}
+	// The loop must not outlast this call with the batches, so only the end of the instance ends the wait.
+	d, previous := k.data, k.batches
+	if ctx.Err() != nil {
+		return
+	}
+	result, err := callOnLoop(d.instance.ctx, d.instance, d.engineLoop, func(done func(collection)) {
+		done(collection{d.engineLoop.Now(), k.recorder.Take(previous), d.engine.GetReplicaStatus()})
+	})
+	if k.batches = result.batches; err == nil {
+		k.sampler.AddBatches(result.now, result.batches, result.status, needsAdvice)
+	}
+}
+
+// followPeers exchanges records with the leader or, while none answers, with any data node.
+func (k *historyKeeper) followPeers() {
+	ctx := k.data.instance.ctx
+	<-k.loaded
+	var leaderVersions history.Versions
+	// The nodes' exchanges start at different times, and so stay apart.
+	for delay := rand.N(history.SampleInterval); ; delay = history.SampleInterval {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(delay):
+		case <-k.exchangeRequests:
+		}
+		var err error
+		if leaderVersions, err = k.exchangeWithLeader(ctx, leaderVersions, false); err != nil {
+			k.exchangeWithAnyPeer(ctx)
+		}
+	}
+}
+
+func (k *historyKeeper) exchangeWithLeader(ctx context.Context, versions history.Versions, needsAdvice bool) (history.Versions, error) {
+	state := k.data.instance.getState()
+	if state == nil || state.GetMember(state.Leader) == nil {
+		return nil, errors.New("the cluster has no write leader")
+	}
+	leader := state.GetMember(state.Leader)
+	if leader.Name != k.data.instance.node.self.Name {
+		return k.exchangeRecords(ctx, leader, versions, needsAdvice)
+	}
+	if needsAdvice {
+		k.collectTelemetry(ctx, true)
+	}
+	return nil, nil
+}
+
+func (k *historyKeeper) exchangeWithAnyPeer(ctx context.Context) {
+	n := k.data.instance.node
+	peers := slices.DeleteFunc(slices.Clone(n.discovery.roster.Load().Members), func(member metadata.Member) bool {
+		return member.Witness || member.Name == n.self.Name
+	})
+	if len(peers) > 0 {
+		_, _ = k.exchangeRecords(ctx, &peers[rand.N(len(peers))], nil, false) // The next exchange tries another.
+	}
+}
+
+func (k *historyKeeper) exchangeRecords(
+	ctx context.Context, peer *metadata.Member, versions history.Versions, needsAdvice bool,
+) (history.Versions, error) {
+	n := k.data.instance.node
+	return k.store.Exchange(versions, func(request *history.Message) (*history.Message, error) {
+		request.ClusterID, request.NeedsAdvice = n.discovery.roster.Load().ClusterID, needsAdvice
+		needsAdvice = false
+		result := n.callMember(ctx, peer, callRequest{History: request})
+		if result.err == nil && result.History == nil {
+			return nil, errHistoryUnavailable
+		}
+		return result.History, result.err
+	})
+}
+
+// answerHistoryCall returns nil if the node cannot take part in an exchange.
+func (n *node) answerHistoryCall(callerName string, request *history.Message) *history.Message {
+	current, roster := n.instance.Load(), n.discovery.roster.Load()
+	if current == nil || current.data == nil || request.ClusterID != roster.ClusterID || roster.FindMember(callerName) == nil {
+		return nil
+	}
+	k := current.data.history
+	select {
+	case <-k.loaded:
+	default:
+		return nil
+	}
+	if request.NeedsAdvice {
+		k.collectTelemetry(current.ctx, true)
+	}
+	return k.store.Answer(request)
+}
+
+// fetchRecent gets the leader's newest records, and ends with ctx at the latest.
+func (k *historyKeeper) fetchRecent(ctx context.Context) error {
+	result := make(chan error, 1)
+	go func() {
+		<-k.loaded
+		_, err := k.exchangeWithLeader(ctx, nil, true)
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// recordEvent also passes the event on at once.
+func (k *historyKeeper) recordEvent(event api.ClusterEvent) {
+	k.store.AddEvent(event)
+	select {
+	case k.exchangeRequests <- struct{}{}:
+	default:
+	}
+}
+
+// handOver gives a former leader's last records to its successor.
+func (k *historyKeeper) handOver() {
+	ctx, cancel := context.WithTimeout(k.data.instance.ctx, historyHandoverTimeout)
+	defer cancel()
+	collected := make(chan struct{})
+	go func() {
+		k.collectTelemetry(ctx, true)
+		close(collected)
+	}()
+	select {
+	case <-collected:
+		_ = k.fetchRecent(ctx) // The files have the records too.
+	case <-ctx.Done():
+	}
+}

@@ -1,0 +1,103 @@
+package history
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/metadata"
+)
+
+// maxMessageLength bounds what the text of a client's scope or argument adds to an event.
+const maxMessageLength = 600
+
+// AddEvent records event. An event without a time gets the present one, and one without an ID a new one.
+func (s *Store) AddEvent(event api.ClusterEvent) {
+	if event.UnixMillis == 0 {
+		event.UnixMillis = s.readTime().UnixMilli()
+	}
+	if event.ID == "" {
+		event.ID = newToken()
+	}
+	event.Message = fmt.Sprintf("%.*s", maxMessageLength, event.Message)
+	s.Add(Record{Kind: KindEvent, UnixMillis: event.UnixMillis}, event)
+}
+
+// DescribeTransition returns the event of a scope's transition in epoch.
+func DescribeTransition(epoch uint64, transition api.ScopeEvent) api.ClusterEvent {
+	event := api.ClusterEvent{
+		ID:         fmt.Sprintf("scope %d %d %.64s", epoch, transition.UnixMicros, transition.Scope),
+		UnixMillis: transition.UnixMicros / 1000, Kind: api.EventDegrade, Epoch: epoch, Transition: &transition,
+	}
+	verb := "degraded"
+	if !transition.Degraded {
+		event.Kind, verb = api.EventRestore, "restored"
+	}
+	cause := transition.Detail
+	if transition.Replica != "" {
+		cause = transition.Replica + ": " + cause
+	}
+	event.Message = fmt.Sprintf("Scope %.200s %s to %.200s (%s)", transition.Scope, verb, transition.Rule, cause)
+	return event
+}
+
+// ListChanges returns the events between two control states. Every node derives the same IDs from them.
+func ListChanges(previous, next *metadata.State) (events []api.ClusterEvent) {
+	add := func(kind, id, format string, arguments ...any) {
+		events = append(events, api.ClusterEvent{ID: id, Kind: kind, Epoch: next.Epoch, Message: fmt.Sprintf(format, arguments...)})
+	}
+	if next.Epoch != previous.Epoch && previous.Leader != api.NoNode {
+		format := "Failover: a majority no longer hears %s, the leader of epoch %d"
+		if next.Resigned && next.Epoch == previous.Epoch+1 {
+			format = "Handover: %s resigned as the leader of epoch %d"
+		} else if next.Epoch > previous.Epoch+1 {
+			format = "%s no longer leads: epoch %d has ended"
+		}
+		add(api.EventLeader, fmt.Sprint("end ", previous.Epoch), format, previous.GetNodeName(previous.Leader), previous.Epoch)
+	}
+	if next.Leader != api.NoNode && (next.Epoch != previous.Epoch || previous.Leader == api.NoNode) {
+		add(api.EventLeader, fmt.Sprint("leader ", next.Epoch), "%s is the leader of epoch %d", next.GetNodeName(next.Leader), next.Epoch)
+	}
+	getFenceEpoch := func(fence metadata.Fence) uint64 { return fence.Epoch }
+	for _, fence := range listMissing(next.Fences, previous.Fences, getFenceEpoch) {
+		add(api.EventFence, fmt.Sprint("fence ", fence.Epoch), "Fenced %s: unreachable nodes may hold writes acknowledged after %d:%d",
+			joinTableNames(next, fence.GetTables()), fence.Epoch, fence.AfterIndex)
+	}
+	for _, fence := range listMissing(previous.Fences, next.Fences, getFenceEpoch) {
+		add(api.EventFence, fmt.Sprint("lift ", fence.Epoch), "The fence of epoch %d on %s has lifted",
+			fence.Epoch, joinTableNames(previous, fence.GetTables()))
+	}
+	getLossID := func(loss metadata.Loss) string { return fmt.Sprint("loss ", loss.Epoch, loss.AfterIndex) }
+	for _, loss := range listMissing(next.Losses, previous.Losses, getLossID) {
+		add(api.EventLoss, getLossID(loss), "Acknowledged writes of epoch %d above index %d to %s are lost",
+			loss.Epoch, loss.AfterIndex, joinTableNames(next, loss.Tables))
+	}
+	getName := func(member metadata.Member) string { return member.Name }
+	for _, member := range listMissing(previous.Members, next.Members, getName) {
+		add(api.EventMembership, fmt.Sprint("left ", member.Name, " ", member.Incarnation), "%s has left the cluster", member.Name)
+	}
+	for _, member := range next.Members {
+		id := fmt.Sprint(member.Name, " ", member.Incarnation)
+		switch earlier := previous.FindMember(member.Name); {
+		case earlier == nil:
+			add(api.EventMembership, "join "+id, "%s is joining the cluster", member.Name)
+		case earlier.CaughtUp && !member.CaughtUp && !member.Witness:
+			add(api.EventMembership, "replace "+id, "%s counts toward no rule until it is rebuilt: its disk was lost, old or damaged", member.Name)
+		case !earlier.CaughtUp && member.CaughtUp && !member.Witness:
+			add(api.EventMembership, "ready "+id, "%s has caught up, and counts toward rules", member.Name)
+		}
+	}
+	return events
+}
+
+func joinTableNames(state *metadata.State, tables []api.TableID) string {
+	return strings.Join(state.GetTableNames(tables), ", ")
+}
+
+// listMissing returns the elements of values whose key no element of others has.
+func listMissing[Value any, Key comparable](values, others []Value, getKey func(Value) Key) []Value {
+	return slices.DeleteFunc(slices.Clone(values), func(value Value) bool {
+		return slices.ContainsFunc(others, func(other Value) bool { return getKey(other) == getKey(value) })
+	})
+}

@@ -1,0 +1,75 @@
+package history
+
+import (
+	"encoding/json"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/engine/advice"
+	"github.com/tervola/quorate/internal/scope"
+)
+
+// Page is an api.History whose samples stay encoded.
+type Page struct {
+	api.History
+	Samples []json.RawMessage `json:"samples"`
+}
+
+// GetPage returns what has arrived since cursor. Of several reports of one event, the earliest counts.
+func (s *Store) GetPage(cursor string) Page {
+	numberText, isOwn := strings.CutPrefix(cursor, s.origin+":")
+	arrivalNumber, err := strconv.ParseUint(numberText, 10, 63)
+	if !isOwn || err != nil {
+		arrivalNumber = 0
+	}
+	records, lastNumber := s.listAfter(arrivalNumber)
+	page := Page{Samples: []json.RawMessage{}, History: api.History{
+		Cursor: fmt.Sprintf("%s:%d", s.origin, lastNumber), IsComplete: arrivalNumber == 0,
+		UnixMillis: s.readTime().UnixMilli(), Events: []api.ClusterEvent{},
+	}}
+	isListed := map[string]bool{}
+	for _, record := range sortByTime(records) {
+		var event api.ClusterEvent
+		if record.Kind == KindSample {
+			page.Samples = append(page.Samples, record.Body)
+		} else if record.Kind == KindEvent && json.Unmarshal(record.Body, &event) == nil && !isListed[event.ID] {
+			isListed[event.ID] = true
+			page.Events = append(page.Events, event)
+		}
+	}
+	return page
+}
+
+// ComputeAdvice evaluates the writes that the named scope had during the last period, while it had the rules of
+// definition. It fails if there are none.
+func (s *Store) ComputeAdvice(name string, definition *scope.Scope, targetShare float64, period time.Duration) (api.ScopeAdvice, error) {
+	records, _ := s.listAfter(0)
+	minMillis := s.readTime().Add(-period).UnixMilli()
+	total, epochs := advice.Period{Scope: name, Rules: definition.FormatRules()}, map[uint64]bool{}
+	var startMillis, endMillis int64
+	for _, record := range records {
+		if record.Kind != KindAdvice || record.UnixMillis < minMillis || !strings.HasPrefix(record.Key, name+" ") {
+			continue
+		}
+		var next advice.Period
+		if json.Unmarshal(record.Body, &next) != nil || next.Rules != total.Rules {
+			continue
+		}
+		if len(epochs) == 0 || record.StartMillis < startMillis {
+			startMillis = record.StartMillis
+		}
+		endMillis, epochs[next.Epoch] = max(endMillis, record.UnixMillis), true
+		total.Merge(&next)
+	}
+	if total.GetWriteCount() == 0 {
+		return api.ScopeAdvice{}, fmt.Errorf("no write of scope %q with its present rules is recorded for the last %v: "+
+			"run a typical load under that name first", name, period)
+	}
+	result := total.ComputeAdvice(definition.Steps[0].Timeout, targetShare)
+	result.Rule, result.EpochCount = definition.Steps[0].Rule.Text, len(epochs)
+	result.From, result.To = time.UnixMilli(startMillis).UTC(), time.UnixMilli(endMillis).UTC()
+	return result, nil
+}

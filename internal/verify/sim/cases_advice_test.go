@@ -1,0 +1,157 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/node/history"
+	"github.com/tervola/quorate/internal/scope"
+)
+
+var (
+	adviceDuration = flag.Duration("advice-duration", 5*time.Second, "length of each run of TestAdvice")
+	adviceSeed     = flag.Uint64("advice-seed", 1, "seed of the following run's noise in TestAdvice; the first run has 1")
+)
+
+const adviceScopeFormat = "ALL CLUSTER DEGRADE ON (timeout=%gms) TO MAJORITY CLUSTER"
+
+// adviceScenario evaluates every node's telemetry, as the server does, into one history.
+type adviceScenario struct {
+	*scenario
+	store    *history.Store
+	samplers map[*process]*history.Sampler
+}
+
+// noiseModel returns a node, and for how long its confirmations get what delay. It is drawn every 100 ms.
+type noiseModel func(random *rand.Rand, elapsed time.Duration) (name string, delay, duration time.Duration)
+
+func newAdviceScenario(t *testing.T) *adviceScenario {
+	config := newScenarioConfig(topology{1, 5, false})
+	config.recordsTelemetry = true
+	s := &adviceScenario{scenario: startScenario(t, config), samplers: map[*process]*history.Sampler{}}
+	s.store = history.NewStore("all", func() time.Time { return time.Unix(0, 0).Add(s.now) })
+	return s
+}
+
+func (s *adviceScenario) collectTelemetry() {
+	for _, n := range s.nodes {
+		p := n.process
+		if p == nil {
+			continue
+		}
+		if s.samplers[p] == nil {
+			s.samplers[p] = history.NewSampler(s.store, s.config.engine.Monitor)
+		}
+		s.samplers[p].AddBatches(p.engineHost.Now(), p.telemetry.Take(nil), p.engine.GetReplicaStatus(), true)
+	}
+}
+
+// runLoad sends bursts of uneven size through the leader, and returns the strict share and the p99 that clients see.
+func (s *adviceScenario) runLoad(scopeText string, seed uint64, duration time.Duration, drawNoise noiseModel) api.AdvicePoint {
+	random, leader := rand.New(rand.NewPCG(seed, 0)), s.findLeader().name
+	var writes []*call
+	for elapsed := time.Duration(0); elapsed < duration; elapsed += 5 * time.Millisecond {
+		if elapsed%(100*time.Millisecond) == 0 {
+			name, delay, length := drawNoise(random, elapsed)
+			isDelayed := matchChannels(func(m *message) bool { return m.sender.node.name == name }, host.ChannelReplication)
+			s.schedule(length, s.network.addFault(&linkFault{matches: isDelayed, delay: delay}))
+			s.collectTelemetry()
+		}
+		for range 1 + random.IntN(3) {
+			writes = append(writes, s.startCall(leader, newWrite(scopeText, newPut("bookings", fmt.Sprint(len(writes)), "1"))))
+		}
+		s.runFor(5 * time.Millisecond)
+	}
+	s.runFor(time.Second)
+	s.collectTelemetry()
+	var strictCount float64
+	var latencies []time.Duration
+	for _, write := range writes {
+		if !s.requireSuccess(write).Receipt.Degraded {
+			strictCount++
+		}
+		latencies = append(latencies, write.completedAt-write.invokedAt)
+	}
+	slices.Sort(latencies)
+	return api.AdvicePoint{StrictShare: strictCount / float64(len(writes)), P99Millis: api.ConvertToMillis(latencies[len(writes)*99/100])}
+}
+
+func (s *adviceScenario) computeAdvice(targetShare float64) api.ScopeAdvice {
+	definition, err := scope.Compile(s.state.FindScope("strict").Text, s.state.GetTopology())
+	require.NoError(s.t, err)
+	advice, err := s.store.ComputeAdvice("strict", definition, targetShare, time.Hour)
+	require.NoError(s.t, err)
+	return advice
+}
+
+func drawMovingStalls(random *rand.Rand, _ time.Duration) (string, time.Duration, time.Duration) {
+	return fmt.Sprint("a", 3+random.IntN(3)), time.Duration(random.ExpFloat64() * 12e6), 20 * time.Millisecond
+}
+
+func drawSlowReplica(random *rand.Rand, _ time.Duration) (string, time.Duration, time.Duration) {
+	return "a4", 40*time.Millisecond + time.Duration(random.Int64N(20e6)), 100 * time.Millisecond
+}
+
+// drawSwingingLag earns holds, which cost far more strict receipts than the late confirmations do.
+func drawSwingingLag(random *rand.Rand, elapsed time.Duration) (string, time.Duration, time.Duration) {
+	if elapsed%(4*time.Second) >= time.Second {
+		return drawMovingStalls(random, elapsed)
+	}
+	return "a4", 120 * time.Millisecond, 100 * time.Millisecond
+}
+
+func TestAdviceHoldsInFollowingRun(t *testing.T) {
+	for _, test := range []struct {
+		name        string
+		drawNoise   noiseModel
+		targetShare float64
+	}{
+		{"moving stalls", drawMovingStalls, 0.99},
+		{"slow replica", drawSlowReplica, 0.999},
+		{"swinging lag", drawSwingingLag, 0.7},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			s := newAdviceScenario(t)
+			first := s.runLoad("strict", 1, *adviceDuration, test.drawNoise)
+			s.requireSuccess(s.startCall("a1", api.Request{Kind: api.KindSwitchover, Key: []byte("a2")}))
+			s.waitForLeader(2)
+			s.runFor(2 * time.Second)
+			s.collectTelemetry()
+			advice := s.computeAdvice(test.targetShare)
+			assert.InDelta(t, first.StrictShare, advice.Current.StrictShare, 0.005)
+			require.NotNil(t, advice.TimeoutMillis)
+
+			following := s.runLoad(fmt.Sprintf(adviceScopeFormat, *advice.TimeoutMillis), *adviceSeed, *adviceDuration, test.drawNoise)
+			t.Logf("at 20 ms: estimated %+v, actual %+v; at %g ms: predicted %.4f and %g ms, actual %+v",
+				advice.Current, first, *advice.TimeoutMillis, *advice.StrictShare, *advice.P99Millis, following)
+			assert.InDelta(t, *advice.StrictShare, following.StrictShare, 0.005)
+			assert.InEpsilon(t, *advice.P99Millis, following.P99Millis, 0.15)
+			assert.Greater(t, *advice.StrictShare, first.StrictShare)
+		})
+	}
+}
+
+func TestAdviceCountsFaultInProgressAndNamesItsNode(t *testing.T) {
+	s := newAdviceScenario(t)
+	s.runLoad("strict", 1, time.Second, func(*rand.Rand, time.Duration) (string, time.Duration, time.Duration) { return "", 0, 0 })
+	s.killNodes("a5")
+	s.runLoad("strict", 1, time.Second, drawMovingStalls)
+	for range 2 { // While the writes wait, and after they have exceeded the longest timeout.
+		advice := s.computeAdvice(0.9)
+		assert.Nil(t, advice.TimeoutMillis)
+		assert.InDelta(t, 0.5, advice.Curve[len(advice.Curve)-1].StrictShare, 0.05)
+		assert.Equal(t, "a5", advice.Nodes[0].Name)
+		assert.InDelta(t, 1-advice.Current.StrictShare, advice.Nodes[0].DegradedShare, 0.001)
+		s.runFor(11 * time.Second)
+		s.collectTelemetry()
+	}
+}
