@@ -90,7 +90,7 @@ func (c *Client) GetChanges(ctx context.Context, query ChangesQuery) (ChangesPag
 func (c *Client) readPage(ctx context.Context, query ChangesQuery) (ChangesPage, error) {
 	command := newChangesCommand(query)
 	reply, err := c.runBlockingCommand(ctx, *command)
-	if cursor.IsTrimmed(err) {
+	if cursor.IsTrimmed(unwrapReply(err)) {
 		if reply, err = c.readFromOtherNode(ctx, query); err != nil {
 			err = newCallError(ctx, err, command, false)
 		}

@@ -23,8 +23,8 @@ const (
 	maxCommandBytes = 8 << 20
 )
 
-// nodeRefusals holds the prefixes of the refusals that another node may not give.
-var nodeRefusals = []string{"no leader", "the connection is closing", "this node is behind"}
+// nodeRefusals holds the reasons of the refusals that another node may not give.
+var nodeRefusals = []api.ErrorReason{api.ErrorNoLeader, api.ErrorClosing, api.ErrorBehind, api.ErrorCursorAhead}
 
 // command is an encoded command with its retry policy. It is immutable once it runs.
 type command struct {
@@ -162,23 +162,21 @@ func (c *command) isNodeFailure(err error) bool {
 		return err != nil
 	}
 	if reply.Code == ErrUnknown {
-		return c.hasEffect && !c.isSinceRefusal(reply)
+		return c.hasEffect && !reply.isSinceRefusal()
 	}
-	return reply.Code == ErrRefused && slices.ContainsFunc(nodeRefusals, func(prefix string) bool { return strings.HasPrefix(reply.Message, prefix) })
+	return reply.Code == ErrRefused && slices.Contains(nodeRefusals, api.ErrorReason(reply.Reason))
 }
 
 // isAmbiguous reports whether err is a reply that leaves the outcome of its attempt open.
 func (c *command) isAmbiguous(err error) bool {
 	reply, isReply := errors.AsType[*Error](err)
-	return isReply && reply.Code == ErrUnknown && !c.isSinceRefusal(reply)
+	return isReply && reply.Code == ErrUnknown && !reply.isSinceRefusal()
 }
 
 // isSinceRefusal reports whether an attempt had no effect because its SINCE is too old, is beyond the log, or
 // precedes a fence.
-func (c *command) isSinceRefusal(reply *Error) bool {
-	cause := strings.TrimPrefix(reply.Message, "id="+c.requestID+" ")
-	isFenced := reply.Code == ErrRefused && strings.HasPrefix(cause, api.FencedResendPrefix)
-	return isFenced || strings.HasPrefix(cause, api.StaleSincePrefix)
+func (e *Error) isSinceRefusal() bool {
+	return (e.Code == ErrRefused && e.hasReason(api.ErrorFencedResend)) || e.hasReason(api.ErrorStaleSince)
 }
 
 // newCallError returns an error that is true of every attempt; lastErr speaks only for the last. The leader records
@@ -188,7 +186,7 @@ func newCallError(ctx context.Context, lastErr error, command *command, mayHaveE
 	isReply := err.cause == nil
 	err.RequestID, err.Since = command.requestID, command.since
 	err.cause = errors.Join(err.cause, ctx.Err())
-	err.needsNewerSince = !mayHaveEffect && command.isSinceRefusal(err)
+	err.needsNewerSince = !mayHaveEffect && err.isSinceRefusal()
 	if !command.hasCallerID {
 		err.Message = strings.TrimSuffix(err.Message, api.AllAttemptsSuffix) // The caller knows of no ID.
 	}
@@ -202,7 +200,7 @@ func newCallError(ctx context.Context, lastErr error, command *command, mayHaveE
 	if isReply && !command.isNodeFailure(lastErr) {
 		err.lastReply = new(*err)
 	}
-	err.Code = ErrUnknown
+	err.Code, err.Reason = ErrUnknown, ""
 	err.Message = fmt.Sprintf("the command may have taken effect; its last attempt failed with: %v", lastErr)
 	if command.requestID != "" {
 		err.Message = "id=" + command.requestID + " " + err.Message

@@ -20,7 +20,7 @@ func (c *Client) readFromOtherNode(ctx context.Context, query ChangesQuery) (res
 	search := cursor.Search{After: query.After, Consumer: query.Consumer, Seeds: c.options.Addresses}
 	search.Probe = func(ctx context.Context, address string) error {
 		_, err := c.runOnAddress(ctx, address, newChangesCommand(probe))
-		return err
+		return unwrapReply(err)
 	}
 	status, _ := c.GetStatus(ctx) // Without the members, the search does not claim that no node has the cursor.
 	for _, node := range status.Nodes {
@@ -30,7 +30,7 @@ func (c *Client) readFromOtherNode(ctx context.Context, query ChangesQuery) (res
 	}
 	address, failure := search.FindNode(ctx)
 	if failure != nil {
-		return resp.Value{}, parseErrorReply(failure.Error())
+		return resp.Value{}, parseErrorReply(failure.FormatReply())
 	}
 	c.fallbackAddress.Store(&address)
 	return c.runOnAddress(ctx, address, newChangesCommand(query))

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -43,11 +44,14 @@ type Error struct {
 	RequestID string   `json:"id,omitempty"`
 	Since     Position `json:"since,omitzero"`
 	// Operation, which counts from 1, and Reason describe an ErrConflict. Reason is exists, absent, version,
-	// below_min, above_max, not_integer or overflow.
+	// below_min, above_max, not_integer or overflow. With another Code, Reason is empty or a reason code of
+	// docs/commands.md, such as overload. Unlike Message, it is the same in every release.
 	Operation int    `json:"operation,omitempty"`
 	Reason    string `json:"reason,omitempty"`
 
 	cause error
+	// reply is the parsed reply, if the error has one.
+	reply *api.Error
 	// needsNewerSince says that no attempt had an effect, and that one with a newer SINCE may be admitted.
 	needsNewerSince bool
 	// isAttemptOnly says that the error was found without a lookup of the request ID, whose other attempts it ignores.
@@ -64,15 +68,29 @@ func (e *Error) Is(target error) bool { return target == e.Code }
 // Unwrap returns the network or context error that ended the call, or nil.
 func (e *Error) Unwrap() error { return e.cause }
 
+func (e *Error) hasReason(reason api.ErrorReason) bool { return e.Reason == string(reason) }
+
+// unwrapReply returns the *api.Error from which err was made, or else err.
+func unwrapReply(err error) error {
+	if failure, isFailure := errors.AsType[*Error](err); isFailure && failure.reply != nil {
+		return failure.reply
+	}
+	return err
+}
+
 // parseErrorReply returns the error of the attempt that text answers.
 func parseErrorReply(text string) *Error {
-	if cause := api.ParseError(text).FindAttemptError(); cause != nil {
-		return &Error{Code: Code(cause.Code.String()), Message: cause.Message, isAttemptOnly: true}
+	parsed := api.ParseError(text)
+	reply := cmp.Or(parsed.Attempt, parsed)
+	err := &Error{
+		Code: Code(reply.Code.String()), Message: reply.Message, Reason: string(reply.Reason),
+		reply: reply, isAttemptOnly: parsed.Attempt != nil,
 	}
-	code, message, _ := strings.Cut(text, " ")
-	err := &Error{Code: Code(code), Message: message}
+	if code, message, _ := strings.Cut(text, " "); parsed.Code.String() != code { // A code of another server or release.
+		err.Code, err.Message = Code(code), message
+	}
 	if err.Code == ErrConflict {
-		_, _ = fmt.Sscanf(message, "operation=%d reason=%s", &err.Operation, &err.Reason) // Message has the details.
+		_, _ = fmt.Sscanf(err.Message, "operation=%d reason=%s", &err.Operation, &err.Reason) // Message has the details.
 	}
 	return err
 }

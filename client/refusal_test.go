@@ -13,8 +13,8 @@ import (
 
 func TestRefusedAttemptIsDefiniteOnlyUnderAGeneratedID(t *testing.T) {
 	const prefix = "-UNKNOWN id=x this attempt had no effect, but an earlier one may have: "
-	for _, cause := range []string{"REFUSED overload", "REFUSED no leader"} {
-		node := startConstantNode(t, prefix+cause+"\r\n")
+	for cause, reason := range map[string]string{"REFUSED overload": "overload", "REFUSED no leader": "no_leader"} {
+		node := startConstantNode(t, prefix+cause+" [reason="+reason+" attempt=REFUSED]\r\n")
 		database := newClient(t, client.Options{RetryTimeout: 50 * time.Millisecond}, node)
 		_, err := database.Put(t.Context(), "t", "k", nil)
 		require.EqualError(t, err, cause)
@@ -30,7 +30,7 @@ func TestRefusalAfterAnUnansweredCallIsUnknown(t *testing.T) {
 	for reply, expected := range map[string]client.Code{
 		"REFUSED the floor is unreachable" + api.AllAttemptsSuffix: client.ErrUnknown,
 		"ABORTED the floor was not met":                            client.ErrUnknown,
-		"ABORTED " + api.CancelledMessage:                          client.ErrAborted,
+		"ABORTED the ID was cancelled [reason=cancelled]":          client.ErrAborted,
 	} {
 		var isAnswering atomic.Bool
 		node := startPositionNode(t, func(string) string {
@@ -46,6 +46,6 @@ func TestRefusalAfterAnUnansweredCallIsUnknown(t *testing.T) {
 		_, err = database.Commit(t.Context(), client.WriteOptions{RequestID: "x"}, client.Delete("t", "k"))
 		require.ErrorIs(t, err, expected, reply)
 		_, err = database.Commit(t.Context(), client.WriteOptions{RequestID: "y"}, client.Delete("t", "k"))
-		require.EqualError(t, err, reply)
+		require.EqualError(t, err, api.ParseError(reply).Error())
 	}
 }

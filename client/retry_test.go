@@ -15,7 +15,7 @@ import (
 )
 
 func TestWriteIsResentWithItsIDThroughTheNextNode(t *testing.T) {
-	for _, failure := range []string{closeConnection, sendNothing, "-UNKNOWN id=x\r\n", "-REFUSED no leader: partitioned\r\n", "?\r\n"} {
+	for _, failure := range []string{closeConnection, sendNothing, "-UNKNOWN id=x\r\n", "-REFUSED no leader: partitioned [reason=no_leader]\r\n", "?\r\n"} {
 		failing, healthy := startConstantNode(t, failure), startConstantNode(t, receiptReply)
 		database := newClient(t, client.Options{ReplyTimeout: time.Second, DisableProbes: failure == sendNothing}, failing, healthy)
 		receipt, err := database.Commit(t.Context(), client.WriteOptions{}, client.Add("t", "k", 1))
@@ -35,7 +35,7 @@ func TestWriteIsResentWithItsIDThroughTheNextNode(t *testing.T) {
 
 func TestErrorSpeaksForEveryAttempt(t *testing.T) {
 	for _, code := range []client.Code{client.ErrInvalid, client.ErrNoPermission, client.ErrRefused, client.ErrAborted} {
-		for firstReply, expected := range map[string]client.Code{"-REFUSED no leader\r\n": code, closeConnection: client.ErrUnknown, "-UNKNOWN x\r\n": client.ErrUnknown} {
+		for firstReply, expected := range map[string]client.Code{"-REFUSED no leader [reason=no_leader]\r\n": code, closeConnection: client.ErrUnknown, "-UNKNOWN x\r\n": client.ErrUnknown} {
 			last := startConstantNode(t, "-"+string(code)+" cause\r\n")
 			database := newClient(t, client.Options{}, startConstantNode(t, firstReply), last)
 			_, err := database.Commit(t.Context(), client.WriteOptions{RequestID: "r1"}, client.Delete("t", "k"))
@@ -53,7 +53,7 @@ func TestErrorSpeaksForEveryAttempt(t *testing.T) {
 }
 
 func TestRetriesEndAtRetryTimeout(t *testing.T) {
-	for reply, expected := range map[string]client.Code{closeConnection: client.ErrUnknown, "-REFUSED no leader\r\n": client.ErrRefused} {
+	for reply, expected := range map[string]client.Code{closeConnection: client.ErrUnknown, "-REFUSED no leader [reason=no_leader]\r\n": client.ErrRefused} {
 		database := newClient(t, client.Options{RetryTimeout: 100 * time.Millisecond}, startConstantNode(t, reply))
 		_, err := database.Put(t.Context(), "t", "k", nil)
 		require.ErrorIs(t, err, expected)

@@ -10,16 +10,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/client"
-	"github.com/tervola/quorate/internal/api"
 )
 
 const conflictReply = "-CONFLICT operation=2 reason=below_min the result is -1\r\n"
 
 // sinceRefusals have an ID for the request ID.
 var sinceRefusals = []string{
-	"-UNKNOWN id=ID " + api.StaleSincePrefix + " is too old\r\n",
-	"-ERR " + api.StaleSincePrefix + " is beyond the log\r\n",
-	"-REFUSED " + api.FencedResendPrefix + "\r\n",
+	"-UNKNOWN id=ID SINCE is too old [reason=stale_since]\r\n",
+	"-ERR SINCE is beyond the log [reason=stale_since]\r\n",
+	"-REFUSED the table is fenced [reason=fenced_resend]\r\n",
 }
 
 // scriptedNode answers the Nth POSITION with 1:N, and the other commands with its replies in turn.
@@ -81,7 +80,7 @@ func TestRefusedSinceIsRefreshedIfNoAttemptHadAnEffect(t *testing.T) {
 }
 
 func TestSinceNeverChangesAfterAnAmbiguousAttempt(t *testing.T) {
-	for _, ambiguous := range []string{closeConnection, "-UNKNOWN id=ID no answer, and " + api.StaleSincePrefix + "\r\n"} {
+	for _, ambiguous := range []string{closeConnection, "-UNKNOWN id=ID no answer, and the SINCE position is too old\r\n"} {
 		for _, refusal := range sinceRefusals {
 			node := startScriptedNode(t, ambiguous, refusal, "-ERR cannot cancel\r\n")
 			err := node.deleteKey(t, client.WriteOptions{})

@@ -46,7 +46,7 @@ func (u *unansweredIDs) addID(requestID string) {
 // mayContradict reports whether an unanswered attempt under requestID can take effect although a later one got err.
 func (u *unansweredIDs) mayContradict(requestID string, err error) bool {
 	reply := convertError(err)
-	isMatch := reply.Code == ErrRefused || (reply.Code == ErrAborted && reply.Message != api.CancelledMessage)
+	isMatch := reply.Code == ErrRefused || (reply.Code == ErrAborted && !reply.hasReason(api.ErrorCancelled))
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	for _, index := range listBitIndexes(requestID) {

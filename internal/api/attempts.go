@@ -1,31 +1,31 @@
 package api
 
-import "strings"
+import (
+	"cmp"
+	"strings"
+)
 
 // A Redis library or a proxy resends a write without telling its caller, to any node or router. The caller takes the
 // last reply for that of the only attempt, and REFUSED tells it that the write had no effect. Only the write leader can
 // know that of an ID that the client chose, after it has looked the ID up. So it marks those refusals, and the process
 // that answers the client turns every other refusal into UNKNOWN. A caller that knows all of its attempts recovers the
-// refusal from that reply. Both forms are text, because they pass through RESP. See journal/silent-resends.md.
-
-// CancelledMessage is the message of the only ABORTED that is final.
-const CancelledMessage = "the request ID was cancelled with CANCEL, so no write with it takes effect"
+// refusal from that reply. See journal/silent-resends.md.
 
 const (
-	// AllAttemptsSuffix ends a refusal that the leader has marked.
+	// AllAttemptsSuffix ends the message of a refusal that the leader has marked.
 	AllAttemptsSuffix    = "; no attempt with this ID has taken effect"
 	refusedAttemptPrefix = "this attempt had no effect, but an earlier one may have: "
 )
 
 // MarkAllAttempts returns a copy of the refusal e that speaks for every attempt that has reached a leader.
 func (e *Error) MarkAllAttempts() *Error {
-	return &Error{Code: e.Code, Message: e.Message + AllAttemptsSuffix}
+	return &Error{Code: e.Code, Message: e.Message + AllAttemptsSuffix, Reason: e.Reason, IsForAllAttempts: true}
 }
 
 // CoversAllAttempts reports whether e is true of the earlier attempts of a write too.
 func (e *Error) CoversAllAttempts() bool {
 	if e.Code == CodeRefused {
-		return strings.HasSuffix(e.Message, AllAttemptsSuffix)
+		return e.IsForAllAttempts
 	}
 	return e.Code == CodeConflict || e.Code == CodeAborted
 }
@@ -41,25 +41,24 @@ func (e *Error) ExplainToResender(idText []byte) *Error {
 
 // NewRefusedAttemptError returns the UNKNOWN for an attempt that cause has stopped before any lookup of its ID.
 func NewRefusedAttemptError(idText []byte, cause *Error) *Error {
-	return FormatUnknown(idText, refusedAttemptPrefix+cause.Error())
+	err := FormatUnknown(idText, refusedAttemptPrefix+cause.Error())
+	err.Reason, err.Attempt = cause.Reason, cause
+	return err
 }
 
-// FindAttemptError returns the cause if e is from NewRefusedAttemptError, and otherwise nil.
-func (e *Error) FindAttemptError() *Error {
-	_, cause, isFound := strings.Cut(e.Message, refusedAttemptPrefix)
-	if e.Code != CodeUnknown || !isFound {
-		return nil
+// getQuotedMessage returns the part of message that NewRefusedAttemptError has quoted from a cause with code, or all
+// of message if another release has worded it.
+func getQuotedMessage(message string, code Code) string {
+	if _, quoted, isFound := strings.Cut(message, refusedAttemptPrefix+code.String()+" "); isFound {
+		return quoted
 	}
-	return ParseError(cause)
+	return message
 }
 
 // ParseAttemptError is ParseError for a caller that keeps track of its own attempts.
 func ParseAttemptError(text string) *Error {
 	err := ParseError(text)
-	if cause := err.FindAttemptError(); cause != nil {
-		return cause
-	}
-	return err
+	return cmp.Or(err.Attempt, err)
 }
 
 // FormatUnknown returns an UNKNOWN whose message starts with the request ID, unless idText is empty.

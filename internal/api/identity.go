@@ -2,10 +2,6 @@ package api
 
 import "crypto/sha256"
 
-// StaleSincePrefix starts the error of a request whose SINCE is unusable, after the "id=" of an UNKNOWN, provided
-// that no attempt of the answering node can have taken effect.
-const StaleSincePrefix = "the SINCE position"
-
 // GetIDOwner returns the user who chose ID. That is User, unless an OUTCOME or a CANCEL names another in Key.
 func (r *Request) GetIDOwner() string {
 	if (r.Kind == KindOutcome || r.Kind == KindCancel) && len(r.Key) > 0 {

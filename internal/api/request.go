@@ -21,9 +21,6 @@ const (
 	RequestIDMemoryBytes = 128 << 20
 )
 
-// FencedResendPrefix starts the refusal of a write that a fenced table would accept with a recent SINCE.
-const FencedResendPrefix = "the request ID may belong to a missing write"
-
 // RequestID is the digest of a request ID's text. The zero value means no ID.
 type RequestID [16]byte
 

@@ -1,52 +1,5 @@
 package api
 
-import (
-	"fmt"
-	"strings"
-)
-
-// Code is the prefix of an error reply.
-type Code uint8
-
-// Error codes.
-const (
-	CodeErr Code = iota
-	CodeNoAuth
-	CodeNoPerm
-	CodeConflict
-	CodeRefused
-	CodeAborted
-	CodeUnknown
-	CodeLost
-)
-
-func (c Code) String() string {
-	return [...]string{"ERR", "NOAUTH", "NOPERM", "CONFLICT", "REFUSED", "ABORTED", "UNKNOWN", "LOST"}[c]
-}
-
-// Error is an error reply. It speaks only for the attempt that it answers.
-type Error struct {
-	Code    Code
-	Message string
-	// Dependent marks a request that was aborted only because a write that it had read was aborted.
-	// The gateway may resend it.
-	Dependent bool
-	// Conflict is set with CodeConflict.
-	Conflict Conflict
-}
-
-// Errorf formats an Error.
-func Errorf(code Code, format string, arguments ...any) *Error {
-	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
-}
-
-func (e *Error) Error() string { return e.Code.String() + " " + e.Message }
-
-// IsOverload reports whether e refuses a request for lack of capacity, which a retry would add to.
-func (e *Error) IsOverload() bool {
-	return e.Code == CodeRefused && strings.HasPrefix(e.Message, "overload")
-}
-
 // Reason says why a receipt names a step other than the first.
 type Reason uint8
 
@@ -129,14 +82,3 @@ type Response struct {
 
 // IsDeferred reports whether the gateway must send the request again, followed by the later ones of its session.
 func (r *Response) IsDeferred() bool { return r.RequiredAllowance > 0 || r.NeedsRenewal }
-
-// ParseError is the inverse of Error.Error. Text without a known code becomes a CodeErr.
-func ParseError(text string) *Error {
-	prefix, message, _ := strings.Cut(text, " ")
-	for code := range CodeLost + 1 {
-		if prefix == code.String() {
-			return &Error{Code: code, Message: message}
-		}
-	}
-	return &Error{Code: CodeErr, Message: text}
-}

@@ -27,7 +27,7 @@ const (
 
 var (
 	errDiskFull     = api.Errorf(api.CodeRefused, "the leader's disk is full")
-	errUnreplicated = api.Errorf(api.CodeRefused, "overload: the log that a majority has not confirmed exceeds max_unreplicated_bytes")
+	errUnreplicated = api.NewOverloadError("the log that a majority has not confirmed exceeds max_unreplicated_bytes")
 )
 
 // leader is the write leader of one epoch. A request passes from streams through sequencer and batcher to

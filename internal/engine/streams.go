@@ -19,7 +19,7 @@ const (
 	maxReplyBytes  = 1 << 20
 )
 
-var errNotServing = api.Errorf(api.CodeRefused, "no leader: the elected node could not sequence the request within %v", forward.HoldTimeout)
+var errNotServing = api.NewNoLeaderError("the elected node could not sequence the request within %v", forward.HoldTimeout)
 
 // stream is the leader's end of one gateway's stream.
 type stream struct {
@@ -131,7 +131,7 @@ func (s *stream) refuseExpired(now host.Time) {
 	for s.batches.Len() > 0 && now-s.batches.Front().receivedAt >= forward.HoldTimeout {
 		err := errNotServing
 		if cause := s.reply.Contact.WriteOutage; cause != "" {
-			err = api.Errorf(err.Code, "%s: %s", err.Message, cause)
+			err = api.Errorf(err.Code, "%s: %s", err.Message, cause).WithReason(err.Reason)
 		}
 		batch := s.batches.Front()
 		for offset, request := range batch.Requests {

@@ -14,7 +14,7 @@ import (
 const largeRequestBytes = 128 << 10
 
 // ErrAbandoned ends a call whose client has gone before it was sent.
-var ErrAbandoned = api.Errorf(api.CodeRefused, "overload: the client closed its connection while the request waited")
+var ErrAbandoned = api.NewOverloadError("the client closed its connection while the request waited")
 
 // Call is one client request and its result. It belongs to the gateway from Submit until it, and every
 // earlier call of its Session, has completed. The caller may then reuse it.

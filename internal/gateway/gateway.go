@@ -267,7 +267,7 @@ func (g *Gateway) checkAdmission(call *Call) *api.Error {
 		return err
 	}
 	if g.view.State == nil {
-		return api.Errorf(api.CodeRefused, "no leader: this node has not joined the cluster yet")
+		return api.NewNoLeaderError("this node has not joined the cluster yet")
 	}
 	return g.reserveMemory(call)
 }

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -69,16 +68,15 @@ func TestIdleGatewayProbesFourTimesASecond(t *testing.T) {
 }
 
 // The Go client renews its SINCE only if the error shows that no attempt had an effect.
-func TestStaleSinceStartsTheErrorOnlyWithoutAnUnansweredAttempt(t *testing.T) {
+func TestStaleSinceIsTheReasonOnlyWithoutAnUnansweredAttempt(t *testing.T) {
 	f := newFixture(t, Config{})
 	resent := f.submitRequest(nil, newPut("a", 1))
 	f.receiveRequests()
 	f.setLeader(2)
 	first := f.submitRequest(nil, newPut("b", 1))
-	f.answerRequests(f.receiveRequests(), api.Errorf(api.CodeUnknown, "%s 1:1 is old", api.StaleSincePrefix))
+	f.answerRequests(f.receiveRequests(), api.Errorf(api.CodeUnknown, "1:1 is old").WithReason(api.ErrorStaleSince))
 	for call, expected := range map[*Call]bool{first: true, resent: false} {
 		f.requireCode(call, api.CodeUnknown)
-		_, cause, _ := strings.Cut(call.Response.Error.Message, " ")
-		require.Equal(t, expected, strings.HasPrefix(cause, api.StaleSincePrefix), cause)
+		require.Equal(t, expected, call.Response.Error.Reason == api.ErrorStaleSince, call.Response.Error)
 	}
 }

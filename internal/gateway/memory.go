@@ -49,8 +49,8 @@ func (g *Gateway) reserveMemory(call *Call) *api.Error {
 
 func (g *Gateway) refuseOverload(budget *fairshare.Budget) *api.Error {
 	g.host.CountEvent("gateway_overload_refusal")
-	return api.Errorf(api.CodeRefused,
-		"overload: this node holds %d bytes of unanswered requests, and this client has used its share of %d",
+	return api.NewOverloadError(
+		"this node holds %d bytes of unanswered requests, and this client has used its share of %d",
 		budget.GetTotal(), budget.Limit)
 }
 

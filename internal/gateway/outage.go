@@ -33,12 +33,12 @@ func (g *Gateway) explainRefusal(err *api.Error, now host.Time) *api.Error {
 	case !err.IsOverload() || state == nil:
 		return err
 	case state.Leader == api.NoNode:
-		return api.Errorf(api.CodeRefused, "no leader: the failover to epoch %d is in progress", state.Epoch)
+		return api.NewNoLeaderError("the failover to epoch %d is in progress", state.Epoch)
 	case health.IsSilent && g.repliedAt != 0 || g.stream.isSilentFor(suspectTimeout, now):
-		return api.Errorf(api.CodeRefused, "no leader: this node cannot reach %s, the leader of epoch %d",
+		return api.NewNoLeaderError("this node cannot reach %s, the leader of epoch %d",
 			state.GetNodeName(state.Leader), state.Epoch)
 	case health.WriteOutage != "":
-		return api.Errorf(api.CodeRefused, "%s", health.WriteOutage)
+		return api.Errorf(api.CodeRefused, "%s", health.WriteOutage).WithReason(err.Reason)
 	}
 	return err
 }

@@ -193,6 +193,6 @@ func TestReadIsNotResentAfterAWriteThatMayBeForgotten(t *testing.T) {
 	f.setLeader(2)
 	queries := f.receiveRequests()
 	require.Equal(t, contact, queries[0].Since)
-	f.answerRequests(queries, api.Errorf(api.CodeUnknown, "%s %v is old", api.StaleSincePrefix, contact))
+	f.answerRequests(queries, api.Errorf(api.CodeUnknown, "%v is old", contact).WithReason(api.ErrorStaleSince))
 	f.requireCode(read, api.CodeRefused)
 }

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"strings"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -59,14 +58,14 @@ func (c *Call) explainError(idText []byte, err *api.Error) *api.Error {
 	// A router leaves the check of rights to the leader.
 	isDenied := !isAmbiguous && (err.Code == api.CodeNoPerm || err.Code == api.CodeNoAuth)
 	isCancelUnknown := c.Request.Kind == api.KindCancel && c.WasSent() && err.Code != api.CodeErr && !isDenied
-	cause, isSinceStale := err.Message, strings.HasPrefix(err.Message, api.StaleSincePrefix)
+	cause, isSinceStale := err.Message, err.Reason == api.ErrorStaleSince
 	switch {
 	case !isWriteUnknown && !isCancelUnknown:
 		return err
 	case isSinceStale && isAmbiguous:
 		return NewUnknownError(idText, "an earlier attempt was not answered, and "+cause)
 	case isSinceStale:
-		return api.FormatUnknown(idText, cause)
+		return api.FormatUnknown(idText, cause).WithReason(api.ErrorStaleSince)
 	case isWriteUnknown:
 		return NewUnknownError(idText, cause)
 	default:
@@ -112,11 +111,11 @@ func (g *Gateway) newTimeoutError(now host.Time) *api.Error {
 	state, timeout := g.view.State, g.options.LeaderTimeout
 	switch {
 	case state.Leader == api.NoNode:
-		return api.Errorf(api.CodeRefused, "no leader: the failover to epoch %d did not complete within %v", state.Epoch, timeout)
+		return api.NewNoLeaderError("the failover to epoch %d did not complete within %v", state.Epoch, timeout)
 	case g.stream.confirmed && !g.stream.isSilentFor(suspectTimeout, now):
-		return g.explainRefusal(api.Errorf(api.CodeRefused, "overload: the request waited %v in this node's queue", timeout), now)
+		return g.explainRefusal(api.NewOverloadError("the request waited %v in this node's queue", timeout), now)
 	default:
 		name := state.GetNodeName(state.Leader)
-		return api.Errorf(api.CodeRefused, "no leader: this node could not reach %s, the leader of epoch %d, within %v", name, state.Epoch, timeout)
+		return api.NewNoLeaderError("this node could not reach %s, the leader of epoch %d, within %v", name, state.Epoch, timeout)
 	}
 }

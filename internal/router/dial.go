@@ -24,8 +24,8 @@ import (
 const dialTimeout = 4 * time.Second
 
 var (
-	errDescriptorOverload = api.Errorf(api.CodeRefused,
-		"overload: this client has used its share of the router's connections to the nodes")
+	errDescriptorOverload = api.NewOverloadError(
+		"this client has used its share of the router's connections to the nodes")
 	errOldNode = errors.New("the node states no cluster ID: it runs release 0.2.0 or earlier, and must be upgraded")
 )
 

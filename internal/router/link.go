@@ -52,7 +52,7 @@ func requestLink(ctx context.Context, connection *socket, routerID string) (*buf
 	reader := bufio.NewReaderSize(connection, linkBufferBytes)
 	line, _, err := reader.ReadLine()
 	if err == nil && string(line) != "+OK" {
-		err = api.Errorf(api.CodeRefused, "no leader: a node has answered the router with %.200q", line)
+		err = api.NewNoLeaderError("a node has answered the router with %.200q", line)
 	}
 	return reader, err
 }

@@ -34,7 +34,7 @@ const (
 )
 
 var (
-	errLoginOverload = api.Errorf(api.CodeRefused, "overload: too many authentication attempts; retry later")
+	errLoginOverload = api.NewOverloadError("too many authentication attempts; retry later")
 	errInvalidLogin  = api.Errorf(api.CodeNoAuth, "invalid user name or password")
 )
 

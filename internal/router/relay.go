@@ -6,7 +6,6 @@ import (
 	"io"
 	"net"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -33,11 +32,11 @@ const (
 )
 
 var (
-	errRelayOverload = api.Errorf(api.CodeRefused,
-		"overload: the command waited %v in the router, behind others of its kind", relayQueueTimeout)
-	errRelayMemory = api.Errorf(api.CodeRefused,
-		"overload: this client has used its share of the router's memory for ADMIN and LOSSES")
-	errCutOff = api.Errorf(api.CodeRefused, "no leader: the router could not reach one within %v", requestTimeout)
+	errRelayOverload = api.NewOverloadError(
+		"the command waited %v in the router, behind others of its kind", relayQueueTimeout)
+	errRelayMemory = api.NewOverloadError(
+		"this client has used its share of the router's memory for ADMIN and LOSSES")
+	errCutOff = api.NewNoLeaderError("the router could not reach one within %v", requestTimeout)
 )
 
 // relayLimits bounds LOSSES and ADMIN. A slow change does not delay the reports that explain it.
@@ -132,10 +131,7 @@ func (p *pool) relayCommand(ctx context.Context, command *respserver.RelayedComm
 	}
 }
 
-func isCutOff(err error) bool {
-	failure, isReply := errors.AsType[*api.Error](err)
-	return isReply && strings.HasPrefix(failure.Message, "no leader")
-}
+func isCutOff(err error) bool { return api.GetErrorReason(err) == api.ErrorNoLeader }
 
 // isTransient reports whether another node, or the same one later, may not fail with err.
 func isTransient(err error) bool {

@@ -161,7 +161,7 @@ func (r *Router) countEvent(name string) {
 }
 
 func newUnreachableError(cause error) *api.Error {
-	return api.Errorf(api.CodeRefused, "no leader: the router reaches no node: %v", cause)
+	return api.NewNoLeaderError("the router reaches no node: %v", cause)
 }
 
 // GetMaxInputAge implements respserver.Upstream.

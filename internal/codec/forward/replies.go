@@ -11,7 +11,7 @@ import (
 //	batch    = version router run number sequence sequenced settled credits position stale_index unlogged_count reset
 //	            response_count response... runs
 //	response = kind tag needs_renewal [failed ( error | receipt | read | receipt read )]      by kind
-//	error    = code dependent message conflict_operation conflict_reason
+//	error    = code dependent message reason all_attempts conflict_operation conflict_reason
 //	receipt  = position new_rule [rule] confirmed_by results degraded at_risk replayed reason leader
 //	read     = found in_doubt outcome value version next expires_at unix_millis required_allowance row_count row...
 //	row      = key value version expires_at
@@ -25,7 +25,7 @@ const (
 // EstimateResponseSize returns an upper bound on the encoded size of response.
 func EstimateResponseSize(response *api.Response) int {
 	if response.Error != nil {
-		return 29 + len(response.Error.Message)
+		return 32 + len(response.Error.Message) + len(response.Error.Reason)
 	}
 	size := 110 + len(response.Receipt.Rule) + 10*len(response.Receipt.Results) + len(response.Value) + len(response.Next)
 	for i := range response.Rows {
@@ -143,11 +143,13 @@ func readEnum[T ~uint8](reader *wire.Reader, last T) T {
 
 func appendError(buffer []byte, err *api.Error) []byte {
 	buffer = wire.AppendBytes(wire.AppendBool(append(buffer, byte(err.Code)), err.Dependent), err.Message)
+	buffer = wire.AppendBool(wire.AppendBytes(buffer, string(err.Reason)), err.IsForAllAttempts)
 	return append(wire.AppendUint(buffer, uint64(err.Conflict.Operation)), byte(err.Conflict.Reason))
 }
 
 func readError(reader *wire.Reader) *api.Error {
 	err := &api.Error{Code: readEnum(reader, api.CodeLost), Dependent: reader.Bool(), Message: string(reader.Bytes())}
+	err.Reason, err.IsForAllAttempts = api.ErrorReason(reader.Bytes()), reader.Bool()
 	err.Conflict.Operation = int(min(reader.Uint(), api.MaxOperations))
 	err.Conflict.Reason = readEnum(reader, api.ConflictOverflow)
 	return err

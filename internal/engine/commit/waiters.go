@@ -22,8 +22,8 @@ const (
 )
 
 var (
-	errTooManyWaiters = api.Errorf(api.CodeRefused,
-		"overload: this user's requests that wait on the leader have used its share of %d MiB", maxWaiterBytes>>20)
+	errTooManyWaiters = api.NewOverloadError(
+		"this user's requests that wait on the leader have used its share of %d MiB", maxWaiterBytes>>20)
 	// errResendCannotWait is no refusal, because the write has been logged.
 	errResendCannotWait = api.Errorf(api.CodeUnknown, "the write is not confirmed yet: %s", errTooManyWaiters.Message)
 )

@@ -53,5 +53,5 @@ func (s *Sequencer) checkCapacity() *api.Error {
 	return s.WriteRefusal
 }
 
-var errOverlayFull = api.Errorf(api.CodeRefused,
-	"overload: this user's share of the leader's memory budget for unapplied writes is full")
+var errOverlayFull = api.NewOverloadError(
+	"this user's share of the leader's memory budget for unapplied writes is full")

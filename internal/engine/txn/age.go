@@ -1,6 +1,10 @@
 package txn
 
-import "github.com/tervola/quorate/internal/api"
+import (
+	"fmt"
+
+	"github.com/tervola/quorate/internal/api"
+)
 
 // An ID that is not found proves nothing if the request is older than the store's memory. Two positions bound its
 // age without a clock. Since, from the client, precedes the first attempt, so every record of the request lies
@@ -30,20 +34,21 @@ func (s *Sequencer) checkAge(r *prefetchedRequest) *api.Error {
 func (s *Sequencer) checkSince(since api.Position) *api.Error {
 	// This also keeps a request out of every epoch before that of its Since, on which resolveTables relies.
 	if s.getLastPosition().Less(since) {
-		return api.Errorf(api.CodeErr, "%s %v is beyond the end of this cluster's log, %v",
-			api.StaleSincePrefix, since, s.getLastPosition())
+		return newSinceError(api.CodeErr, since, fmt.Sprint("is beyond the end of this cluster's log, ", s.getLastPosition()))
 	}
 	if s.state.IsForeign(since) {
-		return api.Errorf(api.CodeErr, "%s %v belongs to another cluster, or to history that a restore discarded",
-			api.StaleSincePrefix, since)
+		return newSinceError(api.CodeErr, since, "belongs to another cluster, or to history that a restore discarded")
 	}
 	if forgotten := s.horizon.ForgottenIndex; forgotten != 0 && s.state.History.FindSharedIndex(since) <= forgotten {
 		s.host.CountEvent("stale_since_refused")
-		return api.Errorf(api.CodeUnknown,
-			"%s %v is older than the remembered request IDs: this attempt had no effect, but an earlier one may have",
-			api.StaleSincePrefix, since)
+		return newSinceError(api.CodeUnknown, since,
+			"is older than the remembered request IDs: this attempt had no effect, but an earlier one may have")
 	}
 	return nil
+}
+
+func newSinceError(code api.Code, since api.Position, defect string) *api.Error {
+	return api.Errorf(code, "the SINCE position %v %s", since, defect).WithReason(api.ErrorStaleSince)
 }
 
 func (s *Sequencer) getLastPosition() api.Position {

@@ -18,8 +18,8 @@ const (
 	logReadBurst      = 500 * time.Millisecond
 )
 
-var errLogReadRate = api.Errorf(api.CodeRefused,
-	"overload: this user's AWAITs under a scope below a minimum rule read more than %d MiB/s of the log",
+var errLogReadRate = api.NewOverloadError(
+	"this user's AWAITs under a scope below a minimum rule read more than %d MiB/s of the log",
 	logBytesPerSecond>>20)
 
 // awaitedTableReader finds the tables that an entry wrote, which takes a whole frame of the log. It decodes a frame

@@ -67,7 +67,8 @@ func (c *catalogChecks) resolveTables(r *prefetchedRequest) (fenceError, err *ap
 		// No leader logs a request whose Since is beyond its own epoch, so no attempt is an orphan.
 	case r.FirstEpoch <= fenced.lastFenceEpoch:
 		// An earlier attempt may be an orphan that later orphans have read, so the merge could skip neither.
-		fenceError = api.Errorf(api.CodeRefused, "%s: %s", api.FencedResendPrefix, fenced.fenceError.Message)
+		fenceError = api.Errorf(api.CodeRefused, "the request ID may belong to a missing write: %s",
+			fenced.fenceError.Message).WithReason(api.ErrorFencedResend)
 	case !acceptsGeneratedID:
 		fenceError = fenced.fenceError
 	}

@@ -17,8 +17,9 @@ import (
 
 var (
 	errReusedID = api.Errorf(api.CodeErr,
-		"the request ID was reused: it belongs to a write with other operations; choose a new ID")
-	errCancelled     = api.Errorf(api.CodeAborted, api.CancelledMessage)
+		"the request ID was reused: it belongs to a write with other operations; choose a new ID").WithReason(api.ErrorReusedID)
+	errCancelled = api.Errorf(api.CodeAborted,
+		"the request ID was cancelled with CANCEL, so no write with it takes effect").WithReason(api.ErrorCancelled)
 	errCancelInDoubt = api.Errorf(api.CodeUnknown,
 		"a table is fenced, and the request may be among the writes that are missing")
 )

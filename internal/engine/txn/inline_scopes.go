@@ -24,8 +24,8 @@ const (
 	catalogUser = " catalog"
 )
 
-var errTooManyScopes = api.Errorf(api.CodeRefused,
-	"overload: this user's requests wait under too many distinct scope texts; reuse one, or create a named scope")
+var errTooManyScopes = api.NewOverloadError(
+	"this user's requests wait under too many distinct scope texts; reuse one, or create a named scope")
 
 // addInline returns nil if user has no room for another scope.
 func (s *Scopes) addInline(user string, parsed *scope.Scope) *compiledScope {

@@ -15,8 +15,8 @@ const (
 	maxPassKeys = 256
 )
 
-var errSuspendedFull = api.Errorf(api.CodeRefused,
-	"overload: this user's share of the leader's memory budget for writes that wait for a lagging node is full")
+var errSuspendedFull = api.NewOverloadError(
+	"this user's share of the leader's memory budget for writes that wait for a lagging node is full")
 
 // suspendedSet holds the entries that commit.Tracker has suspended. They stay in their overlay after the applied
 // index has passed them, until their copy or their abort record is applied too.

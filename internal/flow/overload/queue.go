@@ -11,8 +11,8 @@ import (
 
 var (
 	// ErrOverloaded refuses a request that was shed, or has waited for too long.
-	ErrOverloaded = api.Errorf(api.CodeRefused, "overload: requests arrive faster than the cluster answers them")
-	errNoLeader   = api.Errorf(api.CodeRefused, "no leader: none took the request within %v", MaxAge)
+	ErrOverloaded = api.NewOverloadError("requests arrive faster than the cluster answers them")
+	errNoLeader   = api.NewNoLeaderError("none took the request within %v", MaxAge)
 )
 
 // Request is an element of a Queue.

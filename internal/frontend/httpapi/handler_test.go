@@ -69,7 +69,7 @@ func TestTransactionReachesTheLeaderAndUnknownCarriesItsID(t *testing.T) {
 func TestWriteWithoutAnIDReachesATableThatIsWritableWhileFenced(t *testing.T) {
 	root, node := startHandler(t, func(request *api.Request) api.Response {
 		if request.FirstEpoch == 0 {
-			return api.Response{Error: api.Errorf(api.CodeRefused, api.FencedResendPrefix)}
+			return api.Response{Error: api.Errorf(api.CodeRefused, "fenced").WithReason(api.ErrorFencedResend)}
 		}
 		return respservertest.EchoKey(request)
 	})
@@ -78,7 +78,8 @@ func TestWriteWithoutAnIDReachesATableThatIsWritableWhileFenced(t *testing.T) {
 	const withID = `{"table": "t", "key": "k", "value": "v", "id": "r"}`
 	refused := sendRequest(t, root, "POST /v1/put", withID)
 	assert.Equal(t, http.StatusGatewayTimeout, refused.Code)
-	assert.Contains(t, refused.Body.String(), "REFUSED "+api.FencedResendPrefix)
+	assert.Contains(t, refused.Body.String(), "REFUSED fenced")
+	assert.Contains(t, refused.Body.String(), `"reason":"fenced_resend"`)
 }
 
 func TestReplyFormats(t *testing.T) {

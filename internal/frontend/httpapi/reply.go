@@ -69,7 +69,7 @@ func writeError(writer http.ResponseWriter, err *api.Error, requestID string) {
 	if err.Code == api.CodeNoAuth {
 		writer.Header().Set("WWW-Authenticate", `Basic realm="quorate", charset="UTF-8"`)
 	}
-	reply := errorReply{Code: err.Code.String(), Message: err.Message, ID: requestID}
+	reply := errorReply{Code: err.Code.String(), Message: err.Message, ID: requestID, Reason: string(err.Reason)}
 	if err.Conflict.Operation != 0 {
 		reply.Operation, reply.Reason = err.Conflict.Operation, err.Conflict.Reason.String()
 	}

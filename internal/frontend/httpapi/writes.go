@@ -58,8 +58,8 @@ func (e *exchange) requestWithGeneratedID(request api.Request) (any, error) {
 		return receipt, nil
 	}
 	failure := respserver.ConvertError(err)
-	failure = cmp.Or(failure.FindAttemptError(), failure) // The ID has had no other attempt.
-	if failure.Code == api.CodeRefused && strings.HasPrefix(failure.Message, api.FencedResendPrefix) {
+	failure = cmp.Or(failure.Attempt, failure) // The ID has had no other attempt.
+	if failure.Code == api.CodeRefused && failure.Reason == api.ErrorFencedResend {
 		e.requestID = ""
 		return e.requestReceipt(&request)
 	}

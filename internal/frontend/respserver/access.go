@@ -18,8 +18,8 @@ import (
 )
 
 var (
-	errNotJoined         = api.Errorf(api.CodeRefused, "no leader: this node has not joined the cluster yet")
-	errConnectionClosing = api.Errorf(api.CodeRefused, "the connection is closing: repeat the command on another one")
+	errNotJoined         = api.NewNoLeaderError("this node has not joined the cluster yet")
+	errConnectionClosing = api.Errorf(api.CodeRefused, "the connection is closing: repeat the command on another one").WithReason(api.ErrorClosing)
 	// A silent resend without an ID would add twice, or conflict with its own first attempt.
 	errMissingID = errors.New("a write with a condition or ADD needs an ID, because client libraries resend silently: " +
 		"add ID <unique request ID>, such as a new UUID, at the end of the command or directly after TXN")

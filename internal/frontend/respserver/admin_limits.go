@@ -21,8 +21,8 @@ const (
 	adminQueueTimeout = 10 * time.Second
 )
 
-var errAdminOverload = api.Errorf(api.CodeRefused,
-	"overload: the operation waited %v behind other ADMIN operations", adminQueueTimeout)
+var errAdminOverload = api.NewOverloadError(
+	"the operation waited %v behind other ADMIN operations", adminQueueTimeout)
 
 // reportOperations are open to every user.
 var reportOperations = []string{

@@ -30,7 +30,7 @@ const (
 	largeReplyBytes   = 16 << 10
 )
 
-var errOutputOverload = api.Errorf(api.CodeRefused, "overload: clients of this server have left too many replies unread")
+var errOutputOverload = api.NewOverloadError("clients of this server have left too many replies unread")
 
 var encoderPool = sync.Pool{New: func() any { return new(replyEncoder) }}
 

@@ -25,8 +25,8 @@ const (
 )
 
 // ErrInputOverload refuses a request that does not fit its owner's share of the input budget.
-var ErrInputOverload = api.Errorf(api.CodeRefused,
-	"overload: this server is receiving too many large requests, most of them from this client")
+var ErrInputOverload = api.NewOverloadError(
+	"this server is receiving too many large requests, most of them from this client")
 
 var bufferPool = sync.Pool{New: func() any { return new([pooledBufferBytes]byte) }}
 

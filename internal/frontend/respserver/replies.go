@@ -188,7 +188,7 @@ func appendChanges(buffer []byte, protocol resp.Protocol, page *api.ChangesPage)
 }
 
 func appendError(buffer []byte, err error) []byte {
-	return resp.AppendError(buffer, ConvertError(err).Error())
+	return resp.AppendError(buffer, ConvertError(err).FormatReply())
 }
 
 func appendTextField[T resp.Text](buffer []byte, name string, value T) []byte {

@@ -35,7 +35,7 @@ const (
 	maxLinkProbeCount  = 64
 )
 
-var errLinkOverload = api.Errorf(api.CodeRefused, "overload: this user's routers have used their share of the node")
+var errLinkOverload = api.NewOverloadError("this user's routers have used their share of the node")
 
 // routerLinks belongs to the loop, except for budget.
 type routerLinks struct {
@@ -201,7 +201,7 @@ func (l *routerLink) runOnLoop(call func()) {
 
 func (l *routerLink) startProbe(tag uint64) {
 	if l.probeCount.Load() >= maxLinkProbeCount {
-		l.runOnLoop(func() { l.enqueue(routerlink.KindProbe, tag, []byte(errLinkOverload.Error())) })
+		l.runOnLoop(func() { l.enqueue(routerlink.KindProbe, tag, []byte(errLinkOverload.FormatReply())) })
 		return
 	}
 	l.probeCount.Add(1)
@@ -210,7 +210,7 @@ func (l *routerLink) startProbe(tag uint64) {
 		request := api.Request{Kind: api.KindPosition, User: l.identity.Name, Credential: l.identity.GetCredential()}
 		var answer []byte
 		if _, err := l.server.Execute(l.connection.accepted.Context, &request); err != nil {
-			answer = []byte(err.Error())
+			answer = []byte(ConvertError(err).FormatReply())
 		}
 		l.runOnLoop(func() { l.enqueue(routerlink.KindProbe, tag, answer) })
 	}()

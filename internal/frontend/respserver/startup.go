@@ -23,7 +23,7 @@ type startupWait struct {
 func (s *Server) SetStartupWait(state *metadata.State, reason string) {
 	wait := &startupWait{state, errNotJoined}
 	if reason != "" {
-		wait.refusal = api.Errorf(api.CodeRefused, "no leader: %s", reason)
+		wait.refusal = api.NewNoLeaderError("%s", reason)
 	}
 	s.startupWait.Store(wait)
 }

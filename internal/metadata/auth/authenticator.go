@@ -17,7 +17,7 @@ var (
 	errInvalidCredentials     = api.Errorf(api.CodeNoAuth, "invalid user name or password")
 	errNoUsers                = api.Errorf(api.CodeNoAuth, "authentication is required on this address, but the cluster has no users")
 	errUnexpectedCredentials  = api.Errorf(api.CodeErr, "credentials were given, but the cluster has no users")
-	errHashQueueTimeout       = api.Errorf(api.CodeRefused, "overload: too many authentication attempts; retry later")
+	errHashQueueTimeout       = api.NewOverloadError("too many authentication attempts; retry later")
 )
 
 // Identity is the result of authentication. The zero value is the anonymous user.

@@ -147,19 +147,15 @@ func (c *codec) decodeReply(r *historycheck.Record, reply resp.Value) {
 
 func (d replyDecoder) decodeError(text string) {
 	// A record is one attempt.
-	if cause := api.ParseError(text).FindAttemptError(); cause != nil {
-		text = cause.Error()
-	}
-	code, message, _ := strings.Cut(text, " ")
-	switch {
-	case code == "ERR" && strings.Contains(message, "was reused"):
+	switch err := api.ParseAttemptError(text); {
+	case err.Code == api.CodeErr && err.Reason == api.ErrorReusedID:
 		d.record.Result = historycheck.Reused
-	case code == "ABORTED" && strings.Contains(message, "request ID was cancelled"):
+	case err.Code == api.CodeAborted && err.Reason == api.ErrorCancelled:
 		d.record.Result = historycheck.Cancelled
-	case code == "UNKNOWN" && strings.HasPrefix(message, "id="+d.formatRequestID(d.record)+" "+api.StaleSincePrefix):
+	case err.Code == api.CodeUnknown && err.Reason == api.ErrorStaleSince:
 		d.record.Result = historycheck.StaleSince
 	default:
-		d.setResult(errorResults, code)
+		d.setResult(errorResults, err.Code.String())
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/client"
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/sleep"
 	"github.com/tervola/quorate/internal/verify/historycheck"
 )
@@ -94,7 +95,8 @@ func (r *Run) checkConsumer(ctx context.Context) error {
 		for err == nil && c.processed.Less(end) {
 			err = r.consumeChanges(ctx, r.Admin)
 		}
-		isTrimmed = errors.Is(err, client.ErrInvalid) && strings.Contains(err.Error(), "no longer retained by any node")
+		failure, isFailure := errors.AsType[*client.Error](err)
+		isTrimmed = isFailure && failure.Code == client.ErrInvalid && failure.Reason == string(api.ErrorCursorExpired)
 		if isTrimmed {
 			return nil
 		}

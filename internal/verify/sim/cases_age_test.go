@@ -174,14 +174,14 @@ func TestSinceBoundsTheAgeOfEveryAttempt(t *testing.T) {
 	}
 	s.waitForLeader(3)
 	s.runFor(time.Second)
-	s.requireErrorText(api.CodeUnknown, api.StaleSincePrefix, s.startCall(replica, booking))
-	s.requireErrorText(api.CodeUnknown, api.StaleSincePrefix, s.startCall(replica, newIDQuery(api.KindCancel, booking)))
+	s.requireErrorReason(api.CodeUnknown, api.ErrorStaleSince, s.startCall(replica, booking))
+	s.requireErrorReason(api.CodeUnknown, api.ErrorStaleSince, s.startCall(replica, newIDQuery(api.KindCancel, booking)))
 	// A position of an orphan can have any index, and is as old as its epoch's fork.
 	booking.Since = api.Position{Epoch: 1, Index: 1 << 40}
-	s.requireErrorText(api.CodeUnknown, api.StaleSincePrefix, s.startCall(replica, booking))
+	s.requireErrorReason(api.CodeUnknown, api.ErrorStaleSince, s.startCall(replica, booking))
 	for _, future := range []api.Position{{Epoch: 3, Index: 1 << 40}, {Epoch: 4, Index: 1}} {
 		booking.Since = future
-		s.requireErrorText(api.CodeErr, api.StaleSincePrefix, s.startCall(replica, booking))
+		s.requireErrorReason(api.CodeErr, api.ErrorStaleSince, s.startCall(replica, booking))
 	}
 	s.requireValue("sailings", "s", "1")
 }

@@ -45,6 +45,12 @@ func (s *scenario) requireErrorText(code api.Code, text string, c *call) {
 	require.Contains(s.t, c.Response.Error.Message, text)
 }
 
+func (s *scenario) requireErrorReason(code api.Code, reason api.ErrorReason, c *call) {
+	s.t.Helper()
+	s.requireError(code, c)
+	require.Equal(s.t, reason, c.Response.Error.Reason)
+}
+
 func TestIDBelongsToItsUserAndOperations(t *testing.T) {
 	s := newScenario(t, threeNodes)
 	first := newIDWrite("ann", "B-1", "", newIncrement("sailings", "s"))
@@ -185,7 +191,7 @@ func TestFencedTableAcceptsBlindWriteWithLaterSince(t *testing.T) {
 	s.killNodes("a1")
 	heal()
 	leader := s.waitForLeader(2)
-	s.requireErrorText(api.CodeRefused, api.FencedResendPrefix, s.startCall(leader, orphan))
+	s.requireErrorReason(api.CodeRefused, api.ErrorFencedResend, s.startCall(leader, orphan))
 
 	write := newIDWrite("", "new", "async", newPut("bookings", "k", "2"))
 	write.Since = s.requireSuccess(s.startCall(leader, api.Request{Kind: api.KindPosition})).Version

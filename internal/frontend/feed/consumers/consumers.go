@@ -132,7 +132,7 @@ func (r *Registry) createConsumer(ctx context.Context, created *Consumer) error 
 	}
 	if r.cluster.GetState().FindTable(metadata.ConsumerTableName) == nil {
 		if err := r.cluster.Propose(ctx, metadata.Command{CreateConsumerTable: true}); err != nil {
-			return api.Errorf(api.CodeRefused, "no leader: cannot create consumer %q: %v", created.Name, err)
+			return api.NewNoLeaderError("cannot create consumer %q: %v", created.Name, err)
 		}
 	}
 	all, creationVersion, err := r.readAll(ctx, created.User)

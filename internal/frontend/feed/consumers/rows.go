@@ -70,7 +70,8 @@ func (r *Registry) hasTable(ctx context.Context, user string) (bool, error) {
 	defer cancel()
 	for r.cluster.GetState().Version < leaderVersion {
 		if !sleep.For(ctx, statePollInterval) {
-			return false, api.Errorf(api.CodeRefused, "this node is behind version %d of the control state", leaderVersion)
+			return false, api.Errorf(api.CodeRefused, "this node is behind version %d of the control state", leaderVersion).
+				WithReason(api.ErrorBehind)
 		}
 	}
 	return r.cluster.GetState().FindTable(metadata.ConsumerTableName) != nil, nil

@@ -4,9 +4,9 @@ package cursor
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -15,51 +15,38 @@ import (
 // SearchTimeout is how long a search waits for a silent node. It exceeds a node's wait for a leader.
 const SearchTimeout = 5 * time.Second
 
-const (
-	behindPrefix   = "this node is behind position "
-	positionPrefix = "the writes after position "
-	trimmedMarker  = " are no longer retained: this node's log starts after "
-	archiveMarker  = " are not in this node's log, and it cannot read the archive: "
-)
+const positionPrefix = "the writes after position "
 
 // NewBehindError returns the refusal of a node that has not applied position.
 func NewBehindError(position, applied api.Position) *api.Error {
-	return api.Errorf(api.CodeRefused, behindPrefix+"%v: it has applied the log up to %v", position, applied)
+	return api.Errorf(api.CodeRefused, "this node is behind position %v: it has applied the log up to %v",
+		position, applied).WithReason(api.ErrorCursorAhead)
 }
 
-// IsBehind reports whether err has the text of a NewBehindError.
-func IsBehind(err error) bool { return err != nil && strings.Contains(err.Error(), behindPrefix) }
+// IsBehind reports whether err is from NewBehindError.
+func IsBehind(err error) bool { return api.GetErrorReason(err) == api.ErrorCursorAhead }
 
 // NewTrimmedError returns the error of a node whose log starts after base, which follows position.
 func NewTrimmedError(position, base api.Position) *api.Error {
-	return api.Errorf(api.CodeErr, positionPrefix+"%v"+trimmedMarker+"%v; try another node", position, base)
+	err := api.Errorf(api.CodeErr,
+		positionPrefix+"%v are no longer retained: this node's log starts after %v; try another node", position, base)
+	err.Reason, err.LogBase = api.ErrorCursorTrimmed, base
+	return err
 }
 
 // NewArchiveError returns the refusal of a node whose log starts after position, and whose archive fails with cause.
 func NewArchiveError(position api.Position, cause error) *api.Error {
-	return api.Errorf(api.CodeRefused, positionPrefix+"%v"+archiveMarker+"%v", position, cause)
+	return api.Errorf(api.CodeRefused, positionPrefix+"%v are not in this node's log, and it cannot read the archive: %v",
+		position, cause).WithReason(api.ErrorArchiveFailed)
 }
 
-// IsTrimmed reports whether err has the text of a NewTrimmedError or a NewArchiveError.
+// IsTrimmed reports whether err is from NewTrimmedError or NewArchiveError.
 func IsTrimmed(err error) bool {
-	return isGone(err) || (err != nil && strings.Contains(err.Error(), archiveMarker))
+	return isGone(err) || api.GetErrorReason(err) == api.ErrorArchiveFailed
 }
 
-// isGone reports whether err has the text of a NewTrimmedError.
-func isGone(err error) bool {
-	_, isTrimmed := parseBase(err)
-	return isTrimmed
-}
-
-func parseBase(err error) (base api.Position, isTrimmed bool) {
-	if err == nil {
-		return base, false
-	}
-	_, suffix, _ := strings.Cut(err.Error(), trimmedMarker)
-	text, _, _ := strings.Cut(suffix, ";")
-	base, err = api.ParsePosition(text)
-	return base, err == nil
-}
+// isGone reports whether err is from NewTrimmedError.
+func isGone(err error) bool { return api.GetErrorReason(err) == api.ErrorCursorTrimmed }
 
 // Search describes the nodes that may serve a cursor.
 type Search struct {
@@ -69,7 +56,7 @@ type Search struct {
 	// Members holds the client addresses of all data nodes. Seeds holds the addresses that the caller was given, which
 	// may be all that it can reach.
 	Members, Seeds []string
-	// Probe asks one node for a change after After. Its calls are concurrent.
+	// Probe asks one node for a change after After. Its calls are concurrent. A reply's error is an *api.Error.
 	Probe func(ctx context.Context, address string) error
 }
 
@@ -118,13 +105,14 @@ func (s Search) explainFailures(failures map[string]error) *api.Error {
 	}
 	var oldest api.Position
 	for _, err := range failures {
-		if base, isTrimmed := parseBase(err); isTrimmed && (oldest.Index == 0 || base.Index < oldest.Index) {
-			oldest = base
+		if failure, _ := errors.AsType[*api.Error](err); isGone(err) && (oldest.Index == 0 || failure.LogBase.Index < oldest.Index) {
+			oldest = failure.LogBase
 		}
 	}
 	remedy := "reload the tables and resume from 0:0"
 	if s.Consumer != "" {
 		remedy = "drop the consumer, create it again and reload the tables"
 	}
-	return api.Errorf(api.CodeErr, "%s by any node: the longest log starts after %v; %s", prefix, oldest, remedy)
+	return api.Errorf(api.CodeErr, "%s by any node: the longest log starts after %v; %s", prefix, oldest, remedy).
+		WithReason(api.ErrorCursorExpired)
 }

@@ -2,7 +2,6 @@ package cursor_test
 
 import (
 	"context"
-	"errors"
 	"testing"
 	"testing/synctest"
 
@@ -52,13 +51,11 @@ func TestSearchAdvisesAReloadOnlyIfEveryMemberLacksTheCursor(t *testing.T) {
 }
 
 func FuzzErrorText(f *testing.F) {
-	f.Add("ERR other", uint64(1), uint64(2))
+	f.Add("other [reason=cursor_trimmed]", uint64(1), uint64(2))
 	f.Fuzz(func(t *testing.T, text string, epoch, index uint64) {
-		if cursor.IsTrimmed(errors.New(text)) {
-			require.Contains(t, text, "no longer retained")
-		}
+		require.False(t, cursor.IsTrimmed(api.ParseError(api.Errorf(api.CodeErr, "%s", text).FormatReply())))
 		position := api.Position{Epoch: epoch, Index: index}
-		require.True(t, cursor.IsTrimmed(api.ParseError(cursor.NewTrimmedError(position, position).Error())))
+		require.True(t, cursor.IsTrimmed(api.ParseError(cursor.NewTrimmedError(position, position).FormatReply())))
 		require.False(t, cursor.IsTrimmed(cursor.NewBehindError(position, position)))
 	})
 }
