@@ -36,6 +36,8 @@ const (
 	AdminHistory      = "history"           // HistoryArgument -> History
 
 	AdminLossAcknowledge = "loss.acknowledge" // EpochArgument -> CatalogChange
+	AdminUpgradeStatus   = "upgrade.status"   // none -> UpgradeStatus
+	AdminUpgradeFinalize = "upgrade.finalize" // FinalizeArgument -> UpgradeStatus
 )
 
 // EpochArgument names the loss records of one epoch.

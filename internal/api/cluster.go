@@ -3,6 +3,8 @@ package api
 // ClusterStatus combines one node's control state with the write leader's status.
 type ClusterStatus struct {
 	ClusterID string `json:"cluster_id"`
+	// ClusterVersion is as in UpgradeStatus.
+	ClusterVersion int `json:"cluster_version"`
 	// AnsweredBy is the node whose control state this is.
 	AnsweredBy string `json:"answered_by"`
 	// Leader is empty unless the write leader answered. Warnings then has the cause, and the fields that
@@ -41,6 +43,8 @@ type NodeStatus struct {
 	Group string `json:"group"`
 	// Role is data or witness.
 	Role string `json:"role"`
+	// Version is the node's release when it last exchanged a handshake with AnsweredBy, or empty if it never has.
+	Version string `json:"version"`
 	// Membership is joining or leaving during a membership change.
 	Membership    string `json:"membership,omitempty"`
 	ClientAddress string `json:"client_address"`

@@ -40,6 +40,7 @@ type ClientCommands struct {
 	Consumer   ConsumerCommand   `cmd:"" group:"Administration" help:"List or drop the change feed's named consumers."`
 	Node       NodeCommand       `cmd:"" group:"Administration" help:"Add or remove a member, or declare it lost."`
 	Switchover SwitchoverCommand `cmd:"" group:"Administration" help:"Make a node the write leader."`
+	Upgrade    UpgradeCommand    `cmd:"" group:"Administration" help:"Show or finalize a rolling upgrade."`
 	Verify     VerifyCommand     `cmd:"" group:"Administration" help:"Compare every replica's rows at one position."`
 	SlowWrites SlowWritesCommand `cmd:"" group:"Administration" help:"Show where the slowest recent writes of one node spent their time."`
 }

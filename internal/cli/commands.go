@@ -11,9 +11,11 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"github.com/tervola/quorate/internal/api"
 )
 
-const version = "0.3.0"
+var version = api.GetRelease().Version
 
 // Commands is the command line.
 type Commands struct {

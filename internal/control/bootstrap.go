@@ -48,8 +48,11 @@ type DiskInfo struct {
 
 // ReadDisk returns nil for an empty disk, and an error that wraps storage.ErrCorrupt for a damaged one.
 // If the damage has left the records readable, it returns them as well.
-func ReadDisk(disk Disk) (*DiskInfo, error) {
-	contents, err := loadDisk(disk)
+func ReadDisk(disk Disk) (*DiskInfo, error) { return ReadDiskAs(api.GetRelease(), disk) }
+
+// ReadDiskAs is the ReadDisk of another release.
+func ReadDiskAs(release api.Release, disk Disk) (*DiskInfo, error) {
+	contents, err := loadDisk(disk, release)
 	if contents == nil {
 		return nil, err
 	}

@@ -32,14 +32,14 @@ func (n *Node) RecordCleanStop() error {
 	}
 	n.phase = phaseStopped
 	// A write may have ended without its callback.
-	contents, err := loadDisk(n.config.Disk)
+	contents, err := loadDisk(n.config.Disk, n.config.Release)
 	if contents == nil {
 		return err
 	}
 	last := n.buildStamp(contents.raft.sequence)
 	last.stamps[n.self] = metadata.Stamp{Run: n.run, Counter: contents.stamp.stamps[n.self].Counter + 1}
 	last.recorder = n.chooseRecorder(contents.replicated.State.GetVoters())
-	return n.config.Disk.Save(RecordStamp, last.encode())
+	return n.config.Disk.Save(RecordStamp, n.encodeFormat(last.encode()))
 }
 
 // chooseRecorder returns the peer that was heard last, which is the likeliest to be running at the next start.

@@ -24,6 +24,8 @@ type Config struct {
 	Host host.Host
 	Disk Disk
 	Name string
+	// Release is the zero value for that of this binary. Only the simulator sets it.
+	Release api.Release
 	// Join is required if Disk is empty, and otherwise ignored. It is any Roster, however old, that
 	// contains Name and a live member.
 	Join *metadata.Roster

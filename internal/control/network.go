@@ -31,7 +31,8 @@ func (n *Node) receiveMessage(from, relay api.NodeID, payload []byte) {
 		return
 	}
 	m := &n.incoming
-	if m.decode(payload) != nil {
+	payload, err := decodeFormat(payload, messageVersion, n.config.Release)
+	if err != nil || m.decode(payload) != nil {
 		n.host.CountEvent("control_malformed_message")
 		return
 	}
@@ -136,7 +137,7 @@ func (n *Node) getTwoWayPeers() api.NodeSet {
 
 func (n *Node) encodeMessage(to api.NodeID, m *message) []byte {
 	m.clusterHash, m.incarnation, m.hearsRecipient = n.clusterHash, n.incarnation, n.links[to].heardUntil > n.now
-	return m.encode(&n.writer.knownStamps)
+	return n.encodeFormat(m.encode(&n.writer.knownStamps))
 }
 
 func (n *Node) sendDirect(to api.NodeID, m message) {

@@ -3,6 +3,7 @@
 package control
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -84,7 +85,8 @@ var (
 // New reads config.Disk and returns its Node. If the error wraps ErrCorrupt, the host proceeds as for
 // Config.OnDiskRejected.
 func New(config Config) (*Node, error) {
-	contents, err := loadDisk(config.Disk)
+	config.Release = cmp.Or(config.Release, api.GetRelease())
+	contents, err := loadDisk(config.Disk, config.Release)
 	if err != nil {
 		return nil, err
 	}
@@ -255,9 +257,13 @@ func (n *Node) publishView() {
 	}
 }
 
-// setLatest installs a newly applied state.
-func (n *Node) setLatest(next metadata.ReplicatedState) {
+// setLatest installs a newly applied state. After an error the node must stop: this release would drop the parts of the
+// state that it does not know, so it must neither store nor publish it.
+func (n *Node) setLatest(next metadata.ReplicatedState) error {
 	previous, state := n.latest.State, next.State
+	if err := n.config.Release.CheckClusterVersion(state.GetClusterVersion()); err != nil {
+		return err
+	}
 	n.latest = next
 	if previous == nil || previous.Epoch != state.Epoch || previous.Leader != state.Leader {
 		n.detector.suspectAt = n.now + n.options.Lease
@@ -267,6 +273,7 @@ func (n *Node) setLatest(next metadata.ReplicatedState) {
 	}
 	n.logNewLosses(previous)
 	n.learnRoster(state.GetRoster())
+	return nil
 }
 
 // stop makes the node inert and fails its pending commands. It reports whether the node was still active.

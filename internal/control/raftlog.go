@@ -126,7 +126,9 @@ func (n *Node) appendToLog(m *raftpb.Message) error {
 		log.appliedIndex, log.appliedTerm = snapshot.GetMetadata().GetIndex(), snapshot.GetMetadata().GetTerm()
 		log.encoded, n.writer.raftDirty = snapshot.GetData(), true
 		n.host.CountEvent("control_snapshot_installed")
-		n.setLatest(replicated)
+		if err := n.setLatest(replicated); err != nil {
+			return err
+		}
 	}
 	if len(m.GetEntries()) > 0 {
 		n.writer.raftDirty = true
@@ -192,8 +194,7 @@ func (n *Node) applyEntry(entry *raftpb.Entry) error {
 	if p.ChangesVoters() {
 		n.applyConfiguration(getConfState(n.latest.State), getConfState(next.State))
 	}
-	n.setLatest(next)
-	return nil
+	return n.setLatest(next)
 }
 
 // applyConfiguration gives Raft the difference that one entry made, which is at most one voter.

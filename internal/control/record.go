@@ -107,17 +107,20 @@ type diskContents struct {
 }
 
 // loadDisk returns nil for an empty disk. If the records can be read but disagree, it returns them with the error.
-func loadDisk(disk Disk) (*diskContents, error) {
+func loadDisk(disk Disk, release api.Release) (*diskContents, error) {
 	contents := &diskContents{}
-	if found, err := loadRecord(disk, RecordStamp, contents.stamp.decode); !found {
+	if found, err := loadRecord(disk, release, RecordStamp, contents.stamp.decode); !found {
 		return nil, err
 	}
-	if _, err := loadRecord(disk, RecordRaft, contents.raft.decode); err != nil {
+	if _, err := loadRecord(disk, release, RecordRaft, contents.raft.decode); err != nil {
 		return nil, err
 	}
 	var err error
 	if len(contents.raft.snapshot) > 0 {
 		if contents.replicated, err = decodeSnapshot(contents.raft.snapshot); err != nil {
+			return nil, err
+		}
+		if err := release.CheckClusterVersion(contents.replicated.State.GetClusterVersion()); err != nil {
 			return nil, err
 		}
 		contents.roster = contents.replicated.State.GetRoster()
@@ -135,14 +138,18 @@ func loadDisk(disk Disk) (*diskContents, error) {
 	return contents, nil
 }
 
-func loadRecord(disk Disk, record Record, decode func(*wire.Reader, byte)) (found bool, err error) {
+func loadRecord(disk Disk, release api.Release, record Record, decode func(*wire.Reader, byte)) (found bool, err error) {
 	value, err := disk.Load(record)
 	if len(value) == 0 || err != nil {
 		return false, err
 	}
+	if value, err = decodeFormat(value, recordVersion, release); err != nil {
+		return false, fmt.Errorf("%w: control record %d: %w", ErrCorrupt, record, err)
+	}
 	// Not ErrCorrupt: a downgrade must not discard the data of a later release.
 	if value[0] > recordVersion {
-		return false, fmt.Errorf("control record %d has format version %d, but this release reads version %d", record, value[0], recordVersion)
+		return false, fmt.Errorf("control record %d has format version %d, but this release reads version %d: "+
+			"the cluster was finalized with a newer release than %s, so install that one", record, value[0], recordVersion, release.Version)
 	}
 	reader := wire.NewReader(value[1:])
 	decode(reader, value[0])

@@ -87,8 +87,10 @@ func (n *Node) adoptLog(record *raftRecord) {
 		record.term, record.vote = log.term, log.vote
 	}
 	n.host.CountEvent("control_log_adopted")
-	n.setLatest(replicated)
-	n.failOnError(n.openRaft(record))
+	if err = n.setLatest(replicated); err == nil {
+		err = n.openRaft(record)
+	}
+	n.failOnError(err)
 	n.writer.raftDirty, n.check.logQueryAt = true, 0
 }
 

@@ -21,7 +21,7 @@ const fiveNodes = "a1 a2 b1 b2 c1"
 func restoreRaftRecord(c *testCluster, name string, image *MemoryDisk) {
 	c.killNodes(name)
 	disk := c.getNode(name).disk
-	current, err := loadDisk(disk)
+	current, err := loadDisk(disk, api.GetRelease())
 	require.NoError(c.t, err)
 	current.stamp.raftSequence = 0
 	disk.values[RecordRaft], disk.values[RecordStamp] = image.values[RecordRaft], current.stamp.encode()
@@ -119,7 +119,7 @@ func TestStartingNodeCastsNoVoteInTermsOfItsPeers(t *testing.T) {
 	c := startCluster(t, threeNodes, 1)
 	c.killNodes(threeNodes)
 	disk := c.getNode("b1").disk
-	contents, err := loadDisk(disk)
+	contents, err := loadDisk(disk, api.GetRelease())
 	require.NoError(t, err)
 	contents.raft.term += 5
 	require.NoError(t, disk.Save(RecordRaft, contents.raft.encode()))

@@ -110,7 +110,7 @@ func (n *Node) writeRaftRecord() {
 		n.failOnError(err)
 		return
 	}
-	value := record.encode()
+	value := n.encodeFormat(record.encode())
 	w.raftDirty, w.raftBusy = false, true
 	w.held, w.heldInFlight = nil, w.held
 	n.runWrite(func() error { return disk.Save(RecordRaft, value) }, func() {
@@ -156,8 +156,8 @@ func (n *Node) prepareStamp() (save func() error, finish func()) {
 		next.stamps[n.self] = metadata.Stamp{Run: n.run, Counter: own.Counter + 1}
 	}
 	w.peersDirty, w.stampAt = false, n.now+n.options.StampInterval
-	disk := n.config.Disk
-	return func() error { return disk.Save(RecordStamp, next.encode()) }, func() {
+	disk, value := n.config.Disk, n.encodeFormat(next.encode())
+	return func() error { return disk.Save(RecordStamp, value) }, func() {
 		w.stamp, w.stampedTruncation, w.knownStamps[n.self] = *next, report.Truncation, next.stamps[n.self]
 		if isUrgent {
 			n.gossipStamp()

@@ -141,7 +141,7 @@ func (g *Gateway) sendBatch(now host.Time) {
 	g.host.Send(state.Leader, host.ChannelRequest, forward.EncodeRequests(&forward.RequestBatch{
 		Stream: s.id, Epoch: state.Epoch, Sequence: s.sentSequence, StateVersion: state.Version - state.GrantUpdateCount,
 		DeferralCount: s.deferralCount, Requests: g.batch, HasServedInteractive: s.hasServedInteractive,
-		HasHints: len(hintJobs) > 0, Known: s.known,
+		HasHints: len(hintJobs) > 0, Known: s.known, ClusterVersion: state.ClusterVersion,
 	}))
 	g.batchTimes.SentAt = g.host.Now()
 	g.batchTimes = new(stages.Batch)

@@ -192,6 +192,8 @@ func (s *State) applyCommand(c *Command) error {
 		return s.removeMember(c.RemoveMember)
 	case c.AcknowledgeLosses != 0:
 		return s.acknowledgeLosses(c.AcknowledgeLosses)
+	case c.FinalizeUpgrade != 0:
+		return s.finalizeUpgrade(c.FinalizeUpgrade)
 	case c.BarMember != "":
 		return s.barMember(c.BarMember, c.SetsIsBarred)
 	default:

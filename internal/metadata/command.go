@@ -52,6 +52,8 @@ type Command struct {
 	BarMember string `json:",omitempty"`
 	// AcknowledgeLosses is the epoch of the loss records.
 	AcknowledgeLosses uint64 `json:",omitempty"`
+	// FinalizeUpgrade is the next cluster version.
+	FinalizeUpgrade int `json:",omitempty"`
 }
 
 // AlterTable changes the settings of table Name that are not nil.

@@ -65,6 +65,12 @@ func NewRecoveredState(clusterID string, members []Member, holder string, previo
 	}
 	state.Tables, state.NextTable, state.Scopes, state.Users = previous.Tables, previous.NextTable, previous.Scopes, previous.Users
 	state.LastDictionary = previous.LastDictionary
+	// The earlier release can still return if it could in previous. A backup of any age stays restorable.
+	release := api.GetRelease()
+	state.ClusterVersion = max(previous.GetClusterVersion(), release.GetMinClusterVersion())
+	if err := release.CheckClusterVersion(state.ClusterVersion); err != nil {
+		return nil, err
+	}
 	state.Epoch, state.History, state.Losses = previous.Epoch+1, previous.History.CutAt(last.Index), previous.Losses
 	return state, nil
 }

@@ -17,6 +17,8 @@ type State struct {
 	// request depends.
 	GrantUpdateCount uint64 `json:",omitempty"`
 	ClusterID        string
+	// ClusterVersion is read with GetClusterVersion. It is 0 in a state of release 0.2.0.
+	ClusterVersion int `json:",omitempty"`
 	// Members is ascending in ID.
 	Members []Member
 	// NextSlot is where the search for a free slot starts. Slots rotate, because receipts and compiled

@@ -39,6 +39,8 @@ func (c adminCluster) GetState() *metadata.State { return c.GetAdminState() }
 
 func (c adminCluster) GetAwaited() api.NodeSet { return c.instance.getWait().nodes }
 
+func (c adminCluster) GetReleases() map[string]api.Release { return c.instance.node.getReleases() }
+
 func (c adminCluster) ProbeNode(ctx context.Context, member *metadata.Member) (admin.Health, error) {
 	result := c.instance.node.callMember(ctx, member, callRequest{Health: true})
 	return result.Health, result.err

@@ -45,6 +45,9 @@ type callRequest struct {
 type callResponse struct {
 	// Roster is nil if the node belongs to no cluster.
 	Roster *metadata.Roster `json:"roster,omitempty"`
+	// Release accompanies Roster. ClusterVersion is 0 before the node's disk check has passed.
+	Release        api.Release `json:"release,omitzero"`
+	ClusterVersion int         `json:"cluster_version,omitempty"`
 	// IsEmpty is set once the node has found its disk empty, and until it belongs to a cluster.
 	IsEmpty bool `json:"empty,omitempty"`
 	// RequiresAuthentication is set if the node serves no anonymous client.
@@ -151,7 +154,14 @@ func (n *node) handleCall(callerName string, data []byte) ([]byte, error) {
 			return nil, err
 		}
 	}
-	return json.Marshal(callResponse{Roster: n.discovery.roster.Load(), IsEmpty: n.discovery.isEmpty.Load(), RequiresAuthentication: n.requiresAuthentication()})
+	response := callResponse{
+		Roster: n.discovery.roster.Load(), Release: api.GetRelease(), IsEmpty: n.discovery.isEmpty.Load(),
+		RequiresAuthentication: n.requiresAuthentication(),
+	}
+	if current := n.instance.Load(); current != nil {
+		response.ClusterVersion = current.getState().GetClusterVersion()
+	}
+	return json.Marshal(response)
 }
 
 func (n *node) handleInitialization(callerName string, request callRequest) error {
@@ -176,6 +186,10 @@ func (n *node) handleInitialization(callerName string, request callRequest) erro
 	// Rebuilding the state validates it.
 	state, err := metadata.NewState(request.Bootstrap.ClusterID, request.Bootstrap.Members, request.Bootstrap.Tables, request.Bootstrap.Users)
 	if err != nil {
+		return err
+	}
+	state.ClusterVersion = request.Bootstrap.ClusterVersion
+	if err := api.GetRelease().CheckClusterVersion(state.GetClusterVersion()); err != nil {
 		return err
 	}
 	result := make(chan error, 1)
@@ -209,6 +223,9 @@ func (n *node) waitForCluster(ctx context.Context, disk control.Disk) *metadata.
 		case <-nextProbe:
 			results = n.probePeers(ctx)
 		case result, isOpen := <-results:
+			if isOpen {
+				n.releases.observeCall(&result)
+			}
 			switch {
 			case !isOpen:
 				results, nextProbe = nil, time.After(probeInterval)
@@ -225,7 +242,8 @@ func (n *node) waitForCluster(ctx context.Context, disk control.Disk) *metadata.
 }
 
 // checkMembership explains why a node gets no answer from its peers: a majority of the configured nodes
-// belongs to another cluster, or a later roster exists, which it passes to offerRoster.
+// belongs to another cluster, the cluster's messages have a format that this release cannot read, or a later
+// roster exists, which it passes to offerRoster.
 func (n *node) checkMembership(ctx context.Context, offerRoster func(metadata.Roster)) error {
 	own, foreignCounts := n.discovery.roster.Load(), map[string]int{}
 	for result := range n.probePeers(ctx) {
@@ -235,6 +253,8 @@ func (n *node) checkMembership(ctx context.Context, offerRoster func(metadata.Ro
 			if foreignCounts[other.ClusterID]++; foreignCounts[other.ClusterID] > len(n.options.Members)/2 {
 				return fmt.Errorf("%w: %s holds cluster %s, but the other nodes form cluster %s", control.ErrForeignDisk, n.directory.Path, own.ClusterID, other.ClusterID)
 			}
+		case result.ClusterVersion > api.GetRelease().MaxClusterVersion:
+			return api.GetRelease().CheckClusterVersion(result.ClusterVersion)
 		case other.Version > own.Version:
 			offerRoster(*other)
 		}

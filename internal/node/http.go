@@ -46,7 +46,7 @@ func (n *node) newHandler(current *instance) http.Handler {
 	if n.options.Pprof && current != nil && current.data != nil {
 		mux.HandleFunc("GET /debug/confirmations", current.data.serveConfirmationTrace)
 	}
-	config := httpapi.Config{Fallback: mux, AllowedHosts: n.listHostNames()}
+	config := httpapi.Config{Fallback: n.appendReleaseConflict(mux), AllowedHosts: n.listHostNames()}
 	if current != nil && current.data != nil {
 		config.Backend = current.data.server
 	}

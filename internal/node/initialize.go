@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/tervola/quorate/internal/base/sleep"
 	"github.com/tervola/quorate/internal/metadata"
@@ -50,7 +51,7 @@ func Initialize(ctx context.Context, options InitOptions) (clusterID string, err
 		return "", err
 	}
 	c, addresses := options.getCaller(), options.getPeerAddresses()
-	if err := c.waitUntilEmpty(ctx, addresses, len(state.Users) > 0); err != nil {
+	if state.ClusterVersion, err = c.waitUntilEmpty(ctx, addresses, len(state.Users) > 0); err != nil {
 		return "", err
 	}
 	if err := metadata.CheckLetterCase(nil, options.Members); err != nil {
@@ -99,27 +100,31 @@ func joinErrors(results <-chan callResult) (err error) {
 	return err
 }
 
-func (c caller) waitUntilEmpty(ctx context.Context, addresses map[string]string, hasUsers bool) error {
+// waitUntilEmpty returns the latest cluster version that every node supports.
+func (c caller) waitUntilEmpty(ctx context.Context, addresses map[string]string, hasUsers bool) (clusterVersion int, err error) {
 	for {
 		var pending error
+		clusterVersion = math.MaxInt
 		// A probe outlives ctx, so that the last round reports each node's own error.
 		for result := range c.callNodes(context.WithoutCancel(ctx), addresses, callRequest{}, probeTimeout) {
+			_, hasOtherRelease := errors.AsType[*transport.ReleaseError](result.err)
 			switch {
-			case errors.Is(result.err, transport.ErrRefused):
-				return result.err
+			case hasOtherRelease || errors.Is(result.err, transport.ErrRefused):
+				return 0, result.err
 			case result.Roster != nil:
-				return fmt.Errorf("%w: node %s belongs to cluster %s", ErrAlreadyInitialized, result.name, result.Roster.ClusterID)
+				return 0, fmt.Errorf("%w: node %s belongs to cluster %s", ErrAlreadyInitialized, result.name, result.Roster.ClusterID)
 			case !result.IsEmpty:
 				pending = errors.Join(pending, cmp.Or(result.err, fmt.Errorf("node %s is still opening its files", result.name)))
 			case result.RequiresAuthentication && !hasUsers:
-				return ErrUserRequired
+				return 0, ErrUserRequired
 			}
+			clusterVersion = min(clusterVersion, result.Release.MaxClusterVersion)
 		}
 		if pending == nil {
-			return nil
+			return clusterVersion, nil
 		}
 		if !sleep.For(ctx, probeInterval/4) {
-			return fmt.Errorf("nothing was initialized, because `quorate serve` must be running on every node: %w", pending)
+			return 0, fmt.Errorf("nothing was initialized, because `quorate serve` must be running on every node: %w", pending)
 		}
 	}
 }

@@ -37,6 +37,7 @@ type node struct {
 	transport *transport.Transport
 	metrics   *metrics
 	discovery discovery
+	releases  peerReleases
 	// clientTLS is Options.TLS with a limit on handshakes, which RESP and HTTP share.
 	clientTLS       *tls.Config
 	clientListeners []*clientlistener.Listener

@@ -31,6 +31,10 @@ func (n *node) getHealth() (health admin.Health) {
 	if err := n.checkReadiness(); err != nil {
 		health.NotReadyReason = err.Error()
 	}
+	health.Release = api.GetRelease()
+	if current := n.instance.Load(); current != nil && current.data != nil {
+		health.Routers = current.data.server.ListRouters()
+	}
 	if current := n.instance.Load(); current != nil && current.getState() != nil {
 		health.Epoch = current.getState().Epoch
 		health.ReachesLeader = current.data != nil && n.checkReadPath() == nil

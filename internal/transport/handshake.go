@@ -11,12 +11,14 @@ import (
 	"net"
 	"time"
 
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/nonblocking"
 	"github.com/tervola/quorate/internal/base/tlsreload"
 	"github.com/tervola/quorate/internal/host"
 )
 
-// Peer protocol, version 3. Integers are little-endian. Each side first sends one handshake:
+// Peer protocol, version 3. Integers are little-endian. Its framing and handshake are the same in every cluster
+// version. Each side first sends one handshake:
 //
 //	"QRTP" | version u32 | size u32 | hello or helloReply in JSON
 //
@@ -38,7 +40,15 @@ const (
 // ErrRefused reports that the other node answered a handshake or a call with an error.
 var ErrRefused = errors.New("refused")
 
+// greeting starts both handshakes.
+type greeting struct {
+	Release api.Release `json:"release"`
+}
+
+func (g *greeting) getGreeting() *greeting { return g }
+
 type hello struct {
+	greeting
 	ClusterID string       `json:"cluster_id"`
 	Settings  string       `json:"settings"`
 	From      Peer         `json:"from"`
@@ -51,6 +61,7 @@ type hello struct {
 }
 
 type helloReply struct {
+	greeting
 	Error    string `json:"error,omitempty"`
 	Response []byte `json:"response,omitempty"`
 	// StreamID equals hello.StreamID if the acceptor has that stream, of which it has read Offset bytes.
@@ -58,6 +69,8 @@ type helloReply struct {
 	StreamID string `json:"stream_id,omitempty"`
 	Offset   uint64 `json:"offset,omitempty"`
 }
+
+type handshake interface{ getGreeting() *greeting }
 
 func writeHandshake(writer io.Writer, value any) error {
 	body, err := json.Marshal(value)
@@ -69,7 +82,8 @@ func writeHandshake(writer io.Writer, value any) error {
 	return err
 }
 
-func readHandshake(reader io.Reader, value any) error {
+// readHandshake also reads that of another protocol version, so that the caller can name the peer and its release.
+func readHandshake(reader io.Reader, value handshake) error {
 	var header [handshakeHeaderBytes]byte
 	if _, err := io.ReadFull(reader, header[:]); err != nil {
 		return fmt.Errorf("read handshake: %w", err)
@@ -78,8 +92,6 @@ func readHandshake(reader io.Reader, value any) error {
 	switch {
 	case string(header[:4]) != protocolMagic:
 		return errors.New("not the Quorate peer protocol: check the port and that both sides have the same TLS setting")
-	case version != protocolVersion:
-		return fmt.Errorf("unsupported peer protocol version %d, expected %d", version, protocolVersion)
 	case size > maxHandshakeBytes:
 		return fmt.Errorf("handshake of %d bytes exceeds the limit of %d", size, maxHandshakeBytes)
 	}
@@ -88,7 +100,10 @@ func readHandshake(reader io.Reader, value any) error {
 		err = json.Unmarshal(body, value)
 	}
 	if err != nil {
-		return fmt.Errorf("read handshake: %w", err)
+		return fmt.Errorf("read handshake of peer protocol version %d: %w", version, err)
+	}
+	if version != protocolVersion {
+		value.getGreeting().Release = identifyRelease(version)
 	}
 	return nil
 }
@@ -97,6 +112,8 @@ type dialer struct {
 	address string
 	tls     *tls.Config
 	hello   hello
+	// onRelease may be nil.
+	onRelease func(name string, release api.Release)
 }
 
 // outboundConnection has completed its handshake.
@@ -127,12 +144,20 @@ func (d *dialer) dial(ctx context.Context) (*outboundConnection, error) {
 	}
 	start := time.Now()
 	var reply helloReply
-	if err = writeHandshake(connection.stream, d.hello); err == nil {
+	request := d.hello
+	request.Release = api.GetRelease()
+	if err = writeHandshake(connection.stream, request); err == nil {
 		err = readHandshake(connection.stream, &reply)
+	}
+	if err == nil {
+		err = checkRelease(reply.Release)
+		if d.onRelease != nil {
+			d.onRelease(request.To, reply.Release)
+		}
 	}
 	if !stop() {
 		err = fmt.Errorf("handshake with %s: %w", d.address, ctx.Err())
-	} else if reply.Error != "" {
+	} else if err == nil && reply.Error != "" {
 		err = fmt.Errorf("%w: %s", ErrRefused, reply.Error)
 	}
 	if err != nil {

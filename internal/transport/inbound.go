@@ -84,7 +84,7 @@ func (t *Transport) logInboundError(err error, attributes ...any) {
 // answerHandshake returns the stream that connection begins or continues, or nil after a call.
 func (t *Transport) answerHandshake(connection net.Conn) (stream *inboundStream, err error) {
 	var request hello
-	var reply helloReply
+	reply := helloReply{greeting: greeting{api.GetRelease()}}
 	if err = connection.SetDeadline(time.Now().Add(handshakeTimeout)); err == nil {
 		err = readHandshake(connection, &request)
 	}
@@ -114,6 +114,10 @@ func (t *Transport) handleHello(stream net.Conn, request *hello) (response []byt
 	if request.To != t.config.Name {
 		return nil, fmt.Errorf("this address belongs to node %q, not to %.64q", t.config.Name, request.To)
 	}
+	t.reportRelease(request)
+	if err := checkRelease(request.Release); err != nil {
+		return nil, err
+	}
 	if len(request.Request) > 0 {
 		return t.config.HandleCall(request.From.Name, request.Request)
 	}
@@ -130,6 +134,17 @@ func (t *Transport) handleHello(stream net.Conn, request *hello) (response []byt
 		return nil, fmt.Errorf("invalid node ID %d or channel %d", request.From.ID, request.Channel)
 	}
 	return nil, t.admitPeer(request.From)
+}
+
+// reportRelease ignores a call, which a tool of another release may make under a member's name.
+func (t *Transport) reportRelease(request *hello) {
+	t.mutex.Lock()
+	known, isKnown := t.peers[request.From.ID]
+	isMember := isKnown && known.Name == request.From.Name && request.ClusterID == t.clusterID
+	t.mutex.Unlock()
+	if isMember && len(request.Request) == 0 && t.config.OnRelease != nil {
+		t.config.OnRelease(known.Name, request.Release)
+	}
 }
 
 // findOrCreateStream returns the stream that request continues, or else a new one that is not registered yet.

@@ -43,7 +43,9 @@ type Config struct {
 	FlushReceived func(channel host.Channel)
 	// HandleCall answers Call. With TLS, caller is a name that the caller's certificate lists.
 	HandleCall func(caller string, request []byte) ([]byte, error)
-	Logger     *slog.Logger
+	// OnRelease, if set, receives a member's release at each handshake other than a call, also if that release is refused.
+	OnRelease func(name string, release api.Release)
+	Logger    *slog.Logger
 }
 
 // Peer is a member of the cluster.
@@ -166,7 +168,7 @@ func (t *Transport) getLink(to api.NodeID, channel host.Channel) *link {
 		peer: peer, queue: newSendQueue(channel), counters: &t.counters[channel], unacknowledged: new(retransmissionBuffer),
 		logger: t.config.Logger.With("peer", peer.Name, "channel", GetChannelName(channel)),
 		dialer: dialer{
-			address: cmp.Or(t.config.DialAddresses[peer.Name], peer.Address), tls: t.config.TLS,
+			address: cmp.Or(t.config.DialAddresses[peer.Name], peer.Address), tls: t.config.TLS, onRelease: t.config.OnRelease,
 			hello: hello{ClusterID: t.clusterID, Settings: t.config.Settings, From: t.self, To: peer.Name, Channel: channel},
 		},
 	}

@@ -165,7 +165,7 @@ func TestCallNeedsNoCluster(t *testing.T) {
 func TestInvalidHandshakeNamesTheCause(t *testing.T) {
 	for input, expected := range map[string]string{
 		"*1\r\n$4\r\nPING\r\n":                 "not the Quorate peer protocol",
-		"QRTP\x01\x00\x00\x00\x00\x00\x00\x00": "unsupported peer protocol version 1",
+		"QRTP\x01\x00\x00\x00\x00\x00\x00\x00": "peer protocol version 1",
 		"QRTP\x03\x00\x00\x00\xff\xff\xff\xff": "exceeds the limit",
 	} {
 		require.ErrorContains(t, readHandshake(bytes.NewBufferString(input), new(hello)), expected)

@@ -50,6 +50,7 @@ func (c *Console) PrintStatus(status client.Status) error {
 		r.addEvents(status.Events[max(len(status.Events)-maxPrintedEvents, 0):])
 		r.addRow()
 		r.addLine("Cluster ID %s", status.ClusterID)
+		r.addReleases(status)
 	})
 	if err == nil && status.StateUnknown && !c.JSON {
 		return errStateUnknown

@@ -47,9 +47,11 @@ func (id StreamID) Precedes(other StreamID) bool {
 
 // RequestBatch travels on host.ChannelRequest.
 type RequestBatch struct {
-	Stream   StreamID
-	Epoch    uint64
-	Sequence uint64
+	// ClusterVersion selects the format. Decoding gives 0 for that of api.FirstClusterVersion.
+	ClusterVersion int
+	Stream         StreamID
+	Epoch          uint64
+	Sequence       uint64
 	// StateVersion is the gateway's metadata.State.Version, less its GrantUpdateCount. The leader holds the batch until
 	// it has applied that version, so a request never misses a table or scope that its gateway knew.
 	StateVersion uint64

@@ -27,6 +27,9 @@ const (
 	maxHeaderBytes    = 120
 )
 
+// testFormatMarker precedes a batch in api.TestClusterVersion. Another build reads it as an unknown version.
+const testFormatMarker = 0xfe
+
 // MaxBatchBytes ends a batch with the request that takes the sum of EstimateRequestSize to it, or earlier.
 const MaxBatchBytes = 1 << 20
 
@@ -60,7 +63,11 @@ func EncodeRequests(batch *RequestBatch) []byte {
 			operationCount += len(request.Operations)
 		}
 	}
-	buffer := appendHeader(make([]byte, 0, size), batch.Stream)
+	buffer := make([]byte, 0, size)
+	if api.IsTestBuild && batch.ClusterVersion == api.TestClusterVersion {
+		buffer = append(buffer, testFormatMarker)
+	}
+	buffer = appendHeader(buffer, batch.Stream)
 	buffer = wire.AppendUint(wire.AppendUint(wire.AppendUint(buffer, batch.Epoch), batch.Sequence), batch.StateVersion)
 	buffer = wire.AppendBool(wire.AppendUint(buffer, batch.DeferralCount), batch.HasServedInteractive)
 	buffer = wire.AppendBool(buffer, batch.HasHints)
@@ -109,11 +116,16 @@ func CountRequests(payload []byte) (requestCount, operationCount int, err error)
 }
 
 func readBatchHeader(reader *wire.Reader) (batch RequestBatch, requestCount, operationCount int, err error) {
+	clusterVersion := 0
+	if rest := *reader; api.IsTestBuild && rest.Byte() == testFormatMarker {
+		*reader, clusterVersion = rest, api.TestClusterVersion
+	}
 	stream, err := readHeader(reader)
 	if err != nil {
 		return batch, 0, 0, err
 	}
 	batch = RequestBatch{Stream: stream, Epoch: reader.Uint(), Sequence: reader.Uint(), StateVersion: reader.Uint(), DeferralCount: reader.Uint()}
+	batch.ClusterVersion = clusterVersion
 	batch.HasServedInteractive, batch.HasHints = reader.Bool(), reader.Bool()
 	batch.Known = Known{LastIndex: reader.Uint(), UnloggedCount: reader.Uint()}
 	operationCount, requestCount = reader.Count(minOperationBytes), reader.Count(minRequestBytes)

@@ -1,7 +1,7 @@
 // Package routerlink defines the protocol between a router and a data node. A link is a client connection that has sent
 // ROUTER, and has the rights of the user who has logged in there. So a router needs no credentials of its own.
 //
-//	ROUTER version router_id           answered with +OK, after which both sides send only messages
+//	ROUTER max_cluster_version router_id [release]      answered with +OK, after which both sides send only messages
 //	message = length:u32 kind tag:u64 body[length]
 package routerlink
 
@@ -10,17 +10,18 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"strconv"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
 )
 
-// CommandName starts a link whose protocol has Version.
-const (
-	CommandName = "ROUTER"
-	Version     = "3"
-)
+// CommandName starts a link, whose messages have the formats of the cluster's version.
+const CommandName = "ROUTER"
+
+// Version is the first argument of CommandName in this release.
+var Version = strconv.Itoa(api.GetRelease().MaxClusterVersion)
 
 const headerBytes = 13
 

@@ -2,6 +2,7 @@ package respserver
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -37,8 +38,9 @@ const (
 
 var errLinkOverload = api.NewOverloadError("this user's routers have used their share of the node")
 
-// routerLinks belongs to the loop, except for budget.
+// routerLinks belongs to the loop, except for budget and releases.
 type routerLinks struct {
+	releases  routerReleases
 	budget    fairshare.Budget
 	open      map[*routerLink]bool
 	unflushed []*routerLink
@@ -61,6 +63,7 @@ type routerLink struct {
 	connection *connection
 	identity   auth.Identity
 	owner      fairshare.Owner
+	release    api.Release
 	// router is forward.StreamID.Router. It depends on the user, so no other user can replace the link's streams.
 	router     uint64
 	probeCount atomic.Int32
@@ -74,23 +77,26 @@ type routerLink struct {
 func runRouter(d *dispatcher, _ Access, arguments [][]byte) ([]byte, error) {
 	c, s := d.connection, d.connection.server
 	switch {
-	case len(arguments) != 2 || s.config.SendRequests == nil:
+	case len(arguments) < 2 || len(arguments) > 3 || s.config.SendRequests == nil:
 		return nil, fmt.Errorf("%s is for routers, which connect to data nodes", routerlink.CommandName)
-	case string(arguments[0]) != routerlink.Version:
-		return nil, fmt.Errorf("the router's protocol version is %.16q, expected %s", arguments[0], routerlink.Version)
 	case s.GetState() == nil:
 		return nil, s.getStartupRefusal()
 	}
+	release, err := parseRouterRelease(arguments)
+	if err = cmp.Or(err, release.CheckClusterVersion(s.GetState().GetClusterVersion())); err != nil {
+		return nil, err
+	}
+	defer s.links.releases.addLink(c.accepted.RemoteAddr(), release)()
 	digest := sha256.Sum256(fmt.Appendf(nil, "%q %s", c.identity.Name, arguments[1]))
 	link := &routerLink{
-		server: s, connection: c, identity: c.identity, owner: c.accepted.GetOwner(),
+		server: s, connection: c, identity: c.identity, owner: c.accepted.GetOwner(), release: release,
 		router: max(binary.LittleEndian.Uint64(digest[:]), 1),
 	}
 	d.addReply(newOKReply(), nil)
 	d.prepareToBlock()
 	c.pipeline.waitForWeight(0)
 	s.config.Post(link.register)
-	err := link.readMessages()
+	err = link.readMessages()
 	s.config.Post(link.unregister)
 	s.logger.Debug("a router's link has ended", "user", link.identity.Name, "error", err)
 	c.abort()

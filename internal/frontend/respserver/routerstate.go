@@ -21,6 +21,10 @@ func (r *routerLinks) publishState(previous, state *metadata.State) {
 }
 
 func (l *routerLink) sendState(state *metadata.State, encodedByUser map[string][]byte) {
+	if !l.release.Supports(state.GetClusterVersion()) {
+		l.connection.abort()
+		return
+	}
 	if l.server.authenticator.CheckIdentity(state, l.identity) != nil {
 		return
 	}
@@ -35,7 +39,7 @@ func (l *routerLink) sendState(state *metadata.State, encodedByUser map[string][
 func selectRouterState(state *metadata.State, user string) *metadata.State {
 	selected := &metadata.State{
 		Version: state.Version, GrantUpdateCount: state.GrantUpdateCount, Epoch: state.Epoch, Leader: state.Leader,
-		RemovedNames: state.RemovedNames,
+		RemovedNames: state.RemovedNames, ClusterVersion: state.ClusterVersion,
 	}
 	for _, member := range state.Members {
 		selected.Members = append(selected.Members, metadata.Member{

@@ -53,6 +53,8 @@ type Cluster interface {
 	FetchRecentHistory(ctx context.Context) error
 	// RecordEvent adds an event to the history.
 	RecordEvent(event api.ClusterEvent)
+	// GetReleases returns the last known release of the members, by name.
+	GetReleases() map[string]api.Release
 	// ProbeNode succeeds if member's process answers.
 	ProbeNode(ctx context.Context, member *metadata.Member) (Health, error)
 	// FetchDigest returns the state of member's digest, without waiting for it, or cancels its digests.
@@ -67,6 +69,9 @@ type Health struct {
 	ReachesLeader bool `json:"reaches_leader,omitempty"`
 	// NotReadyReason is empty while /readyz succeeds.
 	NotReadyReason string `json:"not_ready_reason,omitempty"`
+	// Release is the node's, and Routers holds those of the routers that are connected to it.
+	Release api.Release         `json:"release"`
+	Routers []api.RouterRelease `json:"routers,omitempty"`
 }
 
 // Handler implements respserver.Admin.
@@ -129,6 +134,8 @@ var operations = map[string]operation{
 	api.AdminHistory:      newOperation((*call).getHistory),
 
 	api.AdminLossAcknowledge: newClusterOperation((*call).acknowledgeLosses),
+	api.AdminUpgradeStatus:   newOperation((*call).getUpgradeStatus),
+	api.AdminUpgradeFinalize: newClusterOperation((*call).finalizeUpgrade),
 }
 
 // newOperation returns an operation that any authenticated user may start. An empty body is the zero argument.

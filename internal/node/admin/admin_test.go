@@ -44,6 +44,8 @@ func (*mockCluster) GetBackupSource() *backup.Source { return backup.NewSource(n
 
 func (*mockCluster) GetConsumers() admin.Consumers { return nil }
 
+func (*mockCluster) GetReleases() map[string]api.Release { return nil }
+
 func (*mockCluster) GetName() string             { return "a1" }
 func (*mockCluster) GetAwaited() api.NodeSet     { return 0 }
 func (c *mockCluster) GetState() *metadata.State { return c.state }
@@ -82,6 +84,7 @@ func TestChangesNeedTheAdminRightAndAreLogged(t *testing.T) {
 		api.AdminTableCreate, api.AdminTableAlter, api.AdminTableDrop, api.AdminScopeCreate, api.AdminScopeAlter, api.AdminScopeDrop,
 		api.AdminScopeDegrade, api.AdminScopeRestore, api.AdminUserList, api.AdminUserCreate, api.AdminUserAlter, api.AdminUserDrop,
 		api.AdminNodeAdd, api.AdminNodeRemove, api.AdminDeclareLost, api.AdminSwitchover, api.AdminVerify, api.AdminLossAcknowledge,
+		api.AdminUpgradeFinalize,
 	} {
 		_, err := cluster.Handle(t.Context(), "app", operation, nil)
 		require.ErrorContains(t, err, "NOPERM", operation)

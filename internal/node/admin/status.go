@@ -45,6 +45,7 @@ func (c *call) getStatus(struct{}) (api.ClusterStatus, error) {
 			status.Fences[i].Action = "This fence may have lifted since. Ask a node of the majority."
 		}
 	}
+	c.addReleases(&status, state)
 	return status, nil
 }
 

@@ -1,0 +1,97 @@
+package api
+
+import "fmt"
+
+// A cluster version names a set of disk and wire formats. The control plane holds the cluster's, and every process
+// writes the formats of that version. A release supports its own cluster version and the preceding one, so two adjacent
+// releases run together until an operator raises the version. docs/formats.md has the rules for changing a format.
+const (
+	// FirstClusterVersion is that of release 0.3.0. Earlier releases run together with no other.
+	FirstClusterVersion = 3
+	// TestClusterVersion follows that of this release. It changes formats only so that tests can upgrade.
+	TestClusterVersion = latestClusterVersion + 1
+
+	latestClusterVersion = 3
+	releaseName          = "0.3.0"
+)
+
+// Release describes a binary.
+type Release struct {
+	Version           string `json:"version"`
+	MaxClusterVersion int    `json:"max_cluster_version"`
+}
+
+// TestRelease is the release of a build with the tag nextrelease, and of upgraded nodes in the simulator.
+var TestRelease = Release{releaseName + "+next", TestClusterVersion}
+
+// GetRelease returns the release of this binary.
+func GetRelease() Release {
+	if IsTestBuild {
+		return TestRelease
+	}
+	return Release{releaseName, latestClusterVersion}
+}
+
+// GetMinClusterVersion returns the lowest cluster version that r supports.
+func (r Release) GetMinClusterVersion() int { return max(r.MaxClusterVersion-1, FirstClusterVersion) }
+
+// Supports reports whether r reads and writes the formats of clusterVersion.
+func (r Release) Supports(clusterVersion int) bool {
+	return r.GetMinClusterVersion() <= clusterVersion && clusterVersion <= r.MaxClusterVersion
+}
+
+// IsCompatible reports whether r and other support a common cluster version.
+func (r Release) IsCompatible(other Release) bool {
+	return r.Supports(other.MaxClusterVersion) || other.Supports(r.MaxClusterVersion)
+}
+
+// CheckClusterVersion returns an error with the remedy unless r supports clusterVersion.
+func (r Release) CheckClusterVersion(clusterVersion int) error {
+	switch {
+	case r.Supports(clusterVersion):
+		return nil
+	case clusterVersion > r.MaxClusterVersion:
+		return fmt.Errorf("the cluster was finalized at cluster version %d, but release %s supports at most %d: install the newer release",
+			clusterVersion, r.Version, r.MaxClusterVersion)
+	default:
+		return fmt.Errorf("the cluster has cluster version %d, but release %s needs at least %d: upgrade and finalize one release at a time",
+			clusterVersion, r.Version, r.GetMinClusterVersion())
+	}
+}
+
+// Values of UpgradeStatus.State.
+const (
+	// UpgradeFinalized says that no member that answered supports a later cluster version.
+	UpgradeFinalized = "finalized"
+	// UpgradeInProgress says that some member does, and that UpgradeStatus.Blockers is not empty.
+	UpgradeInProgress = "in_progress"
+	UpgradeReady      = "ready"
+)
+
+// UpgradeStatus lists the releases that are running.
+type UpgradeStatus struct {
+	ClusterVersion int             `json:"cluster_version"`
+	State          string          `json:"state"`
+	Nodes          []NodeRelease   `json:"nodes"`
+	Routers        []RouterRelease `json:"routers"`
+	// Blockers says what prevents the finalization of an upgrade that is in progress.
+	Blockers []string `json:"blockers"`
+}
+
+// NodeRelease is a member's release. If the member does not answer, it is the last one that was seen, or zero.
+type NodeRelease struct {
+	Name string `json:"name"`
+	Release
+	Reachable bool `json:"reachable"`
+}
+
+// RouterRelease says that one or more routers of a release are connected from an IP address.
+type RouterRelease struct {
+	Address string `json:"address"`
+	Release
+}
+
+// FinalizeArgument has Confirm set to finalize although routers of the earlier release are connected.
+type FinalizeArgument struct {
+	Confirm bool `json:"confirm,omitempty"`
+}

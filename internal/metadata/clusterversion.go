@@ -1,0 +1,25 @@
+package metadata
+
+import (
+	"fmt"
+
+	"github.com/tervola/quorate/internal/api"
+)
+
+// GetClusterVersion returns the version whose formats every process must write. s may be nil, and the result is then 0.
+func (s *State) GetClusterVersion() int {
+	if s == nil {
+		return 0
+	}
+	return max(s.ClusterVersion, api.FirstClusterVersion)
+}
+
+// finalizeUpgrade does not depend on the release that applies it. A member that does not support the result stops.
+func (s *State) finalizeUpgrade(clusterVersion int) error {
+	current := s.GetClusterVersion()
+	if clusterVersion != current && clusterVersion != current+1 {
+		return fmt.Errorf("cannot change the cluster version from %d to %d: it rises by one", current, clusterVersion)
+	}
+	s.ClusterVersion = clusterVersion
+	return nil
+}
