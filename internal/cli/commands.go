@@ -29,6 +29,7 @@ type Commands struct {
 	Serve  ServeCommand  `cmd:"" group:"Server" help:"Run one production node."`
 	Router RouterCommand `cmd:"" group:"Server" help:"Give Redis libraries one address that follows the healthy nodes."`
 	Init   InitCommand   `cmd:"" group:"Server" help:"Form a new cluster from running, empty nodes."`
+	Config ConfigCommand `cmd:"" group:"Server" help:"Check a configuration file."`
 	Certs  CertsCommand  `cmd:"" group:"Server" help:"Generate a certificate authority and the nodes' TLS certificates."`
 }
 

@@ -14,14 +14,12 @@ import (
 
 // ServeCommand is `quorate serve`.
 type ServeCommand struct {
-	Config   string      `required:"" placeholder:"FILE" help:"The cluster's configuration file."`
-	Node     string      `required:"" placeholder:"NAME" help:"This node's name in the configuration."`
-	DataDir  string      `required:"" placeholder:"D" help:"This node's data directory."`
-	LogDir   string      `placeholder:"L" help:"Keep the log here, on a disk of its own. A log that is elsewhere is moved."`
-	Insecure bool        `help:"Allow addresses other than loopback without TLS and authentication."`
-	Set      settingList `placeholder:"KEY=VALUE" help:"Override keys of the configuration's [tuning] table."`
-	LogLevel slog.Level  `default:"info" help:"Least severe level to log: debug, info, warn or error."`
-	Pprof    bool        `help:"Serve Go profiles under /debug/pprof/, without authentication."`
+	ServerConfigFlags
+	Node     string     `required:"" placeholder:"NAME" help:"This node's name in the configuration."`
+	DataDir  string     `required:"" placeholder:"D" help:"This node's data directory."`
+	LogDir   string     `placeholder:"L" help:"Keep the log here, on a disk of its own. A log that is elsewhere is moved."`
+	LogLevel slog.Level `default:"info" help:"Least severe level to log: debug, info, warn or error."`
+	Pprof    bool       `help:"Serve Go profiles under /debug/pprof/, without authentication."`
 	// quorate dev sets the hidden flags.
 	FaultFile  string `hidden:"" help:"File that holds a delay for disk writes."`
 	Supervised bool   `hidden:"" help:"Exit when standard input closes."`
@@ -30,17 +28,11 @@ type ServeCommand struct {
 // Run implements the command.
 func (c *ServeCommand) Run(ctx context.Context) error {
 	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})).With("node", c.Node)
-	cluster, err := config.Load(c.Config)
+	cluster, err := c.loadConfig()
 	if err != nil {
 		return err
 	}
 	tuning := &cluster.Tuning
-	if err := tuning.ApplySettings(c.Set); err != nil {
-		return err
-	}
-	if err := cluster.ValidatePreferredGroup(); err != nil {
-		return err
-	}
 	identity, err := loadNodeIdentity(cluster, c.Node)
 	if err != nil {
 		return err

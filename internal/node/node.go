@@ -61,8 +61,8 @@ func Run(ctx context.Context, options Options) (err error) {
 	if n.self = (metadata.Roster{Members: options.Members}).FindMember(options.Name); n.self == nil {
 		return fmt.Errorf("the configuration has no node %.64q", options.Name)
 	}
-	if address := findExposedAddress(n.self); address != "" && options.TLS == nil && !options.Insecure {
-		return fmt.Errorf("address %s is not loopback, so TLS and authentication are required: configure TLS, or pass --insecure", address)
+	if err := CheckPlainText(n.self); err != nil && options.TLS == nil && !options.Insecure {
+		return err
 	}
 	if n.directory, err = datadir.LockWithLog(options.DataDirectory, options.LogDirectory); err != nil {
 		return err

@@ -108,3 +108,11 @@ func getListenAddresses(member *metadata.Member) []string {
 func findExposedAddress(member *metadata.Member) string {
 	return loopback.FindExposed(getListenAddresses(member)...)
 }
+
+// CheckPlainText returns the reason why member must not run without TLS, or nil.
+func CheckPlainText(member *metadata.Member) error {
+	if address := findExposedAddress(member); address != "" {
+		return fmt.Errorf("address %s is not loopback, so TLS and authentication are required: configure TLS, or pass --insecure", address)
+	}
+	return nil
+}

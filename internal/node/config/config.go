@@ -26,15 +26,15 @@ type Config struct {
 
 // Node is one member. An address without a host, such as ":7400", is on loopback.
 type Node struct {
-	Name    string `toml:"name"`
-	Group   string `toml:"group,omitempty"`
-	Witness bool   `toml:"witness,omitempty"`
+	Name    string `toml:"name" json:"name"`
+	Group   string `toml:"group,omitempty" json:"group,omitempty"`
+	Witness bool   `toml:"witness,omitempty" json:"witness,omitempty"`
 	// PeerAddress is required. ClientAddress is required on a data node.
-	PeerAddress   string `toml:"peer_address"`
-	ClientAddress string `toml:"client_address,omitempty"`
-	HTTPAddress   string `toml:"http_address,omitempty"`
+	PeerAddress   string `toml:"peer_address" json:"peer_address"`
+	ClientAddress string `toml:"client_address,omitempty" json:"client_address,omitempty"`
+	HTTPAddress   string `toml:"http_address,omitempty" json:"http_address,omitempty"`
 	// DialAddress is where other nodes reach PeerAddress, if a proxy or NAT lies in between.
-	DialAddress string `toml:"dial_address,omitempty"`
+	DialAddress string `toml:"dial_address,omitempty" json:"dial_address,omitempty"`
 }
 
 // TLS names PEM files. In Certificate and Key, "{node}" stands for a node's name.
