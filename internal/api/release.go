@@ -1,6 +1,9 @@
 package api
 
-import "fmt"
+import (
+	"errors"
+	"fmt"
+)
 
 // A cluster version names a set of disk and wire formats. The control plane holds the cluster's, and every process
 // writes the formats of that version. A release supports its own cluster version and the preceding one, so two adjacent
@@ -15,18 +18,28 @@ const (
 	releaseName          = "0.3.0"
 )
 
+// ErrUnsupportedVersion reports a cluster or a file whose formats a release does not know.
+var ErrUnsupportedVersion = errors.New("unsupported version")
+
 // Release describes a binary.
 type Release struct {
 	Version           string `json:"version"`
 	MaxClusterVersion int    `json:"max_cluster_version"`
 }
 
-// TestRelease is the release of a build with the tag nextrelease, and of upgraded nodes in the simulator.
+// testBuild makes the binary a TestRelease unless it is empty. No real release can open a cluster that such a binary
+// has finalized, so set it only to test an upgrade, with the linker's flag -X. See journal/upgrades.md.
+var testBuild string
+
+// IsTestBuild reports whether this binary is a TestRelease.
+func IsTestBuild() bool { return testBuild != "" }
+
+// TestRelease is the release of a test build, and of upgraded nodes in the simulator.
 var TestRelease = Release{releaseName + "+next", TestClusterVersion}
 
 // GetRelease returns the release of this binary.
 func GetRelease() Release {
-	if IsTestBuild {
+	if IsTestBuild() {
 		return TestRelease
 	}
 	return Release{releaseName, latestClusterVersion}
@@ -51,11 +64,11 @@ func (r Release) CheckClusterVersion(clusterVersion int) error {
 	case r.Supports(clusterVersion):
 		return nil
 	case clusterVersion > r.MaxClusterVersion:
-		return fmt.Errorf("the cluster was finalized at cluster version %d, but release %s supports at most %d: install the newer release",
-			clusterVersion, r.Version, r.MaxClusterVersion)
+		return fmt.Errorf("%w: the cluster was finalized at cluster version %d, but release %s supports at most %d: install the newer release",
+			ErrUnsupportedVersion, clusterVersion, r.Version, r.MaxClusterVersion)
 	default:
-		return fmt.Errorf("the cluster has cluster version %d, but release %s needs at least %d: upgrade and finalize one release at a time",
-			clusterVersion, r.Version, r.GetMinClusterVersion())
+		return fmt.Errorf("%w: the cluster has cluster version %d, but release %s needs at least %d: upgrade and finalize one release at a time",
+			ErrUnsupportedVersion, clusterVersion, r.Version, r.GetMinClusterVersion())
 	}
 }
 

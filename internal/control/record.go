@@ -148,8 +148,9 @@ func loadRecord(disk Disk, release api.Release, record Record, decode func(*wire
 	}
 	// Not ErrCorrupt: a downgrade must not discard the data of a later release.
 	if value[0] > recordVersion {
-		return false, fmt.Errorf("control record %d has format version %d, but this release reads version %d: "+
-			"the cluster was finalized with a newer release than %s, so install that one", record, value[0], recordVersion, release.Version)
+		return false, fmt.Errorf("%w: control record %d has format version %d, but this release reads version %d: "+
+			"the cluster was finalized with a newer release than %s, so install that one",
+			api.ErrUnsupportedVersion, record, value[0], recordVersion, release.Version)
 	}
 	reader := wire.NewReader(value[1:])
 	decode(reader, value[0])

@@ -64,7 +64,7 @@ func EncodeRequests(batch *RequestBatch) []byte {
 		}
 	}
 	buffer := make([]byte, 0, size)
-	if api.IsTestBuild && batch.ClusterVersion == api.TestClusterVersion {
+	if api.IsTestBuild() && batch.ClusterVersion == api.TestClusterVersion {
 		buffer = append(buffer, testFormatMarker)
 	}
 	buffer = appendHeader(buffer, batch.Stream)
@@ -117,7 +117,7 @@ func CountRequests(payload []byte) (requestCount, operationCount int, err error)
 
 func readBatchHeader(reader *wire.Reader) (batch RequestBatch, requestCount, operationCount int, err error) {
 	clusterVersion := 0
-	if rest := *reader; api.IsTestBuild && rest.Byte() == testFormatMarker {
+	if rest := *reader; api.IsTestBuild() && rest.Byte() == testFormatMarker {
 		*reader, clusterVersion = rest, api.TestClusterVersion
 	}
 	stream, err := readHeader(reader)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/logentry"
-	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/metadata"
 )
 
@@ -101,7 +100,7 @@ func (n *node) damageOrphanLog() {
 
 func (n *node) deleteOrphanLog(epoch uint64) {
 	s, d := n.simulation, n.disk
-	info, err := control.ReadDisk(d.control)
+	info, err := readControlDisk(d.control)
 	// The server compares the files of a node that has no stamp yet with their lineage, before the disk check.
 	if !s.checkError("read the disk of "+n.name, err) || info == nil || info.State == nil {
 		return
@@ -146,7 +145,7 @@ func (n *node) recordFrameLoss(destroyed, unusable []logentry.Frame) {
 // markIntact records that the disk has everything that its incarnation has confirmed.
 func (n *node) markIntact() {
 	const maxCount = 4 // Well below what repair.Lineage remembers.
-	info, err := control.ReadDisk(n.disk.control)
+	info, err := readControlDisk(n.disk.control)
 	if n.simulation.checkError("read the disk of "+n.name, err) && info != nil {
 		marks := append(slices.Clip(n.disk.intactIncarnations), info.Incarnation)
 		n.disk.intactIncarnations = marks[max(len(marks)-maxCount, 0):]
@@ -201,7 +200,7 @@ func (n *node) recordRefutedImage(reason error) {
 	if n.unmountedDisk == nil || n.findRemountedIncarnation(reason) != 0 {
 		return
 	}
-	info, err := control.ReadDisk(n.disk.control)
+	info, err := readControlDisk(n.disk.control)
 	if n.simulation.checkError("read the disk of "+n.name, err) && info != nil {
 		n.refutedIncarnations = append(n.refutedIncarnations, info.Incarnation)
 	}
@@ -213,8 +212,8 @@ func (n *node) recordOldImage() {
 	if n.unmountedDisk == nil {
 		return
 	}
-	image, imageErr := control.ReadDisk(n.disk.control)
-	unmounted, unmountedErr := control.ReadDisk(n.unmountedDisk.control)
+	image, imageErr := readControlDisk(n.disk.control)
+	unmounted, unmountedErr := readControlDisk(n.unmountedDisk.control)
 	if !n.simulation.checkError("read the disks of "+n.name, errors.Join(imageErr, unmountedErr)) {
 		return
 	}

@@ -34,7 +34,7 @@ func (f *faultInjector) restoreOldDisk(target *node) {
 
 // restoreImage stops target and gives it image, if the design tolerates that. It reports whether it did.
 func (s *simulation) restoreImage(target *node, image *disk) bool {
-	info, err := control.ReadDisk(image.control)
+	info, err := readControlDisk(image.control)
 	if !s.checkError("read a disk image", err) || info == nil {
 		return false
 	}
@@ -183,8 +183,8 @@ func (n *node) rollBackDisk(earlier *disk) {
 // incarnation than that disk, or has an older stamp than the members know of its incarnation.
 func (n *node) hasEvidenceAgainst(earlier *disk) bool {
 	s := n.simulation
-	image, imageErr := control.ReadDisk(earlier.control)
-	current, currentErr := control.ReadDisk(cmp.Or(n.unmountedDisk, n.disk).control)
+	image, imageErr := readControlDisk(earlier.control)
+	current, currentErr := readControlDisk(cmp.Or(n.unmountedDisk, n.disk).control)
 	member := n.getMember()
 	if !s.checkError("read the disks of "+n.name, errors.Join(imageErr, currentErr)) {
 		return false
@@ -248,7 +248,7 @@ func (o *oracle) recordRollback(n *node) {
 
 // recordVanishedWrites runs before the node's disk is replaced.
 func (n *node) recordVanishedWrites() {
-	info, err := control.ReadDisk(n.disk.control)
+	info, err := readControlDisk(n.disk.control)
 	if !n.simulation.checkError("read the disk of "+n.name, err) || info == nil {
 		return
 	}
@@ -279,7 +279,7 @@ func (n *node) recordSpreadStamp(info control.DiskInfo) {
 // it for that incarnation's last disk, returning after a failed mount. Otherwise it returns 0.
 func (n *node) findRemountedIncarnation(reason error) uint64 {
 	s, member := n.simulation, n.getMember()
-	info, err := control.ReadDisk(n.disk.control)
+	info, err := readControlDisk(n.disk.control)
 	if !s.checkError("read the disk of "+n.name, err) || info == nil || member == nil {
 		return 0
 	}

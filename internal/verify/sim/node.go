@@ -27,6 +27,9 @@ type node struct {
 	process      *process
 	lastArrivals [api.MaxMembers][host.ChannelCount]time.Duration
 
+	// hasNextRelease says that the node's next process runs api.TestRelease.
+	hasNextRelease bool
+
 	extraDiskDelay time.Duration
 	stalledQueues  [host.QueueCount]bool
 	isDiskFull     bool
@@ -59,7 +62,7 @@ func (s *simulation) addNode(member *metadata.Member) *node {
 	n := &node{
 		simulation: s, index: api.NodeID(len(s.nodes)), slot: member.ID, name: member.Name, group: member.Group,
 		isWitness: member.Witness, logger: s.newLogger(member.Name), vanishedWrites: map[*loggedWrite]uint64{},
-		spreadStamps: map[uint64]metadata.Stamp{},
+		spreadStamps: map[uint64]metadata.Stamp{}, hasNextRelease: s.upgrade.hasProposed,
 	}
 	n.disk = newDisk(n)
 	s.nodes = append(s.nodes, n)
@@ -83,7 +86,7 @@ func newNodeSet(nodes ...*node) (set api.NodeSet) {
 }
 
 func (n *node) hasControlRecords() bool {
-	info, err := control.ReadDisk(n.disk.control)
+	info, err := readControlDisk(n.disk.control)
 	return n.simulation.checkError("read the disk of "+n.name, err) && info != nil
 }
 
@@ -96,7 +99,7 @@ func (n *node) start() {
 	n.rebootClock()
 	n.recordOldImage()
 	process, err := startProcess(n)
-	if n.simulation.checkError("start "+n.name, err) {
+	if !n.isOutdatedReleaseError(n.getInstalledRelease(), err) && n.simulation.checkError("start "+n.name, err) {
 		n.process = process
 	}
 }
@@ -145,7 +148,8 @@ func (n *node) handleDiskRejection(reason error) {
 }
 
 func (n *node) handleFatalError(err error) {
-	if !errors.Is(err, control.ErrRemoved) || !n.isRemovalRequested {
+	isRemoved := errors.Is(err, control.ErrRemoved) && n.isRemovalRequested
+	if !isRemoved && (!n.isRunning() || !n.isOutdatedReleaseError(n.process.release, err)) {
 		n.simulation.fail(CheckerCrash, "%s stopped: %v", n, err)
 	}
 	n.kill()

@@ -21,6 +21,7 @@ type process struct {
 	workQueues
 	simulation *simulation
 	node       *node
+	release    api.Release
 	// view is the last one that the control plane has published.
 	view metadata.View
 	// peers maps the slots of this process's roster to nodes.
@@ -61,13 +62,13 @@ type timedState struct {
 
 func startProcess(n *node) (p *process, err error) {
 	s := n.simulation
-	p = &process{simulation: s, node: n}
+	p = &process{simulation: s, node: n, release: n.getInstalledRelease()}
 	p.controlHost = p.addHost()
 	config := control.Config{
 		Host: p.controlHost, Disk: n.disk.control, Name: n.name, Join: new(s.state.GetRoster()), Seed: s.random.Uint64(),
 		OnView: p.publishView, OnRoster: p.setRoster, OnDiskRejected: n.handleDiskRejection,
 		Options: s.config.control, DamagedIncarnation: n.disk.lineage.DamagedIncarnation,
-		InheritedStamp: n.disk.lineage.GetLastStamp(),
+		InheritedStamp: n.disk.lineage.GetLastStamp(), Release: p.release,
 	}
 	if n.isDataNode() {
 		if err = p.openDataPlane(); err != nil {
@@ -75,10 +76,13 @@ func startProcess(n *node) (p *process, err error) {
 		}
 		config.Extent = p.engine.GetExtent()
 	}
-	p.control, err = control.New(config)
+	if p.control, err = control.New(config); err != nil {
+		p.isStopped = true
+		return nil, err
+	}
 	p.controlHost.machine = p.control
 	p.setAllPaused(false)
-	return p, err
+	return p, nil
 }
 
 func (p *process) addHost() *machineHost {
@@ -121,6 +125,7 @@ func (p *process) publishView(view metadata.View) {
 	if view.LatestState != p.view.LatestState {
 		p.simulation.oracle.checkControlState(p.node, view.LatestState)
 	}
+	p.checkRelease(&view)
 	p.view = view
 	p.node.rolledBackWrites, p.node.isRollbackEvident = nil, false
 	p.node.disk.releaseRejectedFiles(&view)

@@ -32,7 +32,7 @@ type rejectedFiles struct {
 // repairDisk carries out the production policy's plan for the stopped node.
 func (n *node) repairDisk(damage fileDamage) {
 	s, d := n.simulation, n.disk
-	info, err := control.ReadDisk(d.control)
+	info, err := readControlDisk(d.control)
 	data, storeErr := d.store.Open()
 	if !s.checkError("read the disk of "+n.name, errors.Join(err, storeErr)) {
 		return

@@ -77,6 +77,7 @@ type Result struct {
 func RunSeed(seed uint64, trace io.Writer) Result {
 	random := newRandomSource(seed)
 	s := newSimulation(drawClusterConfig(random), random, trace)
+	s.upgrade = newUpgrade(seed)
 	s.runRandomScenario()
 	return Result{seed, s.failure, s.isFullyChecked, s.digest, s.now, len(s.oracle.calls), s.eventCounts}
 }
@@ -92,6 +93,9 @@ func (s *simulation) runRandomFaults(clients *workload) {
 	s.schedule(0, clients.runBursts)
 	faults := newFaultInjector(clients)
 	s.schedule(s.random.drawDuration(0, 700*time.Millisecond), faults.runFaults)
+	if s.upgrade.random != nil {
+		s.schedule(time.Duration(s.upgrade.random.Int64N(int64(time.Second))), func() { faults.runUpgrade(s.upgrade.random.IntN(6)) })
+	}
 	s.runFor(faults.maxDuration + s.random.drawDuration(time.Second, 5*time.Second))
 	clients.isStopped = true
 	if s.random.drawBool(0.5) {

@@ -21,6 +21,7 @@ type simulation struct {
 	config  clusterConfig
 	network network
 	oracle  oracle
+	upgrade upgrade
 	// nodes holds every node that has ever been a member, by node.index.
 	nodes []*node
 	// state is the latest control state that any node has published.

@@ -1,0 +1,75 @@
+package admin_test
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/node/admin"
+)
+
+// upgradingCluster has the answers of the members that are running, and the releases of their last handshakes.
+type upgradingCluster struct {
+	*mockCluster
+	healths  map[string]admin.Health
+	releases map[string]api.Release
+}
+
+func (c *upgradingCluster) GetReleases() map[string]api.Release { return c.releases }
+
+func (c *upgradingCluster) ProbeNode(_ context.Context, member *metadata.Member) (admin.Health, error) {
+	if health, isRunning := c.healths[member.Name]; isRunning {
+		return health, nil
+	}
+	return admin.Health{}, context.DeadlineExceeded
+}
+
+func TestFinalizationNeedsEveryNodeAndRouterUpgraded(t *testing.T) {
+	current, next := admin.Health{Release: api.GetRelease()}, admin.Health{Release: api.TestRelease}
+	withOldRouter := next
+	withOldRouter.Routers = []api.RouterRelease{{Address: "192.0.2.7", Release: api.GetRelease()}}
+	for name, test := range map[string]struct {
+		healths                 map[string]admin.Health
+		argument, expectedState string
+		expectedError           string
+		raisesVersion           bool
+	}{
+		"no upgrade":           {map[string]admin.Health{"a1": current, "a2": current}, "", api.UpgradeFinalized, "", false},
+		"old node":             {map[string]admin.Health{"a1": current, "a2": next}, `{"confirm": true}`, api.UpgradeInProgress, "node a1 runs release 0.3.0", false},
+		"stopped node":         {map[string]admin.Health{"a1": next}, `{"confirm": true}`, api.UpgradeInProgress, "node a2 does not answer", false},
+		"old router":           {map[string]admin.Health{"a1": next, "a2": withOldRouter}, "", api.UpgradeInProgress, "a router at 192.0.2.7", false},
+		"old router confirmed": {map[string]admin.Health{"a1": next, "a2": withOldRouter}, `{"confirm": true}`, api.UpgradeInProgress, "", true},
+		"all upgraded":         {map[string]admin.Health{"a1": next, "a2": next}, "", api.UpgradeReady, "", true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := &upgradingCluster{newMockCluster(t), test.healths, map[string]api.Release{"a2": api.TestRelease}}
+			handler := admin.New(cluster, slog.New(slog.DiscardHandler))
+			encoded, err := handler.Handle(t.Context(), "", api.AdminUpgradeStatus, nil)
+			require.NoError(t, err)
+			var status api.UpgradeStatus
+			require.NoError(t, json.Unmarshal(encoded, &status))
+			assert.Equal(t, test.expectedState, status.State)
+
+			_, err = handler.Handle(t.Context(), "", api.AdminUpgradeFinalize, []byte(test.argument))
+			if test.expectedError == "" {
+				require.NoError(t, err)
+			} else {
+				require.ErrorContains(t, err, test.expectedError)
+			}
+			require.Equal(t, test.raisesVersion, len(cluster.proposals) > 0)
+			for _, command := range cluster.proposals {
+				finalized, err := cluster.state.PreviewCommand(command)
+				require.NoError(t, err)
+				assert.Equal(t, api.TestClusterVersion, finalized.GetClusterVersion())
+				_, err = finalized.PreviewCommand(metadata.Command{FinalizeUpgrade: api.FirstClusterVersion})
+				assert.ErrorContains(t, err, "it rises by one")
+			}
+		})
+	}
+}
