@@ -86,6 +86,7 @@ the commit at which they were taken; [docs/](../docs) has the current ones. The 
 | [Backup and recovery](backup-and-recovery.md) | The format, and how a restored cluster starts |
 | [Restored positions](restored-positions.md) | Each restore continues at a random epoch |
 | [Routine operation](routine-operation.md) | Reloading TLS files, resetting a password and acknowledging a loss |
+| [Upgrades](upgrades.md) | A cluster version, reason codes, and the write gap of a rolling restart |
 | [Ambiguous input](ambiguous-input.md) | Flags, sizes, passwords and names that were misread; rights on a dropped table |
 | **Checking** | |
 | [Simulator](simulator.md) | The oracle, and the bugs that it found |

@@ -9,7 +9,7 @@ import (
 // A node whose disk check is waiting for an absent member serves no data. It may be the only kind of node that is
 // running, so it offers the two operations that show and end the wait, to the users on its disk.
 
-var startupOperations = []string{api.AdminStatus, api.AdminDeclareLost}
+var startupOperations = []string{api.AdminStatus, api.AdminDeclareLost, api.AdminUpgradeStatus}
 
 // startupWait is immutable.
 type startupWait struct {

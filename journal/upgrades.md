@@ -1,0 +1,28 @@
+# Upgrades
+
+## Problem
+
+Upgrading a loaded 0.1.0 cluster stopped writes for 10 s without warning, and could not be undone. Both binaries called themselves 0.1.0, and a
+node that met the other release only waited for "the other members". Eight sites branched on the text of an error, so not even a message could change.
+
+## The cluster version
+
+One integer in the control state selects every format. A release supports its own and the one before.
+
+| Question | Options | Choice |
+|---|---|---|
+| How does `finalize` know that all members are upgraded? | Each process records its release through Raft; or the command asks every member | It asks. A record costs a Raft entry at every start, and closes no race: a delayed entry of an earlier process can still follow a downgrade |
+| What if a node goes back between that question and the commit? | Block its start until Raft has recorded it; or let it stop | It stops, before it stores or publishes the state. Blocking would make every start depend on the controller |
+| What if it cannot read the messages that would tell it? | A cluster version in each handshake; or in the calls of a node without a controller | The calls. A handshake misses connections that are already open |
+| Where does `status` get the versions? | A call to each member; or the last handshake | The handshake. The dashboard polls, and one paused node would add 500 ms to each status |
+| Routers are not members | Ignore them; or ask the nodes for their links | Ask. Any client can claim to be an old router, so `--yes` overrides it |
+| The test build | A build tag; or a linker flag | It began as a tag, which recompiles nearly every package in CI. The flag only links again |
+
+The simulator mixes releases in one process, so the control plane takes its release as a parameter. Only seeds from 20,000,000 on upgrade: in lower
+ones it would have changed what the recorded seeds do.
+
+## Reason codes
+
+Batches and probes could carry a field, but RESP errors are one line of text, and routers and the Go client read those. A prefix would break programs
+that match `REFUSED overload`. So the fields are a suffix. `Error()` omits it, or a message that quotes another error would inherit its reason. The earlier
+search for "this attempt had no effect" anywhere in a message also matched a request ID with that text.
