@@ -2,6 +2,7 @@
 package clustertest
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -48,6 +49,16 @@ func GetExecutable() string { return executable }
 // GetProgram returns a further program that RunTests has built.
 func GetProgram(name string) string { return filepath.Join(filepath.Dir(executable), name) }
 
+// BuildTestRelease returns a binary of api.TestRelease.
+func BuildTestRelease(t testing.TB) string {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "quorate")
+	output, err := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-o", path,
+		"-ldflags=-X github.com/tervola/quorate/internal/api.testBuild=true", "github.com/tervola/quorate/cmd/quorate").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return path
+}
+
 // StartCluster starts a cluster that is closed when the test ends. By default it uses free ports and a
 // temporary directory. If the test fails, the end of each node's log is printed.
 func StartCluster(t testing.TB, options devcluster.Options) *devcluster.Cluster {
@@ -56,7 +67,7 @@ func StartCluster(t testing.TB, options devcluster.Options) *devcluster.Cluster 
 	if options.Directory == "" {
 		options.Directory = t.TempDir()
 	}
-	options.Executable, options.Logger = executable, slog.New(slog.NewTextHandler(t.Output(), nil))
+	options.Executable, options.Logger = cmp.Or(options.Executable, executable), slog.New(slog.NewTextHandler(t.Output(), nil))
 	// Tests address the leader by name, and a starved machine could otherwise move it.
 	defaults := []string{"disk_reserve=16MiB", "gc_headroom=32MiB", "auto_handover=false"}
 	options.Settings = append(defaults, options.Settings...)
