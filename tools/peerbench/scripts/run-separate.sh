@@ -6,6 +6,7 @@
 # Optional: RATE, DURATION_SECONDS, KEY_COUNT, CONNECTION_COUNT, SERVER_OPTIONS, ROUTER_OPTIONS, BENCH_OPTIONS and DATA_OPTIONS (for the preload too).
 # MEMORY_LIMIT_MIB limits each data node, with its page cache, by a control group, which needs root.
 # Each FAULT is SECONDS:pause|kill|wipe:replica|leader, and lasts 4 s.
+# UPGRADE_BINARY adds a rolling upgrade, which upgrade.sh describes. ROUTER_ADDRESS is for several generators on one machine.
 # Every 10 s, each member appends a line to OUTPUT_DIRECTORY/NAME.samples.jsonl. A result above 2 MB becomes NAME.json.xz.
 set -euo pipefail
 (($# >= 2)) || { echo "usage: $0 NAME SERVER_BINARY [FAULT...]" >&2; exit 2; }
@@ -15,7 +16,8 @@ duration=${DURATION_SECONDS:-300} key_count=${KEY_COUNT:-1000000}
 fault_seconds=4 connect_seconds=9 generator_count=$((MACHINE_COUNT - 10))
 node_names=(a1 a2 a3 b1 b2 b3 c1 c2 c3 w1)
 sample_seconds=10 max_output_bytes=2000000 max_log_bytes=500000
-work_directory=$DATA_DIRECTORY/quorate-$name
+work_directory=$DATA_DIRECTORY/quorate-$name router_address=${ROUTER_ADDRESS:-127.0.0.1:7401}
+source "$(dirname "$0")/upgrade.sh"
 export QUORATE_ADDR=${HOST_PREFIX}0:7400,${HOST_PREFIX}3:7400,${HOST_PREFIX}6:7400
 
 write_configuration() {
@@ -49,7 +51,7 @@ start_server() {
         --data-dir "$work_directory/data" ${SERVER_OPTIONS:-}
     ) &
   else
-    "$server_binary" router --insecure --listen 127.0.0.1:7401 --http "$HOST_PREFIX$MACHINE_INDEX:7500" ${ROUTER_OPTIONS:-} &
+    "$server_binary" router --insecure --listen "$router_address" --http "$HOST_PREFIX$MACHINE_INDEX:7500" ${ROUTER_OPTIONS:-} "$@" &
   fi >>"$OUTPUT_DIRECTORY/$name.log" 2>&1
   server_pid=$!
 }
@@ -127,7 +129,7 @@ generate_load() {
     IFS=: read -r offset action role <<<"$fault"
     flags+=(--fault "$action $role@${offset}s+${fault_seconds}s")
   done
-  quorate bench --gateway 127.0.0.1:7401 --connections "${CONNECTION_COUNT:-60000}" --rate "${RATE:-90000}" --keys "$key_count" \
+  quorate bench --gateway "$router_address" --connections "${CONNECTION_COUNT:-60000}" --rate "${RATE:-90000}" --keys "$key_count" \
     --warmup 3s --duration "${duration}s" --shard-count $generator_count --shard-index $((MACHINE_INDEX - 10)) \
     --start-at "$(date -u -d "@$start_time" +%FT%TZ)" --skip-preload --skip-cluster-checks --quiet \
     --output "$OUTPUT_DIRECTORY/$name.json" "${flags[@]}" ${DATA_OPTIONS:-} ${BENCH_OPTIONS:-} >/dev/null
@@ -143,7 +145,7 @@ compress_outputs() {
 }
 
 clean_up() {
-  kill -KILL ${server_pid:-} ${sampler_pid:-} 2>/dev/null || true
+  kill -KILL ${server_pid:-} ${sampler_pid:-} ${generator_pid:-} ${checker_pid:-} 2>/dev/null || true
   wait 2>/dev/null
   rm -r "$work_directory"
   [[ -z ${memory_group:-} ]] || rmdir "$memory_group"
@@ -161,12 +163,17 @@ if ((MACHINE_INDEX < 10)); then
   sampler_pid=$!
   start_time=$(wait_for_row start)
   inject_faults
+  roll_releases
   sleep_until $((start_time + duration))
 else
   ((MACHINE_INDEX > 10)) || prepare_cluster >/dev/null
   start_time=$(wait_for_row start)
   start_server
-  generate_load || exit_status=1
+  generate_load &
+  generator_pid=$!
+  roll_releases
+  wait $generator_pid || exit_status=1
+  wait_for_history_check
   report_completion >/dev/null
 fi
 end_time=$(wait_for_row end)
