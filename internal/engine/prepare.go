@@ -12,10 +12,16 @@ func (e *Engine) Prepare(from api.NodeID, channel host.Channel, payload []byte) 
 	if channel != host.ChannelRequest || forward.IsHints(payload) {
 		return nil
 	}
-	batch, err := decodeBatch(payload)
+	decoded, err := forward.DecodeRequests(payload)
 	if err != nil {
 		return nil // Receive reports it.
 	}
+	return e.PrepareDecoded(from, &decoded, len(payload))
+}
+
+// PrepareDecoded is Prepare for a valid batch whose encoding has byteCount bytes. The engine then owns its requests.
+func (e *Engine) PrepareDecoded(from api.NodeID, decoded *forward.RequestBatch, byteCount int) (receive func()) {
+	batch := newQueuedBatch(decoded, byteCount)
 	batch.prepared = e.preparer.Load().Prepare(batch.Requests)
 	return func() {
 		if e.view.State != nil {
@@ -31,21 +37,17 @@ func (l *leader) publishPreparer() {
 	}
 }
 
-func decodeBatch(payload []byte) (*queuedBatch, error) {
-	decoded, err := forward.DecodeRequests(payload)
-	if err != nil {
-		return nil, err
-	}
-	return &queuedBatch{RequestBatch: decoded, summary: summarizeRequests(decoded.Requests), bytes: len(payload)}, nil
+func newQueuedBatch(decoded *forward.RequestBatch, byteCount int) *queuedBatch {
+	return &queuedBatch{RequestBatch: *decoded, summary: summarizeRequests(decoded.Requests), bytes: byteCount}
 }
 
 func (e *Engine) receiveRequests(from api.NodeID, payload []byte) error {
 	if forward.IsHints(payload) {
 		return e.receiveHints(from, payload)
 	}
-	batch, err := decodeBatch(payload)
+	decoded, err := forward.DecodeRequests(payload)
 	if err == nil {
-		e.acceptBatch(from, batch)
+		e.acceptBatch(from, newQueuedBatch(&decoded, len(payload)))
 	}
 	return err
 }

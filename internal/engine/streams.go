@@ -117,10 +117,15 @@ func (s *stream) popBatch() {
 	batch := s.batches.PopFront()
 	s.queuedBytes -= batch.bytes
 	s.reply.Sequenced = batch.Sequence
-	if batch.opened != nil && !batch.opened.IsReleased() {
+	switch {
+	case batch.opened == nil:
+	case batch.opened.IsReleased():
+		batch.opened.Recycle()
+		batch.Recycle()
+	default: // Workers and the queue may still refer to its requests.
 		batch.opened.Abandon()
-		batch.awaitsHints = false
 	}
+	batch.awaitsHints = false
 	s.openCount = max(s.openCount-1, 0)
 	s.prefetchedCount = max(s.prefetchedCount-1, 0)
 	s.admittedCount = max(s.admittedCount-1, 0)

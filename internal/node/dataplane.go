@@ -9,6 +9,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/sleep"
+	"github.com/tervola/quorate/internal/codec/forward"
 	"github.com/tervola/quorate/internal/engine"
 	"github.com/tervola/quorate/internal/frontend/feed"
 	"github.com/tervola/quorate/internal/frontend/respserver"
@@ -123,12 +124,14 @@ func (d *dataPlane) setView(view metadata.View) {
 }
 
 // sendRequests has the leader prepare a router's batch on the goroutine of its link, so routers share no such goroutine.
-func (d *dataPlane) sendRequests(leader api.NodeID, payload []byte) {
+func (d *dataPlane) sendRequests(leader api.NodeID, batch *forward.RequestBatch, byteCount int) {
 	if view := d.instance.view.Load(); view == nil || view.Self != leader {
-		d.instance.node.transport.Send(leader, host.ChannelRequest, payload)
+		d.instance.node.transport.Send(leader, host.ChannelRequest, forward.EncodeRequests(batch))
+		batch.Recycle()
 		return
 	}
-	d.engineLoop.QueueMessage(leader, host.ChannelRequest, payload)
+	prepare := func() func() { return d.engine.PrepareDecoded(leader, batch, byteCount) }
+	d.engineLoop.QueueDecoded(host.ChannelRequest, byteCount, prepare)
 	d.engineLoop.RunPending()
 }
 

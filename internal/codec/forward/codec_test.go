@@ -56,7 +56,7 @@ func checkRoundTrip[T any](t *testing.T, batch T, encode func(*T) []byte, decode
 	payload := encode(&batch)
 	decoded, err := decode(payload)
 	require.NoError(t, err)
-	require.Equal(t, batch, decoded)
+	require.EqualExportedValues(t, batch, decoded)
 	for _, malformed := range [][]byte{payload[:len(payload)-1], payload[:5], append(payload, 0)} {
 		_, err = decode(malformed)
 		require.ErrorIs(t, err, wire.ErrMalformed)
@@ -117,5 +117,16 @@ func BenchmarkLeaderCodec(b *testing.B) {
 			b.Fatal(err)
 		}
 		EncodeReplies(&replies)
+	}
+}
+
+func TestRecycledMemoryLeavesNothingInALaterBatch(t *testing.T) {
+	batch := newRequestBatch()
+	for range 2 * len(batch.Requests) {
+		batch.Requests = append(batch.Requests[1:], batch.Requests[0])
+		decoded, err := DecodeRequests(EncodeRequests(&batch))
+		require.NoError(t, err)
+		require.Equal(t, batch.Requests, decoded.Requests)
+		decoded.Recycle()
 	}
 }

@@ -63,6 +63,8 @@ type RequestBatch struct {
 	// HasHints says that Hints will follow for all requests.
 	HasHints bool
 	Requests []api.Request
+	// operations backs the Operations of a decoded batch's Requests.
+	operations []api.Operation
 }
 
 // Known repeats the Contact of the stream's last reply, and so names events that precede a request batch.

@@ -1,7 +1,10 @@
 package forward
 
 import (
+	"bytes"
+
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/slicepool"
 	"github.com/tervola/quorate/internal/base/wire"
 	"github.com/tervola/quorate/internal/codec/stages"
 )
@@ -42,13 +45,22 @@ func hasReceipt(kind api.RequestKind) bool {
 	return hasOnlyReceipt(kind) || kind == api.KindOutcome || kind == api.KindCancel
 }
 
-// EncodeReplies encodes batch with one allocation. It keeps no reference to batch.
+var scratchPool slicepool.Pool[byte]
+
+// EncodeReplies encodes batch. It keeps no reference to batch.
 func EncodeReplies(batch *ReplyBatch) []byte {
 	size := maxHeaderBytes + estimateCreditsSize(batch.Credits) + len(batch.Runs)*stages.MaxEncodedRunBytes
 	for i := range batch.Responses {
 		size += EstimateResponseSize(&batch.Responses[i])
 	}
-	buffer := wire.AppendUint(appendHeader(make([]byte, 0, size), batch.Stream), batch.Sequence)
+	// A typical receipt takes a tenth of its estimate.
+	scratch := appendReplies(scratchPool.Get(size)[:0], batch)
+	defer scratchPool.Put(scratch)
+	return bytes.Clone(scratch)
+}
+
+func appendReplies(buffer []byte, batch *ReplyBatch) []byte {
+	buffer = wire.AppendUint(appendHeader(buffer, batch.Stream), batch.Sequence)
 	buffer = wire.AppendUint(buffer, batch.Sequenced)
 	buffer = appendCredits(wire.AppendUint(buffer, batch.Settled), batch.Credits)
 	buffer = wire.AppendUint(wire.AppendPosition(buffer, batch.Contact.Position), batch.Contact.StaleIndex)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/slicepool"
 	"github.com/tervola/quorate/internal/base/wire"
 )
 
@@ -79,15 +80,28 @@ func EncodeRequests(batch *RequestBatch) []byte {
 	return buffer
 }
 
-// DecodeRequests decodes and validates a batch with two allocations. The result aliases payload.
+var (
+	requestPool   slicepool.Pool[api.Request]
+	operationPool slicepool.Pool[api.Operation]
+)
+
+// Recycle lets DecodeRequests reuse the memory of a batch that it has returned. Nothing may refer to the batch's requests
+// or operations any longer. The payload stays valid.
+func (b *RequestBatch) Recycle() {
+	requestPool.Put(b.Requests)
+	operationPool.Put(b.operations)
+	b.Requests, b.operations = nil, nil
+}
+
+// DecodeRequests decodes and validates a batch. The result aliases payload.
 func DecodeRequests(payload []byte) (RequestBatch, error) {
 	reader := wire.NewReader(payload)
 	batch, requestCount, operationCount, err := readBatchHeader(reader)
 	if err != nil {
 		return RequestBatch{}, err
 	}
-	operations := make([]api.Operation, operationCount)
-	batch.Requests = make([]api.Request, requestCount)
+	batch.Requests, batch.operations = requestPool.Get(requestCount), operationPool.Get(operationCount)
+	operations := batch.operations
 	previousUser, previousScope := "", []byte(nil)
 	for i := range batch.Requests {
 		batch.Requests[i].User = previousUser

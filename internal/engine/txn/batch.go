@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/slicepool"
 	"github.com/tervola/quorate/internal/codec/forward"
 	"github.com/tervola/quorate/internal/codec/storedvalue"
 	"github.com/tervola/quorate/internal/engine/storeread"
@@ -33,6 +34,8 @@ type Batch struct {
 	Known         forward.Known
 
 	requests []prefetchedRequest
+	// keys backs the keys of requests.
+	keys []prefetchedKey
 	// hashes holds the hash of every key and request ID.
 	hashes  []uint64
 	catalog *catalog
@@ -53,6 +56,21 @@ type Batch struct {
 
 // Release ends the batch's claim on the overlay.
 func (b *Batch) Release() { b.isReleased = true }
+
+var (
+	requestPool slicepool.Pool[prefetchedRequest]
+	keyPool     slicepool.Pool[prefetchedKey]
+	hashPool    slicepool.Pool[uint64]
+)
+
+// Recycle lets later batches reuse the memory of b, whose requests have all been sequenced and none abandoned. So
+// sequencing must keep no pointer to a prefetchedRequest, an api.Request or an api.Operation.
+func (b *Batch) Recycle() {
+	requestPool.Put(b.requests)
+	keyPool.Put(b.keys)
+	hashPool.Put(b.hashes)
+	b.requests, b.keys, b.hashes = nil, nil, nil
+}
 
 // IsReleased reports whether the batch needs no further sequencing.
 func (b *Batch) IsReleased() bool { return b.isReleased }
@@ -189,9 +207,9 @@ func newBatch(requests []api.Request, c *catalog) *Batch {
 	for i := range requests {
 		keyCount += max(len(requests[i].Operations), 1)
 	}
-	batch := &Batch{requests: make([]prefetchedRequest, len(requests)), catalog: c}
-	batch.hashes = make([]uint64, 0, keyCount+len(requests))
-	keys := make([]prefetchedKey, keyCount)
+	batch := &Batch{requests: requestPool.Get(len(requests)), keys: keyPool.Get(keyCount), catalog: c}
+	batch.hashes = hashPool.Get(keyCount + len(requests))[:0]
+	keys := batch.keys
 	for i := range requests {
 		r, count := &batch.requests[i], max(len(requests[i].Operations), 1)
 		r.Request, r.batch = &requests[i], batch

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
@@ -33,7 +34,11 @@ type linkFixture struct {
 func newLinkFixture(t *testing.T) *linkFixture {
 	f := &linkFixture{t: t, sent: make(chan []byte, 1), proposals: make(chan metadata.Command, 8)}
 	f.Node = respservertest.Start(t, respservertest.Config{
-		SendRequests: func(_ api.NodeID, payload []byte) { f.sent <- payload },
+		SendRequests: func(_ api.NodeID, batch *forward.RequestBatch, byteCount int) {
+			payload := forward.EncodeRequests(batch)
+			assert.LessOrEqual(t, len(payload), byteCount)
+			f.sent <- payload
+		},
 		Propose: func(command metadata.Command) error {
 			f.proposals <- command
 			return nil

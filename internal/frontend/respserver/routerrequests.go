@@ -2,6 +2,7 @@ package respserver
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 
 	"github.com/tervola/quorate/internal/api"
@@ -104,8 +105,9 @@ func (l *routerLink) forwardBatch(body []byte) error {
 	if err != nil {
 		return err
 	}
-	payload := forward.EncodeRequests(&batch)
-	if len(payload) > host.MaxMessageBytes {
+	// checkBatch has replaced the stream, and each request's user and credential.
+	byteCount := len(body) + binary.MaxVarintLen64 + len(batch.Requests)*(len(l.identity.Name)+2*binary.MaxVarintLen64)
+	if byteCount > host.MaxMessageBytes {
 		err = errors.New("a batch exceeds the size limit of a message")
 	} else if allowance > 0 {
 		err = l.reserveBytes(allowance)
@@ -120,7 +122,7 @@ func (l *routerLink) forwardBatch(body []byte) error {
 		l.stream.unsequenced.PushBack(reserved)
 	})
 	if leader := s.GetState().Leader; leader != api.NoNode {
-		s.config.SendRequests(leader, payload)
+		s.config.SendRequests(leader, &batch, byteCount)
 	}
 	return nil
 }

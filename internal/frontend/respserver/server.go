@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/forward"
 	"github.com/tervola/quorate/internal/codec/stages"
 	"github.com/tervola/quorate/internal/codec/storedvalue"
 	"github.com/tervola/quorate/internal/flow/fairshare"
@@ -51,8 +52,9 @@ type Config struct {
 	ReadLocal func(request *api.Request, done func(response api.Response, served bool))
 	// Store is as in gateway.Config.
 	Store gateway.Store
-	// SendRequests passes a router's batch to the leader, from any goroutine. If it is nil, routers are refused.
-	SendRequests func(leader api.NodeID, payload []byte)
+	// SendRequests passes a router's batch to the leader, from any goroutine, and takes ownership of it. byteCount
+	// bounds its encoded size. If it is nil, routers are refused.
+	SendRequests func(leader api.NodeID, batch *forward.RequestBatch, byteCount int)
 	// Upstream, if set, makes the Server that of a router. Its state then holds only the users who have logged in.
 	Upstream Upstream
 	// InputBudgetBytes and OutputBudgetBytes replace inputBudgetBytes and outputBudgetBytes, unless they are 0.

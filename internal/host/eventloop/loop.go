@@ -157,16 +157,31 @@ func (l *Loop) QueueMessage(from api.NodeID, channel host.Channel, payload []byt
 	if preparer := l.preparer.Load(); preparer != nil && !l.isStopped.Load() {
 		message.call = (*preparer).Prepare(from, channel, payload)
 	}
+	l.queueEvent(message, len(payload))
+}
+
+// QueueDecoded is QueueMessage for a message of byteCount bytes that the caller has decoded. prepare takes the place of
+// host.Preparer.Prepare, and does not return nil.
+func (l *Loop) QueueDecoded(channel host.Channel, byteCount int, prepare func() (receive func())) {
+	if l.isStopped.Load() {
+		return
+	}
+	message := event{channel: channel, arrivedAt: l.Now()}
+	message.call = prepare()
+	l.queueEvent(message, byteCount)
+}
+
+func (l *Loop) queueEvent(message event, byteCount int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for l.inboxBytes[channel] >= maxInboxBytes && !l.isStopped.Load() {
+	for l.inboxBytes[message.channel] >= maxInboxBytes && !l.isStopped.Load() {
 		if l.isIdle {
 			l.isIdle = false
 			l.wakeup <- struct{}{}
 		}
 		l.drained.Wait()
 	}
-	l.inboxBytes[channel] += len(payload) + eventOverheadBytes
+	l.inboxBytes[message.channel] += byteCount + eventOverheadBytes
 	l.addEvent(message)
 }
 

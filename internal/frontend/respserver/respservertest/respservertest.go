@@ -35,7 +35,7 @@ type Config struct {
 	MaxInputAge     time.Duration
 	IsRestart       bool
 	// SendRequests and Propose are as in respserver.Config.
-	SendRequests func(leader api.NodeID, payload []byte)
+	SendRequests func(leader api.NodeID, batch *forward.RequestBatch, byteCount int)
 	Propose      func(metadata.Command) error
 	// IsUnjoined leaves the first SetState to the test.
 	IsUnjoined bool
