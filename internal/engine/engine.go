@@ -90,8 +90,11 @@ func (e *Engine) GetExtent() metadata.Extent { return e.log.GetExtent() }
 // ReportSetAside tells the engine the size of the node's set-aside files, for the leader's status.
 func (e *Engine) ReportSetAside(size uint64) { e.setAsideBytes = size }
 
-// SetDiskFull tells the engine whether free space is below the node's reserve.
-func (e *Engine) SetDiskFull(isFull bool) { e.log.IsBelowReserve = isFull }
+// SetDiskSpace tells the engine whether free space is below the node's reserve, and how much there is above it.
+func (e *Engine) SetDiskSpace(isFull bool, usableBytes int64) {
+	e.log.IsBelowReserve = isFull
+	e.transfer.SetUsableBytes(usableBytes)
+}
 
 // IsDiskFull reports whether the disk is below the reserve or has refused a write. It is safe on any goroutine.
 func (e *Engine) IsDiskFull() bool { return e.isDiskFull.Load() }

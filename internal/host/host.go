@@ -30,6 +30,29 @@ const (
 	ChannelCount
 )
 
+// ChannelRebuild has RebuildConnectionCount connections, because one loss or one window limits a connection's rate. The
+// further ones are the Channel values from ChannelCount up to ConnectionCount, which only Host.Send and the transport see.
+const (
+	RebuildConnectionCount = 4
+	ConnectionCount        = ChannelCount + RebuildConnectionCount - 1
+)
+
+// GetRebuildConnection returns the argument of Host.Send for a connectionIndex below RebuildConnectionCount.
+func GetRebuildConnection(connectionIndex uint64) Channel {
+	if connectionIndex == 0 {
+		return ChannelRebuild
+	}
+	return ChannelCount + Channel(connectionIndex) - 1
+}
+
+// GetReceivingChannel returns the channel on which messages sent on c are delivered.
+func (c Channel) GetReceivingChannel() Channel {
+	if c >= ChannelCount {
+		return ChannelRebuild
+	}
+	return c
+}
+
 // MaxMessageBytes bounds one message on any channel.
 const MaxMessageBytes = 16 << 20
 

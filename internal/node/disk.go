@@ -62,11 +62,12 @@ func (d *dataPlane) checkFreeSpace() {
 	wasFull := d.isDiskFull.Load()
 	space := n.measureFullerDisk(wasFull)
 	isFull := space.isFull(wasFull)
+	usableBytes := min(space.getUsableBytes(), n.measureSpace(n.getLogDiskPath()).getUsableBytes())
+	d.isDiskFull.Store(isFull)
+	d.engineLoop.Post(func() { d.engine.SetDiskSpace(isFull, usableBytes) })
 	if isFull == wasFull {
 		return
 	}
-	d.isDiskFull.Store(isFull)
-	d.engineLoop.Post(func() { d.engine.SetDiskFull(isFull) })
 	n.logger.Warn("free disk space crossed the reserve", "full", isFull, "path", space.path,
 		"available_bytes", space.availableBytes, "reserve_bytes", space.reserveBytes)
 }

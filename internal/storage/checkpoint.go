@@ -10,13 +10,20 @@ import (
 type CheckpointFile struct {
 	Name string
 	Size int64
+	// ModifiedUnixNanos is 0 unless the file is immutable. Files of one source are equal if all three fields are.
+	ModifiedUnixNanos int64
 }
+
+// ByteRange is a part of a checkpoint's stream.
+type ByteRange struct{ Offset, Size int64 }
 
 // Manifest describes a checkpoint. The checkpoint's stream is the concatenation of its files.
 type Manifest struct {
 	// ID distinguishes checkpoints whose other fields are equal.
 	ID      uint64
 	Applied api.Position
+	// Source is the node that has the checkpoint. The receiver sets it.
+	Source api.NodeID
 	// Files is in ascending order of Name.
 	Files []CheckpointFile
 }
@@ -41,12 +48,12 @@ type Checkpoint interface {
 
 // Installer stages a checkpoint's stream beside the store. Its calls are serialized by the caller.
 type Installer interface {
-	// Write appends to the staged stream.
+	// Write takes the next bytes of the missing ranges.
 	io.Writer
 	// Close keeps the staged stream, unless Commit was called, for a later BeginInstall.
 	io.Closer
-	// GetOffset returns the number of staged bytes.
-	GetOffset() int64
+	// ListMissing returns the ranges that are not staged, in order. None is empty.
+	ListMissing() []ByteRange
 	// Commit durably replaces the store's contents with the complete stream, and drops spilled entries.
 	// It is serialized with Apply. A crash leaves the old or the new contents. An error wraps
 	// ErrCorrupt only if the store is no longer usable; any other error leaves the old contents.
@@ -58,7 +65,7 @@ type Checkpointer interface {
 	// CreateCheckpoint returns a checkpoint that includes every frame applied before the call. id must
 	// differ from that of every other checkpoint in the cluster.
 	CreateCheckpoint(id uint64) (Checkpoint, error)
-	// BeginInstall validates manifest. It keeps bytes that were staged for an equal manifest, also
-	// before a restart, and discards any others. At most one Installer is open at a time.
+	// BeginInstall validates manifest. It keeps the staged files that manifest has too, also from an earlier
+	// checkpoint or before a restart, and discards the others. At most one Installer is open at a time.
 	BeginInstall(manifest Manifest) (Installer, error)
 }

@@ -130,7 +130,7 @@ func (t *Transport) handleHello(stream net.Conn, request *hello) (response []byt
 		return nil, fmt.Errorf("node %.64q belongs to cluster %.64q, but node %q belongs to cluster %q", request.From.Name, request.ClusterID, t.config.Name, t.clusterID)
 	case request.Settings != t.config.Settings:
 		return nil, fmt.Errorf("node %.64q has %.64q, but node %q has %q; they must be equal", request.From.Name, request.Settings, t.config.Name, t.config.Settings)
-	case request.From.ID >= api.MaxMembers || request.From.ID == t.self.ID || request.Channel >= host.ChannelCount:
+	case request.From.ID >= api.MaxMembers || request.From.ID == t.self.ID || request.Channel >= host.ConnectionCount:
 		return nil, fmt.Errorf("invalid node ID %d or channel %d", request.From.ID, request.Channel)
 	}
 	return nil, t.admitPeer(request.From)
@@ -203,16 +203,17 @@ func (t *Transport) registerStream(stream *inboundStream) error {
 
 func (t *Transport) receiveMessages(stream *inboundStream) error {
 	reader := bufio.NewReaderSize(stream, readBufferBytes)
-	defer t.config.FlushReceived(stream.channel)
+	channel := stream.channel.GetReceivingChannel()
+	defer t.config.FlushReceived(channel)
 	for {
 		payload, err := readMessage(reader)
 		if err != nil {
 			return err
 		}
-		t.counters[stream.channel].ReceivedBytes.Add(uint64(messageHeaderBytes + len(payload)))
-		t.config.Receive(stream.peer.ID, stream.channel, payload)
+		t.counters[channel].ReceivedBytes.Add(uint64(messageHeaderBytes + len(payload)))
+		t.config.Receive(stream.peer.ID, channel, payload)
 		if !hasBufferedMessage(reader) {
-			t.config.FlushReceived(stream.channel)
+			t.config.FlushReceived(channel)
 		}
 	}
 }

@@ -51,17 +51,18 @@ func (l *link) waitForMessages(ctx context.Context) bool {
 
 func (l *link) deliverLocally(receive Receiver, flush func(host.Channel)) {
 	var batch messageBatch
+	channel := l.dialer.hello.Channel.GetReceivingChannel()
 	for l.waitForMessages(l.ctx) {
 		l.queue.swap(&batch)
 		for parts := range batch.iterateMessages {
 			if len(parts) == 1 {
-				receive(l.peer.ID, l.dialer.hello.Channel, parts[0])
+				receive(l.peer.ID, channel, parts[0])
 			} else {
-				receive(l.peer.ID, l.dialer.hello.Channel, bytes.Join(parts, nil))
+				receive(l.peer.ID, channel, bytes.Join(parts, nil))
 			}
 		}
 		batch.reset()
-		flush(l.dialer.hello.Channel)
+		flush(channel)
 	}
 }
 

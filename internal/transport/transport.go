@@ -69,7 +69,7 @@ type Transport struct {
 	warnings   rate.Sometimes
 	counters   [host.ChannelCount]Counters
 	// links is written under mutex and read without it. A link is created by its first message.
-	links [api.MaxMembers][host.ChannelCount]atomic.Pointer[link]
+	links [api.MaxMembers][host.ConnectionCount]atomic.Pointer[link]
 
 	mutex     sync.Mutex
 	clusterID string
@@ -102,7 +102,9 @@ func (t *Transport) Close() {
 }
 
 // GetCounters returns the live counters of channel.
-func (t *Transport) GetCounters(channel host.Channel) *Counters { return &t.counters[channel] }
+func (t *Transport) GetCounters(channel host.Channel) *Counters {
+	return &t.counters[channel.GetReceivingChannel()]
+}
 
 // SetPeers replaces the members. The first call includes this node. Its ID changes if it has started from a disk
 // that predates its removal and a later addition; the links, whose handshakes state that ID, are then replaced.
@@ -146,7 +148,7 @@ func (t *Transport) admitPeer(peer Peer) error {
 // Send implements host.Host.Send. It is safe for concurrent use.
 func (t *Transport) Send(to api.NodeID, channel host.Channel, parts ...[]byte) {
 	if l := t.getLink(to, channel); l == nil || !l.queue.push(parts) {
-		t.counters[channel].DroppedMessages.Add(1)
+		t.GetCounters(channel).DroppedMessages.Add(1)
 	}
 }
 
@@ -165,7 +167,7 @@ func (t *Transport) getLink(to api.NodeID, channel host.Channel) *link {
 		return l
 	}
 	l := &link{
-		peer: peer, queue: newSendQueue(channel), counters: &t.counters[channel], unacknowledged: new(retransmissionBuffer),
+		peer: peer, queue: newSendQueue(channel), counters: t.GetCounters(channel), unacknowledged: new(retransmissionBuffer),
 		logger: t.config.Logger.With("peer", peer.Name, "channel", GetChannelName(channel)),
 		dialer: dialer{
 			address: cmp.Or(t.config.DialAddresses[peer.Name], peer.Address), tls: t.config.TLS, onRelease: t.config.OnRelease,
@@ -184,5 +186,5 @@ func (t *Transport) getLink(to api.NodeID, channel host.Channel) *link {
 
 // GetChannelName returns the name of channel in logs and metrics.
 func GetChannelName(channel host.Channel) string {
-	return [host.ChannelCount]string{"control", "replication", "request", "reply", "rebuild", "merge"}[channel]
+	return [host.ChannelCount]string{"control", "replication", "request", "reply", "rebuild", "merge"}[channel.GetReceivingChannel()]
 }

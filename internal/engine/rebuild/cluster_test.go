@@ -31,6 +31,8 @@ type testCluster struct {
 	// faultRate is the probability of each of the loss, damage and duplication of a message.
 	faultRate       float64
 	sourceSentBytes int64
+	// usedConnections has an element for each connection of the source to the target.
+	usedConnections map[host.Channel]bool
 }
 
 type event struct {
@@ -61,7 +63,7 @@ func openPebbleStore(t *testing.T) (*kvstore.Store, error) {
 }
 
 func newTestCluster(t *testing.T, seed uint64, openStore func(*testing.T) (*kvstore.Store, error), options Options) *testCluster {
-	c := &testCluster{t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Second}
+	c := &testCluster{t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Second, usedConnections: map[host.Channel]bool{}}
 	newNode := func(id api.NodeID) *testNode {
 		opened, err := openStore(t)
 		require.NoError(t, err)
@@ -143,10 +145,10 @@ func (n *testNode) readRows() []api.Row {
 	return rows
 }
 
-func (n *testNode) Send(to api.NodeID, _ host.Channel, parts ...[]byte) {
+func (n *testNode) Send(to api.NodeID, connection host.Channel, parts ...[]byte) {
 	c, payload, receiver := n.cluster, slices.Concat(parts...), n.cluster.source
 	if to == targetID {
-		receiver = c.target
+		receiver, c.usedConnections[connection] = c.target, true
 		c.sourceSentBytes += int64(len(payload))
 	}
 	if c.random.Float64() < c.faultRate {

@@ -10,11 +10,11 @@ import (
 	"github.com/tervola/quorate/internal/storage"
 )
 
-// Message format, version 1. The checksum covers everything after it. Every kind encodes every field.
+// Message format, version 2. The checksum covers everything after it. Every kind encodes every field.
 //
 //	crc32c u32 | version u8 | kind u8 | id, index, sequence, offset, size: varints | data
 const (
-	formatVersion  = 1
+	formatVersion  = 2
 	maxHeaderBytes = crc32.Size + 2 + 5*binary.MaxVarintLen64
 	maxChunkBytes  = 4 << 20
 )
@@ -27,7 +27,7 @@ type messageKind uint8
 const (
 	// From the target to the source.
 	kindOpen      messageKind = iota // index: the checkpoint's applied index must exceed it.
-	kindRead                         // id, sequence, offset, size
+	kindRead                         // id, sequence, offset, size, index: the connection for the reply.
 	kindKeepAlive                    // id
 	kindInstalled                    // id, index: the target's applied index.
 
@@ -83,7 +83,7 @@ func encodeManifest(manifest storage.Manifest) []byte {
 	buffer := wire.AppendPosition(wire.AppendUint(nil, manifest.ID), manifest.Applied)
 	buffer = wire.AppendUint(buffer, uint64(len(manifest.Files)))
 	for _, file := range manifest.Files {
-		buffer = wire.AppendInt(wire.AppendBytes(buffer, file.Name), file.Size)
+		buffer = wire.AppendInt(wire.AppendInt(wire.AppendBytes(buffer, file.Name), file.Size), file.ModifiedUnixNanos)
 	}
 	return buffer
 }
@@ -92,8 +92,10 @@ func encodeManifest(manifest storage.Manifest) []byte {
 func decodeManifest(data []byte) (storage.Manifest, error) {
 	reader := wire.NewReader(data)
 	manifest := storage.Manifest{ID: reader.Uint(), Applied: reader.Position()}
-	for range reader.Count(2) {
-		manifest.Files = append(manifest.Files, storage.CheckpointFile{Name: string(reader.Bytes()), Size: reader.Int()})
+	for range reader.Count(3) {
+		manifest.Files = append(manifest.Files, storage.CheckpointFile{
+			Name: string(reader.Bytes()), Size: reader.Int(), ModifiedUnixNanos: reader.Int(),
+		})
 	}
 	return manifest, reader.Err()
 }

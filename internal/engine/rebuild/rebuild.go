@@ -1,11 +1,12 @@
 // Package rebuild copies a checkpoint of one node's store (the source) to another node (the target)
 // whose log is too far behind. The target pulls: it requests chunks within a window and a rate limit,
-// and requests lost ones again, so the source keeps no buffers and no timers per chunk.
+// and requests lost ones again, so the source keeps no buffers and no timers per chunk. See journal/rebuild.md.
 package rebuild
 
 import (
 	"cmp"
 	"errors"
+	"math"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -26,11 +27,11 @@ type Options struct {
 	BytesPerSecond int64
 	// ChunkBytes is the size of one message, at most 4 MiB. The default is 256 KiB.
 	ChunkBytes int64
-	// WindowChunks bounds the chunks that are requested but not yet staged. The default is 32.
+	// WindowChunks bounds the chunks that are requested but not yet staged. The default is 128.
 	WindowChunks int
-	// SilenceTimeout ends an attempt whose source sends nothing. The default is 2 s.
+	// SilenceTimeout ends an attempt whose source sends nothing, unless much is staged. The default is 2 s.
 	SilenceTimeout time.Duration
-	// SessionTimeout is how long a source keeps its checkpoint and log for a target that is silent or,
+	// SessionTimeout is how long a source keeps its checkpoint and log for a target that requests nothing new or,
 	// after the install, does not gain on it. The default is 1 minute.
 	SessionTimeout time.Duration
 }
@@ -61,11 +62,11 @@ func New(h host.Host, store storage.Store, options Options) *Transfer {
 	shared := &environment{host: h, store: store, options: Options{
 		BytesPerSecond: cmp.Or(options.BytesPerSecond, 200<<20),
 		ChunkBytes:     min(cmp.Or(options.ChunkBytes, 256<<10), maxChunkBytes),
-		WindowChunks:   cmp.Or(options.WindowChunks, 32),
+		WindowChunks:   cmp.Or(options.WindowChunks, 128),
 		SilenceTimeout: cmp.Or(options.SilenceTimeout, 2*time.Second),
 		SessionTimeout: cmp.Or(options.SessionTimeout, time.Minute),
 	}}
-	return &Transfer{source{environment: shared}, target{environment: shared}}
+	return &Transfer{source{environment: shared, usableBytes: math.MaxInt64}, target{environment: shared}}
 }
 
 // SetLastDictionary records the last compression dictionary on this node's disk. A target accepts a checkpoint
@@ -76,6 +77,10 @@ func (t *Transfer) SetLastDictionary(id uint64) { t.source.lastDictionary = id }
 func (t *Transfer) SetVersions(stateVersion, accessVersion uint64) {
 	t.source.stateVersion, t.source.accessVersion = stateVersion, accessVersion
 }
+
+// SetUsableBytes records the free disk space above the node's reserve. A source gives up a checkpoint, with the
+// replaced files and the log that it pins, once three quarters of the space that it began with are gone.
+func (t *Transfer) SetUsableBytes(byteCount int64) { t.source.usableBytes = byteCount }
 
 // Receive handles a message from host.ChannelRebuild. A damaged message is treated as lost.
 func (t *Transfer) Receive(from api.NodeID, payload []byte) {
@@ -118,7 +123,7 @@ func (t *Transfer) GetPinnedIndex() uint64 { return t.source.getPinnedIndex() }
 // GetProgress returns the staged and the total bytes of the current attempt, or zeros.
 func (t *Transfer) GetProgress() (stagedBytes, totalBytes int64) {
 	if current := t.target.attempt; current != nil && current.window != nil {
-		return current.window.stagedOffset, current.window.size
+		return current.getStagedBytes(), current.totalBytes
 	}
 	return 0, 0
 }

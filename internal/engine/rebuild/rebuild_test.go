@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/storage"
 	"github.com/tervola/quorate/internal/storage/kvstore"
 )
@@ -74,14 +75,78 @@ func TestResumeAfterPartition(t *testing.T) {
 	require.Less(t, c.sourceSentBytes, totalBytes*6/10)
 }
 
-func TestSourceRestartEndsAttempt(t *testing.T) {
+func (c *testCluster) restartSource(options Options) {
+	c.source.Transfer = New(c.source, c.source.store, options)
+	c.source.applyRows(10)
+}
+
+func TestSourceRestartsEndAttemptThatGainsNothing(t *testing.T) {
+	c := newTestCluster(t, 1, openMemoryStore, smallChunks)
+	result := c.startAttempt(0)
+	for checkpointCount := 1; checkpointCount <= 2; checkpointCount++ {
+		c.runUntil(func() bool { return c.source.eventCounts["rebuild_checkpoint_created"] == checkpointCount })
+		c.runUntilHalfStaged()
+		c.restartSource(smallChunks)
+	}
+	require.ErrorContains(t, c.waitForOutcome(result), "no longer has the checkpoint")
+	c.requireInstalled(c.startAttempt(0))
+}
+
+// newClusterWithFiles returns a cluster whose source has several immutable files of similar sizes.
+func newClusterWithFiles(t *testing.T, options Options) *testCluster {
+	c := newTestCluster(t, 1, openPebbleStore, options)
+	for range 4 {
+		require.NoError(t, c.source.store.Flush())
+		c.source.applyRows(100)
+	}
+	return c
+}
+
+func TestRebootOfSourceKeepsStagedFiles(t *testing.T) {
+	options := Options{ChunkBytes: 500, BytesPerSecond: 1000}
+	c := newClusterWithFiles(t, options)
+	result := c.startAttempt(0)
+	var totalBytes int64
+	c.runUntil(func() bool {
+		var stagedBytes int64
+		stagedBytes, totalBytes = c.target.GetProgress()
+		return stagedBytes > totalBytes*3/4
+	})
+	c.faultRate = 1
+	c.runFor(10 * time.Second)
+	c.restartSource(options)
+	c.faultRate, c.sourceSentBytes = 0, 0
+	c.requireInstalled(result)
+	require.Equal(t, 2, c.source.eventCounts["rebuild_checkpoint_created"])
+	require.Less(t, c.sourceSentBytes, totalBytes*2/3)
+	require.Len(t, c.usedConnections, host.RebuildConnectionCount)
+}
+
+func TestSourceReleasesCheckpointBeforeItsDiskFills(t *testing.T) {
+	c := newClusterWithFiles(t, smallChunks)
+	c.source.SetUsableBytes(1000)
+	result := c.startAttempt(0)
+	c.runUntilHalfStaged()
+	c.source.SetUsableBytes(250)
+	c.source.Advance()
+	require.Equal(t, c.source.store.GetApplied().Index, c.source.GetPinnedIndex())
+	c.source.SetUsableBytes(249)
+	c.source.Advance()
+	require.Equal(t, uint64(math.MaxUint64), c.source.GetPinnedIndex())
+	c.requireInstalled(result)
+}
+
+func TestSourceReleasesCheckpointOfStalledTarget(t *testing.T) {
 	c := newTestCluster(t, 1, openMemoryStore, smallChunks)
 	result := c.startAttempt(0)
 	c.runUntilHalfStaged()
-	c.source.Transfer = New(c.source, c.source.store, smallChunks)
-	c.source.applyRows(10)
-	require.ErrorContains(t, c.waitForOutcome(result), "no longer has the checkpoint")
-	c.requireInstalled(c.startAttempt(0))
+	c.runUntil(func() bool { return !c.target.target.isStagingBusy })
+	c.target.target.isStagingBusy = true // The target's disk does not return, but it still sends messages.
+	c.runFor(time.Minute + time.Second)
+	require.Equal(t, 1, c.target.eventCounts["rebuild_renewed"])
+	c.runFor(time.Minute + time.Second)
+	require.Equal(t, uint64(math.MaxUint64), c.source.GetPinnedIndex())
+	require.Error(t, c.waitForOutcome(result))
 }
 
 func TestCancel(t *testing.T) {

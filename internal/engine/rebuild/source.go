@@ -19,6 +19,8 @@ type source struct {
 	// sessions has at most one element per target.
 	sessions []*session
 	lastID   uint64
+	// usableBytes is as in Transfer.SetUsableBytes.
+	usableBytes int64
 }
 
 // session is one checkpoint for one target.
@@ -29,14 +31,18 @@ type session struct {
 	checkpoint  storage.Checkpoint
 	isPreparing bool
 	size        int64
+	// requestedOffset is the highest end of a read. Only its growth extends the session.
+	requestedOffset int64
+	// The session ends once source.usableBytes is below minUsableBytes.
+	minUsableBytes int64
 	// pinnedIndex is at most the index from which the target will continue in the log.
 	pinnedIndex uint64
 	// smallestLag is the least number of entries by which the target has trailed since its install.
 	smallestLag      uint64
 	pendingReadBytes int64
-	// reads holds the unanswered requests in order. Replies keep that order, because the target takes a reply that
+	// reads holds the unanswered requests of each connection in order. Replies keep that order, because the target takes a reply that
 	// trails a later one for lost, and behind a slow link it would trail for long.
-	reads    []*chunkRead
+	reads    [host.RebuildConnectionCount][]*chunkRead
 	deadline host.Time
 }
 
@@ -55,11 +61,11 @@ func (s *source) receive(from api.NodeID, m message) {
 		s.sendMessage(from, message{kind: kindReleased, id: m.id})
 	case m.kind == kindInstalled:
 		s.handleInstalled(current, m.index)
-	case current.checkpoint != nil:
+	case current.checkpoint == nil:
+	case m.kind == kindRead:
+		s.sendChunk(current, m)
+	case current.requestedOffset == current.size: // The target is installing.
 		s.extendSession(current)
-		if m.kind == kindRead {
-			s.sendChunk(current, m)
-		}
 	}
 }
 
@@ -85,7 +91,10 @@ func (s *source) handleOpen(target api.NodeID, current *session, minIndex uint64
 func (s *source) beginSession(target api.NodeID) {
 	s.lastID = max(s.lastID+1, uint64(s.host.WallTime().UnixNano()))
 	id := s.lastID
-	created := &session{target: target, id: id, isPreparing: true, pinnedIndex: s.store.GetApplied().Index, smallestLag: math.MaxUint64}
+	created := &session{
+		target: target, id: id, isPreparing: true, minUsableBytes: s.usableBytes / 4,
+		pinnedIndex: s.store.GetApplied().Index, smallestLag: math.MaxUint64,
+	}
 	s.sessions = append(s.sessions, created)
 	var checkpoint storage.Checkpoint
 	var err error
@@ -98,12 +107,12 @@ func (s *source) beginSession(target api.NodeID) {
 		created.checkpoint, created.size, created.pinnedIndex = checkpoint, manifest.GetSize(), manifest.Applied.Index
 		s.host.CountEvent("rebuild_checkpoint_created")
 		s.host.Logger().Info("serving checkpoint", "target", target, "applied", manifest.Applied, "bytes", created.size)
+		s.extendSession(created)
 		s.sendManifest(created)
 	})
 }
 
 func (s *source) sendManifest(current *session) {
-	s.extendSession(current)
 	data := encodeManifest(current.checkpoint.GetManifest())
 	s.sendMessage(current.target, message{kind: kindManifest, index: s.lastDictionary, sequence: s.accessVersion, data: data})
 }
@@ -112,10 +121,14 @@ func (s *source) sendChunk(current *session, request message) {
 	if request.offset > current.size-request.size || current.pendingReadBytes >= maxPendingReadBytes {
 		return
 	}
+	if endOffset := request.offset + request.size; endOffset > current.requestedOffset {
+		current.requestedOffset = endOffset
+		s.extendSession(current)
+	}
 	current.pendingReadBytes += request.size
-	checkpoint := current.checkpoint
+	checkpoint, connectionIndex := current.checkpoint, request.index%host.RebuildConnectionCount
 	read := new(chunkRead)
-	current.reads = append(current.reads, read)
+	current.reads[connectionIndex] = append(current.reads[connectionIndex], read)
 	var payload []byte
 	var err error
 	s.host.Run(host.QueueBulk, func() {
@@ -127,17 +140,18 @@ func (s *source) sendChunk(current *session, request message) {
 		current.pendingReadBytes -= request.size
 		if err == nil {
 			read.payload = payload
-			s.sendFinishedReads(current)
+			s.sendFinishedReads(current, connectionIndex)
 		} else if current.checkpoint != nil { // Otherwise the files were deleted during the read.
 			s.failSession(current, err)
 		}
 	})
 }
 
-func (s *source) sendFinishedReads(current *session) {
-	for len(current.reads) > 0 && current.reads[0].payload != nil {
-		s.host.Send(current.target, host.ChannelRebuild, current.reads[0].payload)
-		current.reads = slices.Delete(current.reads, 0, 1)
+func (s *source) sendFinishedReads(current *session, connectionIndex uint64) {
+	reads := &current.reads[connectionIndex]
+	for len(*reads) > 0 && (*reads)[0].payload != nil {
+		s.host.Send(current.target, host.GetRebuildConnection(connectionIndex), (*reads)[0].payload)
+		*reads = slices.Delete(*reads, 0, 1)
 	}
 }
 
@@ -183,7 +197,13 @@ func (s *source) closeCheckpoint(current *session) {
 
 func (s *source) expireSessions() {
 	for _, current := range slices.Backward(s.sessions) {
-		if !current.isPreparing && s.host.Now() >= current.deadline {
+		switch {
+		case current.isPreparing:
+		case s.host.Now() >= current.deadline:
+			s.endSession(current)
+		case s.usableBytes < current.minUsableBytes:
+			s.host.CountEvent("rebuild_released_for_space")
+			s.host.Logger().Warn("released a checkpoint to free disk space", "target", current.target, "usable_bytes", s.usableBytes)
 			s.endSession(current)
 		}
 	}

@@ -3,6 +3,7 @@ package rebuild
 import (
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -10,8 +11,12 @@ import (
 	"github.com/tervola/quorate/internal/storage"
 )
 
-// keepAliveInterval is the period of kindKeepAlive and kindInstalled messages.
-const keepAliveInterval = 500 * time.Millisecond
+const (
+	// keepAliveInterval is the period of kindKeepAlive and kindInstalled messages.
+	keepAliveInterval = 500 * time.Millisecond
+	// maxSilenceTimeout lets a source's machine reboot.
+	maxSilenceTimeout = 5 * time.Minute
+)
 
 // target fetches and installs checkpoints.
 type target struct {
@@ -26,11 +31,20 @@ type target struct {
 	keepAliveTime host.Time
 }
 
-// attempt is one call of Transfer.Start.
-type attempt struct {
+// request is one call of Transfer.Start.
+type request struct {
 	source   api.NodeID
 	minIndex uint64
 	done     func(api.Position, error)
+}
+
+// attempt fetches one checkpoint. If the source releases that, the next attempt keeps the files that are in both.
+type attempt struct {
+	request
+	// initialMissingBytes were not staged when the window was created. previousMissingBytes is that of the attempt before.
+	initialMissingBytes, previousMissingBytes int64
+	// earlierStagedBytes is getStagedBytes of the attempt before.
+	earlierStagedBytes, totalBytes int64
 
 	manifest     *storage.Manifest // nil until received.
 	window       *window           // nil until staging is ready for manifest.
@@ -38,6 +52,19 @@ type attempt struct {
 	nextOpenTime host.Time
 	// silentSince is when the source last sent a message, or when none was last expected.
 	silentSince host.Time
+}
+
+func (a *attempt) getStagedBytes() int64 {
+	if a.window == nil {
+		return a.earlierStagedBytes
+	}
+	return a.totalBytes - a.window.missingBytes
+}
+
+// getSilenceTimeout waits for a source as long as a copy of the staged bytes from another one would take.
+func (a *attempt) getSilenceTimeout(options *Options) time.Duration {
+	copyTime := time.Duration(a.getStagedBytes()/options.BytesPerSecond) * time.Second
+	return max(options.SilenceTimeout, min(copyTime, maxSilenceTimeout))
 }
 
 type catchUp struct {
@@ -52,15 +79,15 @@ type staging struct {
 	installer storage.Installer
 }
 
-func (s *staging) open(store storage.Store, source api.NodeID, manifest storage.Manifest) error {
-	if s.installer != nil && s.source == source && s.id == manifest.ID {
+func (s *staging) open(store storage.Store, manifest storage.Manifest) error {
+	if s.installer != nil && s.source == manifest.Source && s.id == manifest.ID {
 		return nil
 	}
 	if err := s.close(); err != nil {
 		return err
 	}
 	installer, err := store.BeginInstall(manifest)
-	*s = staging{source, manifest.ID, installer}
+	*s = staging{manifest.Source, manifest.ID, installer}
 	return err
 }
 
@@ -87,7 +114,8 @@ func (t *target) start(source api.NodeID, minIndex uint64, done func(api.Positio
 		t.callLater(func() { done(api.Position{}, ErrInProgress) })
 		return
 	}
-	t.attempt, t.catchUp = &attempt{source: source, minIndex: minIndex, done: done, silentSince: t.host.Now()}, nil
+	t.attempt = &attempt{request: request{source, minIndex, done}, previousMissingBytes: math.MaxInt64, silentSince: t.host.Now()}
+	t.catchUp = nil
 	t.advance()
 }
 
@@ -118,17 +146,31 @@ func (t *target) receive(from api.NodeID, m message) {
 		if err != nil || manifest.Applied.Index <= current.minIndex {
 			return
 		}
-		current.manifest = &manifest
+		manifest.Source = from
+		current.manifest, current.totalBytes = &manifest, manifest.GetSize()
 	case m.kind == kindChunk && current.window != nil && m.id == current.manifest.ID:
 		current.window.addChunk(m, t.host.Now())
 	case m.kind == kindReleased && hasManifest && m.id == current.manifest.ID:
-		t.finishAttempt(api.Position{}, errors.New("the source no longer has the checkpoint"))
+		t.renewAttempt(current)
 		return
 	default:
 		return
 	}
 	current.silentSince = t.host.Now()
 	t.advance()
+}
+
+// renewAttempt asks the same source for a new checkpoint, for as long as each has less to fetch than the one before.
+func (t *target) renewAttempt(released *attempt) {
+	if released.window == nil || released.initialMissingBytes >= released.previousMissingBytes {
+		t.finishAttempt(api.Position{}, errors.New("the source no longer has the checkpoint"))
+		return
+	}
+	t.host.CountEvent("rebuild_renewed")
+	t.attempt = &attempt{
+		request: released.request, previousMissingBytes: released.initialMissingBytes,
+		earlierStagedBytes: released.getStagedBytes(), silentSince: t.host.Now(),
+	}
 }
 
 func (t *target) advance() {
@@ -143,7 +185,7 @@ func (t *target) advance() {
 	if current.manifest != nil && (current.window == nil || !current.window.isWaiting()) {
 		current.silentSince = now
 	}
-	if now-current.silentSince >= t.options.SilenceTimeout {
+	if now-current.silentSince >= current.getSilenceTimeout(&t.options) {
 		t.finishAttempt(api.Position{}, ErrSourceSilent)
 		return
 	}
@@ -167,9 +209,9 @@ func (t *target) sendKeepAlive(now host.Time) {
 
 func (t *target) sendRequests(current *attempt, now host.Time) {
 	if current.window != nil {
-		for _, request := range current.window.listRequests(now) {
-			request.id = current.manifest.ID
-			t.sendMessage(current.source, request)
+		for _, read := range current.window.listRequests(now) {
+			read.id = current.manifest.ID
+			t.sendMessage(current.source, read)
 		}
 	} else if current.manifest == nil && now >= current.nextOpenTime {
 		current.nextOpenTime = now + retryInterval
@@ -181,16 +223,16 @@ func (t *target) advanceStaging(current *attempt) {
 	manifest := *current.manifest
 	switch {
 	case current.window == nil:
-		t.runStaging(host.QueueBulk, func() error { return t.staging.open(t.store, current.source, manifest) }, func() {
-			offset := t.staging.installer.GetOffset()
-			current.window = newWindow(&t.options, offset, manifest.GetSize(), t.host.Now())
-			if offset > 0 {
+		t.runStaging(host.QueueBulk, func() error { return t.staging.open(t.store, manifest) }, func() {
+			current.window = newWindow(&t.options, t.staging.installer.ListMissing(), t.host.Now())
+			current.initialMissingBytes = current.window.missingBytes
+			if current.getStagedBytes() > 0 {
 				t.host.CountEvent("rebuild_resumed")
 			}
 			t.host.Logger().Info("fetching checkpoint", "source", current.source, "applied", manifest.Applied,
-				"bytes", current.window.size, "staged_bytes", offset)
+				"bytes", current.totalBytes, "staged_bytes", current.getStagedBytes())
 		})
-	case current.window.stagedOffset == current.window.size:
+	case current.window.missingBytes == 0:
 		current.isInstalling = true
 		t.runStaging(host.QueueApply, func() error { return errors.Join(t.staging.installer.Commit(), t.staging.close()) }, func() {
 			t.host.CountEvent("rebuild_installed")

@@ -2,9 +2,11 @@ package rebuild
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/storage"
 )
 
 const (
@@ -29,12 +31,14 @@ const (
 // window decides which chunks of a checkpoint's stream to request, and puts the replies in order.
 type window struct {
 	options *Options
-	size    int64
-	// chunks covers [stagedOffset, requestedOffset).
-	chunks                        []chunk
-	stagedOffset, requestedOffset int64
+	// chunks are requested but not staged, and precede unrequested. missingBytes is the size of both.
+	chunks       []chunk
+	unrequested  []storage.ByteRange
+	missingBytes int64
 
-	lastSequence, answeredSequence uint64
+	lastSequence uint64
+	// answeredSequences holds the highest of each connection. Only replies on one connection keep their order.
+	answeredSequences [host.RebuildConnectionCount]uint64
 	// nextRequestTime enforces the rate limit.
 	nextRequestTime host.Time
 	// At probeTime the first missing chunk is requested again. Its reply reveals any other lost ones.
@@ -64,14 +68,20 @@ type chunk struct {
 	data          []byte // nil until received.
 }
 
-func newWindow(options *Options, offset, size int64, now host.Time) *window {
-	return &window{
-		options: options, size: size, stagedOffset: offset, requestedOffset: offset,
+func newWindow(options *Options, missing []storage.ByteRange, now host.Time) *window {
+	w := &window{
+		options: options, unrequested: missing,
 		nextRequestTime: now, probeInterval: retryInterval,
 		chunkBytes: getMinChunkBytes(options), sampleTime: now,
 		inFlightLimit: minInFlightChunks, baseDelay: math.MaxInt64,
 	}
+	for _, part := range missing {
+		w.missingBytes += part.Size
+	}
+	return w
 }
+
+func getConnectionIndex(sequence uint64) uint64 { return sequence % host.RebuildConnectionCount }
 
 // listRequests returns the read requests to send now.
 func (w *window) listRequests(now host.Time) (requests []message) {
@@ -79,22 +89,27 @@ func (w *window) listRequests(now host.Time) (requests []message) {
 		w.lastSequence++
 		missing.sequence, missing.overtakenTime, w.probeTime = w.lastSequence, 0, now+w.probeInterval
 		missing.requestTime, missing.inFlightCount = now, w.countMissing()
-		requests = append(requests, message{kind: kindRead, sequence: missing.sequence, offset: missing.offset, size: missing.size})
+		requests = append(requests, message{
+			kind: kindRead, index: getConnectionIndex(missing.sequence), sequence: missing.sequence, offset: missing.offset, size: missing.size,
+		})
 	}
 	for i := range w.chunks {
 		switch missing := &w.chunks[i]; {
 		case missing.data != nil:
 		case now >= w.probeTime || missing.overtakenTime != 0 && now >= missing.overtakenTime+reorderTimeout:
 			addRequest(missing)
-		case missing.overtakenTime == 0 && missing.sequence < w.answeredSequence:
+		case missing.overtakenTime == 0 && missing.sequence < w.answeredSequences[getConnectionIndex(missing.sequence)]:
 			missing.overtakenTime = now
 		}
 	}
-	for w.hasCapacity() && w.requestedOffset < w.size && now >= w.nextRequestTime {
-		size := min(w.chunkBytes, w.size-w.requestedOffset)
-		w.chunks = append(w.chunks, chunk{offset: w.requestedOffset, size: size})
+	for w.hasCapacity() && len(w.unrequested) > 0 && now >= w.nextRequestTime {
+		next := &w.unrequested[0]
+		size := min(w.chunkBytes, next.Size)
+		w.chunks = append(w.chunks, chunk{offset: next.Offset, size: size})
 		addRequest(&w.chunks[len(w.chunks)-1])
-		w.requestedOffset += size
+		if next.Offset, next.Size = next.Offset+size, next.Size-size; next.Size == 0 {
+			w.unrequested = w.unrequested[1:]
+		}
 		w.nextRequestTime = max(w.nextRequestTime, now-maxBurstTime) + time.Duration(size*int64(time.Second)/w.options.BytesPerSecond)
 	}
 	return requests
@@ -104,7 +119,8 @@ func (w *window) addChunk(reply message, now host.Time) {
 	if reply.sequence > w.lastSequence { // A reply to an earlier attempt.
 		return
 	}
-	w.answeredSequence, w.probeTime = max(w.answeredSequence, reply.sequence), now+w.probeInterval
+	answered := &w.answeredSequences[getConnectionIndex(reply.sequence)]
+	*answered, w.probeTime = max(*answered, reply.sequence), now+w.probeInterval
 	for i := range w.chunks {
 		if missing := &w.chunks[i]; missing.data == nil && missing.offset == reply.offset && missing.size == int64(len(reply.data)) {
 			missing.data = reply.data
@@ -163,7 +179,7 @@ func (w *window) countMissing() (count int) {
 	return count
 }
 
-// listReady returns the received data that continues from stagedOffset.
+// listReady returns the received data that is next to be staged.
 func (w *window) listReady() (parts [][]byte) {
 	for i := 0; i < len(w.chunks) && w.chunks[i].data != nil; i++ {
 		parts = append(parts, w.chunks[i].data)
@@ -173,6 +189,8 @@ func (w *window) listReady() (parts [][]byte) {
 
 // markStaged removes the first chunkCount chunks.
 func (w *window) markStaged(chunkCount int) {
-	last := w.chunks[chunkCount-1]
-	w.chunks, w.stagedOffset = w.chunks[chunkCount:], last.offset+last.size
+	for _, staged := range w.chunks[:chunkCount] {
+		w.missingBytes -= staged.size
+	}
+	w.chunks = slices.Delete(w.chunks, 0, chunkCount)
 }

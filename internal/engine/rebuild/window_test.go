@@ -5,19 +5,21 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/tervola/quorate/internal/storage"
 )
 
 func TestWindowFillsALinkWithoutALongQueue(t *testing.T) {
 	const linkBytesPerSecond, size = 100 << 20, 1 << 30
 	for _, roundTrip := range []time.Duration{time.Millisecond, 30 * time.Millisecond} {
-		options := Options{BytesPerSecond: 200 << 20, ChunkBytes: 256 << 10, WindowChunks: 32}
+		options := Options{BytesPerSecond: 200 << 20, ChunkBytes: 256 << 10, WindowChunks: 128}
 		data := make([]byte, options.ChunkBytes)
-		w := newWindow(&options, 0, size, 0)
+		w := newWindow(&options, []storage.ByteRange{{Size: size}}, 0)
 		// The link is one FIFO queue, which is busy until idleTime.
 		var now, idleTime, maxWait time.Duration
 		var replies []message
 		var arrivalTimes []time.Duration
-		for w.stagedOffset < size {
+		for w.missingBytes > 0 {
 			for _, request := range w.listRequests(now) {
 				if now > time.Second { // The chunks have reached their size.
 					maxWait = max(maxWait, idleTime-now)

@@ -64,8 +64,11 @@ func (p *Progress) chooseCatchUpSource(now host.Time, node api.NodeID) api.NodeI
 	computeScore := func(candidate api.NodeID) uint64 {
 		// In descending weight. The current source may hold a checkpoint that is partly copied. Each feed takes
 		// more than the live rate from a source's link, so several on one source may never end.
+		// A checkpoint takes too long to come from the leader while any peer has one from which the log continues.
+		retainsNextEntry := p.retainsNextEntry(candidate, node)
+		hasUsableCheckpoint := !retainsNextEntry && candidate != leader && p.retainsNextEntry(leader, candidate)
 		return encodeFlags(
-			p.retainsNextEntry(candidate, node), live.Contains(candidate), candidate != leader,
+			retainsNextEntry, hasUsableCheckpoint, live.Contains(candidate), candidate != leader,
 			candidate == current,
 			feeds[candidate] == 0, feeds[candidate] <= 1, p.replicas[candidate].member.Group == r.member.Group,
 		)

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -19,18 +20,53 @@ const (
 type transferSample struct {
 	at                           host.Time
 	appendedBytes, receivedBytes int64
+	// remainingCount is the number of entries that the replica lacks.
+	remainingCount float64
+}
+
+func (r *replica) countRemaining(log *Log) float64 {
+	return float64(log.Last.Index - min(r.Received, log.Last.Index))
 }
 
 // sampleTransfer keeps two samples, of which the first is at least transferSampleInterval older than the second.
 // A restart discards them, since an outage says nothing about the rate that follows it.
 func (p *Progress) sampleTransfer(now host.Time, r *replica, shouldRestart bool) {
-	sample := transferSample{now, p.log.appendedBytes, int64(r.ReceivedBytes)}
+	sample := transferSample{now, p.log.appendedBytes, int64(r.ReceivedBytes), r.countRemaining(p.log)}
 	switch {
 	case shouldRestart:
 		r.samples = [2]transferSample{1: sample}
 	case now-r.samples[1].at >= transferSampleInterval:
 		r.samples = [2]transferSample{r.samples[1], sample}
 	}
+}
+
+// copySample is the progress of a replica's copy of one checkpoint at one time.
+type copySample struct {
+	at                           host.Time
+	stagedBytes, checkpointBytes uint64
+}
+
+// sampleCopy keeps the first sample of each checkpoint.
+func (r *replica) sampleCopy(now host.Time) {
+	if r.CheckpointBytes != r.copyStart.checkpointBytes || r.StagedBytes < r.copyStart.stagedBytes {
+		r.copyStart = copySample{now, r.StagedBytes, r.CheckpointBytes}
+	}
+}
+
+func (p *Progress) explainCopy(now host.Time, r *replica) string {
+	text := fmt.Sprintf("copying a checkpoint from %s, because no source retains its next entry: %.1f of %.1f MB",
+		p.state.GetNodeName(r.Source), float64(r.StagedBytes)/1e6, float64(r.CheckpointBytes)/1e6)
+	elapsed, copiedBytes := now-r.copyStart.at, float64(r.StagedBytes-r.copyStart.stagedBytes)
+	if elapsed < transferSampleInterval || copiedBytes == 0 {
+		return text
+	}
+	rate := copiedBytes / elapsed.Seconds()
+	return fmt.Sprintf("%s at %.1f MB/s, %s", text, rate/1e6, formatTimeLeft((float64(r.CheckpointBytes)-float64(r.StagedBytes))/rate))
+}
+
+func formatTimeLeft(seconds float64) string {
+	const maxSeconds = 1e9 // A time.Duration holds it.
+	return fmt.Sprintf("%v left", time.Duration(math.Ceil(min(seconds, maxSeconds)))*time.Second)
 }
 
 // GetStatus describes one node.
@@ -73,8 +109,7 @@ func (p *Progress) ExplainLag(now host.Time, node api.NodeID) string {
 	case isReachable && r.IsDiskFull:
 		return "its disk is full"
 	case isReachable && r.Rebuilding:
-		return fmt.Sprintf("copying a checkpoint, because no source retains its next entry: %.1f of %.1f MB",
-			float64(r.StagedBytes)/1e6, float64(r.CheckpointBytes)/1e6)
+		return p.explainCopy(now, r)
 	case lag < minExplainedLag:
 		return ""
 	case !isReachable:
@@ -95,7 +130,7 @@ func (p *Progress) explainTransfer(now host.Time, r *replica, lag time.Duration)
 	seconds := (now - first.at).Seconds()
 	appendRate := float64(p.log.appendedBytes-first.appendedBytes) / seconds
 	receiveRate := float64(int64(r.ReceivedBytes)-first.receivedBytes) / seconds
-	var cause string
+	var cause, timeLeft string
 	switch {
 	case r.IsDiskSlow && now-r.advancedAt > minExplainedLag:
 		cause = "not confirming: its disk has stalled"
@@ -103,6 +138,9 @@ func (p *Progress) explainTransfer(now host.Time, r *replica, lag time.Duration)
 		cause = fmt.Sprintf("its disk takes %v for a write", r.WriteDuration.Round(time.Millisecond))
 	case receiveRate > appendRate:
 		cause = "catching up from " + source
+		if remainingCount := r.countRemaining(p.log); remainingCount < first.remainingCount {
+			timeLeft = ", " + formatTimeLeft(seconds*remainingCount/(first.remainingCount-remainingCount))
+		}
 	case r.IsDiskSlow:
 		cause = "its disk is slower than the write rate"
 	case receiveRate == 0:
@@ -110,6 +148,6 @@ func (p *Progress) explainTransfer(now host.Time, r *replica, lag time.Duration)
 	default:
 		cause = "its link from " + source + " is slower than the write rate"
 	}
-	return fmt.Sprintf("%s: lag %v, confirming %.2f MB/s of %.2f MB/s appended",
-		cause, lag.Round(time.Millisecond), receiveRate/1e6, appendRate/1e6)
+	return fmt.Sprintf("%s: lag %v, confirming %.2f MB/s of %.2f MB/s appended%s",
+		cause, lag.Round(time.Millisecond), receiveRate/1e6, appendRate/1e6, timeLeft)
 }

@@ -55,6 +55,7 @@ type replica struct {
 	directedSource api.NodeID
 	isRedirected   bool
 	samples        [2]transferSample
+	copyStart      copySample
 }
 
 // NewProgress returns the record of a new leader. Call SetState before any other method.
@@ -121,6 +122,7 @@ func (p *Progress) HandleConfirm(now host.Time, from api.NodeID, session Session
 	r.session, r.Confirm, r.heardAt = session, *confirm, now
 	p.publish(now, from)
 	p.sampleTransfer(now, r, wasInterrupted)
+	r.sampleCopy(now)
 	if isNewSession || now-r.directedAt >= directiveInterval {
 		p.sendDirective(now, from, freshIndex)
 	}

@@ -83,7 +83,11 @@ func (c *checkpoint) listFiles() error {
 			return err
 		}
 		offset += info.Size()
-		c.manifest.Files = append(c.manifest.Files, storage.CheckpointFile{Name: name, Size: info.Size()})
+		file := storage.CheckpointFile{Name: name, Size: info.Size()}
+		if isDataFile(name) {
+			file.ModifiedUnixNanos = info.ModTime().UnixNano()
+		}
+		c.manifest.Files = append(c.manifest.Files, file)
 		c.endOffsets = append(c.endOffsets, offset)
 		c.verifyOnce = append(c.verifyOnce, sync.OnceValue(func() error { return verifyFile(c.fs, path) }))
 	}
@@ -109,10 +113,14 @@ func (c *checkpoint) ReadAt(buffer []byte, offset int64) (readCount int, err err
 }
 
 func (c *checkpoint) readFileAt(fileIndex int, buffer []byte, offset int64) error {
+	verify := c.verifyOnce[fileIndex]
 	if offset+int64(len(buffer)) == c.manifest.Files[fileIndex].Size {
-		if err := c.verifyOnce[fileIndex](); err != nil {
+		if err := verify(); err != nil {
 			return err
 		}
+	} else if offset == 0 {
+		// The check runs ahead of the transfer, so that the disk reads each byte once and the last chunk does not wait.
+		go func() { _ = verify() }() // The read of the last byte returns the error.
 	}
 	file, err := c.fs.Open(c.fs.PathJoin(c.directory, c.manifest.Files[fileIndex].Name))
 	if err != nil {

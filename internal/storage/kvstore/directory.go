@@ -17,7 +17,7 @@ const (
 	spillName           = "spill"            // The spill database; deleted by Open.
 	checkpointsName     = "checkpoints"      // One directory per outgoing checkpoint; deleted by Open.
 	stagingName         = "staging"          // An incoming checkpoint.
-	stagingIdentityName = "staging.identity" // The hash of the incoming checkpoint's manifest, and its applied index.
+	stagingIdentityName = "staging.identity" // See staging.go.
 	installingName      = "installing"       // A complete checkpoint. Its existence commits the install.
 	obsoleteName        = "obsolete"         // A replaced database; deleted by Open.
 	scrubCursorName     = "scrub.cursor"     // The name of the last file that a scrub verified.

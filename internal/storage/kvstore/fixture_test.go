@@ -149,8 +149,10 @@ func readCheckpoint(t *testing.T, source *Store, id uint64) (storage.Manifest, [
 func stageCheckpoint(t *testing.T, target *Store, manifest storage.Manifest, stream []byte) storage.Installer {
 	installer, err := target.BeginInstall(manifest)
 	require.NoError(t, err)
-	_, err = installer.Write(stream[installer.GetOffset():])
-	require.NoError(t, err)
+	for _, missing := range installer.ListMissing() {
+		_, err = installer.Write(stream[min(int(missing.Offset), len(stream)):min(int(missing.Offset+missing.Size), len(stream))])
+		require.NoError(t, err)
+	}
 	return installer
 }
 

@@ -1,9 +1,6 @@
 package kvstore
 
 import (
-	"bytes"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"regexp"
@@ -29,12 +26,16 @@ var fileNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)
 type installer struct {
 	store    *Store
 	manifest storage.Manifest
-	// The files before fileIndex are complete. partial, if not nil, holds fileOffset bytes of the next.
-	fileIndex  int
+	// missing holds the incomplete files in order. partial, if not nil, holds fileOffset bytes of the first.
+	missing    []missingFile
 	partial    vfs.File
 	fileOffset int64
-	offset     int64
 	buffer     []byte
+}
+
+type missingFile struct {
+	name string
+	storage.ByteRange
 }
 
 func validateManifest(manifest *storage.Manifest) error {
@@ -51,86 +52,60 @@ func validateManifest(manifest *storage.Manifest) error {
 	return nil
 }
 
-// BeginInstall implements storage.Checkpointer. A transfer resumes after its last complete file.
+// BeginInstall implements storage.Checkpointer.
 func (s *Store) BeginInstall(manifest storage.Manifest) (storage.Installer, error) {
 	if err := validateManifest(&manifest); err != nil {
 		return nil, err
 	}
 	s.stagedIndex.Store(manifest.Applied.Index)
-	hash := sha256.Sum256(fmt.Append(nil, manifest))
-	if err := s.root.prepareStaging(binary.AppendUvarint(hash[:], manifest.Applied.Index)); err != nil {
+	if err := s.root.prepareStaging(manifest); err != nil {
 		return nil, fmt.Errorf("prepare staging directory: %w", err)
 	}
 	result := &installer{store: s, manifest: manifest}
+	var offset int64
 	for _, file := range manifest.Files {
 		if info, err := s.root.fs.Stat(s.root.getPath(stagingName, file.Name)); err != nil || info.Size() != file.Size {
-			break
+			result.missing = append(result.missing, missingFile{file.Name, storage.ByteRange{Offset: offset, Size: file.Size}})
 		}
-		result.fileIndex++
-		result.offset += file.Size
+		offset += file.Size
 	}
 	return result, nil
 }
 
-// prepareStaging empties the staging directory unless it belongs to the manifest with this identity.
-func (d rootDirectory) prepareStaging(identity []byte) error {
-	staged, err := readFile(d.fs, d.getPath(stagingIdentityName))
-	if ignoreNotExist(err) != nil {
-		return err
-	}
-	if !bytes.Equal(staged, identity) {
-		// The old files are durably gone before the new identity exists.
-		if err := errors.Join(d.remove(stagingIdentityName, stagingName), diskio.SyncDirectory(d.fs, d.path)); err != nil {
-			return err
+func (i *installer) ListMissing() (ranges []storage.ByteRange) {
+	stagedBytes := i.fileOffset
+	for _, file := range i.missing {
+		next := storage.ByteRange{Offset: file.Offset + stagedBytes, Size: file.Size - stagedBytes}
+		if last := len(ranges) - 1; last >= 0 && ranges[last].Offset+ranges[last].Size == next.Offset {
+			ranges[last].Size += next.Size
+		} else if next.Size > 0 {
+			ranges = append(ranges, next)
 		}
-		if err := writeFile(d.fs, d.getPath(stagingIdentityName), identity); err != nil {
-			return err
-		}
+		stagedBytes = 0
 	}
-	return errors.Join(d.fs.MkdirAll(d.getPath(stagingName), 0o700), diskio.SyncDirectory(d.fs, d.path))
+	return ranges
 }
-
-// readStagedIndex returns the applied index of the staged checkpoint, or 0.
-func (d rootDirectory) readStagedIndex() (uint64, error) {
-	identity, err := readFile(d.fs, d.getPath(stagingIdentityName))
-	index, _ := binary.Uvarint(identity[min(len(identity), sha256.Size):])
-	return index, ignoreNotExist(err)
-}
-
-// pruneStaging deletes the files of an abandoned transfer, once the store has reached them through the log.
-func (s *Store) pruneStaging() {
-	index := s.stagedIndex.Load()
-	if index == 0 || index > s.GetApplied().Index || !s.stagedIndex.CompareAndSwap(index, 0) {
-		return
-	}
-	// After a failure the files stay until the next Open. The rename keeps a long deletion out of Apply.
-	if ignoreNotExist(s.root.rename(stagingName, obsoleteName)) == nil && s.root.remove(stagingIdentityName) == nil {
-		s.runBackground(func() { _ = s.useDatabase(func() error { return s.root.remove(obsoleteName) }) })
-	}
-}
-
-func (i *installer) GetOffset() int64 { return i.offset }
 
 // Write also creates the empty files that follow data in the stream.
 func (i *installer) Write(data []byte) (writtenCount int, err error) {
-	for i.fileIndex < len(i.manifest.Files) {
-		file := i.manifest.Files[i.fileIndex]
+	for len(i.missing) > 0 {
+		file := i.missing[0]
 		size := int(min(file.Size-i.fileOffset, int64(len(data)-writtenCount)))
 		if size == 0 && file.Size > 0 {
 			break
 		}
 		if err := i.appendToFile(file, data[writtenCount:writtenCount+size]); err != nil {
-			return writtenCount, fmt.Errorf("stage checkpoint file %s: %w", file.Name, err)
+			return writtenCount, fmt.Errorf("stage checkpoint file %s: %w", file.name, err)
 		}
 		writtenCount += size
 	}
 	if writtenCount < len(data) {
-		return writtenCount, fmt.Errorf("checkpoint stream exceeds its size of %d bytes", i.offset)
+		return writtenCount, fmt.Errorf("checkpoint stream exceeds its size of %d bytes", i.manifest.GetSize())
 	}
 	return writtenCount, nil
 }
 
-func (i *installer) appendToFile(file storage.CheckpointFile, data []byte) error {
+func (i *installer) appendToFile(file missingFile, data []byte) error {
 	root := i.store.root
 	partialPath := root.getPath(stagingName, partialName)
 	if i.partial == nil {
@@ -144,15 +119,14 @@ func (i *installer) appendToFile(file storage.CheckpointFile, data []byte) error
 	if _, err := i.partial.Write(i.buffer); err != nil {
 		return err
 	}
-	i.offset += int64(len(data))
 	if i.fileOffset += int64(len(data)); i.fileOffset < file.Size {
 		return nil
 	}
 	if err := errors.Join(i.partial.Sync(), i.Close()); err != nil {
 		return err
 	}
-	i.fileIndex, i.fileOffset = i.fileIndex+1, 0
-	return root.fs.Rename(partialPath, root.getPath(stagingName, file.Name))
+	i.missing, i.fileOffset = i.missing[1:], 0
+	return root.fs.Rename(partialPath, root.getPath(stagingName, file.name))
 }
 
 func (i *installer) Close() error {
@@ -169,8 +143,8 @@ func (i *installer) Commit() error {
 	if _, err := i.Write(nil); err != nil {
 		return err
 	}
-	if i.fileIndex < len(i.manifest.Files) {
-		return fmt.Errorf("checkpoint is incomplete: %d of %d bytes are staged", i.offset, i.manifest.GetSize())
+	if len(i.missing) > 0 {
+		return fmt.Errorf("checkpoint is incomplete: %d of %d files are missing", len(i.missing), len(i.manifest.Files))
 	}
 	if err := diskio.SyncDirectory(root.fs, root.getPath(stagingName)); err != nil {
 		return err

@@ -24,6 +24,46 @@ func createTestCheckpoint(t *testing.T, source *fixture) (storage.Manifest, []by
 	return readCheckpoint(t, source.Store, 1)
 }
 
+func countMissingBytes(installer storage.Installer) (byteCount int64) {
+	for _, missing := range installer.ListMissing() {
+		byteCount += missing.Size
+	}
+	return byteCount
+}
+
+func TestStagedFileIsKeptOnlyIfItIsEqual(t *testing.T) {
+	staged := storage.Manifest{ID: 1, Source: 1, Files: []storage.CheckpointFile{
+		{Name: "a", Size: 1, ModifiedUnixNanos: 5}, {Name: "b", Size: 2, ModifiedUnixNanos: 5}, {Name: "c", Size: 4},
+	}}
+	for name, testCase := range map[string]struct {
+		change   func(*storage.Manifest)
+		expected []storage.ByteRange
+	}{
+		"same checkpoint": {func(m *storage.Manifest) { m.ID = 1 }, nil},
+		"next checkpoint": {func(*storage.Manifest) {}, []storage.ByteRange{{Offset: 3, Size: 4}}},
+		"other source":    {func(m *storage.Manifest) { m.Source++ }, []storage.ByteRange{{Size: 7}}},
+		"other time":      {func(m *storage.Manifest) { m.Files[0].ModifiedUnixNanos++ }, []storage.ByteRange{{Size: 1}, {Offset: 3, Size: 4}}},
+		"other size":      {func(m *storage.Manifest) { m.Files[1].Size++ }, []storage.ByteRange{{Offset: 1, Size: 7}}},
+		"removed file":    {func(m *storage.Manifest) { m.Files = m.Files[1:2] }, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			target := newPebbleFixture(t)
+			require.NoError(t, stageCheckpoint(t, target.Store, staged, make([]byte, 7)).Close())
+			require.NoError(t, target.Close())
+			target.openStore()
+			next := storage.Manifest{ID: 2, Source: 1, Files: slices.Clone(staged.Files)}
+			testCase.change(&next)
+			installer, err := target.BeginInstall(next)
+			require.NoError(t, err)
+			require.Equal(t, testCase.expected, installer.ListMissing())
+			require.NoError(t, stageCheckpoint(t, target.Store, next, make([]byte, 8)).Close())
+			names, err := target.fs.List(target.root.getPath(stagingName))
+			require.NoError(t, err)
+			require.Len(t, names, len(next.Files))
+		})
+	}
+}
+
 func TestBeginInstallRefusesInvalidManifest(t *testing.T) {
 	s := newPebbleFixture(t)
 	for _, name := range []string{"", ".", "..", "../data", "/data", "a/b", `a\b`, "a\x00", "a\n", partialName, strings.Repeat("a", 200)} {
@@ -126,7 +166,7 @@ func TestCrashAtEveryStepOfInstall(t *testing.T) {
 		if s.GetApplied().Index == oldRowCount {
 			installer, err := s.BeginInstall(manifest)
 			require.NoError(t, err)
-			if installer.GetOffset() > 0 {
+			if countMissingBytes(installer) < manifest.GetSize() {
 				resumedCount++
 			}
 			require.NoError(t, stageCheckpoint(t, s.Store, manifest, stream).Commit())

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -191,6 +192,47 @@ func TestCheckpointResumesAfterOutageOfItsTarget(t *testing.T) {
 	heal()
 	require.Less(t, s.measureCatchUp(10*time.Second), 10*time.Second)
 	require.Equal(t, 1, s.eventCounts["rebuild_checkpoint_created"])
+}
+
+func TestStatusHasTheTimeLeftOfARebuild(t *testing.T) {
+	s := newCatchUpScenario(t, threeNodes, "a3", 1000)
+	s.startBacklog(13*time.Second, 2)
+	for _, state := range []string{"rebuilding", "catching_up"} {
+		s.runFor(3 * time.Second)
+		status, start := s.getReplicaStatus(), s.now
+		require.Equal(t, state, status.State)
+		match := regexp.MustCompile(`from a2.*, (\w+) left$`).FindStringSubmatch(status.Detail)
+		require.NotNil(t, match, status.Detail)
+		timeLeft, err := time.ParseDuration(match[1])
+		require.NoError(t, err)
+		require.True(t, s.waitUntil(time.Minute, func() bool { return s.getReplicaStatus().State != state }))
+		require.InDelta(t, (s.now - start).Seconds(), timeLeft.Seconds(), 2, status.Detail)
+	}
+}
+
+func TestCheckpointComesFromALaggingPeerBeforeTheLeader(t *testing.T) {
+	s := newCatchUpScenario(t, topology{1, 5, false}, "a5", 1000)
+	heal := s.isolateNodes("a5")
+	s.runFor(13 * time.Second)
+	for _, name := range []string{"a2", "a3", "a4"} {
+		s.findNode(name).setStalled(true, host.QueueLog)
+	}
+	s.runFor(time.Second)
+	heal()
+	require.True(t, s.waitUntil(5*time.Second, func() bool { return s.getReplicaStatus().State == "rebuilding" }))
+	require.Regexp(t, "^copying a checkpoint from a[234]", s.getReplicaStatus().Detail)
+}
+
+func TestRebuildEndsAfterItsSourceRunsOutOfSpace(t *testing.T) {
+	s := newCatchUpScenario(t, topology{1, 5, false}, "a5", 1000)
+	s.startBacklog(13*time.Second, 5)
+	s.runFor(1500 * time.Millisecond)
+	source := s.findNode(regexp.MustCompile(`from (\w+)`).FindStringSubmatch(s.getReplicaStatus().Detail)[1])
+	source.setDiskFull(true)
+	require.True(t, s.waitUntil(time.Second, func() bool { return s.eventCounts["rebuild_released_for_space"] == 1 }))
+	source.setDiskFull(false)
+	require.Less(t, s.measureCatchUp(20*time.Second), 20*time.Second)
+	require.Equal(t, 1, s.eventCounts["rebuild_finished"])
 }
 
 func TestStatusNamesTheCauseOfLag(t *testing.T) {

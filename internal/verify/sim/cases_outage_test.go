@@ -12,7 +12,7 @@ func (s *scenario) reportLowSpace(names string) {
 	setDiskFull := func(isFull bool) {
 		for _, n := range s.getNodes(names) {
 			if p := n.process; p != nil {
-				p.engineHost.post(func() { p.engine.SetDiskFull(isFull) })
+				p.engineHost.post(func() { p.engine.SetDiskSpace(isFull, 0) })
 			}
 		}
 	}

@@ -65,7 +65,7 @@ func (h *machineHost) Send(to api.NodeID, channel host.Channel, parts ...[]byte)
 	if channel == host.ChannelReply {
 		s.oracle.observeReplies(h.process, cmp.Or(s.findRouter(channel, payload), receiver), payload)
 	}
-	s.network.send(&message{h.process, receiver, channel, payload})
+	s.network.send(&message{h.process, receiver, channel.GetReceivingChannel(), payload, channel})
 }
 
 func (h *machineHost) Run(queue host.Queue, work, done func()) {

@@ -21,6 +21,8 @@ type message struct {
 	receiver *node
 	channel  host.Channel
 	payload  []byte
+	// connection is the argument of Host.Send. Messages keep their order only within it.
+	connection host.Channel
 }
 
 // linkFault applies to the matching messages that are sent while it is active.
@@ -112,7 +114,7 @@ func (n *network) transmit(m *message) {
 			isOvertaken = isOvertaken || s.random.drawBool(fault.reorderProbability)
 		}
 	}
-	if lastArrival := &sender.lastArrivals[m.receiver.index][m.channel]; isOvertaken {
+	if lastArrival := &sender.lastArrivals[m.receiver.index][m.connection]; isOvertaken {
 		delay += s.random.drawLogDuration(time.Millisecond, maxReorderDelay)
 	} else {
 		*lastArrival = max(*lastArrival, s.now+delay)

@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"log/slog"
+	"math"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -25,7 +26,7 @@ type node struct {
 	unmountedDisk *disk
 	// process is nil while the node is down.
 	process      *process
-	lastArrivals [api.MaxMembers][host.ChannelCount]time.Duration
+	lastArrivals [api.MaxMembers][host.ConnectionCount]time.Duration
 
 	// hasNextRelease says that the node's next process runs api.TestRelease.
 	hasNextRelease bool
@@ -169,7 +170,13 @@ func (n *node) setDiskFull(isFull bool) {
 	n.isDiskFull = isFull
 	n.simulation.schedule(n.simulation.random.drawDuration(0, 250*time.Millisecond), func() {
 		if p := n.process; n.hasGateway() {
-			p.engineHost.post(func() { p.engine.SetDiskFull(n.isDiskFull) })
+			p.engineHost.post(func() {
+				usableBytes := int64(math.MaxInt64)
+				if n.isDiskFull {
+					usableBytes = 0
+				}
+				p.engine.SetDiskSpace(n.isDiskFull, usableBytes)
+			})
 		}
 	})
 }

@@ -75,7 +75,7 @@ func (p *process) relayForRouter(sender *node, channel host.Channel, payload []b
 	}
 	if next != nil {
 		s.countEvent("router_batch_relayed")
-		p.gatewayHost.post(func() { s.network.send(&message{p, next, channel, payload}) })
+		p.gatewayHost.post(func() { s.network.send(&message{p, next, channel, payload, channel}) })
 	}
 	return true
 }
