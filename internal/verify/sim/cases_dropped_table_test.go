@@ -48,16 +48,14 @@ func TestFencedIntentOutlivesTheDropOfItsTables(t *testing.T) {
 	}
 }
 
-// The final requests begin before the leader acts on a committed drop, as in seed 13488975 at c59d2b9.
+// The final requests begin when only the controller knows that a drop has committed, as in seed 13488975 at c59d2b9.
 func TestFinalCheckAwaitsADropThatTheLeaderHasNotSeen(t *testing.T) {
 	s := newScenario(t, twoDataNodes)
 	s.commitWrite("strict", newPut("events", "k", "1"))
-	leader := s.findNode("a1")
-	leader.setStalled(true, host.QueueControl)
 	s.proposeOn(s.findNode("w1"), metadata.Command{DropTable: "events"}, nil)
+	s.runFor(s.config.linkDelay / 2) // The entry is sent, but not its commit.
+	s.schedule(100*time.Millisecond, s.blockChannel("w1", host.ChannelControl))
 	s.requireCondition(func() bool { return s.state.FindTable("events") == nil })
-	s.schedule(100*time.Millisecond, func() { leader.setStalled(false, host.QueueControl) })
-	require.NotNil(t, leader.process.view.State.FindTable("events"))
 	s.runFinalRequests(s.structureVersion)
 	s.oracle.checkHistory()
 	require.Nil(t, s.failure)
