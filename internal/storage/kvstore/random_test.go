@@ -191,9 +191,32 @@ func (r *randomRun) compareWithModel() {
 	for number := range requestCount {
 		record, err := r.GetRequest(storage.RequestQuery{Key: newRequestID(number)})
 		require.NoError(r.t, err)
-		lookup := requestLookup{records: expected.requests[newRequestID(number)]}
-		require.Equal(r.t, lookup.selectRecord(0), record)
+		require.Equal(r.t, findExpectedRecord(expected.requests[newRequestID(number)]), record)
 	}
+}
+
+// findExpectedRecord models the lookup among the writes of one ID, without the production code. A write is forgotten
+// once a leader that had it in its log has sequenced another. The newest of the others decides, and else the newest abort.
+func findExpectedRecord(records []storage.RequestRecord) storage.RequestRecord {
+	newestFirst := slices.Clone(records)
+	slices.SortStableFunc(newestFirst, func(a, b storage.RequestRecord) int {
+		return cmp.Or(cmp.Compare(b.Version.Epoch, a.Version.Epoch), cmp.Compare(b.Version.Index, a.Version.Index))
+	})
+	isCopy := func(record storage.RequestRecord) bool { return record.Index != record.Version.Index }
+	for offset, record := range newestFirst {
+		isForgotten := slices.ContainsFunc(newestFirst[:offset], func(newer storage.RequestRecord) bool {
+			return newer.Version != record.Version && newer.Index > record.Index && (!isCopy(newer) || !isCopy(record))
+		})
+		if !record.Aborted && !isForgotten {
+			return record
+		}
+	}
+	for _, record := range newestFirst {
+		if record.Aborted {
+			return record
+		}
+	}
+	return storage.RequestRecord{}
 }
 
 func (r *randomRun) compareRows(expected *model, includeSpilled bool) {

@@ -77,6 +77,8 @@ func (s *simulation) submit(n *node, session *gateway.Session, request api.Reque
 		s.tracef("%s: %v", n, c)
 		if err := c.Response.Error; err != nil {
 			s.countEvent("reply_" + strings.ToLower(err.Code.String()))
+		} else if c.Response.NeedsRenewal {
+			s.fail(CheckerReceipt, "%v is the leader's deferral, which no checker has examined", c)
 		}
 		if done != nil {
 			done(c)

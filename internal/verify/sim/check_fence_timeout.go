@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/logentry"
 	"github.com/tervola/quorate/internal/metadata"
 )
 
@@ -13,6 +14,8 @@ type fenceHistory struct {
 	createdAt time.Duration
 	// expiredLeader holds the index of the epoch's leader, once the fence has expired.
 	expiredLeader api.NodeSet
+	// expiredTables holds the tables of its ASYNC grant.
+	expiredTables []api.TableID
 }
 
 // observeFences checks by the true time that no fence gives up ASYNC writes before all their tables allow it.
@@ -24,18 +27,19 @@ func (s *simulation) observeFences(state *metadata.State) {
 		}
 		if fence.IsExpired && history.expiredLeader == 0 {
 			s.countEvent("fence_expired")
-			history.expiredLeader = s.checkFenceExpiry(&fence, s.now-history.createdAt)
+			history.expiredLeader, history.expiredTables = s.checkFenceExpiry(&fence, s.now-history.createdAt)
 		}
 		s.fenceHistories[fence.Epoch] = history
 	}
 }
 
-func (s *simulation) checkFenceExpiry(fence *metadata.Fence, age time.Duration) (leader api.NodeSet) {
+func (s *simulation) checkFenceExpiry(fence *metadata.Fence, age time.Duration) (leader api.NodeSet, tables []api.TableID) {
 	for _, grant := range fence.Grants {
 		if !grant.Rule.Async {
 			continue
 		}
 		leader = newNodeSet(s.listMembers(func(n *node) bool { return grant.Eligible.Contains(n.slot) })...)
+		tables = append(tables, grant.Tables...)
 		for _, table := range s.state.Tables {
 			isDue := table.DeclareLostAfter != 0 && age >= table.DeclareLostAfter-maxWallSkew
 			if !isDue && slices.Contains(grant.Tables, table.ID) {
@@ -44,15 +48,21 @@ func (s *simulation) checkFenceExpiry(fence *metadata.Fence, age time.Duration) 
 			}
 		}
 	}
-	return leader
+	return leader, tables
 }
 
-// getExpiredHolder returns write's leader if a fence has stopped awaiting it, and write has no synchronous receipt.
+// getExpiredHolder returns write's leader if a fence has stopped awaiting it for all of write's tables, and write has
+// no synchronous receipt.
 func (o *oracle) getExpiredHolder(write *loggedWrite) api.NodeSet {
 	for _, receipt := range write.receipts {
 		if receipt.rule != "ASYNC" {
 			return 0
 		}
 	}
-	return write.holders & o.fenceHistories[write.version.Epoch].expiredLeader
+	history := o.fenceHistories[write.version.Epoch]
+	isAwaited := func(keyWrite logentry.Write) bool { return !slices.Contains(history.expiredTables, keyWrite.Table) }
+	if slices.ContainsFunc(write.entry.Writes, isAwaited) {
+		return 0
+	}
+	return write.holders & history.expiredLeader
 }
