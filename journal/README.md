@@ -90,6 +90,7 @@ the commit at which they were taken; [docs/](../docs) has the current ones. The 
 | [Ambiguous input](ambiguous-input.md) | Flags, sizes, passwords and names that were misread; rights on a dropped table |
 | **Checking** | |
 | [Simulator](simulator.md) | The oracle, and the bugs that it found |
+| [Safeguard removal](safeguard-removal.md) | What notices the removal of each safeguard |
 | [Fault suite](fault-suite.md) | Recorded runs on real processes |
 | [Disk, clock and identity faults](disk-and-identity-faults.md) | What the suite missed in 0.1.0, and how it finds that now |
 | [Long runs](long-runs.md) | What 100,000 seeds and two copies of the tests found |

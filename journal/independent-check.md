@@ -333,3 +333,14 @@ The decisions' first version had passed 8,000 seeds, and 288,000 clean seeds did
 A model-written recorder used go-redis against `471c7d2`, with nine data nodes and two routers, through 34 faults in 110 s. It found no violation in 333,710 write attempts,
 225,022 reads and 938 snapshots, and detected all 12 planted ones. `LOSSES` covered all 57 lost `ASYNC` receipts. The data was on tmpfs, TLS was off, and the check was not repeated
 after the later commits.
+
+## Four changed checks
+
+A model-written review, by a model that wrote none of them.
+
+| Change | Verdict |
+|---|---|
+| `recordOldImage` (28abf07) | Accepted. It lets the simulated operator act only if an older image of that incarnation has run and the fence has recorded one. It excuses no loss |
+| `getExpiredHolder` (216b8a8) | Too wide: an expired fence excused writes to every table of its epoch. Now only to those of its `ASYNC` grant |
+| Deferrals skip the checks of a reply (7c0b19a) | Sound only if none reaches a client, which nothing checked. A checker now does |
+| The store's model called the production `selectRecord` (ed0a7e3) | Weaker: it could not detect a wrong choice among records. The model has its own rule again |

@@ -237,3 +237,23 @@ operator got `OK`, and no loss record. A successor that joined with a longer log
 
 A member's report of awaited nodes ended only by expiry, 250 ms after it had arrived. In seeds 1087258, 1221811 and 3154336 a healed cluster therefore still named a node,
 and `declare-lost` would have barred it. The sender now withdraws its report at once, a new run voids those of earlier ones, and an overtaken report is ignored.
+
+## The exceptions, reread
+
+| Item | Argument |
+|---|---|
+| A loss with all copies, or without a trace | [Above](#what-is-unavoidable). The three executions with a wiped or unheard image are cases of it: without that image, the same recent one leaves no trace either |
+| A loss record after a torn write | [Torn appends](torn-appends.md#a-damaged-last-record) |
+| A commit below the floor after a loss | [Inherited writes](inherited-writes.md#what-remains-and-why) |
+| Stopped or disagreeing clocks | [Clocks](clocks.md#what-a-deposed-leader-can-still-acknowledge), [cluster time](cluster-time.md#the-time) |
+| Forgotten IDs, IDs behind a fence | [Request age](request-age.md#decisions), [identity](request-identity.md#what-no-implementation-can-do) |
+| An attempt after its refused resend | [Delayed attempts](delayed-attempts.md#no-implementation-can-exclude-the-last-row) |
+
+Three items rest on a choice, not on a proof. In each, the alternative is not to answer.
+
+- **A read of a write that is later lost.** See [above](#other-exceptions). `AWAIT` on the row's version gives the stronger answer.
+- **A `CONFLICT` on one of two data nodes.** Its record has one disk, like every write that is acknowledged then. `UNKNOWN` would be safe, but no client with an ID could
+  then learn of a failed condition until the other node returns.
+- **`recover` after the loss of the only current log.** The wait is unavoidable: the survivors cannot tell a destroyed holder from one that is cut off. That the operator's
+  answer is offline is a choice. It discards applied entries, which feeds and archives may have copied, and `recover` starts a new cluster for that reason. An online form
+  would also have to elect a replaced incarnation, or give up what its files still hold. It was not built, and costs 0.6% of the simulator's seeds their last checks.
