@@ -35,6 +35,8 @@ type (
 	ScopeExplanation = scope.Explanation
 	// User holds a name, a password and a map from table name, or "*", to read, write, admin or none.
 	User = api.UserDefinition
+	// PasswordUse is User.OldPassword.
+	PasswordUse = api.PasswordUse
 	// Node describes a node to add.
 	Node = api.NodeDefinition
 	// CatalogChange says whether the write leader has applied a committed change.

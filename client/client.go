@@ -41,8 +41,11 @@ type Options struct {
 	// ClusterID names the only cluster to use, as in Status.ClusterID. The default is the one on which Addresses
 	// agree at the first connection. A restore or a recovery creates another cluster, which needs a new Client.
 	ClusterID string
-	// TLS is nil for plain text.
-	TLS            *tls.Config
+	// TLS is nil for plain text, unless AuthorityFile is set.
+	TLS *tls.Config
+	// AuthorityFile holds PEM certificates that replace TLS.RootCAs. It is read for each new connection, so the cluster's
+	// authority can change while the Client runs.
+	AuthorityFile  string
 	User, Password string
 	// DialTimeout bounds the opening of one connection, authentication included. The default is 4 s.
 	DialTimeout time.Duration
@@ -69,6 +72,9 @@ type Client struct {
 
 // New returns a Client, which connects on first use.
 func New(options Options) (*Client, error) {
+	if _, err := options.loadCurrentTLS(); err != nil {
+		return nil, err
+	}
 	if len(options.Addresses) == 0 {
 		return nil, errors.New("no node address was given")
 	}

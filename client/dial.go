@@ -61,8 +61,12 @@ func (p *pool) fetchClusterID(ctx context.Context, address string) (string, erro
 // openConnection returns a connection that has only asked for its node's cluster ID, and that ID.
 func (p *pool) openConnection(ctx context.Context, address string, generation uint64) (*connection, string, error) {
 	dial := new(net.Dialer).DialContext
-	if p.options.TLS != nil {
-		dial = (&tls.Dialer{Config: p.options.TLS}).DialContext
+	config, err := p.options.loadCurrentTLS()
+	if err != nil {
+		return nil, "", err
+	}
+	if config != nil {
+		dial = (&tls.Dialer{Config: config}).DialContext
 	}
 	socket, err := dial(ctx, "tcp", address)
 	if err != nil {
@@ -85,7 +89,7 @@ func (p *pool) openConnection(ctx context.Context, address string, generation ui
 		return c, clusterID, nil
 	}
 	c.fail(err)
-	if p.options.TLS == nil && isClosedByNode(err) {
+	if config == nil && isClosedByNode(err) {
 		err = fmt.Errorf("%w (the node may require TLS)", err)
 	}
 	return nil, "", err

@@ -20,3 +20,17 @@ func LoadTLS(authorityPath string) (*tls.Config, error) {
 	config.RootCAs = authorities
 	return config, nil
 }
+
+// loadCurrentTLS returns nil for plain text.
+func (o *Options) loadCurrentTLS() (*tls.Config, error) {
+	if o.AuthorityFile == "" {
+		return o.TLS, nil
+	}
+	loaded, err := LoadTLS(o.AuthorityFile)
+	if err != nil || o.TLS == nil {
+		return loaded, err
+	}
+	config := o.TLS.Clone()
+	config.RootCAs = loaded.RootCAs
+	return config, nil
+}

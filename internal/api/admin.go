@@ -126,6 +126,11 @@ type ScopeDefinition struct {
 type UserDefinition struct {
 	Name     string `json:"name"`
 	Password string `json:"password,omitempty"`
+	// AddPassword, in a change, replaces Password if the present one is to stay valid until DropOldPassword.
+	AddPassword     string `json:"add_password,omitempty"`
+	DropOldPassword bool   `json:"drop_old_password,omitempty"`
+	// OldPassword is set in a result while the user has two passwords.
+	OldPassword *PasswordUse `json:"old_password,omitempty"`
 	// Rights maps a table name, or "*" for every table, to read, write or admin. In a change, none revokes.
 	Rights map[string]string `json:"rights"`
 }

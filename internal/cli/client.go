@@ -59,6 +59,7 @@ func (f *ConnectionFlags) GetClientOptions() (options client.Options, err error)
 	options = client.Options{Addresses: f.Addr, ClusterID: f.ClusterID, User: f.User, Password: f.Password}
 	if f.TLS || f.CA != "" {
 		options.TLS, err = client.LoadTLS(f.CA)
+		options.AuthorityFile = f.CA
 	}
 	return options, err
 }

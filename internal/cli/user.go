@@ -30,7 +30,9 @@ type (
 	userListCommand   struct{}
 	userAlterCommand  struct {
 		UserArguments
-		SetPassword bool `help:"Read a new password from standard input."`
+		SetPassword     bool `xor:"password" help:"Read a new password from standard input, which ends the present ones at once."`
+		AddPassword     bool `xor:"password" help:"Read a second password from standard input. The present one becomes the old one."`
+		DropOldPassword bool `xor:"password" help:"End the old password. 'user list' shows whether it is still in use."`
 	}
 )
 
@@ -43,11 +45,14 @@ func (c *userCreateCommand) Run(ctx context.Context, s *session) error {
 }
 
 func (c *userAlterCommand) Run(ctx context.Context, s *session) (err error) {
-	user := client.User{Name: c.Name, Rights: c.Rights}
+	user := client.User{Name: c.Name, Rights: c.Rights, DropOldPassword: c.DropOldPassword}
 	if c.SetPassword {
-		if user.Password, err = s.ReadPassword(os.Stdin); err != nil {
-			return err
-		}
+		user.Password, err = s.ReadPassword(os.Stdin)
+	} else if c.AddPassword {
+		user.AddPassword, err = s.ReadPassword(os.Stdin)
+	}
+	if err != nil {
+		return err
 	}
 	return printWith(s.PrintCatalogChange)(s.AlterUser(ctx, user))
 }

@@ -146,7 +146,7 @@ func (s *State) applyProposal(p *Proposal) error {
 
 func (s *State) applyCommand(c *Command) error {
 	operations, fieldCount := *c, 0
-	operations.Author, operations.SetsIsBarred = nil, false
+	operations.Author, operations.SetsIsBarred, operations.PasswordChange = nil, false, 0
 	for _, field := range reflect.ValueOf(operations).Fields() {
 		if !field.IsZero() {
 			fieldCount++
@@ -183,7 +183,7 @@ func (s *State) applyCommand(c *Command) error {
 	case c.CreateUser != nil:
 		return s.createUser(c.CreateUser)
 	case c.AlterUser != nil:
-		return s.alterUser(c.AlterUser)
+		return s.alterUser(c.AlterUser, c.PasswordChange)
 	case c.DropUser != "":
 		return s.dropUser(c.DropUser)
 	case c.AddMember != nil:

@@ -12,6 +12,8 @@ var errAuthorRevoked = errors.New("the user was dropped, or lost its password or
 type Author struct {
 	// Name is empty for the anonymous user of a cluster without users.
 	Name, PasswordHash string
+	// OldPasswordHash is as in User. The author may have given either password, so both must still be valid.
+	OldPasswordHash string `json:",omitempty"`
 	// Table is the table, or "*", on which the command needs the admin right.
 	Table string
 }
@@ -20,7 +22,7 @@ type Author struct {
 func (s *State) NewAuthor(name, table string) *Author {
 	author := &Author{Name: name, Table: table}
 	if user := s.FindUser(name); user != nil {
-		author.PasswordHash = user.PasswordHash
+		author.PasswordHash, author.OldPasswordHash = user.PasswordHash, user.OldPasswordHash
 	}
 	return author
 }
@@ -31,7 +33,10 @@ func (s *State) isAuthorized(author *Author) bool {
 		return true
 	}
 	user := s.FindUser(author.Name)
-	if user == nil || user.PasswordHash != author.PasswordHash {
+	if user == nil || !user.HasPasswordHash(author.PasswordHash) {
+		return false
+	}
+	if author.OldPasswordHash != "" && !user.HasPasswordHash(author.OldPasswordHash) {
 		return false
 	}
 	return strings.EqualFold(user.Rights["*"], "admin") || strings.EqualFold(user.Rights[author.Table], "admin")

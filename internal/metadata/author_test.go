@@ -37,3 +37,16 @@ func TestCommandNeedsItsAuthorsAccessWhenItIsApplied(t *testing.T) {
 		})
 	}
 }
+
+func TestAuthorEndsWithAnyPasswordThatItMayHaveGiven(t *testing.T) {
+	user := User{Name: "root", PasswordHash: "first", Rights: map[string]string{"*": "admin"}}
+	state := &State{Users: []User{user}}
+	withOne := state.NewAuthor("root", "*")
+	require.NoError(t, state.alterUser(&User{Name: "root", PasswordHash: "second"}, AddPassword))
+	require.True(t, state.isAuthorized(withOne))
+	withTwo := state.NewAuthor("root", "*")
+	require.True(t, state.isAuthorized(withTwo))
+	require.NoError(t, state.alterUser(&User{Name: "root"}, DropOldPassword))
+	require.False(t, state.isAuthorized(withOne))
+	require.False(t, state.isAuthorized(withTwo))
+}

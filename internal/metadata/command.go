@@ -10,7 +10,7 @@ const (
 	DefaultScopeName      = "strict"
 )
 
-// Command is an operator's change to State. Exactly one field other than Author is set. It is JSON-serializable.
+// Command is an operator's change to State. Exactly one operation is set. It is JSON-serializable.
 type Command struct {
 	Author *Author `json:",omitempty"`
 	// SetsIsBarred accompanies DeclareLost and BarMember. A command of release 0.2.0 lacks it, and leaves
@@ -39,8 +39,10 @@ type Command struct {
 
 	CreateUser *User `json:",omitempty"`
 	// AlterUser keeps the password if PasswordHash is empty. It merges Rights; an empty right revokes.
-	AlterUser *User  `json:",omitempty"`
-	DropUser  string `json:",omitempty"`
+	AlterUser *User `json:",omitempty"`
+	// PasswordChange accompanies AlterUser.
+	PasswordChange PasswordChange `json:",omitempty"`
+	DropUser       string         `json:",omitempty"`
 
 	// AddMember uses Name, Group, Witness and the addresses.
 	AddMember *Member `json:",omitempty"`

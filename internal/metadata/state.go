@@ -127,6 +127,8 @@ type NamedScope struct {
 type User struct {
 	Name         string
 	PasswordHash string
+	// OldPasswordHash, unless empty, is accepted too.
+	OldPasswordHash string `json:",omitempty"`
 	// Rights maps a table name, or "*" for every table, to "read", "write" or "admin".
 	Rights map[string]string
 }

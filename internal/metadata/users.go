@@ -1,7 +1,6 @@
 package metadata
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -9,17 +8,61 @@ import (
 
 const maxPasswordHashBytes = 512
 
+// PasswordChange says what Command.AlterUser does with a user's passwords.
+type PasswordChange uint8
+
+const (
+	// ReplacePasswords makes a PasswordHash that is not empty the only one.
+	ReplacePasswords PasswordChange = iota
+	// AddPassword keeps the present password as the old one.
+	AddPassword
+	// DropOldPassword ignores PasswordHash.
+	DropOldPassword
+)
+
+// HasPasswordHash reports whether hash is that of the user's password, or of the old one.
+func (u *User) HasPasswordHash(hash string) bool {
+	return hash == u.PasswordHash || (hash != "" && hash == u.OldPasswordHash)
+}
+
+// ListPasswordHashes returns one or two hashes, the old one last.
+func (u *User) ListPasswordHashes() []string {
+	if u.OldPasswordHash == "" {
+		return []string{u.PasswordHash}
+	}
+	return []string{u.PasswordHash, u.OldPasswordHash}
+}
+
+func (u *User) changePassword(change PasswordChange, hash string) error {
+	switch {
+	case change == DropOldPassword && u.OldPasswordHash == "":
+		return fmt.Errorf("user %q has no old password", u.Name)
+	case change == DropOldPassword:
+		u.OldPasswordHash = ""
+	case hash == "" || hash == u.PasswordHash:
+	case change == AddPassword && u.OldPasswordHash != "":
+		return fmt.Errorf("user %q already has two passwords; drop the old one first", u.Name)
+	case change == AddPassword:
+		u.PasswordHash, u.OldPasswordHash = hash, u.PasswordHash
+	default:
+		u.PasswordHash, u.OldPasswordHash = hash, ""
+	}
+	return nil
+}
+
 func (s *State) createUser(user *User) error {
 	if err := validateCreation("user", user.Name, s.FindUser(user.Name) != nil, len(s.Users), maxUserCount); err != nil {
 		return err
 	}
 	s.Users = append(s.Users, User{Name: user.Name})
-	return s.alterUser(user)
+	return s.alterUser(user, ReplacePasswords)
 }
 
-func (s *State) alterUser(change *User) error {
+func (s *State) alterUser(change *User, passwordChange PasswordChange) error {
 	return s.changeUser(change.Name, func(user *User) error {
-		user.PasswordHash = cmp.Or(change.PasswordHash, user.PasswordHash)
+		if err := user.changePassword(passwordChange, change.PasswordHash); err != nil {
+			return err
+		}
 		if size := len(user.PasswordHash); size == 0 || size > maxPasswordHashBytes {
 			return fmt.Errorf("the password hash of user %q has %d bytes, expected 1 to %d", user.Name, size, maxPasswordHashBytes)
 		}

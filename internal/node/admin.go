@@ -53,6 +53,17 @@ func (c adminCluster) FetchDigest(
 	return result.Digest, result.err
 }
 
+func (c adminCluster) FetchOldPasswordUses(ctx context.Context, member *metadata.Member) map[string]*api.PasswordUse {
+	return c.instance.node.callMember(ctx, member, callRequest{OldPasswordUses: true}).OldPasswordUses
+}
+
+func (n *node) listOldPasswordUses() map[string]*api.PasswordUse {
+	if current := n.instance.Load(); current != nil && current.data != nil {
+		return current.data.server.ListOldPasswordUses()
+	}
+	return nil
+}
+
 func (n *node) callMember(ctx context.Context, member *metadata.Member, request callRequest) callResult {
 	addresses := map[string]string{member.Name: cmp.Or(n.getDialAddresses()[member.Name], member.PeerAddress)}
 	if member.Name == n.self.Name {

@@ -40,6 +40,8 @@ type callRequest struct {
 	Health bool `json:"health,omitempty"`
 	// History is one step of an exchange of history records.
 	History *history.Message `json:"history_v1,omitempty"`
+	// OldPasswordUses asks which old passwords the node's clients use.
+	OldPasswordUses bool `json:"old_password_uses,omitempty"`
 }
 
 type callResponse struct {
@@ -58,6 +60,8 @@ type callResponse struct {
 	Health admin.Health `json:"health,omitzero"`
 	// History answers callRequest.History. It is nil if the node keeps no history.
 	History *history.Message `json:"history_v1,omitempty"`
+	// OldPasswordUses answers callRequest.OldPasswordUses.
+	OldPasswordUses map[string]*api.PasswordUse `json:"old_password_uses,omitempty"`
 }
 
 type bootstrapRequest struct {
@@ -145,6 +149,9 @@ func (n *node) handleCall(callerName string, data []byte) ([]byte, error) {
 	}
 	if request.History != nil {
 		return json.Marshal(callResponse{History: n.answerHistoryCall(callerName, request.History)})
+	}
+	if request.OldPasswordUses {
+		return json.Marshal(callResponse{OldPasswordUses: n.listOldPasswordUses()})
 	}
 	if request.Health {
 		return json.Marshal(callResponse{Health: n.getHealth()})

@@ -42,9 +42,9 @@ func newFeed(r *Router) *feed {
 	}
 }
 
-// ReadChanges implements respserver.Feed. The front end checks afterwards that the consumer's login is still the pool's.
+// ReadChanges implements respserver.Feed.
 func (f *feed) ReadChanges(ctx context.Context, request api.ChangesRequest) (api.ChangesPage, error) {
-	p := f.router.getPool(fairshare.GetOwner(ctx).User)
+	p := f.router.getIdentityPool(respserver.GetIdentity(ctx))
 	if p == nil {
 		return api.ChangesPage{}, errRevoked
 	}

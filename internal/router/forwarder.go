@@ -29,8 +29,8 @@ type forwarder struct {
 
 // Submit implements respserver.Forwarder.
 func (f *forwarder) Submit(call *gateway.Call) {
-	p, err := f.router.getPool(call.Request.User), errRevoked
-	if p != nil && p.credential == call.Request.Credential {
+	p, err := f.router.getPool(call.Request.User, call.Request.Credential), errRevoked
+	if p != nil {
 		err = attachSession(call.Session, p.lane)
 	}
 	if err != nil {

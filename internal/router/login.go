@@ -29,8 +29,11 @@ const (
 	loginQueueTimeout = 3 * time.Second
 	// verifyTimeout bounds the leader's confirmation of a known password. Without one, the last known answer stands.
 	verifyTimeout = time.Second
-	// poolIdleTimeout is how long a pool outlasts its last login and connection, at least.
-	poolIdleTimeout = 15 * time.Second
+	// poolIdleTimeout is how long a pool outlasts its last login and connection, at least. Beside a pool with the same
+	// user, rotatedPoolIdleTimeout applies, because the nodes count its connections as a use of the old password.
+	poolIdleTimeout, rotatedPoolIdleTimeout = 15 * time.Second, 2 * time.Second
+	// maxUserPoolCount is the number of passwords that a user can have.
+	maxUserPoolCount = 2
 )
 
 var (
@@ -45,7 +48,7 @@ func (r *Router) Authenticate(ctx context.Context, name, password string) (auth.
 		return auth.Identity{}, errInvalidLogin
 	}
 	p := r.findPool(login)
-	if p != nil && p.verifyLogin(ctx) {
+	if p != nil && p.confirmLogin(ctx) {
 		return p.getIdentity(), nil
 	}
 	waitContext, cancel := context.WithTimeout(ctx, loginQueueTimeout)
@@ -65,20 +68,43 @@ func (r *Router) Authenticate(ctx context.Context, name, password string) (auth.
 	return p.getIdentity(), nil
 }
 
-func (r *Router) getPool(user string) *pool { return (*r.pools.Load())[user] }
+// poolSet holds each user's pools, of which there is one for each password, the older first. It is immutable.
+type poolSet map[string][]*pool
+
+func (s poolSet) listPools() []*pool { return slices.Concat(slices.Collect(maps.Values(s))...) }
+
+// getPool returns nil once the login has been revoked.
+func (r *Router) getPool(user string, credential uint64) *pool {
+	for _, p := range (*r.pools.Load())[user] {
+		if p.credential == credential {
+			return p
+		}
+	}
+	return nil
+}
+
+func (r *Router) getIdentityPool(identity auth.Identity) *pool {
+	return r.getPool(identity.Name, identity.GetCredential())
+}
 
 // findPool returns the pool with that user and password, or nil.
 func (r *Router) findPool(login credentials) *pool {
-	p := r.getPool(login.user)
-	if p == nil {
-		return nil
+	given := sha256.Sum256([]byte(login.password))
+	for _, p := range (*r.pools.Load())[login.user] {
+		if expected := sha256.Sum256([]byte(p.login.password)); subtle.ConstantTimeCompare(expected[:], given[:]) == 1 {
+			p.lastUsedAt.Store(time.Now().UnixNano())
+			return p
+		}
 	}
-	expected, given := sha256.Sum256([]byte(p.login.password)), sha256.Sum256([]byte(login.password))
-	if subtle.ConstantTimeCompare(expected[:], given[:]) == 0 {
-		return nil
-	}
-	p.lastLoginAt.Store(time.Now().UnixNano())
-	return p
+	return nil
+}
+
+// confirmLogin is verifyLogin for a client, whose pool must not become idle meanwhile.
+func (p *pool) confirmLogin(ctx context.Context) bool {
+	p.verificationCount.Add(1)
+	defer p.verificationCount.Add(-1)
+	defer func() { p.lastUsedAt.Store(time.Now().UnixNano()) }()
+	return p.verifyLogin(ctx)
 }
 
 // verifyLogin returns false if the leader says that the pool's password is no longer valid.
@@ -147,6 +173,9 @@ func (r *Router) startPool(ctx context.Context, p *pool, first *nodeConnection) 
 		p.close()
 		return nil, errInvalidLogin
 	}
+	for _, other := range (*r.pools.Load())[p.login.user] {
+		other.verifyLogin(ctx) // It revokes a pool whose password p's has replaced.
+	}
 	r.runOnLoop(func() {
 		existing := r.findPool(p.login)
 		if existing != nil {
@@ -154,8 +183,12 @@ func (r *Router) startPool(ctx context.Context, p *pool, first *nodeConnection) 
 			p = existing
 			return
 		}
-		r.revokePool(r.getPool(p.login.user))
-		r.setPool(p.login.user, p)
+		if others := (*r.pools.Load())[p.login.user]; len(others) == maxUserPoolCount {
+			r.revokePool(others[0]) // No leader has said which of the passwords has ended.
+		}
+		p.lastUsedAt.Store(time.Now().UnixNano())
+		r.forwarder.lanes = append(r.forwarder.lanes, p.lane)
+		r.setPools(p.login.user, append(slices.Clone((*r.pools.Load())[p.login.user]), p))
 	})
 	return p, nil
 }
@@ -167,19 +200,17 @@ func (r *Router) revokePool(p *pool) {
 		return
 	}
 	p.lane.isRevoked = true
-	if r.getPool(p.login.user) == p {
-		r.setPool(p.login.user, nil)
+	if pools := (*r.pools.Load())[p.login.user]; slices.Contains(pools, p) {
+		r.setPools(p.login.user, slices.DeleteFunc(slices.Clone(pools), func(other *pool) bool { return other == p }))
 	}
 }
 
-// setPool runs on the loop. A nil pool removes the user.
-func (r *Router) setPool(user string, p *pool) {
+// setPools runs on the loop.
+func (r *Router) setPools(user string, userPools []*pool) {
 	pools := maps.Clone(*r.pools.Load())
-	if p == nil {
+	pools[user] = userPools
+	if len(userPools) == 0 {
 		delete(pools, user)
-	} else {
-		pools[user] = p
-		r.forwarder.lanes = append(r.forwarder.lanes, p.lane)
 	}
 	r.pools.Store(&pools)
 	r.publishState()
@@ -190,7 +221,10 @@ func (r *Router) publishState() {
 	state, pools := &metadata.State{ClusterID: r.dialer.pin.GetID(), Leader: api.NoNode}, *r.pools.Load()
 	for _, name := range slices.Sorted(maps.Keys(pools)) {
 		// Any user in the state denies anonymous clients, and this one admits nobody.
-		user := pools[name].user
+		user := pools[name][0].user
+		if len(pools[name]) > 1 {
+			user.OldPasswordHash = pools[name][1].user.PasswordHash
+		}
 		if name == "" {
 			user.PasswordHash = "none"
 		}
@@ -219,16 +253,29 @@ func (r *Router) addLaneStates(merged *metadata.State) {
 
 // closeIdlePools runs until the router closes.
 func (r *Router) closeIdlePools() {
-	for sleep.For(r.ctx, poolIdleTimeout) {
-		cutoff := time.Now().Add(-poolIdleTimeout).UnixNano()
-		connectedUsers := r.server.ListConnectedUsers()
+	for sleep.For(r.ctx, rotatedPoolIdleTimeout/2) {
+		candidates := slices.DeleteFunc(r.pools.Load().listPools(), func(p *pool) bool { return !p.mayBeIdle() })
+		if len(candidates) == 0 {
+			continue
+		}
+		connected := r.server.ListConnectedIdentities()
 		r.runOnLoop(func() {
-			for name, p := range *r.pools.Load() {
-				isIdle := !connectedUsers[name] && p.lastLoginAt.Load() < cutoff
-				if isIdle && p != r.anonymous {
+			for _, p := range candidates {
+				if connected[p.getIdentity()] {
+					p.lastUsedAt.Store(time.Now().UnixNano())
+				} else if p.mayBeIdle() {
 					r.revokePool(p)
 				}
 			}
 		})
 	}
+}
+
+func (p *pool) mayBeIdle() bool {
+	timeout := poolIdleTimeout
+	if len((*p.router.pools.Load())[p.login.user]) > 1 {
+		timeout = rotatedPoolIdleTimeout
+	}
+	isExpired := time.Since(time.Unix(0, p.lastUsedAt.Load())) > timeout
+	return isExpired && p != p.router.anonymous && p.verificationCount.Load() == 0
 }

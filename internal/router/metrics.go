@@ -71,7 +71,7 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 		emit(counter, "requests_total", requestsHelp, int(count), prometheus.Labels{"result": api.Code(code).String()})
 	}
 	poolCounts := map[string]int{}
-	for _, p := range *r.pools.Load() {
+	for _, p := range r.pools.Load().listPools() {
 		poolCounts[getNodeName(p.getActiveNode())]++
 	}
 	for name, count := range poolCounts {

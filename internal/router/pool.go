@@ -11,7 +11,7 @@ import (
 	"github.com/tervola/quorate/internal/metadata/auth"
 )
 
-// pool holds one user's connections to the nodes. They are authenticated as that user, so a node applies its rights and
+// pool holds one login's connections to the nodes. They are authenticated as that user, so a node applies its rights and
 // its shares of every limit as if the clients had connected there.
 type pool struct {
 	router *Router
@@ -24,8 +24,10 @@ type pool struct {
 	credential uint64
 	ctx        context.Context
 	close      context.CancelFunc
-	// lastLoginAt is in Unix nanoseconds.
-	lastLoginAt atomic.Int64
+	// lastUsedAt is the last login, or sight of a connection, in Unix nanoseconds.
+	lastUsedAt atomic.Int64
+	// verificationCount counts the logins that wait for the leader's confirmation.
+	verificationCount atomic.Int32
 	// isWaiting says that the pool has unanswered local reads. activity signals that it has become true.
 	isWaiting atomic.Bool
 	activity  chan struct{}
@@ -71,7 +73,7 @@ func (r *Router) newPool(login credentials) *pool {
 		p.user = metadata.User{Name: login.user, PasswordHash: rand.Text(), Rights: rights}
 	}
 	p.credential = p.getIdentity().GetCredential()
-	p.lastLoginAt.Store(time.Now().UnixNano())
+	p.lastUsedAt.Store(time.Now().UnixNano())
 	p.tenure.Store(newTenure(p.ctx, nil))
 	p.lane = r.newLane(p)
 	p.recordFailure(errNotConnected)

@@ -61,8 +61,8 @@ type relayConnection struct {
 
 // Relay implements respserver.Upstream.
 func (r *Router) Relay(ctx context.Context, command *respserver.RelayedCommand) (resp.Value, error) {
-	p := r.getPool(command.Identity.Name)
-	if p == nil || p.getIdentity() != command.Identity {
+	p := r.getIdentityPool(command.Identity)
+	if p == nil {
 		return resp.Value{}, errRevoked
 	}
 	limits, owner := r.relayLimits, fairshare.GetOwner(ctx)

@@ -23,6 +23,7 @@ import (
 	"github.com/tervola/quorate/internal/frontend/respserver"
 	"github.com/tervola/quorate/internal/gateway"
 	"github.com/tervola/quorate/internal/host/eventloop"
+	"github.com/tervola/quorate/internal/metadata/auth"
 )
 
 const (
@@ -85,8 +86,8 @@ type Router struct {
 	moveLog, failureLog rate.Sometimes
 	isServing           atomic.Bool
 
-	// Only the loop changes these. pools is by user, and copied on each change.
-	pools          atomic.Pointer[map[string]*pool]
+	// Only the loop changes these.
+	pools          atomic.Pointer[poolSet]
 	contact        atomic.Pointer[contact]
 	maxClientDelay atomic.Int64
 
@@ -119,7 +120,7 @@ func newRouter(ctx context.Context, options Options, upstreamCount int, previous
 	})
 	r.server.SetHooks(nil, newFeed(r))
 	r.anonymous = r.newPool(credentials{})
-	r.pools.Store(&map[string]*pool{"": r.anonymous})
+	r.pools.Store(&poolSet{"": {r.anonymous}})
 	r.forwarder.lanes = []*lane{r.anonymous.lane}
 	r.contact.Store(new(contact))
 	if previous != nil {
@@ -170,8 +171,8 @@ func (r *Router) GetMaxInputAge() time.Duration {
 }
 
 // GetNodeName implements respserver.Upstream.
-func (r *Router) GetNodeName(user string) string {
-	p := r.getPool(user)
+func (r *Router) GetNodeName(identity auth.Identity) string {
+	p := r.getIdentityPool(identity)
 	if p == nil {
 		return ""
 	}

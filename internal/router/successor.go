@@ -48,7 +48,7 @@ func (r *Router) offerSockets(ctx context.Context, sockets *listeningSockets) (*
 		Version: takeover.Version, ClusterID: r.dialer.pin.GetID(), HTTPAddress: r.options.HTTPAddress,
 		Contact: contact.position, SealedContact: contact.sealed, BackupNodes: r.server.ListBackupNodes(),
 	}
-	for _, p := range *r.pools.Load() {
+	for _, p := range r.pools.Load().listPools() {
 		offer.Logins = append(offer.Logins, p.exportLogin())
 	}
 	descriptors := []int{takeover.GetDescriptor(sockets.successors), takeover.GetDescriptor(sockets.clients)}
@@ -84,7 +84,7 @@ func (r *Router) exportConnections(channel *takeover.Channel, relay *takeover.Re
 			return errUnorderedSession
 		}
 		message := takeover.Connection{ConnectionState: c.ConnectionState}
-		if p := r.getPool(c.Identity.Name); p != nil && p.getIdentity() == c.Identity {
+		if p := r.getIdentityPool(c.Identity); p != nil {
 			message.Login = p.exportLogin()
 		}
 		send := func(descriptor int) error { return channel.Send(message, descriptor) }

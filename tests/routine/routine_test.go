@@ -42,6 +42,10 @@ func TestAuthorityIsReplacedWithoutAStop(t *testing.T) {
 	expiresAt := time.Now().Add(48 * time.Hour)
 	f.createAuthority("next", expiresAt)
 	f.generateCertificates("next")
+	// This client opens its first connection after the last step.
+	database := clustertest.NewClient(t, client.Options{
+		Addresses: []string{f.routerAddress}, AuthorityFile: filepath.Join(f.directory, "tls/ca.crt"), User: "admin", Password: "first",
+	})
 
 	f.writeFile("tls/ca.crt", f.readFile("tls/ca.crt")+"\ufeff"+f.readFile("next/ca.crt"))
 	f.sendHangups("reloaded the TLS files")
@@ -68,6 +72,8 @@ func TestAuthorityIsReplacedWithoutAStop(t *testing.T) {
 		f.startNode(node.Name)
 		f.waitForSuccess("put", "sailings", "key", "new", "--scope", "all", "--addr", f.routerAddress)
 	}
+	_, err := database.GetPosition(t.Context())
+	require.NoError(t, err)
 }
 
 func TestLostAdministratorPasswordIsReset(t *testing.T) {

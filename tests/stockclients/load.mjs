@@ -2,20 +2,22 @@
 // Each worker adds to its own counter and reads a row, through one client with default options, until standard input
 // ends. Each addition prints "ok", and each failure "error: " and the error.
 import { randomUUID } from "node:crypto";
+import { readFileSync } from "node:fs";
 import Redis from "ioredis";
 import { createClient } from "redis";
 
 const [library, address, key, workerCount] = process.argv.slice(2);
-const { QUORATE_USER: user, QUORATE_PASSWORD: password } = process.env;
+const { QUORATE_USER: user, QUORATE_PASSWORD: password, QUORATE_CA: authorityPath } = process.env;
+const tls = authorityPath ? { ca: readFileSync(authorityPath) } : undefined;
 const url = user ? `redis://${user}:${password}@${address}` : `redis://${address}`;
 const ignoreError = () => {};
 
 async function connectClient() {
   if (library === "ioredis") {
-    const client = new Redis(url).on("error", ignoreError);
+    const client = new Redis(url, { tls }).on("error", ignoreError);
     return (...command) => client.call(...command);
   }
-  const client = await createClient({ url }).on("error", ignoreError).connect();
+  const client = await createClient(tls ? { url: url.replace("redis", "rediss"), socket: { tls: true, ...tls } } : { url }).on("error", ignoreError).connect();
   return (...command) => client.sendCommand(command);
 }
 

@@ -11,7 +11,14 @@ import uuid
 import redis
 
 host, port = sys.argv[1].split(":")
-client = redis.Redis(host, int(port), username=os.environ["QUORATE_USER"], password=os.environ["QUORATE_PASSWORD"])
+client = redis.Redis(
+    host,
+    int(port),
+    username=os.environ["QUORATE_USER"],
+    password=os.environ["QUORATE_PASSWORD"],
+    ssl=bool(os.environ["QUORATE_CA"]),
+    ssl_ca_certs=os.environ["QUORATE_CA"] or None,
+)
 stopped = threading.Event()
 
 

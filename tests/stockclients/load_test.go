@@ -4,6 +4,8 @@ import (
 	"bufio"
 	"context"
 	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"os"
 	"os/exec"
@@ -26,8 +28,25 @@ const (
 	pollInterval = 50 * time.Millisecond
 )
 
+// endpoint has an empty authorityPath for plain text.
+type endpoint struct{ address, user, password, authorityPath string }
+
+func (e endpoint) loadTLS() *tls.Config {
+	if e.authorityPath == "" {
+		return nil
+	}
+	config := &tls.Config{RootCAs: x509.NewCertPool()}
+	text, _ := os.ReadFile(e.authorityPath) // Without an authority, every handshake fails.
+	config.RootCAs.AppendCertsFromPEM(text)
+	return config
+}
+
+func (e endpoint) newGoRedisClient() *redis.Client {
+	return redis.NewClient(&redis.Options{Addr: e.address, Username: e.user, Password: e.password, TLSConfig: e.loadTLS()})
+}
+
 // loader runs the workers of load.mjs with one library until ctx ends, and reports each line of their output.
-type loader func(ctx context.Context, address, key string, report func(line string)) error
+type loader func(ctx context.Context, server endpoint, key string, report func(line string)) error
 
 var loaders = map[string]loader{
 	"go-redis":   loadWithGoRedis,
@@ -58,16 +77,18 @@ func runWorkers(ctx context.Context, key string, report func(string), send func(
 	workers.Wait()
 }
 
-func loadWithGoRedis(ctx context.Context, address, key string, report func(string)) error {
-	client := redis.NewClient(&redis.Options{Addr: address, Username: user, Password: password})
+func loadWithGoRedis(ctx context.Context, server endpoint, key string, report func(string)) error {
+	client := server.newGoRedisClient()
 	runWorkers(ctx, key, report, func(command ...string) error {
 		return client.Do(context.WithoutCancel(ctx), convertArguments(command)...).Err()
 	})
 	return client.Close()
 }
 
-func loadWithRueidis(ctx context.Context, address, key string, report func(string)) error {
-	options := rueidis.ClientOption{InitAddress: []string{address}, Username: user, Password: password}
+func loadWithRueidis(ctx context.Context, server endpoint, key string, report func(string)) error {
+	options := rueidis.ClientOption{
+		InitAddress: []string{server.address}, Username: server.user, Password: server.password, TLSConfig: server.loadTLS(),
+	}
 	client, err := rueidis.NewClient(options)
 	if err != nil {
 		return err
@@ -80,9 +101,11 @@ func loadWithRueidis(ctx context.Context, address, key string, report func(strin
 }
 
 func newScriptLoader(program string, arguments ...string) loader {
-	return func(ctx context.Context, address, key string, report func(string)) error {
+	return func(ctx context.Context, server endpoint, key string, report func(string)) error {
 		script := exec.CommandContext(context.WithoutCancel(ctx), program, arguments...)
-		script.Args, script.Stderr = append(script.Args, address, key, strconv.Itoa(workerCount)), os.Stderr
+		script.Args, script.Stderr = append(script.Args, server.address, key, strconv.Itoa(workerCount)), os.Stderr
+		script.Env = append(os.Environ(), "QUORATE_USER="+server.user, "QUORATE_PASSWORD="+server.password,
+			"QUORATE_CA="+server.authorityPath)
 		input, _ := script.StdinPipe() // Start reports a lack of descriptors too.
 		output, _ := script.StdoutPipe()
 		err := script.Start()
@@ -100,6 +123,7 @@ func newScriptLoader(program string, arguments ...string) loader {
 // load is every library's workers at once. Each library's key starts with prefix.
 type load struct {
 	t       *testing.T
+	server  endpoint
 	prefix  string
 	cancel  func()
 	running sync.WaitGroup
@@ -110,13 +134,17 @@ type load struct {
 }
 
 func startLoad(t *testing.T, address string) *load {
+	return startLoadAt(t, endpoint{address: address, user: user, password: password})
+}
+
+func startLoadAt(t *testing.T, server endpoint) *load {
 	ctx, cancel := context.WithCancel(t.Context())
 	l := &load{
-		t: t, prefix: rand.Text(), cancel: cancel, successCounts: map[string]int{}, failures: map[string][]string{},
+		t: t, server: server, prefix: rand.Text(), cancel: cancel, successCounts: map[string]int{}, failures: map[string][]string{},
 	}
 	for library, run := range loaders {
 		l.running.Go(func() {
-			assert.NoError(t, run(ctx, address, l.prefix+library, func(line string) { l.addLine(library, line) }))
+			assert.NoError(t, run(ctx, server, l.prefix+library, func(line string) { l.addLine(library, line) }))
 		})
 	}
 	l.waitForProgress()
@@ -152,7 +180,9 @@ func (l *load) waitForProgress() {
 func (l *load) finishLoad(address string) {
 	l.cancel()
 	l.running.Wait()
-	client := redis.NewClient(&redis.Options{Addr: address, Username: user, Password: password})
+	server := l.server
+	server.address = address
+	client := server.newGoRedisClient()
 	defer client.Close()
 	for library := range loaders {
 		sum := 0

@@ -108,11 +108,29 @@ func TestHAProxyReplacesAFailedRouter(t *testing.T) {
 			injectFault(t, repair, routers[0].Name)
 			waitForRoute(t, routers[0].ClientAddress)
 			l.finishLoad(routers[1].ClientAddress)
+			if action == "stop" {
+				assert.Empty(t, append(l.failures["go-redis"], l.failures["ioredis"]...))
+			}
 			for library, failures := range l.failures {
 				for _, failure := range failures {
 					assert.NotRegexp(t, noEffectError, failure, library)
 				}
 			}
+		})
+	}
+}
+
+func TestRouterRestartsWithoutAnError(t *testing.T) {
+	routers := listRouters(t)
+	for name, address := range map[string]string{"alone": routers[0].ClientAddress, "HAProxy": startHAProxy(t, routers)} {
+		t.Run(name, func(t *testing.T) {
+			l := startLoad(t, address)
+			for range 2 {
+				injectFault(t, "replace", routers[0].Name, routers[1].Name)
+				l.waitForProgress()
+			}
+			l.finishLoad(address)
+			assert.Empty(t, l.failures)
 		})
 	}
 }

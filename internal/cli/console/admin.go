@@ -77,6 +77,7 @@ func (c *Console) PrintUsers(users []client.User) error {
 			}
 			r.addRow(user.Name, rights)
 		}
+		addOldPasswords(r, users)
 	})
 }
 

@@ -30,6 +30,7 @@ const (
 func (a Access) ReadChanges(
 	ctx context.Context, request api.ChangesRequest,
 ) (page api.ChangesPage, turn *fairshare.Turn, err error) {
+	ctx = context.WithValue(ctx, identityKey{}, a.identity)
 	ctx, turn = fairshare.WithTurn(fairshare.WithOwner(ctx, a.GetOwner()), a.server.pageQueue)
 	page, err = a.readPage(ctx, request)
 	if err != nil {

@@ -50,6 +50,8 @@ type connection struct {
 	// abandonedCount counts the revoked commands whose calls the gateway still holds. Until it is 0, the gateway may
 	// hold the later calls of session too, so no command is recycled.
 	abandonedCount atomic.Int32
+	// publishedIdentity is identity for other goroutines, or nil before the first login.
+	publishedIdentity atomic.Pointer[auth.Identity]
 	// hasStarted says that the TLS handshake, if any, is complete.
 	hasStarted atomic.Bool
 
@@ -148,6 +150,7 @@ func (c *connection) closeSocket() { _, _ = c.socket.Close(), c.accepted.Close()
 func (c *connection) finish(err error) {
 	defer c.server.registry.removeConnection(c)
 	defer c.closeSocket()
+	defer c.server.authenticator.RecordUse(c.identity)
 	defer c.abandonCalls()
 	if c.mayHaveTimedOut(err) {
 		c.endInput()

@@ -97,7 +97,7 @@ func runSelect(d *dispatcher, _ Access, arguments [][]byte) ([]byte, error) {
 
 func runAuth(d *dispatcher, _ Access, arguments [][]byte) ([]byte, error) {
 	c := d.connection
-	c.identity = auth.Identity{}
+	c.setIdentity(auth.Identity{})
 	if len(arguments) < 1 || len(arguments) > 2 {
 		return nil, newArityError(authSyntax)
 	}
@@ -115,7 +115,7 @@ func runAuth(d *dispatcher, _ Access, arguments [][]byte) ([]byte, error) {
 		d.closeConnection() // Without a reply, so that the library connects again.
 		return nil, nil
 	}
-	c.identity = identity
+	c.setIdentity(identity)
 	return newOKReply(), d.identifyConnection()
 }
 
@@ -128,6 +128,7 @@ func runClientReply(d *dispatcher, arguments [][]byte) ([]byte, error) {
 }
 
 func runReset(d *dispatcher, _ Access, _ [][]byte) ([]byte, error) {
+	d.connection.setIdentity(auth.Identity{})
 	d.connection.connectionMode = newConnectionMode()
 	return resp.AppendSimple(nil, "RESET"), nil
 }

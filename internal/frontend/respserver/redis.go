@@ -75,7 +75,7 @@ func runHello(d *dispatcher, _ Access, arguments [][]byte) ([]byte, error) {
 	p.reset(d.arguments)
 	c.failedHello = 0
 	if slices.ContainsFunc(arguments, func(argument []byte) bool { return isKeyword(argument, "AUTH") }) {
-		c.identity = auth.Identity{}
+		c.setIdentity(auth.Identity{})
 	}
 	protocol := c.protocol
 	if len(arguments) > 0 {
@@ -166,7 +166,7 @@ func runInfo(d *dispatcher, _ Access, _ [][]byte) ([]byte, error) {
 		"quorate_version:%s\r\n\r\n# Clients\r\nconnected_clients:%d\r\n\r\n# Persistence\r\nloading:0\r\n",
 		redisVersion, server.config.Version, server.GetStats().ConnectionCount)
 	if server.config.Upstream != nil {
-		text += "\r\n# Router\r\nrouter_node:" + server.config.Upstream.GetNodeName(d.connection.identity.Name) + "\r\n"
+		text += "\r\n# Router\r\nrouter_node:" + server.config.Upstream.GetNodeName(d.connection.identity) + "\r\n"
 	}
 	return resp.AppendBulk(nil, text), nil
 }

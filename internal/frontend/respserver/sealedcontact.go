@@ -14,8 +14,8 @@ import (
 // the position encrypted, and sends it back to any node. The key comes from a user's salted password hash, which all
 // members hold and no client does.
 
-func newContactCipher(user *metadata.User) cipher.AEAD {
-	key := sha256.Sum256([]byte("sealed contact " + user.PasswordHash))
+func newContactCipher(passwordHash string) cipher.AEAD {
+	key := sha256.Sum256([]byte("sealed contact " + passwordHash))
 	block, _ := aes.NewCipher(key[:])              // The key size is valid.
 	aead, _ := cipher.NewGCMWithRandomNonce(block) // The block is AES.
 	return aead
@@ -27,16 +27,18 @@ func sealContact(state *metadata.State, contact api.Position) []byte {
 		return nil
 	}
 	plaintext := wire.AppendFixed64(wire.AppendFixed64(nil, contact.Epoch), contact.Index)
-	return newContactCipher(&state.Users[0]).Seal(nil, nil, plaintext, nil)
+	return newContactCipher(state.Users[0].PasswordHash).Seal(nil, nil, plaintext, nil)
 }
 
 // openContact returns zero unless sealed is a result of sealContact with the key of a current user.
 func openContact(state *metadata.State, sealed []byte) api.Position {
 	for i := 0; i < len(state.Users) && len(sealed) > 0; i++ {
-		plaintext, err := newContactCipher(&state.Users[i]).Open(nil, nil, sealed, nil)
-		if err == nil {
-			reader := wire.NewReader(plaintext)
-			return api.Position{Epoch: reader.Fixed64(), Index: reader.Fixed64()}
+		for _, hash := range state.Users[i].ListPasswordHashes() {
+			plaintext, err := newContactCipher(hash).Open(nil, nil, sealed, nil)
+			if err == nil {
+				reader := wire.NewReader(plaintext)
+				return api.Position{Epoch: reader.Fixed64(), Index: reader.Fixed64()}
+			}
 		}
 	}
 	return api.Position{}

@@ -155,8 +155,9 @@ func (s plainTextStream) Close() error {
 func (s *Server) ImportConnection(accepted *clientlistener.Conn, state ConnectionState, identity auth.Identity) {
 	c, err := newConnection(s, accepted, nil)
 	c.connectionMode = connectionMode{
-		protocol: state.Protocol, identity: identity, insideMulti: state.InsideMulti, hasFailedSelect: state.HasFailedSelect,
+		protocol: state.Protocol, insideMulti: state.InsideMulti, hasFailedSelect: state.HasFailedSelect,
 	}
+	c.setIdentity(identity)
 	c.hasReplyTimeout, c.socket.prefix = state.HasReplyTimeout, state.Input
 	if state.InputAge > 0 {
 		arrivedAfter := time.Now().Add(-state.InputAge)

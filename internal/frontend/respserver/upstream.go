@@ -34,7 +34,7 @@ type Upstream interface {
 	// GetMaxInputAge replaces Config.MaxInputAge.
 	GetMaxInputAge() time.Duration
 	// GetNodeName returns the node that gets a user's commands, or "".
-	GetNodeName(user string) string
+	GetNodeName(identity auth.Identity) string
 }
 
 // RelayedCommand is a command that a node answers by itself.
@@ -55,15 +55,6 @@ func (s *Server) getMaxInputAge() time.Duration {
 		return s.config.Upstream.GetMaxInputAge()
 	}
 	return s.config.MaxInputAge
-}
-
-// ListConnectedUsers returns the users to whom connections are charged.
-func (s *Server) ListConnectedUsers() map[string]bool {
-	users := map[string]bool{}
-	for _, c := range s.registry.listConnections() {
-		users[c.accepted.GetOwner().User] = true
-	}
-	return users
 }
 
 // waitForOtherUser keeps a connection in order when its user changes, since each user has its own queue of held calls,

@@ -38,9 +38,9 @@ func TestPasswordHashVerifiesOnlyTheExactPassword(t *testing.T) {
 	password := strings.Repeat("p", MaxPasswordBytes)
 	hash, err := HashPassword(password)
 	require.NoError(t, err)
-	require.True(t, verifyPassword(hash, password))
-	require.False(t, verifyPassword(hash, password[1:]))
-	require.False(t, verifyPassword(hash, password+"x"))
+	require.True(t, VerifyPassword(hash, password))
+	require.False(t, VerifyPassword(hash, password[1:]))
+	require.False(t, VerifyPassword(hash, password+"x"))
 	_, err = HashPassword("")
 	require.ErrorContains(t, err, "expected 1 to 72")
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
+	"strings"
 	"sync"
 
 	"github.com/tervola/quorate/internal/api"
@@ -23,12 +24,17 @@ var (
 // Identity is the result of authentication. The zero value is the anonymous user.
 type Identity struct {
 	Name string
-	// passwordHash is the hash that was verified. The Identity expires when the user's hash changes.
+	// passwordHash is the hash that was verified. The Identity expires when the user no longer has it.
 	passwordHash string
 }
 
 // NewIdentity returns an identity that is valid in a state that has user.
 func NewIdentity(user *metadata.User) Identity { return Identity{user.Name, user.PasswordHash} }
+
+// NewOldIdentity returns the identity of those who log in with user's old password, if that exists.
+func NewOldIdentity(user *metadata.User) (identity Identity, exists bool) {
+	return Identity{user.Name, user.OldPasswordHash}, user.OldPasswordHash != ""
+}
 
 // GetCredential returns the api.Request.Credential of the identity's requests.
 func (i Identity) GetCredential() uint64 { return computeCredential(i.passwordHash) }
@@ -40,7 +46,7 @@ type Authenticator struct {
 	required  bool
 	digestKey []byte
 	throttle  throttle
-	// verified maps a user name to its last valid attempt, without the password.
+	// verified maps a user name to a []*verifiedPassword.
 	verified sync.Map
 	verify   func(hash, password string) bool
 }
@@ -49,7 +55,7 @@ type Authenticator struct {
 // while the cluster has no users.
 func NewAuthenticator(required bool) *Authenticator {
 	return &Authenticator{
-		required: required, digestKey: []byte(rand.Text()), verify: verifyPassword,
+		required: required, digestKey: []byte(rand.Text()), verify: VerifyPassword,
 		throttle: throttle{hashSlot: fairshare.Queue{SlotCount: 1}, names: map[string]*nameQueue{}},
 	}
 }
@@ -63,7 +69,7 @@ func (a *Authenticator) CheckIdentity(state *metadata.State, identity Identity) 
 		}
 		return nil
 	}
-	if user := state.FindUser(identity.Name); user == nil || user.PasswordHash != identity.passwordHash {
+	if user := state.FindUser(identity.Name); user == nil || !user.HasPasswordHash(identity.passwordHash) {
 		return errAuthenticationRequired
 	}
 	return nil
@@ -77,37 +83,50 @@ func (a *Authenticator) Authenticate(
 	if len(state.Users) == 0 {
 		return Identity{}, errUnexpectedCredentials
 	}
-	current := attempt{identity: Identity{Name: name}, password: password}
+	current := &attempt{name: name, password: password}
 	if user := state.FindUser(name); user != nil {
-		current.identity.passwordHash = user.PasswordHash
+		current.hashes = user.ListPasswordHashes()
 	}
-	current.digest = a.computeDigest(current.identity, password)
-	if isValid, _ := a.checkCache(current); !isValid {
+	if a.checkCache(current); current.matchedHash == "" {
 		if err := a.verifyInTurn(ctx, current); err != nil {
 			return Identity{}, err
 		}
 	}
-	return current.identity, nil
+	identity := Identity{name, current.matchedHash}
+	a.RecordUse(identity)
+	return identity, nil
 }
 
-// attempt is one login. The identity of an unknown name has no passwordHash.
+// attempt is one login.
 type attempt struct {
-	identity Identity
-	password string
-	digest   []byte
+	name, password string
+	// hashes is empty for an unknown name.
+	hashes []string
+	// matchedHash is empty until the password is known to be valid.
+	matchedHash string
 }
 
-// checkCache decides an attempt without the slow hash, unless the user has not logged in with its present password.
-func (a *Authenticator) checkCache(current attempt) (isValid, isKnown bool) {
-	stored, _ := a.verified.Load(current.identity.Name)
-	if cached, isCached := stored.(attempt); isCached && cached.identity == current.identity {
-		return hmac.Equal(cached.digest, current.digest), true
+// checkCache tests the passwords with which the user has logged in before, and returns the hashes that remain to test.
+func (a *Authenticator) checkCache(current *attempt) (untested []string) {
+	for _, hash := range current.hashes {
+		switch cached := a.findVerified(current.name, hash); {
+		case cached == nil:
+			untested = append(untested, hash)
+		case hmac.Equal(cached.digest, a.computeDigest(hash, current.password)):
+			current.matchedHash = hash
+			return nil
+		}
 	}
-	return false, current.identity.passwordHash == ""
+	return untested
 }
 
-func (a *Authenticator) computeDigest(identity Identity, password string) []byte {
+// computeFailureDigest identifies the attempts that have the same result as current.
+func (a *Authenticator) computeFailureDigest(current *attempt) []byte {
+	return a.computeDigest(strings.Join(current.hashes, " "), current.password)
+}
+
+func (a *Authenticator) computeDigest(hash, password string) []byte {
 	mac := hmac.New(sha256.New, a.digestKey)
-	mac.Write([]byte(identity.passwordHash + "\x00" + password))
+	mac.Write([]byte(hash + "\x00" + password))
 	return mac.Sum(nil)
 }

@@ -43,6 +43,7 @@ func HashPassword(password string) (string, error) {
 	return string(hash), nil
 }
 
-func verifyPassword(hash, password string) bool {
+// VerifyPassword takes as long as HashPassword.
+func VerifyPassword(hash, password string) bool {
 	return len(password) <= MaxPasswordBytes && bcrypt.CompareHashAndPassword([]byte(hash), []byte(password)) == nil
 }

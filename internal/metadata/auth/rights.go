@@ -123,13 +123,18 @@ func computeCredential(passwordHash string) uint64 {
 	return max(xxh3.HashString(passwordHash), anonymousCredential+1)
 }
 
+func hasCredential(user *metadata.User, credential uint64) bool {
+	return computeCredential(user.PasswordHash) == credential ||
+		(user.OldPasswordHash != "" && computeCredential(user.OldPasswordHash) == credential)
+}
+
 // CheckRequest checks that state still allows a request that a node has authorized, perhaps in an earlier state.
 func CheckRequest(state *metadata.State, request *api.Request) *api.Error {
 	if request.Credential == 0 || request.Credential == anonymousCredential && len(state.Users) == 0 {
 		return nil
 	}
 	user := state.FindUser(request.User)
-	if user == nil || computeCredential(user.PasswordHash) != request.Credential {
+	if user == nil || !hasCredential(user, request.Credential) {
 		return errAuthenticationRequired
 	}
 	err, _ := errors.AsType[*api.Error](AuthorizeRequest(state, request.User, request))
@@ -143,7 +148,10 @@ func HasRevocation(previous, state *metadata.State) bool {
 	}
 	for _, before := range previous.Users {
 		after := state.FindUser(before.Name)
-		if after == nil || after.PasswordHash != before.PasswordHash {
+		if after == nil || !after.HasPasswordHash(before.PasswordHash) {
+			return true
+		}
+		if before.OldPasswordHash != "" && !after.HasPasswordHash(before.OldPasswordHash) {
 			return true
 		}
 		for table, right := range before.Rights {

@@ -14,7 +14,7 @@ import (
 
 // Wrong passwords must not delay other logins, even from the same address, where only the name tells them apart. So
 // each name has its own queue, which a failure blocks for a while. All names share only the core that runs the slow
-// hash, and few attempts need that: an unknown name is wrong, and so is any password but the one that has been
+// hash, and few attempts need that: an unknown name is wrong, and so is any password but those that have been
 // verified. Such an attempt takes as long as a hash, so that timing does not reveal which names exist.
 
 const (
@@ -78,48 +78,50 @@ func (t *throttle) acquireName(ctx context.Context, name string) (queue *nameQue
 	}, nil
 }
 
-func (a *Authenticator) verifyInTurn(parent context.Context, current attempt) error {
+func (a *Authenticator) verifyInTurn(parent context.Context, current *attempt) error {
 	ctx, cancel := context.WithTimeout(parent, queueTimeout)
 	defer cancel()
-	queue, release, err := a.throttle.acquireName(ctx, current.identity.Name)
+	queue, release, err := a.throttle.acquireName(ctx, current.name)
 	if err != nil {
 		return errHashQueueTimeout
 	}
-	if hmac.Equal(queue.failedDigest, current.digest) {
+	digest := a.computeFailureDigest(current)
+	if hmac.Equal(queue.failedDigest, digest) {
 		release()
 		sleep.For(parent, a.throttle.getHashTime())
 		return errInvalidCredentials
 	}
-	isValid, isKnown := a.checkCache(current)
-	switch {
-	case !isKnown:
-		isValid, err = a.runHash(ctx, current)
-	case !isValid:
+	untested := a.checkCache(current)
+	if len(untested) == 0 && current.matchedHash == "" {
 		sleep.For(parent, a.throttle.getHashTime())
 	}
-	if isValid || err != nil {
+	for ; len(untested) > 0 && current.matchedHash == "" && err == nil; untested = untested[1:] {
+		err = a.runHash(ctx, current, untested[0])
+	}
+	if current.matchedHash != "" || err != nil {
 		release()
 		return err
 	}
-	queue.failedDigest = current.digest
+	queue.failedDigest = digest
 	time.AfterFunc(min(failurePenaltyFactor*a.throttle.getHashTime(), maxFailurePenalty), release)
 	return errInvalidCredentials
 }
 
 // runHash runs one slow hash at a time, so that logins do not delay commits.
-func (a *Authenticator) runHash(ctx context.Context, current attempt) (isValid bool, err error) {
+func (a *Authenticator) runHash(ctx context.Context, current *attempt, hash string) error {
 	release, err := a.throttle.hashSlot.Acquire(ctx, fairshare.GetOwner(ctx))
 	if err != nil {
-		return false, errHashQueueTimeout
+		return errHashQueueTimeout
 	}
 	defer release()
 	start := time.Now()
-	isValid = a.verify(current.identity.passwordHash, current.password)
+	isValid := a.verify(hash, current.password)
 	if len(current.password) <= MaxPasswordBytes {
 		a.throttle.hashTime.Store(int64(time.Since(start)))
 	}
 	if isValid {
-		a.verified.Store(current.identity.Name, attempt{identity: current.identity, digest: current.digest})
+		a.addVerified(current, hash)
+		current.matchedHash = hash
 	}
-	return isValid, nil
+	return nil
 }

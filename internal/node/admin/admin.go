@@ -57,6 +57,8 @@ type Cluster interface {
 	GetReleases() map[string]api.Release
 	// ProbeNode succeeds if member's process answers.
 	ProbeNode(ctx context.Context, member *metadata.Member) (Health, error)
+	// FetchOldPasswordUses returns respserver.Server.ListOldPasswordUses of member, or nil if that does not answer.
+	FetchOldPasswordUses(ctx context.Context, member *metadata.Member) map[string]*api.PasswordUse
 	// FetchDigest returns the state of member's digest, without waiting for it, or cancels its digests.
 	FetchDigest(ctx context.Context, member *metadata.Member, argument api.VerifyArgument) (api.ReplicaDigest, error)
 }

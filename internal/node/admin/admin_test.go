@@ -66,6 +66,10 @@ func (*mockCluster) ProbeNode(_ context.Context, member *metadata.Member) (admin
 	return admin.Health{}, nil
 }
 
+func (*mockCluster) FetchOldPasswordUses(context.Context, *metadata.Member) map[string]*api.PasswordUse {
+	return nil
+}
+
 func (c *mockCluster) FetchDigest(_ context.Context, member *metadata.Member, _ api.VerifyArgument) (api.ReplicaDigest, error) {
 	return c.digests[member.ID], nil
 }

@@ -1,8 +1,11 @@
 package admin
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"strings"
+	"sync"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/strictjson"
@@ -12,21 +15,55 @@ import (
 
 // userArgument is api.UserDefinition, except that an empty password is an error instead of keeping the old one.
 type userArgument struct {
-	Name     string                    `json:"name"`
-	Password strictjson.NonEmptyString `json:"password,omitempty"`
-	Rights   map[string]string         `json:"rights"`
+	Name            string                    `json:"name"`
+	Password        strictjson.NonEmptyString `json:"password,omitempty"`
+	AddPassword     strictjson.NonEmptyString `json:"add_password,omitempty"`
+	DropOldPassword bool                      `json:"drop_old_password,omitempty"`
+	Rights          map[string]string         `json:"rights"`
 }
 
 func (c *call) listUsers(struct{}) ([]api.UserDefinition, error) {
-	return convertAll(c.GetState().Users, func(user metadata.User) api.UserDefinition {
-		return api.UserDefinition{Name: user.Name, Rights: user.Rights}
+	state := c.GetState()
+	uses := c.fetchOldPasswordUses(state)
+	return convertAll(state.Users, func(user metadata.User) api.UserDefinition {
+		return api.UserDefinition{Name: user.Name, Rights: user.Rights, OldPassword: uses[user.Name]}
 	}), nil
+}
+
+// fetchOldPasswordUses asks every data node, unless no user has two passwords.
+func (c *call) fetchOldPasswordUses(state *metadata.State) map[string]*api.PasswordUse {
+	totals := map[string]*api.PasswordUse{}
+	for _, user := range state.Users {
+		if user.OldPasswordHash != "" {
+			totals[user.Name] = &api.PasswordUse{Addresses: []string{}, UnknownNodes: []string{}}
+		}
+	}
+	var usesByNode [api.MaxMembers]map[string]*api.PasswordUse
+	var fetches sync.WaitGroup
+	for node := range state.GetReplicas().All() {
+		if len(totals) > 0 {
+			fetches.Go(func() { usesByNode[node] = c.FetchOldPasswordUses(c.ctx, state.GetMember(node)) })
+		}
+	}
+	fetches.Wait()
+	for name, total := range totals {
+		for node := range state.GetReplicas().All() {
+			if use := usesByNode[node][name]; use != nil {
+				total.Add(*use)
+			} else {
+				total.UnknownNodes = append(total.UnknownNodes, state.GetNodeName(node))
+			}
+		}
+	}
+	return totals
 }
 
 func (c *call) createUser(definition userArgument) (api.CatalogChange, error) {
 	user, err := c.prepareUser(definition)
 	switch {
 	case err != nil:
+	case definition.AddPassword != "" || definition.DropOldPassword:
+		err = errors.New("add_password and drop_old_password are for user.alter; a new user has one password")
 	case user.PasswordHash == "":
 		err = fmt.Errorf("user %.80q needs a password", user.Name)
 	case len(c.GetState().Users) == 0 && user.Rights[auth.AllTables] != auth.Admin.String():
@@ -42,7 +79,17 @@ func (c *call) alterUser(definition userArgument) (api.CatalogChange, error) {
 	if err != nil {
 		return api.CatalogChange{}, err
 	}
-	return c.commitCommand(user.Name, metadata.Command{AlterUser: user})
+	command := metadata.Command{AlterUser: user}
+	switch present := c.GetState().FindUser(user.Name); {
+	case definition.DropOldPassword:
+		command.PasswordChange = metadata.DropOldPassword
+	case definition.AddPassword == "":
+	case present != nil && auth.VerifyPassword(present.PasswordHash, string(definition.AddPassword)):
+		return api.CatalogChange{}, fmt.Errorf("user %q already has that password", user.Name)
+	default:
+		command.PasswordChange = metadata.AddPassword
+	}
+	return c.commitCommand(user.Name, command)
 }
 
 func (c *call) dropUser(user api.NameArgument) (api.CatalogChange, error) {
@@ -51,12 +98,18 @@ func (c *call) dropUser(user api.NameArgument) (api.CatalogChange, error) {
 
 // prepareUser authorizes a change of a user, and returns it with canonical rights and a hashed password.
 func (c *call) prepareUser(definition userArgument) (user *metadata.User, err error) {
-	password := string(definition.Password)
-	if password != "" {
-		definition.Password = "(redacted)"
+	password, changeCount := string(cmp.Or(definition.Password, definition.AddPassword)), 0
+	for _, secret := range []*strictjson.NonEmptyString{&definition.Password, &definition.AddPassword} {
+		if *secret != "" {
+			*secret = "(redacted)"
+			changeCount++
+		}
 	}
 	if err := c.requireAdmin(auth.AllTables, definition); err != nil {
 		return nil, err
+	}
+	if changeCount > 1 || (changeCount > 0 && definition.DropOldPassword) {
+		return nil, errors.New("expected at most one of password, add_password and drop_old_password")
 	}
 	user = &metadata.User{Name: definition.Name, Rights: map[string]string{}}
 	for table, text := range definition.Rights {
