@@ -117,7 +117,7 @@ func (p *pool) verifyLogin(ctx context.Context) bool {
 			break
 		}
 		attemptContext, stop := joinContexts(ctx, current.ctx)
-		err = current.node.probeLeader(attemptContext)
+		err = current.node.probeLogin(attemptContext)
 		stop()
 		if current.ctx.Err() == nil {
 			return !hasCode(err, api.CodeNoAuth)

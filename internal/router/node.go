@@ -43,6 +43,7 @@ type nodeConnection struct {
 	status atomic.Pointer[nodeStatus]
 	// exchangeCount is the number of relayed commands that rely on this connection to notice a failure of the node.
 	exchangeCount atomic.Int64
+	loginProbes   loginProbes
 
 	mutex sync.Mutex
 	// roundTrips holds the times of the last probes that were answered, or are 0.
