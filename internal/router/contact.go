@@ -27,6 +27,7 @@ func (r *Router) observeStatus(n *nodeConnection, status *nodeStatus, sent *cont
 	// A gap after an earlier contact says nothing about the current one.
 	if isAhead && (!status.HasGap || sent == current) {
 		r.adoptContact(&contact{status.Contact, current.sealed}, status.HasGap || current.isEmpty())
+		current = r.contact.Load()
 	}
 	// Once a user has logged in, only a position can cross a gap, since calls are stamped with it at once.
 	mayCrossGap := sent == current && len(*r.pools.Load()) == 1

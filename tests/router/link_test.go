@@ -52,14 +52,20 @@ type link struct {
 	state  metadata.State
 }
 
-func openLink(t *testing.T, address, routerID string) *link {
-	l := &link{Conn: dialAddress(t, address)}
-	requireSuccess(t, l, "AUTH app secret")
+func startLink(t *testing.T, connection net.Conn, routerID string) *link {
+	l := &link{Conn: connection}
 	_, err := l.Write(resp.AppendCommand(nil, routerlink.CommandName, routerlink.Version, routerID))
 	require.NoError(t, err)
 	l.reader = bufio.NewReader(l)
 	_, _, err = l.reader.ReadLine()
 	require.NoError(t, err)
+	return l
+}
+
+func openLink(t *testing.T, address, routerID string) *link {
+	connection := dialAddress(t, address)
+	requireSuccess(t, connection, "AUTH app secret")
+	l := startLink(t, connection, routerID)
 	body, err := l.readMessage(routerlink.KindState)
 	require.NoError(t, err)
 	require.NoError(t, json.Unmarshal(body, &l.state))
@@ -192,6 +198,39 @@ func TestDamagedValueFailsOnlyTheReadsOfItsRow(t *testing.T) {
 	requireSuccess(t, root, "DELETE bookings k")
 	output, err := runCommand("export")
 	require.NoError(t, err, output)
+}
+
+func (l *link) queryStatus(t *testing.T, query routerlink.StatusQuery) (status routerlink.Status) {
+	body, err := json.Marshal(query)
+	require.NoError(t, err)
+	_, err = l.Write(routerlink.AppendMessage(nil, routerlink.KindStatus, 1, body))
+	require.NoError(t, err)
+	body, err = l.readMessage(routerlink.KindStatus)
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(body, &status))
+	return status
+}
+
+func TestStatusWithoutALoginSaysNothingOfThePosition(t *testing.T) {
+	t.Parallel()
+	options := devcluster.Options{Groups: "a=1", NoWitness: true, Settings: []string{"request_id_retention=2s"}}
+	address := clustertest.StartCluster(t, options).GetManifest().Nodes[0].ClientAddress
+	root := createUsers(t, address)
+	authorized, anonymous := openLink(t, address, "first"), startLink(t, dialAddress(t, address), "second")
+	var known routerlink.Status
+	require.Eventually(t, func() bool {
+		requireSuccess(t, root, "PUT bookings k v")
+		known = authorized.queryStatus(t, routerlink.StatusQuery{})
+		return known.HasGap
+	}, time.Minute, 50*time.Millisecond)
+
+	guess := routerlink.StatusQuery{Contact: known.Contact}
+	require.False(t, authorized.queryStatus(t, guess).HasGap)
+	status := anonymous.queryStatus(t, guess)
+	require.True(t, status.HasGap, "the answer must not depend on a guess")
+	require.Zero(t, status.Contact)
+	require.Zero(t, status.AppliedIndex)
+	require.False(t, anonymous.queryStatus(t, routerlink.StatusQuery{SealedContact: known.SealedContact}).HasGap)
 }
 
 func TestRouterFollowsTheSuccessorOfAPausedLeader(t *testing.T) {

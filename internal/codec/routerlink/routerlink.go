@@ -43,7 +43,7 @@ const (
 	kindCount
 )
 
-// StatusQuery holds the router's last Status.Contact and Status.SealedContact.
+// StatusQuery holds the router's last Status.Contact and Status.SealedContact. Only the second counts without a login.
 type StatusQuery struct {
 	Contact       api.Position `json:"contact"`
 	SealedContact []byte       `json:"sealed_contact"`
@@ -58,7 +58,7 @@ type Status struct {
 	// HasContact says that the node reaches a leader. Contact is then a recent end of its log.
 	HasContact bool         `json:"has_contact"`
 	Contact    api.Position `json:"contact"`
-	// SealedContact replaces Contact without a login. It is opaque.
+	// SealedContact is Contact in an opaque form, which needs no login. It is nil in a cluster without users.
 	SealedContact []byte `json:"sealed_contact"`
 	// HasGap says that Contact is so far ahead of the query's that the router's unread requests may be too old.
 	HasGap       bool   `json:"has_gap"`

@@ -67,6 +67,8 @@ type routerLink struct {
 	// router is forward.StreamID.Router. It depends on the user, so no other user can replace the link's streams.
 	router     uint64
 	probeCount atomic.Int32
+	// authorizedAt is the time of the last message with a valid login. It belongs to the link's goroutine.
+	authorizedAt time.Time
 	// stream is nil until the first batch. The link's goroutine waits while the loop sets it.
 	stream *routerStream
 	// output belongs to the loop.
@@ -118,7 +120,6 @@ func (l *routerLink) readMessages() error {
 	c := l.connection
 	c.socket.readAllowance = math.MaxInt
 	reader := bufio.NewReaderSize(c.stream, linkBufferBytes)
-	var authorizedAt time.Time
 	for {
 		_ = c.socket.SetReadDeadline(time.Now().Add(readTimeout)) // On a closed socket the read fails too.
 		header, err := routerlink.ReadHeader(reader)
@@ -128,8 +129,8 @@ func (l *routerLink) readMessages() error {
 		_, accessErr := l.server.GetAccess(l.identity)
 		needsLogin := header.Kind != routerlink.KindStatus || header.BodyBytes > smallMessageBytes
 		if accessErr == nil {
-			authorizedAt = time.Now()
-		} else if needsLogin && time.Since(authorizedAt) > revokedLinkTimeout {
+			l.authorizedAt = time.Now()
+		} else if needsLogin && !l.wasRecentlyAuthorized() {
 			return accessErr
 		}
 		if err := l.readMessage(reader, header); err != nil {
@@ -139,6 +140,10 @@ func (l *routerLink) readMessages() error {
 			c.socket.waitForEmptyBacklog()
 		}
 	}
+}
+
+func (l *routerLink) wasRecentlyAuthorized() bool {
+	return time.Since(l.authorizedAt) <= revokedLinkTimeout
 }
 
 func (l *routerLink) readMessage(reader *bufio.Reader, header routerlink.Header) error {

@@ -81,12 +81,15 @@ func (l *routerLink) describeStatus(query *routerlink.StatusQuery) *routerlink.S
 	if !status.HasContact {
 		return status
 	}
-	status.HasGap = state.History.FindSharedIndex(query.Contact) < stats.StaleIndex &&
-		state.History.FindSharedIndex(openContact(state, query.SealedContact)) < stats.StaleIndex
+	contactIndex := state.History.FindSharedIndex(openContact(state, query.SealedContact))
+	// Otherwise anyone could find the log's position by a search over the query's Contact.
+	if l.wasRecentlyAuthorized() {
+		contactIndex = max(contactIndex, state.History.FindSharedIndex(query.Contact))
+	}
+	status.HasGap = contactIndex < stats.StaleIndex
 	if status.IsAuthorized {
 		status.Contact = stats.Contact
-	} else {
-		status.SealedContact = sealContact(state, stats.Contact)
 	}
+	status.SealedContact = sealContact(state, stats.Contact)
 	return status
 }
