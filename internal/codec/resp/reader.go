@@ -28,6 +28,8 @@ type Reader struct {
 	// data and elements are the arenas of the current reply.
 	data     []byte
 	elements []Value
+	// earlierBytes of the current reply are in arrays that data has left behind.
+	earlierBytes int
 }
 
 // NewReader returns a Reader with a read buffer of bufferSize bytes. Replies may be larger than that.
@@ -44,7 +46,7 @@ func (r *Reader) ReadValue() (Value, error) {
 	if cap(r.data) > maxRetainedBytes || cap(r.elements) > maxRetainedElements {
 		r.data, r.elements = nil, nil
 	}
-	r.data, r.elements = r.data[:0], r.elements[:0]
+	r.data, r.elements, r.earlierBytes = r.data[:0], r.elements[:0], 0
 	var value Value
 	if err := r.readInto(&value, 0); err != nil {
 		return Value{}, err
@@ -134,8 +136,17 @@ func (r *Reader) readBulk(length int64) ([]byte, error) {
 
 func (r *Reader) allocateBytes(size int64) ([]byte, error) {
 	start, end := len(r.data), len(r.data)+int(size)
-	if end > maxReplyBytes {
+	if r.earlierBytes+end > maxReplyBytes {
 		return nil, newProtocolError("reply exceeds %d bytes", maxReplyBytes)
+	}
+	// An arena that will not be retained gains nothing from doubling, which would allocate several times the reply.
+	if end > max(cap(r.data), maxRetainedBytes) {
+		if size > maxRetainedBytes/4 {
+			r.earlierBytes += int(size)
+			return make([]byte, size), nil
+		}
+		r.earlierBytes += start
+		r.data, start, end = make([]byte, 0, maxRetainedBytes), 0, int(size)
 	}
 	r.data = extendArena(r.data, end)
 	return r.data[start:end:end], nil

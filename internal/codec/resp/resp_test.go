@@ -2,6 +2,7 @@ package resp
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 	"testing"
 	"testing/iotest"
@@ -102,6 +103,23 @@ func TestReaderDecodesBothProtocols(t *testing.T) {
 		require.Equal(t, []Value{{Type: TypeInteger, Integer: -41}, {Type: TypeInteger, Integer: 1}}, reply.GetField("results").Elements)
 		require.Equal(t, Value{}, reply.Elements[5])
 	}
+}
+
+func TestReaderKeepsEveryStringOfALargeReply(t *testing.T) {
+	var expected []string
+	for i, size := range slices.Repeat([]int{1, 1 << 20, 60 << 10, 0, 70 << 10, 3000}, 8) {
+		expected = append(expected, strings.Repeat(string(rune('0'+i)), size))
+	}
+	reader := NewReader(bytes.NewReader(bytes.Repeat(AppendCommand(nil, expected...), 9)), 4096)
+	for range 9 { // Together they exceed the limit of one reply.
+		value, err := reader.ReadValue()
+		require.NoError(t, err)
+		require.True(t, slices.EqualFunc(expected, value.Elements, func(text string, element Value) bool {
+			return text == string(element.Bytes)
+		}))
+	}
+	_, err := NewReader(bytes.NewReader(AppendCommand(nil, slices.Repeat(expected, 9)...)), 4096).ReadValue()
+	require.ErrorIs(t, err, ErrProtocol)
 }
 
 func TestReaderRejectsMalformedAndOversizedReplies(t *testing.T) {

@@ -3,6 +3,7 @@ package respserver
 import (
 	"errors"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -35,11 +36,21 @@ func (s *socket) Write(data []byte) (int, error) {
 		if last := len(s.backlog) - 1; last >= 0 && len(s.backlog[last])+len(chunk) <= backlogChunkBytes {
 			s.backlog[last] = append(s.backlog[last], chunk...)
 		} else {
-			s.backlog = append(s.backlog, slices.Clone(chunk))
+			s.backlog = append(s.backlog, cloneChunk(chunk))
 		}
 	}
 	s.addBacklogBytes(len(remainder))
 	return len(data), nil
+}
+
+// chunkPool spares the collector the backlogs of large replies, whose assists delay every other client.
+var chunkPool = sync.Pool{New: func() any { return new([backlogChunkBytes]byte) }}
+
+func cloneChunk(chunk []byte) []byte {
+	if len(chunk) < backlogChunkBytes {
+		return slices.Clone(chunk)
+	}
+	return append(chunkPool.Get().(*[backlogChunkBytes]byte)[:0], chunk...)
 }
 
 func (s *socket) addBacklogBytes(count int) {
@@ -57,6 +68,9 @@ func (s *socket) drainBacklog(file blockingFile) {
 		deadlineErr := file.SetWriteDeadline(time.Now().Add(writeTimeout))
 		if _, err := file.Write(chunk); errors.Join(deadlineErr, err) != nil {
 			s.abort()
+		}
+		if len(chunk) == backlogChunkBytes {
+			chunkPool.Put((*[backlogChunkBytes]byte)(chunk))
 		}
 		s.mutex.Lock()
 		s.addBacklogBytes(-len(chunk))

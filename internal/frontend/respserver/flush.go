@@ -169,10 +169,16 @@ func (c *connection) flushReplies() {
 	encoder, weight := encoderPool.Get().(*replyEncoder), 0
 	for cmd != nil {
 		first, encodedAt := cmd, c.server.readClock()
-		for ; cmd != nil && len(encoder.buffer) < writeSizeBytes; cmd = cmd.next {
-			encoder.encodeReply(cmd)
+		var output []byte
+		if cmd.hasLargeEncodedReply() {
+			output, cmd = cmd.storage, cmd.next
+		} else {
+			for ; cmd != nil && len(encoder.buffer) < writeSizeBytes && !cmd.hasLargeEncodedReply(); cmd = cmd.next {
+				encoder.encodeReply(cmd)
+			}
+			output = encoder.buffer
 		}
-		if _, err := c.stream.Write(encoder.buffer); err != nil {
+		if _, err := c.stream.Write(output); err != nil {
 			c.abort()
 		}
 		encoder.buffer = encoder.buffer[:0]
@@ -180,6 +186,11 @@ func (c *connection) flushReplies() {
 	}
 	encoderPool.Put(encoder)
 	c.pipeline.releaseWeight(weight)
+}
+
+// hasLargeEncodedReply reports whether storage is the reply, and is worth a write of its own in place of a copy.
+func (cmd *command) hasLargeEncodedReply() bool {
+	return !cmd.forwarded && cmd.revocation == nil && len(cmd.storage) >= writeSizeBytes
 }
 
 // releaseCommands follows the write of the replies from cmd up to end, and returns their weight.
