@@ -18,7 +18,7 @@ import (
 // send maxRequestBytes, they would exceed its memory. So they wait in a clientlistener.RequestGate, and only
 // largeRequestSlotCount requests at once are read beyond smallRequestBytes.
 const (
-	smallRequestBytes, maxRequestBytes = 2 << 10, 16 << 10
+	smallRequestBytes, maxRequestBytes = clientlistener.SmallRequestBytes, 16 << 10
 	largeRequestSlotCount              = 256
 	httpRequestTimeout                 = 10 * time.Second
 )

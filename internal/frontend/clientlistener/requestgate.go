@@ -9,7 +9,6 @@ import (
 	"net"
 	"net/http"
 	"regexp"
-	"slices"
 	"time"
 
 	"github.com/tervola/quorate/internal/flow/fairshare"
@@ -18,6 +17,8 @@ import (
 const (
 	// minRequestBufferBytes holds the request of a usual health check.
 	minRequestBufferBytes = 256
+	// SmallRequestBytes is what a connection may deliver to a RequestGate before that allocates for the largest request.
+	SmallRequestBytes = 2 << 10
 	// 1,000 requests a second pass a gate. A flood would otherwise reconnect as fast as it is answered.
 	gateSlotCount, gateInterval = 8, 8 * time.Millisecond
 )
@@ -122,7 +123,7 @@ func readRequest(source io.Reader, maxBytes int) (data []byte, err error) {
 			return nil, errRequestSize
 		}
 		if len(data) == cap(data) {
-			data = slices.Grow(data, minRequestBufferBytes)
+			data = growRequestBuffer(data, maxBytes)
 		}
 		searchIndex := max(len(data)-len("\n\r"), 0)
 		count, err := source.Read(data[len(data):min(cap(data), maxBytes)])
@@ -137,6 +138,18 @@ func readRequest(source io.Reader, maxBytes int) (data []byte, err error) {
 		}
 	}
 	return data, nil
+}
+
+// growRequestBuffer takes three steps, because the garbage of many would keep the collector busy during a flood. The
+// last follows the first byte beyond SmallRequestBytes.
+func growRequestBuffer(data []byte, maxBytes int) []byte {
+	size := maxBytes
+	if len(data) < minRequestBufferBytes {
+		size = minRequestBufferBytes
+	} else if len(data) <= SmallRequestBytes {
+		size = SmallRequestBytes + 1
+	}
+	return append(make([]byte, 0, size), data...)
 }
 
 func hasEmptyLine(data []byte) bool {
