@@ -43,6 +43,17 @@ func TestAllowancesInFlightAreBounded(t *testing.T) {
 	require.Len(t, f.runConnected(time.Second), f.gateway.options.LargeWindowBytes/api.MaxValueBytes)
 }
 
+func TestLargeReadsGetOnlyTheirPartOfTheWindow(t *testing.T) {
+	for expectedCount, request := range map[int]api.Request{2: newGet("large"), 8: newPut("large", api.MaxValueBytes)} {
+		f := newFixture(t, Config{Options: Options{LargeReadBytes: 2 << 20}})
+		f.holding = true
+		for range 20 {
+			f.submitRequest(&Session{getReplyBytes: api.MaxValueBytes}, request)
+		}
+		require.Len(t, f.runConnected(time.Second), expectedCount)
+	}
+}
+
 func TestLargeCallsAlternateBetweenSessionsAndDoNotExpireWhileServed(t *testing.T) {
 	f := newFixture(t, Config{Options: Options{LargeWindowBytes: 1 << 20}})
 	f.holding = true // A call that the leader has sequenced would leave the window.

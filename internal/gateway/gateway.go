@@ -43,10 +43,12 @@ type Options struct {
 	// WindowBytes bounds the weight of the calls that have been sent but not sequenced, and separately
 	// that of the local reads. Default 16 MiB.
 	WindowBytes int
-	// LargeWindowBytes bounds the weight of the unanswered large calls that are not overdue,
-	// and separately that of the large
-	// local reads. A small call finds at most that much ahead of it. Default 8 MiB.
+	// LargeWindowBytes bounds the weight of the unanswered large calls that are not overdue. A small call finds at most
+	// that much ahead of it. Default 8 MiB.
 	LargeWindowBytes int
+	// LargeReadBytes is the part of that window in which a read may start. It also bounds the weight of the large local
+	// reads. The default is the whole window.
+	LargeReadBytes int
 	// MinReplyAllowance is the reply size up to which a read is never deferred. Default 16 KiB.
 	MinReplyAllowance int
 }
@@ -154,6 +156,7 @@ func New(config Config) *Gateway {
 		LargeWindowBytes:  cmp.Or(config.Options.LargeWindowBytes, 8<<20),
 		MinReplyAllowance: cmp.Or(config.Options.MinReplyAllowance, 16<<10),
 	}
+	options.LargeReadBytes = cmp.Or(config.Options.LargeReadBytes, options.LargeWindowBytes)
 	g := &Gateway{host: config.Host, readLocal: config.ReadLocal, options: options, workRates: workRates{}}
 	g.scopeTexts = scopeTexts{recent: map[string]bool{}, reused: map[string]bool{}}
 	g.queues.bySession, g.local.queues.bySession = map[*Session]*bulkQueue{}, map[*Session]*bulkQueue{}

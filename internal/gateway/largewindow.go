@@ -64,6 +64,13 @@ func (w *largeWindow) releaseOverdue(sequenced uint64, now host.Time) {
 	}
 }
 
+func (g *Gateway) fitsLargeWindow(call *Call) bool {
+	if call.isRead() {
+		return g.stream.largeWindow.weight < g.options.LargeReadBytes
+	}
+	return g.stream.largeWindow.weight < g.options.LargeWindowBytes
+}
+
 // isHeldBack reports whether a large call must wait for its user's work rate, or for its own client's earlier replies.
 func (g *Gateway) isHeldBack(call *Call, now host.Time) bool {
 	if !call.isRead() {

@@ -36,8 +36,9 @@ func (l *localReads) addWeight(call *Call, sign int) {
 }
 
 func (g *Gateway) startLocalReads(now host.Time) {
+	fitsWindow := func(*Call) bool { return g.local.largeBytes < g.options.LargeReadBytes }
 	for g.local.totalBytes < g.options.WindowBytes {
-		call := g.local.queues.popNext(g.local.largeBytes < g.options.LargeWindowBytes, (*Call).isCongested, now)
+		call := g.local.queues.popNext(fitsWindow, (*Call).isCongested, now)
 		if call == nil {
 			return
 		}

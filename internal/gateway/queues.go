@@ -30,6 +30,8 @@ type bulkQueue struct {
 	calls   deque.Deque[*Call]
 	// servedAt restarts the timeout of calls, so a long pipeline does not expire while it progresses.
 	servedAt host.Time
+	// isRetired says that the ticket of every call is.
+	isRetired bool
 }
 
 func (q *sendQueues) getCount() int { return q.count }
@@ -57,18 +59,19 @@ func (q *sendQueues) push(call *Call) {
 		offset--
 	}
 	queue.calls.Insert(offset, call)
+	queue.isRetired = false
 }
 
 // popNext removes the next call that needs no pipeline window, or returns nil.
 // It skips the sessions whose large call isHeldBack.
-func (q *sendQueues) popNext(allowLarge bool, isHeldBack func(*Call) bool, now host.Time) *Call {
+func (q *sendQueues) popNext(fitsLargeWindow, isHeldBack func(*Call) bool, now host.Time) *Call {
 	if q.small.Len() > 0 {
 		return q.popFrom(&q.small)
 	}
 	for q.bulk.Len() > 0 {
 		queue := q.bulk.Front()
 		call := queue.calls.Front()
-		if call.updateAllowance(); call.isLarge() && !allowLarge {
+		if call.updateAllowance(); call.isLarge() && !fitsLargeWindow(call) {
 			break
 		}
 		queue.servedAt = now
@@ -91,7 +94,8 @@ func (q *sendQueues) popNext(allowLarge bool, isHeldBack func(*Call) bool, now h
 
 // retireIfCongested removes the calls that wait for their own client from the caller's backlog.
 func (q *bulkQueue) retireIfCongested() {
-	if q.calls.Front().isCongested() {
+	if !q.isRetired && q.calls.Front().isCongested() {
+		q.isRetired = true
 		for call := range q.calls.Iter() {
 			call.Ticket.Retire()
 		}

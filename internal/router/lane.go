@@ -16,6 +16,10 @@ import (
 // leaderDialTimeout is how long a lane waits for its own link to the leader before it sends through a replica.
 const leaderDialTimeout = 250 * time.Millisecond
 
+// largeReadBytes is gateway.Options.LargeReadBytes. Each user of each router has a window of its own, and all their
+// replies pass through the same loops, of the leader and of the router.
+const largeReadBytes = 1 << 20
+
 // lane runs one user's gateway, and is its host.Host. It belongs to the loop.
 type lane struct {
 	host.Host
@@ -48,6 +52,7 @@ func (r *Router) newLane(p *pool) *lane {
 	l := &lane{Host: r.loop, pool: p, reads: localReads{pending: map[uint64]localRead{}}}
 	config := gateway.Config{
 		Host: l, ReadLocal: l.startLocalRead, Memory: r.forwarder.memory, AddsSince: true,
+		Options:    gateway.Options{LargeReadBytes: largeReadBytes},
 		GetContact: func() api.Position { return r.contact.Load().position },
 	}
 	_, _ = rand.Read(config.IDKey[:]) // It never fails.
