@@ -26,7 +26,7 @@ var (
 	timeoutList    = flag.String("timeouts", "250ms,1s,3s", "read and write timeouts")
 	dialTimeout    = flag.Duration("dial-timeout", 0, "0 uses the read timeout; go-redis's default is 5s")
 	tlsList        = flag.String("tls", "off,on", "TLS between the clients and the router")
-	faultList      = flag.String("faults", "stall,failover,burst", "faults to inject")
+	faultList      = flag.String("faults", "stall,failover,burst", "faults to inject; none is a control")
 	faultTime      = flag.Duration("fault-time", 2*time.Second, "length of a stall or a burst")
 	opensAll       = flag.Bool("preconnect", false, "open every connection before the load starts, and report the rate")
 	addressCount   = flag.Int("addresses", 1, "loopback source addresses, up to 254; one lacks ports for many dials")
@@ -104,6 +104,7 @@ func measureRecovery(ctx context.Context, usesTLS bool, timeout time.Duration, f
 	l.runOpenLoop(rate/4, time.Second)
 	l.runOpenLoop(rate, warmupTime)
 	switch fault {
+	case "none":
 	case "stall":
 		err = c.stallNodes(func() { l.runOpenLoop(rate, *faultTime) })
 	case "failover":
@@ -111,7 +112,7 @@ func measureRecovery(ctx context.Context, usesTLS bool, timeout time.Duration, f
 	case "burst":
 		l.runOpenLoop(burstFactor*capacity, *faultTime)
 	default:
-		err = fmt.Errorf("unknown fault %q, expected stall, failover or burst", fault)
+		err = fmt.Errorf("unknown fault %q, expected none, stall, failover or burst", fault)
 	}
 	if err != nil {
 		return "", err
