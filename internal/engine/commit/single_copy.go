@@ -14,6 +14,16 @@ func (g *Grants) GetRedundantIndex() uint64 { return g.redundantIndex }
 // IsSafeIndexOnOneNode reports whether some safe entries rest on the grant for one of two data nodes.
 func (t *Tracker) IsSafeIndexOnOneNode() bool { return t.grants.redundantIndex < t.grants.SafeIndex }
 
+// CheckAbortIsFinal returns UNKNOWN if a reply that implies a write's abort may rest on a record with one copy.
+// isRecordPending says that the record is not safe yet, so a grant for one node may still make it safe.
+func (t *Tracker) CheckAbortIsFinal(isRecordPending bool) *api.Error {
+	if t.IsSafeIndexOnOneNode() || isRecordPending && isSafeOnOneNode(t.grants.base.Eligible) {
+		t.host.CountEvent("abort_withheld")
+		return errAbortOnOneNode
+	}
+	return nil
+}
+
 // WithholdAborts makes those of responses UNKNOWN that may rest on a record with one copy.
 func (t *Tracker) WithholdAborts(responses []api.Response) {
 	if !t.IsSafeIndexOnOneNode() {

@@ -54,6 +54,7 @@ var mutations = []mutation{
 	{"lift_awaits_second_copy", "engine/merge/single_copy.go", "m.GetRedundantIndex() >=", "true || m.GetRedundantIndex() >="},
 	disableCondition("offered_orphans_outlast_expiry", "engine/merge/single_copy.go", "max(j.lastIndex, j.lastMerged) > fence.AfterIndex"),
 	disableCondition("torn_sole_holder_is_a_loss", "metadata/epoch.go", "command.RecordsTornLogs"),
+	disableCondition("conflict_needs_final_abort", "engine/txn/outcomes.go", "attempt != nil || r.record.Aborted"),
 	disableCondition("skip_awaits_stamp", "engine/replication/apply.go", "a.recordIndex > finalIndex"),
 	disableCondition("successor_awaits_proof", "engine/inheritance.go", "l.inheritance.FindAwaited() != 0"),
 	disableCondition("merge_awaits_proof", "engine/merge/undecided.go", "HasGrantFor(fence.Grants[i:i+1], intent.Entry)"),

@@ -58,3 +58,19 @@ func TestStoreSkipsNoEntryWhoseRecordCanVanishUnnoticed(t *testing.T) {
 	s.runFor(250 * time.Millisecond)
 	require.True(t, write.isSkipped)
 }
+
+// The first attempt is aborted on a1 alone, so a successor could still commit it.
+func TestConflictAfterAnAbortOnOneOfTwoNodesIsUnknown(t *testing.T) {
+	s := newScenario(t, twoDataNodes)
+	_, replica := s.serveAlone()
+	insert := newPut("bookings", "k", "1")
+	insert.Condition = api.IfAbsent
+	write := newWrite("ALL CLUSTER ABORT ON (timeout=5ms)", insert)
+	write.ID = api.RequestID{1}
+	s.requireError(api.CodeUnknown, s.startCall("a1", write))
+	s.commitWrite("async", newPut("bookings", "k", "2"))
+	s.requireError(api.CodeUnknown, s.startCall("a1", write))
+	replica.setStalled(false, host.QueueLog)
+	s.runFor(time.Second)
+	s.requireError(api.CodeConflict, s.startCall("a1", write))
+}

@@ -22,7 +22,8 @@ func (o *oracle) checkDecidedHistory() {
 		epoch := position.Epoch
 		hasGrant := slices.ContainsFunc(o.state.Grants, func(grant metadata.Grant) bool { return grant.Epoch == epoch })
 		isInHistory := o.state.History.Contains(position)
-		isSkipped := position.Index <= appliedIndex && isInHistory
+		isFencedIntent := write.awaitsMerge && o.state.FindFence(write.version.Epoch) != nil
+		isSkipped := position.Index <= appliedIndex && isInHistory && !isFencedIntent
 		if write.isEffective() || isSkipped || !isInHistory && !hasGrant && o.state.FindFence(epoch) == nil {
 			continue
 		}

@@ -84,6 +84,8 @@ type loggedWrite struct {
 	floorHolders api.NodeSet
 	// isSkipped says that a node has applied the write's frame without it.
 	isSkipped bool
+	// awaitsMerge says that a successor has suspended the write, because its decision may be behind a fence.
+	awaitsMerge bool
 	// rank counts the effective writes up to and including this one in the serial order.
 	rank     int
 	receipts []sentReceipt
@@ -130,6 +132,11 @@ func (o *oracle) observeDurableFrame(n *node, previous api.Position, frame *loge
 		logged.writes, logged.conflicts = o.recordEntries(frame)
 		o.frames[position] = logged
 		o.checkFrameTime(previous, frame)
+		for _, index := range frame.Suspended {
+			if write := o.writes[api.Position{Epoch: previous.Epoch, Index: index}]; write != nil && previous.Epoch < frame.Epoch {
+				write.awaitsMerge = true
+			}
+		}
 	}
 	if !bytes.Equal(logged.data, frame.Data) || logged.previous != previous {
 		o.fail(CheckerOrder, "%s stores frame %v after %v; another log has different bytes or has it after %v", n, position, previous, logged.previous)
