@@ -57,13 +57,19 @@ func (b *storedBackup) getTotalBytes() int64 {
 
 // scanPages yields the whole state. progress receives the bytes of every part, from several goroutines.
 func (b *storedBackup) scanPages(ctx context.Context, progress io.Writer) kvstore.Pages {
-	if b.base == nil {
-		return b.scanOwnPages(ctx, progress)
-	}
-	return kvstore.MergePages(b.scanOwnPages(ctx, progress), b.base.scanPages(ctx, progress))
+	return b.scanChain(ctx, progress, objectstore.PrefetchCount)
 }
 
-func (b *storedBackup) scanOwnPages(ctx context.Context, progress io.Writer) kvstore.Pages {
+// scanChain has every backup of the chain open at once. So only the first and the last read ahead, which would
+// otherwise take five parts of memory for each increment.
+func (b *storedBackup) scanChain(ctx context.Context, progress io.Writer, aheadCount int) kvstore.Pages {
+	if b.base == nil {
+		return b.scanOwnPages(ctx, progress, objectstore.PrefetchCount)
+	}
+	return kvstore.MergePages(b.scanOwnPages(ctx, progress, aheadCount), b.base.scanChain(ctx, progress, 0))
+}
+
+func (b *storedBackup) scanOwnPages(ctx context.Context, progress io.Writer, aheadCount int) kvstore.Pages {
 	names := func(yield func(string, error) bool) {
 		for _, file := range b.Checkpoint.Files {
 			if !yield(file.Name, nil) {
@@ -75,7 +81,7 @@ func (b *storedBackup) scanOwnPages(ctx context.Context, progress io.Writer) kvs
 		return readPart(ctx, b.store, name, progress)
 	}
 	return func(yield func([]byte, error) bool) {
-		for pages, err := range objectstore.Prefetch(ctx, names, read) {
+		for pages, err := range objectstore.Prefetch(ctx, names, aheadCount, read) {
 			if err != nil {
 				yield(nil, err)
 				return

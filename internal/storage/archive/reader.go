@@ -111,7 +111,8 @@ func (a *Archive) ScanSegments(ctx context.Context, clusterID string, afterIndex
 			return
 		}
 		lastIndex := afterIndex
-		for segment, err := range objectstore.Prefetch(ctx, a.listSegments(ctx, startIndex, ascending), a.readSegment) {
+		firstIndexes := a.listSegments(ctx, startIndex, ascending)
+		for segment, err := range objectstore.Prefetch(ctx, firstIndexes, objectstore.PrefetchCount, a.readSegment) {
 			if err == nil {
 				err = a.checkContinuity(segment, clusterID, lastIndex)
 			}

@@ -7,13 +7,13 @@ import (
 	"sync"
 )
 
-// prefetchCount is the number of objects that are read at the same time.
-const prefetchCount = 4
+// PrefetchCount is the usual number of objects that are read ahead.
+const PrefetchCount = 4
 
-// Prefetch yields the result of read for each key, in order, while it reads the following ones. An error of keys is
-// yielded in its turn.
+// Prefetch yields the result of read for each key, in order, while it reads the following aheadCount. An error of
+// keys is yielded in its turn.
 func Prefetch[Key, Value any](
-	ctx context.Context, keys iter.Seq2[Key, error], read func(context.Context, Key) (Value, error),
+	ctx context.Context, keys iter.Seq2[Key, error], aheadCount int, read func(context.Context, Key) (Value, error),
 ) iter.Seq2[Value, error] {
 	return func(yield func(Value, error) bool) {
 		var readers sync.WaitGroup
@@ -30,7 +30,7 @@ func Prefetch[Key, Value any](
 			})
 			readers.Go(func() { _, _ = getResult() })
 			pending = append(pending, getResult)
-			if len(pending) <= prefetchCount {
+			if len(pending) <= aheadCount {
 				continue
 			}
 			if !yield(pending[0]()) {
