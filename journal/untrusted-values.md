@@ -28,5 +28,6 @@ decodes well, and a `RANGE` counted it as one byte. A reader decodes into a buff
 | An operation of 4 bytes decodes to 120, so one message could take 480 MiB, uncharged | The header's counts are limited to those of a gateway's largest batch, and charged before the decode |
 | The end of a link released its batches, which the leader still held. So did the reset of a batch with a higher stream number and a wrong epoch | The charges belong to the stream, until a reply or the leader's hold timeout |
 | Each new router ID left a stream on the leader for 10 to 20 s | 8,192 for each node, shared by user and address, and counted for that time after the link's end |
+| A link has no gateway that paces new scope texts, and a pass of the sequencer counted only keys. So one batch of `AWAIT`s could have it compile 500 texts at once | Each request, and each byte compiled, counts toward the pass's budget |
 
-The gateway's rate limits on costly requests, such as new scope texts, still run only in the router.
+Streams, not users, take turns in the sequencer. So a user who opens many links gets more of a saturated leader.

@@ -42,7 +42,6 @@ func (s *Sequencer) Admit(now host.Time, q *Queue, batch *Batch, operationBudget
 			return false
 		}
 		r := &batch.requests[batch.admittedCount]
-		*operationBudget -= len(r.keys)
 		switch last := q.lastWaiting[r.Session]; {
 		case last != nil:
 			last.nextInSession, q.lastWaiting[r.Session] = r, r
@@ -54,9 +53,17 @@ func (s *Sequencer) Admit(now host.Time, q *Queue, batch *Batch, operationBudget
 				q.lastWaiting[r.Session] = r
 			}
 		}
+		*operationBudget -= s.takeCost(r)
 	}
 	batch.releaseIfSequenced()
 	return true
+}
+
+// takeCost returns r's part of an operation budget. A byte of new scope text takes about as long as an operation.
+func (s *Sequencer) takeCost(r *prefetchedRequest) int {
+	cost := max(len(r.keys), 1) + s.Scopes.compiledBytes
+	s.Scopes.compiledBytes = 0
+	return cost
 }
 
 // SequenceReady sequences the admitted requests that no longer wait, until they have used up operationBudget.
@@ -67,8 +74,8 @@ func (s *Sequencer) SequenceReady(now host.Time, q *Queue, operationBudget *int)
 	for q.ready.Len() > 0 && *operationBudget > 0 {
 		r := q.ready.PopFront()
 		if !r.isSequenced {
-			*operationBudget -= len(r.keys)
 			s.sequenceOnce(q, r)
+			*operationBudget -= s.takeCost(r)
 			r.batch.releaseIfSequenced()
 		}
 		next := r.nextInSession

@@ -29,6 +29,8 @@ type Scopes struct {
 	// last is the last element of spellings that resolve has used, or zero.
 	last         scopeSpelling
 	inlineCounts fairshare.Accounts
+	// compiledBytes of inline scope text have been compiled since the last Sequencer.takeCost.
+	compiledBytes int
 	// useCount counts the calls of resolve. It was expiryUseCount at the last expiry, which repeats at expireAt.
 	useCount, expiryUseCount uint64
 	expireAt                 host.Time
@@ -192,6 +194,7 @@ func (s *Scopes) compile(user, spelling string) *compiledScope {
 	if scope.IsName(spelling) {
 		return &compiledScope{err: api.Errorf(api.CodeErr, "unknown scope %.128q", spelling)}
 	}
+	s.compiledBytes += len(spelling)
 	parsed, err := scope.CompileNew(spelling, s.topology)
 	if err != nil {
 		return &compiledScope{err: api.Errorf(api.CodeErr, "invalid scope: %v", err)}
