@@ -17,8 +17,8 @@ func (c *Client) Await(ctx context.Context, position Position, scope string) (Re
 
 // Outcome is the present state of a request ID.
 type Outcome struct {
-	// State is committed, conflict, cancelled, pending, aborted, not_found or in_doubt. Only the first three are
-	// final, because a delayed attempt can still arrive.
+	// State is committed, conflict, cancelled, pending, aborted, not_found, in_doubt or lost. Only the first
+	// three are final, because a delayed attempt can still arrive.
 	State    string   `json:"state"`
 	Position Position `json:"position,omitzero"`
 	// Rule, ConfirmedBy and AtRisk are as in Receipt, and say what a logged write has met so far.

@@ -20,6 +20,7 @@ the commit at which they were taken; [docs/](../docs) has the current ones. The 
 | [Snapshots](snapshots.md) | A log entry that every node keeps; why the applied state alone is not serializable |
 | [PGD's rules](pgd-rules.md) | A commit kind selects the dialect |
 | [Scope implication](scope-implication.md) | How to decide that one rule implies another |
+| [Lost writes](lost-writes.md) | Listing them from the gateways, proving the list complete, and resubmitting them |
 | [Gateway resends](gateway-resends.md) | What may be resent after a failover, in which order, and on a fenced table |
 | [Request identity](request-identity.md) | User, ID and fingerprint; conflicts and cancellations as log entries |
 | [Request age](request-age.md) | Bounding an attempt's age by the log, since a node's clocks can stop |

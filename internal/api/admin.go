@@ -38,11 +38,15 @@ const (
 	AdminLossAcknowledge = "loss.acknowledge" // EpochArgument -> CatalogChange
 	AdminUpgradeStatus   = "upgrade.status"   // none -> UpgradeStatus
 	AdminUpgradeFinalize = "upgrade.finalize" // FinalizeArgument -> UpgradeStatus
+	AdminLossWrites      = "loss.writes"      // lostlist.Query -> lostlist.List
+	AdminLossResubmit    = "loss.resubmit"    // lostlist.ResubmitQuery -> lostlist.Resubmission
 )
 
 // EpochArgument names the loss records of one epoch.
 type EpochArgument struct {
 	Epoch uint64 `json:"epoch"`
+	// DeleteWrites also deletes the list of the lost writes.
+	DeleteWrites bool `json:"delete_writes,omitempty"`
 }
 
 // NameArgument names a table, scope, user or node.

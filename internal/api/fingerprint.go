@@ -15,7 +15,7 @@ func ComputeFingerprint(operations []Operation) uint64 {
 		operation := &operations[i]
 		fields := append(make([]byte, 0, 48), byte(operation.Kind), byte(operation.Condition))
 		fields = binary.LittleEndian.AppendUint32(fields, operation.TTLSeconds)
-		if operation.Condition == IfVersion {
+		if operation.HasVersion() {
 			fields = binary.LittleEndian.AppendUint64(fields, operation.Version.Epoch)
 			fields = binary.LittleEndian.AppendUint64(fields, operation.Version.Index)
 		}

@@ -50,6 +50,8 @@ const (
 	IfAbsent
 	IfVersion
 	IfExists
+	// IfTombstone belongs to resubmissions. The key is absent, and Version is that of its tombstone, or zero without one.
+	IfTombstone
 )
 
 // Operation is one step of a transaction. It observes the earlier operations of its transaction.
@@ -60,10 +62,13 @@ type Operation struct {
 	Table      []byte
 	Key        []byte
 	Value      []byte   // OpPut only.
-	Version    Position // IfVersion only.
+	Version    Position // Only if HasVersion.
 	// OpAdd only. Min and Max are math.MinInt64 and math.MaxInt64 when the client gave none.
 	Delta, Min, Max int64
 }
+
+// HasVersion reports whether the condition uses Version.
+func (o *Operation) HasVersion() bool { return o.Condition == IfVersion || o.Condition == IfTombstone }
 
 // ReadsKey reports whether the result depends on the state of the key.
 func (o *Operation) ReadsKey() bool { return o.Kind == OpAdd || o.Condition != Unconditional }

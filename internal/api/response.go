@@ -47,10 +47,12 @@ const (
 	OutcomeInDoubt
 	OutcomeConflict
 	OutcomeCancelled
+	// OutcomeLost says that the write was acknowledged, and is in a list of lost writes.
+	OutcomeLost
 )
 
 func (o Outcome) String() string {
-	return [...]string{"not_found", "committed", "pending", "aborted", "in_doubt", "conflict", "cancelled"}[o]
+	return [...]string{"not_found", "committed", "pending", "aborted", "in_doubt", "conflict", "cancelled", "lost"}[o]
 }
 
 // Response answers the Request with the same Tag and Kind. If Error is set, no other field is.
@@ -82,3 +84,8 @@ type Response struct {
 
 // IsDeferred reports whether the gateway must send the request again, followed by the later ones of its session.
 func (r *Response) IsDeferred() bool { return r.RequiredAllowance > 0 || r.NeedsRenewal }
+
+// IsReceiptAbove reports whether r acknowledges a write that epoch has logged above index.
+func (r *Response) IsReceiptAbove(epoch, index uint64) bool {
+	return r.Receipt.Position.Index > index && r.Receipt.Position.Epoch == epoch && r.Kind == KindWrite && r.Error == nil
+}

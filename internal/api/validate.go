@@ -1,5 +1,10 @@
 package api
 
+import "cmp"
+
+// InternalTablePrefix starts the names of the tables that no client can use.
+const InternalTablePrefix = "$"
+
 // Limits on the names in a Request.
 const (
 	MaxTableNameBytes = 255
@@ -38,6 +43,9 @@ func (r *Request) validateLimits(framingBytes int) *Error {
 	}
 	switch r.Kind {
 	case KindWrite:
+		if last := len(r.Operations) - 1; last > 0 && framingBytes > 0 && isResubmissionMark(&r.Operations[last]) {
+			return cmp.Or(validateOperations(r.Operations[:last], framingBytes), validateOperations(r.Operations[last:], 0))
+		}
 		return validateOperations(r.Operations, framingBytes)
 	case KindGet:
 		return validateKey(r.Key)
@@ -54,6 +62,11 @@ func (r *Request) validateLimits(framingBytes int) *Error {
 	return nil
 }
 
+// isResubmissionMark identifies the operation that a resubmission appends to a transaction, which may be at the limits.
+func isResubmissionMark(operation *Operation) bool {
+	return operation.Condition == IfAbsent && len(operation.Table) > 0 && operation.Table[0] == InternalTablePrefix[0]
+}
+
 func validateOperations(operations []Operation, framingBytes int) *Error {
 	if len(operations) == 0 || len(operations) > MaxOperations {
 		return Errorf(CodeErr, "transaction has %d operations; the limit is 1 to %d", len(operations), MaxOperations)
@@ -66,7 +79,7 @@ func validateOperations(operations []Operation, framingBytes int) *Error {
 			valueBytes = max(valueBytes-framingBytes, 0)
 		}
 		switch {
-		case operation.Kind > OpCheck || operation.Condition > IfExists:
+		case operation.Kind > OpCheck || operation.Condition > IfTombstone:
 			return Errorf(CodeErr, "invalid operation kind %d or condition %d", operation.Kind, operation.Condition)
 		case len(operation.Table) > MaxTableNameBytes:
 			return newLimitError("table name", len(operation.Table), MaxTableNameBytes)

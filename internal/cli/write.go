@@ -212,17 +212,3 @@ type PositionCommand struct{ ClientFlags }
 func (*PositionCommand) Run(ctx context.Context, s *session) error {
 	return printWith(s.PrintPosition)(s.GetPosition(ctx))
 }
-
-// LossesCommand is `quorate losses`.
-type LossesCommand struct {
-	Acknowledge positiveInteger `placeholder:"EPOCH" help:"End the warning in 'status' about this epoch's losses. They stay listed."`
-	ClientFlags
-}
-
-// Run implements the command.
-func (c *LossesCommand) Run(ctx context.Context, s *session) error {
-	if c.Acknowledge != 0 {
-		return printWith(s.PrintCatalogChange)(s.AcknowledgeLosses(ctx, uint64(c.Acknowledge)))
-	}
-	return printWith(s.PrintLosses)(s.ListLosses(ctx))
-}

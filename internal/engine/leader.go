@@ -33,16 +33,17 @@ var (
 // leader is the write leader of one epoch. A request passes from streams through sequencer and batcher to
 // the log; confirmations pass from progress through grants and tracker back to streams.
 type leader struct {
-	engine    *Engine
-	streams   streamSet
-	sequencer *txn.Sequencer
-	expirer   *txn.Expirer
-	batcher   *batcher
-	progress  *replication.Progress
-	monitor   *monitor.Monitor
-	grants    *commit.Grants
-	tracker   *commit.Tracker
-	merger    *merge.Merger
+	engine     *Engine
+	streams    streamSet
+	sequencer  *txn.Sequencer
+	expirer    *txn.Expirer
+	batcher    *batcher
+	progress   *replication.Progress
+	monitor    *monitor.Monitor
+	grants     *commit.Grants
+	tracker    *commit.Tracker
+	merger     *merge.Merger
+	recipients recipientSet
 
 	// inheritance is nil once it is resolved. Until then the leader logs nothing, and only lets replicas catch up.
 	inheritance *commit.Inheritance
@@ -96,6 +97,7 @@ func (e *Engine) startLeading(now host.Time, inheritance *commit.Inheritance) {
 	l.expirer = txn.NewExpirer(l.sequencer)
 	l.merger = merge.NewMerger(e.host, config.Link, config.Store, l.sequencer.AppendMerged)
 	l.merger.GetRedundantIndex = l.grants.GetRedundantIndex
+	l.recipients = recipientSet{link: config.Link, epoch: state.Epoch, byID: map[metadata.GatewayID]*recipient{}}
 	l.resolveInheritance()
 	l.setState(now, state)
 	e.leader = l
@@ -109,6 +111,7 @@ func (l *leader) setState(now host.Time, state *metadata.State) {
 	l.progress.SetState(now, state)
 	l.engine.config.Telemetry.SetState(state)
 	l.grants.SetState(state)
+	l.recipients.setState(state)
 	l.merger.SetState(state)
 	l.sequencer.SetState(state, l.merger.GetAwaited)
 	l.engine.sender.SetState(state, l.monitor.GetShortestTimeout())
@@ -180,12 +183,14 @@ func (l *leader) advance(now host.Time) (deadline host.Time) {
 		s.refuseExpired(now)
 		// A gateway resends its backlog on the first reply. Until the epoch has started, that would only queue.
 		if l.isServing || now-l.electedAt > firstReplyTimeout {
+			l.holdUnrecorded(now, s, hasLease)
 			l.tracker.WithholdAborts(s.reply.Responses)
 			s.reply.Responses = s.gate.filterResponses(s.reply.Responses, l.proof, &l.rounds)
 			s.flush(e.host, unixMillis)
 		}
 	}
 	deadline = min(deadline, l.advanceRounds(now))
+	l.recipients.advance(now, l.grants.GetRedundantIndex())
 	l.streams.removeIdle(now, l.grants.SafeIndex)
 	if l.tracker.WaitingCount > 0 || !l.isServing || l.handover != nil || l.streams.hasOpenBatches() {
 		deadline = min(deadline, now+busyTickInterval)

@@ -38,7 +38,11 @@ func (l *leader) sequenceRequests(now host.Time) (deadline host.Time) {
 	ready := l.streams.ready // A response can add to the list.
 	for i := range ready {
 		s := ready[(l.passCount+i)%len(ready)]
+		weakIndex := l.sequencer.WeakIndex
 		s.sequence(now, l.sequencer, &e.view, &operationBudget)
+		if l.sequencer.WeakIndex != weakIndex {
+			s.weakIndex = l.sequencer.WeakIndex
+		}
 		start = l.recordSequencing(s, start)
 	}
 	deadline = l.advanceSnapshots(now)

@@ -26,11 +26,15 @@ type stream struct {
 	set *streamSet
 	// node gets the replies.
 	node api.NodeID
+	// user is that of the last batch with a request. A router's stream has only one.
+	user string
 	// isReady says that the stream is in set.ready, as it was last at visitedAt.
 	isReady   bool
 	visitedAt host.Time
 	// lastIndex was the end of the log when a batch was last sequenced.
 	lastIndex uint64
+	// weakIndex is txn.Sequencer.WeakIndex of this stream's writes.
+	weakIndex uint64
 	// receivedSequence is the Sequence of the last request batch.
 	receivedSequence uint64
 	batches          deque.Deque[*queuedBatch]
@@ -45,6 +49,7 @@ type stream struct {
 	reply      forward.ReplyBatch
 	isReplyDue bool
 	isReplaced bool
+	unrecorded unrecordedReceipts
 	gate       replyGate
 	credits    streamCredits
 	timeline   stages.Timeline
@@ -75,6 +80,9 @@ func (set *streamSet) accept(now host.Time, from api.NodeID, batch *queuedBatch)
 	s.receivedSequence++
 	s.isReplyDue = s.isReplyDue || len(batch.Requests) == 0
 	batch.receivedAt = now
+	if len(batch.Requests) > 0 {
+		s.user = batch.Requests[0].User
+	}
 	s.credits.observeRequests(batch.Requests)
 	s.batches.PushBack(batch)
 	s.queuedBytes += batch.bytes

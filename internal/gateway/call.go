@@ -24,6 +24,8 @@ type Call struct {
 	Request api.Request
 	// IDText is the client's request ID, if any.
 	IDText []byte
+	// IsResubmission says that an operator repeats a lost write under its ID. A conflict is then not final for that ID.
+	IsResubmission bool
 	// BufferBytes is the size of the caller's copy of the request, which holds its values uncompressed.
 	BufferBytes int
 	// Address is the client's. With Request.User, it selects the share of Options.MaxBytes.

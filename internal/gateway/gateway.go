@@ -51,6 +51,8 @@ type Options struct {
 	LargeReadBytes int
 	// MinReplyAllowance is the reply size up to which a read is never deferred. Default 16 KiB.
 	MinReplyAllowance int
+	// MaxRetainedBytes replaces DefaultMaxRetainedBytes, unless Config.Memory is set.
+	MaxRetainedBytes int
 }
 
 // Config holds a Gateway's dependencies.
@@ -73,6 +75,8 @@ type Config struct {
 	AddsSince bool
 	// Memory, if set, replaces Options.MaxBytes with a budget that several gateways share.
 	Memory *Memory
+	// DecodeValue returns the value of a stored form. It is nil if no value is compressed.
+	DecodeValue func(stored []byte) ([]byte, *api.Error)
 	// GetArrivalTime returns when the message in Receive reached this process. The default is Host.Now.
 	GetArrivalTime func() host.Time
 	Options        Options
@@ -83,6 +87,8 @@ type Stats struct {
 	overload.Upstream
 	InFlightCount int
 	UsedBytes     int
+	// RetainedBytes is the memory of the acknowledged writes that no majority is known to hold.
+	RetainedBytes int
 	// HasContact is set once a leader has told this process where its log ends. Until then, OnContactGap may run.
 	HasContact bool
 	// Contact and StaleIndex are from one forward.Contact, and Self is this node.
@@ -139,6 +145,11 @@ type Gateway struct {
 	// reopenAt is the earliest time for the next stream.
 	reopenAt host.Time
 
+	// retained has at most one element for each epoch.
+	retained    []*retainedWrites
+	report      report
+	decodeValue func([]byte) ([]byte, *api.Error)
+
 	// batch holds the requests of the batch under construction; it is empty outside Advance.
 	batch       []api.Request
 	batchWeight int
@@ -160,7 +171,9 @@ func New(config Config) *Gateway {
 	g := &Gateway{host: config.Host, readLocal: config.ReadLocal, options: options, workRates: workRates{}}
 	g.scopeTexts = scopeTexts{recent: map[string]bool{}, reused: map[string]bool{}}
 	g.queues.bySession, g.local.queues.bySession = map[*Session]*bulkQueue{}, map[*Session]*bulkQueue{}
-	g.memory = cmp.Or(config.Memory, NewMemory(options.MaxBytes))
+	ownMemory := NewMemory(options.MaxBytes)
+	ownMemory.retained.Limit = cmp.Or(config.Options.MaxRetainedBytes, DefaultMaxRetainedBytes)
+	g.memory, g.decodeValue = cmp.Or(config.Memory, ownMemory), config.DecodeValue
 	g.getContact, g.addsSince = config.GetContact, config.AddsSince
 	if g.getContact == nil {
 		g.getContact = func() api.Position { return g.contact }
@@ -184,6 +197,7 @@ func New(config Config) *Gateway {
 func (g *Gateway) SetView(view metadata.View) {
 	previous := g.view.State
 	g.view = view
+	g.report.isReviewDue = g.report.isReviewDue || previous != view.State
 	if previous != nil && previous.Epoch == view.State.Epoch && previous.Leader == view.State.Leader {
 		return
 	}
@@ -230,6 +244,7 @@ func (g *Gateway) Advance() host.Time {
 	g.expireLocalReads(now)
 	g.startLocalReads(now)
 	g.expireCalls(now)
+	g.advanceReport(now)
 	deadline := now + tickInterval
 	if g.hasForwardedCalls() {
 		g.maintainStream(now, probeInterval)
@@ -256,7 +271,7 @@ func (g *Gateway) GetStats() Stats {
 		},
 		InFlightCount: len(g.stream.inFlight), UsedBytes: g.memory.all.GetTotal(),
 		HasContact: g.hasContact, Leader: g.getLeaderHealth(now),
-		Contact: g.contact, StaleIndex: g.staleIndex, Self: g.view.Self,
+		RetainedBytes: g.memory.retained.GetTotal(), Contact: g.contact, StaleIndex: g.staleIndex, Self: g.view.Self,
 	}
 }
 

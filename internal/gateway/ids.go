@@ -39,7 +39,7 @@ func (g *idGenerator) encrypt(serial uint64) []byte {
 func (g *idGenerator) assignID(call *Call) {
 	request := &call.Request
 	switch {
-	case !call.isWrite():
+	case !call.isWrite() || call.IsResubmission:
 		request.Origin = 0
 	case len(call.IDText) == 0 && request.ID == (api.RequestID{}):
 		request.Origin = 0

@@ -10,13 +10,19 @@ import (
 const headroomDivisor = 16
 
 // Memory bounds the incomplete calls. Large ones get only half of it, so they cannot exclude small ones.
-type Memory struct{ all, large fairshare.Budget }
+type Memory struct {
+	all, large fairshare.Budget
+	// retained bounds the retainedWrites, apart from the calls.
+	retained fairshare.Budget
+}
 
 // NewMemory returns a budget of maxBytes.
 func NewMemory(maxBytes int) *Memory {
 	return &Memory{
 		all:   fairshare.Budget{Limit: maxBytes, HeadroomDivisor: headroomDivisor},
 		large: fairshare.Budget{Limit: maxBytes / 2, HeadroomDivisor: headroomDivisor},
+
+		retained: fairshare.Budget{Limit: DefaultMaxRetainedBytes, HeadroomDivisor: headroomDivisor},
 	}
 }
 

@@ -121,6 +121,9 @@ func (c *orderCheck) findOvertaken(session *Session) (overtaken []*Call) {
 		if mayTakeEffect {
 			later.writes.addWrites(&call.Request)
 		}
+		if outcome == api.OutcomeLost {
+			outcome = api.OutcomeConflict // The loss may hide one.
+		}
 		// A logged conflict is replayed, so it has read its keys as if it had been answered.
 		if mayTakeEffect || call.completed || outcome == api.OutcomeConflict || outcome == api.OutcomeCancelled {
 			later.addReads(&call.Request)

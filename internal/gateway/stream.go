@@ -134,7 +134,8 @@ func (g *Gateway) Receive(from api.NodeID, _ host.Channel, payload []byte) {
 		return
 	}
 	// A node adds Stream.Router to a router's batches, and may only have relayed this one.
-	mayBeRelayed := batch.Stream.Router != 0
+	router := batch.Stream.Router
+	mayBeRelayed := router != 0
 	batch.Stream.Router = 0
 	g.responses = batch.Responses
 	defer clear(g.responses)
@@ -146,6 +147,7 @@ func (g *Gateway) Receive(from api.NodeID, _ host.Channel, payload []byte) {
 		g.closeStream()
 		g.reopenAt = now + reopenBackoff
 	case batch.Sequence == s.receivedSequence+1:
+		g.report.router = router
 		g.acceptReplies(&batch, now)
 	}
 }
@@ -154,6 +156,7 @@ func (g *Gateway) acceptReplies(batch *forward.ReplyBatch, now host.Time) {
 	s := &g.stream
 	s.confirmed, s.receivedSequence, s.receivedAt, s.silentSince = true, batch.Sequence, now, 0
 	g.updateContact(batch)
+	g.releaseSafeWrites(batch.Contact.SafeIndex)
 	s.known = forward.Known{LastIndex: batch.Contact.Position.Index, UnloggedCount: batch.Contact.UnloggedCount}
 	g.repliedAt, g.confirmedStreamNumber = now, s.id.Number
 	s.hasInteractiveClients, s.needsHints = batch.Contact.HasInteractiveClients, batch.Contact.NeedsHints
@@ -179,6 +182,9 @@ func (g *Gateway) acceptReplies(batch *forward.ReplyBatch, now host.Time) {
 			g.requeueDeferred(call, response, now)
 		} else {
 			s.observeCompletion(call)
+			if response.IsReceiptAbove(batch.Contact.Position.Epoch, batch.Contact.SafeIndex) {
+				g.retainWrite(call, &response.Receipt)
+			}
 			g.resolveCall(call, response, now)
 		}
 	}

@@ -91,7 +91,7 @@ func (r ReplicatedState) ApplyProposal(p *Proposal) ReplicatedState {
 	if err == nil {
 		next.Version++
 		next.GrantUpdateCount++
-		if p.Leader == nil || (p.Leader.SetGrants == nil && p.Leader.SetSentScopes == nil) {
+		if p.Leader == nil || (p.Leader.SetGrants == nil && p.Leader.SetGateways == nil && p.Leader.SetSentScopes == nil) {
 			next.GrantUpdateCount = 0
 		}
 		r.State = next
@@ -194,6 +194,8 @@ func (s *State) applyCommand(c *Command) error {
 		return s.acknowledgeLosses(c.AcknowledgeLosses)
 	case c.FinalizeUpgrade != 0:
 		return s.finalizeUpgrade(c.FinalizeUpgrade)
+	case c.DeleteLostWrites != 0:
+		return s.deleteLostWrites(c.DeleteLostWrites)
 	case c.BarMember != "":
 		return s.barMember(c.BarMember, c.SetsIsBarred)
 	default:

@@ -56,6 +56,8 @@ type Command struct {
 	AcknowledgeLosses uint64 `json:",omitempty"`
 	// FinalizeUpgrade is the next cluster version.
 	FinalizeUpgrade int `json:",omitempty"`
+	// DeleteLostWrites is AcknowledgeLosses that also drops the epoch's lost-write table.
+	DeleteLostWrites uint64 `json:",omitempty"`
 }
 
 // AlterTable changes the settings of table Name that are not nil.

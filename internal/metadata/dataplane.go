@@ -108,6 +108,7 @@ type Link interface {
 type LeaderCommand struct {
 	Epoch         uint64
 	SetGrants     *SetGrants     `json:",omitempty"`
+	SetGateways   *SetGateways   `json:",omitempty"`
 	MarkCaughtUp  *MarkCaughtUp  `json:",omitempty"`
 	LiftFence     *LiftFence     `json:",omitempty"`
 	TimeFence     *TimeFence     `json:",omitempty"`
@@ -120,6 +121,8 @@ type SetGrants struct {
 	Grants   []Grant
 	// CloseEarlier closes the grants of earlier epochs, which otherwise stay open.
 	CloseEarlier bool
+	// RecordsGateways says that the leader sends SetGateways. One of release 0.2.0 does not.
+	RecordsGateways bool `json:",omitempty"`
 }
 
 // MarkCaughtUp says that an incarnation holds the leader's log as it stood when it rejoined.

@@ -49,7 +49,8 @@ func (s *State) setLeader(command *SetLeader) error {
 		s.Losses = append(s.Losses, s.listTornLogLosses(previous, winner.Position.Index, winner.coverage)...)
 	}
 	s.Leader, s.LeaderRun = winner.Node, winner.Run
-	s.GrantSequence = 0
+	s.GrantSequence, s.GatewaySequence = 0, 0
+	s.updateLostWriteTables()
 	s.SealedLogs = winner.sealedLogs
 	s.finishQuorumChange()
 	nodes := s.GetTopology().GetNodes()
@@ -82,6 +83,8 @@ func (s *State) applyLeaderCommand(command *LeaderCommand) error {
 	case command.Epoch != s.Epoch || s.Leader == api.NoNode:
 	case command.SetGrants != nil:
 		return s.setGrants(command.SetGrants)
+	case command.SetGateways != nil:
+		return s.setGateways(command.SetGateways)
 	case command.MarkCaughtUp != nil:
 		return s.markCaughtUp(command.MarkCaughtUp)
 	case command.LiftFence != nil:
@@ -105,6 +108,10 @@ func (s *State) setGrants(command *SetGrants) error {
 		grant.Epoch = s.Epoch
 		s.Grants = append(s.Grants, grant)
 	}
+	if command.RecordsGateways && s.FirstGatewayEpoch == 0 {
+		s.FirstGatewayEpoch = s.Epoch
+	}
+	s.updateLostWriteTables()
 	return nil
 }
 

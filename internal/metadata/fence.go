@@ -81,6 +81,9 @@ type Loss struct {
 	IsAcknowledged bool `json:",omitempty"`
 	// UnixMicros is the StartMicros of the fence that ended in this loss, or 0.
 	UnixMicros int64 `json:",omitempty"`
+	// IsListed says that only Gateways can have acknowledged the lost writes.
+	IsListed bool      `json:",omitempty"`
+	Gateways []Gateway `json:",omitempty"`
 }
 
 // GetEligible returns the nodes that may hold acknowledged writes behind the fence.
@@ -267,9 +270,11 @@ func (s *State) liftFence(command *LiftFence) error {
 	if len(command.LostTables) > 0 {
 		s.Losses = append(s.Losses, Loss{
 			Epoch: fence.Epoch, AfterIndex: command.SurvivingIndex, Tables: command.LostTables, UnixMicros: fence.StartMicros,
+			IsListed: s.RecordsGateways(fence.Epoch), Gateways: s.ListGateways(fence.Epoch),
 		})
 	}
 	s.Fences = slices.DeleteFunc(s.Fences, func(f Fence) bool { return f.Epoch == command.FenceEpoch })
+	s.updateLostWriteTables()
 	return nil
 }
 

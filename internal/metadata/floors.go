@@ -43,7 +43,7 @@ func (s *State) setSentScopes(command *SetSentScopes) error {
 
 // ListFloors returns the floors of the tables, the named scopes and SentScopes, ascending in Use.
 func (s *State) ListFloors() (floors []Floor) {
-	for _, table := range s.Tables {
+	for _, table := range s.ListClientTables() {
 		text := table.DefaultScope
 		if named := s.FindScope(text); named != nil {
 			text = named.Text

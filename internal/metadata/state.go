@@ -13,8 +13,8 @@ import (
 type State struct {
 	// Version grows with every change, identically on all members.
 	Version uint64
-	// GrantUpdateCount is the number of most recent versions that changed only Grants or SentScopes, on which no
-	// request depends.
+	// GrantUpdateCount is the number of most recent versions that changed only Grants, Gateways or SentScopes, on
+	// which no request depends.
 	GrantUpdateCount uint64 `json:",omitempty"`
 	ClusterID        string
 	// ClusterVersion is read with GetClusterVersion. It is 0 in a state of release 0.2.0.
@@ -67,8 +67,13 @@ type State struct {
 	Grants []Grant
 	// GrantSequence is the Sequence of Epoch's last SetGrants; SetLeader resets it to 0.
 	GrantSequence uint64
-	Fences        []Fence
-	Losses        []Loss
+	// Gateways holds those of Epoch, and of the epochs that have a fence or may still get one. GatewaySequence is the
+	// Sequence of Epoch's last SetGateways. The leaders of the epochs before FirstGatewayEpoch recorded none.
+	Gateways          []Gateway `json:",omitempty"`
+	GatewaySequence   uint64    `json:",omitempty"`
+	FirstGatewayEpoch uint64    `json:",omitempty"`
+	Fences            []Fence
+	Losses            []Loss
 	// Losses includes the suspended writes of every restore up to ExaminedEpoch. Release 0.2.0 did not record them.
 	ExaminedEpoch uint64 `json:",omitempty"`
 }

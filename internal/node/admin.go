@@ -21,6 +21,10 @@ type adminCluster struct {
 
 func (c adminCluster) GetBackupSource() *backup.Source { return c.backups }
 
+func (c adminCluster) GetTombstone(table api.TableID, key []byte) (api.Position, error) {
+	return c.instance.data.store.GetTombstone(table, key)
+}
+
 func (c adminCluster) ListSlowWrites() []api.SlowWrite {
 	return c.instance.node.metrics.stages.ListSlowWrites()
 }

@@ -174,6 +174,7 @@ func (w sampleWriter) writeDataPlane(d *dataPlane) {
 	w.writeGauge("quorate_client_output_bytes", "Replies that wait for slow readers.", float64(clients.OutputBytes))
 	w.writeGauge("quorate_gateway_pending_requests", "Requests that the gateway has not answered.", float64(clients.QueuedCount+clients.InFlightCount))
 	w.writeGauge("quorate_gateway_pending_bytes", "Size of the requests that the gateway has not answered.", float64(clients.UsedBytes))
+	w.writeGauge("quorate_gateway_retained_bytes", "Memory of the acknowledged writes that no majority holds yet.", float64(clients.RetainedBytes))
 	w.writeGauge("quorate_backlog", "Requests that wait for their turn, weighted by size.", float64(clients.Backlog))
 	w.writeGauge("quorate_paused_connections", "Connections that wait for the backlog.", float64(clients.PausedCount))
 	w.writeFlag("quorate_shedding", "1 while requests are refused for overload.", clients.IsShedding)

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -61,6 +62,7 @@ func (f *forwarder) Advance() host.Time {
 	f.lanes = slices.DeleteFunc(f.lanes, func(l *lane) bool {
 		hasEnded := l.isRevoked && !l.gateway.HasCalls()
 		if hasEnded {
+			l.gateway.DiscardRetained(math.MaxUint64)
 			l.pool.close()
 		}
 		return hasEnded

@@ -52,8 +52,9 @@ func (r *Router) newLane(p *pool) *lane {
 	l := &lane{Host: r.loop, pool: p, reads: localReads{pending: map[uint64]localRead{}}}
 	config := gateway.Config{
 		Host: l, ReadLocal: l.startLocalRead, Memory: r.forwarder.memory, AddsSince: true,
-		Options:    gateway.Options{LargeReadBytes: largeReadBytes},
-		GetContact: func() api.Position { return r.contact.Load().position },
+		Options:     gateway.Options{LargeReadBytes: largeReadBytes},
+		GetContact:  func() api.Position { return r.contact.Load().position },
+		DecodeValue: r.server.DecodeValue,
 	}
 	_, _ = rand.Read(config.IDKey[:]) // It never fails.
 	l.gateway = gateway.New(config)

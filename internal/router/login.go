@@ -263,7 +263,7 @@ func (r *Router) closeIdlePools() {
 			for _, p := range candidates {
 				if connected[p.getIdentity()] {
 					p.lastUsedAt.Store(time.Now().UnixNano())
-				} else if p.mayBeIdle() {
+				} else if p.mayBeIdle() && !p.lane.gateway.MayOweReport() {
 					r.revokePool(p)
 				}
 			}

@@ -94,6 +94,8 @@ type ReplyBatch struct {
 type Contact struct {
 	// Position is the end of the log.
 	Position api.Position
+	// SafeIndex ends the part of the log that a majority holds. A gateway retains the writes that it acknowledges above it.
+	SafeIndex uint64
 	// StaleIndex was the end of the log about the maximum age of an attempt ago.
 	StaleIndex uint64
 	// UnloggedCount counts the attempts under clients' IDs that this leader has answered without logging a write.

@@ -11,8 +11,8 @@ import (
 
 // A reply batch is encoded as follows.
 //
-//	batch    = version router run number sequence sequenced settled credits position stale_index unlogged_count reset
-//	            response_count response... runs
+//	batch    = version router run number sequence sequenced settled credits position stale_index unlogged_count
+//	            safe_index reset response_count response... runs
 //	response = kind tag needs_renewal [failed ( error | receipt | read | receipt read )]      by kind
 //	error    = code dependent message reason all_attempts conflict_operation conflict_reason
 //	receipt  = position new_rule [rule] confirmed_by results degraded at_risk replayed reason leader
@@ -64,7 +64,7 @@ func appendReplies(buffer []byte, batch *ReplyBatch) []byte {
 	buffer = wire.AppendUint(buffer, batch.Sequenced)
 	buffer = appendCredits(wire.AppendUint(buffer, batch.Settled), batch.Credits)
 	buffer = wire.AppendUint(wire.AppendPosition(buffer, batch.Contact.Position), batch.Contact.StaleIndex)
-	buffer = wire.AppendUint(buffer, batch.Contact.UnloggedCount)
+	buffer = wire.AppendUint(wire.AppendUint(buffer, batch.Contact.UnloggedCount), batch.Contact.SafeIndex)
 	buffer = wire.AppendBool(wire.AppendBytes(buffer, batch.Contact.WriteOutage), batch.Contact.HasInteractiveClients)
 	buffer = wire.AppendBool(buffer, batch.Contact.NeedsHints)
 	buffer = wire.AppendUint(wire.AppendBool(buffer, batch.Reset), uint64(len(batch.Responses)))
@@ -113,7 +113,7 @@ func DecodeRepliesInto(payload []byte, scratch []api.Response) (ReplyBatch, erro
 	batch := ReplyBatch{Stream: stream, Sequence: reader.Uint(), Sequenced: reader.Uint()}
 	batch.Settled, batch.Credits = reader.Uint(), readCredits(reader)
 	batch.Contact = Contact{Position: reader.Position(), StaleIndex: reader.Uint(), UnloggedCount: reader.Uint()}
-	batch.Contact.WriteOutage = string(reader.Bytes())
+	batch.Contact.SafeIndex, batch.Contact.WriteOutage = reader.Uint(), string(reader.Bytes())
 	batch.Contact.HasInteractiveClients, batch.Contact.NeedsHints = reader.Bool(), reader.Bool()
 	batch.Reset = reader.Bool()
 	batch.Responses = append(scratch[:0], make([]api.Response, reader.Count(minResponseBytes))...)
@@ -202,7 +202,7 @@ func appendReadResult(buffer []byte, response *api.Response) []byte {
 }
 
 func readReadResult(reader *wire.Reader, response *api.Response) {
-	response.Found, response.InDoubt, response.Outcome = reader.Bool(), reader.Bool(), readEnum(reader, api.OutcomeCancelled)
+	response.Found, response.InDoubt, response.Outcome = reader.Bool(), reader.Bool(), readEnum(reader, api.OutcomeLost)
 	response.Value, response.Version, response.Next = reader.OptionalBytes(), reader.Position(), reader.OptionalBytes()
 	response.ExpiresAt, response.UnixMillis = reader.Int(), reader.Int()
 	response.RequiredAllowance = readAllowance(reader)

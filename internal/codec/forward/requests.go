@@ -22,10 +22,10 @@ import (
 //	snapshot  = position unix_millis ttl
 //	operation = kind condition table key [version] [value ttl | delta min max]
 const (
-	formatVersion     = 4
+	formatVersion     = 5
 	minRequestBytes   = 20
 	minOperationBytes = 4
-	maxHeaderBytes    = 120
+	maxHeaderBytes    = 130
 )
 
 // testFormatMarker precedes a batch in api.TestClusterVersion. Another build reads it as an unknown version.
@@ -48,10 +48,14 @@ func EstimateRequestSize(request *api.Request) int {
 		return size + 60 + maxSnapshotBytes + len(request.Table) + len(request.Key) + len(request.End)
 	}
 	for i := range request.Operations {
-		operation := &request.Operations[i]
-		size += operationBytes + len(operation.Table) + len(operation.Key) + len(operation.Value)
+		size += EstimateOperationSize(&request.Operations[i])
 	}
 	return size
+}
+
+// EstimateOperationSize returns an upper bound on the encoded size of operation.
+func EstimateOperationSize(operation *api.Operation) int {
+	return operationBytes + len(operation.Table) + len(operation.Key) + len(operation.Value)
 }
 
 // EncodeRequests encodes batch with one allocation. It keeps no reference to batch.
@@ -174,7 +178,7 @@ func appendRequest(buffer []byte, request *api.Request) []byte {
 		buffer = wire.AppendUint(wire.AppendUint(buffer, request.FirstEpoch), uint64(request.Origin))
 		buffer = wire.AppendUint(buffer, uint64(len(request.Operations)))
 		for i := range request.Operations {
-			buffer = appendOperation(buffer, &request.Operations[i])
+			buffer = AppendOperation(buffer, &request.Operations[i])
 		}
 		return buffer
 	}
@@ -214,15 +218,16 @@ func readRequest(reader *wire.Reader, request *api.Request, unused []api.Operati
 	}
 	request.Operations = unused[:count:count]
 	for i := range request.Operations {
-		readOperation(reader, &request.Operations[i])
+		ReadOperation(reader, &request.Operations[i])
 	}
 	return unused[count:]
 }
 
-func appendOperation(buffer []byte, operation *api.Operation) []byte {
+// AppendOperation encodes operation. Package lostwrite stores the result, so a change needs a new format there too.
+func AppendOperation(buffer []byte, operation *api.Operation) []byte {
 	buffer = append(buffer, byte(operation.Kind), byte(operation.Condition))
 	buffer = wire.AppendBytes(wire.AppendBytes(buffer, operation.Table), operation.Key)
-	if operation.Condition == api.IfVersion {
+	if operation.HasVersion() {
 		buffer = wire.AppendPosition(buffer, operation.Version)
 	}
 	switch operation.Kind {
@@ -235,10 +240,11 @@ func appendOperation(buffer []byte, operation *api.Operation) []byte {
 	}
 }
 
-func readOperation(reader *wire.Reader, operation *api.Operation) {
+// ReadOperation is the inverse of AppendOperation.
+func ReadOperation(reader *wire.Reader, operation *api.Operation) {
 	operation.Kind, operation.Condition = api.OperationKind(reader.Byte()), api.Condition(reader.Byte())
 	operation.Table, operation.Key = reader.OptionalBytes(), reader.OptionalBytes()
-	if operation.Condition == api.IfVersion {
+	if operation.HasVersion() {
 		operation.Version = reader.Position()
 	}
 	switch operation.Kind {

@@ -22,6 +22,25 @@ func appendEntries(buffer []byte, entries []*Entry) []byte {
 	return buffer
 }
 
+// kindExtendedCatalog encodes a KindCatalog whose Resubmittable is not empty.
+const kindExtendedCatalog Kind = 0x80 | KindCatalog
+
+// AppendTo appends the catalog, without Resubmittable if that is empty.
+func (c *Catalog) AppendTo(buffer []byte) []byte {
+	buffer = wire.AppendList(wire.AppendList(wire.AppendUint(buffer, uint64(c.NextTable)), c.Live), c.Fenced)
+	if len(c.Resubmittable) == 0 {
+		return buffer
+	}
+	return wire.AppendList(buffer, c.Resubmittable)
+}
+
+// ReadCatalog reads the fields before Resubmittable.
+func ReadCatalog(reader *wire.Reader) Catalog {
+	return Catalog{
+		NextTable: api.TableID(reader.Uint()), Live: wire.ReadList[api.TableID](reader), Fenced: wire.ReadList[api.TableID](reader),
+	}
+}
+
 // appendFields appends e without its User.
 func appendFields(buffer []byte, e *Entry) []byte {
 	buffer = append(buffer, byte(e.Kind))
@@ -29,8 +48,10 @@ func appendFields(buffer []byte, e *Entry) []byte {
 	case KindNoop, KindDigest:
 		return buffer
 	case KindCatalog:
-		buffer = wire.AppendUint(buffer, uint64(e.Catalog.NextTable))
-		return wire.AppendList(wire.AppendList(buffer, e.Catalog.Live), e.Catalog.Fenced)
+		if len(e.Catalog.Resubmittable) > 0 {
+			buffer[len(buffer)-1] = byte(kindExtendedCatalog)
+		}
+		return e.Catalog.AppendTo(buffer)
 	case KindConflict, KindCancel:
 		return appendOutcome(buffer, e)
 	case KindSnapshot:
@@ -61,8 +82,11 @@ func (d *Decoder) readEntry(reader *wire.Reader, version byte, e *Entry) {
 	switch e.Kind {
 	case KindNoop, KindDigest:
 		return
-	case KindCatalog:
-		e.Catalog = &Catalog{api.TableID(reader.Uint()), wire.ReadList[api.TableID](reader), wire.ReadList[api.TableID](reader)}
+	case KindCatalog, kindExtendedCatalog:
+		e.Catalog = new(ReadCatalog(reader))
+		if e.Kind == kindExtendedCatalog {
+			e.Kind, e.Catalog.Resubmittable = KindCatalog, wire.ReadList[api.TableID](reader)
+		}
 		return
 	case KindConflict, KindCancel:
 		readOutcome(reader, e)

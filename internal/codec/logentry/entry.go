@@ -55,6 +55,13 @@ type Catalog struct {
 	// A delete on a table in Fenced leaves a tombstone, kept until the table leaves Fenced. A table that was
 	// dropped before its fence arose is listed too, because that keeps the intents of its writes for the merge.
 	Fenced []api.TableID
+	// Resubmittable holds the tables whose lost writes may still be resubmitted. They keep their tombstones too.
+	Resubmittable []api.TableID
+}
+
+// KeepsTombstones reports whether a delete on table leaves a tombstone.
+func (c *Catalog) KeepsTombstones(table api.TableID) bool {
+	return slices.Contains(c.Fenced, table) || slices.Contains(c.Resubmittable, table)
 }
 
 // Proof says that any Count of Nodes meet a step of a write's scope. If they hold the write, it needs no decision.

@@ -84,6 +84,11 @@ func (g *Grants) AreCoveredBy(nodes api.NodeSet) bool {
 	})
 }
 
+// NeedsTableGrant reports whether a recent write has asked for a table grant.
+func (g *Grants) NeedsTableGrant() bool {
+	return slices.ContainsFunc(g.needs, func(need *grantNeed) bool { return len(need.neededAt) > 0 })
+}
+
 // IsReviewDue reports whether UpdateDesired should be called.
 func (g *Grants) IsReviewDue(now host.Time) bool { return now >= g.reviewAt }
 
@@ -158,6 +163,7 @@ func (g *Grants) prepareProposal(durable *api.NodeIndexes) {
 	}
 	g.sequence++
 	g.proposal, g.proposedAt = &metadata.SetGrants{Sequence: g.sequence, CloseEarlier: closeEarlier}, 0
+	g.proposal.RecordsGateways = true
 	for _, open := range g.proposed {
 		open.Epoch = g.epoch
 		g.proposal.Grants = append(g.proposal.Grants, open.Grant)

@@ -108,7 +108,7 @@ type prefetchedRequest struct {
 	*query
 }
 
-// query holds the reads of a RANGE, or of a request that names a position or a snapshot.
+// query holds the reads of a RANGE, or of a request that names a position, a snapshot or a lost write.
 type query struct {
 	// rangeLimit allows for the rows that unapplied deletes may remove.
 	rangeLimit int
@@ -124,6 +124,8 @@ type query struct {
 	refusal *api.Error
 	// snapshotResult answers a read with api.AtSnapshot.
 	snapshotResult *storeread.SnapshotResult
+	// lostRows belong to an OUTCOME.
+	lostRows []lostRow
 }
 
 type prefetchedKey struct {
@@ -245,6 +247,9 @@ func (r *prefetchedRequest) planReads(c *catalog) {
 	if r.Kind == api.KindGet {
 		key.hash, key.needsValue = c.seed.hashKey(key.table, r.Key), key.table != 0
 	}
+	if r.Kind == api.KindOutcome && len(c.lostWriteTables) > 0 {
+		r.planLostRows(c)
+	}
 	if r.Kind == api.KindRange || r.namesPosition() {
 		r.query = new(query)
 	}
@@ -275,6 +280,9 @@ func (r *prefetchedRequest) planOperations(c *catalog) {
 		key.needsValue = key.firstUse == int32(i) && key.table != 0 && operation.ReadsKey()
 		if operation.Kind == api.OpAdd {
 			r.keys[key.firstUse].isCounter = true
+		}
+		if operation.Condition == api.IfTombstone && r.query == nil {
+			r.query = new(query)
 		}
 	}
 	r.planWrites()

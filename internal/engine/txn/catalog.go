@@ -21,6 +21,7 @@ type catalog struct {
 	logged      *logentry.Catalog
 	// dictionaryTables maps the ID of each compression dictionary to its table.
 	dictionaryTables map[uint32]api.TableID
+	lostWriteTables  []api.TableID
 }
 
 type table struct {
@@ -71,6 +72,7 @@ func newCatalog(state *metadata.State, seed hashSeed, getAwaited func(*metadata.
 			}
 		}
 	}
+	c.addLosses()
 	return c
 }
 

@@ -23,6 +23,8 @@ func describeConflict(r *prefetchedRequest, conflict *logentry.Conflict) *api.Re
 
 func checkCondition(operation *api.Operation, current *storedvalue.Value) *logentry.Conflict {
 	switch {
+	case operation.Condition == api.IfTombstone && (current.Found || current.Version != operation.Version):
+		return newConflict(api.ConflictVersion, "expected no value and no delete after %v", operation.Version)
 	case operation.Condition == api.IfAbsent && current.Found:
 		return newConflict(api.ConflictExists, "expected no value, but the current version is %v", current.Version)
 	case operation.Condition == api.IfExists && !current.Found:

@@ -212,7 +212,7 @@ func (s *Sequencer) sequenceOutcome(r *prefetchedRequest) {
 			response = &api.Response{Error: err}
 		}
 	}
-	s.answerAtOnce(response)
+	s.answerAtOnce(s.refineOutcome(r, response))
 }
 
 // checkIDOwner keeps a mistyped user name from getting "not found" or "cancelled". The IDs of a dropped user remain.

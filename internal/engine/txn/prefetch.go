@@ -139,6 +139,9 @@ func (p *prefetcher) read(r *prefetchedRequest) error {
 		p.keyCount += keyCount
 		p.keyDuration += p.host.Now() - start
 	}
+	if err == nil && r.query != nil {
+		err = p.readLossRows(r)
+	}
 	return err
 }
 

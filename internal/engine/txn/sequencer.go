@@ -37,6 +37,8 @@ type Sequencer struct {
 	// UnixMillis is the time from which a TTL counts.
 	UnixMillis int64
 	ReadLoad   ReadLoad
+	// WeakIndex is the last write that a table grant could acknowledge.
+	WeakIndex uint64
 	// Administer handles the requests that concern the leader and not the data.
 	Administer func(caller commit.Caller, request *api.Request) *api.Error
 

@@ -132,6 +132,9 @@ func (s *Sequencer) evaluate(r *prefetchedRequest, offset int, pending *pendingW
 	operation, key := &r.Operations[offset], &r.keys[r.keys[offset].firstUse]
 	if int(key.firstUse) == offset && operation.ReadsKey() {
 		s.readKey(key, operation.Key)
+		if operation.Condition == api.IfTombstone {
+			s.readTombstone(key, operation.Key)
+		}
 	}
 	if failure := checkCondition(operation, &key.value); failure != nil || operation.Kind == api.OpCheck {
 		return failure
@@ -162,6 +165,9 @@ func (s *Sequencer) logWrite(pending *pendingWrite, writeScope *commit.Scope) {
 		}
 	}
 	isSuspended := s.appendEntry(pending)
+	if len(pending.entry.WeakRules) > 0 {
+		s.WeakIndex = pending.Index
+	}
 	pending.Version = api.Position{Epoch: s.state.Epoch, Index: pending.Index}
 	pending.Caller, pending.Results, pending.Leader = s.caller, pending.entry.Results, s.state.Leader
 	pending.account = s.overlayBytes.GetAccount(s.caller.User)

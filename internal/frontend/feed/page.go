@@ -150,7 +150,7 @@ func (r *pageReader) addFrame(state *metadata.State, frame *sharedFrame) (bool, 
 // findSelectedTable returns the table of write, or nil if the request does not select it.
 func (r *pageReader) findSelectedTable(state *metadata.State, write *logentry.Write) *metadata.Table {
 	table := state.GetTable(write.Table)
-	if table == nil || table.Name == metadata.ConsumerTableName {
+	if table == nil || metadata.IsInternalTable(table.Name) {
 		return nil
 	}
 	if r.request.Table != "" && table.Name != r.request.Table {

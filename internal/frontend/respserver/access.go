@@ -97,6 +97,12 @@ func (s *Server) Execute(ctx context.Context, request *api.Request) (api.Respons
 	return s.executeCall(ctx, &gateway.Call{Request: *request})
 }
 
+// Resubmit implements lostwrites.Cluster.
+func (s *Server) Resubmit(ctx context.Context, request *api.Request) (api.Response, error) {
+	s.codec.EncodeRequest(request)
+	return s.executeCall(ctx, &gateway.Call{Request: *request, IsResubmission: true})
+}
+
 func (s *Server) executeCall(ctx context.Context, call *gateway.Call) (api.Response, error) {
 	request, idText := &api.Request{Kind: call.Request.Kind}, call.IDText // The gateway writes to call.Request.
 	result := make(chan api.Response, 1)

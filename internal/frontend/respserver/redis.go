@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tervola/quorate/internal/codec/clusterpin"
 	"github.com/tervola/quorate/internal/codec/resp"
@@ -163,8 +164,9 @@ func runClient(d *dispatcher, _ Access, arguments [][]byte) ([]byte, error) {
 func runInfo(d *dispatcher, _ Access, _ [][]byte) ([]byte, error) {
 	server := d.connection.server
 	text := fmt.Sprintf("# Server\r\nredis_version:%s\r\nredis_mode:standalone\r\nserver_name:quorate\r\n"+
-		"quorate_version:%s\r\n\r\n# Clients\r\nconnected_clients:%d\r\n\r\n# Persistence\r\nloading:0\r\n",
-		redisVersion, server.config.Version, server.GetStats().ConnectionCount)
+		"quorate_version:%s\r\nuptime_in_seconds:%d\r\n\r\n"+
+		"# Clients\r\nconnected_clients:%d\r\n\r\n# Persistence\r\nloading:0\r\n",
+		redisVersion, server.config.Version, time.Since(server.startTime)/time.Second, server.GetStats().ConnectionCount)
 	if server.config.Upstream != nil {
 		text += "\r\n# Router\r\nrouter_node:" + server.config.Upstream.GetNodeName(d.connection.identity) + "\r\n"
 	}

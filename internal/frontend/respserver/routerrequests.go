@@ -72,8 +72,8 @@ func (l *routerLink) checkRequest(request *api.Request) error {
 		return errors.New("a request's reply allowance is missing or unexpected")
 	case !isRead(request) && request.Consistency != api.Linearizable:
 		return errors.New("only a read has a consistency level")
-	case usesConsumerTable(request):
-		return metadata.NewUnknownError("table", metadata.ConsumerTableName)
+	case usesInternalTable(request) && !metadata.IsOwnReport(request):
+		return errors.New("a request uses an internal table")
 	case request.Kind != api.KindWrite:
 		return nil
 	case request.Fingerprint == 0:
@@ -86,14 +86,14 @@ func (l *routerLink) checkRequest(request *api.Request) error {
 	return err
 }
 
-// usesConsumerTable matters in a cluster without users, whose leader checks no right.
-func usesConsumerTable(request *api.Request) bool {
+// usesInternalTable matters in a cluster without users, whose leader checks no right.
+func usesInternalTable(request *api.Request) bool {
 	for i := range request.Operations {
-		if string(request.Operations[i].Table) == metadata.ConsumerTableName {
+		if metadata.IsInternalTable(request.Operations[i].Table) {
 			return true
 		}
 	}
-	return string(request.Table) == metadata.ConsumerTableName
+	return metadata.IsInternalTable(request.Table)
 }
 
 func (l *routerLink) forwardBatch(body []byte) error {

@@ -35,7 +35,8 @@ func (l *routerLink) sendState(state *metadata.State, encodedByUser map[string][
 	l.enqueue(routerlink.KindState, 0, encodedByUser[user])
 }
 
-// selectRouterState returns what a gateway needs of state: no user, and only the tables that user may read.
+// selectRouterState returns what a gateway needs of state: no user, only the tables that user may read, and as Losses
+// only the reports that are awaited from that user's routers.
 func selectRouterState(state *metadata.State, user string) *metadata.State {
 	selected := &metadata.State{
 		Version: state.Version, GrantUpdateCount: state.GrantUpdateCount, Epoch: state.Epoch, Leader: state.Leader,
@@ -45,6 +46,11 @@ func selectRouterState(state *metadata.State, user string) *metadata.State {
 		selected.Members = append(selected.Members, metadata.Member{
 			ID: member.ID, Name: member.Name, Witness: member.Witness, ClientAddress: member.ClientAddress,
 		})
+	}
+	for _, reporter := range state.ListReporters() {
+		if reporter.Router != 0 && reporter.User == user {
+			selected.Losses = append(selected.Losses, metadata.Loss{Gateways: []metadata.Gateway{reporter}})
+		}
 	}
 	for _, table := range state.Tables {
 		if auth.Authorize(state, user, auth.Read, table.Name) == nil {

@@ -180,8 +180,9 @@ func New(config Config) *Server {
 		adminQueues:   newAdminQueues(),
 		pageQueue:     fairshare.NewUserQueue(pageSlotCount, userPageSlotCount),
 		inputQueues:   newInputQueues(),
-		gateway:       gateway.New(gatewayConfig),
 	}
+	gatewayConfig.DecodeValue = s.DecodeValue
+	s.gateway = gateway.New(gatewayConfig)
 	s.overload.MaxBytes = config.Options.MaxBytes
 	s.forwarder = s.gateway
 	if config.Upstream != nil {

@@ -50,8 +50,8 @@ func findRight(text string) Right {
 
 // Authorize returns a *api.Error unless the authenticated user called userName has right on table.
 func Authorize[T string | []byte](state *metadata.State, userName string, right Right, table T) error {
-	if string(table) == metadata.ConsumerTableName {
-		return api.Errorf(api.CodeErr, "unknown table %q", metadata.ConsumerTableName)
+	if metadata.IsInternalTable(table) {
+		return api.Errorf(api.CodeErr, "unknown table %.128q", string(table))
 	}
 	if userName == "" && len(state.Users) == 0 {
 		return nil
@@ -138,6 +138,9 @@ func CheckRequest(state *metadata.State, request *api.Request) *api.Error {
 		return errAuthenticationRequired
 	}
 	err, _ := errors.AsType[*api.Error](AuthorizeRequest(state, request.User, request))
+	if err != nil && state.IsRouterReport(request) {
+		return nil
+	}
 	return err
 }
 

@@ -12,5 +12,9 @@ func (c *call) acknowledgeLosses(argument api.EpochArgument) (api.CatalogChange,
 	if argument.Epoch == 0 {
 		return api.CatalogChange{}, errors.New("epoch is required")
 	}
-	return c.commitCommand(strconv.FormatUint(argument.Epoch, 10), metadata.Command{AcknowledgeLosses: argument.Epoch})
+	command := metadata.Command{AcknowledgeLosses: argument.Epoch}
+	if argument.DeleteWrites {
+		command = metadata.Command{DeleteLostWrites: argument.Epoch}
+	}
+	return c.commitCommand(strconv.FormatUint(argument.Epoch, 10), command)
 }

@@ -42,6 +42,9 @@ type Cluster interface {
 	Propose(ctx context.Context, command metadata.Command) error
 	// Execute runs request on the write leader, once the leader's control state includes this node's.
 	Execute(ctx context.Context, request *api.Request) (api.Response, error)
+	// Resubmit and GetTombstone are as in lostwrites.Cluster.
+	Resubmit(ctx context.Context, request *api.Request) (api.Response, error)
+	GetTombstone(table api.TableID, key []byte) (api.Position, error)
 	// GetBackupSource returns this node's checkpoints.
 	GetBackupSource() *backup.Source
 	// GetConsumers returns the change feed's named consumers.
@@ -138,6 +141,8 @@ var operations = map[string]operation{
 	api.AdminLossAcknowledge: newClusterOperation((*call).acknowledgeLosses),
 	api.AdminUpgradeStatus:   newOperation((*call).getUpgradeStatus),
 	api.AdminUpgradeFinalize: newClusterOperation((*call).finalizeUpgrade),
+	api.AdminLossWrites:      newOperation((*call).listLostWrites),
+	api.AdminLossResubmit:    newClusterOperation((*call).resubmitLostWrites),
 }
 
 // newOperation returns an operation that any authenticated user may start. An empty body is the zero argument.

@@ -22,6 +22,8 @@ import (
 
 // mockCluster has the data nodes a1 and a2, of which only a1 answers probes, and no responsive leader.
 type mockCluster struct {
+	// Cluster is nil, and stands for the methods that no test calls.
+	admin.Cluster
 	*admin.Handler
 	state      *metadata.State
 	log        bytes.Buffer

@@ -226,6 +226,9 @@ func listWarnings(state *metadata.State, leader *api.LeaderStatus, awaited, unre
 		if loss.LastIndex != 0 {
 			limit = fmt.Sprintf(" if they were suspended in the restored backup, up to index %d", loss.LastIndex)
 		}
+		if loss.IsListed {
+			limit = "; 'quorate losses --writes' lists them"
+		}
 		warnings = append(warnings, fmt.Sprintf("Acknowledged writes of epoch %d above index %d to %s are lost%s.",
 			loss.Epoch, loss.AfterIndex, strings.Join(state.GetTableNames(loss.Tables), ", "), limit))
 	}

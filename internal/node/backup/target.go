@@ -137,7 +137,7 @@ func (r *Result) countRows(ctx context.Context, data *kvstore.Store, progress io
 	}
 	for _, table := range r.State.Tables {
 		if err = snapshot.Scan(table.ID, func(_ []byte, row storedvalue.Value) error {
-			if table.Name != metadata.ConsumerTableName {
+			if !metadata.IsInternalTable(table.Name) {
 				r.RowCount++
 			}
 			id := storedvalue.GetDictionaryID(row.Data)

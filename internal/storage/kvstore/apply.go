@@ -170,7 +170,7 @@ func (a *applier) applyWrite(write *logentry.Write, version api.Position) {
 	a.header = appendRowHeader(a.header[:0], version, write.ExpiresAt)
 	if write.Delete {
 		a.batch.delete(a.key)
-		if a.catalog.isFenced(write.Table) {
+		if (*logentry.Catalog)(a.catalog).KeepsTombstones(write.Table) {
 			a.batch.set(encodeTableKey(prefixTombstone, write.Table, write.Key), a.header, nil)
 		}
 		return

@@ -17,12 +17,14 @@ func (c *catalog) isFenced(table api.TableID) bool {
 	return isFenced
 }
 
-// applyCatalog deletes the keys of newly dropped tables and the tombstones of tables that are no longer fenced.
+// applyCatalog deletes the keys of newly dropped tables and the tombstones of tables that no longer keep them.
 func (a *applier) applyCatalog(logged *logentry.Catalog) {
 	previous, current := a.catalog, &catalog{
 		NextTable: logged.NextTable,
 		Live:      slices.Sorted(slices.Values(logged.Live)),
 		Fenced:    slices.Sorted(slices.Values(logged.Fenced)),
+
+		Resubmittable: slices.Sorted(slices.Values(logged.Resubmittable)),
 	}
 	candidates := slices.Clone(previous.Live)
 	for table := max(previous.NextTable, 1); table < current.NextTable; table++ {
@@ -35,8 +37,8 @@ func (a *applier) applyCatalog(logged *logentry.Catalog) {
 			}
 		}
 	}
-	for _, table := range previous.Fenced {
-		if !current.isFenced(table) {
+	for _, table := range slices.Concat(previous.Fenced, previous.Resubmittable) {
+		if !logged.KeepsTombstones(table) {
 			a.batch.deleteSpan(newTableSpan(prefixTombstone, table))
 		}
 	}

@@ -16,14 +16,14 @@ import (
 //
 //	key                                      value
 //	'a' index:u64                            (empty) the entry was aborted or suspended
-//	'c'                                      next table, live tables, fenced tables
+//	'c'                                      next table, live tables, fenced tables, [resubmittable tables]
 //	'e' index:u64                            offsets of a copy's or an intent's writes that have no effect
 //	'm' epoch:u64 index:u64                  log index of the copy with that version
 //	'p'                                      format version, applied position, frame time, retention clock,
 //	                                         retention state (not in version 1, which is upgraded in place)
 //	'q' last_index:u64                       retention clock, then a block of request records
 //	'r' table:u32 key                        version, expiry time, data
-//	't' table:u32 key                        as a row without data: a delete on a fenced table (tombstone)
+//	't' table:u32 key                        as a row without data: a tombstone; see logentry.Catalog
 //	'w' index:u64                            a frame with the undecided write at that index (intent)
 //	'x' table:u32 expires_at:u64 key         (empty) stale unless the row has that expiry time
 //
@@ -174,11 +174,14 @@ func readProgress(source reader) (result progress, err error) {
 type catalog logentry.Catalog
 
 func (c *catalog) encode() []byte {
-	return wire.AppendList(wire.AppendList(wire.AppendUint(nil, uint64(c.NextTable)), c.Live), c.Fenced)
+	return (*logentry.Catalog)(c).AppendTo(nil)
 }
 
 func (c *catalog) decode(data []byte) error {
 	reader := wire.NewReader(data)
-	c.NextTable, c.Live, c.Fenced = api.TableID(reader.Uint()), wire.ReadList[api.TableID](reader), wire.ReadList[api.TableID](reader)
+	*c = catalog(logentry.ReadCatalog(reader))
+	if reader.Len() > 0 {
+		c.Resubmittable = wire.ReadList[api.TableID](reader)
+	}
 	return checkRecord(reader, "catalog")
 }

@@ -25,7 +25,7 @@ var errorResults = map[string]historycheck.Result{
 
 var outcomeResults = map[string]historycheck.Result{
 	"committed": historycheck.OK, "pending": historycheck.Unknown, "in_doubt": historycheck.Unknown, "aborted": historycheck.Aborted, "not_found": historycheck.NotFound,
-	"conflict": historycheck.Conflict, "cancelled": historycheck.Cancelled,
+	"conflict": historycheck.Conflict, "cancelled": historycheck.Cancelled, "lost": historycheck.NotFound,
 }
 
 // codec translates between records and RESP.

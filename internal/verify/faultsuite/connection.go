@@ -111,6 +111,7 @@ func (c *connection) exchangeBatch(requests []historycheck.Record) {
 		}
 		c.run.recorder.Append(record)
 		c.run.observer.observeReply(record, reply)
+		c.run.unsafeWrites.observeReply(record, c.user.name, len(c.run.environment.Nodes))
 	}
 	if err != nil {
 		c.switchGateway()

@@ -30,7 +30,8 @@ func (r *Run) Finish(ctx context.Context) (*Report, error) {
 		return nil, err
 	}
 	for _, step := range []func(context.Context) error{
-		r.awaitAtRiskWrites, r.scanTables, r.checkConsumer, r.loadLosses, r.verifyReplicas, r.checkRecovery, r.dropUsers,
+		r.awaitAtRiskWrites, r.scanTables, r.checkConsumer, r.loadLosses, r.checkLostWrites, r.verifyReplicas,
+		r.checkRecovery, r.dropUsers,
 	} {
 		if err := step(ctx); err != nil {
 			return nil, err
@@ -45,7 +46,7 @@ func (r *Run) Finish(ctx context.Context) (*Report, error) {
 	if err == nil && report.Counts["write OK"] == 0 {
 		err = errors.New("no write was acknowledged, so no promise was checked")
 	}
-	report.Losses = r.environment.Losses
+	report.Losses, report.LostWrites = r.environment.Losses, r.lostWriteChecks
 	return report, err
 }
 

@@ -30,10 +30,11 @@ type Episode struct {
 
 // Report is the result of a Run.
 type Report struct {
-	Seed     uint64              `json:"seed"`
-	Duration time.Duration       `json:"duration_ns"`
-	Episodes []Episode           `json:"episodes"`
-	Losses   []historycheck.Loss `json:"losses"`
+	Seed       uint64              `json:"seed"`
+	Duration   time.Duration       `json:"duration_ns"`
+	Episodes   []Episode           `json:"episodes"`
+	Losses     []historycheck.Loss `json:"losses"`
+	LostWrites []LostWriteCheck    `json:"lost_writes,omitempty"`
 	*historycheck.Report
 }
 
@@ -45,6 +46,12 @@ func (r *Report) FormatText() string {
 	fmt.Fprintln(table, "\nOBSERVED\tCOUNT")
 	for _, name := range slices.Sorted(maps.Keys(r.Counts)) {
 		fmt.Fprintf(table, "%s\t%d\n", name, r.Counts[name])
+	}
+	if len(r.LostWrites) > 0 {
+		fmt.Fprintln(table, "\nLOSS IN EPOCH\tRECEIPTS\tFROM SURVIVING GATEWAYS\tLISTED\tCOMPLETE")
+	}
+	for _, check := range r.LostWrites {
+		fmt.Fprintf(table, "%d\t%d\t%d\t%d\t%t\n", check.Epoch, check.ReceiptCount, check.SurvivorCount, check.ListedCount, check.Complete)
 	}
 	fmt.Fprintln(table, "\nPROMISE\tCHECKS\tVIOLATIONS")
 	for _, promise := range slices.Sorted(maps.Keys(r.Verdicts)) {

@@ -116,6 +116,9 @@ type Run struct {
 	recorder  *historycheck.Recorder
 	observer  *observer
 	consumer  *feedConsumer
+	// lostWriteChecks is the result of comparing unsafeWrites with the lists of lost writes.
+	unsafeWrites    unsafeWrites
+	lostWriteChecks []LostWriteCheck
 	// Clients read only environment.Nodes and gateways, which never change.
 	environment historycheck.Environment
 	gateways    []historycheck.Node

@@ -67,7 +67,7 @@ const (
 	Aborted
 	Unknown // Also the outcomes "pending" and "in_doubt".
 	Lost
-	NotFound     // The outcome "not_found".
+	NotFound     // The outcomes "not_found" and "lost".
 	Cancelled    // The outcome "cancelled", or an ABORTED that names it.
 	Reused       // An ERR that names the reuse of a request ID.
 	StaleSince   // An UNKNOWN for a SINCE that is too old. That attempt has no effect.

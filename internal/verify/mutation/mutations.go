@@ -14,6 +14,14 @@ func forceCondition(name, file, condition string) mutation {
 }
 
 var mutations = []mutation{
+	// Lists of lost writes.
+	{"receipt_awaits_gateway_record", "engine/recipients.go", "if r.isRecorded {", "if true {"},
+	forceCondition("unsafe_gateway_stays_recorded", "engine/recipients.go", "r.lastIndex <= safeIndex"),
+	forceCondition("unsafe_write_is_retained", "gateway/retention.go", "retained.writes.Front().index <= safeIndex"),
+	{"report_names_omitted_write", "gateway/retention.go", "max(retained.omittedIndex, write.index)", "0"},
+	disableCondition("list_awaits_every_report", "node/lostwrites/list.go", "!hasReported"),
+	{"outcome_finds_lost_write", "engine/txn/identity.go", "s.refineOutcome(r, response)", "response"},
+
 	// Receipts, admission and aborts.
 	{"confirm_after_fsync", "engine/replication/follower.go", "l.Last.Index, l.Durable.Index, l.Applied.Index", "l.Last.Index, l.Last.Index, l.Applied.Index"},
 	{"leader_counts_after_fsync", "engine/replication/progress.go", "p.log.Durable.Index, p.log.Applied.Index", "p.log.Last.Index, p.log.Applied.Index"},
@@ -148,7 +156,7 @@ var mutations = []mutation{
 	{"lift_awaits_earlier_reads", "engine/leader.go", "l.merger.Advance(now, visibleIndex)", "l.merger.Advance(now, max(visibleIndex, e.log.Applied.Index))"},
 	{"loss_omits_earlier_merge", "engine/merge/merger.go", "max(j.lastIndex, j.lastMerged)", "j.lastIndex"},
 	disableCondition("gap_tries_other_holders", "engine/merge/gap.go", "m.listHolders(j) != 0"),
-	disableCondition("tombstones", "storage/kvstore/apply.go", "a.catalog.isFenced(write.Table)"),
+	disableCondition("tombstones", "storage/kvstore/apply.go", "(*logentry.Catalog)(a.catalog).KeepsTombstones(write.Table)"),
 	disableCondition("fenced_write_is_blind", "engine/txn/checks.go", "!isBlind"),
 	disableCondition("fenced_write_is_first_attempt", "engine/txn/checks.go", "r.FirstEpoch <= fenced.lastFenceEpoch"),
 	{"fenced_read_is_in_doubt", "engine/txn/read.go", "InDoubt: t.fenceError != nil", ""},

@@ -15,6 +15,8 @@ import (
 type call struct {
 	gateway.Call
 	number int
+	// process has the gateway.
+	process *process
 	// isSubmitted is set once the gateway has the call, and isDiscarded if it never will.
 	isSubmitted, isDiscarded bool
 	// firstTag is the Tag of the gateway's first attempt, or 0.
@@ -68,7 +70,7 @@ func (s *simulation) submit(n *node, session *gateway.Session, request api.Reque
 		request.Fingerprint = api.ComputeFingerprint(request.Operations)
 	}
 	c := &call{Call: gateway.Call{Request: request, Session: session}, number: len(o.calls) + 1, invokedAt: s.now, rank: noRank}
-	c.invokedEpoch = s.getElectedEpoch()
+	c.process, c.invokedEpoch = p, s.getElectedEpoch()
 	c.Done = func(*gateway.Call) {
 		c.completedAt = s.now
 		c.Ticket.Release(c.Response.Error)

@@ -139,7 +139,10 @@ func (o *serialOrder) checkOutcome(c *call) {
 		if !write.isEffective() && !o.isPermittedLoss(write) || write.entry.ID != c.Request.DeriveKey() {
 			o.fail(CheckerOutcome, "%v, but the request did not take effect there", c)
 		}
-	case api.OutcomeNotFound, api.OutcomeAborted, api.OutcomeConflict:
+	case api.OutcomeNotFound, api.OutcomeAborted, api.OutcomeConflict, api.OutcomeLost:
+		if c.Response.Outcome == api.OutcomeLost {
+			o.checkLostOutcome(c)
+		}
 		earlier := findEarlierWrite(c, o.effectiveByKey[c.Request.DeriveKey()])
 		if earlier != nil && o.mustRemember(earlier, c) {
 			o.fail(CheckerOutcome, "%v, but its earlier attempt at %v took effect", c, earlier.version)

@@ -87,7 +87,7 @@ func (s *simulation) requireExpiry(version int) {
 	if len(s.state.Members) < 3 && s.oracle.clockFaults.node != nil {
 		return
 	}
-	for _, table := range s.state.Tables {
+	for _, table := range s.state.ListClientTables() {
 		for s.failure == nil && version == s.structureVersion && s.findLeader().isRunning() {
 			keys, _, err := s.findLeader().process.store.ScanExpired(table.ID, nil, dueMillis, 1)
 			if !s.checkError("list expired keys", err) || len(keys) == 0 {

@@ -20,7 +20,7 @@ func (s *simulation) requireGroupFloor() {
 	}
 	// The restarted nodes become certain of their logs, and the grants widen.
 	s.runFor(2 * time.Second)
-	index := slices.IndexFunc(s.state.Tables, func(table metadata.Table) bool { return table.MinimumRule == "" })
+	index := slices.IndexFunc(s.state.ListClientTables(), func(table metadata.Table) bool { return table.MinimumRule == "" })
 	if index < 0 || !s.isRecovered() {
 		return
 	}
@@ -30,7 +30,7 @@ func (s *simulation) requireGroupFloor() {
 	if 2*len(isolated) >= s.state.GetReplicas().Count() || s.meetsLogGrant(listSlots(isolated)) {
 		return
 	}
-	members, table := s.state.Members, s.state.Tables[index].Name
+	members, table := s.state.Members, s.state.ListClientTables()[index].Name
 	s.healAllExcept(isolated...)
 	isGateway := func(n *node) bool { return n.hasGateway() && !slices.Contains(isolated, n) }
 	write := api.Request{

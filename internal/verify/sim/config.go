@@ -106,6 +106,9 @@ func drawClusterConfig(random randomSource) clusterConfig {
 	// The low bits of linkDelay are random, and a further draw would change what each recorded seed does.
 	config.requestIDMemoryBytes = requestIDBudgets[int(config.linkDelay)%len(requestIDBudgets)]
 	config.hasRouters = config.linkDelay%5 == 0
+	if config.linkDelay%7 == 0 {
+		config.gateway.MaxRetainedBytes = 1024
+	}
 	config.inMemoryProbability = drawElement(random, 0, 0.5, 0.9, 1)
 	config.slowPreparationProbability = drawElement(random, 0, 0.01, 0.05)
 	for i := range 1 + random.IntN(3) {

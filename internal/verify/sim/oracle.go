@@ -33,10 +33,14 @@ type oracle struct {
 	// fencedTables holds the names of the tables that were ever fenced.
 	fencedTables map[string]bool
 	// tables holds every table that ever existed.
-	tables      map[api.TableID]metadata.Table
-	clockFaults clockFaults
+	tables map[api.TableID]metadata.Table
 	// destroyedConflicts holds when a rollback destroyed the only copy of a request's conflict record.
 	destroyedConflicts map[identity]time.Duration
+	// lostWriteTables holds the internal tables, which tables lacks. Only checkLostWriteLists reads their rows.
+	lostWriteTables map[api.TableID]bool
+	// reportsEndedAt is when the healed cluster's gateways had stored their lost writes.
+	reportsEndedAt time.Duration
+	clockFaults    clockFaults
 	// frameTimes holds the time of each frame by its last position.
 	frameTimes map[api.Position]int64
 }
@@ -100,6 +104,7 @@ func newOracle(s *simulation) oracle {
 		appliedFrames:   map[uint64]*loggedFrame{}, fencedTables: map[string]bool{}, controlStates: map[uint64]*metadata.State{},
 		tables: map[api.TableID]metadata.Table{}, frameTimes: map[api.Position]int64{},
 		destroyedConflicts: map[identity]time.Duration{},
+		lostWriteTables:    map[api.TableID]bool{},
 	}
 }
 
@@ -114,6 +119,10 @@ func (o *oracle) checkControlState(n *node, state *metadata.State) {
 
 func (o *oracle) observeTables(state *metadata.State) {
 	for _, table := range state.Tables {
+		if metadata.IsInternalTable(table.Name) {
+			o.lostWriteTables[table.ID] = true
+			continue
+		}
 		o.tables[table.ID] = table
 		o.fencedTables[table.Name] = o.fencedTables[table.Name] || state.IsFenced(table.ID)
 	}
@@ -162,6 +171,9 @@ func (o *oracle) recordEntries(frame *logentry.Frame) (writes []*loggedWrite, co
 	writes = make([]*loggedWrite, len(entries))
 	for i := range entries {
 		logEntry, position := &entries[i], api.Position{Epoch: frame.Epoch, Index: frame.FirstIndex + uint64(i)}
+		if len(logEntry.Writes) > 0 && o.lostWriteTables[logEntry.Writes[0].Table] {
+			continue
+		}
 		switch logEntry.Kind {
 		case logentry.KindWrite:
 			o.tracef("log: %v is ID %x with %d writes, dependencies %v", position, logEntry.ID[:4], len(logEntry.Writes), logEntry.Dependencies)
@@ -258,6 +270,7 @@ func (o *oracle) recordDiskLoss(n *node) {
 // checkHistory runs the checks that need the final outcome of every write.
 func (o *oracle) checkHistory() {
 	o.checkDurability()
+	o.checkLostWriteLists()
 	order := o.replaySerialOrder()
 	order.checkCalls()
 	order.checkRequests()

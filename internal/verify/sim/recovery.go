@@ -141,12 +141,12 @@ func (s *simulation) runFinalRequests(version int) {
 	})
 	// s.state may be ahead of the leader's, and no request to a live table waits for the entry that drops another.
 	s.requireProgress("apply every table drop", func() bool { return version != s.structureVersion || s.areDropsApplied() })
-	for _, table := range s.state.Tables {
+	for _, table := range s.state.ListClientTables() {
 		write.Operations = append(write.Operations, api.Operation{Table: []byte(table.Name), Key: []byte("final"), Value: []byte("1")})
 	}
+	reads := s.requireReports(version)
 	s.requireAnswers(version, []api.Request{write})
-	var reads []api.Request
-	for _, table := range s.state.Tables {
+	for _, table := range s.state.ListClientTables() {
 		reads = append(reads, api.Request{Kind: api.KindRange, Table: []byte(table.Name), Limit: api.MaxRangeRows})
 	}
 	for _, logged := range s.oracle.writeList {

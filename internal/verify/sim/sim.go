@@ -28,6 +28,7 @@ const (
 	CheckerOrder           Checker = "apply_order"     // P4: all nodes store and apply one sequence of frames.
 	CheckerReplicaState    Checker = "replica_state"   // P4: every store equals the model.
 	CheckerLossRecord      Checker = "loss_record"     // P5: loss records name exactly the lost writes.
+	CheckerLostWrites      Checker = "lost_writes"     // P5: the list of lost writes is true, and complete if it says so.
 	CheckerAwait           Checker = "await"           // P5: LOST and ABORTED are true.
 	CheckerOutcome         Checker = "outcome"         // OUTCOME is true.
 	CheckerSerializability Checker = "serializability" // One serial order respects real time and explains every result.

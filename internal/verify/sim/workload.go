@@ -162,7 +162,7 @@ func (w *workload) drawRequest() api.Request {
 
 func (w *workload) drawScope() []byte { return []byte(drawElement(w.random, w.scopes...)) }
 func (w *workload) drawTableName() []byte {
-	return []byte(drawElement(w.random, w.state.Tables...).Name)
+	return []byte(drawElement(w.random, w.state.ListClientTables()...).Name)
 }
 
 // drawKey prefers the first keys.

@@ -1,0 +1,121 @@
+// Package lostlist defines the JSON of the ADMIN operations on lost writes.
+package lostlist
+
+import (
+	"math"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/strictjson"
+)
+
+// Query selects a page of one epoch's writes. Cursor is empty, or the Next of the previous page.
+type Query struct {
+	Epoch  uint64 `json:"epoch"`
+	Cursor string `json:"cursor,omitempty"`
+}
+
+// Values of List.State.
+const (
+	StateLost    = "lost"
+	StateInDoubt = "in_doubt"
+)
+
+// List holds acknowledged writes of one epoch that are not in the log, in the order of their positions.
+type List struct {
+	Epoch      uint64 `json:"epoch"`
+	AfterIndex uint64 `json:"after_index"`
+	// State is StateInDoubt while the fence stands, and a returning node may still bring the writes.
+	State string `json:"state"`
+	// Complete says that this page and the following ones lack no write. Otherwise Gaps has the reasons.
+	Complete bool     `json:"complete"`
+	Gaps     []string `json:"gaps"`
+	Writes   []Write  `json:"writes"`
+	// Next is empty on the last page.
+	Next string `json:"next,omitempty"`
+}
+
+// Write is one transaction as its client sent it.
+type Write struct {
+	Position api.Position `json:"position"`
+	// Time is the gateway's Unix time in milliseconds at the receipt, and Rule is the receipt's.
+	Time int64 `json:"time"`
+	// User is empty in a cluster without users.
+	User       string           `json:"user"`
+	ID         strictjson.Bytes `json:"id"`
+	Scope      string           `json:"scope,omitempty"`
+	Rule       string           `json:"rule"`
+	Operations []Operation      `json:"operations"`
+	// ResubmittedAt is the position of the transaction that has repeated the write.
+	ResubmittedAt api.Position `json:"resubmitted_at,omitzero"`
+}
+
+// Operation has the fields of an operation of a transaction in the HTTP API.
+type Operation struct {
+	// Kind is put, delete, add or check.
+	Kind       string            `json:"operation"`
+	Table      string            `json:"table"`
+	Key        strictjson.Bytes  `json:"key"`
+	Value      *strictjson.Bytes `json:"value,omitempty"`
+	TTLSeconds uint32            `json:"ttl_seconds,omitempty"`
+	Delta      *int64            `json:"delta,omitempty"`
+	Min        *int64            `json:"min,omitempty"`
+	Max        *int64            `json:"max,omitempty"`
+	IfAbsent   bool              `json:"if_absent,omitempty"`
+	IfExists   bool              `json:"if_exists,omitempty"`
+	IfVersion  api.Position      `json:"if_version,omitzero"`
+}
+
+// NewOperation converts a valid operation.
+func NewOperation(source *api.Operation) Operation {
+	operation := Operation{
+		Kind:  [...]string{"put", "delete", "add", "check"}[source.Kind],
+		Table: string(source.Table), Key: source.Key, TTLSeconds: source.TTLSeconds, IfVersion: source.Version,
+		IfAbsent: source.Condition == api.IfAbsent, IfExists: source.Condition == api.IfExists,
+	}
+	if source.Kind == api.OpPut {
+		operation.Value = new(strictjson.Bytes(source.Value))
+	}
+	if source.Kind != api.OpAdd {
+		return operation
+	}
+	operation.Delta = new(source.Delta)
+	if source.Min != math.MinInt64 {
+		operation.Min = new(source.Min)
+	}
+	if source.Max != math.MaxInt64 {
+		operation.Max = new(source.Max)
+	}
+	return operation
+}
+
+// ResubmitQuery repeats the writes of a page. Scope defaults to majority, which it must imply.
+type ResubmitQuery struct {
+	Query
+	Scope string `json:"scope,omitempty"`
+}
+
+// Resubmission holds the results of a page, in the order of the lost positions.
+type Resubmission struct {
+	Results []Result `json:"results"`
+	// Next is as in List.
+	Next string `json:"next,omitempty"`
+}
+
+// Values of Result.State.
+const (
+	ResultResubmitted = "resubmitted"
+	// ResultCommitted says that the request ID had committed before, by an earlier resubmission or by its client.
+	ResultCommitted = "already_committed"
+	ResultSkipped   = "skipped"
+)
+
+// Result says what became of the write that was lost at Position.
+type Result struct {
+	Position api.Position     `json:"position"`
+	User     string           `json:"user"`
+	ID       strictjson.Bytes `json:"id"`
+	State    string           `json:"state"`
+	// NewPosition is zero, and Reason is set, for ResultSkipped.
+	NewPosition api.Position `json:"new_position,omitzero"`
+	Reason      string       `json:"reason,omitempty"`
+}

@@ -1,0 +1,131 @@
+// Package lostwrite defines the values of a lost-write table, whose keys package metadata defines.
+//
+//	report       = version omitted_index
+//	id           = version index
+//	resubmission = version index key_hash...
+//	write chunk  = version part                 the key's suffix is record_hash:u64 chunk_number:u8
+//	record       = unix_millis id[16] id_text is_generated fingerprint:u64 scope rule operation_count operation...
+//
+// An operation is encoded as in package forward, with its value uncompressed.
+package lostwrite
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/wire"
+	"github.com/tervola/quorate/internal/codec/forward"
+	"github.com/tervola/quorate/internal/metadata"
+)
+
+const (
+	formatVersion     = 1
+	minOperationBytes = 4
+	// chunkBytes keeps a row below api.MaxValueBytes. maxRecordBytes fits the largest transaction.
+	chunkBytes     = 512 << 10
+	maxRecordBytes = 2 * api.MaxTransactionBytes
+	suffixBytes    = 9
+)
+
+// Record is an acknowledged write. Its user and its index are in the key.
+type Record struct {
+	// UnixMillis is the gateway's wall time at the receipt.
+	UnixMillis int64
+	ID         api.RequestID
+	IDText     []byte
+	// IsGenerated says that the gateway chose the ID, so no client can repeat it.
+	IsGenerated bool
+	Fingerprint uint64
+	Scope       []byte
+	// Rule is that of the receipt.
+	Rule       string
+	Operations []api.Operation
+}
+
+// Encode returns the record with one allocation.
+func (r *Record) Encode() []byte {
+	size := 64 + len(r.IDText) + len(r.Scope) + len(r.Rule)
+	for i := range r.Operations {
+		size += forward.EstimateOperationSize(&r.Operations[i])
+	}
+	buffer := append(wire.AppendInt(make([]byte, 0, size), r.UnixMillis), r.ID[:]...)
+	buffer = wire.AppendFixed64(wire.AppendBool(wire.AppendBytes(buffer, r.IDText), r.IsGenerated), r.Fingerprint)
+	buffer = wire.AppendUint(wire.AppendBytes(wire.AppendBytes(buffer, r.Scope), r.Rule), uint64(len(r.Operations)))
+	for i := range r.Operations {
+		buffer = forward.AppendOperation(buffer, &r.Operations[i])
+	}
+	return buffer
+}
+
+// DecodeRecord decodes and validates a record. The result aliases data.
+func DecodeRecord(data []byte) (record Record, err error) {
+	reader := wire.NewReader(data)
+	record.UnixMillis = reader.Int()
+	copy(record.ID[:], reader.Fixed(len(record.ID)))
+	record.IDText, record.IsGenerated, record.Fingerprint = reader.OptionalBytes(), reader.Bool(), reader.Fixed64()
+	record.Scope, record.Rule = reader.OptionalBytes(), string(reader.Bytes())
+	record.Operations = make([]api.Operation, min(reader.Count(minOperationBytes), api.MaxOperations))
+	for i := range record.Operations {
+		forward.ReadOperation(reader, &record.Operations[i])
+	}
+	request := api.Request{Kind: api.KindWrite, Scope: record.Scope, Operations: record.Operations}
+	if request.ValidateStored() != nil || record.ID == (api.RequestID{}) || record.Fingerprint == 0 {
+		reader.Fail()
+	}
+	return record, reader.Err()
+}
+
+// AppendRows appends the puts that store the write of user at index. Their Table is not set.
+func AppendRows(puts []api.Operation, index uint64, user string, record *Record) []api.Operation {
+	data := record.Encode()
+	prefix := binary.BigEndian.AppendUint64(metadata.EncodeLostWritePrefix(index, user), xxh3.Hash(data))
+	number := byte(0)
+	for chunk := range slices.Chunk(data, chunkBytes) {
+		key, value := append(slices.Clip(prefix), number), append([]byte{formatVersion}, chunk...)
+		puts = append(puts, api.Operation{Key: key, Value: value})
+		number++
+	}
+	idKey := metadata.EncodeLostIDKey(metadata.LostKindID, record.ID, user)
+	return append(puts, api.Operation{Key: idKey, Value: EncodeIndex(index, nil)})
+}
+
+// Assembler joins the chunks of records, which it gets in key order. The zero value is ready.
+type Assembler struct {
+	hash, data []byte
+}
+
+// AddChunk returns the encoded record if this chunk completes it, and otherwise nil. Two gateways may store one write,
+// and a report may end between two chunks, so only the hash shows that a record is whole.
+func (a *Assembler) AddChunk(suffix, value []byte) []byte {
+	if len(suffix) != suffixBytes || len(value) == 0 || value[0] != formatVersion {
+		return nil
+	}
+	hash, number := suffix[:suffixBytes-1], suffix[suffixBytes-1]
+	if number == 0 || !bytes.Equal(hash, a.hash) || len(a.data) > maxRecordBytes {
+		a.hash, a.data = hash, nil
+	}
+	a.data = append(a.data, value[1:]...)
+	if xxh3.Hash(a.data) != binary.BigEndian.Uint64(hash) {
+		return nil
+	}
+	return a.data
+}
+
+// EncodeIndex returns the value of a row other than a chunk. Only a resubmission has keyHashes.
+func EncodeIndex(index uint64, keyHashes []uint64) []byte {
+	return wire.AppendList(wire.AppendUint([]byte{formatVersion}, index), keyHashes)
+}
+
+// DecodeIndex is the inverse of EncodeIndex.
+func DecodeIndex(value []byte) (index uint64, keyHashes []uint64, err error) {
+	reader := wire.NewReader(value)
+	if reader.Byte() != formatVersion {
+		reader.Fail()
+	}
+	index, keyHashes = reader.Uint(), wire.ReadList[uint64](reader)
+	return index, keyHashes, reader.Err()
+}

@@ -1,0 +1,70 @@
+package lostwrite
+
+import (
+	"bytes"
+	"encoding/hex"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/metadata"
+)
+
+func newRecord(value []byte) *Record {
+	return &Record{
+		UnixMillis: 1000, ID: api.RequestID{1}, IDText: []byte("id"), Fingerprint: 2, Scope: []byte("async"), Rule: "ASYNC",
+		Operations: []api.Operation{
+			{Table: []byte("t"), Key: []byte("k"), Value: value, TTLSeconds: 3, Condition: api.IfVersion, Version: api.Position{Epoch: 4, Index: 5}},
+			{Kind: api.OpAdd, Table: []byte("t"), Key: []byte("c"), Delta: -6, Min: -7, Max: 8},
+		},
+	}
+}
+
+func TestStoredRecordKeepsItsEncoding(t *testing.T) {
+	const stored = "d00f01000000000000000000000000000000026964000200000000000000056173796e63054153594e430200020174016b04050176030200017401630b0d10"
+	require.Equal(t, stored, hex.EncodeToString(newRecord([]byte("v")).Encode()))
+}
+
+func TestAssemblerReturnsOnlyWholeRecords(t *testing.T) {
+	record := newRecord(bytes.Repeat([]byte{1}, api.MaxValueBytes))
+	rows := AppendRows(nil, 9, "alice", record)
+	chunks := rows[:len(rows)-1]
+	require.Len(t, chunks, 3)
+	assemble := func(chunks ...api.Operation) (data []byte) {
+		var assembler Assembler
+		for _, chunk := range chunks {
+			key, isValid := metadata.DecodeLostKey(chunk.Key)
+			require.True(t, isValid)
+			require.Equal(t, metadata.LostKey{Kind: metadata.LostKindWrite, Index: 9, User: "alice", Suffix: key.Suffix}, key)
+			require.Nil(t, data)
+			data = assembler.AddChunk(key.Suffix, chunk.Value)
+		}
+		return data
+	}
+	require.Nil(t, assemble(chunks[:2]...))
+	require.Nil(t, assemble(chunks[0], chunks[2]))
+	truncated := AppendRows(nil, 9, "alice", newRecord(make([]byte, api.MaxValueBytes)))[0]
+	decoded, err := DecodeRecord(assemble(truncated, chunks[0], chunks[1], chunks[2]))
+	require.NoError(t, err)
+	require.Equal(t, *record, decoded)
+}
+
+func FuzzDecodeRecord(f *testing.F) {
+	f.Add(newRecord([]byte("v")).Encode())
+	f.Add(EncodeIndex(1, []uint64{2}))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		if index, hashes, err := DecodeIndex(input); err == nil {
+			require.LessOrEqual(t, len(EncodeIndex(index, hashes)), len(input))
+		}
+		if key, isValid := metadata.DecodeLostKey(input); isValid {
+			require.NotContains(t, key.User, "\x00")
+			new(Assembler).AddChunk(key.Suffix, input)
+		}
+		if record, err := DecodeRecord(input); err == nil {
+			again, err := DecodeRecord(record.Encode())
+			require.NoError(t, err)
+			require.Equal(t, record, again)
+		}
+	})
+}

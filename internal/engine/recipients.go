@@ -1,0 +1,155 @@
+package engine
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/forward"
+	"github.com/tervola/quorate/internal/engine/commit"
+	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
+)
+
+const (
+	// recipientIdleTimeout is how long the control state names a gateway after its last unsafe receipt, at least.
+	recipientIdleTimeout = 10 * time.Second
+	// maxRecipientCount bounds the control state. Further gateways share metadata.OtherGateways.
+	maxRecipientCount = 1024
+)
+
+// recipientSet keeps metadata.State.Gateways ahead of the receipts. A receipt is unsafe while its write is above the
+// safe index. It waits until the write is safe or the control state names its gateway, whichever comes first.
+//
+// Each proposal has every element of list, and only one is outstanding. So a recipient that has been recorded stays in
+// the control state for as long as it is in list.
+type recipientSet struct {
+	link  metadata.Link
+	epoch uint64
+	list  []*recipient
+	byID  map[metadata.GatewayID]*recipient
+	// isChanged says that list differs from the last proposal.
+	isChanged bool
+	// proposed holds the recipients of proposal, which is nil once it has committed.
+	proposal           *metadata.SetGateways
+	proposed           []*recipient
+	sequence           uint64
+	retryAt, expiresAt host.Time
+}
+
+type recipient struct {
+	metadata.Gateway
+	// lastIndex is the highest index of its unsafe receipts, sent or expected. neededAt is when it last had one.
+	lastIndex  uint64
+	neededAt   host.Time
+	isRecorded bool
+}
+
+// unrecordedReceipts holds the receipts of one stream that wait for their gateway to be recorded.
+type unrecordedReceipts struct {
+	responses []api.Response
+	// heldAt is when the first of them was due.
+	heldAt host.Time
+}
+
+func (set *recipientSet) setState(state *metadata.State) {
+	if set.proposal == nil || state.GatewaySequence < set.sequence {
+		return
+	}
+	for _, r := range set.proposed {
+		r.isRecorded = true
+	}
+	set.proposal, set.proposed = nil, nil
+}
+
+// findRecipient returns the recipient that stands for the gateway of s. It adds one if there is none.
+func (set *recipientSet) findRecipient(s *stream, state *metadata.State) *recipient {
+	id := s.reply.Stream
+	gateway := metadata.Gateway{GatewayID: metadata.GatewayID{Node: api.NoNode, Router: id.Router, Run: id.Run}}
+	if id.Router == 0 {
+		gateway.Node, gateway.NodeName = s.node, state.GetNodeName(s.node)
+	} else {
+		gateway.User = s.user
+	}
+	if set.byID[gateway.GatewayID] == nil && id.Router != 0 && len(set.list) >= maxRecipientCount {
+		gateway = metadata.Gateway{GatewayID: metadata.OtherGateways}
+	}
+	r := set.byID[gateway.GatewayID]
+	if r == nil {
+		r = &recipient{Gateway: gateway}
+		set.byID[r.GatewayID], set.list, set.isChanged = r, append(set.list, r), true
+	}
+	return r
+}
+
+// advance removes the recipients whose writes have all been safe for a while, and proposes any change.
+func (set *recipientSet) advance(now host.Time, safeIndex uint64) {
+	if now >= set.expiresAt {
+		set.expiresAt = now + recipientIdleTimeout/10
+		set.list = slices.DeleteFunc(set.list, func(r *recipient) bool {
+			isIdle := r.lastIndex <= safeIndex && now-r.neededAt >= recipientIdleTimeout
+			if isIdle {
+				delete(set.byID, r.GatewayID)
+				set.isChanged = true
+			}
+			return isIdle
+		})
+	}
+	if set.proposal == nil && set.isChanged {
+		set.sequence++
+		set.proposal, set.proposed = &metadata.SetGateways{Sequence: set.sequence}, slices.Clone(set.list)
+		set.isChanged, set.retryAt = false, 0
+		for _, r := range set.list {
+			set.proposal.Gateways = append(set.proposal.Gateways, r.Gateway)
+		}
+	}
+	if set.proposal != nil && now >= set.retryAt {
+		set.retryAt = now + commit.ProposalRetryInterval
+		set.link.ProposeAsLeader(metadata.LeaderCommand{Epoch: set.epoch, SetGateways: set.proposal})
+	}
+}
+
+// holdUnrecorded moves the unsafe receipts of an unrecorded gateway out of the stream's next reply, and returns them
+// once they may leave. Like any receipt, they are released only under the lease.
+func (l *leader) holdUnrecorded(now host.Time, s *stream, hasLease bool) {
+	held, safeIndex := &s.unrecorded, l.grants.GetRedundantIndex()
+	if len(held.responses) == 0 {
+		held.heldAt = now
+	} else if hasLease {
+		s.reply.Responses, held.responses = append(s.reply.Responses, held.responses...), held.responses[:0]
+	}
+	var lastIndex uint64
+	if s.weakIndex > safeIndex && l.grants.NeedsTableGrant() {
+		lastIndex = s.weakIndex // The gateway is then recorded no later than the grant.
+	}
+	for i := range s.reply.Responses {
+		if response := &s.reply.Responses[i]; response.IsReceiptAbove(l.batcher.epoch, safeIndex) {
+			lastIndex = max(lastIndex, response.Receipt.Position.Index)
+		}
+	}
+	if lastIndex == 0 {
+		return
+	}
+	r := l.recipients.findRecipient(s, l.engine.view.State)
+	r.lastIndex, r.neededAt = max(r.lastIndex, lastIndex), now
+	if r.isRecorded {
+		return
+	}
+	s.reply.Responses = slices.DeleteFunc(s.reply.Responses, func(response api.Response) bool {
+		isUnsafe := response.IsReceiptAbove(l.batcher.epoch, safeIndex)
+		if isUnsafe {
+			held.responses = append(held.responses, response)
+		}
+		return isUnsafe
+	})
+	if len(held.responses) == 0 || now-held.heldAt < forward.HoldTimeout {
+		return
+	}
+	l.engine.host.CountEvent("gateway_record_timeout")
+	for _, response := range held.responses {
+		*s.AddResponse() = api.Response{Tag: response.Tag, Kind: response.Kind, Error: api.Errorf(api.CodeUnknown,
+			"the write at %v has not reached a majority, and the control group has not recorded its gateway within %v",
+			response.Receipt.Position, forward.HoldTimeout)}
+	}
+	held.responses = nil
+}

@@ -1,0 +1,128 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/lostwrite"
+	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
+)
+
+const (
+	// One transaction of a report ends with the row that reaches either limit.
+	maxReportRowCount, maxReportBytes = 512, 512 << 10
+	reportRetryInterval               = 100 * time.Millisecond
+)
+
+// report stores the retained writes of an ended epoch in its lost-write table, with one transaction at a time. It starts
+// while the fence stands, so the gateway need not outlive an operator's decision. Its puts are idempotent, and its last
+// row is sent only after all others have committed.
+type report struct {
+	// isReviewDue says that the state may await a report. It is set until that of the last epoch has ended.
+	isReviewDue bool
+	// router is forward.StreamID.Router, as the leader knows it.
+	router uint64
+	// rows holds the puts for epoch that have not committed. hasLastRow says that they end the report.
+	epoch      uint64
+	rows       []api.Operation
+	hasLastRow bool
+	// endedEpoch is the last epoch whose report has ended.
+	endedEpoch uint64
+	isSending  bool
+	retryAt    host.Time
+}
+
+// findAwaitedReport returns the first entry that awaits this gateway's report, or nil.
+func (g *Gateway) findAwaitedReport() (awaited *metadata.Gateway) {
+	id := metadata.GatewayID{Node: g.view.Self, Run: g.view.Run}
+	if g.report.router != 0 {
+		id.Node, id.Router = api.NoNode, g.report.router
+	}
+	for _, reporter := range g.view.State.ListReporters() {
+		isAwaited := reporter.GatewayID == id && reporter.Epoch > g.report.endedEpoch
+		if isAwaited && (awaited == nil || reporter.Epoch < awaited.Epoch) {
+			awaited = &reporter
+		}
+	}
+	return awaited
+}
+
+// advanceReport waits for a serving leader, since no earlier epoch can get a fence after that.
+func (g *Gateway) advanceReport(now host.Time) {
+	r := &g.report
+	if !r.isReviewDue || r.isSending || now < r.retryAt || !g.stream.confirmed || !g.leaderHealth.IsServing {
+		return
+	}
+	reporter := g.findAwaitedReport()
+	if reporter == nil {
+		g.DiscardRetained(g.view.State.Epoch)
+		r.isReviewDue, r.rows = false, nil
+		return
+	}
+	g.DiscardRetained(reporter.Epoch)
+	if r.epoch != reporter.Epoch {
+		r.epoch, r.rows, r.hasLastRow = reporter.Epoch, nil, false
+	}
+	call := &Call{Done: g.finishReportCall}
+	call.Request.Operations = g.selectReportRows(reporter)
+	call.Request.Fingerprint = api.ComputeFingerprint(call.Request.Operations)
+	r.isSending = true
+	g.Submit(call)
+}
+
+// selectReportRows returns a prefix of report.rows, which it extends as needed.
+func (g *Gateway) selectReportRows(reporter *metadata.Gateway) []api.Operation {
+	r, retained := &g.report, g.findRetained(reporter.Epoch)
+	table := []byte(metadata.FormatLostWriteTableName(reporter.Epoch))
+	count := 0
+	for size := 0; count < maxReportRowCount && size < maxReportBytes; count++ {
+		for count == len(r.rows) && retained.writes.Len() > 0 {
+			g.appendReportRows(retained)
+		}
+		if count == len(r.rows) && r.hasLastRow {
+			break
+		}
+		if count == len(r.rows) {
+			last := api.Operation{Key: reporter.EncodeReportKey(), Value: lostwrite.EncodeIndex(retained.omittedIndex, nil)}
+			r.rows, r.hasLastRow = append(r.rows, last), true
+		}
+		r.rows[count].Table = table
+		size += len(r.rows[count].Value)
+	}
+	return r.rows[:count:count]
+}
+
+// appendReportRows converts the first retained write. It decompresses the values, which may outlive their dictionary.
+func (g *Gateway) appendReportRows(retained *retainedWrites) {
+	write := g.popRetained(retained)
+	record, err := lostwrite.DecodeRecord(write.record)
+	for i := 0; err == nil && g.decodeValue != nil && i < len(record.Operations); i++ {
+		value, decodeErr := g.decodeValue(record.Operations[i].Value)
+		if record.Operations[i].Value = value; decodeErr != nil {
+			err = decodeErr
+		}
+	}
+	if err != nil {
+		g.host.Logger().Error("cannot report a write that may be lost",
+			"position", api.Position{Epoch: retained.epoch, Index: write.index}, "error", err)
+		retained.omittedIndex = max(retained.omittedIndex, write.index)
+		return
+	}
+	g.report.rows = lostwrite.AppendRows(g.report.rows, write.index, write.user, &record)
+}
+
+func (g *Gateway) finishReportCall(call *Call) {
+	r := &g.report
+	r.isSending = false
+	if call.Response.Error != nil {
+		g.host.CountEvent("gateway_report_retry")
+		r.retryAt = g.host.Now() + reportRetryInterval
+		return
+	}
+	r.rows = r.rows[len(call.Request.Operations):]
+	if len(r.rows) == 0 && r.hasLastRow {
+		g.host.CountEvent("gateway_report_ended")
+		r.endedEpoch = r.epoch
+	}
+}

@@ -1,0 +1,38 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/forward"
+)
+
+func TestOnlyReceiptsAboveTheSafeIndexUseMemory(t *testing.T) {
+	f := newFixture(t, Config{})
+	f.contact = forward.Contact{Position: api.Position{Epoch: 1, Index: 9}, SafeIndex: 5}
+	acknowledge := func(index uint64) {
+		call := f.submitRequest(nil, newPut("k", 100))
+		receipt := api.Receipt{Position: api.Position{Epoch: 1, Index: index}}
+		f.sendResponses(api.Response{Tag: f.receiveRequests()[0].Tag, Receipt: receipt})
+		f.requireSuccess(call)
+	}
+	acknowledge(5)
+	require.Zero(t, f.gateway.GetStats().RetainedBytes)
+	acknowledge(7)
+	oneWriteBytes := f.gateway.GetStats().RetainedBytes
+	require.Greater(t, oneWriteBytes, 100)
+	acknowledge(8)
+	f.reportContact(forward.Contact{Position: f.contact.Position, SafeIndex: 7})
+	require.Equal(t, oneWriteBytes, f.gateway.GetStats().RetainedBytes)
+
+	f.setLeader(2) // Its epoch has no fence, and its safe index says nothing about the first.
+	f.contact = forward.Contact{}
+	f.runConnected(idleProbeInterval)
+	require.True(t, f.gateway.MayOweReport())
+	f.reportContact(forward.Contact{Position: api.Position{Epoch: 2, Index: 7}})
+	f.gateway.Advance()
+	require.Zero(t, f.gateway.GetStats().RetainedBytes)
+	require.False(t, f.gateway.MayOweReport())
+}

@@ -1,0 +1,103 @@
+package lostwrites
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/lostlist"
+	"github.com/tervola/quorate/internal/codec/lostwrite"
+	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/metadata/auth"
+)
+
+// A page ends with the write that reaches either limit. The writes of other users count too.
+const maxPageWriteCount, maxPageBytes = 2000, 1 << 20
+
+// ListWrites returns a page of the writes that user may see: all of them with the admin right on every table, and
+// otherwise the user's own.
+func ListWrites(ctx context.Context, reader Reader, user string, query lostlist.Query) (lostlist.List, error) {
+	t, err := openTable(ctx, reader, query.Epoch)
+	if err != nil {
+		return lostlist.List{}, err
+	}
+	isAdministrator := auth.Authorize(t.state, user, auth.Admin, auth.AllTables) == nil
+	isVisible := func(owner string) bool { return isAdministrator || owner == user }
+	list := lostlist.List{
+		Epoch: query.Epoch, AfterIndex: t.loss.AfterIndex, State: lostlist.StateLost, Writes: []lostlist.Write{},
+	}
+	if t.isInDoubt {
+		list.State = lostlist.StateInDoubt
+	}
+	// A report's last row follows its writes, so it is read before them.
+	if list.Gaps, err = t.listGaps(isVisible); err != nil {
+		return lostlist.List{}, err
+	}
+	resubmitted, err := t.readResubmissions()
+	if err != nil {
+		return lostlist.List{}, err
+	}
+	count, size := 0, 0
+	list.Next, err = t.scanWrites(query.Cursor, func(write *storedWrite) bool {
+		switch {
+		case !isVisible(write.user):
+		case write.err != nil:
+			list.Gaps = append(list.Gaps, fmt.Sprintf("the record of the write at %v is invalid", write.position))
+		default:
+			list.Writes = append(list.Writes, describeWrite(write, resubmitted))
+		}
+		count, size = count+1, size+write.size
+		return count < maxPageWriteCount && size < maxPageBytes
+	})
+	list.Complete = len(list.Gaps) == 0
+	return list, err
+}
+
+func describeWrite(write *storedWrite, resubmitted *resubmissions) lostlist.Write {
+	described := lostlist.Write{
+		Position: write.position, Time: write.UnixMillis, User: write.user, ID: write.IDText,
+		Scope: string(write.Scope), Rule: write.Rule,
+	}
+	for i := range write.Operations {
+		described.Operations = append(described.Operations, lostlist.NewOperation(&write.Operations[i]))
+	}
+	if repeated := resubmitted.byKey[string(write.encodeResubmissionKey())]; repeated != nil {
+		described.ResubmittedAt = repeated.position
+	}
+	return described
+}
+
+// listGaps returns the reasons why the table may lack writes of the visible users.
+func (t *table) listGaps(isVisible func(user string) bool) ([]string, error) {
+	gaps := []string{}
+	if !t.loss.IsListed {
+		gaps = append(gaps, "a loss record has no list: it comes from a restore, a torn log or release 0.2.0, "+
+			"or an operator has deleted the list")
+	}
+	omittedIndexes := map[string]uint64{}
+	err := t.scanRows([]byte{metadata.LostKindReport}, func(key *metadata.LostKey, row *api.Row) bool {
+		if index, _, err := lostwrite.DecodeIndex(row.Value); err == nil && len(key.Suffix) == 0 {
+			omittedIndexes[string(row.Key)] = index
+		}
+		return true
+	})
+	for _, gateway := range t.loss.Gateways {
+		omittedIndex, hasReported := omittedIndexes[string(gateway.EncodeReportKey())]
+		subject := "node " + gateway.NodeName
+		if gateway.Router != 0 {
+			subject = fmt.Sprintf("a router of user %q", gateway.User)
+		}
+		switch {
+		case gateway.Router != 0 && !isVisible(gateway.User):
+		case gateway.GatewayID == metadata.OtherGateways:
+			gaps = append(gaps, "more gateways have acknowledged writes than the leader records")
+		case !hasReported:
+			gaps = append(gaps, subject+" has not reported its writes: it has stopped or restarted, or reaches no leader")
+		case omittedIndex > t.loss.AfterIndex:
+			gaps = append(gaps, fmt.Sprintf("%s could not retain all of its writes up to index %d", subject, omittedIndex))
+		}
+	}
+	slices.Sort(gaps)
+	return gaps, err
+}

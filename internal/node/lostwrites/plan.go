@@ -1,0 +1,112 @@
+package lostwrites
+
+import (
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/tervola/quorate/internal/api"
+)
+
+// A key is newer than a lost write if its row or its tombstone has a later version, unless that version is the
+// resubmission of an earlier lost write. A put or a delete of a newer key skips the whole transaction. An ADD applies to
+// a newer counter, within its bounds, and that counter stays newer. Every other written key gets a guard: a condition
+// that it is still as it was read.
+
+type writePlan struct {
+	operations []api.Operation
+	// guardedOffsets holds the operations whose condition is a guard.
+	guardedOffsets []int
+	// newerKeyHashes is as in resubmission.
+	newerKeyHashes []uint64
+}
+
+// keyUse summarizes a transaction's operations on one key.
+type keyUse struct {
+	table                 api.TableID
+	firstOffset           int
+	isWritten, isReplaced bool
+}
+
+func (r *resubmitter) planWrite(write *storedWrite) (*writePlan, error) {
+	plan := &writePlan{operations: slices.Clone(write.Operations)}
+	var uses []*keyUse
+	usesByKey := map[[2]string]*keyUse{}
+	for i := range plan.operations {
+		operation := &plan.operations[i]
+		table, err := r.findTable(operation)
+		if err != nil {
+			return nil, err
+		}
+		if earlier := r.resubmitted.byLostIndex[operation.Version.Index]; earlier != nil && operation.Version.Epoch == r.loss.Epoch {
+			operation.Version = earlier.position
+		}
+		name := [2]string{string(operation.Table), string(operation.Key)}
+		if usesByKey[name] == nil {
+			usesByKey[name] = &keyUse{table: table, firstOffset: i}
+			uses = append(uses, usesByKey[name])
+		}
+		use := usesByKey[name]
+		use.isWritten = use.isWritten || operation.Kind != api.OpCheck
+		use.isReplaced = use.isReplaced || operation.Kind == api.OpPut || operation.Kind == api.OpDelete
+	}
+	for _, use := range uses {
+		if !use.isWritten {
+			continue
+		}
+		if err := r.planKey(plan, use, write.position); err != nil {
+			return nil, err
+		}
+	}
+	return plan, nil
+}
+
+// planKey sets the condition of the first operation on a written key.
+func (r *resubmitter) planKey(plan *writePlan, use *keyUse, lost api.Position) error {
+	first := &plan.operations[use.firstOffset]
+	current, err := r.cluster.Execute(r.ctx, &api.Request{Kind: api.KindGet, Table: first.Table, Key: first.Key})
+	if err == nil && !current.Found {
+		current.Version, err = r.cluster.GetTombstone(use.table, first.Key)
+	}
+	if err != nil {
+		return err
+	}
+	hash := xxh3.HashSeed(first.Key, uint64(use.table))
+	isNewer := lost.Less(current.Version)
+	if earlier := r.resubmitted.byPosition[current.Version]; earlier != nil && earlier.lostIndex < lost.Index {
+		isNewer = slices.Contains(earlier.newerKeyHashes, hash)
+	}
+	switch {
+	case isNewer && !current.Found:
+		return newSkipError("key %.128q of table %q was deleted at %v", first.Key, first.Table, current.Version)
+	case isNewer && use.isReplaced:
+		return newSkipError("key %.128q of table %q has the newer version %v", first.Key, first.Table, current.Version)
+	case !meetsCondition(first, &current):
+		return newSkipError("the condition on key %.128q of table %q fails now", first.Key, first.Table)
+	case isNewer:
+		plan.newerKeyHashes = append(plan.newerKeyHashes, hash)
+		if first.Condition == api.Unconditional {
+			first.Condition = api.IfExists
+		}
+		return nil
+	case current.Found:
+		first.Condition = api.IfVersion
+	default:
+		first.Condition = api.IfTombstone
+	}
+	first.Version, plan.guardedOffsets = current.Version, append(plan.guardedOffsets, use.firstOffset)
+	return nil
+}
+
+func meetsCondition(operation *api.Operation, current *api.Response) bool {
+	switch operation.Condition {
+	case api.Unconditional:
+		return true
+	case api.IfExists:
+		return current.Found
+	case api.IfVersion:
+		return current.Found && current.Version == operation.Version
+	default:
+		return !current.Found
+	}
+}

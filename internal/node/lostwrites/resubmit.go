@@ -1,0 +1,221 @@
+package lostwrites
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/sleep"
+	"github.com/tervola/quorate/internal/codec/lostlist"
+	"github.com/tervola/quorate/internal/codec/lostwrite"
+	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/metadata/auth"
+)
+
+// A resubmission is one transaction under the lost write's user, ID and fingerprint, so it and a resend by the client
+// exclude each other. It also creates a row in the lost-write table, which excludes a second resubmission for good.
+// plan.go gives it the conditions that protect newer writes.
+
+const (
+	// maxPageDuration ends a page well before a client's timeout.
+	maxPageDuration = 2 * time.Second
+	// A key may change between its read and the transaction, and this node's tombstones may be behind the leader's.
+	maxAttemptCount = 10
+	retryInterval   = 20 * time.Millisecond
+)
+
+// Cluster also writes without checking rights.
+type Cluster interface {
+	Reader
+	// Resubmit is Execute for a write whose values are not compressed yet, and whose conflict is not final for its ID.
+	Resubmit(ctx context.Context, request *api.Request) (api.Response, error)
+	// GetTombstone is storage.Store.GetTombstone of this node.
+	GetTombstone(table api.TableID, key []byte) (api.Position, error)
+}
+
+// skipError is the reason why a write is not resubmitted. The operation continues with the next one.
+type skipError string
+
+func (e skipError) Error() string { return string(e) }
+
+func newSkipError(format string, arguments ...any) error {
+	return skipError(fmt.Sprintf(format, arguments...))
+}
+
+var errKeyChanged = errors.New("a key has changed since it was read")
+
+type resubmitter struct {
+	*table
+	cluster     Cluster
+	scope       []byte
+	resubmitted *resubmissions
+}
+
+// ResubmitWrites repeats a page of lost writes in their original order. After an error it is safe to call again.
+func ResubmitWrites(ctx context.Context, cluster Cluster, query lostlist.ResubmitQuery) (lostlist.Resubmission, error) {
+	page := lostlist.Resubmission{Results: []lostlist.Result{}}
+	t, err := openTable(ctx, cluster, query.Epoch)
+	if err == nil {
+		err = t.checkResubmission()
+	}
+	if err != nil {
+		return page, err
+	}
+	r := &resubmitter{table: t, cluster: cluster, scope: []byte(cmp.Or(query.Scope, "majority"))}
+	if r.resubmitted, err = t.readResubmissions(); err != nil {
+		return page, err
+	}
+	var writeErr error
+	deadline := time.Now().Add(maxPageDuration)
+	page.Next, err = t.scanWrites(query.Cursor, func(write *storedWrite) bool {
+		result := lostlist.Result{Position: write.position, User: write.user, ID: write.IDText}
+		result.State, result.NewPosition, writeErr = r.resubmitWrite(write)
+		if reason, isSkipped := errors.AsType[skipError](writeErr); isSkipped {
+			result.State, result.Reason, writeErr = lostlist.ResultSkipped, string(reason), nil
+		} else if writeErr != nil {
+			writeErr = describeFailure(write, writeErr)
+		}
+		page.Results = append(page.Results, result)
+		return writeErr == nil && len(page.Results) < maxPageWriteCount && time.Now().Before(deadline)
+	})
+	if err == nil {
+		err = writeErr
+	}
+	return page, err
+}
+
+func describeFailure(write *storedWrite, err error) error {
+	cause, isReply := errors.AsType[*api.Error](err)
+	if !isReply {
+		cause = api.Errorf(api.CodeRefused, "%v", err)
+	}
+	return api.Errorf(cause.Code, "the resubmission has stopped at %v, and is safe to repeat: %s", write.position, cause.Message).
+		WithReason(cause.Reason)
+}
+
+// checkResubmission requires that the stores have a tombstone for every delete since the loss.
+func (t *table) checkResubmission() error {
+	switch epoch := t.loss.Epoch; {
+	case t.isInDoubt:
+		return api.Errorf(api.CodeRefused, "the writes of epoch %d are in doubt, not lost: its fence still stands", epoch)
+	case t.loss.IsAcknowledged:
+		return fmt.Errorf("the loss of epoch %d is acknowledged, so the deletes that followed it are forgotten", epoch)
+	case t.state.IsForeign(api.Position{Epoch: epoch, Index: t.loss.AfterIndex + 1}):
+		return fmt.Errorf("a restore has followed the loss of epoch %d, so the deletes in between are forgotten", epoch)
+	}
+	return nil
+}
+
+func (r *resubmitter) resubmitWrite(write *storedWrite) (state string, position api.Position, err error) {
+	if write.err != nil {
+		return "", position, newSkipError("its record is invalid")
+	}
+	for attempt := 1; ; attempt++ {
+		if position, err = r.findCommitted(write); err != nil || position != (api.Position{}) {
+			return lostlist.ResultCommitted, position, err
+		}
+		position, err = r.commitWrite(write)
+		if _, isSkipped := errors.AsType[skipError](err); isSkipped {
+			// The newer version may be this very write, from its client or a concurrent operation.
+			if position, _ = r.findCommitted(write); position != (api.Position{}) {
+				return lostlist.ResultCommitted, position, nil
+			}
+		}
+		if !errors.Is(err, errKeyChanged) {
+			return lostlist.ResultResubmitted, position, err
+		}
+		if attempt == maxAttemptCount {
+			return "", position, newSkipError("%d attempts have conflicted: its keys change too often, this node is behind "+
+				"the leader, or a resend by its client has ended in CONFLICT", attempt)
+		}
+		sleep.For(r.ctx, time.Duration(attempt)*retryInterval)
+	}
+}
+
+// findCommitted returns the position at which the write's ID has committed since the loss, or zero.
+func (r *resubmitter) findCommitted(write *storedWrite) (api.Position, error) {
+	key := write.encodeResubmissionKey()
+	if known := r.resubmitted.byKey[string(key)]; known != nil {
+		return known.position, nil
+	}
+	outcome, err := r.cluster.Execute(r.ctx, &api.Request{Kind: api.KindOutcome, ID: write.ID, User: write.user})
+	if err != nil || outcome.Outcome != api.OutcomeCommitted {
+		return api.Position{}, err
+	}
+	// A concurrent operation may have resubmitted it, and later writes then build on that.
+	row, err := r.cluster.Execute(r.ctx, &api.Request{Kind: api.KindGet, Table: r.name, Key: key})
+	if row.Found {
+		r.resubmitted.addRow(&api.Row{Key: key, Value: row.Value, Version: row.Version})
+	}
+	return outcome.Version, err
+}
+
+func (r *resubmitter) commitWrite(write *storedWrite) (api.Position, error) {
+	request := &api.Request{
+		Kind: api.KindWrite, ID: write.ID, User: write.user, Fingerprint: write.Fingerprint, Scope: r.scope,
+		Operations: write.Operations,
+	}
+	// A router could report any operations, so they need the rights that their user has now.
+	if write.user != "" {
+		if err := auth.AuthorizeRequest(r.cluster.GetState(), write.user, request); err != nil {
+			return api.Position{}, newSkipError("user %q may not make this write now: %v", write.user, err)
+		}
+	}
+	plan, err := r.planWrite(write)
+	if err != nil {
+		return api.Position{}, err
+	}
+	// Only an unchanged key or the remembered IDs can show that the client has not repeated the write itself.
+	if !write.IsGenerated && len(plan.guardedOffsets) == 0 {
+		request.Since = write.position
+	}
+	mark := api.Operation{
+		Condition: api.IfAbsent, Table: r.name, Key: write.encodeResubmissionKey(),
+		Value: lostwrite.EncodeIndex(write.position.Index, plan.newerKeyHashes),
+	}
+	request.Operations = append(plan.operations, mark)
+	response, err := r.cluster.Resubmit(r.ctx, request)
+	if err != nil {
+		return api.Position{}, plan.classifyError(err)
+	}
+	if response.Receipt.Replayed {
+		return api.Position{}, errKeyChanged // The next attempt finds the client's own write.
+	}
+	r.resubmitted.addRow(&api.Row{Key: mark.Key, Value: mark.Value, Version: response.Receipt.Position})
+	return response.Receipt.Position, nil
+}
+
+// classifyError returns errKeyChanged, a skipError, or else err.
+func (p *writePlan) classifyError(err error) error {
+	reply, isReply := errors.AsType[*api.Error](err)
+	switch {
+	case !isReply:
+		return err
+	case reply.Code == api.CodeConflict:
+		offset, isCondition := reply.Conflict.Operation-1, reply.Conflict.Reason <= api.ConflictVersion
+		if offset >= len(p.operations) || (isCondition && slices.Contains(p.guardedOffsets, offset)) {
+			return errKeyChanged
+		}
+		return newSkipError("a condition fails now: %s", reply.Message)
+	case reply.Reason == api.ErrorStaleSince:
+		return newSkipError("its counters have changed and its ID may be forgotten, so its client may have repeated it")
+	case reply.Reason == api.ErrorCancelled:
+		return newSkipError("its request ID was cancelled")
+	default:
+		return err
+	}
+}
+
+// findTable returns a table that operation may use. A written one must be in the loss record, and so have tombstones.
+func (r *resubmitter) findTable(operation *api.Operation) (api.TableID, error) {
+	table := r.state.FindTable(string(operation.Table))
+	isValid := table != nil && !metadata.IsInternalTable(table.Name)
+	if !isValid || (operation.Kind != api.OpCheck && !slices.Contains(r.loss.Tables, table.ID)) {
+		return 0, newSkipError("table %q was dropped, or is not in the loss record", operation.Table)
+	}
+	return table.ID, nil
+}

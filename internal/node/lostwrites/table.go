@@ -1,0 +1,167 @@
+// Package lostwrites lists and resubmits the writes that gateways have stored in a lost-write table. See
+// journal/lost-writes.md.
+package lostwrites
+
+import (
+	"bytes"
+	"context"
+	"encoding/hex"
+	"fmt"
+	"math"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/lostwrite"
+	"github.com/tervola/quorate/internal/metadata"
+)
+
+const scanRowCount = 2000
+
+// Reader reads through the write leader without checking rights.
+type Reader interface {
+	GetState() *metadata.State
+	Execute(ctx context.Context, request *api.Request) (api.Response, error)
+}
+
+// table reads one epoch's lost-write table for the duration of one operation.
+type table struct {
+	ctx    context.Context
+	reader Reader
+	state  *metadata.State
+	// loss combines the epoch's loss records, or describes its fence if isInDoubt is set.
+	loss      metadata.Loss
+	isInDoubt bool
+	// name is nil if the epoch has no table.
+	name []byte
+}
+
+// storedWrite is a decoded write. err is set instead of Record if its rows are invalid.
+type storedWrite struct {
+	lostwrite.Record
+	position api.Position
+	user     string
+	size     int
+	err      error
+}
+
+func openTable(ctx context.Context, reader Reader, epoch uint64) (*table, error) {
+	state := reader.GetState()
+	t := &table{ctx: ctx, reader: reader, state: state}
+	if definition := state.FindLostWriteTable(epoch); definition != nil {
+		t.name = []byte(definition.Name)
+	}
+	if fence := state.FindFence(epoch); fence != nil {
+		t.isInDoubt = true
+		t.loss = metadata.Loss{
+			Epoch: epoch, AfterIndex: fence.AfterIndex, IsListed: state.RecordsGateways(epoch),
+			Gateways: state.ListGateways(epoch),
+		}
+	}
+	// Only the record of a lifted fence has a list. A restore or a torn log can add others.
+	hasUnlistedLoss := false
+	for _, loss := range state.Losses {
+		if loss.Epoch == epoch && (t.loss.Epoch == 0 || loss.IsListed) {
+			t.loss = loss
+		}
+		hasUnlistedLoss = hasUnlistedLoss || (loss.Epoch == epoch && !loss.IsListed)
+	}
+	t.loss.IsListed = t.loss.IsListed && !hasUnlistedLoss
+	if t.loss.Epoch == 0 {
+		return nil, fmt.Errorf("epoch %d has no loss record and no fence", epoch)
+	}
+	return t, nil
+}
+
+// scanRows calls visit for the rows of one kind from start on, until it returns false.
+func (t *table) scanRows(start []byte, visit func(key *metadata.LostKey, row *api.Row) bool) error {
+	request := api.Request{Kind: api.KindRange, Table: t.name, Key: start, End: []byte{start[0] + 1}, Limit: scanRowCount}
+	for t.name != nil && len(request.Key) > 0 {
+		response, err := t.reader.Execute(t.ctx, new(request))
+		if err != nil {
+			return err
+		}
+		for i := range response.Rows {
+			if key, isValid := metadata.DecodeLostKey(response.Rows[i].Key); isValid && !visit(&key, &response.Rows[i]) {
+				return nil
+			}
+		}
+		request.Key = response.Next
+	}
+	return nil
+}
+
+// parseCursor returns the key at which a page starts.
+func (t *table) parseCursor(cursor string) ([]byte, error) {
+	first := metadata.EncodeLostWritePrefix(min(t.loss.AfterIndex, math.MaxUint64-1)+1, "")
+	if cursor == "" {
+		return first, nil
+	}
+	start, err := hex.DecodeString(cursor)
+	if err != nil || len(start) > api.MaxKeyBytes || bytes.Compare(start, first) < 0 || start[0] != first[0] {
+		return nil, fmt.Errorf("invalid cursor %.64q: expected the next field of the previous page", cursor)
+	}
+	return start, nil
+}
+
+// scanWrites calls visit once for each write from cursor on. If visit returns false, the result is the cursor of the
+// following write. An incomplete record is left out: its gateway's report has not ended.
+func (t *table) scanWrites(cursor string, visit func(*storedWrite) bool) (next string, err error) {
+	start, err := t.parseCursor(cursor)
+	if err != nil {
+		return "", err
+	}
+	var assembler lostwrite.Assembler
+	var last storedWrite
+	err = t.scanRows(start, func(key *metadata.LostKey, row *api.Row) bool {
+		if key.Index == last.position.Index && key.User == last.user {
+			return true // Another gateway has acknowledged a resend.
+		}
+		data := assembler.AddChunk(key.Suffix, row.Value)
+		if data == nil {
+			return true
+		}
+		last = storedWrite{position: api.Position{Epoch: t.loss.Epoch, Index: key.Index}, user: key.User, size: len(data)}
+		last.Record, last.err = lostwrite.DecodeRecord(data)
+		if !visit(new(last)) {
+			prefix := metadata.EncodeLostWritePrefix(key.Index, key.User)
+			prefix[len(prefix)-1]++
+			next = hex.EncodeToString(prefix)
+		}
+		return next == ""
+	})
+	return next, err
+}
+
+// resubmission is a row of kind metadata.LostKindResubmission.
+type resubmission struct {
+	lostIndex uint64
+	position  api.Position
+	// newerKeyHashes identifies the counters that had changed since the loss, and to which it has added.
+	newerKeyHashes []uint64
+}
+
+// resubmissions finds a resubmission by its key, its position and the index of its lost write.
+type resubmissions struct {
+	byKey       map[string]*resubmission
+	byPosition  map[api.Position]*resubmission
+	byLostIndex map[uint64]*resubmission
+}
+
+func (r *resubmissions) addRow(row *api.Row) {
+	index, hashes, err := lostwrite.DecodeIndex(row.Value)
+	if err == nil {
+		added := &resubmission{index, row.Version, hashes}
+		r.byKey[string(row.Key)], r.byPosition[row.Version], r.byLostIndex[index] = added, added, added
+	}
+}
+
+func (w *storedWrite) encodeResubmissionKey() []byte {
+	return metadata.EncodeLostIDKey(metadata.LostKindResubmission, w.ID, w.user)
+}
+
+func (t *table) readResubmissions() (*resubmissions, error) {
+	all := &resubmissions{map[string]*resubmission{}, map[api.Position]*resubmission{}, map[uint64]*resubmission{}}
+	return all, t.scanRows([]byte{metadata.LostKindResubmission}, func(_ *metadata.LostKey, row *api.Row) bool {
+		all.addRow(row)
+		return true
+	})
+}

@@ -1,0 +1,141 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/lostlist"
+	"github.com/tervola/quorate/internal/metadata"
+)
+
+// commitUnsafeWrite commits an ASYNC write through a gateway. The caller has confined the log to a1.
+func (s *scenario) commitUnsafeWrite(gateway, id, value string) (api.Request, api.Position) {
+	write := newIDWrite("alice", id, "async", newPut("events", id, value))
+	return write, s.requireSuccess(s.startCall(gateway, write)).Receipt.Position
+}
+
+// destroyLeader replaces the disk of a1, and waits until the gateways have had time to report behind the fence.
+func (s *scenario) destroyLeader() {
+	s.killNodes("a1")
+	s.findNode("a1").wipeDisk()
+	s.network.removeAllFaults()
+	s.waitForLeader(2)
+	s.runFor(time.Second)
+}
+
+func (s *scenario) declareLeaderLost() lostlist.List {
+	s.declareLost(s.findNode("a1"))
+	s.requireCondition(func() bool { return len(s.state.Losses) == 1 })
+	s.runFor(100 * time.Millisecond)
+	return s.readLostWrites(1)
+}
+
+func TestLostWritesAreListedAlthoughTheirGatewaysEndBehindTheFence(t *testing.T) {
+	for _, hasRouters := range []bool{false, true} {
+		t.Run(fmt.Sprint("routers=", hasRouters), func(t *testing.T) {
+			config := newScenarioConfig(threeByThree)
+			config.hasRouters = hasRouters
+			s := startScenario(t, config)
+			s.commitUnsafeWrite("b1", "replicated", "1")
+			s.runFor(50 * time.Millisecond)
+			s.confineLog("a1")
+			first, firstPosition := s.commitUnsafeWrite("b1", "first", "1")
+			s.commitUnsafeWrite("c1", "first", "1") // A resend, which both gateways retain.
+			_, lastPosition := s.commitUnsafeWrite("c1", "large", strings.Repeat("x", api.MaxValueBytes))
+			s.destroyLeader()
+			require.Equal(t, lostlist.StateInDoubt, s.readLostWrites(1).State)
+			s.requireOutcome(api.OutcomeInDoubt, api.KindOutcome, first)
+			s.killNodes("b1,c1")
+			s.startNodes("b1,c1")
+			s.runFor(2 * time.Second)
+
+			list := s.declareLeaderLost()
+			require.True(t, list.Complete, list.Gaps)
+			require.Len(t, list.Writes, 2)
+			require.Equal(t, firstPosition, list.Writes[0].Position)
+			require.Equal(t, lastPosition, list.Writes[1].Position)
+			s.requireOutcome(api.OutcomeLost, api.KindOutcome, first)
+			first.User = "bob"
+			s.requireOutcome(api.OutcomeNotFound, api.KindOutcome, first)
+		})
+	}
+}
+
+func TestLostWriteListNamesTheGatewayThatEndedWithTheLeader(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	s.confineLog("a1")
+	s.commitUnsafeWrite("a1", "unlisted", "1")
+	s.commitUnsafeWrite("b1", "listed", "1")
+	s.destroyLeader()
+	list := s.declareLeaderLost()
+	require.False(t, list.Complete)
+	require.Len(t, list.Gaps, 1)
+	require.Contains(t, list.Gaps[0], "node a1 has not reported")
+	require.Len(t, list.Writes, 1)
+}
+
+func TestLostWriteListIsIncompleteBeyondTheMemoryLimit(t *testing.T) {
+	config := newScenarioConfig(threeByThree)
+	config.gateway.MaxRetainedBytes = 4096
+	s := startScenario(t, config)
+	s.confineLog("a1")
+	s.commitUnsafeWrite("b1", "small", "1")
+	s.commitUnsafeWrite("b1", "large", strings.Repeat("x", 4096))
+	s.destroyLeader()
+	list := s.declareLeaderLost()
+	require.Len(t, list.Writes, 1)
+	require.Len(t, list.Gaps, 1)
+	require.Contains(t, list.Gaps[0], "node b1 could not retain")
+}
+
+func TestIdleGatewayIsForgottenOnlyOnceItsWritesAreSafe(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	heal := s.confineLog("a1")
+	s.commitUnsafeWrite("b1", "k", "1")
+	s.runFor(12 * time.Second)
+	require.Len(t, s.state.Gateways, 1)
+	require.True(t, s.findNode("b1").process.gateway.MayOweReport())
+	heal()
+	s.requireCondition(func() bool { return len(s.state.Gateways) == 0 })
+	s.runFor(time.Second)
+	require.False(t, s.findNode("b1").process.gateway.MayOweReport())
+}
+
+func TestUnsafeReceiptWaitsUntilItsGatewayIsRecorded(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	s.confineLog("a1")
+	s.commitUnsafeWrite("b1", "first", "1")
+	s.stallControlDisks(true)
+	unrecorded := s.startCall("c1", newWrite("async", newPut("events", "second", "1")))
+	s.commitUnsafeWrite("b1", "third", "1")
+	s.requireErrorText(api.CodeUnknown, "has not recorded its gateway", unrecorded)
+	s.stallControlDisks(false)
+}
+
+func TestMergeDropsTheLostWriteTable(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	s.confineLog("a1")
+	write, _ := s.commitUnsafeWrite("b1", "k", "1")
+	s.killNodes("a1")
+	s.network.removeAllFaults()
+	s.waitForLeader(2)
+	s.runFor(time.Second)
+	require.Len(t, s.readLostWrites(1).Writes, 1)
+	s.restartUntilLifted("a1")
+	require.Nil(t, s.state.FindLostWriteTable(1))
+	require.Empty(t, s.state.Gateways)
+	s.requireOutcome(api.OutcomeCommitted, api.KindOutcome, write)
+}
+
+func TestStrictWritesRecordNoGateway(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	s.killNodes("c3")
+	s.runWrites("b1", "strict", time.Second)
+	require.Equal(t, []metadata.Gateway(nil), s.state.Gateways)
+	require.Zero(t, s.state.GatewaySequence)
+}

@@ -1,0 +1,146 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/lostlist"
+	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/node/lostwrites"
+	"github.com/tervola/quorate/internal/storage"
+)
+
+// storeReader is a lostwrites.Reader on one store, in a cluster without users.
+type storeReader struct {
+	state *metadata.State
+	store storage.Store
+}
+
+func (r storeReader) GetState() *metadata.State { return r.state }
+
+func (r storeReader) Execute(_ context.Context, request *api.Request) (response api.Response, err error) {
+	response.Rows, response.Next, err = r.store.ReadRange(storage.RangeQuery{
+		Table: r.state.FindTable(string(request.Table)).ID, Start: request.Key, End: request.End, Limit: request.Limit,
+	})
+	return response, err
+}
+
+// readLostWrites returns the first page of epoch's list from the store that has applied the most. No run fills a page.
+func (s *simulation) readLostWrites(epoch uint64) lostlist.List {
+	n := slices.MaxFunc(s.listMembers((*node).hasGateway), func(left, right *node) int {
+		return int(left.process.store.GetApplied().Index - right.process.store.GetApplied().Index)
+	})
+	reader := storeReader{s.state, n.process.store}
+	list, err := lostwrites.ListWrites(context.Background(), reader, "", lostlist.Query{Epoch: epoch})
+	s.checkError("list the lost writes", err)
+	return list
+}
+
+// requireReports waits for the gateways' reports, unless structureVersion differs from version. It returns an OUTCOME for
+// each write that may be in one.
+func (s *simulation) requireReports(version int) (queries []api.Request) {
+	owesReport := func(n *node) bool { return n.hasGateway() && n.process.gateway.MayOweReport() }
+	s.requireProgress("end every report of lost writes", func() bool {
+		return version != s.structureVersion || len(s.listMembers(owesReport)) == 0
+	})
+	s.oracle.reportsEndedAt = s.now
+	for _, loss := range s.state.Losses {
+		for _, c := range s.oracle.listLostCalls(&loss) {
+			queries = append(queries, api.Request{Kind: api.KindOutcome, ID: c.Request.ID, User: c.Request.User})
+		}
+	}
+	return queries
+}
+
+// listLostCalls returns the calls whose clients have a receipt for a write that loss names.
+func (o *oracle) listLostCalls(loss *metadata.Loss) []*call {
+	return slices.DeleteFunc(slices.Clone(o.completedCalls), func(c *call) bool {
+		return !c.Response.IsReceiptAbove(loss.Epoch, loss.AfterIndex)
+	})
+}
+
+// checkLostWriteLists checks P5 by name. A list holds only acknowledged writes that are lost. It holds all those of the
+// gateways that have survived, and all of them if it says so. It says so if every recorded gateway has survived.
+func (o *oracle) checkLostWriteLists() {
+	isMemoryAmple := o.eventCounts["gateway_write_not_retained"] == 0
+	for _, loss := range o.state.Losses {
+		list, calls := o.readLostWrites(loss.Epoch), o.listLostCalls(&loss)
+		if !loss.IsListed {
+			if list.Complete {
+				o.fail(CheckerLostWrites, "the list of %+v is complete, although no gateway has reported that loss", loss)
+			}
+			continue
+		}
+		hasOtherLoss := slices.ContainsFunc(o.state.Losses, func(l metadata.Loss) bool { return l.Epoch == loss.Epoch && !l.IsListed })
+		for _, write := range list.Writes {
+			isAcknowledged := slices.ContainsFunc(calls, func(c *call) bool { return c.matchesLostWrite(&write) })
+			if !isAcknowledged || o.writes[write.Position].isEffective() {
+				o.fail(CheckerLostWrites, "the list has %+v, which is no client's lost write", write)
+			}
+			o.countEvent("lost_write_listed")
+		}
+		for _, c := range calls {
+			o.checkLostCall(c, &loss, &list, isMemoryAmple)
+		}
+		hasEnded := func(gateway metadata.Gateway) bool {
+			return !slices.ContainsFunc(o.listMembers((*node).hasGateway), func(n *node) bool {
+				return n.process.getGatewayID() == gateway.GatewayID
+			})
+		}
+		if !list.Complete && isMemoryAmple && !hasOtherLoss && !slices.ContainsFunc(loss.Gateways, hasEnded) {
+			o.fail(CheckerLostWrites, "the gateways of %+v have survived, but its list has the gaps %q", loss, list.Gaps)
+		}
+		if list.Complete && len(calls) > 0 {
+			o.countEvent("lost_write_list_complete")
+		}
+	}
+}
+
+func (o *oracle) checkLostCall(c *call, loss *metadata.Loss, list *lostlist.List, isMemoryAmple bool) {
+	if !slices.ContainsFunc(loss.Gateways, func(g metadata.Gateway) bool { return g.GatewayID == c.process.getGatewayID() }) {
+		o.fail(CheckerLostWrites, "%v is lost, but %+v lacks its gateway", c, loss)
+	}
+	// Of the calls that share a position, the list describes one.
+	if !slices.ContainsFunc(list.Writes, func(w lostlist.Write) bool { return w.Position == c.Response.Receipt.Position }) {
+		if list.Complete || (isMemoryAmple && !c.process.isStopped && c.process.node.getMember() != nil) {
+			o.fail(CheckerLostWrites, "%v is lost, but not in the list, which has the gaps %q", c, list.Gaps)
+		}
+		return
+	}
+	for _, query := range o.completedCalls {
+		isFinal := query.Request.Kind == api.KindOutcome && query.hasSucceeded() && query.invokedAt >= o.reportsEndedAt
+		isOfWrite := query.Request.ID == c.Request.ID && query.Request.User == c.Request.User
+		if isFinal && isOfWrite && query.Response.Outcome == api.OutcomeNotFound {
+			o.fail(CheckerOutcome, "%v, but %v is in the list of lost writes", query, c)
+		}
+	}
+}
+
+// checkLostOutcome checks the position in an OUTCOME that says lost.
+func (o *oracle) checkLostOutcome(c *call) {
+	write := o.writes[c.Response.Version]
+	if write == nil || write.isEffective() || len(write.receipts) == 0 || write.entry.ID != c.Request.DeriveKey() {
+		o.fail(CheckerOutcome, "%v, but the request has no lost write there", c)
+	}
+}
+
+func (c *call) matchesLostWrite(write *lostlist.Write) bool {
+	var operations []lostlist.Operation
+	for i := range c.Request.Operations {
+		operations = append(operations, lostlist.NewOperation(&c.Request.Operations[i]))
+	}
+	// The workload's own IDs have no text.
+	hasID := len(write.ID) == 0 || api.HashRequestID(write.ID) == c.Request.ID
+	hasOperations := bytes.Equal(metadata.EncodeJSON(operations), metadata.EncodeJSON(write.Operations))
+	return write.Position == c.Response.Receipt.Position && write.User == c.Request.User && hasID && hasOperations &&
+		write.Rule == c.Response.Receipt.Rule && write.Scope == string(c.Request.Scope)
+}
+
+func (p *process) getGatewayID() metadata.GatewayID {
+	if p.simulation.config.hasRouters {
+		return metadata.GatewayID{Node: api.NoNode, Router: uint64(p.node.index) + 1, Run: p.view.Run}
+	}
+	return metadata.GatewayID{Node: p.view.Self, Run: p.view.Run}
+}

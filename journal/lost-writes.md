@@ -1,0 +1,60 @@
+# Lost writes by name
+
+## Problem
+
+After `declare-lost`, a client learned an epoch and an index. To find out which bookings were gone, every application had to keep its own receipts
+and ask `AWAIT` for each. The only other copy of a lost write is in the gateway that acknowledged it, for the moment of the reply.
+
+## What a gateway keeps
+
+Each reply batch carries the safe index. A gateway encodes a write whose receipt is above it, and frees it once a later reply has passed it.
+A strict receipt is never above it, so a strict write costs one comparison in the gateway and one in the leader.
+
+| At the memory limit | Verdict |
+|---|---|
+| Refuse or delay weak writes | Rejected: `ASYNC` exists for the time when replication is stuck |
+| Drop the oldest | Rejected: one user would evict another's writes |
+| Do not retain the new write, and remember the highest such index | Chosen. The list is incomplete only if that index is lost |
+
+## Knowing that a list is complete
+
+The dead leader alone knew who had receipts. Routers come and go, and have no identity in the cluster.
+
+| Option | Verdict |
+|---|---|
+| Await every data node and every known router | Never complete: the leader's own gateway is among them, and nobody knows the routers |
+| Look for gaps between the reported indexes | The end of the lost log is unknown, and not every entry has a receipt |
+| Name each gateway in the data log first | That entry cannot become safe in exactly the situation that loses writes |
+| Name it in the control state first | Chosen. It is the rule of table grants: record it, then rely on it |
+
+A receipt above the safe index waits until its gateway is recorded, or the write is safe. The first version proposed the gateway when such a receipt was due.
+That put a second control commit behind the grant's, and three process tests showed a leader with an open grant that could not acknowledge during a partition.
+Now a weak write proposes its gateway as soon as any table grant is needed. The leader removes a gateway 10 s after its last such write, once all are safe.
+ So a router that ended long ago does not spoil a list, and a node that served only strict writes is never awaited.
+
+## Where the list is
+
+The control state is copied whole on each change, so it cannot hold 64 MiB for each gateway. A new kind of log entry would need its own store prefix,
+checkpoint, backup and router checks. An internal table has all of that, and dropping it is the cleanup when a fence lifts without a loss.
+
+Gateways report when the fence arises, not when it ends in a loss. An operator may take hours, and routers restart meanwhile. The index of the loss
+record filters the rows when they are read. Every key names its user, so the leader confines a router with a check of the key alone.
+
+## Resubmission
+
+| Question | First idea | What was wrong | Now |
+|---|---|---|---|
+| Exactly once | Reuse the request ID | IDs are forgotten after 15 minutes | The ID, and a row in the list that the same transaction creates |
+| Is the key newer? | Compare its version | A delete leaves no version, so a lost put would revive a row that was deleted later | The tables keep their fence's tombstones until the loss is acknowledged, and the leader checks them |
+| | Scan the change feed for deletes | The log is trimmed within minutes at 40,000 writes/s | |
+| Two lost writes to one key | | The first resubmission makes the key newer than the second | The rows map each new version to its lost index. `IFVERSION` is translated in the same way |
+| `ADD` on a changed counter | Skip it | Every booking shares a counter, so none would be resubmitted | It is applied within its bounds, and the counter stays newer for later puts |
+| A guard fails | | A conflict under a client's ID is final for that ID | A resubmission logs no conflict |
+
+Merged entries would have given "only if newer" for free, but they apply each key by itself. That is right behind a fence, where nothing has read the table,
+and breaks atomicity afterwards.
+
+## Not covered
+
+- A loss record that a restore creates, or the torn log of one of two data nodes, has no list, and says so.
+- Writes through the leader's own client port end with it. Only routers make a list complete when the leader's machine is destroyed.
