@@ -73,6 +73,7 @@ the commit at which they were taken; [docs/](../docs) has the current ones. The 
 | [The router as gateway](router-gateway.md) | Batches straight to the leader, without trusting the application's machine |
 | [Router takeover](router-takeover.md) | Sockets move to the new process, because two libraries fail on any close |
 | [Two passwords](two-passwords.md) | An identity is a user with one hash, in routers too |
+| [Outage plans](outage-plan.md) | A prediction from the code that decides, compared with real outages |
 | [Untrusted values](untrusted-values.md) | What a node checks of a router's batch, without decompressing it |
 | [Router](router.md) | No credentials, one node per user, and routes that the leader retires |
 | [Cluster pinning](cluster-pinning.md) | An address proves nothing, so every connection checks the cluster ID first |

@@ -16,6 +16,7 @@ const (
 	AdminScopeDegrade = "scope.degrade"     // ScopeDefinition -> CatalogChange
 	AdminScopeRestore = "scope.restore"     // NameArgument -> CatalogChange
 	AdminScopeExplain = "scope.explain"     // ExplainArgument -> scope.Explanation
+	AdminPlan         = "plan"              // PlanArgument -> Plan
 	AdminUserList     = "user.list"         // none -> []UserDefinition
 	AdminUserCreate   = "user.create"       // UserDefinition -> CatalogChange
 	AdminUserAlter    = "user.alter"        // UserDefinition -> CatalogChange

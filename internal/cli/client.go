@@ -34,6 +34,7 @@ type ClientCommands struct {
 	Export   ExportCommand   `cmd:"" group:"Data" help:"Print tables as JSON Lines."`
 
 	Status     StatusCommand     `cmd:"" group:"Administration" help:"Show the leader, replicas, scopes, grants and fences."`
+	Plan       PlanCommand       `cmd:"" group:"Administration" help:"Say what would happen if some nodes went down."`
 	Table      TableCommand      `cmd:"" group:"Administration" help:"Create, alter, drop or list tables."`
 	Scope      ScopeCommand      `cmd:"" group:"Administration" help:"Define, explain, tune, degrade or restore commit scopes."`
 	User       UserCommand       `cmd:"" group:"Administration" help:"Create, alter, drop or list users."`

@@ -52,7 +52,7 @@ func (b *backoff) recordEvent(now host.Time, policy backoffPolicy) {
 
 // placement is what a process remembers across epochs.
 type placement struct {
-	floors floorCache
+	ranker metadata.Ranker
 	// floorHandovers follows this process's handovers for floors.
 	floorHandovers backoff
 	// departures follows the elections that took leadership out of the preferred group. Every member observes them, so
@@ -104,14 +104,7 @@ func (s *succession) observeLagging(now host.Time, nodes, lagging api.NodeSet) (
 
 // rankLeader ranks node, given the data nodes that are available to confirm writes.
 func (n *Node) rankLeader(node api.NodeID, available api.NodeSet) metadata.LeaderRank {
-	state, floors := n.latest.State, &n.placement.floors
-	floors.setState(state)
-	preferred, origin := n.selectPreferred(), state.SelectOriginGroup()
-	return metadata.LeaderRank{
-		Unmet:              floors.countUnmet(node, available),
-		IsOutsidePreferred: preferred != 0 && !preferred.Contains(node),
-		IsOutsideOrigin:    origin != 0 && !origin.Contains(node),
-	}
+	return n.placement.ranker.RankLeader(n.latest.State, node, available, n.selectPreferred())
 }
 
 // selectPreferred returns the preferred group, or no node while the return to it backs off.
@@ -192,18 +185,8 @@ func (n *Node) findBetterLeaders(stable, possible api.NodeSet) (api.NodeSet, han
 }
 
 // selectBestLeaders returns those of nodes that share the best rank.
-func (n *Node) selectBestLeaders(nodes, available api.NodeSet) (best api.NodeSet) {
-	var bestRank metadata.LeaderRank
-	for node := range nodes.All() {
-		rank := n.rankLeader(node, available)
-		if best == 0 || rank.Compare(bestRank) < 0 {
-			best, bestRank = 0, rank
-		}
-		if rank == bestRank {
-			best = best.With(node)
-		}
-	}
-	return best
+func (n *Node) selectBestLeaders(nodes, available api.NodeSet) api.NodeSet {
+	return metadata.SelectBestLeaders(nodes, func(node api.NodeID) metadata.LeaderRank { return n.rankLeader(node, available) })
 }
 
 // recordHandover starts the backoff that follows a handover to a named successor.

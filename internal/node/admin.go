@@ -39,6 +39,10 @@ func (c adminCluster) RecordEvent(event api.ClusterEvent) { c.instance.data.hist
 
 func (c adminCluster) GetName() string { return c.instance.node.self.Name }
 
+func (c adminCluster) GetPreferredGroup() string {
+	return c.instance.node.options.Control.PreferredGroup
+}
+
 func (c adminCluster) GetState() *metadata.State { return c.GetAdminState() }
 
 func (c adminCluster) GetAwaited() api.NodeSet { return c.instance.getWait().nodes }

@@ -115,3 +115,12 @@ func TestDeclareLostNeedsConfirmation(t *testing.T) {
 	output := c.requireFailure("is unknown", "status")
 	assert.Regexp(t, `(?s)^State unknown.*WARNING.*a2 +a +reachable.*a3 +a +unreachable`, output)
 }
+
+func TestPlanPredictsAnOutage(t *testing.T) {
+	c := startCluster(t)
+	plan := runJSON[client.Plan](c.shell, "plan", "--down", "a3")
+	assert.Contains(t, plan.Scopes, client.ScopeEffect{Name: "strict", Effect: "degraded", Rule: "MAJORITY CLUSTER"})
+	assert.Regexp(t, `(?s)Leader: +none: a majority of the members.*async +refused +ASYNC`, c.runCommand("plan", "--down", "a1,a2"))
+	assert.Contains(t, c.runCommand("plan", "--down", "a"), "a1,a2,a3")
+	c.requireFailure(`unknown node or group "b"`, "plan", "--down", "a1,b")
+}

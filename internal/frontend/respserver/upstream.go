@@ -48,7 +48,9 @@ type RelayedCommand struct {
 }
 
 // repeatableOperations change nothing, or the same thing again.
-var repeatableOperations = slices.Concat(localOperations, []string{api.AdminUserList, api.AdminConsumerList, api.AdminLossWrites})
+var repeatableOperations = slices.Concat(localOperations, []string{
+	api.AdminPlan, api.AdminUserList, api.AdminConsumerList, api.AdminLossWrites,
+})
 
 func (s *Server) getMaxInputAge() time.Duration {
 	if s.config.Upstream != nil {

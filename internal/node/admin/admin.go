@@ -36,6 +36,8 @@ type Cluster interface {
 	GetName() string
 	// GetState returns the node's latest control state, which is not nil.
 	GetState() *metadata.State
+	// GetPreferredGroup returns the setting preferred_group.
+	GetPreferredGroup() string
 	// GetAwaited returns the result of control.Node.GetAwaited.
 	GetAwaited() api.NodeSet
 	// Propose commits command, with the errors of control.Node.Propose.
@@ -108,6 +110,7 @@ type operation func(c *call, body []byte) (any, error)
 
 var operations = map[string]operation{
 	api.AdminStatus:       newOperation((*call).getStatus),
+	api.AdminPlan:         newOperation((*call).planOutage),
 	api.AdminTableList:    newOperation((*call).listTables),
 	api.AdminTableCreate:  newOperation((*call).createTable),
 	api.AdminTableAlter:   newOperation((*call).alterTable),

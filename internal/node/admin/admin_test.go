@@ -48,6 +48,7 @@ func (*mockCluster) GetConsumers() admin.Consumers { return nil }
 
 func (*mockCluster) GetReleases() map[string]api.Release { return nil }
 
+func (*mockCluster) GetPreferredGroup() string   { return "" }
 func (*mockCluster) GetName() string             { return "a1" }
 func (*mockCluster) GetAwaited() api.NodeSet     { return 0 }
 func (c *mockCluster) GetState() *metadata.State { return c.state }

@@ -27,7 +27,7 @@ type unmetRequirement struct{ subject, cause string }
 
 // fetchAvailabilities probes the members, because the leader notices a failure only after a timeout. It returns the
 // present availability, that after the lagging replicas have caught up, and that after the silent members have too.
-func (c *call) fetchAvailabilities(state *metadata.State) []availability {
+func (c *call) fetchAvailabilities(state *metadata.State) ([]availability, api.LeaderStatus) {
 	ctx, cancel := context.WithTimeout(c.ctx, leaderStatusTimeout)
 	defer cancel()
 	errs := make([]error, len(state.Members))
@@ -63,7 +63,7 @@ func (c *call) fetchAvailabilities(state *metadata.State) []availability {
 	assumeRecovery := func(reachable api.NodeSet) availability {
 		return availability{reachable, reachable & state.GetCaughtUpReplicas(), nodes.diskFull}
 	}
-	return []availability{nodes, assumeRecovery(nodes.reachable), assumeRecovery(nodes.reachable | silent)}
+	return []availability{nodes, assumeRecovery(nodes.reachable), assumeRecovery(nodes.reachable | silent)}, leader
 }
 
 // commitUnlessOutage is commitCommand, except that a command that would stop writes needs isConfirmed.
@@ -71,7 +71,8 @@ func (c *call) commitUnlessOutage(name string, command metadata.Command, isConfi
 	before := c.GetState()
 	// commitCommand reports an invalid command.
 	if after, err := before.PreviewCommand(command); err == nil && !isConfirmed {
-		if err := checkOutage(before, after, c.fetchAvailabilities(before)...); err != nil {
+		availabilities, _ := c.fetchAvailabilities(before)
+		if err := checkOutage(before, after, availabilities...); err != nil {
 			return api.CatalogChange{}, err
 		}
 	}
@@ -87,7 +88,8 @@ func (c *call) checkSwitchover(name string) error {
 	}
 	after := *before
 	after.Leader = member.ID
-	return checkOutage(before, &after, c.fetchAvailabilities(before)...)
+	availabilities, _ := c.fetchAvailabilities(before)
+	return checkOutage(before, &after, availabilities...)
 }
 
 // checkOutage returns an error if one of availabilities meets a requirement in the state before, but not after.
@@ -105,7 +107,8 @@ func checkOutage(before, after *metadata.State, availabilities ...availability) 
 	return nil
 }
 
-func listUnmetRequirements(state *metadata.State, nodes availability) (unmet []unmetRequirement) {
+// listUnmetQuorums returns the requirements of every write.
+func listUnmetQuorums(state *metadata.State, nodes availability) (unmet []unmetRequirement) {
 	var members, witnesses api.NodeSet
 	for _, member := range state.Members {
 		if !member.Joining && !member.Leaving {
@@ -124,14 +127,18 @@ func listUnmetRequirements(state *metadata.State, nodes availability) (unmet []u
 		unmet = append(unmet, unmetRequirement{"members", cause})
 	}
 	// The witness breaks a tie between two halves of the data nodes.
-	topology := state.GetTopology()
-	dataNodes := topology.GetNodes()
+	dataNodes := state.GetTopology().GetNodes()
 	if 2*(dataNodes&nodes.confirming).Count()+(witnesses&members&nodes.reachable).Count() <= dataNodes.Count() {
 		requirement := "a majority of the data nodes " + state.FormatNodes(dataNodes)
 		cause := describeShortage(requirement, dataNodes, nodes.confirming)
 		unmet = append(unmet, unmetRequirement{"data nodes", cause})
 	}
-	for leader := range findPossibleLeaders(state, dataNodes, nodes).All() {
+	return unmet
+}
+
+func listUnmetRequirements(state *metadata.State, nodes availability) []unmetRequirement {
+	unmet, topology := listUnmetQuorums(state, nodes), state.GetTopology()
+	for leader := range findPossibleLeaders(state, topology.GetNodes(), nodes).All() {
 		if nodes.diskFull.Contains(leader) {
 			cause := fmt.Sprintf("the disk of the leader, %s, would be full", state.GetNodeName(leader))
 			unmet = append(unmet, unmetRequirement{"disk", cause})
