@@ -68,7 +68,9 @@ type progress struct {
 	firstSentAt host.Time
 	// ambiguous says that an earlier attempt may have been sequenced and was never answered.
 	ambiguous bool
-	completed bool
+	// lostConnectionCount counts the calls of ReopenStream while the call was in flight.
+	lostConnectionCount int32
+	completed           bool
 	// session is Session if the call is sequenced in order; STALE and AFTER reads are not.
 	session       *Session
 	nextInSession *Call

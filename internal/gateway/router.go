@@ -5,9 +5,16 @@ import "github.com/tervola/quorate/internal/api"
 // A router runs one Gateway for each user, and chooses the connection that carries its stream. This file holds what
 // that needs beyond a node's gateway.
 
+// maxLostConnectionCount connections may end under one call before its timeout stops restarting. A call for which a
+// node closes each link would otherwise never end, and nor would those behind it.
+const maxLostConnectionCount = 4
+
 // ReopenStream follows a change of the connection to the leader. The new stream replaces the old one there, so a batch
 // that is still on the old connection is never sequenced after its resend.
 func (g *Gateway) ReopenStream() {
+	for _, call := range g.stream.inFlight {
+		call.lostConnectionCount++
+	}
 	g.closeStream()
 	g.reopenAt = 0
 }

@@ -111,7 +111,9 @@ func (g *Gateway) closeStream() {
 	var calls []*Call
 	for _, call := range g.stream.inFlight {
 		call.ambiguous = true
-		call.queuedAt = max(call.queuedAt, g.stream.receivedAt)
+		if call.lostConnectionCount <= maxLostConnectionCount {
+			call.queuedAt = max(call.queuedAt, g.stream.receivedAt)
+		}
 		calls = append(calls, call)
 	}
 	g.stream = stream{}
