@@ -38,6 +38,5 @@ func (l *leader) describeContact(now host.Time) forward.Contact {
 
 		HasInteractiveClients: now < l.interactiveUntil,
 		UnloggedCount:         l.sequencer.GetUnloggedCount(),
-		NeedsHints:            l.needsHints,
 	}
 }

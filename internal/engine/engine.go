@@ -58,6 +58,7 @@ type Engine struct {
 	staleReads     staleReads
 	setAsideBytes  uint64
 	isShuttingDown bool
+	hintJobCount   int
 	// isDiskFull is lacksDiskSpace at the last Advance, for other goroutines.
 	isDiskFull atomic.Bool
 	// preparer is nil unless this node is a serving leader. Other goroutines read it.

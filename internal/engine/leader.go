@@ -69,7 +69,7 @@ type leader struct {
 	issuer     overload.Issuer
 	// interactiveUntil is the end of forward.Contact.HasInteractiveClients.
 	interactiveUntil host.Time
-	// needsHints is as in forward.Contact.
+	// needsHints says that replicas read the keys that memory does not serve.
 	needsHints bool
 	passCount  int
 }

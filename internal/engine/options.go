@@ -30,7 +30,7 @@ type Options struct {
 	MaxUnreplicatedBytes int
 	// SpareRate is as in overload.Issuer.
 	SpareRate uint64
-	// MaxReadLoad is how many workers the leader's point reads may keep busy before it asks the gateways for hints.
+	// MaxReadLoad is how many workers the leader's point reads may keep busy before it asks the replicas for hints.
 	// With 0 it always asks.
 	MaxReadLoad float64
 	// StalledDiskTimeout is how long one log write may take before the leader resigns.

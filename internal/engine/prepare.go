@@ -9,7 +9,7 @@ import (
 // Prepare implements host.Preparer. It decodes a request batch and, on a serving leader, does the part of its
 // sequencing that depends on no other request.
 func (e *Engine) Prepare(from api.NodeID, channel host.Channel, payload []byte) (receive func()) {
-	if channel != host.ChannelRequest || forward.IsHints(payload) {
+	if channel != host.ChannelRequest {
 		return nil
 	}
 	decoded, err := forward.DecodeRequests(payload)
@@ -42,9 +42,6 @@ func newQueuedBatch(decoded *forward.RequestBatch, byteCount int) *queuedBatch {
 }
 
 func (e *Engine) receiveRequests(from api.NodeID, payload []byte) error {
-	if forward.IsHints(payload) {
-		return e.receiveHints(from, payload)
-	}
 	decoded, err := forward.DecodeRequests(payload)
 	if err == nil {
 		e.acceptBatch(from, newQueuedBatch(&decoded, len(payload)))
@@ -63,12 +60,4 @@ func (e *Engine) acceptBatch(from api.NodeID, batch *queuedBatch) {
 	if batch.HasServedInteractive {
 		l.interactiveUntil = now + interactiveTimeout
 	}
-}
-
-func (e *Engine) receiveHints(from api.NodeID, payload []byte) error {
-	hints, err := forward.DecodeHints(payload)
-	if err == nil && e.leader != nil {
-		e.leader.streams.acceptHints(from, &hints)
-	}
-	return err
 }

@@ -3,7 +3,6 @@ package engine
 import (
 	"math"
 	"slices"
-	"time"
 
 	"github.com/tervola/quorate/internal/engine/txn"
 	"github.com/tervola/quorate/internal/host"
@@ -16,8 +15,6 @@ const (
 	// maxReadingBatches bounds the work that one stream gives to the prefetch workers. Requests that need no
 	// worker do not wait for it.
 	maxReadingBatches = 32
-	// After hintTimeout, the leader makes the reads for which a gateway has announced hints.
-	hintTimeout = 20 * time.Millisecond
 )
 
 // sequenceRequests gives each stream its turn. It starts with another stream in each pass, since the first ones may
@@ -45,7 +42,7 @@ func (l *leader) sequenceRequests(now host.Time) (deadline host.Time) {
 		}
 		start = l.recordSequencing(s, start)
 	}
-	deadline = l.advanceSnapshots(now)
+	deadline = min(l.advanceSnapshots(now), l.sequencer.AdvanceHints(now))
 	if operationBudget <= 0 {
 		l.issuer.ObserveLoopDelay(l.streams.getLoopDelay(now))
 		return now
@@ -64,15 +61,6 @@ func (l *leader) advanceSnapshots(now host.Time) (deadline host.Time) {
 	return deadline
 }
 
-func (l *leader) updateHintDemand(now host.Time) {
-	needsHints := l.sequencer.ReadLoad.NeedsHints(now, l.engine.config.Options.MaxReadLoad)
-	if needsHints && !l.needsHints {
-		l.engine.host.CountEvent("read_hints_requested")
-		l.sequencer.EnableHints()
-	}
-	l.needsHints = needsHints
-}
-
 // sequence takes the stream's batches as far as their reads and operationBudget allow.
 func (s *stream) sequence(now host.Time, sequencer *txn.Sequencer, view *metadata.View, operationBudget *int) {
 	for s.openCount < s.batches.Len() && s.batches.At(s.openCount).StateVersion <= view.State.Version {
@@ -81,7 +69,7 @@ func (s *stream) sequence(now host.Time, sequencer *txn.Sequencer, view *metadat
 		batch.opened.DeferralCount, batch.opened.Known = batch.DeferralCount, batch.Known
 		s.openCount++
 	}
-	s.advanceReads(now, sequencer)
+	s.advanceReads(sequencer)
 	sequencer.SequenceReady(now, s.queue, operationBudget)
 	for s.admittedCount < s.openCount {
 		batch := s.batches.At(s.admittedCount)
@@ -96,32 +84,16 @@ func (s *stream) sequence(now host.Time, sequencer *txn.Sequencer, view *metadat
 	}
 }
 
-// advanceReads starts the prefetch of further batches, and hands on the hints that have arrived.
-func (s *stream) advanceReads(now host.Time, sequencer *txn.Sequencer) {
-	s.reading = slices.DeleteFunc(s.reading, func(batch *queuedBatch) bool {
-		return !batch.advanceHints(now, sequencer)
-	})
+// advanceReads starts the prefetch of further batches.
+func (s *stream) advanceReads(sequencer *txn.Sequencer) {
+	s.reading = slices.DeleteFunc(s.reading, func(batch *txn.Batch) bool { return !batch.IsReading() })
 	for s.prefetchedCount < s.openCount && len(s.reading) < maxReadingBatches {
-		batch := s.batches.At(s.prefetchedCount)
-		batch.awaitsHints = sequencer.Prefetch(batch.opened, batch.HasHints)
-		if batch.advanceHints(now, sequencer) {
+		batch := s.batches.At(s.prefetchedCount).opened
+		if sequencer.Prefetch(batch); batch.IsReading() {
 			s.reading = append(s.reading, batch)
 		}
 		s.prefetchedCount++
 	}
-}
-
-// advanceHints reports whether the batch still waits for hints or workers.
-func (b *queuedBatch) advanceHints(now host.Time, sequencer *txn.Sequencer) (isReading bool) {
-	for i := 0; i < len(b.hints) && b.awaitsHints; i++ {
-		b.awaitsHints = sequencer.AddHints(b.opened, b.hints[i])
-	}
-	b.hints = nil
-	if b.awaitsHints && now-b.receivedAt >= hintTimeout {
-		sequencer.ExpireHints(b.opened)
-		b.awaitsHints = false
-	}
-	return b.awaitsHints || b.opened.IsReading()
 }
 
 func (b *queuedBatch) waitsForClock(view *metadata.View) bool {

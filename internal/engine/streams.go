@@ -43,7 +43,7 @@ type stream struct {
 	// follow the first independently.
 	openCount, prefetchedCount, admittedCount int
 	// reading holds the batches that wait for hints or workers.
-	reading []*queuedBatch
+	reading []*txn.Batch
 	queue   *txn.Queue
 	// reply is the next reply batch. It is sent, even if empty, when isReplyDue is set.
 	reply      forward.ReplyBatch
@@ -62,9 +62,6 @@ type queuedBatch struct {
 	receivedAt host.Time
 	// opened replaces prepared, which may be nil.
 	prepared, opened *txn.Batch
-	// hints holds those that the sequencer has not seen yet.
-	hints       []*forward.Hints
-	awaitsHints bool
 }
 
 // accept queues batch, and reports false if its stream must be reset.
@@ -87,21 +84,6 @@ func (set *streamSet) accept(now host.Time, from api.NodeID, batch *queuedBatch)
 	s.batches.PushBack(batch)
 	s.queuedBytes += batch.bytes
 	return true
-}
-
-// acceptHints keeps hints if their batch may need them.
-func (set *streamSet) acceptHints(from api.NodeID, hints *forward.Hints) {
-	for _, s := range set.ready {
-		if s.node != from || s.reply.Stream != hints.Stream {
-			continue
-		}
-		if hints.Sequence > s.reply.Sequenced && hints.Sequence <= s.receivedSequence {
-			offset := int(hints.Sequence - s.reply.Sequenced - 1)
-			if batch := s.batches.At(offset); batch.awaitsHints || offset >= s.prefetchedCount {
-				batch.hints = append(batch.hints, hints)
-			}
-		}
-	}
 }
 
 func newStream(set *streamSet, node api.NodeID, id forward.StreamID) *stream {
@@ -133,7 +115,6 @@ func (s *stream) popBatch() {
 	default: // Workers and the queue may still refer to its requests.
 		batch.opened.Abandon()
 	}
-	batch.awaitsHints = false
 	s.openCount = max(s.openCount-1, 0)
 	s.prefetchedCount = max(s.prefetchedCount-1, 0)
 	s.admittedCount = max(s.admittedCount-1, 0)

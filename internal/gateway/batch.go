@@ -137,16 +137,12 @@ func (g *Gateway) sendBatch(now host.Time) {
 	if s.silentSince == 0 {
 		s.silentSince = now
 	}
-	hintJobs := g.planHints()
 	g.host.Send(state.Leader, host.ChannelRequest, forward.EncodeRequests(&forward.RequestBatch{
 		Stream: s.id, Epoch: state.Epoch, Sequence: s.sentSequence, StateVersion: state.Version - state.GrantUpdateCount,
 		DeferralCount: s.deferralCount, Requests: g.batch, HasServedInteractive: s.hasServedInteractive,
-		HasHints: len(hintJobs) > 0, Known: s.known, ClusterVersion: state.ClusterVersion,
+		Known: s.known, ClusterVersion: state.ClusterVersion,
 	}))
 	g.batchTimes.SentAt = g.host.Now()
 	g.batchTimes = new(stages.Batch)
-	for _, job := range hintJobs {
-		g.startHintJob(job)
-	}
 	s.hasServedInteractive = false
 }

@@ -55,13 +55,16 @@ type Options struct {
 	MaxRetainedBytes int
 }
 
+// Store is the part of the node's storage.Store that a Gateway uses.
+type Store interface{ GetApplied() api.Position }
+
 // Config holds a Gateway's dependencies.
 type Config struct {
 	Host host.Host
 	// ReadLocal tries a STALE or AFTER read on this node, and calls done inside the gateway's machine.
 	// If it is nil, or does not serve the read, the leader does.
 	ReadLocal func(request *api.Request, done func(response api.Response, served bool))
-	// Store supplies forward.Hints and the first contact. If it is nil, the leader makes every read.
+	// Store, unless it is nil, supplies the first contact.
 	Store Store
 	// IDKey is a random secret from which this process derives its generated request IDs.
 	IDKey [16]byte
@@ -140,8 +143,6 @@ type Gateway struct {
 	// Advance that had one.
 	hasPacedCall bool
 	pacedAt      host.Time
-	store        Store
-	hintJobCount int
 	// reopenAt is the earliest time for the next stream.
 	reopenAt host.Time
 
@@ -187,7 +188,7 @@ func New(config Config) *Gateway {
 	if config.Store != nil {
 		g.contact = config.Store.GetApplied()
 	}
-	g.store, g.pacer.MinInterval = config.Store, options.BatchInterval
+	g.pacer.MinInterval = options.BatchInterval
 	// The queue empties with every batch; a base capacity stops it from shrinking and growing each time.
 	g.queues.small.SetBaseCap(1024)
 	return g

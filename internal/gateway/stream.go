@@ -52,8 +52,6 @@ type stream struct {
 	known         forward.Known
 	// hasServedInteractive is that of the next request batch, and hasInteractiveClients that of the last reply.
 	hasServedInteractive, hasInteractiveClients bool
-	// needsHints is that of the last reply.
-	needsHints bool
 }
 
 type sentBatch struct {
@@ -161,7 +159,7 @@ func (g *Gateway) acceptReplies(batch *forward.ReplyBatch, now host.Time) {
 	g.releaseSafeWrites(batch.Contact.SafeIndex)
 	s.known = forward.Known{LastIndex: batch.Contact.Position.Index, UnloggedCount: batch.Contact.UnloggedCount}
 	g.repliedAt, g.confirmedStreamNumber = now, s.id.Number
-	s.hasInteractiveClients, s.needsHints = batch.Contact.HasInteractiveClients, batch.Contact.NeedsHints
+	s.hasInteractiveClients = batch.Contact.HasInteractiveClients
 	g.leaderHealth = LeaderHealth{IsServing: batch.Contact.Position != api.Position{}, WriteOutage: batch.Contact.WriteOutage}
 	for s.unsequenced.Len() > 0 && s.unsequenced.Front().sequence <= batch.Sequenced {
 		sequenced := s.unsequenced.PopFront()

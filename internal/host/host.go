@@ -27,6 +27,7 @@ const (
 	ChannelReply                      // gateway.Gateway: reply batches from the leader
 	ChannelRebuild                    // engine.Engine: checkpoint transfer
 	ChannelMerge                      // engine.Engine: orphan reports and orphan logs
+	ChannelHint                       // engine.Engine: reads that replicas make for the leader
 	ChannelCount
 )
 

@@ -16,7 +16,7 @@ var maxPosition = api.Position{Epoch: math.MaxUint64, Index: math.MaxUint64}
 
 func newRequestBatch() RequestBatch {
 	table, key := []byte("bookings"), []byte("k\x00")
-	return RequestBatch{Stream: StreamID{3, 4, 5}, Epoch: 6, Sequence: 7, StateVersion: 8, HasHints: true, Requests: []api.Request{
+	return RequestBatch{Stream: StreamID{3, 4, 5}, Epoch: 6, Sequence: 7, StateVersion: 8, Requests: []api.Request{
 		{Tag: math.MaxUint64, FirstEpoch: 5, Origin: math.MaxUint32, Contact: api.Position{Epoch: 5, Index: 8}, User: "ann", Credential: math.MaxUint64, Fingerprint: math.MaxUint64, Since: maxPosition, ID: api.RequestID{1, 15: 2}, Scope: []byte("strict"), Operations: []api.Operation{
 			{Table: table, Key: key, Value: []byte("v"), TTLSeconds: math.MaxUint32, Condition: api.IfVersion, Version: maxPosition},
 			{Kind: api.OpAdd, Table: table, Key: key, Delta: -1, Min: math.MinInt64, Max: math.MaxInt64},
@@ -28,12 +28,18 @@ func newRequestBatch() RequestBatch {
 	}}
 }
 
+func newHintQuery() HintQuery {
+	return HintQuery{Epoch: 7, Reads: []HintRead{
+		{HintID{math.MaxUint64, 0}, 1, []byte("k"), storedvalue.ReadOptions{MaxValueBytes: 9}},
+		{HintID{1, 2}, 3, []byte("l"), storedvalue.ReadOptions{VersionOnly: true, CounterOnly: true}},
+	}}
+}
+
 func newHints() Hints {
-	stream := StreamID{3, 4, 5}
-	return Hints{Stream: stream, Sequence: 7, FirstRequest: 1, EndRequest: 3, Applied: maxPosition, Reads: []Hint{
-		{Table: 1, VersionOnly: true, Value: storedvalue.Value{Found: true, Version: maxPosition, ExpiresAt: 5, Data: []byte{}}},
-		{Operation: 1, Table: 1},
-		{Request: 1, Table: 1, Value: storedvalue.Value{Found: true, Version: maxPosition, Data: make([]byte, 1000)}},
+	return Hints{Epoch: 7, Applied: maxPosition, Reads: []Hint{
+		{VersionOnly: true, Value: storedvalue.Value{Found: true, Version: maxPosition, ExpiresAt: 5, Data: []byte{}}},
+		{HintID: HintID{0, 1}},
+		{HintID: HintID{1, 0}, Value: storedvalue.Value{Found: true, Version: maxPosition, Data: make([]byte, 1000)}},
 	}}
 }
 
@@ -65,6 +71,7 @@ func checkRoundTrip[T any](t *testing.T, batch T, encode func(*T) []byte, decode
 
 func TestBatchesRoundTrip(t *testing.T) {
 	checkRoundTrip(t, newRequestBatch(), EncodeRequests, DecodeRequests)
+	checkRoundTrip(t, newHintQuery(), EncodeHintQuery, DecodeHintQuery)
 	checkRoundTrip(t, newHints(), EncodeHints, DecodeHints)
 	checkRoundTrip(t, newReplyBatch(), EncodeReplies, DecodeReplies)
 }
@@ -85,11 +92,15 @@ func TestDecodeRequestsRejectsInvalidFields(t *testing.T) {
 
 func FuzzDecodeBatches(f *testing.F) {
 	f.Add(EncodeRequests(new(newRequestBatch())))
+	f.Add(EncodeHintQuery(new(newHintQuery())))
 	f.Add(EncodeHints(new(newHints())))
 	f.Add(EncodeReplies(new(newReplyBatch())))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		if batch, err := DecodeRequests(payload); err == nil {
 			checkRoundTrip(t, batch, EncodeRequests, DecodeRequests)
+		}
+		if query, err := DecodeHintQuery(payload); err == nil {
+			checkRoundTrip(t, query, EncodeHintQuery, DecodeHintQuery)
 		}
 		if hints, err := DecodeHints(payload); err == nil {
 			checkRoundTrip(t, hints, EncodeHints, DecodeHints)

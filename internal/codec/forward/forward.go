@@ -60,9 +60,7 @@ type RequestBatch struct {
 	Known         Known
 	// HasServedInteractive says that the gateway has answered a client without a pipeline since its last batch.
 	HasServedInteractive bool
-	// HasHints says that Hints will follow for all requests.
-	HasHints bool
-	Requests []api.Request
+	Requests             []api.Request
 	// operations backs the Operations of a decoded batch's Requests.
 	operations []api.Operation
 }
@@ -104,6 +102,4 @@ type Contact struct {
 	WriteOutage string
 	// HasInteractiveClients says that a recent batch of any gateway had HasServedInteractive.
 	HasInteractiveClients bool
-	// NeedsHints asks the gateway to read the keys of its batches.
-	NeedsHints bool
 }

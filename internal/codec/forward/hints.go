@@ -8,54 +8,100 @@ import (
 	"github.com/tervola/quorate/internal/codec/storedvalue"
 )
 
-// Hints travel on host.ChannelRequest, after the request batch that announces them.
+// The leader sends a HintQuery to a replica on host.ChannelHint, and gets Hints back. The first byte is the kind.
 //
-//	hints = marker version router run number sequence first_request end_request applied hint_count hint...
-//	hint  = request operation table found [version_only version expires_at value]
+//	query = 1 epoch read_count read...
+//	read  = request operation table key version_only counter_only max_value_bytes
+//	hints = 2 epoch applied hint_count hint...
+//	hint  = request operation found [version_only version expires_at value]
 const (
-	// hintsMarker is no formatVersion.
-	hintsMarker  = 0xff
-	minHintBytes = 4
+	hintQueryKind, hintsKind = 1, 2
+	minHintReadBytes         = 7
+	minHintBytes             = 3
 	// MaxHintedOperations is the size of the largest transaction that gets hints.
 	MaxHintedOperations = 16
 )
 
-// Hints are point reads that a gateway made in its own store, so that the leader need not make them.
+// HintQuery asks a replica for point reads in its own store, so that the leader need not make them.
+type HintQuery struct {
+	Epoch uint64
+	// The reads of one request are adjacent.
+	Reads []HintRead
+}
+
+// HintID names the key of one operation, or of one GET.
+type HintID struct {
+	// Request is unique in the epoch. Operation is an offset in the request, and 0 for a GET.
+	Request   uint64
+	Operation int
+}
+
+// HintRead is one read of a HintQuery.
+type HintRead struct {
+	HintID
+	Table api.TableID
+	Key   []byte
+	// Options has neither Spilled nor MemoryOnly.
+	Options storedvalue.ReadOptions
+}
+
+// Hints answers all reads of some requests of a HintQuery.
 type Hints struct {
-	// Stream and Sequence name the request batch.
-	Stream   StreamID
-	Sequence uint64
-	// The requests at offsets in [FirstRequest, EndRequest) get no further hint.
-	FirstRequest, EndRequest int
-	// Applied is where the gateway's store stood before the first read. The leader uses only the reads of
+	// Epoch is that of the query.
+	Epoch uint64
+	// Applied is where the replica's store stood before the first read. The leader uses only the reads of
 	// keys that have no later write.
 	Applied api.Position
 	Reads   []Hint
 }
 
-// Hint is the stored state of the key of one operation, or of one GET.
+// Hint is the result of a HintRead.
 type Hint struct {
-	// Request and Operation are offsets in the batch and in the request. Operation is 0 for a GET.
-	Request, Operation int
-	Table              api.TableID
+	HintID
 	// VersionOnly says that Value.Data is omitted.
 	VersionOnly bool
 	Value       storedvalue.Value
 }
 
-// IsHints tells encoded Hints from an encoded RequestBatch.
-func IsHints(payload []byte) bool { return len(payload) > 0 && payload[0] == hintsMarker }
+// IsHintQuery tells an encoded HintQuery from encoded Hints.
+func IsHintQuery(payload []byte) bool { return len(payload) > 0 && payload[0] == hintQueryKind }
+
+// EncodeHintQuery encodes query. It keeps no reference to it.
+func EncodeHintQuery(query *HintQuery) []byte {
+	buffer := append(make([]byte, 0, maxHeaderBytes+64*len(query.Reads)), hintQueryKind)
+	buffer = wire.AppendUint(wire.AppendUint(buffer, query.Epoch), uint64(len(query.Reads)))
+	for i := range query.Reads {
+		read := &query.Reads[i]
+		buffer = wire.AppendBytes(wire.AppendUint(appendHintID(buffer, read.HintID), uint64(read.Table)), read.Key)
+		buffer = wire.AppendBool(wire.AppendBool(buffer, read.Options.VersionOnly), read.Options.CounterOnly)
+		buffer = wire.AppendUint(buffer, uint64(read.Options.MaxValueBytes))
+	}
+	return buffer
+}
+
+// DecodeHintQuery decodes a query. The result aliases payload.
+func DecodeHintQuery(payload []byte) (HintQuery, error) {
+	reader := wire.NewReader(payload)
+	if reader.Byte() != hintQueryKind {
+		return HintQuery{}, wire.ErrMalformed
+	}
+	query := HintQuery{Epoch: reader.Uint(), Reads: make([]HintRead, reader.Count(minHintReadBytes))}
+	for i := range query.Reads {
+		query.Reads[i] = HintRead{
+			HintID: readHintID(reader), Table: api.TableID(reader.Uint()), Key: reader.Bytes(),
+			Options: storedvalue.ReadOptions{VersionOnly: reader.Bool(), CounterOnly: reader.Bool(), MaxValueBytes: readOffset(reader)},
+		}
+	}
+	return query, reader.Err()
+}
 
 // EncodeHints encodes hints. It keeps no reference to them.
 func EncodeHints(hints *Hints) []byte {
-	buffer := append(make([]byte, 0, maxHeaderBytes+128*len(hints.Reads)), hintsMarker)
-	buffer = wire.AppendUint(appendHeader(buffer, hints.Stream), hints.Sequence)
-	buffer = wire.AppendUint(wire.AppendUint(buffer, uint64(hints.FirstRequest)), uint64(hints.EndRequest))
-	buffer = wire.AppendUint(wire.AppendPosition(buffer, hints.Applied), uint64(len(hints.Reads)))
+	buffer := append(make([]byte, 0, maxHeaderBytes+512*len(hints.Reads)), hintsKind)
+	buffer = wire.AppendUint(wire.AppendPosition(wire.AppendUint(buffer, hints.Epoch), hints.Applied), uint64(len(hints.Reads)))
 	for i := range hints.Reads {
 		hint := &hints.Reads[i]
-		buffer = wire.AppendUint(wire.AppendUint(buffer, uint64(hint.Request)), uint64(hint.Operation))
-		buffer = wire.AppendBool(wire.AppendUint(buffer, uint64(hint.Table)), hint.Value.Found)
+		buffer = wire.AppendBool(appendHintID(buffer, hint.HintID), hint.Value.Found)
 		if hint.Value.Found {
 			buffer = wire.AppendPosition(wire.AppendBool(buffer, hint.VersionOnly), hint.Value.Version)
 			buffer = wire.AppendBytes(wire.AppendInt(buffer, hint.Value.ExpiresAt), hint.Value.Data)
@@ -64,24 +110,16 @@ func EncodeHints(hints *Hints) []byte {
 	return buffer
 }
 
-// DecodeHints decodes hints, whose offsets are not negative but may exceed their batch. The result aliases payload.
+// DecodeHints decodes hints, whose Operation is not negative but may exceed their request. The result aliases payload.
 func DecodeHints(payload []byte) (Hints, error) {
 	reader := wire.NewReader(payload)
-	if reader.Byte() != hintsMarker {
+	if reader.Byte() != hintsKind {
 		return Hints{}, wire.ErrMalformed
 	}
-	stream, err := readHeader(reader)
-	if err != nil {
-		return Hints{}, err
-	}
-	hints := Hints{
-		Stream: stream, Sequence: reader.Uint(), FirstRequest: readOffset(reader), EndRequest: readOffset(reader),
-		Applied: reader.Position(), Reads: make([]Hint, reader.Count(minHintBytes)),
-	}
+	hints := Hints{Epoch: reader.Uint(), Applied: reader.Position(), Reads: make([]Hint, reader.Count(minHintBytes))}
 	for i := range hints.Reads {
 		hint := &hints.Reads[i]
-		hint.Request, hint.Operation, hint.Table = readOffset(reader), readOffset(reader), api.TableID(reader.Uint())
-		hint.Value.Found = reader.Bool()
+		hint.HintID, hint.Value.Found = readHintID(reader), reader.Bool()
 		if hint.Value.Found {
 			hint.VersionOnly, hint.Value.Version = reader.Bool(), reader.Position()
 			hint.Value.ExpiresAt, hint.Value.Data = reader.Int(), reader.Bytes()
@@ -89,5 +127,11 @@ func DecodeHints(payload []byte) (Hints, error) {
 	}
 	return hints, reader.Err()
 }
+
+func appendHintID(buffer []byte, id HintID) []byte {
+	return wire.AppendUint(wire.AppendUint(buffer, id.Request), uint64(id.Operation))
+}
+
+func readHintID(reader *wire.Reader) HintID { return HintID{reader.Uint(), readOffset(reader)} }
 
 func readOffset(reader *wire.Reader) int { return int(min(reader.Uint(), math.MaxInt32)) }

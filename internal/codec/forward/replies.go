@@ -66,7 +66,6 @@ func appendReplies(buffer []byte, batch *ReplyBatch) []byte {
 	buffer = wire.AppendUint(wire.AppendPosition(buffer, batch.Contact.Position), batch.Contact.StaleIndex)
 	buffer = wire.AppendUint(wire.AppendUint(buffer, batch.Contact.UnloggedCount), batch.Contact.SafeIndex)
 	buffer = wire.AppendBool(wire.AppendBytes(buffer, batch.Contact.WriteOutage), batch.Contact.HasInteractiveClients)
-	buffer = wire.AppendBool(buffer, batch.Contact.NeedsHints)
 	buffer = wire.AppendUint(wire.AppendBool(buffer, batch.Reset), uint64(len(batch.Responses)))
 	previousRule := ""
 	for i := range batch.Responses {
@@ -114,7 +113,7 @@ func DecodeRepliesInto(payload []byte, scratch []api.Response) (ReplyBatch, erro
 	batch.Settled, batch.Credits = reader.Uint(), readCredits(reader)
 	batch.Contact = Contact{Position: reader.Position(), StaleIndex: reader.Uint(), UnloggedCount: reader.Uint()}
 	batch.Contact.SafeIndex, batch.Contact.WriteOutage = reader.Uint(), string(reader.Bytes())
-	batch.Contact.HasInteractiveClients, batch.Contact.NeedsHints = reader.Bool(), reader.Bool()
+	batch.Contact.HasInteractiveClients = reader.Bool()
 	batch.Reset = reader.Bool()
 	batch.Responses = append(scratch[:0], make([]api.Response, reader.Count(minResponseBytes))...)
 	previousRule := ""

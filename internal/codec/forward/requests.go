@@ -13,7 +13,7 @@ import (
 
 // A request batch is encoded as follows. Integers are varints, and byte strings have a length prefix.
 //
-//	batch     = version router run number epoch sequence state_version deferral_count served_interactive has_hints
+//	batch     = version router run number epoch sequence state_version deferral_count served_interactive
 //	            known_index known_unlogged_count operation_count request_count request...
 //	request   = kind tag session id[16] user scope credential [identity] ( write | read )      by kind
 //	identity  = fingerprint:u64 since contact
@@ -75,7 +75,6 @@ func EncodeRequests(batch *RequestBatch) []byte {
 	buffer = appendHeader(buffer, batch.Stream)
 	buffer = wire.AppendUint(wire.AppendUint(wire.AppendUint(buffer, batch.Epoch), batch.Sequence), batch.StateVersion)
 	buffer = wire.AppendBool(wire.AppendUint(buffer, batch.DeferralCount), batch.HasServedInteractive)
-	buffer = wire.AppendBool(buffer, batch.HasHints)
 	buffer = wire.AppendUint(wire.AppendUint(buffer, batch.Known.LastIndex), batch.Known.UnloggedCount)
 	buffer = wire.AppendUint(wire.AppendUint(buffer, uint64(operationCount)), uint64(len(batch.Requests)))
 	for i := range batch.Requests {
@@ -144,7 +143,7 @@ func readBatchHeader(reader *wire.Reader) (batch RequestBatch, requestCount, ope
 	}
 	batch = RequestBatch{Stream: stream, Epoch: reader.Uint(), Sequence: reader.Uint(), StateVersion: reader.Uint(), DeferralCount: reader.Uint()}
 	batch.ClusterVersion = clusterVersion
-	batch.HasServedInteractive, batch.HasHints = reader.Bool(), reader.Bool()
+	batch.HasServedInteractive = reader.Bool()
 	batch.Known = Known{LastIndex: reader.Uint(), UnloggedCount: reader.Uint()}
 	operationCount, requestCount = reader.Count(minOperationBytes), reader.Count(minRequestBytes)
 	if requestCount > maxRequestCount || operationCount > maxOperationCount {

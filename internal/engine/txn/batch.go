@@ -297,6 +297,15 @@ func (r *prefetchedRequest) countUnreadKeys() (count int) {
 	return count
 }
 
+func (r *prefetchedRequest) findUnreadKey() *prefetchedKey {
+	for i := range r.keys {
+		if r.keys[i].needsValue {
+			return &r.keys[i]
+		}
+	}
+	return nil
+}
+
 // describeRead returns the name of r.keys[offset], and what the request needs of its row.
 func (r *prefetchedRequest) describeRead(offset int) (name []byte, options storedvalue.ReadOptions) {
 	if r.Kind == api.KindGet {

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/codec/forward"
 	"github.com/tervola/quorate/internal/codec/storedvalue"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata"
@@ -64,51 +63,6 @@ func TestPreparationLeavesALargeValueToAWorker(t *testing.T) {
 	prepared := f.prepare(get)
 	require.Empty(t, prepared.requests[0].keys[0].value.Data)
 	require.Equal(t, value, string(f.commitBatch(f.open(get, prepared)).Value))
-}
-
-func TestHintsOutsideTheBatchAreIgnored(t *testing.T) {
-	f := newFixture(t)
-	f.sequencer.EnableHints()
-	f.applyAll()
-	value := storedvalue.Value{Found: true, Data: []byte("100")}
-	f.hints = &forward.Hints{EndRequest: 9, Applied: f.store.GetApplied(), Reads: []forward.Hint{
-		{Request: 1, Table: 1, Value: value}, {Operation: 1, Table: 1, Value: value},
-	}}
-	require.Equal(t, []int64{1}, f.commitBatch(f.prefetch(newIncrement("id"))).Receipt.Results)
-}
-
-func TestHintFromBeforeHintsWereEnabledIsIgnored(t *testing.T) {
-	f := newFixture(t)
-	f.applyAll()
-	hints := &forward.Hints{EndRequest: 1, Applied: f.store.GetApplied(), Reads: []forward.Hint{{Table: 1}}}
-	f.commitBatch(f.prefetch(newIncrement("first")))
-	f.applyAll()
-	f.sequencer.EnableHints()
-	f.hints = hints
-	require.Equal(t, []int64{2}, f.commitBatch(f.prefetch(newIncrement("other"))).Receipt.Results)
-}
-
-// A deposed leader can get hints from a gateway that has applied its successor's writes.
-func TestHintFromALaterEpochIsIgnored(t *testing.T) {
-	f := newFixture(t)
-	f.sequencer.EnableHints()
-	hint := forward.Hint{Table: 1, Value: storedvalue.Value{Found: true, Data: []byte("100")}}
-	f.hints = &forward.Hints{EndRequest: 1, Applied: api.Position{Epoch: 2, Index: 9}, Reads: []forward.Hint{hint}}
-	require.Equal(t, []int64{1}, f.commitBatch(f.prefetch(newIncrement("id"))).Receipt.Results)
-}
-
-// The gateway has applied the index of a suspended write, and has skipped it.
-func TestHintFromBeforeACopyIsIgnored(t *testing.T) {
-	f := newFixture(t)
-	f.sequencer.EnableHints()
-	f.sequence(f.prefetch(newIncrement("first")))
-	pending := f.sequencer.overlay.findByIndex(f.GetLastIndex())
-	f.sequencer.suspendNew(pending)
-	f.sequencer.resume(pending)
-	batch := f.sequencer.OpenBatch([]api.Request{newIncrement("other")}, nil)
-	require.True(t, f.sequencer.Prefetch(batch, true))
-	f.sequencer.AddHints(batch, &forward.Hints{Applied: pending.Version, Reads: []forward.Hint{{Table: 1}}})
-	require.True(t, batch.requests[0].keys[0].needsValue)
 }
 
 // slowStore has no key in memory, and each read takes a millisecond.

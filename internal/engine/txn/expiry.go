@@ -167,7 +167,7 @@ func (e *Expirer) startScan(now host.Time, unixMillis int64) {
 		for i := range scan.batch.requests {
 			scan.batch.requests[i].isExpiry = true
 		}
-		s.Prefetch(scan.batch, false)
+		s.Prefetch(scan.batch)
 	})
 }
 

@@ -1,15 +1,18 @@
 package txn
 
 import (
+	"bytes"
 	"slices"
 
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/forward"
+	"github.com/tervola/quorate/internal/codec/storedvalue"
 )
 
-// overlayBytesPerSlot sizes hintFilter: a million slots with the default budget.
-const overlayBytesPerSlot = 512
+// With the default budget, hintFilter has a million slots, and there are 8,192 recent hints.
+const overlayBytesPerSlot, slotsPerRecentHint = 512, 128
 
-// hintFilter tells whether a key has been written since a gateway read it, however long ago that was.
+// hintFilter tells whether a key has been written since a replica read it, however long ago that was.
 type hintFilter struct {
 	// lastWrites holds, for each residue of a key's hash, the index of the last sequenced write. It is nil until the
 	// leader first asks for hints.
@@ -30,68 +33,67 @@ func (f *hintFilter) recordWrite(pending *pendingWrite, index uint64) {
 	}
 }
 
-// EnableHints makes the sequencer accept hints from now on.
-func (s *Sequencer) EnableHints() {
+func (s *Sequencer) enableHintFilter() {
 	if s.hintFilter.lastWrites == nil {
 		s.hintFilter.lastWrites = make([]uint64, s.overlayBytes.Limit/overlayBytesPerSlot+1)
 		s.hintFilter.minIndex = s.appender.GetLastIndex()
+		s.recentHints = make([]recentHint, len(s.hintFilter.lastWrites)/slotsPerRecentHint+1)
 	}
 }
 
-// AddHints ends the wait of the requests that hints cover, and starts the reads that those still need. It
-// reports whether others still wait.
-func (s *Sequencer) AddHints(batch *Batch, hints *forward.Hints) (isWaiting bool) {
-	if s.areHintsRecent(hints) {
-		s.host.CountEvent("read_hints_used")
-		for i := range hints.Reads {
-			s.applyHint(batch, &hints.Reads[i], hints.Applied.Index)
-		}
-	} else {
-		s.host.CountEvent("read_hints_outdated")
-	}
-	s.endHintWait(batch, hints.FirstRequest, hints.EndRequest)
-	return batch.hintWaitCount > 0
-}
-
-// ExpireHints starts the reads of the requests whose hints have not arrived.
-func (s *Sequencer) ExpireHints(batch *Batch) {
-	s.host.CountEvent("read_hints_overdue")
-	s.endHintWait(batch, 0, len(batch.requests))
-}
-
-func (s *Sequencer) areHintsRecent(hints *forward.Hints) bool {
-	if hints.Applied.Epoch != s.state.Epoch || hints.Applied.Index < s.hintFilter.minIndex {
+// applyHint uses a hint that was read after applied, if it is as recent as the leader's own store.
+func (s *Sequencer) applyHint(r *prefetchedRequest, hint *forward.Hint, applied api.Position) (isUsed bool) {
+	if applied.Epoch != s.state.Epoch || applied.Index < s.hintFilter.minIndex {
 		return false
-	}
-	return s.hintFilter.lastWrites != nil
-}
-
-// applyHint uses a hint that was read after appliedIndex, if it is as recent as the leader's own store.
-func (s *Sequencer) applyHint(batch *Batch, hint *forward.Hint, appliedIndex uint64) {
-	if hint.Request >= len(batch.requests) {
-		return
-	}
-	r := &batch.requests[hint.Request]
-	if !r.awaitsHints || hint.Operation >= len(r.keys) || !r.keys[hint.Operation].needsValue {
-		return
 	}
 	key := &r.keys[hint.Operation]
 	_, options := r.describeRead(hint.Operation)
-	isSufficient := hint.Table == key.table && (options.VersionOnly || !hint.VersionOnly)
-	isUnchanged := *s.hintFilter.getSlot(key.hash) <= appliedIndex
-	if isUnchanged && isSufficient && !slices.Contains(s.catalog.logged.Fenced, hint.Table) {
+	isSufficient := options.VersionOnly || !hint.VersionOnly
+	isUnchanged := *s.hintFilter.getSlot(key.hash) <= applied.Index
+	isUsed = isUnchanged && isSufficient && !slices.Contains(s.catalog.logged.Fenced, key.table)
+	if isUsed {
 		r.setValue(key, hint.Value)
+	}
+	return isUsed
+}
+
+// recentHint is the version that a GET has read. A write on that version often follows, and then needs no query.
+type recentHint struct {
+	table   api.TableID
+	key     []byte
+	applied api.Position
+	value   storedvalue.Value
+}
+
+func (s *Sequencer) getRecentHint(key *prefetchedKey) *recentHint {
+	return &s.recentHints[key.hash%uint64(len(s.recentHints))]
+}
+
+// applyNewHint takes a hint from a replica.
+func (s *Sequencer) applyNewHint(r *prefetchedRequest, hint *forward.Hint, applied api.Position) {
+	if hint.Operation >= len(r.keys) || !r.keys[hint.Operation].needsValue {
+		return
+	}
+	if !s.applyHint(r, hint, applied) {
+		s.host.CountEvent("read_hints_outdated")
+		return
+	}
+	s.host.CountEvent("read_hints_used")
+	if r.Kind == api.KindGet {
+		recent := s.getRecentHint(&r.keys[0])
+		*recent = recentHint{r.keys[0].table, append(recent.key[:0], r.Key...), applied, hint.Value}
+		recent.value.Data = nil
 	}
 }
 
-func (s *Sequencer) endHintWait(batch *Batch, firstOffset, endOffset int) {
-	jobs := jobBuilder{sequencer: s, batch: batch}
-	for i := firstOffset; i < min(endOffset, len(batch.requests)); i++ {
-		if r := &batch.requests[i]; r.awaitsHints {
-			r.awaitsHints = false
-			batch.hintWaitCount--
-			jobs.addRequest(r)
+func (s *Sequencer) applyRecentHints(r *prefetchedRequest) {
+	for i := range r.Operations {
+		key := &r.keys[i]
+		if !key.needsValue {
+			continue
+		}
+		if recent := s.getRecentHint(key); recent.table == key.table && bytes.Equal(recent.key, r.Operations[i].Key) {
+			s.applyHint(r, &forward.Hint{HintID: forward.HintID{Operation: i}, VersionOnly: true, Value: recent.value}, recent.applied)
 		}
 	}
-	jobs.startJob()
 }

@@ -27,7 +27,7 @@ func TestPassEndsAfterItsBudgetWhateverTheRequests(t *testing.T) {
 			requests[i] = api.Request{Kind: api.KindAwait, Position: api.Position{Epoch: 1}, Scope: []byte(test.formatScope(i))}
 		}
 		batch := f.sequencer.OpenBatch(requests, nil)
-		f.sequencer.Prefetch(batch, false)
+		f.sequencer.Prefetch(batch)
 		f.host.RunPending()
 		require.False(t, f.sequencer.Admit(f.host.Time, f.queue, batch, new(budget)), name)
 		require.Equal(t, test.expectedCount, batch.admittedCount, name)

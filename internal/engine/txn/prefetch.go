@@ -16,27 +16,19 @@ import (
 // readsPerJob is how many store reads one worker performs before a batch is split between workers.
 const readsPerJob = 8
 
-// Prefetch starts the reads that an open batch still needs. If awaitsHints is set, the requests that hints may serve
-// wait for AddHints.
-func (s *Sequencer) Prefetch(batch *Batch, awaitsHints bool) (isWaiting bool) {
+// Prefetch starts the reads that an open batch still needs.
+func (s *Sequencer) Prefetch(batch *Batch) {
 	jobs := jobBuilder{sequencer: s, batch: batch}
 	for i := range batch.requests {
-		r := &batch.requests[i]
-		switch {
-		case r.isPrefetched:
-		case awaitsHints && len(r.Operations) <= forward.MaxHintedOperations && r.countUnreadKeys() > 0:
-			r.awaitsHints = true
-			batch.hintWaitCount++
-		default:
+		if r := &batch.requests[i]; !r.isPrefetched && !s.requestHints(r) {
 			jobs.addRequest(r)
 		}
 	}
 	jobs.startJob()
-	return batch.hintWaitCount > 0
 }
 
-// IsReading reports whether a worker has unfinished reads of the batch.
-func (b *Batch) IsReading() bool { return b.jobCount > 0 }
+// IsReading reports whether a worker or a replica has unfinished reads of the batch.
+func (b *Batch) IsReading() bool { return b.jobCount > 0 || b.hintWaitCount > 0 }
 
 // jobBuilder divides the reads of one batch between workers.
 type jobBuilder struct {

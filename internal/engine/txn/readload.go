@@ -6,9 +6,9 @@ import (
 	"github.com/tervola/quorate/internal/host"
 )
 
-// While the leader finds most keys in memory, its one warm cache costs less CPU than a lukewarm one on each gateway.
+// While the leader finds most keys in memory, its one warm cache costs less CPU than a query to a replica.
 // So it asks for hints only when the other keys would keep several workers busy: when they wait for the disk, or for a
-// core. Gateways leave some batches without hints, so the leader goes on measuring. See journal/gateway-reads.md.
+// core. It still reads some keys itself, and so goes on measuring. See journal/replica-reads.md.
 
 const (
 	readLoadInterval = 100 * time.Millisecond

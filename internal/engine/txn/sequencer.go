@@ -61,11 +61,14 @@ type Sequencer struct {
 	// evictedIndex is at or above every write that the overlays have dropped.
 	evictedIndex uint64
 	// applyMarks holds the applied indexes of the last evictionDelay, and the one before.
-	applyMarks deque.Deque[applyMark]
-	spill      spill
-	hintFilter hintFilter
-	snapshots  snapshotQueue
-	unlogged   unloggedAttempts
+	applyMarks  deque.Deque[applyMark]
+	spill       spill
+	hintFilter  hintFilter
+	hintQueries hintQueries
+	// recentHints is indexed by the hash of the key, and allocated with hintFilter.
+	recentHints []recentHint
+	snapshots   snapshotQueue
+	unlogged    unloggedAttempts
 
 	// The remaining fields are scratch state of one request.
 	now           host.Time

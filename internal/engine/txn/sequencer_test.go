@@ -9,7 +9,6 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/forward"
 	"github.com/tervola/quorate/internal/codec/logentry"
-	"github.com/tervola/quorate/internal/codec/storedvalue"
 	"github.com/tervola/quorate/internal/engine/commit"
 	"github.com/tervola/quorate/internal/engine/monitor"
 	"github.com/tervola/quorate/internal/host/hosttest"
@@ -26,7 +25,7 @@ type fixture struct {
 	tracker   *commit.Tracker
 	sequencer *Sequencer
 	queue     *Queue
-	// deferralCount and hints go with each batch.
+	// deferralCount goes with each batch, and hints answer its query.
 	deferralCount uint64
 	hints         *forward.Hints
 	durable       api.NodeIndexes
@@ -76,8 +75,9 @@ func (f *fixture) open(request api.Request, prepared *Batch) *Batch {
 	batch := f.sequencer.OpenBatch([]api.Request{request}, prepared)
 	batch.DeferralCount = f.deferralCount
 	batch.Known.LastIndex, batch.Known.UnloggedCount = f.sequencer.appender.GetLastIndex(), f.sequencer.GetUnloggedCount()
-	if f.sequencer.Prefetch(batch, f.hints != nil) {
-		require.False(f.t, f.sequencer.AddHints(batch, f.hints))
+	f.sequencer.Prefetch(batch)
+	if batch.hintWaitCount > 0 {
+		f.answerQuery(f.hints)
 	}
 	f.host.RunPending()
 	return batch
@@ -183,22 +183,4 @@ func TestRangePagesMergeUnappliedWrites(t *testing.T) {
 		}
 		require.Equal(t, expected, actual)
 	}
-}
-
-func TestHintIsUsedOnlyIfItsKeyHasNoLaterWrite(t *testing.T) {
-	f := newFixture(t)
-	f.sequencer.EnableHints()
-	f.write(newOperation(api.OpPut, "k", "5"))
-	f.applyAll()
-	// The hint differs from the store, so that each result shows its source.
-	hint := forward.Hint{Table: 1, Value: storedvalue.Value{Found: true, Data: []byte("100")}}
-	f.hints = &forward.Hints{EndRequest: 1, Applied: f.store.GetApplied(), Reads: []forward.Hint{hint}}
-	f.write(newOperation(api.OpPut, "other", "1"))
-	f.applyAll()
-	add := newOperation(api.OpAdd, "k", "")
-	require.Equal(t, []int64{101}, f.write(add).Receipt.Results, "from the hint")
-	require.Equal(t, []int64{102}, f.write(add).Receipt.Results, "from the overlay")
-	f.applyAll()
-	require.Zero(t, f.sequencer.GetOverlayBytes())
-	require.Equal(t, []int64{103}, f.write(add).Receipt.Results, "from the store")
 }

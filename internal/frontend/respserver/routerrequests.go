@@ -47,7 +47,6 @@ func (l *routerLink) checkBatch(batch *forward.RequestBatch) (allowance int, err
 		return 0, errStateLag
 	}
 	batch.Stream = forward.StreamID{Router: l.router, Number: batch.Stream.Number}
-	batch.HasHints = false
 	credential := l.identity.GetCredential()
 	for i := range batch.Requests {
 		request := &batch.Requests[i]

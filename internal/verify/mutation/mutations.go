@@ -260,12 +260,14 @@ var mutations = []mutation{
 	disableCondition("resent_read_is_in_order", "gateway/order.go", "call.isRead() && hasLaterObservation"),
 
 	// Hints.
-	{"hint_key_is_unchanged", "engine/txn/hints.go", "if isUnchanged &&", "if (isUnchanged || true) &&"},
-	disableCondition("hint_is_of_this_epoch", "engine/txn/hints.go", "hints.Applied.Epoch != s.state.Epoch"),
-	disableCondition("hint_follows_merge", "engine/txn/hints.go", "hints.Applied.Index < s.hintFilter.minIndex"),
-	forceCondition("hint_table_is_not_fenced", "engine/txn/hints.go", "!slices.Contains(s.catalog.logged.Fenced, hint.Table)"),
+	{"hint_key_is_unchanged", "engine/txn/hints.go", "= isUnchanged &&", "= (isUnchanged || true) &&"},
+	disableCondition("hint_is_of_this_epoch", "engine/txn/hints.go", "applied.Epoch != s.state.Epoch"),
+	disableCondition("hint_follows_merge", "engine/txn/hints.go", "applied.Index < s.hintFilter.minIndex"),
+	forceCondition("hint_table_is_not_fenced", "engine/txn/hints.go", "!slices.Contains(s.catalog.logged.Fenced, key.table)"),
 	forceCondition("hint_has_value", "engine/txn/hints.go", "options.VersionOnly || !hint.VersionOnly"),
-	forceCondition("hint_names_table", "engine/txn/hints.go", "hint.Table == key.table"),
+	forceCondition("hint_names_key", "engine/txn/hints.go", "bytes.Equal(recent.key, r.Operations[i].Key)"),
+	forceCondition("hint_names_table", "engine/txn/hints.go", "recent.table == key.table"),
+	disableCondition("hint_answers_this_leader", "engine/txn/hint_queries.go", "hints.Epoch != s.state.Epoch"),
 
 	// Relays.
 	{"shard_carries_epoch", "engine/receive.go", "!e.hasRoleIn(message.Epoch):\n\tcase message.Confirm",

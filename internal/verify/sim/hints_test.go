@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 	"github.com/tervola/quorate/internal/metadata"
 )
 
-// enableHints makes the leader ask every gateway for hints.
+// enableHints makes the leader always ask for hints.
 func enableHints(options *engine.Options) { options.MaxReadLoad = 0 }
 
 // blockDelivery drops what the named node receives on channel.
@@ -22,9 +23,24 @@ func (s *scenario) blockDelivery(name string, channel host.Channel) {
 	s.dropMessages(matchChannels(matchOneWay(^receiver, receiver), channel))
 }
 
-// freezeHintedStore stops c3's store from following the log.
+// selectHintReplica makes every replica but c3 overdue, so that c3 gets the leader's queries.
+func (s *scenario) selectHintReplica() {
+	for _, n := range s.nodes {
+		if n.name != "c3" && n != s.findLeader() {
+			s.blockDelivery(n.name, host.ChannelHint)
+		}
+	}
+	for i := range 64 {
+		s.submit(s.findNode("c3"), new(gateway.Session), newGet("bookings", fmt.Sprint(i)), nil)
+	}
+	s.runFor(100 * time.Millisecond)
+	clear(s.eventCounts)
+}
+
+// freezeHintedStore stops the store that supplies the hints from following the log.
 func (s *scenario) freezeHintedStore() {
-	s.blockDelivery("c3", host.ChannelReplication)
+	s.selectHintReplica()
+	s.findNode("c3").setStalled(true, host.QueueApply)
 }
 
 // startDelayedCall sends request through c3. The leader prefetches it at once, but sequences it only after resume.
@@ -64,7 +80,7 @@ func TestHintForChangedKeyIsIgnored(t *testing.T) {
 	s.runFor(300 * time.Millisecond)
 	resume()
 	require.Equal(t, []int64{6}, s.requireSuccess(increment).Receipt.Results)
-	require.Zero(t, s.eventCounts["read_hints_outdated"])
+	require.Equal(t, 1, s.eventCounts["read_hints_outdated"])
 }
 
 // An increment is prefetched before a merge. The overlay holds no merged write, so the fence must outlast it.
@@ -88,6 +104,7 @@ func TestHintFromBeforeMergeIsIgnored(t *testing.T) {
 	s.runFor(300 * time.Millisecond)
 	increment := s.startCall("c3", newWrite("majority", newIncrement("events", "k")))
 	require.Equal(t, []int64{6}, s.requireSuccess(increment).Receipt.Results)
+	require.Equal(t, 1, s.eventCounts["read_hints_outdated"])
 }
 
 // AFTER names an orphan that the leader has merged while its fence stands, and the hint is from before the merge.
@@ -100,11 +117,13 @@ func TestAfterReadIgnoresHintFromBeforeMerge(t *testing.T) {
 	read := newGet("events", "k")
 	read.Consistency, read.Position = api.After, position
 	require.True(t, s.requireSuccess(s.startCall("c3", read)).Found)
+	require.Equal(t, 1, s.eventCounts["read_hints_outdated"])
 }
 
-// A table is dropped and created again, and the gateway still resolves its name to the first ID.
+// A table is dropped and created again, and the replica still resolves its name to the first ID.
 func TestHintForDroppedTableIsIgnored(t *testing.T) {
 	s := newScenario(t, threeByThree, enableHints)
+	s.selectHintReplica()
 	s.blockDelivery("c3", host.ChannelControl)
 	for _, command := range []metadata.Command{{DropTable: "events"}, {CreateTable: &metadata.Table{Name: "events"}}} {
 		s.proposeOn(s.findLeader(), command, nil)
@@ -116,10 +135,10 @@ func TestHintForDroppedTableIsIgnored(t *testing.T) {
 	require.Positive(t, s.eventCounts["read_hints_used"])
 }
 
-// c3's disk stalls, so its hints never follow their batches.
+// c3's disk stalls, so its hints never arrive.
 func TestOnlyAColdReadWaitsForHints(t *testing.T) {
 	s := newScenario(t, threeByThree, enableHints)
-	s.runFor(time.Second)
+	s.selectHintReplica()
 	c3 := s.findNode("c3")
 	c3.setStalled(true, host.QueueRead)
 	increment := s.submit(c3, new(gateway.Session), newWrite("majority", newIncrement("bookings", "k")), nil)

@@ -8,7 +8,7 @@ import (
 	"github.com/tervola/quorate/internal/host"
 )
 
-// With clusterConfig.hasRouters, each gateway runs as a router's does. It sends no hints, the leader knows its stream by
+// With clusterConfig.hasRouters, each gateway runs as a router's does. The leader knows its stream by
 // forward.StreamID.Router, and the stream changes between the direct path and one through any data node. The batches on an
 // earlier path remain subject to that node's faults. The router shares its process and control state with a node.
 
@@ -28,12 +28,9 @@ func (p *process) setRouterPath(path routerPath) {
 	})
 }
 
-// routeRequests returns the next node and the payload for a message of p's gateway to leader. It drops hints.
+// routeRequests returns the next node and the payload for a message of p's gateway to leader.
 func (p *process) routeRequests(leader *node, payload []byte) (*node, []byte) {
 	s := p.simulation
-	if forward.IsHints(payload) {
-		return nil, nil
-	}
 	if s.now >= p.routerPath.changeAt {
 		relay := drawElement(s.random, nil, drawElement(s.random, s.nodes...))
 		if relay != nil && (relay == p.node || !relay.hasGateway()) {
@@ -43,7 +40,7 @@ func (p *process) routeRequests(leader *node, payload []byte) (*node, []byte) {
 	}
 	batch, err := forward.DecodeRequests(payload)
 	s.oracle.checkError("decode a router's batch", err)
-	batch.Stream.Router, batch.HasHints = uint64(p.node.index)+1, false
+	batch.Stream.Router = uint64(p.node.index) + 1
 	if p.routerPath.relay != nil {
 		leader = p.routerPath.relay
 	}

@@ -1,0 +1,185 @@
+package txn
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"github.com/gammazero/deque"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/forward"
+	"github.com/tervola/quorate/internal/host"
+)
+
+// A key that the leader lacks in memory is read by the replica that its hash selects. So the cold reads have the disks of
+// all replicas, and each replica caches other keys. See journal/replica-reads.md.
+
+const (
+	// After hintTimeout, the leader makes the reads itself.
+	hintTimeout = 20 * time.Millisecond
+	// hintQueryInterval is the minimum time between two queries to a replica, which bounds the leader's system calls.
+	hintQueryInterval = time.Millisecond
+	// hintProbeInterval is the period at which an overdue replica gets a read for which no request waits.
+	hintProbeInterval = 50 * time.Millisecond
+	// The leader reads one request in unhintedPeriod itself, which shows it whether it still needs hints.
+	unhintedPeriod = 16
+)
+
+// hintQueries tracks the reads that replicas make. The zero value asks none.
+type hintQueries struct {
+	// overdue replicas have missed hintTimeout since they last met it. They get only probes.
+	replicas, overdue api.NodeSet
+	// waits holds the reads of the last hintTimeout. The first has the HintID.Request firstID, and the others follow.
+	waits   deque.Deque[*hintWait]
+	firstID uint64
+	// unsent has reads for the replicas in unsentReplicas.
+	unsent          [api.MaxMembers][]forward.HintRead
+	unsentReplicas  api.NodeSet
+	sendAt, probeAt host.Time
+	requestCount    int
+}
+
+type hintWait struct {
+	// request is nil for a probe.
+	request    *prefetchedRequest
+	replica    api.NodeID
+	deadline   host.Time
+	isAnswered bool
+}
+
+// SetHintReplicas makes replicas read the keys that memory does not serve. With none, the leader reads them.
+func (s *Sequencer) SetHintReplicas(replicas api.NodeSet) {
+	s.hintQueries.replicas = replicas
+	if replicas != 0 {
+		s.enableHintFilter()
+	}
+}
+
+// selectReplica is rendezvous hashing: a change of candidates moves only the keys of the changed ones.
+func selectReplica(candidates api.NodeSet, keyHash uint64) api.NodeID {
+	selected, maxWeight := api.NoNode, uint64(0)
+	for candidate := range candidates.All() {
+		if weight := hashSeed(keyHash).hashKey(api.TableID(candidate), nil); weight >= maxWeight {
+			selected, maxWeight = candidate, weight
+		}
+	}
+	return selected
+}
+
+// requestHints reports whether r now waits for a replica.
+func (s *Sequencer) requestHints(r *prefetchedRequest) bool {
+	q := &s.hintQueries
+	if q.replicas == 0 || r.isExpiry || len(r.Operations) > forward.MaxHintedOperations {
+		return false
+	}
+	s.applyRecentHints(r)
+	key := r.findUnreadKey()
+	if key == nil {
+		return false
+	}
+	now := s.host.Now()
+	if probed := q.replicas & q.overdue; probed != 0 && now >= q.probeAt {
+		q.probeAt = now + hintProbeInterval
+		for replica := range probed.All() {
+			q.addReads(r, hintWait{replica: replica, deadline: now + hintTimeout})
+		}
+	}
+	q.requestCount++
+	replica := selectReplica(q.replicas&^q.overdue, key.hash)
+	if replica == api.NoNode || q.requestCount%unhintedPeriod == 0 {
+		return false
+	}
+	q.addReads(r, hintWait{request: r, replica: replica, deadline: now + hintTimeout})
+	r.awaitsHints = true
+	r.batch.hintWaitCount++
+	return true
+}
+
+func (q *hintQueries) addReads(r *prefetchedRequest, wait hintWait) {
+	for i := range r.keys {
+		if !r.keys[i].needsValue {
+			continue
+		}
+		name, options := r.describeRead(i)
+		if r.Kind == api.KindGet {
+			options.MaxValueBytes = min(cmp.Or(options.MaxValueBytes, maxPreparedValueBytes), maxPreparedValueBytes)
+		}
+		id := forward.HintID{Request: q.firstID + uint64(q.waits.Len()), Operation: i}
+		q.unsent[wait.replica] = append(q.unsent[wait.replica], forward.HintRead{HintID: id, Table: r.keys[i].table, Key: name, Options: options})
+	}
+	q.unsentReplicas = q.unsentReplicas.With(wait.replica)
+	q.waits.PushBack(&wait)
+}
+
+// findWait returns nil unless id names an unanswered query to replica.
+func (q *hintQueries) findWait(replica api.NodeID, id forward.HintID) *hintWait {
+	if offset := id.Request - q.firstID; offset < uint64(q.waits.Len()) {
+		if wait := q.waits.At(int(offset)); wait.replica == replica && !wait.isAnswered {
+			return wait
+		}
+	}
+	return nil
+}
+
+// AdvanceHints sends the queries, and starts the reads of the requests whose hints are overdue.
+func (s *Sequencer) AdvanceHints(now host.Time) (deadline host.Time) {
+	q := &s.hintQueries
+	if q.unsentReplicas != 0 && now >= q.sendAt {
+		for replica := range q.unsentReplicas.All() {
+			s.host.Send(replica, host.ChannelHint, forward.EncodeHintQuery(&forward.HintQuery{Epoch: s.state.Epoch, Reads: q.unsent[replica]}))
+			clear(q.unsent[replica])
+			q.unsent[replica] = q.unsent[replica][:0]
+		}
+		q.unsentReplicas, q.sendAt = 0, now+hintQueryInterval
+	}
+	for q.waits.Len() > 0 && (q.waits.Front().isAnswered || now >= q.waits.Front().deadline) {
+		q.firstID++
+		if wait := q.waits.PopFront(); !wait.isAnswered {
+			s.host.CountEvent("read_hints_overdue")
+			q.overdue = q.overdue.With(wait.replica)
+			s.endHintWait(wait.request)
+		}
+	}
+	switch {
+	case q.unsentReplicas != 0:
+		return q.sendAt
+	case q.waits.Len() > 0:
+		return q.waits.Front().deadline
+	}
+	return math.MaxInt64
+}
+
+// AddHints ends the wait of the requests that hints answer, and starts the reads that those still need.
+func (s *Sequencer) AddHints(replica api.NodeID, hints *forward.Hints) {
+	q := &s.hintQueries
+	if hints.Epoch != s.state.Epoch {
+		return
+	}
+	for i := range hints.Reads {
+		hint := &hints.Reads[i]
+		wait := q.findWait(replica, hint.HintID)
+		if wait == nil {
+			continue
+		}
+		if wait.request != nil && wait.request.awaitsHints {
+			s.applyNewHint(wait.request, hint, hints.Applied)
+		}
+		if i+1 == len(hints.Reads) || hints.Reads[i+1].Request != hint.Request {
+			wait.isAnswered, q.overdue = true, q.overdue.Without(replica)
+			s.endHintWait(wait.request)
+		}
+	}
+}
+
+// endHintWait ignores a probe, and a request whose batch was abandoned.
+func (s *Sequencer) endHintWait(r *prefetchedRequest) {
+	if r == nil || !r.awaitsHints {
+		return
+	}
+	r.awaitsHints = false
+	r.batch.hintWaitCount--
+	jobs := jobBuilder{sequencer: s, batch: r.batch}
+	jobs.addRequest(r)
+	jobs.startJob()
+}
