@@ -21,6 +21,8 @@ done
 for pid in "${pids[@]}"; do wait "$pid" || exit_status=1; done
 
 find "$work_directory" -name upgrade.json.xz -exec unxz {} +
+# Shards can be merged only if they name the same gateway.
+sed -i -E 's/127\.0\.23\.[0-9]+:7401/router/g' "$work_directory"/*/upgrade.json
 quorate bench merge --json "$work_directory"/*/upgrade.json >"$work_directory/result.json" || exit_status=1
 jq -c '{state, cluster_version}' "$work_directory/$((MACHINE_COUNT - 1))/upgrade.upgrade.json"
 jq -c '{promise_violation_count: ([.verdicts[].violation_count] | add)}' "$work_directory/9/upgrade.history.json"
