@@ -26,3 +26,17 @@ ones it would have changed what the recorded seeds do.
 Batches and probes could carry a field, but RESP errors are one line of text, and routers and the Go client read those. A prefix would break programs
 that match `REFUSED overload`. So the fields are a suffix. `Error()` omits it, or a message that quotes another error would inherit its reason. The earlier
 search for "this attempt had no effect" anywhere in a message also matched a request ID with that text.
+
+## SIGTERM of the leader
+
+The first full-size run had `REFUSED the leader's reply was lost` among its errors. The node closed every connection before it handed over, the routers'
+links included, so their requests in flight lost their replies. Links now close after the handover. Nine data nodes and two routers, 8,000 writes/s on 40
+connections, five restarts of the leader per run, alternated, on a machine with a load average of 70 to 140 on 32 cores:
+
+| Links close | Errors | Longest write gap, ms |
+|---|---|---|
+| First | 14, 27, 21 | 76, 78, 91 |
+| Last | 0, 0, 0 | 99, 94, 93 |
+
+With 400 connections, three nodes and tmpfs, neither order gave an error, and the gaps were 20 to 41 ms. In the last run above, the time from SIGTERM to
+the successor's first write was 45 to 66 ms: 3 to 16 ms to drain, 12 to 25 ms for two Raft entries, and 26 to 32 ms until the epoch's start had committed.

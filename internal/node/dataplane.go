@@ -145,13 +145,15 @@ func (d *dataPlane) getLeaderStatus(ctx context.Context) (*api.LeaderStatus, err
 }
 
 // shutDown answers the commands that were received and then, on the write leader, waits for a successor.
-// Staying for that election adds this node's seal and log to it, so that it fences nothing.
+// Staying for that election adds this node's seal and log to it, so that it fences nothing. The routers' links
+// close last: they carry the replies of the handover, and the name of the successor.
 func (d *dataPlane) shutDown() {
 	d.isShuttingDown.Store(true)
 	ctx, cancel := context.WithTimeout(d.instance.ctx, clientDrainTimeout)
 	defer cancel()
 	abortTimer := time.AfterFunc(clientDrainTimeout/3, func() { d.engineLoop.Post(d.engine.AbortRevocable) })
-	d.server.Shutdown(ctx)
+	d.server.DrainClients(ctx)
+	defer d.server.Shutdown(ctx)
 	abortTimer.Stop()
 
 	view := d.instance.view.Load()

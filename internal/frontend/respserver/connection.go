@@ -54,6 +54,8 @@ type connection struct {
 	publishedIdentity atomic.Pointer[auth.Identity]
 	// hasStarted says that the TLS handshake, if any, is complete.
 	hasStarted atomic.Bool
+	// isLink says that the connection has become a router's link.
+	isLink atomic.Bool
 
 	// These fields belong to the loop.
 	session        gateway.Session

@@ -3,6 +3,7 @@ package respserver
 import (
 	"context"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/tervola/quorate/internal/base/sleep"
@@ -30,6 +31,24 @@ func (s *Server) CloseIdleConnections(ctx context.Context) {
 			}
 			return isIdle
 		})
+	}
+}
+
+// DrainClients is the part of Shutdown that concerns clients. It keeps serving the routers' links, whose requests would
+// lose their replies. It returns when no client is left, or ctx ends. Shutdown follows.
+func (s *Server) DrainClients(ctx context.Context) {
+	s.registry.startShutdown()
+	clients := slices.DeleteFunc(s.registry.listConnections(), func(c *connection) bool { return c.isLink.Load() })
+	for _, c := range clients {
+		c.socket.stopReading()
+	}
+	for len(clients) > 0 && sleep.For(ctx, idlePollInterval) {
+		s.registry.mutex.Lock()
+		clients = slices.DeleteFunc(clients, func(c *connection) bool {
+			_, isOpen := s.registry.connections[c]
+			return !isOpen
+		})
+		s.registry.mutex.Unlock()
 	}
 }
 

@@ -97,6 +97,7 @@ func runRouter(d *dispatcher, _ Access, arguments [][]byte) ([]byte, error) {
 	d.addReply(newOKReply(), nil)
 	d.prepareToBlock()
 	c.pipeline.waitForWeight(0)
+	c.isLink.Store(true)
 	s.config.Post(link.register)
 	err = link.readMessages()
 	s.config.Post(link.unregister)
@@ -206,7 +207,7 @@ func (l *routerLink) runOnLoop(call func()) {
 	})
 	select {
 	case <-done:
-	case <-l.server.registry.shutdownContext.Done():
+	case <-l.server.registry.abortContext.Done():
 	}
 }
 

@@ -205,3 +205,19 @@ func TestOnlyAuthorizedWritesTrainADictionary(t *testing.T) {
 		require.Fail(t, "no dictionary was proposed")
 	}
 }
+
+func TestLinkOutlastsTheClientsOfANodeThatStops(t *testing.T) {
+	t.Parallel()
+	f := newLinkFixture(t)
+	l, client := f.openLink("r"), dialNode(t, f.Node)
+	require.Equal(t, "PONG", client.runInline("PING"))
+	require.NotZero(t, l.sendBatch(1, newStoredWrite("t", nil)))
+
+	f.Server.DrainClients(t.Context())
+	_, err := client.Read(make([]byte, 1))
+	require.ErrorIs(t, err, io.EOF)
+	require.NotZero(t, l.sendBatch(2, newStoredWrite("t", nil)))
+
+	f.Server.Shutdown(t.Context())
+	<-l.ended
+}

@@ -40,7 +40,7 @@ type reservedBatch struct {
 // joinStream sets l.stream, and reports false if that would exceed the owner's share.
 func (l *routerLink) joinStream() bool {
 	links := l.server.links
-	var hasJoined atomic.Bool // At a shutdown, runOnLoop returns early.
+	var hasJoined atomic.Bool // At an abort, runOnLoop returns early.
 	l.runOnLoop(func() {
 		if links.streams[l.router] == nil && links.streamBudget.TryAcquire(l.owner, 1, 0) {
 			links.streams[l.router] = &routerStream{owner: l.owner}
