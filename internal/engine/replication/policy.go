@@ -8,18 +8,18 @@ import (
 )
 
 // FanOutAuto takes the first of three routes that the leader's link can carry. Direct fan-out is a hop faster. Stripes
-// need less of the link, and hide the failure of a relay. Rotation needs least. When a route has a standing queue, half
-// of the present log rate becomes its limit, and the next route is used whenever the rate is above that.
+// need less of the link, and hide a slow relay. Rotation needs least, but every replica waits for a slow relay. When a
+// route's standing queue takes half of the scopes' timeout, half of the present log rate becomes its limit, and the
+// next route is used whenever the rate is above that.
 //
 // The queue may have had another cause, so a limit is retested, ever more rarely. A retest must not cause the overload
-// that it looks for: it moves the stream to the earlier route in steps, and ends at the first sign of a queue.
+// that it looks for: it moves the stream to the earlier route in steps, and ends once the queue outweighs its gain.
 
 const (
 	// maxQueueingDelay is about what a further hop costs where links are slow enough to fill.
 	maxQueueingDelay = 3 * time.Millisecond
-	// minQueueingDelay is the least that counts as a queue.
-	minQueueingDelay = maxQueueingDelay / 2
-	maxQueuedCount   = 20
+	// maxQueuedCount gives stripes time to drain the queue that direct fan-out has left.
+	maxQueuedCount = 5
 	// A larger cohort than maxRotatedCount keeps its stripes, since one relay takes too long to send all its copies.
 	maxRotatedCount  = 12
 	minLevelDuration = time.Second
@@ -60,9 +60,10 @@ type relayPolicy struct {
 	limitRates [levelRotate]float64
 	// rate is the last pathEstimator.logRate. No limit is below minRate.
 	rate, minRate float64
-	// overloadDelay ends direct fan-out, if both the round trips and the sockets' backlogs show it.
+	// overloadDelay ends a route. For direct fan-out, both the round trips and the sockets' backlogs must show it.
 	overloadDelay time.Duration
-	// queuedCount rises in each linkInterval with a queue that has not shrunk, and falls in each without a queue.
+	// queuedCount rises in each linkInterval with a queue above overloadDelay that has not shrunk, and falls in each
+	// with a lower one.
 	queuedCount int
 	queueDelay  time.Duration
 	retest      holdTimer
@@ -93,7 +94,7 @@ func (p *relayPolicy) update(now host.Time, rate float64, queueDelay time.Durati
 	p.rate = rate
 	p.observeQueue(now, queueDelay)
 	switch {
-	case p.isOverloaded(queueDelay):
+	case p.isOverloaded():
 		p.limitRates[p.level] = max(p.rate/2, p.minRate)
 		p.retest.start(now, minRetestInterval)
 		p.setLevel(now, p.level+1)
@@ -107,7 +108,7 @@ func (p *relayPolicy) update(now host.Time, rate float64, queueDelay time.Durati
 	case p.rate < 0.75*p.limitRates[p.level-1] && now-p.unsettledAt >= minLevelDuration:
 		p.setLevel(now, p.level-1)
 	case now >= p.retest.endsAt:
-		p.advanceRetest(now, queueDelay)
+		p.advanceRetest(now)
 	}
 }
 
@@ -117,30 +118,30 @@ func (p *relayPolicy) setLevel(now host.Time, level int) {
 }
 
 func (p *relayPolicy) observeQueue(now host.Time, queueDelay time.Duration) {
-	switch {
-	case queueDelay <= minQueueingDelay:
+	if queueDelay <= p.overloadDelay {
 		p.queuedCount = max(p.queuedCount-1, 0)
-	case queueDelay < p.queueDelay:
-	case queueDelay > p.overloadDelay:
-		p.queuedCount = min(p.queuedCount+maxQueuedCount/5, maxQueuedCount)
-	default:
-		p.queuedCount = min(p.queuedCount+1, maxQueuedCount)
-	}
-	if queueDelay > p.overloadDelay {
+	} else {
 		p.unsettledAt = now
+		if queueDelay >= p.queueDelay {
+			p.queuedCount++
+		}
 	}
 	p.queueDelay = queueDelay
 }
 
-// isOverloaded gives stripes time to drain the queue that direct fan-out has left.
-func (p *relayPolicy) isOverloaded(queueDelay time.Duration) bool {
-	isDirectOverloaded := p.level == levelDirect && queueDelay > p.overloadDelay
+func (p *relayPolicy) isOverloaded() bool {
+	isDirectOverloaded := p.level == levelDirect && p.queueDelay > p.overloadDelay
 	return p.rate > p.minRate && (isDirectOverloaded || p.level == levelStripe && p.queuedCount >= maxQueuedCount)
 }
 
-func (p *relayPolicy) advanceRetest(now host.Time, queueDelay time.Duration) {
+func (p *relayPolicy) advanceRetest(now host.Time) {
+	// Direct fan-out gains only a hop. Stripes gain the strict receipts that a slow relay costs.
+	gain := maxQueueingDelay / 2
+	if p.level == levelRotate {
+		gain = p.overloadDelay / 2
+	}
 	switch {
-	case p.retestStep > 0 && queueDelay > minQueueingDelay:
+	case p.retestStep > 0 && p.queueDelay > gain:
 		p.retestStep = 0
 		p.retest.start(now, minRetestInterval)
 	case now-p.steppedAt < retestStepDuration:

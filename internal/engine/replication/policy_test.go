@@ -54,3 +54,15 @@ func TestPolicyIgnoresDelayAtALowRate(t *testing.T) {
 	changeCount, _ := model.run(time.Minute, 1)
 	require.Zero(t, changeCount)
 }
+
+func TestPolicyKeepsStripesWhileTheirQueueFitsTheTimeout(t *testing.T) {
+	// The earlier limit of stripes came from a bulk load.
+	for _, level := range []int{levelStripe, levelRotate} {
+		policy := relayPolicy{level: level, limitRates: [levelRotate]float64{1, float64(level-levelStripe) * (10 << 20)}}
+		policy.setTimeout(20 * time.Millisecond)
+		for now := linkInterval; now < time.Minute; now += linkInterval {
+			policy.update(now, 20<<20, 4*time.Millisecond)
+		}
+		require.Equal(t, levelStripe, policy.level)
+	}
+}
