@@ -15,6 +15,14 @@ type (
 	AdvicePoint = api.AdvicePoint
 	// NodeCost is an element of ScopeAdvice.Nodes.
 	NodeCost = api.NodeCost
+	// SlowRequests lists the slowest recent reads and writes of one node's or router's clients.
+	SlowRequests = api.SlowRequests
+	// SlowRequest is an element of SlowRequests.Requests.
+	SlowRequest = api.SlowRequest
+	// ClientList describes the connections of one node or router.
+	ClientList = api.ClientList
+	// ClientGroup is an element of ClientList.Clients.
+	ClientGroup = api.ClientGroup
 	// History holds the last hour's samples and the event log.
 	History = api.History
 	// Sample is an element of History.Samples.
@@ -29,6 +37,16 @@ type (
 func (c *Client) AdviseScope(ctx context.Context, argument AdviceArgument) (ScopeAdvice, error) {
 	c.selectNode(ctx)
 	return runAdmin[ScopeAdvice](ctx, c, &command{replyTimeout: adminTimeout}, api.AdminScopeAdvise, argument)
+}
+
+// ListSlowRequests returns the stage times of the slowest recent requests on the node or router that answers.
+func (c *Client) ListSlowRequests(ctx context.Context) (SlowRequests, error) {
+	return runAdmin[SlowRequests](ctx, c, &command{}, api.AdminSlowRequests, nil)
+}
+
+// ListClients returns the connections of the node or router that answers.
+func (c *Client) ListClients(ctx context.Context) (ClientList, error) {
+	return runAdmin[ClientList](ctx, c, &command{}, api.AdminClientList, nil)
 }
 
 // GetHistory returns what was added since the History with that cursor, or everything for the empty cursor.

@@ -34,6 +34,8 @@ const (
 	AdminVerify       = "verify"            // VerifyArgument -> Verification
 	AdminSlowWrites   = "slow-writes"       // none -> SlowWrites
 	AdminScopeAdvise  = "scope.advise"      // AdviceArgument -> ScopeAdvice
+	AdminSlowRequests = "slow-requests"     // none -> SlowRequests
+	AdminClientList   = "client.list"       // none -> ClientList
 	AdminHistory      = "history"           // HistoryArgument -> History
 
 	AdminLossAcknowledge = "loss.acknowledge" // EpochArgument -> CatalogChange

@@ -24,8 +24,10 @@ type ClusterStatus struct {
 	// OldestRequestIDAgeSeconds is the age of the oldest request ID that the leader remembers, or 0.
 	OldestRequestIDAgeSeconds int64 `json:"oldest_request_id_age_seconds"`
 	// Events holds the most recent scope transitions, oldest first.
-	Events   []ScopeEvent `json:"events"`
-	Warnings []string     `json:"warnings"`
+	Events []ScopeEvent `json:"events"`
+	// Log holds the most recent events of every kind, oldest first. Both lists span leader changes.
+	Log      []ClusterEvent `json:"log"`
+	Warnings []string       `json:"warnings"`
 	// StateUnknown says that AnsweredBy reaches no leader, although there may be one: the members that it does not
 	// reach are a majority, or another member reports a leader or a later epoch. The other fields are then that node's
 	// last knowledge.

@@ -30,7 +30,7 @@ type Sample struct {
 	// Scopes and Tables hold the busiest ones. A write counts for each table that it changes.
 	Scopes map[string]WriteStats `json:"scopes,omitempty"`
 	Tables map[string]WriteStats `json:"tables,omitempty"`
-	// LagMillis holds the highest lag of each data node whose lag is known.
+	// LagMillis holds the highest lag of each data node, or a lower bound. It omits a node that has neither.
 	LagMillis map[string]float64 `json:"lag_ms,omitempty"`
 }
 

@@ -8,8 +8,21 @@ type SlowWrites struct {
 	Writes []SlowWrite `json:"writes"`
 }
 
-// SlowWrite describes a write without its tables, keys, values or ID.
-type SlowWrite struct {
+// SlowRequests is SlowWrites with the slowest reads too.
+type SlowRequests struct {
+	Node     string        `json:"node"`
+	Requests []SlowRequest `json:"requests"`
+}
+
+// SlowWrite is a SlowRequest whose Kind is write.
+type SlowWrite = SlowRequest
+
+// SlowRequest describes a request without its tables, keys, values or ID.
+type SlowRequest struct {
+	// Kind is write, get or range.
+	Kind string `json:"kind"`
+	// Address is that of the client.
+	Address string `json:"address,omitempty"`
 	// Time is when the reply was written.
 	Time time.Time `json:"time"`
 	User string    `json:"user"`
@@ -23,7 +36,7 @@ type SlowWrite struct {
 	Stages      []StageTime `json:"stages"`
 }
 
-// StageTime is the time that a write spent in one stage.
+// StageTime is the time that a request spent in one stage.
 type StageTime struct {
 	Name   string  `json:"name"`
 	Millis float64 `json:"ms"`

@@ -25,11 +25,16 @@ type LeaderStatus struct {
 // ReplicaStatus is one data node's progress, the leader's included.
 type ReplicaStatus struct {
 	Name string `json:"name"`
-	// State is leader, streaming, catching_up, rebuilding or unreachable.
+	// State is leader, streaming, catching_up, rebuilding, unreachable or, until a new leader has had time to hear from
+	// the node, unknown.
 	State        string  `json:"state"`
 	DurableIndex uint64  `json:"durable_index"`
 	AppliedIndex uint64  `json:"applied_index"`
 	LagMillis    float64 `json:"lag_ms"`
+	// LagUnknown says that LagMillis is only a lower bound.
+	LagUnknown bool `json:"lag_unknown,omitempty"`
+	// Applying says that a node that is catching_up confirms writes in time, and only its store is behind.
+	Applying bool `json:"applying,omitempty"`
 	// Detail explains, with figures, why the replica is behind.
 	Detail string `json:"detail,omitempty"`
 	// DiskFull says that the node's free space is below its reserve.
@@ -48,6 +53,8 @@ type ScopeStatus struct {
 	Commits         []CommitCount `json:"commits"`
 	// Unreachable says that no step is predicted to be met in time, so the scope's writes are refused.
 	Unreachable bool `json:"unreachable"`
+	// Replicas names the nodes because of which the monitor has degraded the scope, or refuses its writes.
+	Replicas []string `json:"replicas,omitempty"`
 }
 
 // CommitCount counts the receipts of one scope with one rule and reason.

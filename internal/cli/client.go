@@ -44,6 +44,9 @@ type ClientCommands struct {
 	Upgrade    UpgradeCommand    `cmd:"" group:"Administration" help:"Show or finalize a rolling upgrade."`
 	Verify     VerifyCommand     `cmd:"" group:"Administration" help:"Compare every replica's rows at one position."`
 	SlowWrites SlowWritesCommand `cmd:"" group:"Administration" help:"Show where the slowest recent writes of one node spent their time."`
+
+	SlowRequests SlowRequestsCommand `cmd:"" group:"Administration" help:"Show the slowest recent reads and writes of one node or router."`
+	Clients      ClientsCommand      `cmd:"" group:"Administration" help:"List the connections of one node or router."`
 }
 
 // ConnectionFlags selects a cluster and a user.

@@ -56,6 +56,22 @@ func (*SlowWritesCommand) Run(ctx context.Context, s *session) error {
 	return printWith(s.PrintSlowWrites)(s.ListSlowWrites(ctx))
 }
 
+// SlowRequestsCommand is `quorate slow-requests`.
+type SlowRequestsCommand struct{ ClientFlags }
+
+// Run implements the command.
+func (*SlowRequestsCommand) Run(ctx context.Context, s *session) error {
+	return printWith(s.PrintSlowRequests)(s.ListSlowRequests(ctx))
+}
+
+// ClientsCommand is `quorate clients`.
+type ClientsCommand struct{ ClientFlags }
+
+// Run implements the command.
+func (*ClientsCommand) Run(ctx context.Context, s *session) error {
+	return printWith(s.PrintClients)(s.ListClients(ctx))
+}
+
 // NodeCommand is `quorate node`.
 type NodeCommand struct {
 	Add         nodeAddCommand         `cmd:"" help:"Add a member. Rules count it once it runs and has caught up."`

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/scope"
 )
 
 const (
@@ -19,9 +20,21 @@ type writeOutage struct {
 	// cause is empty while writes can commit.
 	cause   string
 	checkAt host.Time
-	// safeIndex has had its value since safeIndexAt.
-	safeIndex   uint64
-	safeIndexAt host.Time
+	// With an even number of data nodes, half of them can move the safe index while no majority confirms.
+	safe, majority indexWatch
+}
+
+// indexWatch tells how long an index has stood still.
+type indexWatch struct {
+	index     uint64
+	changedAt host.Time
+}
+
+func (w *indexWatch) checkStall(now host.Time, index uint64) (isStalled bool) {
+	if w.changedAt == 0 || w.index != index {
+		w.index, w.changedAt = index, now
+	}
+	return now-w.changedAt > majorityStallTimeout
 }
 
 func (l *leader) checkOutage(now host.Time) {
@@ -30,15 +43,17 @@ func (l *leader) checkOutage(now host.Time) {
 		return
 	}
 	outage.checkAt = now + outageCheckInterval
-	if outage.safeIndexAt == 0 || outage.safeIndex != l.grants.SafeIndex {
-		outage.safeIndex, outage.safeIndexAt = l.grants.SafeIndex, now
-	}
+	isSafeIndexStalled := outage.safe.checkStall(now, l.grants.SafeIndex)
+	dataNodes := l.engine.view.State.GetTopology().GetNodes()
+	isMajorityStalled := outage.majority.checkStall(now, scope.NewBaseRule(dataNodes).FindIndex(&l.progress.Durable, dataNodes))
 	l.sequencer.DiskFullNodes = l.progress.GetDiskFull(now)
 	refusal := l.findWriteRefusal()
 	switch {
 	case refusal != nil:
 		outage.cause = refusal.Message
-	case now-outage.safeIndexAt <= majorityStallTimeout:
+	case !isSafeIndexStalled && isMajorityStalled:
+		outage.cause = l.explainHalfOutage(now)
+	case !isSafeIndexStalled:
 		outage.cause = ""
 	case l.inheritance != nil:
 		outage.cause = fmt.Sprintf("waiting for %s to catch up: it has restarted, and may have lost writes that it acknowledged",
@@ -46,6 +61,16 @@ func (l *leader) checkOutage(now host.Time) {
 	default:
 		outage.cause = "no majority of the data nodes confirms writes" + l.explainLags(now)
 	}
+}
+
+// explainHalfOutage returns "" if every table's default scope can do with half of the data nodes.
+func (l *leader) explainHalfOutage(now host.Time) string {
+	table := l.sequencer.FindRefusedTable()
+	if table == "" {
+		return ""
+	}
+	return fmt.Sprintf("only half of the data nodes confirm writes, which is too few for the default scope of table %q%s",
+		table, l.explainLags(now))
 }
 
 // findWriteRefusal returns the reason to refuse every write, or nil.

@@ -42,7 +42,11 @@ func (e *Engine) GetLeaderStatus() *api.LeaderStatus {
 		status.Awaited[state.Fences[i].Epoch] = l.merger.GetAwaited(&state.Fences[i])
 	}
 	for _, tracked := range l.sequencer.Scopes.List() {
-		status.Scopes = append(status.Scopes, tracked.GetStatus(now))
+		described := tracked.GetStatus(now)
+		if awaited := tracked.Monitor.GetAwaited(); awaited != 0 {
+			described.Replicas = state.ListNodeNames(awaited)
+		}
+		status.Scopes = append(status.Scopes, described)
 	}
 	return status
 }

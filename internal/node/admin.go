@@ -25,8 +25,8 @@ func (c adminCluster) GetTombstone(table api.TableID, key []byte) (api.Position,
 	return c.instance.data.store.GetTombstone(table, key)
 }
 
-func (c adminCluster) ListSlowWrites() []api.SlowWrite {
-	return c.instance.node.metrics.stages.ListSlowWrites()
+func (c adminCluster) ListSlowRequests() []api.SlowRequest {
+	return c.instance.node.metrics.stages.ListSlowRequests()
 }
 
 func (c adminCluster) GetHistory() *history.Store { return c.instance.data.history.store }

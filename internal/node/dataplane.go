@@ -139,9 +139,15 @@ func (d *dataPlane) readLocal(request *api.Request, done func(api.Response, bool
 	d.engineLoop.Post(func() { d.engine.ReadLocal(request, done) })
 }
 
-// getLeaderStatus returns nil unless this node is the write leader.
+// getLeaderStatus returns nil unless this node is the write leader and holds its lease.
 func (d *dataPlane) getLeaderStatus(ctx context.Context) (*api.LeaderStatus, error) {
-	return callOnLoop(ctx, d.instance, d.engineLoop, func(done func(*api.LeaderStatus)) { done(d.engine.GetLeaderStatus()) })
+	return callOnLoop(ctx, d.instance, d.engineLoop, func(done func(*api.LeaderStatus)) {
+		if view := d.instance.view.Load(); view == nil || d.engineLoop.Now() >= view.LeaseUntil {
+			done(nil)
+			return
+		}
+		done(d.engine.GetLeaderStatus())
+	})
 }
 
 // shutDown answers the commands that were received and then, on the write leader, waits for a successor.

@@ -116,7 +116,7 @@ func (c stateCollector) Collect(samples chan<- prometheus.Metric) {
 		w.writeCounter("quorate_loop_busy_seconds_total", "Time inside a state machine. A rate near 1 means saturation.", loop.GetBusyTime().Seconds(), "loop", name)
 	}
 	if view := current.view.Load(); view != nil {
-		w.writeView(view)
+		w.writeView(view, current.control.hasController.Load())
 		w.writeCommits(&n.metrics.commits, view.LatestState)
 		w.writeClusterTime(&n.clock, &view.Time)
 	}
@@ -125,13 +125,17 @@ func (c stateCollector) Collect(samples chan<- prometheus.Metric) {
 	}
 }
 
-func (w sampleWriter) writeView(view *metadata.View) {
+// writeView omits what may have ended since, unless the node reaches a majority.
+func (w sampleWriter) writeView(view *metadata.View, isCurrent bool) {
 	state := view.LatestState
+	w.writeFlag("quorate_state_known", "0 while the node reaches no majority, and so may have an outdated control state.", isCurrent)
 	w.writeGauge("quorate_epoch", "The latest epoch that has begun.", float64(state.Epoch))
 	w.writeGauge("quorate_incarnation", "Grows each time the node returns with an empty, older or damaged disk.", float64(view.Incarnation))
-	w.writeFlag("quorate_has_leader", "1 if the epoch has a write leader.", state.Leader != api.NoNode)
-	w.writeGauge("quorate_grants", "Open grants.", float64(len(state.Grants)))
-	w.writeGauge("quorate_fences", "Standing fences.", float64(len(state.Fences)))
+	w.writeFlag("quorate_has_leader", "1 if the node knows that the epoch has a write leader.", isCurrent && state.Leader != api.NoNode)
+	if isCurrent {
+		w.writeGauge("quorate_grants", "Open grants.", float64(len(state.Grants)))
+		w.writeGauge("quorate_fences", "Standing fences.", float64(len(state.Fences)))
+	}
 	w.writeGauge("quorate_losses", "Loss records.", float64(len(state.Losses)))
 }
 
@@ -201,13 +205,18 @@ func (w sampleWriter) writeLeaderStatus(status *api.LeaderStatus) {
 	w.writeGauge("quorate_waiting_commits", "Transactions that wait for confirmations.", float64(status.WaitingCount))
 	w.writeGauge("quorate_at_risk_writes", "Acknowledged ASYNC writes above the safe index.", float64(status.AtRiskCount))
 	w.writeGauge("quorate_overlay_bytes", "The leader's memory for unapplied writes.", float64(status.OverlayBytes))
+	w.writeFlag("quorate_write_outage", "1 while the leader cannot commit writes.", status.WriteOutage != "")
 	for _, replica := range status.Replicas {
-		w.writeGauge("quorate_replica_lag_seconds", "Age of a replica's oldest unconfirmed entry.", replica.LagMillis/1000, "replica", replica.Name)
+		if !replica.LagUnknown || replica.LagMillis > 0 {
+			w.writeGauge("quorate_replica_lag_seconds", "Age of a replica's oldest unconfirmed entry, or a lower bound.",
+				replica.LagMillis/1000, "replica", replica.Name)
+		}
 		w.writeGauge("quorate_replica_durable_index", "The last index that a replica has confirmed.", float64(replica.DurableIndex), "replica", replica.Name)
 		w.writeGauge("quorate_replica_state", "1 for a replica's current state.", 1, "replica", replica.Name, "state", replica.State)
 	}
 	for _, scope := range status.Scopes {
 		w.writeFlag("quorate_scope_degraded", "1 if a later step than the first is in force.", scope.Degraded, "scope", scope.Name)
+		w.writeFlag("quorate_scope_unreachable", "1 while the scope's writes are refused.", scope.Unreachable, "scope", scope.Name)
 		w.writeCounter("quorate_scope_transitions_total", "Degrades and restores in this epoch.", float64(scope.TransitionCount), "scope", scope.Name)
 		for _, commits := range scope.Commits {
 			w.writeCounter("quorate_commits_total", "Receipts in this epoch.", float64(commits.Count), "scope", scope.Name, "rule", commits.Rule, "reason", commits.Reason)

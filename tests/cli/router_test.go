@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tervola/quorate/client"
 	"github.com/tervola/quorate/internal/base/loopback/loopbacktest"
 	"github.com/tervola/quorate/internal/devtools/devcluster"
 	"github.com/tervola/quorate/internal/devtools/devcluster/clustertest"
@@ -35,6 +36,8 @@ func TestRouterServesTheCommandLineOverTLS(t *testing.T) {
 	routed.requireFailure("NOAUTH", "status", "--user", "", "--password", "")
 	routed.requireFailure("NOAUTH", "status", "--password", "mistyped")
 	assert.Equal(t, "v\n", routed.runCommand("get", "sailings", "k"))
+	assert.Equal(t, "router", runJSON[client.ClientList](routed, "clients").Node)
+	assert.Regexp(t, `clients of router(.|\n)* get `, routed.runCommand("slow-requests"))
 	routed.runCommand("backup", "--output", c.getPath("backup"))
 	routed.waitForStatus(isEveryNodeStreaming)
 }

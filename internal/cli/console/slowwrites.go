@@ -16,12 +16,25 @@ const printedStageCount = 3
 func (c *Console) PrintSlowWrites(slowWrites client.SlowWrites) error {
 	return c.printResult(slowWrites, func(r report) {
 		r.addLine("The slowest recent writes of the clients of %s", slowWrites.Node)
-		r.addTable("TIME", "TOTAL MS", "USER", "RESULT", "RULE", "OPERATIONS", "BYTES", "LONGEST STAGES, MS")
-		for _, write := range slowWrites.Writes {
-			r.addRow(write.Time.UTC().Format(time.RFC3339), fmt.Sprintf("%.1f", write.TotalMillis), cmp.Or(write.User, "-"),
-				write.Result, cmp.Or(write.Rule, "-"), write.OperationCount, write.RequestBytes, formatLongestStages(write.Stages))
-		}
+		r.addSlowRequests(slowWrites.Writes)
 	})
+}
+
+// PrintSlowRequests is PrintSlowWrites for reads and writes.
+func (c *Console) PrintSlowRequests(slowRequests client.SlowRequests) error {
+	return c.printResult(slowRequests, func(r report) {
+		r.addLine("The slowest recent requests of the clients of %s", slowRequests.Node)
+		r.addSlowRequests(slowRequests.Requests)
+	})
+}
+
+func (r report) addSlowRequests(requests []client.SlowRequest) {
+	r.addTable("TIME", "TOTAL MS", "KIND", "ADDRESS", "USER", "RESULT", "RULE", "OPERATIONS", "BYTES", "LONGEST STAGES, MS")
+	for _, request := range requests {
+		r.addRow(request.Time.UTC().Format(time.RFC3339), fmt.Sprintf("%.1f", request.TotalMillis), request.Kind,
+			cmp.Or(request.Address, "-"), cmp.Or(request.User, "-"), request.Result, cmp.Or(request.Rule, "-"),
+			request.OperationCount, request.RequestBytes, formatLongestStages(request.Stages))
+	}
 }
 
 func formatLongestStages(stages []client.StageTime) string {

@@ -12,7 +12,7 @@ import (
 	"github.com/tervola/quorate/client"
 )
 
-const maxPrintedEvents = 5
+const maxPrintedEvents = 10
 
 var errStateUnknown = errors.New("the state of the cluster is unknown: every node that has answered is cut off")
 
@@ -47,7 +47,7 @@ func (c *Console) PrintStatus(status client.Status) error {
 		for _, grant := range status.Grants {
 			r.addRow(grant.Rule, grant.Epoch, cmp.Or(strings.Join(grant.Tables, ","), "(whole log)"), grant.Eligible)
 		}
-		r.addEvents(status.Events[max(len(status.Events)-maxPrintedEvents, 0):])
+		r.addLog(status.Log[max(len(status.Log)-maxPrintedEvents, 0):])
 		r.addRow()
 		r.addLine("Cluster ID %s", status.ClusterID)
 		r.addReleases(status)
@@ -96,7 +96,7 @@ func (r report) addNodes(nodes []client.NodeStatus, hasLeader bool) {
 			state += ", " + node.Membership
 		}
 		if hasLeader && node.Role == "data" {
-			r.addRow(node.Name, node.Group, state, node.DurableIndex, node.AppliedIndex, strings.TrimSpace(fmt.Sprintf("%.1f ms  %s", node.LagMillis, node.Detail)))
+			r.addRow(node.Name, node.Group, state, node.DurableIndex, node.AppliedIndex, strings.TrimSpace(formatLag(&node)+"  "+node.Detail))
 		} else {
 			r.addRow(node.Name, cmp.Or(node.Group, "-"), state, "-", "-", "-")
 		}
@@ -114,6 +114,9 @@ func (r report) addScopes(scopes []client.ScopeStatus) {
 		} else if scope.Degraded {
 			state = "degraded (" + scope.Reason + ")"
 		}
+		if len(scope.Replicas) > 0 {
+			state += ": " + strings.Join(scope.Replicas, ",")
+		}
 		for _, commits := range scope.Commits {
 			commitCount += commits.Count
 		}
@@ -121,15 +124,21 @@ func (r report) addScopes(scopes []client.ScopeStatus) {
 	}
 }
 
-func (r report) addEvents(events []client.ScopeEvent) {
+func (r report) addLog(events []client.ClusterEvent) {
 	if len(events) > 0 {
-		r.addTable("TIME (UTC)", "SCOPE", "TRANSITION", "NODE", "CAUSE")
+		r.addTable("TIME (UTC)", "EVENT")
 	}
 	for _, event := range events {
-		transition := "restored to "
-		if event.Degraded {
-			transition = "degraded to "
-		}
-		r.addRow(time.UnixMicro(event.UnixMicros).UTC().Format(time.StampMilli), event.Scope, transition+event.Rule, cmp.Or(event.Replica, "-"), event.Detail)
+		r.addRow(time.UnixMilli(event.UnixMillis).UTC().Format(time.StampMilli), event.Message)
 	}
+}
+
+func formatLag(node *client.NodeStatus) string {
+	switch {
+	case !node.LagUnknown:
+		return fmt.Sprintf("%.1f ms", node.LagMillis)
+	case node.LagMillis > 0:
+		return fmt.Sprintf("at least %.1f ms", node.LagMillis)
+	}
+	return "unknown"
 }

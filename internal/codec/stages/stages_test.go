@@ -113,9 +113,9 @@ func TestRecorderKeepsTheSlowestOfEachRecentWindow(t *testing.T) {
 		}
 	}
 	writes := r.ListSlowWrites()
-	require.Len(t, writes, windowCount*slowWritesPerWindow)
+	require.Len(t, writes, windowCount*requestsPerWindow)
 	for i, write := range writes {
-		require.InDelta(t, 1000*(windowCount-1-i/slowWritesPerWindow)+99-i%slowWritesPerWindow, write.TotalMillis, 1e-6)
+		require.InDelta(t, 1000*(windowCount-1-i/requestsPerWindow)+99-i%requestsPerWindow, write.TotalMillis, 1e-6)
 	}
 
 	registry := prometheus.NewRegistry()

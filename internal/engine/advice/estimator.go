@@ -101,7 +101,10 @@ func (e *Estimator) addObservation(o *telemetry.Observation) {
 		e.monitor.ObserveAppend(o.Time, o.Index, 0)
 	case telemetry.KindDurable:
 		lag := e.monitor.GetLag(o.Time, o.Node)
-		e.peakLags[o.Node], e.recentLag = max(e.peakLags[o.Node], lag), max(e.recentLag, lag)
+		e.recentLag = max(e.recentLag, lag)
+		if e.pass.Durable[o.Node] != 0 { // Otherwise lag is the age of the epoch.
+			e.peakLags[o.Node] = max(e.peakLags[o.Node], lag)
+		}
 		e.monitor.ObserveConfirm(o.Time, o.Node, o.Index)
 		e.pass.Durable[o.Node], e.pass.hasChanges = o.Index, true
 	case telemetry.KindApplied:

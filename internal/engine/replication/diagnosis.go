@@ -14,6 +14,8 @@ const (
 	transferSampleInterval = time.Second
 	// minExplainedLag is the lag from which a status has a cause.
 	minExplainedLag = time.Second
+	// maxHealthyApplyLag is how far a streaming replica's store may be behind the leader's.
+	maxHealthyApplyLag = 2 * time.Second
 )
 
 // transferSample holds the leader's and a replica's Log.appendedBytes at one time.
@@ -72,23 +74,57 @@ func formatTimeLeft(seconds float64) string {
 // GetStatus describes one node.
 func (p *Progress) GetStatus(now host.Time, node api.NodeID) api.ReplicaStatus {
 	r := &p.replicas[node]
-	lag := p.monitor.GetLag(now, node)
+	lag, isLagKnown := p.measureLag(now, node)
 	status := api.ReplicaStatus{
 		Name: r.member.Name, State: "streaming", DurableIndex: r.Durable, AppliedIndex: r.Applied,
-		LagMillis: float64(lag.Microseconds()) / 1000, Detail: p.ExplainLag(now, node),
+		LagMillis: api.ConvertToMillis(lag), LagUnknown: !isLagKnown, Detail: p.ExplainLag(now, node),
 		DiskFull: p.GetDiskFull(now).Contains(node),
 	}
 	switch {
 	case node == p.state.Leader:
 		status.State = "leader"
+	case r.heardAt == 0 && now-p.startedAt <= silenceTimeout:
+		status.State = "unknown"
 	case !p.isReachable(now, node):
 		status.State = "unreachable"
 	case r.Rebuilding:
 		status.State = "rebuilding"
 	case !r.member.CaughtUp || lag > maxHealthyLag:
 		status.State = "catching_up"
+	case p.measureApplyLag(r) > maxHealthyApplyLag:
+		status.State, status.Applying = "catching_up", true
+		status.Detail = fmt.Sprintf("it has the log, and still has to apply %d entries", p.log.Applied.Index-r.Applied)
 	}
 	return status
+}
+
+// measureLag returns the age of the oldest entry that node lacks. If isKnown is false, that is a lower bound.
+//
+// The monitor's lag starts again with each epoch, and is the epoch's age for a node that counts toward no rule.
+func (p *Progress) measureLag(now host.Time, node api.NodeID) (lag time.Duration, isKnown bool) {
+	r := &p.replicas[node]
+	if r.member.CaughtUp {
+		lag = p.monitor.GetLag(now, node)
+	}
+	if r.heardAt == 0 || r.Rebuilding {
+		return lag, false
+	}
+	history := p.state.History
+	if r.Durable >= p.log.Durable.Index || r.member.CaughtUp && r.Durable+1 >= history[len(history)-1].FirstIndex {
+		return lag, true
+	}
+	age, isKnown := p.log.frameTimes.findAge(r.Durable + 1)
+	return max(lag, age), isKnown
+}
+
+// measureApplyLag returns how much longer ago than the leader's the replica's next entry to apply was logged, or less.
+func (p *Progress) measureApplyLag(r *replica) time.Duration {
+	if r.Applied >= p.log.Applied.Index {
+		return 0
+	}
+	age, _ := p.log.frameTimes.findAge(r.Applied + 1)
+	leaderAge, _ := p.log.frameTimes.findAge(p.log.Applied.Index)
+	return age - leaderAge
 }
 
 // GetDiskFull returns the reachable nodes that lack disk space.
@@ -103,7 +139,8 @@ func (p *Progress) GetDiskFull(now host.Time) (nodes api.NodeSet) {
 
 // ExplainLag says why node is behind, or returns "".
 func (p *Progress) ExplainLag(now host.Time, node api.NodeID) string {
-	r, lag := &p.replicas[node], p.monitor.GetLag(now, node)
+	r := &p.replicas[node]
+	lag, _ := p.measureLag(now, node)
 	isReachable := p.isReachable(now, node)
 	switch {
 	case isReachable && r.IsDiskFull:

@@ -48,9 +48,10 @@ type Log struct {
 	// position that has been applied, so its epoch is always in the history.
 	epochEnds []api.Position
 	// aborts holds the indexes above Applied that durable frames abort or suspend.
-	aborts []abort
-	tail   tail
-	notice CommitNotice
+	aborts     []abort
+	tail       tail
+	frameTimes frameTimes
+	notice     CommitNotice
 
 	// queued holds the frames in (Durable, Last], including those being written.
 	queued      []logentry.Frame
@@ -112,6 +113,7 @@ func OpenLog(h host.Host, disk storage.Log, store storage.Store, options Options
 func (l *Log) resetTo(position api.Position) {
 	l.Base, l.Applied, l.Durable, l.CommitIndex = position, position, position, position.Index
 	l.epochEnds, l.aborts = []api.Position{position}, nil
+	l.frameTimes = frameTimes{}
 	l.MaxUnixMillis = l.store.GetAppliedMillis()
 	l.discardQueued()
 }
@@ -167,6 +169,7 @@ func (l *Log) recordDurable(header *logentry.Header) {
 	l.Durable = header.Last()
 	l.CommitIndex = max(l.CommitIndex, header.CommitIndex)
 	l.MaxUnixMillis = max(l.MaxUnixMillis, header.UnixMillis)
+	l.frameTimes.addFrame(header)
 	if end := &l.epochEnds[len(l.epochEnds)-1]; end.Epoch == header.Epoch {
 		*end = l.Durable
 	} else {

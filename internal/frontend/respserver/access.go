@@ -173,7 +173,7 @@ func (a Access) Execute(ctx context.Context, request *api.Request, idText []byte
 	trace.ParsedAt = a.server.readClock()
 	a.server.codec.EncodeRequest(request)
 	trace.CompressedAt = a.server.readClock()
-	if request.Kind != api.KindWrite {
+	if !isTimed(request.Kind) {
 		trace = stages.Trace{}
 	}
 	if !hasEffect(request) {

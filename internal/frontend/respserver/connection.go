@@ -55,7 +55,8 @@ type connection struct {
 	// hasStarted says that the TLS handshake, if any, is complete.
 	hasStarted atomic.Bool
 	// isLink says that the connection has become a router's link.
-	isLink atomic.Bool
+	isLink   atomic.Bool
+	activity activity
 
 	// These fields belong to the loop.
 	session        gateway.Session
@@ -86,6 +87,7 @@ type connection struct {
 
 func newConnection(server *Server, accepted *clientlistener.Conn, tlsConfig *tls.Config) (*connection, error) {
 	c := &connection{server: server, accepted: accepted, connectionMode: newConnectionMode()}
+	c.activity.openedAt = server.readClock()
 	c.admission.classifier = server.overload.NewClassifier()
 	c.pipeline.shrunk.L = &c.pipeline.mutex
 	c.stream, c.session.Output = &c.socket, c

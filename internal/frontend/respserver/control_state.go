@@ -26,7 +26,7 @@ var errStateLag = api.Errorf(api.CodeRefused, "this node is behind the write lea
 // localOperations change nothing. They must also work on a node that is cut off, or ask the write leader themselves.
 var localOperations = []string{
 	api.AdminStatus, api.AdminTableList, api.AdminScopeList, api.AdminScopeExplain, api.AdminUpgradeStatus,
-	api.AdminBackupRead, api.AdminBackupEnd, api.AdminArchiveRead,
+	api.AdminBackupRead, api.AdminBackupEnd, api.AdminArchiveRead, api.AdminScopeAdvise, api.AdminHistory,
 }
 
 // Loss is one element of the LOSSES reply.

@@ -42,6 +42,7 @@ type dispatcher struct {
 func (c *connection) dispatchInput(input []byte) (consumed int, err error) {
 	d := dispatcherPool.Get().(*dispatcher)
 	d.connection, d.readAt = c, c.server.readClock()
+	c.activity.readAt.Store(int64(d.readAt))
 	for size := 1; size > 0 && consumed < len(input) && err == nil; consumed += size {
 		d.waitForCapacity()
 		if c.pipeline.aborted.Load() {
@@ -75,6 +76,7 @@ func (d *dispatcher) dispatchCommand(input []byte) (size int, err error) {
 	if len(d.arguments) == 0 {
 		return size, nil
 	}
+	c.activity.commandCount.Add(1)
 	specification := findCommand(d.arguments[0])
 	if accessErr != nil && specification.isAdmin {
 		access, accessErr = c.server.GetAdminAccess(c.identity)

@@ -89,7 +89,7 @@ func runHello(d *dispatcher, _ Access, arguments [][]byte) ([]byte, error) {
 		if p.acceptOption("AUTH") {
 			credentials = [][]byte{p.readBytes("user"), p.readBytes("password")}
 		} else if p.acceptOption("SETNAME") {
-			p.readBytes("name")
+			c.activity.name.Store(newLabel(p.readBytes("name")))
 		} else {
 			break
 		}
@@ -137,9 +137,17 @@ func runClient(d *dispatcher, _ Access, arguments [][]byte) ([]byte, error) {
 	case "SETINFO":
 		if len(arguments) == 3 && isKeyword(arguments[1], "LIB-NAME") {
 			d.connection.hasReplyTimeout = hasDefaultReplyTimeout(arguments[2])
+			d.connection.activity.library.Store(newLabel(arguments[2]))
 		}
 		return newOKReply(), nil
-	case "SETNAME", "NO-EVICT", "NO-TOUCH":
+	case "SETNAME":
+		if len(arguments) == 2 {
+			d.connection.activity.name.Store(newLabel(arguments[1]))
+		}
+		return newOKReply(), nil
+	case "LIST":
+		return nil, errors.New("CLIENT LIST is not served; use ADMIN client.list, or `quorate clients`")
+	case "NO-EVICT", "NO-TOUCH":
 		return newOKReply(), nil
 	case "GETNAME":
 		return resp.AppendNull(nil, d.connection.protocol), nil

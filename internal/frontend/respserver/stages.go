@@ -13,10 +13,13 @@ func (s *Server) readClock() host.Time { return s.config.Host.Now() }
 
 // compressCall compresses the values of a call that was read at readAt and has just been parsed.
 func (s *Server) compressCall(call *gateway.Call, readAt host.Time) {
+	if isTimed(call.Request.Kind) {
+		call.Trace.ReadAt = readAt
+	}
 	if call.Request.Kind != api.KindWrite {
 		return
 	}
-	call.Trace.ReadAt, call.Trace.ParsedAt = readAt, s.readClock()
+	call.Trace.ParsedAt = s.readClock()
 	if !call.IsShed {
 		s.codec.EncodeRequest(&call.Request)
 		call.Trace.CompressedAt = s.readClock()
@@ -28,16 +31,30 @@ func (s *Server) recordStages(call *gateway.Call, encodedAt, now host.Time) {
 	if call.Trace.ReadAt == 0 {
 		return
 	}
-	s.config.Stages.RecordWrite(&call.Trace, encodedAt, now, func() api.SlowWrite {
-		write := api.SlowWrite{
-			User: call.Request.User, Result: "OK", Rule: call.Response.Receipt.Rule,
-			OperationCount: len(call.Request.Operations), RequestBytes: call.BufferBytes,
-		}
-		if call.Response.Error != nil {
-			write.Result = call.Response.Error.Code.String()
-		}
-		return write
-	})
+	describe := func() api.SlowRequest { return describeCall(call) }
+	if call.Request.Kind == api.KindWrite {
+		s.config.Stages.RecordWrite(&call.Trace, encodedAt, now, describe)
+	} else {
+		s.config.Stages.RecordRead(&call.Trace, encodedAt, now, describe)
+	}
+}
+
+var timedKindNames = [api.KindCount]string{api.KindWrite: "write", api.KindGet: "get", api.KindRange: "range"}
+
+func isTimed(kind api.RequestKind) bool { return timedKindNames[kind] != "" }
+
+func describeCall(call *gateway.Call) api.SlowRequest {
+	request := api.SlowRequest{
+		Kind: timedKindNames[call.Request.Kind], User: call.Request.User, Result: "OK", Rule: call.Response.Receipt.Rule,
+		OperationCount: len(call.Request.Operations), RequestBytes: call.BufferBytes,
+	}
+	if call.Address.IsValid() {
+		request.Address = call.Address.String()
+	}
+	if call.Response.Error != nil {
+		request.Result = call.Response.Error.Code.String()
+	}
+	return request
 }
 
 // appendStages appends the receipt's field for WITHSTAGES: each stage before the reply's write, in microseconds.

@@ -7,9 +7,9 @@ import (
 )
 
 // A node whose disk check is waiting for an absent member serves no data. It may be the only kind of node that is
-// running, so it offers the two operations that show and end the wait, to the users on its disk.
+// running, so it offers the operations that show and end the wait, to the users on its disk.
 
-var startupOperations = []string{api.AdminStatus, api.AdminDeclareLost, api.AdminUpgradeStatus}
+var startupOperations = []string{api.AdminStatus, api.AdminDeclareLost, api.AdminHistory, api.AdminUpgradeStatus}
 
 // startupWait is immutable.
 type startupWait struct {

@@ -50,6 +50,7 @@ type RelayedCommand struct {
 // repeatableOperations change nothing, or the same thing again.
 var repeatableOperations = slices.Concat(localOperations, []string{
 	api.AdminPlan, api.AdminUserList, api.AdminConsumerList, api.AdminLossWrites,
+	api.AdminSlowWrites, api.AdminSlowRequests, api.AdminClientList,
 })
 
 func (s *Server) getMaxInputAge() time.Duration {
@@ -99,6 +100,13 @@ func (c *connection) relayAdmin(access Access, operation string, body []byte) ([
 	reply, err := access.relayCommand(c.getHookContext(), c.protocol, command)
 	if name == api.AdminBackupBegin && err == nil {
 		c.server.backupNodes.addBackup(reply, command.NodeAddress)
+	}
+	if err != nil {
+		return reply, err
+	}
+	// The node has checked the argument and the user's rights.
+	if own := c.server.describeOwnClients(name); own != nil {
+		return resp.AppendBulk(nil, own), nil
 	}
 	return reply, err
 }

@@ -51,8 +51,9 @@ type Cluster interface {
 	GetBackupSource() *backup.Source
 	// GetConsumers returns the change feed's named consumers.
 	GetConsumers() Consumers
-	// ListSlowWrites returns the slowest recent writes of this node's clients.
-	ListSlowWrites() []api.SlowWrite
+	// ListSlowRequests returns the slowest recent requests of this node's clients, and ListClients their connections.
+	ListSlowRequests() []api.SlowRequest
+	ListClients() api.ClientList
 	// GetHistory returns this node's copy of the history, and FetchRecentHistory adds the leader's newest records to it.
 	GetHistory() *history.Store
 	FetchRecentHistory(ctx context.Context) error
@@ -139,6 +140,8 @@ var operations = map[string]operation{
 	api.AdminVerify:       newClusterOperation((*call).verifyReplicas),
 	api.AdminSlowWrites:   newClusterOperation((*call).listSlowWrites),
 	api.AdminScopeAdvise:  newOperation((*call).adviseScope),
+	api.AdminSlowRequests: newClusterOperation((*call).listSlowRequests),
+	api.AdminClientList:   newClusterOperation((*call).listClients),
 	api.AdminHistory:      newOperation((*call).getHistory),
 
 	api.AdminLossAcknowledge: newClusterOperation((*call).acknowledgeLosses),
@@ -192,6 +195,9 @@ func (h *Handler) Handle(ctx context.Context, user, name string, body []byte) ([
 	return json.Marshal(result)
 }
 
+// listOperations need the admin right, but change nothing.
+var listOperations = []string{api.AdminUserList, api.AdminSlowWrites, api.AdminSlowRequests, api.AdminClientList}
+
 // logOperation has one call site for each kind of line, so that repeating one kind hides no other.
 func (h *Handler) logOperation(c *call, name string, err error) {
 	const message = "administrative operation"
@@ -201,7 +207,7 @@ func (h *Handler) logOperation(c *call, name string, err error) {
 	}
 	failure, isAPIError := errors.AsType[*api.Error](err)
 	switch {
-	case err == nil && name != api.AdminUserList && name != api.AdminSlowWrites || isAPIError && failure.Code == api.CodeUnknown:
+	case err == nil && !slices.Contains(listOperations, name) || isAPIError && failure.Code == api.CodeUnknown:
 		h.logger.Info(message, listAttributes(maxChangeLogLength)...)
 		c.recordAction(name, detail, err)
 	case isAPIError && failure.Code == api.CodeNoPerm:

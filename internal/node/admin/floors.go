@@ -58,5 +58,5 @@ func listFloorWarnings(state *metadata.State, leader *api.LeaderStatus) (warning
 }
 
 func isConfirming(replica *api.ReplicaStatus) bool {
-	return replica.State == "leader" || replica.State == "streaming"
+	return replica.State == "leader" || replica.State == "streaming" || replica.Applying
 }

@@ -17,6 +17,8 @@ import (
 
 const (
 	historyFetchTimeout = 2 * time.Second
+	// A status looks at the last maxStatusEventCount records of events, and has a log of maxStatusLogLength.
+	maxStatusEventCount, maxStatusLogLength = 200, 20
 	// minMissCount writes must be able to miss the target for a share to be known within about a third of its distance to 1.
 	minMissCount = 10
 )
@@ -48,6 +50,21 @@ func (c *call) filterEvents(events []api.ClusterEvent) []api.ClusterEvent {
 		return events
 	}
 	return slices.DeleteFunc(events, func(event api.ClusterEvent) bool { return event.Kind == api.EventOperator })
+}
+
+// listEvents joins the leader's transitions, which are current, with the history, which may be seconds behind.
+func (c *call) listEvents(leader *api.LeaderStatus) (transitions []api.ScopeEvent, log []api.ClusterEvent) {
+	var current []api.ClusterEvent
+	for _, transition := range leader.Events {
+		current = append(current, history.DescribeTransition(leader.Epoch, transition))
+	}
+	log, transitions = c.filterEvents(c.GetHistory().ListRecentEvents(maxStatusEventCount, current)), []api.ScopeEvent{}
+	for _, event := range log {
+		if event.Transition != nil && (leader.Epoch == 0 || event.Epoch < leader.Epoch) {
+			transitions = append(transitions, *event.Transition)
+		}
+	}
+	return append(transitions, leader.Events...), log[max(len(log)-maxStatusLogLength, 0):]
 }
 
 func (c *call) getHistory(argument api.HistoryArgument) (history.Page, error) {

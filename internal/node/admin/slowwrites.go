@@ -1,7 +1,22 @@
 package admin
 
-import "github.com/tervola/quorate/internal/api"
+import (
+	"slices"
+
+	"github.com/tervola/quorate/internal/api"
+)
 
 func (c *call) listSlowWrites(struct{}) (api.SlowWrites, error) {
-	return api.SlowWrites{Node: c.GetName(), Writes: c.ListSlowWrites()}, nil
+	writes := slices.DeleteFunc(c.ListSlowRequests(), func(request api.SlowRequest) bool { return request.Kind != "write" })
+	return api.SlowWrites{Node: c.GetName(), Writes: writes}, nil
+}
+
+func (c *call) listSlowRequests(struct{}) (api.SlowRequests, error) {
+	return api.SlowRequests{Node: c.GetName(), Requests: c.ListSlowRequests()}, nil
+}
+
+func (c *call) listClients(struct{}) (api.ClientList, error) {
+	list := c.ListClients()
+	list.Node = c.GetName()
+	return list, nil
 }

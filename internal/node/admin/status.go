@@ -33,11 +33,11 @@ func (c *call) getStatus(struct{}) (api.ClusterStatus, error) {
 		Scopes:                    append([]api.ScopeStatus{}, leader.Scopes...),
 		Grants:                    describeGrants(state, state.Grants),
 		Fences:                    describeFences(state, &leader),
-		Events:                    append([]api.ScopeEvent{}, leader.Events...),
 		Awaited:                   state.ListNodeNames(awaited),
 		WriteOutage:               leader.WriteOutage,
 		Warnings:                  listWarnings(state, &leader, awaited, unreachable),
 	}
+	status.Events, status.Log = c.listEvents(&leader)
 	if cause := c.explainUnknownState(state, unreachable, healths); leader.Epoch == 0 && cause != "" {
 		// Advice from a minority's outdated state could harm a healthy majority.
 		status.StateUnknown, status.Warnings = true, []string{cause}
@@ -125,7 +125,7 @@ func (c *call) describeNodes(state *metadata.State, replicas []api.ReplicaStatus
 
 func describeMember(member metadata.Member) api.NodeStatus {
 	node := api.NodeStatus{Group: member.Group, Role: "data", ClientAddress: member.ClientAddress, HTTPAddress: member.HTTPAddress}
-	node.Name, node.State = member.Name, "reachable"
+	node.Name, node.State, node.LagUnknown = member.Name, "reachable", !member.Witness
 	if member.Witness {
 		node.Role, node.State = "witness", "witness"
 	}

@@ -21,7 +21,10 @@ func (s *Store) AddEvent(event api.ClusterEvent) {
 		event.ID = newToken()
 	}
 	event.Message = fmt.Sprintf("%.*s", maxMessageLength, event.Message)
-	s.Add(Record{Kind: KindEvent, UnixMillis: event.UnixMillis}, event)
+	// A node that applies the control log late reports an event that the others have long recorded.
+	if !s.hasKey(event.ID) {
+		s.Add(Record{Kind: KindEvent, Key: event.ID, UnixMillis: event.UnixMillis}, event)
+	}
 }
 
 // DescribeTransition returns the event of a scope's transition in epoch.

@@ -1,8 +1,10 @@
 package history
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -18,7 +20,7 @@ type Page struct {
 	Samples []json.RawMessage `json:"samples"`
 }
 
-// GetPage returns what has arrived since cursor. Of several reports of one event, the earliest counts.
+// GetPage returns what has arrived since cursor.
 func (s *Store) GetPage(cursor string) Page {
 	numberText, isOwn := strings.CutPrefix(cursor, s.origin+":")
 	arrivalNumber, err := strconv.ParseUint(numberText, 10, 63)
@@ -28,19 +30,47 @@ func (s *Store) GetPage(cursor string) Page {
 	records, lastNumber := s.listAfter(arrivalNumber)
 	page := Page{Samples: []json.RawMessage{}, History: api.History{
 		Cursor: fmt.Sprintf("%s:%d", s.origin, lastNumber), IsComplete: arrivalNumber == 0,
-		UnixMillis: s.readTime().UnixMilli(), Events: []api.ClusterEvent{},
+		UnixMillis: s.readTime().UnixMilli(),
 	}}
+	for _, record := range selectRecords(records, KindSample) {
+		page.Samples = append(page.Samples, record.Body)
+	}
+	page.Events = joinEvents(selectRecords(records, KindEvent), nil)
+	return page
+}
+
+// ListRecentEvents returns the last count events together with others, oldest first.
+func (s *Store) ListRecentEvents(count int, others []api.ClusterEvent) []api.ClusterEvent {
+	records, _ := s.listAfter(0)
+	records = selectRecords(records, KindEvent)
+	return joinEvents(records[max(len(records)-count, 0):], others)
+}
+
+// selectRecords returns the records of kind, oldest first. Of several reports of one event, the earliest counts.
+func selectRecords(records []*Record, kind Kind) []*Record {
+	selected := sortByTime(slices.DeleteFunc(slices.Clone(records), func(record *Record) bool { return record.Kind != kind }))
 	isListed := map[string]bool{}
-	for _, record := range sortByTime(records) {
+	return slices.DeleteFunc(selected, func(record *Record) bool {
+		isRepeated := record.Key != "" && isListed[record.Key]
+		isListed[record.Key] = true
+		return isRepeated
+	})
+}
+
+// joinEvents returns a slice that is not nil.
+func joinEvents(records []*Record, others []api.ClusterEvent) []api.ClusterEvent {
+	events, isListed := append([]api.ClusterEvent{}, others...), map[string]bool{}
+	for _, event := range others {
+		isListed[event.ID] = true
+	}
+	for _, record := range records {
 		var event api.ClusterEvent
-		if record.Kind == KindSample {
-			page.Samples = append(page.Samples, record.Body)
-		} else if record.Kind == KindEvent && json.Unmarshal(record.Body, &event) == nil && !isListed[event.ID] {
-			isListed[event.ID] = true
-			page.Events = append(page.Events, event)
+		if !isListed[record.Key] && json.Unmarshal(record.Body, &event) == nil {
+			events = append(events, event)
 		}
 	}
-	return page
+	slices.SortStableFunc(events, func(a, b api.ClusterEvent) int { return cmp.Compare(a.UnixMillis, b.UnixMillis) })
+	return events
 }
 
 // ComputeAdvice evaluates the writes that the named scope had during the last period, while it had the rules of

@@ -101,7 +101,7 @@ func (s *Sampler) addBatch(now host.Time, batch *telemetry.Batch) {
 func (s *Sampler) addStatus(status *api.LeaderStatus) {
 	peaks := s.estimator.TakePeakLags()
 	for _, replica := range status.Replicas {
-		if member := s.state.FindMember(replica.Name); member != nil {
+		if member := s.state.FindMember(replica.Name); member != nil && (!replica.LagUnknown || replica.LagMillis > 0) {
 			s.lagMillis[replica.Name] = max(s.lagMillis[replica.Name], replica.LagMillis, api.ConvertToMillis(peaks[member.ID]))
 		}
 	}

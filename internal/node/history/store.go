@@ -46,7 +46,7 @@ type Record struct {
 	Origin   string `json:"origin"`
 	Sequence uint64 `json:"sequence"`
 	Kind     Kind   `json:"kind"`
-	// Key, unless it is empty, makes the record replace the earlier one of its Origin with that key.
+	// Key, unless it is empty, makes the record replace the earlier one of its Origin with that key. It is an event's ID.
 	Key string `json:"key,omitempty"`
 	// The record describes the time from StartMillis to UnixMillis.
 	StartMillis int64           `json:"start_ms,omitempty"`
@@ -90,6 +90,12 @@ func (s *Store) Add(record Record, body any) {
 	defer s.mutex.Unlock()
 	record.Origin, record.Sequence = s.origin, s.versions[s.origin]+1
 	s.insertRecord(&record)
+}
+
+func (s *Store) hasKey(key string) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.ContainsFunc(s.records, func(record *Record) bool { return record.Key == key })
 }
 
 // Merge adds the records that s has not received. Those of one Origin are ascending, and continue the earlier ones.
