@@ -100,6 +100,7 @@ func (e *Engine) resign(reason string, successor api.NodeID) {
 	e.host.CountEvent("resigned_" + reason)
 	e.host.Logger().Info("resigned as write leader", "epoch", e.view.State.Epoch, "reason", reason)
 	if e.leader != nil {
+		e.config.Telemetry.SetResignation(reason)
 		e.leader.close()
 		e.leader = nil
 	}

@@ -3,7 +3,6 @@ package advice
 import (
 	"cmp"
 	"slices"
-	"sort"
 	"strings"
 	"time"
 
@@ -47,32 +46,20 @@ func findLimit(timeout time.Duration) histogram.Bucket {
 	return max(histogram.FindBucket(min(timeout, MaxTimeout)+1)-1, 0)
 }
 
+// computePoint takes the p99 of a timeout between two candidates from the longer one.
 func (p *Period) computePoint(timeout time.Duration) api.AdvicePoint {
 	writeCount, limit := p.GetWriteCount(), findLimit(timeout)
 	strictCount := writeCount
 	for _, timeouts := range p.RequiredTimeouts {
 		strictCount -= timeouts.CountAbove(limit)
 	}
-	quantile := sort.Search(int(histogram.Overflow), func(latency int) bool {
-		return float64(writeCount-p.countSlower(histogram.Bucket(latency), limit)) >= latencyQuantile*float64(writeCount)
-	})
+	candidates := listCandidates()
+	index, _ := slices.BinarySearch(candidates, min(timeout, MaxTimeout))
+	p99 := getOrCreate(&p.Latencies, candidates[index].Milliseconds()).FindQuantile(latencyQuantile)
 	return api.AdvicePoint{
 		TimeoutMillis: api.ConvertToMillis(timeout), StrictShare: float64(strictCount) / float64(writeCount),
-		P99Millis: api.ConvertToMillis(histogram.Bucket(quantile).GetBound()),
+		P99Millis: api.ConvertToMillis(p99),
 	}
-}
-
-// countSlower returns the number of writes that take longer than latency under timeout. Until the timeout a write waits
-// for the first step, unless the monitor skips that, and afterwards for any step.
-func (p *Period) countSlower(latency, timeout histogram.Bucket) (count uint64) {
-	for skipMicros, latencies := range p.Latencies {
-		if latency < timeout && skipMicros < timeout.GetBound().Microseconds() {
-			count += latencies.FirstStep.CountAbove(latency)
-		} else {
-			count += latencies.AnyStep.CountAbove(latency)
-		}
-	}
-	return count
 }
 
 // listNodeCosts returns the nodes that writes have waited for last, with the costliest under timeout first.

@@ -21,15 +21,9 @@ type Period struct {
 	// RequiredTimeouts holds, for each write, the lowest timeout that makes it strict, under the name of the node that
 	// the write waited for last. A write that is strict under every timeout has the empty name.
 	RequiredTimeouts map[string]*histogram.Histogram `json:"required_timeouts"`
-	// Latencies groups the writes by the longest timeout, in microseconds, under which the monitor would have skipped the
-	// first step, or 0.
-	Latencies map[int64]*Latencies `json:"latencies"`
-}
-
-// Latencies holds the times from the admission of the same writes until their first step, and any step, was met.
-type Latencies struct {
-	FirstStep histogram.Histogram `json:"first_step"`
-	AnyStep   histogram.Histogram `json:"any_step"`
+	// Latencies holds, under each timeout of the curve in milliseconds, the writes' times from the admission until a
+	// step in force is met.
+	Latencies map[int64]*histogram.Histogram `json:"latencies_by_timeout"`
 }
 
 func getOrCreate[Key comparable, Value any](values *map[Key]*Value, key Key) *Value {
@@ -44,16 +38,14 @@ func getOrCreate[Key comparable, Value any](values *map[Key]*Value, key Key) *Va
 
 // Merge adds the writes of other.
 func (p *Period) Merge(other *Period) {
-	for node, timeouts := range other.RequiredTimeouts {
-		if timeouts != nil {
-			getOrCreate(&p.RequiredTimeouts, node).Merge(*timeouts)
-		}
-	}
-	for skipTimeout, latencies := range other.Latencies {
-		if latencies != nil {
-			merged := getOrCreate(&p.Latencies, skipTimeout)
-			merged.FirstStep.Merge(latencies.FirstStep)
-			merged.AnyStep.Merge(latencies.AnyStep)
+	mergeHistograms(&p.RequiredTimeouts, other.RequiredTimeouts)
+	mergeHistograms(&p.Latencies, other.Latencies)
+}
+
+func mergeHistograms[Key comparable](target *map[Key]*histogram.Histogram, source map[Key]*histogram.Histogram) {
+	for key, counts := range source {
+		if counts != nil {
+			getOrCreate(target, key).Merge(*counts)
 		}
 	}
 }

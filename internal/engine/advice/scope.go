@@ -1,6 +1,7 @@
 package advice
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -30,7 +31,11 @@ type skipLevel uint8
 // confirmed.
 type level struct {
 	timeout time.Duration
+	bucket  histogram.Bucket
 	state   *monitor.ScopeState
+	// isCandidate says that the timeout is on the curve. latencies is then its histogram in scopeEstimator.cachedPeriod.
+	isCandidate bool
+	latencies   *histogram.Histogram
 	// nearAt is when a lag last reached nearPercent of the timeout.
 	nearAt host.Time
 	// cause holds the nodes that the last write above the timeout waited for.
@@ -44,7 +49,23 @@ type writeRun struct {
 	// anyStepLatency is notMet until a step is met.
 	anyStepLatency time.Duration
 	writeCount     uint32
-	skipLevel      skipLevel
+	// admittedLevel was in force at the admission. laterSkips is ascending, and starts above it.
+	admittedLevel skipLevel
+	laterSkips    []skip
+}
+
+// skip says that the monitor has skipped a write's first step, under the timeouts up to level, when the write had age.
+type skip struct {
+	level skipLevel
+	age   time.Duration
+}
+
+// getSkipLevel returns the last level under which the run was skipped before its timeout.
+func (r *writeRun) getSkipLevel() skipLevel {
+	if len(r.laterSkips) > 0 {
+		return r.laterSkips[len(r.laterSkips)-1].level
+	}
+	return r.admittedLevel
 }
 
 // scopeEstimator follows the writes of one definition of a scope.
@@ -62,7 +83,8 @@ type scopeEstimator struct {
 	metCount  int
 	writtenAt host.Time
 	// chargeCount rotates among nodes that a run has waited for equally long.
-	chargeCount int
+	chargeCount  int
+	cachedPeriod *Period
 }
 
 func newScopeEstimator(e *Estimator, source *telemetry.Scope) *scopeEstimator {
@@ -73,7 +95,9 @@ func newScopeEstimator(e *Estimator, source *telemetry.Scope) *scopeEstimator {
 	timeouts := append(listCandidates(), s.steps[0].Timeout)
 	slices.Sort(timeouts)
 	for _, timeout := range slices.Compact(timeouts) {
-		s.levels = append(s.levels, level{timeout: timeout})
+		s.levels = append(s.levels, level{
+			timeout: timeout, bucket: histogram.FindBucket(timeout), isCandidate: slices.Contains(listCandidates(), timeout),
+		})
 	}
 	return s
 }
@@ -109,7 +133,7 @@ func (s *scopeEstimator) getPeriod(periods map[periodKey]*Period) *Period {
 func (s *scopeEstimator) addWrites(o *telemetry.Observation) {
 	s.writtenAt = o.Time
 	s.waiting.PushBack(writeRun{
-		admittedAt: o.Time, lastIndex: o.Index, anyStepLatency: notMet, writeCount: o.WriteCount, skipLevel: s.skipLevel,
+		admittedAt: o.Time, lastIndex: o.Index, anyStepLatency: notMet, writeCount: o.WriteCount, admittedLevel: s.skipLevel,
 	})
 }
 
@@ -161,13 +185,15 @@ func (s *scopeEstimator) followMonitor(now host.Time) {
 		if now-run.admittedAt >= s.levels[last].timeout {
 			break
 		}
-		run.skipLevel = max(run.skipLevel, last)
-		s.waiting.Set(i, run)
+		if last > run.getSkipLevel() {
+			run.laterSkips = append(run.laterSkips, skip{last, now - run.admittedAt})
+			s.waiting.Set(i, run)
+		}
 	}
 	// The leader updates its monitor before it admits the writes of a pass.
 	if count := s.waiting.Len(); count > 0 && s.waiting.Back().admittedAt == now {
 		run := s.waiting.Back()
-		run.skipLevel = last
+		run.admittedLevel, run.laterSkips = last, nil
 		s.waiting.Set(count-1, run)
 	}
 	s.skipLevel = last
@@ -182,10 +208,8 @@ func (s *scopeEstimator) addOverdue(period *Period, p *pass) {
 
 // addRun adds to period a run that has met its first step after latency, in pass p.
 func (s *scopeEstimator) addRun(period *Period, run *writeRun, latency time.Duration, p *pass) {
-	count, skipTimeout := uint64(run.writeCount), s.levels[run.skipLevel].timeout
-	latencies := getOrCreate(&period.Latencies, skipTimeout.Microseconds())
-	latencies.FirstStep.Add(histogram.FindBucket(latency), count)
-	latencies.AnyStep.Add(histogram.FindBucket(run.anyStepLatency), count)
+	count, skipped := uint64(run.writeCount), &s.levels[run.getSkipLevel()]
+	s.addLatencies(period, run, latency)
 	if latency == run.anyStepLatency && latency != notMet {
 		// No later step was met sooner, so there was nothing to degrade to.
 		getOrCreate(&period.RequiredTimeouts, "").Add(0, count)
@@ -199,13 +223,40 @@ func (s *scopeEstimator) addRun(period *Period, run *writeRun, latency time.Dura
 	for i := 1; i < len(s.levels) && s.levels[i].timeout < required; i++ {
 		s.levels[i].cause = awaited
 	}
-	if required <= skipTimeout {
-		required = skipTimeout + 1
-		if cause := s.levels[run.skipLevel].cause; cause != 0 {
-			awaited = cause
-		}
+	if required <= skipped.timeout {
+		required, awaited = skipped.timeout+1, cmp.Or(skipped.cause, awaited)
 	}
 	getOrCreate(&period.RequiredTimeouts, s.chooseNode(awaited)).Add(histogram.FindBucket(required), count)
+}
+
+// addLatencies follows run under each timeout: it waits for the first step until the timeout or the monitor's skip, and
+// then for any step.
+func (s *scopeEstimator) addLatencies(period *Period, run *writeRun, firstStepLatency time.Duration) {
+	if period != s.cachedPeriod {
+		s.cachedPeriod = period
+		for i := range s.levels {
+			if l := &s.levels[i]; l.isCandidate {
+				l.latencies = getOrCreate(&period.Latencies, l.timeout.Milliseconds())
+			}
+		}
+	}
+	firstStep, anyStep := histogram.FindBucket(firstStepLatency), histogram.FindBucket(run.anyStepLatency)
+	skips := run.laterSkips
+	for i := range s.levels {
+		l := &s.levels[i]
+		for len(skips) > 0 && int(skips[0].level) < i {
+			skips = skips[1:]
+		}
+		wait := l.bucket
+		if i <= int(run.admittedLevel) {
+			wait = 0
+		} else if len(skips) > 0 {
+			wait = min(wait, histogram.FindBucket(skips[0].age))
+		}
+		if l.isCandidate {
+			l.latencies.Add(min(firstStep, max(wait, anyStep)), uint64(run.writeCount))
+		}
+	}
 }
 
 // listAwaited returns the nodes of the first step's terms that did not hold for index before pass p, and that lacked it.

@@ -65,6 +65,8 @@ type Batch struct {
 	Observations []Observation
 	Receipts     []Receipts
 	Transitions  []api.ScopeEvent
+	// Resignation is the reason, in snake_case, if the leader has resigned after these passes.
+	Resignation string
 }
 
 // Recorder outlives the epochs of one engine. Only the engine's loop may call it. A nil Recorder records nothing.
@@ -131,6 +133,13 @@ func (r *Recorder) AddTransition(transition api.ScopeEvent) {
 	}
 	if batch := &r.batches[len(r.batches)-1]; len(batch.Transitions) < maxTransitionCount {
 		batch.Transitions = append(batch.Transitions, transition)
+	}
+}
+
+// SetResignation records why the leader gives up its epoch.
+func (r *Recorder) SetResignation(reason string) {
+	if r != nil {
+		r.batches[len(r.batches)-1].Resignation = reason
 	}
 }
 

@@ -140,6 +140,23 @@ func TestAdviceHoldsInFollowingRun(t *testing.T) {
 	}
 }
 
+// The monitor skips a stall one timeout after its start, and releases the writes that have waited since.
+func TestAdvicePredictsLatencyOfTimeoutBelowAStall(t *testing.T) {
+	s := newAdviceScenario(t)
+	drawStall := func(_ *rand.Rand, elapsed time.Duration) (string, time.Duration, time.Duration) {
+		if elapsed != time.Second {
+			return "", 0, 0
+		}
+		return "a4", 500 * time.Millisecond, 10 * time.Millisecond
+	}
+	s.runLoad("strict", 1, 3*time.Second, drawStall)
+	curve := s.computeAdvice(1).Curve
+	predicted := curve[slices.IndexFunc(curve, func(point api.AdvicePoint) bool { return point.TimeoutMillis == 200 })]
+	actual := s.runLoad(fmt.Sprintf(adviceScopeFormat, predicted.TimeoutMillis), 1, 3*time.Second, drawStall)
+	assert.InDelta(t, predicted.StrictShare, actual.StrictShare, 0.005)
+	assert.InEpsilon(t, predicted.P99Millis, actual.P99Millis, 0.15)
+}
+
 func TestAdviceCountsFaultInProgressAndNamesItsNode(t *testing.T) {
 	s := newAdviceScenario(t)
 	s.runLoad("strict", 1, time.Second, func(*rand.Rand, time.Duration) (string, time.Duration, time.Duration) { return "", 0, 0 })
