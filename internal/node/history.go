@@ -19,8 +19,9 @@ import (
 )
 
 const (
-	collectInterval     = 250 * time.Millisecond
-	historySaveInterval = 30 * time.Second
+	collectInterval       = 250 * time.Millisecond
+	majorityCheckInterval = time.Second
+	historySaveInterval   = 30 * time.Second
 	// historyHandoverTimeout bounds what the last exchange adds to a shutdown.
 	historyHandoverTimeout = 250 * time.Millisecond
 	// maxQueuedStateCount bounds the control states that wait for a comparison. Beyond it, changes are compared together.
@@ -70,6 +71,7 @@ func (k *historyKeeper) start() {
 	i.watchers.Go(k.maintainFiles)
 	i.watchers.Go(k.followPeers)
 	i.watchers.Go(k.followStates)
+	i.watchers.Go(k.followMajority)
 	i.watchers.Go(func() {
 		for sleep.For(i.ctx, collectInterval) {
 			k.collectTelemetry(i.ctx, false)
@@ -121,6 +123,28 @@ func (k *historyKeeper) followStates() {
 			}
 			previous = next
 		}
+	}
+}
+
+// followMajority records when the node is cut off, which no leader and no control state can.
+func (k *historyKeeper) followMajority() {
+	i := k.data.instance
+	// An election of a controller ends between two checks.
+	hadMajority, isCutOff := true, false
+	for sleep.For(i.ctx, majorityCheckInterval) {
+		state, hasMajority := i.getState(), i.control.hasController.Load()
+		if state == nil {
+			continue
+		}
+		if hasMajority == hadMajority && hasMajority == isCutOff {
+			isCutOff = !hasMajority
+			message := " reaches a majority of the members again"
+			if isCutOff {
+				message = " reaches no majority of the members"
+			}
+			k.store.AddEvent(api.ClusterEvent{Kind: api.EventOutage, Epoch: state.Epoch, Message: i.node.self.Name + message})
+		}
+		hadMajority = hasMajority
 	}
 }
 

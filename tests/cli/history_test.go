@@ -47,7 +47,7 @@ func TestAdviceAndHistoryOutlastLeadersAndAFullRestart(t *testing.T) {
 			sampledCount += sample.Tables["sailings"].Count
 		}
 		return sampledCount == uint64(writeCount) && hasEvent(history.Events, "ran scope.degrade") &&
-			hasEvent(history.Events, "Handover: a1 resigned") && hasEvent(history.Events, "a2 is the leader")
+			hasEvent(history.Events, "a1 has resigned") && hasEvent(history.Events, "a2 is the leader")
 	})
 }
 

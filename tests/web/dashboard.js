@@ -8,7 +8,8 @@ import { join } from "node:path";
 import { chromium } from "playwright-core";
 
 const [executable, directory] = process.argv.slice(2);
-const node = JSON.parse(readFileSync(join(directory, "cluster.json"), "utf8")).nodes[1];
+const { nodes } = JSON.parse(readFileSync(join(directory, "cluster.json"), "utf8"));
+const node = nodes[1];
 const origin = `http://${node.http_address}`;
 const credentials = { username: "admin", password: "test-password" };
 /** @type {Record<string, string>} */
@@ -25,6 +26,41 @@ function killNodes(...names) {
 }
 
 /**
+ * Moves the pointer across a chart, and returns the legend at each position.
+ * @param {string} selector
+ */
+async function readChart(selector) {
+  const area = page.locator(`${selector} .u-over`);
+  await area.scrollIntoViewIfNeeded();
+  const box = await area.boundingBox();
+  assert(box);
+  const legends = [];
+  for (let offset = 1; offset < box.width; offset += 4) {
+    await page.mouse.move(box.x + offset, box.y + 10);
+    legends.push(await page.locator(`${selector} .u-legend`).textContent());
+  }
+  await page.mouse.move(0, 0);
+  return legends.join("\n");
+}
+
+/** Checks that nothing lies beyond the sides of a phone's screen. */
+async function checkPhoneWidth() {
+  await page.setViewportSize({ width: 360, height: 740 });
+  await page.waitForFunction(() => document.documentElement.scrollWidth <= innerWidth).catch(async (error) => {
+    throw new Error(`the page is ${await page.evaluate(() => document.documentElement.scrollWidth)} pixels wide`, { cause: error });
+  });
+  await saveScreenshot("Phone");
+  await page.setViewportSize({ width: 1280, height: 720 });
+}
+
+/** @param {string} name */
+async function saveScreenshot(name) {
+  if (process.env.SCREENSHOT_DIRECTORY) {
+    await page.screenshot({ path: join(process.env.SCREENSHOT_DIRECTORY, `${name}.png`), fullPage: true, caret: "initial" });
+  }
+}
+
+/**
  * @param {string} selector
  * @param {string | RegExp} text
  */
@@ -38,7 +74,7 @@ function waitForText(selector, text) {
  * @param {RegExp} expected
  */
 async function writeUntilShown(scope, selector, expected) {
-  for (const deadline = Date.now() + 60_000; !expected.test(await page.locator(selector).innerText()); ) {
+  for (const deadline = Date.now() + 60_000; !expected.test((await page.locator(selector).textContent()) ?? ""); ) {
     assert(Date.now() < deadline, `${selector} does not match ${expected}`);
     runCommand("put", "events", "key", "value", "--scope", scope);
   }
@@ -56,9 +92,7 @@ function interceptStatus(change) {
 /** @param {string} expected */
 async function waitForHealth(expected) {
   await waitForText("#health", expected);
-  if (process.env.SCREENSHOT_DIRECTORY) {
-    await page.screenshot({ path: join(process.env.SCREENSHOT_DIRECTORY, `${expected}.png`), fullPage: true, caret: "initial" });
-  }
+  await saveScreenshot(expected);
 }
 
 execFileSync(executable, ["user", "create", credentials.username, "--right", "*=admin"], { env: environment, input: credentials.password });
@@ -75,8 +109,8 @@ page.on("request", (request) => request.url().startsWith(origin) || defects.push
 try {
   await page.goto(origin);
   await waitForText("#groups tr", /a1\s*leader/);
-  await writeUntilShown("all", "#legend", /ALL CLUSTER: [1-9]/);
-  await page.locator("#chart .segment").first().waitFor();
+  await writeUntilShown("all", "#rate-chart", /ALL CLUSTER[1-9]/);
+  await writeUntilShown("all", "#tables", /events[1-9][\d.]*100%[\d.]+ ms/);
   // On a busy machine the monitor may keep the 20 ms scopes degraded, although every node is streaming.
   // So the flag is set both ways, and the badge must follow it.
   for (const isDegraded of [false, true, false]) {
@@ -87,10 +121,32 @@ try {
 
   killNodes("c3");
   await waitForText("#groups tr", /c3\s*unreachable/);
-  await waitForText("#scopes tr", /^strict\s*MAJORITY CLUSTER.*degraded by/);
-  await waitForText("#scopes tr", /^all.*refusing writes/);
-  await writeUntilShown("strict", "#legend", /MAJORITY CLUSTER: [1-9]/);
+  await waitForText("#scopes tr", /^strict\s*degraded by monitor: .*c3.*MAJORITY CLUSTER/);
+  await waitForText("#scopes tr", /^all\s*refusing writes: c3/);
+  await writeUntilShown("strict", "#rate-chart", /MAJORITY CLUSTER[1-9]/);
   await waitForHealth("Degraded");
+
+  // A selection outlasts the updates, and a new event above it.
+  const degradeRow = page.locator("#events .text").filter({ hasText: /Scope strict degraded/ }).last();
+  await degradeRow.selectText();
+  runCommand("scope", "degrade", "group_strict");
+  await waitForText("#events", /admin ran scope.degrade .*group_strict/);
+  assert.match(await page.evaluate(() => String(getSelection())), /^Scope strict degraded/);
+
+  // Polling continues after a request that never gets a reply.
+  await page.route("**/v1/status", () => {}, { times: 1 });
+  await waitForText("#health", "Disconnected");
+  await waitForText("#health", "Degraded");
+
+  runCommand("put", "events", "key", "value", "--scope", `${"ANY 1 (a) AND ".repeat(3)}ANY 1 (b) DEGRADE ON (timeout=20ms) TO MAJORITY CLUSTER`);
+  await waitForText("#scopes tr", /^ANY 1/);
+  await page.locator("#advice-share").selectOption("0.9");
+  await waitForText("#advice", "No timeout reaches 90%");
+  await waitForText("#advice-nodes tbody tr:first-child", /^c3/);
+  assert.match(await readChart("#advice-chart"), /Timeout20 msStrict0%p99[\d.]+ ms/);
+  await page.locator("#slow-requests summary").click();
+  await waitForText("#slow-requests tr", /write\s*127.0.0.1\s*admin/);
+  await checkPhoneWidth();
 
   await writeUntilShown("async", "#grants", /ASYNC/);
   runCommand("put", "events", "key", "value", "--scope", "async");
@@ -98,8 +154,22 @@ try {
   await waitForText("#alerts", /Fenced: events.*Restart or reconnect a1.*declare-lost/);
   await waitForHealth("Fenced");
 
+  // The former leader's samples and events outlast it, and a reload.
+  await page.reload();
+  for (const event of [/Failover: .* a1/, /Fenced events/, /Scope strict degraded/, /admin ran scope.degrade/]) await waitForText("#events", event);
+  assert.match(await readChart("#rate-chart"), /ALL CLUSTER[1-9]/);
+  assert.match(await readChart("#latency-chart"), /p99[\d.]+ ms/);
+  assert.match(await readChart("#lag-chart"), /c3[\d.]+ s/);
+  await page.locator("#subject").selectOption("scopes:strict");
+  assert.match(await readChart("#rate-chart"), /First step0Degraded[1-9]/);
+
   killNodes("b1", "b2", "b3", "a3");
+  await waitForText("#rate-chart", "First step–Degraded–");
+  await waitForText("#events", `${node.name} reaches no majority`);
   await waitForHealth("Unknown");
+  await waitForText("#summary", /Write leader\s*unknown.*Writes\/s\s*unknown/);
+  assert.doesNotMatch(await page.locator("#alerts").innerText(), /Restart|declare-lost/);
+  assert.equal(await page.getByRole("link", { name: "c1" }).getAttribute("href"), `http://${nodes[6].http_address}/`);
   await interceptStatus((status) => (status.state_unknown = false));
   await waitForHealth("No leader");
   await page.unrouteAll({ behavior: "wait" });

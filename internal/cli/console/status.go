@@ -12,7 +12,7 @@ import (
 	"github.com/tervola/quorate/client"
 )
 
-const maxPrintedEvents = 10
+const maxPrintedEvents, maxScopeColumnWidth = 10, 60
 
 var errStateUnknown = errors.New("the state of the cluster is unknown: every node that has answered is cut off")
 
@@ -120,8 +120,16 @@ func (r report) addScopes(scopes []client.ScopeStatus) {
 		for _, commits := range scope.Commits {
 			commitCount += commits.Count
 		}
-		r.addRow(scope.Name, scope.Rule, state, scope.TransitionCount, commitCount)
+		r.addRow(shortenText(scope.Name), scope.Rule, state, scope.TransitionCount, commitCount)
 	}
+}
+
+// shortenText keeps the text of an inline scope from pushing the other columns off the screen.
+func shortenText(text string) string {
+	if runes := []rune(text); len(runes) > maxScopeColumnWidth {
+		return string(runes[:maxScopeColumnWidth-3]) + "..."
+	}
+	return text
 }
 
 func (r report) addLog(events []client.ClusterEvent) {

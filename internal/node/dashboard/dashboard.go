@@ -1,4 +1,5 @@
-// Package dashboard serves a read-only web page that polls /v1/status. It loads nothing from elsewhere.
+// Package dashboard serves a read-only web page that polls the status and the history. It loads nothing from elsewhere:
+// static/uplot holds unchanged files of the npm package uplot, whose version tests/web/package.json pins.
 package dashboard
 
 import (

@@ -1,4 +1,6 @@
-// The fields of GET /v1/status that the dashboard reads. api.ClusterStatus defines them.
+// The fields of the replies that the dashboard reads. Package api defines them.
+
+declare const uPlot: typeof import("uplot");
 
 interface ClusterStatus {
   answered_by: string;
@@ -11,7 +13,6 @@ interface ClusterStatus {
   scopes: ScopeStatus[];
   grants: { epoch: number; rule: string; eligible: string[]; tables: string[] }[];
   fences: { epoch: number; after_index: number; tables: string[]; action: string }[];
-  events: { unix_micros: number; scope: string; degraded: boolean; rule: string; replica?: string; detail: string }[];
   warnings: string[];
   state_unknown?: boolean;
   write_outage?: string;
@@ -23,6 +24,8 @@ interface NodeStatus {
   role: "data" | "witness";
   state: string;
   lag_ms: number;
+  http_address: string;
+  lag_unknown?: boolean;
   membership?: string;
   detail?: string;
   disk_full?: boolean;
@@ -34,6 +37,76 @@ interface ScopeStatus {
   rule: string;
   reason: string;
   unreachable: boolean;
-  transition_count: number;
-  commits: { rule: string; count: number }[] | null;
+  replicas?: string[];
+}
+
+interface HistoryPage {
+  cursor: string;
+  complete: boolean;
+  unix_ms: number;
+  samples: Sample[];
+  events: ClusterEvent[];
+}
+
+interface Sample {
+  unix_ms: number;
+  duration_ms: number;
+  total: WriteStats;
+  rules?: Record<string, number>;
+  scopes?: Record<string, WriteStats>;
+  tables?: Record<string, WriteStats>;
+  lag_ms?: Record<string, number>;
+}
+
+interface WriteStats {
+  count: number;
+  degraded_count?: number;
+  p50_ms?: number;
+  p99_ms?: number;
+}
+
+interface ClusterEvent {
+  id: string;
+  unix_ms: number;
+  kind: string;
+  message: string;
+}
+
+interface AdvicePoint {
+  timeout_ms: number;
+  strict_share: number;
+  p99_ms: number;
+}
+
+interface ScopeAdvice {
+  timeout_ms: number | null;
+  target_strict_share: number;
+  current: AdvicePoint;
+  curve: AdvicePoint[];
+  nodes: { name: string; last_share: number; degraded_share: number }[];
+  write_count: number;
+  from: string;
+  warnings: string[];
+}
+
+interface ClientList {
+  clients: { address: string; user: string; name: string; library: string; connection_count: number; busy_count: number; command_count: number }[];
+}
+
+interface SlowRequests {
+  requests: { time: string; total_ms: number; kind: string; address?: string; user: string; result: string; stages: { name: string; ms: number }[] }[];
+}
+
+// One line of a chart. A null is a gap.
+interface Line {
+  label: string;
+  color: string;
+  values: (number | null)[];
+  isOnRightAxis?: boolean;
+}
+
+// A vertical line of a chart.
+interface Marker {
+  x: number;
+  label: string;
 }

@@ -53,7 +53,7 @@ func ListChanges(previous, next *metadata.State) (events []api.ClusterEvent) {
 	if next.Epoch != previous.Epoch && previous.Leader != api.NoNode {
 		format := "Failover: a majority no longer hears %s, the leader of epoch %d"
 		if next.Resigned && next.Epoch == previous.Epoch+1 {
-			format = "Handover: %s resigned as the leader of epoch %d"
+			format = "%s has resigned as the leader of epoch %d"
 		} else if next.Epoch > previous.Epoch+1 {
 			format = "%s no longer leads: epoch %d has ended"
 		}

@@ -1,7 +1,9 @@
 package history
 
 import (
+	"fmt"
 	"maps"
+	"strings"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -95,6 +97,14 @@ func (s *Sampler) addBatch(now host.Time, batch *telemetry.Batch) {
 	}
 	for _, transition := range batch.Transitions {
 		s.store.AddEvent(DescribeTransition(batch.State.Epoch, transition))
+	}
+	// A handover is evident from the control state. The other reasons are faults, and may leave no leader for long.
+	if reason := batch.Resignation; reason != "" && reason != "handover" {
+		name, epoch := batch.State.GetNodeName(batch.State.Leader), batch.State.Epoch
+		s.store.AddEvent(api.ClusterEvent{
+			Kind: api.EventOutage, Epoch: epoch,
+			Message: fmt.Sprintf("%s stops leading epoch %d: %s", name, epoch, strings.ReplaceAll(reason, "_", " ")),
+		})
 	}
 }
 

@@ -1,88 +1,151 @@
-import { createElement, getElement } from "./dom.js";
+import { getElement } from "./dom.js";
 
-const WINDOW_MS = 120_000;
-// The Okabe-Ito palette, which readers with color blindness can distinguish.
-const COLORS = ["#0072b2", "#e69f00", "#cc79a7", "#009e73", "#d55e00", "#56b4e9", "#999999"];
+const HEIGHT = 190;
+// This gray is legible in both color schemes, which a canvas does not follow by itself.
+const AXIS_STYLE = { stroke: "#7d8590", grid: { stroke: "#7d859028", width: 1 }, ticks: { show: false }, font: "12px system-ui" };
+// The first colors are the Okabe-Ito palette, which readers with color blindness can distinguish.
+export const COLORS = ["#0072b2", "#e69f00", "#cc79a7", "#009e73", "#d55e00", "#56b4e9", "#999999", "#8c6bd1", "#a3a000"];
 
-/** Draws the commit rate of each rule from the differences of the leader's counters. */
-export class CommitChart {
-  /** @type {{ epoch: number, time: number, counts: Map<string, number> } | undefined} */
-  #previous;
-  /** @type {{ start: number, end: number, rates: Map<string, number> }[]} */
-  #intervals = [];
-  /** A rule's index selects its color. */
-  #rules = ["ALL CLUSTER", "MAJORITY CLUSTER", "ASYNC"];
+/**
+ * @typedef {object} ChartOptions
+ * @property {(value: number) => string} formatX Formats the legend's x, and the axis unless that has times.
+ * @property {(value: number) => string} formatY
+ * @property {(value: number) => string} [formatRightY] Adds an axis for the lines with isOnRightAxis.
+ * @property {number} [maxY] The default follows the data.
+ * @property {(range: [number, number]) => void} [onZoom] Makes x Unix seconds. Otherwise x is a logarithmic timeout.
+ */
 
-  /** @param {ClusterStatus} status */
-  addSample(status) {
-    const time = performance.now();
-    const previous = this.#previous;
-    if (status.leader) {
-      const counts = countCommitsByRule(status.scopes);
-      if (previous) {
-        const rates = new Map();
-        for (const [rule, count] of counts) {
-          // Counters start at zero in each epoch, and a dropped scope takes its counts with it.
-          const previousCount = previous.epoch === status.epoch ? (previous.counts.get(rule) ?? 0) : 0;
-          rates.set(rule, (Math.max(count - previousCount, 0) * 1000) / (time - previous.time));
-          if (!this.#rules.includes(rule)) this.#rules.push(rule);
-        }
-        this.#intervals.push({ start: previous.time, end: time, rates });
-      }
-      this.#previous = { epoch: status.epoch, time, counts };
-    }
-    this.#intervals = this.#intervals.filter((interval) => interval.end > time - WINDOW_MS);
-    this.#renderBars(time);
-    this.#renderLegend(status.leader ? this.#intervals.at(-1)?.rates : undefined);
-  }
+/** A line chart that follows the width of its element. */
+export class Chart {
+  #element;
+  #options;
+  /** @type {import("uplot") | undefined} */
+  #plot;
+  /** The plot has a fixed set of lines, which this text describes. */
+  #layout = "";
+  /** @type {[number, number]} */
+  #range = [1, 2];
+  /** @type {Marker[]} */
+  #markers = [];
 
-  /** @param {number} now */
-  #renderBars(now) {
-    const totals = this.#intervals.map(({ rates }) => [...rates.values()].reduce((sum, rate) => sum + rate, 0));
-    const maxRate = Math.ceil(Math.max(1, ...totals));
-    const bars = this.#intervals.map(({ start, end, rates }) => {
-      const bar = createElement("div", "bar");
-      bar.style.right = `${((now - end) / WINDOW_MS) * 100}%`;
-      bar.style.width = `${((end - start) / WINDOW_MS) * 100}%`;
-      for (const rule of this.#rules.filter((rule) => rates.get(rule))) {
-        const segment = this.#createColoredElement("segment", rule);
-        segment.style.height = `${((rates.get(rule) ?? 0) / maxRate) * 100}%`;
-        bar.append(segment);
-      }
-      return bar;
-    });
-    getElement("chart").replaceChildren(...bars);
-    getElement("scale").textContent = `${maxRate.toLocaleString()}/s`;
-  }
-
-  /** @param {Map<string, number>} latestRates */
-  #renderLegend(latestRates = new Map()) {
-    const drawnRules = this.#rules.filter((rule) => this.#intervals.some(({ rates }) => rates.get(rule)));
-    const items = drawnRules.map((rule) => {
-      const rate = Math.round(latestRates.get(rule) ?? 0).toLocaleString();
-      return createElement("span", "", this.#createColoredElement("swatch", rule), `${rule}: ${rate}/s`);
-    });
-    getElement("legend").replaceChildren(...items);
+  /**
+   * @param {string} id
+   * @param {ChartOptions} options
+   */
+  constructor(id, options) {
+    this.#element = getElement(id);
+    this.#options = options;
+    new ResizeObserver(() => this.#plot?.setSize(this.#getSize())).observe(this.#element);
   }
 
   /**
-   * @param {string} className
-   * @param {string} rule
+   * @param {[number, number]} range
+   * @param {number[]} xValues
+   * @param {Line[]} lines
+   * @param {Marker[]} markers
    */
-  #createColoredElement(className, rule) {
-    const element = createElement("span", className);
-    element.title = rule;
-    element.style.background = COLORS[this.#rules.indexOf(rule) % COLORS.length];
-    return element;
+  setData(range, xValues, lines, markers) {
+    this.#range = range;
+    this.#markers = markers;
+    /** @type {import("uplot").AlignedData} */
+    const data = [xValues, ...lines.map((line) => line.values)];
+    const layout = JSON.stringify(lines.map((line) => [line.label, line.color]));
+    if (this.#plot && layout === this.#layout) {
+      this.#plot.setData(data);
+      return;
+    }
+    this.#plot?.destroy();
+    this.#layout = layout;
+    this.#plot = new uPlot(this.#createOptions(lines), data, this.#element);
+  }
+
+  #getSize() {
+    return { width: Math.max(this.#element.clientWidth, 100), height: HEIGHT };
+  }
+
+  /**
+   * @param {Line[]} lines
+   * @returns {import("uplot").Options}
+   */
+  #createOptions(lines) {
+    const { formatX, formatY, formatRightY, maxY, onZoom } = this.#options;
+    /** @type {(limit?: number) => import("uplot").Scale} */
+    const createScale = (limit) => ({ range: (_plot, _min, max) => [0, limit ?? (max || 1) * 1.08] });
+    /** @type {(format: (value: number) => string) => import("uplot").Axis} */
+    const createAxis = (format) => ({ ...AXIS_STYLE, size: 60, values: (_plot, ticks) => ticks.map((tick) => (tick === null ? "" : format(tick))) });
+    /** @type {import("uplot").Axis} */
+    const timeAxis = { ...AXIS_STYLE, space: 70, values: [[60, "{HH}:{mm}"], [0.001, "{HH}:{mm}:{ss}"]] };
+    /** @type {import("uplot").Axis} */
+    const timeoutAxis = { ...createAxis(formatX), filter: selectRoundTicks };
+    return {
+      ...this.#getSize(),
+      padding: [8, formatRightY ? 0 : 16, 0, 0],
+      scales: { x: { time: !!onZoom, distr: onZoom ? 1 : 3, range: () => this.#range }, y: createScale(maxY), right: createScale() },
+      axes: [
+        { ...(onZoom ? timeAxis : timeoutAxis), size: 26 },
+        createAxis(formatY),
+        ...(formatRightY ? [{ ...createAxis(formatRightY), scale: "right", side: 1, grid: { show: false } }] : []),
+      ],
+      series: [
+        { label: onZoom ? "Time" : "Timeout", value: this.#createLegendValue(formatX) },
+        ...lines.map((line) => ({
+          label: line.label, stroke: line.color, width: 1.5, scale: line.isOnRightAxis ? "right" : "y", points: { show: !onZoom, size: 4 },
+          value: this.#createLegendValue(line.isOnRightAxis && formatRightY ? formatRightY : formatY),
+        })),
+      ],
+      cursor: { y: false, drag: { x: !!onZoom, setScale: false }, sync: onZoom && { key: "time" } },
+      hooks: { draw: [(plot) => this.#drawMarkers(plot)], setSelect: [(plot) => this.#zoomToSelection(plot)] },
+    };
+  }
+
+  /**
+   * Without a cursor, the legend of a time chart has the newest values.
+   * @param {(value: number) => string} format
+   * @returns {import("uplot").Series.Value}
+   */
+  #createLegendValue(format) {
+    return (plot, value, seriesIndex, index) => {
+      const shown = index === null && this.#options.onZoom ? plot.data[seriesIndex]?.at(-1) : value;
+      return shown === null || shown === undefined ? "–" : format(shown);
+    };
+  }
+
+  /** @param {import("uplot")} plot */
+  #zoomToSelection(plot) {
+    const { left, width } = plot.select;
+    plot.setSelect({ left: 0, top: 0, width: 0, height: 0 }, false);
+    if (width > 4) this.#options.onZoom?.([plot.posToVal(left, "x"), plot.posToVal(left + width, "x")]);
+  }
+
+  /** @param {import("uplot")} plot */
+  #drawMarkers(plot) {
+    const { ctx: context, bbox: box } = plot;
+    const unit = devicePixelRatio;
+    context.save();
+    Object.assign(context, { strokeStyle: AXIS_STYLE.stroke, fillStyle: AXIS_STYLE.stroke, lineWidth: unit, textBaseline: "bottom" });
+    context.font = `${11 * unit}px system-ui`;
+    context.setLineDash([4 * unit, 4 * unit]);
+    this.#markers.forEach(({ x, label }, index) => {
+      if (x < this.#range[0] || x > this.#range[1]) return;
+      const left = plot.valToPos(x, "x", true);
+      context.beginPath();
+      context.moveTo(left, box.top);
+      context.lineTo(left, box.top + box.height);
+      context.stroke();
+      const isOnRight = left < box.left + box.width / 2;
+      context.textAlign = isOnRight ? "left" : "right";
+      context.fillText(label, left + (isOnRight ? 4 : -4) * unit, box.top + box.height - (4 + 14 * (index % 2)) * unit);
+    });
+    context.restore();
   }
 }
 
-/** @param {ScopeStatus[]} scopes */
-function countCommitsByRule(scopes) {
-  /** @type {Map<string, number>} */
-  const counts = new Map();
-  for (const { rule, count } of scopes.flatMap((scope) => scope.commits ?? [])) {
-    if (count > 0) counts.set(rule, (counts.get(rule) ?? 0) + count);
-  }
-  return counts;
+/**
+ * Keeps the ticks of a logarithmic axis that start with 1 and, if there is room, with 3.
+ * @param {import("uplot")} plot
+ * @param {number[]} ticks
+ */
+function selectRoundTicks(plot, ticks) {
+  const pattern = plot.width < 500 ? /^10*$/ : /^[13]0*$/;
+  return ticks.map((tick) => (pattern.test(String(tick)) ? tick : null));
 }

@@ -1,40 +1,59 @@
-import { CommitChart } from "./chart.js";
-import { getElement } from "./dom.js";
-import { renderHealth, renderStatus } from "./sections.js";
+import { startAdvice } from "./advice.js";
+import { startClientReports } from "./clients.js";
+import { getElement, updateChildren } from "./dom.js";
+import { HistoryView } from "./history.js";
+import { fetchStatus, getMessage, runAdmin, startPolling } from "./requests.js";
+import { renderFigures, renderHealth, renderOtherNodes, renderStatus } from "./sections.js";
+import { Timeline } from "./timeline.js";
 
 const POLL_INTERVAL_MS = 1000;
-const FETCH_TIMEOUT_MS = 5000;
-const chart = new CommitChart();
+const timeline = new Timeline();
+const historyView = new HistoryView(timeline);
+/** @type {ClusterStatus | undefined} */
+let lastStatus;
 
-/** @returns {Promise<ClusterStatus>} */
-async function fetchStatus() {
-  // A relative URL would inherit credentials from the page's URL, which fetch rejects.
-  const response = await fetch(new URL("v1/status", location.origin + location.pathname));
-  const body = await response.json();
-  if (!response.ok) throw new Error(body.message);
-  return body;
+/**
+ * @param {string} id
+ * @param {string} message The empty string hides the element.
+ */
+function showError(id, message) {
+  updateChildren(getElement(id), message);
+  getElement(id).hidden = message === "";
 }
 
-/** @param {string} message The empty string clears the error. */
-function showError(message) {
-  Object.assign(getElement("error"), { hidden: !message, textContent: `This node gave no status, so the page is not current: ${message}` });
-  getElement("main").classList.toggle("stale", message !== "");
-  if (message) renderHealth("Disconnected", "bad");
-}
-
-async function pollStatus() {
-  // The request is not aborted, because that would close the browser's password prompt.
-  const timer = setTimeout(showError, FETCH_TIMEOUT_MS, `no reply within ${FETCH_TIMEOUT_MS} ms`);
+async function refreshHistory() {
   try {
-    const status = await fetchStatus();
-    renderStatus(status);
-    chart.addSample(status);
-    showError("");
+    timeline.addPage(await runAdmin("history", timeline.cursor ? { cursor: timeline.cursor } : {}));
+    showError("history-error", "");
   } catch (error) {
-    showError(error instanceof Error ? error.message : String(error));
+    showError("history-error", `This node gave no history, so the charts and events are not current: ${getMessage(error)}`);
   }
-  clearTimeout(timer);
-  setTimeout(pollStatus, POLL_INTERVAL_MS);
+  historyView.render();
+  if (lastStatus) renderFigures(lastStatus, timeline);
 }
 
-await pollStatus();
+async function refreshStatus() {
+  const isFirst = !lastStatus;
+  try {
+    lastStatus = await fetchStatus();
+  } catch (error) {
+    showError("error", `This node gave no status, so the page is not current: ${getMessage(error)}`);
+    getElement("main").classList.add("stale");
+    renderHealth("Disconnected", "bad");
+    renderOtherNodes(lastStatus);
+    return;
+  }
+  showError("error", "");
+  getElement("main").classList.remove("stale");
+  renderOtherNodes(lastStatus.leader ? undefined : lastStatus);
+  renderStatus(lastStatus, timeline);
+  // The other requests wait for the first reply, so that the browser asks for a password only once.
+  if (isFirst) {
+    startPolling(POLL_INTERVAL_MS, refreshHistory);
+    startAdvice();
+    startClientReports();
+  }
+}
+
+// The tab's title shows the health, so the status is fetched in a hidden tab too.
+startPolling(POLL_INTERVAL_MS, refreshStatus, true);
