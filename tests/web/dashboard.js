@@ -56,6 +56,7 @@ async function checkPhoneWidth() {
 /** @param {string} name */
 async function saveScreenshot(name) {
   if (process.env.SCREENSHOT_DIRECTORY) {
+    await page.evaluate(() => scrollTo(0, 0));
     await page.screenshot({ path: join(process.env.SCREENSHOT_DIRECTORY, `${name}.png`), fullPage: true, caret: "initial" });
   }
 }

@@ -24,7 +24,7 @@ const (
 )
 
 // directActions have an effect without a command of the control plane.
-var directActions = []string{api.AdminSwitchover, api.AdminBackupBegin, api.AdminConsumerDrop}
+var directActions = []string{api.AdminSwitchover, api.AdminBackupBegin, api.AdminConsumerDrop, api.AdminLossResubmit}
 
 // Propose marks the call as an operator's action.
 func (c *call) Propose(ctx context.Context, command metadata.Command) error {

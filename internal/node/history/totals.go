@@ -10,6 +10,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/histogram"
 	"github.com/tervola/quorate/internal/engine/telemetry"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/scope"
 )
 
@@ -68,7 +69,9 @@ func (t *WriteTotals) AddBatch(batch *telemetry.Batch) {
 			addTo(t.Scopes, InlineScopes, receipts)
 		}
 		for _, table := range batch.State.GetTableNames(receipts.Tables) {
-			addTo(t.Tables, table, receipts)
+			if !metadata.IsInternalTable(table) {
+				addTo(t.Tables, table, receipts)
+			}
 		}
 	}
 }

@@ -89,7 +89,8 @@ export class Chart {
       series: [
         { label: onZoom ? "Time" : "Timeout", value: this.#createLegendValue(formatX) },
         ...lines.map((line) => ({
-          label: line.label, stroke: line.color, width: 1.5, scale: line.isOnRightAxis ? "right" : "y", points: { show: !onZoom, size: 4 },
+          label: line.label, stroke: line.color, width: 1.5, scale: line.isOnRightAxis ? "right" : "y",
+          points: { show: true, size: 4, filter: onZoom ? listIsolatedIndexes : null },
           value: this.#createLegendValue(line.isOnRightAxis && formatRightY ? formatRightY : formatY),
         })),
       ],
@@ -138,6 +139,16 @@ export class Chart {
     });
     context.restore();
   }
+}
+
+/**
+ * Returns the indexes of the values between two gaps, which no line shows.
+ * @param {import("uplot")} plot
+ * @param {number} seriesIndex
+ */
+function listIsolatedIndexes(plot, seriesIndex) {
+  const hasValue = (/** @type {number} */ index) => typeof plot.data[seriesIndex][index] === "number";
+  return [...plot.data[0].keys()].filter((index) => hasValue(index) && !hasValue(index - 1) && !hasValue(index + 1));
 }
 
 /**
