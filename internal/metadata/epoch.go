@@ -105,7 +105,8 @@ func (s *State) setGrants(command *SetGrants) error {
 	s.GrantSequence = command.Sequence
 	s.Grants = slices.DeleteFunc(s.Grants, func(g Grant) bool { return g.Epoch == s.Epoch || command.CloseEarlier })
 	for _, grant := range command.Grants {
-		grant.Epoch = s.Epoch
+		// A member may have been deleted since the command was proposed. No failover could get its report.
+		grant.Epoch, grant.Eligible = s.Epoch, grant.Eligible&SelectMembers(s.Members, func(*Member) bool { return true })
 		s.Grants = append(s.Grants, grant)
 	}
 	if command.RecordsGateways && s.FirstGatewayEpoch == 0 {

@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"math"
+	"slices"
 	"strings"
 	"testing"
 
@@ -234,4 +235,13 @@ func newTestState(t testing.TB, names string) *State {
 	state, err := NewState("test", members, []Table{{Name: "bookings"}, {Name: "events"}}, nil)
 	require.NoError(t, err)
 	return state
+}
+
+func TestDelayedGrantNamesNoDeletedMember(t *testing.T) {
+	s := newServingState(t)
+	delayed := newGrantsCommand(s, newGroupGrant())
+	s.Members = slices.DeleteFunc(s.Members, func(member Member) bool { return setA3.Contains(member.ID) })
+	require.NoError(t, s.applyLeaderCommand(&delayed))
+	require.Len(t, s.Grants, 2)
+	require.Zero(t, (s.Grants[0].Eligible|s.Grants[1].Eligible)&setA3)
 }
