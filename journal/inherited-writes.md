@@ -125,13 +125,14 @@ The injector used to spare a node that meets a log grant alone. Without that res
 the node had applied frames that no other disk had, lost them, and reused their indexes. The oracle now reverts such frames, so each of their writes
 must pass the checks for a lost write. It never reverts a frame that a second node has applied, or that the store has flushed.
 
-That model found three defects. Of 600 seeds with two data nodes and frequent rollbacks, 4 failed by the first.
+That model found four defects. Of 600 seeds with two data nodes and frequent rollbacks, 4 failed by the first.
 
 | Defect | Fix |
 |---|---|
 | A write that is safe on one node needs no table grant, so no fence reported it after a damaged last record | The failover records the loss, from the fork, for every epoch that it cuts. A cluster of one data node gets the same |
 | A store can flush a skipped entry without the frame that aborts it. If that frame is then lost, the other node commits the entry by its proof, and the stores differ. Found by reading, after two seeds had applied one frame in two ways | `commit_index` passes the entry only once the record is on both nodes or under the leader's disk stamp, so its loss is noticed. That delays apply by up to 100 ms, only while one node serves alone |
 | A `CONFLICT` also says that no earlier attempt took effect. In 1 of 6,000 such seeds, that attempt's abort record was lost, and it committed | Such a conflict is `UNKNOWN`, like the abort itself |
+| A read missed an aborted write, whose record was then lost. The write committed before a later one that the read had seen (seed 20505605 at `af2674b`) | Whatever depends on an abort record waits for the same stamp |
 
 For the second, a check at startup cannot tell a lost record from a checkpoint that ends before it. Applying an entry only together with its record
 would starve apply under a stream of unmet writes.

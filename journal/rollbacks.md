@@ -257,3 +257,14 @@ Three items rest on a choice, not on a proof. In each, the alternative is not to
 - **`recover` after the loss of the only current log.** The wait is unavoidable: the survivors cannot tell a destroyed holder from one that is cut off. That the operator's
   answer is offline is a choice. It discards applied entries, which feeds and archives may have copied, and `recover` starts a new cluster for that reason. An online form
   would also have to elect a replaced incarnation, or give up what its files still hold. It was not built, and costs 0.6% of the simulator's seeds their last checks.
+
+## A rollback, and a wipe under the same fence
+
+In seed 20005402 at `af2674b`, two nodes acknowledged a write. One lost its commit decision in a rollback and caught up, and the other then lost its disk. The fence
+counted as covered, since nobody else could report, and the merge dropped the surviving orphan for lack of a decision. No loss was recorded.
+
+| Option | Result |
+|---|---|
+| Assume that no disk is lost while a fence stands | Rejected: it narrows an assumption |
+| Await `declare-lost` | Not built: a crash beside a wipe would need an operator |
+| **Merge such a write, and record a loss** | Chosen. It applies only if an undecided write exists, and a restarted reporter meets its rule together with the lost disks |

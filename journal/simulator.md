@@ -133,3 +133,18 @@ the case. Seeds 375, 2518 and 2694 failed `apply_order`, and are not diagnosed. 
 Seed 13488975 at `c59d2b9` found a row of a dropped table. The drop committed on the witness 16 ms before the final check, and the witness was 15 ms from the leader,
 which had not logged it yet. The oracle compared the stores with the latest control state of any member, so it was wrong. The harness now first requires every store to
 apply each drop, within the progress timeout, and then compares every row as before (`TestFinalCheckAwaitsADropThatTheLeaderHasNotSeen`).
+
+## 104,000 seeds at `af2674b`
+
+Eight failed. Two were [a lost write](rollbacks.md#a-rollback-and-a-wipe-under-the-same-fence) and [a wrong read](inherited-writes.md#rollbacks-of-a-sole-holder-in-the-simulator).
+With only these corrections applied to that commit, all eight pass.
+
+| Seed | Error of the harness |
+|---|---|
+| 20103270, 20800704 | A later image brought back a store that had applied reverted frames. They now count as applied again |
+| 21600063 | A removed node held a sole holder's destroyed frame. Only the nodes of a log grant count as a second copy |
+| 21202332 | A run that ended before `recover` took a write for destroyed, although a node had stored it again |
+| 20704660 | A wait named the absent node and one that was starting. It is now judged once it names no running node, within the same timeout |
+| 20806364 | The rejected disk of a departing member did not count as lost, so service was required from two of four members |
+
+Seeds with frequent membership changes found a failover that never ended: a delayed command opened a log grant for a member that had since been deleted. A grant now omits such members.

@@ -209,7 +209,7 @@ func (l *leader) findCommitIndex() uint64 {
 	if !l.tracker.IsSafeIndexOnOneNode() {
 		return commitIndex
 	}
-	return l.engine.log.LimitCommitIndex(commitIndex, max(l.grants.GetRedundantIndex(), l.engine.view.StampedIndex))
+	return l.engine.log.LimitCommitIndex(commitIndex, l.grants.GetTracedIndex())
 }
 
 // observeProgress derives the safe index, the grants and the scopes' steps from the confirmations.
@@ -218,6 +218,7 @@ func (l *leader) observeProgress(now host.Time) {
 	l.progress.RecordLocal(now)
 	l.reviewGrants(now)
 	l.grants.UpdateSafeIndex(&l.progress.Durable)
+	l.grants.StampedIndex = e.view.StampedIndex
 	l.reviewGrants(now)
 	l.batcher.unreplicated.Release(l.grants.SafeIndex)
 	for _, event := range l.monitor.Update(now) {

@@ -158,6 +158,12 @@ func (f *Fence) Resolve(coverage Coverage) (abandoned []Grant, awaited api.NodeS
 	return abandoned, 0
 }
 
+// ListDoubtfulGrants returns the grants that would be uncovered if the lost nodes could still report.
+func (f *Fence) ListDoubtfulGrants(coverage Coverage) []Grant {
+	coverage.Lost = 0
+	return slices.DeleteFunc(slices.Clone(f.Grants), func(grant Grant) bool { return grant.IsCoveredBy(coverage) })
+}
+
 // ListOrphanEpochs returns, in ascending order, the epochs that have a fence or may still get one.
 func (s *State) ListOrphanEpochs() []uint64 {
 	var epochs []uint64

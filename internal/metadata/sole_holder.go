@@ -36,9 +36,9 @@ func (s *State) listTablesWithoutTornFence(epoch uint64, coverage Coverage) (tab
 			return !grant.mayRestOnTornAppend(coverage)
 		}))
 	}
-	for i := range s.Tables {
-		if !slices.Contains(fenced, s.Tables[i].ID) {
-			tables = append(tables, s.Tables[i].ID)
+	for _, table := range s.ListClientTables() {
+		if !slices.Contains(fenced, table.ID) {
+			tables = append(tables, table.ID)
 		}
 	}
 	return tables

@@ -92,7 +92,7 @@ func (r *abortRecord) add(transactions []*Transaction) {
 // resolveAborts commits the abort records that are safe, and answers the requests that wait for them.
 func (t *Tracker) resolveAborts() {
 	t.aborts = slices.DeleteFunc(t.aborts, func(record *abortRecord) bool {
-		isSafe := record.Index <= t.grants.SafeIndex
+		isSafe, isTraced := record.Index <= t.grants.SafeIndex, record.Index <= t.grants.GetTracedIndex()
 		if !isSafe && t.now < record.deadline {
 			return false
 		}
@@ -102,12 +102,12 @@ func (t *Tracker) resolveAborts() {
 			}
 		}
 		record.aborted = nil
-		if isSafe {
+		if isTraced {
 			t.setMet(&record.Transaction)
-		} else {
+		} else if t.now >= record.deadline {
 			t.refuseBlockedReads(record)
 		}
-		return isSafe
+		return isTraced
 	})
 }
 

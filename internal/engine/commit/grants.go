@@ -27,6 +27,8 @@ type Grants struct {
 	// redundantIndex is the part of SafeIndex that does not rest on the grant for one of two data nodes. One rollback
 	// can destroy the rest.
 	redundantIndex uint64
+	// StampedIndex is metadata.View.StampedIndex. The leader sets it.
+	StampedIndex uint64
 
 	host        host.Host
 	link        metadata.Link

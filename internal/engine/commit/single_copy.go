@@ -11,6 +11,12 @@ var errAbortOnOneNode = api.Errorf(api.CodeUnknown,
 // GetRedundantIndex returns the part of SafeIndex that outlasts one rollback.
 func (g *Grants) GetRedundantIndex() uint64 { return g.redundantIndex }
 
+// GetTracedIndex returns the part of SafeIndex that no rollback can destroy unnoticed. Neither a reader nor a store
+// may rely on an abort or a suspension above it: a successor without that record may commit the write.
+func (g *Grants) GetTracedIndex() uint64 {
+	return max(g.redundantIndex, min(g.SafeIndex, g.StampedIndex))
+}
+
 // IsSafeIndexOnOneNode reports whether some safe entries rest on the grant for one of two data nodes.
 func (t *Tracker) IsSafeIndexOnOneNode() bool { return t.grants.redundantIndex < t.grants.SafeIndex }
 

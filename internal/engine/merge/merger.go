@@ -110,6 +110,14 @@ func (m *Merger) GetAwaited(fence *metadata.Fence) api.NodeSet {
 }
 
 func (m *Merger) resolveFence(fence *metadata.Fence) (abandoned []metadata.Grant, awaited api.NodeSet) {
+	abandoned, awaited = fence.Resolve(m.describeCoverage(fence))
+	if awaited == 0 {
+		awaited = m.findAwaitedProvers(fence, abandoned, m.listLogs(fence))
+	}
+	return abandoned, awaited
+}
+
+func (m *Merger) describeCoverage(fence *metadata.Fence) metadata.Coverage {
 	var accounted, uncertain, torn api.NodeSet
 	for node := range m.reported.All() {
 		report := m.reports[node]
@@ -127,11 +135,7 @@ func (m *Merger) resolveFence(fence *metadata.Fence) (abandoned []metadata.Grant
 	// The successor of a replaced incarnation may still hold what an uncertain reporter has lost.
 	unreported := m.state.GetReplicas() &^ m.reported &^ fence.Lost
 	lost := fence.Replaced &^ unreported
-	abandoned, awaited = fence.Resolve(metadata.Coverage{Accounted: accounted, Uncertain: uncertain, Lost: lost, Torn: torn})
-	if awaited == 0 {
-		awaited = m.findAwaitedProvers(fence, abandoned, m.listLogs(fence))
-	}
-	return abandoned, awaited
+	return metadata.Coverage{Accounted: accounted, Uncertain: uncertain, Lost: lost, Torn: torn}
 }
 
 // isUncertain reports whether node's process may lack entries that the node confirmed in the fence's epoch.
@@ -237,6 +241,7 @@ func (m *Merger) start(now host.Time, fence *metadata.Fence) {
 	}
 	j := &job{selector: newSelector(fence), holder: api.NoNode, nextIndex: fence.AfterIndex + 1}
 	j.gaps, j.logs, j.abandoned = map[uint64]api.NodeSet{}, m.listLogs(fence), abandoned
+	j.doubtful = fence.ListDoubtfulGrants(m.describeCoverage(fence))
 	for node := range m.reported.All() {
 		j.lastIndex = max(j.lastIndex, m.findOrphanEnd(node, fence))
 	}

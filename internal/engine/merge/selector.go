@@ -20,6 +20,9 @@ type selector struct {
 	decided map[uint64]bool
 	// abandoned holds the fence's grants under which further entries and decisions may be lost.
 	abandoned []metadata.Grant
+	// doubtful holds those whose decisions may be lost, if a restarted reporter has rolled back: every other node that
+	// could complete the rule has lost its disk.
+	doubtful []metadata.Grant
 	// logs says how far each reporter holds the entries of the fence's epoch.
 	logs []metadata.SealedLog
 	// abortedInHistory holds the epoch's aborted indexes up to the fork, ascending. A later leader may have aborted
@@ -99,7 +102,11 @@ func (s *selector) convert(index uint64, orphan *logentry.Entry) *logentry.Entry
 
 // selectCopy returns a copy of the write at index if it may have committed, and otherwise nil.
 func (s *selector) selectCopy(kind logentry.Kind, index uint64, write *logentry.Entry) *logentry.Entry {
-	if s.aborted[index] || !HasGrantFor(s.fence.Grants, write) || s.lacksDecision(index, write) {
+	if s.aborted[index] || !HasGrantFor(s.fence.Grants, write) {
+		return nil
+	}
+	s.abandonDoubtfulGrants(index, write)
+	if s.lacksDecision(index, write) {
 		return nil
 	}
 	for _, dependency := range write.Dependencies {
@@ -117,4 +124,13 @@ func (s *selector) selectCopy(kind logentry.Kind, index uint64, write *logentry.
 func (s *selector) lacksDecision(index uint64, write *logentry.Entry) bool {
 	isProven := IsProven(write.Proof, index, s.logs)
 	return write.NeedsDecision && !s.decided[index] && !isProven && !HasGrantFor(s.abandoned, write)
+}
+
+// abandonDoubtfulGrants keeps an undecided write that may have been acknowledged, at the price of a loss record.
+func (s *selector) abandonDoubtfulGrants(index uint64, write *logentry.Entry) {
+	for i := 0; i < len(s.doubtful) && s.lacksDecision(index, write); i++ {
+		if HasGrantFor(s.doubtful[i:i+1], write) {
+			s.abandoned = append(slices.Clip(s.abandoned), s.doubtful[i])
+		}
+	}
 }

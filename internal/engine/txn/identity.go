@@ -188,6 +188,8 @@ func (s *Sequencer) sequenceOutcome(r *prefetchedRequest) {
 	response := s.findCommitted(r)
 	switch {
 	case response != nil:
+	case isUnresolved(write) && write.State == commit.Aborted && s.tracker.IsSafeIndexOnOneNode():
+		response = &api.Response{Error: s.tracker.CheckAbortIsFinal(true)}
 	case isUnresolved(write):
 		response = &api.Response{Outcome: api.OutcomePending, Version: write.Version}
 	case r.record.Cancelled || hasCommitted(cancellation):

@@ -15,6 +15,13 @@ func (s *simulation) findWaiter(target *node) *node {
 	})
 }
 
+// awaitsStartingNode reports whether waiter also names a node that runs, and so may be about to end the wait.
+func (s *simulation) awaitsStartingNode(waiter, absent *node) bool {
+	awaited := waiter.process.control.GetAwaited()
+	isStarting := func(n *node) bool { return n != absent && n.isRunning() && awaited.Contains(n.slot) }
+	return len(s.listMembers(isStarting)) > 0 && !s.isWaitUnavoidable(absent)
+}
+
 // isWaitUnavoidable reports whether absent, the other unavailable nodes and one restarted node can have formed a
 // majority or met a log grant. If that node's disk has rolled back, only they know what they committed. The
 // memberships before and after a change in progress both count. absent may be nil.

@@ -145,3 +145,24 @@ func TestWriteOutlivesARollbackOfItsSoleHolder(t *testing.T) {
 		})
 	}
 }
+
+// Group a acknowledges a write. a1 loses its decision and catches up, and then a2 loses its disk, as in seed 20005402
+// at af2674b.
+func TestOrphanOutlivesARollbackAndAWipeOfItsDecision(t *testing.T) {
+	s := newScenario(t, twoByTwo)
+	s.confineLog("a1,a2")
+	write := s.startCall("a1", newWrite("group_strict", newPut("events", "k", "2")))
+	position := s.requireSuccess(write).Receipt.Position
+	s.killNodes("a2")
+	holder := s.findNode("a1")
+	for holder.disk.log.getLast() != position {
+		holder.dropLastFrames(1)
+	}
+	s.network.removeAllFaults()
+	s.waitForLeader(2)
+	holder.start()
+	s.requireCondition(func() bool { return !holder.isRolledBack })
+	s.findNode("a2").wipeDisk()
+	s.restartUntilLifted("a2")
+	s.requireValue("events", "k", "2")
+}

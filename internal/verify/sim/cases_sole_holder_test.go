@@ -69,8 +69,24 @@ func TestConflictAfterAnAbortOnOneOfTwoNodesIsUnknown(t *testing.T) {
 	write.ID = api.RequestID{1}
 	s.requireError(api.CodeUnknown, s.startCall("a1", write))
 	s.commitWrite("async", newPut("bookings", "k", "2"))
+	write.Scope = []byte("async")
 	s.requireError(api.CodeUnknown, s.startCall("a1", write))
 	replica.setStalled(false, host.QueueLog)
 	s.runFor(time.Second)
 	s.requireError(api.CodeConflict, s.startCall("a1", write))
+}
+
+// A successor without the abort record would commit the write by its proof, so no read may show that it is absent.
+func TestReadAwaitsAnAbortRecordThatCanVanishUnnoticed(t *testing.T) {
+	s := newScenario(t, twoDataNodes)
+	leader, _ := s.serveAlone()
+	leader.setStalled(true, host.QueueControl)
+	s.startCall("a1", newWrite("ALL CLUSTER ABORT ON (timeout=5ms)", newPut("bookings", "k", "1")))
+	s.runFor(20 * time.Millisecond)
+	require.Positive(t, s.eventCounts["abort_logged"])
+	read := s.startCall("a1", newGet("bookings", "k"))
+	s.runFor(200 * time.Millisecond)
+	require.False(t, read.isCompleted())
+	leader.setStalled(false, host.QueueControl)
+	require.False(t, s.requireSuccess(read).Found)
 }

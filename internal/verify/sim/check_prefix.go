@@ -28,13 +28,21 @@ func (o *oracle) checkDecidedHistory() {
 			continue
 		}
 		cutoff = min(cutoff, write.loggedAt)
-		if write.holders&^write.lostHolders == 0 {
+		if write.holders&^write.lostHolders == 0 && !o.isStoredAgain(write) {
 			o.checkLossIsPermitted(write)
 		}
 		write.isUndecided = true
 	}
 	o.completedCalls = slices.DeleteFunc(o.completedCalls, func(c *call) bool { return c.completedAt >= cutoff })
 	o.checkHistory()
+}
+
+// isStoredAgain reports whether a node that has lost write has it in its files again.
+func (o *oracle) isStoredAgain(write *loggedWrite) bool {
+	return len(o.listMembers(func(n *node) bool {
+		hasIntent := n.hasGateway() && write.isSkipped && n.process.store.GetApplied().Index >= write.version.Index
+		return hasIntent || n.disk.holdsWrite(write.version)
+	})) > 0
 }
 
 // findResumePositions returns the last position at which each write that an apply has skipped is in a log.

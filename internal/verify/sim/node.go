@@ -10,6 +10,7 @@ import (
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/storage"
 )
 
 // node is a machine. It outlives its processes and its disks.
@@ -149,6 +150,14 @@ func (n *node) handleDiskRejection(reason error) {
 }
 
 func (n *node) handleFatalError(err error) {
+	if s := n.simulation; errors.Is(err, storage.ErrDiverged) && s.oracle.divergedNodes.Contains(n.index) {
+		// The server sets the files aside, and rejoins empty.
+		s.countEvent("history_diverged")
+		s.oracle.divergedNodes = s.oracle.divergedNodes.Without(n.index)
+		n.wipeDisk()
+		s.schedule(10*time.Millisecond, n.start)
+		return
+	}
 	isRemoved := errors.Is(err, control.ErrRemoved) && n.isRemovalRequested
 	if !isRemoved && (!n.isRunning() || !n.isOutdatedReleaseError(n.process.release, err)) {
 		n.simulation.fail(CheckerCrash, "%s stopped: %v", n, err)

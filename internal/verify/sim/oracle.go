@@ -34,6 +34,10 @@ type oracle struct {
 	fencedTables map[string]bool
 	// tables holds every table that ever existed.
 	tables map[api.TableID]metadata.Table
+	// revertedFrames holds the applied frames that a rollback has destroyed. divergedNodes had applied one of them, but
+	// were in no log grant.
+	revertedFrames []*loggedFrame
+	divergedNodes  api.NodeSet
 	// destroyedConflicts holds when a rollback destroyed the only copy of a request's conflict record.
 	destroyedConflicts map[identity]time.Duration
 	// lostWriteTables holds the internal tables, which tables lacks. Only checkLostWriteLists reads their rows.
@@ -54,6 +58,8 @@ type loggedFrame struct {
 	aborted []uint64
 	// skipped holds the indexes that the frame's header aborts or suspends.
 	skipped []uint64
+	// isDestroyed says that a rollback has taken the only copy that a failover had to consider.
+	isDestroyed bool
 	// conflicts holds the requests whose conflict the frame records.
 	conflicts []identity
 	// holders have stored the frame. appliers have applied it, or have installed a checkpoint that includes it.
@@ -203,6 +209,10 @@ func (o *oracle) observeApply(n *node, applied api.Position, frames []logentry.F
 			o.fail(CheckerOrder, "%s applies frame %v after %v, which no log has stored in that order", n, getFirstPosition(frame), applied)
 			return
 		}
+		if logged.isDestroyed && o.appliedFrames[frame.FirstIndex] != logged && !o.isInLogGrant(n) {
+			o.divergedNodes, applied = o.divergedNodes.With(n.index), frame.Last()
+			continue
+		}
 		skipped := slices.DeleteFunc(slices.Clone(aborted), func(index uint64) bool { return index < frame.FirstIndex || index > frame.LastIndex })
 		if first := o.appliedFrames[frame.FirstIndex]; first == nil {
 			o.appliedFrames[frame.FirstIndex], logged.aborted = logged, skipped
@@ -210,19 +220,23 @@ func (o *oracle) observeApply(n *node, applied api.Position, frames []logentry.F
 			o.fail(CheckerOrder, "%s applies frame %v and skips %v; another node applied a different frame or skipped %v",
 				n, getFirstPosition(frame), skipped, first.aborted)
 		}
-		logged.appliers = logged.appliers.With(n.index)
-		for offset, write := range logged.writes {
-			if index := frame.FirstIndex + uint64(offset); write != nil && !slices.Contains(skipped, index) {
-				if write.appliers = write.appliers.With(n.index); write.appliedIndex == 0 {
-					write.appliedIndex, write.wasMerged = index, frame.Epoch != write.version.Epoch
-					write.floorHolders |= write.originalHolders
-					o.checkKeyOrder(write)
-				}
-			} else if write != nil {
-				write.isSkipped = true
-			}
-		}
+		o.recordApply(n, logged)
 		applied = frame.Last()
+	}
+}
+
+func (o *oracle) recordApply(n *node, logged *loggedFrame) {
+	logged.appliers = logged.appliers.With(n.index)
+	for offset, write := range logged.writes {
+		if index := logged.first.Index + uint64(offset); write != nil && !slices.Contains(logged.aborted, index) {
+			if write.appliers = write.appliers.With(n.index); write.appliedIndex == 0 {
+				write.appliedIndex, write.wasMerged = index, logged.first.Epoch != write.version.Epoch
+				write.floorHolders |= write.originalHolders
+				o.checkKeyOrder(write)
+			}
+		} else if write != nil {
+			write.isSkipped = true
+		}
 	}
 }
 

@@ -1,18 +1,20 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
 	"slices"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // One of two data nodes can meet a log grant alone, and so applies frames that no other disk has. A rollback of its
 // disk destroys them, and a later epoch reuses their indexes. The oracle then treats their writes as never applied, so
 // each must pass the checks for a lost write. The same goes for the frames from an entry whose abort record is destroyed.
-// No frame is reverted that a second node has applied, or that the store has flushed.
+// No frame is reverted that the store has flushed, or that a second node of a log grant has applied.
 
 // revertDestroyedFrames follows a rollback of n's disk.
 func (o *oracle) revertDestroyedFrames(n *node) {
@@ -21,12 +23,14 @@ func (o *oracle) revertDestroyedFrames(n *node) {
 		return
 	}
 	isSoleHolder := o.meetsLogGrant(api.NodeSet(0).With(n.slot))
+	others := newNodeSet(o.listMembers(func(other *node) bool { return other != n && o.isInLogGrant(other) })...)
 	isDestroyed := func(frame *loggedFrame) bool {
-		return isSoleHolder && frame.holders == newNodeSet(n) && !containsPosition(n.disk.log.frames, frame.first)
+		return isSoleHolder && frame.holders&others == 0 && !containsPosition(n.disk.log.frames, frame.first)
 	}
 	storedIndex, skippedIndex := store.GetApplied().Index, uint64(math.MaxUint64)
 	for _, frame := range o.frames {
 		if frame.first.Index > storedIndex && isDestroyed(frame) && o.state.History.Contains(frame.first) {
+			frame.isDestroyed = true
 			skippedIndex = slices.Min(append(slices.Clone(frame.skipped), skippedIndex))
 			for _, request := range frame.conflicts {
 				o.destroyedConflicts[request] = o.now
@@ -36,19 +40,39 @@ func (o *oracle) revertDestroyedFrames(n *node) {
 	for _, firstIndex := range slices.Backward(slices.Sorted(maps.Keys(o.appliedFrames))) {
 		frame := o.appliedFrames[firstIndex]
 		followsLostSkip := firstIndex+uint64(len(frame.writes)) > skippedIndex
-		if firstIndex <= storedIndex || frame.appliers != newNodeSet(n) || !isDestroyed(frame) && !followsLostSkip {
+		if firstIndex <= storedIndex || frame.appliers&others != 0 || !isDestroyed(frame) && !followsLostSkip {
 			return
 		}
 		o.countEvent("applied_frame_destroyed")
 		o.tracef("oracle: the applied frame %v had one copy", frame.first)
 		delete(o.appliedFrames, firstIndex)
-		frame.appliers = 0
+		o.divergedNodes |= frame.appliers.Without(n.index)
+		frame.appliers, o.revertedFrames = 0, append(o.revertedFrames, frame)
 		for _, write := range frame.writes {
 			if write.isEffective() && write.appliedIndex >= firstIndex {
 				write.appliedIndex, write.appliers, write.wasMerged, write.revertedAt = 0, 0, false, o.now
 			}
 		}
 		o.rebuildAppliedVersions()
+	}
+}
+
+// isInLogGrant reports whether a failover may need n's log. That of a joining or leaving node may be ignored.
+func (s *simulation) isInLogGrant(n *node) bool {
+	return slices.ContainsFunc(s.state.Grants, func(grant metadata.Grant) bool {
+		return grant.IsLogGrant() && grant.Eligible.Contains(n.slot)
+	})
+}
+
+// restoreRevertedFrames follows the opening of n's store, which may be of a later image than the one that replaced it.
+func (o *oracle) restoreRevertedFrames(n *node, applied api.Position) {
+	slices.SortFunc(o.revertedFrames, func(a, b *loggedFrame) int { return cmp.Compare(a.first.Index, b.first.Index) })
+	for _, frame := range o.revertedFrames {
+		isStored := frame.first.Index <= applied.Index && o.state.History.Contains(applied)
+		if isStored && o.appliedFrames[frame.first.Index] == nil && o.state.History.Contains(frame.first) {
+			o.appliedFrames[frame.first.Index] = frame
+			o.recordApply(n, frame)
+		}
 	}
 }
 

@@ -95,6 +95,7 @@ func (p *process) openDataPlane() (err error) {
 	if p.store, err = p.node.disk.store.Open(); err != nil {
 		return err
 	}
+	p.simulation.oracle.restoreRevertedFrames(p.node, p.store.GetApplied())
 	p.engineHost, p.gatewayHost = p.addHost(), p.addHost()
 	p.gateway = gateway.New(gateway.Config{
 		Host: p.gatewayHost, Store: p.store, ReadLocal: p.readLocal, IDKey: api.HashRequestID(wire.AppendUint(nil, p.simulation.random.Uint64())),

@@ -50,7 +50,7 @@ func (s *simulation) requireServiceWithoutOneNode() {
 		if s.restartDepartingMember(absent) {
 			continue
 		}
-		if waiter := s.findWaiter(absent); waiter != nil && !s.resolveWait(absent, waiter) {
+		if waiter := s.findWaiter(absent); waiter != nil && !s.awaitsStartingNode(waiter, absent) && !s.resolveWait(absent, waiter) {
 			return
 		}
 		if s.now > deadline {

@@ -86,6 +86,8 @@ func (n *node) repairRejectedDisk(reason error) {
 func (n *node) recordIncarnationLoss() {
 	if member := n.getMember(); member != nil {
 		n.lostIncarnation = member.Incarnation
+	} else {
+		n.lostIncarnation = max(n.lostIncarnation, 1) // A departing member's vote is lost with its disk.
 	}
 }
 
