@@ -8,12 +8,14 @@ import (
 
 const (
 	cpuWindow = 750 * time.Millisecond
-	// A leader is starved if it waits for a CPU for starvedRatio times its running time, so that it gets at most a third
-	// of what it asks for. Leading alone causes a ratio near 1 on machines with steal, which no successor improves.
-	starvedRatio = 2
-	// A process that is almost idle waits longer than it runs on any busy machine. So the wait must also reach
-	// minStarvedPercent of the elapsed time.
-	minStarvedPercent = 75
+	// A leader is starved from starvedPercent on: it gets a third of the CPU that it asks for, or a hypervisor takes a
+	// quarter of its machine's busy time. Leading alone causes a wait near 100%, which no successor improves.
+	starvedPercent = 200
+	// stealWeight reflects that a stolen CPU also holds up interrupts, and that its thread cannot move to another.
+	stealWeight = 8
+	// A process that is almost idle waits longer than it runs on any busy machine. So a starved one also waits for
+	// minElapsedPercent of the elapsed time.
+	minElapsedPercent = 75
 	// maxWaitPercent bounds what a message reports.
 	maxWaitPercent = 10_000
 )
@@ -22,6 +24,8 @@ const (
 type CPUTimes struct {
 	// Waiting is the time that they were runnable but had no CPU.
 	Running, Waiting time.Duration
+	// MachineBusy and MachineStolen sum all CPUs of the machine.
+	MachineBusy, MachineStolen time.Duration
 	// CoreCount is how many of them may run at once, or 0 if that is unknown.
 	CoreCount uint64
 }
@@ -31,7 +35,7 @@ type CPUTimes struct {
 type cpuMeter struct {
 	times  CPUTimes
 	readAt host.Time
-	// waitPercent is the last cpuWindow's waiting time relative to its running time.
+	// waitPercent is the last cpuWindow's waiting time relative to its running time, plus the weighted share of steal.
 	waitPercent uint64
 	isStarved   bool
 	// usedCores is its running time relative to the elapsed time.
@@ -48,16 +52,13 @@ func (m *cpuMeter) update(now host.Time, read func() CPUTimes) {
 	if m.readAt != 0 {
 		// The totals fall when a thread exits.
 		running, waiting := max(times.Running-m.times.Running, 1), max(times.Waiting-m.times.Waiting, 0)
-		m.waitPercent = uint64(min(100*float64(waiting)/float64(running), maxWaitPercent))
+		busy, stolen := max(times.MachineBusy-m.times.MachineBusy, running), max(times.MachineStolen-m.times.MachineStolen, 0)
+		ratio := float64(waiting)/float64(running) + stealWeight*float64(stolen)/float64(busy)
+		m.waitPercent = uint64(min(100*ratio, maxWaitPercent))
 		m.usedCores = running.Seconds() / elapsed.Seconds()
-		m.isStarved = waiting >= max(starvedRatio*running, elapsed*minStarvedPercent/100)
+		m.isStarved = m.waitPercent >= starvedPercent && waiting+stolen >= elapsed*minElapsedPercent/100
 	}
 	m.times, m.readAt = times, now
-}
-
-// isStarvedBeside reports whether the process is starved, and a node with waitPercent would be far from it.
-func (m *cpuMeter) isStarvedBeside(waitPercent uint64) bool {
-	return m.isStarved && m.waitPercent > 3*waitPercent
 }
 
 // isOverloadedFor reports whether the process is starved although it gets half of coreCount cores or more. Its load is

@@ -63,7 +63,7 @@ func (m *delayMeter) getMedian() time.Duration {
 type survey struct {
 	meter delayMeter
 	cpu   cpuMeter
-	// lowestWaitPercent is the lowest cpu.waitPercent since the last survey.
+	// lowestWaitPercent is the lowest cpu.waitPercent since the last survey began or ended.
 	lowestWaitPercent uint64
 	// lowestDelay is the lowest median since the start of the last survey, or 0.
 	lowestDelay time.Duration
@@ -109,16 +109,16 @@ func (n *Node) advanceSurvey() {
 		s.cpu.update(n.now, n.config.ReadCPUTimes)
 	}
 	s.lowestDelay = min(cmp.Or(s.lowestDelay, delay), delay)
+	s.lowestWaitPercent = min(s.lowestWaitPercent, s.cpu.waitPercent)
 	switch {
 	case delay == 0:
 	case s.startedAt == 0:
-		s.lowestWaitPercent = min(s.lowestWaitPercent, s.cpu.waitPercent)
 		if delay <= slowDelay && !s.cpu.isStarved && n.now-s.endedAt >= settlingTime {
 			s.backoffUntil = 0
 		}
 		if n.isSurveyDue(delay) {
 			s.startedAt, s.reports = n.now, [api.MaxMembers]surveyReport{}
-			s.lowestDelay = delay
+			s.lowestDelay, s.lowestWaitPercent = delay, s.cpu.waitPercent
 		}
 	case n.now-s.startedAt < surveyDuration:
 	case n.now-s.startedAt < surveyDuration+verdictDuration:
@@ -144,7 +144,7 @@ func (n *Node) isSurveyDue(delay time.Duration) bool {
 	return ((isSlow || isStarved) && n.now >= s.backoffUntil) || isMisplaced
 }
 
-// judgeSurvey counts a node as faster only if the leader was much slower throughout the survey. A stall that all nodes
+// judgeSurvey counts a node as faster only if the leader was much slower, or starved, throughout the survey. A stall that all nodes
 // share reaches the leader's median before it reaches their reports.
 func (n *Node) judgeSurvey(delay time.Duration) {
 	s, state := &n.lease.survey, n.latest.State
@@ -163,7 +163,8 @@ func (n *Node) judgeSurvey(delay time.Duration) {
 			continue
 		}
 		isFaster := n.options.HandsOverWhenSlow && isMuchSlower(s.lowestDelay, report.delay)
-		if isFaster || s.cpu.isStarvedBeside(report.cpuWaitPercent) {
+		hasMoreCPU := s.cpu.isStarved && s.lowestWaitPercent >= max(starvedPercent, 3*report.cpuWaitPercent)
+		if isFaster || hasMoreCPU {
 			faster = faster.With(node)
 		}
 	}

@@ -129,21 +129,37 @@ func (p *testProcess) readCPUTimes() CPUTimes {
 	seconds := (p.Now() - node.cpuReadAt).Seconds()
 	node.cpuTimes.Running += time.Duration(seconds * float64(node.cpuLoad.Running))
 	node.cpuTimes.Waiting += time.Duration(seconds * float64(node.cpuLoad.Waiting))
+	node.cpuTimes.MachineBusy += time.Duration(seconds * float64(node.cpuLoad.MachineBusy))
+	node.cpuTimes.MachineStolen += time.Duration(seconds * float64(node.cpuLoad.MachineStolen))
 	node.cpuTimes.CoreCount = 4
 	node.cpuReadAt = p.Now()
 	return node.cpuTimes
 }
 
+func TestShortStarvationCausesNoHandover(t *testing.T) {
+	c := startCluster(t, threeNodes, 1)
+	for range 30 {
+		c.getNode("a1").cpuLoad = CPUTimes{Running: 500 * millisecond, Waiting: 1500 * millisecond}
+		c.runFor(time.Second)
+		c.getNode("a1").cpuLoad = CPUTimes{Running: time.Second}
+		c.runFor(1600 * millisecond)
+	}
+	require.EqualValues(t, 1, c.state.Epoch)
+}
+
 func TestOnlyAStarvedLeaderHandsOverForCPU(t *testing.T) {
 	idle, busy := CPUTimes{Running: 10 * millisecond}, CPUTimes{Running: time.Second, Waiting: 100 * millisecond}
 	starved := CPUTimes{Running: 500 * millisecond, Waiting: 1500 * millisecond}
+	stolen := CPUTimes{Running: time.Second, MachineBusy: 3 * time.Second, MachineStolen: time.Second}
 	for name, test := range map[string]struct {
 		leader, others CPUTimes
 		expectedEpoch  uint64
 	}{
 		"starved":                {starved, busy, 2},
 		"overloaded":             {CPUTimes{Running: 3 * time.Second, Waiting: 6 * time.Second}, busy, 1},
-		"leading under steal":    {CPUTimes{Running: 1500 * millisecond, Waiting: 1320 * millisecond}, busy, 1},
+		"stolen":                 {stolen, busy, 2},
+		"all are stolen":         {stolen, stolen, 1},
+		"waits because it leads": {CPUTimes{Running: 1500 * millisecond, Waiting: 1320 * millisecond}, busy, 1},
 		"all are starved":        {starved, starved, 1},
 		"saturated":              {CPUTimes{Running: 8 * time.Second, Waiting: 2 * time.Second}, busy, 1},
 		"idle on a busy machine": {CPUTimes{Running: 10 * millisecond, Waiting: 100 * millisecond}, idle, 1},

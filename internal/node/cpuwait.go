@@ -20,5 +20,12 @@ func readCPUTimes() (times control.CPUTimes) {
 			times.Waiting += time.Duration(statistics.WaitingNanoseconds)
 		}
 	}
+	if files, err := procfs.NewDefaultFS(); err == nil {
+		statistics, _ := files.Stat()
+		total := statistics.CPUTotal
+		busySeconds := total.User + total.Nice + total.System + total.IRQ + total.SoftIRQ
+		times.MachineBusy = time.Duration(busySeconds * float64(time.Second))
+		times.MachineStolen = time.Duration(total.Steal * float64(time.Second))
+	}
 	return times
 }
