@@ -21,8 +21,8 @@ Without the decompression, one writer's damaged value would stop every consumer 
 | Reads that need no leader | The gateway's `ReadLocal`, over the link to a replica. So the selector and its standbys stay, without route counts and move suppression |
 | 200 routers | A pass visits only the streams with a batch, a response or an entry that is not safe. 200 were not run. With 36, one run at 8,000 writes/s cost the leader 2.4 cores |
 
-**Given up.** Routers send no hints, so the leader makes their cold reads. An overtaken `GET` is no longer repeated to compare its version: it now fails only
-when the leader's connection does. The gateway's limits on costly requests, such as new scope texts, run in the router, and a node enforces only bytes.
+**Given up.** Routers send no hints, so the leader makes their cold reads. Refusing every overtaken `GET` gave one error in about every fifth failover at
+90,000 writes/s, so a gateway repeats it, and accepts a row whose version precedes the call. The gateway's limits on costly requests, such as new scope texts, run in the router, and a node enforces only bytes.
 
 ## Measurements
 

@@ -80,6 +80,7 @@ func (g *Gateway) sendCall(call *Call, now host.Time) {
 		g.resendCount++
 	}
 	if call.firstSentAt == 0 {
+		call.firstContact = g.contact
 		// No client learns a generated ID before the call completes, so no other node has sent it.
 		if call.firstSentAt = now; call.idSerial != 0 {
 			call.Request.FirstEpoch = g.view.State.Epoch

@@ -66,8 +66,12 @@ type progress struct {
 	queuedAt host.Time
 	// firstSentAt is 0 until an attempt has been sent.
 	firstSentAt host.Time
+	// firstContact was the end of the log before that attempt, so it precedes every later call of the session.
+	firstContact api.Position
 	// ambiguous says that an earlier attempt may have been sequenced and was never answered.
 	ambiguous bool
+	// isOvertaken says that a later call of the session may have taken effect before this GET's next attempt.
+	isOvertaken bool
 	// lostConnectionCount counts the calls of ReopenStream while the call was in flight.
 	lostConnectionCount int32
 	completed           bool

@@ -21,6 +21,8 @@ import (
 // Reads must not go back in time either. A RANGE waits for a write while the GET after it is answered, and the leader
 // fails. Resent, the RANGE would show a later state than the GET, whichever keys they cover. So no read is resent once
 // a later read, condition or ADD of its connection has been answered or logged.
+//
+// A GET is the exception, if its row turns out to be unchanged since before the call: any position gives that reply.
 type orderCheck struct {
 	started  bool
 	sessions []*Session
@@ -88,16 +90,26 @@ func (g *Gateway) finishOrderCheck() {
 	}
 	var failed []*Call
 	for _, call := range g.queues.drainTo(nil) {
-		if overtaken[call] {
+		call.isOvertaken = call.isOvertaken || overtaken[call]
+		if overtaken[call] && call.Request.Kind != api.KindGet {
 			failed = append(failed, call)
 		} else {
 			g.queues.push(call)
 		}
 	}
 	for _, call := range failed {
-		g.host.CountEvent("gateway_resend_overtaken")
-		g.failCall(call, errOvertaken)
+		g.failOvertaken(call)
 	}
+}
+
+func (g *Gateway) failOvertaken(call *Call) {
+	g.host.CountEvent("gateway_resend_overtaken")
+	g.failCall(call, errOvertaken)
+}
+
+// isInOrder reports whether the call could have had response at its position in its session.
+func (c *Call) isInOrder(response *api.Response) bool {
+	return !c.isOvertaken || response.Found && !c.firstContact.Less(response.Version)
 }
 
 // findOvertaken returns the session's unanswered calls whose resend could be sequenced after a later call that writes

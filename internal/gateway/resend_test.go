@@ -156,7 +156,6 @@ func TestResendNeverFollowsALaterWriteOfTheSameKey(t *testing.T) {
 		"neither logged":       {earlier: newPut("k", 1), outcomes: []api.Outcome{missing, missing}, resentCount: 2},
 		"read, write missing":  {earlier: newGet("k"), outcomes: []api.Outcome{missing}, resentCount: 2},
 		"only the later write": {newPut("k", 1), []api.Outcome{missing, committed}, 1, api.CodeUnknown},
-		"read, write logged":   {newGet("k"), []api.Outcome{committed}, 1, api.CodeRefused},
 		"range, write logged":  {api.Request{Kind: api.KindRange, Table: []byte("t"), Limit: 1}, []api.Outcome{committed}, 1, api.CodeRefused},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -183,7 +182,7 @@ func TestResendNeverFollowsALaterWriteOfTheSameKey(t *testing.T) {
 	}
 }
 
-func TestReadIsNotResentAfterAWriteThatMayBeForgotten(t *testing.T) {
+func TestReadDoesNotShowALaterWriteThatMayBeForgotten(t *testing.T) {
 	f, session := newFixture(t, Config{}), new(Session)
 	contact := api.Position{Epoch: 1, Index: 10}
 	f.reportContact(forward.Contact{Position: contact})
@@ -194,5 +193,29 @@ func TestReadIsNotResentAfterAWriteThatMayBeForgotten(t *testing.T) {
 	queries := f.receiveRequests()
 	require.Equal(t, contact, queries[0].Since)
 	f.answerRequests(queries, api.Errorf(api.CodeUnknown, "%v is old", contact).WithReason(api.ErrorStaleSince))
+	written := api.Position{Epoch: 1, Index: 11}
+	f.sendResponses(api.Response{Tag: f.receiveRequests()[0].Tag, Kind: api.KindGet, Found: true, Version: written})
 	f.requireCode(read, api.CodeRefused)
+}
+
+func TestOvertakenGetSucceedsOnlyIfItsRowIsUnchanged(t *testing.T) {
+	contact := api.Position{Epoch: 1, Index: 10}
+	for version, isAccepted := range map[api.Position]bool{
+		contact: true, {}: false, {Epoch: 1, Index: 11}: false, {Epoch: 2, Index: 9}: false,
+	} {
+		f, session := newFixture(t, Config{}), new(Session)
+		f.reportContact(forward.Contact{Position: contact})
+		read := f.submitRequest(session, newGet("k"))
+		f.submitRequest(session, newPut("k", 2))
+		f.receiveRequests()
+		f.contact.Position = api.Position{Epoch: 2, Index: 20}
+		f.setLeader(2)
+		f.sendResponses(api.Response{Tag: f.receiveRequests()[0].Tag, Kind: api.KindOutcome, Outcome: api.OutcomeCommitted})
+		f.sendResponses(api.Response{Tag: f.receiveRequests()[0].Tag, Kind: api.KindGet, Found: version.Epoch != 0, Version: version})
+		if isAccepted {
+			f.requireSuccess(read)
+		} else {
+			f.requireCode(read, api.CodeRefused)
+		}
+	}
 }

@@ -12,6 +12,10 @@ import (
 // resolveCall handles the leader's response to call's latest attempt.
 func (g *Gateway) resolveCall(call *Call, response *api.Response, now host.Time) {
 	err := response.Error
+	if err == nil && !call.isInOrder(response) {
+		g.failOvertaken(call)
+		return
+	}
 	if err == nil {
 		g.completeCall(call, response)
 		return

@@ -259,6 +259,7 @@ var mutations = []mutation{
 	disableCondition("age_contact_is_recent", "engine/txn/age.go", "s.state.History.FindSharedIndex(r.Contact) < s.horizon.StaleIndex"),
 	{"age_gap_closes_sockets", "gateway/contact.go", "g.onContactGap()", ""},
 	{"age_gap_while_apply_stalls", "engine/contact.go", "max(horizon.StaleIndex, ages.marks.GetStaleIndex())", "horizon.StaleIndex"},
+	disableCondition("overtaken_get_is_unchanged", "gateway/order.go", "c.firstContact.Less(response.Version)"),
 	disableCondition("resent_read_is_in_order", "gateway/order.go", "call.isRead() && hasLaterObservation"),
 
 	// Hints.
