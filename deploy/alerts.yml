@@ -1,11 +1,12 @@
 # Prometheus alert rules. They assume one scrape job per cluster, named quorate or quorate-*.
+# Routers belong to that job, or to one whose name ends in -router or -routers.
 # Only the write leader reports replica and scope metrics, so those rules drop the instance label:
 # a failover does not restart their timers.
 groups:
   - name: quorate
     rules:
       - alert: QuorateNoLeader
-        expr: max by (job) (quorate_is_leader or 0 * up{job=~"quorate(-.+)?"}) == 0
+        expr: max by (job) (quorate_is_leader or 0 * up{job=~"quorate(-.+)?", job!~".*-routers?"}) == 0
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -36,8 +37,9 @@ groups:
 
       - alert: QuorateRequestsFailing
         expr: >
-          sum by (job) (rate(quorate_requests_total{result=~"REFUSED|ABORTED|UNKNOWN"}[2m]))
-          / sum by (job) (rate(quorate_requests_total[2m])) > 0.01
+          sum by (job) (rate(
+            {__name__=~"quorate_requests_total|quorate_router_requests_total", result=~"REFUSED|ABORTED|UNKNOWN"}[2m]))
+          / sum by (job) (rate({__name__=~"quorate_requests_total|quorate_router_requests_total"}[2m])) > 0.01
         for: 3m
         labels: {severity: critical}
         annotations:
@@ -76,6 +78,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is not ready; its /readyz gives the reason."
           runbook: docs/operations.md#a-lost-node-or-group
+
+      - alert: QuorateRouterNotReady
+        expr: quorate_router_ready == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Router {{ $labels.instance }} cannot serve its clients; its /readyz gives the reason."
+          runbook: docs/router.md#what-a-client-gets
 
       - alert: QuorateDiskReplaced
         expr: changes(quorate_incarnation[1h]) > 0
@@ -136,7 +146,7 @@ groups:
           runbook: docs/operations.md#refused-requests
 
       - alert: QuorateConnectionsRejected
-        expr: rate(quorate_client_connections_rejected_total[2m]) > 0
+        expr: rate(quorate_client_connections_rejected_total[2m]) > 0 or rate(quorate_router_rejected_connections_total[2m]) > 0
         for: 3m
         labels: {severity: warning}
         annotations:
@@ -152,10 +162,17 @@ groups:
           runbook: docs/operations.md#wrong-clock
 
       - alert: QuorateCertificateExpiring
-        expr: quorate_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        expr: (quorate_certificate_expiry_timestamp_seconds or quorate_router_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
         labels: {severity: warning}
         annotations:
-          summary: "The certificate of {{ $labels.instance }} expires within 30 days."
+          summary: "The certificate or authority of {{ $labels.instance }} expires within 30 days."
+          runbook: docs/operations.md#renewing-certificates
+
+      - alert: QuorateCertificateReloadFailed
+        expr: quorate_tls_reload_failed == 1 or quorate_router_tls_reload_failed == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has invalid TLS files, and would not start with them."
           runbook: docs/operations.md#renewing-certificates
 
       - alert: QuorateConsumerLagging

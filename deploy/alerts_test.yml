@@ -25,7 +25,27 @@ tests:
         eval_time: 1m
         exp_samples: [{labels: '{alertname="QuorateNoLeader"}', value: 1}]
 
-  - name: each of the 18 alerts can fire
+  - name: routers have their own alerts, and need no leader among them
+    interval: 1m
+    input_series:
+      - {series: 'up{job="quorate-router",instance="r1"}', values: 1x10}
+      - {series: 'quorate_router_ready{job="quorate-router",instance="r1"}', values: 0x10}
+      - {series: 'quorate_router_requests_total{job="quorate-router",instance="r1",result="OK"}', values: 0+50x10}
+      - {series: 'quorate_router_requests_total{job="quorate-router",instance="r1",result="REFUSED"}', values: 0+50x10}
+      - {series: 'quorate_router_rejected_connections_total{job="quorate-router",instance="r1"}', values: 0+1x10}
+      - {series: 'quorate_router_certificate_expiry_timestamp_seconds{job="quorate-router",instance="r1"}', values: 86400x10}
+      - {series: 'quorate_router_tls_reload_failed{job="quorate-router",instance="r1"}', values: 1x10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="QuorateRouterNotReady"}', value: 1}
+          - {labels: '{alertname="QuorateRequestsFailing"}', value: 1}
+          - {labels: '{alertname="QuorateConnectionsRejected"}', value: 1}
+          - {labels: '{alertname="QuorateCertificateExpiring"}', value: 1}
+          - {labels: '{alertname="QuorateCertificateReloadFailed"}', value: 1}
+
+  - name: the alerts of nodes can fire
     interval: 30s
     input_series:
       - {series: 'up{job="quorate"}', values: 0x140}

@@ -15,5 +15,6 @@ contents:
   - {src: deploy/*.service, dst: /usr/lib/systemd/system/, file_info: {mode: 0644}}
   - {src: deploy/cluster.toml, dst: /usr/share/quorate/cluster.toml, file_info: {mode: 0644}}
   - {src: deploy/alerts.yml, dst: /usr/share/quorate/alerts.yml, file_info: {mode: 0644}}
+  - {src: deploy/haproxy.cfg, dst: /usr/share/quorate/haproxy.cfg, file_info: {mode: 0644}}
   - {src: LICENSE, dst: /usr/share/doc/quorate/copyright, file_info: {mode: 0644}}
   - {dst: /etc/quorate, type: dir}

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"io"
 	"log/slog"
@@ -60,6 +61,7 @@ func (c *RouterCommand) Run(ctx context.Context) error {
 	if c.Certificate != "" {
 		options.ServerTLS = source.NewConfig()
 	}
+	options.TLSSource = source
 	reloadOnHangup(options.Logger, source)
 	restartOnSignal(options.Logger)
 	options.OnTakeover = func(pid int) {
@@ -113,6 +115,10 @@ func (c *RouterCommand) loadTLS() (loaded tlsreload.Credentials, err error) {
 		return loaded, fmt.Errorf("TLS certificate %s is valid only from %v to %v", c.Certificate, pair.Leaf.NotBefore, pair.Leaf.NotAfter)
 	}
 	loaded.Config.Certificates, loaded.ExpiresAt = []tls.Certificate{pair}, pair.Leaf.NotAfter
+	// The certificate may have another authority than the nodes', which this process does not know.
+	if chains, err := pair.Leaf.Verify(x509.VerifyOptions{Roots: loaded.Config.RootCAs}); err == nil {
+		loaded.ExpiresAt = tlsreload.FindExpiry(chains)
+	}
 	return loaded, nil
 }
 

@@ -5,7 +5,6 @@ import (
 	"crypto/x509"
 	"fmt"
 	"log/slog"
-	"slices"
 	"time"
 
 	"github.com/tervola/quorate/internal/base/loopback"
@@ -85,19 +84,8 @@ func LoadTLS(name, authorityPath, certificatePath, keyPath string) (loaded tlsre
 		}
 	}
 	loaded.Config = &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{certificate}, RootCAs: options.Roots}
-	loaded.ExpiresAt = findExpiry(chains)
+	loaded.ExpiresAt = tlsreload.FindExpiry(chains)
 	return loaded, nil
-}
-
-// findExpiry returns when the last of chains stops being valid.
-func findExpiry(chains [][]*x509.Certificate) (expiresAt time.Time) {
-	for _, chain := range chains {
-		first := slices.MinFunc(chain, func(left, right *x509.Certificate) int { return left.NotAfter.Compare(right.NotAfter) })
-		if first.NotAfter.After(expiresAt) {
-			expiresAt = first.NotAfter
-		}
-	}
-	return expiresAt
 }
 
 func getListenAddresses(member *metadata.Member) []string {

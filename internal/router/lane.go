@@ -3,6 +3,7 @@ package router
 import (
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -11,6 +12,7 @@ import (
 	"github.com/tervola/quorate/internal/gateway"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/metadata/auth"
 )
 
 // leaderDialTimeout is how long a lane waits for its own link to the leader before it sends through a replica.
@@ -98,6 +100,9 @@ func (l *lane) setState(state *metadata.State) {
 	if l.state == nil && l.pool.login.user != "" {
 		go l.pool.warmLogins(addresses)
 	}
+	if l.state != nil && auth.HasRevocation(l.state, state) {
+		l.revokeReads(state)
+	}
 	l.state = state
 	l.gateway.SetView(metadata.View{State: state, Self: api.NoNode})
 	r := l.pool.router
@@ -105,6 +110,18 @@ func (l *lane) setState(state *metadata.State) {
 	if r.server.GetState() != nil {
 		r.publishState()
 	}
+}
+
+// revokeReads ends the waiting reads that the rights in state deny. New requests are left to the nodes, because state
+// may lack a right that has just been granted.
+func (l *lane) revokeReads(state *metadata.State) {
+	l.pool.router.server.RevokeReads(func(request *api.Request) *api.Error {
+		if request.Credential != l.pool.credential {
+			return nil
+		}
+		denial, _ := errors.AsType[*api.Error](auth.AuthorizeRequest(state, request.User, request))
+		return denial
+	})
 }
 
 // warmLogins has each node verify the pool's password, so that no failover waits for the slow hash.

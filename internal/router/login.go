@@ -19,7 +19,7 @@ import (
 	"github.com/tervola/quorate/internal/metadata/auth"
 )
 
-// The router knows no password hashes and no rights. A login that a node accepts becomes a pool, and a user in a
+// The router knows no password hashes, and leaves rights to the nodes. A login that a node accepts becomes a pool, and a user in a
 // metadata.State that the router makes up for its front end. Removing the user from that state ends the access of its
 // connections, by the same means as on a node.
 

@@ -1,6 +1,8 @@
 package router
 
 import (
+	"math"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -48,22 +50,29 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 		output <- prometheus.MustNewConstMetric(description, valueType, float64(value))
 	}
 	r, gauge, counter := c.router, prometheus.GaugeValue, prometheus.CounterValue
-	stats, readyCount := r.server.GetStats(), 0
-	if r.checkReadiness() == nil {
-		readyCount = 1
+	emitFlag := func(name, help string, isSet bool) {
+		value := 0
+		if isSet {
+			value = 1
+		}
+		emit(gauge, name, help, value, nil)
 	}
-	emit(gauge, "ready", "1 if /readyz succeeds.", readyCount, nil)
+	stats, source := r.server.GetStats(), r.options.TLSSource
+	emitFlag("ready", "1 if /readyz succeeds.", r.checkReadiness() == nil)
+	emitFlag("tls_reload_failed", "1 if the last SIGHUP found invalid TLS files.", source.HasFailed())
+	expirySeconds := math.MaxInt
+	if expiresAt := source.GetCredentials().ExpiresAt; !expiresAt.IsZero() {
+		expirySeconds = int(expiresAt.Unix())
+	}
+	emit(gauge, "certificate_expiry_timestamp_seconds", "When the certificate or its authority expires.", expirySeconds, nil)
+	emit(counter, "failed_logins_total", "Logins with invalid credentials.", int(stats.FailedLoginCount), nil)
 	emit(gauge, "client_connections", "Open connections of clients.", stats.ConnectionCount, nil)
 	emit(gauge, "node_connections", "Open connections to nodes.", r.dialer.descriptors.GetTotal(), nil)
 	emit(gauge, "unanswered_bytes", "Memory of the unanswered commands.", stats.UsedBytes, nil)
 	emit(gauge, "retained_bytes", "Memory of the acknowledged writes that no majority holds yet.", stats.RetainedBytes, nil)
 	emit(gauge, "unread_reply_bytes", "Replies that wait for slow clients.", int(stats.OutputBytes), nil)
 	emit(counter, "rejected_connections_total", "Connections beyond a share.", int(stats.RejectedConnectionCount), nil)
-	sheddingCount := 0
-	if stats.IsShedding {
-		sheddingCount = 1
-	}
-	emit(gauge, "shedding", "1 while requests are refused for overload.", sheddingCount, nil)
+	emitFlag("shedding", "1 while requests are refused for overload.", stats.IsShedding)
 	emit(gauge, "backlog", "Requests that wait for their turn, weighted by size.", int(stats.Backlog), nil)
 	emit(gauge, "paused_connections", "Connections that wait for the backlog.", int(stats.PausedCount), nil)
 	const requestsHelp = "Forwarded commands, by result."

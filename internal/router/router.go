@@ -19,6 +19,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/tlsreload"
 	"github.com/tervola/quorate/internal/flow/fairshare"
 	"github.com/tervola/quorate/internal/frontend/respserver"
 	"github.com/tervola/quorate/internal/gateway"
@@ -49,6 +50,8 @@ type Options struct {
 	ClusterID string
 	// ServerTLS is for clients and NodeTLS for nodes. Each is nil for plain text.
 	ServerTLS, NodeTLS *tls.Config
+	// TLSSource, which may be nil, is reported in the metrics.
+	TLSSource *tlsreload.Source
 	// RequireAuth rejects anonymous clients even while the cluster has no users.
 	RequireAuth bool
 	// TakesOver replaces the router that serves ListenAddress, if there is one, and keeps its connections open.

@@ -108,3 +108,23 @@ func TestPartitionedNodeRefusesLosses(t *testing.T) {
 	injectFault(t, cluster, "partition "+replica.Name)
 	require.Regexp(t, "^REFUSED", connection.runLine("LOSSES").GetText())
 }
+
+func TestRevokedRightEndsARoutedReadThatWaits(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.StartCluster(t, devcluster.Options{Groups: "a=3", RouterCount: 1})
+	leader, replica := findLeaderAndReplica(t, cluster)
+	root := createUsers(t, leader, `{"bookings": "read", "sailings": "read"}`)
+	reader := dialAsUser(t, devcluster.Node{ClientAddress: cluster.GetManifest().Routers[0].ClientAddress}, "app")
+	writer := dialAsUser(t, leader, "root")
+	injectFault(t, cluster, "pause "+replica.Name)
+	writer.sendLine(`PUT bookings k v SCOPE "ALL CLUSTER ABORT ON (timeout=1m)"`)
+	// The reply must be the same if the requests have not blocked by then.
+	time.Sleep(100 * time.Millisecond)
+	reader.sendLine("GET bookings k")
+	time.Sleep(100 * time.Millisecond)
+	root.requireSuccess(`ADMIN user.alter '{"name": "app", "rights": {"bookings": "none"}}'`)
+	require.Regexp(t, "^NOPERM", reader.readReply().GetText())
+	reader.requireSuccess("GET sailings k")
+	injectFault(t, cluster, "resume "+replica.Name)
+	require.Equal(t, "ALL CLUSTER", writer.readReply().GetField("rule").GetText())
+}

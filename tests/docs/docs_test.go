@@ -80,24 +80,28 @@ func TestReadmeExamples(t *testing.T) {
 }
 
 func TestAlertRulesUseExportedMetrics(t *testing.T) {
-	cluster := clustertest.StartCluster(t, devcluster.Options{Groups: "a=1", NoWitness: true})
+	cluster := clustertest.StartCluster(t, devcluster.Options{Groups: "a=1", NoWitness: true, RouterCount: 1})
 	address := cluster.GetManifest().Nodes[0].ClientAddress
 	createConsumer := exec.CommandContext(t.Context(), clustertest.GetExecutable(), "changes", "--consumer", "mail", "--addr", address)
 	require.NoError(t, createConsumer.Run())
-	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+cluster.GetManifest().Nodes[0].HTTPAddress+"/metrics", nil)
-	require.NoError(t, err)
 	names := metricPattern.FindAllString(readDocument(t, "deploy/alerts.yml")+readDocument(t, "docs/operations.md"), -1)
 	require.NotEmpty(t, names)
 	require.EventuallyWithT(t, func(collector *assert.CollectT) {
-		response, err := http.DefaultClient.Do(request)
-		require.NoError(collector, err)
-		defer response.Body.Close()
-		page, err := io.ReadAll(response.Body)
-		require.NoError(collector, err)
+		manifest := cluster.GetManifest()
+		pages := fetchMetrics(collector, manifest.Nodes[0].HTTPAddress) + fetchMetrics(collector, manifest.Routers[0].HTTPAddress)
 		for _, name := range names {
-			require.Contains(collector, string(page), "# TYPE "+name+" ")
+			require.Contains(collector, pages, "# TYPE "+name+" ")
 		}
 	}, testTimeout, pollInterval)
+}
+
+func fetchMetrics(t require.TestingT, address string) string {
+	response, err := http.Get("http://" + address + "/metrics")
+	require.NoError(t, err)
+	defer response.Body.Close()
+	page, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	return string(page)
 }
 
 func TestLinksResolve(t *testing.T) {

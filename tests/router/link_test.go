@@ -119,7 +119,7 @@ func TestLinkHasOnlyTheRightsOfItsUser(t *testing.T) {
 	root := createUsers(t, address)
 
 	l := openLink(t, address, "state")
-	require.Empty(t, l.state.Users)
+	require.Equal(t, []metadata.User{{Name: "app", Rights: map[string]string{"bookings": "write"}}}, l.state.Users)
 	require.Len(t, l.state.Tables, 1)
 	read := api.Request{Kind: api.KindGet, Table: []byte("sailings"), Key: []byte("k"), ReplyAllowance: 100}
 	staleRead := read

@@ -27,16 +27,16 @@ func TestMain(m *testing.M) { os.Exit(clustertest.RunTests(m)) }
 
 // fixture is the nodes a1, a2 and a3 with TLS. Commands run in directory as the user admin.
 type fixture struct {
-	t             *testing.T
-	directory     string
-	routerAddress string
-	nodes         []config.Node
-	processes     map[string]*exec.Cmd
+	t                                *testing.T
+	directory                        string
+	routerAddress, routerHTTPAddress string
+	nodes                            []config.Node
+	processes                        map[string]*exec.Cmd
 }
 
 func startFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, directory: t.TempDir(), processes: map[string]*exec.Cmd{}}
-	f.routerAddress = loopbacktest.ReserveAddress(t)
+	f.routerAddress, f.routerHTTPAddress = loopbacktest.ReserveAddress(t), loopbacktest.ReserveAddress(t)
 	for _, name := range []string{"a1", "a2", "a3"} {
 		f.nodes = append(f.nodes, config.Node{
 			Name: name, Group: "a", PeerAddress: loopbacktest.ReserveAddress(t),
@@ -124,6 +124,11 @@ func (f *fixture) startNode(name string) {
 	f.startProcess(name, "serve", "--config", "cluster.toml", "--node", name, "--data-dir", name, "--set", "disk_reserve=16MiB")
 }
 
+func (f *fixture) startRouter() {
+	f.startProcess("router", "router", "--listen", f.routerAddress, "--http", f.routerHTTPAddress,
+		"--certificate", "tls/router.crt", "--key", "tls/router.key")
+}
+
 func (f *fixture) stopNode(name string) {
 	require.NoError(f.t, f.processes[name].Process.Signal(syscall.SIGTERM))
 	require.NoError(f.t, f.processes[name].Wait())
@@ -149,12 +154,16 @@ func (f *fixture) writeFile(name, text string) {
 	require.NoError(f.t, os.WriteFile(filepath.Join(f.directory, name), []byte(text), 0o600))
 }
 
-// getMetric returns a metric of a1.
+// getMetric returns a metric of a1, or of the router if its name says so.
 func (f *fixture) getMetric(name string) float64 {
+	address := f.nodes[0].HTTPAddress
+	if strings.HasPrefix(name, "quorate_router_") {
+		address = f.routerHTTPAddress
+	}
 	trust, err := client.LoadTLS(filepath.Join(f.directory, "tls/ca.crt"))
 	require.NoError(f.t, err)
 	httpClient := http.Client{Transport: &http.Transport{TLSClientConfig: trust, DisableKeepAlives: true}}
-	response, err := httpClient.Get("https://" + f.nodes[0].HTTPAddress + "/metrics")
+	response, err := httpClient.Get("https://" + address + "/metrics")
 	require.NoError(f.t, err)
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)

@@ -13,7 +13,7 @@ import (
 
 func TestEachOfTwoPasswordsEndsByItself(t *testing.T) {
 	f := startFixture(t)
-	f.startProcess("router", "router", "--listen", f.routerAddress, "--certificate", "tls/router.crt", "--key", "tls/router.key")
+	f.startRouter()
 	f.runCommand("", "table", "create", "sailings")
 	f.runCommand("one", "user", "create", "app", "--right", "sailings=write")
 	addresses := []string{f.routerAddress, f.nodes[1].ClientAddress}

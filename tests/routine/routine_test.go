@@ -36,7 +36,7 @@ func (f *fixture) createAuthority(outputDirectory string, expiresAt time.Time) {
 
 func TestAuthorityIsReplacedWithoutAStop(t *testing.T) {
 	f := startFixture(t)
-	f.startProcess("router", "router", "--listen", f.routerAddress, "--certificate", "tls/router.crt", "--key", "tls/router.key")
+	f.startRouter()
 	f.runCommand("", "table", "create", "sailings")
 	f.waitForSuccess("put", "sailings", "key", "old", "--addr", f.routerAddress)
 	expiresAt := time.Now().Add(48 * time.Hour)
@@ -54,6 +54,7 @@ func TestAuthorityIsReplacedWithoutAStop(t *testing.T) {
 	}
 	f.sendHangups("the previous ones stay in use")
 	require.EqualValues(t, 1, f.getMetric("quorate_tls_reload_failed"))
+	require.EqualValues(t, 1, f.getMetric("quorate_router_tls_reload_failed"))
 	f.requireFailure("certificate", "", "status", "--ca", "next/ca.crt")
 	f.runCommand("", "status", "--addr", f.routerAddress)
 
@@ -65,6 +66,9 @@ func TestAuthorityIsReplacedWithoutAStop(t *testing.T) {
 	f.sendHangups("reloaded the TLS files")
 	require.Zero(t, f.getMetric("quorate_tls_reload_failed"))
 	require.EqualValues(t, expiresAt.Unix(), f.getMetric("quorate_certificate_expiry_timestamp_seconds"))
+	require.EqualValues(t, expiresAt.Unix(), f.getMetric("quorate_router_certificate_expiry_timestamp_seconds"))
+	f.requireFailure("NOAUTH", "", "status", "--addr", f.routerAddress, "--password", "mistyped")
+	require.Positive(t, f.getMetric("quorate_router_failed_logins_total"))
 
 	// Each restart replaces connections, which the other nodes and the router open and accept with what they reloaded.
 	for _, node := range f.nodes {

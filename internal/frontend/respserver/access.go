@@ -105,12 +105,12 @@ func (s *Server) Resubmit(ctx context.Context, request *api.Request) (api.Respon
 
 func (s *Server) executeCall(ctx context.Context, call *gateway.Call) (api.Response, error) {
 	request, idText := &api.Request{Kind: call.Request.Kind}, call.IDText // The gateway writes to call.Request.
-	result := make(chan api.Response, 1)
+	result, isFromClient := make(chan api.Response, 1), call.Session != nil
 	call.Done = func(call *gateway.Call) {
 		if call.Ticket.IsCounted() {
 			call.Ticket.Release(call.Response.Error)
 		}
-		s.finishCall(call)
+		s.finishCall(call, isFromClient)
 		now := s.readClock()
 		s.recordStages(call, now, now)
 		result <- call.Response

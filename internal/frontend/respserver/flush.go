@@ -54,7 +54,7 @@ func (cmd *command) completeCall(call *gateway.Call) {
 		c.outputRefusedAt.Store(int64(c.server.readClock()))
 	}
 	cmd.chargeIfBlocked(size, false)
-	c.server.finishCall(call)
+	c.server.finishCall(call, true)
 	c.server.flushList.responseBytes += size
 	cmd.markReady()
 }

@@ -56,9 +56,7 @@ func (s *Server) watchAccess(parent context.Context, check func(*metadata.State)
 // revokeAccess runs on the loop after state has replaced previous.
 func (s *Server) revokeAccess(previous, state *metadata.State) {
 	if previous != nil && auth.HasRevocation(previous, state) {
-		for _, c := range s.registry.listConnections() {
-			c.revokeReads(state)
-		}
+		s.RevokeReads(func(request *api.Request) *api.Error { return auth.CheckRequest(state, request) })
 	}
 	s.watchSet.mutex.Lock()
 	defer s.watchSet.mutex.Unlock()
@@ -67,17 +65,23 @@ func (s *Server) revokeAccess(previous, state *metadata.State) {
 	}
 }
 
-// revokeReads replaces the unsent replies of the forwarded reads that state does not allow. It runs on the loop.
-func (c *connection) revokeReads(state *metadata.State) {
+// RevokeReads replaces the unsent reply of each forwarded read for which check returns an error. It runs on the loop.
+func (s *Server) RevokeReads(check func(*api.Request) *api.Error) {
+	for _, c := range s.registry.listConnections() {
+		c.revokeReads(check)
+	}
+}
+
+func (c *connection) revokeReads(check func(*api.Request) *api.Error) {
 	c.flushMutex.Lock()
 	defer c.flushMutex.Unlock()
 	c.pipeline.mutex.Lock()
 	defer c.pipeline.mutex.Unlock()
 	for cmd := c.pipeline.commands.first; cmd != nil; cmd = cmd.next {
-		if !cmd.forwarded || cmd.revocation != nil {
+		if !cmd.forwarded || cmd.revocation != nil || hasEffect(&cmd.call.Request) {
 			continue
 		}
-		cmd.revocation = checkRead(state, &cmd.call.Request)
+		cmd.revocation = check(&cmd.call.Request)
 		if cmd.revocation != nil && !cmd.ready.Load() {
 			c.abandonedCount.Add(1)
 			cmd.markReady()

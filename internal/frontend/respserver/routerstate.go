@@ -35,7 +35,7 @@ func (l *routerLink) sendState(state *metadata.State, encodedByUser map[string][
 	l.enqueue(routerlink.KindState, 0, encodedByUser[user])
 }
 
-// selectRouterState returns what a gateway needs of state: no user, only the tables that user may read, and as Losses
+// selectRouterState returns what a gateway needs of state: the rights of user, the tables that it may read, and as Losses
 // only the reports that are awaited from that user's routers.
 func selectRouterState(state *metadata.State, user string) *metadata.State {
 	selected := &metadata.State{
@@ -51,6 +51,9 @@ func selectRouterState(state *metadata.State, user string) *metadata.State {
 		if reporter.Router != 0 && reporter.User == user {
 			selected.Losses = append(selected.Losses, metadata.Loss{Gateways: []metadata.Gateway{reporter}})
 		}
+	}
+	if own := state.FindUser(user); own != nil {
+		selected.Users = []metadata.User{{Name: own.Name, Rights: own.Rights}}
 	}
 	for _, table := range state.Tables {
 		if auth.Authorize(state, user, auth.Read, table.Name) == nil {

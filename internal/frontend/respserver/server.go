@@ -90,7 +90,8 @@ type Stats struct {
 	// Backlog and IsShedding are those of the overload.Controller. PausedCount connections wait for it.
 	Backlog, PausedCount int64
 	IsShedding           bool
-	// SuccessCount and ErrorCounts, indexed by api.Code, count the requests that the gateway completed.
+	// SuccessCount and ErrorCounts, indexed by api.Code, count the clients' requests that the gateway completed.
+	// Routers' probes and the node's own requests would hide the share of failures.
 	SuccessCount uint64
 	ErrorCounts  [api.CodeLost + 1]uint64
 }
@@ -270,19 +271,21 @@ func (s *Server) appendToInbox(calls []submission) (needsWakeup bool) {
 }
 
 // finishCall makes a completed call's response final. It runs on the loop.
-func (s *Server) finishCall(call *gateway.Call) {
+func (s *Server) finishCall(call *gateway.Call, isFromClient bool) {
 	response := &call.Response
 	if response.Error == nil {
 		if err := checkRead(s.GetState(), &call.Request); err != nil {
 			*response = api.Response{Kind: response.Kind, Error: err}
 		}
 	}
-	if response.Error == nil {
+	switch {
+	case !isFromClient:
+	case response.Error == nil:
 		s.stats.SuccessCount++
-		return
+	default:
+		s.stats.ErrorCounts[response.Error.Code]++
 	}
-	s.stats.ErrorCounts[response.Error.Code]++
-	if hasClientID(call) {
+	if response.Error != nil && hasClientID(call) {
 		response.Error = response.Error.ExplainToResender(call.IDText)
 	}
 }
