@@ -52,6 +52,7 @@ the commit at which they were taken; [docs/](../docs) has the current ones. The 
 | [Client sockets](client-sockets.md) | A poller instead of a goroutine per connection |
 | [Peer transport](peer-transport.md) | Recovery from silent partitions; raw system calls, tried and removed |
 | [Event loop](event-loop.md) | How the state machines are hosted |
+| [Garbage collection](garbage-collection.md) | The recurring stalls of long runs were the leader's collections |
 | [Handoffs and the runtime](thread-wakeups.md) | Passes on the goroutine that brings the event; the sockets' roofline; why the CPU per write did not halve |
 | [Idle connections](idle-connections.md) | The input's own clients took the cores |
 | [Idle CPU](idle-cpu.md) | Where an idle node's time goes |

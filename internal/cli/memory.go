@@ -3,37 +3,93 @@ package cli
 import (
 	"cmp"
 	"context"
+	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
 
+	"github.com/tervola/quorate/internal/base/sleep"
 	"github.com/tervola/quorate/internal/node/config"
 )
 
+// A collection slows a busy process for 20 to 30 ms, whatever the amount of garbage. So a server does not collect by
+// GOGC, but as rarely as its memory limit allows, unless that is rare enough anyway. It starts each collection before
+// the runtime would, so no goroutine has to assist. See journal/garbage-collection.md.
 const (
 	// targetHeapBytes and the store's default caches and buffers, which are outside the Go heap, sum to less than 4 GiB.
 	// The target is also at most a quarter of the memory.
-	targetHeapBytes     = 1536 << 20
-	memoryLimitInterval = time.Second
+	targetHeapBytes = 2304 << 20
+	// minCollectionInterval keeps collections well below 1% of the time. A longer one costs a replica's memory.
+	minCollectionInterval = 10 * time.Second
+	// After maxCollectionInterval, the process is nearly idle, and returns its free memory to the system.
+	maxCollectionInterval = 2 * time.Minute
+	heapCheckInterval     = 250 * time.Millisecond
 )
 
-// maintainMemoryLimit keeps Go's soft memory limit at the target, but well above the live heap. Under a fixed
-// limit, a node whose queues are full would collect continuously, just when it is short of CPU.
-func maintainMemoryLimit(ctx context.Context, ballastBytes int64) {
+// collector schedules the process's garbage collections. GOGC in the environment leaves them to the runtime, and
+// GOMEMLIMIT replaces getLimit.
+type collector struct {
+	// headroomBytes of garbage, beyond the size of the live heap, are not worth a collection.
+	headroomBytes int64
+	getLimit      func(liveBytes int64) int64
+}
+
+// newNodeCollector keeps Go's soft memory limit at the target, but well above the live heap. Under a fixed limit, a node
+// whose queues are full would collect continuously, just when it is short of CPU.
+func newNodeCollector(headroomBytes int64) collector {
 	heapBytes := min(targetHeapBytes, cmp.Or(config.GetMemoryBytes()/4, targetHeapBytes))
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for ; ctx.Err() == nil; time.Sleep(memoryLimitInterval) {
-		metrics.Read(live)
-		debug.SetMemoryLimit(max(heapBytes+ballastBytes, int64(live[0].Value.Uint64())*3/2))
+	return collector{headroomBytes, func(liveBytes int64) int64 { return max(heapBytes, liveBytes*3/2) }}
+}
+
+type heapSample struct{ cycleCount, allocatedBytes, liveBytes, goalBytes int64 }
+
+func readHeap() heapSample {
+	samples := []metrics.Sample{
+		{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/allocs:bytes"},
+		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"},
+	}
+	metrics.Read(samples)
+	getValue := func(index int) int64 { return int64(samples[index].Value.Uint64()) }
+	return heapSample{getValue(0), getValue(1), getValue(2), getValue(3)}
+}
+
+func (c collector) run(ctx context.Context) {
+	isScheduled, setsLimit := os.Getenv("GOGC") == "", os.Getenv("GOMEMLIMIT") == ""
+	if setsLimit {
+		debug.SetMemoryLimit(c.getLimit(0))
+	}
+	if isScheduled {
+		debug.SetGCPercent(-1)
+	}
+	// collected is the first sample after the last collection.
+	var collected, previous heapSample
+	collectedAt := time.Now()
+	for sleep.For(ctx, heapCheckInterval) {
+		current := readHeap()
+		switch age := time.Since(collectedAt); {
+		case !isScheduled || current.cycleCount != previous.cycleCount:
+		case age >= maxCollectionInterval:
+			debug.FreeOSMemory()
+		case c.isDue(collected, previous, current, age):
+			runtime.GC()
+		}
+		if previous = readHeap(); previous.cycleCount != collected.cycleCount {
+			collected, collectedAt = previous, time.Now()
+			if setsLimit {
+				debug.SetMemoryLimit(c.getLimit(collected.liveBytes))
+			}
+		}
 	}
 }
 
-// allocateBallast allocates in chunks, because the runtime clears, and so makes resident, the whole of an
-// allocation that overlaps any reused page.
-func allocateBallast(size int) (chunks [][]byte) {
-	const chunkBytes = 1 << 20
-	for range size / chunkBytes {
-		chunks = append(chunks, make([]byte, chunkBytes))
+// isDue reports whether to collect now. The samples are of one cycle, which is age old.
+func (c collector) isDue(collected, previous, current heapSample, age time.Duration) bool {
+	garbageBytes := current.allocatedBytes - collected.allocatedBytes
+	nextGarbageBytes := garbageBytes + current.allocatedBytes - previous.allocatedBytes
+	// The runtime starts at up to 95% of the way to its goal.
+	if nextGarbageBytes > (current.goalBytes-current.liveBytes)/10*9 {
+		return true
 	}
-	return chunks
+	return age >= minCollectionInterval && garbageBytes > current.liveBytes+c.headroomBytes
 }

@@ -9,8 +9,6 @@ import (
 	"log/slog"
 	"net"
 	"os"
-	"runtime"
-	"runtime/debug"
 	"time"
 
 	"github.com/tervola/quorate/client"
@@ -72,10 +70,7 @@ func (c *RouterCommand) Run(ctx context.Context) error {
 	if c.Supervised {
 		go exitWithSupervisor()
 	}
-	defer runtime.KeepAlive(allocateBallast(routerGCHeadroom))
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(routerMemoryLimit + routerGCHeadroom)
-	}
+	go collector{routerGCHeadroom, func(int64) int64 { return routerMemoryLimit }}.run(ctx)
 	return router.Run(ctx, options)
 }
 

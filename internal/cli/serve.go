@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"os"
-	"runtime"
 
 	"github.com/tervola/quorate/internal/base/tlsreload"
 	"github.com/tervola/quorate/internal/node"
@@ -45,12 +44,7 @@ func (c *ServeCommand) Run(ctx context.Context) error {
 	if c.Supervised {
 		go exitWithSupervisor()
 	}
-	// The collector counts this untouched allocation as live, so it runs that much later. See
-	// journal/event-loop.md.
-	defer runtime.KeepAlive(allocateBallast(int(tuning.GCHeadroom)))
-	if os.Getenv("GOMEMLIMIT") == "" {
-		go maintainMemoryLimit(ctx, int64(tuning.GCHeadroom))
-	}
+	go newNodeCollector(int64(tuning.GCHeadroom)).run(ctx)
 	storeOptions := tuning.GetStoreOptions()
 	storeOptions.CancelOpen = ctx.Done()
 	return node.Run(ctx, node.Options{

@@ -94,11 +94,12 @@ func NewCommand(ctx context.Context, openFileLimit int, executable string, argum
 }
 
 // computeThreadLimit returns the GOMAXPROCS of each of nodeCount processes that share this machine. With Go's default,
-// every node's collector and idle threads would use all cores. See journal/one-machine.md.
+// every node's collector and idle threads would use all cores. With fewer, the leader's requests wait for a thread
+// during a collection or a flush. See journal/garbage-collection.md.
 func computeThreadLimit(nodeCount int) int {
 	const minThreadCount = 4
 	coreCount := runtime.GOMAXPROCS(0)
-	return min(coreCount, max(minThreadCount, 2*coreCount/nodeCount))
+	return min(coreCount, max(minThreadCount, 4*coreCount/nodeCount))
 }
 
 func (c *Cluster) waitForExit(n *supervisedNode, p *process, command *exec.Cmd) {

@@ -1,0 +1,26 @@
+package cli
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestCollectionIsDueByTheLimitOrByTheInterval(t *testing.T) {
+	const liveBytes, goalBytes, headroomBytes = 400 << 20, 2400 << 20, 200 << 20
+	for bytesPerSecond, expected := range map[int64]time.Duration{
+		600 << 20: 3 * time.Second,
+		200 << 20: 9 * time.Second,
+		100 << 20: minCollectionInterval,
+		10 << 20:  time.Minute,
+	} {
+		collected := heapSample{allocatedBytes: 1 << 40, liveBytes: liveBytes, goalBytes: goalBytes}
+		previous, current, age := collected, collected, time.Duration(0)
+		for !(collector{headroomBytes: headroomBytes}).isDue(collected, previous, current, age) {
+			previous, age = current, age+heapCheckInterval
+			current.allocatedBytes += bytesPerSecond / int64(time.Second/heapCheckInterval)
+		}
+		require.InDelta(t, expected, age, float64(heapCheckInterval), "%d bytes/s", bytesPerSecond)
+	}
+}
