@@ -7,7 +7,7 @@ set -euo pipefail
 (($# == 3)) || { echo "usage: $0 WORK_DIRECTORY SERVER_BINARY UPGRADE_BINARY" >&2; exit 2; }
 work_directory=$1 server_binary=$2 max_gap_ms=100
 export UPGRADE_BINARY=$3 HOST_PREFIX=127.0.23.1 MACHINE_COUNT=$((10 + ${ROUTER_COUNT:-6}))
-export RATE=${RATE:-40000} DURATION_SECONDS=${DURATION_SECONDS:-180} GOMAXPROCS=${GOMAXPROCS:-6}
+export RATE=${RATE:-40000} DURATION_SECONDS=${DURATION_SECONDS:-240} GOMAXPROCS=${GOMAXPROCS:-6}
 export SERVER_OPTIONS=${SERVER_OPTIONS:---set log_retention=256MiB}
 
 mkdir "$work_directory"
