@@ -40,3 +40,7 @@ connections, five restarts of the leader per run, alternated, on a machine with 
 
 With 400 connections, three nodes and tmpfs, neither order gave an error, and the gaps were 20 to 41 ms. In the last run above, the time from SIGTERM to
 the successor's first write was 45 to 66 ms: 3 to 16 ms to drain, 12 to 25 ms for two Raft entries, and 26 to 32 ms until the epoch's start had committed.
+
+A simulator case that times the handover under each scope then found a second cause. A leader that was handing over sent no commit notice, so writes under
+`ON visible` waited for the drain's timeout: a gap of 154 ms, against 5 to 9 ms under the other scopes. It now sends notices, and only appends no probe.
+The drain still waits for the slowest write of any scope, for at most 150 ms, so an `all` write behind a replica that has just restarted lengthens the gap.

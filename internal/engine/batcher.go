@@ -94,19 +94,22 @@ func (b *batcher) appendDecision(indexes []uint64) uint64 {
 	return b.Append(noopEntry)
 }
 
-// advance frames the pending entries when the batch interval has passed. If there are none and mayAppend is
-// set, it announces a commit index that replicas need, and appends a no-op when a probe is due.
-func (b *batcher) advance(now host.Time, waitingCount int, mayAppend bool) (deadline host.Time) {
+// advance frames the pending entries when the batch interval has passed. If there are none and mayPublish is
+// set, it announces a commit index that replicas need, or else appends a no-op when a probe is due. A handover needs
+// the former for writes that wait until they are visible, but its log must stop growing.
+func (b *batcher) advance(now host.Time, waitingCount int, mayPublish, isHandingOver bool) (deadline host.Time) {
 	switch {
 	case !b.isStarted:
 		return now + probeInterval
 	case len(b.entries) > 0 && waitingCount < pacing.MinRequestCount:
 	case len(b.entries) > 0:
 		deadline = b.framedAt + b.getFrameInterval()
-	case !mayAppend:
+	case !mayPublish:
 		return now + probeInterval
 	case b.publishedIndex < min(b.commitIndex, b.publishIndex):
 		return b.announceCommit(now)
+	case isHandingOver:
+		return now + probeInterval
 	default:
 		deadline = b.framedAt + probeInterval
 	}

@@ -172,7 +172,7 @@ func (l *leader) advance(now host.Time) (deadline host.Time) {
 		l.proof = l.getEpochProof()
 	}
 	l.batcher.commitIndex = max(l.batcher.commitIndex, l.findCommitIndex())
-	deadline = min(deadline, l.batcher.advance(now, l.tracker.WaitingCount, l.handover == nil && (hasLease || !l.isServing)))
+	deadline = min(deadline, l.batcher.advance(now, l.tracker.WaitingCount, hasLease || !l.isServing, l.handover != nil))
 	l.recordProgress()
 	l.checkOutage(now)
 	l.advanceCredits(now)
