@@ -64,7 +64,8 @@ func (o *oracle) listLostCalls(loss *metadata.Loss) []*call {
 // checkLostWriteLists checks P5 by name. A list holds only acknowledged writes that are lost. It holds all those of the
 // gateways that have survived, and all of them if it says so. It says so if every recorded gateway has survived.
 func (o *oracle) checkLostWriteLists() {
-	isMemoryAmple := o.eventCounts["gateway_write_not_retained"] == 0
+	// A run that ends before `recover` has no leader to which a gateway could report.
+	mustReport := o.eventCounts["gateway_write_not_retained"] == 0 && o.reportsEndedAt != 0
 	for _, loss := range o.state.Losses {
 		list, calls := o.readLostWrites(loss.Epoch), o.listLostCalls(&loss)
 		if !loss.IsListed {
@@ -82,14 +83,14 @@ func (o *oracle) checkLostWriteLists() {
 			o.countEvent("lost_write_listed")
 		}
 		for _, c := range calls {
-			o.checkLostCall(c, &loss, &list, isMemoryAmple)
+			o.checkLostCall(c, &loss, &list, mustReport)
 		}
 		hasEnded := func(gateway metadata.Gateway) bool {
 			return !slices.ContainsFunc(o.listMembers((*node).hasGateway), func(n *node) bool {
 				return n.process.getGatewayID() == gateway.GatewayID
 			})
 		}
-		if !list.Complete && isMemoryAmple && !hasOtherLoss && !slices.ContainsFunc(loss.Gateways, hasEnded) {
+		if !list.Complete && mustReport && !hasOtherLoss && !slices.ContainsFunc(loss.Gateways, hasEnded) {
 			o.fail(CheckerLostWrites, "the gateways of %+v have survived, but its list has the gaps %q", loss, list.Gaps)
 		}
 		if list.Complete && len(calls) > 0 {
@@ -98,13 +99,13 @@ func (o *oracle) checkLostWriteLists() {
 	}
 }
 
-func (o *oracle) checkLostCall(c *call, loss *metadata.Loss, list *lostlist.List, isMemoryAmple bool) {
+func (o *oracle) checkLostCall(c *call, loss *metadata.Loss, list *lostlist.List, mustReport bool) {
 	if !slices.ContainsFunc(loss.Gateways, func(g metadata.Gateway) bool { return g.GatewayID == c.process.getGatewayID() }) {
 		o.fail(CheckerLostWrites, "%v is lost, but %+v lacks its gateway", c, loss)
 	}
 	// Of the calls that share a position, the list describes one.
 	if !slices.ContainsFunc(list.Writes, func(w lostlist.Write) bool { return w.Position == c.Response.Receipt.Position }) {
-		if list.Complete || (isMemoryAmple && !c.process.isStopped && c.process.node.getMember() != nil) {
+		if list.Complete || (mustReport && !c.process.isStopped && c.process.node.getMember() != nil) {
 			o.fail(CheckerLostWrites, "%v is lost, but not in the list, which has the gaps %q", c, list.Gaps)
 		}
 		return
