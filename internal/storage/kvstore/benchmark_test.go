@@ -197,6 +197,7 @@ func measureWrites(b *testing.B, s *Store, w *workload, generateEntry func() *lo
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(float64(endIO.SyscR-startIO.SyscR)/float64(*writeCount), "preads/write")
 	b.ReportMetric(float64(endIO.RChar-startIO.RChar)/float64(*writeCount), "pread-B/write")
+	b.ReportMetric(float64(endIO.ReadBytes-startIO.ReadBytes)/float64(*writeCount), "disk-read-B/write")
 	b.ReportMetric(float64(before.WrittenBytes)/float64(*preloadCount), "load-B/row")
 	b.ReportMetric(100*float64(run.missCount)/float64(max(run.readCount, 1)), "miss-%")
 	b.ReportMetric(float64(after.WrittenBytes-before.WrittenBytes)/float64(*writeCount), "disk-B/write")
