@@ -11,7 +11,7 @@ const (
 	// About readsPerHintJob reads are made in series, and answered together.
 	readsPerHintJob = 3
 	// Queries are ignored while maxHintJobs are unfinished, as they are on a stalled disk.
-	maxHintJobs = 32
+	maxHintJobs = 256
 )
 
 func (e *Engine) receiveHintMessage(from api.NodeID, payload []byte) error {
@@ -35,7 +35,7 @@ func (e *Engine) answerHintQuery(leader api.NodeID, query forward.HintQuery) {
 		for readCount < len(rest) && rest[readCount].Request == rest[readCount-1].Request {
 			readCount++
 		}
-		e.startHintJob(leader, forward.HintQuery{Epoch: query.Epoch, Reads: rest[:readCount]})
+		e.startHintJob(leader, forward.HintQuery{Epoch: query.Epoch, SentAt: query.SentAt, Reads: rest[:readCount]})
 		rest = rest[readCount:]
 	}
 }

@@ -12,7 +12,7 @@ import (
 const (
 	// maxPassOperations take about half a millisecond. Confirmations, receipts and frames wait no longer for a backlog.
 	maxPassOperations = 384
-	// maxReadingBatches bounds the work that one stream gives to the prefetch workers. Requests that need no
+	// maxReadingBatches bounds the work that one stream gives to the workers of each node. Requests that need no
 	// worker do not wait for it.
 	maxReadingBatches = 32
 )
@@ -87,7 +87,7 @@ func (s *stream) sequence(now host.Time, sequencer *txn.Sequencer, view *metadat
 // advanceReads starts the prefetch of further batches.
 func (s *stream) advanceReads(sequencer *txn.Sequencer) {
 	s.reading = slices.DeleteFunc(s.reading, func(batch *txn.Batch) bool { return !batch.IsReading() })
-	for s.prefetchedCount < s.openCount && len(s.reading) < maxReadingBatches {
+	for s.prefetchedCount < s.openCount && len(s.reading) < maxReadingBatches*sequencer.CountReadingNodes() {
 		batch := s.batches.At(s.prefetchedCount).opened
 		if sequencer.Prefetch(batch); batch.IsReading() {
 			s.reading = append(s.reading, batch)

@@ -29,14 +29,14 @@ func newRequestBatch() RequestBatch {
 }
 
 func newHintQuery() HintQuery {
-	return HintQuery{Epoch: 7, Reads: []HintRead{
+	return HintQuery{Epoch: 7, SentAt: 8, Reads: []HintRead{
 		{HintID{math.MaxUint64, 0}, 1, []byte("k"), storedvalue.ReadOptions{MaxValueBytes: 9}},
 		{HintID{1, 2}, 3, []byte("l"), storedvalue.ReadOptions{VersionOnly: true, CounterOnly: true}},
 	}}
 }
 
 func newHints() Hints {
-	return Hints{Epoch: 7, Applied: maxPosition, Reads: []Hint{
+	return Hints{Epoch: 7, SentAt: 8, Applied: maxPosition, Reads: []Hint{
 		{VersionOnly: true, Value: storedvalue.Value{Found: true, Version: maxPosition, ExpiresAt: 5, Data: []byte{}}},
 		{HintID: HintID{0, 1}},
 		{HintID: HintID{1, 0}, Value: storedvalue.Value{Found: true, Version: maxPosition, Data: make([]byte, 1000)}},

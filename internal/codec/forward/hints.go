@@ -2,6 +2,7 @@ package forward
 
 import (
 	"math"
+	"time"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/wire"
@@ -10,9 +11,9 @@ import (
 
 // The leader sends a HintQuery to a replica on host.ChannelHint, and gets Hints back. The first byte is the kind.
 //
-//	query = 1 epoch read_count read...
+//	query = 1 epoch sent_at read_count read...
 //	read  = request operation table key version_only counter_only max_value_bytes
-//	hints = 2 epoch applied hint_count hint...
+//	hints = 2 epoch sent_at applied hint_count hint...
 //	hint  = request operation found [version_only version expires_at value]
 const (
 	hintQueryKind, hintsKind = 1, 2
@@ -25,6 +26,8 @@ const (
 // HintQuery asks a replica for point reads in its own store, so that the leader need not make them.
 type HintQuery struct {
 	Epoch uint64
+	// SentAt is on the leader's clock.
+	SentAt time.Duration
 	// The reads of one request are adjacent.
 	Reads []HintRead
 }
@@ -47,8 +50,9 @@ type HintRead struct {
 
 // Hints answers all reads of some requests of a HintQuery.
 type Hints struct {
-	// Epoch is that of the query.
-	Epoch uint64
+	// Epoch and SentAt are those of the query.
+	Epoch  uint64
+	SentAt time.Duration
 	// Applied is where the replica's store stood before the first read. The leader uses only the reads of
 	// keys that have no later write.
 	Applied api.Position
@@ -69,7 +73,7 @@ func IsHintQuery(payload []byte) bool { return len(payload) > 0 && payload[0] ==
 // EncodeHintQuery encodes query. It keeps no reference to it.
 func EncodeHintQuery(query *HintQuery) []byte {
 	buffer := append(make([]byte, 0, maxHeaderBytes+64*len(query.Reads)), hintQueryKind)
-	buffer = wire.AppendUint(wire.AppendUint(buffer, query.Epoch), uint64(len(query.Reads)))
+	buffer = wire.AppendUint(wire.AppendInt(wire.AppendUint(buffer, query.Epoch), int64(query.SentAt)), uint64(len(query.Reads)))
 	for i := range query.Reads {
 		read := &query.Reads[i]
 		buffer = wire.AppendBytes(wire.AppendUint(appendHintID(buffer, read.HintID), uint64(read.Table)), read.Key)
@@ -85,7 +89,7 @@ func DecodeHintQuery(payload []byte) (HintQuery, error) {
 	if reader.Byte() != hintQueryKind {
 		return HintQuery{}, wire.ErrMalformed
 	}
-	query := HintQuery{Epoch: reader.Uint(), Reads: make([]HintRead, reader.Count(minHintReadBytes))}
+	query := HintQuery{Epoch: reader.Uint(), SentAt: time.Duration(reader.Int()), Reads: make([]HintRead, reader.Count(minHintReadBytes))}
 	for i := range query.Reads {
 		query.Reads[i] = HintRead{
 			HintID: readHintID(reader), Table: api.TableID(reader.Uint()), Key: reader.Bytes(),
@@ -98,7 +102,8 @@ func DecodeHintQuery(payload []byte) (HintQuery, error) {
 // EncodeHints encodes hints. It keeps no reference to them.
 func EncodeHints(hints *Hints) []byte {
 	buffer := append(make([]byte, 0, maxHeaderBytes+512*len(hints.Reads)), hintsKind)
-	buffer = wire.AppendUint(wire.AppendPosition(wire.AppendUint(buffer, hints.Epoch), hints.Applied), uint64(len(hints.Reads)))
+	buffer = wire.AppendInt(wire.AppendUint(buffer, hints.Epoch), int64(hints.SentAt))
+	buffer = wire.AppendUint(wire.AppendPosition(buffer, hints.Applied), uint64(len(hints.Reads)))
 	for i := range hints.Reads {
 		hint := &hints.Reads[i]
 		buffer = wire.AppendBool(appendHintID(buffer, hint.HintID), hint.Value.Found)
@@ -116,7 +121,8 @@ func DecodeHints(payload []byte) (Hints, error) {
 	if reader.Byte() != hintsKind {
 		return Hints{}, wire.ErrMalformed
 	}
-	hints := Hints{Epoch: reader.Uint(), Applied: reader.Position(), Reads: make([]Hint, reader.Count(minHintBytes))}
+	hints := Hints{Epoch: reader.Uint(), SentAt: time.Duration(reader.Int()), Applied: reader.Position()}
+	hints.Reads = make([]Hint, reader.Count(minHintBytes))
 	for i := range hints.Reads {
 		hint := &hints.Reads[i]
 		hint.HintID, hint.Value.Found = readHintID(reader), reader.Bool()

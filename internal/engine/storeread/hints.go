@@ -7,7 +7,8 @@ import (
 
 // ReadHints answers a query of the leader.
 func ReadHints(store storage.Store, query forward.HintQuery) (*forward.Hints, error) {
-	hints := &forward.Hints{Epoch: query.Epoch, Applied: store.GetApplied(), Reads: make([]forward.Hint, len(query.Reads))}
+	hints := &forward.Hints{Epoch: query.Epoch, SentAt: query.SentAt, Applied: store.GetApplied()}
+	hints.Reads = make([]forward.Hint, len(query.Reads))
 	for i, read := range query.Reads {
 		value, err := store.Get(read.Table, read.Key, read.Options)
 		if err != nil {

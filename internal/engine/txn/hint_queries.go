@@ -16,8 +16,12 @@ import (
 // all replicas, and each replica caches other keys. See journal/replica-reads.md.
 
 const (
-	// After hintTimeout, the leader makes the reads itself.
-	hintTimeout = 20 * time.Millisecond
+	// The leader makes a read itself after minHintTimeout plus hintDelayFactor times the replicas' mean delay. A delay that
+	// all have, as behind a busy leader, must not return their reads to it.
+	minHintTimeout, maxHintTimeout = 20 * time.Millisecond, 500 * time.Millisecond
+	hintDelayFactor                = 3
+	// hintDelayWindow is about the number of replies in that mean.
+	hintDelayWindow = 32
 	// hintQueryInterval is the minimum time between two queries to a replica, which bounds the leader's system calls.
 	hintQueryInterval = time.Millisecond
 	// hintProbeInterval is the period at which an overdue replica gets a read for which no request waits.
@@ -28,9 +32,9 @@ const (
 
 // hintQueries tracks the reads that replicas make. The zero value asks none.
 type hintQueries struct {
-	// overdue replicas have missed hintTimeout since they last met it. They get only probes.
+	// overdue replicas have missed the timeout since they last met it. They get only probes.
 	replicas, overdue api.NodeSet
-	// waits holds the reads of the last hintTimeout. The first has the HintID.Request firstID, and the others follow.
+	// waits holds the reads that have not timed out. The first has the HintID.Request firstID, and the others follow.
 	waits   deque.Deque[*hintWait]
 	firstID uint64
 	// unsent has reads for the replicas in unsentReplicas.
@@ -38,13 +42,14 @@ type hintQueries struct {
 	unsentReplicas  api.NodeSet
 	sendAt, probeAt host.Time
 	requestCount    int
+	meanDelay       time.Duration
 }
 
 type hintWait struct {
 	// request is nil for a probe.
 	request    *prefetchedRequest
 	replica    api.NodeID
-	deadline   host.Time
+	startedAt  host.Time
 	isAnswered bool
 }
 
@@ -54,6 +59,25 @@ func (s *Sequencer) SetHintReplicas(replicas api.NodeSet) {
 	if replicas != 0 {
 		s.enableHintFilter()
 	}
+}
+
+// CountReadingNodes includes the leader.
+func (s *Sequencer) CountReadingNodes() int {
+	return 1 + (s.hintQueries.replicas &^ s.hintQueries.overdue).Count()
+}
+
+func (q *hintQueries) getTimeout() time.Duration {
+	return min(minHintTimeout+hintDelayFactor*q.meanDelay, maxHintTimeout)
+}
+
+// observeReply also takes replies whose requests no longer wait.
+func (q *hintQueries) observeReply(replica api.NodeID, delay time.Duration) {
+	if delay < q.getTimeout() {
+		q.overdue = q.overdue.Without(replica)
+	} else if q.replicas&^q.overdue != 0 {
+		return // Other replicas are faster.
+	}
+	q.meanDelay += (min(delay, maxHintTimeout) - q.meanDelay) / hintDelayWindow
 }
 
 // selectReplica is rendezvous hashing: a change of candidates moves only the keys of the changed ones.
@@ -82,7 +106,7 @@ func (s *Sequencer) requestHints(r *prefetchedRequest) bool {
 	if probed := q.replicas & q.overdue; probed != 0 && now >= q.probeAt {
 		q.probeAt = now + hintProbeInterval
 		for replica := range probed.All() {
-			q.addReads(r, hintWait{replica: replica, deadline: now + hintTimeout})
+			q.addReads(r, hintWait{replica: replica, startedAt: now})
 		}
 	}
 	q.requestCount++
@@ -90,7 +114,7 @@ func (s *Sequencer) requestHints(r *prefetchedRequest) bool {
 	if replica == api.NoNode || q.requestCount%unhintedPeriod == 0 {
 		return false
 	}
-	q.addReads(r, hintWait{request: r, replica: replica, deadline: now + hintTimeout})
+	q.addReads(r, hintWait{request: r, replica: replica, startedAt: now})
 	r.awaitsHints = true
 	r.batch.hintWaitCount++
 	return true
@@ -127,13 +151,14 @@ func (s *Sequencer) AdvanceHints(now host.Time) (deadline host.Time) {
 	q := &s.hintQueries
 	if q.unsentReplicas != 0 && now >= q.sendAt {
 		for replica := range q.unsentReplicas.All() {
-			s.host.Send(replica, host.ChannelHint, forward.EncodeHintQuery(&forward.HintQuery{Epoch: s.state.Epoch, Reads: q.unsent[replica]}))
+			query := forward.HintQuery{Epoch: s.state.Epoch, SentAt: now, Reads: q.unsent[replica]}
+			s.host.Send(replica, host.ChannelHint, forward.EncodeHintQuery(&query))
 			clear(q.unsent[replica])
 			q.unsent[replica] = q.unsent[replica][:0]
 		}
 		q.unsentReplicas, q.sendAt = 0, now+hintQueryInterval
 	}
-	for q.waits.Len() > 0 && (q.waits.Front().isAnswered || now >= q.waits.Front().deadline) {
+	for q.waits.Len() > 0 && (q.waits.Front().isAnswered || now >= q.waits.Front().startedAt+q.getTimeout()) {
 		q.firstID++
 		if wait := q.waits.PopFront(); !wait.isAnswered {
 			s.host.CountEvent("read_hints_overdue")
@@ -145,7 +170,7 @@ func (s *Sequencer) AdvanceHints(now host.Time) (deadline host.Time) {
 	case q.unsentReplicas != 0:
 		return q.sendAt
 	case q.waits.Len() > 0:
-		return q.waits.Front().deadline
+		return q.waits.Front().startedAt + q.getTimeout()
 	}
 	return math.MaxInt64
 }
@@ -156,6 +181,7 @@ func (s *Sequencer) AddHints(replica api.NodeID, hints *forward.Hints) {
 	if hints.Epoch != s.state.Epoch {
 		return
 	}
+	q.observeReply(replica, s.host.Now()-hints.SentAt)
 	for i := range hints.Reads {
 		hint := &hints.Reads[i]
 		wait := q.findWait(replica, hint.HintID)
@@ -166,7 +192,7 @@ func (s *Sequencer) AddHints(replica api.NodeID, hints *forward.Hints) {
 			s.applyNewHint(wait.request, hint, hints.Applied)
 		}
 		if i+1 == len(hints.Reads) || hints.Reads[i+1].Request != hint.Request {
-			wait.isAnswered, q.overdue = true, q.overdue.Without(replica)
+			wait.isAnswered = true
 			s.endHintWait(wait.request)
 		}
 	}

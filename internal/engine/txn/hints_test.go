@@ -46,12 +46,13 @@ func (f *fixture) takeQueries() map[api.NodeID][]forward.HintRead {
 func (f *fixture) answerQuery(hints *forward.Hints) {
 	reads := f.takeQueries()[hintReplica]
 	answer := *hints
+	answer.SentAt = f.host.Time
 	answer.Reads = slices.Clone(hints.Reads)
 	for i := range answer.Reads {
 		answer.Reads[i].Request += reads[0].Request
 	}
 	f.sequencer.AddHints(hintReplica, &answer)
-	f.sequencer.AdvanceHints(f.host.Time + hintTimeout)
+	f.sequencer.AdvanceHints(f.host.Time + maxHintTimeout)
 }
 
 func TestHintIsUsedOnlyIfItsKeyHasNoLaterWrite(t *testing.T) {
@@ -138,6 +139,20 @@ func TestVersionThatAGetHasReadNeedsNoQuery(t *testing.T) {
 	require.False(t, isAmended("k"), "the key has a later write")
 }
 
+func TestOnlyAReplicaThatIsSlowerThanTheOthersStaysOverdue(t *testing.T) {
+	const fastDelay, slowDelay = time.Millisecond, 100 * time.Millisecond
+	observeDelays := func(overdue api.NodeSet, firstDelay time.Duration) api.NodeSet {
+		q := hintQueries{replicas: 0b110, overdue: overdue}
+		for range hintDelayWindow {
+			q.observeReply(1, firstDelay)
+			q.observeReply(2, slowDelay)
+		}
+		return q.overdue
+	}
+	require.Equal(t, api.NodeSet(0b100), observeDelays(0b110, fastDelay))
+	require.Zero(t, observeDelays(0b110, slowDelay))
+}
+
 func TestKeysAreSpreadOverTheReplicasThatAnswer(t *testing.T) {
 	const keyCount = 20 * unhintedPeriod
 	f := newFixture(t)
@@ -156,7 +171,9 @@ func TestKeysAreSpreadOverTheReplicasThatAnswer(t *testing.T) {
 		for replica, reads := range queries {
 			for i := 0; i < len(reads) && (replica != 3 || isThirdAnswering); i++ {
 				replicas[string(reads[i].Key)] = replica
-				f.sequencer.AddHints(replica, newHints(f.store.GetApplied(), forward.Hint{HintID: reads[i].HintID}))
+				hints := newHints(f.store.GetApplied(), forward.Hint{HintID: reads[i].HintID})
+				hints.SentAt = f.host.Time
+				f.sequencer.AddHints(replica, hints)
 			}
 		}
 		f.host.Time += time.Second
