@@ -75,3 +75,5 @@ run each, on a machine too overloaded to compare latencies. Compactions are incl
 | Hints on demand | 33 | 12 to 15 |
 
 The leader asked once, and the hints of 553 batches were overdue. The runs with 18 GiB above were not repeated.
+
+[Replica reads](replica-reads.md) have replaced these hints, and keep their validation.

@@ -1,0 +1,28 @@
+# Replicas read the leader's cold keys
+
+## Problem
+
+A router has no store, so it sends no [hints](gateway-reads.md), and the leader made every cold read again. On separate machines, with 10 GB of store
+and 1,200 MiB per node, the cluster served 51,000 of 90,000 writes/s. The leader read 400 MB/s from its disk, with 250 MB of page cache left, while
+each replica read 30 MB/s and had 750 MB.
+
+A cold read costs two file reads, a 4 KiB block of keys and a 16 KiB block of values: 25 KB from the disk.
+
+## Design
+
+The leader sends a key that it lacks in memory to the healthy replica that rendezvous hashing selects, so eight caches hold different keys.
+It validates the answer as before, by the index of the key's last write. Gateways no longer read anything.
+
+| Against gateways' hints | |
+|---|---|
+| Gain | Works behind routers. Only keys that the leader lacks are read. Each key is cached once |
+| Cost | A round trip for each cold read, and up to 1 ms in which queries are collected. Both apply only while the leader's own reads would keep two workers busy |
+
+The leader remembers the versions of its last 8,192 hinted `GET`s, so an amendment's `PUT` needs no second query. Putting hinted rows into the leader's
+row cache would do more, but a replica can be ahead of the leader's store, and that cache also serves local reads.
+
+## A fixed timeout failed
+
+The first version made a read on the leader after 20 ms, and avoided that replica until a probe returned in time. It served 59,000 writes/s.
+The leader's own queues delayed every reply by about that much, so 30% of the hints were overdue. It then read for 1.4 cores itself, which kept its
+queues long. The timeout is now 20 ms plus three times the replicas' mean delay, so only a replica that is slower than the others is avoided.
