@@ -138,7 +138,7 @@ func (e *Estimator) updateMonitor(now host.Time) {
 		lag = max(lag, e.monitor.GetLag(now, node))
 	}
 	for _, s := range e.scopes {
-		s.trackLevels(now, lag)
+		s.levels.observeLag(now, lag)
 	}
 	e.monitor.Update(now)
 }
@@ -166,8 +166,8 @@ func (e *Estimator) findScope(key *telemetry.Scope) *scopeEstimator {
 func (e *Estimator) removeScope(key *telemetry.Scope) {
 	s := e.scopes[key]
 	s.addOverdue(s.getPeriod(e.periods), &e.pass)
-	for s.trackedCount > 0 {
-		s.untrackLevel()
+	for s.levels.trackedCount > 0 {
+		s.levels.untrackLast()
 	}
 	delete(e.scopes, key)
 }
@@ -190,7 +190,7 @@ func (e *Estimator) ListOverdue() []*Period {
 }
 
 func listPeriods(periods map[periodKey]*Period) []*Period {
-	return slices.DeleteFunc(slices.Collect(maps.Values(periods)), func(p *Period) bool { return p.GetWriteCount() == 0 })
+	return slices.DeleteFunc(slices.Collect(maps.Values(periods)), func(p *Period) bool { return p.WriteCount == 0 })
 }
 
 // TakePeakLags returns each node's highest lag at a confirmation since its last call.

@@ -16,44 +16,58 @@ const MaxTimeout = 10 * time.Second
 type Period struct {
 	Scope string `json:"scope"`
 	// Rules is scope.Scope.FormatRules. A change of the timeouts alone leaves a Period valid.
-	Rules string `json:"rules"`
-	Epoch uint64 `json:"epoch"`
-	// RequiredTimeouts holds, for each write, the lowest timeout that makes it strict, under the name of the node that
-	// the write waited for last. A write that is strict under every timeout has the empty name.
-	RequiredTimeouts map[string]*histogram.Histogram `json:"required_timeouts"`
-	// Latencies holds, under each timeout of the curve in milliseconds, the writes' times from the admission until a
-	// step in force is met.
-	Latencies map[int64]*histogram.Histogram `json:"latencies_by_timeout"`
+	Rules      string `json:"rules"`
+	Epoch      uint64 `json:"epoch"`
+	WriteCount uint64 `json:"write_count"`
+	// LastCounts counts the writes by the node that the first step waited for last, if any step was met before.
+	LastCounts NodeCounts `json:"last_counts,omitempty"`
+	// Outcomes has all writes under each candidate, and under the scope's own timeouts those that were made with it.
+	Outcomes map[time.Duration]*Outcome `json:"outcomes"`
 }
 
-func getOrCreate[Key comparable, Value any](values *map[Key]*Value, key Key) *Value {
-	if *values == nil {
-		*values = map[Key]*Value{}
+// Outcome describes writes under one timeout.
+type Outcome struct {
+	// Latency runs from the admission until a step in force is met.
+	Latency histogram.Histogram `json:"latency"`
+	// DegradedCounts counts the writes that are not strict, by the node that caused it.
+	DegradedCounts NodeCounts `json:"degraded,omitempty"`
+}
+
+// NodeCounts holds a count for each node's name. The zero value is empty.
+type NodeCounts map[string]uint64
+
+func (c *NodeCounts) add(name string, count uint64) {
+	if *c == nil {
+		*c = NodeCounts{}
 	}
-	if (*values)[key] == nil {
-		(*values)[key] = new(Value)
+	(*c)[name] += count
+}
+
+func (c *NodeCounts) merge(other NodeCounts) {
+	for name, count := range other {
+		c.add(name, count)
 	}
-	return (*values)[key]
+}
+
+func (p *Period) getOutcome(timeout time.Duration) *Outcome {
+	if p.Outcomes == nil {
+		p.Outcomes = map[time.Duration]*Outcome{}
+	}
+	if p.Outcomes[timeout] == nil {
+		p.Outcomes[timeout] = new(Outcome)
+	}
+	return p.Outcomes[timeout]
 }
 
 // Merge adds the writes of other.
 func (p *Period) Merge(other *Period) {
-	mergeHistograms(&p.RequiredTimeouts, other.RequiredTimeouts)
-	mergeHistograms(&p.Latencies, other.Latencies)
-}
-
-func mergeHistograms[Key comparable](target *map[Key]*histogram.Histogram, source map[Key]*histogram.Histogram) {
-	for key, counts := range source {
-		if counts != nil {
-			getOrCreate(target, key).Merge(*counts)
+	p.WriteCount += other.WriteCount
+	p.LastCounts.merge(other.LastCounts)
+	for timeout, outcome := range other.Outcomes {
+		if outcome != nil {
+			merged := p.getOutcome(timeout)
+			merged.Latency.Merge(outcome.Latency)
+			merged.DegradedCounts.merge(outcome.DegradedCounts)
 		}
 	}
-}
-
-// GetWriteCount returns the number of writes.
-func (p *Period) GetWriteCount() (count uint64) {
-	for _, timeouts := range p.RequiredTimeouts {
-		count += timeouts.GetCount()
-	}
-	return count
 }

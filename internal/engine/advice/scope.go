@@ -2,14 +2,13 @@ package advice
 
 import (
 	"cmp"
-	"slices"
+	"math/bits"
 	"time"
 
 	"github.com/gammazero/deque"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/histogram"
-	"github.com/tervola/quorate/internal/engine/monitor"
 	"github.com/tervola/quorate/internal/engine/telemetry"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/scope"
@@ -20,27 +19,7 @@ const (
 	overdueAge = time.Second
 	// notMet is the latency of a step that was not met within MaxTimeout.
 	notMet = time.Hour
-	// nearPercent of a timeout is below any lag at which the monitor acts.
-	nearPercent = 75
 )
-
-// skipLevel is an index of scopeEstimator.levels: the last under which the monitor skips the first step, or 0 for none.
-type skipLevel uint8
-
-// level is the monitor's verdict under one timeout. A write that it skips needs a longer timeout, however soon it was
-// confirmed.
-type level struct {
-	timeout time.Duration
-	bucket  histogram.Bucket
-	state   *monitor.ScopeState
-	// isCandidate says that the timeout is on the curve. latencies is then its histogram in scopeEstimator.cachedPeriod.
-	isCandidate bool
-	latencies   *histogram.Histogram
-	// nearAt is when a lag last reached nearPercent of the timeout.
-	nearAt host.Time
-	// cause holds the nodes that the last write above the timeout waited for.
-	cause api.NodeSet
-}
 
 // writeRun holds the writes of one scope that one pass has admitted.
 type writeRun struct {
@@ -49,23 +28,28 @@ type writeRun struct {
 	// anyStepLatency is notMet until a step is met.
 	anyStepLatency time.Duration
 	writeCount     uint32
-	// admittedLevel was in force at the admission. laterSkips is ascending, and starts above it.
-	admittedLevel skipLevel
+	// The monitor was skipping the first step under admittedSkips at the admission. laterSkips is oldest first.
+	admittedSkips levelSet
 	laterSkips    []skip
 }
 
-// skip says that the monitor has skipped a write's first step, under the timeouts up to level, when the write had age.
+// skip says that the monitor began to skip the first step under levels when a write had age.
 type skip struct {
-	level skipLevel
-	age   time.Duration
+	levels levelSet
+	age    time.Duration
 }
 
-// getSkipLevel returns the last level under which the run was skipped before its timeout.
-func (r *writeRun) getSkipLevel() skipLevel {
-	if len(r.laterSkips) > 0 {
-		return r.laterSkips[len(r.laterSkips)-1].level
+// findSkipAge returns the run's age when the monitor first skipped it under the level at index, or notMet.
+func (r *writeRun) findSkipAge(index int) time.Duration {
+	if r.admittedSkips.contains(index) {
+		return 0
 	}
-	return r.admittedLevel
+	for _, later := range r.laterSkips {
+		if later.levels.contains(index) {
+			return later.age
+		}
+	}
+	return notMet
 }
 
 // scopeEstimator follows the writes of one definition of a scope.
@@ -73,11 +57,8 @@ type scopeEstimator struct {
 	estimator *Estimator
 	key       periodKey
 	steps     []scope.Step
-	// levels is ascending. The first is zero, and the others have the candidates and the scope's own timeout.
-	levels []level
-	// The levels from 1 to trackedCount have a state.
-	trackedCount int
-	skipLevel    skipLevel
+	levels    levels
+	skipping  levelSet
 	// waiting has not met the first step. Its first metCount runs have met a later one.
 	waiting   deque.Deque[writeRun]
 	metCount  int
@@ -88,39 +69,10 @@ type scopeEstimator struct {
 }
 
 func newScopeEstimator(e *Estimator, source *telemetry.Scope) *scopeEstimator {
-	s := &scopeEstimator{
-		estimator: e, key: periodKey{source.Name, source.Definition.FormatRules(), e.state.Epoch}, steps: source.Definition.Steps,
+	return &scopeEstimator{
+		estimator: e, key: periodKey{source.Name, source.Definition.FormatRules(), e.state.Epoch},
+		steps: source.Definition.Steps, levels: newLevels(e.monitor, source),
 	}
-	s.levels = []level{{}}
-	timeouts := append(listCandidates(), s.steps[0].Timeout)
-	slices.Sort(timeouts)
-	for _, timeout := range slices.Compact(timeouts) {
-		s.levels = append(s.levels, level{
-			timeout: timeout, bucket: histogram.FindBucket(timeout), isCandidate: slices.Contains(listCandidates(), timeout),
-		})
-	}
-	return s
-}
-
-// trackLevels has the monitor follow only the timeouts that a lag has recently come near, since it skips nobody under the others.
-func (s *scopeEstimator) trackLevels(now host.Time, lag time.Duration) {
-	for i := 1; i < len(s.levels) && s.levels[i].timeout <= lag*100/nearPercent; i++ {
-		s.levels[i].nearAt = now
-		if i > s.trackedCount {
-			variant := &scope.Scope{Steps: slices.Clone(s.steps)}
-			variant.Steps[0].Timeout = s.levels[i].timeout
-			s.levels[i].state, s.trackedCount = s.estimator.monitor.Track(s.key.scope, variant), i
-		}
-	}
-	for s.trackedCount > 0 && now-s.levels[s.trackedCount].nearAt > idleTimeout {
-		s.untrackLevel()
-	}
-}
-
-func (s *scopeEstimator) untrackLevel() {
-	s.estimator.monitor.Untrack(s.levels[s.trackedCount].state)
-	s.levels[s.trackedCount].state = nil
-	s.trackedCount--
 }
 
 func (s *scopeEstimator) getPeriod(periods map[periodKey]*Period) *Period {
@@ -133,7 +85,7 @@ func (s *scopeEstimator) getPeriod(periods map[periodKey]*Period) *Period {
 func (s *scopeEstimator) addWrites(o *telemetry.Observation) {
 	s.writtenAt = o.Time
 	s.waiting.PushBack(writeRun{
-		admittedAt: o.Time, lastIndex: o.Index, anyStepLatency: notMet, writeCount: o.WriteCount, admittedLevel: s.skipLevel,
+		admittedAt: o.Time, lastIndex: o.Index, anyStepLatency: notMet, writeCount: o.WriteCount, admittedSkips: s.skipping,
 	})
 }
 
@@ -174,29 +126,23 @@ func (s *scopeEstimator) resolveRuns(p *pass) {
 	}
 }
 
-// followMonitor applies a new skip to the waiting writes that it reaches before their timeout.
+// followMonitor applies new skips to the waiting writes that they may reach before the timeout.
 func (s *scopeEstimator) followMonitor(now host.Time) {
-	last := skipLevel(s.trackedCount)
-	for last > 0 && s.levels[last].state.Step == 0 {
-		last--
-	}
-	for i := s.waiting.Len() - 1; last > s.skipLevel && i >= 0; i-- {
+	previous := s.skipping
+	s.skipping = s.levels.getSkipping()
+	started := s.skipping &^ previous
+	for i := s.waiting.Len() - 1; s.skipping != previous && i >= 0; i-- {
 		run := s.waiting.At(i)
-		if now-run.admittedAt >= s.levels[last].timeout {
-			break
+		switch age := now - run.admittedAt; {
+		case age == 0:
+			run.admittedSkips = s.skipping // The leader updates its monitor before it admits the writes of a pass.
+		case started == 0 || age >= s.levels.list[bits.Len64(uint64(started))-1].timeout:
+			return
+		default:
+			run.laterSkips = append(run.laterSkips, skip{started, age})
 		}
-		if last > run.getSkipLevel() {
-			run.laterSkips = append(run.laterSkips, skip{last, now - run.admittedAt})
-			s.waiting.Set(i, run)
-		}
+		s.waiting.Set(i, run)
 	}
-	// The leader updates its monitor before it admits the writes of a pass.
-	if count := s.waiting.Len(); count > 0 && s.waiting.Back().admittedAt == now {
-		run := s.waiting.Back()
-		run.admittedLevel, run.laterSkips = last, nil
-		s.waiting.Set(count-1, run)
-	}
-	s.skipLevel = last
 }
 
 // addOverdue adds to period the waiting writes that are older than overdueAge and have met a later step.
@@ -206,56 +152,47 @@ func (s *scopeEstimator) addOverdue(period *Period, p *pass) {
 	}
 }
 
-// addRun adds to period a run that has met its first step after latency, in pass p.
+// addRun adds to period a run that has met its first step after latency, in pass p. Under each timeout, the run waits
+// for the first step until that timeout or the monitor's skip, and then for any step.
 func (s *scopeEstimator) addRun(period *Period, run *writeRun, latency time.Duration, p *pass) {
-	count, skipped := uint64(run.writeCount), &s.levels[run.getSkipLevel()]
-	s.addLatencies(period, run, latency)
-	if latency == run.anyStepLatency && latency != notMet {
-		// No later step was met sooner, so there was nothing to degrade to.
-		getOrCreate(&period.RequiredTimeouts, "").Add(0, count)
-		return
+	s.cacheOutcomes(period)
+	count := uint64(run.writeCount)
+	period.WriteCount += count
+	// Unless a later step was met sooner, there was nothing to degrade to.
+	hasFallback := run.anyStepLatency < latency || latency == notMet
+	var lastNode string
+	if hasFallback {
+		lastNode = s.chooseNode(s.listAwaited(run.lastIndex, p))
+		period.LastCounts.add(lastNode, count)
 	}
-	required := latency
+	requiredTimeout := latency
 	if latency != notMet {
-		required = p.dueAt - run.admittedAt
+		requiredTimeout = p.dueAt - run.admittedAt
 	}
-	awaited := s.listAwaited(run.lastIndex, p)
-	for i := 1; i < len(s.levels) && s.levels[i].timeout < required; i++ {
-		s.levels[i].cause = awaited
+	firstStep, anyStep := histogram.FindBucket(latency), histogram.FindBucket(run.anyStepLatency)
+	for i := range s.levels.list {
+		l := &s.levels.list[i]
+		wait, skipAge := l.bucket, run.findSkipAge(i)
+		if skipAge < l.timeout {
+			wait = histogram.FindBucket(skipAge)
+		}
+		l.outcome.Latency.Add(min(firstStep, max(wait, anyStep)), count)
+		if hasFallback && requiredTimeout > l.timeout {
+			l.cause = lastNode
+		}
+		if hasFallback && (requiredTimeout > l.timeout || skipAge < l.timeout) {
+			l.outcome.DegradedCounts.add(cmp.Or(l.cause, lastNode), count)
+		}
 	}
-	if required <= skipped.timeout {
-		required, awaited = skipped.timeout+1, cmp.Or(skipped.cause, awaited)
-	}
-	getOrCreate(&period.RequiredTimeouts, s.chooseNode(awaited)).Add(histogram.FindBucket(required), count)
 }
 
-// addLatencies follows run under each timeout: it waits for the first step until the timeout or the monitor's skip, and
-// then for any step.
-func (s *scopeEstimator) addLatencies(period *Period, run *writeRun, firstStepLatency time.Duration) {
-	if period != s.cachedPeriod {
-		s.cachedPeriod = period
-		for i := range s.levels {
-			if l := &s.levels[i]; l.isCandidate {
-				l.latencies = getOrCreate(&period.Latencies, l.timeout.Milliseconds())
-			}
-		}
+func (s *scopeEstimator) cacheOutcomes(period *Period) {
+	if period == s.cachedPeriod {
+		return
 	}
-	firstStep, anyStep := histogram.FindBucket(firstStepLatency), histogram.FindBucket(run.anyStepLatency)
-	skips := run.laterSkips
-	for i := range s.levels {
-		l := &s.levels[i]
-		for len(skips) > 0 && int(skips[0].level) < i {
-			skips = skips[1:]
-		}
-		wait := l.bucket
-		if i <= int(run.admittedLevel) {
-			wait = 0
-		} else if len(skips) > 0 {
-			wait = min(wait, histogram.FindBucket(skips[0].age))
-		}
-		if l.isCandidate {
-			l.latencies.Add(min(firstStep, max(wait, anyStep)), uint64(run.writeCount))
-		}
+	s.cachedPeriod = period
+	for i := range s.levels.list {
+		s.levels.list[i].outcome = period.getOutcome(s.levels.list[i].timeout)
 	}
 }
 

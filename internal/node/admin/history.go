@@ -97,7 +97,6 @@ func (c *call) adviseScope(argument api.AdviceArgument) (result api.ScopeAdvice,
 	defer cancel()
 	fetchErr := c.FetchRecentHistory(ctx)
 	result, err = c.GetHistory().ComputeAdvice(named.Name, definition, targetShare, period)
-	result.Warnings = []string{}
 	if fetchErr != nil {
 		result.Warnings = append(result.Warnings, fmt.Sprintf("The newest writes may be missing: %v.", fetchErr))
 	}

@@ -76,6 +76,8 @@ func joinEvents(records []*Record, others []api.ClusterEvent) []api.ClusterEvent
 // ComputeAdvice evaluates the writes that the named scope had during the last period, while it had the rules of
 // definition. It fails if there are none.
 func (s *Store) ComputeAdvice(name string, definition *scope.Scope, targetShare float64, period time.Duration) (api.ScopeAdvice, error) {
+	s.adviceMutex.Lock()
+	defer s.adviceMutex.Unlock()
 	records, _ := s.listAfter(0)
 	minMillis := s.readTime().Add(-period).UnixMilli()
 	total, epochs := advice.Period{Scope: name, Rules: definition.FormatRules()}, map[uint64]bool{}
@@ -85,7 +87,7 @@ func (s *Store) ComputeAdvice(name string, definition *scope.Scope, targetShare 
 			continue
 		}
 		var next advice.Period
-		if json.Unmarshal(record.Body, &next) != nil || next.Rules != total.Rules {
+		if json.Unmarshal(record.Body, &next) != nil || next.Rules != total.Rules || next.WriteCount == 0 {
 			continue
 		}
 		if len(epochs) == 0 || record.StartMillis < startMillis {
@@ -94,7 +96,7 @@ func (s *Store) ComputeAdvice(name string, definition *scope.Scope, targetShare 
 		endMillis, epochs[next.Epoch] = max(endMillis, record.UnixMillis), true
 		total.Merge(&next)
 	}
-	if total.GetWriteCount() == 0 {
+	if total.WriteCount == 0 {
 		return api.ScopeAdvice{}, fmt.Errorf("no write of scope %q with its present rules is recorded for the last %v: "+
 			"run a typical load under that name first", name, period)
 	}

@@ -36,7 +36,7 @@ type retention struct {
 
 var retentions = map[Kind]retention{
 	KindSample: {time.Hour, 12 << 20},
-	KindAdvice: {AdviceRetention, 16 << 20},
+	KindAdvice: {AdviceRetention, 24 << 20},
 	KindEvent:  {7 * 24 * time.Hour, 1 << 20},
 }
 
@@ -65,6 +65,8 @@ type Versions map[string]uint64
 type Store struct {
 	origin   string
 	readTime func() time.Time
+	// adviceMutex limits the decoding of hours of records to one core.
+	adviceMutex sync.Mutex
 
 	mutex sync.Mutex
 	// records is ascending in arrivalNumber, and so in the Sequence of each Origin.
