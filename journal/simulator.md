@@ -148,3 +148,5 @@ With only these corrections applied to that commit, all eight pass.
 | 20806364 | The rejected disk of a departing member did not count as lost, so service was required from two of four members |
 
 Seeds with frequent membership changes found a failover that never ended: a delayed command opened a log grant for a member that had since been deleted. A grant now omits such members.
+
+At `b9189f4`, 106,020 new seeds had no failure. 673 of them ended in need of `recover`.
