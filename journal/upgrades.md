@@ -44,3 +44,17 @@ the successor's first write was 45 to 66 ms: 3 to 16 ms to drain, 12 to 25 ms fo
 A simulator case that times the handover under each scope then found a second cause. A leader that was handing over sent no commit notice, so writes under
 `ON visible` waited for the drain's timeout: a gap of 154 ms, against 5 to 9 ms under the other scopes. It now sends notices, and only appends no probe.
 The drain still waits for the slowest write of any scope, for at most 150 ms, so an `all` write behind a replica that has just restarted lengthens the gap.
+
+## Ten nodes and six routers
+
+`tools/peerbench/scripts/run-upgrade.sh` made 48 restarts and finalized in each run, and no history broke a promise. The machine's load average was 55 to 115 on
+32 cores, so it could not carry 40,000 writes/s, and the times are noisy. The runs differ in several ways, so they are no comparison.
+
+| Code | Data on | Writes/s | Connections | Errors of the main job | Longest write gap |
+|---|---|---:|---:|---:|---:|
+| Before both fixes | Disk | 10,000 | 12,000 | 179,266, with overload among them | 548 to 1,003 ms, by router |
+| Links close last | Disk | 5,000 | 12,000 | 0 | 295 ms |
+| Both fixes | tmpfs | 5,000 | 60,000 | 0 | 87 ms |
+
+On disk, periods without any restart already had gaps of 80 to 120 ms in the checker's workload. That workload connects to the nodes directly, and a
+connection that reaches a node while it stops or starts is refused.
