@@ -190,7 +190,7 @@ func (p *planner) listFences() []api.PossibleFence {
 			for _, id := range grant.Tables {
 				table := state.GetTable(id)
 				isListed := func(fence api.PossibleFence) bool { return fence.Table == table.Name }
-				if table != nil && table.Name != metadata.ConsumerTableName && !slices.ContainsFunc(fences, isListed) {
+				if table != nil && !metadata.IsInternalTable(table.Name) && !slices.ContainsFunc(fences, isListed) {
 					fences = append(fences, api.PossibleFence{Table: table.Name, Rule: grant.Rule.Text, Cause: cause})
 				}
 			}
