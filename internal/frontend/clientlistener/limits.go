@@ -63,13 +63,14 @@ func (c *Conn) GetOwner() fairshare.Owner {
 	return fairshare.Owner{User: user, Address: c.address}
 }
 
-// StartLogin moves an unidentified connection to an owner of its own kind, so that a flood of silent connections does
-// not replace it while its password is verified.
-func (c *Conn) StartLogin() {
+// StartLogin moves an unidentified connection to an owner of its own kind, so that a flood of silent connections, or of
+// another user's logins, does not replace it while its password is verified. knownUser is empty for a name that the
+// server does not know, which bounds the number of owners.
+func (c *Conn) StartLogin(knownUser string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.hold != nil && c.hold.Pool == &c.limits.unidentified {
-		c.hold.ChangeOwner(fairshare.Owner{User: "login", Address: c.address})
+		c.hold.ChangeOwner(fairshare.Owner{User: "login " + knownUser, Address: c.address})
 	}
 }
 

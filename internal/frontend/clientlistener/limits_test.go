@@ -24,9 +24,12 @@ func TestFloodFromItsOwnAddressReplacesNoLoginInProgress(t *testing.T) {
 		return accepted.(*Conn)
 	}
 	loggingIn, silent := acceptConnection(), acceptConnection()
-	loggingIn.StartLogin()
+	loggingIn.StartLogin("user")
 	for range 2 * descriptorCount {
 		acceptConnection()
+	}
+	for range 2 * descriptorCount {
+		acceptConnection().StartLogin("other")
 	}
 	require.False(t, silent.Identify("user"))
 	require.True(t, loggingIn.Identify("user"))

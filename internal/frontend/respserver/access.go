@@ -56,7 +56,11 @@ func (s *Server) Authenticate(ctx context.Context, name, password string) (auth.
 	if accepted == nil {
 		return s.verifyPassword(ctx, state, name, password)
 	}
-	accepted.StartLogin()
+	knownUser := ""
+	if state.FindUser(name) != nil {
+		knownUser = name
+	}
+	accepted.StartLogin(knownUser)
 	class := strconv.FormatBool(accepted.HasFailedLogin.Load())
 	ctx = fairshare.WithOwner(ctx, fairshare.Owner{User: class, Address: accepted.GetOwner().Address})
 	identity, err := s.verifyPassword(ctx, state, name, password)
