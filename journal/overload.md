@@ -284,3 +284,24 @@ was 2.4 ms against 2.0 alone, where it had been 70 against 3.6. That build also 
 
 A first login was closed beside 18,000 connections, probably because its password hash outlasted the 100 ms for which a new connection is safe from its own address.
 A connection that has begun to log in now competes only with others that have.
+
+## Logins after a stall, and large replies beside another user
+
+Pinned cores of a VM with a load average of 50 to 150 on 32 cores, and files in memory. Another user's p99 varied from 7 to 88 ms without any input, and
+controls without a fault had seconds at 82% of the load. So counts are the better evidence here.
+
+| Bottleneck | Change | Before | After |
+|---|---|---|---|
+| Each login probed the leader. Beyond 64 at once the node refused the probe, and the login passed unconfirmed | Logins share the next probe | Errors with a 250 ms timeout, alternated: stall 8,107 and 4,828; burst 16,154 and 15,852 | 4,337 and 3,305; 11,670 and 5,835 |
+| Slow readers of 1 MiB rows: each user of each router had 8 MiB of replies in the leader's and the router's loops | 1 MiB for reads | p99 of 2.2 to 4.4 times, four runs | 0.7 to 1.6 times, four runs |
+| 4 MiB pages: the reply reader doubled its arena, the flush copied the page, and the backlog cloned it. The router collected five times a second | Exact allocations, no copy, pooled chunks | 25 collections in a run of 5 s; 340 to 381 MiB | 17 in 6 s; 250 to 301 MiB. p99 is still 2.1 to 4.6 times |
+| Incomplete 15 KB headers: a buffer grew by a quarter at a time | Three steps | 10 collections in 5 s; 412 to 424 MiB | 6 in 6 s; 376 to 392 MiB. p99 is still 4 to 11 times |
+
+What remains of the last is the collection itself: with 16,000 waiting goroutines one takes 110 to 160 ms. Fewer waiting connections would leave health checks in
+a full listen backlog, and a gate without goroutines cannot read TLS. Neither was built.
+
+The first login beside 18,000 connections of one user was closed again. All logins of an address had one owner, so the flood's own logins replaced the slowest. Each
+known user's logins now have their own.
+
+With 6,000 TLS connections, a profile of the collapse had 23% of the router's samples in handshakes, and 22% in accepting and closing failed dials. No pacing was tried,
+because the noise exceeded the differences of the earlier variants.
