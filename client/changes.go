@@ -134,7 +134,7 @@ func (d *decoder) decodeChange(change resp.Value) Change {
 		Position: d.decodePosition(d.getField(change, "position")),
 		Table:    d.getField(change, "table").GetText(),
 		Row: Row{
-			Key: d.getField(change, "key").GetText(), Value: change.GetField("value").Bytes,
+			Key: d.getField(change, "key").GetText(), Value: change.GetField("value").DetachBytes(),
 			Version: d.decodePosition(d.getField(change, "version")),
 		},
 		Deleted: d.getField(change, "operation").GetText() == "delete",

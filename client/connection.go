@@ -108,9 +108,9 @@ func (c *connection) writeCommands() error {
 func (c *connection) readReplies() error {
 	reader := resp.NewReader(c.socket, bufferBytes)
 	for {
-		reply, err := reader.ReadValue()
+		reply, err := reader.ReadOwnedValue()
 		if err == nil {
-			err = c.deliverReply(reply.Clone())
+			err = c.deliverReply(reply)
 		} else if errors.Is(err, os.ErrDeadlineExceeded) {
 			c.abandonNode()
 		}

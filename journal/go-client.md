@@ -83,3 +83,9 @@ without an error. The command line now registers a mapper that keeps the bytes.
 
 Import commits one transaction at a time, so that what was written is a prefix of the file. Pipelined transactions fail
 independently and would leave gaps. On the same loaded machine, 200,000 rows of 1 KB took 9.5 s to import and 5.3 s to export.
+
+## Large pages
+
+Timing snapshots, named consumers and `IFEXISTS` by interface showed no gap of their own. The widest was a page of 10,000 changes: the client copied each of its 200,000 elements out of the reader's
+arenas, which the reader then dropped. Such a reply now keeps the arenas, and only the values that a caller gets are copied, so a retained row holds no other. Two alternating runs on a busy machine: 64 and 80 ms before,
+50 and 36 ms after. With JSON that is encoded once instead of twice, the command line's CPU time for that page fell from 285 to 314 ms to 226 to 232 ms (three runs of 20).

@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/loopback/loopbacktest"
 	"github.com/tervola/quorate/internal/codec/resp"
 	"github.com/tervola/quorate/internal/devtools/devcluster/clustertest"
@@ -94,7 +95,7 @@ func (r *restartableRouter) dial() (c rawConnection, err error) {
 	}
 	c.reader = resp.NewReader(c, 4096)
 	_ = c.SetDeadline(time.Now().Add(testTimeout))
-	_, err = c.exchange(encodeLine("HELLO 3 AUTH admin admin-password"))
+	_, err = c.exchange(encodeLine("HELLO 3 AUTH admin admin-password SETNAME kept"))
 	return c, err
 }
 
@@ -196,6 +197,9 @@ func checkRestarts(t *testing.T, r *restartableRouter) {
 	require.NoError(t, err)
 	assert.Equal(t, resp.TypeMap, row.Type)
 	assert.True(t, row.GetField("value").GetText() == value)
+	clientList, err := idle.exchange(encodeLine("ADMIN " + api.AdminClientList))
+	require.NoError(t, err)
+	assert.Regexp(t, `"name":"kept".*"connection_count":([7-9]|\d\d)`, clientList.GetText())
 	_, err = insideMulti.exchange(nil)
 	require.ErrorContains(t, err, "MULTI is a Redis command")
 	_, err = insideMulti.exchange(encodeLine("PUT sailings multi v"))

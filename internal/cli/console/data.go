@@ -12,9 +12,10 @@ const inDoubtWarning = "warning: in doubt: the table is fenced, and an unreachab
 
 // rowJSON has a null value and version for an absent key, and a null value for a delete.
 type rowJSON struct {
-	Key     strictjson.Bytes  `json:"key"`
-	Value   *strictjson.Bytes `json:"value"`
-	Version *client.Position  `json:"version"`
+	// Key and Value are results of strictjson.ConvertBytes.
+	Key     any              `json:"key"`
+	Value   any              `json:"value"`
+	Version *client.Position `json:"version"`
 }
 
 // storedRowJSON has a null TTL for a key that does not expire.
@@ -32,7 +33,7 @@ func convertStoredRow(row client.Row) storedRowJSON {
 }
 
 func convertRow(row client.Row) rowJSON {
-	return rowJSON{[]byte(row.Key), (*strictjson.Bytes)(&row.Value), &row.Version}
+	return rowJSON{strictjson.ConvertBytes([]byte(row.Key)), strictjson.ConvertBytes(row.Value), &row.Version}
 }
 
 // PrintReceipt prints the acknowledgement of a write.

@@ -2,6 +2,7 @@ package resp
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"io"
 	"slices"
@@ -43,7 +44,7 @@ func (r *Reader) Buffered() int { return r.source.Buffered() }
 // ReadValue reads one reply. The result is valid only until the next call; see Value.Clone. An error
 // reply is a Value of TypeError, not an error. After an error the stream is unusable.
 func (r *Reader) ReadValue() (Value, error) {
-	if cap(r.data) > maxRetainedBytes || cap(r.elements) > maxRetainedElements {
+	if r.hasLargeArenas() {
 		r.data, r.elements = nil, nil
 	}
 	r.data, r.elements, r.earlierBytes = r.data[:0], r.elements[:0], 0
@@ -52,6 +53,29 @@ func (r *Reader) ReadValue() (Value, error) {
 		return Value{}, err
 	}
 	return value, nil
+}
+
+func (r *Reader) hasLargeArenas() bool {
+	return cap(r.data) > maxRetainedBytes || cap(r.elements) > maxRetainedElements
+}
+
+// ReadOwnedValue is ReadValue with a result that stays valid. A reply with thousands of elements keeps the arenas
+// instead of being copied, so retain its strings only as results of Value.DetachBytes.
+func (r *Reader) ReadOwnedValue() (Value, error) {
+	value, err := r.ReadValue()
+	if r.hasLargeArenas() {
+		r.data, r.elements = nil, nil
+		return value, err
+	}
+	return value.Clone(), err
+}
+
+// DetachBytes returns the Bytes of a part of a ReadOwnedValue, in memory that holds no other part.
+func (v Value) DetachBytes() []byte {
+	if len(v.Bytes) > maxRetainedBytes {
+		return v.Bytes // No arena holds so much.
+	}
+	return bytes.Clone(v.Bytes)
 }
 
 func (r *Reader) readInto(value *Value, depth int) error {

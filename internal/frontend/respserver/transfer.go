@@ -25,6 +25,9 @@ type ConnectionState struct {
 	InsideMulti     bool          `json:"inside_multi"`
 	HasFailedSelect bool          `json:"has_failed_select"`
 	HasReplyTimeout bool          `json:"has_reply_timeout"`
+	// Name and Library are the labels of the client list.
+	Name    *string `json:"name"`
+	Library *string `json:"library"`
 	// Input is the start of an incomplete command.
 	Input []byte `json:"input"`
 	// InputAge is how long Input and the socket's unread bytes may have waited. It is 0 if there are none.
@@ -86,6 +89,7 @@ func (c *connection) exportConnection() {
 	exported.ConnectionState = ConnectionState{
 		Address: c.accepted.GetOwner().Address, Protocol: c.protocol, InsideMulti: c.insideMulti,
 		HasFailedSelect: c.hasFailedSelect, HasReplyTimeout: c.hasReplyTimeout, Input: c.socket.prefix,
+		Name: c.activity.name.Load(), Library: c.activity.library.Load(),
 	}
 	if len(exported.Input) > 0 || countUnreadBytes(c.socket.descriptor) > 0 {
 		exported.InputAge = time.Since(c.inputAge.arrivedAfter)
@@ -158,6 +162,8 @@ func (s *Server) ImportConnection(accepted *clientlistener.Conn, state Connectio
 		protocol: state.Protocol, insideMulti: state.InsideMulti, hasFailedSelect: state.HasFailedSelect,
 	}
 	c.setIdentity(identity)
+	c.activity.name.Store(state.Name)
+	c.activity.library.Store(state.Library)
 	c.hasReplyTimeout, c.socket.prefix = state.HasReplyTimeout, state.Input
 	if state.InputAge > 0 {
 		arrivedAfter := time.Now().Add(-state.InputAge)
