@@ -26,6 +26,16 @@ since the messages hold passwords.
 | An `UNKNOWN` write never follows a later command | A connection moves only if its gateway releases the session, as for a change of user. Otherwise it closes |
 | One cluster | The successor inherits the ID |
 
+## Many connections
+
+The first version stopped reading every connection at once, so the last one waited for all the others. Now 32 move at a time, while the poller serves the rest. 15,000 plain connections and
+4,000 writes/s on one router, on a busy shared machine. No run had an error, a reconnection or a resend.
+
+| | Duration | Slowest write |
+|---|---|---|
+| All at once | 1.5, 1.2 s | 1,540, 1,212 ms |
+| In batches | 1.2, 1.4, 1.3 s | 56, 45, 44 ms |
+
 ## SIGTERM
 
 It used to stop reading at once, so every command that followed a reply was lost, and a blocked `CHANGES` got `REFUSED`, which even the resending

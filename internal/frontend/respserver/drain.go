@@ -61,8 +61,4 @@ func (p *pipeline) getIdleMark() int {
 	return p.releaseCount
 }
 
-func (s *socket) hasUnreadBytes() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return countUnreadBytes(s.descriptor) > 0
-}
+func (s *socket) hasUnreadBytes() bool { return countUnreadBytes(s.getDescriptor()) > 0 }

@@ -34,6 +34,8 @@ type registry struct {
 	handshakes   *fairshare.Handshakes
 	// export is nil until ExportConnections.
 	export atomic.Pointer[ExportFunc]
+	// exportingCount counts the calls of export that have not returned.
+	exportingCount atomic.Int32
 	// startGroup counts the connections that have been accepted, but not yet added.
 	startGroup sync.WaitGroup
 
@@ -159,18 +161,20 @@ func (s *Server) startConnection(handshakeContext context.Context, tcp *clientli
 // Shutdown stops accepting and reading, answers the commands that were already read, and closes every
 // connection. The loop must keep running meanwhile. When ctx ends, the remaining replies are dropped.
 func (s *Server) Shutdown(ctx context.Context) {
-	s.endConnections(ctx, func(c *connection) { c.socket.stopReading() })
+	s.registry.startShutdown()
+	for _, c := range s.registry.listConnections() {
+		c.socket.stopReading()
+	}
+	s.endConnections(ctx)
 }
 
-// GetShutdownContext returns a context that ends when Shutdown or ExportConnections starts.
+// GetShutdownContext returns a context that ends when Shutdown starts, or ExportConnections reads no more.
 func (s *Server) GetShutdownContext() context.Context { return s.registry.shutdownContext }
 
-func (s *Server) endConnections(ctx context.Context, stopReader func(*connection)) {
+// endConnections waits for the connections whose readers have been stopped or interrupted.
+func (s *Server) endConnections(ctx context.Context) {
 	r := s.registry
 	r.startShutdown()
-	for _, c := range r.listConnections() {
-		stopReader(c)
-	}
 	defer context.AfterFunc(ctx, func() {
 		for _, c := range r.listConnections() {
 			c.abort()

@@ -91,7 +91,7 @@ func (p *poller) addConnection(c *connection) bool {
 	if !p.started {
 		p.startLocked()
 	}
-	if p.set == nil || !c.socket.detachFile() {
+	if p.set == nil || c.socket.isInterrupted.Load() || !c.socket.detachFile() {
 		return false
 	}
 	if p.set.addDescriptor(c.socket.descriptor) != nil {
@@ -100,6 +100,16 @@ func (p *poller) addConnection(c *connection) bool {
 	}
 	p.connections[c.socket.descriptor] = c
 	return true
+}
+
+// wakeConnection has the next round read c, if the poller holds it. The caller has interrupted c, so it
+// enters the poller no more.
+func (p *poller) wakeConnection(c *connection) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if descriptor := c.socket.getDescriptor(); p.connections[descriptor] == c {
+		p.set.wakeDescriptor(descriptor)
+	}
 }
 
 func (p *poller) removeConnection(c *connection) {

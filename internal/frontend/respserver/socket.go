@@ -119,6 +119,13 @@ func (s *socket) Close() error {
 	return s.file.Close()
 }
 
+// getDescriptor is safe on any goroutine. The reader may close the result at any time.
+func (s *socket) getDescriptor() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.descriptor
+}
+
 // stopReading makes the current Read and all later ones fail.
 func (s *socket) stopReading() {
 	s.readingStopped.Store(true)

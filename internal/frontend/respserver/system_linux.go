@@ -62,6 +62,12 @@ func (s *pollSet) addDescriptor(descriptor int) error {
 	return unix.EpollCtl(s.descriptor, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(descriptor)})
 }
 
+// wakeDescriptor makes a member ready whenever it is writable too.
+func (s *pollSet) wakeDescriptor(descriptor int) {
+	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT, Fd: int32(descriptor)}
+	_ = unix.EpollCtl(s.descriptor, unix.EPOLL_CTL_MOD, descriptor, &event) // It cannot fail for a member.
+}
+
 func (s *pollSet) removeDescriptor(descriptor int) {
 	_ = unix.EpollCtl(s.descriptor, unix.EPOLL_CTL_DEL, descriptor, nil) // It cannot fail for a member.
 }

@@ -15,6 +15,7 @@ type pollSet struct{}
 
 func newPollSet() (*pollSet, error)      { return nil, errors.ErrUnsupported }
 func (*pollSet) addDescriptor(int) error { return errors.ErrUnsupported }
+func (*pollSet) wakeDescriptor(int)      {}
 func (*pollSet) removeDescriptor(int)    {}
 func (*pollSet) waitForInput(int) []int  { return nil }
 func (*pollSet) sleep(time.Duration)     {}

@@ -7,9 +7,11 @@ import (
 	"io"
 	"math"
 	"net/netip"
+	"slices"
 	"syscall"
 	"time"
 
+	"github.com/tervola/quorate/internal/base/sleep"
 	"github.com/tervola/quorate/internal/codec/resp"
 	"github.com/tervola/quorate/internal/frontend/clientlistener"
 	"github.com/tervola/quorate/internal/gateway"
@@ -17,6 +19,10 @@ import (
 )
 
 // This file moves open connections from one Server to another, between two commands; see package takeover.
+
+// A connection is served until its batch's turn, and a batch waits for the exports of the earlier ones. So the pause of
+// each does not grow with their number.
+const exportBatchSize, exportBatchInterval = 32, time.Millisecond
 
 // ConnectionState is what a Server knows about a connection without unanswered commands, except for its login.
 type ConnectionState struct {
@@ -64,19 +70,31 @@ func (interruptedError) Temporary() bool { return true }
 
 // ExportConnections is a Shutdown that passes each connection to export instead of closing it. Serve must have returned.
 func (s *Server) ExportConnections(ctx context.Context, export ExportFunc) {
-	s.registry.export.Store(&export)
-	s.endConnections(ctx, func(c *connection) {
-		if c.hasStarted.Load() {
-			c.socket.interruptReading()
+	r := s.registry
+	r.export.Store(&export)
+	for batch := range slices.Chunk(r.listConnections(), exportBatchSize) {
+		for _, c := range batch {
+			c.interruptReader()
 		}
-	})
+		for sleep.For(ctx, exportBatchInterval) && r.exportingCount.Load() > exportBatchSize {
+		}
+	}
+	s.endConnections(ctx)
 }
 
-// markStarted follows the TLS handshake, which an interruption would end.
+// interruptReader does nothing during the TLS handshake, which it would end.
+func (c *connection) interruptReader() {
+	if c.hasStarted.Load() {
+		c.socket.interruptReading()
+		c.server.poller.wakeConnection(c)
+	}
+}
+
+// markStarted follows the TLS handshake.
 func (c *connection) markStarted() {
 	c.hasStarted.Store(true)
 	if c.server.registry.export.Load() != nil {
-		c.socket.interruptReading()
+		c.interruptReader()
 	}
 }
 
@@ -99,8 +117,11 @@ func (c *connection) exportConnection() {
 		exported.PlainText = plainTextStream{secure, c}
 	}
 	registry := c.server.registry
+	registry.exportingCount.Add(1)
 	// failedHello is a hash that no other process can compute.
-	if c.socket.readingStopped.Load() || c.failedHello != 0 || (*registry.export.Load())(exported) != nil {
+	isExported := !c.socket.readingStopped.Load() && c.failedHello == 0 && (*registry.export.Load())(exported) == nil
+	registry.exportingCount.Add(-1)
+	if !isExported {
 		c.finish(errQuit)
 		return
 	}
