@@ -7,6 +7,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/scope"
 )
 
 // maxMessageLength bounds what the text of a client's scope or argument adds to an event.
@@ -21,9 +22,16 @@ func (s *Store) AddEvent(event api.ClusterEvent) {
 		event.ID = newToken()
 	}
 	event.Message = fmt.Sprintf("%.*s", maxMessageLength, event.Message)
+	kind := KindEvent
+	if event.Transition != nil {
+		kind = KindInlineTransition
+		if scope.IsName(event.Transition.Scope) {
+			kind = KindTransition
+		}
+	}
 	// A node that applies the control log late reports an event that the others have long recorded.
 	if !s.hasKey(event.ID) {
-		s.Add(Record{Kind: KindEvent, Key: event.ID, UnixMillis: event.UnixMillis}, event)
+		s.Add(Record{Kind: kind, Key: event.ID, UnixMillis: event.UnixMillis}, event)
 	}
 }
 

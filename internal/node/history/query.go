@@ -35,20 +35,22 @@ func (s *Store) GetPage(cursor string) Page {
 	for _, record := range selectRecords(records, KindSample) {
 		page.Samples = append(page.Samples, record.Body)
 	}
-	page.Events = joinEvents(selectRecords(records, KindEvent), nil)
+	page.Events = joinEvents(selectRecords(records, eventKinds...), nil)
 	return page
 }
 
 // ListRecentEvents returns the last count events together with others, oldest first.
 func (s *Store) ListRecentEvents(count int, others []api.ClusterEvent) []api.ClusterEvent {
 	records, _ := s.listAfter(0)
-	records = selectRecords(records, KindEvent)
+	records = selectRecords(records, eventKinds...)
 	return joinEvents(records[max(len(records)-count, 0):], others)
 }
 
-// selectRecords returns the records of kind, oldest first. Of several reports of one event, the earliest counts.
-func selectRecords(records []*Record, kind Kind) []*Record {
-	selected := sortByTime(slices.DeleteFunc(slices.Clone(records), func(record *Record) bool { return record.Kind != kind }))
+// selectRecords returns the records of kinds, oldest first. Of several reports of one event, the earliest counts.
+func selectRecords(records []*Record, kinds ...Kind) []*Record {
+	selected := sortByTime(slices.DeleteFunc(slices.Clone(records), func(record *Record) bool {
+		return !slices.Contains(kinds, record.Kind)
+	}))
 	isListed := map[string]bool{}
 	return slices.DeleteFunc(selected, func(record *Record) bool {
 		isRepeated := record.Key != "" && isListed[record.Key]

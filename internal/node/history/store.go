@@ -22,8 +22,13 @@ type Kind string
 const (
 	KindSample Kind = "sample" // api.Sample
 	KindAdvice Kind = "advice" // advice.Period
-	KindEvent  Kind = "event"  // api.ClusterEvent
+	// The other kinds are of api.ClusterEvent. They are separate so that no flapping scope displaces a rarer event.
+	KindEvent            Kind = "event"
+	KindTransition       Kind = "transition"
+	KindInlineTransition Kind = "inline"
 )
+
+var eventKinds = []Kind{KindEvent, KindTransition, KindInlineTransition}
 
 // AdviceRetention is how far back the advice can look.
 const AdviceRetention = 6 * time.Hour
@@ -35,9 +40,11 @@ type retention struct {
 }
 
 var retentions = map[Kind]retention{
-	KindSample: {time.Hour, 12 << 20},
-	KindAdvice: {AdviceRetention, 24 << 20},
-	KindEvent:  {7 * 24 * time.Hour, 1 << 20},
+	KindSample:           {time.Hour, 12 << 20},
+	KindAdvice:           {AdviceRetention, 24 << 20},
+	KindEvent:            {7 * 24 * time.Hour, 1 << 20},
+	KindTransition:       {24 * time.Hour, 1 << 20},
+	KindInlineTransition: {time.Hour, 128 << 10},
 }
 
 // Record is immutable.

@@ -93,6 +93,20 @@ func TestRecordsExpireByKindAndSize(t *testing.T) {
 	assert.Equal(t, []string{`"advice"`, `"1eeeeeeeeeeeeeeeeee`, `"2eeeeeeeeeeeeeeeeee`}, listBodies(s))
 }
 
+func TestFlappingInlineScopeDisplacesNoOtherEvent(t *testing.T) {
+	s := newTestStore(&testTime)
+	s.AddEvent(api.ClusterEvent{Message: "failover", UnixMillis: testTime.UnixMilli() - 2})
+	s.AddEvent(DescribeTransition(1, api.ScopeEvent{Scope: "strict", UnixMicros: testTime.UnixMicro() - 1000}))
+	for i := range int64(1000) {
+		s.AddEvent(DescribeTransition(1, api.ScopeEvent{Scope: strings.Repeat("ANY 1 (a) AND ", 140), UnixMicros: testTime.UnixMicro() + i}))
+	}
+	s.RemoveExpired()
+	events := s.GetPage("").Events
+	assert.Less(t, len(events), 100)
+	assert.Equal(t, "failover", events[0].Message)
+	assert.Equal(t, "strict", events[1].Transition.Scope)
+}
+
 func TestCursorContinuesOnlyOnItsOwnProcess(t *testing.T) {
 	s, other := newTestStore(&testTime), newTestStore(&testTime)
 	s.AddEvent(api.ClusterEvent{ID: "leader 2", Message: "late", UnixMillis: 2})
