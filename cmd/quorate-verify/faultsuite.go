@@ -22,6 +22,7 @@ type FaultSuiteCommand struct {
 	Duration        time.Duration `default:"2m" help:"How long to send load and inject faults."`
 	Rate            int           `default:"2000" help:"Writes a second. Reads add a third of that."`
 	Connections     int           `default:"280" help:"Number of client connections."`
+	OnlyRouters     bool          `help:"Connect the clients only to routers. Lists of lost writes can then be complete."`
 	Users           int           `default:"3" help:"Number of users, which all send the same request IDs. An external cluster without users gets none."`
 	Pipeline        int           `default:"4" help:"Largest number of requests that a connection sends together."`
 	ValueBytes      int           `default:"100" help:"Padding of each write."`
@@ -49,7 +50,7 @@ func (c *FaultSuiteCommand) Run(ctx context.Context) (err error) {
 	options := faultsuite.Options{
 		Seed: *cmp.Or(c.Seed, new(uint64(rand.Uint32()))), WriteRate: c.Rate, ConnectionCount: c.Connections, PipelineDepth: c.Pipeline, ValueBytes: c.ValueBytes,
 		Scopes: c.Scopes, RecoveryTimeout: c.RecoveryTimeout, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)),
-		UserCount: c.Users, HasIntactDisks: c.IntactDisks, MaxDownCount: c.MaxDown,
+		UserCount: c.Users, UsesOnlyRouters: c.OnlyRouters, HasIntactDisks: c.IntactDisks, MaxDownCount: c.MaxDown,
 	}
 	if !c.NoLimits {
 		options.Limits = &faultsuite.Limits{

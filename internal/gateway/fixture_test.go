@@ -15,7 +15,7 @@ import (
 
 // fixture drives a Gateway, with the test acting as the leader.
 type fixture struct {
-	t       *testing.T
+	t       testing.TB
 	host    *hosttest.Host
 	gateway *Gateway
 	state   metadata.State
@@ -29,7 +29,7 @@ type fixture struct {
 	contact    forward.Contact
 }
 
-func newFixture(t *testing.T, config Config) *fixture {
+func newFixture(t testing.TB, config Config) *fixture {
 	f := &fixture{t: t, host: hosttest.New(), done: map[*Call]bool{}}
 	config.Host = f.host
 	f.gateway = New(config)

@@ -85,6 +85,9 @@ func (c *connection) switchGateway() {
 		_ = c.socket.Close()
 	}
 	c.socket, c.gateway = nil, (c.gateway+1)%len(c.run.gateways)
+	if c.run.options.UsesOnlyRouters {
+		c.gateway = max(c.gateway, len(c.run.environment.Nodes))
+	}
 }
 
 // exchangeBatch pipelines requests on the open socket, fills in their replies and records them.

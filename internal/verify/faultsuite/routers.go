@@ -25,7 +25,7 @@ func (r *Run) listGateways() []historycheck.Node {
 
 func (r *Run) drawGateway(random *rand.Rand) int {
 	nodeCount := len(r.environment.Nodes)
-	if len(r.gateways) > nodeCount && random.IntN(routedInterval) == 0 {
+	if len(r.gateways) > nodeCount && (r.options.UsesOnlyRouters || random.IntN(routedInterval) == 0) {
 		return nodeCount + random.IntN(len(r.gateways)-nodeCount)
 	}
 	return random.IntN(nodeCount)

@@ -49,6 +49,8 @@ type Options struct {
 	ConnectionCount int
 	// UserCount is the number of users that share the connections. Above 1, a Cluster gets an administrator first.
 	UserCount int
+	// UsesOnlyRouters keeps every connection off the nodes, so a destroyed leader takes no gateway with it.
+	UsesOnlyRouters bool
 	// PipelineDepth is the largest number of requests that a connection sends together.
 	PipelineDepth int
 	// ValueBytes pads each write.
@@ -193,6 +195,9 @@ func (r *Run) prepareCluster(ctx context.Context) error {
 		}
 	}
 	r.gateways = r.listGateways()
+	if err := requireRouters(r); err != nil && r.options.UsesOnlyRouters {
+		return err
+	}
 	r.observer = newObserver(r.gateways, api.Position{Epoch: status.Epoch, Index: status.SafeIndex})
 	losses, err := r.Admin.ListLosses(ctx)
 	if err != nil {
