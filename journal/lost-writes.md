@@ -54,6 +54,29 @@ record filters the rows when they are read. Every key names its user, so the lea
 Merged entries would have given "only if newer" for free, but they apply each key by itself. That is right behind a fence, where nothing has read the table,
 and breaks atomicity afterwards.
 
+## Measurements
+
+On a machine with a load average near 100 on 32 cores, so only the counts resolve 2%. Instructions are Cachegrind's, as the difference between two run lengths.
+
+| For each strict write | Before | After |
+|---|---|---|
+| Gateway (`BenchmarkWrite/safe`): instructions | 8,793 | 8,813 |
+| Gateway: bytes allocated | 982 | 982 |
+| Gateway: CPU time in 5 runs, ns | 1,451 to 1,624 | 1,491 to 1,735 |
+| Leader (`BenchmarkLeaderLoop`): instructions | 14,696 | 14,507 |
+| Leader: allocations | 8 | 8 |
+| Leader: busy time in 7 runs, ns | 7,128 to 9,781 | 8,175 to 10,130 |
+| Nine nodes at 15,000 bookings/s, 3 runs: CPU time, µs | 303 to 358 | 239 to 484 |
+| The same: allocations, which follow the batch size | 29 to 33 | 24 to 41 |
+
+A retained write of 300 bytes costs the gateway one allocation of about 600 bytes, and about 1 µs.
+
+| Fault suite | Losses | Lost receipts | From gateways that survived | Listed | Complete lists |
+|---|---|---|---|---|---|
+| Nodes and routers, seed 5 | 24 | 852 | 571 | 571 | 0: the leader's gateway always had clients |
+| Only routers, seed 7 | 18 | 1,774 | 1,774 | 1,774 | 18 |
+| Only routers, which also fail, seed 6 | 16 | 809 | | 809 | 11. Routers also ended just before losses |
+
 ## Not covered
 
 - A loss record that a restore creates, or the torn log of one of two data nodes, has no list, and says so.

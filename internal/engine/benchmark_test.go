@@ -50,6 +50,8 @@ type constantStore struct {
 	appliedIndex atomic.Uint64
 }
 
+func (*constantStore) GetPressure() float64 { return 0 }
+
 func (s *constantStore) GetApplied() api.Position {
 	index := s.appliedIndex.Load()
 	return api.Position{Epoch: min(index, 1), Index: index}

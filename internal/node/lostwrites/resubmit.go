@@ -72,6 +72,9 @@ func ResubmitWrites(ctx context.Context, cluster Cluster, query lostlist.Resubmi
 	var writeErr error
 	deadline := time.Now().Add(maxPageDuration)
 	page.Next, err = t.scanWrites(query.Cursor, func(write *storedWrite) bool {
+		if writeErr != nil {
+			return false
+		}
 		result := lostlist.Result{Position: write.position, User: write.user, ID: write.IDText}
 		result.State, result.NewPosition, writeErr = r.resubmitWrite(write)
 		if reason, isSkipped := errors.AsType[skipError](writeErr); isSkipped {

@@ -3,11 +3,9 @@
 package lostwrites
 
 import (
-	"bytes"
 	"context"
-	"encoding/hex"
 	"fmt"
-	"math"
+	"strconv"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/lostwrite"
@@ -89,44 +87,43 @@ func (t *table) scanRows(start []byte, visit func(key *metadata.LostKey, row *ap
 	return nil
 }
 
-// parseCursor returns the key at which a page starts.
-func (t *table) parseCursor(cursor string) ([]byte, error) {
-	first := metadata.EncodeLostWritePrefix(min(t.loss.AfterIndex, math.MaxUint64-1)+1, "")
+// parseCursor returns the index at which a page starts. A cursor holds nothing else, because it follows the writes of
+// other users too.
+func (t *table) parseCursor(cursor string) (firstIndex uint64, err error) {
 	if cursor == "" {
-		return first, nil
+		return t.loss.AfterIndex + 1, nil
 	}
-	start, err := hex.DecodeString(cursor)
-	if err != nil || len(start) > api.MaxKeyBytes || bytes.Compare(start, first) < 0 || start[0] != first[0] {
-		return nil, fmt.Errorf("invalid cursor %.64q: expected the next field of the previous page", cursor)
+	firstIndex, err = strconv.ParseUint(cursor, 10, 64)
+	if err != nil || firstIndex <= t.loss.AfterIndex {
+		return 0, fmt.Errorf("invalid cursor %.64q: expected the next field of the previous page", cursor)
 	}
-	return start, nil
+	return firstIndex, nil
 }
 
-// scanWrites calls visit once for each write from cursor on. If visit returns false, the result is the cursor of the
-// following write. An incomplete record is left out: its gateway's report has not ended.
+// scanWrites calls visit once for each write from cursor on. Once visit has returned false, it stops at the next index, and
+// returns its cursor. An incomplete record is left out: its gateway's report has not ended.
 func (t *table) scanWrites(cursor string, visit func(*storedWrite) bool) (next string, err error) {
-	start, err := t.parseCursor(cursor)
+	firstIndex, err := t.parseCursor(cursor)
 	if err != nil {
 		return "", err
 	}
 	var assembler lostwrite.Assembler
 	var last storedWrite
-	err = t.scanRows(start, func(key *metadata.LostKey, row *api.Row) bool {
+	hasRoom := true
+	err = t.scanRows(metadata.EncodeLostWritePrefix(firstIndex, ""), func(key *metadata.LostKey, row *api.Row) bool {
+		if key.Index != last.position.Index && !hasRoom {
+			next = strconv.FormatUint(key.Index, 10)
+			return false
+		}
 		if key.Index == last.position.Index && key.User == last.user {
 			return true // Another gateway has acknowledged a resend.
 		}
-		data := assembler.AddChunk(key.Suffix, row.Value)
-		if data == nil {
-			return true
+		if data := assembler.AddChunk(key.Suffix, row.Value); data != nil {
+			last = storedWrite{position: api.Position{Epoch: t.loss.Epoch, Index: key.Index}, user: key.User, size: len(data)}
+			last.Record, last.err = lostwrite.DecodeRecord(data)
+			hasRoom = visit(new(last))
 		}
-		last = storedWrite{position: api.Position{Epoch: t.loss.Epoch, Index: key.Index}, user: key.User, size: len(data)}
-		last.Record, last.err = lostwrite.DecodeRecord(data)
-		if !visit(new(last)) {
-			prefix := metadata.EncodeLostWritePrefix(key.Index, key.User)
-			prefix[len(prefix)-1]++
-			next = hex.EncodeToString(prefix)
-		}
-		return next == ""
+		return true
 	})
 	return next, err
 }

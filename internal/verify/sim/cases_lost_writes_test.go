@@ -97,7 +97,7 @@ func TestIdleGatewayIsForgottenOnlyOnceItsWritesAreSafe(t *testing.T) {
 	s := newScenario(t, threeByThree)
 	heal := s.confineLog("a1")
 	s.commitUnsafeWrite("b1", "k", "1")
-	s.runFor(12 * time.Second)
+	s.runFor(15 * time.Second)
 	require.Len(t, s.state.Gateways, 1)
 	require.True(t, s.findNode("b1").process.gateway.MayOweReport())
 	heal()

@@ -1,0 +1,266 @@
+package lostwrites
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/lostlist"
+	"github.com/tervola/quorate/internal/codec/lostwrite"
+	"github.com/tervola/quorate/internal/metadata"
+)
+
+const afterIndex = 100
+
+var lostTable = []byte(metadata.FormatLostWriteTableName(1))
+
+// modelRow is a row, or a tombstone if value is nil.
+type modelRow struct {
+	value   []byte
+	version api.Position
+}
+
+// modelCluster is a Cluster that remembers no request ID. Its rows are by table name and key, joined.
+type modelCluster struct {
+	state *metadata.State
+	rows  map[string]modelRow
+	last  api.Position
+	// beforeResubmit may change the rows between a resubmission's reads and its transaction.
+	beforeResubmit func()
+}
+
+func newModelCluster() *modelCluster {
+	state := &metadata.State{
+		Epoch: 2, Tables: []metadata.Table{{ID: 1, Name: "t"}, {ID: 2, Name: string(lostTable)}},
+		Losses: []metadata.Loss{{Epoch: 1, AfterIndex: afterIndex, Tables: []api.TableID{1}, IsListed: true}},
+	}
+	return &modelCluster{state: state, rows: map[string]modelRow{}, last: api.Position{Epoch: 1}, beforeResubmit: func() {}}
+}
+
+func (c *modelCluster) GetState() *metadata.State { return c.state }
+
+func (c *modelCluster) GetTombstone(_ api.TableID, key []byte) (api.Position, error) {
+	return c.rows["t"+string(key)].version, nil
+}
+
+func (c *modelCluster) Execute(_ context.Context, request *api.Request) (response api.Response, _ error) {
+	table := string(request.Table)
+	if row := c.rows[table+string(request.Key)]; request.Kind == api.KindGet && row.value != nil {
+		return api.Response{Found: true, Value: row.value, Version: row.version}, nil
+	}
+	if request.Kind != api.KindRange {
+		return response, nil
+	}
+	for _, name := range slices.Sorted(maps.Keys(c.rows)) {
+		if name < table+string(request.Key) || name >= table+string(request.End) {
+			continue
+		}
+		key := []byte(name[len(table):])
+		if len(response.Rows) == request.Limit {
+			response.Next = key
+			break
+		}
+		response.Rows = append(response.Rows, api.Row{Key: key, Value: c.rows[name].value, Version: c.rows[name].version})
+	}
+	return response, nil
+}
+
+func (c *modelCluster) Resubmit(_ context.Context, request *api.Request) (api.Response, error) {
+	c.beforeResubmit()
+	if request.Since != (api.Position{}) {
+		return api.Response{}, api.Errorf(api.CodeUnknown, "forgotten").WithReason(api.ErrorStaleSince)
+	}
+	err := c.commit(request.Operations...)
+	return api.Response{Receipt: api.Receipt{Position: c.last}}, err
+}
+
+func (c *modelCluster) commit(operations ...api.Operation) error {
+	c.last.Index++
+	changed := map[string]modelRow{}
+	for i, operation := range operations {
+		name := string(operation.Table) + string(operation.Key)
+		row, isChanged := changed[name]
+		if !isChanged {
+			row = c.rows[name]
+		}
+		isFound, isSame := row.value != nil, row.version == operation.Version
+		holds := []bool{true, !isFound, isFound && isSame, isFound, !isFound && isSame}
+		if !holds[operation.Condition] {
+			return api.NewConflictError(api.Conflict{Operation: i + 1, Reason: api.ConflictVersion}, name)
+		}
+		counter, _ := strconv.ParseInt(string(row.value), 10, 64)
+		values := [][]byte{operation.Value, nil, strconv.AppendInt(nil, counter+operation.Delta, 10)}
+		if operation.Kind != api.OpCheck {
+			changed[name] = modelRow{values[operation.Kind], c.last}
+		}
+	}
+	maps.Copy(c.rows, changed)
+	return nil
+}
+
+func (c *modelCluster) reportWrite(index uint64, user string, isGenerated bool, operations ...api.Operation) {
+	id := fmt.Append(nil, index)
+	record := lostwrite.Record{
+		ID: api.HashRequestID(id), IDText: id, IsGenerated: isGenerated, Fingerprint: 1, Operations: operations,
+	}
+	for _, put := range lostwrite.AppendRows(nil, index, user, &record) {
+		c.rows[string(lostTable)+string(put.Key)] = modelRow{value: put.Value}
+	}
+}
+
+func (c *modelCluster) listValues() (values [keyCount]string) {
+	for key := range values {
+		values[key] = string(c.rows[fmt.Sprint("t", key)].value)
+	}
+	return values
+}
+
+func (c *modelCluster) resubmitAll(t *testing.T) []lostlist.Result {
+	page, err := ResubmitWrites(t.Context(), c, lostlist.ResubmitQuery{Query: lostlist.Query{Epoch: 1}})
+	require.NoError(t, err)
+	for query := (lostlist.Query{Epoch: 1}); page.Next != ""; {
+		query.Cursor = page.Next
+		earlier := page.Results
+		page, err = ResubmitWrites(t.Context(), c, lostlist.ResubmitQuery{Query: query})
+		require.NoError(t, err)
+		page.Results = append(earlier, page.Results...)
+	}
+	return page.Results
+}
+
+const keyCount = 6
+
+// A put's value is a multiple of valueStep, which no sum of ADDs reaches.
+const valueStep = 1000
+
+func newOperation(kind api.OperationKind, key, value int) api.Operation {
+	operation := api.Operation{Kind: kind, Table: []byte("t"), Key: fmt.Append(nil, key)}
+	if kind == api.OpPut {
+		operation.Value = fmt.Append(nil, value*valueStep)
+	}
+	if kind == api.OpAdd {
+		operation.Delta, operation.Min, operation.Max = 1, math.MinInt64, math.MaxInt64
+	}
+	return operation
+}
+
+// loseRandomWrites returns the cluster after a loss, and the values that it would have had without.
+func loseRandomWrites(random *rand.Rand) (c *modelCluster, expected [keyCount]string) {
+	c, unharmed := newModelCluster(), newModelCluster()
+	for key := range keyCount / 2 {
+		_ = c.commit(newOperation(api.OpPut, key, 1))
+	}
+	unharmed.rows, unharmed.last.Index = maps.Clone(c.rows), afterIndex
+	for value := range 12 {
+		var operations []api.Operation
+		for range 1 + random.IntN(3) {
+			operation := newOperation(api.OperationKind(random.IntN(4)), random.IntN(keyCount), 2+value)
+			if operation.Kind == api.OpCheck || random.IntN(3) == 0 {
+				operation.Condition = api.Condition(1 + random.IntN(3))
+			}
+			if operation.Condition == api.IfVersion {
+				operation.Version = unharmed.rows["t"+string(operation.Key)].version
+			}
+			operations = append(operations, operation)
+		}
+		if unharmed.commit(operations...) == nil {
+			c.reportWrite(unharmed.last.Index, "", true, operations...)
+		}
+	}
+	c.last = api.Position{Epoch: 2, Index: afterIndex}
+	return c, unharmed.listValues()
+}
+
+func TestResubmissionWithoutNewerWritesRestoresTheLostState(t *testing.T) {
+	for seed := range uint64(300) {
+		c, expected := loseRandomWrites(rand.New(rand.NewPCG(seed, 0)))
+		for _, state := range []string{lostlist.ResultResubmitted, lostlist.ResultCommitted} {
+			for _, result := range c.resubmitAll(t) {
+				require.Equal(t, state, result.State, "seed %d: %+v", seed, result)
+			}
+			require.Equal(t, expected, c.listValues(), "seed %d", seed)
+		}
+	}
+}
+
+func TestResubmissionOverwritesNoNewerWrite(t *testing.T) {
+	for seed := range uint64(60) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 1))
+			c, _ := loseRandomWrites(random)
+			newerValues := map[int]string{}
+			writeNewer := func() {
+				key := random.IntN(keyCount)
+				operation := newOperation(api.OperationKind(random.IntN(2)), key, 100+len(newerValues))
+				require.NoError(t, c.commit(operation))
+				newerValues[key] = string(operation.Value)
+			}
+			writeNewer()
+			c.beforeResubmit = func() {
+				if len(newerValues) < 3 && random.IntN(3) == 0 {
+					writeNewer()
+				}
+			}
+			c.resubmitAll(t)
+			for key, newer := range newerValues {
+				expected, _ := strconv.Atoi(newer)
+				actual, _ := strconv.Atoi(c.listValues()[key])
+				require.Equal(t, expected/valueStep, actual/valueStep, "key %d", key)
+				require.Equal(t, newer == "", c.listValues()[key] == "", "key %d", key)
+			}
+		})
+	}
+}
+
+func TestAddIsSkippedIfItsClientMayHaveRepeatedIt(t *testing.T) {
+	c := newModelCluster()
+	c.last = api.Position{Epoch: 2}
+	c.reportWrite(afterIndex+1, "", false, newOperation(api.OpAdd, 0, 0))
+	c.reportWrite(afterIndex+2, "", false, newOperation(api.OpAdd, 1, 0))
+	require.NoError(t, c.commit(newOperation(api.OpAdd, 0, 0)))
+	results := c.resubmitAll(t)
+	require.Contains(t, results[0].Reason, "its client may have repeated it")
+	require.Equal(t, lostlist.ResultResubmitted, results[1].State)
+	require.Equal(t, [keyCount]string{"1", "1"}, c.listValues())
+}
+
+func TestPagesHoldEachLostWriteOfTheUserOnce(t *testing.T) {
+	const writeCount = maxPageWriteCount + 10
+	c, operation := newModelCluster(), newOperation(api.OpPut, 0, 1)
+	c.state.Users = []metadata.User{{Name: "alice"}, {Name: "bob"}}
+	for index := range uint64(afterIndex + writeCount) {
+		c.reportWrite(index+1, "alice", true, operation)
+		c.reportWrite(index+1, "alice", false, operation) // Another gateway's record.
+		c.reportWrite(index+1, "bob", true, operation)
+	}
+	c.reportWrite(math.MaxUint64, "bob", true) // It has no operation.
+	for user, isComplete := range map[string]bool{"alice": true, "bob": false} {
+		var list lostlist.List
+		lastIndex := uint64(afterIndex)
+		for isFirst := true; isFirst || list.Next != ""; isFirst = false {
+			var err error
+			list, err = ListWrites(t.Context(), c, user, lostlist.Query{Epoch: 1, Cursor: list.Next})
+			require.NoError(t, err)
+			for _, write := range list.Writes {
+				lastIndex++
+				require.Equal(t, user, write.User)
+				require.Equal(t, lastIndex, write.Position.Index)
+			}
+		}
+		require.EqualValues(t, afterIndex+writeCount, lastIndex)
+		require.Equal(t, isComplete, list.Complete)
+	}
+	for _, query := range []lostlist.Query{{Epoch: 2}, {}, {Epoch: 1, Cursor: "x"}, {Epoch: 1, Cursor: "5"}} {
+		_, err := ListWrites(t.Context(), c, "alice", query)
+		require.Error(t, err, query)
+	}
+}
