@@ -39,7 +39,8 @@ type collector struct {
 // whose queues are full would collect continuously, just when it is short of CPU.
 func newNodeCollector(headroomBytes int64) collector {
 	heapBytes := min(targetHeapBytes, cmp.Or(config.GetMemoryBytes()/4, targetHeapBytes))
-	return collector{headroomBytes, func(liveBytes int64) int64 { return max(heapBytes, liveBytes*3/2) }}
+	minGarbageBytes := min(headroomBytes, heapBytes)
+	return collector{headroomBytes, func(liveBytes int64) int64 { return max(heapBytes, liveBytes+max(liveBytes/2, minGarbageBytes)) }}
 }
 
 type heapSample struct{ cycleCount, allocatedBytes, liveBytes, goalBytes int64 }
