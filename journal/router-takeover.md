@@ -41,13 +41,13 @@ The first version stopped reading every connection at once, so the last one wait
 It used to stop reading at once, so every command that followed a reply was lost, and a blocked `CHANGES` got `REFUSED`, which even the resending
 libraries report. Now a connection is served until it has been idle for 2 ms.
 
-Errors in 10 stops behind HAProxy, with 4 workers for each library, on a shared machine. One run each; go-redis and ioredis had none.
+Errors in 10 stops behind HAProxy, with 4 workers for each library, on a shared machine. One figure for each run; go-redis and ioredis had none.
 
 | | SIGKILL | SIGTERM before | SIGTERM now | Takeover |
 |---|---|---|---|---|
-| node-redis | 40 | 20 | 12 | 0 |
-| redis-py 4.3 | 38 | 13 | 4 | 0 |
-| rueidis | 40 | 12 | 0 | 0 |
+| node-redis | 40, 40, 40 | 20 | 12, 15, 11 | 0 |
+| redis-py 4.3 | 38, 38, 36 | 13 | 4, 8, 6 | 0 |
+| rueidis | 40, 40, 37 | 12 | 0, 12, 7 | 0 |
 
 The takeover column is from 4 restarts. Without a balancer, refused connections dominate, and they last as long as the drain and the next start. For redis-py and rueidis
-together, SIGTERM gave 42% more errors than SIGKILL before, and 12% more now. That is what the takeover is for.
+together, SIGTERM gave 42% more errors than SIGKILL before, and 12, 10 and 7% more now, since the next start waits for the drain. That is what the takeover is for.
