@@ -91,7 +91,7 @@ by themselves, so the successor fenced the table, and `strict` writes stopped to
 
 A leader that stops or loses its disk cannot wait, so that can still fence a table, as its crash would.
 
-## Open: handovers on machines with steal
+## Handovers on machines with steal
 
 One set of separate machines with up to 3 cores of steal, 90,000 writes/s for 25 s, alternated, with no injected fault:
 
@@ -103,4 +103,14 @@ One set of separate machines with up to 3 cores of steal, 90,000 writes/s for 25
 
 In later runs, leaders that waited for a CPU for 75 to 88% of their running time handed over to replicas that waited 3 to 20%, and several of those then
 waited as long. A 60 s run at `f740561` had four such handovers, and 623,148 refusals after the last. A really starved leader waited 760%, so
-`starvedPercent` is probably too low. The two routers have not been compared with `auto_handover=false`.
+the limit is now 200%. With `auto_handover=false` on quiet machines, the first router gave p50 / p99 of 15 / 40 ms, and the gateway 13 / 37, 14 / 48 and 13 / 38 on the three routes.
+
+That limit alone kept a leader that should have gone. Its machine lost 1.6 cores to steal beside 3.6 busy ones, and it gave a p50 of 39 ms and, after a replica's restart, refusals.
+Its successor gave 10 ms. A wait on the run queue comes with the load and follows the leadership, but the share of steal stays with the machine.
+
+| Leader's steal, as a share of its busy time | 0 to 6% | 11, 18% | 29, 44, 47% |
+|---|---|---|---|
+| p50 of a run, ms | 13 to 27 | 22, 22 | 37, 39, 40 |
+
+So steal counts eightfold, which puts the limit at 25%, and the leader must be starved throughout the survey. Of three such handovers in six short runs, two left a machine that
+still had a core of steal as a replica. The third followed a burst during the preload, and gained nothing.

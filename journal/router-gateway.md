@@ -19,7 +19,7 @@ Without the decompression, one writer's damaged value would stop every consumer 
 | A frozen leader | Every node pushes its control state on every link, so a standby announces the successor. Each node has verified the password beforehand |
 | The leader's client address is unreachable | Any node passes checked batches on. Without that, a released deployment behind address translation would stop |
 | Reads that need no leader | The gateway's `ReadLocal`, over the link to a replica. So the selector and its standbys stay, without route counts and move suppression |
-| 200 routers | A pass visits only the streams with a batch, a response or an entry that is not safe. 200 were not run. With 36, one run at 8,000 writes/s cost the leader 2.4 cores |
+| 200 routers | A pass visits only the streams with a batch, a response or an entry that is not safe. That was not enough; see [below](#many-routers) |
 
 **Given up.** Routers send no hints, so the leader makes their cold reads. Refusing every overtaken `GET` gave one error in about every fifth failover at
 90,000 writes/s, so a gateway repeats it, and accepts a row whose version precedes the call. The gateway's limits on costly requests, such as new scope texts, run in the router, and a node enforces only bytes.
@@ -46,6 +46,20 @@ With pauses of 2 s, at 8,000 writes/s from 2,000 connections. No run had an erro
 |---|---|---|
 | The replica that most routers use | 33, 31, 32 | 26, 29, 28 |
 | The leader | 252, 238, 223 | 215, 205, 213 |
+
+## Many routers
+
+A router with 450 writes/s has too few calls in flight to be paced, so nearly every write was a packet in each direction. The leader now gives a user's streams
+a batch interval of 80 µs for each busy one beyond 16, and paces their replies by it too. Counting by user keeps one user's routers from slowing another's.
+Separate machines at 90,000 writes/s, 20 s, one run each in this order:
+
+| Routers | p50 / p99, ms | Strict, % | Leader's machine, cores |
+|---|---|---|---|
+| 200, unpaced | 95 / 397 | 37 | 5.3 |
+| 200, paced | 33 / 92 | 63 | 4.4 |
+| 10 | 20 / 53 | 82 | 4.1 |
+
+With ten routers, intervals of 2 ms in both directions [changed nothing](thin-leader.md#alternating-within-one-run), so they stay unpaced.
 
 ## Simulator
 

@@ -164,3 +164,24 @@ Catch-up slows toward 1.5 times the live rate while its round trips show a queue
 
 From the model I expected `rotate` to win, since it sends the fewest packets. It did not: each of its runs had a replica with 3 cores of steal. One of the model's ten generators
 failed, so the model also carried less load.
+
+## Alternating within one run
+
+Steal changed faster than runs could alternate: one build gave a p50 of 13 and 27 ms ten minutes apart. So an experimental build switched its setting every second by the
+wall clock, on all machines, twelve times each. 90,000 writes/s, `monitor_policy=timeout`. Cells are the median p99 of 100 ms buckets, and strict receipts.
+
+| Setting | A quiet leader | A leader with 1.6 cores of steal |
+|---|---|---|
+| `stripe` | 29; 99.97% | 74; 70% |
+| `rotate` | 29; 99.07% | 83; 55% |
+| `direct` | 34; 94.2% | 101; 24% |
+| Batches and replies every 2 ms, epoch queries every 3 ms | 29; 99.3% (rotate) | 79; 69% (stripe) |
+| Five threads on the leader | 28; 99.75% (rotate) | 84; 64% (stripe) |
+| Two threads on the replicas | 29; 97.7% (rotate) | |
+| Frames every 2 ms | 29; 99.7% (rotate) | |
+
+A second is short for BBR, which may overstate the cost of `direct`. Stripes won both times, yet `auto` left them for rotation within 3 s, because a queue of 1.5 ms for a second counted as
+overload. Now only half of the scope's timeout does. Fewer packets and fewer threads gained nothing, although the leader sends and receives four times the packets of the model.
+Transparent huge pages cut its CPU by about 7% in two pairs, and did not lower the p99.
+
+What did line up with every degraded episode on quiet machines was the leader's garbage collection, then once in 0.9 s.

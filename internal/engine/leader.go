@@ -181,12 +181,16 @@ func (l *leader) advance(now host.Time) (deadline host.Time) {
 	for _, s := range l.streams.ready {
 		s.reply.Contact = contact
 		s.refuseExpired(now)
+		if dueAt := s.flushedAt + s.credits.BatchInterval; now < dueAt && l.handover == nil {
+			deadline = min(deadline, dueAt)
+			continue
+		}
 		// A gateway resends its backlog on the first reply. Until the epoch has started, that would only queue.
 		if l.isServing || now-l.electedAt > firstReplyTimeout {
 			l.holdUnrecorded(now, s, hasLease)
 			l.tracker.WithholdAborts(s.reply.Responses)
 			s.reply.Responses = s.gate.filterResponses(s.reply.Responses, l.proof, &l.rounds)
-			s.flush(e.host, unixMillis)
+			s.flush(now, e.host, unixMillis)
 		}
 	}
 	deadline = min(deadline, l.advanceRounds(now))

@@ -48,6 +48,7 @@ type stream struct {
 	// reply is the next reply batch. It is sent, even if empty, when isReplyDue is set.
 	reply      forward.ReplyBatch
 	isReplyDue bool
+	flushedAt  host.Time
 	isReplaced bool
 	unrecorded unrecordedReceipts
 	gate       replyGate
@@ -138,7 +139,7 @@ func (s *stream) refuseExpired(now host.Time) {
 }
 
 // flush sends the pending responses, which have passed the gate.
-func (s *stream) flush(h host.Host, unixMillis int64) {
+func (s *stream) flush(now host.Time, h host.Host, unixMillis int64) {
 	responses := s.reply.Responses
 	for rest := responses; len(rest) > 0 || s.isReplyDue; s.isReplyDue = false {
 		count := 0
@@ -147,6 +148,7 @@ func (s *stream) flush(h host.Host, unixMillis int64) {
 			size += forward.EstimateResponseSize(&rest[count])
 		}
 		s.reply.Sequence++
+		s.flushedAt = now
 		s.reply.Credits = s.credits.TakeCredits()
 		s.reply.Responses, rest = rest[:count], rest[count:]
 		s.reply.Runs = s.timeline.AppendRuns(s.reply.Runs[:0], s.reply.Responses, h.Now())

@@ -53,7 +53,11 @@ func (g *Gateway) sendQueued(now host.Time) (deadline host.Time) {
 	if len(s.orderCheck.queries) > 0 {
 		return deadline
 	}
-	if pacedUntil := g.getPacingDeadline(now); now < pacedUntil && g.queues.unpipelinedBytes < pacingBytes {
+	pacedUntil := g.getPacingDeadline(now)
+	if g.credits != nil {
+		pacedUntil = max(pacedUntil, s.sentAt+g.credits.BatchInterval)
+	}
+	if now < pacedUntil && g.queues.unpipelinedBytes < pacingBytes {
 		return pacedUntil
 	}
 	isHeldBack := func(call *Call) bool { return g.isHeldBack(call, now) }

@@ -16,7 +16,7 @@ const minUserCreditBytes = 2
 
 // estimateCreditsSize includes ReplyBatch.Settled.
 func estimateCreditsSize(credits *overload.Credits) int {
-	size := 4 * binary.MaxVarintLen64
+	size := 5 * binary.MaxVarintLen64
 	if credits != nil {
 		for _, credit := range credits.Users {
 			size += len(credit.User) + binary.MaxVarintLen64
@@ -31,6 +31,7 @@ func appendCredits(buffer []byte, credits *overload.Credits) []byte {
 		return buffer
 	}
 	buffer = wire.AppendUint(buffer, uint64(credits.ServiceTime.Microseconds()))
+	buffer = wire.AppendUint(buffer, uint64(credits.BatchInterval.Microseconds()))
 	buffer = wire.AppendUint(wire.AppendUint(buffer, credits.NewUserRate), uint64(len(credits.Users)))
 	for _, credit := range credits.Users {
 		buffer = wire.AppendUint(wire.AppendBytes(buffer, credit.User), credit.SpareRate)
@@ -43,7 +44,8 @@ func readCredits(reader *wire.Reader) *overload.Credits {
 		return nil
 	}
 	readAmount := func() uint64 { return min(reader.Uint(), math.MaxUint32) }
-	credits := &overload.Credits{ServiceTime: time.Duration(readAmount()) * time.Microsecond, NewUserRate: readAmount()}
+	readDuration := func() time.Duration { return time.Duration(readAmount()) * time.Microsecond }
+	credits := &overload.Credits{ServiceTime: readDuration(), BatchInterval: readDuration(), NewUserRate: readAmount()}
 	for range reader.Count(minUserCreditBytes) {
 		credits.Users = append(credits.Users, overload.UserCredit{User: string(reader.Bytes()), SpareRate: readAmount()})
 	}

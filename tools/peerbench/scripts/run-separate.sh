@@ -6,6 +6,7 @@
 # Optional: RATE, DURATION_SECONDS, KEY_COUNT, CONNECTION_COUNT, SERVER_OPTIONS, ROUTER_OPTIONS, BENCH_OPTIONS and DATA_OPTIONS (for the preload too).
 # MEMORY_LIMIT_MIB limits each data node, with its page cache, by a control group, which needs root.
 # Each FAULT is SECONDS:pause|kill|wipe:replica|leader, and lasts 4 s.
+# ROUTER_COUNT routers share the clients of each generator, on consecutive ports.
 # UPGRADE_BINARY adds a rolling upgrade, which upgrade.sh describes. ROUTER_ADDRESS is for several generators on one machine.
 # Every 10 s, each member appends a line to OUTPUT_DIRECTORY/NAME.samples.jsonl. A result above 2 MB becomes NAME.json.xz.
 set -euo pipefail
@@ -123,13 +124,21 @@ inject_faults() {
   done
 }
 
+start_further_routers() {
+  for offset in $(seq $((${ROUTER_COUNT:-1} - 1))); do
+    local address=${router_address%:*}:$((${router_address##*:} + offset))
+    "$server_binary" router --insecure --listen "$address" ${ROUTER_OPTIONS:-} >>"$OUTPUT_DIRECTORY/$name.log" 2>&1 &
+    router_pids+=" $!" further_addresses+=,$address
+  done
+}
+
 generate_load() {
   local flags=()
   for fault in "${faults[@]}"; do
     IFS=: read -r offset action role <<<"$fault"
     flags+=(--fault "$action $role@${offset}s+${fault_seconds}s")
   done
-  quorate bench --gateway "$router_address" --connections "${CONNECTION_COUNT:-60000}" --rate "${RATE:-90000}" --keys "$key_count" \
+  quorate bench --gateway "$router_address${further_addresses:-}" --connections "${CONNECTION_COUNT:-60000}" --rate "${RATE:-90000}" --keys "$key_count" \
     --warmup 3s --duration "${duration}s" --shard-count $generator_count --shard-index $((MACHINE_INDEX - 10)) \
     --start-at "$(date -u -d "@$start_time" +%FT%TZ)" --skip-preload --skip-cluster-checks --quiet \
     --output "$OUTPUT_DIRECTORY/$name.json" "${flags[@]}" ${DATA_OPTIONS:-} ${BENCH_OPTIONS:-} >/dev/null
@@ -145,7 +154,7 @@ compress_outputs() {
 }
 
 clean_up() {
-  kill -KILL ${server_pid:-} ${sampler_pid:-} ${generator_pid:-} ${checker_pid:-} 2>/dev/null || true
+  kill -KILL ${server_pid:-} ${router_pids:-} ${sampler_pid:-} ${generator_pid:-} ${checker_pid:-} 2>/dev/null || true
   wait 2>/dev/null
   rm -r "$work_directory"
   [[ -z ${memory_group:-} ]] || rmdir "$memory_group"
@@ -169,6 +178,7 @@ else
   ((MACHINE_INDEX > 10)) || prepare_cluster >/dev/null
   start_time=$(wait_for_row start)
   start_server
+  start_further_routers
   generate_load &
   generator_pid=$!
   roll_releases
