@@ -40,9 +40,30 @@ The larger base level ended with twice the debt, so it may only have postponed i
 At full scale and 60 million rows, that base level without Bloom filters in L6 wrote 737 bytes per write against 456, and took 9.7 µs against 5.4.
 By default, L3 to L6 wrote 0.6, 0.8, 1.1 and 1.2 GB of tables for 0.6 GB of keys, and the disk held 1.4 times the tables and the values that they reference.
 
+## Three sizes on a disk
+
+`BenchmarkStore` in a control group of 3 GiB, on four threads of a machine with a load average of 40 to 140. After the load come 5 million writes at 100,000/s.
+
+| Rows loaded | 2 million | 11 million | 60 million |
+|---|---|---|---|
+| CPU per write, µs | 3.5 | 7.5 | 19.4 and 14.9 |
+| Bytes written per write, in those 5 million | 256 | 365 | 318 and 279 |
+| The same since the store was created | 278 | 361 | 520 |
+| Bytes read from the disk per write | 9 | 218 | 169 and 124 |
+| Bytes written per byte that entered L5, and L6 | | 1.4, 1.1 | 2.2, 2.4 |
+
+Five million writes are about one cycle of L0, so a window may hold one large compaction or none: at 60 million rows, neither run finished one. The first run of that size
+exceeded the control group when it reopened the store, because the benchmark lacks a server's `GOMEMLIMIT`. The two runs above continue on its files with 1,400 and 1,700 MiB, and
+30% of the last one's CPU was garbage collection. So the CPU figures do not compare well, and they grow faster than the logarithm.
+
+With 4 KiB blocks from a flush instead of 16 KiB, at 11 million rows, a read took 12.5 µs against 15.9, and a write read 85 bytes from the disk against 218. That run also
+compacted less and had a quieter machine. Smaller blocks make a blob file's index four times as large, which each rewritten value loads. Not adopted.
+
+A range passed 3 million deleted rows at 0.27 µs each, and a compaction had removed them 0.85 s after their flush (`BenchmarkRangeOverDeletedRows`).
+
 ## What remains
 
 - Value rewrites still read a block and an index for each value. Pebble v2.1.7, the latest release that was available, caches five blob readers and has no option for that.
-- A version check still reads the value. A second key per row would avoid that on the leader, but double the keys that nine nodes compact.
+- A version check still reads the value, on a replica when the leader is busy. A second key per row would avoid that on the leader, but double the keys that nine nodes compact.
 - Every node reads one row for each write with a TTL, when it is due. A logged bound from the leader could replace those reads with a range deletion.
 - On 2.7 GB a write costs 2.2 µs and 214 bytes: `Apply` 0.6 µs, the drain 0.5, the flush with its file writes 0.6, and compaction 0.2. None was reduced.
