@@ -16,7 +16,7 @@ It validates the answer as before, by the index of the key's last write. Gateway
 | Against gateways' hints | |
 |---|---|
 | Gain | Works behind routers. Only keys that the leader lacks are read. Each key is cached once |
-| Cost | A round trip for each cold read, and up to 1 ms in which queries are collected. Both apply only while the leader's own reads would keep two workers busy |
+| Cost | A round trip for each cold read, and up to 2 ms in which queries are collected. Both apply only while the leader's own reads would keep two workers busy |
 
 The leader remembers the versions of its last 8,192 hinted `GET`s, so an amendment's `PUT` needs no second query. Putting hinted rows into the leader's
 row cache would do more, but a replica can be ahead of the leader's store, and that cache also serves local reads.

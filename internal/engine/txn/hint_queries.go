@@ -23,11 +23,11 @@ const (
 	// hintDelayWindow is about the number of replies in that mean.
 	hintDelayWindow = 32
 	// hintQueryInterval is the minimum time between two queries to a replica, which bounds the leader's system calls.
-	hintQueryInterval = time.Millisecond
+	hintQueryInterval = 2 * time.Millisecond
 	// hintProbeInterval is the period at which an overdue replica gets a read for which no request waits.
 	hintProbeInterval = 50 * time.Millisecond
 	// The leader reads one request in unhintedPeriod itself, which shows it whether it still needs hints.
-	unhintedPeriod = 16
+	unhintedPeriod = 64
 )
 
 // hintQueries tracks the reads that replicas make. The zero value asks none.

@@ -154,7 +154,7 @@ func TestOnlyAReplicaThatIsSlowerThanTheOthersStaysOverdue(t *testing.T) {
 }
 
 func TestKeysAreSpreadOverTheReplicasThatAnswer(t *testing.T) {
-	const keyCount = 20 * unhintedPeriod
+	const keyCount = 5 * unhintedPeriod
 	f := newFixture(t)
 	f.sequencer.SetHintReplicas(0b1110)
 	f.applyAll()
