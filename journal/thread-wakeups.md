@@ -83,6 +83,18 @@ p99 of 141 to 258 ms. Huge pages for the heap changed nothing beyond 5%, again.
 
 At 256 in flight, 3.2 of 4.8 ms are the replicas' syncs. The gateways' own stages take under 0.5 ms there.
 
+## A drain beside a light load
+
+At 100 writes/s just after a preload, p99 was 10 ms. Every second had a maximum of 4 or 5 ms, except those in which the nodes drained the preload from their write buffers. It was the same on tmpfs, and
+in an execution trace no goroutine waited. So the wait was the kernel's: this one probably wakes a thread on the drain's processor although 30 are idle, and it ticks every 4 ms.
+
+| The drain's thread | p99 in ms, every run on a quiet machine | Verdict |
+|---|---|---|
+| Ordinary | 7.9, 10.8, 10.4, 13.8, 10.1, 9.0, 12.7 | |
+| `SCHED_IDLE` | 4.7; 5.3 on tmpfs | Not kept: on a busy node it would starve while it holds a lock, or while a collection waits for it |
+| **A longer time slice,** 100 ms in these runs | 6.9, 6.0, 5.3, 6.4 | Kept, with 20 ms. It keeps its share. No change shows at 90,000 writes/s |
+| The same for Pebble's flushes and compactions | 8.1, 5.6, 5.4 | Not kept: no clear gain, and a sixth more CPU |
+
 ## What remains
 
 - The same code costs little more than half as much per write on a saturated replica, so CPU per write at a fixed rate largely measures

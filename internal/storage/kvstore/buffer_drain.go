@@ -3,6 +3,8 @@ package kvstore
 import (
 	"math/rand/v2"
 	"slices"
+
+	"github.com/tervola/quorate/internal/base/batchthread"
 )
 
 // The write buffer's free memory is unmapped once a generation needs less than one part in idleMemoryDivisor of it.
@@ -24,7 +26,10 @@ func (w *writeBuffer) startDrain() error {
 	w.activeByteLimit = w.generationBytes - rand.N(w.generationBytes/4)
 	w.flushTimer.Reset(w.flushInterval)
 	w.setView(&bufferView{next, full})
-	go func() { w.drainResult <- w.drainGeneration(full, next) }()
+	go func() {
+		batchthread.BindGoroutine()
+		w.drainResult <- w.drainGeneration(full, next)
+	}()
 	return nil
 }
 
