@@ -32,6 +32,8 @@ var ErrStepLimit = errors.New("the range exceeds its step limit")
 type ExpiredKey struct {
 	Key     []byte
 	Version api.Position
+	// ValueBytes is the decompressed size of the row's value.
+	ValueBytes int
 }
 
 // SpilledEntry is a committed logentry.KindWrite entry that cannot be applied yet.

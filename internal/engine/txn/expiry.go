@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/codec/storedvalue"
 	"github.com/tervola/quorate/internal/engine/commit"
 	"github.com/tervola/quorate/internal/engine/monitor"
 	"github.com/tervola/quorate/internal/host"
@@ -247,11 +246,7 @@ func (s *expiryScan) listKeys(store storage.Store, id api.TableID) (keys []stora
 		if s.valueBytes >= expiryScanBytes {
 			return store.ScanExpired(id, s.cursors[id], s.unixMillis, i)
 		}
-		value, err := store.Get(id, key.Key, storedvalue.ReadOptions{MaxValueBytes: 1})
-		if err != nil {
-			return nil, nil, err
-		}
-		s.valueBytes += value.OmittedBytes + len(value.Data)
+		s.valueBytes += key.ValueBytes
 	}
 	return keys, next, nil
 }

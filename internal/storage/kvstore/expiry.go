@@ -83,7 +83,9 @@ func (s *Store) ScanExpired(table api.TableID, cursor []byte, unixMillis int64, 
 			keys.lower = getSuccessor(entry.key)
 			next = keys.lower[tablePrefixBytes:]
 			if entry.row.Found {
-				expired = append(expired, storage.ExpiredKey{Key: entry.key[expiryPrefixBytes:], Version: entry.row.Version})
+				expired = append(expired, storage.ExpiredKey{
+					Key: entry.key[expiryPrefixBytes:], Version: entry.row.Version, ValueBytes: entry.row.OmittedBytes,
+				})
 			}
 		}
 		hasMore = len(page) == pageLimit

@@ -106,7 +106,9 @@ func (m *model) listRows(query storage.RangeQuery) (rows []api.Row) {
 func (m *model) listExpired(table api.TableID, unixMillis int64) (expired []storage.ExpiredKey) {
 	for key, value := range m.rows {
 		if value.Found && key.table == table && value.ExpiresAt > 0 && value.ExpiresAt <= unixMillis {
-			expired = append(expired, storage.ExpiredKey{Key: []byte(key.key), Version: value.Version})
+			expired = append(expired, storage.ExpiredKey{
+				Key: []byte(key.key), Version: value.Version, ValueBytes: storedvalue.GetSize(value.Data),
+			})
 		}
 	}
 	return expired

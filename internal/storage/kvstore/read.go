@@ -18,13 +18,15 @@ func (s *Store) Get(table api.TableID, key []byte, options storedvalue.ReadOptio
 			if options.MemoryOnly {
 				return storage.ErrNotInMemory
 			}
+			var spilled storedvalue.Value // It escapes to the heap, which value must not.
 			isSpilled, err := s.visitSpilled(rowKey, func(row []byte) (err error) {
 				if len(row) > 0 {
-					value, err = copyRow(row, options)
+					spilled, err = copyRow(row, options)
 				}
 				return err
 			})
 			if isSpilled || err != nil {
+				value = spilled
 				return err
 			}
 		}

@@ -77,11 +77,13 @@ func (s *Store) searchKey(lookup *requestLookup, key api.RequestID, accepts func
 		if lookup.avoidsDisk {
 			return storage.ErrNotInMemory
 		}
+		var records []storage.RequestRecord // It escapes to the heap, which lookup must not.
 		err := scanRequests(s.database, indexes, func(id api.RequestID, record storage.RequestRecord) {
 			if id == key && accepts(record) {
-				lookup.records = append(lookup.records, record)
+				records = append(records, record)
 			}
 		})
+		lookup.records = append(lookup.records, records...)
 		if err != nil {
 			return err
 		}
