@@ -76,7 +76,9 @@ func IsOwnReport(request *api.Request) bool {
 		key, isValid := DecodeLostKey(operation.Key)
 		isOwnRow := isValid && key.User == request.User && key.Kind != LostKindResubmission
 		isPlainPut := operation.Kind == api.OpPut && !operation.ReadsKey() && operation.TTLSeconds == 0
-		return !bytes.Equal(operation.Table, table) || !isOwnRow || !isPlainPut
+		// A value that fails to decompress would fail the scan of every user's writes.
+		mayBeCompressed := len(operation.Value) > 0 && operation.Value[0] == api.StoredFormMarker
+		return !bytes.Equal(operation.Table, table) || !isOwnRow || !isPlainPut || mayBeCompressed
 	}
 	return bytes.HasPrefix(table, []byte(lostWriteTablePrefix)) && !slices.ContainsFunc(request.Operations, isForeign)
 }

@@ -35,6 +35,7 @@ func TestRouterMayStoreOnlyItsUsersLostWrites(t *testing.T) {
 		"delete":                {Table: table, Key: own.Key, Kind: api.OpDelete},
 		"condition":             {Table: table, Key: own.Key, Condition: api.IfExists},
 		"TTL":                   {Table: table, Key: own.Key, TTLSeconds: 1},
+		"compressed value":      {Table: table, Key: own.Key, Value: []byte("\xff\x28\xb5\x2f\xfd\x20\x01")},
 		"another epoch":         {Table: []byte(metadata.FormatLostWriteTableName(4)), Key: own.Key},
 		"consumers":             {Table: []byte(metadata.ConsumerTableName), Key: own.Key},
 	} {

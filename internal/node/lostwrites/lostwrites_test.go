@@ -1,6 +1,7 @@
 package lostwrites
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"maps"
@@ -231,6 +232,37 @@ func TestAddIsSkippedIfItsClientMayHaveRepeatedIt(t *testing.T) {
 	require.Contains(t, results[0].Reason, "its client may have repeated it")
 	require.Equal(t, lostlist.ResultResubmitted, results[1].State)
 	require.Equal(t, [keyCount]string{"1", "1"}, c.listValues())
+}
+
+func newVersionedPut(key int, lostIndex uint64) api.Operation {
+	operation := newOperation(api.OpPut, key, 5)
+	operation.Condition, operation.Version = api.IfVersion, api.Position{Epoch: 1, Index: lostIndex}
+	return operation
+}
+
+func TestLostVersionDoesNotMatchACounterThatHasChanged(t *testing.T) {
+	c, check := newModelCluster(), newVersionedPut(0, afterIndex+1)
+	c.last, check.Kind, check.Value = api.Position{Epoch: 2}, api.OpCheck, nil
+	c.reportWrite(afterIndex+1, "", true, newOperation(api.OpAdd, 0, 0))
+	c.reportWrite(afterIndex+2, "", true, check, newOperation(api.OpPut, 1, 1))
+	require.NoError(t, c.commit(newOperation(api.OpAdd, 0, 0)))
+	require.Contains(t, c.resubmitAll(t)[1].Reason, "condition")
+	require.Equal(t, [keyCount]string{"2"}, c.listValues())
+}
+
+// A router can report any record of its own user.
+func TestRecordsOfOneUserDoNotStopThoseOfAnother(t *testing.T) {
+	c, oversized := newModelCluster(), newOperation(api.OpPut, 2, 1)
+	c.last = api.Position{Epoch: 2}
+	c.state.Users = []metadata.User{{Name: "bob", Rights: map[string]string{"t": "write"}}}
+	oversized.Value = bytes.Repeat([]byte{api.StoredFormMarker}, api.MaxValueBytes+1)
+	c.reportWrite(afterIndex+1, "", true, newOperation(api.OpPut, 0, 1))
+	c.reportWrite(afterIndex+1, "bob", true, newOperation(api.OpPut, 1, 1))
+	c.reportWrite(afterIndex+2, "bob", true, oversized)
+	c.reportWrite(afterIndex+3, "", true, newVersionedPut(0, afterIndex+1))
+	results := c.resubmitAll(t)
+	require.Equal(t, "its record is invalid", results[2].Reason)
+	require.Equal(t, [keyCount]string{"5000", "1000"}, c.listValues())
 }
 
 func TestPagesHoldEachLostWriteOfTheUserOnce(t *testing.T) {

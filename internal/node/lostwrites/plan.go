@@ -35,11 +35,11 @@ func (r *resubmitter) planWrite(write *storedWrite) (*writePlan, error) {
 	for i := range plan.operations {
 		operation := &plan.operations[i]
 		table, err := r.findTable(operation)
+		if err == nil {
+			err = r.translateVersion(operation, table)
+		}
 		if err != nil {
 			return nil, err
-		}
-		if earlier := r.resubmitted.byLostIndex[operation.Version.Index]; earlier != nil && operation.Version.Epoch == r.loss.Epoch {
-			operation.Version = earlier.position
 		}
 		name := [2]string{string(operation.Table), string(operation.Key)}
 		if usesByKey[name] == nil {
@@ -61,17 +61,38 @@ func (r *resubmitter) planWrite(write *storedWrite) (*writePlan, error) {
 	return plan, nil
 }
 
+// translateVersion replaces an IFVERSION that names a lost write with the version of its resubmission, if the key has
+// that version. A newer counter does not have the value that the client has read.
+func (r *resubmitter) translateVersion(operation *api.Operation, table api.TableID) error {
+	version := operation.Version
+	if operation.Condition != api.IfVersion || version.Epoch != r.loss.Epoch || version.Index <= r.loss.AfterIndex {
+		return nil
+	}
+	current, err := r.readKey(operation)
+	earlier := r.resubmitted.byPosition[current.Version]
+	if earlier != nil && earlier.lostIndex == version.Index && !slices.Contains(earlier.newerKeyHashes, hashKey(table, operation.Key)) {
+		operation.Version = current.Version
+	}
+	return err
+}
+
+func (r *resubmitter) readKey(operation *api.Operation) (api.Response, error) {
+	return r.cluster.Execute(r.ctx, &api.Request{Kind: api.KindGet, Table: operation.Table, Key: operation.Key})
+}
+
+func hashKey(table api.TableID, key []byte) uint64 { return xxh3.HashSeed(key, uint64(table)) }
+
 // planKey sets the condition of the first operation on a written key.
 func (r *resubmitter) planKey(plan *writePlan, use *keyUse, lost api.Position) error {
 	first := &plan.operations[use.firstOffset]
-	current, err := r.cluster.Execute(r.ctx, &api.Request{Kind: api.KindGet, Table: first.Table, Key: first.Key})
+	current, err := r.readKey(first)
 	if err == nil && !current.Found {
 		current.Version, err = r.cluster.GetTombstone(use.table, first.Key)
 	}
 	if err != nil {
 		return err
 	}
-	hash := xxh3.HashSeed(first.Key, uint64(use.table))
+	hash := hashKey(use.table, first.Key)
 	isNewer := lost.Less(current.Version)
 	if earlier := r.resubmitted.byPosition[current.Version]; earlier != nil && earlier.lostIndex < lost.Index {
 		isNewer = slices.Contains(earlier.newerKeyHashes, hash)

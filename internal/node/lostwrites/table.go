@@ -120,12 +120,22 @@ func (t *table) scanWrites(cursor string, visit func(*storedWrite) bool) (next s
 		}
 		if data := assembler.AddChunk(key.Suffix, row.Value); data != nil {
 			last = storedWrite{position: api.Position{Epoch: t.loss.Epoch, Index: key.Index}, user: key.User, size: len(data)}
-			last.Record, last.err = lostwrite.DecodeRecord(data)
+			last.Record, last.err = decodeReportedRecord(data)
 			hasRoom = visit(new(last))
 		}
 		return true
 	})
 	return next, err
+}
+
+// decodeReportedRecord applies a client's limits, because a report holds values and not their stored forms.
+func decodeReportedRecord(data []byte) (lostwrite.Record, error) {
+	record, err := lostwrite.DecodeRecord(data)
+	request := api.Request{Kind: api.KindWrite, Operations: record.Operations}
+	if invalid := request.Validate(); err == nil && invalid != nil {
+		err = invalid
+	}
+	return record, err
 }
 
 // resubmission is a row of kind metadata.LostKindResubmission.
@@ -136,18 +146,17 @@ type resubmission struct {
 	newerKeyHashes []uint64
 }
 
-// resubmissions finds a resubmission by its key, its position and the index of its lost write.
+// resubmissions finds a resubmission by its key and by its position.
 type resubmissions struct {
-	byKey       map[string]*resubmission
-	byPosition  map[api.Position]*resubmission
-	byLostIndex map[uint64]*resubmission
+	byKey      map[string]*resubmission
+	byPosition map[api.Position]*resubmission
 }
 
 func (r *resubmissions) addRow(row *api.Row) {
 	index, hashes, err := lostwrite.DecodeIndex(row.Value)
 	if err == nil {
 		added := &resubmission{index, row.Version, hashes}
-		r.byKey[string(row.Key)], r.byPosition[row.Version], r.byLostIndex[index] = added, added, added
+		r.byKey[string(row.Key)], r.byPosition[row.Version] = added, added
 	}
 }
 
@@ -156,7 +165,7 @@ func (w *storedWrite) encodeResubmissionKey() []byte {
 }
 
 func (t *table) readResubmissions() (*resubmissions, error) {
-	all := &resubmissions{map[string]*resubmission{}, map[api.Position]*resubmission{}, map[uint64]*resubmission{}}
+	all := &resubmissions{map[string]*resubmission{}, map[api.Position]*resubmission{}}
 	return all, t.scanRows([]byte{metadata.LostKindResubmission}, func(_ *metadata.LostKey, row *api.Row) bool {
 		all.addRow(row)
 		return true
