@@ -123,7 +123,7 @@ func (p *relayPolicy) observeQueue(now host.Time, queueDelay time.Duration) {
 	} else {
 		p.unsettledAt = now
 		if queueDelay >= p.queueDelay {
-			p.queuedCount++
+			p.queuedCount = min(p.queuedCount+1, maxQueuedCount)
 		}
 	}
 	p.queueDelay = queueDelay

@@ -66,3 +66,14 @@ func TestPolicyKeepsStripesWhileTheirQueueFitsTheTimeout(t *testing.T) {
 		require.Equal(t, levelStripe, policy.level)
 	}
 }
+
+func TestPolicyForgetsAQueueThatItSawAtALowRate(t *testing.T) {
+	policy := relayPolicy{level: levelStripe, minRate: 1 << 20}
+	policy.setTimeout(20 * time.Millisecond)
+	now := linkInterval
+	for ; now < time.Minute; now += linkInterval {
+		policy.update(now, 1<<10, time.Second)
+	}
+	policy.update(now, 20<<20, 0)
+	require.Equal(t, levelStripe, policy.level)
+}
