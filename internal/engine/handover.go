@@ -89,7 +89,7 @@ func (l *leader) isOnlyLocalDiskFull(now host.Time) bool {
 
 func (l *leader) isDrained() bool {
 	successor, lastIndex := l.handover.successor, l.batcher.lastIndex
-	if slices.ContainsFunc(l.streams.ready, func(s *stream) bool { return len(s.gate.held) > 0 }) {
+	if slices.ContainsFunc(l.streams.ready, (*stream).hasUnsentResponses) {
 		return false
 	}
 	return l.tracker.WaitingCount == 0 && l.grants.SafeIndex == lastIndex && (successor == api.NoNode || l.progress.Durable[successor] == lastIndex)

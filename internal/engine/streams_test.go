@@ -154,3 +154,14 @@ func TestBatchOfReplacedStreamIsDiscarded(t *testing.T) {
 	require.False(t, accept(1, 2))
 	require.True(t, accept(2, 2))
 }
+
+// The batch interval of the stream's credits can delay a response beyond the pass that has produced it.
+func TestHandoverWaitsForUnsentResponses(t *testing.T) {
+	f := newLeaderFixture(t)
+	f.leader.handover = &handover{successor: api.NoNode}
+	s := f.leader.streams.findStream(1, forward.StreamID{})
+	s.AddResponse()
+	require.False(t, f.leader.isDrained())
+	s.flush(f.Time, f, 0)
+	require.True(t, f.leader.isDrained())
+}

@@ -58,11 +58,14 @@ func (s *stream) markReady() {
 	}
 }
 
+func (s *stream) hasUnsentResponses() bool {
+	return len(s.reply.Responses) > 0 || len(s.gate.held) > 0 || len(s.unrecorded.responses) > 0
+}
+
 // removeIdle follows the replies of a pass.
 func (set *streamSet) removeIdle(now host.Time, safeIndex uint64) {
 	set.ready = slices.DeleteFunc(set.ready, func(s *stream) bool {
-		hasReply := s.isReplyDue || len(s.reply.Responses) > 0 || len(s.gate.held) > 0 || len(s.unrecorded.responses) > 0
-		s.isReady = hasReply || s.batches.Len() > 0 || s.lastIndex > safeIndex
+		s.isReady = s.isReplyDue || s.hasUnsentResponses() || s.batches.Len() > 0 || s.lastIndex > safeIndex
 		s.visitedAt = now
 		return !s.isReady
 	})
