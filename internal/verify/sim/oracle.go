@@ -177,7 +177,8 @@ func (o *oracle) recordEntries(frame *logentry.Frame) (writes []*loggedWrite, co
 	writes = make([]*loggedWrite, len(entries))
 	for i := range entries {
 		logEntry, position := &entries[i], api.Position{Epoch: frame.Epoch, Index: frame.FirstIndex + uint64(i)}
-		if len(logEntry.Writes) > 0 && o.lostWriteTables[logEntry.Writes[0].Table] {
+		isOfClient := func(write logentry.Write) bool { return !o.lostWriteTables[write.Table] }
+		if len(logEntry.Writes) > 0 && !slices.ContainsFunc(logEntry.Writes, isOfClient) {
 			continue
 		}
 		switch logEntry.Kind {
