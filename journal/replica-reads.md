@@ -26,3 +26,17 @@ row cache would do more, but a replica can be ahead of the leader's store, and t
 The first version made a read on the leader after 20 ms, and avoided that replica until a probe returned in time. It served 59,000 writes/s.
 The leader's own queues delayed every reply by about that much, so 30% of the hints were overdue. It then read for 1.4 cores itself, which kept its
 queues long. The timeout is now 20 ms plus three times the replicas' mean delay, so only a replica that is slower than the others is avoided.
+
+## Result
+
+Nine machines, 24 million rows, 1,200 MiB each, 90,000 writes/s offered, a tenth of the keys uniform. One short run each; the first was on other machines,
+and the first two also wiped a node. With small data, the p50 was 15 ms and the p99 35 ms.
+
+| | Served | p50, ms | p99, ms | Leader's disk reads |
+|---|---|---|---|---|
+| The leader reads | 57% | 512 | | 400 MB/s |
+| Replicas read, fixed timeout | 66% | 352 | | 180 MB/s |
+| Relative timeout, and as many waiting batches per replica as the leader has | 100% | 39 | 336 | 65 MB/s |
+
+In the last run, replicas read 19,000 keys per second, and 0.1% were overdue. The p99 of a typical second was 85 ms. The leader collected garbage six times a second, because
+its limit was only half its live heap above it; the limit now leaves `gc_headroom`.

@@ -5,7 +5,7 @@
 A model-written study of the store at 2 TB found that the row filter was dropped at 35 to 100 million rows, that an expiry backlog stalled `Apply`,
 that a restart loaded request IDs on one core, and that a table drop waited for a drain.
 
-All figures are single runs of `BenchmarkStore` on tmpfs, with the flags of [the sizing page](../docs/sizing.md), on a shared machine with a load average of up to 50.
+All figures are single runs of `BenchmarkStore` on tmpfs, with flags like those [below](#three-sizes-on-a-disk), on a shared machine with a load average of up to 50.
 Before and after were not alternated. Differences of a quarter in CPU time mean nothing here.
 
 ## Changes
@@ -26,6 +26,8 @@ The row filter now grows to a sixteenth of the memory and is never dropped. Its 
 
 The pressure counts L0 by bytes as well as sublevels: one run ended with 1.9 GB in 4 sublevels, after compactions within L0.
 
+On tmpfs, at 2, 11 and 60 million rows, a write took 2.8, 4.6 and 5.4 µs, and wrote 274, 336 and 456 bytes.
+
 ## Geometry: nothing adopted
 
 The model divides the write buffer, the base level and the files by 128. It loads 12 million rows, and measures 4 million writes at 100,000/s.
@@ -43,6 +45,11 @@ By default, L3 to L6 wrote 0.6, 0.8, 1.1 and 1.2 GB of tables for 0.6 GB of keys
 ## Three sizes on a disk
 
 `BenchmarkStore` in a control group of 3 GiB, on four threads of a machine with a load average of 40 to 140. After the load come 5 million writes at 100,000/s.
+
+```
+go test ./internal/storage/kvstore -run '^$' -bench Store/booking -benchtime 1x -timeout 1h \
+    -preload 60000000 -long-keys -cold-share 0.3 -writes 5000000 -rate 100000 -read-period 20 -recovery
+```
 
 | Rows loaded | 2 million | 11 million | 60 million |
 |---|---|---|---|
