@@ -94,6 +94,9 @@ const (
 	KindCount
 )
 
+// IsRead reports whether k returns rows.
+func (k RequestKind) IsRead() bool { return k == KindGet || k == KindRange }
+
 // Consistency selects which node may answer a read.
 type Consistency uint8
 

@@ -59,7 +59,7 @@ func (r *Request) validateSnapshot() *Error {
 	switch {
 	case r.Snapshot == nil:
 		return Errorf(CodeErr, "the request has no snapshot arguments")
-	case r.Kind == KindGet || r.Kind == KindRange:
+	case r.Kind.IsRead():
 		return nil
 	case r.Consistency != Linearizable:
 		return Errorf(CodeErr, "request kind %d does not allow consistency %d", r.Kind, r.Consistency)

@@ -29,7 +29,7 @@ func (c *streamCredits) observeRequests(requests []api.Request) {
 	var previous *api.Request
 	for i := range requests {
 		request := &requests[i]
-		isLoad := request.Kind == api.KindWrite || request.Kind == api.KindGet || request.Kind == api.KindRange
+		isLoad := request.Kind == api.KindWrite || request.Kind.IsRead()
 		if isLoad && (previous == nil || previous.User != request.User) {
 			c.ObserveRequest(request.User)
 			previous = request

@@ -57,7 +57,7 @@ func summarizeRequests(requests []api.Request) (summary requestSummary) {
 		request := &requests[i]
 		summary.isUnordered = summary.isUnordered || request.Tag <= summary.lastTag
 		summary.firstTag, summary.lastTag = requests[0].Tag, request.Tag
-		summary.hasRead = summary.hasRead || request.Kind == api.KindGet || request.Kind == api.KindRange
+		summary.hasRead = summary.hasRead || request.Kind.IsRead()
 		for j := range request.Operations {
 			summary.hasTTL = summary.hasTTL || request.Operations[j].TTLSeconds != 0
 		}

@@ -9,7 +9,7 @@ import (
 // The size of a read's reply is unknown when the read is sent. So each read reserves an allowance in the
 // windows, and is deferred, not answered, if its reply is larger. See journal/large-inputs.md.
 
-func (c *Call) isRead() bool { return c.Request.Kind == api.KindGet || c.Request.Kind == api.KindRange }
+func (c *Call) isRead() bool { return c.Request.Kind.IsRead() }
 
 func (c *Call) getReplyEstimate() *int {
 	if c.Request.Kind == api.KindGet {

@@ -59,17 +59,13 @@ func (l *routerLink) checkBatch(batch *forward.RequestBatch) (allowance int, err
 	return allowance, nil
 }
 
-func isRead(request *api.Request) bool {
-	return request.Kind == api.KindGet || request.Kind == api.KindRange
-}
-
 func (l *routerLink) checkRequest(request *api.Request) error {
 	switch {
 	case request.Kind.HasIdentity() == (request.ID == api.RequestID{}):
 		return errors.New("a request's ID is missing or unexpected")
-	case isRead(request) != (request.ReplyAllowance > 0):
+	case request.Kind.IsRead() != (request.ReplyAllowance > 0):
 		return errors.New("a request's reply allowance is missing or unexpected")
-	case !isRead(request) && request.Consistency != api.Linearizable:
+	case !request.Kind.IsRead() && request.Consistency != api.Linearizable:
 		return errors.New("only a read has a consistency level")
 	case usesInternalTable(request) && !metadata.IsOwnReport(request):
 		return errors.New("a request uses an internal table")
