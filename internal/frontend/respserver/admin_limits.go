@@ -27,7 +27,7 @@ var errAdminOverload = api.NewOverloadError(
 // reportOperations are open to every user.
 var reportOperations = []string{
 	api.AdminStatus, api.AdminTableList, api.AdminScopeList, api.AdminScopeExplain, api.AdminScopeAdvise, api.AdminHistory,
-	api.AdminUpgradeStatus,
+	api.AdminUpgradeStatus, api.AdminPlan,
 }
 
 // adminQueues keeps reports from delaying a change, and a slow change from delaying the reports that explain it.
