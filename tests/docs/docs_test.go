@@ -88,9 +88,13 @@ func TestAlertRulesUseExportedMetrics(t *testing.T) {
 	require.NotEmpty(t, names)
 	require.EventuallyWithT(t, func(collector *assert.CollectT) {
 		manifest := cluster.GetManifest()
-		pages := fetchMetrics(collector, manifest.Nodes[0].HTTPAddress) + fetchMetrics(collector, manifest.Routers[0].HTTPAddress)
+		nodePage, routerPage := fetchMetrics(collector, manifest.Nodes[0].HTTPAddress), fetchMetrics(collector, manifest.Routers[0].HTTPAddress)
 		for _, name := range names {
-			require.Contains(collector, pages, "# TYPE "+name+" ")
+			page := nodePage
+			if strings.HasPrefix(name, "quorate_router_") {
+				page = routerPage
+			}
+			require.Contains(collector, page, "# TYPE "+name+" ")
 		}
 	}, testTimeout, pollInterval)
 }

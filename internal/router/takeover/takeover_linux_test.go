@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"runtime"
 	"syscall"
 	"testing"
 	"time"
@@ -91,4 +92,29 @@ func FuzzDecodeBody(f *testing.F) {
 			require.LessOrEqual(t, int(length), len(body))
 		}
 	})
+}
+
+func TestChannelRefusesAnotherUser(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can create a socket with another user ID")
+	}
+	const otherUserID, unchangedID = 65534, ^uintptr(0)
+	var descriptors [2]int
+	created := make(chan error)
+	go func() {
+		runtime.LockOSThread() // Only this thread changes its user ID, and it ends with the goroutine.
+		_, _, errno := syscall.RawSyscall(syscall.SYS_SETRESUID, unchangedID, otherUserID, unchangedID)
+		var err error = errno
+		if errno == 0 {
+			descriptors, err = syscall.Socketpair(syscall.AF_UNIX, pairType, 0)
+		}
+		created <- err
+	}()
+	require.NoError(t, <-created)
+	peer := openSocket(t, os.NewFile(uintptr(descriptors[1]), "socket"))
+	_, err := NewChannel(openSocket(t, os.NewFile(uintptr(descriptors[0]), "socket")))
+	require.ErrorContains(t, err, "has user ID 65534, expected 0")
+	received, err := io.ReadAll(peer)
+	require.NoError(t, err)
+	require.Empty(t, received)
 }

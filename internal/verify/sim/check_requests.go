@@ -3,7 +3,6 @@ package sim
 import (
 	"reflect"
 	"slices"
-	"strings"
 
 	"github.com/tervola/quorate/internal/api"
 )
@@ -27,14 +26,14 @@ func (c *call) hasSameOperations(other *call) bool {
 	return reflect.DeepEqual(c.Request.Operations, other.Request.Operations)
 }
 
-func (c *call) hasErrorText(code api.Code, text string) bool {
-	return c.hasError(code) && strings.Contains(c.Response.Error.Message, text)
+func (c *call) hasErrorReason(code api.Code, reason api.ErrorReason) bool {
+	return c.hasError(code) && c.Response.Error.Reason == reason
 }
 
 // isCancelled reports whether c was told that no write with its ID takes effect.
 func (c *call) isCancelled() bool {
 	return c.hasSucceeded() && c.Response.Outcome == api.OutcomeCancelled ||
-		c.hasErrorText(api.CodeAborted, "request ID was cancelled")
+		c.hasErrorReason(api.CodeAborted, api.ErrorCancelled)
 }
 
 // checkRequests checks that each request has one final outcome, and that no reply is about another request.
@@ -50,7 +49,7 @@ func (o *serialOrder) checkRequests() {
 			o.checkReplayed(c)
 		case c.hasError(api.CodeConflict) && c.Request.FirstEpoch == 0:
 			o.checkConflictIsFinal(c)
-		case c.hasErrorText(api.CodeErr, "reused"):
+		case c.hasErrorReason(api.CodeErr, api.ErrorReusedID):
 			o.checkReuse(c)
 		case c.hasError(api.CodeRefused) && c.Response.Error.CoversAllAttempts():
 			o.checkRefusal(c)
