@@ -36,7 +36,8 @@ async function readChart(selector) {
   assert(box);
   const legends = [];
   for (let offset = 1; offset < box.width; offset += 4) {
-    await page.mouse.move(box.x + offset, box.y + 10);
+    // An update of the sections above moves the chart, so each position is relative to where it is now.
+    await area.hover({ position: { x: offset, y: 10 }, force: true });
     legends.push(await page.locator(`${selector} .u-legend`).textContent());
   }
   await page.mouse.move(0, 0);
