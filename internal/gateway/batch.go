@@ -44,7 +44,7 @@ func (g *Gateway) getPacingDeadline(now host.Time) host.Time {
 func (g *Gateway) sendQueued(now host.Time) (deadline host.Time) {
 	s := &g.stream
 	deadline = now + tickInterval
-	if !s.confirmed || g.queues.getCount() == 0 || s.isSilentFor(suspectTimeout, now) {
+	if !s.confirmed || g.queues.getCount() == 0 || s.drainDeadline != 0 || s.isSilentFor(suspectTimeout, now) {
 		return deadline
 	}
 	if !s.orderCheck.started {

@@ -19,6 +19,28 @@ func (g *Gateway) ReopenStream() {
 	g.reopenAt = 0
 }
 
+// DrainStream precedes the ReopenStream that leaves a working connection. The open stream takes no further calls. It
+// reports whether no resend could be overtaken any more, or suspectTimeout has passed since the first call.
+func (g *Gateway) DrainStream() (isDrained bool) {
+	s, now := &g.stream, g.host.Now()
+	if s.drainDeadline == 0 {
+		s.drainDeadline = now + suspectTimeout
+	}
+	if now >= s.drainDeadline {
+		return true
+	}
+	checked := map[*Session]bool{}
+	for _, call := range s.inFlight {
+		if call.nextInSession != nil && !checked[call.session] {
+			checked[call.session] = true
+			if len(new(orderCheck).findOvertaken(call.session)) > 0 {
+				return false
+			}
+		}
+	}
+	return true
+}
+
 // IsStreamSilent reports whether the leader has left the open stream unanswered for leaderSilenceTimeout.
 func (g *Gateway) IsStreamSilent() bool {
 	return g.stream.isSilentFor(leaderSilenceTimeout, g.host.Now())

@@ -40,3 +40,14 @@ func TestGatewaysShareOneMemoryBudget(t *testing.T) {
 	require.Greater(t, heavy.gateway.GetStats().UsedBytes, heavyBytes)
 	require.LessOrEqual(t, heavy.gateway.GetStats().UsedBytes, budgetBytes)
 }
+
+func TestDrainEndsAtItsTimeoutAndSendsNoFurtherCall(t *testing.T) {
+	f, session := newFixture(t, Config{}), new(Session)
+	f.submitRequest(session, newPut("k", 1))
+	f.submitRequest(session, newPut("k", 2))
+	require.Len(t, f.runConnected(time.Second), 2)
+	require.False(t, f.gateway.DrainStream())
+	f.submitRequest(new(Session), newPut("other", 1))
+	require.Empty(t, f.runConnected(suspectTimeout))
+	require.True(t, f.gateway.DrainStream())
+}

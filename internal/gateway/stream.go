@@ -34,6 +34,8 @@ type stream struct {
 	sentAt, receivedAt, probedAt   host.Time
 	// silentSince is the time of the first batch sent after the last reply; 0 if there is none.
 	silentSince host.Time
+	// drainDeadline is 0 until DrainStream.
+	drainDeadline host.Time
 	// contactSequence is sentSequence at the last change of Gateway.contact.
 	contactSequence uint64
 

@@ -33,8 +33,10 @@ type lane struct {
 	// leader is the last dial of the present leader, or nil.
 	leader *leaderDial
 	// path carries the gateway's stream. It is leader.node, or else the pool's active node, or nil.
-	path  *nodeConnection
-	reads localReads
+	path *nodeConnection
+	// isMoving says that the stream is draining, and must then be reopened.
+	isMoving bool
+	reads    localReads
 	// resendCount is the part of the gateway's count that the metrics have.
 	resendCount uint64
 	// isRevoked says that the lane gets no further calls.
@@ -135,10 +137,7 @@ func (p *pool) warmLogins(addresses []string) {
 }
 
 func (l *lane) advance() (deadline host.Time) {
-	if path := l.selectPath(l.Now()); path != l.path {
-		l.path = path
-		l.gateway.ReopenStream()
-	}
+	l.changePath(l.selectPath(l.Now()))
 	l.moveLocalReads()
 	deadline = l.gateway.Advance()
 	if count := l.gateway.GetResendCount(); count > l.resendCount {
@@ -149,6 +148,15 @@ func (l *lane) advance() (deadline host.Time) {
 		l.reads.node.link.flush()
 	}
 	return deadline
+}
+
+// changePath leaves a working connection only once the stream has drained, so that the move fails no pipelined call.
+func (l *lane) changePath(next *nodeConnection) {
+	l.isMoving = l.isMoving || next != l.path
+	if l.isMoving && (l.path == nil || l.path.ctx.Err() != nil || l.gateway.DrainStream()) {
+		l.path, l.isMoving = next, false
+		l.gateway.ReopenStream()
+	}
 }
 
 // selectPath also maintains the link to the leader.
