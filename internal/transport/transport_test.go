@@ -76,22 +76,44 @@ func TestMessagesCarryTheSendersNewID(t *testing.T) {
 	require.Equal(t, b.peer.ID, a.receiveMessage(t).from)
 }
 
-func TestSilentConnectionIsReplaced(t *testing.T) {
+// startPartitionedPair returns a function that sends a message during a partition of the given duration, and returns
+// the time from its end until the delivery.
+func startPartitionedPair(t *testing.T) (measureRecovery func(time.Duration) time.Duration) {
 	b := startNode(t, Peer{ID: 1, Name: "b"}, Config{})
 	proxy := startPartitionProxy(t, b.peer.Address)
 	a := startNode(t, Peer{ID: 0, Name: "a"}, Config{DialAddresses: map[string]string{"b": proxy.address}})
 	joinNodes(a, b)
 	a.Send(b.peer.ID, host.ChannelControl, []byte("before"))
 	b.receiveMessage(t)
-	for _, duration := range []time.Duration{100 * time.Millisecond, time.Second, handshakeTimeout + time.Second} {
+	return func(duration time.Duration) time.Duration {
 		proxy.phase.Add(1)
 		a.Send(b.peer.ID, host.ChannelControl, []byte(duration.String()))
 		time.Sleep(duration)
 		proxy.phase.Add(1)
 		healTime := time.Now()
 		require.Equal(t, duration.String(), string(b.receiveMessage(t).payload))
-		t.Logf("traffic resumed %s after a partition of %s", time.Since(healTime), duration)
+		return time.Since(healTime)
 	}
+}
+
+func TestSilentConnectionIsReplaced(t *testing.T) {
+	measureRecovery := startPartitionedPair(t)
+	for _, duration := range []time.Duration{100 * time.Millisecond, time.Second, handshakeTimeout + time.Second} {
+		t.Logf("traffic resumed %s after a partition of %s", measureRecovery(duration), duration)
+	}
+}
+
+// A busy machine can only lengthen a recovery, so the shortest one shows the delay of the mechanism.
+func TestShortPartitionEndsWithinTwoStallTimeouts(t *testing.T) {
+	var recoveries []time.Duration
+	for range 10 {
+		recovery := startPartitionedPair(t)(100 * time.Millisecond)
+		if recovery < 2*stallTimeout {
+			return
+		}
+		recoveries = append(recoveries, recovery)
+	}
+	t.Fatalf("recoveries took %v, expected one below %v", recoveries, 2*stallTimeout)
 }
 
 func TestBlockedReceiverLosesNoMessage(t *testing.T) {
