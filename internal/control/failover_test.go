@@ -133,6 +133,22 @@ func TestPauseOfAllNodesCausesNoFailover(t *testing.T) {
 	require.Greater(t, c.leaseView.LeaseUntil, c.now)
 }
 
+// A host that stalls its processes for 30 ms, just before they suspect a frozen leader, delays the failover by no more
+// than twice that. The lease is at its full length, and the limit is that of TestFailoverTime plus this delay.
+func TestBriefStallOfTheMembersDelaysAFailoverOnlyInProportion(t *testing.T) {
+	const stall = 30 * millisecond
+	var gaps []time.Duration
+	for offset := 250 * millisecond; offset < 350*millisecond; offset += 5 * millisecond {
+		c := startCluster(t, nineNodes, uint64(offset))
+		c.pauseNodes("a1", 2*time.Second)
+		c.runFor(offset)
+		c.pauseNodes("a2 a3 b1 b2 b3 c1 c2 c3 w1", stall)
+		gaps = append(gaps, offset+c.waitForLease(2))
+	}
+	t.Logf("minimum %s, maximum %s", slices.Min(gaps), slices.Max(gaps))
+	require.Less(t, slices.Max(gaps), 400*millisecond+2*stall)
+}
+
 func TestPoorlyConnectedNodeIsNotElected(t *testing.T) {
 	c := startCluster(t, nineNodes, 1)
 	// a2 reports first and has the lowest ID.
