@@ -61,6 +61,7 @@ func (n *Node) receiveAnswer(from api.NodeID, answer *message) {
 	n.lease.clocks.addSample(from, clockSample{sentAt: sentAt, receivedAt: n.now, unixMicros: answer.unixMicros})
 	if answer.kind == kindPromise {
 		n.lease.survey.reports[from] = answer.survey
+		n.countStoredStamp(from, answer.findStamp(n.self))
 		n.countPromise(from, sentAt, answer.leaseLength)
 	} else {
 		n.countAnswer(from, sentAt)

@@ -40,6 +40,7 @@ type lease struct {
 	length          leaseLength
 	unansweredCount int
 	confirmation    confirmation
+	spread          stampSpread
 	clocks          clockSamples
 	heartbeatAt     host.Time
 	// resignation is the BeginEpoch that the last call of Resign requested.

@@ -24,7 +24,7 @@ const (
 	kindRaft           messageKind = iota + 1 // body: a Raft message; stamps: all
 	kindProposal                              // body: a proposal, for the controller
 	kindHeartbeat                             // epoch; value: send time; flag: a majority is answering; stamps: all; body: cluster time, lease, slow nodes[, survey]
-	kindPromise                               // epoch and value of the heartbeat; stamps: the sender's; body: wall time, lease[, a surveyReport]
+	kindPromise                               // epoch and value of the heartbeat; stamps: the sender's and the leader's, as stored; body: wall time, lease[, a surveyReport]
 	kindSuspicion                             // epoch; flag: its leader is silent
 	kindSealReport                            // epoch; body: a sealReport
 	kindStamps                                // stamps: gossip

@@ -137,7 +137,11 @@ func (n *Node) getTwoWayPeers() api.NodeSet {
 
 func (n *Node) encodeMessage(to api.NodeID, m *message) []byte {
 	m.clusterHash, m.incarnation, m.hearsRecipient = n.clusterHash, n.incarnation, n.links[to].heardUntil > n.now
-	return n.encodeFormat(m.encode(&n.writer.knownStamps))
+	stamps := &n.writer.knownStamps
+	if m.kind == kindPromise {
+		stamps = &n.writer.stamp.stamps
+	}
+	return n.encodeFormat(m.encode(stamps))
 }
 
 func (n *Node) sendDirect(to api.NodeID, m message) {

@@ -248,7 +248,7 @@ func (n *Node) publishView() {
 	}
 	if n.lease.epoch == state.Epoch && state.Leader == n.self {
 		view.PromisedAt, view.LeaseUntil = n.lease.promisedAt, n.lease.until
-		view.ConfirmedAt, view.StampedIndex = n.lease.confirmation.confirmedAt, n.writer.stamp.logIndex
+		view.ConfirmedAt, view.StampedIndex = n.lease.confirmation.confirmedAt, n.lease.spread.logIndex
 		view.BetterLeaders = n.lease.succession.betterLeaders
 	}
 	if view != n.view {

@@ -39,8 +39,8 @@ func (n *Node) receiveHeartbeat(from api.NodeID, heartbeat *message) {
 			body = appendUints(body, uint64(report.delay), report.cpuWaitPercent, report.coreCount)
 		}
 		n.sendDirect(from, message{
-			kind: kindPromise, epoch: heartbeat.epoch, value: heartbeat.value, stampNodes: api.NodeSet(0).With(n.self),
-			body: body,
+			kind: kindPromise, epoch: heartbeat.epoch, value: heartbeat.value, body: body,
+			stampNodes: api.NodeSet(0).With(n.self).With(from),
 		})
 	}
 }

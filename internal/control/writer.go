@@ -159,6 +159,9 @@ func (n *Node) prepareStamp() (save func() error, finish func()) {
 	disk, value := n.config.Disk, n.encodeFormat(next.encode())
 	return func() error { return disk.Save(RecordStamp, value) }, func() {
 		w.stamp, w.stampedTruncation, w.knownStamps[n.self] = *next, report.Truncation, next.stamps[n.self]
+		if hasChanged {
+			n.trackOwnStamp()
+		}
 		if isUrgent {
 			n.gossipStamp()
 		} else if hasChanged {

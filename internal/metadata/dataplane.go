@@ -34,8 +34,8 @@ type View struct {
 	SealEpoch uint64
 	// StampedTruncation is the LogReport.Truncation that the durable disk stamp reflects.
 	StampedTruncation uint64
-	// StampedIndex is the LogReport.DurableIndex in that stamp: the disk check notices a shorter log. It is 0 unless
-	// this process leads.
+	// StampedIndex is the LogReport.DurableIndex in the latest stamp that a majority of the members has stored: the
+	// disk check notices a shorter log or an earlier image. It is 0 unless this process leads.
 	StampedIndex uint64
 	// SlowNodes is the LogReport.SlowNodes of the last other leader that this node has heard.
 	SlowNodes api.NodeSet

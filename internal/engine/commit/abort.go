@@ -46,7 +46,7 @@ func (t *Tracker) AbortRevocable(now host.Time) {
 	t.abortExpired(causeHandover)
 }
 
-// HasPendingAbort reports whether an abort record is not safe yet.
+// HasPendingAbort reports whether an abort record is not traced yet.
 func (t *Tracker) HasPendingAbort() bool { return len(t.aborts) > 0 }
 
 // abortExpired logs one abort record for the expired writes and their dependents.
@@ -89,22 +89,22 @@ func (r *abortRecord) add(transactions []*Transaction) {
 	}
 }
 
-// resolveAborts commits the abort records that are safe, and answers the requests that wait for them.
+// resolveAborts commits the abort records that are traced, and answers the requests that wait for them.
 func (t *Tracker) resolveAborts() {
 	t.aborts = slices.DeleteFunc(t.aborts, func(record *abortRecord) bool {
-		isSafe, isTraced := record.Index <= t.grants.SafeIndex, record.Index <= t.grants.GetTracedIndex()
-		if !isSafe && t.now < record.deadline {
+		isTraced := record.Index <= t.grants.GetTracedIndex()
+		if !isTraced && t.now < record.deadline {
 			return false
 		}
 		for i, transaction := range record.aborted {
 			if !transaction.isAnswered {
-				t.startResponse(transaction).Error = record.describeAbort(i, isSafe)
+				t.startResponse(transaction).Error = record.describeAbort(i, isTraced)
 			}
 		}
 		record.aborted = nil
 		if isTraced {
 			t.setMet(&record.Transaction)
-		} else if t.now >= record.deadline {
+		} else {
 			t.refuseBlockedReads(record)
 		}
 		return isTraced
@@ -124,16 +124,16 @@ func (t *Tracker) refuseBlockedReads(record *abortRecord) {
 var errUnresolvedRead = api.Errorf(api.CodeRefused, "a write to this key is unresolved, because a majority of the data nodes is not confirming")
 
 // describeAbort returns the reply to r.aborted[offset].
-func (r *abortRecord) describeAbort(offset int, isSafe bool) *api.Error {
+func (r *abortRecord) describeAbort(offset int, isTraced bool) *api.Error {
 	transaction, isDependent := r.aborted[offset], offset >= r.expiredCount
 	isRead, cause := transaction.response != nil, r.cause
 	if offset >= r.directCount || isDependent && transaction.isWrite {
 		cause = causeDependency
 	}
 	switch {
-	case !isSafe && isRead:
+	case !isTraced && isRead:
 		return errUnresolvedRead
-	case !isSafe:
+	case !isTraced:
 		return api.Errorf(api.CodeUnknown,
 			"the write did not commit %s, and its abort record has not reached a majority of the data nodes", cause)
 	case isRead || cause == causeDependency && transaction.Caller.Kind == api.KindWrite:

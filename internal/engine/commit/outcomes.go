@@ -11,9 +11,9 @@ import (
 )
 
 // An outcome record is a logged conflict or cancellation. It promises that a request never takes effect, and its
-// reply has no field that could say "at risk". So it commits only once it is safe, whatever the request's scope,
-// and never times out: only the requests that wait for it do. It aborts with a write that it read. It need not hold
-// back the commit index, because that write does, and one abort record names both.
+// reply has no field that could say "at risk". So it commits only at Grants.GetTracedIndex, whatever the request's
+// scope, and never times out: only the requests that wait for it do. It aborts with a write that it read. It need not
+// hold back the commit index, because that write does, and one abort record names both.
 
 // outcomeTimeout is how long requests wait for an outcome record.
 const outcomeTimeout = scope.DefaultAbortTimeout
@@ -22,7 +22,7 @@ const outcomeTimeout = scope.DefaultAbortTimeout
 var ErrOutcomeOverdue = api.Errorf(api.CodeRefused,
 	"the outcome cannot be recorded, because a majority of the data nodes is not confirming")
 
-// outcomeQueue holds the outcome records above the safe index, in index order.
+// outcomeQueue holds the outcome records above the traced index, in index order.
 type outcomeQueue struct {
 	records deque.Deque[*Transaction]
 	// The first overdueCount records have no waiting request any more.
@@ -42,10 +42,10 @@ func (t *Tracker) AddOutcome(now host.Time, record *Transaction, dependencies []
 // records that accumulate while only weak rules can be met.
 func (t *Tracker) HasOverdueOutcome() bool { return t.outcomes.overdueCount > 0 }
 
-// resolveOutcomes commits the outcome records that are safe, and refuses the requests that wait for overdue ones.
+// resolveOutcomes commits the outcome records that are traced, and refuses the requests that wait for overdue ones.
 func (t *Tracker) resolveOutcomes() {
 	q := &t.outcomes
-	for q.records.Len() > 0 && q.records.Front().Index <= t.grants.SafeIndex {
+	for q.records.Len() > 0 && q.records.Front().Index <= t.grants.GetTracedIndex() {
 		t.setMet(q.records.PopFront())
 		q.overdueCount = max(q.overdueCount-1, 0)
 	}

@@ -38,6 +38,14 @@ func (s *Sequencer) findAttempt(r *prefetchedRequest) *pendingWrite {
 // answerAtOnce sends a response that depends on no unresolved entry.
 func (s *Sequencer) answerAtOnce(response *api.Response) { s.tracker.AddRead(s.caller, response, nil) }
 
+// answerAppliedOutcome sends a response that rests on r's prefetched conflict or cancellation.
+func (s *Sequencer) answerAppliedOutcome(r *prefetchedRequest, response *api.Response) {
+	if err := s.tracker.CheckOutcomeIsFinal(r.record.Index); err != nil {
+		response = &api.Response{Error: err}
+	}
+	s.answerAtOnce(response)
+}
+
 // matchesRecord reports whether the prefetched record is of r itself. A write that release 0.1 logged has no
 // fingerprint, and only the number of its results can tell it from r.
 func (r *prefetchedRequest) matchesRecord() bool {
@@ -67,14 +75,14 @@ func (s *Sequencer) answerKnownID(r *prefetchedRequest, writeScope *commit.Scope
 		}
 		err = s.answerResend(r, writeScope, &first, &write.Transaction)
 	case record.Conflict != nil && record.Fingerprint == r.Fingerprint:
-		s.answerAtOnce(describeConflict(r, record.Conflict))
+		s.answerAppliedOutcome(r, describeConflict(r, record.Conflict))
 	case s.observe(conflict):
 		err = s.answerAfterOutcome(conflict, describeConflict(r, conflict.entry.Conflict))
 	case record.IsCommitted() || isWriteLive:
 		s.host.CountEvent("request_id_reused")
 		s.answerAtOnce(&api.Response{Error: errReusedID})
 	case record.Cancelled:
-		s.answerAtOnce(&api.Response{Error: errCancelled})
+		s.answerAppliedOutcome(r, &api.Response{Error: errCancelled})
 	case s.observe(cancellation):
 		err = s.answerAfterOutcome(cancellation, &api.Response{Error: errCancelled})
 	default:
@@ -106,9 +114,6 @@ func (s *Sequencer) markRefusal(r *prefetchedRequest, err *api.Error) *api.Error
 		return err
 	}
 	if r.checks.mayBeOrphan || s.merged.checkAbsent(r.key) != nil || isUnresolved(s.findAttempt(r)) {
-		return err
-	}
-	if s.tracker.IsSafeIndexOnOneNode() && (r.record.Aborted || s.findAttempt(r) != nil) {
 		return err
 	}
 	s.host.CountEvent("all_attempts_refused")
@@ -188,10 +193,10 @@ func (s *Sequencer) sequenceOutcome(r *prefetchedRequest) {
 	response := s.findCommitted(r)
 	switch {
 	case response != nil:
-	case isUnresolved(write) && write.State == commit.Aborted && s.tracker.IsSafeIndexOnOneNode():
-		response = &api.Response{Error: s.tracker.CheckAbortIsFinal(true)}
 	case isUnresolved(write):
 		response = &api.Response{Outcome: api.OutcomePending, Version: write.Version}
+	case (r.record.Cancelled || r.record.Conflict != nil) && s.tracker.CheckOutcomeIsFinal(r.record.Index) != nil:
+		response = &api.Response{Outcome: api.OutcomePending}
 	case r.record.Cancelled || hasCommitted(cancellation):
 		response = &api.Response{Outcome: api.OutcomeCancelled}
 	case len(s.state.Fences) > 0:
@@ -233,7 +238,7 @@ func (s *Sequencer) sequenceCancel(r *prefetchedRequest) *api.Error {
 		return nil
 	}
 	if r.record.Cancelled {
-		s.answerAtOnce(cancelled)
+		s.answerAppliedOutcome(r, cancelled)
 		return nil
 	}
 	if earlier := s.outcomes.cancellations[r.key]; s.observe(earlier) {

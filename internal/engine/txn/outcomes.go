@@ -70,12 +70,6 @@ func deleteIfNewest[Key comparable](records map[Key]*pendingWrite, key Key, reco
 // answerConflict answers a write whose condition failed. If the client chose the ID, other attempts may be on their
 // way, so the conflict is logged first. The attempts under a generated ID are this gateway's, on discarded streams.
 func (s *Sequencer) answerConflict(r *prefetchedRequest, conflict *logentry.Conflict) *api.Error {
-	// A conflict also says that no earlier attempt has taken effect. Any that was logged has aborted.
-	if attempt := s.findAttempt(r); attempt != nil || r.record.Aborted {
-		if err := s.tracker.CheckAbortIsFinal(isUnresolved(attempt)); err != nil {
-			return err
-		}
-	}
 	if r.Origin == 0 {
 		s.tracker.AddRead(s.caller, describeConflict(r, conflict), s.dependencies)
 		return nil

@@ -36,7 +36,7 @@ type fixture struct {
 func newFixture(t testing.TB) *fixture {
 	opened, err := kvstore.NewMemoryDisk().Open()
 	require.NoError(t, err)
-	f := &fixture{t: t, host: hosttest.New(), store: opened, grants: new(commit.Grants)}
+	f := &fixture{t: t, host: hosttest.New(), store: opened, grants: &commit.Grants{StampedIndex: math.MaxUint64}}
 	f.tracker = commit.NewTracker(f.host, f.grants, &f.durable, &f.durable, nil)
 	f.sequencer = NewSequencer(f.host, opened, nil, f, f.tracker, monitor.New(monitor.Options{}, f.host.Time, 1), 1<<20)
 	f.sequencer.SetState(&metadata.State{

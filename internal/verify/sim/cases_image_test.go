@@ -173,7 +173,7 @@ func TestSecondSuccessorLiftsTheFenceWithoutALoss(t *testing.T) {
 // The image is as recent as the disk, so it passes the disk check, and the recovery must not await its replacement.
 func TestImageBeforeTheFirstStateIsNotTakenForRefuted(t *testing.T) {
 	t.Parallel()
-	s := &scenario{newSimulation(newScenarioConfig(topology{2, 2, true}), newRandomSource(1), nil), t}
+	s := &scenario{simulation: newSimulation(newScenarioConfig(topology{2, 2, true}), newRandomSource(1), nil), t: t}
 	s.findNode("b1").wipeDisk()
 	witness := s.findNode("w1")
 	require.True(t, s.restoreImage(witness, s.takeImage(witness)))

@@ -117,9 +117,7 @@ func TestSuspendedWriteIsNotResumedOnOneOfTwoNodes(t *testing.T) {
 			s.startCall("a1", newWrite("ALL CLUSTER ABORT ON (timeout=2s)", newPut("bookings", "k", "1")))
 			s.runFor(5 * time.Millisecond)
 			write := s.startCall("a1", newWrite(rule+" ABORT ON (timeout=20s)", newPut("bookings", "k", "2")))
-			s.requireCondition(write.isCompleted)
-			s.findNode("a1").dropLastFrames(1)
-			s.requireError(api.CodeUnknown, write)
+			s.requireError(api.CodeAborted, write)
 			require.Zero(t, s.eventCounts["write_resumed"])
 		})
 	}
@@ -142,8 +140,8 @@ func TestReadAwaitsASecondCopyOfAResumedWrite(t *testing.T) {
 }
 
 // Both nodes hold the write, which proves it to a successor that lacks the abort record.
-func TestAbortOnOneOfTwoNodesIsUnknown(t *testing.T) {
-	for name, rollsBack := range map[string]bool{"rollback": true, "catch-up": false} {
+func TestAbortOnOneOfTwoNodesAwaitsAStoredStamp(t *testing.T) {
+	for name, rollsBack := range map[string]bool{"rollback": true, "stamp": false} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t, twoDataNodes)
 			replica := s.findNode("b1")
@@ -160,17 +158,28 @@ func TestAbortOnOneOfTwoNodesIsUnknown(t *testing.T) {
 			s.runFor(5 * time.Millisecond)
 			cancel := api.Request{Kind: api.KindCancel, ID: write.ID}
 			await := api.Request{Kind: api.KindAwait, Position: s.oracle.writeList[0].version}
-			for _, request := range []api.Request{cancel, write, await, {Kind: api.KindOutcome, ID: write.ID}} {
-				s.requireError(api.CodeUnknown, s.startCall("a1", request))
+			leader, outcome := s.findNode("a1"), api.Request{Kind: api.KindOutcome, ID: write.ID}
+			leader.setStalled(true, host.QueueControl)
+			cancellation := s.startCall("a1", cancel)
+			s.runFor(20 * time.Millisecond)
+			waiting := []*call{first, cancellation, s.startCall("a1", write), s.startCall("a1", await)}
+			require.Equal(t, api.OutcomePending, s.requireSuccess(s.startCall("a1", outcome)).Outcome)
+			s.runFor(300 * time.Millisecond)
+			for _, c := range waiting {
+				require.False(t, c.isCompleted() && !c.hasError(api.CodeUnknown), "%v", c)
 			}
-			s.requireError(api.CodeUnknown, first)
 			if rollsBack {
-				s.findNode("a1").dropLastFrames(1)
+				logged := s.oracle.writeList[0]
+				for leader.disk.log.getLast().Index > logged.version.Index {
+					leader.dropLastFrames(1)
+				}
+				s.healAllExcept()
+				s.requireCondition(logged.isEffective)
 				return
 			}
-			s.network.removeAllFaults()
-			s.runFor(time.Second)
-			require.Equal(t, api.OutcomeCancelled, s.requireSuccess(s.startCall("a1", cancel)).Outcome)
+			leader.setStalled(false, host.QueueControl)
+			s.requireError(api.CodeAborted, first)
+			require.Equal(t, api.OutcomeCancelled, s.requireSuccess(cancellation).Outcome)
 			s.requireError(api.CodeAborted, s.startCall("a1", await))
 		})
 	}

@@ -59,21 +59,27 @@ func TestStoreSkipsNoEntryWhoseRecordCanVanishUnnoticed(t *testing.T) {
 	require.True(t, write.isSkipped)
 }
 
-// The first attempt is aborted on a1 alone, so a successor could still commit it.
-func TestConflictAfterAnAbortOnOneOfTwoNodesIsUnknown(t *testing.T) {
+// The first attempt is aborted on a1 alone, so a successor could still commit it until the record is under a stamp.
+func TestConflictAfterAnAbortOnOneOfTwoNodesAwaitsAStoredStamp(t *testing.T) {
 	s := newScenario(t, twoDataNodes)
-	_, replica := s.serveAlone()
+	s.serveAlone()
+	s.commitWrite("async", newPut("bookings", "other", "1"))
+	s.setPeerStampsStalled(true)
 	insert := newPut("bookings", "k", "1")
 	insert.Condition = api.IfAbsent
 	write := newWrite("ALL CLUSTER ABORT ON (timeout=5ms)", insert)
 	write.ID = api.RequestID{1}
-	s.requireError(api.CodeUnknown, s.startCall("a1", write))
-	s.commitWrite("async", newPut("bookings", "k", "2"))
+	first := s.startCall("a1", write)
+	s.runFor(20 * time.Millisecond)
+	s.startCall("a1", newWrite("async", newPut("bookings", "k", "2")))
+	s.runFor(20 * time.Millisecond)
 	write.Scope = []byte("async")
-	s.requireError(api.CodeUnknown, s.startCall("a1", write))
-	replica.setStalled(false, host.QueueLog)
-	s.runFor(time.Second)
-	s.requireError(api.CodeConflict, s.startCall("a1", write))
+	resend := s.startCall("a1", write)
+	s.runFor(300 * time.Millisecond)
+	require.False(t, first.isCompleted() || resend.isCompleted())
+	s.setPeerStampsStalled(false)
+	s.requireError(api.CodeAborted, first)
+	s.requireError(api.CodeConflict, resend)
 }
 
 // A successor without the abort record would commit the write by its proof, so no read may show that it is absent.
@@ -89,4 +95,78 @@ func TestReadAwaitsAnAbortRecordThatCanVanishUnnoticed(t *testing.T) {
 	require.False(t, read.isCompleted())
 	leader.setStalled(false, host.QueueControl)
 	require.False(t, s.requireSuccess(read).Found)
+}
+
+// startUnstampedConflict logs a conflict on a1 alone, while no other member can store a1's stamp.
+func (s *scenario) startUnstampedConflict() (write api.Request, first *call) {
+	s.serveAlone()
+	s.commitWrite("async", newPut("bookings", "k", "1"))
+	s.setPeerStampsStalled(true)
+	insert := newPut("bookings", "k", "2")
+	insert.Condition = api.IfAbsent
+	write = newWrite("async", insert)
+	write.ID = api.RequestID{1}
+	first = s.startCall("a1", write)
+	s.runFor(400 * time.Millisecond)
+	return write, first
+}
+
+func (s *scenario) setPeerStampsStalled(isStalled bool) {
+	s.findNode("b1").setStalled(isStalled, host.QueueControl)
+	s.findNode("w1").setStalled(isStalled, host.QueueControl)
+}
+
+// Until a member has stored the stamp, an image from before the conflict would pass the disk check.
+func TestConflictOnOneOfTwoNodesAwaitsAStoredStamp(t *testing.T) {
+	s := newScenario(t, twoDataNodes)
+	write, first := s.startUnstampedConflict()
+	require.Positive(t, s.eventCounts["conflict_logged"])
+	require.False(t, first.isCompleted())
+	s.requireError(api.CodeUnknown, s.startCall("a1", write))
+	outcome := api.Request{Kind: api.KindOutcome, ID: write.ID}
+	require.Equal(t, api.OutcomePending, s.requireSuccess(s.startCall("a1", outcome)).Outcome)
+	s.setPeerStampsStalled(false)
+	s.requireError(api.CodeConflict, first)
+	s.requireError(api.CodeConflict, s.startCall("a1", write))
+	require.Equal(t, api.OutcomeConflict, s.requireSuccess(s.startCall("a1", outcome)).Outcome)
+}
+
+// All members restart at the moment of the reply, so the image is refuted by what their disks hold.
+func TestImageFromBeforeAnAnsweredConflictIsRejected(t *testing.T) {
+	s := newScenario(t, twoDataNodes)
+	leader, _ := s.serveAlone()
+	s.commitWrite("async", newPut("bookings", "k", "1"))
+	s.runFor(time.Second)
+	image, err := leader.disk.clone()
+	require.NoError(t, err)
+	insert := newPut("bookings", "k", "2")
+	insert.Condition = api.IfAbsent
+	write := newWrite("async", insert)
+	write.ID = api.RequestID{1}
+	s.requireError(api.CodeConflict, s.startCall("a1", write))
+	for _, n := range s.nodes {
+		n.kill()
+	}
+	require.True(t, s.restoreImage(leader, image))
+	s.expectsRecover = true
+	for _, n := range s.nodes {
+		n.start()
+	}
+	s.requireCondition(func() bool { return s.eventCounts["disk_rejected"] > 0 })
+}
+
+// The replicas answer the lease but store nothing, for longer than any timeout. A read that waited for a second copy
+// would never be answered. journal/rollbacks.md rests on this execution.
+func TestAsyncWriteIsReadableWhileItHasOneCopy(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	leader := s.findLeader()
+	for _, n := range s.listMembers(func(n *node) bool { return n != leader && n.isDataNode() }) {
+		n.setStalled(true, host.QueueLog)
+	}
+	position := s.commitWrite("async", newPut("bookings", "k", "1")).Position
+	for range 3 {
+		require.Equal(t, position, s.requireSuccess(s.startCall(leader.name, newGet("bookings", "k"))).Version)
+		s.runFor(2 * time.Second)
+	}
+	require.Equal(t, 1, s.oracle.writes[position].holders.Count())
 }

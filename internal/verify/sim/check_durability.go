@@ -71,9 +71,18 @@ func (o *oracle) checkLossWasUnavoidable(write *loggedWrite) {
 // isLossExplained excuses a missing loss record after a rollback: no node can report a write of which no trace remains.
 func (o *oracle) isLossExplained(write *loggedWrite) bool {
 	isUntraced := write.wasRolledBack && !write.isRollbackTraced && !o.wasRemountDeclaredLost(write)
-	isLive := func(keyWrite logentry.Write) bool { return o.state.GetTable(keyWrite.Table) != nil }
-	isDroppedAndLost := !slices.ContainsFunc(write.entry.Writes, isLive) && o.state.IsLost(write.version)
-	return o.isNamedByLossRecord(write) || isUntraced || isDroppedAndLost
+	return o.isNamedByLossRecord(write) || isUntraced || o.isLostAfterDrop(write)
+}
+
+// isLostAfterDrop reports whether a loss record has write's position, and came too late to name any of its tables.
+func (o *oracle) isLostAfterDrop(write *loggedWrite) bool {
+	for _, state := range o.controlStates {
+		isLive := func(keyWrite logentry.Write) bool { return state.GetTable(keyWrite.Table) != nil }
+		if state.IsLost(write.version) && slices.ContainsFunc(write.entry.Writes, isLive) {
+			return false
+		}
+	}
+	return o.state.IsLost(write.version)
 }
 
 // wasRemountDeclaredLost reports whether an operator gave up one of write.remountedSlots while its fence stood.

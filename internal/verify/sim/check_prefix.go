@@ -12,6 +12,10 @@ import (
 // that no node has applied. Each of those must be as durable as its receipts say. The calls that completed before
 // the first of them was logged get every check.
 func (o *oracle) checkDecidedHistory() {
+	// No leader has replaced the destroyed frames, so a node outside the log grants may rightly keep them.
+	for _, n := range o.listMembers(func(n *node) bool { return n.hasGateway() && o.divergedNodes.Contains(n.index) }) {
+		o.restoreRevertedFrames(n, n.process.store.GetApplied())
+	}
 	var appliedIndex uint64
 	for firstIndex, frame := range o.appliedFrames {
 		appliedIndex = max(appliedIndex, firstIndex+uint64(len(frame.writes))-1)
@@ -39,8 +43,9 @@ func (o *oracle) checkDecidedHistory() {
 
 // isStoredAgain reports whether a node that has lost write has it in its files again.
 func (o *oracle) isStoredAgain(write *loggedWrite) bool {
+	isSuspended := write.isSkipped && o.state.History.Contains(write.version)
 	return len(o.listMembers(func(n *node) bool {
-		hasIntent := n.hasGateway() && write.isSkipped && n.process.store.GetApplied().Index >= write.version.Index
+		hasIntent := isSuspended && n.hasGateway() && n.process.store.GetApplied().Index >= write.version.Index
 		return hasIntent || n.disk.holdsWrite(write.version)
 	})) > 0
 }

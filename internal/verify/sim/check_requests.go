@@ -109,14 +109,11 @@ func (o *serialOrder) checkReplayed(c *call) {
 
 // checkConflictIsFinal checks a conflict under an ID that the client chose.
 func (o *serialOrder) checkConflictIsFinal(c *call) {
-	if o.isConflictDestroyed(c) {
-		return
-	}
 	for _, write := range o.effectiveByID[c.getIdentity()] {
 		o.fail(CheckerFinalOutcome, "%v, but that request took effect at %v", c, write.version)
 	}
 	for _, other := range o.attempts[c.getIdentity()] {
-		if other == c || !other.hasError(api.CodeConflict) || o.isConflictDestroyed(other) {
+		if other == c || !other.hasError(api.CodeConflict) {
 			continue
 		}
 		o.countEvent("conflict_replayed")

@@ -122,7 +122,7 @@ func (s *simulation) findDamaged(lost, removed *node) (damaged api.NodeSet, isMi
 	}
 	// Until a removal is complete, the other members may still count the removed node's destroyed disk.
 	for _, n := range s.nodes {
-		if s.state.PendingQuorumVersion != 0 && n.getMember() == nil && n.lostIncarnation != 0 {
+		if n.name == s.state.Departing && n.lostIncarnation != 0 {
 			members, damaged = members.With(n.slot), damaged.With(n.slot)
 		}
 	}

@@ -38,8 +38,6 @@ type oracle struct {
 	// were in no log grant.
 	revertedFrames []*loggedFrame
 	divergedNodes  api.NodeSet
-	// destroyedConflicts holds when a rollback destroyed the only copy of a request's conflict record.
-	destroyedConflicts map[identity]time.Duration
 	// lostWriteTables holds the internal tables, which tables lacks. Only checkLostWriteLists reads their rows.
 	lostWriteTables map[api.TableID]bool
 	// reportsEndedAt is when the healed cluster's gateways had stored their lost writes.
@@ -56,12 +54,8 @@ type loggedFrame struct {
 	writes []*loggedWrite
 	// aborted holds the indexes that the first node to apply the frame skipped.
 	aborted []uint64
-	// skipped holds the indexes that the frame's header aborts or suspends.
-	skipped []uint64
 	// isDestroyed says that a rollback has taken the only copy that a failover had to consider.
 	isDestroyed bool
-	// conflicts holds the requests whose conflict the frame records.
-	conflicts []identity
 	// holders have stored the frame. appliers have applied it, or have installed a checkpoint that includes it.
 	holders, appliers api.NodeSet
 }
@@ -109,8 +103,7 @@ func newOracle(s *simulation) oracle {
 		appliedVersions: map[string]api.Position{},
 		appliedFrames:   map[uint64]*loggedFrame{}, fencedTables: map[string]bool{}, controlStates: map[uint64]*metadata.State{},
 		tables: map[api.TableID]metadata.Table{}, frameTimes: map[api.Position]int64{},
-		destroyedConflicts: map[identity]time.Duration{},
-		lostWriteTables:    map[api.TableID]bool{},
+		lostWriteTables: map[api.TableID]bool{},
 	}
 }
 
@@ -143,8 +136,7 @@ func (o *oracle) observeDurableFrame(n *node, previous api.Position, frame *loge
 	position := getFirstPosition(frame)
 	logged := o.frames[position]
 	if logged == nil {
-		logged = &loggedFrame{data: frame.Data, first: position, previous: previous, skipped: frame.ListSkipped()}
-		logged.writes, logged.conflicts = o.recordEntries(frame)
+		logged = &loggedFrame{data: frame.Data, first: position, previous: previous, writes: o.recordWrites(frame)}
 		o.frames[position] = logged
 		o.checkFrameTime(previous, frame)
 		for _, index := range frame.Suspended {
@@ -167,14 +159,14 @@ func (o *oracle) observeDurableFrame(n *node, previous api.Position, frame *loge
 	}
 }
 
-func (o *oracle) recordEntries(frame *logentry.Frame) (writes []*loggedWrite, conflicts []identity) {
+func (o *oracle) recordWrites(frame *logentry.Frame) []*loggedWrite {
 	entries, err := frame.DecodeEntries()
 	o.checkError("decode a stored frame", err)
 	if len(frame.ListSkipped())+len(frame.Decided) > 0 {
 		o.tracef("log: %v aborts %v, suspends %v and decides %v",
 			frame.Last(), frame.Aborted, frame.Suspended, frame.Decided)
 	}
-	writes = make([]*loggedWrite, len(entries))
+	writes := make([]*loggedWrite, len(entries))
 	for i := range entries {
 		logEntry, position := &entries[i], api.Position{Epoch: frame.Epoch, Index: frame.FirstIndex + uint64(i)}
 		isOfClient := func(write logentry.Write) bool { return !o.lostWriteTables[write.Table] }
@@ -193,11 +185,10 @@ func (o *oracle) recordEntries(frame *logentry.Frame) (writes []*loggedWrite, co
 			}
 		case logentry.KindConflict, logentry.KindCancel:
 			o.tracef("log: %v is the outcome of ID %x: conflict %v", position, logEntry.ID[:4], logEntry.Conflict)
-			conflicts = append(conflicts, identity{logEntry.ID, logEntry.Fingerprint})
 		default:
 		}
 	}
-	return writes, conflicts
+	return writes
 }
 
 // observeApply checks P4: every node applies the same frames, in order and without gaps, and skips the
@@ -210,11 +201,12 @@ func (o *oracle) observeApply(n *node, applied api.Position, frames []logentry.F
 			o.fail(CheckerOrder, "%s applies frame %v after %v, which no log has stored in that order", n, getFirstPosition(frame), applied)
 			return
 		}
+		skipped := slices.DeleteFunc(slices.Clone(aborted), func(index uint64) bool { return index < frame.FirstIndex || index > frame.LastIndex })
 		if logged.isDestroyed && o.appliedFrames[frame.FirstIndex] != logged && !o.isInLogGrant(n) {
 			o.divergedNodes, applied = o.divergedNodes.With(n.index), frame.Last()
+			logged.aborted, o.revertedFrames = skipped, append(o.revertedFrames, logged)
 			continue
 		}
-		skipped := slices.DeleteFunc(slices.Clone(aborted), func(index uint64) bool { return index < frame.FirstIndex || index > frame.LastIndex })
 		if first := o.appliedFrames[frame.FirstIndex]; first == nil {
 			o.appliedFrames[frame.FirstIndex], logged.aborted = logged, skipped
 		} else if first != logged || !slices.Equal(first.aborted, skipped) {

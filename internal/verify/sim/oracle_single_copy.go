@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 
 	"github.com/tervola/quorate/internal/api"
@@ -13,7 +12,7 @@ import (
 
 // One of two data nodes can meet a log grant alone, and so applies frames that no other disk has. A rollback of its
 // disk destroys them, and a later epoch reuses their indexes. The oracle then treats their writes as never applied, so
-// each must pass the checks for a lost write. The same goes for the frames from an entry whose abort record is destroyed.
+// each must pass the checks for a lost write.
 // No frame is reverted that the store has flushed, or that a second node of a log grant has applied.
 
 // revertDestroyedFrames follows a rollback of n's disk.
@@ -27,20 +26,15 @@ func (o *oracle) revertDestroyedFrames(n *node) {
 	isDestroyed := func(frame *loggedFrame) bool {
 		return isSoleHolder && frame.holders&others == 0 && !containsPosition(n.disk.log.frames, frame.first)
 	}
-	storedIndex, skippedIndex := store.GetApplied().Index, uint64(math.MaxUint64)
+	storedIndex := store.GetApplied().Index
 	for _, frame := range o.frames {
 		if frame.first.Index > storedIndex && isDestroyed(frame) && o.state.History.Contains(frame.first) {
 			frame.isDestroyed = true
-			skippedIndex = slices.Min(append(slices.Clone(frame.skipped), skippedIndex))
-			for _, request := range frame.conflicts {
-				o.destroyedConflicts[request] = o.now
-			}
 		}
 	}
 	for _, firstIndex := range slices.Backward(slices.Sorted(maps.Keys(o.appliedFrames))) {
 		frame := o.appliedFrames[firstIndex]
-		followsLostSkip := firstIndex+uint64(len(frame.writes)) > skippedIndex
-		if firstIndex <= storedIndex || frame.appliers&others != 0 || !isDestroyed(frame) && !followsLostSkip {
+		if firstIndex <= storedIndex || frame.appliers&others != 0 || !isDestroyed(frame) {
 			return
 		}
 		o.countEvent("applied_frame_destroyed")
@@ -79,11 +73,6 @@ func (o *oracle) restoreRevertedFrames(n *node, applied api.Position) {
 // mayHaveReached reports whether the write, which is lost, was in the state of c's leader, or was applied when c began.
 func (w *loggedWrite) mayHaveReached(c *call) bool {
 	return w.version.Epoch == c.servedEpoch || c.invokedAt < w.revertedAt
-}
-
-// isConflictDestroyed reports whether the only copy of the conflict that c got was destroyed after c began.
-func (o *oracle) isConflictDestroyed(c *call) bool {
-	return c.invokedAt < o.destroyedConflicts[c.getIdentity()]
 }
 
 func (o *oracle) rebuildAppliedVersions() {

@@ -80,6 +80,7 @@ func (s *simulation) healAndCheck() {
 		s.runFinalRequests(version)
 	}
 	if s.failure == nil {
+		s.checkOutdatedStops()
 		s.oracle.checkHistory()
 		s.isFullyChecked = true
 	}

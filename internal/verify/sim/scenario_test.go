@@ -22,6 +22,8 @@ import (
 type scenario struct {
 	*simulation
 	t *testing.T
+	// expectsRecover says that the test destroys the only current log.
+	expectsRecover bool
 }
 
 // newScenario returns a cluster in which a1 serves epoch 1, with the tables of a development cluster.
@@ -47,11 +49,11 @@ func newScenarioConfig(members topology, configure ...func(*engine.Options)) clu
 func startScenario(t *testing.T, config clusterConfig) *scenario {
 	t.Parallel()
 	var trace strings.Builder
-	s := &scenario{newSimulation(config, newRandomSource(1), &trace), t}
+	s := &scenario{simulation: newSimulation(config, newRandomSource(1), &trace), t: t}
 	t.Cleanup(func() {
 		s.healAndCheck()
 		assert.Nil(t, s.failure)
-		assert.True(t, s.isFullyChecked)
+		assert.Equal(t, !s.expectsRecover, s.isFullyChecked)
 		if t.Failed() {
 			t.Log(trace.String())
 		}

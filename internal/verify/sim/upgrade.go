@@ -51,6 +51,13 @@ func (n *node) isOutdatedReleaseError(release api.Release, err error) bool {
 	return true
 }
 
+// checkOutdatedStops checks, on the healed cluster, that only a finalization that committed has stopped the earlier release.
+func (s *simulation) checkOutdatedStops() {
+	if count := s.eventCounts["outdated_release_stopped"]; count > 0 && s.state.GetClusterVersion() != api.TestClusterVersion {
+		s.fail(CheckerCrash, "the earlier release stopped %d times, but the cluster version is still %d", count, s.state.GetClusterVersion())
+	}
+}
+
 // checkRelease runs for each view that a process publishes.
 func (p *process) checkRelease(view *metadata.View) {
 	s := p.simulation
