@@ -43,16 +43,24 @@ func newNodeCollector(headroomBytes int64) collector {
 	return collector{headroomBytes, func(liveBytes int64) int64 { return max(heapBytes, liveBytes+max(liveBytes/2, minGarbageBytes)) }}
 }
 
-type heapSample struct{ cycleCount, allocatedBytes, liveBytes, goalBytes int64 }
+type heapSample struct {
+	cycleCount, allocatedBytes, liveBytes, goalBytes int64
+	// pauseCount rises when a collection starts, and cycleCount only when it ends.
+	pauseCount uint64
+}
 
 func readHeap() heapSample {
 	samples := []metrics.Sample{
 		{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/allocs:bytes"},
-		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"},
+		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}, {Name: "/sched/pauses/total/gc:seconds"},
 	}
 	metrics.Read(samples)
 	getValue := func(index int) int64 { return int64(samples[index].Value.Uint64()) }
-	return heapSample{getValue(0), getValue(1), getValue(2), getValue(3)}
+	var pauseCount uint64
+	for _, count := range samples[4].Value.Float64Histogram().Counts {
+		pauseCount += count
+	}
+	return heapSample{getValue(0), getValue(1), getValue(2), getValue(3), pauseCount}
 }
 
 func (c collector) run(ctx context.Context) {
@@ -86,6 +94,9 @@ func (c collector) run(ctx context.Context) {
 
 // isDue reports whether to collect now. The samples are of one cycle, which is age old.
 func (c collector) isDue(collected, previous, current heapSample, age time.Duration) bool {
+	if current.pauseCount != collected.pauseCount {
+		return false // The runtime has started a collection, and runtime.GC would add a second directly after it.
+	}
 	garbageBytes := current.allocatedBytes - collected.allocatedBytes
 	nextGarbageBytes := garbageBytes + current.allocatedBytes - previous.allocatedBytes
 	// The runtime starts at up to 95% of the way to its goal.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"runtime"
 	"testing"
 	"time"
 
@@ -23,4 +24,16 @@ func TestCollectionIsDueByTheLimitOrByTheInterval(t *testing.T) {
 		}
 		require.InDelta(t, expected, age, float64(heapCheckInterval), "%d bytes/s", bytesPerSecond)
 	}
+}
+
+func TestNoCollectionIsDueDuringAnother(t *testing.T) {
+	collected := heapSample{goalBytes: 100}
+	current := heapSample{goalBytes: 100, allocatedBytes: 99}
+	require.True(t, collector{}.isDue(collected, collected, current, time.Second))
+	current.pauseCount++
+	require.False(t, collector{}.isDue(collected, collected, current, time.Second))
+
+	before := readHeap()
+	runtime.GC()
+	require.Greater(t, readHeap().pauseCount, before.pauseCount)
 }
