@@ -79,3 +79,43 @@ Write gaps in the 15-minute run, over 8 or 9 episodes each. A few faults end bef
 
 Not covered by these runs: 30 minutes at 40,000 writes/s, real power loss and packet loss, bit flips, full disks, TTL, and
 transactions across tables.
+
+## The gap of 639 ms
+
+At `730e885`, one freeze of the leader stopped writes for 639 ms, against a limit of 600. The longest of 75 others was 476 ms. Without that run's logs, the cause is inferred.
+
+A member that woke 25 ms late then postponed its suspicion to half a lease, 175 ms, from that moment. `TestBriefStallOfTheMembersDelaysAFailoverOnlyInProportion` freezes the leader, and
+stalls the other members for 30 ms at 20 offsets. Virtual time until the next lease:
+
+| Rule | Longest |
+|---|---|
+| No stall (`TestFailoverTime`, full lease) | 365 ms |
+| That of `730e885`, put into the present code | 567 ms; the test fails |
+| The present one, which postpones by the lateness | 418 ms |
+
+The old rule adds up to 202 ms, which covers the outlier's 163 ms above the next gap. So a brief stall of the shared machine is the likely trigger, and the product's rule made it a miss. `294e0c1` changed the rule.
+
+## Tests for the faults of 0.1.0
+
+The check of 0.1.0 listed 6 broken promises and 16 wrong replies or outages. That list is not in the repository, so this table follows the kinds that the journal and the changelog record. Each has tests.
+
+| Kind | Tests |
+|---|---|
+| A flipped bit or a truncation | `TestFlippedBitOnTheOnlyHolderLosesNoWrite`, `TestDamagedLastRecordGetsALossRecord`, `TestScrubberRepairsARunningNode` |
+| An old image | `TestOldImageGivesNoSecondLeaderAcrossRemovals`, `TestRecentImageLosesNoConfirmedWrite` |
+| The only copy deleted; a missing mount; a diverged node | `TestOrphansOutliveDamageToOtherFiles`, `TestDiskThatReturnsAfterAFailedMountIsMerged`, `TestDivergedNodeKeepsItsFilesAndRejoins` |
+| A commit below the floor | `TestStoppedLeaderAbortsWritesThatMetNoStep`, `TestCrashAbortsWriteThatMetNoStep`, `TestOutcomeStatesTheRuleMetSoFar` |
+| A stopped clock; a wrong clock | `TestFrozenNodeServesNoOutdatedRow`; `TestLeaderWithWrongWallClockKeepsTTLs` |
+| An attempt that outlasts its ID | `TestAttemptsInAPausedNodeNeverTakeEffectLater`, `TestSinceBoundsTheAgeOfEveryAttempt` |
+| A reused ID; a write after its conflict | `TestRequestHasOneIdentityAndOneOutcome`, `TestConflictThroughAnotherNodeStandsWhenThePausedNodeResumes` |
+| A library's silent resend | `TestLostOrLateReplyChangesNoOutcome`, `TestConditionWithoutAnIDDoesNotRun` |
+| Null, repeated and ambiguous fields, flags and settings | `TestEveryInvalidFieldIsNamedInAnError`, `TestEveryFieldReachesTheBackend`, `TestIntegersAreDecimal`, `TestParseSize` |
+| A command under a mode that the client did not get | `TestNothingRunsUntilMultiEnds`, `TestSegmentationChangesNoReplyAndNoEffect` |
+| Access after a revocation | `TestRevokedUserGetsNoLaterRowFromANodeThatWasAway`, `TestDroppedTableLeavesNoRight` |
+| Text of deleted rows | `TestDeletedRowsLeaveNoTextOnTheWitnessOrInLaterBackups` |
+| Positions shared by two restores | `TestCopiesOfOneClusterShareNoLaterPosition` |
+| Expiry that is postponed or dropped | `TestBusyCounterExpiresOnTime`, `TestExportAndImportKeepExpiryTimes` |
+| Names that differ in case; truncated output | `TestGroupsThatDifferOnlyInLetterCase`; `TestChangesPrintsEveryPageOrSaysThatItStopped` |
+| One client exhausts a node | `TestIdleConnectionsExcludeNoClientOrMember`, `TestWaitersRefuseOnlyTheUserWhoHoldsThem`, `TestWaitingWriteStopsNothingElse` |
+| A catch-up that never ends | `TestCatchUpUsesTheSpareBandwidth` |
+| Wrong readiness; a command that stops writes | `TestClusterWithFullDisksIsReadyOnlyForReads`, `TestCommandThatWouldStopWritesNeedsConfirmation` |

@@ -104,10 +104,8 @@ original, the write is aborted at once, because an unresolved copy holds back `c
 ## An abort on one of two nodes
 
 While one of two data nodes holds the only current log, abort records, cancellations and conflicts have one copy too. In a directed test, a rollback of that disk
-took an abort record, and the write then committed by its proof, after `ABORTED`. A successor cannot tell a lost abort record from a lost decision. So while any safe
-entry has one copy, every reply that reports an abort or a cancellation is `UNKNOWN`. That includes older aborts, since the store does not keep their records' indexes.
-
-`CONFLICT` stays available. It remains true of its attempt, and its record has one disk, exactly like the writes that are acknowledged then. If that disk rolls back, a resend is evaluated again.
+took an abort record, and the write then committed by its proof, after `ABORTED`. A successor cannot tell a lost abort record from a lost decision. The first fix answered
+`UNKNOWN` for every abort and cancellation in that time, and let a rollback forget a `CONFLICT`. [A wait](#final-outcomes-on-one-of-two-nodes) has replaced it.
 
 ## A merge on one of two nodes
 
@@ -130,9 +128,23 @@ That model found four defects. Of 600 seeds with two data nodes and frequent rol
 | Defect | Fix |
 |---|---|
 | A write that is safe on one node needs no table grant, so no fence reported it after a damaged last record | The failover records the loss, from the fork, for every epoch that it cuts. A cluster of one data node gets the same |
-| A store can flush a skipped entry without the frame that aborts it. If that frame is then lost, the other node commits the entry by its proof, and the stores differ. Found by reading, after two seeds had applied one frame in two ways | `commit_index` passes the entry only once the record is on both nodes or under the leader's disk stamp, so its loss is noticed. That delays apply by up to 100 ms, only while one node serves alone |
-| A `CONFLICT` also says that no earlier attempt took effect. In 1 of 6,000 such seeds, that attempt's abort record was lost, and it committed | Such a conflict is `UNKNOWN`, like the abort itself |
+| A store can flush a skipped entry without the frame that aborts it. If that frame is then lost, the other node commits the entry by its proof, and the stores differ. Found by reading, after two seeds had applied one frame in two ways | `commit_index` passes the entry only once the record is on both nodes or under the leader's disk stamp, so its loss is noticed. That delays apply by [about 200 ms](#final-outcomes-on-one-of-two-nodes), only while one node serves alone |
+| A `CONFLICT` also says that no earlier attempt took effect. In 1 of 6,000 such seeds, that attempt's abort record was lost, and it committed | Such a conflict was `UNKNOWN`, like the abort itself; both now wait |
 | A read missed an aborted write, whose record was then lost. The write committed before a later one that the read had seen (seed 20505605 at `af2674b`) | Whatever depends on an abort record waits for the same stamp |
 
 For the second, a check at startup cannot tell a lost record from a checkpoint that ends before it. Applying an entry only together with its record
 would starve apply under a stream of unmet writes.
+
+## Final outcomes on one of two nodes
+
+The record need not have two copies, if its loss cannot go unnoticed: a noticed rollback of the only current log ends the cluster's history, and [needs `recover`](rollbacks.md#recover-after-the-loss-of-the-only-current-log).
+
+| Option | Verdict |
+|---|---|
+| `UNKNOWN` for a `CONFLICT` too | No client with an ID learns of a failed condition until the other node returns |
+| Wait for the leader's own stamp, as reads did | Unsound. It reveals a shorter log, but an image has the earlier stamp too. Found by reading; no seed had shown it |
+| Apply nothing above the stamp | Would also end the oracle's reverted frames, but adds the wait to every failover and to `ON visible`. Not built |
+| **Wait until a majority of the members has stored that stamp** | Chosen. Each promise returns the leader's stamp from the member's disk. It deletes the code that withheld aborts |
+
+A resend that finds an applied conflict or cancellation above that index gets `UNKNOWN`, and `OUTCOME` says `pending`. With a second copy nothing waits.
+In virtual time, 100 conflicts took 142 to 243 ms (median 189) while one node served alone, and 0.7 to 1.4 ms with both.

@@ -218,7 +218,7 @@ These items of [the guarantees](../docs/guarantees.md#exceptions) had no argumen
 
 | Item | Why it stays |
 |---|---|
-| A read reflects a write that is later lost | A read after an `ASYNC` receipt must show the write, and the leader can be destroyed at any moment. Only a wait for a majority would avoid it, and the client that chose the rule already holds a receipt for the same write. This is a choice, not a proof |
+| A read reflects a write that is later lost | [Below](#a-read-of-a-write-that-is-later-lost) |
 | `UNKNOWN` without a majority | The leader has the same state whether its frame or the confirmations were dropped. In the second case the others can elect a successor that commits the write |
 | `in_doubt` | The missing writes are only on unreachable disks. The alternative is to refuse the read, which a client can do on seeing the mark |
 
@@ -249,14 +249,41 @@ and `declare-lost` would have barred it. The sender now withdraws its report at 
 | Forgotten IDs, IDs behind a fence | [Request age](request-age.md#decisions), [identity](request-identity.md#what-no-implementation-can-do) |
 | An attempt after its refused resend | [Delayed attempts](delayed-attempts.md#no-implementation-can-exclude-the-last-row) |
 
-Three items rest on a choice, not on a proof. In each, the alternative is not to answer.
+Three items first rested on a choice. A forgotten `CONFLICT` on two data nodes is [now removed](inherited-writes.md#final-outcomes-on-one-of-two-nodes), and the
+other two follow. An implementation that never answers keeps every promise, so each argument names the service that it takes as given.
 
-- **A read of a write that is later lost.** See [above](#other-exceptions). `AWAIT` on the row's version gives the stronger answer.
-- **A `CONFLICT` on one of two data nodes.** Its record has one disk, like every write that is acknowledged then. `UNKNOWN` would be safe, but no client with an ID could
-  then learn of a failed condition until the other node returns.
-- **`recover` after the loss of the only current log.** The wait is unavoidable: the survivors cannot tell a destroyed holder from one that is cut off. That the operator's
-  answer is offline is a choice. It discards applied entries, which feeds and archives may have copied, and `recover` starts a new cluster for that reason. An online form
-  would also have to elect a replaced incarnation, or give up what its files still hold. It was not built, and costs 0.6% of the simulator's seeds their last checks.
+### A read of a write that is later lost
+
+Given: `ASYNC` is met by the leader's fsync alone, and a leader that holds its lease serves default reads. 0.1.0 documents and does both.
+
+Let the replicas answer the lease but store nothing, as with stalled disks or a saturated link. A client writes under `ASYNC`, gets its receipt, and reads the key. Strict
+serializability leaves one successful reply, the new value. Now take two continuations: the replicas recover, or the leader is destroyed. Until the reply the leader's state is
+the same in both, and in the second the write is lost, as P5 allows. So the read either shows a write that can be lost, or fails for as long as the replicas store nothing. That
+time has no bound, and it is the very condition for which a scope degrades to `ASYNC`. The same holds for any rule weaker than a majority, and for a failed condition, which is a read.
+`TestAsyncWriteIsReadableWhileItHasOneCopy` is that execution.
+
+| Option | Verdict |
+|---|---|
+| Wait for a majority, and refuse at a timeout | Removes the exception, and on a healthy cluster costs under one round of replication. But a degraded table could be written and not read, so no compare-and-set loop would run. It withdraws the given service |
+| Wait for a bounded time, then answer | The execution above outlasts any bound. The exception stays, and only becomes rarer |
+| Mark such a read | The value is still shown. `AWAIT` on its version already tells the reader, and can wait too |
+
+`OUTCOME` and `CANCEL` need no exception of their own. Their `committed` names the rule met so far, so P1 and P5 apply as to a receipt. Their `aborted`, `cancelled` and `conflict` rest on
+records that no failover drops.
+
+### `recover` after the loss of the only current log
+
+Given: one of two data nodes serves with the witness while the other is down (directed case 14 of 0.1.0).
+
+In that time it answers `CONFLICT` and `CANCEL`, which are final, and delivers changes to feeds and archives. Only its disk has those entries. Once it is gone:
+
+1. The survivors cannot tell a destroyed disk from a cut-off node that still has it. P5 allows a loss only for the first, so they must wait for an operator.
+2. They cannot know which IDs had a final outcome. If they continued as the same cluster, a delayed attempt could take effect after its `CONFLICT`, and a consumer of the feed would
+   resume with changes that the history lacks. A loss record repairs neither: it speaks of writes with a receipt.
+
+So the operator's answer must begin a new cluster, which old positions, routers and pinned clients do not take for the old one. That is `recover`. The only alternative is to withhold those
+replies and the feed until the second node returns, without a bound. What is not proved is that the processes must be stopped for it. That costs only `STALE` and `AFTER` reads, since no leader
+exists by then.
 
 ## A rollback, and a wipe under the same fence
 

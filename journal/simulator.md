@@ -150,3 +150,22 @@ With only these corrections applied to that commit, all eight pass.
 Seeds with frequent membership changes found a failover that never ended: a delayed command opened a log grant for a member that had since been deleted. A grant now omits such members.
 
 At `b9189f4`, 106,020 new seeds had no failure. 673 of them ended in need of `recover`.
+
+## A review of the changed checks
+
+This review is model-written, by an author of none of these changes. It compared each with the check that it replaced.
+
+| Change | Verdict |
+|---|---|
+| Reverted frames | Sound for a frame that one disk held: its writes get the checks of lost ones. It also reverted the frames after a destroyed abort record, which excused the very defect that the stamp prevents. **Removed** |
+| Destroyed conflicts | Skipped the whole check of a final `CONFLICT`, and so hid a product defect. **Removed, and the [product fixed](inherited-writes.md#final-outcomes-on-one-of-two-nodes)** |
+| `ErrDiverged` | Excused only for a node outside the log grants that applied a destroyed frame. It applied a prefix of one leader's order, so P4 holds, and an unnoticed divergence fails `replica_state`. The wipe is harsher than the server, which keeps the files. 1 of 9,000 biased seeds reached it. 3 failed wrongly, because the run ended before `recover` and the oracle had reverted frames that such a node kept. Its store is now compared with those frames applied |
+| `check_prefix.go` | An unapplied write in the history, or a fenced intent, is rightly undecided. `isStoredAgain` took any store beyond the write's index for a holder, even after that index had been reused. **Narrowed** to writes in the history |
+| `awaitsStartingNode` | As strict. It only postpones the verdict on a wait, under the unchanged timeout |
+| A departing member's lost disk | Right for that member, but every node removed earlier counted too during any later change, which spared the cluster faults. **Narrowed** to `Departing` |
+| The wait for table drops | Stricter: a drop that no store applies now fails `progress`, and all rows are still compared |
+| `isDroppedAndLost` | It also excused a record that omitted a live table, if the table was dropped later. **Narrowed** to tables that were gone when the loss was recorded |
+| `mustReport` | As strict wherever a leader exists. Without one, a list must still hold no other write, nor claim to be complete |
+| `ErrUnsupportedVersion` | A mere proposal excused the stop. **Narrowed:** the finalization must have committed by the end of the run |
+
+The biased seeds draw two to four data nodes, with frequent rollbacks and changes of membership.
