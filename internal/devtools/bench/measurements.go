@@ -112,7 +112,9 @@ func runCheck(name string, perform func(*Check) error) Check {
 
 // Measurements is the raw record of one or more generators. Merging it loses no precision.
 type Measurements struct {
-	Intervals       []Interval     `json:"intervals"`
+	Intervals []Interval `json:"intervals"`
+	// SingleWrites counts again the writes that are no amendment, and so take one request.
+	SingleWrites    Histogram      `json:"single_writes"`
 	Reads           Histogram      `json:"reads"`
 	SchedulingDelay Histogram      `json:"scheduling_delay"`
 	FailureDelay    Histogram      `json:"failure_delay,omitempty"`
@@ -135,6 +137,7 @@ func (m *Measurements) addMeasurements(other *Measurements) {
 		m.Intervals[i].addInterval(&other.Intervals[i])
 	}
 	m.Reads.addHistogram(other.Reads)
+	m.SingleWrites.addHistogram(other.SingleWrites)
 	m.SchedulingDelay.addHistogram(other.SchedulingDelay)
 	m.FailureDelay.addHistogram(other.FailureDelay)
 	m.Stages.addSamples(&other.Stages)

@@ -49,6 +49,10 @@ func (r *recorder) recordLatency(finished *request, now time.Duration, bin uint3
 	if finished.kind != kindGet {
 		r.recent.Surviving.addCount(bin, 1)
 	}
+	isSingleWrite := finished.kind != kindGet && finished.kind != kindAmendRead && finished.kind != kindAmendWrite
+	if isSingleWrite && r.findInterval(finished.intendedTime) != nil {
+		r.measurements.SingleWrites.addCount(bin, 1)
+	}
 	overlapsRequest := func(span Span) bool { return span.overlaps(finished.intendedTime-r.settings.RecoveryTime, now) }
 	switch interval := r.findInterval(finished.intendedTime); {
 	case interval == nil:

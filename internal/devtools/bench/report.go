@@ -47,6 +47,7 @@ func (r *Result) FormatSummary() string {
 	}
 	text.addFigures("", &summary.WriteFigures)
 	if summary.Reads.Count > 0 {
+		text.AddRow("  without amendments", "%s", formatPercentiles(summary.SingleWrites))
 		text.AddRow("reads", "%s", formatPercentiles(summary.Reads))
 	}
 	text.AddRow("first step", "%.3f%% of receipts outside faults", 100*summary.FirstStepShare)

@@ -48,6 +48,7 @@ func TestRepeatedBookingRunsPassChecks(t *testing.T) {
 		assert.InEpsilon(t, options.Rate, summary.Writes.Count, 0.3)
 		assert.Equal(t, []ReceiptCount{{"ALL CLUSTER", "none", summary.Writes.Count - summary.ConflictCount}}, summary.Receipts)
 		assert.Equal(t, summary.Writes.Count+summary.Reads.Count, summary.SchedulingDelay.Count)
+		assert.InDelta(t, 0.8, float64(summary.SingleWrites.Count)/float64(summary.Writes.Count), 0.15)
 		assert.Len(t, summary.Checks, 3)
 	}
 	options.KeyCount++

@@ -18,7 +18,9 @@ type Summary struct {
 	// FirstStepShare is the fraction of receipts at the first step, outside faults and their recovery time.
 	FirstStepShare float64           `json:"first_step_share_outside_faults"`
 	Transitions    TransitionFigures `json:"transitions"`
-	Reads          Percentiles       `json:"reads"`
+	// SingleWrites omits the amendments, which begin with a read.
+	SingleWrites Percentiles `json:"single_writes"`
+	Reads        Percentiles `json:"reads"`
 	// SuccessfulWrites omits the failed writes. FailureDelay is the time until a failed request's error.
 	SuccessfulWrites Percentiles `json:"successful_writes"`
 	FailureDelay     Percentiles `json:"failure_delay"`
@@ -122,6 +124,7 @@ func (r *Result) computeSummary() {
 		FirstStepShare:   computeRatio(healthyFirstStepCount, healthyReceiptCount),
 		Transitions:      computeTransitions(m.Intervals),
 		Reads:            reads,
+		SingleWrites:     m.SingleWrites.computePercentiles(),
 		SchedulingDelay:  m.SchedulingDelay.computePercentiles(),
 		Stages:           m.Stages.computeReport(),
 		ConflictCount:    m.ConflictCount,
