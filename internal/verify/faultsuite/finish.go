@@ -56,7 +56,11 @@ func (r *Run) awaitAtRiskWrites(ctx context.Context) error {
 	defer c.switchGateway()
 	for _, samples := range r.observer.atRisk {
 		for writes := range slices.Chunk(samples, awaitBatchSize) {
-			if err := r.retryUntilSuccess(ctx, func() error { return c.awaitWrites(ctx, writes) }); err != nil {
+			// The leader limits the rate at which AWAITs read its log, so a whole batch may never pass at once.
+			if err := r.retryUntilSuccess(ctx, func() (err error) {
+				writes, err = c.awaitWrites(ctx, writes)
+				return err
+			}); err != nil {
 				return err
 			}
 		}
@@ -64,9 +68,10 @@ func (r *Run) awaitAtRiskWrites(ctx context.Context) error {
 	return nil
 }
 
-func (c *connection) awaitWrites(ctx context.Context, writes []atRiskWrite) error {
+// awaitWrites returns those of writes that got no definite result, with an error if there are any.
+func (c *connection) awaitWrites(ctx context.Context, writes []atRiskWrite) (remaining []atRiskWrite, err error) {
 	if !c.ensureConnected(ctx) {
-		return errors.New("no node accepts connections")
+		return writes, errors.New("no node accepts connections")
 	}
 	batch := make([]historycheck.Record, len(writes))
 	for i, write := range writes {
@@ -75,10 +80,11 @@ func (c *connection) awaitWrites(ctx context.Context, writes []atRiskWrite) erro
 	c.exchangeBatch(batch)
 	for i := range batch {
 		if result := batch[i].Result; result != historycheck.OK && result != historycheck.Lost {
-			return fmt.Errorf("AWAIT has no definite result: %v", &batch[i])
+			remaining = append(remaining, writes[i])
+			err = fmt.Errorf("AWAIT has no definite result: %v", &batch[i])
 		}
 	}
-	return nil
+	return remaining, err
 }
 
 func (r *Run) scanTables(ctx context.Context) error {

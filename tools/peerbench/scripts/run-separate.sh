@@ -89,7 +89,7 @@ sleep_until() { sleep "$(jq -n "[$1 - now, 0] | max")"; }
 
 # The machines agree on the start and the end through rows of the cluster.
 wait_for_row() {
-  local deadline=$((SECONDS + 45 + key_count / 10000))
+  local deadline=$((SECONDS + 45 + key_count / 10000 + ${UPGRADE_BINARY:+duration} + 0))
   until timeout 2 quorate get events "$1:$name" 2>/dev/null; do
     ((SECONDS < deadline)) || { echo "no $1 time for $name after $SECONDS s" >&2; return 1; }
     sleep 0.5
