@@ -26,6 +26,6 @@ A process's first contact can also be a gap, since its clocks prove nothing. `/r
 end a healthy bulk load, which is blocked nearly always. The reader instead marks the time and the kernel's count of unread bytes: whatever
 lies beyond the mark is younger. This costs a system call only on a connection that has blocked.
 
-**Tests.** `tests/cluster` leaves attempts in open, unaccepted and closed connections of a paused and of a frozen node, over RESP and HTTP,
+**Tests.** `tests/protocol` leaves attempts in open, unaccepted and closed connections of a paused and of a frozen node, over RESP and HTTP,
 until their IDs are forgotten. With the gap ignored, one run charged a counter twice (78 instead of 89) and the other dropped a table.
 The keepalive test drops packets with a socket filter.

@@ -26,3 +26,12 @@ func TestScenariosThatDestroyNoRecordLoseNothing(t *testing.T) {
 		assert.Contains(t, report.Verdicts, promise)
 	}
 }
+
+func TestHistoryThroughRoutersKeepsEveryPromise(t *testing.T) {
+	f := startFixture(t, devcluster.Options{Groups: "a=3", RouterCount: 2})
+	names := []string{"pause-replicas-in-turn", "kill-leader", "fail-router", "freeze-node", "switchover"}
+	for _, name := range names {
+		require.NoError(t, f.RunScenarios(t.Context(), []string{name}, 0))
+	}
+	assert.Len(t, f.checkHistory().Episodes, len(names))
+}

@@ -1,7 +1,9 @@
-package cluster_test
+// Package protocol_test sends raw commands to nodes and routers that are real processes, and checks each reply.
+package protocol_test
 
 import (
 	"net"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -10,7 +12,15 @@ import (
 
 	"github.com/tervola/quorate/internal/codec/resp"
 	"github.com/tervola/quorate/internal/devtools/devcluster"
+	"github.com/tervola/quorate/internal/devtools/devcluster/clustertest"
 )
+
+const (
+	waitTimeout  = time.Minute
+	pollInterval = 20 * time.Millisecond
+)
+
+func TestMain(m *testing.M) { os.Exit(clustertest.RunTests(m)) }
 
 // rawConnection sends inline RESP commands, and never resends one.
 type rawConnection struct {

@@ -1,4 +1,4 @@
-package cluster_test
+package protocol_test
 
 import (
 	"fmt"

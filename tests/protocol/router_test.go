@@ -1,4 +1,4 @@
-package cluster_test
+package protocol_test
 
 import (
 	"fmt"
@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/codec/resp"
@@ -255,13 +254,4 @@ func TestRouterOutlastsItsClusterAndDrains(t *testing.T) {
 	}, waitTimeout, pollInterval)
 	c.injectFault("stop r1")
 	require.Equal(t, "MAJORITY CLUSTER", connection.readReply().GetField("rule").GetText())
-}
-
-func TestHistoryThroughRoutersKeepsEveryPromise(t *testing.T) {
-	f := startFixture(t, devcluster.Options{Groups: "a=3", RouterCount: 2})
-	names := []string{"pause-replicas-in-turn", "kill-leader", "fail-router", "freeze-node", "switchover"}
-	for _, name := range names {
-		require.NoError(t, f.RunScenarios(t.Context(), []string{name}, 0))
-	}
-	assert.Len(t, f.checkHistory().Episodes, len(names))
 }
