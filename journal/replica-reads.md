@@ -38,5 +38,5 @@ and the first two also wiped a node. With small data, the p50 was 15 ms and the 
 | Replicas read, fixed timeout | 66% | 352 | | 180 MB/s |
 | Relative timeout, and as many waiting batches per replica as the leader has | 100% | 39 | 336 | 65 MB/s |
 
-In the last run, replicas read 19,000 keys per second, and 0.1% were overdue. The p99 of a typical second was 85 ms. The leader collected garbage six times a second, because
+In the last run, replicas read 19,000 keys per second, and 0.5% were overdue. The p99 of a typical second was 85 ms. The leader collected garbage six times a second, because
 its limit was only half its live heap above it; the limit now leaves `gc_headroom`.
