@@ -92,7 +92,7 @@ func (e *Engine) startLeading(now host.Time, inheritance *commit.Inheritance) {
 	l.tracker = commit.NewTracker(e.host, l.grants, &l.progress.Durable, &l.progress.Applied, l.batcher.appendAbort)
 	l.tracker.LogDecision, l.tracker.Telemetry = l.batcher.appendDecision, config.Telemetry
 	l.sequencer = txn.NewSequencer(e.host, config.Store, config.Log, l.batcher, l.tracker, l.monitor, config.Options.MaxOverlayBytes)
-	l.issuer.SpareRate = config.Options.SpareRate
+	l.issuer.SpareRate, l.issuer.MinBatchInterval = config.Options.SpareRate, config.Options.MinBatchInterval
 	l.sequencer.Administer = l.administer
 	l.expirer = txn.NewExpirer(l.sequencer)
 	l.merger = merge.NewMerger(e.host, config.Link, config.Store, l.sequencer.AppendMerged)
@@ -182,7 +182,10 @@ func (l *leader) advance(now host.Time) (deadline host.Time) {
 		s.reply.Contact = contact
 		s.refuseExpired(now)
 		if dueAt := s.flushedAt + s.credits.BatchInterval; now < dueAt && l.handover == nil {
-			deadline = min(deadline, dueAt)
+			deadline, s.hasDelayedResponses = min(deadline, dueAt), len(s.reply.Responses) > 0
+			continue
+		}
+		if s.hasDelayedResponses && !hasLease {
 			continue
 		}
 		// A gateway resends its backlog on the first reply. Until the epoch has started, that would only queue.

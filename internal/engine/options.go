@@ -28,8 +28,9 @@ type Options struct {
 	SpillBytes int
 	// MaxUnreplicatedBytes of log above the safe index make the leader refuse writes.
 	MaxUnreplicatedBytes int
-	// SpareRate is as in overload.Issuer.
-	SpareRate uint64
+	// SpareRate and MinBatchInterval are as in overload.Issuer.
+	SpareRate        uint64
+	MinBatchInterval time.Duration
 	// MaxReadLoad is how many workers the leader's point reads may keep busy before it asks the replicas for hints.
 	// With 0 it always asks.
 	MaxReadLoad float64

@@ -49,11 +49,13 @@ type stream struct {
 	reply      forward.ReplyBatch
 	isReplyDue bool
 	flushedAt  host.Time
-	isReplaced bool
-	unrecorded unrecordedReceipts
-	gate       replyGate
-	credits    streamCredits
-	timeline   stages.Timeline
+	// hasDelayedResponses says that reply has responses of an earlier pass. They too may leave only under the lease.
+	hasDelayedResponses bool
+	isReplaced          bool
+	unrecorded          unrecordedReceipts
+	gate                replyGate
+	credits             streamCredits
+	timeline            stages.Timeline
 }
 
 type queuedBatch struct {
@@ -155,5 +157,5 @@ func (s *stream) flush(now host.Time, h host.Host, unixMillis int64) {
 		h.Send(s.node, host.ChannelReply, forward.EncodeReplies(&s.reply))
 	}
 	clear(responses)
-	s.reply.Responses = responses[:0]
+	s.reply.Responses, s.hasDelayedResponses = responses[:0], false
 }

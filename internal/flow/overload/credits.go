@@ -97,6 +97,8 @@ func (r *Recipient) TakeCredits() *Credits {
 type Issuer struct {
 	// SpareRate is divided equally between the active users, and each user's part between that user's streams.
 	SpareRate uint64
+	// MinBatchInterval is 0 except in the simulator, which has too few streams for any other BatchInterval.
+	MinBatchInterval time.Duration
 
 	issueAt host.Time
 	// minLoopDelay is the lowest since the last computation, so a queue that empties is no pressure.
@@ -139,7 +141,7 @@ func (i *Issuer) IssueCredits(now host.Time, debt float64, recipients iter.Seq[*
 	}
 	userCount := uint64(len(streamCounts))
 	for r := range recipients {
-		r.BatchInterval = r.computeBatchInterval(busyCounts)
+		r.BatchInterval = max(r.computeBatchInterval(busyCounts), i.MinBatchInterval)
 		r.unsent = &Credits{
 			ServiceTime: serviceTime, NewUserRate: i.SpareRate / (userCount + 1), BatchInterval: r.BatchInterval,
 		}

@@ -111,6 +111,7 @@ var mutations = []mutation{
 	forceCondition("earlier_grants_stay_open", "metadata/epoch.go", "command.CloseEarlier"),
 
 	// Lease and failover.
+	disableCondition("paced_reply_needs_lease", "engine/leader.go", "s.hasDelayedResponses && !hasLease"),
 	forceCondition("lease_check", "engine/leader.go", "now < l.engine.view.LeaseUntil"),
 	{"lease_drift_margin", "control/lease.go", "leasePercent = 80", "leasePercent = 100"},
 	{"promise_never_shortens", "control/seal.go", "max(d.promisedUntil, n.now+n.limitLease(heartbeat))", "n.now + n.limitLease(heartbeat)"},

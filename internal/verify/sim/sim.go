@@ -74,10 +74,17 @@ type Result struct {
 	EventCounts map[string]int
 }
 
+// From firstPacedSeed on, one seed in pacedSeedInterval paces its streams. The recorded seeds are lower.
+const firstPacedSeed, pacedSeedInterval = 30_000_000, 3
+
 // RunSeed simulates one seed. If trace is not nil, it gets a line for every request, fault and state change.
 func RunSeed(seed uint64, trace io.Writer) Result {
 	random := newRandomSource(seed)
-	s := newSimulation(drawClusterConfig(random), random, trace)
+	config := drawClusterConfig(random)
+	if seed >= firstPacedSeed && seed%pacedSeedInterval == 0 {
+		config.engine.MinBatchInterval = drawElement(random, 2*time.Millisecond, 20*time.Millisecond)
+	}
+	s := newSimulation(config, random, trace)
 	s.upgrade = newUpgrade(seed)
 	s.runRandomScenario()
 	return Result{seed, s.failure, s.isFullyChecked, s.digest, s.now, len(s.oracle.calls), s.eventCounts}
