@@ -56,3 +56,26 @@ The `control` and `rebuild` tests each keep their own simulated host. They were 
 
 A rebuild does not wait until the node's control files hold the checkpoint's dictionaries, as replication does. It matters only if
 that node's control state lags and its disk is the only survivor. This comes from reading, and was not reproduced.
+
+## Second review: pooled memory, replica reads, lost writes and pacing
+
+Also model-written, by a model that wrote none of that code. Each test failed before its fix.
+
+| Effect | Cause | Fix | Test |
+|---|---|---|---|
+| A deposed leader sent receipts and rows | The batch interval moved replies into a later pass, which did not check the lease. The simulator had too few streams to be paced; with pacing forced, 10 of 4,500 seeds failed, and now none | Delayed replies wait for the lease, and new seeds are paced | `TestPacedRepliesDoNotOutlastTheLease` |
+| A resubmitted `IFVERSION` passed on a value that its client never saw | It was mapped to a resubmitted `ADD`, although others had changed that counter | No mapping for a newer counter | `TestLostVersionDoesNotMatchACounterThatHasChanged` |
+| One user could fail every user's list and resubmission | A report could hold a value that fails to decompress, which fails a `RANGE` | Reports hold no stored forms | `TestRouterMayStoreOnlyItsUsersLostWrites` |
+| One user could have another's write skipped, or resubmit an oversized value | Resubmissions were found by an index that any router can claim, and records had the limits of stored forms | They are found by the key's version, and have a client's limits | `TestRecordsOfOneUserDoNotStopThoseOfAnother` |
+| A planned handover dropped replies | A drained leader resigned before the batch interval had ended | It waits for unsent responses | `TestHandoverWaitsForUnsentResponses` |
+| Needless rotation | The count of queued intervals grew without bound at a low rate | It is bounded | `TestPolicyForgetsAQueueThatItSawAtALowRate` |
+
+No defect was found in the pools (3,000 seeds with returned arrays zeroed or poisoned, and never reused), the hints, the rebuild or the handover for steal.
+The changed checks are as strict as before, except that the oracle skipped any entry whose first write was to an internal table. Now all must be.
+
+Open, from reading:
+
+- If a lost `ADD` is skipped or unlisted, a later one gives another sum than before, and an `IFVERSION` on that later one still passes.
+- A list omits a write whose client learned its receipt only from `AWAIT` or `OUTCOME`.
+- One user's 1,024 router IDs make every list of that epoch incomplete. The list says so.
+- A repeated `GET` can show a merged row, which a later read of its connection lacked. That read was marked as in doubt.
