@@ -28,6 +28,8 @@ the commit at which they were taken; [docs/](../docs) has the current ones. The 
 | [Data plane structure](data-plane-structure.md) | One state machine without I/O |
 | **Monitor** | |
 | [Degrade policy](degrade-policy.md) | Policies compared on recorded traces; why a stall and a failure cannot both be handled best |
+| [Advice on a timeout](scope-advice.md) | Replaying the monitor under 52 timeouts; why nothing can be interpolated |
+| [History](history.md) | Samples and events that outlast leaders, without a quorum |
 | [Catch-up pacing](catch-up-pacing.md) | How fast a returning replica is fed |
 | [Catch-up over a slow link](catch-up-convergence.md) | Why a replica with spare bandwidth never caught up |
 | [Saying why writes stop](write-outages.md) | Readiness, confirmation of commands, and full disks |

@@ -96,7 +96,11 @@ func (r report) addNodes(nodes []client.NodeStatus, hasLeader bool) {
 			state += ", " + node.Membership
 		}
 		if hasLeader && node.Role == "data" {
-			r.addRow(node.Name, node.Group, state, node.DurableIndex, node.AppliedIndex, strings.TrimSpace(formatLag(&node)+"  "+node.Detail))
+			var durable, applied any = node.DurableIndex, node.AppliedIndex
+			if node.LagUnknown && node.DurableIndex == 0 {
+				durable, applied = "-", "-"
+			}
+			r.addRow(node.Name, node.Group, state, durable, applied, strings.TrimSpace(formatLag(&node)+"  "+node.Detail))
 		} else {
 			r.addRow(node.Name, cmp.Or(node.Group, "-"), state, "-", "-", "-")
 		}
