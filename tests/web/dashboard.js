@@ -37,7 +37,7 @@ async function readChart(selector) {
   const legends = [];
   for (let offset = 1; offset < box.width; offset += 4) {
     // An update of the sections above moves the chart, so each position is relative to where it is now.
-    await area.hover({ position: { x: offset, y: 10 }, force: true });
+    await area.hover({ position: { x: offset, y: box.height / 2 }, force: true });
     legends.push(await page.locator(`${selector} .u-legend`).textContent());
   }
   await page.mouse.move(0, 0);

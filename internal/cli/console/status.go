@@ -119,7 +119,7 @@ func (r report) addScopes(scopes []client.ScopeStatus) {
 			state = "degraded (" + scope.Reason + ")"
 		}
 		if len(scope.Replicas) > 0 {
-			state += ": " + strings.Join(scope.Replicas, ",")
+			state += "; late: " + strings.Join(scope.Replicas, ",")
 		}
 		for _, commits := range scope.Commits {
 			commitCount += commits.Count

@@ -147,7 +147,8 @@ function renderGroups(status) {
  */
 function renderScopes(status, sample) {
   const rows = status.scopes.map((scope) => {
-    const replicas = scope.replicas?.length ? `: ${scope.replicas.join(", ")}` : "";
+    const separator = scope.reason === "operator" ? "; late: " : ": ";
+    const replicas = scope.replicas?.length ? separator + scope.replicas.join(", ") : "";
     let state = createElement("span", "", "first step");
     if (scope.unreachable) state = createElement("span", "bad", `refusing writes${replicas}`);
     else if (scope.degraded) state = createElement("span", "warning", `degraded by ${scope.reason}${replicas}`);
