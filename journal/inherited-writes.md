@@ -147,4 +147,5 @@ The record need not have two copies, if its loss cannot go unnoticed: a noticed 
 | **Wait until a majority of the members has stored that stamp** | Chosen. Each promise returns the leader's stamp from the member's disk. It deletes the code that withheld aborts |
 
 A resend that finds an applied conflict or cancellation above that index gets `UNKNOWN`, and `OUTCOME` says `pending`. With a second copy nothing waits.
-In virtual time, 100 conflicts took 142 to 243 ms (median 189) while one node served alone, and 0.7 to 1.4 ms with both.
+In virtual time, 100 conflicts took 142 to 243 ms (median 189) while one node served alone, and 0.7 to 1.4 ms with both. A failover to one node that must abort an
+inherited write waits as long before it serves, against at most 100 ms before.

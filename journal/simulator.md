@@ -168,4 +168,7 @@ This review is model-written, by an author of none of these changes. It compared
 | `mustReport` | As strict wherever a leader exists. Without one, a list must still hold no other write, nor claim to be complete |
 | `ErrUnsupportedVersion` | A mere proposal excused the stop. **Narrowed:** the finalization must have committed by the end of the run |
 
+One of 12,000 further biased seeds (35009322) had such a node learn that a destroyed frame was committed, without applying it. It rightly reported its divergence,
+so that excuse was **widened** to a node outside the log grants whose log has such a frame.
+
 The biased seeds draw two to four data nodes, with frequent rollbacks and changes of membership.

@@ -150,7 +150,7 @@ func (n *node) handleDiskRejection(reason error) {
 }
 
 func (n *node) handleFatalError(err error) {
-	if s := n.simulation; errors.Is(err, storage.ErrDiverged) && s.oracle.divergedNodes.Contains(n.index) {
+	if s := n.simulation; errors.Is(err, storage.ErrDiverged) && s.oracle.mayHaveDiverged(n) {
 		// The server sets the files aside, and rejoins empty.
 		s.countEvent("history_diverged")
 		s.oracle.divergedNodes = s.oracle.divergedNodes.Without(n.index)

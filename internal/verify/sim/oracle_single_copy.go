@@ -58,6 +58,17 @@ func (s *simulation) isInLogGrant(n *node) bool {
 	})
 }
 
+// mayHaveDiverged reports whether n, outside the log grants, has applied a destroyed frame or has one in its log, where
+// a later frame may say that it is committed.
+func (o *oracle) mayHaveDiverged(n *node) bool {
+	for _, frame := range o.frames {
+		if frame.isDestroyed && !o.isInLogGrant(n) && containsPosition(n.disk.log.frames, frame.first) {
+			return true
+		}
+	}
+	return o.divergedNodes.Contains(n.index)
+}
+
 // restoreRevertedFrames follows the opening of n's store, which may be of a later image than the one that replaced it.
 func (o *oracle) restoreRevertedFrames(n *node, applied api.Position) {
 	slices.SortFunc(o.revertedFrames, func(a, b *loggedFrame) int { return cmp.Compare(a.first.Index, b.first.Index) })
