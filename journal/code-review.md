@@ -79,3 +79,23 @@ Open, from reading:
 - A list omits a write whose client learned its receipt only from `AWAIT` or `OUTCOME`.
 - One user's 1,024 router IDs make every list of that epoch incomplete. The list says so.
 - A repeated `GET` can show a merged row, which a later read of its connection lacked. That read was marked as in doubt.
+
+## Upgrades, passwords, takeover and the history
+
+A model-written review by reading, by a model that wrote none of this code. It found no wrong answer, no path on which a revoked password
+keeps working, and no client's text that reaches a terminal or a page unescaped. The duplicate detector's exact matches were imports.
+
+| Finding | Change |
+|---|---|
+| `plan` probes every member and compiles every scope, but an administrator's took a slot of the changes' queue | It waits with the reports |
+| The changelog gave no step for a program that compares a whole RESP error | Added. The Go client of 0.2.0 compares only prefixes |
+| The transport's test of protocol version 1 had come to pass on a JSON error | `TestHelloOfAnotherProtocolVersionIsRefused` sends well-formed hellos |
+| No test covered the user ID check of a takeover | `TestChannelRefusesAnotherUser` |
+| The test of the alert rules accepted a node's metric on a router's page, and the reverse | Each name has its page |
+| The simulator's oracle matched two messages, and would have skipped its checks after a rewording | It matches reason codes |
+
+The other checks that changed from messages to reason codes are as strict as before. `TestLinkHasOnlyTheRightsOfItsUser` follows a change
+of the product: a link may store a value with a damaged body, which `TestDamagedValueFailsOnlyTheReadsOfItsRow` covers.
+
+Open, from reading: a successor that is paused before `Ready` blocks later takeovers until it ends, while the router keeps serving.
+`upgrade status` shows the routers' IP addresses to any user.
