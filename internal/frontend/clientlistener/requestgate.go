@@ -14,14 +14,8 @@ import (
 	"github.com/tervola/quorate/internal/flow/fairshare"
 )
 
-const (
-	// minRequestBufferBytes holds the request of a usual health check.
-	minRequestBufferBytes = 256
-	// SmallRequestBytes is what a connection may deliver to a RequestGate before that allocates for the largest request.
-	SmallRequestBytes = 2 << 10
-	// 1,000 requests a second pass a gate. A flood would otherwise reconnect as fast as it is answered.
-	gateSlotCount, gateInterval = 8, 8 * time.Millisecond
-)
+// 1,000 requests a second pass a gate. A flood would otherwise reconnect as fast as it is answered.
+const gateSlotCount, gateInterval = 8, 8 * time.Millisecond
 
 // healthCheckPattern matches the requests that take turns with all others, so that a flood of scrapes delays none.
 var healthCheckPattern = regexp.MustCompile(`^(GET|HEAD) /(healthz|readyz)`)
@@ -116,7 +110,13 @@ func (g *RequestGate) waitForTurn(connection net.Conn, request []byte) error {
 }
 
 // readRequest returns all that it has read of source: a whole request or a malformed header, and perhaps more.
-func readRequest(source io.Reader, maxBytes int) (data []byte, err error) {
+func readRequest(source io.Reader, maxBytes int) (_ []byte, err error) {
+	var data []byte
+	defer func() {
+		if err != nil {
+			recycleRequestBuffer(data)
+		}
+	}()
 	// expectedBytes is 0 until the header has ended.
 	for expectedBytes := 0; expectedBytes == 0 || len(data) < expectedBytes; {
 		if len(data) == maxBytes {
@@ -138,18 +138,6 @@ func readRequest(source io.Reader, maxBytes int) (data []byte, err error) {
 		}
 	}
 	return data, nil
-}
-
-// growRequestBuffer takes three steps, because the garbage of many would keep the collector busy during a flood. The
-// last follows the first byte beyond SmallRequestBytes.
-func growRequestBuffer(data []byte, maxBytes int) []byte {
-	size := maxBytes
-	if len(data) < minRequestBufferBytes {
-		size = minRequestBufferBytes
-	} else if len(data) <= SmallRequestBytes {
-		size = SmallRequestBytes + 1
-	}
-	return append(make([]byte, 0, size), data...)
 }
 
 func hasEmptyLine(data []byte) bool {
