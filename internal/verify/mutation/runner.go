@@ -140,6 +140,9 @@ func runDirectedTests(ctx context.Context, overlayPath string) (failed []string,
 	for _, match := range failedTestPattern.FindAllSubmatch(output, -1) {
 		failed, err = append(failed, string(match[1])), nil
 	}
+	if err != nil {
+		return nil, fmt.Errorf("%w%.2000s", err, output)
+	}
 	slices.Sort(failed)
-	return failed, err
+	return failed, nil
 }

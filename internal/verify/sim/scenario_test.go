@@ -57,6 +57,9 @@ func startScenario(t *testing.T, config clusterConfig) *scenario {
 		if t.Failed() {
 			t.Log(trace.String())
 		}
+		// Package testing keeps this function, and so the whole cluster, until every parallel test has ended.
+		s.simulation = nil
+		trace.Reset()
 	})
 	require.Equal(t, "a1", s.waitForLeader(1))
 	s.runFor(300 * time.Millisecond)
