@@ -109,3 +109,4 @@ the commit at which they were taken; [docs/](../docs) has the current ones. The 
 | [Cost of the safeguards](cost-of-safeguards.md) | The main job against release 0.1.0, with profiles |
 | [Code review](code-review.md) | A model-written review of the server |
 | [Independent check](independent-check.md) | A model-written check of each promise, and of changed tests |
+| [Regression tests](regression-tests.md) | The test for each fault of 23ab9a7, and how it was shown to fail |

@@ -305,3 +305,45 @@ known user's logins now have their own.
 
 With 6,000 TLS connections, a profile of the collapse had 23% of the router's samples in handshakes, and 22% in accepting and closing failed dials. No pacing was tried,
 because the noise exceeded the differences of the earlier variants.
+
+## Handshake policies, and the dips that are no relapse
+
+Nine 8-core VMs that ran nothing else, with up to two cores of steal. One core had the router, one the nodes, and six the pools. Each machine ran every variant in
+another order. With 6,000 TLS connections, 1 s timeouts and a 1 s stall, these are medians of nine runs:
+
+| Handshakes | Goodput in the first / next 5 s, % | Errors | Runs that were steady within 5 s |
+|---|---|---|---|
+| **A turn of up to 8 ms, so at least 250 a second (unchanged)** | 76 / 94 | 17,400 | 1 |
+| Up to 16 ms, and yielding twice as long | 41 / 82 | 26,200 | 0 |
+| Up to 32 ms, and four times as long | 72 / 94 | 35,900 | 2 |
+| 8 ms, with a listen backlog of 64, and `accept` only for a turn | 92 / 93 | 21,500 | 0 |
+
+An earlier sweep, with five cores for the pools and four to six runs each, also tried turns without yielding. Twice and four times the turns gave 32% and 24% in the first
+5 s, against 38% unchanged and 87% with the short backlog.
+
+**What one core allows.** It opened 1,030 to 1,340 connections a second without load, so 6,000 take 4.5 to 5.8 s of it, or 15 to 19 s of the 30% that the load leaves.
+Meanwhile about 5,000 dials a second fail, and take 15% of the core. So no order of the work reaches 95% within 5 s, unless few connections carry the load. But turns fall on
+the pools at random: with 1,300 connections open, about 60 of the 600 pools had none. A lower floor only turns more dials into errors.
+
+- The key exchange is about 60% of a handshake: two thirds of that X25519, and one third ML-KEM. Dropping ML-KEM would save a sixth of a connection, and weaken every client.
+- The pools' process took up to all of its cores in the first two seconds, with scheduling delays of 200 to 700 ms. Part of the first seconds' loss is therefore the generator's.
+- The short backlog helps, because a dropped SYN costs neither side a key share. It was not kept: one address can fill that backlog and lock out the others, and with a backlog
+  of 16 the benchmark's runs did not finish. A socket filter that drops only the SYNs of addresses with a long queue would keep the gain, and was not built.
+
+**The dips after a burst** were taken for a relapse, caused by the age limit that doubles every 4 s. But with a timeout of 250 ms and no fault at all, six of nine controls
+had a second below 65%. The nodes' one core stalls for longer than the timeout, probably in their store flushes, and each such stall is a new overload.
+
+| Nine runs each, without TLS | Worst of seconds 6 to 10, median, % | Runs without a later second below 95% |
+|---|---|---|
+| Burst | 30 | 1 |
+| Burst, with an age limit that never doubles | 66 | 1 |
+
+Keeping the limit makes a dip shallower, and prevents none. It was not kept, because the limit also bounds the window: one that is below a scope's latency would
+throttle its user for good.
+
+## Incomplete HTTP requests
+
+Each connection that replaced another left 18 KB of buffers. They are now recycled, and a router collected every 3.4 s instead of every 1.6 s, in one run
+each. Most of the remaining garbage is from the 1 MiB writes of the benchmark's probe. A collection still takes 110 to 170 ms with 18,000 goroutines.
+
+The router also collected twice in a row: its schedule called `runtime.GC` during a collection that the runtime had started, and that call waits and then runs another.

@@ -67,6 +67,12 @@ In a fifth of the seeds every gateway runs as a router's: its stream moves betwe
 simulated. The first version passed 1,500 seeds although it dropped every relayed reply; a directed test showed that. Those seeds also exposed the
 [resumed conflict](request-age.md) that hid a write.
 
+## Moves between working nodes
+
+The first router had a test that such moves cause no error, which was removed with it. Its replacement in the simulator failed at once: a change of the path dropped the replies
+in flight, and a pipelined `GET` before a write of its key was refused. Now the stream takes no further calls until no resend could be overtaken, for at most 250 ms.
+A stream without such a pipeline moves at once.
+
 ## Against the first router
 
 On noisy machines the first router had the better p99 in three pairs, but every run had [needless handovers](leader-placement.md#handovers-on-machines-with-steal).
