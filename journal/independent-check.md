@@ -344,3 +344,28 @@ A model-written review, by a model that wrote none of them.
 | `getExpiredHolder` (216b8a8) | Too wide: an expired fence excused writes to every table of its epoch. Now only to those of its `ASYNC` grant |
 | Deferrals skip the checks of a reply (7c0b19a) | Sound only if none reaches a client, which nothing checked. A checker now does |
 | The store's model called the production `selectRecord` (ed0a7e3) | Weaker: it could not detect a wrong choice among records. The model has its own rule again |
+
+## Replica reads, lost writes, take-over and upgrades
+
+Model-written, by a model that wrote none of the product. Its recorder and checker share no code with the project. Each transaction writes a marker, so a
+final scan gives the commits and their order. The checker replays them, and compares every receipt, refusal, read, snapshot and feed page with that replay.
+
+Six runs, from d6eb468 to 3e382c9, found **no violation** in 4.17 million calls, 425,065 commits and 1,586 faults. The data was on tmpfs, on a loaded machine.
+
+| Promises | Scenario | Reached |
+|---|---|---|
+| P1 to P4, strict serializability, `STALE`, `AFTER`, snapshots, `TTL`, the feed | 9, 5, 3 and 2 data nodes with a witness, direct and through routers. Overlapping kills, pauses and partitions; old images, flipped bits, wipes of up to four of nine | 959 epochs, 101 rebuilds |
+| At most once; no refusal of a committed write | Resends through other gateways, `CANCEL`, bursts with short timeouts | 42,247 resent IDs |
+| Pipeline order | Pipelines across failovers | 4,099 overtaken commands in routers |
+| Replicas' reads are current | 60 MB of rows, 33 MiB of caches, slow disks on replicas | 60,119 hints used, 7,144 outdated |
+| P5, `losses --writes`, resubmission | A leader is cut off and wiped. Two resubmissions run across a failover, after newer puts and deletes | 2,916 lost receipts; 2,201 listed writes. Each list that lacked one said so |
+| Suspended writes; a router stays with one cluster | Backup, archive and rebuild while writes wait; restores on the same addresses | 96 writes that were suspended in a backup answered `LOST` |
+| A leader keeps floors possible | `ALL ORIGIN_GROUP` with `preferred_group`, and one or two groups incomplete | Writes resumed during every fault |
+| Rights, two passwords, take-over, upgrade and its reversal | TLS, users and HAProxy | 90 restarts in upgrades. No direct connection to a router closed |
+
+The checker detected each of 13 kinds of corrupted record. It also detected two safeguards that were removed from the product: the test that a hinted key is
+unchanged (62 violations), and the same test for an overtaken `GET` (89).
+
+At these rates the leader asks for no hints, so that scenario used a build with `MaxReadLoad` 0. Not covered: HTTP, the Go client, S3, `recover`, `export`, membership
+changes, full disks and the loss of unsynced writes. `losses --resubmit` is slow under load: 40 s for 222 writes at worst, with a failover. If it stops midway,
+its error can start with `REFUSED` although earlier writes have committed; the message names the position.
