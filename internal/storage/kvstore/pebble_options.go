@@ -20,7 +20,7 @@ var adaptiveCompression = block.CompressionProfile{
 }
 
 // targetGarbageRatio is the part of the blob files that may be unreferenced before Pebble rewrites them.
-const targetGarbageRatio = 0.3
+const targetGarbageRatio = 0.2
 
 // newPebbleOptions returns the settings of the LSM tree. journal/store-write-path.md and store-hash-buffer.md have
 // the measurements.
@@ -43,8 +43,9 @@ func newPebbleOptions(options Options, mode openMode) *pebble.Options {
 		L0CompactionThreshold:       20,
 		L0StopWritesThreshold:       100,
 		LBaseMaxBytes:               min(16*options.WriteBufferBytes, 2<<30),
-		CompactionConcurrencyRange:  func() (lower, upper int) { return 1, 4 },
-		MaxOpenFiles:                descriptors.Divide(descriptors.GetLimit()).StoreFiles,
+		// Pebble rewrites a blob file only in a slot that no other compaction takes.
+		CompactionConcurrencyRange: func() (lower, upper int) { return 2, 4 },
+		MaxOpenFiles:               descriptors.Divide(descriptors.GetLimit()).StoreFiles,
 	}
 	for level := range result.TargetFileSizes {
 		result.TargetFileSizes[level] = min(options.WriteBufferBytes/2, 32<<20) << min(level, 2)

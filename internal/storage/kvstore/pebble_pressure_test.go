@@ -15,7 +15,7 @@ func TestPressureIsFullBeforePebbleStalls(t *testing.T) {
 	var metrics pebble.Metrics
 	metrics.Levels[0].Sublevels = int32(settings.L0CompactionThreshold / 2) // Pebble starts to compact here.
 	metrics.Levels[5].FillFactor = 1
-	metrics.BlobFiles.ValueSize, metrics.BlobFiles.ReferencedValueSize = 1000*bufferBytes, 700*bufferBytes
+	metrics.BlobFiles.ValueSize, metrics.BlobFiles.ReferencedValueSize = 1000*bufferBytes, (1-targetGarbageRatio)*1000*bufferBytes
 	normal := computePressures(&metrics, bufferBytes/4, options.WriteBufferBytes)
 	require.Negative(t, max(normal.flush, normal.compaction, normal.removal))
 
