@@ -94,6 +94,14 @@ stalls the other members for 30 ms at 20 offsets. Virtual time until the next le
 | The present one, which postpones by the lateness | 418 ms |
 
 The old rule adds up to 202 ms, which covers the outlier's 163 ms above the next gap. So a brief stall of the shared machine is the likely trigger, and the product's rule made it a miss. `294e0c1` changed the rule.
+At `9fcfe96`, the same command and seed gave 212 ms after a freeze, and at most 383 ms for one node.
+
+## An election without a counted cause
+
+That run had one election in `pause-minority`, with a1, b2 and b3 paused for 1.8 s and the leader elsewhere. Its node logs were not examined. A minute of that scenario alone reproduced it: with a1 and
+a3 paused, the leader a2 logged `another node should lead` with `reason=floors`. Its group had lost its majority, the workload uses `group_strict`, and [the handover](leader-placement.md) is what
+resumes those writes. The machine did not stall. The suite's count of causes was older than that handover, so the test was wrong. It now allows one election for a fault of half of the leader's group.
+The limits on gaps are unchanged.
 
 ## Tests for the faults of 0.1.0
 

@@ -108,10 +108,13 @@ func (s *script) injectFault(action string, nodes []string, arguments ...string)
 }
 
 // addAffectedNodes counts a cause for an election for each data node that has no fault yet, unless the first leader
-// should still lead and is not among nodes.
+// should still lead and is not among nodes. The loss of its group's majority is then one cause: the workload has floors
+// that only a leader in another group can meet, so it must hand over.
 func (s *script) addAffectedNodes(nodes []string) {
 	if s.causeCount > 0 || slices.Contains(nodes, s.leader) {
 		s.causeCount += s.run.getNodeSet(removeNames(nodes, s.faultyNodes)).Count()
+	} else if group := s.getGroup(); 2*len(removeNames(group, slices.Concat(s.faultyNodes, nodes))) <= len(group) {
+		s.causeCount = 1
 	}
 	s.affectedNodes = append(s.affectedNodes, nodes...)
 	s.faultyNodes = append(s.faultyNodes, nodes...)
