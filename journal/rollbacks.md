@@ -295,3 +295,7 @@ counted as covered, since nobody else could report, and the merge dropped the su
 | Assume that no disk is lost while a fence stands | Rejected: it narrows an assumption |
 | Await `declare-lost` | Not built: a crash beside a wipe would need an operator |
 | **Merge such a write, and record a loss** | Chosen. It applies only if an undecided write exists, and a restarted reporter meets its rule together with the lost disks |
+
+At first only the merging leader knew that it owed this record. In seed 31504776 at `9fcfe96` it merged such a write and failed, the orphan log was then destroyed, and its successor lifted the
+fence without a loss: a write had committed below its floor, unreported. The fence now stores the rule (`AbandonedRules`) before the write is merged. Guessing from the merged entries instead would
+miss a lost disk that returns in between.

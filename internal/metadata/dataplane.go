@@ -112,6 +112,7 @@ type LeaderCommand struct {
 	MarkCaughtUp  *MarkCaughtUp  `json:",omitempty"`
 	LiftFence     *LiftFence     `json:",omitempty"`
 	TimeFence     *TimeFence     `json:",omitempty"`
+	AbandonRule   *AbandonRule   `json:",omitempty"`
 	SetSentScopes *SetSentScopes `json:",omitempty"`
 }
 
@@ -129,6 +130,12 @@ type SetGrants struct {
 type MarkCaughtUp struct {
 	Node        api.NodeID
 	Incarnation uint64
+}
+
+// AbandonRule adds Rule to the Fence.AbandonedRules of FenceEpoch.
+type AbandonRule struct {
+	FenceEpoch uint64
+	Rule       string
 }
 
 // LiftFence removes FenceEpoch's fence. If LostTables is not empty, it records a Loss above SurvivingIndex.

@@ -89,6 +89,8 @@ func (s *State) applyLeaderCommand(command *LeaderCommand) error {
 		return s.markCaughtUp(command.MarkCaughtUp)
 	case command.LiftFence != nil:
 		return s.liftFence(command.LiftFence)
+	case command.AbandonRule != nil:
+		return s.abandonRule(command.AbandonRule)
 	case command.TimeFence != nil:
 		return s.timeFence(command.TimeFence)
 	case command.SetSentScopes != nil:

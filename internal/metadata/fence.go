@@ -37,6 +37,9 @@ type Fence struct {
 	StartMicros int64 `json:",omitempty"`
 	// IsExpired says that State.GetFenceTimeout has passed since then, so the ASYNC grants await nobody.
 	IsExpired bool `json:",omitempty"`
+	// AbandonedRules holds the rule texts of the doubtful grants under which a leader may have merged an undecided write.
+	// Their tables get a loss record, whichever leader lifts the fence and whatever the nodes offer by then.
+	AbandonedRules []string `json:",omitempty"`
 }
 
 // Predecessor is a replaced incarnation that has counted toward rules.
@@ -148,7 +151,7 @@ func (f *Fence) Resolve(coverage Coverage) (abandoned []Grant, awaited api.NodeS
 				awaited |= grant.Eligible &^ coverage.Accounted &^ f.Lost
 			}
 			abandoned = append(abandoned, grant)
-		} else if grant.mayRestOnTornAppend(coverage) {
+		} else if grant.mayRestOnTornAppend(coverage) || slices.Contains(f.AbandonedRules, grant.Rule.Text) {
 			abandoned = append(abandoned, grant)
 		}
 	}
@@ -262,6 +265,15 @@ func (s *State) updateFences(coverage Coverage) {
 
 func (g *Grant) equals(other Grant) bool {
 	return g.Eligible == other.Eligible && g.Rule.Fingerprint() == other.Rule.Fingerprint() && slices.Equal(g.Tables, other.Tables)
+}
+
+func (s *State) abandonRule(command *AbandonRule) error {
+	fence := s.FindFence(command.FenceEpoch)
+	if fence == nil || slices.Contains(fence.AbandonedRules, command.Rule) {
+		return errIgnored
+	}
+	fence.AbandonedRules = append(slices.Clip(fence.AbandonedRules), command.Rule)
+	return nil
 }
 
 func (s *State) liftFence(command *LiftFence) error {

@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -191,6 +192,13 @@ func (m *Merger) Advance(now host.Time, visibleIndex uint64) {
 	case j == nil || now < j.retryAt || visibleIndex < j.loggedIndex || !j.hasLastMerged:
 	case j.isOutdated && !j.isLiftProposed:
 		m.job = nil
+	case j.ruleToAbandon != "" && slices.Contains(m.state.FindFence(j.fence.Epoch).AbandonedRules, j.ruleToAbandon):
+		m.job = nil
+	case j.ruleToAbandon != "":
+		j.retryAt = now + liftRetryInterval
+		m.host.CountEvent("doubtful_rule_abandoned")
+		command := &metadata.AbandonRule{FenceEpoch: j.fence.Epoch, Rule: j.ruleToAbandon}
+		m.link.ProposeAsLeader(metadata.LeaderCommand{Epoch: m.state.Epoch, AbandonRule: command})
 	case m.findAwaitedCopiers(m.state.FindFence(j.fence.Epoch)) != 0:
 	case j.nextIndex > j.lastIndex:
 		j.retryAt, j.isLiftProposed = now+liftRetryInterval, true

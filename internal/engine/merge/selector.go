@@ -23,6 +23,8 @@ type selector struct {
 	// doubtful holds those whose decisions may be lost, if a restarted reporter has rolled back: every other node that
 	// could complete the rule has lost its disk.
 	doubtful []metadata.Grant
+	// ruleToAbandon is that of a doubtful grant which an undecided write needs. Nothing more is selected once it is set.
+	ruleToAbandon string
 	// logs says how far each reporter holds the entries of the fence's epoch.
 	logs []metadata.SealedLog
 	// abortedInHistory holds the epoch's aborted indexes up to the fork, ascending. A later leader may have aborted
@@ -105,8 +107,8 @@ func (s *selector) selectCopy(kind logentry.Kind, index uint64, write *logentry.
 	if s.aborted[index] || !HasGrantFor(s.fence.Grants, write) {
 		return nil
 	}
-	s.abandonDoubtfulGrants(index, write)
-	if s.lacksDecision(index, write) {
+	s.findRuleToAbandon(index, write)
+	if s.ruleToAbandon != "" || s.lacksDecision(index, write) {
 		return nil
 	}
 	for _, dependency := range write.Dependencies {
@@ -126,11 +128,12 @@ func (s *selector) lacksDecision(index uint64, write *logentry.Entry) bool {
 	return write.NeedsDecision && !s.decided[index] && !isProven && !HasGrantFor(s.abandoned, write)
 }
 
-// abandonDoubtfulGrants keeps an undecided write that may have been acknowledged, at the price of a loss record.
-func (s *selector) abandonDoubtfulGrants(index uint64, write *logentry.Entry) {
-	for i := 0; i < len(s.doubtful) && s.lacksDecision(index, write); i++ {
+// findRuleToAbandon keeps an undecided write that may have been acknowledged, at the price of a loss record. The fence
+// must record that before the write is merged, because another leader may lift it.
+func (s *selector) findRuleToAbandon(index uint64, write *logentry.Entry) {
+	for i := 0; i < len(s.doubtful) && s.ruleToAbandon == "" && s.lacksDecision(index, write); i++ {
 		if HasGrantFor(s.doubtful[i:i+1], write) {
-			s.abandoned = append(slices.Clip(s.abandoned), s.doubtful[i])
+			s.ruleToAbandon = s.doubtful[i].Rule.Text
 		}
 	}
 }

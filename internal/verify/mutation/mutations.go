@@ -64,6 +64,8 @@ var mutations = []mutation{
 	disableCondition("offered_orphans_outlast_expiry", "engine/merge/single_copy.go", "max(j.lastIndex, j.lastMerged) > fence.AfterIndex"),
 	disableCondition("torn_sole_holder_is_a_loss", "metadata/epoch.go", "command.RecordsTornLogs"),
 	disableCondition("doubtful_grant_keeps_undecided", "engine/merge/selector.go", "HasGrantFor(s.doubtful[i:i+1], write)"),
+	{"abandoned_rule_outlasts_leader", "engine/merge/selector.go", "s.ruleToAbandon = s.doubtful[i].Rule.Text",
+		"s.abandoned = append(slices.Clip(s.abandoned), s.doubtful[i])"},
 	disableCondition("skip_awaits_stamp", "engine/replication/apply.go", "a.recordIndex > finalIndex"),
 	disableCondition("successor_awaits_proof", "engine/inheritance.go", "l.inheritance.FindAwaited() != 0"),
 	disableCondition("merge_awaits_proof", "engine/merge/undecided.go", "HasGrantFor(fence.Grants[i:i+1], intent.Entry)"),

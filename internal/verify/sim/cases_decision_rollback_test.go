@@ -166,3 +166,29 @@ func TestOrphanOutlivesARollbackAndAWipeOfItsDecision(t *testing.T) {
 	s.restartUntilLifted("a2")
 	s.requireValue("events", "k", "2")
 }
+
+// Only a1 stores the write, and a2 loses its disk, so the write is merged without a decision. The fence must already know,
+// because the leader fails before the lift, and its successor may get no orphan, as in seed 31504776 at 9fcfe96.
+func TestUndecidedMergeGetsItsLossRecordFromTheNextLeader(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	s.confineLog("a1,a2,a3")
+	s.commitWrite("MAJORITY ORIGIN_GROUP", newPut("events", "k", "1"))
+	s.confineLog("a1")
+	s.startCall("a1", newWrite("MAJORITY ORIGIN_GROUP", newPut("events", "k", "2")))
+	s.runFor(5 * time.Millisecond)
+	undecided := s.oracle.writeList[1]
+	s.killNodes("a1,a2,a3")
+	s.network.removeAllFaults()
+	leader := s.findNode(s.waitForLeader(2))
+	s.findNode("a2").wipeDisk()
+	for _, name := range []string{"a1", "a2", "a3"} {
+		s.findNode(name).start()
+	}
+	s.requireCondition(undecided.isEffective)
+	leader.kill()
+	require.Len(t, s.state.Fences, 1)
+	require.Equal(t, []string{"MAJORITY ORIGIN_GROUP"}, s.state.Fences[0].AbandonedRules)
+	s.waitForLeader(3)
+	s.requireCondition(func() bool { return len(s.state.Fences) == 0 })
+	require.Len(t, s.state.Losses, 1)
+}
