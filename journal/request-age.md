@@ -46,6 +46,11 @@ Three holes in the first design, found by reading:
 The simulator found a fourth, in one of 102,400 seeds. With a retention of 1 s, two frames after a long silence counted 1 s each, which
 outlasted a record before the gateway saw any gap. A frame now counts at most a quarter of the attempt age, which changes nothing from 8 s on.
 
+A fifth came with admission by credits, and failed 1 of 103,500 seeds (31705487 at `9fcfe96`). A call waits up to 4.5 s for credit before the gateway
+gets it, and was stamped only then, while the contact had advanced without a gap. With a retention of 1 s, a delayed attempt ran after its ID was forgotten.
+No margin of a record's lifetime was meant for that wait. The front end now takes the stamp when the call reaches its loop. Adding 4.5 s to the lifetime
+would have relied on the node's own clock.
+
 ## Forgetting only when memory is full
 
 The bounds above start when an attempt reaches a node or a router. ioredis kept a resend for 18 minutes while both routers were down, and a

@@ -42,6 +42,9 @@ type Call struct {
 	Response api.Response
 	// Trace gets the times of the last attempt.
 	Trace stages.Trace
+	// arrivalContact is valid if hasArrivalContact is set. See SetArrivalContact.
+	arrivalContact    api.Position
+	hasArrivalContact bool
 
 	progress
 }

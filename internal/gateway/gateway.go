@@ -213,6 +213,7 @@ func (g *Gateway) Submit(call *Call) {
 		size: forward.EstimateRequestSize(&call.Request), workWeight: g.estimateWorkWeight(&call.Request),
 		minAllowance: g.options.MinReplyAllowance, queuedAt: g.host.Now(),
 	}
+	g.stampContact(call)
 	g.hasPacedCall = g.hasPacedCall || call.IsPaced
 	isPipelined := g.detectPipeline(call)
 	if err := g.checkAdmission(call); err != nil {
@@ -223,7 +224,6 @@ func (g *Gateway) Submit(call *Call) {
 	g.callCount++
 	call.number = g.callCount
 	g.ids.assignID(call)
-	call.Request.Contact = g.getContact()
 	if call.Request.Consistency == api.Linearizable {
 		call.joinSession()
 		call.isPipelined = isPipelined

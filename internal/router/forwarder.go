@@ -81,6 +81,9 @@ func (f *forwarder) GetNextBatchTime() (nextAt host.Time) {
 	return nextAt
 }
 
+// GetContact implements respserver.Forwarder.
+func (f *forwarder) GetContact() api.Position { return f.router.contact.Load().position }
+
 // GetStats implements respserver.Forwarder. It sums the counts, and takes the rest from the busiest gateway.
 func (f *forwarder) GetStats() (busiest gateway.Stats) {
 	queuedCount, inFlightCount := 0, 0

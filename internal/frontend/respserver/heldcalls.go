@@ -14,9 +14,10 @@ func (s submission) IsAbandoned() bool { return s.ctx.Err() != nil || s.call.IsA
 
 // startCalls starts the held calls and then calls, each user's in order, as far as the credits allow.
 func (s *Server) startCalls(calls []submission) {
-	now := s.readClock()
+	now, contact := s.readClock(), s.forwarder.GetContact()
 	s.heldCalls.ReleaseRequests(now, s.releaseHeldCall)
 	for _, next := range calls {
+		next.call.SetArrivalContact(contact)
 		// A refusal needs no credit. A STALE or AFTER read is ordered with no other call, and need not wait for a leader.
 		// Neither passes a call of its own connection, which a forwarder would still hold after a flush has recycled it.
 		call := next.call

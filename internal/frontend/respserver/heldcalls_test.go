@@ -30,7 +30,10 @@ const (
 type stalledForwarder struct {
 	queueForwarder
 	isStalled bool
+	contact   api.Position
 }
+
+func (f *stalledForwarder) GetContact() api.Position { return f.contact }
 
 func (f *stalledForwarder) GetStats() gateway.Stats {
 	return gateway.Stats{Upstream: overload.Upstream{IsStalled: f.isStalled}}
@@ -253,4 +256,21 @@ func TestCallWithoutASessionCanBeHeld(t *testing.T) {
 	m.loop.Time += 2 * overload.MaxAge
 	m.advanceServer()
 	require.EqualValues(t, len(m.cluster.calls), m.overload.GetBacklog())
+}
+
+func TestHeldCallKeepsTheContactOfItsArrival(t *testing.T) {
+	m := newServerModel(t)
+	arrivalContact := api.Position{Epoch: 1, Index: 5}
+	m.cluster.contact = arrivalContact
+	for range 5000 {
+		m.sendCommand(m.connect("first"), "PUT t k v")
+	}
+	m.advanceServer()
+	require.Less(t, len(m.cluster.calls), 5000)
+	m.cluster.contact.Index++
+	m.cluster.answerCalls(len(m.cluster.calls))
+	m.advanceServer()
+	held := m.cluster.calls[0]
+	m.cluster.Forwarder.Submit(held)
+	require.Equal(t, arrivalContact, held.Request.Contact)
 }

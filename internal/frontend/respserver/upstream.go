@@ -22,6 +22,7 @@ type Forwarder interface {
 	Advance() host.Time
 	GetNextBatchTime() host.Time
 	GetStats() gateway.Stats
+	GetContact() api.Position
 }
 
 // Upstream is a router's connection to the nodes. The methods beyond Forwarder are safe on any goroutine.

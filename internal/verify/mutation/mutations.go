@@ -262,6 +262,7 @@ var mutations = []mutation{
 	disableCondition("age_since_is_remembered", "engine/txn/age.go", "forgotten != 0"),
 	{"age_of_orphan_position", "metadata/history.go", "index = min(index, h[i].FirstIndex-1)", ""},
 	disableCondition("age_contact_is_recent", "engine/txn/age.go", "s.state.History.FindSharedIndex(r.Contact) < s.horizon.StaleIndex"),
+	{"age_includes_wait_for_credit", "gateway/contact.go", "!call.hasArrivalContact", "true"},
 	{"age_gap_closes_sockets", "gateway/contact.go", "g.onContactGap()", ""},
 	{"age_gap_while_apply_stalls", "engine/contact.go", "max(horizon.StaleIndex, ages.marks.GetStaleIndex())", "horizon.StaleIndex"},
 	disableCondition("overtaken_get_is_unchanged", "gateway/order.go", "c.firstContact.Less(response.Version)"),

@@ -35,6 +35,7 @@ func (a *admission) admitCall(c *call) {
 	now, share := a.host.Now(), a.getShare(c)
 	ticket, isAdmitted := share.Admit(now, &c.Request, forward.EstimateRequestSize(&c.Request), true)
 	c.Ticket, c.IsShed = ticket, !isAdmitted
+	c.SetArrivalContact(a.GetContact())
 	if a.held.HoldRequest(now, c) {
 		a.host.CountEvent("call_waits_for_credit")
 	} else {

@@ -20,16 +20,16 @@ const (
 
 // newShortRetentionScenario returns a cluster of three nodes, with the name of its leader and of another node.
 func newShortRetentionScenario(t *testing.T) (s *scenario, leader, replica string) {
-	return newRequestBudgetScenario(t, 0)
+	return newRetentionScenario(t, shortRetention, 0)
 }
 
-func newRequestBudgetScenario(t *testing.T, budgetBytes int64) (s *scenario, leader, replica string) {
+func newRetentionScenario(t *testing.T, retention time.Duration, budgetBytes int64) (s *scenario, leader, replica string) {
 	s = newScenario(t, threeNodes)
 	s.config.requestIDMemoryBytes = budgetBytes
-	s.config.requestIDRetention = shortRetention
+	s.config.requestIDRetention = retention
 	for _, n := range s.nodes {
 		n.kill()
-		n.disk.store.RequestIDRetention = shortRetention
+		n.disk.store.RequestIDRetention = retention
 		n.disk.store.RequestIDMemoryBytes = budgetBytes
 		n.start()
 	}
@@ -103,10 +103,32 @@ func TestAttemptWithoutSinceCannotOutlastItsID(t *testing.T) {
 	}
 }
 
+// The gateway renews its contact without a gap, while the attempt waits for its user's window.
+func TestAttemptThatWaitsForCreditCannotOutlastItsID(t *testing.T) {
+	s, leader, replica := newRetentionScenario(t, time.Second, 0)
+	p := s.findNode(replica).process
+	booking := newIDWrite("", "x", "majority", newIncrement("sailings", "s"))
+	const windowFillBytes = 32 << 20
+	now := p.gatewayHost.Now()
+	ticket, _ := p.admission.controller.GetShare("").Admit(now, &api.Request{Kind: api.KindGet}, windowFillBytes, false)
+	require.True(t, ticket.TrySubmit(now))
+	delayed := s.startCall(replica, booking)
+	s.requireSuccess(s.startCall(leader, booking))
+	gapCount := s.eventCounts["gateway_contact_gap"]
+	s.runFor(4 * time.Second)
+	s.requireOutcome(api.OutcomeNotFound, api.KindOutcome, booking)
+	require.False(t, delayed.isSubmitted)
+	p.gatewayHost.post(ticket.Retire)
+	s.requireError(api.CodeRefused, delayed)
+	require.Contains(t, delayed.Response.Error.Message, "may have waited on its node")
+	require.Equal(t, gapCount, s.eventCounts["gateway_contact_gap"])
+	s.requireValue("sailings", "s", "1")
+}
+
 // A proxy or a library holds the resend, so no gateway can tell its age.
 func TestLateResendIsReplayedUntilLaterIDsFillTheBudget(t *testing.T) {
 	const budgetCount = 20
-	s, leader, replica := newRequestBudgetScenario(t, 5*budgetCount)
+	s, leader, replica := newRetentionScenario(t, shortRetention, 5*budgetCount)
 	booking := newIDWrite("", "x", "majority", newIncrement("sailings", "s"))
 	s.requireSuccess(s.startCall(leader, booking))
 	for range budgetCount - 1 {
