@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/tervola/quorate/internal/api"
@@ -48,11 +50,20 @@ func (c *Client) ListLostWrites(ctx context.Context, epoch uint64) (LostWrites, 
 
 // ResubmitLostWrites repeats the lost writes of epoch in their order, each at most once and only if it overwrites nothing
 // newer. The empty scope is majority. After an error it returns the results so far, and is safe to call again.
+// The error is ErrUnknown if this call has resubmitted any write.
 func (c *Client) ResubmitLostWrites(ctx context.Context, epoch uint64, scope string) ([]ResubmissionResult, error) {
 	results := []ResubmissionResult{}
 	for query := (lostlist.ResubmitQuery{Query: lostlist.Query{Epoch: epoch}, Scope: scope}); ; {
 		page, err := runAdminChange[lostlist.Resubmission](ctx, c, api.AdminLossResubmit, query)
 		results = append(results, page.Results...)
+		if err != nil && !errors.Is(err, ErrUnknown) && lostlist.HasResubmitted(results) {
+			// The result does not wrap the reply, which would still match its Code.
+			failure := convertError(err)
+			err = &Error{
+				Code: ErrUnknown, Message: fmt.Sprintf(lostlist.PartialResubmissionFormat, err),
+				Reason: failure.Reason, cause: failure.cause,
+			}
+		}
 		if query.Cursor = page.Next; err != nil || page.Next == "" {
 			return results, err
 		}

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"net"
 	"strings"
 	"sync/atomic"
@@ -89,6 +90,23 @@ func TestUnansweredAdministrativeChangeIsNotResent(t *testing.T) {
 	_, err := newClient(t, client.Options{}, startConstantNode(t, closeConnection), next).DegradeScope(t.Context(), "strict", 0)
 	require.ErrorIs(t, err, client.ErrUnknown)
 	assert.Empty(t, next.getCommands())
+}
+
+func TestResubmissionThatStopsOnALaterPageIsUnknown(t *testing.T) {
+	for state, expected := range map[string]client.Code{"resubmitted": client.ErrUnknown, "skipped": client.ErrRefused} {
+		node := startMockNode(t, func(command string) string {
+			if strings.Contains(command, `"cursor":"9"`) {
+				return "-REFUSED the fence still stands\r\n"
+			}
+			return `+{"results":[{"state":"` + state + `"}],"next":"9"}` + "\r\n"
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		results, err := newClient(t, client.Options{}, node).ResubmitLostWrites(ctx, 1, "")
+		cancel()
+		require.Len(t, results, 1)
+		require.ErrorIs(t, err, expected)
+		assert.Equal(t, expected == client.ErrRefused, errors.Is(err, client.ErrRefused))
+	}
 }
 
 func TestReplyThatIsNotAReceiptIsNotAnAcknowledgement(t *testing.T) {

@@ -75,7 +75,6 @@ The changed checks are as strict as before, except that the oracle skipped any e
 
 Open, from reading:
 
-- If a lost `ADD` is skipped or unlisted, a later one gives another sum than before, and an `IFVERSION` on that later one still passes.
 - A list omits a write whose client learned its receipt only from `AWAIT` or `OUTCOME`.
 - One user's 1,024 router IDs make every list of that epoch incomplete. The list says so.
 - A repeated `GET` can show a merged row, which a later read of its connection lacked. That read was marked as in doubt.

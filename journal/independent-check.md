@@ -368,4 +368,4 @@ unchanged (62 violations), and the same test for an overtaken `GET` (89).
 
 At these rates the leader asks for no hints, so that scenario used a build with `MaxReadLoad` 0. Not covered: HTTP, the Go client, S3, `recover`, `export`, membership
 changes, full disks and the loss of unsynced writes. `losses --resubmit` is slow under load: 40 s for 222 writes at worst, with a failover. If it stops midway,
-its error can start with `REFUSED` although earlier writes have committed; the message names the position.
+its error could start with `REFUSED` although earlier writes had committed; it is now `UNKNOWN`.

@@ -49,6 +49,8 @@ record filters the rows when they are read. Every key names its user, so the lea
 | | Scan the change feed for deletes | The log is trimmed within minutes at 40,000 writes/s | |
 | Two lost writes to one key | | The first resubmission makes the key newer than the second | The rows map each new version to its lost index. `IFVERSION` is translated in the same way |
 | `ADD` on a changed counter | Skip it | Every booking shares a counter, so none would be resubmitted | It is applied within its bounds, and the counter stays newer for later puts |
+| `IFVERSION` on a lost `ADD` | Translate it unless the counter is newer | After a skipped or unlisted `ADD`, it passed on a sum that its client never saw | A record has its receipt's sums, and a resubmission marks the counters that differ. Later puts still apply |
+| An error midway | Pass on its code | `REFUSED` denied the writes that had committed | `UNKNOWN`, in the node for its page and in the client for earlier pages |
 | A guard fails | | A conflict under a client's ID is final for that ID | A resubmission logs no conflict |
 
 Merged entries would have given "only if newer" for free, but they apply each key by itself. That is right behind a fence, where nothing has read the table,

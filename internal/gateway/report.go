@@ -84,7 +84,7 @@ func (g *Gateway) selectReportRows(reporter *metadata.Gateway) []api.Operation {
 			break
 		}
 		if count == len(r.rows) {
-			last := api.Operation{Key: reporter.EncodeReportKey(), Value: lostwrite.EncodeIndex(retained.omittedIndex, nil)}
+			last := api.Operation{Key: reporter.EncodeReportKey(), Value: lostwrite.EncodeIndex(retained.omittedIndex)}
 			r.rows, r.hasLastRow = append(r.rows, last), true
 		}
 		r.rows[count].Table = table

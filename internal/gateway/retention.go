@@ -54,7 +54,7 @@ func (g *Gateway) retainWrite(call *Call, receipt *api.Receipt) {
 	record := lostwrite.Record{
 		UnixMillis: g.host.WallTime().UnixMilli(), ID: request.ID, IDText: g.ids.getText(call),
 		IsGenerated: call.idSerial != 0, Fingerprint: request.Fingerprint, Scope: request.Scope, Rule: receipt.Rule,
-		Operations: request.Operations,
+		Operations: request.Operations, Results: receipt.Results,
 	}
 	write := retainedWrite{receipt.Position.Index, request.User, record.Encode()}
 	if g.memory.retained.TryAcquire(fairshare.Owner{User: write.user}, write.getMemoryBytes(), 0) {

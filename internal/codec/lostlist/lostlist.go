@@ -3,6 +3,7 @@ package lostlist
 
 import (
 	"math"
+	"slices"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/strictjson"
@@ -118,4 +119,13 @@ type Result struct {
 	// NewPosition is zero, and Reason is set, for ResultSkipped.
 	NewPosition api.Position `json:"new_position,omitzero"`
 	Reason      string       `json:"reason,omitempty"`
+}
+
+// PartialResubmissionFormat formats the UNKNOWN that replaces an error once HasResubmitted holds. Every other code
+// says that nothing took effect.
+const PartialResubmissionFormat = "some writes were resubmitted before an error; repeat the resubmission to finish it: %v"
+
+// HasResubmitted reports whether the operation that returned results has committed a write.
+func HasResubmitted(results []Result) bool {
+	return slices.ContainsFunc(results, func(result Result) bool { return result.State == ResultResubmitted })
 }

@@ -2,9 +2,9 @@
 //
 //	report       = version omitted_index
 //	id           = version index
-//	resubmission = version index key_hash...
+//	resubmission = version index newer_key_hashes:list changed_sum_key_hashes:list
 //	write chunk  = version part                 the key's suffix is record_hash:u64 chunk_number:u8
-//	record       = unix_millis id[16] id_text is_generated fingerprint:u64 scope rule operation_count operation...
+//	record       = unix_millis id[16] id_text is_generated fingerprint:u64 scope rule operation_count operation... results:list
 //
 // An operation is encoded as in package forward, with its value uncompressed.
 package lostwrite
@@ -44,11 +44,13 @@ type Record struct {
 	// Rule is that of the receipt.
 	Rule       string
 	Operations []api.Operation
+	// Results holds the sum of each ADD, as in the receipt.
+	Results []int64
 }
 
 // Encode returns the record with one allocation.
 func (r *Record) Encode() []byte {
-	size := 64 + len(r.IDText) + len(r.Scope) + len(r.Rule)
+	size := 64 + len(r.IDText) + len(r.Scope) + len(r.Rule) + binary.MaxVarintLen64*len(r.Results)
 	for i := range r.Operations {
 		size += forward.EstimateOperationSize(&r.Operations[i])
 	}
@@ -58,7 +60,7 @@ func (r *Record) Encode() []byte {
 	for i := range r.Operations {
 		buffer = forward.AppendOperation(buffer, &r.Operations[i])
 	}
-	return buffer
+	return wire.AppendList(buffer, r.Results)
 }
 
 // DecodeRecord decodes and validates a record. The result aliases data.
@@ -72,6 +74,7 @@ func DecodeRecord(data []byte) (record Record, err error) {
 	for i := range record.Operations {
 		forward.ReadOperation(reader, &record.Operations[i])
 	}
+	record.Results = wire.ReadList[int64](reader)
 	request := api.Request{Kind: api.KindWrite, Scope: record.Scope, Operations: record.Operations}
 	if request.ValidateStored() != nil || record.ID == (api.RequestID{}) || record.Fingerprint == 0 {
 		reader.Fail()
@@ -90,7 +93,7 @@ func AppendRows(puts []api.Operation, index uint64, user string, record *Record)
 		number++
 	}
 	idKey := metadata.EncodeLostIDKey(metadata.LostKindID, record.ID, user)
-	return append(puts, api.Operation{Key: idKey, Value: EncodeIndex(index, nil)})
+	return append(puts, api.Operation{Key: idKey, Value: EncodeIndex(index)})
 }
 
 // Assembler joins the chunks of records, which it gets in key order. The zero value is ready.
@@ -115,17 +118,41 @@ func (a *Assembler) AddChunk(suffix, value []byte) []byte {
 	return a.data
 }
 
-// EncodeIndex returns the value of a row other than a chunk. Only a resubmission has keyHashes.
-func EncodeIndex(index uint64, keyHashes []uint64) []byte {
-	return wire.AppendList(wire.AppendUint([]byte{formatVersion}, index), keyHashes)
-}
+// EncodeIndex returns the value of a report row or an ID row.
+func EncodeIndex(index uint64) []byte { return wire.AppendUint([]byte{formatVersion}, index) }
 
 // DecodeIndex is the inverse of EncodeIndex.
-func DecodeIndex(value []byte) (index uint64, keyHashes []uint64, err error) {
+func DecodeIndex(value []byte) (index uint64, err error) {
 	reader := wire.NewReader(value)
+	index = readIndex(reader)
+	return index, reader.Err()
+}
+
+func readIndex(reader *wire.Reader) uint64 {
 	if reader.Byte() != formatVersion {
 		reader.Fail()
 	}
-	index, keyHashes = reader.Uint(), wire.ReadList[uint64](reader)
-	return index, keyHashes, reader.Err()
+	return reader.Uint()
+}
+
+// Resubmission is the value of a resubmission row.
+type Resubmission struct {
+	LostIndex uint64
+	// NewerKeyHashes identifies the counters that had changed since the loss, and to which it has added.
+	NewerKeyHashes []uint64
+	// ChangedSumKeyHashes identifies the other counters whose sums differ from those of the lost write, because an
+	// earlier lost write was skipped or is not listed.
+	ChangedSumKeyHashes []uint64
+}
+
+// Encode returns the row's value.
+func (r *Resubmission) Encode() []byte {
+	return wire.AppendList(wire.AppendList(EncodeIndex(r.LostIndex), r.NewerKeyHashes), r.ChangedSumKeyHashes)
+}
+
+// DecodeResubmission is the inverse of Resubmission.Encode.
+func DecodeResubmission(value []byte) (Resubmission, error) {
+	reader := wire.NewReader(value)
+	decoded := Resubmission{readIndex(reader), wire.ReadList[uint64](reader), wire.ReadList[uint64](reader)}
+	return decoded, reader.Err()
 }

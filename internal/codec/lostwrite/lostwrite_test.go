@@ -18,11 +18,12 @@ func newRecord(value []byte) *Record {
 			{Table: []byte("t"), Key: []byte("k"), Value: value, TTLSeconds: 3, Condition: api.IfVersion, Version: api.Position{Epoch: 4, Index: 5}},
 			{Kind: api.OpAdd, Table: []byte("t"), Key: []byte("c"), Delta: -6, Min: -7, Max: 8},
 		},
+		Results: []int64{-6},
 	}
 }
 
 func TestStoredRecordKeepsItsEncoding(t *testing.T) {
-	const stored = "d00f01000000000000000000000000000000026964000200000000000000056173796e63054153594e430200020174016b04050176030200017401630b0d10"
+	const stored = "d00f01000000000000000000000000000000026964000200000000000000056173796e63054153594e430200020174016b04050176030200017401630b0d1001faffffffffffffffff01"
 	require.Equal(t, stored, hex.EncodeToString(newRecord([]byte("v")).Encode()))
 }
 
@@ -52,10 +53,14 @@ func TestAssemblerReturnsOnlyWholeRecords(t *testing.T) {
 
 func FuzzDecodeRecord(f *testing.F) {
 	f.Add(newRecord([]byte("v")).Encode())
-	f.Add(EncodeIndex(1, []uint64{2}))
+	f.Add(EncodeIndex(1))
+	f.Add((&Resubmission{1, []uint64{2}, []uint64{3}}).Encode())
 	f.Fuzz(func(t *testing.T, input []byte) {
-		if index, hashes, err := DecodeIndex(input); err == nil {
-			require.LessOrEqual(t, len(EncodeIndex(index, hashes)), len(input))
+		if index, err := DecodeIndex(input); err == nil {
+			require.LessOrEqual(t, len(EncodeIndex(index)), len(input))
+		}
+		if resubmission, err := DecodeResubmission(input); err == nil {
+			require.LessOrEqual(t, len(resubmission.Encode()), len(input))
 		}
 		if key, isValid := metadata.DecodeLostKey(input); isValid {
 			require.NotContains(t, key.User, "\x00")

@@ -109,7 +109,7 @@ func (s *Sequencer) refineOutcome(r *prefetchedRequest, response *api.Response) 
 			receipt := s.tracker.DescribeDurability(resubmission.Version.Index, nil)
 			return &api.Response{Outcome: api.OutcomeCommitted, Version: resubmission.Version, Receipt: receipt}
 		}
-		index, _, err := lostwrite.DecodeIndex(s.readLostRow(r, table, metadata.LostKindID).Data)
+		index, err := lostwrite.DecodeIndex(s.readLostRow(r, table, metadata.LostKindID).Data)
 		if err == nil && index > loss.AfterIndex {
 			response = &api.Response{Outcome: api.OutcomeLost, Version: api.Position{Epoch: loss.Epoch, Index: index}}
 		}

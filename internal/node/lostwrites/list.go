@@ -77,7 +77,7 @@ func (t *table) listGaps(isVisible func(user string) bool) ([]string, error) {
 	}
 	omittedIndexes := map[string]uint64{}
 	err := t.scanRows([]byte{metadata.LostKindReport}, func(key *metadata.LostKey, row *api.Row) bool {
-		if index, _, err := lostwrite.DecodeIndex(row.Value); err == nil && len(key.Suffix) == 0 {
+		if index, err := lostwrite.DecodeIndex(row.Value); err == nil && len(key.Suffix) == 0 {
 			omittedIndexes[string(row.Key)] = index
 		}
 		return true

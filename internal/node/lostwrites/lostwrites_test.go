@@ -36,6 +36,10 @@ type modelCluster struct {
 	last  api.Position
 	// beforeResubmit may change the rows between a resubmission's reads and its transaction.
 	beforeResubmit func()
+	// resubmitError, if set, is the reply to each resubmission.
+	resubmitError error
+	// results holds the sums of the last transaction, and of the next reported write.
+	results []int64
 }
 
 func newModelCluster() *modelCluster {
@@ -75,7 +79,9 @@ func (c *modelCluster) Execute(_ context.Context, request *api.Request) (respons
 }
 
 func (c *modelCluster) Resubmit(_ context.Context, request *api.Request) (api.Response, error) {
-	c.beforeResubmit()
+	if c.beforeResubmit(); c.resubmitError != nil {
+		return api.Response{}, c.resubmitError
+	}
 	if request.Since != (api.Position{}) {
 		return api.Response{}, api.Errorf(api.CodeUnknown, "forgotten").WithReason(api.ErrorStaleSince)
 	}
@@ -85,6 +91,7 @@ func (c *modelCluster) Resubmit(_ context.Context, request *api.Request) (api.Re
 
 func (c *modelCluster) commit(operations ...api.Operation) error {
 	c.last.Index++
+	c.results = nil
 	changed := map[string]modelRow{}
 	for i, operation := range operations {
 		name := string(operation.Table) + string(operation.Key)
@@ -99,6 +106,9 @@ func (c *modelCluster) commit(operations ...api.Operation) error {
 		}
 		counter, _ := strconv.ParseInt(string(row.value), 10, 64)
 		values := [][]byte{operation.Value, nil, strconv.AppendInt(nil, counter+operation.Delta, 10)}
+		if operation.Kind == api.OpAdd {
+			c.results = append(c.results, counter+operation.Delta)
+		}
 		if operation.Kind != api.OpCheck {
 			changed[name] = modelRow{values[operation.Kind], c.last}
 		}
@@ -111,6 +121,7 @@ func (c *modelCluster) reportWrite(index uint64, user string, isGenerated bool, 
 	id := fmt.Append(nil, index)
 	record := lostwrite.Record{
 		ID: api.HashRequestID(id), IDText: id, IsGenerated: isGenerated, Fingerprint: 1, Operations: operations,
+		Results: c.results,
 	}
 	for _, put := range lostwrite.AppendRows(nil, index, user, &record) {
 		c.rows[string(lostTable)+string(put.Key)] = modelRow{value: put.Value}
@@ -173,6 +184,7 @@ func loseRandomWrites(random *rand.Rand) (c *modelCluster, expected [keyCount]st
 			operations = append(operations, operation)
 		}
 		if unharmed.commit(operations...) == nil {
+			c.results = unharmed.results
 			c.reportWrite(unharmed.last.Index, "", true, operations...)
 		}
 	}
@@ -243,11 +255,63 @@ func newVersionedPut(key int, lostIndex uint64) api.Operation {
 func TestLostVersionDoesNotMatchACounterThatHasChanged(t *testing.T) {
 	c, check := newModelCluster(), newVersionedPut(0, afterIndex+1)
 	c.last, check.Kind, check.Value = api.Position{Epoch: 2}, api.OpCheck, nil
+	c.results = []int64{1}
 	c.reportWrite(afterIndex+1, "", true, newOperation(api.OpAdd, 0, 0))
 	c.reportWrite(afterIndex+2, "", true, check, newOperation(api.OpPut, 1, 1))
 	require.NoError(t, c.commit(newOperation(api.OpAdd, 0, 0)))
 	require.Contains(t, c.resubmitAll(t)[1].Reason, "condition")
 	require.Equal(t, [keyCount]string{"2"}, c.listValues())
+}
+
+func TestLostVersionMatchesOnlyTheSameSum(t *testing.T) {
+	for name, test := range map[string]struct {
+		lostSum            int64
+		hasSkippedAdd      bool
+		expectedState      string
+		expectedOtherValue string
+	}{
+		"no earlier ADD": {1, false, lostlist.ResultResubmitted, "1000"},
+		"unlisted ADD":   {2, false, lostlist.ResultSkipped, ""},
+		"skipped ADD":    {2, true, lostlist.ResultSkipped, ""},
+	} {
+		c, check := newModelCluster(), newVersionedPut(0, afterIndex+2)
+		c.last, check.Kind, check.Value = api.Position{Epoch: 2}, api.OpCheck, nil
+		require.NoError(t, c.commit(newOperation(api.OpPut, 2, 9)))
+		if c.results = []int64{1}; test.hasSkippedAdd {
+			c.reportWrite(afterIndex+1, "", true, newOperation(api.OpAdd, 0, 0), newOperation(api.OpPut, 2, 1))
+		}
+		c.results = []int64{test.lostSum}
+		c.reportWrite(afterIndex+2, "", true, newOperation(api.OpAdd, 0, 0))
+		c.reportWrite(afterIndex+3, "", true, check, newOperation(api.OpPut, 1, 1))
+		c.reportWrite(afterIndex+4, "", true, newOperation(api.OpPut, 0, 7))
+		results := c.resubmitAll(t)
+		require.Equal(t, test.expectedState, results[len(results)-2].State, name)
+		require.Equal(t, [keyCount]string{"7000", test.expectedOtherValue, "9000"}, c.listValues(), name)
+	}
+}
+
+func TestErrorIsUnknownOnceAWriteMayHaveCommitted(t *testing.T) {
+	refusal := api.NewNoLeaderError("none is elected")
+	for _, test := range []struct {
+		cause        error
+		commitCount  int
+		expectedCode api.Code
+	}{{refusal, 0, api.CodeRefused}, {refusal, 1, api.CodeUnknown}, {context.Canceled, 0, api.CodeUnknown}} {
+		c := newModelCluster()
+		c.last = api.Position{Epoch: 2}
+		c.reportWrite(afterIndex+1, "", true, newOperation(api.OpPut, 0, 1))
+		c.reportWrite(afterIndex+2, "", true, newOperation(api.OpPut, 1, 1))
+		c.beforeResubmit = func() {
+			if c.last.Index == uint64(test.commitCount) {
+				c.resubmitError = test.cause
+			}
+		}
+		_, err := ResubmitWrites(t.Context(), c, lostlist.ResubmitQuery{Query: lostlist.Query{Epoch: 1}})
+		var reply *api.Error
+		require.ErrorAs(t, err, &reply)
+		require.Equal(t, test.expectedCode, reply.Code, err)
+		require.Equal(t, api.GetErrorReason(test.cause), reply.Reason)
+	}
 }
 
 // A router can report any record of its own user.

@@ -2,10 +2,12 @@ package lostwrites
 
 import (
 	"slices"
+	"strconv"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/lostwrite"
 )
 
 // A key is newer than a lost write if its row or its tombstone has a later version, unless that version is the
@@ -17,8 +19,7 @@ type writePlan struct {
 	operations []api.Operation
 	// guardedOffsets holds the operations whose condition is a guard.
 	guardedOffsets []int
-	// newerKeyHashes is as in resubmission.
-	newerKeyHashes []uint64
+	lostwrite.Resubmission
 }
 
 // keyUse summarizes a transaction's operations on one key.
@@ -26,10 +27,14 @@ type keyUse struct {
 	table                 api.TableID
 	firstOffset           int
 	isWritten, isReplaced bool
+	// lostCounter is the value before the lost write's first ADD. It is nil without an ADD, or without its result.
+	lostCounter *int64
 }
 
 func (r *resubmitter) planWrite(write *storedWrite) (*writePlan, error) {
 	plan := &writePlan{operations: slices.Clone(write.Operations)}
+	plan.LostIndex = write.position.Index
+	results := write.Results
 	var uses []*keyUse
 	usesByKey := map[[2]string]*keyUse{}
 	for i := range plan.operations {
@@ -47,6 +52,12 @@ func (r *resubmitter) planWrite(write *storedWrite) (*writePlan, error) {
 			uses = append(uses, usesByKey[name])
 		}
 		use := usesByKey[name]
+		if operation.Kind == api.OpAdd && len(results) > 0 {
+			if !use.isWritten {
+				use.lostCounter = new(results[0] - operation.Delta)
+			}
+			results = results[1:]
+		}
 		use.isWritten = use.isWritten || operation.Kind != api.OpCheck
 		use.isReplaced = use.isReplaced || operation.Kind == api.OpPut || operation.Kind == api.OpDelete
 	}
@@ -62,7 +73,7 @@ func (r *resubmitter) planWrite(write *storedWrite) (*writePlan, error) {
 }
 
 // translateVersion replaces an IFVERSION that names a lost write with the version of its resubmission, if the key has
-// that version. A newer counter does not have the value that the client has read.
+// that version. A counter that is newer, or whose sum has changed, does not have the value that the client has read.
 func (r *resubmitter) translateVersion(operation *api.Operation, table api.TableID) error {
 	version := operation.Version
 	if operation.Condition != api.IfVersion || version.Epoch != r.loss.Epoch || version.Index <= r.loss.AfterIndex {
@@ -70,7 +81,11 @@ func (r *resubmitter) translateVersion(operation *api.Operation, table api.Table
 	}
 	current, err := r.readKey(operation)
 	earlier := r.resubmitted.byPosition[current.Version]
-	if earlier != nil && earlier.lostIndex == version.Index && !slices.Contains(earlier.newerKeyHashes, hashKey(table, operation.Key)) {
+	if earlier == nil || earlier.LostIndex != version.Index {
+		return err
+	}
+	hash := hashKey(table, operation.Key)
+	if !slices.Contains(earlier.NewerKeyHashes, hash) && !slices.Contains(earlier.ChangedSumKeyHashes, hash) {
 		operation.Version = current.Version
 	}
 	return err
@@ -94,8 +109,8 @@ func (r *resubmitter) planKey(plan *writePlan, use *keyUse, lost api.Position) e
 	}
 	hash := hashKey(use.table, first.Key)
 	isNewer := lost.Less(current.Version)
-	if earlier := r.resubmitted.byPosition[current.Version]; earlier != nil && earlier.lostIndex < lost.Index {
-		isNewer = slices.Contains(earlier.newerKeyHashes, hash)
+	if earlier := r.resubmitted.byPosition[current.Version]; earlier != nil && earlier.LostIndex < lost.Index {
+		isNewer = slices.Contains(earlier.NewerKeyHashes, hash)
 	}
 	switch {
 	case isNewer && !current.Found:
@@ -105,7 +120,7 @@ func (r *resubmitter) planKey(plan *writePlan, use *keyUse, lost api.Position) e
 	case !meetsCondition(first, &current):
 		return newSkipError("the condition on key %.128q of table %q fails now", first.Key, first.Table)
 	case isNewer:
-		plan.newerKeyHashes = append(plan.newerKeyHashes, hash)
+		plan.NewerKeyHashes = append(plan.NewerKeyHashes, hash)
 		if first.Condition == api.Unconditional {
 			first.Condition = api.IfExists
 		}
@@ -115,8 +130,17 @@ func (r *resubmitter) planKey(plan *writePlan, use *keyUse, lost api.Position) e
 	default:
 		first.Condition = api.IfTombstone
 	}
+	if !use.isReplaced && !use.hasLostCounter(&current) {
+		plan.ChangedSumKeyHashes = append(plan.ChangedSumKeyHashes, hash)
+	}
 	first.Version, plan.guardedOffsets = current.Version, append(plan.guardedOffsets, use.firstOffset)
 	return nil
+}
+
+// hasLostCounter reports whether the ADDs start from the same value as in the lost write. An absent key counts as 0.
+func (u *keyUse) hasLostCounter(current *api.Response) bool {
+	counter, err := strconv.ParseInt(string(current.Value), 10, 64)
+	return (err == nil || !current.Found) && u.lostCounter != nil && counter == *u.lostCounter
 }
 
 func meetsCondition(operation *api.Operation, current *api.Response) bool {

@@ -11,7 +11,6 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/sleep"
 	"github.com/tervola/quorate/internal/codec/lostlist"
-	"github.com/tervola/quorate/internal/codec/lostwrite"
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/metadata/auth"
 )
@@ -81,12 +80,14 @@ func ResubmitWrites(ctx context.Context, cluster Cluster, query lostlist.Resubmi
 			result.State, result.Reason, writeErr = lostlist.ResultSkipped, string(reason), nil
 		} else if writeErr != nil {
 			writeErr = describeFailure(write, writeErr)
+			return false
 		}
 		page.Results = append(page.Results, result)
-		return writeErr == nil && len(page.Results) < maxPageWriteCount && time.Now().Before(deadline)
+		return len(page.Results) < maxPageWriteCount && time.Now().Before(deadline)
 	})
-	if err == nil {
-		err = writeErr
+	// The failure of a write precedes that of the scan, which continues to the next index.
+	if err = cmp.Or(writeErr, err); err != nil && lostlist.HasResubmitted(page.Results) {
+		err = api.Errorf(api.CodeUnknown, lostlist.PartialResubmissionFormat, err).WithReason(api.GetErrorReason(err))
 	}
 	return page, err
 }
@@ -94,7 +95,7 @@ func ResubmitWrites(ctx context.Context, cluster Cluster, query lostlist.Resubmi
 func describeFailure(write *storedWrite, err error) error {
 	cause, isReply := errors.AsType[*api.Error](err)
 	if !isReply {
-		cause = api.Errorf(api.CodeRefused, "%v", err)
+		cause = api.Errorf(api.CodeUnknown, "%v", err) // The write may have been sent before its context ended.
 	}
 	return api.Errorf(cause.Code, "the resubmission has stopped at %v, and is safe to repeat: %s", write.position, cause.Message).
 		WithReason(cause.Reason)
@@ -176,10 +177,7 @@ func (r *resubmitter) commitWrite(write *storedWrite) (api.Position, error) {
 	if !write.IsGenerated && len(plan.guardedOffsets) == 0 {
 		request.Since = write.position
 	}
-	mark := api.Operation{
-		Condition: api.IfAbsent, Table: r.name, Key: write.encodeResubmissionKey(),
-		Value: lostwrite.EncodeIndex(write.position.Index, plan.newerKeyHashes),
-	}
+	mark := api.Operation{Condition: api.IfAbsent, Table: r.name, Key: write.encodeResubmissionKey(), Value: plan.Encode()}
 	request.Operations = append(plan.operations, mark)
 	response, err := r.cluster.Resubmit(r.ctx, request)
 	if err != nil {

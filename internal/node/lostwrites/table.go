@@ -140,10 +140,8 @@ func decodeReportedRecord(data []byte) (lostwrite.Record, error) {
 
 // resubmission is a row of kind metadata.LostKindResubmission.
 type resubmission struct {
-	lostIndex uint64
-	position  api.Position
-	// newerKeyHashes identifies the counters that had changed since the loss, and to which it has added.
-	newerKeyHashes []uint64
+	lostwrite.Resubmission
+	position api.Position
 }
 
 // resubmissions finds a resubmission by its key and by its position.
@@ -153,9 +151,9 @@ type resubmissions struct {
 }
 
 func (r *resubmissions) addRow(row *api.Row) {
-	index, hashes, err := lostwrite.DecodeIndex(row.Value)
+	decoded, err := lostwrite.DecodeResubmission(row.Value)
 	if err == nil {
-		added := &resubmission{index, row.Version, hashes}
+		added := &resubmission{decoded, row.Version}
 		r.byKey[string(row.Key)], r.byPosition[row.Version] = added, added
 	}
 }
