@@ -103,6 +103,17 @@ a3 paused, the leader a2 logged `another node should lead` with `reason=floors`.
 resumes those writes. The machine did not stall. The suite's count of causes was older than that handover, so the test was wrong. It now allows one election for a fault of half of the leader's group.
 The limits on gaps are unchanged.
 
+A model-written review, by another author, agreed that the old count was wrong, but found the new one looser. It allowed any election, also after an expired lease or a handover for slowness, for any fault
+of half of the group, even a delay, and without `group_strict` in the workload. **Narrowed:** those nodes must be stopped or cut off, the workload must have that floor, and the leader's log must show
+`reason=floors` and then a resignation of that epoch with `reason=handover`.
+
+Two other changes were reviewed with it:
+
+| Change | Verdict |
+|---|---|
+| The final check repeats only the `AWAIT`s without a result (`85adce9`) | As strict. Each sampled write still needs `OK` or `LOST` within the same timeout, and every reply enters the history. It no longer needs 500 results in one batch, which nothing promises |
+| Random disk faults omit `current/history` | As strict: every earlier file can still be drawn. Only the decoder had a test for damage there, so `TestDamagedHistoryFilesStopNoNode` now restarts a node with such files |
+
 ## Tests for the faults of 0.1.0
 
 The check of 0.1.0 listed 6 broken promises and 16 wrong replies or outages. That list is not in the repository, so this table follows the kinds that the journal and the changelog record. Each has tests.

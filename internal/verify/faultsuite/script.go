@@ -44,12 +44,13 @@ func (r *Run) observeExternalFaults(ctx context.Context, duration time.Duration)
 func (r *Run) runScenario(ctx context.Context, selected scenario, seed uint64) error {
 	s := &script{run: r, ctx: ctx, random: rand.New(rand.NewPCG(seed, 0))}
 	before := s.waitUntilHealthy()
-	s.leader = before.Leader
+	s.leader, s.epoch = before.Leader, before.Epoch
 	s.sleepBetween(200, 1000)
 	start := r.getElapsed()
 	selected.injectFaults(s)
 	s.endFaults()
 	after := s.waitUntilHealthy()
+	s.countFloorHandover()
 	if s.err != nil {
 		return fmt.Errorf("scenario %s at %v: %w", selected.name, start, s.err)
 	}
@@ -78,8 +79,9 @@ type script struct {
 	run    *Run
 	ctx    context.Context
 	random *rand.Rand
-	// leader led when the scenario started.
+	// leader led epoch when the scenario started.
 	leader string
+	epoch  uint64
 	// downNodes holds the nodes that the scenario has ended. A node that exits by itself stays down, so
 	// that the cluster fails to recover.
 	downNodes []string
@@ -87,6 +89,10 @@ type script struct {
 	destroyedNodes []string
 	// affectedNodes holds each node that a fault has reached, and faultyNodes those since the last repair.
 	affectedNodes, faultyNodes []string
+	// stoppedNodes holds those of faultyNodes that confirm nothing.
+	stoppedNodes []string
+	// mayHandOver says that a handover for a floor is justified, and is not in causeCount yet.
+	mayHandOver bool
 	// causeCount is Episode.CauseCount.
 	causeCount int
 	err        error
@@ -100,21 +106,22 @@ func (s *script) injectFault(action string, nodes []string, arguments ...string)
 		s.downNodes = append(s.downNodes, nodes...)
 	}
 	if action == "start" || action == "resume" {
-		s.faultyNodes = removeNames(s.faultyNodes, nodes)
+		s.faultyNodes, s.stoppedNodes = removeNames(s.faultyNodes, nodes), removeNames(s.stoppedNodes, nodes)
 	} else {
 		s.addAffectedNodes(nodes)
 	}
-	s.err = s.run.InjectFault(action, nodes, arguments...)
+	if stopsConfirmations(action) {
+		s.addStoppedNodes(nodes)
+	}
+	s.runStep(func() error { return s.run.InjectFault(action, nodes, arguments...) })
 }
 
 // addAffectedNodes counts a cause for an election for each data node that has no fault yet, unless the first leader
-// should still lead and is not among nodes. The loss of its group's majority is then one cause: the workload has floors
-// that only a leader in another group can meet, so it must hand over.
+// should still lead and is not among nodes.
 func (s *script) addAffectedNodes(nodes []string) {
+	s.countFloorHandover()
 	if s.causeCount > 0 || slices.Contains(nodes, s.leader) {
 		s.causeCount += s.run.getNodeSet(removeNames(nodes, s.faultyNodes)).Count()
-	} else if group := s.getGroup(); 2*len(removeNames(group, slices.Concat(s.faultyNodes, nodes))) <= len(group) {
-		s.causeCount = 1
 	}
 	s.affectedNodes = append(s.affectedNodes, nodes...)
 	s.faultyNodes = append(s.faultyNodes, nodes...)
@@ -130,7 +137,7 @@ func (s *script) switchLeader(name string) {
 func (s *script) endFaults() {
 	s.injectFault("heal", nil)
 	s.injectFault("start", slices.Compact(slices.Sorted(slices.Values(s.downNodes))))
-	s.downNodes, s.faultyNodes = nil, nil
+	s.downNodes, s.faultyNodes, s.stoppedNodes = nil, nil, nil
 }
 
 // removeNames returns the elements of names that are not in excluded.
