@@ -172,3 +172,18 @@ One of 12,000 further biased seeds (35009322) had such a node learn that a destr
 so that excuse was **widened** to a node outside the log grants whose log has such a frame.
 
 The biased seeds draw two to four data nodes, with frequent rollbacks and changes of membership.
+
+## A second review
+
+This one is model-written too, and covers the changes that the first one made or did not see.
+
+| Change | Verdict |
+|---|---|
+| The wider `ErrDiverged` excuse (`91de2e1`) | The old one was wrong, but the new one also excused a node that stopped over an uncommitted frame, which it must drop. **Narrowed** to a frame that was committed and has left the history. Biased seed 35009322, replayed on the code that found it, still passes |
+| Reverted frames in a run that ends before `recover` | Sound. Only frames in the history that such a store holds count as applied, and its rows are still compared |
+| Three tests on two nodes that expected `UNKNOWN` (`1fea407`) | The promise became stronger, so they had to change. One accepted a wait or `UNKNOWN` from each of four calls, and never checked its resend's reply: **each now has one expected result.** Another lost its rollback after the reply: **`TestImageFromBeforeAnAnsweredOutcomeIsRejected` now covers `ABORTED`** |
+| `StampedIndex` in the fixture of `txn` | As strict. It makes the traced index equal the safe index, as those tests assumed. The simulator covers the difference |
+| Entries that write only internal tables (`4cdcb86`) | Stricter: an entry with any client's table is checked |
+| The wait for credit (`dba5602`) | It adds tests, and the simulated front end stamps a call as the real one does. No check changed |
+
+Reading the product's changes in `1fea407` and `80ed72b` found no lost write or wrong reply. `AbandonedRules` matches a rule's text, so a loss record can also name the tables of another grant with that rule.

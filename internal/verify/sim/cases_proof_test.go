@@ -162,11 +162,12 @@ func TestAbortOnOneOfTwoNodesAwaitsAStoredStamp(t *testing.T) {
 			leader.setStalled(true, host.QueueControl)
 			cancellation := s.startCall("a1", cancel)
 			s.runFor(20 * time.Millisecond)
-			waiting := []*call{first, cancellation, s.startCall("a1", write), s.startCall("a1", await)}
+			resend := s.startCall("a1", write)
+			s.requireError(api.CodeUnknown, s.startCall("a1", await))
 			require.Equal(t, api.OutcomePending, s.requireSuccess(s.startCall("a1", outcome)).Outcome)
 			s.runFor(300 * time.Millisecond)
-			for _, c := range waiting {
-				require.False(t, c.isCompleted() && !c.hasError(api.CodeUnknown), "%v", c)
+			for _, c := range []*call{first, cancellation, resend} {
+				require.False(t, c.isCompleted(), "%v", c)
 			}
 			if rollsBack {
 				logged := s.oracle.writeList[0]
@@ -180,6 +181,7 @@ func TestAbortOnOneOfTwoNodesAwaitsAStoredStamp(t *testing.T) {
 			leader.setStalled(false, host.QueueControl)
 			s.requireError(api.CodeAborted, first)
 			require.Equal(t, api.OutcomeCancelled, s.requireSuccess(cancellation).Outcome)
+			s.requireError(api.CodeAborted, resend)
 			s.requireError(api.CodeAborted, s.startCall("a1", await))
 		})
 	}

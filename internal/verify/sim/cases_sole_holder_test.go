@@ -132,27 +132,33 @@ func TestConflictOnOneOfTwoNodesAwaitsAStoredStamp(t *testing.T) {
 }
 
 // All members restart at the moment of the reply, so the image is refuted by what their disks hold.
-func TestImageFromBeforeAnAnsweredConflictIsRejected(t *testing.T) {
-	s := newScenario(t, twoDataNodes)
-	leader, _ := s.serveAlone()
-	s.commitWrite("async", newPut("bookings", "k", "1"))
-	s.runFor(time.Second)
-	image, err := leader.disk.clone()
-	require.NoError(t, err)
+func TestImageFromBeforeAnAnsweredOutcomeIsRejected(t *testing.T) {
 	insert := newPut("bookings", "k", "2")
 	insert.Condition = api.IfAbsent
-	write := newWrite("async", insert)
-	write.ID = api.RequestID{1}
-	s.requireError(api.CodeConflict, s.startCall("a1", write))
-	for _, n := range s.nodes {
-		n.kill()
+	for code, write := range map[api.Code]api.Request{
+		api.CodeConflict: newWrite("async", insert),
+		api.CodeAborted:  newWrite("ALL CLUSTER ABORT ON (timeout=5ms)", newPut("bookings", "k", "2")),
+	} {
+		t.Run(code.String(), func(t *testing.T) {
+			s := newScenario(t, twoDataNodes)
+			leader, _ := s.serveAlone()
+			s.commitWrite("async", newPut("bookings", "k", "1"))
+			s.runFor(time.Second)
+			image, err := leader.disk.clone()
+			require.NoError(t, err)
+			write.ID = api.RequestID{1}
+			s.requireError(code, s.startCall("a1", write))
+			for _, n := range s.nodes {
+				n.kill()
+			}
+			require.True(t, s.restoreImage(leader, image))
+			s.expectsRecover = true
+			for _, n := range s.nodes {
+				n.start()
+			}
+			s.requireCondition(func() bool { return s.eventCounts["disk_rejected"] > 0 })
+		})
 	}
-	require.True(t, s.restoreImage(leader, image))
-	s.expectsRecover = true
-	for _, n := range s.nodes {
-		n.start()
-	}
-	s.requireCondition(func() bool { return s.eventCounts["disk_rejected"] > 0 })
 }
 
 // The replicas answer the lease but store nothing, for longer than any timeout. A read that waited for a second copy

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/logentry"
 	"github.com/tervola/quorate/internal/metadata"
 )
 
@@ -58,11 +59,15 @@ func (s *simulation) isInLogGrant(n *node) bool {
 	})
 }
 
-// mayHaveDiverged reports whether n, outside the log grants, has applied a destroyed frame or has one in its log, where
-// a later frame may say that it is committed.
+// mayHaveDiverged reports whether n, outside the log grants, has applied a destroyed frame, or has one in its log that
+// was committed and has left the history. It must drop any other frame without an error.
 func (o *oracle) mayHaveDiverged(n *node) bool {
 	for _, frame := range o.frames {
-		if frame.isDestroyed && !o.isInLogGrant(n) && containsPosition(n.disk.log.frames, frame.first) {
+		if !frame.isDestroyed || o.isInLogGrant(n) || o.state.History.Contains(frame.first) || !containsPosition(n.disk.log.frames, frame.first) {
+			continue
+		}
+		commitsFrame := func(later logentry.Frame) bool { return later.CommitIndex >= frame.first.Index }
+		if slices.Contains(o.revertedFrames, frame) || slices.ContainsFunc(n.disk.log.frames, commitsFrame) {
 			return true
 		}
 	}
