@@ -74,3 +74,23 @@ A range passed 3 million deleted rows at 0.27 µs each, and a compaction had rem
 - A version check still reads the value, on a replica when the leader is busy. A second key per row would avoid that on the leader, but double the keys that nine nodes compact.
 - Every node reads one row for each write with a TTL, when it is due. A logged bound from the leader could replace those reads with a range deletion.
 - On 2.7 GB a write costs 2.2 µs and 214 bytes: `Apply` 0.6 µs, the drain 0.5, the flush with its file writes 0.6, and compaction 0.2. None was reduced.
+
+## A long run filled its disks
+
+Nine machines with 25 GB of disk, 24 million rows (10.5 GB with the run's own), 1,300 MiB of memory, `write_buffer=64MiB`, 90,000 writes/s. I had expected a store of 15 GB:
+the rows, and 30% of garbage.
+
+| Minute | 0 | 2 | 4 | 6 | At rest |
+|---|---|---|---|---|---|
+| One replica's store, GB | 10.0 | 14.4 | 19.4 | 23.9 | 19.8 |
+| Writes per second in the minute before | | 90,000 | 89,000 | 82,000 | 0 |
+
+The store grew faster than the log, so compactions must have rewritten values while the old blob files stayed. The 30% also does not count overwritten rows that upper
+levels still hide, or request records. Once the writes stopped, rewrites freed 5 GB within 40 s, so under load they probably lacked a compaction slot, of which there was one
+while the debt was low. There are now two, the target is 20%, and compactions stop pausing at 30% instead of 50%.
+
+Six nodes then stayed full, and the cluster accepted no write until the run was stopped seven minutes later. Their logs were not available. Probably their compactions waited for space,
+and kept the rewrites that would have freed it from starting. **Not fixed:** only the leader's disk slows admission, and a replica below its reserve goes on to a full disk.
+The leader should refuse writes before a majority is below the reserve, and a rewrite needs space and a slot of its own.
+
+A wiped node meanwhile copied 19.8 GB at 185 MB/s, with reads but no writes running. The first estimate in `status` was 109 s, and it took 101.
