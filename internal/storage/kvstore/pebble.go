@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/batchrepr"
+	"golang.org/x/time/rate"
 
 	"github.com/tervola/quorate/internal/storage"
 	"github.com/tervola/quorate/internal/storage/diskio"
@@ -20,13 +21,14 @@ import (
 // pebbleDatabase implements database. Pebble's own write-ahead log is off: the data log replaces it.
 type pebbleDatabase struct {
 	pebbleReader
-	db         *pebble.DB
-	directory  string
-	fs         *pebbleFS
-	scheduler  *compactionScheduler
-	health     *health
-	logger     *slog.Logger
-	stallCount atomic.Uint64
+	db            *pebble.DB
+	directory     string
+	fs            *pebbleFS
+	scheduler     *compactionScheduler
+	health        *health
+	logger        *slog.Logger
+	stallCount    atomic.Uint64
+	spaceWarnings rate.Sometimes
 }
 
 func openPebble(directory string, mode openMode, options Options, diskHealth *health) (database, error) {
@@ -37,8 +39,16 @@ func openPebble(directory string, mode openMode, options Options, diskHealth *he
 		directory: directory, fs: newPebbleFS(options, diskHealth), health: diskHealth, logger: options.Logger,
 		scheduler: newCompactionScheduler(), pebbleReader: pebbleReader{reads: new(readTracker)},
 	}
+	p.spaceWarnings.Interval = time.Minute
 	settings := newPebbleOptions(options, mode)
 	settings.FS, settings.Logger, settings.Experimental.CompactionScheduler = p.fs, p, p.scheduler
+	p.fs.space.directory = directory
+	policy := settings.Experimental.ValueSeparationPolicy()
+	settings.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		current := policy
+		current.TargetGarbageRatio = p.fs.space.getGarbageRatio()
+		return current
+	}
 	settings.EventListener = &pebble.EventListener{
 		BackgroundError: p.recordBackgroundError,
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
@@ -144,7 +154,9 @@ func classifyOpenError(err error) error {
 
 func (p *pebbleDatabase) recordBackgroundError(err error) {
 	p.fs.shouldPause.Store(true)
-	if p.health.getFailure() == nil {
+	if diskio.IsOutOfSpace(err) {
+		p.spaceWarnings.Do(func() { p.logger.Warn("a compaction ran out of disk space, and will start again", "error", err) })
+	} else if p.health.getFailure() == nil {
 		p.logger.Error("store flush or compaction failed", "error", err)
 	}
 	if pebble.IsCorruptionError(err) || errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EROFS) {

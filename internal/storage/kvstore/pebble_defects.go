@@ -38,7 +38,7 @@ func (f *pebbleFS) prepareCreate(name string, category vfs.DiskWriteCategory) er
 	if strings.HasSuffix(name, blobExtension) {
 		f.hasCreatedBlobFile.Store(true)
 	}
-	if input := f.rewriteInput.Load(); input != nil && category == "pebble-blob-file-rewrite" {
+	if input := f.rewriteInput.Load(); input != nil && category == rewriteCategory {
 		return f.reportBlobError(*input, verifyFile(f.FS, *input))
 	}
 	if strings.HasPrefix(f.PathBase(name), manifestMarkerPrefix) {

@@ -27,6 +27,7 @@ type pebbleFS struct {
 	health *health
 	budget *diskio.Budget
 	gauge  *pressureGauge
+	space  spaceGauge
 	// isEnabled is false while the database opens. A full disk then goes to waitDuringOpen, if that is set.
 	isEnabled atomic.Bool
 	// waitDuringOpen pauses, and reports whether to retry.
@@ -65,6 +66,9 @@ func (f *pebbleFS) Create(name string, category vfs.DiskWriteCategory) (file vfs
 	if f.shouldPause.Swap(false) {
 		time.Sleep(retryInterval)
 	}
+	if isDataFile(name) {
+		f.space.measureSpace(f.FS)
+	}
 	if err := f.prepareCreate(name, category); err != nil {
 		return nil, err
 	}
@@ -75,7 +79,7 @@ func (f *pebbleFS) Create(name string, category vfs.DiskWriteCategory) (file vfs
 	if err != nil {
 		return nil, err
 	}
-	file = &retryingFile{file, f}
+	file = &retryingFile{file, f, category != compactionCategory}
 	if isDataFile(name) && f.budget != nil {
 		file = diskio.PaceWrites(file, f.newWriteTask(category))
 	}
@@ -94,17 +98,22 @@ func (f *pebbleFS) newWriteTask(category vfs.DiskWriteCategory) diskio.Task {
 	getPressure := func() float64 { return f.gauge.getPressures().compaction }
 	if category == flushCategory {
 		getPressure = func() float64 { return f.gauge.getPressures().flush }
+	} else if f.space.isScarce.Load() {
+		getPressure = func() float64 { return 1 }
 	}
 	return diskio.Task{Budget: f.budget, GetPressure: getPressure}
 }
 
-// Remove frees a data file in steps, unless a write is waiting for its space.
+// Remove frees a data file in steps, unless its space is needed.
 func (f *pebbleFS) Remove(name string) error {
 	if !isDataFile(name) {
 		return f.FS.Remove(name)
 	}
 	getPressure := func() float64 {
-		return max(f.gauge.getPressures().removal, float64(f.health.blockedCount.Load()))
+		if f.space.isScarce.Load() || f.health.blockedCount.Load() > 0 {
+			return 1
+		}
+		return f.gauge.getPressures().removal
 	}
 	return diskio.RemoveFile(f.FS, name, &diskio.Task{Budget: f.budget, GetPressure: getPressure})
 }
@@ -117,15 +126,21 @@ func (f *pebbleFS) Unwrap() vfs.FS { return f.FS }
 
 type retryingFile struct {
 	vfs.File
-	fs *pebbleFS
+	fs            *pebbleFS
+	waitsForSpace bool
 }
 
 func (f *retryingFile) Write(data []byte) (writtenCount int, err error) {
-	err = f.fs.retryWhileFull(func() error {
+	write := func() error {
 		count, err := f.File.Write(data[writtenCount:])
 		writtenCount += count
 		return err
-	})
+	}
+	if f.waitsForSpace {
+		err = f.fs.retryWhileFull(write)
+	} else {
+		err = write()
+	}
 	f.fs.writtenBytes.Add(uint64(writtenCount))
 	return writtenCount, err
 }

@@ -1,0 +1,37 @@
+package kvstore
+
+import (
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A compaction frees its input only when it ends, and may write gigabytes until then. A rewrite of a blob file needs the
+// space of one file and frees more. So on a nearly full disk the store keeps less garbage, and a compaction that runs out
+// of space fails instead of waiting, which deletes its output. See journal/store-at-scale.md.
+
+const (
+	compactionCategory, rewriteCategory = "pebble-compaction", "pebble-blob-file-rewrite"
+	// Space is scarce below the lower of these, which is twice a node's default reserve.
+	maxScarceBytes, scarceDiskDivisor = 2 << 30, 5
+	// scarceGarbageRatio replaces targetGarbageRatio while it is.
+	scarceGarbageRatio = 0.05
+)
+
+// spaceGauge tells whether a database's disk is nearly full.
+type spaceGauge struct {
+	directory string
+	isScarce  atomic.Bool
+}
+
+func (g *spaceGauge) measureSpace(fileSystem vfs.FS) {
+	usage, err := fileSystem.GetDiskUsage(g.directory)
+	g.isScarce.Store(err == nil && usage.AvailBytes < min(usage.TotalBytes/scarceDiskDivisor, maxScarceBytes))
+}
+
+func (g *spaceGauge) getGarbageRatio() float64 {
+	if g.isScarce.Load() {
+		return scarceGarbageRatio
+	}
+	return targetGarbageRatio
+}
