@@ -89,8 +89,16 @@ The store grew faster than the log, so compactions must have rewritten values wh
 levels still hide, or request records. Once the writes stopped, rewrites freed 5 GB within 40 s, so under load they probably lacked a compaction slot, of which there was one
 while the debt was low. There are now two, the target is 20%, and compactions stop pausing at 30% instead of 50%.
 
-Six nodes then stayed full, and the cluster accepted no write until the run was stopped seven minutes later. Their logs were not available. Probably their compactions waited for space,
-and kept the rewrites that would have freed it from starting. **Not fixed:** only the leader's disk slows admission, and a replica below its reserve goes on to a full disk.
-The leader should refuse writes before a majority is below the reserve, and a rewrite needs space and a slot of its own.
+Six nodes then stayed at 0 bytes, and the cluster accepted no write until the run was stopped. They had followed a leader that still had space, for about 45 s past their reserve.
+On one, compactions waited for space with 1.4 GB of unfinished output, so no rewrite could run.
+
+| Change | Evidence, on tmpfs |
+|---|---|
+| Compactions pause, and give up their slots, while space is scarce | **Worse**; not committed. The store filled an 800 MiB disk on which the old code finished, probably because Pebble gave the slots to further compactions |
+| A compaction without space fails, which deletes its output. Below 2 GiB, the garbage target is 5% and nothing is paced | `BenchmarkStore` finished on 720 MiB, where the old code stayed full. On 660 MiB both did |
+| Also, the log stops below half of the reserve | A replica with 850 MiB for 400,000 incompressible rows, at 25,000 overwrites/s: the old code stayed at 0 bytes. The new one caught up 20 s after the load, with 103 MiB free, still below its 200 MiB reserve |
+
+The log does not stop at the reserve itself, and keeps a small allowance, so that a cluster with full disks still elects a leader, serves reads and drops a table.
+A replica's disk still does not slow admission: once a majority has stopped, writes are refused.
 
 A wiped node meanwhile copied 19.8 GB at 185 MB/s, with reads but no writes running. The first estimate in `status` was 109 s, and it took 101.

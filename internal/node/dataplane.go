@@ -43,6 +43,7 @@ type dataPlane struct {
 	feed                    *feed.Feed
 	history                 *historyKeeper
 	clients                 *handoffListener
+	reservedLog             reservedLog
 	isDiskFull              atomic.Bool
 	isShuttingDown          atomic.Bool
 }
@@ -73,10 +74,10 @@ func openDataPlane(i *instance, inheritedStamps []metadata.Stamp) (d *dataPlane,
 		return nil, err
 	}
 	d.archive = &archive.Source{Log: d.log, Store: d.store}
-	log := archivedLog{d.log, d.archive, 2 * n.options.Engine.Replication.RetainBytes}
+	d.reservedLog.Log = archivedLog{d.log, d.archive, 2 * n.options.Engine.Replication.RetainBytes}
 	d.history = newHistoryKeeper(d)
 	d.engine, err = engine.New(engine.Config{
-		Host: d.engineLoop, Link: i.control, Log: log, Store: d.store, Options: n.options.Engine, InheritedStamps: inheritedStamps,
+		Host: d.engineLoop, Link: i.control, Log: &d.reservedLog, Store: d.store, Options: n.options.Engine, InheritedStamps: inheritedStamps,
 		GetArrivalTime: d.engineLoop.GetArrivalTime, Telemetry: d.history.recorder,
 	})
 	if err != nil {

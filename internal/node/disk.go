@@ -62,7 +62,9 @@ func (d *dataPlane) checkFreeSpace() {
 	wasFull := d.isDiskFull.Load()
 	space := n.measureFullerDisk(wasFull)
 	isFull := space.isFull(wasFull)
-	usableBytes := min(space.getUsableBytes(), n.measureSpace(n.getLogDiskPath()).getUsableBytes())
+	dataSpace, logSpace := n.measureSpace(n.directory.Path), n.measureSpace(n.getLogDiskPath())
+	d.reservedLog.observeSpace(dataSpace, logSpace)
+	usableBytes := min(dataSpace.getUsableBytes(), logSpace.getUsableBytes())
 	d.isDiskFull.Store(isFull)
 	d.engineLoop.Post(func() { d.engine.SetDiskSpace(isFull, usableBytes) })
 	if isFull == wasFull {
