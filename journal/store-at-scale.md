@@ -96,7 +96,7 @@ On one, compactions waited for space with 1.4 GB of unfinished output, so no rew
 |---|---|
 | Compactions pause, and give up their slots, while space is scarce | **Worse**; not committed. The store filled an 800 MiB disk on which the old code finished, probably because Pebble gave the slots to further compactions |
 | A compaction without space fails, which deletes its output. Below 2 GiB, the garbage target is 5% and nothing is paced | `BenchmarkStore` finished on 720 MiB, where the old code stayed full. On 660 MiB both did |
-| Also, the log stops below half of the reserve | A replica with 850 MiB for 400,000 incompressible rows, at 25,000 overwrites/s: the old code stayed at 0 bytes. The new one caught up 20 s after the load, with 103 MiB free, still below its 200 MiB reserve |
+| Also, the log stops below half of the reserve | A replica with 850 MiB for 400,000 incompressible rows, at 25,000 overwrites/s: the old code stayed at 0 bytes. The new one caught up 20 s after the load, with 103 MiB free, still below its 200 MiB reserve. With 900 MiB both recovered |
 
 The log does not stop at the reserve itself, and keeps a small allowance, so that a cluster with full disks still elects a leader, serves reads and drops a table.
 A replica's disk still does not slow admission: once a majority has stopped, writes are refused.
