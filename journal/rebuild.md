@@ -38,5 +38,8 @@ The changes were measured together.
 
 The p99 varied fivefold without a rebuild on that machine, so these runs say nothing about it.
 
-On separate machines, with a 3 ms round trip and 50,000 writes/s, the earlier code already copied 10.4 GB at 175 MB/s, and had caught up 25 s later.
+On separate machines, with a 3 ms round trip and 50,000 writes/s, the earlier code already copied 10.4 GB at 175 MB/s, and had caught up 25 s later, after the load had ended.
 The 27 MB/s of 0.1.0 did not recur.
+
+At 90,000 writes/s the new code fetched 100 to 165 MB/s from a source with 5 GB free. That source released its checkpoint after 50 s, 40 s later, and at once again.
+The target kept 4.0, 7.7 and 5.7 GB across these, and had 13.8 of 16.4 GB when the run was ended. The source's disk did not fill.

@@ -102,3 +102,21 @@ The log does not stop at the reserve itself, and keeps a small allowance, so tha
 A replica's disk still does not slow admission: once a majority has stopped, writes are refused.
 
 A wiped node meanwhile copied 19.8 GB at 185 MB/s, with reads but no writes running. The first estimate in `status` was 109 s, and it took 101.
+
+## The second long run fell behind on compaction
+
+With 7.3 GB of rows, two compaction slots and the 20% target, but without the changes for a full disk, the log held 90,000 writes/s for 9 minutes.
+
+| Minute | 1 | 3 | 5 | 7 | 8 |
+|---|---|---|---|---|---|
+| The worst replica: store, GB | 7.7 | 11.5 | 16.1 | 21.6 | 24.2 |
+| Its debt, GB | 3.4 | 6.0 | 9.5 | 11.1 | 10.0 |
+| Its CPU, cores | 2.1 | 2.9 | 4.1 | 4.1 | 4.0 |
+| The leader's store, GB | 7.7 | 11.1 | 12.9 | 14.9 | 11.2 |
+
+So the missing slot was not the cause, or not the only one. The CPU doubles at about 200 flushes, where compactions begin to rewrite values and read a block and an index for each.
+That fits the scale model, but no profile of a replica confirms it. Replicas also served the cold reads, from the same 600 MB of page cache. Some recovered 5 GB at once when a large compaction
+ended, and three did not in time. The small write buffer reaches 200 flushes four times as soon as the default, but a store of 2 TB is always beyond them.
+
+Next: profile a replica in that state; cache a reader for each blob file in a compaction, which took 4.5 times less CPU in the study and needs a patch of Pebble; and let the
+pressure of a majority of the replicas slow admission.
