@@ -182,7 +182,8 @@ func (l *leader) advance(now host.Time) (deadline host.Time) {
 		s.reply.Contact = contact
 		s.refuseExpired(now)
 		if dueAt := s.flushedAt + s.credits.BatchInterval; now < dueAt && l.handover == nil {
-			deadline, s.hasDelayedResponses = min(deadline, dueAt), len(s.reply.Responses) > 0
+			deadline = min(deadline, dueAt)
+			s.hasDelayedResponses = len(s.reply.Responses) > 0 || len(s.gate.held) > 0
 			continue
 		}
 		if s.hasDelayedResponses && !hasLease {

@@ -49,7 +49,7 @@ type stream struct {
 	reply      forward.ReplyBatch
 	isReplyDue bool
 	flushedAt  host.Time
-	// hasDelayedResponses says that reply has responses of an earlier pass. They too may leave only under the lease.
+	// hasDelayedResponses says that reply or gate has responses of a paced pass. They too leave only under the lease.
 	hasDelayedResponses bool
 	isReplaced          bool
 	unrecorded          unrecordedReceipts
