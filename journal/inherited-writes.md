@@ -95,6 +95,9 @@ restarts, reports, and is cut off from the log for over a second. The successor 
 I found the last two by reading, not by a seed. One row of `TestCrashAbortsWriteThatMetNoStep` relied on the timeout: it restarted the nodes of `ANY 1 (c)`,
 which makes the execution indistinguishable from a rollback. It now cuts them off instead, and another test checks that the fence awaits the restarted ones.
 
+In seed 33605059 at `80ed72b` the awaited node never caught up. The leader had trimmed its next entry but still cached it, so it kept the node on the live stream,
+which omits trimmed entries. Lag normally ends that within 500 ms, but a leader that appends nothing measures none. A trimmed next entry now starts the catch-up itself.
+
 ## A copy on one of two nodes
 
 The copy of a suspended write is its decision, and a successor drops every intent. A directed test lost an acknowledged write by rolling back the one node that had

@@ -36,8 +36,10 @@ func (p *Progress) IsRedirected(node api.NodeID) bool { return p.replicas[node].
 func (p *Progress) updateCatchUp(now host.Time, node api.NodeID) {
 	r, lag := &p.replicas[node], p.monitor.GetLag(now, node)
 	hasWholeLog := r.Received == p.log.Last.Index
+	// The tail can outlast a trim, but Sender omits trimmed entries. A leader that appends nothing measures no lag.
+	canStream := p.log.tail.startsAtOrBefore(r.Received+1) && p.retainsNextEntry(p.state.Leader, node)
 	switch {
-	case r.Rebuilding || !hasWholeLog && (lag > maxHealthyLag || !p.log.tail.startsAtOrBefore(r.Received+1)):
+	case r.Rebuilding || !hasWholeLog && (lag > maxHealthyLag || !canStream):
 		r.isCatchingUp = true
 	case lag <= maxLiveLag && lag > r.previousLag-minLagDecrease:
 		r.isCatchingUp = false

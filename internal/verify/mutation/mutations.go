@@ -294,6 +294,7 @@ var mutations = []mutation{
 	{"backlog_has_small_chunks", "engine/replication/fanout.go", "relayedChunkDivisor = 128", "relayedChunkDivisor = 1"},
 	{"backlog_uses_every_relay", "engine/replication/relaychoice.go", "delays[0] + f.estimateQueueDelay(nodes)", "delays[0]"},
 	disableCondition("backlog_stays_off_the_leader", "engine/replication/catchup.go", "directive.Source != p.state.Leader"),
+	{"trimmed_entry_starts_catch_up", "engine/replication/catchup.go", " && p.retainsNextEntry(p.state.Leader, node)", ""},
 
 	// Catch-up and handovers.
 	forceCondition("drain_before_source_change", "engine/replication/follower.go", "!directive.ShouldDrain"),

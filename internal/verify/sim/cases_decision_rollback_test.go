@@ -192,3 +192,26 @@ func TestUndecidedMergeGetsItsLossRecordFromTheNextLeader(t *testing.T) {
 	s.requireCondition(func() bool { return len(s.state.Fences) == 0 })
 	require.Len(t, s.state.Losses, 1)
 }
+
+// The successor awaits a1 and logs nothing, so a1 has no lag. The entry that a1 needs is trimmed from the successor's
+// log but still in its tail cache, as in seed 33605059 at 80ed72b.
+func TestAwaitedProverGetsACheckpointWithoutLag(t *testing.T) {
+	s := newScenario(t, twoDataNodes, trimEagerly)
+	holder, successor := s.findNode("a1"), s.findNode("b1")
+	s.commitWrite("", newPut("bookings", "k", "1"))
+	s.runFor(50 * time.Millisecond)
+	require.NoError(t, successor.process.store.Flush())
+	s.requireCondition(func() bool { return successor.disk.log.base.Index > 0 })
+	write := s.commitUnderHalfGrant("strict")
+	holder.dropLastFrames(2)
+	require.Less(t, holder.disk.log.getLast().Index, write.Response.Receipt.Position.Index)
+	s.blockCatchUp("a1")
+	holder.start()
+	s.waitForElection(2)
+	s.runFor(blockedCatchUpDuration)
+	require.Equal(t, successor.slot, s.state.Leader)
+	require.Equal(t, write.Response.Receipt.Position, successor.disk.log.getLast())
+	holder.wipeDisk()
+	s.requireSurvival(write, "bookings")
+	require.Positive(t, s.eventCounts["rebuild_finished"])
+}
