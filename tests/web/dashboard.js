@@ -30,14 +30,18 @@ function killNodes(...names) {
  * @param {string} selector
  */
 async function readChart(selector) {
-  const area = page.locator(`${selector} .u-over`);
-  await area.scrollIntoViewIfNeeded();
-  const box = await area.boundingBox();
-  assert(box);
+  // The plot is replaced whenever its series change, and only its container remains.
+  const container = page.locator(selector);
+  await container.locator(".u-over").waitFor();
+  const box = await container.evaluate((element) => {
+    const outer = element.getBoundingClientRect();
+    const area = /** @type {Element} */ (element.querySelector(".u-over")).getBoundingClientRect();
+    return { left: area.left - outer.left, middle: area.top - outer.top + area.height / 2, width: area.width };
+  });
   const legends = [];
   for (let offset = 1; offset < box.width; offset += 4) {
     // An update of the sections above moves the chart, so each position is relative to where it is now.
-    await area.hover({ position: { x: offset, y: box.height / 2 }, force: true });
+    await container.hover({ position: { x: box.left + offset, y: box.middle }, force: true });
     legends.push(await page.locator(`${selector} .u-legend`).textContent());
   }
   await page.mouse.move(0, 0);

@@ -107,5 +107,8 @@ func MergeResults(results []*Result) (*Result, error) {
 		return nil, fmt.Errorf("the results hold the shards %v; expected each of 0 to %d once", indexes, merged.ShardCount-1)
 	}
 	merged.computeSummary()
+	// An offset between the machines' clocks shortens a gap in the merged receipts. Each shard has seen all of it.
+	compareGaps := func(a, b *Result) int { return cmp.Compare(a.Summary.LongestWriteGap, b.Summary.LongestWriteGap) }
+	merged.Summary.LongestWriteGap = slices.MinFunc(results, compareGaps).Summary.LongestWriteGap
 	return &merged, nil
 }

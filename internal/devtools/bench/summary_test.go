@@ -2,6 +2,7 @@ package bench
 
 import (
 	"encoding/json"
+	"slices"
 	"testing"
 	"time"
 
@@ -101,4 +102,16 @@ func FuzzDecodeResult(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestClockOffsetDoesNotShortenTheMergedGap(t *testing.T) {
+	shards := []*Result{recordPausedRun(), recordPausedRun()}
+	shards[1].Measurements.Intervals = slices.Insert(shards[1].Measurements.Intervals[:98], 0, shards[0].Measurements.Intervals[:2]...)
+	for index, shard := range shards {
+		shard.ShardCount, shard.Shards[0].Index = len(shards), index
+		shard.computeSummary()
+	}
+	merged, err := MergeResults(shards)
+	require.NoError(t, err)
+	assert.InDelta(t, 298, float64(merged.Summary.LongestWriteGap), 0)
 }

@@ -11,7 +11,8 @@ import (
 )
 
 func TestDigestShowsProgressUsesTheBudgetAndCanBeCancelled(t *testing.T) {
-	const rowCount = 1000
+	// The estimate counts whole blocks, so it needs many.
+	const rowCount = 8000
 	f := newPebbleFixture(t)
 	require.NoError(t, errors.Join(applyRows(f.Store, rowCount, testValueBytes), f.Flush()))
 	var computeDigest func()

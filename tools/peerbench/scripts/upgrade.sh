@@ -1,6 +1,6 @@
 # The part of run-separate.sh for UPGRADE_BINARY, a test build (docs/formats.md). During the load, one machine at a time
 # moves to it, then back to SERVER_BINARY, then forward again, and the last one finalizes into NAME.upgrade.json.
-# The witness's machine meanwhile checks a recorded workload into NAME.history.json, with the quorate-verify in PATH.
+# The witness's machine meanwhile checks a recorded workload into NAME.history.json, with the quorate-verify in PATH and CHECKER_OPTIONS.
 # A machine fails if the upgrade outlasts the load, so DURATION_SECONDS must allow about 10 s for each machine.
 
 upgrade_delay_seconds=5
@@ -42,7 +42,7 @@ roll_releases() {
   local binaries=("$UPGRADE_BINARY" "$server_binary" "$UPGRADE_BINARY") round
   sleep_until "$start_time"
   if ((MACHINE_INDEX == 9)); then
-    quorate-verify fault-suite --external --intact-disks --json --rate 1000 --duration "${duration}s" \
+    quorate-verify fault-suite --external --intact-disks --json --rate 1000 --duration "${duration}s" ${CHECKER_OPTIONS:-} \
       >"$OUTPUT_DIRECTORY/$name.history.json" 2>"$OUTPUT_DIRECTORY/$name.history.log" &
     checker_pid=$!
   fi
