@@ -222,6 +222,19 @@ func (n *node) recordOldImage() {
 	}
 }
 
+// recordOutdatedMount updates the unmounted disk when a process stops. If an image has continued its incarnation and
+// has stored later entries, the unmounted disk no longer has all that this incarnation confirmed.
+func (n *node) recordOutdatedMount() {
+	if n.unmountedDisk == nil || !n.unmountedDisk.log.getLast().Less(n.disk.log.getLast()) {
+		return
+	}
+	image, err := readControlDisk(n.disk.control)
+	if n.simulation.checkError("read the disk of "+n.name, err) && image != nil {
+		isContinued := func(incarnation uint64) bool { return incarnation == image.Incarnation }
+		n.unmountedDisk.intactIncarnations = slices.DeleteFunc(slices.Clone(n.unmountedDisk.intactIncarnations), isContinued)
+	}
+}
+
 // mustAccountFor reports whether the node's disk must lift a fence that awaits predecessor without an operator. It must
 // if it has all that predecessor confirmed, unless a refuted image has run in its absence and has told the cluster.
 func (n *node) mustAccountFor(predecessor metadata.Predecessor) bool {

@@ -112,6 +112,7 @@ func (n *node) kill() {
 		n.simulation.tracef("%s: stop", n)
 		n.process.stop()
 		n.process = nil
+		n.recordOutdatedMount()
 	}
 }
 
