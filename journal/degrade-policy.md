@@ -213,3 +213,18 @@ An update of six scopes takes 1.4 µs, against 1.5.
 | Fewer timeouts than `threshold` on every held-out trace | On three of five | The other two are short stalls, which the same two targets say to wait for |
 | A replica that is 2 ms beyond the timeout, after common stalls, is degraded within 61 ms | 140 ms | The grace period follows the stalls, for the first of those targets |
 | A ramp to 40 ms in 300 ms causes no timeout | Under 25 ms of timeouts | No target forbids predicting it, so this is a loss. A trend over 50 ms windows was not tried under the new rule; one over 400 ms windows had already fired on a healthy cluster |
+
+## Nineteen more traces
+
+One set of separate machines at 90,000 writes/s, with 0 to 4 cores of steal on a replica, 12 to 60 s each. No parameter was chosen on them.
+
+| Strict under `timeout` | Traces | Loss under `predictive`, points | Median time to skip an added failure |
+|---|---|---|---|
+| 97% or more | 7 | 0.08 to 0.51 | 18 to 53 ms |
+| 52 to 96% | 8 | 0.13 to 0.88 | 24 to 93 ms |
+| 3 to 22% | 4 | 3 to 21: the replica is held | Mostly skipped already |
+
+A skip costs about 15 ms of strict receipts if the replica was only stalled, so half a point allows one needless skip in 3 s. The grace period already spends that, and a token bucket or another order statistic could
+only move the loss between the two targets. So the rule stayed. The model without a database had 96.7% on that set in a noisy minute, so the stalls are the machines'.
+
+Open: on an idle cluster, a replica with 4 cores of steal earned the hold for a rising latency about every 35 s, for 1.3 s. Four probes a window are too few for a trend.

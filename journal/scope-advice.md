@@ -56,3 +56,8 @@ latency in the replay alone, which depends on the phase of the monitor's 400 ms 
 
 `BenchmarkWrite` in `engine/telemetry`: 27 to 33 ns for each write, with its share of the pass, and no allocation. One 10 s profile of a leader at 20,000 writes/s on that
 machine had 0.17 s in the loop, of the loop's 5.7 s and the process's 35 s, and 0.2 s in the replay.
+
+## Separate machines
+
+One pair at 90,000 writes/s, on a set whose replica c3 had 4 cores of steal. After 95 s at 20 ms, with almost no strict receipts, the advice for 99.5% was 200 ms, predicted 99.66%, and named c3 for 94% of
+the cost. The next 93 s under that timeout gave 100%.

@@ -58,3 +58,17 @@ The drain still waits for the slowest write of any scope, for at most 150 ms, so
 
 On disk, periods without any restart already had gaps of 80 to 120 ms in the checker's workload. That workload connects to the nodes directly, and a
 connection that reaches a node while it stops or starts is refused.
+
+## Separate machines
+
+The main job at 40,000 writes/s with 60,000 connections and ten routers: 60 restarts and the finalization, in about two minutes. Both runs had a replica with over a core of steal.
+
+| Run | Errors | Longest gap of a generator | History |
+|---|---|---|---|
+| `cadcd1a` | 0 | 230 to 273 ms | Not checked: the checker repeated whole batches of `AWAIT`s against a rate limit, and never finished |
+| `3e382c9` | 0 | 197 to 248 ms | No violation in 320,000 replies |
+
+The merged results said 106 and 33 ms, and I nearly reported the second. The generators' clocks differed by up to 200 ms, so their gaps did not overlap. `bench merge` now takes the shards' own gaps.
+
+In the long gaps, about 150 ms passed between the last receipt and the resignation, which is the drain's timeout. The checker writes under every scope, so a write under `all` can wait for a slow replica.
+Ending the drain sooner would abort those writes. A drain that first holds back only the slow scopes' new writes was not built.
