@@ -5,7 +5,7 @@ linters:
   default: standard
   enable: [bodyclose, depguard, errorlint, misspell, unconvert]
   settings:
-    # An area of internal/ imports only itself and the areas of lower levels, which docs/architecture.md lists.
+    # An area of internal/ imports only itself and the areas of lower levels, which docs/internals/architecture.md lists.
     # Tests may import any package.
     depguard:
       rules:

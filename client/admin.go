@@ -11,7 +11,7 @@ import (
 	"github.com/tervola/quorate/internal/scope"
 )
 
-// Arguments and results of the administrative calls. docs/cli.md describes their fields.
+// Arguments and results of the administrative calls. docs/reference/cli.md describes their fields.
 type (
 	// Status describes the leader, the nodes, the scopes, the grants and the fences.
 	Status = api.ClusterStatus

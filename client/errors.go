@@ -45,7 +45,7 @@ type Error struct {
 	Since     Position `json:"since,omitzero"`
 	// Operation, which counts from 1, and Reason describe an ErrConflict. Reason is exists, absent, version,
 	// below_min, above_max, not_integer or overflow. With another Code, Reason is empty or a reason code of
-	// docs/commands.md, such as overload. Unlike Message, it is the same in every release.
+	// docs/reference/commands.md, such as overload. Unlike Message, it is the same in every release.
 	Operation int    `json:"operation,omitempty"`
 	Reason    string `json:"reason,omitempty"`
 

@@ -11,7 +11,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: No node is the write leader, so writes and linearizable reads fail.
-          runbook: docs/operations.md#no-leader
+          runbook: docs/operations/runbooks.md#no-leader
 
       - alert: QuorateFence
         expr: max by (job) (quorate_fences) > 0
@@ -19,21 +19,21 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Tables are fenced, because unreachable nodes may hold acknowledged writes.
-          runbook: docs/operations.md#a-fence
+          runbook: docs/operations/runbooks.md#a-fence
 
       - alert: QuorateWritesLost
         expr: max by (job) (quorate_losses - min_over_time(quorate_losses[1h])) > 0
         labels: {severity: critical}
         annotations:
           summary: A loss record was added within the last hour.
-          runbook: docs/operations.md#a-fence
+          runbook: docs/operations/runbooks.md#a-fence
 
       - alert: QuorateArchiveBehind
         expr: time() - (max by (job) (max_over_time(quorate_archived_timestamp_seconds[1d])) > 0) > 30
         labels: {severity: critical}
         annotations:
           summary: The archive is over 30 s behind. It gets a gap once the nodes trim their logs.
-          runbook: docs/backup.md#archive
+          runbook: docs/operations/backup.md#archive
 
       - alert: QuorateRequestsFailing
         expr: >
@@ -44,14 +44,14 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value | humanizePercentage }} of requests are refused, aborted or of unknown outcome."
-          runbook: docs/operations.md#refused-requests
+          runbook: docs/operations/runbooks.md#refused-requests
 
       - alert: QuorateDiskFull
         expr: quorate_disk_full == 1
         labels: {severity: critical}
         annotations:
           summary: "Free space on {{ $labels.instance }} is below disk_reserve."
-          runbook: docs/operations.md#a-full-disk
+          runbook: docs/operations/runbooks.md#a-full-disk
 
       - alert: QuorateDiskFilling
         expr: >-
@@ -61,7 +61,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The disk of {{ $labels.instance }} will be full within a day."
-          runbook: docs/operations.md#a-full-disk
+          runbook: docs/operations/runbooks.md#a-full-disk
 
       - alert: QuorateNodeDown
         expr: up{job=~"quorate(-.+)?"} == 0
@@ -69,7 +69,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer."
-          runbook: docs/operations.md#a-lost-node-or-group
+          runbook: docs/operations/runbooks.md#a-lost-node-or-group
 
       - alert: QuorateNodeNotReady
         expr: quorate_ready == 0
@@ -77,7 +77,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is not ready; its /readyz gives the reason."
-          runbook: docs/operations.md#a-lost-node-or-group
+          runbook: docs/operations/runbooks.md#a-lost-node-or-group
 
       - alert: QuorateRouterNotReady
         expr: quorate_router_ready == 0
@@ -85,14 +85,14 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Router {{ $labels.instance }} cannot serve its clients; its /readyz gives the reason."
-          runbook: docs/router.md#what-a-client-gets
+          runbook: docs/operations/deploy.md#router
 
       - alert: QuorateDiskReplaced
         expr: changes(quorate_incarnation[1h]) > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} rejoined after an empty, outdated or damaged disk."
-          runbook: docs/operations.md#a-lost-disk
+          runbook: docs/operations/runbooks.md#a-lost-disk
 
       - alert: QuorateDiskDamaged
         # An event's series appears with its first occurrence, which increase() does not count.
@@ -104,7 +104,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has found a damaged or unreadable file; its log names it."
-          runbook: docs/operations.md#a-damaged-disk
+          runbook: docs/operations/runbooks.md#a-damaged-disk
 
       - alert: QuorateFilesSetAside
         expr: quorate_set_aside_bytes > 0
@@ -112,7 +112,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} keeps {{ $value | humanize1024 }}B of set-aside files."
-          runbook: docs/operations.md#set-aside-files
+          runbook: docs/operations/runbooks.md#set-aside-files
 
       - alert: QuorateScopeDegraded
         expr: max by (job, scope) (quorate_scope_degraded) == 1
@@ -120,7 +120,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Scope {{ $labels.scope }} commits under a fallback rule."
-          runbook: docs/operations.md#a-slow-replica
+          runbook: docs/operations/runbooks.md#a-slow-replica
 
       - alert: QuorateReplicaLagging
         expr: max by (job, replica) (quorate_replica_lag_seconds) > 1
@@ -128,14 +128,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Replica {{ $labels.replica }} lags by {{ $value | humanizeDuration }}."
-          runbook: docs/operations.md#a-slow-replica
+          runbook: docs/operations/runbooks.md#a-slow-replica
 
       - alert: QuorateWritesAtRisk
         expr: quorate_at_risk_writes > 0 and delta(quorate_safe_index[1m]) == 0
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} acknowledged ASYNC writes are not reaching a majority."
-          runbook: docs/operations.md#a-slow-replica
+          runbook: docs/operations/runbooks.md#a-slow-replica
 
       - alert: QuorateSaturated
         expr: rate(quorate_loop_busy_seconds_total[5m]) > 0.8
@@ -143,7 +143,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The {{ $labels.loop }} loop of {{ $labels.instance }} is over 80% busy."
-          runbook: docs/operations.md#refused-requests
+          runbook: docs/operations/runbooks.md#refused-requests
 
       - alert: QuorateConnectionsRejected
         expr: rate(quorate_client_connections_rejected_total[2m]) > 0 or rate(quorate_router_rejected_connections_total[2m]) > 0
@@ -151,7 +151,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is at its connection limit."
-          runbook: docs/operations.md#refused-requests
+          runbook: docs/operations/runbooks.md#refused-requests
 
       - alert: QuorateClockWrong
         expr: abs(quorate_clock_offset_seconds) > 1 or quorate_clock_uncertainty_seconds > 1
@@ -159,21 +159,21 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The clock of {{ $labels.instance }} differs from the cluster's by over a second."
-          runbook: docs/operations.md#wrong-clock
+          runbook: docs/operations/runbooks.md#wrong-clock
 
       - alert: QuorateCertificateExpiring
         expr: (quorate_certificate_expiry_timestamp_seconds or quorate_router_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
         labels: {severity: warning}
         annotations:
           summary: "The certificate or authority of {{ $labels.instance }} expires within 30 days."
-          runbook: docs/operations.md#renewing-certificates
+          runbook: docs/operations/maintenance.md#renewing-certificates
 
       - alert: QuorateCertificateReloadFailed
         expr: quorate_tls_reload_failed == 1 or quorate_router_tls_reload_failed == 1
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has invalid TLS files, and would not start with them."
-          runbook: docs/operations.md#renewing-certificates
+          runbook: docs/operations/maintenance.md#renewing-certificates
 
       - alert: QuorateConsumerLagging
         expr: quorate_consumer_lag_seconds > 60
@@ -181,4 +181,4 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The change feed's consumer {{ $labels.consumer }} is over a minute behind."
-          runbook: docs/clients.md#consuming-the-change-feed
+          runbook: docs/guide/clients.md#the-change-feed

@@ -1,7 +1,7 @@
 # Journal
 
 One entry per design decision: the problem, the options with their measurements, the wrong guesses and the choice. Figures here are from
-the commit at which they were taken; [docs/](../docs) has the current ones. The tag `baseline` is commit fa5c2ac.
+the commit at which they were taken; [docs/](../docs) has the current ones. The first measured version, `baseline`, is commit fa5c2ac.
 
 | Entry | Decision, or what failed |
 |---|---|
@@ -110,3 +110,4 @@ the commit at which they were taken; [docs/](../docs) has the current ones. The 
 | [Code review](code-review.md) | A model-written review of the server |
 | [Independent check](independent-check.md) | A model-written check of each promise, and of changed tests |
 | [Regression tests](regression-tests.md) | The test for each fault of 23ab9a7, and how it was shown to fail |
+| [Measurement log](measurement-log.md) | The commits and conditions of the published figures, and earlier runs |

@@ -64,4 +64,4 @@ version, and old log entries, lagging replicas and orphan logs would become unre
 
 A data node's log and store keep deleted rows until trimming and compaction reach them. The log is the change feed, which must carry
 them. Zeroing recycled segments would double the writes on the commit path's device, and gain only the few segments that await reuse.
-[backup.md](../docs/backup.md#deleted-data) says when each copy ends.
+[backup.md](../docs/operations/backup.md#deleted-data) says when each copy ends.

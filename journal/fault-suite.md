@@ -2,7 +2,7 @@
 
 The problem: the simulator replaces sockets, files, Pebble and the RESP front end with models, so the promises also need a check
 on real processes. The checker is model-written, from the design and the public interface, before its author had read the commit
-or failover code. [docs/fault-suite.md](../docs/fault-suite.md) lists each promise with its check.
+or failover code. [docs/internals/testing.md#fault-suite](../docs/internals/testing.md#fault-suite) lists each promise with its check.
 
 ## How to learn what took effect
 

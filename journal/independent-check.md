@@ -2,7 +2,7 @@
 
 A model-written review, by a model that wrote neither the product nor the first version of the [fault suite](fault-suite.md).
 The question: does the clients' record really test each promise of the design and the documents? Current figures are in
-[docs/fault-suite.md](../docs/fault-suite.md#results).
+[docs/internals/testing.md#fault-suite](../docs/results.md#correctness).
 
 ## Promises and their checks
 

@@ -1,7 +1,7 @@
 # Ten nodes on one machine
 
 At 90,000 `booking` writes/s, p99 was 80 to 150 ms, and the closed-loop peak varied from 78,000 to 109,000/s with up to 15 of 32 cores
-idle. [The current figures](../docs/benchmarks-one-machine.md) follow from these experiments, each of one change.
+idle. [The current figures](../docs/results.md#one-machine) follow from these experiments, each of one change.
 
 | Change | Without | With | Verdict |
 |---|---|---|---|

@@ -63,7 +63,7 @@ All on a VM that other work kept busy, one run each.
 
 ### Results
 
-The figures at 7b5a438 are in [the manual](../docs/latency.md#overload). Through routers the targets are about met. (Many of those errors are
+The figures at 7b5a438 are in [the manual](../docs/operations/monitoring.md#overload). Through routers the targets are about met. (Many of those errors are
 `UNKNOWN`, because the routers were under 15 s old, when any write may be a resend.) On nodes whose own cores read and refuse, they are not:
 
 | 18,000 direct clients, three runs each | Goodput | Refusal p50, ms | Refusal p99, ms |

@@ -48,7 +48,7 @@ None of them was in the design's rules for grants, fences or merges. All were in
 
 - **Minimum rule on duplicates.** The oracle required every write receipt to meet the table's minimum rule. The design looks up the
   request ID before admission, so a resend after a membership change was rightly answered under a rule that had become weaker. The check
-  now applies to the admitting call, and `docs/guarantees.md` states the exception.
+  now applies to the admitting call, and `docs/guide/guarantees.md` states the exception.
 - **A wiped joining member.** The injector treated it as harmless, because it is in no majority. Its promotion was already in the Raft
   log, so two of four voters were empty, which is outside the assumptions. It now counts as damaged (1 seed in 60,000).
 - **A log grant can commit after its only disk is gone.** With two data nodes, the leader proposes the grant for itself alone and is
@@ -57,7 +57,7 @@ None of them was in the design's rules for grants, fences or merges. All were in
 - **An old image from before a membership change** (seed 1280097 at 52f8e63, 1 in 41,800). A node was added to three, and one of the three then got an image
   from before that. Two of its three peers had newer stamps, so the injector allowed it. But the image and the third peer, which had
   been down throughout, were a majority of the old membership, and elected a second leader for epoch 2. To them it was a restart
-  with one node down, so no protocol can tell. The assumption in `docs/guarantees.md` was too weak: it must hold in every membership
+  with one node down, so no protocol can tell. The assumption in `docs/guide/guarantees.md` was too weak: it must hold in every membership
   since the image. The injector now checks that.
 - Clients resent a gateway's generated ID before any reply had told it to them. No real client can, and the rule for fenced tables
   relies on that.
@@ -71,7 +71,7 @@ None of them was in the design's rules for grants, fences or merges. All were in
   and was killed 0.5 ms later, before the other two learned of the commit. The harness never restarted a deleted node, so with a1 cut
   off it required service from two of the four members that they knew. This is the window after a deletion in
   [two-planes.md](two-planes.md), and it remains: closing it needs a Raft configuration that takes effect on append. The harness now
-  restarts a node while it is `Departing`, under the same check and timeout, and `docs/guarantees.md` states the window
+  restarts a node while it is `Departing`, under the same check and timeout, and `docs/guide/guarantees.md` states the window
   (`TestRestartedDepartingMemberRestoresMajority`).
 - **A forgotten destroyed disk** (seed 52877 at `7bf8ece`, and 2 of 320,000 at `23ab9a7`). A node got an image of its replaced incarnation, and then one of
   its current incarnation. The first reset the harness's record that a disk had been destroyed, so its operator never ran `declare-lost`. The fence was

@@ -75,7 +75,7 @@ Alternating runs, in µs per write.
 | `booking` at 120,000/s | 23.0, 25.6, 24.8 | 12.1, 12.1, 11.3 | 6.6, 7.6, 6.2 |
 | `put` at 200,000/s | 14.6, 14.6, 15.6 | 8.6, 8.3, 8.4 | 4.1 (one run) |
 
-The booking runs left 1.8, 1.2 and 1.0 GB of compaction undone. The cost rises with the size: 11.2 µs at 14 GB ([sizing](../docs/sizing.md)),
+The booking runs left 1.8, 1.2 and 1.0 GB of compaction undone. The cost rises with the size: 11.2 µs at 14 GB ([sizing](../docs/operations/deploy.md#sizing)),
 so the target holds only below about 10 GB. What remains is mostly Pebble's compaction of keys.
 
 With 250-byte incompressible values, I expected inline storage to catch up. It did not: 8.5 µs and 3.4 bytes written per byte (without block

@@ -1,5 +1,5 @@
 // Command booking-service sells deck space over HTTP. It keeps no state, so any number of copies can run at once.
-// docs/guide.md explains it.
+// docs/guide/application.md explains it.
 package main
 
 import (

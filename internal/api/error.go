@@ -30,7 +30,7 @@ func (c Code) String() string {
 // reasons do not. A reason that the receiver does not know has the effect of none.
 type ErrorReason string
 
-// Error reasons. docs/commands.md lists them for clients.
+// Error reasons. docs/reference/commands.md lists them for clients.
 const (
 	// ErrorOverload refuses a request for lack of capacity, which a retry would add to.
 	ErrorOverload ErrorReason = "overload"

@@ -153,7 +153,7 @@ func TestIdleClientWritesAfterItsPositionIsForgotten(t *testing.T) {
 }
 
 func TestDocumentedHoldReturnsItsCapacityExactlyOnce(t *testing.T) {
-	page, err := os.ReadFile("../../docs/commands.md")
+	page, err := os.ReadFile("../../docs/guide/application.md")
 	require.NoError(t, err)
 	commands := map[string]string{}
 	for _, match := range regexp.MustCompile(`(?m)^TXN ID (hold|confirm|release)-b2 .*$`).FindAllStringSubmatch(string(page), -1) {

@@ -3,12 +3,14 @@ package docs_test
 
 import (
 	"io"
+	"io/fs"
 	"net"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -44,6 +46,19 @@ func readDocument(t *testing.T, path string) string {
 	data, err := os.ReadFile(filepath.Join(rootDirectory, path))
 	require.NoError(t, err)
 	return strings.ReplaceAll(string(data), "\r\n", "\n")
+}
+
+// listPages returns the paths of the Markdown files below directory.
+func listPages(t *testing.T, directory string) []string {
+	var pages []string
+	require.NoError(t, fs.WalkDir(os.DirFS(rootDirectory), directory, func(path string, _ fs.DirEntry, err error) error {
+		if filepath.Ext(path) == ".md" {
+			pages = append(pages, path)
+		}
+		return err
+	}))
+	require.NotEmpty(t, pages)
+	return pages
 }
 
 func normalizeOutput(output string) string {
@@ -84,7 +99,10 @@ func TestAlertRulesUseExportedMetrics(t *testing.T) {
 	address := cluster.GetManifest().Nodes[0].ClientAddress
 	createConsumer := exec.CommandContext(t.Context(), clustertest.GetExecutable(), "changes", "--consumer", "mail", "--addr", address)
 	require.NoError(t, createConsumer.Run())
-	names := metricPattern.FindAllString(readDocument(t, "deploy/alerts.yml")+readDocument(t, "docs/operations.md"), -1)
+	var names []string
+	for _, page := range append(listPages(t, "docs/operations"), "deploy/alerts.yml") {
+		names = append(names, metricPattern.FindAllString(readDocument(t, page), -1)...)
+	}
 	require.NotEmpty(t, names)
 	require.EventuallyWithT(t, func(collector *assert.CollectT) {
 		manifest := cluster.GetManifest()
@@ -109,10 +127,7 @@ func fetchMetrics(t require.TestingT, address string) string {
 }
 
 func TestLinksResolve(t *testing.T) {
-	pages, err := filepath.Glob(rootDirectory + "/docs/*.md")
-	require.NoError(t, err)
-	for _, page := range append(pages, "README.md", "CHANGELOG.md") {
-		page = strings.TrimPrefix(page, rootDirectory+"/")
+	for _, page := range slices.Concat(listPages(t, "docs"), listPages(t, "internal"), []string{"README.md", "CHANGELOG.md"}) {
 		for _, link := range linkPattern.FindAllStringSubmatch(readDocument(t, page), -1) {
 			target := page
 			if link[1] != "" {

@@ -68,7 +68,7 @@ func (s *bookingService) startProcess() (killProcess func()) {
 	}
 }
 
-// sendRequest repeats a request until its result is final, as docs/guide.md tells callers to. It returns 0 at a timeout.
+// sendRequest repeats a request until its result is final, as docs/guide/application.md tells callers to. It returns 0 at a timeout.
 func (s *bookingService) sendRequest(method, path string, result any) (statusCode int) {
 	ctx, cancel := context.WithTimeout(s.t.Context(), waitTimeout)
 	defer cancel()

@@ -1,7 +1,7 @@
 // Command interfacebench times each data command through RESP, HTTP, the Go client and the command line, and
 // measures what floods of requests cost other clients. It runs against a `quorate dev` cluster with at least
 // three data nodes, and prints Markdown tables. The mode "inputs" starts its own cluster.
-// See docs/benchmarks-interfaces.md.
+// See docs/results.md#interfaces.
 package main
 
 import (

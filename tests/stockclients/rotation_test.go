@@ -157,7 +157,7 @@ func finishWithoutErrors(t *testing.T, loads ...*load) {
 	}
 }
 
-// The steps are those of docs/operations.md. Each set of loads stands for one deployment of an application.
+// The steps are those of docs/operations/maintenance.md. Each set of loads stands for one deployment of an application.
 func TestRotationCausesNoError(t *testing.T) {
 	if user != "" {
 		t.Skip("it has its own cluster, and has run in the anonymous pass")

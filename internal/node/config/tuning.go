@@ -19,7 +19,7 @@ import (
 	"github.com/tervola/quorate/internal/storage/kvstore"
 )
 
-// Tuning is the [tuning] table. docs/configuration.md describes each key.
+// Tuning is the [tuning] table. docs/reference/configuration.md describes each key.
 type Tuning struct {
 	BlockCache         OptionalSize       `toml:"block_cache,omitempty"`
 	RowCache           OptionalSize       `toml:"row_cache,omitempty"`

@@ -1,5 +1,5 @@
 // Package faultsuite sends a recorded workload to a cluster of real processes, injects faults, and checks
-// the record with package history. See docs/fault-suite.md.
+// the record with package history. See docs/internals/testing.md#fault-suite.
 package faultsuite
 
 import (

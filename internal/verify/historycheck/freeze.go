@@ -7,7 +7,7 @@ import (
 )
 
 // A leader whose clocks have stopped resumes within its lease, and cannot learn without a message that it was deposed.
-// docs/guarantees.md therefore lets it log writes, and acknowledge those under ASYNC. They are merged at their
+// docs/guide/guarantees.md therefore lets it log writes, and acknowledge those under ASYNC. They are merged at their
 // positions, as if they had been sent before the stop. The checks take exactly that view of them, and of no others.
 
 // backdateAttempt moves the start of such a write to the start of its node's freeze, and reports whether it has.

@@ -1,5 +1,5 @@
 // Package historycheck records what clients send and receive, and checks the record against the promises in
-// docs/guarantees.md. It shares no logic with the protocol.
+// docs/guide/guarantees.md. It shares no logic with the protocol.
 //
 // The workload operates on items. An item has a head key, which every write sets to its own ID, a shadow
 // key, which every write sets or deletes, and a counter. Every write also inserts a marker key that no

@@ -19,7 +19,7 @@ import (
 // Checker names one property that the oracle checks.
 type Checker string
 
-// Checkers. docs/guarantees.md describes the promises P1 to P5.
+// Checkers. docs/guide/guarantees.md describes the promises P1 to P5.
 const (
 	CheckerReceipt         Checker = "receipt"         // P1: the named nodes hold the write and meet the named rule.
 	CheckerDurability      Checker = "durability"      // P1, P5: an acknowledged write outlives all but its rule's disks.

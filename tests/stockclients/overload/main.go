@@ -1,5 +1,5 @@
 // Command overload measures how a cluster recovers from overload with go-redis pools, and how slow readers affect
-// another user. It starts a new cluster for each row of its output, and needs Linux with taskset. See docs/latency.md.
+// another user. It starts a new cluster for each row of its output, and needs Linux with taskset. See docs/results.md.
 package main
 
 import (

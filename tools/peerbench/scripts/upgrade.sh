@@ -1,4 +1,4 @@
-# The part of run-separate.sh for UPGRADE_BINARY, a test build (docs/formats.md). During the load, one machine at a time
+# The part of run-separate.sh for UPGRADE_BINARY, a test build (docs/internals/formats.md). During the load, one machine at a time
 # moves to it, then back to SERVER_BINARY, then forward again, and the last one finalizes into NAME.upgrade.json.
 # The witness's machine meanwhile checks a recorded workload into NAME.history.json, with the quorate-verify in PATH and CHECKER_OPTIONS.
 # A machine fails if the upgrade outlasts the load, so DURATION_SECONDS must allow about 10 s for each machine.
