@@ -56,28 +56,36 @@ type checkAnswer struct {
 // isEmpty reports whether the member has lost its disk, and has no control log yet.
 func (a *checkAnswer) isEmpty() bool { return len(a.Memberships) == 0 }
 
-// describeRaftLog returns this node's answer, without the fields that depend on the recipient.
-func (n *Node) describeRaftLog() *checkAnswer {
-	log := n.group.log
-	if n.latest.State == nil || n.check.rejection != nil {
+// buildOwnAnswer returns this node's answer, without the fields that depend on the recipient. A rejected disk is empty.
+func (c *diskCheck) buildOwnAnswer() *checkAnswer {
+	if c.rejection != nil {
+		return &checkAnswer{}
+	}
+	return c.group.describeLog()
+}
+
+// describeLog returns the positions and the memberships of the Raft log.
+func (g *raftGroup) describeLog() *checkAnswer {
+	log := g.log
+	if g.latest.State == nil {
 		return &checkAnswer{}
 	}
 	answer := &checkAnswer{
 		Term: log.term, Last: log.getLastPosition(), Applied: log.getAppliedPosition(),
-		Memberships: []membership{{log.appliedIndex, n.latest.State.GetVoters()}},
+		Memberships: []membership{{log.appliedIndex, g.latest.State.GetVoters()}},
 	}
 	if answer.Last.Index <= log.appliedIndex {
 		return answer
 	}
 	entries, err := log.Entries(log.appliedIndex+1, answer.Last.Index+1, math.MaxUint64)
-	n.failOnError(err)
+	g.failOnError(err)
 	if !slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool { return entry.GetType() == raftpb.EntryConfChange }) {
 		return answer
 	}
-	pending := n.latest
+	pending := g.latest
 	for _, entry := range entries {
 		p, err := decodeProposal(entry)
-		n.failOnError(err)
+		g.failOnError(err)
 		if p == nil {
 			continue
 		}

@@ -19,8 +19,14 @@ import (
 // awaitDelay is how long a wait must last to be reported. Members that restart together are seldom further apart.
 const awaitDelay = time.Second
 
-// awaiting is what this node knows of the waits for absent members.
-type awaiting struct {
+// waitTracker holds what this node knows of the waits for absent members.
+type waitTracker struct {
+	*localNode
+	stamps     *stampStore
+	network    *network
+	check      *diskCheck
+	controller *controller
+
 	// since is when this node's own wait began; 0 if it has none.
 	since host.Time
 	// own is what this node has last reported, and reports what each peer has.
@@ -39,113 +45,100 @@ type waitReport struct {
 	sentAt, until host.Time
 }
 
-// GetAwaited returns the absent members for which a disk check or a failover is waiting although it has a
-// majority. Each must return, or be declared lost.
-func (n *Node) GetAwaited() api.NodeSet { return n.awaiting.nodes }
-
-// GetLatestState returns the applied State, or nil. Before the first View it may be that of an old image.
-func (n *Node) GetLatestState() *metadata.State { return n.latest.State }
-
-func (n *Node) advanceAwaiting() {
-	a := &n.awaiting
-	n.reportOwnWait()
-	nodes := a.own
-	for node := range n.members.All() {
-		if report := &a.reports[node]; report.until > n.now && report.run >= n.writer.knownStamps[node].Run {
+func (w *waitTracker) advance() {
+	w.reportOwnWait()
+	nodes := w.own
+	for node := range w.members.All() {
+		if report := &w.reports[node]; report.until > w.now && report.run >= w.stamps.known[node].Run {
 			nodes |= report.nodes
 		}
 	}
-	nodes &= n.members
-	if nodes == a.nodes {
+	nodes &= w.members
+	if nodes == w.nodes {
 		return
 	}
-	a.nodes = nodes
+	w.nodes = nodes
 	if nodes != 0 {
-		n.host.CountEvent("absent_member_awaited")
-		n.host.Logger().Warn(n.roster.DescribeWait(nodes))
+		w.host.CountEvent("absent_member_awaited")
+		w.host.Logger().Warn(w.roster.DescribeWait(nodes))
 	}
-	if n.config.OnAwaited != nil {
-		n.config.OnAwaited(nodes)
+	if w.config.OnAwaited != nil {
+		w.config.OnAwaited(nodes)
 	}
 }
 
 // reportOwnWait sends every change at once, the end of the wait included, and repeats a wait that continues.
-func (n *Node) reportOwnWait() {
-	a := &n.awaiting
-	own := n.findAwaitedByCheck()
-	if n.isController() && n.latest.State.Leader == api.NoNode {
-		own |= n.controller.awaited
-	}
+func (w *waitTracker) reportOwnWait() {
+	own := w.check.findAwaited() | w.controller.getAwaited()
 	if own == 0 {
-		a.since = 0
-	} else if a.since == 0 {
-		a.since = n.now
+		w.since = 0
+	} else if w.since == 0 {
+		w.since = w.now
 	}
-	if n.now-a.since < awaitDelay {
+	if w.now-w.since < awaitDelay {
 		own = 0
 	}
-	isRepeatDue := own != 0 && n.takeTick(&a.reportAt, n.options.getRaftTick())
-	if own == a.own && !isRepeatDue {
+	isRepeatDue := own != 0 && w.takeTick(&w.reportAt, w.options.getRaftTick())
+	if own == w.own && !isRepeatDue {
 		return
 	}
-	a.own = own
-	n.sendToPeers(n.members, message{
-		kind: kindAwaited, value: n.check.nonce, epoch: uint64(n.now), stampNodes: api.NodeSet(0).With(n.self),
+	w.own = own
+	w.network.sendToPeers(w.members, message{
+		kind: kindAwaited, value: w.check.nonce, epoch: uint64(w.now), stampNodes: api.NodeSet(0).With(w.self),
 		body: appendUints(nil, uint64(own)),
 	})
 }
 
-func (n *Node) receiveWaitReport(from api.NodeID, m *message) {
+func (w *waitTracker) receiveWaitReport(from api.NodeID, m *message) {
 	report := waitReport{
 		nodes: m.awaited, run: m.findStamp(from).Run, nonce: m.value,
-		sentAt: host.Time(m.epoch), until: n.now + n.options.getLinkTimeout(),
+		sentAt: host.Time(m.epoch), until: w.now + w.options.getLinkTimeout(),
 	}
-	latest := &n.awaiting.reports[from]
+	latest := &w.reports[from]
 	isOvertaken := report.run < latest.run || (report.nonce == latest.nonce && report.sentAt < latest.sentAt)
 	if !isOvertaken {
 		*latest = report
 	}
 }
 
-// findAwaitedByCheck returns the silent voters that keep this process from voting.
-func (n *Node) findAwaitedByCheck() (awaited api.NodeSet) {
-	check := &n.check
-	if check.isVerified || n.phase != phaseChecking && n.phase != phaseAnnouncing {
+// findAwaited returns the silent voters that keep this process from voting.
+func (c *diskCheck) findAwaited() (awaited api.NodeSet) {
+	if c.isVerified || c.phase != phaseChecking && c.phase != phaseAnnouncing {
 		return 0
 	}
-	responsive := check.answers.selectNodes(n.isResponsive)
-	if !n.hasMajorityWith(responsive) || isDecisive(responsive|check.waived, n.self, check.memberships) {
+	responsive := c.answers.selectNodes(c.isResponsive)
+	if !c.hasMajorityWith(responsive) || isDecisive(responsive|c.waived, c.self, c.memberships) {
 		return 0
 	}
-	for _, voters := range check.memberships {
+	for _, voters := range c.memberships {
 		awaited |= voters
 	}
-	return awaited.Without(n.self) &^ responsive &^ check.waived
+	return awaited.Without(c.self) &^ responsive &^ c.waived
 }
 
 // convertDeclaration turns a DeclareLost of an awaited member into a BarMember, and sets Command.SetsIsBarred.
-func (n *Node) convertDeclaration(command metadata.Command) metadata.Command {
+func (w *waitTracker) convertDeclaration(command metadata.Command) metadata.Command {
 	command.SetsIsBarred = command.DeclareLost != ""
-	member := n.roster.FindMember(command.DeclareLost)
-	if member == nil || member.ID == n.self || !n.GetAwaited().Contains(member.ID) {
+	member := w.roster.FindMember(command.DeclareLost)
+	if member == nil || member.ID == w.self || !w.nodes.Contains(member.ID) {
 		return command
 	}
 	return metadata.Command{BarMember: member.Name, SetsIsBarred: true}
 }
 
 // sendWaiver runs for as long as the BarMember of the member called name is pending.
-func (n *Node) sendWaiver(name string) {
-	member := n.roster.FindMember(name)
-	if member != nil && n.takeTick(&n.awaiting.waiverAt, n.options.HeartbeatInterval) {
+func (w *waitTracker) sendWaiver(name string) {
+	member := w.roster.FindMember(name)
+	if member != nil && w.takeTick(&w.waiverAt, w.options.HeartbeatInterval) {
 		waiver := message{kind: kindWaiver, value: uint64(member.ID), epoch: member.Incarnation}
-		n.receiveWaiver(&waiver)
-		n.sendToPeers(n.members, waiver)
+		w.check.receiveWaiver(&waiver)
+		w.network.sendToPeers(w.members, waiver)
 	}
 }
 
-func (n *Node) receiveWaiver(waiver *message) {
-	member := n.roster.GetMember(api.NodeID(waiver.value))
-	if member != nil && member.ID != n.self && member.Incarnation == waiver.epoch {
-		n.check.waived = n.check.waived.With(member.ID)
+func (c *diskCheck) receiveWaiver(waiver *message) {
+	member := c.roster.GetMember(api.NodeID(waiver.value))
+	if member != nil && member.ID != c.self && member.Incarnation == waiver.epoch {
+		c.waived = c.waived.With(member.ID)
 	}
 }

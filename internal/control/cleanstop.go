@@ -2,7 +2,6 @@ package control
 
 import (
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata"
 )
 
@@ -27,7 +26,7 @@ type cleanStop struct {
 // RecordCleanStop writes the last stamp, if this process has made up for any rollback. It blocks. Call it after every
 // machine of the process and their blocking work have ended, and after passing on the engine's last LogReport.
 func (n *Node) RecordCleanStop() error {
-	if n.phase != phaseRunning || n.view.State == nil || !n.isLogComplete() {
+	if n.phase != phaseRunning || n.view.State == nil || !n.check.isLogComplete() {
 		return nil
 	}
 	n.phase = phaseStopped
@@ -36,38 +35,28 @@ func (n *Node) RecordCleanStop() error {
 	if contents == nil {
 		return err
 	}
-	last := n.buildStamp(contents.raft.sequence)
+	last := n.stamps.buildRecord(contents.raft.sequence)
 	last.stamps[n.self] = metadata.Stamp{Run: n.run, Counter: contents.stamp.stamps[n.self].Counter + 1}
-	last.recorder = n.chooseRecorder(contents.replicated.State.GetVoters())
+	// The peer that was heard last is the likeliest to be running at the next start.
+	last.recorder = n.network.selectLastHeard(contents.replicated.State.GetVoters())
 	return n.config.Disk.Save(RecordStamp, n.encodeFormat(last.encode()))
 }
 
-// chooseRecorder returns the peer that was heard last, which is the likeliest to be running at the next start.
-func (n *Node) chooseRecorder(voters api.NodeSet) (recorder api.NodeSet) {
-	var latest host.Time
-	for node := range voters.Without(n.self).All() {
-		if until := n.links[node].heardUntil; until > latest {
-			recorder, latest = api.NodeSet(0).With(node), until
-		}
-	}
-	return recorder
-}
-
 // isLogComplete reports whether the data log holds every entry of the history that an earlier process confirmed.
-func (n *Node) isLogComplete() bool {
-	self := n.roster.GetMember(n.self)
-	return n.logReport.IsComplete || n.check.isIntact || self != nil && self.Witness
+func (c *diskCheck) isLogComplete() bool {
+	self := c.roster.GetMember(c.self)
+	return c.logReport.IsComplete || c.isIntact || self != nil && self.Witness
 }
 
 // confirmsCleanStop reports whether peers, which have not refuted the stamp, include one that would know of any
 // process that started from it.
-func (n *Node) confirmsCleanStop(peers api.NodeSet) bool {
-	stop, memberships := &n.check.cleanStop, n.check.memberships
-	isUnchanged := stop.rosterVersion == n.roster.Version && len(memberships) == 1 && memberships[0] == stop.voters
+func (c *diskCheck) confirmsCleanStop(peers api.NodeSet) bool {
+	stop, memberships := &c.cleanStop, c.memberships
+	isUnchanged := stop.rosterVersion == c.roster.Version && len(memberships) == 1 && memberships[0] == stop.voters
 	if stop.recorder == 0 || !isUnchanged {
 		return false
 	}
-	peers &^= n.check.answers.selectNodes((*checkAnswer).isEmpty)
-	hasMajority := metadata.ContainsMajority(peers.With(n.self), stop.voters)
-	return isDecisive(peers, n.self, memberships) || hasMajority && peers&stop.recorder != 0
+	peers &^= c.answers.selectNodes((*checkAnswer).isEmpty)
+	hasMajority := metadata.ContainsMajority(peers.With(c.self), stop.voters)
+	return isDecisive(peers, c.self, memberships) || hasMajority && peers&stop.recorder != 0
 }

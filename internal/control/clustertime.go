@@ -107,39 +107,50 @@ func selectReading(samples []clockSample, rank int, getAge func(clockSample) tim
 	return readings[rank]
 }
 
-// updateClusterTime runs on the leader. Each change costs a View, so an answer that proves nothing new makes none.
-func (n *Node) updateClusterTime() {
-	l := &n.lease
-	own := clockSample{sentAt: n.now, receivedAt: n.now, unixMicros: n.host.WallTime().UnixMicro()}
-	peers, isAlone := n.members.Without(n.self), n.quorum.Count() == 1
+// clusterClock holds this node's bounds on the cluster time.
+type clusterClock struct {
+	*localNode
+
+	// time is computed by the leader. Any other member takes it from the last heartbeat, with a CheckedAt of 0.
+	time   metadata.ClusterTime
+	anchor clockAnchor
+}
+
+// updateClusterTime runs on the leader, whose epoch a majority has confirmed at confirmedAt. Each change costs a View, so
+// an answer that proves nothing new makes none.
+func (c *clusterClock) updateClusterTime(samples *clockSamples, confirmedAt host.Time) {
+	own := clockSample{sentAt: c.now, receivedAt: c.now, unixMicros: c.host.WallTime().UnixMicro()}
+	peers, isAlone := c.members.Without(c.self), c.quorum.Count() == 1
 	if isAlone {
-		l.clocks.addSample(n.self, n.clockAnchor.carryForward(own))
-		peers = api.NodeSet(0).With(n.self)
+		samples.addSample(c.self, c.anchor.carryForward(own))
+		peers = api.NodeSet(0).With(c.self)
 	} else {
-		n.clockAnchor = clockAnchor{}
+		c.anchor = clockAnchor{}
 	}
-	next, isKnown := l.clocks.computeTime(own, peers)
+	next, isKnown := samples.computeTime(own, peers)
 	if isAlone {
-		next.CheckedAt = l.confirmation.confirmedAt
+		next.CheckedAt = confirmedAt
 	}
-	if isKnown && (next.CheckedAt != n.clusterTime.CheckedAt || l.confirmation.confirmedAt > n.clusterTime.MeasuredAt) {
-		n.clusterTime = next
+	if isKnown && (next.CheckedAt != c.time.CheckedAt || confirmedAt > c.time.MeasuredAt) {
+		c.time = next
 	}
 }
 
-func (n *Node) encodeWallTime() []byte { return wire.AppendInt(nil, n.host.WallTime().UnixMicro()) }
+func (n *localNode) encodeWallTime() []byte {
+	return wire.AppendInt(nil, n.host.WallTime().UnixMicro())
+}
 
 // encodeClusterTime returns the body of a heartbeat, which is 0 while this leader has no recent bounds.
-func (n *Node) encodeClusterTime() []byte {
-	if n.clusterTime.CheckedAt == 0 || n.now-n.clusterTime.MeasuredAt > metadata.MaxClockSampleAge {
+func (c *clusterClock) encodeClusterTime() []byte {
+	if c.time.CheckedAt == 0 || c.now-c.time.MeasuredAt > metadata.MaxClockSampleAge {
 		return wire.AppendInt(nil, 0)
 	}
-	return wire.AppendInt(nil, n.clusterTime.GetUpperBound(n.now).UnixMicro())
+	return wire.AppendInt(nil, c.time.GetUpperBound(c.now).UnixMicro())
 }
 
-func (n *Node) adoptClusterTime(heartbeat *message) {
+func (c *clusterClock) adoptClusterTime(heartbeat *message) {
 	if unixMicros := heartbeat.unixMicros; unixMicros != 0 {
-		n.clusterTime = metadata.ClusterTime{MeasuredAt: n.now, LowerMicros: unixMicros, UpperMicros: unixMicros}
-		n.clockAnchor = clockAnchor{}
+		c.time = metadata.ClusterTime{MeasuredAt: c.now, LowerMicros: unixMicros, UpperMicros: unixMicros}
+		c.anchor = clockAnchor{}
 	}
 }

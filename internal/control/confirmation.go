@@ -23,61 +23,45 @@ type confirmation struct {
 	isRequested bool
 }
 
-// ConfirmEpoch implements Link.
-func (n *Node) ConfirmEpoch() { n.lease.confirmation.isRequested = true }
-
 // advanceConfirmation sends a requested query. The next heartbeat replaces one that is lost.
-func (n *Node) advanceConfirmation() {
-	l := &n.lease
+func (l *leaseHolder) advanceConfirmation() {
 	if l.confirmation.isRequested {
 		l.confirmation.isRequested = false
-		n.sendToPeers(n.quorum, message{kind: kindEpochQuery, epoch: l.epoch, value: uint64(n.now)})
-		if n.isLatestEpoch(l.epoch) {
-			n.countAnswer(n.self, n.now)
+		l.network.sendToPeers(l.quorum, message{kind: kindEpochQuery, epoch: l.epoch, value: uint64(l.now)})
+		if l.detector.isLatestEpoch(l.epoch) {
+			l.countAnswer(l.self, l.now)
 		}
 	}
-	n.updateClusterTime()
-}
-
-func (n *Node) isLatestEpoch(epoch uint64) bool {
-	return epoch >= max(n.latest.State.Epoch, n.detector.promisedEpoch)
-}
-
-// receiveEpochQuery promises nothing, so reads never delay a failover.
-func (n *Node) receiveEpochQuery(from api.NodeID, query *message) {
-	if n.isParticipating() && n.isLatestEpoch(query.epoch) {
-		reply := message{kind: kindEpochReply, epoch: query.epoch, value: query.value, body: n.encodeWallTime()}
-		n.sendDirect(from, reply)
-	}
+	l.clock.updateClusterTime(&l.clocks, l.confirmation.confirmedAt)
 }
 
 // receiveAnswer handles a kindEpochReply or a kindPromise.
-func (n *Node) receiveAnswer(from api.NodeID, answer *message) {
+func (l *leaseHolder) receiveAnswer(from api.NodeID, answer *message) {
 	sentAt := host.Time(answer.value)
-	if n.lease.epoch == 0 || answer.epoch != n.lease.epoch || sentAt > n.now ||
-		n.latest.State.FindIncarnation(metadata.MemberIncarnation{Node: from, Incarnation: answer.incarnation}) == nil {
+	if l.epoch == 0 || answer.epoch != l.epoch || sentAt > l.now ||
+		l.latest.State.FindIncarnation(metadata.MemberIncarnation{Node: from, Incarnation: answer.incarnation}) == nil {
 		return
 	}
-	n.lease.clocks.addSample(from, clockSample{sentAt: sentAt, receivedAt: n.now, unixMicros: answer.unixMicros})
+	l.clocks.addSample(from, clockSample{sentAt: sentAt, receivedAt: l.now, unixMicros: answer.unixMicros})
 	if answer.kind == kindPromise {
-		n.lease.survey.reports[from] = answer.survey
-		n.countStoredStamp(from, answer.findStamp(n.self))
-		n.countPromise(from, sentAt, answer.leaseLength)
+		l.succession.probe.reports[from] = answer.probe
+		l.countStoredStamp(from, answer.findStamp(l.self))
+		l.countPromise(from, sentAt, answer.leaseLength)
 	} else {
-		n.countAnswer(from, sentAt)
+		l.countAnswer(from, sentAt)
 	}
 }
 
-func (n *Node) countAnswer(from api.NodeID, sentAt host.Time) {
-	c := &n.lease.confirmation
+func (l *leaseHolder) countAnswer(from api.NodeID, sentAt host.Time) {
+	c := &l.confirmation
 	c.answers[from] = max(c.answers[from], sentAt)
 	if sentAt > c.confirmedAt {
-		c.confirmedAt = max(c.confirmedAt, n.findMajorityTime(&c.answers))
+		c.confirmedAt = max(c.confirmedAt, l.findMajorityTime(&c.answers))
 	}
 }
 
 // findMajorityTime returns the latest time that a majority of the quorum has reached in times, or 0.
-func (n *Node) findMajorityTime(times *[api.MaxMembers]host.Time) (latest host.Time) {
+func (n *localNode) findMajorityTime(times *[api.MaxMembers]host.Time) (latest host.Time) {
 	quorum := metadata.SelectMembers(n.latest.State.Members, func(m *metadata.Member) bool { return !m.Joining })
 	for candidate := range quorum.All() {
 		if times[candidate] <= latest {

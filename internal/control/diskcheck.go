@@ -2,7 +2,6 @@ package control
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
@@ -23,8 +22,15 @@ import (
 // A peer that has lost its disk answers as empty. It is then the one faulty disk, and waiting for it cannot help.
 // A new incarnation has forgotten nothing, so it only writes its Run. cleanstop.go has a shorter proof.
 
-// diskCheck is the state of those steps, and of phaseJoining.
+// diskCheck performs those steps, and phaseJoining.
 type diskCheck struct {
+	*localNode
+	stamps  *stampStore
+	network *network
+	group   *raftGroup
+	// onRunning runs at the start of phaseRunning, before Raft starts.
+	onRunning func()
+
 	// nonce binds replies to this process. It is also its join token.
 	nonce   uint64
 	answers answerSet
@@ -52,145 +58,154 @@ type diskCheck struct {
 	rejection error
 }
 
-// checkDataLog compares the data log with the node's own stamp.
-func (n *Node) checkDataLog() {
-	if err := n.config.Extent.CheckCovers(n.writer.stamp.getExtent(n.durable.State)); err != nil {
-		n.rejectDisk(err)
-		n.finishRejection() // No member may be running.
+// start reads the memberships in the node's own Raft log, and compares the data log with the node's own stamp.
+func (c *diskCheck) start() {
+	c.memberships = c.answers.listMemberships(c.buildOwnAnswer())
+	if err := c.config.Extent.CheckCovers(c.stamps.stored.getExtent(c.durable.State)); err != nil {
+		c.rejectDisk(err)
+		c.finishRejection() // No member may be running.
 	}
 }
 
 // rejectDisk tells the members. A process that has passed phaseChecking then stops at once.
-func (n *Node) rejectDisk(reason error) {
-	if n.phase == phaseRejected || n.phase == phaseStopped {
+func (c *diskCheck) rejectDisk(reason error) {
+	if c.phase == phaseRejected || c.phase == phaseStopped {
 		return
 	}
-	n.host.Logger().Warn("the disk failed its check; the node will rejoin as a new incarnation", "reason", reason)
-	n.check.rejection = reason
-	n.check.query.markRejected(n.incarnation, reason)
-	n.sendStampQuery(n.members)
-	if n.phase == phaseChecking {
-		n.phase = phaseRejected
+	c.host.Logger().Warn("the disk failed its check; the node will rejoin as a new incarnation", "reason", reason)
+	c.rejection = reason
+	c.query.markRejected(c.incarnation, reason)
+	c.sendStampQuery()
+	if c.phase == phaseChecking {
+		c.phase = phaseRejected
 		return
 	}
-	n.finishRejection()
+	c.finishRejection()
 }
 
-func (n *Node) finishRejection() {
-	if n.stop() {
-		n.host.CountEvent("disk_rejected")
-		n.config.OnDiskRejected(n.check.rejection)
+func (c *diskCheck) finishRejection() {
+	if c.stop() {
+		c.host.CountEvent("disk_rejected")
+		c.config.OnDiskRejected(c.rejection)
 	}
 }
 
 // advanceDiskCheck runs in the phases before phaseRunning.
-func (n *Node) advanceDiskCheck() {
-	check := &n.check
-	if n.phase == phaseChecking && n.hasPassedCheck() {
-		n.announceRun()
+func (c *diskCheck) advance() {
+	if c.phase == phaseChecking && c.hasPassedCheck() {
+		c.announceRun()
 	}
-	interval := n.options.HeartbeatInterval
-	if n.phase == phaseAnnouncing {
-		if n.GetStamp(n.self).Run != n.run {
+	interval := c.options.HeartbeatInterval
+	if c.phase == phaseAnnouncing {
+		if c.stamps.getStored(c.self).Run != c.run {
 			return
 		}
-		check.isIntact = n.confirmsCleanStop(check.answers.selectNodes(n.isRecordedBy))
-		check.isVerified = check.isVerified || check.isIntact
-		if check.isVerified || n.hasForgottenEntries() {
-			n.startRunning()
+		c.isIntact = c.confirmsCleanStop(c.answers.selectNodes(c.isRecordedBy))
+		c.isVerified = c.isVerified || c.isIntact
+		if c.isVerified || c.hasForgottenEntries() {
+			c.startRunning()
 			return
 		}
-		n.requestLaterLog()
+		c.requestLaterLog()
 		interval /= 5 // A peer records the Run with one write.
 	}
-	if n.takeTick(&check.queryAt, interval) {
-		n.sendStampQuery(n.members)
+	if c.takeTick(&c.queryAt, interval) {
+		c.sendStampQuery()
 	}
 }
 
-func (n *Node) hasPassedCheck() bool {
-	check := &n.check
-	answered := check.answers.selectNodes(func(*checkAnswer) bool { return true })
-	isSufficient := isDecisive(answered|check.waived, n.self, check.memberships) || n.confirmsCleanStop(answered)
-	if !isSufficient || !n.hasMajorityWith(answered) {
+func (c *diskCheck) hasPassedCheck() bool {
+	answered := c.answers.selectNodes(func(*checkAnswer) bool { return true })
+	isSufficient := isDecisive(answered|c.waived, c.self, c.memberships) || c.confirmsCleanStop(answered)
+	if !isSufficient || !c.hasMajorityWith(answered) {
 		return false
 	}
-	if check.passAt == 0 {
-		check.passAt = n.now + n.options.HeartbeatInterval
+	if c.passAt == 0 {
+		c.passAt = c.now + c.options.HeartbeatInterval
 	}
-	return n.quorum.Without(n.self)&^answered == 0 || n.isDue(check.passAt)
+	return c.quorum.Without(c.self)&^answered == 0 || c.isDue(c.passAt)
 }
 
 // hasMajorityWith reports whether this node and those of peers that have kept their disks are a majority.
-func (n *Node) hasMajorityWith(peers api.NodeSet) bool {
-	intact := peers &^ n.check.answers.selectNodes((*checkAnswer).isEmpty)
-	return metadata.ContainsMajority(intact.With(n.self), n.quorum)
+func (c *diskCheck) hasMajorityWith(peers api.NodeSet) bool {
+	intact := peers &^ c.answers.selectNodes((*checkAnswer).isEmpty)
+	return metadata.ContainsMajority(intact.With(c.self), c.quorum)
 }
 
 // isRecordedBy reports whether the sender of answer can never again overlook this process.
-func (n *Node) isRecordedBy(answer *checkAnswer) bool {
-	return answer.isEmpty() || answer.RecordedRun == n.run
+func (c *diskCheck) isRecordedBy(answer *checkAnswer) bool {
+	return answer.isEmpty() || answer.RecordedRun == c.run
 }
 
 // isResponsive reports whether answer is recent, and advances the present phase.
-func (n *Node) isResponsive(answer *checkAnswer) bool {
-	return n.now-answer.receivedAt < n.options.getLinkTimeout() && (n.phase == phaseChecking || n.isRecordedBy(answer))
+func (c *diskCheck) isResponsive(answer *checkAnswer) bool {
+	return c.now-answer.receivedAt < c.options.getLinkTimeout() && (c.phase == phaseChecking || c.isRecordedBy(answer))
 }
 
-func (n *Node) sendStampQuery(nodes api.NodeSet) {
-	n.sendToPeers(nodes, message{
-		kind: kindStampQuery, value: n.check.nonce, epoch: n.roster.Version, stampNodes: api.NodeSet(0).With(n.self),
-		body: metadata.EncodeJSON(n.check.query),
+func (c *diskCheck) sendStampQuery() {
+	c.network.sendToPeers(c.members, message{
+		kind: kindStampQuery, value: c.nonce, epoch: c.roster.Version, stampNodes: api.NodeSet(0).With(c.self),
+		body: metadata.EncodeJSON(c.query),
 	})
 }
 
 // answerStampQuery answers before this node has passed its own check, so that a whole cluster can restart.
-func (n *Node) answerStampQuery(from api.NodeID, query *message) {
-	n.mergeStamps(from, query.stamps)
-	answer := n.describeRaftLog()
-	answer.RecordedRun = n.GetStamp(from).Run
-	isDurable := n.recordEvidence(from, query.value, query.query)
+func (c *diskCheck) answerStampQuery(from api.NodeID, query *message) {
+	c.mergeStamps(from, query.stamps)
+	answer := c.buildOwnAnswer()
+	answer.RecordedRun = c.stamps.getStored(from).Run
+	isDurable := c.stamps.recordEvidence(from, query.value, query.query)
 	answer.HasRecordedRejection = isDurable && query.query.IsRejected
-	answer.Evidence = n.writer.knownEvidence[from]
-	if query.epoch < n.roster.Version && !answer.isEmpty() {
-		answer.Roster = &n.roster
+	answer.Evidence = c.stamps.knownEvidence[from]
+	if query.epoch < c.roster.Version && !answer.isEmpty() {
+		answer.Roster = &c.roster
 	}
-	n.sendDirect(from, message{
-		kind: kindStampReply, value: query.value, stampNodes: n.members.With(from), body: metadata.EncodeJSON(answer),
+	c.network.sendDirect(from, message{
+		kind: kindStampReply, value: query.value, stampNodes: c.members.With(from), body: metadata.EncodeJSON(answer),
 	})
 }
 
-func (n *Node) receiveStampReply(from api.NodeID, reply *message) {
-	check := &n.check
-	if reply.value != check.nonce {
+func (c *diskCheck) receiveStampReply(from api.NodeID, reply *message) {
+	if reply.value != c.nonce {
 		return
 	}
-	n.mergeStamps(from, reply.stamps)
-	check.evidence.merge(reply.answer.Evidence)
-	if n.phase == phaseRejected && reply.answer.HasRecordedRejection {
-		n.finishRejection()
+	c.mergeStamps(from, reply.stamps)
+	c.evidence.merge(reply.answer.Evidence)
+	if c.phase == phaseRejected && reply.answer.HasRecordedRejection {
+		c.finishRejection()
 	}
 	// A delayed answer must not replace one that has recorded this process.
-	previous := check.answers[from]
-	isDelayed := n.phase == phaseAnnouncing && previous != nil &&
-		n.isRecordedBy(previous) && !n.isRecordedBy(reply.answer)
-	if n.phase >= phaseRunning || isDelayed {
+	previous := c.answers[from]
+	isDelayed := c.phase == phaseAnnouncing && previous != nil &&
+		c.isRecordedBy(previous) && !c.isRecordedBy(reply.answer)
+	if c.phase >= phaseRunning || isDelayed {
 		return
 	}
-	reply.answer.receivedAt = n.now
-	check.answers[from] = reply.answer
-	if n.phase == phaseJoining {
-		n.requestIncarnation(from, reply.findStamp(n.self))
+	reply.answer.receivedAt = c.now
+	c.answers[from] = reply.answer
+	if c.phase == phaseJoining {
+		c.requestIncarnation(from, reply.findStamp(c.self))
 	} else {
-		check.memberships = check.answers.listMemberships(n.describeRaftLog())
+		c.memberships = c.answers.listMemberships(c.buildOwnAnswer())
+	}
+}
+
+// mergeStamps takes the stamps in a message of member from.
+func (c *diskCheck) mergeStamps(from api.NodeID, records []nodeStamp) {
+	for _, record := range records {
+		if record.node == c.self {
+			c.checkOwnStamp(from, record.stamp)
+		} else if c.stamps.mergePeerStamp(record.node, record.stamp) {
+			c.group.observeRestart(record.node)
+		}
 	}
 }
 
 // checkOwnStamp rejects the disk if member from has seen a later stamp of this node. Only durable stamps are sent.
-func (n *Node) checkOwnStamp(from api.NodeID, seen metadata.Stamp) {
-	own := n.GetStamp(n.self)
-	if n.phase != phaseJoining && seen.GetIncarnation() >= n.incarnation && own.Less(seen) {
-		n.rejectDisk(newStampError(n.incarnation, own, seen, from))
+func (c *diskCheck) checkOwnStamp(from api.NodeID, seen metadata.Stamp) {
+	own := c.stamps.getStored(c.self)
+	if c.phase != phaseJoining && seen.GetIncarnation() >= c.incarnation && own.Less(seen) {
+		c.rejectDisk(newStampError(c.incarnation, own, seen, from))
 	}
 }
 
@@ -205,113 +220,79 @@ func newStampError(incarnation uint64, own, seen metadata.Stamp, from api.NodeID
 // requestIncarnation records one answer to a joining node. Once a majority has answered, and the others have had
 // one round of queries to do so, the sender passes the request to the controller. The roster is now at least as
 // recent as the sender's.
-func (n *Node) requestIncarnation(from api.NodeID, seen metadata.Stamp) {
-	check := &n.check
-	if check.lastStamp.Less(seen) {
-		check.lastStamp = seen
+func (c *diskCheck) requestIncarnation(from api.NodeID, seen metadata.Stamp) {
+	if c.lastStamp.Less(seen) {
+		c.lastStamp = seen
 	}
-	intact := check.answers.selectNodes(func(a *checkAnswer) bool { return !a.isEmpty() })
-	if !intact.Contains(from) || !metadata.ContainsMajority(intact, check.answers[from].Memberships[0].Voters) {
+	intact := c.answers.selectNodes(func(a *checkAnswer) bool { return !a.isEmpty() })
+	if !intact.Contains(from) || !metadata.ContainsMajority(intact, c.answers[from].Memberships[0].Voters) {
 		return
 	}
 	request := &metadata.JoinRequest{
-		Name: n.config.Name, Previous: n.roster.GetMember(n.self).Incarnation, Token: check.nonce, LastStamp: check.lastStamp,
-		LogEnd: n.config.Extent.FindEnd(), DamagedIncarnation: n.getDamagedIncarnation(),
-		InheritedStamp: n.config.InheritedStamp,
+		Name: c.config.Name, Previous: c.roster.GetMember(c.self).Incarnation, Token: c.nonce, LastStamp: c.lastStamp,
+		LogEnd: c.config.Extent.FindEnd(), DamagedIncarnation: c.getDamagedIncarnation(),
+		InheritedStamp: c.config.InheritedStamp,
 	}
-	n.sendDirect(from, message{kind: kindProposal, body: metadata.EncodeJSON(metadata.Proposal{Join: request})})
+	c.network.sendDirect(from, message{kind: kindProposal, body: metadata.EncodeJSON(metadata.Proposal{Join: request})})
 }
 
-func (n *Node) receiveForeignMessage(from api.NodeID, m *message) {
+func (c *diskCheck) receiveForeignMessage(from api.NodeID, m *message) {
 	if m.kind == kindStampQuery {
-		n.sendDirect(from, message{kind: kindForeignCluster})
+		c.network.sendDirect(from, message{kind: kindForeignCluster})
 	}
-	if !n.check.foreign.Contains(from) {
-		n.check.foreign = n.check.foreign.With(from)
-		n.host.CountEvent("foreign_cluster_refused")
-		n.host.Logger().Warn("ignoring a peer from another cluster", "member", from)
+	if !c.foreign.Contains(from) {
+		c.foreign = c.foreign.With(from)
+		c.host.CountEvent("foreign_cluster_refused")
+		c.host.Logger().Warn("ignoring a peer from another cluster", "member", from)
 	}
-	if n.phase != phaseRunning && metadata.ContainsMajority(n.check.foreign, n.quorum) {
-		n.failOnError(fmt.Errorf("%w: a majority of the members is not in cluster %s", ErrForeignDisk, n.roster.ClusterID))
-	}
-}
-
-// OfferRoster passes on a peer's Roster that the host has obtained by other means. A node needs it when
-// every member that it knows is down, and it has missed the addition of the others.
-func (n *Node) OfferRoster(roster metadata.Roster) {
-	n.now = n.host.Now()
-	if n.ensureStarted(); n.phase != phaseStopped && roster.ClusterID == n.roster.ClusterID {
-		n.learnRoster(roster)
+	if c.phase != phaseRunning && metadata.ContainsMajority(c.foreign, c.quorum) {
+		c.failOnError(fmt.Errorf("%w: a majority of the members is not in cluster %s", ErrForeignDisk, c.roster.ClusterID))
 	}
 }
 
 // learnRoster adopts roster if it is more recent, and acts on what it says about this node. A departing node
 // keeps the membership that includes it.
-func (n *Node) learnRoster(roster metadata.Roster) {
-	if n.hasAppliedRoster(n.roster) && n.roster.FindMember(n.roster.Departing) != nil {
-		n.setRoster(n.latest.State.GetRoster())
+func (c *diskCheck) learnRoster(roster metadata.Roster) {
+	if c.hasAppliedRoster(c.roster) && c.roster.FindMember(c.roster.Departing) != nil {
+		c.setRoster(c.latest.State.GetRoster())
 	}
-	if roster.Version <= n.roster.Version || roster.Departing == n.config.Name {
+	if roster.Version <= c.roster.Version || roster.Departing == c.config.Name {
 		return
 	}
-	n.setRoster(n.retainDepartingMember(roster))
-	member := roster.FindMember(n.config.Name)
+	c.setRoster(c.retainDepartingMember(roster))
+	member := roster.FindMember(c.config.Name)
 	switch {
 	case member == nil:
-		n.failOnError(fmt.Errorf("%w: node %q has been removed from cluster %s", ErrRemoved, n.config.Name, roster.ClusterID))
-	case n.phase == phaseJoining && member.ID == n.self:
-		if member.JoinToken == n.check.nonce {
-			n.incarnation = member.Incarnation
-			n.host.CountEvent("incarnation_started")
-			n.host.Logger().Info("joined as a new incarnation", "incarnation", n.incarnation)
-			n.check.isVerified = true
-			n.announceRun()
+		c.failOnError(fmt.Errorf("%w: node %q has been removed from cluster %s", ErrRemoved, c.config.Name, roster.ClusterID))
+	case c.phase == phaseJoining && member.ID == c.self:
+		if member.JoinToken == c.nonce {
+			c.incarnation = member.Incarnation
+			c.host.CountEvent("incarnation_started")
+			c.host.Logger().Info("joined as a new incarnation", "incarnation", c.incarnation)
+			c.isVerified = true
+			c.announceRun()
 		}
-	case member.Incarnation != n.incarnation:
-		n.rejectDisk(fmt.Errorf("%w: the disk has incarnation %d, and the cluster has %d", ErrReplaced, n.incarnation, member.Incarnation))
+	case member.Incarnation != c.incarnation:
+		c.rejectDisk(fmt.Errorf("%w: the disk has incarnation %d, and the cluster has %d", ErrReplaced, c.incarnation, member.Incarnation))
 	}
-	n.writer.raftDirty = true
-}
-
-// retainDepartingMember keeps the member that roster has just deleted as a peer, until this node applies that roster.
-// The roster's source may restart before the deletion's commit is on its disk. Disk checks and elections then follow
-// the earlier membership, and need that member's answers.
-func (n *Node) retainDepartingMember(roster metadata.Roster) metadata.Roster {
-	departing := n.roster.FindMember(roster.Departing)
-	if departing != nil && !n.hasAppliedRoster(roster) && roster.FindMember(roster.Departing) == nil {
-		roster.Members = append(slices.Clip(roster.Members), *departing)
-	}
-	return roster
-}
-
-func (n *Node) hasAppliedRoster(roster metadata.Roster) bool {
-	return n.latest.State != nil && n.latest.State.RosterVersion == roster.Version
-}
-
-func (n *Node) setRoster(roster metadata.Roster) {
-	n.roster, n.quorum = roster, roster.GetQuorumMembers()
-	n.members = metadata.SelectMembers(roster.Members, func(*metadata.Member) bool { return true })
-	if n.config.OnRoster != nil {
-		n.config.OnRoster(roster)
-	}
+	c.group.isDirty = true
 }
 
 // announceRun chooses the Run, which makes the writer save a stamp.
-func (n *Node) announceRun() {
-	n.phase, n.check.queryAt = phaseAnnouncing, 0
-	n.check.query = checkQuery{}
+func (c *diskCheck) announceRun() {
+	c.phase, c.queryAt = phaseAnnouncing, 0
+	c.query = checkQuery{}
 	// The stamp makes Run exceed that of every process that has passed phaseAnnouncing. The wall clock separates it
 	// from one that has not, and that an old image does not show.
-	wallMillis := uint64(max(n.host.WallTime().UnixMilli(), 0)) % (1 << (metadata.RunTimeBits - 1))
-	n.run = max(n.GetStamp(n.self).Run+1, n.incarnation<<metadata.RunTimeBits|wallMillis)
+	wallMillis := uint64(max(c.host.WallTime().UnixMilli(), 0)) % (1 << (metadata.RunTimeBits - 1))
+	c.run = max(c.stamps.getStored(c.self).Run+1, c.incarnation<<metadata.RunTimeBits|wallMillis)
 }
 
-func (n *Node) startRunning() {
-	n.phase, n.check.firstPosition = phaseRunning, n.group.log.getLastPosition()
-	n.detector.suspectAt = n.now + n.options.Lease
-	n.sealing = sealing{startedAt: n.now}
-	if !n.check.isVerified {
-		n.failOnError(n.adoptHighestTerm())
+func (c *diskCheck) startRunning() {
+	c.phase, c.firstPosition = phaseRunning, c.group.log.getLastPosition()
+	c.onRunning()
+	if !c.isVerified {
+		c.failOnError(c.group.adoptTerm(c.answers.getHighestTerm()))
 	}
-	n.failOnError(n.startRaft())
+	c.failOnError(c.group.startRaft())
 }

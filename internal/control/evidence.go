@@ -98,27 +98,26 @@ func (q *checkQuery) markRejected(incarnation uint64, reason error) {
 }
 
 // recordEvidence stores what the query with nonce proves about node, and reports whether that is durable.
-func (n *Node) recordEvidence(node api.NodeID, nonce uint64, query *checkQuery) (isDurable bool) {
-	w := &n.writer
-	run := n.findRefutedRun(node, query)
+func (s *stampStore) recordEvidence(node api.NodeID, nonce uint64, query *checkQuery) (isDurable bool) {
+	run := s.findRefutedRun(node, query)
 	if run == 0 {
 		return true
 	}
-	if w.evidenceNonces[node] != nonce {
-		w.evidenceNonces[node] = nonce
-		w.knownEvidence[node].merge(rollbackEvidence{Run: run, Epoch: openEpoch})
-		n.host.CountEvent("rollback_evidence_recorded")
+	if s.evidenceNonces[node] != nonce {
+		s.evidenceNonces[node] = nonce
+		s.knownEvidence[node].merge(rollbackEvidence{Run: run, Epoch: openEpoch})
+		s.host.CountEvent("rollback_evidence_recorded")
 	}
-	return w.stamp.evidence[node] == w.knownEvidence[node]
+	return s.stored.evidence[node] == s.knownEvidence[node]
 }
 
 // findRefutedRun returns rollbackEvidence.Run, or 0 if query proves no rollback.
-func (n *Node) findRefutedRun(node api.NodeID, query *checkQuery) uint64 {
+func (s *stampStore) findRefutedRun(node api.NodeID, query *checkQuery) uint64 {
 	if damaged := query.DamagedIncarnation; damaged != 0 {
-		return max(n.findLastStamp(node, damaged).Run, damaged<<metadata.RunTimeBits)
+		return max(s.findLastStamp(node, damaged).Run, damaged<<metadata.RunTimeBits)
 	}
 	found := query.FoundStamp
-	last := n.findLastStamp(node, found.GetIncarnation())
+	last := s.findLastStamp(node, found.GetIncarnation())
 	mayBeDelayed := !query.IsRejected && found.Run != last.Run
 	if mayBeDelayed || !found.Less(last) {
 		return 0
@@ -127,9 +126,9 @@ func (n *Node) findRefutedRun(node api.NodeID, query *checkQuery) uint64 {
 }
 
 // findLastStamp returns the highest known stamp of node's incarnation, or the zero Stamp.
-func (n *Node) findLastStamp(node api.NodeID, incarnation uint64) (last metadata.Stamp) {
-	stamps := []metadata.Stamp{n.writer.knownStamps[node]}
-	if state := n.latest.State; state != nil && state.GetMember(node) != nil {
+func (s *stampStore) findLastStamp(node api.NodeID, incarnation uint64) (last metadata.Stamp) {
+	stamps := []metadata.Stamp{s.known[node]}
+	if state := s.latest.State; state != nil && state.GetMember(node) != nil {
 		stamps = append(stamps, state.GetMember(node).Predecessor.Stamp)
 		for _, fence := range state.Fences {
 			stamps = append(stamps, fence.Predecessors[node].Stamp)
@@ -144,15 +143,15 @@ func (n *Node) findLastStamp(node api.NodeID, incarnation uint64) (last metadata
 }
 
 // getDamagedIncarnation returns JoinRequest.DamagedIncarnation.
-func (n *Node) getDamagedIncarnation() uint64 {
-	if n.check.evidence.refutes(n.config.InheritedStamp) {
-		return n.config.InheritedStamp.GetIncarnation()
+func (c *diskCheck) getDamagedIncarnation() uint64 {
+	if c.evidence.refutes(c.config.InheritedStamp) {
+		return c.config.InheritedStamp.GetIncarnation()
 	}
-	return n.config.DamagedIncarnation
+	return c.config.DamagedIncarnation
 }
 
 // mayLackOrphans reports whether the evidence against this node concerns an epoch that has a fence, or may get one.
-func (n *Node) mayLackOrphans(state *metadata.State) bool {
+func (c *diskCheck) mayLackOrphans(state *metadata.State) bool {
 	epochs := state.ListOrphanEpochs()
-	return len(epochs) > 0 && epochs[0] <= n.check.evidence.Epoch
+	return len(epochs) > 0 && epochs[0] <= c.evidence.Epoch
 }

@@ -82,9 +82,9 @@ func TestFailoverWaitsForPromises(t *testing.T) {
 		c.partitionNodes("a1", others)
 		c.startNodes(restarted)
 		witness := c.getNode("w1").process
-		c.waitUntil("a controller", witness.isController)
+		c.waitUntil("a controller", witness.group.isController)
 		witness.scheduleCall(0, func() {
-			witness.submitProposal(&metadata.Proposal{BeginEpoch: &metadata.BeginEpoch{Epoch: 2, Successor: api.NoNode}})
+			witness.group.submitProposal(&metadata.Proposal{BeginEpoch: &metadata.BeginEpoch{Epoch: 2, Successor: api.NoNode}})
 		})
 		oldLeaseEnd := c.leaseView.LeaseUntil
 		require.Greater(t, oldLeaseEnd, c.now+50*millisecond)
@@ -167,7 +167,7 @@ func TestWitnessBecomesControllerAgain(t *testing.T) {
 	c.killNodes("w1")
 	c.runFor(time.Second)
 	c.startNodes("w1")
-	c.waitUntil("the transfer", c.getNode("w1").process.isController)
+	c.waitUntil("the transfer", c.getNode("w1").process.group.isController)
 	require.EqualValues(t, 1, c.state.Epoch)
 }
 
@@ -192,7 +192,7 @@ func TestCandidateWithStalledDiskIsNotElected(t *testing.T) {
 	witness.diskDelay = time.Hour
 	c.waitUntil("the witness to campaign", func() bool { return witness.process.group.role == raft.StateCandidate })
 	c.runFor(time.Second)
-	require.False(t, witness.process.isController())
+	require.False(t, witness.process.group.isController())
 }
 
 func TestSingleNodeRestarts(t *testing.T) {

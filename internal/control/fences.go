@@ -1,29 +1,42 @@
 package control
 
 import (
+	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata"
 )
 
-// advanceFenceTimes runs on the leader. Fences are created at its election, so any later cluster time follows them.
-func (n *Node) advanceFenceTimes() {
-	state, clusterTime := n.latest.State, &n.clusterTime
-	if n.lease.epoch != state.Epoch || clusterTime.CheckedAt <= n.sealing.startedAt {
+// fenceTimer runs on the write leader, and records the cluster time in the fences that need one.
+type fenceTimer struct {
+	*localNode
+	clock  *clusterClock
+	group  *raftGroup
+	sealer *sealer
+	lease  *leaseHolder
+
+	// proposeAt limits the rate of TimeFence proposals.
+	proposeAt host.Time
+}
+
+// advance proposes a time that was checked after the election. Fences are created by it, so that time follows them.
+func (f *fenceTimer) advance() {
+	state, clusterTime := f.latest.State, &f.clock.time
+	if f.lease.epoch != state.Epoch || clusterTime.CheckedAt <= f.sealer.startedAt {
 		return
 	}
 	fence := metadata.FindElement(state.Fences, func(fence *metadata.Fence) bool {
 		return state.NeedsFenceTime(fence, clusterTime.PassedMicros)
 	})
-	if fence == nil || !n.takeTick(&n.timeFenceAt, n.options.getRaftTick()) {
+	if fence == nil || !f.takeTick(&f.proposeAt, f.options.getRaftTick()) {
 		return
 	}
 	command := &metadata.TimeFence{
 		FenceEpoch: fence.Epoch, PassedMicros: clusterTime.PassedMicros, UpperMicros: clusterTime.UpperMicros,
 	}
-	n.submitProposal(&metadata.Proposal{Leader: &metadata.LeaderCommand{Epoch: state.Epoch, TimeFence: command}})
+	f.group.submitProposal(&metadata.Proposal{Leader: &metadata.LeaderCommand{Epoch: state.Epoch, TimeFence: command}})
 }
 
 // logNewLosses logs the loss records that previous, which may be nil, lacks.
-func (n *Node) logNewLosses(previous *metadata.State) {
+func (n *localNode) logNewLosses(previous *metadata.State) {
 	state := n.latest.State
 	if previous == nil || len(state.Losses) <= len(previous.Losses) {
 		return

@@ -14,7 +14,7 @@ import (
 // the rest, so a release without that cluster version can read neither.
 
 // encodeFormat converts an encoded message or record to the format of the cluster's version.
-func (n *Node) encodeFormat(encoded []byte) []byte {
+func (n *localNode) encodeFormat(encoded []byte) []byte {
 	if n.latest.State.GetClusterVersion() < api.TestClusterVersion {
 		return encoded
 	}

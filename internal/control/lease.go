@@ -18,13 +18,25 @@ const (
 	// maxUnansweredHeartbeats in a row make a leader stop claiming the support of a majority, so that one
 	// that can send but not receive is replaced.
 	maxUnansweredHeartbeats = 2
-	// stalledWriteTimeout is how long a leader keeps its lease while one control write is outstanding.
-	stalledWriteTimeout = 3 * time.Second
 )
 
-// lease is the write leader's side of the lease protocol.
+// leaseHolder is the write leader's side of the lease protocol.
+type leaseHolder struct {
+	*localNode
+	clock     *clusterClock
+	placement *placement
+	network   *network
+	group     *raftGroup
+	writer    *diskWriter
+	detector  *failureDetector
+	candidacy *candidacy
+
+	lease
+}
+
+// lease starts anew with each epoch that this process leads.
 type lease struct {
-	// epoch is the epoch that this process leads, or 0. until is the end of its lease.
+	// epoch is the epoch that this process leads, or 0. until is the end of its lease, and 0 while epoch is.
 	epoch uint64
 	until host.Time
 	// promisedAt is the send time of the heartbeat on which until rests.
@@ -35,7 +47,6 @@ type lease struct {
 	promiseLengths [api.MaxMembers]time.Duration
 	// answeredAt is the latest of promises that a majority has reached, even if too late for a lease.
 	answeredAt      host.Time
-	survey          survey
 	succession      succession
 	length          leaseLength
 	unansweredCount int
@@ -50,83 +61,79 @@ type lease struct {
 	confirmAt, proposeAt host.Time
 }
 
-// Resign implements Link.
-func (n *Node) Resign(epoch uint64, successor api.NodeID) {
+func (l *leaseHolder) resignEpoch(epoch uint64, successor api.NodeID) {
 	if successor != api.NoNode {
-		n.recordHandover(n.host.Now())
+		l.succession.recordHandover(l.host.Now())
 	}
-	if epoch >= n.lease.resignation.Epoch {
-		n.lease.resignation, n.lease.proposeAt = metadata.BeginEpoch{Epoch: epoch + 1, Resigned: true, Successor: successor}, 0
+	if epoch >= l.resignation.Epoch {
+		l.resignation, l.proposeAt = metadata.BeginEpoch{Epoch: epoch + 1, Resigned: true, Successor: successor}, 0
 	}
 }
 
-func (n *Node) advanceLease() {
-	state, l := n.latest.State, &n.lease
-	if state.Leader == n.self && state.LeaderRun != n.run {
-		n.Resign(state.Epoch, api.NoNode) // An epoch belongs to one process.
+func (l *leaseHolder) advance() {
+	state := l.latest.State
+	if state.Leader == l.self && state.LeaderRun != l.run {
+		l.resignEpoch(state.Epoch, api.NoNode) // An epoch belongs to one process.
 	}
-	if hasResigned := l.resignation.Epoch > state.Epoch; state.Leader != n.self || hasResigned {
+	if hasResigned := l.resignation.Epoch > state.Epoch; state.Leader != l.self || hasResigned {
 		l.epoch, l.until = 0, 0
-		if state.Leader == n.self && n.takeTick(&l.proposeAt, n.options.HeartbeatInterval) {
-			n.submitProposal(&metadata.Proposal{BeginEpoch: &l.resignation})
+		if state.Leader == l.self && l.takeTick(&l.proposeAt, l.options.HeartbeatInterval) {
+			l.group.submitProposal(&metadata.Proposal{BeginEpoch: &l.resignation})
 		}
 		return
 	}
 	if l.epoch != state.Epoch {
-		*l = lease{epoch: state.Epoch, length: newLeaseLength(n.now), survey: n.newSurvey()}
-		l.succession = newSuccession(n.now)
+		l.lease = lease{epoch: state.Epoch, length: newLeaseLength(l.now)}
+		l.succession = newSuccession(l.localNode, l.placement, l.candidacy)
 	}
 	// The engine sees no new State while the disk is stalled. Only it can resign, so let the lease expire.
-	isStalled := n.writer.busySince != 0 && n.now-n.writer.busySince > stalledWriteTimeout
-	if !isStalled && n.takeTick(&l.heartbeatAt, n.options.HeartbeatInterval) {
-		n.sendHeartbeat()
+	if !l.writer.isStalled() && l.takeTick(&l.heartbeatAt, l.options.HeartbeatInterval) {
+		l.sendHeartbeat()
 	}
-	n.advanceConfirmation()
+	l.advanceConfirmation()
 	if version := state.PendingQuorumVersion; version != 0 {
 		if version != l.quorumVersion {
 			// By then every lease that a majority of the previous members granted has ended.
 			l.quorumVersion, l.confirmAt = version, l.until
 		}
-		if n.isDue(l.confirmAt) && n.takeTick(&l.proposeAt, n.options.getRaftTick()) {
-			n.submitProposal(&metadata.Proposal{ConfirmQuorum: &metadata.ConfirmQuorum{Epoch: state.Epoch, Version: version}})
+		if l.isDue(l.confirmAt) && l.takeTick(&l.proposeAt, l.options.getRaftTick()) {
+			l.group.submitProposal(&metadata.Proposal{ConfirmQuorum: &metadata.ConfirmQuorum{Epoch: state.Epoch, Version: version}})
 		}
 	}
 }
 
-func (n *Node) sendHeartbeat() {
-	l := &n.lease
-	length := l.length.chooseLength(n.now, &n.options)
+func (l *leaseHolder) sendHeartbeat() {
+	length := l.length.chooseLength(l.now, &l.options)
 	heartbeat := message{
-		kind: kindHeartbeat, epoch: l.epoch, value: uint64(n.now), flag: l.unansweredCount < maxUnansweredHeartbeats, stampNodes: n.members,
-		leaseLength: length, body: appendUints(n.encodeClusterTime(), uint64(length), uint64(n.logReport.SlowNodes)),
+		kind: kindHeartbeat, epoch: l.epoch, value: uint64(l.now), flag: l.unansweredCount < maxUnansweredHeartbeats, stampNodes: l.members,
+		leaseLength: length, body: appendUints(l.clock.encodeClusterTime(), uint64(length), uint64(l.logReport.SlowNodes)),
 	}
-	n.advanceSuccession()
-	if l.survey.startedAt != 0 {
+	l.succession.advance(&l.promises)
+	if l.succession.probe.startedAt != 0 {
 		heartbeat.body = wire.AppendBool(heartbeat.body, true)
 	}
 	l.unansweredCount++
-	n.sendToPeers(n.members, heartbeat)
-	if n.makePromise(&heartbeat) {
-		n.countPromise(n.self, n.now, length)
+	l.network.sendToPeers(l.members, heartbeat)
+	if l.detector.makePromise(&heartbeat) {
+		l.countPromise(l.self, l.now, length)
 	}
 }
 
-func (n *Node) countPromise(from api.NodeID, sentAt host.Time, length time.Duration) {
-	l := &n.lease
-	n.countAnswer(from, sentAt)
+func (l *leaseHolder) countPromise(from api.NodeID, sentAt host.Time, length time.Duration) {
+	l.countAnswer(from, sentAt)
 	if sentAt > l.promises[from] {
 		l.promises[from], l.promiseLengths[from] = sentAt, length
 	}
 	if sentAt <= l.answeredAt {
 		return
 	}
-	promisedAt := n.findMajorityTime(&l.promises)
+	promisedAt := l.findMajorityTime(&l.promises)
 	if promisedAt <= l.answeredAt {
 		return
 	}
-	n.measureRenewal(promisedAt)
+	l.measureRenewal(promisedAt)
 	until := promisedAt + l.promiseLengths[slices.Index(l.promises[:], promisedAt)]*leasePercent/100
-	if until > n.now {
+	if until > l.now {
 		if l.unansweredCount > maxUnansweredHeartbeats {
 			l.heartbeatAt = 0 // Members that are about to suspect this leader learn at once that it is back.
 		}
@@ -134,15 +141,14 @@ func (n *Node) countPromise(from api.NodeID, sentAt host.Time, length time.Durat
 	}
 }
 
-func (n *Node) measureRenewal(answeredAt host.Time) {
-	l := &n.lease
-	duration := n.now - cmp.Or(l.answeredAt, answeredAt)
+func (l *leaseHolder) measureRenewal(answeredAt host.Time) {
+	duration := l.now - cmp.Or(l.answeredAt, answeredAt)
 	l.answeredAt = answeredAt
-	l.survey.meter.addRenewal(duration, n.options.HeartbeatInterval, n.logReport.AppendDuration)
+	l.succession.probe.meter.addRenewal(duration, l.options.HeartbeatInterval, l.logReport.AppendDuration)
 	isSlowest := l.length.addRenewal(duration)
-	if isSlowest && duration+renewalMargin > n.options.MinLease && n.options.MinLease < n.options.Lease {
-		n.host.CountEvent("lease_lengthened")
-		n.host.Logger().Info("a slow renewal has lengthened the lease", "renewal", duration,
-			"lease", min(duration+renewalMargin, n.options.Lease))
+	if isSlowest && duration+renewalMargin > l.options.MinLease && l.options.MinLease < l.options.Lease {
+		l.host.CountEvent("lease_lengthened")
+		l.host.Logger().Info("a slow renewal has lengthened the lease", "renewal", duration,
+			"lease", min(duration+renewalMargin, l.options.Lease))
 	}
 }

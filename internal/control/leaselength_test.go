@@ -52,9 +52,9 @@ func TestShorterHeartbeatKeepsEarlierPromise(t *testing.T) {
 	c := startCluster(t, threeNodes, 1)
 	member := c.getNode("b1").process
 	promisedUntil := member.detector.promisedUntil
-	require.True(t, member.makePromise(&message{epoch: 1, leaseLength: millisecond}))
+	require.True(t, member.detector.makePromise(&message{epoch: 1, leaseLength: millisecond}))
 	require.Equal(t, promisedUntil, member.detector.promisedUntil)
-	require.True(t, member.makePromise(&message{epoch: 1, leaseLength: time.Hour}))
+	require.True(t, member.detector.makePromise(&message{epoch: 1, leaseLength: time.Hour}))
 	require.Equal(t, member.now+member.options.Lease, member.detector.promisedUntil)
 }
 

@@ -23,8 +23,8 @@ type messageKind uint8
 const (
 	kindRaft           messageKind = iota + 1 // body: a Raft message; stamps: all
 	kindProposal                              // body: a proposal, for the controller
-	kindHeartbeat                             // epoch; value: send time; flag: a majority is answering; stamps: all; body: cluster time, lease, slow nodes[, survey]
-	kindPromise                               // epoch and value of the heartbeat; stamps: the sender's and the leader's, as stored; body: wall time, lease[, a surveyReport]
+	kindHeartbeat                             // epoch; value: send time; flag: a majority is answering; stamps: all; body: cluster time, lease, slow nodes[, probe]
+	kindPromise                               // epoch and value of the heartbeat; stamps: the sender's and the leader's, as stored; body: wall time, lease[, a probeReport]
 	kindSuspicion                             // epoch; flag: its leader is silent
 	kindSealReport                            // epoch; body: a sealReport
 	kindStamps                                // stamps: gossip
@@ -71,8 +71,8 @@ type message struct {
 	report      metadata.SealReport
 	unixMicros  int64
 	leaseLength time.Duration
-	survey      surveyReport
-	isSurvey    bool
+	probe       probeReport
+	isProbe     bool
 	slowNodes   api.NodeSet
 	awaited     api.NodeSet
 }
@@ -123,12 +123,12 @@ func (m *message) decodeBody() error {
 		}
 		if m.kind == kindHeartbeat {
 			m.slowNodes = api.NodeSet(reader.Uint())
-			m.isSurvey = reader.Len() > 0 && reader.Bool()
+			m.isProbe = reader.Len() > 0 && reader.Bool()
 		}
 		if m.kind == kindPromise && reader.Len() > 0 {
-			m.survey.delay = time.Duration(min(reader.Uint(), uint64(time.Hour)))
-			m.survey.cpuWaitPercent = min(reader.Uint(), maxWaitPercent)
-			m.survey.coreCount = reader.Uint()
+			m.probe.delay = time.Duration(min(reader.Uint(), uint64(time.Hour)))
+			m.probe.cpuWaitPercent = min(reader.Uint(), maxWaitPercent)
+			m.probe.coreCount = reader.Uint()
 		}
 		return reader.Err()
 	case m.kind == kindAwaited:

@@ -1,5 +1,19 @@
 // Package control is the control plane: the Raft group that replicates metadata.State, the write leader's lease,
 // failover and the disk check.
+//
+// Node only dispatches messages and timers to its components. Each owns its state, embeds the localNode that all of
+// them read, and holds pointers to the components that it calls, which are in earlier rows:
+//
+//	stampStore, clusterClock, placement   disk stamps, the cluster time, and the rank of each possible leader
+//	network                               links, relays and the encoding of messages
+//	raftGroup                             the Raft log and elections
+//	diskWriter, diskCheck, controller     control records, the start of a process, and the Raft leader's decisions
+//	failureDetector, waitTracker          promises and suspicion, and the absent members that block progress
+//	sealer, candidacy, proposer           seal reports, a member's side of a placement probe, and operator commands
+//	leaseHolder                           heartbeats, confirmations and the succession of the write leader
+//	fenceTimer                            the times of fences
+//
+// Only raftObserver and the three callbacks that connectComponents sets lead to later rows.
 package control
 
 import (
@@ -16,65 +30,31 @@ import (
 	"github.com/tervola/quorate/internal/metadata"
 )
 
-type phase uint8
-
-const (
-	phaseChecking   phase = iota // Comparing the disk's stamp with the peers' records.
-	phaseRejected                // Waiting until a member has recorded that the disk failed that comparison.
-	phaseJoining                 // The disk is empty: requesting a new incarnation.
-	phaseAnnouncing              // Waiting until this node and its peers have recorded the new Run.
-	phaseRunning                 // Stepping Raft.
-	phaseStopped
-)
-
 // Node is one member's control plane. It implements host.Machine and Link. Call every method from the
 // machine's goroutine, followed by Advance.
 type Node struct {
-	config  Config
-	options Options
-	host    host.Host
-	random  *rand.Rand
+	*localNode
 
-	phase phase
-	// now is the time at the start of the present Receive or Advance; deadline is Advance's result.
-	now, deadline host.Time
+	stamps     *stampStore
+	clock      *clusterClock
+	placement  *placement
+	network    *network
+	group      *raftGroup
+	writer     *diskWriter
+	check      *diskCheck
+	controller *controller
+	detector   *failureDetector
+	waits      *waitTracker
+	sealer     *sealer
+	candidacy  *candidacy
+	proposer   *proposer
+	lease      *leaseHolder
+	fences     *fenceTimer
+
+	// incoming is the message that is being handled. The next one reuses its memory.
+	incoming message
 	// postponed holds the values that discountPause last gave its timers.
 	postponed [2]host.Time
-
-	self        api.NodeID
-	clusterHash uint64
-	// incarnation is 0 in phaseJoining, and run is 0 before phaseAnnouncing.
-	incarnation, run uint64
-	// roster is at least as recent as latest.State. members and quorum are derived from it.
-	roster          metadata.Roster
-	members, quorum api.NodeSet
-
-	// latest is the applied state, and durable the one on disk. Their State is nil until a new
-	// incarnation receives its first snapshot.
-	latest, durable metadata.ReplicatedState
-	// view is the last published View. Its State is nil until the node takes part in leases and failovers.
-	view metadata.View
-	// logReport is the engine's last report. Until the first, DurableIndex is that of the disk stamp.
-	logReport metadata.LogReport
-	// clusterTime is computed by the leader, and otherwise taken from its last heartbeat.
-	clusterTime metadata.ClusterTime
-	clockAnchor clockAnchor
-	// timeFenceAt limits the rate of TimeFence proposals.
-	timeFenceAt host.Time
-
-	incoming   message
-	links      [api.MaxMembers]link
-	check      diskCheck
-	awaiting   awaiting
-	writer     diskWriter
-	group      raftGroup
-	lease      lease
-	detector   failureDetector
-	sealing    sealing
-	candidacy  candidacy
-	placement  placement
-	controller controller
-	proposer   proposer
 }
 
 var (
@@ -90,41 +70,95 @@ func New(config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{
-		config: config, options: config.Options.WithDefaults(), host: config.Host,
-		random: rand.New(rand.NewPCG(config.Seed, xxh3.HashString(config.Name)+uint64(config.Host.WallTime().UnixNano()))),
-	}
-	n.clockAnchor = newClockAnchor(&config)
-	n.check.nonce = n.random.Uint64() | 1
-	n.group.controller = api.NoNode
-	switch {
-	case contents != nil:
-		if contents.raft.name != config.Name {
-			return nil, fmt.Errorf("%w: it holds node %q, not %q", ErrForeignDisk, contents.raft.name, config.Name)
-		}
-		n.self, n.incarnation, n.roster = contents.raft.self, contents.raft.incarnation, contents.roster
-		n.latest, n.durable = contents.replicated, contents.replicated
-		n.check.query.FoundStamp = contents.stamp.stamps[n.self]
-		if state := n.latest.State; state != nil {
-			n.check.cleanStop = cleanStop{contents.stamp.recorder, state.RosterVersion, state.GetVoters()}
-		}
-		n.writer = diskWriter{raftSequence: contents.raft.sequence, stamp: contents.stamp, knownStamps: contents.stamp.stamps}
-		n.writer.knownEvidence = contents.stamp.evidence
-		n.logReport = metadata.LogReport{DurableIndex: contents.stamp.logIndex, DurableEpoch: contents.stamp.logEpoch, Orphans: contents.stamp.orphans}
-	case config.Join == nil:
-		return nil, errors.New("the disk is empty and Config.Join is nil: an empty node never bootstraps a cluster")
-	case config.Join.FindMember(config.Name) == nil:
-		return nil, fmt.Errorf("%w: cluster %s has no node %q", ErrRemoved, config.Join.ClusterID, config.Name)
-	default:
-		n.phase, n.self, n.roster = phaseJoining, config.Join.FindMember(config.Name).ID, *config.Join
-		n.logReport = metadata.LogReport{
-			DurableIndex: config.Extent.Last.Index, DurableEpoch: config.Extent.Last.Epoch, Orphans: new(metadata.OrphanEnds(config.Extent.Orphans)),
-		}
-		n.check.query = newJoinQuery(&config)
+	source := rand.NewPCG(config.Seed, xxh3.HashString(config.Name)+uint64(config.Host.WallTime().UnixNano()))
+	n := &Node{localNode: &localNode{
+		config: config, options: config.Options.WithDefaults(), host: config.Host, random: rand.New(source),
+	}}
+	n.connectComponents()
+	if contents != nil {
+		err = n.restoreFromDisk(contents)
+	} else {
 		contents = &diskContents{}
+		err = n.prepareJoin()
 	}
-	n.clusterHash = xxh3.HashString(n.roster.ClusterID)
-	return n, n.openRaft(&contents.raft)
+	if err != nil {
+		return nil, err
+	}
+	n.network.clusterHash = xxh3.HashString(n.roster.ClusterID)
+	return n, n.group.openLog(&contents.raft)
+}
+
+func (n *Node) connectComponents() {
+	local := n.localNode
+	n.stamps = &stampStore{localNode: local}
+	n.clock = &clusterClock{localNode: local, anchor: newClockAnchor(&n.config)}
+	n.placement = &placement{localNode: local}
+	n.network = &network{localNode: local, stamps: n.stamps}
+	n.group = &raftGroup{localNode: local, stamps: n.stamps, network: n.network, observer: n, controller: api.NoNode}
+	n.writer = &diskWriter{localNode: local, stamps: n.stamps, network: n.network, group: n.group}
+	n.check = &diskCheck{
+		localNode: local, stamps: n.stamps, network: n.network, group: n.group, nonce: n.random.Uint64() | 1,
+	}
+	n.controller = &controller{localNode: local, placement: n.placement, network: n.network, group: n.group}
+	n.detector = &failureDetector{localNode: local, stamps: n.stamps, network: n.network, controller: n.controller}
+	n.waits = &waitTracker{
+		localNode: local, stamps: n.stamps, network: n.network, check: n.check, controller: n.controller,
+	}
+	n.sealer = &sealer{
+		localNode: local, network: n.network, check: n.check, controller: n.controller, detector: n.detector,
+	}
+	n.candidacy = &candidacy{localNode: local, network: n.network, detector: n.detector}
+	n.proposer = &proposer{localNode: local, network: n.network, group: n.group, waits: n.waits}
+	n.lease = &leaseHolder{
+		localNode: local, clock: n.clock, placement: n.placement, network: n.network, group: n.group,
+		writer: n.writer, detector: n.detector, candidacy: n.candidacy,
+	}
+	n.fences = &fenceTimer{localNode: local, clock: n.clock, group: n.group, sealer: n.sealer, lease: n.lease}
+
+	local.onStop = n.proposer.failCommands
+	n.writer.onNewStamp = n.lease.trackOwnStamp
+	n.check.onRunning = n.restartFailoverTimers
+}
+
+func (n *Node) restoreFromDisk(contents *diskContents) error {
+	record, stamp := &contents.raft, &contents.stamp
+	if record.name != n.config.Name {
+		return fmt.Errorf("%w: it holds node %q, not %q", ErrForeignDisk, record.name, n.config.Name)
+	}
+	n.self = record.self
+	n.incarnation = record.incarnation
+	n.roster = contents.roster
+	n.latest = contents.replicated
+	n.durable = contents.replicated
+	n.logReport = metadata.LogReport{DurableIndex: stamp.logIndex, DurableEpoch: stamp.logEpoch, Orphans: stamp.orphans}
+	n.stamps.restoreRecord(stamp)
+	n.group.sequence = record.sequence
+	n.check.query.FoundStamp = stamp.stamps[n.self]
+	if state := n.latest.State; state != nil {
+		n.check.cleanStop = cleanStop{stamp.recorder, state.RosterVersion, state.GetVoters()}
+	}
+	return nil
+}
+
+// prepareJoin starts a node with an empty disk.
+func (n *Node) prepareJoin() error {
+	roster, extent := n.config.Join, &n.config.Extent
+	if roster == nil {
+		return errors.New("the disk is empty and Config.Join is nil: an empty node never bootstraps a cluster")
+	}
+	member := roster.FindMember(n.config.Name)
+	if member == nil {
+		return fmt.Errorf("%w: cluster %s has no node %q", ErrRemoved, roster.ClusterID, n.config.Name)
+	}
+	n.phase = phaseJoining
+	n.self = member.ID
+	n.roster = *roster
+	n.logReport = metadata.LogReport{
+		DurableIndex: extent.Last.Index, DurableEpoch: extent.Last.Epoch,
+		Orphans: new(metadata.OrphanEnds(extent.Orphans)),
+	}
+	n.check.query = newJoinQuery(&n.config)
+	return nil
 }
 
 // GetRoster returns the latest known members.
@@ -134,7 +168,37 @@ func (n *Node) GetRoster() metadata.Roster { return n.roster }
 func (n *Node) GetController() api.NodeID { return n.group.controller }
 
 // GetStamp returns the highest stamp of node, which may be this one, that this node's disk holds.
-func (n *Node) GetStamp(node api.NodeID) metadata.Stamp { return n.writer.stamp.stamps[node] }
+func (n *Node) GetStamp(node api.NodeID) metadata.Stamp { return n.stamps.getStored(node) }
+
+// GetAwaited returns the absent members for which a disk check or a failover is waiting although it has a
+// majority. Each must return, or be declared lost.
+func (n *Node) GetAwaited() api.NodeSet { return n.waits.nodes }
+
+// GetLatestState returns the applied State, or nil. Before the first View it may be that of an old image.
+func (n *Node) GetLatestState() *metadata.State { return n.latest.State }
+
+// OfferRoster passes on a peer's Roster that the host has obtained by other means. A node needs it when
+// every member that it knows is down, and it has missed the addition of the others.
+func (n *Node) OfferRoster(roster metadata.Roster) {
+	n.now = n.host.Now()
+	n.ensureStarted()
+	if n.phase != phaseStopped && roster.ClusterID == n.roster.ClusterID {
+		n.check.learnRoster(roster)
+	}
+}
+
+// Propose submits command, repeating it as needed; it takes effect at most once. It calls done, inside
+// the machine, with a validation error, ErrUnavailable, ErrTimeout or nil. Before a nil result, this node
+// and every responsive member have published a View that includes the command.
+func (n *Node) Propose(command metadata.Command, done func(error)) {
+	n.proposer.enqueueCommand(n.waits.convertDeclaration(command), done)
+}
+
+// ConfirmEpoch implements Link.
+func (n *Node) ConfirmEpoch() { n.lease.confirmation.isRequested = true }
+
+// Resign implements Link.
+func (n *Node) Resign(epoch uint64, successor api.NodeID) { n.lease.resignEpoch(epoch, successor) }
 
 // ReportLog implements Link.
 func (n *Node) ReportLog(report metadata.LogReport) { n.logReport = report }
@@ -142,7 +206,7 @@ func (n *Node) ReportLog(report metadata.LogReport) { n.logReport = report }
 // ProposeAsLeader implements Link.
 func (n *Node) ProposeAsLeader(command metadata.LeaderCommand) {
 	n.now = n.host.Now()
-	n.submitProposal(&metadata.Proposal{Leader: &command})
+	n.group.submitProposal(&metadata.Proposal{Leader: &command})
 }
 
 // Advance implements host.Machine.
@@ -153,31 +217,31 @@ func (n *Node) Advance() host.Time {
 	// In a healthy cluster a heartbeat arrives before this deadline. It bounds an undetected pause.
 	n.deadline = n.now + n.options.getRaftTick()
 	if n.phase < phaseRunning {
-		n.advanceDiskCheck()
-		n.advanceProposer()
+		n.check.advance()
+		n.proposer.advance()
 	}
 	// Each step can make more work for Raft, which in a group of one commits it without a message.
 	for again := true; again && n.phase == phaseRunning; again = n.group.raw.HasReady() {
-		n.advanceRaft()
-		n.advanceVerification()
-		if n.phase == phaseRunning && n.isParticipating() {
-			n.advanceLease()
-			n.advanceFenceTimes()
-			n.advanceDetector()
-			n.advanceSealing()
-			n.advanceCandidacy()
-			n.advanceController()
+		n.group.advance()
+		n.check.advanceVerification()
+		if n.phase == phaseRunning && n.check.isParticipating() {
+			n.lease.advance()
+			n.fences.advance()
+			n.detector.advance()
+			n.sealer.advance()
+			n.candidacy.advance()
+			n.controller.advance(n.detector.heardAt)
 			n.publishView()
 		}
-		n.advanceProposer()
+		n.proposer.advance()
 	}
 	if n.phase == phaseAnnouncing || n.phase == phaseRunning {
-		n.advanceWriter()
+		n.writer.advance(n.detector.heardAt)
 	}
 	if n.phase == phaseStopped {
 		return n.now + time.Hour
 	}
-	n.advanceAwaiting()
+	n.waits.advance()
 	return n.deadline
 }
 
@@ -186,11 +250,9 @@ func (n *Node) ensureStarted() {
 		return
 	}
 	n.deadline = n.now
-	// An earlier process may have made a promise just before this one started.
-	n.detector.promisedUntil = n.now + n.options.Lease
+	n.detector.assumeEarlierPromise()
 	n.setRoster(n.roster)
-	n.check.memberships = n.check.answers.listMemberships(n.describeRaftLog())
-	n.checkDataLog()
+	n.check.start()
 }
 
 // discountPause postpones the failure timers after this process was not running for lateness. The
@@ -207,34 +269,16 @@ func (n *Node) discountPause(lateness time.Duration) {
 	}
 }
 
-// isDue reports whether at has come. Otherwise it makes the host call Advance by then.
-func (n *Node) isDue(at host.Time) bool {
-	if at > n.now {
-		n.deadline = min(n.deadline, at)
-	}
-	return at <= n.now
-}
-
-// takeTick reports whether a periodic timer is due, and if so restarts it.
-func (n *Node) takeTick(timer *host.Time, period time.Duration) bool {
-	if !n.isDue(*timer) {
-		return false
-	}
-	*timer = n.now + period
-	n.deadline = min(n.deadline, *timer)
-	return true
-}
-
 // isParticipating reports whether the durable State gives this process a vote, and is no older than any that an
 // earlier process acted on.
-func (n *Node) isParticipating() bool {
-	if n.view.State != nil {
+func (c *diskCheck) isParticipating() bool {
+	if c.view.State != nil {
 		return true
 	}
-	if n.durable.State == nil || !n.check.isVerified || n.durable.State.Version < n.check.verifiedVersion {
+	if c.durable.State == nil || !c.isVerified || c.durable.State.Version < c.verifiedVersion {
 		return false
 	}
-	member := n.durable.State.FindIncarnation(metadata.MemberIncarnation{Node: n.self, Incarnation: n.incarnation})
+	member := c.durable.State.FindIncarnation(metadata.MemberIncarnation{Node: c.self, Incarnation: c.incarnation})
 	return member != nil && !member.Learner
 }
 
@@ -243,7 +287,7 @@ func (n *Node) publishView() {
 	view := metadata.View{
 		State: state, LatestState: n.latest.State, Self: n.self, Incarnation: n.incarnation, Run: n.run,
 		// A durable BeginEpoch is the seal. Only the report to the controller waits for the promise.
-		SealEpoch: state.Epoch, StampedTruncation: n.writer.stampedTruncation, Time: n.clusterTime,
+		SealEpoch: state.Epoch, StampedTruncation: n.stamps.storedTruncation, Time: n.clock.time,
 		SlowNodes: n.detector.slowNodes, RollbackEpoch: n.check.evidence.Epoch,
 	}
 	if n.lease.epoch == state.Epoch && state.Leader == n.self {
@@ -257,8 +301,8 @@ func (n *Node) publishView() {
 	}
 }
 
-// setLatest installs a newly applied state. After an error the node must stop: this release would drop the parts of the
-// state that it does not know, so it must neither store nor publish it.
+// setLatest implements raftObserver. It refuses a state of an unknown cluster version: this release would drop the
+// parts that it does not know, so it must neither store nor publish it.
 func (n *Node) setLatest(next metadata.ReplicatedState) error {
 	previous, state := n.latest.State, next.State
 	if err := n.config.Release.CheckClusterVersion(state.GetClusterVersion()); err != nil {
@@ -266,28 +310,40 @@ func (n *Node) setLatest(next metadata.ReplicatedState) error {
 	}
 	n.latest = next
 	if previous == nil || previous.Epoch != state.Epoch || previous.Leader != state.Leader {
-		n.detector.suspectAt = n.now + n.options.Lease
-		n.sealing = sealing{startedAt: n.now}
-		n.logEpochChange(previous)
-		n.observeElection(previous)
+		n.restartFailoverTimers()
+		n.controller.logEpochChange(previous)
+		n.placement.observeElection(previous)
 	}
 	n.logNewLosses(previous)
-	n.learnRoster(state.GetRoster())
+	n.check.learnRoster(state.GetRoster())
 	return nil
 }
 
-// stop makes the node inert and fails its pending commands. It reports whether the node was still active.
-func (n *Node) stop() bool {
-	wasActive := n.phase != phaseStopped
-	n.phase = phaseStopped
-	for len(n.proposer.queue) > 0 {
-		n.finishCommand(n.proposer.queue[0].getTimeoutError())
+// observeRoleChange implements raftObserver.
+func (n *Node) observeRoleChange() {
+	if n.group.isController() {
+		n.controller.beginTerm()
 	}
-	return wasActive
+	// A new controller knows nothing of what was sent to the last one.
+	n.detector.reportAt = 0
+	n.sealer.reportAt = 0
+	n.lease.proposeAt = 0
+	n.proposer.sendAt = 0
 }
 
-func (n *Node) failOnError(err error) {
-	if err != nil && n.stop() {
-		n.host.Fail(err)
+// rejectDisk implements raftObserver.
+func (n *Node) rejectDisk(reason error) { n.check.rejectDisk(reason) }
+
+// observeElectionTimeout implements raftObserver.
+func (n *Node) observeElectionTimeout() {
+	if n.view.State == nil {
+		// A learner sends nothing else from which it could learn that it has been barred.
+		n.check.sendStampQuery()
 	}
+}
+
+// restartFailoverTimers runs when Raft starts, and when the epoch or its leader changes.
+func (n *Node) restartFailoverTimers() {
+	n.detector.restartTimer()
+	n.sealer.resetProgress()
 }

@@ -14,7 +14,7 @@ import (
 // and hands over to the best of those that are better for one of these reasons:
 //
 //   - They can meet floors in use that it cannot.
-//   - A survey has found them much faster, and they can meet as many floors in use.
+//   - A probe has found them much faster, and they can meet as many floors in use.
 //   - They are in the preferred group, and can meet as many floors.
 //
 // See journal/leader-placement.md.
@@ -52,6 +52,8 @@ func (b *backoff) recordEvent(now host.Time, policy backoffPolicy) {
 
 // placement is what a process remembers across epochs.
 type placement struct {
+	*localNode
+
 	ranker metadata.Ranker
 	// floorHandovers follows this process's handovers for floors.
 	floorHandovers backoff
@@ -70,18 +72,30 @@ const (
 
 // succession is the leader's side, for one epoch.
 type succession struct {
+	*localNode
+	placement *placement
+	candidacy *candidacy
+
+	probe placementProbe
 	// lagging is the last LogReport.LaggingNodes. changedAt is when each node last entered or left it, or the election.
 	lagging   api.NodeSet
 	changedAt [api.MaxMembers]host.Time
-	// betterLeaders is View.BetterLeaders. reason lasts until the end of a survey, since the drain of a
+	// betterLeaders is View.BetterLeaders. reason lasts until the end of a probe, since the drain of a
 	// handover ends the load that may have been its cause.
 	betterLeaders api.NodeSet
 	reason        handoverReason
 }
 
-func newSuccession(now host.Time) (s succession) {
+func newSuccession(local *localNode, placement *placement, candidacy *candidacy) succession {
+	s := succession{
+		localNode: local, placement: placement, candidacy: candidacy,
+		probe: placementProbe{localNode: local, placement: placement, endedAt: local.now},
+	}
+	if candidacy.endProbe() {
+		s.probe.backoffUntil = local.now + successorBackoff
+	}
 	for node := range s.changedAt {
-		s.changedAt[node] = now
+		s.changedAt[node] = local.now
 	}
 	return s
 }
@@ -103,62 +117,62 @@ func (s *succession) observeLagging(now host.Time, nodes, lagging api.NodeSet) (
 }
 
 // rankLeader ranks node, given the data nodes that are available to confirm writes.
-func (n *Node) rankLeader(node api.NodeID, available api.NodeSet) metadata.LeaderRank {
-	return n.placement.ranker.RankLeader(n.latest.State, node, available, n.selectPreferred())
+func (p *placement) rankLeader(node api.NodeID, available api.NodeSet) metadata.LeaderRank {
+	return p.ranker.RankLeader(p.latest.State, node, available, p.selectPreferred())
 }
 
 // selectPreferred returns the preferred group, or no node while the return to it backs off.
-func (n *Node) selectPreferred() api.NodeSet {
-	if n.now < n.placement.departures.until {
+func (p *placement) selectPreferred() api.NodeSet {
+	if p.now < p.departures.until {
 		return 0
 	}
-	return n.latest.State.SelectGroup(n.options.PreferredGroup)
+	return p.latest.State.SelectGroup(p.options.PreferredGroup)
 }
 
 // observeElection runs when the latest State differs from previous, which may be nil, in its epoch or its leader.
-func (n *Node) observeElection(previous *metadata.State) {
-	state, departures := n.latest.State, &n.placement.departures
+func (p *placement) observeElection(previous *metadata.State) {
+	state, departures := p.latest.State, &p.departures
 	if previous == nil || state.Leader == api.NoNode {
 		return
 	}
-	preferred := state.SelectGroup(n.options.PreferredGroup)
+	preferred := state.SelectGroup(p.options.PreferredGroup)
 	if previous.SelectOriginGroup()&preferred == 0 || preferred.Contains(state.Leader) {
 		return
 	}
-	departures.recordEvent(n.now, returnBackoff)
-	if departures.delay > 0 && state.Leader == n.self {
-		n.host.Logger().Info("the return to the preferred group backs off", "delay", departures.delay)
+	departures.recordEvent(p.now, returnBackoff)
+	if departures.delay > 0 && state.Leader == p.self {
+		p.host.Logger().Info("the return to the preferred group backs off", "delay", departures.delay)
 	}
 }
 
-// advanceSuccession runs before each heartbeat.
-func (n *Node) advanceSuccession() {
-	n.advanceSurvey()
-	s, state := &n.lease.succession, n.latest.State
-	stable, possible := s.observeLagging(n.now, state.GetCaughtUpReplicas(), n.logReport.LaggingNodes)
-	better, reason := n.findBetterLeaders(stable, possible)
-	better = n.selectBestLeaders(better, stable)
+// advance runs before each heartbeat. promises holds the send time of the last one that each member has answered.
+func (s *succession) advance(promises *[api.MaxMembers]host.Time) {
+	s.probe.advance(promises)
+	state := s.latest.State
+	stable, possible := s.observeLagging(s.now, state.GetCaughtUpReplicas(), s.logReport.LaggingNodes)
+	better, reason := s.findBetterLeaders(stable, possible)
+	better = s.placement.selectBestLeaders(better, stable)
 	if better != 0 && s.betterLeaders == 0 {
-		survey := &n.lease.survey
-		report := survey.reports[metadata.GetFirstNode(better)]
-		n.host.Logger().Info("another node should lead", "candidates", state.FormatNodes(better), "reason", reason,
-			"lagging", state.FormatNodes(s.lagging), "delay", survey.meter.getMedian(), "candidate_delay", report.delay,
-			"cpu_wait_percent", survey.cpu.waitPercent, "candidate_cpu_wait_percent", report.cpuWaitPercent)
+		probe := &s.probe
+		report := probe.reports[metadata.GetFirstNode(better)]
+		s.host.Logger().Info("another node should lead", "candidates", state.FormatNodes(better), "reason", reason,
+			"lagging", state.FormatNodes(s.lagging), "delay", probe.meter.getMedian(), "candidate_delay", report.delay,
+			"cpu_wait_percent", probe.cpu.waitPercent, "candidate_cpu_wait_percent", report.cpuWaitPercent)
 	}
 	s.betterLeaders = better
-	if reason != "" || n.lease.survey.startedAt == 0 {
+	if reason != "" || s.probe.startedAt == 0 {
 		s.reason = reason
 	}
 }
 
 // findBetterLeaders takes the results of observeLagging. A node that comes and goes neither causes a handover nor
 // makes its group a destination.
-func (n *Node) findBetterLeaders(stable, possible api.NodeSet) (api.NodeSet, handoverReason) {
-	survey := &n.lease.survey
-	ownStable, ownPossible := n.rankLeader(n.self, stable), n.rankLeader(n.self, possible)
+func (s *succession) findBetterLeaders(stable, possible api.NodeSet) (api.NodeSet, handoverReason) {
+	probe := &s.probe
+	ownStable, ownPossible := s.placement.rankLeader(s.self, stable), s.placement.rankLeader(s.self, possible)
 	var forFloors, forSpeed, forGroup api.NodeSet
-	for node := range (stable & n.latest.State.GetTopology().GetNodes()).Without(n.self).All() {
-		rankStable, rankPossible := n.rankLeader(node, stable), n.rankLeader(node, possible)
+	for node := range (stable & s.latest.State.GetTopology().GetNodes()).Without(s.self).All() {
+		rankStable, rankPossible := s.placement.rankLeader(node, stable), s.placement.rankLeader(node, possible)
 		if rankStable.Unmet.CompareInUse(ownPossible.Unmet) < 0 {
 			forFloors = forFloors.With(node)
 		}
@@ -170,11 +184,11 @@ func (n *Node) findBetterLeaders(stable, possible api.NodeSet) (api.NodeSet, han
 			forGroup = forGroup.With(node)
 		}
 	}
-	timely := ^n.logReport.SlowNodes
-	forSpeed &= timely & survey.faster
-	forGroup &= timely & survey.adequate & n.selectPreferred()
+	timely := ^s.logReport.SlowNodes
+	forSpeed &= timely & probe.faster
+	forGroup &= timely & probe.adequate & s.placement.selectPreferred()
 	switch {
-	case forFloors != 0 && n.now >= n.placement.floorHandovers.until:
+	case forFloors != 0 && s.now >= s.placement.floorHandovers.until:
 		return cmp.Or(forFloors&timely, forFloors), reasonFloors
 	case forSpeed != 0:
 		return forSpeed, reasonSlow
@@ -185,17 +199,17 @@ func (n *Node) findBetterLeaders(stable, possible api.NodeSet) (api.NodeSet, han
 }
 
 // selectBestLeaders returns those of nodes that share the best rank.
-func (n *Node) selectBestLeaders(nodes, available api.NodeSet) api.NodeSet {
-	return metadata.SelectBestLeaders(nodes, func(node api.NodeID) metadata.LeaderRank { return n.rankLeader(node, available) })
+func (p *placement) selectBestLeaders(nodes, available api.NodeSet) api.NodeSet {
+	return metadata.SelectBestLeaders(nodes, func(node api.NodeID) metadata.LeaderRank { return p.rankLeader(node, available) })
 }
 
 // recordHandover starts the backoff that follows a handover to a named successor.
-func (n *Node) recordHandover(now host.Time) {
-	switch n.lease.succession.reason {
+func (s *succession) recordHandover(now host.Time) {
+	switch s.reason {
 	case reasonFloors:
-		n.placement.floorHandovers.recordEvent(now, floorBackoff)
+		s.placement.floorHandovers.recordEvent(now, floorBackoff)
 	case reasonSlow:
-		n.candidacy.backoffUntil = now + candidacyBackoff
+		s.candidacy.backoffUntil = now + candidacyBackoff
 	default:
 	}
 }

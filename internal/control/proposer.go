@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata"
 )
@@ -31,25 +32,30 @@ type pendingCommand struct {
 
 // proposer submits operator commands one at a time, so that one commandResult per member deduplicates them.
 type proposer struct {
-	queue    []*pendingCommand
+	*localNode
+	network *network
+	group   *raftGroup
+	waits   *waitTracker
+
+	// queue holds at most maxQueuedCommands. Only its first command has been submitted.
+	queue []*pendingCommand
+	// sequence numbers the last attempt of this Run.
 	sequence uint64
 	sendAt   host.Time
+	// publishedVersions holds the State.Version in each member's last kindVersionReply.
+	publishedVersions [api.MaxMembers]uint64
 }
 
-// Propose submits command, repeating it as needed; it takes effect at most once. It calls done, inside
-// the machine, with a validation error, ErrUnavailable, ErrTimeout or nil. Before a nil result, this node
-// and every responsive member have published a View that includes the command.
-func (n *Node) Propose(command metadata.Command, done func(error)) {
-	command = n.convertDeclaration(command)
+func (p *proposer) enqueueCommand(command metadata.Command, done func(error)) {
 	switch size := len(metadata.EncodeJSON(command)); {
 	case size > maxCommandBytes:
 		done(fmt.Errorf("the command has %d bytes; the limit is %d", size, maxCommandBytes))
-	case n.phase == phaseStopped || n.view.State == nil && command.BarMember == "":
+	case p.phase == phaseStopped || p.view.State == nil && command.BarMember == "":
 		done(fmt.Errorf("%w: this node has not joined it", ErrUnavailable))
-	case len(n.proposer.queue) >= maxQueuedCommands:
+	case len(p.queue) >= maxQueuedCommands:
 		done(fmt.Errorf("%w: %d commands are queued", ErrUnavailable, maxQueuedCommands))
 	default:
-		n.proposer.queue = append(n.proposer.queue, &pendingCommand{command: command, done: done, timeoutAt: n.host.Now() + n.options.ProposalTimeout})
+		p.queue = append(p.queue, &pendingCommand{command: command, done: done, timeoutAt: p.host.Now() + p.options.ProposalTimeout})
 	}
 }
 
@@ -68,64 +74,74 @@ func (c *pendingCommand) getTimeoutError() error {
 	return ErrUnavailable
 }
 
-func (n *Node) finishCommand(err error) {
-	command := n.proposer.queue[0]
-	n.proposer.queue, n.proposer.sendAt = slices.Delete(n.proposer.queue, 0, 1), 0
+func (p *proposer) finishCommand(err error) {
+	command := p.queue[0]
+	p.queue, p.sendAt = slices.Delete(p.queue, 0, 1), 0
 	command.done(err)
 }
 
-func (n *Node) advanceProposer() {
-	for len(n.proposer.queue) > 0 {
-		command := n.proposer.queue[0]
-		if isFinished, err := n.advanceCommand(command); isFinished {
-			n.finishCommand(err)
-		} else if n.isDue(command.timeoutAt) {
-			n.finishCommand(command.getTimeoutError())
+// failCommands ends every pending command as its timeout would.
+func (p *proposer) failCommands() {
+	for len(p.queue) > 0 {
+		p.finishCommand(p.queue[0].getTimeoutError())
+	}
+}
+
+func (p *proposer) advance() {
+	for len(p.queue) > 0 {
+		command := p.queue[0]
+		if isFinished, err := p.advanceCommand(command); isFinished {
+			p.finishCommand(err)
+		} else if p.isDue(command.timeoutAt) {
+			p.finishCommand(command.getTimeoutError())
 		} else {
 			return
 		}
 	}
 }
 
-func (n *Node) advanceCommand(c *pendingCommand) (isFinished bool, err error) {
-	p := &n.proposer
-	if result := n.latest.FindResult(n.self); c.sequence != 0 && result != nil && result.ID == (metadata.CommandID{Run: n.run, Sequence: c.sequence}) {
+func (p *proposer) advanceCommand(c *pendingCommand) (isFinished bool, err error) {
+	result := p.latest.FindResult(p.self)
+	if c.sequence != 0 && result != nil && result.ID == (metadata.CommandID{Run: p.run, Sequence: c.sequence}) {
 		c.sequence = 0
 		if result.Error == "" {
-			c.version, c.committedAt, p.sendAt = n.latest.State.Version, n.now, 0
-		} else if c.refusal = errors.New(result.Error); !result.Retryable || n.now >= c.timeoutAt-n.options.ProposalTimeout/2 {
-			return true, c.refusal
+			c.version, c.committedAt, p.sendAt = p.latest.State.Version, p.now, 0
+		} else {
+			c.refusal = errors.New(result.Error)
+			if !result.Retryable || p.now >= c.timeoutAt-p.options.ProposalTimeout/2 {
+				return true, c.refusal
+			}
 		}
 	}
 	if c.version != 0 {
-		return n.awaitPublication(c), nil
+		return p.awaitPublication(c), nil
 	}
-	n.sendWaiver(c.command.BarMember)
-	hasController := n.view.State != nil && n.members.Contains(n.group.controller)
-	if hasController && n.now < c.timeoutAt && n.takeTick(&p.sendAt, n.options.getRaftTick()) {
+	p.waits.sendWaiver(c.command.BarMember)
+	hasController := p.view.State != nil && p.members.Contains(p.group.controller)
+	if hasController && p.now < c.timeoutAt && p.takeTick(&p.sendAt, p.options.getRaftTick()) {
 		if c.sequence == 0 {
 			p.sequence++
 			c.sequence = p.sequence
 		}
-		n.submitProposal(&metadata.Proposal{Operator: &metadata.OperatorCommand{Node: n.self, ID: metadata.CommandID{Run: n.run, Sequence: c.sequence}, Command: c.command}})
+		p.group.submitProposal(&metadata.Proposal{Operator: &metadata.OperatorCommand{Node: p.self, ID: metadata.CommandID{Run: p.run, Sequence: c.sequence}, Command: c.command}})
 	}
 	return false, nil
 }
 
 // awaitPublication reports whether the members have published c, so that a client can use a new table or
 // user on any node at once. It waits briefly for a silent member, and longer for this node and the leader.
-func (n *Node) awaitPublication(c *pendingCommand) bool {
-	n.links[n.self].publishedVersion = n.view.State.Version
-	awaited := n.quorum & metadata.SelectMembers(n.roster.Members, func(m *metadata.Member) bool { return n.links[m.ID].publishedVersion < c.version })
-	timeout := n.options.Grace
-	if awaited.Contains(n.self) || awaited.Contains(n.latest.State.Leader) {
-		timeout = 2 * n.options.Lease
+func (p *proposer) awaitPublication(c *pendingCommand) bool {
+	p.publishedVersions[p.self] = p.view.State.Version
+	awaited := p.quorum & metadata.SelectMembers(p.roster.Members, func(m *metadata.Member) bool { return p.publishedVersions[m.ID] < c.version })
+	timeout := p.options.Grace
+	if awaited.Contains(p.self) || awaited.Contains(p.latest.State.Leader) {
+		timeout = 2 * p.options.Lease
 	}
-	if awaited == 0 || n.isDue(c.committedAt+timeout) {
+	if awaited == 0 || p.isDue(c.committedAt+timeout) {
 		return true
 	}
-	if n.takeTick(&n.proposer.sendAt, n.options.HeartbeatInterval/5) {
-		n.sendToPeers(awaited, message{kind: kindVersionQuery})
+	if p.takeTick(&p.sendAt, p.options.HeartbeatInterval/5) {
+		p.network.sendToPeers(awaited, message{kind: kindVersionQuery})
 	}
 	return false
 }

@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tervola/quorate/internal/api"
@@ -23,9 +24,27 @@ const (
 	maxElectionBackoff = 5
 )
 
+// raftObserver receives the events of a raftGroup.
+type raftObserver interface {
+	// setLatest installs a newly applied state as localNode.latest. After an error the node must stop.
+	setLatest(next metadata.ReplicatedState) error
+	// observeRoleChange runs after this node's Raft role or the known controller has changed.
+	observeRoleChange()
+	// observeElectionTimeout runs whenever the election timer expires.
+	observeElectionTimeout()
+	// rejectDisk reports that the log lacks entries that this node has acknowledged.
+	rejectDisk(reason error)
+}
+
 // raftGroup drives the RawNode. Only the controller ticks it: elections start from campaignAt, because
 // the library's own timer draws from crypto/rand and would not replay from a seed.
 type raftGroup struct {
+	*localNode
+	stamps   *stampStore
+	network  *network
+	observer raftObserver
+
+	raftDurability
 	// raw is nil before phaseRunning.
 	raw  *raft.RawNode
 	log  *raftStorage
@@ -40,6 +59,9 @@ type raftGroup struct {
 	// commit, and may have the longest log. So it votes and campaigns under the earlier membership until it is
 	// no longer State.Departing, but it applies and proposes nothing further.
 	isDeleted bool
+	// lastJoin is not proposed again before joinAt. Both start anew with each term as the controller.
+	lastJoin metadata.JoinRequest
+	joinAt   host.Time
 }
 
 // quietLogger drops the library's messages without formatting them, and keeps its panics.
@@ -47,220 +69,225 @@ type quietLogger struct{ *raft.DefaultLogger }
 
 func (quietLogger) Infof(string, ...any) {}
 
-func (n *Node) startRaft() (err error) {
-	n.group.raw, err = raft.NewRawNode(&raft.Config{
-		ID: getRaftID(n.self, n.incarnation), Storage: n.group.log, Applied: n.group.log.appliedIndex,
+func (g *raftGroup) startRaft() (err error) {
+	g.raw, err = raft.NewRawNode(&raft.Config{
+		ID: getRaftID(g.self, g.incarnation), Storage: g.log, Applied: g.log.appliedIndex,
 		HeartbeatTick: 1, ElectionTick: quorumCheckTicks,
 		MaxSizePerMsg: 1 << 20, MaxInflightMsgs: 64, MaxUncommittedEntriesSize: 4 << 20,
 		AsyncStorageWrites: true, CheckQuorum: true, PreVote: true, StepDownOnRemoval: true, DisableProposalForwarding: true,
 		Logger: quietLogger{&raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}},
 	})
 	// Peers that started with this node finish their checks a little later, and would ignore an immediate campaign.
-	n.scheduleCampaign(n.options.HeartbeatInterval / 2)
+	g.scheduleCampaign(g.options.HeartbeatInterval / 2)
 	return err
 }
 
 // scheduleCampaign sets the election timer to timeout plus jitter. The witness always goes first.
-func (n *Node) scheduleCampaign(timeout time.Duration) {
-	tick := n.options.getRaftTick()
-	n.group.campaignAt = n.now + timeout
-	if member := n.roster.GetMember(n.self); member != nil && !member.Witness {
-		n.group.campaignAt += tick/5 + time.Duration(n.random.Int64N(int64(3*tick/2)))
+func (g *raftGroup) scheduleCampaign(timeout time.Duration) {
+	tick := g.options.getRaftTick()
+	g.campaignAt = g.now + timeout
+	if member := g.roster.GetMember(g.self); member != nil && !member.Witness {
+		g.campaignAt += tick/5 + time.Duration(g.random.Int64N(int64(3*tick/2)))
 	}
 }
 
-func (n *Node) resetElectionTimer() {
+func (g *raftGroup) resetElectionTimer() {
 	tickCount := time.Duration(electionTicks)
-	if count := n.group.candidacyCount; count > 0 {
+	if count := g.candidacyCount; count > 0 {
 		// A split vote is repeated soon; slow disks or links get more time at each attempt.
 		tickCount = 1 << min(count-1, maxElectionBackoff)
 	}
-	n.scheduleCampaign(tickCount * n.options.getRaftTick())
+	g.scheduleCampaign(tickCount * g.options.getRaftTick())
 }
 
-func (n *Node) isController() bool { return n.group.role == raft.StateLeader }
+func (g *raftGroup) isController() bool { return g.role == raft.StateLeader }
 
-func (n *Node) advanceRaft() {
-	group := &n.group
-	n.drainRaft()
-	if n.isController() {
-		if n.takeTick(&group.tickAt, n.options.getRaftTick()) {
-			group.raw.Tick()
+func (g *raftGroup) advance() {
+	g.drainRaft()
+	if g.isController() {
+		if g.takeTick(&g.tickAt, g.options.getRaftTick()) {
+			g.raw.Tick()
 		}
-	} else if n.now >= group.campaignAt {
+	} else if g.now >= g.campaignAt {
 		// A lost pre-vote changes nothing on any disk, so it is repeated soon. A node whose disk is behind
 		// does not campaign: it would depose a controller and then be slow to take over.
-		n.scheduleCampaign(n.options.getRaftTick())
-		if group.controller != api.NoNode {
-			n.ignoreRaftError(group.raw.ForgetLeader())
+		g.scheduleCampaign(g.options.getRaftTick())
+		if g.controller != api.NoNode {
+			g.ignoreRaftError(g.raw.ForgetLeader())
 		}
-		if n.writer.isRaftDurable() {
-			n.ignoreRaftError(group.raw.Campaign())
+		if g.isDurable() {
+			g.ignoreRaftError(g.raw.Campaign())
 		}
-		if n.view.State == nil {
-			// A learner sends nothing else from which it could learn that it has been barred.
-			n.sendStampQuery(n.members)
-		}
+		g.observer.observeElectionTimeout()
 	}
-	n.drainRaft()
-	if n.isController() {
-		n.isDue(group.tickAt)
+	g.drainRaft()
+	if g.isController() {
+		g.isDue(g.tickAt)
 	} else {
-		n.isDue(group.campaignAt)
+		g.isDue(g.campaignAt)
 	}
 }
 
 // ignoreRaftError counts a message or proposal that Raft refused. Its sender repeats it.
-func (n *Node) ignoreRaftError(err error) {
+func (g *raftGroup) ignoreRaftError(err error) {
 	if err != nil {
-		n.host.CountEvent("control_message_dropped")
+		g.host.CountEvent("control_message_dropped")
 	}
 }
 
-func (n *Node) drainRaft() {
-	for n.phase == phaseRunning && n.group.raw.HasReady() {
-		ready := n.group.raw.Ready()
+func (g *raftGroup) drainRaft() {
+	for g.phase == phaseRunning && g.raw.HasReady() {
+		ready := g.raw.Ready()
 		// A vote request precedes the MsgStorageAppend that holds its term, and must wait for that write.
-		n.writer.raftDirty = n.writer.raftDirty || ready.HardState != nil
+		g.isDirty = g.isDirty || ready.HardState != nil
 		if ready.SoftState != nil {
-			n.observeRole(ready.SoftState)
+			g.observeRole(ready.SoftState)
 		}
 		for _, m := range ready.Messages {
-			if n.phase == phaseRunning {
-				n.processRaftOutput(m)
+			if g.phase == phaseRunning {
+				g.processRaftOutput(m)
 			}
 		}
 	}
 }
 
-func (n *Node) processRaftOutput(m *raftpb.Message) {
+func (g *raftGroup) processRaftOutput(m *raftpb.Message) {
 	switch m.GetType() {
 	case raftpb.MsgStorageAppend:
-		n.failOnError(n.appendToLog(m))
+		g.failOnError(g.appendToLog(m))
 	case raftpb.MsgStorageApply:
-		n.failOnError(n.applyEntries(m.GetEntries()))
+		g.failOnError(g.applyEntries(m.GetEntries()))
 	case raftpb.MsgVote:
 		// Otherwise a candidate could win on others' votes, crash, and win the same term again.
-		n.deliverWhenDurable(m)
+		g.deliverWhenDurable(m)
 	default:
-		n.deliverRaft(m)
+		g.deliverRaft(m)
 	}
 	for _, response := range m.GetResponses() {
 		// Entries that a majority has committed are applied without waiting for the local disk.
 		if raft.IsLocalMsgTarget(response.GetFrom()) {
-			n.deliverRaft(response)
+			g.deliverRaft(response)
 		} else {
-			n.deliverWhenDurable(response)
+			g.deliverWhenDurable(response)
 		}
 	}
 }
 
-func (n *Node) observeRole(state *raft.SoftState) {
-	group := &n.group
+func (g *raftGroup) observeRole(state *raft.SoftState) {
 	if state.RaftState == raft.StateCandidate {
-		group.candidacyCount++
+		g.candidacyCount++
 	} else if state.Lead != raft.None {
-		group.candidacyCount = 0
+		g.candidacyCount = 0
 	}
-	if state.RaftState == raft.StateCandidate || n.isController() {
-		n.resetElectionTimer()
+	if state.RaftState == raft.StateCandidate || g.isController() {
+		g.resetElectionTimer()
 	}
 	if state.RaftState == raft.StateLeader {
-		group.tickAt = n.now + n.options.getRaftTick()
-		n.controller = controller{transferAt: n.now + witnessTransferDelay}
-		n.host.CountEvent("controller_elected")
-		n.host.Logger().Info("this node is the controller")
+		g.tickAt = g.now + g.options.getRaftTick()
+		g.lastJoin = metadata.JoinRequest{}
+		g.joinAt = 0
+		g.host.CountEvent("controller_elected")
+		g.host.Logger().Info("this node is the controller")
 	}
-	group.role, group.controller = state.RaftState, getRaftNode(state.Lead)
-	// A new controller knows nothing of what was sent to the last one.
-	n.detector.reportAt, n.sealing.reportAt, n.lease.proposeAt, n.proposer.sendAt = 0, 0, 0, 0
+	g.role, g.controller = state.RaftState, getRaftNode(state.Lead)
+	g.observer.observeRoleChange()
 }
 
-func (n *Node) deliverRaft(m *raftpb.Message) {
-	if n.phase != phaseRunning {
+func (g *raftGroup) deliverRaft(m *raftpb.Message) {
+	if g.phase != phaseRunning {
 		return
 	}
 	to := getRaftNode(m.GetTo())
-	if to == n.self {
-		if m.GetTo() == getRaftID(n.self, n.incarnation) {
-			n.ignoreRaftError(n.group.raw.Step(m))
+	if to == g.self {
+		if m.GetTo() == getRaftID(g.self, g.incarnation) {
+			g.ignoreRaftError(g.raw.Step(m))
 		}
 		return
 	}
 	body, err := proto.Marshal(m)
-	n.failOnError(err)
+	g.failOnError(err)
 	envelope := message{kind: kindRaft, body: body, stampNodes: metadata.AllNodes}
 	switch m.GetType() {
 	case raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgPreVote, raftpb.MsgPreVoteResp:
 		// Votes are never relayed, so the winner has direct links to a majority.
-		n.sendDirect(to, envelope)
+		g.network.sendDirect(to, envelope)
 		if m.GetType() == raftpb.MsgVote || m.GetType() == raftpb.MsgVoteResp && !m.GetReject() {
-			n.resetElectionTimer()
+			g.resetElectionTimer()
 		}
 	default:
-		n.sendRouted(to, envelope)
+		g.network.sendRouted(to, envelope)
 	}
 	if m.GetType() == raftpb.MsgSnap {
 		// If the snapshot is lost, the follower rejects the next append and gets another.
-		n.group.raw.ReportSnapshot(m.GetTo(), raft.SnapshotFinish)
+		g.raw.ReportSnapshot(m.GetTo(), raft.SnapshotFinish)
 	}
 }
 
-func (n *Node) receiveRaft(from api.NodeID, envelope *message) {
-	group, m := &n.group, envelope.raft
-	if m.GetTo() != getRaftID(n.self, n.incarnation) || m.GetFrom() != getRaftID(from, envelope.incarnation) {
+func (g *raftGroup) receiveRaft(from api.NodeID, envelope *message) {
+	m := envelope.raft
+	if m.GetTo() != getRaftID(g.self, g.incarnation) || m.GetFrom() != getRaftID(from, envelope.incarnation) {
 		return
 	}
-	if !n.isOfCurrentRuns(from, envelope) {
+	if !g.isOfCurrentRuns(from, envelope) {
 		return
 	}
 	switch m.GetType() {
 	case raftpb.MsgHeartbeat, raftpb.MsgApp, raftpb.MsgSnap:
-		if lastIndex := group.log.getLastIndex(); m.GetType() == raftpb.MsgHeartbeat && m.GetCommit() > lastIndex {
-			n.rejectDisk(fmt.Errorf("the control log ends at index %d, but this node acknowledged index %d", lastIndex, m.GetCommit()))
+		if lastIndex := g.log.getLastIndex(); m.GetType() == raftpb.MsgHeartbeat && m.GetCommit() > lastIndex {
+			g.observer.rejectDisk(fmt.Errorf("the control log ends at index %d, but this node acknowledged index %d", lastIndex, m.GetCommit()))
 			return
 		}
-		if m.GetTerm() >= group.log.term {
-			group.heardAt = n.now
-			n.resetElectionTimer()
+		if m.GetTerm() >= g.log.term {
+			g.heardAt = g.now
+			g.resetElectionTimer()
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		// A follower is never ticked, so it ignores candidates until it forgets a silent controller.
-		if group.role == raft.StateFollower && n.now >= group.heardAt+n.options.getLinkTimeout() {
-			n.ignoreRaftError(group.raw.ForgetLeader())
+		if g.role == raft.StateFollower && g.now >= g.heardAt+g.options.getLinkTimeout() {
+			g.ignoreRaftError(g.raw.ForgetLeader())
 		}
 	default:
 	}
-	n.ignoreRaftError(group.raw.Step(m))
+	g.ignoreRaftError(g.raw.Step(m))
 }
 
 // submitProposal sends p to the controller once. It may be lost.
-func (n *Node) submitProposal(p *metadata.Proposal) {
+func (g *raftGroup) submitProposal(p *metadata.Proposal) {
 	switch {
-	case n.phase != phaseRunning || n.group.controller == api.NoNode:
-	case n.isController():
-		n.appendProposal(p, metadata.EncodeJSON(p))
+	case g.phase != phaseRunning || g.controller == api.NoNode:
+	case g.isController():
+		g.appendProposal(p, metadata.EncodeJSON(p))
 	default:
-		n.sendRouted(n.group.controller, message{kind: kindProposal, body: metadata.EncodeJSON(p)})
+		g.network.sendRouted(g.controller, message{kind: kindProposal, body: metadata.EncodeJSON(p)})
 	}
 }
 
-func (n *Node) appendProposal(p *metadata.Proposal, encoded []byte) {
+func (g *raftGroup) appendProposal(p *metadata.Proposal, encoded []byte) {
 	switch {
-	case !n.isController() || n.group.isDeleted:
-	case p.ConfirmQuorum != nil && p.ConfirmQuorum.Version != n.latest.State.PendingQuorumVersion:
+	case !g.isController() || g.isDeleted:
+	case p.ConfirmQuorum != nil && p.ConfirmQuorum.Version != g.latest.State.PendingQuorumVersion:
 		// The entry must travel with a commit index that covers the change, which a new controller may lack.
 	case !p.ChangesVoters():
-		n.ignoreRaftError(n.group.raw.Propose(encoded))
-	case p.Join != nil && !n.latest.State.AcceptsJoin(p.Join):
+		g.ignoreRaftError(g.raw.Propose(encoded))
+	case p.Join != nil && !g.latest.State.AcceptsJoin(p.Join):
 		// A removed node repeats its request, which would keep another node's out of Raft's one slot.
-	case p.Join != nil && *p.Join == n.controller.lastJoin && n.now < n.controller.joinAt:
+	case p.Join != nil && *p.Join == g.lastJoin && g.now < g.joinAt:
 		// Every member that the joining node reaches forwards the same request.
 	default:
 		if p.Join != nil {
-			n.controller.lastJoin, n.controller.joinAt = *p.Join, n.now+n.options.HeartbeatInterval/2
+			g.lastJoin, g.joinAt = *p.Join, g.now+g.options.HeartbeatInterval/2
 		}
 		// Raft admits one such entry at a time. applyConfiguration derives the actual change.
-		n.ignoreRaftError(n.group.raw.ProposeConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeUpdateNode.Enum(), Context: encoded}))
+		g.ignoreRaftError(g.raw.ProposeConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeUpdateNode.Enum(), Context: encoded}))
 	}
+}
+
+// hasControlLog reports whether member has acknowledged the applied entries, except at most maxLag of them.
+func (g *raftGroup) hasControlLog(member *metadata.Member, maxLag uint64) (result bool) {
+	g.raw.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id == getRaftID(member.ID, member.Incarnation) {
+			result = progress.Match > 0 && progress.Match+maxLag >= g.log.appliedIndex
+		}
+	})
+	return result
 }

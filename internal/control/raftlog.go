@@ -81,13 +81,13 @@ func (s *raftStorage) getAppliedPosition() raftPosition {
 	return raftPosition{s.appliedTerm, s.appliedIndex}
 }
 
-func (n *Node) openRaft(record *raftRecord) error {
+func (g *raftGroup) openLog(record *raftRecord) error {
 	log := &raftStorage{
-		MemoryStorage: raft.NewMemoryStorage(), latest: &n.latest, encoded: record.snapshot,
+		MemoryStorage: raft.NewMemoryStorage(), latest: &g.latest, encoded: record.snapshot,
 		term: record.term, vote: record.vote, appliedIndex: record.snapshotIndex, appliedTerm: record.snapshotTerm,
 	}
-	n.group.log = log
-	if n.latest.State != nil {
+	g.log = log
+	if g.latest.State != nil {
 		snapshot, err := log.Snapshot()
 		if err = errors.Join(err, log.ApplySnapshot(snapshot)); err != nil {
 			return err
@@ -97,14 +97,14 @@ func (n *Node) openRaft(record *raftRecord) error {
 	return errors.Join(log.SetHardState(hardState), log.Append(record.entries))
 }
 
-func (n *Node) buildRaftRecord(sequence uint64) (record raftRecord, err error) {
-	log := n.group.log
+func (g *raftGroup) buildRecord(sequence uint64) (record raftRecord, err error) {
+	log := g.log
 	record = raftRecord{
-		sequence: sequence, name: n.config.Name, self: n.self, incarnation: n.incarnation, term: log.term, vote: log.vote,
+		sequence: sequence, name: g.config.Name, self: g.self, incarnation: g.incarnation, term: log.term, vote: log.vote,
 		snapshotIndex: log.appliedIndex, snapshotTerm: log.appliedTerm, snapshot: log.encodeLatest(),
 	}
-	if n.latest.State == nil || n.latest.State.RosterVersion < n.roster.Version {
-		record.roster = metadata.EncodeJSON(n.roster)
+	if g.latest.State == nil || g.latest.State.RosterVersion < g.roster.Version {
+		record.roster = metadata.EncodeJSON(g.roster)
 	}
 	if lastIndex := log.getLastIndex(); lastIndex > log.appliedIndex {
 		record.entries, err = log.Entries(log.appliedIndex+1, lastIndex+1, math.MaxUint64)
@@ -113,10 +113,10 @@ func (n *Node) buildRaftRecord(sequence uint64) (record raftRecord, err error) {
 }
 
 // appendToLog performs a MsgStorageAppend in memory and schedules its write.
-func (n *Node) appendToLog(m *raftpb.Message) error {
-	log := n.group.log
+func (g *raftGroup) appendToLog(m *raftpb.Message) error {
+	log := g.log
 	if m.Term != nil {
-		log.term, log.vote, n.writer.raftDirty = m.GetTerm(), m.GetVote(), true
+		log.term, log.vote, g.isDirty = m.GetTerm(), m.GetVote(), true
 	}
 	if snapshot := m.GetSnapshot(); snapshot != nil {
 		replicated, err := decodeSnapshot(snapshot.GetData())
@@ -124,21 +124,21 @@ func (n *Node) appendToLog(m *raftpb.Message) error {
 			return err
 		}
 		log.appliedIndex, log.appliedTerm = snapshot.GetMetadata().GetIndex(), snapshot.GetMetadata().GetTerm()
-		log.encoded, n.writer.raftDirty = snapshot.GetData(), true
-		n.host.CountEvent("control_snapshot_installed")
-		if err := n.setLatest(replicated); err != nil {
+		log.encoded, g.isDirty = snapshot.GetData(), true
+		g.host.CountEvent("control_snapshot_installed")
+		if err := g.observer.setLatest(replicated); err != nil {
 			return err
 		}
 	}
 	if len(m.GetEntries()) > 0 {
-		n.writer.raftDirty = true
+		g.isDirty = true
 	}
 	return log.Append(m.GetEntries())
 }
 
 // applyEntries performs a MsgStorageApply.
-func (n *Node) applyEntries(entries []*raftpb.Entry) error {
-	log := n.group.log
+func (g *raftGroup) applyEntries(entries []*raftpb.Entry) error {
+	log := g.log
 	// Raft may still read the entries of this batch, so compaction trails the previous one.
 	if firstIndex, _ := log.FirstIndex(); log.appliedIndex > firstIndex+2*retainedEntryCount {
 		if err := log.Compact(log.appliedIndex - retainedEntryCount); err != nil {
@@ -146,11 +146,11 @@ func (n *Node) applyEntries(entries []*raftpb.Entry) error {
 		}
 	}
 	for _, entry := range entries {
-		if err := n.applyEntry(entry); err != nil {
+		if err := g.applyEntry(entry); err != nil {
 			return fmt.Errorf("apply control entry %d: %w", entry.GetIndex(), err)
 		}
-		if !n.group.isDeleted {
-			log.appliedIndex, log.appliedTerm, n.writer.raftDirty = entry.GetIndex(), entry.GetTerm(), true
+		if !g.isDeleted {
+			log.appliedIndex, log.appliedTerm, g.isDirty = entry.GetIndex(), entry.GetTerm(), true
 		}
 	}
 	return nil
@@ -176,33 +176,33 @@ func decodeProposal(entry *raftpb.Entry) (*metadata.Proposal, error) {
 	return p, nil
 }
 
-func (n *Node) applyEntry(entry *raftpb.Entry) error {
+func (g *raftGroup) applyEntry(entry *raftpb.Entry) error {
 	p, err := decodeProposal(entry)
 	if p == nil {
 		return err
 	}
-	next := n.latest.ApplyProposal(p)
-	if n.latest.State.GetMember(n.self) != nil && next.State.GetMember(n.self) == nil {
-		n.group.isDeleted = true
+	next := g.latest.ApplyProposal(p)
+	if g.latest.State.GetMember(g.self) != nil && next.State.GetMember(g.self) == nil {
+		g.isDeleted = true
 	}
-	if n.group.isDeleted {
+	if g.isDeleted {
 		return nil
 	}
-	if next.State != n.latest.State || p.Operator != nil {
-		n.group.log.encoded = nil
+	if next.State != g.latest.State || p.Operator != nil {
+		g.log.encoded = nil
 	}
 	if p.ChangesVoters() {
-		n.applyConfiguration(getConfState(n.latest.State), getConfState(next.State))
+		g.applyConfiguration(getConfState(g.latest.State), getConfState(next.State))
 	}
-	return n.setLatest(next)
+	return g.observer.setLatest(next)
 }
 
 // applyConfiguration gives Raft the difference that one entry made, which is at most one voter.
-func (n *Node) applyConfiguration(before, after *raftpb.ConfState) {
+func (g *raftGroup) applyConfiguration(before, after *raftpb.ConfState) {
 	applyChanges := func(kind raftpb.ConfChangeType, ids, except []uint64) {
 		for _, id := range ids {
 			if !slices.Contains(except, id) {
-				n.group.raw.ApplyConfChange(&raftpb.ConfChange{Type: &kind, NodeId: &id})
+				g.raw.ApplyConfChange(&raftpb.ConfChange{Type: &kind, NodeId: &id})
 			}
 		}
 	}

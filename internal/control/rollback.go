@@ -29,100 +29,103 @@ import (
 //
 // Rejecting a disk whenever it might be old would need no bound, but a power loss would then reject all of them.
 
-// adoptHighestTerm runs before Raft starts. A vote for itself keeps the node from voting for anyone else.
-func (n *Node) adoptHighestTerm() error {
-	log, term := n.group.log, n.check.answers.getHighestTerm()
+// adoptTerm runs before Raft starts. A vote for itself keeps the node from voting for anyone else.
+func (g *raftGroup) adoptTerm(term uint64) error {
+	log := g.log
 	if term == 0 || term < log.term || term == log.term && log.vote != raft.None {
 		return nil
 	}
-	log.term, log.vote = term, getRaftID(n.self, n.incarnation)
-	n.writer.raftDirty = true
+	log.term, log.vote = term, getRaftID(g.self, g.incarnation)
+	g.isDirty = true
 	return log.SetHardState(&raftpb.HardState{Term: new(log.term), Vote: new(log.vote), Commit: new(log.appliedIndex)})
 }
 
 // hasForgottenEntries reports whether the log holds every committed entry that an earlier process of this node may
 // have acknowledged.
-func (n *Node) hasForgottenEntries() bool {
-	check, last := &n.check, n.group.log.getLastPosition()
-	included := check.answers.selectNodes(func(a *checkAnswer) bool { return n.isRecordedBy(a) && !last.isBefore(a.Last) })
-	return !last.isBefore(check.answers.getLatestApplied()) && isDecisive(included|check.waived, n.self, check.memberships)
+func (c *diskCheck) hasForgottenEntries() bool {
+	last := c.group.log.getLastPosition()
+	included := c.answers.selectNodes(func(a *checkAnswer) bool { return c.isRecordedBy(a) && !last.isBefore(a.Last) })
+	return !last.isBefore(c.answers.getLatestApplied()) && isDecisive(included|c.waived, c.self, c.memberships)
 }
 
 // requestLaterLog asks one member at a time, since a log includes the whole State.
-func (n *Node) requestLaterLog() {
-	last := n.group.log.getLastPosition()
-	holders := n.check.answers.selectNodes(func(a *checkAnswer) bool { return n.isResponsive(a) && last.isBefore(a.Last) })
-	if holders != 0 && n.takeTick(&n.check.logQueryAt, n.options.getRaftTick()) {
-		n.sendDirect(n.drawNode(holders), message{kind: kindLogQuery})
+func (c *diskCheck) requestLaterLog() {
+	last := c.group.log.getLastPosition()
+	holders := c.answers.selectNodes(func(a *checkAnswer) bool { return c.isResponsive(a) && last.isBefore(a.Last) })
+	if holders != 0 && c.takeTick(&c.logQueryAt, c.options.getRaftTick()) {
+		c.network.sendDirect(c.drawNode(holders), message{kind: kindLogQuery})
 	}
 }
 
-func (n *Node) answerLogQuery(from api.NodeID) {
-	record, err := n.buildRaftRecord(0)
-	n.failOnError(err)
+func (g *raftGroup) answerLogQuery(from api.NodeID) {
+	record, err := g.buildRecord(0)
+	g.failOnError(err)
 	if err == nil && len(record.snapshot) > 0 {
-		n.sendDirect(from, message{kind: kindLogReply, body: record.encode()})
+		g.network.sendDirect(from, message{kind: kindLogReply, body: record.encode()})
 	}
 }
 
-// adoptLog replaces the log with a peer's, if that is later. It keeps this node's term and vote.
-func (n *Node) adoptLog(record *raftRecord) {
-	log := n.group.log
-	if n.phase != phaseAnnouncing || !log.getLastPosition().isBefore(record.getLastPosition()) {
-		return
+func (c *diskCheck) receiveLogReply(record *raftRecord) {
+	if c.phase == phaseAnnouncing && c.group.adoptLog(record) {
+		c.logQueryAt = 0
+	}
+}
+
+// adoptLog replaces the log with a peer's, if that is later. It runs before Raft starts, and keeps this node's term
+// and vote.
+func (g *raftGroup) adoptLog(record *raftRecord) (isAdopted bool) {
+	log := g.log
+	if !log.getLastPosition().isBefore(record.getLastPosition()) {
+		return false
 	}
 	replicated, err := decodeSnapshot(record.snapshot)
-	if err != nil || replicated.State.FindIncarnation(metadata.MemberIncarnation{Node: n.self, Incarnation: n.incarnation}) == nil {
-		return // A departing node keeps the membership that includes it.
+	if err != nil || replicated.State.FindIncarnation(metadata.MemberIncarnation{Node: g.self, Incarnation: g.incarnation}) == nil {
+		return false // A departing node keeps the membership that includes it.
 	}
 	if record.snapshotIndex < log.appliedIndex {
 		isApplied := func(entry *raftpb.Entry) bool { return entry.GetIndex() <= log.appliedIndex }
 		record.entries = slices.DeleteFunc(record.entries, isApplied)
 		record.snapshotIndex, record.snapshotTerm, record.snapshot = log.appliedIndex, log.appliedTerm, log.encodeLatest()
-		replicated = n.latest
+		replicated = g.latest
 	}
 	if log.term < record.term {
-		record.vote = getRaftID(n.self, n.incarnation)
+		record.vote = getRaftID(g.self, g.incarnation)
 	} else {
 		record.term, record.vote = log.term, log.vote
 	}
-	n.host.CountEvent("control_log_adopted")
-	if err = n.setLatest(replicated); err == nil {
-		err = n.openRaft(record)
+	g.host.CountEvent("control_log_adopted")
+	if err = g.observer.setLatest(replicated); err == nil {
+		err = g.openLog(record)
 	}
-	n.failOnError(err)
-	n.writer.raftDirty, n.check.logQueryAt = true, 0
+	g.failOnError(err)
+	g.isDirty = true
+	return true
 }
 
 // advanceVerification notes when the applied State includes the forgotten entries.
-func (n *Node) advanceVerification() {
-	check := &n.check
-	if !check.isVerified && n.latest.State != nil && !n.group.log.getAppliedPosition().isBefore(check.firstPosition) {
-		check.isVerified, check.verifiedVersion = true, n.latest.State.Version
+func (c *diskCheck) advanceVerification() {
+	if !c.isVerified && c.latest.State != nil && !c.group.log.getAppliedPosition().isBefore(c.firstPosition) {
+		c.isVerified, c.verifiedVersion = true, c.latest.State.Version
 	}
 }
 
 // observeRestart runs when this node learns of a new Run of peer. The library cannot take back one vote or
 // acknowledgement, so a candidate or a controller that may have counted one moves on to the next term.
-func (n *Node) observeRestart(peer api.NodeID) {
-	w := &n.writer
-	w.stampAt = 0
-	isForPeer := func(m *raftpb.Message) bool { return getRaftNode(m.GetTo()) == peer }
-	w.held = slices.DeleteFunc(w.held, isForPeer)
-	w.heldInFlight = slices.DeleteFunc(w.heldInFlight, isForPeer)
-	if n.phase != phaseRunning {
+func (g *raftGroup) observeRestart(peer api.NodeID) {
+	g.dropHeldMessages(peer)
+	if g.phase != phaseRunning {
 		return
 	}
-	status := n.group.raw.BasicStatus()
+	status := g.raw.BasicStatus()
 	mayHaveCounted := status.RaftState == raft.StateCandidate
 	if status.RaftState == raft.StateLeader {
-		n.group.raw.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		g.raw.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 			mayHaveCounted = mayHaveCounted || getRaftNode(id) == peer && progress.Match > status.GetCommit()
 		})
 	}
 	if mayHaveCounted {
-		n.host.CountEvent("control_term_abandoned")
-		n.ignoreRaftError(n.group.raw.Step(&raftpb.Message{
+		g.host.CountEvent("control_term_abandoned")
+		g.ignoreRaftError(g.raw.Step(&raftpb.Message{
 			Type: raftpb.MsgHeartbeatResp.Enum(), From: new(status.ID), To: new(status.ID),
 			Term: new(status.GetTerm() + 1),
 		}))
@@ -130,8 +133,8 @@ func (n *Node) observeRestart(peer api.NodeID) {
 }
 
 // isOfCurrentRuns reports whether Raft may step the message in envelope, whose stamps have been merged.
-func (n *Node) isOfCurrentRuns(from api.NodeID, envelope *message) bool {
+func (g *raftGroup) isOfCurrentRuns(from api.NodeID, envelope *message) bool {
 	// A vote may be meant for an earlier process, which campaigned in the same term with a longer log.
-	isMisdirected := envelope.raft.GetType() == raftpb.MsgVoteResp && envelope.findStamp(n.self).Run != n.run
-	return !isMisdirected && envelope.findStamp(from).Run == n.writer.knownStamps[from].Run
+	isMisdirected := envelope.raft.GetType() == raftpb.MsgVoteResp && envelope.findStamp(g.self).Run != g.run
+	return !isMisdirected && envelope.findStamp(from).Run == g.stamps.known[from].Run
 }

@@ -30,7 +30,7 @@ func restoreRaftRecord(c *testCluster, name string, image *MemoryDisk) {
 // listByRole returns the names of all nodes, the controller's first.
 func listByRole(c *testCluster) (names []string) {
 	for _, node := range c.nodes {
-		if node.process.isController() {
+		if node.process.group.isController() {
 			names = slices.Insert(names, 0, node.name)
 		} else {
 			names = append(names, node.name)
@@ -108,7 +108,7 @@ func TestRaftMessagesOfEarlierRunsAreDropped(t *testing.T) {
 	p, peer := c.getNode("a1").process, c.getNode("b1")
 	isAdmitted := func(kind raftpb.MessageType, senderRun, recipientRun uint64) bool {
 		stamps := []nodeStamp{{peer.id, metadata.Stamp{Run: senderRun}}, {p.self, metadata.Stamp{Run: recipientRun}}}
-		return p.isOfCurrentRuns(peer.id, &message{raft: &raftpb.Message{Type: &kind}, stamps: stamps})
+		return p.group.isOfCurrentRuns(peer.id, &message{raft: &raftpb.Message{Type: &kind}, stamps: stamps})
 	}
 	require.True(t, isAdmitted(raftpb.MsgVoteResp, peer.view.Run, p.run))
 	require.False(t, isAdmitted(raftpb.MsgAppResp, peer.view.Run-1, p.run))
@@ -150,7 +150,7 @@ func TestAnswerListsUncommittedMembership(t *testing.T) {
 	entry := &raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Term: &last.Term, Index: new(last.Index + 1), Data: data}
 	require.NoError(t, p.group.log.Append([]*raftpb.Entry{entry}))
 	answers := answerSet{
-		p.describeRaftLog(),
+		p.group.describeLog(),
 		{Applied: raftPosition{1, 1}, Memberships: []membership{{1, 0b111}}},
 	}
 	require.Equal(t, []api.NodeSet{0b11111, 0b01111}, answers.listMemberships(&checkAnswer{}))

@@ -1,125 +1,61 @@
 package control
 
 import (
-	"time"
-
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata"
 )
 
-// failureDetector is a member's side of the lease protocol. Nothing in it waits for the disk.
-type failureDetector struct {
-	// promisedEpoch is the latest epoch whose leader has a promise, which ends at promisedUntil.
-	promisedEpoch          uint64
-	heardAt, promisedUntil host.Time
-	// suspectAt is one lease after the last heartbeat from a leader that a majority was answering.
-	suspectAt host.Time
-	// isSuspecting is what the controller was last told; reportAt is when that is repeated.
-	isSuspecting bool
-	reportAt     host.Time
-	// slowNodes is the LogReport.SlowNodes of the last heartbeat.
-	slowNodes api.NodeSet
+// sealer is a member's part in a failover. It reports the end of its log to the controller, but only once the epoch is
+// on its disk, and its last promise has ended or the leader has resigned.
+type sealer struct {
+	*localNode
+	network    *network
+	check      *diskCheck
+	controller *controller
+	detector   *failureDetector
+
+	sealProgress
 }
 
-// sealing is a member's part in one failover.
-type sealing struct {
+// sealProgress starts anew whenever the epoch or its leader changes.
+type sealProgress struct {
 	startedAt         host.Time
 	probeAt, reportAt host.Time
-	lastReport        metadata.SealReport
+	// lastReport omits Backlog. A report that differs from it is sent at once.
+	lastReport metadata.SealReport
 }
 
-func (n *Node) receiveHeartbeat(from api.NodeID, heartbeat *message) {
-	if n.isParticipating() && n.makePromise(heartbeat) {
-		n.adoptClusterTime(heartbeat)
-		n.detector.slowNodes = heartbeat.slowNodes
-		body := appendUints(n.encodeWallTime(), uint64(n.limitLease(heartbeat)))
-		report := n.followSurvey(heartbeat.isSurvey)
-		if report.delay != 0 {
-			body = appendUints(body, uint64(report.delay), report.cpuWaitPercent, report.coreCount)
-		}
-		n.sendDirect(from, message{
-			kind: kindPromise, epoch: heartbeat.epoch, value: heartbeat.value, body: body,
-			stampNodes: api.NodeSet(0).With(n.self).With(from),
-		})
-	}
-}
+func (s *sealer) resetProgress() { s.sealProgress = sealProgress{startedAt: s.now} }
 
-// makePromise promises not to report a seal for the lease that heartbeat asks for, unless a later epoch has begun.
-// The heartbeat may be ahead of this node's State: only the committed leader of an epoch sends one.
-func (n *Node) makePromise(heartbeat *message) bool {
-	d := &n.detector
-	if !n.isLatestEpoch(heartbeat.epoch) {
-		return false
-	}
-	d.promisedEpoch, d.heardAt = heartbeat.epoch, n.now
-	d.promisedUntil = max(d.promisedUntil, n.now+n.limitLease(heartbeat))
-	if heartbeat.flag {
-		d.suspectAt = d.promisedUntil
-		n.writer.knownEvidence.closeEpochs(heartbeat.epoch)
-	}
-	return true
-}
-
-// limitLease keeps every promise within the time that the next process of this node waits out.
-func (n *Node) limitLease(heartbeat *message) time.Duration {
-	return min(heartbeat.leaseLength, n.options.Lease)
-}
-
-func (n *Node) advanceDetector() {
-	state, d := n.latest.State, &n.detector
-	if state.Leader == api.NoNode {
-		d.isSuspecting = false
+func (s *sealer) advance() {
+	state := s.latest.State
+	if state.Leader != api.NoNode || s.detector.promisedEpoch >= state.Epoch {
 		return
 	}
-	isSuspecting := n.isDue(d.suspectAt)
-	if isSuspecting != d.isSuspecting {
-		d.isSuspecting, d.reportAt = isSuspecting, 0
-	} else if !isSuspecting {
-		return
-	}
-	if n.takeTick(&d.reportAt, n.options.HeartbeatInterval) {
-		n.sendMemberStatus(message{kind: kindSuspicion, epoch: state.Epoch, flag: isSuspecting})
-	}
-}
-
-func (n *Node) advanceSealing() {
-	state, s := n.latest.State, &n.sealing
-	if state.Leader != api.NoNode || n.detector.promisedEpoch >= state.Epoch {
-		return
-	}
-	report := metadata.SealReport{Run: n.run}
-	if !state.GetMember(n.self).Witness {
+	report := metadata.SealReport{Run: s.run}
+	if !state.GetMember(s.self).Witness {
 		// The probes run while the seal is being written. Their replies show whether this node could lead.
-		if n.takeTick(&s.probeAt, n.options.getRaftTick()) {
-			n.sendToPeers(n.quorum, message{kind: kindVersionQuery})
+		if s.takeTick(&s.probeAt, s.options.getRaftTick()) {
+			s.network.sendToPeers(s.quorum, message{kind: kindVersionQuery})
 		}
-		log := &n.logReport
+		log := &s.logReport
 		report.Position, report.Unfit = log.SealedPosition, log.Unfit
-		report.Uncertain = !n.isLogComplete()
-		report.Torn = (log.HasTornAppend || n.mayLackOrphans(state)) && !log.IsComplete
-		report.Isolated = !metadata.ContainsMajority(n.getTwoWayPeers().With(n.self), n.quorum)
-		if log.SealEpoch != state.Epoch || report.Isolated && !n.isDue(s.startedAt+n.options.Grace) {
+		report.Uncertain = !s.check.isLogComplete()
+		report.Torn = (log.HasTornAppend || s.check.mayLackOrphans(state)) && !log.IsComplete
+		report.Isolated = !metadata.ContainsMajority(s.network.getTwoWayPeers().With(s.self), s.quorum)
+		if log.SealEpoch != state.Epoch || report.Isolated && !s.isDue(s.startedAt+s.options.Grace) {
 			return
 		}
 	}
-	if n.durable.State.Epoch != state.Epoch || !state.Resigned && !n.isDue(n.detector.promisedUntil) {
+	if s.durable.State.Epoch != state.Epoch || !state.Resigned && !s.isDue(s.detector.promisedUntil) {
 		return
 	}
 	if report != s.lastReport {
 		s.lastReport, s.reportAt = report, 0
 	}
-	if n.takeTick(&s.reportAt, n.options.HeartbeatInterval) {
-		report.Backlog = report.Position.Index - min(n.logReport.AppliedIndex, report.Position.Index)
-		n.sendMemberStatus(message{kind: kindSealReport, epoch: state.Epoch, report: report, body: encodeSealReport(&report)})
-	}
-}
-
-func (n *Node) sendMemberStatus(status message) {
-	if n.isController() {
-		status.incarnation = n.incarnation
-		n.receiveMemberStatus(n.self, &status)
-	} else if n.group.controller != api.NoNode {
-		n.sendRouted(n.group.controller, status)
+	if s.takeTick(&s.reportAt, s.options.HeartbeatInterval) {
+		report.Backlog = report.Position.Index - min(s.logReport.AppliedIndex, report.Position.Index)
+		s.controller.sendMemberStatus(message{kind: kindSealReport, epoch: state.Epoch, report: report, body: encodeSealReport(&report)})
 	}
 }

@@ -21,19 +21,19 @@ type pendingStamp struct {
 }
 
 // trackOwnStamp follows each write of a new stamp.
-func (n *Node) trackOwnStamp() {
-	if record, spread := &n.writer.stamp, &n.lease.spread; n.lease.epoch != 0 && record.logEpoch == n.lease.epoch {
-		spread.pending = append(spread.pending, pendingStamp{stamp: record.stamps[n.self], logIndex: record.logIndex})
-		n.countStoredStamp(n.self, record.stamps[n.self])
+func (l *leaseHolder) trackOwnStamp(record *stampRecord) {
+	if spread := &l.spread; l.epoch != 0 && record.logEpoch == l.epoch {
+		spread.pending = append(spread.pending, pendingStamp{stamp: record.stamps[l.self], logIndex: record.logIndex})
+		l.countStoredStamp(l.self, record.stamps[l.self])
 	}
 }
 
 // countStoredStamp records that the disk of member from has stored, a stamp of this node.
-func (n *Node) countStoredStamp(from api.NodeID, stored metadata.Stamp) {
-	spread, spreadCount := &n.lease.spread, 0
+func (l *leaseHolder) countStoredStamp(from api.NodeID, stored metadata.Stamp) {
+	spread, spreadCount := &l.spread, 0
 	for i := 0; i < len(spread.pending) && !stored.Less(spread.pending[i].stamp); i++ {
 		pending := &spread.pending[i]
-		if pending.holders = pending.holders.With(from); metadata.ContainsMajority(pending.holders, n.quorum) {
+		if pending.holders = pending.holders.With(from); metadata.ContainsMajority(pending.holders, l.quorum) {
 			spread.logIndex, spreadCount = pending.logIndex, i+1
 		}
 	}

@@ -2,170 +2,97 @@ package control
 
 import (
 	"fmt"
-
-	"go.etcd.io/raft/v3/raftpb"
+	"time"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
-	"github.com/tervola/quorate/internal/metadata"
 )
 
-// maxHeldMessages bounds the Raft messages that wait for a stalled disk. Raft repeats those that are dropped.
-const maxHeldMessages = 1024
+// stalledWriteTimeout is how long a leader keeps its lease while one control write is outstanding.
+const stalledWriteTimeout = 3 * time.Second
 
 // diskWriter keeps one write in flight and batches every change made meanwhile into the next.
 type diskWriter struct {
+	*localNode
+	stamps  *stampStore
+	network *network
+	group   *raftGroup
+	// onNewStamp runs when a record that raises this node's stamp is on disk.
+	onNewStamp func(*stampRecord)
+
 	// busySince is the start of the write in flight, or 0.
 	busySince host.Time
-	// raftDirty says that the raftRecord has changed since its last write began; raftBusy that one is in flight.
-	raftDirty, raftBusy bool
-	raftSequence        uint64
-	// held waits for the next write of the raftRecord, and heldInFlight for the present one.
-	held, heldInFlight []*raftpb.Message
-
-	// stamp is the durable stampRecord, which reflects LogReport.Truncation stampedTruncation.
-	stamp             stampRecord
-	stampedTruncation uint64
-	// knownStamps is ahead of stamp.stamps for peers. This node's entry is durable: no other is gossiped.
-	knownStamps stampTable
-	peersDirty  bool
-	stampAt     host.Time
-	gossipAt    host.Time
-	// knownEvidence is ahead of stamp.evidence. evidenceNonces identifies the process that last gave any.
-	knownEvidence  evidenceTable
-	evidenceNonces [api.MaxMembers]uint64
+	// gossipAt is when this node next sends its stamp, unless it hears a leader.
+	gossipAt host.Time
 }
 
-func (w *diskWriter) isRaftDurable() bool { return !w.raftDirty && !w.raftBusy }
-
-func (n *Node) mergeStamps(from api.NodeID, records []nodeStamp) {
-	for _, record := range records {
-		known := &n.writer.knownStamps[record.node]
-		if record.node == n.self {
-			n.checkOwnStamp(from, record.stamp)
-		} else if known.Less(record.stamp) {
-			isRestart := known.Run < record.stamp.Run
-			*known, n.writer.peersDirty = record.stamp, true
-			if isRestart {
-				n.observeRestart(record.node)
-			}
-		}
-	}
+func (w *diskWriter) isStalled() bool {
+	return w.busySince != 0 && w.now-w.busySince > stalledWriteTimeout
 }
 
-// deliverWhenDurable delivers m once the Raft state as of now is on disk.
-func (n *Node) deliverWhenDurable(m *raftpb.Message) {
-	switch w := &n.writer; {
-	case w.isRaftDurable():
-		n.deliverRaft(m)
-	case len(w.held)+len(w.heldInFlight) >= maxHeldMessages && m.GetTo() != m.GetFrom():
-		n.host.CountEvent("control_message_dropped")
-	case w.raftDirty:
-		w.held = append(w.held, m)
-	default:
-		w.heldInFlight = append(w.heldInFlight, m)
-	}
-}
-
-func (n *Node) advanceWriter() {
-	w := &n.writer
+// advance takes the time of the last heartbeat that this node has answered.
+func (w *diskWriter) advance(leaderHeardAt host.Time) {
 	// Stamps normally travel on lease heartbeats and promises, at no cost in messages.
-	if n.now >= n.detector.heardAt+n.options.getRaftTick() && n.takeTick(&w.gossipAt, n.options.Lease) {
-		n.gossipStamp()
+	if w.now >= leaderHeardAt+w.options.getRaftTick() && w.takeTick(&w.gossipAt, w.options.Lease) {
+		w.gossipStamp()
 	}
-	if w.busySince != 0 {
-		return
-	}
-	if w.raftDirty {
-		n.writeRaftRecord()
-		return
-	}
-	if save, finish := n.prepareStamp(); save != nil {
-		n.runWrite(save, finish)
+	switch {
+	case w.busySince != 0:
+	case w.group.isDirty:
+		w.writeRaftRecord()
+	default:
+		w.writeStampIfDue()
 	}
 }
 
-func (n *Node) gossipStamp() {
-	n.sendToPeers(n.members, message{kind: kindStamps, stampNodes: api.NodeSet(0).With(n.self)})
+func (w *diskWriter) gossipStamp() {
+	w.network.sendToPeers(w.members, message{kind: kindStamps, stampNodes: api.NodeSet(0).With(w.self)})
 }
 
-func (n *Node) runWrite(save func() error, finish func()) {
-	n.writer.busySince = n.now
+func (w *diskWriter) runWrite(record Record, value []byte, finish func()) {
+	w.busySince = w.now
 	var err error
-	n.host.Run(host.QueueControl, func() { err = save() }, func() {
-		n.now, n.writer.busySince = n.host.Now(), 0
+	w.host.Run(host.QueueControl, func() { err = w.config.Disk.Save(record, value) }, func() {
+		w.now = w.host.Now()
+		w.busySince = 0
 		if err != nil {
-			n.failOnError(fmt.Errorf("write control state: %w", err))
+			w.failOnError(fmt.Errorf("write control state: %w", err))
 		}
-		if n.phase != phaseStopped {
+		if w.phase != phaseStopped {
 			finish()
 		}
 	})
 }
 
-func (n *Node) writeRaftRecord() {
-	w, disk, replicated := &n.writer, n.config.Disk, n.latest
-	record, err := n.buildRaftRecord(w.raftSequence + 1)
+func (w *diskWriter) writeRaftRecord() {
+	value, finish, err := w.group.beginWrite()
 	if err != nil {
-		n.failOnError(err)
+		w.failOnError(err)
 		return
 	}
-	value := n.encodeFormat(record.encode())
-	w.raftDirty, w.raftBusy = false, true
-	w.held, w.heldInFlight = nil, w.held
-	n.runWrite(func() error { return disk.Save(RecordRaft, value) }, func() {
-		// The disk keeps the previous record until the next write, and a dropped dictionary may hold text of rows.
-		if replicated.State.CountContentDictionaries() < n.durable.State.CountContentDictionaries() {
-			w.raftDirty = true
-		}
-		w.raftBusy, w.raftSequence, n.durable = false, record.sequence, replicated
-		for _, m := range w.heldInFlight {
-			n.deliverRaft(m)
-		}
-		w.heldInFlight = nil
-		// A stamp waits for the end of a burst of Raft writes, such as a failover's, but not for ever.
-		if n.now >= w.stampAt+n.options.StampInterval && w.raftDirty {
-			if save, finish := n.prepareStamp(); save != nil {
-				n.runWrite(save, finish)
-			}
+	w.runWrite(RecordRaft, value, func() {
+		finish()
+		// A stamp waits for the end of a burst of Raft writes, such as a failover's, for at most one StampInterval.
+		if w.now >= w.stamps.writeAt+w.options.StampInterval && w.group.isDirty {
+			w.writeStampIfDue()
 		}
 	})
 }
 
-func (n *Node) buildStamp(raftSequence uint64) *stampRecord {
-	report := &n.logReport
-	return &stampRecord{
-		logIndex: report.DurableIndex, logEpoch: report.DurableEpoch, orphans: report.Orphans,
-		raftSequence: raftSequence, stamps: n.writer.knownStamps, evidence: n.writer.knownEvidence,
+func (w *diskWriter) writeStampIfDue() {
+	write := w.stamps.beginWrite(w.group.sequence)
+	if write == nil {
+		return
 	}
-}
-
-// prepareStamp returns the arguments of runWrite for a stamp, or nil if none is due.
-func (n *Node) prepareStamp() (save func() error, finish func()) {
-	w, report := &n.writer, n.logReport
-	own := w.stamp.stamps[n.self]
-	isUrgent := own.Run != n.run || report.Truncation != w.stampedTruncation
-	hasChanged := isUrgent || !w.stamp.matchesLog(&report) || w.raftSequence != w.stamp.raftSequence
-	isStampDue := isUrgent || ((hasChanged || w.peersDirty) && n.isDue(w.stampAt))
-	if !isStampDue && w.knownEvidence == w.stamp.evidence {
-		return nil, nil
-	}
-	next := n.buildStamp(w.raftSequence)
-	// Recording only peers' stamps makes no new stamp; otherwise an idle cluster would never stop writing.
-	if hasChanged {
-		next.stamps[n.self] = metadata.Stamp{Run: n.run, Counter: own.Counter + 1}
-	}
-	w.peersDirty, w.stampAt = false, n.now+n.options.StampInterval
-	disk, value := n.config.Disk, n.encodeFormat(next.encode())
-	return func() error { return disk.Save(RecordStamp, value) }, func() {
-		w.stamp, w.stampedTruncation, w.knownStamps[n.self] = *next, report.Truncation, next.stamps[n.self]
-		if hasChanged {
-			n.trackOwnStamp()
+	w.runWrite(RecordStamp, w.encodeFormat(write.record.encode()), func() {
+		w.stamps.finishWrite(write)
+		if write.hasNewStamp {
+			w.onNewStamp(write.record)
 		}
-		if isUrgent {
-			n.gossipStamp()
-		} else if hasChanged {
+		if write.isUrgent {
+			w.gossipStamp()
+		} else if write.hasNewStamp {
 			w.gossipAt = 0
 		}
-	}
+	})
 }

@@ -96,18 +96,27 @@ func (r Runner) printDetection(ctx context.Context, output io.Writer, m mutation
 	return nil
 }
 
-func (m mutation) writeOverlay(directory string) (overlayPath string, err error) {
-	sourcePath := filepath.Join("internal", m.file)
-	source, err := os.ReadFile(sourcePath)
+func (m mutation) getSourcePath() string { return filepath.Join("internal", m.file) }
+
+// mutateSource returns the text of m.file without the safeguard.
+func (m mutation) mutateSource() (string, error) {
+	source, err := os.ReadFile(m.getSourcePath())
 	if err != nil {
 		return "", err
 	}
 	if count := strings.Count(string(source), m.original); count != 1 {
-		return "", fmt.Errorf("%s contains %q %d times, expected once; update mutations.go", sourcePath, m.original, count)
+		return "", fmt.Errorf("%s contains %q %d times, expected once; update mutations.go", m.file, m.original, count)
+	}
+	return strings.Replace(string(source), m.original, m.replacement, 1), nil
+}
+
+func (m mutation) writeOverlay(directory string) (overlayPath string, err error) {
+	mutated, err := m.mutateSource()
+	if err != nil {
+		return "", err
 	}
 	mutatedPath, overlayPath := filepath.Join(directory, "mutated.go"), filepath.Join(directory, "overlay.json")
-	mutated := strings.Replace(string(source), m.original, m.replacement, 1)
-	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{sourcePath: mutatedPath}})
+	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{m.getSourcePath(): mutatedPath}})
 	return overlayPath, errors.Join(err, os.WriteFile(mutatedPath, []byte(mutated), 0o600), os.WriteFile(overlayPath, overlay, 0o600))
 }
 
@@ -136,7 +145,7 @@ func runDirectedTests(ctx context.Context, overlayPath string) (failed []string,
 	// One test for each core would exceed the memory limit on a large machine.
 	output, err := runGo(ctx, "test", "-exec", memoryLimiter, "-overlay", overlayPath, "-vet=off", "-skip", "Seed",
 		"-parallel", "4", "./internal/verify/sim", "./internal/control", "./internal/metadata",
-		"./internal/engine", "./internal/engine/txn")
+		"./internal/engine", "./internal/engine/merge", "./internal/engine/txn")
 	for _, match := range failedTestPattern.FindAllSubmatch(output, -1) {
 		failed, err = append(failed, string(match[1])), nil
 	}

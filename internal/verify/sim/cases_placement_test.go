@@ -87,7 +87,7 @@ func TestLeaderHandsOverWhenItsGroupFails(t *testing.T) {
 			s.killNodes(test.down)
 			s.runWrites("c1", test.scope, 1600*time.Millisecond)
 			s.requireLeader(2, "b,c")
-			// The preferred group is surveyed twice meanwhile.
+			// The preferred group is probed twice meanwhile.
 			for _, write := range s.runWrites("c1", test.scope, 30*time.Second) {
 				s.requireSuccess(write)
 			}

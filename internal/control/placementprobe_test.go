@@ -120,7 +120,7 @@ func TestLeadershipReturnsToThePreferredGroup(t *testing.T) {
 	require.EqualValues(t, 2, c.state.Epoch, "a slow node of the preferred group has taken over")
 
 	c.getNode("b1").sendDelay = 0
-	require.Less(t, c.waitForLease(3), surveyInterval+2*surveyDuration+time.Second)
+	require.Less(t, c.waitForLease(3), probeInterval+2*probeDuration+time.Second)
 	require.Equal(t, "b1", c.getLeaderName())
 }
 

@@ -1,0 +1,115 @@
+package control
+
+import (
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/host"
+)
+
+// Receive implements host.Machine.
+func (n *Node) Receive(from api.NodeID, _ host.Channel, payload []byte) {
+	n.now = n.host.Now()
+	n.ensureStarted()
+	n.receiveMessage(from, api.NoNode, payload)
+}
+
+func (n *Node) receiveMessage(from, relay api.NodeID, payload []byte) {
+	if n.phase == phaseStopped || from >= api.MaxMembers || from == n.self {
+		return
+	}
+	m := &n.incoming
+	payload, err := decodeFormat(payload, messageVersion, n.config.Release)
+	if err != nil || m.decode(payload) != nil {
+		n.host.CountEvent("control_malformed_message")
+		return
+	}
+	if m.clusterHash != n.network.clusterHash {
+		n.check.receiveForeignMessage(from, m)
+		return
+	}
+	if m.roster != nil {
+		n.check.learnRoster(*m.roster)
+	}
+	switch {
+	case n.phase == phaseStopped:
+	case m.kind == kindStampQuery:
+		n.check.answerStampQuery(from, m)
+	case m.kind == kindStampReply && m.answer.isEmpty():
+		n.check.receiveStampReply(from, m) // Its sender may have no incarnation yet.
+	case m.kind == kindProposal && m.proposal.Join != nil && m.incarnation == 0:
+		n.group.submitProposal(m.proposal)
+	case n.isBarred(from, m.incarnation):
+		if m.kind != kindRoster {
+			n.network.sendRoster(from)
+		}
+	case m.kind == kindStampReply:
+		n.check.receiveStampReply(from, m)
+	case m.kind == kindLogQuery:
+		n.group.answerLogQuery(from)
+	case m.kind == kindLogReply:
+		n.check.receiveLogReply(m.log)
+	case m.kind == kindAwaited:
+		n.waits.receiveWaitReport(from, m)
+	case m.kind == kindWaiver:
+		n.check.receiveWaiver(m)
+	case n.phase == phaseRunning:
+		n.network.observeLink(from, relay, m.hearsRecipient)
+		n.check.mergeStamps(from, m.stamps)
+		if n.phase == phaseRunning {
+			n.dispatchMessage(from, relay, m)
+		}
+	}
+}
+
+func (n *Node) dispatchMessage(from, relay api.NodeID, m *message) {
+	switch m.kind {
+	case kindRaft:
+		n.group.receiveRaft(from, m)
+	case kindProposal:
+		n.group.appendProposal(m.proposal, m.body)
+	case kindHeartbeat:
+		n.receiveHeartbeat(from, m)
+	case kindEpochQuery:
+		if n.check.isParticipating() {
+			n.detector.receiveEpochQuery(from, m)
+		}
+	case kindPromise, kindEpochReply:
+		n.lease.receiveAnswer(from, m)
+	case kindSuspicion, kindSealReport:
+		n.controller.receiveMemberStatus(from, m)
+	case kindPing:
+		n.network.sendDirect(from, message{kind: kindPong, value: m.value})
+	case kindPong:
+		n.candidacy.receivePong(from, host.Time(m.value))
+	case kindVersionQuery:
+		if n.view.State != nil {
+			n.network.sendDirect(from, message{kind: kindVersionReply, value: n.view.State.Version})
+		}
+	case kindVersionReply:
+		n.proposer.publishedVersions[from] = m.value
+	case kindRelayRequest:
+		if destination := api.NodeID(m.value); relay == api.NoNode && n.members.Contains(destination) {
+			n.network.sendDirect(destination, message{kind: kindRelayed, value: uint64(from), body: m.body})
+		}
+	case kindRelayed:
+		if relay == api.NoNode {
+			n.receiveMessage(api.NodeID(m.value), from, m.body)
+		}
+	default: // The other kinds carry only stamps or a roster.
+	}
+}
+
+func (n *Node) receiveHeartbeat(from api.NodeID, heartbeat *message) {
+	if n.check.isParticipating() && n.detector.makePromise(heartbeat) {
+		n.clock.adoptClusterTime(heartbeat)
+		n.detector.slowNodes = heartbeat.slowNodes
+		body := appendUints(n.encodeWallTime(), uint64(n.detector.limitLease(heartbeat)))
+		report := n.candidacy.followProbe(heartbeat.isProbe)
+		if report.delay != 0 {
+			body = appendUints(body, uint64(report.delay), report.cpuWaitPercent, report.coreCount)
+		}
+		n.network.sendDirect(from, message{
+			kind: kindPromise, epoch: heartbeat.epoch, value: heartbeat.value, body: body,
+			stampNodes: api.NodeSet(0).With(n.self).With(from),
+		})
+	}
+}
