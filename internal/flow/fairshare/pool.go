@@ -17,8 +17,6 @@ const retryInterval = 2 * time.Millisecond
 // It is safe for concurrent use.
 type Pool struct {
 	Limit int
-	// Shared, if set, counts toward Limit too.
-	Shared *Pool
 	// MinAge protects a hold from owners that are as large as its own. Otherwise, under overload, none might finish.
 	MinAge time.Duration
 
@@ -63,18 +61,6 @@ func (h *Hold) TryResize(owner Owner, amount int) bool {
 // Release empties the hold, and reports whether it was never revoked.
 func (h *Hold) Release() bool { return h.TryResize(Owner{}, 0) }
 
-// ChangeOwner keeps the amount, and restarts the hold's age if owner is a new one.
-func (h *Hold) ChangeOwner(owner Owner) {
-	p := h.Pool
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if amount := h.amount; h.owner != owner {
-		p.setAmount(h, 0)
-		h.owner = owner
-		p.setAmount(h, amount)
-	}
-}
-
 func (h *Hold) resize(owner Owner, amount int) (isGranted, canRetry bool) {
 	p := h.Pool
 	p.mutex.Lock()
@@ -87,31 +73,51 @@ func (h *Hold) resize(owner Owner, amount int) (isGranted, canRetry bool) {
 		h.owner = owner
 	}
 	p.setAmount(h, amount)
-	for amount > previous && p.isOverLimit() {
+	for amount > previous && p.held.total > p.Limit {
 		victim := p.findVictim()
 		isProtected := p.compareOwners(victim.owner, h.owner) <= 0 && time.Since(victim.startTime) < p.MinAge
 		if victim == h || isProtected {
 			p.setAmount(h, previous)
 			return false, victim != h
 		}
-		p.setAmount(victim, 0)
-		victim.isRevoked = true
-		go victim.Revoke()
+		p.revokeHold(victim)
 	}
 	return true, false
 }
 
-func (p *Pool) isOverLimit() bool {
-	if p.Shared != nil {
-		return p.held.total+p.Shared.getTotal() > p.Limit
-	}
-	return p.held.total > p.Limit
-}
-
-func (p *Pool) getTotal() int {
+// RevokeExcess revokes one hold if more than keptCount have reached MinAge, and reports whether it has.
+func (p *Pool) RevokeExcess(keptCount int) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.held.total
+	latestStart := time.Now().Add(-p.MinAge)
+	if p.held.total <= keptCount || (p.MinAge > 0 && p.countOldHolds(latestStart, keptCount+1) <= keptCount) {
+		return false
+	}
+	victim := p.findVictim()
+	if victim.startTime.After(latestStart) {
+		return false
+	}
+	p.revokeHold(victim)
+	return true
+}
+
+// countOldHolds counts the holds that began at or before latestStart, up to maxCount.
+func (p *Pool) countOldHolds(latestStart time.Time, maxCount int) (count int) {
+	for _, holds := range p.holds {
+		for element := holds.Front(); element != nil && count < maxCount; element = element.Next() {
+			if element.Value.(*Hold).startTime.After(latestStart) {
+				break
+			}
+			count++
+		}
+	}
+	return count
+}
+
+func (p *Pool) revokeHold(h *Hold) {
+	p.setAmount(h, 0)
+	h.isRevoked = true
+	go h.Revoke()
 }
 
 func (p *Pool) setAmount(h *Hold, amount int) {

@@ -15,7 +15,7 @@ type Socket interface {
 }
 
 // Adopt is Accept for a connection that another process has accepted from address. It closes file, and returns nil if
-// the connection has ended or does not fit the limits. It is safe on any goroutine.
+// the connection has ended. It is safe on any goroutine.
 func (l *Listener) Adopt(file *os.File, address netip.Addr) *Conn {
 	duplicate, err := net.FileConn(file)
 	_ = file.Close() // The duplicate keeps the connection open.
@@ -23,8 +23,6 @@ func (l *Listener) Adopt(file *os.File, address netip.Addr) *Conn {
 		return nil
 	}
 	c := &Conn{Socket: duplicate.(Socket), limits: l.limits, address: address}
-	if !l.admitConnection(l.current.Load().ctx, c) {
-		return nil
-	}
+	l.admitConnection(l.current.Load().ctx, c)
 	return c
 }

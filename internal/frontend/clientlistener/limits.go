@@ -10,51 +10,73 @@ import (
 	"github.com/tervola/quorate/internal/flow/fairshare"
 )
 
-// A connection is *unidentified* until it has sent a complete request with valid credentials. Anyone can open those, so
-// when descriptors run out, a new connection replaces the oldest of them. Identified connections cannot take the last
+// Each connection is in one of three pools:
+//
+//	silent      the server waits for a complete request with valid credentials
+//	queued      the client waits for the server, for a TLS handshake's turn or for its first login
+//	identified  it is charged to a user
+//
+// Anyone can open the first two kinds. When descriptors run out, a new connection replaces one of those if they are a
+// flood, and otherwise waits in the accept backlog until one has moved on. Identified connections cannot take the last
 // descriptors, so a health check or a login always gets in. An identified connection is replaced only by one of a user,
 // or else an address, that has fewer. So whoever came first cannot keep more than an equal share from those who ask.
 
 const (
-	// minUnidentifiedAge is the time that a connection has to identify itself during a flood from its own address.
-	minUnidentifiedAge = 100 * time.Millisecond
-	// Unidentified connections keep 1/unidentifiedDivisor of the descriptors, and at least minUnidentifiedCount.
-	unidentifiedDivisor, minUnidentifiedCount = 128, 48
+	// minSilentAge is the time that a client has for its next message during a flood from its own address.
+	minSilentAge = 100 * time.Millisecond
+	// Identified connections leave 1/reserveDivisor of the descriptors, and at least minReservedCount.
+	reserveDivisor, minReservedCount = 128, 48
 	// closingCount descriptors are left for connections that have been replaced but not yet closed.
 	closingCount = 8
+	// replaceInterval paces a new connection's search for one to replace.
+	replaceInterval = 2 * time.Millisecond
 )
 
 var errAborted = errors.New("the connection was closed to free a resource for other clients")
 
 // Limits bounds the connections of all listeners that share it.
 type Limits struct {
-	identified   fairshare.Pool
-	unidentified fairshare.Pool
+	silent, queued, identified fairshare.Pool
+	reservedCount              int
 	// open has one element for each connection that is not closed.
 	open chan struct{}
 }
 
 // NewLimits returns Limits that allow descriptorCount connections.
 func NewLimits(descriptorCount int) *Limits {
-	limits := &Limits{open: make(chan struct{}, descriptorCount)}
 	admittedCount := descriptorCount - closingCount
-	reservedCount := min(max(admittedCount/unidentifiedDivisor, minUnidentifiedCount), admittedCount/2)
-	limits.identified = fairshare.Pool{Limit: admittedCount - reservedCount, MinAge: math.MaxInt64}
-	limits.unidentified = fairshare.Pool{Limit: admittedCount, Shared: &limits.identified, MinAge: minUnidentifiedAge}
-	return limits
+	reservedCount := min(max(admittedCount/reserveDivisor, minReservedCount), admittedCount/2)
+	return &Limits{
+		silent:        fairshare.Pool{Limit: descriptorCount, MinAge: minSilentAge},
+		queued:        fairshare.Pool{Limit: descriptorCount},
+		identified:    fairshare.Pool{Limit: admittedCount - reservedCount, MinAge: math.MaxInt64},
+		reservedCount: reservedCount,
+		open:          make(chan struct{}, descriptorCount),
+	}
 }
 
-// admitConnection waits until c fits the limits, or closes it and returns false.
-func (l *Listener) admitConnection(ctx context.Context, c *Conn) bool {
-	c.Context, c.cancel = context.WithCancelCause(ctx)
-	c.hold = &fairshare.Hold{Pool: &l.limits.unidentified, Revoke: c.Abort}
-	// The listener stands for the user, so that a flood of one protocol replaces no connection of the other.
-	isAdmitted := c.hold.Resize(fairshare.Owner{User: l.name, Address: c.address}, 1)
-	l.limits.open <- struct{}{}
-	if !isAdmitted {
-		_ = c.Close()
+// reserveDescriptor waits until it has added an element to open.
+func (l *Limits) reserveDescriptor() {
+	for {
+		// Queued connections move on by themselves, so they are a flood only once they have most of the descriptors.
+		if len(l.open) >= cap(l.open)-closingCount && !l.queued.RevokeExcess(cap(l.open)/2) {
+			l.silent.RevokeExcess(l.reservedCount / 2)
+		}
+		select {
+		case l.open <- struct{}{}:
+			return
+		case <-time.After(replaceInterval):
+		}
 	}
-	return isAdmitted
+}
+
+// admitConnection waits until c fits the limits.
+func (l *Listener) admitConnection(ctx context.Context, c *Conn) {
+	c.Context, c.cancel = context.WithCancelCause(ctx)
+	c.listenerName = l.name
+	c.hold = &fairshare.Hold{Pool: &l.limits.silent}
+	l.limits.reserveDescriptor()
+	c.MarkSilent()
 }
 
 // GetOwner returns the client's address, and the user of the last Identify. It is safe on any goroutine.
@@ -63,15 +85,34 @@ func (c *Conn) GetOwner() fairshare.Owner {
 	return fairshare.Owner{User: user, Address: c.address}
 }
 
-// StartLogin moves an unidentified connection to an owner of its own kind, so that a flood of silent connections, or of
-// another user's logins, does not replace it while its password is verified. knownUser is empty for a name that the
-// server does not know, which bounds the number of owners.
-func (c *Conn) StartLogin(knownUser string) {
+// MarkQueued says that the client waits for the server, until MarkSilent. A flood of queued connections replaces those
+// of its own class first. The number of classes must be bounded. It ignores an identified connection.
+func (c *Conn) MarkQueued(class string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.hold != nil && c.hold.Pool == &c.limits.unidentified {
-		c.hold.ChangeOwner(fairshare.Owner{User: "login " + knownUser, Address: c.address})
+	if c.isUnidentified() {
+		c.moveHold(&c.limits.queued, class)
 	}
+}
+
+// MarkSilent says that the server waits for the client from now on. It ignores an identified connection.
+func (c *Conn) MarkSilent() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isUnidentified() {
+		c.moveHold(&c.limits.silent, c.listenerName)
+	}
+}
+
+func (c *Conn) isUnidentified() bool { return c.hold != nil && c.hold.Pool != &c.limits.identified }
+
+// moveHold fails if the connection has been closed or replaced, or does not fit in pool. It requires mutex.
+func (c *Conn) moveHold(pool *fairshare.Pool, user string) bool {
+	if c.isClosed || !c.hold.Release() {
+		return false
+	}
+	c.hold = &fairshare.Hold{Pool: pool, Revoke: c.Abort}
+	return c.hold.TryResize(fairshare.Owner{User: user, Address: c.address}, 1)
 }
 
 // Identify charges the connection to user, who is "" in a cluster without users. It reports whether that user may have
@@ -82,12 +123,12 @@ func (c *Conn) Identify(user string) bool {
 	if c.hold.Pool == &c.limits.identified && c.GetOwner().User == user {
 		return true
 	}
-	if c.isClosed || !c.hold.Release() {
-		return false
-	}
 	c.user.Store(user)
-	c.hold = &fairshare.Hold{Pool: &c.limits.identified, Revoke: c.Abort}
-	return c.hold.TryResize(c.GetOwner(), 1)
+	isIdentified := c.moveHold(&c.limits.identified, user)
+	if !isIdentified {
+		c.moveHold(&c.limits.silent, c.listenerName) // The client may delay the close.
+	}
+	return isIdentified
 }
 
 // Abort ends Context, as Discard does for every connection. It is safe on any goroutine.

@@ -8,13 +8,15 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestFloodFromItsOwnAddressReplacesNoLoginInProgress(t *testing.T) {
-	const descriptorCount = 20
+const testDescriptorCount = 20
+
+// newAcceptor returns a function that dials and accepts a connection, of which testDescriptorCount can be open.
+func newAcceptor(t *testing.T) func() *Conn {
 	tcp, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	defer tcp.Close()
-	listener := New(tcp.(*net.TCPListener), time.Minute, NewLimits(descriptorCount))
-	acceptConnection := func() *Conn {
+	t.Cleanup(func() { _ = tcp.Close() })
+	listener := New(tcp.(*net.TCPListener), time.Minute, NewLimits(testDescriptorCount))
+	return func() *Conn {
 		client, err := new(net.Dialer).DialContext(t.Context(), "tcp", tcp.Addr().String())
 		require.NoError(t, err)
 		accepted, err := listener.Accept()
@@ -23,14 +25,32 @@ func TestFloodFromItsOwnAddressReplacesNoLoginInProgress(t *testing.T) {
 		accepted.(*Conn).OnDiscard(func() { _ = accepted.Close() })
 		return accepted.(*Conn)
 	}
+}
+
+func TestFloodFromItsOwnAddressReplacesNoLoginInProgress(t *testing.T) {
+	acceptConnection := newAcceptor(t)
 	loggingIn, silent := acceptConnection(), acceptConnection()
-	loggingIn.StartLogin("user")
-	for range 2 * descriptorCount {
+	loggingIn.MarkQueued("user")
+	for range 2 * testDescriptorCount {
 		acceptConnection()
 	}
-	for range 2 * descriptorCount {
-		acceptConnection().StartLogin("other")
+	for range 2 * testDescriptorCount {
+		acceptConnection().MarkQueued("other")
 	}
 	require.False(t, silent.Identify("user"))
 	require.True(t, loggingIn.Identify("user"))
+}
+
+func TestLoginsOfAUserAtTheLimitReplaceNoSlowClient(t *testing.T) {
+	acceptConnection := newAcceptor(t)
+	slow := acceptConnection()
+	for range slow.limits.identified.Limit {
+		require.True(t, acceptConnection().Identify("flood"))
+	}
+	time.Sleep(minSilentAge)
+	for range testDescriptorCount {
+		acceptConnection().MarkQueued("flood")
+		require.NoError(t, acceptConnection().Close())
+	}
+	require.True(t, slow.Identify("user"))
 }

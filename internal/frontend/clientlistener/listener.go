@@ -93,7 +93,8 @@ func (l *Listener) Accept() (net.Conn, error) {
 			_ = l.SetDeadline(time.Time{})
 		case err != nil:
 			return nil, err
-		case l.admitConnection(current.ctx, accepted):
+		default:
+			l.admitConnection(current.ctx, accepted)
 			return accepted, nil
 		}
 	}
@@ -171,6 +172,8 @@ type Conn struct {
 	cancel         context.CancelCauseFunc
 	limits         *Limits
 	address        netip.Addr
+	// listenerName is the class of a silent connection, so that a flood of one protocol replaces none of the other.
+	listenerName string
 	// user is a string.
 	user atomic.Value
 

@@ -60,7 +60,10 @@ func (s *Server) Authenticate(ctx context.Context, name, password string) (auth.
 	if state.FindUser(name) != nil {
 		knownUser = name
 	}
-	accepted.StartLogin(knownUser)
+	if !accepted.HasFailedLogin.Load() {
+		accepted.MarkQueued("login " + knownUser)
+		defer accepted.MarkSilent()
+	}
 	class := strconv.FormatBool(accepted.HasFailedLogin.Load())
 	ctx = fairshare.WithOwner(ctx, fairshare.Owner{User: class, Address: accepted.GetOwner().Address})
 	identity, err := s.verifyPassword(ctx, state, name, password)

@@ -132,12 +132,14 @@ func (s *Server) Serve(listener net.Listener, tlsConfig *tls.Config) error {
 			go s.startConnection(tcp.Context, tcp, nil)
 			continue
 		}
+		tcp.MarkQueued("handshake")
 		s.registry.handshakes.Schedule(tcp.Context, tcp.GetOwner().Address, func(ctx context.Context, err error) {
 			if err != nil {
 				_ = tcp.Close()
 				s.registry.startGroup.Done()
 				return
 			}
+			tcp.MarkSilent()
 			s.startConnection(ctx, tcp, tlsConfig)
 		})
 	}
