@@ -18,11 +18,6 @@ import (
 //   - They are in the preferred group, and can meet as many floors.
 //
 // See journal/leader-placement.md.
-const (
-	// A replica has failed or recovered once it has been lagging, or not, for replicaSettlingTime. With the time that
-	// the engine takes to notice a failure, that is the second after which the monitor refuses writes.
-	replicaSettlingTime = 700 * time.Millisecond
-)
 
 var (
 	// floorBackoff slows a cycle of leaders that each lack the links to their own group.
@@ -77,9 +72,6 @@ type succession struct {
 	candidacy *candidacy
 
 	probe placementProbe
-	// lagging is the last LogReport.LaggingNodes. changedAt is when each node last entered or left it, or the election.
-	lagging   api.NodeSet
-	changedAt [api.MaxMembers]host.Time
 	// betterLeaders is View.BetterLeaders. reason lasts until the end of a probe, since the drain of a
 	// handover ends the load that may have been its cause.
 	betterLeaders api.NodeSet
@@ -94,26 +86,7 @@ func newSuccession(local *localNode, placement *placement, candidacy *candidacy)
 	if candidacy.endProbe() {
 		s.probe.backoffUntil = local.now + successorBackoff
 	}
-	for node := range s.changedAt {
-		s.changedAt[node] = local.now
-	}
 	return s
-}
-
-// observeLagging returns the nodes that have kept up for replicaSettlingTime, and those that have not lagged
-// for as long.
-func (s *succession) observeLagging(now host.Time, nodes, lagging api.NodeSet) (stable, possible api.NodeSet) {
-	for node := range (lagging ^ s.lagging).All() {
-		s.changedAt[node] = now
-	}
-	s.lagging = lagging
-	var unsettled api.NodeSet
-	for node := range nodes.All() {
-		if now-s.changedAt[node] < replicaSettlingTime {
-			unsettled = unsettled.With(node)
-		}
-	}
-	return nodes &^ (lagging | unsettled), (nodes &^ lagging) | unsettled
 }
 
 // rankLeader ranks node, given the data nodes that are available to confirm writes.
@@ -149,14 +122,17 @@ func (p *placement) observeElection(previous *metadata.State) {
 func (s *succession) advance(promises *[api.MaxMembers]host.Time) {
 	s.probe.advance(promises)
 	state := s.latest.State
-	stable, possible := s.observeLagging(s.now, state.GetCaughtUpReplicas(), s.logReport.LaggingNodes)
+	live := state.GetCaughtUpReplicas() &^ s.logReport.LaggingNodes
+	unsettled := state.GetCaughtUpReplicas() & s.logReport.UnsettledNodes
+	stable, possible := live&^unsettled, live|unsettled
 	better, reason := s.findBetterLeaders(stable, possible)
 	better = s.placement.selectBestLeaders(better, stable)
 	if better != 0 && s.betterLeaders == 0 {
 		probe := &s.probe
 		report := probe.reports[metadata.GetFirstNode(better)]
 		s.host.Logger().Info("another node should lead", "candidates", state.FormatNodes(better), "reason", reason,
-			"lagging", state.FormatNodes(s.lagging), "delay", probe.meter.getMedian(), "candidate_delay", report.delay,
+			"lagging", state.FormatNodes(s.logReport.LaggingNodes),
+			"delay", probe.meter.getMedian(), "candidate_delay", report.delay,
 			"cpu_wait_percent", probe.cpu.waitPercent, "candidate_cpu_wait_percent", report.cpuWaitPercent)
 	}
 	s.betterLeaders = better
@@ -165,8 +141,8 @@ func (s *succession) advance(promises *[api.MaxMembers]host.Time) {
 	}
 }
 
-// findBetterLeaders takes the results of observeLagging. A node that comes and goes neither causes a handover nor
-// makes its group a destination.
+// findBetterLeaders takes the nodes that have settled as live, and those that have not settled as failed. A node that
+// comes and goes neither causes a handover nor makes its group a destination.
 func (s *succession) findBetterLeaders(stable, possible api.NodeSet) (api.NodeSet, handoverReason) {
 	probe := &s.probe
 	ownStable, ownPossible := s.placement.rankLeader(s.self, stable), s.placement.rankLeader(s.self, possible)

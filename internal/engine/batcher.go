@@ -7,7 +7,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/logentry"
-	"github.com/tervola/quorate/internal/engine/monitor"
+	"github.com/tervola/quorate/internal/engine/replicastate"
 	"github.com/tervola/quorate/internal/engine/replication"
 	"github.com/tervola/quorate/internal/flow/pacing"
 	"github.com/tervola/quorate/internal/host"
@@ -24,7 +24,7 @@ const (
 type batcher struct {
 	host    host.Host
 	log     *replication.Log
-	monitor *monitor.Monitor
+	states  *replicastate.Tracker
 	options *Options
 	epoch   uint64
 	// replicas are the other data nodes.
@@ -168,7 +168,7 @@ func (b *batcher) cutFrame(now host.Time) {
 		b.sampledIndex, b.sampledAt = b.lastIndex, now
 	}
 	b.unreplicated.Add(b.lastIndex, size)
-	b.monitor.ObserveAppend(now, b.lastIndex, size)
+	b.states.ObserveAppend(now, b.lastIndex, size)
 
 	slot := new(logentry.Frame)
 	b.encoding.PushBack(slot)

@@ -218,8 +218,8 @@ func (e *Engine) publishReport(now host.Time) (deadline host.Time) {
 	deadline = now + time.Second
 	report := e.report
 	e.log.FillReport(&report)
-	report.SlowNodes = e.getSlowNodes()
-	report.LaggingNodes, report.AppendDuration = e.getLaggingNodes(), e.log.AppendDuration
+	e.reportReplicas(&report)
+	report.AppendDuration = e.log.AppendDuration
 	report.IsComplete = e.log.CompleteEpoch != 0
 	// A switchover overrides an earlier stall: the leader has just seen its successor confirm in time.
 	wasStalled := now < e.unfitUntil && e.view.State.Successor != e.view.Self

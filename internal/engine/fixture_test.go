@@ -11,6 +11,7 @@ import (
 	"github.com/tervola/quorate/internal/codec/logentry"
 	"github.com/tervola/quorate/internal/engine/commit"
 	"github.com/tervola/quorate/internal/engine/monitor"
+	"github.com/tervola/quorate/internal/engine/replicastate"
 	"github.com/tervola/quorate/internal/engine/replication"
 	"github.com/tervola/quorate/internal/engine/txn"
 	"github.com/tervola/quorate/internal/host"
@@ -43,7 +44,7 @@ func newLeaderFixture(t *testing.T) *leaderFixture {
 	e.config.Store = opened
 	l := &leader{engine: e, batcher: new(batcher), grants: new(commit.Grants), progress: new(replication.Progress)}
 	l.tracker = commit.NewTracker(f, l.grants, &l.progress.Durable, &l.progress.Applied, nil)
-	l.sequencer = txn.NewSequencer(f, opened, nil, f, l.tracker, monitor.New(monitor.Options{}, f.Time, 1), 1<<20)
+	l.sequencer = txn.NewSequencer(f, opened, nil, f, l.tracker, monitor.New(monitor.Options{}, f.Time, replicastate.NewTracker(f.Time, 1)), 1<<20)
 	l.sequencer.SetState(state, nil)
 	e.leader, f.leader, f.entries = l, l, nil
 	return f

@@ -40,10 +40,10 @@ func (l *leader) beginSwitchover(name string) *api.Error {
 	switch {
 	case member == nil || member.Witness:
 		return api.Errorf(api.CodeErr, "%.128q is not a data node", name)
-	case !(l.progress.GetHealthy(now) & view.State.GetTopology().GetNodes()).Contains(member.ID):
+	case !(l.replicas.GetLive() & view.State.GetTopology().GetNodes()).Contains(member.ID):
 		return api.Errorf(api.CodeRefused, "node %q is unreachable or has not caught up", name)
 	case member.ID == view.Self:
-	case !l.grants.AreCoveredBy(l.progress.GetHealthy(now)):
+	case !l.grants.AreCoveredBy(l.replicas.GetLive()):
 		return api.Errorf(api.CodeRefused, "a switchover now would fence tables until unreachable nodes return; try again")
 	default:
 		l.beginHandover(now, member.ID)
@@ -55,7 +55,6 @@ func (l *leader) resignIfDue(now host.Time) {
 	if (l.engine.isShuttingDown || l.isOnlyLocalDiskFull(now)) && now >= l.engine.nextHandoverAt {
 		l.beginHandover(now, api.NoNode)
 	}
-	l.checkPlacement(now)
 	l.handOverIfMisplaced(now)
 	if now-l.leaseHeldAt > leaseLossTimeout {
 		l.engine.resign("lease_lost", api.NoNode)
@@ -84,7 +83,7 @@ func (l *leader) isOnlyLocalDiskFull(now host.Time) bool {
 		l.diskSpaceAt = now
 	}
 	return l.diskSpaceAt != 0 && now-l.diskSpaceAt > fullDiskTimeout &&
-		2*l.progress.GetHealthy(now).Without(l.engine.view.Self).Count() > l.tracker.Nodes.Count()
+		2*l.replicas.GetLive().Without(l.engine.view.Self).Count() > l.tracker.Nodes.Count()
 }
 
 func (l *leader) isDrained() bool {

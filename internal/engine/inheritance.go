@@ -69,14 +69,6 @@ func readInheritance(log storage.Log, firstIndex uint64, last api.Position, inhe
 	return nil
 }
 
-// getSlowNodes returns what this node's successor should know about the replicas.
-func (e *Engine) getSlowNodes() api.NodeSet {
-	if e.leader == nil {
-		return 0
-	}
-	return e.leader.monitor.GetHeld()
-}
-
 // listSuspects returns the replicas that the previous leader held, and those that may have failed with it.
 func (e *Engine) listSuspects() api.NodeSet {
 	state := e.view.State

@@ -8,6 +8,7 @@ import (
 	"github.com/tervola/quorate/internal/engine/commit"
 	"github.com/tervola/quorate/internal/engine/merge"
 	"github.com/tervola/quorate/internal/engine/monitor"
+	"github.com/tervola/quorate/internal/engine/replicastate"
 	"github.com/tervola/quorate/internal/engine/replication"
 	"github.com/tervola/quorate/internal/engine/txn"
 	"github.com/tervola/quorate/internal/flow/overload"
@@ -39,6 +40,7 @@ type leader struct {
 	expirer    *txn.Expirer
 	batcher    *batcher
 	progress   *replication.Progress
+	replicas   *replicastate.Tracker
 	monitor    *monitor.Monitor
 	grants     *commit.Grants
 	tracker    *commit.Tracker
@@ -55,8 +57,9 @@ type leader struct {
 	diskSpaceAt host.Time
 	leaseHeldAt host.Time
 	// proof advances only while the lease holds.
-	proof  epochProof
-	markAt host.Time
+	proof epochProof
+	// checkAt is when runPeriodicChecks is due.
+	checkAt host.Time
 	// promisedAt is the last metadata.View.PromisedAt that progress has followed.
 	promisedAt host.Time
 	rounds     roundPacer
@@ -78,16 +81,17 @@ type leader struct {
 func (e *Engine) startLeading(now host.Time, inheritance *commit.Inheritance) {
 	state, config, last := e.view.State, &e.config, e.log.Last.Index
 	l := &leader{engine: e, inheritance: inheritance, startIndex: last + 1, electedAt: now, leaseHeldAt: now}
-	l.monitor = monitor.New(config.Options.Monitor, now, state.GetReplicas())
-	l.monitor.Inherit(e.listSuspects())
+	l.replicas = replicastate.NewTracker(now, state.GetReplicas())
+	l.replicas.SetSuspects(e.listSuspects())
+	l.monitor = monitor.New(config.Options.Monitor, now, l.replicas)
 	l.batcher = &batcher{
-		host: e.host, log: e.log, monitor: l.monitor, options: &config.Options, epoch: state.Epoch,
+		host: e.host, log: e.log, states: l.replicas, options: &config.Options, epoch: state.Epoch,
 		lastIndex: last, commitIndex: e.log.CommitIndex,
 	}
 	l.clock.frameTime = time.UnixMilli(e.log.MaxUnixMillis)
 	l.batcher.readTime = func() int64 { return l.clock.readFrameTime(&e.view.Time) }
 	l.batcher.pacer.MinInterval = config.Options.BatchInterval
-	l.progress = replication.NewProgress(now, e.log, l.monitor)
+	l.progress = replication.NewProgress(e.log, l.replicas)
 	l.grants = commit.NewGrants(e.host, config.Link, state.Epoch, l.startIndex)
 	l.tracker = commit.NewTracker(e.host, l.grants, &l.progress.Durable, &l.progress.Applied, l.batcher.appendAbort)
 	l.tracker.LogDecision, l.tracker.Telemetry = l.batcher.appendDecision, config.Telemetry
@@ -106,7 +110,6 @@ func (e *Engine) startLeading(now host.Time, inheritance *commit.Inheritance) {
 
 func (l *leader) setState(now host.Time, state *metadata.State) {
 	l.tracker.Nodes, l.tracker.Leader = state.GetReplicas(), state.Leader
-	l.monitor.SetNodes(l.tracker.Nodes)
 	l.batcher.replicas = l.tracker.Nodes.Without(state.Leader)
 	l.progress.SetState(now, state)
 	l.engine.config.Telemetry.SetState(state)
@@ -114,7 +117,7 @@ func (l *leader) setState(now host.Time, state *metadata.State) {
 	l.recipients.setState(state)
 	l.merger.SetState(state)
 	l.sequencer.SetState(state, l.merger.GetAwaited)
-	l.engine.sender.SetState(state, l.monitor.GetShortestTimeout())
+	l.engine.sender.SetProgress(l.progress, l.monitor.GetShortestTimeout())
 	l.publishPreparer()
 	l.handOverIfLeaving(now, state)
 }
@@ -174,7 +177,7 @@ func (l *leader) advance(now host.Time) (deadline host.Time) {
 	l.batcher.commitIndex = max(l.batcher.commitIndex, l.findCommitIndex())
 	deadline = min(deadline, l.batcher.advance(now, l.tracker.WaitingCount, hasLease || !l.isServing, l.handover != nil))
 	l.recordProgress()
-	l.checkOutage(now)
+	l.runPeriodicChecks(now)
 	l.advanceCredits(now)
 	contact := l.describeContact(now)
 	unixMillis := e.readClusterTime(now)
@@ -223,6 +226,7 @@ func (l *leader) findCommitIndex() uint64 {
 func (l *leader) observeProgress(now host.Time) {
 	e := l.engine
 	l.progress.RecordLocal(now)
+	l.replicas.Update(now)
 	l.reviewGrants(now)
 	l.grants.UpdateSafeIndex(&l.progress.Durable)
 	l.grants.StampedIndex = e.view.StampedIndex
@@ -230,12 +234,6 @@ func (l *leader) observeProgress(now host.Time) {
 	l.batcher.unreplicated.Release(l.grants.SafeIndex)
 	for _, event := range l.monitor.Update(now) {
 		l.recordEvent(&event)
-	}
-	if now >= l.markAt {
-		l.markAt = now + commit.ProposalRetryInterval
-		for _, command := range l.progress.ListCaughtUp() {
-			e.config.Link.ProposeAsLeader(metadata.LeaderCommand{Epoch: e.view.State.Epoch, MarkCaughtUp: &command})
-		}
 	}
 	if l.promisedAt < e.view.PromisedAt {
 		l.promisedAt = e.view.PromisedAt
@@ -246,8 +244,22 @@ func (l *leader) observeProgress(now host.Time) {
 	}
 }
 
+// runPeriodicChecks does the work that no write waits for.
+func (l *leader) runPeriodicChecks(now host.Time) {
+	if now < l.checkAt {
+		return
+	}
+	l.checkAt = now + commit.ProposalRetryInterval
+	e := l.engine
+	for _, command := range l.progress.ListCaughtUp() {
+		e.config.Link.ProposeAsLeader(metadata.LeaderCommand{Epoch: e.view.State.Epoch, MarkCaughtUp: &command})
+	}
+	l.proposeSentScopes(now)
+	l.checkOutage(now)
+}
+
 func (l *leader) reviewGrants(now host.Time) {
 	if l.grants.IsReviewDue(now) {
-		l.grants.UpdateDesired(now, l.progress.GetHealthy(now), &l.progress.Durable, l.batcher.lastIndex)
+		l.grants.UpdateDesired(now, l.replicas, &l.progress.Durable, l.batcher.lastIndex)
 	}
 }

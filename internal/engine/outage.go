@@ -9,17 +9,13 @@ import (
 	"github.com/tervola/quorate/internal/scope"
 )
 
-const (
-	outageCheckInterval = 100 * time.Millisecond
-	// majorityStallTimeout is how long the safe index may stand still. Idle probes move it several times a second.
-	majorityStallTimeout = 1500 * time.Millisecond
-)
+// majorityStallTimeout is how long the safe index may stand still. Idle probes move it several times a second.
+const majorityStallTimeout = 1500 * time.Millisecond
 
 // writeOutage is the leader's record of a fault that stops writes on every node. Overload is not one.
 type writeOutage struct {
 	// cause is empty while writes can commit.
-	cause   string
-	checkAt host.Time
+	cause string
 	// With an even number of data nodes, half of them can move the safe index while no majority confirms.
 	safe, majority indexWatch
 }
@@ -39,10 +35,6 @@ func (w *indexWatch) checkStall(now host.Time, index uint64) (isStalled bool) {
 
 func (l *leader) checkOutage(now host.Time) {
 	outage := &l.outage
-	if now < outage.checkAt {
-		return
-	}
-	outage.checkAt = now + outageCheckInterval
 	isSafeIndexStalled := outage.safe.checkStall(now, l.grants.SafeIndex)
 	dataNodes := l.engine.view.State.GetTopology().GetNodes()
 	isMajorityStalled := outage.majority.checkStall(now, scope.NewBaseRule(dataNodes).FindIndex(&l.progress.Durable, dataNodes))

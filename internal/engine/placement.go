@@ -11,7 +11,6 @@ import (
 )
 
 const (
-	placementCheckInterval = 50 * time.Millisecond
 	// sentScopeLifetime is how long a scope stays in metadata.State.SentScopes after its last use, or an election.
 	sentScopeLifetime = 10 * time.Minute
 	// sentScopesInterval separates two proposals of metadata.SetSentScopes.
@@ -22,8 +21,7 @@ const (
 
 // placement is what a leader tells the control plane, which decides whether another node should lead.
 type placement struct {
-	checkAt, proposeAt host.Time
-	lagging            api.NodeSet
+	proposeAt host.Time
 	// sentAt holds the last use of each element that metadata.State.SentScopes should have; nil before the first check.
 	sentAt map[string]host.Time
 }
@@ -34,7 +32,7 @@ func (l *leader) handOverIfMisplaced(now host.Time) {
 	if view.BetterLeaders == 0 || !l.isServing || l.handover != nil {
 		return
 	}
-	healthy := l.progress.GetHealthy(now)
+	healthy := l.replicas.GetLive()
 	// The leader is about to drop failed nodes from its table grants. A successor would have to await those nodes.
 	if !l.grants.AreCoveredBy(healthy) {
 		return
@@ -51,19 +49,8 @@ func (l *leader) handOverIfMisplaced(now host.Time) {
 	}
 }
 
-func (l *leader) checkPlacement(now host.Time) {
+func (l *leader) proposeSentScopes(now host.Time) {
 	p, state := &l.placement, l.engine.view.State
-	if now < p.checkAt {
-		return
-	}
-	p.checkAt = now + placementCheckInterval
-	p.lagging = l.tracker.Nodes &^ l.progress.GetHealthy(now)
-	for node := range l.tracker.Nodes.All() {
-		// The monitor measures only the lag of this epoch's entries, so it underrates a backlog from before.
-		if l.progress.Durable[node] < l.startIndex {
-			p.lagging = p.lagging.With(node)
-		}
-	}
 	scopes := p.updateSentScopes(now, state, l.sequencer.Scopes.TakeSentScopes())
 	if l.isServing && now >= p.proposeAt && !slices.Equal(scopes, state.SentScopes) {
 		p.proposeAt = now + sentScopesInterval
@@ -98,10 +85,14 @@ func (p *placement) updateSentScopes(now host.Time, state *metadata.State, sent 
 	return slices.Sorted(maps.Keys(p.sentAt))
 }
 
-// getLaggingNodes returns metadata.LogReport.LaggingNodes.
-func (e *Engine) getLaggingNodes() api.NodeSet {
+// reportReplicas fills the fields of report that describe the replicas. A node that does not lead knows none of them.
+func (e *Engine) reportReplicas(report *metadata.LogReport) {
 	if e.leader == nil {
-		return 0
+		report.SlowNodes, report.LaggingNodes, report.UnsettledNodes = 0, 0, ^api.NodeSet(0)
+		return
 	}
-	return e.leader.placement.lagging
+	replicas := e.leader.replicas
+	report.SlowNodes = replicas.GetHeld()
+	report.LaggingNodes = replicas.GetNodes() &^ replicas.GetLive()
+	report.UnsettledNodes = replicas.GetUnsettled()
 }

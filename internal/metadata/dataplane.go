@@ -88,6 +88,8 @@ type LogReport struct {
 	SlowNodes api.NodeSet
 	// LaggingNodes holds the data nodes that a leader finds unreachable or behind.
 	LaggingNodes api.NodeSet
+	// UnsettledNodes have entered or left LaggingNodes too recently to count as failed or as recovered.
+	UnsettledNodes api.NodeSet
 	// AppendDuration is how long the disk took for the last append to the log.
 	AppendDuration time.Duration
 }

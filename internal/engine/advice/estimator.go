@@ -7,6 +7,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/engine/monitor"
+	"github.com/tervola/quorate/internal/engine/replicastate"
 	"github.com/tervola/quorate/internal/engine/telemetry"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata"
@@ -29,6 +30,7 @@ type Estimator struct {
 	state    *metadata.State
 	replicas api.NodeSet
 	// monitor gets the inputs of the leader's own, and tracks each scope once for each of its levels.
+	states    *replicastate.Tracker
 	monitor   *monitor.Monitor
 	updatedAt host.Time
 	// recentLag is the highest lag at a confirmation since updatedAt.
@@ -70,9 +72,10 @@ func (e *Estimator) AddBatch(batch *telemetry.Batch) {
 		return
 	}
 	if e.monitor == nil {
-		e.monitor = monitor.New(e.options, batch.Observations[0].Time, e.replicas)
+		e.states = replicastate.NewTracker(batch.Observations[0].Time, e.replicas)
+		e.monitor = monitor.New(e.options, batch.Observations[0].Time, e.states)
 	}
-	e.monitor.SetNodes(e.replicas)
+	e.states.SetNodes(e.replicas, 0)
 	for i := range batch.Observations {
 		e.addObservation(&batch.Observations[i])
 	}
@@ -98,14 +101,14 @@ func (e *Estimator) addObservation(o *telemetry.Observation) {
 			s.addWrites(o)
 		}
 	case telemetry.KindFramed:
-		e.monitor.ObserveAppend(o.Time, o.Index, 0)
+		e.states.ObserveAppend(o.Time, o.Index, 0)
 	case telemetry.KindDurable:
-		lag := e.monitor.GetLag(o.Time, o.Node)
+		lag := e.states.GetLag(o.Time, o.Node)
 		e.recentLag = max(e.recentLag, lag)
 		if e.pass.Durable[o.Node] != 0 { // Otherwise lag is the age of the epoch.
 			e.peakLags[o.Node] = max(e.peakLags[o.Node], lag)
 		}
-		e.monitor.ObserveConfirm(o.Time, o.Node, o.Index)
+		e.states.ObserveConfirm(o.Time, o.Node, o.Index)
 		e.pass.Durable[o.Node], e.pass.hasChanges = o.Index, true
 	case telemetry.KindApplied:
 		e.pass.Applied[o.Node], e.pass.hasChanges = o.Index, true
@@ -135,11 +138,12 @@ func (e *Estimator) updateMonitor(now host.Time) {
 	lag := e.recentLag
 	e.recentLag = 0
 	for node := range e.replicas.All() {
-		lag = max(lag, e.monitor.GetLag(now, node))
+		lag = max(lag, e.states.GetLag(now, node))
 	}
 	for _, s := range e.scopes {
 		s.levels.observeLag(now, lag)
 	}
+	e.states.Update(now)
 	e.monitor.Update(now)
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/engine/monitor"
+	"github.com/tervola/quorate/internal/engine/replicastate"
 	"github.com/tervola/quorate/internal/host/hosttest"
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/scope"
@@ -87,7 +88,7 @@ func (f *fixture) confirm(nodes api.NodeSet) {
 func (f *fixture) advance(elapsed time.Duration) {
 	f.host.Time += elapsed
 	for range 2 {
-		f.grants.UpdateDesired(f.host.Time, allNodes, &f.durable, f.lastIndex)
+		f.grants.UpdateDesired(f.host.Time, replicastate.NewTracker(f.host.Time, allNodes), &f.durable, f.lastIndex)
 		f.grants.UpdateSafeIndex(&f.durable)
 		f.tracker.Advance(f.host.Time)
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/engine/replicastate"
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/scope"
 )
@@ -54,7 +55,7 @@ func TestDecisionWithoutProofNeedsTwoCopiesAfterTheClusterShrinks(t *testing.T) 
 	f.grants.SetState(&f.state)
 	for node, expected := range []State{Pending, Committed} {
 		f.durable[node] = f.lastIndex
-		f.grants.UpdateDesired(f.host.Time, 0b1, &f.durable, f.lastIndex)
+		f.grants.UpdateDesired(f.host.Time, replicastate.NewTracker(f.host.Time, 0b1), &f.durable, f.lastIndex)
 		f.grants.UpdateSafeIndex(&f.durable)
 		f.tracker.Advance(f.host.Time)
 		require.Equal(t, f.lastIndex, f.grants.SafeIndex)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/engine/replicastate"
 	"github.com/tervola/quorate/internal/flow/fairshare"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata"
@@ -30,15 +31,16 @@ type Grants struct {
 	// StampedIndex is metadata.View.StampedIndex. The leader sets it.
 	StampedIndex uint64
 
-	host        host.Host
-	link        metadata.Link
-	epoch       uint64
-	startIndex  uint64
-	base        grant
-	eligibility eligibility
-	needs       []*grantNeed
-	units       fairshare.Accounts
-	reviewAt    host.Time
+	host       host.Host
+	link       metadata.Link
+	epoch      uint64
+	startIndex uint64
+	base       grant
+	// eligible is the last result of selectEligible.
+	eligible api.NodeSet
+	needs    []*grantNeed
+	units    fairshare.Accounts
+	reviewAt host.Time
 
 	// The leader relies only on usable: what it still desires, what has committed and what the one
 	// outstanding proposal, if any, keeps.
@@ -128,9 +130,9 @@ func (g *Grants) findEligible(fingerprint uint64, tables []api.TableID) api.Node
 }
 
 // UpdateDesired opens the grants that are needed and closes the others. lastIndex is the last sequenced index.
-func (g *Grants) UpdateDesired(now host.Time, healthy api.NodeSet, durable *api.NodeIndexes, lastIndex uint64) {
+func (g *Grants) UpdateDesired(now host.Time, states *replicastate.Tracker, durable *api.NodeIndexes, lastIndex uint64) {
 	g.reviewAt = now + grantReviewInterval
-	desired := g.listDesired(now, healthy, durable)
+	desired := g.listDesired(now, states, durable)
 	if !desired.contains(g.usable) {
 		g.releaseIndex = lastIndex
 	}
@@ -172,17 +174,18 @@ func (g *Grants) prepareProposal(durable *api.NodeIndexes) {
 	}
 }
 
-func (g *Grants) listDesired(now host.Time, healthy api.NodeSet, durable *api.NodeIndexes) grantSet {
+func (g *Grants) listDesired(now host.Time, states *replicastate.Tracker, durable *api.NodeIndexes) grantSet {
 	desired := grantSet{g.base}
-	healthy &= g.base.Eligible
-	active := healthy | findAhead(durable, g.base.Eligible, g.SafeIndex)
-	desired[0].Eligible = g.eligibility.update(now, g.base.Rule, active)
-	if 2*healthy.Count() == g.base.Eligible.Count() {
-		desired = append(desired, newLogGrant(scope.NewRule("ALL OF HALF THE DATA NODES", healthy, healthy.Count())))
+	live := states.GetLive() & g.base.Eligible
+	active := live | states.GetUnsettled() | findAhead(durable, g.base.Eligible, g.SafeIndex)
+	g.eligible = selectEligible(g.base.Rule, active, g.eligible)
+	desired[0].Eligible = g.eligible
+	if 2*live.Count() == g.base.Eligible.Count() {
+		desired = append(desired, newLogGrant(scope.NewRule("ALL OF HALF THE DATA NODES", live, live.Count())))
 	}
 	g.expireNeeds(now)
 	for _, need := range g.needs {
-		if eligible := healthy & need.rule.GetNodes(); len(need.neededAt) > 0 && need.rule.IsMetBy(eligible) {
+		if eligible := live & need.rule.GetNodes(); len(need.neededAt) > 0 && need.rule.IsMetBy(eligible) {
 			tables := slices.Sorted(maps.Keys(need.neededAt))
 			desired = append(desired, grant{metadata.Grant{Rule: need.rule, Eligible: eligible, Tables: tables}, need.fingerprint})
 		}

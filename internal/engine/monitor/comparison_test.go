@@ -40,31 +40,28 @@ var heldOutTraces = map[string]func(*trace){
 	},
 }
 
-// stallTraces consist mostly of short stalls. PolicyThreshold has fewer timeouts there, because it has no grace period.
+// stallTraces consist mostly of short stalls. A plain threshold has fewer timeouts there, because it has no grace period.
 var stallTraces = []string{"log-normal stalls of any node", "Pareto outages"}
 
 func TestPoliciesOnHeldOutTraces(t *testing.T) {
 	for name, runCycle := range heldOutTraces {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			tr := newHealthyTrace(t, PolicyTimeoutOnly, strictText)
+			tr := newHealthyTrace(t, strictText)
 			for tr.random = rand.New(rand.NewPCG(2027, 8)); tr.elapsed < 10*time.Minute; {
 				runCycle(tr)
 			}
-			recorded, results := tr.getRecording(t), map[Policy]receipts{}
-			for policy := range Policy(len(policyNames)) {
-				results[policy] = recorded.replay(t, policy)
-				t.Log(policy, results[policy])
+			recorded := tr.getRecording(t)
+			predictive, timeoutOnly := recorded.replay(t, PolicyPredictive), recorded.replay(t, PolicyTimeoutOnly)
+			periodic, threshold := recorded.replayChecks(t, periodicCheckPeriod), recorded.replayChecks(t, thresholdPeriod)
+			t.Logf("predictive: %v; timeout: %v; periodic: %v; threshold: %v", predictive, timeoutOnly, periodic, threshold)
+			timeoutCount := predictive.countWrites(api.ReasonTimeout)
+			assert.Less(t, timeoutCount, timeoutOnly.countWrites(api.ReasonTimeout))
+			assert.Less(t, timeoutCount, periodic.countWrites(api.ReasonTimeout))
+			if !slices.Contains(stallTraces, name) {
+				assert.Less(t, timeoutCount, threshold.countWrites(api.ReasonTimeout))
 			}
-			predictive := results[PolicyPredictive]
-			rivals := []Policy{PolicyTimeoutOnly, PolicyPeriodic, PolicyThreshold}
-			if slices.Contains(stallTraces, name) {
-				rivals = rivals[:2]
-			}
-			for _, policy := range rivals {
-				assert.Less(t, predictive.countWrites(api.ReasonTimeout), results[policy].countWrites(api.ReasonTimeout), policy)
-			}
-			assert.LessOrEqual(t, len(predictive.listTransitions()), len(results[PolicyThreshold].listTransitions()))
+			assert.LessOrEqual(t, len(predictive.listTransitions()), len(threshold.listTransitions()))
 		})
 	}
 }

@@ -44,7 +44,7 @@ func (tr *trace) loseFrames(period int) latencyModel {
 }
 
 func TestPhasesOfLightPacketLossCauseFewEvents(t *testing.T) {
-	tr := newHealthyTrace(t, PolicyPredictive, strictText)
+	tr := newHealthyTrace(t, strictText)
 	for tr.elapsed < 10*time.Minute {
 		tr.advanceTime(tr.drawDuration(time.Second, 10*time.Second), tr.loseFrames(50))
 		tr.advanceTime(tr.drawDuration(time.Second, 10*time.Second), setFaultyLatency(0))
@@ -61,7 +61,7 @@ func TestPhasesOfLightPacketLossCauseFewEvents(t *testing.T) {
 }
 
 func TestReplicaThatIsMostlyInTimeEarnsNoHold(t *testing.T) {
-	tr := newHealthyTrace(t, PolicyPredictive, strictText)
+	tr := newHealthyTrace(t, strictText)
 	tr.advanceTime(2*time.Minute, tr.loseFrames(50))
 	assertNoCost(t, tr.getRecording(t))
 	assert.Empty(t, tr.events)
@@ -71,7 +71,7 @@ func TestOscillatingLagCausesFewTransitions(t *testing.T) {
 	for name, runCycle := range oscillations {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			tr := newHealthyTrace(t, PolicyPredictive, strictText)
+			tr := newHealthyTrace(t, strictText)
 			for tr.elapsed < 10*time.Minute {
 				runCycle(tr)
 			}
@@ -86,7 +86,7 @@ func TestOscillatingLagCausesFewTransitions(t *testing.T) {
 }
 
 func TestSwingsBelowTheTimeoutCauseFewTransitions(t *testing.T) {
-	tr := newHealthyTrace(t, PolicyPredictive, strictText)
+	tr := newHealthyTrace(t, strictText)
 	tr.advanceTime(2*time.Minute, delayFaultyNode(func(elapsed time.Duration) time.Duration {
 		return 11*ms - time.Duration(float64(8*ms)*math.Cos(elapsed.Seconds()))
 	}))
@@ -95,7 +95,7 @@ func TestSwingsBelowTheTimeoutCauseFewTransitions(t *testing.T) {
 }
 
 func TestCommonStallsDoNotEndTheSkipOfASlowReplica(t *testing.T) {
-	tr := newHealthyTrace(t, PolicyPredictive, strictText)
+	tr := newHealthyTrace(t, strictText)
 	start := tr.elapsed
 	for range 5 {
 		tr.advanceTime(100*ms, setFaultyLatency(50*ms))
@@ -108,14 +108,14 @@ func TestCommonStallsDoNotEndTheSkipOfASlowReplica(t *testing.T) {
 }
 
 func TestLatencyNearThresholdCausesFewTransitions(t *testing.T) {
-	tr := newHealthyTrace(t, PolicyPredictive, strictText)
+	tr := newHealthyTrace(t, strictText)
 	tr.advanceTime(2*time.Minute, delayFaultyNode(func(time.Duration) time.Duration { return 15*ms + tr.drawJitter() }))
 	tr.logFigures(t)
 	assert.LessOrEqual(t, transitions.CountPeakPerMinute(tr.eventTimes), 4)
 }
 
 func TestOverloadedClusterCausesFewTransitions(t *testing.T) {
-	tr := newHealthyTrace(t, PolicyPredictive, strictText)
+	tr := newHealthyTrace(t, strictText)
 	for tr.elapsed < 2*time.Minute {
 		common := tr.drawDuration(4*ms, 16*ms)
 		tr.advanceTime(30*ms, addCommonLatency(common, setFaultyLatency(8*tr.drawJitter())))
@@ -125,7 +125,7 @@ func TestOverloadedClusterCausesFewTransitions(t *testing.T) {
 }
 
 func TestClusterBeyondTimeoutCausesFewTransitions(t *testing.T) {
-	tr := newHealthyTrace(t, PolicyPredictive, strictText)
+	tr := newHealthyTrace(t, strictText)
 	for tr.elapsed < time.Minute {
 		slowNode, excess := api.NodeID(tr.random.IntN(nodeCount)), tr.drawDuration(0, 30*ms)
 		tr.advanceTime(tr.drawDuration(20*ms, 100*ms), addCommonLatency(60*ms, func(node api.NodeID, _ time.Duration) time.Duration {
@@ -142,7 +142,7 @@ func TestClusterBeyondTimeoutCausesFewTransitions(t *testing.T) {
 }
 
 func TestIsolatedPausesCostLittleDegradedTime(t *testing.T) {
-	tr := newHealthyTrace(t, PolicyPredictive, strictText)
+	tr := newHealthyTrace(t, strictText)
 	var pausedTime time.Duration
 	for tr.elapsed < 5*time.Minute {
 		pause := tr.drawDuration(20*ms, 50*ms)
@@ -155,7 +155,7 @@ func TestIsolatedPausesCostLittleDegradedTime(t *testing.T) {
 
 func TestStallsOfDifferentReplicasEarnNoHold(t *testing.T) {
 	for _, meanInterval := range []time.Duration{2 * time.Second, 500 * ms, 250 * ms} {
-		tr := newHealthyTrace(t, PolicyPredictive, strictText)
+		tr := newHealthyTrace(t, strictText)
 		tr.stallRandomNodes(2*time.Minute, meanInterval, func() time.Duration { return tr.drawDuration(20*ms, 100*ms) })
 		assertNoCost(t, tr.getRecording(t))
 		assert.Empty(t, tr.events)
@@ -171,7 +171,7 @@ func assertNoCost(t *testing.T, r recording) {
 }
 
 func TestCommonStallsEarnDistantReplicaNoHold(t *testing.T) {
-	tr := newHealthyTrace(t, PolicyPredictive, strictText)
+	tr := newHealthyTrace(t, strictText)
 	distant := setFaultyLatency(12 * ms)
 	tr.advanceTime(5*time.Second, distant)
 	for tr.elapsed < time.Minute {
@@ -185,7 +185,7 @@ func TestCommonStallsEarnDistantReplicaNoHold(t *testing.T) {
 }
 
 func TestHoldDecaysAfterFault(t *testing.T) {
-	tr := newHealthyTrace(t, PolicyPredictive, strictText)
+	tr := newHealthyTrace(t, strictText)
 	for range 3 {
 		tr.advanceTime(3*time.Second, setFaultyLatency(50*ms))
 		tr.advanceTime(20*time.Second, setFaultyLatency(0))
@@ -197,19 +197,15 @@ func TestHoldDecaysAfterFault(t *testing.T) {
 }
 
 func TestPoliciesTradeTimeoutsForTransitions(t *testing.T) {
-	traces := map[Policy]*trace{}
-	for policy := range Policy(len(policyNames)) {
-		t.Run(policy.String(), func(t *testing.T) {
-			tr := newHealthyTrace(t, policy, strictText)
-			for tr.elapsed < 2*time.Minute {
-				oscillations["sine with jitter"](tr)
-			}
-			tr.logFigures(t)
-			traces[policy] = tr
-		})
+	tr := newHealthyTrace(t, strictText)
+	for tr.elapsed < 2*time.Minute {
+		oscillations["sine with jitter"](tr)
 	}
-	assert.Empty(t, traces[PolicyTimeoutOnly].events)
-	assert.Less(t, traces[PolicyPeriodic].timeoutTime, traces[PolicyTimeoutOnly].timeoutTime)
-	assert.Less(t, traces[PolicyPredictive].timeoutTime, traces[PolicyPeriodic].timeoutTime)
-	assert.Less(t, len(traces[PolicyPredictive].events), len(traces[PolicyThreshold].events))
+	recorded := tr.getRecording(t)
+	predictive, timeoutOnly := recorded.replay(t, PolicyPredictive), recorded.replay(t, PolicyTimeoutOnly)
+	periodic, threshold := recorded.replayChecks(t, periodicCheckPeriod), recorded.replayChecks(t, thresholdPeriod)
+	assert.Zero(t, timeoutOnly.countWrites(api.ReasonMonitor))
+	assert.Less(t, periodic.countWrites(api.ReasonTimeout), timeoutOnly.countWrites(api.ReasonTimeout))
+	assert.Less(t, predictive.countWrites(api.ReasonTimeout), periodic.countWrites(api.ReasonTimeout))
+	assert.Less(t, len(predictive.listTransitions()), len(threshold.listTransitions()))
 }

@@ -18,7 +18,6 @@ const (
 
 	// maxCommonStall separates a stall of all nodes from a cluster whose every step exceeds the timeout.
 	maxCommonStall = 250 * time.Millisecond
-	checkPeriod    = 5 * time.Second
 )
 
 // ScopeState is the monitor's verdict on one scope.
@@ -68,11 +67,8 @@ func (m *Monitor) updateSteps(now host.Time, elapsed time.Duration, state *Scope
 	for i := first - 1; i >= 0; i-- {
 		step, definition := &state.steps[i], &state.definition.Steps[i]
 		nodes := definition.Rule.GetNodes()
-		switch policy := m.options.Policy; {
-		case policy == PolicyPredictive:
+		if m.options.Policy == PolicyPredictive {
 			m.updateSkipped(now, elapsed, step, definition, fallbackWait)
-		case policy == PolicyThreshold || policy == PolicyPeriodic && now/checkPeriod != (now-elapsed)/checkPeriod:
-			step.skipped = m.lags.selectAtLeast(nodes, definition.Timeout+1)
 		}
 		if definition.Rule.IsMetBy(nodes &^ step.skipped) {
 			first, step.cause = i, api.NoNode
@@ -94,7 +90,7 @@ func (m *Monitor) updateSkipped(
 	timeout, nodes := definition.Timeout, definition.Rule.GetNodes()
 	step.stalls.advance(now)
 	grace := step.stalls.getGrace(timeout)
-	isStarting := now-m.startedAt <= electionGrace
+	isStarting := m.replicas.GetEpochAge(now) <= electionGrace
 	if isStarting {
 		// The replicas learn of a new leader at different times.
 		grace, elapsed = maxGrace, 0
@@ -106,7 +102,7 @@ func (m *Monitor) updateSkipped(
 	}
 	isFallbackUsuallyTimely := now-step.fallbackTimelyAt < maxCommonStall
 	previous := step.skipped
-	step.skipped, step.held = nodes&m.suspects, 0
+	step.skipped, step.held = nodes&m.replicas.GetSuspects(), 0
 	for node := range nodes.All() {
 		record, wait := &step.replicas[node], m.waits.get(node)
 		wasHeld := record.isHeld(now)
@@ -129,7 +125,7 @@ func (m *Monitor) updateSkipped(
 			record.lateSince, record.peakExcess = 0, 0
 			record.reduceLateness(elapsed)
 		}
-		if (wasHeld || wait >= timeout*risingPercent/100) && m.replicas[node].trend.isRising(timeout, wait) {
+		if (wasHeld || wait >= timeout*risingPercent/100) && m.replicas.IsLatencyRising(node, timeout, wait) {
 			record.recordRise(now)
 		}
 		if record.isHeld(now) {
@@ -167,7 +163,7 @@ func (m *Monitor) updateReachability(now host.Time, state *ScopeState) {
 		step := &state.definition.Steps[i]
 		lag, abortTimeout = min(lag, m.lags.findForRule(&step.Rule)), abortTimeout+step.Timeout
 	}
-	state.Unreachable = now-m.startedAt > electionGrace && lag > min(abortTimeout, max(abortTimeout/2, stallTimeout))
+	state.Unreachable = m.replicas.GetEpochAge(now) > electionGrace && lag > min(abortTimeout, max(abortTimeout/2, stallTimeout))
 	if state.Unreachable {
 		state.Blocking = m.lags.selectAtLeast(floor.Rule.GetNodes(), lag)
 	}
@@ -182,9 +178,10 @@ func (m *Monitor) updateCommitDelay(now host.Time, state *ScopeState) {
 		return
 	}
 	var share float64
-	for node := range m.lags.selectAtLeast(m.nodes, control.MaxLagTime).All() {
-		if r := &m.replicas[node]; r.confirmedLag >= control.MaxLagTime && now-r.confirmedAt <= stallTimeout {
-			backlogSeconds := float64(m.history.totalBytes-r.oldest.totalBytes) / max(r.confirmRate.bytesPerSecond, 1)
+	for node := range m.lags.selectAtLeast(m.replicas.GetNodes(), control.MaxLagTime).All() {
+		confirmedAt, confirmedLag := m.replicas.GetLastConfirm(node)
+		if confirmedLag >= control.MaxLagTime && now-confirmedAt <= stallTimeout {
+			backlogSeconds := m.replicas.EstimateBacklogSeconds(node)
 			share = max(share, backlogSeconds/max(control.MaxLagTime, updateInterval).Seconds()-1)
 		}
 	}

@@ -93,7 +93,7 @@ func (m *Monitor) describeChange(now host.Time, state *ScopeState, next verdict)
 		skipped := &state.definition.Steps[cause.step-1]
 		wait := m.waits.findForRule(&skipped.Rule).Round(100 * time.Microsecond)
 		event.Detail = fmt.Sprintf("predicted wait for %s is %v against a timeout of %v; %s",
-			skipped.Rule.Text, wait, skipped.Timeout, m.replicas[cause.node].describe(now, m.appendRate))
+			skipped.Rule.Text, wait, skipped.Timeout, m.replicas.DescribeNode(now, cause.node))
 		if record := &state.steps[cause.step-1].replicas[cause.node]; record.isRepeated && record.isHeld(now) {
 			event.Detail += fmt.Sprintf("; a repeated fault, so the restore waits for %v without one", repeatedHold)
 		}

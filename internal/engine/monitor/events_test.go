@@ -18,7 +18,7 @@ func (tr *trace) formatEvents() (texts []string) {
 }
 
 func TestEventsFollowTheCurrentCause(t *testing.T) {
-	tr := newHealthyTrace(t, PolicyPredictive, strictText)
+	tr := newHealthyTrace(t, strictText)
 	first := tr.pauseNodes(1<<4, 4*time.Second)
 	tr.advanceTime(2*time.Second, first)
 	second := tr.pauseNodes(1<<2, 6*time.Second)
@@ -31,7 +31,7 @@ func TestEventsFollowTheCurrentCause(t *testing.T) {
 }
 
 func TestOperatorStepIsListedAndHidesTheMonitor(t *testing.T) {
-	tr := newHealthyTrace(t, PolicyPredictive, strictText)
+	tr := newHealthyTrace(t, strictText)
 	tr.state.OperatorStep = 1
 	tr.advanceTime(5*time.Second, tr.pauseNodes(1<<faultyNode, 2*time.Second))
 	assert.Equal(t, []string{"0 to 1 by operator, node 255"}, tr.formatEvents())
@@ -45,20 +45,20 @@ func TestOperatorStepIsListedAndHidesTheMonitor(t *testing.T) {
 }
 
 func TestNewLeaderWaitsForReplicasThatSubscribeLate(t *testing.T) {
-	tr := newTrace(t, PolicyPredictive, strictText)
+	tr := newTrace(t, strictText)
 	tr.appendInterval = 50 * ms
 	tr.advanceTime(2*time.Second, tr.pauseNodes(0b11000, 150*ms))
 	assert.Zero(t, tr.degradedTime)
 }
 
 func TestNewLeaderSkipsInheritedReplicaUntilItIsInTime(t *testing.T) {
-	predecessor := newHealthyTrace(t, PolicyPredictive, strictText)
+	predecessor := newHealthyTrace(t, strictText)
 	predecessor.advanceTime(time.Second, setFaultyLatency(50*ms))
-	assert.Equal(t, api.NodeSet(1<<faultyNode), predecessor.monitor.GetHeld())
+	assert.Equal(t, api.NodeSet(1<<faultyNode), predecessor.monitor.replicas.GetHeld())
 
 	for latency, expectedStep := range map[time.Duration]int{healthyLatency: 0, 50 * ms: 1, time.Hour: 1} {
-		tr := newTrace(t, PolicyPredictive, strictText)
-		tr.monitor.Inherit(predecessor.monitor.GetHeld())
+		tr := newTrace(t, strictText)
+		tr.monitor.replicas.SetSuspects(predecessor.monitor.replicas.GetHeld())
 		tr.advanceTime(10*ms, setFaultyLatency(latency))
 		assert.Equal(t, expectedStep, tr.state.Step, latency)
 		tr.advanceTime(2*time.Second, setFaultyLatency(latency))

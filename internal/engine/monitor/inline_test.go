@@ -8,7 +8,7 @@ import (
 )
 
 func TestManyInlineScopesOfOneUserDegradeWithoutEvents(t *testing.T) {
-	tr := newHealthyTrace(t, PolicyPredictive, strictText)
+	tr := newHealthyTrace(t, strictText)
 	var states []*ScopeState
 	for range 100 {
 		states = append(states, tr.monitor.TrackInline("heavy", tr.state.definition))

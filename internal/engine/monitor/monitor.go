@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/engine/replicastate"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/scope"
 )
@@ -26,20 +27,10 @@ const (
 
 // Monitor is a pure state machine for one epoch.
 type Monitor struct {
-	// Recorder, unless nil, receives the appends and confirmations.
-	Recorder *Recorder
-
-	options              Options
-	nodes                api.NodeSet
-	replicas             [api.MaxMembers]replica
-	history              appendHistory
-	appendRate           rate
-	scopes               []*ScopeState
-	startedAt, updatedAt host.Time
-	// rateWindowAt and trendWindowAt are the starts of the current windows.
-	rateWindowAt, trendWindowAt host.Time
-	// suspects holds the replicas that were slow or absent at the election, and have confirmed nothing since.
-	suspects api.NodeSet
+	options   Options
+	replicas  *replicastate.Tracker
+	scopes    []*ScopeState
+	updatedAt host.Time
 	// inlineCounts holds the number of inline scopes of each user.
 	inlineCounts map[string]*int
 	// lags and waits are those of the current Update.
@@ -72,62 +63,19 @@ func (d *nodeDurations) selectAtLeast(nodes api.NodeSet, minimum time.Duration) 
 	return nodes
 }
 
-// New returns the Monitor of a leader elected at now.
-func New(options Options, now host.Time, nodes api.NodeSet) *Monitor {
-	return &Monitor{
-		options: options, nodes: nodes, startedAt: now, updatedAt: now, rateWindowAt: now, trendWindowAt: now,
-		inlineCounts: map[string]*int{},
-	}
+// New returns a Monitor that compares the records in replicas with the timeouts of its scopes.
+func New(options Options, now host.Time, replicas *replicastate.Tracker) *Monitor {
+	return &Monitor{options: options, replicas: replicas, updatedAt: now, inlineCounts: map[string]*int{}}
 }
 
-// Inherit makes a new leader skip nodes until they confirm in time, instead of finding out again that they are slow.
-func (m *Monitor) Inherit(nodes api.NodeSet) { m.suspects = nodes }
-
-// GetHeld returns the replicas that a scope of the catalog holds, for a successor's Inherit.
-func (m *Monitor) GetHeld() (nodes api.NodeSet) {
+// selectHeld returns the replicas that a scope of the catalog holds.
+func (m *Monitor) selectHeld() (nodes api.NodeSet) {
 	for _, state := range m.scopes {
 		if state.siblingCount == nil && len(state.steps) > 0 {
 			nodes |= state.steps[0].held
 		}
 	}
 	return nodes
-}
-
-// SetNodes follows the set of data nodes.
-func (m *Monitor) SetNodes(nodes api.NodeSet) {
-	for node := range (nodes &^ m.nodes).All() {
-		m.replicas[node] = replica{oldest: m.history.findAfter(0)}
-	}
-	m.nodes = nodes
-}
-
-// ObserveAppend records that the log has grown to lastIndex.
-func (m *Monitor) ObserveAppend(now host.Time, lastIndex uint64, bytes int) {
-	m.Recorder.add(now, api.NoNode, lastIndex, bytes)
-	m.history.add(now, lastIndex, bytes)
-	for node := range m.nodes.All() {
-		if oldest := &m.replicas[node].oldest; oldest.time == 0 {
-			oldest.time = now
-		}
-	}
-}
-
-// ObserveConfirm records a node's durable index; 0 means that its progress is forgotten.
-func (m *Monitor) ObserveConfirm(now host.Time, node api.NodeID, durableIndex uint64) {
-	m.Recorder.add(now, node, durableIndex, 0)
-	r := &m.replicas[node]
-	r.confirmedLag, r.confirmedAt = r.getLag(now), now
-	r.oldest = m.history.findAfter(durableIndex)
-	// An index from before the election says nothing about the latency.
-	if appendedAt := m.history.findAppendTime(durableIndex); appendedAt != 0 {
-		r.addLatency(now - appendedAt)
-		m.suspects = m.suspects.Without(node)
-	}
-}
-
-// GetLag returns the age of node's oldest unconfirmed entry.
-func (m *Monitor) GetLag(now host.Time, node api.NodeID) time.Duration {
-	return m.replicas[node].getLag(now)
 }
 
 // Track starts monitoring a scope. Update maintains the result.
@@ -159,17 +107,16 @@ func (m *Monitor) Untrack(state *ScopeState) {
 	m.scopes = slices.DeleteFunc(m.scopes, func(tracked *ScopeState) bool { return tracked == state })
 }
 
-// Update revises every scope's state and returns the transitions.
+// Update revises every scope's state and returns the transitions. It follows replicastate.Tracker.Update.
 func (m *Monitor) Update(now host.Time) (events []Event) {
 	elapsed := now - m.updatedAt
 	if elapsed < updateInterval {
 		return nil
 	}
 	m.updatedAt = now
-	m.endWindows(now)
-	for node := range m.nodes.All() {
-		m.lags.set(node, m.replicas[node].getLag(now))
-		m.waits.set(node, m.replicas[node].predictWait(now))
+	for node := range m.replicas.GetNodes().All() {
+		m.lags.set(node, m.replicas.GetLag(now, node))
+		m.waits.set(node, m.replicas.PredictWait(now, node))
 	}
 	for _, state := range m.scopes {
 		state.skippedTime += elapsed
@@ -188,22 +135,8 @@ func (m *Monitor) Update(now host.Time) (events []Event) {
 			state.acceptChange(next)
 		}
 	}
+	m.replicas.SetHeld(m.selectHeld())
 	return events
-}
-
-func (m *Monitor) endWindows(now host.Time) {
-	if window := now - m.rateWindowAt; window >= rateWindow {
-		m.rateWindowAt = now
-		m.appendRate.addSample(m.history.totalBytes, window)
-		for node := range m.nodes.All() {
-			r := &m.replicas[node]
-			r.confirmRate.addSample(r.oldest.totalBytes, window)
-		}
-	}
-	if now-m.trendWindowAt >= trendWindow {
-		m.trendWindowAt = now
-		m.endTrendWindow()
-	}
 }
 
 func getReducedInterval(scopeCount int) time.Duration {

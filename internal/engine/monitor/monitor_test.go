@@ -12,7 +12,7 @@ import (
 
 func TestPausedReplicaDegradesAndRestores(t *testing.T) {
 	for _, appendInterval := range []time.Duration{ms, 100 * ms} {
-		tr := newHealthyTrace(t, PolicyPredictive, strictText)
+		tr := newHealthyTrace(t, strictText)
 		tr.appendInterval = appendInterval
 		start := tr.elapsed
 		tr.advanceTime(25*time.Second, tr.pauseNodes(1<<faultyNode, 10*time.Second))
@@ -28,7 +28,7 @@ func TestPausedReplicaDegradesAndRestores(t *testing.T) {
 
 func TestRisingLagDegradesBeforeTimeout(t *testing.T) {
 	for _, rampLength := range []time.Duration{3 * time.Second, 30 * time.Second} {
-		tr := newHealthyTrace(t, PolicyPredictive, strictText)
+		tr := newHealthyTrace(t, strictText)
 		start := tr.elapsed
 		tr.advanceTime(rampLength, delayFaultyNode(func(elapsed time.Duration) time.Duration {
 			return 40*ms*(elapsed-start)/rampLength + tr.drawJitter()
@@ -41,7 +41,7 @@ func TestRisingLagDegradesBeforeTimeout(t *testing.T) {
 }
 
 func TestSteepRampIsSkippedLikeAFailure(t *testing.T) {
-	tr := newHealthyTrace(t, PolicyPredictive, strictText)
+	tr := newHealthyTrace(t, strictText)
 	start := tr.elapsed
 	tr.advanceTime(300*ms, delayFaultyNode(func(elapsed time.Duration) time.Duration { return (elapsed - start) * 40 / 300 }))
 	assert.Less(t, tr.timeoutTime, 25*ms)
@@ -49,7 +49,7 @@ func TestSteepRampIsSkippedLikeAFailure(t *testing.T) {
 }
 
 func TestLoadThatSlowsAllNodesInProportionEarnsNoHold(t *testing.T) {
-	tr := newHealthyTrace(t, PolicyPredictive, strictText)
+	tr := newHealthyTrace(t, strictText)
 	start := tr.elapsed
 	tr.advanceTime(3*time.Second, func(node api.NodeID, elapsed time.Duration) time.Duration {
 		latency := min(healthyLatency+(elapsed-start)/200, 10*ms)
@@ -62,13 +62,13 @@ func TestLoadThatSlowsAllNodesInProportionEarnsNoHold(t *testing.T) {
 }
 
 func TestSteadyLatencyUnderTimeoutStaysStrict(t *testing.T) {
-	tr := newHealthyTrace(t, PolicyPredictive, strictText)
+	tr := newHealthyTrace(t, strictText)
 	tr.advanceTime(30*time.Second, delayFaultyNode(func(time.Duration) time.Duration { return tr.drawDuration(13*ms, 17*ms) }))
 	assert.Empty(t, tr.events)
 }
 
 func TestCommonDelayIsNoFault(t *testing.T) {
-	tr := newHealthyTrace(t, PolicyPredictive, strictText)
+	tr := newHealthyTrace(t, strictText)
 	tr.advanceTime(5*time.Second, addCommonLatency(60*ms, setFaultyLatency(5*ms)))
 	tr.advanceTime(700*ms, tr.pauseNodes(1<<nodeCount-1, time.Second))
 	assert.Empty(t, tr.events)
@@ -76,7 +76,7 @@ func TestCommonDelayIsNoFault(t *testing.T) {
 }
 
 func TestDegradeSkipsSlowSteps(t *testing.T) {
-	tr := newHealthyTrace(t, PolicyPredictive, strictText+" DEGRADE ON (timeout=100ms) TO ANY 2 CLUSTER")
+	tr := newHealthyTrace(t, strictText+" DEGRADE ON (timeout=100ms) TO ANY 2 CLUSTER")
 	tr.advanceTime(3*time.Second, tr.pauseNodes(0b11100, time.Minute))
 	assert.Equal(t, 2, tr.state.Step)
 	assert.False(t, tr.state.Unreachable)
@@ -84,7 +84,7 @@ func TestDegradeSkipsSlowSteps(t *testing.T) {
 
 func TestUnreachableFloorNamesBlockingNodes(t *testing.T) {
 	const paused api.NodeSet = 0b11100
-	tr := newTrace(t, PolicyPredictive, strictText+" ABORT ON (timeout=200ms)")
+	tr := newTrace(t, strictText+" ABORT ON (timeout=200ms)")
 	model := tr.pauseNodes(paused, 2*electionGrace)
 	tr.advanceTime(electionGrace, model)
 	assert.False(t, tr.state.Unreachable)
@@ -96,7 +96,7 @@ func TestUnreachableFloorNamesBlockingNodes(t *testing.T) {
 }
 
 func TestSlowStartAfterElectionCausesNoHold(t *testing.T) {
-	tr := newTrace(t, PolicyPredictive, strictText)
+	tr := newTrace(t, strictText)
 	for range 4 {
 		tr.advanceTime(220*ms, tr.pauseNodes(1<<faultyNode, 200*ms))
 	}
@@ -106,7 +106,7 @@ func TestSlowStartAfterElectionCausesNoHold(t *testing.T) {
 
 func TestLagControlDelaysCommitsOnlyForProgressingReplica(t *testing.T) {
 	const text = "MAJORITY CLUSTER LAG CONTROL (max_lag_time=500ms, max_commit_delay=10ms)"
-	tr := newHealthyTrace(t, PolicyPredictive, text)
+	tr := newHealthyTrace(t, text)
 	start := tr.elapsed
 	tr.advanceTime(5*time.Second, delayFaultyNode(func(elapsed time.Duration) time.Duration { return elapsed - start }))
 	assert.Equal(t, 10*ms, tr.state.CommitDelay)
@@ -120,7 +120,7 @@ func TestLagControlDelaysCommitsOnlyForProgressingReplica(t *testing.T) {
 func TestLagControlSettlesInClosedLoop(t *testing.T) {
 	// Undelayed, the clients write 40,000 bytes per millisecond, four times what the replica's link carries.
 	const outstandingBytes, minLatency, linkBytes = 200_000, 5 * ms, 10_000
-	tr := newTrace(t, PolicyPredictive, "MAJORITY CLUSTER LAG CONTROL (max_lag_time=500ms, max_commit_delay=50ms)")
+	tr := newTrace(t, "MAJORITY CLUSTER LAG CONTROL (max_lag_time=500ms, max_commit_delay=50ms)")
 	var linkBusyUntil time.Duration
 	runClients := func(duration time.Duration, check func()) {
 		for range duration / ms {
@@ -133,26 +133,12 @@ func TestLagControlSettlesInClosedLoop(t *testing.T) {
 	runClients(10*time.Second, func() {})
 	runClients(10*time.Second, func() {
 		require.InEpsilon(t, outstandingBytes*ms/linkBytes, tr.state.CommitDelay, 0.2)
-		require.Less(t, tr.monitor.GetLag(clockOrigin+tr.elapsed, faultyNode), time.Second)
+		require.Less(t, tr.monitor.replicas.GetLag(clockOrigin+tr.elapsed, faultyNode), time.Second)
 	})
 }
 
-func TestHistoryStaysBoundedForDays(t *testing.T) {
-	const probeInterval, probeCount = 100 * ms, 3 * 24 * 36000
-	monitor := New(Options{}, clockOrigin, 1)
-	for index := range time.Duration(probeCount) {
-		monitor.ObserveAppend(clockOrigin+index*probeInterval, uint64(index+1), 0)
-	}
-	assert.LessOrEqual(t, len(monitor.history.records), maxAppendRecords)
-	now := clockOrigin + probeCount*probeInterval
-	for unconfirmedCount := time.Duration(probeCount); unconfirmedCount > 0; unconfirmedCount /= 3 {
-		monitor.ObserveConfirm(now, 0, uint64(probeCount-unconfirmedCount))
-		assert.InEpsilon(t, unconfirmedCount*probeInterval, monitor.GetLag(now, 0), 0.05)
-	}
-}
-
 func TestUntrackStopsUpdates(t *testing.T) {
-	tr := newHealthyTrace(t, PolicyPredictive, strictText)
+	tr := newHealthyTrace(t, strictText)
 	tr.monitor.Untrack(tr.state)
 	tr.advanceTime(time.Second, setFaultyLatency(time.Minute))
 	assert.Empty(t, tr.events)
@@ -160,13 +146,13 @@ func TestUntrackStopsUpdates(t *testing.T) {
 
 func TestPolicyText(t *testing.T) {
 	var policy Policy
-	require.NoError(t, policy.UnmarshalText([]byte("Periodic")))
-	assert.Equal(t, PolicyPeriodic, policy)
-	require.ErrorContains(t, policy.UnmarshalText([]byte("fast")), "predictive, timeout, periodic, threshold")
+	require.NoError(t, policy.UnmarshalText([]byte("Timeout")))
+	assert.Equal(t, PolicyTimeoutOnly, policy)
+	require.ErrorContains(t, policy.UnmarshalText([]byte("periodic")), "expected one of predictive, timeout")
 }
 
 func BenchmarkUpdateWithSixScopes(b *testing.B) {
-	tr := newHealthyTrace(b, PolicyPredictive, strictText)
+	tr := newHealthyTrace(b, strictText)
 	for range 5 {
 		tr.monitor.Track("copy", tr.state.definition)
 	}

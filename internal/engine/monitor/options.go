@@ -8,9 +8,9 @@ import (
 
 // Options configures a Monitor. The zero value is the production setting.
 type Options struct {
-	// Policy selects when scopes degrade. The others exist to be compared with PolicyPredictive
-	// (journal/degrade-policy.md). PolicyTimeoutOnly gains the most strict commits and is off because every
-	// commit then pays the timeout during a fault; choose it if strictness matters more than latency.
+	// Policy selects when scopes degrade. PolicyTimeoutOnly gains the most strict commits and is off because every
+	// commit then pays the timeout during a fault; choose it if strictness matters more than latency
+	// (journal/degrade-policy.md).
 	Policy Policy
 }
 
@@ -23,13 +23,9 @@ const (
 	PolicyPredictive Policy = iota
 	// PolicyTimeoutOnly never degrades a scope; each commit waits for its own timeout.
 	PolicyTimeoutOnly
-	// PolicyPeriodic compares the lag with the timeout every five seconds.
-	PolicyPeriodic
-	// PolicyThreshold is degraded exactly while the lag exceeds the timeout.
-	PolicyThreshold
 )
 
-var policyNames = []string{"predictive", "timeout", "periodic", "threshold"}
+var policyNames = []string{"predictive", "timeout"}
 
 func (p Policy) String() string { return policyNames[p] }
 

@@ -19,6 +19,8 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/transitions"
+	"github.com/tervola/quorate/internal/engine/replicastate"
+	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/scope"
 )
 
@@ -30,7 +32,7 @@ const tickInterval = 2 * ms
 // recording is a confirmation trace of real processes.
 type recording struct {
 	nodes        api.NodeSet
-	observations []Observation
+	observations []replicastate.Observation
 }
 
 // forEachRecording runs check in a subtest for each file that -traces names.
@@ -55,7 +57,7 @@ func loadRecording(t *testing.T, path string) (r recording) {
 		encoded, err = io.ReadAll(reader)
 		require.NoError(t, err)
 	}
-	r.observations, err = DecodeTrace(encoded)
+	r.observations, err = replicastate.DecodeTrace(encoded)
 	require.NoError(t, err)
 	for _, observation := range r.observations {
 		if observation.Node != api.NoNode {
@@ -80,7 +82,7 @@ func (r recording) repeat(duration time.Duration) recording {
 			result.observations = append(result.observations, observation)
 		}
 		for node := range r.nodes.All() {
-			last := Observation{Time: start + r.getDuration(), Node: node, Index: lastIndex}
+			last := replicastate.Observation{Time: start + r.getDuration(), Node: node, Index: lastIndex}
 			result.observations = append(result.observations, last)
 		}
 	}
@@ -100,7 +102,7 @@ func (r recording) addDelay(getDelay latencyModel) recording {
 			result.observations = append(result.observations, observation)
 		}
 	}
-	slices.SortStableFunc(result.observations, func(a, b Observation) int { return cmp.Compare(a.Time, b.Time) })
+	slices.SortStableFunc(result.observations, func(a, b replicastate.Observation) int { return cmp.Compare(a.Time, b.Time) })
 	return result
 }
 
@@ -115,18 +117,45 @@ type receipt struct {
 type receipts []receipt
 
 // replay passes r through a Monitor and a model of the commit path of strictText.
-func (r recording) replay(t *testing.T, policy Policy) (result receipts) {
+func (r recording) replay(t *testing.T, policy Policy) receipts {
+	t.Helper()
+	return r.replayUpdates(t, policy, func(monitor *Monitor, now host.Time) { monitor.Update(now) })
+}
+
+// The periods of two simpler policies, with which the monitor is compared.
+const thresholdPeriod, periodicCheckPeriod = updateInterval, 5 * time.Second
+
+// replayChecks is replay for a policy that compares the highest lag with the timeout once in each period.
+func (r recording) replayChecks(t *testing.T, period time.Duration) receipts {
+	t.Helper()
+	var checkedAt host.Time
+	return r.replayUpdates(t, PolicyTimeoutOnly, func(monitor *Monitor, now host.Time) {
+		if now/period == checkedAt/period {
+			return
+		}
+		checkedAt, monitor.scopes[0].Step = now, 0
+		for node := range r.nodes.All() {
+			if monitor.replicas.GetLag(now, node) > strictTimeout {
+				monitor.scopes[0].Step = 1
+			}
+		}
+	})
+}
+
+func (r recording) replayUpdates(t *testing.T, policy Policy, update func(*Monitor, host.Time)) (result receipts) {
 	t.Helper()
 	compiled, err := scope.Compile(strictText, scope.Topology{Groups: []scope.Group{{Name: "a", Nodes: r.nodes}}})
 	require.NoError(t, err)
-	monitor := New(Options{Policy: policy}, clockOrigin-time.Minute, r.nodes)
+	replicas := replicastate.NewTracker(clockOrigin-time.Minute, r.nodes)
+	monitor := New(Options{Policy: policy}, clockOrigin-time.Minute, replicas)
 	state := monitor.Track("strict", compiled)
 	var durable api.NodeIndexes
 	var waiting deque.Deque[receipt]
 	var passedAt time.Duration
 	runPass := func(now time.Duration) {
 		passedAt = now
-		monitor.Update(clockOrigin + now)
+		replicas.Update(clockOrigin + now)
+		update(monitor, clockOrigin+now)
 		strictIndex := compiled.Steps[0].Rule.FindIndex(&durable, r.nodes)
 		floorIndex := compiled.Steps[1].Rule.FindIndex(&durable, r.nodes)
 		for waiting.Len() > 0 && waiting.Front().lastIndex <= floorIndex {
@@ -154,7 +183,7 @@ func (r recording) replay(t *testing.T, policy Policy) (result receipts) {
 		}
 		if observation.Node != api.NoNode {
 			durable[observation.Node] = observation.Index
-			monitor.ObserveConfirm(clockOrigin+now, observation.Node, observation.Index)
+			replicas.ObserveConfirm(clockOrigin+now, observation.Node, observation.Index)
 		} else {
 			frame := receipt{appendedAt: now, lastIndex: observation.Index, writeCount: 1}
 			if gap := observation.Index - lastIndex; gap < 10_000 { // A larger gap precedes the trace.
@@ -165,7 +194,7 @@ func (r recording) replay(t *testing.T, policy Policy) (result receipts) {
 			}
 			lastIndex = observation.Index
 			waiting.PushBack(frame)
-			monitor.ObserveAppend(clockOrigin+now, observation.Index, observation.Bytes)
+			replicas.ObserveAppend(clockOrigin+now, observation.Index, observation.Bytes)
 		}
 		// The leader handles all queued messages before a pass.
 		if i+1 == len(r.observations) || r.observations[i+1].Time-now > 10*time.Microsecond {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/transitions"
+	"github.com/tervola/quorate/internal/engine/replicastate"
 	"github.com/tervola/quorate/internal/scope"
 )
 
@@ -63,20 +64,20 @@ type trace struct {
 	degradedTime, timeoutTime time.Duration
 }
 
-func newTrace(t testing.TB, policy Policy, scopeText string) *trace {
+func newTrace(t testing.TB, scopeText string) *trace {
 	t.Helper()
 	const nodes = 1<<nodeCount - 1
 	compiled, err := scope.Compile(scopeText, scope.Topology{Groups: []scope.Group{{Name: "a", Nodes: nodes}}})
 	require.NoError(t, err)
-	monitor := New(Options{Policy: policy}, clockOrigin, nodes)
-	monitor.Recorder = NewRecorder(clockOrigin)
+	monitor := New(Options{}, clockOrigin, replicastate.NewTracker(clockOrigin, nodes))
+	monitor.replicas.Recorder = replicastate.NewRecorder(clockOrigin)
 	return &trace{monitor: monitor, state: monitor.Track("test", compiled), random: rand.New(rand.NewPCG(1, 2)), appendInterval: ms, appendBytes: 40_000}
 }
 
 // newHealthyTrace returns a trace that has run for two seconds, beyond electionGrace.
-func newHealthyTrace(t testing.TB, policy Policy, scopeText string) *trace {
+func newHealthyTrace(t testing.TB, scopeText string) *trace {
 	t.Helper()
-	tr := newTrace(t, policy, scopeText)
+	tr := newTrace(t, scopeText)
 	tr.advanceTime(2*time.Second, setFaultyLatency(0))
 	return tr
 }
@@ -86,22 +87,23 @@ func (tr *trace) advanceTime(duration time.Duration, getLatency latencyModel) {
 		tr.elapsed += ms
 		now := clockOrigin + tr.elapsed
 		if index := uint64(tr.elapsed / ms); tr.elapsed%tr.appendInterval == 0 {
-			tr.monitor.ObserveAppend(now, index, tr.appendBytes)
+			tr.monitor.replicas.ObserveAppend(now, index, tr.appendBytes)
 			for node := range api.NodeID(nodeCount) {
 				tr.inFlight[node].PushBack(confirmation{now + getLatency(node, tr.elapsed), index})
 			}
 		}
 		for node := range api.NodeID(nodeCount) {
 			for queue := &tr.inFlight[node]; queue.Len() > 0 && queue.Front().time <= now; {
-				tr.monitor.ObserveConfirm(now, node, queue.PopFront().index)
+				tr.monitor.replicas.ObserveConfirm(now, node, queue.PopFront().index)
 			}
 		}
+		tr.monitor.replicas.Update(now)
 		for _, event := range tr.monitor.Update(now) {
 			tr.events, tr.eventTimes = append(tr.events, event), append(tr.eventTimes, tr.elapsed-event.Age)
 		}
 		if tr.state.Step > 0 {
 			tr.degradedTime += ms
-		} else if tr.monitor.GetLag(now, faultyNode) > strictTimeout {
+		} else if tr.monitor.replicas.GetLag(now, faultyNode) > strictTimeout {
 			tr.timeoutTime += ms
 		}
 	}
@@ -110,11 +112,11 @@ func (tr *trace) advanceTime(duration time.Duration, getLatency latencyModel) {
 // getRecording returns what the trace has done so far.
 func (tr *trace) getRecording(t *testing.T) recording {
 	t.Helper()
-	observations, err := DecodeTrace(tr.monitor.Recorder.GetTrace())
+	observations, err := replicastate.DecodeTrace(tr.monitor.replicas.Recorder.GetTrace())
 	require.NoError(t, err)
 	// Real replicas rarely confirm at the same instant, which would give a degraded scope strict receipts.
 	stagger := func(node api.NodeID, _ time.Duration) time.Duration { return time.Duration(node) * ms / 50 }
-	return recording{tr.monitor.nodes, observations}.addDelay(stagger)
+	return recording{tr.monitor.replicas.GetNodes(), observations}.addDelay(stagger)
 }
 
 // stallRandomNodes runs for duration while a random node stalls about every meanInterval.

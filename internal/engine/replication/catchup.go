@@ -4,58 +4,51 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/engine/replicastate"
 	"github.com/tervola/quorate/internal/host"
-)
-
-// A replica is either on the live stream or catching up, and each state has its own choice of source. The lag that
-// ends a catch-up is half of the lag that starts one, so the round trip that a change of source costs cannot undo it.
-// The leader sends whatever backlog is left then, so a replica stays with its peer while its lag still falls.
-const (
-	maxLiveLag     = maxHealthyLag / 2
-	minLagDecrease = 10 * time.Millisecond
 )
 
 // chooseSource fills the fields of directive that say who feeds node.
 func (p *Progress) chooseSource(now host.Time, node api.NodeID, directive *Directive) {
 	r := &p.replicas[node]
-	p.updateCatchUp(now, node)
+	lag := p.states.GetLag(now, node)
 	directive.Source = p.state.Leader
-	directive.ShouldDrain = p.isReachable(now, r.Source)
-	if r.isCatchingUp {
+	directive.ShouldDrain = p.states.IsReachable(now, r.Source)
+	if p.needsCatchUpSource(node, lag) {
 		directive.Source = p.chooseCatchUpSource(now, node)
 		// A new leader may not have heard yet of a peer that retains more.
-		directive.NeedsCheckpoint = !p.retainsNextEntry(directive.Source, node) && now-p.startedAt > silenceTimeout
+		directive.NeedsCheckpoint = !p.retainsNextEntry(directive.Source, node) && p.states.GetEpochAge(now) > replicastate.SilenceTimeout
 	}
 	r.directedSource, r.isRedirected = directive.Source, directive.Source != p.state.Leader
+	r.previousLag = lag
 }
 
 // IsRedirected reports whether the last Directive has told node to use another source than the leader.
 func (p *Progress) IsRedirected(node api.NodeID) bool { return p.replicas[node].isRedirected }
 
-// updateCatchUp decides whether node is too far behind for the live stream.
-func (p *Progress) updateCatchUp(now host.Time, node api.NodeID) {
-	r, lag := &p.replicas[node], p.monitor.GetLag(now, node)
-	hasWholeLog := r.Received == p.log.Last.Index
+// needsCatchUpSource reports whether node is too far behind for the live stream.
+//
+// The lag that ends a catch-up is half of the lag that starts one, so the round trip that a change of source costs
+// cannot undo it. The leader sends whatever backlog is left then, so a replica stays with its peer while its lag falls.
+func (p *Progress) needsCatchUpSource(node api.NodeID, lag time.Duration) bool {
+	r := &p.replicas[node]
+	lacksEntries := r.Received != p.log.Last.Index
 	// The tail can outlast a trim, but Sender omits trimmed entries. A leader that appends nothing measures no lag.
 	canStream := p.log.tail.startsAtOrBefore(r.Received+1) && p.retainsNextEntry(p.state.Leader, node)
-	switch {
-	case r.Rebuilding || !hasWholeLog && (lag > maxHealthyLag || !canStream):
-		r.isCatchingUp = true
-	case lag <= maxLiveLag && lag > r.previousLag-minLagDecrease:
-		r.isCatchingUp = false
-	}
-	r.previousLag = lag
+	isBehind := lacksEntries && (p.states.GetState(node) != replicastate.Live || !canStream)
+	isConverging := r.isRedirected && (2*lag > replicastate.MaxLiveLag || lag < r.previousLag)
+	return r.Rebuilding || isBehind || isConverging
 }
 
 // chooseCatchUpSource returns the node from which node should fetch its backlog. That is the leader only if no peer
 // can do as well, so that catch-up costs the leader's link and disk nothing.
 func (p *Progress) chooseCatchUpSource(now host.Time, node api.NodeID) api.NodeID {
 	r, leader := &p.replicas[node], p.state.Leader
-	healthy := p.GetHealthy(now).With(leader)
+	healthy := p.states.GetLive().With(leader)
 	// Replicas that catch up from each other could all end up without a feed from the leader.
 	live := healthy
 	for peer := range healthy.Without(leader).All() {
-		if p.replicas[peer].isCatchingUp {
+		if p.IsRedirected(peer) {
 			live = live.Without(peer)
 		}
 	}
@@ -79,7 +72,7 @@ func (p *Progress) chooseCatchUpSource(now host.Time, node api.NodeID) api.NodeI
 	for candidate := range (p.nodes.Without(node).Without(leader) &^ r.SilentSources).All() {
 		peer := &p.replicas[candidate]
 		isAhead := healthy.Contains(candidate) || peer.Durable > r.Received
-		canServe := isAhead && p.isReachable(now, candidate) && !peer.Rebuilding
+		canServe := isAhead && p.states.IsReachable(now, candidate) && !peer.Rebuilding
 		score, bestScore := computeScore(candidate), computeScore(best)
 		if canServe && (score > bestScore || score == bestScore && peer.Durable > p.replicas[best].Durable) {
 			best = candidate
@@ -91,7 +84,7 @@ func (p *Progress) chooseCatchUpSource(now host.Time, node api.NodeID) api.NodeI
 // countFeeds returns how many replicas other than node each peer has been told to feed.
 func (p *Progress) countFeeds(now host.Time, node api.NodeID) (feeds [api.MaxMembers]uint8) {
 	for other := range p.nodes.Without(node).All() {
-		if p.IsRedirected(other) && p.isReachable(now, other) {
+		if p.IsRedirected(other) && p.states.IsReachable(now, other) {
 			feeds[p.replicas[other].directedSource]++
 		}
 	}

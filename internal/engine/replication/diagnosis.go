@@ -6,14 +6,13 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/engine/replicastate"
 	"github.com/tervola/quorate/internal/host"
 )
 
 const (
 	// transferSampleInterval is the minimum period over which a status compares rates.
 	transferSampleInterval = time.Second
-	// minExplainedLag is the lag from which a status has a cause.
-	minExplainedLag = time.Second
 	// maxHealthyApplyLag is how far a streaming replica's store may be behind the leader's.
 	maxHealthyApplyLag = 2 * time.Second
 )
@@ -83,13 +82,13 @@ func (p *Progress) GetStatus(now host.Time, node api.NodeID) api.ReplicaStatus {
 	switch {
 	case node == p.state.Leader:
 		status.State = "leader"
-	case r.heardAt == 0 && now-p.startedAt <= silenceTimeout:
+	case !p.states.WasHeard(node) && p.states.GetEpochAge(now) <= replicastate.SilenceTimeout:
 		status.State = "unknown"
-	case !p.isReachable(now, node):
+	case !p.states.IsReachable(now, node):
 		status.State = "unreachable"
 	case r.Rebuilding:
 		status.State = "rebuilding"
-	case !r.member.CaughtUp || lag > maxHealthyLag:
+	case p.states.GetState(node) == replicastate.CatchingUp || lag > replicastate.MaxLiveLag:
 		status.State = "catching_up"
 	case p.measureApplyLag(r) > maxHealthyApplyLag:
 		status.State, status.Applying = "catching_up", true
@@ -100,13 +99,13 @@ func (p *Progress) GetStatus(now host.Time, node api.NodeID) api.ReplicaStatus {
 
 // measureLag returns the age of the oldest entry that node lacks. If isKnown is false, that is a lower bound.
 //
-// The monitor's lag starts again with each epoch, and is the epoch's age for a node that counts toward no rule.
+// The tracker's lag starts again with each epoch, and is the epoch's age for a node that counts toward no rule.
 func (p *Progress) measureLag(now host.Time, node api.NodeID) (lag time.Duration, isKnown bool) {
 	r := &p.replicas[node]
 	if r.member.CaughtUp {
-		lag = p.monitor.GetLag(now, node)
+		lag = p.states.GetLag(now, node)
 	}
-	if r.heardAt == 0 || r.Rebuilding {
+	if !p.states.WasHeard(node) || r.Rebuilding {
 		return lag, false
 	}
 	history := p.state.History
@@ -130,7 +129,7 @@ func (p *Progress) measureApplyLag(r *replica) time.Duration {
 // GetDiskFull returns the reachable nodes that lack disk space.
 func (p *Progress) GetDiskFull(now host.Time) (nodes api.NodeSet) {
 	for node := range p.nodes.All() {
-		if p.replicas[node].IsDiskFull && p.isReachable(now, node) {
+		if p.replicas[node].IsDiskFull && p.states.IsReachable(now, node) {
 			nodes = nodes.With(node)
 		}
 	}
@@ -141,13 +140,13 @@ func (p *Progress) GetDiskFull(now host.Time) (nodes api.NodeSet) {
 func (p *Progress) ExplainLag(now host.Time, node api.NodeID) string {
 	r := &p.replicas[node]
 	lag, _ := p.measureLag(now, node)
-	isReachable := p.isReachable(now, node)
+	isReachable := p.states.IsReachable(now, node)
 	switch {
 	case isReachable && r.IsDiskFull:
 		return "its disk is full"
 	case isReachable && r.Rebuilding:
 		return p.explainCopy(now, r)
-	case lag < minExplainedLag:
+	case lag <= replicastate.MaxLiveLag:
 		return ""
 	case !isReachable:
 		return "not confirming: the leader does not hear from it"
@@ -169,7 +168,7 @@ func (p *Progress) explainTransfer(now host.Time, r *replica, lag time.Duration)
 	receiveRate := float64(int64(r.ReceivedBytes)-first.receivedBytes) / seconds
 	var cause, timeLeft string
 	switch {
-	case r.IsDiskSlow && now-r.advancedAt > minExplainedLag:
+	case r.IsDiskSlow && now-r.advancedAt > transferSampleInterval:
 		cause = "not confirming: its disk has stalled"
 	case lag <= 3*r.WriteDuration:
 		cause = fmt.Sprintf("its disk takes %v for a write", r.WriteDuration.Round(time.Millisecond))

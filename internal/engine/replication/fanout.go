@@ -11,7 +11,6 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/logentry"
 	"github.com/tervola/quorate/internal/host"
-	"github.com/tervola/quorate/internal/metadata"
 )
 
 // A leader that sends each frame to each replica saturates its link long before any other resource. Relays spread that
@@ -42,6 +41,7 @@ const (
 // fanOut is the part of the leader's Sender that routes frames through relays.
 type fanOut struct {
 	*Sender
+	progress     *Progress
 	links        linkMonitor
 	policy       relayPolicy
 	codec        stripeCodec
@@ -58,13 +58,16 @@ type fanOut struct {
 	backlogAt host.Time
 }
 
-// SetState gives the Sender of the leader its topology, which lets it use relays. Their goal is that every replica
-// confirms within timeout.
-func (s *Sender) SetState(state *metadata.State, timeout time.Duration) {
+// SetProgress gives the Sender of the leader the topology and the replicas' states, which lets it use relays. Their
+// goal is that every replica confirms within timeout. It follows each Progress.SetState.
+func (s *Sender) SetProgress(progress *Progress, timeout time.Duration) {
 	if s.fanOut == nil {
-		s.fanOut = &fanOut{Sender: s, links: linkMonitor{estimator: &s.estimator}, policy: newRelayPolicy(s.log.host.Now(), s.log)}
+		s.fanOut = &fanOut{
+			Sender: s, progress: progress,
+			links: linkMonitor{estimator: &s.estimator}, policy: newRelayPolicy(s.log.host.Now(), s.log),
+		}
 	}
-	s.fanOut.links.setGroups(state)
+	s.fanOut.links.setGroups(progress.state)
 	s.fanOut.policy.setTimeout(timeout)
 }
 

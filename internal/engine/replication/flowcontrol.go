@@ -6,6 +6,7 @@ import (
 
 	"github.com/gammazero/deque"
 
+	"github.com/tervola/quorate/internal/engine/replicastate"
 	"github.com/tervola/quorate/internal/host"
 )
 
@@ -114,10 +115,10 @@ func (c *flowControl) updateCohortLimit(receivedBytes int, delay time.Duration) 
 
 func (c *flowControl) hasCohortCapacity() bool { return c.inFlightBytes < c.cohortLimitBytes }
 
-// detectStall lowers the limit to the bytes in flight if none have arrived for silenceTimeout. They may be lost, and
+// detectStall lowers the limit to the bytes in flight if none have arrived for replicastate.SilenceTimeout. They may be lost, and
 // whatever followed them would be discarded.
 func (c *flowControl) detectStall(now host.Time) {
-	if c.inFlight.Len() > 0 && now-max(c.receivedAt, c.inFlight.Front().sentAt) > silenceTimeout {
+	if c.inFlight.Len() > 0 && now-max(c.receivedAt, c.inFlight.Front().sentAt) > replicastate.SilenceTimeout {
 		c.limitBytes = max(min(c.limitBytes, c.inFlightBytes), c.minBytes)
 	}
 }

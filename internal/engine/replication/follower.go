@@ -7,6 +7,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/logentry"
+	"github.com/tervola/quorate/internal/engine/replicastate"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/storage"
@@ -53,7 +54,7 @@ type Follower struct {
 	heardAt, silentAt host.Time
 	// directive is the last one of this session, or one that names state.Source before the first.
 	directive Directive
-	// Directives have arrived without a gap of silenceTimeout from connectedAt until directedAt. At other times the
+	// Directives have arrived without a gap of replicastate.SilenceTimeout from connectedAt until directedAt. At other times the
 	// fault may be this node's, so a silent source is not blamed.
 	connectedAt, directedAt host.Time
 	sourceTimeout           time.Duration
@@ -107,7 +108,7 @@ func (f *Follower) HandleDirective(now host.Time, session Session, directive *Di
 	}
 	f.rejoinIndex = directive.RejoinIndex
 	f.freshness.Add(directive.FreshAt, directive.FreshIndex)
-	if now-f.directedAt > silenceTimeout {
+	if now-f.directedAt > replicastate.SilenceTimeout {
 		f.connectedAt = now
 	}
 	f.directedAt = now
@@ -210,7 +211,7 @@ func (f *Follower) startRebuild() {
 			l.host.Logger().Warn("checkpoint transfer interrupted", "error", err)
 			l.rebuilding = false
 			// After an outage of this node's own link, the same source resumes the copy.
-			if now := l.host.Now(); now-f.directedAt <= silenceTimeout && now-f.connectedAt > 2*minSourceTimeout {
+			if now := l.host.Now(); now-f.directedAt <= replicastate.SilenceTimeout && now-f.connectedAt > 2*minSourceTimeout {
 				f.avoidSource(now, source)
 			}
 			return

@@ -67,8 +67,6 @@ const (
 	// streamingHeartbeatInterval exceeds the interval of an idle leader's probes, so that their
 	// confirmations replace the heartbeats.
 	streamingHeartbeatInterval = 120 * time.Millisecond
-	// silenceTimeout is how long a node may be silent before it is treated as unreachable.
-	silenceTimeout = 300 * time.Millisecond
 	// maxChunkBytes bounds one message and one read of the log files, give or take a frame.
 	maxChunkBytes = 1 << 20
 )

@@ -4,52 +4,42 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/engine/replicastate"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata"
 )
 
-const (
-	// directiveInterval applies while no promise prompts a directive.
-	directiveInterval = 100 * time.Millisecond
-	// maxHealthyLag is the lag above which a replica is neither eligible for a grant nor a source.
-	maxHealthyLag = 500 * time.Millisecond
-)
+// directiveInterval applies while no promise prompts a directive.
+const directiveInterval = 100 * time.Millisecond
 
-// LagMonitor measures each node's lag from its confirmations.
-type LagMonitor interface {
-	ObserveConfirm(now host.Time, node api.NodeID, durableIndex uint64)
-	GetLag(now host.Time, node api.NodeID) time.Duration
-}
-
-// Progress is the write leader's record of every data node, itself included.
+// Progress holds the log positions of every data node, the leader included. It passes their confirmations to a
+// replicastate.Tracker, and tells each replica its source.
 type Progress struct {
 	// Durable and Applied are 0 for a node that does not count toward rules.
 	Durable, Applied api.NodeIndexes
 	// TimelyIndex is the highest index that a replica has stored within the leader's lease by its own clock.
 	TimelyIndex uint64
 
-	log       *Log
-	monitor   LagMonitor
-	state     *metadata.State
-	nodes     api.NodeSet
-	replicas  [api.MaxMembers]replica
-	startedAt host.Time
+	log      *Log
+	states   *replicastate.Tracker
+	state    *metadata.State
+	nodes    api.NodeSet
+	replicas [api.MaxMembers]replica
 }
 
 type replica struct {
 	member  *metadata.Member
 	session Session
-	// Confirm is the newest of the member's current incarnation; heardAt is 0 before the first.
+	// Confirm is the newest of the member's current incarnation.
 	Confirm
-	heardAt, directedAt host.Time
+	directedAt host.Time
 	// advancedAt is when Durable last changed.
 	advancedAt host.Time
 	// rejoinIndex is the end of the leader's log when it first heard this process. No earlier
 	// process of the replica has confirmed a later entry.
 	rejoinIndex uint64
 	// clock belongs to the process of session.
-	clock        replicaClock
-	isCatchingUp bool
+	clock replicaClock
 	// previousLag, directedSource and isRedirected belong to the last Directive.
 	previousLag    time.Duration
 	directedSource api.NodeID
@@ -59,22 +49,25 @@ type replica struct {
 }
 
 // NewProgress returns the record of a new leader. Call SetState before any other method.
-func NewProgress(now host.Time, log *Log, monitor LagMonitor) *Progress {
-	return &Progress{log: log, monitor: monitor, startedAt: now}
+func NewProgress(log *Log, states *replicastate.Tracker) *Progress {
+	return &Progress{log: log, states: states}
 }
 
 // SetState follows the membership, and forgets the progress of replaced and removed incarnations.
 func (p *Progress) SetState(now host.Time, state *metadata.State) {
 	previous := p.nodes
 	p.state, p.nodes = state, state.GetReplicas()
+	p.states.SetNodes(p.nodes, p.nodes&^state.GetCaughtUpReplicas())
 	for node := range (previous | p.nodes).All() {
 		r, member := &p.replicas[node], state.GetMember(node)
 		if !p.nodes.Contains(node) || r.member != nil && r.member.Incarnation != member.Incarnation {
 			*r = replica{}
+			p.states.ForgetNode(node)
 		}
 		r.member = member
 		p.publish(now, node)
 	}
+	p.states.Update(now)
 }
 
 func (p *Progress) publish(now host.Time, node api.NodeID) {
@@ -83,7 +76,7 @@ func (p *Progress) publish(now host.Time, node api.NodeID) {
 		durable, applied = r.Durable, r.Applied
 	}
 	if durable != p.Durable[node] {
-		p.monitor.ObserveConfirm(now, node, durable)
+		p.states.ObserveConfirm(now, node, durable)
 	}
 	p.Durable[node], p.Applied[node] = durable, applied
 }
@@ -91,9 +84,10 @@ func (p *Progress) publish(now host.Time, node api.NodeID) {
 // RecordLocal records the leader's own progress.
 func (p *Progress) RecordLocal(now host.Time) {
 	r := &p.replicas[p.state.Leader]
-	r.Durable, r.Applied, r.heardAt = p.log.Durable.Index, p.log.Applied.Index, now
+	r.Durable, r.Applied = p.log.Durable.Index, p.log.Applied.Index
 	r.Base, r.IsDiskFull = p.log.Base.Index, p.log.LacksSpace()
 	p.publish(now, p.state.Leader)
+	p.states.ObserveMessage(now, p.state.Leader)
 }
 
 // HandleConfirm records a replica's progress and periodically answers with a Directive. freshIndex is at
@@ -106,21 +100,20 @@ func (p *Progress) HandleConfirm(now host.Time, from api.NodeID, session Session
 	}
 	if session.Run != r.session.Run {
 		r.rejoinIndex = p.log.Last.Index
+		r.clock = replicaClock{}
 	}
 	if confirm.Durable != r.Durable {
 		r.advancedAt = now
-	}
-	if session.Run != r.session.Run {
-		r.clock = replicaClock{}
 	}
 	r.clock.addReading(clockReading{confirm.SentAt, now})
 	if confirm.SentAt < r.clock.leaseUntil {
 		p.TimelyIndex = max(p.TimelyIndex, confirm.Durable)
 	}
 	isNewSession := session != r.session
-	wasInterrupted := session.Run != r.session.Run || now-r.heardAt > minExplainedLag || r.Rebuilding
-	r.session, r.Confirm, r.heardAt = session, *confirm, now
+	wasInterrupted := session.Run != r.session.Run || !p.states.IsReachable(now, from) || r.Rebuilding
+	r.session, r.Confirm = session, *confirm
 	p.publish(now, from)
+	p.states.ObserveMessage(now, from)
 	p.sampleTransfer(now, r, wasInterrupted)
 	r.sampleCopy(now)
 	if isNewSession || now-r.directedAt >= directiveInterval {
@@ -148,29 +141,11 @@ func (p *Progress) sendDirective(now host.Time, node api.NodeID, freshIndex uint
 	p.log.host.Send(node, host.ChannelReplication, directive.encode(p.state.Epoch, r.session))
 }
 
-func (p *Progress) isReachable(now host.Time, node api.NodeID) bool {
-	heardAt := p.replicas[node].heardAt
-	return heardAt != 0 && now-heardAt <= silenceTimeout
-}
-
-// GetHealthy returns the nodes that count toward rules, are reachable and keep up. A node that a new leader
-// has not heard yet is presumed healthy for two heartbeats.
-func (p *Progress) GetHealthy(now host.Time) api.NodeSet {
-	var healthy api.NodeSet
-	isStarting := now-p.startedAt < 2*heartbeatInterval
-	for node := range p.nodes.All() {
-		if p.replicas[node].member.CaughtUp && (isStarting || p.isReachable(now, node) && p.monitor.GetLag(now, node) <= maxHealthyLag) {
-			healthy = healthy.With(node)
-		}
-	}
-	return healthy
-}
-
 // ListCaughtUp returns the new incarnations that now hold the log as it stood when they rejoined.
 func (p *Progress) ListCaughtUp() []metadata.MarkCaughtUp {
 	var commands []metadata.MarkCaughtUp
 	for node := range p.nodes.All() {
-		if r := &p.replicas[node]; !r.member.CaughtUp && r.heardAt != 0 && r.Durable >= r.rejoinIndex {
+		if r := &p.replicas[node]; !r.member.CaughtUp && p.states.WasHeard(node) && r.Durable >= r.rejoinIndex {
 			commands = append(commands, metadata.MarkCaughtUp{Node: node, Incarnation: r.Incarnation})
 		}
 	}

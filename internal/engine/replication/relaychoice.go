@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/engine/replicastate"
 	"github.com/tervola/quorate/internal/host"
 )
 
@@ -32,7 +33,7 @@ type relayRecord struct {
 
 // recordMiss suspects the relay on the word of one timely replica, or of any two.
 func (r *relayRecord) recordMiss(now host.Time, replica api.NodeID, isTimely bool) {
-	if isTimely || replica != r.missedBy && now-r.missedAt < silenceTimeout {
+	if isTimely || replica != r.missedBy && now-r.missedAt < replicastate.SilenceTimeout {
 		r.suspectedUntil = now + suspicionDuration
 	}
 	r.missedBy, r.missedAt = replica, now
@@ -57,15 +58,18 @@ func (f *fanOut) selectTimely(now host.Time, nodes api.NodeSet) api.NodeSet {
 	return nodes
 }
 
-// selectCandidates omits the suspected nodes and those that feed a catch-up, unless that would leave all the
-// forwarding to fewer than half of timely. During a backlog, a suspect that has forwarded a shard since counts as
-// a candidate, because any relay may be late then.
+// selectCandidates omits the nodes that are not live, are held or suspected, or feed a catch-up, unless that would
+// leave all the forwarding to fewer than half of timely. During a backlog, a suspect that has forwarded a shard since
+// counts as a candidate, because any relay may be late then.
 func (f *fanOut) selectCandidates(now host.Time, timely api.NodeSet) api.NodeSet {
-	candidates := timely &^ f.getCatchUpSources(now)
+	states := f.progress.states
+	candidates := timely & states.GetLive() &^ states.GetHeld()
+	feedCounts := f.progress.countFeeds(now, f.self)
 	hasBacklog := f.estimateQueueDelay(timely) > minBacklogDelay
 	for node := range candidates.All() {
 		record := &f.relays[node]
-		if now < record.suspectedUntil && (!hasBacklog || record.forwardedAt <= record.missedAt) {
+		isSuspected := now < record.suspectedUntil && (!hasBacklog || record.forwardedAt <= record.missedAt)
+		if isSuspected || feedCounts[node] > 0 {
 			candidates = candidates.Without(node)
 		}
 	}
@@ -73,15 +77,6 @@ func (f *fanOut) selectCandidates(now host.Time, timely api.NodeSet) api.NodeSet
 		return timely
 	}
 	return candidates
-}
-
-func (f *fanOut) getCatchUpSources(now host.Time) (sources api.NodeSet) {
-	for node := range (f.links.nodes &^ f.subscribed).All() {
-		if peer := f.subscribers[node]; peer != nil && now-peer.heardAt <= silenceTimeout {
-			sources = sources.With(peer.source)
-		}
-	}
-	return sources
 }
 
 // chooseRelays returns up to width of timely: those that have waited longest for a turn, in different groups where

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/logentry"
+	"github.com/tervola/quorate/internal/engine/replicastate"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/storage"
 )
@@ -128,7 +129,7 @@ func (s *Sender) Advance(now host.Time) (deadline host.Time) {
 	s.updateEstimates(now)
 	for node := range s.subscribed.All() {
 		target := s.subscribers[node]
-		if now-target.heardAt > silenceTimeout {
+		if now-target.heardAt > replicastate.SilenceTimeout {
 			s.subscribed = s.subscribed.Without(node)
 		}
 		target.flow.detectStall(now)

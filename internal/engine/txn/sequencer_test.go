@@ -11,6 +11,7 @@ import (
 	"github.com/tervola/quorate/internal/codec/logentry"
 	"github.com/tervola/quorate/internal/engine/commit"
 	"github.com/tervola/quorate/internal/engine/monitor"
+	"github.com/tervola/quorate/internal/engine/replicastate"
 	"github.com/tervola/quorate/internal/host/hosttest"
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/storage/kvstore"
@@ -38,7 +39,7 @@ func newFixture(t testing.TB) *fixture {
 	require.NoError(t, err)
 	f := &fixture{t: t, host: hosttest.New(), store: opened, grants: &commit.Grants{StampedIndex: math.MaxUint64}}
 	f.tracker = commit.NewTracker(f.host, f.grants, &f.durable, &f.durable, nil)
-	f.sequencer = NewSequencer(f.host, opened, nil, f, f.tracker, monitor.New(monitor.Options{}, f.host.Time, 1), 1<<20)
+	f.sequencer = NewSequencer(f.host, opened, nil, f, f.tracker, monitor.New(monitor.Options{}, f.host.Time, replicastate.NewTracker(f.host.Time, 1)), 1<<20)
 	f.sequencer.SetState(&metadata.State{
 		Epoch: 1, NextTable: 2, History: metadata.History{{Epoch: 1, FirstIndex: 1}},
 		Members: []metadata.Member{{Name: "a1", Group: "a", CaughtUp: true}},

@@ -304,7 +304,7 @@ var mutations = []mutation{
 	{"election_ranks_floors", "control/controller.go", "report.Rank = c.placement.rankLeader(node, available)", ""},
 	disableCondition("handover_fences_no_table", "engine/placement.go", "!l.grants.AreCoveredBy(healthy)"),
 	disableCondition("handover_for_floors", "control/placement.go", "forFloors != 0"),
-	{"replica_settles", "control/placement.go", "unsettled = unsettled.With(node)", ""},
+	{"replica_settles", "control/placement.go", "& s.logReport.UnsettledNodes", "& 0"},
 	{"slow_handover_keeps_floors", "control/placement.go", "forSpeed &= timely", "forSpeed = timely"},
 	{"return_keeps_floors", "control/placement.go", "forGroup &= timely", "forGroup = timely"},
 	forceCondition("floor_backoff", "control/placement.go", "s.now >= s.placement.floorHandovers.until"),

@@ -1,4 +1,4 @@
-package monitor
+package replicastate
 
 import (
 	"math"
@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	trendWindow = 400 * time.Millisecond
+	// A window has trendFrameCount frames. The lowest of a few latencies, as in a fixed time at a low rate, is noise.
+	trendFrameCount = 300
 	// slowStride is the distance, in windows, between the samples that show a slow rise.
 	slowStride = 3
 	// A latency is rising if its offset has grown by minGrowthPercent of the timeout twice in a row, and has reached
@@ -19,7 +20,7 @@ const (
 	noLatency        = time.Duration(math.MaxInt64)
 )
 
-// trend follows a replica's offset: by how much its lowest latency in a trendWindow exceeds twice that of the median
+// trend follows a replica's offset: by how much its lowest latency in a window exceeds twice that of the median
 // node. Stalls do not change it, and neither does a load that slows all nodes in proportion.
 type trend struct {
 	// lowestLatency is that of the current window, or noLatency.
@@ -28,25 +29,28 @@ type trend struct {
 	offsets [2*slowStride + 1]time.Duration
 }
 
-func (m *Monitor) endTrendWindow() {
+func (t *Tracker) endTrendWindow() {
 	latencies := make([]time.Duration, 0, api.MaxMembers)
-	for node := range m.nodes.All() {
-		latencies = append(latencies, m.replicas[node].trend.lowestLatency)
+	for node := range t.nodes.All() {
+		latencies = append(latencies, t.replicas[node].trend.lowestLatency)
 	}
 	slices.Sort(latencies)
-	for node := range m.nodes.All() {
-		t := &m.replicas[node].trend
-		copy(t.offsets[1:], t.offsets[:])
-		if median := latencies[len(latencies)/2]; t.lowestLatency != noLatency && median != noLatency {
-			t.offsets[0] = t.lowestLatency - 2*median
-		}
-		t.lowestLatency = noLatency
+	for node := range t.nodes.All() {
+		t.replicas[node].trend.endWindow(latencies[len(latencies)/2])
 	}
 }
 
-// isRising reports whether the offset is rising, and the present wait has not fallen below it.
-func (t *trend) isRising(timeout, wait time.Duration) bool {
-	offsets := &t.offsets
+func (t *trend) endWindow(medianLatency time.Duration) {
+	copy(t.offsets[1:], t.offsets[:])
+	if t.lowestLatency != noLatency && medianLatency != noLatency {
+		t.offsets[0] = t.lowestLatency - 2*medianLatency
+	}
+	t.lowestLatency = noLatency
+}
+
+// IsLatencyRising reports whether the offset of node is rising toward timeout, and wait has not fallen below it.
+func (t *Tracker) IsLatencyRising(node api.NodeID, timeout, wait time.Duration) bool {
+	offsets := &t.replicas[node].trend.offsets
 	if offsets[0] < timeout*minOffsetPercent/100 || wait < offsets[0] {
 		return false
 	}

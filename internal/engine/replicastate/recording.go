@@ -1,4 +1,4 @@
-package monitor
+package replicastate
 
 import (
 	"bytes"
@@ -16,7 +16,7 @@ const (
 	maxTraceBytes = 64 << 20
 )
 
-// Observation is one input of a Monitor.
+// Observation is one input of a Tracker.
 type Observation struct {
 	// Time counts from the start of the trace.
 	Time time.Duration

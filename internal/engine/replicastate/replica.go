@@ -1,9 +1,10 @@
-package monitor
+package replicastate
 
 import (
 	"fmt"
 	"time"
 
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
 )
 
@@ -13,8 +14,11 @@ const (
 	rateSmoothing = 0.1
 )
 
-// replica holds one node's measurements.
+// replica holds one node's measurements and the State that follows from them.
 type replica struct {
+	state State
+	// changedAt is when the node last entered or left state Live. heardAt is the time of its last message, or 0.
+	changedAt, heardAt host.Time
 	// oldest is the record of the oldest unconfirmed entry; its time is 0 if all are confirmed.
 	oldest      appendRecord
 	confirmedAt host.Time
@@ -49,13 +53,32 @@ func (r *replica) getLag(now host.Time) time.Duration {
 	return max(now-r.oldest.time, 0)
 }
 
-// predictWait returns how long an entry appended now is expected to wait for this replica. Between the probes of an
+// GetLag returns the age of the oldest entry that node has not confirmed.
+func (t *Tracker) GetLag(now host.Time, node api.NodeID) time.Duration {
+	return t.replicas[node].getLag(now)
+}
+
+// PredictWait returns how long an entry appended now is expected to wait for node. Between the probes of an
 // idle leader the lag is 0, and two slow confirmations in a row distinguish a slow replica from a stall.
-func (r *replica) predictWait(now host.Time) time.Duration {
+func (t *Tracker) PredictWait(now host.Time, node api.NodeID) time.Duration {
+	r := &t.replicas[node]
 	return max(r.getLag(now), min(r.latencies[0], r.latencies[1]))
 }
 
-func (r *replica) describe(now host.Time, appendRate rate) string {
+// GetLastConfirm returns the time of the last confirmation of node, and its lag just before.
+func (t *Tracker) GetLastConfirm(node api.NodeID) (confirmedAt host.Time, lag time.Duration) {
+	return t.replicas[node].confirmedAt, t.replicas[node].confirmedLag
+}
+
+// EstimateBacklogSeconds returns how long node needs for the unconfirmed bytes at its recent rate.
+func (t *Tracker) EstimateBacklogSeconds(node api.NodeID) float64 {
+	r := &t.replicas[node]
+	return float64(t.history.totalBytes-r.oldest.totalBytes) / max(r.confirmRate.bytesPerSecond, 1)
+}
+
+// DescribeNode returns the lag and the rate of node as text.
+func (t *Tracker) DescribeNode(now host.Time, node api.NodeID) string {
+	r := &t.replicas[node]
 	return fmt.Sprintf("lag %v, confirming %.2f MB/s of %.2f MB/s appended",
-		r.getLag(now).Round(100*time.Microsecond), r.confirmRate.bytesPerSecond/1e6, appendRate.bytesPerSecond/1e6)
+		r.getLag(now).Round(100*time.Microsecond), r.confirmRate.bytesPerSecond/1e6, t.appendRate.bytesPerSecond/1e6)
 }

@@ -1,4 +1,4 @@
-package monitor
+package replicastate
 
 import (
 	"testing"
@@ -9,13 +9,18 @@ import (
 	"github.com/tervola/quorate/internal/api"
 )
 
+const (
+	ms          = time.Millisecond
+	clockOrigin = time.Hour
+)
+
 func recordSample() []byte {
-	monitor := New(Options{}, clockOrigin, 0b11)
-	monitor.Recorder = NewRecorder(clockOrigin)
-	monitor.ObserveAppend(clockOrigin+ms+700, 1000, 512)
-	monitor.ObserveConfirm(clockOrigin+3*ms+700, 1, 990)
-	monitor.ObserveConfirm(clockOrigin+3*ms+1400, 0, 0)
-	return monitor.Recorder.GetTrace()
+	tracker := NewTracker(clockOrigin, 0b11)
+	tracker.Recorder = NewRecorder(clockOrigin)
+	tracker.ObserveAppend(clockOrigin+ms+700, 1000, 512)
+	tracker.ObserveConfirm(clockOrigin+3*ms+700, 1, 990)
+	tracker.ObserveConfirm(clockOrigin+3*ms+1400, 0, 0)
+	return tracker.Recorder.GetTrace()
 }
 
 func TestTraceRoundTrip(t *testing.T) {
