@@ -55,3 +55,23 @@ The other controllers of those packages are unchanged, among them the gateway's 
 ## Handover
 
 A starved leader that still gets half as many cores as a candidate has is overloaded, and stays. This has a directed test, and was not run on separate machines.
+
+## A burst after idle, and shedding that did not end
+
+On one set of separate machines, two runs at 90,000 writes/s had 106,449 and 19,380 refusals in their first 10 s, where 23ab9a7 had none. The model had missed this because its
+commit took no longer than the round trip, and its one stream had the whole spare rate. With a tenth of that rate and a commit delay, it shows two defects.
+
+- The mean rate starts at 0. It limited the window, and made a backlog of 300 ms look like one of a second. The window and that threshold now follow a rise at once.
+- The shedder held the rate at 85% of what it was when shedding began. If a commit takes more than 25 ms, the smallest service time, it never saw that the capacity had returned.
+
+Each row adds one change. The model is deterministic. The last two columns offer 10,000/s to a capacity of 2,000, 5,000 or 7,000, which then returns to 20,000, with commits of 40, 80 and 150 ms.
+
+| Change | Refused of a burst of 90,000, with commits of 150; 200 ms | Lowest goodput, % of capacity | Most refused of the next 100,000 |
+|---|---|---|---|
+| Before | 69,391; 69,798 | 26 | 93,490, and all nine still shedding |
+| The window grows while the rate rises | 3,566; 6,801 | 76 | 46,943 |
+| The window follows the last sample | 1,717; 16,603 | 78 | 27,505 |
+| So does the threshold | 0; 0 | 81 | 19,297 |
+| **Growth by 1.5 instead of 1.25, toward the highest rate so far** | 0; 0 | 84 | 3,144 |
+
+Growth by 2 had the same goodput, and 8,138 refusals. Not starting to shed while the rate rises spared no refusal of the burst. Whether these defects caused the refusals on those machines is not proven.

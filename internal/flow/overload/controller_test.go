@@ -30,6 +30,8 @@ type queueModel struct {
 	isClosedLoop    bool
 	stuckPerArrival int
 	debt            float64
+	// commitDelay adds to the latency, but not to the round trip.
+	commitDelay time.Duration
 
 	maxLatency                time.Duration
 	servedCount, refusedCount int
@@ -105,7 +107,7 @@ func (q *queueModel) runLoad(duration time.Duration, arrivalCount, serviceCount 
 		if serviceCount > 0 {
 			q.runLeader(serviceCount)
 		}
-		for q.link.Len() > 0 && q.now-q.link.Front().servedAt >= q.linkDelay {
+		for q.link.Len() > 0 && q.now-q.link.Front().servedAt >= q.linkDelay+q.commitDelay {
 			request := q.link.PopFront()
 			request.Release(nil)
 			q.maxLatency = max(q.maxLatency, q.now-request.StartedAt)
@@ -318,4 +320,33 @@ func TestSpareRateIsDividedByUserAndThenByStream(t *testing.T) {
 		issuer.IssueCredits(0, 0, slices.Values(recipients))
 	}
 	assert.Equal(t, []UserCredit{{"local", 1200}}, recipients[0].TakeCredits().Users)
+}
+
+func TestBurstAfterLowLoadIsNotRefusedBelowCapacity(t *testing.T) {
+	// One of ten routers has a tenth of the spare rate, and of 90,000 writes/s.
+	const arrivalCount = 9
+	for _, latency := range []time.Duration{20 * ms, 50 * ms, 100 * ms, 150 * ms, 200 * ms} {
+		q := &queueModel{now: time.Hour, linkDelay: 2 * ms, commitDelay: latency, issuer: Issuer{SpareRate: DefaultSpareRate / 10}}
+		q.runLoad(ms, 1, capacity)
+		q.runLoad(time.Second, 0, capacity)
+		q.runLoad(10*time.Second, arrivalCount, capacity)
+		assert.Zero(t, q.refusedCount, latency)
+		assert.Less(t, q.maxLatency, 3*latency)
+	}
+}
+
+func TestSheddingEndsWhenTheCapacityReturns(t *testing.T) {
+	const arrivalCount = 10
+	for _, latency := range []time.Duration{10 * ms, 25 * ms, 40 * ms, 80 * ms, 150 * ms} {
+		for _, reducedCapacity := range []int{2, 5, 7} {
+			q := &queueModel{now: time.Hour, linkDelay: 2 * ms, commitDelay: latency, issuer: Issuer{SpareRate: DefaultSpareRate / 10}}
+			q.runLoad(4*time.Second, arrivalCount, reducedCapacity)
+			assert.True(t, q.controller.IsShedding())
+			q.runLoad(4*time.Second, arrivalCount, reducedCapacity)
+			assert.Greater(t, q.servedCount, 4000*reducedCapacity*8/10, "%v, %d", latency, reducedCapacity)
+			q.runLoad(2*time.Second, arrivalCount, capacity)
+			q.runLoad(2*time.Second, arrivalCount, capacity)
+			assert.Zero(t, q.refusedCount, "%v, %d", latency, reducedCapacity)
+		}
+	}
 }

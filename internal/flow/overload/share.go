@@ -23,11 +23,11 @@ type Share struct {
 	// These are sums since the last sample. refusedCost was not admitted, and servedCost has retired without a refusal.
 	refusedCost atomic.Int64
 	servedCost  int64
-	// rate is the cost that is served per second, in the samples in which any is.
-	rate       float64
-	shedder    shedder
-	isShedding atomic.Bool
-	timeouts   timeoutEstimate
+	// rate is the cost that is served per second, in the samples in which any is. lastRate is that of the last one.
+	rate, lastRate float64
+	shedder        shedder
+	isShedding     atomic.Bool
+	timeouts       timeoutEstimate
 }
 
 // Ticket is a request's part of the backlog. It must not be copied between TrySubmit and Release.
@@ -62,16 +62,19 @@ func (c *Controller) GetShare(user string) *Share {
 
 func (s *Share) updateWindow(upstream *Upstream) {
 	credits := cmp.Or(upstream.Credits, initialCredits)
-	credit := (s.rate + float64(credits.getSpareRate(s.user))) * credits.ServiceTime.Seconds()
+	credit := (s.getRecentRate() + float64(credits.getSpareRate(s.user))) * credits.ServiceTime.Seconds()
 	// A queue on the way to the leader raises the round trip too, so its part is bounded.
 	inTransit := s.rate * min(upstream.RoundTrip, longDelay).Seconds()
 	s.window.Store(int64(credit*cmp.Or(s.shedder.windowScale, 1)+inTransit) + minWindow)
 }
 
+// getRecentRate follows a rise at once. The mean alone would limit a burst after low load, which then looks like overload.
+func (s *Share) getRecentRate() float64 { return max(s.rate, s.lastRate) }
+
 // getLongBacklog returns what is served in longDelay, and at least a window. It stays within reach of the memory limit.
 func (s *Share) getLongBacklog() int64 {
 	c := s.controller
-	return min(max(int64(s.rate*longDelay.Seconds()), s.window.Load()), c.getPart(c.getMaxBacklog())/2)
+	return min(max(int64(s.getRecentRate()*longDelay.Seconds()), s.window.Load()), c.getPart(c.getMaxBacklog())/2)
 }
 
 func (s *Share) takeSample(now host.Time) {
@@ -79,6 +82,7 @@ func (s *Share) takeSample(now host.Time) {
 	rate := float64(s.servedCost) / (now - c.sampledAt).Seconds()
 	if rate > 0 {
 		s.rate += rateWeight * (rate - s.rate)
+		s.lastRate = rate
 	}
 	s.shedder.observeSample(&sample{
 		end: now, servedCost: s.servedCost, refusedCost: s.refusedCost.Swap(0), rate: rate, meanRate: s.rate,

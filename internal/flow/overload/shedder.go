@@ -10,8 +10,10 @@ const (
 	// minRisingCount samples with a new peak tell a growing backlog from that of one burst.
 	minRisingCount = 3
 	// The window shrinks by shrinkFactor, down to minWindowScale, in each sample that has goodRateShare of the rate at
-	// the full window. It grows by growthFactor in any other.
-	shrinkFactor, growthFactor, minWindowScale, goodRateShare = 0.8, 1.25, 0.125, 0.85
+	// the full window, unless the rate is rising. It grows by growthFactor in any other.
+	shrinkFactor, growthFactor, minWindowScale, goodRateShare = 0.8, 1.5, 0.125, 0.85
+	// A sample's rate is rising if it exceeds the mean by risingRateFactor.
+	risingRateFactor = 1.1
 	// Shedding ends after a longDelay in which less than 1/exitDivisor of the served cost was refused.
 	exitDivisor = 8
 	// maxSheddingTime ends the refusals of a closed loop that passes for an open one, and keeps them up by spinning.
@@ -29,6 +31,9 @@ type sample struct {
 	wasStalled               bool
 }
 
+// isRateRising says that meanRate is no measure of the capacity yet.
+func (s *sample) isRateRising() bool { return s.rate > risingRateFactor*s.meanRate }
+
 // shedder decides whether one user's open loops are refused beyond the window. That begins once their backlog is long and
 // still growing. The backlog of a leader change does not count, nor does that of the longest other stall.
 //
@@ -41,7 +46,7 @@ type shedder struct {
 	// stallCost has accumulated in the current run of samples without service.
 	stallCost, excusedCost int64
 
-	// windowScale is 0 unless the shedder is active. fullRate is the rate when it was last 1.
+	// windowScale is 0 unless the shedder is active. fullRate is the highest mean rate since it was last 1.
 	windowScale, fullRate float64
 	startedAt, reviewedAt host.Time
 	// servedCost and refusedCost are sums since reviewedAt.
@@ -83,10 +88,10 @@ func (s *shedder) detectGrowth(next *sample) bool {
 }
 
 func (s *shedder) scaleWindow(next *sample) {
-	if s.windowScale == 1 {
+	if s.windowScale == 1 || next.meanRate > s.fullRate {
 		s.fullRate = next.meanRate
 	}
-	if next.rate >= goodRateShare*s.fullRate {
+	if next.rate >= goodRateShare*s.fullRate && !next.isRateRising() {
 		s.windowScale = max(s.windowScale*shrinkFactor, minWindowScale)
 	} else {
 		s.windowScale = min(s.windowScale*growthFactor, 1)
