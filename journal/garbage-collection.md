@@ -31,3 +31,8 @@ Rarer collections improve p99 and the strict share, but not the worst window: on
 Of the remaining garbage, 28% is the pending writes, 18% frames and 17% the batches' bytes. Dependents, lanes, the overlay and replies refer to those for different times, and one missed
 reference would be a wrong answer. Reusing them would make collections rarer, but no shorter. Marking took 14 ms of CPU with 300,000 bookings and 40 ms with a million; the
 difference is probably Pebble's block cache, which is in the heap without cgo.
+
+## First use of the heap
+
+Touching 1 GiB of new memory took 1.2 to 1.3 s on a shared virtual machine, and 2.0 to 2.8 s with huge pages. A burst after idle made the leader do that for 8 s in a row, partly in its loop. A cycle now ends once
+it has added `gc_headroom`, or the size of the live heap, to the resident memory. The faults are the same, but come for about a second at a time. The gain was not measured by itself.

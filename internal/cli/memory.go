@@ -45,6 +45,8 @@ func newNodeCollector(headroomBytes int64) collector {
 
 type heapSample struct {
 	cycleCount, allocatedBytes, liveBytes, goalBytes int64
+	// residentBytes is the memory that the runtime has used and not returned to the system.
+	residentBytes int64
 	// pauseCount rises when a collection starts, and cycleCount only when it ends.
 	pauseCount uint64
 }
@@ -53,6 +55,7 @@ func readHeap() heapSample {
 	samples := []metrics.Sample{
 		{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/allocs:bytes"},
 		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}, {Name: "/sched/pauses/total/gc:seconds"},
+		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
 	}
 	metrics.Read(samples)
 	getValue := func(index int) int64 { return int64(samples[index].Value.Uint64()) }
@@ -60,7 +63,7 @@ func readHeap() heapSample {
 	for _, count := range samples[4].Value.Float64Histogram().Counts {
 		pauseCount += count
 	}
-	return heapSample{getValue(0), getValue(1), getValue(2), getValue(3), pauseCount}
+	return heapSample{getValue(0), getValue(1), getValue(2), getValue(3), getValue(5) - getValue(6), pauseCount}
 }
 
 func (c collector) run(ctx context.Context) {
@@ -101,6 +104,10 @@ func (c collector) isDue(collected, previous, current heapSample, age time.Durat
 	nextGarbageBytes := garbageBytes + current.allocatedBytes - previous.allocatedBytes
 	// The runtime starts at up to 95% of the way to its goal.
 	if nextGarbageBytes > (current.goalBytes-current.liveBytes)/10*9 {
+		return true
+	}
+	// The first use of a page takes several microseconds in a virtual machine. So the heap grows over several cycles.
+	if current.residentBytes-collected.residentBytes > max(c.headroomBytes, current.liveBytes) {
 		return true
 	}
 	return age >= minCollectionInterval && garbageBytes > current.liveBytes+c.headroomBytes

@@ -37,3 +37,18 @@ func TestNoCollectionIsDueDuringAnother(t *testing.T) {
 	runtime.GC()
 	require.Greater(t, readHeap().pauseCount, before.pauseCount)
 }
+
+func TestBurstGrowsTheHeapInSteps(t *testing.T) {
+	const liveBytes, goalBytes, headroomBytes, bytesPerCheck = 100 << 20, 2400 << 20, 200 << 20, 64 << 20
+	current := heapSample{liveBytes: liveBytes, goalBytes: goalBytes, residentBytes: liveBytes}
+	for range 10 {
+		collected, previous, age := current, current, time.Duration(0)
+		for !(collector{headroomBytes: headroomBytes}).isDue(collected, previous, current, age) {
+			previous, age = current, age+heapCheckInterval
+			current.allocatedBytes += bytesPerCheck
+			current.residentBytes = max(current.residentBytes, liveBytes+current.allocatedBytes-collected.allocatedBytes)
+		}
+		require.LessOrEqual(t, current.residentBytes-collected.residentBytes, int64(headroomBytes+bytesPerCheck))
+	}
+	require.Greater(t, current.residentBytes, int64(goalBytes/10*8))
+}
