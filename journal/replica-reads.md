@@ -40,3 +40,11 @@ and the first two also wiped a node. With small data, the p50 was 15 ms and the 
 
 In the last run, replicas read 19,000 keys per second, and 0.5% were overdue. The p99 of a typical second was 85 ms. The leader collected garbage six times a second, because
 its limit was only half its live heap above it; the limit now leaves `gc_headroom`.
+
+## Hints without a disk read
+
+On one set of separate machines, with all data in the page cache, the `prefetch` stage had a p50 of 4.7 to 6.4 ms, against 0.5 to 0.7 at 23ab9a7. That is a hint's round trip. The load counted
+a read's wall time, including its wait for a core. A hinted row does not enter the row cache, so the misses then continue. Now a job's time counts only if the kernel has
+charged its thread with a block read (`getrusage`), at two system calls a job. Other systems count every job, as before.
+
+A leader on one or two cores beside busy loops, at up to 40,000 writes/s, did not start hints before the change either. So the diagnosis rests on the stage times alone.

@@ -35,6 +35,8 @@ type Config struct {
 	InheritedStamps []metadata.Stamp
 	// GetArrivalTime, if set, returns when the message in Receive reached this process.
 	GetArrivalTime func() host.Time
+	// DetectDiskRead is as in txn.ReadLoad.
+	DetectDiskRead func(work func()) bool
 	// Telemetry may be nil.
 	Telemetry *telemetry.Recorder
 }

@@ -98,6 +98,7 @@ func (e *Engine) startLeading(now host.Time, inheritance *commit.Inheritance) {
 	l.sequencer = txn.NewSequencer(e.host, config.Store, config.Log, l.batcher, l.tracker, l.monitor, config.Options.MaxOverlayBytes)
 	l.issuer.SpareRate, l.issuer.MinBatchInterval = config.Options.SpareRate, config.Options.MinBatchInterval
 	l.sequencer.Administer = l.administer
+	l.sequencer.ReadLoad.DetectDiskRead = config.DetectDiskRead
 	l.expirer = txn.NewExpirer(l.sequencer)
 	l.merger = merge.NewMerger(e.host, config.Link, config.Store, l.sequencer.AppendMerged)
 	l.merger.GetRedundantIndex = l.grants.GetRedundantIndex

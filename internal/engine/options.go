@@ -31,7 +31,7 @@ type Options struct {
 	// SpareRate and MinBatchInterval are as in overload.Issuer.
 	SpareRate        uint64
 	MinBatchInterval time.Duration
-	// MaxReadLoad is how many workers the leader's point reads may keep busy before it asks the replicas for hints.
+	// MaxReadLoad is how many workers the leader's reads from disk may keep busy before it asks the replicas for hints.
 	// With 0 it always asks.
 	MaxReadLoad float64
 	// StalledDiskTimeout is how long one log write may take before the leader resigns.

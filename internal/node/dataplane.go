@@ -21,6 +21,7 @@ import (
 	"github.com/tervola/quorate/internal/node/backup"
 	"github.com/tervola/quorate/internal/node/datadir"
 	"github.com/tervola/quorate/internal/storage/archive"
+	"github.com/tervola/quorate/internal/storage/diskio"
 	"github.com/tervola/quorate/internal/storage/kvstore"
 	"github.com/tervola/quorate/internal/storage/wal"
 )
@@ -78,7 +79,7 @@ func openDataPlane(i *instance, inheritedStamps []metadata.Stamp) (d *dataPlane,
 	d.history = newHistoryKeeper(d)
 	d.engine, err = engine.New(engine.Config{
 		Host: d.engineLoop, Link: i.control, Log: &d.reservedLog, Store: d.store, Options: n.options.Engine, InheritedStamps: inheritedStamps,
-		GetArrivalTime: d.engineLoop.GetArrivalTime, Telemetry: d.history.recorder,
+		GetArrivalTime: d.engineLoop.GetArrivalTime, Telemetry: d.history.recorder, DetectDiskRead: diskio.DetectDiskRead,
 	})
 	if err != nil {
 		return nil, err

@@ -64,9 +64,9 @@ func (b *jobBuilder) startJob() {
 	batch.jobCount++
 	reader := &prefetcher{
 		host: s.host, store: s.store, awaitedTables: s.awaitedTables, isSpilled: s.getStoredIndex() > s.appliedIndex,
-		unixMillis: s.UnixMillis,
+		unixMillis: s.UnixMillis, detectDiskRead: s.ReadLoad.DetectDiskRead,
 	}
-	host.RunChecked(s.host, host.QueueRead, "prefetch", func() error { return reader.readAll(requests) }, func() {
+	host.RunChecked(s.host, host.QueueRead, "prefetch", func() error { return reader.runJob(requests) }, func() {
 		batch.jobCount--
 		s.ReadLoad.addSample(reader.keyCount, reader.keyDuration)
 		for _, r := range requests {
@@ -96,9 +96,22 @@ type prefetcher struct {
 	awaitedTables *awaitedTableReader
 	isSpilled     bool
 	unixMillis    int64
-	// The job has spent keyDuration on reading keyCount keys.
+	// detectDiskRead is ReadLoad.DetectDiskRead.
+	detectDiskRead func(work func()) bool
+	// The job has spent keyDuration on reading keyCount keys. That is 0 if it has not read from the disk.
 	keyCount    int
 	keyDuration time.Duration
+}
+
+func (p *prefetcher) runJob(requests []*prefetchedRequest) (err error) {
+	if p.detectDiskRead == nil {
+		return p.readAll(requests)
+	}
+	mayHaveReadDisk := p.detectDiskRead(func() { err = p.readAll(requests) })
+	if !mayHaveReadDisk {
+		p.keyDuration = 0
+	}
+	return err
 }
 
 func (p *prefetcher) readAll(requests []*prefetchedRequest) error {

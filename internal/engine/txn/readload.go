@@ -6,9 +6,9 @@ import (
 	"github.com/tervola/quorate/internal/host"
 )
 
-// While the leader finds most keys in memory, its one warm cache costs less CPU than a query to a replica.
-// So it asks for hints only when the other keys would keep several workers busy: when they wait for the disk, or for a
-// core. It still reads some keys itself, and so goes on measuring. See journal/replica-reads.md.
+// A read from the page cache costs the leader little more CPU than a query to a replica, needs no round trip, and fills
+// the row cache. So the leader asks for hints only when its reads from the disk would keep several workers busy. It
+// still reads some keys itself, and so goes on measuring. See journal/replica-reads.md.
 
 const (
 	readLoadInterval = 100 * time.Millisecond
@@ -17,10 +17,14 @@ const (
 	overloadedIntervalCount, relievedIntervalCount = 3, 30
 )
 
-// ReadLoad estimates how many workers the leader's point reads would occupy without hints. The zero value is ready.
+// ReadLoad estimates how many workers the leader's disk reads would occupy without hints. The zero value is ready.
 type ReadLoad struct {
+	// DetectDiskRead calls work, and reports whether it may have read from a disk. If it is nil, every job counts.
+	DetectDiskRead func(work func()) bool
+
 	startedAt host.Time
-	// Since startedAt, missCount keys were not in memory. Workers have read sampleCount keys in sampleDuration.
+	// Since startedAt, missCount keys were not in memory, and workers have read sampleCount keys. The jobs that read from
+	// the disk have spent sampleDuration on theirs.
 	missCount, sampleCount int
 	sampleDuration         time.Duration
 	needsHints             bool
