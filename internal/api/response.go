@@ -77,7 +77,8 @@ type Response struct {
 	// RequiredAllowance, if positive, says that a read was deferred because its reply exceeds
 	// Request.ReplyAllowance. No other field is then set.
 	RequiredAllowance int
-	// NeedsRenewal says that a write was deferred because its client may have been answered since it was sent.
+	// NeedsRenewal says that a write was deferred, because its client may have been answered since it was sent or
+	// because the leader is handing over.
 	// No other field is then set.
 	NeedsRenewal bool
 }

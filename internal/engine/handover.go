@@ -6,31 +6,51 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 const (
-	// drainTimeout bounds how long a handover waits for requests in progress and for the successor.
+	// drainTimeout bounds each stage of a handover.
 	drainTimeout = 150 * time.Millisecond
-	// abortTimeout bounds how long it then waits for the abort record of the writes that have met no step.
-	abortTimeout = 150 * time.Millisecond
 	// fullDiskTimeout is how long a leader refuses writes for lack of space before it hands over.
 	fullDiskTimeout = 2 * time.Second
 	// handoverBackoff follows a handover without a successor. If no other node can lead, the same one is elected again.
 	handoverBackoff = time.Second
 )
 
-// handover is a planned resignation. The leader stops sequencing, so that its successor's log becomes as
-// long as its own.
+// handover is a planned resignation, in two stages.
+//
+//  1. Writes under a revocable scope end on this leader, because its successor would abort them. They may wait for any
+//     node, so the leader defers new ones and sequences all other requests meanwhile. At the deadline it aborts those
+//     that have met no step, while their clients can still get a definite reply.
+//  2. The leader sequences nothing until its log has committed, which takes only a majority, and has reached the
+//     successor. Receipts that are still due come from the successor, in reply to the gateways' resends.
+//
+// See journal/handover.md.
 type handover struct {
 	successor api.NodeID
-	deadline  host.Time
-	// hasAborted is set once the drain has timed out. deadline then ends the wait for the abort records.
-	hasAborted bool
+	// deadline ends the present stage.
+	deadline    host.Time
+	isLastStage bool
+}
+
+// isSequencing is false in the last stage of a handover, and in both if this node can accept no write.
+func (l *leader) isSequencing() bool {
+	if l.handover == nil {
+		return true
+	}
+	return !l.handover.isLastStage && !isLeaderLeaving(l.engine.view.State) && !l.engine.lacksDiskSpace()
+}
+
+func isLeaderLeaving(state *metadata.State) bool {
+	return !state.GetTopology().GetNodes().Contains(state.Leader)
 }
 
 func (l *leader) beginHandover(now host.Time, successor api.NodeID) {
 	if l.handover == nil {
 		l.handover = &handover{successor: successor, deadline: now + drainTimeout}
+		l.sequencer.DefersRevocable = true
+		l.engine.host.Logger().Info("handing over", "epoch", l.engine.view.State.Epoch)
 	}
 }
 
@@ -66,15 +86,18 @@ func (l *leader) resignIfDue(now host.Time) {
 	}
 }
 
-// advanceHandover reports whether the leader should resign now. It first aborts the writes that have met no step.
-// Its successor would too, but the clients of a node that is stopping would get UNKNOWN.
+// advanceHandover reports whether the leader should resign now.
 func (l *leader) advanceHandover(now host.Time) bool {
 	h := l.handover
-	if !h.hasAborted && now >= h.deadline {
+	if !h.isLastStage {
+		if l.tracker.HasRevocableWrite() && now < h.deadline {
+			return false
+		}
 		l.tracker.AbortRevocable(now)
-		h.hasAborted, h.deadline = true, now+abortTimeout
+		h.isLastStage, h.deadline = true, now+drainTimeout
+		l.engine.host.Logger().Info("stopped sequencing", "epoch", l.engine.view.State.Epoch)
 	}
-	return l.isDrained() || now >= h.deadline || h.hasAborted && !l.tracker.HasPendingAbort()
+	return l.isDrained() || now >= h.deadline
 }
 
 // isOnlyLocalDiskFull reports whether the disk has filled up while a majority of the others still confirm.
@@ -91,7 +114,7 @@ func (l *leader) isDrained() bool {
 	if slices.ContainsFunc(l.streams.ready, (*stream).hasUnsentResponses) {
 		return false
 	}
-	return l.tracker.WaitingCount == 0 && l.grants.SafeIndex == lastIndex && (successor == api.NoNode || l.progress.Durable[successor] == lastIndex)
+	return l.tracker.IsResolvedThrough(lastIndex) && (successor == api.NoNode || l.progress.Durable[successor] == lastIndex)
 }
 
 // resign ends this process's leadership of the current epoch. reason is in snake_case.

@@ -126,7 +126,7 @@ func (l *leader) setState(now host.Time, state *metadata.State) {
 // handOverIfLeaving waits until the epoch has started. A leaving node is elected if its log alone covers the grants,
 // and would be elected again and again while the others need longer than a handover to catch up.
 func (l *leader) handOverIfLeaving(now host.Time, state *metadata.State) {
-	if l.isServing && !state.GetTopology().GetNodes().Contains(state.Leader) {
+	if l.isServing && isLeaderLeaving(state) {
 		l.beginHandover(now, api.NoNode)
 	}
 }
@@ -161,10 +161,10 @@ func (l *leader) advance(now host.Time) (deadline host.Time) {
 		e.host.Logger().Info("accepting writes", "epoch", e.view.State.Epoch)
 	}
 	deadline = math.MaxInt64
-	hasLease := l.hasLease(now)
+	hasLease, isSequencing := l.hasLease(now), l.isSequencing()
 	if hasLease {
 		l.leaseHeldAt = now
-		if l.isServing && l.handover == nil {
+		if l.isServing && isSequencing {
 			deadline = l.sequenceRequests(now)
 			deadline = min(deadline, l.expirer.Advance(now, e.view.Time.PassedMicros/1000))
 			l.merger.Advance(now, visibleIndex)
@@ -176,7 +176,7 @@ func (l *leader) advance(now host.Time) (deadline host.Time) {
 		l.proof = l.getEpochProof()
 	}
 	l.batcher.commitIndex = max(l.batcher.commitIndex, l.findCommitIndex())
-	deadline = min(deadline, l.batcher.advance(now, l.tracker.WaitingCount, hasLease || !l.isServing, l.handover != nil))
+	deadline = min(deadline, l.batcher.advance(now, l.tracker.WaitingCount, hasLease || !l.isServing, !isSequencing))
 	l.recordProgress()
 	l.runPeriodicChecks(now)
 	l.advanceCredits(now)
@@ -185,7 +185,7 @@ func (l *leader) advance(now host.Time) (deadline host.Time) {
 	for _, s := range l.streams.ready {
 		s.reply.Contact = contact
 		s.refuseExpired(now)
-		if dueAt := s.flushedAt + s.credits.BatchInterval; now < dueAt && l.handover == nil {
+		if dueAt := s.flushedAt + s.credits.BatchInterval; now < dueAt && isSequencing {
 			deadline = min(deadline, dueAt)
 			s.hasDelayedResponses = len(s.reply.Responses) > 0 || len(s.gate.held) > 0
 			continue

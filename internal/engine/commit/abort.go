@@ -46,8 +46,12 @@ func (t *Tracker) AbortRevocable(now host.Time) {
 	t.abortExpired(causeHandover)
 }
 
-// HasPendingAbort reports whether an abort record is not traced yet.
-func (t *Tracker) HasPendingAbort() bool { return len(t.aborts) > 0 }
+// HasRevocableWrite reports whether a write under a revocable scope is unanswered.
+func (t *Tracker) HasRevocableWrite() bool {
+	return slices.ContainsFunc(t.lanes, func(l *lane) bool {
+		return l.scope.IsRevocable && l.waiting.Len()+l.blocked.Len() > 0
+	})
+}
 
 // abortExpired logs one abort record for the expired writes and their dependents.
 func (t *Tracker) abortExpired(cause abortCause) {

@@ -195,6 +195,14 @@ func (t *Tracker) GetCommitIndex() uint64 {
 	return t.grants.SafeIndex
 }
 
+// IsResolvedThrough reports whether the log, which ends at lastIndex, is safe and has no Pending transaction. Any
+// request that still waits then lacks only a receipt.
+func (t *Tracker) IsResolvedThrough(lastIndex uint64) bool {
+	s := &t.suspender
+	pendingCount := len(t.aborts) + t.outcomes.records.Len() + s.resumable.Len() + s.resumed.Len() + len(s.unresumable)
+	return pendingCount == 0 && t.GetCommitIndex() == lastIndex
+}
+
 // GetAtRiskCount returns the number of writes acknowledged under ASYNC that are not yet safe.
 func (t *Tracker) GetAtRiskCount() int { return t.atRisk.Len() }
 

@@ -32,6 +32,8 @@ type Sequencer struct {
 	Scopes *Scopes
 	// WriteRefusal, if set, answers every new write.
 	WriteRefusal *api.Error
+	// DefersRevocable returns each new write under a revocable scope to its gateway, which sends it again.
+	DefersRevocable bool
 	// DiskFullNodes explains a floor that is unreachable.
 	DiskFullNodes api.NodeSet
 	// UnixMillis is the time from which a TTL counts.
