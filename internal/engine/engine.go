@@ -118,6 +118,7 @@ func (e *Engine) SetView(view metadata.View) {
 	previous := e.view.State
 	e.view, e.log.LastDictionary = view, uint64(view.State.LastDictionary)
 	e.transfer.SetLastDictionary(e.log.LastDictionary)
+	e.transfer.SetFollowers(view.State.GetReplicas().Without(view.Self).Without(view.State.Leader))
 	e.updateAccessVersion(previous, view.State)
 	switch {
 	case previous == nil || previous.Version == view.State.Version:
@@ -197,7 +198,7 @@ func (e *Engine) Advance() (deadline host.Time) {
 	if e.follower != nil {
 		deadline = min(deadline, e.follower.Advance(now))
 	}
-	e.transfer.Advance()
+	e.transfer.Advance(rebuild.LogRange{BaseIndex: e.log.Base.Index, DurableIndex: e.log.Durable.Index})
 	e.freshness.Advance(e.log.Applied.Index)
 	e.trimLog(now)
 	e.isDiskFull.Store(e.lacksDiskSpace())

@@ -36,6 +36,15 @@ func (m *Manifest) GetSize() (size int64) {
 	return size
 }
 
+// CountFilesBefore returns how many files end at or before offset in the stream, and where the last of them ends.
+func (m *Manifest) CountFilesBefore(offset int64) (fileCount int, endOffset int64) {
+	for fileCount < len(m.Files) && endOffset+m.Files[fileCount].Size <= offset {
+		endOffset += m.Files[fileCount].Size
+		fileCount++
+	}
+	return fileCount, endOffset
+}
+
 // Checkpoint is an immutable copy of a store. It does not survive a restart.
 type Checkpoint interface {
 	// ReadAt reads the stream. Calls may run concurrently.
@@ -44,6 +53,9 @@ type Checkpoint interface {
 	io.Closer
 	// GetManifest does not block.
 	GetManifest() Manifest
+	// ReleaseFiles deletes the first fileCount files. The result of a read of them, also of one in progress, is then
+	// undefined. Its calls are serialized by the caller.
+	ReleaseFiles(fileCount int) error
 }
 
 // Installer stages a checkpoint's stream beside the store. Its calls are serialized by the caller.

@@ -21,13 +21,15 @@ import (
 
 const sourceID, targetID api.NodeID = 0, 1
 
-// testCluster is a source and a target in simulated time.
+// testCluster is a source, a target and any further peers in simulated time.
 type testCluster struct {
 	t              *testing.T
 	random         *rand.Rand
 	now            host.Time
 	events         []event
 	source, target *testNode
+	// nodes is indexed by ID.
+	nodes []*testNode
 	// faultRate is the probability of each of the loss, damage and duplication of a message.
 	faultRate       float64
 	sourceSentBytes int64
@@ -47,6 +49,8 @@ type testNode struct {
 	id          api.NodeID
 	store       *kvstore.Store
 	eventCounts map[string]int
+	log         LogRange
+	isIsolated  bool
 }
 
 // outcome records the calls of a Start callback.
@@ -64,23 +68,27 @@ func openPebbleStore(t *testing.T) (*kvstore.Store, error) {
 
 func newTestCluster(t *testing.T, seed uint64, openStore func(*testing.T) (*kvstore.Store, error), options Options) *testCluster {
 	c := &testCluster{t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Second, usedConnections: map[host.Channel]bool{}}
-	newNode := func(id api.NodeID) *testNode {
-		opened, err := openStore(t)
-		require.NoError(t, err)
-		t.Cleanup(func() { require.NoError(t, opened.Close()) })
-		node := &testNode{cluster: c, id: id, store: opened, eventCounts: map[string]int{}}
-		node.Transfer = New(node, opened, options)
-		return node
-	}
-	c.source, c.target = newNode(sourceID), newNode(targetID)
+	c.source = c.addNode(openStore, options)
+	c.target = c.addNode(openStore, options)
 	c.source.applyRows(500)
 	c.advanceNodes()
 	return c
 }
 
+func (c *testCluster) addNode(openStore func(*testing.T) (*kvstore.Store, error), options Options) *testNode {
+	opened, err := openStore(c.t)
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { require.NoError(c.t, opened.Close()) })
+	node := &testNode{cluster: c, id: api.NodeID(len(c.nodes)), store: opened, eventCounts: map[string]int{}}
+	node.Transfer = New(node, opened, options)
+	c.nodes = append(c.nodes, node)
+	return node
+}
+
 func (c *testCluster) advanceNodes() {
-	c.source.Advance()
-	c.target.Advance()
+	for _, node := range c.nodes {
+		node.Advance(node.log)
+	}
 	c.scheduleEvent(50*time.Millisecond, c.advanceNodes)
 }
 
@@ -146,9 +154,12 @@ func (n *testNode) readRows() []api.Row {
 }
 
 func (n *testNode) Send(to api.NodeID, connection host.Channel, parts ...[]byte) {
-	c, payload, receiver := n.cluster, slices.Concat(parts...), n.cluster.source
-	if to == targetID {
-		receiver, c.usedConnections[connection] = c.target, true
+	c, payload, receiver := n.cluster, slices.Concat(parts...), n.cluster.nodes[to]
+	if n.isIsolated || receiver.isIsolated {
+		return
+	}
+	if n.id == sourceID {
+		c.usedConnections[connection] = true
 		c.sourceSentBytes += int64(len(payload))
 	}
 	if c.random.Float64() < c.faultRate {

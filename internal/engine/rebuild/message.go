@@ -10,11 +10,11 @@ import (
 	"github.com/tervola/quorate/internal/storage"
 )
 
-// Message format, version 2. The checksum covers everything after it. Every kind encodes every field.
+// Message format, version 3. The checksum covers everything after it. Every kind encodes every field.
 //
 //	crc32c u32 | version u8 | kind u8 | id, index, sequence, offset, size: varints | data
 const (
-	formatVersion  = 2
+	formatVersion  = 3
 	maxHeaderBytes = crc32.Size + 2 + 5*binary.MaxVarintLen64
 	maxChunkBytes  = 4 << 20
 )
@@ -26,16 +26,25 @@ type messageKind uint8
 // Message kinds, each with the fields that it uses.
 const (
 	// From the target to the source.
-	kindOpen      messageKind = iota // index: the checkpoint's applied index must exceed it.
+	kindOpen      messageKind = iota // index: the checkpoint's applied index must exceed it, id: a checkpoint to replace.
 	kindRead                         // id, sequence, offset, size, index: the connection for the reply.
-	kindKeepAlive                    // id
-	kindInstalled                    // id, index: the target's applied index.
+	kindKeepAlive                    // id, offset: the stream is staged up to there.
+
+	// From the target to a holder of the log.
+	kindPin         // index: that of the checkpoint that the target copies.
+	kindLogProgress // index: the target needs no entry up to there.
+
+	// From a holder to the target.
+	kindPinned // index: the holder retains the entries after it.
+	kindUnpinned
 
 	// From the source to the target.
 	kindPreparing // The checkpoint is being created.
-	kindManifest  // data, index: the source's last dictionary, sequence: its access version.
-	kindChunk     // id, sequence, offset, data
-	kindReleased  // id: the source no longer has this checkpoint or pins its log.
+	// kindManifest has data, index: the source's last dictionary, sequence: its access version, offset: the start of
+	// the files that it has not released.
+	kindManifest
+	kindChunk    // id, sequence, offset, data
+	kindReleased // id: the source no longer has this checkpoint.
 	kindCount
 )
 

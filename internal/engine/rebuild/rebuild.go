@@ -1,6 +1,9 @@
 // Package rebuild copies a checkpoint of one node's store (the source) to another node (the target)
 // whose log is too far behind. The target pulls: it requests chunks within a window and a rate limit,
-// and requests lost ones again, so the source keeps no buffers and no timers per chunk. See journal/rebuild.md.
+// and requests lost ones again, so the source keeps no buffers and no timers per chunk.
+//
+// The source deletes each file of the checkpoint once the target has it. Two other replicas (the holders) pin the log
+// that follows the checkpoint, and feed the catch-up. See journal/rebuild.md.
 package rebuild
 
 import (
@@ -31,18 +34,22 @@ type Options struct {
 	WindowChunks int
 	// SilenceTimeout ends an attempt whose source sends nothing, unless much is staged. The default is 2 s.
 	SilenceTimeout time.Duration
-	// SessionTimeout is how long a source keeps its checkpoint and log for a target that requests nothing new or,
-	// after the install, does not gain on it. The default is 1 minute.
+	// SessionTimeout is how long a source keeps its checkpoint for a target that requests nothing new, and a holder its
+	// log for a target that is silent or, after the install, does not gain on it. The default is 1 minute.
 	SessionTimeout time.Duration
 }
 
-// Transfer is both roles of one node. It runs inside the engine's state machine.
+// LogRange says that a node's log has the entries in (BaseIndex, DurableIndex].
+type LogRange struct{ BaseIndex, DurableIndex uint64 }
+
+// Transfer is all roles of one node. It runs inside the engine's state machine.
 type Transfer struct {
 	source source
 	target target
+	pins   logPins
 }
 
-// environment is what both roles use.
+// environment is what all roles use.
 type environment struct {
 	host    host.Host
 	store   storage.Store
@@ -51,7 +58,15 @@ type environment struct {
 	lastDictionary uint64
 	// stateVersion and accessVersion are as in replication.Log.
 	stateVersion, accessVersion uint64
+	// usableBytes is the free disk space above the node's reserve.
+	usableBytes int64
+	log         LogRange
+	// followers are the data nodes other than this one and the leader.
+	followers api.NodeSet
 }
+
+// getMinUsableBytes returns the usableBytes below which a checkpoint or a pin that begins now is released.
+func (e *environment) getMinUsableBytes() int64 { return e.usableBytes / 4 }
 
 func (e *environment) sendMessage(to api.NodeID, m message) {
 	e.host.Send(to, host.ChannelRebuild, m.encode())
@@ -59,14 +74,19 @@ func (e *environment) sendMessage(to api.NodeID, m message) {
 
 // New returns an idle Transfer.
 func New(h host.Host, store storage.Store, options Options) *Transfer {
-	shared := &environment{host: h, store: store, options: Options{
+	shared := &environment{host: h, store: store, usableBytes: math.MaxInt64, options: Options{
 		BytesPerSecond: cmp.Or(options.BytesPerSecond, 200<<20),
 		ChunkBytes:     min(cmp.Or(options.ChunkBytes, 256<<10), maxChunkBytes),
 		WindowChunks:   cmp.Or(options.WindowChunks, 128),
 		SilenceTimeout: cmp.Or(options.SilenceTimeout, 2*time.Second),
 		SessionTimeout: cmp.Or(options.SessionTimeout, time.Minute),
 	}}
-	return &Transfer{source{environment: shared, usableBytes: math.MaxInt64}, target{environment: shared}}
+	t := &Transfer{
+		target: target{environment: shared, holders: logHolders{environment: shared}},
+		pins:   logPins{environment: shared},
+	}
+	t.source = source{environment: shared, pins: &t.pins}
+	return t
 }
 
 // SetLastDictionary records the last compression dictionary on this node's disk. A target accepts a checkpoint
@@ -78,9 +98,12 @@ func (t *Transfer) SetVersions(stateVersion, accessVersion uint64) {
 	t.source.stateVersion, t.source.accessVersion = stateVersion, accessVersion
 }
 
-// SetUsableBytes records the free disk space above the node's reserve. A source gives up a checkpoint, with the
-// replaced files and the log that it pins, once three quarters of the space that it began with are gone.
+// SetUsableBytes records the free disk space above the node's reserve. A source gives up a checkpoint, and a
+// holder its log, once three quarters of the space that it began with are gone.
 func (t *Transfer) SetUsableBytes(byteCount int64) { t.source.usableBytes = byteCount }
+
+// SetFollowers records the data nodes other than this one and the leader. A target asks them to pin their log.
+func (t *Transfer) SetFollowers(nodes api.NodeSet) { t.source.followers = nodes }
 
 // Receive handles a message from host.ChannelRebuild. A damaged message is treated as lost.
 func (t *Transfer) Receive(from api.NodeID, payload []byte) {
@@ -88,16 +111,22 @@ func (t *Transfer) Receive(from api.NodeID, payload []byte) {
 	case err != nil:
 		t.source.host.CountEvent("rebuild_invalid_message")
 		t.source.host.Logger().Warn("discarded rebuild message", "from", from, "error", err)
-	case m.kind < kindPreparing:
+	case m.kind < kindPin:
 		t.source.receive(from, m)
+	case m.kind == kindPin:
+		t.pins.pinLog(from, m.index)
+	case m.kind == kindLogProgress:
+		t.pins.movePin(from, m.index)
 	default:
 		t.target.receive(from, m)
 	}
 }
 
 // Advance runs the timers. Call it at least every 50 ms.
-func (t *Transfer) Advance() {
+func (t *Transfer) Advance(log LogRange) {
+	t.source.log = log
 	t.source.expireSessions()
+	t.pins.advance()
 	t.target.advance()
 }
 
@@ -118,7 +147,13 @@ func (t *Transfer) Cancel() {
 
 // GetPinnedIndex returns the highest index that this node may trim from its log without stranding a
 // target, or math.MaxUint64. The pin follows a target after its install, until it has caught up.
-func (t *Transfer) GetPinnedIndex() uint64 { return t.source.getPinnedIndex() }
+func (t *Transfer) GetPinnedIndex() uint64 { return t.pins.getLowestIndex() }
+
+// IsLogPinned reports whether a peer retains this node's next entry, so that it needs no checkpoint. A silent peer
+// counts for as long as the last copy took.
+func (t *Transfer) IsLogPinned() bool {
+	return t.target.holders.listHeard(t.target.getSilenceTimeout(t.target.installedBytes)) != 0
+}
 
 // GetProgress returns the staged and the total bytes of the current attempt, or zeros.
 func (t *Transfer) GetProgress() (stagedBytes, totalBytes int64) {

@@ -1,6 +1,7 @@
 package rebuild
 
 import (
+	"io/fs"
 	"math"
 	"testing"
 	"time"
@@ -12,7 +13,10 @@ import (
 	"github.com/tervola/quorate/internal/storage/kvstore"
 )
 
-var smallChunks = Options{ChunkBytes: 500, WindowChunks: 8}
+var (
+	smallChunks = Options{ChunkBytes: 500, WindowChunks: 8}
+	slowCopy    = Options{ChunkBytes: 500, BytesPerSecond: 1000}
+)
 
 func TestTransferOverFaultyLink(t *testing.T) {
 	for name, openStore := range map[string]func(*testing.T) (*kvstore.Store, error){"memory": openMemoryStore, "pebble": openPebbleStore} {
@@ -128,10 +132,10 @@ func TestSourceReleasesCheckpointBeforeItsDiskFills(t *testing.T) {
 	result := c.startAttempt(0)
 	c.runUntilHalfStaged()
 	c.source.SetUsableBytes(250)
-	c.source.Advance()
+	c.source.Advance(LogRange{})
 	require.Equal(t, c.source.store.GetApplied().Index, c.source.GetPinnedIndex())
 	c.source.SetUsableBytes(249)
-	c.source.Advance()
+	c.source.Advance(LogRange{})
 	require.Equal(t, uint64(math.MaxUint64), c.source.GetPinnedIndex())
 	c.requireInstalled(result)
 }
@@ -147,6 +151,32 @@ func TestSourceReleasesCheckpointOfStalledTarget(t *testing.T) {
 	c.runFor(time.Minute + time.Second)
 	require.Equal(t, uint64(math.MaxUint64), c.source.GetPinnedIndex())
 	require.Error(t, c.waitForOutcome(result))
+}
+
+func TestSourceDeletesTheFilesThatTheTargetHasStaged(t *testing.T) {
+	c := newClusterWithFiles(t, slowCopy)
+	result := c.startAttempt(0)
+	c.runUntilHalfStaged()
+	c.runFor(time.Second)
+	served := c.source.source.sessions[0]
+	_, err := served.checkpoint.ReadAt(make([]byte, 1), 0)
+	require.ErrorIs(t, err, fs.ErrNotExist)
+	c.requireInstalled(result)
+	c.runFor(time.Second)
+	require.Empty(t, c.source.source.sessions)
+}
+
+func TestTargetThatLostItsStagedFilesGetsANewCheckpoint(t *testing.T) {
+	c := newClusterWithFiles(t, slowCopy)
+	canceled := c.startAttempt(0)
+	c.runUntilHalfStaged()
+	c.runFor(time.Second)
+	c.target.Cancel()
+	require.ErrorIs(t, c.waitForOutcome(canceled), ErrCanceled)
+	c.target.store = c.addNode(openPebbleStore, slowCopy).store
+	c.target.Transfer = New(c.target, c.target.store, slowCopy)
+	c.requireInstalled(c.startAttempt(0))
+	require.Equal(t, 2, c.source.eventCounts["rebuild_checkpoint_created"])
 }
 
 func TestCancel(t *testing.T) {
@@ -192,7 +222,7 @@ func TestPinFollowsTargetWhileItGains(t *testing.T) {
 	}
 	c.runFor(2 * options.SessionTimeout)
 	require.Equal(t, uint64(math.MaxUint64), c.source.GetPinnedIndex())
-	require.Nil(t, c.target.target.catchUp)
+	require.False(t, c.target.IsLogPinned())
 }
 
 func FuzzDecode(f *testing.F) {

@@ -2,7 +2,6 @@ package rebuild
 
 import (
 	"errors"
-	"math"
 	"slices"
 
 	"github.com/tervola/quorate/internal/api"
@@ -19,26 +18,24 @@ type source struct {
 	// sessions has at most one element per target.
 	sessions []*session
 	lastID   uint64
-	// usableBytes is as in Transfer.SetUsableBytes.
-	usableBytes int64
+	pins     *logPins
 }
 
 // session is one checkpoint for one target.
 type session struct {
 	target api.NodeID
 	id     uint64
-	// checkpoint is nil while it is being created, and once the target has installed it.
+	// checkpoint is nil while it is being created, and once it is closed.
 	checkpoint  storage.Checkpoint
 	isPreparing bool
 	size        int64
 	// requestedOffset is the highest end of a read. Only its growth extends the session.
 	requestedOffset int64
-	// The session ends once source.usableBytes is below minUsableBytes.
+	// The session ends once environment.usableBytes is below minUsableBytes.
 	minUsableBytes int64
-	// pinnedIndex is at most the index from which the target will continue in the log.
-	pinnedIndex uint64
-	// smallestLag is the least number of entries by which the target has trailed since its install.
-	smallestLag      uint64
+	// releasedOffset is the end of the files that the target has staged, and that are deleted or being deleted.
+	releasedOffset   int64
+	isReleasing      bool
 	pendingReadBytes int64
 	// reads holds the unanswered requests of each connection in order. Replies keep that order, because the target takes a reply that
 	// trails a later one for lost, and behind a slow link it would trail for long.
@@ -47,7 +44,10 @@ type session struct {
 }
 
 // chunkRead has a payload once it has succeeded.
-type chunkRead struct{ payload []byte }
+type chunkRead struct {
+	payload    []byte
+	isFinished bool
+}
 
 func (s *source) receive(from api.NodeID, m message) {
 	var current *session
@@ -56,16 +56,13 @@ func (s *source) receive(from api.NodeID, m message) {
 	}
 	switch {
 	case m.kind == kindOpen:
-		s.handleOpen(from, current, m.index)
+		s.handleOpen(from, current, m)
 	case current == nil || current.id != m.id || current.isPreparing:
 		s.sendMessage(from, message{kind: kindReleased, id: m.id})
-	case m.kind == kindInstalled:
-		s.handleInstalled(current, m.index)
-	case current.checkpoint == nil:
 	case m.kind == kindRead:
 		s.sendChunk(current, m)
-	case current.requestedOffset == current.size: // The target is installing.
-		s.extendSession(current)
+	default:
+		s.releaseFiles(current, m.offset)
 	}
 }
 
@@ -74,11 +71,12 @@ func (s *source) extendSession(current *session) {
 }
 
 // handleOpen does not answer while this node has not applied beyond minIndex.
-func (s *source) handleOpen(target api.NodeID, current *session, minIndex uint64) {
+func (s *source) handleOpen(target api.NodeID, current *session, request message) {
+	minIndex := request.index
 	switch {
 	case current != nil && current.isPreparing:
 		s.sendMessage(target, message{kind: kindPreparing})
-	case current != nil && current.checkpoint != nil && current.pinnedIndex > minIndex:
+	case current != nil && current.id != request.id && current.checkpoint.GetManifest().Applied.Index > minIndex:
 		s.sendManifest(current)
 	case s.store.GetApplied().Index > minIndex:
 		if current != nil {
@@ -91,11 +89,9 @@ func (s *source) handleOpen(target api.NodeID, current *session, minIndex uint64
 func (s *source) beginSession(target api.NodeID) {
 	s.lastID = max(s.lastID+1, uint64(s.host.WallTime().UnixNano()))
 	id := s.lastID
-	created := &session{
-		target: target, id: id, isPreparing: true, minUsableBytes: s.usableBytes / 4,
-		pinnedIndex: s.store.GetApplied().Index, smallestLag: math.MaxUint64,
-	}
+	created := &session{target: target, id: id, isPreparing: true, minUsableBytes: s.getMinUsableBytes()}
 	s.sessions = append(s.sessions, created)
+	s.pins.pinNewCheckpoint(target)
 	var checkpoint storage.Checkpoint
 	var err error
 	s.host.Run(host.QueueBulk, func() { checkpoint, err = s.store.CreateCheckpoint(id) }, func() {
@@ -104,7 +100,8 @@ func (s *source) beginSession(target api.NodeID) {
 			return
 		}
 		manifest := checkpoint.GetManifest()
-		created.checkpoint, created.size, created.pinnedIndex = checkpoint, manifest.GetSize(), manifest.Applied.Index
+		created.checkpoint, created.size = checkpoint, manifest.GetSize()
+		s.pins.pinLog(target, manifest.Applied.Index)
 		s.host.CountEvent("rebuild_checkpoint_created")
 		s.host.Logger().Info("serving checkpoint", "target", target, "applied", manifest.Applied, "bytes", created.size)
 		s.extendSession(created)
@@ -114,11 +111,14 @@ func (s *source) beginSession(target api.NodeID) {
 
 func (s *source) sendManifest(current *session) {
 	data := encodeManifest(current.checkpoint.GetManifest())
-	s.sendMessage(current.target, message{kind: kindManifest, index: s.lastDictionary, sequence: s.accessVersion, data: data})
+	s.sendMessage(current.target, message{
+		kind: kindManifest, index: s.lastDictionary, sequence: s.accessVersion, offset: current.releasedOffset, data: data,
+	})
 }
 
 func (s *source) sendChunk(current *session, request message) {
-	if request.offset > current.size-request.size || current.pendingReadBytes >= maxPendingReadBytes {
+	isRetained := request.offset >= current.releasedOffset && request.offset <= current.size-request.size
+	if !isRetained || current.pendingReadBytes >= maxPendingReadBytes {
 		return
 	}
 	if endOffset := request.offset + request.size; endOffset > current.requestedOffset {
@@ -138,34 +138,47 @@ func (s *source) sendChunk(current *session, request message) {
 		payload = reply.encode()
 	}, func() {
 		current.pendingReadBytes -= request.size
-		if err == nil {
-			read.payload = payload
-			s.sendFinishedReads(current, connectionIndex)
-		} else if current.checkpoint != nil { // Otherwise the files were deleted during the read.
+		read.isFinished = true
+		switch {
+		case current.checkpoint == nil || request.offset < current.releasedOffset: // The read raced with the deletion.
+		case err != nil:
 			s.failSession(current, err)
+		default:
+			read.payload = payload
 		}
+		s.sendFinishedReads(current, connectionIndex)
 	})
 }
 
 func (s *source) sendFinishedReads(current *session, connectionIndex uint64) {
 	reads := &current.reads[connectionIndex]
-	for len(*reads) > 0 && (*reads)[0].payload != nil {
-		s.host.Send(current.target, host.GetRebuildConnection(connectionIndex), (*reads)[0].payload)
+	for len(*reads) > 0 && (*reads)[0].isFinished {
+		if payload := (*reads)[0].payload; payload != nil {
+			s.host.Send(current.target, host.GetRebuildConnection(connectionIndex), payload)
+		}
 		*reads = slices.Delete(*reads, 0, 1)
 	}
 }
 
-// handleInstalled moves the pin along with a target that is catching up from the log. The session
-// expires once the lag stops shrinking, because the target has caught up or never will.
-func (s *source) handleInstalled(current *session, appliedIndex uint64) {
-	s.closeCheckpoint(current)
-	current.pinnedIndex = max(current.pinnedIndex, appliedIndex)
-	if lag := max(s.store.GetApplied().Index, appliedIndex) - appliedIndex; lag == 0 {
-		s.endSession(current)
-	} else if lag < current.smallestLag {
-		current.smallestLag = lag
-		s.extendSession(current)
+// releaseFiles deletes the files that the target has staged, so that the store's compactions free their space.
+func (s *source) releaseFiles(current *session, stagedOffset int64) {
+	checkpoint := current.checkpoint
+	manifest := checkpoint.GetManifest()
+	fileCount, endOffset := manifest.CountFilesBefore(stagedOffset)
+	if current.isReleasing || endOffset <= current.releasedOffset {
+		return
 	}
+	current.isReleasing = true
+	current.releasedOffset = endOffset
+	var err error
+	s.host.Run(host.QueueBulk, func() { err = checkpoint.ReleaseFiles(fileCount) }, func() {
+		current.isReleasing = false
+		if err != nil {
+			s.failSession(current, err)
+		} else if endOffset == current.size {
+			s.endSession(current)
+		}
+	})
 }
 
 func (s *source) failSession(failed *session, err error) {
@@ -207,12 +220,4 @@ func (s *source) expireSessions() {
 			s.endSession(current)
 		}
 	}
-}
-
-func (s *source) getPinnedIndex() uint64 {
-	index := uint64(math.MaxUint64)
-	for _, current := range s.sessions {
-		index = min(index, current.pinnedIndex)
-	}
-	return index
 }

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// keepAliveInterval is the period of kindKeepAlive and kindInstalled messages.
+	// keepAliveInterval is the period of kindKeepAlive, kindPin and kindPinned messages.
 	keepAliveInterval = 500 * time.Millisecond
 	// maxSilenceTimeout lets a source's machine reboot.
 	maxSilenceTimeout = 5 * time.Minute
@@ -26,9 +26,10 @@ type target struct {
 	staging staging
 	// isStagingBusy means that work, possibly of an earlier attempt, owns staging.
 	isStagingBusy bool
-	// catchUp is set from an install until its source stops pinning the log.
-	catchUp       *catchUp
-	keepAliveTime host.Time
+	holders       logHolders
+	// installedBytes is the size of the last checkpoint that this process has installed.
+	installedBytes int64
+	keepAliveTime  host.Time
 }
 
 // request is one call of Transfer.Start.
@@ -45,6 +46,10 @@ type attempt struct {
 	initialMissingBytes, previousMissingBytes int64
 	// earlierStagedBytes is getStagedBytes of the attempt before.
 	earlierStagedBytes, totalBytes int64
+	// previousID is the checkpoint of the attempt before, or 0.
+	previousID uint64
+	// releasedOffset is the start of the part of the stream that the source had when it sent manifest.
+	releasedOffset int64
 
 	manifest     *storage.Manifest // nil until received.
 	window       *window           // nil until staging is ready for manifest.
@@ -61,15 +66,10 @@ func (a *attempt) getStagedBytes() int64 {
 	return a.totalBytes - a.window.missingBytes
 }
 
-// getSilenceTimeout waits for a source as long as a copy of the staged bytes from another one would take.
-func (a *attempt) getSilenceTimeout(options *Options) time.Duration {
-	copyTime := time.Duration(a.getStagedBytes()/options.BytesPerSecond) * time.Second
-	return max(options.SilenceTimeout, min(copyTime, maxSilenceTimeout))
-}
-
-type catchUp struct {
-	source api.NodeID
-	id     uint64
+// getSilenceTimeout waits for a peer as long as it would take to copy byteCount again from another one.
+func (t *target) getSilenceTimeout(byteCount int64) time.Duration {
+	copyTime := time.Duration(byteCount/t.options.BytesPerSecond) * time.Second
+	return max(t.options.SilenceTimeout, min(copyTime, maxSilenceTimeout))
 }
 
 // staging is the open installer, if any. Its methods block.
@@ -115,7 +115,6 @@ func (t *target) start(source api.NodeID, minIndex uint64, done func(api.Positio
 		return
 	}
 	t.attempt = &attempt{request: request{source, minIndex, done}, previousMissingBytes: math.MaxInt64, silentSince: t.host.Now()}
-	t.catchUp = nil
 	t.advance()
 }
 
@@ -126,15 +125,26 @@ func (t *target) finishAttempt(applied api.Position, err error) {
 	finished := t.attempt
 	t.attempt = nil
 	if err != nil {
+		t.holders.nodes = 0 // Their pins do not continue this node's log.
 		err = fmt.Errorf("rebuild from node %d: %w", finished.source, err)
 	}
 	t.callLater(func() { finished.done(applied, err) })
 }
 
 func (t *target) receive(from api.NodeID, m message) {
-	if m.kind == kindReleased && t.catchUp != nil && *t.catchUp == (catchUp{from, m.id}) {
-		t.catchUp = nil
+	switch {
+	case m.kind == kindUnpinned:
+		t.holders.nodes = t.holders.nodes.Without(from)
+	case m.kind != kindPinned:
+		t.receiveFromSource(from, m)
+	case t.attempt == nil:
+		t.holders.handlePinned(from, m.index, nil)
+	default:
+		t.holders.handlePinned(from, m.index, t.attempt.manifest)
 	}
+}
+
+func (t *target) receiveFromSource(from api.NodeID, m message) {
 	current := t.attempt
 	if current == nil || current.source != from || current.isInstalling {
 		return
@@ -143,11 +153,14 @@ func (t *target) receive(from api.NodeID, m message) {
 	case m.kind == kindPreparing && !hasManifest:
 	case m.kind == kindManifest && !hasManifest && m.index <= t.lastDictionary && m.sequence <= t.stateVersion:
 		manifest, err := decodeManifest(m.data)
-		if err != nil || manifest.Applied.Index <= current.minIndex {
+		if err != nil || manifest.Applied.Index <= current.minIndex || manifest.ID == current.previousID {
 			return
 		}
 		manifest.Source = from
 		current.manifest, current.totalBytes = &manifest, manifest.GetSize()
+		current.releasedOffset = m.offset
+		t.holders.addHolder(from)
+		t.keepAliveTime = 0
 	case m.kind == kindChunk && current.window != nil && m.id == current.manifest.ID:
 		current.window.addChunk(m, t.host.Now())
 	case m.kind == kindReleased && hasManifest && m.id == current.manifest.ID:
@@ -163,29 +176,32 @@ func (t *target) receive(from api.NodeID, m message) {
 // renewAttempt asks the same source for a new checkpoint, for as long as each has less to fetch than the one before.
 func (t *target) renewAttempt(released *attempt) {
 	if released.window == nil || released.initialMissingBytes >= released.previousMissingBytes {
-		t.finishAttempt(api.Position{}, errors.New("the source no longer has the checkpoint"))
+		for node := range t.holders.nodes.All() {
+			t.holders.releaseHolder(node)
+		}
+		t.finishAttempt(api.Position{}, errors.New("the source no longer has the checkpoint, or no peer has the log that follows it"))
 		return
 	}
 	t.host.CountEvent("rebuild_renewed")
 	t.attempt = &attempt{
 		request: released.request, previousMissingBytes: released.initialMissingBytes,
-		earlierStagedBytes: released.getStagedBytes(), silentSince: t.host.Now(),
+		earlierStagedBytes: released.getStagedBytes(), previousID: released.manifest.ID, silentSince: t.host.Now(),
 	}
 }
 
 func (t *target) advance() {
-	if t.attempt == nil && t.catchUp == nil {
-		return
-	}
-	now, current := t.host.Now(), t.attempt
-	t.sendKeepAlive(now)
+	current := t.attempt
 	if current == nil || current.isInstalling {
 		return
+	}
+	now := t.host.Now()
+	if current.manifest != nil && now >= t.keepAliveTime {
+		t.sendKeepAlive(current)
 	}
 	if current.manifest != nil && (current.window == nil || !current.window.isWaiting()) {
 		current.silentSince = now
 	}
-	if now-current.silentSince >= current.getSilenceTimeout(&t.options) {
+	if now-current.silentSince >= t.getSilenceTimeout(current.getStagedBytes()) {
 		t.finishAttempt(api.Position{}, ErrSourceSilent)
 		return
 	}
@@ -195,16 +211,14 @@ func (t *target) advance() {
 	}
 }
 
-func (t *target) sendKeepAlive(now host.Time) {
-	if now < t.keepAliveTime {
-		return
+func (t *target) sendKeepAlive(current *attempt) {
+	t.keepAliveTime = t.host.Now() + keepAliveInterval
+	t.holders.requestPins(current.manifest)
+	keepAlive := message{kind: kindKeepAlive, id: current.manifest.ID}
+	if current.window != nil {
+		keepAlive.offset = min(current.window.getStagedOffset(), current.totalBytes)
 	}
-	t.keepAliveTime = now + keepAliveInterval
-	if t.catchUp != nil {
-		t.sendMessage(t.catchUp.source, message{kind: kindInstalled, id: t.catchUp.id, index: t.store.GetApplied().Index})
-	} else if t.attempt.manifest != nil {
-		t.sendMessage(t.attempt.source, message{kind: kindKeepAlive, id: t.attempt.manifest.ID})
-	}
+	t.sendMessage(current.source, keepAlive)
 }
 
 func (t *target) sendRequests(current *attempt, now host.Time) {
@@ -215,7 +229,7 @@ func (t *target) sendRequests(current *attempt, now host.Time) {
 		}
 	} else if current.manifest == nil && now >= current.nextOpenTime {
 		current.nextOpenTime = now + retryInterval
-		t.sendMessage(current.source, message{kind: kindOpen, index: current.minIndex})
+		t.sendMessage(current.source, message{kind: kindOpen, id: current.previousID, index: current.minIndex})
 	}
 }
 
@@ -232,11 +246,17 @@ func (t *target) advanceStaging(current *attempt) {
 			t.host.Logger().Info("fetching checkpoint", "source", current.source, "applied", manifest.Applied,
 				"bytes", current.totalBytes, "staged_bytes", current.getStagedBytes())
 		})
+	case current.window.getStagedOffset() < current.releasedOffset: // This node has lost staged files.
+		t.renewAttempt(current)
+	case current.window.missingBytes == 0 && t.holders.listHeard(t.options.SessionTimeout) == 0:
+		// Without the log, the installed store would need a whole copy. Staged files need only the difference.
+		t.renewAttempt(current)
 	case current.window.missingBytes == 0:
 		current.isInstalling = true
+		t.sendKeepAlive(current)
 		t.runStaging(host.QueueApply, func() error { return errors.Join(t.staging.installer.Commit(), t.staging.close()) }, func() {
 			t.host.CountEvent("rebuild_installed")
-			t.catchUp, t.keepAliveTime = &catchUp{current.source, manifest.ID}, 0
+			t.installedBytes = current.totalBytes
 			t.finishAttempt(manifest.Applied, nil)
 		})
 	default:

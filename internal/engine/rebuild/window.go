@@ -179,6 +179,17 @@ func (w *window) countMissing() (count int) {
 	return count
 }
 
+// getStagedOffset returns the offset of the first byte that is not staged, or math.MaxInt64.
+func (w *window) getStagedOffset() int64 {
+	switch {
+	case len(w.chunks) > 0:
+		return w.chunks[0].offset
+	case len(w.unrequested) > 0:
+		return w.unrequested[0].Offset
+	}
+	return math.MaxInt64
+}
+
 // listReady returns the received data that is next to be staged.
 func (w *window) listReady() (parts [][]byte) {
 	for i := 0; i < len(w.chunks) && w.chunks[i].data != nil; i++ {

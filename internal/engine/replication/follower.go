@@ -34,6 +34,8 @@ const (
 type CheckpointFetcher interface {
 	Start(source api.NodeID, minIndex uint64, done func(applied api.Position, err error))
 	GetProgress() (stagedBytes, totalBytes int64)
+	// IsLogPinned reports whether a peer retains the log that follows an installed checkpoint.
+	IsLogPinned() bool
 }
 
 // Follower receives one epoch's log into a reconciled Log and confirms it.
@@ -198,6 +200,11 @@ func (f *Follower) observeLateMessage(now host.Time, session Session) {
 func (f *Follower) startRebuild() {
 	l, source := f.log, f.state.Source
 	if l.applier.running || len(l.queued) > 0 {
+		return
+	}
+	if f.checkpoints.IsLogPinned() {
+		// A short silence of that peer must not cost another copy. The leader may choose it again at once.
+		f.state.SilentSources = 0
 		return
 	}
 	l.rebuilding = true

@@ -35,7 +35,7 @@ func (p *catchUpPacer) observeQueue(queueDelay time.Duration) {
 	}
 }
 
-// computeInterval returns the minimum time from reading frames to reading the next ones.
+// computeInterval returns the minimum time from sending frames to sending the next ones.
 func (p *catchUpPacer) computeInterval(frames []logentry.Frame, liveRate float64) time.Duration {
 	fullRate := catchUpBaseRate + catchUpRateFactor*liveRate
 	return computePacedInterval(sumFrameBytes(frames), (1-p.yielded)*fullRate+p.yielded*minCatchUpRateFactor*liveRate, liveRate)

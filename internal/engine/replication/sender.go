@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"errors"
 	"math"
 	"slices"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"github.com/tervola/quorate/internal/codec/logentry"
 	"github.com/tervola/quorate/internal/engine/replicastate"
 	"github.com/tervola/quorate/internal/host"
-	"github.com/tervola/quorate/internal/storage"
 )
 
 // Sender streams a reconciled log to the replicas that name this node as their source, for one epoch.
@@ -49,6 +47,8 @@ type subscriber struct {
 	isRedirected bool
 	// pacedUntil is the earliest time for the next frames after some of a backlog.
 	pacedUntil host.Time
+	// readAhead is nil unless the replica is fed from the log files.
+	readAhead *readAhead
 }
 
 // ByteWindow sums the sizes of the log ranges above a moving index.
@@ -131,6 +131,7 @@ func (s *Sender) Advance(now host.Time) (deadline host.Time) {
 		target := s.subscribers[node]
 		if now-target.heardAt > replicastate.SilenceTimeout {
 			s.subscribed = s.subscribed.Without(node)
+			target.readAhead = nil
 		}
 		target.flow.detectStall(now)
 	}
@@ -141,11 +142,11 @@ func (s *Sender) Advance(now host.Time) (deadline host.Time) {
 	for node := range s.subscribed.All() {
 		target := s.subscribers[node]
 		for !relayed.Contains(node) && now >= target.pacedUntil && s.canSend(target) {
-			if s.log.tail.startsAtOrBefore(target.nextIndex) {
-				s.sendFromTail(now, target)
-			} else {
-				s.sendFromDisk(now, target)
+			frames := s.readBacklog(target)
+			if len(frames) == 0 {
+				break
 			}
+			s.sendPaced(now, target, frames)
 		}
 		needsAnnouncement := target.announceAt != 0 && target.receivedIndex < target.relayedIndex
 		if target.sentAt == 0 || now-target.sentAt >= target.getHeartbeatInterval() ||
@@ -192,20 +193,13 @@ func (s *Sender) canSend(target *subscriber) bool {
 		s.log.Base.Index < target.nextIndex && target.nextIndex <= s.log.Last.Index
 }
 
-func (s *Sender) sendFromTail(now host.Time, target *subscriber) {
-	frames := s.log.tail.read(target.nextIndex, math.MaxUint64, target.flow.getChunkBytes())
+// sendPaced sends frames, and delays the next ones unless they belong to the live stream.
+func (s *Sender) sendPaced(now host.Time, target *subscriber, frames []logentry.Frame) {
 	s.send(now, target, frames)
-	if s.fanOut == nil && target.nextIndex <= s.log.Last.Index {
-		target.pacedUntil = now + target.pacer.computeInterval(frames, s.estimator.logRate)
+	isPeerBacklog := s.fanOut == nil && target.nextIndex <= s.log.Last.Index
+	if isPeerBacklog || target.readAhead != nil {
+		target.pacedUntil = max(target.pacedUntil, now-maxYieldDelay) + target.pacer.computeInterval(frames, s.estimator.logRate)
 	}
-}
-
-func (s *Sender) sendFromDisk(startedAt host.Time, target *subscriber) {
-	send := func(now host.Time, _ api.NodeSet, frames []logentry.Frame) {
-		s.send(now, target, frames)
-		target.pacedUntil = startedAt + target.pacer.computeInterval(frames, s.estimator.logRate)
-	}
-	s.readFromDisk(api.NodeSet(0).With(target.node), math.MaxUint64, target.flow.getChunkBytes(), send)
 }
 
 type sendFunc func(now host.Time, nodes api.NodeSet, frames []logentry.Frame)
@@ -218,10 +212,8 @@ func (s *Sender) readFromDisk(nodes api.NodeSet, lastIndex uint64, maxBytes int,
 		s.subscribers[node].reading = true
 		targets = append(targets, s.subscribers[node])
 	}
-	h, index := s.log.host, targets[0].nextIndex
-	var frames []logentry.Frame
-	var err error
-	h.Run(host.QueueBulk, func() { frames, err = s.log.disk.Read(index, maxBytes) }, func() {
+	index := targets[0].nextIndex
+	s.readFrames(index, maxBytes, func(frames []logentry.Frame) {
 		for _, target := range targets {
 			target.reading = false
 			isCurrent := s.subscribers[target.node] == target && s.subscribed.Contains(target.node)
@@ -229,13 +221,9 @@ func (s *Sender) readFromDisk(nodes api.NodeSet, lastIndex uint64, maxBytes int,
 				nodes = nodes.Without(target.node)
 			}
 		}
-		if nodes == 0 || errors.Is(err, storage.ErrTrimmed) || !host.CheckError(h, "read the log for a replica", err) {
-			return
-		}
-		h.CountEvent("catch_up_from_disk")
 		frames = slices.DeleteFunc(frames, func(frame logentry.Frame) bool { return frame.LastIndex > lastIndex })
-		if len(frames) > 0 {
-			send(h.Now(), nodes, frames)
+		if nodes != 0 && len(frames) > 0 {
+			send(s.log.host.Now(), nodes, frames)
 		}
 	})
 }

@@ -8,8 +8,6 @@ import (
 	"strconv"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/storage"
 	"github.com/tervola/quorate/internal/storage/diskio"
@@ -17,7 +15,7 @@ import (
 
 // checkpoint implements storage.Checkpoint over a directory of immutable files.
 type checkpoint struct {
-	fs        vfs.FS
+	fs        diskio.PacedReadFS
 	directory string
 	manifest  storage.Manifest
 	// endOffsets holds the stream offset of the end of each file.
@@ -25,6 +23,8 @@ type checkpoint struct {
 	// verifyOnce checks each file's block checksums before its last byte is read, so that damage on this
 	// disk never reaches another node.
 	verifyOnce []func() error
+	// The first releasedCount files are deleted.
+	releasedCount int
 }
 
 // transferPressure gives the copy of a checkpoint half of the disk's time, since the cluster lacks a replica meanwhile.
@@ -128,6 +128,17 @@ func (c *checkpoint) readFileAt(fileIndex int, buffer []byte, offset int64) erro
 	}
 	_, err = file.ReadAt(buffer, offset)
 	return errors.Join(err, file.Close())
+}
+
+func (c *checkpoint) ReleaseFiles(fileCount int) error {
+	task := c.fs.Task
+	for ; c.releasedCount < fileCount; c.releasedCount++ {
+		path := c.fs.PathJoin(c.directory, c.manifest.Files[c.releasedCount].Name)
+		if err := diskio.RemoveFile(c.fs.FS, path, &task); ignoreNotExist(err) != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *checkpoint) Close() error { return c.fs.RemoveAll(c.directory) }
