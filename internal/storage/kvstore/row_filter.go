@@ -2,12 +2,15 @@ package kvstore
 
 import (
 	"errors"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
 
+	"github.com/tervola/quorate/internal/base/batchthread"
 	"github.com/tervola/quorate/internal/storage/diskio"
 )
 
@@ -25,12 +28,16 @@ const (
 	filterSizeRange = 64
 	// filterScanKeyCount keys are read with one iterator, which keeps obsolete files from being deleted.
 	filterScanKeyCount = 16 << 10
+	// The first scan has one goroutine for each processorsPerScanner processors.
+	processorsPerScanner = 4
 )
 
 // rowFilter has no false negatives for the rows that are in Pebble and that no record of the write buffer hides.
 type rowFilter struct {
 	base                 *pebbleDatabase
 	smallBytes, maxBytes int
+	// scannerCount key ranges are read in parallel while there is no filter.
+	scannerCount int
 	// complete is nil until a scan has ended.
 	complete atomic.Pointer[keyFilter]
 
@@ -50,7 +57,7 @@ type rowFilter struct {
 func newRowFilter(base *pebbleDatabase, options Options) *rowFilter {
 	return &rowFilter{
 		base: base, smallBytes: int(options.RowCacheBytes / 4), maxBytes: int(options.MemoryBytes / 16),
-		buildRequests: make(chan struct{}, 1),
+		buildRequests: make(chan struct{}, 1), scannerCount: max(runtime.GOMAXPROCS(0)/processorsPerScanner, 1),
 	}
 }
 
@@ -117,13 +124,30 @@ func (f *rowFilter) setFilters(complete, partial *keyFilter) {
 }
 
 // scanKeys adds the key of every row that Pebble holds throughout the call, within the budget for background I/O.
-func (f *rowFilter) scanKeys(target *keyFilter, closing <-chan struct{}) (err error) {
-	task := diskio.Task{Budget: f.base.fs.budget}
-	if f.complete.Load() == nil {
-		// Until the scan ends, each absent key costs random reads, which load the disk more than the scan does.
-		task.GetPressure = func() float64 { return 1 }
+func (f *rowFilter) scanKeys(target *keyFilter, closing <-chan struct{}) error {
+	task, rows := diskio.Task{Budget: f.base.fs.budget}, newPrefixSpan(prefixRow)
+	if f.complete.Load() != nil {
+		return f.scanRange(target, rows, task, closing)
 	}
-	for remaining := newPrefixSpan(prefixRow); err == nil && remaining.lower != nil; {
+	// Until the scan ends, each absent key costs random reads, which load the disk more than the scan does.
+	task.GetPressure = func() float64 { return 1 }
+	splitKeys, err := f.base.listSplitKeys(rows, f.scannerCount)
+	if err != nil {
+		return err
+	}
+	bounds := slices.Concat([][]byte{rows.lower}, splitKeys, [][]byte{rows.upper})
+	var scanners errgroup.Group
+	for i := range len(bounds) - 1 {
+		scanners.Go(func() error {
+			batchthread.BindGoroutine()
+			return f.scanRange(target, span{lower: bounds[i], upper: bounds[i+1]}, task, closing)
+		})
+	}
+	return scanners.Wait()
+}
+
+func (f *rowFilter) scanRange(target *keyFilter, remaining span, task diskio.Task, closing <-chan struct{}) (err error) {
+	for err == nil && remaining.lower != nil {
 		select {
 		case <-closing:
 			return ErrClosed

@@ -52,6 +52,24 @@ func TestAbsentKeysAreAnsweredFromMemoryAfterARestart(t *testing.T) {
 	require.Less(t, missCount, 100)
 }
 
+func TestParallelScanFindsTheKeysAtTheBoundsOfItsRanges(t *testing.T) {
+	const fileCount, keysPerFile = 8, 100
+	f := newPebbleFixture(t)
+	for fileIndex := range fileCount {
+		applyKeys(t, f.Store, fileIndex*keysPerFile, keysPerFile)
+		require.NoError(t, f.Flush())
+	}
+	base := f.database.(*writeBuffer).pebbleDatabase
+	splitKeys, err := base.listSplitKeys(newPrefixSpan(prefixRow), fileCount)
+	require.NoError(t, err)
+	require.NotEmpty(t, splitKeys)
+	filter, built := &rowFilter{base: base, scannerCount: fileCount}, newKeyFilter(1<<20)
+	require.NoError(t, filter.scanKeys(built, nil))
+	for number := range fileCount * keysPerFile {
+		require.True(t, built.mayContain(hashKey(encodeTableKey(prefixRow, 1, fmt.Append(nil, number)))), number)
+	}
+}
+
 // The filter starts with room for 4,096 keys, so it is built again while rows arrive on both sides of its scan.
 func TestFilterKeepsEveryKeyWhileItGrows(t *testing.T) {
 	const batchCount, keysPerBatch = 100, 400

@@ -7,18 +7,24 @@ import (
 
 // ListSplitKeys returns fewer than rangeCount ascending keys, which divide the store's files about evenly.
 func (s *Store) ListSplitKeys(rangeCount int) (splitKeys [][]byte, err error) {
-	var fileEnds [][]byte
-	err = s.useDatabase(func() error {
-		buffer, isOnDisk := s.database.(*writeBuffer)
-		if !isOnDisk {
-			return nil
-		}
-		levels, err := buffer.db.SSTables()
-		for _, file := range slices.Concat(levels...) {
-			fileEnds = append(fileEnds, file.Largest.UserKey)
+	err = s.useDatabase(func() (err error) {
+		if buffer, isOnDisk := s.database.(*writeBuffer); isOnDisk {
+			splitKeys, err = buffer.listSplitKeys(span{upper: []byte{0xff}}, rangeCount)
 		}
 		return err
 	})
+	return splitKeys, err
+}
+
+// listSplitKeys is Store.ListSplitKeys for the files that end within keys.
+func (p *pebbleDatabase) listSplitKeys(keys span, rangeCount int) (splitKeys [][]byte, err error) {
+	var fileEnds [][]byte
+	levels, err := p.db.SSTables()
+	for _, file := range slices.Concat(levels...) {
+		if keys.contains(file.Largest.UserKey) {
+			fileEnds = append(fileEnds, file.Largest.UserKey)
+		}
+	}
 	slices.SortFunc(fileEnds, bytes.Compare)
 	for i := 1; i < rangeCount && len(fileEnds) > 0; i++ {
 		splitKeys = append(splitKeys, fileEnds[(len(fileEnds)-1)*i/rangeCount])
