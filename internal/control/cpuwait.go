@@ -8,11 +8,9 @@ import (
 
 const (
 	cpuWindow = 750 * time.Millisecond
-	// A leader is starved from starvedPercent on: it gets a third of the CPU that it asks for, or a hypervisor takes a
-	// quarter of its machine's busy time. Leading alone causes a wait near 100%, which no successor improves.
+	// A leader is starved from starvedPercent on: it gets a third of the CPU that it asks for, whether other processes or
+	// a hypervisor take the rest. Leading alone causes a wait near 100%, which no successor improves.
 	starvedPercent = 200
-	// stealWeight reflects that a stolen CPU also holds up interrupts, and that its thread cannot move to another.
-	stealWeight = 8
 	// A process that is almost idle waits longer than it runs on any busy machine. So a starved one also waits for
 	// minElapsedPercent of the elapsed time.
 	minElapsedPercent = 75
@@ -35,7 +33,7 @@ type CPUTimes struct {
 type cpuMeter struct {
 	times  CPUTimes
 	readAt host.Time
-	// waitPercent is the last cpuWindow's waiting time relative to its running time, plus the weighted share of steal.
+	// waitPercent is the last cpuWindow's waiting time relative to its running time, plus the share of steal.
 	waitPercent uint64
 	isStarved   bool
 	// usedCores is its running time relative to the elapsed time.
@@ -53,7 +51,7 @@ func (m *cpuMeter) update(now host.Time, read func() CPUTimes) {
 		// The totals fall when a thread exits.
 		running, waiting := max(times.Running-m.times.Running, 1), max(times.Waiting-m.times.Waiting, 0)
 		busy, stolen := max(times.MachineBusy-m.times.MachineBusy, running), max(times.MachineStolen-m.times.MachineStolen, 0)
-		ratio := float64(waiting)/float64(running) + stealWeight*float64(stolen)/float64(busy)
+		ratio := float64(waiting)/float64(running) + float64(stolen)/float64(busy)
 		m.waitPercent = uint64(min(100*ratio, maxWaitPercent))
 		m.usedCores = running.Seconds() / elapsed.Seconds()
 		m.isStarved = m.waitPercent >= starvedPercent && waiting+stolen >= elapsed*minElapsedPercent/100

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -147,10 +148,24 @@ func TestShortStarvationCausesNoHandover(t *testing.T) {
 	require.EqualValues(t, 1, c.state.Epoch)
 }
 
+func TestStealThatMovesBetweenMachinesCausesNoHandover(t *testing.T) {
+	c := startCluster(t, threeNodes, 1)
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 30 * time.Minute / (10 * time.Second) {
+		for _, node := range c.nodes {
+			stolen := min(time.Duration(random.ExpFloat64()*float64(600*millisecond)), 3*time.Second)
+			node.cpuLoad = CPUTimes{Running: time.Second, MachineBusy: 3 * time.Second, MachineStolen: stolen}
+		}
+		c.getNode(c.getLeaderName()).cpuLoad.Waiting = 880 * millisecond
+		c.runFor(10 * time.Second)
+	}
+	require.EqualValues(t, 1, c.state.Epoch)
+}
+
 func TestOnlyAStarvedLeaderHandsOverForCPU(t *testing.T) {
 	idle, busy := CPUTimes{Running: 10 * millisecond}, CPUTimes{Running: time.Second, Waiting: 100 * millisecond}
 	starved := CPUTimes{Running: 500 * millisecond, Waiting: 1500 * millisecond}
-	stolen := CPUTimes{Running: time.Second, MachineBusy: 3 * time.Second, MachineStolen: time.Second}
+	stolen := CPUTimes{Running: time.Second, MachineBusy: time.Second, MachineStolen: 3 * time.Second}
 	for name, test := range map[string]struct {
 		leader, others CPUTimes
 		expectedEpoch  uint64
