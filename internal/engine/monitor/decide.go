@@ -15,9 +15,6 @@ const (
 	minExcessPercent = 50
 	// risingPercent is the wait at which a rising latency earns a hold, before any write times out.
 	risingPercent = 90
-
-	// maxCommonStall separates a stall of all nodes from a cluster whose every step exceeds the timeout.
-	maxCommonStall = 250 * time.Millisecond
 )
 
 // ScopeState is the monitor's verdict on one scope.
@@ -82,7 +79,7 @@ func (m *Monitor) updateSteps(now host.Time, elapsed time.Duration, state *Scope
 	return first
 }
 
-// updateSkipped skips the replicas whose wait exceeds the timeout by the grace period, and those under a hold.
+// updateSkipped skips the late replicas whose stall exceeds the timeout by the grace period, and those under a hold.
 // fallbackWait is that of the fastest later step.
 func (m *Monitor) updateSkipped(
 	now host.Time, elapsed time.Duration, step *stepState, definition *scope.Step, fallbackWait time.Duration,
@@ -90,7 +87,7 @@ func (m *Monitor) updateSkipped(
 	timeout, nodes := definition.Timeout, definition.Rule.GetNodes()
 	step.stalls.advance(now)
 	grace := step.stalls.getGrace(timeout)
-	isStarting := m.replicas.GetEpochAge(now) <= electionGrace
+	isStarting := m.replicas.GetEpochAge(now) <= stallTimeout
 	if isStarting {
 		// The replicas learn of a new leader at different times.
 		grace, elapsed = maxGrace, 0
@@ -100,7 +97,7 @@ func (m *Monitor) updateSkipped(
 	if fallbackWait <= timeout {
 		step.fallbackTimelyAt = now
 	}
-	isFallbackUsuallyTimely := now-step.fallbackTimelyAt < maxCommonStall
+	isFallbackUsuallyTimely := now-step.fallbackTimelyAt < maxGrace
 	previous := step.skipped
 	step.skipped, step.held = nodes&m.replicas.GetSuspects(), 0
 	for node := range nodes.All() {
@@ -108,9 +105,12 @@ func (m *Monitor) updateSkipped(
 		wasHeld := record.isHeld(now)
 		switch {
 		case wait > lateWait:
-			record.addLateTime(now, elapsed, wait-timeout)
+			record.addLateTime(now, elapsed)
+			// A replica that still confirms has not failed, and a queue of a few milliseconds drains by itself.
+			excess := max(m.replicas.GetConfirmGap(now, node), now-record.lateSince) - timeout
+			record.peakExcess = max(record.peakExcess, excess)
 			// While the later steps also exceed the timeout, an early skip would speed up no write.
-			isDue := wait > timeout+grace && fallbackWait <= timeout || now-record.lateSince > maxGrace
+			isDue := (excess >= grace && fallbackWait <= timeout) || now-record.lateSince > maxGrace
 			if isDue || previous.Contains(node) {
 				step.skipped = step.skipped.With(node)
 			}
@@ -163,7 +163,7 @@ func (m *Monitor) updateReachability(now host.Time, state *ScopeState) {
 		step := &state.definition.Steps[i]
 		lag, abortTimeout = min(lag, m.lags.findForRule(&step.Rule)), abortTimeout+step.Timeout
 	}
-	state.Unreachable = m.replicas.GetEpochAge(now) > electionGrace && lag > min(abortTimeout, max(abortTimeout/2, stallTimeout))
+	state.Unreachable = m.replicas.GetEpochAge(now) > stallTimeout && lag > min(abortTimeout, max(abortTimeout/2, stallTimeout))
 	if state.Unreachable {
 		state.Blocking = m.lags.selectAtLeast(floor.Rule.GetNodes(), lag)
 	}

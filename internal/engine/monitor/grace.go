@@ -7,15 +7,17 @@ import (
 )
 
 const (
-	// minGracePercent of the timeout is the grace period of a quiet cluster, and maxGrace that of the noisiest.
-	minGracePercent = 15
+	// minGracePercent of the timeout is the grace period of a quiet cluster, and maxGrace that of the noisiest. A delay
+	// of all nodes that lasts longer than maxGrace is no stall either.
+	minGracePercent = 10
 	maxGrace        = 100 * time.Millisecond
 	// A stall counts toward the grace period for 10 s. Those that end in the same slot count as one.
 	stallSlot      = 250 * time.Millisecond
 	stallSlotCount = 40
 )
 
-// stallHistory derives by how much a replica's wait may exceed the timeout before a step skips it.
+// stallHistory derives by how much a stall may exceed the timeout before a step skips the replica. A stall is the time
+// for which a late replica has confirmed nothing, or has been late.
 //
 // A stall and a failure look alike until the stall ends. Skipping a stall costs the writes of its last timeout their
 // strict receipts, whereas waiting for a failure costs no write more than the timeout. So the grace period is one and a

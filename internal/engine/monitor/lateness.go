@@ -27,7 +27,7 @@ const (
 type lateness struct {
 	// lateSince is 0 unless the replica is late.
 	lateSince host.Time
-	// peakExcess is the most by which the wait has exceeded the timeout since then.
+	// peakExcess is the most by which the stall has exceeded the timeout since then.
 	peakExcess time.Duration
 	// accumulated is at most faultThreshold.
 	accumulated time.Duration
@@ -38,8 +38,7 @@ type lateness struct {
 	risingAt host.Time
 }
 
-func (l *lateness) addLateTime(now host.Time, elapsed, excess time.Duration) {
-	l.peakExcess = max(l.peakExcess, excess)
+func (l *lateness) addLateTime(now host.Time, elapsed time.Duration) {
 	if l.lateSince == 0 {
 		// The elapsed time is no evidence: the leader itself may not have been running.
 		l.lateSince = now

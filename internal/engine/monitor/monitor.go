@@ -15,10 +15,8 @@ import (
 
 const (
 	updateInterval = 250 * time.Microsecond
-	// electionGrace is how long after an election slow replicas get the longest grace period, earn no hold and
-	// cause no refusal.
-	electionGrace = time.Second
-	// stallTimeout is how long a lagging replica may go without confirming before it counts as stalled.
+	// stallTimeout is how long a lagging replica may go without confirming before it counts as stalled. For as
+	// long after an election, slow replicas get the longest grace period, earn no hold and cause no refusal.
 	stallTimeout = time.Second
 	// MaxReportedScopes bounds what one user's inline scopes cost. If it has more, they cause no events, and are
 	// revised only so often that they take as much time as that many.

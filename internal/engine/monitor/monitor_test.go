@@ -40,6 +40,27 @@ func TestRisingLagDegradesBeforeTimeout(t *testing.T) {
 	}
 }
 
+func TestNoisyReplicaOfALightlyLoadedClusterEarnsNoHold(t *testing.T) {
+	for _, appendInterval := range []time.Duration{100 * ms, 50 * ms, 10 * ms} {
+		tr := newHealthyTrace(t, strictText)
+		tr.appendInterval = appendInterval
+		tr.advanceTime(10*time.Minute, delayFaultyNode(func(time.Duration) time.Duration {
+			return tr.drawDuration(8*ms, strictTimeout)
+		}))
+		assert.Zero(t, tr.degradedTime, appendInterval)
+	}
+}
+
+func TestQueueThatDrainsIsNotSkipped(t *testing.T) {
+	tr := newHealthyTrace(t, strictText)
+	for latency := healthyLatency; latency <= 28*ms; latency += ms {
+		tr.advanceTime(ms, setFaultyLatency(latency))
+	}
+	tr.advanceTime(time.Second, setFaultyLatency(0))
+	assert.Positive(t, tr.timeoutTime)
+	assert.Zero(t, tr.degradedTime)
+}
+
 func TestSteepRampIsSkippedLikeAFailure(t *testing.T) {
 	tr := newHealthyTrace(t, strictText)
 	start := tr.elapsed
@@ -85,13 +106,13 @@ func TestDegradeSkipsSlowSteps(t *testing.T) {
 func TestUnreachableFloorNamesBlockingNodes(t *testing.T) {
 	const paused api.NodeSet = 0b11100
 	tr := newTrace(t, strictText+" ABORT ON (timeout=200ms)")
-	model := tr.pauseNodes(paused, 2*electionGrace)
-	tr.advanceTime(electionGrace, model)
+	model := tr.pauseNodes(paused, 2*stallTimeout)
+	tr.advanceTime(stallTimeout, model)
 	assert.False(t, tr.state.Unreachable)
 	tr.advanceTime(10*ms, model)
 	assert.True(t, tr.state.Unreachable)
 	assert.Equal(t, paused, tr.state.Blocking)
-	tr.advanceTime(electionGrace, model)
+	tr.advanceTime(stallTimeout, model)
 	assert.False(t, tr.state.Unreachable)
 }
 

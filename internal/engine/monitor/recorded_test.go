@@ -18,7 +18,7 @@ func TestRecordedNoiseCostsNoStrictReceipts(t *testing.T) {
 	forEachRecording(t, assertNoCost)
 }
 
-func TestRecordedFailureIsSkippedWithinGracePeriod(t *testing.T) {
+func TestRecordedFailureIsSkippedWithin25Milliseconds(t *testing.T) {
 	forEachRecording(t, func(t *testing.T, r recording) {
 		var delays []time.Duration
 		var timeoutCounts []int
@@ -32,7 +32,7 @@ func TestRecordedFailureIsSkippedWithinGracePeriod(t *testing.T) {
 		slices.Sort(delays)
 		slices.Sort(timeoutCounts)
 		t.Logf("skipped after %v, with %v timeouts", delays, timeoutCounts)
-		assert.Less(t, delays[len(delays)/2], strictTimeout+maxGrace+2*tickInterval)
+		assert.Less(t, delays[len(delays)/2], 25*ms)
 		assert.Less(t, timeoutCounts[len(timeoutCounts)/2], 2000)
 	})
 }

@@ -74,7 +74,7 @@ func newTrace(t testing.TB, scopeText string) *trace {
 	return &trace{monitor: monitor, state: monitor.Track("test", compiled), random: rand.New(rand.NewPCG(1, 2)), appendInterval: ms, appendBytes: 40_000}
 }
 
-// newHealthyTrace returns a trace that has run for two seconds, beyond electionGrace.
+// newHealthyTrace returns a trace that has run for two seconds, beyond stallTimeout.
 func newHealthyTrace(t testing.TB, scopeText string) *trace {
 	t.Helper()
 	tr := newTrace(t, scopeText)

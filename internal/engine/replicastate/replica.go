@@ -65,6 +65,12 @@ func (t *Tracker) PredictWait(now host.Time, node api.NodeID) time.Duration {
 	return max(r.getLag(now), min(r.latencies[0], r.latencies[1]))
 }
 
+// GetConfirmGap returns for how long node has had entries to confirm, and has confirmed none.
+func (t *Tracker) GetConfirmGap(now host.Time, node api.NodeID) time.Duration {
+	r := &t.replicas[node]
+	return min(r.getLag(now), now-r.confirmedAt)
+}
+
 // GetLastConfirm returns the time of the last confirmation of node, and its lag just before.
 func (t *Tracker) GetLastConfirm(node api.NodeID) (confirmedAt host.Time, lag time.Duration) {
 	return t.replicas[node].confirmedAt, t.replicas[node].confirmedLag
