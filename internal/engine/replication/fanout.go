@@ -34,8 +34,6 @@ const (
 	relayedChunkDivisor = 128
 	// backlogRateFactor times the live rate is what all cohorts but the main ones together take of the leader's link.
 	backlogRateFactor = 2
-	// announceDelay is the pause in the stream after which replicas are told how far it has been relayed.
-	announceDelay = 4 * time.Millisecond
 )
 
 // fanOut is the part of the leader's Sender that routes frames through relays.
@@ -202,7 +200,7 @@ func (f *fanOut) sendChunk(now host.Time, cohort api.NodeSet, frames []logentry.
 	for node := range cohort.All() {
 		target := f.subscribers[node]
 		target.recordSent(now, frames)
-		target.relayedIndex, target.announceAt = shard.LastIndex, now+announceDelay
+		target.relayedIndex, target.announceAt = shard.LastIndex, now+hopDelay
 	}
 	f.chunks.PushBack(chunk)
 	f.chunkBytes += shard.ByteCount

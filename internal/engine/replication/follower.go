@@ -22,12 +22,9 @@ const (
 	slowWriteDuration = 250 * time.Millisecond
 	// appliedConfirmDelay lets the next durable confirmation carry a new applied index.
 	appliedConfirmDelay = 3 * time.Millisecond
-	// silentSourceRetention is how long a silent source is avoided.
-	silentSourceRetention = 10 * time.Second
 	// A replica can learn of an epoch before its leader does, which ignores it until then. So it repeats its first
-	// confirmation every firstContactInterval until it is answered, for at most firstContactTimeout.
+	// confirmation every firstContactInterval until it is answered, for at most replicastate.SilenceTimeout.
 	firstContactInterval = 3 * time.Millisecond
-	firstContactTimeout  = 150 * time.Millisecond
 )
 
 // CheckpointFetcher replaces the store with a copy of source's that is applied beyond minIndex.
@@ -245,7 +242,7 @@ func (f *Follower) Advance(now host.Time) (deadline host.Time) {
 	case state.Rebuilding != l.rebuilding:
 		state.Rebuilding = l.rebuilding
 		f.startSession(now, state.Source)
-	case now-f.silentAt > silentSourceRetention:
+	case now-f.silentAt > retestInterval:
 		state.SilentSources = 0
 		if state.Source == f.leader {
 			f.sourceTimeout = minSourceTimeout
@@ -285,7 +282,7 @@ func (f *Follower) getConfirmTime() host.Time {
 	switch {
 	case f.state.Applied != f.sent.Applied && f.sent.Applied < f.effectiveIndex:
 		return f.sent.SentAt + appliedConfirmDelay
-	case f.directedAt == 0 && f.sent.SentAt-f.startedAt < firstContactTimeout:
+	case f.directedAt == 0 && f.sent.SentAt-f.startedAt < replicastate.SilenceTimeout:
 		return f.sent.SentAt + firstContactInterval
 	case f.isStreaming:
 		return f.sent.SentAt + streamingHeartbeatInterval

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/logentry"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 func TestFollowerAcceptsNoFrameBeforeTheRevocationsOfItsSource(t *testing.T) {
@@ -18,4 +19,69 @@ func TestFollowerAcceptsNoFrameBeforeTheRevocationsOfItsSource(t *testing.T) {
 	log.StateVersion = 7
 	follower.HandleAppend(2, Session{}, message)
 	require.Equal(t, frameAtIndex5.Last(), log.Last)
+}
+
+// idleFetcher is a CheckpointFetcher that must not be started.
+type idleFetcher struct{ CheckpointFetcher }
+
+func (idleFetcher) GetProgress() (stagedBytes, totalBytes int64) { return 0, 0 }
+
+type followerFixture struct {
+	logFixture
+	follower *Follower
+}
+
+func newFollowerFixture(t *testing.T) *followerFixture {
+	f := &followerFixture{logFixture: newLogFixture(t, Options{})}
+	view := &metadata.View{State: f.state, Self: c3, Run: 1}
+	f.follower = NewFollower(f.host.Time, f.log, idleFetcher{}, new(Freshness), view)
+	f.runPass()
+	return f
+}
+
+func (f *followerFixture) runPass() []sentMessage {
+	f.follower.Advance(f.host.Time)
+	return f.takeMessages()
+}
+
+func (f *followerFixture) receiveFrame(index uint64) {
+	message := &Append{NextIndex: index, Frames: []logentry.Frame{encodeFrameAt(index)}}
+	f.follower.HandleAppend(f.host.Time, f.follower.session, message)
+}
+
+func TestFollowerConfirmsAFrameOnceItIsDurable(t *testing.T) {
+	f := newFollowerFixture(t)
+	f.receiveFrame(1)
+	require.Empty(t, f.runPass())
+	f.log.Durable = f.log.Last
+	messages := f.runPass()
+	require.Len(t, messages, 1)
+	require.EqualValues(t, 1, messages[0].Confirm.Durable)
+}
+
+func TestFollowerSubscribesAgainAfterAGap(t *testing.T) {
+	f := newFollowerFixture(t)
+	session := f.follower.session
+	f.receiveFrame(1)
+	f.receiveFrame(3)
+	messages := f.runPass()
+	require.Len(t, messages, 1)
+	require.True(t, session.isOlderThan(messages[0].Session))
+	require.EqualValues(t, 1, messages[0].Confirm.Received)
+}
+
+func TestFollowerDrainsItsSourceBeforeItChanges(t *testing.T) {
+	f := newFollowerFixture(t)
+	f.follower.HandleDirective(f.host.Time, f.follower.session, &Directive{Source: c1, ShouldDrain: true})
+	messages := f.runPass()
+	require.Len(t, messages, 1)
+	require.True(t, messages[0].Confirm.IsDraining)
+
+	f.receiveFrame(1)
+	f.follower.HandleAppend(f.host.Time, f.follower.session, &Append{NextIndex: 2, IsLast: true})
+	messages = f.runPass()
+	require.Len(t, messages, 2)
+	require.Equal(t, []api.NodeID{a1, c1}, []api.NodeID{messages[0].to, messages[1].to})
+	require.Equal(t, c1, messages[1].Confirm.Source)
+	require.EqualValues(t, 1, messages[1].Confirm.Received)
 }

@@ -128,7 +128,7 @@ func (m *linkMonitor) updateZones(now host.Time, sampled api.NodeSet) {
 		case lowest == noSample:
 		case lowest-commonDelay-localBase <= maxNearDelay:
 			group.distantCount = 0
-		case max(commonDelay, localDelay) > maxQueueingDelay:
+		case max(commonDelay, localDelay) > hopDelay:
 			// Connections share a full link unequally, and further zones would add to its load. A queue
 			// toward the leader's own group shows that its link is full, even if another group's has drained.
 		default:

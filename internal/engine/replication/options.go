@@ -67,6 +67,11 @@ const (
 	// streamingHeartbeatInterval exceeds the interval of an idle leader's probes, so that their
 	// confirmations replace the heartbeats.
 	streamingHeartbeatInterval = 120 * time.Millisecond
+	// hopDelay is about what a further hop costs where links are slow enough to fill. A shorter queue, a shorter gap in
+	// the stream, or a smaller difference between two replicas is no reason to act.
+	hopDelay = 3 * time.Millisecond
+	// retestInterval is the least time until a route or a source that has failed is tried again.
+	retestInterval = 10 * time.Second
 	// maxChunkBytes bounds one message and one read of the log files, give or take a frame.
 	maxChunkBytes = 1 << 20
 )

@@ -16,15 +16,12 @@ import (
 // that it looks for: it moves the stream to the earlier route in steps, and ends once the queue outweighs its gain.
 
 const (
-	// maxQueueingDelay is about what a further hop costs where links are slow enough to fill.
-	maxQueueingDelay = 3 * time.Millisecond
 	// maxQueuedCount gives stripes time to drain the queue that direct fan-out has left.
 	maxQueuedCount = 5
 	// A larger cohort than maxRotatedCount keeps its stripes, since one relay takes too long to send all its copies.
 	maxRotatedCount  = 12
 	minLevelDuration = time.Second
 
-	minRetestInterval  = 10 * time.Second
 	retestStepCount    = 8
 	retestStepDuration = 250 * time.Millisecond
 	maxHoldDuration    = 10 * time.Minute
@@ -76,9 +73,9 @@ type relayPolicy struct {
 // at once, which is the worst time to find out that its link is no better.
 func newRelayPolicy(now host.Time, log *Log) relayPolicy {
 	p := relayPolicy{minRate: log.options.MinRelayedRate}
-	if log.relayedAt != 0 && now-log.relayedAt < minRetestInterval && log.options.FanOut == FanOutAuto {
+	if log.relayedAt != 0 && now-log.relayedAt < retestInterval && log.options.FanOut == FanOutAuto {
 		p.level, p.limitRates[levelDirect] = levelStripe, max(p.minRate, 1)
-		p.retest.start(now, minRetestInterval)
+		p.retest.start(now, retestInterval)
 		p.unsettledAt = now
 	}
 	return p
@@ -86,7 +83,7 @@ func newRelayPolicy(now host.Time, log *Log) relayPolicy {
 
 // setTimeout leaves half of a step's timeout for the round trip and the disk.
 func (p *relayPolicy) setTimeout(timeout time.Duration) {
-	p.overloadDelay = max(timeout/2, maxQueueingDelay)
+	p.overloadDelay = max(timeout/2, hopDelay)
 }
 
 // update takes the last pathEstimator.logRate and linkMonitor.slowestDelay.
@@ -96,12 +93,12 @@ func (p *relayPolicy) update(now host.Time, rate float64, queueDelay time.Durati
 	switch {
 	case p.isOverloaded():
 		p.limitRates[p.level] = max(p.rate/2, p.minRate)
-		p.retest.start(now, minRetestInterval)
+		p.retest.start(now, retestInterval)
 		p.setLevel(now, p.level+1)
 	case p.level < levelRotate && p.limitRates[p.level] != 0 && p.rate > p.limitRates[p.level]:
 		p.setLevel(now, p.level+1)
 	case p.level == levelDirect:
-	case queueDelay > maxQueueingDelay && p.retestStep == 0 &&
+	case queueDelay > hopDelay && p.retestStep == 0 &&
 		p.minRate < p.rate/2 && p.rate/2 < p.limitRates[p.level-1]:
 		// The limit came from a burst. If this route has a queue at the present rate, so would the previous.
 		p.limitRates[p.level-1] = p.rate / 2
@@ -136,14 +133,14 @@ func (p *relayPolicy) isOverloaded() bool {
 
 func (p *relayPolicy) advanceRetest(now host.Time) {
 	// Direct fan-out gains only a hop. Stripes gain the strict receipts that a slow relay costs.
-	gain := maxQueueingDelay / 2
+	gain := hopDelay / 2
 	if p.level == levelRotate {
 		gain = p.overloadDelay / 2
 	}
 	switch {
 	case p.retestStep > 0 && p.queueDelay > gain:
 		p.retestStep = 0
-		p.retest.start(now, minRetestInterval)
+		p.retest.start(now, retestInterval)
 	case now-p.steppedAt < retestStepDuration:
 	case p.retestStep < retestStepCount:
 		p.retestStep++
@@ -158,7 +155,7 @@ func (f *fanOut) updatePolicy(now host.Time) {
 	if f.log.options.FanOut != FanOutAuto {
 		// A fixed route has no retest, but its repairs and zones must follow a path that has become longer.
 		if now >= f.policy.retest.endsAt {
-			f.policy.retest.endsAt = now + minRetestInterval
+			f.policy.retest.endsAt = now + retestInterval
 			f.estimator.resetBases()
 		}
 		return

@@ -1,8 +1,6 @@
 package replication
 
 import (
-	"time"
-
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
 )
@@ -10,13 +8,8 @@ import (
 // Direct fan-out needs no link between two replicas, so a network that lacks some must not fail when the leader turns
 // to relays. One relay that reaches nobody is avoided as a suspect. A replica that several running relays do not reach
 // is fed directly. The evidence is silence: a shard that is merely late still arrives, and clears its relay.
-
-const (
-	// A relay is silent if a replica has heard nothing from it for one to two silencePeriods after missing its shard.
-	silencePeriod = 100 * time.Millisecond
-	// minBypassDuration is how long such a replica is fed directly.
-	minBypassDuration = 10 * time.Second
-)
+// A relay is silent if a replica has heard nothing from it for one to two periods of maxRepairDelay after missing its
+// shard.
 
 type reachability struct {
 	// missed holds the unheard relays whose shards the replica has missed in the present period, then in the last.
@@ -30,13 +23,13 @@ func (r *reachability) recordHeard(relays api.NodeSet) {
 }
 
 func (f *fanOut) reviewReachability(now host.Time) {
-	if now-f.reviewedAt < silencePeriod {
+	if now-f.reviewedAt < maxRepairDelay {
 		return
 	}
 	f.reviewedAt = now
 	var running api.NodeSet
 	for node := range f.subscribed.All() {
-		if now-f.subscribers[node].heardAt < silencePeriod/2 {
+		if now-f.subscribers[node].heardAt < maxRepairDelay/2 {
 			running = running.With(node)
 		}
 	}
@@ -51,7 +44,7 @@ func (f *fanOut) reviewReachability(now host.Time) {
 
 func (f *fanOut) bypassRelays(now host.Time, node api.NodeID) {
 	f.log.host.CountEvent("relays_bypassed")
-	f.reachability[node].bypass.start(now, minBypassDuration)
+	f.reachability[node].bypass.start(now, retestInterval)
 	for chunk := range f.chunks.Iter() {
 		if (f.selectLacking(chunk) &^ chunk.repaired).Contains(node) {
 			f.resendChunk(now, chunk, node, false)

@@ -10,10 +10,6 @@ import (
 )
 
 const (
-	// A replica is timely if its delay exceeds the median by at most half or medianDelayMargin. In case most replicas
-	// have failed, it must also be within lowestDelayMargin of twice the lowest.
-	medianDelayMargin = 3 * time.Millisecond
-	lowestDelayMargin = 25 * time.Millisecond
 	// suspicionDuration is how long a relay is avoided after a replica has missed its shard.
 	suspicionDuration = time.Second
 	// minBacklogDelay is the estimated queueing delay above which the cohort needs the link of every running relay.
@@ -39,19 +35,21 @@ func (r *relayRecord) recordMiss(now host.Time, replica api.NodeID, isTimely boo
 	r.missedBy, r.missedAt = replica, now
 }
 
-// selectTimely returns those of nodes that receive about as promptly as the others. There is at least one.
+// selectTimely returns those of nodes whose lag exceeds the median by at most half or hopDelay. In case most of them have
+// failed, it must also be within minBacklogDelay of twice the lowest. There is at least one.
 func (f *fanOut) selectTimely(now host.Time, nodes api.NodeSet) api.NodeSet {
-	delays := make([]time.Duration, 0, api.MaxMembers)
+	states := f.progress.states
+	lags := make([]time.Duration, 0, api.MaxMembers)
 	for node := range nodes.All() {
-		delays = append(delays, f.subscribers[node].flow.getDelay(now))
+		lags = append(lags, states.GetLag(now, node))
 	}
-	slices.Sort(delays)
-	median := delays[(len(delays)-1)/2]
+	slices.Sort(lags)
+	median := lags[(len(lags)-1)/2]
 	// A relay receives its own chunks first. Without the estimate it would stay the only timely node in a backlog.
-	lowest := delays[0] + f.estimateQueueDelay(nodes)
-	limit := min(median+max(median/2, medianDelayMargin), 2*lowest+lowestDelayMargin)
+	lowest := lags[0] + f.estimateQueueDelay(nodes)
+	limit := min(median+max(median/2, hopDelay), 2*lowest+minBacklogDelay)
 	for node := range nodes.All() {
-		if f.subscribers[node].flow.getDelay(now) > limit {
+		if states.GetLag(now, node) > limit {
 			nodes = nodes.Without(node)
 		}
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	minRepairDelay = 3 * time.Millisecond
+	// A replica waits from hopDelay to maxRepairDelay before it asks for a missing frame.
 	maxRepairDelay = 100 * time.Millisecond
 	// The delay grows by a quarter with each frame that exceeds it, and loses as much in chunksPerRepair chunks. So it
 	// settles where one chunk in that many is requested, and jitter causes little traffic however great it is.
@@ -32,7 +32,7 @@ func (t *gapTimer) recordArrival(now host.Time) {
 	if t.openedAt != 0 && now-t.openedAt > t.delay {
 		t.delay = min(t.delay+t.delay/repairDelayDivisor, maxRepairDelay)
 	} else {
-		t.delay = max(t.delay-t.delay/(repairDelayDivisor*chunksPerRepair), minRepairDelay)
+		t.delay = max(t.delay-t.delay/(repairDelayDivisor*chunksPerRepair), hopDelay)
 	}
 	t.openedAt = 0
 }
@@ -88,7 +88,7 @@ func (f *Follower) requestRepair(now host.Time) (deadline host.Time) {
 		return math.MaxInt64
 	}
 	if gap.openedAt == 0 {
-		gap.delay = max(gap.delay, minRepairDelay)
+		gap.delay = max(gap.delay, hopDelay)
 		// Waiting afresh for each of many missing chunks would fall behind the stream.
 		gap.openedAt = f.reorder.findGapTime(now)
 		gap.requestAt = gap.openedAt + gap.delay

@@ -10,7 +10,7 @@ import (
 
 func TestRepairDelaySettlesAboveTheJitter(t *testing.T) {
 	for _, meanWait := range []time.Duration{0, time.Millisecond, 10 * time.Millisecond} {
-		random, timer := rand.New(rand.NewPCG(1, 0)), gapTimer{delay: minRepairDelay}
+		random, timer := rand.New(rand.NewPCG(1, 0)), gapTimer{delay: hopDelay}
 		const chunkCount = 100 * chunksPerRepair
 		var requestCount int
 		for range chunkCount {
@@ -22,7 +22,7 @@ func TestRepairDelaySettlesAboveTheJitter(t *testing.T) {
 			timer.recordArrival(time.Second + wait)
 		}
 		require.Less(t, requestCount, 2*chunkCount/chunksPerRepair, "mean wait %v", meanWait)
-		require.LessOrEqual(t, timer.delay, max(8*meanWait, minRepairDelay), "mean wait %v", meanWait)
+		require.LessOrEqual(t, timer.delay, max(8*meanWait, hopDelay), "mean wait %v", meanWait)
 	}
 }
 

@@ -93,7 +93,7 @@ func (f *fanOut) repair(now host.Time, target *subscriber, request *RepairReques
 	for relay := range failed.All() {
 		f.relays[relay].recordMiss(now, target.node, isTimely)
 	}
-	if missing.forwardedAt != 0 && now-missing.forwardedAt < f.estimator.getRoundTrip(target.node)+2*minRepairDelay {
+	if missing.forwardedAt != 0 && now-missing.forwardedAt < f.estimator.getRoundTrip(target.node)+2*hopDelay {
 		return
 	}
 	f.log.host.CountEvent("relay_repaired")

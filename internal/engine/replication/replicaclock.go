@@ -1,15 +1,10 @@
 package replication
 
 import (
-	"time"
-
 	"github.com/gammazero/deque"
 
 	"github.com/tervola/quorate/internal/host"
 )
-
-// clockSampleInterval thins the readings that wait for a promise.
-const clockSampleInterval = 10 * time.Millisecond
 
 // replicaClock relates one process's clock to the leader's lease, so that the leader's own clock need not be trusted.
 //
@@ -26,11 +21,7 @@ type replicaClock struct {
 // clockReading has sentAt on the replica's clock, and receivedAt on the leader's.
 type clockReading struct{ sentAt, receivedAt host.Time }
 
-func (c *replicaClock) addReading(reading clockReading) {
-	if c.later.Len() == 0 || reading.receivedAt-c.later.Back().receivedAt >= clockSampleInterval {
-		c.later.PushBack(reading)
-	}
-}
+func (c *replicaClock) addReading(reading clockReading) { c.later.PushBack(reading) }
 
 // renewLease takes the leader's times, as in metadata.View, and reports whether promised has changed.
 func (c *replicaClock) renewLease(promisedAt, leaseUntil host.Time) (hasChanged bool) {

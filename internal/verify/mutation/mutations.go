@@ -284,7 +284,7 @@ var mutations = []mutation{
 	disableCondition("append_may_overtake_shards", "engine/replication/follower.go", "message.RelayedIndex > f.log.Last.Index"),
 	{"missing_shard_is_repaired", "engine/replication/repair.go", "s.fanOut.repair(now, target, request)", ""},
 	{"repair_is_forwarded", "engine/replication/repair.go", "chunk, target.node, isTimely)", "chunk, target.node, false)"},
-	{"last_shard_is_announced", "engine/replication/fanout.go", "now+announceDelay", "0"},
+	{"last_shard_is_announced", "engine/replication/fanout.go", "now+hopDelay", "0"},
 	{"slow_replica_is_no_relay", "engine/replication/fanout.go", "f.selectTimely(now, cohort)", "cohort"},
 	disableCondition("suspect_is_no_relay", "engine/replication/relaychoice.go", "now < record.suspectedUntil"),
 	{"unreachable_replica_is_fed_directly", "engine/replication/reachability.go", "f.bypassRelays(now, node)\n", "\n"},
@@ -292,7 +292,7 @@ var mutations = []mutation{
 	{"one_slow_link_is_no_congestion", "engine/replication/links.go", "[(nodes.Count()-1)/2]", "[nodes.Count()-1]"},
 	{"processor_shortage_is_no_congestion", "engine/replication/policy.go", "min(queueDelay, f.measureNetworkDelay())", "max(queueDelay)"},
 	{"backlog_has_small_chunks", "engine/replication/fanout.go", "relayedChunkDivisor = 128", "relayedChunkDivisor = 1"},
-	{"backlog_uses_every_relay", "engine/replication/relaychoice.go", "delays[0] + f.estimateQueueDelay(nodes)", "delays[0]"},
+	{"backlog_uses_every_relay", "engine/replication/relaychoice.go", "lags[0] + f.estimateQueueDelay(nodes)", "lags[0]"},
 	disableCondition("backlog_stays_off_the_leader", "engine/replication/catchup.go", "directive.Source != p.state.Leader"),
 	{"trimmed_entry_starts_catch_up", "engine/replication/catchup.go", " && p.retainsNextEntry(p.state.Leader, node)", ""},
 
