@@ -95,7 +95,7 @@ func (g *Gateway) sendCall(call *Call, now host.Time) {
 	case call.isLarge():
 		g.stream.largeWindow.addCall(call, g.stream.sentSequence+1, now)
 		if g.stream.hasInteractiveClients {
-			g.workRates.chargeCall(call, now)
+			g.workRates.ChargeUser(now, call.Request.User, call.workWeight)
 		}
 	case call.isPipelined:
 		g.stream.pipeline.addCall(call)

@@ -132,7 +132,7 @@ type Gateway struct {
 	local           localReads
 	stream          stream
 	scopeTexts      scopeTexts
-	workRates       workRates
+	workRates       pacing.UserRates
 	// confirmedStreamNumber is that of the last stream that a leader has answered.
 	confirmedStreamNumber uint64
 	// lastStreamNumber and lastTag only grow, so no reply can match a later stream or attempt.
@@ -169,7 +169,8 @@ func New(config Config) *Gateway {
 		MinReplyAllowance: cmp.Or(config.Options.MinReplyAllowance, 16<<10),
 	}
 	options.LargeReadBytes = cmp.Or(config.Options.LargeReadBytes, options.LargeWindowBytes)
-	g := &Gateway{host: config.Host, readLocal: config.ReadLocal, options: options, workRates: workRates{}}
+	g := &Gateway{host: config.Host, readLocal: config.ReadLocal, options: options}
+	g.workRates = pacing.NewUserRates(workWeightPerSecond, workBurst)
 	g.scopeTexts = scopeTexts{recent: map[string]bool{}, reused: map[string]bool{}}
 	g.queues.bySession, g.local.queues.bySession = map[*Session]*bulkQueue{}, map[*Session]*bulkQueue{}
 	ownMemory := NewMemory(options.MaxBytes)

@@ -74,7 +74,7 @@ func (g *Gateway) fitsLargeWindow(call *Call) bool {
 // isHeldBack reports whether a large call must wait for its user's work rate, or for its own client's earlier replies.
 func (g *Gateway) isHeldBack(call *Call, now host.Time) bool {
 	if !call.isRead() {
-		return g.workRates.isExceeded(call, now)
+		return call.workWeight > 0 && g.workRates.IsExceeded(now, call.Request.User)
 	}
 	return call.isCongested() || g.stream.largeWindow.overdueReadWeights[call.Request.User] >= g.options.LargeWindowBytes
 }

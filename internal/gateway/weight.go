@@ -2,11 +2,8 @@ package gateway
 
 import (
 	"bytes"
-	"maps"
-	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/host"
 )
 
 const (
@@ -20,7 +17,6 @@ const (
 	// They may run workBurst ahead of it, because a call that is held back waits for the next tick.
 	workWeightPerSecond = 128 << 20
 	workBurst           = tickInterval
-	maxWorkUserCount    = 1024
 )
 
 // scopeTexts holds the inline scopes that the leader has probably compiled. Those that were used again have their own
@@ -41,21 +37,6 @@ func (s *scopeTexts) addText(text []byte) bool {
 	}
 	set[string(text)] = true
 	return isKnown
-}
-
-// workRates maps a user to the time until which its large calls have used workWeightPerSecond.
-type workRates map[string]host.Time
-
-func (r workRates) chargeCall(call *Call, now host.Time) {
-	if len(r) >= maxWorkUserCount {
-		maps.DeleteFunc(r, func(_ string, usedUntil host.Time) bool { return usedUntil < now })
-	}
-	user := call.Request.User
-	r[user] = max(r[user], now) + time.Duration(call.workWeight)*time.Second/workWeightPerSecond
-}
-
-func (r workRates) isExceeded(call *Call, now host.Time) bool {
-	return call.workWeight > 0 && r[call.Request.User] > now+workBurst
 }
 
 func (g *Gateway) estimateWorkWeight(request *api.Request) int {

@@ -8,8 +8,9 @@ import (
 	"github.com/tervola/quorate/internal/host"
 )
 
-// abortRecordTimeout is how long aborted requests wait for their abort record before they get UNKNOWN.
-const abortRecordTimeout = time.Second
+// recordTimeout is how long a request waits beyond its abort timeout for the record of its outcome to be durable: its
+// decision before it is aborted, or its abort record before it gets UNKNOWN.
+const recordTimeout = time.Second
 
 type abortRecord struct {
 	Transaction
@@ -58,7 +59,7 @@ func (t *Tracker) abortExpired(cause abortCause) {
 	if len(t.expired) == 0 {
 		return
 	}
-	record := &abortRecord{deadline: t.now + abortRecordTimeout, expiredCount: len(t.expired), cause: cause}
+	record := &abortRecord{deadline: t.now + recordTimeout, expiredCount: len(t.expired), cause: cause}
 	record.add(t.expired)
 	t.expired = nil
 	var indexes []uint64

@@ -48,7 +48,7 @@ func (t *Tracker) tryAnswer(transaction *Transaction) bool {
 		}
 	}
 	if transaction.waitsForDecision() && inForce == len(l.steps)-1 {
-		deadline += decisionTimeout
+		deadline += recordTimeout
 	}
 	switch {
 	case transaction.isDue && transaction.State == Committed:

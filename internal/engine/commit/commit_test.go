@@ -169,7 +169,7 @@ func TestUnreplicatedAbortRecordGivesUnknown(t *testing.T) {
 	f := newFixture(t)
 	write := f.addWrite(f.compileScope("ALL CLUSTER"))
 	f.advance(2 * time.Second)
-	f.advance(abortRecordTimeout)
+	f.advance(recordTimeout)
 	require.Equal(t, api.CodeUnknown, f.findResponse(write).Error.Code)
 }
 

@@ -2,7 +2,6 @@ package commit
 
 import (
 	"slices"
-	"time"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/logentry"
@@ -20,9 +19,6 @@ import (
 // if the decision may be behind a fence. The copy of a suspended write serves as its decision.
 // One rollback can destroy a decision that has one copy, so such a write's entry names the holders that replace it.
 // See journal/inherited-writes.md.
-
-// decisionTimeout extends the abort timeout of a write that has met a step, until its decision is durable.
-const decisionTimeout = time.Second
 
 // isRevocable reports whether a log grant can be met while none of steps is.
 func isRevocable(steps []scope.Step, baseRule scope.Rule) bool {

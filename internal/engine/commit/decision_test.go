@@ -37,8 +37,8 @@ func TestAbortTimeoutDoesNotCoverTheDecision(t *testing.T) {
 
 	write = f.addWrite(all)
 	f.confirm(allNodes)
-	f.advance(10*time.Millisecond + decisionTimeout)
-	f.advance(abortRecordTimeout)
+	f.advance(10*time.Millisecond + recordTimeout)
+	f.advance(recordTimeout)
 	require.Equal(t, api.CodeUnknown, f.findResponse(write).Error.Code)
 }
 

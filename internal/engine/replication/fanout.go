@@ -107,7 +107,7 @@ func (f *fanOut) serveZone(now host.Time, zone api.NodeSet) (deadline host.Time)
 		var first *subscriber
 		for node := range zone.All() {
 			switch target := f.subscribers[node]; {
-			case !f.canSend(target) || !target.flow.hasCohortCapacity():
+			case !f.canSend(target) || !target.flow.hasCohortCapacity(f.estimator.logRate):
 			case target.nextIndex != median.nextIndex && now < f.backlogAt:
 				deadline = f.backlogAt
 			case first == nil || target.nextIndex < first.nextIndex:

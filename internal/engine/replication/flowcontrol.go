@@ -19,8 +19,8 @@ import (
 // whole of Options.WindowBytes, so bursts of live writes never wait for it. See journal/catch-up-convergence.md.
 //
 // Relays need a shorter queue. A repair waits behind it, and replicas whose queues differ reach their limits at
-// different indexes, which splits their cohort. So a lower limit, with the target maxCohortQueueDelay, applies to the
-// member that starts a chunk, and leaves the other members room up to their own limits.
+// different indexes, which splits their cohort. So the member that starts a chunk may have in flight only what the log
+// grows by in a round trip and maxCohortQueueDelay, which leaves the other members room up to their own limits.
 
 const (
 	maxQueueDelay = 200 * time.Millisecond
@@ -44,8 +44,6 @@ type flowControl struct {
 	// baseDelay is the lowest delay since limitBytes was last at minBytes.
 	baseDelay  time.Duration
 	receivedAt host.Time
-	// cohortLimitBytes is the limit below which the replica may start a chunk for its cohort.
-	cohortLimitBytes int
 }
 
 type sentChunk struct {
@@ -57,7 +55,7 @@ type sentChunk struct {
 func newFlowControl(windowBytes int) flowControl {
 	return flowControl{
 		minBytes: max(windowBytes/minLimitDivisor, 1), limitBytes: max(windowBytes/initialLimitDivisor, 1),
-		maxBytes: windowBytes, baseDelay: math.MaxInt64, cohortLimitBytes: max(windowBytes/minCohortLimitDivisor, 1),
+		maxBytes: windowBytes, baseDelay: math.MaxInt64,
 	}
 }
 
@@ -95,7 +93,6 @@ func (c *flowControl) recordReceived(now host.Time, receivedIndex uint64) {
 	if delay < c.baseDelay || c.limitBytes == c.minBytes {
 		c.baseDelay = delay
 	}
-	c.updateCohortLimit(receivedBytes, delay)
 	if delay-c.baseDelay > maxQueueDelay {
 		c.limitBytes = max(min(c.limitBytes, c.inFlightBytes+receivedBytes)-(receivedBytes+1)/2, c.minBytes)
 	} else {
@@ -103,17 +100,14 @@ func (c *flowControl) recordReceived(now host.Time, receivedIndex uint64) {
 	}
 }
 
-// updateCohortLimit raises the limit to at most twice the bytes in flight, so that a burst finds no untested limit.
-func (c *flowControl) updateCohortLimit(receivedBytes int, delay time.Duration) {
-	if delay-c.baseDelay > maxCohortQueueDelay {
-		c.cohortLimitBytes -= (receivedBytes + 1) / 2
-	} else {
-		c.cohortLimitBytes = min(c.cohortLimitBytes+receivedBytes, 2*(c.inFlightBytes+receivedBytes))
+// hasCohortCapacity reports whether the replica may start a chunk for its cohort. logRate is pathEstimator.logRate.
+func (c *flowControl) hasCohortCapacity(logRate float64) bool {
+	limitBytes := max(c.maxBytes/minCohortLimitDivisor, 1)
+	if c.receivedAt != 0 {
+		limitBytes = max(limitBytes, int(logRate*(c.baseDelay+maxCohortQueueDelay).Seconds()))
 	}
-	c.cohortLimitBytes = max(c.cohortLimitBytes, c.maxBytes/minCohortLimitDivisor, 1)
+	return c.inFlightBytes < limitBytes
 }
-
-func (c *flowControl) hasCohortCapacity() bool { return c.inFlightBytes < c.cohortLimitBytes }
 
 // detectStall lowers the limit to the bytes in flight if none have arrived for replicastate.SilenceTimeout. They may be lost, and
 // whatever followed them would be discarded.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/flow/pacing"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/storage"
 )
@@ -31,8 +32,11 @@ type awaitedTableReader struct {
 	mutex sync.Mutex
 	// frames is in order of reading. The log does not change within an epoch.
 	frames []decodedFrame
-	// paidUntil is when each user's reads so far would have ended at logBytesPerSecond.
-	paidUntil map[string]host.Time
+	rates  pacing.UserRates
+}
+
+func newAwaitedTableReader(log storage.Log) *awaitedTableReader {
+	return &awaitedTableReader{log: log, rates: pacing.NewUserRates(logBytesPerSecond, logReadBurst)}
 }
 
 type decodedFrame struct {
@@ -54,7 +58,7 @@ func (r *awaitedTableReader) readTables(
 			return frame.tables[index-frame.firstIndex], nil, nil
 		}
 	}
-	if r.paidUntil[user] > now+logReadBurst {
+	if r.rates.IsExceeded(now, user) {
 		return nil, errLogReadRate, nil
 	}
 	frames, err := r.log.Read(index, 1)
@@ -73,7 +77,7 @@ func (r *awaitedTableReader) readTables(
 		decoded.tables = append(decoded.tables, slices.Clone(listWrittenTables(&entries[i])))
 		byteCount += entries[i].EstimateSize()
 	}
-	r.paidUntil[user] = max(r.paidUntil[user], now) + time.Duration(byteCount)*time.Second/logBytesPerSecond
+	r.rates.ChargeUser(now, user, byteCount)
 	r.frames = append(r.frames[max(len(r.frames)+1-maxDecodedFrames, 0):], decoded)
 	return decoded.tables[index-decoded.firstIndex], nil, nil
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/forward"
+	"github.com/tervola/quorate/internal/flow/pacing"
 	"github.com/tervola/quorate/internal/host"
 )
 
@@ -22,8 +23,6 @@ const (
 	hintDelayFactor                = 3
 	// hintDelayWindow is about the number of replies in that mean.
 	hintDelayWindow = 32
-	// hintQueryInterval is the minimum time between two queries to a replica, which bounds the leader's system calls.
-	hintQueryInterval = 2 * time.Millisecond
 	// hintProbeInterval is the period at which an overdue replica gets a read for which no request waits.
 	hintProbeInterval = 50 * time.Millisecond
 	// The leader reads one request in unhintedPeriod itself, which shows it whether it still needs hints.
@@ -156,7 +155,8 @@ func (s *Sequencer) AdvanceHints(now host.Time) (deadline host.Time) {
 			clear(q.unsent[replica])
 			q.unsent[replica] = q.unsent[replica][:0]
 		}
-		q.unsentReplicas, q.sendAt = 0, now+hintQueryInterval
+		// The interval bounds the leader's system calls.
+		q.unsentReplicas, q.sendAt = 0, now+pacing.MaxInterval
 	}
 	for q.waits.Len() > 0 && (q.waits.Front().isAnswered || now >= q.waits.Front().startedAt+q.getTimeout()) {
 		q.firstID++

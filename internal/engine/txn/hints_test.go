@@ -11,6 +11,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/forward"
 	"github.com/tervola/quorate/internal/codec/storedvalue"
+	"github.com/tervola/quorate/internal/flow/pacing"
 )
 
 const hintReplica api.NodeID = 1
@@ -30,7 +31,7 @@ func newGet(key string) api.Request {
 
 // takeQueries returns the reads that each replica has been asked for.
 func (f *fixture) takeQueries() map[api.NodeID][]forward.HintRead {
-	f.host.Time += hintQueryInterval
+	f.host.Time += pacing.MaxInterval
 	f.sequencer.AdvanceHints(f.host.Time)
 	reads := map[api.NodeID][]forward.HintRead{}
 	for _, sent := range f.host.Sent {

@@ -115,7 +115,7 @@ func (l *largeLog) Read(index uint64, _ int) ([]logentry.Frame, error) {
 
 func TestAwaitsReadEachFrameOnceAndWithinTheUsersRate(t *testing.T) {
 	log := new(largeLog)
-	reader := &awaitedTableReader{log: log, paidUntil: map[string]host.Time{}}
+	reader := newAwaitedTableReader(log)
 	isServed := func(now host.Time, user string, index uint64) bool {
 		tables, refusal, err := reader.readTables(now, user, index)
 		require.NoError(t, err)

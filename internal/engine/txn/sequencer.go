@@ -89,7 +89,7 @@ func NewSequencer(
 ) *Sequencer {
 	return &Sequencer{
 		Scopes: newScopes(m), host: h, store: store, appender: appender, tracker: tracker,
-		awaitedTables:  &awaitedTableReader{log: log, paidUntil: map[string]host.Time{}},
+		awaitedTables:  newAwaitedTableReader(log),
 		overlayBytes:   fairshare.Accounts{Limit: maxOverlayBytes, HeadroomDivisor: overlayHeadroomDivisor},
 		suspendedBytes: fairshare.Accounts{Limit: maxOverlayBytes / suspendedShare, HeadroomDivisor: overlayHeadroomDivisor},
 		overlay:        newOverlay(maxOverlayBytes),
