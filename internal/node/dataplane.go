@@ -49,7 +49,7 @@ type dataPlane struct {
 	isShuttingDown          atomic.Bool
 }
 
-func openDataPlane(i *instance, inheritedStamps []metadata.Stamp) (d *dataPlane, err error) {
+func openDataPlane(i *instance) (d *dataPlane, err error) {
 	n := i.node
 	d = &dataPlane{instance: i, clients: newHandoffListener()}
 	if err := n.placeLog(); err != nil {
@@ -77,21 +77,22 @@ func openDataPlane(i *instance, inheritedStamps []metadata.Stamp) (d *dataPlane,
 	d.archive = &archive.Source{Log: d.log, Store: d.store}
 	d.reservedLog.Log = archivedLog{d.log, d.archive, 2 * n.options.Engine.Replication.RetainBytes}
 	d.history = newHistoryKeeper(d)
-	d.engine, err = engine.New(engine.Config{
-		Host: d.engineLoop, Link: i.control, Log: &d.reservedLog, Store: d.store, Options: n.options.Engine, InheritedStamps: inheritedStamps,
+	d.engine, err = i.machines.OpenEngine(d.engineLoop, engine.Config{
+		Link: i.machines.Control, Log: &d.reservedLog, Store: d.store, Options: n.options.Engine,
 		GetArrivalTime: d.engineLoop.GetArrivalTime, Telemetry: d.history.recorder, DetectDiskRead: diskio.DetectDiskRead,
 	})
 	if err != nil {
 		return nil, err
 	}
 	d.server = respserver.New(respserver.Config{
-		Host: d.gatewayLoop, Post: d.gatewayLoop.Post, ReadLocal: d.readLocal, RequireAuth: n.requiresAuthentication(), Version: n.options.Version,
+		Host: d.gatewayLoop, Post: d.gatewayLoop.Post, ReadLocal: i.machines.ReadLocal, RequireAuth: n.requiresAuthentication(), Version: n.options.Version,
 		Options: gateway.Options{BatchInterval: n.options.Engine.BatchInterval}, Store: d.store,
 		MaxInputAge: n.getMaxClientDelay(), IsRestart: d.engine.GetExtent().Last.Index > 0, OnContactGap: n.discardClients,
 		GetArrivalTime: d.gatewayLoop.GetArrivalTime, Stages: n.metrics.stages,
 		PostAndRun: d.gatewayLoop.PostAndRun, SendRequests: d.sendRequests,
 		Propose: func(command metadata.Command) error { return i.proposeCommand(i.ctx, command) },
 	})
+	i.machines.ConnectViews(d.gatewayLoop, d.engine.SetView, d.server.SetView)
 	backups := backup.NewSource(d.store, &n.ioBudget)
 	backups.Archive = d.archive
 	cluster := feedCluster{d.server, i}
@@ -113,16 +114,13 @@ func (d *dataPlane) start() {
 }
 
 func (d *dataPlane) setView(view metadata.View) {
-	// Most of a leader's views only renew the lease, which the gateway does not use.
 	if previous := d.instance.view.Load(); previous == nil || previous.LatestState != view.LatestState {
 		d.history.offerState(view.LatestState)
-		d.gatewayLoop.Post(func() { d.server.SetView(view.GetRoutingView()) })
 		d.engineLoop.Post(func() {
 			d.archive.Catalogs.RecordState(view.LatestState, d.engine.GetExtent().Last.Index, d.engineLoop.WallTime())
 		})
 	}
-	// The gateway comes first, so that it learns of a revoked right before the engine accepts any later write.
-	d.engineLoop.Post(func() { d.engine.SetView(view) })
+	d.instance.machines.PublishView(view)
 }
 
 // sendRequests has the leader prepare a router's batch on the goroutine of its link, so routers share no such goroutine.
@@ -135,10 +133,6 @@ func (d *dataPlane) sendRequests(leader api.NodeID, batch *forward.RequestBatch,
 	prepare := func() func() { return d.engine.PrepareDecoded(leader, batch, byteCount) }
 	d.engineLoop.QueueDecoded(host.ChannelRequest, byteCount, prepare)
 	d.engineLoop.RunPending()
-}
-
-func (d *dataPlane) readLocal(request *api.Request, done func(api.Response, bool)) {
-	d.engineLoop.Post(func() { d.engine.ReadLocal(request, done) })
 }
 
 // getLeaderStatus returns nil unless this node is the write leader and holds its lease.

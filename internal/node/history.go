@@ -132,7 +132,7 @@ func (k *historyKeeper) followMajority() {
 	// An election of a controller ends between two checks.
 	hadMajority, isCutOff := true, false
 	for sleep.For(i.ctx, majorityCheckInterval) {
-		state, hasMajority := i.getState(), i.control.hasController.Load()
+		state, hasMajority := i.getState(), i.machines.Control.HasController()
 		if state == nil {
 			continue
 		}

@@ -20,6 +20,7 @@ import (
 	"github.com/tervola/quorate/internal/host/eventloop"
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/node/datadir"
+	"github.com/tervola/quorate/internal/node/wiring"
 )
 
 const (
@@ -44,9 +45,10 @@ type instance struct {
 	// closers close the files, in reverse order, after the loops have ended.
 	closers []func() error
 
-	control *controlPlane
-	data    *dataPlane // nil on a witness.
-	handler http.Handler
+	machines    *wiring.Machines
+	controlLoop *eventloop.Loop
+	data        *dataPlane // nil on a witness.
+	handler     http.Handler
 	// hasControl says that the instance has started from control records, and not as a new incarnation.
 	hasControl bool
 	// view is nil until the disk check has passed.
@@ -86,7 +88,7 @@ func (i *instance) run(ctx context.Context) error {
 	if i.data != nil {
 		i.data.start()
 	}
-	i.control.loop.Start(i.control)
+	i.controlLoop.Start(i.machines.Control)
 	i.watchers.Go(i.watchMembership)
 	i.watchers.Go(i.watchDisk)
 	i.watchers.Go(i.watchSetAside)
@@ -105,7 +107,7 @@ func (i *instance) run(ctx context.Context) error {
 	}
 	err = cmp.Or(context.Cause(i.ctx), err)
 	if err == nil {
-		i.closers = append(i.closers, i.control.recordCleanStop)
+		i.closers = append(i.closers, i.machines.Control.RecordCleanStop)
 	}
 	return err
 }
@@ -141,29 +143,28 @@ func (i *instance) createMachines(disk control.Disk, roster *metadata.Roster) er
 	if err != nil {
 		return err
 	}
-	i.control = &controlPlane{}
-	if i.control.loop, err = i.createLoop("control"); err != nil {
+	if i.controlLoop, err = i.createLoop("control"); err != nil {
 		return err
 	}
+	i.machines = wiring.New(i.controlLoop, lineage)
 	config := control.Config{
-		Host: i.control.loop, Disk: disk, Name: n.self.Name, Join: roster, Options: n.options.Control,
+		Disk: disk, Name: n.self.Name, Join: roster, Options: n.options.Control,
 		Seed:   rand.Uint64(),
 		OnView: i.publishView, OnRoster: n.setRoster, OnAwaited: i.publishWait, ReadCPUTimes: readCPUTimes,
 		OnDiskRejected: func(reason error) { i.fail(fmt.Errorf("%w: %w", errDiskRejected, reason)) },
 	}
+	var extent metadata.Extent
 	if !n.self.Witness {
-		if i.data, err = openDataPlane(i, lineage.Stamps); err != nil {
+		if i.data, err = openDataPlane(i); err != nil {
 			return err
 		}
-		config.Extent, config.DamagedIncarnation = i.data.engine.GetExtent(), lineage.DamagedIncarnation
-		config.InheritedStamp = lineage.GetLastStamp()
+		extent = i.data.engine.GetExtent()
 	}
 	config.WallClockStep = i.measureWallClockStep(roster)
-	if err := config.Extent.CheckCovers(lineage.Extent); err != nil && !i.hasControl {
+	if err := extent.CheckCovers(lineage.Extent); err != nil && !i.hasControl {
 		return fmt.Errorf("%w: %w", errDiskRejected, err)
 	}
-	i.control.node, err = control.New(config)
-	return markControlDamage(err)
+	return markControlDamage(i.machines.OpenControl(config))
 }
 
 func (i *instance) createLoop(name string) (*eventloop.Loop, error) {
@@ -218,22 +219,18 @@ func (i *instance) getReceivingLoop(channel host.Channel) *eventloop.Loop {
 	switch {
 	case i == nil:
 		return nil
-	case channel == host.ChannelControl:
-		return i.control.loop
 	case i.data == nil:
-		return nil
-	case channel == host.ChannelReply:
-		return i.data.gatewayLoop
+		return wiring.SelectReceiver(channel, i.controlLoop, nil, nil)
 	default:
-		return i.data.engineLoop
+		return wiring.SelectReceiver(channel, i.controlLoop, i.data.engineLoop, i.data.gatewayLoop)
 	}
 }
 
 func (i *instance) watchMembership() {
-	plane := i.control
-	offerRoster := func(roster metadata.Roster) { plane.loop.Post(func() { plane.node.OfferRoster(roster) }) }
+	plane := i.machines.Control
+	offerRoster := func(roster metadata.Roster) { plane.Loop.Post(func() { plane.Node.OfferRoster(roster) }) }
 	for isDue := true; isDue; isDue = sleep.For(i.ctx, membershipCheckInterval) {
-		controller, err := callOnLoop(i.ctx, i, plane.loop, func(done func(api.NodeID)) { done(plane.node.GetController()) })
+		controller, err := callOnLoop(i.ctx, i, i.controlLoop, func(done func(api.NodeID)) { done(plane.Node.GetController()) })
 		if err != nil || controller != api.NoNode {
 			continue
 		}
@@ -281,4 +278,13 @@ func callOnLoop[T any](ctx context.Context, i *instance, loop *eventloop.Loop, s
 		err = errors.New("the node is stopping")
 	}
 	return value, err
+}
+
+// proposeCommand commits command, and waits for its result.
+func (i *instance) proposeCommand(ctx context.Context, command metadata.Command) error {
+	result, err := callOnLoop(ctx, i, i.controlLoop, func(done func(error)) { i.machines.Control.Node.Propose(command, done) })
+	if err != nil {
+		return fmt.Errorf("%w: %w", control.ErrTimeout, err)
+	}
+	return result
 }

@@ -116,7 +116,7 @@ func (c stateCollector) Collect(samples chan<- prometheus.Metric) {
 		w.writeCounter("quorate_loop_busy_seconds_total", "Time inside a state machine. A rate near 1 means saturation.", loop.GetBusyTime().Seconds(), "loop", name)
 	}
 	if view := current.view.Load(); view != nil {
-		w.writeView(view, current.control.hasController.Load())
+		w.writeView(view, current.machines.Control.HasController())
 		w.writeCommits(&n.metrics.commits, view.LatestState)
 		w.writeClusterTime(&n.clock, &view.Time)
 	}

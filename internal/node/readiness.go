@@ -63,7 +63,7 @@ func (n *node) checkReadPath() error {
 		return n.explainStart()
 	case current.data != nil && current.data.isShuttingDown.Load():
 		return errShuttingDown
-	case !current.control.hasLeader(current.getState()) && current.getWait().nodes != 0:
+	case !current.machines.Control.HasLeader(current.getState()) && current.getWait().nodes != 0:
 		return errors.New(current.getWait().reason)
 	case current.getState() == nil:
 		return errors.New("this node is waiting for the other members to check its disk")
@@ -71,7 +71,7 @@ func (n *node) checkReadPath() error {
 		return errors.New("this node is being rebuilt")
 	case current.getState().Leader == api.NoNode:
 		return errors.New("the cluster has no write leader")
-	case !current.control.hasController.Load():
+	case !current.machines.Control.HasController():
 		return errors.New("this node does not reach a majority of the members")
 	case current.data == nil:
 		return nil

@@ -18,7 +18,7 @@ type memberWait struct {
 
 // publishWait runs on the control loop.
 func (i *instance) publishWait(awaited api.NodeSet) {
-	controlNode, wait := i.control.node, &memberWait{nodes: awaited}
+	controlNode, wait := i.machines.Control.Node, &memberWait{nodes: awaited}
 	if awaited != 0 {
 		wait.reason = controlNode.GetRoster().DescribeWait(awaited)
 	}
@@ -31,7 +31,7 @@ func (i *instance) publishWait(awaited api.NodeSet) {
 // publishStartupState lets a node serve its status while too few members are running to check its disk.
 func (i *instance) publishStartupState() {
 	if sleep.For(i.ctx, startupStatusDelay) {
-		i.control.loop.Post(func() { i.publishWait(i.control.node.GetAwaited()) })
+		i.controlLoop.Post(func() { i.publishWait(i.machines.Control.Node.GetAwaited()) })
 	}
 }
 

@@ -118,7 +118,7 @@ func TestAttemptThatWaitsForCreditCannotOutlastItsID(t *testing.T) {
 	s.runFor(4 * time.Second)
 	s.requireOutcome(api.OutcomeNotFound, api.KindOutcome, booking)
 	require.False(t, delayed.isSubmitted)
-	p.gatewayHost.post(ticket.Retire)
+	p.gatewayHost.Post(ticket.Retire)
 	s.requireError(api.CodeRefused, delayed)
 	require.Contains(t, delayed.Response.Error.Message, "may have waited on its node")
 	require.Equal(t, gapCount, s.eventCounts["gateway_contact_gap"])

@@ -34,7 +34,7 @@ func TestHandoverAbortsWriteThatMetNoStep(t *testing.T) {
 	slow := s.startCall("b1", newWrite("ALL CLUSTER DEGRADE ON (timeout=1s) TO MAJORITY CLUSTER", newPut("bookings", "l", "2")))
 	s.runFor(10 * time.Millisecond)
 	leader := s.findLeader().process
-	leader.engineHost.post(leader.engine.BeginShutdown)
+	leader.engineHost.Post(leader.engine.BeginShutdown)
 	s.requireError(api.CodeAborted, waiting)
 	s.waitForLeader(2)
 	s.requireSuccess(slow)

@@ -12,7 +12,7 @@ func (s *scenario) reportLowSpace(names string) {
 	setDiskFull := func(isFull bool) {
 		for _, n := range s.getNodes(names) {
 			if p := n.process; p != nil {
-				p.engineHost.post(func() { p.engine.SetDiskSpace(isFull, 0) })
+				p.engineHost.Post(func() { p.engine.SetDiskSpace(isFull, 0) })
 			}
 		}
 	}
@@ -23,7 +23,7 @@ func (s *scenario) reportLowSpace(names string) {
 
 func (s *scenario) beginShutdown(name string) {
 	p := s.findNode(name).process
-	p.engineHost.post(p.engine.BeginShutdown)
+	p.engineHost.Post(p.engine.BeginShutdown)
 	s.t.Cleanup(func() { s.killNodes(name) })
 }
 

@@ -33,7 +33,7 @@ func TestHandoverOfAHealthyClusterWaitsForNoTimeout(t *testing.T) {
 				write()
 			}
 			leader := s.findLeader()
-			leader.process.engineHost.post(leader.process.engine.BeginShutdown)
+			leader.process.engineHost.Post(leader.process.engine.BeginShutdown)
 			for range 250 {
 				write()
 			}

@@ -27,7 +27,7 @@ func (f *faultInjector) killAllNodes(*node) {
 func (f *faultInjector) shutDownNode(target *node) {
 	p := target.process
 	if target.hasGateway() {
-		p.engineHost.post(p.engine.BeginShutdown)
+		p.engineHost.Post(p.engine.BeginShutdown)
 	}
 	f.schedule(f.random.drawDuration(0, 300*time.Millisecond), func() {
 		if f.random.drawBool(0.7) {

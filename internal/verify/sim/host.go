@@ -72,8 +72,8 @@ func (h *machineHost) Run(queue host.Queue, work, done func()) {
 	h.submitJob(&job{h, queue, work, done})
 }
 
-// post queues a call into the machine.
-func (h *machineHost) post(call func()) {
+// Post implements wiring.Loop.
+func (h *machineHost) Post(call func()) {
 	if h.inbox = append(h.inbox, call); len(h.inbox) == 1 {
 		h.requestWake(h.simulation.now + h.simulation.drawDelay(maxWakeDelay))
 	}

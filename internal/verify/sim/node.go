@@ -123,11 +123,8 @@ func (n *node) stopCleanly() {
 		return
 	}
 	n.kill()
-	if p.lastReport != nil {
-		p.control.ReportLog(*p.lastReport)
-	}
 	n.simulation.countEvent("stopped_cleanly")
-	n.simulation.checkError("stop "+n.name, p.control.RecordCleanStop())
+	n.simulation.checkError("stop "+n.name, p.machines.Control.RecordCleanStop())
 }
 
 // replaceDisk kills the node and destroys its disk.
@@ -180,7 +177,7 @@ func (n *node) setDiskFull(isFull bool) {
 	n.isDiskFull = isFull
 	n.simulation.schedule(n.simulation.random.drawDuration(0, 250*time.Millisecond), func() {
 		if p := n.process; n.hasGateway() {
-			p.engineHost.post(func() {
+			p.engineHost.Post(func() {
 				usableBytes := int64(math.MaxInt64)
 				if n.isDiskFull {
 					usableBytes = 0

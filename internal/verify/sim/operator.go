@@ -31,7 +31,7 @@ func (s *simulation) proposeOn(n *node, command metadata.Command, done func(erro
 		return
 	}
 	p := n.process
-	p.controlHost.post(func() { p.control.Propose(command, finish) })
+	p.controlHost.Post(func() { p.control.Propose(command, finish) })
 }
 
 func (s *simulation) declareLost(target *node) {

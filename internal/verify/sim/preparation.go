@@ -23,11 +23,11 @@ func (p *process) receiveRequests(sender *node, payload []byte) {
 		p.preparedAt = max(p.preparedAt, s.now+s.random.drawDuration(1, maxPreparationDelay))
 	}
 	if p.preparedAt < s.now {
-		p.engineHost.post(receive)
+		p.engineHost.Post(receive)
 		return
 	}
 	p.preparedAt++
-	s.schedule(p.preparedAt-s.now, func() { p.engineHost.post(receive) })
+	s.schedule(p.preparedAt-s.now, func() { p.engineHost.Post(receive) })
 }
 
 func (o observedStore) Get(table api.TableID, key []byte, options storedvalue.ReadOptions) (storedvalue.Value, error) {

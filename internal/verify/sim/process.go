@@ -13,10 +13,11 @@ import (
 	"github.com/tervola/quorate/internal/gateway"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/node/wiring"
 	"github.com/tervola/quorate/internal/storage/kvstore"
 )
 
-// process is one run of a node: the production state machines, connected as the server connects them.
+// process is one run of a node: the production state machines, connected by the production wiring.
 type process struct {
 	workQueues
 	simulation *simulation
@@ -30,6 +31,7 @@ type process struct {
 
 	hosts                                []*machineHost
 	controlHost, engineHost, gatewayHost *machineHost
+	machines                             *wiring.Machines
 	control                              *control.Node
 	// engine, gateway and store are nil on a witness.
 	engine  *engine.Engine
@@ -46,8 +48,6 @@ type process struct {
 	engineView   metadata.View
 	engineStates []timedState
 	offers       offerLog
-	// lastReport is the engine's last LogReport, which the control plane may not have received; nil before the first.
-	lastReport *metadata.LogReport
 	// calls holds the unanswered client calls.
 	calls   []*call
 	sockets sockets
@@ -64,23 +64,23 @@ func startProcess(n *node) (p *process, err error) {
 	s := n.simulation
 	p = &process{simulation: s, node: n, release: n.getInstalledRelease()}
 	p.controlHost = p.addHost()
+	p.machines = wiring.New(p.controlHost, n.disk.lineage)
 	config := control.Config{
-		Host: p.controlHost, Disk: n.disk.control, Name: n.name, Join: new(s.state.GetRoster()), Seed: s.random.Uint64(),
+		Disk: n.disk.control, Name: n.name, Join: new(s.state.GetRoster()), Seed: s.random.Uint64(),
 		OnView: p.publishView, OnRoster: p.setRoster, OnDiskRejected: n.handleDiskRejection,
-		Options: s.config.control, DamagedIncarnation: n.disk.lineage.DamagedIncarnation,
-		InheritedStamp: n.disk.lineage.GetLastStamp(), Release: p.release,
+		Options: s.config.control, Release: p.release,
 	}
 	if n.isDataNode() {
 		if err = p.openDataPlane(); err != nil {
 			return nil, err
 		}
-		config.Extent = p.engine.GetExtent()
 	}
-	if p.control, err = control.New(config); err != nil {
+	if err = p.machines.OpenControl(config); err != nil {
 		p.isStopped = true
 		return nil, err
 	}
-	p.controlHost.machine = p.control
+	p.control = p.machines.Control.Node
+	p.controlHost.machine = p.machines.Control
 	p.setAllPaused(false)
 	return p, nil
 }
@@ -104,10 +104,11 @@ func (p *process) openDataPlane() (err error) {
 	if p.simulation.config.recordsTelemetry {
 		p.telemetry = new(telemetry.Recorder)
 	}
-	p.engine, err = engine.New(engine.Config{
-		Host: p.engineHost, Link: controlLink{p}, Log: p.node.disk.log, Store: observedStore{p.store, p.node},
-		Options: p.simulation.config.engine, InheritedStamps: p.node.disk.lineage.Stamps, Telemetry: p.telemetry,
+	p.engine, err = p.machines.OpenEngine(p.engineHost, engine.Config{
+		Link: observedLink{p.machines.Control, p}, Log: p.node.disk.log, Store: observedStore{p.store, p.node},
+		Options: p.simulation.config.engine, Telemetry: p.telemetry,
 	})
+	p.machines.ConnectViews(p.gatewayHost, p.setEngineView, p.gateway.SetView)
 	p.admission.Gateway, p.admission.host = p.gateway, p.gatewayHost
 	p.engineHost.machine, p.gatewayHost.machine = p.engine, &p.admission
 	return err
@@ -135,25 +136,24 @@ func (p *process) publishView(view metadata.View) {
 		p.node.isRolledBack = false
 		return
 	}
-	p.gatewayHost.post(func() { p.gateway.SetView(view.GetRoutingView()) })
-	p.engineHost.post(func() {
-		if view.State != p.engineView.State {
-			p.engineStates = append(p.engineStates, timedState{p.simulation.now, view.State})
-		}
-		p.engineView = view
-		p.engine.SetView(view)
-		p.simulation.oracle.checkSingleLease(p)
-	})
+	p.machines.PublishView(view)
+}
+
+func (p *process) setEngineView(view metadata.View) {
+	if view.State != p.engineView.State {
+		p.engineStates = append(p.engineStates, timedState{p.simulation.now, view.State})
+	}
+	p.engineView = view
+	p.engine.SetView(view)
+	p.simulation.oracle.checkSingleLease(p)
 }
 
 func (p *process) readLocal(request *api.Request, done func(api.Response, bool)) {
-	p.engineHost.post(func() {
-		p.engine.ReadLocal(request, func(response api.Response, served bool) {
-			if served {
-				p.simulation.countEvent("local_read_served")
-			}
-			p.gatewayHost.post(func() { done(response, served) })
-		})
+	p.machines.ReadLocal(request, func(response api.Response, served bool) {
+		if served {
+			p.simulation.countEvent("local_read_served")
+		}
+		p.gatewayHost.Post(func() { done(response, served) })
 	})
 }
 
@@ -163,26 +163,18 @@ func (p *process) receive(sender *node, channel host.Channel, payload []byte) {
 	if p.peers[sender.slot] != sender {
 		if sender.isRunning() && p.control.GetController() == api.NoNode {
 			roster := sender.process.control.GetRoster()
-			p.controlHost.post(func() { p.control.OfferRoster(roster) })
+			p.controlHost.Post(func() { p.control.OfferRoster(roster) })
 		}
 		return
 	}
 	if p.relayForRouter(sender, channel, payload) {
 		return
 	}
-	var h *machineHost
-	switch channel {
-	case host.ChannelControl:
-		h = p.controlHost
-	case host.ChannelReply:
-		h = p.gatewayHost
-	default:
-		h = p.engineHost
-	}
+	h := wiring.SelectReceiver(channel, p.controlHost, p.engineHost, p.gatewayHost)
 	if h != nil && channel == host.ChannelRequest {
 		p.receiveRequests(sender, payload)
 	} else if h != nil {
-		h.post(func() {
+		h.Post(func() {
 			h.machine.Receive(sender.slot, channel, payload)
 			if channel == host.ChannelMerge {
 				p.observeOffer(sender, payload)
@@ -208,22 +200,18 @@ func (p *process) stop() {
 	}
 }
 
-// controlLink implements metadata.Link across the two machines' inboxes.
-type controlLink struct{ *process }
+// observedLink shows the engine's calls to the checkers.
+type observedLink struct {
+	metadata.Link
+	*process
+}
 
-func (l controlLink) ReportLog(report metadata.LogReport) {
+func (l observedLink) ReportLog(report metadata.LogReport) {
 	l.node.isRolledBack = l.node.isRolledBack && !report.IsComplete
-	l.lastReport = &report
-	l.controlHost.post(func() { l.control.ReportLog(report) })
+	l.Link.ReportLog(report)
 }
 
-func (l controlLink) ProposeAsLeader(command metadata.LeaderCommand) {
+func (l observedLink) ProposeAsLeader(command metadata.LeaderCommand) {
 	l.checkLiftAgainstOffers(&command)
-	l.controlHost.post(func() { l.control.ProposeAsLeader(command) })
-}
-
-func (l controlLink) ConfirmEpoch() { l.controlHost.post(l.control.ConfirmEpoch) }
-
-func (l controlLink) Resign(epoch uint64, successor api.NodeID) {
-	l.controlHost.post(func() { l.control.Resign(epoch, successor) })
+	l.Link.ProposeAsLeader(command)
 }

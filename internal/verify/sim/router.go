@@ -22,7 +22,7 @@ type routerPath struct {
 
 func (p *process) setRouterPath(path routerPath) {
 	p.routerPath.changeAt = path.changeAt
-	p.gatewayHost.post(func() {
+	p.gatewayHost.Post(func() {
 		p.routerPath = path
 		p.gateway.ReopenStream()
 	})
@@ -72,7 +72,7 @@ func (p *process) relayForRouter(sender *node, channel host.Channel, payload []b
 	}
 	if next != nil {
 		s.countEvent("router_batch_relayed")
-		p.gatewayHost.post(func() { s.network.send(&message{p, next, channel, payload, channel}) })
+		p.gatewayHost.Post(func() { s.network.send(&message{p, next, channel, payload, channel}) })
 	}
 	return true
 }

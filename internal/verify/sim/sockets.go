@@ -45,7 +45,7 @@ func (p *process) readSockets() {
 		return
 	}
 	for _, c := range p.sockets.unread {
-		p.gatewayHost.post(func() {
+		p.gatewayHost.Post(func() {
 			if slices.Contains(p.calls, c) {
 				p.admission.admitCall(c)
 			}

@@ -60,7 +60,7 @@ func (j *job) runWork() {
 
 func (j *job) complete() {
 	if j.done != nil {
-		j.host.post(j.done)
+		j.host.Post(j.done)
 	}
 	if queue := &j.host.serial[j.queue]; isSerial(j.queue) {
 		if *queue = (*queue)[1:]; len(*queue) > 0 {
