@@ -273,7 +273,11 @@ func (s *scenario) jumpMonotonicClock(jump time.Duration) {
 	s.oracle.clockFaults.node, s.oracle.clockFaults.hasJumped = leader, true
 	leader.clock.offset += jump
 	s.startCall("a1", newWrite("majority", newPut("bookings", "k", "1")))
-	s.runFor(5 * time.Millisecond)
+	s.runFor(2 * time.Millisecond)
+	// The jump has made the heartbeat due, but simulated timers follow the true time. The frame comes first, so that no
+	// new reading corrects it.
+	leader.process.controlHost.Post(func() {})
+	s.runFor(3 * time.Millisecond)
 	require.Greater(s.t, len(s.oracle.frameTimes), frameCount)
 }
 
