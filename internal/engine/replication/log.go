@@ -3,6 +3,7 @@ package replication
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -17,7 +18,7 @@ const diskFullRetryInterval = 100 * time.Millisecond
 // Log schedules all work on a node's log and store, and tracks how far each has come.
 // Other packages set only LastDictionary, StateVersion, AccessVersion and IsBelowReserve.
 type Log struct {
-	// Base <= Applied <= CommitIndex <= Durable <= Last, by index.
+	// Base <= Applied <= CommitIndex <= Durable <= Last, by index. Advance stops the node otherwise.
 	Base, Applied, Durable, Last api.Position
 	// CommitIndex is the highest commit index that a durable frame, or a notice that follows one, has carried.
 	CommitIndex uint64
@@ -135,7 +136,16 @@ func (l *Log) Append(frame logentry.Frame) {
 func (l *Log) Advance(now host.Time) (deadline host.Time) {
 	l.advanceAppend(now)
 	l.advanceCommitIndex()
+	l.assertIndexOrder()
 	return l.advanceApply(now)
+}
+
+// assertIndexOrder panics before the node applies or confirms anything on the basis of inconsistent indexes.
+func (l *Log) assertIndexOrder() {
+	if !slices.IsSorted([]uint64{l.Base.Index, l.Applied.Index, l.CommitIndex, l.Durable.Index, l.Last.Index}) {
+		panic(fmt.Sprintf("the log's indexes are out of order: base %v, applied %v, commit %d, durable %v, last %v",
+			l.Base, l.Applied, l.CommitIndex, l.Durable, l.Last))
+	}
 }
 
 // runChange runs one change to the log files, while no other is running.
