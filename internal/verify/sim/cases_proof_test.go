@@ -100,7 +100,15 @@ func TestProofOutlastsAnEpochThatNeverStarted(t *testing.T) {
 	holder, write := s.findNode("a1"), s.commitUnderHalfGrant("strict")
 	holder.dropLastFrames(2)
 	s.network.removeAllFaults()
+	// b1 must lead before it hears a1. Otherwise it sends the write without the index at which a1 has caught up.
+	s.network.addFault(&linkFault{
+		matches:     matchChannels(matchOneWay(newNodeSet(holder), newNodeSet(s.findNode("b1"))), host.ChannelReplication),
+		isBuffering: true,
+	})
 	holder.start()
+	s.waitForElection(2)
+	s.runFor(5 * time.Millisecond)
+	s.network.removeAllFaults()
 	s.requireCondition(func() bool { return holder.disk.log.getLast() == write.Response.Receipt.Position })
 	s.killNodes("b1")
 	require.Equal(t, "a1", s.waitForLeader(3))
