@@ -231,7 +231,7 @@ func (c *diskCheck) requestIncarnation(from api.NodeID, seen metadata.Stamp) {
 	request := &metadata.JoinRequest{
 		Name: c.config.Name, Previous: c.roster.GetMember(c.self).Incarnation, Token: c.nonce, LastStamp: c.lastStamp,
 		LogEnd: c.config.Extent.FindEnd(), DamagedIncarnation: c.getDamagedIncarnation(),
-		InheritedStamp: c.config.InheritedStamp,
+		InheritedStamp: c.config.InheritedStamp, KeepsOnlyLog: true,
 	}
 	c.network.sendDirect(from, message{kind: kindProposal, body: metadata.EncodeJSON(metadata.Proposal{Join: request})})
 }

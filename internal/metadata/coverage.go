@@ -91,8 +91,12 @@ func (s *State) countUncovered(coverage Coverage) (count int, ok bool) {
 
 // FindIrreplaceableNodes returns the nodes whose replaced incarnations may have held the only current log. If there
 // are any, no failover can succeed.
-func (s *State) FindIrreplaceableNodes() (nodes api.NodeSet) {
-	intact := s.GetCaughtUpReplicas() | SelectMembers(s.Members, func(m *Member) bool { return m.NeverCounted })
+func (s *State) FindIrreplaceableNodes() api.NodeSet {
+	return s.findIrreplaceableNodes(s.GetCaughtUpReplicas())
+}
+
+func (s *State) findIrreplaceableNodes(caughtUp api.NodeSet) (nodes api.NodeSet) {
+	intact := caughtUp | SelectMembers(s.Members, func(m *Member) bool { return m.NeverCounted })
 	for i := range s.Grants {
 		if grant := &s.Grants[i]; grant.IsLogGrant() && grant.Rule.IsMetBy(grant.Eligible&^intact) {
 			nodes |= grant.Eligible &^ intact

@@ -19,6 +19,8 @@ type JoinRequest struct {
 	LogEnd             api.Position `json:",omitzero"`
 	DamagedIncarnation uint64       `json:",omitempty"`
 	InheritedStamp     Stamp        `json:",omitzero"`
+	// KeepsOnlyLog is false in a request of release 0.2.0, whose replay must replace any incarnation.
+	KeepsOnlyLog bool `json:",omitempty"`
 }
 
 type MemberIncarnation struct {
@@ -212,10 +214,18 @@ func (s *State) promoteMember(id *MemberIncarnation) error {
 	return nil
 }
 
-// AcceptsJoin reports whether request is for the present incarnation of a member.
+// AcceptsJoin reports whether request is for the present incarnation of a member, and may replace it. An incarnation
+// without which no leader can be elected stays, because its disk may only be unmounted.
 func (s *State) AcceptsJoin(request *JoinRequest) bool {
 	member := s.FindMember(request.Name)
-	return member != nil && member.Incarnation == request.Previous && request.Token != 0
+	if member == nil || member.Incarnation != request.Previous || request.Token == 0 {
+		return false
+	}
+	hasOtherLeader := s.Leader != api.NoNode && s.Leader != member.ID
+	if hasOtherLeader || !request.KeepsOnlyLog {
+		return true
+	}
+	return !s.findIrreplaceableNodes(s.GetCaughtUpReplicas().Without(member.ID)).Contains(member.ID)
 }
 
 func (s *State) joinMember(request *JoinRequest) error {

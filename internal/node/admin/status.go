@@ -201,7 +201,8 @@ func listWarnings(state *metadata.State, leader *api.LeaderStatus, awaited, unre
 	for _, grant := range state.Grants {
 		for node := range grant.Eligible.All() {
 			if single := api.NodeSet(0).With(node); grant.IsLogGrant() && grant.Rule.IsMetBy(single) {
-				warnings = append(warnings, fmt.Sprintf("Writes can commit on one disk, that of %s, and a failover must wait for that node.", state.FormatNodes(single)))
+				warnings = append(warnings, fmt.Sprintf("Writes can commit on one disk, that of %s, and a failover must wait for that disk. "+
+					"If it is lost or damaged, keep its files and run `quorate recover`.", state.FormatNodes(single)))
 			}
 		}
 	}

@@ -63,6 +63,7 @@ var mutations = []mutation{
 	{"lift_awaits_second_copy", "engine/merge/single_copy.go", "m.GetRedundantIndex() >=", "true || m.GetRedundantIndex() >="},
 	disableCondition("offered_orphans_outlast_expiry", "engine/merge/single_copy.go", "max(j.lastIndex, j.lastMerged) > fence.AfterIndex"),
 	disableCondition("torn_sole_holder_is_a_loss", "metadata/epoch.go", "command.RecordsTornLogs"),
+	forceCondition("join_keeps_the_only_log", "metadata/membership.go", "!request.KeepsOnlyLog"),
 	disableCondition("doubtful_grant_keeps_undecided", "engine/merge/selector.go", "HasGrantFor(s.doubtful[i:i+1], write)"),
 	{"abandoned_rule_outlasts_leader", "engine/merge/selector.go", "s.ruleToAbandon = s.doubtful[i].Rule.Text",
 		"s.abandoned = append(slices.Clip(s.abandoned), s.doubtful[i])"},

@@ -176,3 +176,27 @@ func TestAsyncWriteIsReadableWhileItHasOneCopy(t *testing.T) {
 	}
 	require.Equal(t, 1, s.oracle.writes[position].holders.Count())
 }
+
+// The empty directory must not replace the only incarnation from which a leader can be elected.
+func TestSoleHolderLeadsAgainAfterAFailedMount(t *testing.T) {
+	s := newScenario(t, twoDataNodes)
+	leader, replica := s.serveAlone()
+	replica.kill()
+	s.commitWrite("async", newPut("bookings", "k", "1"))
+	incarnation := leader.getMember().Incarnation
+	leader.kill()
+	replica.setStalled(false, host.QueueLog)
+	replica.start()
+	leader.unmountDisk()
+	leader.start()
+	s.runFor(5 * time.Second)
+	require.Equal(t, api.NoNode, s.state.Leader)
+	require.Equal(t, incarnation, leader.getMember().Incarnation)
+
+	leader.mountDisk()
+	leader.lostIncarnation, leader.hasOldDisk = 0, false // The oracle must excuse nothing.
+	leader.start()
+	s.waitForLeader(2)
+	s.requireValue("bookings", "k", "1")
+	require.Empty(t, s.state.Losses)
+}
