@@ -225,7 +225,9 @@ func (n *node) recordOldImage() {
 // recordOutdatedMount updates the unmounted disk when a process stops. If an image has continued its incarnation and
 // has stored later entries, the unmounted disk no longer has all that this incarnation confirmed.
 func (n *node) recordOutdatedMount() {
-	if n.unmountedDisk == nil || !n.unmountedDisk.log.getLast().Less(n.disk.log.getLast()) {
+	// An image that has stored nothing can have the longer log too, if the unmounted disk's was truncated at a fork.
+	last := n.disk.log.getLast()
+	if n.unmountedDisk == nil || !n.unmountedDisk.log.getLast().Less(last) || !n.logEndAtStart.Less(last) {
 		return
 	}
 	image, err := readControlDisk(n.disk.control)

@@ -25,6 +25,8 @@ type node struct {
 	disk        *disk
 	// unmountedDisk is the real disk, while the node runs on an empty directory.
 	unmountedDisk *disk
+	// logEndAtStart is the last position in the log when the latest process started.
+	logEndAtStart api.Position
 	// process is nil while the node is down.
 	process      *process
 	lastArrivals [api.MaxMembers][host.ConnectionCount]time.Duration
@@ -100,6 +102,7 @@ func (n *node) start() {
 	n.simulation.tracef("%s: start", n)
 	n.rebootClock()
 	n.recordOldImage()
+	n.logEndAtStart = n.disk.log.getLast()
 	process, err := startProcess(n)
 	if !n.isOutdatedReleaseError(n.getInstalledRelease(), err) && n.simulation.checkError("start "+n.name, err) {
 		n.process = process
