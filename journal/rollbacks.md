@@ -282,8 +282,27 @@ In that time it answers `CONFLICT` and `CANCEL`, which are final, and delivers c
    resume with changes that the history lacks. A loss record repairs neither: it speaks of writes with a receipt.
 
 So the operator's answer must begin a new cluster, which old positions, routers and pinned clients do not take for the old one. That is `recover`. The only alternative is to withhold those
-replies and the feed until the second node returns, without a bound. What is not proved is that the processes must be stopped for it. That costs only `STALE` and `AFTER` reads, since no leader
-exists by then.
+replies and the feed until the second node returns, without a bound.
+
+Stopping the survivors adds nothing that an online command could avoid, because no part of their processes' state may continue:
+
+3. A connection's reads never go back in time. One that has read a lost write must therefore close before the new cluster answers it, and a survivor does not know which
+   have. It must close unread, and the requests that gateways hold must be dropped, or an attempt could follow its forgotten `CONFLICT`.
+4. A survivor must stop voting and renewing leases before its log is read. Otherwise the absent node can return, form the old cluster's majority with it, and lead beside the new one.
+5. Snapshots, cursors and pinned clients name the old cluster, and must be refused by item 2.
+
+A process that closes every connection, drops every request and leaves its cluster has restarted, as far as any client or peer can observe. An online command could
+still answer `AFTER` and `AT` reads while it copies the store. No promise covers those: each may fail, and no default read or write is possible in that time.
+
+**One case was removable.** The argument needs a disk that is gone, but a failed mount of that disk also needed `recover`. The empty process joined as a new incarnation within 0.1 s, which
+barred the only one from which a leader could be elected.
+
+| Option | Result |
+|---|---|
+| Let the returned disk account for its predecessor in a log grant, as in a fence | Not built: it adds a second way to cover a failover |
+| **Ignore a join after which no leader could be elected** | Chosen. Such a join has no use, so nothing is lost by waiting. The true disk then passes its check as after any crash |
+
+`TestSoleHolderLeadsAgainAfterAFailedMount` failed before. A damaged or older disk still needs `recover`: it cannot prove that it has every final outcome, so items 1 and 2 apply.
 
 ## A rollback, and a wipe under the same fence
 

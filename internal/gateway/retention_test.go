@@ -7,6 +7,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/forward"
+	"github.com/tervola/quorate/internal/codec/lostwrite"
 )
 
 func TestOnlyReceiptsAboveTheSafeIndexUseMemory(t *testing.T) {
@@ -35,4 +36,20 @@ func TestOnlyReceiptsAboveTheSafeIndexUseMemory(t *testing.T) {
 	f.gateway.Advance()
 	require.Zero(t, f.gateway.GetStats().RetainedBytes)
 	require.False(t, f.gateway.MayOweReport())
+}
+
+// Without the sums, a resubmission skips every IFVERSION on a lost ADD.
+func TestRetainedWriteHasTheSumsOfItsReceipt(t *testing.T) {
+	f := newFixture(t, Config{})
+	f.contact = forward.Contact{Position: api.Position{Epoch: 1, Index: 9}, SafeIndex: 5}
+	request := newPut("k", 0)
+	request.Operations[0] = api.Operation{Kind: api.OpAdd, Table: []byte("t"), Key: []byte("k"), Max: 42}
+	request.Fingerprint = 1
+	call := f.submitRequest(nil, request)
+	receipt := api.Receipt{Position: api.Position{Epoch: 1, Index: 7}, Results: []int64{42}}
+	f.sendResponses(api.Response{Tag: f.receiveRequests()[0].Tag, Receipt: receipt})
+	f.requireSuccess(call)
+	record, err := lostwrite.DecodeRecord(f.gateway.findRetained(1).writes.Front().record)
+	require.NoError(t, err)
+	require.Equal(t, receipt.Results, record.Results)
 }
