@@ -98,3 +98,23 @@ of the product: a link may store a value with a damaged body, which `TestDamaged
 
 Open, from reading: a successor that is paused before `Ready` blocks later takeovers until it ends, while the router keeps serving.
 `upgrade status` shows the routers' IP addresses to any user.
+
+## Full disks, moves and the last changed tests of `dab67d9`
+
+Model-written, by a model that wrote none of this code.
+
+| Change | Result |
+|---|---|
+| The log leaves half of the reserve to the store (fdf0629) | **Defect.** A leader with space used up the replicas' allowances, so no epoch could start after a failover, and reads stopped. [Fixed](store-at-scale.md): `TestWritesStopOnceAMajorityIsBelowItsReserve` |
+| A compaction without space fails (65e743a) | No defect. The category names match Pebble's, and a failure pauses the next attempt |
+| A router drains before a move (4640361); a trimmed entry starts a catch-up (66413fb); a paced read waits for the lease (fa224dc) | No defect |
+| "Even after a failed mount, the cluster needs `recover`" | **Removable**, and [removed](rollbacks.md#recover-after-the-loss-of-the-only-current-log) |
+
+| Changed test | Verdict |
+|---|---|
+| `recordOutdatedMount` (f58e404) | Too wide. It excused any image with a longer log, also one that stored nothing, as when the true disk's log was truncated at a fork. The process must now have extended the log. At f58e404, seed 34808698 passes with the narrower rule, and fails without any |
+| Lost writes (8d16c20) | As strict: removing either condition of `translateVersion`, or the comparison of sums, fails a test. The golden record changed with its unreleased format. No test of the gateway covered the sums that it records; one now does |
+| Reason codes (2fd9688) | Stricter. Each of the two messages has one source, which carries the code |
+| The dashboard's hover, the digest's rows (df80c0e) | As strict: the same points, assertions and tolerance. A merged write gap can now only be overstated |
+| The ported hint tests (826971c) | As strict: each of five removed safeguards fails a ported test. The simulator's cases now also require that a hint was found outdated |
+| `TestSourceRestartsEndAttemptThatGainsNothing` (1cd7503) | As strict. The product now survives one restart, so the test makes two, and requires the same error and the same rows afterwards |

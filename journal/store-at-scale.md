@@ -99,7 +99,8 @@ On one, compactions waited for space with 1.4 GB of unfinished output, so no rew
 | Also, the log stops below half of the reserve | A replica with 850 MiB for 400,000 incompressible rows, at 25,000 overwrites/s: the old code stayed at 0 bytes. The new one caught up 20 s after the load, with 103 MiB free, still below its 200 MiB reserve. With 900 MiB both recovered |
 
 The log does not stop at the reserve itself, and keeps a small allowance, so that a cluster with full disks still elects a leader, serves reads and drops a table.
-A replica's disk still does not slow admission: once a majority has stopped, writes are refused.
+At first that failed if the leader had space: its ordinary writes used up the replicas' allowances. With three of five replicas held at 24 of 50 MiB of reserve,
+none of five reads succeeded after a failover, and `status` had no leader. The leader now refuses writes once more than half of the data nodes are below the reserve.
 
 A wiped node meanwhile copied 19.8 GB at 185 MB/s, with reads but no writes running. The first estimate in `status` was 109 s, and it took 101.
 

@@ -12,10 +12,14 @@ import (
 // majorityStallTimeout is how long the safe index may stand still. Idle probes move it several times a second.
 const majorityStallTimeout = 1500 * time.Millisecond
 
+const majorityLacksSpace = "no majority of the data nodes has free space"
+
 // writeOutage is the leader's record of a fault that stops writes on every node. Overload is not one.
 type writeOutage struct {
 	// cause is empty while writes can commit.
 	cause string
+	// spaceRefusal is not nil while more than half of the data nodes lack disk space.
+	spaceRefusal *api.Error
 	// With an even number of data nodes, half of them can move the safe index while no majority confirms.
 	safe, majority indexWatch
 }
@@ -39,8 +43,11 @@ func (l *leader) checkOutage(now host.Time) {
 	dataNodes := l.engine.view.State.GetTopology().GetNodes()
 	isMajorityStalled := outage.majority.checkStall(now, scope.NewBaseRule(dataNodes).FindIndex(&l.progress.Durable, dataNodes))
 	l.sequencer.DiskFullNodes = l.progress.GetDiskFull(now)
+	outage.spaceRefusal = l.checkReplicaSpace(dataNodes)
 	refusal := l.findWriteRefusal()
 	switch {
+	case refusal != nil && refusal == outage.spaceRefusal:
+		outage.cause = majorityLacksSpace + l.explainLags(now)
 	case refusal != nil:
 		outage.cause = refusal.Message
 	case !isSafeIndexStalled && isMajorityStalled:
@@ -73,7 +80,17 @@ func (l *leader) findWriteRefusal() *api.Error {
 	case l.batcher.unreplicated.Bytes > l.engine.config.Options.MaxUnreplicatedBytes:
 		return errUnreplicated
 	}
-	return nil
+	return l.outage.spaceRefusal
+}
+
+// checkReplicaSpace refuses writes before a majority stops following the log, at half of its reserve. No later leader
+// could start its epoch then, so a failover would also stop reads and table drops.
+func (l *leader) checkReplicaSpace(dataNodes api.NodeSet) *api.Error {
+	full := l.sequencer.DiskFullNodes & dataNodes
+	if 2*full.Count() <= dataNodes.Count() {
+		return nil
+	}
+	return api.Errorf(api.CodeRefused, "%s: the disk is full on %s", majorityLacksSpace, l.engine.view.State.FormatNodes(full))
 }
 
 func (l *leader) explainLags(now host.Time) (text string) {

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
 )
 
 // reportLowSpace puts the named nodes below their reserve of free space.
@@ -34,6 +36,21 @@ func TestStoppingLeaderHandsOverOnceToFullDisks(t *testing.T) {
 	s.runFor(1400 * time.Millisecond)
 	require.EqualValues(t, 2, s.state.Epoch)
 	require.NotEqual(t, "a1", s.findLeader().name)
+}
+
+// Replicas stop following the log below half of their reserve, and then could not start a successor's epoch.
+func TestWritesStopOnceAMajorityIsBelowItsReserve(t *testing.T) {
+	s := newScenario(t, threeNodes)
+	s.reportLowSpace("a2")
+	s.commitWrite("majority", newPut("bookings", "k", "1"))
+	s.reportLowSpace("a3")
+	for _, scope := range []string{"majority", "async"} {
+		write := s.startCall("a2", newWrite(scope, newPut("bookings", "k", "2")))
+		s.requireErrorText(api.CodeRefused, "the disk is full on a2,a3", write)
+	}
+	s.killNodes("a1")
+	s.waitForLeader(2)
+	s.requireValue("bookings", "k", "1")
 }
 
 // No other log is as long as that of a1, and a1 needs a2 for a majority.
