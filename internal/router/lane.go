@@ -197,7 +197,7 @@ func (l *lane) dialLeader(member *metadata.Member, relayAt host.Time) {
 	dial, p := &leaderDial{name: member.Name, relayAt: relayAt}, l.pool
 	l.leader = dial
 	go func() {
-		node, err := p.connectNode(p.ctx, member.ClientAddress)
+		node, err := p.openLink(p.ctx, member.ClientAddress)
 		if err != nil && p.ctx.Err() == nil {
 			p.router.failureLog.Do(func() { p.router.logger.Warn("cannot reach the leader directly", "error", err) })
 		}
@@ -207,5 +207,8 @@ func (l *lane) dialLeader(member *metadata.Member, relayAt host.Time) {
 				node.close(errUnneeded)
 			}
 		})
+		if node != nil {
+			_ = node.startStatusWatch(p.ctx) // selectPath replaces a closed connection.
+		}
 	}()
 }

@@ -76,6 +76,18 @@ func (p *pool) deliverMessages(group []message, mustWait bool) {
 
 // connectNode returns a connection that lasts until the pool closes at the latest. ctx bounds only the dial.
 func (p *pool) connectNode(ctx context.Context, address string) (*nodeConnection, error) {
+	n, err := p.openLink(ctx, address)
+	if err == nil {
+		err = n.startStatusWatch(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return n, nil
+}
+
+// openLink is connectNode without the round trip of startStatusWatch, which must follow.
+func (p *pool) openLink(ctx context.Context, address string) (*nodeConnection, error) {
 	n := &nodeConnection{pool: p, address: address}
 	n.ctx, n.close = context.WithCancelCause(p.ctx)
 	n.status.Store(new(nodeStatus))
@@ -92,13 +104,18 @@ func (p *pool) connectNode(ctx context.Context, address string) (*nodeConnection
 	n.link = &link{connection: connection, ctx: n.ctx, fail: n.close}
 	n.link.start(reader, p.deliverMessages)
 	context.AfterFunc(n.ctx, p.router.wakeLoop)
-	err = n.refreshStatus(ctx)
+	return n, nil
+}
+
+// startStatusWatch returns once the connection has its first status, or has been closed.
+func (n *nodeConnection) startStatusWatch(ctx context.Context) error {
+	err := n.refreshStatus(ctx)
 	if err != nil {
 		n.close(err)
-		return nil, fmt.Errorf("ask %s for its status: %w", address, err)
+		return fmt.Errorf("ask %s for its status: %w", n.address, err)
 	}
 	go func() { n.close(n.watchStatus()) }()
-	return n, nil
+	return nil
 }
 
 func (n *nodeConnection) isActive() bool { return n.pool.getActiveNode() == n }
