@@ -109,7 +109,16 @@ func (g *Gateway) failOvertaken(call *Call) {
 
 // isInOrder reports whether the call could have had response at its position in its session.
 func (c *Call) isInOrder(response *api.Response) bool {
-	return !c.isOvertaken || response.Found && !c.firstContact.Less(response.Version)
+	if !c.isOvertaken {
+		return true
+	}
+	for later := c.nextInSession; later != nil; later = later.nextInSession {
+		// A merged row keeps its old version, although that read may have lacked it.
+		if later.completed && later.Response.InDoubt {
+			return false
+		}
+	}
+	return response.Found && !c.firstContact.Less(response.Version)
 }
 
 // findOvertaken returns the session's unanswered calls whose resend could be sequenced after a later call that writes

@@ -219,3 +219,16 @@ func TestOvertakenGetSucceedsOnlyIfItsRowIsUnchanged(t *testing.T) {
 		}
 	}
 }
+
+func TestOvertakenGetShowsNoRowThatALaterReadHasLacked(t *testing.T) {
+	f, session := newFixture(t, Config{}), new(Session)
+	f.reportContact(forward.Contact{Position: api.Position{Epoch: 2, Index: 10}})
+	read := f.submitRequest(session, newGet("k"))
+	laterRead := f.submitRequest(session, newGet("k"))
+	f.sendResponses(api.Response{Tag: f.receiveRequests()[1].Tag, Kind: api.KindGet, InDoubt: true})
+	f.requireSuccess(laterRead)
+	f.setLeader(2)
+	merged := api.Position{Epoch: 1, Index: 9}
+	f.sendResponses(api.Response{Tag: f.receiveRequests()[0].Tag, Kind: api.KindGet, Found: true, Version: merged})
+	f.requireCode(read, api.CodeRefused)
+}
