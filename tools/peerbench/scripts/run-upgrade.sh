@@ -2,11 +2,11 @@
 # Runs run-separate.sh with a rolling upgrade on one machine: each of its machines is an address in 127.0.23.0/24.
 # It fails unless no client of the main job saw an error, the longest write gap is at most 100 ms, the history keeps
 # every promise and the upgrade was finalized. quorate and quorate-verify must be in PATH.
-# RATE (default 40000), ROUTER_COUNT (default 6) and the variables of run-separate.sh are optional.
+# RATE (default 40000), GENERATOR_COUNT (default 6) and the variables of run-separate.sh are optional.
 set -euo pipefail
 (($# == 3)) || { echo "usage: $0 WORK_DIRECTORY SERVER_BINARY UPGRADE_BINARY" >&2; exit 2; }
 work_directory=$1 server_binary=$2 max_gap_ms=100
-export UPGRADE_BINARY=$3 HOST_PREFIX=127.0.23.1 MACHINE_COUNT=$((10 + ${ROUTER_COUNT:-6}))
+export UPGRADE_BINARY=$3 HOST_PREFIX=127.0.23.1 MACHINE_COUNT=$((10 + ${GENERATOR_COUNT:-6}))
 export RATE=${RATE:-40000} DURATION_SECONDS=${DURATION_SECONDS:-240} GOMAXPROCS=${GOMAXPROCS:-6}
 export SERVER_OPTIONS=${SERVER_OPTIONS:---set log_retention=256MiB}
 
