@@ -12,7 +12,11 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/metadata/auth"
 )
+
+// hiddenAddress replaces the routers' addresses for a user who may not list clients.
+const hiddenAddress = "(hidden)"
 
 // DescribeReleaseConflict names the nodes in releases that cannot run together with this binary, or returns "".
 func DescribeReleaseConflict(releases map[string]api.Release) string {
@@ -66,6 +70,11 @@ func (c *call) getUpgradeStatus(struct{}) (api.UpgradeStatus, error) {
 	}
 	probes.Wait()
 	status.Routers = append(status.Routers, slices.Concat(routers...)...)
+	if auth.Authorize(state, c.user, auth.Admin, auth.AllTables) != nil {
+		for i := range status.Routers {
+			status.Routers[i].Address = hiddenAddress
+		}
+	}
 	slices.SortFunc(status.Routers, func(left, right api.RouterRelease) int {
 		return cmp.Or(cmp.Compare(left.Address, right.Address), cmp.Compare(left.Version, right.Version),
 			cmp.Compare(left.MaxClusterVersion, right.MaxClusterVersion))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"log/slog"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -71,5 +72,20 @@ func TestFinalizationNeedsEveryNodeAndRouterUpgraded(t *testing.T) {
 				assert.ErrorContains(t, err, "it rises by one")
 			}
 		})
+	}
+}
+
+func TestOnlyAnAdministratorSeesTheRoutersAddresses(t *testing.T) {
+	const address = "192.0.2.7"
+	health := admin.Health{Release: api.TestRelease, Routers: []api.RouterRelease{{Address: address, Release: api.GetRelease()}}}
+	cluster := &upgradingCluster{newMockCluster(t), map[string]admin.Health{"a1": health, "a2": health}, nil}
+	cluster.state.Users = []metadata.User{
+		{Name: "operator", Rights: map[string]string{"*": "admin"}}, {Name: "service", Rights: map[string]string{"*": "write"}},
+	}
+	for user, seesAddress := range map[string]bool{"operator": true, "service": false} {
+		encoded, err := admin.New(cluster, slog.New(slog.DiscardHandler)).Handle(t.Context(), user, api.AdminUpgradeStatus, nil)
+		require.NoError(t, err)
+		assert.Contains(t, string(encoded), "a router at")
+		assert.Equal(t, seesAddress, strings.Contains(string(encoded), address), user)
 	}
 }
