@@ -122,11 +122,15 @@ func (r *Router) resumeLogin(ctx context.Context, login takeover.Login) (auth.Id
 	return identity, nil
 }
 
-// importConnections returns once the router serves all connections that the predecessor has sent in time.
-func (r *Router) importConnections(p *predecessor, listener *clientlistener.Listener) {
+// importConnections returns once the router serves all connections that the predecessor has sent in time. Its only
+// error is takeover.ErrSuperseded.
+func (r *Router) importConnections(p *predecessor, listener *clientlistener.Listener) error {
 	var imports sync.WaitGroup
 	defer imports.Wait()
-	err, count := p.channel.Send(takeover.Ready{}), 0
+	_ = p.channel.Send(takeover.Ready{}) // After a failure, Receive shows whether the predecessor has chosen another process.
+	p.channel.SetDeadline(time.Now().Add(takeover.Timeout))
+	var err error
+	count := 0
 	for err == nil {
 		var message takeover.Connection
 		var files []*os.File
@@ -138,6 +142,9 @@ func (r *Router) importConnections(p *predecessor, listener *clientlistener.List
 				imports.Go(func() { r.importConnection(p, accepted, &message) })
 			}
 		}
+		if message.IsSuperseded {
+			return takeover.ErrSuperseded
+		}
 	}
 	_ = p.channel.Close()
 	if errors.Is(err, io.EOF) {
@@ -145,6 +152,7 @@ func (r *Router) importConnections(p *predecessor, listener *clientlistener.List
 	} else {
 		r.logger.Warn("the takeover is incomplete", "pid", p.channel.PeerPID, "connections", count, "error", err)
 	}
+	return nil
 }
 
 func (r *Router) importConnection(p *predecessor, accepted *clientlistener.Conn, message *takeover.Connection) {

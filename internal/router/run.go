@@ -91,13 +91,16 @@ func serve(ctx context.Context, options Options, relay *takeover.Relay) error {
 		served <- r.server.Serve(listener, serverTLS)
 	}()
 	if previous != nil {
-		r.importConnections(previous, listener)
+		err = r.importConnections(previous, listener)
 	}
-	successor := r.waitForSuccessor(ctx, sockets)
+	var successor *takeover.Channel
+	if err == nil {
+		successor = r.waitForSuccessor(ctx, sockets)
+	}
 	if successor == nil {
 		r.isServing.Store(false)
 		_ = listener.Close()
-		err = <-served
+		err = errors.Join(err, <-served)
 		r.drainConnections()
 		return err
 	}

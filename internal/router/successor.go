@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync"
+	"time"
 
 	"github.com/tervola/quorate/internal/base/sleep"
 	"github.com/tervola/quorate/internal/frontend/respserver"
@@ -20,29 +22,60 @@ func (r *Router) waitForSuccessor(ctx context.Context, sockets *listeningSockets
 		<-ctx.Done()
 		return nil
 	}
-	defer context.AfterFunc(ctx, func() { _ = sockets.successors.Close() })()
-	for hasTime := true; hasTime; hasTime = sleep.For(ctx, retryInterval) {
-		channel, err := r.offerSockets(ctx, sockets)
-		if err == nil {
-			return channel
+	defer sockets.successors.Close()
+	var offers sync.WaitGroup
+	defer offers.Wait()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(takeover.ErrSuperseded)
+	context.AfterFunc(ctx, func() { _ = sockets.successors.SetDeadline(time.Now()) })
+	// Each process gets its offer at once, so one that is paused or reaches no node delays no other.
+	ready := make(chan *takeover.Channel)
+	offers.Go(func() {
+		for hasTime := true; hasTime; hasTime = sleep.For(ctx, retryInterval) {
+			connection, err := sockets.successors.AcceptUnix()
+			offers.Go(func() {
+				if err == nil {
+					err = r.serveCandidate(ctx, connection, sockets, ready)
+				}
+				if err != nil && ctx.Err() == nil {
+					r.failureLog.Do(func() { r.logger.Warn("another process has failed to take over", "error", err) })
+				}
+			})
 		}
-		if ctx.Err() == nil {
-			r.failureLog.Do(func() { r.logger.Warn("another process has failed to take over", "error", err) })
-		}
+	})
+	select {
+	case channel := <-ready:
+		return channel
+	case <-ctx.Done():
+		return nil
+	}
+}
+
+// serveCandidate sends the channel to ready once its process has answered the offer, and otherwise closes it.
+func (r *Router) serveCandidate(
+	ctx context.Context, connection *net.UnixConn, sockets *listeningSockets, ready chan<- *takeover.Channel,
+) error {
+	channel, err := takeover.NewChannel(connection)
+	if err != nil {
+		return err
+	}
+	stopInterruption := context.AfterFunc(ctx, func() { channel.Dismiss(context.Cause(ctx)) })
+	err = r.offerSockets(channel, sockets)
+	switch {
+	case !stopInterruption():
+		return nil
+	case err != nil:
+		return errors.Join(err, channel.Close())
+	}
+	select {
+	case ready <- channel:
+	case <-ctx.Done():
+		channel.Dismiss(context.Cause(ctx))
 	}
 	return nil
 }
 
-func (r *Router) offerSockets(ctx context.Context, sockets *listeningSockets) (*takeover.Channel, error) {
-	connection, err := sockets.successors.AcceptUnix()
-	if err != nil {
-		return nil, err
-	}
-	channel, err := takeover.NewChannel(connection)
-	if err != nil {
-		return nil, err
-	}
-	defer context.AfterFunc(ctx, func() { _ = channel.Close() })()
+func (r *Router) offerSockets(channel *takeover.Channel, sockets *listeningSockets) error {
 	contact := r.contact.Load()
 	offer := takeover.Offer{
 		Version: takeover.Version, ClusterID: r.dialer.pin.GetID(), HTTPAddress: r.options.HTTPAddress,
@@ -55,13 +88,11 @@ func (r *Router) offerSockets(ctx context.Context, sockets *listeningSockets) (*
 	if sockets.http != nil {
 		descriptors = append(descriptors, takeover.GetDescriptor(sockets.http))
 	}
-	if err = channel.Send(offer, descriptors...); err == nil {
+	err := channel.Send(offer, descriptors...)
+	if err == nil {
 		_, err = channel.Receive(new(takeover.Ready))
 	}
-	if err != nil {
-		return nil, errors.Join(err, channel.Close())
-	}
-	return channel, nil
+	return err
 }
 
 func (p *pool) exportLogin() takeover.Login {

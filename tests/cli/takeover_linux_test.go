@@ -22,6 +22,7 @@ import (
 	"github.com/tervola/quorate/internal/base/loopback/loopbacktest"
 	"github.com/tervola/quorate/internal/codec/resp"
 	"github.com/tervola/quorate/internal/devtools/devcluster/clustertest"
+	"github.com/tervola/quorate/internal/router/takeover"
 )
 
 // restartableRouter is a sequence of processes on one address, of which a mock of systemd learns.
@@ -144,6 +145,7 @@ func TestRouterRestartsWithoutClosingAConnection(t *testing.T) {
 	for name, usesTLS := range map[string]bool{"plain text": false, "TLS": true} {
 		t.Run(name, func(t *testing.T) { checkRestarts(t, startRestartableRouter(c, t, usesTLS)) })
 	}
+	t.Run("silent successor", func(t *testing.T) { checkSilentSuccessor(t, startRestartableRouter(c, t, false)) })
 }
 
 func checkRestarts(t *testing.T, r *restartableRouter) {
@@ -216,4 +218,28 @@ func checkRestarts(t *testing.T, r *restartableRouter) {
 	require.NoError(t, err, "SIGTERM ends BLOCK with an empty page")
 	_, err = idle.reader.ReadValue()
 	require.ErrorContains(t, err, "EOF")
+}
+
+// checkSilentSuccessor plays a successor that is paused after its offer.
+func checkSilentSuccessor(t *testing.T, r *restartableRouter) {
+	address, err := net.ResolveTCPAddr("tcp", r.address)
+	require.NoError(t, err)
+	channel, err := takeover.Dial(address)
+	require.NoError(t, err)
+	defer channel.Close()
+	channel.SetDeadline(time.Now().Add(testTimeout))
+	files, err := channel.Receive(new(takeover.Offer))
+	require.NoError(t, err)
+	defer takeover.CloseFiles(files)
+	connection, err := r.dial()
+	require.NoError(t, err)
+	defer connection.Close()
+
+	r.restart()
+	_, err = connection.exchange(encodeLine("PUT sailings k v"))
+	require.NoError(t, err)
+	var dismissal takeover.Connection
+	_, err = channel.Receive(&dismissal)
+	require.NoError(t, err)
+	require.True(t, dismissal.IsSuperseded)
 }

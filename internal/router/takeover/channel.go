@@ -33,7 +33,11 @@ const (
 	// maxMessageBytes fits the largest incomplete command in base64.
 	maxMessageBytes    = 64 << 20
 	maxDescriptorCount = 3
+	dismissalTimeout   = time.Second
 )
+
+// ErrSuperseded ends every successor but the first that is ready.
+var ErrSuperseded = errors.New("another process has taken over first")
 
 // Channel connects two routers of one operating system user. Send is safe for concurrent use.
 type Channel struct {
@@ -94,6 +98,15 @@ func (c *Channel) SetDeadline(deadline time.Time) {
 
 // Close implements io.Closer.
 func (c *Channel) Close() error { return c.connection.Close() }
+
+// Dismiss closes the channel of a successor that gets no connections. If cause is ErrSuperseded, it must not serve.
+func (c *Channel) Dismiss(cause error) {
+	if errors.Is(cause, ErrSuperseded) {
+		_ = c.connection.SetWriteDeadline(time.Now().Add(dismissalTimeout))
+		_ = c.Send(Connection{IsSuperseded: true}) // It fails if the peer has ended, or lacks a part of the offer.
+	}
+	_ = c.Close()
+}
 
 // Send gives the peer message and duplicates of descriptors.
 func (c *Channel) Send(message any, descriptors ...int) error {

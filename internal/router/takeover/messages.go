@@ -36,6 +36,8 @@ type Ready struct{}
 type Connection struct {
 	respserver.ConnectionState
 	Login Login `json:"login"`
+	// IsSuperseded replaces the other fields in the only message for a successor that was not the first to be ready.
+	IsSuperseded bool `json:"is_superseded,omitempty"`
 }
 
 // Timeout bounds a takeover from Dial on. It is the lowest age that any cluster allows unread input to reach.
