@@ -86,7 +86,22 @@ type Response struct {
 // IsDeferred reports whether the gateway must send the request again, followed by the later ones of its session.
 func (r *Response) IsDeferred() bool { return r.RequiredAllowance > 0 || r.NeedsRenewal }
 
+// GetAcknowledged returns the position of the write that r tells a client to have committed, or zero.
+func (r *Response) GetAcknowledged() Position {
+	switch {
+	case r.Error != nil:
+		return Position{}
+	case r.Kind == KindWrite || r.Kind == KindAwait:
+		return r.Receipt.Position
+	case r.Outcome == OutcomeCommitted:
+		return r.Version
+	default:
+		return Position{}
+	}
+}
+
 // IsReceiptAbove reports whether r acknowledges a write that epoch has logged above index.
 func (r *Response) IsReceiptAbove(epoch, index uint64) bool {
-	return r.Receipt.Position.Index > index && r.Receipt.Position.Epoch == epoch && r.Kind == KindWrite && r.Error == nil
+	position := r.GetAcknowledged()
+	return position.Index > index && position.Epoch == epoch
 }

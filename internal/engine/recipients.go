@@ -124,7 +124,7 @@ func (l *leader) holdUnrecorded(now host.Time, s *stream, hasLease bool) {
 	}
 	for i := range s.reply.Responses {
 		if response := &s.reply.Responses[i]; response.IsReceiptAbove(l.batcher.epoch, safeIndex) {
-			lastIndex = max(lastIndex, response.Receipt.Position.Index)
+			lastIndex = max(lastIndex, response.GetAcknowledged().Index)
 		}
 	}
 	if lastIndex == 0 {
@@ -149,7 +149,7 @@ func (l *leader) holdUnrecorded(now host.Time, s *stream, hasLease bool) {
 	for _, response := range held.responses {
 		*s.AddResponse() = api.Response{Tag: response.Tag, Kind: response.Kind, Error: api.Errorf(api.CodeUnknown,
 			"the write at %v has not reached a majority, and the control group has not recorded its gateway within %v",
-			response.Receipt.Position, forward.HoldTimeout)}
+			response.GetAcknowledged(), forward.HoldTimeout)}
 	}
 	held.responses = nil
 }

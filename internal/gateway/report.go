@@ -96,6 +96,10 @@ func (g *Gateway) selectReportRows(reporter *metadata.Gateway) []api.Operation {
 // appendReportRows converts the first retained write. It decompresses the values, which may outlive their dictionary.
 func (g *Gateway) appendReportRows(retained *retainedWrites) {
 	write := g.popRetained(retained)
+	if write.record == nil {
+		g.report.rows = append(g.report.rows, lostwrite.NewReceiptRow(write.index, write.user))
+		return
+	}
 	record, err := lostwrite.DecodeRecord(write.record)
 	for i := 0; err == nil && g.decodeValue != nil && i < len(record.Operations); i++ {
 		value, decodeErr := g.decodeValue(record.Operations[i].Value)

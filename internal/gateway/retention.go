@@ -30,7 +30,8 @@ type retainedWrites struct {
 type retainedWrite struct {
 	index uint64
 	user  string
-	// record is a lostwrite.Record whose values are in their stored forms.
+	// record is a lostwrite.Record whose values are in their stored forms. It is nil if the receipt answered an AWAIT,
+	// an OUTCOME or a CANCEL.
 	record []byte
 }
 
@@ -47,16 +48,25 @@ func (g *Gateway) findRetained(epoch uint64) *retainedWrites {
 	return g.retained[len(g.retained)-1]
 }
 
-// retainWrite precedes the completion of call with receipt. At the memory limit the write is acknowledged nevertheless,
-// and a report then says that it is incomplete.
-func (g *Gateway) retainWrite(call *Call, receipt *api.Receipt) {
-	request, retained := &call.Request, g.findRetained(receipt.Position.Epoch)
+func (g *Gateway) encodeRecord(call *Call, receipt *api.Receipt) []byte {
+	request := &call.Request
 	record := lostwrite.Record{
 		UnixMillis: g.host.WallTime().UnixMilli(), ID: request.ID, IDText: g.ids.getText(call),
 		IsGenerated: call.idSerial != 0, Fingerprint: request.Fingerprint, Scope: request.Scope, Rule: receipt.Rule,
 		Operations: request.Operations, Results: receipt.Results,
 	}
-	write := retainedWrite{receipt.Position.Index, request.User, record.Encode()}
+	return record.Encode()
+}
+
+// retainWrite precedes the completion of call with response. At the memory limit the write is acknowledged nevertheless,
+// and a report then says that it is incomplete.
+func (g *Gateway) retainWrite(call *Call, response *api.Response) {
+	position := response.GetAcknowledged()
+	retained := g.findRetained(position.Epoch)
+	write := retainedWrite{index: position.Index, user: call.Request.User}
+	if call.isWrite() {
+		write.record = g.encodeRecord(call, &response.Receipt)
+	}
 	if g.memory.retained.TryAcquire(fairshare.Owner{User: write.user}, write.getMemoryBytes(), 0) {
 		retained.writes.PushBack(write)
 		return

@@ -185,7 +185,7 @@ func (g *Gateway) acceptReplies(batch *forward.ReplyBatch, now host.Time) {
 		} else {
 			s.observeCompletion(call)
 			if response.IsReceiptAbove(batch.Contact.Position.Epoch, batch.Contact.SafeIndex) {
-				g.retainWrite(call, &response.Receipt)
+				g.retainWrite(call, response)
 			}
 			g.resolveCall(call, response, now)
 		}

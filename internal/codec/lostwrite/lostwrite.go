@@ -4,6 +4,7 @@
 //	id           = version index
 //	resubmission = version index newer_key_hashes:list changed_sum_key_hashes:list
 //	write chunk  = version part                 the key's suffix is record_hash:u64 chunk_number:u8
+//	receipt      = version                      a chunk's key without a suffix
 //	record       = unix_millis id[16] id_text is_generated fingerprint:u64 scope rule operation_count operation... results:list
 //
 // An operation is encoded as in package forward, with its value uncompressed.
@@ -94,6 +95,12 @@ func AppendRows(puts []api.Operation, index uint64, user string, record *Record)
 	}
 	idKey := metadata.EncodeLostIDKey(metadata.LostKindID, record.ID, user)
 	return append(puts, api.Operation{Key: idKey, Value: EncodeIndex(index)})
+}
+
+// NewReceiptRow returns the put that says that user has a receipt for the write at index, from a gateway that lacks
+// its record. Its Table is not set.
+func NewReceiptRow(index uint64, user string) api.Operation {
+	return api.Operation{Key: metadata.EncodeLostWritePrefix(index, user), Value: []byte{formatVersion}}
 }
 
 // Assembler joins the chunks of records, which it gets in key order. The zero value is ready.

@@ -105,14 +105,31 @@ func (s *Server) Execute(ctx context.Context, request *api.Request) (api.Respons
 }
 
 // Resubmit implements lostwrites.Cluster.
-func (s *Server) Resubmit(ctx context.Context, request *api.Request) (api.Response, error) {
-	s.codec.EncodeRequest(request)
-	return s.executeCall(ctx, &gateway.Call{Request: *request, IsResubmission: true})
+func (s *Server) Resubmit(ctx context.Context, requests []api.Request) []api.Response {
+	session := new(gateway.Session)
+	var waiters []func() api.Response
+	for i := range requests {
+		s.codec.EncodeRequest(&requests[i])
+		waiters = append(waiters, s.submitCall(ctx, &gateway.Call{Request: requests[i], IsResubmission: true, Session: session}))
+	}
+	responses := make([]api.Response, len(requests))
+	for i, waitForResponse := range waiters {
+		responses[i] = waitForResponse()
+	}
+	return responses
 }
 
 func (s *Server) executeCall(ctx context.Context, call *gateway.Call) (api.Response, error) {
+	response := s.submitCall(ctx, call)()
+	if response.Error != nil {
+		return response, response.Error
+	}
+	return response, nil
+}
+
+func (s *Server) submitCall(ctx context.Context, call *gateway.Call) (waitForResponse func() api.Response) {
 	request, idText := &api.Request{Kind: call.Request.Kind}, call.IDText // The gateway writes to call.Request.
-	result, isFromClient := make(chan api.Response, 1), call.Session != nil
+	result, isFromClient := make(chan api.Response, 1), call.Session != nil && !call.IsResubmission
 	call.Done = func(call *gateway.Call) {
 		if call.Ticket.IsCounted() {
 			call.Ticket.Release(call.Response.Error)
@@ -123,23 +140,22 @@ func (s *Server) executeCall(ctx context.Context, call *gateway.Call) (api.Respo
 		result <- call.Response
 	}
 	s.submitCalls(submission{ctx, call})
-	response := api.Response{Kind: request.Kind}
-	select {
-	case response = <-result:
-		s.codec.DecodeResponse(&response)
-	case <-ctx.Done():
-		s.abandonCall(call)
-		response.Error = newUnansweredError(request, idText, ctx.Err().Error())
-		if revocation, ok := errors.AsType[*api.Error](context.Cause(ctx)); ok {
-			response.Error = revocation
+	return func() api.Response {
+		response := api.Response{Kind: request.Kind}
+		select {
+		case response = <-result:
+			s.codec.DecodeResponse(&response)
+		case <-ctx.Done():
+			s.abandonCall(call)
+			response.Error = newUnansweredError(request, idText, ctx.Err().Error())
+			if revocation, ok := errors.AsType[*api.Error](context.Cause(ctx)); ok {
+				response.Error = revocation
+			}
+		case <-s.registry.abortContext.Done():
+			response.Error = newUnansweredError(request, idText, "this node is stopping")
 		}
-	case <-s.registry.abortContext.Done():
-		response.Error = newUnansweredError(request, idText, "this node is stopping")
+		return response
 	}
-	if response.Error != nil {
-		return response, response.Error
-	}
-	return response, nil
 }
 
 // explainCancellation returns the error of a read whose ctx has ended.

@@ -45,7 +45,7 @@ type Cluster interface {
 	// Execute runs request on the write leader, once the leader's control state includes this node's.
 	Execute(ctx context.Context, request *api.Request) (api.Response, error)
 	// Resubmit and GetTombstone are as in lostwrites.Cluster.
-	Resubmit(ctx context.Context, request *api.Request) (api.Response, error)
+	Resubmit(ctx context.Context, requests []api.Request) []api.Response
 	GetTombstone(table api.TableID, key []byte) (api.Position, error)
 	// GetBackupSource returns this node's checkpoints.
 	GetBackupSource() *backup.Source

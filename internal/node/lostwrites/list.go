@@ -43,7 +43,7 @@ func ListWrites(ctx context.Context, reader Reader, user string, query lostlist.
 		switch {
 		case !isVisible(write.user):
 		case write.err != nil:
-			list.Gaps = append(list.Gaps, fmt.Sprintf("the record of the write at %v is invalid", write.position))
+			list.Gaps = append(list.Gaps, fmt.Sprintf("the write at %v is not listed: %v", write.position, write.err))
 		default:
 			list.Writes = append(list.Writes, describeWrite(write, resubmitted))
 		}

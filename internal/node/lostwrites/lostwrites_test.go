@@ -3,6 +3,7 @@ package lostwrites
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -39,7 +40,8 @@ type modelCluster struct {
 	// resubmitError, if set, is the reply to each resubmission.
 	resubmitError error
 	// results holds the sums of the last transaction, and of the next reported write.
-	results []int64
+	results       []int64
+	pipelineCount int
 }
 
 func newModelCluster() *modelCluster {
@@ -78,7 +80,19 @@ func (c *modelCluster) Execute(_ context.Context, request *api.Request) (respons
 	return response, nil
 }
 
-func (c *modelCluster) Resubmit(_ context.Context, request *api.Request) (api.Response, error) {
+func (c *modelCluster) Resubmit(_ context.Context, requests []api.Request) (responses []api.Response) {
+	c.pipelineCount++
+	for i := range requests {
+		response, err := c.resubmitWrite(&requests[i])
+		if err != nil && !errors.As(err, &response.Error) {
+			response.Error = api.Errorf(api.CodeUnknown, "%v", err)
+		}
+		responses = append(responses, response)
+	}
+	return responses
+}
+
+func (c *modelCluster) resubmitWrite(request *api.Request) (api.Response, error) {
 	if c.beforeResubmit(); c.resubmitError != nil {
 		return api.Response{}, c.resubmitError
 	}
@@ -358,5 +372,37 @@ func TestPagesHoldEachLostWriteOfTheUserOnce(t *testing.T) {
 	for _, query := range []lostlist.Query{{Epoch: 2}, {}, {Epoch: 1, Cursor: "x"}, {Epoch: 1, Cursor: "5"}} {
 		_, err := ListWrites(t.Context(), c, "alice", query)
 		require.Error(t, err, query)
+	}
+}
+
+func TestWritesToDistinctKeysShareAPipelineInTheirOrder(t *testing.T) {
+	const writeCount = 100
+	c := newModelCluster()
+	c.last = api.Position{Epoch: 2}
+	for i := range writeCount {
+		c.reportWrite(afterIndex+1+uint64(i), "", true, newOperation(api.OpPut, i%(writeCount/2), i))
+	}
+	results := c.resubmitAll(t)
+	require.Len(t, results, writeCount)
+	for i, result := range results {
+		require.EqualValues(t, i+1, result.NewPosition.Index)
+	}
+	require.Equal(t, 2, c.pipelineCount)
+}
+
+func TestReceiptWithoutARecordIsAGapOfItsUser(t *testing.T) {
+	c := newModelCluster()
+	c.state.Users = []metadata.User{{Name: "alice"}, {Name: "bob"}, {Name: "carol"}}
+	c.reportWrite(afterIndex+2, "bob", true, newOperation(api.OpPut, 0, 1))
+	for user, offsets := range map[string][]uint64{"alice": {0, 1, 2, 3}, "carol": {2}} {
+		for _, offset := range offsets {
+			put := lostwrite.NewReceiptRow(afterIndex+offset, user)
+			c.rows[string(lostTable)+string(put.Key)] = modelRow{value: put.Value}
+		}
+	}
+	for user, expectedGapCount := range map[string]int{"alice": 2, "bob": 0, "carol": 0} {
+		list, err := ListWrites(t.Context(), c, user, lostlist.Query{Epoch: 1})
+		require.NoError(t, err)
+		require.Len(t, list.Gaps, expectedGapCount, user)
 	}
 }

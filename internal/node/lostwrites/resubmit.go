@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/base/sleep"
 	"github.com/tervola/quorate/internal/codec/lostlist"
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/metadata/auth"
@@ -30,8 +29,8 @@ const (
 // Cluster also writes without checking rights.
 type Cluster interface {
 	Reader
-	// Resubmit is Execute for a write whose values are not compressed yet, and whose conflict is not final for its ID.
-	Resubmit(ctx context.Context, request *api.Request) (api.Response, error)
+	// Resubmit pipelines writes whose values are not compressed yet, and whose conflicts are not final for their IDs.
+	Resubmit(ctx context.Context, requests []api.Request) []api.Response
 	// GetTombstone is storage.Store.GetTombstone of this node.
 	GetTombstone(table api.TableID, key []byte) (api.Position, error)
 }
@@ -54,7 +53,8 @@ type resubmitter struct {
 	resubmitted *resubmissions
 }
 
-// ResubmitWrites repeats a page of lost writes in their original order. After an error it is safe to call again.
+// ResubmitWrites repeats a page of lost writes in their original order, except that a write which has met a concurrent
+// change may follow later writes to other keys. After an error it is safe to call again.
 func ResubmitWrites(ctx context.Context, cluster Cluster, query lostlist.ResubmitQuery) (lostlist.Resubmission, error) {
 	page := lostlist.Resubmission{Results: []lostlist.Result{}}
 	t, err := openTable(ctx, cluster, query.Epoch)
@@ -69,22 +69,23 @@ func ResubmitWrites(ctx context.Context, cluster Cluster, query lostlist.Resubmi
 		return page, err
 	}
 	var writeErr error
+	var pending writeGroup
+	flushGroup := func() {
+		if writeErr == nil {
+			r.resubmitGroup(pending.tasks)
+			page.Results, writeErr = pending.appendResults(page.Results)
+		}
+		pending = writeGroup{}
+	}
 	deadline := time.Now().Add(maxPageDuration)
 	page.Next, err = t.scanWrites(query.Cursor, func(write *storedWrite) bool {
-		if writeErr != nil {
-			return false
+		if !pending.accepts(write) {
+			flushGroup()
 		}
-		result := lostlist.Result{Position: write.position, User: write.user, ID: write.IDText}
-		result.State, result.NewPosition, writeErr = r.resubmitWrite(write)
-		if reason, isSkipped := errors.AsType[skipError](writeErr); isSkipped {
-			result.State, result.Reason, writeErr = lostlist.ResultSkipped, string(reason), nil
-		} else if writeErr != nil {
-			writeErr = describeFailure(write, writeErr)
-			return false
-		}
-		page.Results = append(page.Results, result)
-		return len(page.Results) < maxPageWriteCount && time.Now().Before(deadline)
+		pending.addWrite(write)
+		return writeErr == nil && len(page.Results)+len(pending.tasks) < maxPageWriteCount && time.Now().Before(deadline)
 	})
+	flushGroup()
 	// The failure of a write precedes that of the scan, which continues to the next index.
 	if err = cmp.Or(writeErr, err); err != nil && lostlist.HasResubmitted(page.Results) {
 		err = api.Errorf(api.CodeUnknown, lostlist.PartialResubmissionFormat, err).WithReason(api.GetErrorReason(err))
@@ -92,7 +93,7 @@ func ResubmitWrites(ctx context.Context, cluster Cluster, query lostlist.Resubmi
 	return page, err
 }
 
-func describeFailure(write *storedWrite, err error) error {
+func describeFailure(write *storedWrite, err error) *api.Error {
 	cause, isReply := errors.AsType[*api.Error](err)
 	if !isReply {
 		cause = api.Errorf(api.CodeUnknown, "%v", err) // The write may have been sent before its context ended.
@@ -114,51 +115,51 @@ func (t *table) checkResubmission() error {
 	return nil
 }
 
-func (r *resubmitter) resubmitWrite(write *storedWrite) (state string, position api.Position, err error) {
-	if write.err != nil {
-		return "", position, newSkipError("its record is invalid")
-	}
-	for attempt := 1; ; attempt++ {
-		if position, err = r.findCommitted(write); err != nil || position != (api.Position{}) {
-			return lostlist.ResultCommitted, position, err
-		}
-		position, err = r.commitWrite(write)
-		if _, isSkipped := errors.AsType[skipError](err); isSkipped {
-			// The newer version may be this very write, from its client or a concurrent operation.
-			if position, _ = r.findCommitted(write); position != (api.Position{}) {
-				return lostlist.ResultCommitted, position, nil
-			}
-		}
-		if !errors.Is(err, errKeyChanged) {
-			return lostlist.ResultResubmitted, position, err
-		}
-		if attempt == maxAttemptCount {
-			return "", position, newSkipError("%d attempts have conflicted: its keys change too often, this node is behind "+
-				"the leader, or a resend by its client has ended in CONFLICT", attempt)
-		}
-		sleep.For(r.ctx, time.Duration(attempt)*retryInterval)
-	}
-}
-
-// findCommitted returns the position at which the write's ID has committed since the loss, or zero.
-func (r *resubmitter) findCommitted(write *storedWrite) (api.Position, error) {
-	key := write.encodeResubmissionKey()
+// findCommitted sets the task's position if the write's ID has committed since the loss.
+func (r *resubmitter) findCommitted(t *task) error {
+	key := t.write.encodeResubmissionKey()
 	if known := r.resubmitted.byKey[string(key)]; known != nil {
-		return known.position, nil
+		t.state, t.position = lostlist.ResultCommitted, known.position
+		return nil
 	}
-	outcome, err := r.cluster.Execute(r.ctx, &api.Request{Kind: api.KindOutcome, ID: write.ID, User: write.user})
+	outcome, err := r.cluster.Execute(r.ctx, &api.Request{Kind: api.KindOutcome, ID: t.write.ID, User: t.write.user})
 	if err != nil || outcome.Outcome != api.OutcomeCommitted {
-		return api.Position{}, err
+		return err
 	}
 	// A concurrent operation may have resubmitted it, and later writes then build on that.
 	row, err := r.cluster.Execute(r.ctx, &api.Request{Kind: api.KindGet, Table: r.name, Key: key})
-	if row.Found {
-		r.resubmitted.addRow(&api.Row{Key: key, Value: row.Value, Version: row.Version})
+	if err != nil {
+		return err
 	}
-	return outcome.Version, err
+	if row.Found {
+		t.mark = api.Row{Key: key, Value: row.Value, Version: row.Version}
+	}
+	t.state, t.position = lostlist.ResultCommitted, outcome.Version
+	return nil
 }
 
-func (r *resubmitter) commitWrite(write *storedWrite) (api.Position, error) {
+// prepareAttempt either ends t or gives it a request. It changes nothing else, so tasks can run it concurrently.
+func (r *resubmitter) prepareAttempt(t *task) {
+	if t.write.err != nil {
+		t.err = skipError(t.write.err.Error())
+		return
+	}
+	t.err = r.findCommitted(t)
+	if !t.hasEnded() {
+		t.err = r.buildRequest(t)
+	}
+}
+
+// reviewSkip follows an attempt. The newer version may be this very write, from its client or a concurrent operation.
+func (r *resubmitter) reviewSkip(t *task) {
+	_, isSkipped := errors.AsType[skipError](t.err)
+	if isSkipped && t.write.err == nil && r.findCommitted(t) == nil && t.state != "" {
+		t.err = nil
+	}
+}
+
+func (r *resubmitter) buildRequest(t *task) error {
+	write := t.write
 	request := &api.Request{
 		Kind: api.KindWrite, ID: write.ID, User: write.user, Fingerprint: write.Fingerprint, Scope: r.scope,
 		Operations: write.Operations,
@@ -166,12 +167,12 @@ func (r *resubmitter) commitWrite(write *storedWrite) (api.Position, error) {
 	// A router could report any operations, so they need the rights that their user has now.
 	if write.user != "" {
 		if err := auth.AuthorizeRequest(r.cluster.GetState(), write.user, request); err != nil {
-			return api.Position{}, newSkipError("user %q may not make this write now: %v", write.user, err)
+			return newSkipError("user %q may not make this write now: %v", write.user, err)
 		}
 	}
 	plan, err := r.planWrite(write)
 	if err != nil {
-		return api.Position{}, err
+		return err
 	}
 	// Only an unchanged key or the remembered IDs can show that the client has not repeated the write itself.
 	if !write.IsGenerated && len(plan.guardedOffsets) == 0 {
@@ -179,23 +180,25 @@ func (r *resubmitter) commitWrite(write *storedWrite) (api.Position, error) {
 	}
 	mark := api.Operation{Condition: api.IfAbsent, Table: r.name, Key: write.encodeResubmissionKey(), Value: plan.Encode()}
 	request.Operations = append(plan.operations, mark)
-	response, err := r.cluster.Resubmit(r.ctx, request)
-	if err != nil {
-		return api.Position{}, plan.classifyError(err)
-	}
-	if response.Receipt.Replayed {
-		return api.Position{}, errKeyChanged // The next attempt finds the client's own write.
-	}
-	r.resubmitted.addRow(&api.Row{Key: mark.Key, Value: mark.Value, Version: response.Receipt.Position})
-	return response.Receipt.Position, nil
+	t.request, t.plan, t.mark = request, plan, api.Row{Key: mark.Key, Value: mark.Value}
+	return nil
 }
 
-// classifyError returns errKeyChanged, a skipError, or else err.
-func (p *writePlan) classifyError(err error) error {
-	reply, isReply := errors.AsType[*api.Error](err)
+func (t *task) acceptResponse(response *api.Response) {
 	switch {
-	case !isReply:
-		return err
+	case response.Error != nil:
+		t.err = t.plan.classifyError(response.Error)
+	case response.Receipt.Replayed:
+		t.err = errKeyChanged // The next attempt finds the client's own write.
+	default:
+		t.state, t.position = lostlist.ResultResubmitted, response.Receipt.Position
+		t.mark.Version = t.position
+	}
+}
+
+// classifyError returns errKeyChanged, a skipError, or else reply.
+func (p *writePlan) classifyError(reply *api.Error) error {
+	switch {
 	case reply.Code == api.CodeConflict:
 		offset, isCondition := reply.Conflict.Operation-1, reply.Conflict.Reason <= api.ConflictVersion
 		if offset >= len(p.operations) || (isCondition && slices.Contains(p.guardedOffsets, offset)) {
@@ -207,7 +210,7 @@ func (p *writePlan) classifyError(err error) error {
 	case reply.Reason == api.ErrorCancelled:
 		return newSkipError("its request ID was cancelled")
 	default:
-		return err
+		return reply
 	}
 }
 

@@ -4,6 +4,7 @@ package lostwrites
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 
@@ -13,6 +14,11 @@ import (
 )
 
 const scanRowCount = 2000
+
+var (
+	errInvalidRecord = errors.New("its record is invalid")
+	errMissingRecord = errors.New("AWAIT, OUTCOME or CANCEL has acknowledged it, but no gateway has reported its operations")
+)
 
 // Reader reads through the write leader without checking rights.
 type Reader interface {
@@ -32,7 +38,7 @@ type table struct {
 	name []byte
 }
 
-// storedWrite is a decoded write. err is set instead of Record if its rows are invalid.
+// storedWrite is a decoded write. err is set instead of Record if its rows are invalid or missing.
 type storedWrite struct {
 	lostwrite.Record
 	position api.Position
@@ -109,22 +115,41 @@ func (t *table) scanWrites(cursor string, visit func(*storedWrite) bool) (next s
 	}
 	var assembler lostwrite.Assembler
 	var last storedWrite
+	// unmatched holds the receipt rows of one index, until that index has a record.
+	var unmatched []*storedWrite
 	hasRoom := true
+	visitUnmatched := func() {
+		for _, write := range unmatched {
+			hasRoom = visit(write)
+		}
+		unmatched = nil
+	}
 	err = t.scanRows(metadata.EncodeLostWritePrefix(firstIndex, ""), func(key *metadata.LostKey, row *api.Row) bool {
-		if key.Index != last.position.Index && !hasRoom {
+		position := api.Position{Epoch: t.loss.Epoch, Index: key.Index}
+		if len(unmatched) > 0 && unmatched[0].position != position {
+			visitUnmatched()
+		}
+		if position != last.position && !hasRoom {
 			next = strconv.FormatUint(key.Index, 10)
 			return false
 		}
-		if key.Index == last.position.Index && key.User == last.user {
+		if len(key.Suffix) == 0 && position != last.position {
+			unmatched = append(unmatched, &storedWrite{position: position, user: key.User, err: errMissingRecord})
+			return true
+		}
+		if position == last.position && key.User == last.user {
 			return true // Another gateway has acknowledged a resend.
 		}
 		if data := assembler.AddChunk(key.Suffix, row.Value); data != nil {
-			last = storedWrite{position: api.Position{Epoch: t.loss.Epoch, Index: key.Index}, user: key.User, size: len(data)}
+			last, unmatched = storedWrite{position: position, user: key.User, size: len(data)}, nil
 			last.Record, last.err = decodeReportedRecord(data)
 			hasRoom = visit(new(last))
 		}
 		return true
 	})
+	if err == nil {
+		visitUnmatched()
+	}
 	return next, err
 }
 
@@ -132,10 +157,10 @@ func (t *table) scanWrites(cursor string, visit func(*storedWrite) bool) (next s
 func decodeReportedRecord(data []byte) (lostwrite.Record, error) {
 	record, err := lostwrite.DecodeRecord(data)
 	request := api.Request{Kind: api.KindWrite, Operations: record.Operations}
-	if invalid := request.Validate(); err == nil && invalid != nil {
-		err = invalid
+	if err != nil || request.Validate() != nil {
+		return record, errInvalidRecord
 	}
-	return record, err
+	return record, nil
 }
 
 // resubmission is a row of kind metadata.LostKindResubmission.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/lostlist"
+	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata"
 )
 
@@ -138,4 +139,34 @@ func TestStrictWritesRecordNoGateway(t *testing.T) {
 	s.runWrites("b1", "strict", time.Second)
 	require.Equal(t, []metadata.Gateway(nil), s.state.Gateways)
 	require.Zero(t, s.state.GatewaySequence)
+}
+
+func TestLostWriteListNamesAWriteThatOnlyAQueryHasAcknowledged(t *testing.T) {
+	for _, kind := range []api.RequestKind{api.KindAwait, api.KindOutcome, api.KindCancel} {
+		t.Run(fmt.Sprint(kind), func(t *testing.T) {
+			s := newScenario(t, threeByThree)
+			s.confineLog("a1")
+			acknowledgeWrite := func(write api.Request, position api.Position) {
+				query := newIDQuery(kind, write)
+				if kind == api.KindAwait {
+					query = api.Request{Kind: kind, User: "bob", Position: position, Scope: []byte("async")}
+				}
+				require.Equal(t, position, s.requireSuccess(s.startCall("c1", query)).GetAcknowledged())
+			}
+			acknowledgeWrite(s.commitUnsafeWrite("b1", "listed", "1"))
+			s.blockDelivery("b1", host.ChannelReply)
+			unanswered := newIDWrite("alice", "unanswered", "async", newPut("events", "k", "1"))
+			s.startCall("b1", unanswered)
+			s.runFor(10 * time.Millisecond)
+			position := s.requireSuccess(s.startCall("c1", newGet("events", "k"))).Version
+			acknowledgeWrite(unanswered, position)
+			s.destroyLeader()
+
+			list := s.declareLeaderLost()
+			require.Len(t, list.Writes, 1)
+			require.False(t, list.Complete)
+			require.Len(t, list.Gaps, 1)
+			require.Contains(t, list.Gaps[0], fmt.Sprintf("the write at %v is not listed", position))
+		})
+	}
 }

@@ -48,7 +48,9 @@ func (s *simulation) requireReports(version int) (queries []api.Request) {
 	s.oracle.reportsEndedAt = s.now
 	for _, loss := range s.state.Losses {
 		for _, c := range s.oracle.listLostCalls(&loss) {
-			queries = append(queries, api.Request{Kind: api.KindOutcome, ID: c.Request.ID, User: c.Request.User})
+			if c.Request.Kind == api.KindWrite {
+				queries = append(queries, api.Request{Kind: api.KindOutcome, ID: c.Request.ID, User: c.Request.User})
+			}
 		}
 	}
 	return queries
@@ -62,7 +64,8 @@ func (o *oracle) listLostCalls(loss *metadata.Loss) []*call {
 }
 
 // checkLostWriteLists checks P5 by name. A list holds only acknowledged writes that are lost. It holds all those of the
-// gateways that have survived, and all of them if it says so. It says so if every recorded gateway has survived.
+// gateways that have survived, and all of them if it says so. It says so if every recorded gateway has survived,
+// and one of them has the operations of each acknowledged write.
 func (o *oracle) checkLostWriteLists() {
 	// A run that ends before `recover` has no leader to which a gateway could report.
 	mustReport := o.eventCounts["gateway_write_not_retained"] == 0 && o.reportsEndedAt != 0
@@ -90,7 +93,8 @@ func (o *oracle) checkLostWriteLists() {
 				return n.process.getGatewayID() == gateway.GatewayID
 			})
 		}
-		if !list.Complete && mustReport && !hasOtherLoss && !slices.ContainsFunc(loss.Gateways, hasEnded) {
+		lacksRecord := slices.ContainsFunc(calls, func(c *call) bool { return !c.isInList(&list) })
+		if !list.Complete && mustReport && !hasOtherLoss && !lacksRecord && !slices.ContainsFunc(loss.Gateways, hasEnded) {
 			o.fail(CheckerLostWrites, "the gateways of %+v have survived, but its list has the gaps %q", loss, list.Gaps)
 		}
 		if list.Complete && len(calls) > 0 {
@@ -103,9 +107,9 @@ func (o *oracle) checkLostCall(c *call, loss *metadata.Loss, list *lostlist.List
 	if !slices.ContainsFunc(loss.Gateways, func(g metadata.Gateway) bool { return g.GatewayID == c.process.getGatewayID() }) {
 		o.fail(CheckerLostWrites, "%v is lost, but %+v lacks its gateway", c, loss)
 	}
-	// Of the calls that share a position, the list describes one.
-	if !slices.ContainsFunc(list.Writes, func(w lostlist.Write) bool { return w.Position == c.Response.Receipt.Position }) {
-		if list.Complete || (mustReport && !c.process.isStopped && c.process.node.getMember() != nil) {
+	if !c.isInList(list) {
+		hasRecord := c.Request.Kind == api.KindWrite && !c.process.isStopped && c.process.node.getMember() != nil
+		if list.Complete || (mustReport && hasRecord) {
 			o.fail(CheckerLostWrites, "%v is lost, but not in the list, which has the gaps %q", c, list.Gaps)
 		}
 		return
@@ -125,6 +129,11 @@ func (o *oracle) checkLostOutcome(c *call) {
 	if write == nil || write.isEffective() || len(write.receipts) == 0 || write.entry.ID != c.Request.DeriveKey() {
 		o.fail(CheckerOutcome, "%v, but the request has no lost write there", c)
 	}
+}
+
+// isInList compares only positions. Of the calls that share one, the list describes one.
+func (c *call) isInList(list *lostlist.List) bool {
+	return slices.ContainsFunc(list.Writes, func(w lostlist.Write) bool { return w.Position == c.Response.GetAcknowledged() })
 }
 
 func (c *call) matchesLostWrite(write *lostlist.Write) bool {
