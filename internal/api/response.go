@@ -77,8 +77,7 @@ type Response struct {
 	// RequiredAllowance, if positive, says that a read was deferred because its reply exceeds
 	// Request.ReplyAllowance. No other field is then set.
 	RequiredAllowance int
-	// NeedsRenewal says that a write was deferred, because its client may have been answered since it was sent or
-	// because the leader is handing over.
+	// NeedsRenewal says that a write was deferred because its client may have been answered since it was sent.
 	// No other field is then set.
 	NeedsRenewal bool
 }

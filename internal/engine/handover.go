@@ -21,8 +21,8 @@ const (
 // handover is a planned resignation, in two stages.
 //
 //  1. Writes under a revocable scope end on this leader, because its successor would abort them. They may wait for any
-//     node, so the leader defers new ones and sequences all other requests meanwhile. At the deadline it aborts those
-//     that have met no step, while their clients can still get a definite reply.
+//     node, so the leader leaves new ones to its successor, and sequences all other requests meanwhile. At the
+//     deadline it aborts those that have met no step, while their clients can still get a definite reply.
 //  2. The leader sequences nothing until its log has committed, which takes only a majority, and has reached the
 //     successor. Receipts that are still due come from the successor, in reply to the gateways' resends.
 //
@@ -49,7 +49,7 @@ func isLeaderLeaving(state *metadata.State) bool {
 func (l *leader) beginHandover(now host.Time, successor api.NodeID) {
 	if l.handover == nil {
 		l.handover = &handover{successor: successor, deadline: now + drainTimeout}
-		l.sequencer.DefersRevocable = true
+		l.sequencer.DiscardsRevocable = true
 		l.engine.host.Logger().Info("handing over", "epoch", l.engine.view.State.Epoch)
 	}
 }

@@ -99,6 +99,8 @@ type prefetchedRequest struct {
 	// isExpiry says that the request is the Expirer's, which logs the value that it deletes.
 	isExpiry bool
 	checks   catalogChecks
+	// isDiscarded follows from Sequencer.DiscardsRevocable.
+	isDiscarded bool
 	// needsRenewal is set for a write, and requiredAllowance is positive for a read, that is to be deferred.
 	needsRenewal      bool
 	requiredAllowance int

@@ -9,7 +9,8 @@ type Deferrals struct {
 	// sessions holds the session of each deferral after the first acknowledgedCount, oldest first.
 	sessions          deque.Deque[uint64]
 	acknowledgedCount uint64
-	// lastNumbers maps each of those sessions to its last deferral. The stream's first has number 1.
+	// lastNumbers maps each of those sessions to its last deferral. The stream's first has number 1, and math.MaxUint64
+	// blocks a session for the rest of the stream.
 	lastNumbers map[uint64]uint64
 	// knownCount is the forward.RequestBatch.DeferralCount of the batch that is being sequenced.
 	knownCount uint64
@@ -29,9 +30,13 @@ func (d *Deferrals) Acknowledge(count uint64) {
 func (d *Deferrals) isBlocked(session uint64) bool { return d.lastNumbers[session] > d.knownCount }
 
 func (d *Deferrals) blockSession(session uint64) {
+	d.sessions.PushBack(session)
+	d.setLastNumber(session, d.acknowledgedCount+uint64(d.sessions.Len()))
+}
+
+func (d *Deferrals) setLastNumber(session, number uint64) {
 	if d.lastNumbers == nil {
 		d.lastNumbers = map[uint64]uint64{}
 	}
-	d.sessions.PushBack(session)
-	d.lastNumbers[session] = d.acknowledgedCount + uint64(d.sessions.Len())
+	d.lastNumbers[session] = number
 }

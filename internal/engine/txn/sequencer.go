@@ -3,6 +3,7 @@
 package txn
 
 import (
+	"math"
 	"reflect"
 
 	"github.com/gammazero/deque"
@@ -32,8 +33,9 @@ type Sequencer struct {
 	Scopes *Scopes
 	// WriteRefusal, if set, answers every new write.
 	WriteRefusal *api.Error
-	// DefersRevocable returns each new write under a revocable scope to its gateway, which sends it again.
-	DefersRevocable bool
+	// DiscardsRevocable leaves each new write under a revocable scope unanswered, with the later requests of its session.
+	// Their gateway resends them in the next epoch.
+	DiscardsRevocable bool
 	// DiskFullNodes explains a floor that is unreachable.
 	DiskFullNodes api.NodeSet
 	// UnixMillis is the time from which a TTL counts.
@@ -132,6 +134,8 @@ func (s *Sequencer) sequenceOnce(q *Queue, request *prefetchedRequest) {
 	s.dependencies, s.predecessors = s.dependencies[:0], s.predecessors[:0]
 	if err := s.sequenceRequest(request); err != nil {
 		s.caller.Respond().Error = err
+	} else if request.isDiscarded {
+		deferrals.setLastNumber(request.Session, math.MaxUint64)
 	} else if request.requiredAllowance > 0 || request.needsRenewal {
 		response := s.caller.Respond()
 		response.RequiredAllowance, response.NeedsRenewal = request.requiredAllowance, request.needsRenewal

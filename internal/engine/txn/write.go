@@ -67,8 +67,8 @@ func (s *Sequencer) sequenceNewWrite(r *prefetchedRequest, writeScope *commit.Sc
 	if err := cmp.Or(r.checks.fenceError, s.merged.checkAbsent(r.key), r.checks.dictionaryError); err != nil {
 		return err
 	}
-	if s.DefersRevocable && writeScope.IsRevocable {
-		r.needsRenewal = true
+	if s.DiscardsRevocable && writeScope.IsRevocable {
+		r.isDiscarded = true
 		return nil
 	}
 	if err := s.checkAdmission(writeScope); err != nil {

@@ -42,6 +42,8 @@ var mutations = []mutation{
 	{"request_id_lookup", "engine/txn/identity.go", "case record.IsCommitted() && r.matchesRecord():", "case false:"},
 	{"spill_ends_with_epoch", "engine/leader.go", "l.sequencer.DropSpill()", ""},
 	disableCondition("truncation_drops_abort_records", "engine/replication/reconcile.go", "a.recordIndex > end.Index"),
+	{"handover_keeps_session_order", "engine/txn/sequencer.go", "Session, math.MaxUint64)", "Session, math.MaxUint64&0)"},
+	{"handover_resolves_log", "engine/handover.go", "l.tracker.IsResolvedThrough(lastIndex)", "true"},
 	{"handover_aborts_unmet", "engine/handover.go", "l.tracker.AbortRevocable(now)", ""},
 	{"failover_aborts_unmet", "engine/inheritance.go", "startFraming(aborted,", "startFraming(nil,"},
 	{"failover_keeps_decided", "engine/commit/inherited.go", "candidate.needsDecision && !h.decided[candidate.index]", "candidate.needsDecision"},

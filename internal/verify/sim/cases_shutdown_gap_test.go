@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/gateway"
 	"github.com/tervola/quorate/internal/metadata"
 )
 
@@ -126,4 +127,30 @@ func TestHandoverTakesFewRoundTrips(t *testing.T) {
 	s := newDistantScenario(t)
 	times, _ := s.shutDownLeaderUnderLoad("all")
 	require.Less(t, times.longestGap, 45*time.Millisecond)
+}
+
+func TestHandoverFailsNoPipelinedCall(t *testing.T) {
+	for _, scope := range []string{"all", "strict"} {
+		t.Run(scope, func(t *testing.T) {
+			s := newDistantScenario(t)
+			var calls []*call
+			for i := range 100 {
+				if i == 30 {
+					s.beginShutdown("a1")
+				}
+				session, key := new(gateway.Session), fmt.Sprint(i)
+				for _, request := range []api.Request{
+					newWrite(scope, newPut("bookings", key, "1")), newGet("bookings", key), newGet("sailings", key),
+					newWrite("majority", newPut("bookings", key, "2")),
+				} {
+					calls = append(calls, s.submit(s.findNode("b2"), session, request, nil))
+				}
+				s.runFor(time.Millisecond)
+			}
+			for _, c := range calls {
+				s.requireSuccess(c)
+			}
+			require.EqualValues(t, 2, s.state.Epoch)
+		})
+	}
 }
