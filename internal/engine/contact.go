@@ -37,6 +37,7 @@ func (l *leader) describeContact(now host.Time) forward.Contact {
 		WriteOutage: l.outage.cause,
 
 		HasInteractiveClients: now < l.interactiveUntil,
+		HasParallelReads:      l.engine.config.Options.ParallelReads && !l.engine.config.Options.TrustClocks,
 		UnloggedCount:         l.sequencer.GetUnloggedCount(),
 	}
 }

@@ -196,7 +196,7 @@ func (l *leader) advance(now host.Time) (deadline host.Time) {
 		// A gateway resends its backlog on the first reply. Until the epoch has started, that would only queue.
 		if l.isServing || now-l.electedAt > firstReplyTimeout {
 			l.holdUnrecorded(now, s, hasLease)
-			s.reply.Responses = s.gate.filterResponses(s.reply.Responses, l.proof, &l.rounds)
+			s.applyGate(l.proof, &l.rounds)
 			s.flush(now, e.host, unixMillis)
 		}
 	}

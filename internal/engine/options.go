@@ -40,6 +40,10 @@ type Options struct {
 	// network round trip. It is off because a node whose clocks stop during a pause then returns outdated rows. Turn
 	// it on only where no hypervisor can pause a machine. See journal/clocks.md.
 	TrustClocks bool
+	// ParallelReads makes each gateway confirm the epoch while the leader reads, so a default read takes one round trip
+	// instead of two. It is off because each gateway then exchanges packets with every data node. Turn it on where the
+	// groups are far apart. See journal/parallel-reads.md.
+	ParallelReads bool
 }
 
 // DefaultOptions returns the production settings.

@@ -7,6 +7,7 @@ import (
 	"github.com/gammazero/deque"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/forward"
 	"github.com/tervola/quorate/internal/host"
 )
 
@@ -30,6 +31,9 @@ type replyGate struct {
 	heldProof epochProof
 	// readAt and ttlAt are the arrivals of the latest batches with a read and with a TTL. Their rounds start early.
 	readAt, ttlAt host.Time
+	// passesReads leaves the holding of rows to the gateway. passedTag is the highest that has left unconfirmed.
+	passesReads bool
+	passedTag   uint64
 }
 
 type arrival struct {
@@ -97,8 +101,11 @@ func (g *replyGate) filterResponses(responses []api.Response, proof epochProof, 
 	for i := range responses {
 		if !g.isProven(&responses[i], &proof) {
 			rounds.requireRound(g.findArrival(responses[i].Tag).receivedAt)
-			g.held = append(g.held, responses[i])
-			continue
+			if !g.passesReads || !forward.MayPrecedeConfirmation(&responses[i]) {
+				g.held = append(g.held, responses[i])
+				continue
+			}
+			g.passedTag = max(g.passedTag, responses[i].Tag)
 		}
 		if keptCount != i {
 			responses[keptCount] = responses[i]
@@ -118,6 +125,14 @@ func (g *replyGate) filterResponses(responses []api.Response, proof epochProof, 
 	}
 	g.heldProof = proof
 	return responses
+}
+
+// getUnconfirmedTag returns forward.ReplyBatch.UnconfirmedTag.
+func (g *replyGate) getUnconfirmedTag() uint64 {
+	if g.passedTag <= g.confirmedTag {
+		return 0
+	}
+	return g.confirmedTag + 1
 }
 
 // findArrival returns the arrival of a tag above confirmedTag.

@@ -140,6 +140,15 @@ func (s *stream) refuseExpired(now host.Time) {
 	}
 }
 
+// applyGate precedes flush. A confirmation of rows that the gateway holds makes a reply due.
+func (s *stream) applyGate(proof epochProof, rounds *roundPacer) {
+	s.gate.passesReads = s.reply.Contact.HasParallelReads
+	s.reply.Responses = s.gate.filterResponses(s.reply.Responses, proof, rounds)
+	unconfirmedTag := s.gate.getUnconfirmedTag()
+	s.isReplyDue = s.isReplyDue || unconfirmedTag != s.reply.UnconfirmedTag
+	s.reply.UnconfirmedTag = unconfirmedTag
+}
+
 // flush sends the pending responses, which have passed the gate.
 func (s *stream) flush(now host.Time, h host.Host, unixMillis int64) {
 	responses := s.reply.Responses

@@ -108,6 +108,9 @@ func (g *Gateway) sendCall(call *Call, now host.Time) {
 	call.Trace.BatchedAt, call.Trace.Batch = now, g.batchTimes
 	g.addToBatch(&call.Request, call.getWeight(), now)
 	g.stream.inFlight[call.Request.Tag] = call
+	if call.isRead() {
+		g.stream.epochCheck.readTag = call.Request.Tag
+	}
 }
 
 // addToBatch gives request a new Tag and appends it to the batch under construction.

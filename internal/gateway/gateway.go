@@ -251,6 +251,7 @@ func (g *Gateway) Advance() host.Time {
 	if g.hasForwardedCalls() {
 		g.maintainStream(now, probeInterval)
 		deadline = min(deadline, g.sendQueued(now))
+		deadline = min(deadline, g.advanceEpochCheck(now))
 		if g.reopenAt > now {
 			deadline = min(deadline, g.reopenAt)
 		}

@@ -50,6 +50,7 @@ type stream struct {
 	// windowBytes limits unsequencedBytes. It is below Options.WindowBytes only during the slow start.
 	windowBytes   int
 	orderCheck    orderCheck
+	epochCheck    epochCheck
 	deferralCount uint64 // As in forward.RequestBatch.
 	known         forward.Known
 	// hasServedInteractive is that of the next request batch, and hasInteractiveClients that of the last reply.
@@ -129,6 +130,10 @@ func (g *Gateway) closeStream() {
 
 // Receive implements host.Machine.
 func (g *Gateway) Receive(from api.NodeID, _ host.Channel, payload []byte) {
+	if forward.IsEpochCheck(payload) {
+		g.receiveEpochCheck(from, payload)
+		return
+	}
 	batch, err := forward.DecodeRepliesInto(payload, g.responses)
 	if err != nil {
 		// The next reply reveals the gap.
@@ -171,6 +176,8 @@ func (g *Gateway) acceptReplies(batch *forward.ReplyBatch, now host.Time) {
 		s.pipeline.releaseBatch(&sequenced, now)
 	}
 	s.largeWindow.releaseOverdue(batch.Sequenced, now)
+	s.epochCheck.isEnabled, s.epochCheck.unconfirmedTag = batch.Contact.HasParallelReads, batch.UnconfirmedTag
+	g.releaseConfirmedReads(now)
 	runs, arrivedAt := stages.RunCursor{Runs: batch.Runs}, g.getArrivalTime()
 	for i := range batch.Responses {
 		response, leaderStages := &batch.Responses[i], runs.Next()
@@ -180,17 +187,26 @@ func (g *Gateway) acceptReplies(batch *forward.ReplyBatch, now host.Time) {
 			continue
 		}
 		call.Trace.SetReply(arrivedAt, leaderStages)
-		if s.removeCall(call); response.IsDeferred() {
+		switch {
+		case s.epochCheck.mustHold(response):
+			s.epochCheck.held = append(s.epochCheck.held, *response)
+		case response.IsDeferred():
+			s.removeCall(call)
 			g.requeueDeferred(call, response, now)
-		} else {
-			s.observeCompletion(call)
+		default:
 			if response.IsReceiptAbove(batch.Contact.Position.Epoch, batch.Contact.SafeIndex) {
 				g.retainWrite(call, response)
 			}
-			g.resolveCall(call, response, now)
+			g.finishAttempt(call, response, now)
 		}
 	}
 	g.acceptCredits(batch)
+}
+
+func (g *Gateway) finishAttempt(call *Call, response *api.Response, now host.Time) {
+	g.stream.removeCall(call)
+	g.stream.observeCompletion(call)
+	g.resolveCall(call, response, now)
 }
 
 func (s *stream) removeCall(call *Call) {

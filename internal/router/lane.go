@@ -37,6 +37,8 @@ type lane struct {
 	// isMoving says that the stream is draining, and must then be reopened.
 	isMoving bool
 	reads    localReads
+	// epochLinks is by address, and holds nil while a dial has not succeeded. It is empty without parallel_reads.
+	epochLinks map[string]*nodeConnection
 	// resendCount is the part of the gateway's count that the metrics have.
 	resendCount uint64
 	// isRevoked says that the lane gets no further calls.
@@ -54,6 +56,7 @@ type leaderDial struct {
 
 func (r *Router) newLane(p *pool) *lane {
 	l := &lane{Host: r.loop, pool: p, reads: localReads{pending: map[uint64]localRead{}}}
+	l.epochLinks = map[string]*nodeConnection{}
 	config := gateway.Config{
 		Host: l, ReadLocal: l.startLocalRead, Memory: r.forwarder.memory, AddsSince: true,
 		Options:     gateway.Options{LargeReadBytes: largeReadBytes},
@@ -65,9 +68,11 @@ func (r *Router) newLane(p *pool) *lane {
 	return l
 }
 
-// Send implements host.Host for the gateway, which sends only to the leader.
-func (l *lane) Send(_ api.NodeID, _ host.Channel, parts ...[]byte) {
-	if l.path != nil {
+// Send implements host.Host for the gateway, whose batches are all for the leader.
+func (l *lane) Send(to api.NodeID, channel host.Channel, parts ...[]byte) {
+	if channel == host.ChannelReply {
+		l.sendEpochQuery(to, parts[0])
+	} else if l.path != nil {
 		l.path.link.enqueue(routerlink.KindBatch, 0, parts[0])
 		l.path.link.flush()
 	}
@@ -75,7 +80,7 @@ func (l *lane) Send(_ api.NodeID, _ host.Channel, parts ...[]byte) {
 
 func (l *lane) receiveMessage(received message) {
 	switch received.Kind {
-	case routerlink.KindBatch:
+	case routerlink.KindBatch, routerlink.KindEpochCheck:
 		l.gateway.Receive(api.NoNode, host.ChannelReply, received.body)
 	case routerlink.KindLocalRead:
 		l.finishLocalRead(received.Tag, received.body)

@@ -45,7 +45,7 @@ func newHints() Hints {
 
 func newReplyBatch() ReplyBatch {
 	receipt := api.Receipt{Position: maxPosition, Rule: "ASYNC", ConfirmedBy: math.MaxUint64, Results: []int64{-1, 4}, Degraded: true, AtRisk: true, Reason: api.ReasonOperator, Leader: 2, Replayed: true}
-	return ReplyBatch{Stream: StreamID{3, 4, 5}, Sequence: 6, Sequenced: 7, Responses: []api.Response{
+	return ReplyBatch{Stream: StreamID{3, 4, 5}, Sequence: 6, Sequenced: 7, UnconfirmedTag: 5, Contact: Contact{HasParallelReads: true}, Responses: []api.Response{
 		{Tag: 1, Receipt: receipt},
 		{Tag: 2, Error: &api.Error{Code: api.CodeAborted, Message: "dependency", Dependent: true}},
 		{Tag: 3, Kind: api.KindAwait, Receipt: receipt},
@@ -95,7 +95,11 @@ func FuzzDecodeBatches(f *testing.F) {
 	f.Add(EncodeHintQuery(new(newHintQuery())))
 	f.Add(EncodeHints(new(newHints())))
 	f.Add(EncodeReplies(new(newReplyBatch())))
+	f.Add(EncodeEpochCheck(&EpochCheck{Stream: StreamID{1, 2, 3}, Epoch: 4, RosterVersion: 5, LastTag: 6, IsAnswer: true, Node: 7}))
 	f.Fuzz(func(t *testing.T, payload []byte) {
+		if check, err := DecodeEpochCheck(payload); err == nil {
+			checkRoundTrip(t, check, EncodeEpochCheck, DecodeEpochCheck)
+		}
 		if batch, err := DecodeRequests(payload); err == nil {
 			checkRoundTrip(t, batch, EncodeRequests, DecodeRequests)
 		}

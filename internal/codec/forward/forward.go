@@ -78,6 +78,8 @@ type ReplyBatch struct {
 	Sequenced uint64
 	// Settled is the Sequence up to which the commit index has passed every batch's entries. Those requests use no credit.
 	Settled uint64
+	// UnconfirmedTag, unless 0, is the first tag that no confirmation of the epoch has followed. See IsUnconfirmed.
+	UnconfirmedTag uint64
 	// Credits is nil if the last ones of the stream still apply.
 	Credits   *overload.Credits
 	Reset     bool
@@ -102,4 +104,16 @@ type Contact struct {
 	WriteOutage string
 	// HasInteractiveClients says that a recent batch of any gateway had HasServedInteractive.
 	HasInteractiveClients bool
+	// HasParallelReads asks the gateway to send an EpochCheck with its reads. Once set, it stays set in the epoch.
+	HasParallelReads bool
+}
+
+// MayPrecedeConfirmation reports whether a leader with Contact.HasParallelReads sends response at once.
+func MayPrecedeConfirmation(response *api.Response) bool {
+	return (response.Kind == api.KindGet || response.Kind == api.KindRange) && response.Error == nil && !response.IsDeferred()
+}
+
+// IsUnconfirmed reports whether response may be from a deposed leader, given the stream's last ReplyBatch.UnconfirmedTag.
+func IsUnconfirmed(response *api.Response, unconfirmedTag uint64) bool {
+	return unconfirmedTag != 0 && response.Tag >= unconfirmedTag && MayPrecedeConfirmation(response)
 }

@@ -12,7 +12,7 @@ import (
 // A reply batch is encoded as follows.
 //
 //	batch    = version router run number sequence sequenced settled credits position stale_index unlogged_count
-//	            safe_index reset response_count response... runs
+//	            safe_index write_outage flags [unconfirmed_tag] reset response_count response... runs
 //	response = kind tag needs_renewal [failed ( error | receipt | read | receipt read )]      by kind
 //	error    = code dependent message reason all_attempts conflict_operation conflict_reason
 //	receipt  = position new_rule [rule] confirmed_by results degraded at_risk replayed reason leader
@@ -24,6 +24,9 @@ const (
 	minResponseBytes = 3
 	minRowBytes      = 4
 )
+
+// Only flagParallelReads is followed by unconfirmed_tag.
+const flagInteractiveClients, flagParallelReads byte = 1, 2
 
 // EstimateResponseSize returns an upper bound on the encoded size of response.
 func EstimateResponseSize(response *api.Response) int {
@@ -65,7 +68,7 @@ func appendReplies(buffer []byte, batch *ReplyBatch) []byte {
 	buffer = appendCredits(wire.AppendUint(buffer, batch.Settled), batch.Credits)
 	buffer = wire.AppendUint(wire.AppendPosition(buffer, batch.Contact.Position), batch.Contact.StaleIndex)
 	buffer = wire.AppendUint(wire.AppendUint(buffer, batch.Contact.UnloggedCount), batch.Contact.SafeIndex)
-	buffer = wire.AppendBool(wire.AppendBytes(buffer, batch.Contact.WriteOutage), batch.Contact.HasInteractiveClients)
+	buffer = appendFlags(wire.AppendBytes(buffer, batch.Contact.WriteOutage), batch)
 	buffer = wire.AppendUint(wire.AppendBool(buffer, batch.Reset), uint64(len(batch.Responses)))
 	previousRule := ""
 	for i := range batch.Responses {
@@ -91,6 +94,26 @@ func appendReplies(buffer []byte, batch *ReplyBatch) []byte {
 	return stages.EncodeRuns(buffer, batch.Runs)
 }
 
+func appendFlags(buffer []byte, batch *ReplyBatch) []byte {
+	var flags byte
+	if batch.Contact.HasInteractiveClients {
+		flags = flagInteractiveClients
+	}
+	if !batch.Contact.HasParallelReads {
+		return append(buffer, flags)
+	}
+	return wire.AppendUint(append(buffer, flags|flagParallelReads), batch.UnconfirmedTag)
+}
+
+func readFlags(reader *wire.Reader, batch *ReplyBatch) {
+	flags := readEnum(reader, flagInteractiveClients|flagParallelReads)
+	batch.Contact.HasInteractiveClients = flags&flagInteractiveClients != 0
+	batch.Contact.HasParallelReads = flags&flagParallelReads != 0
+	if batch.Contact.HasParallelReads {
+		batch.UnconfirmedTag = reader.Uint()
+	}
+}
+
 // PeekReplies returns the Stream, Sequenced and Reset of an encoded batch, without validating the rest.
 func PeekReplies(payload []byte) (stream StreamID, sequenced uint64, isReset bool) {
 	reader := wire.NewReader(payload)
@@ -113,7 +136,7 @@ func DecodeRepliesInto(payload []byte, scratch []api.Response) (ReplyBatch, erro
 	batch.Settled, batch.Credits = reader.Uint(), readCredits(reader)
 	batch.Contact = Contact{Position: reader.Position(), StaleIndex: reader.Uint(), UnloggedCount: reader.Uint()}
 	batch.Contact.SafeIndex, batch.Contact.WriteOutage = reader.Uint(), string(reader.Bytes())
-	batch.Contact.HasInteractiveClients = reader.Bool()
+	readFlags(reader, &batch)
 	batch.Reset = reader.Bool()
 	batch.Responses = append(scratch[:0], make([]api.Response, reader.Count(minResponseBytes))...)
 	previousRule := ""

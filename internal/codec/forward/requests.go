@@ -25,7 +25,7 @@ const (
 	formatVersion     = 5
 	minRequestBytes   = 20
 	minOperationBytes = 4
-	maxHeaderBytes    = 130
+	maxHeaderBytes    = 141
 )
 
 // testFormatMarker precedes a batch in api.TestClusterVersion. Another build reads it as an unknown version.

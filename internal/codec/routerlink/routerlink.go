@@ -40,6 +40,8 @@ const (
 	KindProbe
 	// KindState has the user's part of each new metadata.State in JSON. Only the node sends it.
 	KindState
+	// KindEpochCheck has a forward.EpochCheck, and no tag.
+	KindEpochCheck
 	kindCount
 )
 

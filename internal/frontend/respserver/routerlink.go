@@ -17,6 +17,7 @@ import (
 	"github.com/tervola/quorate/internal/codec/routerlink"
 	"github.com/tervola/quorate/internal/flow/fairshare"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/metadata/auth"
 )
 
@@ -48,6 +49,8 @@ type routerLinks struct {
 	streams      map[uint64]*routerStream
 	streamBudget fairshare.Budget
 	expireAt     host.Time
+	// view is the last of Server.SetView.
+	view metadata.View
 }
 
 func newRouterLinks() *routerLinks {
@@ -165,6 +168,8 @@ func (l *routerLink) readMessage(reader *bufio.Reader, header routerlink.Header)
 		return l.startLocalRead(header.Tag, body)
 	case routerlink.KindStatus:
 		return l.answerStatus(header.Tag, body)
+	case routerlink.KindEpochCheck:
+		return l.answerEpochQuery(body)
 	case routerlink.KindProbe:
 		l.startProbe(header.Tag)
 		return nil

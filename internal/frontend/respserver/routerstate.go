@@ -3,7 +3,9 @@ package respserver
 import (
 	"encoding/json"
 
+	"github.com/tervola/quorate/internal/codec/forward"
 	"github.com/tervola/quorate/internal/codec/routerlink"
+	"github.com/tervola/quorate/internal/gateway"
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/metadata/auth"
 )
@@ -40,11 +42,11 @@ func (l *routerLink) sendState(state *metadata.State, encodedByUser map[string][
 func selectRouterState(state *metadata.State, user string) *metadata.State {
 	selected := &metadata.State{
 		Version: state.Version, GrantUpdateCount: state.GrantUpdateCount, Epoch: state.Epoch, Leader: state.Leader,
-		RemovedNames: state.RemovedNames, ClusterVersion: state.ClusterVersion,
+		RemovedNames: state.RemovedNames, ClusterVersion: state.ClusterVersion, RosterVersion: state.RosterVersion,
 	}
 	for _, member := range state.Members {
 		selected.Members = append(selected.Members, metadata.Member{
-			ID: member.ID, Name: member.Name, Witness: member.Witness, ClientAddress: member.ClientAddress,
+			ID: member.ID, Name: member.Name, Witness: member.Witness, Joining: member.Joining, ClientAddress: member.ClientAddress,
 		})
 	}
 	for _, reporter := range state.ListReporters() {
@@ -63,6 +65,20 @@ func selectRouterState(state *metadata.State, user string) *metadata.State {
 		}
 	}
 	return selected
+}
+
+// answerEpochQuery uses the loop, where the query follows every view that the control plane has published.
+func (l *routerLink) answerEpochQuery(body []byte) error {
+	query, err := forward.DecodeEpochCheck(body)
+	if err != nil {
+		return err
+	}
+	l.runOnLoop(func() {
+		if answer := gateway.AnswerEpochQuery(&l.server.links.view, query); answer != nil {
+			l.enqueue(routerlink.KindEpochCheck, 0, answer)
+		}
+	})
+	return nil
 }
 
 func (l *routerLink) answerStatus(tag uint64, body []byte) error {

@@ -199,6 +199,7 @@ func (s *Server) SetHooks(admin Admin, feed Feed) { s.admin, s.feed = admin, fee
 // SetView applies a new control state.
 func (s *Server) SetView(view metadata.View) {
 	s.gateway.SetView(view)
+	s.links.view = view
 	if previous := s.state.Load(); previous != view.State {
 		s.codec.SetState(view.State) // Whoever sees the state has its dictionaries.
 		s.state.Store(view.State)

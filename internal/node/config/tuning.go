@@ -44,6 +44,7 @@ type Tuning struct {
 	AutoHandover       bool               `toml:"auto_handover"`
 	PreferredGroup     string             `toml:"preferred_group,omitempty"`
 	TrustClocks        bool               `toml:"trust_clocks"`
+	ParallelReads      bool               `toml:"parallel_reads"`
 }
 
 // compressionNames is indexed by logentry.Compression.
@@ -137,7 +138,7 @@ func (t *Tuning) GetEngineOptions() engine.Options {
 	}
 	options.Monitor.Policy, options.Rebuild.BytesPerSecond = t.MonitorPolicy, int64(t.RebuildRate)
 	options.BatchInterval, options.MaxUnreplicatedBytes = t.BatchInterval.Duration, int(t.MaxUnreplicated)
-	options.TrustClocks = t.TrustClocks
+	options.TrustClocks, options.ParallelReads = t.TrustClocks, t.ParallelReads
 	options.Compression = logentry.Compression(slices.Index(compressionNames, t.Compression))
 	return options
 }

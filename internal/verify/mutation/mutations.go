@@ -134,6 +134,8 @@ var mutations = []mutation{
 
 	// Clocks.
 	forceCondition("read_awaits_majority", "engine/replygate.go", "g.arrivals.Front().receivedAt < proof.confirmedAt"),
+	disableCondition("gateway_holds_unconfirmed_rows", "gateway/epochcheck.go", "response.Tag > c.confirmedTag"),
+	disableCondition("no_gateway_answer_after_seal", "gateway/epochcheck.go", "state.Epoch != query.Epoch"),
 	forceCondition("no_answer_after_seal", "control/detector.go", "d.isLatestEpoch(query.epoch)"),
 	forceCondition("inherited_receipt_awaits_majority", "engine/replygate.go", "receipt.Position.Epoch >= p.epoch"),
 	forceCondition("receipt_needs_replica_clock", "engine/replication/progress.go", "confirm.SentAt < r.clock.leaseUntil"),

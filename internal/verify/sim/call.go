@@ -25,6 +25,8 @@ type call struct {
 	invokedAt, completedAt time.Duration
 	// servedEpoch is the epoch of the last leader that sent a response.
 	servedEpoch uint64
+	// lateTag is that of an attempt whose unconfirmed rows a deposed leader has sent. They must not reach the client.
+	lateTag uint64
 	// invokedEpoch is the last epoch that had an elected leader at invokedAt.
 	invokedEpoch uint64
 	// rank is the call's point in the serial order, once the oracle has found one; otherwise noRank.
@@ -81,6 +83,8 @@ func (s *simulation) submit(n *node, session *gateway.Session, request api.Reque
 			s.countEvent("reply_" + strings.ToLower(err.Code.String()))
 		} else if c.Response.NeedsRenewal {
 			s.fail(CheckerReceipt, "%v is the leader's deferral, which no checker has examined", c)
+		} else if c.lateTag != 0 && c.lateTag == c.Request.Tag {
+			s.fail(CheckerSingleLeader, "%v has the rows of a leader that was deposed before the call", c)
 		}
 		if done != nil {
 			done(c)

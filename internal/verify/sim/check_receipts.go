@@ -51,6 +51,10 @@ func (o *oracle) observeReplies(leader *process, receiver *node, payload []byte)
 		}
 		c := receiver.findCall(batch.Stream.Run, response.Tag)
 		if elected := o.getElectedEpoch(); response.Error == nil && epoch < elected && !o.isLateReplyPermitted(leader, c, response) {
+			if c != nil && o.clockFaults.breaksLeaseOf(leader.node) && forward.IsUnconfirmed(response, batch.UnconfirmedTag) {
+				c.lateTag = response.Tag
+				continue
+			}
 			o.fail(CheckerSingleLeader, "%s sends %q in epoch %d after the election for epoch %d", leader.node, formatResponse(response), epoch, elected)
 		}
 		if c != nil {

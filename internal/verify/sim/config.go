@@ -106,6 +106,7 @@ func drawClusterConfig(random randomSource) clusterConfig {
 	// The low bits of linkDelay are random, and a further draw would change what each recorded seed does.
 	config.requestIDMemoryBytes = requestIDBudgets[int(config.linkDelay)%len(requestIDBudgets)]
 	config.hasRouters = config.linkDelay%5 == 0
+	config.engine.ParallelReads = config.linkDelay%11 < 2
 	if config.linkDelay%7 == 0 {
 		config.gateway.MaxRetainedBytes = 1024
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/forward"
 	"github.com/tervola/quorate/internal/host"
 )
 
@@ -62,7 +63,7 @@ func (h *machineHost) Send(to api.NodeID, channel host.Channel, parts ...[]byte)
 	if channel == host.ChannelRequest {
 		h.recordFirstTags()
 	}
-	if channel == host.ChannelReply {
+	if channel == host.ChannelReply && !forward.IsEpochCheck(payload) {
 		s.oracle.observeReplies(h.process, cmp.Or(s.findRouter(channel, payload), receiver), payload)
 	}
 	s.network.send(&message{h.process, receiver, channel.GetReceivingChannel(), payload, channel})
