@@ -42,3 +42,5 @@ It is off by default. A round of the leader is 18 packets for all gateways, and 
 Reads were a quarter faster at a low rate, but under load writes were slower in eight of nine pairs. It suits distant groups, where a round trip is worth more and the queries are rarer. It has not run on separate machines.
 
 The oracle had failed any rows that a deposed leader sent for a later call. Unconfirmed rows now fail when the gateway passes them to the client.
+
+With the option on for every seed, 5,600 fresh seeds passed; it stays on in two of eleven. A directed test fails if the gateway does not hold the rows, or if a node answers after its seal. No test removes the roster's conditions.
