@@ -32,12 +32,18 @@ func (n *testNode) archiveLog() string {
 	return output.String()
 }
 
-func restoreToPoint(t *testing.T, directory string, point backup.Point) *testNode {
+// restoreNode returns a node that has not started.
+func restoreNode(t *testing.T, directory string, point backup.Point) *testNode {
 	n := configureNodes(t, "x1")[0]
 	target := n.getTarget()
 	target.Point = point
 	_, err := backup.Restore(t.Context(), directory, target)
 	require.NoError(t, err)
+	return n
+}
+
+func restoreToPoint(t *testing.T, directory string, point backup.Point) *testNode {
+	n := restoreNode(t, directory, point)
 	startNodes(n)
 	n.waitForMetric("quorate_ready", 1)
 	return n

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"maps"
 	"math"
 	"os"
 	"path/filepath"
@@ -35,6 +36,10 @@ type archiveContents struct {
 	// Requests maps the ID of each ADD to its position.
 	Requests    map[string]string `json:"requests"`
 	ChangeCount int               `json:"change_count"`
+	// EarlierRows holds the rows at EarlierPosition, which lies between the backup "base" and the end of the archived
+	// log. Releases before 0.3.0 have neither.
+	EarlierRows     map[string]archivedRow `json:"earlier_rows"`
+	EarlierPosition string                 `json:"earlier_position"`
 }
 
 type archivedRow struct {
@@ -42,7 +47,8 @@ type archivedRow struct {
 	Version string `json:"version"`
 }
 
-// Each archive holds a data directory and a backup that one release wrote. Never change a released one.
+// Each archive holds a data directory and a backup that one release wrote, and from 0.3.0 on an incremental backup and
+// an archived log. Never change a released one.
 func TestArchivedFormatsAreReadable(t *testing.T) {
 	t.Parallel()
 	paths, err := filepath.Glob(filepath.Join(archiveDirectory, "*.zip"))
@@ -68,12 +74,35 @@ func TestArchivedFormatsAreReadable(t *testing.T) {
 			n.checkArchivedContents(expected, 0)
 		})
 		t.Run(filepath.Base(path)+"/backup", func(t *testing.T) {
-			n := configureNodes(t, "x1")[0]
-			_, err := backup.Restore(t.Context(), filepath.Join(directory, "backup"), n.getTarget())
-			require.NoError(t, err)
-			n.checkArchivedContents(expected, 0)
+			restoreNode(t, filepath.Join(directory, "backup"), backup.Point{}).checkArchivedContents(expected, 0)
 		})
+		if expected.EarlierPosition == "" {
+			continue
+		}
+		t.Run(filepath.Base(path)+"/increment", func(t *testing.T) {
+			restoreNode(t, filepath.Join(directory, "increment"), backup.Point{}).checkArchivedContents(expected, 0)
+		})
+		t.Run(filepath.Base(path)+"/log", func(t *testing.T) { checkArchivedLog(t, directory, expected) })
 	}
+}
+
+func checkArchivedLog(t *testing.T, directory string, expected archiveContents) {
+	base, point := filepath.Join(directory, "base"), backup.Point{Archive: filepath.Join(directory, "archive")}
+	_, err := backup.Verify(t.Context(), base, point.Archive, nil)
+	require.NoError(t, err)
+	restoreNode(t, base, point).checkArchivedContents(expected, 0)
+
+	point.Position = new(parsePosition(t, expected.EarlierPosition))
+	require.NotEqual(t, expected.Rows, expected.EarlierRows)
+	require.Equal(t, expected.EarlierRows, restoreToPoint(t, base, point).logInAs("operator").readArchivedRows())
+}
+
+func (n *testNode) readArchivedRows() map[string]archivedRow {
+	rows := map[string]archivedRow{}
+	for _, row := range n.requireSuccess("RANGE", "bookings", "", "", "LIMIT", "10000").GetField("rows").Elements {
+		rows[row.Elements[0].GetText()] = archivedRow{[]byte(row.Elements[1].GetText()), row.Elements[2].GetText()}
+	}
+	return rows
 }
 
 func extractArchive(t *testing.T, path string) (directory string, contents archiveContents) {
@@ -111,11 +140,7 @@ func (n *testNode) checkArchivedContents(expected archiveContents, changeCount i
 	for id, position := range expected.Requests {
 		require.Equal(t, position, n.sendCounterTransaction(id, "SCOPE", "archived"))
 	}
-	rows := map[string]archivedRow{}
-	for _, row := range n.requireSuccess("RANGE", "bookings", "", "", "LIMIT", "10000").GetField("rows").Elements {
-		rows[row.Elements[0].GetText()] = archivedRow{[]byte(row.Elements[1].GetText()), row.Elements[2].GetText()}
-	}
-	require.Equal(t, expected.Rows, rows)
+	require.Equal(t, expected.Rows, n.readArchivedRows())
 	require.Len(t, n.requireSuccess("CHANGES", "0:0", "LIMIT", "10000").GetField("changes").Elements, changeCount)
 	n.writeRows(0, 1, "archived")
 	stopNodes(n)
@@ -190,10 +215,19 @@ func TestWriteArchive(t *testing.T) {
 
 	startNodes(n)
 	n.waitForMetric("quorate_ready", 1)
-	w.writeEveryKind("unflushed")
+	createBackup := func(name string, options *backup.CreateOptions) {
+		_, err := backup.Create(t.Context(), n.connectClient().RunAdminOperation, filepath.Join(directory, name), options)
+		require.NoError(t, err)
+	}
+	createBackup("base", nil)
 	n.requireSuccess("ADMIN", api.AdminScopeCreate, `{"name": "archived", "text": "ALL CLUSTER"}`)
-	_, err := backup.Create(t.Context(), n.connectClient().RunAdminOperation, filepath.Join(directory, "backup"), nil)
-	require.NoError(t, err)
+	w.putRow("overwritten", "only in the archived log")
+	w.EarlierRows = maps.Clone(w.Rows)
+	w.EarlierPosition = w.Rows["overwritten"].Version
+	w.writeEveryKind("unflushed")
+	createBackup("backup", nil)
+	createBackup("increment", &backup.CreateOptions{Base: filepath.Join(directory, "base")})
+	require.NoError(t, os.CopyFS(filepath.Join(directory, "archive"), os.DirFS(n.archiveLog())))
 	stopNodes(n)
 	// The earlier store leaves the later writes in the log alone, as a crash before a flush does.
 	require.NoError(t, errors.Join(os.RemoveAll(storePath), os.Rename(flushedStore, storePath)))
