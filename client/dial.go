@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"net"
 	"syscall"
 
+	"github.com/tervola/quorate/internal/base/dial"
 	"github.com/tervola/quorate/internal/codec/clusterpin"
 )
 
@@ -60,15 +60,11 @@ func (p *pool) fetchClusterID(ctx context.Context, address string) (string, erro
 
 // openConnection returns a connection that has only asked for its node's cluster ID, and that ID.
 func (p *pool) openConnection(ctx context.Context, address string, generation uint64) (*connection, string, error) {
-	dial := new(net.Dialer).DialContext
 	config, err := p.options.loadCurrentTLS()
 	if err != nil {
 		return nil, "", err
 	}
-	if config != nil {
-		dial = (&tls.Dialer{Config: config}).DialContext
-	}
-	socket, err := dial(ctx, "tcp", address)
+	socket, err := dial.Open(ctx, address, dial.Options{TLS: config}, dial.CompleteTLS)
 	if err != nil {
 		return nil, "", err
 	}

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/dial"
 	"github.com/tervola/quorate/internal/base/nonblocking"
 	"github.com/tervola/quorate/internal/base/tlsreload"
 	"github.com/tervola/quorate/internal/codec/clusterpin"
@@ -109,26 +110,21 @@ func (d *dialer) openSocket(
 	release := sync.OnceFunc(func() { d.descriptors.Release(owner, 1) })
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	tcp, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	connection := &socket{release: release}
+	options := dial.Options{TLS: tlsreload.GetCurrent(d.tls), WrapSocket: func(tcp *net.TCPConn) net.Conn {
+		connection.spool = nonblocking.NewSpool(tcp)
+		return connection.spool
+	}}
+	var err error
+	connection.Conn, err = dial.Open(ctx, address, options, func(stream net.Conn) error {
+		if err := runHandshake(ctx, stream); err != nil {
+			return fmt.Errorf("connect to %s: %w", address, err)
+		}
+		return nil
+	})
 	if err != nil {
 		release()
 		return nil, err
-	}
-	spool := &nonblocking.Spool{Connection: nonblocking.WrapConnection(tcp).(*nonblocking.Connection)}
-	connection := &socket{spool, spool, release}
-	if d.tls != nil {
-		config := tlsreload.GetCurrent(d.tls).Clone()
-		config.ServerName, _, _ = net.SplitHostPort(address)
-		connection.Conn = tls.Client(spool, config)
-	}
-	stop := context.AfterFunc(ctx, func() { _ = connection.Close() })
-	err = runHandshake(ctx, connection)
-	if !stop() {
-		err = context.Cause(ctx)
-	}
-	if err != nil {
-		_ = connection.Close()
-		return nil, fmt.Errorf("connect to %s: %w", address, err)
 	}
 	return connection, nil
 }

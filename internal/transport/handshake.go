@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/dial"
 	"github.com/tervola/quorate/internal/base/nonblocking"
 	"github.com/tervola/quorate/internal/base/tlsreload"
 	"github.com/tervola/quorate/internal/host"
@@ -129,43 +130,48 @@ type outboundConnection struct {
 // close closes the socket without a TLS alert, which could block.
 func (c *outboundConnection) close() { _ = c.socket.Close() }
 
-func (d *dialer) dial(ctx context.Context) (*outboundConnection, error) {
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", d.address)
+func (d *dialer) dial(ctx context.Context) (_ *outboundConnection, err error) {
+	connection := &outboundConnection{}
+	options := dial.Options{WrapSocket: func(socket *net.TCPConn) net.Conn {
+		connection.socket = socket
+		connection.spool = nonblocking.NewSpool(socket)
+		return connection.spool
+	}}
+	if d.tls != nil {
+		options.TLS = newPeerTLSConfig(d.tls)
+		options.TLS.ServerName = d.hello.To
+	}
+	connection.stream, err = dial.Open(ctx, d.address, options, func(stream net.Conn) (err error) {
+		start := time.Now()
+		connection.reply, err = d.exchangeHello(stream)
+		connection.roundTrip = time.Since(start)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
-	spool := &nonblocking.Spool{Connection: nonblocking.WrapConnection(socket).(*nonblocking.Connection)}
-	connection := &outboundConnection{socket: socket, spool: spool, stream: spool}
-	stop := context.AfterFunc(ctx, connection.close)
-	if d.tls != nil {
-		config := newPeerTLSConfig(d.tls)
-		config.ServerName = d.hello.To
-		connection.stream = tls.Client(connection.stream, config)
-	}
-	start := time.Now()
-	var reply helloReply
+	return connection, nil
+}
+
+func (d *dialer) exchangeHello(stream net.Conn) (reply helloReply, err error) {
 	request := d.hello
 	request.Release = api.GetRelease()
-	if err = writeHandshake(connection.stream, request); err == nil {
-		err = readHandshake(connection.stream, &reply)
+	if err := writeHandshake(stream, request); err != nil {
+		return reply, err
 	}
-	if err == nil {
-		err = checkRelease(reply.Release)
-		if d.onRelease != nil {
-			d.onRelease(request.To, reply.Release)
-		}
+	if err := readHandshake(stream, &reply); err != nil {
+		return reply, err
 	}
-	if !stop() {
-		err = fmt.Errorf("handshake with %s: %w", d.address, ctx.Err())
-	} else if err == nil && reply.Error != "" {
-		err = fmt.Errorf("%w: %s", ErrRefused, reply.Error)
+	if d.onRelease != nil {
+		d.onRelease(request.To, reply.Release)
 	}
-	if err != nil {
-		connection.close()
-		return nil, err
+	if err := checkRelease(reply.Release); err != nil {
+		return reply, err
 	}
-	connection.roundTrip, connection.reply = time.Since(start), reply
-	return connection, nil
+	if reply.Error != "" {
+		return reply, fmt.Errorf("%w: %s", ErrRefused, reply.Error)
+	}
+	return reply, nil
 }
 
 func newPeerTLSConfig(identity *tls.Config) *tls.Config {

@@ -2,6 +2,7 @@ package nonblocking
 
 import (
 	"errors"
+	"net"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -17,6 +18,11 @@ type Spool struct {
 	unsent []byte
 	// isDraining says that Drain is writing bytes that precede unsent.
 	isDraining bool
+}
+
+// NewSpool returns a Spool on socket.
+func NewSpool(socket *net.TCPConn) *Spool {
+	return &Spool{Connection: WrapConnection(socket).(*Connection)}
 }
 
 // Enable ends the blocking writes of a handshake.

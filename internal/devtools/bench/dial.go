@@ -13,6 +13,7 @@ import (
 
 	"github.com/tervola/quorate/client"
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/dial"
 	"github.com/tervola/quorate/internal/codec/clusterpin"
 	"github.com/tervola/quorate/internal/codec/resp"
 )
@@ -71,46 +72,48 @@ type stream struct {
 
 func (d *dialer) openStream(ctx context.Context, gatewayIndex, readBufferSize int, timeout time.Duration) (*stream, error) {
 	address, deadline := d.gateways[gatewayIndex].Address, time.Now().Add(timeout)
-	socket, err := (&net.Dialer{Deadline: deadline, KeepAlive: -1}).DialContext(ctx, "tcp", address)
+	opened := &stream{}
+	options := dial.Options{
+		Dialer: net.Dialer{Deadline: deadline, KeepAlive: -1}, TLS: d.clientOptions.TLS,
+		WrapSocket: func(dialed *net.TCPConn) net.Conn {
+			opened.socket = &socket{TCPConn: dialed}
+			return opened.socket
+		},
+	}
+	_, err := dial.Open(ctx, address, options, func(connection net.Conn) error {
+		opened.Conn = connection
+		opened.replies = resp.NewReader(connection, readBufferSize)
+		if err := d.performHandshake(opened, deadline); err != nil {
+			return fmt.Errorf("connect to %s: %w", address, err)
+		}
+		return nil
+	})
 	if err != nil {
 		return nil, err
-	}
-	opened, err := d.performHandshake(socket, address, readBufferSize, deadline)
-	if err != nil {
-		_ = socket.Close()
-		return nil, fmt.Errorf("connect to %s: %w", address, err)
 	}
 	return opened, nil
 }
 
-func (d *dialer) performHandshake(dialed net.Conn, address string, readBufferSize int, deadline time.Time) (*stream, error) {
-	opened := &stream{socket: &socket{TCPConn: dialed.(*net.TCPConn)}}
-	opened.Conn = opened.socket
-	if d.clientOptions.TLS != nil {
-		config := d.clientOptions.TLS.Clone()
-		config.ServerName, _, _ = net.SplitHostPort(address)
-		opened.Conn = tls.Client(opened.socket, config)
-	}
-	opened.replies = resp.NewReader(opened.Conn, readBufferSize)
+func (d *dialer) performHandshake(opened *stream, deadline time.Time) error {
 	var replies []resp.Value
 	err := d.checkCluster(opened, deadline)
 	if err == nil {
 		replies, err = opened.exchangeCommands(d.handshake, 1, deadline)
 	}
 	if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted {
-		return nil, fmt.Errorf("%w: %w", errRejected, err)
+		return fmt.Errorf("%w: %w", errRejected, err)
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
 	// The node is starting, or has not yet closed the connections that an overloaded client has abandoned.
 	if hasErrorCode(replies[0], api.CodeRefused) || bytes.HasPrefix(replies[0].Bytes, []byte(connectionLimitError)) {
-		return nil, fmt.Errorf("handshake failed: %q", replies[0].Bytes)
+		return fmt.Errorf("handshake failed: %q", replies[0].Bytes)
 	}
 	if replies[0].Type == resp.TypeError {
-		return nil, fmt.Errorf("%w: %q", errRejected, replies[0].Bytes)
+		return fmt.Errorf("%w: %q", errRejected, replies[0].Bytes)
 	}
-	return opened, nil
+	return nil
 }
 
 func (d *dialer) checkCluster(opened *stream, deadline time.Time) error {

@@ -2,12 +2,12 @@ package faultsuite
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
 	"net"
 	"time"
 
 	"github.com/tervola/quorate/client"
+	"github.com/tervola/quorate/internal/base/dial"
 	"github.com/tervola/quorate/internal/codec/resp"
 	"github.com/tervola/quorate/internal/verify/historycheck"
 )
@@ -48,12 +48,9 @@ func (c *connection) ensureConnected(ctx context.Context) bool {
 }
 
 func (c *connection) dialNode(ctx context.Context, address string, options *client.Options) (err error) {
-	dialer := &net.Dialer{Timeout: dialTimeout}
-	if options.TLS == nil {
-		c.socket, err = dialer.DialContext(ctx, "tcp", address)
-	} else {
-		c.socket, err = (&tls.Dialer{NetDialer: dialer, Config: options.TLS}).DialContext(ctx, "tcp", address)
-	}
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	c.socket, err = dial.Open(ctx, address, dial.Options{TLS: options.TLS}, dial.CompleteTLS)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,57 @@
+// Package dial opens an outbound TCP connection, with optional TLS and a handshake of the caller's protocol.
+package dial
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+)
+
+// Options configures Open. The zero value selects plain TCP.
+type Options struct {
+	Dialer net.Dialer
+	// WrapSocket, if set, returns the layer between the socket and TLS.
+	WrapSocket func(*net.TCPConn) net.Conn
+	// TLS may be nil. Its ServerName defaults to the host of the address.
+	TLS *tls.Config
+}
+
+// Open returns a connection on which runHandshake has succeeded. The first read or write performs the TLS handshake.
+// The end of ctx interrupts runHandshake, and has no effect once Open has returned. After an error the socket is closed,
+// without a TLS alert, which could block.
+func Open(ctx context.Context, address string, options Options, runHandshake func(net.Conn) error) (net.Conn, error) {
+	socket, err := options.Dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	connection := socket
+	if options.WrapSocket != nil {
+		connection = options.WrapSocket(socket.(*net.TCPConn))
+	}
+	if config := options.TLS; config != nil {
+		if config.ServerName == "" {
+			config = config.Clone()
+			config.ServerName, _, _ = net.SplitHostPort(address) // The dial has accepted the address.
+		}
+		connection = tls.Client(connection, config)
+	}
+	stop := context.AfterFunc(ctx, func() { _ = socket.Close() })
+	err = runHandshake(connection)
+	if !stop() {
+		err = fmt.Errorf("handshake with %s: %w", address, context.Cause(ctx))
+	}
+	if err != nil {
+		_ = socket.Close()
+		return nil, err
+	}
+	return connection, nil
+}
+
+// CompleteTLS is the handshake of a caller that exchanges nothing yet, but must learn of an invalid certificate.
+func CompleteTLS(connection net.Conn) error {
+	if secured, isTLS := connection.(*tls.Conn); isTLS {
+		return secured.Handshake()
+	}
+	return nil
+}
