@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tervola/quorate/internal/flow/pacing"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/storage"
 )
@@ -39,8 +40,8 @@ type window struct {
 	lastSequence uint64
 	// answeredSequences holds the highest of each connection. Only replies on one connection keep their order.
 	answeredSequences [host.RebuildConnectionCount]uint64
-	// nextRequestTime enforces the rate limit.
-	nextRequestTime host.Time
+	// limiter enforces Options.BytesPerSecond.
+	limiter pacing.Limiter
 	// At probeTime the first missing chunk is requested again. Its reply reveals any other lost ones.
 	probeTime host.Time
 	// probeInterval doubles when a repeated request was unnecessary, so a slow link carries few duplicates.
@@ -71,7 +72,7 @@ type chunk struct {
 func newWindow(options *Options, missing []storage.ByteRange, now host.Time) *window {
 	w := &window{
 		options: options, unrequested: missing,
-		nextRequestTime: now, probeInterval: retryInterval,
+		limiter: pacing.Limiter{NextAllowedAt: now}, probeInterval: retryInterval,
 		chunkBytes: getMinChunkBytes(options), sampleTime: now,
 		inFlightLimit: minInFlightChunks, baseDelay: math.MaxInt64,
 	}
@@ -102,7 +103,7 @@ func (w *window) listRequests(now host.Time) (requests []message) {
 			missing.overtakenTime = now
 		}
 	}
-	for w.hasCapacity() && len(w.unrequested) > 0 && now >= w.nextRequestTime {
+	for w.hasCapacity() && len(w.unrequested) > 0 && w.limiter.IsAllowed(now) {
 		next := &w.unrequested[0]
 		size := min(w.chunkBytes, next.Size)
 		w.chunks = append(w.chunks, chunk{offset: next.Offset, size: size})
@@ -110,7 +111,7 @@ func (w *window) listRequests(now host.Time) (requests []message) {
 		if next.Offset, next.Size = next.Offset+size, next.Size-size; next.Size == 0 {
 			w.unrequested = w.unrequested[1:]
 		}
-		w.nextRequestTime = max(w.nextRequestTime, now-maxBurstTime) + time.Duration(size*int64(time.Second)/w.options.BytesPerSecond)
+		w.limiter.Charge(now, time.Duration(size*int64(time.Second)/w.options.BytesPerSecond), maxBurstTime)
 	}
 	return requests
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/logentry"
+	"github.com/tervola/quorate/internal/flow/pacing"
 	"github.com/tervola/quorate/internal/host"
 )
 
@@ -52,8 +53,8 @@ type fanOut struct {
 	// chunks holds, in the order of sending, those that a recipient may still lack. chunkBytes sums them.
 	chunks     deque.Deque[*relayedChunk]
 	chunkBytes int
-	// backlogAt is the earliest time for the next chunk to a cohort other than a main one.
-	backlogAt host.Time
+	// backlogLimiter paces the chunks to the cohorts other than the main ones.
+	backlogLimiter pacing.Limiter
 }
 
 // SetProgress gives the Sender of the leader the topology and the replicas' states, which lets it use relays. Their
@@ -108,8 +109,8 @@ func (f *fanOut) serveZone(now host.Time, zone api.NodeSet) (deadline host.Time)
 		for node := range zone.All() {
 			switch target := f.subscribers[node]; {
 			case !f.canSend(target) || !target.flow.hasCohortCapacity(f.estimator.logRate):
-			case target.nextIndex != median.nextIndex && now < f.backlogAt:
-				deadline = f.backlogAt
+			case target.nextIndex != median.nextIndex && !f.backlogLimiter.IsAllowed(now):
+				deadline = f.backlogLimiter.NextAllowedAt
 			case first == nil || target.nextIndex < first.nextIndex:
 				first = target
 			}
@@ -158,7 +159,7 @@ func (f *fanOut) chargeBacklog(now host.Time, target, median *subscriber, byteCo
 		// The main cohort needs the link. Once it has caught up, its members can feed the others.
 		interval *= 2 * backlogRateFactor
 	}
-	f.backlogAt = max(f.backlogAt, now-time.Millisecond) + interval
+	f.backlogLimiter.Charge(now, interval, time.Millisecond)
 }
 
 // findCohort returns the members of zone that share the next chunk of first, and the index at which it meets the next

@@ -10,6 +10,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/logentry"
 	"github.com/tervola/quorate/internal/engine/replicastate"
+	"github.com/tervola/quorate/internal/flow/pacing"
 	"github.com/tervola/quorate/internal/host"
 )
 
@@ -45,8 +46,8 @@ type subscriber struct {
 	isDraining bool
 	// isRedirected says that the leader has told the replica to fetch its backlog from a peer.
 	isRedirected bool
-	// pacedUntil is the earliest time for the next frames after some of a backlog.
-	pacedUntil host.Time
+	// limiter delays the frames that follow a part of a backlog.
+	limiter pacing.Limiter
 	// readAhead is nil unless the replica is fed from the log files.
 	readAhead *readAhead
 }
@@ -141,7 +142,7 @@ func (s *Sender) Advance(now host.Time) (deadline host.Time) {
 	}
 	for node := range s.subscribed.All() {
 		target := s.subscribers[node]
-		for !relayed.Contains(node) && now >= target.pacedUntil && s.canSend(target) {
+		for !relayed.Contains(node) && target.limiter.IsAllowed(now) && s.canSend(target) {
 			frames := s.readBacklog(target)
 			if len(frames) == 0 {
 				break
@@ -155,8 +156,8 @@ func (s *Sender) Advance(now host.Time) (deadline host.Time) {
 		} else if needsAnnouncement {
 			deadline = min(deadline, target.announceAt)
 		}
-		if now < target.pacedUntil {
-			deadline = min(deadline, target.pacedUntil)
+		if !target.limiter.IsAllowed(now) {
+			deadline = min(deadline, target.limiter.NextAllowedAt)
 		}
 	}
 	return deadline
@@ -198,7 +199,7 @@ func (s *Sender) sendPaced(now host.Time, target *subscriber, frames []logentry.
 	s.send(now, target, frames)
 	isPeerBacklog := s.fanOut == nil && target.nextIndex <= s.log.Last.Index
 	if isPeerBacklog || target.readAhead != nil {
-		target.pacedUntil = max(target.pacedUntil, now-maxYieldDelay) + target.pacer.computeInterval(frames, s.estimator.logRate)
+		target.limiter.Charge(now, target.pacer.computeInterval(frames, s.estimator.logRate), maxYieldDelay)
 	}
 }
 
