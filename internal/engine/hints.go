@@ -24,7 +24,7 @@ func (e *Engine) receiveHintMessage(from api.NodeID, payload []byte) error {
 	}
 	hints, err := forward.DecodeHints(payload)
 	if err == nil && e.leader != nil {
-		e.leader.sequencer.AddHints(from, &hints)
+		e.leader.sequencer.Hints.AddHints(from, &hints)
 	}
 	return err
 }
@@ -64,5 +64,5 @@ func (l *leader) updateHintDemand(now host.Time) {
 		e.host.CountEvent("read_hints_requested")
 	}
 	l.needsHints = needsHints
-	l.sequencer.SetHintReplicas(replicas)
+	l.sequencer.Hints.SetReplicas(replicas)
 }

@@ -42,7 +42,7 @@ func (l *leader) sequenceRequests(now host.Time) (deadline host.Time) {
 		}
 		start = l.recordSequencing(s, start)
 	}
-	deadline = min(l.advanceSnapshots(now), l.sequencer.AdvanceHints(now))
+	deadline = min(l.advanceSnapshots(now), l.sequencer.Hints.Advance(now))
 	if operationBudget <= 0 {
 		l.issuer.ObserveLoopDelay(l.streams.getLoopDelay(now))
 		return now
@@ -87,7 +87,7 @@ func (s *stream) sequence(now host.Time, sequencer *txn.Sequencer, view *metadat
 // advanceReads starts the prefetch of further batches.
 func (s *stream) advanceReads(sequencer *txn.Sequencer) {
 	s.reading = slices.DeleteFunc(s.reading, func(batch *txn.Batch) bool { return !batch.IsReading() })
-	for s.prefetchedCount < s.openCount && len(s.reading) < maxReadingBatches*sequencer.CountReadingNodes() {
+	for s.prefetchedCount < s.openCount && len(s.reading) < maxReadingBatches*sequencer.Hints.CountReadingNodes() {
 		batch := s.batches.At(s.prefetchedCount).opened
 		if sequencer.Prefetch(batch); batch.IsReading() {
 			s.reading = append(s.reading, batch)

@@ -52,17 +52,17 @@ type hintWait struct {
 	isAnswered bool
 }
 
-// SetHintReplicas makes replicas read the keys that memory does not serve. With none, the leader reads them.
-func (s *Sequencer) SetHintReplicas(replicas api.NodeSet) {
-	s.hintQueries.replicas = replicas
+// SetReplicas makes replicas read the keys that memory does not serve. With none, the leader reads them.
+func (s *HintSource) SetReplicas(replicas api.NodeSet) {
+	s.queries.replicas = replicas
 	if replicas != 0 {
-		s.enableHintFilter()
+		s.enableFilter()
 	}
 }
 
 // CountReadingNodes includes the leader.
-func (s *Sequencer) CountReadingNodes() int {
-	return 1 + (s.hintQueries.replicas &^ s.hintQueries.overdue).Count()
+func (s *HintSource) CountReadingNodes() int {
+	return 1 + (s.queries.replicas &^ s.queries.overdue).Count()
 }
 
 func (q *hintQueries) getTimeout() time.Duration {
@@ -91,8 +91,8 @@ func selectReplica(candidates api.NodeSet, keyHash uint64) api.NodeID {
 }
 
 // requestHints reports whether r now waits for a replica.
-func (s *Sequencer) requestHints(r *prefetchedRequest) bool {
-	q := &s.hintQueries
+func (s *HintSource) requestHints(r *prefetchedRequest) bool {
+	q := &s.queries
 	if q.replicas == 0 || r.isExpiry || len(r.Operations) > forward.MaxHintedOperations {
 		return false
 	}
@@ -145,12 +145,12 @@ func (q *hintQueries) findWait(replica api.NodeID, id forward.HintID) *hintWait 
 	return nil
 }
 
-// AdvanceHints sends the queries, and starts the reads of the requests whose hints are overdue.
-func (s *Sequencer) AdvanceHints(now host.Time) (deadline host.Time) {
-	q := &s.hintQueries
+// Advance sends the queries, and starts the reads of the requests whose hints are overdue.
+func (s *HintSource) Advance(now host.Time) (deadline host.Time) {
+	q := &s.queries
 	if q.unsentReplicas != 0 && now >= q.sendAt {
 		for replica := range q.unsentReplicas.All() {
-			query := forward.HintQuery{Epoch: s.state.Epoch, SentAt: now, Reads: q.unsent[replica]}
+			query := forward.HintQuery{Epoch: s.epoch, SentAt: now, Reads: q.unsent[replica]}
 			s.host.Send(replica, host.ChannelHint, forward.EncodeHintQuery(&query))
 			clear(q.unsent[replica])
 			q.unsent[replica] = q.unsent[replica][:0]
@@ -176,9 +176,9 @@ func (s *Sequencer) AdvanceHints(now host.Time) (deadline host.Time) {
 }
 
 // AddHints ends the wait of the requests that hints answer, and starts the reads that those still need.
-func (s *Sequencer) AddHints(replica api.NodeID, hints *forward.Hints) {
-	q := &s.hintQueries
-	if hints.Epoch != s.state.Epoch {
+func (s *HintSource) AddHints(replica api.NodeID, hints *forward.Hints) {
+	q := &s.queries
+	if hints.Epoch != s.epoch {
 		return
 	}
 	q.observeReply(replica, s.host.Now()-hints.SentAt)
@@ -199,13 +199,11 @@ func (s *Sequencer) AddHints(replica api.NodeID, hints *forward.Hints) {
 }
 
 // endHintWait ignores a probe, and a request whose batch was abandoned.
-func (s *Sequencer) endHintWait(r *prefetchedRequest) {
+func (s *HintSource) endHintWait(r *prefetchedRequest) {
 	if r == nil || !r.awaitsHints {
 		return
 	}
 	r.awaitsHints = false
 	r.batch.hintWaitCount--
-	jobs := jobBuilder{sequencer: s, batch: r.batch}
-	jobs.addRequest(r)
-	jobs.startJob()
+	s.readLocally(r)
 }

@@ -7,10 +7,37 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/forward"
 	"github.com/tervola/quorate/internal/codec/storedvalue"
+	"github.com/tervola/quorate/internal/host"
 )
 
 // With the default budget, hintFilter has a million slots, and there are 8,192 recent hints.
 const overlayBytesPerSlot, slotsPerRecentHint = 512, 128
+
+// HintSource has replicas read the keys that the leader lacks in memory, and decides which of their answers still hold.
+type HintSource struct {
+	host     host.Host
+	appender Appender
+	// readLocally starts the reads that a request still needs after its wait for hints.
+	readLocally     func(*prefetchedRequest)
+	filterSlotCount int
+
+	// epoch and fencedTables follow the control state. No hint is used for a fenced table.
+	epoch        uint64
+	fencedTables []api.TableID
+	// filter must see every sequenced write.
+	filter  hintFilter
+	queries hintQueries
+	// recent is indexed by the hash of the key, and allocated with filter.
+	recent []recentHint
+}
+
+func (s *HintSource) setState(epoch uint64, fencedTables []api.TableID) {
+	if len(s.fencedTables) > 0 {
+		s.filter.minIndex = s.appender.GetLastIndex()
+	}
+	s.epoch = epoch
+	s.fencedTables = fencedTables
+}
 
 // hintFilter tells whether a key has been written since a replica read it, however long ago that was.
 type hintFilter struct {
@@ -33,24 +60,24 @@ func (f *hintFilter) recordWrite(pending *pendingWrite, index uint64) {
 	}
 }
 
-func (s *Sequencer) enableHintFilter() {
-	if s.hintFilter.lastWrites == nil {
-		s.hintFilter.lastWrites = make([]uint64, s.overlayBytes.Limit/overlayBytesPerSlot+1)
-		s.hintFilter.minIndex = s.appender.GetLastIndex()
-		s.recentHints = make([]recentHint, len(s.hintFilter.lastWrites)/slotsPerRecentHint+1)
+func (s *HintSource) enableFilter() {
+	if s.filter.lastWrites == nil {
+		s.filter.lastWrites = make([]uint64, s.filterSlotCount)
+		s.filter.minIndex = s.appender.GetLastIndex()
+		s.recent = make([]recentHint, len(s.filter.lastWrites)/slotsPerRecentHint+1)
 	}
 }
 
 // applyHint uses a hint that was read after applied, if it is as recent as the leader's own store.
-func (s *Sequencer) applyHint(r *prefetchedRequest, hint *forward.Hint, applied api.Position) (isUsed bool) {
-	if applied.Epoch != s.state.Epoch || applied.Index < s.hintFilter.minIndex {
+func (s *HintSource) applyHint(r *prefetchedRequest, hint *forward.Hint, applied api.Position) (isUsed bool) {
+	if applied.Epoch != s.epoch || applied.Index < s.filter.minIndex {
 		return false
 	}
 	key := &r.keys[hint.Operation]
 	_, options := r.describeRead(hint.Operation)
 	isSufficient := options.VersionOnly || !hint.VersionOnly
-	isUnchanged := *s.hintFilter.getSlot(key.hash) <= applied.Index
-	isUsed = isUnchanged && isSufficient && !slices.Contains(s.catalog.logged.Fenced, key.table)
+	isUnchanged := *s.filter.getSlot(key.hash) <= applied.Index
+	isUsed = isUnchanged && isSufficient && !slices.Contains(s.fencedTables, key.table)
 	if isUsed {
 		r.setValue(key, hint.Value)
 	}
@@ -65,12 +92,12 @@ type recentHint struct {
 	value   storedvalue.Value
 }
 
-func (s *Sequencer) getRecentHint(key *prefetchedKey) *recentHint {
-	return &s.recentHints[key.hash%uint64(len(s.recentHints))]
+func (s *HintSource) getRecentHint(key *prefetchedKey) *recentHint {
+	return &s.recent[key.hash%uint64(len(s.recent))]
 }
 
 // applyNewHint takes a hint from a replica.
-func (s *Sequencer) applyNewHint(r *prefetchedRequest, hint *forward.Hint, applied api.Position) {
+func (s *HintSource) applyNewHint(r *prefetchedRequest, hint *forward.Hint, applied api.Position) {
 	if hint.Operation >= len(r.keys) || !r.keys[hint.Operation].needsValue {
 		return
 	}
@@ -86,7 +113,7 @@ func (s *Sequencer) applyNewHint(r *prefetchedRequest, hint *forward.Hint, appli
 	}
 }
 
-func (s *Sequencer) applyRecentHints(r *prefetchedRequest) {
+func (s *HintSource) applyRecentHints(r *prefetchedRequest) {
 	for i := range r.Operations {
 		key := &r.keys[i]
 		if !key.needsValue {

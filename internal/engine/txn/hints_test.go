@@ -19,7 +19,7 @@ const hintReplica api.NodeID = 1
 // hintedValue differs from the store, so that each result shows its source.
 var hintedValue = storedvalue.Value{Found: true, Version: api.Position{Epoch: 1, Index: 1}, Data: []byte("100")}
 
-func (f *fixture) enableHints() { f.sequencer.SetHintReplicas(api.NodeSet(0).With(hintReplica)) }
+func (f *fixture) enableHints() { f.sequencer.Hints.SetReplicas(api.NodeSet(0).With(hintReplica)) }
 
 func newHints(applied api.Position, reads ...forward.Hint) *forward.Hints {
 	return &forward.Hints{Epoch: 1, Applied: applied, Reads: reads}
@@ -32,7 +32,7 @@ func newGet(key string) api.Request {
 // takeQueries returns the reads that each replica has been asked for.
 func (f *fixture) takeQueries() map[api.NodeID][]forward.HintRead {
 	f.host.Time += pacing.MaxInterval
-	f.sequencer.AdvanceHints(f.host.Time)
+	f.sequencer.Hints.Advance(f.host.Time)
 	reads := map[api.NodeID][]forward.HintRead{}
 	for _, sent := range f.host.Sent {
 		query, err := forward.DecodeHintQuery(sent.Payload)
@@ -52,8 +52,8 @@ func (f *fixture) answerQuery(hints *forward.Hints) {
 	for i := range answer.Reads {
 		answer.Reads[i].Request += reads[0].Request
 	}
-	f.sequencer.AddHints(hintReplica, &answer)
-	f.sequencer.AdvanceHints(f.host.Time + maxHintTimeout)
+	f.sequencer.Hints.AddHints(hintReplica, &answer)
+	f.sequencer.Hints.Advance(f.host.Time + maxHintTimeout)
 }
 
 func TestHintIsUsedOnlyIfItsKeyHasNoLaterWrite(t *testing.T) {
@@ -121,7 +121,7 @@ func TestHintFromBeforeACopyIsIgnored(t *testing.T) {
 func TestVersionThatAGetHasReadNeedsNoQuery(t *testing.T) {
 	f := newFixture(t)
 	f.enableHints()
-	f.sequencer.recentHints = make([]recentHint, 1)
+	f.sequencer.Hints.recent = make([]recentHint, 1)
 	f.applyAll()
 	f.hints = newHints(f.store.GetApplied(), forward.Hint{Value: hintedValue})
 	require.Equal(t, hintedValue.Data, f.commitBatch(f.prefetch(newGet("k"))).Value)
@@ -132,9 +132,9 @@ func TestVersionThatAGetHasReadNeedsNoQuery(t *testing.T) {
 		return f.write(put).Error == nil
 	}
 	require.False(t, isAmended("other"))
-	f.sequencer.recentHints[0].table++
+	f.sequencer.Hints.recent[0].table++
 	require.False(t, isAmended("k"))
-	f.sequencer.recentHints[0].table--
+	f.sequencer.Hints.recent[0].table--
 	require.True(t, isAmended("k"))
 	f.applyAll()
 	require.False(t, isAmended("k"), "the key has a later write")
@@ -157,7 +157,7 @@ func TestOnlyAReplicaThatIsSlowerThanTheOthersStaysOverdue(t *testing.T) {
 func TestKeysAreSpreadOverTheReplicasThatAnswer(t *testing.T) {
 	const keyCount = 5 * unhintedPeriod
 	f := newFixture(t)
-	f.sequencer.SetHintReplicas(0b1110)
+	f.sequencer.Hints.SetReplicas(0b1110)
 	f.applyAll()
 	// readKeys returns the replica of each key. Replica 3 answers only if isThirdAnswering is set.
 	readKeys := func(isThirdAnswering bool) (replicas map[string]api.NodeID, thirdReadCount int) {
@@ -174,11 +174,11 @@ func TestKeysAreSpreadOverTheReplicasThatAnswer(t *testing.T) {
 				replicas[string(reads[i].Key)] = replica
 				hints := newHints(f.store.GetApplied(), forward.Hint{HintID: reads[i].HintID})
 				hints.SentAt = f.host.Time
-				f.sequencer.AddHints(replica, hints)
+				f.sequencer.Hints.AddHints(replica, hints)
 			}
 		}
 		f.host.Time += time.Second
-		f.sequencer.AdvanceHints(f.host.Time)
+		f.sequencer.Hints.Advance(f.host.Time)
 		f.host.RunPending()
 		require.False(t, batch.IsReading())
 		return replicas, len(queries[3])

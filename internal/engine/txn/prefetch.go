@@ -20,7 +20,7 @@ const readsPerJob = 8
 func (s *Sequencer) Prefetch(batch *Batch) {
 	jobs := jobBuilder{sequencer: s, batch: batch}
 	for i := range batch.requests {
-		if r := &batch.requests[i]; !r.isPrefetched && !s.requestHints(r) {
+		if r := &batch.requests[i]; !r.isPrefetched && !s.Hints.requestHints(r) {
 			jobs.addRequest(r)
 		}
 	}
@@ -180,4 +180,11 @@ func (p *prefetcher) readPosition(r *prefetchedRequest) error {
 		r.awaitedTables, r.refusal, err = p.awaitedTables.readTables(p.host.Now(), r.User, index)
 	}
 	return err
+}
+
+// prefetchRequest starts the reads of one request.
+func (s *Sequencer) prefetchRequest(r *prefetchedRequest) {
+	jobs := jobBuilder{sequencer: s, batch: r.batch}
+	jobs.addRequest(r)
+	jobs.startJob()
 }

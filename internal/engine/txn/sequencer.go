@@ -31,6 +31,7 @@ type Appender interface {
 // sequences them only while the leader holds the lease.
 type Sequencer struct {
 	Scopes *Scopes
+	Hints  HintSource
 	// WriteRefusal, if set, answers every new write.
 	WriteRefusal *api.Error
 	// DiscardsRevocable leaves each new write under a revocable scope unanswered, with the later requests of its session.
@@ -65,14 +66,10 @@ type Sequencer struct {
 	// evictedIndex is at or above every write that the overlays have dropped.
 	evictedIndex uint64
 	// applyMarks holds the applied indexes of the last evictionDelay, and the one before.
-	applyMarks  deque.Deque[applyMark]
-	spill       spill
-	hintFilter  hintFilter
-	hintQueries hintQueries
-	// recentHints is indexed by the hash of the key, and allocated with hintFilter.
-	recentHints []recentHint
-	snapshots   snapshotQueue
-	unlogged    unloggedAttempts
+	applyMarks deque.Deque[applyMark]
+	spill      spill
+	snapshots  snapshotQueue
+	unlogged   unloggedAttempts
 
 	// The remaining fields are scratch state of one request.
 	now           host.Time
@@ -89,7 +86,7 @@ func NewSequencer(
 	h host.Host, store storage.Store, log storage.Log, appender Appender, tracker *commit.Tracker, m *monitor.Monitor,
 	maxOverlayBytes int,
 ) *Sequencer {
-	return &Sequencer{
+	s := &Sequencer{
 		Scopes: newScopes(m), host: h, store: store, appender: appender, tracker: tracker,
 		awaitedTables:  newAwaitedTableReader(log),
 		overlayBytes:   fairshare.Accounts{Limit: maxOverlayBytes, HeadroomDivisor: overlayHeadroomDivisor},
@@ -98,8 +95,13 @@ func NewSequencer(
 		seed:           hashSeed(h.WallTime().UnixNano()),
 		merged:         mergedIDs{indexes: map[api.RequestID]uint64{}},
 		outcomes:       newOutcomeOverlay(),
-		snapshots:      newSnapshotQueue(),
+		snapshots:      newSnapshotQueue(store, appender),
 	}
+	s.Hints = HintSource{
+		host: h, appender: appender, readLocally: s.prefetchRequest,
+		filterSlotCount: maxOverlayBytes/overlayBytesPerSlot + 1,
+	}
+	return s
 }
 
 // SetState follows the control state, and logs the changes that affect apply. The first call therefore logs
@@ -108,9 +110,7 @@ func (s *Sequencer) SetState(state *metadata.State, getAwaited func(*metadata.Fe
 	previous := s.catalog
 	s.state, s.catalog = state, newCatalog(state, s.seed, getAwaited)
 	s.Scopes.setState(state)
-	if previous != nil && len(previous.logged.Fenced) > 0 {
-		s.hintFilter.minIndex = s.appender.GetLastIndex()
-	}
+	s.Hints.setState(state.Epoch, s.catalog.logged.Fenced)
 	if previous == nil || !reflect.DeepEqual(previous.logged, s.catalog.logged) {
 		s.appender.Append(&logentry.Entry{Kind: logentry.KindCatalog, Catalog: s.catalog.logged})
 	}
@@ -173,7 +173,7 @@ func (s *Sequencer) sequenceRequest(request *prefetchedRequest) *api.Error {
 		s.sequenceStateVersion()
 		return nil
 	case api.KindSnapshot:
-		return s.sequenceSnapshot(*request.Snapshot)
+		return s.snapshots.admitRequest(s.now, s.UnixMillis, s.caller, *request.Snapshot)
 	case api.KindVerify:
 		return s.sequenceVerify()
 	default:

@@ -14,6 +14,7 @@ import (
 	"github.com/tervola/quorate/internal/engine/storeread"
 	"github.com/tervola/quorate/internal/flow/fairshare"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/storage"
 )
 
 // A snapshot is a log entry, at which every node keeps its store's state. The entry follows every acknowledged write,
@@ -39,6 +40,9 @@ var (
 
 // snapshotQueue holds the unanswered api.KindSnapshot requests of one epoch.
 type snapshotQueue struct {
+	store    storage.Store
+	appender Appender
+
 	// waiting is in order of arrival. Its first loggedCount elements have an index.
 	waiting     deque.Deque[*snapshotWaiter]
 	loggedCount int
@@ -65,29 +69,32 @@ type longLease struct {
 	account *fairshare.Account
 }
 
-func newSnapshotQueue() snapshotQueue {
-	return snapshotQueue{longAccounts: fairshare.Accounts{Limit: maxLongLeases, HeadroomDivisor: 1}}
+func newSnapshotQueue(store storage.Store, appender Appender) snapshotQueue {
+	return snapshotQueue{
+		store: store, appender: appender, longAccounts: fairshare.Accounts{Limit: maxLongLeases, HeadroomDivisor: 1},
+	}
 }
 
-func (s *Sequencer) sequenceSnapshot(request api.SnapshotRequest) *api.Error {
-	q := &s.snapshots
-	if q.overdueIndex > s.store.GetApplied().Index {
+func (q *snapshotQueue) admitRequest(
+	now host.Time, unixMillis int64, caller commit.Caller, request api.SnapshotRequest,
+) *api.Error {
+	if q.overdueIndex > q.store.GetApplied().Index {
 		return errSnapshotOverdue
 	}
 	finalAge := request.TTL
 	if request.ID != (api.SnapshotID{}) {
-		if s.store.FindSnapshot(request.ID, s.UnixMillis) == nil {
+		if q.store.FindSnapshot(request.ID, unixMillis) == nil {
 			return storeread.ErrSnapshotLost
 		}
-		finalAge += time.Duration(s.UnixMillis-request.ID.UnixMillis) * time.Millisecond
+		finalAge += time.Duration(unixMillis-request.ID.UnixMillis) * time.Millisecond
 	}
 	if finalAge > api.MaxSnapshotAge {
 		return errSnapshotTooOld
 	}
-	if finalAge > api.DefaultSnapshotTTL && !q.admitLongLease(s.caller.User, request, s.UnixMillis) {
+	if finalAge > api.DefaultSnapshotTTL && !q.admitLongLease(caller.User, request, unixMillis) {
 		return errTooManySnapshots
 	}
-	q.waiting.PushBack(&snapshotWaiter{caller: s.caller, request: request, arrivedAt: s.now})
+	q.waiting.PushBack(&snapshotWaiter{caller: caller, request: request, arrivedAt: now})
 	return nil
 }
 
@@ -122,7 +129,7 @@ func (s *Sequencer) AdvanceSnapshots(now host.Time) (deadline host.Time) {
 		return math.MaxInt64
 	}
 	if q.loggedCount < q.waiting.Len() && now >= q.loggedAt+snapshotInterval {
-		s.logSnapshots()
+		q.logSnapshots(s.state.Epoch, s.UnixMillis, s.catalog.listIncompleteTables())
 		q.loggedAt = now
 	}
 	q.answerWaiters(now, s.store.GetApplied().Index)
@@ -137,11 +144,10 @@ func (s *Sequencer) AdvanceSnapshots(now host.Time) (deadline host.Time) {
 }
 
 // logSnapshots logs one entry for all requests that have none.
-func (s *Sequencer) logSnapshots() {
-	q := &s.snapshots
-	position := api.Position{Epoch: s.state.Epoch, Index: s.appender.GetLastIndex() + 1}
-	createdID := api.SnapshotID{Position: position, UnixMillis: s.UnixMillis}
-	logged := &logentry.Snapshots{IncompleteTables: s.catalog.listIncompleteTables()}
+func (q *snapshotQueue) logSnapshots(epoch uint64, unixMillis int64, incompleteTables []api.TableID) {
+	position := api.Position{Epoch: epoch, Index: q.appender.GetLastIndex() + 1}
+	createdID := api.SnapshotID{Position: position, UnixMillis: unixMillis}
+	logged := &logentry.Snapshots{IncompleteTables: incompleteTables}
 	offsets := map[api.SnapshotID]int{}
 	for ; q.loggedCount < q.waiting.Len(); q.loggedCount++ {
 		waiter := q.waiting.At(q.loggedCount)
@@ -153,12 +159,12 @@ func (s *Sequencer) logSnapshots() {
 			logged.Leases = append(logged.Leases, logentry.SnapshotLease{ID: id})
 		}
 		lease := &logged.Leases[offsets[id]]
-		lease.ExpiresAt = max(lease.ExpiresAt, s.UnixMillis+waiter.request.TTL.Milliseconds())
+		lease.ExpiresAt = max(lease.ExpiresAt, unixMillis+waiter.request.TTL.Milliseconds())
 	}
 	for i := range q.longLeases {
 		q.longLeases[i].ID = cmp.Or(q.longLeases[i].ID, createdID)
 	}
-	s.appender.Append(&logentry.Entry{Kind: logentry.KindSnapshot, Snapshots: logged})
+	q.appender.Append(&logentry.Entry{Kind: logentry.KindSnapshot, Snapshots: logged})
 }
 
 func (c *catalog) listIncompleteTables() (ids []api.TableID) {

@@ -141,7 +141,7 @@ func (s *Sequencer) resume(pending *pendingWrite) {
 	s.host.CountEvent("write_resumed")
 	s.tracker.Resume(&pending.Transaction, index)
 	s.overlay.suspended.lastResumeIndex = index
-	s.hintFilter.recordWrite(pending, index)
+	s.Hints.filter.recordWrite(pending, index)
 }
 
 // releaseSuspended evicts the suspended entries whose outcome every prefetch sees at appliedIndex.

@@ -176,7 +176,7 @@ func (s *Sequencer) logWrite(pending *pendingWrite, writeScope *commit.Scope) {
 	pending.Caller, pending.Results, pending.Leader = s.caller, pending.entry.Results, s.state.Leader
 	pending.account = s.overlayBytes.GetAccount(s.caller.User)
 	s.overlay.add(pending)
-	s.hintFilter.recordWrite(pending, pending.Index)
+	s.Hints.filter.recordWrite(pending, pending.Index)
 
 	var grantThreshold time.Duration
 	s.tableIDs = s.tableIDs[:0]
