@@ -40,14 +40,15 @@ type cpuMeter struct {
 	usedCores float64
 }
 
-// update does nothing if read is nil.
-func (m *cpuMeter) update(now host.Time, read func() CPUTimes) {
+// update reports whether a window has ended. It does nothing if read is nil.
+func (m *cpuMeter) update(now host.Time, read func() CPUTimes) (hasEnded bool) {
 	elapsed := now - m.readAt
 	if read == nil || m.readAt != 0 && elapsed < cpuWindow {
-		return
+		return false
 	}
 	times := read()
-	if m.readAt != 0 {
+	hasEnded = m.readAt != 0
+	if hasEnded {
 		// The totals fall when a thread exits.
 		running, waiting := max(times.Running-m.times.Running, 1), max(times.Waiting-m.times.Waiting, 0)
 		busy, stolen := max(times.MachineBusy-m.times.MachineBusy, running), max(times.MachineStolen-m.times.MachineStolen, 0)
@@ -57,6 +58,7 @@ func (m *cpuMeter) update(now host.Time, read func() CPUTimes) {
 		m.isStarved = m.waitPercent >= starvedPercent && waiting+stolen >= elapsed*minElapsedPercent/100
 	}
 	m.times, m.readAt = times, now
+	return hasEnded
 }
 
 // isOverloadedFor reports whether the process is starved although it gets half of coreCount cores or more. Its load is

@@ -66,7 +66,8 @@ type placementProbe struct {
 
 	meter delayMeter
 	cpu   cpuMeter
-	// lowestWaitPercent is the lowest cpu.waitPercent since the last probe began or ended.
+	// lowestWaitPercent is the lowest cpu.waitPercent of the windows that have ended during the present probe, or else
+	// since the last one.
 	lowestWaitPercent uint64
 	// lowestDelay is the lowest median since the start of the last probe, or 0.
 	lowestDelay time.Duration
@@ -116,11 +117,10 @@ func (c *candidacy) endProbe() (wasProbed bool) {
 // advance runs before each heartbeat.
 func (p *placementProbe) advance(promises *[api.MaxMembers]host.Time) {
 	delay := p.meter.getMedian()
-	if p.options.HandsOverWhenSlow {
-		p.cpu.update(p.now, p.config.ReadCPUTimes)
+	if p.options.HandsOverWhenSlow && p.cpu.update(p.now, p.config.ReadCPUTimes) {
+		p.lowestWaitPercent = min(p.lowestWaitPercent, p.cpu.waitPercent)
 	}
 	p.lowestDelay = min(cmp.Or(p.lowestDelay, delay), delay)
-	p.lowestWaitPercent = min(p.lowestWaitPercent, p.cpu.waitPercent)
 	switch {
 	case delay == 0:
 	case p.startedAt == 0:
@@ -129,7 +129,7 @@ func (p *placementProbe) advance(promises *[api.MaxMembers]host.Time) {
 		}
 		if p.isProbeDue(delay) {
 			p.startedAt, p.reports = p.now, [api.MaxMembers]probeReport{}
-			p.lowestDelay, p.lowestWaitPercent = delay, p.cpu.waitPercent
+			p.lowestDelay, p.lowestWaitPercent = delay, maxWaitPercent
 		}
 	case p.now-p.startedAt < probeDuration:
 	case p.now-p.startedAt < probeDuration+decisionDuration:

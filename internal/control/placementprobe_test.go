@@ -148,6 +148,20 @@ func TestShortStarvationCausesNoHandover(t *testing.T) {
 	require.EqualValues(t, 1, c.state.Epoch)
 }
 
+// The delay starts a probe before the first window of the starvation has ended, and justifies no handover by itself.
+func TestStarvedLeaderWithALongerDelayNeedsOneProbe(t *testing.T) {
+	for phase := time.Duration(0); phase < cpuWindow; phase += cpuWindow / 5 {
+		c := startCluster(t, threeNodes, 1)
+		for _, node := range c.nodes {
+			node.cpuLoad, node.sendDelay = CPUTimes{Running: time.Second}, 3*millisecond
+		}
+		c.runFor(15*time.Second + phase)
+		leader := c.getNode("a1")
+		leader.cpuLoad, leader.sendDelay = CPUTimes{Running: 250 * millisecond, Waiting: 5 * time.Second}, 20*millisecond
+		require.Less(t, c.waitForLease(2), 4*time.Second, phase)
+	}
+}
+
 func TestStealThatMovesBetweenMachinesCausesNoHandover(t *testing.T) {
 	c := startCluster(t, threeNodes, 1)
 	random := rand.New(rand.NewPCG(1, 2))
