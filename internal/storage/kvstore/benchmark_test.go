@@ -57,6 +57,10 @@ func measureThreadTime(b *testing.B, total *time.Duration, work func()) {
 
 // benchmarkRun holds the totals of one phase. The durations are CPU times, except slowestApply.
 type benchmarkRun struct {
+	// rate limits the writes per second, unless it is 0.
+	rate          int
+	peakDiskBytes uint64
+
 	generateTime, applyTime, readTime, lookupTime, slowestApply time.Duration
 	logicalBytes, readCount, missCount, lookupCount             int
 }
@@ -76,8 +80,8 @@ func (r *benchmarkRun) generateBundles(
 			}
 		})
 		bundles <- bundle
-		if *writeRate > 0 {
-			time.Sleep(time.Duration(count)*time.Second/time.Duration(*writeRate) - time.Since(startTime))
+		if r.rate > 0 {
+			time.Sleep(time.Duration(count)*time.Second/time.Duration(r.rate) - time.Since(startTime))
 		}
 	}
 }
@@ -106,6 +110,9 @@ func (r *benchmarkRun) applyWorkload(b *testing.B, s *Store, w *workload, entryC
 				r.logicalBytes += group.logicalBytes
 			}
 		})
+		metrics, err := s.GetMetrics()
+		require.NoError(b, err)
+		r.peakDiskBytes = max(r.peakDiskBytes, metrics.DiskBytes)
 	}
 	close(readBundles)
 	reader.Wait()
@@ -151,7 +158,7 @@ func BenchmarkStore(b *testing.B) {
 			})
 			require.NoError(b, err)
 			w := &workload{random: rand.New(rand.NewPCG(rand.Uint64(), 0)), isScattered: name == "scattered"}
-			new(benchmarkRun).applyWorkload(b, s, w, *preloadCount, w.generateInsert)
+			(&benchmarkRun{rate: *writeRate}).applyWorkload(b, s, w, *preloadCount, w.generateInsert)
 			generateEntry := w.generateBooking
 			if name == "put" {
 				generateEntry = w.generatePut
@@ -174,7 +181,7 @@ func BenchmarkStore(b *testing.B) {
 func measureWrites(b *testing.B, s *Store, w *workload, generateEntry func() *logentry.Entry) {
 	before, err := s.GetMetrics()
 	require.NoError(b, err)
-	var run benchmarkRun
+	run := benchmarkRun{rate: *writeRate}
 	startTime, startProcessTime := time.Now(), readClock(b, unix.CLOCK_PROCESS_CPUTIME_ID)
 	startIO := readProcessIO(b)
 	stopRanges := startRanges(b, s)

@@ -43,14 +43,11 @@ func openPebble(directory string, mode openMode, options Options, diskHealth *he
 	settings := newPebbleOptions(options, mode)
 	settings.FS, settings.Logger, settings.Experimental.CompactionScheduler = p.fs, p, p.scheduler
 	p.fs.space.directory = directory
-	policy := settings.Experimental.ValueSeparationPolicy()
-	settings.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-		current := policy
-		current.TargetGarbageRatio = p.fs.space.getGarbageRatio()
-		return current
-	}
+	values := &valuePolicy{space: &p.fs.space, minRewriteAge: options.FlushInterval}
+	settings.Experimental.ValueSeparationPolicy = values.getPolicy
 	settings.EventListener = &pebble.EventListener{
 		BackgroundError: p.recordBackgroundError,
+		CompactionBegin: values.observeCompaction,
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
 			p.health.setFailure(fmt.Errorf("%w: %s: %w", storage.ErrCorrupt, info.Path, info.Details))
 		},

@@ -26,12 +26,17 @@ const manifestMarkerPrefix = "marker.manifest."
 
 // Open verifies the footer of a blob file.
 func (f *pebbleFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	if strings.HasSuffix(name, blobExtension) {
-		if err := verifyFileWith(f.FS, name, verifyBlobFooter); err != nil {
-			return nil, f.reportBlobError(name, err)
-		}
+	if !strings.HasSuffix(name, blobExtension) {
+		return f.FS.Open(name, options...)
 	}
-	return f.FS.Open(name, options...)
+	if err := verifyFileWith(f.FS, name, verifyBlobFooter); err != nil {
+		return nil, f.reportBlobError(name, err)
+	}
+	file, err := f.FS.Open(name, options...)
+	if err != nil {
+		return nil, err
+	}
+	return &readaheadFile{File: file}, nil
 }
 
 func (f *pebbleFS) prepareCreate(name string, category vfs.DiskWriteCategory) error {

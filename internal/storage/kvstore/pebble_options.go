@@ -19,11 +19,8 @@ var adaptiveCompression = block.CompressionProfile{
 	AdaptiveReductionCutoffPercent: 12,
 }
 
-// targetGarbageRatio is the part of the blob files that may be unreferenced before Pebble rewrites them.
-const targetGarbageRatio = 0.2
-
-// newPebbleOptions returns the settings of the LSM tree. journal/store-write-path.md and store-hash-buffer.md have
-// the measurements.
+// newPebbleOptions returns the settings of the LSM tree. journal/store-write-path.md, store-hash-buffer.md and
+// store-steady-state.md have the measurements.
 func newPebbleOptions(options Options, mode openMode) *pebble.Options {
 	// A drained generation bypasses the memtable if it is larger than half of it.
 	memtableBytes := min(options.WriteBufferBytes/8, 4<<20)
@@ -42,28 +39,26 @@ func newPebbleOptions(options Options, mode openMode) *pebble.Options {
 		MemTableStopWritesThreshold: int(4 * options.WriteBufferBytes / memtableBytes),
 		L0CompactionThreshold:       20,
 		L0StopWritesThreshold:       100,
-		LBaseMaxBytes:               min(16*options.WriteBufferBytes, 2<<30),
+		LBaseMaxBytes:               min(8*options.WriteBufferBytes, 2<<30),
+		// Pebble counts only the keys here. Flushes that are split at the same keys can be compacted in parallel.
+		FlushSplitBytes: options.WriteBufferBytes / 32,
 		// Pebble rewrites a blob file only in a slot that no other compaction takes.
 		CompactionConcurrencyRange: func() (lower, upper int) { return 2, 4 },
 		MaxOpenFiles:               descriptors.Divide(descriptors.GetLimit()).StoreFiles,
 	}
-	for level := range result.TargetFileSizes {
-		result.TargetFileSizes[level] = min(options.WriteBufferBytes/2, 32<<20) << min(level, 2)
+	// An overwritten value keeps its space until the new key reaches it. So the upper levels are small, at the cost of
+	// rewriting more keys.
+	result.Experimental.LevelMultiplier = 30
+	result.Experimental.SpanPolicyFunc = splitBeforeRows
+	// Index 0 is L0, and 1 is the base level.
+	for index := range result.TargetFileSizes {
+		result.TargetFileSizes[index] = min(options.WriteBufferBytes/2, 32<<20<<min(index, 2))
 	}
 	// The other levels inherit these.
 	result.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	result.Levels[0].Compression = func() *block.CompressionProfile { return &adaptiveCompression }
-	// Flushes write most blob files, and hand each block to another goroutine. Lower levels keep small blocks of keys.
-	result.Levels[0].BlockSize, result.Levels[1].BlockSize = 16<<10, 4<<10
+	// A rewritten value costs a read of its block, and of its blob file's index, which has 4 bytes per block.
+	result.Levels[0].BlockSize = 8 << 10
 	result.Levels[0].IndexBlockSize = 4 << 10
-	// Values are kept in blob files, so that most compactions rewrite keys only.
-	result.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-		return pebble.ValueSeparationPolicy{
-			Enabled: true, MinimumSize: 64, TargetGarbageRatio: targetGarbageRatio, RewriteMinimumAge: options.FlushInterval,
-			// A compaction rewrites values once its output would refer to more blob files than this.
-			// A higher limit writes less, but each reference costs memory and manifest space.
-			MaxBlobReferenceDepth: 200,
-		}
-	}
 	return result
 }

@@ -53,14 +53,14 @@ func computePressures(metrics *pebble.Metrics, bufferedBytes uint64, writeBuffer
 // computeAdmissionPressure counts L0 also by its size, because compactions within L0 reduce only its sublevels. The debt
 // of a lower level reaches L0, whose compactions Pebble then postpones.
 //
-// The disk's part is 0.5 when the free space equals what background work has yet to free. Slower writes would not
-// help a disk that is full of live data: the node's disk reserve handles that.
-func computeAdmissionPressure(metrics *pebble.Metrics, availableBytes uint64, writeBufferBytes int64) float64 {
+// The disk's part is about 0.5 when usableBytes, the free space above a node's reserve, equals what background work has
+// yet to free. Slower writes would not help a disk that is full of live data: the reserve handles that.
+func computeAdmissionPressure(metrics *pebble.Metrics, usableBytes uint64, writeBufferBytes int64) float64 {
 	top, blobs := &metrics.Levels[0], &metrics.BlobFiles
 	flushCount := max(float64(top.Sublevels), float64(top.AggregateSize())/float64(writeBufferBytes))
 	excessGarbageBytes := max(float64(blobs.ValueSize)-float64(blobs.ReferencedValueSize)/(1-targetGarbageRatio), 0)
 	reclaimableBytes := excessGarbageBytes + float64(metrics.Table.ObsoleteSize+blobs.ObsoleteSize)
-	return max(flushCount/maxL0FlushCount, reclaimableBytes/(reclaimableBytes+float64(availableBytes)+1))
+	return max(flushCount/maxL0FlushCount, reclaimableBytes/(reclaimableBytes+float64(usableBytes)+float64(writeBufferBytes)))
 }
 
 // measurePressures reads Pebble's metrics and the free space.
@@ -71,7 +71,7 @@ func (p *pebbleDatabase) measurePressures(bufferedBytes uint64, writeBufferBytes
 	}
 	metrics := p.db.Metrics()
 	result := computePressures(metrics, bufferedBytes, writeBufferBytes)
-	result.admission = computeAdmissionPressure(metrics, usage.AvailBytes, writeBufferBytes)
+	result.admission = computeAdmissionPressure(metrics, computeUsableBytes(usage), writeBufferBytes)
 	// Background work has no pauses left when admission begins to slow.
 	minPressure := scaleBetween(result.admission, 0.25, 0.5)
 	result.compaction = max(result.compaction, minPressure)

@@ -47,6 +47,8 @@ func TestAdmissionPressureFollowsL0AndReclaimableSpace(t *testing.T) {
 	metrics.BlobFiles.ValueSize *= 2
 	require.Less(t, computeAdmissionPressure(&metrics, largeDiskBytes, bufferBytes), 0.5)
 	require.Greater(t, computeAdmissionPressure(&metrics, bufferBytes, bufferBytes), 0.99)
+	atReserve := computeUsableBytes(vfs.DiskUsage{AvailBytes: 1 << 30, TotalBytes: largeDiskBytes})
+	require.Greater(t, computeAdmissionPressure(&metrics, atReserve, bufferBytes), 0.99)
 
 	metrics.Levels[0].EstimatedReferencesSize = maxL0FlushCount * bufferBytes
 	require.InDelta(t, 1, computeAdmissionPressure(&metrics, largeDiskBytes, bufferBytes), 0.01)

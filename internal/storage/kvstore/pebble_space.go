@@ -26,7 +26,16 @@ type spaceGauge struct {
 
 func (g *spaceGauge) measureSpace(fileSystem vfs.FS) {
 	usage, err := fileSystem.GetDiskUsage(g.directory)
-	g.isScarce.Store(err == nil && usage.AvailBytes < min(usage.TotalBytes/scarceDiskDivisor, maxScarceBytes))
+	g.isScarce.Store(err == nil && usage.AvailBytes < computeScarceBytes(usage))
+}
+
+func computeScarceBytes(usage vfs.DiskUsage) uint64 {
+	return min(usage.TotalBytes/scarceDiskDivisor, maxScarceBytes)
+}
+
+// computeUsableBytes returns the free space above a node's default reserve.
+func computeUsableBytes(usage vfs.DiskUsage) uint64 {
+	return usage.AvailBytes - min(usage.AvailBytes, computeScarceBytes(usage)/2)
 }
 
 func (g *spaceGauge) getGarbageRatio() float64 {
