@@ -6,20 +6,23 @@
 # Optional: RATE, DURATION_SECONDS, KEY_COUNT, CONNECTION_COUNT, SERVER_OPTIONS, ROUTER_OPTIONS, BENCH_OPTIONS and DATA_OPTIONS (for the preload too).
 # MEMORY_LIMIT_MIB limits each data node, with its page cache, by a control group, which needs root.
 # Each FAULT is SECONDS:pause|kill|wipe:replica|leader, and lasts 4 s.
+# DATA_NODE_NAMES, such as "a3 b3 c3", selects fewer data machines. A replica's fault goes to c3, or to b3 if c3 leads.
 # ROUTER_COUNT routers share the clients of each generator, on consecutive ports.
 # UPGRADE_BINARY adds a rolling upgrade, which upgrade.sh describes. ROUTER_ADDRESS is for several generators on one machine.
 # Every 10 s, each member appends a line to OUTPUT_DIRECTORY/NAME.samples.jsonl. A result above 2 MB becomes NAME.json.xz.
+# Each generator appends every second's rate and latency to NAME.progress.txt. Both survive a run that is ended early.
 set -euo pipefail
 (($# >= 2)) || { echo "usage: $0 NAME SERVER_BINARY [FAULT...]" >&2; exit 2; }
 name=$1 server_binary=$2
 faults=("${@:3}")
 duration=${DURATION_SECONDS:-300} key_count=${KEY_COUNT:-1000000}
-fault_seconds=4 connect_seconds=9 generator_count=$((MACHINE_COUNT - 10))
-node_names=(a1 a2 a3 b1 b2 b3 c1 c2 c3 w1)
+read -ra node_names <<<"${DATA_NODE_NAMES:-a1 a2 a3 b1 b2 b3 c1 c2 c3} w1"
+member_count=${#node_names[@]} witness_index=$((${#node_names[@]} - 1))
+fault_seconds=4 connect_seconds=9 generator_count=$((MACHINE_COUNT - member_count)) group_size=$((witness_index / 3))
 sample_seconds=10 max_output_bytes=2000000 max_log_bytes=500000
 work_directory=$DATA_DIRECTORY/quorate-$name router_address=${ROUTER_ADDRESS:-127.0.0.1:7401}
 source "$(dirname "$0")/upgrade.sh"
-export QUORATE_ADDR=${HOST_PREFIX}0:7400,${HOST_PREFIX}3:7400,${HOST_PREFIX}6:7400
+export QUORATE_ADDR=${HOST_PREFIX}0:7400,$HOST_PREFIX$group_size:7400,$HOST_PREFIX$((2 * group_size)):7400
 
 write_configuration() {
   for index in "${!node_names[@]}"; do
@@ -44,7 +47,7 @@ create_memory_group() {
 }
 
 start_server() {
-  if ((MACHINE_INDEX < 10)); then
+  if ((MACHINE_INDEX < member_count)); then
     (
       [[ -z ${memory_group:-} ]] || echo $BASHPID >"$memory_group/cgroup.procs"
       echo $BASHPID >"$work_directory/server.pid"
@@ -62,7 +65,7 @@ list_measurements() {
   local pid
   pid=$(<"$work_directory/server.pid")
   curl -s -m 5 "http://$HOST_PREFIX$MACHINE_INDEX:7500/metrics" |
-    sed -nE 's/^quorate_((store_[a-z_]+|log_bytes|applied_index|is_leader|shedding|disk_available_bytes) )/\1/p'
+    sed -nE 's/^quorate_((store_[a-z_]+|log_bytes|applied_index|is_leader|shedding|disk_available_bytes) )/\1/p; /^go_(gc_duration_seconds_count|memstats_next_gc_bytes) /p'
   awk '{ print "cpu_ticks", $14 + $15; print "major_faults", $12 }' "/proc/$pid/stat"
   awk '/^Rss(Anon|File)/ { print tolower($1) "_kib", $2 }' "/proc/$pid/status" | tr -d :
   grep -E '^(read|write)_bytes' "/proc/$pid/io" | tr -d :
@@ -75,7 +78,7 @@ record_samples() {
   set +e
   local behind=null
   while sleep $((sample_seconds - EPOCHSECONDS % sample_seconds)); do
-    ((MACHINE_INDEX != 9)) || behind=$(list_lagging_nodes)
+    ((MACHINE_INDEX != witness_index)) || behind=$(list_lagging_nodes)
     list_measurements | jq -Rnc --argjson behind "${behind:-null}" \
       '{time: now | floor, $behind} + ([inputs | split(" ") | {(.[0]): .[1] | tonumber}] | add)'
   done
@@ -139,9 +142,10 @@ generate_load() {
     flags+=(--fault "$action $role@${offset}s+${fault_seconds}s")
   done
   quorate bench --gateway "$router_address${further_addresses:-}" --connections "${CONNECTION_COUNT:-60000}" --rate "${RATE:-90000}" --keys "$key_count" \
-    --warmup 3s --duration "${duration}s" --shard-count $generator_count --shard-index $((MACHINE_INDEX - 10)) \
-    --start-at "$(date -u -d "@$start_time" +%FT%TZ)" --skip-preload --skip-cluster-checks --quiet \
-    --output "$OUTPUT_DIRECTORY/$name.json" "${flags[@]}" ${DATA_OPTIONS:-} ${BENCH_OPTIONS:-} >/dev/null
+    --warmup 3s --duration "${duration}s" --shard-count $generator_count --shard-index $((MACHINE_INDEX - member_count)) \
+    --start-at "$(date -u -d "@$start_time" +%FT%TZ)" --skip-preload --skip-cluster-checks \
+    --output "$OUTPUT_DIRECTORY/$name.json" "${flags[@]}" ${DATA_OPTIONS:-} ${BENCH_OPTIONS:-} \
+    >/dev/null 2>>"$OUTPUT_DIRECTORY/$name.progress.txt"
 }
 
 # "quorate bench merge" computes the timeline again. jq would round the result's 64-bit integers.
@@ -165,8 +169,8 @@ mkdir "$work_directory"
 trap clean_up EXIT
 ulimit -n "$(ulimit -Hn)"
 write_configuration
-if ((MACHINE_INDEX < 10)); then
-  [[ -z ${MEMORY_LIMIT_MIB:-} ]] || ((MACHINE_INDEX == 9)) || create_memory_group
+if ((MACHINE_INDEX < member_count)); then
+  [[ -z ${MEMORY_LIMIT_MIB:-} ]] || ((MACHINE_INDEX == witness_index)) || create_memory_group
   start_server
   record_samples >>"$OUTPUT_DIRECTORY/$name.samples.jsonl" 2>/dev/null &
   sampler_pid=$!
@@ -175,7 +179,7 @@ if ((MACHINE_INDEX < 10)); then
   roll_releases
   sleep_until $((start_time + duration))
 else
-  ((MACHINE_INDEX > 10)) || prepare_cluster >/dev/null
+  ((MACHINE_INDEX > member_count)) || prepare_cluster >/dev/null
   start_time=$(wait_for_row start)
   start_server
   start_further_routers

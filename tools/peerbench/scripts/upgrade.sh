@@ -26,7 +26,7 @@ wait_until_rejoined() {
 
 restart_server() {
   local previous_pid=$server_pid
-  if ((MACHINE_INDEX < 10)); then
+  if ((MACHINE_INDEX < member_count)); then
     kill -TERM "$previous_pid"
     wait "$previous_pid"
     start_server
@@ -41,7 +41,7 @@ roll_releases() {
   [[ -n ${UPGRADE_BINARY:-} ]] || return 0
   local binaries=("$UPGRADE_BINARY" "$server_binary" "$UPGRADE_BINARY") round
   sleep_until "$start_time"
-  if ((MACHINE_INDEX == 9)); then
+  if ((MACHINE_INDEX == witness_index)); then
     quorate-verify fault-suite --external --intact-disks --json --rate 1000 --duration "${duration}s" ${CHECKER_OPTIONS:-} \
       >"$OUTPUT_DIRECTORY/$name.history.json" 2>"$OUTPUT_DIRECTORY/$name.history.log" &
     checker_pid=$!
@@ -54,7 +54,7 @@ roll_releases() {
     quorate add events "restarts:$name" 1 >/dev/null
   done
   ((MACHINE_INDEX < MACHINE_COUNT - 1)) || quorate upgrade finalize --json >"$OUTPUT_DIRECTORY/$name.upgrade.json"
-  if ((MACHINE_INDEX == 9)); then
+  if ((MACHINE_INDEX == witness_index)); then
     wait "$checker_pid" || exit_status=1
     quorate put events "checked:$name" 1 >/dev/null
   elif ((MACHINE_INDEX == MACHINE_COUNT - 1)); then
