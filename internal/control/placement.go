@@ -161,7 +161,11 @@ func (s *succession) findBetterLeaders(stable, possible api.NodeSet) (api.NodeSe
 		}
 	}
 	timely := ^s.logReport.SlowNodes
-	forSpeed &= timely & probe.faster
+	faster := probe.faster
+	if s.options.HandsOverWhenSlow {
+		faster |= s.logReport.FasterStores
+	}
+	forSpeed &= timely & faster
 	forGroup &= timely & probe.adequate & s.placement.selectPreferred()
 	switch {
 	case forFloors != 0 && s.now >= s.placement.floorHandovers.until:

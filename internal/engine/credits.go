@@ -56,6 +56,7 @@ func (l *leader) advanceCredits(now host.Time) {
 		s.credits.updateReply(&s.reply, l.batcher.lastIndex, l.batcher.commitIndex)
 	}
 	if l.issuer.IsDue(now) {
+		l.compareStorePressures(now)
 		l.issuer.IssueCredits(now, l.measureDebt(), l.visitRecipients)
 	}
 }
@@ -68,13 +69,15 @@ func (l *leader) visitRecipients(visit func(*overload.Recipient) bool) {
 	}
 }
 
-// measureDebt returns the used fraction of the fullest budget at whose end writes are refused or stall.
+// measureDebt returns the used fraction of the fullest budget at whose end writes are refused or stall. The stores
+// of a minority of the replicas do not count, because scopes can degrade around those.
 func (l *leader) measureDebt() float64 {
 	config := &l.engine.config
 	return max(
 		float64(l.sequencer.GetOverlayBytes())/float64(config.Options.MaxOverlayBytes),
 		float64(l.batcher.unreplicated.Bytes)/float64(config.Options.MaxUnreplicatedBytes),
 		config.Store.GetPressure(),
+		l.progress.GetMajorityPressure(),
 	)
 }
 

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -17,6 +18,10 @@ const (
 	sentScopesInterval = 500 * time.Millisecond
 	// maxSentInlineScopes bounds what clients' scope texts add to the control state.
 	maxSentInlineScopes = 16
+	// A leader whose store pressure stays above throttlingPressure for storePressureTimeout is slower than a replica below
+	// sustainablePressure. At throttlingPressure, the credits are a quarter of their maximum.
+	throttlingPressure, sustainablePressure = 0.6, 0.5
+	storePressureTimeout                    = 10 * time.Second
 )
 
 // placement is what a leader tells the control plane, which decides whether another node should lead.
@@ -24,6 +29,23 @@ type placement struct {
 	proposeAt host.Time
 	// sentAt holds the last use of each element that metadata.State.SentScopes should have; nil before the first check.
 	sentAt map[string]host.Time
+	// throttledSince is when the leader's store alone began to lower the credits, or 0.
+	throttledSince host.Time
+	// fasterStores is metadata.LogReport.FasterStores.
+	fasterStores api.NodeSet
+}
+
+func (l *leader) compareStorePressures(now host.Time) {
+	p := &l.placement
+	p.fasterStores = 0
+	if l.engine.config.Store.GetPressure() < throttlingPressure || l.progress.GetMajorityPressure() >= sustainablePressure {
+		p.throttledSince = 0
+		return
+	}
+	p.throttledSince = cmp.Or(p.throttledSince, now)
+	if now-p.throttledSince >= storePressureTimeout {
+		p.fasterStores = l.progress.SelectBelowPressure(sustainablePressure)
+	}
 }
 
 // handOverIfMisplaced hands over to the most advanced of metadata.View.BetterLeaders that keeps up with the log.
@@ -89,10 +111,12 @@ func (p *placement) updateSentScopes(now host.Time, state *metadata.State, sent 
 func (e *Engine) reportReplicas(report *metadata.LogReport) {
 	if e.leader == nil {
 		report.SlowNodes, report.LaggingNodes, report.UnsettledNodes = 0, 0, ^api.NodeSet(0)
+		report.FasterStores = 0
 		return
 	}
 	replicas := e.leader.replicas
 	report.SlowNodes = replicas.GetHeld()
 	report.LaggingNodes = replicas.GetNodes() &^ replicas.GetLive()
 	report.UnsettledNodes = replicas.GetUnsettled()
+	report.FasterStores = e.leader.placement.fasterStores
 }

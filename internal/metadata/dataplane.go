@@ -90,6 +90,8 @@ type LogReport struct {
 	LaggingNodes api.NodeSet
 	// UnsettledNodes have entered or left LaggingNodes too recently to count as failed or as recovered.
 	UnsettledNodes api.NodeSet
+	// FasterStores holds the replicas whose compactions keep up, while only the leader's store slows admission.
+	FasterStores api.NodeSet
 	// AppendDuration is how long the disk took for the last append to the log.
 	AppendDuration time.Duration
 }

@@ -157,7 +157,7 @@ func (w sampleWriter) writeDataPlane(d *dataPlane) {
 	w.writeGauge("quorate_oldest_request_id_age_seconds", "Age of the oldest request ID that the store remembers.",
 		d.store.GetRequestHorizon().OldestAge.Seconds())
 	w.writeGauge("quorate_snapshots", "Snapshots that the store keeps for clients.", float64(d.store.CountSnapshots()))
-	w.writeGauge("quorate_store_pressure", "The store's backlog from 0 to 1. Above 0.5, a leader slows admission.",
+	w.writeGauge("quorate_store_pressure", "The store's backlog from 0 to 1. Above 0.5 on the leader or a majority, admission slows.",
 		d.store.GetPressure())
 	if store, err := d.store.GetMetrics(); err == nil {
 		w.writeGauge("quorate_store_bytes", "Size of the store.", float64(store.DiskBytes))

@@ -12,7 +12,13 @@ import (
 	"github.com/tervola/quorate/internal/engine/replicastate"
 	"github.com/tervola/quorate/internal/host/hosttest"
 	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/storage"
 )
+
+// idleStore is the store of a test that applies nothing.
+type idleStore struct{ storage.Store }
+
+func (idleStore) GetPressure() float64 { return 0 }
 
 // The nodes of the scripted tests. a1 leads.
 const (
@@ -56,7 +62,7 @@ func newLogFixture(t *testing.T, options Options) logFixture {
 		f.state.Members = append(f.state.Members, member)
 	}
 	options.TailBytes, options.WindowBytes = 16<<20, 1<<20
-	f.log = &Log{host: f.host, options: options}
+	f.log = &Log{host: f.host, store: idleStore{}, options: options}
 	return f
 }
 

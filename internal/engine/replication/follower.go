@@ -256,6 +256,7 @@ func (f *Follower) Advance(now host.Time) (deadline host.Time) {
 	if state.Durable != f.sent.Durable || f.sent.SentAt == 0 || now >= f.getConfirmTime() {
 		state.SentAt, f.isStreaming = now, state.Durable != f.sent.Durable && f.sent.SentAt != 0
 		state.Echo = f.takeEcho(now)
+		state.PressurePercent = l.getPressurePercent()
 		f.updateDiagnostics(now)
 		payload := state.encode(f.epoch, f.session)
 		l.host.Send(f.leader, host.ChannelReplication, payload)

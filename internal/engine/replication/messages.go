@@ -22,6 +22,9 @@ const (
 	tagCommitNotice
 )
 
+// pressureShift is the position of Confirm.PressurePercent in the flags, whose unknown bits every release ignores.
+const pressureShift = 14
+
 // Session identifies one subscription of a replica. A gap or a change of source starts a new one.
 type Session struct{ Run, Number uint64 }
 
@@ -79,6 +82,8 @@ type Confirm struct {
 	Echo host.Time
 	// HeardRelays have sent the replica a Shard since its last Confirm.
 	HeardRelays api.NodeSet
+	// PressurePercent is the replica's storage.Store.GetPressure. It is 0 from a release before 0.3.0.
+	PressurePercent uint64
 	Diagnostics
 }
 
@@ -172,6 +177,7 @@ func (a *Append) encode(epoch uint64, session Session) [][]byte {
 
 func (c *Confirm) encode(epoch uint64, session Session) []byte {
 	flags := encodeFlags(c.Rebuilding, c.IsDraining, c.IsDiskSlow, c.IsDiskFull, c.AwaitsControlState)
+	flags |= c.PressurePercent << pressureShift
 	return encodeMessage(tagConfirm, epoch, session, flags, c.Incarnation, c.Base, c.Received, c.Durable,
 		c.Applied, uint64(c.Source), uint64(c.SilentSources), uint64(c.SentAt), uint64(c.Echo), uint64(c.HeardRelays),
 		c.ReceivedBytes, c.StagedBytes, c.CheckpointBytes, uint64(c.WriteDuration))
@@ -215,6 +221,7 @@ func DecodeMessage(payload []byte) (Message, error) {
 			},
 		}
 		decodeFlags(flags, &c.Rebuilding, &c.IsDraining, &c.IsDiskSlow, &c.IsDiskFull, &c.AwaitsControlState)
+		c.PressurePercent = min(flags>>pressureShift, maxPressurePercent)
 		message.Confirm = c
 	case tagDirective:
 		message.Directive = &Directive{

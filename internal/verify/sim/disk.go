@@ -46,6 +46,8 @@ func (o observedStore) Apply(frames []logentry.Frame, aborted []uint64) error {
 	return errors.Join(o.Store.Apply(frames, aborted), o.flushWithProbability(0.01))
 }
 
+func (o observedStore) GetPressure() float64 { return o.node.storePressure }
+
 func (o observedStore) GetFlushedIndex() (uint64, error) {
 	if err := o.flushWithProbability(0.6); err != nil {
 		return 0, err

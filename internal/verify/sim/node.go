@@ -37,6 +37,8 @@ type node struct {
 	extraDiskDelay time.Duration
 	stalledQueues  [host.QueueCount]bool
 	isDiskFull     bool
+	// storePressure replaces that of the store, which has no compactions.
+	storePressure float64
 
 	// lostIncarnation is the latest incarnation whose disk a fault has destroyed.
 	lostIncarnation uint64

@@ -1,0 +1,54 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/flow/overload"
+)
+
+func (s *scenario) getServiceTime(name string) time.Duration {
+	return s.findNode(name).process.gateway.GetStats().Credits.ServiceTime
+}
+
+func TestStorePressureOfReplicasLowersTheCreditsOnlyIfEveryMajorityHasIt(t *testing.T) {
+	s := newScenario(t, threeNodes)
+	measureServiceTime := func() time.Duration {
+		s.offerWrites("a2", "majority", 1, 2*time.Second)
+		return s.getServiceTime("a2")
+	}
+	s.findNode("a2").storePressure = 1
+	require.Equal(t, overload.MaxServiceTime, measureServiceTime())
+
+	s.findNode("a3").storePressure = 0.7
+	require.InEpsilon(t, overload.MaxServiceTime/16, measureServiceTime(), 0.1)
+
+	s.findNode("a3").storePressure = 0.4
+	require.InEpsilon(t, overload.MaxServiceTime, measureServiceTime(), 0.01)
+
+	s.killNodes("a3")
+	require.Less(t, measureServiceTime(), overload.MaxServiceTime/100)
+}
+
+func TestLeaderHandsOverOnlyIfAMajorityOfStoresKeepsUp(t *testing.T) {
+	s := startPlacementScenario(t, threeByThree, "")
+	setPressures := func(names string, pressure float64) {
+		for _, n := range s.getNodes(names) {
+			n.storePressure = pressure
+		}
+	}
+	setPressures("a1,a2,a3,b1,b2,b3", 0.7)
+	s.runWrites("c1", "majority", 15*time.Second)
+	s.requireLeader(1, "a")
+
+	setPressures("b1,b2,b3", 0.4)
+	s.runWrites("c1", "majority", 5*time.Second)
+	s.requireLeader(1, "a")
+	for _, write := range s.runWrites("c1", "majority", 20*time.Second) {
+		s.requireSuccess(write)
+	}
+	s.requireLeader(2, "b,c")
+	require.Equal(t, overload.MaxServiceTime, s.getServiceTime("c1"))
+}
