@@ -50,6 +50,7 @@ func (w *writeBuffer) drainGeneration(full, next *generation) error {
 	}
 	last := newDrainedBatch(full, start, full.committed.Load())
 	last.spansAfter = full.discarded
+	w.updatePartitions(last)
 	err := w.commitBatches(append(batches, last), update)
 	if err != nil {
 		return err
@@ -61,6 +62,12 @@ func (w *writeBuffer) drainGeneration(full, next *generation) error {
 	full.releaseReference()
 	sendRequest(w.filter.buildRequests)
 	return nil
+}
+
+func (w *writeBuffer) updatePartitions(drained drainedBatch) {
+	keyCount := len(drained.records)
+	targetCount := keyCount*(w.generationBytes/partitionsPerBuffer)/drained.maxBytes + 1
+	w.partitions.balancePartitions(keyCount, targetCount, func(index int) []byte { return drained.source.getKey(drained.records[index]) })
 }
 
 func (w *writeBuffer) waitForDrain() error {

@@ -25,6 +25,7 @@ type pebbleDatabase struct {
 	directory     string
 	fs            *pebbleFS
 	scheduler     *compactionScheduler
+	partitions    partitioner
 	health        *health
 	logger        *slog.Logger
 	stallCount    atomic.Uint64
@@ -45,6 +46,7 @@ func openPebble(directory string, mode openMode, options Options, diskHealth *he
 	p.fs.space.directory = directory
 	values := &valuePolicy{space: &p.fs.space, minRewriteAge: options.FlushInterval}
 	settings.Experimental.ValueSeparationPolicy = values.getPolicy
+	settings.Experimental.SpanPolicyFunc = p.partitions.findPartitionEnd
 	settings.EventListener = &pebble.EventListener{
 		BackgroundError: p.recordBackgroundError,
 		CompactionBegin: values.observeCompaction,

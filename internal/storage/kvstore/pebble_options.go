@@ -40,8 +40,8 @@ func newPebbleOptions(options Options, mode openMode) *pebble.Options {
 		L0CompactionThreshold:       20,
 		L0StopWritesThreshold:       100,
 		LBaseMaxBytes:               min(8*options.WriteBufferBytes, 2<<30),
-		// Pebble counts only the keys here. Flushes that are split at the same keys can be compacted in parallel.
-		FlushSplitBytes: options.WriteBufferBytes / 32,
+		// The partitioner splits flushes instead.
+		FlushSplitBytes: 4 * options.WriteBufferBytes,
 		// Pebble rewrites a blob file only in a slot that no other compaction takes.
 		CompactionConcurrencyRange: func() (lower, upper int) { return 2, 4 },
 		MaxOpenFiles:               descriptors.Divide(descriptors.GetLimit()).StoreFiles,
@@ -49,7 +49,6 @@ func newPebbleOptions(options Options, mode openMode) *pebble.Options {
 	// An overwritten value keeps its space until the new key reaches it. So the upper levels are small, at the cost of
 	// rewriting more keys.
 	result.Experimental.LevelMultiplier = 30
-	result.Experimental.SpanPolicyFunc = splitBeforeRows
 	// Index 0 is L0, and 1 is the base level.
 	for index := range result.TargetFileSizes {
 		result.TargetFileSizes[index] = min(options.WriteBufferBytes/2, 32<<20<<min(index, 2))

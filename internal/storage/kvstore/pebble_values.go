@@ -1,7 +1,6 @@
 package kvstore
 
 import (
-	"bytes"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -65,13 +64,4 @@ func (p *valuePolicy) getPolicy() pebble.ValueSeparationPolicy {
 		// Pebble refuses to open with 0.
 		MaxBlobReferenceDepth: max(int(p.referenceDepthLimit.Load()), 1),
 	}
-}
-
-// splitBeforeRows implements pebble.SpanPolicyFunc. Request records expire together, so files that hold no rows are
-// deleted without a rewrite.
-func splitBeforeRows(startKey []byte) (policy pebble.SpanPolicy, endKey []byte, err error) {
-	if firstRowKey := []byte{prefixRow}; bytes.Compare(startKey, firstRowKey) < 0 {
-		endKey = firstRowKey
-	}
-	return policy, endKey, nil
 }
