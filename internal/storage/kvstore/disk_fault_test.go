@@ -142,30 +142,46 @@ func TestDamagedFileNeverGivesWrongRows(t *testing.T) {
 }
 
 func TestDamagedBlobFileIsDetectedBeforeRewrite(t *testing.T) {
-	s := newPebbleFixture(t)
-	require.NoError(t, applyRows(s.Store, 50, testValueBytes))
-	require.NoError(t, s.Flush())
-	names, err := s.fs.List(s.root.getPath(dataName))
-	require.NoError(t, err)
-	name := names[slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, blobExtension) })]
-	damageFirstBlock(t, s.fs, s.root.getPath(dataName, name))
+	const rowCount, deletedCount = 5000, 4500
+	// A compaction of many deletions rewrites the values itself. Small ones leave garbage, and Pebble rewrites the file.
+	for name, deletesPerFlush := range map[string]uint64{"compaction": deletedCount, "file rewrite": 100} {
+		t.Run(name, func(t *testing.T) {
+			fileSystem := vfs.NewMem()
+			options := Options{FS: emptyBallastFS{fileSystem}, FlushInterval: time.Hour}
+			s, err := Open(testDirectory, options)
+			require.NoError(t, err)
+			compactAll := func() error {
+				return errors.Join(s.Flush(), s.database.(*writeBuffer).db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+			}
+			require.NoError(t, applyRows(s, rowCount, testValueBytes))
+			require.NoError(t, compactAll())
+			require.NoError(t, s.Close())
+			names, err := fileSystem.List(s.root.getPath(dataName))
+			require.NoError(t, err)
+			names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, blobExtension) })
+			require.Len(t, names, 1)
+			damageFirstBlock(t, fileSystem, s.root.getPath(dataName, names[0]))
 
-	// With most of its values deleted, Pebble rewrites the file.
-	require.NoError(t, s.Close())
-	options := newTestOptions(s.fs)
-	options.FlushInterval = 100 * time.Millisecond
-	reopened, err := Open(testDirectory, options)
-	require.NoError(t, err)
-	for index := range uint64(45) {
-		require.NoError(t, applyEntries(reopened, 0, newWriteEntry(logentry.Write{Table: 1, Key: []byte(formatRowKey(index + 2)), Delete: true})))
+			options.FlushInterval = 100 * time.Millisecond
+			s, err = Open(testDirectory, options)
+			require.NoError(t, err)
+			// The first row stays. Each call fails once the damage is found.
+			for count := uint64(1); count <= deletedCount && err == nil; count++ {
+				err = applyEntries(s, 0, newWriteEntry(logentry.Write{Table: 1, Key: []byte(formatRowKey(count + 1)), Delete: true}))
+				if err == nil && count%deletesPerFlush == 0 {
+					err = compactAll()
+				}
+			}
+			require.Eventually(t, func() bool {
+				_, err := s.GetFlushedIndex()
+				return errors.Is(err, storage.ErrCorrupt)
+			}, testTimeout, pollInterval)
+			if deletesPerFlush < deletedCount {
+				require.NotNil(t, s.database.(*writeBuffer).fs.rewriteInput.Load())
+			}
+			require.ErrorIs(t, s.Close(), storage.ErrCorrupt)
+		})
 	}
-	// Either call fails if the rewrite has already begun.
-	t.Log(reopened.Flush(), reopened.database.(*writeBuffer).db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
-	require.Eventually(t, func() bool {
-		_, err := reopened.GetFlushedIndex()
-		return errors.Is(err, storage.ErrCorrupt)
-	}, testTimeout, pollInterval)
-	require.ErrorIs(t, reopened.Close(), storage.ErrCorrupt)
 }
 
 func damageFirstBlock(t *testing.T, fs vfs.FS, path string) {
