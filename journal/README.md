@@ -48,6 +48,7 @@ the commit at which they were taken; [docs/](../docs) has the current ones. The 
 | [Replication fan-out](replication-fan-out.md) | Direct copies or relays, and the batch interval |
 | [A thin leader](thin-leader.md) | Rotating relays and stripes against direct fan-out, and how the leader chooses |
 | [One path estimator](path-estimator.md) | The fan-out follows its slowest links; the monitor counted from receipts |
+| [One state per replica](replica-state.md) | Who reads it and what it replaced; the counts of controllers and timing constants |
 | [Log segments](log-segments.md) | Direct I/O, preallocation and recycling |
 | [Log writer](log-writer.md) | The next write needs no pass through the loop; why writes do not overlap; commit notices; who cuts frames |
 | [Background I/O](background-io.md) | What makes a sync slow; a budget of the disk's time; when to zero-fill |

@@ -227,4 +227,32 @@ One set of separate machines at 90,000 writes/s, with 0 to 4 cores of steal on a
 A skip costs about 15 ms of strict receipts if the replica was only stalled, so half a point allows one needless skip in 3 s. The grace period already spends that, and a token bucket or another order statistic could
 only move the loss between the two targets. So the rule stayed. The model without a database had 96.7% on that set in a noisy minute, so the stalls are the machines'.
 
-Open: on an idle cluster, a replica with 4 cores of steal earned the hold for a rising latency about every 35 s, for 1.3 s. Four probes a window are too few for a trend.
+On an idle cluster, a replica with 4 cores of steal earned the hold for a rising latency about every 35 s, for 1.3 s. Four probes a window are too few for a trend.
+
+## A stall is a gap in the confirmations
+
+The conflict above was partly a wrong signal. The rule compared the *age of the oldest entry* with the timeout. On a loaded replica that age is already 10 to 15 ms, so a
+queue of 10 ms looked like a failure, cost a skip, and lengthened the grace period. But such a replica keeps confirming, and a failed one does not.
+A stall is now the time for which a late replica has confirmed nothing, or has been late.
+
+Points lost against `timeout`, and the median ms to skip 24 added failures. The first two traces are those of the tests. The others are 40 s each of nine nodes on four
+cores of a busy machine. The options were chosen on these traces; the nineteen above were not kept.
+
+| Trace; strict under `timeout` | Age (before) | Age, with a budget | Gap, with a budget | **Gap** | Gap, no adaptive grace |
+|---|---|---|---|---|---|
+| One machine, 40,000/s; 98.3% | 0.16; 31 | 0.14; 39 | 0.01; 21 | 0.01; 21 | 0.07; 21 |
+| Separate, 20,000/s; 99.1% | 0.19; 21 | 0.25; 20 | 0.00; 21 | 0.00; 21 | 0.00; 19 |
+| 2,000/s; 99.9% | 0.03; 22 | 0.09; 23 | 0.03; 23 | 0.03; 21 | 0.11; 22 |
+| 8,000/s; 98.2% | 0.27; 22 | 0.10; 24 | 0.07; 22 | 0.28; 22 | 0.99; 22 |
+| 100/s; 95.5% | 0.26; 52 | 0.16; 98 | 0.16; 96 | 0.26; 52 | 1.13; 30 |
+| 14,000/s; 71.4% | 0.31; 84 | 0.30; 60 | 0.34; 55 | 0.27; 75 | 4.52; 23 |
+| 20,000/s; 53.1% | 0.00; 108 | 0.04; 72 | 0.06; 60 | 0.00; 103 | 4.66; 21 |
+
+The budget let needless skips cost 0.4% of the time, and raised the grace period with its debt. It was better on two traces and worse on one, so the order statistic stayed.
+Where whole processes stop for longer than the timeout, as in the last three rows, the two targets still conflict, and the strict receipts still win.
+The price of the gap: a replica that falls behind while it confirms, as behind a narrow link, is skipped one timeout later.
+
+## A trend window counts frames
+
+A replica whose latency was uniform from 8 to 20 ms was held for 26 s of 10 idle minutes, and for 22 s at 20 writes/s. The lowest of four to eight samples is noise.
+A window is now 300 frames instead of 400 ms, and both are 0 s. At a low rate a ramp is therefore predicted late or not at all, and is skipped like any late replica.

@@ -114,3 +114,16 @@ Its successor gave 10 ms. A wait on the run queue comes with the load and follow
 
 So steal counts eightfold, which puts the limit at 25%, and the leader must be starved throughout the survey. Of three such handovers in six short runs, two left a machine that
 still had a core of steal as a replica. The third followed a burst during the preload, and gained nothing.
+
+## Steal counts like any other wait
+
+On sets where every machine is noisy, the eightfold weight gave up to three handovers in 5 minutes. Steal moves between machines, and 2 s of it predict little. Leading also adds a
+wait near 90%, so the real limit was 14%. In 30 simulated minutes of steal with a mean of 20% of the busy time, redrawn every 10 s, it caused six handovers, and none without the weight.
+
+The weight is gone: a leader is starved if it gets a third of the CPU that it asks for. The price is that a leader with a lasting 30 to 47% stays, at the p50 of the table above, until its delay
+is much worse than the others' or an operator switches over. A longer probe for steal alone would have been a further timer, and was not built.
+
+## A probe that began too early
+
+One of four starved leaders handed over after 5.3 s, and the others after 3.0. A longer delay can start the probe before the first CPU window of the fault has ended. The probe then counted
+the healthy window before it, and a second one was needed: after 15 s in the directed test. Only the windows that end during a probe count now.

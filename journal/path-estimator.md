@@ -25,7 +25,7 @@ No controller that acts on these estimates was removed.
 - **Fixed stripes above a log rate.** At 90,000 writes/s on one set of separate machines, one run each, direct gave 94.6% strict receipts and stripes 88.9%.
 - **The slowest link.** One faulty replica would change everybody's route, which cannot help it.
 - **The send window's base from the same estimator.** It must follow a longer path at once, and it times received bytes rather than echoes.
-- **One state per replica.** `Progress`, the monitor and the choice of relays still each decide that a replica is slow.
+- **One state per replica** [followed](replica-state.md).
 
 ## The monitor, counted from receipts
 

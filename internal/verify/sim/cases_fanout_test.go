@@ -287,6 +287,17 @@ func TestSlowReplicaIsNotTriedAsARelayAgain(t *testing.T) {
 	require.Equal(t, repairCount, s.eventCounts["relay_repaired"])
 }
 
+// It confirms within the timeout, so the monitor does not hold it.
+func TestSlightlySlowReplicaIsNoRelay(t *testing.T) {
+	s := newStreamScenario(t, threeByThree, replication.FanOutRotate, nearRoundTrip)
+	slow, leader := newNodeSet(s.findNode("c3")), newNodeSet(s.findLeader())
+	s.network.addFault(&linkFault{matches: matchBothWays(slow, ^slow), delay: 6 * time.Millisecond})
+	s.runFor(300 * time.Millisecond)
+	forwardedBytes := s.countReplicationBytes(slow, ^leader)
+	s.runFor(1500 * time.Millisecond)
+	require.Zero(t, *forwardedBytes)
+}
+
 func TestShardOfAnEndedEpochIsIgnored(t *testing.T) {
 	s := newScenario(t, threeByThree, func(options *engine.Options) {
 		options.Replication.FanOut = replication.FanOutRotate
