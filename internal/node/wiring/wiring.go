@@ -80,7 +80,8 @@ func (m *Machines) PublishView(view metadata.View) {
 		m.gatewayState = view.LatestState
 		m.gatewayLoop.Post(func() { m.setGatewayView(view.GetRoutingView()) })
 	}
-	// The gateway comes first, so that it learns of a revoked right before the engine accepts any later write.
+	// The gateway comes first, so that it learns of a revoked right before the engine accepts any later write,
+	// and stops answering a forward.EpochCheck before the engine seals its log.
 	m.engineLoop.Post(func() { m.setEngineView(view) })
 }
 
