@@ -41,6 +41,7 @@ the machine's uptime outlasts the process. The options were compared by argument
 What remains is a reboot, or a system without a boot ID. A wall clock that is 2 h ahead after a reboot gives the same readings and the same disk as
 2 h without power. So any implementation either deletes early in the first run, or serves expired rows in the second. The second run has no fault and is
 the common one, so the node trusts its wall clock, and logs a warning with the downtime that this implies.
+The guarantees also excepted every restart outside Linux, for which that argument does not hold. macOS now uses `kern.bootsessionuuid`. That code compiles, but has not been run.
 
 ## The delete
 

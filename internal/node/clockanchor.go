@@ -1,8 +1,6 @@
 package node
 
 import (
-	"os"
-	"strings"
 	"time"
 
 	"github.com/tervola/quorate/internal/host/eventloop"
@@ -10,20 +8,16 @@ import (
 	"github.com/tervola/quorate/internal/node/datadir"
 )
 
-const (
-	bootIDPath = "/proc/sys/kernel/random/boot_id"
-	// maxUnreportedStep is the threshold of the alert QuorateClockWrong.
-	maxUnreportedStep = time.Second
-)
+// maxUnreportedStep is the threshold of the alert QuorateClockWrong.
+const maxUnreportedStep = time.Second
 
 // measureWallClockStep returns control.Config.WallClockStep. A cluster's only member has no other member's clock to
 // check its own against, so it compares the wall clock with the machine's uptime. See journal/cluster-time.md.
 func (i *instance) measureWallClockStep(roster *metadata.Roster) time.Duration {
 	n := i.node
-	bootID, _ := os.ReadFile(bootIDPath) // Only Linux has it. Without it, every start counts as a new boot.
 	wallTime := n.clock.WallTime()
 	current := datadir.ClockAnchor{
-		BootID: strings.TrimSpace(string(bootID)), BootUnixMicros: wallTime.Add(-eventloop.ReadUptime()).UnixMicro(),
+		BootID: eventloop.ReadBootID(), BootUnixMicros: wallTime.Add(-eventloop.ReadUptime()).UnixMicro(),
 	}
 	recorded, err := n.directory.ReadClockAnchor()
 	if err != nil {

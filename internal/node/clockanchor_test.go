@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"runtime"
 	"testing"
 	"time"
 
@@ -18,9 +17,6 @@ import (
 
 // startSoleMember returns a cluster of one member that has the row "hold", with a TTL of one hour.
 func startSoleMember(t *testing.T) *testNode {
-	if runtime.GOOS != "linux" {
-		t.Skip("only Linux names its boots")
-	}
 	t.Parallel()
 	n := startCluster(configureNodes(t, "a1"))[0]
 	n.requireSuccess("PUT", "bookings", "hold", "v", "TTL", "3600")
