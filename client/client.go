@@ -122,7 +122,7 @@ func (c *Client) tryEachAddress(ctx context.Context) error {
 	var failures []error
 	for range c.options.Addresses {
 		generation := c.pool.generation.Load()
-		connection, err := c.pool.acquireConnection(ctx, exclusiveLane, generation)
+		connection, err := c.pool.acquireConnection(ctx, exclusiveClass, generation)
 		if err == nil {
 			c.pool.releaseConnection(connection)
 			return nil

@@ -31,7 +31,7 @@ type command struct {
 	// arguments holds argumentCount bulk strings.
 	arguments     []byte
 	argumentCount int
-	lane          string
+	class         string
 	// replyTimeout starts as the time for which the command may block. runCommand adds Options.ReplyTimeout.
 	replyTimeout time.Duration
 	// hasEffect is false for reads. With a requestID, a repetition has no further effect.
@@ -123,19 +123,19 @@ func (c *Client) runAttempt(ctx context.Context, command *command) (result attem
 	if ctx.Err() != nil {
 		return attemptResult{err: context.Cause(ctx)}
 	}
-	if command.lane != exclusiveLane {
+	if command.class != exclusiveClass {
 		c.pool.startWaiting()
 		defer c.pool.waitingCount.Add(-1)
 	}
 	generation := c.pool.generation.Load()
-	connection, err := c.pool.acquireConnection(ctx, command.lane, generation)
+	connection, err := c.pool.acquireConnection(ctx, command.class, generation)
 	if err != nil {
 		result = attemptResult{err: err, isNodeFailure: !isPermanent(err)}
 	} else {
 		result.reply, result.isUnanswered, result.err = connection.sendCommand(ctx, command)
 		result.mayHaveEffect = command.hasEffect && (result.isUnanswered || command.isAmbiguous(result.err))
 		result.isNodeFailure = command.isNodeFailure(result.err)
-		if generation = connection.generation; command.lane == exclusiveLane {
+		if generation = connection.generation; command.class == exclusiveClass {
 			if result.isUnanswered {
 				connection.fail(result.err)
 			}

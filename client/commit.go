@@ -63,7 +63,7 @@ func (t *transaction) sendAsNewRequest(ctx context.Context) (receipt Receipt, er
 	since := t.client.recent.getPosition(t.startTime)
 	for range maxSinceRefusals {
 		if since == (Position{}) {
-			since, err = t.client.fetchPosition(ctx, writeLane+t.scope, t.startTime)
+			since, err = t.client.fetchPosition(ctx, writeClass+t.scope, t.startTime)
 			if err != nil {
 				return Receipt{}, err
 			}
@@ -101,7 +101,7 @@ func (t *transaction) resolveOutcome(ctx context.Context, unknown *Error) (Recei
 
 func (t *transaction) sendRequest(ctx context.Context, requestID string, since Position) (Receipt, error) {
 	command := &command{
-		lane: writeLane + t.scope, hasEffect: true, requestID: requestID, since: since, startTime: t.startTime,
+		class: writeClass + t.scope, hasEffect: true, requestID: requestID, since: since, startTime: t.startTime,
 		hasCallerID: t.hasCallerID,
 	}
 	command.appendText("TXN", "ID", requestID)

@@ -10,7 +10,7 @@ import (
 // with ErrLost if the write was lost, and with ErrUnknown while that is not known.
 func (c *Client) Await(ctx context.Context, position Position, scope string) (Receipt, error) {
 	command := newCommand("AWAIT", position.String())
-	command.lane = awaitLane + scope
+	command.class = awaitClass + scope
 	command.appendOption("SCOPE", scope)
 	return runAndDecode(ctx, c, command, (*decoder).decodeReceipt)
 }
@@ -38,7 +38,7 @@ func (c *Client) GetOutcome(ctx context.Context, requestID string) (Outcome, err
 func (c *Client) GetOutcomeForUser(ctx context.Context, user, requestID string) (Outcome, error) {
 	command := newCommand("OUTCOME", requestID)
 	command.appendOption("FORUSER", user)
-	command.lane = readLane
+	command.class = readClass
 	return runAndDecode(ctx, c, command, (*decoder).decodeOutcome)
 }
 
@@ -65,7 +65,7 @@ func (c *Client) CancelForUser(ctx context.Context, user, requestID string, sinc
 func newCancelCommand(requestID string, since Position) *command {
 	command := newCommand("CANCEL", requestID)
 	command.appendPosition("SINCE", since)
-	command.lane = cancelLane
+	command.class = cancelClass
 	command.hasEffect = true
 	command.requestID = requestID
 	return command

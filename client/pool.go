@@ -14,20 +14,20 @@ import (
 )
 
 // A node answers a connection's commands in order, so commands that may wait for different things use
-// different connections, called lanes. writeLane and awaitLane are followed by a scope.
+// different connections, one for each class. writeClass and awaitClass are followed by a scope.
 const (
-	readLane   = "read"
-	writeLane  = "write "
-	awaitLane  = "await "
-	cancelLane = "cancel"
-	probeLane  = "probe"
-	// snapshotLane keeps reads from waiting for a log entry.
-	snapshotLane = "snapshot"
-	// exclusiveLane selects a connection that no other call uses meanwhile.
-	exclusiveLane = ""
-	// overflowLane is shared by the lanes beyond maxLaneCount.
-	overflowLane       = "overflow"
-	maxLaneCount       = 16
+	readClass   = "read"
+	writeClass  = "write "
+	awaitClass  = "await "
+	cancelClass = "cancel"
+	probeClass  = "probe"
+	// snapshotClass keeps reads from waiting for a log entry.
+	snapshotClass = "snapshot"
+	// exclusiveClass selects a connection that no other call uses meanwhile.
+	exclusiveClass = ""
+	// overflowClass is shared by the classes beyond maxClassCount.
+	overflowClass      = "overflow"
+	maxClassCount      = 16
 	maxIdleConnections = 4
 )
 
@@ -47,15 +47,15 @@ type pool struct {
 	waitingCount atomic.Int64
 	needsProbe   atomic.Bool
 	activity     chan struct{}
-	// idle holds connections of exclusiveLane.
+	// idle holds connections of exclusiveClass.
 	idle  chan *connection
 	dials singleflight.Group
 	// detector belongs to watchNodes.
 	detector probe.Detector
 
 	mutex sync.Mutex
-	// lanes holds nil for a lane whose first dial has not succeeded.
-	lanes map[string]*connection
+	// classes holds nil for a class whose first dial has not succeeded.
+	classes map[string]*connection
 	// dialContext bounds the dials of shared connections.
 	dialContext context.Context
 	cancelDials context.CancelCauseFunc
@@ -65,7 +65,7 @@ func newPool(options *Options) *pool {
 	ctx, cancel := context.WithCancelCause(context.Background())
 	p := &pool{
 		options: options, ctx: ctx, cancel: func() { cancel(errClosed) },
-		idle: make(chan *connection, maxIdleConnections), lanes: map[string]*connection{}, activity: make(chan struct{}, 1),
+		idle: make(chan *connection, maxIdleConnections), classes: map[string]*connection{}, activity: make(chan struct{}, 1),
 		detector: probe.Detector{Timing: probe.ClientTiming},
 	}
 	p.pin = clusterpin.New(options.ClusterID, options.Addresses, p.fetchClusterID)
@@ -79,13 +79,13 @@ func newPool(options *Options) *pool {
 // abandonNode moves to the next node, unless another call has already left that of generation.
 func (p *pool) abandonNode(generation uint64) { p.generation.CompareAndSwap(generation, generation+1) }
 
-// acquireConnection returns a connection of generation or a later one. Release one of exclusiveLane.
-func (p *pool) acquireConnection(ctx context.Context, lane string, generation uint64) (*connection, error) {
+// acquireConnection returns a connection of generation or a later one. Release one of exclusiveClass.
+func (p *pool) acquireConnection(ctx context.Context, class string, generation uint64) (*connection, error) {
 	if p.ctx.Err() != nil {
 		return nil, errClosed
 	}
-	if lane != exclusiveLane {
-		return p.getSharedConnection(ctx, lane, generation)
+	if class != exclusiveClass {
+		return p.getSharedConnection(ctx, class, generation)
 	}
 	for {
 		select {
@@ -100,7 +100,7 @@ func (p *pool) acquireConnection(ctx context.Context, lane string, generation ui
 	}
 }
 
-// releaseConnection takes back a connection of exclusiveLane that has no unanswered attempt.
+// releaseConnection takes back a connection of exclusiveClass that has no unanswered attempt.
 func (p *pool) releaseConnection(released *connection) {
 	select {
 	case p.idle <- released:
@@ -113,14 +113,14 @@ func isUsable(candidate *connection, generation uint64) bool {
 	return candidate != nil && candidate.generation >= generation && candidate.ctx.Err() == nil
 }
 
-func (p *pool) getSharedConnection(ctx context.Context, lane string, generation uint64) (*connection, error) {
-	lane, current := p.findLane(lane)
+func (p *pool) getSharedConnection(ctx context.Context, class string, generation uint64) (*connection, error) {
+	class, current := p.findClass(class)
 	if isUsable(current, generation) {
 		return current, nil
 	}
 	// The dial outlives ctx, so callers whose deadlines are shorter than DialTimeout still fail over.
 	select {
-	case result := <-p.dials.DoChan(lane, func() (any, error) { return p.reconnectLane(lane, generation) }):
+	case result := <-p.dials.DoChan(class, func() (any, error) { return p.reconnectClass(class, generation) }):
 		current, _ = result.Val.(*connection)
 		return current, result.Err
 	case <-ctx.Done():
@@ -128,19 +128,19 @@ func (p *pool) getSharedConnection(ctx context.Context, lane string, generation 
 	}
 }
 
-func (p *pool) findLane(lane string) (string, *connection) {
+func (p *pool) findClass(class string) (string, *connection) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	current, exists := p.lanes[lane]
-	if !exists && len(p.lanes) >= maxLaneCount && lane != probeLane {
-		return overflowLane, p.lanes[overflowLane]
+	current, exists := p.classes[class]
+	if !exists && len(p.classes) >= maxClassCount && class != probeClass {
+		return overflowClass, p.classes[overflowClass]
 	}
-	p.lanes[lane] = current
-	return lane, current
+	p.classes[class] = current
+	return class, current
 }
 
-func (p *pool) reconnectLane(lane string, generation uint64) (*connection, error) {
-	if _, previous := p.findLane(lane); isUsable(previous, generation) {
+func (p *pool) reconnectClass(class string, generation uint64) (*connection, error) {
+	if _, previous := p.findClass(class); isUsable(previous, generation) {
 		return previous, nil
 	} else if previous != nil {
 		previous.closeWhenIdle()
@@ -155,7 +155,7 @@ func (p *pool) reconnectLane(lane string, generation uint64) (*connection, error
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.lanes[lane] = dialed
+	p.classes[class] = dialed
 	return dialed, nil
 }
 

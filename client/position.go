@@ -21,21 +21,21 @@ func ParsePosition(text string) (Position, error) { return api.ParsePosition(tex
 
 // GetPosition returns a recent position from the leader, for WriteOptions.Since.
 func (c *Client) GetPosition(ctx context.Context) (Position, error) {
-	return c.fetchPosition(ctx, readLane, time.Now())
+	return c.fetchPosition(ctx, readClass, time.Now())
 }
 
 // GetTime returns the cluster's time, by which keys expire.
 func (c *Client) GetTime(ctx context.Context) (time.Time, error) {
 	command := newCommand("POSITION")
-	command.lane = readLane
+	command.class = readClass
 	return runAndDecode(ctx, c, command, func(d *decoder, reply resp.Value) time.Time {
 		return time.UnixMilli(d.getField(reply, "time").Integer)
 	})
 }
 
-func (c *Client) fetchPosition(ctx context.Context, lane string, startTime time.Time) (Position, error) {
+func (c *Client) fetchPosition(ctx context.Context, class string, startTime time.Time) (Position, error) {
 	command := newCommand("POSITION")
-	command.lane, command.startTime = lane, startTime
+	command.class, command.startTime = class, startTime
 	position, err := runAndDecode(ctx, c, command, func(d *decoder, reply resp.Value) Position {
 		return d.decodePosition(d.getField(reply, "position"))
 	})

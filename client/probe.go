@@ -95,7 +95,7 @@ func (p *pool) findFastestNode(current uint64, generations []uint64) (index int,
 	targets, answers := make([]*connection, len(generations)), make([]atomic.Bool, len(generations))
 	index, _ = p.detector.FindFasterGateway(ctx, 0, len(generations), func(probeContext context.Context, i int) (err error) {
 		if generations[i] == current {
-			targets[i], err = p.getSharedConnection(probeContext, probeLane, current)
+			targets[i], err = p.getSharedConnection(probeContext, probeClass, current)
 		} else if !isUsable(targets[i], 0) {
 			if targets[i], err = p.dialNode(probeContext, generations[i]); err == nil {
 				context.AfterFunc(ctx, targets[i].closeWhenIdle)
@@ -114,7 +114,7 @@ func (p *pool) findFastestNode(current uint64, generations []uint64) (index int,
 func (p *pool) failSharedConnections(generation uint64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for _, shared := range p.lanes {
+	for _, shared := range p.classes {
 		if shared != nil && shared.generation <= generation {
 			shared.fail(errLagging)
 		}

@@ -59,7 +59,7 @@ type Page struct {
 
 func newReadCommand(options ReadOptions, arguments ...string) *command {
 	command := newCommand(arguments...)
-	command.lane = readLane
+	command.class = readClass
 	// A positive bound is rounded down. If that leaves 0, the read is linearizable.
 	if options.MaxStaleness > 0 {
 		options.MaxStaleness = options.MaxStaleness.Truncate(time.Millisecond)

@@ -31,7 +31,7 @@ func (c *Client) runSnapshot(ctx context.Context, command *command, ttl time.Dur
 	if ttl < 0 {
 		return Snapshot{}, newInvalidError("the snapshot's TTL is %v; expected 0 or more", ttl)
 	}
-	command.lane = snapshotLane
+	command.class = snapshotClass
 	command.appendNumber("TTL", int64(math.Ceil(ttl.Seconds())), 0)
 	return runAndDecode(ctx, c, command, func(d *decoder, reply resp.Value) Snapshot {
 		return Snapshot{d.getField(reply, "snapshot").GetText(), d.decodePosition(d.getField(reply, "position"))}

@@ -64,7 +64,7 @@ func (c *configCheckCommand) Run() error {
 func (c *configCheckCommand) checkSecurity(cluster *config.Config) (warnings []string, err error) {
 	warnings = []string{}
 	members := cluster.GetMembers()
-	if c.Node != "" && (metadata.Roster{Members: members}).FindMember(c.Node) == nil {
+	if c.Node != "" && (metadata.Membership{Members: members}).FindMember(c.Node) == nil {
 		return nil, fmt.Errorf("%s has no node %.80q", c.Config, c.Node)
 	}
 	switch {

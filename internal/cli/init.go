@@ -33,7 +33,7 @@ func (c *InitCommand) Run(ctx context.Context) error {
 		return errors.New("--timeout is 0; expected a positive duration")
 	}
 	options := node.InitOptions{Members: cluster.GetMembers(), Name: cmp.Or(c.Node, cluster.Nodes[0].Name)}
-	if (metadata.Roster{Members: options.Members}).FindMember(options.Name) == nil {
+	if (metadata.Membership{Members: options.Members}).FindMember(options.Name) == nil {
 		return fmt.Errorf("%s has no node %.80q", c.Config, options.Name)
 	}
 	identity, err := loadNodeIdentity(cluster, options.Name)

@@ -28,23 +28,23 @@ func (r *raftRecord) getLastPosition() raftPosition {
 	return raftPosition{last.GetTerm(), last.GetIndex()}
 }
 
-// membership holds the Raft voters after the entry at Index.
-type membership struct {
+// voterSet holds the Raft voters after the entry at Index.
+type voterSet struct {
 	Index  uint64
 	Voters api.NodeSet
 }
 
 // checkAnswer is what a member tells a starting node, besides its stamps.
 type checkAnswer struct {
-	// Roster is set if it is later than the starting node's.
-	Roster *metadata.Roster `json:",omitempty"`
+	// Membership is set if it is later than the starting node's.
+	Membership *metadata.Membership `json:"Roster,omitempty"`
 	// RecordedRun is the starting node's highest Run on the member's disk.
 	RecordedRun   uint64
 	Term          uint64
 	Last, Applied raftPosition
-	// Memberships holds the voters at Applied, and after each later entry that changes them. Such an entry may
+	// VoterSets holds the voters at Applied, and after each later entry that changes them. Such an entry may
 	// have committed without this member's knowledge.
-	Memberships []membership
+	VoterSets []voterSet `json:"Memberships"`
 	// Evidence concerns the starting node. HasRecordedRejection says that the member's disk holds all that a query
 	// with IsRejected has proved.
 	Evidence             rollbackEvidence `json:",omitzero"`
@@ -54,7 +54,7 @@ type checkAnswer struct {
 }
 
 // isEmpty reports whether the member has lost its disk, and has no control log yet.
-func (a *checkAnswer) isEmpty() bool { return len(a.Memberships) == 0 }
+func (a *checkAnswer) isEmpty() bool { return len(a.VoterSets) == 0 }
 
 // buildOwnAnswer returns this node's answer, without the fields that depend on the recipient. A rejected disk is empty.
 func (c *diskCheck) buildOwnAnswer() *checkAnswer {
@@ -72,7 +72,7 @@ func (g *raftGroup) describeLog() *checkAnswer {
 	}
 	answer := &checkAnswer{
 		Term: log.term, Last: log.getLastPosition(), Applied: log.getAppliedPosition(),
-		Memberships: []membership{{log.appliedIndex, g.latest.State.GetVoters()}},
+		VoterSets: []voterSet{{log.appliedIndex, g.latest.State.GetVoters()}},
 	}
 	if answer.Last.Index <= log.appliedIndex {
 		return answer
@@ -91,7 +91,7 @@ func (g *raftGroup) describeLog() *checkAnswer {
 		}
 		pending = pending.ApplyProposal(p)
 		if p.ChangesVoters() {
-			answer.Memberships = append(answer.Memberships, membership{entry.GetIndex(), pending.State.GetVoters()})
+			answer.VoterSets = append(answer.VoterSets, voterSet{entry.GetIndex(), pending.State.GetVoters()})
 		}
 	}
 	return answer
@@ -128,27 +128,27 @@ func (s *answerSet) getHighestTerm() (term uint64) {
 	return term
 }
 
-// listMemberships returns the latest voters that are known to be committed, and all that may have followed them.
+// listVoterSets returns the latest voters that are known to be committed, and all that may have followed them.
 // Earlier memberships are omitted: whatever they committed precedes getLatestApplied.
-func (s *answerSet) listMemberships(own *checkAnswer) (memberships []api.NodeSet) {
+func (s *answerSet) listVoterSets(own *checkAnswer) (voterSets []api.NodeSet) {
 	committedIndex := max(s.getLatestApplied().Index, own.Applied.Index)
 	for _, answer := range append(s[:], own) {
 		if answer == nil {
 			continue
 		}
-		for _, listed := range answer.Memberships {
-			if listed.Index >= committedIndex && !slices.Contains(memberships, listed.Voters) {
-				memberships = append(memberships, listed.Voters)
+		for _, listed := range answer.VoterSets {
+			if listed.Index >= committedIndex && !slices.Contains(voterSets, listed.Voters) {
+				voterSets = append(voterSets, listed.Voters)
 			}
 		}
 	}
-	return memberships
+	return voterSets
 }
 
 // isDecisive reports whether peers, which excludes self, has a node in every majority of each membership.
 // If self is the only voter, no peer can know anything, and the empty set is decisive.
-func isDecisive(peers api.NodeSet, self api.NodeID, memberships []api.NodeSet) bool {
-	return !slices.ContainsFunc(memberships, func(voters api.NodeSet) bool {
+func isDecisive(peers api.NodeSet, self api.NodeID, voterSets []api.NodeSet) bool {
+	return !slices.ContainsFunc(voterSets, func(voters api.NodeSet) bool {
 		rest := voters &^ peers
 		return rest.Without(self) != 0 && metadata.ContainsMajority(rest, voters)
 	})

@@ -60,7 +60,7 @@ func (w *waitTracker) advance() {
 	w.nodes = nodes
 	if nodes != 0 {
 		w.host.CountEvent("absent_member_awaited")
-		w.host.Logger().Warn(w.roster.DescribeWait(nodes))
+		w.host.Logger().Warn(w.membership.DescribeWait(nodes))
 	}
 	if w.config.OnAwaited != nil {
 		w.config.OnAwaited(nodes)
@@ -107,10 +107,10 @@ func (c *diskCheck) findAwaited() (awaited api.NodeSet) {
 		return 0
 	}
 	responsive := c.answers.selectNodes(c.isResponsive)
-	if !c.hasMajorityWith(responsive) || isDecisive(responsive|c.waived, c.self, c.memberships) {
+	if !c.hasMajorityWith(responsive) || isDecisive(responsive|c.waived, c.self, c.voterSets) {
 		return 0
 	}
-	for _, voters := range c.memberships {
+	for _, voters := range c.voterSets {
 		awaited |= voters
 	}
 	return awaited.Without(c.self) &^ responsive &^ c.waived
@@ -119,7 +119,7 @@ func (c *diskCheck) findAwaited() (awaited api.NodeSet) {
 // convertDeclaration turns a DeclareLost of an awaited member into a BarMember, and sets Command.SetsIsBarred.
 func (w *waitTracker) convertDeclaration(command metadata.Command) metadata.Command {
 	command.SetsIsBarred = command.DeclareLost != ""
-	member := w.roster.FindMember(command.DeclareLost)
+	member := w.membership.FindMember(command.DeclareLost)
 	if member == nil || member.ID == w.self || !w.nodes.Contains(member.ID) {
 		return command
 	}
@@ -128,7 +128,7 @@ func (w *waitTracker) convertDeclaration(command metadata.Command) metadata.Comm
 
 // sendWaiver runs for as long as the BarMember of the member called name is pending.
 func (w *waitTracker) sendWaiver(name string) {
-	member := w.roster.FindMember(name)
+	member := w.membership.FindMember(name)
 	if member != nil && w.takeTick(&w.waiverAt, w.options.HeartbeatInterval) {
 		waiver := message{kind: kindWaiver, value: uint64(member.ID), epoch: member.Incarnation}
 		w.check.receiveWaiver(&waiver)
@@ -137,7 +137,7 @@ func (w *waitTracker) sendWaiver(name string) {
 }
 
 func (c *diskCheck) receiveWaiver(waiver *message) {
-	member := c.roster.GetMember(api.NodeID(waiver.value))
+	member := c.membership.GetMember(api.NodeID(waiver.value))
 	if member != nil && member.ID != c.self && member.Incarnation == waiver.epoch {
 		c.waived = c.waived.With(member.ID)
 	}

@@ -21,7 +21,7 @@ func Bootstrap(disk Disk, state *metadata.State, name string) error {
 	if existing, err := ReadDisk(disk); err != nil {
 		return err
 	} else if existing != nil {
-		return fmt.Errorf("%w: it is node %q of cluster %s", ErrInitialized, existing.Name, existing.Roster.ClusterID)
+		return fmt.Errorf("%w: it is node %q of cluster %s", ErrInitialized, existing.Name, existing.Membership.ClusterID)
 	}
 	record := raftRecord{
 		sequence: 1, name: name, self: member.ID, incarnation: member.Incarnation,
@@ -38,7 +38,7 @@ type DiskInfo struct {
 	Name        string
 	Self        api.NodeID
 	Incarnation uint64
-	Roster      metadata.Roster
+	Membership  metadata.Membership
 	// State is nil if the incarnation has not yet received the control log.
 	State *metadata.State
 	Stamp metadata.Stamp
@@ -59,7 +59,7 @@ func ReadDiskAs(release api.Release, disk Disk) (*DiskInfo, error) {
 	record := &contents.raft
 	return &DiskInfo{
 		Name: record.name, Self: record.self, Incarnation: record.incarnation,
-		Roster: contents.roster, State: contents.replicated.State, Stamp: contents.stamp.stamps[record.self],
+		Membership: contents.membership, State: contents.replicated.State, Stamp: contents.stamp.stamps[record.self],
 		Extent: contents.stamp.getExtent(contents.replicated.State),
 	}, err
 }

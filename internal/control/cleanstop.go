@@ -19,8 +19,8 @@ type cleanStop struct {
 	// recorder holds one peer.
 	recorder api.NodeSet
 	// The proof holds only while the membership is the one on the disk.
-	rosterVersion uint64
-	voters        api.NodeSet
+	membershipVersion uint64
+	voters            api.NodeSet
 }
 
 // RecordCleanStop writes the last stamp, if this process has made up for any rollback. It blocks. Call it after every
@@ -44,19 +44,19 @@ func (n *Node) RecordCleanStop() error {
 
 // isLogComplete reports whether the data log holds every entry of the history that an earlier process confirmed.
 func (c *diskCheck) isLogComplete() bool {
-	self := c.roster.GetMember(c.self)
+	self := c.membership.GetMember(c.self)
 	return c.logReport.IsComplete || c.isIntact || self != nil && self.Witness
 }
 
 // confirmsCleanStop reports whether peers, which have not refuted the stamp, include one that would know of any
 // process that started from it.
 func (c *diskCheck) confirmsCleanStop(peers api.NodeSet) bool {
-	stop, memberships := &c.cleanStop, c.memberships
-	isUnchanged := stop.rosterVersion == c.roster.Version && len(memberships) == 1 && memberships[0] == stop.voters
+	stop, voterSets := &c.cleanStop, c.voterSets
+	isUnchanged := stop.membershipVersion == c.membership.Version && len(voterSets) == 1 && voterSets[0] == stop.voters
 	if stop.recorder == 0 || !isUnchanged {
 		return false
 	}
 	peers &^= c.answers.selectNodes((*checkAnswer).isEmpty)
 	hasMajority := metadata.ContainsMajority(peers.With(c.self), stop.voters)
-	return isDecisive(peers, c.self, memberships) || hasMajority && peers&stop.recorder != 0
+	return isDecisive(peers, c.self, voterSets) || hasMajority && peers&stop.recorder != 0
 }

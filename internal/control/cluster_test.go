@@ -50,7 +50,7 @@ type testCluster struct {
 	// events is descending in time.
 	events       []testEvent
 	nodes        []*testNode
-	roster       metadata.Roster
+	membership   metadata.Membership
 	lossRate     float64
 	options      Options
 	messageCount int
@@ -95,7 +95,7 @@ func startClusterWith(t testing.TB, names string, seed uint64, options Options) 
 	state := newTestState(t, names)
 	state.NextSlot = api.MaxMembers // The slots wrap around at once, so added members reuse some.
 	c := &testCluster{
-		t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Second, state: state, roster: state.GetRoster(), eventCounts: map[string]int{},
+		t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Second, state: state, membership: state.GetMembership(), eventCounts: map[string]int{},
 		options: options,
 	}
 	for _, member := range state.Members {
@@ -111,7 +111,7 @@ func startClusterWith(t testing.TB, names string, seed uint64, options Options) 
 func (c *testCluster) addNode(name string) *testNode {
 	node := &testNode{id: c.state.FindMember(name).ID, name: name, disk: NewMemoryDisk(), diskDelay: 2 * millisecond}
 	c.nodes = append(slices.DeleteFunc(c.nodes, func(old *testNode) bool { return c.state.FindMember(old.name) == nil }), node)
-	c.roster = c.state.GetRoster()
+	c.membership = c.state.GetMembership()
 	return node
 }
 
@@ -125,7 +125,7 @@ func (c *testCluster) startNodes(names string) {
 		p := &testProcess{cluster: c, owner: node}
 		var err error
 		p.Node, err = New(Config{
-			Host: p, Disk: node.disk, Name: name, Join: &c.roster, Extent: metadata.Extent{Last: api.Position{Index: node.logIndex}}, Seed: c.random.Uint64(), OnView: p.observeView,
+			Host: p, Disk: node.disk, Name: name, Join: &c.membership, Extent: metadata.Extent{Last: api.Position{Index: node.logIndex}}, Seed: c.random.Uint64(), OnView: p.observeView,
 			Options: c.options, ReadCPUTimes: p.readCPUTimes,
 			OnDiskRejected: func(error) {
 				c.wipeNodes(name)

@@ -26,9 +26,9 @@ type Config struct {
 	Name string
 	// Release is the zero value for that of this binary. Only the simulator sets it.
 	Release api.Release
-	// Join is required if Disk is empty, and otherwise ignored. It is any Roster, however old, that
+	// Join is required if Disk is empty, and otherwise ignored. It is any Membership, however old, that
 	// contains Name and a live member.
-	Join *metadata.Roster
+	Join *metadata.Membership
 	// Extent is what the data files hold at the start; zero on a witness. If Disk is empty, they are the
 	// files of an earlier incarnation.
 	Extent metadata.Extent
@@ -47,8 +47,8 @@ type Config struct {
 
 	// OnView receives each View.
 	OnView func(metadata.View)
-	// OnRoster, if not nil, receives the members and their addresses, also before the first View.
-	OnRoster func(metadata.Roster)
+	// OnMembership, if not nil, receives the members and their addresses, also before the first View.
+	OnMembership func(metadata.Membership)
 	// OnAwaited, if not nil, receives each change of Node.GetAwaited.
 	OnAwaited func(api.NodeSet)
 	// OnDiskRejected says that the disk is older than its stamp, damaged or barred. The Node does nothing

@@ -34,8 +34,8 @@ type diskCheck struct {
 	// nonce binds replies to this process. It is also its join token.
 	nonce   uint64
 	answers answerSet
-	// memberships is derived from answers.
-	memberships []api.NodeSet
+	// voterSets is derived from answers.
+	voterSets []api.NodeSet
 	// waived holds the members that an operator has declared lost, and foreign those of another cluster.
 	waived, foreign     api.NodeSet
 	queryAt, logQueryAt host.Time
@@ -60,7 +60,7 @@ type diskCheck struct {
 
 // start reads the memberships in the node's own Raft log, and compares the data log with the node's own stamp.
 func (c *diskCheck) start() {
-	c.memberships = c.answers.listMemberships(c.buildOwnAnswer())
+	c.voterSets = c.answers.listVoterSets(c.buildOwnAnswer())
 	if err := c.config.Extent.CheckCovers(c.stamps.stored.getExtent(c.durable.State)); err != nil {
 		c.rejectDisk(err)
 		c.finishRejection() // No member may be running.
@@ -116,7 +116,7 @@ func (c *diskCheck) advance() {
 
 func (c *diskCheck) hasPassedCheck() bool {
 	answered := c.answers.selectNodes(func(*checkAnswer) bool { return true })
-	isSufficient := isDecisive(answered|c.waived, c.self, c.memberships) || c.confirmsCleanStop(answered)
+	isSufficient := isDecisive(answered|c.waived, c.self, c.voterSets) || c.confirmsCleanStop(answered)
 	if !isSufficient || !c.hasMajorityWith(answered) {
 		return false
 	}
@@ -144,7 +144,7 @@ func (c *diskCheck) isResponsive(answer *checkAnswer) bool {
 
 func (c *diskCheck) sendStampQuery() {
 	c.network.sendToPeers(c.members, message{
-		kind: kindStampQuery, value: c.nonce, epoch: c.roster.Version, stampNodes: api.NodeSet(0).With(c.self),
+		kind: kindStampQuery, value: c.nonce, epoch: c.membership.Version, stampNodes: api.NodeSet(0).With(c.self),
 		body: metadata.EncodeJSON(c.query),
 	})
 }
@@ -157,8 +157,8 @@ func (c *diskCheck) answerStampQuery(from api.NodeID, query *message) {
 	isDurable := c.stamps.recordEvidence(from, query.value, query.query)
 	answer.HasRecordedRejection = isDurable && query.query.IsRejected
 	answer.Evidence = c.stamps.knownEvidence[from]
-	if query.epoch < c.roster.Version && !answer.isEmpty() {
-		answer.Roster = &c.roster
+	if query.epoch < c.membership.Version && !answer.isEmpty() {
+		answer.Membership = &c.membership
 	}
 	c.network.sendDirect(from, message{
 		kind: kindStampReply, value: query.value, stampNodes: c.members.With(from), body: metadata.EncodeJSON(answer),
@@ -186,7 +186,7 @@ func (c *diskCheck) receiveStampReply(from api.NodeID, reply *message) {
 	if c.phase == phaseJoining {
 		c.requestIncarnation(from, reply.findStamp(c.self))
 	} else {
-		c.memberships = c.answers.listMemberships(c.buildOwnAnswer())
+		c.voterSets = c.answers.listVoterSets(c.buildOwnAnswer())
 	}
 }
 
@@ -218,18 +218,18 @@ func newStampError(incarnation uint64, own, seen metadata.Stamp, from api.NodeID
 }
 
 // requestIncarnation records one answer to a joining node. Once a majority has answered, and the others have had
-// one round of queries to do so, the sender passes the request to the controller. The roster is now at least as
+// one round of queries to do so, the sender passes the request to the controller. The membership is now at least as
 // recent as the sender's.
 func (c *diskCheck) requestIncarnation(from api.NodeID, seen metadata.Stamp) {
 	if c.lastStamp.Less(seen) {
 		c.lastStamp = seen
 	}
 	intact := c.answers.selectNodes(func(a *checkAnswer) bool { return !a.isEmpty() })
-	if !intact.Contains(from) || !metadata.ContainsMajority(intact, c.answers[from].Memberships[0].Voters) {
+	if !intact.Contains(from) || !metadata.ContainsMajority(intact, c.answers[from].VoterSets[0].Voters) {
 		return
 	}
 	request := &metadata.JoinRequest{
-		Name: c.config.Name, Previous: c.roster.GetMember(c.self).Incarnation, Token: c.nonce, LastStamp: c.lastStamp,
+		Name: c.config.Name, Previous: c.membership.GetMember(c.self).Incarnation, Token: c.nonce, LastStamp: c.lastStamp,
 		LogEnd: c.config.Extent.FindEnd(), DamagedIncarnation: c.getDamagedIncarnation(),
 		InheritedStamp: c.config.InheritedStamp, KeepsOnlyLog: true,
 	}
@@ -246,24 +246,24 @@ func (c *diskCheck) receiveForeignMessage(from api.NodeID, m *message) {
 		c.host.Logger().Warn("ignoring a peer from another cluster", "member", from)
 	}
 	if c.phase != phaseRunning && metadata.ContainsMajority(c.foreign, c.quorum) {
-		c.failOnError(fmt.Errorf("%w: a majority of the members is not in cluster %s", ErrForeignDisk, c.roster.ClusterID))
+		c.failOnError(fmt.Errorf("%w: a majority of the members is not in cluster %s", ErrForeignDisk, c.membership.ClusterID))
 	}
 }
 
-// learnRoster adopts roster if it is more recent, and acts on what it says about this node. A departing node
+// learnMembership adopts membership if it is more recent, and acts on what it says about this node. A departing node
 // keeps the membership that includes it.
-func (c *diskCheck) learnRoster(roster metadata.Roster) {
-	if c.hasAppliedRoster(c.roster) && c.roster.FindMember(c.roster.Departing) != nil {
-		c.setRoster(c.latest.State.GetRoster())
+func (c *diskCheck) learnMembership(membership metadata.Membership) {
+	if c.hasAppliedMembership(c.membership) && c.membership.FindMember(c.membership.Departing) != nil {
+		c.setMembership(c.latest.State.GetMembership())
 	}
-	if roster.Version <= c.roster.Version || roster.Departing == c.config.Name {
+	if membership.Version <= c.membership.Version || membership.Departing == c.config.Name {
 		return
 	}
-	c.setRoster(c.retainDepartingMember(roster))
-	member := roster.FindMember(c.config.Name)
+	c.setMembership(c.retainDepartingMember(membership))
+	member := membership.FindMember(c.config.Name)
 	switch {
 	case member == nil:
-		c.failOnError(fmt.Errorf("%w: node %q has been removed from cluster %s", ErrRemoved, c.config.Name, roster.ClusterID))
+		c.failOnError(fmt.Errorf("%w: node %q has been removed from cluster %s", ErrRemoved, c.config.Name, membership.ClusterID))
 	case c.phase == phaseJoining && member.ID == c.self:
 		if member.JoinToken == c.nonce {
 			c.incarnation = member.Incarnation

@@ -54,7 +54,7 @@ func TestCase19PowerLossOnAllNodes(t *testing.T) {
 		c.startNodes(nineNodes)
 		c.waitForLease(epoch + 1)
 	}
-	require.EqualValues(t, 1, c.state.RosterVersion)
+	require.EqualValues(t, 1, c.state.MembershipVersion)
 }
 
 func TestStampedTruncationPassesCheck(t *testing.T) {
@@ -68,7 +68,7 @@ func TestStampedTruncationPassesCheck(t *testing.T) {
 	require.Zero(t, c.eventCounts["disk_rejected"])
 }
 
-func TestEmptyNodesDoNotVouchForDisk(t *testing.T) {
+func TestEmptyNodesDoNotVerifyADisk(t *testing.T) {
 	c := startCluster(t, threeNodes, 1)
 	c.wipeNodes("b1 c1")
 	c.startNodes(threeNodes)
@@ -130,7 +130,7 @@ func TestNodeJoinsMajorityWithMemberThatItNeverKnew(t *testing.T) {
 	c.runFor(time.Second)
 	p := c.getNode("c1").process
 	require.Equal(t, phaseChecking, p.phase)
-	p.scheduleCall(0, func() { p.OfferRoster(added.process.GetRoster()) })
+	p.scheduleCall(0, func() { p.OfferMembership(added.process.GetMembership()) })
 	c.waitUntil("the wait for a1", func() bool { return c.state.FormatNodes(p.GetAwaited()) == "a1" })
 	require.NoError(t, c.proposeCommand("c1", metadata.Command{DeclareLost: "a1"}))
 	c.waitForLease(2)

@@ -26,8 +26,8 @@ func (n *Node) receiveMessage(from, relay api.NodeID, payload []byte) {
 		n.check.receiveForeignMessage(from, m)
 		return
 	}
-	if m.roster != nil {
-		n.check.learnRoster(*m.roster)
+	if m.membership != nil {
+		n.check.learnMembership(*m.membership)
 	}
 	switch {
 	case n.phase == phaseStopped:
@@ -38,8 +38,8 @@ func (n *Node) receiveMessage(from, relay api.NodeID, payload []byte) {
 	case m.kind == kindProposal && m.proposal.Join != nil && m.incarnation == 0:
 		n.group.submitProposal(m.proposal)
 	case n.isBarred(from, m.incarnation):
-		if m.kind != kindRoster {
-			n.network.sendRoster(from)
+		if m.kind != kindMembership {
+			n.network.sendMembership(from)
 		}
 	case m.kind == kindStampReply:
 		n.check.receiveStampReply(from, m)
@@ -94,7 +94,7 @@ func (n *Node) dispatchMessage(from, relay api.NodeID, m *message) {
 		if relay == api.NoNode {
 			n.receiveMessage(api.NodeID(m.value), from, m.body)
 		}
-	default: // The other kinds carry only stamps or a roster.
+	default: // The other kinds carry only stamps or a membership.
 	}
 }
 

@@ -149,7 +149,7 @@ func TestBriefStallOfTheMembersDelaysAFailoverOnlyInProportion(t *testing.T) {
 	require.Less(t, slices.Max(gaps), 400*millisecond+2*stall)
 }
 
-func TestPoorlyConnectedNodeIsNotElected(t *testing.T) {
+func TestNodeWithoutLinksToAMajorityIsNotElected(t *testing.T) {
 	c := startCluster(t, nineNodes, 1)
 	// a2 reports first and has the lowest ID.
 	for _, node := range c.nodes[2:] {

@@ -9,7 +9,7 @@ import (
 )
 
 func FuzzDecodeMessage(f *testing.F) {
-	bodies := [][]byte{nil, encodeSealReport(&metadata.SealReport{Run: 1}), metadata.EncodeJSON(newTestState(f, twoNodes).GetRoster()), []byte(`{"Join":{}}`)}
+	bodies := [][]byte{nil, encodeSealReport(&metadata.SealReport{Run: 1}), metadata.EncodeJSON(newTestState(f, twoNodes).GetMembership()), []byte(`{"Join":{}}`)}
 	for kind := range kindLimit {
 		for _, body := range bodies {
 			f.Add((&message{kind: kind, epoch: 3, stampNodes: metadata.AllNodes, body: body}).encode(&stampTable{5: {Run: 1, Counter: 2}}))

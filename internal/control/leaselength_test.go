@@ -66,7 +66,7 @@ func TestHeartbeatsCarrySlowNodes(t *testing.T) {
 }
 
 // A member that wakes slightly late in the silence must not delay the failover by half a lease.
-func TestShortStallsOfMembersBarelyDelayFailover(t *testing.T) {
+func TestShortStallsOfMembersKeepTheFailoverTimeBounded(t *testing.T) {
 	c := startCluster(t, nineNodes, 1)
 	c.runFor(settlingTime)
 	c.killNodes("a1")

@@ -41,8 +41,8 @@ type localNode struct {
 	// diskCheck sets incarnation, which is 0 in phaseJoining, and run, which is 0 before phaseAnnouncing. Neither changes
 	// afterwards.
 	incarnation, run uint64
-	// diskCheck sets roster, which is at least as recent as latest.State. members and quorum are derived from it.
-	roster          metadata.Roster
+	// diskCheck sets membership, which is at least as recent as latest.State. members and quorum are derived from it.
+	membership      metadata.Membership
 	members, quorum api.NodeSet
 
 	// raftGroup sets latest, the applied state, and durable, the state on disk, which is never ahead of latest. Their
@@ -99,31 +99,31 @@ func (n *localNode) drawNode(nodes api.NodeSet) api.NodeID {
 }
 
 // isBarred reports whether an incarnation has been replaced or removed. One that is newer than this
-// node's roster has not.
+// node's membership has not.
 func (n *localNode) isBarred(node api.NodeID, incarnation uint64) bool {
-	member := n.roster.GetMember(node)
-	return incarnation <= n.roster.Version && (member == nil || member.Incarnation != incarnation)
+	member := n.membership.GetMember(node)
+	return incarnation <= n.membership.Version && (member == nil || member.Incarnation != incarnation)
 }
 
-func (n *localNode) setRoster(roster metadata.Roster) {
-	n.roster, n.quorum = roster, roster.GetQuorumMembers()
-	n.members = metadata.SelectMembers(roster.Members, func(*metadata.Member) bool { return true })
-	if n.config.OnRoster != nil {
-		n.config.OnRoster(roster)
+func (n *localNode) setMembership(membership metadata.Membership) {
+	n.membership, n.quorum = membership, membership.GetQuorumMembers()
+	n.members = metadata.SelectMembers(membership.Members, func(*metadata.Member) bool { return true })
+	if n.config.OnMembership != nil {
+		n.config.OnMembership(membership)
 	}
 }
 
-func (n *localNode) hasAppliedRoster(roster metadata.Roster) bool {
-	return n.latest.State != nil && n.latest.State.RosterVersion == roster.Version
+func (n *localNode) hasAppliedMembership(membership metadata.Membership) bool {
+	return n.latest.State != nil && n.latest.State.MembershipVersion == membership.Version
 }
 
-// retainDepartingMember keeps the member that roster has just deleted as a peer, until this node applies that roster.
-// The roster's source may restart before the deletion's commit is on its disk. Disk checks and elections then follow
+// retainDepartingMember keeps the member that membership has just deleted as a peer, until this node applies that membership.
+// The membership's source may restart before the deletion's commit is on its disk. Disk checks and elections then follow
 // the earlier membership, and need that member's answers.
-func (n *localNode) retainDepartingMember(roster metadata.Roster) metadata.Roster {
-	departing := n.roster.FindMember(roster.Departing)
-	if departing != nil && !n.hasAppliedRoster(roster) && roster.FindMember(roster.Departing) == nil {
-		roster.Members = append(slices.Clip(roster.Members), *departing)
+func (n *localNode) retainDepartingMember(membership metadata.Membership) metadata.Membership {
+	departing := n.membership.FindMember(membership.Departing)
+	if departing != nil && !n.hasAppliedMembership(membership) && membership.FindMember(membership.Departing) == nil {
+		membership.Members = append(slices.Clip(membership.Members), *departing)
 	}
-	return roster
+	return membership
 }

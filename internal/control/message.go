@@ -28,9 +28,9 @@ const (
 	kindSuspicion                             // epoch; flag: its leader is silent
 	kindSealReport                            // epoch; body: a sealReport
 	kindStamps                                // stamps: gossip
-	kindStampQuery                            // value: nonce; epoch: the sender's Roster.Version; stamps: the sender's; body: a checkQuery
+	kindStampQuery                            // value: nonce; epoch: the sender's Membership.Version; stamps: the sender's; body: a checkQuery
 	kindStampReply                            // value: nonce; stamps: all; body: a checkAnswer
-	kindRoster                                // body: a Roster that bars the recipient's incarnation
+	kindMembership                            // body: a Membership that bars the recipient's incarnation
 	kindVersionQuery                          // no fields
 	kindVersionReply                          // value: the sender's published State.Version
 	kindRelayRequest                          // value: destination; body: a message
@@ -64,7 +64,7 @@ type message struct {
 	// Decoding sets the field that body holds.
 	raft        *raftpb.Message
 	proposal    *metadata.Proposal
-	roster      *metadata.Roster
+	membership  *metadata.Membership
 	query       *checkQuery
 	answer      *checkAnswer
 	log         *raftRecord
@@ -153,9 +153,9 @@ func (m *message) decodeBody() error {
 		m.log = &raftRecord{}
 		m.log.decode(reader, recordVersion)
 		return reader.Err()
-	case m.kind == kindRoster:
-		m.roster = &metadata.Roster{}
-		if err := json.Unmarshal(m.body, m.roster); err != nil {
+	case m.kind == kindMembership:
+		m.membership = &metadata.Membership{}
+		if err := json.Unmarshal(m.body, m.membership); err != nil {
 			return err
 		}
 	case m.kind == kindStampQuery:
@@ -166,12 +166,12 @@ func (m *message) decodeBody() error {
 		if err := json.Unmarshal(m.body, m.answer); err != nil {
 			return err
 		}
-		m.roster = m.answer.Roster
+		m.membership = m.answer.Membership
 	case (m.kind == kindRelayRequest || m.kind == kindRelayed || m.kind == kindWaiver) && m.value >= api.MaxMembers:
 		return wire.ErrMalformed
 	}
 	hasInvalidID := func(member *metadata.Member) bool { return member.ID >= api.MaxMembers }
-	if m.roster != nil && metadata.FindElement(m.roster.Members, hasInvalidID) != nil {
+	if m.membership != nil && metadata.FindElement(m.membership.Members, hasInvalidID) != nil {
 		return wire.ErrMalformed
 	}
 	return nil

@@ -13,8 +13,8 @@ type link struct {
 	// relay is the member through which the peer last reached this node.
 	relay      api.NodeID
 	relayUntil host.Time
-	// rosterAt limits the rate of kindRoster messages.
-	rosterAt host.Time
+	// membershipAt limits the rate of kindMembership messages.
+	membershipAt host.Time
 }
 
 // network sends control messages, and tracks which peers answer.
@@ -42,7 +42,7 @@ func (n *network) observeLink(from, relay api.NodeID, hearsRecipient bool) {
 
 // getTwoWayPeers returns the members with which this node has recently exchanged messages directly.
 func (n *network) getTwoWayPeers() api.NodeSet {
-	return metadata.SelectMembers(n.roster.Members, func(m *metadata.Member) bool { return n.links[m.ID].twoWayUntil > n.now })
+	return metadata.SelectMembers(n.membership.Members, func(m *metadata.Member) bool { return n.links[m.ID].twoWayUntil > n.now })
 }
 
 func (n *network) encodeMessage(to api.NodeID, m *message) []byte {
@@ -85,11 +85,11 @@ func (n *network) chooseRelay(to api.NodeID) api.NodeID {
 	return n.drawNode(n.getTwoWayPeers().Without(to))
 }
 
-// sendRoster tells a barred incarnation of the membership that bars it, at most once per Raft tick.
-func (n *network) sendRoster(to api.NodeID) {
-	if peer := &n.links[to]; n.now >= peer.rosterAt {
-		peer.rosterAt = n.now + n.options.getRaftTick()
-		n.sendDirect(to, message{kind: kindRoster, body: metadata.EncodeJSON(n.roster)})
+// sendMembership tells a barred incarnation of the membership that bars it, at most once per Raft tick.
+func (n *network) sendMembership(to api.NodeID) {
+	if peer := &n.links[to]; n.now >= peer.membershipAt {
+		peer.membershipAt = n.now + n.options.getRaftTick()
+		n.sendDirect(to, message{kind: kindMembership, body: metadata.EncodeJSON(n.membership)})
 	}
 }
 

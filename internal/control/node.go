@@ -84,7 +84,7 @@ func New(config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n.network.clusterHash = xxh3.HashString(n.roster.ClusterID)
+	n.network.clusterHash = xxh3.HashString(n.membership.ClusterID)
 	return n, n.group.openLog(&contents.raft)
 }
 
@@ -127,7 +127,7 @@ func (n *Node) restoreFromDisk(contents *diskContents) error {
 	}
 	n.self = record.self
 	n.incarnation = record.incarnation
-	n.roster = contents.roster
+	n.membership = contents.membership
 	n.latest = contents.replicated
 	n.durable = contents.replicated
 	n.logReport = metadata.LogReport{DurableIndex: stamp.logIndex, DurableEpoch: stamp.logEpoch, Orphans: stamp.orphans}
@@ -135,24 +135,24 @@ func (n *Node) restoreFromDisk(contents *diskContents) error {
 	n.group.sequence = record.sequence
 	n.check.query.FoundStamp = stamp.stamps[n.self]
 	if state := n.latest.State; state != nil {
-		n.check.cleanStop = cleanStop{stamp.recorder, state.RosterVersion, state.GetVoters()}
+		n.check.cleanStop = cleanStop{stamp.recorder, state.MembershipVersion, state.GetVoters()}
 	}
 	return nil
 }
 
 // prepareJoin starts a node with an empty disk.
 func (n *Node) prepareJoin() error {
-	roster, extent := n.config.Join, &n.config.Extent
-	if roster == nil {
+	membership, extent := n.config.Join, &n.config.Extent
+	if membership == nil {
 		return errors.New("the disk is empty and Config.Join is nil: an empty node never bootstraps a cluster")
 	}
-	member := roster.FindMember(n.config.Name)
+	member := membership.FindMember(n.config.Name)
 	if member == nil {
-		return fmt.Errorf("%w: cluster %s has no node %q", ErrRemoved, roster.ClusterID, n.config.Name)
+		return fmt.Errorf("%w: cluster %s has no node %q", ErrRemoved, membership.ClusterID, n.config.Name)
 	}
 	n.phase = phaseJoining
 	n.self = member.ID
-	n.roster = *roster
+	n.membership = *membership
 	n.logReport = metadata.LogReport{
 		DurableIndex: extent.Last.Index, DurableEpoch: extent.Last.Epoch,
 		Orphans: new(metadata.OrphanEnds(extent.Orphans)),
@@ -161,8 +161,8 @@ func (n *Node) prepareJoin() error {
 	return nil
 }
 
-// GetRoster returns the latest known members.
-func (n *Node) GetRoster() metadata.Roster { return n.roster }
+// GetMembership returns the latest known members.
+func (n *Node) GetMembership() metadata.Membership { return n.membership }
 
 // GetController returns the Raft leader, or api.NoNode if none is known.
 func (n *Node) GetController() api.NodeID { return n.group.controller }
@@ -177,13 +177,13 @@ func (n *Node) GetAwaited() api.NodeSet { return n.waits.nodes }
 // GetLatestState returns the applied State, or nil. Before the first View it may be that of an old image.
 func (n *Node) GetLatestState() *metadata.State { return n.latest.State }
 
-// OfferRoster passes on a peer's Roster that the host has obtained by other means. A node needs it when
+// OfferMembership passes on a peer's Membership that the host has obtained by other means. A node needs it when
 // every member that it knows is down, and it has missed the addition of the others.
-func (n *Node) OfferRoster(roster metadata.Roster) {
+func (n *Node) OfferMembership(membership metadata.Membership) {
 	n.now = n.host.Now()
 	n.ensureStarted()
-	if n.phase != phaseStopped && roster.ClusterID == n.roster.ClusterID {
-		n.check.learnRoster(roster)
+	if n.phase != phaseStopped && membership.ClusterID == n.membership.ClusterID {
+		n.check.learnMembership(membership)
 	}
 }
 
@@ -251,7 +251,7 @@ func (n *Node) ensureStarted() {
 	}
 	n.deadline = n.now
 	n.detector.assumeEarlierPromise()
-	n.setRoster(n.roster)
+	n.setMembership(n.membership)
 	n.check.start()
 }
 
@@ -315,7 +315,7 @@ func (n *Node) setLatest(next metadata.ReplicatedState) error {
 		n.placement.observeElection(previous)
 	}
 	n.logNewLosses(previous)
-	n.check.learnRoster(state.GetRoster())
+	n.check.learnMembership(state.GetMembership())
 	return nil
 }
 

@@ -51,7 +51,7 @@ func TestLeaderStaysUnlessAnotherNodeIsMuchFaster(t *testing.T) {
 	}
 }
 
-func TestOneGoodReportAmongManyCausesNoHandover(t *testing.T) {
+func TestOneLowDelayReportAmongManyCausesNoHandover(t *testing.T) {
 	c := startCluster(t, nineNodes, 1)
 	for _, node := range c.nodes {
 		node.cpuLoad = CPUTimes{Running: time.Second, Waiting: 3 * time.Second}

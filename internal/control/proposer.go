@@ -132,7 +132,7 @@ func (p *proposer) advanceCommand(c *pendingCommand) (isFinished bool, err error
 // user on any node at once. It waits briefly for a silent member, and longer for this node and the leader.
 func (p *proposer) awaitPublication(c *pendingCommand) bool {
 	p.publishedVersions[p.self] = p.view.State.Version
-	awaited := p.quorum & metadata.SelectMembers(p.roster.Members, func(m *metadata.Member) bool { return p.publishedVersions[m.ID] < c.version })
+	awaited := p.quorum & metadata.SelectMembers(p.membership.Members, func(m *metadata.Member) bool { return p.publishedVersions[m.ID] < c.version })
 	timeout := p.options.Grace
 	if awaited.Contains(p.self) || awaited.Contains(p.latest.State.Leader) {
 		timeout = 2 * p.options.Lease

@@ -64,10 +64,10 @@ type raftGroup struct {
 	joinAt   host.Time
 }
 
-// quietLogger drops the library's messages without formatting them, and keeps its panics.
-type quietLogger struct{ *raft.DefaultLogger }
+// discardingLogger drops the library's messages without formatting them, and keeps its panics.
+type discardingLogger struct{ *raft.DefaultLogger }
 
-func (quietLogger) Infof(string, ...any) {}
+func (discardingLogger) Infof(string, ...any) {}
 
 func (g *raftGroup) startRaft() (err error) {
 	g.raw, err = raft.NewRawNode(&raft.Config{
@@ -75,7 +75,7 @@ func (g *raftGroup) startRaft() (err error) {
 		HeartbeatTick: 1, ElectionTick: quorumCheckTicks,
 		MaxSizePerMsg: 1 << 20, MaxInflightMsgs: 64, MaxUncommittedEntriesSize: 4 << 20,
 		AsyncStorageWrites: true, CheckQuorum: true, PreVote: true, StepDownOnRemoval: true, DisableProposalForwarding: true,
-		Logger: quietLogger{&raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}},
+		Logger: discardingLogger{&raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}},
 	})
 	// Peers that started with this node finish their checks a little later, and would ignore an immediate campaign.
 	g.scheduleCampaign(g.options.HeartbeatInterval / 2)
@@ -86,7 +86,7 @@ func (g *raftGroup) startRaft() (err error) {
 func (g *raftGroup) scheduleCampaign(timeout time.Duration) {
 	tick := g.options.getRaftTick()
 	g.campaignAt = g.now + timeout
-	if member := g.roster.GetMember(g.self); member != nil && !member.Witness {
+	if member := g.membership.GetMember(g.self); member != nil && !member.Witness {
 		g.campaignAt += tick/5 + time.Duration(g.random.Int64N(int64(3*tick/2)))
 	}
 }

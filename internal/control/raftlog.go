@@ -103,8 +103,8 @@ func (g *raftGroup) buildRecord(sequence uint64) (record raftRecord, err error) 
 		sequence: sequence, name: g.config.Name, self: g.self, incarnation: g.incarnation, term: log.term, vote: log.vote,
 		snapshotIndex: log.appliedIndex, snapshotTerm: log.appliedTerm, snapshot: log.encodeLatest(),
 	}
-	if g.latest.State == nil || g.latest.State.RosterVersion < g.roster.Version {
-		record.roster = metadata.EncodeJSON(g.roster)
+	if g.latest.State == nil || g.latest.State.MembershipVersion < g.membership.Version {
+		record.membership = metadata.EncodeJSON(g.membership)
 	}
 	if lastIndex := log.getLastIndex(); lastIndex > log.appliedIndex {
 		record.entries, err = log.Entries(log.appliedIndex+1, lastIndex+1, math.MaxUint64)

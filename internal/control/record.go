@@ -28,8 +28,8 @@ type raftRecord struct {
 	snapshotIndex, snapshotTerm uint64
 	snapshot                    []byte
 	entries                     []*raftpb.Entry
-	// roster is a Roster in JSON if the node knows a later one than the snapshot's.
-	roster []byte
+	// membership is a Membership in JSON if the node knows a later one than the snapshot's.
+	membership []byte
 }
 
 // stampRecord is the value of RecordStamp.
@@ -49,7 +49,7 @@ type stampRecord struct {
 func (r *raftRecord) encode() []byte {
 	buffer := append(make([]byte, 0, 256+len(r.snapshot)), recordVersion, byte(r.self))
 	buffer = appendUints(buffer, r.sequence, r.incarnation, r.term, r.vote, r.snapshotIndex, r.snapshotTerm)
-	buffer = wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(buffer, r.name), r.snapshot), r.roster)
+	buffer = wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(buffer, r.name), r.snapshot), r.membership)
 	buffer = wire.AppendUint(buffer, uint64(len(r.entries)))
 	for _, entry := range r.entries {
 		buffer = wire.AppendBytes(append(wire.AppendUint(buffer, entry.GetTerm()), byte(entry.GetType())), entry.GetData())
@@ -60,7 +60,7 @@ func (r *raftRecord) encode() []byte {
 func (r *raftRecord) decode(reader *wire.Reader, _ byte) {
 	r.self = readNode(reader)
 	readUints(reader, &r.sequence, &r.incarnation, &r.term, &r.vote, &r.snapshotIndex, &r.snapshotTerm)
-	r.name, r.snapshot, r.roster = string(reader.Bytes()), reader.Bytes(), reader.Bytes()
+	r.name, r.snapshot, r.membership = string(reader.Bytes()), reader.Bytes(), reader.Bytes()
 	r.entries = make([]*raftpb.Entry, reader.Count(3))
 	for i := range r.entries {
 		r.entries[i] = &raftpb.Entry{
@@ -103,7 +103,7 @@ type diskContents struct {
 	raft       raftRecord
 	stamp      stampRecord
 	replicated metadata.ReplicatedState
-	roster     metadata.Roster
+	membership metadata.Membership
 }
 
 // loadDisk returns nil for an empty disk. If the records can be read but disagree, it returns them with the error.
@@ -123,12 +123,12 @@ func loadDisk(disk Disk, release api.Release) (*diskContents, error) {
 		if err := release.CheckClusterVersion(contents.replicated.State.GetClusterVersion()); err != nil {
 			return nil, err
 		}
-		contents.roster = contents.replicated.State.GetRoster()
+		contents.membership = contents.replicated.State.GetMembership()
 	}
-	if len(contents.raft.roster) > 0 {
-		contents.roster = metadata.Roster{}
-		if err := json.Unmarshal(contents.raft.roster, &contents.roster); err != nil {
-			return nil, fmt.Errorf("%w: control roster: %w", ErrCorrupt, err)
+	if len(contents.raft.membership) > 0 {
+		contents.membership = metadata.Membership{}
+		if err := json.Unmarshal(contents.raft.membership, &contents.membership); err != nil {
+			return nil, fmt.Errorf("%w: control membership: %w", ErrCorrupt, err)
 		}
 	}
 	if contents.raft.sequence < contents.stamp.raftSequence {

@@ -45,7 +45,7 @@ func (g *raftGroup) adoptTerm(term uint64) error {
 func (c *diskCheck) hasForgottenEntries() bool {
 	last := c.group.log.getLastPosition()
 	included := c.answers.selectNodes(func(a *checkAnswer) bool { return c.isRecordedBy(a) && !last.isBefore(a.Last) })
-	return !last.isBefore(c.answers.getLatestApplied()) && isDecisive(included|c.waived, c.self, c.memberships)
+	return !last.isBefore(c.answers.getLatestApplied()) && isDecisive(included|c.waived, c.self, c.voterSets)
 }
 
 // requestLaterLog asks one member at a time, since a log includes the whole State.

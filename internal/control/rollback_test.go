@@ -151,9 +151,9 @@ func TestAnswerListsUncommittedMembership(t *testing.T) {
 	require.NoError(t, p.group.log.Append([]*raftpb.Entry{entry}))
 	answers := answerSet{
 		p.group.describeLog(),
-		{Applied: raftPosition{1, 1}, Memberships: []membership{{1, 0b111}}},
+		{Applied: raftPosition{1, 1}, VoterSets: []voterSet{{1, 0b111}}},
 	}
-	require.Equal(t, []api.NodeSet{0b11111, 0b01111}, answers.listMemberships(&checkAnswer{}))
+	require.Equal(t, []api.NodeSet{0b11111, 0b01111}, answers.listVoterSets(&checkAnswer{}))
 }
 
 func TestDecisiveSetHasAPeerInEveryMajority(t *testing.T) {

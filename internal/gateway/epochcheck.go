@@ -16,7 +16,7 @@ import (
 //
 // A successor needs the seals of a majority, and a node passes the next epoch to its gateway before it reports its seal.
 // So once a majority of gateways has answered, no successor existed when the query was sent. As in package control, that
-// majority must be of the leader's own roster. So the leader must be among those that answer.
+// majority must be of the leader's own membership. So the leader must be among those that answer.
 
 const (
 	// Queries are a queriesPerRoundTrip-th of the round trip to the leader apart, and at least minQueryInterval.
@@ -32,10 +32,10 @@ type epochCheck struct {
 	// readTag is that of the last read, and queriedTag is the last query's forward.EpochCheck.LastTag.
 	readTag, queriedTag uint64
 	queriedAt           host.Time
-	// answeredTags holds each node's highest answer for rosterVersion, and confirmedTag the highest of a majority.
-	answeredTags  [api.MaxMembers]uint64
-	rosterVersion uint64
-	confirmedTag  uint64
+	// answeredTags holds each node's highest answer for membershipVersion, and confirmedTag the highest of a majority.
+	answeredTags      [api.MaxMembers]uint64
+	membershipVersion uint64
+	confirmedTag      uint64
 	// held responses are treated as lost if the stream closes.
 	held []api.Response
 }
@@ -54,13 +54,13 @@ func (g *Gateway) advanceEpochCheck(now host.Time) (deadline host.Time) {
 	if now < dueAt {
 		return dueAt
 	}
-	if check.rosterVersion != state.RosterVersion {
-		check.rosterVersion = state.RosterVersion
+	if check.membershipVersion != state.MembershipVersion {
+		check.membershipVersion = state.MembershipVersion
 		clear(check.answeredTags[:])
 	}
 	check.queriedAt, check.queriedTag = now, g.lastTag
 	query := forward.EncodeEpochCheck(&forward.EpochCheck{
-		Stream: g.stream.id, Epoch: state.Epoch, RosterVersion: state.RosterVersion, LastTag: g.lastTag,
+		Stream: g.stream.id, Epoch: state.Epoch, MembershipVersion: state.MembershipVersion, LastTag: g.lastTag,
 	})
 	for _, member := range state.Members {
 		if !member.Witness {
@@ -73,7 +73,7 @@ func (g *Gateway) advanceEpochCheck(now host.Time) (deadline host.Time) {
 // AnswerEpochQuery returns the encoded answer of the node whose gateway has view, or nil.
 func AnswerEpochQuery(view *metadata.View, query forward.EpochCheck) []byte {
 	state := view.State
-	if state == nil || state.Epoch != query.Epoch || state.RosterVersion != query.RosterVersion {
+	if state == nil || state.Epoch != query.Epoch || state.MembershipVersion != query.MembershipVersion {
 		return nil
 	}
 	if state.FindIncarnation(metadata.MemberIncarnation{Node: view.Self, Incarnation: view.Incarnation}) == nil {
@@ -99,12 +99,12 @@ func (g *Gateway) receiveEpochCheck(from api.NodeID, payload []byte) {
 
 func (g *Gateway) countEpochAnswer(answer *forward.EpochCheck) {
 	check, state := &g.stream.epochCheck, g.view.State
-	if answer.RosterVersion != state.RosterVersion || answer.LastTag <= check.confirmedTag {
+	if answer.MembershipVersion != state.MembershipVersion || answer.LastTag <= check.confirmedTag {
 		return
 	}
 	check.answeredTags[answer.Node] = max(check.answeredTags[answer.Node], answer.LastTag)
 	answered := metadata.SelectMembers(state.Members, func(m *metadata.Member) bool { return check.answeredTags[m.ID] >= answer.LastTag })
-	if answered.Contains(state.Leader) && metadata.ContainsMajority(answered, state.GetRoster().GetQuorumMembers()) {
+	if answered.Contains(state.Leader) && metadata.ContainsMajority(answered, state.GetMembership().GetQuorumMembers()) {
 		check.confirmedTag = answer.LastTag
 		g.releaseConfirmedReads(g.host.Now())
 	}

@@ -8,7 +8,7 @@ import (
 )
 
 // DescribeWait explains a nonzero result of Node.GetAwaited to an operator.
-func (r Roster) DescribeWait(awaited api.NodeSet) string {
+func (r Membership) DescribeWait(awaited api.NodeSet) string {
 	var names []string
 	for _, member := range r.Members {
 		if awaited.Contains(member.ID) {

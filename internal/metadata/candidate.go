@@ -68,7 +68,7 @@ func (s *State) ChooseLeader(reports []SealReport, favored api.NodeSet) *candida
 			logs = append(logs, report)
 		}
 	}
-	if !ContainsMajority(sealed, s.GetRoster().GetQuorumMembers()) {
+	if !ContainsMajority(sealed, s.GetMembership().GetQuorumMembers()) {
 		return nil
 	}
 	var best *candidate

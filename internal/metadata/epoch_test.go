@@ -124,7 +124,7 @@ func TestWipedNodeIsAwaitedUntilDeclaredLost(t *testing.T) {
 
 		require.NoError(t, s.declareLost("a1", true))
 		require.NoError(t, s.declareLost("a2", true))
-		require.EqualValues(t, 3, s.RosterVersion, "DeclareLost barred a successor")
+		require.EqualValues(t, 3, s.MembershipVersion, "DeclareLost barred a successor")
 		abandoned, _ := s.Fences[0].Resolve(Coverage{Accounted: ^s.Fences[0].Replaced})
 		require.Equal(t, grant.Tables, ListGrantTables(abandoned))
 	}
@@ -219,7 +219,7 @@ func TestLeavingMemberStaysWhileNeeded(t *testing.T) {
 	require.NoError(t, s.deleteMember(&MemberIncarnation{0, 1}))
 
 	require.ErrorContains(t, s.removeMember("w1"), `"a1" is still being removed`)
-	require.NoError(t, s.confirmQuorum(&ConfirmQuorum{s.Epoch, s.RosterVersion}))
+	require.NoError(t, s.confirmQuorum(&ConfirmQuorum{s.Epoch, s.MembershipVersion}))
 	require.NoError(t, s.removeMember("w1"))
 	require.NoError(t, s.deleteMember(&MemberIncarnation{9, 1}))
 }

@@ -14,7 +14,7 @@ func NewState(clusterID string, members []Member, tables []Table, users []User) 
 		return nil, errors.New("the cluster ID is empty")
 	}
 	state := &State{
-		Version: 1, ClusterID: clusterID, RosterVersion: 1, NextTable: 1,
+		Version: 1, ClusterID: clusterID, MembershipVersion: 1, NextTable: 1,
 		Epoch: 1, Leader: api.NoNode, Resigned: true, Successor: api.NoNode,
 	}
 	for _, builtin := range scope.Builtins {

@@ -28,7 +28,7 @@ type MemberIncarnation struct {
 	Incarnation uint64
 }
 
-// ConfirmQuorum says that the lease of Epoch's leader rests on the quorum members of RosterVersion Version.
+// ConfirmQuorum says that the lease of Epoch's leader rests on the quorum members of MembershipVersion Version.
 type ConfirmQuorum struct{ Epoch, Version uint64 }
 
 func (s *State) FindIncarnation(id MemberIncarnation) *Member {
@@ -101,7 +101,7 @@ func (s *State) insertMember(definition *Member) (*Member, error) {
 	}
 	s.NextSlot = slot + 1
 	s.Members = append(s.Members, Member{
-		ID: slot, Name: definition.Name, Group: definition.Group, Witness: definition.Witness, Incarnation: s.RosterVersion,
+		ID: slot, Name: definition.Name, Group: definition.Group, Witness: definition.Witness, Incarnation: s.MembershipVersion,
 		PeerAddress: definition.PeerAddress, ClientAddress: definition.ClientAddress, HTTPAddress: definition.HTTPAddress,
 	})
 	slices.SortFunc(s.Members, func(a, b Member) int { return int(a.ID) - int(b.ID) })
@@ -114,7 +114,7 @@ func (s *State) addMember(definition *Member) error {
 			return err
 		}
 	}
-	s.RosterVersion++
+	s.MembershipVersion++
 	member, err := s.insertMember(definition)
 	if err != nil {
 		return err
@@ -174,8 +174,8 @@ func (s *State) deleteMember(id *MemberIncarnation) error {
 }
 
 func (s *State) recordQuorumChange() {
-	s.RosterVersion++
-	s.PendingQuorumVersion = s.RosterVersion
+	s.MembershipVersion++
+	s.PendingQuorumVersion = s.MembershipVersion
 }
 
 func (s *State) confirmQuorum(command *ConfirmQuorum) error {
@@ -189,7 +189,7 @@ func (s *State) confirmQuorum(command *ConfirmQuorum) error {
 func (s *State) finishQuorumChange() {
 	if s.PendingQuorumVersion = 0; s.Departing != "" {
 		s.Departing = ""
-		s.RosterVersion++
+		s.MembershipVersion++
 	}
 }
 
@@ -242,8 +242,8 @@ func (s *State) replaceIncarnation(member *Member, successor *JoinRequest) error
 		return fmt.Errorf("node %q is the only voter of the control group", member.Name)
 	}
 	s.retireIncarnation(member, successor)
-	s.RosterVersion++
-	member.Incarnation, member.JoinToken, member.Learner, member.CaughtUp = s.RosterVersion, successor.Token, true, false
+	s.MembershipVersion++
+	member.Incarnation, member.JoinToken, member.Learner, member.CaughtUp = s.MembershipVersion, successor.Token, true, false
 	if s.Leader == member.ID {
 		// Not a resignation: the barred process may still be running elsewhere, with a lease.
 		return s.beginEpoch(&BeginEpoch{Epoch: s.Epoch + 1, Successor: api.NoNode})

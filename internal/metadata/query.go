@@ -34,10 +34,10 @@ func ContainsMajority(nodes, members api.NodeSet) bool {
 	return 2*(nodes&members).Count() > members.Count()
 }
 
-// Roster is the part of State that a node needs to reach its peers. It is immutable.
-type Roster struct {
+// Membership is the part of State that a node needs to reach its peers. It is immutable.
+type Membership struct {
 	ClusterID string
-	// Version is the State.RosterVersion of Members.
+	// Version is the State.MembershipVersion of Members.
 	Version uint64
 	Members []Member
 	// Departing is as in State. Members still lists it on a node that has not applied Version.
@@ -45,30 +45,30 @@ type Roster struct {
 }
 
 // GetMember returns the member in slot node, or nil.
-func (r Roster) GetMember(node api.NodeID) *Member {
+func (r Membership) GetMember(node api.NodeID) *Member {
 	return FindElement(r.Members, func(m *Member) bool { return m.ID == node })
 }
 
 // FindMember returns the member called name, or nil.
-func (r Roster) FindMember(name string) *Member {
+func (r Membership) FindMember(name string) *Member {
 	return FindElement(r.Members, func(m *Member) bool { return m.Name == name })
 }
 
 // GetQuorumMembers returns the members whose majority grants a lease, seals an epoch or checks a disk.
-func (r Roster) GetQuorumMembers() api.NodeSet {
+func (r Membership) GetQuorumMembers() api.NodeSet {
 	return SelectMembers(r.Members, func(m *Member) bool { return !m.Joining && m.Name != r.Departing })
 }
 
-// GetRoster returns the cluster's identity and members.
-func (s *State) GetRoster() Roster {
-	return Roster{s.ClusterID, s.RosterVersion, s.Members, s.Departing}
+// GetMembership returns the cluster's identity and members.
+func (s *State) GetMembership() Membership {
+	return Membership{s.ClusterID, s.MembershipVersion, s.Members, s.Departing}
 }
 
 // GetMember returns the member in slot node, or nil.
-func (s *State) GetMember(node api.NodeID) *Member { return s.GetRoster().GetMember(node) }
+func (s *State) GetMember(node api.NodeID) *Member { return s.GetMembership().GetMember(node) }
 
 // FindMember returns the member called name, or nil.
-func (s *State) FindMember(name string) *Member { return s.GetRoster().FindMember(name) }
+func (s *State) FindMember(name string) *Member { return s.GetMembership().FindMember(name) }
 
 // GetTable returns the table with that ID, or nil.
 func (s *State) GetTable(id api.TableID) *Table {

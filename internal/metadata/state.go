@@ -26,10 +26,10 @@ type State struct {
 	NextSlot api.NodeID `json:",omitempty"`
 	// RemovedNames holds the name of each slot's last deleted member, for receipts that were in flight.
 	RemovedNames map[api.NodeID]string `json:",omitempty"`
-	// RosterVersion grows when a member is added, deleted or admitted to the quorum, changes its incarnation,
+	// MembershipVersion grows when a member is added, deleted or admitted to the quorum, changes its incarnation,
 	// or stops being Departing. A new incarnation takes this value, so none is ever reused, even in a reused slot.
-	RosterVersion uint64
-	// PendingQuorumVersion is the RosterVersion of a change to GetQuorumMembers that the write leader's
+	MembershipVersion uint64 `json:"RosterVersion"`
+	// PendingQuorumVersion is the MembershipVersion of a change to GetQuorumMembers that the write leader's
 	// lease may not reflect yet, or 0. The next change waits, so lease and seal majorities intersect.
 	PendingQuorumVersion uint64 `json:",omitempty"`
 	// Departing names the member that the pending change deleted. Its process keeps running until the entry

@@ -13,7 +13,7 @@ const maxUnreportedStep = time.Second
 
 // measureWallClockStep returns control.Config.WallClockStep. A cluster's only member has no other member's clock to
 // check its own against, so it compares the wall clock with the machine's uptime. See journal/cluster-time.md.
-func (i *instance) measureWallClockStep(roster *metadata.Roster) time.Duration {
+func (i *instance) measureWallClockStep(membership *metadata.Membership) time.Duration {
 	n := i.node
 	wallTime := n.clock.WallTime()
 	current := datadir.ClockAnchor{
@@ -23,7 +23,7 @@ func (i *instance) measureWallClockStep(roster *metadata.Roster) time.Duration {
 	if err != nil {
 		n.logger.Warn("cannot read the clock anchor", "error", err)
 	}
-	isAlone := hasOneMember(roster)
+	isAlone := hasOneMember(membership)
 	if isAlone && current.BootID != "" && current.BootID == recorded.BootID {
 		step := time.Duration(current.BootUnixMicros-recorded.BootUnixMicros) * time.Microsecond
 		if step.Abs() > maxUnreportedStep {
@@ -47,10 +47,10 @@ func (i *instance) measureWallClockStep(roster *metadata.Roster) time.Duration {
 }
 
 // hasOneMember does not count a member that has yet to join.
-func hasOneMember(roster *metadata.Roster) bool {
+func hasOneMember(membership *metadata.Membership) bool {
 	joinedCount := 0
-	for i := range roster.Members {
-		if !roster.Members[i].Joining {
+	for i := range membership.Members {
+		if !membership.Members[i].Joining {
 			joinedCount++
 		}
 	}

@@ -42,7 +42,7 @@ type dataPlane struct {
 	engine                  *engine.Engine
 	server                  *respserver.Server
 	feed                    *feed.Feed
-	history                 *historyKeeper
+	history                 *historyService
 	clients                 *handoffListener
 	reservedLog             reservedLog
 	isDiskFull              atomic.Bool
@@ -52,7 +52,7 @@ type dataPlane struct {
 func openDataPlane(i *instance) (d *dataPlane, err error) {
 	n := i.node
 	d = &dataPlane{instance: i, clients: newHandoffListener()}
-	if err := n.placeLog(); err != nil {
+	if err := n.relocateLog(); err != nil {
 		return nil, err
 	}
 	if d.log, err = wal.Open(datadir.GetLogPath(n.directory.Path), n.getLogOptions()); err != nil {
@@ -76,7 +76,7 @@ func openDataPlane(i *instance) (d *dataPlane, err error) {
 	}
 	d.archive = &archive.Source{Log: d.log, Store: d.store}
 	d.reservedLog.Log = archivedLog{d.log, d.archive, 2 * n.options.Engine.Replication.RetainBytes}
-	d.history = newHistoryKeeper(d)
+	d.history = newHistoryService(d)
 	d.engine, err = i.machines.OpenEngine(d.engineLoop, engine.Config{
 		Link: i.machines.Control, Log: &d.reservedLog, Store: d.store, Options: n.options.Engine,
 		GetArrivalTime: d.engineLoop.GetArrivalTime, Telemetry: d.history.recorder, DetectDiskRead: diskio.DetectDiskRead,

@@ -27,7 +27,7 @@ const (
 	reservationDuration = 5 * time.Second
 )
 
-// callRequest is a transport call. Without a field set it only asks for the node's Roster.
+// callRequest is a transport call. Without a field set it only asks for the node's Membership.
 type callRequest struct {
 	// Reserve is the ID of a cluster that is about to be bootstrapped.
 	Reserve   string          `json:"reserve,omitempty"`
@@ -45,9 +45,9 @@ type callRequest struct {
 }
 
 type callResponse struct {
-	// Roster is nil if the node belongs to no cluster.
-	Roster *metadata.Roster `json:"roster,omitempty"`
-	// Release accompanies Roster. ClusterVersion is 0 before the node's disk check has passed.
+	// Membership is nil if the node belongs to no cluster.
+	Membership *metadata.Membership `json:"roster,omitempty"`
+	// Release accompanies Membership. ClusterVersion is 0 before the node's disk check has passed.
 	Release        api.Release `json:"release,omitzero"`
 	ClusterVersion int         `json:"cluster_version,omitempty"`
 	// IsEmpty is set once the node has found its disk empty, and until it belongs to a cluster.
@@ -71,7 +71,7 @@ type bootstrapRequest struct {
 
 // discovery is the state by which an empty node comes to belong to a cluster.
 type discovery struct {
-	roster     atomic.Pointer[metadata.Roster]
+	membership atomic.Pointer[metadata.Membership]
 	isEmpty    atomic.Bool
 	bootstraps chan bootstrapRequest
 
@@ -162,7 +162,7 @@ func (n *node) handleCall(callerName string, data []byte) ([]byte, error) {
 		}
 	}
 	response := callResponse{
-		Roster: n.discovery.roster.Load(), Release: api.GetRelease(), IsEmpty: n.discovery.isEmpty.Load(),
+		Membership: n.discovery.membership.Load(), Release: api.GetRelease(), IsEmpty: n.discovery.isEmpty.Load(),
 		RequiresAuthentication: n.requiresAuthentication(),
 	}
 	if current := n.instance.Load(); current != nil {
@@ -176,7 +176,7 @@ func (n *node) handleInitialization(callerName string, request callRequest) erro
 	switch {
 	case err != nil:
 		return err
-	case (metadata.Roster{Members: n.options.Members}).FindMember(callerName) == nil:
+	case (metadata.Membership{Members: n.options.Members}).FindMember(callerName) == nil:
 		return fmt.Errorf("caller %.64q is not a configured node", callerName)
 	case !n.discovery.isEmpty.Load():
 		return control.ErrInitialized
@@ -208,15 +208,15 @@ func (n *node) handleInitialization(callerName string, request callRequest) erro
 	}
 }
 
-// waitForCluster returns the roster of the cluster that this empty node belongs to, once a peer names
+// waitForCluster returns the membership of the cluster that this empty node belongs to, once a peer names
 // one or Initialize has bootstrapped disk. It returns nil if ctx ends first.
-func (n *node) waitForCluster(ctx context.Context, disk control.Disk) *metadata.Roster {
+func (n *node) waitForCluster(ctx context.Context, disk control.Disk) *metadata.Membership {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	n.discovery.isEmpty.Store(true)
 	defer n.discovery.isEmpty.Store(false)
 	n.logger.Info("the node has no control records; waiting for `quorate init` or for a running cluster")
-	reminders := rate.Sometimes{Interval: time.Minute}
+	logLimiter := rate.Sometimes{Interval: time.Minute}
 	var results <-chan callResult
 	for nextProbe := time.After(0); ; {
 		select {
@@ -225,7 +225,7 @@ func (n *node) waitForCluster(ctx context.Context, disk control.Disk) *metadata.
 		case request := <-n.discovery.bootstraps:
 			err := control.Bootstrap(disk, request.state, n.self.Name)
 			if request.result <- err; err == nil {
-				return new(request.state.GetRoster())
+				return new(request.state.GetMembership())
 			}
 		case <-nextProbe:
 			results = n.probePeers(ctx)
@@ -236,11 +236,11 @@ func (n *node) waitForCluster(ctx context.Context, disk control.Disk) *metadata.
 			switch {
 			case !isOpen:
 				results, nextProbe = nil, time.After(probeInterval)
-			case result.Roster == nil || n.discovery.isReserved():
-			case result.Roster.FindMember(n.self.Name) != nil:
-				return result.Roster
+			case result.Membership == nil || n.discovery.isReserved():
+			case result.Membership.FindMember(n.self.Name) != nil:
+				return result.Membership
 			default:
-				reminders.Do(func() {
+				logLimiter.Do(func() {
 					n.logger.Warn("the running cluster does not list this node; waiting for `quorate node add`", "peer", result.name)
 				})
 			}
@@ -250,11 +250,11 @@ func (n *node) waitForCluster(ctx context.Context, disk control.Disk) *metadata.
 
 // checkMembership explains why a node gets no answer from its peers: a majority of the configured nodes
 // belongs to another cluster, the cluster's messages have a format that this release cannot read, or a later
-// roster exists, which it passes to offerRoster.
-func (n *node) checkMembership(ctx context.Context, offerRoster func(metadata.Roster)) error {
-	own, foreignCounts := n.discovery.roster.Load(), map[string]int{}
+// membership exists, which it passes to offerMembership.
+func (n *node) checkMembership(ctx context.Context, offerMembership func(metadata.Membership)) error {
+	own, foreignCounts := n.discovery.membership.Load(), map[string]int{}
 	for result := range n.probePeers(ctx) {
-		switch other := result.Roster; {
+		switch other := result.Membership; {
 		case other == nil:
 		case other.ClusterID != own.ClusterID:
 			if foreignCounts[other.ClusterID]++; foreignCounts[other.ClusterID] > len(n.options.Members)/2 {
@@ -263,7 +263,7 @@ func (n *node) checkMembership(ctx context.Context, offerRoster func(metadata.Ro
 		case result.ClusterVersion > api.GetRelease().MaxClusterVersion:
 			return api.GetRelease().CheckClusterVersion(result.ClusterVersion)
 		case other.Version > own.Version:
-			offerRoster(*other)
+			offerMembership(*other)
 		}
 	}
 	return nil

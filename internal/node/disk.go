@@ -84,12 +84,12 @@ func (w sampleWriter) writeFreeSpace(n *node) {
 	writeSpace("quorate_log_disk_available_bytes", "Free space of the log's file system.", n.getLogDiskPath())
 }
 
-// placeLog moves the log into or out of Options.LogDirectory.
-func (n *node) placeLog() error {
+// relocateLog moves the log into or out of Options.LogDirectory.
+func (n *node) relocateLog() error {
 	if n.directory.IsLogMisplaced() {
 		n.logger.Info("moving the log", "destination", cmp.Or(n.options.LogDirectory, n.directory.Path))
 	}
-	return n.directory.PlaceLog()
+	return n.directory.RelocateLog()
 }
 
 // runWork runs and measures a state machine's blocking work.

@@ -30,8 +30,8 @@ const (
 
 var errHistoryUnavailable = errors.New("the node keeps no history of this cluster yet")
 
-// historyKeeper connects a data node's history to its engine, its peers and its files.
-type historyKeeper struct {
+// historyService connects a data node's history to its engine, its peers and its files.
+type historyService struct {
 	data  *dataPlane
 	store *history.Store
 	// recorder belongs to the engine's loop.
@@ -47,9 +47,9 @@ type historyKeeper struct {
 	batches      []telemetry.Batch
 }
 
-func newHistoryKeeper(d *dataPlane) *historyKeeper {
+func newHistoryService(d *dataPlane) *historyService {
 	n := d.instance.node
-	k := &historyKeeper{
+	k := &historyService{
 		data: d, store: history.NewStore(n.self.Name, d.instance.readClusterTime), recorder: new(telemetry.Recorder),
 		loaded: make(chan struct{}), states: make(chan *metadata.State, maxQueuedStateCount), exchangeRequests: make(chan struct{}, 1),
 	}
@@ -66,7 +66,7 @@ func (i *instance) readClusterTime() time.Time {
 	return i.node.clock.WallTime()
 }
 
-func (k *historyKeeper) start() {
+func (k *historyService) start() {
 	i := k.data.instance
 	i.watchers.Go(k.maintainFiles)
 	i.watchers.Go(k.followPeers)
@@ -79,11 +79,11 @@ func (k *historyKeeper) start() {
 	})
 }
 
-func (k *historyKeeper) maintainFiles() {
+func (k *historyService) maintainFiles() {
 	i := k.data.instance
 	logger := loglimit.New(i.node.logger)
 	files := history.Files{
-		Store: k.store, Directory: datadir.GetHistoryPath(i.node.directory.Path), ClusterID: i.node.discovery.roster.Load().ClusterID,
+		Store: k.store, Directory: datadir.GetHistoryPath(i.node.directory.Path), ClusterID: i.node.discovery.membership.Load().ClusterID,
 	}
 	if err := files.Load(); err != nil {
 		logger.Info("cannot read the saved history; the other nodes will supply it", "error", err)
@@ -102,14 +102,14 @@ func (k *historyKeeper) maintainFiles() {
 }
 
 // offerState does not block the control loop.
-func (k *historyKeeper) offerState(state *metadata.State) {
+func (k *historyService) offerState(state *metadata.State) {
 	select {
 	case k.states <- state:
 	default:
 	}
 }
 
-func (k *historyKeeper) followStates() {
+func (k *historyService) followStates() {
 	var previous *metadata.State
 	for {
 		select {
@@ -127,7 +127,7 @@ func (k *historyKeeper) followStates() {
 }
 
 // followMajority records when the node is cut off, which no leader and no control state can.
-func (k *historyKeeper) followMajority() {
+func (k *historyService) followMajority() {
 	i := k.data.instance
 	// An election of a controller ends between two checks.
 	hadMajority, isCutOff := true, false
@@ -149,7 +149,7 @@ func (k *historyKeeper) followMajority() {
 }
 
 // collectTelemetry passes what the engine has recorded to the sampler.
-func (k *historyKeeper) collectTelemetry(ctx context.Context, needsAdvice bool) {
+func (k *historyService) collectTelemetry(ctx context.Context, needsAdvice bool) {
 	k.samplerMutex.Lock()
 	defer k.samplerMutex.Unlock()
 	type collection struct {
@@ -171,7 +171,7 @@ func (k *historyKeeper) collectTelemetry(ctx context.Context, needsAdvice bool) 
 }
 
 // followPeers exchanges records with the leader or, while none answers, with any data node.
-func (k *historyKeeper) followPeers() {
+func (k *historyService) followPeers() {
 	ctx := k.data.instance.ctx
 	<-k.loaded
 	var leaderVersions history.Versions
@@ -190,7 +190,7 @@ func (k *historyKeeper) followPeers() {
 	}
 }
 
-func (k *historyKeeper) exchangeWithLeader(ctx context.Context, versions history.Versions, needsAdvice bool) (history.Versions, error) {
+func (k *historyService) exchangeWithLeader(ctx context.Context, versions history.Versions, needsAdvice bool) (history.Versions, error) {
 	state := k.data.instance.getState()
 	if state == nil || state.GetMember(state.Leader) == nil {
 		return nil, errors.New("the cluster has no write leader")
@@ -205,9 +205,9 @@ func (k *historyKeeper) exchangeWithLeader(ctx context.Context, versions history
 	return nil, nil
 }
 
-func (k *historyKeeper) exchangeWithAnyPeer(ctx context.Context) {
+func (k *historyService) exchangeWithAnyPeer(ctx context.Context) {
 	n := k.data.instance.node
-	peers := slices.DeleteFunc(slices.Clone(n.discovery.roster.Load().Members), func(member metadata.Member) bool {
+	peers := slices.DeleteFunc(slices.Clone(n.discovery.membership.Load().Members), func(member metadata.Member) bool {
 		return member.Witness || member.Name == n.self.Name
 	})
 	if len(peers) > 0 {
@@ -215,12 +215,12 @@ func (k *historyKeeper) exchangeWithAnyPeer(ctx context.Context) {
 	}
 }
 
-func (k *historyKeeper) exchangeRecords(
+func (k *historyService) exchangeRecords(
 	ctx context.Context, peer *metadata.Member, versions history.Versions, needsAdvice bool,
 ) (history.Versions, error) {
 	n := k.data.instance.node
 	return k.store.Exchange(versions, func(request *history.Message) (*history.Message, error) {
-		request.ClusterID, request.NeedsAdvice = n.discovery.roster.Load().ClusterID, needsAdvice
+		request.ClusterID, request.NeedsAdvice = n.discovery.membership.Load().ClusterID, needsAdvice
 		needsAdvice = false
 		result := n.callMember(ctx, peer, callRequest{History: request})
 		if result.err == nil && result.History == nil {
@@ -232,8 +232,8 @@ func (k *historyKeeper) exchangeRecords(
 
 // answerHistoryCall returns nil if the node cannot take part in an exchange.
 func (n *node) answerHistoryCall(callerName string, request *history.Message) *history.Message {
-	current, roster := n.instance.Load(), n.discovery.roster.Load()
-	if current == nil || current.data == nil || request.ClusterID != roster.ClusterID || roster.FindMember(callerName) == nil {
+	current, membership := n.instance.Load(), n.discovery.membership.Load()
+	if current == nil || current.data == nil || request.ClusterID != membership.ClusterID || membership.FindMember(callerName) == nil {
 		return nil
 	}
 	k := current.data.history
@@ -249,7 +249,7 @@ func (n *node) answerHistoryCall(callerName string, request *history.Message) *h
 }
 
 // fetchRecent gets the leader's newest records, and ends with ctx at the latest.
-func (k *historyKeeper) fetchRecent(ctx context.Context) error {
+func (k *historyService) fetchRecent(ctx context.Context) error {
 	result := make(chan error, 1)
 	go func() {
 		<-k.loaded
@@ -265,7 +265,7 @@ func (k *historyKeeper) fetchRecent(ctx context.Context) error {
 }
 
 // recordEvent also passes the event on at once.
-func (k *historyKeeper) recordEvent(event api.ClusterEvent) {
+func (k *historyService) recordEvent(event api.ClusterEvent) {
 	k.store.AddEvent(event)
 	select {
 	case k.exchangeRequests <- struct{}{}:
@@ -274,7 +274,7 @@ func (k *historyKeeper) recordEvent(event api.ClusterEvent) {
 }
 
 // handOver gives a former leader's last records to its successor.
-func (k *historyKeeper) handOver() {
+func (k *historyService) handOver() {
 	ctx, cancel := context.WithTimeout(k.data.instance.ctx, historyHandoverTimeout)
 	defer cancel()
 	collected := make(chan struct{})

@@ -111,8 +111,8 @@ func (c caller) waitUntilEmpty(ctx context.Context, addresses map[string]string,
 			switch {
 			case hasOtherRelease || errors.Is(result.err, transport.ErrRefused):
 				return 0, result.err
-			case result.Roster != nil:
-				return 0, fmt.Errorf("%w: node %s belongs to cluster %s", ErrAlreadyInitialized, result.name, result.Roster.ClusterID)
+			case result.Membership != nil:
+				return 0, fmt.Errorf("%w: node %s belongs to cluster %s", ErrAlreadyInitialized, result.name, result.Membership.ClusterID)
 			case !result.IsEmpty:
 				pending = errors.Join(pending, cmp.Or(result.err, fmt.Errorf("node %s is still opening its files", result.name)))
 			case result.RequiresAuthentication && !hasUsers:

@@ -74,13 +74,13 @@ func (i *instance) run(ctx context.Context) error {
 	if err != nil {
 		return markControlDamage(err)
 	}
-	roster, err := i.findCluster(ctx, disk, info)
-	if roster == nil {
+	membership, err := i.findCluster(ctx, disk, info)
+	if membership == nil {
 		return err
 	}
-	n.setRoster(*roster)
+	n.setMembership(*membership)
 	i.hasControl = info != nil
-	if err := i.createMachines(disk, roster); err != nil {
+	if err := i.createMachines(disk, membership); err != nil {
 		return err
 	}
 	i.handler = n.newHandler(i)
@@ -94,7 +94,7 @@ func (i *instance) run(ctx context.Context) error {
 	i.watchers.Go(i.watchSetAside)
 	i.watchers.Go(i.applyPasswordReset)
 	i.watchers.Go(func() { i.scrubFiles(disk) })
-	n.logger.Info("started", "cluster_id", roster.ClusterID, "client_address", n.self.ClientAddress, "http_address", n.self.HTTPAddress)
+	n.logger.Info("started", "cluster_id", membership.ClusterID, "client_address", n.self.ClientAddress, "http_address", n.self.HTTPAddress)
 	select {
 	case <-i.ctx.Done():
 		return context.Cause(i.ctx)
@@ -112,34 +112,34 @@ func (i *instance) run(ctx context.Context) error {
 	return err
 }
 
-// findCluster returns the roster to start with, or nil if it fails or ctx ends.
-func (i *instance) findCluster(ctx context.Context, disk control.Disk, info *control.DiskInfo) (*metadata.Roster, error) {
+// findCluster returns the membership to start with, or nil if it fails or ctx ends.
+func (i *instance) findCluster(ctx context.Context, disk control.Disk, info *control.DiskInfo) (*metadata.Membership, error) {
 	n := i.node
 	origin, err := n.directory.ReadOrigin()
-	roster := n.discovery.roster.Load()
+	membership := n.discovery.membership.Load()
 	switch {
 	case err != nil:
 		return nil, err
 	case info != nil && info.Name != n.self.Name:
 		return nil, fmt.Errorf("%w: %s holds node %q, not %q", control.ErrForeignDisk, n.directory.Path, info.Name, n.self.Name)
 	case info != nil:
-		roster = &info.Roster
+		membership = &info.Membership
 	case n.directory.HasData() && origin.ClusterID == "":
 		return nil, errUnknownOrigin
-	case roster == nil:
-		if roster = n.waitForCluster(ctx, disk); roster == nil {
+	case membership == nil:
+		if membership = n.waitForCluster(ctx, disk); membership == nil {
 			return nil, nil
 		}
 	}
-	if member := roster.FindMember(n.self.Name); member != nil && member.Witness != n.self.Witness {
+	if member := membership.FindMember(n.self.Name); member != nil && member.Witness != n.self.Witness {
 		return nil, fmt.Errorf("node %q has witness=%t in the cluster, but witness=%t in the configuration", member.Name, member.Witness, n.self.Witness)
 	}
-	return roster, nil
+	return membership, nil
 }
 
-func (i *instance) createMachines(disk control.Disk, roster *metadata.Roster) error {
+func (i *instance) createMachines(disk control.Disk, membership *metadata.Membership) error {
 	n := i.node
-	lineage, err := n.checkOrigin(roster.ClusterID, i.hasControl)
+	lineage, err := n.checkOrigin(membership.ClusterID, i.hasControl)
 	if err != nil {
 		return err
 	}
@@ -148,9 +148,9 @@ func (i *instance) createMachines(disk control.Disk, roster *metadata.Roster) er
 	}
 	i.machines = wiring.New(i.controlLoop, lineage)
 	config := control.Config{
-		Disk: disk, Name: n.self.Name, Join: roster, Options: n.options.Control,
+		Disk: disk, Name: n.self.Name, Join: membership, Options: n.options.Control,
 		Seed:   rand.Uint64(),
-		OnView: i.publishView, OnRoster: n.setRoster, OnAwaited: i.publishWait, ReadCPUTimes: readCPUTimes,
+		OnView: i.publishView, OnMembership: n.setMembership, OnAwaited: i.publishWait, ReadCPUTimes: readCPUTimes,
 		OnDiskRejected: func(reason error) { i.fail(fmt.Errorf("%w: %w", errDiskRejected, reason)) },
 	}
 	var extent metadata.Extent
@@ -160,7 +160,7 @@ func (i *instance) createMachines(disk control.Disk, roster *metadata.Roster) er
 		}
 		extent = i.data.engine.GetExtent()
 	}
-	config.WallClockStep = i.measureWallClockStep(roster)
+	config.WallClockStep = i.measureWallClockStep(membership)
 	if err := extent.CheckCovers(lineage.Extent); err != nil && !i.hasControl {
 		return fmt.Errorf("%w: %w", errDiskRejected, err)
 	}
@@ -228,13 +228,15 @@ func (i *instance) getReceivingLoop(channel host.Channel) *eventloop.Loop {
 
 func (i *instance) watchMembership() {
 	plane := i.machines.Control
-	offerRoster := func(roster metadata.Roster) { plane.Loop.Post(func() { plane.Node.OfferRoster(roster) }) }
+	offerMembership := func(membership metadata.Membership) {
+		plane.Loop.Post(func() { plane.Node.OfferMembership(membership) })
+	}
 	for isDue := true; isDue; isDue = sleep.For(i.ctx, membershipCheckInterval) {
 		controller, err := callOnLoop(i.ctx, i, i.controlLoop, func(done func(api.NodeID)) { done(plane.Node.GetController()) })
 		if err != nil || controller != api.NoNode {
 			continue
 		}
-		if err := i.node.checkMembership(i.ctx, offerRoster); err != nil {
+		if err := i.node.checkMembership(i.ctx, offerMembership); err != nil {
 			i.fail(err)
 		}
 	}

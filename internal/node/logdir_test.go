@@ -159,7 +159,7 @@ func TestSeparateLogSuppliesOrphansAfterTheDataDiskIsLost(t *testing.T) {
 	c.holder.options.LogDirectory = logDirectory
 	directory, err := datadir.LockWithLog(c.holder.options.DataDirectory, logDirectory)
 	require.NoError(t, err)
-	require.NoError(t, directory.PlaceLog())
+	require.NoError(t, directory.RelocateLog())
 	require.NoError(t, directory.Close())
 	replaceDataDisk(t, c.holder)
 	startNodes(c.holder)

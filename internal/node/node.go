@@ -58,7 +58,7 @@ type node struct {
 // that a rebuild cannot repair, such as a failed fsync.
 func Run(ctx context.Context, options Options) (err error) {
 	n := &node{options: options, logger: cmp.Or(options.Logger, slog.Default())}
-	if n.self = (metadata.Roster{Members: options.Members}).FindMember(options.Name); n.self == nil {
+	if n.self = (metadata.Membership{Members: options.Members}).FindMember(options.Name); n.self == nil {
 		return fmt.Errorf("the configuration has no node %.64q", options.Name)
 	}
 	if err := CheckPlainText(n.self); err != nil && options.TLS == nil && !options.Insecure {
@@ -116,13 +116,13 @@ func (n *node) flushReceived(channel host.Channel) {
 	}
 }
 
-func (n *node) setRoster(roster metadata.Roster) {
-	peers := make([]transport.Peer, len(roster.Members))
-	for i, member := range roster.Members {
+func (n *node) setMembership(membership metadata.Membership) {
+	peers := make([]transport.Peer, len(membership.Members))
+	for i, member := range membership.Members {
 		peers[i] = transport.Peer{ID: member.ID, Name: member.Name, Address: member.PeerAddress}
 	}
-	n.transport.SetPeers(roster.ClusterID, peers)
-	n.discovery.roster.Store(&roster)
+	n.transport.SetPeers(membership.ClusterID, peers)
+	n.discovery.membership.Store(&membership)
 }
 
 // getDialAddresses prefers the configured addresses to the replicated ones, so that a node can move.

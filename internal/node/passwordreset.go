@@ -18,7 +18,7 @@ const passwordResetRetryInterval = 50 * time.Millisecond
 // RequestPasswordReset makes the stopped node in dataDirectory change an administrator's password at its next start.
 // The change goes through Raft, because an edit of one node's control state would make it diverge.
 func RequestPasswordReset(dataDirectory, userName string, readPassword func() (string, error)) (err error) {
-	info := filedisk.Salvage(datadir.GetControlPath(dataDirectory))
+	info := filedisk.ReadDamaged(datadir.GetControlPath(dataDirectory))
 	if info == nil || info.State == nil {
 		return fmt.Errorf("%s is not the readable data directory of a member", dataDirectory)
 	}

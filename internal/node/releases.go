@@ -43,8 +43,8 @@ func (n *node) getReleases() map[string]api.Release {
 	n.releases.mutex.Lock()
 	maps.Copy(releases, n.releases.byName)
 	n.releases.mutex.Unlock()
-	if roster := n.discovery.roster.Load(); roster != nil {
-		maps.DeleteFunc(releases, func(name string, _ api.Release) bool { return roster.FindMember(name) == nil })
+	if membership := n.discovery.membership.Load(); membership != nil {
+		maps.DeleteFunc(releases, func(name string, _ api.Release) bool { return membership.FindMember(name) == nil })
 	}
 	releases[n.self.Name] = api.GetRelease()
 	return releases

@@ -47,11 +47,11 @@ func (n *node) repairFiles(cause error) error {
 		return err
 	}
 	findings := repair.Findings{
-		Control: filedisk.Salvage(datadir.GetControlPath(root)), IsControlDamaged: errors.Is(cause, errControlDamaged),
+		Control: filedisk.ReadDamaged(datadir.GetControlPath(root)), IsControlDamaged: errors.Is(cause, errControlDamaged),
 		Lineage: origin.Lineage,
 	}
 	if info := findings.Control; info != nil {
-		origin.ClusterID, origin.Name = info.Roster.ClusterID, info.Name
+		origin.ClusterID, origin.Name = info.Membership.ClusterID, info.Name
 	}
 	if errors.Is(cause, storage.ErrDiverged) || origin.ClusterID == "" && n.directory.HasData() {
 		return n.setEverythingAside(cause)

@@ -8,36 +8,36 @@ import (
 	"github.com/tervola/quorate/internal/storage"
 )
 
-// allowanceDivisor relates the bytes that a reservedLog still takes to the space that it leaves.
-const allowanceDivisor = 32
+// quotaDivisor relates the bytes that a reservedLog still takes to the space that it leaves.
+const quotaDivisor = 32
 
 var errSpaceReserved = fmt.Errorf("%w: the remaining space is reserved for the store's compactions", storage.ErrDiskFull)
 
 // reservedLog leaves the second half of the disk reserve to the store, which needs space to free space. A leader stops
-// at the reserve by itself, but a replica would follow one that has more. There the log takes only an allowance, for
+// at the reserve by itself, but a replica would follow one that has more. There the log takes only a quota, for
 // the frames that start an epoch or drop a table, and then acts as on a full disk.
 type reservedLog struct {
 	storage.Log
-	// allowanceBytes is 0 while there is more space.
-	allowanceBytes atomic.Int64
+	// quotaBytes is 0 while there is more space.
+	quotaBytes atomic.Int64
 	// usedBytes belongs to Append.
 	usedBytes int64
 }
 
 func (l *reservedLog) observeSpace(spaces ...diskSpace) {
-	var allowanceBytes uint64
+	var quotaBytes uint64
 	for _, space := range spaces {
 		if reservedBytes := min(space.reserveBytes, maxDiskReserveBytes) / 2; space.availableBytes < reservedBytes {
-			allowanceBytes = reservedBytes/allowanceDivisor + 1
+			quotaBytes = reservedBytes/quotaDivisor + 1
 		}
 	}
-	l.allowanceBytes.Store(int64(allowanceBytes))
+	l.quotaBytes.Store(int64(quotaBytes))
 }
 
 // Append implements storage.Log.
 func (l *reservedLog) Append(frames []logentry.Frame) error {
-	allowanceBytes := l.allowanceBytes.Load()
-	if allowanceBytes == 0 {
+	quotaBytes := l.quotaBytes.Load()
+	if quotaBytes == 0 {
 		l.usedBytes = 0
 		return l.Log.Append(frames)
 	}
@@ -45,7 +45,7 @@ func (l *reservedLog) Append(frames []logentry.Frame) error {
 	for i := range frames {
 		usedBytes += int64(len(frames[i].Data))
 	}
-	if usedBytes > allowanceBytes {
+	if usedBytes > quotaBytes {
 		return errSpaceReserved
 	}
 	err := l.Log.Append(frames)

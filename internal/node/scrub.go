@@ -68,10 +68,10 @@ func (i *instance) runScrubPass(disk *filedisk.Disk) error {
 	bytesPerSecond := cmp.Or(n.options.ScrubBytesPerSecond, DefaultScrubBytesPerSecond)
 	limiter := rate.NewLimiter(rate.Limit(bytesPerSecond), scrubBurstBytes)
 	// Waiting once per burst, not once per block, keeps the timers few.
-	unpaidBytes := 0
+	unchargedBytes := 0
 	throttle := func(byteCount int) error {
 		n.scrub.readBytes.Add(uint64(byteCount))
-		for unpaidBytes += byteCount; unpaidBytes >= scrubBurstBytes; unpaidBytes -= scrubBurstBytes {
+		for unchargedBytes += byteCount; unchargedBytes >= scrubBurstBytes; unchargedBytes -= scrubBurstBytes {
 			if err := limiter.WaitN(i.ctx, scrubBurstBytes); err != nil {
 				return err
 			}

@@ -20,7 +20,7 @@ type memberWait struct {
 func (i *instance) publishWait(awaited api.NodeSet) {
 	controlNode, wait := i.machines.Control.Node, &memberWait{nodes: awaited}
 	if awaited != 0 {
-		wait.reason = controlNode.GetRoster().DescribeWait(awaited)
+		wait.reason = controlNode.GetMembership().DescribeWait(awaited)
 	}
 	i.wait.Store(wait)
 	if i.data != nil {

@@ -41,15 +41,15 @@ const (
 // ErrRefused reports that the other node answered a handshake or a call with an error.
 var ErrRefused = errors.New("refused")
 
-// greeting starts both handshakes.
-type greeting struct {
+// handshakeHeader starts both handshakes.
+type handshakeHeader struct {
 	Release api.Release `json:"release"`
 }
 
-func (g *greeting) getGreeting() *greeting { return g }
+func (g *handshakeHeader) getHandshakeHeader() *handshakeHeader { return g }
 
 type hello struct {
-	greeting
+	handshakeHeader
 	ClusterID string       `json:"cluster_id"`
 	Settings  string       `json:"settings"`
 	From      Peer         `json:"from"`
@@ -62,7 +62,7 @@ type hello struct {
 }
 
 type helloReply struct {
-	greeting
+	handshakeHeader
 	Error    string `json:"error,omitempty"`
 	Response []byte `json:"response,omitempty"`
 	// StreamID equals hello.StreamID if the acceptor has that stream, of which it has read Offset bytes.
@@ -71,7 +71,7 @@ type helloReply struct {
 	Offset   uint64 `json:"offset,omitempty"`
 }
 
-type handshake interface{ getGreeting() *greeting }
+type handshake interface{ getHandshakeHeader() *handshakeHeader }
 
 func writeHandshake(writer io.Writer, value any) error {
 	body, err := json.Marshal(value)
@@ -104,7 +104,7 @@ func readHandshake(reader io.Reader, value handshake) error {
 		return fmt.Errorf("read handshake of peer protocol version %d: %w", version, err)
 	}
 	if version != protocolVersion {
-		value.getGreeting().Release = identifyRelease(version)
+		value.getHandshakeHeader().Release = identifyRelease(version)
 	}
 	return nil
 }

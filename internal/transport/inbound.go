@@ -84,7 +84,7 @@ func (t *Transport) logInboundError(err error, attributes ...any) {
 // answerHandshake returns the stream that connection begins or continues, or nil after a call.
 func (t *Transport) answerHandshake(connection net.Conn) (stream *inboundStream, err error) {
 	var request hello
-	reply := helloReply{greeting: greeting{api.GetRelease()}}
+	reply := helloReply{handshakeHeader: handshakeHeader{api.GetRelease()}}
 	if err = connection.SetDeadline(time.Now().Add(handshakeTimeout)); err == nil {
 		err = readHandshake(connection, &request)
 	}

@@ -67,5 +67,5 @@ func TestEveryScopeSurvivesRestartOfAllNodes(t *testing.T) {
 	f.injectFault("start", names...)
 	report := f.checkHistory()
 	assert.Empty(t, report.Losses)
-	assert.Positive(t, report.Verdicts[historycheck.ConfirmedOnDisk].CheckCount)
+	assert.Positive(t, report.PromiseResults[historycheck.ConfirmedOnDisk].CheckCount)
 }

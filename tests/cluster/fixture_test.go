@@ -130,6 +130,6 @@ func (f *fixture) checkHistory() *faultsuite.Report {
 	report, err := f.Finish(f.t.Context())
 	require.NoError(f.t, err)
 	require.Empty(f.t, report.ListViolations())
-	require.Positive(f.t, report.Verdicts[historycheck.Serializable].CheckCount)
+	require.Positive(f.t, report.PromiseResults[historycheck.Serializable].CheckCount)
 	return report
 }

@@ -23,7 +23,7 @@ func TestScenariosThatDestroyNoRecordLoseNothing(t *testing.T) {
 	assert.Len(t, report.Episodes, len(names))
 	assert.Empty(t, report.Losses)
 	for _, promise := range []historycheck.Promise{historycheck.FinalOutcomes, historycheck.TimelyExpiry, historycheck.MinimumRespected} {
-		assert.Contains(t, report.Verdicts, promise)
+		assert.Contains(t, report.PromiseResults, promise)
 	}
 }
 

@@ -182,7 +182,7 @@ func TestUpgradeGoesForwardBackAndForwardUnderLoad(t *testing.T) {
 	require.NoError(t, err)
 	assert.Empty(t, report.ListViolations())
 	assert.Empty(t, report.Losses)
-	assert.Positive(t, report.Verdicts[historycheck.Serializable].CheckCount)
+	assert.Positive(t, report.PromiseResults[historycheck.Serializable].CheckCount)
 }
 
 // requireNodeRefusesToStart starts the earlier release on the node's own files, and then on an empty directory.

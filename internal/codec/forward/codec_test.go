@@ -95,7 +95,7 @@ func FuzzDecodeBatches(f *testing.F) {
 	f.Add(EncodeHintQuery(new(newHintQuery())))
 	f.Add(EncodeHints(new(newHints())))
 	f.Add(EncodeReplies(new(newReplyBatch())))
-	f.Add(EncodeEpochCheck(&EpochCheck{Stream: StreamID{1, 2, 3}, Epoch: 4, RosterVersion: 5, LastTag: 6, IsAnswer: true, Node: 7}))
+	f.Add(EncodeEpochCheck(&EpochCheck{Stream: StreamID{1, 2, 3}, Epoch: 4, MembershipVersion: 5, LastTag: 6, IsAnswer: true, Node: 7}))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		if check, err := DecodeEpochCheck(payload); err == nil {
 			checkRoundTrip(t, check, EncodeEpochCheck, DecodeEpochCheck)

@@ -10,10 +10,10 @@ import (
 //	check = marker version router run number epoch roster_version last_tag is_answer node
 const epochCheckMarker = 0xfd
 
-// EpochCheck asks whether a node's latest state still has Epoch and RosterVersion. Only such a node answers.
+// EpochCheck asks whether a node's latest state still has Epoch and MembershipVersion. Only such a node answers.
 type EpochCheck struct {
-	Stream               StreamID
-	Epoch, RosterVersion uint64
+	Stream                   StreamID
+	Epoch, MembershipVersion uint64
 	// LastTag is that of the last request that the gateway had sent before the query.
 	LastTag  uint64
 	IsAnswer bool
@@ -27,7 +27,7 @@ func IsEpochCheck(payload []byte) bool { return len(payload) > 0 && payload[0] =
 // EncodeEpochCheck encodes check.
 func EncodeEpochCheck(check *EpochCheck) []byte {
 	buffer := appendHeader([]byte{epochCheckMarker}, check.Stream)
-	buffer = wire.AppendUint(wire.AppendUint(buffer, check.Epoch), check.RosterVersion)
+	buffer = wire.AppendUint(wire.AppendUint(buffer, check.Epoch), check.MembershipVersion)
 	buffer = wire.AppendBool(wire.AppendUint(buffer, check.LastTag), check.IsAnswer)
 	return append(buffer, byte(check.Node))
 }
@@ -43,7 +43,7 @@ func DecodeEpochCheck(payload []byte) (EpochCheck, error) {
 		return EpochCheck{}, err
 	}
 	check := EpochCheck{
-		Stream: stream, Epoch: reader.Uint(), RosterVersion: reader.Uint(), LastTag: reader.Uint(),
+		Stream: stream, Epoch: reader.Uint(), MembershipVersion: reader.Uint(), LastTag: reader.Uint(),
 		IsAnswer: reader.Bool(), Node: readEnum(reader, api.NodeID(api.MaxMembers-1)),
 	}
 	return check, reader.Err()

@@ -8,12 +8,12 @@ import (
 	"github.com/tervola/quorate/internal/control"
 )
 
-// Salvage reads what it can of a directory that may be damaged, and changes nothing. It returns nil if the node's
+// ReadDamaged reads what it can of a directory that may be damaged, and changes nothing. It returns nil if the node's
 // identity or its stamp is lost.
 //
 // Its vote may be lost in any case, so the result serves only to describe the data files. If one file of the stamp
 // is unreadable, the other may be one save behind, and the result has the counter that this save would have had.
-func Salvage(directory string) *control.DiskInfo {
+func ReadDamaged(directory string) *control.DiskInfo {
 	disk := control.NewMemoryDisk()
 	var readableCounts [control.RecordCount]int
 	for record := range control.RecordCount {

@@ -39,13 +39,13 @@ func runOnEachFile(t *testing.T, test func(t *testing.T, disk *Disk, directory s
 	}
 }
 
-func TestSalvageOutlivesAnyOneFile(t *testing.T) {
+func TestReadDamagedToleratesTheLossOfAnyOneFile(t *testing.T) {
 	runOnEachFile(t, func(t *testing.T, disk *Disk, directory string, damage func()) {
 		require.NoError(t, disk.Close())
 		damage()
-		info := Salvage(directory)
+		info := ReadDamaged(directory)
 		require.NotNil(t, info)
-		require.Equal(t, "a1 cluster", info.Name+" "+info.Roster.ClusterID)
+		require.Equal(t, "a1 cluster", info.Name+" "+info.Membership.ClusterID)
 	})
 }
 

@@ -42,7 +42,7 @@ func (l *routerLink) sendState(state *metadata.State, encodedByUser map[string][
 func selectRouterState(state *metadata.State, user string) *metadata.State {
 	selected := &metadata.State{
 		Version: state.Version, GrantUpdateCount: state.GrantUpdateCount, Epoch: state.Epoch, Leader: state.Leader,
-		RemovedNames: state.RemovedNames, ClusterVersion: state.ClusterVersion, RosterVersion: state.RosterVersion,
+		RemovedNames: state.RemovedNames, ClusterVersion: state.ClusterVersion, MembershipVersion: state.MembershipVersion,
 	}
 	for _, member := range state.Members {
 		selected.Members = append(selected.Members, metadata.Member{

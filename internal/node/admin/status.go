@@ -61,7 +61,7 @@ func findUnreachable(state *metadata.State, nodes []api.NodeStatus) (unreachable
 
 // mayHaveOwnLeader reports whether nodes can elect a leader without any other member.
 func mayHaveOwnLeader(state *metadata.State, nodes api.NodeSet) bool {
-	members := state.GetRoster().GetQuorumMembers()
+	members := state.GetMembership().GetQuorumMembers()
 	return 2*(nodes&members).Count() > members.Count()
 }
 
@@ -184,7 +184,7 @@ func listWarnings(state *metadata.State, leader *api.LeaderStatus, awaited, unre
 	}
 	warnings = append(warnings, listFloorWarnings(state, leader)...)
 	if awaited != 0 {
-		warnings = append(warnings, "A disk check or a failover is "+state.GetRoster().DescribeWait(awaited)+".")
+		warnings = append(warnings, "A disk check or a failover is "+state.GetMembership().DescribeWait(awaited)+".")
 	}
 	switch irreplaceable := state.FindIrreplaceableNodes(); {
 	case leader.Epoch != 0 || awaited != 0:

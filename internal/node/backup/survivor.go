@@ -50,14 +50,14 @@ func (s *survivor) openFiles(path string) error {
 
 // findControlRecords also reads damaged records, and those that a node has set aside without being able to rejoin.
 func findControlRecords(directory *datadir.Directory) (*control.DiskInfo, error) {
-	if info := filedisk.Salvage(datadir.GetControlPath(directory.Path)); info != nil && info.State != nil {
+	if info := filedisk.ReadDamaged(datadir.GetControlPath(directory.Path)); info != nil && info.State != nil {
 		return info, nil
 	}
 	origin, originErr := directory.ReadOrigin()
 	directories, err := directory.ListRejected()
 	for _, rejected := range slices.Backward(directories) {
-		info := filedisk.Salvage(rejected.GetControlPath())
-		if info != nil && info.State != nil && info.Roster.ClusterID == origin.ClusterID {
+		info := filedisk.ReadDamaged(rejected.GetControlPath())
+		if info != nil && info.State != nil && info.Membership.ClusterID == origin.ClusterID {
 			info.Incarnation = 0 // The files may lack what that incarnation confirmed.
 			return info, nil
 		}

@@ -41,7 +41,7 @@ func GetHistoryPath(root string) string { return filepath.Join(root, currentName
 type Directory struct {
 	// Path is the directory's root.
 	Path string
-	// logDirectory is the absolute path of the directory in which PlaceLog puts the log, or "" for Path.
+	// logDirectory is the absolute path of the directory in which RelocateLog puts the log, or "" for Path.
 	logDirectory string
 	locks        []*os.File
 }

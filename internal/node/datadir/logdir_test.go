@@ -16,7 +16,7 @@ func createLog(t *testing.T, logDirectory string) string {
 	require.NoError(t, err)
 	require.False(t, d.HasData())
 	require.NoError(t, d.WriteOrigin(Origin{ClusterID: "id", Name: "a1"}))
-	require.NoError(t, d.PlaceLog())
+	require.NoError(t, d.RelocateLog())
 	require.NoError(t, os.MkdirAll(GetLogPath(d.Path), 0o700))
 	require.NoError(t, os.WriteFile(filepath.Join(GetLogPath(d.Path), segmentName), []byte("frames"), 0o600))
 	require.NoError(t, d.Close())
@@ -82,7 +82,7 @@ func TestInterruptedMoveKeepsTheLog(t *testing.T) {
 
 			d = lockForTest(t, path, directories[1])
 			requireSegment(t, GetLogPath(path))
-			require.NoError(t, d.PlaceLog())
+			require.NoError(t, d.RelocateLog())
 			requireSegment(t, GetLogPath(path))
 			require.Equal(t, isSeparate[1], d.HasSeparateLog())
 			require.Equal(t, []string{"log", originName}, listNames(t, d.getCurrentPath("")))
@@ -122,7 +122,7 @@ func TestLogDirectoryMustBeOutsideTheCurrentFiles(t *testing.T) {
 		_, err := LockWithLog(path, logDirectory)
 		require.Error(t, err, logDirectory)
 	}
-	require.NoError(t, lockForTest(t, path, filepath.Join(path, "mount")).PlaceLog())
+	require.NoError(t, lockForTest(t, path, filepath.Join(path, "mount")).RelocateLog())
 	requireSegment(t, GetLogPath(path))
 }
 

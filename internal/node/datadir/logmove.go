@@ -29,9 +29,9 @@ func (d *Directory) IsLogMisplaced() bool {
 	return isPresent(link) && (!isManaged || !isSameFile(filepath.Dir(target), d.logDirectory))
 }
 
-// PlaceLog moves the log to where LockWithLog was told, or creates an empty one in a log directory. The log must be
+// RelocateLog moves the log to where LockWithLog was told, or creates an empty one in a log directory. The log must be
 // closed.
-func (d *Directory) PlaceLog() error {
+func (d *Directory) RelocateLog() error {
 	if err := d.finishMove(); err != nil {
 		return err
 	}

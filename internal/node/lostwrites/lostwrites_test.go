@@ -180,11 +180,11 @@ func newOperation(kind api.OperationKind, key, value int) api.Operation {
 
 // loseRandomWrites returns the cluster after a loss, and the values that it would have had without.
 func loseRandomWrites(random *rand.Rand) (c *modelCluster, expected [keyCount]string) {
-	c, unharmed := newModelCluster(), newModelCluster()
+	c, reference := newModelCluster(), newModelCluster()
 	for key := range keyCount / 2 {
 		_ = c.commit(newOperation(api.OpPut, key, 1))
 	}
-	unharmed.rows, unharmed.last.Index = maps.Clone(c.rows), afterIndex
+	reference.rows, reference.last.Index = maps.Clone(c.rows), afterIndex
 	for value := range 12 {
 		var operations []api.Operation
 		for range 1 + random.IntN(3) {
@@ -193,17 +193,17 @@ func loseRandomWrites(random *rand.Rand) (c *modelCluster, expected [keyCount]st
 				operation.Condition = api.Condition(1 + random.IntN(3))
 			}
 			if operation.Condition == api.IfVersion {
-				operation.Version = unharmed.rows["t"+string(operation.Key)].version
+				operation.Version = reference.rows["t"+string(operation.Key)].version
 			}
 			operations = append(operations, operation)
 		}
-		if unharmed.commit(operations...) == nil {
-			c.results = unharmed.results
-			c.reportWrite(unharmed.last.Index, "", true, operations...)
+		if reference.commit(operations...) == nil {
+			c.results = reference.results
+			c.reportWrite(reference.last.Index, "", true, operations...)
 		}
 	}
 	c.last = api.Position{Epoch: 2, Index: afterIndex}
-	return c, unharmed.listValues()
+	return c, reference.listValues()
 }
 
 func TestResubmissionWithoutNewerWritesRestoresTheLostState(t *testing.T) {

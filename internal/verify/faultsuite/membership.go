@@ -25,9 +25,9 @@ func restoreDiskAcrossReplacement(s *script) {
 	s.destroyDisks("restore-image", nodes[:1])
 }
 
-// reviveOldMajority shrinks the membership while almost half of it is down. Those nodes then start together with an old
+// restartOldMajority shrinks the membership while almost half of it is down. Those nodes then start together with an old
 // image of one more, which makes them a majority of the membership that they know.
-func reviveOldMajority(s *script) {
+func restartOldMajority(s *script) {
 	replicas := s.drawReplicas()
 	if len(s.listMembers())%2 == 0 {
 		s.removeMember(replicas[0])

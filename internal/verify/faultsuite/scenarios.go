@@ -46,7 +46,7 @@ var scenarios = []scenario{
 	{"wipe-node", wipeNode, requireDataNodes(2)},
 	{"old-disk", restoreOldDisk, requireDataNodes(2)},
 	{"old-disk-replacement", restoreDiskAcrossReplacement, requireDataNodes(5)},
-	{"old-majority", reviveOldMajority, requireDataNodes(9)},
+	{"old-majority", restartOldMajority, requireDataNodes(9)},
 	{"recent-disk", newTailDamage("restore-image"), requireDataNodes(3)},
 	{"flip-last-record", newTailDamage("flip-last-record"), requireDataNodes(3)},
 	{"damage-file", damageFile, requireDataNodes(2)},

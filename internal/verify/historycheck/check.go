@@ -40,8 +40,8 @@ const (
 	maxParallelShardCount = 16
 )
 
-// Verdict is the result for one Promise.
-type Verdict struct {
+// PromiseResult is the result for one Promise.
+type PromiseResult struct {
 	CheckCount     int `json:"check_count"`
 	ViolationCount int `json:"violation_count"`
 	// Examples describes the first few violations.
@@ -50,40 +50,40 @@ type Verdict struct {
 
 // Report is the result of Check.
 type Report struct {
-	Verdicts map[Promise]*Verdict `json:"verdicts"`
+	PromiseResults map[Promise]*PromiseResult `json:"verdicts"`
 	// Counts says how often each reply and each rare path occurred.
 	Counts map[string]int `json:"counts"`
 }
 
-func newReport() *Report { return &Report{map[Promise]*Verdict{}, map[string]int{}} }
+func newReport() *Report { return &Report{map[Promise]*PromiseResult{}, map[string]int{}} }
 
-func (r *Report) getVerdict(promise Promise) *Verdict {
-	verdict := r.Verdicts[promise]
-	if verdict == nil {
-		verdict = new(Verdict)
-		r.Verdicts[promise] = verdict
+func (r *Report) getPromiseResult(promise Promise) *PromiseResult {
+	promiseResult := r.PromiseResults[promise]
+	if promiseResult == nil {
+		promiseResult = new(PromiseResult)
+		r.PromiseResults[promise] = promiseResult
 	}
-	return verdict
+	return promiseResult
 }
 
 // expect counts one check of promise, and a violation unless holds. It returns holds.
 func (r *Report) expect(promise Promise, holds bool, format string, arguments ...any) bool {
-	verdict := r.getVerdict(promise)
-	verdict.CheckCount++
+	promiseResult := r.getPromiseResult(promise)
+	promiseResult.CheckCount++
 	if !holds {
-		if verdict.ViolationCount++; len(verdict.Examples) < maxExampleCount {
-			verdict.Examples = append(verdict.Examples, fmt.Sprintf(format, arguments...))
+		if promiseResult.ViolationCount++; len(promiseResult.Examples) < maxExampleCount {
+			promiseResult.Examples = append(promiseResult.Examples, fmt.Sprintf(format, arguments...))
 		}
 	}
 	return holds
 }
 
 func (r *Report) addReport(other *Report) {
-	for promise, added := range other.Verdicts {
-		verdict := r.getVerdict(promise)
-		verdict.CheckCount += added.CheckCount
-		verdict.ViolationCount += added.ViolationCount
-		verdict.Examples = append(verdict.Examples, added.Examples[:min(len(added.Examples), maxExampleCount-len(verdict.Examples))]...)
+	for promise, added := range other.PromiseResults {
+		promiseResult := r.getPromiseResult(promise)
+		promiseResult.CheckCount += added.CheckCount
+		promiseResult.ViolationCount += added.ViolationCount
+		promiseResult.Examples = append(promiseResult.Examples, added.Examples[:min(len(added.Examples), maxExampleCount-len(promiseResult.Examples))]...)
 	}
 	for name, count := range other.Counts {
 		r.Counts[name] += count
@@ -92,8 +92,8 @@ func (r *Report) addReport(other *Report) {
 
 // ListViolations returns the examples of every violated promise.
 func (r *Report) ListViolations() (violations []string) {
-	for promise, verdict := range r.Verdicts {
-		for _, example := range verdict.Examples {
+	for promise, promiseResult := range r.PromiseResults {
+		for _, example := range promiseResult.Examples {
 			violations = append(violations, fmt.Sprintf("%s: %s", promise, example))
 		}
 	}

@@ -106,7 +106,7 @@ func (f *fixture) checkHistory(t *testing.T, directory string) *Report {
 func TestValidHistoryPassesEveryCheck(t *testing.T) {
 	report := newFixture().checkHistory(t, t.TempDir())
 	assert.Empty(t, report.ListViolations())
-	assert.ElementsMatch(t, slices.Collect(maps.Keys(report.Verdicts)), []Promise{
+	assert.ElementsMatch(t, slices.Collect(maps.Keys(report.PromiseResults)), []Promise{
 		HonestReceipts, ConfirmedOnDisk, FloorRespected, FailuresInert, SingleLeader, OrderedApply, ExactLosses, Serializable, Linearizable, AtMostOnce,
 		FinalState, ValidReplies, DeclaredLosses, ReplaysMarked, FinalOutcomes, HonestOutcomes,
 	})
@@ -126,7 +126,7 @@ func checkMutations(t *testing.T, newValidFixture func() *fixture, mutations []m
 		t.Run(test.message, func(t *testing.T) {
 			f := newValidFixture()
 			test.mutate(f, f.records[test.record])
-			assert.Regexp(t, test.message, f.checkHistory(t, directory).Verdicts[test.promise].Examples)
+			assert.Regexp(t, test.message, f.checkHistory(t, directory).PromiseResults[test.promise].Examples)
 		})
 	}
 }
@@ -206,7 +206,7 @@ func TestRepetitionIsAViolationOnEveryTable(t *testing.T) {
 		for _, record := range f.records {
 			record.Item.Table = uint8(table)
 		}
-		assert.Regexp(t, "also took effect at 2:26", f.checkHistory(t, t.TempDir()).Verdicts[AtMostOnce].Examples, settings.Name)
+		assert.Regexp(t, "also took effect at 2:26", f.checkHistory(t, t.TempDir()).PromiseResults[AtMostOnce].Examples, settings.Name)
 	}
 }
 
@@ -225,7 +225,7 @@ func TestPipelinedCommandsMustUseAnItemInOrder(t *testing.T) {
 	f := newFixture()
 	write, read := f.records["swap"], f.records["range"]
 	read.Start = write.Start
-	assert.Equal(t, &Verdict{CheckCount: 1}, f.checkHistory(t, t.TempDir()).Verdicts[PipelineOrder])
+	assert.Equal(t, &PromiseResult{CheckCount: 1}, f.checkHistory(t, t.TempDir()).PromiseResults[PipelineOrder])
 	read.Position, read.HeadID, read.ShadowID = newPosition(1, 10), 2, 2
 	assert.Regexp(t, "pipeline wrote 1:20", f.checkHistory(t, t.TempDir()).ListViolations())
 	read.Connection++

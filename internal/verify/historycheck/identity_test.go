@@ -51,7 +51,7 @@ func TestValidIdentitiesPassEveryCheck(t *testing.T) {
 	for _, promise := range []Promise{
 		ReplaysMarked, FinalOutcomes, HonestOutcomes, DistinctRequests, TimelyExpiry, MinimumRespected,
 	} {
-		assert.Contains(t, report.Verdicts, promise)
+		assert.Contains(t, report.PromiseResults, promise)
 	}
 }
 
@@ -98,7 +98,7 @@ func TestPipelinedReadsMustNotGoBack(t *testing.T) {
 	f := newFixture()
 	first, second := f.records["range"], f.records["stale"]
 	second.Kind, second.Start, second.End = Get, first.Start, first.End
-	assert.Regexp(t, "and read 1:20", f.checkHistory(t, t.TempDir()).Verdicts[PipelineOrder].Examples)
+	assert.Regexp(t, "and read 1:20", f.checkHistory(t, t.TempDir()).PromiseResults[PipelineOrder].Examples)
 }
 
 func TestAMajorityMeetsTheMinimumRuleOnlyOfTwoMembers(t *testing.T) {

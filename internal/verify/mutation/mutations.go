@@ -321,5 +321,5 @@ var mutations = []mutation{
 	{"deleted_node_keeps_membership", "control/raftlog.go", "g.isDeleted = true", ""},
 	{"deleted_node_campaigns", "control/raftgroup.go", "g.applyEntries(m.GetEntries()))", "g.applyEntries(m.GetEntries()))\nif g.isDeleted { return }"},
 	disableCondition("departing_member_stays_a_peer", "control/localnode.go", "departing != nil"),
-	disableCondition("deleted_node_awaits_majority", "control/diskcheck.go", "roster.Departing == c.config.Name"),
+	disableCondition("deleted_node_awaits_majority", "control/diskcheck.go", "membership.Departing == c.config.Name"),
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // A new leader meets this: every gateway's backlog at once, dead relays, and links with little to spare.
-func TestBacklogDrainsWithDeadRelays(t *testing.T) {
+func TestBacklogDrainsWithFailedRelays(t *testing.T) {
 	for _, test := range []struct {
 		mode        replication.FanOut
 		linkCopies  float64

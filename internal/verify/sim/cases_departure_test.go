@@ -10,7 +10,7 @@ import (
 	"github.com/tervola/quorate/internal/metadata"
 )
 
-// forgetDeletion removes one of three members. The other two restart without the deletion's commit, but with a roster
+// forgetDeletion removes one of three members. The other two restart without the deletion's commit, but with a membership
 // that shows it. Their disk checks then need the removed member, which is stopped.
 func (s *scenario) forgetDeletion() (removed *node) {
 	leader := s.findLeader()
@@ -33,7 +33,7 @@ func (s *scenario) forgetDeletion() (removed *node) {
 		s.runFor(200 * time.Millisecond)
 	}
 	for _, n := range []*node{follower, controller} {
-		require.Equal(s.t, removed.name, n.process.control.GetRoster().Departing)
+		require.Equal(s.t, removed.name, n.process.control.GetMembership().Departing)
 		require.NotNil(s.t, n.process.control.GetLatestState().FindMember(removed.name))
 	}
 	return removed

@@ -133,8 +133,8 @@ func (s streamSample) getLeaderCopies() float64 {
 	return float64(s.leaderBytes) / float64(len(s.calls)*streamValueBytes)
 }
 
-// listBlamed returns the replicas that the scopes' degrades have named after the first offset events.
-func (s *streamScenario) listBlamed(offset int) (names []string) {
+// listNamedReplicas returns the replicas that the scopes' degrades have named after the first offset events.
+func (s *streamScenario) listNamedReplicas(offset int) (names []string) {
 	for _, event := range s.getScopeEvents()[offset:] {
 		if event.Degraded {
 			names = append(names, event.Replica)
@@ -250,7 +250,7 @@ func TestFaultyRelayCostsTheOtherReplicasLittle(t *testing.T) {
 					require.Less(t, sample.getLeaderCopies(), getMaxCopies(mode)+1.0/3)
 				}
 				require.Zero(t, s.eventCounts["relays_bypassed"])
-				require.Subset(t, s.faultyNames, s.listBlamed(0))
+				require.Subset(t, s.faultyNames, s.listNamedReplicas(0))
 				if fault != "capped_inbound" { // Its frames are late by every route.
 					require.LessOrEqual(t, s.eventCounts["relay_repaired"], 20)
 				}

@@ -107,7 +107,7 @@ func TestFailoverKnowsTheInlineScopesInUse(t *testing.T) {
 	s.requireLeader(2, "c")
 }
 
-func TestLeadershipDoesNotReturnToALoneNode(t *testing.T) {
+func TestLeadershipDoesNotReturnToTheOnlyRunningNodeOfItsGroup(t *testing.T) {
 	s := startPlacementScenario(t, threeByThree, "a")
 	s.killNodes("a1,a2,a3")
 	s.waitForLeader(2)

@@ -105,7 +105,7 @@ func TestOldImageDuringAFailedMountEqualsTwoImages(t *testing.T) {
 }
 
 // The oracle must still require a loss record wherever the cluster can tell the image from a disk after a failed mount.
-func TestOracleExcusesOnlyAnImageThatPassesForTheVanishedDisk(t *testing.T) {
+func TestOracleAcceptsOnlyAnImageThatIsIndistinguishableFromTheVanishedDisk(t *testing.T) {
 	t.Run("declared lost", func(t *testing.T) {
 		s := newScenario(t, threeByThree)
 		holder := s.findNode("a1")

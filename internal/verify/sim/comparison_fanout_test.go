@@ -47,5 +47,5 @@ func printComparison(t *testing.T, mode replication.FanOut, roundTrip time.Durat
 			sample.getLeaderCopies(), sample.messageCount/len(sample.calls))
 	}
 	fmt.Printf(" | repairs %d, gaps %d, blamed %v\n",
-		s.eventCounts["relay_repaired"], s.eventCounts["replication_gap"], s.listBlamed(offset))
+		s.eventCounts["relay_repaired"], s.eventCounts["replication_gap"], s.listNamedReplicas(offset))
 }

@@ -63,7 +63,7 @@ func (n *node) destroyFrames(start, end int) {
 	frames := n.disk.log.frames
 	// The frames after a gap stay on the disk, but cannot be merged.
 	n.recordFrameLoss(frames[start:end], frames[start:])
-	n.repairDisk(fileDamage{holeStart: start, holeEnd: end})
+	n.repairDisk(fileDamage{gapStart: start, gapEnd: end})
 }
 
 // damageNextOrphanLog waits for an orphan log, since most last only for milliseconds.

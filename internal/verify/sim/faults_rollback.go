@@ -54,7 +54,7 @@ func (s *simulation) restoreImage(target *node, image *disk) bool {
 	}
 	s.tracef("fault: %s gets its disk image with stamp %v", target, info.Stamp)
 	s.countEvent("old_disk_restored")
-	if !isRefuted && slices.ContainsFunc(info.Roster.Members, func(member metadata.Member) bool {
+	if !isRefuted && slices.ContainsFunc(info.Membership.Members, func(member metadata.Member) bool {
 		return s.state.FindMember(member.Name) == nil
 	}) {
 		s.countEvent("unrefuted_image_from_before_a_removal")
@@ -155,7 +155,7 @@ func (s *simulation) isImageRefuted(target *node, image *control.DiskInfo) bool 
 	for _, state := range append(slices.Collect(maps.Values(s.oracle.controlStates)), s.state) {
 		isOutside := func(n *node) bool { return state.FindMember(n.name) == nil }
 		members := slices.DeleteFunc(slices.Clone(refuting), isOutside)
-		if state.RosterVersion >= image.Roster.Version && 2*len(members) <= len(state.Members)-1 {
+		if state.MembershipVersion >= image.Membership.Version && 2*len(members) <= len(state.Members)-1 {
 			return false
 		}
 	}

@@ -25,7 +25,7 @@ type process struct {
 	release    api.Release
 	// view is the last one that the control plane has published.
 	view metadata.View
-	// peers maps the slots of this process's roster to nodes.
+	// peers maps the slots of this process's membership to nodes.
 	peers         [api.MaxMembers]*node
 	transmissions deque.Deque[transmission]
 
@@ -66,8 +66,8 @@ func startProcess(n *node) (p *process, err error) {
 	p.controlHost = p.addHost()
 	p.machines = wiring.New(p.controlHost, n.disk.lineage)
 	config := control.Config{
-		Disk: n.disk.control, Name: n.name, Join: new(s.state.GetRoster()), Seed: s.random.Uint64(),
-		OnView: p.publishView, OnRoster: p.setRoster, OnDiskRejected: n.handleDiskRejection,
+		Disk: n.disk.control, Name: n.name, Join: new(s.state.GetMembership()), Seed: s.random.Uint64(),
+		OnView: p.publishView, OnMembership: p.setMembership, OnDiskRejected: n.handleDiskRejection,
 		Options: s.config.control, Release: p.release,
 	}
 	if n.isDataNode() {
@@ -114,9 +114,9 @@ func (p *process) openDataPlane() (err error) {
 	return err
 }
 
-func (p *process) setRoster(roster metadata.Roster) {
-	for _, member := range roster.Members {
-		// The roster may be the first sign of an added member.
+func (p *process) setMembership(membership metadata.Membership) {
+	for _, member := range membership.Members {
+		// The membership may be the first sign of an added member.
 		if p.peers[member.ID] = p.simulation.findNode(member.Name); p.peers[member.ID] == nil {
 			p.peers[member.ID] = p.simulation.addNode(&member)
 		}
@@ -158,12 +158,12 @@ func (p *process) readLocal(request *api.Request, done func(api.Response, bool))
 }
 
 func (p *process) receive(sender *node, channel host.Channel, payload []byte) {
-	// The transport refuses a peer that the roster lacks. A server without a controller asks the nodes in
-	// its configuration file for their rosters.
+	// The transport refuses a peer that the membership lacks. A server without a controller asks the nodes in
+	// its configuration file for their memberships.
 	if p.peers[sender.slot] != sender {
 		if sender.isRunning() && p.control.GetController() == api.NoNode {
-			roster := sender.process.control.GetRoster()
-			p.controlHost.Post(func() { p.control.OfferRoster(roster) })
+			membership := sender.process.control.GetMembership()
+			p.controlHost.Post(func() { p.control.OfferMembership(membership) })
 		}
 		return
 	}

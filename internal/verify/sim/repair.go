@@ -18,9 +18,9 @@ type fileDamage struct {
 	// rejection is as in repair.Findings.
 	rejection                        error
 	isControlDamaged, isStoreDamaged bool
-	// The log's frames at the offsets [holeStart, holeEnd) are unreadable.
-	holeStart, holeEnd int
-	areOrphansLost     bool
+	// The log's frames at the offsets [gapStart, gapEnd) are unreadable.
+	gapStart, gapEnd int
+	areOrphansLost   bool
 }
 
 // rejectedFiles models one rejected-TIME directory. It is immutable.
@@ -113,14 +113,14 @@ func (l *modelLog) survey(damage fileDamage) (survey storage.LogSurvey, runs [][
 		survey.Runs, runs = append(survey.Runs, run), append(runs, frames)
 	}
 	switch {
-	case damage.holeStart == damage.holeEnd:
+	case damage.gapStart == damage.gapEnd:
 		addRun(l.base, l.frames)
-	case damage.holeEnd == len(l.frames):
-		addRun(l.base, l.frames[:damage.holeStart])
+	case damage.gapEnd == len(l.frames):
+		addRun(l.base, l.frames[:damage.gapStart])
 		survey.IsEndLost = true
 	default:
-		addRun(l.base, l.frames[:damage.holeStart])
-		addRun(l.frames[damage.holeEnd-1].Last(), l.frames[damage.holeEnd:])
+		addRun(l.base, l.frames[:damage.gapStart])
+		addRun(l.frames[damage.gapEnd-1].Last(), l.frames[damage.gapEnd:])
 	}
 	survey.AreOrphansLost = damage.areOrphansLost
 	for _, epoch := range slices.Sorted(maps.Keys(l.orphans)) {
