@@ -19,7 +19,7 @@ type transaction struct {
 	scope      string
 	operations []Operation
 	startTime  time.Time
-	// hasCallerID is as in command.
+	// hasCallerID says that the caller chose the request ID, so other calls may have sent it.
 	hasCallerID bool
 }
 

@@ -13,7 +13,7 @@ import (
 	"github.com/tervola/quorate/internal/codec/clusterpin"
 )
 
-// noGeneration is that of a connection whose failure does not move the pool.
+// noGeneration marks a connection whose failure does not move the pool.
 const noGeneration = math.MaxUint64
 
 // dialConnection returns an authenticated connection to the pool's cluster, which closes with the pool.

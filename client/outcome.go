@@ -21,7 +21,7 @@ type Outcome struct {
 	// three are final, because a delayed attempt can still arrive.
 	State    string   `json:"state"`
 	Position Position `json:"position,omitzero"`
-	// Rule, ConfirmedBy and AtRisk are as in Receipt, and say what a logged write has met so far.
+	// Rule, ConfirmedBy and AtRisk say, like a Receipt, what a logged write has met so far.
 	Rule        string   `json:"rule,omitempty"`
 	ConfirmedBy []string `json:"confirmed_by"`
 	AtRisk      bool     `json:"at_risk"`

@@ -51,7 +51,7 @@ type Page struct {
 	Rows []Row
 	// Next is the Start of the next page or, with Reverse, its End. It is empty after the last page.
 	Next string
-	// InDoubt is as in Item.
+	// InDoubt says that the table is fenced: an unreachable node may hold newer writes.
 	InDoubt bool
 	// Time is the cluster's time at the read, from which each TTL counts.
 	Time time.Time

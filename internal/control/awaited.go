@@ -40,7 +40,7 @@ type waitTracker struct {
 // waitReport is a peer's latest kindAwaited message.
 type waitReport struct {
 	nodes api.NodeSet
-	// run is that of the sender's stamp. nonce identifies its process, by whose clock sentAt orders the reports.
+	// run is read from the sender's stamp. nonce identifies its process, by whose clock sentAt orders the reports.
 	run, nonce    uint64
 	sentAt, until host.Time
 }

@@ -76,7 +76,7 @@ type checkQuery struct {
 	FoundStamp metadata.Stamp `json:",omitzero"`
 	// IsRejected says that no Run follows FoundStamp.
 	IsRejected bool `json:",omitempty"`
-	// DamagedIncarnation is as in Config.
+	// DamagedIncarnation, unless 0, has lost a part of its log to damage or an old image.
 	DamagedIncarnation uint64 `json:",omitempty"`
 }
 

@@ -32,7 +32,7 @@ type leaseLength struct {
 	// slowest holds the slowest renewal since periodAt, and that of the period before.
 	slowest  [2]time.Duration
 	periodAt host.Time
-	// length is that of the heartbeat sent at chosenAt.
+	// length is the lease that the heartbeat sent at chosenAt asked for.
 	length   time.Duration
 	chosenAt host.Time
 }

@@ -41,7 +41,7 @@ type stampRecord struct {
 	orphans  *metadata.OrphanEnds
 	// stamps holds this node's stamp and the highest known stamp of every other member.
 	stamps stampTable
-	// recorder is as in cleanStop.
+	// recorder holds the peer that must confirm a clean stop. It is empty in every other stamp.
 	recorder api.NodeSet
 	evidence evidenceTable
 }

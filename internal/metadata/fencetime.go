@@ -11,7 +11,7 @@ import (
 // TimeFence gives FenceEpoch's fence the cluster time, as measured after the fence was created.
 type TimeFence struct {
 	FenceEpoch uint64
-	// PassedMicros and UpperMicros are as in ClusterTime.
+	// PassedMicros is a Unix time that has certainly passed, and UpperMicros an upper bound of the true time.
 	PassedMicros, UpperMicros int64
 }
 

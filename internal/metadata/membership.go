@@ -15,7 +15,7 @@ type JoinRequest struct {
 	Previous, Token uint64
 	// LastStamp is the member's highest stamp that the process has learned from its peers.
 	LastStamp Stamp `json:",omitzero"`
-	// LogEnd is the last position in the process's files. The other fields are as in Config.
+	// LogEnd is the last position in the process's files. DamagedIncarnation, unless 0, has lost a part of its log. InheritedStamp is the last stamp that was found with an undamaged log.
 	LogEnd             api.Position `json:",omitzero"`
 	DamagedIncarnation uint64       `json:",omitempty"`
 	InheritedStamp     Stamp        `json:",omitzero"`

@@ -40,7 +40,7 @@ type Membership struct {
 	// Version is the State.MembershipVersion of Members.
 	Version uint64
 	Members []Member
-	// Departing is as in State. Members still lists it on a node that has not applied Version.
+	// Departing names the member that the pending change deleted. Members still lists it on a node that has not applied Version.
 	Departing string `json:",omitempty"`
 }
 

@@ -152,7 +152,7 @@ type History []EpochStart
 type SealedLog struct {
 	Node      api.NodeID
 	LastIndex uint64
-	// Uncertain is as in Coverage.
+	// Uncertain says that the log may lack entries that the node confirmed.
 	Uncertain bool `json:",omitempty"`
 }
 

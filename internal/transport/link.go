@@ -35,7 +35,7 @@ type link struct {
 	// writeMutex is held during each write. It guards writer, which is nil without a connection.
 	writeMutex sync.Mutex
 	writer     *linkWriter
-	// connection is that of writer, for readers that must not wait for a write.
+	// connection is the one that writer uses, for readers that must not wait for a write.
 	connection atomic.Pointer[outboundConnection]
 }
 

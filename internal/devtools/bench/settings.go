@@ -61,7 +61,7 @@ type Settings struct {
 	// ColdKeyShare is the fraction of reads, amendments and unconditional writes that draw their key uniformly from
 	// the data set.
 	ColdKeyShare float64 `json:"cold_key_share,omitempty"`
-	// TTL, if positive, is that of every unconditional write.
+	// TTL, if positive, is sent with every unconditional write.
 	TTL time.Duration `json:"ttl_ns,omitempty"`
 	// HotKeyShare is the fraction of writes that is redirected to one key: a PUT of one key, or a
 	// booking on one sailing.

@@ -30,11 +30,11 @@ type Message struct {
 	Orphans []api.Position
 	// DurableIndex is the end of the sender's log, which lies in the history.
 	DurableIndex uint64
-	// CompleteEpoch is as in replication.Log. The orphan log of an earlier epoch may be too short.
+	// CompleteEpoch is the first epoch in which the sender's process has led or caught up, or 0. The orphan log of an earlier epoch may be too short.
 	CompleteEpoch uint64
-	// TornEpoch is as in storage.LogState.
+	// TornEpoch, unless 0, is the earliest epoch from which a discarded last append may have held entries.
 	TornEpoch uint64
-	// InheritedStamps is as in metadata.Fence.IsAccountedBy.
+	// InheritedStamps holds the last stamp of each earlier incarnation whose whole log the sender has.
 	InheritedStamps []metadata.Stamp
 	// SetAsideBytes is the size of the files that the sender keeps outside its log and store.
 	SetAsideBytes uint64

@@ -30,7 +30,7 @@ type ExtractOptions struct {
 type RowVisitor func(table string, key []byte, row storedvalue.Value) error
 
 // ExtractRows visits the rows that a restore would have, by table and in key order, without creating a cluster.
-// The result's State is that of the old cluster.
+// The result's State describes the old cluster.
 func ExtractRows(ctx context.Context, options ExtractOptions, visit RowVisitor) (result *Result, err error) {
 	in, err := openInput(ctx, options.Backup, options.Point, options.Progress)
 	if err == nil && len(options.Tables) > 0 {

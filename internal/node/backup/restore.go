@@ -45,7 +45,7 @@ func Restore(ctx context.Context, location string, target *Target) (*Result, err
 // input is a backup, an archive, or both.
 type input struct {
 	backup *storedBackup
-	// manifest is that of backup, or else describes an empty store.
+	// manifest describes backup, or else an empty store.
 	manifest *Manifest
 	archive  *archive.Archive
 	point    Point

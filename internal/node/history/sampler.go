@@ -17,7 +17,7 @@ import (
 const (
 	// SampleInterval is the usual length of an api.Sample.
 	SampleInterval = 2 * time.Second
-	// periodLength is that of an advice record, which each sample replaces until it is complete.
+	// periodLength is the time that one advice record covers. Each sample replaces the record until it is complete.
 	periodLength = time.Minute
 )
 

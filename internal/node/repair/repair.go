@@ -32,7 +32,7 @@ type Lineage struct {
 	// Extent is what the files held when Stamps was last changed. It stands in for the disk stamp until the new
 	// incarnation has one.
 	Extent metadata.Extent
-	// DamagedIncarnation is as in control.Config.
+	// DamagedIncarnation, unless 0, has lost a part of its log to damage or an old image.
 	DamagedIncarnation uint64 `json:",omitempty"`
 }
 

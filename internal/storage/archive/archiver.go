@@ -36,7 +36,7 @@ type Archiver struct {
 
 	// pending holds the frames that follow the archive's last segment. It is nil until a new archive has its start.
 	pending *Segment
-	// catalogVersion is that of the last stored catalog. No frame of pending needs a later one.
+	// catalogVersion identifies the last stored catalog. No frame of pending needs a later one.
 	catalogVersion uint64
 	// archivedAt is the time of the archive's last frame.
 	archivedAt            time.Time

@@ -25,7 +25,7 @@ const (
 type ReadRequest struct {
 	// After is nil to start at the oldest frame that the node retains.
 	After *api.Position `json:"after,omitempty"`
-	// CatalogVersion is that of the last catalog in the archive.
+	// CatalogVersion identifies the last catalog in the archive.
 	CatalogVersion uint64 `json:"catalog_version"`
 	// ArchivedAt is the time of the last frame in the archive.
 	ArchivedAt time.Time `json:"archived_at,omitzero"`

@@ -125,7 +125,7 @@ type Run struct {
 	environment historycheck.Environment
 	gateways    []historycheck.Node
 	episodes    []Episode
-	// members and tuning are those of the Cluster's configuration.
+	// members and tuning are copied from the Cluster's configuration.
 	members            []config.Node
 	tuning             config.Tuning
 	requestIDRetention time.Duration

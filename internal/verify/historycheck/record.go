@@ -111,7 +111,7 @@ type Record struct {
 	RequestNumber uint64
 	// Since is zero unless the write has a SINCE.
 	Since api.Position
-	// IssuedAt precedes the first attempt of write ID. TTL is that of an ExpiringPut.
+	// IssuedAt precedes the first attempt of write ID. TTL is set for an ExpiringPut.
 	IssuedAt, TTL time.Duration
 	// IsPointRead makes a Stale, After or At read a Get instead of a Range.
 	IsPointRead bool
@@ -119,7 +119,7 @@ type Record struct {
 	Start, End time.Duration
 
 	Result Result
-	// Position is that of a receipt or an outcome, or the version of the head that was read.
+	// Position is read from a receipt or an outcome, or is the version of the head that was read.
 	Position api.Position
 	// HeadID and ShadowID are the writes whose values were read; 0 means absent.
 	HeadID, ShadowID uint64

@@ -45,7 +45,7 @@ type Transition struct {
 type Sample struct {
 	Time  float64 `json:"time_s"`
 	Epoch uint64  `json:"epoch"`
-	// LagMillis and LagDetail are those of the replica with the highest lag.
+	// LagMillis and LagDetail describe the replica with the highest lag.
 	LagMillis    float64 `json:"lag_ms"`
 	LagDetail    string  `json:"lag_detail,omitempty"`
 	WaitingCount int     `json:"waiting_count"`

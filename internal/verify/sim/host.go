@@ -22,7 +22,7 @@ type machineHost struct {
 	*process
 	machine host.Machine
 	inbox   []func()
-	// deadline is the true time of the next Advance. wakeAt is that of the one valid wake-up event, or 0.
+	// deadline is the true time of the next Advance. wakeAt is when the one valid wake-up event is due, or 0.
 	deadline, wakeAt time.Duration
 	isPaused         bool
 }

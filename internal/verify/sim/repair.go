@@ -15,7 +15,7 @@ import (
 
 // fileDamage is what the server's examination of a stopped node's files would find.
 type fileDamage struct {
-	// rejection is as in repair.Findings.
+	// rejection is the argument of control.Config.OnDiskRejected, or nil.
 	rejection                        error
 	isControlDamaged, isStoreDamaged bool
 	// The log's frames at the offsets [gapStart, gapEnd) are unreadable.

@@ -34,7 +34,7 @@ type simulation struct {
 	onEvent func(source *node, name string)
 	// failure is the first violation. Nothing runs after it.
 	failure *Failure
-	// isFullyChecked is as in Result.
+	// isFullyChecked says that the cluster recovered, and that the oracle checked the whole history.
 	isFullyChecked bool
 }
 

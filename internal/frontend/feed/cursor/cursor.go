@@ -50,7 +50,7 @@ func isGone(err error) bool { return api.GetErrorReason(err) == api.ErrorCursorT
 
 // Search describes the nodes that may serve a cursor.
 type Search struct {
-	// After and Consumer are as in api.ChangesRequest.
+	// After is the position after which the changes start. Consumer, unless empty, names a cursor that the cluster keeps.
 	After    api.Position
 	Consumer string
 	// Members holds the client addresses of all data nodes. Seeds holds the addresses that the caller was given, which
