@@ -104,7 +104,7 @@ func (c *Client) runCommand(ctx context.Context, command *command) (resp.Value, 
 			if hasUnansweredAttempt && command.requestID != "" {
 				c.unanswered.addID(command.requestID)
 			}
-			mayHaveEffect = mayHaveEffect || command.hasCallerID && c.unanswered.mayContradict(command.requestID, result.err)
+			mayHaveEffect = mayHaveEffect || (command.hasCallerID && c.unanswered.mayContradict(command.requestID, result.err))
 			return resp.Value{}, newCallError(ctx, result.err, command, mayHaveEffect)
 		}
 	}
@@ -152,7 +152,7 @@ func (c *Client) runAttempt(ctx context.Context, command *command) (result attem
 func isPermanent(err error) bool {
 	reply, isReply := errors.AsType[*Error](err)
 	_, isCertificateError := errors.AsType[*tls.CertificateVerificationError](err)
-	return isReply && reply.Code != ErrRefused || isCertificateError || errors.Is(err, errClosed)
+	return (isReply && reply.Code != ErrRefused) || isCertificateError || errors.Is(err, errClosed)
 }
 
 // isNodeFailure is false for an overload: a retry would add to it.
@@ -194,7 +194,7 @@ func newCallError(ctx context.Context, lastErr error, command *command, mayHaveE
 		refusal := api.NewRefusedAttemptError([]byte(command.requestID), api.ParseError(err.Error()))
 		err.Code, err.Message = ErrUnknown, refusal.Message
 	}
-	if !mayHaveEffect || err.Code == ErrUnknown || err.Code == ErrConflict && command.requestID != "" {
+	if !mayHaveEffect || err.Code == ErrUnknown || (err.Code == ErrConflict && command.requestID != "") {
 		return err
 	}
 	if isReply && !command.isNodeFailure(lastErr) {

@@ -76,7 +76,7 @@ func printAllChanges(ctx context.Context, s *session, query client.ChangesQuery)
 		}
 		isComplete := !page.Next.Less(end)
 		isStalled := !isComplete && page.Next == query.After && query.Block > 0
-		if len(page.Changes) > 0 || pageCount == 0 && (isComplete || isStalled) {
+		if len(page.Changes) > 0 || (pageCount == 0 && (isComplete || isStalled)) {
 			pageCount++
 			err = s.PrintChanges(page)
 		}

@@ -145,7 +145,7 @@ func (*Commands) Validate(command *kong.Context) error {
 		seen[flag] = true
 		// An empty flag overrides its environment variable, and a pointer tells empty from absent.
 		hasLength := value.Kind() == reflect.String || value.Kind() == reflect.Slice
-		isEmptyAllowed := value.Kind() == reflect.String && len(flag.Envs) > 0 || flag.Tag.Has("allowempty")
+		isEmptyAllowed := (value.Kind() == reflect.String && len(flag.Envs) > 0) || flag.Tag.Has("allowempty")
 		if hasLength && value.Len() == 0 && !isEmptyAllowed {
 			return fmt.Errorf("--%s is empty; give it a value, or omit it", flag.Name)
 		}

@@ -103,7 +103,7 @@ func (w *waitTracker) receiveWaitReport(from api.NodeID, m *message) {
 
 // findAwaited returns the silent voters that keep this process from voting.
 func (c *diskCheck) findAwaited() (awaited api.NodeSet) {
-	if c.isVerified || c.phase != phaseChecking && c.phase != phaseAnnouncing {
+	if c.isVerified || (c.phase != phaseChecking && c.phase != phaseAnnouncing) {
 		return 0
 	}
 	responsive := c.answers.selectNodes(c.isResponsive)

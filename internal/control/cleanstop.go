@@ -45,7 +45,7 @@ func (n *Node) RecordCleanStop() error {
 // isLogComplete reports whether the data log holds every entry of the history that an earlier process confirmed.
 func (c *diskCheck) isLogComplete() bool {
 	self := c.membership.GetMember(c.self)
-	return c.logReport.IsComplete || c.isIntact || self != nil && self.Witness
+	return c.logReport.IsComplete || c.isIntact || (self != nil && self.Witness)
 }
 
 // confirmsCleanStop reports whether peers, which have not refuted the stamp, include one that would know of any
@@ -58,5 +58,5 @@ func (c *diskCheck) confirmsCleanStop(peers api.NodeSet) bool {
 	}
 	peers &^= c.answers.selectNodes((*checkAnswer).isEmpty)
 	hasMajority := metadata.ContainsMajority(peers.With(c.self), stop.voters)
-	return isDecisive(peers, c.self, voterSets) || hasMajority && peers&stop.recorder != 0
+	return isDecisive(peers, c.self, voterSets) || (hasMajority && peers&stop.recorder != 0)
 }

@@ -43,7 +43,7 @@ type cpuMeter struct {
 // update reports whether a window has ended. It does nothing if read is nil.
 func (m *cpuMeter) update(now host.Time, read func() CPUTimes) (hasEnded bool) {
 	elapsed := now - m.readAt
-	if read == nil || m.readAt != 0 && elapsed < cpuWindow {
+	if read == nil || (m.readAt != 0 && elapsed < cpuWindow) {
 		return false
 	}
 	times := read()

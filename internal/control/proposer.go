@@ -50,7 +50,7 @@ func (p *proposer) enqueueCommand(command metadata.Command, done func(error)) {
 	switch size := len(metadata.EncodeJSON(command)); {
 	case size > maxCommandBytes:
 		done(fmt.Errorf("the command has %d bytes; the limit is %d", size, maxCommandBytes))
-	case p.phase == phaseStopped || p.view.State == nil && command.BarMember == "":
+	case p.phase == phaseStopped || (p.view.State == nil && command.BarMember == ""):
 		done(fmt.Errorf("%w: this node has not joined it", ErrUnavailable))
 	case len(p.queue) >= maxQueuedCommands:
 		done(fmt.Errorf("%w: %d commands are queued", ErrUnavailable, maxQueuedCommands))

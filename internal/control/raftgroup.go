@@ -211,7 +211,7 @@ func (g *raftGroup) deliverRaft(m *raftpb.Message) {
 	case raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgPreVote, raftpb.MsgPreVoteResp:
 		// Votes are never relayed, so the winner has direct links to a majority.
 		g.network.sendDirect(to, envelope)
-		if m.GetType() == raftpb.MsgVote || m.GetType() == raftpb.MsgVoteResp && !m.GetReject() {
+		if m.GetType() == raftpb.MsgVote || (m.GetType() == raftpb.MsgVoteResp && !m.GetReject()) {
 			g.resetElectionTimer()
 		}
 	default:

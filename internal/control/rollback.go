@@ -32,7 +32,7 @@ import (
 // adoptTerm runs before Raft starts. A vote for itself keeps the node from voting for anyone else.
 func (g *raftGroup) adoptTerm(term uint64) error {
 	log := g.log
-	if term == 0 || term < log.term || term == log.term && log.vote != raft.None {
+	if term == 0 || term < log.term || (term == log.term && log.vote != raft.None) {
 		return nil
 	}
 	log.term, log.vote = term, getRaftID(g.self, g.incarnation)
@@ -120,7 +120,7 @@ func (g *raftGroup) observeRestart(peer api.NodeID) {
 	mayHaveCounted := status.RaftState == raft.StateCandidate
 	if status.RaftState == raft.StateLeader {
 		g.raw.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-			mayHaveCounted = mayHaveCounted || getRaftNode(id) == peer && progress.Match > status.GetCommit()
+			mayHaveCounted = mayHaveCounted || (getRaftNode(id) == peer && progress.Match > status.GetCommit())
 		})
 	}
 	if mayHaveCounted {

@@ -44,11 +44,11 @@ func (s *sealer) advance() {
 		report.Uncertain = !s.check.isLogComplete()
 		report.Torn = (log.HasTornAppend || s.check.mayLackOrphans(state)) && !log.IsComplete
 		report.Isolated = !metadata.ContainsMajority(s.network.getTwoWayPeers().With(s.self), s.quorum)
-		if log.SealEpoch != state.Epoch || report.Isolated && !s.isDue(s.startedAt+s.options.Grace) {
+		if log.SealEpoch != state.Epoch || (report.Isolated && !s.isDue(s.startedAt+s.options.Grace)) {
 			return
 		}
 	}
-	if s.durable.State.Epoch != state.Epoch || !state.Resigned && !s.isDue(s.detector.promisedUntil) {
+	if s.durable.State.Epoch != state.Epoch || (!state.Resigned && !s.isDue(s.detector.promisedUntil)) {
 		return
 	}
 	if report != s.lastReport {

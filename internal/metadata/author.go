@@ -29,7 +29,7 @@ func (s *State) NewAuthor(name, table string) *Author {
 
 // isAuthorized is true for nil, which is the author of a node's own commands.
 func (s *State) isAuthorized(author *Author) bool {
-	if author == nil || author.Name == "" && len(s.Users) == 0 {
+	if author == nil || (author.Name == "" && len(s.Users) == 0) {
 		return true
 	}
 	user := s.FindUser(author.Name)

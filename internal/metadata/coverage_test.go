@@ -24,7 +24,7 @@ func TestCoverageAgreesWithEnumerationOfWrites(t *testing.T) {
 		expected := true
 		for holders := range nodes + 1 {
 			reporters := holders & coverage.Accounted
-			isMissing := reporters == 0 || canWait && reporters.Count() == 1 && reporters&coverage.Uncertain != 0
+			isMissing := reporters == 0 || (canWait && reporters.Count() == 1 && reporters&coverage.Uncertain != 0)
 			if holders&^grant.Eligible == 0 && grant.Rule.IsMetBy(holders) && isMissing {
 				expected = false
 			}

@@ -36,7 +36,7 @@ const (
 
 // Allows reports whether a table in mode m uses dictionary.
 func (m DictionaryMode) Allows(dictionary Dictionary) bool {
-	return m == DictionaryContent || m != DictionaryNone && dictionary.IsStructure
+	return m == DictionaryContent || (m != DictionaryNone && dictionary.IsStructure)
 }
 
 func (m DictionaryMode) validate() error {

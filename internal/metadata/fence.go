@@ -305,7 +305,7 @@ func (s *State) declareLost(name string, setsIsBarred bool) error {
 		return nil
 	}
 	isEligible := func(f Fence) bool { return (f.GetEligible() &^ f.Replaced).Contains(member.ID) }
-	if isAwaited := slices.ContainsFunc(s.Fences, isEligible) || setsIsBarred && s.isAwaitedCopier(member); !isAwaited {
+	if isAwaited := slices.ContainsFunc(s.Fences, isEligible) || (setsIsBarred && s.isAwaitedCopier(member)); !isAwaited {
 		return nil
 	}
 	if s.Leader == member.ID {

@@ -199,7 +199,7 @@ func (s *State) CanPromote(member *Member) bool {
 	if !member.Learner {
 		return member.Witness && !member.CaughtUp
 	}
-	return member.JoinToken != 0 && (!member.Joining || s.PendingQuorumVersion == 0 && !member.Leaving)
+	return member.JoinToken != 0 && (!member.Joining || (s.PendingQuorumVersion == 0 && !member.Leaving))
 }
 
 func (s *State) promoteMember(id *MemberIncarnation) error {

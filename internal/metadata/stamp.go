@@ -17,7 +17,7 @@ type Stamp struct {
 
 // Less reports whether s is older than other.
 func (s Stamp) Less(other Stamp) bool {
-	return s.Run < other.Run || s.Run == other.Run && s.Counter < other.Counter
+	return s.Run < other.Run || (s.Run == other.Run && s.Counter < other.Counter)
 }
 
 // GetIncarnation returns the incarnation that wrote the stamp, or 0 for the zero Stamp.

@@ -137,7 +137,7 @@ func startCluster(t *testing.T, settings ...string) *testCluster {
 
 func isEveryNodeStreaming(status client.Status) bool {
 	return !slices.ContainsFunc(status.Nodes, func(node client.NodeStatus) bool {
-		return node.State != "leader" && node.State != "streaming" || node.Membership != ""
+		return (node.State != "leader" && node.State != "streaming") || node.Membership != ""
 	})
 }
 

@@ -51,7 +51,7 @@ func TestRecentImageLosesNoConfirmedWrite(t *testing.T) {
 	f.injectFault("start", "b2")
 	status := f.waitForAwaited("c1", func(status client.Status) bool {
 		log, err := os.ReadFile(f.getNode("b2").LogFile)
-		return status.Leader != "" || err == nil && bytes.Contains(log, []byte("old image"))
+		return status.Leader != "" || (err == nil && bytes.Contains(log, []byte("old image")))
 	})
 	t.Logf("awaited: %v", status.Awaited)
 	assert.Empty(t, status.Leader)

@@ -60,7 +60,7 @@ func checkPipelineReplies(reader *resp.Reader, expected []string) error {
 			if rows := reply.GetField("rows").Elements; len(rows) == 1 {
 				actual = rows[0].Elements[1].GetText()
 			}
-			if reply.Type == resp.TypeError || command != "PUT" && actual != value {
+			if reply.Type == resp.TypeError || (command != "PUT" && actual != value) {
 				return fmt.Errorf("%s of step %d: expected %.12q, got %.12q with error %q", command, step, value, actual, reply.Bytes)
 			}
 		}

@@ -29,7 +29,7 @@ func (c *Console) PrintChanges(page client.ChangesPage) error {
 		if change.Deleted {
 			changes[i].Operation = "delete"
 		}
-		if change.Deleted && !change.Expired || change.Error != "" {
+		if (change.Deleted && !change.Expired) || change.Error != "" {
 			changes[i].Value = nil
 		}
 		if change.User != "" {

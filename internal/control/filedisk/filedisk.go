@@ -65,7 +65,7 @@ var _ control.Disk = (*Disk)(nil)
 func Open(directory string) (*Disk, error) {
 	directory = filepath.Clean(directory)
 	entries, err := os.ReadDir(directory)
-	if errors.Is(err, os.ErrNotExist) || err == nil && len(entries) == 0 {
+	if errors.Is(err, os.ErrNotExist) || (err == nil && len(entries) == 0) {
 		err = createDirectory(directory)
 	}
 	if err != nil {

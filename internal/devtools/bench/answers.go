@@ -64,11 +64,11 @@ func (w *workload) applyRead(r *request, reply resp.Value) error {
 			return fmt.Errorf("GET returned version %v after version %v was acknowledged", version, r.version)
 		}
 		stored, ok := parseReservation(value.Bytes)
-		if !ok || own != nil && stored != own.reservation {
+		if !ok || (own != nil && stored != own.reservation) {
 			return fmt.Errorf("GET returned a value that was not written: %.40q", value.Bytes)
 		}
 		r.version, r.document.reservation = version, stored
-	} else if linearizable && (r.keyID < uint64(w.settings.KeyCount) || own != nil && !own.cancelSent) {
+	} else if linearizable && (r.keyID < uint64(w.settings.KeyCount) || (own != nil && !own.cancelSent)) {
 		return errors.New("GET returned null for a booking that was not cancelled")
 	}
 	// If the booking was cancelled meanwhile, the write names the last known version and conflicts.

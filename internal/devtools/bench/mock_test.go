@@ -137,7 +137,7 @@ func (l *mockLeader) applyWrite(request *api.Request) api.Response {
 
 func (l *mockLeader) violatesCondition(operation api.Operation) bool {
 	row, found := l.rows[string(operation.Key)]
-	return operation.Condition == api.IfAbsent && found || operation.Condition == api.IfVersion && row.Version != operation.Version
+	return (operation.Condition == api.IfAbsent && found) || (operation.Condition == api.IfVersion && row.Version != operation.Version)
 }
 
 func (l *mockLeader) applyOperation(operation api.Operation, position api.Position, active defect) {

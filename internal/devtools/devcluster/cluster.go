@@ -90,7 +90,7 @@ type Cluster struct {
 // Start creates or reopens the cluster in options.Directory, and returns once it accepts writes. ctx
 // bounds only the start. The nodes run until Close, or until this process ends.
 func Start(ctx context.Context, options Options) (c *Cluster, err error) {
-	if options.GroupRoundTrip < 0 || options.GroupRoundTrip > 0 && options.NoProxy {
+	if options.GroupRoundTrip < 0 || (options.GroupRoundTrip > 0 && options.NoProxy) {
 		return nil, errors.New("--group-rtt must not be negative, and cannot be combined with --no-proxy")
 	}
 	if options.Directory, err = filepath.Abs(options.Directory); err != nil {

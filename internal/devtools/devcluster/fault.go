@@ -163,7 +163,7 @@ func parseLinkChange(action, value string) (func(*nodeConditions), error) {
 	case "loss":
 		number, hasUnit := strings.CutSuffix(value, "%")
 		percent, err := units.ParseNumber(number)
-		if err != nil || percent > 100 || !hasUnit && percent != 0 {
+		if err != nil || percent > 100 || (!hasUnit && percent != 0) {
 			return nil, fmt.Errorf("invalid loss %.32q: expected 0%% to 100%% with the percent sign, such as 0.5%%",
 				value)
 		}

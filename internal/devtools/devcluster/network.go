@@ -92,7 +92,7 @@ func (n *network) getConditions(r route) (link linkConditions, blockedUntil <-ch
 	state := n.state.Load()
 	source, target := cmp.Or(state.nodes[r.dialer], unknownNode), state.nodes[r.acceptor]
 	link.loss = 1 - (1-source.loss)*(1-target.loss)
-	if link.loss == 1 || source.isPartitioned != target.isPartitioned && (source.isPartitioned || !target.isOneWay) {
+	if link.loss == 1 || (source.isPartitioned != target.isPartitioned && (source.isPartitioned || !target.isOneWay)) {
 		blockedUntil = state.replaced
 	}
 	if r.isReverse {

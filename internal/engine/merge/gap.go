@@ -25,7 +25,7 @@ func (m *Merger) chooseHolder(now host.Time, j *job) api.NodeID {
 	holder, holderEnd := api.NoNode, uint64(0)
 	for node := range m.listHolders(j).All() {
 		end := m.findOrphanEnd(node, j.fence)
-		if m.isResponsive(now, node) && (end > holderEnd || end == holderEnd && holder != m.state.Leader) {
+		if m.isResponsive(now, node) && (end > holderEnd || (end == holderEnd && holder != m.state.Leader)) {
 			holder, holderEnd = node, end
 		}
 	}

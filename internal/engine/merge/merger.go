@@ -256,7 +256,7 @@ func (m *Merger) start(now host.Time, fence *metadata.Fence) {
 	hasResponsiveHolder := false
 	for node := range m.reported.All() {
 		isLongest := m.findOrphanEnd(node, fence) == j.lastIndex
-		hasResponsiveHolder = hasResponsiveHolder || isLongest && m.isResponsive(now, node)
+		hasResponsiveHolder = hasResponsiveHolder || (isLongest && m.isResponsive(now, node))
 	}
 	if !hasResponsiveHolder {
 		return

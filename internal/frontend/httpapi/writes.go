@@ -124,17 +124,17 @@ func (o *operationFields) validateFields(kind api.OperationKind) error {
 	switch {
 	case o.Table == "":
 		return errMissingTable
-	case (kind == api.OpPut) != (o.Value != nil) || kind != api.OpPut && o.TTLSeconds != nil:
+	case (kind == api.OpPut) != (o.Value != nil) || (kind != api.OpPut && o.TTLSeconds != nil):
 		return errors.New("put requires value, and only put allows value and ttl_seconds")
 	case o.TTLSeconds != nil && *o.TTLSeconds == 0:
 		return errors.New("ttl_seconds is 0; expected 1 or more, or omit the field for no expiry")
-	case (kind == api.OpAdd) != (o.Delta != nil) || kind != api.OpAdd && (o.Min != nil || o.Max != nil):
+	case (kind == api.OpAdd) != (o.Delta != nil) || (kind != api.OpAdd && (o.Min != nil || o.Max != nil)):
 		return errors.New("add requires delta, and only add allows delta, min and max")
 	case o.IfAbsent && (kind == api.OpDelete || kind == api.OpAdd):
 		return errors.New("only put and check allow if_absent")
 	case o.IfVersion != nil && kind == api.OpAdd:
 		return errors.New("add does not allow if_version")
-	case o.IfAbsent && o.IfExists || o.IfVersion != nil && (o.IfAbsent || o.IfExists):
+	case (o.IfAbsent && o.IfExists) || (o.IfVersion != nil && (o.IfAbsent || o.IfExists)):
 		return errors.New("if_absent, if_exists and if_version are mutually exclusive")
 	default:
 		return nil

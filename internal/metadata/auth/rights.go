@@ -130,7 +130,7 @@ func hasCredential(user *metadata.User, credential uint64) bool {
 
 // CheckRequest checks that state still allows a request that a node has authorized, perhaps in an earlier state.
 func CheckRequest(state *metadata.State, request *api.Request) *api.Error {
-	if request.Credential == 0 || request.Credential == anonymousCredential && len(state.Users) == 0 {
+	if request.Credential == 0 || (request.Credential == anonymousCredential && len(state.Users) == 0) {
 		return nil
 	}
 	user := state.FindUser(request.User)

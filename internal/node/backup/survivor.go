@@ -86,7 +86,7 @@ func (s *survivor) openData(path string) (err error) {
 // An intact node never has an entry of an epoch that is later than its history.
 func (s *survivor) completeHistory() error {
 	state, last := s.State, s.logState.Last
-	if last.Epoch == 0 || len(state.History) > 0 && last.Epoch <= state.History[len(state.History)-1].Epoch {
+	if last.Epoch == 0 || (len(state.History) > 0 && last.Epoch <= state.History[len(state.History)-1].Epoch) {
 		return nil
 	}
 	whole, err := s.log.LoadState(0)

@@ -114,7 +114,7 @@ func selectRun(findings *Findings) storage.LogRepair {
 	}
 	for offset, run := range slices.Backward(findings.Log.Runs) {
 		// A log is trimmed only up to what its store had applied.
-		isBaseCommitted := run.Base.Index <= run.CommitIndex || offset == 0 && findings.IsStoreDamaged
+		isBaseCommitted := run.Base.Index <= run.CommitIndex || (offset == 0 && findings.IsStoreDamaged)
 		switch {
 		case run.Contains(selection.Applied):
 			selection.KeptRun = offset

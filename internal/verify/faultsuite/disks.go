@@ -139,7 +139,7 @@ func (s *script) drawFile(name string, mayHoldRecords bool) (path string) {
 	s.runStep(func() error {
 		paths, err := devcluster.ListFiles(s.getDataDirectory(name))
 		paths = slices.DeleteFunc(paths, func(path string) bool {
-			return !strings.HasPrefix(path, "current/") || !mayHoldRecords && s.isLogFile(name, path)
+			return !strings.HasPrefix(path, "current/") || (!mayHoldRecords && s.isLogFile(name, path))
 		})
 		var directories []string
 		for _, path := range paths {

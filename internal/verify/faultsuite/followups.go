@@ -92,13 +92,13 @@ func (c *loadClient) drawPromptFollowUp(previous *historycheck.Record) {
 		request := newFollowUp(previous, historycheck.Await)
 		request.Scope, request.Argument = historycheck.MajorityScope, previous.Position
 		c.schedule(request, 0)
-	case percentile < 5 || isUnknown && percentile < 20:
+	case percentile < 5 || (isUnknown && percentile < 20):
 		c.schedule(newFollowUp(previous, historycheck.Cancel), 0)
 		c.schedule(c.drawResend(previous), 0)
 	case percentile < 6 && isAcknowledged && previous.Rule <= historycheck.MajorityCluster:
 		// The ID of a lost write is free again.
 		c.schedule(newFollowUp(previous, historycheck.Reuse), 0)
-	case percentile < 8 || hasFailed && percentile < 30 || isUnknown && percentile < 85:
+	case percentile < 8 || (hasFailed && percentile < 30) || (isUnknown && percentile < 85):
 		c.schedule(c.drawResend(previous), 0)
 	}
 }

@@ -63,7 +63,7 @@ func (r *Run) waitUntilRepaired(ctx context.Context, destroyedNodes []string) (c
 			isCurrent := (node.State == "leader" || node.State == "streaming") && node.AppliedIndex >= target.Index
 			if node.State == "unreachable" && downCount < r.options.MaxDownCount {
 				downCount++
-			} else if node.Membership != "" || !isCurrent && node.State != "witness" {
+			} else if node.Membership != "" || (!isCurrent && node.State != "witness") {
 				return fmt.Errorf("node %+v has not applied %v; warnings %q", node, target, status.Warnings)
 			}
 		}

@@ -37,7 +37,7 @@ func (r *Run) InjectFault(action string, nodes []string, arguments ...string) er
 		}
 	}
 	// What a node holds on a substitute directory need not include what it confirmed earlier.
-	if action == "start" || changesDisk(action) && action != "mount" {
+	if action == "start" || (changesDisk(action) && action != "mount") {
 		if err := r.auditDisks(nodes); err != nil {
 			return err
 		}

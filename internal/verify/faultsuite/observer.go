@@ -88,7 +88,7 @@ func (o *observer) observeReply(r *historycheck.Record, reply resp.Value) {
 		if isAlwaysAvailable && !r.Flags.Has(historycheck.Replayed) {
 			statistics.LongestGap, o.lastReceiptTime = max(statistics.LongestGap, r.End-o.lastReceiptTime), max(r.End, o.lastReceiptTime)
 		}
-	case r.Result == historycheck.Invalid || isAlwaysAvailable && isUnavailable(r):
+	case r.Result == historycheck.Invalid || (isAlwaysAvailable && isUnavailable(r)):
 		if statistics.ErrorCounts == nil {
 			statistics.ErrorCounts = map[string]int{}
 		}

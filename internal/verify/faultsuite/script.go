@@ -99,7 +99,7 @@ type script struct {
 }
 
 func (s *script) injectFault(action string, nodes []string, arguments ...string) {
-	if s.err != nil || len(nodes) == 0 && action != "heal" {
+	if s.err != nil || (len(nodes) == 0 && action != "heal") {
 		return
 	}
 	if action == "kill" || action == "stop" || changesDisk(action) {

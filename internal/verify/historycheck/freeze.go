@@ -17,7 +17,7 @@ func (e *Environment) backdateAttempt(r *Record) bool {
 	if !isNodeKnown && r.Result == OK {
 		node, isNodeKnown = r.Leader, true
 	}
-	if !r.Kind.IsWrite() || !r.Result.MayHaveEffect() || r.Result == OK && (r.Rule != Async || r.Leader != node) {
+	if !r.Kind.IsWrite() || !r.Result.MayHaveEffect() || (r.Result == OK && (r.Rule != Async || r.Leader != node)) {
 		return false
 	}
 	// Only a write with a step below the majority is ever merged.

@@ -63,7 +63,7 @@ func (c *checker) checkOutcomeRule(w *write, r *Record) {
 	if !hasValidFlag || r.Rule >= AllOriginGroup {
 		return
 	}
-	isMet := c.isRuleMet(r) || r.Rule == AnyCountCluster && uint64(r.ConfirmedBy.Count()) >= r.Counter
+	isMet := c.isRuleMet(r) || (r.Rule == AnyCountCluster && uint64(r.ConfirmedBy.Count()) >= r.Counter)
 	c.expect(HonestOutcomes, isMet, "confirmed_by does not meet the rule: %v", r)
 	if w.position != r.Position {
 		c.checkLostWrite(r)

@@ -30,7 +30,7 @@ func (c *checker) checkRead(t *timeline, r *Record) {
 	switch {
 	case w.position == r.Position:
 		// On a fenced table the counter may lack writes that were merged later.
-		isCounterValid := r.ReadsOnlyHead() || r.Counter == w.counter || r.Flags.Has(InDoubt) && r.Counter < w.counter
+		isCounterValid := r.ReadsOnlyHead() || r.Counter == w.counter || (r.Flags.Has(InDoubt) && r.Counter < w.counter)
 		c.expect(promise, isCounterValid, "expected counter %d from %v", w.counter, r)
 	case isDeclaredLost && r.HeadID != 0:
 		t.hasHiddenWrite = true

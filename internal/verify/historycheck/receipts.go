@@ -12,7 +12,7 @@ func (c *checker) checkReceipt(r *Record) {
 	c.Counts["receipt "+r.Rule.String()]++
 	step := slices.Index(Scopes[r.Scope].Steps, r.Rule)
 	if minimum := Tables[r.Item.Table].MinimumRule; minimum != UnknownRule {
-		meetsMinimum := r.Rule != UnknownRule && r.Rule <= minimum || c.needsEveryNode(r)
+		meetsMinimum := (r.Rule != UnknownRule && r.Rule <= minimum) || c.needsEveryNode(r)
 		c.expect(MinimumRespected, meetsMinimum, "the rule is below the minimum rule of its table: %v", r)
 		if step < 0 && r.Rule == minimum { // The minimum rule has replaced a weaker scope.
 			c.expect(HonestReceipts, c.isRuleMet(r), "confirmed_by does not meet the rule: %v", r)

@@ -191,7 +191,7 @@ var replicaFaults = map[string]func(s *streamScenario, target *node) (heal func(
 func (s *streamScenario) waitForShard(name string) {
 	isDue := false
 	stop := s.network.addFault(&linkFault{matches: func(m *message) bool {
-		isDue = isDue || m.sender.node.name == "a1" && m.receiver.name == name && len(m.payload) > streamValueBytes/3
+		isDue = isDue || (m.sender.node.name == "a1" && m.receiver.name == name && len(m.payload) > streamValueBytes/3)
 		return false
 	}})
 	s.requireCondition(func() bool { return isDue })

@@ -122,7 +122,7 @@ func (o *serialOrder) searchRanks(minRank int, matches func(rank int) bool) int 
 
 // checkPositionError checks what an AWAIT or an AFTER read says about a position that it does not confirm.
 func (o *serialOrder) checkPositionError(c *call) {
-	isDenied := c.hasError(api.CodeLost) || c.Request.Kind == api.KindAwait && c.hasError(api.CodeAborted)
+	isDenied := c.hasError(api.CodeLost) || (c.Request.Kind == api.KindAwait && c.hasError(api.CodeAborted))
 	if isDenied && o.writes[c.Request.Position].isEffective() {
 		o.fail(CheckerAwait, "%v, but that write took effect", c)
 	}
@@ -136,7 +136,7 @@ func (o *serialOrder) checkOutcome(c *call) {
 	switch c.Response.Outcome {
 	case api.OutcomeCommitted:
 		write := o.writes[c.Response.Version]
-		if !write.isEffective() && !o.isPermittedLoss(write) || write.entry.ID != c.Request.DeriveKey() {
+		if (!write.isEffective() && !o.isPermittedLoss(write)) || write.entry.ID != c.Request.DeriveKey() {
 			o.fail(CheckerOutcome, "%v, but the request did not take effect there", c)
 		}
 	case api.OutcomeNotFound, api.OutcomeAborted, api.OutcomeConflict, api.OutcomeLost:
@@ -157,12 +157,12 @@ func (o *serialOrder) checkSessionOrder() {
 	var order []*gateway.Session
 	for _, c := range o.calls {
 		// Another connection's attempt may have given a resent write its position.
-		if c.Session == nil || c.rank == noRank || len(o.attempts[c.getIdentity()]) > 1 && c.Request.Kind == api.KindWrite {
+		if c.Session == nil || c.rank == noRank || (len(o.attempts[c.getIdentity()]) > 1 && c.Request.Kind == api.KindWrite) {
 			continue
 		}
 		isWrite := c.Request.Kind == api.KindWrite && c.hasSucceeded()
 		for _, earlier := range sessions[c.Session] {
-			if (earlier.rank > c.rank || earlier.rank == c.rank && isWrite) && (writesKeyOf(earlier, c) || writesKeyOf(c, earlier)) &&
+			if (earlier.rank > c.rank || (earlier.rank == c.rank && isWrite)) && (writesKeyOf(earlier, c) || writesKeyOf(c, earlier)) &&
 				(isWrite || o.searchRanks(earlier.rank, c.explains) == noRank) {
 				o.fail(CheckerSessionOrder, "%v was pipelined after %v, but precedes it", c, earlier)
 			}

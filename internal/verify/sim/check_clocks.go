@@ -26,7 +26,7 @@ func (f *clockFaults) breaksLease() bool { return f.hasStopped || f.hasJumped }
 
 // breaksLeaseOf reports whether leader may believe in an expired lease. A stopped clock misleads only its own node.
 func (f *clockFaults) breaksLeaseOf(leader *node) bool {
-	return f.hasJumped || f.hasStopped && leader == f.node
+	return f.hasJumped || (f.hasStopped && leader == f.node)
 }
 
 func (s *simulation) getElectedEpoch() uint64 {
@@ -49,7 +49,7 @@ func (o *oracle) isLateReplyPermitted(leader *process, c *call, response *api.Re
 		receipt := &response.Receipt
 		isLocal := receipt.AtRisk || receipt.ConfirmedBy.Without(leader.node.slot) == 0
 		isMinority := 2*receipt.ConfirmedBy.Count() <= leader.engineView.State.GetReplicas().Count()
-		return receipt.Replayed || isLocal || o.clockFaults.hasJumped && isMinority
+		return receipt.Replayed || isLocal || (o.clockFaults.hasJumped && isMinority)
 	default:
 		kinds := []api.RequestKind{api.KindAwait, api.KindPosition, api.KindStatus, api.KindSwitchover}
 		return slices.Contains(kinds, response.Kind)

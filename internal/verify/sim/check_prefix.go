@@ -28,7 +28,7 @@ func (o *oracle) checkDecidedHistory() {
 		isInHistory := o.state.History.Contains(position)
 		isFencedIntent := write.awaitsMerge && o.state.FindFence(write.version.Epoch) != nil
 		isSkipped := position.Index <= appliedIndex && isInHistory && !isFencedIntent
-		if write.isEffective() || isSkipped || !isInHistory && !hasGrant && o.state.FindFence(epoch) == nil {
+		if write.isEffective() || isSkipped || (!isInHistory && !hasGrant && o.state.FindFence(epoch) == nil) {
 			continue
 		}
 		cutoff = min(cutoff, write.loggedAt)

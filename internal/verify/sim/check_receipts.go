@@ -91,8 +91,8 @@ func (p *process) listEngineStates(start time.Duration) []timedState {
 // checkReceipt checks P1 against the disks, and P2 against the client's scope.
 func (o *oracle) checkReceipt(leader *process, c *call, receipt *api.Receipt) {
 	write := o.writes[receipt.Position]
-	if write == nil || c.Request.Kind == api.KindWrite && write.entry.ID != c.Request.DeriveKey() ||
-		c.Request.Kind == api.KindAwait && receipt.Position != c.Request.Position {
+	if write == nil || (c.Request.Kind == api.KindWrite && write.entry.ID != c.Request.DeriveKey()) ||
+		(c.Request.Kind == api.KindAwait && receipt.Position != c.Request.Position) {
 		o.fail(CheckerReceipt, "%v gets a receipt for %v, where no disk has stored that write", c, receipt.Position)
 		return
 	}

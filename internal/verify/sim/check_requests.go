@@ -32,7 +32,7 @@ func (c *call) hasErrorReason(code api.Code, reason api.ErrorReason) bool {
 
 // isCancelled reports whether c was told that no write with its ID takes effect.
 func (c *call) isCancelled() bool {
-	return c.hasSucceeded() && c.Response.Outcome == api.OutcomeCancelled ||
+	return (c.hasSucceeded() && c.Response.Outcome == api.OutcomeCancelled) ||
 		c.hasErrorReason(api.CodeAborted, api.ErrorCancelled)
 }
 
@@ -147,7 +147,7 @@ func (o *serialOrder) checkReuse(c *call) {
 // is exempt, and only until its merge: while its table was fenced, no leader could know its ID.
 func (o *serialOrder) checkIDIsUnused(write *loggedWrite, origin *call) {
 	for _, earlier := range o.effectiveByKey[write.entry.ID] {
-		wasUnknown := write.wasMerged || earlier.wasMerged && write.version.Index < earlier.appliedIndex
+		wasUnknown := write.wasMerged || (earlier.wasMerged && write.version.Index < earlier.appliedIndex)
 		if earlier.getIdentity() == write.getIdentity() || !wasUnknown {
 			o.fail(CheckerAtMostOnce, "%v took effect at %v, and its ID already at %v",
 				origin, write.version, earlier.version)

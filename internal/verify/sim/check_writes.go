@@ -79,7 +79,7 @@ func (o *serialOrder) findOrigin(write *loggedWrite) *call {
 // ABORTED does not count: it may answer a resend after the write was lost.
 func (o *serialOrder) mayHaveCommitted(write *loggedWrite) bool {
 	return slices.ContainsFunc(o.attempts[write.getIdentity()], func(c *call) bool {
-		return c.invokedAt <= write.loggedAt && (c.mayHaveEffect() || c.servedEpoch > write.version.Epoch && c.hasError(api.CodeConflict, api.CodeAborted))
+		return c.invokedAt <= write.loggedAt && (c.mayHaveEffect() || (c.servedEpoch > write.version.Epoch && c.hasError(api.CodeConflict, api.CodeAborted)))
 	})
 }
 

@@ -111,7 +111,7 @@ func (s *simulation) findDamaged(lost, removed *node) (damaged api.NodeSet, isMi
 	for _, n := range s.listMembers(matchAnyNode) {
 		member := n.getMember()
 		// A joining member is in no majority, but its promotion may commit just after it has been wiped.
-		if n == lost || n.isDamaged() && (!member.Joining || n.lostIncarnation != 0) {
+		if n == lost || (n.isDamaged() && (!member.Joining || n.lostIncarnation != 0)) {
 			damaged = damaged.With(n.slot)
 		}
 		if n != removed && !n.isRemovalRequested && !member.Joining && !member.Adding {

@@ -62,8 +62,8 @@ func (m model) evaluateTransaction(c *call, rank int, version api.Position) *eff
 			current = m.getState(key, rank)
 		}
 		exists := current.row != row{}
-		if operation.Condition == api.IfAbsent && exists || operation.Condition == api.IfExists && !exists ||
-			operation.Condition == api.IfVersion && (!exists || current.version != operation.Version) {
+		if (operation.Condition == api.IfAbsent && exists) || (operation.Condition == api.IfExists && !exists) ||
+			(operation.Condition == api.IfVersion && (!exists || current.version != operation.Version)) {
 			return nil
 		}
 		switch operation.Kind {
@@ -78,7 +78,7 @@ func (m model) evaluateTransaction(c *call, rank int, version api.Position) *eff
 			result.states[key] = keyState{}
 		case api.OpAdd:
 			counter, err := strconv.ParseInt(current.value, 10, 64)
-			if counter += operation.Delta; exists && err != nil || counter < operation.Min || counter > operation.Max {
+			if counter += operation.Delta; (exists && err != nil) || counter < operation.Min || counter > operation.Max {
 				return nil
 			}
 			result.states[key] = keyState{row: row{strconv.FormatInt(counter, 10), version}, expiresAfter: current.expiresAfter}

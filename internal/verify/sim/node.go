@@ -98,7 +98,7 @@ func (n *node) hasControlRecords() bool {
 
 // start does nothing if the node is running, or has been removed and wiped.
 func (n *node) start() {
-	if n.isRunning() || n.getMember() == nil && !n.hasControlRecords() {
+	if n.isRunning() || (n.getMember() == nil && !n.hasControlRecords()) {
 		return
 	}
 	n.simulation.tracef("%s: start", n)

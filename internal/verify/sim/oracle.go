@@ -258,7 +258,7 @@ func (o *oracle) observeCheckpoint(n *node, position api.Position) {
 			write.appliers = write.appliers.With(n.index)
 		}
 		// The checkpoint has a suspended write as an intent.
-		if write.appliers.Contains(n.index) || write.isSkipped && write.version.Index <= position.Index {
+		if write.appliers.Contains(n.index) || (write.isSkipped && write.version.Index <= position.Index) {
 			write.holders = write.holders.With(n.index)
 		}
 		if write.isSkipped && !write.isEffective() && write.version.Index <= position.Index {

@@ -183,7 +183,7 @@ func (s *simulation) requireAnswers(version int, requests []api.Request) {
 		s.waitUntil(progressTimeout/3, func() bool { return !slices.ContainsFunc(calls, func(c *call) bool { return !c.isCompleted() }) })
 		calls = slices.DeleteFunc(calls, func(c *call) bool {
 			isInDoubt := c.Response.InDoubt || c.Response.Outcome == api.OutcomeInDoubt || c.Response.Outcome == api.OutcomePending
-			return c.hasSucceeded() && !isInDoubt || c.hasError(api.CodeLost)
+			return (c.hasSucceeded() && !isInDoubt) || c.hasError(api.CodeLost)
 		})
 		requests = nil
 		for _, c := range calls {

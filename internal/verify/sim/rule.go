@@ -49,7 +49,7 @@ func (c ruleContext) isRuleMet(rule string, durable, applied api.NodeSet) bool {
 		quantity, target, _ := strings.Cut(strings.TrimPrefix(term, "ANY "), " ")
 		for _, nodes := range c.listTargets(target) {
 			count := getRequiredCount(quantity, nodes.Count())
-			if (nodes&durable).Count() < count || isVisible && (nodes&applied).Count() < count {
+			if (nodes&durable).Count() < count || (isVisible && (nodes&applied).Count() < count) {
 				return false
 			}
 		}

@@ -32,7 +32,7 @@ func (h *eventHeap) Push(x any)    { *h = append(*h, x.(*event)) }
 
 func (h *eventHeap) Less(i, j int) bool {
 	left, right := (*h)[i], (*h)[j]
-	return left.at < right.at || left.at == right.at && left.sequence < right.sequence
+	return left.at < right.at || (left.at == right.at && left.sequence < right.sequence)
 }
 
 func (h *eventHeap) Pop() any {
