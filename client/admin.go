@@ -226,7 +226,8 @@ func (c *Client) VerifyReplicas(ctx context.Context, reportProgress func(Verific
 		result, err := runAdmin[Verification](ctx, c, &command{replyTimeout: adminTimeout}, api.AdminVerify, argument)
 		switch {
 		case result.Result == api.VerifyPending:
-			if argument.Position = result.Position; reportProgress != nil {
+			argument.Position = result.Position
+			if reportProgress != nil {
 				reportProgress(result)
 			}
 		case result.Result == api.VerifyIncomplete && round < maxVerifyRounds && slices.ContainsFunc(result.Nodes, isMissing):

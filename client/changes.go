@@ -80,7 +80,8 @@ func (c *Client) GetChanges(ctx context.Context, query ChangesQuery) (ChangesPag
 			query.Block = maxCommandBlock
 		}
 		page, err := c.readPage(ctx, query)
-		query.After, query.Block = page.Next, time.Until(deadline)
+		query.After = page.Next
+		query.Block = time.Until(deadline)
 		if err != nil || len(page.Changes) > 0 || isLast || query.Block <= 0 {
 			return page, err
 		}

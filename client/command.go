@@ -135,7 +135,8 @@ func (c *Client) runAttempt(ctx context.Context, command *command) (result attem
 		result.reply, result.isUnanswered, result.err = connection.sendCommand(ctx, command)
 		result.mayHaveEffect = command.hasEffect && (result.isUnanswered || command.isAmbiguous(result.err))
 		result.isNodeFailure = command.isNodeFailure(result.err)
-		if generation = connection.generation; command.class == exclusiveClass {
+		generation = connection.generation
+		if command.class == exclusiveClass {
 			if result.isUnanswered {
 				connection.fail(result.err)
 			}
@@ -184,7 +185,8 @@ func (e *Error) isSinceRefusal() bool {
 func newCallError(ctx context.Context, lastErr error, command *command, mayHaveEffect bool) *Error {
 	err := convertError(lastErr)
 	isReply := err.cause == nil
-	err.RequestID, err.Since = command.requestID, command.since
+	err.RequestID = command.requestID
+	err.Since = command.since
 	err.cause = errors.Join(err.cause, ctx.Err())
 	err.needsNewerSince = !mayHaveEffect && err.isSinceRefusal()
 	if !command.hasCallerID {
@@ -192,7 +194,8 @@ func newCallError(ctx context.Context, lastErr error, command *command, mayHaveE
 	}
 	if command.hasCallerID && err.isAttemptOnly && !mayHaveEffect {
 		refusal := api.NewRefusedAttemptError([]byte(command.requestID), api.ParseError(err.Error()))
-		err.Code, err.Message = ErrUnknown, refusal.Message
+		err.Code = ErrUnknown
+		err.Message = refusal.Message
 	}
 	if !mayHaveEffect || err.Code == ErrUnknown || (err.Code == ErrConflict && command.requestID != "") {
 		return err
@@ -200,7 +203,8 @@ func newCallError(ctx context.Context, lastErr error, command *command, mayHaveE
 	if isReply && !command.isNodeFailure(lastErr) {
 		err.lastReply = new(*err)
 	}
-	err.Code, err.Reason = ErrUnknown, ""
+	err.Code = ErrUnknown
+	err.Reason = ""
 	err.Message = fmt.Sprintf("the command may have taken effect; its last attempt failed with: %v", lastErr)
 	if command.requestID != "" {
 		err.Message = "id=" + command.requestID + " " + err.Message

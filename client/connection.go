@@ -123,7 +123,8 @@ func (c *connection) readReplies() error {
 func (c *connection) pushAttempt(next *attempt) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.unanswered.PushBack(next); c.unanswered.Len() == 1 {
+	c.unanswered.PushBack(next)
+	if c.unanswered.Len() == 1 {
 		c.updateDeadline()
 	}
 }
@@ -158,7 +159,8 @@ func (c *connection) updateDeadline() {
 func (c *connection) closeWhenIdle() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.isRetired = true; c.unanswered.Len() == 0 {
+	c.isRetired = true
+	if c.unanswered.Len() == 0 {
 		c.fail(errRetired)
 	}
 }

@@ -16,7 +16,8 @@ func (c *Client) readFromOtherNode(ctx context.Context, query ChangesQuery) (res
 		c.fallbackAddress.CompareAndSwap(address, nil)
 	}
 	probe := query
-	probe.Limit, probe.Block = 1, 0
+	probe.Limit = 1
+	probe.Block = 0
 	search := cursor.Search{After: query.After, Consumer: query.Consumer, Seeds: c.options.Addresses}
 	search.Probe = func(ctx context.Context, address string) error {
 		_, err := c.runOnAddress(ctx, address, newChangesCommand(probe))

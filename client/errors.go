@@ -87,7 +87,8 @@ func parseErrorReply(text string) *Error {
 		reply: reply, isAttemptOnly: parsed.Attempt != nil,
 	}
 	if code, message, _ := strings.Cut(text, " "); parsed.Code.String() != code { // A code of another server or release.
-		err.Code, err.Message = Code(code), message
+		err.Code = Code(code)
+		err.Message = message
 	}
 	if err.Code == ErrConflict {
 		_, _ = fmt.Sscanf(err.Message, "operation=%d reason=%s", &err.Operation, &err.Reason) // Message has the details.

@@ -37,12 +37,15 @@ func (c *Client) ListLostWrites(ctx context.Context, epoch uint64) (LostWrites, 
 			query.Cursor = "" // The fence has lifted, and has merged some of the earlier pages.
 			continue
 		default:
-			list.Writes, list.Complete = append(list.Writes, page.Writes...), list.Complete && page.Complete
+			list.Writes = append(list.Writes, page.Writes...)
+			list.Complete = list.Complete && page.Complete
 			list.Gaps = append(list.Gaps, slices.DeleteFunc(page.Gaps, func(gap string) bool {
 				return slices.Contains(list.Gaps, gap)
 			})...)
 		}
-		if query.Cursor, list.Next = page.Next, ""; page.Next == "" {
+		query.Cursor = page.Next
+		list.Next = ""
+		if page.Next == "" {
 			return list, nil
 		}
 	}
@@ -64,7 +67,8 @@ func (c *Client) ResubmitLostWrites(ctx context.Context, epoch uint64, scope str
 				Reason: failure.Reason, cause: failure.cause,
 			}
 		}
-		if query.Cursor = page.Next; err != nil || page.Next == "" {
+		query.Cursor = page.Next
+		if err != nil || page.Next == "" {
 			return results, err
 		}
 	}

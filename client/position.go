@@ -35,7 +35,8 @@ func (c *Client) GetTime(ctx context.Context) (time.Time, error) {
 
 func (c *Client) fetchPosition(ctx context.Context, class string, startTime time.Time) (Position, error) {
 	command := newCommand("POSITION")
-	command.class, command.startTime = class, startTime
+	command.class = class
+	command.startTime = startTime
 	position, err := runAndDecode(ctx, c, command, func(d *decoder, reply resp.Value) Position {
 		return d.decodePosition(d.getField(reply, "position"))
 	})
@@ -57,7 +58,8 @@ func (p *positionCache) storePosition(position Position) {
 	now := time.Now()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.position, p.seenAt = position, now
+	p.position = position
+	p.seenAt = now
 }
 
 // getPosition returns the zero Position if the last one is missing, or older than maxSinceAge at now.

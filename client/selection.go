@@ -101,7 +101,8 @@ func (c *Client) GetStatus(ctx context.Context) (best Status, err error) {
 		var status Status
 		decodeErr = json.Unmarshal(reply.value.Bytes, &status)
 		if decodeErr == nil && (!hasStatus || isBetterView(&status, &best)) {
-			best, hasStatus = status, true
+			best = status
+			hasStatus = true
 		}
 		return best.Leader != ""
 	})

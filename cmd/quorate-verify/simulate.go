@@ -66,7 +66,8 @@ func printSummary(summary *sim.Summary, elapsed time.Duration, printsEvents bool
 	}
 	failureCounts := map[sim.Checker]int{}
 	for _, result := range summary.Failed {
-		if failureCounts[result.Failure.Checker]++; failureCounts[result.Failure.Checker] <= maxPrintedFailures {
+		failureCounts[result.Failure.Checker]++
+		if failureCounts[result.Failure.Checker] <= maxPrintedFailures {
 			fmt.Printf("seed %d: %v\n", result.Seed, result.Failure)
 		}
 	}

@@ -81,7 +81,9 @@ func (c *BenchRunCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("--shard-count is %d; expected at least 1", c.ShardCount)
 	}
 	settings, err := c.BuildTrafficSettings()
-	settings.Duration, settings.RecoveryTime, settings.Faults = c.Duration, c.RecoveryTime, make([]bench.Fault, len(c.Fault))
+	settings.Duration = c.Duration
+	settings.RecoveryTime = c.RecoveryTime
+	settings.Faults = make([]bench.Fault, len(c.Fault))
 	for i := 0; i < len(c.Fault) && err == nil; i++ {
 		settings.Faults[i], err = bench.ParseFault(c.Fault[i])
 	}
@@ -144,9 +146,13 @@ func (f *BenchDataFlags) PrepareRun(ctx context.Context, options *bench.Options)
 
 // discoverCluster fills in the cluster and the data set of options, and returns a client of that cluster.
 func (f *BenchDataFlags) discoverCluster(ctx context.Context, options *bench.Options) (*client.Client, error) {
-	options.Workload, options.TablePrefix = f.Workload, f.TablePrefix
-	options.Incompressible, options.UUIDKeys, options.SteadyRows = f.Incompressible, f.UUIDKeys, f.SteadyRows
-	options.KeyCount, options.SailingCount = f.Keys, f.Sailings
+	options.Workload = f.Workload
+	options.TablePrefix = f.TablePrefix
+	options.Incompressible = f.Incompressible
+	options.UUIDKeys = f.UUIDKeys
+	options.SteadyRows = f.SteadyRows
+	options.KeyCount = f.Keys
+	options.SailingCount = f.Sailings
 	options.Credentials = bench.Credentials{TLS: f.TLS, CAFile: f.CA, User: f.User, Password: f.Password}
 	if !f.Quiet {
 		options.Progress = os.Stderr
@@ -172,9 +178,11 @@ func (f *BenchDataFlags) selectDevCluster(options *bench.Options) error {
 	if err != nil {
 		return err
 	}
-	f.Addr, options.NodeProcessIDs = nil, map[string]int{}
+	f.Addr = nil
+	options.NodeProcessIDs = map[string]int{}
 	for _, node := range manifest.GetDataNodes() {
-		f.Addr, options.NodeProcessIDs[node.Name] = append(f.Addr, node.ClientAddress), node.PID
+		f.Addr = append(f.Addr, node.ClientAddress)
+		options.NodeProcessIDs[node.Name] = node.PID
 	}
 	for _, router := range manifest.Routers {
 		options.NodeProcessIDs[router.Name] = router.PID

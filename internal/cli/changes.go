@@ -58,7 +58,9 @@ func saveCursor(ctx context.Context, s *session, query client.ChangesQuery, next
 	if query.Consumer == "" {
 		return nil
 	}
-	query.After, query.Limit, query.Block = next, 1, 0
+	query.After = next
+	query.Limit = 1
+	query.Block = 0
 	_, err := s.GetChanges(ctx, query)
 	return err
 }
@@ -89,7 +91,8 @@ func printAllChanges(ctx context.Context, s *session, query client.ChangesQuery)
 		if isComplete || isStalled {
 			return saveCursor(ctx, s, query, page.Next)
 		}
-		query.After, query.Block = page.Next, 0
+		query.After = page.Next
+		query.Block = 0
 		if len(page.Changes) == 0 {
 			query.Block = catchUpBlockTime
 		}
@@ -106,7 +109,8 @@ func followChanges(ctx context.Context, s *session, query client.ChangesQuery) e
 		if err != nil {
 			return err
 		}
-		query.After, query.Block = page.Next, followBlockTime
+		query.After = page.Next
+		query.Block = followBlockTime
 	}
 }
 

@@ -31,7 +31,10 @@ func (f *LocalClusterFlags) StartCluster(ctx context.Context, options devcluster
 	if options.Executable, err = os.Executable(); err != nil {
 		return nil, err
 	}
-	options.Groups, options.NoWitness, options.GroupRoundTrip, options.Settings = f.Groups, f.NoWitness, f.GroupRTT, f.Set
+	options.Groups = f.Groups
+	options.NoWitness = f.NoWitness
+	options.GroupRoundTrip = f.GroupRTT
+	options.Settings = f.Set
 	options.RouterCount = f.Routers
 	return devcluster.Start(ctx, options)
 }

@@ -86,8 +86,10 @@ func (c collector) run(ctx context.Context) {
 		case c.isDue(collected, previous, current, age):
 			runtime.GC()
 		}
-		if previous = readHeap(); previous.cycleCount != collected.cycleCount {
-			collected, collectedAt = previous, time.Now()
+		previous = readHeap()
+		if previous.cycleCount != collected.cycleCount {
+			collected = previous
+			collectedAt = time.Now()
 			if setsLimit {
 				debug.SetMemoryLimit(c.getLimit(collected.liveBytes))
 			}

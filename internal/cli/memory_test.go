@@ -19,7 +19,8 @@ func TestCollectionIsDueByTheLimitOrByTheInterval(t *testing.T) {
 		collected := heapSample{allocatedBytes: 1 << 40, liveBytes: liveBytes, goalBytes: goalBytes}
 		previous, current, age := collected, collected, time.Duration(0)
 		for !(collector{headroomBytes: headroomBytes}).isDue(collected, previous, current, age) {
-			previous, age = current, age+heapCheckInterval
+			previous = current
+			age = age + heapCheckInterval
 			current.allocatedBytes += bytesPerSecond / int64(time.Second/heapCheckInterval)
 		}
 		require.InDelta(t, expected, age, float64(heapCheckInterval), "%d bytes/s", bytesPerSecond)
@@ -44,7 +45,8 @@ func TestBurstGrowsTheHeapInSteps(t *testing.T) {
 	for range 10 {
 		collected, previous, age := current, current, time.Duration(0)
 		for !(collector{headroomBytes: headroomBytes}).isDue(collected, previous, current, age) {
-			previous, age = current, age+heapCheckInterval
+			previous = current
+			age = age + heapCheckInterval
 			current.allocatedBytes += bytesPerCheck
 			current.residentBytes = max(current.residentBytes, liveBytes+current.allocatedBytes-collected.allocatedBytes)
 		}

@@ -19,7 +19,8 @@ func restartOnSignal(logger *slog.Logger) {
 	signal.Notify(signals, syscall.SIGUSR2)
 	executable, pathErr := os.Executable() // On Linux the result changes once the file is replaced.
 	if found, err := exec.LookPath(os.Args[0]); err == nil {
-		executable, pathErr = found, nil // It may be a symbolic link that an upgrade changes.
+		executable = found
+		pathErr = nil // It may be a symbolic link that an upgrade changes.
 	}
 	go func() {
 		for range signals {
@@ -40,7 +41,8 @@ func startSuccessor(executable string, arguments []string) error {
 		arguments = append(slices.Clone(arguments), takeOverFlag)
 	}
 	shell := exec.Command("/bin/sh", append([]string{"-c", `"$0" "$@" &`, executable}, arguments...)...)
-	shell.Stdout, shell.Stderr = os.Stdout, os.Stderr
+	shell.Stdout = os.Stdout
+	shell.Stderr = os.Stderr
 	return shell.Run()
 }
 

@@ -156,7 +156,9 @@ func (c *testCluster) wipeNodes(names string) {
 	c.killNodes(names)
 	for name := range strings.FieldsSeq(names) {
 		node := c.getNode(name)
-		node.disk, node.logIndex, node.view.Incarnation = NewMemoryDisk(), 0, 0
+		node.disk = NewMemoryDisk()
+		node.logIndex = 0
+		node.view.Incarnation = 0
 	}
 }
 
@@ -189,7 +191,8 @@ func (c *testCluster) runFor(duration time.Duration) {
 	end := c.now + duration
 	for len(c.events) > 0 && c.events[len(c.events)-1].at <= end {
 		event := c.events[len(c.events)-1]
-		c.events, c.now = c.events[:len(c.events)-1], event.at
+		c.events = c.events[:len(c.events)-1]
+		c.now = event.at
 		event.run()
 	}
 	c.now = end
@@ -235,7 +238,12 @@ func (c *testCluster) getLeaderName() string { return c.state.GetMember(c.state.
 
 func (c *testCluster) proposeCommand(name string, command metadata.Command) (result error) {
 	p, isDone := c.getNode(name).process, false
-	p.scheduleCall(0, func() { p.Propose(command, func(err error) { result, isDone = err, true }) })
+	p.scheduleCall(0, func() {
+		p.Propose(command, func(err error) {
+			result = err
+			isDone = true
+		})
+	})
 	c.waitUntil("a command result", func() bool { return isDone })
 	return result
 }
@@ -316,7 +324,10 @@ func (*testProcess) GetNetworkBacklog(api.NodeID, host.Channel) int { return 0 }
 
 func (p *testProcess) CountEvent(name string) { p.cluster.eventCounts[name]++ }
 func (p *testProcess) Logger() *slog.Logger   { return slog.New(slog.DiscardHandler) }
-func (p *testProcess) Fail(err error)         { p.owner.process, p.owner.failure = nil, err }
+func (p *testProcess) Fail(err error) {
+	p.owner.process = nil
+	p.owner.failure = err
+}
 
 func (p *testProcess) Run(_ host.Queue, work, done func()) {
 	p.scheduleCall(p.owner.diskDelay/2, func() {

@@ -75,13 +75,15 @@ func (c *controller) receiveMemberStatus(from api.NodeID, m *message) {
 	status := &c.statuses[from]
 	switch {
 	case m.kind == kindSuspicion && m.epoch >= status.suspectedEpoch:
-		status.suspectedEpoch, status.suspicionUntil = m.epoch, 0
+		status.suspectedEpoch = m.epoch
+		status.suspicionUntil = 0
 		if m.flag {
 			status.suspicionUntil = c.now + 3*c.options.HeartbeatInterval
 		}
 	case m.kind == kindSealReport && m.epoch >= status.sealedEpoch && m.report.Run >= status.report.Run:
 		status.sealedEpoch, status.reportUntil, status.report = m.epoch, c.now+c.options.getLinkTimeout(), m.report
-		status.report.Node, status.report.Incarnation = from, m.incarnation
+		status.report.Node = from
+		status.report.Incarnation = m.incarnation
 	}
 }
 
@@ -92,7 +94,9 @@ func (c *controller) advance(leaderHeardAt host.Time) {
 	}
 	state := c.latest.State
 	if c.version != state.Version {
-		c.version, c.failoverAt, c.membershipAt = state.Version, 0, 0
+		c.version = state.Version
+		c.failoverAt = 0
+		c.membershipAt = 0
 	}
 	if state.Leader == api.NoNode {
 		c.finishFailover(state)
@@ -143,7 +147,8 @@ func (c *controller) finishFailover(state *metadata.State) {
 	}
 	isFirst := len(state.Grants) == 0
 	if c.graceEpoch != state.Epoch {
-		c.graceEpoch, c.graceUntil = state.Epoch, c.now+c.options.Grace
+		c.graceEpoch = state.Epoch
+		c.graceUntil = c.now + c.options.Grace
 		if isFirst {
 			c.graceUntil = c.now + c.options.FirstGrace
 		}

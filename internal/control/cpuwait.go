@@ -57,7 +57,8 @@ func (m *cpuMeter) update(now host.Time, read func() CPUTimes) (hasEnded bool) {
 		m.usedCores = running.Seconds() / elapsed.Seconds()
 		m.isStarved = m.waitPercent >= starvedPercent && waiting+stolen >= elapsed*minElapsedPercent/100
 	}
-	m.times, m.readAt = times, now
+	m.times = times
+	m.readAt = now
 	return hasEnded
 }
 

@@ -39,7 +39,8 @@ func (d *failureDetector) makePromise(heartbeat *message) bool {
 	if !d.isLatestEpoch(heartbeat.epoch) {
 		return false
 	}
-	d.promisedEpoch, d.heardAt = heartbeat.epoch, d.now
+	d.promisedEpoch = heartbeat.epoch
+	d.heardAt = d.now
 	d.promisedUntil = max(d.promisedUntil, d.now+d.limitLease(heartbeat))
 	if heartbeat.flag {
 		d.suspectAt = d.promisedUntil
@@ -61,7 +62,8 @@ func (d *failureDetector) advance() {
 	}
 	isSuspecting := d.isDue(d.suspectAt)
 	if isSuspecting != d.isSuspecting {
-		d.isSuspecting, d.reportAt = isSuspecting, 0
+		d.isSuspecting = isSuspecting
+		d.reportAt = 0
 	} else if !isSuspecting {
 		return
 	}

@@ -280,7 +280,8 @@ func (c *diskCheck) learnMembership(membership metadata.Membership) {
 
 // announceRun chooses the Run, which makes the writer save a stamp.
 func (c *diskCheck) announceRun() {
-	c.phase, c.queryAt = phaseAnnouncing, 0
+	c.phase = phaseAnnouncing
+	c.queryAt = 0
 	c.query = checkQuery{}
 	// The stamp makes Run exceed that of every process that has passed phaseAnnouncing. The wall clock separates it
 	// from one that has not, and that an old image does not show.

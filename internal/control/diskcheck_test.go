@@ -20,8 +20,14 @@ func reportDurableIndex(c *testCluster, name string, index, truncation uint64) {
 
 func TestWrongDiskBecomesNewIncarnation(t *testing.T) {
 	for name, replaceDisk := range map[string]func(node *testNode, image *MemoryDisk){
-		"empty":            func(node *testNode, _ *MemoryDisk) { node.disk, node.logIndex = NewMemoryDisk(), 0 },
-		"old image":        func(node *testNode, image *MemoryDisk) { node.disk, node.logIndex = image, 0 },
+		"empty": func(node *testNode, _ *MemoryDisk) {
+			node.disk = NewMemoryDisk()
+			node.logIndex = 0
+		},
+		"old image": func(node *testNode, image *MemoryDisk) {
+			node.disk = image
+			node.logIndex = 0
+		},
 		"short data log":   func(node *testNode, _ *MemoryDisk) { node.logIndex = 99 },
 		"no control files": func(node *testNode, _ *MemoryDisk) { node.disk = NewMemoryDisk() },
 	} {

@@ -174,7 +174,8 @@ func TestWitnessBecomesControllerAgain(t *testing.T) {
 func TestLeaderWithStalledControlDiskIsReplaced(t *testing.T) {
 	c := startCluster(t, nineNodes, 1)
 	leader := c.getNode("a1")
-	leader.diskDelay, leader.logIndex = time.Hour, 1
+	leader.diskDelay = time.Hour
+	leader.logIndex = 1
 	c.waitForLease(2)
 	c.runFor(100 * millisecond)
 	require.EqualValues(t, 1, leader.view.State.Epoch)
@@ -226,7 +227,9 @@ func injectRandomFault(c *testCluster) {
 			p.Propose(command, func(err error) { require.NotContains(c.t, fmt.Sprint(err), "already exists") })
 		})
 	default:
-		node.blocked, node.diskDelay, c.lossRate = 0, millisecond, c.random.Float64()/10
+		node.blocked = 0
+		node.diskDelay = millisecond
+		c.lossRate = c.random.Float64() / 10
 	}
 }
 
@@ -237,7 +240,8 @@ func injectFaultsAndHeal(c *testCluster, faultCount int) {
 	}
 	c.lossRate = 0
 	for _, node := range c.nodes {
-		node.blocked, node.diskDelay = 0, millisecond
+		node.blocked = 0
+		node.diskDelay = millisecond
 		if node.process == nil {
 			c.startNodes(node.name)
 		}

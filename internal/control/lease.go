@@ -66,7 +66,8 @@ func (l *leaseHolder) resignEpoch(epoch uint64, successor api.NodeID) {
 		l.succession.recordHandover(l.host.Now())
 	}
 	if epoch >= l.resignation.Epoch {
-		l.resignation, l.proposeAt = metadata.BeginEpoch{Epoch: epoch + 1, Resigned: true, Successor: successor}, 0
+		l.resignation = metadata.BeginEpoch{Epoch: epoch + 1, Resigned: true, Successor: successor}
+		l.proposeAt = 0
 	}
 }
 
@@ -76,7 +77,8 @@ func (l *leaseHolder) advance() {
 		l.resignEpoch(state.Epoch, api.NoNode) // An epoch belongs to one process.
 	}
 	if hasResigned := l.resignation.Epoch > state.Epoch; state.Leader != l.self || hasResigned {
-		l.epoch, l.until = 0, 0
+		l.epoch = 0
+		l.until = 0
 		if state.Leader == l.self && l.takeTick(&l.proposeAt, l.options.HeartbeatInterval) {
 			l.group.submitProposal(&metadata.Proposal{BeginEpoch: &l.resignation})
 		}
@@ -94,7 +96,8 @@ func (l *leaseHolder) advance() {
 	if version := state.PendingQuorumVersion; version != 0 {
 		if version != l.quorumVersion {
 			// By then every lease that a majority of the previous members granted has ended.
-			l.quorumVersion, l.confirmAt = version, l.until
+			l.quorumVersion = version
+			l.confirmAt = l.until
 		}
 		if l.isDue(l.confirmAt) && l.takeTick(&l.proposeAt, l.options.getRaftTick()) {
 			l.group.submitProposal(&metadata.Proposal{ConfirmQuorum: &metadata.ConfirmQuorum{Epoch: state.Epoch, Version: version}})
@@ -137,7 +140,9 @@ func (l *leaseHolder) countPromise(from api.NodeID, sentAt host.Time, length tim
 		if l.unansweredCount > maxUnansweredHeartbeats {
 			l.heartbeatAt = 0 // Members that are about to suspect this leader learn at once that it is back.
 		}
-		l.promisedAt, l.until, l.unansweredCount = promisedAt, until, 0
+		l.promisedAt = promisedAt
+		l.until = until
+		l.unansweredCount = 0
 	}
 }
 

@@ -49,13 +49,15 @@ func (l *leaseLength) addRenewal(duration time.Duration) (isSlowest bool) {
 // chooseLength returns the length for a heartbeat that is sent at now.
 func (l *leaseLength) chooseLength(now host.Time, options *Options) time.Duration {
 	if now-l.periodAt >= renewalMemory {
-		l.slowest, l.periodAt = [2]time.Duration{0, l.slowest[0]}, now
+		l.slowest = [2]time.Duration{0, l.slowest[0]}
+		l.periodAt = now
 	}
 	target := max(l.slowest[0], l.slowest[1]) + renewalMargin
 	if now-l.startedAt < settlingTime {
 		target = options.Lease
 	}
 	lowest := max(options.MinLease, l.length-min(now-l.chosenAt, options.HeartbeatInterval)/leaseDeclineDivisor)
-	l.length, l.chosenAt = min(max(target, lowest), options.Lease), now
+	l.length = min(max(target, lowest), options.Lease)
+	l.chosenAt = now
 	return l.length
 }

@@ -101,9 +101,11 @@ func (m *message) decode(payload []byte) error {
 	}
 	*m = message{kind: messageKind(payload[1]), clusterHash: binary.LittleEndian.Uint64(payload[2:]), stamps: m.stamps[:0]}
 	reader := wire.NewReader(payload[fixedBytes:])
-	m.hearsRecipient, m.flag = reader.Bool(), reader.Bool()
+	m.hearsRecipient = reader.Bool()
+	m.flag = reader.Bool()
 	readUints(reader, &m.incarnation, &m.epoch, &m.value)
-	m.stamps, m.body = readStamps(reader, m.stamps), reader.Rest()
+	m.stamps = readStamps(reader, m.stamps)
+	m.body = reader.Rest()
 	if err := reader.Err(); err != nil {
 		return err
 	}

@@ -31,7 +31,8 @@ type network struct {
 func (n *network) observeLink(from, relay api.NodeID, hearsRecipient bool) {
 	peer, until := &n.links[from], n.now+n.options.getLinkTimeout()
 	if relay != api.NoNode {
-		peer.relay, peer.relayUntil = relay, until
+		peer.relay = relay
+		peer.relayUntil = until
 		return
 	}
 	peer.heardUntil = until
@@ -46,7 +47,9 @@ func (n *network) getTwoWayPeers() api.NodeSet {
 }
 
 func (n *network) encodeMessage(to api.NodeID, m *message) []byte {
-	m.clusterHash, m.incarnation, m.hearsRecipient = n.clusterHash, n.incarnation, n.links[to].heardUntil > n.now
+	m.clusterHash = n.clusterHash
+	m.incarnation = n.incarnation
+	m.hearsRecipient = n.links[to].heardUntil > n.now
 	stamps := &n.stamps.known
 	if m.kind == kindPromise {
 		stamps = &n.stamps.stored.stamps
@@ -110,7 +113,8 @@ func (n *network) selectLastHeard(voters api.NodeSet) (peer api.NodeSet) {
 	var latest host.Time
 	for node := range voters.Without(n.self).All() {
 		if until := n.links[node].heardUntil; until > latest {
-			peer, latest = api.NodeSet(0).With(node), until
+			peer = api.NodeSet(0).With(node)
+			latest = until
 		}
 	}
 	return peer

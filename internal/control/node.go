@@ -264,7 +264,8 @@ func (n *Node) discountPause(lateness time.Duration) {
 	for i, timer := range []*host.Time{&n.detector.suspectAt, &n.group.campaignAt} {
 		// A timer is postponed only once, so that a host that is always late still detects failures.
 		if until := n.now + min(lateness, n.options.Lease/2); *timer >= n.deadline && *timer < until && *timer != n.postponed[i] {
-			*timer, n.postponed[i] = until, until
+			n.postponed[i] = until
+			*timer = until
 		}
 	}
 }
@@ -291,8 +292,10 @@ func (n *Node) publishView() {
 		SlowNodes: n.detector.slowNodes, RollbackEpoch: n.check.evidence.Epoch,
 	}
 	if n.lease.epoch == state.Epoch && state.Leader == n.self {
-		view.PromisedAt, view.LeaseUntil = n.lease.promisedAt, n.lease.until
-		view.ConfirmedAt, view.StampedIndex = n.lease.confirmation.confirmedAt, n.lease.spread.logIndex
+		view.PromisedAt = n.lease.promisedAt
+		view.LeaseUntil = n.lease.until
+		view.ConfirmedAt = n.lease.confirmation.confirmedAt
+		view.StampedIndex = n.lease.spread.logIndex
 		view.BetterLeaders = n.lease.succession.betterLeaders
 	}
 	if view != n.view {

@@ -128,8 +128,10 @@ func (p *placementProbe) advance(promises *[api.MaxMembers]host.Time) {
 			p.backoffUntil = 0
 		}
 		if p.isProbeDue(delay) {
-			p.startedAt, p.reports = p.now, [api.MaxMembers]probeReport{}
-			p.lowestDelay, p.lowestWaitPercent = delay, maxWaitPercent
+			p.startedAt = p.now
+			p.reports = [api.MaxMembers]probeReport{}
+			p.lowestDelay = delay
+			p.lowestWaitPercent = maxWaitPercent
 		}
 	case p.now-p.startedAt < probeDuration:
 	case p.now-p.startedAt < probeDuration+decisionDuration:
@@ -182,7 +184,8 @@ func (p *placementProbe) compareReports(delay time.Duration, promises *[api.MaxM
 	if 2*faster.Count() < reporters.Count() {
 		faster = 0
 	}
-	p.faster, p.adequate = faster, adequate
+	p.faster = faster
+	p.adequate = adequate
 }
 
 // followProbe runs for each heartbeat that a member answers, and returns what to report.

@@ -153,11 +153,13 @@ func TestStarvedLeaderWithALongerDelayNeedsOneProbe(t *testing.T) {
 	for phase := time.Duration(0); phase < cpuWindow; phase += cpuWindow / 5 {
 		c := startCluster(t, threeNodes, 1)
 		for _, node := range c.nodes {
-			node.cpuLoad, node.sendDelay = CPUTimes{Running: time.Second}, 3*millisecond
+			node.cpuLoad = CPUTimes{Running: time.Second}
+			node.sendDelay = 3 * millisecond
 		}
 		c.runFor(15*time.Second + phase)
 		leader := c.getNode("a1")
-		leader.cpuLoad, leader.sendDelay = CPUTimes{Running: 250 * millisecond, Waiting: 5 * time.Second}, 20*millisecond
+		leader.cpuLoad = CPUTimes{Running: 250 * millisecond, Waiting: 5 * time.Second}
+		leader.sendDelay = 20 * millisecond
 		require.Less(t, c.waitForLease(2), 4*time.Second, phase)
 	}
 }

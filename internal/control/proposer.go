@@ -76,7 +76,8 @@ func (c *pendingCommand) getTimeoutError() error {
 
 func (p *proposer) finishCommand(err error) {
 	command := p.queue[0]
-	p.queue, p.sendAt = slices.Delete(p.queue, 0, 1), 0
+	p.queue = slices.Delete(p.queue, 0, 1)
+	p.sendAt = 0
 	command.done(err)
 }
 
@@ -105,7 +106,9 @@ func (p *proposer) advanceCommand(c *pendingCommand) (isFinished bool, err error
 	if c.sequence != 0 && result != nil && result.ID == (metadata.CommandID{Run: p.run, Sequence: c.sequence}) {
 		c.sequence = 0
 		if result.Error == "" {
-			c.version, c.committedAt, p.sendAt = p.latest.State.Version, p.now, 0
+			c.version = p.latest.State.Version
+			c.committedAt = p.now
+			p.sendAt = 0
 		} else {
 			c.refusal = errors.New(result.Error)
 			if !result.Retryable || p.now >= c.timeoutAt-p.options.ProposalTimeout/2 {

@@ -189,7 +189,8 @@ func (g *raftGroup) observeRole(state *raft.SoftState) {
 		g.host.CountEvent("controller_elected")
 		g.host.Logger().Info("this node is the controller")
 	}
-	g.role, g.controller = state.RaftState, getRaftNode(state.Lead)
+	g.role = state.RaftState
+	g.controller = getRaftNode(state.Lead)
 	g.observer.observeRoleChange()
 }
 
@@ -275,7 +276,8 @@ func (g *raftGroup) appendProposal(p *metadata.Proposal, encoded []byte) {
 		// Every member that the joining node reaches forwards the same request.
 	default:
 		if p.Join != nil {
-			g.lastJoin, g.joinAt = *p.Join, g.now+g.options.HeartbeatInterval/2
+			g.lastJoin = *p.Join
+			g.joinAt = g.now + g.options.HeartbeatInterval/2
 		}
 		// Raft admits one such entry at a time. applyConfiguration derives the actual change.
 		g.ignoreRaftError(g.raw.ProposeConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeUpdateNode.Enum(), Context: encoded}))

@@ -124,7 +124,8 @@ func (g *raftGroup) appendToLog(m *raftpb.Message) error {
 			return err
 		}
 		log.appliedIndex, log.appliedTerm = snapshot.GetMetadata().GetIndex(), snapshot.GetMetadata().GetTerm()
-		log.encoded, g.isDirty = snapshot.GetData(), true
+		log.encoded = snapshot.GetData()
+		g.isDirty = true
 		g.host.CountEvent("control_snapshot_installed")
 		if err := g.observer.setLatest(replicated); err != nil {
 			return err

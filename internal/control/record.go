@@ -60,7 +60,9 @@ func (r *raftRecord) encode() []byte {
 func (r *raftRecord) decode(reader *wire.Reader, _ byte) {
 	r.self = readNode(reader)
 	readUints(reader, &r.sequence, &r.incarnation, &r.term, &r.vote, &r.snapshotIndex, &r.snapshotTerm)
-	r.name, r.snapshot, r.membership = string(reader.Bytes()), reader.Bytes(), reader.Bytes()
+	r.name = string(reader.Bytes())
+	r.snapshot = reader.Bytes()
+	r.membership = reader.Bytes()
 	r.entries = make([]*raftpb.Entry, reader.Count(3))
 	for i := range r.entries {
 		r.entries[i] = &raftpb.Entry{
@@ -88,7 +90,8 @@ func (r *stampRecord) decode(reader *wire.Reader, version byte) {
 	if version == 1 {
 		return
 	}
-	r.logEpoch, r.orphans = reader.Uint(), new(metadata.OrphanEnds)
+	r.logEpoch = reader.Uint()
+	r.orphans = new(metadata.OrphanEnds)
 	for range reader.Count(2) {
 		*r.orphans = append(*r.orphans, reader.Position())
 	}

@@ -35,7 +35,8 @@ func (g *raftGroup) adoptTerm(term uint64) error {
 	if term == 0 || term < log.term || (term == log.term && log.vote != raft.None) {
 		return nil
 	}
-	log.term, log.vote = term, getRaftID(g.self, g.incarnation)
+	log.term = term
+	log.vote = getRaftID(g.self, g.incarnation)
 	g.isDirty = true
 	return log.SetHardState(&raftpb.HardState{Term: new(log.term), Vote: new(log.vote), Commit: new(log.appliedIndex)})
 }
@@ -91,7 +92,8 @@ func (g *raftGroup) adoptLog(record *raftRecord) (isAdopted bool) {
 	if log.term < record.term {
 		record.vote = getRaftID(g.self, g.incarnation)
 	} else {
-		record.term, record.vote = log.term, log.vote
+		record.term = log.term
+		record.vote = log.vote
 	}
 	g.host.CountEvent("control_log_adopted")
 	if err = g.observer.setLatest(replicated); err == nil {
@@ -105,7 +107,8 @@ func (g *raftGroup) adoptLog(record *raftRecord) (isAdopted bool) {
 // advanceVerification notes when the applied State includes the forgotten entries.
 func (c *diskCheck) advanceVerification() {
 	if !c.isVerified && c.latest.State != nil && !c.group.log.getAppliedPosition().isBefore(c.firstPosition) {
-		c.isVerified, c.verifiedVersion = true, c.latest.State.Version
+		c.isVerified = true
+		c.verifiedVersion = c.latest.State.Version
 	}
 }
 

@@ -40,7 +40,8 @@ func (s *sealer) advance() {
 			s.network.sendToPeers(s.quorum, message{kind: kindVersionQuery})
 		}
 		log := &s.logReport
-		report.Position, report.Unfit = log.SealedPosition, log.Unfit
+		report.Position = log.SealedPosition
+		report.Unfit = log.Unfit
 		report.Uncertain = !s.check.isLogComplete()
 		report.Torn = (log.HasTornAppend || s.check.mayLackOrphans(state)) && !log.IsComplete
 		report.Isolated = !metadata.ContainsMajority(s.network.getTwoWayPeers().With(s.self), s.quorum)
@@ -52,7 +53,8 @@ func (s *sealer) advance() {
 		return
 	}
 	if report != s.lastReport {
-		s.lastReport, s.reportAt = report, 0
+		s.lastReport = report
+		s.reportAt = 0
 	}
 	if s.takeTick(&s.reportAt, s.options.HeartbeatInterval) {
 		report.Backlog = report.Position.Index - min(s.logReport.AppliedIndex, report.Position.Index)

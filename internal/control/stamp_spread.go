@@ -33,8 +33,10 @@ func (l *leaseHolder) countStoredStamp(from api.NodeID, stored metadata.Stamp) {
 	spread, spreadCount := &l.spread, 0
 	for i := 0; i < len(spread.pending) && !stored.Less(spread.pending[i].stamp); i++ {
 		pending := &spread.pending[i]
-		if pending.holders = pending.holders.With(from); metadata.ContainsMajority(pending.holders, l.quorum) {
-			spread.logIndex, spreadCount = pending.logIndex, i+1
+		pending.holders = pending.holders.With(from)
+		if metadata.ContainsMajority(pending.holders, l.quorum) {
+			spread.logIndex = pending.logIndex
+			spreadCount = i + 1
 		}
 	}
 	spread.pending = spread.pending[spreadCount:]

@@ -146,7 +146,9 @@ func (s *State) applyProposal(p *Proposal) error {
 
 func (s *State) applyCommand(c *Command) error {
 	operations, fieldCount := *c, 0
-	operations.Author, operations.SetsIsBarred, operations.PasswordChange = nil, false, 0
+	operations.Author = nil
+	operations.SetsIsBarred = false
+	operations.PasswordChange = 0
 	for _, field := range reflect.ValueOf(operations).Fields() {
 		if !field.IsZero() {
 			fieldCount++

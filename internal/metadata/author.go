@@ -22,7 +22,8 @@ type Author struct {
 func (s *State) NewAuthor(name, table string) *Author {
 	author := &Author{Name: name, Table: table}
 	if user := s.FindUser(name); user != nil {
-		author.PasswordHash, author.OldPasswordHash = user.PasswordHash, user.OldPasswordHash
+		author.PasswordHash = user.PasswordHash
+		author.OldPasswordHash = user.OldPasswordHash
 	}
 	return author
 }

@@ -232,7 +232,8 @@ func (s *State) alterScope(definition *NamedScope) error {
 	if err := s.validateScopeText(definition.Text); err != nil {
 		return err
 	}
-	named.Text, named.OperatorStep = strings.TrimSpace(definition.Text), 0
+	named.Text = strings.TrimSpace(definition.Text)
+	named.OperatorStep = 0
 	return s.CheckTableRules()
 }
 

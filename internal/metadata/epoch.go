@@ -28,8 +28,11 @@ func (s *State) beginEpoch(command *BeginEpoch) error {
 	if command.Epoch != s.Epoch+1 || s.Leader == api.NoNode {
 		return errIgnored
 	}
-	s.Epoch, s.Leader, s.LeaderRun = command.Epoch, api.NoNode, 0
-	s.Resigned, s.Successor = command.Resigned, command.Successor
+	s.Epoch = command.Epoch
+	s.Leader = api.NoNode
+	s.LeaderRun = 0
+	s.Resigned = command.Resigned
+	s.Successor = command.Successor
 	return nil
 }
 
@@ -48,8 +51,10 @@ func (s *State) setLeader(command *SetLeader) error {
 	if command.RecordsTornLogs {
 		s.Losses = append(s.Losses, s.listTornLogLosses(previous, winner.Position.Index, winner.coverage)...)
 	}
-	s.Leader, s.LeaderRun = winner.Node, winner.Run
-	s.GrantSequence, s.GatewaySequence = 0, 0
+	s.Leader = winner.Node
+	s.LeaderRun = winner.Run
+	s.GrantSequence = 0
+	s.GatewaySequence = 0
 	s.updateLostWriteTables()
 	s.SealedLogs = winner.sealedLogs
 	s.finishQuorumChange()
@@ -123,6 +128,8 @@ func (s *State) markCaughtUp(command *MarkCaughtUp) error {
 	if member == nil || member.CaughtUp || member.Learner {
 		return errIgnored
 	}
-	member.CaughtUp, member.Adding, member.NeverCounted = true, false, false
+	member.CaughtUp = true
+	member.Adding = false
+	member.NeverCounted = false
 	return nil
 }

@@ -180,7 +180,9 @@ func TestFailoverNeedsSealedMajorityAndLogCoverage(t *testing.T) {
 
 func TestUnfitHolderLeadsOnlyIfCoverageNeedsIt(t *testing.T) {
 	for _, holder := range []SealReport{{Unfit: true}, {Backlog: largeBacklog}} {
-		holder.Node, holder.Incarnation, holder.Position = 1, 1, api.Position{Epoch: 1, Index: 20}
+		holder.Node = 1
+		holder.Incarnation = 1
+		holder.Position = api.Position{Epoch: 1, Index: 20}
 		s := newServingState(t)
 		reports := append(newReports(s, ^(setA1|setA2), 10), holder)
 		require.EqualValues(t, 2, s.ChooseLeader(reports, 0).Node)

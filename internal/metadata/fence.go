@@ -335,7 +335,8 @@ func (s *State) barMember(name string, setsIsBarred bool) error {
 func (s *State) markPredecessorLost(node api.NodeID) (marked bool) {
 	for i := range s.Fences {
 		if fence := &s.Fences[i]; (fence.Replaced &^ fence.Lost).Contains(node) {
-			fence.Lost, marked = fence.Lost.With(node), true
+			fence.Lost = fence.Lost.With(node)
+			marked = true
 		}
 	}
 	return marked

@@ -124,7 +124,8 @@ func (s *State) dropLostWriteTable(epoch uint64) {
 func (s *State) deleteLostWrites(epoch uint64) error {
 	for i := range s.Losses {
 		if loss := &s.Losses[i]; loss.Epoch == epoch {
-			loss.Gateways, loss.IsListed = nil, false
+			loss.Gateways = nil
+			loss.IsListed = false
 			s.dropLostWriteTable(epoch)
 		}
 	}

@@ -60,10 +60,16 @@ func NewRecoveredState(clusterID string, members []Member, holder string, previo
 	}
 	for i := range state.Members {
 		if member := &state.Members[i]; member.Name != holder {
-			member.CaughtUp, member.NeverCounted, member.Learner, member.Joining = false, !member.Witness, true, true
+			member.CaughtUp = false
+			member.NeverCounted = !member.Witness
+			member.Learner = true
+			member.Joining = true
 		}
 	}
-	state.Tables, state.NextTable, state.Scopes, state.Users = previous.Tables, previous.NextTable, previous.Scopes, previous.Users
+	state.Tables = previous.Tables
+	state.NextTable = previous.NextTable
+	state.Scopes = previous.Scopes
+	state.Users = previous.Users
 	state.LastDictionary = previous.LastDictionary
 	// The earlier release can still return if it could in previous. A backup of any age stays restorable.
 	release := api.GetRelease()
@@ -71,6 +77,8 @@ func NewRecoveredState(clusterID string, members []Member, holder string, previo
 	if err := release.CheckClusterVersion(state.ClusterVersion); err != nil {
 		return nil, err
 	}
-	state.Epoch, state.History, state.Losses = previous.Epoch+1, previous.History.CutAt(last.Index), previous.Losses
+	state.Epoch = previous.Epoch + 1
+	state.History = previous.History.CutAt(last.Index)
+	state.Losses = previous.Losses
 	return state, nil
 }

@@ -119,7 +119,9 @@ func (s *State) addMember(definition *Member) error {
 	if err != nil {
 		return err
 	}
-	member.Learner, member.Joining, member.Adding = true, true, !member.Witness
+	member.Learner = true
+	member.Joining = true
+	member.Adding = !member.Witness
 	return nil
 }
 
@@ -187,7 +189,8 @@ func (s *State) confirmQuorum(command *ConfirmQuorum) error {
 }
 
 func (s *State) finishQuorumChange() {
-	if s.PendingQuorumVersion = 0; s.Departing != "" {
+	s.PendingQuorumVersion = 0
+	if s.Departing != "" {
 		s.Departing = ""
 		s.MembershipVersion++
 	}
@@ -210,7 +213,9 @@ func (s *State) promoteMember(id *MemberIncarnation) error {
 	if member.Joining {
 		s.recordQuorumChange()
 	}
-	member.Learner, member.Joining, member.CaughtUp = false, false, !member.Learner
+	member.CaughtUp = !member.Learner
+	member.Joining = false
+	member.Learner = false
 	return nil
 }
 
@@ -243,7 +248,10 @@ func (s *State) replaceIncarnation(member *Member, successor *JoinRequest) error
 	}
 	s.retireIncarnation(member, successor)
 	s.MembershipVersion++
-	member.Incarnation, member.JoinToken, member.Learner, member.CaughtUp = s.MembershipVersion, successor.Token, true, false
+	member.Incarnation = s.MembershipVersion
+	member.JoinToken = successor.Token
+	member.Learner = true
+	member.CaughtUp = false
 	if s.Leader == member.ID {
 		// Not a resignation: the barred process may still be running elsewhere, with a lease.
 		return s.beginEpoch(&BeginEpoch{Epoch: s.Epoch + 1, Successor: api.NoNode})

@@ -37,7 +37,8 @@ func SelectBestLeaders(nodes api.NodeSet, rankLeader func(api.NodeID) LeaderRank
 	for node := range nodes.All() {
 		rank := rankLeader(node)
 		if best == 0 || rank.Compare(bestRank) < 0 {
-			best, bestRank = 0, rank
+			best = 0
+			bestRank = rank
 		}
 		if rank == bestRank {
 			best = best.With(node)

@@ -43,9 +43,11 @@ func (u *User) changePassword(change PasswordChange, hash string) error {
 	case change == AddPassword && u.OldPasswordHash != "":
 		return fmt.Errorf("user %q already has two passwords; drop the old one first", u.Name)
 	case change == AddPassword:
-		u.PasswordHash, u.OldPasswordHash = hash, u.PasswordHash
+		u.OldPasswordHash = u.PasswordHash
+		u.PasswordHash = hash
 	default:
-		u.PasswordHash, u.OldPasswordHash = hash, ""
+		u.PasswordHash = hash
+		u.OldPasswordHash = ""
 	}
 	return nil
 }

@@ -27,7 +27,8 @@ func (c *compiler) fail(position lexer.Position, format string, arguments ...any
 // findOrigin returns the leader, as a set, and its group.
 func (t Topology) findOrigin() (leader, group api.NodeSet) {
 	nodes := t.GetNodes()
-	if leader = nodes & -nodes; nodes.Contains(t.Leader) {
+	leader = nodes & -nodes
+	if nodes.Contains(t.Leader) {
 		leader = api.NodeSet(0).With(t.Leader)
 	}
 	for _, candidate := range t.Groups {
@@ -50,7 +51,8 @@ func (c *compiler) compileRule(syntax []*termSyntax) Rule {
 			return Rule{Text: "ASYNC", Async: true, Terms: []Term{{Nodes: leader, Count: 1}}}
 		}
 		text, terms := c.compileTerm(term)
-		texts, rule.Terms = append(texts, text), append(rule.Terms, terms...)
+		texts = append(texts, text)
+		rule.Terms = append(rule.Terms, terms...)
 	}
 	rule.Text = strings.Join(texts, " AND ")
 	return rule

@@ -25,7 +25,8 @@ type implicationSearch struct {
 
 // canMeet reports whether chosen plus at most budget of candidates meets the rule.
 func (s *implicationSearch) canMeet(chosen, candidates api.NodeSet, budget int) bool {
-	if s.remainingSteps--; s.remainingSteps < 0 {
+	s.remainingSteps--
+	if s.remainingSteps < 0 {
 		return true
 	}
 	// Unmet terms with disjoint candidates need separate nodes, which bounds the cost from below.
@@ -37,7 +38,8 @@ func (s *implicationSearch) canMeet(chosen, candidates api.NodeSet, budget int) 
 			return false
 		}
 		if shortfall > 0 && available&useful == 0 {
-			useful, minimumCost = useful|available, minimumCost+shortfall
+			useful = useful | available
+			minimumCost = minimumCost + shortfall
 		}
 	}
 	if minimumCost == 0 || minimumCost > budget {

@@ -33,7 +33,8 @@ func (c *compiler) compileOptions(options []*termOption) (isVisible bool) {
 			hasKind = true
 			c.checkKind(option)
 		case level == "durable" || level == "visible":
-			hasLevel, isVisible = true, level == "visible"
+			hasLevel = true
+			isVisible = level == "visible"
 		default:
 			c.fail(option.Level.Pos,
 				"ON %s is not supported, because a node confirms only what it has fsynced: write ON durable or ON visible", level)

@@ -30,7 +30,8 @@ func (c *compiler) planSteps(syntax *scopeSyntax) plan {
 		case clause.Abort != nil && hasAbort:
 			c.fail(clause.Pos, "ABORT ON is repeated")
 		case clause.Abort != nil:
-			abortTimeout, hasAbort = c.parseTimer(clause.Abort), true
+			abortTimeout = c.parseTimer(clause.Abort)
+			hasAbort = true
 		case result.lag != nil:
 			c.fail(clause.Pos, "LAG CONTROL is repeated: write one, which covers every replica")
 		default:

@@ -95,7 +95,8 @@ func (t *Transport) answerHandshake(connection net.Conn) (stream *inboundStream,
 		reply.Error = err.Error()
 	} else if len(request.Request) == 0 {
 		stream = t.findOrCreateStream(&request)
-		reply.StreamID, reply.Offset = stream.id, stream.offset.Load()
+		reply.StreamID = stream.id
+		reply.Offset = stream.offset.Load()
 	}
 	writeErr := errors.Join(
 		connection.SetDeadline(time.Now().Add(handshakeTimeout)),

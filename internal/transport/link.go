@@ -100,7 +100,8 @@ func (l *link) deliverRemotely() {
 
 // beginStream discards the unacknowledged bytes of the previous stream.
 func (l *link) beginStream(streamID string) {
-	l.dialer.hello.StreamID, l.unacknowledged = streamID, new(retransmissionBuffer)
+	l.dialer.hello.StreamID = streamID
+	l.unacknowledged = new(retransmissionBuffer)
 }
 
 // getDialErrorLevel separates a peer that is down from a likely configuration error.

@@ -111,7 +111,8 @@ func (t *Transport) GetCounters(channel host.Channel) *Counters {
 func (t *Transport) SetPeers(clusterID string, peers []Peer) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.clusterID, t.peers = clusterID, map[api.NodeID]Peer{}
+	t.clusterID = clusterID
+	t.peers = map[api.NodeID]Peer{}
 	for _, peer := range peers {
 		t.peers[peer.ID] = peer
 		if peer.Name == t.config.Name {

@@ -52,7 +52,10 @@ func (s shell) tryCommand(arguments ...string) (output, diagnostics string, err 
 	defer cancel()
 	command := exec.CommandContext(ctx, clustertest.GetExecutable(), arguments...)
 	var stdout, stderr strings.Builder
-	command.Env, command.Stdin, command.Stdout, command.Stderr = s.environment, strings.NewReader(s.input), &stdout, &stderr
+	command.Env = s.environment
+	command.Stdin = strings.NewReader(s.input)
+	command.Stdout = &stdout
+	command.Stderr = &stderr
 	err = command.Run()
 	return stdout.String(), stderr.String(), err
 }

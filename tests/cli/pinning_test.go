@@ -145,7 +145,8 @@ func TestAddressesOfTwoClustersNeedAClusterID(t *testing.T) {
 	assert.Equal(t, "direct\n", s.runCommand("get", "bookings", "k", "--addr", own))
 
 	startRouter := func(flags ...string) (address, httpAddress string) {
-		address, httpAddress = loopbacktest.ReserveAddress(t), loopbacktest.ReserveAddress(t)
+		address = loopbacktest.ReserveAddress(t)
+		httpAddress = loopbacktest.ReserveAddress(t)
 		arguments := []string{"router", "--listen", address, "--http", httpAddress, "--addr", other + "," + own}
 		router := devcluster.NewCommand(t.Context(), 0, clustertest.GetExecutable(), append(arguments, flags...))
 		router.Stderr = t.Output()

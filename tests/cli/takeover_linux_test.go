@@ -52,7 +52,8 @@ func startRestartableRouter(c *tlsCluster, t *testing.T, usesTLS bool) *restarta
 	logFile, err := os.Create(filepath.Join(t.TempDir(), "router.log"))
 	require.NoError(t, err)
 	process := exec.Command(clustertest.GetExecutable(), r.arguments...)
-	process.Env, process.Stderr = []string{"NOTIFY_SOCKET=@notify-" + r.address}, logFile
+	process.Env = []string{"NOTIFY_SOCKET=@notify-" + r.address}
+	process.Stderr = logFile
 	process.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	require.NoError(t, process.Start())
 	r.pid = process.Process.Pid

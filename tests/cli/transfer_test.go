@@ -75,7 +75,9 @@ func TestFailedWriteToStandardOutputFailsTheCommand(t *testing.T) {
 	} {
 		command := exec.CommandContext(t.Context(), clustertest.GetExecutable(), strings.Fields(commandLine)...)
 		var diagnostics strings.Builder
-		command.Env, command.Stdout, command.Stderr = c.environment, unwritable, &diagnostics
+		command.Env = c.environment
+		command.Stdout = unwritable
+		command.Stderr = &diagnostics
 		require.Error(t, command.Run(), commandLine)
 		assert.Contains(t, diagnostics.String(), "/dev/stdout", commandLine)
 	}

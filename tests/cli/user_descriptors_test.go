@@ -47,7 +47,8 @@ func TestIdleConnectionsOfOneUserCloseNoNewConnectionOfAnother(t *testing.T) {
 		user := client.User{Name: name, Password: idleUserPassword, Rights: map[string]string{"*": "admin"}}
 		_, err = newClient(t, options).CreateUser(t.Context(), user)
 		require.NoError(t, err)
-		options.User, options.Password = "idle", idleUserPassword
+		options.User = "idle"
+		options.Password = idleUserPassword
 	}
 	addresses := map[string]string{"router": manifest.Routers[0].ClientAddress, "node": manifest.Nodes[0].ClientAddress}
 	for user, address := range addresses {

@@ -188,7 +188,8 @@ func (w *bookingWorkload) readChanges(ctx context.Context, gateway *client.Clien
 		if change.Version != change.Position {
 			w.mergedCount++
 		}
-		if w.feedRows[key] = change.Row; change.Deleted {
+		w.feedRows[key] = change.Row
+		if change.Deleted {
 			delete(w.feedRows, key)
 			w.expiryTimes[change.Key] = time.Now()
 		}

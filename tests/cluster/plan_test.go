@@ -96,7 +96,8 @@ func (f *fixture) compareScopes(gateway *client.Client, plan client.Plan) []stri
 			receipt, err := f.putKey(gateway, "probes", predicted.Name, predicted.Name)
 			observed := client.ScopeEffect{Name: predicted.Name, Effect: api.EffectNone, Rule: receipt.Rule}
 			if err != nil {
-				observed.Effect, observed.Rule = api.EffectRefused, predicted.Rule
+				observed.Effect = api.EffectRefused
+				observed.Rule = predicted.Rule
 			} else if receipt.Degraded {
 				observed.Effect = api.EffectDegraded
 			}

@@ -85,7 +85,8 @@ func TestReadmeExamples(t *testing.T) {
 			// Every example is idempotent. Repeating it stands for the time that a reader takes to type.
 			require.EventuallyWithT(t, func(collector *assert.CollectT) {
 				command := exec.CommandContext(t.Context(), "sh", "-c", strings.ReplaceAll(commandLine, "7400", port))
-				command.Dir, command.Env = directory, environment
+				command.Dir = directory
+				command.Env = environment
 				output, err := command.CombinedOutput()
 				assert.Equal(collector, normalizeOutput(expected), normalizeOutput(string(output)))
 				assert.Equal(collector, strings.Contains(expected, "error:"), err != nil, "exit status: %v", err)
@@ -106,7 +107,8 @@ func TestAlertRulesUseExportedMetrics(t *testing.T) {
 	require.NotEmpty(t, names)
 	require.EventuallyWithT(t, func(collector *assert.CollectT) {
 		manifest := cluster.GetManifest()
-		nodePage, routerPage := fetchMetrics(collector, manifest.Nodes[0].HTTPAddress), fetchMetrics(collector, manifest.Routers[0].HTTPAddress)
+		nodePage := fetchMetrics(collector, manifest.Nodes[0].HTTPAddress)
+		routerPage := fetchMetrics(collector, manifest.Routers[0].HTTPAddress)
 		for _, name := range names {
 			page := nodePage
 			if strings.HasPrefix(name, "quorate_router_") {

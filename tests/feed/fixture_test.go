@@ -37,7 +37,8 @@ type fixture struct {
 
 func startFixture(t *testing.T, options devcluster.Options) *fixture {
 	t.Helper()
-	options.Groups, options.NoWitness = "a=3", true
+	options.Groups = "a=3"
+	options.NoWitness = true
 	f := &fixture{Cluster: clustertest.StartCluster(t, options), t: t}
 	for _, node := range f.GetManifest().GetDataNodes() {
 		f.addresses = append(f.addresses, node.ClientAddress)

@@ -97,7 +97,8 @@ func startProxiedNode(t *testing.T) (direct *rawConnection, proxy *delayingProxy
 	t.Parallel()
 	options := devcluster.Options{Groups: "a=1", NoWitness: true}
 	node := clustertest.StartCluster(t, options).GetManifest().Nodes[0]
-	direct, proxy = createUsers(t, node, `{"bookings": "write"}`), startDelayingProxy(t, node.ClientAddress)
+	direct = createUsers(t, node, `{"bookings": "write"}`)
+	proxy = startDelayingProxy(t, node.ClientAddress)
 	return direct, proxy, startRouter(t, proxy.address)
 }
 

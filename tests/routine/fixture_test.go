@@ -36,7 +36,8 @@ type fixture struct {
 
 func startFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, directory: t.TempDir(), processes: map[string]*exec.Cmd{}}
-	f.routerAddress, f.routerHTTPAddress = loopbacktest.ReserveAddress(t), loopbacktest.ReserveAddress(t)
+	f.routerAddress = loopbacktest.ReserveAddress(t)
+	f.routerHTTPAddress = loopbacktest.ReserveAddress(t)
 	for _, name := range []string{"a1", "a2", "a3"} {
 		f.nodes = append(f.nodes, config.Node{
 			Name: name, Group: "a", PeerAddress: loopbacktest.ReserveAddress(t),

@@ -41,7 +41,9 @@ func startFixture(t *testing.T) *fixture {
 	leaderName := f.putValue(first, "initial", "ALL CLUSTER ON visible ABORT ON (timeout=60s)").Leader
 	for i, node := range nodes {
 		if node.Name == leaderName {
-			f.leaderNode, f.replicaNode, f.thirdNode = node, nodes[(i+1)%3], nodes[(i+2)%3]
+			f.leaderNode = node
+			f.replicaNode = nodes[(i+1)%3]
+			f.thirdNode = nodes[(i+2)%3]
 		}
 	}
 	f.leader, f.replica = f.connect(f.leaderNode.ClientAddress, ""), f.connect(f.replicaNode.ClientAddress, "")

@@ -15,6 +15,7 @@ func lengthenTimeSlice() {
 	if err != nil || attributes.Policy != unix.SCHED_NORMAL {
 		return
 	}
-	attributes.Policy, attributes.Runtime = unix.SCHED_BATCH, uint64(timeSlice)
+	attributes.Policy = unix.SCHED_BATCH
+	attributes.Runtime = uint64(timeSlice)
 	_ = unix.SchedSetAttr(0, attributes, 0) // A failure costs only latency.
 }

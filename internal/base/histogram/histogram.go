@@ -125,6 +125,7 @@ func (h *Histogram) UnmarshalJSON(data []byte) error {
 	if len(numbers) == 0 || numbers[0] > uint64(Overflow) || int(numbers[0])+len(numbers)-2 > int(Overflow) {
 		return fmt.Errorf("invalid histogram %.64q: expected a first bucket and counts up to bucket %d", data, Overflow)
 	}
-	h.first, h.counts = Bucket(numbers[0]), numbers[1:]
+	h.first = Bucket(numbers[0])
+	h.counts = numbers[1:]
 	return nil
 }

@@ -83,7 +83,10 @@ type Reader struct {
 func NewReader(data []byte) *Reader { return &Reader{data: data} }
 
 // Fail marks the input as malformed.
-func (r *Reader) Fail() { r.offset, r.failed = len(r.data), true }
+func (r *Reader) Fail() {
+	r.offset = len(r.data)
+	r.failed = true
+}
 
 // Uint reads an unsigned varint.
 func (r *Reader) Uint() uint64 {

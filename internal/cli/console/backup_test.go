@@ -16,7 +16,8 @@ func TestBackupNoteNamesTheTablesOfEverySuspendedWrite(t *testing.T) {
 	manifest := new(backup.Manifest)
 	manifest.State = &metadata.State{Tables: make([]metadata.Table, 2)}
 	for i, name := range []string{"events", "bookings"} {
-		manifest.State.Tables[i].ID, manifest.State.Tables[i].Name = api.TableID(i+1), name
+		manifest.State.Tables[i].ID = api.TableID(i + 1)
+		manifest.State.Tables[i].Name = name
 	}
 	manifest.Suspended = &backup.SuspendedWrites{
 		Count: 3, Tables: []api.TableID{2}, Fenced: []metadata.Loss{{Tables: []api.TableID{1, 2}}},

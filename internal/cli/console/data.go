@@ -58,7 +58,8 @@ func (c *Console) PrintItem(item client.Item) error {
 	if c.JSON {
 		row := convertStoredRow(item.Row)
 		if !item.Found {
-			row.Value, row.Version = nil, nil
+			row.Value = nil
+			row.Version = nil
 		}
 		return c.printResult(struct {
 			storedRowJSON

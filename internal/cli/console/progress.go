@@ -31,7 +31,8 @@ func (c *byteCounter) Write(data []byte) (int, error) {
 // BeginStep implements backup.ProgressFunc.
 func (p *StepProgress) BeginStep(step string, totalBytes int64) io.Writer {
 	p.FinishStep()
-	p.stop, p.stopped = make(chan struct{}), make(chan struct{})
+	p.stop = make(chan struct{})
+	p.stopped = make(chan struct{})
 	counter := new(byteCounter)
 	go func() {
 		defer close(p.stopped)
@@ -71,6 +72,7 @@ func (p *StepProgress) FinishStep() {
 	if p.stop != nil {
 		close(p.stop)
 		<-p.stopped
-		p.stop, p.stopped = nil, nil
+		p.stop = nil
+		p.stopped = nil
 	}
 }

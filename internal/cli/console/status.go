@@ -98,7 +98,8 @@ func (r report) addNodes(nodes []client.NodeStatus, hasLeader bool) {
 		if hasLeader && node.Role == "data" {
 			var durable, applied any = node.DurableIndex, node.AppliedIndex
 			if node.LagUnknown && node.DurableIndex == 0 {
-				durable, applied = "-", "-"
+				durable = "-"
+				applied = "-"
 			}
 			r.addRow(node.Name, node.Group, state, durable, applied, strings.TrimSpace(formatLag(&node)+"  "+node.Detail))
 		} else {

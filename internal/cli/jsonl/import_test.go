@@ -131,7 +131,8 @@ func TestUnknownTransactionIsCancelledBeforeTheImportEnds(t *testing.T) {
 	} {
 		destination := mockDestination{laterErr: &client.Error{Code: client.ErrUnknown, RequestID: "r1"}, cancelState: state}
 		result, err := destination.importText(t, strings.Repeat(validLine, 1500), jsonl.ImportOptions{})
-		expected.FirstLine, expected.RowCountByRule = 1, map[string]int{"strict": expected.RowCount}
+		expected.FirstLine = 1
+		expected.RowCountByRule = map[string]int{"strict": expected.RowCount}
 		assert.Equal(t, expected, result)
 		assert.Equal(t, state == "", errors.Is(err, client.ErrUnknown))
 	}

@@ -181,7 +181,9 @@ func (d *Disk) Load(record control.Record) ([]byte, error) {
 				return nil, fmt.Errorf("%s has format version %d, but this release reads version %d", file.Name(), version, formatVersion)
 			}
 			if ok && (!found || generation > r.generation) {
-				found, r.generation, latest = true, generation, value
+				found = true
+				r.generation = generation
+				latest = value
 			}
 		}
 	}

@@ -46,7 +46,9 @@ func findLatestCopy(contents []byte, initialSize int) (latest uint64, latestValu
 	for offset := 0; offset < len(contents); offset = max(2*offset, initialSize/2) {
 		version, generation, value, isValid := decodeCopy(contents[offset:])
 		if isValid && version == formatVersion && generation >= latest {
-			latest, latestValue, isFound = generation, value, true
+			latest = generation
+			latestValue = value
+			isFound = true
 		}
 	}
 	return latest, latestValue, isFound

@@ -67,7 +67,8 @@ func (w *workload) applyRead(r *request, reply resp.Value) error {
 		if !ok || (own != nil && stored != own.reservation) {
 			return fmt.Errorf("GET returned a value that was not written: %.40q", value.Bytes)
 		}
-		r.version, r.document.reservation = version, stored
+		r.version = version
+		r.document.reservation = stored
 	} else if linearizable && (r.keyID < uint64(w.settings.KeyCount) || (own != nil && !own.cancelSent)) {
 		return errors.New("GET returned null for a booking that was not cancelled")
 	}

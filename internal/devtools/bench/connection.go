@@ -70,7 +70,8 @@ func (c *connection) openStream(ctx context.Context, gatewayIndex int, timeout t
 		_ = opened.socket.Close()
 		return err
 	}
-	c.stream, c.gatewayIndex = opened, gatewayIndex
+	c.stream = opened
+	c.gatewayIndex = gatewayIndex
 	c.mutex.Unlock()
 	c.flushRequests()
 	return nil
@@ -182,7 +183,8 @@ func (c *connection) reconnectStream(ctx context.Context) {
 	}
 	c.mutex.Lock()
 	resendCount, idle, isReturning := c.sentCount, c.pending.Len() == 0, c.isReturning
-	c.sentCount, c.isReturning = 0, false
+	c.sentCount = 0
+	c.isReturning = false
 	c.mutex.Unlock()
 	if isReturning && c.generator.redialGateway(ctx, c, c.firstGatewayIndex, resendCount) {
 		return

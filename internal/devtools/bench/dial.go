@@ -46,7 +46,8 @@ type dialer struct {
 
 func newDialer(gateways []Gateway, credentials Credentials) (*dialer, error) {
 	d := &dialer{gateways: gateways, handshake: resp.AppendCommand(nil, "PING")}
-	d.clientOptions.User, d.clientOptions.Password = credentials.User, credentials.Password
+	d.clientOptions.User = credentials.User
+	d.clientOptions.Password = credentials.Password
 	d.clientOptions.ClusterID = credentials.ClusterID
 	if credentials.User != "" {
 		d.handshake = resp.AppendCommand(nil, "AUTH", credentials.User, credentials.Password)

@@ -79,7 +79,9 @@ func (g *generator) openConnections(ctx context.Context, firstGateway int) (err 
 	group.SetLimit(dialConcurrency)
 	for i := range g.connections {
 		c := &g.connections[i]
-		c.generator, c.wakeup, c.firstGatewayIndex = g, make(chan struct{}, 1), (firstGateway+i)%len(g.dialer.gateways)
+		c.generator = g
+		c.wakeup = make(chan struct{}, 1)
+		c.firstGatewayIndex = (firstGateway + i) % len(g.dialer.gateways)
 		c.index = i
 		c.pending.Grow(1)
 		group.Go(func() error {

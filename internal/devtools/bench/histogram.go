@@ -66,7 +66,8 @@ func (h Histogram) computePercentiles() Percentiles {
 			if bin == infiniteBin {
 				return Millis(math.Inf(1))
 			}
-			if remaining -= int64(h[bin]); remaining <= 0 {
+			remaining -= int64(h[bin])
+			if remaining <= 0 {
 				return Millis(bin) / 1000
 			}
 		}

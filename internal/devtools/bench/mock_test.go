@@ -94,7 +94,8 @@ func (l *mockLeader) delayBooking(request *api.Request) bool {
 		return false
 	}
 	for i := range operations {
-		operations[i].Key, operations[i].Value = bytes.Clone(operations[i].Key), bytes.Clone(operations[i].Value)
+		operations[i].Key = bytes.Clone(operations[i].Key)
+		operations[i].Value = bytes.Clone(operations[i].Value)
 	}
 	l.delayedBookings = append(l.delayedBookings, api.Request{Operations: operations})
 	return true

@@ -16,11 +16,13 @@ func TestPooledRunPassesChecks(t *testing.T) {
 
 func TestPoolAbandonsOldAndRepeatedlySentRequests(t *testing.T) {
 	settings := newTestSettings()
-	settings.ConnectionCount, settings.PoolSize = 1, 1
+	settings.ConnectionCount = 1
+	settings.PoolSize = 1
 	g := newGenerator(&settings, &dialer{gateways: settings.Gateways}, 0, 1)
 	g.createPools()
 	now := settings.FailoverTimeout + 2*poolTimeoutMargin
-	g.timeZero, g.outstandingCount = time.Now().Add(-now), 3
+	g.timeZero = time.Now().Add(-now)
+	g.outstandingCount = 3
 	c := &g.connections[0]
 	c.generator = g
 	repeated, expired, recent := request{keyID: 1}, request{keyID: 2}, request{keyID: 3, intendedTime: now}

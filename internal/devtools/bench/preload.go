@@ -81,7 +81,8 @@ func (c *coordinator) writeDataSet(ctx context.Context) error {
 	err := c.writeRows(ctx, "keys", c.KeyCount, func(buffer []byte, index int, random *rand.Rand) []byte {
 		row := request{kind: kindPut, keyID: uint64(index), document: document{seed: random.Uint64(), size: meanValueSize}}
 		if c.Workload == WorkloadBooking {
-			row.kind, row.document.size = kindBook, drawValueSize(random)
+			row.kind = kindBook
+			row.document.size = drawValueSize(random)
 			row.document.reservation = reservation{int32(index % c.SailingCount), int32(1 + index%maxQuantity)}
 			reserved[row.document.sailing].Add(int64(row.document.quantity))
 		}

@@ -151,7 +151,8 @@ func (s *schema) appendOptions(buffer []byte, r *request) []byte {
 // markSent precedes each send of r.
 func (r *request) markSent(now time.Duration) {
 	if !r.isSent {
-		r.firstSendTime, r.isSent = now, true
+		r.firstSendTime = now
+		r.isSent = true
 	}
 	r.lastSendTime = now
 	r.sendCount++

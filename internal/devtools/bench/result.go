@@ -90,7 +90,8 @@ func MergeResults(results []*Result) (*Result, error) {
 		return nil, errors.New("no result to merge")
 	}
 	merged := *results[0]
-	merged.Shards, merged.Measurements = nil, new(newMeasurements(merged.Settings.Duration))
+	merged.Shards = nil
+	merged.Measurements = new(newMeasurements(merged.Settings.Duration))
 	for i, result := range results {
 		if !result.StartTime.Equal(merged.StartTime) || result.ShardCount != merged.ShardCount || !reflect.DeepEqual(result.Settings, merged.Settings) {
 			return nil, fmt.Errorf("results 1 and %d are from different runs: their start_time, shard_count or settings differ", i+1)
@@ -101,7 +102,8 @@ func MergeResults(results []*Result) (*Result, error) {
 	slices.SortFunc(merged.Shards, func(a, b Shard) int { return cmp.Compare(a.Index, b.Index) })
 	indexes, complete := make([]int, len(merged.Shards)), len(merged.Shards) == merged.ShardCount
 	for i, shard := range merged.Shards {
-		indexes[i], complete = shard.Index, complete && shard.Index == i
+		indexes[i] = shard.Index
+		complete = complete && shard.Index == i
 	}
 	if !complete {
 		return nil, fmt.Errorf("the results hold the shards %v; expected each of 0 to %d once", indexes, merged.ShardCount-1)

@@ -296,7 +296,8 @@ func (c *coordinator) checkCluster(ctx context.Context) {
 			if err != nil {
 				return err
 			}
-			if check.CheckedCount++; difference != "" {
+			check.CheckedCount++
+			if difference != "" {
 				check.addViolation("%s", difference)
 			}
 			return nil

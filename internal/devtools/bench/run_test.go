@@ -57,7 +57,10 @@ func TestRepeatedBookingRunsPassChecks(t *testing.T) {
 
 func TestLargeDataSettingsPassChecks(t *testing.T) {
 	options := startMockCluster(t, noDefect)
-	options.UUIDKeys, options.SteadyRows, options.ColdKeyShare, options.TTL = true, true, 0.5, time.Hour
+	options.UUIDKeys = true
+	options.SteadyRows = true
+	options.ColdKeyShare = 0.5
+	options.TTL = time.Hour
 	requireCorrectRun(t, options)
 	options.UUIDKeys = false
 	require.ErrorContains(t, Preload(t.Context(), options), "--steady-rows --uuid-keys")
@@ -130,7 +133,9 @@ func TestClosedLoopWithTLSAndCredentials(t *testing.T) {
 	hash, err := auth.HashPassword("correct password")
 	require.NoError(t, err)
 	nodes[0].SetState(metadata.State{Users: []metadata.User{{Name: "bench", PasswordHash: hash, Rights: map[string]string{"*": "write"}}}})
-	options.Workload, options.ConnectionCount, options.PipelineDepth = WorkloadPut, 2, 8
+	options.Workload = WorkloadPut
+	options.ConnectionCount = 2
+	options.PipelineDepth = 8
 
 	for expectedError, credentials := range map[string]Credentials{"NOAUTH": {CAFile: caFile}, "certificate": {TLS: true}} {
 		options.Credentials = credentials
@@ -161,11 +166,13 @@ func startClusterWithStallingGateway(t *testing.T, leader *mockLeader) (options 
 func TestUnresponsiveGatewayCausesResendsWithSameID(t *testing.T) {
 	leader := newMockLeader(noDefect)
 	options, resumeGateway := startClusterWithStallingGateway(t, leader)
-	options.Duration, options.FailoverTimeout = 2*time.Second, 400*time.Millisecond
+	options.Duration = 2 * time.Second
+	options.FailoverTimeout = 400 * time.Millisecond
 	options.Faults = []Fault{{Action: "pause", Nodes: []string{"replica"}}}
 	var commands []string
 	options.InjectFault = func(_ context.Context, arguments []string) error {
-		if commands = append(commands, strings.Join(arguments, " ")); arguments[0] == "resume" {
+		commands = append(commands, strings.Join(arguments, " "))
+		if arguments[0] == "resume" {
 			resumeGateway()
 		}
 		return nil
@@ -182,7 +189,8 @@ func TestUnresponsiveGatewayCausesResendsWithSameID(t *testing.T) {
 
 func TestCancelledRunEndsItsFaults(t *testing.T) {
 	options := startMockCluster(t, noDefect)
-	options.Duration, options.Faults = time.Hour, []Fault{{Action: "delay", Nodes: []string{"leader"}, Parameter: "30ms"}}
+	options.Duration = time.Hour
+	options.Faults = []Fault{{Action: "delay", Nodes: []string{"leader"}, Parameter: "30ms"}}
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	var commands []string
@@ -200,8 +208,10 @@ func TestShardResultsMerge(t *testing.T) {
 	t.Parallel()
 	options := startMockCluster(t, noDefect)
 	require.NoError(t, Preload(t.Context(), options))
-	options.ShardCount, options.ProcessCount = 2, 1
-	options.StartTime, options.RequestTimeout = time.Now().Add(5*time.Second), 3*time.Second
+	options.ShardCount = 2
+	options.ProcessCount = 1
+	options.StartTime = time.Now().Add(5 * time.Second)
+	options.RequestTimeout = 3 * time.Second
 	results := make([]*Result, options.ShardCount)
 	var group errgroup.Group
 	for index := range results {
@@ -256,6 +266,7 @@ func TestProbesMoveConnectionsBeforeTheFailoverTimeout(t *testing.T) {
 	leader := newMockLeader(noDefect)
 	options, resumeGateway := startClusterWithStallingGateway(t, leader)
 	defer resumeGateway()
-	options.ProbeGateways, options.FailoverTimeout = true, time.Hour
+	options.ProbeGateways = true
+	options.FailoverTimeout = time.Hour
 	assert.Positive(t, requireCorrectRun(t, options).Summary.ResendCount)
 }

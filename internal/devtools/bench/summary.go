@@ -195,7 +195,8 @@ func (m *Measurements) ComputeFigures(from, to time.Duration) WriteFigures {
 
 func (l *Latencies) observeWindow(start time.Duration, window Histogram) {
 	if p99 := window.computePercentiles().P99; p99 > l.WorstWindowP99 {
-		l.WorstWindowP99, l.WorstWindowStart = p99, start.Seconds()
+		l.WorstWindowP99 = p99
+		l.WorstWindowStart = start.Seconds()
 	}
 }
 
@@ -203,7 +204,8 @@ func findLongestGap(intervals []Interval) Millis {
 	var longest, current Millis
 	for i := range intervals {
 		for bit := range intervalMillis {
-			if current++; intervals[i].ReceiptMask[bit/64]&(1<<(bit%64)) != 0 {
+			current++
+			if intervals[i].ReceiptMask[bit/64]&(1<<(bit%64)) != 0 {
 				current = 0
 			}
 			longest = max(longest, current)

@@ -23,7 +23,8 @@ func newReceipt(degraded int64, reason string) resp.Value {
 func recordPausedRun() *Result {
 	const pauseStart, pauseEnd = 4 * time.Second, 4300 * time.Millisecond
 	settings := newTestSettings()
-	settings.Duration, settings.RecoveryTime = 10*time.Second, time.Second
+	settings.Duration = 10 * time.Second
+	settings.RecoveryTime = time.Second
 	settings.Faults = []Fault{
 		{Action: "pause", Nodes: []string{"a2"}, Span: Span{Start: pauseStart, Length: pauseEnd - pauseStart}},
 		{Action: "kill", Nodes: []string{"w1"}, Span: Span{Start: 8 * time.Second}},
@@ -108,7 +109,8 @@ func TestClockOffsetDoesNotShortenTheMergedGap(t *testing.T) {
 	shards := []*Result{recordPausedRun(), recordPausedRun()}
 	shards[1].Measurements.Intervals = slices.Insert(shards[1].Measurements.Intervals[:98], 0, shards[0].Measurements.Intervals[:2]...)
 	for index, shard := range shards {
-		shard.ShardCount, shard.Shards[0].Index = len(shards), index
+		shard.ShardCount = len(shards)
+		shard.Shards[0].Index = index
 		shard.computeSummary()
 	}
 	merged, err := MergeResults(shards)

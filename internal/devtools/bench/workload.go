@@ -119,7 +119,8 @@ func (w *workload) selectColdKey(r *request) bool {
 func (w *workload) cancelOldestBooking(r *request) bool {
 	oldest := w.findBooking(w.firstKeyID + w.bookingCount - bookingHistoryLength)
 	if oldest != nil && oldest.hasCancelConflict {
-		oldest.cancelSent, oldest.hasCancelConflict = false, false
+		oldest.cancelSent = false
+		oldest.hasCancelConflict = false
 	}
 	return w.cancelOwnBooking(r, bookingHistoryLength-1)
 }
@@ -130,7 +131,8 @@ func (w *workload) cancelOwnBooking(r *request, age uint64) bool {
 	if selected == nil {
 		return false
 	}
-	r.kind, selected.cancelSent = kindCancel, true
+	r.kind = kindCancel
+	selected.cancelSent = true
 	selected.updateCount++
 	return true
 }
@@ -139,7 +141,8 @@ func (w *workload) createBooking(r *request, sailing int32) {
 	if w.settings.SteadyRows && w.cancelOldestBooking(r) {
 		return
 	}
-	r.kind, r.keyID = kindBook, w.firstKeyID+w.bookingCount
+	r.kind = kindBook
+	r.keyID = w.firstKeyID + w.bookingCount
 	r.document.reservation = reservation{sailing, 1 + w.random.Int32N(maxQuantity)}
 	w.bookingCount++
 	*w.findBooking(r.keyID) = booking{reservation: r.document.reservation}
@@ -184,7 +187,9 @@ func (w *workload) selectOwnBooking(r *request, age uint64) *booking {
 	if selected == nil || selected.cancelSent || selected.version == (api.Position{}) {
 		return nil
 	}
-	r.keyID, r.version, r.document.reservation = keyID, selected.version, selected.reservation
+	r.document.reservation = selected.reservation
+	r.version = selected.version
+	r.keyID = keyID
 	return selected
 }
 

@@ -28,7 +28,8 @@ func TestValuesAreJSONOfSpecifiedSizes(t *testing.T) {
 		require.True(t, json.Valid(value))
 		parsed, ok := parseReservation(value)
 		require.True(t, ok && parsed == d.reservation)
-		if totalSize += len(value); len(value) > maxValueSize {
+		totalSize += len(value)
+		if len(value) > maxValueSize {
 			largeCount++
 		}
 	}
@@ -73,7 +74,8 @@ func TestBookingMix(t *testing.T) {
 	w, counts := newWorkload(&settings, newSeededRandom()), map[requestKind]int{}
 	for range 110000 {
 		r := w.drawRequest(0)
-		if counts[r.kind]++; r.kind == kindBook {
+		counts[r.kind]++
+		if r.kind == kindBook {
 			w.findBooking(r.keyID).version = api.Position{Epoch: 1, Index: 1}
 		}
 	}
@@ -108,7 +110,9 @@ func TestSteadyRowsBoundsTheRowCount(t *testing.T) {
 
 func TestColdKeysAreUniform(t *testing.T) {
 	settings := newTestSettings()
-	settings.Workload, settings.KeyCount, settings.ColdKeyShare = WorkloadPut, 1000000, 1
+	settings.Workload = WorkloadPut
+	settings.KeyCount = 1000000
+	settings.ColdKeyShare = 1
 	w := newWorkload(&settings, newSeededRandom())
 	var decileCounts [10]int
 	for range 10000 {
@@ -149,7 +153,9 @@ func TestHotSailingMoves(t *testing.T) {
 func TestHotKeyShareAddsToZipfShare(t *testing.T) {
 	const zipfShare = 0.065
 	settings := newTestSettings()
-	settings.Workload, settings.KeyCount, settings.HotKeyShare = WorkloadPut, 1000000, 0.5
+	settings.Workload = WorkloadPut
+	settings.KeyCount = 1000000
+	settings.HotKeyShare = 0.5
 	w, hotCount := newWorkload(&settings, newSeededRandom()), 0
 	for range 10000 {
 		if w.drawRequest(0).keyID == 0 {

@@ -123,7 +123,8 @@ func TestInvalidOptionsNameTheCause(t *testing.T) {
 		"--no-proxy":                 {NoProxy: true, GroupRoundTrip: time.Millisecond},
 		"unknown flag --missing":     {Groups: "a=1", ServeArguments: []string{"--missing"}},
 	} {
-		options.Directory, options.Executable = t.TempDir(), clustertest.GetExecutable()
+		options.Directory = t.TempDir()
+		options.Executable = clustertest.GetExecutable()
 		_, err := devcluster.Start(t.Context(), options)
 		require.ErrorContains(t, err, expected)
 	}

@@ -192,7 +192,8 @@ func (c *Cluster) injectPartition(operands []string) error {
 	}
 	c.network.changeConditions(func(conditions map[string]*nodeConditions) {
 		for _, n := range c.nodes {
-			conditions[n.Name].isPartitioned, conditions[n.Name].isOneWay = slices.Contains(nodes, n), len(names) < len(operands)
+			conditions[n.Name].isPartitioned = slices.Contains(nodes, n)
+			conditions[n.Name].isOneWay = len(names) < len(operands)
 		}
 	})
 	return nil

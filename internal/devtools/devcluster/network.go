@@ -36,7 +36,8 @@ type nodeConditions struct {
 
 func (n *nodeConditions) setBandwidth(bytesPerSecond float64) {
 	burstBytes := max(shapedChunkBytes, int(bytesPerSecond/200))
-	n.sendLimiter, n.receiveLimiter = rate.NewLimiter(rate.Limit(bytesPerSecond), burstBytes), rate.NewLimiter(rate.Limit(bytesPerSecond), burstBytes)
+	n.sendLimiter = rate.NewLimiter(rate.Limit(bytesPerSecond), burstBytes)
+	n.receiveLimiter = rate.NewLimiter(rate.Limit(bytesPerSecond), burstBytes)
 }
 
 // networkState is immutable. replaced is closed when a later state exists.
@@ -98,7 +99,8 @@ func (n *network) getConditions(r route) (link linkConditions, blockedUntil <-ch
 	if r.isReverse {
 		source, target = target, source
 	}
-	link.delay, link.limiters = source.delay, [2]*rate.Limiter{source.sendLimiter, target.receiveLimiter}
+	link.delay = source.delay
+	link.limiters = [2]*rate.Limiter{source.sendLimiter, target.receiveLimiter}
 	if source.group != target.group {
 		link.delay += n.groupRoundTrip / 2
 	}

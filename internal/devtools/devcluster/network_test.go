@@ -14,7 +14,8 @@ func TestOneWayPartitionBlocksOnlyOutgoingConnections(t *testing.T) {
 	for _, isOneWay := range []bool{false, true} {
 		n.changeConditions(func(conditions map[string]*nodeConditions) {
 			for name, node := range conditions {
-				node.isPartitioned, node.isOneWay = name != "b1", isOneWay
+				node.isPartitioned = name != "b1"
+				node.isOneWay = isOneWay
 			}
 		})
 		for r, expected := range map[route]bool{{"a1", "a2", false}: false, {"a1", "b1", false}: true, {"b1", "a1", false}: !isOneWay} {

@@ -71,7 +71,9 @@ func (c *Cluster) startProcess(n *supervisedNode) error {
 	// The last value of a variable wins, so a GOMAXPROCS in the supervisor's environment overrides this one.
 	command.Env = append([]string{fmt.Sprintf("GOMAXPROCS=%d", computeThreadLimit(len(c.nodes)))}, os.Environ()...)
 	// Its own process group keeps the terminal's signals from the node.
-	command.Stdout, command.Stderr, command.SysProcAttr = logFile, logFile, &syscall.SysProcAttr{Setpgid: true}
+	command.Stdout = logFile
+	command.Stderr = logFile
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	// The node exits when this pipe closes, which the kernel does even if the supervisor is killed.
 	if _, err = command.StdinPipe(); err == nil {
 		err = command.Start()

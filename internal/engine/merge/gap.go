@@ -26,7 +26,8 @@ func (m *Merger) chooseHolder(now host.Time, j *job) api.NodeID {
 	for node := range m.listHolders(j).All() {
 		end := m.findOrphanEnd(node, j.fence)
 		if m.isResponsive(now, node) && (end > holderEnd || (end == holderEnd && holder != m.state.Leader)) {
-			holder, holderEnd = node, end
+			holder = node
+			holderEnd = end
 		}
 	}
 	return holder

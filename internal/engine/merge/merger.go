@@ -95,7 +95,8 @@ func (m *Merger) SetState(state *metadata.State) {
 		m.job = nil
 	}
 	if j := m.job; j != nil && !j.lift.Basis.HoldsFor(state.FindFence(j.fence.Epoch)) {
-		j.isOutdated, j.isLiftProposed = true, false
+		j.isOutdated = true
+		j.isLiftProposed = false
 	}
 }
 
@@ -168,7 +169,8 @@ func (m *Merger) HandleReport(now host.Time, from api.NodeID, message *Message) 
 	if j := m.job; isFirst && j != nil && len(j.abandoned) > 0 {
 		j.isOutdated = true
 	}
-	m.reported, m.reports[from] = m.reported.With(from), &report{*message, now}
+	m.reported = m.reported.With(from)
+	m.reports[from] = &report{*message, now}
 	return isFirst
 }
 
@@ -201,7 +203,8 @@ func (m *Merger) Advance(now host.Time, visibleIndex uint64) {
 		m.link.ProposeAsLeader(metadata.LeaderCommand{Epoch: m.state.Epoch, AbandonRule: command})
 	case m.findAwaitedCopiers(m.state.FindFence(j.fence.Epoch)) != 0:
 	case j.nextIndex > j.lastIndex:
-		j.retryAt, j.isLiftProposed = now+liftRetryInterval, true
+		j.retryAt = now + liftRetryInterval
+		j.isLiftProposed = true
 		j.lift.SurvivingIndex, j.lift.LostTables = max(j.lastIndex, j.lastMerged), metadata.ListGrantTables(j.abandoned)
 		m.link.ProposeAsLeader(metadata.LeaderCommand{Epoch: m.state.Epoch, LiftFence: new(j.lift)})
 	default:
@@ -278,14 +281,17 @@ func (m *Merger) start(now host.Time, fence *metadata.Fence) {
 		}
 		return err
 	}, func() {
-		j.hasLastMerged, j.abortedInHistory = true, aborted
-		j.lastMerged, j.intents = lastMerged, intents
+		j.hasLastMerged = true
+		j.abortedInHistory = aborted
+		j.lastMerged = lastMerged
+		j.intents = intents
 	})
 }
 
 // beginMerging ends the job's first pass. The intents precede every orphan.
 func (m *Merger) beginMerging(j *job) {
-	j.nextIndex, j.isMerging = j.fence.AfterIndex+1, true
+	j.nextIndex = j.fence.AfterIndex + 1
+	j.isMerging = true
 	for _, intent := range j.intents {
 		if resumed := j.selectCopy(logentry.KindResumed, intent.Index, intent.Entry); resumed != nil {
 			m.host.CountEvent("inherited_write_resumed")
@@ -325,7 +331,8 @@ func (m *Merger) HandleFrames(from api.NodeID, message *Message) error {
 				return err
 			}
 		}
-		j.nextIndex, j.retryAt = frame.LastIndex+1, 0
+		j.nextIndex = frame.LastIndex + 1
+		j.retryAt = 0
 	}
 	return nil
 }

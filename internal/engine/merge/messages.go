@@ -67,7 +67,9 @@ func DecodeMessage(payload []byte) (message Message, err error) {
 	for range reader.Count(2) {
 		message.Orphans = append(message.Orphans, reader.Position())
 	}
-	message.DurableIndex, message.CompleteEpoch, message.TornEpoch = reader.Uint(), reader.Uint(), reader.Uint()
+	message.DurableIndex = reader.Uint()
+	message.CompleteEpoch = reader.Uint()
+	message.TornEpoch = reader.Uint()
 	message.SetAsideBytes = reader.Uint()
 	for range reader.Count(2) {
 		message.InheritedStamps = append(message.InheritedStamps, metadata.Stamp{Run: reader.Uint(), Counter: reader.Uint()})

@@ -35,8 +35,10 @@ func NewReporter(h host.Host, disk storage.Log, view *metadata.View, inheritedSt
 func (r *Reporter) Report(now host.Time, report Message) {
 	if now >= r.reportAt {
 		r.reportAt = now + reportInterval
-		report.Kind, report.Epoch = KindReport, r.template.Epoch
-		report.Incarnation, report.InheritedStamps = r.template.Incarnation, r.template.InheritedStamps
+		report.Kind = KindReport
+		report.Epoch = r.template.Epoch
+		report.Incarnation = r.template.Incarnation
+		report.InheritedStamps = r.template.InheritedStamps
 		r.host.Send(r.leader, host.ChannelMerge, report.encode()...)
 	}
 }
@@ -44,7 +46,8 @@ func (r *Reporter) Report(now host.Time, report Message) {
 // HandleFetch sends the leader a part of an orphan log.
 func (r *Reporter) HandleFetch(start api.Position) {
 	reply := r.template
-	reply.Kind, reply.Start = KindFrames, start
+	reply.Kind = KindFrames
+	reply.Start = start
 	host.RunChecked(r.host, host.QueueBulk, "read an orphan log", func() (err error) {
 		reply.Frames, err = r.disk.ReadOrphans(start.Epoch, start.Index, maxFetchBytes)
 		return err

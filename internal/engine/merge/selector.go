@@ -64,7 +64,8 @@ func ConvertOrphans(
 		return err
 	}
 	s := newSelector(fence)
-	s.abortedInHistory, s.abandoned = aborted, fence.Grants
+	s.abortedInHistory = aborted
+	s.abandoned = fence.Grants
 	if err := scan(func(frame *logentry.Frame) error {
 		s.recordHeader(frame)
 		return nil

@@ -179,7 +179,8 @@ func TestMergedWriteIsDeliveredOnceUnlessSuperseded(t *testing.T) {
 	f.applyFrame(&logentry.Entry{})
 	f.startEpoch()
 	merged := newPut(events, "a", "b")
-	merged.Kind, merged.Version = logentry.KindMerged, api.Position{Epoch: 1, Index: 7}
+	merged.Kind = logentry.KindMerged
+	merged.Version = api.Position{Epoch: 1, Index: 7}
 	f.applyFrame(newPut(events, "a"), merged)
 	f.startEpoch()
 	f.applyFrame(merged)
@@ -208,7 +209,8 @@ func TestCursorStopsBeforeATableThatTheNodeCannotName(t *testing.T) {
 	f.applyFrame(newPut(bookings, "a"), newPut(created, "b"), newPut(bookings, "c"))
 	next := f.requirePage(api.ChangesRequest{}, "1:1 1:1 put bookings a=va")
 	f.changeState(func(state *metadata.State) {
-		state.Tables, state.NextTable = append(state.Tables, metadata.Table{ID: created, Name: "created"}), created+1
+		state.Tables = append(state.Tables, metadata.Table{ID: created, Name: "created"})
+		state.NextTable = created + 1
 	})
 	f.requirePage(api.ChangesRequest{After: next}, "1:2 1:2 put created b=vb", "1:3 1:3 put bookings c=vc")
 }

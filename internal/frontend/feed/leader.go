@@ -37,7 +37,8 @@ func (f *Feed) checkLeader(ctx context.Context) error {
 	defer mark.mutex.Unlock()
 	applied := f.store.GetApplied()
 	if !applied.Less(mark.position) {
-		mark.position, mark.markedAt = response.Version, time.Now()
+		mark.position = response.Version
+		mark.markedAt = time.Now()
 	} else if time.Since(mark.markedAt) >= lagTimeout {
 		return cursor.NewBehindError(mark.position, applied)
 	}
@@ -50,7 +51,8 @@ func (f *Feed) checkLeaderForWaits() {
 	set := &f.waitSet
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
-	set.isCheckingLeader, set.leaderCheckedAt = false, time.Now()
+	set.isCheckingLeader = false
+	set.leaderCheckedAt = time.Now()
 	if refusal, isRefusal := errors.AsType[*api.Error](err); err == nil || (isRefusal && refusal.IsOverload()) {
 		return
 	}

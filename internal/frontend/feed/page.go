@@ -81,7 +81,8 @@ func (r *pageReader) readApplied(ctx context.Context) error {
 			if err := cmp.Or(r.findLatestWrite(), r.turn.Take(ctx)); err != nil {
 				return err
 			}
-			r.needsTurn, hasMore = false, true
+			r.needsTurn = false
+			hasMore = true
 		}
 	}
 	if len(r.page.Changes) == 0 {

@@ -134,7 +134,9 @@ func TestEveryFieldReachesTheBackend(t *testing.T) {
 	var field string
 	root, node := startHandler(t, func(request *api.Request) api.Response {
 		recorded := *request
-		recorded.Tag, recorded.Session, recorded.Origin = 0, 0, 0
+		recorded.Tag = 0
+		recorded.Session = 0
+		recorded.Origin = 0
 		if field != "id" {
 			recorded.ID = api.RequestID{} // It may be random.
 		}

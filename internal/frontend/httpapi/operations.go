@@ -86,11 +86,14 @@ func (e *exchange) executeRead(request *api.Request, options readOptions) (api.R
 	case options.At != nil && (options.StaleMillis != nil || options.After != nil):
 		return api.Response{}, errors.New("at, stale_ms and after are mutually exclusive")
 	case options.At != nil:
-		request.Consistency, request.Snapshot = api.AtSnapshot, &api.SnapshotRequest{ID: *options.At}
+		request.Consistency = api.AtSnapshot
+		request.Snapshot = &api.SnapshotRequest{ID: *options.At}
 	case options.StaleMillis != nil:
-		request.Consistency, request.MaxStaleness = api.Stale, time.Duration(*options.StaleMillis)*time.Millisecond
+		request.Consistency = api.Stale
+		request.MaxStaleness = time.Duration(*options.StaleMillis) * time.Millisecond
 	case options.After != nil:
-		request.Consistency, request.Position = api.After, *options.After
+		request.Consistency = api.After
+		request.Position = *options.After
 	}
 	response, err := e.access.Execute(e.request.Context(), request, nil)
 	e.readBytes = forward.GetReadSize(&response)

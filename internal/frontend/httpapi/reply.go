@@ -71,7 +71,8 @@ func writeError(writer http.ResponseWriter, err *api.Error, requestID string) {
 	}
 	reply := errorReply{Code: err.Code.String(), Message: err.Message, ID: requestID, Reason: string(err.Reason)}
 	if err.Conflict.Operation != 0 {
-		reply.Operation, reply.Reason = err.Conflict.Operation, err.Conflict.Reason.String()
+		reply.Operation = err.Conflict.Operation
+		reply.Reason = err.Conflict.Reason.String()
 	}
 	body, _ := json.Marshal(reply) // Strings and integers always encode.
 	writeBody(writer, statusByCode[err.Code], append(body, '\n'))

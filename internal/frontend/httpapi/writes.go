@@ -115,7 +115,8 @@ func (o *transactionOperation) convertOperation() (api.Operation, error) {
 	case o.IfExists:
 		converted.Condition = api.IfExists
 	case o.IfVersion != nil:
-		converted.Condition, converted.Version = api.IfVersion, *o.IfVersion
+		converted.Condition = api.IfVersion
+		converted.Version = *o.IfVersion
 	}
 	return converted, nil
 }

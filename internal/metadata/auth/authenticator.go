@@ -87,7 +87,8 @@ func (a *Authenticator) Authenticate(
 	if user := state.FindUser(name); user != nil {
 		current.hashes = user.ListPasswordHashes()
 	}
-	if a.checkCache(current); current.matchedHash == "" {
+	a.checkCache(current)
+	if current.matchedHash == "" {
 		if err := a.verifyInTurn(ctx, current); err != nil {
 			return Identity{}, err
 		}

@@ -45,6 +45,8 @@ func TestRouterMayStoreOnlyItsUsersLostWrites(t *testing.T) {
 	unawaited := api.Operation{Table: table, Key: metadata.EncodeLostWritePrefix(9, "bob")}
 	require.NotNil(t, CheckRequest(state, newRequest("bob", unawaited)))
 	read := newRequest("alice")
-	read.Kind, read.Table, read.Key = api.KindGet, table, own.Key
+	read.Kind = api.KindGet
+	read.Table = table
+	read.Key = own.Key
 	require.NotNil(t, CheckRequest(state, read))
 }

@@ -40,8 +40,10 @@ func (h catalogHistory) deriveState(
 	}
 	offset := h.findInForce(logged.GetNextTable(), live, precedesPoint)
 	state, latest := *h[offset].State, h.getLatest()
-	state.Epoch, state.History = latest.Epoch, latest.History
-	state.NextTable, state.LastDictionary = latest.NextTable, latest.LastDictionary
+	state.Epoch = latest.Epoch
+	state.History = latest.History
+	state.NextTable = latest.NextTable
+	state.LastDictionary = latest.LastDictionary
 	isLater := func(loss metadata.Loss) bool { return loss.Epoch >= logged.GetApplied().Epoch }
 	state.Losses = slices.DeleteFunc(slices.Clone(latest.Losses), isLater)
 	state.Fences = h[offset:].listFences(logged, live)

@@ -41,7 +41,9 @@ func OpenRecovery(paths []string) (*Recovery, error) {
 			continue
 		}
 		if unapplied := s.findUnapplied(r.State.History); r.holder == nil || r.Position.Less(unapplied.last) {
-			r.holder, r.unapplied, r.Position = s, unapplied, unapplied.last
+			r.holder = s
+			r.unapplied = unapplied
+			r.Position = unapplied.last
 		}
 	}
 	if r.holder == nil {

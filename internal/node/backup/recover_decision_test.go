@@ -45,7 +45,9 @@ func TestRecoveryAbortsUndecidedWriteOnlyAfterAKnownFailover(t *testing.T) {
 		members := []metadata.Member{{Name: "b1", Group: "b"}}
 		state, err := metadata.NewState("old", members, []metadata.Table{{Name: "t"}}, nil)
 		require.NoError(t, err)
-		state.Epoch, state.History, state.Fences = uint64(test.epochCount), history[:test.epochCount], test.fences
+		state.Epoch = uint64(test.epochCount)
+		state.History = history[:test.epochCount]
+		state.Fences = test.fences
 		state.SealedLogs = test.logs
 		rows, _ := recoverRows(t, writeSurvivor(t, state, "b1", func(log storage.Log) error {
 			return log.Append(frames[:test.frameCount])

@@ -59,7 +59,8 @@ func TestRecoveryMergesOrphansAndSkipsAbortedWrites(t *testing.T) {
 	state, err := metadata.NewState("old", []metadata.Member{{Name: "a1", Group: "a"}, {Name: "b1", Group: "b"}}, []metadata.Table{{Name: "t"}}, nil)
 	require.NoError(t, err)
 	tables := []api.TableID{1}
-	state.Epoch, state.History = 2, metadata.History{{Epoch: 1, FirstIndex: 1}, {Epoch: 2, FirstIndex: 2, Leader: 1}}
+	state.Epoch = 2
+	state.History = metadata.History{{Epoch: 1, FirstIndex: 1}, {Epoch: 2, FirstIndex: 2, Leader: 1}}
 	state.Fences = []metadata.Fence{{Epoch: 1, AfterIndex: 1, Grants: []metadata.Grant{{Epoch: 1, Rule: weakRule, Eligible: 1, Tables: tables}}}}
 	holder := writeSurvivor(t, state, "b1", func(log storage.Log) error {
 		return log.Append([]logentry.Frame{newFrame(1, 1, "common"), newFrame(2, 2, "aborted"), newFrame(2, 3, "overwritten", 2)})
@@ -133,7 +134,8 @@ func TestRecoveryLeavesOutSuspendedWriteThatAFailoverAborted(t *testing.T) {
 	require.NoError(t, err)
 	suspension := logentry.EncodeFrame(logentry.Header{Epoch: 1, FirstIndex: 2, Suspended: []uint64{1}}, []*logentry.Entry{{}}, 0)
 	for fork, expected := range map[uint64][]string{2: nil, 3: {"suspended@1:1"}} {
-		state.Epoch, state.History = 2, metadata.History{{Epoch: 1, FirstIndex: 1}, {Epoch: 2, FirstIndex: fork + 1}}
+		state.Epoch = 2
+		state.History = metadata.History{{Epoch: 1, FirstIndex: 1}, {Epoch: 2, FirstIndex: fork + 1}}
 		rows, _ := recoverRows(t, writeSurvivor(t, state, "b1", func(log storage.Log) error {
 			return log.Append([]logentry.Frame{newFrame(1, 1, "suspended"), suspension})
 		}))

@@ -55,7 +55,8 @@ func (in *input) replayArchive(ctx context.Context, data *kvstore.Store, result 
 		return fmt.Errorf("%w: %s has no entry up to the restore point", archive.ErrGap, in.archive)
 	}
 	r.summary.EntryCount, r.summary.LogTime = position.Index-result.Position.Index, r.getLogTime()
-	result.Position, result.Replay = position, &r.summary
+	result.Position = position
+	result.Replay = &r.summary
 	if r.summary.EntryCount == 0 {
 		return nil
 	}

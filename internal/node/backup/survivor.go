@@ -74,7 +74,8 @@ func (s *survivor) openData(path string) (err error) {
 	if err != nil {
 		return err
 	}
-	s.log, s.closers = log, append(s.closers, log)
+	s.log = log
+	s.closers = append(s.closers, log)
 	s.logState, err = log.LoadState(s.store.GetApplied().Index)
 	if err != nil {
 		return err

@@ -61,7 +61,9 @@ func describeSuspended(snapshot *kvstore.Snapshot) (*SuspendedWrites, error) {
 	})
 	for _, span := range spans {
 		if span.Epoch == snapshot.Position.Epoch {
-			suspended.FirstIndex, suspended.LastIndex, suspended.Tables = span.AfterIndex+1, span.LastIndex, span.Tables
+			suspended.FirstIndex = span.AfterIndex + 1
+			suspended.LastIndex = span.LastIndex
+			suspended.Tables = span.Tables
 		} else {
 			suspended.Fenced = append(suspended.Fenced, span)
 		}
@@ -105,7 +107,8 @@ func (r *Result) addSkippedLosses(data *kvstore.Store, state *metadata.State, ep
 func (r *Result) addUncommittedSpan(data *kvstore.Store, span metadata.Loss, isAborted map[uint64]bool) error {
 	indexes, err := listUncommitted(data, span, isAborted)
 	if len(indexes) > 0 {
-		span.AfterIndex, span.LastIndex = indexes[0]-1, indexes[len(indexes)-1]
+		span.AfterIndex = indexes[0] - 1
+		span.LastIndex = indexes[len(indexes)-1]
 		r.Losses = append(r.Losses, span)
 	}
 	return err

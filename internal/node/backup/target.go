@@ -162,7 +162,8 @@ func installCheckpoint(
 	if err != nil {
 		return err
 	}
-	output, buffer := io.MultiWriter(installer, progress.beginStep("Copying", manifest.GetSize())), make([]byte, chunkBytes)
+	output := io.MultiWriter(installer, progress.beginStep("Copying", manifest.GetSize()))
+	buffer := make([]byte, chunkBytes)
 	for copiedBytes := int64(chunkBytes); copiedBytes == chunkBytes && err == nil; {
 		copiedBytes, err = io.CopyBuffer(output, io.LimitReader(stream, chunkBytes), buffer)
 		err = errors.Join(err, ctx.Err())

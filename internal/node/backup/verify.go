@@ -43,7 +43,8 @@ func (in *input) verifyArchive(ctx context.Context) (*archive.Extent, error) {
 	case err != nil:
 		return nil, err
 	case first.After.Index > 0:
-		after, version = first.After, first.CatalogVersion-1
+		after = first.After
+		version = first.CatalogVersion - 1
 	}
 	extent, err := in.archive.Verify(ctx, state.ClusterID, after, version, observeSegments(in.progress, "Verifying"))
 	return &extent, err

@@ -63,7 +63,9 @@ func Generate(
 	}
 	g := generator{directory: directory}
 	template := newTemplate("Quorate cluster authority", authorityValidity)
-	template.IsCA, template.MaxPathLenZero, template.KeyUsage = true, true, x509.KeyUsageCertSign
+	template.IsCA = true
+	template.MaxPathLenZero = true
+	template.KeyUsage = x509.KeyUsageCertSign
 	authority, err := g.loadOrCreatePair(AuthorityName, template, nil)
 	for i := 0; err == nil && i < len(members); i++ {
 		_, err = g.loadOrCreatePair(members[i].Name, newNodeTemplate(&members[i], validity), &authority)

@@ -43,7 +43,8 @@ func DescribeTransition(epoch uint64, transition api.ScopeEvent) api.ClusterEven
 	}
 	verb := "degraded"
 	if !transition.Degraded {
-		event.Kind, verb = api.EventRestore, "restored"
+		event.Kind = api.EventRestore
+		verb = "restored"
 	}
 	cause := transition.Detail
 	if transition.Replica != "" {

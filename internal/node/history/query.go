@@ -95,7 +95,8 @@ func (s *Store) ComputeAdvice(name string, definition *scope.Scope, targetShare 
 		if len(epochs) == 0 || record.StartMillis < startMillis {
 			startMillis = record.StartMillis
 		}
-		endMillis, epochs[next.Epoch] = max(endMillis, record.UnixMillis), true
+		endMillis = max(endMillis, record.UnixMillis)
+		epochs[next.Epoch] = true
 		total.Merge(&next)
 	}
 	if total.WriteCount == 0 {
@@ -103,7 +104,9 @@ func (s *Store) ComputeAdvice(name string, definition *scope.Scope, targetShare 
 			"run a typical load under that name first", name, period)
 	}
 	result := total.ComputeAdvice(definition.Steps[0].Timeout, targetShare)
-	result.Rule, result.EpochCount = definition.Steps[0].Rule.Text, len(epochs)
-	result.From, result.To = time.UnixMilli(startMillis).UTC(), time.UnixMilli(endMillis).UTC()
+	result.Rule = definition.Steps[0].Rule.Text
+	result.EpochCount = len(epochs)
+	result.From = time.UnixMilli(startMillis).UTC()
+	result.To = time.UnixMilli(endMillis).UTC()
 	return result, nil
 }

@@ -51,8 +51,10 @@ func NewSampler(store *Store, options monitor.Options) *Sampler {
 }
 
 func (s *Sampler) resetSample() {
-	s.startedAt, s.writes = s.passedAt, WriteTotals{}
-	s.ruleCounts, s.lagMillis = map[string]uint64{}, map[string]float64{}
+	s.startedAt = s.passedAt
+	s.writes = WriteTotals{}
+	s.ruleCounts = map[string]uint64{}
+	s.lagMillis = map[string]float64{}
 }
 
 // AddBatches follows the engine at now. status is nil unless the node leads. needsAdvice brings the advice records up to
@@ -88,7 +90,8 @@ func (s *Sampler) addBatch(now host.Time, batch *telemetry.Batch) {
 		if s.state == nil {
 			s.startedAt = passes[0].Time
 		}
-		s.state, s.passedAt = batch.State, passes[len(passes)-1].Time
+		s.state = batch.State
+		s.passedAt = passes[len(passes)-1].Time
 	}
 	s.writes.AddBatch(batch)
 	countRules(s.ruleCounts, batch)
@@ -132,7 +135,8 @@ func (s *Sampler) endEpoch(now host.Time) {
 	s.estimator.EndEpoch()
 	s.addPeriods(s.convertTime(s.startedAt, now), s.convertTime(s.passedAt, now))
 	s.addSample(now)
-	s.state, s.hasOutage = nil, false
+	s.state = nil
+	s.hasOutage = false
 	clear(s.periods)
 }
 
@@ -144,7 +148,8 @@ func (s *Sampler) convertTime(earlier, now host.Time) int64 {
 func (s *Sampler) addSample(now host.Time) {
 	if s.passedAt > s.startedAt {
 		sample := s.writes.newSample(s.ruleCounts)
-		sample.UnixMillis, sample.DurationMillis = s.convertTime(s.passedAt, now), api.ConvertToMillis(s.passedAt-s.startedAt)
+		sample.UnixMillis = s.convertTime(s.passedAt, now)
+		sample.DurationMillis = api.ConvertToMillis(s.passedAt - s.startedAt)
 		sample.Epoch, sample.Leader, sample.LagMillis = s.state.Epoch, s.state.GetNodeName(s.state.Leader), s.lagMillis
 		s.store.Add(Record{Kind: KindSample, UnixMillis: sample.UnixMillis}, sample)
 	}

@@ -97,7 +97,8 @@ func (s *Store) Add(record Record, body any) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	record.Origin, record.Sequence = s.origin, s.versions[s.origin]+1
+	record.Origin = s.origin
+	record.Sequence = s.versions[s.origin] + 1
 	s.insertRecord(&record)
 }
 

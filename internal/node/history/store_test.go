@@ -63,7 +63,8 @@ func TestNodesConvergeDespiteLostRepliesAndEmptyRestarts(t *testing.T) {
 					expected[key] = fmt.Sprintf("%.20s", `"`+body+`"`)
 				}
 			case action == 2 && node != 0:
-				stores[node], peerVersions[node] = newTestStore(&testTime), [3]Versions{}
+				stores[node] = newTestStore(&testTime)
+				peerVersions[node] = [3]Versions{}
 			default:
 				exchangeRecords(node, (node+1+step%2)%3, rapid.Bool().Draw(t, "loses reply"))
 			}

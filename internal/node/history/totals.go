@@ -52,7 +52,8 @@ func (w *WriteSum) getStats() api.WriteStats {
 // AddBatch adds the receipts of batch.
 func (t *WriteTotals) AddBatch(batch *telemetry.Batch) {
 	if t.Scopes == nil {
-		t.Scopes, t.Tables = map[string]*WriteSum{}, map[string]*WriteSum{}
+		t.Scopes = map[string]*WriteSum{}
+		t.Tables = map[string]*WriteSum{}
 	}
 	addTo := func(sums map[string]*WriteSum, name string, receipts *telemetry.Receipts) {
 		if sums[name] == nil {

@@ -132,7 +132,8 @@ func measureLog(log *storage.LogSurvey, selection storage.LogRepair) (held metad
 	held = metadata.Extent{Last: selection.Applied, Orphans: log.Orphans}
 	last, selected := len(log.Runs)-1, max(selection.KeptRun, selection.OrphanedRun)
 	if selected != storage.NoRun {
-		held.Last, held.EpochEnds = log.Runs[selected].GetLast(), log.Runs[selected].EpochEnds
+		held.Last = log.Runs[selected].GetLast()
+		held.EpochEnds = log.Runs[selected].EpochEnds
 	}
 	// A log that ends below the store was about to be reset, after a checkpoint had been installed.
 	hasLastRun := selected == last || log.Runs[last].GetLast().Index < selection.Applied.Index

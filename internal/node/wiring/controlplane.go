@@ -66,10 +66,12 @@ func (c *ControlPlane) RecordCleanStop() error {
 // needed only at the next heartbeat, so only a change of another field wakes the control loop.
 func (c *ControlPlane) ReportLog(report metadata.LogReport) {
 	c.mutex.Lock()
-	c.report.DurableIndex, c.report.AppliedIndex = report.DurableIndex, report.AppliedIndex
+	c.report.DurableIndex = report.DurableIndex
+	c.report.AppliedIndex = report.AppliedIndex
 	c.report.AppendDuration = report.AppendDuration
 	isUrgent := c.report != report
-	c.report, c.isReportPending = report, true
+	c.report = report
+	c.isReportPending = true
 	c.mutex.Unlock()
 	if isUrgent {
 		c.Loop.Post(c.collectReport)

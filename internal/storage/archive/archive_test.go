@@ -95,10 +95,12 @@ func runWithFixture(t *testing.T, test func(t *testing.T, f *fixture)) {
 		f := &fixture{Archive: opened, t: t}
 		for _, address := range []string{"a1", "b1", "c1"} {
 			mock := &mockNode{startTime: time.Now()}
-			mock.source.Log, mock.source.Store = mock, mock
+			mock.source.Log = mock
+			mock.source.Store = mock
 			mock.trimmedIndex.Store(baseIndex)
 			mock.maxIndex.Store(2 * baseIndex)
-			f.mocks, f.nodes = append(f.mocks, mock), append(f.nodes, Node{address, mock.runAdmin})
+			f.mocks = append(f.mocks, mock)
+			f.nodes = append(f.nodes, Node{address, mock.runAdmin})
 		}
 		f.recordState(1)
 		test(t, f)

@@ -52,8 +52,11 @@ func (r *CatalogRecorder) RecordState(state *metadata.State, logIndex uint64, no
 // isSameCatalog ignores the fields that change with the load.
 func isSameCatalog(left, right *metadata.State) bool {
 	clearVolatileFields := func(state metadata.State) *metadata.State {
-		state.Version, state.GrantUpdateCount, state.GrantSequence = 0, 0, 0
-		state.Grants, state.SentScopes = nil, nil
+		state.Version = 0
+		state.GrantUpdateCount = 0
+		state.GrantSequence = 0
+		state.Grants = nil
+		state.SentScopes = nil
 		return &state
 	}
 	return reflect.DeepEqual(clearVolatileFields(*left), clearVolatileFields(*right))

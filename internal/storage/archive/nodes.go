@@ -117,5 +117,6 @@ func (s *nodeSelector) selectNode(reply nodeReply) {
 	default:
 		s.nodes = slices.Concat(nodes[1:], nodes[:1])
 	}
-	s.markedIndex, s.markedAt = reply.batch.LeaderIndex, time.Now()
+	s.markedIndex = reply.batch.LeaderIndex
+	s.markedAt = time.Now()
 }

@@ -81,7 +81,8 @@ func (c *connection) switchGateway() {
 	if c.socket != nil {
 		_ = c.socket.Close()
 	}
-	c.socket, c.gateway = nil, (c.gateway+1)%len(c.run.gateways)
+	c.socket = nil
+	c.gateway = (c.gateway + 1) % len(c.run.gateways)
 	if c.run.options.UsesOnlyRouters {
 		c.gateway = max(c.gateway, len(c.run.environment.Nodes))
 	}

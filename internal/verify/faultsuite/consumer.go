@@ -65,7 +65,8 @@ func (r *Run) runConsumer(ctx context.Context) {
 func (r *Run) consumeChanges(ctx context.Context, database *client.Client) error {
 	c := r.consumer
 	acknowledgement := c.query
-	acknowledgement.After, acknowledgement.Limit = c.processed, 1
+	acknowledgement.After = c.processed
+	acknowledgement.Limit = 1
 	if _, err := database.GetChanges(ctx, acknowledgement); err != nil {
 		return err
 	}

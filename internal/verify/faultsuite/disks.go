@@ -145,7 +145,8 @@ func (s *script) drawFile(name string, mayHoldRecords bool) (path string) {
 		for _, path := range paths {
 			directories = append(directories, filepath.Dir(path))
 		}
-		if directories = slices.Compact(directories); len(directories) > 0 {
+		directories = slices.Compact(directories)
+		if len(directories) > 0 {
 			directory := drawElement(s.random, directories...)
 			paths = slices.DeleteFunc(paths, func(path string) bool { return filepath.Dir(path) != directory })
 			path = drawElement(s.random, paths...)

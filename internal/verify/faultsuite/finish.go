@@ -46,7 +46,8 @@ func (r *Run) Finish(ctx context.Context) (*Report, error) {
 	if err == nil && report.Counts["write OK"] == 0 {
 		err = errors.New("no write was acknowledged, so no promise was checked")
 	}
-	report.Losses, report.LostWrites = r.environment.Losses, r.lostWriteChecks
+	report.Losses = r.environment.Losses
+	report.LostWrites = r.lostWriteChecks
 	return report, err
 }
 

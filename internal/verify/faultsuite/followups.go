@@ -90,7 +90,8 @@ func (c *loadClient) drawPromptFollowUp(previous *historycheck.Record) {
 		c.schedule(newFollowUp(previous, historycheck.Outcome), 0)
 	case percentile < 4 && isAcknowledged:
 		request := newFollowUp(previous, historycheck.Await)
-		request.Scope, request.Argument = historycheck.MajorityScope, previous.Position
+		request.Scope = historycheck.MajorityScope
+		request.Argument = previous.Position
 		c.schedule(request, 0)
 	case percentile < 5 || (isUnknown && percentile < 20):
 		c.schedule(newFollowUp(previous, historycheck.Cancel), 0)

@@ -40,7 +40,8 @@ func (s *script) countFloorHandover() {
 		if err != nil {
 			s.err = fmt.Errorf("read the log of leader %s: %w", s.leader, err)
 		} else if hasFloorHandover(string(log), s.epoch) {
-			s.causeCount, s.mayHandOver = s.causeCount+1, false
+			s.causeCount = s.causeCount + 1
+			s.mayHandOver = false
 		}
 	}
 }

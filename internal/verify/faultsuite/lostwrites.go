@@ -48,7 +48,8 @@ func (u *unsafeWrites) observeReply(r *historycheck.Record, user string, nodeCou
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	if u.receipts == nil {
-		u.receipts, u.unanswered = map[uint64][]sentWrite{}, map[uint64]sentWrite{}
+		u.receipts = map[uint64][]sentWrite{}
+		u.unanswered = map[uint64]sentWrite{}
 	}
 	receipts := u.receipts[r.Position.Epoch]
 	switch {

@@ -54,7 +54,8 @@ func restartOldMajority(s *script) {
 func (s *script) removeMember(name string) {
 	r := s.run
 	s.addAffectedNodes([]string{name})
-	r.removedNodes, r.imagedNodes = append(r.removedNodes, name), removeNames(r.imagedNodes, []string{name})
+	r.removedNodes = append(r.removedNodes, name)
+	r.imagedNodes = removeNames(r.imagedNodes, []string{name})
 	absence := historycheck.Interval{Nodes: r.getNodeSet(r.removedNodes), Start: r.getElapsed(), End: openEnd}
 	r.environment.Absences = append(r.environment.Absences, absence)
 	s.runStep(func() error {

@@ -86,7 +86,8 @@ func (o *observer) observeReply(r *historycheck.Record, reply resp.Value) {
 	case r.Result == historycheck.OK && r.Kind.IsWrite():
 		o.observeReceipt(r)
 		if isAlwaysAvailable && !r.Flags.Has(historycheck.Replayed) {
-			statistics.LongestGap, o.lastReceiptTime = max(statistics.LongestGap, r.End-o.lastReceiptTime), max(r.End, o.lastReceiptTime)
+			statistics.LongestGap = max(statistics.LongestGap, r.End-o.lastReceiptTime)
+			o.lastReceiptTime = max(r.End, o.lastReceiptTime)
 		}
 	case r.Result == historycheck.Invalid || (isAlwaysAvailable && isUnavailable(r)):
 		if statistics.ErrorCounts == nil {

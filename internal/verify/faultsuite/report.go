@@ -88,7 +88,8 @@ func (r *Report) writeScenarios(table io.Writer) {
 			}
 			if episode.Limits != nil {
 				electionLimit += episode.Limits.ElectionCount
-				gapLimitText, electionLimitText = episode.Limits.LongestGap.String(), strconv.Itoa(electionLimit)
+				gapLimitText = episode.Limits.LongestGap.String()
+				electionLimitText = strconv.Itoa(electionLimit)
 			}
 		}
 		slices.Sort(gaps)

@@ -153,7 +153,8 @@ func Start(ctx context.Context, options Options) (r *Run, err error) {
 		if err != nil {
 			return nil, err
 		}
-		r.members, r.tuning = cluster.Nodes, cluster.Tuning
+		r.members = cluster.Nodes
+		r.tuning = cluster.Tuning
 		r.requestIDRetention = cluster.Tuning.RequestIDRetention.Duration
 		for _, node := range options.Cluster.GetManifest().GetDataNodes() {
 			r.options.Client.Addresses = append(r.options.Client.Addresses, node.ClientAddress)
@@ -213,7 +214,8 @@ func (r *Run) prepareCluster(ctx context.Context) error {
 		}
 	}
 	r.scopes, _ = r.options.findScopes()
-	if r.scopes = slices.DeleteFunc(r.scopes, func(scope int) bool { return !r.supportsScope(uint8(scope)) }); len(r.scopes) == 0 {
+	r.scopes = slices.DeleteFunc(r.scopes, func(scope int) bool { return !r.supportsScope(uint8(scope)) })
+	if len(r.scopes) == 0 {
 		return fmt.Errorf("the cluster or one of its groups has too few nodes for the scopes %q", r.options.Scopes)
 	}
 	existing, err := r.Admin.ListTables(ctx)
@@ -237,13 +239,15 @@ func getTableSettings(table historycheck.Table) client.TableSettings {
 		WriteWhileFenced: &table.WriteWhileFenced,
 	}
 	if rule := table.MinimumRule.String(); rule != "" {
-		settings.MinimumRule, settings.DefaultScope = &rule, &rule
+		settings.MinimumRule = &rule
+		settings.DefaultScope = &rule
 	}
 	return settings
 }
 
 func (r *Run) startClients(ctx context.Context) {
-	r.startTime, r.replicatedUntil = time.Now(), 0
+	r.startTime = time.Now()
+	r.replicatedUntil = 0
 	r.options.Logger.Info("started the workload", "key_prefix", r.codec.runPrefix, "seed", r.options.Seed)
 	ctx, r.cancelLoad = context.WithCancel(ctx)
 	for i := range r.options.ConnectionCount {

@@ -44,7 +44,8 @@ func (r *Run) observeExternalFaults(ctx context.Context, duration time.Duration)
 func (r *Run) runScenario(ctx context.Context, selected scenario, seed uint64) error {
 	s := &script{run: r, ctx: ctx, random: rand.New(rand.NewPCG(seed, 0))}
 	before := s.waitUntilHealthy()
-	s.leader, s.epoch = before.Leader, before.Epoch
+	s.leader = before.Leader
+	s.epoch = before.Epoch
 	s.sleepBetween(200, 1000)
 	start := r.getElapsed()
 	selected.injectFaults(s)
@@ -106,7 +107,8 @@ func (s *script) injectFault(action string, nodes []string, arguments ...string)
 		s.downNodes = append(s.downNodes, nodes...)
 	}
 	if action == "start" || action == "resume" {
-		s.faultyNodes, s.stoppedNodes = removeNames(s.faultyNodes, nodes), removeNames(s.stoppedNodes, nodes)
+		s.faultyNodes = removeNames(s.faultyNodes, nodes)
+		s.stoppedNodes = removeNames(s.stoppedNodes, nodes)
 	} else {
 		s.addAffectedNodes(nodes)
 	}
@@ -137,7 +139,9 @@ func (s *script) switchLeader(name string) {
 func (s *script) endFaults() {
 	s.injectFault("heal", nil)
 	s.injectFault("start", slices.Compact(slices.Sorted(slices.Values(s.downNodes))))
-	s.downNodes, s.faultyNodes, s.stoppedNodes = nil, nil, nil
+	s.downNodes = nil
+	s.faultyNodes = nil
+	s.stoppedNodes = nil
 }
 
 // removeNames returns the elements of names that are not in excluded.

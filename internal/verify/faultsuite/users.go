@@ -32,7 +32,8 @@ func secureLocalCluster(ctx context.Context, options *client.Options) error {
 		return err
 	}
 	defer anonymous.Close()
-	options.User, options.Password = localAdminName, localAdminPassword
+	options.User = localAdminName
+	options.Password = localAdminPassword
 	_, err = anonymous.CreateUser(ctx, client.User{
 		Name: localAdminName, Password: localAdminPassword, Rights: map[string]string{"*": "admin"},
 	})

@@ -56,13 +56,15 @@ func (c *loadClient) sendLoad(ctx context.Context) {
 		now := c.run.getElapsed()
 		if now > reconnectTime {
 			c.switchGateway()
-			c.gateway, reconnectTime = c.run.drawGateway(c.random), now+connectionLifetime
+			c.gateway = c.run.drawGateway(c.random)
+			reconnectTime = now + connectionLifetime
 		}
 		if !c.ensureConnected(ctx) {
 			due = now + reconnectDelay
 			continue
 		}
-		batch, due = c.appendFollowUps(batch[:0]), max(due, now-maxBacklog)
+		batch = c.appendFollowUps(batch[:0])
+		due = max(due, now-maxBacklog)
 		for depth := 1 + c.random.IntN(options.PipelineDepth); len(batch) < depth; {
 			request := c.drawRequest()
 			batch = append(batch, request)

@@ -71,7 +71,8 @@ func (r *Report) expect(promise Promise, holds bool, format string, arguments ..
 	promiseResult := r.getPromiseResult(promise)
 	promiseResult.CheckCount++
 	if !holds {
-		if promiseResult.ViolationCount++; len(promiseResult.Examples) < maxExampleCount {
+		promiseResult.ViolationCount++
+		if len(promiseResult.Examples) < maxExampleCount {
 			promiseResult.Examples = append(promiseResult.Examples, fmt.Sprintf(format, arguments...))
 		}
 	}

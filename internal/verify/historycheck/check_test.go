@@ -26,14 +26,18 @@ func newPosition(epoch, index uint64) api.Position { return api.Position{Epoch: 
 
 // addRecord adds a record that follows all earlier ones in real time.
 func (f *fixture) addRecord(name string, record Record) {
-	record.Item.Table, record.Start, record.End = EagerTable, f.Duration+time.Millisecond, f.Duration+2*time.Millisecond
+	record.Item.Table = EagerTable
+	record.Start = f.Duration + time.Millisecond
+	record.End = f.Duration + 2*time.Millisecond
 	if record.Result == OK && record.Rule == UnknownRule && (record.Kind.IsWrite() || record.Kind == Await) {
-		record.Rule, record.ConfirmedBy = Scopes[record.Scope].Steps[0], 0b111
+		record.Rule = Scopes[record.Scope].Steps[0]
+		record.ConfirmedBy = 0b111
 	}
 	if record.Attempt > 0 {
 		record.Flags |= Replayed
 	}
-	f.records[name], f.Duration = &record, record.End
+	f.records[name] = &record
+	f.Duration = record.End
 }
 
 func (f *fixture) addMarker(name string, position api.Position) {
@@ -47,7 +51,10 @@ func (f *fixture) addFinal(name string, position api.Position) {
 }
 
 func setInheritedReceipt(r *Record, leader uint8) {
-	r.Scope, r.Rule, r.Flags, r.Leader = AsyncScope, Async, AtRisk|Replayed, leader
+	r.Scope = AsyncScope
+	r.Rule = Async
+	r.Flags = AtRisk | Replayed
+	r.Leader = leader
 }
 
 func newFixture() *fixture {
@@ -135,7 +142,11 @@ func TestEachViolationIsDetected(t *testing.T) {
 	checkMutations(t, newFixture, []mutation{
 		{HonestReceipts, "does not meet the rule", "add", func(_ *fixture, r *Record) { r.ConfirmedBy = 0b011 }},
 		{HonestReceipts, "does not meet the rule", "swap", func(_ *fixture, r *Record) { r.ConfirmedBy = 0b001 }},
-		{HonestReceipts, "does not meet the rule", "add", func(_ *fixture, r *Record) { r.Scope, r.Rule, r.ConfirmedBy = GroupStrictScope, AllOriginGroup, 0b101 }},
+		{HonestReceipts, "does not meet the rule", "add", func(_ *fixture, r *Record) {
+			r.Scope = GroupStrictScope
+			r.Rule = AllOriginGroup
+			r.ConfirmedBy = 0b101
+		}},
 		{HonestReceipts, "contradicts the rule", "swap", func(_ *fixture, r *Record) { r.Flags = 0 }},
 		{ConfirmedOnDisk, "ends before the receipt", "", func(f *fixture, _ *Record) { f.Audits[0].Last.Index-- }},
 		{FloorRespected, "no step of scope", "swap", func(_ *fixture, r *Record) { r.Rule = AnyTwoCluster }},
@@ -152,17 +163,34 @@ func TestEachViolationIsDetected(t *testing.T) {
 		{ExactLosses, "its rule needs survived", "lost", func(f *fixture, r *Record) { f.Wipes[0].Start = r.End + 1 }},
 		{SingleLeader, "also accepted writes", "resend", func(_ *fixture, r *Record) { setInheritedReceipt(r, 1) }},
 		{SingleLeader, "also accepted writes", "inherited", func(_ *fixture, r *Record) { setInheritedReceipt(r, 2) }},
-		{Serializable, "a condition failed", "conflict", func(_ *fixture, r *Record) { r.Item.Number, r.Argument = 2, api.Position{} }},
+		{Serializable, "a condition failed", "conflict", func(_ *fixture, r *Record) {
+			r.Item.Number = 2
+			r.Argument = api.Position{}
+		}},
 		{ExactLosses, "LOSSES omits", "", func(f *fixture, _ *Record) { f.Losses[0].AfterIndex = 30 }},
 		{ExactLosses, "a write that survived", "", func(f *fixture, _ *Record) { f.Losses[0].AfterIndex = 24 }},
 		{ExactLosses, "AWAIT confirmed", "await", func(_ *fixture, r *Record) { r.Result = OK }},
-		{ExactLosses, "AWAIT reported", "await", func(_ *fixture, r *Record) { r.ID, r.Argument = 2, newPosition(1, 10) }},
-		{Serializable, "had already ended", "range", func(_ *fixture, r *Record) { r.Position, r.HeadID, r.ShadowID = newPosition(1, 10), 2, 2 }},
-		{Serializable, "had already ended", "stale", func(_ *fixture, r *Record) { r.Start, r.End = 2*MaxStaleness, 3*MaxStaleness }},
+		{ExactLosses, "AWAIT reported", "await", func(_ *fixture, r *Record) {
+			r.ID = 2
+			r.Argument = newPosition(1, 10)
+		}},
+		{Serializable, "had already ended", "range", func(_ *fixture, r *Record) {
+			r.Position = newPosition(1, 10)
+			r.HeadID = 2
+			r.ShadowID = 2
+		}},
+		{Serializable, "had already ended", "stale", func(_ *fixture, r *Record) {
+			r.Start = 2 * MaxStaleness
+			r.End = 3 * MaxStaleness
+		}},
 		{Serializable, "had already ended", "other item", func(f *fixture, r *Record) { r.Position.Index = 15; f.addMarker("other item", r.Position) }},
 		{Serializable, "a condition passed", "swap", func(_ *fixture, r *Record) { r.Argument = api.Position{} }},
 		{Serializable, "a condition failed", "conflict", func(_ *fixture, r *Record) { r.Argument = newPosition(2, 28) }},
-		{Linearizable, "no linearization", "miss", func(f *fixture, r *Record) { r.Item.Number, r.Start, r.End = 1, f.Duration, f.Duration }},
+		{Linearizable, "no linearization", "miss", func(f *fixture, r *Record) {
+			r.Item.Number = 1
+			r.Start = f.Duration
+			r.End = f.Duration
+		}},
 		{AtMostOnce, "also took effect", "resend", func(_ *fixture, r *Record) { r.Position.Index++ }},
 		{AtMostOnce, "expected counter", "last", func(_ *fixture, r *Record) { r.Counter++ }},
 		{AtMostOnce, "OUTCOME denies", "outcome", func(_ *fixture, r *Record) { r.Result = NotFound }},
@@ -170,18 +198,37 @@ func TestEachViolationIsDetected(t *testing.T) {
 		{HonestReceipts, "meets an earlier step", "swap", func(_ *fixture, r *Record) { r.ConfirmedBy = 0b111 }},
 		{ConfirmedOnDisk, "both sides", "add", func(f *fixture, r *Record) { f.Partitions = []Interval{{0b100, r.Start, r.End}} }},
 		{FailuresInert, "ABORTED denies", "resend", func(_ *fixture, r *Record) { r.Result = Aborted }},
-		{ExactLosses, "every step of its scope", "lost", func(_ *fixture, r *Record) { r.Scope, r.Result = AnyTwoScope, Unknown }},
-		{OrderedApply, "that AFTER names", "read of unknown", func(_ *fixture, r *Record) { r.Kind, r.Argument = After, newPosition(1, 30) }},
-		{OrderedApply, "that AFTER names", "after", func(_ *fixture, r *Record) { r.Argument, r.Flags = newPosition(1, 20), InDoubt }},
-		{Serializable, "in_doubt read lacks", "stale", func(_ *fixture, r *Record) { r.Kind, r.Flags = Range, InDoubt }},
-		{Serializable, "no later than 2:0", "read of lost", func(f *fixture, r *Record) { r.Start, r.End = f.Duration, f.Duration }},
-		{FinalState, "should end with write 14", "last final", func(_ *fixture, r *Record) { r.HeadID, r.Position = 12, newPosition(2, 27) }},
+		{ExactLosses, "every step of its scope", "lost", func(_ *fixture, r *Record) {
+			r.Scope = AnyTwoScope
+			r.Result = Unknown
+		}},
+		{OrderedApply, "that AFTER names", "read of unknown", func(_ *fixture, r *Record) {
+			r.Kind = After
+			r.Argument = newPosition(1, 30)
+		}},
+		{OrderedApply, "that AFTER names", "after", func(_ *fixture, r *Record) {
+			r.Argument = newPosition(1, 20)
+			r.Flags = InDoubt
+		}},
+		{Serializable, "in_doubt read lacks", "stale", func(_ *fixture, r *Record) {
+			r.Kind = Range
+			r.Flags = InDoubt
+		}},
+		{Serializable, "no later than 2:0", "read of lost", func(f *fixture, r *Record) {
+			r.Start = f.Duration
+			r.End = f.Duration
+		}},
+		{FinalState, "should end with write 14", "last final", func(_ *fixture, r *Record) {
+			r.HeadID = 12
+			r.Position = newPosition(2, 27)
+		}},
 		{FinalState, "should end with write 14", "last final", func(_ *fixture, r *Record) { r.ShadowID = 0 }},
 		{FinalState, "should end with write 14", "last final", func(_ *fixture, r *Record) { r.Counter++ }},
 		{FinalState, "should end with write 9", "", func(f *fixture, _ *Record) { delete(f.records, "other item final") }},
 		{DeclaredLosses, "no declare-lost", "", func(f *fixture, _ *Record) { f.DeclaredEpochs = []uint64{2} }},
 		{FloorRespected, "until the handover", "other item", func(f *fixture, r *Record) {
-			r.Scope, f.Handovers = AllScope, []Handover{{1, r.Start - 1}}
+			r.Scope = AllScope
+			f.Handovers = []Handover{{1, r.Start - 1}}
 		}},
 		{ValidReplies, "malformed reply", "miss", func(_ *fixture, r *Record) { r.Result = Invalid }},
 	})
@@ -190,7 +237,10 @@ func TestEachViolationIsDetected(t *testing.T) {
 func TestSynchronousWriteIsLostOnlyWithDisksThatMeetItsRule(t *testing.T) {
 	f := newFixture()
 	r := f.records["lost"]
-	r.Scope, r.Rule, r.Flags, r.ConfirmedBy = AnyTwoScope, AnyTwoCluster, 0, 0b011
+	r.Scope = AnyTwoScope
+	r.Rule = AnyTwoCluster
+	r.Flags = 0
+	r.ConfirmedBy = 0b011
 	for _, destroyed := range []api.NodeSet{0b001, 0b101} {
 		f.Wipes[0].Nodes = destroyed
 		assert.Regexp(t, "its rule needs survived", f.checkHistory(t, t.TempDir()).ListViolations())
@@ -214,10 +264,15 @@ func TestOnlyItsOwnEpochConflictsWithALostWrite(t *testing.T) {
 	f := newFixture()
 	conflict, lostRead, last := f.records["conflict"], f.records["read of lost"], f.records["last"]
 	f.addRecord("lost on other item", Record{Item: Item{Number: 1}, Kind: Put, ID: 20, Scope: AsyncScope, Result: Unknown})
-	f.records["lost on other item"].Start, f.records["lost on other item"].End = lostRead.Start, lostRead.End
-	conflict.Item.Number, conflict.Argument, conflict.Start, conflict.End = 1, newPosition(1, 25), lostRead.Start, lostRead.End
+	f.records["lost on other item"].Start = lostRead.Start
+	f.records["lost on other item"].End = lostRead.End
+	conflict.Item.Number = 1
+	conflict.Argument = newPosition(1, 25)
+	conflict.Start = lostRead.Start
+	conflict.End = lostRead.End
 	assert.Empty(t, f.checkHistory(t, t.TempDir()).ListViolations())
-	conflict.Start, conflict.End = last.End+1, last.End+2
+	conflict.Start = last.End + 1
+	conflict.End = last.End + 2
 	assert.Regexp(t, "a condition failed that always held", f.checkHistory(t, t.TempDir()).ListViolations())
 }
 
@@ -226,7 +281,9 @@ func TestPipelinedCommandsMustUseAnItemInOrder(t *testing.T) {
 	write, read := f.records["swap"], f.records["range"]
 	read.Start = write.Start
 	assert.Equal(t, &PromiseResult{CheckCount: 1}, f.checkHistory(t, t.TempDir()).PromiseResults[PipelineOrder])
-	read.Position, read.HeadID, read.ShadowID = newPosition(1, 10), 2, 2
+	read.Position = newPosition(1, 10)
+	read.HeadID = 2
+	read.ShadowID = 2
 	assert.Regexp(t, "pipeline wrote 1:20", f.checkHistory(t, t.TempDir()).ListViolations())
 	read.Connection++
 	assert.Empty(t, f.checkHistory(t, t.TempDir()).ListViolations())

@@ -46,7 +46,8 @@ func (s *epochSpan) addReceipt(r *Record, mayBeInherited bool) {
 		s.activeAt = max(s.activeAt, r.Start)
 	}
 	if !mayBeInherited {
-		s.leader, s.hasLeader = r.Leader, true
+		s.leader = r.Leader
+		s.hasLeader = true
 	}
 }
 

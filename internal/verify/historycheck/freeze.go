@@ -15,7 +15,8 @@ func (e *Environment) backdateAttempt(r *Record) bool {
 	// The history does not say which node a router has used, unless that node has acknowledged the write as its leader.
 	node, isNodeKnown := r.Gateway, int(r.Gateway) < len(e.Nodes)
 	if !isNodeKnown && r.Result == OK {
-		node, isNodeKnown = r.Leader, true
+		node = r.Leader
+		isNodeKnown = true
 	}
 	if !r.Kind.IsWrite() || !r.Result.MayHaveEffect() || (r.Result == OK && (r.Rule != Async || r.Leader != node)) {
 		return false

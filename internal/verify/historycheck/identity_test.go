@@ -12,7 +12,8 @@ import (
 func newIdentityFixture() *fixture {
 	f, item := newFixture(), Item{Number: 2}
 	addWrite := func(name string, record Record) {
-		record.Item, record.Leader = item, 1
+		record.Item = item
+		record.Leader = 1
 		f.addRecord(name, record)
 	}
 	addWrite("claim", Record{Kind: Claim, ID: 30, Position: newPosition(2, 30)})
@@ -65,7 +66,8 @@ func TestEachIdentityViolationIsDetected(t *testing.T) {
 		{FinalOutcomes, "despite the outcome.*CONFLICT", "", applyWrite("failed claim")},
 		{FinalOutcomes, "despite the outcome.*cancelled", "", applyWrite("delayed")},
 		{FinalOutcomes, "despite the outcome", "late cancel", func(_ *fixture, r *Record) {
-			r.Kind, r.Result = Outcome, Conflict
+			r.Kind = Outcome
+			r.Result = Conflict
 		}},
 		{FinalOutcomes, "not final", "cancel", func(_ *fixture, r *Record) { r.Result = NotFound }},
 		{FailuresInert, "every attempt failed", "", applyWrite("too old")},
@@ -76,13 +78,15 @@ func TestEachIdentityViolationIsDetected(t *testing.T) {
 		{HonestOutcomes, "at_risk contradicts", "late cancel", func(_ *fixture, r *Record) { r.Rule = Async }},
 		{HonestOutcomes, "the rule is unknown", "outcome", func(_ *fixture, r *Record) { r.Rule = UnknownRule }},
 		{ExactLosses, "its rule needs survived", "outcome", func(_ *fixture, r *Record) {
-			r.ID, r.Position = 10, newPosition(1, 30)
+			r.ID = 10
+			r.Position = newPosition(1, 30)
 		}},
 		{DistinctRequests, "under a used ID", "reuse", func(_ *fixture, r *Record) { r.Result = OK }},
 		{DistinctRequests, "refused as a reuse", "delayed", func(_ *fixture, r *Record) { r.Result = Reused }},
 		{TimelyExpiry, "a row was absent", "live row", func(_ *fixture, r *Record) { r.HeadID = 0 }},
 		{MinimumRespected, "below the minimum", "weak resend", func(_ *fixture, r *Record) {
-			r.Rule, r.Flags = Async, AtRisk|Replayed
+			r.Rule = Async
+			r.Flags = AtRisk | Replayed
 		}},
 		{HonestReceipts, "does not meet the rule", "weak resend", func(_ *fixture, r *Record) {
 			r.ConfirmedBy = 0b011
@@ -97,14 +101,18 @@ func TestEachIdentityViolationIsDetected(t *testing.T) {
 func TestPipelinedReadsMustNotGoBack(t *testing.T) {
 	f := newFixture()
 	first, second := f.records["range"], f.records["stale"]
-	second.Kind, second.Start, second.End = Get, first.Start, first.End
+	second.Kind = Get
+	second.Start = first.Start
+	second.End = first.End
 	assert.Regexp(t, "and read 1:20", f.checkHistory(t, t.TempDir()).PromiseResults[PipelineOrder].Examples)
 }
 
 func TestAMajorityMeetsTheMinimumRuleOnlyOfTwoMembers(t *testing.T) {
 	f := newIdentityFixture()
 	r := f.records["weak resend"]
-	r.Scope, r.Rule, r.ConfirmedBy = MajorityScope, MajorityCluster, 0b011
+	r.Scope = MajorityScope
+	r.Rule = MajorityCluster
+	r.ConfirmedBy = 0b011
 	assert.Regexp(t, "below the minimum", f.checkHistory(t, t.TempDir()).ListViolations())
 	f.Absences = []Interval{{0b100, r.Start, r.End}}
 	assert.Empty(t, f.checkHistory(t, t.TempDir()).ListViolations())

@@ -29,7 +29,8 @@ var itemModel = porcupine.Model{
 		if r.Kind.IsRead() {
 			return r.HeadID == state.headID && (r.Kind == Get || r.Counter == state.counter), state
 		}
-		if state.headID = r.ID; r.Kind == Add {
+		state.headID = r.ID
+		if r.Kind == Add {
 			state.counter++
 		}
 		return r.Kind != Add || r.Result != OK || r.Counter == state.counter, state

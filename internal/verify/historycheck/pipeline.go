@@ -25,7 +25,8 @@ func (c *checker) checkPipelineOrder(records []*Record) {
 		earlier, hasEarlier := batches[key]
 		var isOrdered bool
 		if r.Kind.IsWrite() {
-			isOrdered, batches[key] = earlier.written.Less(r.Position) && earlier.read.Less(r.Position), versions{r.Position, earlier.read}
+			isOrdered = earlier.written.Less(r.Position) && earlier.read.Less(r.Position)
+			batches[key] = versions{r.Position, earlier.read}
 		} else {
 			includes := func(version api.Position) bool {
 				return !r.Position.Less(version) || c.isDeclaredLost(r.Item, version)

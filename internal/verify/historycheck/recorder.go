@@ -59,7 +59,8 @@ func (r *Recorder) Append(record *Record) {
 	shard := &r.shards[(record.Item.Number+67*uint32(record.Item.Table))%shardCount]
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	if shard.batch = append(shard.batch, *record); len(shard.batch) == batchRecordCount {
+	shard.batch = append(shard.batch, *record)
+	if len(shard.batch) == batchRecordCount {
 		shard.flushBatch()
 	}
 }

@@ -32,7 +32,8 @@ func (w *write) addAttempt(r *Record) {
 	if w.request == nil || r.Start < w.firstStart {
 		w.firstStart = r.Start
 	}
-	w.request, w.settledAt = r, max(w.settledAt, r.End)
+	w.request = r
+	w.settledAt = max(w.settledAt, r.End)
 	if r.Result == Unknown || r.Result == Disconnected {
 		w.settledAt = math.MaxInt64
 	}
@@ -82,7 +83,8 @@ func buildTimeline(item Item, records []*Record) *timeline {
 		switch record.Kind {
 		case Marker:
 			w := t.getWrite(record.ID)
-			w.position, t.applied = record.Position, append(t.applied, w)
+			w.position = record.Position
+			t.applied = append(t.applied, w)
 		case Final:
 			t.final = *record
 		default:

@@ -147,7 +147,8 @@ func runDirectedTests(ctx context.Context, overlayPath string) (failed []string,
 		"-parallel", "4", "./internal/verify/sim", "./internal/control", "./internal/metadata",
 		"./internal/engine", "./internal/engine/merge", "./internal/engine/txn")
 	for _, match := range failedTestPattern.FindAllSubmatch(output, -1) {
-		failed, err = append(failed, string(match[1])), nil
+		failed = append(failed, string(match[1]))
+		err = nil
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w%.2000s", err, output)

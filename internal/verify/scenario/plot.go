@@ -91,8 +91,9 @@ type panel struct {
 }
 
 func (r *Record) listPanels() []panel {
-	p99, survivingP99, p50 := &series{label: "p99, all clients", color: gray}, &series{label: "p99, healthy gateways", color: blue},
-		&series{label: "median", color: lightBlue}
+	p99 := &series{label: "p99, all clients", color: gray}
+	survivingP99 := &series{label: "p99, healthy gateways", color: blue}
+	p50 := &series{label: "median", color: lightBlue}
 	failed := &series{label: "failed", color: red, isArea: true}
 	degraded := &series{label: r.formatRules(true), color: orange, isArea: true}
 	firstStep := &series{label: r.formatRules(false), color: green, isArea: true}
@@ -109,9 +110,12 @@ func (r *Record) listPanels() []panel {
 		}
 	}
 	if slices.Equal(p99.points, survivingP99.points) {
-		p99.points, survivingP99.label = nil, "p99"
+		p99.points = nil
+		survivingP99.label = "p99"
 	}
-	lag, waiting, memory := &series{label: "slowest replica", color: blue}, &series{color: blue}, &series{label: "resident, with caches", color: blue}
+	lag := &series{label: "slowest replica", color: blue}
+	waiting := &series{color: blue}
+	memory := &series{label: "resident, with caches", color: blue}
 	for _, sample := range r.Samples {
 		lag.addPoint(sample.Time, sample.LagMillis)
 		waiting.addPoint(sample.Time, float64(sample.WaitingCount))
@@ -166,7 +170,8 @@ func (p *panel) setAxis(axis *plot.Axis) {
 	limit := math.Ceil(highest/magnitude/2) * magnitude * 2
 	values := []float64{0, limit / 2, limit}
 	if p.isLogarithmic {
-		axis.Scale, values = plot.LogScale{}, nil
+		axis.Scale = plot.LogScale{}
+		values = nil
 		for value := 1.0; value < 10*highest; value *= 10 {
 			values = append(values, value)
 		}
@@ -175,12 +180,16 @@ func (p *panel) setAxis(axis *plot.Axis) {
 	for _, value := range values {
 		ticks = append(ticks, plot.Tick{Value: value, Label: humanize.Commaf(value)})
 	}
-	axis.Label.Text, axis.Min, axis.Max, axis.Tick.Marker = p.label, values[0], values[len(values)-1], ticks
+	axis.Label.Text = p.label
+	axis.Min = values[0]
+	axis.Max = values[len(values)-1]
+	axis.Tick.Marker = ticks
 }
 
 func (p *panel) buildPlot(faults *series, duration float64) *plot.Plot {
 	built := plot.New()
-	built.BackgroundColor, built.Title.TextStyle.Font = nil, font.From(labelFont, 11)
+	built.BackgroundColor = nil
+	built.Title.TextStyle.Font = font.From(labelFont, 11)
 	for _, axis := range []*plot.Axis{&built.X, &built.Y} {
 		axis.Label.TextStyle.Font, axis.Tick.Label.Font, axis.Tick.Length, axis.Padding = labelFont, labelFont, 3, 0
 	}
@@ -188,14 +197,21 @@ func (p *panel) buildPlot(faults *series, duration float64) *plot.Plot {
 	for _, each := range p.series {
 		built.Add(each)
 	}
-	built.X.Min, built.X.Max, built.X.Tick.Marker, built.Y.Label.Padding = 0, duration, plot.ConstantTicks{}, margin/2
+	built.X.Min = 0
+	built.X.Max = duration
+	built.X.Tick.Marker = plot.ConstantTicks{}
+	built.Y.Label.Padding = margin / 2
 	p.setAxis(&built.Y)
 	return built
 }
 
 func (p *panel) drawLegend(canvas draw.Canvas) {
 	legend := plot.NewLegend()
-	legend.TextStyle.Font, legend.Top, legend.Left, legend.ThumbnailWidth, legend.Padding = labelFont, true, true, 12, 3
+	legend.TextStyle.Font = labelFont
+	legend.Top = true
+	legend.Left = true
+	legend.ThumbnailWidth = 12
+	legend.Padding = 3
 	for _, each := range slices.Backward(p.series) {
 		if each.label != "" && len(each.points) > 0 {
 			legend.Add(each.label, each)

@@ -76,7 +76,8 @@ func Run(ctx context.Context, cluster *devcluster.Cluster, schedule Schedule, lo
 		}
 		load.Scope = inlineScopeName
 	}
-	load.Duration, load.RecoveryTime = schedule.getDuration(), schedule.RecoveryDuration
+	load.Duration = schedule.getDuration()
+	load.RecoveryTime = schedule.RecoveryDuration
 	if load.Faults, err = schedule.listFaults(leaderGroup); err != nil {
 		return nil, err
 	}
@@ -188,7 +189,8 @@ func (s *sampler) addStatus(elapsed float64, status *api.ClusterStatus) {
 	sample := Sample{Time: elapsed, Epoch: status.Epoch, WaitingCount: status.WaitingCount, Degraded: isDegraded(status, s.scopeName)}
 	for _, node := range status.Nodes {
 		if node.LagMillis > sample.LagMillis {
-			sample.LagMillis, sample.LagDetail = node.LagMillis, node.Detail
+			sample.LagMillis = node.LagMillis
+			sample.LagDetail = node.Detail
 		}
 	}
 	if process, err := procfs.NewProc(findNode(s.cluster.GetManifest().Nodes, status.Leader).PID); err == nil {
@@ -199,7 +201,8 @@ func (s *sampler) addStatus(elapsed float64, status *api.ClusterStatus) {
 	s.record.Samples = append(s.record.Samples, sample)
 	for _, event := range status.Events {
 		if eventTime := time.UnixMicro(event.UnixMicros).Sub(s.timeZero).Seconds(); event.Scope == s.scopeName && eventTime > s.lastEventTime {
-			s.record.Transitions, s.lastEventTime = append(s.record.Transitions, Transition{eventTime, event}), eventTime
+			s.record.Transitions = append(s.record.Transitions, Transition{eventTime, event})
+			s.lastEventTime = eventTime
 		}
 	}
 }

@@ -62,7 +62,8 @@ func (s *Schedule) listFaults(leaderGroup []string) (faults []bench.Fault, err e
 	start, end := s.HealthyDuration, s.getFaultEnd()
 	addFault := func(command string, from, to time.Duration) {
 		fault, parseErr := bench.ParseFault(fmt.Sprintf("%s@%v+%v", cmp.Or(s.Fault, command), from, to-from))
-		faults, err = append(faults, fault), cmp.Or(err, parseErr)
+		faults = append(faults, fault)
+		err = cmp.Or(err, parseErr)
 	}
 	switch s.Name {
 	case Healthy:

@@ -103,8 +103,10 @@ func (r *Record) computePhase(from, to time.Duration) Phase {
 		if phase.MinResidentMiB == 0 || resident < phase.MinResidentMiB {
 			phase.MinResidentMiB = resident
 		}
-		phase.MaxResidentMiB, phase.MaxWaitingCount = max(phase.MaxResidentMiB, resident), max(phase.MaxWaitingCount, sample.WaitingCount)
-		phase.MaxLagMillis, phase.LagDetail = max(phase.MaxLagMillis, sample.LagMillis), sample.LagDetail
+		phase.MaxResidentMiB = max(phase.MaxResidentMiB, resident)
+		phase.MaxWaitingCount = max(phase.MaxWaitingCount, sample.WaitingCount)
+		phase.MaxLagMillis = max(phase.MaxLagMillis, sample.LagMillis)
+		phase.LagDetail = sample.LagDetail
 	}
 	return phase
 }

@@ -34,7 +34,8 @@ func (a *admission) getShare(c *call) *overload.Share {
 func (a *admission) admitCall(c *call) {
 	now, share := a.host.Now(), a.getShare(c)
 	ticket, isAdmitted := share.Admit(now, &c.Request, forward.EstimateRequestSize(&c.Request), true)
-	c.Ticket, c.IsShed = ticket, !isAdmitted
+	c.Ticket = ticket
+	c.IsShed = !isAdmitted
 	c.SetArrivalContact(a.GetContact())
 	if a.held.HoldRequest(now, c) {
 		a.host.CountEvent("call_waits_for_credit")

@@ -90,7 +90,8 @@ func (s *simulation) submit(n *node, session *gateway.Session, request api.Reque
 			done(c)
 		}
 	}
-	o.calls, p.calls = append(o.calls, c), append(p.calls, c)
+	o.calls = append(o.calls, c)
+	p.calls = append(p.calls, c)
 	s.tracef("%s: %v", n, c)
 	p.receiveCall(c)
 	return c

@@ -39,7 +39,8 @@ func newExpiringPut(key, value string, seconds uint32) api.Operation {
 
 func newStaleGet(key string, maxStaleness time.Duration) api.Request {
 	read := newGet("bookings", key)
-	read.Consistency, read.MaxStaleness = api.Stale, maxStaleness
+	read.Consistency = api.Stale
+	read.MaxStaleness = maxStaleness
 	return read
 }
 
@@ -270,7 +271,8 @@ func TestSoleMemberKeepsItsSecondClockAcrossEpochs(t *testing.T) {
 // jumpMonotonicClock moves the monotonic clock of the leader a1 ahead, and lets it log a frame.
 func (s *scenario) jumpMonotonicClock(jump time.Duration) {
 	leader, frameCount := s.findNode("a1"), len(s.oracle.frameTimes)
-	s.oracle.clockFaults.node, s.oracle.clockFaults.hasJumped = leader, true
+	s.oracle.clockFaults.node = leader
+	s.oracle.clockFaults.hasJumped = true
 	leader.clock.offset += jump
 	s.startCall("a1", newWrite("majority", newPut("bookings", "k", "1")))
 	s.runFor(2 * time.Millisecond)

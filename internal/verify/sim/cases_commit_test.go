@@ -108,7 +108,8 @@ func TestCase20CatchUpNeverAppliesAbortedWrite(t *testing.T) {
 	s.findNode("c3").heal()
 	s.runFor(300 * time.Millisecond)
 	read := newGet("bookings", "k")
-	read.Consistency, read.MaxStaleness = api.Stale, 200*time.Millisecond
+	read.Consistency = api.Stale
+	read.MaxStaleness = 200 * time.Millisecond
 	require.False(t, s.requireSuccess(s.startCall("c3", read)).Found)
 	require.Equal(t, 1, s.eventCounts["local_read_served"])
 }

@@ -188,7 +188,8 @@ func TestMajorityReceiptWaitsForDecisionUnderTableGrant(t *testing.T) {
 	request.ID = api.RequestID{1}
 	write := s.startCall("a1", request)
 	insert := newWrite("majority", newPut("events", "k", "0"))
-	insert.ID, insert.Operations[0].Condition = api.RequestID{2}, api.IfAbsent
+	insert.ID = api.RequestID{2}
+	insert.Operations[0].Condition = api.IfAbsent
 	conflict := s.startCall("a1", insert)
 	dependent := s.startCall("a1", newWrite("majority", newIncrement("events", "k"), newPut("bookings", "copy", "6")))
 	s.confineDecision()

@@ -459,7 +459,8 @@ func TestLeaderSendsNoBacklogToAReplicaThatItRedirects(t *testing.T) {
 
 func TestLeaderStopsSendingIntoALinkThatLosesEverything(t *testing.T) {
 	s := newStreamScenario(t, twoNodes, replication.FanOutAuto, nearRoundTrip)
-	s.scope, s.interval = "async", 20*time.Millisecond
+	s.scope = "async"
+	s.interval = 20 * time.Millisecond
 	s.confineLog("a1")
 	s.runFor(500 * time.Millisecond)
 	require.Less(t, s.measure(time.Second).getLeaderCopies(), 0.2)

@@ -90,7 +90,8 @@ func TestCase17AfterReadDoesNotSkipOrphan(t *testing.T) {
 		s.commitWrite("majority", newPut("bookings", "k", "1"))
 	}
 	read := newGet("events", "k")
-	read.Consistency, read.Position = api.After, orphan.Response.Receipt.Position
+	read.Consistency = api.After
+	read.Position = orphan.Response.Receipt.Position
 	require.Greater(t, s.findNode("c3").process.store.GetApplied().Index, read.Position.Index)
 	s.requireError(api.CodeUnknown, s.startCall("c3", read))
 	s.restartUntilLifted("a1")

@@ -18,7 +18,8 @@ const slowAllScope = "ALL CLUSTER ABORT ON (timeout=60s)"
 
 func newIDWrite(user, id, scope string, operations ...api.Operation) api.Request {
 	request := newWrite(scope, operations...)
-	request.User, request.ID = user, api.HashRequestID([]byte(id))
+	request.User = user
+	request.ID = api.HashRequestID([]byte(id))
 	return request
 }
 
@@ -29,7 +30,8 @@ func newIDQuery(kind api.RequestKind, write api.Request) api.Request {
 
 func newBooking(table, key string) api.Operation {
 	operation := newIncrement(table, key)
-	operation.Delta, operation.Min = -1, 0
+	operation.Delta = -1
+	operation.Min = 0
 	return operation
 }
 

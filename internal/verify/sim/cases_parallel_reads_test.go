@@ -27,7 +27,8 @@ func TestRoundTripsOfADefaultRead(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			config := newScenarioConfig(threeByThree)
-			config.groupDelay, config.engine.ParallelReads = roundTrip/2, test.isParallel
+			config.groupDelay = roundTrip / 2
+			config.engine.ParallelReads = test.isParallel
 			s := startScenario(t, config)
 			s.commitWrite("all", newPut("bookings", "k", "1"))
 			s.runFor(time.Second)

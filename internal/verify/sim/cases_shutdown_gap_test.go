@@ -95,7 +95,8 @@ func (s *scenario) shutDownLeaderUnderLoad(otherScope string) (times handoverTim
 // newDistantScenario has, on average, round trips of 3 ms and syncs of 1 ms.
 func newDistantScenario(t *testing.T) *scenario {
 	config := newScenarioConfig(threeByThree)
-	config.linkDelay, config.diskDelay = 2*time.Millisecond, time.Millisecond
+	config.linkDelay = 2 * time.Millisecond
+	config.diskDelay = time.Millisecond
 	return startScenario(t, config)
 }
 

@@ -194,7 +194,8 @@ func TestSoleHolderLeadsAgainAfterAFailedMount(t *testing.T) {
 	require.Equal(t, incarnation, leader.getMember().Incarnation)
 
 	leader.mountDisk()
-	leader.lostIncarnation, leader.hasOldDisk = 0, false // The oracle must excuse nothing.
+	leader.lostIncarnation = 0
+	leader.hasOldDisk = false // The oracle must excuse nothing.
 	leader.start()
 	s.waitForLeader(2)
 	s.requireValue("bookings", "k", "1")

@@ -24,7 +24,8 @@ func (s *scenario) startSuspendedWrite(scope string, operations ...api.Operation
 
 func newAfterGet(table, key string, position api.Position) api.Request {
 	request := newGet(table, key)
-	request.Consistency, request.Position = api.After, position
+	request.Consistency = api.After
+	request.Position = position
 	return request
 }
 
@@ -119,7 +120,8 @@ func TestDependentsOfSuspendedWriteFollowIt(t *testing.T) {
 		s.runFor(2 * time.Millisecond)
 	}
 	insert := newWrite("majority", newPut("bookings", "k", "0"))
-	insert.ID, insert.Operations[0].Condition = api.RequestID{1}, api.IfAbsent
+	insert.ID = api.RequestID{1}
+	insert.Operations[0].Condition = api.IfAbsent
 	conflict := s.startCall("a1", insert)
 	s.commitWrite("MAJORITY CLUSTER ON visible", newPut("bookings", "other", "1"))
 

@@ -33,7 +33,8 @@ func TestCommitNoticeWaitsForTheAbortRecord(t *testing.T) {
 	s.findNode("b1").heal()
 	s.runFor(300 * time.Millisecond)
 	read := newGet("bookings", "first")
-	read.Consistency, read.MaxStaleness = api.Stale, 200*time.Millisecond
+	read.Consistency = api.Stale
+	read.MaxStaleness = 200 * time.Millisecond
 	require.False(t, s.requireSuccess(s.startCall("b1", read)).Found)
 }
 

@@ -88,7 +88,8 @@ func (o *serialOrder) checkRead(c *call) {
 		o.checkSnapshotRead(c)
 		return
 	}
-	if o.checkPositionError(c); !c.hasSucceeded() {
+	o.checkPositionError(c)
+	if !c.hasSucceeded() {
 		return
 	}
 	response := &c.Response

@@ -120,7 +120,8 @@ func (o *oracle) checkReceipt(leader *process, c *call, receipt *api.Receipt) {
 		}
 		context := newRuleContext(candidate.state, leader.node)
 		if !context.isRuleMet(receipt.Rule, confirmed, write.appliers) || receipt.Degraded != (step > 0) {
-			checker, cause = CheckerReceipt, "its nodes do not meet, or whose degraded flag is wrong"
+			checker = CheckerReceipt
+			cause = "its nodes do not meet, or whose degraded flag is wrong"
 		} else if context.areRulesMet(minimums, write.holders) {
 			write.receipts = append(write.receipts, sentReceipt{receipt.Rule, context})
 			o.countReceipt(receipt, 2*confirmed.Count() <= context.cluster.Count())
@@ -192,7 +193,8 @@ func hasLostScope(state *metadata.State, request *api.Request) bool {
 		return true
 	}
 	if named := state.FindScope(text); named != nil {
-		compile, text = scope.Compile, named.Text
+		compile = scope.Compile
+		text = named.Text
 	}
 	_, err := compile(text, state.GetTopology())
 	return err != nil

@@ -170,7 +170,8 @@ func (o *serialOrder) checkSessionReads(calls []*call) {
 			o.fail(CheckerSessionOrder, "%v was pipelined after %v, but observes an earlier state", c, lastRead)
 		}
 		if c.Request.Kind != api.KindWrite {
-			lastRead, readRank = c, rank
+			lastRead = c
+			readRank = rank
 		}
 	}
 }

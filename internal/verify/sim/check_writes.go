@@ -49,7 +49,8 @@ func (o *oracle) replaySerialOrder() *serialOrder {
 		return cmp.Or(cmp.Compare(left.version.Epoch, right.version.Epoch), cmp.Compare(left.version.Index, right.version.Index))
 	})
 	for i, write := range order.effective {
-		if write.rank = i + 1; isExpiry(write) {
+		write.rank = i + 1
+		if isExpiry(write) {
 			order.replayExpiry(write)
 		} else {
 			order.replayTransaction(write)

@@ -67,7 +67,8 @@ func (n *node) rebootClock() {
 // stopClocks stops both clocks of n, the run's one node with wrong clocks.
 func (n *node) stopClocks() {
 	s := n.simulation
-	s.oracle.clockFaults.node, s.oracle.clockFaults.hasStopped = n, true
+	s.oracle.clockFaults.node = n
+	s.oracle.clockFaults.hasStopped = true
 	n.clock.stoppedAt = cmp.Or(n.clock.stoppedAt, s.now)
 }
 

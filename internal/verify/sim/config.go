@@ -128,7 +128,8 @@ func drawEngineOptions(random randomSource) engine.Options {
 	replication.RetainBytes = drawElement(random, 128, 2048, replication.RetainBytes)
 	replication.ApplyInterval = drawElement(random, replication.ApplyInterval, 20*time.Millisecond)
 	replication.MinRelayedRate = drawElement(random, 0, replication.MinRelayedRate)
-	replication.FanOut, replication.SeparatesGroups = drawElement(random, randomFanOuts...), random.drawBool(0.2)
+	replication.FanOut = drawElement(random, randomFanOuts...)
+	replication.SeparatesGroups = random.drawBool(0.2)
 	options.Rebuild = rebuild.Options{ChunkBytes: drawElement[int64](random, 256, 4096), WindowChunks: 4}
 	options.Monitor.Policy = drawElement(random, monitor.PolicyPredictive, monitor.PolicyPredictive, monitor.PolicyTimeoutOnly)
 	options.BatchInterval = drawElement(random, options.BatchInterval, 3*time.Millisecond)
@@ -137,7 +138,8 @@ func drawEngineOptions(random randomSource) engine.Options {
 	options.MaxReadLoad = drawElement(random, 0, 0, options.MaxReadLoad)
 	options.SpillBytes = drawElement(random, 1, 1024, options.SpillBytes)
 	if random.drawBool(0.1) {
-		options.MaxOverlayBytes, options.MaxUnreplicatedBytes = 16<<10, 4<<10
+		options.MaxOverlayBytes = 16 << 10
+		options.MaxUnreplicatedBytes = 4 << 10
 		options.SpareRate = 0
 	}
 	return options
@@ -150,7 +152,8 @@ func drawTable(random randomSource, name string) metadata.Table {
 		WriteWhileFenced: random.drawBool(0.4),
 	}
 	if random.drawBool(0.1) {
-		table.DefaultScope, table.MinimumRule = "strict", "MAJORITY CLUSTER"
+		table.DefaultScope = "strict"
+		table.MinimumRule = "MAJORITY CLUSTER"
 	}
 	if random.drawBool(0.2) {
 		table.DeclareLostAfter = random.drawLogDuration(10*time.Millisecond, 2*time.Second)

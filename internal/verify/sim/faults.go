@@ -80,7 +80,9 @@ func newFaultInjector(w *workload) *faultInjector {
 	}
 	// Many brief faults reach the races within one failover, which a long outage hides.
 	if w.random.drawBool(0.25) {
-		f.maxGap, f.maxDuration, f.remainingCount = 400*time.Millisecond, w.random.drawLogDuration(50*time.Millisecond, 600*time.Millisecond), 100
+		f.maxGap = 400 * time.Millisecond
+		f.maxDuration = w.random.drawLogDuration(50*time.Millisecond, 600*time.Millisecond)
+		f.remainingCount = 100
 		f.triggers = triggerEvents
 	}
 	w.onEvent = f.reactToEvent
@@ -94,7 +96,8 @@ func (f *faultInjector) runFaults() {
 	}
 	target, delay := f.drawMember(matchAnyNode), f.random.drawDuration(0, 20*time.Millisecond)
 	if leader := f.findLeader(); leader != nil && f.random.drawBool(0.6) {
-		if target = leader; f.random.drawBool(0.6) {
+		target = leader
+		if f.random.drawBool(0.6) {
 			delay = f.random.drawDuration(30*time.Millisecond, 300*time.Millisecond)
 			f.confineLog(leader, delay)
 		}
@@ -116,7 +119,8 @@ func (f *faultInjector) reactToEvent(source *node, name string) {
 
 // scheduleFault injects one fault after delay, with requests in flight just before and just after it.
 func (f *faultInjector) scheduleFault(delay time.Duration, target *node) {
-	if f.remainingCount--; f.remainingCount < 0 {
+	f.remainingCount--
+	if f.remainingCount < 0 {
 		return
 	}
 	f.schedule(max(delay-f.random.drawLogDuration(100*time.Microsecond, 30*time.Millisecond), 0), f.startBurst)

@@ -187,7 +187,10 @@ func (n *node) mountDisk() {
 	n.simulation.tracef("fault: the disk of %s returns", n)
 	n.simulation.countEvent("disk_returned")
 	n.recordIncarnationLoss()
-	n.disk, n.unmountedDisk, n.hasOldDisk, n.isRolledBack = n.unmountedDisk, nil, true, false
+	n.disk = n.unmountedDisk
+	n.unmountedDisk = nil
+	n.hasOldDisk = true
+	n.isRolledBack = false
 	for _, write := range n.simulation.oracle.writeList {
 		if write.holders.Contains(n.index) && !n.disk.holdsWrite(write.version) {
 			write.lostHolders = write.lostHolders.With(n.index)

@@ -84,7 +84,8 @@ func (f *faultInjector) confineLog(leader *node, duration time.Duration) {
 		f.schedule(f.random.drawDuration(0, duration), f.startBurst)
 	}
 	f.schedule(duration, func() {
-		if f.scheduleRepair(heal); !f.isStopped && f.random.drawBool(0.5) {
+		f.scheduleRepair(heal)
+		if !f.isStopped && f.random.drawBool(0.5) {
 			f.tracef("fault: isolate the side of the confined log")
 			f.blockMessages(matchBothWays(side, ^side))
 		}

@@ -115,7 +115,8 @@ func (s *simulation) findDamaged(lost, removed *node) (damaged api.NodeSet, isMi
 			damaged = damaged.With(n.slot)
 		}
 		if n != removed && !n.isRemovalRequested && !member.Joining && !member.Adding {
-			if members = members.With(n.slot); n.isDataNode() {
+			members = members.With(n.slot)
+			if n.isDataNode() {
 				dataNodes = dataNodes.With(n.slot)
 			}
 		}
@@ -123,7 +124,8 @@ func (s *simulation) findDamaged(lost, removed *node) (damaged api.NodeSet, isMi
 	// Until a removal is complete, the other members may still count the removed node's destroyed disk.
 	for _, n := range s.nodes {
 		if n.name == s.state.Departing && n.lostIncarnation != 0 {
-			members, damaged = members.With(n.slot), damaged.With(n.slot)
+			members = members.With(n.slot)
+			damaged = damaged.With(n.slot)
 		}
 	}
 	return damaged, 2*damaged.Count() < members.Count() && 2*(damaged&s.state.GetReplicas()).Count() < max(dataNodes.Count(), 3)

@@ -165,7 +165,8 @@ func (s *simulation) isImageRefuted(target *node, image *control.DiskInfo) bool 
 // replaceDiskWithImage treats an image that the disk check must reject as the loss of the node's disk.
 func (n *node) replaceDiskWithImage(image *disk) {
 	n.replaceDisk(image)
-	n.hasOldDisk, n.lossImage = true, image
+	n.hasOldDisk = true
+	n.lossImage = image
 }
 
 // rollBackDisk kills the node and gives it an earlier state of its disk, which may pass the disk check.
@@ -173,7 +174,9 @@ func (n *node) rollBackDisk(earlier *disk) {
 	n.kill()
 	n.isRollbackEvident = n.isRollbackEvident || n.hasEvidenceAgainst(earlier)
 	n.recordVanishedWrites()
-	n.disk, n.hasOldDisk, n.isRolledBack = earlier, true, true
+	n.disk = earlier
+	n.hasOldDisk = true
+	n.isRolledBack = true
 	n.disk.intactIncarnations = nil
 	n.simulation.oracle.recordRollback(n)
 	n.simulation.oracle.revertDestroyedFrames(n)
@@ -240,7 +243,8 @@ func (o *oracle) recordRollback(n *node) {
 			if !write.wasRolledBack {
 				n.rolledBackWrites = append(n.rolledBackWrites, write)
 			}
-			write.lostHolders, write.wasRolledBack = write.lostHolders.With(n.index), true
+			write.lostHolders = write.lostHolders.With(n.index)
+			write.wasRolledBack = true
 			write.isRollbackTraced = false
 		}
 	}
@@ -317,7 +321,8 @@ func (n *node) recordUnnoticedImage(reason error) {
 	}
 	for write, incarnation := range n.vanishedWrites {
 		if incarnation == remounted && !write.wasRolledBack && !n.disk.holdsWrite(write.version) {
-			write.wasRolledBack, write.remountedSlots = true, write.remountedSlots.With(n.slot)
+			write.wasRolledBack = true
+			write.remountedSlots = write.remountedSlots.With(n.slot)
 		}
 	}
 }

@@ -115,7 +115,8 @@ func TestAfterReadIgnoresHintFromBeforeMerge(t *testing.T) {
 	s.freezeHintedStore()
 	merge()
 	read := newGet("events", "k")
-	read.Consistency, read.Position = api.After, position
+	read.Consistency = api.After
+	read.Position = position
 	require.True(t, s.requireSuccess(s.startCall("c3", read)).Found)
 	require.Equal(t, 1, s.eventCounts["read_hints_outdated"])
 }

@@ -75,7 +75,8 @@ func (h *machineHost) Run(queue host.Queue, work, done func()) {
 
 // Post implements wiring.Loop.
 func (h *machineHost) Post(call func()) {
-	if h.inbox = append(h.inbox, call); len(h.inbox) == 1 {
+	h.inbox = append(h.inbox, call)
+	if len(h.inbox) == 1 {
 		h.requestWake(h.simulation.now + h.simulation.drawDelay(maxWakeDelay))
 	}
 }
@@ -108,14 +109,16 @@ func (h *machineHost) wake() {
 	if s.now != h.wakeAt || h.isStopped {
 		return
 	}
-	if h.wakeAt = 0; h.isPaused {
+	h.wakeAt = 0
+	if h.isPaused {
 		return
 	}
 	if len(h.inbox) > 0 || s.now >= h.deadline {
 		for i := 0; i < len(h.inbox) && !h.isStopped; i++ {
 			h.inbox[i]()
 		}
-		if h.inbox = h.inbox[:0]; h.isStopped {
+		h.inbox = h.inbox[:0]
+		if h.isStopped {
 			return
 		}
 		sleep := min(max(h.machine.Advance()-h.Now(), 0), maxSleep)

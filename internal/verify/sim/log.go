@@ -146,7 +146,9 @@ func (l *modelLog) addOrphan(frame logentry.Frame) {
 
 func (l *modelLog) Reset(base api.Position) error {
 	if l.drawCompletedCount(1) == 1 {
-		l.base, l.resetBase, l.frames = base, base, nil
+		l.base = base
+		l.resetBase = base
+		l.frames = nil
 		l.node.simulation.oracle.observeCheckpoint(l.node, base)
 	}
 	return nil
@@ -163,7 +165,8 @@ func (l *modelLog) Trim(maxIndex uint64, retainBytes int64) (api.Position, error
 			break
 		}
 		size -= int64(len(first.Data))
-		l.base, l.frames = first.Last(), l.frames[1:]
+		l.base = first.Last()
+		l.frames = l.frames[1:]
 	}
 	return l.base, nil
 }

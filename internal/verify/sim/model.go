@@ -78,7 +78,8 @@ func (m model) evaluateTransaction(c *call, rank int, version api.Position) *eff
 			result.states[key] = keyState{}
 		case api.OpAdd:
 			counter, err := strconv.ParseInt(current.value, 10, 64)
-			if counter += operation.Delta; (exists && err != nil) || counter < operation.Min || counter > operation.Max {
+			counter += operation.Delta
+			if (exists && err != nil) || counter < operation.Min || counter > operation.Max {
 				return nil
 			}
 			result.states[key] = keyState{row: row{strconv.FormatInt(counter, 10), version}, expiresAfter: current.expiresAfter}

@@ -136,7 +136,9 @@ func (n *node) stopCleanly() {
 func (n *node) replaceDisk(replacement *disk) {
 	n.kill()
 	n.recordVanishedWrites()
-	n.disk, n.hasOldDisk, n.isRolledBack = replacement, false, false
+	n.disk = replacement
+	n.hasOldDisk = false
+	n.isRolledBack = false
 	n.recordIncarnationLoss()
 	n.simulation.oracle.recordDiskLoss(n)
 }

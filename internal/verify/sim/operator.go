@@ -22,7 +22,8 @@ func (s *simulation) proposeOn(n *node, command metadata.Command, done func(erro
 	s.checkError("encode a command", err)
 	s.tracef("operator: %s on %v", text, n)
 	finish := func(err error) {
-		if s.tracef("operator: %s -> %v", text, err); done != nil {
+		s.tracef("operator: %s -> %v", text, err)
+		if done != nil {
 			done(err)
 		}
 	}

@@ -180,7 +180,8 @@ func (o *oracle) recordWrites(frame *logentry.Frame) []*loggedWrite {
 			o.writes[position], o.writeList = writes[i], append(o.writeList, writes[i])
 		case logentry.KindMerged, logentry.KindResumed:
 			o.tracef("log: %v merges %v", position, logEntry.Version)
-			if writes[i] = o.writes[logEntry.Version]; writes[i] == nil {
+			writes[i] = o.writes[logEntry.Version]
+			if writes[i] == nil {
 				o.fail(CheckerOrder, "entry %v merges %v, which no disk has held", position, logEntry.Version)
 			}
 		case logentry.KindConflict, logentry.KindCancel:
@@ -204,11 +205,13 @@ func (o *oracle) observeApply(n *node, applied api.Position, frames []logentry.F
 		skipped := slices.DeleteFunc(slices.Clone(aborted), func(index uint64) bool { return index < frame.FirstIndex || index > frame.LastIndex })
 		if logged.isDestroyed && o.appliedFrames[frame.FirstIndex] != logged && !o.isInLogGrant(n) {
 			o.divergedNodes, applied = o.divergedNodes.With(n.index), frame.Last()
-			logged.aborted, o.revertedFrames = skipped, append(o.revertedFrames, logged)
+			logged.aborted = skipped
+			o.revertedFrames = append(o.revertedFrames, logged)
 			continue
 		}
 		if first := o.appliedFrames[frame.FirstIndex]; first == nil {
-			o.appliedFrames[frame.FirstIndex], logged.aborted = logged, skipped
+			o.appliedFrames[frame.FirstIndex] = logged
+			logged.aborted = skipped
 		} else if first != logged || !slices.Equal(first.aborted, skipped) {
 			o.fail(CheckerOrder, "%s applies frame %v and skips %v; another node applied a different frame or skipped %v",
 				n, getFirstPosition(frame), skipped, first.aborted)
@@ -222,8 +225,10 @@ func (o *oracle) recordApply(n *node, logged *loggedFrame) {
 	logged.appliers = logged.appliers.With(n.index)
 	for offset, write := range logged.writes {
 		if index := logged.first.Index + uint64(offset); write != nil && !slices.Contains(logged.aborted, index) {
-			if write.appliers = write.appliers.With(n.index); write.appliedIndex == 0 {
-				write.appliedIndex, write.wasMerged = index, logged.first.Epoch != write.version.Epoch
+			write.appliers = write.appliers.With(n.index)
+			if write.appliedIndex == 0 {
+				write.appliedIndex = index
+				write.wasMerged = logged.first.Epoch != write.version.Epoch
 				write.floorHolders |= write.originalHolders
 				o.checkKeyOrder(write)
 			}

@@ -42,10 +42,14 @@ func (o *oracle) revertDestroyedFrames(n *node) {
 		o.tracef("oracle: the applied frame %v had one copy", frame.first)
 		delete(o.appliedFrames, firstIndex)
 		o.divergedNodes |= frame.appliers.Without(n.index)
-		frame.appliers, o.revertedFrames = 0, append(o.revertedFrames, frame)
+		frame.appliers = 0
+		o.revertedFrames = append(o.revertedFrames, frame)
 		for _, write := range frame.writes {
 			if write.isEffective() && write.appliedIndex >= firstIndex {
-				write.appliedIndex, write.appliers, write.wasMerged, write.revertedAt = 0, 0, false, o.now
+				write.appliedIndex = 0
+				write.appliers = 0
+				write.wasMerged = false
+				write.revertedAt = o.now
 			}
 		}
 		o.rebuildAppliedVersions()

@@ -109,7 +109,8 @@ func (p *process) openDataPlane() (err error) {
 		Options: p.simulation.config.engine, Telemetry: p.telemetry,
 	})
 	p.machines.ConnectViews(p.gatewayHost, p.setEngineView, p.gateway.SetView)
-	p.admission.Gateway, p.admission.host = p.gateway, p.gatewayHost
+	p.admission.Gateway = p.gateway
+	p.admission.host = p.gatewayHost
 	p.engineHost.machine, p.gatewayHost.machine = p.engine, &p.admission
 	return err
 }
@@ -117,7 +118,8 @@ func (p *process) openDataPlane() (err error) {
 func (p *process) setMembership(membership metadata.Membership) {
 	for _, member := range membership.Members {
 		// The membership may be the first sign of an added member.
-		if p.peers[member.ID] = p.simulation.findNode(member.Name); p.peers[member.ID] == nil {
+		p.peers[member.ID] = p.simulation.findNode(member.Name)
+		if p.peers[member.ID] == nil {
 			p.peers[member.ID] = p.simulation.addNode(&member)
 		}
 	}
@@ -129,7 +131,8 @@ func (p *process) publishView(view metadata.View) {
 	}
 	p.checkRelease(&view)
 	p.view = view
-	p.node.rolledBackWrites, p.node.isRollbackEvident = nil, false
+	p.node.rolledBackWrites = nil
+	p.node.isRollbackEvident = false
 	p.node.disk.releaseRejectedFiles(&view)
 	p.simulation.observeState(view.LatestState)
 	if p.node.isWitness {
@@ -191,7 +194,8 @@ func (p *process) setAllPaused(isPaused bool) {
 
 // stop abandons the machines. A change to the log that is in progress takes effect in part.
 func (p *process) stop() {
-	p.isStopped, p.hasLostSendBuffers = true, p.simulation.random.drawBool(0.5)
+	p.isStopped = true
+	p.hasLostSendBuffers = p.simulation.random.drawBool(0.5)
 	if jobs, log := p.serial[host.QueueLog], p.node.disk.log; len(jobs) > 0 && jobs[0].work != nil {
 		p.simulation.countEvent("log_operation_interrupted")
 		log.isCrashing = true

@@ -43,7 +43,8 @@ func (s *simulation) requireServiceWithoutOneNode() {
 			return
 		}
 		c := s.submit(s.drawMember(isGateway), nil, api.Request{Kind: api.KindStatus}, nil)
-		if s.waitUntil(progressTimeout/3, c.isCompleted); c.hasSucceeded() {
+		s.waitUntil(progressTimeout/3, c.isCompleted)
+		if c.hasSucceeded() {
 			s.countEvent("served_without_one_node")
 			return
 		}

@@ -47,7 +47,8 @@ func (n *node) repairDisk(damage fileDamage) {
 		maps.DeleteFunc(n.vanishedWrites, func(_ *loggedWrite, incarnation uint64) bool {
 			return info != nil && incarnation == info.Incarnation
 		})
-		d.lineage, d.control = plan.Lineage, control.NewMemoryDisk()
+		d.lineage = plan.Lineage
+		d.control = control.NewMemoryDisk()
 		n.recordIncarnationLoss()
 	}
 	if damage.isStoreDamaged {
@@ -69,7 +70,8 @@ func (n *node) repairRejectedDisk(reason error) {
 	if !errors.Is(reason, control.ErrReplaced) {
 		n.disk.intactIncarnations = nil
 	}
-	n.hasOldDisk, n.isRolledBack = false, false
+	n.hasOldDisk = false
+	n.isRolledBack = false
 	// Any disk of a replaced incarnation is rejected, so that rejection alone does not reveal a rollback.
 	if !errors.Is(reason, control.ErrReplaced) || n.isRollbackEvident {
 		n.recordNoticedRollback(reason)
@@ -77,7 +79,8 @@ func (n *node) repairRejectedDisk(reason error) {
 		n.recordUnnoticedImage(reason)
 	}
 	n.lossImage = nil
-	n.rolledBackWrites, n.isRollbackEvident = nil, false
+	n.rolledBackWrites = nil
+	n.isRollbackEvident = false
 	n.recordRefutedImage(reason)
 	n.repairDisk(fileDamage{rejection: reason})
 }
@@ -110,7 +113,8 @@ func (l *modelLog) survey(damage fileDamage) (survey storage.LogSurvey, runs [][
 		for i := range frames {
 			run.AddFrame(&frames[i].Header)
 		}
-		survey.Runs, runs = append(survey.Runs, run), append(runs, frames)
+		survey.Runs = append(survey.Runs, run)
+		runs = append(runs, frames)
 	}
 	switch {
 	case damage.gapStart == damage.gapEnd:
@@ -132,10 +136,12 @@ func (l *modelLog) survey(damage fileDamage) (survey storage.LogSurvey, runs [][
 // repair does what wal.Survey.Repair would, and returns the frames that it sets aside.
 func (l *modelLog) repair(plan storage.LogRepair, survey storage.LogSurvey, runs [][]logentry.Frame) []logentry.Frame {
 	var setAside []logentry.Frame
-	l.base, l.frames = plan.Applied, nil
+	l.base = plan.Applied
+	l.frames = nil
 	for offset, frames := range runs {
 		if offset == plan.KeptRun {
-			l.base, l.frames = survey.Runs[offset].Base, slices.Clone(frames)
+			l.base = survey.Runs[offset].Base
+			l.frames = slices.Clone(frames)
 			continue
 		}
 		setAside = append(setAside, frames...)

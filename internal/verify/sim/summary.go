@@ -56,7 +56,8 @@ func RunSeeds(seeds SeedRange) Summary {
 			for number := startedCount.Add(1); number <= seeds.Count; number = startedCount.Add(1) {
 				result := RunSeed(seeds.First+number-1, nil)
 				mutex.Lock()
-				if summary.addResult(result); seeds.MaxFailures != 0 && len(summary.Failed) >= seeds.MaxFailures {
+				summary.addResult(result)
+				if seeds.MaxFailures != 0 && len(summary.Failed) >= seeds.MaxFailures {
 					startedCount.Store(seeds.Count)
 				}
 				mutex.Unlock()

@@ -80,7 +80,8 @@ func (f *faultInjector) runUpgrade(revertibleCount int) {
 	switch {
 	case revertibleCount > 0:
 		target := drawElement(random, members...)
-		if target.hasNextRelease = !target.hasNextRelease; !target.hasNextRelease {
+		target.hasNextRelease = !target.hasNextRelease
+		if !target.hasNextRelease {
 			f.countEvent("release_reverted")
 		}
 		f.shutDownNode(target)

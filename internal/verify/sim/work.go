@@ -22,7 +22,8 @@ func isSerial(queue host.Queue) bool { return queue != host.QueueRead && queue !
 
 func (q *workQueues) submitJob(j *job) {
 	if isSerial(j.queue) {
-		if q.serial[j.queue] = append(q.serial[j.queue], j); len(q.serial[j.queue]) > 1 {
+		q.serial[j.queue] = append(q.serial[j.queue], j)
+		if len(q.serial[j.queue]) > 1 {
 			return
 		}
 	}
@@ -63,7 +64,8 @@ func (j *job) complete() {
 		j.host.Post(j.done)
 	}
 	if queue := &j.host.serial[j.queue]; isSerial(j.queue) {
-		if *queue = (*queue)[1:]; len(*queue) > 0 {
+		*queue = (*queue)[1:]
+		if len(*queue) > 0 {
 			next := (*queue)[0]
 			next.scheduleStep(next.runWork)
 		}

@@ -173,9 +173,11 @@ func (w *workload) drawKey() []byte {
 func (w *workload) addConsistency(request api.Request) api.Request {
 	switch choice := w.random.IntN(4); {
 	case choice == 0:
-		request.Consistency, request.MaxStaleness = api.Stale, w.random.drawLogDuration(10*time.Millisecond, 2*time.Second).Round(time.Millisecond)
+		request.Consistency = api.Stale
+		request.MaxStaleness = w.random.drawLogDuration(10*time.Millisecond, 2*time.Second).Round(time.Millisecond)
 	case choice == 1 && len(w.acknowledged) > 0:
-		request.Consistency, request.Position = api.After, drawRecent(w.random, w.acknowledged)
+		request.Consistency = api.After
+		request.Position = drawRecent(w.random, w.acknowledged)
 	}
 	return request
 }
@@ -204,9 +206,12 @@ func (w *workload) drawOperation(isBlind bool) api.Operation {
 	}
 	switch operation.Kind {
 	case api.OpAdd:
-		operation.Delta, operation.Min, operation.Max = drawElement[int64](w.random, 1, 1, 2, -1), math.MinInt64, math.MaxInt64
+		operation.Delta = drawElement[int64](w.random, 1, 1, 2, -1)
+		operation.Min = math.MinInt64
+		operation.Max = math.MaxInt64
 		if w.random.drawBool(0.15) {
-			operation.Min, operation.Max = 0, 100*(w.serial-3)
+			operation.Min = 0
+			operation.Max = 100 * (w.serial - 3)
 		}
 		if w.random.drawBool(0.1) {
 			operation.Condition = api.IfExists
@@ -214,7 +219,8 @@ func (w *workload) drawOperation(isBlind bool) api.Operation {
 		return operation
 	case api.OpPut:
 		padding := bytes.Repeat([]byte("0"), drawElement(w.random, 0, 0, w.paddingBytes))
-		if operation.Value = slices.Concat(padding, w.takeUniqueValue()); w.random.drawBool(w.ttlProbability) {
+		operation.Value = slices.Concat(padding, w.takeUniqueValue())
+		if w.random.drawBool(w.ttlProbability) {
 			operation.TTLSeconds = 1
 		}
 	default:
@@ -222,7 +228,8 @@ func (w *workload) drawOperation(isBlind bool) api.Operation {
 	if !isBlind {
 		operation.Condition = drawElement(w.random, api.IfAbsent, api.IfAbsent, api.IfExists)
 		if version := w.versions[getOperationKey(&operation)]; version.Index != 0 && w.random.drawBool(0.8) {
-			operation.Condition, operation.Version = api.IfVersion, version
+			operation.Condition = api.IfVersion
+			operation.Version = version
 		}
 	}
 	return operation

@@ -23,7 +23,8 @@ var tableName = []byte(metadata.ConsumerTableName)
 func newOperation(kind api.OperationKind, key string, rowVersion api.Position) api.Operation {
 	operation := api.Operation{Kind: kind, Table: tableName, Key: []byte(key), Condition: api.IfAbsent}
 	if rowVersion != (api.Position{}) {
-		operation.Condition, operation.Version = api.IfVersion, rowVersion
+		operation.Condition = api.IfVersion
+		operation.Version = rowVersion
 	}
 	return operation
 }
@@ -119,7 +120,8 @@ func (r *Registry) readAll(ctx context.Context, user string) (all []Consumer, cr
 			}
 			all = append(all, *consumer)
 		}
-		start, hasMore = response.Next, len(response.Next) > 0
+		start = response.Next
+		hasMore = len(response.Next) > 0
 	}
 	return all, creationVersion, err
 }

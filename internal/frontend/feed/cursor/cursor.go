@@ -30,7 +30,8 @@ func IsBehind(err error) bool { return api.GetErrorReason(err) == api.ErrorCurso
 func NewTrimmedError(position, base api.Position) *api.Error {
 	err := api.Errorf(api.CodeErr,
 		positionPrefix+"%v are no longer retained: this node's log starts after %v; try another node", position, base)
-	err.Reason, err.LogBase = api.ErrorCursorTrimmed, base
+	err.Reason = api.ErrorCursorTrimmed
+	err.LogBase = base
 	return err
 }
 

@@ -76,7 +76,9 @@ func startProcess(t *testing.T, executable, address string) {
 	}
 	var output strings.Builder
 	server := exec.CommandContext(t.Context(), executable, arguments...)
-	server.Dir, server.Env, server.Stderr = directory, []string{"HOME=" + directory}, &output
+	server.Dir = directory
+	server.Env = []string{"HOME=" + directory}
+	server.Stderr = &output
 	require.NoError(t, server.Start())
 	t.Cleanup(func() {
 		_ = server.Wait() // The end of the test's context has killed it.
