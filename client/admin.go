@@ -69,7 +69,9 @@ type Confirmation bool
 // Confirmed is the CLI's --yes.
 const Confirmed Confirmation = true
 
-func runAdmin[Result any](ctx context.Context, c *Client, command *command, operation string, argument any) (Result, error) {
+func runAdmin[Result any](
+	ctx context.Context, c *Client, command *command, operation string, argument any,
+) (Result, error) {
 	err := command.appendAdmin(operation, argument)
 	if err != nil {
 		return *new(Result), err
@@ -107,7 +109,9 @@ func (c *Client) CreateTable(ctx context.Context, settings TableSettings) (Catal
 }
 
 // AlterTable changes the settings that are not nil.
-func (c *Client) AlterTable(ctx context.Context, settings TableSettings, confirm ...Confirmation) (CatalogChange, error) {
+func (c *Client) AlterTable(
+	ctx context.Context, settings TableSettings, confirm ...Confirmation,
+) (CatalogChange, error) {
 	change := api.TableChange{TableSettings: settings, Confirm: slices.Contains(confirm, Confirmed)}
 	return runAdminChange[CatalogChange](ctx, c, api.AdminTableAlter, change)
 }
@@ -195,7 +199,9 @@ func (c *Client) PreviewLoss(ctx context.Context, name string) (LossDeclaration,
 // DeclareLost permanently gives up the acknowledged writes that only that node holds. It does nothing
 // unless a fence awaits the node.
 func (c *Client) DeclareLost(ctx context.Context, name string) (LossDeclaration, error) {
-	return runAdminChange[LossDeclaration](ctx, c, api.AdminDeclareLost, api.DeclareLostArgument{Name: name, Confirm: true})
+	return runAdminChange[LossDeclaration](ctx, c, api.AdminDeclareLost, api.DeclareLostArgument{
+		Name: name, Confirm: true,
+	})
 }
 
 // AcknowledgeLosses ends the warning about the loss records of epoch. ListLosses still returns them.

@@ -16,7 +16,9 @@ import (
 )
 
 func connectToFrontend(t *testing.T, respond func(*api.Request) api.Response) *client.Client {
-	return newClient(t, client.Options{Addresses: []string{respservertest.Start(t, respservertest.Config{Respond: respond}).Address}})
+	return newClient(t, client.Options{
+		Addresses: []string{respservertest.Start(t, respservertest.Config{Respond: respond}).Address},
+	})
 }
 
 func TestConcurrentCallsGetTheirOwnReplies(t *testing.T) {
@@ -29,7 +31,8 @@ func TestConcurrentCallsGetTheirOwnReplies(t *testing.T) {
 				item, err := database.Get(t.Context(), "t", key, client.ReadOptions{})
 				assert.NoError(t, err)
 				assert.Equal(t, key, string(item.Value))
-				_, err = database.Commit(t.Context(), client.WriteOptions{Scope: fmt.Sprint("scope", caller)}, client.Delete("t", key))
+				_, err = database.Commit(t.Context(), client.WriteOptions{Scope: fmt.Sprint("scope", caller)},
+					client.Delete("t", key))
 				assert.NoError(t, err)
 			}
 		})
@@ -42,7 +45,8 @@ func TestTransactionReachesTheLeaderUnchanged(t *testing.T) {
 	database := connectToFrontend(t, func(request *api.Request) api.Response {
 		text := fmt.Sprintf("%s %t", request.Scope, request.ID == api.HashRequestID([]byte("r1")))
 		for _, o := range request.Operations {
-			text += fmt.Sprintf("|%d %s %s=%s condition=%d %v ttl=%d", o.Kind, o.Table, o.Key, o.Value, o.Condition, o.Version, o.TTLSeconds)
+			text += fmt.Sprintf("|%d %s %s=%s condition=%d %v ttl=%d", o.Kind, o.Table, o.Key, o.Value, o.Condition, o.Version,
+				o.TTLSeconds)
 			if o.Kind == api.OpAdd {
 				text += fmt.Sprintf(" %d [%d,%d]", o.Delta, o.Min, o.Max)
 			}
@@ -61,7 +65,9 @@ func TestGetDistinguishesEmptyAbsentAndInDoubt(t *testing.T) {
 	database := connectToFrontend(t, func(request *api.Request) api.Response {
 		return api.Response{Found: string(request.Key) == "empty", InDoubt: string(request.Key) == "fenced"}
 	})
-	for key, expected := range map[string][2]bool{"empty": {true, false}, "absent": {false, false}, "fenced": {false, true}} {
+	for key, expected := range map[string][2]bool{
+		"empty": {true, false}, "absent": {false, false}, "fenced": {false, true},
+	} {
 		item, err := database.Get(t.Context(), "t", key, client.ReadOptions{})
 		require.NoError(t, err)
 		assert.Equal(t, expected, [2]bool{item.Found, item.InDoubt}, key)
@@ -145,7 +151,8 @@ func TestReadsReturnTheRemainingTTL(t *testing.T) {
 
 func TestNewRejectsInvalidOptions(t *testing.T) {
 	for _, options := range []client.Options{{},
-		{Addresses: []string{"a1"}}, {Addresses: []string{"a1:"}}, {Addresses: []string{"a1:65536"}}, {Addresses: []string{" a1:1"}},
+		{Addresses: []string{"a1"}}, {Addresses: []string{"a1:"}}, {Addresses: []string{"a1:65536"}},
+		{Addresses: []string{" a1:1"}},
 		{Addresses: []string{"a1:1"}, RetryTimeout: math.MaxInt64}} {
 		_, err := client.New(options)
 		require.Error(t, err)

@@ -100,7 +100,8 @@ func (c *Client) runCommand(ctx context.Context, command *command) (resp.Value, 
 		mayHaveEffect = mayHaveEffect || result.mayHaveEffect
 		hasUnansweredAttempt = hasUnansweredAttempt || result.isUnanswered
 		mayRetry := result.isNodeFailure && (!mayHaveEffect || command.requestID != "")
-		if !mayRetry || !sleepWithJitter(ctx, backoff) || time.Now().After(retryDeadline) || time.Now().After(retryDeadline.Round(0)) {
+		if !mayRetry || !sleepWithJitter(ctx, backoff) || time.Now().After(retryDeadline) ||
+			time.Now().After(retryDeadline.Round(0)) {
 			if hasUnansweredAttempt && command.requestID != "" {
 				c.unanswered.addID(command.requestID)
 			}

@@ -51,7 +51,9 @@ type connection struct {
 
 // sendCommand returns an error reply as a *Error. isUnanswered says that the node may have received the
 // command, but that no reply arrived.
-func (c *connection) sendCommand(ctx context.Context, command *command) (reply resp.Value, isUnanswered bool, err error) {
+func (c *connection) sendCommand(
+	ctx context.Context, command *command,
+) (reply resp.Value, isUnanswered bool, err error) {
 	current := &attempt{command: command, reply: make(chan resp.Value, 1)}
 	for queue := c.queue; err == nil; {
 		select {

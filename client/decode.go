@@ -11,7 +11,9 @@ import (
 // decoder keeps the first defect of a reply.
 type decoder struct{ err error }
 
-func runAndDecode[Result any](ctx context.Context, c *Client, command *command, decode func(*decoder, resp.Value) Result) (zero Result, _ error) {
+func runAndDecode[Result any](
+	ctx context.Context, c *Client, command *command, decode func(*decoder, resp.Value) Result,
+) (zero Result, _ error) {
 	reply, err := c.runCommand(ctx, command)
 	if err != nil {
 		return zero, err

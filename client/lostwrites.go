@@ -51,8 +51,8 @@ func (c *Client) ListLostWrites(ctx context.Context, epoch uint64) (LostWrites, 
 	}
 }
 
-// ResubmitLostWrites repeats the lost writes of epoch in their order, each at most once and only if it overwrites nothing
-// newer. The empty scope is majority. After an error it returns the results so far, and is safe to call again.
+// ResubmitLostWrites repeats the lost writes of epoch in their order, each at most once and only if it overwrites
+// nothing newer. The empty scope is majority. After an error it returns the results so far, and is safe to call again.
 // The error is ErrUnknown if this call has resubmitted any write.
 func (c *Client) ResubmitLostWrites(ctx context.Context, epoch uint64, scope string) ([]ResubmissionResult, error) {
 	results := []ResubmissionResult{}

@@ -10,7 +10,8 @@ import (
 	"github.com/tervola/quorate/internal/flow/probe"
 )
 
-// blockedProbeInterval is the time between the probes for a command that may block, and so cannot be judged by its delay.
+// blockedProbeInterval is the time between the probes for a command that may block, and so cannot be judged by its
+// delay.
 const blockedProbeInterval = 200 * time.Millisecond
 
 var errLagging = errors.New("the node lags behind another")
@@ -73,14 +74,16 @@ func (p *pool) leaveLaggingNode(generation uint64) {
 	for i := range generations {
 		generations[i] = generation + uint64(i)
 	}
-	if index, _ := p.findFastestNode(generation, generations); index != 0 && p.generation.CompareAndSwap(generation, generations[index]) {
+	if index, _ := p.findFastestNode(generation, generations); index != 0 &&
+		p.generation.CompareAndSwap(generation, generations[index]) {
 		p.failSharedConnections(generation)
 	}
 }
 
 // returnToFirstNode lets the attempts on the current node finish there.
 func (p *pool) returnToFirstNode(generation, firstGeneration uint64) {
-	if index, isAnswered := p.findFastestNode(generation, []uint64{firstGeneration, generation}); index == 0 && isAnswered {
+	if index, isAnswered := p.findFastestNode(generation, []uint64{firstGeneration, generation}); index == 0 &&
+		isAnswered {
 		p.generation.CompareAndSwap(generation, firstGeneration)
 	}
 }
@@ -93,20 +96,21 @@ func (p *pool) findFastestNode(current uint64, generations []uint64) (index int,
 	command := newCommand("POSITION")
 	command.replyTimeout = p.options.ReplyTimeout
 	targets, answers := make([]*connection, len(generations)), make([]atomic.Bool, len(generations))
-	index, _ = p.detector.FindFasterGateway(ctx, 0, len(generations), func(probeContext context.Context, i int) (err error) {
-		if generations[i] == current {
-			targets[i], err = p.getSharedConnection(probeContext, probeClass, current)
-		} else if !isUsable(targets[i], 0) {
-			if targets[i], err = p.dialNode(probeContext, generations[i]); err == nil {
-				context.AfterFunc(ctx, targets[i].closeWhenIdle)
+	index, _ = p.detector.FindFasterGateway(ctx, 0, len(generations),
+		func(probeContext context.Context, i int) (err error) {
+			if generations[i] == current {
+				targets[i], err = p.getSharedConnection(probeContext, probeClass, current)
+			} else if !isUsable(targets[i], 0) {
+				if targets[i], err = p.dialNode(probeContext, generations[i]); err == nil {
+					context.AfterFunc(ctx, targets[i].closeWhenIdle)
+				}
 			}
-		}
-		if err == nil {
-			_, _, err = targets[i].sendCommand(probeContext, command)
-		}
-		answers[i].Store(err == nil)
-		return err
-	})
+			if err == nil {
+				_, _, err = targets[i].sendCommand(probeContext, command)
+			}
+			answers[i].Store(err == nil)
+			return err
+		})
 	return index, answers[0].Load()
 }
 

@@ -121,7 +121,10 @@ func (d *decoder) decodeRow(row resp.Value) Row {
 		d.err = fmt.Errorf("a row has %d elements; expected 4", len(row.Elements))
 		return Row{}
 	}
-	return Row{row.Elements[0].GetText(), row.Elements[1].DetachBytes(), d.decodePosition(row.Elements[2]), decodeTTL(row.Elements[3])}
+	return Row{
+		row.Elements[0].GetText(), row.Elements[1].DetachBytes(), d.decodePosition(row.Elements[2]),
+		decodeTTL(row.Elements[3]),
+	}
 }
 
 // decodeTTL returns 0 only for a null.

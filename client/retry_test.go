@@ -16,9 +16,12 @@ import (
 )
 
 func TestWriteIsResentWithItsIDThroughTheNextNode(t *testing.T) {
-	for _, failure := range []string{closeConnection, sendNothing, "-UNKNOWN id=x\r\n", "-REFUSED no leader: partitioned [reason=no_leader]\r\n", "?\r\n"} {
+	for _, failure := range []string{
+		closeConnection, sendNothing, "-UNKNOWN id=x\r\n", "-REFUSED no leader: partitioned [reason=no_leader]\r\n", "?\r\n",
+	} {
 		failing, healthy := startConstantNode(t, failure), startConstantNode(t, receiptReply)
-		database := newClient(t, client.Options{ReplyTimeout: time.Second, DisableProbes: failure == sendNothing}, failing, healthy)
+		database := newClient(t, client.Options{ReplyTimeout: time.Second, DisableProbes: failure == sendNothing}, failing,
+			healthy)
 		receipt, err := database.Commit(t.Context(), client.WriteOptions{}, client.Add("t", "k", 1))
 		require.NoError(t, err, failure)
 		assert.Equal(t, client.Receipt{
@@ -36,7 +39,10 @@ func TestWriteIsResentWithItsIDThroughTheNextNode(t *testing.T) {
 
 func TestErrorSpeaksForEveryAttempt(t *testing.T) {
 	for _, code := range []client.Code{client.ErrInvalid, client.ErrNoPermission, client.ErrRefused, client.ErrAborted} {
-		for firstReply, expected := range map[string]client.Code{"-REFUSED no leader [reason=no_leader]\r\n": code, closeConnection: client.ErrUnknown, "-UNKNOWN x\r\n": client.ErrUnknown} {
+		for firstReply, expected := range map[string]client.Code{
+			"-REFUSED no leader [reason=no_leader]\r\n": code, closeConnection: client.ErrUnknown,
+			"-UNKNOWN x\r\n": client.ErrUnknown,
+		} {
 			last := startConstantNode(t, "-"+string(code)+" cause\r\n")
 			database := newClient(t, client.Options{}, startConstantNode(t, firstReply), last)
 			_, err := database.Commit(t.Context(), client.WriteOptions{RequestID: "r1"}, client.Delete("t", "k"))
@@ -54,7 +60,9 @@ func TestErrorSpeaksForEveryAttempt(t *testing.T) {
 }
 
 func TestRetriesEndAtRetryTimeout(t *testing.T) {
-	for reply, expected := range map[string]client.Code{closeConnection: client.ErrUnknown, "-REFUSED no leader [reason=no_leader]\r\n": client.ErrRefused} {
+	for reply, expected := range map[string]client.Code{
+		closeConnection: client.ErrUnknown, "-REFUSED no leader [reason=no_leader]\r\n": client.ErrRefused,
+	} {
 		database := newClient(t, client.Options{RetryTimeout: 100 * time.Millisecond}, startConstantNode(t, reply))
 		_, err := database.Put(t.Context(), "t", "k", nil)
 		require.ErrorIs(t, err, expected)
@@ -76,7 +84,8 @@ func TestCancelledWriteIsUnknownOnlyIfItWasSent(t *testing.T) {
 }
 
 func TestCallsWithShortDeadlinesStillLeaveASilentNode(t *testing.T) {
-	database := newClient(t, client.Options{ReplyTimeout: 300 * time.Millisecond, DisableProbes: true}, startPausedNode(t), startConstantNode(t, receiptReply))
+	database := newClient(t, client.Options{ReplyTimeout: 300 * time.Millisecond, DisableProbes: true}, startPausedNode(t),
+		startConstantNode(t, receiptReply))
 	require.Eventually(t, func() bool {
 		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 		defer cancel()
@@ -87,7 +96,8 @@ func TestCallsWithShortDeadlinesStillLeaveASilentNode(t *testing.T) {
 
 func TestUnansweredAdministrativeChangeIsNotResent(t *testing.T) {
 	next := startConstantNode(t, "+{}\r\n")
-	_, err := newClient(t, client.Options{}, startConstantNode(t, closeConnection), next).DegradeScope(t.Context(), "strict", 0)
+	_, err := newClient(t, client.Options{}, startConstantNode(t, closeConnection), next).DegradeScope(t.Context(),
+		"strict", 0)
 	require.ErrorIs(t, err, client.ErrUnknown)
 	assert.Empty(t, next.getCommands())
 }

@@ -80,7 +80,9 @@ func TestRefusedSinceIsRefreshedIfNoAttemptHadAnEffect(t *testing.T) {
 }
 
 func TestSinceNeverChangesAfterAnAmbiguousAttempt(t *testing.T) {
-	for _, ambiguous := range []string{closeConnection, "-UNKNOWN id=ID no answer, and the SINCE position is too old\r\n"} {
+	for _, ambiguous := range []string{
+		closeConnection, "-UNKNOWN id=ID no answer, and the SINCE position is too old\r\n",
+	} {
 		for _, refusal := range sinceRefusals {
 			node := startScriptedNode(t, ambiguous, refusal, "-ERR cannot cancel\r\n")
 			err := node.deleteKey(t, client.WriteOptions{})

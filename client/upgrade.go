@@ -18,7 +18,8 @@ func (c *Client) GetUpgradeStatus(ctx context.Context) (UpgradeStatus, error) {
 }
 
 // FinalizeUpgrade raises the cluster version to that of the members' release, after which the earlier release cannot
-// return. It is refused while a member runs that release or does not answer, and without Confirmed while a router runs it.
+// return. It is refused while a member runs that release or does not answer, and without Confirmed while a router runs
+// it.
 func (c *Client) FinalizeUpgrade(ctx context.Context, confirm ...Confirmation) (UpgradeStatus, error) {
 	argument := api.FinalizeArgument{Confirm: slices.Contains(confirm, Confirmed)}
 	return runAdminChange[UpgradeStatus](ctx, c, api.AdminUpgradeFinalize, argument)

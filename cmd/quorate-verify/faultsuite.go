@@ -48,7 +48,8 @@ type FaultSuiteCommand struct {
 // Run implements the command.
 func (c *FaultSuiteCommand) Run(ctx context.Context) (err error) {
 	options := faultsuite.Options{
-		Seed: *cmp.Or(c.Seed, new(uint64(rand.Uint32()))), WriteRate: c.Rate, ConnectionCount: c.Connections, PipelineDepth: c.Pipeline, ValueBytes: c.ValueBytes,
+		Seed: *cmp.Or(c.Seed, new(uint64(rand.Uint32()))), WriteRate: c.Rate, ConnectionCount: c.Connections,
+		PipelineDepth: c.Pipeline, ValueBytes: c.ValueBytes,
 		Scopes: c.Scopes, RecoveryTimeout: c.RecoveryTimeout, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)),
 		UserCount: c.Users, UsesOnlyRouters: c.OnlyRouters, HasIntactDisks: c.IntactDisks, MaxDownCount: c.MaxDown,
 	}
@@ -61,7 +62,8 @@ func (c *FaultSuiteCommand) Run(ctx context.Context) (err error) {
 		return errors.New("--intact-disks and --max-down need --external")
 	}
 	if c.Duration <= 0 || c.RecoveryTimeout <= 0 {
-		return fmt.Errorf("--duration is %v and --recovery-timeout is %v; expected positive durations", c.Duration, c.RecoveryTimeout)
+		return fmt.Errorf("--duration is %v and --recovery-timeout is %v; expected positive durations", c.Duration,
+			c.RecoveryTimeout)
 	}
 	if err := errors.Join(options.Validate(), faultsuite.ValidateScenarios(c.Scenarios)); err != nil {
 		return err
@@ -87,10 +89,13 @@ func (c *FaultSuiteCommand) Run(ctx context.Context) (err error) {
 	return nil
 }
 
-func (c *FaultSuiteCommand) runLocalSuite(ctx context.Context, options faultsuite.Options, directory string) (err error) {
+func (c *FaultSuiteCommand) runLocalSuite(
+	ctx context.Context, options faultsuite.Options, directory string,
+) (err error) {
 	// A short log makes wiped nodes rebuild from a checkpoint.
 	c.Set = append([]string{"log_retention=64MiB"}, c.Set...)
-	if options.Cluster, err = c.StartCluster(ctx, devcluster.Options{Directory: filepath.Join(directory, "suite-cluster"), Logger: options.Logger}); err != nil {
+	if options.Cluster, err = c.StartCluster(ctx,
+		devcluster.Options{Directory: filepath.Join(directory, "suite-cluster"), Logger: options.Logger}); err != nil {
 		return err
 	}
 	return errors.Join(c.runSuite(ctx, options), options.Cluster.Close())

@@ -45,7 +45,8 @@ func (c *ScenarioCommand) Run(ctx context.Context) error {
 	}
 	schedule := scenario.Schedule{
 		Name: c.Name, Fault: c.Fault, SwingPhase: c.SwingPhase, Seed: c.Seed,
-		HealthyDuration: c.HealthyDuration, FaultDuration: *cmp.Or(c.FaultDuration, &defaultFaultDuration), RecoveryDuration: c.RecoveryDuration,
+		HealthyDuration: c.HealthyDuration, FaultDuration: *cmp.Or(c.FaultDuration, &defaultFaultDuration),
+		RecoveryDuration: c.RecoveryDuration,
 	}
 	settings, err := c.BuildTrafficSettings()
 	if err := errors.Join(err, schedule.Validate()); err != nil {
@@ -63,7 +64,9 @@ func (c *ScenarioCommand) Run(ctx context.Context) error {
 	return errors.Join(err, record.Load.GetCheckError(), c.writeTimeline(record))
 }
 
-func (c *ScenarioCommand) runOnNewCluster(ctx context.Context, schedule scenario.Schedule, load bench.Options) (_ *scenario.Record, err error) {
+func (c *ScenarioCommand) runOnNewCluster(
+	ctx context.Context, schedule scenario.Schedule, load bench.Options,
+) (_ *scenario.Record, err error) {
 	directory, err := os.MkdirTemp("", "quorate-scenario-")
 	if err != nil {
 		return nil, err
@@ -74,7 +77,9 @@ func (c *ScenarioCommand) runOnNewCluster(ctx context.Context, schedule scenario
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, cluster.Close()) }()
-	data := cli.BenchDataFlags{Dir: directory, Workload: bench.WorkloadBooking, Keys: c.Keys, Sailings: scenarioSailingCount, Quiet: c.Quiet}
+	data := cli.BenchDataFlags{
+		Dir: directory, Workload: bench.WorkloadBooking, Keys: c.Keys, Sailings: scenarioSailingCount, Quiet: c.Quiet,
+	}
 	// Discovery would omit a node that the new leader has not heard yet.
 	for _, node := range cluster.GetManifest().GetDataNodes() {
 		data.Gateway = append(data.Gateway, node.Name+"="+node.ClientAddress)

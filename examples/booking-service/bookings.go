@@ -46,7 +46,8 @@ func getConflictReason(err error) string {
 	return ""
 }
 
-// commitOperations survives a failover: the client resends under one request ID, so the write takes effect at most once.
+// commitOperations survives a failover: the client resends under one request ID, so the write takes effect at most
+// once.
 func (s *service) commitOperations(ctx context.Context, operations ...client.Operation) error {
 	_, err := s.database.Commit(ctx, client.WriteOptions{Scope: "strict"}, operations...)
 	return err

@@ -230,7 +230,8 @@ func findReplicaDifference(ctx context.Context, connected *client.Client) (strin
 	if err != nil || verification.Result == api.VerifyIdentical {
 		return "", err
 	}
-	description := fmt.Sprintf("the comparison at %v has the result %q; `quorate verify` lists the replicas", verification.Position, verification.Result)
+	description := fmt.Sprintf("the comparison at %v has the result %q; `quorate verify` lists the replicas",
+		verification.Position, verification.Result)
 	if verification.Result == api.VerifyDifferent {
 		return description, nil
 	}

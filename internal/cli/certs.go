@@ -31,7 +31,8 @@ func (c *CertsCommand) Run() error {
 	fmt.Println("Give ca.crt to every node and client, and to each node its own pair. Keep ca.key off the nodes.")
 	if cluster.TLS == nil {
 		certificatePath, keyPath := certs.GetPaths(c.Output, "{node}")
-		fmt.Printf("Add to %s:\n\n[tls]\nca = %q\ncertificate = %q\nkey = %q\n", c.Config, filepath.Join(c.Output, "ca.crt"), certificatePath, keyPath)
+		fmt.Printf("Add to %s:\n\n[tls]\nca = %q\ncertificate = %q\nkey = %q\n", c.Config, filepath.Join(c.Output, "ca.crt"),
+			certificatePath, keyPath)
 	}
 	return nil
 }

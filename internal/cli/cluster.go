@@ -105,7 +105,8 @@ func (c *nodeAddCommand) Run(ctx context.Context, s *session) error {
 			// The other members dial the replicated address until their own configuration lists the node.
 			return printWith(s.PrintCatalogChange)(s.AddNode(ctx, client.Node{
 				Name: node.Name, Group: node.Group, Witness: node.Witness,
-				PeerAddress: cmp.Or(node.DialAddress, node.PeerAddress), ClientAddress: node.ClientAddress, HTTPAddress: node.HTTPAddress,
+				PeerAddress: cmp.Or(node.DialAddress, node.PeerAddress), ClientAddress: node.ClientAddress,
+				HTTPAddress: node.HTTPAddress,
 			}))
 		}
 	}

@@ -27,7 +27,9 @@ type LocalClusterFlags struct {
 }
 
 // StartCluster completes options with the flags and this executable.
-func (f *LocalClusterFlags) StartCluster(ctx context.Context, options devcluster.Options) (_ *devcluster.Cluster, err error) {
+func (f *LocalClusterFlags) StartCluster(
+	ctx context.Context, options devcluster.Options,
+) (_ *devcluster.Cluster, err error) {
 	if options.Executable, err = os.Executable(); err != nil {
 		return nil, err
 	}

@@ -68,7 +68,9 @@ func (c *InitCommand) initializeCluster(ctx context.Context, options node.InitOp
 	return err
 }
 
-func (c *InitCommand) initializeWithAdministrator(ctx context.Context, options node.InitOptions) (clusterID string, err error) {
+func (c *InitCommand) initializeWithAdministrator(
+	ctx context.Context, options node.InitOptions,
+) (clusterID string, err error) {
 	password := cmp.Or(c.Password, rand.Text())
 	user := metadata.User{Name: cmp.Or(c.User, "admin"), Rights: map[string]string{auth.AllTables: auth.Admin.String()}}
 	if user.PasswordHash, err = auth.HashPassword(password); err != nil {

@@ -27,7 +27,9 @@ func (c *ImportCommand) Run(ctx context.Context, s *session) error {
 		totalBytes = info.Size()
 	}
 	bar := s.NewProgressBar("Importing", totalBytes)
-	result, err := jsonl.Import(ctx, s.Client, io.TeeReader(c.File, bar), jsonl.ImportOptions{Table: c.Table, Scope: c.Scope, StartLine: int(c.StartLine)})
+	result, err := jsonl.Import(ctx, s.Client, io.TeeReader(c.File, bar), jsonl.ImportOptions{
+		Table: c.Table, Scope: c.Scope, StartLine: int(c.StartLine),
+	})
 	return errors.Join(err, bar.Finish(), s.PrintImport(result))
 }
 
@@ -60,7 +62,9 @@ func (c *ExportCommand) Run(ctx context.Context) (err error) {
 	return printWith(output.PrintExport)(jsonl.ExportFile(c.Output, export))
 }
 
-func (c *ExportCommand) exportRows(ctx context.Context, writer io.Writer, beginStep backup.ProgressFunc) (jsonl.ExportResult, error) {
+func (c *ExportCommand) exportRows(
+	ctx context.Context, writer io.Writer, beginStep backup.ProgressFunc,
+) (jsonl.ExportResult, error) {
 	readOptions := c.getReadOptions()
 	if c.Input != "" || c.PointFlags != (PointFlags{}) {
 		if readOptions != (client.ReadOptions{}) {

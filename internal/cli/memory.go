@@ -35,12 +35,14 @@ type collector struct {
 	getLimit      func(liveBytes int64) int64
 }
 
-// newNodeCollector keeps Go's soft memory limit at the target, but well above the live heap. Under a fixed limit, a node
-// whose queues are full would collect continuously, just when it is short of CPU.
+// newNodeCollector keeps Go's soft memory limit at the target, but well above the live heap. Under a fixed limit, a
+// node whose queues are full would collect continuously, just when it is short of CPU.
 func newNodeCollector(headroomBytes int64) collector {
 	heapBytes := min(targetHeapBytes, cmp.Or(config.GetMemoryBytes()/4, targetHeapBytes))
 	minGarbageBytes := min(headroomBytes, heapBytes)
-	return collector{headroomBytes, func(liveBytes int64) int64 { return max(heapBytes, liveBytes+max(liveBytes/2, minGarbageBytes)) }}
+	return collector{
+		headroomBytes, func(liveBytes int64) int64 { return max(heapBytes, liveBytes+max(liveBytes/2, minGarbageBytes)) },
+	}
 }
 
 type heapSample struct {

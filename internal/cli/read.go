@@ -64,6 +64,8 @@ type RangeCommand struct {
 
 // Run implements the command.
 func (c *RangeCommand) Run(ctx context.Context, s *session) error {
-	query := client.RangeQuery{Table: c.Table, Start: c.Start, End: c.End, Limit: int(c.Limit), Reverse: c.Reverse, ReadOptions: c.getReadOptions()}
+	query := client.RangeQuery{
+		Table: c.Table, Start: c.Start, End: c.End, Limit: int(c.Limit), Reverse: c.Reverse, ReadOptions: c.getReadOptions(),
+	}
 	return printWith(s.PrintPage)(s.GetRange(ctx, query))
 }

@@ -65,5 +65,7 @@ func loadNodeIdentity(cluster *config.Config, name string) (*tlsreload.Source, e
 		return nil, nil
 	}
 	authority, certificate, key := cluster.TLS.GetPaths(name)
-	return tlsreload.NewSource(func() (tlsreload.Credentials, error) { return node.LoadTLS(name, authority, certificate, key) })
+	return tlsreload.NewSource(func() (tlsreload.Credentials, error) {
+		return node.LoadTLS(name, authority, certificate, key)
+	})
 }

@@ -41,7 +41,9 @@ func (c *userCreateCommand) Run(ctx context.Context, s *session) error {
 	if err != nil {
 		return err
 	}
-	return printWith(s.PrintCatalogChange)(s.CreateUser(ctx, client.User{Name: c.Name, Password: password, Rights: c.Rights}))
+	return printWith(s.PrintCatalogChange)(s.CreateUser(ctx, client.User{
+		Name: c.Name, Password: password, Rights: c.Rights,
+	}))
 }
 
 func (c *userAlterCommand) Run(ctx context.Context, s *session) (err error) {

@@ -79,7 +79,9 @@ func (f *WriteFlags) commitOperation(ctx context.Context, s *session, operation 
 }
 
 // applyModifier applies the modifier of a flag that was given.
-func applyModifier[T any](operation client.Operation, modify func(client.Operation, T) client.Operation, flag *T) client.Operation {
+func applyModifier[T any](
+	operation client.Operation, modify func(client.Operation, T) client.Operation, flag *T,
+) client.Operation {
 	if flag == nil {
 		return operation
 	}

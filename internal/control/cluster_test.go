@@ -95,8 +95,9 @@ func startClusterWith(t testing.TB, names string, seed uint64, options Options) 
 	state := newTestState(t, names)
 	state.NextSlot = api.MaxMembers // The slots wrap around at once, so added members reuse some.
 	c := &testCluster{
-		t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Second, state: state, membership: state.GetMembership(), eventCounts: map[string]int{},
-		options: options,
+		t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Second, state: state, membership: state.GetMembership(),
+		eventCounts: map[string]int{},
+		options:     options,
 	}
 	for _, member := range state.Members {
 		node := c.addNode(member.Name)
@@ -110,7 +111,8 @@ func startClusterWith(t testing.TB, names string, seed uint64, options Options) 
 
 func (c *testCluster) addNode(name string) *testNode {
 	node := &testNode{id: c.state.FindMember(name).ID, name: name, disk: NewMemoryDisk(), diskDelay: 2 * millisecond}
-	c.nodes = append(slices.DeleteFunc(c.nodes, func(old *testNode) bool { return c.state.FindMember(old.name) == nil }), node)
+	c.nodes = append(slices.DeleteFunc(c.nodes, func(old *testNode) bool { return c.state.FindMember(old.name) == nil }),
+		node)
 	c.membership = c.state.GetMembership()
 	return node
 }
@@ -125,7 +127,8 @@ func (c *testCluster) startNodes(names string) {
 		p := &testProcess{cluster: c, owner: node}
 		var err error
 		p.Node, err = New(Config{
-			Host: p, Disk: node.disk, Name: name, Join: &c.membership, Extent: metadata.Extent{Last: api.Position{Index: node.logIndex}}, Seed: c.random.Uint64(), OnView: p.observeView,
+			Host: p, Disk: node.disk, Name: name, Join: &c.membership,
+			Extent: metadata.Extent{Last: api.Position{Index: node.logIndex}}, Seed: c.random.Uint64(), OnView: p.observeView,
 			Options: c.options, ReadCPUTimes: p.readCPUTimes,
 			OnDiskRejected: func(error) {
 				c.wipeNodes(name)
@@ -215,8 +218,10 @@ func (c *testCluster) describeNodes() string {
 	lines := []string{string(metadata.EncodeJSON(c.state))}
 	for _, node := range c.nodes {
 		if p := node.process; p != nil {
-			lines = append(lines, fmt.Sprintf("%s: phase %d, incarnation %d, %s, controller %d, term %d, applied %d of %d", node.name, p.phase,
-				p.incarnation, p.group.role, p.group.controller, p.group.log.term, p.group.log.appliedIndex, p.group.log.getLastIndex()))
+			lines = append(lines, fmt.Sprintf("%s: phase %d, incarnation %d, %s, controller %d, term %d, applied %d of %d",
+				node.name, p.phase,
+				p.incarnation, p.group.role, p.group.controller, p.group.log.term, p.group.log.appliedIndex,
+				p.group.log.getLastIndex()))
 		}
 	}
 	return strings.Join(lines, "\n")
@@ -224,7 +229,9 @@ func (c *testCluster) describeNodes() string {
 
 func (c *testCluster) waitForLease(minimumEpoch uint64) time.Duration {
 	c.t.Helper()
-	return c.waitUntil("a lease", func() bool { return c.leaseView.LeaseUntil > c.now && c.leaseView.State.Epoch >= minimumEpoch })
+	return c.waitUntil("a lease", func() bool {
+		return c.leaseView.LeaseUntil > c.now && c.leaseView.State.Epoch >= minimumEpoch
+	})
 }
 
 func (c *testCluster) isCaughtUp() bool {
@@ -269,7 +276,8 @@ func (p *testProcess) observeView(view metadata.View) {
 
 func (p *testProcess) runEngine(view metadata.View) {
 	p.ReportLog(metadata.LogReport{
-		SealEpoch: view.SealEpoch, DurableIndex: p.owner.logIndex, Truncation: p.logReport.Truncation, SlowNodes: p.owner.slowNodes,
+		SealEpoch: view.SealEpoch, DurableIndex: p.owner.logIndex, Truncation: p.logReport.Truncation,
+		SlowNodes: p.owner.slowNodes,
 	})
 	if view.BetterLeaders != 0 {
 		p.resignEpoch(view.State.Epoch, metadata.GetFirstNode(view.BetterLeaders))
@@ -279,10 +287,13 @@ func (p *testProcess) runEngine(view metadata.View) {
 			p.resignEpoch(view.State.Epoch, api.NoNode)
 		}
 		if view.LeaseUntil != 0 && !member.CaughtUp && !member.Learner && !member.Witness {
-			p.ProposeAsLeader(metadata.LeaderCommand{Epoch: view.State.Epoch, MarkCaughtUp: &metadata.MarkCaughtUp{Node: member.ID, Incarnation: member.Incarnation}})
+			p.ProposeAsLeader(metadata.LeaderCommand{
+				Epoch: view.State.Epoch, MarkCaughtUp: &metadata.MarkCaughtUp{Node: member.ID, Incarnation: member.Incarnation},
+			})
 		}
 	}
-	if nodes := view.State.GetTopology().GetNodes(); view.LeaseUntil != 0 && (len(view.State.Grants) > 1 || view.State.Grants[0].Eligible != nodes) {
+	if nodes := view.State.GetTopology().GetNodes(); view.LeaseUntil != 0 &&
+		(len(view.State.Grants) > 1 || view.State.Grants[0].Eligible != nodes) {
 		p.ProposeAsLeader(newGrantsCommand(view.State))
 	}
 }
@@ -340,7 +351,8 @@ func (p *testProcess) Send(to api.NodeID, channel host.Channel, parts ...[]byte)
 	c := p.cluster
 	c.messageCount++
 	for _, node := range c.nodes {
-		if target := node.process; node.id == to && target != nil && !p.owner.blocked.Contains(to) && c.random.Float64() >= c.lossRate {
+		if target := node.process; node.id == to && target != nil && !p.owner.blocked.Contains(to) &&
+			c.random.Float64() >= c.lossRate {
 			delay := p.owner.sendDelay + millisecond/2 + time.Duration(c.random.Int64N(int64(millisecond)))
 			target.scheduleCall(delay, func() { target.Receive(p.owner.id, channel, parts[0]) })
 		}
@@ -351,5 +363,7 @@ func (p *testProcess) Send(to api.NodeID, channel host.Channel, parts ...[]byte)
 func newGrantsCommand(s *metadata.State, tableGrants ...metadata.Grant) metadata.LeaderCommand {
 	nodes := s.GetTopology().GetNodes()
 	grants := append([]metadata.Grant{{Rule: scope.NewBaseRule(nodes), Eligible: nodes}}, tableGrants...)
-	return metadata.LeaderCommand{Epoch: s.Epoch, SetGrants: &metadata.SetGrants{Sequence: s.GrantSequence + 1, Grants: grants, CloseEarlier: true}}
+	return metadata.LeaderCommand{
+		Epoch: s.Epoch, SetGrants: &metadata.SetGrants{Sequence: s.GrantSequence + 1, Grants: grants, CloseEarlier: true},
+	}
 }

@@ -116,8 +116,8 @@ type clusterClock struct {
 	anchor clockAnchor
 }
 
-// updateClusterTime runs on the leader, whose epoch a majority has confirmed at confirmedAt. Each change costs a View, so
-// an answer that proves nothing new makes none.
+// updateClusterTime runs on the leader, whose epoch a majority has confirmed at confirmedAt. Each change costs a View,
+// so an answer that proves nothing new makes none.
 func (c *clusterClock) updateClusterTime(samples *clockSamples, confirmedAt host.Time) {
 	own := clockSample{sentAt: c.now, receivedAt: c.now, unixMicros: c.host.WallTime().UnixMicro()}
 	peers, isAlone := c.members.Without(c.self), c.quorum.Count() == 1

@@ -117,7 +117,9 @@ func (c *controller) startFailover(state *metadata.State) {
 		return c.statuses[m.ID].suspectedEpoch == state.Epoch && c.statuses[m.ID].suspicionUntil > c.now
 	})
 	if metadata.ContainsMajority(suspecting, c.quorum) && c.takeTick(&c.failoverAt, c.options.getRaftTick()) {
-		c.group.submitProposal(&metadata.Proposal{BeginEpoch: &metadata.BeginEpoch{Epoch: state.Epoch + 1, Successor: api.NoNode}})
+		c.group.submitProposal(&metadata.Proposal{
+			BeginEpoch: &metadata.BeginEpoch{Epoch: state.Epoch + 1, Successor: api.NoNode},
+		})
 	}
 }
 
@@ -153,9 +155,11 @@ func (c *controller) finishFailover(state *metadata.State) {
 			c.graceUntil = c.now + c.options.FirstGrace
 		}
 	}
-	canImprove := isFirst || winner.UncoveredCount > 0 || winner.Unfit || winner.Isolated || awaited.Contains(state.Successor)
+	canImprove := isFirst || winner.UncoveredCount > 0 || winner.Unfit || winner.Isolated ||
+		awaited.Contains(state.Successor)
 	for node := range expected.All() {
-		if rank := c.placement.rankLeader(node, available); !canImprove && !winner.IsSuccessor && rank.Compare(winner.Rank) < 0 {
+		if rank := c.placement.rankLeader(node, available); !canImprove && !winner.IsSuccessor &&
+			rank.Compare(winner.Rank) < 0 {
 			groupGraceUntil := c.graceUntil - c.options.Grace + c.options.Grace/groupGraceDivisor
 			canImprove = rank.Unmet != winner.Rank.Unmet || !c.isDue(groupGraceUntil)
 		}
@@ -170,9 +174,10 @@ func (c *controller) finishFailover(state *metadata.State) {
 func (c *controller) advanceMembership(state *metadata.State, member *metadata.Member) {
 	var p metadata.Proposal
 	id := metadata.MemberIncarnation{Node: member.ID, Incarnation: member.Incarnation}
+	reachableVoters := c.network.getTwoWayPeers().With(c.self) & state.GetVoters()
 	switch {
 	// A deletion waits while it would leave the group without a reachable majority.
-	case state.CanDelete(member) && metadata.ContainsMajority(c.network.getTwoWayPeers().With(c.self)&state.GetVoters(), c.quorum.Without(member.ID)):
+	case state.CanDelete(member) && metadata.ContainsMajority(reachableVoters, c.quorum.Without(member.ID)):
 		p.Delete = &id
 	case state.CanPromote(member) && c.group.hasControlLog(member, retainedEntryCount):
 		p.Promote = &id

@@ -8,8 +8,8 @@ import (
 	"github.com/tervola/quorate/internal/metadata"
 )
 
-// A process passes three steps before it takes part in anything. The first two need the answers of a decisive set of its
-// peers, in every membership that they show to be possible. The node never counts itself.
+// A process passes three steps before it takes part in anything. The first two need the answers of a decisive set of
+// its peers, in every membership that they show to be possible. The node never counts itself.
 //
 //  1. phaseChecking: no peer has seen a later stamp. Nothing is written yet, or a second restart would make an old
 //     image look new.
@@ -246,7 +246,8 @@ func (c *diskCheck) receiveForeignMessage(from api.NodeID, m *message) {
 		c.host.Logger().Warn("ignoring a peer from another cluster", "member", from)
 	}
 	if c.phase != phaseRunning && metadata.ContainsMajority(c.foreign, c.quorum) {
-		c.failOnError(fmt.Errorf("%w: a majority of the members is not in cluster %s", ErrForeignDisk, c.membership.ClusterID))
+		c.failOnError(fmt.Errorf("%w: a majority of the members is not in cluster %s", ErrForeignDisk,
+			c.membership.ClusterID))
 	}
 }
 
@@ -263,7 +264,8 @@ func (c *diskCheck) learnMembership(membership metadata.Membership) {
 	member := membership.FindMember(c.config.Name)
 	switch {
 	case member == nil:
-		c.failOnError(fmt.Errorf("%w: node %q has been removed from cluster %s", ErrRemoved, c.config.Name, membership.ClusterID))
+		c.failOnError(fmt.Errorf("%w: node %q has been removed from cluster %s", ErrRemoved, c.config.Name,
+			membership.ClusterID))
 	case c.phase == phaseJoining && member.ID == c.self:
 		if member.JoinToken == c.nonce {
 			c.incarnation = member.Incarnation
@@ -273,7 +275,8 @@ func (c *diskCheck) learnMembership(membership metadata.Membership) {
 			c.announceRun()
 		}
 	case member.Incarnation != c.incarnation:
-		c.rejectDisk(fmt.Errorf("%w: the disk has incarnation %d, and the cluster has %d", ErrReplaced, c.incarnation, member.Incarnation))
+		c.rejectDisk(fmt.Errorf("%w: the disk has incarnation %d, and the cluster has %d", ErrReplaced, c.incarnation,
+			member.Incarnation))
 	}
 	c.group.isDirty = true
 }

@@ -14,7 +14,9 @@ import (
 func reportDurableIndex(c *testCluster, name string, index, truncation uint64) {
 	node := c.getNode(name)
 	node.logIndex = index
-	node.process.scheduleCall(0, func() { node.process.ReportLog(metadata.LogReport{DurableIndex: index, Truncation: truncation}) })
+	node.process.scheduleCall(0, func() {
+		node.process.ReportLog(metadata.LogReport{DurableIndex: index, Truncation: truncation})
+	})
 	c.runFor(350 * millisecond)
 }
 
@@ -110,7 +112,8 @@ func TestCommandsTakeEffectOnceAndReachLaggingMemberBySnapshot(t *testing.T) {
 	for i := range 100 {
 		require.NoError(t, c.proposeCommand("b1", metadata.Command{CreateTable: &metadata.Table{Name: fmt.Sprint("t", i)}}))
 	}
-	require.ErrorContains(t, c.proposeCommand("b2", metadata.Command{CreateTable: &metadata.Table{Name: "t0"}}), "already exists")
+	require.ErrorContains(t, c.proposeCommand("b2", metadata.Command{CreateTable: &metadata.Table{Name: "t0"}}),
+		"already exists")
 	for _, node := range c.nodes {
 		node.blocked = 0
 	}
@@ -148,7 +151,9 @@ func TestMembersAreReplacedOneAtATime(t *testing.T) {
 	for _, names := range [][2]string{{"a2", "a3"}, {"w1", "w2"}, {"b1", "b3"}} {
 		removed, added := c.getNode(names[0]), names[1]
 		require.NoError(t, c.proposeCommand("a1", metadata.Command{RemoveMember: removed.name}))
-		require.NoError(t, c.proposeCommand("a1", metadata.Command{AddMember: &metadata.Member{Name: added, Group: added[:1], Witness: added[0] == 'w'}}))
+		require.NoError(t, c.proposeCommand("a1", metadata.Command{
+			AddMember: &metadata.Member{Name: added, Group: added[:1], Witness: added[0] == 'w'},
+		}))
 		require.ErrorContains(t, c.proposeCommand("a1", metadata.Command{RemoveMember: "b2"}), "still being added")
 		require.ErrorIs(t, removed.failure, ErrRemoved)
 		node := c.addNode(added)

@@ -28,11 +28,22 @@ func TestFailoverTime(t *testing.T) {
 	}{
 		{"killed", nineNodes, 400 * millisecond, 250 * millisecond, func(c *testCluster) { c.killNodes("a1") }},
 		{"paused", nineNodes, 400 * millisecond, 250 * millisecond, func(c *testCluster) { c.pauseNodes("a1", time.Second) }},
-		{"case 14: two data nodes", twoNodes, 400 * millisecond, 250 * millisecond, func(c *testCluster) { c.killNodes("a1") }},
+		{
+			"case 14: two data nodes", twoNodes, 400 * millisecond, 250 * millisecond,
+			func(c *testCluster) { c.killNodes("a1") },
+		},
 		{"no witness", threeNodes, time.Second, time.Second, func(c *testCluster) { c.killNodes("a1") }},
 		{"group and witness lost", nineNodes, time.Second, time.Second, func(c *testCluster) { c.killNodes("a1 a2 a3 w1") }},
-		{"cannot send", nineNodes, 400 * millisecond, 250 * millisecond, func(c *testCluster) { c.blockLinks("a1", nineNodes) }},
-		{"cannot receive", nineNodes, 900 * millisecond, 600 * millisecond, func(c *testCluster) { c.blockLinks(nineNodes, "a1") }},
+		{
+			"cannot send", nineNodes, 400 * millisecond, 250 * millisecond, func(c *testCluster) {
+				c.blockLinks("a1", nineNodes)
+			},
+		},
+		{
+			"cannot receive", nineNodes, 900 * millisecond, 600 * millisecond, func(c *testCluster) {
+				c.blockLinks(nineNodes, "a1")
+			},
+		},
 		{"case 4: restarted", nineNodes, 200 * millisecond, 200 * millisecond, func(c *testCluster) {
 			c.killNodes("a1")
 			c.startNodes("a1")

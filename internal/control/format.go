@@ -21,8 +21,8 @@ func (n *localNode) encodeFormat(encoded []byte) []byte {
 	return append([]byte{encoded[0] + 1}, s2.Encode(nil, encoded[1:])...)
 }
 
-// decodeFormat is the inverse of encodeFormat for data whose format version is otherwise baseVersion. It returns data of
-// a format that release does not know unchanged, for the decoder to refuse.
+// decodeFormat is the inverse of encodeFormat for data whose format version is otherwise baseVersion. It returns data
+// of a format that release does not know unchanged, for the decoder to refuse.
 func decodeFormat(data []byte, baseVersion byte, release api.Release) ([]byte, error) {
 	if len(data) == 0 || data[0] != baseVersion+1 || !release.Supports(api.TestClusterVersion) {
 		return data, nil

@@ -9,10 +9,15 @@ import (
 )
 
 func FuzzDecodeMessage(f *testing.F) {
-	bodies := [][]byte{nil, encodeSealReport(&metadata.SealReport{Run: 1}), metadata.EncodeJSON(newTestState(f, twoNodes).GetMembership()), []byte(`{"Join":{}}`)}
+	bodies := [][]byte{
+		nil, encodeSealReport(&metadata.SealReport{Run: 1}), metadata.EncodeJSON(newTestState(f, twoNodes).GetMembership()),
+		[]byte(`{"Join":{}}`),
+	}
 	for kind := range kindLimit {
 		for _, body := range bodies {
-			f.Add((&message{kind: kind, epoch: 3, stampNodes: metadata.AllNodes, body: body}).encode(&stampTable{5: {Run: 1, Counter: 2}}))
+			f.Add((&message{kind: kind, epoch: 3, stampNodes: metadata.AllNodes, body: body}).encode(&stampTable{
+				5: {Run: 1, Counter: 2},
+			}))
 		}
 	}
 	f.Fuzz(func(t *testing.T, payload []byte) {

@@ -100,7 +100,9 @@ func (l *leaseHolder) advance() {
 			l.confirmAt = l.until
 		}
 		if l.isDue(l.confirmAt) && l.takeTick(&l.proposeAt, l.options.getRaftTick()) {
-			l.group.submitProposal(&metadata.Proposal{ConfirmQuorum: &metadata.ConfirmQuorum{Epoch: state.Epoch, Version: version}})
+			l.group.submitProposal(&metadata.Proposal{
+				ConfirmQuorum: &metadata.ConfirmQuorum{Epoch: state.Epoch, Version: version},
+			})
 		}
 	}
 }
@@ -108,7 +110,8 @@ func (l *leaseHolder) advance() {
 func (l *leaseHolder) sendHeartbeat() {
 	length := l.length.chooseLength(l.now, &l.options)
 	heartbeat := message{
-		kind: kindHeartbeat, epoch: l.epoch, value: uint64(l.now), flag: l.unansweredCount < maxUnansweredHeartbeats, stampNodes: l.members,
+		kind: kindHeartbeat, epoch: l.epoch, value: uint64(l.now), flag: l.unansweredCount < maxUnansweredHeartbeats,
+		stampNodes:  l.members,
 		leaseLength: length, body: appendUints(l.clock.encodeClusterTime(), uint64(length), uint64(l.logReport.SlowNodes)),
 	}
 	l.succession.advance(&l.promises)

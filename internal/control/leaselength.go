@@ -21,8 +21,8 @@ const (
 // leaseLength chooses the length of the promises that a leader asks for.
 //
 // A frozen leader looks like a stalled one, so the lease is both the duration of a failover and the longest stall that
-// causes none. The leader therefore measures its renewals: the time from a heartbeat that a majority has answered until a
-// majority has answered a later one. That is the heartbeat interval, a round trip, and any stall of the leader or of
+// causes none. The leader therefore measures its renewals: the time from a heartbeat that a majority has answered until
+// a majority has answered a later one. That is the heartbeat interval, a round trip, and any stall of the leader or of
 // the majority. The lease stays renewalMargin above the slowest, between Options.MinLease and Options.Lease.
 //
 // The length falls more slowly than time passes. So a promise for a later heartbeat never ends before one for an

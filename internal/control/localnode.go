@@ -117,9 +117,9 @@ func (n *localNode) hasAppliedMembership(membership metadata.Membership) bool {
 	return n.latest.State != nil && n.latest.State.MembershipVersion == membership.Version
 }
 
-// retainDepartingMember keeps the member that membership has just deleted as a peer, until this node applies that membership.
-// The membership's source may restart before the deletion's commit is on its disk. Disk checks and elections then follow
-// the earlier membership, and need that member's answers.
+// retainDepartingMember keeps the member that membership has just deleted as a peer, until this node applies that
+// membership. The membership's source may restart before the deletion's commit is on its disk. Disk checks and
+// elections then follow the earlier membership, and need that member's answers.
 func (n *localNode) retainDepartingMember(membership metadata.Membership) metadata.Membership {
 	departing := n.membership.FindMember(membership.Departing)
 	if departing != nil && !n.hasAppliedMembership(membership) && membership.FindMember(membership.Departing) == nil {

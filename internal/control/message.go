@@ -79,7 +79,8 @@ type message struct {
 
 // findStamp returns the received stamp of node, or the zero Stamp.
 func (m *message) findStamp(node api.NodeID) metadata.Stamp {
-	if record := metadata.FindElement(m.stamps, func(record *nodeStamp) bool { return record.node == node }); record != nil {
+	if record := metadata.FindElement(m.stamps,
+		func(record *nodeStamp) bool { return record.node == node }); record != nil {
 		return record.stamp
 	}
 	return metadata.Stamp{}

@@ -43,7 +43,9 @@ func (n *network) observeLink(from, relay api.NodeID, hearsRecipient bool) {
 
 // getTwoWayPeers returns the members with which this node has recently exchanged messages directly.
 func (n *network) getTwoWayPeers() api.NodeSet {
-	return metadata.SelectMembers(n.membership.Members, func(m *metadata.Member) bool { return n.links[m.ID].twoWayUntil > n.now })
+	return metadata.SelectMembers(n.membership.Members, func(m *metadata.Member) bool {
+		return n.links[m.ID].twoWayUntil > n.now
+	})
 }
 
 func (n *network) encodeMessage(to api.NodeID, m *message) []byte {

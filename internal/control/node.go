@@ -263,7 +263,8 @@ func (n *Node) discountPause(lateness time.Duration) {
 	}
 	for i, timer := range []*host.Time{&n.detector.suspectAt, &n.group.campaignAt} {
 		// A timer is postponed only once, so that a host that is always late still detects failures.
-		if until := n.now + min(lateness, n.options.Lease/2); *timer >= n.deadline && *timer < until && *timer != n.postponed[i] {
+		if until := n.now + min(lateness, n.options.Lease/2); *timer >= n.deadline && *timer < until &&
+			*timer != n.postponed[i] {
 			n.postponed[i] = until
 			*timer = until
 		}

@@ -180,7 +180,9 @@ func (s *succession) findBetterLeaders(stable, possible api.NodeSet) (api.NodeSe
 
 // selectBestLeaders returns those of nodes that share the best rank.
 func (p *placement) selectBestLeaders(nodes, available api.NodeSet) api.NodeSet {
-	return metadata.SelectBestLeaders(nodes, func(node api.NodeID) metadata.LeaderRank { return p.rankLeader(node, available) })
+	return metadata.SelectBestLeaders(nodes, func(node api.NodeID) metadata.LeaderRank {
+		return p.rankLeader(node, available)
+	})
 }
 
 // recordHandover starts the backoff that follows a handover to a named successor.

@@ -11,9 +11,9 @@ import (
 
 // Commits wait for the leader to run, for a round trip from it to a majority, and for its log's disk. The sum is a
 // node's delay. The leader measures its own with each heartbeat. If that is high, if it is starved of CPU, or if it is
-// outside the preferred group, it starts a placement probe: for probeDuration the other data nodes measure their delay with
-// pings, and report it in their promises. The decision names the nodes that are faster, and those that are not much
-// slower. placement.go decides whether one of them should lead.
+// outside the preferred group, it starts a placement probe: for probeDuration the other data nodes measure their delay
+// with pings, and report it in their promises. The decision names the nodes that are faster, and those that are not
+// much slower. placement.go decides whether one of them should lead.
 //
 // Leading is itself a load, so a successor may turn out as slow as its predecessor. Two rules keep leadership from
 // oscillating. A node that has handed over for being slow is no candidate for candidacyBackoff. And a successor that
@@ -156,8 +156,8 @@ func (p *placementProbe) isProbeDue(delay time.Duration) bool {
 	return ((isSlow || isStarved) && p.now >= p.backoffUntil) || isMisplaced
 }
 
-// compareReports counts a node as faster only if the leader was much slower, or starved, throughout the probe. A stall that all nodes
-// share reaches the leader's median before it reaches their reports.
+// compareReports counts a node as faster only if the leader was much slower, or starved, throughout the probe. A stall
+// that all nodes share reaches the leader's median before it reaches their reports.
 func (p *placementProbe) compareReports(delay time.Duration, promises *[api.MaxMembers]host.Time) {
 	state := p.latest.State
 	var reporters, faster, adequate api.NodeSet

@@ -55,7 +55,9 @@ func (p *proposer) enqueueCommand(command metadata.Command, done func(error)) {
 	case len(p.queue) >= maxQueuedCommands:
 		done(fmt.Errorf("%w: %d commands are queued", ErrUnavailable, maxQueuedCommands))
 	default:
-		p.queue = append(p.queue, &pendingCommand{command: command, done: done, timeoutAt: p.host.Now() + p.options.ProposalTimeout})
+		p.queue = append(p.queue, &pendingCommand{
+			command: command, done: done, timeoutAt: p.host.Now() + p.options.ProposalTimeout,
+		})
 	}
 }
 
@@ -126,7 +128,11 @@ func (p *proposer) advanceCommand(c *pendingCommand) (isFinished bool, err error
 			p.sequence++
 			c.sequence = p.sequence
 		}
-		p.group.submitProposal(&metadata.Proposal{Operator: &metadata.OperatorCommand{Node: p.self, ID: metadata.CommandID{Run: p.run, Sequence: c.sequence}, Command: c.command}})
+		p.group.submitProposal(&metadata.Proposal{
+			Operator: &metadata.OperatorCommand{
+				Node: p.self, ID: metadata.CommandID{Run: p.run, Sequence: c.sequence}, Command: c.command,
+			},
+		})
 	}
 	return false, nil
 }
@@ -135,7 +141,9 @@ func (p *proposer) advanceCommand(c *pendingCommand) (isFinished bool, err error
 // user on any node at once. It waits briefly for a silent member, and longer for this node and the leader.
 func (p *proposer) awaitPublication(c *pendingCommand) bool {
 	p.publishedVersions[p.self] = p.view.State.Version
-	awaited := p.quorum & metadata.SelectMembers(p.membership.Members, func(m *metadata.Member) bool { return p.publishedVersions[m.ID] < c.version })
+	awaited := p.quorum & metadata.SelectMembers(p.membership.Members, func(m *metadata.Member) bool {
+		return p.publishedVersions[m.ID] < c.version
+	})
 	timeout := p.options.Grace
 	if awaited.Contains(p.self) || awaited.Contains(p.latest.State.Leader) {
 		timeout = 2 * p.options.Lease

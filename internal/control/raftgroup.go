@@ -235,7 +235,8 @@ func (g *raftGroup) receiveRaft(from api.NodeID, envelope *message) {
 	switch m.GetType() {
 	case raftpb.MsgHeartbeat, raftpb.MsgApp, raftpb.MsgSnap:
 		if lastIndex := g.log.getLastIndex(); m.GetType() == raftpb.MsgHeartbeat && m.GetCommit() > lastIndex {
-			g.observer.rejectDisk(fmt.Errorf("the control log ends at index %d, but this node acknowledged index %d", lastIndex, m.GetCommit()))
+			g.observer.rejectDisk(fmt.Errorf("the control log ends at index %d, but this node acknowledged index %d", lastIndex,
+				m.GetCommit()))
 			return
 		}
 		if m.GetTerm() >= g.log.term {
@@ -280,7 +281,9 @@ func (g *raftGroup) appendProposal(p *metadata.Proposal, encoded []byte) {
 			g.joinAt = g.now + g.options.HeartbeatInterval/2
 		}
 		// Raft admits one such entry at a time. applyConfiguration derives the actual change.
-		g.ignoreRaftError(g.raw.ProposeConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeUpdateNode.Enum(), Context: encoded}))
+		g.ignoreRaftError(g.raw.ProposeConfChange(&raftpb.ConfChange{
+			Type: raftpb.ConfChangeUpdateNode.Enum(), Context: encoded,
+		}))
 	}
 }
 

@@ -207,7 +207,8 @@ func (g *raftGroup) applyConfiguration(before, after *raftpb.ConfState) {
 			}
 		}
 	}
-	applyChanges(raftpb.ConfChangeRemoveNode, slices.Concat(before.Voters, before.Learners), slices.Concat(after.Voters, after.Learners))
+	applyChanges(raftpb.ConfChangeRemoveNode, slices.Concat(before.Voters, before.Learners),
+		slices.Concat(after.Voters, after.Learners))
 	applyChanges(raftpb.ConfChangeAddLearnerNode, after.Learners, before.Learners)
 	applyChanges(raftpb.ConfChangeAddNode, after.Voters, before.Voters)
 }

@@ -141,7 +141,9 @@ func loadDisk(disk Disk, release api.Release) (*diskContents, error) {
 	return contents, nil
 }
 
-func loadRecord(disk Disk, release api.Release, record Record, decode func(*wire.Reader, byte)) (found bool, err error) {
+func loadRecord(
+	disk Disk, release api.Release, record Record, decode func(*wire.Reader, byte),
+) (found bool, err error) {
 	value, err := disk.Load(record)
 	if len(value) == 0 || err != nil {
 		return false, err

@@ -80,7 +80,8 @@ func (g *raftGroup) adoptLog(record *raftRecord) (isAdopted bool) {
 		return false
 	}
 	replicated, err := decodeSnapshot(record.snapshot)
-	if err != nil || replicated.State.FindIncarnation(metadata.MemberIncarnation{Node: g.self, Incarnation: g.incarnation}) == nil {
+	if err != nil || replicated.State.FindIncarnation(
+		metadata.MemberIncarnation{Node: g.self, Incarnation: g.incarnation}) == nil {
 		return false // A departing node keeps the membership that includes it.
 	}
 	if record.snapshotIndex < log.appliedIndex {

@@ -43,7 +43,9 @@ func listByRole(c *testCluster) (names []string) {
 func startTableCreation(c *testCluster, controller, holder string) {
 	p, log := c.getNode(controller).process, c.getNode(holder).process.group.log
 	lastIndex := log.getLastIndex()
-	p.scheduleCall(0, func() { p.Propose(metadata.Command{CreateTable: &metadata.Table{Name: "sailings"}}, func(error) {}) })
+	p.scheduleCall(0, func() {
+		p.Propose(metadata.Command{CreateTable: &metadata.Table{Name: "sailings"}}, func(error) {})
+	})
 	c.waitUntil("the entry", func() bool { return log.getLastIndex() > lastIndex })
 }
 

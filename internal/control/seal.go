@@ -58,6 +58,8 @@ func (s *sealer) advance() {
 	}
 	if s.takeTick(&s.reportAt, s.options.HeartbeatInterval) {
 		report.Backlog = report.Position.Index - min(s.logReport.AppliedIndex, report.Position.Index)
-		s.controller.sendMemberStatus(message{kind: kindSealReport, epoch: state.Epoch, report: report, body: encodeSealReport(&report)})
+		s.controller.sendMemberStatus(message{
+			kind: kindSealReport, epoch: state.Epoch, report: report, body: encodeSealReport(&report),
+		})
 	}
 }

@@ -101,7 +101,9 @@ func (r ReplicatedState) ApplyProposal(p *Proposal) ReplicatedState {
 		if err != nil {
 			result.Error, result.Retryable = err.Error(), errors.As(err, &retryableError{})
 		}
-		others := slices.DeleteFunc(slices.Clone(r.Results), func(old commandResult) bool { return old.Node == operator.Node })
+		others := slices.DeleteFunc(slices.Clone(r.Results), func(old commandResult) bool {
+			return old.Node == operator.Node
+		})
 		r.Results = slices.Insert(others, 0, result)
 	}
 	return r

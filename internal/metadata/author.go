@@ -12,7 +12,8 @@ var errAuthorRevoked = errors.New("the user was dropped, or lost its password or
 type Author struct {
 	// Name is empty for the anonymous user of a cluster without users.
 	Name, PasswordHash string
-	// OldPasswordHash, unless empty, is accepted too. The author may have given either password, so both must still be valid.
+	// OldPasswordHash, unless empty, is accepted too. The author may have given either password, so both must still be
+	// valid.
 	OldPasswordHash string `json:",omitempty"`
 	// Table is the table, or "*", on which the command needs the admin right.
 	Table string

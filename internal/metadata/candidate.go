@@ -64,7 +64,8 @@ func (s *State) ChooseLeader(reports []SealReport, favored api.NodeSet) *candida
 			coverage.Torn = coverage.Torn.With(member.ID)
 		}
 		if !member.Witness && member.CaughtUp && s.History.Contains(report.Position) {
-			report.Unfit = report.Unfit || report.Backlog >= largeBacklog || member.Leaving || member.ID == s.GetSuspectedLeader()
+			report.Unfit = report.Unfit || report.Backlog >= largeBacklog || member.Leaving ||
+				member.ID == s.GetSuspectedLeader()
 			logs = append(logs, report)
 		}
 	}
@@ -75,7 +76,8 @@ func (s *State) ChooseLeader(reports []SealReport, favored api.NodeSet) *candida
 	for _, report := range logs {
 		next := &candidate{SealReport: report, coverage: coverage, IsSuccessor: report.Node == s.Successor}
 		next.isFavored = favored.Contains(report.Node)
-		next.wouldResign = report.Unfit && s.Resigned && len(s.History) > 0 && s.History[len(s.History)-1].Leader == report.Node
+		next.wouldResign = report.Unfit && s.Resigned && len(s.History) > 0 &&
+			s.History[len(s.History)-1].Leader == report.Node
 		for _, other := range logs {
 			if other.Position.Index <= report.Position.Index {
 				next.coverage.Accounted = next.coverage.Accounted.With(other.Node)

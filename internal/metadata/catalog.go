@@ -43,7 +43,8 @@ func validateCreation(kind, name string, exists bool, count, limit int) error {
 func NewUnknownError(kind, name string) error { return fmt.Errorf("unknown %s %.80q", kind, name) }
 
 func (s *State) createTable(table Table) error {
-	if err := validateCreation("table", table.Name, s.FindTable(table.Name) != nil, len(s.Tables), maxTableCount); err != nil {
+	if err := validateCreation("table", table.Name, s.FindTable(table.Name) != nil, len(s.Tables),
+		maxTableCount); err != nil {
 		return err
 	}
 	table.ID = s.NextTable
@@ -207,7 +208,8 @@ func (s *State) findCustomScope(name string) (*NamedScope, error) {
 		return nil, NewUnknownError("scope", name)
 	}
 	if isBuiltinScope(named.Name) {
-		return nil, fmt.Errorf("scope %q is built in and cannot be altered or dropped; create a scope with another name", named.Name)
+		return nil, fmt.Errorf("scope %q is built in and cannot be altered or dropped; create a scope with another name",
+			named.Name)
 	}
 	return named, nil
 }

@@ -36,8 +36,14 @@ func TestOperatorCommands(t *testing.T) {
 		{Command{CreateTable: &Table{Name: "t", DefaultScope: "missing"}}, "unknown scope"},
 		{Command{CreateTable: &Table{Name: "t", DefaultScope: "ALL (z)"}}, "group"},
 		{Command{CreateTable: &Table{Name: "t", GrantThreshold: -1}}, "negative"},
-		{Command{CreateTable: &Table{Name: "t", DefaultScope: "async", MinimumRule: "ANY 2 CLUSTER"}}, "below the minimum rule"},
-		{Command{CreateTable: &Table{Name: "t", DefaultScope: "group_strict", MinimumRule: "ANY 2 (a)"}}, "below the minimum rule"},
+		{
+			Command{CreateTable: &Table{Name: "t", DefaultScope: "async", MinimumRule: "ANY 2 CLUSTER"}},
+			"below the minimum rule",
+		},
+		{
+			Command{CreateTable: &Table{Name: "t", DefaultScope: "group_strict", MinimumRule: "ANY 2 (a)"}},
+			"below the minimum rule",
+		},
 		{Command{CreateScope: &NamedScope{Name: "Wide", Text: "ANY 3 (b)"}}, ""},
 		{Command{CreateScope: &NamedScope{Name: "wide", Text: "ASYNC"}}, "already exists"},
 		{Command{CreateTable: &Table{Name: "t", DefaultScope: "WIDE", MinimumRule: "ANY 2 CLUSTER"}}, ""},
@@ -80,6 +86,7 @@ func TestOperatorCommands(t *testing.T) {
 		require.Equal(t, replicated, replicated.ApplyProposal(p), "step %d took effect twice", i)
 	}
 	require.Equal(t, &Table{ID: 4, Name: "t", DefaultScope: "strict"}, replicated.State.FindTable("t"))
-	require.Equal(t, &User{Name: "root", PasswordHash: "hash", Rights: map[string]string{"*": "admin", "t": "read"}}, replicated.State.FindUser("root"))
+	require.Equal(t, &User{Name: "root", PasswordHash: "hash", Rights: map[string]string{"*": "admin", "t": "read"}},
+		replicated.State.FindUser("root"))
 	require.Zero(t, replicated.State.FindScope("strict").OperatorStep)
 }

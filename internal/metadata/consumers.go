@@ -9,8 +9,8 @@ import (
 // ConsumerTableName names the internal table of the change feed's consumers.
 const ConsumerTableName = api.InternalTablePrefix + "consumers"
 
-// IsInternalTable reports whether no client can create, see or use a table of that name. Its rows are replicated, backed
-// up and restored like any others.
+// IsInternalTable reports whether no client can create, see or use a table of that name. Its rows are replicated,
+// backed up and restored like any others.
 func IsInternalTable[T string | []byte](name T) bool {
 	return len(name) > 0 && name[0] == api.InternalTablePrefix[0]
 }

@@ -46,7 +46,9 @@ func (s *State) setLeader(command *SetLeader) error {
 	}
 	s.EarlierLogs = s.listEarlierLogs()
 	previous := s.History
-	s.History = append(s.History.CutAt(winner.Position.Index), EpochStart{Epoch: s.Epoch, FirstIndex: winner.Position.Index + 1, Leader: winner.Node})
+	s.History = append(s.History.CutAt(winner.Position.Index), EpochStart{
+		Epoch: s.Epoch, FirstIndex: winner.Position.Index + 1, Leader: winner.Node,
+	})
 	s.updateFences(winner.coverage)
 	if command.RecordsTornLogs {
 		s.Losses = append(s.Losses, s.listTornLogLosses(previous, winner.Position.Index, winner.coverage)...)

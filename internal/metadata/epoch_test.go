@@ -35,7 +35,9 @@ func newAsyncGrant() Grant {
 func newGrantsCommand(s *State, tableGrants ...Grant) LeaderCommand {
 	nodes := s.GetTopology().GetNodes()
 	grants := append([]Grant{{Rule: scope.NewBaseRule(nodes), Eligible: nodes}}, tableGrants...)
-	return LeaderCommand{Epoch: s.Epoch, SetGrants: &SetGrants{Sequence: s.GrantSequence + 1, Grants: grants, CloseEarlier: true}}
+	return LeaderCommand{
+		Epoch: s.Epoch, SetGrants: &SetGrants{Sequence: s.GrantSequence + 1, Grants: grants, CloseEarlier: true},
+	}
 }
 
 // newServingState returns epoch 1 of nineNodes, led by a1.
@@ -64,7 +66,9 @@ func runFailover(t *testing.T, s *State, reports []SealReport) {
 
 func TestHistoryQueries(t *testing.T) {
 	history := History{{Epoch: 1, FirstIndex: 1}, {Epoch: 3, FirstIndex: 11}}
-	for text, expected := range map[string]bool{"0:0": true, "1:10": true, "1:11": false, "2:11": false, "3:10": false, "3:99": true} {
+	for text, expected := range map[string]bool{
+		"0:0": true, "1:10": true, "1:11": false, "2:11": false, "3:10": false, "3:99": true,
+	} {
 		position, err := api.ParsePosition(text)
 		require.NoError(t, err)
 		require.Equal(t, expected, history.Contains(position), text)

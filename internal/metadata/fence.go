@@ -264,7 +264,8 @@ func (s *State) updateFences(coverage Coverage) {
 }
 
 func (g *Grant) equals(other Grant) bool {
-	return g.Eligible == other.Eligible && g.Rule.Fingerprint() == other.Rule.Fingerprint() && slices.Equal(g.Tables, other.Tables)
+	return g.Eligible == other.Eligible && g.Rule.Fingerprint() == other.Rule.Fingerprint() &&
+		slices.Equal(g.Tables, other.Tables)
 }
 
 func (s *State) abandonRule(command *AbandonRule) error {

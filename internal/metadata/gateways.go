@@ -8,9 +8,9 @@ import (
 )
 
 // A gateway retains each write that it has acknowledged above the safe index. If the epoch ends with a fence, it stores
-// those writes as rows of that epoch's lost-write table, followed by a row that ends its report. The leader sends such a
-// receipt only to a gateway that State.Gateways names, so the table is complete once each of them has ended its report.
-// See journal/lost-writes.md.
+// those writes as rows of that epoch's lost-write table, followed by a row that ends its report. The leader sends such
+// a receipt only to a gateway that State.Gateways names, so the table is complete once each of them has ended its
+// report. See journal/lost-writes.md.
 
 const lostWriteTablePrefix = api.InternalTablePrefix + "lost-"
 
@@ -103,9 +103,13 @@ func (s *State) updateLostWriteTables() {
 	previous, openEpochs := s.Gateways, append(s.ListOrphanEpochs(), s.Epoch)
 	s.Gateways = s.selectGateways(func(epoch uint64) bool { return slices.Contains(openEpochs, epoch) })
 	// The gateways of one epoch are adjacent.
-	for _, first := range slices.CompactFunc(slices.Clone(previous), func(a, b Gateway) bool { return a.Epoch == b.Epoch }) {
+	for _, first := range slices.CompactFunc(slices.Clone(previous), func(a, b Gateway) bool {
+		return a.Epoch == b.Epoch
+	}) {
 		epoch := first.Epoch
-		hasLoss := slices.ContainsFunc(s.Losses, func(loss Loss) bool { return loss.Epoch == epoch && len(loss.Gateways) > 0 })
+		hasLoss := slices.ContainsFunc(s.Losses, func(loss Loss) bool {
+			return loss.Epoch == epoch && len(loss.Gateways) > 0
+		})
 		switch {
 		case s.FindFence(epoch) == nil && !hasLoss:
 			s.dropLostWriteTable(epoch)

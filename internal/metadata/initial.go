@@ -47,7 +47,9 @@ func NewState(clusterID string, members []Member, tables []Table, users []User) 
 // It keeps the catalog, History and Losses of previous, but no grant or fence: the caller merges what it
 // can and records the rest in Losses. Only the member called holder, which has the data, is bootstrapped.
 // The others join as empty nodes, and the cluster serves once enough of them have caught up for a log grant.
-func NewRecoveredState(clusterID string, members []Member, holder string, previous *State, last api.Position) (*State, error) {
+func NewRecoveredState(
+	clusterID string, members []Member, holder string, previous *State, last api.Position,
+) (*State, error) {
 	state, err := NewState(clusterID, members, nil, nil)
 	if err != nil {
 		return nil, err

@@ -15,7 +15,8 @@ type JoinRequest struct {
 	Previous, Token uint64
 	// LastStamp is the member's highest stamp that the process has learned from its peers.
 	LastStamp Stamp `json:",omitzero"`
-	// LogEnd is the last position in the process's files. DamagedIncarnation, unless 0, has lost a part of its log. InheritedStamp is the last stamp that was found with an undamaged log.
+	// LogEnd is the last position in the process's files. DamagedIncarnation, unless 0, has lost a part of its log.
+	// InheritedStamp is the last stamp that was found with an undamaged log.
 	LogEnd             api.Position `json:",omitzero"`
 	DamagedIncarnation uint64       `json:",omitempty"`
 	InheritedStamp     Stamp        `json:",omitzero"`
@@ -60,7 +61,9 @@ func (s *State) checkMembershipIdle(exempt string) error {
 		case member.Leaving:
 			return newRemovalError(member.Name)
 		case member.Joining || member.Adding:
-			return retryableError{fmt.Errorf("node %q is still being added; wait until it has caught up, or remove it", member.Name)}
+			return retryableError{
+				fmt.Errorf("node %q is still being added; wait until it has caught up, or remove it", member.Name),
+			}
 		}
 	}
 	return nil
@@ -72,7 +75,8 @@ func newRemovalError(name string) error {
 
 // insertMember validates definition and gives it the next slot that no member, grant or fence names.
 func (s *State) insertMember(definition *Member) (*Member, error) {
-	if err := validateCreation("node", definition.Name, s.FindMember(definition.Name) != nil, len(s.Members), api.MaxMembers); err != nil {
+	if err := validateCreation("node", definition.Name, s.FindMember(definition.Name) != nil, len(s.Members),
+		api.MaxMembers); err != nil {
 		return nil, err
 	}
 	if err := validateName("group", definition.Group); err != nil && !definition.Witness {
@@ -85,7 +89,8 @@ func (s *State) insertMember(definition *Member) (*Member, error) {
 	for _, other := range s.Members {
 		used = used.With(other.ID)
 		if other.PeerAddress != "" && other.PeerAddress == definition.PeerAddress {
-			return nil, fmt.Errorf("peer address %q of node %q belongs to node %q", other.PeerAddress, definition.Name, other.Name)
+			return nil, fmt.Errorf("peer address %q of node %q belongs to node %q", other.PeerAddress, definition.Name,
+				other.Name)
 		}
 		// With two witnesses, a leader that reaches under half of the data nodes could keep its lease.
 		if other.Witness && definition.Witness {
@@ -101,7 +106,8 @@ func (s *State) insertMember(definition *Member) (*Member, error) {
 	}
 	s.NextSlot = slot + 1
 	s.Members = append(s.Members, Member{
-		ID: slot, Name: definition.Name, Group: definition.Group, Witness: definition.Witness, Incarnation: s.MembershipVersion,
+		ID: slot, Name: definition.Name, Group: definition.Group, Witness: definition.Witness,
+		Incarnation: s.MembershipVersion,
 		PeerAddress: definition.PeerAddress, ClientAddress: definition.ClientAddress, HTTPAddress: definition.HTTPAddress,
 	})
 	slices.SortFunc(s.Members, func(a, b Member) int { return int(a.ID) - int(b.ID) })

@@ -40,7 +40,8 @@ type Membership struct {
 	// Version is the State.MembershipVersion of Members.
 	Version uint64
 	Members []Member
-	// Departing names the member that the pending change deleted. Members still lists it on a node that has not applied Version.
+	// Departing names the member that the pending change deleted. Members still lists it on a node that has not applied
+	// Version.
 	Departing string `json:",omitempty"`
 }
 

@@ -28,7 +28,8 @@ func (s *State) listTornLogLosses(previous History, fork uint64, coverage Covera
 	return losses
 }
 
-// listTablesWithoutTornFence omits the tables for which the lift of epoch's fence will record the loss, after its merge.
+// listTablesWithoutTornFence omits the tables for which the lift of epoch's fence will record the loss, after its
+// merge.
 func (s *State) listTablesWithoutTornFence(epoch uint64, coverage Coverage) (tables []api.TableID) {
 	var fenced []api.TableID
 	if fence := s.FindFence(epoch); fence != nil {

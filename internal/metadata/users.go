@@ -66,7 +66,8 @@ func (s *State) alterUser(change *User, passwordChange PasswordChange) error {
 			return err
 		}
 		if size := len(user.PasswordHash); size == 0 || size > maxPasswordHashBytes {
-			return fmt.Errorf("the password hash of user %q has %d bytes, expected 1 to %d", user.Name, size, maxPasswordHashBytes)
+			return fmt.Errorf("the password hash of user %q has %d bytes, expected 1 to %d", user.Name, size,
+				maxPasswordHashBytes)
 		}
 		rights := map[string]string{}
 		maps.Copy(rights, user.Rights)

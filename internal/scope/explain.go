@@ -116,7 +116,8 @@ func (e Explanation) FormatText() string {
 			fmt.Fprintln(&text, "  It is weaker than MAJORITY CLUSTER: a failover may fence its tables until its nodes return.")
 		}
 	}
-	fmt.Fprintf(&text, "\nORIGIN_GROUP is %s and follows the write leader. Every write also needs a leader, which needs\n", e.OriginGroup)
+	fmt.Fprintf(&text, "\nORIGIN_GROUP is %s and follows the write leader. Every write also needs a leader, which needs\n",
+		e.OriginGroup)
 	fmt.Fprintln(&text, "a majority of all members, the witness included.")
 	return text.String()
 }

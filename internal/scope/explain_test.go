@@ -14,10 +14,19 @@ func TestExplainDescribesRules(t *testing.T) {
 		{Rule: "ALL CLUSTER", Survives: Tolerance{8, every}, Available: Tolerance{0, none}},
 		{Rule: "MAJORITY CLUSTER", Survives: Tolerance{4, every}, Available: Tolerance{4, every}},
 		{Rule: "MAJORITY FOR EACH GROUP IN CLUSTER", Survives: Tolerance{5, every}, Available: Tolerance{1, none}},
-		{Rule: "MAJORITY ORIGIN_GROUP", Survives: Tolerance{1, []string{"a", "c"}}, Available: Tolerance{1, []string{"a", "c"}}, MayFence: true},
-		{Rule: "MAJORITY ORIGIN_GROUP AND ANY 1 NOT ORIGIN_GROUP", Survives: Tolerance{2, every}, Available: Tolerance{1, []string{"a", "c"}}, MayFence: true},
+		{
+			Rule: "MAJORITY ORIGIN_GROUP", Survives: Tolerance{1, []string{"a", "c"}},
+			Available: Tolerance{1, []string{"a", "c"}}, MayFence: true,
+		},
+		{
+			Rule: "MAJORITY ORIGIN_GROUP AND ANY 1 NOT ORIGIN_GROUP", Survives: Tolerance{2, every},
+			Available: Tolerance{1, []string{"a", "c"}}, MayFence: true,
+		},
 		{Rule: "ANY 2 CLUSTER", Survives: Tolerance{1, none}, Available: Tolerance{7, every}, MayFence: true},
-		{Rule: "ASYNC", Survives: Tolerance{0, []string{"a", "c"}}, Available: Tolerance{8, every}, MayFence: true, AtRisk: true},
+		{
+			Rule: "ASYNC", Survives: Tolerance{0, []string{"a", "c"}}, Available: Tolerance{8, every}, MayFence: true,
+			AtRisk: true,
+		},
 	} {
 		compiled, err := Compile(expected.Rule, testTopology)
 		require.NoError(t, err)
@@ -49,6 +58,7 @@ func TestExplanationText(t *testing.T) {
 	require.NoError(t, err)
 	text := Explain(compiled, testTopology).FormatText()
 	assert.Contains(t, text, "If it is not met within 20ms, step 2 comes into force.")
-	assert.Contains(t, text, "Step 2: MAJORITY CLUSTER\n  A write survives the loss of:  any 4 data nodes; any one whole group\n")
+	assert.Contains(t, text,
+		"Step 2: MAJORITY CLUSTER\n  A write survives the loss of:  any 4 data nodes; any one whole group\n")
 	assert.Contains(t, text, "If it is not met within 2s, the write is aborted.")
 }

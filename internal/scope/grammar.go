@@ -114,7 +114,8 @@ var syntaxNames = map[string]string{
 }
 
 var tokenNames = strings.NewReplacer(
-	`token "<EOF>"`, "end of text", "lexer: ", "", "(<number> | <name> | <string>) <name>?", "a value", "<name>", "durable or visible",
+	`token "<EOF>"`, "end of text", "lexer: ", "", "(<number> | <name> | <string>) <name>?", "a value", "<name>",
+	"durable or visible",
 	`(("IN" "CLUSTER") | GroupList)`, "IN CLUSTER or (group, ...)",
 )
 

@@ -17,7 +17,8 @@ func (c *compiler) collectParameters(list *parameterList, allowedNames ...string
 	for _, parameter := range list.Parameters {
 		name := strings.ToLower(parameter.Name.Value)
 		if !slices.Contains(allowedNames, name) {
-			c.fail(parameter.Name.Pos, "unknown parameter %q: expected %s", parameter.Name.Value, strings.Join(allowedNames, " or "))
+			c.fail(parameter.Name.Pos, "unknown parameter %q: expected %s", parameter.Name.Value,
+				strings.Join(allowedNames, " or "))
 		}
 		if byName[name] != nil {
 			c.fail(parameter.Name.Pos, "parameter %s is repeated", name)

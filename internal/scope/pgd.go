@@ -67,7 +67,8 @@ func (c *compiler) checkLagControlAmbiguity(syntax *scopeSyntax) {
 		return
 	}
 	clause := syntax.Clauses[0]
-	hasPGDSpelling := syntax.First.Target.SpacedOrigin || !strings.EqualFold(clause.Lag.Parameters[0].Name.Value, "max_lag_time")
+	hasPGDSpelling := syntax.First.Target.SpacedOrigin ||
+		!strings.EqualFold(clause.Lag.Parameters[0].Name.Value, "max_lag_time")
 	for _, parameter := range clause.Lag.Parameters {
 		hasPGDSpelling = hasPGDSpelling || !strings.EqualFold(parameter.getText(), parameter.Value.Value)
 	}
@@ -131,7 +132,8 @@ func (c *compiler) planChains(syntax *scopeSyntax) (result plan) {
 		abortTime = slices.Min(abortTimes)
 	}
 	if abortTime <= floorTime {
-		c.fail(syntax.First.Pos, "ABORT ON ends the write after %v, so the DEGRADE ON after %v has no effect: remove one of them",
+		c.fail(syntax.First.Pos,
+			"ABORT ON ends the write after %v, so the DEGRADE ON after %v has no effect: remove one of them",
 			abortTime, floorTime)
 	}
 	result.steps = joinChains(chains, append(startTimes, abortTime))

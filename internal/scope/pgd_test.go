@@ -18,7 +18,10 @@ var validPGDScopes = []struct{ text, canonicalText string }{
 	{"MAJORITY ORIGIN GROUP SYNCHRONOUS COMMIT", "MAJORITY ORIGIN_GROUP ON visible"},
 	{"any 2 (a) on durable synchronous_commit", "ANY 2 (a)"},
 	{`ANY 2 ("a") SYNCHRONOUS COMMIT ON durable`, "ANY 2 (a)"},
-	{"ALL ORIGIN GROUP GROUP COMMIT (commit_decision = raft, conflict_resolution='eager', transaction_tracking=on)", "ALL ORIGIN_GROUP ON visible"},
+	{
+		"ALL ORIGIN GROUP GROUP COMMIT (commit_decision = raft, conflict_resolution='eager', transaction_tracking=on)",
+		"ALL ORIGIN_GROUP ON visible",
+	},
 	{"MAJORITY CLUSTER QUORUM COMMIT ABORT ON (timeout = '1 min')", "MAJORITY CLUSTER ON visible ABORT ON (timeout=1m0s)"},
 	{"ANY 1 NOT (a) GROUP COMMIT ABORT ON (timeout = 1500)", "ANY 1 NOT (a) ON visible ABORT ON (timeout=1.5s)"},
 	{
@@ -34,7 +37,10 @@ var validPGDScopes = []struct{ text, canonicalText string }{
 		"ALL (a) ON visible AND ANY 1 (b) ON visible DEGRADE ON (timeout=1s) TO ANY 2 (a) ON visible AND ANY 1 (b) ON visible " +
 			"DEGRADE ON (timeout=3s) TO ANY 2 (a) ON visible",
 	},
-	{"ALL (a) SYNCHRONOUS COMMIT AND ALL (b) GROUP COMMIT ABORT ON (timeout=9s)", "ALL (a) ON visible AND ALL (b) ON visible ABORT ON (timeout=9s)"},
+	{
+		"ALL (a) SYNCHRONOUS COMMIT AND ALL (b) GROUP COMMIT ABORT ON (timeout=9s)",
+		"ALL (a) ON visible AND ALL (b) ON visible ABORT ON (timeout=9s)",
+	},
 	{"ALL (a, b, c) " + lagClause + " AND ANY 2 (a) SYNCHRONOUS COMMIT", "ANY 2 (a) ON visible " + lagClause},
 	{"ANY 2 (a) SYNCHRONOUS COMMIT " + lagClause, "ANY 2 (a) ON visible " + lagClause},
 	{"ASYNC LAG CONTROL (max_commit_delay = '10s', max_lag_time = 30 s)", "ASYNC " + lagClause},
@@ -52,10 +58,16 @@ var validPGDScopes = []struct{ text, canonicalText string }{
 var invalidPGDScopes = []struct{ text, expectedError string }{
 	{"ALL (a) CAMO DEGRADE ON (timeout=20ms) TO ASYNC", "column 9: CAMO is not supported: write SYNCHRONOUS COMMIT"},
 	{"ALL (a) ON replicated SYNCHRONOUS COMMIT", "ON replicated is not supported"},
-	{"ANY 2 (a) GROUP COMMIT (commit_decision=partner)", `commit_decision = "partner" is not supported: write group or raft`},
+	{
+		"ANY 2 (a) GROUP COMMIT (commit_decision=partner)",
+		`commit_decision = "partner" is not supported: write group or raft`,
+	},
 	{"ANY 2 (a) GROUP COMMIT (transaction_tracking=maybe)", "expected true or false"},
 	{"MAJORITY CLUSTER WITH LEADER QUORUM COMMIT", "WITH LEADER is not supported"},
-	{"ALL (a) SYNCHRONOUS COMMIT DEGRADE ON (timeout=1s, require_write_lead=off) TO ASYNC", "require_write_lead = false is not supported"},
+	{
+		"ALL (a) SYNCHRONOUS COMMIT DEGRADE ON (timeout=1s, require_write_lead=off) TO ASYNC",
+		"require_write_lead = false is not supported",
+	},
 	{"ALL (a) SYNCHRONOUS COMMIT DEGRADE ON (require_write_lead=true) TO ASYNC", "parameter timeout is missing"},
 	{"ALL (a) SYNCHRONOUS COMMIT DEGRADE ON (timeout=0) TO ASYNC", "invalid duration"},
 	{"ALL (a) GROUP COMMIT ABORT ON (timeout='1 0s')", "invalid duration"},
@@ -65,7 +77,10 @@ var invalidPGDScopes = []struct{ text, expectedError string }{
 	{"ALL (a) GROUP COMMIT SYNCHRONOUS COMMIT", "at most one level and one commit kind"},
 	{"ALL (a) ABORT ON (timeout=1s) ABORT ON (timeout=2s)", "ABORT ON is repeated"},
 	{"ALL (a) AND ALL (b) SYNCHRONOUS COMMIT DEGRADE ON (timeout=1s) TO ASYNC", "column 1: this term needs a commit kind"},
-	{"ALL (a) GROUP COMMIT ABORT ON (timeout=1s) AND ALL (b) SYNCHRONOUS COMMIT DEGRADE ON (timeout=2s) TO ASYNC", "has no effect"},
+	{
+		"ALL (a) GROUP COMMIT ABORT ON (timeout=1s) AND ALL (b) SYNCHRONOUS COMMIT DEGRADE ON (timeout=2s) TO ASYNC",
+		"has no effect",
+	},
 	{"MAJORITY ORIGIN GROUP " + lagClause, "write ASYNC LAG CONTROL"},
 	{"ALL (a) LAG CONTROL (max_commit_delay=1s, max_lag_time=1s)", "write ASYNC LAG CONTROL"},
 	{"ALL (a) LAG CONTROL (max_lag_time='1s', max_commit_delay=1s)", "write ASYNC LAG CONTROL"},

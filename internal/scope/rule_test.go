@@ -81,6 +81,8 @@ func TestFindVisibleIndexUsesOnlyVisibleTerms(t *testing.T) {
 }
 
 func TestFingerprintEncoding(t *testing.T) {
-	assert.Equal(t, xxh3.Hash([]byte{0, 0xff, 1, 0, 0, 0, 0, 0, 0, 5}), Rule{Text: "ignored", Terms: []Term{{allNodes, 5, true}}}.Fingerprint())
-	assert.Equal(t, xxh3.Hash([]byte{1, 2, 0, 0, 0, 0, 0, 0, 0, 1}), Rule{Async: true, Terms: []Term{{2, 1, false}}}.Fingerprint())
+	assert.Equal(t, xxh3.Hash([]byte{0, 0xff, 1, 0, 0, 0, 0, 0, 0, 5}),
+		Rule{Text: "ignored", Terms: []Term{{allNodes, 5, true}}}.Fingerprint())
+	assert.Equal(t, xxh3.Hash([]byte{1, 2, 0, 0, 0, 0, 0, 0, 0, 1}),
+		Rule{Async: true, Terms: []Term{{2, 1, false}}}.Fingerprint())
 }

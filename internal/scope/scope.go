@@ -125,7 +125,8 @@ func compileScope(text string, topology Topology, rejectsImpliedSteps bool) (*Sc
 	for _, step := range planned.steps {
 		rule := c.compileRule(step.terms)
 		for _, earlier := range scope.Steps {
-			if rejectsImpliedSteps && c.err == nil && rule.Implies(earlier.Rule) && rule.selectVisible().Implies(earlier.Rule.selectVisible()) {
+			if rejectsImpliedSteps && c.err == nil && rule.Implies(earlier.Rule) &&
+				rule.selectVisible().Implies(earlier.Rule.selectVisible()) {
 				c.fail(step.terms[0].Pos, "step %s implies the earlier step %s, so it is no fallback", rule.Text, earlier.Rule.Text)
 			}
 		}
@@ -149,7 +150,8 @@ func (s *Scope) formatText() string {
 		}
 	}
 	if s.Lag != nil {
-		parts = append(parts, "LAG CONTROL (max_lag_time="+s.Lag.MaxLagTime.String()+", max_commit_delay="+s.Lag.MaxCommitDelay.String()+")")
+		parts = append(parts, "LAG CONTROL (max_lag_time="+s.Lag.MaxLagTime.String()+", max_commit_delay="+
+			s.Lag.MaxCommitDelay.String()+")")
 	}
 	return strings.Join(parts, " ")
 }

@@ -29,10 +29,22 @@ var validRules = []struct {
 	{"\ufeffANY 02(A,c,a)", "ANY 2 (a, c)", []Term{{groupA | groupC, 2, false}}},
 	{"MAJORITY (a, b)", "MAJORITY (a, b)", []Term{{groupA | groupB, 4, false}}},
 	{"all origin_group on Visible", "ALL ORIGIN_GROUP ON visible", []Term{{groupB, 3, true}}},
-	{"majority origin_group and any 1 not origin_group", "MAJORITY ORIGIN_GROUP AND ANY 1 NOT ORIGIN_GROUP", []Term{{groupB, 2, false}, {groupA | groupC, 1, false}}},
+	{
+		"majority origin_group and any 1 not origin_group", "MAJORITY ORIGIN_GROUP AND ANY 1 NOT ORIGIN_GROUP", []Term{
+			{groupB, 2, false}, {groupA | groupC, 1, false},
+		},
+	},
 	{"any 1 for each group (c, a)", "ANY 1 FOR EACH GROUP (c, a)", []Term{{groupC, 1, false}, {groupA, 1, false}}},
-	{"majority for each group in cluster", "MAJORITY FOR EACH GROUP IN CLUSTER", []Term{{groupA, 2, false}, {groupB, 2, false}, {groupC, 2, false}}},
-	{"any 1 not for each group (a, b)", "ANY 1 NOT FOR EACH GROUP (a, b)", []Term{{groupB | groupC, 1, false}, {groupA | groupC, 1, false}}},
+	{
+		"majority for each group in cluster", "MAJORITY FOR EACH GROUP IN CLUSTER", []Term{
+			{groupA, 2, false}, {groupB, 2, false}, {groupC, 2, false},
+		},
+	},
+	{
+		"any 1 not for each group (a, b)", "ANY 1 NOT FOR EACH GROUP (a, b)", []Term{
+			{groupB | groupC, 1, false}, {groupA | groupC, 1, false},
+		},
+	},
 	{"async", "ASYNC", []Term{{1 << 4, 1, false}}},
 }
 
@@ -54,9 +66,15 @@ var invalidScopes = []struct{ text, expectedError string }{
 	{"ALL CLUSTER ABORT ON (timeout=20)", "column 31: invalid duration"},
 	{"ALL CLUSTER ABORT ON (timeout=0s)", "column 31: invalid duration"},
 	{"ALL CLUSTER ABORT ON (timeout=2m)", "column 31: invalid duration"},
-	{"ANY 2 (a) DEGRADE ON (timeout=1s) TO ANY 8 CLUSTER", "column 38: step ANY 8 CLUSTER implies the earlier step ANY 2 (a)"},
+	{
+		"ANY 2 (a) DEGRADE ON (timeout=1s) TO ANY 8 CLUSTER",
+		"column 38: step ANY 8 CLUSTER implies the earlier step ANY 2 (a)",
+	},
 	{"ASYNC DEGRADE ON (timeout=1s) TO ASYNC", "implies the earlier step"},
-	{"ALL (a) DEGRADE ON (timeout=1s) TO ALL (b) DEGRADE ON (timeout=1s) TO ALL (a, c)", "implies the earlier step ALL (a)"},
+	{
+		"ALL (a) DEGRADE ON (timeout=1s) TO ALL (b) DEGRADE ON (timeout=1s) TO ALL (a, c)",
+		"implies the earlier step ALL (a)",
+	},
 	{"ASYNC" + strings.Repeat(" DEGRADE ON (timeout=1s) TO ASYNC", MaxSteps), "at most 16 steps"},
 	{"ASYNC" + strings.Repeat(" ", MaxTextBytes), "exceeds the limit of 2048"},
 }
@@ -72,8 +90,9 @@ func TestCompileRule(t *testing.T) {
 }
 
 func TestCompileAssignsTimeouts(t *testing.T) {
-	compiled, err := Compile("all cluster degrade on (timeout=20MS) to any 2 cluster degrade on (TIMEOUT = 0.5s) to async "+
-		"abort on (timeout=3s) lag control (max_lag_time=1s, max_commit_delay=500us)", testTopology)
+	compiled, err := Compile(
+		"all cluster degrade on (timeout=20MS) to any 2 cluster degrade on (TIMEOUT = 0.5s) to async "+
+			"abort on (timeout=3s) lag control (max_lag_time=1s, max_commit_delay=500us)", testTopology)
 	require.NoError(t, err)
 	require.Len(t, compiled.Steps, 3)
 	for i, expected := range []time.Duration{20 * time.Millisecond, 500 * time.Millisecond, 3 * time.Second} {
@@ -120,7 +139,9 @@ func TestCompileAcceptsImpliedStep(t *testing.T) {
 }
 
 func TestGroupNamesMayResembleKeywordsAndNumbers(t *testing.T) {
-	rule, err := CompileRule("ALL (all, 1st, eu-north.1)", Topology{Groups: []Group{{"all", 1}, {"1st", 2}, {"eu-north.1", 4}}})
+	rule, err := CompileRule("ALL (all, 1st, eu-north.1)", Topology{
+		Groups: []Group{{"all", 1}, {"1st", 2}, {"eu-north.1", 4}},
+	})
 	require.NoError(t, err)
 	assert.Equal(t, []Term{{7, 3, false}}, rule.Terms)
 }

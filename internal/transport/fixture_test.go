@@ -50,7 +50,8 @@ func listenOnLoopback(t testing.TB, address string) net.Listener {
 func startNode(t testing.TB, peer Peer, config Config) *testNode {
 	t.Helper()
 	n := &testNode{peer: peer, messages: make(chan receivedMessage)}
-	config.Name, config.Listener, config.Logger = peer.Name, listenOnLoopback(t, peer.Address), slog.New(slog.DiscardHandler)
+	config.Name, config.Listener, config.Logger = peer.Name, listenOnLoopback(t,
+		peer.Address), slog.New(slog.DiscardHandler)
 	config.Receive = func(from api.NodeID, channel host.Channel, payload []byte) {
 		select {
 		case n.messages <- receivedMessage{from, channel, payload}:

@@ -186,7 +186,9 @@ func newPeerTLSConfig(identity *tls.Config) *tls.Config {
 // Call sends one non-empty request from the node named caller to target's Config.HandleCall, and returns
 // the response. It needs no cluster ID, so it also serves nodes that have none. identity is as Config.TLS.
 func Call(ctx context.Context, identity *tls.Config, caller string, target Peer, request []byte) ([]byte, error) {
-	d := dialer{address: target.Address, tls: identity, hello: hello{From: Peer{Name: caller}, To: target.Name, Request: request}}
+	d := dialer{
+		address: target.Address, tls: identity, hello: hello{From: Peer{Name: caller}, To: target.Name, Request: request},
+	}
 	connection, err := d.dial(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("node %s: %w", target.Name, err)

@@ -30,7 +30,8 @@ type inboundKey struct {
 }
 
 func isDisconnection(err error) bool {
-	return errors.Is(err, io.EOF) || errors.Is(err, net.ErrClosed) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
+	return errors.Is(err, io.EOF) || errors.Is(err, net.ErrClosed) || errors.Is(err, syscall.ECONNRESET) ||
+		errors.Is(err, syscall.EPIPE)
 }
 
 func (t *Transport) acceptConnections() {
@@ -128,9 +129,11 @@ func (t *Transport) handleHello(stream net.Conn, request *hello) (response []byt
 	case t.clusterID == "":
 		return nil, fmt.Errorf("node %q has not joined a cluster yet", t.config.Name)
 	case request.ClusterID != t.clusterID:
-		return nil, fmt.Errorf("node %.64q belongs to cluster %.64q, but node %q belongs to cluster %q", request.From.Name, request.ClusterID, t.config.Name, t.clusterID)
+		return nil, fmt.Errorf("node %.64q belongs to cluster %.64q, but node %q belongs to cluster %q", request.From.Name,
+			request.ClusterID, t.config.Name, t.clusterID)
 	case request.Settings != t.config.Settings:
-		return nil, fmt.Errorf("node %.64q has %.64q, but node %q has %q; they must be equal", request.From.Name, request.Settings, t.config.Name, t.config.Settings)
+		return nil, fmt.Errorf("node %.64q has %.64q, but node %q has %q; they must be equal", request.From.Name,
+			request.Settings, t.config.Name, t.config.Settings)
 	case request.From.ID >= api.MaxMembers || request.From.ID == t.self.ID || request.Channel >= host.ConnectionCount:
 		return nil, fmt.Errorf("invalid node ID %d or channel %d", request.From.ID, request.Channel)
 	}

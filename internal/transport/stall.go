@@ -31,7 +31,9 @@ type stallMonitor struct {
 	cancelDial context.CancelFunc
 }
 
-func startStallMonitor(ctx context.Context, cancel context.CancelFunc, l *link, connection *outboundConnection) *stallMonitor {
+func startStallMonitor(
+	ctx context.Context, cancel context.CancelFunc, l *link, connection *outboundConnection,
+) *stallMonitor {
 	m := &stallMonitor{link: l, connection: connection, closeConnection: cancel}
 	m.goroutines.Go(func() { m.readAcknowledgements(ctx) })
 	return m

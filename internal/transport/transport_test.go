@@ -43,7 +43,8 @@ func TestFullQueueDropsWithoutDelayingOtherChannels(t *testing.T) {
 	}
 	require.Greater(t, a.GetCounters(host.ChannelReplication).DroppedMessages.Load(), uint64(dataQueueBytes/len(payload)))
 	a.Send(b.peer.ID, host.ChannelControl, []byte("heartbeat"))
-	require.Eventually(t, func() bool { return b.GetCounters(host.ChannelControl).ReceivedBytes.Load() > 0 }, testTimeout, time.Millisecond)
+	require.Eventually(t, func() bool { return b.GetCounters(host.ChannelControl).ReceivedBytes.Load() > 0 }, testTimeout,
+		time.Millisecond)
 }
 
 func TestUndeliverableMessagesAreDropped(t *testing.T) {

@@ -12,7 +12,8 @@ import (
 func TestTableChangesApplyOnEveryNodeAtOnce(t *testing.T) {
 	c := startCluster(t)
 	second, third := c.withEnvironment("QUORATE_ADDR="+c.addresses[1]), c.withEnvironment("QUORATE_ADDR="+c.addresses[2])
-	second.runCommand("table", "create", "ports", "--default-scope", "all", "--minimum-rule", "MAJORITY CLUSTER", "--write-while-fenced")
+	second.runCommand("table", "create", "ports", "--default-scope", "all", "--minimum-rule", "MAJORITY CLUSTER",
+		"--write-while-fenced")
 	assert.Equal(t, "ALL CLUSTER", runJSON[client.Receipt](third, "put", "ports", "k", "v").Rule)
 	third.requireFailure("below the minimum rule", "put", "ports", "k", "v", "--scope", "async")
 	second.requireFailure("already exists", "table", "create", "ports")
@@ -61,7 +62,8 @@ func (c *testCluster) fenceEvents() (orphan string) {
 	})
 	// The client is connected beforehand, so that the write is accepted within a1's lease.
 	commitEvent := func(key string) string {
-		receipt, err := c.database.Commit(c.t.Context(), client.WriteOptions{Scope: "async"}, client.Put("events", key, []byte("v")))
+		receipt, err := c.database.Commit(c.t.Context(), client.WriteOptions{Scope: "async"},
+			client.Put("events", key, []byte("v")))
 		require.NoError(c.t, err)
 		return receipt.Position.String()
 	}
@@ -70,7 +72,10 @@ func (c *testCluster) fenceEvents() (orphan string) {
 	orphan = commitEvent("orphan")
 	c.injectFault("kill", "a1")
 	c.shell = c.withEnvironment("QUORATE_ADDR=" + c.addresses[1])
-	fence := c.waitForStatus(func(status client.Status) bool { return len(status.Fences) > 0 && status.Leader != "" }).Fences[0]
+	fence := c.waitForStatus(func(status client.Status) bool {
+		return len(status.Fences) > 0 &&
+			status.Leader != ""
+	}).Fences[0]
 	assert.Equal(c.t, [][]string{{"events"}, {"a1"}}, [][]string{fence.Tables, fence.Awaited})
 	assert.Contains(c.t, c.runCommand("status"), "Restart or reconnect a1")
 	assert.Regexp(c.t, `in_doubt +events`, c.runCommand("losses"))
@@ -120,7 +125,8 @@ func TestPlanPredictsAnOutage(t *testing.T) {
 	c := startCluster(t)
 	plan := runJSON[client.Plan](c.shell, "plan", "--down", "a3")
 	assert.Contains(t, plan.Scopes, client.ScopeEffect{Name: "strict", Effect: "degraded", Rule: "MAJORITY CLUSTER"})
-	assert.Regexp(t, `(?s)Leader: +none: a majority of the members.*async +refused +ASYNC`, c.runCommand("plan", "--down", "a1,a2"))
+	assert.Regexp(t, `(?s)Leader: +none: a majority of the members.*async +refused +ASYNC`,
+		c.runCommand("plan", "--down", "a1,a2"))
 	assert.Contains(t, c.runCommand("plan", "--down", "a"), "a1,a2,a3")
 	c.requireFailure(`unknown node or group "b"`, "plan", "--down", "a1,b")
 }

@@ -22,7 +22,8 @@ func TestConfigCheckFindsWhatServeWouldRefuse(t *testing.T) {
 		return append([]string{"config", "check", "--config", path}, flags...)
 	}
 
-	summary := runJSON[console.ConfigSummary](s, writeConfig("[tuning]\nlease = \"1s\"\n"+node, "--insecure", "--set", "relay=true")...)
+	summary := runJSON[console.ConfigSummary](s, writeConfig("[tuning]\nlease = \"1s\"\n"+node, "--insecure", "--set",
+		"relay=true")...)
 	assert.Equal(t, map[string]any{"lease": "1s", "relay": true}, summary.Settings)
 	assert.Equal(t, "127.0.0.1:7400", summary.Nodes[0].ClientAddress)
 	s.requireFailure("TLS and authentication are required", writeConfig(node)...)

@@ -18,15 +18,18 @@ import (
 
 func TestDataCommands(t *testing.T) {
 	c := startCluster(t)
-	version := runJSON[client.Receipt](c.shell, "put", "bookings", "a", "first", "--if-absent", "--id", "r1").Position.String()
-	assert.JSONEq(t, fmt.Sprintf(`{"key":"a","value":"first","version":%q,"in_doubt":false,"ttl_ms":null}`, version), c.runCommand("get", "bookings", "a", "--json"))
+	version := runJSON[client.Receipt](c.shell, "put", "bookings", "a", "first", "--if-absent", "--id",
+		"r1").Position.String()
+	assert.JSONEq(t, fmt.Sprintf(`{"key":"a","value":"first","version":%q,"in_doubt":false,"ttl_ms":null}`, version),
+		c.runCommand("get", "bookings", "a", "--json"))
 	assert.Equal(t, "first\n", c.runCommand("get", "bookings", "a", "--after", version, "--addr", c.addresses[2]))
 	assert.Equal(t, "ALL CLUSTER", runJSON[client.Receipt](c.shell, "await", version, "--scope", "all").Rule)
 	assert.Contains(t, c.runCommand("outcome", "r1"), "committed")
 	c.requireFailure("CONFLICT", "put", "bookings", "a", "second", "--if-absent")
 
 	c.withInput("\x1b[2J\n").runCommand("put", "bookings", "b\xff", "-")
-	assert.Regexp(t, `^KEY.*\n"b\\xff" +\S+ +"\\x1b\[2J\\n"\n$`, c.runCommand("range", "bookings", "--reverse", "--limit", "1"))
+	assert.Regexp(t, `^KEY.*\n"b\\xff" +\S+ +"\\x1b\[2J\\n"\n$`, c.runCommand("range", "bookings", "--reverse", "--limit",
+		"1"))
 
 	c.requireFailure("CONFLICT", "delete", "bookings", "a", "--if-version", "1:1")
 	c.runCommand("delete", "bookings", "a", "--if-version", version)
@@ -35,7 +38,8 @@ func TestDataCommands(t *testing.T) {
 	c.requireFailure("CONFLICT", "add", "sailings", "s", "--min", "0", "--", "-3")
 	assert.Contains(t, c.runCommand("verify"), "identical")
 
-	output, err := exec.CommandContext(t.Context(), "go", "run", "../../examples/booking-go", "-addr", c.addresses[1]).CombinedOutput()
+	output, err := exec.CommandContext(t.Context(), "go", "run", "../../examples/booking-go", "-addr",
+		c.addresses[1]).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	assert.Contains(t, string(output), "3 bookings, remaining capacity 0")
 	assert.Equal(t, 2, strings.Count(string(output), "released"))
@@ -86,7 +90,8 @@ func TestExportAndImportCopyATable(t *testing.T) {
 		lines = append(lines, fmt.Sprintf(`{"key": "k%05d", "value": {"cargo": "<ä>", "index": %d}}`, i, i))
 	}
 	lines[1500] = `{"key": "k01500"}`
-	output := c.withInput(strings.Join(lines, "\r\n")).requireFailure("line 1501: value", "import", "-", "--table", "bookings")
+	output := c.withInput(strings.Join(lines, "\r\n")).requireFailure("line 1501: value", "import", "-", "--table",
+		"bookings")
 	assert.Contains(t, output, "Resume with --start-line 1501")
 	require.Len(t, c.listRows(client.RangeQuery{Table: "bookings"}), 1500)
 	lines[1500] = `{"key": {"base64": "/w=="}, "value": {"base64": "AP8="}}`
@@ -101,7 +106,9 @@ func TestExportAndImportCopyATable(t *testing.T) {
 	copied := c.listRows(client.RangeQuery{Table: "events", Reverse: true})
 	slices.Reverse(copied)
 	require.Len(t, original, rowCount)
-	assert.Equal(t, []string{`k00000={"cargo": "<ä>", "index": 0}`, "\xff=\x00\xff"}, []string{original[0], original[rowCount-1]})
+	assert.Equal(t, []string{`k00000={"cargo": "<ä>", "index": 0}`, "\xff=\x00\xff"}, []string{
+		original[0], original[rowCount-1],
+	})
 	assert.Equal(t, original, copied)
 }
 

@@ -127,7 +127,9 @@ type testCluster struct {
 func startCluster(t *testing.T, settings ...string) *testCluster {
 	t.Parallel()
 	settings = append(settings, "lease=1s")
-	c := &testCluster{cluster: clustertest.StartCluster(t, devcluster.Options{Groups: "a=3", NoWitness: true, Settings: settings})}
+	c := &testCluster{
+		cluster: clustertest.StartCluster(t, devcluster.Options{Groups: "a=3", NoWitness: true, Settings: settings}),
+	}
 	for _, node := range c.cluster.GetManifest().GetDataNodes() {
 		c.addresses = append(c.addresses, node.ClientAddress)
 	}

@@ -13,7 +13,9 @@ import (
 )
 
 func hasEvent(events []client.ClusterEvent, text string) bool {
-	return slices.ContainsFunc(events, func(event client.ClusterEvent) bool { return strings.Contains(event.Message, text) })
+	return slices.ContainsFunc(events, func(event client.ClusterEvent) bool {
+		return strings.Contains(event.Message, text)
+	})
 }
 
 func TestAdviceAndHistoryOutlastLeadersAndAFullRestart(t *testing.T) {
@@ -33,7 +35,8 @@ func TestAdviceAndHistoryOutlastLeadersAndAFullRestart(t *testing.T) {
 	assert.Greater(t, *advice.TimeoutMillis, 150.0)
 	assert.Less(t, advice.Current.StrictShare, 0.5)
 	assert.Equal(t, "a3", advice.Nodes[0].Name)
-	assert.Regexp(t, `timeout=\d+ms is the lowest(.|\n)*20 ms .*\(present\)`, c.runCommand("scope", "advise", "strict", "--strict-share", "50%"))
+	assert.Regexp(t, `timeout=\d+ms is the lowest(.|\n)*20 ms .*\(present\)`,
+		c.runCommand("scope", "advise", "strict", "--strict-share", "50%"))
 
 	c.injectFault("heal")
 	c.runCommand("scope", "degrade", "strict")
@@ -57,11 +60,13 @@ func TestClientsAndTheirSlowReadsAreListed(t *testing.T) {
 	connection, err := net.Dial("tcp", c.addresses[1])
 	require.NoError(t, err)
 	defer connection.Close()
-	_, err = connection.Write([]byte("CLIENT SETNAME \x1b[2Jbilling\r\nCLIENT SETINFO LIB-NAME test\r\nGET bookings secret-key\r\n"))
+	_, err = connection.Write(
+		[]byte("CLIENT SETNAME \x1b[2Jbilling\r\nCLIENT SETINFO LIB-NAME test\r\nGET bookings secret-key\r\n"))
 	require.NoError(t, err)
 	waitUntil(t, func() bool {
 		return slices.ContainsFunc(runJSON[client.ClientList](node, "clients").Clients, func(group client.ClientGroup) bool {
-			return group.Name == "\x1b[2Jbilling" && group.Library == "test" && group.CommandCount == 3 && group.Address == "127.0.0.1"
+			return group.Name == "\x1b[2Jbilling" && group.Library == "test" && group.CommandCount == 3 &&
+				group.Address == "127.0.0.1"
 		})
 	})
 	assert.NotContains(t, node.runCommand("clients"), "\x1b")

@@ -16,7 +16,8 @@ func TestCommandThatWouldStopWritesNeedsConfirmation(t *testing.T) {
 	c.requireFailure("would stop writes: a majority of the members", "node", "remove", "a2")
 	c.requireFailure("with a3 down or behind; to run it anyway, pass --yes", "node", "remove", "a1")
 	c.requireFailure(`the floor ALL CLUSTER of scope "custom"`, "scope", "alter", "custom", "ALL CLUSTER")
-	c.requireFailure(`the floor ALL CLUSTER of table "bookings"`, "table", "alter", "bookings", "--default-scope", "ALL CLUSTER")
+	c.requireFailure(`the floor ALL CLUSTER of table "bookings"`, "table", "alter", "bookings", "--default-scope",
+		"ALL CLUSTER")
 	_, err := c.database.RemoveNode(t.Context(), "a2")
 	require.ErrorIs(t, err, client.ErrRefused)
 	c.runCommand("put", "bookings", "key", "value")

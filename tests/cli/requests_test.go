@@ -91,7 +91,8 @@ func (c *testCluster) requestJSON(path, body string) (reply map[string]any) {
 func TestRequestIDsOverHTTP(t *testing.T) {
 	c := startCluster(t)
 	since := c.requestJSON("position", "")["position"]
-	put := fmt.Sprintf(`{"table": "bookings", "key": "k", "value": "v", "ttl_seconds": 900, "id": "r1", "since": %q}`, since)
+	put := fmt.Sprintf(`{"table": "bookings", "key": "k", "value": "v", "ttl_seconds": 900, "id": "r1", "since": %q}`,
+		since)
 	assert.Equal(t, false, c.requestJSON("put", put)["replayed"])
 	assert.Equal(t, true, c.requestJSON("put", put)["replayed"])
 	assert.InDelta(t, 800_000, c.requestJSON("get", `{"table": "bookings", "key": "k"}`)["ttl_ms"], 100_000)
@@ -156,7 +157,8 @@ func TestDocumentedHoldReturnsItsCapacityExactlyOnce(t *testing.T) {
 	page, err := os.ReadFile("../../docs/guide/application.md")
 	require.NoError(t, err)
 	commands := map[string]string{}
-	for _, match := range regexp.MustCompile(`(?m)^TXN ID (hold|confirm|release)-b2 .*$`).FindAllStringSubmatch(string(page), -1) {
+	for _, match := range regexp.MustCompile(`(?m)^TXN ID (hold|confirm|release)-b2 .*$`).FindAllStringSubmatch(
+		string(page), -1) {
 		commands[match[1]] = match[0]
 	}
 	require.Len(t, commands, 3)

@@ -184,7 +184,8 @@ func checkRestarts(t *testing.T, r *restartableRouter) {
 
 	s := shell{t: t}
 	s.requireFailure("--take-over", r.arguments...)
-	s.requireFailure("keeps its clients: its cluster ID is", append(r.arguments, "--take-over", "--cluster-id", "other")...)
+	s.requireFailure("keeps its clients: its cluster ID is", append(r.arguments, "--take-over", "--cluster-id",
+		"other")...)
 	for range 3 {
 		r.restart()
 		target := replyCount.Load() + 200

@@ -34,14 +34,21 @@ func startTLSCluster(t *testing.T) *tlsCluster {
 
 func initializeTLSCluster(t *testing.T) *tlsCluster {
 	c := &tlsCluster{directory: t.TempDir(), config: config.Config{
-		TLS: &config.TLS{CA: "tls/ca.crt", Certificate: "tls/{node}.crt", Key: "tls/{node}.key"}, Tuning: config.NewDefaultTuning(),
+		TLS:    &config.TLS{CA: "tls/ca.crt", Certificate: "tls/{node}.crt", Key: "tls/{node}.key"},
+		Tuning: config.NewDefaultTuning(),
 	}}
-	c.shell = shell{t: t, environment: []string{"QUORATE_CA=" + c.getPath("tls/ca.crt"), "QUORATE_USER=admin", "QUORATE_PASSWORD=admin-password"}}
+	c.shell = shell{
+		t: t, environment: []string{
+			"QUORATE_CA=" + c.getPath("tls/ca.crt"), "QUORATE_USER=admin", "QUORATE_PASSWORD=admin-password",
+		},
+	}
 	c.startNodes("a1", "a2", "a3")
 	c.runCommand("init", "--config", c.getPath("cluster.toml"))
 	trust, err := client.LoadTLS(c.getPath("tls/ca.crt"))
 	require.NoError(t, err)
-	c.options = client.Options{Addresses: []string{c.config.Nodes[1].ClientAddress}, TLS: trust, User: "admin", Password: "admin-password"}
+	c.options = client.Options{
+		Addresses: []string{c.config.Nodes[1].ClientAddress}, TLS: trust, User: "admin", Password: "admin-password",
+	}
 	c.shell = c.withEnvironment("QUORATE_ADDR=" + c.options.Addresses[0])
 	return c
 }
@@ -74,7 +81,8 @@ func (c *tlsCluster) startNodes(names ...string) {
 }
 
 func (c *tlsCluster) postHTTP(user, password, path, body string) (statusCode int) {
-	request, err := http.NewRequestWithContext(c.t.Context(), http.MethodPost, "https://"+c.config.Nodes[2].HTTPAddress+path, strings.NewReader(body))
+	request, err := http.NewRequestWithContext(c.t.Context(), http.MethodPost,
+		"https://"+c.config.Nodes[2].HTTPAddress+path, strings.NewReader(body))
 	require.NoError(c.t, err)
 	if user != "" {
 		request.SetBasicAuth(user, password)
@@ -131,6 +139,7 @@ func TestNodeReplacesTheLeaderUnderLoadOverTLS(t *testing.T) {
 		c.runCommand("node", "remove", "a1")
 		c.waitForStatus(func(status client.Status) bool { return len(status.Nodes) == 3 })
 	})
-	assert.Equal(t, []string{"a2", "a3", "a4"}, runJSON[client.Receipt](c.shell, "put", "sailings", "k", "v", "--scope", "all").ConfirmedBy)
+	assert.Equal(t, []string{"a2", "a3", "a4"}, runJSON[client.Receipt](c.shell, "put", "sailings", "k", "v", "--scope",
+		"all").ConfirmedBy)
 	assert.Contains(t, c.runCommand("verify"), "identical")
 }

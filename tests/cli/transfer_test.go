@@ -30,7 +30,8 @@ func TestExportAndImportKeepExpiryTimes(t *testing.T) {
 	input := exported + `{"table":"bookings","key":"released","value":{"base64":"/w=="},"version":"1:7"}`
 	result := runJSON[jsonl.ImportResult](c.withInput(input), "import", "-", "--table", "sailings")
 	assert.Equal(t, []int{3, strings.Count(exported, "short")}, []int{result.RowCount, result.ExpiredRowCount})
-	assert.Equal(t, append(c.listRows(client.RangeQuery{Table: "bookings"}), "released=\xff"), c.listRows(client.RangeQuery{Table: "sailings"}))
+	assert.Equal(t, append(c.listRows(client.RangeQuery{Table: "bookings"}), "released=\xff"),
+		c.listRows(client.RangeQuery{Table: "sailings"}))
 
 	getFirstRows := func(table string) (expiresAt time.Time, secondTTL time.Duration) {
 		page, err := c.database.GetRange(t.Context(), client.RangeQuery{Table: table})

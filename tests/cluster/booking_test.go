@@ -23,7 +23,8 @@ import (
 var (
 	bookingDuration  = flag.Duration("booking.duration", 10*time.Second, "how long the booking test injects faults")
 	bookingGroups    = flag.String("booking.groups", "a=2,b=2", "the booking test's topology")
-	bookingScenarios = flag.String("booking.scenarios", "kill-successor partition-leader destroy-leader", "space-separated fault scenarios; empty selects all")
+	bookingScenarios = flag.String("booking.scenarios", "kill-successor partition-leader destroy-leader",
+		"space-separated fault scenarios; empty selects all")
 )
 
 const (
@@ -151,18 +152,22 @@ func (w *bookingWorkload) sendBooking(number int) {
 		client.Add(seatTable, strconv.Itoa(number%sailingCount), 1), client.Put(holdTable, key, value).WithTTL(holdTTL))
 	if err == nil {
 		time.Sleep(rand.N(2 * holdTTL))
-		_, _ = w.commitTransaction(formatConfirmationKey(key), value, []string{holdTable, ledgerTable}, client.Put(holdTable, key, value).IfVersion(receipt.Position))
+		_, _ = w.commitTransaction(formatConfirmationKey(key), value, []string{holdTable, ledgerTable},
+			client.Put(holdTable, key, value).IfVersion(receipt.Position))
 	}
 }
 
-func (w *bookingWorkload) commitTransaction(ledgerKey string, value []byte, tables []string, operations ...client.Operation) (client.Receipt, error) {
+func (w *bookingWorkload) commitTransaction(
+	ledgerKey string, value []byte, tables []string, operations ...client.Operation,
+) (client.Receipt, error) {
 	// A transaction waits for the ones that it reads, so async gets periods of its own.
 	result := transactionResult{ledgerKey: ledgerKey, tables: tables, start: time.Now()}
 	scopes := []string{"async", "async", "strict", "async", "any_two"}
 	options := client.WriteOptions{Scope: scopes[result.start.Unix()%int64(len(scopes))]}
 	// Every second request goes to one node, which therefore samples enough values for a dictionary.
 	gateway := w.gateways[rand.IntN(2)*rand.IntN(len(w.gateways))]
-	result.receipt, result.err = gateway.Commit(w.t.Context(), options, append(operations, client.Put(ledgerTable, ledgerKey, value))...)
+	result.receipt, result.err = gateway.Commit(w.t.Context(), options,
+		append(operations, client.Put(ledgerTable, ledgerKey, value))...)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.results = append(w.results, result)
@@ -184,7 +189,8 @@ func (w *bookingWorkload) readChanges(ctx context.Context, gateway *client.Clien
 			continue
 		}
 		key := tableKey{change.Table, change.Key}
-		assert.True(w.t, w.feedRows[key].Version.Less(change.Version), "the change of %v at %v is repeated or out of order", key, change.Position)
+		assert.True(w.t, w.feedRows[key].Version.Less(change.Version), "the change of %v at %v is repeated or out of order",
+			key, change.Position)
 		if change.Version != change.Position {
 			w.mergedCount++
 		}
@@ -213,7 +219,8 @@ func (w *bookingWorkload) scanRows() map[tableKey]client.Row {
 
 func hasUnconfirmedHold(rows map[tableKey]client.Row) bool {
 	for key := range rows {
-		if _, isConfirmed := rows[tableKey{ledgerTable, formatConfirmationKey(key.key)}]; key.table == holdTable && !isConfirmed {
+		if _, isConfirmed := rows[tableKey{ledgerTable, formatConfirmationKey(key.key)}]; key.table == holdTable &&
+			!isConfirmed {
 			return true
 		}
 	}
@@ -233,13 +240,15 @@ func (w *bookingWorkload) checkAtomicity(rows map[tableKey]client.Row) {
 		require.Equal(w.t, formatBooking(number), row.Value)
 		if isConfirmation {
 			require.NotZero(w.t, rows[tableKey{ledgerTable, bookingKey}], "booking %d is confirmed but absent", number)
-			require.Equal(w.t, client.Row{Key: bookingKey, Value: row.Value, Version: row.Version}, rows[tableKey{holdTable, bookingKey}])
+			require.Equal(w.t, client.Row{Key: bookingKey, Value: row.Value, Version: row.Version},
+				rows[tableKey{holdTable, bookingKey}])
 		} else {
 			seatCounts[number%sailingCount]++
 		}
 	}
 	for sailing, count := range seatCounts {
-		require.Equal(w.t, strconv.Itoa(count), string(rows[tableKey{seatTable, strconv.Itoa(sailing)}].Value), "seats of sailing %d", sailing)
+		require.Equal(w.t, strconv.Itoa(count), string(rows[tableKey{seatTable, strconv.Itoa(sailing)}].Value),
+			"seats of sailing %d", sailing)
 	}
 }
 
@@ -251,11 +260,13 @@ func (w *bookingWorkload) checkResults(rows map[tableKey]client.Row) {
 	for _, result := range w.results {
 		row, isPresent := rows[tableKey{ledgerTable, result.ledgerKey}]
 		if expiryTime, hasExpired := w.expiryTimes[result.ledgerKey]; hasExpired {
-			require.GreaterOrEqual(w.t, expiryTime.UnixMilli()-result.start.UnixMilli(), holdTTL.Milliseconds(), "lifetime of hold %s", result.ledgerKey)
+			require.GreaterOrEqual(w.t, expiryTime.UnixMilli()-result.start.UnixMilli(), holdTTL.Milliseconds(),
+				"lifetime of hold %s", result.ledgerKey)
 		}
 		if result.err != nil {
 			require.NotErrorIs(w.t, result.err, client.ErrInvalid)
-			require.True(w.t, !isPresent || errors.Is(result.err, client.ErrUnknown), "a failed transaction took effect: %+v", result)
+			require.True(w.t, !isPresent || errors.Is(result.err, client.ErrUnknown), "a failed transaction took effect: %+v",
+				result)
 			continue
 		}
 		position := result.receipt.Position
@@ -273,5 +284,6 @@ func (w *bookingWorkload) checkResults(rows map[tableKey]client.Row) {
 		}
 	}
 	require.NotEmpty(w.t, w.expiryTimes)
-	w.t.Logf("%d transactions, %d lost, %d expiries, %d merged changes, %d epochs", len(w.results), lostCount, len(w.expiryTimes), w.mergedCount, w.cursor.Epoch)
+	w.t.Logf("%d transactions, %d lost, %d expiries, %d merged changes, %d epochs", len(w.results), lostCount,
+		len(w.expiryTimes), w.mergedCount, w.cursor.Epoch)
 }

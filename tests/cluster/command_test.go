@@ -52,7 +52,8 @@ func TestFaultSuiteCommandChecksAnExternalClusterRepeatedly(t *testing.T) {
 
 func TestFaultSuiteCommandRejectsInvalidFlags(t *testing.T) {
 	for flags, expected := range map[string]string{
-		"--rate=0": "the rate is 0", "--pipeline=0": "pipeline depth is 0", "--value-bytes=2000000": "value size", "--duration=0s": "--duration is 0s",
+		"--rate=0": "the rate is 0", "--pipeline=0": "pipeline depth is 0", "--value-bytes=2000000": "value size",
+		"--duration=0s":   "--duration is 0s",
 		"--scopes=quorum": `unknown scope "quorum"`, "--scenarios=kill": "expected one of kill-leader",
 		"--max-down=2":                          "need --external",
 		"--groups=a=3 --scenarios=old-majority": "has 3 data nodes; expected at least 9",

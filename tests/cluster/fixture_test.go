@@ -36,8 +36,9 @@ func startFixture(t *testing.T, options devcluster.Options, scopes ...string) *f
 	t.Helper()
 	cluster := clustertest.StartCluster(t, options)
 	run, err := faultsuite.Start(t.Context(), faultsuite.Options{
-		Cluster: cluster, HistoryDirectory: t.TempDir(), Seed: 1, WriteRate: 400, ConnectionCount: 56, PipelineDepth: 1, ValueBytes: 100,
-		Scopes: scopes, RecoveryTimeout: waitTimeout,
+		Cluster: cluster, HistoryDirectory: t.TempDir(), Seed: 1, WriteRate: 400, ConnectionCount: 56, PipelineDepth: 1,
+		ValueBytes: 100,
+		Scopes:     scopes, RecoveryTimeout: waitTimeout,
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, run.Close()) })
@@ -89,7 +90,9 @@ func (f *fixture) findNodeInOtherGroup(name string) string {
 
 func (f *fixture) connectClient(name string) *client.Client {
 	f.t.Helper()
-	return clustertest.NewClient(f.t, client.Options{Addresses: []string{f.getNode(name).ClientAddress}, RetryTimeout: time.Millisecond})
+	return clustertest.NewClient(f.t, client.Options{
+		Addresses: []string{f.getNode(name).ClientAddress}, RetryTimeout: time.Millisecond,
+	})
 }
 
 // waitForFailover returns a client of a node outside the old leader's group.

@@ -17,12 +17,15 @@ import (
 	"github.com/tervola/quorate/internal/devtools/devcluster"
 )
 
-var randomOutageCount = flag.Int("plan-outages", 1, "the number of random outages that TestPlanAgreesWithTheOutage adds")
+var randomOutageCount = flag.Int("plan-outages", 1,
+	"the number of random outages that TestPlanAgreesWithTheOutage adds")
 
 func TestPlanAgreesWithTheOutage(t *testing.T) {
 	f := startFixture(t, devcluster.Options{})
 	// The table gets no grant, so no fence hides what a scope does.
-	_, err := f.Admin.CreateTable(t.Context(), client.TableSettings{Name: "probes", GrantThreshold: new(client.Duration(time.Minute))})
+	_, err := f.Admin.CreateTable(t.Context(), client.TableSettings{
+		Name: "probes", GrantThreshold: new(client.Duration(time.Minute)),
+	})
 	require.NoError(t, err)
 	_, err = f.Admin.CreateScope(t.Context(), "each_group",
 		"MAJORITY FOR EACH GROUP IN CLUSTER DEGRADE ON (timeout=20ms) TO ALL (b) DEGRADE ON (timeout=20ms) TO ANY 2 (a, c)")
@@ -37,7 +40,9 @@ func TestPlanAgreesWithTheOutage(t *testing.T) {
 		case 0:
 			down = []string{group, "w1"}
 		case 1:
-			down = slices.DeleteFunc([]string{group + "1", group + "2", group + "3"}, func(name string) bool { return name == leader })
+			down = slices.DeleteFunc([]string{group + "1", group + "2", group + "3"}, func(name string) bool {
+				return name == leader
+			})
 		case 2:
 			down = []string{"a1", "b", "w1"}
 		default:
@@ -59,7 +64,8 @@ func (f *fixture) checkPlan(down []string) {
 		return err == nil && len(plan.Unavailable) == 0 && !slices.ContainsFunc(plan.Fences, isFenced)
 	})
 	f.injectFault("kill", plan.Down...)
-	survivor := f.connectClient(f.findNode(func(node devcluster.Node) bool { return !slices.Contains(plan.Down, node.Name) }).Name)
+	survivor := f.connectClient(
+		f.findNode(func(node devcluster.Node) bool { return !slices.Contains(plan.Down, node.Name) }).Name)
 	var status client.Status
 	var differences []string
 	// Any write fails during a failover, so the predicted receipts must come with the predicted refusals.

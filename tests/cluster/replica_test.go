@@ -30,7 +30,8 @@ func TestPausedReplicaDegradesStrictAndFailsAll(t *testing.T) {
 	assert.True(t, receipt.Degraded)
 	assert.NotContains(t, receipt.ConfirmedBy, replica)
 	_, err = f.putKey(gateway, "bookings", "failed", "all")
-	assert.True(t, errors.Is(err, client.ErrRefused) || errors.Is(err, client.ErrAborted), "expected REFUSED or ABORTED, got %v", err)
+	assert.True(t, errors.Is(err, client.ErrRefused) || errors.Is(err, client.ErrAborted),
+		"expected REFUSED or ABORTED, got %v", err)
 
 	f.injectFault("resume", replica)
 	f.waitForReceipt(gateway, "bookings", "all", isAllCluster)
@@ -49,7 +50,8 @@ func TestRedisCLIGetsReceiptFromEveryDataNode(t *testing.T) {
 		hostName, port, err := net.SplitHostPort(node.ClientAddress)
 		require.NoError(t, err)
 		f.waitUntil("redis-cli prints the first step of strict", func() bool {
-			output, err := exec.CommandContext(t.Context(), "redis-cli", "-h", hostName, "-p", port, "PUT", "bookings", node.Name, "confirmed").CombinedOutput()
+			output, err := exec.CommandContext(t.Context(), "redis-cli", "-h", hostName, "-p", port, "PUT", "bookings",
+				node.Name, "confirmed").CombinedOutput()
 			require.NoError(t, err, "%s", output)
 			return strings.Contains(string(output), "rule\nALL CLUSTER\n")
 		})

@@ -22,7 +22,9 @@ func TestScenariosThatDestroyNoRecordLoseNothing(t *testing.T) {
 	report := f.checkHistory()
 	assert.Len(t, report.Episodes, len(names))
 	assert.Empty(t, report.Losses)
-	for _, promise := range []historycheck.Promise{historycheck.FinalOutcomes, historycheck.TimelyExpiry, historycheck.MinimumRespected} {
+	for _, promise := range []historycheck.Promise{
+		historycheck.FinalOutcomes, historycheck.TimelyExpiry, historycheck.MinimumRespected,
+	} {
 		assert.Contains(t, report.PromiseResults, promise)
 	}
 }

@@ -41,7 +41,9 @@ func TestWaitingWriteStopsNothingElse(t *testing.T) {
 	require.NoError(t, err)
 	f.injectFault("kill", stopped.Name)
 
-	waiter, err := client.New(client.Options{Addresses: []string{f.getNode(replica).ClientAddress}, ReplyTimeout: 2 * time.Minute})
+	waiter, err := client.New(client.Options{
+		Addresses: []string{f.getNode(replica).ClientAddress}, ReplyTimeout: 2 * time.Minute,
+	})
 	require.NoError(t, err)
 	defer waiter.Close()
 	var receipt client.Receipt

@@ -40,7 +40,9 @@ func startOrphanFixture(t *testing.T) *orphanFixture {
 		require.NoError(t, err)
 		status, err := gateway.GetStatus(t.Context())
 		require.NoError(t, err)
-		return slices.ContainsFunc(status.Grants, func(grant client.GrantStatus) bool { return slices.Contains(grant.Tables, "events") })
+		return slices.ContainsFunc(status.Grants, func(grant client.GrantStatus) bool {
+			return slices.Contains(grant.Tables, "events")
+		})
 	})
 	f.injectFault("partition", f.oldLeader)
 	var writers sync.WaitGroup
@@ -122,7 +124,9 @@ func TestWeakRulesDoNotWaitForOtherGroups(t *testing.T) {
 	gateway := f.connectClient(f.waitUntilHealthy())
 	for _, scope := range []string{"group_strict", "any_two", "async"} {
 		f.waitForReceipt(gateway, "bookings", scope, func(receipt client.Receipt) bool {
-			return !slices.ContainsFunc(receipt.ConfirmedBy, func(name string) bool { return !slices.Contains(f.GetGroup(receipt.Leader), name) })
+			return !slices.ContainsFunc(receipt.ConfirmedBy, func(name string) bool {
+				return !slices.Contains(f.GetGroup(receipt.Leader), name)
+			})
 		})
 		f.logMedianLatency(gateway, scope)
 	}

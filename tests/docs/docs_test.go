@@ -71,7 +71,9 @@ func TestReadmeExamples(t *testing.T) {
 	address := cluster.GetManifest().GetDataNodes()[0].ClientAddress
 	_, port, err := net.SplitHostPort(address)
 	require.NoError(t, err)
-	environment := []string{"QUORATE_ADDR=" + address, "PATH=" + filepath.Dir(clustertest.GetExecutable()) + ":" + os.Getenv("PATH")}
+	environment := []string{
+		"QUORATE_ADDR=" + address, "PATH=" + filepath.Dir(clustertest.GetExecutable()) + ":" + os.Getenv("PATH"),
+	}
 
 	blocks := consolePattern.FindAllStringSubmatch(readDocument(t, "README.md"), -1)
 	require.NotEmpty(t, blocks)
@@ -98,7 +100,8 @@ func TestReadmeExamples(t *testing.T) {
 func TestAlertRulesUseExportedMetrics(t *testing.T) {
 	cluster := clustertest.StartCluster(t, devcluster.Options{Groups: "a=1", NoWitness: true, RouterCount: 1})
 	address := cluster.GetManifest().Nodes[0].ClientAddress
-	createConsumer := exec.CommandContext(t.Context(), clustertest.GetExecutable(), "changes", "--consumer", "mail", "--addr", address)
+	createConsumer := exec.CommandContext(t.Context(), clustertest.GetExecutable(), "changes", "--consumer", "mail",
+		"--addr", address)
 	require.NoError(t, createConsumer.Run())
 	var names []string
 	for _, page := range append(listPages(t, "docs/operations"), "deploy/alerts.yml") {
@@ -129,7 +132,9 @@ func fetchMetrics(t require.TestingT, address string) string {
 }
 
 func TestLinksResolve(t *testing.T) {
-	for _, page := range slices.Concat(listPages(t, "docs"), listPages(t, "internal"), []string{"README.md", "CHANGELOG.md"}) {
+	for _, page := range slices.Concat(listPages(t, "docs"), listPages(t, "internal"), []string{
+		"README.md", "CHANGELOG.md",
+	}) {
 		for _, link := range linkPattern.FindAllStringSubmatch(readDocument(t, page), -1) {
 			target := page
 			if link[1] != "" {
@@ -150,7 +155,8 @@ func checkLink(t *testing.T, page, target, anchor string) {
 	}
 	var anchors []string
 	for _, heading := range headingPattern.FindAllStringSubmatch(readDocument(t, target), -1) {
-		anchors = append(anchors, strings.ReplaceAll(punctuationPattern.ReplaceAllString(strings.ToLower(heading[1]), ""), " ", "-"))
+		anchors = append(anchors, strings.ReplaceAll(punctuationPattern.ReplaceAllString(strings.ToLower(heading[1]), ""),
+			" ", "-"))
 	}
 	assert.Contains(t, anchors, anchor, "link from %s to %s", page, target)
 }

@@ -61,12 +61,14 @@ func TestReplayedConflictIsDescribedThroughEveryInterface(t *testing.T) {
 	f := startFixture(t, devcluster.Options{RouterCount: 1})
 	leader, replicas := f.listNodes()
 	checkConflict := func() {
-		_, err := f.database.Commit(t.Context(), client.WriteOptions{RequestID: "r"}, client.Delete("bookings", "k").IfExists())
+		_, err := f.database.Commit(t.Context(), client.WriteOptions{RequestID: "r"},
+			client.Delete("bookings", "k").IfExists())
 		failure, _ := errors.AsType[*client.Error](err)
 		require.ErrorIs(t, err, client.ErrConflict)
 		assert.Equal(t, "1 absent", fmt.Sprint(failure.Operation, " ", failure.Reason))
 		for _, address := range []string{replicas[0].ClientAddress, f.getRouterAddress()} {
-			assert.Contains(t, f.sendRESP(address, "DELETE bookings k IFEXISTS ID r").GetText(), "CONFLICT operation=1 reason=absent")
+			assert.Contains(t, f.sendRESP(address, "DELETE bookings k IFEXISTS ID r").GetText(),
+				"CONFLICT operation=1 reason=absent")
 		}
 		body := `{"table": "bookings", "key": "k", "if_exists": true, "id": "r"}`
 		_, reply := f.sendHTTP(http.MethodPost, replicas[0].HTTPAddress+"/v1/delete", body)

@@ -68,7 +68,8 @@ func (s *bookingService) startProcess() (killProcess func()) {
 	}
 }
 
-// sendRequest repeats a request until its result is final, as docs/guide/application.md tells callers to. It returns 0 at a timeout.
+// sendRequest repeats a request until its result is final, as docs/guide/application.md tells callers to. It returns 0
+// at a timeout.
 func (s *bookingService) sendRequest(method, path string, result any) (statusCode int) {
 	ctx, cancel := context.WithTimeout(s.t.Context(), waitTimeout)
 	defer cancel()
@@ -127,10 +128,12 @@ func TestBookingServiceThroughAFailover(t *testing.T) {
 	const capacity, customerCount, bookingsPerPhase = 100_000, 6, 100
 	s := &bookingService{fixture: startFixture(t, devcluster.Options{}), events: map[string][]string{}}
 	s.executable = filepath.Join(t.TempDir(), "booking-service")
-	output, err := exec.CommandContext(t.Context(), "go", "build", "-o", s.executable, "../../examples/booking-service").CombinedOutput()
+	output, err := exec.CommandContext(t.Context(), "go", "build", "-o", s.executable,
+		"../../examples/booking-service").CombinedOutput()
 	require.NoError(t, err, string(output))
 	killService := s.startProcess()
-	require.Equal(t, http.StatusOK, s.sendRequest(http.MethodPut, fmt.Sprint("/sailings/s1?capacity=", capacity), new(any)))
+	require.Equal(t, http.StatusOK, s.sendRequest(http.MethodPut, fmt.Sprint("/sailings/s1?capacity=", capacity),
+		new(any)))
 
 	var customers sync.WaitGroup
 	var bookingCount atomic.Int64

@@ -61,7 +61,8 @@ func checkPipelineReplies(reader *resp.Reader, expected []string) error {
 				actual = rows[0].Elements[1].GetText()
 			}
 			if reply.Type == resp.TypeError || (command != "PUT" && actual != value) {
-				return fmt.Errorf("%s of step %d: expected %.12q, got %.12q with error %q", command, step, value, actual, reply.Bytes)
+				return fmt.Errorf("%s of step %d: expected %.12q, got %.12q with error %q", command, step, value, actual,
+					reply.Bytes)
 			}
 		}
 	}

@@ -100,7 +100,9 @@ func (o operator) getField(name string, arguments ...string) string {
 // restoreCluster runs `quorate dev` with flags.
 func (o operator) restoreCluster(flags ...string) operator {
 	directory := o.t.TempDir()
-	arguments := []string{"dev", "--dir", directory, "--base-port=0", "--groups=x=1", "--no-witness", "--set=disk_reserve=16MiB"}
+	arguments := []string{
+		"dev", "--dir", directory, "--base-port=0", "--groups=x=1", "--no-witness", "--set=disk_reserve=16MiB",
+	}
 	o.startCommand(append(arguments, flags...)...)
 	var manifest devcluster.Manifest
 	require.Eventually(o.t, func() bool {

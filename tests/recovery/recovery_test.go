@@ -92,7 +92,8 @@ func TestRestoreFromS3UndoesMistakesAfterAFailover(t *testing.T) {
 	require.Contains(t, o.runCommand("backup", "verify", increment, "--archive", archive), "The archive is intact")
 
 	o.runCommand("backup", "--output", bucket+"/backups/latest")
-	require.Contains(t, o.runCommand("backup", "prune", bucket+"/backups", "--keep=0", "--archive", archive, "--yes"), "Deleted 2 backups")
+	require.Contains(t, o.runCommand("backup", "prune", bucket+"/backups", "--keep=0", "--archive", archive, "--yes"),
+		"Deleted 2 backups")
 	o.runCommand("backup", "verify", "--archive", archive)
 	o.requireFailure("the archive has a gap", "export", "--archive", archive)
 }

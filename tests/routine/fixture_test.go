@@ -68,7 +68,9 @@ func (f *fixture) generateCertificates(outputDirectory string) {
 func (f *fixture) newCommand(arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(f.t.Context(), clustertest.GetExecutable(), arguments...)
 	command.Dir = f.directory
-	command.Env = []string{"QUORATE_CA=tls/ca.crt", "QUORATE_USER=admin", "QUORATE_PASSWORD=first", "QUORATE_ADDR=" + f.nodes[0].ClientAddress}
+	command.Env = []string{
+		"QUORATE_CA=tls/ca.crt", "QUORATE_USER=admin", "QUORATE_PASSWORD=first", "QUORATE_ADDR=" + f.nodes[0].ClientAddress,
+	}
 	return command
 }
 
@@ -122,7 +124,8 @@ func (f *fixture) startProcess(name string, arguments ...string) {
 }
 
 func (f *fixture) startNode(name string) {
-	f.startProcess(name, "serve", "--config", "cluster.toml", "--node", name, "--data-dir", name, "--set", "disk_reserve=16MiB")
+	f.startProcess(name, "serve", "--config", "cluster.toml", "--node", name, "--data-dir", name, "--set",
+		"disk_reserve=16MiB")
 }
 
 func (f *fixture) startRouter() {
@@ -141,7 +144,9 @@ func (f *fixture) sendHangups(expectedMessage string) {
 	for name, process := range f.processes {
 		previousCount := strings.Count(f.readFile(name+".log"), expectedMessage)
 		require.NoError(f.t, process.Process.Signal(syscall.SIGHUP))
-		f.waitUntil(expectedMessage, func() bool { return strings.Count(f.readFile(name+".log"), expectedMessage) > previousCount })
+		f.waitUntil(expectedMessage, func() bool {
+			return strings.Count(f.readFile(name+".log"), expectedMessage) > previousCount
+		})
 	}
 }
 

@@ -21,7 +21,8 @@ func TestEachOfTwoPasswordsEndsByItself(t *testing.T) {
 		for _, address := range addresses {
 			f.waitForSuccess("position", "--user", "app", "--password", password, "--addr", address)
 			database := clustertest.NewClient(t, client.Options{
-				Addresses: []string{address}, AuthorityFile: filepath.Join(f.directory, "tls/ca.crt"), User: "app", Password: password,
+				Addresses: []string{address}, AuthorityFile: filepath.Join(f.directory, "tls/ca.crt"), User: "app",
+				Password: password,
 			})
 			_, err := database.Put(t.Context(), "sailings", "key", []byte(password))
 			require.NoError(t, err)
@@ -56,7 +57,9 @@ func TestEachOfTwoPasswordsEndsByItself(t *testing.T) {
 	// A consumer with the new password outlasts the router's connections for the old one.
 	pages := make(chan error, 1)
 	go func() {
-		_, err := withTwo[0].GetChanges(t.Context(), client.ChangesQuery{StartsNow: true, Table: "sailings", Block: time.Minute})
+		_, err := withTwo[0].GetChanges(t.Context(), client.ChangesQuery{
+			StartsNow: true, Table: "sailings", Block: time.Minute,
+		})
 		pages <- err
 	}()
 	f.runCommand("", "user", "alter", "app", "--drop-old-password")

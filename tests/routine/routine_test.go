@@ -24,7 +24,9 @@ import (
 func (f *fixture) createAuthority(outputDirectory string, expiresAt time.Time) {
 	publicKey, key, err := ed25519.GenerateKey(rand.Reader)
 	require.NoError(f.t, err)
-	template := &x509.Certificate{Subject: pkix.Name{CommonName: "next"}, NotAfter: expiresAt, IsCA: true, BasicConstraintsValid: true}
+	template := &x509.Certificate{
+		Subject: pkix.Name{CommonName: "next"}, NotAfter: expiresAt, IsCA: true, BasicConstraintsValid: true,
+	}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, publicKey, key)
 	require.NoError(f.t, err)
 	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
@@ -44,7 +46,8 @@ func TestAuthorityIsReplacedWithoutAStop(t *testing.T) {
 	f.generateCertificates("next")
 	// This client opens its first connection after the last step.
 	database := clustertest.NewClient(t, client.Options{
-		Addresses: []string{f.routerAddress}, AuthorityFile: filepath.Join(f.directory, "tls/ca.crt"), User: "admin", Password: "first",
+		Addresses: []string{f.routerAddress}, AuthorityFile: filepath.Join(f.directory, "tls/ca.crt"), User: "admin",
+		Password: "first",
 	})
 
 	f.writeFile("tls/ca.crt", f.readFile("tls/ca.crt")+"\ufeff"+f.readFile("next/ca.crt"))
@@ -121,7 +124,9 @@ func TestAcknowledgedLossStaysListedWithoutAWarning(t *testing.T) {
 	options.BackupDirectory = filepath.Join(t.TempDir(), "backup")
 	require.Contains(t, runCommand(original, "backup", "--output", options.BackupDirectory), "Backed up")
 	restored := clustertest.StartCluster(t, options)
-	database := clustertest.NewClient(t, client.Options{Addresses: []string{restored.GetManifest().Nodes[0].ClientAddress}})
+	database := clustertest.NewClient(t, client.Options{
+		Addresses: []string{restored.GetManifest().Nodes[0].ClientAddress},
+	})
 	losses, err := database.ListLosses(t.Context())
 	require.NoError(t, err)
 	require.Contains(t, runCommand(restored, "status"), "are lost")

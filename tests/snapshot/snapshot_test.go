@@ -65,7 +65,8 @@ func (f *fixture) requireChange(_ client.CatalogChange, err error) {
 
 func (f *fixture) putValue(writer *client.Client, value, scope string) client.Receipt {
 	f.t.Helper()
-	receipt, err := writer.Commit(f.t.Context(), client.WriteOptions{Scope: scope}, client.Put("left", "key", []byte(value)))
+	receipt, err := writer.Commit(f.t.Context(), client.WriteOptions{Scope: scope},
+		client.Put("left", "key", []byte(value)))
 	require.NoError(f.t, err)
 	return receipt
 }
@@ -90,7 +91,8 @@ func (f *fixture) getError(reader *client.Client, table, id string) error {
 }
 
 func (f *fixture) runCommand(arguments ...string) string {
-	output, err := exec.Command(clustertest.GetExecutable(), append(arguments, "--addr", f.replicaNode.ClientAddress)...).Output()
+	output, err := exec.Command(clustertest.GetExecutable(),
+		append(arguments, "--addr", f.replicaNode.ClientAddress)...).Output()
 	require.NoError(f.t, err)
 	return strings.TrimSpace(string(output))
 }
@@ -152,7 +154,9 @@ func TestPagesAndExportsShowOneState(t *testing.T) {
 	for range 20 {
 		options, sum := client.ReadOptions{At: f.takeSnapshot(f.replica, 0)}, 0
 		for _, table := range []string{"left", "right"} {
-			for page, err := range f.replica.ScanPages(t.Context(), client.RangeQuery{Table: table, Limit: 3, ReadOptions: options}) {
+			for page, err := range f.replica.ScanPages(t.Context(), client.RangeQuery{
+				Table: table, Limit: 3, ReadOptions: options,
+			}) {
 				require.NoError(t, err)
 				rowCount += len(page.Rows)
 				for _, row := range page.Rows {
@@ -182,7 +186,8 @@ func TestSnapshotExpiresUnlessRenewed(t *testing.T) {
 	renewed, expiring := f.takeSnapshot(f.replica, 3*time.Second), f.takeSnapshot(f.replica, 3*time.Second)
 	_, err := f.replica.RenewSnapshot(t.Context(), renewed, time.Minute)
 	require.NoError(t, err)
-	require.Eventually(t, func() bool { return f.getError(f.replica, "left", expiring) != nil }, time.Minute, 50*time.Millisecond)
+	require.Eventually(t, func() bool { return f.getError(f.replica, "left", expiring) != nil }, time.Minute,
+		50*time.Millisecond)
 	require.ErrorIs(t, f.getError(f.leader, "left", expiring), client.ErrLost)
 	_, err = f.replica.RenewSnapshot(t.Context(), expiring, 0)
 	require.ErrorIs(t, err, client.ErrLost)

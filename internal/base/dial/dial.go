@@ -18,8 +18,8 @@ type Options struct {
 }
 
 // Open returns a connection on which runHandshake has succeeded. The first read or write performs the TLS handshake.
-// The end of ctx interrupts runHandshake, and has no effect once Open has returned. After an error the socket is closed,
-// without a TLS alert, which could block.
+// The end of ctx interrupts runHandshake, and has no effect once Open has returned. After an error the socket is
+// closed, without a TLS alert, which could block.
 func Open(ctx context.Context, address string, options Options, runHandshake func(net.Conn) error) (net.Conn, error) {
 	socket, err := options.Dialer.DialContext(ctx, "tcp", address)
 	if err != nil {

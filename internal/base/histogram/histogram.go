@@ -15,7 +15,8 @@ import (
 type Bucket int
 
 var mantissas = [...]time.Duration{
-	10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 22, 24, 25, 26, 28, 30, 32, 34, 36, 38, 40, 45, 50, 55, 60, 65, 70, 75, 80, 90,
+	10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 22, 24, 25, 26, 28, 30, 32, 34, 36, 38, 40, 45, 50, 55, 60, 65, 70, 75, 80,
+	90,
 }
 
 // Overflow is the last bucket. Its bound is 100 s, and it also holds every longer duration.

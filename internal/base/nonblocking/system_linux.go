@@ -19,7 +19,8 @@ func WriteSocket(descriptor int, data []byte) (int, error) {
 // CallKernel makes a system call that never waits, whose arguments are a descriptor, an array, its length
 // and zeros.
 func CallKernel[T any](number uintptr, descriptor int, array []T) (int, error) {
-	count, _, errno := unix.RawSyscall6(number, uintptr(descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(array))), uintptr(len(array)), 0, 0, 0)
+	count, _, errno := unix.RawSyscall6(number, uintptr(descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(array))),
+		uintptr(len(array)), 0, 0, 0)
 	if errno != 0 {
 		return -1, errno
 	}

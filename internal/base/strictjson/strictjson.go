@@ -71,7 +71,8 @@ func describeSemanticError(err *json.SemanticError) error {
 	switch expected := describeType(err.GoType); {
 	case err.JSONKind == '0' && len(err.JSONValue) > 0:
 		cause = fmt.Errorf("got JSON number %.64s, expected %s", string(err.JSONValue), expected)
-	case cause == nil || (err.JSONKind != '"' && err.JSONKind != 0 && expected == "a string" && !errors.Is(cause, errNull)):
+	case cause == nil ||
+		(err.JSONKind != '"' && err.JSONKind != 0 && expected == "a string" && !errors.Is(cause, errNull)):
 		cause = fmt.Errorf("got JSON %s, expected %s", describeKind(err.JSONKind), expected)
 	}
 	if err.JSONPointer == "" {

@@ -18,9 +18,9 @@ func (b *Bucket) Add(other Bucket) {
 	b.DegradedCount += other.DegradedCount
 }
 
-// List returns the times of the transitions in consecutive buckets, and the time spent degraded. A bucket is strict with
-// at least 90% of its receipts at the first step, degraded with at most 50%, and otherwise like the previous one. The
-// state before the first bucket is strict.
+// List returns the times of the transitions in consecutive buckets, and the time spent degraded. A bucket is strict
+// with at least 90% of its receipts at the first step, degraded with at most 50%, and otherwise like the previous one.
+// The state before the first bucket is strict.
 func List(buckets []Bucket) (times []time.Duration, degradedTime time.Duration) {
 	isDegraded := false
 	for i, bucket := range buckets {

@@ -26,7 +26,9 @@ func encodeRecord(r record) []byte {
 
 func decodeRecord(data []byte) (record, error) {
 	reader := wire.NewReader(data)
-	decoded := record{reader.Uint(), reader.Int(), reader.Bool(), string(reader.Bytes()), reader.Position(), wire.ReadList[int64](reader)}
+	decoded := record{
+		reader.Uint(), reader.Int(), reader.Bool(), string(reader.Bytes()), reader.Position(), wire.ReadList[int64](reader),
+	}
 	return decoded, reader.Err()
 }
 
@@ -34,7 +36,9 @@ func FuzzRoundTrip(f *testing.F) {
 	f.Add(uint64(0), int64(0), false, "")
 	f.Add(uint64(math.MaxUint64), int64(math.MinInt64), true, "text")
 	f.Fuzz(func(t *testing.T, unsigned uint64, signed int64, flag bool, text string) {
-		expected := record{unsigned, signed, flag, text, api.Position{Epoch: unsigned, Index: ^unsigned}, []int64{signed, ^signed}}
+		expected := record{
+			unsigned, signed, flag, text, api.Position{Epoch: unsigned, Index: ^unsigned}, []int64{signed, ^signed},
+		}
 		data := encodeRecord(expected)
 		decoded, err := decodeRecord(data)
 		require.NoError(t, err)

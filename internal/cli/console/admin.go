@@ -93,7 +93,8 @@ func (c *Console) PrintLossDeclaration(declaration client.LossDeclaration) error
 		for _, fence := range declaration.Fences {
 			r.addLine("May be lost: %s", describeFence(fence))
 			for _, grant := range fence.Grants {
-				r.addLine("  rule %s on nodes %s, tables %s", grant.Rule, strings.Join(grant.Eligible, ","), strings.Join(grant.Tables, ","))
+				r.addLine("  rule %s on nodes %s, tables %s", grant.Rule, strings.Join(grant.Eligible, ","),
+					strings.Join(grant.Tables, ","))
 			}
 		}
 		if declaration.Declared && len(declaration.Fences) == 0 {
@@ -110,7 +111,9 @@ func (c *Console) PrintLossDeclaration(declaration client.LossDeclaration) error
 
 // PrintLeadership prints the result of a switchover.
 func (c *Console) PrintLeadership(leadership client.Leadership) error {
-	return c.printResult(leadership, func(r report) { r.addLine("%s is the write leader of epoch %d.", leadership.Leader, leadership.Epoch) })
+	return c.printResult(leadership, func(r report) {
+		r.addLine("%s is the write leader of epoch %d.", leadership.Leader, leadership.Epoch)
+	})
 }
 
 // PrintVerifyProgress names the replicas that have no digest yet.

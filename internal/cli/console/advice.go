@@ -48,7 +48,8 @@ func (r report) addCurve(advice client.ScopeAdvice) {
 	current, isComplete := advice.Current, false
 	isCurrentPrinted := false
 	addPoint := func(point client.AdvicePoint, note string) {
-		r.addRow(fmt.Sprintf("%g ms", point.TimeoutMillis), formatShare(point.StrictShare), fmt.Sprintf("%g ms%s", point.P99Millis, note))
+		r.addRow(fmt.Sprintf("%g ms", point.TimeoutMillis), formatShare(point.StrictShare),
+			fmt.Sprintf("%g ms%s", point.P99Millis, note))
 	}
 	for _, point := range advice.Curve {
 		isCurrent := point.TimeoutMillis == current.TimeoutMillis

@@ -14,7 +14,9 @@ func (c *Console) PrintBackup(manifest *backup.Manifest) error {
 		c.printNote("Warning: tables %v are fenced. The backup may lack their acknowledged writes after %d:%d.",
 			state.GetTableNames(fence.GetTables()), fence.Epoch, fence.AfterIndex)
 	}
-	result := map[string]any{"position": checkpoint.Applied, "bytes": checkpoint.GetSize(), "fence_count": len(state.Fences)}
+	result := map[string]any{
+		"position": checkpoint.Applied, "bytes": checkpoint.GetSize(), "fence_count": len(state.Fences),
+	}
 	result["time"] = manifest.GetTime()
 	if manifest.Base != nil {
 		result["base"] = manifest.Base.Name
@@ -27,7 +29,8 @@ func (c *Console) PrintBackup(manifest *backup.Manifest) error {
 		}
 	}
 	return c.printResult(result, func(r report) {
-		r.addLine("Backed up %d tables at position %s: %d bytes.", len(state.ListClientTables()), checkpoint.Applied, checkpoint.GetSize())
+		r.addLine("Backed up %d tables at position %s: %d bytes.", len(state.ListClientTables()), checkpoint.Applied,
+			checkpoint.GetSize())
 	})
 }
 
@@ -75,7 +78,8 @@ func (c *Console) PrintRecovery(result *backup.Result, source string, isCreated 
 			r.addLine("No cluster was created. To create one, add --yes, --config, --node and --data-dir.")
 			return
 		}
-		r.addLine("Created cluster %s with %d rows, after merging %d orphaned writes.", state.ClusterID, result.RowCount, result.MergedCount)
+		r.addLine("Created cluster %s with %d rows, after merging %d orphaned writes.", state.ClusterID, result.RowCount,
+			result.MergedCount)
 		r.addLine("The other nodes start with empty data directories and rebuild from this one; 'quorate init' is not needed.")
 	})
 }
@@ -93,7 +97,8 @@ func (c *Console) PrintBackupVerification(verification *backup.Verification) err
 		case extent.SegmentCount == 0:
 			r.addLine("The archive has nothing after position %s.", extent.After)
 		default:
-			r.addLine("The archive is intact from position %s to %s, %s.", extent.After, extent.Last, formatLogTime(extent.LastTime))
+			r.addLine("The archive is intact from position %s to %s, %s.", extent.After, extent.Last,
+				formatLogTime(extent.LastTime))
 		}
 	})
 }

@@ -78,7 +78,8 @@ func (c *Console) NewProgressBar(description string, totalBytes int64) *progress
 	return progressbar.NewOptions64(totalBytes,
 		progressbar.OptionSetWriter(c.Diagnostics), progressbar.OptionSetVisibility(isTerminal(c.Diagnostics)),
 		progressbar.OptionSetDescription(description), progressbar.OptionShowBytes(true), progressbar.OptionShowCount(),
-		progressbar.OptionThrottle(100*time.Millisecond), progressbar.OptionSetSpinnerChangeInterval(0), progressbar.OptionClearOnFinish())
+		progressbar.OptionThrottle(100*time.Millisecond), progressbar.OptionSetSpinnerChangeInterval(0),
+		progressbar.OptionClearOnFinish())
 }
 
 // IsOutputTerminal reports whether a progress bar would be mixed into Output.

@@ -25,7 +25,8 @@ func addOldPasswords(r report, users []client.User) {
 func describePasswordUse(use *client.PasswordUse) (text string) {
 	switch {
 	case use.ConnectionCount > 0:
-		text = fmt.Sprintf("in use: %d connections of clients or routers at %s", use.ConnectionCount, strings.Join(use.Addresses, ","))
+		text = fmt.Sprintf("in use: %d connections of clients or routers at %s", use.ConnectionCount,
+			strings.Join(use.Addresses, ","))
 	case use.InUse:
 		text = fmt.Sprintf("in use: last used %ds ago", *use.IdleSeconds)
 	case use.IdleSeconds != nil:

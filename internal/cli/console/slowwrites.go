@@ -29,7 +29,8 @@ func (c *Console) PrintSlowRequests(slowRequests client.SlowRequests) error {
 }
 
 func (r report) addSlowRequests(requests []client.SlowRequest) {
-	r.addTable("TIME", "TOTAL MS", "KIND", "ADDRESS", "USER", "RESULT", "RULE", "OPERATIONS", "BYTES", "LONGEST STAGES, MS")
+	r.addTable("TIME", "TOTAL MS", "KIND", "ADDRESS", "USER", "RESULT", "RULE", "OPERATIONS", "BYTES",
+		"LONGEST STAGES, MS")
 	for _, request := range requests {
 		r.addRow(request.Time.UTC().Format(time.RFC3339), fmt.Sprintf("%.1f", request.TotalMillis), request.Kind,
 			cmp.Or(request.Address, "-"), cmp.Or(request.User, "-"), request.Result, cmp.Or(request.Rule, "-"),

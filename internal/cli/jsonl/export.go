@@ -33,7 +33,9 @@ type ExportResult struct {
 }
 
 // Export writes each table in key order. Unless options.Read is set, it takes a snapshot and reads that.
-func Export(ctx context.Context, source *client.Client, output io.Writer, options ExportOptions) (result ExportResult, err error) {
+func Export(
+	ctx context.Context, source *client.Client, output io.Writer, options ExportOptions,
+) (result ExportResult, err error) {
 	if len(options.Tables) == 0 {
 		tables, err := source.ListTables(ctx)
 		if err != nil {
@@ -57,7 +59,9 @@ func Export(ctx context.Context, source *client.Client, output io.Writer, option
 	}
 	encoder, flush := newRowEncoder(io.MultiWriter(output, options.Progress))
 	for _, table := range options.Tables {
-		for page, err := range source.ScanPages(ctx, client.RangeQuery{Table: table, Limit: api.MaxRangeRows, ReadOptions: options.Read}) {
+		for page, err := range source.ScanPages(ctx, client.RangeQuery{
+			Table: table, Limit: api.MaxRangeRows, ReadOptions: options.Read,
+		}) {
 			for i := 0; err == nil && i < len(page.Rows); i++ {
 				err = encoder.Encode(convertRow(table, &page.Rows[i], page.Time))
 			}
@@ -87,7 +91,9 @@ func newRowEncoder(output io.Writer) (encoder *json.Encoder, flush func() error)
 }
 
 func newRecord(table string, key, value []byte, version api.Position) record[any] {
-	return record[any]{Table: table, Version: version, Key: strictjson.ConvertBytes(key), Value: strictjson.ConvertBytes(value)}
+	return record[any]{
+		Table: table, Version: version, Key: strictjson.ConvertBytes(key), Value: strictjson.ConvertBytes(value),
+	}
 }
 
 func convertRow(table string, exported *client.Row, readTime time.Time) record[any] {

@@ -70,7 +70,9 @@ type importer struct {
 
 // Import writes the lines of input in order, one transaction at a time, and stops at the first line that
 // it cannot import. The result is valid also with an error.
-func Import(ctx context.Context, destination Destination, input io.Reader, options ImportOptions) (ImportResult, error) {
+func Import(
+	ctx context.Context, destination Destination, input io.Reader, options ImportOptions,
+) (ImportResult, error) {
 	firstLine := max(options.StartLine, 1)
 	i := importer{
 		destination: destination, options: options, defaultScopes: map[string]string{},

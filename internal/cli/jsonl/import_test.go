@@ -29,10 +29,14 @@ type mockDestination struct {
 }
 
 func (*mockDestination) ListTables(context.Context) ([]client.TableSettings, error) {
-	return []client.TableSettings{{Name: "t", DefaultScope: new("strict")}, {Name: "events", DefaultScope: new("async")}}, nil
+	return []client.TableSettings{
+		{Name: "t", DefaultScope: new("strict")}, {Name: "events", DefaultScope: new("async")},
+	}, nil
 }
 
-func (d *mockDestination) Commit(_ context.Context, options client.WriteOptions, operations ...client.Operation) (client.Receipt, error) {
+func (d *mockDestination) Commit(
+	_ context.Context, options client.WriteOptions, operations ...client.Operation,
+) (client.Receipt, error) {
 	if d.laterErr != nil && len(d.transactions) > 0 {
 		return client.Receipt{}, d.laterErr
 	}
@@ -48,7 +52,9 @@ func (*mockDestination) GetTime(context.Context) (time.Time, error) {
 	return time.UnixMilli(1_800_000_000_000), nil
 }
 
-func (d *mockDestination) importText(t *testing.T, text string, options jsonl.ImportOptions) (jsonl.ImportResult, error) {
+func (d *mockDestination) importText(
+	t *testing.T, text string, options jsonl.ImportOptions,
+) (jsonl.ImportResult, error) {
 	return jsonl.Import(t.Context(), d, strings.NewReader(text), options)
 }
 
@@ -60,14 +66,17 @@ func TestEquivalentFilesImportTheSameRows(t *testing.T) {
 	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text)
 	require.NoError(t, err)
 	for _, variant := range []string{
-		text, "\ufeff" + text, utf16, strings.TrimSpace(text), strings.ReplaceAll(text, "\n", " \r\n\t\r\n"), strings.ReplaceAll(text, `"key"`, `"KEY"`),
+		text, "\ufeff" + text, utf16, strings.TrimSpace(text), strings.ReplaceAll(text, "\n", " \r\n\t\r\n"),
+		strings.ReplaceAll(text, `"key"`, `"KEY"`),
 	} {
 		var destination mockDestination
 		result, err := destination.importText(t, variant, jsonl.ImportOptions{})
 		require.NoError(t, err)
 		assert.Equal(t, map[string]int{"strict": 2, "async": 1}, result.RowCountByRule)
 		assert.Equal(t, [][]client.Operation{
-			{client.Put("t", "ä", nil), client.Put("t", "\xff", []byte(`{"weight": 1.50, "note": null}`))}, {client.Put("events", "12345678901234567890", []byte("7"))},
+			{client.Put("t", "ä", nil), client.Put("t", "\xff", []byte(`{"weight": 1.50, "note": null}`))}, {
+				client.Put("events", "12345678901234567890", []byte("7")),
+			},
 		}, destination.transactions)
 	}
 }
@@ -156,13 +165,15 @@ func TestExpiryCountsFromTheClustersTime(t *testing.T) {
 func TestUnpairedSurrogateInAUTF16FileIsAnError(t *testing.T) {
 	text, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(validLine)
 	require.NoError(t, err)
-	_, err = new(mockDestination).importText(t, strings.Replace(text, "\"\x00k\x00\"", "\"\x00\x00\xd8\"", 1), jsonl.ImportOptions{})
+	_, err = new(mockDestination).importText(t, strings.Replace(text, "\"\x00k\x00\"", "\"\x00\x00\xd8\"", 1),
+		jsonl.ImportOptions{})
 	require.ErrorContains(t, err, "line 1: invalid UTF-16")
 }
 
 func TestLargeValuesStayWithinTheTransactionLimit(t *testing.T) {
 	var destination mockDestination
-	_, err := destination.importText(t, strings.Repeat(formatLineWithValueSize(api.MaxValueBytes), 5), jsonl.ImportOptions{})
+	_, err := destination.importText(t, strings.Repeat(formatLineWithValueSize(api.MaxValueBytes), 5),
+		jsonl.ImportOptions{})
 	require.NoError(t, err)
 	assert.Len(t, destination.transactions, 5)
 }

@@ -93,5 +93,6 @@ func parseField(field json.RawMessage) ([]byte, error) {
 
 func isBase64Object(field json.RawMessage) bool {
 	var members map[string]json.RawMessage
-	return bytes.Contains(field, []byte(`"base64"`)) && json.Unmarshal(field, &members) == nil && len(members) == 1 && members["base64"] != nil
+	return bytes.Contains(field, []byte(`"base64"`)) && json.Unmarshal(field, &members) == nil && len(members) == 1 &&
+		members["base64"] != nil
 }

@@ -169,7 +169,8 @@ func (d *Disk) Load(record control.Record) ([]byte, error) {
 			return nil, err
 		}
 		if len(contents) < layouts[record].size {
-			return nil, fmt.Errorf("%w: %s has %d bytes, expected at least %d", control.ErrCorrupt, file.Name(), len(contents), layouts[record].size)
+			return nil, fmt.Errorf("%w: %s has %d bytes, expected at least %d", control.ErrCorrupt, file.Name(), len(contents),
+				layouts[record].size)
 		}
 		// Sizes double. Anything beyond the last complete doubling is an interrupted extension.
 		for r.sizes[index] = layouts[record].size; 2*r.sizes[index] <= len(contents); {
@@ -178,7 +179,8 @@ func (d *Disk) Load(record control.Record) ([]byte, error) {
 		for _, offset := range []int{0, r.sizes[index] / 2} {
 			version, generation, value, ok := decodeCopy(contents[offset:])
 			if ok && version != formatVersion {
-				return nil, fmt.Errorf("%s has format version %d, but this release reads version %d", file.Name(), version, formatVersion)
+				return nil, fmt.Errorf("%s has format version %d, but this release reads version %d", file.Name(), version,
+					formatVersion)
 			}
 			if ok && (!found || generation > r.generation) {
 				found = true
@@ -188,7 +190,8 @@ func (d *Disk) Load(record control.Record) ([]byte, error) {
 		}
 	}
 	if !found {
-		return nil, fmt.Errorf("%w: neither %s nor %s has a valid checksum", control.ErrCorrupt, r.files[0].Name(), r.files[1].Name())
+		return nil, fmt.Errorf("%w: neither %s nor %s has a valid checksum", control.ErrCorrupt, r.files[0].Name(),
+			r.files[1].Name())
 	}
 	r.value = bytes.Clone(latest)
 	return append([]byte(nil), latest...), nil

@@ -108,7 +108,9 @@ func (c *coordinator) sumBookings(ctx context.Context, check *Check) ([]int64, e
 }
 
 // scanPrefix passes each row whose key is prefix followed by letters or digits to visit.
-func scanPrefix(ctx context.Context, session *session, table, prefix string, visit func(key, value, version []byte)) error {
+func scanPrefix(
+	ctx context.Context, session *session, table, prefix string, visit func(key, value, version []byte),
+) error {
 	for start := prefix; start != ""; {
 		page, err := session.executeCommand(ctx, "RANGE", table, start, prefix+"~")
 		if err != nil {

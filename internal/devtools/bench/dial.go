@@ -71,7 +71,9 @@ type stream struct {
 	isOutputWatched bool
 }
 
-func (d *dialer) openStream(ctx context.Context, gatewayIndex, readBufferSize int, timeout time.Duration) (*stream, error) {
+func (d *dialer) openStream(
+	ctx context.Context, gatewayIndex, readBufferSize int, timeout time.Duration,
+) (*stream, error) {
 	address, deadline := d.gateways[gatewayIndex].Address, time.Now().Add(timeout)
 	opened := &stream{}
 	options := dial.Options{

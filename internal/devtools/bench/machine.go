@@ -37,7 +37,9 @@ type NodeUsage struct {
 }
 
 func describeShard(index, processCount int) Shard {
-	return Shard{Index: index, ProcessCount: processCount, Platform: runtime.GOOS + "/" + runtime.GOARCH, CPUCount: runtime.NumCPU()}
+	return Shard{
+		Index: index, ProcessCount: processCount, Platform: runtime.GOOS + "/" + runtime.GOARCH, CPUCount: runtime.NumCPU(),
+	}
 }
 
 // usageSnapshot holds cumulative CPU times.
@@ -83,7 +85,8 @@ func computeUsage(before, after *usageSnapshot, generatorIDs []int, nodeIDs map[
 		return computeRatio(after.processes[processID].CPUTime()-before.processes[processID].CPUTime(), seconds)
 	}
 	usage := &Usage{
-		StealPercent:    100 * computeRatio(after.machine.Steal-before.machine.Steal, sumAll(after.machine)-sumAll(before.machine)),
+		StealPercent: 100 * computeRatio(after.machine.Steal-before.machine.Steal,
+			sumAll(after.machine)-sumAll(before.machine)),
 		PressurePercent: 100 * computeRatio((after.pressure-before.pressure).Seconds(), seconds),
 		BusyCores:       computeRatio(sumBusy(after.machine)-sumBusy(before.machine), seconds),
 		Nodes:           map[string]NodeUsage{},

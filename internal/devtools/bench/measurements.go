@@ -128,7 +128,9 @@ type Measurements struct {
 }
 
 func newMeasurements(duration time.Duration) Measurements {
-	return Measurements{Intervals: make([]Interval, duration/IntervalLength), Receipts: []ReceiptCount{}, Errors: []ErrorCount{}}
+	return Measurements{
+		Intervals: make([]Interval, duration/IntervalLength), Receipts: []ReceiptCount{}, Errors: []ErrorCount{},
+	}
 }
 
 // addMeasurements merges other, which has at most as many Intervals, into m.

@@ -138,7 +138,8 @@ func (l *mockLeader) applyWrite(request *api.Request) api.Response {
 
 func (l *mockLeader) violatesCondition(operation api.Operation) bool {
 	row, found := l.rows[string(operation.Key)]
-	return (operation.Condition == api.IfAbsent && found) || (operation.Condition == api.IfVersion && row.Version != operation.Version)
+	return (operation.Condition == api.IfAbsent && found) ||
+		(operation.Condition == api.IfVersion && row.Version != operation.Version)
 }
 
 func (l *mockLeader) applyOperation(operation api.Operation, position api.Position, active defect) {
@@ -162,7 +163,9 @@ func (l *mockLeader) applyOperation(operation api.Operation, position api.Positi
 // startGateways returns the options of a short booking run against new gateways.
 func startGateways(t *testing.T, configs ...respservertest.Config) (Options, []*respservertest.Node) {
 	t.Helper()
-	options := Options{Settings: newTestSettings(), GeneratorCommand: []string{os.Args[0], generatorArgument}, ProcessCount: 2}
+	options := Options{
+		Settings: newTestSettings(), GeneratorCommand: []string{os.Args[0], generatorArgument}, ProcessCount: 2,
+	}
 	options.Gateways = nil
 	var nodes []*respservertest.Node
 	for i, config := range configs {

@@ -63,7 +63,8 @@ func (c *coordinator) prepareDataSet(ctx context.Context) error {
 	case existing == description, skip && !isBooking:
 		return nil
 	case existing != "" && isBooking:
-		return fmt.Errorf("the cluster was preloaded with %q, not %q; use the same values or another --table-prefix", existing, description)
+		return fmt.Errorf("the cluster was preloaded with %q, not %q; use the same values or another --table-prefix",
+			existing, description)
 	case skip:
 		return fmt.Errorf("the booking workload needs its data set; run `quorate bench preload %s` first", description)
 	}
@@ -108,7 +109,9 @@ func (c *coordinator) appendShipment(buffer []byte, index int, random *rand.Rand
 
 // writeRows writes rowCount rows in concurrent transactions. appendRow appends the 4 arguments of a PUT
 // and is called once for each index.
-func (c *coordinator) writeRows(ctx context.Context, noun string, rowCount int, appendRow func([]byte, int, *rand.Rand) []byte) error {
+func (c *coordinator) writeRows(
+	ctx context.Context, noun string, rowCount int, appendRow func([]byte, int, *rand.Rand) []byte,
+) error {
 	progress := rate.Sometimes{Interval: time.Second}
 	batchCount := (rowCount + preloadBatchSize - 1) / preloadBatchSize
 	concurrency := max(minPreloadConcurrency, preloadConcurrencyPerGateway*len(c.dialer.gateways))
@@ -128,7 +131,9 @@ func (c *coordinator) writeRows(ctx context.Context, noun string, rowCount int, 
 }
 
 // runTasks calls perform for each index below taskCount, on workerCount sessions.
-func (c *coordinator) runTasks(ctx context.Context, taskCount, workerCount int, perform func(context.Context, *session, int) error) error {
+func (c *coordinator) runTasks(
+	ctx context.Context, taskCount, workerCount int, perform func(context.Context, *session, int) error,
+) error {
 	group, ctx := errgroup.WithContext(ctx)
 	var startedCount atomic.Int64
 	for range workerCount {

@@ -92,7 +92,9 @@ func runAssignment(ctx context.Context, decoder *json.Decoder, encoder *json.Enc
 	return measurements, nil
 }
 
-func runLoadStages(ctx context.Context, g *generator, firstGateway int, decoder *json.Decoder, encoder *json.Encoder) error {
+func runLoadStages(
+	ctx context.Context, g *generator, firstGateway int, decoder *json.Decoder, encoder *json.Encoder,
+) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer g.closeConnections()
 	defer cancel(nil)

@@ -89,7 +89,8 @@ func (s *sampleSet) checkSamples(
 			if replies[i].GetField("in_doubt").Integer != 0 {
 				return fmt.Errorf("GET %s is in_doubt because its table is fenced", key)
 			}
-			if replies[i].GetField("value").Type == resp.TypeNull && schema.mayHaveExpired(&written.request, time.Since(timeZero)) {
+			if replies[i].GetField("value").Type == resp.TypeNull &&
+				schema.mayHaveExpired(&written.request, time.Since(timeZero)) {
 				continue
 			}
 			check.CheckedCount++

@@ -26,7 +26,9 @@ type recorder struct {
 }
 
 func newRecorder(settings *Settings, gateways []Gateway) *recorder {
-	r := &recorder{settings: settings, measurements: newMeasurements(settings.Duration), gatewayFaults: make([][]Span, len(gateways))}
+	r := &recorder{
+		settings: settings, measurements: newMeasurements(settings.Duration), gatewayFaults: make([][]Span, len(gateways)),
+	}
 	for i, gateway := range gateways {
 		for _, fault := range settings.Faults {
 			if slices.Contains(fault.Nodes, gateway.Name) {

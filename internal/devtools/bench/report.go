@@ -35,9 +35,12 @@ func (r *Result) FormatSummary() string {
 	if settings.PoolSize > 0 {
 		load += fmt.Sprintf(" in pools of %d", settings.PoolSize)
 	}
-	text.AddRow("run", "%s, scope %s, %d connections, %s, %v, TLS %t", settings.Workload, settings.Scope, settings.ConnectionCount, load, settings.Duration, r.TLS)
-	text.AddRow("throughput", "%s (%.0f commits/s, %d conflicts)", formatRate(summary.WritesPerSecond), summary.CommitsPerSecond, summary.ConflictCount)
-	text.AddRow("success", "%.4f%% (%d reconnections, %d resends)", 100*summary.SuccessRate, summary.ReconnectCount, summary.ResendCount)
+	text.AddRow("run", "%s, scope %s, %d connections, %s, %v, TLS %t", settings.Workload, settings.Scope,
+		settings.ConnectionCount, load, settings.Duration, r.TLS)
+	text.AddRow("throughput", "%s (%.0f commits/s, %d conflicts)", formatRate(summary.WritesPerSecond),
+		summary.CommitsPerSecond, summary.ConflictCount)
+	text.AddRow("success", "%.4f%% (%d reconnections, %d resends)", 100*summary.SuccessRate, summary.ReconnectCount,
+		summary.ResendCount)
 	for _, failures := range summary.Errors {
 		text.AddRow("  errors", "%d like %.160q", failures.Count, failures.Example)
 	}
@@ -72,14 +75,16 @@ func (r *Result) FormatSummary() string {
 func (r *Report) addSpans(label string, spans []SpanSummary) {
 	for i := range spans {
 		span := &spans[i]
-		r.AddRow(label, "%s from %g s to %g s: %d degraded receipts, %d by timeout", span.Name, span.Start, span.End, span.DegradedCount, span.TimeoutCount)
+		r.AddRow(label, "%s from %g s to %g s: %d degraded receipts, %d by timeout", span.Name, span.Start, span.End,
+			span.DegradedCount, span.TimeoutCount)
 		r.addFigures("  ", &span.WriteFigures)
 	}
 }
 
 func (r *Report) addFigures(indent string, figures *WriteFigures) {
 	addLatencies := func(label string, latencies Latencies) {
-		r.AddRow(indent+label, "%s; worst 1 s p99 %v at %.1f s", formatPercentiles(latencies.Percentiles), latencies.WorstWindowP99, latencies.WorstWindowStart)
+		r.AddRow(indent+label, "%s; worst 1 s p99 %v at %.1f s", formatPercentiles(latencies.Percentiles),
+			latencies.WorstWindowP99, latencies.WorstWindowStart)
 	}
 	addLatencies("writes", figures.Writes)
 	if figures.FaultedWrites.Count > 0 {
@@ -90,7 +95,8 @@ func (r *Report) addFigures(indent string, figures *WriteFigures) {
 }
 
 func (r *Report) addShard(shard Shard, shardCount int) {
-	r.AddRow("machine", "shard %d (count %d), %s, %d CPUs, %d generators, round trip %v", shard.Index, shardCount, shard.Platform, shard.CPUCount, shard.ProcessCount, shard.RoundTrip)
+	r.AddRow("machine", "shard %d (count %d), %s, %d CPUs, %d generators, round trip %v", shard.Index, shardCount,
+		shard.Platform, shard.CPUCount, shard.ProcessCount, shard.RoundTrip)
 	usage := shard.Usage
 	if usage == nil {
 		return

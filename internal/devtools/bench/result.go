@@ -79,7 +79,8 @@ func decodeResult(data []byte) (*Result, error) {
 	case result.Measurements == nil:
 		return nil, errors.New("measurements are missing; expected a file written by --output")
 	case len(result.Measurements.Intervals) != int(result.Settings.Duration/IntervalLength):
-		return nil, fmt.Errorf("%d intervals do not match the duration %v", len(result.Measurements.Intervals), result.Settings.Duration)
+		return nil, fmt.Errorf("%d intervals do not match the duration %v", len(result.Measurements.Intervals),
+			result.Settings.Duration)
 	}
 	return &result, result.Settings.Validate()
 }
@@ -93,8 +94,10 @@ func MergeResults(results []*Result) (*Result, error) {
 	merged.Shards = nil
 	merged.Measurements = new(newMeasurements(merged.Settings.Duration))
 	for i, result := range results {
-		if !result.StartTime.Equal(merged.StartTime) || result.ShardCount != merged.ShardCount || !reflect.DeepEqual(result.Settings, merged.Settings) {
-			return nil, fmt.Errorf("results 1 and %d are from different runs: their start_time, shard_count or settings differ", i+1)
+		if !result.StartTime.Equal(merged.StartTime) || result.ShardCount != merged.ShardCount ||
+			!reflect.DeepEqual(result.Settings, merged.Settings) {
+			return nil, fmt.Errorf("results 1 and %d are from different runs: their start_time, shard_count or settings differ",
+				i+1)
 		}
 		merged.Shards = append(merged.Shards, result.Shards...)
 		merged.Measurements.addMeasurements(result.Measurements)

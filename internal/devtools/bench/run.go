@@ -134,11 +134,13 @@ func (o *Options) normalizeOptions() error {
 	o.ProcessCount = cmp.Or(o.ProcessCount, o.chooseProcessCount(o.ShardCount))
 	switch {
 	case o.ShardIndex < 0 || o.ShardIndex >= o.ShardCount:
-		return fmt.Errorf("shard index is %d; expected at least 0 and less than the shard count %d", o.ShardIndex, o.ShardCount)
+		return fmt.Errorf("shard index is %d; expected at least 0 and less than the shard count %d", o.ShardIndex,
+			o.ShardCount)
 	case o.ProcessCount < 1 || o.ProcessCount > maxProcessCount:
 		return fmt.Errorf("process count is %d; expected 1 to %d", o.ProcessCount, maxProcessCount)
 	case o.ProcessCount > o.ConnectionCount/o.ShardCount:
-		return fmt.Errorf("connection count is %d; expected at least one for each of %d processes on %d shards", o.ConnectionCount, o.ProcessCount, o.ShardCount)
+		return fmt.Errorf("connection count is %d; expected at least one for each of %d processes on %d shards",
+			o.ConnectionCount, o.ProcessCount, o.ShardCount)
 	case o.ShardCount > 1 && o.StartTime.IsZero():
 		return fmt.Errorf("shard count is %d, which needs a common start time (--start-at)", o.ShardCount)
 	}
@@ -200,7 +202,8 @@ func (c *coordinator) runGenerators(ctx context.Context) error {
 		return context.Cause(ctx)
 	}
 
-	c.printProgress("opening %d connections to %d gateways from %d processes", c.ConnectionCount/c.ShardCount, len(c.dialer.gateways), c.ProcessCount)
+	c.printProgress("opening %d connections to %d gateways from %d processes", c.ConnectionCount/c.ShardCount,
+		len(c.dialer.gateways), c.ProcessCount)
 	for range c.ProcessCount {
 		process, err := startGenerator(ctx, c.GeneratorCommand)
 		if err != nil {
@@ -209,7 +212,10 @@ func (c *coordinator) runGenerators(ctx context.Context) error {
 		c.generators = append(c.generators, process)
 	}
 	if err := runStage(func(index int) any {
-		return assignment{c.Settings, c.Credentials, c.dialer.gateways, c.ShardIndex*c.ProcessCount + index, c.ShardCount * c.ProcessCount, c.hasStages}
+		return assignment{
+			c.Settings, c.Credentials, c.dialer.gateways, c.ShardIndex*c.ProcessCount + index, c.ShardCount * c.ProcessCount,
+			c.hasStages,
+		}
 	}); err != nil {
 		return err
 	}
@@ -284,7 +290,9 @@ func (c *coordinator) handleMessage(message *generatorMessage) {
 
 func (c *coordinator) checkCluster(ctx context.Context) {
 	if c.Workload == WorkloadBooking {
-		c.measurements.addCheck(runCheck("capacity_conservation", func(check *Check) error { return c.checkConservation(ctx, check) }))
+		c.measurements.addCheck(runCheck("capacity_conservation", func(check *Check) error {
+			return c.checkConservation(ctx, check)
+		}))
 	}
 	if c.VerifyReplicas == nil {
 		return

@@ -46,7 +46,8 @@ func TestRepeatedBookingRunsPassChecks(t *testing.T) {
 	for range 2 {
 		summary := requireCorrectRun(t, options).Summary
 		assert.InEpsilon(t, options.Rate, summary.Writes.Count, 0.3)
-		assert.Equal(t, []ReceiptCount{{"ALL CLUSTER", "none", summary.Writes.Count - summary.ConflictCount}}, summary.Receipts)
+		assert.Equal(t, []ReceiptCount{{"ALL CLUSTER", "none", summary.Writes.Count - summary.ConflictCount}},
+			summary.Receipts)
 		assert.Equal(t, summary.Writes.Count+summary.Reads.Count, summary.SchedulingDelay.Count)
 		assert.InDelta(t, 0.8, float64(summary.SingleWrites.Count)/float64(summary.Writes.Count), 0.15)
 		assert.Len(t, summary.Checks, 3)
@@ -92,7 +93,9 @@ func TestWritesThatCommitDuringTheScanAreNoViolation(t *testing.T) {
 	require.NoError(t, result.GetCheckError())
 	require.Len(t, result.Summary.Errors, 1)
 	assert.EqualValues(t, delayedBookingCount, result.Summary.Errors[0].Count)
-	assert.Contains(t, result.Summary.Checks, Check{Name: "capacity_conservation", CheckedCount: int64(options.SailingCount)})
+	assert.Contains(t, result.Summary.Checks, Check{
+		Name: "capacity_conservation", CheckedCount: int64(options.SailingCount),
+	})
 }
 
 func TestIncompleteCheckIsNoViolation(t *testing.T) {
@@ -125,19 +128,24 @@ func TestClosedLoopWithTLSAndCredentials(t *testing.T) {
 	certificateSource := httptest.NewTLSServer(nil)
 	certificateSource.Close()
 	caFile := filepath.Join(t.TempDir(), "ca.pem")
-	require.NoError(t, os.WriteFile(caFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificateSource.Certificate().Raw}), 0o600))
+	require.NoError(t, os.WriteFile(caFile,
+		pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificateSource.Certificate().Raw}), 0o600))
 	options, nodes := startGateways(t, respservertest.Config{
 		Respond: newMockLeader(noDefect).answerRequest,
 		TLS:     &tls.Config{Certificates: certificateSource.TLS.Certificates, MinVersion: tls.VersionTLS13},
 	})
 	hash, err := auth.HashPassword("correct password")
 	require.NoError(t, err)
-	nodes[0].SetState(metadata.State{Users: []metadata.User{{Name: "bench", PasswordHash: hash, Rights: map[string]string{"*": "write"}}}})
+	nodes[0].SetState(metadata.State{
+		Users: []metadata.User{{Name: "bench", PasswordHash: hash, Rights: map[string]string{"*": "write"}}},
+	})
 	options.Workload = WorkloadPut
 	options.ConnectionCount = 2
 	options.PipelineDepth = 8
 
-	for expectedError, credentials := range map[string]Credentials{"NOAUTH": {CAFile: caFile}, "certificate": {TLS: true}} {
+	for expectedError, credentials := range map[string]Credentials{
+		"NOAUTH": {CAFile: caFile}, "certificate": {TLS: true},
+	} {
 		options.Credentials = credentials
 		_, err = Run(t.Context(), options)
 		require.ErrorContains(t, err, expectedError)
@@ -152,13 +160,14 @@ func startClusterWithStallingGateway(t *testing.T, leader *mockLeader) (options 
 	t.Helper()
 	var started atomic.Bool
 	resumed, resumeGateway := context.WithCancel(t.Context())
-	options, _ = startGateways(t, respservertest.Config{Respond: leader.answerRequest}, respservertest.Config{Respond: func(request *api.Request) api.Response {
-		response := leader.answerRequest(request)
-		if started.Load() && request.Kind == api.KindWrite {
-			<-resumed.Done()
-		}
-		return response
-	}})
+	options, _ = startGateways(t, respservertest.Config{Respond: leader.answerRequest},
+		respservertest.Config{Respond: func(request *api.Request) api.Response {
+			response := leader.answerRequest(request)
+			if started.Load() && request.Kind == api.KindWrite {
+				<-resumed.Done()
+			}
+			return response
+		}})
 	options.OnStart = func(time.Time) { started.Store(true) }
 	return options, resumeGateway
 }

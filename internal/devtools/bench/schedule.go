@@ -85,7 +85,9 @@ func ParseBurst(text string) (Burst, error) {
 	rateText, spanText, found := strings.Cut(text, "@")
 	rate, err := units.ParseNumber(rateText)
 	if !found || err != nil || !isValidRate(rate) {
-		return Burst{}, fmt.Errorf("invalid burst %q: expected RATE@START[+LENGTH[/PERIOD]] with a rate of 1 to %d, such as 90000@10s+5s", text, maxRate)
+		return Burst{}, fmt.Errorf(
+			"invalid burst %q: expected RATE@START[+LENGTH[/PERIOD]] with a rate of 1 to %d, such as 90000@10s+5s", text,
+			maxRate)
 	}
 	span, err := parseSpan(spanText)
 	if err != nil {
@@ -126,15 +128,19 @@ func ParseFault(text string) (Fault, error) {
 	command, spanText, found := strings.Cut(text, "@")
 	words := strings.Fields(command)
 	if !found || len(words) < 2 {
-		return Fault{}, fmt.Errorf("invalid fault %q: expected ACTION NODES [PARAMETER]@START[+LENGTH[/PERIOD]], such as \"pause c3@10s+3s\"", text)
+		return Fault{}, fmt.Errorf(
+			"invalid fault %q: expected ACTION NODES [PARAMETER]@START[+LENGTH[/PERIOD]], such as \"pause c3@10s+3s\"", text)
 	}
 	action, known := faultActions[words[0]]
 	if !known {
-		return Fault{}, fmt.Errorf("invalid fault %q: action is %q; expected kill, wipe, pause, delay, loss, bandwidth, slow-disk or partition", text, words[0])
+		return Fault{}, fmt.Errorf(
+			"invalid fault %q: action is %q; expected kill, wipe, pause, delay, loss, bandwidth, slow-disk or partition", text,
+			words[0])
 	}
 	parameters := words[2:]
 	if len(parameters) < action.minParameters || len(parameters) > action.maxParameters {
-		return Fault{}, fmt.Errorf("invalid fault %q: %d parameters follow the comma-separated nodes; expected %d", text, len(parameters), action.maxParameters)
+		return Fault{}, fmt.Errorf("invalid fault %q: %d parameters follow the comma-separated nodes; expected %d", text,
+			len(parameters), action.maxParameters)
 	}
 	span, err := parseSpan(spanText)
 	if err != nil {

@@ -44,7 +44,8 @@ func TestRepeatedBurstSetsRate(t *testing.T) {
 		rates = append(rates, settings.getRate(second*time.Second))
 	}
 	assert.Equal(t, []float64{4, 4, 9, 9, 4, 9, 9, 4}, rates)
-	assert.Equal(t, []Span{{2 * time.Second, 2 * time.Second, 0}, {5 * time.Second, time.Second, 0}}, burst.listOccurrences(6*time.Second))
+	assert.Equal(t, []Span{{2 * time.Second, 2 * time.Second, 0}, {5 * time.Second, time.Second, 0}},
+		burst.listOccurrences(6*time.Second))
 	_, err = ParseBurst("NaN@1s")
 	require.ErrorContains(t, err, "with a rate of 1 to")
 }

@@ -51,7 +51,9 @@ func (s *session) executeCommand(ctx context.Context, arguments ...string) (resp
 }
 
 // executePipeline returns the replies to commandCount encoded commands. None is an error reply.
-func (s *session) executePipeline(ctx context.Context, commands []byte, commandCount int) (replies []resp.Value, err error) {
+func (s *session) executePipeline(
+	ctx context.Context, commands []byte, commandCount int,
+) (replies []resp.Value, err error) {
 	err = retryAttempts(ctx, s.retryTimeout, func() error {
 		if replies, err = s.attemptPipeline(ctx, commands, commandCount); err != nil {
 			s.close()
@@ -62,7 +64,9 @@ func (s *session) executePipeline(ctx context.Context, commands []byte, commandC
 	return replies, err
 }
 
-func (s *session) attemptPipeline(ctx context.Context, commands []byte, commandCount int) (replies []resp.Value, err error) {
+func (s *session) attemptPipeline(
+	ctx context.Context, commands []byte, commandCount int,
+) (replies []resp.Value, err error) {
 	if s.stream == nil {
 		if s.stream, err = s.dialer.openStream(ctx, s.gatewayIndex, sessionBufferSize, sessionAttemptTimeout); err != nil {
 			return nil, err
@@ -70,7 +74,8 @@ func (s *session) attemptPipeline(ctx context.Context, commands []byte, commandC
 	}
 	replies, err = s.stream.exchangeCommands(commands, commandCount, time.Now().Add(sessionAttemptTimeout))
 	for _, reply := range replies {
-		if hasErrorCode(reply, api.CodeRefused) || hasErrorCode(reply, api.CodeAborted) || hasErrorCode(reply, api.CodeUnknown) {
+		if hasErrorCode(reply, api.CodeRefused) || hasErrorCode(reply, api.CodeAborted) ||
+			hasErrorCode(reply, api.CodeUnknown) {
 			return nil, fmt.Errorf("request failed: %q", reply.Bytes)
 		}
 		if reply.Type == resp.TypeError {

@@ -100,17 +100,23 @@ func (s *Settings) Validate() error {
 	requireValid(s.ColdKeyShare >= 0 && s.ColdKeyShare <= 1, "cold key share is %v; expected 0 to 1", s.ColdKeyShare)
 	requireValid(s.TTL >= 0 && s.TTL%time.Second == 0, "TTL is %v; expected 0 or more whole seconds", s.TTL)
 	requireValid(s.ConnectionCount > 0, "connection count is %d; expected at least 1", s.ConnectionCount)
-	requireValid(s.PipelineDepth >= 0 && s.PipelineDepth <= maxPipelineDepth, "pipeline depth is %d; expected 0 to %d", s.PipelineDepth, maxPipelineDepth)
-	requireValid(s.PipelineDepth > 0 || isValidRate(s.Rate), "rate is %v; expected 1 to %d writes per second", s.Rate, maxRate)
-	requireValid(s.PipelineDepth == 0 || len(s.Bursts) == 0, "a burst needs an open loop, but pipeline depth is %d", s.PipelineDepth)
+	requireValid(s.PipelineDepth >= 0 && s.PipelineDepth <= maxPipelineDepth, "pipeline depth is %d; expected 0 to %d",
+		s.PipelineDepth, maxPipelineDepth)
+	requireValid(s.PipelineDepth > 0 || isValidRate(s.Rate), "rate is %v; expected 1 to %d writes per second", s.Rate,
+		maxRate)
+	requireValid(s.PipelineDepth == 0 || len(s.Bursts) == 0, "a burst needs an open loop, but pipeline depth is %d",
+		s.PipelineDepth)
 	requireValid(s.PoolSize >= 0, "pool size is %d; expected at least 0", s.PoolSize)
 	requireValid(s.PipelineDepth == 0 || s.PoolSize == 0,
 		"a pool needs an open loop, but pipeline depth is %d", s.PipelineDepth)
 	requireValid(s.Duration >= windowLength && s.Duration <= maxDuration && s.Duration%IntervalLength == 0,
 		"duration is %v; expected a multiple of %v from %v to %v", s.Duration, IntervalLength, windowLength, maxDuration)
-	requireValid(s.Warmup >= 0 && s.RecoveryTime >= 0, "warmup is %v and recovery time is %v; neither may be negative", s.Warmup, s.RecoveryTime)
-	requireValid(s.FailoverTimeout >= 10*time.Millisecond, "failover timeout is %v; expected at least 10ms", s.FailoverTimeout)
-	requireValid(s.RequestTimeout > 0 && s.RequestTimeout <= time.Hour, "request timeout is %v; expected above 0s and at most 1h", s.RequestTimeout)
+	requireValid(s.Warmup >= 0 && s.RecoveryTime >= 0, "warmup is %v and recovery time is %v; neither may be negative",
+		s.Warmup, s.RecoveryTime)
+	requireValid(s.FailoverTimeout >= 10*time.Millisecond, "failover timeout is %v; expected at least 10ms",
+		s.FailoverTimeout)
+	requireValid(s.RequestTimeout > 0 && s.RequestTimeout <= time.Hour,
+		"request timeout is %v; expected above 0s and at most 1h", s.RequestTimeout)
 	for _, burst := range s.Bursts {
 		requireValid(burst.Start < s.Duration, "a burst starts at %v, but duration is %v", burst.Start, s.Duration)
 	}
@@ -123,9 +129,11 @@ func (s *Settings) Validate() error {
 // listDataSetProblems validates the settings that Preload uses.
 func (s *Settings) listDataSetProblems() (problems problemList) {
 	problems.requireValid(len(s.Gateways) > 0, "no gateway address is given")
-	problems.requireValid(s.Workload == WorkloadBooking || s.Workload == WorkloadPut, "workload is %q; expected booking or put", s.Workload)
+	problems.requireValid(s.Workload == WorkloadBooking || s.Workload == WorkloadPut,
+		"workload is %q; expected booking or put", s.Workload)
 	problems.requireValid(s.KeyCount > 0, "key count is %d; expected at least 1", s.KeyCount)
-	problems.requireValid(s.SailingCount > 0 && s.SailingCount <= maxSailingCount, "sailing count is %d; expected 1 to %d", s.SailingCount, maxSailingCount)
+	problems.requireValid(s.SailingCount > 0 && s.SailingCount <= maxSailingCount, "sailing count is %d; expected 1 to %d",
+		s.SailingCount, maxSailingCount)
 	return problems
 }
 

@@ -104,7 +104,9 @@ func (r *Result) computeSummary() {
 		r.Timeline[i] = point
 		failedCount += point.FailedCount
 		// The interval that ends as a fault starts has writes in flight at that moment.
-		if !slices.ContainsFunc(settings.Faults, func(f Fault) bool { return f.overlaps(start-settings.RecoveryTime, start+IntervalLength) }) {
+		if !slices.ContainsFunc(settings.Faults, func(f Fault) bool {
+			return f.overlaps(start-settings.RecoveryTime, start+IntervalLength)
+		}) {
 			healthyFirstStepCount += point.FirstStepCount
 			healthyReceiptCount += point.FirstStepCount + point.DegradedCount
 		}
@@ -119,22 +121,23 @@ func (r *Result) computeSummary() {
 		FailureDelay:     m.FailureDelay.computePercentiles(),
 		WritesPerSecond:  float64(successCount) / settings.Duration.Seconds(),
 		CommitsPerSecond: float64(successCount-m.ConflictCount) / settings.Duration.Seconds(),
-		SuccessRate:      computeRatio(successCount+reads.Count-int64(m.Reads[infiniteBin]), figures.Writes.Count+reads.Count),
-		WriteFigures:     figures,
-		FirstStepShare:   computeRatio(healthyFirstStepCount, healthyReceiptCount),
-		Transitions:      computeTransitions(m.Intervals),
-		Reads:            reads,
-		SingleWrites:     m.SingleWrites.computePercentiles(),
-		SchedulingDelay:  m.SchedulingDelay.computePercentiles(),
-		Stages:           m.Stages.computeReport(),
-		ConflictCount:    m.ConflictCount,
-		ReconnectCount:   m.ReconnectCount,
-		ResendCount:      m.ResendCount,
-		Receipts:         m.Receipts,
-		Errors:           m.Errors,
-		Checks:           m.Checks,
-		Bursts:           m.summarizeBursts(settings),
-		Faults:           m.summarizeFaults(settings),
+		SuccessRate: computeRatio(successCount+reads.Count-int64(m.Reads[infiniteBin]),
+			figures.Writes.Count+reads.Count),
+		WriteFigures:    figures,
+		FirstStepShare:  computeRatio(healthyFirstStepCount, healthyReceiptCount),
+		Transitions:     computeTransitions(m.Intervals),
+		Reads:           reads,
+		SingleWrites:    m.SingleWrites.computePercentiles(),
+		SchedulingDelay: m.SchedulingDelay.computePercentiles(),
+		Stages:          m.Stages.computeReport(),
+		ConflictCount:   m.ConflictCount,
+		ReconnectCount:  m.ReconnectCount,
+		ResendCount:     m.ResendCount,
+		Receipts:        m.Receipts,
+		Errors:          m.Errors,
+		Checks:          m.Checks,
+		Bursts:          m.summarizeBursts(settings),
+		Faults:          m.summarizeFaults(settings),
 	}
 }
 
@@ -143,7 +146,9 @@ func (m *Measurements) summarizeBursts(settings *Settings) []SpanSummary {
 	for _, burst := range settings.Bursts {
 		for _, span := range burst.listOccurrences(settings.Duration) {
 			end := span.Start + span.Length
-			summaries = append(summaries, SpanSummary{formatRate(burst.Rate), span.Start.Seconds(), end.Seconds(), m.ComputeFigures(span.Start, end)})
+			summaries = append(summaries, SpanSummary{
+				formatRate(burst.Rate), span.Start.Seconds(), end.Seconds(), m.ComputeFigures(span.Start, end),
+			})
 		}
 	}
 	return summaries
@@ -165,7 +170,9 @@ func (m *Measurements) summarizeFaults(settings *Settings) []SpanSummary {
 			// The writes in flight when the next fault starts belong to that fault.
 			limit = max(end, min(limit, occurrences[i+next].Start-IntervalLength))
 		}
-		summaries = append(summaries, SpanSummary{fault.String(), fault.Start.Seconds(), end.Seconds(), m.ComputeFigures(fault.Start-windowLength, limit)})
+		summaries = append(summaries, SpanSummary{
+			fault.String(), fault.Start.Seconds(), end.Seconds(), m.ComputeFigures(fault.Start-windowLength, limit),
+		})
 	}
 	return summaries
 }

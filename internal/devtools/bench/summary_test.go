@@ -38,7 +38,10 @@ func recordPausedRun() *Result {
 			recorder.recordSuccess(write, due+2*time.Millisecond, newReceipt(0, "none"))
 		}
 	}
-	result := &Result{FormatVersion: resultFormatVersion, Settings: settings, ShardCount: 1, Shards: []Shard{{}}, Measurements: &recorder.measurements}
+	result := &Result{
+		FormatVersion: resultFormatVersion, Settings: settings, ShardCount: 1, Shards: []Shard{{}},
+		Measurements: &recorder.measurements,
+	}
 	result.computeSummary()
 	return result
 }
@@ -107,7 +110,8 @@ func FuzzDecodeResult(f *testing.F) {
 
 func TestClockOffsetDoesNotShortenTheMergedGap(t *testing.T) {
 	shards := []*Result{recordPausedRun(), recordPausedRun()}
-	shards[1].Measurements.Intervals = slices.Insert(shards[1].Measurements.Intervals[:98], 0, shards[0].Measurements.Intervals[:2]...)
+	shards[1].Measurements.Intervals = slices.Insert(shards[1].Measurements.Intervals[:98], 0,
+		shards[0].Measurements.Intervals[:2]...)
 	for index, shard := range shards {
 		shard.ShardCount = len(shards)
 		shard.Shards[0].Index = index

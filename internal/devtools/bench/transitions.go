@@ -17,7 +17,8 @@ type TransitionFigures struct {
 }
 
 func computeTransitions(intervals []Interval) TransitionFigures {
-	buckets := make([]transitions.Bucket, (time.Duration(len(intervals))*IntervalLength+transitions.BucketLength-1)/transitions.BucketLength)
+	buckets := make([]transitions.Bucket,
+		(time.Duration(len(intervals))*IntervalLength+transitions.BucketLength-1)/transitions.BucketLength)
 	for i := range intervals {
 		for half, counts := range intervals[i].Halves {
 			buckets[time.Duration(2*i+half)*halfIntervalLength/transitions.BucketLength].Add(counts)

@@ -29,10 +29,12 @@ const (
 )
 
 var (
-	portCodes   = strings.Fields("FIHEL FIKTK FIRAU SEGOT DEHAM DEBRV NLRTM BEANR PLGDN EETLL GBFXT ESVLC CNSHA SGSIN USNYC KRPUS")
+	portCodes = strings.Fields(
+		"FIHEL FIKTK FIRAU SEGOT DEHAM DEBRV NLRTM BEANR PLGDN EETLL GBFXT ESVLC CNSHA SGSIN USNYC KRPUS")
 	statuses    = strings.Fields("requested confirmed gated_in loaded departed transshipped discharged delivered")
 	equipment   = strings.Fields("22G1 42G1 45G1 22R1 45R1 22T1 42U1 42P1")
-	commodities = strings.Fields("paperboard timber pulp machinery steel chemicals furniture electronics textiles grain dairy tyres glass plywood batteries fertilizer")
+	commodities = strings.Fields(
+		"paperboard timber pulp machinery steel chemicals furniture electronics textiles grain dairy tyres glass plywood batteries fertilizer")
 )
 
 // document determines a JSON value, so that a resend or a check can regenerate the same bytes.

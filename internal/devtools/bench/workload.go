@@ -72,7 +72,9 @@ func (w *workload) getOperationsPerWrite() float64 {
 
 // drawRequest returns the first request of a new operation.
 func (w *workload) drawRequest(intendedTime time.Duration) request {
-	r := request{kind: kindPut, intendedTime: intendedTime, document: document{seed: w.random.Uint64(), size: meanValueSize}}
+	r := request{
+		kind: kindPut, intendedTime: intendedTime, document: document{seed: w.random.Uint64(), size: meanValueSize},
+	}
 	useHotKey := w.random.Float64() < w.settings.HotKeyShare
 	if w.settings.Workload == WorkloadPut {
 		if !useHotKey && !w.selectColdKey(&r) {

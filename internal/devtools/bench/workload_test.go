@@ -22,7 +22,9 @@ func TestValuesAreJSONOfSpecifiedSizes(t *testing.T) {
 	var value []byte
 	totalSize, largeCount := 0, 0
 	for range valueCount {
-		d := document{random.Uint64(), drawValueSize(random), reservation{random.Int32N(maxSailingCount), random.Int32N(maxQuantity + 1)}}
+		d := document{
+			random.Uint64(), drawValueSize(random), reservation{random.Int32N(maxSailingCount), random.Int32N(maxQuantity + 1)},
+		}
 		value = d.appendJSON(value[:0])
 		require.Len(t, value, int(d.size))
 		require.True(t, json.Valid(value))
@@ -79,7 +81,9 @@ func TestBookingMix(t *testing.T) {
 			w.findBooking(r.keyID).version = api.Position{Epoch: 1, Index: 1}
 		}
 	}
-	for kind, expected := range map[requestKind]int{kindBook: 25000, kindAmendRead: 20000, kindTrack: 50000, kindCancel: 5000, kindGet: 10000} {
+	for kind, expected := range map[requestKind]int{
+		kindBook: 25000, kindAmendRead: 20000, kindTrack: 50000, kindCancel: 5000, kindGet: 10000,
+	} {
 		assert.InEpsilon(t, expected, counts[kind], 0.05, "kind %d", kind)
 	}
 }

@@ -96,11 +96,14 @@ func TestGroupRoundTripAndReopening(t *testing.T) {
 	require.ErrorContains(t, err, "other groups")
 
 	cluster = clustertest.StartCluster(t, devcluster.Options{Directory: options.Directory, NoProxy: true})
-	require.Equal(t, "kept", runCommand(t, cluster.GetManifest().Nodes[1], "GET", "bookings", "key").GetField("value").GetText())
+	require.Equal(t, "kept",
+		runCommand(t, cluster.GetManifest().Nodes[1], "GET", "bookings", "key").GetField("value").GetText())
 	for command, expected := range map[string]string{
-		"explode a1": "unknown action", "kill a1 z9": `unknown node "z9"`, "wipe ..": "unknown node", "kill": "expected one or more of a1, b1, w1",
-		"delay a1": "needs a node and a value", "delay a1 30": "invalid delay", "loss a1 NaN": "invalid loss", "bandwidth a1 0": "invalid bandwidth",
-		"delay a1 1ms": "--no-proxy", "partition a1": "--no-proxy", "heal a1": "no arguments",
+		"explode a1": "unknown action", "kill a1 z9": `unknown node "z9"`, "wipe ..": "unknown node",
+		"kill":     "expected one or more of a1, b1, w1",
+		"delay a1": "needs a node and a value", "delay a1 30": "invalid delay", "loss a1 NaN": "invalid loss",
+		"bandwidth a1 0": "invalid bandwidth",
+		"delay a1 1ms":   "--no-proxy", "partition a1": "--no-proxy", "heal a1": "no arguments",
 		"flip-bit": "needs a node", "clock-behind a1 -1h": "invalid clock offset",
 		"truncate z9": "unknown node", "mount b1": "needs an earlier unmount",
 	} {
@@ -133,14 +136,16 @@ func TestInvalidOptionsNameTheCause(t *testing.T) {
 func TestNodesEndWithTheDevCommand(t *testing.T) {
 	directory := t.TempDir()
 	for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL} {
-		command := exec.CommandContext(t.Context(), clustertest.GetExecutable(), "dev", "--dir", directory, "--base-port", "0", "--groups", "a=2")
+		command := exec.CommandContext(t.Context(), clustertest.GetExecutable(), "dev", "--dir", directory, "--base-port",
+			"0", "--groups", "a=2")
 		require.NoError(t, command.Start())
 		var manifest devcluster.Manifest
 		require.Eventually(t, func() bool {
 			manifest, _ = devcluster.ReadManifest(directory)
 			return len(manifest.Nodes) == 3
 		}, testTimeout, pollInterval)
-		require.NoError(t, exec.CommandContext(t.Context(), clustertest.GetExecutable(), "fault", "--dir", directory, "pause", "a2").Run())
+		require.NoError(t, exec.CommandContext(t.Context(), clustertest.GetExecutable(), "fault", "--dir", directory, "pause",
+			"a2").Run())
 		require.NoError(t, command.Process.Signal(signal))
 		require.Equal(t, signal == syscall.SIGTERM, command.Wait() == nil)
 		for _, node := range manifest.Nodes {

@@ -91,7 +91,8 @@ func parseGroups(text string) (nodes []config.Node, err error) {
 		group, countText, _ := strings.Cut(strings.TrimSpace(item), "=")
 		count, err := strconv.Atoi(countText)
 		if err != nil || group == "" || count < 1 || count > api.MaxMembers {
-			return nil, fmt.Errorf("invalid group %.80q: expected NAME=COUNT with a count from 1 to %d, as in %s", item, api.MaxMembers, defaultGroups)
+			return nil, fmt.Errorf("invalid group %.80q: expected NAME=COUNT with a count from 1 to %d, as in %s", item,
+				api.MaxMembers, defaultGroups)
 		}
 		if slices.ContainsFunc(nodes, func(n config.Node) bool { return n.Group == group }) {
 			return nil, fmt.Errorf("group %.80q is repeated in %.80q; give it once", group, text)
@@ -119,8 +120,10 @@ func (o *Options) listNodes() ([]config.Node, error) {
 		return nodes, metadata.CheckLetterCase(nil, (&config.Config{Nodes: nodes}).GetMembers())
 	case err != nil:
 		return nil, err
-	case o.Groups != "" && !slices.EqualFunc(nodes, existing.Nodes, func(a, b config.Node) bool { return a.Name == b.Name }):
-		return nil, fmt.Errorf("%s holds a cluster with other groups than %s; omit --groups or choose another --dir", o.Directory, o.Groups)
+	case o.Groups != "" &&
+		!slices.EqualFunc(nodes, existing.Nodes, func(a, b config.Node) bool { return a.Name == b.Name }):
+		return nil, fmt.Errorf("%s holds a cluster with other groups than %s; omit --groups or choose another --dir",
+			o.Directory, o.Groups)
 	case o.NoWitness && slices.ContainsFunc(existing.Nodes, func(n config.Node) bool { return n.Witness }):
 		return nil, fmt.Errorf("%s holds a cluster with a witness; omit --no-witness or choose another --dir",
 			o.Directory)

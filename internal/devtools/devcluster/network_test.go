@@ -18,7 +18,9 @@ func TestOneWayPartitionBlocksOnlyOutgoingConnections(t *testing.T) {
 				node.isOneWay = isOneWay
 			}
 		})
-		for r, expected := range map[route]bool{{"a1", "a2", false}: false, {"a1", "b1", false}: true, {"b1", "a1", false}: !isOneWay} {
+		for r, expected := range map[route]bool{
+			{"a1", "a2", false}: false, {"a1", "b1", false}: true, {"b1", "a1", false}: !isOneWay,
+		} {
 			_, blockedUntil := n.getConditions(r)
 			require.Equal(t, expected, blockedUntil != nil, "%v", r)
 		}

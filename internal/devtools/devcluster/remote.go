@@ -27,20 +27,21 @@ type controlEndpoint struct {
 
 func (c *Cluster) startControlServer(listener net.Listener) error {
 	endpoint := controlEndpoint{listener.Addr().String(), rand.Text()}
-	server := &http.Server{ReadHeaderTimeout: controlReadTimeout, Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte("Bearer "+endpoint.Token)) != 1 {
-			http.Error(writer, "the token does not belong to the cluster on this port", http.StatusForbidden)
-			return
-		}
-		var arguments []string
-		err := json.NewDecoder(io.LimitReader(request.Body, maxControlBodyBytes)).Decode(&arguments)
-		if err == nil {
-			err = c.InjectFault(arguments...)
-		}
-		if err != nil {
-			http.Error(writer, err.Error(), http.StatusBadRequest)
-		}
-	})}
+	server := &http.Server{ReadHeaderTimeout: controlReadTimeout, Handler: http.HandlerFunc(
+		func(writer http.ResponseWriter, request *http.Request) {
+			if subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte("Bearer "+endpoint.Token)) != 1 {
+				http.Error(writer, "the token does not belong to the cluster on this port", http.StatusForbidden)
+				return
+			}
+			var arguments []string
+			err := json.NewDecoder(io.LimitReader(request.Body, maxControlBodyBytes)).Decode(&arguments)
+			if err == nil {
+				err = c.InjectFault(arguments...)
+			}
+			if err != nil {
+				http.Error(writer, err.Error(), http.StatusBadRequest)
+			}
+		})}
 	context.AfterFunc(c.ctx, func() { _ = server.Close() })
 	c.servers.Go(func() { _ = server.Serve(listener) })
 	return writeRuntimeFile(c.options.Directory, controlName, endpoint)
@@ -56,7 +57,8 @@ func SendFault(ctx context.Context, directory string, arguments ...string) error
 	if err != nil {
 		return err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+endpoint.Address+"/fault", bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+endpoint.Address+"/fault",
+		bytes.NewReader(body))
 	if err != nil {
 		return err
 	}

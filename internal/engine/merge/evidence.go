@@ -26,7 +26,9 @@ func IsProven(proof *logentry.Proof, index uint64, logs []metadata.SealedLog) bo
 
 // FindAwaitedProvers returns those of soleHolders that will prove the write at index by catching up. Each of them may
 // have lost the write in the rollback that took its decision, so the write must not be aborted.
-func FindAwaitedProvers(proof *logentry.Proof, index uint64, logs []metadata.SealedLog, soleHolders api.NodeSet) (awaited api.NodeSet) {
+func FindAwaitedProvers(
+	proof *logentry.Proof, index uint64, logs []metadata.SealedLog, soleHolders api.NodeSet,
+) (awaited api.NodeSet) {
 	holders := findHolders(index, logs)
 	if proof.IsMetBy(holders) {
 		return 0

@@ -16,7 +16,10 @@ func TestSelectorTakesOnlyEntriesThatMayHaveCommitted(t *testing.T) {
 	rule := scope.NewRule("ANY 2 CLUSTER", 0b11111, 2)
 	fence := &metadata.Fence{Epoch: 1, AfterIndex: 10, Grants: []metadata.Grant{{Rule: rule, Tables: []api.TableID{1}}}}
 	newOrphan := func(table api.TableID, fingerprint uint64, dependencies ...uint64) *logentry.Entry {
-		return &logentry.Entry{Kind: logentry.KindWrite, Writes: []logentry.Write{{Table: table}}, WeakRules: []uint64{fingerprint}, Dependencies: dependencies}
+		return &logentry.Entry{
+			Kind: logentry.KindWrite, Writes: []logentry.Write{{Table: table}}, WeakRules: []uint64{fingerprint},
+			Dependencies: dependencies,
+		}
 	}
 	s := selector{fence: fence, aborted: map[uint64]bool{14: true}}
 	for offset, orphan := range []*logentry.Entry{
@@ -35,8 +38,11 @@ func TestSelectorTakesOnlyEntriesThatMayHaveCommitted(t *testing.T) {
 }
 
 func FuzzDecodeMessage(f *testing.F) {
-	frame := logentry.EncodeFrame(logentry.Header{Epoch: 1, FirstIndex: 5}, []*logentry.Entry{{}}, logentry.CompressionNone)
-	seed := Message{Kind: KindFrames, Epoch: 2, Orphans: []api.Position{{Epoch: 1, Index: 5}}, Frames: []logentry.Frame{frame}}
+	frame := logentry.EncodeFrame(logentry.Header{Epoch: 1, FirstIndex: 5}, []*logentry.Entry{{}},
+		logentry.CompressionNone)
+	seed := Message{
+		Kind: KindFrames, Epoch: 2, Orphans: []api.Position{{Epoch: 1, Index: 5}}, Frames: []logentry.Frame{frame},
+	}
 	seed.InheritedStamps = []metadata.Stamp{{Run: 3, Counter: 4}}
 	f.Add(slices.Concat(seed.encode()...))
 	f.Fuzz(func(t *testing.T, payload []byte) {

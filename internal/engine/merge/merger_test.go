@@ -31,7 +31,9 @@ func TestLaterAbortRecordExcludesAWriteAndItsReaders(t *testing.T) {
 	f := newFixture(t)
 	f.addOrphanedWrites(oldLeader, 11, 12)
 	f.addOrphan(oldLeader, logentry.Header{FirstIndex: 13}, newWrite(13, 11))
-	f.addOrphan(oldLeader, logentry.Header{FirstIndex: 14, Aborted: []uint64{11}}, &logentry.Entry{Kind: logentry.KindNoop})
+	f.addOrphan(oldLeader, logentry.Header{FirstIndex: 14, Aborted: []uint64{11}}, &logentry.Entry{
+		Kind: logentry.KindNoop,
+	})
 	f.requireLift(14)
 	f.requireMerged(12)
 }
@@ -52,7 +54,9 @@ func TestWriteThatNeedsADecisionIsMergedOnlyWithOneOrAProof(t *testing.T) {
 	for index := uint64(11); index <= 13; index++ {
 		f.addOrphan(oldLeader, logentry.Header{FirstIndex: index}, newUndecidedWrite(index, proof))
 	}
-	f.addOrphan(oldLeader, logentry.Header{FirstIndex: 14, Decided: []uint64{13}}, &logentry.Entry{Kind: logentry.KindNoop})
+	f.addOrphan(oldLeader, logentry.Header{FirstIndex: 14, Decided: []uint64{13}}, &logentry.Entry{
+		Kind: logentry.KindNoop,
+	})
 	f.requireLift(14)
 	f.requireMerged(11, 13)
 }
@@ -212,9 +216,10 @@ func TestOfflineMergeKeepsUndecidedWritesAndSkipsAbortedOnes(t *testing.T) {
 		}
 		return nil
 	}
-	require.NoError(t, ConvertOrphans(&f.store, f.state.History, f.getFence(), scanFrames, func(entry *logentry.Entry) error {
-		f.entries = append(f.entries, entry)
-		return nil
-	}))
+	require.NoError(t, ConvertOrphans(&f.store, f.state.History, f.getFence(), scanFrames,
+		func(entry *logentry.Entry) error {
+			f.entries = append(f.entries, entry)
+			return nil
+		}))
 	f.requireMerged(12)
 }

@@ -30,7 +30,8 @@ type Message struct {
 	Orphans []api.Position
 	// DurableIndex is the end of the sender's log, which lies in the history.
 	DurableIndex uint64
-	// CompleteEpoch is the first epoch in which the sender's process has led or caught up, or 0. The orphan log of an earlier epoch may be too short.
+	// CompleteEpoch is the first epoch in which the sender's process has led or caught up, or 0. The orphan log of an
+	// earlier epoch may be too short.
 	CompleteEpoch uint64
 	// TornEpoch, unless 0, is the earliest epoch from which a discarded last append may have held entries.
 	TornEpoch uint64
@@ -63,7 +64,9 @@ func (m *Message) encode() [][]byte {
 // DecodeMessage decodes a payload of host.ChannelMerge. Frames alias payload.
 func DecodeMessage(payload []byte) (message Message, err error) {
 	reader := wire.NewReader(payload)
-	message = Message{Kind: Kind(reader.Byte()), Epoch: reader.Uint(), Incarnation: reader.Uint(), Start: reader.Position()}
+	message = Message{
+		Kind: Kind(reader.Byte()), Epoch: reader.Uint(), Incarnation: reader.Uint(), Start: reader.Position(),
+	}
 	for range reader.Count(2) {
 		message.Orphans = append(message.Orphans, reader.Position())
 	}

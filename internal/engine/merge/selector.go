@@ -23,7 +23,8 @@ type selector struct {
 	// doubtful holds those whose decisions may be lost, if a restarted reporter has rolled back: every other node that
 	// could complete the rule has lost its disk.
 	doubtful []metadata.Grant
-	// ruleToAbandon is the rule text of a doubtful grant which an undecided write needs. Nothing more is selected once it is set.
+	// ruleToAbandon is the rule text of a doubtful grant which an undecided write needs. Nothing more is selected once it
+	// is set.
 	ruleToAbandon string
 	// logs says how far each reporter holds the entries of the fence's epoch.
 	logs []metadata.SealedLog

@@ -20,7 +20,9 @@ func (j *job) listUndecided() []storage.Intent {
 }
 
 // findAwaitedProvers returns the nodes that must catch up before the undecided intents of fence can be resolved.
-func (m *Merger) findAwaitedProvers(fence *metadata.Fence, abandoned []metadata.Grant, logs []metadata.SealedLog) (awaited api.NodeSet) {
+func (m *Merger) findAwaitedProvers(
+	fence *metadata.Fence, abandoned []metadata.Grant, logs []metadata.SealedLog,
+) (awaited api.NodeSet) {
 	for _, intent := range m.undecided[fence.Epoch] {
 		if HasGrantFor(abandoned, intent.Entry) {
 			continue

@@ -99,7 +99,8 @@ func (f *Feed) ReadChanges(ctx context.Context, request api.ChangesRequest) (api
 	if err == nil && len(reader.page.Changes) == 0 && request.Block > 0 {
 		err = reader.waitForChanges(ctx, blockDeadline)
 	}
-	if applied := f.store.GetApplied(); err == nil && (applied.Index < request.After.Index || applied.Epoch < request.After.Epoch) {
+	if applied := f.store.GetApplied(); err == nil &&
+		(applied.Index < request.After.Index || applied.Epoch < request.After.Epoch) {
 		err = cursor.NewBehindError(request.After, applied)
 	}
 	if err == nil && reader.page.Next == request.After {

@@ -87,7 +87,10 @@ func (f *fixture) startEpoch() {
 }
 
 func (f *fixture) appendFrame(entries ...*logentry.Entry) []logentry.Frame {
-	frames := []logentry.Frame{logentry.EncodeFrame(logentry.Header{Epoch: f.last.Epoch, FirstIndex: f.last.Index + 1}, entries, logentry.CompressionS2)}
+	frames := []logentry.Frame{
+		logentry.EncodeFrame(logentry.Header{Epoch: f.last.Epoch, FirstIndex: f.last.Index + 1}, entries,
+			logentry.CompressionS2),
+	}
 	require.NoError(f.t, f.log.Append(frames))
 	f.last = frames[0].Last()
 	return frames
@@ -105,7 +108,8 @@ func (f *fixture) readPage(request api.ChangesRequest) (changes []string, next a
 	page, err := f.ReadChanges(f.t.Context(), request)
 	require.NoError(f.t, err)
 	for _, c := range page.Changes {
-		changes = append(changes, fmt.Sprintf("%v %v %s %s %s=%.8s", c.Position, c.Version, c.GetOperation(), c.Table, c.Key, c.Value))
+		changes = append(changes, fmt.Sprintf("%v %v %s %s %s=%.8s", c.Position, c.Version, c.GetOperation(), c.Table, c.Key,
+			c.Value))
 	}
 	return changes, page.Next
 }
@@ -133,7 +137,9 @@ func newPut(table api.TableID, keys ...string) *logentry.Entry {
 
 func TestLimitEndsAPageBetweenTransactions(t *testing.T) {
 	f := newFixture(t)
-	deletion := &logentry.Entry{Kind: logentry.KindWrite, Writes: []logentry.Write{{Table: bookings, Key: []byte("a"), Delete: true}}}
+	deletion := &logentry.Entry{
+		Kind: logentry.KindWrite, Writes: []logentry.Write{{Table: bookings, Key: []byte("a"), Delete: true}},
+	}
 	f.applyFrame(newPut(bookings, "a", "b"), newPut(events, "c"), deletion)
 	next := f.requirePage(api.ChangesRequest{Limit: 1}, "1:1 1:1 put bookings a=va", "1:1 1:1 put bookings b=vb")
 	next = f.requirePage(api.ChangesRequest{Limit: 1, After: next}, "1:2 1:2 put events c=vc")
@@ -169,7 +175,8 @@ func TestPageIsBoundedInBytes(t *testing.T) {
 
 func TestAbortedUnappliedAndDroppedWritesAreOmitted(t *testing.T) {
 	f := newFixture(t)
-	require.NoError(t, f.store.Apply(f.appendFrame(newPut(bookings, "aborted"), newPut(bookings, "a"), newPut(dropped, "b")), []uint64{1}))
+	require.NoError(t, f.store.Apply(f.appendFrame(newPut(bookings, "aborted"), newPut(bookings, "a"),
+		newPut(dropped, "b")), []uint64{1}))
 	f.appendFrame(newPut(bookings, "unapplied"))
 	assert.Equal(t, api.Position{Epoch: 1, Index: 3}, f.requirePage(api.ChangesRequest{}, "1:2 1:2 put bookings a=va"))
 }

@@ -33,7 +33,9 @@ func (f *Feed) describeConsumers(listed []consumers.Consumer) []api.Consumer {
 	}
 	described := make([]api.Consumer, len(listed))
 	for i, consumer := range listed {
-		described[i] = api.Consumer{Name: consumer.Name, User: consumer.User, Table: consumer.Table, Position: consumer.Position}
+		described[i] = api.Consumer{
+			Name: consumer.Name, User: consumer.User, Table: consumer.Table, Position: consumer.Position,
+		}
 		if lastWriteIndexes[consumer.Table] > consumer.Position.Index {
 			described[i].LagMillis = max(f.store.GetAppliedMillis()-consumer.UnixMillis, 0)
 		}

@@ -46,7 +46,8 @@ func (f *Feed) findPresentPosition(ctx context.Context) (api.Position, error) {
 	return position, nil
 }
 
-// waitUntilApplied waits until the node has applied position or a later one, and returns a history that holds the latter.
+// waitUntilApplied waits until the node has applied position or a later one, and returns a history that holds the
+// latter.
 func (f *Feed) waitUntilApplied(
 	ctx context.Context, position api.Position, timeout time.Duration,
 ) (metadata.History, error) {

@@ -66,7 +66,8 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
 	switch {
 	case !h.isAllowedHost(request.Host):
-		writeError(writer, api.Errorf(api.CodeNoPerm, "host %.255q is not a name of this node: use its IP address or configured name", request.Host), "")
+		writeError(writer, api.Errorf(api.CodeNoPerm,
+			"host %.255q is not a name of this node: use its IP address or configured name", request.Host), "")
 	case h.crossOrigin.Check(request) != nil:
 		writeError(writer, api.Errorf(api.CodeNoPerm, "cross-origin requests are not allowed"), "")
 	case h.config.Fallback == nil || strings.HasPrefix(request.URL.Path, "/v1/"):
@@ -82,7 +83,9 @@ func (h *handler) isAllowedHost(hostHeader string) bool {
 	if _, err := netip.ParseAddr(name); err == nil || hostHeader == "" || strings.EqualFold(name, "localhost") {
 		return true
 	}
-	return slices.ContainsFunc(h.config.AllowedHosts, func(allowed string) bool { return strings.EqualFold(allowed, name) })
+	return slices.ContainsFunc(h.config.AllowedHosts, func(allowed string) bool {
+		return strings.EqualFold(allowed, name)
+	})
 }
 
 func (h *handler) serveOperation(writer http.ResponseWriter, request *http.Request, run operation) {

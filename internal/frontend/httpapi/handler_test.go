@@ -28,7 +28,9 @@ func startHandler(t testing.TB, respond func(*api.Request) api.Response) (http.H
 }
 
 // sendRequest calls the handler in process. headers alternates names and values.
-func sendRequest(t *testing.T, root http.Handler, methodAndPath, body string, headers ...string) *httptest.ResponseRecorder {
+func sendRequest(
+	t *testing.T, root http.Handler, methodAndPath, body string, headers ...string,
+) *httptest.ResponseRecorder {
 	method, path, _ := strings.Cut(methodAndPath, " ")
 	request := httptest.NewRequestWithContext(t.Context(), method, path, strings.NewReader(body))
 	request.Header.Set("Host", "127.0.0.1:7500")
@@ -55,7 +57,10 @@ func TestTransactionReachesTheLeaderAndUnknownCarriesItsID(t *testing.T) {
 	require.Equal(t, "all", string(received.Scope))
 	require.Equal(t, []api.Operation{
 		{Kind: api.OpAdd, Table: table, Key: key, Delta: -1, Max: math.MaxInt64},
-		{Table: table, Key: key, Value: []byte{0xff, 0}, Condition: api.IfVersion, Version: api.Position{Epoch: 1, Index: 2}, TTLSeconds: 5},
+		{
+			Table: table, Key: key, Value: []byte{0xff, 0}, Condition: api.IfVersion, Version: api.Position{Epoch: 1, Index: 2},
+			TTLSeconds: 5,
+		},
 	}, received.Operations)
 	require.Equal(t, api.ComputeFingerprint(received.Operations), received.Fingerprint)
 
@@ -101,7 +106,9 @@ func TestReplyFormats(t *testing.T) {
 }
 
 func TestLargeReadIsRefusedWhileRepliesAreUnread(t *testing.T) {
-	root, node := startHandler(t, func(*api.Request) api.Response { return api.Response{Found: true, Value: make([]byte, 100<<10)} })
+	root, node := startHandler(t, func(*api.Request) api.Response {
+		return api.Response{Found: true, Value: make([]byte, 100<<10)}
+	})
 	const getBody = `{"table": "t", "key": "k"}`
 	access, err := node.Server.GetAccess(auth.Identity{})
 	require.NoError(t, err)
@@ -165,7 +172,9 @@ func TestBasicAuthenticationAndRights(t *testing.T) {
 	root, node := startHandler(t, nil)
 	hash, err := auth.HashPassword("secret")
 	require.NoError(t, err)
-	node.SetState(metadata.State{Users: []metadata.User{{Name: "app", PasswordHash: hash, Rights: map[string]string{"t": "read"}}}})
+	node.SetState(metadata.State{
+		Users: []metadata.User{{Name: "app", PasswordHash: hash, Rights: map[string]string{"t": "read"}}},
+	})
 	credentials := []string{"Authorization", "Basic " + base64.StdEncoding.EncodeToString([]byte("app:secret"))}
 	require.Equal(t, http.StatusUnauthorized, sendRequest(t, root, "GET /v1/status", "").Code)
 	require.Equal(t, http.StatusForbidden, sendRequest(t, root, "POST /v1/put", putBody, credentials...).Code)

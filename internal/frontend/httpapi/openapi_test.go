@@ -61,7 +61,8 @@ func TestOpenAPIExamplesCoverEveryRouteAndReturnTheirSchemas(t *testing.T) {
 			patterns = append(patterns, pattern)
 			recorder := sendRequest(t, root, pattern, string(described.RequestBody.Content["application/json"].Example))
 			require.Equal(t, http.StatusOK, recorder.Code, pattern)
-			expected := specification.listProperties(path.Base(described.Responses["200"].Content["application/json"].Schema["$ref"]))
+			expected := specification.listProperties(
+				path.Base(described.Responses["200"].Content["application/json"].Schema["$ref"]))
 			if len(expected) > 0 {
 				var reply map[string]any
 				require.NoError(t, json.Unmarshal(recorder.Body.Bytes(), &reply))
@@ -76,9 +77,12 @@ func TestOpenAPISchemasMatchTheMessageTypes(t *testing.T) {
 	var specification openAPISpecification
 	require.NoError(t, json.Unmarshal(openAPIDocument, &specification))
 	for schemaNames, message := range map[string]any{
-		"PutRequest DeleteRequest AddRequest": writeRequest{}, "TransactionRequest": transactionRequest{}, "Operation": transactionOperation{},
-		"GetRequest": getRequest{}, "RangeRequest": rangeRequest{}, "AwaitRequest": awaitRequest{}, "OutcomeRequest": outcomeRequest{},
-		"CancelRequest": cancelRequest{}, "ChangesRequest": changesRequest{}, "Row": rangeRow{}, "Change": change{}, "Loss": respserver.Loss{}, "Error": errorReply{},
+		"PutRequest DeleteRequest AddRequest": writeRequest{}, "TransactionRequest": transactionRequest{},
+		"Operation":  transactionOperation{},
+		"GetRequest": getRequest{}, "RangeRequest": rangeRequest{}, "AwaitRequest": awaitRequest{},
+		"OutcomeRequest": outcomeRequest{},
+		"CancelRequest":  cancelRequest{}, "ChangesRequest": changesRequest{}, "Row": rangeRow{}, "Change": change{},
+		"Loss": respserver.Loss{}, "Error": errorReply{},
 	} {
 		var fieldNames []string
 		for _, field := range reflect.VisibleFields(reflect.TypeOf(message)) {

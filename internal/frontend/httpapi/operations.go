@@ -117,7 +117,9 @@ func computeTTL(response *api.Response, expiresAt int64) *int64 {
 
 func runRange(e *exchange, message *rangeRequest) (any, error) {
 	limit := getOrDefault(message.Limit, api.DefaultPageLimit)
-	request := api.Request{Kind: api.KindRange, Key: message.Start, End: message.End, Limit: limit, Reverse: message.Reverse}
+	request := api.Request{
+		Kind: api.KindRange, Key: message.Start, End: message.End, Limit: limit, Reverse: message.Reverse,
+	}
 	response, err := e.executeRead(&request, message.readOptions)
 	rows := make([]rangeRow, len(response.Rows))
 	for i, row := range response.Rows {
@@ -132,7 +134,8 @@ func runChanges(e *exchange, message *changesRequest) (any, error) {
 	}
 	request := api.ChangesRequest{
 		Consumer: string(message.Consumer), Table: string(message.Table),
-		Limit: getOrDefault(message.Limit, api.DefaultPageLimit), Block: time.Duration(message.BlockMillis) * time.Millisecond,
+		Limit: getOrDefault(message.Limit, api.DefaultPageLimit),
+		Block: time.Duration(message.BlockMillis) * time.Millisecond,
 	}
 	if err := request.SetStart(string(message.Position)); err != nil {
 		return nil, err
@@ -150,8 +153,9 @@ func runChanges(e *exchange, message *changesRequest) (any, error) {
 		changes[i] = change{
 			Position: c.Position, Version: c.Version, Table: c.Table, Operation: c.GetOperation(), Key: c.Key,
 			Value: newOptional(strictjson.ConvertBytes(c.Value), c.HasValue()), UnixMillis: c.UnixMillis,
-			User: newOptional(c.User, c.User != ""), ExpiresAt: newOptional(c.ExpiresAt, c.ExpiresAt != 0), Expired: c.IsExpiry(),
-			Error: c.Error,
+			User: newOptional(c.User, c.User != ""), ExpiresAt: newOptional(c.ExpiresAt, c.ExpiresAt != 0),
+			Expired: c.IsExpiry(),
+			Error:   c.Error,
 		}
 	}
 	return changesReply{changes, page.Next}, err

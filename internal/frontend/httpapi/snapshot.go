@@ -19,7 +19,9 @@ type snapshotReply struct {
 
 func runSnapshot(e *exchange, message *snapshotRequest) (any, error) {
 	seconds := getOrDefault(message.TTLSeconds, uint32(api.DefaultSnapshotTTL/time.Second))
-	snapshot := &api.SnapshotRequest{ID: getOrDefault(message.Renew, api.SnapshotID{}), TTL: time.Duration(seconds) * time.Second}
+	snapshot := &api.SnapshotRequest{
+		ID: getOrDefault(message.Renew, api.SnapshotID{}), TTL: time.Duration(seconds) * time.Second,
+	}
 	if seconds == 0 || snapshot.TTL > api.MaxSnapshotTTL {
 		return nil, fmt.Errorf("ttl_seconds is %d; expected 1 to %d", seconds, api.MaxSnapshotTTL/time.Second)
 	}

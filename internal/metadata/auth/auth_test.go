@@ -108,11 +108,14 @@ func TestAnonymousUserIsRejectedWhenAuthenticationIsRequired(t *testing.T) {
 
 func TestRightsApplyToEveryOperation(t *testing.T) {
 	state := newState("")
-	transaction := api.Request{Operations: []api.Operation{{Table: []byte("bookings")}, {Kind: api.OpCheck, Table: []byte("sailings")}}}
+	transaction := api.Request{
+		Operations: []api.Operation{{Table: []byte("bookings")}, {Kind: api.OpCheck, Table: []byte("sailings")}},
+	}
 	require.NoError(t, AuthorizeRequest(state, "app", &transaction))
 	require.ErrorContains(t, AuthorizeRequest(state, "", &transaction), "NOAUTH")
 	transaction.Operations[1].Kind = api.OpAdd
-	require.EqualError(t, AuthorizeRequest(state, "app", &transaction), `NOPERM user "app" lacks the write right on table "sailings"`)
+	require.EqualError(t, AuthorizeRequest(state, "app", &transaction),
+		`NOPERM user "app" lacks the write right on table "sailings"`)
 	require.Error(t, AuthorizeRequest(state, "app", &api.Request{Kind: api.KindRange, Table: []byte("events")}))
 	require.Error(t, Authorize(state, "app", Read, AllTables))
 
@@ -123,7 +126,9 @@ func TestRightsApplyToEveryOperation(t *testing.T) {
 
 func TestOnlyALossOfAccessIsARevocation(t *testing.T) {
 	newState := func(name, hash, right string) *metadata.State {
-		return &metadata.State{Users: []metadata.User{{Name: name, PasswordHash: hash, Rights: map[string]string{"t": right}}}}
+		return &metadata.State{
+			Users: []metadata.User{{Name: name, PasswordHash: hash, Rights: map[string]string{"t": right}}},
+		}
 	}
 	before := newState("app", "hash", "write")
 	require.False(t, HasRevocation(&metadata.State{}, &metadata.State{}))

@@ -14,11 +14,13 @@ import (
 )
 
 var (
-	errAuthenticationRequired = api.Errorf(api.CodeNoAuth, "authentication required: send AUTH user password, or use HTTP Basic authentication")
-	errInvalidCredentials     = api.Errorf(api.CodeNoAuth, "invalid user name or password")
-	errNoUsers                = api.Errorf(api.CodeNoAuth, "authentication is required on this address, but the cluster has no users")
-	errUnexpectedCredentials  = api.Errorf(api.CodeErr, "credentials were given, but the cluster has no users")
-	errHashQueueTimeout       = api.NewOverloadError("too many authentication attempts; retry later")
+	errAuthenticationRequired = api.Errorf(api.CodeNoAuth,
+		"authentication required: send AUTH user password, or use HTTP Basic authentication")
+	errInvalidCredentials = api.Errorf(api.CodeNoAuth, "invalid user name or password")
+	errNoUsers            = api.Errorf(api.CodeNoAuth,
+		"authentication is required on this address, but the cluster has no users")
+	errUnexpectedCredentials = api.Errorf(api.CodeErr, "credentials were given, but the cluster has no users")
+	errHashQueueTimeout      = api.NewOverloadError("too many authentication attempts; retry later")
 )
 
 // Identity is the result of authentication. The zero value is the anonymous user.

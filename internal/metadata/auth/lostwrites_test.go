@@ -23,7 +23,9 @@ func TestRouterMayStoreOnlyItsUsersLostWrites(t *testing.T) {
 		return &api.Request{User: user, Credential: NewIdentity(state.FindUser(user)).GetCredential(), Operations: operations}
 	}
 	own := api.Operation{Table: table, Key: metadata.EncodeLostWritePrefix(9, "alice")}
-	require.Nil(t, CheckRequest(state, newRequest("alice", own, api.Operation{Table: table, Key: router.EncodeReportKey()})))
+	require.Nil(t, CheckRequest(state, newRequest("alice", own, api.Operation{
+		Table: table, Key: router.EncodeReportKey(),
+	})))
 	require.Error(t, AuthorizeRequest(state, "alice", newRequest("alice", own)), "a client's command")
 
 	for name, operation := range map[string]api.Operation{

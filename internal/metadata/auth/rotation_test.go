@@ -26,7 +26,9 @@ func TestExactlyTheValidPasswordsGiveAccess(t *testing.T) {
 		for serial := 1; serial < 300; serial++ {
 			password, previous, wasValid := strconv.Itoa(serial), state, valid
 			change := metadata.PasswordChange(random.IntN(3))
-			next, err := state.PreviewCommand(metadata.Command{AlterUser: &metadata.User{Name: "app", PasswordHash: password}, PasswordChange: change})
+			next, err := state.PreviewCommand(metadata.Command{
+				AlterUser: &metadata.User{Name: "app", PasswordHash: password}, PasswordChange: change,
+			})
 			switch {
 			case change == metadata.ReplacePasswords:
 				valid = []string{password}
@@ -44,7 +46,8 @@ func TestExactlyTheValidPasswordsGiveAccess(t *testing.T) {
 			require.Equal(t, hasEnded, HasRevocation(previous, state))
 
 			for range random.IntN(4) {
-				password := append([]string{"", strconv.Itoa(serial + 1)}, slices.Concat(valid, wasValid)...)[random.IntN(2+len(valid)+len(wasValid))]
+				password := append([]string{"", strconv.Itoa(serial + 1)}, slices.Concat(valid, wasValid)...)[random.IntN(
+					2+len(valid)+len(wasValid))]
 				countBefore := hashCount.Load()
 				identity, err := authenticator.Authenticate(t.Context(), state, "app", password)
 				require.Equal(t, slices.Contains(valid, password), err == nil, "%q of %q", password, valid)

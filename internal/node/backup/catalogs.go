@@ -67,7 +67,8 @@ func (h catalogHistory) findInForce(
 		if precedesPoint(catalog) {
 			offset = i
 		}
-		if catalog.State.NextTable == nextTable && slices.Equal(slices.Sorted(slices.Values(listTableIDs(catalog.State))), live) {
+		if catalog.State.NextTable == nextTable &&
+			slices.Equal(slices.Sorted(slices.Values(listTableIDs(catalog.State))), live) {
 			matching = append(matching, i)
 		}
 	}

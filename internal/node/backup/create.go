@@ -33,7 +33,9 @@ type CreateOptions struct {
 // same node, and options may be nil. The backup is the state at one position, and includes every write acknowledged
 // before it first began, except those behind a fence. It holds no deleted row, and no dictionary that a table's setting
 // excludes.
-func Create(ctx context.Context, runAdmin archive.AdminFunc, location string, options *CreateOptions) (*Manifest, error) {
+func Create(
+	ctx context.Context, runAdmin archive.AdminFunc, location string, options *CreateOptions,
+) (*Manifest, error) {
 	options = cmp.Or(options, &CreateOptions{})
 	store, err := objectstore.Open(location)
 	if err != nil {
@@ -62,7 +64,8 @@ func Create(ctx context.Context, runAdmin archive.AdminFunc, location string, op
 		err = d.copySnapshot(ctx, m)
 	}
 	if err != nil && d.hasStoredPart.Load() {
-		return nil, fmt.Errorf("%w\nrepeat the command within %s to resume the backup, or delete %s", err, resumeTimeout, store)
+		return nil, fmt.Errorf("%w\nrepeat the command within %s to resume the backup, or delete %s", err, resumeTimeout,
+			store)
 	}
 	endContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
 	defer cancel()

@@ -78,7 +78,9 @@ func (in *input) selectTables(ctx context.Context, names []string) (err error) {
 	return nil
 }
 
-func (in *input) visitTables(ctx context.Context, data *kvstore.Store, result *Result, names []string, visit RowVisitor) error {
+func (in *input) visitTables(
+	ctx context.Context, data *kvstore.Store, result *Result, names []string, visit RowVisitor,
+) error {
 	tables, err := in.findTables(result, names)
 	if err != nil {
 		return err

@@ -27,7 +27,8 @@ func (b *storedBackup) useDataFile(ctx context.Context, progress ProgressFunc, u
 	if info, err := file.Stat(); err != nil || info.Size() != size {
 		return cmp.Or(err, newDamageError(b.store, dataName, "does not have %d bytes", size))
 	}
-	if _, err := io.Copy(io.MultiWriter(hash, progress.beginStep("Verifying", size)), contextReader{ctx, file}); err != nil {
+	if _, err := io.Copy(io.MultiWriter(hash, progress.beginStep("Verifying", size)),
+		contextReader{ctx, file}); err != nil {
 		return err
 	}
 	if hex.EncodeToString(hash.Sum(nil)) != b.DataSHA256 {

@@ -68,7 +68,8 @@ func (r *Recovery) addSurvivor(path string) error {
 	case err != nil:
 		return err
 	case r.State != nil && s.State.ClusterID != r.State.ClusterID:
-		return fmt.Errorf("it belongs to cluster %s, but an earlier directory belongs to cluster %s", s.State.ClusterID, r.State.ClusterID)
+		return fmt.Errorf("it belongs to cluster %s, but an earlier directory belongs to cluster %s", s.State.ClusterID,
+			r.State.ClusterID)
 	case r.State == nil || s.State.Version > r.State.Version:
 		r.State = s.State
 	}
@@ -113,7 +114,9 @@ func (r *Recovery) planMerge(fence *metadata.Fence) error {
 	tables := metadata.ListGrantTables(abandoned)
 	lastMerged, err := r.holder.store.GetLastMerged(fence.Epoch)
 	if len(tables) > 0 {
-		r.Losses = append(r.Losses, metadata.Loss{Epoch: fence.Epoch, AfterIndex: max(longest.last.Index, lastMerged), Tables: tables})
+		r.Losses = append(r.Losses, metadata.Loss{
+			Epoch: fence.Epoch, AfterIndex: max(longest.last.Index, lastMerged), Tables: tables,
+		})
 	}
 	return err
 }
@@ -186,7 +189,9 @@ func (r *Recovery) applyLog(ctx context.Context, data *kvstore.Store, old *metad
 	})
 }
 
-func (r *Recovery) mergeOrphans(ctx context.Context, data *kvstore.Store, fence *metadata.Fence, orphans frameRange) error {
+func (r *Recovery) mergeOrphans(
+	ctx context.Context, data *kvstore.Store, fence *metadata.Fence, orphans frameRange,
+) error {
 	scan := func(visit func(*logentry.Frame) error) error { return orphans.visitFrames(ctx, visit) }
 	return merge.ConvertOrphans(data, r.State.History, fence, scan, func(merged *logentry.Entry) error {
 		return r.applyCopy(data, merged)
@@ -215,7 +220,9 @@ func (r *Recovery) applyCopy(data *kvstore.Store, logged *logentry.Entry) error 
 // encodeNextCopy counts logged as merged, and returns its frame.
 func (r *Result) encodeNextCopy(logged *logentry.Entry, logTime time.Time) logentry.Frame {
 	r.MergedCount++
-	header := logentry.Header{Epoch: r.mergeEpoch, FirstIndex: r.Position.Index + r.MergedCount, UnixMillis: logTime.UnixMilli()}
+	header := logentry.Header{
+		Epoch: r.mergeEpoch, FirstIndex: r.Position.Index + r.MergedCount, UnixMillis: logTime.UnixMilli(),
+	}
 	return logentry.EncodeFrame(header, []*logentry.Entry{logged}, logentry.CompressionNone)
 }
 

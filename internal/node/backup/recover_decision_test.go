@@ -21,9 +21,12 @@ func TestRecoveryAbortsUndecidedWriteOnlyAfterAKnownFailover(t *testing.T) {
 		}
 	}
 	tables := []api.TableID{1}
-	catalog := &logentry.Entry{Kind: logentry.KindCatalog, Catalog: &logentry.Catalog{NextTable: 2, Live: tables, Fenced: tables}}
+	catalog := &logentry.Entry{
+		Kind: logentry.KindCatalog, Catalog: &logentry.Catalog{NextTable: 2, Live: tables, Fenced: tables},
+	}
 	frames := []logentry.Frame{
-		logentry.EncodeFrame(logentry.Header{Epoch: 1, FirstIndex: 1}, []*logentry.Entry{newWrite("met"), newWrite("open")}, 0),
+		logentry.EncodeFrame(logentry.Header{Epoch: 1, FirstIndex: 1}, []*logentry.Entry{newWrite("met"), newWrite("open")},
+			0),
 		logentry.EncodeFrame(logentry.Header{Epoch: 1, FirstIndex: 3, Decided: []uint64{1}}, []*logentry.Entry{{}}, 0),
 		logentry.EncodeFrame(logentry.Header{Epoch: 2, FirstIndex: 4, Suspended: []uint64{2}}, []*logentry.Entry{catalog}, 0),
 	}
@@ -60,9 +63,13 @@ func TestBackupSpansTheIntentsOfEachEpoch(t *testing.T) {
 	data, err := kvstore.NewMemoryDisk().Open()
 	require.NoError(t, err)
 	tables := []api.TableID{1}
-	catalog := &logentry.Entry{Kind: logentry.KindCatalog, Catalog: &logentry.Catalog{NextTable: 2, Live: tables, Fenced: tables}}
-	start := logentry.EncodeFrame(logentry.Header{Epoch: 2, FirstIndex: 2, Suspended: []uint64{1}}, []*logentry.Entry{catalog}, 0)
-	require.NoError(t, data.Apply([]logentry.Frame{newFrame(1, 1, "fenced"), start, newFrame(2, 3, "new")}, []uint64{1, 3}))
+	catalog := &logentry.Entry{
+		Kind: logentry.KindCatalog, Catalog: &logentry.Catalog{NextTable: 2, Live: tables, Fenced: tables},
+	}
+	start := logentry.EncodeFrame(logentry.Header{Epoch: 2, FirstIndex: 2, Suspended: []uint64{1}},
+		[]*logentry.Entry{catalog}, 0)
+	require.NoError(t, data.Apply([]logentry.Frame{newFrame(1, 1, "fenced"), start, newFrame(2, 3, "new")},
+		[]uint64{1, 3}))
 	snapshot, err := data.OpenSnapshot()
 	require.NoError(t, err)
 	suspended, err := describeSuspended(snapshot)

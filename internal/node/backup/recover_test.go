@@ -22,8 +22,12 @@ import (
 var weakRule = scope.NewRule("ANY 1 (a)", 1, 1)
 
 func newFrame(epoch, index uint64, key string, aborted ...uint64) logentry.Frame {
-	write := &logentry.Entry{Kind: logentry.KindWrite, Writes: []logentry.Write{{Table: 1, Key: []byte(key)}}, WeakRules: []uint64{weakRule.Fingerprint()}}
-	return logentry.EncodeFrame(logentry.Header{Epoch: epoch, FirstIndex: index, Aborted: aborted}, []*logentry.Entry{write}, logentry.CompressionNone)
+	write := &logentry.Entry{
+		Kind: logentry.KindWrite, Writes: []logentry.Write{{Table: 1, Key: []byte(key)}},
+		WeakRules: []uint64{weakRule.Fingerprint()},
+	}
+	return logentry.EncodeFrame(logentry.Header{Epoch: epoch, FirstIndex: index, Aborted: aborted},
+		[]*logentry.Entry{write}, logentry.CompressionNone)
 }
 
 func writeSurvivor(t *testing.T, state *metadata.State, name string, fill func(storage.Log) error) string {
@@ -33,7 +37,8 @@ func writeSurvivor(t *testing.T, state *metadata.State, name string, fill func(s
 	require.NoError(t, err)
 	disk, err := filedisk.Open(datadir.GetControlPath(directory.Path))
 	require.NoError(t, err)
-	require.NoError(t, errors.Join(fill(log), control.Bootstrap(disk, state, name), log.Close(), disk.Close(), directory.Close()))
+	require.NoError(t, errors.Join(fill(log), control.Bootstrap(disk, state, name), log.Close(), disk.Close(),
+		directory.Close()))
 	return directory.Path
 }
 
@@ -56,14 +61,19 @@ func recoverRows(t *testing.T, paths ...string) (rows []string, losses []metadat
 }
 
 func TestRecoveryMergesOrphansAndSkipsAbortedWrites(t *testing.T) {
-	state, err := metadata.NewState("old", []metadata.Member{{Name: "a1", Group: "a"}, {Name: "b1", Group: "b"}}, []metadata.Table{{Name: "t"}}, nil)
+	state, err := metadata.NewState("old", []metadata.Member{{Name: "a1", Group: "a"}, {Name: "b1", Group: "b"}},
+		[]metadata.Table{{Name: "t"}}, nil)
 	require.NoError(t, err)
 	tables := []api.TableID{1}
 	state.Epoch = 2
 	state.History = metadata.History{{Epoch: 1, FirstIndex: 1}, {Epoch: 2, FirstIndex: 2, Leader: 1}}
-	state.Fences = []metadata.Fence{{Epoch: 1, AfterIndex: 1, Grants: []metadata.Grant{{Epoch: 1, Rule: weakRule, Eligible: 1, Tables: tables}}}}
+	state.Fences = []metadata.Fence{
+		{Epoch: 1, AfterIndex: 1, Grants: []metadata.Grant{{Epoch: 1, Rule: weakRule, Eligible: 1, Tables: tables}}},
+	}
 	holder := writeSurvivor(t, state, "b1", func(log storage.Log) error {
-		return log.Append([]logentry.Frame{newFrame(1, 1, "common"), newFrame(2, 2, "aborted"), newFrame(2, 3, "overwritten", 2)})
+		return log.Append([]logentry.Frame{
+			newFrame(1, 1, "common"), newFrame(2, 2, "aborted"), newFrame(2, 3, "overwritten", 2),
+		})
 	})
 	tailLoss := metadata.Loss{Epoch: 2, AfterIndex: 3, Tables: tables}
 	rows, losses := recoverRows(t, holder)
@@ -73,7 +83,9 @@ func TestRecoveryMergesOrphansAndSkipsAbortedWrites(t *testing.T) {
 	// a1 has its orphans still in its log, or has already moved them to an orphan log.
 	for _, lastIndex := range []uint64{4, 1} {
 		oldLeader := writeSurvivor(t, state, "a1", func(log storage.Log) error {
-			frames := []logentry.Frame{newFrame(1, 1, "common"), newFrame(1, 2, "overwritten"), newFrame(1, 3, "aborted"), newFrame(1, 4, "orphan", 3)}
+			frames := []logentry.Frame{
+				newFrame(1, 1, "common"), newFrame(1, 2, "overwritten"), newFrame(1, 3, "aborted"), newFrame(1, 4, "orphan", 3),
+			}
 			return errors.Join(log.Append(frames), log.Truncate(api.Position{Epoch: 1, Index: lastIndex}, []uint64{1}))
 		})
 		rows, losses = recoverRows(t, oldLeader, holder)
@@ -118,7 +130,8 @@ func TestRecoveryCommitsSuspendedWrites(t *testing.T) {
 	state, err := metadata.NewState("old", []metadata.Member{{Name: "b1", Group: "b"}}, []metadata.Table{{Name: "t"}}, nil)
 	require.NoError(t, err)
 	state.History = metadata.History{{Epoch: 1, FirstIndex: 1}}
-	suspension := logentry.EncodeFrame(logentry.Header{Epoch: 1, FirstIndex: 4, Suspended: []uint64{1, 2, 3}}, []*logentry.Entry{{}}, 0)
+	suspension := logentry.EncodeFrame(logentry.Header{Epoch: 1, FirstIndex: 4, Suspended: []uint64{1, 2, 3}},
+		[]*logentry.Entry{{}}, 0)
 	rows, _ := recoverRows(t, writeSurvivor(t, state, "b1", func(log storage.Log) error {
 		return log.Append([]logentry.Frame{
 			newFrame(1, 1, "undecided"), newFrame(1, 2, "aborted"), newFrame(1, 3, "superseded"), suspension,
@@ -132,7 +145,8 @@ func TestRecoveryCommitsSuspendedWrites(t *testing.T) {
 func TestRecoveryLeavesOutSuspendedWriteThatAFailoverAborted(t *testing.T) {
 	state, err := metadata.NewState("old", []metadata.Member{{Name: "b1", Group: "b"}}, []metadata.Table{{Name: "t"}}, nil)
 	require.NoError(t, err)
-	suspension := logentry.EncodeFrame(logentry.Header{Epoch: 1, FirstIndex: 2, Suspended: []uint64{1}}, []*logentry.Entry{{}}, 0)
+	suspension := logentry.EncodeFrame(logentry.Header{Epoch: 1, FirstIndex: 2, Suspended: []uint64{1}},
+		[]*logentry.Entry{{}}, 0)
 	for fork, expected := range map[uint64][]string{2: nil, 3: {"suspended@1:1"}} {
 		state.Epoch = 2
 		state.History = metadata.History{{Epoch: 1, FirstIndex: 1}, {Epoch: 2, FirstIndex: fork + 1}}

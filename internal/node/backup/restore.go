@@ -99,7 +99,8 @@ func (in *input) openArchive(ctx context.Context) (err error) {
 		return err
 	}
 	// Damage to the last segment matters only if the replay reaches it.
-	if last, err := in.archive.ReadLastSegment(ctx); err == nil && last != nil && m.Checkpoint.Applied.Less(last.GetLast()) {
+	if last, err := in.archive.ReadLastSegment(ctx); err == nil && last != nil &&
+		m.Checkpoint.Applied.Less(last.GetLast()) {
 		return in.checkEnd(last.GetLast(), last.GetLastTime())
 	}
 	return nil
@@ -109,7 +110,8 @@ func (in *input) openArchive(ctx context.Context) (err error) {
 func (in *input) checkStart(position api.Position, logTime time.Time) error {
 	p := in.point
 	if (p.Position != nil && p.Position.Index < position.Index) || (p.Time != nil && p.Time.Before(logTime)) {
-		return fmt.Errorf("the backup is at %s, after the restore point; use an earlier backup", formatPoint(position, logTime))
+		return fmt.Errorf("the backup is at %s, after the restore point; use an earlier backup",
+			formatPoint(position, logTime))
 	}
 	return nil
 }

@@ -13,7 +13,8 @@ import (
 )
 
 // A suspended write's receipt names its original position, and a snapshot at a later position includes it. So a restore
-// to a position looks beyond it for the copies of the writes that are suspended there, and applies them as Recover does.
+// to a position looks beyond it for the copies of the writes that are suspended there, and applies them as Recover
+// does.
 
 // maxSuspension exceeds the longest abort timeout. It ends the search for a write that the backup may have aborted.
 const maxSuspension = 5 * time.Minute

@@ -185,7 +185,9 @@ func (s *Source) ReadChunk(request ChunkRequest) ([]byte, error) {
 	if count := open.description.RangeCount; request.KeyRange < 0 || request.KeyRange >= count {
 		return nil, fmt.Errorf("range is %d; expected 0 to %d", request.KeyRange, count-1)
 	}
-	query := kvstore.ExportQuery{After: request.After, Through: open.bounds[request.KeyRange+1], UnchangedBelow: open.unchangedBelow}
+	query := kvstore.ExportQuery{
+		After: request.After, Through: open.bounds[request.KeyRange+1], UnchangedBelow: open.unchangedBelow,
+	}
 	if len(query.After) == 0 {
 		query.After = open.bounds[request.KeyRange]
 	}

@@ -62,7 +62,8 @@ func findControlRecords(directory *datadir.Directory) (*control.DiskInfo, error)
 			return info, nil
 		}
 	}
-	return nil, cmp.Or(originErr, err, errors.New("the node has not joined a cluster, or its control records are unreadable"))
+	return nil, cmp.Or(originErr, err,
+		errors.New("the node has not joined a cluster, or its control records are unreadable"))
 }
 
 func (s *survivor) openData(path string) (err error) {

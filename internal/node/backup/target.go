@@ -91,7 +91,9 @@ func (r *Result) deriveState(old *metadata.State, target *Target) (err error) {
 	previous, last := *old, r.Position
 	previous.Epoch, previous.Losses = r.mergeEpoch, slices.Concat(old.Losses, r.Losses)
 	if r.MergedCount > 0 {
-		previous.History = append(old.History.CutAt(last.Index), metadata.EpochStart{Epoch: previous.Epoch, FirstIndex: last.Index + 1, Leader: api.NoNode})
+		previous.History = append(old.History.CutAt(last.Index), metadata.EpochStart{
+			Epoch: previous.Epoch, FirstIndex: last.Index + 1, Leader: api.NoNode,
+		})
 		last = api.Position{Epoch: previous.Epoch, Index: last.Index + r.MergedCount}
 	}
 	r.State, err = metadata.NewRecoveredState(rand.Text(), target.Members, target.Name, &previous, last)

@@ -44,7 +44,9 @@ func Generate(
 	if validity <= 0 || validity > authorityValidity {
 		return nil, fmt.Errorf("validity is %.0f days; expected 1 to %.0f", validity.Hours()/24, authorityValidity.Hours()/24)
 	}
-	if slices.ContainsFunc(members, func(member metadata.Member) bool { return strings.EqualFold(member.Name, AuthorityName) }) {
+	if slices.ContainsFunc(members, func(member metadata.Member) bool {
+		return strings.EqualFold(member.Name, AuthorityName)
+	}) {
 		return nil, fmt.Errorf("node name %q is reserved for the authority's files", AuthorityName)
 	}
 	for _, member := range members {
@@ -83,7 +85,8 @@ func GetPaths(directory, name string) (certificatePath, keyPath string) {
 
 func newTemplate(commonName string, validity time.Duration) *x509.Certificate {
 	return &x509.Certificate{
-		Subject: pkix.Name{CommonName: commonName}, NotBefore: time.Now().Add(-maxClockSkew), NotAfter: time.Now().Add(validity),
+		Subject: pkix.Name{CommonName: commonName}, NotBefore: time.Now().Add(-maxClockSkew),
+		NotAfter: time.Now().Add(validity),
 		KeyUsage: x509.KeyUsageDigitalSignature, BasicConstraintsValid: true,
 	}
 }
@@ -124,7 +127,9 @@ type generator struct {
 }
 
 // loadOrCreatePair creates a self-signed certificate if authority is nil.
-func (g *generator) loadOrCreatePair(name string, template *x509.Certificate, authority *tls.Certificate) (tls.Certificate, error) {
+func (g *generator) loadOrCreatePair(
+	name string, template *x509.Certificate, authority *tls.Certificate,
+) (tls.Certificate, error) {
 	certificatePath, keyPath := GetPaths(g.directory, name)
 	if _, err := os.Stat(certificatePath); errors.Is(err, fs.ErrNotExist) {
 		if err := createPair(certificatePath, keyPath, template, authority); err != nil {

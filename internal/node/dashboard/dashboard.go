@@ -16,7 +16,8 @@ func NewHandler() http.Handler {
 	static, _ := fs.Sub(files, "static") // The name is valid.
 	fileServer := http.FileServerFS(static)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		writer.Header().Set("Content-Security-Policy", "default-src 'self'; img-src data:; base-uri 'none'; frame-ancestors 'none'")
+		writer.Header().Set("Content-Security-Policy",
+			"default-src 'self'; img-src data:; base-uri 'none'; frame-ancestors 'none'")
 		writer.Header().Set("Cache-Control", "no-cache")
 		fileServer.ServeHTTP(writer, request)
 	})

@@ -8,7 +8,8 @@ import (
 
 const clockName = "clock"
 
-// ClockAnchor relates the wall clock to the machine's uptime, which no one can set. Its file has the format of Origin's.
+// ClockAnchor relates the wall clock to the machine's uptime, which no one can set. Its file has the format of
+// Origin's.
 type ClockAnchor struct {
 	// BootID names one boot of one machine.
 	BootID string

@@ -57,7 +57,9 @@ func DescribeTransition(epoch uint64, transition api.ScopeEvent) api.ClusterEven
 // ListChanges returns the events between two control states. Every node derives the same IDs from them.
 func ListChanges(previous, next *metadata.State) (events []api.ClusterEvent) {
 	add := func(kind, id, format string, arguments ...any) {
-		events = append(events, api.ClusterEvent{ID: id, Kind: kind, Epoch: next.Epoch, Message: fmt.Sprintf(format, arguments...)})
+		events = append(events, api.ClusterEvent{
+			ID: id, Kind: kind, Epoch: next.Epoch, Message: fmt.Sprintf(format, arguments...),
+		})
 	}
 	if next.Epoch != previous.Epoch && previous.Leader != api.NoNode {
 		format := "Failover: a majority no longer hears %s, the leader of epoch %d"
@@ -66,14 +68,17 @@ func ListChanges(previous, next *metadata.State) (events []api.ClusterEvent) {
 		} else if next.Epoch > previous.Epoch+1 {
 			format = "%s no longer leads: epoch %d has ended"
 		}
-		add(api.EventLeader, fmt.Sprint("end ", previous.Epoch), format, previous.GetNodeName(previous.Leader), previous.Epoch)
+		add(api.EventLeader, fmt.Sprint("end ", previous.Epoch), format, previous.GetNodeName(previous.Leader),
+			previous.Epoch)
 	}
 	if next.Leader != api.NoNode && (next.Epoch != previous.Epoch || previous.Leader == api.NoNode) {
-		add(api.EventLeader, fmt.Sprint("leader ", next.Epoch), "%s is the leader of epoch %d", next.GetNodeName(next.Leader), next.Epoch)
+		add(api.EventLeader, fmt.Sprint("leader ", next.Epoch), "%s is the leader of epoch %d", next.GetNodeName(next.Leader),
+			next.Epoch)
 	}
 	getFenceEpoch := func(fence metadata.Fence) uint64 { return fence.Epoch }
 	for _, fence := range listMissing(next.Fences, previous.Fences, getFenceEpoch) {
-		add(api.EventFence, fmt.Sprint("fence ", fence.Epoch), "Fenced %s: unreachable nodes may hold writes acknowledged after %d:%d",
+		add(api.EventFence, fmt.Sprint("fence ", fence.Epoch),
+			"Fenced %s: unreachable nodes may hold writes acknowledged after %d:%d",
 			joinTableNames(next, fence.GetTables()), fence.Epoch, fence.AfterIndex)
 	}
 	for _, fence := range listMissing(previous.Fences, next.Fences, getFenceEpoch) {
@@ -87,7 +92,8 @@ func ListChanges(previous, next *metadata.State) (events []api.ClusterEvent) {
 	}
 	getName := func(member metadata.Member) string { return member.Name }
 	for _, member := range listMissing(previous.Members, next.Members, getName) {
-		add(api.EventMembership, fmt.Sprint("left ", member.Name, " ", member.Incarnation), "%s has left the cluster", member.Name)
+		add(api.EventMembership, fmt.Sprint("left ", member.Name, " ", member.Incarnation), "%s has left the cluster",
+			member.Name)
 	}
 	for _, member := range next.Members {
 		id := fmt.Sprint(member.Name, " ", member.Incarnation)
@@ -95,7 +101,8 @@ func ListChanges(previous, next *metadata.State) (events []api.ClusterEvent) {
 		case earlier == nil:
 			add(api.EventMembership, "join "+id, "%s is joining the cluster", member.Name)
 		case earlier.CaughtUp && !member.CaughtUp && !member.Witness:
-			add(api.EventMembership, "replace "+id, "%s counts toward no rule until it is rebuilt: its disk was lost, old or damaged", member.Name)
+			add(api.EventMembership, "replace "+id,
+				"%s counts toward no rule until it is rebuilt: its disk was lost, old or damaged", member.Name)
 		case !earlier.CaughtUp && member.CaughtUp && !member.Witness:
 			add(api.EventMembership, "ready "+id, "%s has caught up, and counts toward rules", member.Name)
 		}

@@ -65,8 +65,8 @@ func (s *Store) Answer(request *Message) *Message {
 	return s.newMessage(request.Versions)
 }
 
-// Exchange makes s and a peer receive each other's records. call passes a message to the peer's Answer. peerVersions are
-// the result of the last exchange with that peer, or nil; they usually save a second call.
+// Exchange makes s and a peer receive each other's records. call passes a message to the peer's Answer. peerVersions
+// are the result of the last exchange with that peer, or nil; they usually save a second call.
 func (s *Store) Exchange(peerVersions Versions, call func(*Message) (*Message, error)) (Versions, error) {
 	request := s.newMessage(peerVersions)
 	for range maxRoundCount {

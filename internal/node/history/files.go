@@ -22,9 +22,9 @@ const (
 	checksumLength       = 8
 )
 
-// Files keeps a Store across restarts. The file KIND-CLUSTER-UNIXSECONDS.v1 holds the records that arrived from that time
-// on, each on a line after its CRC-32 in hexadecimal. Nothing is synced, and an invalid line is skipped: the other nodes
-// have the same records.
+// Files keeps a Store across restarts. The file KIND-CLUSTER-UNIXSECONDS.v1 holds the records that arrived from that
+// time on, each on a line after its CRC-32 in hexadecimal. Nothing is synced, and an invalid line is skipped: the other
+// nodes have the same records.
 type Files struct {
 	Store                *Store
 	Directory, ClusterID string

@@ -77,7 +77,9 @@ func joinEvents(records []*Record, others []api.ClusterEvent) []api.ClusterEvent
 
 // ComputeAdvice evaluates the writes that the named scope had during the last period, while it had the rules of
 // definition. It fails if there are none.
-func (s *Store) ComputeAdvice(name string, definition *scope.Scope, targetShare float64, period time.Duration) (api.ScopeAdvice, error) {
+func (s *Store) ComputeAdvice(
+	name string, definition *scope.Scope, targetShare float64, period time.Duration,
+) (api.ScopeAdvice, error) {
 	s.adviceMutex.Lock()
 	defer s.adviceMutex.Unlock()
 	records, _ := s.listAfter(0)

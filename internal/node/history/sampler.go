@@ -57,8 +57,8 @@ func (s *Sampler) resetSample() {
 	s.lagMillis = map[string]float64{}
 }
 
-// AddBatches follows the engine at now. status is nil unless the node leads. needsAdvice brings the advice records up to
-// date before the sample ends.
+// AddBatches follows the engine at now. status is nil unless the node leads. needsAdvice brings the advice records up
+// to date before the sample ends.
 func (s *Sampler) AddBatches(now host.Time, batches []telemetry.Batch, status *api.LeaderStatus, needsAdvice bool) {
 	previousPassAt := s.passedAt
 	for i := range batches {

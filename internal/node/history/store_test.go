@@ -42,13 +42,14 @@ func TestNodesConvergeDespiteLostRepliesAndEmptyRestarts(t *testing.T) {
 		stores := []*Store{newTestStore(&testTime), newTestStore(&testTime), newTestStore(&testTime)}
 		var peerVersions [3][3]Versions
 		exchangeRecords := func(caller, peer int, losesReply bool) {
-			peerVersions[caller][peer], _ = stores[caller].Exchange(peerVersions[caller][peer], func(request *Message) (*Message, error) {
-				reply := stores[peer].Answer(copyMessage(t, request))
-				if losesReply {
-					return nil, errors.New("timeout")
-				}
-				return copyMessage(t, reply), nil
-			})
+			peerVersions[caller][peer], _ = stores[caller].Exchange(peerVersions[caller][peer],
+				func(request *Message) (*Message, error) {
+					reply := stores[peer].Answer(copyMessage(t, request))
+					if losesReply {
+						return nil, errors.New("timeout")
+					}
+					return copyMessage(t, reply), nil
+				})
 		}
 		// Node 0 never restarts, so the others must end with the latest record of each of its keys.
 		expected := map[string]string{}
@@ -99,7 +100,9 @@ func TestFlappingInlineScopeDisplacesNoOtherEvent(t *testing.T) {
 	s.AddEvent(api.ClusterEvent{Message: "failover", UnixMillis: testTime.UnixMilli() - 2})
 	s.AddEvent(DescribeTransition(1, api.ScopeEvent{Scope: "strict", UnixMicros: testTime.UnixMicro() - 1000}))
 	for i := range int64(1000) {
-		s.AddEvent(DescribeTransition(1, api.ScopeEvent{Scope: strings.Repeat("ANY 1 (a) AND ", 140), UnixMicros: testTime.UnixMicro() + i}))
+		s.AddEvent(DescribeTransition(1, api.ScopeEvent{
+			Scope: strings.Repeat("ANY 1 (a) AND ", 140), UnixMicros: testTime.UnixMicro() + i,
+		}))
 	}
 	s.RemoveExpired()
 	events := s.GetPage("").Events
@@ -143,7 +146,8 @@ func TestFilesSurviveDamageAndBelongToOneCluster(t *testing.T) {
 	require.Len(t, paths, 1)
 	data, err := os.ReadFile(paths[0])
 	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(paths[0], []byte(strings.Replace(string(data[:len(data)-3]), "flipped", "flopped", 1)), 0o600))
+	require.NoError(t, os.WriteFile(paths[0], []byte(strings.Replace(string(data[:len(data)-3]), "flipped", "flopped", 1)),
+		0o600))
 	saveRecords(loadFiles("first"), "b")
 	assert.ElementsMatch(t, []string{`"a2"`, `"b"`}, listBodies(loadFiles("first").Store))
 	assert.Empty(t, listBodies(loadFiles("second").Store))

@@ -45,7 +45,8 @@ func (w *WriteSum) addReceipts(receipts *telemetry.Receipts) {
 func (w *WriteSum) getStats() api.WriteStats {
 	return api.WriteStats{
 		Count: w.Latency.GetCount(), DegradedCount: w.DegradedCount,
-		P50Millis: api.ConvertToMillis(w.Latency.FindQuantile(0.5)), P99Millis: api.ConvertToMillis(w.Latency.FindQuantile(0.99)),
+		P50Millis: api.ConvertToMillis(w.Latency.FindQuantile(0.5)),
+		P99Millis: api.ConvertToMillis(w.Latency.FindQuantile(0.99)),
 	}
 }
 

@@ -44,8 +44,8 @@ func New(controlLoop Loop, lineage repair.Lineage) *Machines {
 	return &Machines{Control: &ControlPlane{Loop: controlLoop}, lineage: lineage}
 }
 
-// OpenEngine sets the Host and the InheritedStamps of config, and recovers the engine. config.Link must be m.Control, or
-// pass every call on to it.
+// OpenEngine sets the Host and the InheritedStamps of config, and recovers the engine. config.Link must be m.Control,
+// or pass every call on to it.
 func (m *Machines) OpenEngine(loop Loop, config engine.Config) (_ *engine.Engine, err error) {
 	config.Host = loop
 	config.InheritedStamps = m.lineage.Stamps

@@ -109,7 +109,9 @@ func runWithFixture(t *testing.T, test func(t *testing.T, f *fixture)) {
 
 func (f *fixture) recordState(version uint64) {
 	state := &metadata.State{
-		Version: version, ClusterID: "one", NextTable: api.TableID(version), History: metadata.History{{Epoch: 1, FirstIndex: 1}},
+		Version: version, ClusterID: "one", NextTable: api.TableID(version), History: metadata.History{
+			{Epoch: 1, FirstIndex: 1},
+		},
 	}
 	for _, mock := range f.mocks {
 		mock.source.Catalogs.RecordState(state, mock.getLeaderIndex(), time.Now())
@@ -260,7 +262,8 @@ func TestPruneKeepsWhatAReplayNeeds(t *testing.T) {
 }
 
 func FuzzDecodeSegment(f *testing.F) {
-	frame := logentry.EncodeFrame(logentry.Header{Epoch: 1, FirstIndex: 1}, []*logentry.Entry{{}}, logentry.CompressionNone)
+	frame := logentry.EncodeFrame(logentry.Header{Epoch: 1, FirstIndex: 1}, []*logentry.Entry{{}},
+		logentry.CompressionNone)
 	seed := &Segment{Frames: []logentry.Frame{frame}, Aborted: []uint64{1}, Superseded: map[uint64][]uint32{1: {0}}}
 	f.Add(seed.appendTo(nil))
 	f.Add(seed.appendTo(wire.AppendBytes(nil, `{"catalogs": [{}]}`)))

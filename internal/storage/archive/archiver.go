@@ -44,7 +44,9 @@ type Archiver struct {
 }
 
 // NewArchiver continues archive, which must be empty or belong to the cluster of nodes.
-func NewArchiver(ctx context.Context, archive *Archive, clusterID string, nodes []Node, logger *slog.Logger) (*Archiver, error) {
+func NewArchiver(
+	ctx context.Context, archive *Archive, clusterID string, nodes []Node, logger *slog.Logger,
+) (*Archiver, error) {
 	a := &Archiver{archive: archive, clusterID: clusterID, nodes: nodeSelector{nodes: nodes}, logger: logger}
 	if err := archive.pinCluster(ctx, clusterID); err != nil {
 		return nil, err

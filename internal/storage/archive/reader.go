@@ -101,8 +101,8 @@ func (a *Archive) readNearestSegment(ctx context.Context, index uint64, order di
 	return a.readSegment(ctx, firstIndex)
 }
 
-// ScanSegments yields the segments of a cluster that end after afterIndex, in order and without a gap, or else an error.
-// It reads ahead.
+// ScanSegments yields the segments of a cluster that end after afterIndex, in order and without a gap, or else an
+// error. It reads ahead.
 func (a *Archive) ScanSegments(ctx context.Context, clusterID string, afterIndex uint64) iter.Seq2[*Segment, error] {
 	return func(yield func(*Segment, error) bool) {
 		startIndex, err := a.findSegment(ctx, afterIndex+1, descending)

@@ -28,7 +28,8 @@ func (r *Run) getRecoveryPath(name string) string {
 
 func (r *Run) createBackup(ctx context.Context, name, baseLocation string) error {
 	return r.retryUntilSuccess(ctx, func() error {
-		_, err := backup.Create(ctx, r.Admin.RunAdminOperation, r.getRecoveryPath(name), &backup.CreateOptions{Base: baseLocation})
+		_, err := backup.Create(ctx, r.Admin.RunAdminOperation, r.getRecoveryPath(name),
+			&backup.CreateOptions{Base: baseLocation})
 		return err
 	})
 }

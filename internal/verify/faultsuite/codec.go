@@ -20,11 +20,13 @@ const (
 )
 
 var errorResults = map[string]historycheck.Result{
-	"CONFLICT": historycheck.Conflict, "REFUSED": historycheck.Refused, "ABORTED": historycheck.Aborted, "UNKNOWN": historycheck.Unknown, "LOST": historycheck.Lost,
+	"CONFLICT": historycheck.Conflict, "REFUSED": historycheck.Refused, "ABORTED": historycheck.Aborted,
+	"UNKNOWN": historycheck.Unknown, "LOST": historycheck.Lost,
 }
 
 var outcomeResults = map[string]historycheck.Result{
-	"committed": historycheck.OK, "pending": historycheck.Unknown, "in_doubt": historycheck.Unknown, "aborted": historycheck.Aborted, "not_found": historycheck.NotFound,
+	"committed": historycheck.OK, "pending": historycheck.Unknown, "in_doubt": historycheck.Unknown,
+	"aborted": historycheck.Aborted, "not_found": historycheck.NotFound,
 	"conflict": historycheck.Conflict, "cancelled": historycheck.Cancelled, "lost": historycheck.NotFound,
 }
 
@@ -88,7 +90,8 @@ func (c *codec) appendRequest(buffer []byte, r *historycheck.Record, snapshot st
 	if r.RequestNumber != 0 {
 		command = c.appendIdentity(append(command, "ID"), r)
 	}
-	command = append(command, "PUT", table, c.getMarkerPrefix()+id, number, "PUT", table, item+headSuffix, id+c.valuePadding)
+	command = append(command, "PUT", table, c.getMarkerPrefix()+id, number, "PUT", table, item+headSuffix,
+		id+c.valuePadding)
 	switch {
 	case r.Kind == historycheck.Add:
 		command = append(command, "ADD", table, item+counterSuffix, "1")
@@ -230,7 +233,8 @@ func (d replyDecoder) decodeRead(reply resp.Value) {
 // decodeConfirmations takes the fields that a receipt shares with a committed outcome.
 func (d replyDecoder) decodeConfirmations(reply resp.Value) {
 	r := d.record
-	r.Position, r.Rule = d.parsePosition(reply.GetField("position")), historycheck.ParseRule(reply.GetField("rule").GetText())
+	r.Position, r.Rule = d.parsePosition(reply.GetField("position")), historycheck.ParseRule(
+		reply.GetField("rule").GetText())
 	for name := range bytes.SplitSeq(reply.GetField("confirmed_by").Bytes, []byte(",")) {
 		r.ConfirmedBy = r.ConfirmedBy.With(api.NodeID(d.parseNode(name)))
 	}

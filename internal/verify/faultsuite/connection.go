@@ -103,7 +103,8 @@ func (c *connection) exchangeBatch(requests []historycheck.Record) {
 		if err == nil {
 			reply, err = c.reader.ReadValue()
 		}
-		record.Gateway, record.Start, record.End, record.Result = uint8(c.gateway), start, c.run.getElapsed(), historycheck.Disconnected
+		record.Gateway, record.Start, record.End, record.Result = uint8(
+			c.gateway), start, c.run.getElapsed(), historycheck.Disconnected
 		if err == nil {
 			c.run.codec.decodeReply(record, reply)
 		}

@@ -124,7 +124,8 @@ func (r *Run) checkConsumer(ctx context.Context) error {
 		return err
 	}
 	if !maps.Equal(stored, c.markers) {
-		return fmt.Errorf("the %d sampled markers of the named consumer differ from the %d final ones", len(c.markers), len(stored))
+		return fmt.Errorf("the %d sampled markers of the named consumer differ from the %d final ones", len(c.markers),
+			len(stored))
 	}
 	r.options.Logger.Info("the named consumer has received the final markers", "sampled_count", len(stored))
 	return nil

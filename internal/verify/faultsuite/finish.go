@@ -76,7 +76,9 @@ func (c *connection) awaitWrites(ctx context.Context, writes []atRiskWrite) (rem
 	}
 	batch := make([]historycheck.Record, len(writes))
 	for i, write := range writes {
-		batch[i] = historycheck.Record{Item: write.item, Kind: historycheck.Await, Scope: historycheck.MajorityScope, ID: write.id, Argument: write.version}
+		batch[i] = historycheck.Record{
+			Item: write.item, Kind: historycheck.Await, Scope: historycheck.MajorityScope, ID: write.id, Argument: write.version,
+		}
 	}
 	c.exchangeBatch(batch)
 	for i := range batch {
@@ -125,7 +127,10 @@ func (r *Run) scanMarkers(ctx context.Context, table uint8, idPrefix string) err
 	return r.scanRows(ctx, table, prefix+idPrefix, func(row client.Row) bool {
 		id, idErr := strconv.ParseUint(strings.TrimPrefix(row.Key, prefix), 10, 64)
 		number, numberErr := strconv.ParseUint(string(row.Value), 10, 32)
-		r.recorder.Append(&historycheck.Record{Item: historycheck.Item{Table: table, Number: uint32(number)}, Kind: historycheck.Marker, ID: id, Position: row.Version})
+		r.recorder.Append(&historycheck.Record{
+			Item: historycheck.Item{Table: table, Number: uint32(number)}, Kind: historycheck.Marker, ID: id,
+			Position: row.Version,
+		})
 		return idErr == nil && numberErr == nil
 	})
 }
@@ -158,7 +163,9 @@ func (r *Run) loadLosses(ctx context.Context) error {
 		if loss.State != "lost" {
 			return fmt.Errorf("LOSSES has %+v although no fence stands", loss)
 		}
-		r.environment.Losses = append(r.environment.Losses, historycheck.Loss{Epoch: loss.Epoch, AfterIndex: loss.AfterIndex, Tables: loss.Tables})
+		r.environment.Losses = append(r.environment.Losses, historycheck.Loss{
+			Epoch: loss.Epoch, AfterIndex: loss.AfterIndex, Tables: loss.Tables,
+		})
 	}
 	return err
 }

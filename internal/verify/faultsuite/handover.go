@@ -11,8 +11,8 @@ import (
 	"github.com/tervola/quorate/internal/verify/historycheck"
 )
 
-// A leader whose group has lost its majority cannot meet the floor of group_strict, so it must hand over. That is a cause
-// for one election, if the leader's log shows this handover. An expired lease or any other resignation is not.
+// A leader whose group has lost its majority cannot meet the floor of group_strict, so it must hand over. That is a
+// cause for one election, if the leader's log shows this handover. An expired lease or any other resignation is not.
 
 // stopsConfirmations reports whether action keeps its nodes from confirming to a leader that is not among them.
 func stopsConfirmations(action string) bool {
@@ -67,7 +67,8 @@ func hasFloorHandover(log string, epoch uint64) bool {
 			placementReason = ""
 		case strings.Contains(line, "another node should lead"):
 			placementReason = findField(reasonPattern, line)
-		case strings.Contains(line, "resigned as write leader") && findField(epochPattern, line) == strconv.FormatUint(epoch, 10):
+		case strings.Contains(line, "resigned as write leader") &&
+			findField(epochPattern, line) == strconv.FormatUint(epoch, 10):
 			return placementReason == "floors" && findField(reasonPattern, line) == "handover"
 		}
 	}

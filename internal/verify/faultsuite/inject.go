@@ -78,7 +78,8 @@ func (r *Run) listMembers() (names []string) {
 	return removeNames(names, r.removedNodes)
 }
 
-// recordPartition adds one element to Partitions, and one to Isolations with the sides that lack a majority of the members.
+// recordPartition adds one element to Partitions, and one to Isolations with the sides that lack a majority of the
+// members.
 func (r *Run) recordPartition(nodes []string) {
 	memberCount, separatedCount := len(r.listMembers()), len(removeNames(nodes, r.removedNodes))
 	var isolated api.NodeSet
@@ -90,7 +91,9 @@ func (r *Run) recordPartition(nodes []string) {
 	}
 	interval := historycheck.Interval{Nodes: isolated, Start: r.getElapsed() + r.tuning.Lease.Duration, End: openEnd}
 	r.environment.Isolations = append(r.environment.Isolations, interval)
-	r.environment.Partitions = append(r.environment.Partitions, historycheck.Interval{Nodes: r.getNodeSet(nodes), Start: r.getElapsed(), End: openEnd})
+	r.environment.Partitions = append(r.environment.Partitions, historycheck.Interval{
+		Nodes: r.getNodeSet(nodes), Start: r.getElapsed(), End: openEnd,
+	})
 }
 
 func (r *Run) getNodeSet(names []string) (nodes api.NodeSet) {
@@ -121,7 +124,9 @@ func (r *Run) auditDisks(names []string) error {
 		if err != nil {
 			return fmt.Errorf("audit the log of %s: %w", node.Name, err)
 		}
-		r.environment.Audits = append(r.environment.Audits, historycheck.DiskAudit{Node: index, Time: r.getElapsed(), Last: last})
+		r.environment.Audits = append(r.environment.Audits, historycheck.DiskAudit{
+			Node: index, Time: r.getElapsed(), Last: last,
+		})
 	}
 	return nil
 }

@@ -66,8 +66,8 @@ func (u *unsafeWrites) observeReply(r *historycheck.Record, user string, nodeCou
 	}
 }
 
-// checkLostWrites requires of each loss that its list holds only clients' writes, unchanged; every one whose gateway has
-// survived; and all of them if it says so. A gateway may take a moment to report.
+// checkLostWrites requires of each loss that its list holds only clients' writes, unchanged; every one whose gateway
+// has survived; and all of them if it says so. A gateway may take a moment to report.
 func (r *Run) checkLostWrites(ctx context.Context) error {
 	for _, loss := range r.environment.Losses {
 		var check LostWriteCheck
@@ -153,12 +153,14 @@ func (r *Run) checkSurvivors(ctx context.Context, list *client.LostWrites, check
 	return nil
 }
 
-// fetchStartTime returns a time of the run that the start of the gateway's process precedes. It is now if that is unknown.
+// fetchStartTime returns a time of the run that the start of the gateway's process precedes. It is now if that is
+// unknown.
 func (r *Run) fetchStartTime(ctx context.Context, gateway int) time.Duration {
 	c := connection{run: r, user: r.users[0], replyTimeout: replyTimeout}
 	defer c.switchGateway()
 	var reply resp.Value
-	if c.dialNode(ctx, r.gateways[gateway].Address, &r.options.Client) == nil && c.sendBytes(resp.AppendCommand(nil, "INFO")) == nil {
+	if c.dialNode(ctx, r.gateways[gateway].Address, &r.options.Client) == nil &&
+		c.sendBytes(resp.AppendCommand(nil, "INFO")) == nil {
 		reply, _ = c.reader.ReadValue() // The uptime is then 0.
 	}
 	_, text, _ := strings.Cut(reply.GetText(), "uptime_in_seconds:")

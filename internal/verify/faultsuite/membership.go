@@ -25,8 +25,8 @@ func restoreDiskAcrossReplacement(s *script) {
 	s.destroyDisks("restore-image", nodes[:1])
 }
 
-// restartOldMajority shrinks the membership while almost half of it is down. Those nodes then start together with an old
-// image of one more, which makes them a majority of the membership that they know.
+// restartOldMajority shrinks the membership while almost half of it is down. Those nodes then start together with an
+// old image of one more, which makes them a majority of the membership that they know.
 func restartOldMajority(s *script) {
 	replicas := s.drawReplicas()
 	if len(s.listMembers())%2 == 0 {

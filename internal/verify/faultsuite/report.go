@@ -51,13 +51,16 @@ func (r *Report) FormatText() string {
 		fmt.Fprintln(table, "\nLOSS IN EPOCH\tRECEIPTS\tFROM SURVIVING GATEWAYS\tLISTED\tCOMPLETE")
 	}
 	for _, check := range r.LostWrites {
-		fmt.Fprintf(table, "%d\t%d\t%d\t%d\t%t\n", check.Epoch, check.ReceiptCount, check.SurvivorCount, check.ListedCount, check.Complete)
+		fmt.Fprintf(table, "%d\t%d\t%d\t%d\t%t\n", check.Epoch, check.ReceiptCount, check.SurvivorCount, check.ListedCount,
+			check.Complete)
 	}
 	fmt.Fprintln(table, "\nPROMISE\tCHECKS\tVIOLATIONS")
 	for _, promise := range slices.Sorted(maps.Keys(r.PromiseResults)) {
-		fmt.Fprintf(table, "%s\t%d\t%d\n", promise, r.PromiseResults[promise].CheckCount, r.PromiseResults[promise].ViolationCount)
+		fmt.Fprintf(table, "%s\t%d\t%d\n", promise, r.PromiseResults[promise].CheckCount,
+			r.PromiseResults[promise].ViolationCount)
 	}
-	fmt.Fprintf(table, "\nSeed %d, %v, %.0f receipts/s.\n", r.Seed, r.Duration.Round(time.Second), float64(r.Counts["write OK"])/r.Duration.Seconds())
+	fmt.Fprintf(table, "\nSeed %d, %v, %.0f receipts/s.\n", r.Seed, r.Duration.Round(time.Second),
+		float64(r.Counts["write OK"])/r.Duration.Seconds())
 	for _, violation := range r.ListViolations() {
 		fmt.Fprintln(table, "VIOLATION", violation)
 	}

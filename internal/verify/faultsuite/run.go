@@ -67,7 +67,8 @@ func (o *Options) Validate() error {
 	_, err := o.findScopes()
 	switch {
 	case o.WriteRate < 1 || o.ConnectionCount < 1:
-		return fmt.Errorf("the rate is %d and the connection count is %d; expected at least 1 of each", o.WriteRate, o.ConnectionCount)
+		return fmt.Errorf("the rate is %d and the connection count is %d; expected at least 1 of each", o.WriteRate,
+			o.ConnectionCount)
 	case o.PipelineDepth < 1 || o.PipelineDepth > maxPipelineDepth:
 		return fmt.Errorf("the pipeline depth is %d; expected 1 to %d", o.PipelineDepth, maxPipelineDepth)
 	case o.UserCount < 0 || o.UserCount > maxUserCount:
@@ -87,7 +88,9 @@ func (o *Options) findScopes() ([]int, error) {
 }
 
 // findIndexes returns the index in elements of each selected name, or every index if none is selected.
-func findIndexes[T any](subject string, elements []T, getName func(T) string, selected []string) (indexes []int, err error) {
+func findIndexes[T any](
+	subject string, elements []T, getName func(T) string, selected []string,
+) (indexes []int, err error) {
 	var names []string
 	for _, element := range elements {
 		names = append(names, getName(element))
@@ -146,7 +149,8 @@ func Start(ctx context.Context, options Options) (r *Run, err error) {
 	if err := options.Validate(); err != nil {
 		return nil, err
 	}
-	options.RecoveryTimeout, options.Logger = cmp.Or(options.RecoveryTimeout, 2*time.Minute), cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	options.RecoveryTimeout, options.Logger = cmp.Or(options.RecoveryTimeout, 2*time.Minute), cmp.Or(options.Logger,
+		slog.New(slog.DiscardHandler))
 	r = &Run{options: options, requestIDRetention: api.RequestIDRetention}
 	if options.Cluster != nil {
 		cluster, err := config.Load(options.Cluster.GetConfigPath())
@@ -192,7 +196,9 @@ func (r *Run) prepareCluster(ctx context.Context) error {
 	for _, node := range status.Nodes {
 		if node.Role == "data" {
 			r.codec.nodeIndexes[node.Name] = uint8(len(r.environment.Nodes))
-			r.environment.Nodes = append(r.environment.Nodes, historycheck.Node{Name: node.Name, Group: node.Group, Address: node.ClientAddress})
+			r.environment.Nodes = append(r.environment.Nodes, historycheck.Node{
+				Name: node.Name, Group: node.Group, Address: node.ClientAddress,
+			})
 		}
 	}
 	r.gateways = r.listGateways()
@@ -210,7 +216,9 @@ func (r *Run) prepareCluster(ctx context.Context) error {
 	if r.options.Cluster == nil && !r.options.HasIntactDisks { // Any single disk may be destroyed at any time.
 		r.environment.HasUnknownDeclarations = true
 		for name := range r.codec.nodeIndexes {
-			r.environment.Wipes = append(r.environment.Wipes, historycheck.Interval{Nodes: r.getNodeSet([]string{name}), End: openEnd})
+			r.environment.Wipes = append(r.environment.Wipes, historycheck.Interval{
+				Nodes: r.getNodeSet([]string{name}), End: openEnd,
+			})
 		}
 	}
 	r.scopes, _ = r.options.findScopes()
@@ -220,7 +228,9 @@ func (r *Run) prepareCluster(ctx context.Context) error {
 	}
 	existing, err := r.Admin.ListTables(ctx)
 	for _, table := range historycheck.Tables {
-		if err == nil && !slices.ContainsFunc(existing, func(settings client.TableSettings) bool { return settings.Name == table.Name }) {
+		if err == nil && !slices.ContainsFunc(existing, func(settings client.TableSettings) bool {
+			return settings.Name == table.Name
+		}) {
 			_, err = r.Admin.CreateTable(ctx, getTableSettings(table))
 		}
 	}

@@ -225,7 +225,9 @@ func (s *script) runStep(step func() error) {
 }
 
 // runCommand repeats an administrative command until it succeeds.
-func runCommand[Argument, Result any](s *script, command func(context.Context, Argument) (Result, error), argument Argument) {
+func runCommand[Argument, Result any](
+	s *script, command func(context.Context, Argument) (Result, error), argument Argument,
+) {
 	if s.err == nil {
 		s.err = s.run.retryUntilSuccess(s.ctx, func() error {
 			_, err := command(s.ctx, argument)

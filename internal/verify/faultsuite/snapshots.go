@@ -22,7 +22,8 @@ func (r *Run) startSnapshotClients(ctx context.Context) {
 		id := uint32(r.options.ConnectionCount + i)
 		random := rand.New(rand.NewPCG(r.options.Seed, uint64(id)+1))
 		c := &loadClient{
-			connection: connection{run: r, id: id, user: drawElement(random, r.users...), replyTimeout: replyTimeout}, random: random,
+			connection: connection{run: r, id: id, user: drawElement(random, r.users...), replyTimeout: replyTimeout},
+			random:     random,
 		}
 		r.clients.Go(func() { c.readSnapshots(ctx) })
 	}

@@ -32,8 +32,10 @@ const (
 
 // requestKinds is drawn from uniformly.
 var requestKinds = []historycheck.Kind{
-	historycheck.Put, historycheck.Put, historycheck.Delete, historycheck.Delete, historycheck.Delete, historycheck.Swap, historycheck.Swap, historycheck.Claim,
-	historycheck.Add, historycheck.Add, historycheck.Add, historycheck.Add, historycheck.Get, historycheck.Range, historycheck.Stale, historycheck.After,
+	historycheck.Put, historycheck.Put, historycheck.Delete, historycheck.Delete, historycheck.Delete, historycheck.Swap,
+	historycheck.Swap, historycheck.Claim,
+	historycheck.Add, historycheck.Add, historycheck.Add, historycheck.Add, historycheck.Get, historycheck.Range,
+	historycheck.Stale, historycheck.After,
 }
 
 // loadClient sends its share of the workload. It uses one scope and one table, because replies arrive in
@@ -114,7 +116,8 @@ func (c *loadClient) drawRequest() historycheck.Record {
 	if request.Kind == historycheck.After && request.Argument == (api.Position{}) {
 		request.Kind = historycheck.Stale
 	}
-	request.IsPointRead = (request.Kind == historycheck.Stale || request.Kind == historycheck.After) && c.random.IntN(2) == 0
+	request.IsPointRead = (request.Kind == historycheck.Stale || request.Kind == historycheck.After) &&
+		c.random.IntN(2) == 0
 	return request
 }
 
@@ -144,7 +147,10 @@ func selectTable(scope uint8, ordinal int) uint8 {
 	tables := []uint8{historycheck.EagerTable, historycheck.LazyTable}
 	switch scope {
 	case historycheck.StrictScope, historycheck.MajorityScope:
-		tables = []uint8{historycheck.StrongTable, historycheck.StrongTable, historycheck.StrongTable, historycheck.LazyTable, historycheck.EagerTable, historycheck.EventTable}
+		tables = []uint8{
+			historycheck.StrongTable, historycheck.StrongTable, historycheck.StrongTable, historycheck.LazyTable,
+			historycheck.EagerTable, historycheck.EventTable,
+		}
 	case historycheck.AllScope:
 		tables = []uint8{historycheck.LazyTable, historycheck.MinimumTable} // Whatever reads a blocked ALL write is blocked too.
 	case historycheck.AsyncScope:

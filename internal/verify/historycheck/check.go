@@ -84,7 +84,8 @@ func (r *Report) addReport(other *Report) {
 		promiseResult := r.getPromiseResult(promise)
 		promiseResult.CheckCount += added.CheckCount
 		promiseResult.ViolationCount += added.ViolationCount
-		promiseResult.Examples = append(promiseResult.Examples, added.Examples[:min(len(added.Examples), maxExampleCount-len(promiseResult.Examples))]...)
+		promiseResult.Examples = append(promiseResult.Examples,
+			added.Examples[:min(len(added.Examples), maxExampleCount-len(promiseResult.Examples))]...)
 	}
 	for name, count := range other.Counts {
 		r.Counts[name] += count
@@ -116,7 +117,9 @@ func Check(directory string, environment *Environment) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	total := checker{Environment: environment, Report: newReport(), order: newRealTimeOrder(environment.Duration), epochs: epochs}
+	total := checker{
+		Environment: environment, Report: newReport(), order: newRealTimeOrder(environment.Duration), epochs: epochs,
+	}
 	for i := range environment.Nodes {
 		total.groups = append(total.groups, environment.GetGroup(uint8(i)))
 	}

@@ -41,13 +41,17 @@ func (f *fixture) addRecord(name string, record Record) {
 }
 
 func (f *fixture) addMarker(name string, position api.Position) {
-	f.records[name+" marker"] = &Record{Item: f.records[name].Item, Kind: Marker, ID: f.records[name].ID, Position: position}
+	f.records[name+" marker"] = &Record{
+		Item: f.records[name].Item, Kind: Marker, ID: f.records[name].ID, Position: position,
+	}
 }
 
 // addFinal adds the rows that the write called name leaves.
 func (f *fixture) addFinal(name string, position api.Position) {
 	r := f.records[name]
-	f.records[name+" final"] = &Record{Item: r.Item, Kind: Final, Position: position, HeadID: r.ID, ShadowID: r.ID, Counter: r.Counter}
+	f.records[name+" final"] = &Record{
+		Item: r.Item, Kind: Final, Position: position, HeadID: r.ID, ShadowID: r.ID, Counter: r.Counter,
+	}
 }
 
 func setInheritedReceipt(r *Record, leader uint8) {
@@ -65,14 +69,19 @@ func newFixture() *fixture {
 	f.addRecord("resend", Record{Kind: Add, ID: 2, Attempt: 1, Position: newPosition(1, 10), Counter: 1})
 	f.addRecord("aborted", Record{Kind: Put, ID: 3, Result: Aborted})
 	f.addRecord("swap", Record{
-		Kind: Swap, ID: 4, Argument: newPosition(1, 10), Position: newPosition(1, 20), Rule: MajorityCluster, ConfirmedBy: 0b011, Flags: Degraded | HasReason,
+		Kind: Swap, ID: 4, Argument: newPosition(1, 10), Position: newPosition(1, 20), Rule: MajorityCluster,
+		ConfirmedBy: 0b011, Flags: Degraded | HasReason,
 	})
 	f.addRecord("conflict", Record{Kind: Swap, ID: 5, Argument: newPosition(1, 10), Result: Conflict})
 	f.addRecord("range", Record{Kind: Range, ID: 6, Position: newPosition(1, 20), HeadID: 4, ShadowID: 4, Counter: 1})
 	f.addRecord("stale", Record{Kind: Stale, ID: 7, Position: newPosition(1, 10), HeadID: 2, ShadowID: 2, Counter: 1})
-	f.addRecord("after", Record{Kind: After, ID: 8, Argument: newPosition(1, 10), Position: newPosition(1, 10), HeadID: 2, ShadowID: 2, Counter: 1})
+	f.addRecord("after", Record{
+		Kind: After, ID: 8, Argument: newPosition(1, 10), Position: newPosition(1, 10), HeadID: 2, ShadowID: 2, Counter: 1,
+	})
 	f.addRecord("other item", Record{Item: Item{Number: 1}, Kind: Put, ID: 9, Position: newPosition(1, 25)})
-	f.addRecord("lost", Record{Kind: Put, ID: 10, Scope: AsyncScope, Position: newPosition(1, 30), Rule: Async, ConfirmedBy: 0b001, Flags: AtRisk})
+	f.addRecord("lost", Record{
+		Kind: Put, ID: 10, Scope: AsyncScope, Position: newPosition(1, 30), Rule: Async, ConfirmedBy: 0b001, Flags: AtRisk,
+	})
 	f.addRecord("read of lost", Record{Kind: Get, ID: 11, Position: newPosition(1, 30), HeadID: 10})
 	f.Audits = []DiskAudit{{Node: 0, Time: f.Duration, Last: newPosition(1, 30)}}
 	f.Wipes = []Interval{{Nodes: 0b001, End: f.Duration}}
@@ -114,7 +123,8 @@ func TestValidHistoryPassesEveryCheck(t *testing.T) {
 	report := newFixture().checkHistory(t, t.TempDir())
 	assert.Empty(t, report.ListViolations())
 	assert.ElementsMatch(t, slices.Collect(maps.Keys(report.PromiseResults)), []Promise{
-		HonestReceipts, ConfirmedOnDisk, FloorRespected, FailuresInert, SingleLeader, OrderedApply, ExactLosses, Serializable, Linearizable, AtMostOnce,
+		HonestReceipts, ConfirmedOnDisk, FloorRespected, FailuresInert, SingleLeader, OrderedApply, ExactLosses, Serializable,
+		Linearizable, AtMostOnce,
 		FinalState, ValidReplies, DeclaredLosses, ReplaysMarked, FinalOutcomes, HonestOutcomes,
 	})
 	assert.Equal(t, 1, report.Counts["acknowledged and lost under ASYNC"])
@@ -150,11 +160,19 @@ func TestEachViolationIsDetected(t *testing.T) {
 		{HonestReceipts, "contradicts the rule", "swap", func(_ *fixture, r *Record) { r.Flags = 0 }},
 		{ConfirmedOnDisk, "ends before the receipt", "", func(f *fixture, _ *Record) { f.Audits[0].Last.Index-- }},
 		{FloorRespected, "no step of scope", "swap", func(_ *fixture, r *Record) { r.Rule = AnyTwoCluster }},
-		{FailuresInert, "every attempt failed", "", func(f *fixture, _ *Record) { f.addMarker("aborted", newPosition(2, 99)) }},
+		{
+			FailuresInert, "every attempt failed", "", func(f *fixture, _ *Record) {
+				f.addMarker("aborted", newPosition(2, 99))
+			},
+		},
 		{FailuresInert, "every attempt failed", "unknown", func(_ *fixture, r *Record) { r.Result = Refused }},
 		{FailuresInert, "read of a failed", "range", func(_ *fixture, r *Record) { r.HeadID = 3 }},
 		{SingleLeader, "also accepted writes", "swap", func(_ *fixture, r *Record) { r.Leader = 2 }},
-		{SingleLeader, "without a majority", "lost", func(f *fixture, r *Record) { f.Isolations = []Interval{{0b001, r.Start, r.End}} }},
+		{
+			SingleLeader, "without a majority", "lost", func(f *fixture, r *Record) {
+				f.Isolations = []Interval{{0b001, r.Start, r.End}}
+			},
+		},
 		{OrderedApply, "partial transaction", "stale", func(_ *fixture, r *Record) { r.ShadowID = 4 }},
 		{OrderedApply, "expected counter", "stale", func(_ *fixture, r *Record) { r.Counter = 0 }},
 		{OrderedApply, "that AFTER names", "after", func(_ *fixture, r *Record) { r.Argument = newPosition(1, 20) }},
@@ -183,7 +201,12 @@ func TestEachViolationIsDetected(t *testing.T) {
 			r.Start = 2 * MaxStaleness
 			r.End = 3 * MaxStaleness
 		}},
-		{Serializable, "had already ended", "other item", func(f *fixture, r *Record) { r.Position.Index = 15; f.addMarker("other item", r.Position) }},
+		{
+			Serializable, "had already ended", "other item", func(f *fixture, r *Record) {
+				r.Position.Index = 15
+				f.addMarker("other item", r.Position)
+			},
+		},
 		{Serializable, "a condition passed", "swap", func(_ *fixture, r *Record) { r.Argument = api.Position{} }},
 		{Serializable, "a condition failed", "conflict", func(_ *fixture, r *Record) { r.Argument = newPosition(2, 28) }},
 		{Linearizable, "no linearization", "miss", func(f *fixture, r *Record) {
@@ -196,7 +219,11 @@ func TestEachViolationIsDetected(t *testing.T) {
 		{AtMostOnce, "OUTCOME denies", "outcome", func(_ *fixture, r *Record) { r.Result = NotFound }},
 		{AtMostOnce, "OUTCOME is committed", "outcome", func(_ *fixture, r *Record) { r.ID = 3 }},
 		{HonestReceipts, "meets an earlier step", "swap", func(_ *fixture, r *Record) { r.ConfirmedBy = 0b111 }},
-		{ConfirmedOnDisk, "both sides", "add", func(f *fixture, r *Record) { f.Partitions = []Interval{{0b100, r.Start, r.End}} }},
+		{
+			ConfirmedOnDisk, "both sides", "add", func(f *fixture, r *Record) {
+				f.Partitions = []Interval{{0b100, r.Start, r.End}}
+			},
+		},
 		{FailuresInert, "ABORTED denies", "resend", func(_ *fixture, r *Record) { r.Result = Aborted }},
 		{ExactLosses, "every step of its scope", "lost", func(_ *fixture, r *Record) {
 			r.Scope = AnyTwoScope
@@ -256,7 +283,8 @@ func TestRepetitionIsAViolationOnEveryTable(t *testing.T) {
 		for _, record := range f.records {
 			record.Item.Table = uint8(table)
 		}
-		assert.Regexp(t, "also took effect at 2:26", f.checkHistory(t, t.TempDir()).PromiseResults[AtMostOnce].Examples, settings.Name)
+		assert.Regexp(t, "also took effect at 2:26", f.checkHistory(t, t.TempDir()).PromiseResults[AtMostOnce].Examples,
+			settings.Name)
 	}
 }
 
@@ -289,7 +317,8 @@ func TestPipelinedCommandsMustUseAnItemInOrder(t *testing.T) {
 	assert.Empty(t, f.checkHistory(t, t.TempDir()).ListViolations())
 }
 
-var savedDirectory = flag.String("history", "", "history directory of a fault suite run for TestSavedHistory (default: a fixture)")
+var savedDirectory = flag.String("history", "",
+	"history directory of a fault suite run for TestSavedHistory (default: a fixture)")
 
 func TestSavedHistory(t *testing.T) {
 	directory := *savedDirectory

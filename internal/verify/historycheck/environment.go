@@ -200,7 +200,8 @@ func (e *Environment) getCluster() api.NodeSet { return api.NodeSet(1)<<len(e.No
 
 func (e *Environment) isDeclaredLost(item Item, position api.Position) bool {
 	return slices.ContainsFunc(e.Losses, func(loss Loss) bool {
-		return loss.Epoch == position.Epoch && position.Index > loss.AfterIndex && slices.Contains(loss.Tables, Tables[item.Table].Name)
+		return loss.Epoch == position.Epoch && position.Index > loss.AfterIndex &&
+			slices.Contains(loss.Tables, Tables[item.Table].Name)
 	})
 }
 

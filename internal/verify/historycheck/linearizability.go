@@ -44,9 +44,13 @@ func (c *checker) checkLinearizable(t *timeline, records []*Record) {
 	var operations []porcupine.Operation
 	for _, w := range t.applied {
 		if w.receipt != nil {
-			operations = append(operations, porcupine.Operation{Input: w.receipt, Call: int64(w.earliest.Start), Return: int64(w.receipt.End)})
+			operations = append(operations, porcupine.Operation{
+				Input: w.receipt, Call: int64(w.earliest.Start), Return: int64(w.receipt.End),
+			})
 		} else if w.earliest != nil {
-			operations = append(operations, porcupine.Operation{Input: w.earliest, Call: int64(w.earliest.Start), Return: math.MaxInt64})
+			operations = append(operations, porcupine.Operation{
+				Input: w.earliest, Call: int64(w.earliest.Start), Return: math.MaxInt64,
+			})
 		}
 	}
 	for _, r := range records {

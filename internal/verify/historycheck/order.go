@@ -37,7 +37,9 @@ type bound struct {
 
 func newRealTimeOrder(duration time.Duration) *realTimeOrder {
 	width := max(minBucketWidth, duration/maxBucketCount)
-	return &realTimeOrder{bucketWidth: width, reached: make([]bound, duration/width+1), limits: make([]bound, duration/width+1)}
+	return &realTimeOrder{
+		bucketWidth: width, reached: make([]bound, duration/width+1), limits: make([]bound, duration/width+1),
+	}
 }
 
 // addEnd states that operation id, which ended at end, is serialized at or after position.

@@ -35,7 +35,8 @@ func (c *checker) checkPipelineOrder(records []*Record) {
 			batches[key] = versions{earlier.written, r.Position}
 		}
 		if hasEarlier {
-			c.expect(PipelineOrder, isOrdered, "earlier commands of the pipeline wrote %v and read %v: %v", earlier.written, earlier.read, r)
+			c.expect(PipelineOrder, isOrdered, "earlier commands of the pipeline wrote %v and read %v: %v", earlier.written,
+				earlier.read, r)
 		}
 	}
 }

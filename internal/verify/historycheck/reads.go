@@ -23,7 +23,8 @@ func (c *checker) checkRead(t *timeline, r *Record) {
 		promise = OrderedApply
 	}
 	w, isDeclaredLost := t.getWrite(r.HeadID), c.isDeclaredLost(r.Item, r.Position)
-	if r.HeadID != 0 && !c.expect(FailuresInert, w.earliest != nil && w.earliest.Start < r.End, "read of a failed or unsent write: %v", r) {
+	if r.HeadID != 0 && !c.expect(FailuresInert, w.earliest != nil && w.earliest.Start < r.End,
+		"read of a failed or unsent write: %v", r) {
 		return
 	}
 	c.expect(promise, r.ReadsOnlyHead() || r.ShadowID == w.getShadowID(), "read of a partial transaction: %v", r)
@@ -35,7 +36,8 @@ func (c *checker) checkRead(t *timeline, r *Record) {
 	case isDeclaredLost && r.HeadID != 0:
 		t.hasHiddenWrite = true
 		c.Counts["read of a lost write"]++
-		c.expect(ExactLosses, c.mayBeDestroyed(w, r), "read of a write that was then lost, although every step of its scope needs a surviving disk: %v", r)
+		c.expect(ExactLosses, c.mayBeDestroyed(w, r),
+			"read of a write that was then lost, although every step of its scope needs a surviving disk: %v", r)
 	default:
 		t.hasHiddenWrite = true
 		c.expect(promise, false, "read of a write whose final position is %v: %v", w.position, r)
@@ -68,7 +70,8 @@ func (c *checker) checkRecency(t *timeline, r *Record) {
 	}
 	if r.Kind == After {
 		// A lost write is included only by a state of its own epoch.
-		isIncluded := !r.Position.Less(r.Argument) && (r.Position.Epoch == r.Argument.Epoch || !c.isDeclaredLost(r.Item, r.Argument))
+		isIncluded := !r.Position.Less(r.Argument) &&
+			(r.Position.Epoch == r.Argument.Epoch || !c.isDeclaredLost(r.Item, r.Argument))
 		c.expect(OrderedApply, isIncluded, "the read lacks the write that AFTER names: %v", r)
 		return
 	}
@@ -85,7 +88,8 @@ func (c *checker) checkRecency(t *timeline, r *Record) {
 		return
 	}
 	successor := t.findSuccessor(r.Position)
-	if nextEpoch := (api.Position{Epoch: r.Position.Epoch + 1}); c.isDeclaredLost(r.Item, r.Position) && nextEpoch.Less(successor) {
+	if nextEpoch := (api.Position{Epoch: r.Position.Epoch + 1}); c.isDeclaredLost(r.Item, r.Position) &&
+		nextEpoch.Less(successor) {
 		successor = nextEpoch // No later epoch has the lost write.
 	}
 	c.order.addStart(r.ID, start, successor)

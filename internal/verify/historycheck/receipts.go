@@ -23,7 +23,8 @@ func (c *checker) checkReceipt(r *Record) {
 	if !c.expect(FloorRespected, step >= 0, "the rule is no step of scope %s: %v", Scopes[r.Scope].Name, r) {
 		return
 	}
-	hasValidFlags := r.Flags.Has(Degraded) == (step > 0) && r.Flags.Has(HasReason) == (step > 0) && r.Flags.Has(AtRisk) == (r.Rule == Async)
+	hasValidFlags := r.Flags.Has(Degraded) == (step > 0) && r.Flags.Has(HasReason) == (step > 0) &&
+		r.Flags.Has(AtRisk) == (r.Rule == Async)
 	c.expect(HonestReceipts, hasValidFlags, "degraded, reason or at_risk contradicts the rule: %v", r)
 	c.expect(HonestReceipts, c.isRuleMet(r), "confirmed_by does not meet the rule: %v", r)
 	c.expect(HonestReceipts, !c.meetsAnyRule(r, Scopes[r.Scope].Steps[:step]), "confirmed_by meets an earlier step: %v", r)
@@ -48,9 +49,11 @@ func (c *checker) meetsAnyRule(r *Record, rules []Rule) bool {
 
 func (c *checker) isRuleMet(r *Record) bool {
 	cluster, group := c.getCluster(), c.groups[r.Leader]
-	return r.Rule.isMet(r.ConfirmedBy, cluster, group, r.Leader) || slices.ContainsFunc(c.Absences, func(absence Interval) bool {
-		return absence.overlaps(r.Start, r.End) && r.Rule.isMet(r.ConfirmedBy, cluster&^absence.Nodes, group&^absence.Nodes, r.Leader)
-	})
+	return r.Rule.isMet(r.ConfirmedBy, cluster, group, r.Leader) ||
+		slices.ContainsFunc(c.Absences, func(absence Interval) bool {
+			return absence.overlaps(r.Start, r.End) &&
+				r.Rule.isMet(r.ConfirmedBy, cluster&^absence.Nodes, group&^absence.Nodes, r.Leader)
+		})
 }
 
 // checkDisks compares a receipt with the next audit of each node that it names.
@@ -76,7 +79,8 @@ func (c *checker) checkLeader(r *Record) {
 		first, last := c.epochs.findEpochRange(r.Start, r.End)
 		hasValidLeader = c.epochs.mayHaveLed(r.Leader, max(first, r.Position.Epoch+1), last)
 	}
-	c.expect(SingleLeader, hasValidLeader, "node %d also accepted writes in the epoch of %v", c.epochs.getSpan(r.Position.Epoch).leader, r)
+	c.expect(SingleLeader, hasValidLeader, "node %d also accepted writes in the epoch of %v",
+		c.epochs.getSpan(r.Position.Epoch).leader, r)
 	wasIsolated := slices.ContainsFunc(c.Isolations, func(isolation Interval) bool {
 		return isolation.containsFirstAttempt(r) && isolation.Nodes.Contains(api.NodeID(r.Leader))
 	})

@@ -18,5 +18,6 @@ func (c *checker) checkSnapshotRead(t *timeline, r *Record) {
 		isRequired := !r.Flags.Has(InDoubt) || (w.wasAcknowledgedBefore(r.IssuedAt) && w.receipt.Rule <= MajorityCluster)
 		return isRequired && w.position.Less(r.Argument)
 	})
-	c.expect(ExactSnapshots, r.Position.Less(r.Argument) && !isMissing, "the read is not the state at %v: %v", r.Argument, r)
+	c.expect(ExactSnapshots, r.Position.Less(r.Argument) && !isMissing, "the read is not the state at %v: %v", r.Argument,
+		r)
 }

@@ -10,7 +10,8 @@ import (
 // checkAppliedWrite verifies that t.applied[index] was allowed to take effect where it did.
 func (c *checker) checkAppliedWrite(t *timeline, index int) {
 	w := t.applied[index]
-	if !c.expect(FailuresInert, w.earliest != nil, "write %d took effect at %v, but every attempt failed: %v", w.id, &w.position, w.request) {
+	if !c.expect(FailuresInert, w.earliest != nil, "write %d took effect at %v, but every attempt failed: %v", w.id,
+		&w.position, w.request) {
 		return
 	}
 	predecessor := t.getWrite(0)
@@ -20,7 +21,8 @@ func (c *checker) checkAppliedWrite(t *timeline, index int) {
 	previous := predecessor.position
 	c.expect(SingleLeader, previous != w.position, "two writes have position %v: %v", &w.position, w.request)
 	if w.request.Kind == Swap {
-		c.expect(Serializable, w.request.Argument == previous, "a condition passed at %v although the version was %v: %v", &w.position, previous, w.request)
+		c.expect(Serializable, w.request.Argument == previous, "a condition passed at %v although the version was %v: %v",
+			&w.position, previous, w.request)
 	}
 	if w.request.Kind == Claim {
 		c.expect(Serializable, predecessor.getShadowID() == 0,
@@ -95,9 +97,11 @@ func (c *checker) checkAttempt(t *timeline, r *Record) {
 func (c *checker) checkLostWrite(r *Record) {
 	c.Counts["acknowledged and lost under "+r.Rule.String()]++
 	index := slices.IndexFunc(c.Wipes, func(wipe Interval) bool {
-		return wipe.overlaps(r.Start, r.End) && r.Rule.isMet(r.ConfirmedBy&wipe.Nodes, c.getCluster(), c.groups[r.Leader], r.Leader)
+		return wipe.overlaps(r.Start, r.End) &&
+			r.Rule.isMet(r.ConfirmedBy&wipe.Nodes, c.getCluster(), c.groups[r.Leader], r.Leader)
 	})
-	if c.expect(ExactLosses, index >= 0, "a write was lost although a disk that its rule needs survived: %v", r) && r.ConfirmedBy&^c.Wipes[index].Nodes != 0 {
+	if c.expect(ExactLosses, index >= 0, "a write was lost although a disk that its rule needs survived: %v", r) &&
+		r.ConfirmedBy&^c.Wipes[index].Nodes != 0 {
 		c.Counts["lost although a node in confirmed_by survived"]++
 	}
 }
@@ -108,8 +112,10 @@ func (c *checker) checkFinalState(t *timeline) {
 	if len(t.applied) > 0 {
 		last = t.applied[len(t.applied)-1]
 	}
-	isEqual := final.HeadID == last.id && final.Position == last.position && final.ShadowID == last.getShadowID() && final.Counter == last.counter
-	c.expect(FinalState, isEqual, "item %+v should end with write %d at %v and counter %d: %v", t.item, last.id, last.position, last.counter, final)
+	isEqual := final.HeadID == last.id && final.Position == last.position && final.ShadowID == last.getShadowID() &&
+		final.Counter == last.counter
+	c.expect(FinalState, isEqual, "item %+v should end with write %d at %v and counter %d: %v", t.item, last.id,
+		last.position, last.counter, final)
 }
 
 // checkConflict verifies that the version in a failed condition had been replaced. The client had
@@ -136,7 +142,8 @@ func (c *checker) checkConflict(t *timeline, r *Record) {
 // hasLostCause reports whether a lost write can have replaced the version in conflict r before successor did.
 func (c *checker) hasLostCause(t *timeline, r *Record, successor api.Position) bool {
 	for _, loss := range c.Losses {
-		if loss.Epoch < r.Argument.Epoch || loss.Epoch >= successor.Epoch || !slices.Contains(loss.Tables, Tables[r.Item.Table].Name) {
+		if loss.Epoch < r.Argument.Epoch || loss.Epoch >= successor.Epoch ||
+			!slices.Contains(loss.Tables, Tables[r.Item.Table].Name) {
 			continue
 		}
 		// Only the leader of that epoch can have read a lost write.
@@ -147,7 +154,8 @@ func (c *checker) hasLostCause(t *timeline, r *Record, successor api.Position) b
 			if w.position.Epoch == loss.Epoch || w.request == nil || w.id == r.ID || w.firstStart >= r.End {
 				continue
 			}
-			if sentEpoch, settledEpoch := c.epochs.findEpochRange(w.firstStart, w.settledAt); sentEpoch <= loss.Epoch && loss.Epoch <= settledEpoch {
+			if sentEpoch, settledEpoch := c.epochs.findEpochRange(w.firstStart, w.settledAt); sentEpoch <= loss.Epoch &&
+				loss.Epoch <= settledEpoch {
 				return true
 			}
 		}
@@ -160,9 +168,11 @@ func (c *checker) checkQuery(t *timeline, r *Record) {
 	switch w := t.getWrite(r.ID); {
 	case r.Kind == Await && r.Result == OK:
 		c.checkReceipt(r)
-		c.expect(ExactLosses, !c.isDeclaredLost(r.Item, r.Argument) && w.position == r.Argument, "AWAIT confirmed a lost write: %v", r)
+		c.expect(ExactLosses, !c.isDeclaredLost(r.Item, r.Argument) && w.position == r.Argument,
+			"AWAIT confirmed a lost write: %v", r)
 	case r.Kind == Await && r.Result == Lost:
-		c.expect(ExactLosses, c.isDeclaredLost(r.Item, r.Argument) && w.position != r.Argument, "AWAIT reported a surviving write as lost: %v", r)
+		c.expect(ExactLosses, c.isDeclaredLost(r.Item, r.Argument) && w.position != r.Argument,
+			"AWAIT reported a surviving write as lost: %v", r)
 	case r.Kind == Outcome || r.Kind == Cancel:
 		c.checkOutcome(w, r)
 	case r.Kind == Reuse:

@@ -117,7 +117,8 @@ func (m mutation) writeOverlay(directory string) (overlayPath string, err error)
 	}
 	mutatedPath, overlayPath := filepath.Join(directory, "mutated.go"), filepath.Join(directory, "overlay.json")
 	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{m.getSourcePath(): mutatedPath}})
-	return overlayPath, errors.Join(err, os.WriteFile(mutatedPath, []byte(mutated), 0o600), os.WriteFile(overlayPath, overlay, 0o600))
+	return overlayPath, errors.Join(err, os.WriteFile(mutatedPath, []byte(mutated), 0o600),
+		os.WriteFile(overlayPath, overlay, 0o600))
 }
 
 // runGo returns the standard output of a go command. An error includes its standard error.
@@ -131,7 +132,8 @@ func runGo(ctx context.Context, arguments ...string) ([]byte, error) {
 
 func (r Runner) runSeeds(ctx context.Context, overlayPath string) (failed []sim.Result, err error) {
 	output, runErr := runGo(ctx, "run", "-exec", memoryLimiter, "-overlay", overlayPath, "./cmd/quorate-verify",
-		"simulate", "--json", "--max-failures", "1", "--count", strconv.Itoa(r.SeedCount), "--parallel", strconv.Itoa(r.WorkerCount))
+		"simulate", "--json", "--max-failures", "1", "--count", strconv.Itoa(r.SeedCount), "--parallel",
+		strconv.Itoa(r.WorkerCount))
 	var summary sim.Summary
 	if err := json.Unmarshal(output, &summary); err != nil {
 		return nil, errors.Join(runErr, err)

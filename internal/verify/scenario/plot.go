@@ -61,7 +61,9 @@ func (s *series) Plot(canvas draw.Canvas, panel *plot.Plot) {
 	}
 	path := make([]vg.Point, len(s.points))
 	for i, point := range s.points {
-		path[i] = vg.Point{X: roundLength(convertX(point.X)), Y: roundLength(convertY(min(max(point.Y, panel.Y.Min), panel.Y.Max)))}
+		path[i] = vg.Point{
+			X: roundLength(convertX(point.X)), Y: roundLength(convertY(min(max(point.Y, panel.Y.Min), panel.Y.Max))),
+		}
 	}
 	s.drawPath(&canvas, path)
 }
@@ -77,7 +79,9 @@ func (s *series) Thumbnail(canvas *draw.Canvas) {
 
 func (s *series) drawPath(canvas *draw.Canvas, path []vg.Point) {
 	if s.isArea {
-		canvas.FillPolygon(s.color, append(path, vg.Point{X: path[len(path)-1].X, Y: canvas.Min.Y}, vg.Point{X: path[0].X, Y: canvas.Min.Y}))
+		canvas.FillPolygon(s.color, append(path, vg.Point{X: path[len(path)-1].X, Y: canvas.Min.Y}, vg.Point{
+			X: path[0].X, Y: canvas.Min.Y,
+		}))
 	} else {
 		canvas.StrokeLines(draw.LineStyle{Color: s.color, Width: 0.9}, path)
 	}
@@ -149,7 +153,9 @@ func (r *Record) buildFaultSeries() *series {
 	var previousEnd float64
 	for _, fault := range r.Load.Settings.Faults {
 		if start, end := fault.Start.Seconds(), (fault.Start + fault.Length).Seconds(); end > previousEnd {
-			area.points = append(area.points, plotter.XYs{{X: start}, {X: start, Y: math.Inf(1)}, {X: end, Y: math.Inf(1)}, {X: end}}...)
+			area.points = append(area.points, plotter.XYs{
+				{X: start}, {X: start, Y: math.Inf(1)}, {X: end, Y: math.Inf(1)}, {X: end},
+			}...)
 			previousEnd = end
 		}
 	}
@@ -252,7 +258,10 @@ func (r *Record) WriteSVG(output io.Writer) error {
 	whole.Fill(whole.Path())
 	whole.FillText(plots[0][0].Title.TextStyle, vg.Point{X: imageWidth / 2, Y: imageHeight - margin},
 		fmt.Sprintf("Scope %s %s: %s", settings.Scope, load, r.describeFaults()))
-	tiles := draw.Tiles{Rows: len(panels), Cols: 1, PadTop: 3 * margin, PadBottom: margin, PadLeft: margin, PadRight: legendWidth, PadY: margin}
+	tiles := draw.Tiles{
+		Rows: len(panels), Cols: 1, PadTop: 3 * margin, PadBottom: margin, PadLeft: margin, PadRight: legendWidth,
+		PadY: margin,
+	}
 	for i, row := range plot.Align(plots, tiles, whole) {
 		plots[i][0].Draw(row[0])
 		legendCanvas := plots[i][0].DataCanvas(row[0])

@@ -114,7 +114,9 @@ func Run(ctx context.Context, cluster *devcluster.Cluster, schedule Schedule, lo
 }
 
 // selectNodes returns the nodes of the leader's group, and a node that is outside it if there is one.
-func selectNodes(ctx context.Context, nodes []devcluster.Node) (leaderGroup []string, observer devcluster.Node, err error) {
+func selectNodes(
+	ctx context.Context, nodes []devcluster.Node,
+) (leaderGroup []string, observer devcluster.Node, err error) {
 	observer = nodes[0]
 	connected, err := client.New(client.Options{Addresses: []string{observer.ClientAddress}})
 	if err != nil {
@@ -140,7 +142,9 @@ func selectNodes(ctx context.Context, nodes []devcluster.Node) (leaderGroup []st
 }
 
 func isDegraded(status *api.ClusterStatus, scopeName string) bool {
-	return slices.ContainsFunc(status.Scopes, func(each api.ScopeStatus) bool { return each.Name == scopeName && each.Degraded })
+	return slices.ContainsFunc(status.Scopes, func(each api.ScopeStatus) bool {
+		return each.Name == scopeName && each.Degraded
+	})
 }
 
 // waitUntilRestored waits for at most restoreTimeout, because the preload saturates the machine and can
@@ -186,7 +190,9 @@ func (s *sampler) collectSamples(ctx context.Context) {
 }
 
 func (s *sampler) addStatus(elapsed float64, status *api.ClusterStatus) {
-	sample := Sample{Time: elapsed, Epoch: status.Epoch, WaitingCount: status.WaitingCount, Degraded: isDegraded(status, s.scopeName)}
+	sample := Sample{
+		Time: elapsed, Epoch: status.Epoch, WaitingCount: status.WaitingCount, Degraded: isDegraded(status, s.scopeName),
+	}
 	for _, node := range status.Nodes {
 		if node.LagMillis > sample.LagMillis {
 			sample.LagMillis = node.LagMillis
@@ -200,7 +206,8 @@ func (s *sampler) addStatus(elapsed float64, status *api.ClusterStatus) {
 	}
 	s.record.Samples = append(s.record.Samples, sample)
 	for _, event := range status.Events {
-		if eventTime := time.UnixMicro(event.UnixMicros).Sub(s.timeZero).Seconds(); event.Scope == s.scopeName && eventTime > s.lastEventTime {
+		if eventTime := time.UnixMicro(event.UnixMicros).Sub(s.timeZero).Seconds(); event.Scope == s.scopeName &&
+			eventTime > s.lastEventTime {
 			s.record.Transitions = append(s.record.Transitions, Transition{eventTime, event})
 			s.lastEventTime = eventTime
 		}

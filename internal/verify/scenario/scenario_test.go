@@ -50,14 +50,19 @@ func TestInvalidScheduleNamesItsCause(t *testing.T) {
 func TestReactionTimesFollowSamplesAndTransitions(t *testing.T) {
 	degrade := api.ScopeEvent{Degraded: true}
 	record := Record{
-		Schedule: Schedule{Name: SlowReplica, HealthyDuration: 70 * time.Second, FaultDuration: 10 * time.Second}, FaultTime: 70,
+		Schedule:    Schedule{Name: SlowReplica, HealthyDuration: 70 * time.Second, FaultDuration: 10 * time.Second},
+		FaultTime:   70,
 		Transitions: []Transition{{Time: 1}, {2, degrade}, {Time: 3}, {70.25, degrade}, {Time: 94}},
 		Samples: []Sample{
-			{Time: 1, Epoch: 1}, {Time: 81, LagMillis: 900, Degraded: true}, {Time: 82, LagMillis: 3, Degraded: true}, {Time: 94, Epoch: 2},
+			{Time: 1, Epoch: 1}, {Time: 81, LagMillis: 900, Degraded: true}, {Time: 82, LagMillis: 3, Degraded: true},
+			{Time: 94, Epoch: 2},
 		},
 	}
 	record.computeReactionTimes()
-	expected := Summary{PeakTransitionsPerMinute: 3, ElectionCount: 1, DegradeDelay: new(0.25), CatchUpTime: new(2.0), RestoreDelay: new(12.0)}
+	expected := Summary{
+		PeakTransitionsPerMinute: 3, ElectionCount: 1, DegradeDelay: new(0.25), CatchUpTime: new(2.0),
+		RestoreDelay: new(12.0),
+	}
 	assert.Equal(t, expected, record.Summary)
 }
 
@@ -76,9 +81,11 @@ func TestTimelineDrawsFailedWritesAndEscapesText(t *testing.T) {
 
 func TestCommandRecordsDegradeOfPausedReplica(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "timeline.svg")
-	command := exec.CommandContext(t.Context(), clustertest.GetProgram("quorate-verify"), "scenario", SlowReplica, "--fault", "pause replica",
+	command := exec.CommandContext(t.Context(), clustertest.GetProgram("quorate-verify"), "scenario", SlowReplica,
+		"--fault", "pause replica",
 		"--groups", "a=3", "--exclude-gateway", "replica", "--rate", "200", "--connections", "10", "--keys", "1000",
-		"--healthy-duration", "1s", "--fault-duration", "3s", "--recovery-duration", "1s", "--json", "--quiet", "--output", path)
+		"--healthy-duration", "1s", "--fault-duration", "3s", "--recovery-duration", "1s", "--json", "--quiet", "--output",
+		path)
 	command.Stderr = t.Output()
 	output, err := command.Output()
 	require.NoError(t, err)

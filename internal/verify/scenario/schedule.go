@@ -51,7 +51,8 @@ func (s *Schedule) Validate() error {
 	case s.Fault != "" && (s.Name == RisingLag || s.Name == Healthy):
 		return fmt.Errorf("scenario %s accepts no other fault, but %q was given", s.Name, s.Fault)
 	case s.SwingPhase != 0 && (s.Name != SwingingLag || s.SwingPhase < sampleInterval):
-		return fmt.Errorf("swing phase is %v in scenario %s; expected at least %v in scenario %s", s.SwingPhase, s.Name, sampleInterval, SwingingLag)
+		return fmt.Errorf("swing phase is %v in scenario %s; expected at least %v in scenario %s", s.SwingPhase, s.Name,
+			sampleInterval, SwingingLag)
 	}
 	_, err := s.listFaults([]string{"leader"})
 	return err

@@ -79,7 +79,8 @@ func (r *Record) computeReactionTimes() {
 	if r.Schedule.Name == Healthy {
 		return
 	}
-	if index := slices.IndexFunc(r.Transitions, func(t Transition) bool { return t.Time >= r.FaultTime }); index >= 0 && r.Transitions[index].Degraded {
+	if index := slices.IndexFunc(r.Transitions, func(t Transition) bool { return t.Time >= r.FaultTime }); index >= 0 &&
+		r.Transitions[index].Degraded {
 		summary.DegradeDelay = new(r.Transitions[index].Time - r.FaultTime)
 	}
 	for _, sample := range r.Samples {
@@ -120,7 +121,8 @@ func (r *Record) FormatText() string {
 		r.describeFaults(), 100*summary.FirstStepShare, r.Load.Summary.TimeoutCount, summary.ElectionCount)
 	text.AddRow("transitions", "%d, at most %d in a minute", len(r.Transitions), summary.PeakTransitionsPerMinute)
 	for _, transition := range r.Transitions[:min(len(r.Transitions), maxPrintedTransitions)] {
-		text.AddRow(fmt.Sprintf("  at %.3f s", transition.Time), "%s (%s): %s", transition.Rule, transition.Replica, transition.Detail)
+		text.AddRow(fmt.Sprintf("  at %.3f s", transition.Time), "%s (%s): %s", transition.Rule, transition.Replica,
+			transition.Detail)
 	}
 	if r.Schedule.Name != Healthy {
 		text.AddRow("reaction", "fault to degrade %s, end of fault to catch-up %s, catch-up to restore %s",
@@ -131,7 +133,8 @@ func (r *Record) FormatText() string {
 			return
 		}
 		text.AddRow(label, "p50 %v, p99 %v, leader %d to %d MiB, waiting up to %d, lag up to %.0f ms",
-			phase.Writes.P50, phase.Writes.P99, phase.MinResidentMiB, phase.MaxResidentMiB, phase.MaxWaitingCount, phase.MaxLagMillis)
+			phase.Writes.P50, phase.Writes.P99, phase.MinResidentMiB, phase.MaxResidentMiB, phase.MaxWaitingCount,
+			phase.MaxLagMillis)
 		if phase.LagDetail != "" {
 			text.AddRow("  slowest replica", "%s", phase.LagDetail)
 		}

@@ -71,7 +71,9 @@ func (s *simulation) submit(n *node, session *gateway.Session, request api.Reque
 	if request.Kind == api.KindWrite {
 		request.Fingerprint = api.ComputeFingerprint(request.Operations)
 	}
-	c := &call{Call: gateway.Call{Request: request, Session: session}, number: len(o.calls) + 1, invokedAt: s.now, rank: noRank}
+	c := &call{
+		Call: gateway.Call{Request: request, Session: session}, number: len(o.calls) + 1, invokedAt: s.now, rank: noRank,
+	}
 	c.process, c.invokedEpoch = p, s.getElectedEpoch()
 	c.Done = func(*gateway.Call) {
 		c.completedAt = s.now

@@ -56,7 +56,9 @@ func (s *adviceScenario) collectTelemetry() {
 }
 
 // runLoad sends bursts of uneven size through the leader, and returns the strict share and the p99 that clients see.
-func (s *adviceScenario) runLoad(scopeText string, seed uint64, duration time.Duration, drawNoise noiseModel) api.AdvicePoint {
+func (s *adviceScenario) runLoad(
+	scopeText string, seed uint64, duration time.Duration, drawNoise noiseModel,
+) api.AdvicePoint {
 	random, leader := rand.New(rand.NewPCG(seed, 0)), s.findLeader().name
 	var writes []*call
 	for elapsed := time.Duration(0); elapsed < duration; elapsed += 5 * time.Millisecond {
@@ -82,7 +84,9 @@ func (s *adviceScenario) runLoad(scopeText string, seed uint64, duration time.Du
 		latencies = append(latencies, write.completedAt-write.invokedAt)
 	}
 	slices.Sort(latencies)
-	return api.AdvicePoint{StrictShare: strictCount / float64(len(writes)), P99Millis: api.ConvertToMillis(latencies[len(writes)*99/100])}
+	return api.AdvicePoint{
+		StrictShare: strictCount / float64(len(writes)), P99Millis: api.ConvertToMillis(latencies[len(writes)*99/100]),
+	}
 }
 
 func (s *adviceScenario) computeAdvice(targetShare float64) api.ScopeAdvice {
@@ -130,7 +134,8 @@ func TestAdviceHoldsInFollowingRun(t *testing.T) {
 			assert.InDelta(t, first.StrictShare, advice.Current.StrictShare, 0.005)
 			require.NotNil(t, advice.TimeoutMillis)
 
-			following := s.runLoad(fmt.Sprintf(adviceScopeFormat, *advice.TimeoutMillis), *adviceSeed, *adviceDuration, test.drawNoise)
+			following := s.runLoad(fmt.Sprintf(adviceScopeFormat, *advice.TimeoutMillis), *adviceSeed, *adviceDuration,
+				test.drawNoise)
 			t.Logf("at 20 ms: estimated %+v, actual %+v; at %g ms: predicted %.4f and %g ms, actual %+v",
 				advice.Current, first, *advice.TimeoutMillis, *advice.StrictShare, *advice.P99Millis, following)
 			assert.InDelta(t, *advice.StrictShare, following.StrictShare, 0.005)
@@ -159,7 +164,9 @@ func TestAdvicePredictsLatencyOfTimeoutBelowAStall(t *testing.T) {
 
 func TestAdviceCountsFaultInProgressAndNamesItsNode(t *testing.T) {
 	s := newAdviceScenario(t)
-	s.runLoad("strict", 1, time.Second, func(*rand.Rand, time.Duration) (string, time.Duration, time.Duration) { return "", 0, 0 })
+	s.runLoad("strict", 1, time.Second, func(*rand.Rand, time.Duration) (string, time.Duration, time.Duration) {
+		return "", 0, 0
+	})
 	s.killNodes("a5")
 	s.runLoad("strict", 1, time.Second, drawMovingStalls)
 	for range 2 { // While the writes wait, and after they have exceeded the longest timeout.

@@ -23,7 +23,9 @@ func newShortRetentionScenario(t *testing.T) (s *scenario, leader, replica strin
 	return newRetentionScenario(t, shortRetention, 0)
 }
 
-func newRetentionScenario(t *testing.T, retention time.Duration, budgetBytes int64) (s *scenario, leader, replica string) {
+func newRetentionScenario(
+	t *testing.T, retention time.Duration, budgetBytes int64,
+) (s *scenario, leader, replica string) {
 	s = newScenario(t, threeNodes)
 	s.config.requestIDMemoryBytes = budgetBytes
 	s.config.requestIDRetention = retention

@@ -69,7 +69,8 @@ func TestBacklogIsSharedAmongTheRelays(t *testing.T) {
 	isConfirmation := matchChannels(matchOneWay(^(leader|prompt), leader), host.ChannelReplication)
 	s.network.addFault(&linkFault{matches: isConfirmation, isBuffering: true})
 	s.runFor(40 * time.Millisecond)
-	// The burst is a backlog only if a2 has not confirmed one frame by the next. Its round trip is close to their distance.
+	// The burst is a backlog only if a2 has not confirmed one frame by the next. Its round trip is close to their
+	// distance.
 	s.network.addFault(&linkFault{
 		matches: matchChannels(matchOneWay(prompt, leader), host.ChannelReplication), isBuffering: true,
 	})

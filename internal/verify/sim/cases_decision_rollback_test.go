@@ -167,8 +167,8 @@ func TestOrphanOutlivesARollbackAndAWipeOfItsDecision(t *testing.T) {
 	s.requireValue("events", "k", "2")
 }
 
-// Only a1 stores the write, and a2 loses its disk, so the write is merged without a decision. The fence must already know,
-// because the leader fails before the lift, and its successor may get no orphan, as in seed 31504776 at 9fcfe96.
+// Only a1 stores the write, and a2 loses its disk, so the write is merged without a decision. The fence must already
+// know, because the leader fails before the lift, and its successor may get no orphan, as in seed 31504776 at 9fcfe96.
 func TestUndecidedMergeGetsItsLossRecordFromTheNextLeader(t *testing.T) {
 	s := newScenario(t, threeByThree)
 	s.confineLog("a1,a2,a3")

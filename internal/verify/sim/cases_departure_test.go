@@ -10,8 +10,8 @@ import (
 	"github.com/tervola/quorate/internal/metadata"
 )
 
-// forgetDeletion removes one of three members. The other two restart without the deletion's commit, but with a membership
-// that shows it. Their disk checks then need the removed member, which is stopped.
+// forgetDeletion removes one of three members. The other two restart without the deletion's commit, but with a
+// membership that shows it. Their disk checks then need the removed member, which is stopped.
 func (s *scenario) forgetDeletion() (removed *node) {
 	leader := s.findLeader()
 	controller := s.nodes[leader.process.control.GetController()]

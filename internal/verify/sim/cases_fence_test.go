@@ -75,7 +75,8 @@ func TestCase11DependencyMergesAfterItsGrantIsAbandoned(t *testing.T) {
 	s := newScenario(t, threeByThree)
 	s.confineLog("a1,a2")
 	version := s.commitWrite("async", newPut("events", "k", "1")).Position
-	s.commitWrite("any_two", newVersionCheck("events", "k", version), newPut("events", "j", "2"), newPut("bookings", "k", "2"))
+	s.commitWrite("any_two", newVersionCheck("events", "k", version), newPut("events", "j", "2"),
+		newPut("bookings", "k", "2"))
 	s.declareLeaderLostWhileReplicaIsDown()
 	s.restartUntilLifted("a2")
 	s.requireValue("events", "k", "1")
@@ -172,7 +173,8 @@ func TestCase26ConditionalWriteToFencedTableIsRefused(t *testing.T) {
 	version := s.commitWrite("", newPut("bookings", "k", "1")).Position
 	_, leader := s.createOrphan(newPut("events", "k", "1"))
 	put := newPut("events", "k", "2")
-	s.requireError(api.CodeRefused, s.startCall(leader, newWrite("majority", newVersionCheck("bookings", "k", version), put)))
+	s.requireError(api.CodeRefused,
+		s.startCall(leader, newWrite("majority", newVersionCheck("bookings", "k", version), put)))
 	s.commitWrite("majority", put)
 }
 

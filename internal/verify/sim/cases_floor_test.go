@@ -31,7 +31,8 @@ func TestHandoverAbortsWriteThatMetNoStep(t *testing.T) {
 	s := newScenario(t, threeByThree)
 	s.killNodes("c3")
 	waiting := s.startCall("b1", newWrite(longAllScope, newPut("bookings", "k", "1")))
-	slow := s.startCall("b1", newWrite("ALL CLUSTER DEGRADE ON (timeout=1s) TO MAJORITY CLUSTER", newPut("bookings", "l", "2")))
+	slow := s.startCall("b1", newWrite("ALL CLUSTER DEGRADE ON (timeout=1s) TO MAJORITY CLUSTER",
+		newPut("bookings", "l", "2")))
 	s.runFor(10 * time.Millisecond)
 	leader := s.findLeader().process
 	leader.engineHost.Post(leader.engine.BeginShutdown)

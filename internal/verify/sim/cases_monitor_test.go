@@ -47,7 +47,9 @@ func TestLeaderWithSlowLinkHandsOverWithoutAnError(t *testing.T) {
 	s := startScenario(t, config)
 	s.killNodes("a2")
 	s.runFor(time.Second)
-	s.network.addFault(&linkFault{matches: func(m *message) bool { return m.sender.node.name == "a1" }, delay: 50 * time.Millisecond})
+	s.network.addFault(&linkFault{
+		matches: func(m *message) bool { return m.sender.node.name == "a1" }, delay: 50 * time.Millisecond,
+	})
 	var writes []*call
 	for start := s.now; s.now-start < 5*time.Second; s.runFor(10 * time.Millisecond) {
 		writes = append(writes, s.startCall("b1", newWrite("strict", newPut("bookings", fmt.Sprint(len(writes)), "1"))))

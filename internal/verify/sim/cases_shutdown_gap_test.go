@@ -15,19 +15,21 @@ import (
 // A handover that waits for a timeout would stop every client's writes for that long.
 func TestHandoverOfAHealthyClusterWaitsForNoTimeout(t *testing.T) {
 	for _, scope := range []string{
-		"strict", "all", "group_strict", "majority", "any_two", "async", "MAJORITY CLUSTER ON visible", "ALL CLUSTER ON visible",
+		"strict", "all", "group_strict", "majority", "any_two", "async", "MAJORITY CLUSTER ON visible",
+		"ALL CLUSTER ON visible",
 	} {
 		t.Run(scope, func(t *testing.T) {
 			s := newScenario(t, threeByThree)
 			var longestGap, receivedAt time.Duration
 			var calls []*call
 			write := func() {
-				calls = append(calls, s.submit(s.findNode("b2"), nil, newWrite(scope, newPut("bookings", fmt.Sprint(len(calls)%7), "v")), func(*call) {
-					if receivedAt != 0 {
-						longestGap = max(longestGap, s.now-receivedAt)
-					}
-					receivedAt = s.now
-				}))
+				calls = append(calls,
+					s.submit(s.findNode("b2"), nil, newWrite(scope, newPut("bookings", fmt.Sprint(len(calls)%7), "v")), func(*call) {
+						if receivedAt != 0 {
+							longestGap = max(longestGap, s.now-receivedAt)
+						}
+						receivedAt = s.now
+					}))
 				s.runFor(time.Millisecond)
 			}
 			for range 50 {
@@ -74,7 +76,8 @@ func (s *scenario) shutDownLeaderUnderLoad(otherScope string) (times handoverTim
 			s.beginShutdown(leader.name)
 		}
 		key := fmt.Sprint(i)
-		calls = append(calls, s.submit(s.findNode("b2"), nil, newWrite("strict", newPut("bookings", key, "v")), recordReceipt))
+		calls = append(calls, s.submit(s.findNode("b2"), nil, newWrite("strict", newPut("bookings", key, "v")),
+			recordReceipt))
 		if otherScope != "" {
 			otherCalls = append(otherCalls, s.startCall("b2", newWrite(otherScope, newPut("sailings", key, "v"))))
 		}

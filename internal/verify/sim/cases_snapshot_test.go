@@ -22,16 +22,19 @@ func (w *workload) takeSnapshots(count int) {
 	if n == nil || w.isStopped {
 		return
 	}
-	w.submit(n, nil, api.Request{Kind: api.KindSnapshot, Snapshot: &api.SnapshotRequest{TTL: 3 * time.Second}}, func(c *call) {
-		for i := 0; i < 6 && c.hasSucceeded(); i++ {
-			read := api.Request{
-				Kind: drawElement(w.random, api.KindGet, api.KindRange), Table: w.drawTableName(), Key: w.drawKey(),
-				Reverse: w.random.drawBool(0.3), Limit: drawElement(w.random, 2, 100),
-				Consistency: api.AtSnapshot, Snapshot: &api.SnapshotRequest{ID: c.Response.GetSnapshotID()},
+	w.submit(n, nil, api.Request{Kind: api.KindSnapshot, Snapshot: &api.SnapshotRequest{TTL: 3 * time.Second}},
+		func(c *call) {
+			for i := 0; i < 6 && c.hasSucceeded(); i++ {
+				read := api.Request{
+					Kind: drawElement(w.random, api.KindGet, api.KindRange), Table: w.drawTableName(), Key: w.drawKey(),
+					Reverse: w.random.drawBool(0.3), Limit: drawElement(w.random, 2, 100),
+					Consistency: api.AtSnapshot, Snapshot: &api.SnapshotRequest{ID: c.Response.GetSnapshotID()},
+				}
+				w.schedule(w.random.drawLogDuration(time.Millisecond, 5*time.Second), func() {
+					w.sendRequest(w.drawGateway(), nil, read)
+				})
 			}
-			w.schedule(w.random.drawLogDuration(time.Millisecond, 5*time.Second), func() { w.sendRequest(w.drawGateway(), nil, read) })
-		}
-	})
+		})
 }
 
 func TestSnapshotsUnderRandomFaults(t *testing.T) {

@@ -128,7 +128,9 @@ func TestScopeThatAnOperatorHoldsIsNotRestored(t *testing.T) {
 	s.runFor(2 * time.Second)
 	resume()
 	s.runFor(3 * time.Second)
-	events := slices.DeleteFunc(s.getLeaderStatus().Events, func(event api.ScopeEvent) bool { return event.Scope != "strict" })
+	events := slices.DeleteFunc(s.getLeaderStatus().Events, func(event api.ScopeEvent) bool {
+		return event.Scope != "strict"
+	})
 	require.Len(t, events, 1)
 	assert.True(t, events[0].Degraded)
 	assert.Equal(t, "operator", events[0].Reason)

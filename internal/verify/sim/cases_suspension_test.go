@@ -44,7 +44,9 @@ func TestWaitingWriteHoldsOnlyItsKeys(t *testing.T) {
 	s.findNode("c3").start()
 	receipt := s.requireSuccess(waiting).Receipt
 	require.Equal(t, "ALL CLUSTER", receipt.Rule)
-	for _, read := range []*call{leaderRead, localRead, s.startCall("c1", newAfterGet("bookings", "held", receipt.Position))} {
+	for _, read := range []*call{
+		leaderRead, localRead, s.startCall("c1", newAfterGet("bookings", "held", receipt.Position)),
+	} {
 		require.Equal(t, receipt.Position, s.requireSuccess(read).Version)
 	}
 	s.runFor(time.Second)
@@ -132,7 +134,8 @@ func TestDependentsOfSuspendedWriteFollowIt(t *testing.T) {
 	}
 	s.requireError(api.CodeConflict, conflict)
 	s.runFor(time.Second)
-	require.Equal(t, api.OutcomeConflict, s.requireSuccess(s.startCall("b1", api.Request{Kind: api.KindOutcome, ID: insert.ID})).Outcome)
+	require.Equal(t, api.OutcomeConflict,
+		s.requireSuccess(s.startCall("b1", api.Request{Kind: api.KindOutcome, ID: insert.ID})).Outcome)
 }
 
 func TestBusyKeyLeavesSuspension(t *testing.T) {

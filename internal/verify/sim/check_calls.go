@@ -57,7 +57,8 @@ func (o *serialOrder) checkCalls() {
 	for _, write := range o.effective {
 		if origin := o.findOrigin(write); origin != nil && !isExpiry(write) && !o.isLateOrphan(write, origin) {
 			if rank := o.observed.findRankBefore(origin.invokedAt); rank >= write.rank {
-				o.fail(CheckerSerializability, "%v took effect at %v, but a call had observed %v before it began", origin, write.version, o.getVersion(rank))
+				o.fail(CheckerSerializability, "%v took effect at %v, but a call had observed %v before it began", origin,
+					write.version, o.getVersion(rank))
 			}
 		}
 	}
@@ -81,14 +82,16 @@ func findEarlierWrite(c *call, writes []*loggedWrite) *loggedWrite {
 }
 
 func (o *serialOrder) checkWriteCall(c *call) {
-	if earlier := findEarlierWrite(c, o.effectiveByID[c.getIdentity()]); earlier != nil && c.hasError(api.CodeConflict, api.CodeAborted) {
+	if earlier := findEarlierWrite(c, o.effectiveByID[c.getIdentity()]); earlier != nil &&
+		c.hasError(api.CodeConflict, api.CodeAborted) {
 		o.fail(CheckerAtMostOnce, "%v was evaluated again after its attempt at %v, which took effect", c, earlier.version)
 	}
 	if !c.hasError(api.CodeConflict) {
 		return
 	}
 	for i := range c.Request.Operations {
-		if operation := &c.Request.Operations[i]; readsKey(*operation) && len(o.listLostRows(c, getOperationKey(operation))) > 0 {
+		if operation := &c.Request.Operations[i]; readsKey(*operation) &&
+			len(o.listLostRows(c, getOperationKey(operation))) > 0 {
 			return
 		}
 	}
@@ -162,7 +165,8 @@ func (o *serialOrder) checkSessionOrder() {
 		}
 		isWrite := c.Request.Kind == api.KindWrite && c.hasSucceeded()
 		for _, earlier := range sessions[c.Session] {
-			if (earlier.rank > c.rank || (earlier.rank == c.rank && isWrite)) && (writesKeyOf(earlier, c) || writesKeyOf(c, earlier)) &&
+			if (earlier.rank > c.rank || (earlier.rank == c.rank && isWrite)) &&
+				(writesKeyOf(earlier, c) || writesKeyOf(c, earlier)) &&
 				(isWrite || o.searchRanks(earlier.rank, c.explains) == noRank) {
 				o.fail(CheckerSessionOrder, "%v was pipelined after %v, but precedes it", c, earlier)
 			}
@@ -182,6 +186,8 @@ func writesKeyOf(writer, other *call) bool {
 	return writer.hasSucceeded() && slices.ContainsFunc(writer.Request.Operations, func(written api.Operation) bool {
 		key := getOperationKey(&written)
 		return written.Kind != api.OpCheck && (coversKey(other, key) ||
-			slices.ContainsFunc(other.Request.Operations, func(used api.Operation) bool { return getOperationKey(&used) == key }))
+			slices.ContainsFunc(other.Request.Operations, func(used api.Operation) bool {
+				return getOperationKey(&used) == key
+			}))
 	})
 }

@@ -15,7 +15,8 @@ func (o *oracle) checkDurability() {
 		switch {
 		case write.isEffective():
 			if o.isNamedByLossRecord(write) {
-				o.fail(CheckerLossRecord, "a loss record in %+v names the write at %v, which took effect", o.state.Losses, write.version)
+				o.fail(CheckerLossRecord, "a loss record in %+v names the write at %v, which took effect", o.state.Losses,
+					write.version)
 			}
 			if write.wasMerged && len(write.receipts) > 0 {
 				o.countEvent("acknowledged_write_merged")
@@ -29,7 +30,8 @@ func (o *oracle) checkDurability() {
 func (o *oracle) checkLossIsPermitted(write *loggedWrite) {
 	for _, receipt := range write.receipts {
 		if !receipt.context.canMinorityMeet(receipt.rule, o.getUnavailableHolders(write)) {
-			o.fail(CheckerDurability, "the write at %v, acknowledged by %s under %s, is lost; of its holders %b, only %b lost their disks",
+			o.fail(CheckerDurability,
+				"the write at %v, acknowledged by %s under %s, is lost; of its holders %b, only %b lost their disks",
 				write.version, receipt.context.leader, receipt.rule, write.holders, write.lostHolders)
 		}
 	}
@@ -58,9 +60,12 @@ func (o *oracle) getDeclaredNodes() api.NodeSet {
 // checkLossWasUnavoidable checks that an operator gave up a holder of write, and that no node has deleted its copy.
 func (o *oracle) checkLossWasUnavoidable(write *loggedWrite) {
 	if write.holders&o.getDeclaredNodes() == 0 && o.getExpiredHolder(write) == 0 {
-		o.fail(CheckerDurability, "the write at %v is lost, but none of its holders %b was declared lost", write.version, write.holders)
+		o.fail(CheckerDurability, "the write at %v is lost, but none of its holders %b was declared lost", write.version,
+			write.holders)
 	}
-	for _, n := range o.listMembers(func(n *node) bool { return (write.originalHolders &^ write.lostHolders).Contains(n.index) }) {
+	for _, n := range o.listMembers(func(n *node) bool {
+		return (write.originalHolders &^ write.lostHolders).Contains(n.index)
+	}) {
 		if n.unmountedDisk == nil && !n.disk.holdsWrite(write.version) {
 			o.fail(CheckerDurability, "%s has deleted its copy of the lost write at %v", n, write.version)
 		}
@@ -98,7 +103,9 @@ func (o *oracle) wasRemountDeclaredLost(write *loggedWrite) bool {
 func (o *oracle) isNamedByLossRecord(write *loggedWrite) bool {
 	return slices.ContainsFunc(o.state.Losses, func(loss metadata.Loss) bool {
 		return loss.Epoch == write.version.Epoch && loss.AfterIndex < write.version.Index &&
-			slices.ContainsFunc(write.entry.Writes, func(keyWrite logentry.Write) bool { return slices.Contains(loss.Tables, keyWrite.Table) })
+			slices.ContainsFunc(write.entry.Writes, func(keyWrite logentry.Write) bool {
+				return slices.Contains(loss.Tables, keyWrite.Table)
+			})
 	})
 }
 

@@ -33,7 +33,9 @@ func (s *simulation) observeFences(state *metadata.State) {
 	}
 }
 
-func (s *simulation) checkFenceExpiry(fence *metadata.Fence, age time.Duration) (leader api.NodeSet, tables []api.TableID) {
+func (s *simulation) checkFenceExpiry(
+	fence *metadata.Fence, age time.Duration,
+) (leader api.NodeSet, tables []api.TableID) {
 	for _, grant := range fence.Grants {
 		if !grant.Rule.Async {
 			continue

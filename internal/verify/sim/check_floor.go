@@ -78,5 +78,6 @@ func (o *oracle) checkStatedRule(leader *process, c *call, response *api.Respons
 			return
 		}
 	}
-	o.fail(CheckerOutcome, "%v gets rule %q for %v, which nodes %b do not meet", c, stated.Rule, response.Version, confirmed)
+	o.fail(CheckerOutcome, "%v gets rule %q for %v, which nodes %b do not meet", c, stated.Rule, response.Version,
+		confirmed)
 }

@@ -38,8 +38,8 @@ func (s *simulation) readLostWrites(epoch uint64) lostlist.List {
 	return list
 }
 
-// requireReports waits for the gateways' reports, unless structureVersion differs from version. It returns an OUTCOME for
-// each write that may be in one.
+// requireReports waits for the gateways' reports, unless structureVersion differs from version. It returns an OUTCOME
+// for each write that may be in one.
 func (s *simulation) requireReports(version int) (queries []api.Request) {
 	owesReport := func(n *node) bool { return n.hasGateway() && n.process.gateway.MayOweReport() }
 	s.requireProgress("end every report of lost writes", func() bool {
@@ -77,7 +77,9 @@ func (o *oracle) checkLostWriteLists() {
 			}
 			continue
 		}
-		hasOtherLoss := slices.ContainsFunc(o.state.Losses, func(l metadata.Loss) bool { return l.Epoch == loss.Epoch && !l.IsListed })
+		hasOtherLoss := slices.ContainsFunc(o.state.Losses, func(l metadata.Loss) bool {
+			return l.Epoch == loss.Epoch && !l.IsListed
+		})
 		for _, write := range list.Writes {
 			isAcknowledged := slices.ContainsFunc(calls, func(c *call) bool { return c.matchesLostWrite(&write) })
 			if !isAcknowledged || o.writes[write.Position].isEffective() {
@@ -104,7 +106,9 @@ func (o *oracle) checkLostWriteLists() {
 }
 
 func (o *oracle) checkLostCall(c *call, loss *metadata.Loss, list *lostlist.List, mustReport bool) {
-	if !slices.ContainsFunc(loss.Gateways, func(g metadata.Gateway) bool { return g.GatewayID == c.process.getGatewayID() }) {
+	if !slices.ContainsFunc(loss.Gateways, func(g metadata.Gateway) bool {
+		return g.GatewayID == c.process.getGatewayID()
+	}) {
 		o.fail(CheckerLostWrites, "%v is lost, but %+v lacks its gateway", c, loss)
 	}
 	if !c.isInList(list) {
@@ -133,7 +137,9 @@ func (o *oracle) checkLostOutcome(c *call) {
 
 // isInList compares only positions. Of the calls that share one, the list describes one.
 func (c *call) isInList(list *lostlist.List) bool {
-	return slices.ContainsFunc(list.Writes, func(w lostlist.Write) bool { return w.Position == c.Response.GetAcknowledged() })
+	return slices.ContainsFunc(list.Writes, func(w lostlist.Write) bool {
+		return w.Position == c.Response.GetAcknowledged()
+	})
 }
 
 func (c *call) matchesLostWrite(write *lostlist.Write) bool {

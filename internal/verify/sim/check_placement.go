@@ -20,7 +20,9 @@ func (s *simulation) requireGroupFloor() {
 	}
 	// The restarted nodes become certain of their logs, and the grants widen.
 	s.runFor(2 * time.Second)
-	index := slices.IndexFunc(s.state.ListClientTables(), func(table metadata.Table) bool { return table.MinimumRule == "" })
+	index := slices.IndexFunc(s.state.ListClientTables(), func(table metadata.Table) bool {
+		return table.MinimumRule == ""
+	})
 	if index < 0 || !s.isRecovered() {
 		return
 	}

@@ -103,7 +103,8 @@ func (o *serialOrder) checkRead(c *call) {
 	if response.InDoubt {
 		o.countEvent("read_in_doubt")
 		if !o.fencedTables[string(c.Request.Table)] || !o.explainsInDoubtRead(c, observed, minRank) {
-			o.fail(checker, "%v: the table was never fenced, or a row is not explained by missing orphans after %v", c, o.getVersion(minRank))
+			o.fail(checker, "%v: the table was never fenced, or a row is not explained by missing orphans after %v", c,
+				o.getVersion(minRank))
 		}
 		return
 	}
@@ -128,7 +129,9 @@ func (o *serialOrder) explainsInDoubtRead(c *call, observed map[tableKey]row, mi
 			count--
 		}
 		isInitial := count == 0 && state == row{}
-		if !isInitial && !slices.ContainsFunc(states[max(count-1, 0):], func(later keyState) bool { return later.row == state }) {
+		if !isInitial && !slices.ContainsFunc(states[max(count-1, 0):], func(later keyState) bool {
+			return later.row == state
+		}) {
 			return false
 		}
 	}

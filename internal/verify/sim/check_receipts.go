@@ -32,7 +32,8 @@ func (o *oracle) checkSingleLease(p *process) {
 		if o.clockFaults.breaksLeaseOf(n) {
 			continue
 		}
-		if other != nil && other != p && other.holdsLease() && other.engine.GetLeaderStatus() != nil && p.engine.GetLeaderStatus() != nil {
+		if other != nil && other != p && other.holdsLease() && other.engine.GetLeaderStatus() != nil &&
+			p.engine.GetLeaderStatus() != nil {
 			o.fail(CheckerSingleLeader, "%s (epoch %d) and %s (epoch %d) both lead with a lease",
 				p.node, p.engineView.State.Epoch, n, other.engineView.State.Epoch)
 		}
@@ -50,12 +51,14 @@ func (o *oracle) observeReplies(leader *process, receiver *node, payload []byte)
 			continue // It is no receipt, and reaches no client.
 		}
 		c := receiver.findCall(batch.Stream.Run, response.Tag)
-		if elected := o.getElectedEpoch(); response.Error == nil && epoch < elected && !o.isLateReplyPermitted(leader, c, response) {
+		if elected := o.getElectedEpoch(); response.Error == nil && epoch < elected &&
+			!o.isLateReplyPermitted(leader, c, response) {
 			if c != nil && o.clockFaults.breaksLeaseOf(leader.node) && forward.IsUnconfirmed(response, batch.UnconfirmedTag) {
 				c.lateTag = response.Tag
 				continue
 			}
-			o.fail(CheckerSingleLeader, "%s sends %q in epoch %d after the election for epoch %d", leader.node, formatResponse(response), epoch, elected)
+			o.fail(CheckerSingleLeader, "%s sends %q in epoch %d after the election for epoch %d", leader.node,
+				formatResponse(response), epoch, elected)
 		}
 		if c != nil {
 			c.servedEpoch = epoch
@@ -98,7 +101,8 @@ func (o *oracle) checkReceipt(leader *process, c *call, receipt *api.Receipt) {
 	}
 	confirmed := o.checkHolders(leader, receipt.ConfirmedBy, write)
 	if receipt.AtRisk != (receipt.Rule == "ASYNC") {
-		o.fail(CheckerReceipt, "the receipt for %v has rule %s and at_risk=%t", receipt.Position, receipt.Rule, receipt.AtRisk)
+		o.fail(CheckerReceipt, "the receipt for %v has rule %s and at_risk=%t", receipt.Position, receipt.Rule,
+			receipt.AtRisk)
 	}
 	o.checkReceiptLeader(leader, receipt)
 	// The receipt for a gateway's own resend is not marked as replayed.
@@ -128,7 +132,8 @@ func (o *oracle) checkReceipt(leader *process, c *call, receipt *api.Receipt) {
 			return
 		}
 	}
-	o.fail(checker, "%v gets %q from %s, with a rule that %s", c, formatResponse(&api.Response{Receipt: *receipt}), leader.node, cause)
+	o.fail(checker, "%v gets %q from %s, with a rule that %s", c, formatResponse(&api.Response{Receipt: *receipt}),
+		leader.node, cause)
 }
 
 // checkHolders checks that the nodes in slots have stored write, and returns their indexes.
@@ -148,12 +153,14 @@ func (o *oracle) checkHolders(leader *process, slots api.NodeSet, write *loggedW
 func (o *oracle) checkReceiptLeader(leader *process, receipt *api.Receipt) {
 	expected := leader.node.slot
 	for _, start := range leader.engineView.State.History {
-		if start.Epoch == receipt.Position.Epoch && receipt.Rule != "ASYNC" && !strings.Contains(receipt.Rule, "ORIGIN_GROUP") {
+		if start.Epoch == receipt.Position.Epoch && receipt.Rule != "ASYNC" &&
+			!strings.Contains(receipt.Rule, "ORIGIN_GROUP") {
 			expected = start.Leader
 		}
 	}
 	if receipt.Leader != expected {
-		o.fail(CheckerReceipt, "the receipt for %v under %s names leader %d, expected %d", receipt.Position, receipt.Rule, receipt.Leader, expected)
+		o.fail(CheckerReceipt, "the receipt for %v under %s names leader %d, expected %d", receipt.Position, receipt.Rule,
+			receipt.Leader, expected)
 	}
 }
 
@@ -172,7 +179,9 @@ func findScopeName(state *metadata.State, request *api.Request) string {
 	case request.Kind == api.KindAwait:
 		return "majority"
 	}
-	written := max(slices.IndexFunc(request.Operations, func(operation api.Operation) bool { return operation.Kind != api.OpCheck }), 0)
+	written := max(slices.IndexFunc(request.Operations, func(operation api.Operation) bool {
+		return operation.Kind != api.OpCheck
+	}), 0)
 	if table := state.FindTable(string(request.Operations[written].Table)); table != nil {
 		return table.DefaultScope
 	}

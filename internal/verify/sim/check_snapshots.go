@@ -17,7 +17,8 @@ func (o *serialOrder) checkSnapshot(c *call) {
 	}
 	c.rank = o.findSnapshotRank(c.Response.Version)
 	if minRank := o.observed.findRankBefore(c.invokedAt); c.rank < minRank {
-		o.fail(CheckerSnapshot, "%v has position %v, but a call had observed %v before it began", c, c.Response.Version, o.getVersion(minRank))
+		o.fail(CheckerSnapshot, "%v has position %v, but a call had observed %v before it began", c, c.Response.Version,
+			o.getVersion(minRank))
 	}
 }
 

@@ -46,7 +46,8 @@ func (o *oracle) replaySerialOrder() *serialOrder {
 		}
 	}
 	slices.SortFunc(order.effective, func(left, right *loggedWrite) int {
-		return cmp.Or(cmp.Compare(left.version.Epoch, right.version.Epoch), cmp.Compare(left.version.Index, right.version.Index))
+		return cmp.Or(cmp.Compare(left.version.Epoch, right.version.Epoch),
+			cmp.Compare(left.version.Index, right.version.Index))
 	})
 	for i, write := range order.effective {
 		write.rank = i + 1
@@ -80,7 +81,8 @@ func (o *serialOrder) findOrigin(write *loggedWrite) *call {
 // ABORTED does not count: it may answer a resend after the write was lost.
 func (o *serialOrder) mayHaveCommitted(write *loggedWrite) bool {
 	return slices.ContainsFunc(o.attempts[write.getIdentity()], func(c *call) bool {
-		return c.invokedAt <= write.loggedAt && (c.mayHaveEffect() || (c.servedEpoch > write.version.Epoch && c.hasError(api.CodeConflict, api.CodeAborted)))
+		return c.invokedAt <= write.loggedAt &&
+			(c.mayHaveEffect() || (c.servedEpoch > write.version.Epoch && c.hasError(api.CodeConflict, api.CodeAborted)))
 	})
 }
 
@@ -89,7 +91,8 @@ func (o *serialOrder) replayExpiry(write *loggedWrite) {
 		key := o.getWrittenKey(&write.entry.Writes[i])
 		current := o.model.getState(key, write.rank)
 		if deleted := &write.entry.Writes[i]; !deleted.IsExpiry() || string(deleted.Value) != current.value {
-			o.fail(CheckerSerializability, "entry %v expires %v with the value %.40q and the expiry time %d, but its state is %v",
+			o.fail(CheckerSerializability,
+				"entry %v expires %v with the value %.40q and the expiry time %d, but its state is %v",
 				write.version, key, deleted.Value, deleted.ExpiresAt, current.row)
 		}
 		if current.expiresAfter == 0 || current.expiresAfter > write.loggedAt {
@@ -122,7 +125,8 @@ func (o *serialOrder) replayTransaction(write *loggedWrite) {
 		o.model[key] = append(o.model[key], state)
 	}
 	for _, c := range o.attempts[id] {
-		if receipt := &c.Response.Receipt; receipt.Position == write.version && !slices.Equal(receipt.Results, result.results) {
+		if receipt := &c.Response.Receipt; receipt.Position == write.version &&
+			!slices.Equal(receipt.Results, result.results) {
 			o.fail(CheckerSerializability, "%v: expected results %v", c, result.results)
 		}
 	}

@@ -48,7 +48,9 @@ func getGroupName(index int) string { return string(rune('a' + index)) }
 func (t topology) listMembers() (members []metadata.Member) {
 	for group := range t.groupCount {
 		for number := range t.groupSize {
-			members = append(members, metadata.Member{Name: fmt.Sprint(getGroupName(group), number+1), Group: getGroupName(group)})
+			members = append(members, metadata.Member{
+				Name: fmt.Sprint(getGroupName(group), number+1), Group: getGroupName(group),
+			})
 		}
 	}
 	if t.hasWitness {
@@ -93,9 +95,11 @@ var requestIDBudgets = []int64{0, 200, 0, api.RequestIDMemoryBytes}
 
 func drawClusterConfig(random randomSource) clusterConfig {
 	config := clusterConfig{
-		topology:           drawElement(random, randomTopologies...),
-		engine:             drawEngineOptions(random),
-		gateway:            gateway.Options{MinReplyAllowance: drawElement(random, 0, 1, 100), WindowBytes: drawElement(random, 0, 0, 256)},
+		topology: drawElement(random, randomTopologies...),
+		engine:   drawEngineOptions(random),
+		gateway: gateway.Options{
+			MinReplyAllowance: drawElement(random, 0, 1, 100), WindowBytes: drawElement(random, 0, 0, 256),
+		},
 		linkDelay:          random.drawLogDuration(50*time.Microsecond, 3*time.Millisecond),
 		groupDelay:         drawElement(random, 0, time.Millisecond, 15*time.Millisecond),
 		diskDelay:          random.drawLogDuration(100*time.Microsecond, 4*time.Millisecond),
@@ -131,7 +135,8 @@ func drawEngineOptions(random randomSource) engine.Options {
 	replication.FanOut = drawElement(random, randomFanOuts...)
 	replication.SeparatesGroups = random.drawBool(0.2)
 	options.Rebuild = rebuild.Options{ChunkBytes: drawElement[int64](random, 256, 4096), WindowChunks: 4}
-	options.Monitor.Policy = drawElement(random, monitor.PolicyPredictive, monitor.PolicyPredictive, monitor.PolicyTimeoutOnly)
+	options.Monitor.Policy = drawElement(random, monitor.PolicyPredictive, monitor.PolicyPredictive,
+		monitor.PolicyTimeoutOnly)
 	options.BatchInterval = drawElement(random, options.BatchInterval, 3*time.Millisecond)
 	options.MaxBatchBytes = drawElement(random, 64, 512, options.MaxBatchBytes)
 	options.Compression = drawElement(random, logentry.CompressionNone, logentry.CompressionS2)

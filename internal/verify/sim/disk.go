@@ -25,7 +25,9 @@ func newDisk(n *node) *disk {
 	storeDisk := kvstore.NewMemoryDisk()
 	storeDisk.RequestIDRetention = n.simulation.config.getRequestIDRetention()
 	storeDisk.RequestIDMemoryBytes = n.simulation.config.requestIDMemoryBytes
-	return &disk{control: control.NewMemoryDisk(), log: &modelLog{node: n, orphans: map[uint64][]logentry.Frame{}}, store: storeDisk}
+	return &disk{
+		control: control.NewMemoryDisk(), log: &modelLog{node: n, orphans: map[uint64][]logentry.Frame{}}, store: storeDisk,
+	}
 }
 
 func (d *disk) clone() (*disk, error) {

@@ -63,7 +63,8 @@ var faultKinds = []faultKind{
 }
 
 var triggerEvents = []string{
-	"failover_started", "leader_elected", "fence_created", "grant_widened", "grant_narrowed", "abort_logged", "log_truncated",
+	"failover_started", "leader_elected", "fence_created", "grant_widened", "grant_narrowed", "abort_logged",
+	"log_truncated",
 	"orphan_merged", "fence_lifted", "overlay_spilled", "rebuild_finished", "incarnation_started", "controller_elected",
 }
 

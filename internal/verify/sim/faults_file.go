@@ -220,7 +220,8 @@ func (n *node) recordOldImage() {
 	if !n.simulation.checkError("read the disks of "+n.name, errors.Join(imageErr, unmountedErr)) {
 		return
 	}
-	if image != nil && unmounted != nil && image.Stamp.Less(unmounted.Stamp) && image.Incarnation == unmounted.Incarnation {
+	if image != nil && unmounted != nil && image.Stamp.Less(unmounted.Stamp) &&
+		image.Incarnation == unmounted.Incarnation {
 		n.refutedIncarnations = append(n.refutedIncarnations, image.Incarnation)
 	}
 }

@@ -79,7 +79,9 @@ func (f *faultInjector) limitLink(target *node) {
 func (f *faultInjector) confineLog(leader *node, duration time.Duration) {
 	f.tracef("fault: confine the log")
 	side := f.drawSide(leader)
-	heal := f.network.addFault(&linkFault{matches: matchChannels(matchOneWay(side, ^side), host.ChannelReplication), lossProbability: 1})
+	heal := f.network.addFault(&linkFault{
+		matches: matchChannels(matchOneWay(side, ^side), host.ChannelReplication), lossProbability: 1,
+	})
 	for range 4 {
 		f.schedule(f.random.drawDuration(0, duration), f.startBurst)
 	}

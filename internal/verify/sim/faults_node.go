@@ -128,7 +128,8 @@ func (s *simulation) findDamaged(lost, removed *node) (damaged api.NodeSet, isMi
 			damaged = damaged.With(n.slot)
 		}
 	}
-	return damaged, 2*damaged.Count() < members.Count() && 2*(damaged&s.state.GetReplicas()).Count() < max(dataNodes.Count(), 3)
+	return damaged, 2*damaged.Count() < members.Count() &&
+		2*(damaged&s.state.GetReplicas()).Count() < max(dataNodes.Count(), 3)
 }
 
 func (s *simulation) meetsLogGrant(slots api.NodeSet) bool {

@@ -138,7 +138,8 @@ func (f *faultInjector) confineToMajority(target *node, duration time.Duration) 
 // toleratesRollback reports whether target's would be the only faulty disk. It may hold the only current log.
 func (s *simulation) toleratesRollback(target *node) bool {
 	isFaulty := func(n *node) bool {
-		return n != target && n.isDamaged() && (!n.getMember().Adding || n.lostIncarnation != 0 || n.isDeclaredLost || n.isRolledBack)
+		return n != target && n.isDamaged() &&
+			(!n.getMember().Adding || n.lostIncarnation != 0 || n.isDeclaredLost || n.isRolledBack)
 	}
 	_, isMinority := s.findDamaged(target, nil)
 	return isMinority && len(s.listMembers(isFaulty)) == 0

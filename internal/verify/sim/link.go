@@ -16,8 +16,8 @@ const (
 	messageHeaderBytes = 8
 )
 
-// limitedLink bounds the bytes per second that one node receives, or sends. As with TCP, each connection has its own queue, the
-// busy connections share the bandwidth equally, and a message is delivered when its last byte has arrived.
+// limitedLink bounds the bytes per second that one node receives, or sends. As with TCP, each connection has its own
+// queue, the busy connections share the bandwidth equally, and a message is delivered when its last byte has arrived.
 type limitedLink struct {
 	simulation     *simulation
 	bytesPerSecond float64

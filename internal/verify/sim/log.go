@@ -44,7 +44,9 @@ func (l *modelLog) getLast() api.Position {
 
 // findFrameOffset returns the offset of the first frame that ends at or after index, and whether it ends there.
 func findFrameOffset(frames []logentry.Frame, index uint64) (int, bool) {
-	return slices.BinarySearchFunc(frames, index, func(frame logentry.Frame, index uint64) int { return cmp.Compare(frame.LastIndex, index) })
+	return slices.BinarySearchFunc(frames, index, func(frame logentry.Frame, index uint64) int {
+		return cmp.Compare(frame.LastIndex, index)
+	})
 }
 
 func readFrames(frames []logentry.Frame, index uint64, maxBytes int) []logentry.Frame {

@@ -42,7 +42,9 @@ func (s *simulation) declareLost(target *node) {
 // declareAwaitedNodeLost waits for a fence, and then gives up one of its nodes, which may be intact.
 func (f *faultInjector) declareAwaitedNodeLost(*node) {
 	target := f.drawMember(func(n *node) bool {
-		return slices.ContainsFunc(f.state.Fences, func(fence metadata.Fence) bool { return fence.GetEligible().Contains(n.slot) })
+		return slices.ContainsFunc(f.state.Fences, func(fence metadata.Fence) bool {
+			return fence.GetEligible().Contains(n.slot)
+		})
 	})
 	switch {
 	case f.isStopped:
@@ -55,7 +57,9 @@ func (f *faultInjector) declareAwaitedNodeLost(*node) {
 }
 
 func (f *faultInjector) requestSwitchover(*node) {
-	f.sendRequest(f.drawGateway(), nil, api.Request{Kind: api.KindSwitchover, Key: []byte(f.drawMember((*node).isDataNode).name)})
+	f.sendRequest(f.drawGateway(), nil, api.Request{
+		Kind: api.KindSwitchover, Key: []byte(f.drawMember((*node).isDataNode).name),
+	})
 }
 
 // addMember does nothing beside a damaged node, because the new one is a second member without data.
@@ -63,7 +67,9 @@ func (f *faultInjector) addMember(*node) {
 	if len(f.listMembers((*node).isDamaged)) == 0 {
 		f.addedNodeCount++
 		group := getGroupName(f.random.IntN(f.config.topology.groupCount + 1))
-		f.propose(metadata.Command{AddMember: &metadata.Member{Name: fmt.Sprint(group, 10+f.addedNodeCount), Group: group}}, nil)
+		f.propose(metadata.Command{
+			AddMember: &metadata.Member{Name: fmt.Sprint(group, 10+f.addedNodeCount), Group: group},
+		}, nil)
 	}
 }
 
@@ -89,8 +95,12 @@ func (f *faultInjector) changeScope(*node) {
 	}
 	name := drawElement(f.random, "strict", "group_strict", customScopeName)
 	f.propose(drawElement(f.random,
-		metadata.Command{AlterScope: definition}, metadata.Command{AlterScope: definition}, metadata.Command{DropScope: customScopeName},
-		metadata.Command{DegradeScope: &metadata.NamedScope{Name: name}}, metadata.Command{DegradeScope: &metadata.NamedScope{Name: name}},
+		metadata.Command{AlterScope: definition}, metadata.Command{AlterScope: definition}, metadata.Command{
+			DropScope: customScopeName,
+		},
+		metadata.Command{DegradeScope: &metadata.NamedScope{Name: name}}, metadata.Command{
+			DegradeScope: &metadata.NamedScope{Name: name},
+		},
 		metadata.Command{RestoreScope: name},
 	), nil)
 }
@@ -103,7 +113,11 @@ func (f *faultInjector) changeTable(*node) {
 		f.propose(metadata.Command{DropTable: name}, nil)
 	case choice == 1:
 		settings := drawTable(f.random, name)
-		f.propose(metadata.Command{AlterTable: &metadata.AlterTable{Name: name, DefaultScope: &settings.DefaultScope, GrantThreshold: &settings.GrantThreshold}}, nil)
+		f.propose(metadata.Command{
+			AlterTable: &metadata.AlterTable{
+				Name: name, DefaultScope: &settings.DefaultScope, GrantThreshold: &settings.GrantThreshold,
+			},
+		}, nil)
 	default:
 		f.addedTableCount++
 		f.propose(metadata.Command{CreateTable: new(drawTable(f.random, fmt.Sprint("t", 10+f.addedTableCount)))}, nil)

@@ -101,8 +101,9 @@ func newOracle(s *simulation) oracle {
 	return oracle{
 		simulation: s, frames: map[api.Position]*loggedFrame{}, writes: map[api.Position]*loggedWrite{},
 		appliedVersions: map[string]api.Position{},
-		appliedFrames:   map[uint64]*loggedFrame{}, fencedTables: map[string]bool{}, controlStates: map[uint64]*metadata.State{},
-		tables: map[api.TableID]metadata.Table{}, frameTimes: map[api.Position]int64{},
+		appliedFrames:   map[uint64]*loggedFrame{}, fencedTables: map[string]bool{},
+		controlStates: map[uint64]*metadata.State{},
+		tables:        map[api.TableID]metadata.Table{}, frameTimes: map[api.Position]int64{},
 		lostWriteTables: map[api.TableID]bool{},
 	}
 }
@@ -140,13 +141,15 @@ func (o *oracle) observeDurableFrame(n *node, previous api.Position, frame *loge
 		o.frames[position] = logged
 		o.checkFrameTime(previous, frame)
 		for _, index := range frame.Suspended {
-			if write := o.writes[api.Position{Epoch: previous.Epoch, Index: index}]; write != nil && previous.Epoch < frame.Epoch {
+			if write := o.writes[api.Position{Epoch: previous.Epoch, Index: index}]; write != nil &&
+				previous.Epoch < frame.Epoch {
 				write.awaitsMerge = true
 			}
 		}
 	}
 	if !bytes.Equal(logged.data, frame.Data) || logged.previous != previous {
-		o.fail(CheckerOrder, "%s stores frame %v after %v; another log has different bytes or has it after %v", n, position, previous, logged.previous)
+		o.fail(CheckerOrder, "%s stores frame %v after %v; another log has different bytes or has it after %v", n, position,
+			previous, logged.previous)
 	}
 	logged.holders = logged.holders.With(n.index)
 	for _, write := range logged.writes {
@@ -175,7 +178,8 @@ func (o *oracle) recordWrites(frame *logentry.Frame) []*loggedWrite {
 		}
 		switch logEntry.Kind {
 		case logentry.KindWrite:
-			o.tracef("log: %v is ID %x with %d writes, dependencies %v", position, logEntry.ID[:4], len(logEntry.Writes), logEntry.Dependencies)
+			o.tracef("log: %v is ID %x with %d writes, dependencies %v", position, logEntry.ID[:4], len(logEntry.Writes),
+				logEntry.Dependencies)
 			writes[i] = &loggedWrite{version: position, entry: logEntry, loggedAt: o.now}
 			o.writes[position], o.writeList = writes[i], append(o.writeList, writes[i])
 		case logentry.KindMerged, logentry.KindResumed:
@@ -199,10 +203,13 @@ func (o *oracle) observeApply(n *node, applied api.Position, frames []logentry.F
 		frame := &frames[i]
 		logged := o.frames[getFirstPosition(frame)]
 		if logged == nil || logged.previous != applied {
-			o.fail(CheckerOrder, "%s applies frame %v after %v, which no log has stored in that order", n, getFirstPosition(frame), applied)
+			o.fail(CheckerOrder, "%s applies frame %v after %v, which no log has stored in that order", n,
+				getFirstPosition(frame), applied)
 			return
 		}
-		skipped := slices.DeleteFunc(slices.Clone(aborted), func(index uint64) bool { return index < frame.FirstIndex || index > frame.LastIndex })
+		skipped := slices.DeleteFunc(slices.Clone(aborted), func(index uint64) bool {
+			return index < frame.FirstIndex || index > frame.LastIndex
+		})
 		if logged.isDestroyed && o.appliedFrames[frame.FirstIndex] != logged && !o.isInLogGrant(n) {
 			o.divergedNodes, applied = o.divergedNodes.With(n.index), frame.Last()
 			logged.aborted = skipped

@@ -67,7 +67,8 @@ func (s *simulation) isInLogGrant(n *node) bool {
 // was committed and has left the history. It must drop any other frame without an error.
 func (o *oracle) mayHaveDiverged(n *node) bool {
 	for _, frame := range o.frames {
-		if !frame.isDestroyed || o.isInLogGrant(n) || o.state.History.Contains(frame.first) || !containsPosition(n.disk.log.frames, frame.first) {
+		if !frame.isDestroyed || o.isInLogGrant(n) || o.state.History.Contains(frame.first) ||
+			!containsPosition(n.disk.log.frames, frame.first) {
 			continue
 		}
 		commitsFrame := func(later logentry.Frame) bool { return later.CommitIndex >= frame.first.Index }

@@ -98,7 +98,8 @@ func (p *process) openDataPlane() (err error) {
 	p.simulation.oracle.restoreRevertedFrames(p.node, p.store.GetApplied())
 	p.engineHost, p.gatewayHost = p.addHost(), p.addHost()
 	p.gateway = gateway.New(gateway.Config{
-		Host: p.gatewayHost, Store: p.store, ReadLocal: p.readLocal, IDKey: api.HashRequestID(wire.AppendUint(nil, p.simulation.random.Uint64())),
+		Host: p.gatewayHost, Store: p.store, ReadLocal: p.readLocal,
+		IDKey:        api.HashRequestID(wire.AppendUint(nil, p.simulation.random.Uint64())),
 		OnContactGap: p.closeSockets, AddsSince: p.simulation.config.hasRouters, Options: p.simulation.config.gateway,
 	})
 	if p.simulation.config.recordsTelemetry {

@@ -51,7 +51,8 @@ func (s *simulation) requireServiceWithoutOneNode() {
 		if s.restartDepartingMember(absent) {
 			continue
 		}
-		if waiter := s.findWaiter(absent); waiter != nil && !s.awaitsStartingNode(waiter, absent) && !s.resolveWait(absent, waiter) {
+		if waiter := s.findWaiter(absent); waiter != nil && !s.awaitsStartingNode(waiter, absent) &&
+			!s.resolveWait(absent, waiter) {
 			return
 		}
 		if s.now > deadline {
@@ -142,9 +143,13 @@ func (s *simulation) runFinalRequests(version int) {
 		return !slices.ContainsFunc(s.nodes, func(n *node) bool { return n.isRunning() && len(n.process.calls) > 0 })
 	})
 	// s.state may be ahead of the leader's, and no request to a live table waits for the entry that drops another.
-	s.requireProgress("apply every table drop", func() bool { return version != s.structureVersion || s.areDropsApplied() })
+	s.requireProgress("apply every table drop", func() bool {
+		return version != s.structureVersion || s.areDropsApplied()
+	})
 	for _, table := range s.state.ListClientTables() {
-		write.Operations = append(write.Operations, api.Operation{Table: []byte(table.Name), Key: []byte("final"), Value: []byte("1")})
+		write.Operations = append(write.Operations, api.Operation{
+			Table: []byte(table.Name), Key: []byte("final"), Value: []byte("1"),
+		})
 	}
 	reads := s.requireReports(version)
 	s.requireAnswers(version, []api.Request{write})
@@ -153,7 +158,9 @@ func (s *simulation) runFinalRequests(version int) {
 	}
 	for _, logged := range s.oracle.writeList {
 		if len(logged.receipts) > 0 && (!logged.isEffective() || logged.wasMerged) {
-			reads = append(reads, api.Request{Kind: api.KindAwait, Position: logged.version}, api.Request{Kind: api.KindOutcome, ID: logged.entry.ID})
+			reads = append(reads, api.Request{Kind: api.KindAwait, Position: logged.version}, api.Request{
+				Kind: api.KindOutcome, ID: logged.entry.ID,
+			})
 		}
 	}
 	s.requireAnswers(version, reads)
@@ -181,9 +188,12 @@ func (s *simulation) requireAnswers(version int, requests []api.Request) {
 		for _, request := range requests {
 			calls = append(calls, s.submit(s.drawMember((*node).hasGateway), nil, request, nil))
 		}
-		s.waitUntil(progressTimeout/3, func() bool { return !slices.ContainsFunc(calls, func(c *call) bool { return !c.isCompleted() }) })
+		s.waitUntil(progressTimeout/3, func() bool {
+			return !slices.ContainsFunc(calls, func(c *call) bool { return !c.isCompleted() })
+		})
 		calls = slices.DeleteFunc(calls, func(c *call) bool {
-			isInDoubt := c.Response.InDoubt || c.Response.Outcome == api.OutcomeInDoubt || c.Response.Outcome == api.OutcomePending
+			isInDoubt := c.Response.InDoubt || c.Response.Outcome == api.OutcomeInDoubt ||
+				c.Response.Outcome == api.OutcomePending
 			return (c.hasSucceeded() && !isInDoubt) || c.hasError(api.CodeLost)
 		})
 		requests = nil

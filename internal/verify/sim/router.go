@@ -9,8 +9,8 @@ import (
 )
 
 // With clusterConfig.hasRouters, each gateway runs as a router's does. The leader knows its stream by
-// forward.StreamID.Router, and the stream changes between the direct path and one through any data node. The batches on an
-// earlier path remain subject to that node's faults. The router shares its process and control state with a node.
+// forward.StreamID.Router, and the stream changes between the direct path and one through any data node. The batches on
+// an earlier path remain subject to that node's faults. The router shares its process and control state with a node.
 
 const maxRouterPathAge = 1500 * time.Millisecond
 
@@ -49,7 +49,8 @@ func (p *process) routeRequests(leader *node, payload []byte) (*node, []byte) {
 
 // findRouter returns the node whose router has the stream of a request or reply batch, or nil.
 func (s *simulation) findRouter(channel host.Channel, payload []byte) *node {
-	if !s.config.hasRouters || (channel != host.ChannelRequest && channel != host.ChannelReply) || forward.IsEpochCheck(payload) {
+	if !s.config.hasRouters || (channel != host.ChannelRequest && channel != host.ChannelReply) ||
+		forward.IsEpochCheck(payload) {
 		return nil
 	}
 	stream, _, _ := forward.PeekReplies(payload) // Both kinds of batch start with the stream.

@@ -54,7 +54,8 @@ func TestAbortedOrphanIsNotMerged(t *testing.T) {
 	s.confineLog("a1,a2")
 	s.commitWrite("any_two", newPut("events", "k", "1"))
 	s.confineLog("a1")
-	s.requireError(api.CodeUnknown, s.startCall("a1", newWrite("ANY 2 CLUSTER ABORT ON (timeout=20ms)", newPut("events", "k", "2"))))
+	s.requireError(api.CodeUnknown,
+		s.startCall("a1", newWrite("ANY 2 CLUSTER ABORT ON (timeout=20ms)", newPut("events", "k", "2"))))
 	s.killNodes("a1,a2")
 	s.waitForLeader(2)
 	s.restartUntilLifted("a1,a2")

@@ -33,7 +33,8 @@ func newScenario(t *testing.T, members topology, configure ...func(*engine.Optio
 
 func newScenarioConfig(members topology, configure ...func(*engine.Options)) clusterConfig {
 	config := clusterConfig{
-		topology: members, engine: engine.DefaultOptions(), linkDelay: 200 * time.Microsecond, diskDelay: 200 * time.Microsecond,
+		topology: members, engine: engine.DefaultOptions(), linkDelay: 200 * time.Microsecond,
+		diskDelay: 200 * time.Microsecond,
 		tables: []metadata.Table{
 			{Name: "bookings", GrantThreshold: metadata.DefaultGrantThreshold},
 			{Name: "sailings", GrantThreshold: metadata.DefaultGrantThreshold},
@@ -75,11 +76,15 @@ func newPut(table, key, value string) api.Operation {
 }
 
 func newIncrement(table, key string) api.Operation {
-	return api.Operation{Kind: api.OpAdd, Table: []byte(table), Key: []byte(key), Delta: 1, Min: math.MinInt64, Max: math.MaxInt64}
+	return api.Operation{
+		Kind: api.OpAdd, Table: []byte(table), Key: []byte(key), Delta: 1, Min: math.MinInt64, Max: math.MaxInt64,
+	}
 }
 
 func newVersionCheck(table, key string, version api.Position) api.Operation {
-	return api.Operation{Kind: api.OpCheck, Table: []byte(table), Key: []byte(key), Condition: api.IfVersion, Version: version}
+	return api.Operation{
+		Kind: api.OpCheck, Table: []byte(table), Key: []byte(key), Condition: api.IfVersion, Version: version,
+	}
 }
 
 func newGet(table, key string) api.Request {

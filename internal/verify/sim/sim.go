@@ -102,7 +102,9 @@ func (s *simulation) runRandomFaults(clients *workload) {
 	faults := newFaultInjector(clients)
 	s.schedule(s.random.drawDuration(0, 700*time.Millisecond), faults.runFaults)
 	if s.upgrade.random != nil {
-		s.schedule(time.Duration(s.upgrade.random.Int64N(int64(time.Second))), func() { faults.runUpgrade(s.upgrade.random.IntN(6)) })
+		s.schedule(time.Duration(s.upgrade.random.Int64N(int64(time.Second))), func() {
+			faults.runUpgrade(s.upgrade.random.IntN(6))
+		})
 	}
 	s.runFor(faults.maxDuration + s.random.drawDuration(time.Second, 5*time.Second))
 	clients.isStopped = true

@@ -89,13 +89,15 @@ func formatState(state *metadata.State) string {
 
 func formatGrants(state *metadata.State, grants []metadata.Grant) (texts []string) {
 	for _, grant := range grants {
-		texts = append(texts, fmt.Sprintf("{%d %s on %s %v}", grant.Epoch, grant.Rule.Text, state.FormatNodes(grant.Eligible), grant.Tables))
+		texts = append(texts, fmt.Sprintf("{%d %s on %s %v}", grant.Epoch, grant.Rule.Text, state.FormatNodes(grant.Eligible),
+			grant.Tables))
 	}
 	return texts
 }
 
 func formatOperation(operation *api.Operation) string {
-	text := fmt.Sprintf("%s %s/%s", [...]string{"PUT", "DELETE", "ADD", "CHECK"}[operation.Kind], operation.Table, operation.Key)
+	text := fmt.Sprintf("%s %s/%s", [...]string{"PUT", "DELETE", "ADD", "CHECK"}[operation.Kind], operation.Table,
+		operation.Key)
 	switch {
 	case operation.Kind == api.OpPut:
 		text += " " + string(operation.Value)
@@ -107,7 +109,8 @@ func formatOperation(operation *api.Operation) string {
 	if operation.TTLSeconds != 0 {
 		text += fmt.Sprintf(" TTL %d", operation.TTLSeconds)
 	}
-	return text + [...]string{"", " IFABSENT", " IFVERSION " + operation.Version.String(), " IFEXISTS"}[operation.Condition]
+	return text + [...]string{"", " IFABSENT", " IFVERSION " +
+		operation.Version.String(), " IFEXISTS"}[operation.Condition]
 }
 
 // formatID shows the key, as the log does.
@@ -117,7 +120,8 @@ func formatID(request *api.Request) string {
 }
 
 func formatRequest(request *api.Request) string {
-	consistency := [...]string{"", " STALE " + request.MaxStaleness.String(), " AFTER " + request.Position.String(), " AT "}[request.Consistency]
+	consistency := [...]string{"", " STALE " + request.MaxStaleness.String(), " AFTER " +
+		request.Position.String(), " AT "}[request.Consistency]
 	if request.Consistency == api.AtSnapshot {
 		consistency += request.Snapshot.ID.Position.String()
 	}
@@ -131,7 +135,8 @@ func formatRequest(request *api.Request) string {
 	case api.KindGet:
 		return fmt.Sprintf("GET %s/%s%s", request.Table, request.Key, consistency)
 	case api.KindRange:
-		return fmt.Sprintf("RANGE %s %q %q LIMIT %d reverse=%t%s", request.Table, request.Key, request.End, request.Limit, request.Reverse, consistency)
+		return fmt.Sprintf("RANGE %s %q %q LIMIT %d reverse=%t%s", request.Table, request.Key, request.End, request.Limit,
+			request.Reverse, consistency)
 	case api.KindAwait:
 		return fmt.Sprintf("AWAIT %v SCOPE %q", request.Position, request.Scope)
 	case api.KindOutcome:

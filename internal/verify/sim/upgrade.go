@@ -51,10 +51,13 @@ func (n *node) isOutdatedReleaseError(release api.Release, err error) bool {
 	return true
 }
 
-// checkOutdatedStops checks, on the healed cluster, that only a finalization that committed has stopped the earlier release.
+// checkOutdatedStops checks, on the healed cluster, that only a finalization that committed has stopped the earlier
+// release.
 func (s *simulation) checkOutdatedStops() {
-	if count := s.eventCounts["outdated_release_stopped"]; count > 0 && s.state.GetClusterVersion() != api.TestClusterVersion {
-		s.fail(CheckerCrash, "the earlier release stopped %d times, but the cluster version is still %d", count, s.state.GetClusterVersion())
+	if count := s.eventCounts["outdated_release_stopped"]; count > 0 &&
+		s.state.GetClusterVersion() != api.TestClusterVersion {
+		s.fail(CheckerCrash, "the earlier release stopped %d times, but the cluster version is still %d", count,
+			s.state.GetClusterVersion())
 	}
 }
 
@@ -89,7 +92,9 @@ func (f *faultInjector) runUpgrade(revertibleCount int) {
 		f.finalizeUpgrade()
 		if random.drawBool(0.5) {
 			target := drawElement(random, members...)
-			f.schedule(random.drawLogDuration(100*time.Microsecond, 20*time.Millisecond), func() { f.revertDuringFinalization(target) })
+			f.schedule(random.drawLogDuration(100*time.Microsecond, 20*time.Millisecond), func() {
+				f.revertDuringFinalization(target)
+			})
 		}
 	default:
 		if target := drawElement(random, pending...); !target.hasNextRelease || target.isRunning() {
@@ -97,7 +102,9 @@ func (f *faultInjector) runUpgrade(revertibleCount int) {
 			f.shutDownNode(target)
 		}
 	}
-	f.schedule(random.drawDuration(50*time.Millisecond, 400*time.Millisecond), func() { f.runUpgrade(revertibleCount - 1) })
+	f.schedule(random.drawDuration(50*time.Millisecond, 400*time.Millisecond), func() {
+		f.runUpgrade(revertibleCount - 1)
+	})
 }
 
 // finalizeUpgrade is called once every member runs api.TestRelease. Nodes that are added later get it too.

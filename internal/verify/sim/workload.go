@@ -45,7 +45,8 @@ func newWorkload(s *simulation) *workload {
 		if s.random.drawBool(0.4) {
 			w.scopes = append(w.scopes, drawScopeText(s.random))
 		} else {
-			w.scopes = append(w.scopes, drawElement(s.random, "", "strict", "group_strict", "all", "majority", "any_two", "any_two", "async", "async", "async"))
+			w.scopes = append(w.scopes, drawElement(s.random, "", "strict", "group_strict", "all", "majority", "any_two",
+				"any_two", "async", "async", "async"))
 		}
 	}
 	return w
@@ -144,8 +145,9 @@ func (w *workload) drawRequest() api.Request {
 		return w.addConsistency(api.Request{Kind: api.KindGet, Table: w.drawTableName(), Key: w.drawKey()})
 	case choice < 32:
 		return w.addConsistency(api.Request{
-			Kind: api.KindRange, Table: w.drawTableName(), Reverse: w.random.drawBool(0.3), Limit: drawElement(w.random, 2, 100, 100),
-			Key: drawElement(w.random, nil, nil, w.drawKey()), End: drawElement(w.random, nil, nil, nil, w.drawKey()),
+			Kind: api.KindRange, Table: w.drawTableName(), Reverse: w.random.drawBool(0.3),
+			Limit: drawElement(w.random, 2, 100, 100),
+			Key:   drawElement(w.random, nil, nil, w.drawKey()), End: drawElement(w.random, nil, nil, nil, w.drawKey()),
 		})
 	case choice < 37 && len(w.reportedPositions) > 0:
 		return api.Request{Kind: api.KindAwait, Position: drawRecent(w.random, w.reportedPositions), Scope: w.drawScope()}
@@ -200,7 +202,9 @@ func (w *workload) drawWrite() api.Request {
 }
 
 func (w *workload) drawOperation(isBlind bool) api.Operation {
-	operation := api.Operation{Table: w.drawTableName(), Key: w.drawKey(), Kind: drawElement(w.random, api.OpPut, api.OpPut, api.OpDelete)}
+	operation := api.Operation{
+		Table: w.drawTableName(), Key: w.drawKey(), Kind: drawElement(w.random, api.OpPut, api.OpPut, api.OpDelete),
+	}
 	if !isBlind {
 		operation.Kind = drawElement(w.random, operation.Kind, operation.Kind, api.OpAdd, api.OpAdd, api.OpAdd, api.OpCheck)
 	}

@@ -54,7 +54,8 @@ func BuildTestRelease(t testing.TB) string {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "quorate")
 	output, err := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-o", path,
-		"-ldflags=-X github.com/tervola/quorate/internal/api.testBuild=true", "github.com/tervola/quorate/cmd/quorate").CombinedOutput()
+		"-ldflags=-X github.com/tervola/quorate/internal/api.testBuild=true",
+		"github.com/tervola/quorate/cmd/quorate").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return path
 }
@@ -67,7 +68,8 @@ func StartCluster(t testing.TB, options devcluster.Options) *devcluster.Cluster 
 	if options.Directory == "" {
 		options.Directory = t.TempDir()
 	}
-	options.Executable, options.Logger = cmp.Or(options.Executable, executable), slog.New(slog.NewTextHandler(t.Output(), nil))
+	options.Executable, options.Logger = cmp.Or(options.Executable, executable), slog.New(slog.NewTextHandler(t.Output(),
+		nil))
 	// Tests address the leader by name, and a starved machine could otherwise move it.
 	defaults := []string{"disk_reserve=16MiB", "gc_headroom=32MiB", "auto_handover=false"}
 	options.Settings = append(defaults, options.Settings...)

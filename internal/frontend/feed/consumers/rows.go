@@ -86,7 +86,9 @@ func (r *Registry) findConsumer(ctx context.Context, user, name string) (*Consum
 	if exists, err := r.hasTable(ctx, user); !exists {
 		return nil, err
 	}
-	response, err := r.cluster.Execute(ctx, &api.Request{Kind: api.KindGet, User: user, Table: tableName, Key: []byte(name)})
+	response, err := r.cluster.Execute(ctx, &api.Request{
+		Kind: api.KindGet, User: user, Table: tableName, Key: []byte(name),
+	})
 	if err != nil || !response.Found {
 		return nil, err
 	}

@@ -106,7 +106,8 @@ func (s Search) explainFailures(failures map[string]error) *api.Error {
 	}
 	var oldest api.Position
 	for _, err := range failures {
-		if failure, _ := errors.AsType[*api.Error](err); isGone(err) && (oldest.Index == 0 || failure.LogBase.Index < oldest.Index) {
+		if failure, _ := errors.AsType[*api.Error](err); isGone(err) &&
+			(oldest.Index == 0 || failure.LogBase.Index < oldest.Index) {
 			oldest = failure.LogBase
 		}
 	}
