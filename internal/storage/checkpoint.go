@@ -24,7 +24,7 @@ type Manifest struct {
 	Applied api.Position
 	// Source is the node that has the checkpoint. The receiver sets it.
 	Source api.NodeID
-	// Files is in ascending order of Name.
+	// Files have distinct names.
 	Files []CheckpointFile
 }
 

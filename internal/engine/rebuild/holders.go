@@ -38,6 +38,18 @@ func (h *logHolders) addHolder(node api.NodeID) {
 	h.heardTimes[node] = h.host.Now()
 }
 
+// getHeldIndex returns the index up to which this node needs no entry.
+func (h *logHolders) getHeldIndex() uint64 { return max(h.log.DurableIndex, h.store.GetApplied().Index) }
+
+// renewSilentPins asks the holders that have stopped announcing, because a restart forgets a pin. It gives up each after
+// timeout.
+func (h *logHolders) renewSilentPins(timeout time.Duration) {
+	h.nodes = h.listHeard(timeout)
+	for node := range (h.nodes &^ h.listHeard(2*keepAliveInterval)).All() {
+		h.sendMessage(node, message{kind: kindPin, index: h.getHeldIndex()})
+	}
+}
+
 func (h *logHolders) releaseHolder(node api.NodeID) {
 	h.sendMessage(node, message{kind: kindLogProgress, index: math.MaxUint64})
 }
@@ -45,7 +57,7 @@ func (h *logHolders) releaseHolder(node api.NodeID) {
 // handlePinned answers an announcement. copied is the manifest of the copy in progress, or nil.
 func (h *logHolders) handlePinned(from api.NodeID, pinnedIndex uint64, copied *storage.Manifest) {
 	h.nodes = h.nodes.Without(from)
-	reply := message{kind: kindLogProgress, index: max(h.log.DurableIndex, h.store.GetApplied().Index)}
+	reply := message{kind: kindLogProgress, index: h.getHeldIndex()}
 	if copied != nil {
 		// The source yields to the others, because its disk also has the checkpoint.
 		if h.listHeard(h.options.SilenceTimeout).Without(copied.Source).Count() >= holderCount {

@@ -151,9 +151,7 @@ func (t *Transfer) GetPinnedIndex() uint64 { return t.pins.getLowestIndex() }
 
 // IsLogPinned reports whether a peer retains this node's next entry, so that it needs no checkpoint. A silent peer
 // counts for as long as the last copy took.
-func (t *Transfer) IsLogPinned() bool {
-	return t.target.holders.listHeard(t.target.getSilenceTimeout(t.target.installedBytes)) != 0
-}
+func (t *Transfer) IsLogPinned() bool { return t.target.holders.nodes != 0 }
 
 // GetProgress returns the staged and the total bytes of the current attempt, or zeros.
 func (t *Transfer) GetProgress() (stagedBytes, totalBytes int64) {

@@ -191,6 +191,10 @@ func (t *target) renewAttempt(released *attempt) {
 
 func (t *target) advance() {
 	current := t.attempt
+	if current == nil && t.holders.nodes != 0 && t.host.Now() >= t.keepAliveTime {
+		t.keepAliveTime = t.host.Now() + keepAliveInterval
+		t.holders.renewSilentPins(t.getSilenceTimeout(t.installedBytes))
+	}
 	if current == nil || current.isInstalling {
 		return
 	}

@@ -104,6 +104,9 @@ func OpenLog(h host.Host, disk storage.Log, store storage.Store, options Options
 		return l, disk.Reset(applied)
 	}
 	l.Base = state.Base
+	if state.Last.Index > 0 {
+		l.trimAt = h.Now() + firstTrimDelay
+	}
 	for i := range state.Headers {
 		l.recordDurable(&state.Headers[i])
 	}

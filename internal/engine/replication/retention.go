@@ -9,6 +9,8 @@ import (
 
 const (
 	trimInterval = time.Second
+	// firstTrimDelay lets a rebuilding peer renew the pin that a restart has forgotten.
+	firstTrimDelay = 2 * time.Second
 	// catchUpRetentionFactor multiplies Options.RetainBytes while a replica is reading the old frames.
 	catchUpRetentionFactor = 2
 )

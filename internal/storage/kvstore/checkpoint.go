@@ -1,9 +1,11 @@
 package kvstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"sync"
@@ -69,12 +71,20 @@ func (s *Store) readCheckpointPosition(directory string) (api.Position, error) {
 	return state.applied, errors.Join(err, source.close())
 }
 
+// compareLifetimes puts first the files that a compaction will replace soonest, because the checkpoint keeps their space
+// until they are copied: tables before blob files, and the newest of each first.
+func compareLifetimes(firstName, secondName string) int {
+	// tableExtension sorts after blobExtension.
+	return cmp.Or(cmp.Compare(filepath.Ext(secondName), filepath.Ext(firstName)),
+		cmp.Compare(len(secondName), len(firstName)), cmp.Compare(secondName, firstName))
+}
+
 func (c *checkpoint) listFiles() error {
 	names, err := c.fs.List(c.directory)
 	if err != nil {
 		return err
 	}
-	slices.Sort(names)
+	slices.SortFunc(names, compareLifetimes)
 	var offset int64
 	for _, name := range names {
 		path := c.fs.PathJoin(c.directory, name)

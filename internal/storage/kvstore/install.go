@@ -39,15 +39,17 @@ type missingFile struct {
 }
 
 func validateManifest(manifest *storage.Manifest) error {
-	for i, file := range manifest.Files {
+	seenNames := map[string]bool{}
+	for _, file := range manifest.Files {
 		switch {
 		case !fileNamePattern.MatchString(file.Name):
 			return fmt.Errorf("invalid checkpoint file name %.140q", file.Name)
-		case i > 0 && file.Name <= manifest.Files[i-1].Name:
-			return fmt.Errorf("checkpoint file %q is repeated or out of order", file.Name)
+		case seenNames[file.Name]:
+			return fmt.Errorf("checkpoint file %q is repeated", file.Name)
 		case file.Size < 0 || file.Size > maxFileBytes:
 			return fmt.Errorf("checkpoint file %q has invalid size %d", file.Name, file.Size)
 		}
+		seenNames[file.Name] = true
 	}
 	return nil
 }

@@ -96,6 +96,7 @@ func (s *Store) listLiveFiles() (names []string, err error) {
 	for _, file := range live.GetManifest().Files {
 		names = append(names, file.Name)
 	}
+	slices.Sort(names)
 	return names, live.Close()
 }
 

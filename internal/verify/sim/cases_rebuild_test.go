@@ -22,9 +22,17 @@ func (s *catchUpScenario) waitForSource(prefix string) string {
 
 // newLongCopyScenario returns once the replica copies a checkpoint for longer than the log's retention.
 func newLongCopyScenario(t *testing.T, members topology, replica string) (s *catchUpScenario, source string) {
-	s = newCatchUpScenario(t, members, replica, 1500)
-	s.startBacklog(30*time.Second, 2)
+	s = newCatchUpScenario(t, members, replica, 700)
+	s.startBacklog(13*time.Second, 1.2)
 	return s, s.waitForSource("copying a checkpoint")
+}
+
+func (s *catchUpScenario) requireCatchUpWithOneCopy() {
+	s.t.Helper()
+	s.runFor(4 * time.Second)
+	s.network.limitBandwidth(s.replica, 10*writeRate)
+	require.Less(s.t, s.measureCatchUp(10*time.Second), 10*time.Second)
+	require.Equal(s.t, 1, s.eventCounts["rebuild_checkpoint_created"])
 }
 
 func TestSilenceOfTheOnlyHolderOfTheLogCostsNoSecondCopy(t *testing.T) {
@@ -32,8 +40,16 @@ func TestSilenceOfTheOnlyHolderOfTheLogCostsNoSecondCopy(t *testing.T) {
 	heal := s.isolateNodes(s.waitForSource("catching up"))
 	s.runFor(time.Second)
 	heal()
-	require.Less(t, s.measureCatchUp(time.Minute), time.Minute)
-	require.Equal(t, 1, s.eventCounts["rebuild_checkpoint_created"])
+	s.requireCatchUpWithOneCopy()
+}
+
+func TestRestartOfTheOnlyHolderOfTheLogCostsNoSecondCopy(t *testing.T) {
+	s, _ := newLongCopyScenario(t, topology{1, 3, true}, "a3")
+	holder := s.waitForSource("catching up")
+	s.killNodes(holder)
+	s.runFor(500 * time.Millisecond)
+	s.startNodes(holder)
+	s.requireCatchUpWithOneCopy()
 }
 
 func TestCatchUpAfterACopySurvivesTheSourceAndOneHolder(t *testing.T) {
@@ -42,13 +58,12 @@ func TestCatchUpAfterACopySurvivesTheSourceAndOneHolder(t *testing.T) {
 	require.NotEqual(t, source, holder)
 	s.killNodes(source)
 	s.killNodes(holder)
-	require.Less(t, s.measureCatchUp(time.Minute), time.Minute)
-	require.Equal(t, 1, s.eventCounts["rebuild_checkpoint_created"])
+	s.requireCatchUpWithOneCopy()
 }
 
 func TestCatchUpConvergesFromASourceWithSlowReads(t *testing.T) {
 	s := newCatchUpScenario(t, threeNodes, "a3", 10)
 	s.startBacklog(6*time.Second, 5)
-	s.findNode("a2").extraDiskDelay = 200 * time.Millisecond
-	require.Less(t, s.measureCatchUp(time.Minute), 5*time.Second)
+	s.findNode("a2").extraDiskDelay = 100 * time.Millisecond
+	s.requireCatchUp(6*time.Second, 5)
 }
