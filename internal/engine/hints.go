@@ -58,7 +58,7 @@ func (l *leader) updateHintDemand(now host.Time) {
 	var replicas api.NodeSet
 	needsHints := l.sequencer.ReadLoad.NeedsHints(now, e.config.Options.MaxReadLoad)
 	if needsHints {
-		replicas = l.replicas.GetLive().Without(e.view.Self)
+		replicas = l.replicas.GetLive().Without(e.view.Self) &^ l.progress.Applying
 	}
 	if needsHints && !l.needsHints {
 		e.host.CountEvent("read_hints_requested")

@@ -60,7 +60,7 @@ func (l *leader) handOverIfMisplaced(now host.Time) {
 		return
 	}
 	successor := api.NoNode
-	for node := range (view.BetterLeaders & healthy).All() {
+	for node := range (view.BetterLeaders & healthy &^ l.progress.Applying).All() {
 		if successor == api.NoNode || l.progress.Durable[node] > l.progress.Durable[successor] {
 			successor = node
 		}

@@ -23,16 +23,22 @@ type transferSample struct {
 	appendedBytes, receivedBytes int64
 	// remainingCount is the number of entries that the replica lacks.
 	remainingCount float64
+	// unappliedCount is the number of entries that only the leader has applied.
+	unappliedCount float64
 }
 
 func (r *replica) countRemaining(log *Log) float64 {
 	return float64(log.Last.Index - min(r.Received, log.Last.Index))
 }
 
+func (r *replica) countUnapplied(log *Log) float64 {
+	return float64(log.Applied.Index - min(r.Applied, log.Applied.Index))
+}
+
 // sampleTransfer keeps two samples, of which the first is at least transferSampleInterval older than the second.
 // A restart discards them, since an outage says nothing about the rate that follows it.
 func (p *Progress) sampleTransfer(now host.Time, r *replica, shouldRestart bool) {
-	sample := transferSample{now, p.log.appendedBytes, int64(r.ReceivedBytes), r.countRemaining(p.log)}
+	sample := transferSample{now, p.log.appendedBytes, int64(r.ReceivedBytes), r.countRemaining(p.log), r.countUnapplied(p.log)}
 	switch {
 	case shouldRestart:
 		r.samples = [2]transferSample{1: sample}
@@ -65,6 +71,20 @@ func (p *Progress) explainCopy(now host.Time, r *replica) string {
 	return fmt.Sprintf("%s at %.1f MB/s, %s", text, rate/1e6, formatTimeLeft((float64(r.CheckpointBytes)-float64(r.StagedBytes))/rate))
 }
 
+func (p *Progress) explainApply(now host.Time, r *replica) string {
+	first, unappliedCount := r.samples[0], r.countUnapplied(p.log)
+	timeLeft := estimateTimeLeft(now-first.at, first.unappliedCount, unappliedCount)
+	return fmt.Sprintf("it has the log, and still has to apply %.0f entries%s", unappliedCount, timeLeft)
+}
+
+// estimateTimeLeft returns a suffix for a backlog that has fallen from firstCount to count within elapsed, or else "".
+func estimateTimeLeft(elapsed time.Duration, firstCount, count float64) string {
+	if count >= firstCount {
+		return ""
+	}
+	return ", " + formatTimeLeft(elapsed.Seconds()*count/(firstCount-count))
+}
+
 func formatTimeLeft(seconds float64) string {
 	const maxSeconds = 1e9 // A time.Duration holds it.
 	return fmt.Sprintf("%v left", time.Duration(math.Ceil(min(seconds, maxSeconds)))*time.Second)
@@ -92,7 +112,7 @@ func (p *Progress) GetStatus(now host.Time, node api.NodeID) api.ReplicaStatus {
 		status.State = "catching_up"
 	case p.measureApplyLag(r) > maxHealthyApplyLag:
 		status.State, status.Applying = "catching_up", true
-		status.Detail = fmt.Sprintf("it has the log, and still has to apply %d entries", p.log.Applied.Index-r.Applied)
+		status.Detail = p.explainApply(now, r)
 	}
 	return status
 }
@@ -174,9 +194,7 @@ func (p *Progress) explainTransfer(now host.Time, r *replica, lag time.Duration)
 		cause = fmt.Sprintf("its disk takes %v for a write", r.WriteDuration.Round(time.Millisecond))
 	case receiveRate > appendRate:
 		cause = "catching up from " + source
-		if remainingCount := r.countRemaining(p.log); remainingCount < first.remainingCount {
-			timeLeft = ", " + formatTimeLeft(seconds*remainingCount/(first.remainingCount-remainingCount))
-		}
+		timeLeft = estimateTimeLeft(now-first.at, first.remainingCount, r.countRemaining(p.log))
 	case r.IsDiskSlow:
 		cause = "its disk is slower than the write rate"
 	case receiveRate == 0:

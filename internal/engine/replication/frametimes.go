@@ -15,7 +15,7 @@ const (
 )
 
 // frameTimes maps the indexes of the frames that this process has stored to their times, in bounded memory. Unlike a
-// leader's own measurements it reaches back into earlier epochs. Only the status uses it.
+// leader's own measurements it reaches back into earlier epochs.
 type frameTimes struct {
 	// marks is ascending in both fields. Each covers the frames up to the next.
 	marks []frameTime

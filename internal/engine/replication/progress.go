@@ -19,6 +19,9 @@ type Progress struct {
 	Durable, Applied api.NodeIndexes
 	// TimelyIndex is the highest index that a replica has stored within the leader's lease by its own clock.
 	TimelyIndex uint64
+	// Applying holds the replicas whose store trailed the leader's by over maxHealthyApplyLag at their last Directive.
+	// After a rebuild that can last for minutes, while the log is complete.
+	Applying api.NodeSet
 
 	log      *Log
 	states   *replicastate.Tracker
@@ -133,6 +136,10 @@ func (p *Progress) RenewLease(now, promisedAt, leaseUntil host.Time, freshIndex 
 func (p *Progress) sendDirective(now host.Time, node api.NodeID, freshIndex uint64) {
 	r := &p.replicas[node]
 	r.directedAt = now
+	p.Applying = p.Applying.Without(node)
+	if p.measureApplyLag(r) > maxHealthyApplyLag {
+		p.Applying = p.Applying.With(node)
+	}
 	directive := Directive{RejoinIndex: r.rejoinIndex}
 	p.chooseSource(now, node, &directive)
 	if freshIndex != 0 {
