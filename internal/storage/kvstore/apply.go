@@ -82,6 +82,9 @@ func (a *applier) applyFrames(frames []logentry.Frame, aborted []uint64) error {
 		if err == nil {
 			err = a.updateSnapshots()
 		}
+		if err == nil {
+			err = a.takeDueSnapshot()
+		}
 		if err != nil {
 			return err
 		}
@@ -91,7 +94,7 @@ func (a *applier) applyFrames(frames []logentry.Frame, aborted []uint64) error {
 }
 
 func (a *applier) isBatchComplete() bool {
-	return a.batchBytes >= maxBatchBytes || a.loggedSnapshots != nil
+	return a.batchBytes >= maxBatchBytes || a.loggedSnapshots != nil || a.isSnapshotDue()
 }
 
 func (a *applier) applyFrame(frame *logentry.Frame, aborted []uint64) (digestPositions []api.Position, err error) {
