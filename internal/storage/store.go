@@ -53,7 +53,6 @@ type Intent struct {
 // store holds a prefix of the applied frames that includes GetFlushedIndex.
 type Store interface {
 	Checkpointer
-	RangeCopier
 	RowReader
 
 	// GetApplied returns the end of the last applied frame. It does not block.

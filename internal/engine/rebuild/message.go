@@ -45,12 +45,6 @@ const (
 	kindManifest
 	kindChunk    // id, sequence, offset, data
 	kindReleased // id: the source no longer has this checkpoint.
-
-	// A copy by key range. id is the time of the snapshot.
-	kindOpenSnapshot
-	kindScan
-	kindSnapshot
-	kindPage
 	kindCount
 )
 

@@ -37,8 +37,6 @@ type Options struct {
 	// SessionTimeout is how long a source keeps its checkpoint for a target that requests nothing new, and a holder its
 	// log for a target that is silent or, after the install, does not gain on it. The default is 1 minute.
 	SessionTimeout time.Duration
-	// CopiesFiles copies one replica's checkpoint instead of key ranges from all.
-	CopiesFiles bool
 }
 
 // LogRange says that a node's log has the entries in (BaseIndex, DurableIndex].
@@ -46,11 +44,9 @@ type LogRange struct{ BaseIndex, DurableIndex uint64 }
 
 // Transfer is all roles of one node. It runs inside the engine's state machine.
 type Transfer struct {
-	source      source
-	target      target
-	pins        logPins
-	rangeSource rangeSource
-	rangeTarget rangeTarget
+	source source
+	target target
+	pins   logPins
 }
 
 // environment is what all roles use.
@@ -83,7 +79,6 @@ func New(h host.Host, store storage.Store, options Options) *Transfer {
 		ChunkBytes:     min(cmp.Or(options.ChunkBytes, 256<<10), maxChunkBytes),
 		WindowChunks:   cmp.Or(options.WindowChunks, 128),
 		SilenceTimeout: cmp.Or(options.SilenceTimeout, 2*time.Second),
-		CopiesFiles:    options.CopiesFiles,
 		SessionTimeout: cmp.Or(options.SessionTimeout, time.Minute),
 	}}
 	t := &Transfer{
@@ -91,8 +86,6 @@ func New(h host.Host, store storage.Store, options Options) *Transfer {
 		pins:   logPins{environment: shared},
 	}
 	t.source = source{environment: shared, pins: &t.pins}
-	t.rangeSource = rangeSource{environment: shared, pins: &t.pins}
-	t.rangeTarget = rangeTarget{environment: shared, holders: &t.target.holders}
 	return t
 }
 
@@ -118,12 +111,6 @@ func (t *Transfer) Receive(from api.NodeID, payload []byte) {
 	case err != nil:
 		t.source.host.CountEvent("rebuild_invalid_message")
 		t.source.host.Logger().Warn("discarded rebuild message", "from", from, "error", err)
-	case m.kind >= kindSnapshot:
-		t.rangeTarget.receive(from, m)
-	case m.kind >= kindOpenSnapshot:
-		t.rangeSource.receive(from, m)
-	case m.kind == kindPinned && t.rangeTarget.current != nil:
-		t.target.holders.handlePinned(from, m.index, t.rangeTarget.current.manifest)
 	case m.kind < kindPin:
 		t.source.receive(from, m)
 	case m.kind == kindPin:
@@ -140,8 +127,6 @@ func (t *Transfer) Advance(log LogRange) {
 	t.source.log = log
 	t.source.expireSessions()
 	t.pins.advance()
-	t.rangeSource.advance()
-	t.rangeTarget.advance()
 	t.target.advance()
 }
 
@@ -150,18 +135,11 @@ func (t *Transfer) Advance(log LogRange) {
 // After an error the store is unchanged, unless the error wraps storage.ErrCorrupt, and a later Start
 // with the same source resumes.
 func (t *Transfer) Start(source api.NodeID, minIndex uint64, done func(applied api.Position, err error)) {
-	if t.source.options.CopiesFiles {
-		t.target.start(source, minIndex, done)
-		return
-	}
-	t.rangeTarget.current = &rangeCopy{request: request{source, minIndex, done}, progressTime: t.source.host.Now()}
+	t.target.start(source, minIndex, done)
 }
 
 // Cancel ends the current attempt with ErrCanceled, unless its install has begun.
 func (t *Transfer) Cancel() {
-	if current := t.rangeTarget.current; current != nil && !current.isInstalling {
-		t.rangeTarget.finishCopy(ErrCanceled)
-	}
 	if current := t.target.attempt; current != nil && !current.isInstalling {
 		t.target.finishAttempt(api.Position{}, ErrCanceled)
 	}
@@ -177,9 +155,6 @@ func (t *Transfer) IsLogPinned() bool { return t.target.holders.nodes != 0 }
 
 // GetProgress returns the staged and the total bytes of the current attempt, or zeros.
 func (t *Transfer) GetProgress() (stagedBytes, totalBytes int64) {
-	if current := t.rangeTarget.current; current != nil {
-		return current.receivedBytes, 0
-	}
 	if current := t.target.attempt; current != nil && current.window != nil {
 		return current.getStagedBytes(), current.totalBytes
 	}

@@ -14,8 +14,8 @@ import (
 )
 
 var (
-	smallChunks = Options{CopiesFiles: true, ChunkBytes: 500, WindowChunks: 8}
-	slowCopy    = Options{CopiesFiles: true, ChunkBytes: 500, BytesPerSecond: 1000}
+	smallChunks = Options{ChunkBytes: 500, WindowChunks: 8}
+	slowCopy    = Options{ChunkBytes: 500, BytesPerSecond: 1000}
 )
 
 func TestTransferOverFaultyLink(t *testing.T) {
@@ -59,7 +59,7 @@ func TestInstallWaitsForRevocations(t *testing.T) {
 
 func TestRateLimit(t *testing.T) {
 	const bytesPerSecond = 10_000
-	c := newTestCluster(t, 1, openMemoryStore, Options{CopiesFiles: true, ChunkBytes: 500, BytesPerSecond: bytesPerSecond})
+	c := newTestCluster(t, 1, openMemoryStore, Options{ChunkBytes: 500, BytesPerSecond: bytesPerSecond})
 	startTime := c.now
 	c.requireInstalled(c.startAttempt(0))
 	require.InEpsilon(t, bytesPerSecond, float64(c.sourceSentBytes)/(c.now-startTime).Seconds(), 0.1)
@@ -107,7 +107,7 @@ func newClusterWithFiles(t *testing.T, options Options) *testCluster {
 }
 
 func TestRebootOfSourceKeepsStagedFiles(t *testing.T) {
-	options := Options{CopiesFiles: true, ChunkBytes: 500, BytesPerSecond: 1000}
+	options := Options{ChunkBytes: 500, BytesPerSecond: 1000}
 	c := newClusterWithFiles(t, options)
 	result := c.startAttempt(0)
 	var totalBytes int64

@@ -82,9 +82,6 @@ func (a *applier) applyFrames(frames []logentry.Frame, aborted []uint64) error {
 		if err == nil {
 			err = a.updateSnapshots()
 		}
-		if err == nil {
-			err = a.takeDueSnapshot()
-		}
 		if err != nil {
 			return err
 		}
@@ -94,7 +91,7 @@ func (a *applier) applyFrames(frames []logentry.Frame, aborted []uint64) error {
 }
 
 func (a *applier) isBatchComplete() bool {
-	return a.batchBytes >= maxBatchBytes || a.loggedSnapshots != nil || a.isSnapshotDue()
+	return a.batchBytes >= maxBatchBytes || a.loggedSnapshots != nil
 }
 
 func (a *applier) applyFrame(frame *logentry.Frame, aborted []uint64) (digestPositions []api.Position, err error) {

@@ -53,11 +53,9 @@ type Store struct {
 	// stagedIndex is the applied index of the checkpoint in the staging directory, or 0.
 	stagedIndex atomic.Uint64
 
-	snapshots       sync.Map // The set of open *Snapshot.
-	leased          leasedSnapshots
-	digests         digestList
-	snapshotRequest atomic.Pointer[snapshotRequest]
-	rangeSnapshot   atomic.Pointer[Snapshot]
+	snapshots sync.Map // The set of open *Snapshot.
+	leased    leasedSnapshots
+	digests   digestList
 	// health is never tripped for a store in memory.
 	health *health
 }
