@@ -71,13 +71,15 @@ func (n *scriptedNode) ReadOrphans(_, index uint64, _ int) ([]logentry.Frame, er
 type scriptedStore struct {
 	storage.Store
 	lastMerged uint64
-	aborted    []uint64
-	intents    []storage.Intent
+	// aborted holds the skipped indexes. copyIndex, unless 0, is the entry that has resumed them.
+	aborted   []uint64
+	copyIndex uint64
+	intents   []storage.Intent
 }
 
 func (s *scriptedStore) GetLastMerged(uint64) (uint64, error)              { return s.lastMerged, nil }
 func (s *scriptedStore) ListAborted(_, _ uint64) ([]uint64, error)         { return s.aborted, nil }
-func (*scriptedStore) GetMergedIndex(api.Position) (uint64, error)         { return 0, nil }
+func (s *scriptedStore) GetMergedIndex(api.Position) (uint64, error)       { return s.copyIndex, nil }
 func (s *scriptedStore) ListEpochIntents(uint64) ([]storage.Intent, error) { return s.intents, nil }
 
 func newFixture(t *testing.T) *fixture {
