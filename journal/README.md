@@ -26,6 +26,7 @@ the commit at which they were taken; [docs/](../docs) has the current ones. The 
 | [Request identity](request-identity.md) | User, ID and fingerprint; conflicts and cancellations as log entries |
 | [Request age](request-age.md) | Bounding an attempt's age by the log, since a node's clocks can stop |
 | [Package tree](package-tree.md) | Areas with import rules, and what had to move to keep them |
+| [Components and wiring](components-and-wiring.md) | The parts of the control plane, one wiring for the server and the simulator, and scripted tests |
 | [Data plane structure](data-plane-structure.md) | One state machine without I/O |
 | **Monitor** | |
 | [Degrade policy](degrade-policy.md) | Policies compared on recorded traces; why a stall and a failure cannot both be handled best |
