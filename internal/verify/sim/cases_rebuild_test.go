@@ -71,6 +71,13 @@ func TestCatchUpConvergesFromASourceWithSlowReads(t *testing.T) {
 	s.requireCatchUp(6*time.Second, 5)
 }
 
+func TestCatchUpConvergesWhenEachReadTakes200Milliseconds(t *testing.T) {
+	s := newCatchUpScenario(t, threeNodes, "a3", 10)
+	s.startBacklog(6*time.Second, 5)
+	s.findNode("a2").extraDiskDelay = 200 * time.Millisecond
+	require.Less(t, s.measureCatchUp(time.Minute), 5*time.Second)
+}
+
 func TestReplicaReadsNoHintsUntilItHasAppliedItsBacklog(t *testing.T) {
 	s := newScenario(t, threeNodes, enableHints)
 	replica, queryCount, keyCount := s.findNode("a3"), 0, 0
