@@ -30,6 +30,9 @@ const (
 	clientDrainTimeout   = 3 * time.Second
 	handoverTimeout      = time.Second
 	handoverPollInterval = 5 * time.Millisecond
+	// resendGrace is how long a stopping leader confirms its successor's log. The writes that the handover has delayed
+	// would otherwise also wait for their first step's timeout, or under ALL for this node's restart.
+	resendGrace = 100 * time.Millisecond
 )
 
 // dataPlane is what a data node has and a witness lacks.
@@ -172,6 +175,9 @@ func (d *dataPlane) shutDown() {
 		if !sleep.For(ctx, handoverPollInterval) {
 			return
 		}
+	}
+	if view.State.Leader == view.Self {
+		sleep.For(ctx, resendGrace)
 	}
 }
 
