@@ -18,6 +18,8 @@ import (
 const (
 	// firstContactTimeout is how long the router waits for the cluster before it listens, and refuses, nevertheless.
 	firstContactTimeout = 3 * time.Second
+	// startPollInterval is short because a restarting router refuses connections meanwhile.
+	startPollInterval = time.Millisecond
 	// drainTimeout covers a command that has just started to wait for a leader. Its first idleCloseTimeout is for
 	// respserver.Server.CloseIdleConnections.
 	drainTimeout     = requestTimeout + idleCloseTimeout
@@ -134,7 +136,7 @@ func (r *Router) waitForContact(ctx context.Context) {
 // waitUntil returns false if ctx ends first.
 func waitUntil(ctx context.Context, condition func() bool) bool {
 	for !condition() {
-		if !sleep.For(ctx, retryInterval) {
+		if !sleep.For(ctx, startPollInterval) {
 			return false
 		}
 	}
