@@ -5,10 +5,12 @@ import (
 	"errors"
 	"io"
 	"os"
+	"runtime/debug"
 
 	"github.com/tervola/quorate/client"
 	"github.com/tervola/quorate/internal/cli/jsonl"
 	"github.com/tervola/quorate/internal/node/backup"
+	"github.com/tervola/quorate/internal/node/config"
 )
 
 // ImportCommand is `quorate import`.
@@ -33,10 +35,14 @@ func (c *ImportCommand) Run(ctx context.Context, s *session) error {
 	return errors.Join(err, bar.Finish(), s.PrintImport(result))
 }
 
+// exportGCPercent avoids a collection for every page or two, which is all that an export keeps in memory.
+const exportGCPercent = 800
+
 // ExportCommand is `quorate export`.
 type ExportCommand struct {
-	Tables []string `arg:"" optional:"" name:"table" help:"Table names (default: every table)."`
-	Output string   `default:"-" placeholder:"FILE" help:"New file to write (default: standard output)."`
+	Tables []string        `arg:"" optional:"" name:"table" help:"Table names (default: every table)."`
+	Output string          `default:"-" placeholder:"FILE" help:"New file to write (default: standard output)."`
+	Rate   config.ByteSize `default:"50MB" help:"Bytes per second to export from a cluster; 0 for no limit."`
 	ReadFlags
 	Input      string `group:"From a backup" placeholder:"LOCATION" help:"Read this backup instead of a cluster."`
 	PointFlags `group:"From a backup"`
@@ -78,6 +84,9 @@ func (c *ExportCommand) exportRows(
 	if err != nil {
 		return jsonl.ExportResult{}, err
 	}
-	options := jsonl.ExportOptions{Tables: c.Tables, Read: readOptions, Progress: beginStep("Exporting", -1)}
+	debug.SetGCPercent(exportGCPercent)
+	options := jsonl.ExportOptions{
+		Tables: c.Tables, Read: readOptions, Progress: beginStep("Exporting", -1), BytesPerSecond: int64(c.Rate),
+	}
 	return jsonl.Export(ctx, connected, writer, options)
 }

@@ -1,20 +1,24 @@
 package jsonl
 
 import (
-	"bufio"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/tervola/quorate/client"
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/sleep"
-	"github.com/tervola/quorate/internal/base/strictjson"
+	"github.com/tervola/quorate/internal/codec/storedvalue"
 )
+
+// pageBytes takes a node about 6 ms. Smaller pages cost more CPU time; see journal/snapshots.md.
+const pageBytes = 1 << 20
 
 // ExportOptions modifies Export.
 type ExportOptions struct {
@@ -23,6 +27,8 @@ type ExportOptions struct {
 	Read   client.ReadOptions
 	// Progress receives a copy of the output.
 	Progress io.Writer
+	// BytesPerSecond limits the output, unless it is 0.
+	BytesPerSecond int64
 }
 
 // ExportResult describes a finished export.
@@ -33,9 +39,7 @@ type ExportResult struct {
 }
 
 // Export writes each table in key order. Unless options.Read is set, it takes a snapshot and reads that.
-func Export(
-	ctx context.Context, source *client.Client, output io.Writer, options ExportOptions,
-) (result ExportResult, err error) {
+func Export(ctx context.Context, source *client.Client, output io.Writer, options ExportOptions) (result ExportResult, err error) {
 	if len(options.Tables) == 0 {
 		tables, err := source.ListTables(ctx)
 		if err != nil {
@@ -57,22 +61,68 @@ func Export(
 		defer stopRenewal()
 		go renewSnapshot(renewalCtx, source, options.Read.At)
 	}
-	encoder, flush := newRowEncoder(io.MultiWriter(output, options.Progress))
+	encoder := newRowEncoder(io.MultiWriter(output, options.Progress, newThrottle(ctx, options.BytesPerSecond)))
 	for _, table := range options.Tables {
-		for page, err := range source.ScanPages(ctx, client.RangeQuery{
-			Table: table, Limit: api.MaxRangeRows, ReadOptions: options.Read,
-		}) {
-			for i := 0; err == nil && i < len(page.Rows); i++ {
-				err = encoder.Encode(convertRow(table, &page.Rows[i], page.Time))
-			}
-			if err != nil {
-				return result, fmt.Errorf("the export is incomplete: table %q: %w", table, err)
-			}
-			result.RowCount += len(page.Rows)
-			result.InDoubt = result.InDoubt || page.InDoubt
+		query := client.RangeQuery{Table: table, Limit: 1, ReadOptions: options.Read}
+		if err := exportTable(ctx, source, query, encoder, &result); err != nil {
+			return result, fmt.Errorf("the export is incomplete: table %q: %w", table, err)
 		}
 	}
-	return result, flush()
+	return result, encoder.Flush()
+}
+
+func exportTable(
+	ctx context.Context, source *client.Client, query client.RangeQuery, encoder rowEncoder, result *ExportResult,
+) error {
+	for {
+		page, err := source.GetRange(ctx, query)
+		for i := 0; err == nil && i < len(page.Rows); i++ {
+			err = encoder.encodeRow(query.Table, []byte(page.Rows[i].Key), convertRow(&page.Rows[i], page.Time))
+		}
+		if err != nil {
+			return err
+		}
+		result.RowCount += len(page.Rows)
+		result.InDoubt = result.InDoubt || page.InDoubt
+		if page.Next == "" {
+			return nil
+		}
+		query.Start, query.Limit = page.Next, chooseRowLimit(page.Rows, query.Limit)
+	}
+}
+
+// chooseRowLimit returns the number of rows that fill pageBytes, if they are as large as rows.
+func chooseRowLimit(rows []client.Row, previousLimit int) int {
+	byteCount := 0
+	for i := range rows {
+		byteCount += len(rows[i].Key) + len(rows[i].Value)
+	}
+	if byteCount == 0 {
+		return min(2*previousLimit, api.MaxRangeRows)
+	}
+	return min(max(len(rows)*pageBytes/byteCount, 1), api.MaxRangeRows)
+}
+
+// throttle discards its input at a limited rate.
+type throttle struct {
+	ctx     context.Context
+	limiter *rate.Limiter
+}
+
+func newThrottle(ctx context.Context, bytesPerSecond int64) io.Writer {
+	if bytesPerSecond == 0 {
+		return io.Discard
+	}
+	return throttle{ctx, rate.NewLimiter(rate.Limit(bytesPerSecond), 2*pageBytes)}
+}
+
+func (t throttle) Write(data []byte) (int, error) {
+	for chunk := range slices.Chunk(data, t.limiter.Burst()) {
+		if err := t.limiter.WaitN(t.ctx, len(chunk)); err != nil {
+			return 0, err
+		}
+	}
+	return len(data), nil
 }
 
 // renewSnapshot runs until ctx ends. If the renewals fail, the next page after the expiry reports that.
@@ -83,23 +133,10 @@ func renewSnapshot(ctx context.Context, source *client.Client, id string) {
 	}
 }
 
-func newRowEncoder(output io.Writer) (encoder *json.Encoder, flush func() error) {
-	writer := bufio.NewWriterSize(output, 256<<10)
-	encoder = json.NewEncoder(writer)
-	encoder.SetEscapeHTML(false)
-	return encoder, writer.Flush
-}
-
-func newRecord(table string, key, value []byte, version api.Position) record[any] {
-	return record[any]{
-		Table: table, Version: version, Key: strictjson.ConvertBytes(key), Value: strictjson.ConvertBytes(value),
-	}
-}
-
-func convertRow(table string, exported *client.Row, readTime time.Time) record[any] {
-	converted := newRecord(table, []byte(exported.Key), exported.Value, exported.Version)
+func convertRow(exported *client.Row, readTime time.Time) storedvalue.Value {
+	converted := storedvalue.Value{Data: exported.Value, Version: exported.Version}
 	if exported.TTL != 0 {
-		converted.ExpiresAt = new(readTime.Add(exported.TTL).UnixMilli())
+		converted.ExpiresAt = readTime.Add(exported.TTL).UnixMilli()
 	}
 	return converted
 }

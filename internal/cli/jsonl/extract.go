@@ -5,20 +5,13 @@ import (
 	"io"
 	"slices"
 
-	"github.com/tervola/quorate/internal/codec/storedvalue"
 	"github.com/tervola/quorate/internal/node/backup"
 )
 
 // Extract is Export for the tables of a backup and an archive.
 func Extract(ctx context.Context, output io.Writer, options backup.ExtractOptions) (ExportResult, error) {
-	encoder, flush := newRowEncoder(output)
-	extracted, err := backup.ExtractRows(ctx, options, func(table string, key []byte, row storedvalue.Value) error {
-		converted := newRecord(table, key, row.Data, row.Version)
-		if row.ExpiresAt != 0 {
-			converted.ExpiresAt = &row.ExpiresAt
-		}
-		return encoder.Encode(converted)
-	})
+	encoder := newRowEncoder(output)
+	extracted, err := backup.ExtractRows(ctx, options, encoder.encodeRow)
 	if err != nil {
 		return ExportResult{}, err
 	}
@@ -27,5 +20,5 @@ func Extract(ctx context.Context, output io.Writer, options backup.ExtractOption
 		isSelected := len(options.Tables) == 0 || slices.Contains(options.Tables, table.Name)
 		result.InDoubt = result.InDoubt || (isSelected && extracted.State.IsFenced(table.ID))
 	}
-	return result, flush()
+	return result, encoder.Flush()
 }
