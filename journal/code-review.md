@@ -106,7 +106,7 @@ Model-written, by a model that wrote none of this code.
 | Change | Result |
 |---|---|
 | The log leaves half of the reserve to the store (fdf0629) | **Defect.** A leader with space used up the replicas' allowances, so no epoch could start after a failover, and reads stopped. [Fixed](store-at-scale.md): `TestWritesStopOnceAMajorityIsBelowItsReserve` |
-| A compaction without space fails (65e743a) | No defect. The category names match Pebble's, and a failure pauses the next attempt |
+| A compaction without space fails (65e743a) | **Defect,** which my reading had missed: a run with full disks crashed a node. [Fixed](store-faults.md#a-blob-file-without-space) |
 | A router drains before a move (4640361); a trimmed entry starts a catch-up (66413fb); a paced read waits for the lease (fa224dc) | No defect |
 | "Even after a failed mount, the cluster needs `recover`" | **Removable**, and [removed](rollbacks.md#recover-after-the-loss-of-the-only-current-log) |
 

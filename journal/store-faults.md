@@ -62,3 +62,18 @@ with this scheduler; run such an upgrade after `start`.
 
 No run stalled, and compaction debt and read amplification were equal. The longer run was 3 to 11% slower in each pair. That is less than the
 spread of the old code's runs, so three pairs neither show nor exclude a small cost.
+
+## A blob file without space
+
+Since 65e743a a compaction fails on a full disk instead of waiting. In an independent check, a replica then crashed: if the last write or the sync of a blob file fails,
+Pebble v2.1.7 calls `Abort` on a finished writer and dereferences nil. If an earlier write fails, Pebble never deletes the file, which keeps the space that the failure should free.
+The existing test had reached neither.
+
+| Option | Result |
+|---|---|
+| Blob files wait for space | Not built: they are most of a compaction's output, so the disk would stay full as before |
+| Fail only large writes, and delete the file | Not built: the last write would still wait, and a failed sync would still panic |
+| **A blob file hides its error, and each open table returns it from `Close`** | Chosen. Pebble then deletes both. It rests on Pebble closing a table after its blob file |
+
+`TestFailedBlobFileFailsItsCompactionAndIsDeleted` fails each operation in turn, so it also guards that order in a later Pebble. The rewrite of a blob file has no table. It waits for space,
+but an I/O error in its last write or sync still ends the process with that panic, and not with a message.

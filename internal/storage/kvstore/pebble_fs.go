@@ -28,6 +28,8 @@ type pebbleFS struct {
 	budget *diskio.Budget
 	gauge  *pressureGauge
 	space  spaceGauge
+	// They are separate, because a flush waits for the space that a failed compaction frees.
+	flushFailures, compactionFailures outputFailures
 	// isEnabled is false while the database opens. A full disk then goes to waitDuringOpen, if that is set.
 	isEnabled atomic.Bool
 	// waitDuringOpen pauses, and reports whether to retry.
@@ -85,7 +87,14 @@ func (f *pebbleFS) Create(name string, category vfs.DiskWriteCategory) (file vfs
 	}
 	buffer := fileBufferPool.Get().(*bufio.Writer)
 	buffer.Reset(file)
-	return &bufferedFile{file, buffer}, nil
+	file = &bufferedFile{file, buffer}
+	switch category {
+	case flushCategory:
+		file = f.flushFailures.wrapFile(name, file)
+	case compactionCategory:
+		file = f.compactionFailures.wrapFile(name, file)
+	}
+	return file, nil
 }
 
 // isDataFile reports whether name is a table or a blob file. Pebble's other files are small.
