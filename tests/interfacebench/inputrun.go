@@ -26,11 +26,14 @@ import (
 	"github.com/tervola/quorate/internal/node/config"
 )
 
-// settleTime lets the clients of an input log in before the main job starts. drainTime lets the commands of their
-// closed connections end before the next run.
-const settleTime, drainTime = 2 * time.Second, 5 * time.Second
+// settleTime lets the clients of an input log in before the main job starts. Their closed connections may still have
+// commands for up to drainTimeout, which must not reach the next run.
+const settleTime, drainTimeout, drainPollInterval = 2 * time.Second, time.Minute, time.Second
 
-var movesPattern = regexp.MustCompile(`(?m)^quorate_router_moves_total\S* (\d+)$`)
+var (
+	movesPattern       = regexp.MustCompile(`(?m)^quorate_router_moves_total\S* (\d+)$`)
+	connectionsPattern = regexp.MustCompile(`(?m)^quorate_(?:router_)?client_connections (\d+)$`)
+)
 
 // mainJob describes the cluster, and the `quorate bench` that runs without and then with each input.
 type mainJob struct {
@@ -100,8 +103,10 @@ func (j mainJob) runInputs(ctx context.Context, directory string, selector *rege
 	if j.openFileLimit != 0 {
 		excessCount = min(excessCount, j.openFileLimit*11/10)
 	}
+	idleConnectionCount := sumMetric(ctx, t.entry, connectionsPattern)
 	for _, selected := range slices.Concat(listInputs(excessCount), listReaderInputs(), listLeaderInputs()) {
 		if selector.MatchString(selected.name) {
+			t.waitForDrain(ctx, idleConnectionCount)
 			if err := t.reportInput(ctx, selected); err != nil {
 				return fmt.Errorf("%s: %w; %d nodes have exited", selected.name, err, t.countExits())
 			}
@@ -173,13 +178,29 @@ func (t *inputTarget) listProcesses() []devcluster.Node {
 // countMoves returns how often the routers have moved any user to another node, or 0 for what cannot be read.
 func (t *inputTarget) countMoves(ctx context.Context) (count int) {
 	for _, router := range t.listRouters() {
-		text, _ := fetchPage(ctx, router.HTTPAddress, "/metrics")
-		for _, match := range movesPattern.FindAllSubmatch(text, -1) {
-			value, _ := strconv.Atoi(string(match[1]))
-			count += value
-		}
+		count += sumMetric(ctx, router, movesPattern)
 	}
 	return count
+}
+
+func sumMetric(ctx context.Context, process devcluster.Node, pattern *regexp.Regexp) (sum int) {
+	text, _ := fetchPage(ctx, process.HTTPAddress, "/metrics")
+	for _, match := range pattern.FindAllSubmatch(text, -1) {
+		value, _ := strconv.Atoi(string(match[1]))
+		sum += value
+	}
+	return sum
+}
+
+// waitForDrain returns once the entry has at most connectionCount RESP connections, or after drainTimeout.
+func (t *inputTarget) waitForDrain(ctx context.Context, connectionCount int) {
+	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
+	defer cancel()
+	for sleep.For(ctx, drainPollInterval) {
+		if sumMetric(ctx, t.entry, connectionsPattern) <= connectionCount {
+			return
+		}
+	}
 }
 
 func (t *inputTarget) runBench(ctx context.Context, arguments ...string) ([]byte, error) {
@@ -221,7 +242,6 @@ func (t *inputTarget) reportInput(ctx context.Context, selected input) error {
 	if err != nil {
 		return err
 	}
-	sleep.For(ctx, drainTime)
 	after, err := t.client.GetStatus(ctx)
 	if err != nil {
 		return err
