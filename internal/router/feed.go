@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/background"
 	"github.com/tervola/quorate/internal/base/sleep"
 	"github.com/tervola/quorate/internal/codec/resp"
 	"github.com/tervola/quorate/internal/flow/fairshare"
@@ -163,6 +164,7 @@ func decodeChanges(reply resp.Value) (page api.ChangesPage, err error) {
 	elements := reply.GetField("changes").Elements
 	page.Changes = make([]api.Change, len(elements))
 	for i, element := range elements {
+		background.Yield()
 		change := &page.Changes[i]
 		change.Table = element.GetField("table").GetText()
 		change.Delete = element.GetField("operation").GetText() == "delete"

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/background"
 	"github.com/tervola/quorate/internal/base/sleep"
 	"github.com/tervola/quorate/internal/codec/resp"
 	"github.com/tervola/quorate/internal/flow/fairshare"
@@ -23,6 +24,7 @@ import (
 const (
 	relayIdleTimeout = 5 * time.Second
 	relayBufferBytes = 8 << 10
+	relayStepBytes   = 64 << 10
 	// pinnedTimeout bounds a command for a node that the pool may not be watching.
 	pinnedTimeout = time.Minute
 	// A user gets as many slots of each kind as a node has for ADMIN.
@@ -228,14 +230,15 @@ type turnReader struct {
 }
 
 func (r *turnReader) Read(buffer []byte) (int, error) {
+	maxBytes := api.SmallPageBytes
 	if r.byteCount >= api.SmallPageBytes {
 		if err := fairshare.GetTurn(r.ctx).Take(r.ctx); err != nil {
 			return 0, err
 		}
-	} else {
-		buffer = buffer[:min(len(buffer), api.SmallPageBytes)]
+		maxBytes = relayStepBytes
 	}
-	count, err := r.source.Read(buffer)
+	count, err := r.source.Read(buffer[:min(len(buffer), maxBytes)])
+	background.Yield()
 	r.byteCount += count
 	return count, err
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/background"
 	"github.com/tervola/quorate/internal/flow/fairshare"
 )
 
@@ -125,6 +126,7 @@ func (s *watchSet) waitForPage(ctx context.Context, w *watch, request api.Change
 	case <-w.ended:
 	case <-ctx.Done():
 	}
+	background.Yield()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	w.consumerCount--

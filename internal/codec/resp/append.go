@@ -51,7 +51,12 @@ func AppendNull(buffer []byte, protocol Protocol) []byte {
 
 // AppendBulk appends a binary-safe string.
 func AppendBulk[T Text](buffer []byte, value T) []byte {
-	return append(append(appendNumberLine(buffer, '$', int64(len(value))), value...), '\r', '\n')
+	return append(append(AppendBulkHeader(buffer, len(value)), value...), '\r', '\n')
+}
+
+// AppendBulkHeader starts a bulk string. Its byteCount bytes and a CRLF must follow.
+func AppendBulkHeader(buffer []byte, byteCount int) []byte {
+	return appendNumberLine(buffer, '$', int64(byteCount))
 }
 
 // AppendBulkInteger appends value in decimal as a bulk string, the form of a command's argument.

@@ -12,6 +12,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/background"
 	"github.com/tervola/quorate/internal/codec/logentry"
 	"github.com/tervola/quorate/internal/codec/storedvalue"
 	"github.com/tervola/quorate/internal/flow/fairshare"
@@ -38,7 +39,8 @@ type sharedFrame struct {
 	rows sync.Map
 }
 
-// sharedRow holds a write's key and decompressed value. Neither refers to the frame, which a page would keep alive.
+// sharedRow holds a write's key and decompressed value. A page would keep the frame alive, so only a value that is
+// most of the frame refers to it.
 type sharedRow struct {
 	key, value []byte
 	// errorText is api.Change.Error.
@@ -53,7 +55,7 @@ func (f *Feed) loadRow(frame *sharedFrame, write *logentry.Write) (*sharedRow, e
 	}
 	row := &sharedRow{key: bytes.Clone(write.Key)}
 	switch value, err := f.cluster.DecodeValue(write.Value); {
-	case err == nil && storedvalue.IsCompressed(write.Value):
+	case err == nil && (storedvalue.IsCompressed(write.Value) || len(value) > len(frame.Data)/2):
 		row.value = value
 	case err == nil:
 		row.value = bytes.Clone(value)
@@ -163,9 +165,11 @@ func (f *Feed) visitInSlot(ctx context.Context, load func() ([]*sharedFrame, err
 		return false, err
 	}
 	defer release()
+	background.Yield()
 	frames, err := load()
 	hasMore := len(frames) > 0
 	for i := 0; err == nil && hasMore && i < len(frames); i++ {
+		background.Yield()
 		hasMore, err = visit(frames[i])
 	}
 	return hasMore, err

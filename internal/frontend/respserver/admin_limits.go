@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/background"
 	"github.com/tervola/quorate/internal/flow/fairshare"
 	"github.com/tervola/quorate/internal/metadata/auth"
 )
@@ -62,6 +63,7 @@ func (a Access) admitAdmin(ctx context.Context, name string, argumentBytes int) 
 	release, err = queue.Acquire(waitContext, a.GetOwner())
 	switch {
 	case err == nil:
+		background.Yield()
 		return release, nil
 	case ctx.Err() != nil:
 		return nil, errConnectionClosing

@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/tervola/quorate/internal/base/background"
 	"github.com/tervola/quorate/internal/base/nonblocking"
 )
 
@@ -33,14 +34,39 @@ func (s *socket) Write(data []byte) (int, error) {
 		go s.drainBacklog(s.getFileLocked())
 	}
 	for chunk := range slices.Chunk(remainder, backlogChunkBytes) {
-		if last := len(s.backlog) - 1; last >= 0 && len(s.backlog[last])+len(chunk) <= backlogChunkBytes {
-			s.backlog[last] = append(s.backlog[last], chunk...)
+		if last := len(s.backlog) - 1; last >= 0 && s.backlog[last].hasRoom(len(chunk)) {
+			s.backlog[last].data = append(s.backlog[last].data, chunk...)
 		} else {
-			s.backlog = append(s.backlog, cloneChunk(chunk))
+			s.backlog = append(s.backlog, backlogChunk{data: cloneChunk(chunk)})
 		}
 	}
 	s.addBacklogBytes(len(remainder))
 	return len(data), nil
+}
+
+// queueParts is Write without a copy, for bytes that nothing will modify.
+func (s *socket) queueParts(parts [][]byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.backlogBytes.Load() == 0 {
+		go s.drainBacklog(s.getFileLocked())
+	}
+	for _, part := range parts {
+		for chunk := range slices.Chunk(part, backlogChunkBytes) {
+			s.backlog = append(s.backlog, backlogChunk{data: chunk, isShared: true})
+		}
+		s.addBacklogBytes(len(part))
+	}
+}
+
+// backlogChunk has at most backlogChunkBytes. The socket may extend or recycle data unless isShared is set.
+type backlogChunk struct {
+	data     []byte
+	isShared bool
+}
+
+func (c backlogChunk) hasRoom(byteCount int) bool {
+	return !c.isShared && len(c.data)+byteCount <= backlogChunkBytes
 }
 
 // chunkPool spares the collector the backlogs of large replies, whose assists delay every other client.
@@ -63,17 +89,20 @@ func (s *socket) drainBacklog(file blockingFile) {
 	defer s.mutex.Unlock()
 	for len(s.backlog) > 0 {
 		chunk := s.backlog[0]
-		s.backlog[0], s.backlog = nil, s.backlog[1:]
+		s.backlog[0], s.backlog = backlogChunk{}, s.backlog[1:]
 		s.mutex.Unlock()
+		if !s.connection.isLink.Load() {
+			background.Yield()
+		}
 		deadlineErr := file.SetWriteDeadline(time.Now().Add(writeTimeout))
-		if _, err := file.Write(chunk); errors.Join(deadlineErr, err) != nil {
+		if _, err := file.Write(chunk.data); errors.Join(deadlineErr, err) != nil {
 			s.abort()
 		}
-		if len(chunk) == backlogChunkBytes {
-			chunkPool.Put((*[backlogChunkBytes]byte)(chunk))
+		if !chunk.isShared && len(chunk.data) == backlogChunkBytes {
+			chunkPool.Put((*[backlogChunkBytes]byte)(chunk.data))
 		}
 		s.mutex.Lock()
-		s.addBacklogBytes(-len(chunk))
+		s.addBacklogBytes(-len(chunk.data))
 		s.backlogShrunk.Broadcast()
 	}
 	s.backlog = nil

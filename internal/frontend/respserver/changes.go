@@ -72,10 +72,10 @@ func runChanges(d *dispatcher, access Access, _ [][]byte) ([]byte, error) {
 	if c.hasReplyTimeout && request.Block <= api.MaxChangesBlock {
 		request.Block = min(request.Block, maxLibraryBlock)
 	}
-	d.runConcurrently(pageWeight, func(ctx context.Context, protocol resp.Protocol, answer func([]byte, error)) {
+	d.runConcurrently(pageWeight, func(ctx context.Context, protocol resp.Protocol, answer answerFunc) {
 		page, turn, err := access.ReadChanges(ctx, request)
 		size := page.EstimateSize()
-		answer(appendChanges(make([]byte, 0, size), protocol, &page), err)
+		answer(err, encodeChanges(protocol, &page)...)
 		access.FinishTurn(turn, size, func() bool { return c.chargedBytes.Load()+c.socket.backlogBytes.Load() == 0 })
 	})
 	return nil, nil

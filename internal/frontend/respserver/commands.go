@@ -115,13 +115,14 @@ func runLosses(d *dispatcher, access Access, arguments [][]byte) ([]byte, error)
 	if len(arguments) > 0 {
 		return nil, newArityError("LOSSES")
 	}
-	d.runConcurrently(getWeight, func(ctx context.Context, protocol resp.Protocol, answer func([]byte, error)) {
+	d.runConcurrently(getWeight, func(ctx context.Context, protocol resp.Protocol, answer answerFunc) {
 		if access.server.config.Upstream != nil {
-			answer(access.relayCommand(ctx, protocol, access.newRelayedCommand("LOSSES")))
+			reply, err := access.relayCommand(ctx, protocol, access.newRelayedCommand("LOSSES"))
+			answer(err, reply)
 			return
 		}
 		losses, err := access.ListLosses(ctx)
-		answer(appendLosses(nil, protocol, losses), err)
+		answer(err, appendLosses(nil, protocol, losses))
 	})
 	return nil, nil
 }
@@ -149,21 +150,28 @@ func runAdmin(d *dispatcher, access Access, arguments [][]byte) ([]byte, error) 
 	return resp.AppendBulk(nil, result), err
 }
 
+// answerFunc takes the arguments of command.setReply.
+type answerFunc func(err error, parts ...[]byte)
+
 // runConcurrently answers the current command on its own goroutine, so that later commands run while it blocks.
 // run calls answer once.
 func (d *dispatcher) runConcurrently(
-	weight int, run func(ctx context.Context, protocol resp.Protocol, answer func(reply []byte, err error)),
+	weight int, run func(ctx context.Context, protocol resp.Protocol, answer answerFunc),
 ) {
 	c := d.connection
 	cmd, ctx := newCommand(c), c.getHookContext()
 	cmd.weight = weight
 	d.addCommand(cmd)
 	d.publishCommands()
-	go run(ctx, cmd.protocol, func(reply []byte, err error) {
-		if err == nil && !cmd.chargeOutput(len(reply)) {
+	go run(ctx, cmd.protocol, func(err error, parts ...[]byte) {
+		replyBytes := 0
+		for _, part := range parts {
+			replyBytes += len(part)
+		}
+		if err == nil && !cmd.chargeOutput(replyBytes) {
 			err = errOutputOverload
 		}
-		cmd.setReply(reply, err)
+		cmd.setReply(err, parts...)
 		c.flushReplies()
 	})
 }

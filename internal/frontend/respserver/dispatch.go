@@ -147,7 +147,7 @@ func (d *dispatcher) addReply(reply []byte, err error) {
 		err = errOutputOverload
 	}
 	cmd.chargeIfBlocked(len(reply), len(d.calls) > 0)
-	cmd.setReply(reply, err)
+	cmd.setReply(err, reply)
 	d.addCommand(cmd)
 	d.hasLocalReply = true
 }

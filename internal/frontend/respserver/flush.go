@@ -2,6 +2,7 @@ package respserver
 
 import (
 	"cmp"
+	"net"
 	"slices"
 	"sync"
 	"syscall"
@@ -169,16 +170,17 @@ func (c *connection) flushReplies() {
 	encoder, weight := encoderPool.Get().(*replyEncoder), 0
 	for cmd != nil {
 		first, encodedAt := cmd, c.server.readClock()
-		var output []byte
-		if cmd.hasLargeEncodedReply() {
-			output, cmd = cmd.storage, cmd.next
+		var err error
+		if cmd.parts != nil {
+			err = c.writeParts(cmd.parts)
+			cmd = cmd.next
 		} else {
-			for ; cmd != nil && len(encoder.buffer) < writeSizeBytes && !cmd.hasLargeEncodedReply(); cmd = cmd.next {
+			for ; cmd != nil && len(encoder.buffer) < writeSizeBytes && cmd.parts == nil; cmd = cmd.next {
 				encoder.encodeReply(cmd)
 			}
-			output = encoder.buffer
+			_, err = c.stream.Write(encoder.buffer)
 		}
-		if _, err := c.stream.Write(output); err != nil {
+		if err != nil {
 			c.abort()
 		}
 		encoder.buffer = encoder.buffer[:0]
@@ -188,9 +190,14 @@ func (c *connection) flushReplies() {
 	c.pipeline.releaseWeight(weight)
 }
 
-// hasLargeEncodedReply reports whether storage is the reply, and is worth a write of its own in place of a copy.
-func (cmd *command) hasLargeEncodedReply() bool {
-	return !cmd.forwarded && cmd.revocation == nil && len(cmd.storage) >= writeSizeBytes
+// writeParts writes command.parts.
+func (c *connection) writeParts(parts net.Buffers) error {
+	if c.stream == &c.socket {
+		c.socket.queueParts(parts)
+		return nil
+	}
+	_, err := parts.WriteTo(c.stream)
+	return err
 }
 
 // releaseCommands follows the write of the replies from cmd up to end, and returns their weight.

@@ -31,6 +31,8 @@ type command struct {
 	// If forwarded is set, storage holds call's arguments. Otherwise it holds the encoded reply.
 	forwarded bool
 	storage   []byte
+	// parts, if set, is a large encoded reply in place of storage. Nothing modifies the bytes of its elements.
+	parts [][]byte
 	// withTTL is RANGE's option, which affects only the encoding of the reply.
 	withTTL bool
 	// revocation replaces the reply of a forwarded read. Only the loop sets it, under the connection's flushMutex.
@@ -77,12 +79,16 @@ func (cmd *command) copyArguments(arguments [][]byte) {
 	cmd.storage = storage
 }
 
-// setReply completes a command that is answered on this node.
-func (cmd *command) setReply(reply []byte, err error) {
-	if err != nil {
-		reply = appendError(cmd.storage[:0], err)
+// setReply completes a command that is answered on this node, with err or else with at least one part.
+func (cmd *command) setReply(err error, parts ...[]byte) {
+	switch {
+	case err != nil:
+		cmd.storage = appendError(cmd.storage[:0], err)
+	case len(parts) == 1 && len(parts[0]) < writeSizeBytes:
+		cmd.storage = parts[0]
+	default:
+		cmd.parts = slices.Clone(parts) // The clone keeps the argument of a small reply off the heap.
 	}
-	cmd.storage = reply
 	cmd.ready.Store(true)
 }
 

@@ -157,36 +157,6 @@ func appendLosses(buffer []byte, protocol resp.Protocol, losses []Loss) []byte {
 	return buffer
 }
 
-func appendChanges(buffer []byte, protocol resp.Protocol, page *api.ChangesPage) []byte {
-	buffer = resp.AppendArrayHeader(resp.AppendBulk(resp.AppendMapHeader(buffer, protocol, 2), "changes"), len(page.Changes))
-	for i := range page.Changes {
-		change := &page.Changes[i]
-		buffer = appendPositionField(resp.AppendMapHeader(buffer, protocol, 10+min(len(change.Error), 1)), "position", change.Position)
-		buffer = appendPositionField(buffer, "version", change.Version)
-		buffer = appendTextField(buffer, "table", change.Table)
-		buffer = appendTextField(buffer, "operation", change.GetOperation())
-		buffer = appendTextField(buffer, "key", change.Key)
-		if change.HasValue() {
-			buffer = appendTextField(buffer, "value", change.Value)
-		} else {
-			buffer = resp.AppendNull(resp.AppendBulk(buffer, "value"), protocol)
-		}
-		buffer = appendIntegerField(buffer, "time", change.UnixMillis)
-		buffer = appendOptionalText(resp.AppendBulk(buffer, "user"), protocol, change.User)
-		buffer = resp.AppendBulk(buffer, "expires_at")
-		if change.ExpiresAt == 0 {
-			buffer = resp.AppendNull(buffer, protocol)
-		} else {
-			buffer = resp.AppendInteger(buffer, change.ExpiresAt)
-		}
-		buffer = appendFlagField(buffer, "expired", change.IsExpiry())
-		if change.Error != "" {
-			buffer = appendTextField(buffer, "error", change.Error)
-		}
-	}
-	return appendPositionField(buffer, "next", page.Next)
-}
-
 func appendError(buffer []byte, err error) []byte {
 	return resp.AppendError(buffer, ConvertError(err).FormatReply())
 }

@@ -53,7 +53,7 @@ type socket struct {
 	descriptor int
 	// file owns descriptor. It is nil only while the socket is polled and has no backlog.
 	file          blockingFile
-	backlog       [][]byte
+	backlog       []backlogChunk
 	backlogShrunk sync.Cond
 	wasResumed    bool
 }
