@@ -35,7 +35,7 @@ type writeBuffer struct {
 	writeMutex sync.Mutex
 	active     *generation
 	chunks     chunkPool
-	// activeByteLimit is the size at which active is drained. It and the first flushTimer are partly random: all nodes
+	// activeByteLimit is the size at which active is drained. It and the phase of flushTimer are partly random: all nodes
 	// apply the same log, so they would otherwise drain at the same index and delay every rule at once
 	// (journal/degrade-policy.md).
 	activeByteLimit int
@@ -66,7 +66,7 @@ func newWriteBuffer(base *pebbleDatabase, options Options) *writeBuffer {
 		closing:         make(chan struct{}),
 		batchMemory:     batchMemory{reads: base.reads},
 		flushInterval:   options.FlushInterval,
-		flushTimer:      time.NewTimer(options.FlushInterval - rand.N(options.FlushInterval/2+1)),
+		flushTimer:      time.NewTimer(drawFlushDelay(options.FlushInterval)),
 	}
 	w.active = newGeneration(w.chunks, nil)
 	w.activeByteLimit = w.generationBytes - rand.N(w.generationBytes/2)
@@ -197,7 +197,15 @@ func (w *writeBuffer) sortOnRequest() {
 	}
 }
 
+func drawFlushDelay(interval time.Duration) time.Duration { return interval - rand.N(interval/2+1) }
+
+// flush gives flushTimer a new phase, because all nodes may call it at once, as they do when a cluster starts.
 func (w *writeBuffer) flush() error {
+	defer w.flushTimer.Reset(drawFlushDelay(w.flushInterval))
+	return w.drainAndFlush()
+}
+
+func (w *writeBuffer) drainAndFlush() error {
 	// A batch that is waiting for writeMutex must not also wait for the drain that is running.
 	err := w.waitForDrain()
 	if err == nil {
@@ -221,7 +229,7 @@ func (w *writeBuffer) flushPeriodically() {
 		case <-w.closing:
 			return
 		case <-w.flushTimer.C:
-			if err := w.flush(); err != nil {
+			if err := w.drainAndFlush(); err != nil {
 				w.health.setFailure(err)
 			}
 		}
