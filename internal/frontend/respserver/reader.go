@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/base/background"
 	"github.com/tervola/quorate/internal/flow/fairshare"
 )
 
@@ -105,9 +104,6 @@ func (c *connection) readCommands() (err error) {
 			return nil
 		}
 		c.leavePoller()
-		if filled {
-			background.Yield() // The next read of a deep pipeline or a large command would not wait.
-		}
 		if consumed > 0 && buffer.isLarge() {
 			c.setReadTimeout(false)
 		}
