@@ -251,3 +251,13 @@ func TestDelayedGrantNamesNoDeletedMember(t *testing.T) {
 	require.Len(t, s.Grants, 2)
 	require.Zero(t, (s.Grants[0].Eligible|s.Grants[1].Eligible)&setA3)
 }
+
+func TestOldImageKeepsALaterImageFromAccounting(t *testing.T) {
+	last := Stamp{Run: 1 << RunTimeBits, Counter: 7}
+	for _, found := range []Stamp{last, {Run: last.Run, Counter: last.Counter - 1}} {
+		predecessor := Predecessor{Incarnation: 1, Stamp: last}
+		predecessor.observeSuccessor(&JoinRequest{InheritedStamp: found}, 1)
+		fence := Fence{Replaced: 1, Predecessors: map[api.NodeID]Predecessor{0: predecessor}}
+		require.Equal(t, found == last, fence.IsAccountedBy(0, []Stamp{last}))
+	}
+}
