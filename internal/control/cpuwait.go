@@ -49,7 +49,6 @@ func (m *cpuMeter) update(now host.Time, read func() CPUTimes) (hasEnded bool) {
 	times := read()
 	hasEnded = m.readAt != 0
 	if hasEnded {
-		// The totals fall when a thread exits.
 		running, waiting := max(times.Running-m.times.Running, 1), max(times.Waiting-m.times.Waiting, 0)
 		busy, stolen := max(times.MachineBusy-m.times.MachineBusy, running), max(times.MachineStolen-m.times.MachineStolen, 0)
 		ratio := float64(waiting)/float64(running) + float64(stolen)/float64(busy)

@@ -150,7 +150,8 @@ func (i *instance) createMachines(disk control.Disk, membership *metadata.Member
 	config := control.Config{
 		Disk: disk, Name: n.self.Name, Join: membership, Options: n.options.Control,
 		Seed:   rand.Uint64(),
-		OnView: i.publishView, OnMembership: n.setMembership, OnAwaited: i.publishWait, ReadCPUTimes: readCPUTimes,
+		OnView: i.publishView, OnMembership: n.setMembership, OnAwaited: i.publishWait,
+		ReadCPUTimes:   new(cpuReader).readCPUTimes,
 		OnDiskRejected: func(reason error) { i.fail(fmt.Errorf("%w: %w", errDiskRejected, reason)) },
 	}
 	var extent metadata.Extent

@@ -19,3 +19,9 @@ func lengthenTimeSlice() {
 	attributes.Runtime = uint64(timeSlice)
 	_ = unix.SchedSetAttr(0, attributes, 0) // A failure costs only latency.
 }
+
+// IsBatchThread reports whether the thread has the scheduling policy that BindGoroutine sets.
+func IsBatchThread(threadID int) bool {
+	attributes, err := unix.SchedGetAttr(threadID, 0)
+	return err == nil && attributes.Policy == unix.SCHED_BATCH
+}
