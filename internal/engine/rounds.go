@@ -8,12 +8,8 @@ import (
 	"github.com/tervola/quorate/internal/host"
 )
 
-const (
-	// unansweredRoundInterval separates a round from an earlier one that has no answer yet.
-	unansweredRoundInterval = time.Millisecond
-	// busyRoundInterval separates the rounds of a leader that is batching writes, whose replies take longer still.
-	busyRoundInterval = 2 * time.Millisecond
-)
+// unansweredRoundInterval separates a round from an earlier one that has no answer yet.
+const unansweredRoundInterval = time.Millisecond
 
 // roundPacer decides when to send a query that must follow the arrival of a request. One query serves every
 // request with a strictly lower arrival time, which holds even if the local clock stops.
@@ -32,7 +28,8 @@ func (p *roundPacer) takeRound(now, answeredAt host.Time, isBusy bool) (isDue bo
 	}
 	deadline = p.requiredAt + 1
 	if isBusy {
-		deadline = max(deadline, p.startedAt+busyRoundInterval)
+		// The replies of a leader that paces its frames take longer still.
+		deadline = max(deadline, p.startedAt+pacing.MaxInterval)
 	} else if answeredAt < p.startedAt {
 		deadline = max(deadline, p.startedAt+unansweredRoundInterval)
 	}

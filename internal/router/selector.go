@@ -27,8 +27,6 @@ const (
 	distanceMargin = 5 * time.Millisecond
 	// avoidanceTimeout keeps a pool from returning to a node that lags again and again.
 	avoidanceTimeout = 20 * time.Second
-	// raceTimeout returns to the maintenance of connections while no node reaches a leader.
-	raceTimeout = time.Second
 )
 
 // Reasons for a move, which label a metric.
@@ -282,14 +280,15 @@ func (s *selector) waitForProbeTime(timer *time.Timer) bool {
 
 func (s *selector) leaveLaggingNode() {
 	nodes := s.listNodes()
-	ctx, cancel := context.WithTimeout(s.active.ctx, raceTimeout)
+	// While no node reaches a leader, the race must end for the next review.
+	ctx, cancel := context.WithTimeout(s.active.ctx, reviewInterval)
 	defer cancel()
 	index, isFaster := s.detector.FindFasterGateway(ctx, 0, len(nodes), func(ctx context.Context, index int) error {
 		return nodes[index].sendProbe(ctx)
 	})
 	if isFaster {
 		s.avoidedUntil[s.active.status.Load().NodeName] = time.Now().Add(avoidanceTimeout)
-		s.active.recordRoundTrip(raceTimeout)
+		s.active.recordRoundTrip(reviewInterval)
 		s.moveTo(nodes[index], reasonLagging)
 	}
 }

@@ -22,9 +22,6 @@ const (
 	slowWriteDuration = 250 * time.Millisecond
 	// appliedConfirmDelay lets the next durable confirmation carry a new applied index.
 	appliedConfirmDelay = 3 * time.Millisecond
-	// A replica can learn of an epoch before its leader does, which ignores it until then. So it repeats its first
-	// confirmation every firstContactInterval until it is answered, for at most replicastate.SilenceTimeout.
-	firstContactInterval = 3 * time.Millisecond
 )
 
 // CheckpointFetcher replaces the store with a copy of source's that is applied beyond minIndex.
@@ -284,7 +281,8 @@ func (f *Follower) getConfirmTime() host.Time {
 	case f.state.Applied != f.sent.Applied && f.sent.Applied < f.effectiveIndex:
 		return f.sent.SentAt + appliedConfirmDelay
 	case f.directedAt == 0 && f.sent.SentAt-f.startedAt < replicastate.SilenceTimeout:
-		return f.sent.SentAt + firstContactInterval
+		// A replica can learn of an epoch before its leader does, which ignores its confirmations until then.
+		return f.sent.SentAt + hopDelay
 	case f.isStreaming:
 		return f.sent.SentAt + streamingHeartbeatInterval
 	}
