@@ -72,3 +72,8 @@ The merged results said 106 and 33 ms, and I nearly reported the second. The gen
 
 In the long gaps, about 150 ms passed between the last receipt and the resignation, which is the drain's timeout. The checker writes under every scope, so a write under `all` can wait for a slow replica.
 Ending the drain sooner would abort those writes. A drain that first holds back only the slow scopes' new writes was not built.
+
+## A controller that stops at its own commit
+
+In seed 41011120 at e2dbca0, the witness returned to the earlier release during a finalization, became the controller, committed that entry and stopped, as it must. The checker looked 300 ms later,
+before the others had elected a controller and learned of the commit, and reported a stop without a finalization. It now waits for the cluster version as for every other step of a recovery.

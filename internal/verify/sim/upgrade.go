@@ -52,10 +52,11 @@ func (n *node) isOutdatedReleaseError(release api.Release, err error) bool {
 }
 
 // checkOutdatedStops checks, on the healed cluster, that only a finalization that committed has stopped the earlier
-// release.
+// release. A controller of that release stops before it announces the commit, which the others then learn only after
+// an election.
 func (s *simulation) checkOutdatedStops() {
-	if count := s.eventCounts["outdated_release_stopped"]; count > 0 &&
-		s.state.GetClusterVersion() != api.TestClusterVersion {
+	isFinalized := func() bool { return s.state.GetClusterVersion() == api.TestClusterVersion }
+	if count := s.eventCounts["outdated_release_stopped"]; count > 0 && !s.waitUntil(progressTimeout, isFinalized) {
 		s.fail(CheckerCrash, "the earlier release stopped %d times, but the cluster version is still %d", count,
 			s.state.GetClusterVersion())
 	}
