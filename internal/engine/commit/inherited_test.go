@@ -32,3 +32,17 @@ func TestProvenWriteIsSuspendedWithTheWriteThatItRead(t *testing.T) {
 	require.Empty(t, aborted)
 	require.Equal(t, []uint64{1, 2}, suspended)
 }
+
+// The leader of epoch 2 has committed the write without a decision, on a proof that its successor may lack.
+func TestFirstFrameOfAnEpochResolvesTheEarlierWrites(t *testing.T) {
+	inheritance := NewInheritance(&metadata.State{Epoch: 3}, 2)
+	for index := uint64(1); index <= 2; index++ {
+		header := logentry.Header{Epoch: index, FirstIndex: index, LastIndex: index}
+		write := &logentry.Entry{Kind: logentry.KindWrite, NeedsDecision: true}
+		frame := logentry.EncodeFrame(header, []*logentry.Entry{write}, logentry.CompressionNone)
+		require.NoError(t, inheritance.AddFrame(&frame))
+	}
+	aborted, suspended := inheritance.ListRevoked()
+	require.Equal(t, []uint64{2}, aborted)
+	require.Empty(t, suspended)
+}
