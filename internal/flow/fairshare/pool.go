@@ -85,12 +85,19 @@ func (h *Hold) resize(owner Owner, amount int) (isGranted, canRetry bool) {
 	return true, false
 }
 
-// RevokeExcess revokes one hold if more than keptCount have reached MinAge, and reports whether it has.
-func (p *Pool) RevokeExcess(keptCount int) bool {
+// GetTotal returns the amount that all owners hold.
+func (p *Pool) GetTotal() int {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	latestStart := time.Now().Add(-p.MinAge)
-	if p.held.total <= keptCount || (p.MinAge > 0 && p.countOldHolds(latestStart, keptCount+1) <= keptCount) {
+	return p.held.total
+}
+
+// RevokeExcess revokes one hold if more than keptCount are at least minAge old, and reports whether it has.
+func (p *Pool) RevokeExcess(keptCount int, minAge time.Duration) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	latestStart := time.Now().Add(-minAge)
+	if p.held.total <= keptCount || (minAge > 0 && p.countOldHolds(latestStart, keptCount+1) <= keptCount) {
 		return false
 	}
 	victim := p.findVictim()

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"math"
 	"net"
+	"sync/atomic"
 	"time"
 
+	"github.com/tervola/quorate/internal/base/background"
 	"github.com/tervola/quorate/internal/flow/fairshare"
 )
 
@@ -22,8 +24,9 @@ import (
 // or else an address, that has fewer. So whoever came first cannot keep more than an equal share from those who ask.
 
 const (
-	// minSilentAge is the time that a client has for its next message during a flood from its own address.
-	minSilentAge = 100 * time.Millisecond
+	// Silent connections may belong to busy clients until they have reached floodSilence. Then they are a flood, during
+	// which a client on the same address has minSilence for its next message.
+	floodSilence, minSilence = 2 * time.Second, 100 * time.Millisecond
 	// Identified connections leave 1/reserveDivisor of the descriptors, and at least minReservedCount.
 	reserveDivisor, minReservedCount = 128, 48
 	// closingCount descriptors are left for connections that have been replaced but not yet closed.
@@ -38,6 +41,8 @@ var errAborted = errors.New("the connection was closed to free a resource for ot
 type Limits struct {
 	silent, queued, identified fairshare.Pool
 	reservedCount              int
+	// floodEndsAt, in Unix nanoseconds, is floodSilence after the last replacement of a silent connection.
+	floodEndsAt atomic.Int64
 	// open has one element for each connection that is not closed.
 	open chan struct{}
 }
@@ -47,7 +52,7 @@ func NewLimits(descriptorCount int) *Limits {
 	admittedCount := descriptorCount - closingCount
 	reservedCount := min(max(admittedCount/reserveDivisor, minReservedCount), admittedCount/2)
 	return &Limits{
-		silent:        fairshare.Pool{Limit: descriptorCount, MinAge: minSilentAge},
+		silent:        fairshare.Pool{Limit: descriptorCount},
 		queued:        fairshare.Pool{Limit: descriptorCount},
 		identified:    fairshare.Pool{Limit: admittedCount - reservedCount, MinAge: math.MaxInt64},
 		reservedCount: reservedCount,
@@ -57,16 +62,33 @@ func NewLimits(descriptorCount int) *Limits {
 
 // reserveDescriptor waits until it has added an element to open.
 func (l *Limits) reserveDescriptor() {
+	if len(l.open) >= l.identified.Limit {
+		background.Yield() // Clients that are refused or replaced dial again, by the thousand.
+	}
 	for {
-		// Queued connections move on by themselves, so they are a flood only once they have most of the descriptors.
-		if len(l.open) >= cap(l.open)-closingCount && !l.queued.RevokeExcess(cap(l.open)/2) {
-			l.silent.RevokeExcess(l.reservedCount / 2)
+		if len(l.open) >= cap(l.open)-closingCount {
+			l.replaceFloodConnection()
 		}
 		select {
 		case l.open <- struct{}{}:
 			return
 		case <-time.After(replaceInterval):
 		}
+	}
+}
+
+// replaceFloodConnection ends one unidentified connection if they are a flood. A pool with most of the descriptors is.
+func (l *Limits) replaceFloodConnection() {
+	halfCount := cap(l.open) / 2
+	if l.queued.RevokeExcess(halfCount, 0) {
+		return
+	}
+	now, minAge := time.Now(), floodSilence
+	if now.UnixNano() < l.floodEndsAt.Load() || l.silent.GetTotal() > halfCount {
+		minAge = minSilence
+	}
+	if l.silent.RevokeExcess(l.reservedCount/2, minAge) {
+		l.floodEndsAt.Store(now.Add(floodSilence).UnixNano())
 	}
 }
 

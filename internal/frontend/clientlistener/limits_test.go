@@ -3,8 +3,10 @@ package clientlistener
 import (
 	"net"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -47,10 +49,40 @@ func TestLoginsOfAUserAtTheLimitReplaceNoSlowClient(t *testing.T) {
 	for range slow.limits.identified.Limit {
 		require.True(t, acceptConnection().Identify("flood"))
 	}
-	time.Sleep(minSilentAge)
+	time.Sleep(floodSilence)
 	for range testDescriptorCount {
 		acceptConnection().MarkQueued("flood")
 		require.NoError(t, acceptConnection().Close())
 	}
 	require.True(t, slow.Identify("user"))
+}
+
+func TestSilentConnectionsAreReplacedOnlyOnceTheyAreAFlood(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const descriptorCount = 200
+		listener := &Listener{limits: NewLimits(descriptorCount)}
+		admitConnection := func() *Conn {
+			c := &Conn{limits: listener.limits, descriptor: -1}
+			listener.admitConnection(t.Context(), c)
+			c.OnDiscard(func() { _ = c.Close() })
+			return c
+		}
+		for range listener.limits.identified.Limit {
+			require.True(t, admitConnection().Identify("idle"))
+		}
+		for range descriptorCount {
+			slow := admitConnection()
+			time.AfterFunc(floodSilence/2, func() {
+				assert.NoError(t, slow.Context.Err())
+				_ = slow.Close()
+			})
+		}
+		time.Sleep(floodSilence)
+
+		startTime := time.Now()
+		for range 2 * descriptorCount {
+			admitConnection()
+		}
+		require.Less(t, time.Since(startTime), 2*floodSilence)
+	})
 }
