@@ -22,7 +22,7 @@ const (
 	// routerMemoryLimit is Go's soft limit. The router's budgets and 10,000 blocked connections fit within it.
 	routerMemoryLimit = 400 << 20
 	// routerGCHeadroom is as the server's gc_headroom.
-	routerGCHeadroom = 48 << 20
+	routerGCHeadroom = 128 << 20
 )
 
 // RouterCommand is `quorate router`.

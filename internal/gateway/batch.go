@@ -137,6 +137,10 @@ func (g *Gateway) flushBatch(now host.Time) {
 	g.batch, g.batchWeight = g.batch[:0], 0
 }
 
+func (g *Gateway) sendThroughHost(batch *forward.RequestBatch) {
+	g.host.Send(g.view.State.Leader, host.ChannelRequest, forward.EncodeRequests(batch))
+}
+
 // sendBatch transmits the batch under construction. An empty one is a probe.
 func (g *Gateway) sendBatch(now host.Time) {
 	s, state := &g.stream, g.view.State
@@ -145,11 +149,11 @@ func (g *Gateway) sendBatch(now host.Time) {
 	if s.silentSince == 0 {
 		s.silentSince = now
 	}
-	g.host.Send(state.Leader, host.ChannelRequest, forward.EncodeRequests(&forward.RequestBatch{
+	g.transmitBatch(&forward.RequestBatch{
 		Stream: s.id, Epoch: state.Epoch, Sequence: s.sentSequence, StateVersion: state.Version - state.GrantUpdateCount,
 		DeferralCount: s.deferralCount, Requests: g.batch, HasServedInteractive: s.hasServedInteractive,
 		Known: s.known, ClusterVersion: state.ClusterVersion,
-	}))
+	})
 	g.batchTimes.SentAt = g.host.Now()
 	g.batchTimes = new(stages.Batch)
 	s.hasServedInteractive = false

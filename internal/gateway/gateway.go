@@ -61,6 +61,8 @@ type Store interface{ GetApplied() api.Position }
 // Config holds a Gateway's dependencies.
 type Config struct {
 	Host host.Host
+	// SendBatch, if set, replaces Host.Send for a batch to the leader. It keeps no reference to batch.
+	SendBatch func(batch *forward.RequestBatch)
 	// ReadLocal tries a STALE or AFTER read on this node, and calls done inside the gateway's machine.
 	// If it is nil, or does not serve the read, the leader does.
 	ReadLocal func(request *api.Request, done func(response api.Response, served bool))
@@ -104,6 +106,7 @@ type Stats struct {
 // Gateway is a host.Machine.
 type Gateway struct {
 	host           host.Host
+	transmitBatch  func(*forward.RequestBatch)
 	readLocal      func(*api.Request, func(api.Response, bool))
 	getArrivalTime func() host.Time
 	options        Options
@@ -185,6 +188,10 @@ func New(config Config) *Gateway {
 	g.getArrivalTime = config.GetArrivalTime
 	if g.getArrivalTime == nil {
 		g.getArrivalTime = config.Host.Now
+	}
+	g.transmitBatch = config.SendBatch
+	if g.transmitBatch == nil {
+		g.transmitBatch = g.sendThroughHost
 	}
 	if config.Store != nil {
 		g.contact = config.Store.GetApplied()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/forward"
 	"github.com/tervola/quorate/internal/codec/routerlink"
 	"github.com/tervola/quorate/internal/flow/fairshare"
 	"github.com/tervola/quorate/internal/gateway"
@@ -58,7 +59,7 @@ func (r *Router) newLane(p *pool) *lane {
 	l := &lane{Host: r.loop, pool: p, reads: localReads{pending: map[uint64]localRead{}}}
 	l.epochLinks = map[string]*nodeConnection{}
 	config := gateway.Config{
-		Host: l, ReadLocal: l.startLocalRead, Memory: r.forwarder.memory, AddsSince: true,
+		Host: l, SendBatch: l.sendBatch, ReadLocal: l.startLocalRead, Memory: r.forwarder.memory, AddsSince: true,
 		Options:     gateway.Options{LargeReadBytes: largeReadBytes},
 		GetContact:  func() api.Position { return r.contact.Load().position },
 		DecodeValue: r.server.DecodeValue,
@@ -68,12 +69,12 @@ func (r *Router) newLane(p *pool) *lane {
 	return l
 }
 
-// Send implements host.Host for the gateway, whose batches are all for the leader.
-func (l *lane) Send(to api.NodeID, channel host.Channel, parts ...[]byte) {
-	if channel == host.ChannelReply {
-		l.sendEpochQuery(to, parts[0])
-	} else if l.path != nil {
-		l.path.link.enqueue(routerlink.KindBatch, 0, parts[0])
+// Send implements host.Host for the gateway, whose batches go to sendBatch instead.
+func (l *lane) Send(to api.NodeID, _ host.Channel, parts ...[]byte) { l.sendEpochQuery(to, parts[0]) }
+
+func (l *lane) sendBatch(batch *forward.RequestBatch) {
+	if l.path != nil {
+		l.path.link.enqueueBatch(batch)
 		l.path.link.flush()
 	}
 }

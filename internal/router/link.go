@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/forward"
 	"github.com/tervola/quorate/internal/codec/resp"
 	"github.com/tervola/quorate/internal/codec/routerlink"
 )
@@ -73,6 +74,16 @@ func (l *link) enqueue(kind routerlink.Kind, tag uint64, body []byte) {
 	defer l.mutex.Unlock()
 	if l.ctx.Err() == nil {
 		l.output = routerlink.AppendMessage(l.output, kind, tag, body)
+	}
+}
+
+// enqueueBatch encodes batch directly into the output.
+func (l *link) enqueueBatch(batch *forward.RequestBatch) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.ctx.Err() == nil {
+		appendBatch := func(buffer []byte) []byte { return forward.AppendRequests(buffer, batch) }
+		l.output = routerlink.AppendEncoded(l.output, routerlink.KindBatch, appendBatch)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -59,7 +60,10 @@ func EstimateOperationSize(operation *api.Operation) int {
 }
 
 // EncodeRequests encodes batch with one allocation. It keeps no reference to batch.
-func EncodeRequests(batch *RequestBatch) []byte {
+func EncodeRequests(batch *RequestBatch) []byte { return AppendRequests(nil, batch) }
+
+// AppendRequests appends the result of EncodeRequests to buffer.
+func AppendRequests(buffer []byte, batch *RequestBatch) []byte {
 	size, operationCount := maxHeaderBytes, 0
 	for i := range batch.Requests {
 		request := &batch.Requests[i]
@@ -68,7 +72,7 @@ func EncodeRequests(batch *RequestBatch) []byte {
 			operationCount += len(request.Operations)
 		}
 	}
-	buffer := make([]byte, 0, size)
+	buffer = slices.Grow(buffer, size)
 	if api.IsTestBuild() && batch.ClusterVersion == api.TestClusterVersion {
 		buffer = append(buffer, testFormatMarker)
 	}

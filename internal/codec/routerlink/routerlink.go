@@ -85,6 +85,14 @@ func AppendMessage(buffer []byte, kind Kind, tag uint64, body []byte) []byte {
 	return append(buffer, body...)
 }
 
+// AppendEncoded is AppendMessage for the body that appendBody appends.
+func AppendEncoded(buffer []byte, kind Kind, appendBody func(buffer []byte) []byte) []byte {
+	start := len(buffer)
+	buffer = appendBody(AppendMessage(buffer, kind, 0, nil))
+	binary.LittleEndian.PutUint32(buffer[start:], uint32(len(buffer)-start-headerBytes))
+	return buffer
+}
+
 // ReadHeader reads and validates the next header.
 func ReadHeader(reader *bufio.Reader) (Header, error) {
 	data, err := reader.Peek(headerBytes)

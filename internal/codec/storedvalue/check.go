@@ -51,7 +51,7 @@ func (c *Codec) SampleStored(operations []api.Operation) {
 			continue
 		}
 		if d := current.byID[GetDictionaryID(stored)]; slices.Contains(t.dictionaries, d) {
-			if value, err := d.decode(stored); err == nil {
+			if value, err := d.decode(nil, stored); err == nil {
 				c.addSample(t, value)
 			}
 		}

@@ -19,7 +19,7 @@ func newTrainedState(t testing.TB) (state *metadata.State, stored []byte) {
 	require.NoError(t, err)
 	return &metadata.State{LastDictionary: 1, Tables: []metadata.Table{
 		{ID: 1, Name: "t", Dictionaries: []metadata.Dictionary{{ID: 1, Data: data}}}, {ID: 2, Name: "u"},
-	}}, trained.encode(samples[0])
+	}}, trained.encode(nil, samples[0])
 }
 
 // Whatever a link accepts has the size that it states or gives a permanent error, and stops no backup.
@@ -27,7 +27,7 @@ func FuzzUntrustedStoredForm(f *testing.F) {
 	state, stored := newTrainedState(f)
 	purger, reader := NewPurger(state), NewCodec(nil)
 	reader.SetState(purger.State)
-	short, long := reader.plain.encode(framePrefix), reader.plain.encode(make([]byte, api.MaxValueBytes))
+	short, long := reader.plain.encode(nil, framePrefix), reader.plain.encode(nil, make([]byte, api.MaxValueBytes))
 	for _, seed := range [][]byte{
 		stored, stored[:len(stored)-3], long, slices.Concat(short, long[1:]), slices.Concat(short, short[1:]), []byte(truncatedFrame),
 	} {

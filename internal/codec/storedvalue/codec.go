@@ -1,6 +1,7 @@
 package storedvalue
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -78,7 +79,12 @@ func (c *Codec) SetState(state *metadata.State) {
 }
 
 // EncodeRequest replaces the values of request with their stored forms.
-func (c *Codec) EncodeRequest(request *api.Request) {
+func (c *Codec) EncodeRequest(request *api.Request) { c.encodeValues(request, false) }
+
+// EncodeRequestInPlace is EncodeRequest that may overwrite the values, which must not overlap.
+func (c *Codec) EncodeRequestInPlace(request *api.Request) { c.encodeValues(request, true) }
+
+func (c *Codec) encodeValues(request *api.Request, isInPlace bool) {
 	for i := range request.Operations {
 		operation := &request.Operations[i]
 		if len(operation.Value) < minCompressedBytes && !IsCompressed(operation.Value) {
@@ -95,12 +101,18 @@ func (c *Codec) EncodeRequest(request *api.Request) {
 				}
 			}
 		}
-		operation.Value = selected.encode(operation.Value)
+		var output []byte
+		if isInPlace {
+			output = slices.Clip(operation.Value)
+		}
+		operation.Value = selected.encode(output, operation.Value)
 	}
 }
 
 // Decode returns the value that stored represents. An error is permanent if its code is api.CodeErr.
-func (c *Codec) Decode(stored []byte) ([]byte, *api.Error) {
+func (c *Codec) Decode(stored []byte) ([]byte, *api.Error) { return c.decodeInto(nil, stored) }
+
+func (c *Codec) decodeInto(output, stored []byte) ([]byte, *api.Error) {
 	if !IsCompressed(stored) {
 		return stored, nil
 	}
@@ -109,7 +121,7 @@ func (c *Codec) Decode(stored []byte) ([]byte, *api.Error) {
 	if d == nil {
 		return nil, api.Errorf(api.CodeRefused, "this node lacks compression dictionary %d: its control state is behind, or the table was dropped", id)
 	}
-	value, err := d.decode(stored)
+	value, err := d.decode(output, stored)
 	if err != nil {
 		return nil, api.Errorf(api.CodeErr, "the stored value cannot be decompressed; overwrite or delete the row: %v", err)
 	}
@@ -117,9 +129,12 @@ func (c *Codec) Decode(stored []byte) ([]byte, *api.Error) {
 }
 
 // DecodeResponse replaces the stored forms in response with their values, or response with an error.
-func (c *Codec) DecodeResponse(response *api.Response) {
+func (c *Codec) DecodeResponse(response *api.Response) { c.DecodeResponseInto(nil, response) }
+
+// DecodeResponseInto is DecodeResponse that stores response.Value in output if it fits.
+func (c *Codec) DecodeResponseInto(output []byte, response *api.Response) {
 	var err *api.Error
-	response.Value, err = c.Decode(response.Value)
+	response.Value, err = c.decodeInto(output, response.Value)
 	for i := 0; err == nil && i < len(response.Rows); i++ {
 		row := &response.Rows[i]
 		if row.Value, err = c.Decode(row.Value); err != nil {

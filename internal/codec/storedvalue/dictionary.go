@@ -56,8 +56,9 @@ func newDictionary(data []byte) (*dictionary, error) {
 	return d, nil
 }
 
-// encode returns the stored form of value, which is value itself unless compression saves an eighth.
-func (d *dictionary) encode(value []byte) []byte {
+// encode returns the stored form of value, which is value itself unless compression saves an eighth. It uses the
+// capacity of output, which may be value, if that suffices.
+func (d *dictionary) encode(output, value []byte) []byte {
 	buffer := frameBufferPool.Get().(*[]byte)
 	defer frameBufferPool.Put(buffer)
 	stored, hasFrame := d.appendFrame(append((*buffer)[:0], framePrefix[0]), value)
@@ -65,7 +66,7 @@ func (d *dictionary) encode(value []byte) []byte {
 	if !hasFrame || len(stored) > len(value)-len(value)/8 && !IsCompressed(value) {
 		return value
 	}
-	return slices.Clone(stored)
+	return append(output[:0], stored...)
 }
 
 // appendFrame may omit a frame that would be no shorter than value, unless value starts like a stored form.
@@ -80,15 +81,16 @@ func (d *dictionary) appendFrame(output, value []byte) (extended []byte, hasFram
 	return encoder.EncodeAll(value, output), true
 }
 
-// decode returns exactly GetSize bytes, on which every limit of a reply relies, or an error.
-func (d *dictionary) decode(stored []byte) ([]byte, error) {
+// decode returns exactly GetSize bytes, on which every limit of a reply relies, or an error. output is as in encode.
+func (d *dictionary) decode(output, stored []byte) ([]byte, error) {
 	if !IsCompressed(stored) {
 		return stored, nil
 	}
 	decoder := d.decoders.Get().(*zstd.Decoder)
 	defer d.decoders.Put(decoder)
 	size := GetSize(stored)
-	value, err := decoder.DecodeAll(stored[1:], make([]byte, 0, size+decoderSlackBytes))
+	capacity := size + decoderSlackBytes
+	value, err := decoder.DecodeAll(stored[1:], slices.Grow(output[:0], capacity)[:0:capacity])
 	if err == nil && len(value) != size {
 		err = fmt.Errorf("it has %d bytes, but its header states %d", len(value), size)
 	}

@@ -49,7 +49,7 @@ func (p *Purger) Convert(stored []byte) ([]byte, error) {
 	}
 	switch value, err := p.codec.Decode(stored); {
 	case err == nil:
-		return replacement.encode(value), nil
+		return replacement.encode(nil, value), nil
 	case err.Code == api.CodeErr:
 		return []byte(truncatedFrame), nil
 	default:

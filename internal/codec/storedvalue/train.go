@@ -104,11 +104,11 @@ func trainDictionary(id uint32, isStructure bool, samples [][]byte, current *dic
 	}
 	currentBytes, candidateBytes := 0, 0
 	for _, value := range validation {
-		stored := candidate.encode(value)
-		if decoded, err := candidate.decode(stored); err != nil || !bytes.Equal(decoded, value) {
+		stored := candidate.encode(nil, value)
+		if decoded, err := candidate.decode(nil, stored); err != nil || !bytes.Equal(decoded, value) {
 			return nil, errors.Join(errors.New("the dictionary does not reproduce a sample"), err)
 		}
-		currentBytes, candidateBytes = currentBytes+len(current.encode(value)), candidateBytes+len(stored)
+		currentBytes, candidateBytes = currentBytes+len(current.encode(nil, value)), candidateBytes+len(stored)
 	}
 	if 100*candidateBytes > (100-minGainPercent)*currentBytes {
 		return nil, fmt.Errorf("the dictionary reduces %d stored bytes only to %d", currentBytes, candidateBytes)

@@ -39,12 +39,12 @@ func FuzzRoundTrip(f *testing.F) {
 	require.NoError(f, err)
 	trained, err := newDictionary(data)
 	require.NoError(f, err)
-	for _, seed := range [][]byte{{}, []byte("41"), framePrefix, samples[0], trained.encode(samples[0]), make([]byte, api.MaxValueBytes)} {
+	for _, seed := range [][]byte{{}, []byte("41"), framePrefix, samples[0], trained.encode(nil, samples[0]), make([]byte, api.MaxValueBytes)} {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, value []byte) {
-		for _, stored := range [][]byte{encodeValue(codec, value), trained.encode(value)} {
-			decoded, err := trained.decode(stored)
+		for _, stored := range [][]byte{encodeValue(codec, value), trained.encode(nil, value)} {
+			decoded, err := trained.decode(nil, stored)
 			require.NoError(t, err)
 			require.True(t, bytes.Equal(value, decoded))
 			require.Len(t, value, GetSize(stored))

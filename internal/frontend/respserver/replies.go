@@ -14,6 +14,8 @@ type replyEncoder struct {
 	// of the other fields of the last one, and sharedKey identifies them.
 	sharedKey    receiptKey
 	sharedFields []byte
+	// valueBuffer holds a small decompressed value until it is encoded.
+	valueBuffer [8 << 10]byte
 }
 
 type receiptKey struct {
@@ -31,7 +33,7 @@ func (e *replyEncoder) encodeReply(cmd *command) {
 		return
 	}
 	response, protocol := &cmd.call.Response, cmd.protocol
-	cmd.connection.server.codec.DecodeResponse(response)
+	cmd.connection.server.codec.DecodeResponseInto(e.valueBuffer[:], response)
 	switch {
 	case !cmd.forwarded:
 		e.buffer = append(e.buffer, cmd.storage...)

@@ -21,7 +21,7 @@ func (s *Server) compressCall(call *gateway.Call, readAt host.Time) {
 	}
 	call.Trace.ParsedAt = s.readClock()
 	if !call.IsShed {
-		s.codec.EncodeRequest(&call.Request)
+		s.codec.EncodeRequestInPlace(&call.Request)
 		call.Trace.CompressedAt = s.readClock()
 	}
 }

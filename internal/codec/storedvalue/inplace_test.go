@@ -1,0 +1,26 @@
+package storedvalue
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+)
+
+func TestInPlaceCodingStaysWithinEachValue(t *testing.T) {
+	codec, neighbor := NewCodec(nil), bytes.Repeat([]byte("n"), 100)
+	// The stored form of the last value is longer than the value.
+	for _, value := range [][]byte{bytes.Repeat([]byte("ab"), 100), bytes.Repeat([]byte("ab"), 1000), []byte(framePrefix)} {
+		storage := slices.Concat(value, neighbor)
+		request := api.Request{Operations: []api.Operation{{Value: storage[:len(value)]}}}
+		codec.EncodeRequestInPlace(&request)
+		require.Equal(t, neighbor, storage[len(value):])
+		response := api.Response{Value: request.Operations[0].Value}
+		require.NotEqual(t, value, response.Value)
+		codec.DecodeResponseInto(make([]byte, 1000), &response)
+		require.Equal(t, value, response.Value)
+	}
+}
