@@ -18,6 +18,9 @@ const (
 	probeInterval = 100 * time.Millisecond
 	// maxInlineEncodeBytes is the size below which compression costs less than handing it to a worker.
 	maxInlineEncodeBytes = 4 << 10
+	// A frame costs every node a sync and two packets. So each waiting write adds frameIntervalPerWrite to the time
+	// between frames. See journal/cpu-per-write.md.
+	frameIntervalPerWrite = 6 * time.Microsecond
 )
 
 // batcher assigns indexes to the leader's entries and turns them into frames.
@@ -103,7 +106,7 @@ func (b *batcher) advance(now host.Time, waitingCount int, mayPublish, isHanding
 		return now + probeInterval
 	case len(b.entries) > 0 && waitingCount < pacing.MinRequestCount:
 	case len(b.entries) > 0:
-		deadline = b.framedAt + b.getFrameInterval()
+		deadline = b.framedAt + b.getFrameInterval(waitingCount)
 	case !mayPublish:
 		return now + probeInterval
 	case b.publishedIndex < min(b.commitIndex, b.publishIndex):
@@ -126,11 +129,11 @@ func (b *batcher) advance(now host.Time, waitingCount int, mayPublish, isHanding
 
 // getFrameInterval lets a frame grow while the leader's log is busy, since it could not be written sooner. The limit
 // keeps a slow disk on the leader from delaying the replicas. See journal/log-writer.md.
-func (b *batcher) getFrameInterval() time.Duration {
+func (b *batcher) getFrameInterval(waitingCount int) time.Duration {
 	if b.log.Durable != b.log.Last {
 		return max(b.pacer.GetInterval(), pacing.MaxInterval)
 	}
-	return b.pacer.GetInterval()
+	return max(b.pacer.GetInterval(), min(time.Duration(waitingCount)*frameIntervalPerWrite, pacing.MaxInterval))
 }
 
 // announceCommit sends a notice, unless a frame is likely to carry the commit index soon.
