@@ -3,13 +3,19 @@ package replication
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/tervola/quorate/internal/codec/logentry"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/storage"
 )
 
-const maxApplyBytes = 4 << 20
+const (
+	maxApplyBytes = 4 << 20
+	// Each entry of an apply delays the next by applyIntervalPerEntry, so a busy node wakes its store less often. See
+	// journal/cpu-per-write.md.
+	applyIntervalPerEntry, maxApplyInterval = 25 * time.Microsecond, 8 * time.Millisecond
+)
 
 type applier struct {
 	running  bool
@@ -39,7 +45,8 @@ func (l *Log) advanceApply(now host.Time) (deadline host.Time) {
 			return deadline
 		}
 	}
-	l.applier.running, l.applier.startAt = true, now+l.options.ApplyInterval
+	interval := min(time.Duration(commitIndex-l.Applied.Index)*applyIntervalPerEntry, maxApplyInterval)
+	l.applier.running, l.applier.startAt = true, now+max(interval, l.options.ApplyInterval)
 	aborts := slices.Clone(l.aborts)
 	var err error
 	l.host.Run(host.QueueApply, func() {
