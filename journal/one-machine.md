@@ -65,3 +65,29 @@ Every run passed its answer checks. Times are in ms.
 
 Both versions are far worse on this disk than the 39 to 174 ms known for 23ab9a7, and the time is in the wait for a majority, which is 1 to 6 ms on tmpfs. No run
 without a database was made, so whether the disk or the nodes' own writes cause that is not known. The runs show no change in CPU, and are too noisy to show one in latency.
+
+## Five faults, and puts against Valkey
+
+The commit "Space applies by their size", alternated with 23ab9a7 on a machine that ran nothing else, but whose host was busy. Six routers, 400,000 bookings, 90,000 writes/s for 10 s.
+Link faults add a proxy. Each cell is the worst window in ms, and in brackets the steal in percent. "Refused" is an infinite window. No answer check failed.
+
+| Fault of a replica | Quorate | 23ab9a7 |
+|---|---|---|
+| Kill | Refused (38), 24 (2), 52 (13) | Refused (37), 279 (24), 34 (0) |
+| Slow disk | Refused (31), 28 (0), 69 (4) | Refused (41), refused (28), 71 (0) |
+| Slow link | 106 (17), 23 (0), 91 (11) | Refused (30), refused (33), 27 (0) |
+| Bandwidth cap | 111 (17), 50 (0), 96 (9) | Refused (24), 426 (23), 166 (8) |
+| Flapping | 274 (17), 23 (0), 74 (9) | 418 (16), 631 (22), refused (30) |
+
+Steal orders these figures, but no run without a database was made beside them. The 50 ms under the cap had none. A run at 8,000 writes/s was normal during the cap and slow for 0.5 s
+afterwards, so the catch-up is the suspect.
+
+`put` under `all` for 3 s on 64 sockets, in 1,000/s. The larger depths of 23ab9a7 had 3 to 8 cores of steal, and one of Quorate's had 4.
+
+| In flight | Quorate | 23ab9a7 | Valkey 9.1 | Ratio of the medians |
+|---|---|---|---|---|
+| 256 | 39, 38, 36 | 48, 38, 36 | 16, 14, 12 | 2.8 |
+| 2,048 | 151, 145, 139 | 133, 116, 105 | 39, 42, 37 | 3.7 |
+| 16,384 | 272, 223, 251 | 242, 165, 146 | 58, 70, 62 | 4.1 |
+
+At 9c8fb22, 100 writes/s from direct clients had a p99 of 6.5, 4.9 and 4.0 ms. The slowest writes were 3.6 to 5.5 s into each run, probably while the nodes flushed the preload.

@@ -36,6 +36,13 @@ The delay applies only between nodes, so those rows have direct clients. Medians
 | None; 10,000 through four routers | Serial | 12, 18, 7 | 16, 24, 9 | 3.7, 3.3, 4.6 |
 | | Parallel | 12, 13, 8 | 22, 23, 15 | 4.1, 4.0, 4.6 |
 
+The main job on a 32-core machine that ran nothing else, six routers, 18 s, at 9c8fb22. The first parallel run had 13% steal.
+
+| Design | Read p50 | Write p50 | Write p99 | CPU per write, µs |
+|---|---|---|---|---|
+| Serial | 5.5, 4.7, 4.3 | 9.9, 7.4, 6.2 | 30, 18, 15 | 180, 168, 158 |
+| Parallel | 9.5, 4.2, 3.8 | 22, 9.3, 8.3 | 69, 23, 21 | 191, 226, 223 |
+
 ## Decision
 
 It is off by default. A round of the leader is 18 packets for all gateways, and a gateway's is as many for itself: ten busy routers add up to 180,000 packets a second to the leader's 9,000.

@@ -133,6 +133,9 @@ func (b *batcher) getFrameInterval(waitingCount int) time.Duration {
 	if b.log.Durable != b.log.Last {
 		return max(b.pacer.GetInterval(), pacing.MaxInterval)
 	}
+	if len(b.decided) > 0 {
+		return b.pacer.GetInterval() // Those writes have already waited for one frame.
+	}
 	return max(b.pacer.GetInterval(), min(time.Duration(waitingCount)*frameIntervalPerWrite, pacing.MaxInterval))
 }
 

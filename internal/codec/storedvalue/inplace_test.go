@@ -13,7 +13,7 @@ import (
 func TestInPlaceCodingStaysWithinEachValue(t *testing.T) {
 	codec, neighbor := NewCodec(nil), bytes.Repeat([]byte("n"), 100)
 	// The stored form of the last value is longer than the value.
-	for _, value := range [][]byte{bytes.Repeat([]byte("ab"), 100), bytes.Repeat([]byte("ab"), 1000), []byte(framePrefix)} {
+	for _, value := range [][]byte{bytes.Repeat([]byte("ab"), 100), bytes.Repeat([]byte("ab"), 1000), framePrefix} {
 		storage := slices.Concat(value, neighbor)
 		request := api.Request{Operations: []api.Operation{{Value: storage[:len(value)]}}}
 		codec.EncodeRequestInPlace(&request)
