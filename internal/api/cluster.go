@@ -23,6 +23,8 @@ type ClusterStatus struct {
 	Fences      []FenceStatus `json:"fences"`
 	// OldestRequestIDAgeSeconds is the age of the oldest request ID that the leader remembers, or 0.
 	OldestRequestIDAgeSeconds int64 `json:"oldest_request_id_age_seconds"`
+	// ExpiryBacklogSeconds is how long the oldest row that the leader is deleting has been expired.
+	ExpiryBacklogSeconds int64 `json:"expiry_backlog_seconds,omitempty"`
 	// Events holds the most recent scope transitions, oldest first.
 	Events []ScopeEvent `json:"events"`
 	// Log holds the most recent events of every kind, oldest first. Both lists span leader changes.

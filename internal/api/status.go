@@ -14,6 +14,8 @@ type LeaderStatus struct {
 	Scopes       []ScopeStatus   `json:"scopes"`
 	// OldestRequestIDAgeSeconds is as in ClusterStatus.
 	OldestRequestIDAgeSeconds int64 `json:"oldest_request_id_age_seconds"`
+	// ExpiryBacklogSeconds is as in ClusterStatus.
+	ExpiryBacklogSeconds int64 `json:"expiry_backlog_seconds,omitempty"`
 	// WriteOutage, unless empty, says why writes cannot commit.
 	WriteOutage string `json:"write_outage,omitempty"`
 	// Events holds the most recent scope transitions, oldest first.

@@ -46,6 +46,7 @@ func newLeaderFixture(t *testing.T) *leaderFixture {
 	l.tracker = commit.NewTracker(f, l.grants, &l.progress.Durable, &l.progress.Applied, nil)
 	l.sequencer = txn.NewSequencer(f, opened, nil, f, l.tracker, monitor.New(monitor.Options{}, f.Time, replicastate.NewTracker(f.Time, 1)), 1<<20)
 	l.sequencer.SetState(state, nil)
+	l.expirer = txn.NewExpirer(l.sequencer)
 	e.leader, f.leader, f.entries = l, l, nil
 	return f
 }

@@ -63,6 +63,7 @@ func (e *Engine) GetReplicaStatus() *api.LeaderStatus {
 		WaitingCount: l.tracker.WaitingCount, AtRiskCount: l.tracker.GetAtRiskCount(),
 		OverlayBytes: int64(l.sequencer.GetOverlayBytes()), WriteOutage: l.outage.cause,
 		OldestRequestIDAgeSeconds: int64(e.config.Store.GetRequestHorizon().OldestAge.Seconds()),
+		ExpiryBacklogSeconds:      int64(l.expirer.Backlog.Seconds()),
 	}
 	for node := range state.GetReplicas().All() {
 		replica := l.progress.GetStatus(now, node)

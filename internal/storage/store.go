@@ -34,6 +34,8 @@ type ExpiredKey struct {
 	Version api.Position
 	// ValueBytes is the decompressed size of the row's value.
 	ValueBytes int
+	// ExpiresAt is in Unix milliseconds.
+	ExpiresAt int64
 }
 
 // SpilledEntry is a committed logentry.KindWrite entry that cannot be applied yet.

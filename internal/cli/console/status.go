@@ -41,6 +41,9 @@ func (c *Console) PrintStatus(status client.Status) error {
 		if status.OldestRequestIDAgeSeconds > 0 {
 			r.addLine("The oldest request ID is %v old.", time.Duration(status.OldestRequestIDAgeSeconds)*time.Second)
 		}
+		if status.ExpiryBacklogSeconds > 0 {
+			r.addLine("Deleting rows that expired %v ago.", time.Duration(status.ExpiryBacklogSeconds)*time.Second)
+		}
 		r.addNodes(status.Nodes, status.Leader != "")
 		r.addScopes(status.Scopes)
 		r.addTable("GRANT", "EPOCH", "TABLES", "ELIGIBLE NODES")

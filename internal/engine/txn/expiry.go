@@ -33,6 +33,9 @@ const (
 // has passed, whatever its version: an ADD keeps the TTL, and a PUT replaces it. No client waits for the delete, so
 // the table's scope and minimum rule do not apply. It commits with the safe index, and needs no table grant.
 type Expirer struct {
+	// Backlog is how long the oldest row of the last scan had been expired.
+	Backlog time.Duration
+
 	sequencer *Sequencer
 	scope     *commit.Scope
 	scanAt    host.Time
@@ -61,6 +64,8 @@ type expiryScan struct {
 	cursors  map[api.TableID][]byte
 	// valueBytes is the decompressed size of the values that requests delete.
 	valueBytes int
+	// backlog is as in Expirer.
+	backlog time.Duration
 	// batch is nil until the store has been read.
 	batch *Batch
 }
@@ -174,6 +179,7 @@ func (e *Expirer) startScan(now host.Time, unixMillis int64) {
 func (e *Expirer) finishScan(now host.Time) {
 	s, scan := e.sequencer, e.current
 	e.current, e.scanAt = nil, now+expiryScanInterval
+	e.Backlog = scan.backlog
 	s.now = now
 	for i := range scan.batch.requests {
 		request := &scan.batch.requests[i]
@@ -226,6 +232,7 @@ func (s *expiryScan) readTables(store storage.Store, tables []*table) error {
 		}
 		s.cursors[id] = next
 		for _, key := range keys {
+			s.backlog = max(s.backlog, time.Duration(s.unixMillis-key.ExpiresAt)*time.Millisecond)
 			// The condition only makes the prefetch read the row.
 			operations := []api.Operation{{
 				Kind: api.OpDelete, Condition: api.IfVersion, Table: name, Key: key.Key, Version: key.Version,

@@ -48,6 +48,20 @@ func TestExpiryResumesAfterItsCursorAndRetriesRefusedDeletes(t *testing.T) {
 	require.Equal(t, keyCount, f.runExpirer(expirer, time.Second))
 }
 
+func TestExpiryReportsItsBacklog(t *testing.T) {
+	f := newFixture(t)
+	f.writeExpiringKey("earlier", 1)
+	f.writeExpiringKey("later", 30)
+	f.applyAll()
+	f.host.Time += time.Minute
+	expirer := NewExpirer(f.sequencer)
+	require.Equal(t, 2, f.runExpirer(expirer, expiryScanInterval/2))
+	require.Equal(t, 59*time.Second, expirer.Backlog.Truncate(time.Second))
+	f.applyAll()
+	f.runExpirer(expirer, time.Second)
+	require.Zero(t, expirer.Backlog)
+}
+
 func TestExpiryFindsAWriteThatWasAppliedBehindItsCursor(t *testing.T) {
 	f := newFixture(t)
 	expirer := NewExpirer(f.sequencer)

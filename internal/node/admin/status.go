@@ -29,6 +29,7 @@ func (c *call) getStatus(struct{}) (api.ClusterStatus, error) {
 		LastIndex: leader.LastIndex, SafeIndex: leader.SafeIndex, CommitIndex: leader.CommitIndex,
 		WaitingCount: leader.WaitingCount, AtRiskCount: leader.AtRiskCount,
 		OldestRequestIDAgeSeconds: leader.OldestRequestIDAgeSeconds,
+		ExpiryBacklogSeconds:      leader.ExpiryBacklogSeconds,
 		Nodes:                     nodes,
 		Scopes:                    append([]api.ScopeStatus{}, leader.Scopes...),
 		Grants:                    describeGrants(state, state.Grants),

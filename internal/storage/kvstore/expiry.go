@@ -85,6 +85,7 @@ func (s *Store) ScanExpired(table api.TableID, cursor []byte, unixMillis int64, 
 			if entry.row.Found {
 				expired = append(expired, storage.ExpiredKey{
 					Key: entry.key[expiryPrefixBytes:], Version: entry.row.Version, ValueBytes: entry.row.OmittedBytes,
+					ExpiresAt: entry.row.ExpiresAt,
 				})
 			}
 		}

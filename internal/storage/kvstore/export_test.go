@@ -78,7 +78,9 @@ func TestExportHoldsTheLiveRowsAndNoDeletedOne(t *testing.T) {
 	require.Len(t, rows, 2)
 	expired, _, err := target.ScanExpired(1, nil, math.MaxInt64, 10)
 	require.NoError(t, err)
-	require.Equal(t, []storage.ExpiredKey{{Key: []byte("b"), Version: row.Version, ValueBytes: len(row.Data)}}, expired)
+	require.Equal(t, []storage.ExpiredKey{
+		{Key: []byte("b"), Version: row.Version, ValueBytes: len(row.Data), ExpiresAt: row.ExpiresAt},
+	}, expired)
 }
 
 func FuzzConvertPage(f *testing.F) {

@@ -108,6 +108,7 @@ func (m *model) listExpired(table api.TableID, unixMillis int64) (expired []stor
 		if value.Found && key.table == table && value.ExpiresAt > 0 && value.ExpiresAt <= unixMillis {
 			expired = append(expired, storage.ExpiredKey{
 				Key: []byte(key.key), Version: value.Version, ValueBytes: storedvalue.GetSize(value.Data),
+				ExpiresAt: value.ExpiresAt,
 			})
 		}
 	}
