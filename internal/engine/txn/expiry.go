@@ -14,9 +14,8 @@ import (
 
 const (
 	expiryScanInterval = 200 * time.Millisecond
-	// expiryRescanInterval follows a scan that reached its limit, and leaves the sequencer to clients.
+	// expiryRescanInterval is the shortest pause after a scan that reached its limit.
 	expiryRescanInterval = 2 * time.Millisecond
-	expiryScanLimit      = 2000
 	// expiryScanBytes ends a scan early, because each delete carries its row's value.
 	expiryScanBytes = 2 << 20
 	// A scan from the start of the index passes every recently deleted key. The next one follows after
@@ -46,6 +45,8 @@ type Expirer struct {
 	// resumeIndex is the last copy of a suspended write that a restart has followed.
 	resumeIndex uint64
 	scanCount   int
+	// finishedIndex is the end of the log after the last scan's deletes.
+	finishedIndex uint64
 	// Every write up to markIndex that was unapplied when the mark was set has a TTL that began after markMillis.
 	markIndex                  uint64
 	markMillis, nextMarkMillis int64
@@ -57,6 +58,8 @@ type Expirer struct {
 }
 
 type expiryScan struct {
+	pace      expiryPace
+	startedAt host.Time
 	// unixMillis is the time up to which rows have expired.
 	unixMillis int64
 	// The Tag of each request is its table's ID.
@@ -157,7 +160,9 @@ func (e *Expirer) startScan(now host.Time, unixMillis int64) {
 			delete(e.cursors, t.ID) // A merged write may expire before it.
 		}
 	}
-	scan := &expiryScan{unixMillis: unixMillis, cursors: maps.Clone(e.cursors)}
+	scan := &expiryScan{unixMillis: unixMillis, cursors: maps.Clone(e.cursors), startedAt: now}
+	scan.pace = expiryPace{isLogIdle: s.appender.GetLastIndex() == e.finishedIndex, ttlWriteCount: s.ttlWriteCount}
+	s.ttlWriteCount = 0
 	e.current = scan
 	readTables := func() error { return scan.readTables(s.store, tables) }
 	host.RunChecked(s.host, host.QueueBulk, "list expired keys", readTables, func() {
@@ -190,9 +195,10 @@ func (e *Expirer) finishScan(now host.Time) {
 		}
 		e.deleteIfExpired(request, scan.unixMillis)
 		if scan.isFull() {
-			e.scanAt = now + expiryRescanInterval
+			e.scanAt = now + scan.pace.getPause(len(scan.requests), now-scan.startedAt)
 		}
 	}
+	e.finishedIndex = s.appender.GetLastIndex()
 	scan.batch.Release()
 	maps.Copy(e.cursors, scan.cursors)
 }
@@ -219,7 +225,7 @@ func (e *Expirer) deleteIfExpired(r *prefetchedRequest, unixMillis int64) {
 }
 
 func (s *expiryScan) isFull() bool {
-	return len(s.requests) >= expiryScanLimit || s.valueBytes >= expiryScanBytes
+	return len(s.requests) >= s.pace.getScanLimit() || s.valueBytes >= expiryScanBytes
 }
 
 // readTables runs outside the state machine.
@@ -245,7 +251,7 @@ func (s *expiryScan) readTables(store storage.Store, tables []*table) error {
 
 // listKeys returns the expired keys of table id that fit the scan, and the cursor that follows them.
 func (s *expiryScan) listKeys(store storage.Store, id api.TableID) (keys []storage.ExpiredKey, next []byte, err error) {
-	keys, next, err = store.ScanExpired(id, s.cursors[id], s.unixMillis, expiryScanLimit-len(s.requests))
+	keys, next, err = store.ScanExpired(id, s.cursors[id], s.unixMillis, s.pace.getScanLimit()-len(s.requests))
 	if err != nil {
 		return nil, nil, err
 	}

@@ -48,6 +48,31 @@ func TestExpiryResumesAfterItsCursorAndRetriesRefusedDeletes(t *testing.T) {
 	require.Equal(t, keyCount, f.runExpirer(expirer, time.Second))
 }
 
+func TestMassExpiryYieldsToWritesButKeepsUpWithTheirTTLs(t *testing.T) {
+	for ttlSeconds, expectedCount := range map[uint32]int{0: minExpiryScanLimit, 900: minExpiryScanLimit + 500} {
+		f := newFixture(t)
+		f.sequencer.overlayBytes.Limit = 64 << 20
+		for index := range 2 * expiryScanLimit {
+			f.writeExpiringKey(fmt.Sprint(index), 600)
+		}
+		f.applyAll()
+		expirer := NewExpirer(f.sequencer)
+		require.Zero(t, f.runExpirer(expirer, expiryScanInterval/2))
+		for index := range 500 {
+			f.writeExpiringKey(fmt.Sprint("new", index), ttlSeconds)
+		}
+		f.host.Time += 600 * time.Second
+		runScan := func() (deleteCount int) {
+			for attempt := 0; deleteCount == 0 && attempt < 1000; attempt++ {
+				deleteCount = f.runExpirer(expirer, time.Millisecond)
+			}
+			return deleteCount
+		}
+		require.Equal(t, expectedCount, runScan())
+		require.Equal(t, expiryScanLimit, runScan(), "without further writes")
+	}
+}
+
 func TestExpiryReportsItsBacklog(t *testing.T) {
 	f := newFixture(t)
 	f.writeExpiringKey("earlier", 1)

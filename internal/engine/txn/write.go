@@ -146,6 +146,7 @@ func (s *Sequencer) evaluate(r *prefetchedRequest, offset int, pending *pendingW
 	write := newWrite(operation, key.table)
 	if operation.TTLSeconds != 0 {
 		write.ExpiresAt = s.UnixMillis + int64(operation.TTLSeconds)*1000
+		s.ttlWriteCount++
 	}
 	if operation.Kind == api.OpAdd {
 		sum, failure := addToCounter(operation, &key.value)
