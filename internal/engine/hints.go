@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"cmp"
+
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/forward"
 	"github.com/tervola/quorate/internal/engine/storeread"
@@ -59,6 +61,8 @@ func (l *leader) updateHintDemand(now host.Time) {
 	needsHints := l.sequencer.ReadLoad.NeedsHints(now, e.config.Options.MaxReadLoad)
 	if needsHints {
 		replicas = l.replicas.GetLive().Without(e.view.Self) &^ l.progress.Applying
+		// A copy loads its source's disk, so each would delay the other.
+		replicas = cmp.Or(replicas&^l.progress.ListCheckpointSources(now), replicas)
 	}
 	if needsHints && !l.needsHints {
 		e.host.CountEvent("read_hints_requested")

@@ -24,8 +24,10 @@ const (
 	// rateSampleInterval is the period after which the measurement of the link's rate starts again.
 	rateSampleInterval = 2 * time.Second
 	// The live stream and the clients of both nodes wait behind the chunks in flight. So these are reduced, to no fewer
-	// than minInFlightChunks, while replies take maxQueueDelay longer than the fastest.
+	// than minInFlightChunks, if every reply of a queueInterval takes maxQueueDelay longer than the fastest. A busy
+	// source delays only some.
 	maxQueueDelay     = 10 * time.Millisecond
+	queueInterval     = 200 * time.Millisecond
 	minInFlightChunks = 2
 )
 
@@ -50,11 +52,20 @@ type window struct {
 	// inFlightLimit bounds the missing chunks. baseDelay is the lowest time from a request to its reply.
 	inFlightLimit int
 	baseDelay     time.Duration
+	// fastest is the reply with the lowest delay since intervalTime, or nil.
+	fastest      *delaySample
+	intervalTime host.Time
 
 	chunkBytes int64
 	// sampledBytes have arrived since sampleTime.
 	sampledBytes int64
 	sampleTime   host.Time
+}
+
+// delaySample is a reply that has taken delay with inFlightCount chunks in flight.
+type delaySample struct {
+	delay         time.Duration
+	inFlightCount int
 }
 
 type chunk struct {
@@ -127,7 +138,7 @@ func (w *window) addChunk(reply message, now host.Time) {
 			missing.data = reply.data
 			w.adaptChunkSize(missing.size, now)
 			if reply.sequence == missing.sequence {
-				w.adaptInFlightLimit(now-missing.requestTime, missing.inFlightCount)
+				w.adaptInFlightLimit(delaySample{now - missing.requestTime, missing.inFlightCount}, now)
 			}
 			if reply.sequence < missing.sequence {
 				w.probeInterval = min(2*w.probeInterval, w.options.SilenceTimeout/2)
@@ -140,18 +151,28 @@ func (w *window) hasCapacity() bool {
 	return len(w.chunks) < w.options.WindowChunks && w.countMissing() < w.inFlightLimit
 }
 
-// adaptInFlightLimit moves toward the number of chunks that the link delivers in baseDelay and maxQueueDelay. A reply
-// has taken delay with inFlightCount chunks in flight.
-func (w *window) adaptInFlightLimit(delay time.Duration, inFlightCount int) {
-	// At the lowest limit there is no queue left to drain, so a high delay belongs to the path.
-	if delay < w.baseDelay || inFlightCount <= minInFlightChunks {
-		w.baseDelay = delay
+// adaptInFlightLimit moves toward the number of chunks that the link delivers in baseDelay and maxQueueDelay.
+func (w *window) adaptInFlightLimit(reply delaySample, now host.Time) {
+	w.baseDelay = min(w.baseDelay, reply.delay)
+	if reply.delay-w.baseDelay < maxQueueDelay/2 {
+		w.inFlightLimit = min(w.inFlightLimit+1, w.options.WindowChunks)
 	}
-	limit := int(time.Duration(inFlightCount) * (w.baseDelay + maxQueueDelay) / max(delay, 1))
-	if delay-w.baseDelay < maxQueueDelay/2 {
-		limit = min(w.inFlightLimit+1, w.options.WindowChunks)
+	if w.fastest == nil || reply.delay < w.fastest.delay {
+		w.fastest = &reply
 	}
-	w.inFlightLimit = max(min(limit, w.inFlightLimit+1), minInFlightChunks)
+	if now-w.intervalTime < queueInterval {
+		return
+	}
+	fastest := w.fastest
+	w.fastest, w.intervalTime = nil, now
+	switch targetDelay := w.baseDelay + maxQueueDelay; {
+	case fastest.inFlightCount <= minInFlightChunks:
+		// At the lowest limit there is no queue left to drain, so a high delay belongs to the path.
+		w.baseDelay = fastest.delay
+	case fastest.delay > targetDelay:
+		limit := int(time.Duration(fastest.inFlightCount) * targetDelay / fastest.delay)
+		w.inFlightLimit = max(min(limit, w.inFlightLimit), minInFlightChunks)
+	}
 }
 
 func getMinChunkBytes(options *Options) int64 {

@@ -1,6 +1,7 @@
 package rebuild
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -36,4 +37,27 @@ func TestWindowFillsALinkWithoutALongQueue(t *testing.T) {
 		assert.Less(t, maxWait, 2*maxQueueDelay, "round trip %v", roundTrip)
 		assert.Less(t, now.Seconds(), 1.1*size/linkBytesPerSecond, "round trip %v", roundTrip)
 	}
+}
+
+// A source that waits for a processor delays some replies, but the link has no queue.
+func TestWindowDoesNotTakeJitterForAQueue(t *testing.T) {
+	const size, roundTrip, maxJitter = 1 << 30, 3 * time.Millisecond, 60 * time.Millisecond
+	options := Options{BytesPerSecond: 200 << 20, ChunkBytes: 256 << 10, WindowChunks: 128}
+	data, random := make([]byte, options.ChunkBytes), rand.New(rand.NewPCG(1, 0))
+	w := newWindow(&options, []storage.ByteRange{{Size: size}}, 0)
+	c := &testCluster{t: t}
+	var requestChunks func()
+	requestChunks = func() {
+		for _, request := range w.listRequests(c.now) {
+			request.data = data[:request.size]
+			c.scheduleEvent(roundTrip+time.Duration(random.Int64N(int64(maxJitter))), func() {
+				w.addChunk(request, c.now)
+				w.markStaged(len(w.listReady()))
+				requestChunks()
+			})
+		}
+	}
+	requestChunks()
+	c.runUntil(func() bool { return w.missingBytes == 0 })
+	assert.Greater(t, size/c.now.Seconds(), 150e6)
 }

@@ -62,11 +62,14 @@ func (p *Progress) chooseCatchUpSource(now host.Time, node api.NodeID) api.NodeI
 		// A checkpoint takes too long to come from the leader while any peer has one from which the log continues.
 		retainsNextEntry := p.retainsNextEntry(candidate, node)
 		hasUsableCheckpoint := !retainsNextEntry && candidate != leader && p.retainsNextEntry(leader, candidate)
-		return encodeFlags(
+		flags := encodeFlags(
 			retainsNextEntry, hasUsableCheckpoint, live.Contains(candidate), candidate != leader,
 			candidate == current,
 			feeds[candidate] == 0, feeds[candidate] <= 1, p.replicas[candidate].member.Group == r.member.Group,
 		)
+		// Among equals, the store with the least backlog has the most disk time to spare.
+		sparePercent := maxPressurePercent - min(p.replicas[candidate].PressurePercent, maxPressurePercent)
+		return flags*(maxPressurePercent+1) + sparePercent
 	}
 	best := leader
 	for candidate := range (p.nodes.Without(node).Without(leader) &^ r.SilentSources).All() {
@@ -79,6 +82,16 @@ func (p *Progress) chooseCatchUpSource(now host.Time, node api.NodeID) api.NodeI
 		}
 	}
 	return best
+}
+
+// ListCheckpointSources returns the nodes from which a reachable replica copies a checkpoint.
+func (p *Progress) ListCheckpointSources(now host.Time) (sources api.NodeSet) {
+	for node := range p.nodes.All() {
+		if r := &p.replicas[node]; r.Rebuilding && p.states.IsReachable(now, node) {
+			sources = sources.With(r.Source)
+		}
+	}
+	return sources
 }
 
 // countFeeds returns how many replicas other than node each peer has been told to feed.

@@ -29,8 +29,9 @@ type checkpoint struct {
 	releasedCount int
 }
 
-// transferPressure gives the copy of a checkpoint half of the disk's time, since the cluster lacks a replica meanwhile.
-const transferPressure = 1.0 / 3
+// transferPressure gives the copy of a checkpoint over half of the disk's time, however many tasks run. The cluster
+// lacks a replica meanwhile, and two others accumulate the log.
+const transferPressure = 0.75
 
 func (s *Store) newTransferTask() diskio.Task {
 	return diskio.Task{Budget: s.budget, GetPressure: func() float64 { return transferPressure }}
@@ -132,7 +133,8 @@ func (c *checkpoint) readFileAt(fileIndex int, buffer []byte, offset int64) erro
 		// The check runs ahead of the transfer, so that the disk reads each byte once and the last chunk does not wait.
 		go func() { _ = verify() }() // The read of the last byte returns the error.
 	}
-	file, err := c.fs.Open(c.fs.PathJoin(c.directory, c.manifest.Files[fileIndex].Name))
+	// The check's reads are the paced ones. A pause here would look like a queue to the target, and shrink its window.
+	file, err := c.fs.FS.Open(c.fs.PathJoin(c.directory, c.manifest.Files[fileIndex].Name))
 	if err != nil {
 		return err
 	}

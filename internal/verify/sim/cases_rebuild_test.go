@@ -105,3 +105,12 @@ func TestReplicaReadsNoHintsUntilItHasAppliedItsBacklog(t *testing.T) {
 	replica.setStalled(false, host.QueueApply)
 	require.Positive(t, countQueries())
 }
+
+func TestCheckpointComesFromTheStoreWithTheLeastPressure(t *testing.T) {
+	s := newCatchUpScenario(t, topology{1, 5, false}, "a5", 100)
+	for name, pressure := range map[string]float64{"a2": 0.4, "a3": 0.1, "a4": 0.2} {
+		s.findNode(name).storePressure = pressure
+	}
+	s.startBacklog(13*time.Second, 5)
+	require.Equal(t, "a3", s.waitForSource("copying a checkpoint"))
+}
