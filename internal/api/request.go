@@ -143,6 +143,6 @@ type Request struct {
 	FirstEpoch uint64
 	// Session, chosen by the gateway, is shared by requests that must be sequenced in order; 0 if none.
 	Session uint64
-	// ReplyAllowance, chosen by the gateway, bounds the reply of a KindGet or KindRange; 0 is no bound.
-	ReplyAllowance int
+	// ReplyByteLimit, chosen by the gateway, bounds the reply of a KindGet or KindRange; 0 is no bound.
+	ReplyByteLimit int
 }

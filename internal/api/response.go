@@ -74,16 +74,16 @@ type Response struct {
 	// Next is empty when a range is exhausted. Otherwise it is the start of the next page or, for a
 	// reverse range, its end.
 	Next []byte
-	// RequiredAllowance, if positive, says that a read was deferred because its reply exceeds
-	// Request.ReplyAllowance. No other field is then set.
-	RequiredAllowance int
+	// RequiredByteLimit, if positive, says that a read was deferred because its reply exceeds
+	// Request.ReplyByteLimit. No other field is then set.
+	RequiredByteLimit int
 	// NeedsRenewal says that a write was deferred because its client may have been answered since it was sent.
 	// No other field is then set.
 	NeedsRenewal bool
 }
 
 // IsDeferred reports whether the gateway must send the request again, followed by the later ones of its session.
-func (r *Response) IsDeferred() bool { return r.RequiredAllowance > 0 || r.NeedsRenewal }
+func (r *Response) IsDeferred() bool { return r.RequiredByteLimit > 0 || r.NeedsRenewal }
 
 // GetAcknowledged returns the position of the write that r tells a client to have committed, or zero.
 func (r *Response) GetAcknowledged() Position {

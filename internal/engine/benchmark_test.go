@@ -216,7 +216,7 @@ func (g *bookingGenerator) drawRequest() api.Request {
 	put := api.Operation{Table: eventsTable, Key: formatKey("event", g.zipf.Uint64()), Value: g.value}
 	switch choice := g.random.IntN(130); {
 	case choice < 30:
-		request.Kind, request.ReplyAllowance = api.KindGet, 16<<10
+		request.Kind, request.ReplyByteLimit = api.KindGet, 16<<10
 		request.Table, request.Key = bookingsTable, formatKey("old", g.zipf.Uint64())
 		return request
 	case choice < 60:

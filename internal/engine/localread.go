@@ -77,7 +77,7 @@ func (e *Engine) startLocalRead(now host.Time, read localRead) bool {
 		response, err = storeread.ReadRows(store, table, request)
 		_, addedAfter := findIntent(store, table, request)
 		isUndecided = hasIntent || addedAfter != addedBefore
-		if response.RequiredAllowance == 0 {
+		if response.RequiredByteLimit == 0 {
 			response.InDoubt, response.UnixMillis = isFenced || store.IsFenced(table), unixMillis
 		}
 		return err

@@ -77,7 +77,7 @@ func TestOvertakingDiscardsOnlyWhatPrecedesTheResend(t *testing.T) {
 	f := newStreamFixture(t)
 	write := newPut(4, 0, "k")
 	write.Operations[0].Value = make([]byte, 100)
-	read := api.Request{Tag: 5, Session: 2, Kind: api.KindGet, Table: []byte("t"), Key: []byte("k"), ReplyAllowance: 1}
+	read := api.Request{Tag: 5, Session: 2, Kind: api.KindGet, Table: []byte("t"), Key: []byte("k"), ReplyByteLimit: 1}
 	f.acceptBatch(0, write, read)
 	f.runJobs()
 	discarded := newPut(6, 2, "discarded")

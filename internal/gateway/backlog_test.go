@@ -16,7 +16,7 @@ func TestReadThatWaitsForItsOwnClientIsNoBacklog(t *testing.T) {
 	require.True(t, call.Ticket.TrySubmit(0))
 	tag := f.receiveRequests()[0].Tag
 	require.EqualValues(t, 1, controller.GetBacklog())
-	f.sendResponses(api.Response{Tag: tag, Kind: api.KindGet, RequiredAllowance: api.MaxValueBytes})
+	f.sendResponses(api.Response{Tag: tag, Kind: api.KindGet, RequiredByteLimit: api.MaxValueBytes})
 	require.Empty(t, f.runConnected(tickInterval))
 	require.Zero(t, controller.GetBacklog())
 }

@@ -63,7 +63,7 @@ func (g *Gateway) sendQueued(now host.Time) (deadline host.Time) {
 	isHeldBack := func(call *Call) bool { return g.isHeldBack(call, now) }
 	for s.unsequencedBytes+g.batchWeight < min(s.windowBytes, g.options.WindowBytes) {
 		call := g.queues.popNext(g.fitsLargeWindow, isHeldBack, now)
-		if call == nil && s.pipeline.hasRoom(g.queues.pipelined.Len(), now) {
+		if call == nil && s.pipeline.hasCapacity(g.queues.pipelined.Len(), now) {
 			call = g.queues.popPipelined(now)
 		}
 		if call == nil {

@@ -63,8 +63,8 @@ type progress struct {
 	isPipelined bool
 	// isOverdue says that the call is large and in flight, but has left the large window.
 	isOverdue bool
-	// minAllowance is the lowest ReplyAllowance of a read's next attempt.
-	minAllowance int
+	// minByteLimit is the lowest ReplyByteLimit of a read's next attempt.
+	minByteLimit int
 	// queuedAt starts the LeaderTimeout of a queued call.
 	queuedAt host.Time
 	// firstSentAt is 0 until an attempt has been sent.
@@ -128,7 +128,7 @@ func (c *Call) IsAbandoned() bool {
 }
 
 // getWeight returns the call's share of a window, in bytes. It is constant while the call is in flight.
-func (c *Call) getWeight() int { return c.size + c.workWeight + c.Request.ReplyAllowance }
+func (c *Call) getWeight() int { return c.size + c.workWeight + c.Request.ReplyByteLimit }
 
 // getMemoryBytes returns the call's share of Options.MaxBytes.
 func (c *Call) getMemoryBytes() int { return max(c.size, c.BufferBytes) + callOverheadBytes }

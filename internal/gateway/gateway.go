@@ -49,8 +49,8 @@ type Options struct {
 	// LargeReadBytes is the part of that window in which a read may start. It also bounds the weight of the large local
 	// reads. The default is the whole window.
 	LargeReadBytes int
-	// MinReplyAllowance is the reply size up to which a read is never deferred. Default 16 KiB.
-	MinReplyAllowance int
+	// MinReplyByteLimit is the reply size up to which a read is never deferred. Default 16 KiB.
+	MinReplyByteLimit int
 	// MaxRetainedBytes replaces DefaultMaxRetainedBytes, unless Config.Memory is set.
 	MaxRetainedBytes int
 }
@@ -169,7 +169,7 @@ func New(config Config) *Gateway {
 		MaxBytes:          cmp.Or(config.Options.MaxBytes, 256<<20),
 		WindowBytes:       cmp.Or(config.Options.WindowBytes, 16<<20),
 		LargeWindowBytes:  cmp.Or(config.Options.LargeWindowBytes, 8<<20),
-		MinReplyAllowance: cmp.Or(config.Options.MinReplyAllowance, 16<<10),
+		MinReplyByteLimit: cmp.Or(config.Options.MinReplyByteLimit, 16<<10),
 	}
 	options.LargeReadBytes = cmp.Or(config.Options.LargeReadBytes, options.LargeWindowBytes)
 	g := &Gateway{host: config.Host, readLocal: config.ReadLocal, options: options}
@@ -216,10 +216,10 @@ func (g *Gateway) SetView(view metadata.View) {
 
 // Submit starts call. call.Done runs exactly once, inside the machine, possibly before Submit returns.
 func (g *Gateway) Submit(call *Call) {
-	call.Request.Session, call.Request.ReplyAllowance, call.Request.FirstEpoch = 0, 0, 0
+	call.Request.Session, call.Request.ReplyByteLimit, call.Request.FirstEpoch = 0, 0, 0
 	call.progress = progress{
 		size: forward.EstimateRequestSize(&call.Request), workWeight: g.estimateWorkWeight(&call.Request),
-		minAllowance: g.options.MinReplyAllowance, queuedAt: g.host.Now(),
+		minByteLimit: g.options.MinReplyByteLimit, queuedAt: g.host.Now(),
 	}
 	g.stampContact(call)
 	g.hasPacedCall = g.hasPacedCall || call.IsPaced

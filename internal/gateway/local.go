@@ -66,8 +66,8 @@ func (g *Gateway) startLocalRead(call *Call, now host.Time) {
 		switch {
 		case !served:
 			g.queues.push(call)
-		case response.RequiredAllowance > 0:
-			call.raiseAllowance(&response)
+		case response.RequiredByteLimit > 0:
+			call.raiseByteLimit(&response)
 			g.local.queues.push(call)
 		default:
 			response.Kind = request.Kind

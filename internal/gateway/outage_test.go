@@ -9,7 +9,7 @@ import (
 	"github.com/tervola/quorate/internal/codec/forward"
 )
 
-func TestFullBudgetIsBlamedOnItsCause(t *testing.T) {
+func TestFullBudgetIsAttributedToItsCause(t *testing.T) {
 	f := newFixture(t, Config{Options: Options{MaxBytes: 64 << 10}})
 	fillBudget := func() string {
 		for {

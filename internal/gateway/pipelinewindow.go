@@ -62,7 +62,7 @@ func (w *pipelineWindow) isSampleDue(now host.Time) bool {
 	return w.sampledAt == 0 || now-w.sampledAt >= sampleInterval || now-w.confirmedAt >= suspectInterval
 }
 
-func (w *pipelineWindow) hasRoom(sessionCount int, now host.Time) bool {
+func (w *pipelineWindow) hasCapacity(sessionCount int, now host.Time) bool {
 	if w.isSampleDue(now) {
 		return w.cost == w.openBatch.cost && w.cost < baseWindowCost
 	}

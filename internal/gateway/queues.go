@@ -38,7 +38,7 @@ func (q *sendQueues) getCount() int { return q.count }
 
 func (q *sendQueues) push(call *Call) {
 	q.countCall(call, 1)
-	call.updateAllowance()
+	call.updateByteLimit()
 	queue := q.bySession[call.Session]
 	if queue == nil && !call.isLarge() && !call.isPipelined {
 		q.small.PushBack(call)
@@ -71,7 +71,7 @@ func (q *sendQueues) popNext(fitsLargeWindow, isHeldBack func(*Call) bool, now h
 	for q.bulk.Len() > 0 {
 		queue := q.bulk.Front()
 		call := queue.calls.Front()
-		if call.updateAllowance(); call.isLarge() && !fitsLargeWindow(call) {
+		if call.updateByteLimit(); call.isLarge() && !fitsLargeWindow(call) {
 			break
 		}
 		queue.servedAt = now
@@ -108,7 +108,7 @@ func (q *sendQueues) popPipelined(now host.Time) (call *Call) {
 	for call == nil && q.pipelined.Len() > 0 {
 		queue := q.pipelined.PopFront()
 		queue.servedAt = now
-		queue.calls.Front().updateAllowance()
+		queue.calls.Front().updateByteLimit()
 		if queue.calls.Front().needsPipelineWindow() {
 			call = q.popFrom(&queue.calls)
 		}

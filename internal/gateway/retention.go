@@ -106,8 +106,8 @@ func (g *Gateway) DiscardRetained(endEpoch uint64) {
 	})
 }
 
-// MayOweReport reports whether a list of lost writes could be incomplete if this gateway ended now.
-func (g *Gateway) MayOweReport() bool {
+// MayHavePendingReport reports whether a list of lost writes could be incomplete if this gateway ended now.
+func (g *Gateway) MayHavePendingReport() bool {
 	return g.report.isReviewDue || slices.ContainsFunc(g.retained, func(retained *retainedWrites) bool {
 		return retained.writes.Len() > 0 || retained.omittedIndex != 0
 	})

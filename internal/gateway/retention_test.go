@@ -31,11 +31,11 @@ func TestOnlyReceiptsAboveTheSafeIndexUseMemory(t *testing.T) {
 	f.setLeader(2) // Its epoch has no fence, and its safe index says nothing about the first.
 	f.contact = forward.Contact{}
 	f.runConnected(idleProbeInterval)
-	require.True(t, f.gateway.MayOweReport())
+	require.True(t, f.gateway.MayHavePendingReport())
 	f.reportContact(forward.Contact{Position: api.Position{Epoch: 2, Index: 7}})
 	f.gateway.Advance()
 	require.Zero(t, f.gateway.GetStats().RetainedBytes)
-	require.False(t, f.gateway.MayOweReport())
+	require.False(t, f.gateway.MayHavePendingReport())
 }
 
 // Without the sums, a resubmission skips every IFVERSION on a lost ADD.

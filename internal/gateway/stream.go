@@ -66,13 +66,13 @@ type sentBatch struct {
 
 func (s *stream) isOpen() bool { return s.id.Number != 0 }
 
-func (s *stream) getQuietSince() host.Time { return max(s.probedAt, min(s.sentAt, s.receivedAt)) }
+func (s *stream) getIdleSince() host.Time { return max(s.probedAt, min(s.sentAt, s.receivedAt)) }
 
 // getIdleDeadline returns when a gateway without calls must next probe the leader.
 func (g *Gateway) getIdleDeadline(now host.Time) host.Time {
 	switch {
 	case g.stream.isOpen():
-		return g.stream.getQuietSince() + idleProbeInterval
+		return g.stream.getIdleSince() + idleProbeInterval
 	case g.reopenAt > now:
 		// Without calls there is no hurry, and a node that does not lead yet would reset every new stream.
 		return g.reopenAt + probeInterval
@@ -89,7 +89,7 @@ func (s *stream) isSilentFor(duration time.Duration, now host.Time) bool {
 func (g *Gateway) maintainStream(now host.Time, interval time.Duration) {
 	s := &g.stream
 	if s.isOpen() {
-		if now < s.getQuietSince()+interval {
+		if now < s.getIdleSince()+interval {
 			return
 		}
 	} else {

@@ -61,7 +61,7 @@ func (n *node) repairFiles(cause error) error {
 	} else if errors.Is(cause, errDiskRejected) {
 		findings.Rejection = cause
 	}
-	survey, err := n.examineData(cause, &findings)
+	inspection, err := n.examineData(cause, &findings)
 	if err != nil {
 		return err
 	}
@@ -80,8 +80,8 @@ func (n *node) repairFiles(cause error) error {
 	if err == nil && findings.IsStoreDamaged {
 		err = rejected.Move(datadir.GetStorePath(root))
 	}
-	if err == nil && survey != nil {
-		err = survey.Repair(plan.Log, rejected.Move)
+	if err == nil && inspection != nil {
+		err = inspection.Repair(plan.Log, rejected.Move)
 	}
 	if err != nil {
 		return err
@@ -97,7 +97,7 @@ func (n *node) repairFiles(cause error) error {
 }
 
 // examineData fills in what findings says about the log and the store. It returns nil on a node without them.
-func (n *node) examineData(cause error, findings *repair.Findings) (*wal.Survey, error) {
+func (n *node) examineData(cause error, findings *repair.Findings) (*wal.Inspection, error) {
 	if !n.directory.HasData() {
 		return nil, nil
 	}
@@ -112,12 +112,12 @@ func (n *node) examineData(cause error, findings *repair.Findings) (*wal.Survey,
 			return nil, err
 		}
 	}
-	survey, err := wal.SurveyLog(datadir.GetLogPath(n.directory.Path), n.getLogOptions())
+	inspection, err := wal.InspectLog(datadir.GetLogPath(n.directory.Path), n.getLogOptions())
 	if err != nil {
 		return nil, err
 	}
-	findings.Log = survey.LogSurvey
-	return survey, nil
+	findings.Log = inspection.LogInspection
+	return inspection, nil
 }
 
 func (n *node) readAppliedPosition() (api.Position, error) {

@@ -241,9 +241,9 @@ func listUnappliedSegments(t *testing.T, root string) []string {
 	return slices.DeleteFunc(paths, func(path string) bool {
 		directory := t.TempDir()
 		require.NoError(t, os.Link(path, filepath.Join(directory, filepath.Base(path))))
-		survey, err := wal.SurveyLog(directory, wal.Options{})
+		inspection, err := wal.InspectLog(directory, wal.Options{})
 		require.NoError(t, err)
-		return len(survey.Runs) == 0 || !applied.Less(survey.Runs[0].GetLast())
+		return len(inspection.Runs) == 0 || !applied.Less(inspection.Runs[0].GetLast())
 	})
 }
 

@@ -6,8 +6,8 @@ import (
 	"github.com/tervola/quorate/internal/codec/routerlink"
 )
 
-// sendEpochQuery drops the query while the lane has no link to the member. The leader's own round then confirms the reads.
-func (l *lane) sendEpochQuery(memberID api.NodeID, query []byte) {
+// sendEpochQuery drops the query while the user gateway has no link to the member. The leader's own round then confirms the reads.
+func (l *userGateway) sendEpochQuery(memberID api.NodeID, query []byte) {
 	address := l.state.GetMember(memberID).ClientAddress
 	node, isDialed := l.epochLinks[address]
 	if node != nil {
@@ -20,7 +20,7 @@ func (l *lane) sendEpochQuery(memberID api.NodeID, query []byte) {
 }
 
 // holdEpochLink runs on its own goroutine. It allows the next dial standbyStatusInterval after a failure.
-func (l *lane) holdEpochLink(address string) {
+func (l *userGateway) holdEpochLink(address string) {
 	p := l.pool
 	if node, err := p.connectNode(p.ctx, address); err == nil {
 		p.router.loop.Post(func() { l.epochLinks[address] = node })

@@ -24,27 +24,27 @@ var (
 type forwarder struct {
 	router *Router
 	memory *gateway.Memory
-	// lanes includes those of revoked users until their calls have completed.
-	lanes []*lane
+	// userGateways includes those of revoked users until their calls have completed.
+	userGateways []*userGateway
 }
 
 // Submit implements respserver.Forwarder.
 func (f *forwarder) Submit(call *gateway.Call) {
 	p, err := f.router.getPool(call.Request.User, call.Request.Credential), errRevoked
 	if p != nil {
-		err = attachSession(call.Session, p.lane)
+		err = attachSession(call.Session, p.userGateway)
 	}
 	if err != nil {
 		call.Response = api.Response{Kind: call.Request.Kind, Error: err}
 		call.Done(call)
 		return
 	}
-	p.lane.gateway.Submit(call)
+	p.userGateway.gateway.Submit(call)
 }
 
 // attachSession keeps a connection in order when its user changes.
-func attachSession(session *gateway.Session, next *lane) *api.Error {
-	previous, _ := session.Attachment.(*lane)
+func attachSession(session *gateway.Session, next *userGateway) *api.Error {
+	previous, _ := session.Attachment.(*userGateway)
 	if previous == nil || previous == next || previous.gateway.ReleaseSession(session) {
 		session.Attachment = next
 		return nil
@@ -59,7 +59,7 @@ func attachSession(session *gateway.Session, next *lane) *api.Error {
 // Advance implements respserver.Forwarder.
 func (f *forwarder) Advance() host.Time {
 	deadline := f.router.loop.Now() + time.Hour
-	f.lanes = slices.DeleteFunc(f.lanes, func(l *lane) bool {
+	f.userGateways = slices.DeleteFunc(f.userGateways, func(l *userGateway) bool {
 		hasEnded := l.isRevoked && !l.gateway.HasCalls()
 		if hasEnded {
 			l.gateway.DiscardRetained(math.MaxUint64)
@@ -67,7 +67,7 @@ func (f *forwarder) Advance() host.Time {
 		}
 		return hasEnded
 	})
-	for _, l := range f.lanes {
+	for _, l := range f.userGateways {
 		deadline = min(deadline, l.advance())
 	}
 	return deadline
@@ -75,7 +75,7 @@ func (f *forwarder) Advance() host.Time {
 
 // GetNextBatchTime implements respserver.Forwarder. The clients' sockets are read for all users at once.
 func (f *forwarder) GetNextBatchTime() (nextAt host.Time) {
-	for _, l := range f.lanes {
+	for _, l := range f.userGateways {
 		nextAt = max(nextAt, l.gateway.GetNextBatchTime())
 	}
 	return nextAt
@@ -87,7 +87,7 @@ func (f *forwarder) GetContact() api.Position { return f.router.contact.Load().p
 // GetStats implements respserver.Forwarder. It sums the counts, and takes the rest from the busiest gateway.
 func (f *forwarder) GetStats() (busiest gateway.Stats) {
 	queuedCount, inFlightCount := 0, 0
-	for _, l := range f.lanes {
+	for _, l := range f.userGateways {
 		stats := l.gateway.GetStats()
 		queuedCount += stats.QueuedCount
 		inFlightCount += stats.InFlightCount

@@ -6,7 +6,7 @@ import (
 	"github.com/tervola/quorate/internal/codec/routerlink"
 )
 
-// localReads holds a lane's reads that need no leader. The pool's active node answers them from its store, or leaves
+// localReads holds a user gateway's reads that need no leader. The pool's active node answers them from its store, or leaves
 // them to the leader.
 type localReads struct {
 	// node has been sent every pending read. It may be nil.
@@ -21,7 +21,7 @@ type localRead struct {
 }
 
 // startLocalRead implements gateway.Config.ReadLocal.
-func (l *lane) startLocalRead(request *api.Request, done func(api.Response, bool)) {
+func (l *userGateway) startLocalRead(request *api.Request, done func(api.Response, bool)) {
 	reads := &l.reads
 	if reads.node == nil {
 		done(api.Response{}, false)
@@ -37,7 +37,7 @@ func (l *lane) startLocalRead(request *api.Request, done func(api.Response, bool
 }
 
 // finishLocalRead takes the first answer of any node.
-func (l *lane) finishLocalRead(tag uint64, answer []byte) {
+func (l *userGateway) finishLocalRead(tag uint64, answer []byte) {
 	read, isPending := l.reads.pending[tag]
 	if !isPending {
 		return
@@ -53,7 +53,7 @@ func (l *lane) finishLocalRead(tag uint64, answer []byte) {
 }
 
 // moveLocalReads repeats the pending reads if the pool has another active node.
-func (l *lane) moveLocalReads() {
+func (l *userGateway) moveLocalReads() {
 	active := l.pool.getActiveNode()
 	if active == l.reads.node {
 		return

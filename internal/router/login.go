@@ -187,7 +187,7 @@ func (r *Router) startPool(ctx context.Context, p *pool, first *nodeConnection) 
 			r.revokePool(others[0]) // No leader has said which of the passwords has ended.
 		}
 		p.lastUsedAt.Store(time.Now().UnixNano())
-		r.forwarder.lanes = append(r.forwarder.lanes, p.lane)
+		r.forwarder.userGateways = append(r.forwarder.userGateways, p.userGateway)
 		r.setPools(p.login.user, append(slices.Clone((*r.pools.Load())[p.login.user]), p))
 	})
 	return p, nil
@@ -199,7 +199,7 @@ func (r *Router) revokePool(p *pool) {
 	if p == nil || p == r.anonymous {
 		return
 	}
-	p.lane.isRevoked = true
+	p.userGateway.isRevoked = true
 	if pools := (*r.pools.Load())[p.login.user]; slices.Contains(pools, p) {
 		r.setPools(p.login.user, slices.DeleteFunc(slices.Clone(pools), func(other *pool) bool { return other == p }))
 	}
@@ -232,14 +232,14 @@ func (r *Router) publishState() {
 			state.Users = append(state.Users, user)
 		}
 	}
-	r.addLaneStates(state)
+	r.addUserGatewayStates(state)
 	r.server.SetView(metadata.View{State: state})
 }
 
-// addLaneStates gives merged the newest members, and every user's tables. Of two with one name, the newer comes last.
-func (r *Router) addLaneStates(merged *metadata.State) {
+// addUserGatewayStates gives merged the newest members, and every user's tables. Of two with one name, the newer comes last.
+func (r *Router) addUserGatewayStates(merged *metadata.State) {
 	var states []*metadata.State
-	for _, l := range r.forwarder.lanes {
+	for _, l := range r.forwarder.userGateways {
 		if l.state != nil {
 			states = append(states, l.state)
 		}
@@ -263,7 +263,7 @@ func (r *Router) closeIdlePools() {
 			for _, p := range candidates {
 				if connected[p.getIdentity()] {
 					p.lastUsedAt.Store(time.Now().UnixNano())
-				} else if p.mayBeIdle() && !p.lane.gateway.MayOweReport() {
+				} else if p.mayBeIdle() && !p.userGateway.gateway.MayHavePendingReport() {
 					r.revokePool(p)
 				}
 			}

@@ -64,7 +64,7 @@ type nodeStatus struct {
 func (p *pool) deliverMessages(group []message, mustWait bool) {
 	receive := func() {
 		for _, received := range group {
-			p.lane.receiveMessage(received)
+			p.userGateway.receiveMessage(received)
 		}
 	}
 	if mustWait {

@@ -31,32 +31,32 @@ type pool struct {
 	// isWaiting says that the pool has unanswered local reads. activity signals that it has become true.
 	isWaiting atomic.Bool
 	activity  chan struct{}
-	// tenure is never nil.
-	tenure atomic.Pointer[tenure]
+	// activeNodeContext is never nil.
+	activeNodeContext atomic.Pointer[activeNodeContext]
 	// lastFailure explains why the pool has no active node.
 	lastFailure atomic.Pointer[error]
 
-	// lane belongs to the loop.
-	lane *lane
+	// userGateway belongs to the loop.
+	userGateway *userGateway
 
 	// mutex guards idle, the connections of relayed commands from oldest to newest.
 	mutex sync.Mutex
 	idle  []*relayConnection
 }
 
-// tenure is the time in which one node is a pool's active one.
-type tenure struct {
+// activeNodeContext lasts while one node is a pool's active one.
+type activeNodeContext struct {
 	// node is nil while the pool has no connection.
 	node *nodeConnection
-	// ended is closed when the next tenure begins.
+	// ended is closed when the next activeNodeContext begins.
 	ended chan struct{}
 	// ctx ends when the node fails, or is left because it lags. It outlasts a move that only balances the load.
 	ctx    context.Context
 	cancel context.CancelFunc
 }
 
-func newTenure(parent context.Context, node *nodeConnection) *tenure {
-	t := &tenure{node: node, ended: make(chan struct{})}
+func newActiveNodeContext(parent context.Context, node *nodeConnection) *activeNodeContext {
+	t := &activeNodeContext{node: node, ended: make(chan struct{})}
 	if node != nil {
 		parent = node.ctx
 	}
@@ -74,8 +74,8 @@ func (r *Router) newPool(login credentials) *pool {
 	}
 	p.credential = p.getIdentity().GetCredential()
 	p.lastUsedAt.Store(time.Now().UnixNano())
-	p.tenure.Store(newTenure(p.ctx, nil))
-	p.lane = r.newLane(p)
+	p.activeNodeContext.Store(newActiveNodeContext(p.ctx, nil))
+	p.userGateway = r.newUserGateway(p)
 	p.recordFailure(errNotConnected)
 	return p
 }
@@ -83,14 +83,14 @@ func (r *Router) newPool(login credentials) *pool {
 func (p *pool) getIdentity() auth.Identity { return auth.NewIdentity(&p.user) }
 
 // getActiveNode returns the node for the commands that need no leader, or nil.
-func (p *pool) getActiveNode() *nodeConnection { return p.tenure.Load().node }
+func (p *pool) getActiveNode() *nodeConnection { return p.activeNodeContext.Load().node }
 
 func (p *pool) recordFailure(err error) { p.lastFailure.Store(&err) }
 
-// waitForNode returns a tenure that has a node, or an error when ctx ends.
-func (p *pool) waitForNode(ctx context.Context) (*tenure, error) {
+// waitForNode returns an activeNodeContext that has a node, or an error when ctx ends.
+func (p *pool) waitForNode(ctx context.Context) (*activeNodeContext, error) {
 	for {
-		current := p.tenure.Load()
+		current := p.activeNodeContext.Load()
 		if current.node != nil && current.ctx.Err() == nil {
 			return current, nil
 		}

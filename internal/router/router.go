@@ -124,7 +124,7 @@ func newRouter(ctx context.Context, options Options, upstreamCount int, previous
 	r.server.SetHooks(nil, newFeed(r))
 	r.anonymous = r.newPool(credentials{})
 	r.pools.Store(&poolSet{"": {r.anonymous}})
-	r.forwarder.lanes = []*lane{r.anonymous.lane}
+	r.forwarder.userGateways = []*userGateway{r.anonymous.userGateway}
 	r.contact.Store(new(contact))
 	if previous != nil {
 		r.contact.Store(&contact{previous.offer.Contact, previous.offer.SealedContact})
@@ -155,7 +155,7 @@ func (r *Router) runOnLoop(call func()) {
 	}
 }
 
-// wakeLoop has the lanes look at their connections again.
+// wakeLoop has the user gateways look at their connections again.
 func (r *Router) wakeLoop() { r.loop.Post(func() {}) }
 
 func (r *Router) countEvent(name string) {

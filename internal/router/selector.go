@@ -141,7 +141,7 @@ func (s *selector) moveTo(next *nodeConnection, reason string) {
 	previous := s.active
 	s.standbys = slices.DeleteFunc(s.standbys, func(n *nodeConnection) bool { return n == next })
 	s.active = next
-	ended := s.tenure.Swap(newTenure(s.ctx, next))
+	ended := s.activeNodeContext.Swap(newActiveNodeContext(s.ctx, next))
 	s.router.wakeLoop()
 	close(ended.ended)
 	if previous == nil || reason != reasonReview {
@@ -262,7 +262,7 @@ func (s *selector) waitForProbeTime(timer *time.Timer) bool {
 	} else {
 		timer.Reset(activeStatusInterval)
 	}
-	current := s.tenure.Load()
+	current := s.activeNodeContext.Load()
 	if s.active == nil || !s.isWaiting.Load() {
 		select {
 		case result := <-s.dialed:

@@ -108,7 +108,7 @@ func (r *Router) exportConnections(channel *takeover.Channel, relay *takeover.Re
 	r.server.ExportConnections(ctx, func(c *respserver.ExportedConnection) error {
 		isReleased := false
 		r.runOnLoop(func() {
-			l, _ := c.Session.Attachment.(*lane)
+			l, _ := c.Session.Attachment.(*userGateway)
 			isReleased = l == nil || l.gateway.ReleaseSession(c.Session)
 		})
 		if !isReleased {

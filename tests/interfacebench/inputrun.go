@@ -141,7 +141,7 @@ func (t *inputTarget) prepareCluster(ctx context.Context, directory string) (err
 	for _, user := range []client.User{
 		{Name: writerUser, Password: password, Rights: map[string]string{"*": "write"}},
 		{Name: readerUser, Password: password, Rights: map[string]string{"*": "read"}},
-		{Name: powerlessUser, Password: password}, {Name: "unused", Password: password},
+		{Name: unprivilegedUser, Password: password}, {Name: "unused", Password: password},
 	} {
 		if err == nil {
 			_, err = t.client.CreateUser(ctx, user)

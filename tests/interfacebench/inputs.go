@@ -20,8 +20,8 @@ import (
 // The users of the mode "inputs" share a password and, on loopback, an address.
 const (
 	password = "interfacebench"
-	// mainUser runs the main job and the probes. writerUser has the write right, and powerlessUser has none.
-	mainUser, writerUser, powerlessUser = "main", "writer", "powerless"
+	// mainUser runs the main job and the probes. writerUser has the write right, and unprivilegedUser has none.
+	mainUser, writerUser, unprivilegedUser = "main", "writer", "powerless"
 	// readerUser has only the read right.
 	readerUser                             = "reader"
 	idleTable, probeTable, largeProbeTable = "idle", "probe", "largeprobe"
@@ -159,20 +159,20 @@ func listInputs(excessCount int) []input {
 		{"Incomplete 8 MiB commands", 80, getClientAddress,
 			sendAndHold(writerUser, useText("*2\r\n$4\r\nECHO\r\n$9000000\r\n"+partialValue))},
 		{"9 million operations, no rights", 4, getHTTPAddress,
-			repeatRequest(useText(formatEmptyOperations(powerlessUser)))},
+			repeatRequest(useText(formatEmptyOperations(unprivilegedUser)))},
 		{"9 million operations, write right", 4, getHTTPAddress,
 			repeatRequest(useText(formatEmptyOperations(writerUser)))},
 		{"8 MiB ADMIN arguments", 4, getClientAddress,
-			repeatCommand(powerlessUser, useCommand("ADMIN", "user.create", partialValue))},
+			repeatCommand(unprivilegedUser, useCommand("ADMIN", "user.create", partialValue))},
 		{"Wrong passwords, one name", 50, getClientAddress, repeatCommand("", buildWrongLogin("unused"))},
 		{"Wrong passwords, the main user", 50, getClientAddress, repeatCommand("", buildWrongLogin(mainUser))},
 		{"Wrong passwords, random names", 50, getClientAddress, repeatCommand("", buildWrongLogin(""))},
 		{"Denied ADMIN", 8, getClientAddress,
-			repeatCommand(powerlessUser, useCommand("ADMIN", "table.drop", longArgument))},
-		{"ADMIN status", 200, getClientAddress, repeatCommand(powerlessUser, useCommand("ADMIN", "status"))},
+			repeatCommand(unprivilegedUser, useCommand("ADMIN", "table.drop", longArgument))},
+		{"ADMIN status", 200, getClientAddress, repeatCommand(unprivilegedUser, useCommand("ADMIN", "status"))},
 		{"Metrics scrapes", 200, getHTTPAddress, repeatRequest(useText(metrics))},
 		{"Many metrics scrapes", excessCount, getHTTPAddress, repeatRequest(useText(metrics))},
-		{"39 held AWAITs each" + pausedSuffix, 4, getClientAddress, sendAndHold(powerlessUser, formatAwaits)},
+		{"39 held AWAITs each" + pausedSuffix, 4, getClientAddress, sendAndHold(unprivilegedUser, formatAwaits)},
 		{"Idle feed consumers", min(10_000, excessCount/3*2), getClientAddress,
 			repeatCommand(writerUser, buildIdleChanges)},
 		{"Consumers of a busy table", 50, getClientAddress, followBusyTable},

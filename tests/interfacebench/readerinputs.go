@@ -84,10 +84,10 @@ func listReaderInputs() []input {
 			repeatCommand(readerUser, buildDistinctLargeChanges)},
 		{"Slow consumers of 4 MiB pages", 500, getClientAddress, readSlowly(buildDistinctLargeChanges)},
 		{"Pipelined LOSSES", 100, getClientAddress, readSlowly(useCommand("LOSSES"))},
-		{"Many ADMIN reports", 5000, getClientAddress, repeatCommand(powerlessUser, useCommand("ADMIN", "status"))},
+		{"Many ADMIN reports", 5000, getClientAddress, repeatCommand(unprivilegedUser, useCommand("ADMIN", "status"))},
 		{"1 MB ADMIN arguments", 1000, getClientAddress,
-			repeatCommand(powerlessUser, useCommand("ADMIN", "table.drop", longArgument))},
+			repeatCommand(unprivilegedUser, useCommand("ADMIN", "table.drop", longArgument))},
 		{"1 MB commands of 1,000 arguments", 1000, getClientAddress,
-			repeatCommand(powerlessUser, useCommand(manyArguments...))},
+			repeatCommand(unprivilegedUser, useCommand(manyArguments...))},
 	}
 }

@@ -39,7 +39,7 @@ func (c *routedCluster) getNodeConnectionCount() int {
 	return count
 }
 
-func TestBlockedChangesLeavesANodeThatIsAway(t *testing.T) {
+func TestBlockedChangesLeavesANodeThatIsDisconnected(t *testing.T) {
 	for _, fault := range []string{"partition", "pause"} {
 		t.Run(fault, func(t *testing.T) {
 			c := startRoutedCluster(t)

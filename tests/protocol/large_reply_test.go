@@ -17,7 +17,7 @@ import (
 	"github.com/tervola/quorate/internal/devtools/devcluster/clustertest"
 )
 
-// Each large value follows enough small ones to exceed its read's allowance, so that read is deferred while
+// Each large value follows enough small ones to exceed its read's byte limit, so that read is deferred while
 // the next write to its key is already on its way.
 func TestPipelineKeepsItsOrderAcrossDeferredReads(t *testing.T) {
 	address := clustertest.StartCluster(t, devcluster.Options{Groups: "a=3"}).GetManifest().GetDataNodes()[1].ClientAddress

@@ -34,7 +34,7 @@ func dialAsUser(t *testing.T, node devcluster.Node, name string) *rawConnection 
 }
 
 // The node learns of the revocation and of the later row at about the same time, in either order.
-func TestRevokedUserGetsNoLaterRowFromANodeThatWasAway(t *testing.T) {
+func TestRevokedUserGetsNoLaterRowFromANodeThatWasDisconnected(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.StartCluster(t, devcluster.Options{Groups: "a=3"})
 	leader, replica := findLeaderAndReplica(t, cluster)

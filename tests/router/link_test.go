@@ -121,7 +121,7 @@ func TestLinkHasOnlyTheRightsOfItsUser(t *testing.T) {
 	l := openLink(t, address, "state")
 	require.Equal(t, []metadata.User{{Name: "app", Rights: map[string]string{"bookings": "write"}}}, l.state.Users)
 	require.Len(t, l.state.Tables, 1)
-	read := api.Request{Kind: api.KindGet, Table: []byte("sailings"), Key: []byte("k"), ReplyAllowance: 100}
+	read := api.Request{Kind: api.KindGet, Table: []byte("sailings"), Key: []byte("k"), ReplyByteLimit: 100}
 	staleRead := read
 	staleRead.Consistency, staleRead.MaxStaleness = api.Stale, time.Hour
 	answer, err := l.sendRequest(routerlink.KindLocalRead, staleRead)

@@ -10,7 +10,7 @@
 // A leader that cannot sequence yet (no lease, epoch not started, handover) holds the batches, and
 // refuses their requests after HoldTimeout. A node that does not lead Epoch answers with Reset.
 //
-// A read whose reply exceeds its allowance is deferred: it gets api.Response.RequiredAllowance, and the
+// A read whose reply exceeds its byte limit is deferred: it gets api.Response.RequiredByteLimit, and the
 // leader discards the later requests of its session that were sent before the gateway knew. A write is deferred
 // in the same way, with api.Response.NeedsRenewal.
 package forward

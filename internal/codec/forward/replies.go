@@ -214,7 +214,7 @@ func appendReadResult(buffer []byte, response *api.Response) []byte {
 	buffer = append(wire.AppendBool(wire.AppendBool(buffer, response.Found), response.InDoubt), byte(response.Outcome))
 	buffer = wire.AppendBytes(wire.AppendPosition(wire.AppendBytes(buffer, response.Value), response.Version), response.Next)
 	buffer = wire.AppendInt(wire.AppendInt(buffer, response.ExpiresAt), response.UnixMillis)
-	buffer = wire.AppendUint(wire.AppendUint(buffer, uint64(response.RequiredAllowance)), uint64(len(response.Rows)))
+	buffer = wire.AppendUint(wire.AppendUint(buffer, uint64(response.RequiredByteLimit)), uint64(len(response.Rows)))
 	for i := range response.Rows {
 		row := &response.Rows[i]
 		buffer = wire.AppendPosition(wire.AppendBytes(wire.AppendBytes(buffer, row.Key), row.Value), row.Version)
@@ -227,7 +227,7 @@ func readReadResult(reader *wire.Reader, response *api.Response) {
 	response.Found, response.InDoubt, response.Outcome = reader.Bool(), reader.Bool(), readEnum(reader, api.OutcomeLost)
 	response.Value, response.Version, response.Next = reader.OptionalBytes(), reader.Position(), reader.OptionalBytes()
 	response.ExpiresAt, response.UnixMillis = reader.Int(), reader.Int()
-	response.RequiredAllowance = readAllowance(reader)
+	response.RequiredByteLimit = remainingReadCount(reader)
 	if count := reader.Count(minRowBytes); count > 0 {
 		response.Rows = make([]api.Row, count)
 	}

@@ -188,7 +188,7 @@ func appendRequest(buffer []byte, request *api.Request) []byte {
 	buffer = wire.AppendBool(append(buffer, byte(request.Consistency)), request.Reverse)
 	buffer = wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(buffer, request.Table), request.Key), request.End)
 	buffer = wire.AppendInt(wire.AppendInt(buffer, int64(request.Limit)), int64(request.MaxStaleness))
-	buffer = wire.AppendPosition(wire.AppendUint(buffer, uint64(request.ReplyAllowance)), request.Position)
+	buffer = wire.AppendPosition(wire.AppendUint(buffer, uint64(request.ReplyByteLimit)), request.Position)
 	return appendSnapshot(buffer, request)
 }
 
@@ -209,7 +209,7 @@ func readRequest(reader *wire.Reader, request *api.Request, unused []api.Operati
 		request.Consistency, request.Reverse = api.Consistency(reader.Byte()), reader.Bool()
 		request.Table, request.Key, request.End = reader.OptionalBytes(), reader.OptionalBytes(), reader.OptionalBytes()
 		request.Limit, request.MaxStaleness = int(reader.Int()), time.Duration(reader.Int())
-		request.ReplyAllowance, request.Position = readAllowance(reader), reader.Position()
+		request.ReplyByteLimit, request.Position = remainingReadCount(reader), reader.Position()
 		readSnapshot(reader, request)
 		return unused
 	}
@@ -264,4 +264,4 @@ func ReadOperation(reader *wire.Reader, operation *api.Operation) {
 	}
 }
 
-func readAllowance(reader *wire.Reader) int { return int(min(reader.Uint(), api.MaxRangeBytes)) }
+func remainingReadCount(reader *wire.Reader) int { return int(min(reader.Uint(), api.MaxRangeBytes)) }

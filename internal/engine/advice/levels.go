@@ -18,7 +18,7 @@ const nearPercent = 75
 type level struct {
 	timeout time.Duration
 	bucket  histogram.Bucket
-	// state is the monitor's verdict, and nearAt is when a lag last reached nearPercent of the timeout.
+	// state is the monitor's decision, and nearAt is when a lag last reached nearPercent of the timeout.
 	state  *monitor.ScopeState
 	nearAt host.Time
 	// cause is the node that the last write above the timeout waited for. It is charged for the writes that a hold skips.

@@ -37,7 +37,7 @@ const (
 // AbortRevocable aborts the writes that a successor would abort, so that their clients get a definite reply.
 func (t *Tracker) AbortRevocable(now host.Time) {
 	t.now = now
-	for _, l := range t.lanes {
+	for _, l := range t.waitQueues {
 		for i := l.metCount; i < l.waiting.Len() && l.scope.IsRevocable; i++ {
 			if write := l.waiting.At(i); write.State == Pending {
 				t.expired = append(t.expired, write)
@@ -49,7 +49,7 @@ func (t *Tracker) AbortRevocable(now host.Time) {
 
 // HasRevocableWrite reports whether a write under a revocable scope is unanswered.
 func (t *Tracker) HasRevocableWrite() bool {
-	return slices.ContainsFunc(t.lanes, func(l *lane) bool {
+	return slices.ContainsFunc(t.waitQueues, func(l *waitQueue) bool {
 		return l.scope.IsRevocable && l.waiting.Len()+l.blocked.Len() > 0
 	})
 }
@@ -144,6 +144,6 @@ func (r *abortRecord) describeAbort(offset int, isTraced bool) *api.Error {
 	case isRead || cause == causeDependency && transaction.Caller.Kind == api.KindWrite:
 		return &api.Error{Code: api.CodeAborted, Message: "the request read a write that was then aborted", Dependent: true}
 	default:
-		return api.Errorf(api.CodeAborted, "the write did not commit under %s %s", transaction.lane.scope.GetFloor(), cause)
+		return api.Errorf(api.CodeAborted, "the write did not commit under %s %s", transaction.waitQueue.scope.GetFloor(), cause)
 	}
 }

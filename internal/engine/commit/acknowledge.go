@@ -4,9 +4,9 @@ import (
 	"github.com/tervola/quorate/internal/api"
 )
 
-// acknowledgeDue answers the lane's transactions whose step in force is met, and collects those whose
+// acknowledgeDue answers the wait queue's transactions whose step in force is met, and collects those whose
 // abort timeout has passed.
-func (t *Tracker) acknowledgeDue(l *lane) {
+func (t *Tracker) acknowledgeDue(l *waitQueue) {
 	for l.waiting.Len() > 0 {
 		write := l.waiting.Front()
 		if !t.tryAnswer(write) {
@@ -23,17 +23,17 @@ func (t *Tracker) acknowledgeDue(l *lane) {
 	}
 	t.answerAwaits(l)
 	for _, await := range t.laterAwaits {
-		await.lane.awaits = append(await.lane.awaits, await)
+		await.waitQueue.awaits = append(await.waitQueue.awaits, await)
 	}
 	t.laterAwaits = nil
 }
 
-// tryAnswer reports whether transaction needs no further attention from its lane.
+// tryAnswer reports whether transaction needs no further attention from its wait queue.
 func (t *Tracker) tryAnswer(transaction *Transaction) bool {
 	if transaction.isAnswered || transaction.State == Aborted {
 		return true
 	}
-	l := transaction.lane
+	l := transaction.waitQueue
 	inForce, deadline := l.scope.findStepInForce(t.now, transaction)
 	if !transaction.isDue {
 		if transaction.isWrite {
@@ -68,7 +68,7 @@ func (t *Tracker) tryAnswer(transaction *Transaction) bool {
 
 func (t *Tracker) recordMetStep(transaction *Transaction, step int, index uint64) {
 	transaction.isDue, transaction.metStep = true, uint8(step)
-	transaction.confirmedBy = t.listConfirmers(index, transaction.lane.scope.steps[step].Rule)
+	transaction.confirmedBy = t.listConfirmers(index, transaction.waitQueue.scope.steps[step].Rule)
 }
 
 // findReceiptIndex returns the index at which the rule of a due receipt must hold. A rule that speaks of applied
@@ -79,7 +79,7 @@ func (t *Tracker) findReceiptIndex(transaction *Transaction) uint64 {
 		write = transaction.original
 	}
 	index := t.findDurabilityIndex(transaction.Index, write)
-	rule, resumeIndex := &transaction.lane.scope.steps[transaction.metStep].Rule, write.GetResumeIndex()
+	rule, resumeIndex := &transaction.waitQueue.scope.steps[transaction.metStep].Rule, write.GetResumeIndex()
 	if resumeIndex > index && rule.HasVisibleTerm() {
 		return resumeIndex
 	}
@@ -96,7 +96,7 @@ func (t *Tracker) awaitLaterIndex(transaction *Transaction) bool {
 	if index == transaction.Index {
 		return false
 	}
-	if step := transaction.lane.findMetStep(index); step <= int(transaction.metStep) {
+	if step := transaction.waitQueue.findMetStep(index); step <= int(transaction.metStep) {
 		t.recordMetStep(transaction, step, index)
 		return false
 	}
@@ -104,7 +104,7 @@ func (t *Tracker) awaitLaterIndex(transaction *Transaction) bool {
 	t.WaitingCount++
 	t.laterAwaits = append(t.laterAwaits, &Transaction{
 		Caller: transaction.Caller, Index: index, Version: transaction.Version, Results: transaction.Results,
-		Leader: transaction.Leader, IsReplayed: transaction.IsReplayed, lane: transaction.lane, admittedAt: t.now,
+		Leader: transaction.Leader, IsReplayed: transaction.IsReplayed, waitQueue: transaction.waitQueue, admittedAt: t.now,
 		admittedStep: transaction.metStep, isContinued: true, continuesWrite: transaction.isWrite, Timer: transaction.Timer,
 	})
 	t.deadline = t.now
@@ -115,7 +115,7 @@ func (t *Tracker) sendReceipt(transaction *Transaction) {
 	if t.awaitLaterIndex(transaction) {
 		return
 	}
-	s := transaction.lane.scope
+	s := transaction.waitQueue.scope
 	step, reason := &s.steps[transaction.metStep], s.findReason(t.now, transaction)
 	if transaction.isWrite || transaction.continuesWrite {
 		step.receiptCounts[reason]++

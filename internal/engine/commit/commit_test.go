@@ -230,7 +230,7 @@ func TestWeakReceiptShowsNoMajorityWhileTheBaseGrantChanges(t *testing.T) {
 func TestOutcomeStatesNoStepOfAnEarlierMembership(t *testing.T) {
 	f := newFixture(t)
 	write := f.addWrite(f.compileScope("ANY 2 CLUSTER"))
-	write.lane.steps[0].visibleIndex = write.Index
+	write.waitQueue.steps[0].visibleIndex = write.Index
 	require.Equal(t, "ANY 2 CLUSTER", f.tracker.DescribeDurability(write.Index, write).Rule)
 	f.state.Members = append(f.state.Members, metadata.Member{ID: 5, Group: "a", CaughtUp: true})
 	f.grants.SetState(&f.state)

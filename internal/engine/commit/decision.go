@@ -58,14 +58,14 @@ func findProof(steps []scope.Step, dataNodes api.NodeSet) *logentry.Proof {
 func isSafeOnOneNode(dataNodes api.NodeSet) bool { return dataNodes.Count() == 2 }
 
 // requireDecision blocks a new write under a revocable scope.
-func (l *lane) requireDecision(write *Transaction) {
+func (l *waitQueue) requireDecision(write *Transaction) {
 	write.blockerCount++
 	l.undecided.PushBack(write)
 }
 
-// decideMet logs the decision of the lane's writes for which a step holds. It does not wait until they are safe, since
+// decideMet logs the decision of the wait queue's writes for which a step holds. It does not wait until they are safe, since
 // the decision follows them in the log.
-func (t *Tracker) decideMet(l *lane) {
+func (t *Tracker) decideMet(l *waitQueue) {
 	var ruleIndex uint64
 	for i := range l.scope.steps {
 		ruleIndex = max(ruleIndex, l.scope.steps[i].ruleIndex)
@@ -90,8 +90,8 @@ func (t *Tracker) decideMet(l *lane) {
 	}
 }
 
-// releaseDecided lets the lane's writes commit whose decisions are durable. metIndex is the result of updateSteps.
-func (t *Tracker) releaseDecided(l *lane, metIndex uint64) {
+// releaseDecided lets the wait queue's writes commit whose decisions are durable. metIndex is the result of updateSteps.
+func (t *Tracker) releaseDecided(l *waitQueue, metIndex uint64) {
 	safeIndex := t.grants.SafeIndex
 	if !isSafeOnOneNode(l.scope.nodes) {
 		// The cluster may since have shrunk to two data nodes, for which these entries carry no proof.
@@ -108,7 +108,9 @@ func (t *Tracker) releaseDecided(l *lane, metIndex uint64) {
 }
 
 // waitsForDecision reports whether the write's decision is logged, but not durable yet.
-func (t *Transaction) waitsForDecision() bool { return t.decisionIndex > t.lane.durableDecisionIndex }
+func (t *Transaction) waitsForDecision() bool {
+	return t.decisionIndex > t.waitQueue.durableDecisionIndex
+}
 
 // findDurabilityIndex returns the index at which to evaluate a rule for the committed write at index. That is its
 // decision's until the decision is safe, because the write survives only with it. write is nil if it is no longer in
@@ -139,7 +141,7 @@ func (t *Tracker) holdDependent(write, dependent *Transaction) bool {
 	if write.decisionIndex <= t.grants.SafeIndex || !dependent.isWrite {
 		return false
 	}
-	isUndecided := dependent.lane != nil && dependent.lane.scope.IsRevocable && dependent.decisionIndex == 0
+	isUndecided := dependent.waitQueue != nil && dependent.waitQueue.scope.IsRevocable && dependent.decisionIndex == 0
 	if isUndecided || max(dependent.Index, dependent.decisionIndex) >= write.decisionIndex {
 		return false
 	}

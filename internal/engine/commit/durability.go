@@ -55,8 +55,8 @@ func (t *Tracker) DescribeDurability(index uint64, original *Transaction) api.Re
 		receipt.Rule = base.Text
 	case isSafe && holders != 0:
 		receipt.Rule = fmt.Sprintf("ANY %d CLUSTER", holders.Count())
-	case original != nil && original.lane.scope.nodes == base.GetNodes():
-		l := original.lane
+	case original != nil && original.waitQueue.scope.nodes == base.GetNodes():
+		l := original.waitQueue
 		if step := l.findMetStep(index); step < len(l.steps) {
 			receipt.Rule = l.scope.steps[step].Rule.Text
 			receipt.ConfirmedBy = t.listConfirmers(index, l.scope.steps[step].Rule)

@@ -21,7 +21,7 @@ const (
 	eagerGrantUnits = 4 * ruleGrantUnits
 )
 
-// grantNeed lasts while a lane needs a table grant for its rule, or that grant may be open.
+// grantNeed lasts while a wait queue needs a table grant for its rule, or that grant may be open.
 type grantNeed struct {
 	rule        scope.Rule
 	fingerprint uint64
@@ -32,7 +32,7 @@ type grantNeed struct {
 }
 
 // request asks for, or keeps, a table grant for one of the steps of l.
-func (g *Grants) request(now host.Time, step *step, l *lane) {
+func (g *Grants) request(now host.Time, step *step, l *waitQueue) {
 	var account *fairshare.Account
 	if l.scope.IsInline {
 		account = g.units.GetAccount(l.user)
@@ -40,7 +40,7 @@ func (g *Grants) request(now host.Time, step *step, l *lane) {
 	index := slices.IndexFunc(g.needs, func(need *grantNeed) bool { return need.fingerprint == step.fingerprint })
 	isNew := index < 0
 	if isNew {
-		if !account.HasRoom(ruleGrantUnits + len(l.tables)) {
+		if !account.HasCapacity(ruleGrantUnits + len(l.tables)) {
 			return
 		}
 		index = len(g.needs)
@@ -52,7 +52,7 @@ func (g *Grants) request(now host.Time, step *step, l *lane) {
 	need := g.needs[index]
 	for _, table := range l.tables {
 		if _, isCharged := need.tableCharges[table]; !isCharged {
-			if !isNew && !account.HasRoom(1) {
+			if !isNew && !account.HasCapacity(1) {
 				return
 			}
 			need.tableCharges[table] = newCharge(account, 1)

@@ -45,7 +45,7 @@ func TestParkedAwaitsWakeOnlyByIndexTimerOrStep(t *testing.T) {
 	f.advance(time.Second)
 	byStep, byIndex := f.addAwait("", degrading, second), f.addAwait("", degrading, first)
 	f.advance(0)
-	parked := &byStep.lane.parked
+	parked := &byStep.waitQueue.parked
 	for range 10 {
 		f.addWrite(majority)
 		f.confirm(0b01111)
@@ -132,17 +132,17 @@ func TestDistinctWeakRulesGetBoundedGrants(t *testing.T) {
 	require.Zero(t, f.grants.units.GetTotal())
 }
 
-func TestLanesAreBoundedByUser(t *testing.T) {
+func TestWaitQueuesAreBoundedByUser(t *testing.T) {
 	f := newFixture(t)
 	weak, majority := newWeakScope(0), f.compileScope("MAJORITY CLUSTER")
 	for table := range api.TableID(3000) {
 		f.addUserWrite("heavy", weak, table)
 		f.addUserWrite("heavy", majority, table)
 	}
-	require.Len(t, majority.lanes, 1)
-	require.Len(t, weak.lanes, maxLaneTables/2+1)
-	require.NotEmpty(t, f.addUserWrite("light", weak, 3000).lane.tables)
+	require.Len(t, majority.waitQueues, 1)
+	require.Len(t, weak.waitQueues, maxWaitQueueTables/2+1)
+	require.NotEmpty(t, f.addUserWrite("light", weak, 3000).waitQueue.tables)
 	f.confirm(allNodes)
-	f.advance(2 * laneIdleTimeout)
-	require.Zero(t, f.tracker.WaitingCount+len(f.tracker.lanes)+f.tracker.laneTables.GetTotal())
+	f.advance(2 * waitQueueIdleTimeout)
+	require.Zero(t, f.tracker.WaitingCount+len(f.tracker.waitQueues)+f.tracker.waitQueueTables.GetTotal())
 }

@@ -12,7 +12,7 @@ import (
 // of its arrival is parked: sorted by the end of its timer, and by its index under the step in force. A pass wakes
 // only those for which one of the two has come, so the others cost it nothing.
 
-// parkedAwaits belongs to one lane. Every element of a byStep is also in byTimer.
+// parkedAwaits belongs to one wait queue. Every element of a byStep is also in byTimer.
 type parkedAwaits struct {
 	byTimer *parkedTree
 	byStep  []*parkedTree
@@ -42,8 +42,8 @@ func newParkedTree(getKey func(*parkedAwait) uint64) *parkedTree {
 
 func (p *parkedAwaits) isEmpty() bool { return p.byTimer == nil || p.byTimer.Len() == 0 }
 
-// answerAwaits answers or parks each of the lane's awaits that is not parked.
-func (t *Tracker) answerAwaits(l *lane) {
+// answerAwaits answers or parks each of the wait queue's awaits that is not parked.
+func (t *Tracker) answerAwaits(l *waitQueue) {
 	deadline := t.deadline
 	for _, await := range l.awaits {
 		t.deadline = math.MaxInt64
@@ -58,7 +58,7 @@ func (t *Tracker) answerAwaits(l *lane) {
 	}
 }
 
-func (l *lane) parkAwait(now host.Time, await *Transaction, wakeAt host.Time) {
+func (l *waitQueue) parkAwait(now host.Time, await *Transaction, wakeAt host.Time) {
 	p := &l.parked
 	if p.byTimer == nil {
 		p.byTimer = newParkedTree(func(parked *parkedAwait) uint64 { return uint64(parked.wakeAt) })
@@ -75,7 +75,7 @@ func (l *lane) parkAwait(now host.Time, await *Transaction, wakeAt host.Time) {
 	}
 }
 
-func (l *lane) unparkAwait(await *Transaction) {
+func (l *waitQueue) unparkAwait(await *Transaction) {
 	l.parked.byTimer.Delete(await.parked)
 	if await.parked.stepTree != nil {
 		await.parked.stepTree.Delete(await.parked)
@@ -84,7 +84,7 @@ func (l *lane) unparkAwait(await *Transaction) {
 }
 
 // wakeAwaits returns to l.awaits those whose timer has ended or changed, or whose step in force is met.
-func (l *lane) wakeAwaits(now host.Time) {
+func (l *waitQueue) wakeAwaits(now host.Time) {
 	p := &l.parked
 	hasNewTimers := p.forcedStep != l.scope.forcedStep || p.forcedAt != l.scope.forcedAt
 	p.forcedStep, p.forcedAt = l.scope.forcedStep, l.scope.forcedAt
@@ -97,7 +97,7 @@ func (l *lane) wakeAwaits(now host.Time) {
 	}
 }
 
-func (l *lane) wakeWhile(tree *parkedTree, isDue func(*parkedAwait) bool) {
+func (l *waitQueue) wakeWhile(tree *parkedTree, isDue func(*parkedAwait) bool) {
 	for first, found := tree.Min(); found && isDue(first); first, found = tree.Min() {
 		l.unparkAwait(first.await)
 		l.awaits = append(l.awaits, first.await)

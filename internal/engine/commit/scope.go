@@ -31,10 +31,10 @@ type Scope struct {
 
 	steps []step
 	// nodes holds the data nodes for which the steps were compiled.
-	nodes api.NodeSet
-	lanes map[string]*lane
-	// laneWithoutTables is lanes[""], which most writes use.
-	laneWithoutTables *lane
+	nodes      api.NodeSet
+	waitQueues map[string]*waitQueue
+	// waitQueueWithoutTables is waitQueues[""], which most writes use.
+	waitQueueWithoutTables *waitQueue
 	// passCount is that of the Tracker when the steps' indexes were computed.
 	passCount uint64
 	// forcedStep has been in force for every transaction since forcedAt. forcedReason outlasts it.
@@ -59,7 +59,7 @@ type step struct {
 
 // NewScope prepares compiled for a cluster whose base grant has baseRule.
 func NewScope(name string, compiled *scope.Scope, baseRule scope.Rule, state *monitor.ScopeState) *Scope {
-	s := &Scope{Name: name, Monitor: state, nodes: baseRule.GetNodes(), lanes: map[string]*lane{}}
+	s := &Scope{Name: name, Monitor: state, nodes: baseRule.GetNodes(), waitQueues: map[string]*waitQueue{}}
 	s.Telemetry = &telemetry.Scope{Name: name, Definition: compiled}
 	s.IsRevocable = isRevocable(compiled.Steps, baseRule)
 	if s.IsRevocable {
@@ -109,7 +109,7 @@ func (s *Scope) GetFloor() string { return s.steps[len(s.steps)-1].Rule.Text }
 
 // HasWaiting reports whether a request waits under s.
 func (s *Scope) HasWaiting() bool {
-	for _, l := range s.lanes {
+	for _, l := range s.waitQueues {
 		if !l.isEmpty() {
 			return true
 		}
@@ -117,7 +117,7 @@ func (s *Scope) HasWaiting() bool {
 	return false
 }
 
-// updateIndexes evaluates the rules once per pass, for all lanes.
+// updateIndexes evaluates the rules once per pass, for all wait queues.
 func (s *Scope) updateIndexes(t *Tracker) {
 	if s.passCount == t.passCount {
 		return

@@ -98,7 +98,7 @@ func (t *Tracker) markSafeIndex() {
 // SuspendLagging suspends the unmet writes of the scopes that lag, with whatever read them, and returns them. The
 // caller announces them in the frame that holds recordIndex. Call it after Advance.
 func (t *Tracker) SuspendLagging(recordIndex uint64) (suspended []*Transaction) {
-	for _, l := range t.lanes {
+	for _, l := range t.waitQueues {
 		if l.metCount == l.waiting.Len() || l.examinedIndex == l.lastIndex || !t.IsLagging(l.scope) {
 			continue
 		}
@@ -136,7 +136,7 @@ func (t *Tracker) queueIfResumable(write *Transaction) {
 	if s.isQueued || write.State != Pending || write.blockerCount-1 > write.resumedBlockerCount {
 		return
 	}
-	if write.isMet || write.lane == nil || !write.lane.scope.IsRevocable {
+	if write.isMet || write.waitQueue == nil || !write.waitQueue.scope.IsRevocable {
 		s.isQueued = true
 		t.suspender.resumable.PushBack(write)
 	}

@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	laneIdleTimeout = time.Second
-	// maxLaneTables bounds the sum of all lanes' tables. One user may hold half.
-	maxLaneTables = 2048
+	waitQueueIdleTimeout = time.Second
+	// maxWaitQueueTables bounds the sum of all wait queues' tables. One user may hold half.
+	maxWaitQueueTables = 2048
 )
 
 // Tracker resolves the transactions of one epoch. The leader calls it only while it holds the lease.
@@ -39,8 +39,8 @@ type Tracker struct {
 	// logAbort appends an abort record for indexes and returns the record's index.
 	logAbort func(indexes []uint64) uint64
 
-	lanes                   []*lane
-	laneTables, waiterBytes fairshare.Accounts
+	waitQueues                   []*waitQueue
+	waitQueueTables, waiterBytes fairshare.Accounts
 	// passCount counts the calls of Advance.
 	passCount uint64
 	// unresolved is in index order. The first entry holds back the commit index.
@@ -83,49 +83,49 @@ func (e unresolvedEntry) isResolved(safeIndex uint64) bool {
 func NewTracker(h host.Host, grants *Grants, durable, applied *api.NodeIndexes, logAbort func([]uint64) uint64) *Tracker {
 	return &Tracker{
 		host: h, grants: grants, durable: durable, applied: applied, logAbort: logAbort,
-		laneTables:  fairshare.Accounts{Limit: maxLaneTables, HeadroomDivisor: 1},
-		waiterBytes: fairshare.Accounts{Limit: maxWaiterBytes, HeadroomDivisor: waiterHeadroomDivisor},
+		waitQueueTables: fairshare.Accounts{Limit: maxWaitQueueTables, HeadroomDivisor: 1},
+		waiterBytes:     fairshare.Accounts{Limit: maxWaiterBytes, HeadroomDivisor: waiterHeadroomDivisor},
 	}
 }
 
-// findLane may add a lane. Tables matter only to a table grant, so a user who has no room for them gets the lane
+// findWaitQueue may add a wait queue. Tables matter only to a table grant, so a user who has no capacity for them gets the wait queue
 // without tables, whose steps are met at the safe index.
-func (t *Tracker) findLane(user string, s *Scope, tables []api.TableID) *lane {
+func (t *Tracker) findWaitQueue(user string, s *Scope, tables []api.TableID) *waitQueue {
 	if len(s.WeakRules) == 0 {
 		tables = nil
 	}
-	if len(tables) == 0 && s.laneWithoutTables != nil {
-		return s.laneWithoutTables
+	if len(tables) == 0 && s.waitQueueWithoutTables != nil {
+		return s.waitQueueWithoutTables
 	}
 	key := make([]byte, 0, 32)
 	for _, table := range tables {
 		key = binary.LittleEndian.AppendUint32(key, uint32(table))
 	}
-	if l := s.lanes[string(key)]; l != nil {
+	if l := s.waitQueues[string(key)]; l != nil {
 		return l
 	}
-	account := t.laneTables.GetAccount(user)
-	if len(tables) > 0 && !account.HasRoom(len(tables)) {
+	account := t.waitQueueTables.GetAccount(user)
+	if len(tables) > 0 && !account.HasCapacity(len(tables)) {
 		t.host.CountEvent("lane_share_exhausted")
-		return t.findLane(user, s, nil)
+		return t.findWaitQueue(user, s, nil)
 	}
-	l := &lane{
-		scope: s, key: string(key), tables: slices.Clone(tables), steps: make([]laneStep, len(s.steps)),
+	l := &waitQueue{
+		scope: s, key: string(key), tables: slices.Clone(tables), steps: make([]waitQueueStep, len(s.steps)),
 		user: user, charge: newCharge(account, len(tables)),
 	}
-	s.lanes[l.key] = l
+	s.waitQueues[l.key] = l
 	if len(tables) == 0 {
-		s.laneWithoutTables = l
+		s.waitQueueWithoutTables = l
 	}
-	t.lanes = append(t.lanes, l)
+	t.waitQueues = append(t.waitQueues, l)
 	return l
 }
 
-func (t *Tracker) admit(now host.Time, transaction *Transaction, s *Scope, tables []api.TableID) *lane {
-	l := t.findLane(transaction.Caller.User, s, tables)
+func (t *Tracker) admit(now host.Time, transaction *Transaction, s *Scope, tables []api.TableID) *waitQueue {
+	l := t.findWaitQueue(transaction.Caller.User, s, tables)
 	s.updateForcedStep(now)
 	l.usedAt = now
-	transaction.lane, transaction.admittedAt, transaction.admittedStep = l, now, uint8(s.forcedStep)
+	transaction.waitQueue, transaction.admittedAt, transaction.admittedStep = l, now, uint8(s.forcedStep)
 	t.WaitingCount++
 	return l
 }
@@ -162,8 +162,8 @@ func (t *Tracker) AddAwait(now host.Time, await *Transaction, s *Scope, original
 			await.dependOn([]*Transaction{original})
 		}
 		// A merge takes an entry only for a grant of one of the entry's own steps.
-		if slices.Equal(s.WeakRules, original.lane.scope.WeakRules) {
-			tables = original.lane.tables
+		if slices.Equal(s.WeakRules, original.waitQueue.scope.WeakRules) {
+			tables = original.waitQueue.tables
 		}
 	}
 	l := t.admit(now, await, s, tables)
@@ -210,8 +210,8 @@ func (t *Tracker) GetAtRiskCount() int { return t.atRisk.Len() }
 func (t *Tracker) Advance(now host.Time) (deadline host.Time) {
 	t.now, t.deadline = now, math.MaxInt64
 	t.passCount++
-	for _, l := range t.lanes {
-		// An empty lane keeps its grant until its writes are safe.
+	for _, l := range t.waitQueues {
+		// An empty wait queue keeps its grant until its writes are safe.
 		if l.isEmpty() && l.lastIndex <= t.grants.SafeIndex {
 			continue
 		}
@@ -230,13 +230,13 @@ func (t *Tracker) Advance(now host.Time) (deadline host.Time) {
 	t.resolveAborts()
 	t.resolveOutcomes()
 	t.commitReady()
-	t.lanes = slices.DeleteFunc(t.lanes, func(l *lane) bool {
+	t.waitQueues = slices.DeleteFunc(t.waitQueues, func(l *waitQueue) bool {
 		t.acknowledgeDue(l)
 		isObsolete := l.scope.IsRemoved && l.lastIndex <= t.grants.SafeIndex
-		isIdle := l.isEmpty() && (isObsolete || now-l.usedAt > laneIdleTimeout)
+		isIdle := l.isEmpty() && (isObsolete || now-l.usedAt > waitQueueIdleTimeout)
 		if isIdle {
-			delete(l.scope.lanes, l.key)
-			l.scope.laneWithoutTables = l.scope.lanes[""]
+			delete(l.scope.waitQueues, l.key)
+			l.scope.waitQueueWithoutTables = l.scope.waitQueues[""]
 			l.charge.release()
 		}
 		return isIdle
@@ -249,7 +249,7 @@ func (t *Tracker) Advance(now host.Time) (deadline host.Time) {
 	return t.deadline
 }
 
-func (t *Tracker) markMet(l *lane, metIndex uint64) {
+func (t *Tracker) markMet(l *waitQueue, metIndex uint64) {
 	for ; l.metCount < l.waiting.Len() && l.waiting.At(l.metCount).Index <= metIndex; l.metCount++ {
 		t.setMet(l.waiting.At(l.metCount))
 	}
@@ -302,7 +302,7 @@ func (t *Tracker) commitReady() {
 		case transaction.response != nil:
 			*t.startResponse(transaction) = *transaction.response
 		case transaction.isDue:
-			if step := transaction.lane.findMetStep(transaction.Index); step <= int(transaction.metStep) {
+			if step := transaction.waitQueue.findMetStep(transaction.Index); step <= int(transaction.metStep) {
 				t.recordMetStep(transaction, step, transaction.Index)
 			}
 			t.sendReceipt(transaction)

@@ -78,7 +78,7 @@ type Transaction struct {
 	decisionIndex uint64
 	confirmedBy   api.NodeSet
 	admittedAt    host.Time
-	lane          *lane
+	waitQueue     *waitQueue
 	dependents    []*Transaction
 	// keyOrders has an element for each written key if isSuspendable.
 	keyOrders []KeyOrder

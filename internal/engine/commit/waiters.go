@@ -51,7 +51,7 @@ func (t *Tracker) admitWaiter(waiter *Transaction, dependencyCount int, isSlow b
 		}
 	}
 	account := t.waiterBytes.GetAccount(waiter.Caller.User)
-	if account.HasRoom(size+slowWaiterHeadroom) || !isSlow && account.HasRoom(size) {
+	if account.HasCapacity(size+slowWaiterHeadroom) || !isSlow && account.HasCapacity(size) {
 		waiter.charge = new(newCharge(account, size))
 		return true
 	}
@@ -72,7 +72,7 @@ func (t *Tracker) markAnswered(transaction *Transaction) {
 		transaction.charge.release()
 	}
 	if transaction.parked != nil {
-		transaction.lane.unparkAwait(transaction)
+		transaction.waitQueue.unparkAwait(transaction)
 	}
 }
 

@@ -60,7 +60,7 @@ func TestPhasesOfLightPacketLossCauseFewEvents(t *testing.T) {
 	assert.Zero(t, tr.state.Step)
 }
 
-func TestReplicaThatIsMostlyInTimeEarnsNoHold(t *testing.T) {
+func TestReplicaThatIsMostlyInTimeCausesNoHold(t *testing.T) {
 	tr := newHealthyTrace(t, strictText)
 	tr.advanceTime(2*time.Minute, tr.loseFrames(50))
 	assertNoCost(t, tr.getRecording(t))
@@ -153,7 +153,7 @@ func TestIsolatedPausesCostLittleDegradedTime(t *testing.T) {
 	assert.Less(t, tr.degradedTime, pausedTime)
 }
 
-func TestStallsOfDifferentReplicasEarnNoHold(t *testing.T) {
+func TestStallsOfDifferentReplicasCauseNoHold(t *testing.T) {
 	for _, meanInterval := range []time.Duration{2 * time.Second, 500 * ms, 250 * ms} {
 		tr := newHealthyTrace(t, strictText)
 		tr.stallRandomNodes(2*time.Minute, meanInterval, func() time.Duration { return tr.drawDuration(20*ms, 100*ms) })
@@ -170,7 +170,7 @@ func assertNoCost(t *testing.T, r recording) {
 	assert.InDelta(t, timeoutOnly.getStrictPercent(), predictive.getStrictPercent(), 0.5)
 }
 
-func TestCommonStallsEarnDistantReplicaNoHold(t *testing.T) {
+func TestCommonStallsCauseNoHoldOfADistantReplica(t *testing.T) {
 	tr := newHealthyTrace(t, strictText)
 	distant := setFaultyLatency(12 * ms)
 	tr.advanceTime(5*time.Second, distant)

@@ -17,7 +17,7 @@ const (
 	risingPercent = 90
 )
 
-// ScopeState is the monitor's verdict on one scope.
+// ScopeState is the monitor's decision on one scope.
 type ScopeState struct {
 	// Step is the first step that the monitor has not degraded.
 	Step int
@@ -39,8 +39,8 @@ type ScopeState struct {
 
 	name       string
 	definition *scope.Scope
-	// verdict is the last one that Update has reported. The monitor has been at a later step since degradedAt, or 0.
-	verdict    verdict
+	// decision is the last one that Update has reported. The monitor has been at a later step since degradedAt, or 0.
+	decision   decision
 	degradedAt host.Time
 	// steps has no element for the floor.
 	steps []stepState

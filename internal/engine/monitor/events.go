@@ -27,8 +27,8 @@ type Event struct {
 	Age time.Duration
 }
 
-// verdict is a scope's step in force with its cause. The zero value is the first step.
-type verdict struct {
+// decision is a scope's step in force with its cause. The zero value is the first step.
+type decision struct {
 	step   int
 	reason api.Reason
 	node   api.NodeID
@@ -45,44 +45,44 @@ func (s *ScopeState) GetStepInForce() (step int, reason api.Reason) {
 	return 0, api.ReasonNone
 }
 
-func (s *ScopeState) getVerdict() verdict {
+func (s *ScopeState) getDecision() decision {
 	step, reason := s.GetStepInForce()
 	switch reason {
 	case api.ReasonMonitor:
-		return verdict{step, reason, s.steps[step-1].cause}
+		return decision{step, reason, s.steps[step-1].cause}
 	case api.ReasonOperator:
-		return verdict{step, reason, api.NoNode}
+		return decision{step, reason, api.NoNode}
 	default:
-		return verdict{}
+		return decision{}
 	}
 }
 
-// findChange returns the present verdict, and whether it is due to be reported.
-func (s *ScopeState) findChange(now host.Time) (next verdict, isDue bool) {
-	next = s.getVerdict()
-	if next.reason != api.ReasonMonitor || next.step <= s.verdict.step {
+// findChange returns the present decision, and whether it is due to be reported.
+func (s *ScopeState) findChange(now host.Time) (next decision, isDue bool) {
+	next = s.getDecision()
+	if next.reason != api.ReasonMonitor || next.step <= s.decision.step {
 		s.degradedAt = 0
-		return next, next != s.verdict
+		return next, next != s.decision
 	}
 	s.degradedAt = cmp.Or(s.degradedAt, now)
 	return next, now-s.degradedAt >= minListedDuration
 }
 
-func (s *ScopeState) acceptChange(next verdict) {
-	if next.step != s.verdict.step {
+func (s *ScopeState) acceptChange(next decision) {
+	if next.step != s.decision.step {
 		s.TransitionCount++
 	}
-	s.verdict, s.degradedAt = next, 0
+	s.decision, s.degradedAt = next, 0
 }
 
-// describeChange returns the event that leads from state.verdict to next.
-func (m *Monitor) describeChange(now host.Time, state *ScopeState, next verdict) Event {
+// describeChange returns the event that leads from state.decision to next.
+func (m *Monitor) describeChange(now host.Time, state *ScopeState, next decision) Event {
 	cause := next
-	if next.step < state.verdict.step {
-		cause = state.verdict
+	if next.step < state.decision.step {
+		cause = state.decision
 	}
 	event := Event{
-		Scope: state.name, FromStep: state.verdict.step, ToStep: next.step,
+		Scope: state.name, FromStep: state.decision.step, ToStep: next.step,
 		Rule: state.definition.Steps[next.step].Rule.Text, Reason: cause.reason, Node: cause.node,
 		Detail: "an operator's command",
 	}

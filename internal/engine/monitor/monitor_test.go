@@ -40,7 +40,7 @@ func TestRisingLagDegradesBeforeTimeout(t *testing.T) {
 	}
 }
 
-func TestNoisyReplicaOfALightlyLoadedClusterEarnsNoHold(t *testing.T) {
+func TestNoisyReplicaOfALightlyLoadedClusterCausesNoHold(t *testing.T) {
 	for _, appendInterval := range []time.Duration{100 * ms, 50 * ms, 10 * ms} {
 		tr := newHealthyTrace(t, strictText)
 		tr.appendInterval = appendInterval
@@ -69,7 +69,7 @@ func TestSteepRampIsSkippedLikeAFailure(t *testing.T) {
 	assert.Equal(t, 1, tr.state.Step)
 }
 
-func TestLoadThatSlowsAllNodesInProportionEarnsNoHold(t *testing.T) {
+func TestLoadThatSlowsAllNodesInProportionCausesNoHold(t *testing.T) {
 	tr := newHealthyTrace(t, strictText)
 	start := tr.elapsed
 	tr.advanceTime(3*time.Second, func(node api.NodeID, elapsed time.Duration) time.Duration {

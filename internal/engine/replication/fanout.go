@@ -83,7 +83,7 @@ func (f *fanOut) advance(now host.Time) (members api.NodeSet, deadline host.Time
 	f.releaseChunks()
 	f.reviewReachability(now)
 	for node := range f.selectRelayed().All() {
-		if f.subscribers[node].wantsFrames() && now >= f.reachability[node].bypass.endsAt {
+		if f.subscribers[node].acceptsFrames() && now >= f.reachability[node].bypass.endsAt {
 			members = members.With(node)
 		}
 	}

@@ -33,7 +33,7 @@ type FanOut uint8
 
 // Routes.
 const (
-	// FanOutAuto is FanOutDirect while the leader's link has room, then FanOutStripe, then FanOutRotate.
+	// FanOutAuto is FanOutDirect while the leader's link has capacity, then FanOutStripe, then FanOutRotate.
 	FanOutAuto FanOut = iota
 	// FanOutDirect sends each replica its own copy. Choose it if the links between replicas are poor.
 	FanOutDirect

@@ -18,7 +18,7 @@ func TestCatchUpOutrunsLiveWritesAndIsUnpacedWhenIdle(t *testing.T) {
 	assert.Zero(t, pacer.computeInterval(oneSecondOfWrites, 1000))
 }
 
-func TestCatchUpYieldsToAQueueButStillGains(t *testing.T) {
+func TestQueueThrottlesACatchUpThatStillConverges(t *testing.T) {
 	const liveBytes = 16 << 20
 	oneSecondOfWrites := []logentry.Frame{{Data: make([]byte, liveBytes)}}
 	var pacer catchUpPacer

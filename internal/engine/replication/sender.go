@@ -186,10 +186,10 @@ func (s *subscriber) getHeartbeatInterval() time.Duration {
 	return heartbeatInterval / 2
 }
 
-func (s *subscriber) wantsFrames() bool { return !s.isDraining && !s.isRedirected }
+func (s *subscriber) acceptsFrames() bool { return !s.isDraining && !s.isRedirected }
 
 func (s *Sender) canSend(target *subscriber) bool {
-	return !target.reading && target.wantsFrames() &&
+	return !target.reading && target.acceptsFrames() &&
 		target.window.Bytes < s.log.options.WindowBytes && target.flow.hasCapacity() &&
 		s.log.Base.Index < target.nextIndex && target.nextIndex <= s.log.Last.Index
 }
@@ -199,7 +199,7 @@ func (s *Sender) sendPaced(now host.Time, target *subscriber, frames []logentry.
 	s.send(now, target, frames)
 	isPeerBacklog := s.fanOut == nil && target.nextIndex <= s.log.Last.Index
 	if isPeerBacklog || target.readAhead != nil {
-		target.limiter.Charge(now, target.pacer.computeInterval(frames, s.estimator.logRate), maxYieldDelay)
+		target.limiter.Charge(now, target.pacer.computeInterval(frames, s.estimator.logRate), maxThrottleDelay)
 	}
 }
 
@@ -218,7 +218,7 @@ func (s *Sender) readFromDisk(nodes api.NodeSet, lastIndex uint64, maxBytes int,
 		for _, target := range targets {
 			target.reading = false
 			isCurrent := s.subscribers[target.node] == target && s.subscribed.Contains(target.node)
-			if !isCurrent || !target.wantsFrames() || target.nextIndex != index {
+			if !isCurrent || !target.acceptsFrames() || target.nextIndex != index {
 				nodes = nodes.Without(target.node)
 			}
 		}

@@ -14,21 +14,21 @@ import (
 var ErrSnapshotLost = api.Errorf(api.CodeLost,
 	"the snapshot has expired, was lost in a restart, or belongs to another cluster: take a new SNAPSHOT")
 
-// ReadRows returns the rows that request selects from table, or only a RequiredAllowance.
+// ReadRows returns the rows that request selects from table, or only a RequiredByteLimit.
 func ReadRows(source storage.RowReader, table api.TableID, request *api.Request) (response api.Response, err error) {
 	if request.Kind == api.KindRange {
 		response.Rows, response.Next, err = source.ReadRange(storage.RangeQuery{
 			Table: table, Start: request.Key, End: request.End, Limit: forward.GetRowLimit(request), Reverse: request.Reverse,
-			StopBytes: request.ReplyAllowance, MaxStepCount: forward.GetMaxStepCount(request),
+			StopBytes: request.ReplyByteLimit, MaxStepCount: forward.GetMaxStepCount(request),
 		})
 		if errors.Is(err, storage.ErrStepLimit) {
-			return api.Response{RequiredAllowance: forward.FindStepAllowance(request)}, nil
+			return api.Response{RequiredByteLimit: forward.FindStepByteLimit(request)}, nil
 		}
 	} else {
 		response, err = readKey(source, table, request)
 	}
-	if required := max(response.RequiredAllowance, forward.FindRequiredAllowance(request, &response)); required > 0 {
-		response = api.Response{RequiredAllowance: required}
+	if required := max(response.RequiredByteLimit, forward.FindRequiredByteLimit(request, &response)); required > 0 {
+		response = api.Response{RequiredByteLimit: required}
 	}
 	return response, err
 }
@@ -37,7 +37,7 @@ func readKey(source storage.RowReader, table api.TableID, request *api.Request) 
 	value, err := source.Get(table, request.Key, forward.NewReadOptions(request))
 	return api.Response{
 		Found: value.Found, Value: value.Data, Version: value.Version, ExpiresAt: value.ExpiresAt,
-		RequiredAllowance: forward.FindValueAllowance(&value),
+		RequiredByteLimit: forward.FindValueByteLimit(&value),
 	}, err
 }
 
@@ -72,7 +72,7 @@ func ReadSnapshot(store storage.Store, table api.TableID, request *api.Request, 
 		refusal.Dependent = true
 		return SnapshotResult{Response: api.Response{Error: refusal}, UndecidedIndex: undecided.Version.Index}, nil
 	}
-	if response.RequiredAllowance == 0 {
+	if response.RequiredByteLimit == 0 {
 		response.InDoubt = status == storage.TableInDoubt
 		response.UnixMillis = request.Snapshot.ID.UnixMillis
 	}

@@ -47,7 +47,7 @@ func (s *Sequencer) checkAdmission(writeScope *commit.Scope) *api.Error {
 
 // checkCapacity returns the reason to log nothing for a client now, or nil.
 func (s *Sequencer) checkCapacity() *api.Error {
-	if s.WriteRefusal == nil && !s.overlayBytes.GetAccount(s.caller.User).HasRoom(0) {
+	if s.WriteRefusal == nil && !s.overlayBytes.GetAccount(s.caller.User).HasCapacity(0) {
 		return errOverlayFull
 	}
 	return s.WriteRefusal

@@ -101,9 +101,9 @@ type prefetchedRequest struct {
 	checks   catalogChecks
 	// isDiscarded follows from Sequencer.DiscardsRevocable.
 	isDiscarded bool
-	// needsRenewal is set for a write, and requiredAllowance is positive for a read, that is to be deferred.
+	// needsRenewal is set for a write, and requiredByteLimit is positive for a read, that is to be deferred.
 	needsRenewal      bool
-	requiredAllowance int
+	requiredByteLimit int
 	needsRecord       bool
 	record            storage.RequestRecord
 	// query is set for a request that reads more than keys and its record.
@@ -324,9 +324,9 @@ func (r *prefetchedRequest) setValue(key *prefetchedKey, value storedvalue.Value
 	key.needsValue = false
 	if r.Kind == api.KindGet {
 		stored := api.Response{Value: value.Data}
-		r.requiredAllowance = max(forward.FindValueAllowance(&value), forward.FindRequiredAllowance(r.Request, &stored))
+		r.requiredByteLimit = max(forward.FindValueByteLimit(&value), forward.FindRequiredByteLimit(r.Request, &stored))
 	}
-	if r.requiredAllowance == 0 {
+	if r.requiredByteLimit == 0 {
 		key.value = value
 	}
 }

@@ -110,5 +110,5 @@ func TestHintsAreNeededOnlyDuringSustainedReadLoad(t *testing.T) {
 	require.False(t, runIntervals(1, 15*time.Microsecond))
 	require.True(t, runIntervals(overloadedIntervalCount, 200*time.Microsecond))
 	require.True(t, runIntervals(100, 15*time.Microsecond), "above half of the limit")
-	require.False(t, runIntervals(relievedIntervalCount, 5*time.Microsecond))
+	require.False(t, runIntervals(underloadedIntervalCount, 5*time.Microsecond))
 }

@@ -98,7 +98,7 @@ func TestExpiryFindsAWriteThatWasAppliedBehindItsCursor(t *testing.T) {
 	require.Equal(t, 1, f.runExpirer(expirer, time.Second))
 }
 
-func TestExpiryJudgesTheCurrentRow(t *testing.T) {
+func TestExpiryChecksTheCurrentRow(t *testing.T) {
 	renewal := newOperation(api.OpPut, "k", "1")
 	renewal.TTLSeconds = 900
 	for name, test := range map[string]struct {

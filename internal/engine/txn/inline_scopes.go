@@ -12,7 +12,7 @@ import (
 )
 
 // Each scope costs the leader's loop some time on every pass, and a client can write any number of scope texts. So an
-// inline scope counts toward the user who first named it. A user who has no room replaces an idle scope of its own,
+// inline scope counts toward the user who first named it. A user who has no capacity replaces an idle scope of its own,
 // or of a user who holds more, and is refused only if requests wait under all of those.
 
 const (
@@ -27,10 +27,10 @@ const (
 var errTooManyScopes = api.NewOverloadError(
 	"this user's requests wait under too many distinct scope texts; reuse one, or create a named scope")
 
-// addInline returns nil if user has no room for another scope.
+// addInline returns nil if user has no capacity for another scope.
 func (s *Scopes) addInline(user string, parsed *scope.Scope) *compiledScope {
 	account := s.inlineCounts.GetAccount(user)
-	for !account.HasRoom(1) {
+	for !account.HasCapacity(1) {
 		victim := s.findReplaceable(account.GetAmount())
 		if victim == nil {
 			return nil

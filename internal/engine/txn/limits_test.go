@@ -46,9 +46,9 @@ func TestPrefetchHoldsNoValueThatTheReplyLacks(t *testing.T) {
 	require.Empty(t, add.requests[0].keys[0].value.Data)
 	require.Contains(t, f.commitBatch(add).Error.Message, "1048576 bytes is not a decimal int64")
 
-	get := api.Request{Kind: api.KindGet, Table: []byte("t"), Key: []byte("k"), ReplyAllowance: 1000}
-	get.ReplyAllowance = f.commitBatch(f.prefetch(get)).RequiredAllowance
-	require.Equal(t, api.MaxValueBytes, get.ReplyAllowance)
+	get := api.Request{Kind: api.KindGet, Table: []byte("t"), Key: []byte("k"), ReplyByteLimit: 1000}
+	get.ReplyByteLimit = f.commitBatch(f.prefetch(get)).RequiredByteLimit
+	require.Equal(t, api.MaxValueBytes, get.ReplyByteLimit)
 	require.Len(t, f.commitBatch(f.prefetch(get)).Value, api.MaxValueBytes)
 }
 

@@ -82,7 +82,7 @@ func (s *Sequencer) mayBeBelowMinimum(r *prefetchedRequest) bool {
 	if len(s.catalog.withMinimum) == 0 {
 		return false
 	}
-	// A scope that finds no room now may find it once the request is sequenced.
+	// A scope that finds no capacity now may find it once the request is sequenced.
 	awaitScope, err := s.resolveAwaitScope(r)
 	return err == errTooManyScopes || err == nil && slices.ContainsFunc(s.catalog.withMinimum, func(t *table) bool {
 		return t.checkMinimumRule(awaitScope) != nil

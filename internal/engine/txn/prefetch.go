@@ -153,16 +153,16 @@ func (p *prefetcher) read(r *prefetchedRequest) error {
 func (p *prefetcher) readRange(r *prefetchedRequest) (err error) {
 	r.rows, r.next, err = p.store.ReadRange(storage.RangeQuery{
 		Table: r.keys[0].table, Start: r.Key, End: r.End, Limit: r.rangeLimit, Reverse: r.Reverse, Spilled: p.isSpilled,
-		StopBytes: r.ReplyAllowance, SpareCount: r.rangeLimit - forward.GetRowLimit(r.Request),
+		StopBytes: r.ReplyByteLimit, SpareCount: r.rangeLimit - forward.GetRowLimit(r.Request),
 		MaxStepCount: forward.GetMaxStepCount(r.Request),
 	})
 	if errors.Is(err, storage.ErrStepLimit) {
-		r.requiredAllowance = forward.FindStepAllowance(r.Request)
+		r.requiredByteLimit = forward.FindStepByteLimit(r.Request)
 		return nil
 	}
 	stored := api.Response{Rows: r.rows[:min(len(r.rows), max(r.Limit, 0))], Next: r.next}
-	r.requiredAllowance = forward.FindRequiredAllowance(r.Request, &stored)
-	if r.requiredAllowance > 0 {
+	r.requiredByteLimit = forward.FindRequiredByteLimit(r.Request, &stored)
+	if r.requiredByteLimit > 0 {
 		r.rows = nil
 	}
 	return err

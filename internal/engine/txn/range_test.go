@@ -15,14 +15,14 @@ import (
 
 // readPage resends a deferred range, as a gateway does.
 func (f *fixture) readPage(request api.Request) *api.Response {
-	request.Kind, request.Table, request.ReplyAllowance = api.KindRange, []byte("t"), 256
+	request.Kind, request.Table, request.ReplyByteLimit = api.KindRange, []byte("t"), 256
 	for {
 		response := f.commitBatch(f.prefetch(request))
-		if response.RequiredAllowance == 0 {
+		if response.RequiredByteLimit == 0 {
 			return response
 		}
-		require.Greater(f.t, response.RequiredAllowance, request.ReplyAllowance)
-		request.ReplyAllowance = response.RequiredAllowance
+		require.Greater(f.t, response.RequiredByteLimit, request.ReplyByteLimit)
+		request.ReplyByteLimit = response.RequiredByteLimit
 	}
 }
 

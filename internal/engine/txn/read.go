@@ -9,16 +9,16 @@ import (
 )
 
 // A range prefetches spare rows beyond its limit, because unapplied deletes may remove some: minSpareRows,
-// and one for each such delete up to one per spareRowBytes of its allowance. If they are too few, the read
-// is deferred, or at the maximum allowance its page is short.
+// and one for each such delete up to one per spareRowBytes of its byte limit. If they are too few, the read
+// is deferred, or at the maximum byte limit its page is short.
 const minSpareRows, spareRowBytes = 4, 64
 
 func (s *Sequencer) countSpareRows(request *api.Request) int {
-	return minSpareRows + min(s.overlay.deleteCount, request.ReplyAllowance/spareRowBytes)
+	return minSpareRows + min(s.overlay.deleteCount, request.ReplyByteLimit/spareRowBytes)
 }
 
 func (s *Sequencer) sequenceRead(r *prefetchedRequest) *api.Error {
-	if r.requiredAllowance > 0 {
+	if r.requiredByteLimit > 0 {
 		return nil
 	}
 	key := &r.keys[0]
@@ -46,7 +46,7 @@ func (s *Sequencer) sequenceRead(r *prefetchedRequest) *api.Error {
 	} else {
 		response.Rows, response.Next = s.mergeRange(r, t.ID)
 	}
-	if r.requiredAllowance = forward.FindRequiredAllowance(r.Request, &response); r.requiredAllowance == 0 {
+	if r.requiredByteLimit = forward.FindRequiredByteLimit(r.Request, &response); r.requiredByteLimit == 0 {
 		s.tracker.AddRead(s.caller, &response, s.dependencies)
 	}
 	return nil

@@ -13,8 +13,8 @@ import (
 const (
 	readLoadInterval = 100 * time.Millisecond
 	// Hints begin after overloadedIntervalCount intervals in a row above the limit, which one pause of the process
-	// cannot cause. They end after relievedIntervalCount below half of it.
-	overloadedIntervalCount, relievedIntervalCount = 3, 30
+	// cannot cause. They end after underloadedIntervalCount below half of it.
+	overloadedIntervalCount, underloadedIntervalCount = 3, 30
 )
 
 // ReadLoad estimates how many workers the leader's disk reads would occupy without hints. The zero value is ready.
@@ -51,7 +51,7 @@ func (l *ReadLoad) NeedsHints(now host.Time, maxWorkerCount float64) bool {
 func (l *ReadLoad) observeInterval(workerCount, maxWorkerCount float64) {
 	isOpposing, requiredCount := workerCount > maxWorkerCount, overloadedIntervalCount
 	if l.needsHints {
-		isOpposing, requiredCount = workerCount < maxWorkerCount/2, relievedIntervalCount
+		isOpposing, requiredCount = workerCount < maxWorkerCount/2, underloadedIntervalCount
 	}
 	l.opposingCount++
 	if !isOpposing {

@@ -186,7 +186,7 @@ func (s *Scopes) findSpelling(user string, spelling []byte) scopeSpelling {
 	return scopeSpelling{user, string(spelling), compiled}
 }
 
-// compile returns nil if spelling is a new inline scope for which user has no room.
+// compile returns nil if spelling is a new inline scope for which user has no capacity.
 func (s *Scopes) compile(user, spelling string) *compiledScope {
 	if compiled := s.named[strings.ToLower(spelling)]; compiled != nil {
 		return compiled

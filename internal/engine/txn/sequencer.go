@@ -138,9 +138,9 @@ func (s *Sequencer) sequenceOnce(q *Queue, request *prefetchedRequest) {
 		s.caller.Respond().Error = err
 	} else if request.isDiscarded {
 		deferrals.setLastNumber(request.Session, math.MaxUint64)
-	} else if request.requiredAllowance > 0 || request.needsRenewal {
+	} else if request.requiredByteLimit > 0 || request.needsRenewal {
 		response := s.caller.Respond()
-		response.RequiredAllowance, response.NeedsRenewal = request.requiredAllowance, request.needsRenewal
+		response.RequiredByteLimit, response.NeedsRenewal = request.requiredByteLimit, request.needsRenewal
 		if request.Session != 0 {
 			deferrals.blockSession(request.Session)
 		}

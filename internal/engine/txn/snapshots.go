@@ -98,7 +98,7 @@ func (q *snapshotQueue) admitRequest(
 	return nil
 }
 
-// admitLongLease charges user once for each snapshot, and reports whether its share has room.
+// admitLongLease charges user once for each snapshot, and reports whether its share has capacity.
 func (q *snapshotQueue) admitLongLease(user string, request api.SnapshotRequest, unixMillis int64) bool {
 	q.longLeases = slices.DeleteFunc(q.longLeases, func(lease longLease) bool {
 		isExpired := lease.ExpiresAt <= unixMillis
@@ -114,7 +114,7 @@ func (q *snapshotQueue) admitLongLease(user string, request api.SnapshotRequest,
 			return true
 		}
 	}
-	if !account.HasRoom(1) {
+	if !account.HasCapacity(1) {
 		return false
 	}
 	account.Add(1)
@@ -197,8 +197,8 @@ func (q *snapshotQueue) answerWaiters(now host.Time, appliedIndex uint64) {
 // for that, and makes the gateway resend the read.
 func (s *Sequencer) sequenceSnapshotRead(r *prefetchedRequest) {
 	result := r.snapshotResult
-	r.requiredAllowance = result.Response.RequiredAllowance
-	if r.requiredAllowance > 0 {
+	r.requiredByteLimit = result.Response.RequiredByteLimit
+	if r.requiredByteLimit > 0 {
 		return
 	}
 	switch pending := s.overlay.suspended.byIndex[result.UndecidedIndex]; {

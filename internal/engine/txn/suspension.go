@@ -98,7 +98,7 @@ func (s *Sequencer) suspendNew(pending *pendingWrite) {
 
 // checkSuspension refuses an entry that would be suspended beyond the budget. writeScope is nil for an outcome record.
 func (s *Sequencer) checkSuspension(writeScope *commit.Scope) *api.Error {
-	if s.suspendedBytes.GetAccount(s.caller.User).HasRoom(0) {
+	if s.suspendedBytes.GetAccount(s.caller.User).HasCapacity(0) {
 		return nil
 	}
 	if s.waitsForSuspended() || writeScope != nil && s.tracker.IsLagging(writeScope) {

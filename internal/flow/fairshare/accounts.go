@@ -13,7 +13,7 @@ type Accounts struct {
 	last *Account
 }
 
-// Account is one user's part of Accounts. A nil Account belongs to the node itself: it always has room, and counts
+// Account is one user's part of Accounts. A nil Account belongs to the node itself: it always has capacity, and counts
 // nothing.
 type Account struct {
 	accounts *Accounts
@@ -44,8 +44,8 @@ func (a *Accounts) GetTotal() int { return a.total }
 // GetAmount returns the amount that the user holds.
 func (a *Account) GetAmount() int { return a.amount }
 
-// HasRoom reports whether the user may take amount more.
-func (a *Account) HasRoom(amount int) bool {
+// HasCapacity reports whether the user may take amount more.
+func (a *Account) HasCapacity(amount int) bool {
 	return a == nil || a.accounts.total+amount+a.amount/a.accounts.HeadroomDivisor <= a.accounts.Limit
 }
 

@@ -6,15 +6,15 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestAccountsLeaveRoomForTheNextUser(t *testing.T) {
+func TestAccountsLeaveCapacityForTheNextUser(t *testing.T) {
 	accounts := &Accounts{Limit: 64, HeadroomDivisor: 1}
 	for _, expected := range []int{32, 16, 8, 4} {
 		account := accounts.GetAccount(string(rune('a' + expected)))
-		for account.HasRoom(1) {
+		for account.HasCapacity(1) {
 			account.Add(1)
 		}
 		require.Equal(t, expected, account.GetAmount())
 	}
 	require.Equal(t, 60, accounts.GetTotal())
-	require.True(t, (*Account)(nil).HasRoom(100))
+	require.True(t, (*Account)(nil).HasCapacity(100))
 }

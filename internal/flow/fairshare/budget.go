@@ -16,7 +16,7 @@ type Budget struct {
 	HeadroomDivisor int
 
 	mutex sync.Mutex
-	held  ledger
+	held  ownerTotals
 }
 
 // TryAcquire reports whether owner got amount. connectionAmount is what the requesting connection already holds,

@@ -17,12 +17,12 @@ import (
 const (
 	// A TLS handshake computes for 0.25 to 0.6 ms, so these allow it at least half of the cores of an idle server.
 	handshakeInterval, handshakeSlotsPerCore = time.Millisecond, 2
-	// On a busy server a turn lasts yieldFactor times the wait for a core longer, up to maxHandshakeInterval in all.
-	yieldFactor, maxHandshakeInterval = 2, 8 * time.Millisecond
-	handshakeQueueTimeout             = 3 * time.Second
+	// On a busy server a turn lasts backoffFactor times the wait for a core longer, up to maxHandshakeInterval in all.
+	backoffFactor, maxHandshakeInterval = 2, 8 * time.Millisecond
+	handshakeQueueTimeout               = 3 * time.Second
 )
 
-var errClientGone = errors.New("the client closed the connection before its TLS handshake")
+var errClientDisconnected = errors.New("the client closed the connection before its TLS handshake")
 
 // Handshakes makes TLS handshakes take turns by address, and yield to all other work. Thousands of runnable handshakes
 // would starve the established connections, and delay a node's heartbeats beyond its lease.
@@ -51,7 +51,7 @@ func LimitHandshakes(config *tls.Config) *tls.Config {
 			err = handshakes.waitForTurn(hello.Context(), hello.Conn)
 		}
 		if err == nil && isClosedByPeer(hello.Conn) {
-			err = errClientGone
+			err = errClientDisconnected
 		}
 		return tlsreload.GetCurrent(config), err
 	}
@@ -89,7 +89,7 @@ func endTurnLater(release func()) {
 		// Every runnable goroutine runs first. That takes no time while a core is idle.
 		startTime := time.Now()
 		runtime.Gosched()
-		time.Sleep(min(yieldFactor*time.Since(startTime), maxHandshakeInterval))
+		time.Sleep(min(backoffFactor*time.Since(startTime), maxHandshakeInterval))
 		release()
 	})
 }

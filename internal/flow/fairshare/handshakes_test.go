@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestHandshakeOfAClientThatHasGoneDoesNoWork(t *testing.T) {
+func TestHandshakeOfAClientThatHasDisconnectedDoesNoWork(t *testing.T) {
 	errReached := errors.New("the handshake has reached the certificate")
 	config := LimitHandshakes(&tls.Config{
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return nil, errReached },
@@ -20,18 +20,18 @@ func TestHandshakeOfAClientThatHasGoneDoesNoWork(t *testing.T) {
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
-	for _, hasGone := range []bool{false, true} {
+	for _, isDisconnected := range []bool{false, true} {
 		client, err := new(net.Dialer).DialContext(t.Context(), "tcp", listener.Addr().String())
 		require.NoError(t, err)
 		server, err := listener.Accept()
 		require.NoError(t, err)
 		// The client's handshake ends after its first message.
 		_ = tls.Client(writeOnlyConnection{client}, &tls.Config{ServerName: "node"}).HandshakeContext(t.Context())
-		if hasGone {
+		if isDisconnected {
 			require.NoError(t, client.Close())
 		}
 		err = tls.Server(server, config).HandshakeContext(t.Context())
-		require.Equal(t, !hasGone, errors.Is(err, errReached), err)
+		require.Equal(t, !isDisconnected, errors.Is(err, errReached), err)
 		_, _ = client.Close(), server.Close()
 	}
 }

@@ -41,14 +41,14 @@ func GetOwner(ctx context.Context) Owner {
 	return owner
 }
 
-// ledger sums amounts. Its maps hold no zero, so its size follows the active owners.
-type ledger struct {
+// ownerTotals sums amounts. Its maps hold no zero, so its size follows the active owners.
+type ownerTotals struct {
 	total   int
 	byUser  map[string]int
 	byOwner map[Owner]int
 }
 
-func (l *ledger) add(owner Owner, amount int) {
+func (l *ownerTotals) add(owner Owner, amount int) {
 	if l.byUser == nil {
 		l.byUser = map[string]int{}
 		l.byOwner = map[Owner]int{}

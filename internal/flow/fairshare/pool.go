@@ -21,7 +21,7 @@ type Pool struct {
 	MinAge time.Duration
 
 	mutex sync.Mutex
-	held  ledger
+	held  ownerTotals
 	// holds lists each owner's *Hold values, oldest first. No list is empty.
 	holds map[Owner]*list.List
 }

@@ -20,16 +20,16 @@ const (
 
 // queueModel is a Queue in front of a leader, which is a FIFO queue of writes followed by a link with a fixed delay.
 type queueModel struct {
-	controller      Controller
-	held            Queue[*modelRequest]
-	issuer          Issuer
-	recipient       Recipient
-	upstream        Upstream
-	queue, link     deque.Deque[*modelRequest]
-	now, linkDelay  time.Duration
-	isClosedLoop    bool
-	stuckPerArrival int
-	debt            float64
+	controller        Controller
+	held              Queue[*modelRequest]
+	issuer            Issuer
+	recipient         Recipient
+	upstream          Upstream
+	queue, link       deque.Deque[*modelRequest]
+	now, linkDelay    time.Duration
+	isClosedLoop      bool
+	blockedPerArrival int
+	debt              float64
 	// commitDelay adds to the latency, but not to the round trip.
 	commitDelay time.Duration
 
@@ -40,7 +40,7 @@ type queueModel struct {
 type modelRequest struct {
 	Ticket
 	sentAt, servedAt host.Time
-	isStuck          bool
+	isBlocked        bool
 }
 
 func (r *modelRequest) GetTicket() *Ticket { return &r.Ticket }
@@ -54,9 +54,9 @@ func newQueueModel() *queueModel {
 
 func (q *queueModel) getShare() *Share { return q.controller.GetShare("") }
 
-func (q *queueModel) sendWrite(isStuck bool) {
+func (q *queueModel) sendWrite(isBlocked bool) {
 	ticket, isAdmitted := q.getShare().Admit(q.now, &api.Request{Kind: api.KindWrite}, 0, !q.isClosedLoop)
-	request := &modelRequest{Ticket: ticket, isStuck: isStuck}
+	request := &modelRequest{Ticket: ticket, isBlocked: isBlocked}
 	if !isAdmitted {
 		q.refusedCount++
 	} else if !q.held.HoldRequest(q.now, request) {
@@ -68,7 +68,7 @@ func (q *queueModel) releaseRequest(request *modelRequest, refusal *api.Error) {
 	if refusal != nil {
 		request.Release(refusal)
 		q.refusedCount++
-	} else if !request.isStuck {
+	} else if !request.isBlocked {
 		request.sentAt = q.now
 		q.recipient.ObserveRequest("")
 		q.queue.PushBack(request)
@@ -98,7 +98,7 @@ func (q *queueModel) runLoad(duration time.Duration, arrivalCount, serviceCount 
 	for range duration / ms {
 		q.now += ms
 		q.held.ReleaseRequests(q.now, q.releaseRequest)
-		for range q.stuckPerArrival * arrivalCount {
+		for range q.blockedPerArrival * arrivalCount {
 			q.sendWrite(true)
 		}
 		for range arrivalCount {
@@ -215,13 +215,13 @@ func TestClosedLoopFillsALongPath(t *testing.T) {
 
 func TestWritesThatWaitForTheirScopeAreNoBacklog(t *testing.T) {
 	q := newQueueModel()
-	q.stuckPerArrival = 3
+	q.blockedPerArrival = 3
 	q.runLoad(10*time.Second, capacity/2, capacity)
 	assert.Zero(t, q.refusedCount)
 	assert.False(t, q.getShare().MustPause(minBatchCount))
 
 	// Even if no write passes them.
-	q.stuckPerArrival = 0
+	q.blockedPerArrival = 0
 	q.runLoad(longDelay/2, capacity, 0)
 	assert.True(t, q.getShare().MustPause(minBatchCount))
 	q.runLoad(longDelay, capacity, 0)

@@ -9,9 +9,9 @@ import (
 const (
 	// minRisingCount samples with a new peak tell a growing backlog from that of one burst.
 	minRisingCount = 3
-	// The window shrinks by shrinkFactor, down to minWindowScale, in each sample that has goodRateShare of the rate at
+	// The window shrinks by shrinkFactor, down to minWindowScale, in each sample that has minRateShare of the rate at
 	// the full window, unless the rate is rising. It grows by growthFactor in any other.
-	shrinkFactor, growthFactor, minWindowScale, goodRateShare = 0.8, 1.5, 0.125, 0.85
+	shrinkFactor, growthFactor, minWindowScale, minRateShare = 0.8, 1.5, 0.125, 0.85
 	// A sample's rate is rising if it exceeds the mean by risingRateFactor.
 	risingRateFactor = 1.1
 	// Shedding ends after a longDelay in which less than 1/exitDivisor of the served cost was refused.
@@ -44,7 +44,7 @@ type shedder struct {
 	peak, previous int64
 	risingCount    int
 	// stallCost has accumulated in the current run of samples without service.
-	stallCost, excusedCost int64
+	stallCost, exemptCost int64
 
 	// windowScale is 0 unless the shedder is active. fullRate is the highest mean rate since it was last 1.
 	windowScale, fullRate float64
@@ -58,7 +58,7 @@ func (s *shedder) isActive() bool { return s.windowScale != 0 }
 func (s *shedder) observeSample(next *sample) {
 	switch {
 	case next.wasStalled:
-		*s = shedder{peak: next.openBacklog, previous: next.openBacklog, excusedCost: next.openBacklog}
+		*s = shedder{peak: next.openBacklog, previous: next.openBacklog, exemptCost: next.openBacklog}
 	case s.isActive():
 		s.scaleWindow(next)
 		s.reviewRefusals(next)
@@ -70,28 +70,28 @@ func (s *shedder) observeSample(next *sample) {
 func (s *shedder) detectGrowth(next *sample) bool {
 	backlog := next.openBacklog
 	if backlog <= s.peak/2 {
-		*s = shedder{peak: backlog, previous: backlog, excusedCost: min(s.excusedCost, backlog)}
+		*s = shedder{peak: backlog, previous: backlog, exemptCost: min(s.exemptCost, backlog)}
 	}
 	// A backlog at its memory limit grows only in refusals.
 	isRising := backlog > max(s.peak, next.longBacklog/2) || next.refusedCost > 0
 	s.stallCost += backlog - s.previous
 	s.peak, s.previous = max(s.peak, backlog), backlog
 	if next.servedCost == 0 {
-		s.excusedCost = max(s.excusedCost, s.stallCost)
+		s.exemptCost = max(s.exemptCost, s.stallCost)
 	} else {
 		s.stallCost = 0
 	}
 	if isRising {
 		s.risingCount++
 	}
-	return isRising && s.risingCount >= minRisingCount && backlog-s.excusedCost > next.longBacklog
+	return isRising && s.risingCount >= minRisingCount && backlog-s.exemptCost > next.longBacklog
 }
 
 func (s *shedder) scaleWindow(next *sample) {
 	if s.windowScale == 1 || next.meanRate > s.fullRate {
 		s.fullRate = next.meanRate
 	}
-	if next.rate >= goodRateShare*s.fullRate && !next.isRateRising() {
+	if next.rate >= minRateShare*s.fullRate && !next.isRateRising() {
 		s.windowScale = max(s.windowScale*shrinkFactor, minWindowScale)
 	} else {
 		s.windowScale = min(s.windowScale*growthFactor, 1)

@@ -34,7 +34,7 @@ func (s *socket) Write(data []byte) (int, error) {
 		go s.drainBacklog(s.getFileLocked())
 	}
 	for chunk := range slices.Chunk(remainder, backlogChunkBytes) {
-		if last := len(s.backlog) - 1; last >= 0 && s.backlog[last].hasRoom(len(chunk)) {
+		if last := len(s.backlog) - 1; last >= 0 && s.backlog[last].hasCapacity(len(chunk)) {
 			s.backlog[last].data = append(s.backlog[last].data, chunk...)
 		} else {
 			s.backlog = append(s.backlog, backlogChunk{data: cloneChunk(chunk)})
@@ -65,7 +65,7 @@ type backlogChunk struct {
 	isShared bool
 }
 
-func (c backlogChunk) hasRoom(byteCount int) bool {
+func (c backlogChunk) hasCapacity(byteCount int) bool {
 	return !c.isShared && len(c.data)+byteCount <= backlogChunkBytes
 }
 

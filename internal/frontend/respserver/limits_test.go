@@ -111,8 +111,8 @@ func TestArgumentsAreBoundedByTheUsersRights(t *testing.T) {
 	_, connect := startWithUsers(t, respservertest.Config{})
 	reply := connect("heavy").runCommand("ADMIN", "user.create", strings.Repeat(" ", 40_000))
 	require.Equal(t, fmt.Sprintf("-ERR ADMIN argument has 40000 bytes; the limit for this user is %d", 32<<10), reply)
-	powerless := connect("powerless")
-	require.Contains(t, powerless.runCommand("PUT", "t", "k", strings.Repeat("v", api.MaxValueBytes)), "-NOPERM")
-	powerless.sendText("*2\r\n$4\r\nECHO\r\n$8000000\r\n" + strings.Repeat("m", 400<<10))
-	require.Contains(t, powerless.readReply(), "exceeds the limit of 2097152 bytes")
+	unprivileged := connect("powerless")
+	require.Contains(t, unprivileged.runCommand("PUT", "t", "k", strings.Repeat("v", api.MaxValueBytes)), "-NOPERM")
+	unprivileged.sendText("*2\r\n$4\r\nECHO\r\n$8000000\r\n" + strings.Repeat("m", 400<<10))
+	require.Contains(t, unprivileged.readReply(), "exceeds the limit of 2097152 bytes")
 }

@@ -115,7 +115,7 @@ func (c *connection) readCommands() (err error) {
 
 // fillBuffer reads from the socket at most once. Unless it fills the buffer, TLS then holds no complete record.
 func (c *connection) fillBuffer(buffer *readBuffer) error {
-	c.socket.readAllowance = 1
+	c.socket.remainingReadCount = 1
 	for len(buffer.data) < cap(buffer.data) {
 		count, err := c.stream.Read(buffer.data[len(buffer.data):cap(buffer.data)])
 		buffer.data = buffer.data[:len(buffer.data)+count]
@@ -125,7 +125,7 @@ func (c *connection) fillBuffer(buffer *readBuffer) error {
 		if err != nil {
 			return err
 		}
-		c.socket.readAllowance = 0
+		c.socket.remainingReadCount = 0
 	}
 	return nil
 }

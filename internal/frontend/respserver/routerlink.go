@@ -122,7 +122,7 @@ func (l *routerLink) unregister() {
 
 func (l *routerLink) readMessages() error {
 	c := l.connection
-	c.socket.readAllowance = math.MaxInt
+	c.socket.remainingReadCount = math.MaxInt
 	reader := bufio.NewReaderSize(c.stream, linkBufferBytes)
 	for {
 		_ = c.socket.SetReadDeadline(time.Now().Add(readTimeout)) // On a closed socket the read fails too.
@@ -178,7 +178,7 @@ func (l *routerLink) readMessage(reader *bufio.Reader, header routerlink.Header)
 	}
 }
 
-// reserveBytes leaves the link unread until its owner has room in the budget.
+// reserveBytes leaves the link unread until its owner has capacity in the budget.
 func (l *routerLink) reserveBytes(count int) error {
 	if !l.waitUntil(func() bool { return l.server.links.budget.TryAcquire(l.owner, count, 0) }) {
 		return errLinkOverload

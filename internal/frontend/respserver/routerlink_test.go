@@ -168,7 +168,7 @@ func TestLinkRefusesBatchesBeyondTheLimits(t *testing.T) {
 		// A value of one byte after 1,000 empty blocks, which a RANGE would count as one byte.
 		"padding":        {newStoredWrite("t", []byte(frameStart+"\x20\x01"+strings.Repeat("\x00", 3000)+"\x09\x00\x00v"))},
 		"consumer write": {newStoredWrite(metadata.ConsumerTableName, nil)},
-		"consumer read":  {{Kind: api.KindGet, Table: []byte(metadata.ConsumerTableName), Key: []byte("k"), ReplyAllowance: 1}},
+		"consumer read":  {{Kind: api.KindGet, Table: []byte(metadata.ConsumerTableName), Key: []byte("k"), ReplyByteLimit: 1}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newLinkFixture(t)

@@ -22,8 +22,8 @@ import (
 const decodedRequestBytes, decodedOperationBytes = 512, 128
 
 // decodeBatch returns a batch of the link's user, for which it has reserved weight bytes of the budget. That excludes
-// allowance, the size of the replies.
-func (l *routerLink) decodeBatch(body []byte) (batch forward.RequestBatch, weight, allowance int, err error) {
+// byte limit, the size of the replies.
+func (l *routerLink) decodeBatch(body []byte) (batch forward.RequestBatch, weight, byteLimit int, err error) {
 	requestCount, operationCount, err := forward.CountRequests(body)
 	weight = len(body) + (requestCount+1)*decodedRequestBytes + operationCount*decodedOperationBytes
 	if err == nil {
@@ -33,15 +33,15 @@ func (l *routerLink) decodeBatch(body []byte) (batch forward.RequestBatch, weigh
 		return batch, 0, 0, err
 	}
 	if batch, err = forward.DecodeRequests(body); err == nil {
-		allowance, err = l.checkBatch(&batch)
+		byteLimit, err = l.checkBatch(&batch)
 	}
 	if err != nil {
 		l.releaseBytes(weight)
 	}
-	return batch, weight, allowance, err
+	return batch, weight, byteLimit, err
 }
 
-func (l *routerLink) checkBatch(batch *forward.RequestBatch) (allowance int, err error) {
+func (l *routerLink) checkBatch(batch *forward.RequestBatch) (byteLimit int, err error) {
 	// The router may have learned a dictionary from another node.
 	if !l.waitUntil(func() bool { return l.server.GetState().Version >= batch.StateVersion }) {
 		return 0, errStateLag
@@ -54,17 +54,17 @@ func (l *routerLink) checkBatch(batch *forward.RequestBatch) (allowance int, err
 		if err := l.checkRequest(request); err != nil {
 			return 0, err
 		}
-		allowance += request.ReplyAllowance
+		byteLimit += request.ReplyByteLimit
 	}
-	return allowance, nil
+	return byteLimit, nil
 }
 
 func (l *routerLink) checkRequest(request *api.Request) error {
 	switch {
 	case request.Kind.HasIdentity() == (request.ID == api.RequestID{}):
 		return errors.New("a request's ID is missing or unexpected")
-	case request.Kind.IsRead() != (request.ReplyAllowance > 0):
-		return errors.New("a request's reply allowance is missing or unexpected")
+	case request.Kind.IsRead() != (request.ReplyByteLimit > 0):
+		return errors.New("a request's reply byte limit is missing or unexpected")
 	case !request.Kind.IsRead() && request.Consistency != api.Linearizable:
 		return errors.New("only a read has a consistency level")
 	case usesInternalTable(request) && !metadata.IsOwnReport(request):
@@ -96,7 +96,7 @@ func (l *routerLink) forwardBatch(body []byte) error {
 	if l.stream == nil && !l.joinStream() {
 		return errLinkOverload
 	}
-	batch, weight, allowance, err := l.decodeBatch(body)
+	batch, weight, byteLimit, err := l.decodeBatch(body)
 	if err != nil {
 		return err
 	}
@@ -104,14 +104,14 @@ func (l *routerLink) forwardBatch(body []byte) error {
 	byteCount := len(body) + binary.MaxVarintLen64 + len(batch.Requests)*(len(l.identity.Name)+2*binary.MaxVarintLen64)
 	if byteCount > host.MaxMessageBytes {
 		err = errors.New("a batch exceeds the size limit of a message")
-	} else if allowance > 0 {
-		err = l.reserveBytes(allowance)
+	} else if byteLimit > 0 {
+		err = l.reserveBytes(byteLimit)
 	}
 	if err != nil {
 		l.releaseBytes(weight)
 		return err
 	}
-	reserved := reservedBatch{batch.Stream.Number, batch.Sequence, l.owner, weight + allowance, s.readClock()}
+	reserved := reservedBatch{batch.Stream.Number, batch.Sequence, l.owner, weight + byteLimit, s.readClock()}
 	s.config.PostAndRun(func() {
 		l.stream.link = l
 		l.stream.unsequenced.PushBack(reserved)
@@ -124,12 +124,12 @@ func (l *routerLink) forwardBatch(body []byte) error {
 
 func (l *routerLink) startLocalRead(tag uint64, body []byte) error {
 	s := l.server
-	batch, weight, allowance, err := l.decodeBatch(body)
+	batch, weight, byteLimit, err := l.decodeBatch(body)
 	if err != nil {
 		return err
 	}
 	l.releaseBytes(weight)
-	weight += allowance
+	weight += byteLimit
 	if len(batch.Requests) != 1 || batch.Requests[0].Consistency == api.Linearizable {
 		return errors.New("a local read must be one request that needs no leader")
 	}

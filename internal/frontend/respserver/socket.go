@@ -39,10 +39,10 @@ type socket struct {
 	// backlogBytes includes the chunk being written. It is positive exactly while drainBacklog runs.
 	backlogBytes atomic.Int64
 
-	// These fields belong to the reader. Read fails with EAGAIN after readAllowance calls.
-	polled        bool
-	readAllowance int
-	readBytes     int64
+	// These fields belong to the reader. Read fails with EAGAIN after remainingReadCount calls.
+	polled             bool
+	remainingReadCount int
+	readBytes          int64
 	// skipsWait makes Read behave as if the socket were polled.
 	skipsWait bool
 	// prefix is input that has been read from descriptor but not parsed, of a connection that changes its process.
@@ -62,7 +62,7 @@ func (s *socket) initialize(tcp clientlistener.Socket, c *connection) error {
 	s.Conn, s.file = tcp, tcp
 	s.connection = c
 	s.backlogShrunk.L = &s.mutex
-	s.readAllowance = math.MaxInt
+	s.remainingReadCount = math.MaxInt
 	raw, err := tcp.SyscallConn()
 	if err != nil {
 		return err
@@ -73,10 +73,10 @@ func (s *socket) initialize(tcp clientlistener.Socket, c *connection) error {
 // Read implements io.Reader.
 func (s *socket) Read(buffer []byte) (count int, err error) {
 	defer func() { s.readBytes += int64(count) }()
-	if s.readAllowance == 0 {
+	if s.remainingReadCount == 0 {
 		return 0, syscall.EAGAIN
 	}
-	s.readAllowance--
+	s.remainingReadCount--
 	if s.readingStopped.Load() {
 		return 0, errQuit
 	}

@@ -148,7 +148,7 @@ func (s *socket) resumeReading() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isInterrupted.Store(false)
-	s.wasResumed, s.prefix, s.readAllowance = true, nil, math.MaxInt
+	s.wasResumed, s.prefix, s.remainingReadCount = true, nil, math.MaxInt
 	_ = s.file.SetReadDeadline(time.Time{})
 }
 

@@ -55,7 +55,7 @@ func TestWrongPasswordsDoNotDelayAFirstLogin(t *testing.T) {
 	}
 }
 
-func TestClientsWithOneOutdatedPasswordAreAllToldSo(t *testing.T) {
+func TestClientsWithOneOutdatedPasswordAllGetTheSameError(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var hashCount atomic.Int64
 		authenticator := newCountingAuthenticator(&hashCount)

@@ -51,8 +51,8 @@ func listGroupKeys(write *storedWrite) []groupKey {
 }
 
 func (g *writeGroup) accepts(write *storedWrite) bool {
-	hasRoom := len(g.keys) < maxGroupKeyCount && g.byteCount < maxGroupBytes
-	return hasRoom && !slices.ContainsFunc(listGroupKeys(write), func(key groupKey) bool { return g.keys[key] })
+	hasCapacity := len(g.keys) < maxGroupKeyCount && g.byteCount < maxGroupBytes
+	return hasCapacity && !slices.ContainsFunc(listGroupKeys(write), func(key groupKey) bool { return g.keys[key] })
 }
 
 func (g *writeGroup) addWrite(write *storedWrite) {

@@ -117,10 +117,10 @@ func (t *table) scanWrites(cursor string, visit func(*storedWrite) bool) (next s
 	var last storedWrite
 	// unmatched holds the receipt rows of one index, until that index has a record.
 	var unmatched []*storedWrite
-	hasRoom := true
+	hasCapacity := true
 	visitUnmatched := func() {
 		for _, write := range unmatched {
-			hasRoom = visit(write)
+			hasCapacity = visit(write)
 		}
 		unmatched = nil
 	}
@@ -129,7 +129,7 @@ func (t *table) scanWrites(cursor string, visit func(*storedWrite) bool) (next s
 		if len(unmatched) > 0 && unmatched[0].position != position {
 			visitUnmatched()
 		}
-		if position != last.position && !hasRoom {
+		if position != last.position && !hasCapacity {
 			next = strconv.FormatUint(key.Index, 10)
 			return false
 		}
@@ -143,7 +143,7 @@ func (t *table) scanWrites(cursor string, visit func(*storedWrite) bool) (next s
 		if data := assembler.AddChunk(key.Suffix, row.Value); data != nil {
 			last, unmatched = storedWrite{position: position, user: key.User, size: len(data)}, nil
 			last.Record, last.err = decodeReportedRecord(data)
-			hasRoom = visit(new(last))
+			hasCapacity = visit(new(last))
 		}
 		return true
 	})

@@ -54,7 +54,7 @@ type Findings struct {
 	// Applied is the store's position, unless IsStoreDamaged.
 	Applied        api.Position
 	IsStoreDamaged bool
-	Log            storage.LogSurvey
+	Log            storage.LogInspection
 	Lineage        Lineage
 }
 
@@ -78,7 +78,7 @@ func Decide(findings *Findings) Plan {
 		expected = info.Extent
 	}
 	held, isWhole := measureLog(log, plan.Log)
-	// The survey takes a newest segment without a readable header for the spare. The stamp may show that it was the tail.
+	// The inspection takes a newest segment without a readable header for the spare. The stamp may show that it was the tail.
 	isWhole = isWhole && held.CheckCovers(expected) == nil
 	if !isWhole {
 		plan.Unmerged = EpochRange{First: plan.Log.Applied.Epoch, Last: math.MaxUint64}
@@ -128,7 +128,7 @@ func selectRun(findings *Findings) storage.LogRepair {
 }
 
 // measureLog returns how far the selected frames reach, and whether they include all uncommitted ones of the log.
-func measureLog(log *storage.LogSurvey, selection storage.LogRepair) (held metadata.Extent, isWhole bool) {
+func measureLog(log *storage.LogInspection, selection storage.LogRepair) (held metadata.Extent, isWhole bool) {
 	held = metadata.Extent{Last: selection.Applied, Orphans: log.Orphans}
 	last, selected := len(log.Runs)-1, max(selection.KeptRun, selection.OrphanedRun)
 	if selected != storage.NoRun {

@@ -11,16 +11,16 @@ import (
 	"github.com/tervola/quorate/internal/storage"
 )
 
-// The survey reports no lost end, because it has taken the unreadable tail for the spare.
+// The inspection reports no lost end, because it has taken the unreadable tail for the spare.
 func TestFilesOutliveTheFenceIfTheStampIsAheadOfTheLog(t *testing.T) {
-	surveyedEnd := api.Position{Epoch: 3, Index: 10}
+	inspectedEnd := api.Position{Epoch: 3, Index: 10}
 	view := &metadata.View{State: &metadata.State{
 		Epoch: 4, Members: []metadata.Member{{CaughtUp: true}}, Fences: []metadata.Fence{{Epoch: 3}},
 	}}
 	for stampedIndex, isReleased := range map[uint64]bool{10: true, 11: false} {
 		plan := Decide(&Findings{
 			Control: &control.DiskInfo{Extent: metadata.Extent{Last: api.Position{Epoch: 3, Index: stampedIndex}}},
-			Log:     storage.LogSurvey{Runs: []storage.LogRun{{EpochEnds: []api.Position{surveyedEnd}}}},
+			Log:     storage.LogInspection{Runs: []storage.LogRun{{EpochEnds: []api.Position{inspectedEnd}}}},
 		})
 		require.Equal(t, isReleased, IsReleased(plan.Unmerged, view), "stamped index %d", stampedIndex)
 	}

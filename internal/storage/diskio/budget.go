@@ -56,8 +56,8 @@ type Task struct {
 	Budget *Budget
 	// GetPressure, if set, returns 0 or less without a backlog, and 1 or more once the backlog must not grow.
 	GetPressure func() float64
-	// owedPause is negative after a sleep that ended late.
-	owedPause time.Duration
+	// pendingPause is negative after a sleep that ended late.
+	pendingPause time.Duration
 }
 
 // getShare returns the part of the time that the task may take if it is alone.
@@ -94,13 +94,13 @@ func (t *Task) pauseAfter(stepTime time.Duration) {
 	}
 	// The base share is divided among the active tasks. What pressure adds is the task's own.
 	share += baseShare/float64(t.Budget.activeCount.Load()) - baseShare
-	t.owedPause = min(t.owedPause+time.Duration(float64(stepTime)*(1/share-1)), maxPause)
-	if t.owedPause < minPause {
+	t.pendingPause = min(t.pendingPause+time.Duration(float64(stepTime)*(1/share-1)), maxPause)
+	if t.pendingPause < minPause {
 		return
 	}
 	start := time.Now()
-	time.Sleep(t.owedPause)
+	time.Sleep(t.pendingPause)
 	pause := time.Since(start)
-	t.owedPause = max(t.owedPause-pause, -minPause)
+	t.pendingPause = max(t.pendingPause-pause, -minPause)
 	t.Budget.pausedTime.Add(int64(pause))
 }

@@ -29,7 +29,7 @@ func newClosedFixture(t *testing.T, marker string) (f *fixture, filePath string)
 	return f, f.root.getPath(dataName, names[offset])
 }
 
-func TestScrubIsQuietDuringWritesAndStopsWhenTold(t *testing.T) {
+func TestScrubReportsNothingDuringWritesAndStopsWhenCancelled(t *testing.T) {
 	s := newPebbleFixture(t)
 	readBytes := 0
 	for range 10 {
@@ -85,7 +85,7 @@ func TestDiskBytesIncludeValuesAfterARestart(t *testing.T) {
 }
 
 // The footers hold the files' format versions, and an OPTIONS file the database's.
-func TestFlippedVersionIsDamageOrHarmless(t *testing.T) {
+func TestFlippedVersionIsDamageOrHasNoEffect(t *testing.T) {
 	t.Parallel()
 	for _, marker := range []string{tableExtension, blobExtension, "OPTIONS"} {
 		t.Run(marker, func(t *testing.T) {

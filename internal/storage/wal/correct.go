@@ -15,7 +15,7 @@ import (
 // header or payload with one wrong byte is corrected: its 64-bit checksum identifies the original among the
 // candidates. The correction is written back, which changes one sector and therefore cannot be torn.
 //
-// Only Open and Survey correct. While the log is open, a file can be recycled between a read and the write.
+// Only Open and Inspection correct. While the log is open, a file can be recycled between a read and the write.
 
 // correctHeader repairs the first size bytes of block, which is at offset of the file at path.
 func (d *directory) correctHeader(path string, block []byte, offset int64, size int, seed uint64) error {

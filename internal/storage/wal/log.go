@@ -76,7 +76,7 @@ var _ storage.Log = (*Log)(nil)
 
 // Open recovers or creates the log in the directory at path. It discards a torn tail, and returns
 // storage.ErrCorrupt for damage to synced data in the last segment or to the chain of segments.
-// Damage inside an earlier segment is reported by the read that reaches it. SurveyLog repairs damage.
+// Damage inside an earlier segment is reported by the read that reaches it. InspectLog repairs damage.
 func Open(path string, options Options) (*Log, error) {
 	l := newLog(path, options)
 	if err := l.recoverFiles(); err != nil {

@@ -246,7 +246,7 @@ func flipTwoBits(t testing.TB, fs vfs.FS, path string, offset int64) {
 	flipBit(t, fs, path, offset+1)
 }
 
-func TestDamageIsDetectedOrHarmless(t *testing.T) {
+func TestDamageIsDetectedOrHasNoEffect(t *testing.T) {
 	fixture := newDamageFixture(t)
 	for _, path := range fixture.paths {
 		info, err := fixture.fs.Stat(path)

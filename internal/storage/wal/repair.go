@@ -14,7 +14,7 @@ import (
 // Repair makes the surveyed log one that Open accepts, and passes the files that leave it to setAside.
 // Each step is atomic, and writes what it keeps before it moves the original, so a crash loses nothing that the
 // repair would have kept. Call it at most once.
-func (s *Survey) Repair(plan storage.LogRepair, setAside func(path string) error) error {
+func (s *Inspection) Repair(plan storage.LogRepair, setAside func(path string) error) error {
 	l := s.source
 	if err := l.directory.removeUnfinishedFiles(); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -40,7 +40,7 @@ func (s *Survey) Repair(plan storage.LogRepair, setAside func(path string) error
 		}
 	}
 	for _, path := range s.segmentPaths {
-		if slices.ContainsFunc(kept, func(p piece) bool { return p.path == path }) {
+		if slices.ContainsFunc(kept, func(p recordRange) bool { return p.path == path }) {
 			continue
 		}
 		if err := setAside(path); err != nil {
@@ -50,15 +50,15 @@ func (s *Survey) Repair(plan storage.LogRepair, setAside func(path string) error
 	return nil
 }
 
-func (s *Survey) selectRun(offset int) {
+func (s *Inspection) selectRun(offset int) {
 	s.source.segments = nil
-	for _, p := range s.pieces[offset] {
+	for _, p := range s.recordRanges[offset] {
 		s.source.segments = append(s.source.segments, p.segment)
 	}
 }
 
 // repairOrphans replaces each damaged orphan log by a copy of its intact prefix.
-func (s *Survey) repairOrphans(setAside func(path string) error) error {
+func (s *Inspection) repairOrphans(setAside func(path string) error) error {
 	l := s.source
 	for _, end := range s.Orphans {
 		if !slices.Contains(s.damagedOrphans, l.orphans[end.Epoch].path) {
@@ -81,22 +81,22 @@ func (s *Survey) repairOrphans(setAside func(path string) error) error {
 }
 
 // listKeptFiles returns the undamaged files that can remain the log as they are, or none if it must be copied.
-func (s *Survey) listKeptFiles(plan storage.LogRepair) []piece {
+func (s *Inspection) listKeptFiles(plan storage.LogRepair) []recordRange {
 	if plan.KeptRun == storage.NoRun || plan.KeptRun < len(s.Runs)-1 || s.IsEndLost {
 		return nil
 	}
-	pieces := s.pieces[plan.KeptRun]
+	recordRanges := s.recordRanges[plan.KeptRun]
 	switch {
-	case pieces[0].startsFile():
-		return pieces
-	case pieces[0].last.Index <= plan.Applied.Index:
-		return pieces[1:]
+	case recordRanges[0].startsFile():
+		return recordRanges
+	case recordRanges[0].last.Index <= plan.Applied.Index:
+		return recordRanges[1:]
 	}
 	return nil
 }
 
 // rewriteLog writes a tail without a predecessor, which holds the kept frames that the store lacks.
-func (s *Survey) rewriteLog(plan storage.LogRepair) error {
+func (s *Inspection) rewriteLog(plan storage.LogRepair) error {
 	l := s.source
 	header := fileHeader{sequence: s.lastSequence + 1, salt: rand.Uint64(), end: blockBytes, last: plan.Applied}
 	tail := &segment{fileHeader: header}

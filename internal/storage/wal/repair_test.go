@@ -37,10 +37,10 @@ func repairLog(t *testing.T, image vfs.FS, applied api.Position) (log *Log, plan
 		setAside = append(setAside, path)
 		return image.Remove(path)
 	}
-	survey, err := SurveyLog("/log", options)
+	inspection, err := InspectLog("/log", options)
 	require.NoError(t, err)
-	plan = repair.Decide(&repair.Findings{Applied: applied, Log: survey.LogSurvey})
-	require.NoError(t, survey.Repair(plan.Log, moveFile))
+	plan = repair.Decide(&repair.Findings{Applied: applied, Log: inspection.LogInspection})
+	require.NoError(t, inspection.Repair(plan.Log, moveFile))
 	log = openLog(t, "/log", options)
 	require.NoError(t, log.Scrub(func(int) error { return nil }))
 	return log, plan, setAside
@@ -172,7 +172,7 @@ func TestScrubFindsDamageInEveryFile(t *testing.T) {
 	}
 }
 
-func FuzzSurveyLog(f *testing.F) {
+func FuzzInspectLog(f *testing.F) {
 	fixture := newDamageFixture(f)
 	f.Add(uint8(1), uint16(blockBytes), []byte{1, 2, 3})
 	f.Fuzz(func(t *testing.T, fileOffset uint8, offset uint16, replacement []byte) {

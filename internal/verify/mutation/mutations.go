@@ -94,7 +94,7 @@ var mutations = []mutation{
 	{"dependents_are_suspended", "engine/commit/suspension.go", "range suspended[i].listBlocked()", "range suspended[i].listBlocked()[:0]"},
 	forceCondition("copy_is_safe", "engine/commit/suspension.go", "t.isCopyDurable(queue.Front())"),
 	forceCondition("resume_needs_step", "engine/commit/suspension.go", "write.isMet"),
-	disableCondition("resume_ends_chain", "engine/commit/suspension.go", "!write.lane.scope.IsRevocable"),
+	disableCondition("resume_ends_chain", "engine/commit/suspension.go", "!write.waitQueue.scope.IsRevocable"),
 	disableCondition("abort_names_copy", "engine/commit/abort.go", "resumeIndex != 0"),
 	disableCondition("visible_awaits_copy", "engine/commit/acknowledge.go", "resumeIndex > index"),
 	{"overlay_supersedes_intent", "engine/txn/overlay.go", "o.supersedeOlder(link)\n", "\n"},
@@ -104,8 +104,8 @@ var mutations = []mutation{
 	disableCondition("merge_counts_resumed", "engine/merge/selector.go", "resumeIndex != 0"),
 
 	// Grants.
-	{"weak_step_needs_grant", "engine/commit/lane.go", "min(ruleIndex, safeIndex)", "ruleIndex"},
-	{"grant_counts_eligible_nodes", "engine/commit/lane.go", "FindIndex(t.durable, eligible)", "FindIndex(t.durable, ^api.NodeSet(0))"},
+	{"weak_step_needs_grant", "engine/commit/waitqueue.go", "min(ruleIndex, safeIndex)", "ruleIndex"},
+	{"grant_counts_eligible_nodes", "engine/commit/waitqueue.go", "FindIndex(t.durable, eligible)", "FindIndex(t.durable, ^api.NodeSet(0))"},
 	forceCondition("grant_lists_tables", "engine/commit/grants.go", "ContainsAllTables(open.Tables, tables)"),
 	{"grant_commits_before_use", "engine/commit/grants.go", "g.desired.intersect(g.committed)", "g.desired"},
 	{"closing_grant_is_unused", "engine/commit/grants.go", "g.usable.intersect(g.proposed)", "g.usable.intersect(g.usable)"},

@@ -100,11 +100,11 @@ func TestIdleGatewayIsForgottenOnlyOnceItsWritesAreSafe(t *testing.T) {
 	s.commitUnsafeWrite("b1", "k", "1")
 	s.runFor(15 * time.Second)
 	require.Len(t, s.state.Gateways, 1)
-	require.True(t, s.findNode("b1").process.gateway.MayOweReport())
+	require.True(t, s.findNode("b1").process.gateway.MayHavePendingReport())
 	heal()
 	s.requireCondition(func() bool { return len(s.state.Gateways) == 0 })
 	s.runFor(time.Second)
-	require.False(t, s.findNode("b1").process.gateway.MayOweReport())
+	require.False(t, s.findNode("b1").process.gateway.MayHavePendingReport())
 }
 
 func TestUnsafeReceiptWaitsUntilItsGatewayIsRecorded(t *testing.T) {

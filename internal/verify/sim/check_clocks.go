@@ -42,7 +42,7 @@ func (o *oracle) isLateReplyPermitted(leader *process, c *call, response *api.Re
 	switch {
 	case !o.clockFaults.breaksLeaseOf(leader.node):
 		return false
-	case c == nil || c.invokedEpoch <= leader.engineView.State.Epoch || response.RequiredAllowance > 0:
+	case c == nil || c.invokedEpoch <= leader.engineView.State.Epoch || response.RequiredByteLimit > 0:
 		return true
 	case response.Kind == api.KindWrite:
 		// A rule that involves no replica involves no second clock. A member's jump breaks its promise unnoticed.

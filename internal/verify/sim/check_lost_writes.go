@@ -41,9 +41,9 @@ func (s *simulation) readLostWrites(epoch uint64) lostlist.List {
 // requireReports waits for the gateways' reports, unless structureVersion differs from version. It returns an OUTCOME
 // for each write that may be in one.
 func (s *simulation) requireReports(version int) (queries []api.Request) {
-	owesReport := func(n *node) bool { return n.hasGateway() && n.process.gateway.MayOweReport() }
+	hasPendingReport := func(n *node) bool { return n.hasGateway() && n.process.gateway.MayHavePendingReport() }
 	s.requireProgress("end every report of lost writes", func() bool {
-		return version != s.structureVersion || len(s.listMembers(owesReport)) == 0
+		return version != s.structureVersion || len(s.listMembers(hasPendingReport)) == 0
 	})
 	s.oracle.reportsEndedAt = s.now
 	for _, loss := range s.state.Losses {

@@ -98,7 +98,7 @@ func drawClusterConfig(random randomSource) clusterConfig {
 		topology: drawElement(random, randomTopologies...),
 		engine:   drawEngineOptions(random),
 		gateway: gateway.Options{
-			MinReplyAllowance: drawElement(random, 0, 1, 100), WindowBytes: drawElement(random, 0, 0, 256),
+			MinReplyByteLimit: drawElement(random, 0, 1, 100), WindowBytes: drawElement(random, 0, 0, 256),
 		},
 		linkDelay:          random.drawLogDuration(50*time.Microsecond, 3*time.Millisecond),
 		groupDelay:         drawElement(random, 0, time.Millisecond, 15*time.Millisecond),

@@ -37,10 +37,10 @@ func (n *node) repairDisk(damage fileDamage) {
 	if !s.checkError("read the disk of "+n.name, errors.Join(err, storeErr)) {
 		return
 	}
-	survey, runs := d.log.survey(damage)
+	inspection, runs := d.log.inspectFiles(damage)
 	plan := repair.Decide(&repair.Findings{
 		Rejection: damage.rejection, Control: info, IsControlDamaged: damage.isControlDamaged,
-		Applied: data.GetApplied(), IsStoreDamaged: damage.isStoreDamaged, Log: survey, Lineage: d.lineage,
+		Applied: data.GetApplied(), IsStoreDamaged: damage.isStoreDamaged, Log: inspection, Lineage: d.lineage,
 	})
 	s.tracef("%s: repair %+v", n, plan)
 	if plan.StartsIncarnation {
@@ -54,7 +54,7 @@ func (n *node) repairDisk(damage fileDamage) {
 	if damage.isStoreDamaged {
 		d.store = newDisk(n).store
 	}
-	setAside := d.log.repair(plan.Log, survey, runs)
+	setAside := d.log.repair(plan.Log, inspection, runs)
 	d.rejected = append(slices.Clip(d.rejected), rejectedFiles{setAside, plan.Unmerged})
 	switch {
 	case !plan.StartsIncarnation:
@@ -103,8 +103,8 @@ func (d *disk) releaseRejectedFiles(view *metadata.View) {
 	}
 }
 
-// survey returns what wal.SurveyLog would, and the frames of each run.
-func (l *modelLog) survey(damage fileDamage) (survey storage.LogSurvey, runs [][]logentry.Frame) {
+// inspectFiles returns what wal.InspectLog would, and the frames of each run.
+func (l *modelLog) inspectFiles(damage fileDamage) (inspection storage.LogInspection, runs [][]logentry.Frame) {
 	addRun := func(base api.Position, frames []logentry.Frame) {
 		run := storage.LogRun{Base: base}
 		if base == l.resetBase {
@@ -113,7 +113,7 @@ func (l *modelLog) survey(damage fileDamage) (survey storage.LogSurvey, runs [][
 		for i := range frames {
 			run.AddFrame(&frames[i].Header)
 		}
-		survey.Runs = append(survey.Runs, run)
+		inspection.Runs = append(inspection.Runs, run)
 		runs = append(runs, frames)
 	}
 	switch {
@@ -121,32 +121,32 @@ func (l *modelLog) survey(damage fileDamage) (survey storage.LogSurvey, runs [][
 		addRun(l.base, l.frames)
 	case damage.gapEnd == len(l.frames):
 		addRun(l.base, l.frames[:damage.gapStart])
-		survey.IsEndLost = true
+		inspection.IsEndLost = true
 	default:
 		addRun(l.base, l.frames[:damage.gapStart])
 		addRun(l.frames[damage.gapEnd-1].Last(), l.frames[damage.gapEnd:])
 	}
-	survey.AreOrphansLost = damage.areOrphansLost
+	inspection.AreOrphansLost = damage.areOrphansLost
 	for _, epoch := range slices.Sorted(maps.Keys(l.orphans)) {
-		survey.Orphans = append(survey.Orphans, l.orphans[epoch][len(l.orphans[epoch])-1].Last())
+		inspection.Orphans = append(inspection.Orphans, l.orphans[epoch][len(l.orphans[epoch])-1].Last())
 	}
-	return survey, runs
+	return inspection, runs
 }
 
-// repair does what wal.Survey.Repair would, and returns the frames that it sets aside.
-func (l *modelLog) repair(plan storage.LogRepair, survey storage.LogSurvey, runs [][]logentry.Frame) []logentry.Frame {
+// repair does what wal.Inspection.Repair would, and returns the frames that it sets aside.
+func (l *modelLog) repair(plan storage.LogRepair, inspection storage.LogInspection, runs [][]logentry.Frame) []logentry.Frame {
 	var setAside []logentry.Frame
 	l.base = plan.Applied
 	l.frames = nil
 	for offset, frames := range runs {
 		if offset == plan.KeptRun {
-			l.base = survey.Runs[offset].Base
+			l.base = inspection.Runs[offset].Base
 			l.frames = slices.Clone(frames)
 			continue
 		}
 		setAside = append(setAside, frames...)
 		for _, frame := range frames {
-			if offset == plan.OrphanedRun && frame.LastIndex > survey.Runs[offset].GetOrphanBase() {
+			if offset == plan.OrphanedRun && frame.LastIndex > inspection.Runs[offset].GetOrphanBase() {
 				l.addOrphan(frame)
 			}
 		}

@@ -5,8 +5,8 @@ import (
 	"github.com/tervola/quorate/internal/codec/logentry"
 )
 
-// LogSurvey describes what is intact of a log that may be damaged.
-type LogSurvey struct {
+// LogInspection describes what is intact of a log that may be damaged.
+type LogInspection struct {
 	// Runs is in the order of the log. Frames are missing between any two.
 	Runs []LogRun
 	// IsEndLost says that frames may be missing after the last run.
@@ -57,7 +57,7 @@ func (r *LogRun) Contains(position api.Position) bool {
 	return position == r.Base
 }
 
-// NoRun is an offset in LogSurvey.Runs that selects none.
+// NoRun is an offset in LogInspection.Runs that selects none.
 const NoRun = -1
 
 // LogRepair says what becomes of a surveyed log. Every file with frames that it does not keep is set aside.

@@ -16,15 +16,15 @@ import (
 	"github.com/tervola/quorate/internal/metadata/auth"
 )
 
-// leaderDialTimeout is how long a lane waits for its own link to the leader before it sends through a replica.
+// leaderDialTimeout is how long a user gateway waits for its own link to the leader before it sends through a replica.
 const leaderDialTimeout = 250 * time.Millisecond
 
 // largeReadBytes is gateway.Options.LargeReadBytes. Each user of each router has a window of its own, and all their
 // replies pass through the same loops, of the leader and of the router.
 const largeReadBytes = 1 << 20
 
-// lane runs one user's gateway, and is its host.Host. It belongs to the loop.
-type lane struct {
+// userGateway runs one user's gateway, and is its host.Host. It belongs to the loop.
+type userGateway struct {
 	host.Host
 	pool    *pool
 	gateway *gateway.Gateway
@@ -42,7 +42,7 @@ type lane struct {
 	epochLinks map[string]*nodeConnection
 	// resendCount is the part of the gateway's count that the metrics have.
 	resendCount uint64
-	// isRevoked says that the lane gets no further calls.
+	// isRevoked says that the user gateway gets no further calls.
 	isRevoked bool
 }
 
@@ -55,8 +55,8 @@ type leaderDial struct {
 	relayAt host.Time
 }
 
-func (r *Router) newLane(p *pool) *lane {
-	l := &lane{Host: r.loop, pool: p, reads: localReads{pending: map[uint64]localRead{}}}
+func (r *Router) newUserGateway(p *pool) *userGateway {
+	l := &userGateway{Host: r.loop, pool: p, reads: localReads{pending: map[uint64]localRead{}}}
 	l.epochLinks = map[string]*nodeConnection{}
 	config := gateway.Config{
 		Host: l, SendBatch: l.sendBatch, ReadLocal: l.startLocalRead, Memory: r.forwarder.memory, AddsSince: true,
@@ -70,16 +70,18 @@ func (r *Router) newLane(p *pool) *lane {
 }
 
 // Send implements host.Host for the gateway, whose batches go to sendBatch instead.
-func (l *lane) Send(to api.NodeID, _ host.Channel, parts ...[]byte) { l.sendEpochQuery(to, parts[0]) }
+func (l *userGateway) Send(to api.NodeID, _ host.Channel, parts ...[]byte) {
+	l.sendEpochQuery(to, parts[0])
+}
 
-func (l *lane) sendBatch(batch *forward.RequestBatch) {
+func (l *userGateway) sendBatch(batch *forward.RequestBatch) {
 	if l.path != nil {
 		l.path.link.enqueueBatch(batch)
 		l.path.link.flush()
 	}
 }
 
-func (l *lane) receiveMessage(received message) {
+func (l *userGateway) receiveMessage(received message) {
 	switch received.Kind {
 	case routerlink.KindBatch, routerlink.KindEpochCheck:
 		l.gateway.Receive(api.NoNode, host.ChannelReply, received.body)
@@ -95,7 +97,7 @@ func (l *lane) receiveMessage(received message) {
 	}
 }
 
-func (l *lane) setState(state *metadata.State) {
+func (l *userGateway) setState(state *metadata.State) {
 	if l.state != nil && state.Version <= l.state.Version {
 		return
 	}
@@ -122,7 +124,7 @@ func (l *lane) setState(state *metadata.State) {
 
 // revokeReads ends the waiting reads that the rights in state deny. New requests are left to the nodes, because state
 // may lack a right that has just been granted.
-func (l *lane) revokeReads(state *metadata.State) {
+func (l *userGateway) revokeReads(state *metadata.State) {
 	l.pool.router.server.RevokeReads(func(request *api.Request) *api.Error {
 		if request.Credential != l.pool.credential {
 			return nil
@@ -142,7 +144,7 @@ func (p *pool) warmLogins(addresses []string) {
 	}
 }
 
-func (l *lane) advance() (deadline host.Time) {
+func (l *userGateway) advance() (deadline host.Time) {
 	l.changePath(l.selectPath(l.Now()))
 	l.moveLocalReads()
 	deadline = l.gateway.Advance()
@@ -157,7 +159,7 @@ func (l *lane) advance() (deadline host.Time) {
 }
 
 // changePath leaves a working connection only once the stream has drained, so that the move fails no pipelined call.
-func (l *lane) changePath(next *nodeConnection) {
+func (l *userGateway) changePath(next *nodeConnection) {
 	l.isMoving = l.isMoving || next != l.path
 	if l.isMoving && (l.path == nil || l.path.ctx.Err() != nil || l.gateway.DrainStream()) {
 		l.path, l.isMoving = next, false
@@ -166,7 +168,7 @@ func (l *lane) changePath(next *nodeConnection) {
 }
 
 // selectPath also maintains the link to the leader.
-func (l *lane) selectPath(now host.Time) *nodeConnection {
+func (l *userGateway) selectPath(now host.Time) *nodeConnection {
 	var member *metadata.Member
 	if r := l.pool.router; l.state != nil && (l.pool != r.anonymous || r.admitsAnonymous || l.gateway.HasCalls()) {
 		member = l.state.GetMember(l.state.Leader)
@@ -199,7 +201,7 @@ func (l *lane) selectPath(now host.Time) *nodeConnection {
 	return active
 }
 
-func (l *lane) dialLeader(member *metadata.Member, relayAt host.Time) {
+func (l *userGateway) dialLeader(member *metadata.Member, relayAt host.Time) {
 	dial, p := &leaderDial{name: member.Name, relayAt: relayAt}, l.pool
 	l.leader = dial
 	go func() {

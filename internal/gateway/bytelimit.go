@@ -6,7 +6,7 @@ import (
 	"github.com/tervola/quorate/internal/host"
 )
 
-// The size of a read's reply is unknown when the read is sent. So each read reserves an allowance in the
+// The size of a read's reply is unknown when the read is sent. So each read reserves a byte limit in the
 // windows, and is deferred, not answered, if its reply is larger. See journal/large-inputs.md.
 
 func (c *Call) isRead() bool { return c.Request.Kind.IsRead() }
@@ -18,16 +18,16 @@ func (c *Call) getReplyEstimate() *int {
 	return &c.Session.rangeReplyBytes
 }
 
-// updateAllowance sets the allowance of the next attempt.
-func (c *Call) updateAllowance() {
+// updateByteLimit sets the byte limit of the next attempt.
+func (c *Call) updateByteLimit() {
 	if !c.isRead() {
 		return
 	}
-	allowance := c.minAllowance
+	byteLimit := c.minByteLimit
 	if c.Session != nil {
-		allowance = max(allowance, *c.getReplyEstimate()*3/2)
+		byteLimit = max(byteLimit, *c.getReplyEstimate()*3/2)
 	}
-	c.Request.ReplyAllowance = min(allowance, forward.GetMaxAllowance(c.Request.Kind))
+	c.Request.ReplyByteLimit = min(byteLimit, forward.GetMaxByteLimit(c.Request.Kind))
 }
 
 // observeReply lets the session's next reads of that kind avoid a deferral.
@@ -38,10 +38,10 @@ func (c *Call) observeReply(size int) {
 	}
 }
 
-// raiseAllowance follows a deferral. The allowance at least doubles, which bounds the number of attempts.
-func (c *Call) raiseAllowance(response *api.Response) {
-	c.minAllowance = max(response.RequiredAllowance, 2*c.Request.ReplyAllowance)
-	c.observeReply(response.RequiredAllowance)
+// raiseByteLimit follows a deferral. The byte limit at least doubles, which bounds the number of attempts.
+func (c *Call) raiseByteLimit(response *api.Response) {
+	c.minByteLimit = max(response.RequiredByteLimit, 2*c.Request.ReplyByteLimit)
+	c.observeReply(response.RequiredByteLimit)
 }
 
 // requeueDeferred queues a call that the leader deferred, followed by the later calls of its session,
@@ -51,7 +51,7 @@ func (g *Gateway) requeueDeferred(deferred *Call, response *api.Response, now ho
 		g.host.CountEvent("gateway_write_renewed")
 	} else {
 		g.host.CountEvent("gateway_read_deferred")
-		deferred.raiseAllowance(response)
+		deferred.raiseByteLimit(response)
 	}
 	deferred.queuedAt = now
 	if deferred.session != nil {

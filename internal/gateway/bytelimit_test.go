@@ -19,10 +19,10 @@ func TestDeferredReadIsResentBeforeTheRestOfItsSession(t *testing.T) {
 	require.Equal(t, first[0].Session, first[1].Session)
 	calls = append(calls, f.submitRequest(session, newPut("queued", 1)), f.submitRequest(new(Session), newPut("other", 1)))
 
-	f.sendResponses(api.Response{Tag: first[0].Tag, Kind: api.KindGet, RequiredAllowance: 500 << 10})
+	f.sendResponses(api.Response{Tag: first[0].Tag, Kind: api.KindGet, RequiredByteLimit: 500 << 10})
 	second := f.receiveRequests()
 	require.Equal(t, []string{"other", "large", "sent", "queued"}, getKeys(second))
-	require.GreaterOrEqual(t, second[1].ReplyAllowance, 500<<10)
+	require.GreaterOrEqual(t, second[1].ReplyByteLimit, 500<<10)
 	require.Equal(t, first[1].ID, second[2].ID)
 	f.answerRequests(second, nil)
 	f.requireSuccess(calls...)
@@ -30,16 +30,16 @@ func TestDeferredReadIsResentBeforeTheRestOfItsSession(t *testing.T) {
 	require.Zero(t, f.gateway.GetStats())
 }
 
-func TestAllowancesInFlightAreBounded(t *testing.T) {
+func TestByteLimitsInFlightAreBounded(t *testing.T) {
 	f, session := newFixture(t, Config{}), new(Session)
 	for range 5000 {
 		f.submitRequest(session, newGet("large"))
 	}
 	f.holding = true
 	requests := f.receiveRequests()
-	require.LessOrEqual(t, len(requests)*requests[0].ReplyAllowance, f.gateway.options.WindowBytes)
+	require.LessOrEqual(t, len(requests)*requests[0].ReplyByteLimit, f.gateway.options.WindowBytes)
 	f.holding = false
-	f.sendResponses(api.Response{Tag: requests[0].Tag, Kind: api.KindGet, RequiredAllowance: api.MaxValueBytes})
+	f.sendResponses(api.Response{Tag: requests[0].Tag, Kind: api.KindGet, RequiredByteLimit: api.MaxValueBytes})
 	require.Len(t, f.runConnected(time.Second), f.gateway.options.LargeWindowBytes/api.MaxValueBytes)
 }
 
@@ -77,8 +77,8 @@ func TestLargeCallsAlternateBetweenSessionsAndDoNotExpireWhileServed(t *testing.
 func TestDeferredLocalReadsRunWithinTheWindow(t *testing.T) {
 	var completions []func(api.Response, bool)
 	f := newFixture(t, Config{ReadLocal: func(request *api.Request, done func(api.Response, bool)) {
-		if request.ReplyAllowance < api.MaxValueBytes {
-			done(api.Response{RequiredAllowance: api.MaxValueBytes}, true)
+		if request.ReplyByteLimit < api.MaxValueBytes {
+			done(api.Response{RequiredByteLimit: api.MaxValueBytes}, true)
 		} else {
 			completions = append(completions, done)
 		}
@@ -104,7 +104,7 @@ func (o *fakeOutput) IsCongested() bool { return o.isCongested }
 func TestLargeReadWaitsWhileItsConnectionIsCongested(t *testing.T) {
 	f, output := newFixture(t, Config{}), &fakeOutput{isCongested: true}
 	call := f.submitRequest(&Session{Output: output}, newGet("large"))
-	f.sendResponses(api.Response{Tag: f.receiveRequests()[0].Tag, Kind: api.KindGet, RequiredAllowance: api.MaxValueBytes})
+	f.sendResponses(api.Response{Tag: f.receiveRequests()[0].Tag, Kind: api.KindGet, RequiredByteLimit: api.MaxValueBytes})
 	f.submitRequest(nil, newPut("other", api.MaxValueBytes))
 	require.Equal(t, []string{"other"}, getKeys(f.runConnected(2*f.gateway.options.LeaderTimeout)))
 	output.isCongested = false

@@ -11,13 +11,13 @@ import (
 	"github.com/tervola/quorate/internal/storage"
 )
 
-// Survey describes what is intact of a closed log, and can repair it.
-type Survey struct {
-	storage.LogSurvey
+// Inspection describes what is intact of a closed log, and can repair it.
+type Inspection struct {
+	storage.LogInspection
 	// source reads the intact parts. Its segments are set for one run at a time.
 	source *Log
-	// pieces holds the parts of files that form each element of Runs.
-	pieces [][]piece
+	// recordRanges holds the parts of files that form each element of Runs.
+	recordRanges [][]recordRange
 	// segmentPaths is ascending, and omits intact spares.
 	segmentPaths []string
 	lastSequence uint64
@@ -25,8 +25,8 @@ type Survey struct {
 	damagedOrphans []string
 }
 
-// piece is a range of consecutive valid records of one file. Its first index point is where it starts.
-type piece struct {
+// recordRange is a range of consecutive valid records of one file. Its first index point is where it starts.
+type recordRange struct {
 	*segment
 	frames storage.LogRun
 	// syncedBytes is the appendOffset of its last record.
@@ -35,57 +35,57 @@ type piece struct {
 	isCut bool
 }
 
-func (p *piece) startsFile() bool { return p.points[0].offset == blockBytes }
+func (p *recordRange) startsFile() bool { return p.points[0].offset == blockBytes }
 
-// SurveyLog reads every record of the log at path. It corrects what it can, and changes nothing else.
-func SurveyLog(path string, options Options) (*Survey, error) {
-	s := &Survey{source: newLog(path, options)}
+// InspectLog reads every record of the log at path. It corrects what it can, and changes nothing else.
+func InspectLog(path string, options Options) (*Inspection, error) {
+	s := &Inspection{source: newLog(path, options)}
 	files, err := s.source.directory.listFiles()
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	if err := s.surveySegments(slices.Sorted(slices.Values(files[segmentExtension]))); err != nil {
+	if err := s.inspectSegments(slices.Sorted(slices.Values(files[segmentExtension]))); err != nil {
 		return nil, err
 	}
-	return s, s.surveyOrphans(slices.Sorted(slices.Values(files[orphanExtension])))
+	return s, s.inspectOrphans(slices.Sorted(slices.Values(files[orphanExtension])))
 }
 
-// surveySegments follows the chain back from the newest file. Beyond a break it assumes that the next older
+// inspectSegments follows the chain back from the newest file. Beyond a break it assumes that the next older
 // file is a predecessor. If that one had been truncated away, its frames are still those of a real log.
-func (s *Survey) surveySegments(sequences []uint64) error {
+func (s *Inspection) inspectSegments(sequences []uint64) error {
 	d := s.source.directory
 	s.lastSequence = slices.Max(append(sequences, 0))
 	var successor *segment
-	var chain []piece
+	var chain []recordRange
 	for _, sequence := range slices.Backward(sequences) {
-		pieces, isDamaged, err := d.surveySegment(sequence, successor)
+		recordRanges, isDamaged, err := d.inspectSegment(sequence, successor)
 		if err != nil {
 			return err
 		}
 		switch {
 		case successor != nil:
-		case len(pieces) > 0:
-			s.IsEndLost = s.IsEndLost || pieces[len(pieces)-1].isCut
+		case len(recordRanges) > 0:
+			s.IsEndLost = s.IsEndLost || recordRanges[len(recordRanges)-1].isCut
 		case isDamaged && sequence != s.lastSequence:
 			// The newest file without records is taken for the spare. The disk stamp notices a wrong guess.
 			s.IsEndLost = true
 		}
-		if isDamaged || len(pieces) > 0 {
+		if isDamaged || len(recordRanges) > 0 {
 			s.segmentPaths = slices.Insert(s.segmentPaths, 0, d.getPath(sequence, segmentExtension))
 		}
-		if len(pieces) > 0 {
-			chain, successor = slices.Concat(pieces, chain), pieces[0].segment
+		if len(recordRanges) > 0 {
+			chain, successor = slices.Concat(recordRanges, chain), recordRanges[0].segment
 		}
 	}
 	for _, next := range chain {
-		s.addPiece(next)
+		s.addRecordRange(next)
 	}
 	return nil
 }
 
-// surveySegment returns the pieces of one file that belong to the log. successor is the oldest piece so far, or nil.
-// isDamaged matters only without pieces: it is false for an intact spare, and for a released file.
-func (d *directory) surveySegment(sequence uint64, successor *segment) (pieces []piece, isDamaged bool, err error) {
+// inspectSegment returns the ranges of one file that belong to the log. successor is the oldest range so far, or nil.
+// isDamaged matters only without ranges: it is false for an intact spare, and for a released file.
+func (d *directory) inspectSegment(sequence uint64, successor *segment) (recordRanges []recordRange, isDamaged bool, err error) {
 	file, isStarted, err := d.loadSegment(sequence, segmentExtension)
 	switch {
 	case errors.Is(err, storage.ErrCorrupt):
@@ -97,42 +97,42 @@ func (d *directory) surveySegment(sequence uint64, successor *segment) (pieces [
 	if successor != nil && sequence == successor.previousSequence && successor.points[0].offset == blockBytes {
 		end = &successor.base
 	}
-	pieces, err = d.listPieces(file, end)
-	if successor == nil && len(pieces) > 0 {
-		pieces = dropTornPieces(pieces)
+	recordRanges, err = d.listRecordRanges(file, end)
+	if successor == nil && len(recordRanges) > 0 {
+		recordRanges = dropTornRecordRanges(recordRanges)
 	}
-	return pieces, isStarted || successor != nil || file.fileBytes < file.allocatedBytes, err
+	return recordRanges, isStarted || successor != nil || file.fileBytes < file.allocatedBytes, err
 }
 
-// dropTornPieces omits the tail's last pieces if they are the rest of a torn write, as recoverTail does.
-func dropTornPieces(pieces []piece) []piece {
-	syncedBytes := pieces[len(pieces)-1].syncedBytes
+// dropTornRecordRanges omits the tail's last ranges if they are the rest of a torn write, as recoverTail does.
+func dropTornRecordRanges(recordRanges []recordRange) []recordRange {
+	syncedBytes := recordRanges[len(recordRanges)-1].syncedBytes
 	end := int64(blockBytes)
-	for offset, p := range pieces {
+	for offset, p := range recordRanges {
 		if p.points[0].offset > end && end >= syncedBytes {
-			return pieces[:offset]
+			return recordRanges[:offset]
 		}
 		end = p.end
 	}
-	return pieces
+	return recordRanges
 }
 
-// addPiece appends next to the last run if it continues it, and otherwise starts a run.
-func (s *Survey) addPiece(next piece) {
+// addRecordRange appends next to the last run if it continues it, and otherwise starts a run.
+func (s *Inspection) addRecordRange(next recordRange) {
 	last := len(s.Runs) - 1
 	if last < 0 || !next.startsFile() || s.Runs[last].GetLast() != next.base {
-		s.Runs, s.pieces = append(s.Runs, next.frames), append(s.pieces, []piece{next})
+		s.Runs, s.recordRanges = append(s.Runs, next.frames), append(s.recordRanges, []recordRange{next})
 		return
 	}
 	run := &s.Runs[last]
 	for _, end := range next.frames.EpochEnds {
 		run.AddFrame(&logentry.Header{Epoch: end.Epoch, LastIndex: end.Index, CommitIndex: next.frames.CommitIndex})
 	}
-	s.pieces[last] = append(s.pieces[last], next)
+	s.recordRanges[last] = append(s.recordRanges[last], next)
 }
 
-// listPieces returns the valid records of file, up to the position end if that is not nil.
-func (d *directory) listPieces(file *segment, end *api.Position) (pieces []piece, err error) {
+// listRecordRanges returns the valid records of file, up to the position end if that is not nil.
+func (d *directory) listRecordRanges(file *segment, end *api.Position) (recordRanges []recordRange, err error) {
 	reader, err := d.openReader(file.path, file.fileBytes)
 	if err != nil {
 		return nil, err
@@ -145,8 +145,8 @@ func (d *directory) listPieces(file *segment, end *api.Position) (pieces []piece
 			frames, header, err = d.readCorrectedRecord(reader, file, offset)
 		}
 		if errors.Is(err, storage.ErrCorrupt) {
-			if followsRecord && len(pieces) > 0 {
-				pieces[len(pieces)-1].isCut = file.isCutAt(offset, &header)
+			if followsRecord && len(recordRanges) > 0 {
+				recordRanges[len(recordRanges)-1].isCut = file.isCutAt(offset, &header)
 			}
 			followsRecord, offset = false, offset+blockBytes
 			continue
@@ -154,10 +154,10 @@ func (d *directory) listPieces(file *segment, end *api.Position) (pieces []piece
 		if err != nil {
 			return nil, err
 		}
-		if len(pieces) == 0 || !followsRecord {
-			pieces = append(pieces, newPiece(file, &header, offset))
+		if len(recordRanges) == 0 || !followsRecord {
+			recordRanges = append(recordRanges, newRecordRange(file, &header, offset))
 		}
-		current := &pieces[len(pieces)-1]
+		current := &recordRanges[len(recordRanges)-1]
 		current.syncedBytes = header.appendOffset
 		if end != nil {
 			frames = slices.DeleteFunc(frames, func(frame logentry.Frame) bool { return frame.LastIndex > end.Index })
@@ -171,11 +171,11 @@ func (d *directory) listPieces(file *segment, end *api.Position) (pieces []piece
 		}
 		followsRecord, offset = true, current.end
 	}
-	return pieces, nil
+	return recordRanges, nil
 }
 
-func newPiece(file *segment, first *recordHeader, offset int64) piece {
-	p := piece{segment: new(*file), frames: storage.LogRun{Base: first.before}}
+func newRecordRange(file *segment, first *recordHeader, offset int64) recordRange {
+	p := recordRange{segment: new(*file), frames: storage.LogRun{Base: first.before}}
 	p.base, p.last, p.end, p.previousSequence = first.before, first.before, offset, first.previousSequence
 	if offset == blockBytes && first.previousSequence == 0 {
 		p.frames.CommitIndex = first.before.Index // A log begins at a position that was applied.
@@ -183,23 +183,23 @@ func newPiece(file *segment, first *recordHeader, offset int64) piece {
 	return p
 }
 
-func (s *Survey) surveyOrphans(sequences []uint64) error {
+func (s *Inspection) inspectOrphans(sequences []uint64) error {
 	l := s.source
 	for _, sequence := range sequences {
 		l.lastOrphanSequence = sequence
 		file, _, err := l.directory.loadSegment(sequence, orphanExtension)
-		var pieces []piece
+		var recordRanges []recordRange
 		if err == nil {
-			pieces, err = l.directory.listPieces(file, nil)
+			recordRanges, err = l.directory.listRecordRanges(file, nil)
 		}
 		if err != nil && !errors.Is(err, storage.ErrCorrupt) {
 			return err
 		}
-		hasPrefix := len(pieces) > 0 && pieces[0].startsFile()
+		hasPrefix := len(recordRanges) > 0 && recordRanges[0].startsFile()
 		if hasPrefix {
-			l.orphans[pieces[0].last.Epoch] = pieces[0].segment
+			l.orphans[recordRanges[0].last.Epoch] = recordRanges[0].segment
 		}
-		if !hasPrefix || pieces[0].last != file.last {
+		if !hasPrefix || recordRanges[0].last != file.last {
 			s.AreOrphansLost = true
 			s.damagedOrphans = append(s.damagedOrphans, l.directory.getPath(sequence, orphanExtension))
 		}

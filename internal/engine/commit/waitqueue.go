@@ -9,23 +9,23 @@ import (
 	"github.com/tervola/quorate/internal/host"
 )
 
-// lane queues the transactions that share a scope and a set of written tables. Their steps are met, and
+// waitQueue holds the transactions that share a scope and a set of written tables. Their steps are met, and
 // their timers end, in queue order, so only the head of each queue is examined.
-type lane struct {
+type waitQueue struct {
 	scope  *Scope
 	key    string
 	tables []api.TableID
-	// user made the lane, and is charged for its tables and its grants.
+	// user made the wait queue, and is charged for its tables and its grants.
 	user   string
 	charge charge
 	// grantThreshold is how long waiting for the safe index may delay a step before it gets a table grant.
 	grantThreshold time.Duration
-	steps          []laneStep
+	steps          []waitQueueStep
 	// lastIndex is the index of the newest write or decision, and stepInForce the step of the last one examined.
 	lastIndex   uint64
 	stepInForce int
 	usedAt      host.Time
-	// The writes up to examinedIndex need no suspension for this lane's sake any more.
+	// The writes up to examinedIndex need no suspension for this wait queue's sake any more.
 	examinedIndex uint64
 
 	// waiting holds writes whose step in force is not met. Its first metCount have met some step.
@@ -42,7 +42,7 @@ type lane struct {
 	parked parkedAwaits
 }
 
-type laneStep struct {
+type waitQueueStep struct {
 	// The step is met up to metIndex, and can be acknowledged up to visibleIndex <= metIndex.
 	metIndex, visibleIndex uint64
 	// delayedIndex has satisfied the rule since delayedAt. It is replaced once it is safe.
@@ -50,12 +50,12 @@ type laneStep struct {
 	delayedAt    host.Time
 }
 
-func (l *lane) isEmpty() bool {
+func (l *waitQueue) isEmpty() bool {
 	return l.waiting.Len()+l.blocked.Len()+len(l.awaits) == 0 && l.parked.isEmpty()
 }
 
 // updateSteps recomputes how far each step is met, and returns the highest such index.
-func (l *lane) updateSteps(now host.Time, t *Tracker) (metIndex uint64) {
+func (l *waitQueue) updateSteps(now host.Time, t *Tracker) (metIndex uint64) {
 	safeIndex := t.grants.SafeIndex
 	for i := range l.steps {
 		state, definition := &l.steps[i], &l.scope.steps[i]
@@ -80,7 +80,7 @@ func (l *lane) updateSteps(now host.Time, t *Tracker) (metIndex uint64) {
 }
 
 // findMetStep returns the earliest step that index can be acknowledged under, or the number of steps.
-func (l *lane) findMetStep(index uint64) int {
+func (l *waitQueue) findMetStep(index uint64) int {
 	for i := range l.steps {
 		if index <= l.steps[i].visibleIndex {
 			return i
