@@ -63,14 +63,14 @@ type NodeChange struct {
 	Confirm bool   `json:"confirm,omitempty"`
 }
 
-// ScopeChange redefines a scope. Confirm is as in NodeChange.
+// ScopeChange redefines a scope. Confirm allows a change that would stop writes.
 type ScopeChange struct {
 	Name    string `json:"name"`
 	Text    string `json:"text"`
 	Confirm bool   `json:"confirm,omitempty"`
 }
 
-// TableChange alters a table. Confirm is as in NodeChange.
+// TableChange alters a table. Confirm allows a change that would stop writes.
 type TableChange struct {
 	TableSettings
 	Confirm bool `json:"confirm,omitempty"`

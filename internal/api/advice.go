@@ -18,7 +18,7 @@ type AdviceArgument struct {
 // names the first step. Shares are from 0 to 1.
 type ScopeAdvice struct {
 	Scope string `json:"scope"`
-	// Rule is that of the first step.
+	// Rule is the text of the first step's rule.
 	Rule              string  `json:"rule"`
 	TargetStrictShare float64 `json:"target_strict_share"`
 	// TimeoutMillis is the lowest timeout of Curve that reaches the target, and StrictShare and P99Millis are its

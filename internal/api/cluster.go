@@ -3,7 +3,7 @@ package api
 // ClusterStatus combines one node's control state with the write leader's status.
 type ClusterStatus struct {
 	ClusterID string `json:"cluster_id"`
-	// ClusterVersion is as in UpgradeStatus.
+	// ClusterVersion selects the formats that the nodes write and send.
 	ClusterVersion int `json:"cluster_version"`
 	// AnsweredBy is the node whose control state this is.
 	AnsweredBy string `json:"answered_by"`

@@ -34,7 +34,7 @@ type Plan struct {
 type ScopeEffect struct {
 	Name   string `json:"name"`
 	Effect string `json:"effect"`
-	// Rule is that of the receipts, or the floor if the writes are refused.
+	// Rule is what the receipts would name, or the floor if the writes are refused.
 	Rule string `json:"rule"`
 	// DependsOnLeader says that this is the worst case, and that some of Plan.Leaders would do better.
 	DependsOnLeader bool `json:"depends_on_leader,omitempty"`

@@ -9,7 +9,7 @@ import (
 // writes the formats of that version. A release supports its own cluster version and the preceding one, so two adjacent
 // releases run together until an operator raises the version. docs/internals/formats.md has the rules for changing a format.
 const (
-	// FirstClusterVersion is that of release 0.3.0. Earlier releases run together with no other.
+	// FirstClusterVersion was introduced by release 0.3.0. Earlier releases run together with no other.
 	FirstClusterVersion = 3
 	// TestClusterVersion follows that of this release. It changes formats only so that tests can upgrade.
 	TestClusterVersion = latestClusterVersion + 1

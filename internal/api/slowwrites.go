@@ -21,12 +21,12 @@ type SlowWrite = SlowRequest
 type SlowRequest struct {
 	// Kind is write, get or range.
 	Kind string `json:"kind"`
-	// Address is that of the client.
+	// Address is the client's network address.
 	Address string `json:"address,omitempty"`
 	// Time is when the reply was written.
 	Time time.Time `json:"time"`
 	User string    `json:"user"`
-	// Result is "OK" or the prefix of the error. Rule is that of the receipt.
+	// Result is "OK" or the prefix of the error. Rule is what the receipt names.
 	Result         string `json:"result"`
 	Rule           string `json:"rule"`
 	OperationCount int    `json:"operation_count"`

@@ -12,7 +12,7 @@ type LeaderStatus struct {
 	OverlayBytes int64           `json:"overlay_bytes"`
 	Replicas     []ReplicaStatus `json:"replicas"`
 	Scopes       []ScopeStatus   `json:"scopes"`
-	// OldestRequestIDAgeSeconds is as in ClusterStatus.
+	// OldestRequestIDAgeSeconds is the age of the oldest request ID that the leader remembers, or 0.
 	OldestRequestIDAgeSeconds int64 `json:"oldest_request_id_age_seconds"`
 	// ExpiryBacklogSeconds is as in ClusterStatus.
 	ExpiryBacklogSeconds int64 `json:"expiry_backlog_seconds,omitempty"`

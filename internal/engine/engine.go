@@ -35,7 +35,7 @@ type Config struct {
 	InheritedStamps []metadata.Stamp
 	// GetArrivalTime, if set, returns when the message in Receive reached this process.
 	GetArrivalTime func() host.Time
-	// DetectDiskRead is as in txn.ReadLoad.
+	// DetectDiskRead, if set, calls work and reports whether it may have read from a disk.
 	DetectDiskRead func(work func()) bool
 	// Telemetry may be nil.
 	Telemetry *telemetry.Recorder

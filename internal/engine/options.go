@@ -28,7 +28,7 @@ type Options struct {
 	SpillBytes int
 	// MaxUnreplicatedBytes of log above the safe index make the leader refuse writes.
 	MaxUnreplicatedBytes int
-	// SpareRate and MinBatchInterval are as in overload.Issuer.
+	// SpareRate, in cost per second, is divided between the active users. Only the simulator sets MinBatchInterval.
 	SpareRate        uint64
 	MinBatchInterval time.Duration
 	// MaxReadLoad is how many workers the leader's reads from disk may keep busy before it asks the replicas for hints.

@@ -45,7 +45,7 @@ type arrival struct {
 type epochProof struct {
 	epoch  uint64
 	leader api.NodeID
-	// confirmedAt is as in metadata.View, and timelyIndex as in replication.Progress.
+	// confirmedAt is the send time of the last query that a majority has answered. timelyIndex is the highest index that a replica has stored within the lease.
 	confirmedAt            host.Time
 	safeIndex, timelyIndex uint64
 }

@@ -26,7 +26,7 @@ type stream struct {
 	set *streamSet
 	// node gets the replies.
 	node api.NodeID
-	// user is that of the last batch with a request. A router's stream has only one.
+	// user sent the last batch with a request. A router's stream has only one.
 	user string
 	// isReady says that the stream is in set.ready, as it was last at visitedAt.
 	isReady   bool

@@ -122,7 +122,7 @@ type Gateway struct {
 	onContactGap func()
 	getContact   func() api.Position
 	addsSince    bool
-	// leaderHealth is that of the last reply, which arrived at repliedAt.
+	// leaderHealth is what the leader reported in its last reply, which arrived at repliedAt.
 	leaderHealth LeaderHealth
 	repliedAt    host.Time
 	// credits are the last of any leader, or nil.
@@ -136,7 +136,7 @@ type Gateway struct {
 	stream          stream
 	scopeTexts      scopeTexts
 	workRates       pacing.UserRates
-	// confirmedStreamNumber is that of the last stream that a leader has answered.
+	// confirmedStreamNumber identifies the last stream that a leader has answered.
 	confirmedStreamNumber uint64
 	// lastStreamNumber and lastTag only grow, so no reply can match a later stream or attempt.
 	lastStreamNumber uint64

@@ -25,7 +25,7 @@ type largeWindow struct {
 
 type largeCall struct {
 	call *Call
-	// sequence is that of the call's batch.
+	// sequence numbers the call's batch.
 	sequence uint64
 	sentAt   host.Time
 }

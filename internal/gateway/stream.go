@@ -53,7 +53,7 @@ type stream struct {
 	epochCheck    epochCheck
 	deferralCount uint64 // As in forward.RequestBatch.
 	known         forward.Known
-	// hasServedInteractive is that of the next request batch, and hasInteractiveClients that of the last reply.
+	// hasServedInteractive says that this gateway has answered a client without a pipeline since its last batch. hasInteractiveClients, from the last reply, says that some gateway recently has.
 	hasServedInteractive, hasInteractiveClients bool
 }
 
@@ -74,7 +74,7 @@ func (g *Gateway) getIdleDeadline(now host.Time) host.Time {
 	case g.stream.isOpen():
 		return g.stream.getIdleSince() + idleProbeInterval
 	case g.reopenAt > now:
-		// Without calls there is no hurry, and a node that does not lead yet would reset every new stream.
+		// No call waits for a stream, and a node that does not lead yet would reset every new stream.
 		return g.reopenAt + probeInterval
 	default:
 		return now + idleProbeInterval

@@ -28,7 +28,7 @@ type message struct {
 // link is a connection that speaks package routerlink. Its methods are safe for concurrent use.
 type link struct {
 	connection *socket
-	// ctx is that of the link's nodeConnection, which fail ends.
+	// ctx belongs to the link's nodeConnection, which fail ends.
 	ctx  context.Context
 	fail context.CancelCauseFunc
 	// wakeup tells drainSpool that it has work.

@@ -34,7 +34,7 @@ const (
 	headroomDivisor = 16
 	// minClientDelay is the lowest Status.MaxClientDelay of any cluster.
 	minClientDelay = 15 * time.Second
-	// inputBudgetBytes and outputBudgetBytes are as in respserver.Config.
+	// inputBudgetBytes and outputBudgetBytes bound the memory for the clients' commands and replies.
 	inputBudgetBytes, outputBudgetBytes = 48 << 20, 32 << 20
 )
 

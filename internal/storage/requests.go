@@ -15,7 +15,7 @@ type RequestQuery struct {
 	LegacyKey api.RequestID
 	// Fingerprint is 0 to ask about the ID, whatever its operations were.
 	Fingerprint uint64
-	// MemoryOnly is as in ReadOptions.
+	// MemoryOnly returns ErrNotInMemory in place of a read that may wait for the disk.
 	MemoryOnly bool
 }
 
@@ -25,7 +25,7 @@ type RequestRecord struct {
 	Found     bool
 	Aborted   bool
 	Cancelled bool
-	// Origin, Fingerprint and Conflict are as in logentry.Entry.
+	// Origin, Fingerprint and Conflict are copied from the request's log entry.
 	Origin      uint32
 	Fingerprint uint64
 	Conflict    *logentry.Conflict

@@ -67,7 +67,7 @@ type observation struct {
 	errorCount     int64
 	moveCount      int
 	probeDurations []time.Duration
-	// gatewayCores and logBytes are those of the process that gets the input.
+	// gatewayCores and logBytes are measured on the process that gets the input.
 	gatewayCores float64
 	logBytes     int64
 	peakMemory   []string

@@ -50,7 +50,7 @@ type HintRead struct {
 
 // Hints answers all reads of some requests of a HintQuery.
 type Hints struct {
-	// Epoch and SentAt are those of the query.
+	// Epoch and SentAt are copied from the query.
 	Epoch  uint64
 	SentAt time.Duration
 	// Applied is where the replica's store stood before the first read. The leader uses only the reads of

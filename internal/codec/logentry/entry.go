@@ -37,7 +37,7 @@ type Write struct {
 	Table  api.TableID
 	Delete bool
 	Key    []byte
-	// Value and ExpiresAt are empty in a client's delete. In an expiry they are those of the deleted row.
+	// Value and ExpiresAt are empty in a client's delete. In an expiry they are copied from the deleted row.
 	Value []byte
 	// ExpiresAt is in Unix milliseconds; 0 means never. The key is readable until a later entry deletes it.
 	ExpiresAt int64
@@ -86,11 +86,11 @@ type Entry struct {
 	Origin uint32
 	// Proof is immutable. It is nil unless NeedsDecision is set and one node may hold the only copy of the decision.
 	Proof *Proof
-	// ID is api.Request.DeriveKey, or zero for a write of the leader's own. Fingerprint is as in api.Request. An entry
+	// ID is api.Request.DeriveKey, or zero for a write of the leader's own. Fingerprint hashes the operations. An entry
 	// from a frame of version 1 has no fingerprint, and its ID does not depend on the user.
 	ID          api.RequestID
 	Fingerprint uint64
-	// The next three fields belong to KindWrite and its copies. User is as in api.Request. Writes has at most one
+	// The next three fields belong to KindWrite and its copies. User is the authenticated user's name, or empty. Writes has at most one
 	// element per key.
 	User    string
 	Writes  []Write

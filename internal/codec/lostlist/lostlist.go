@@ -98,7 +98,7 @@ type ResubmitQuery struct {
 // Resubmission holds the results of a page, in the order of the lost positions.
 type Resubmission struct {
 	Results []Result `json:"results"`
-	// Next is as in List.
+	// Next selects the next page.
 	Next string `json:"next,omitempty"`
 }
 

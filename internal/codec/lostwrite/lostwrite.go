@@ -42,7 +42,7 @@ type Record struct {
 	IsGenerated bool
 	Fingerprint uint64
 	Scope       []byte
-	// Rule is that of the receipt.
+	// Rule is what the receipt names.
 	Rule       string
 	Operations []api.Operation
 	// Results holds the sum of each ADD, as in the receipt.

@@ -21,7 +21,7 @@ type Inheritance struct {
 	logs  []metadata.SealedLog
 	// soleHolders holds the nodes that meet an earlier epoch's log grant alone: one half of two data nodes.
 	soleHolders api.NodeSet
-	// epoch is that of the last frame added.
+	// epoch is read from the last frame added.
 	epoch   uint64
 	decoder logentry.Decoder
 	// candidates holds, in index order, the entries that need a decision or have dependencies.

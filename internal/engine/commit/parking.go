@@ -16,7 +16,7 @@ import (
 type parkedAwaits struct {
 	byTimer *parkedTree
 	byStep  []*parkedTree
-	// forcedStep and forcedAt are those of the Scope when the timers were computed.
+	// forcedStep and forcedAt were copied from the Scope when the timers were computed.
 	forcedStep int
 	forcedAt   host.Time
 	totalCount uint64

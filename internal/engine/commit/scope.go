@@ -35,7 +35,7 @@ type Scope struct {
 	waitQueues map[string]*waitQueue
 	// waitQueueWithoutTables is waitQueues[""], which most writes use.
 	waitQueueWithoutTables *waitQueue
-	// passCount is that of the Tracker when the steps' indexes were computed.
+	// passCount numbers the Tracker's pass in which the steps' indexes were computed.
 	passCount uint64
 	// forcedStep has been in force for every transaction since forcedAt. forcedReason outlasts it.
 	forcedStep   int

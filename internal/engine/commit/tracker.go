@@ -48,7 +48,7 @@ type Tracker struct {
 	suspender  suspender
 	aborts     []*abortRecord
 	outcomes   outcomeQueue
-	// grantedDecisionIndex is that of the newest decision that a table grant has made durable.
+	// grantedDecisionIndex is the log index of the newest decision that a table grant has made durable.
 	grantedDecisionIndex uint64
 	held                 deque.Deque[heldDependent]
 	// atRisk holds the indexes acknowledged under ASYNC above the safe index.

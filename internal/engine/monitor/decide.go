@@ -80,7 +80,7 @@ func (m *Monitor) updateSteps(now host.Time, elapsed time.Duration, state *Scope
 }
 
 // updateSkipped skips the late replicas whose stall exceeds the timeout by the grace period, and those under a hold.
-// fallbackWait is that of the fastest later step.
+// fallbackWait is how long the fastest later step takes.
 func (m *Monitor) updateSkipped(
 	now host.Time, elapsed time.Duration, step *stepState, definition *scope.Step, fallbackWait time.Duration,
 ) {

@@ -16,7 +16,7 @@ const minListedDuration = 250 * time.Millisecond
 type Event struct {
 	Scope            string
 	FromStep, ToStep int
-	// Rule is that of ToStep.
+	// Rule is the text of ToStep's rule.
 	Rule string
 	// Reason says who degraded the scope, or who had.
 	Reason api.Reason

@@ -31,7 +31,7 @@ type Monitor struct {
 	updatedAt host.Time
 	// inlineCounts holds the number of inline scopes of each user.
 	inlineCounts map[string]*int
-	// lags and waits are those of the current Update.
+	// lags and waits are computed anew in each Update.
 	lags, waits nodeDurations
 }
 

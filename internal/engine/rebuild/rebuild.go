@@ -54,9 +54,9 @@ type environment struct {
 	host    host.Host
 	store   storage.Store
 	options Options
-	// lastDictionary is that of the node's durable control state.
+	// lastDictionary is the newest compression dictionary in the node's durable control state.
 	lastDictionary uint64
-	// stateVersion and accessVersion are as in replication.Log.
+	// stateVersion numbers the durable control state. accessVersion covers each revocation that preceded an entry.
 	stateVersion, accessVersion uint64
 	// usableBytes is the free disk space above the node's reserve.
 	usableBytes int64

@@ -42,7 +42,7 @@ type request struct {
 // attempt fetches one checkpoint. If the source releases that, the next attempt keeps the files that are in both.
 type attempt struct {
 	request
-	// initialMissingBytes were not staged when the window was created. previousMissingBytes is that of the attempt before.
+	// initialMissingBytes were not staged when the window was created. previousMissingBytes is the same count for the attempt before.
 	initialMissingBytes, previousMissingBytes int64
 	// earlierStagedBytes is getStagedBytes of the attempt before.
 	earlierStagedBytes, totalBytes int64

@@ -70,7 +70,7 @@ type delaySample struct {
 
 type chunk struct {
 	offset, size int64
-	// sequence is that of the chunk's last request.
+	// sequence numbers the chunk's last request.
 	sequence uint64
 	// inFlightCount chunks were missing at requestTime, when that request was sent.
 	requestTime   host.Time

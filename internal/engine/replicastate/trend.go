@@ -23,7 +23,7 @@ const (
 // trend follows a replica's offset: by how much its lowest latency in a window exceeds twice that of the median
 // node. Stalls do not change it, and neither does a load that slows all nodes in proportion.
 type trend struct {
-	// lowestLatency is that of the current window, or noLatency.
+	// lowestLatency is the minimum in the current window, or noLatency.
 	lowestLatency time.Duration
 	// offsets starts with the last complete window.
 	offsets [2*slowStride + 1]time.Duration

@@ -31,9 +31,9 @@ type linkMonitor struct {
 	groups     []groupLink
 	// nearNodes is the union of the groups that share the leader's zone.
 	nearNodes api.NodeSet
-	// queueDelay is that of the last interval on the links to most replicas, or to a whole group if that is higher.
+	// queueDelay was measured in the last interval on the links to most replicas, or to a whole group if that is higher.
 	queueDelay time.Duration
-	// slowestDelay is that of the last interval on the two slowest links.
+	// slowestDelay was measured in the last interval on the two slowest links.
 	slowestDelay time.Duration
 }
 

@@ -29,9 +29,9 @@ type Log struct {
 	// CompleteEpoch is the first epoch in which this process has led, or has caught up with the leader; 0 before
 	// that. Until then the log may lack entries that an earlier process confirmed.
 	CompleteEpoch uint64
-	// TornEpoch is as in storage.LogState.
+	// TornEpoch, unless 0, is the earliest epoch from which a discarded last append may have held entries.
 	TornEpoch uint64
-	// LastDictionary is that of the node's durable control state. No value in the log needs a later one, so
+	// LastDictionary is the newest compression dictionary in the node's durable control state. No value in the log needs a later one, so
 	// an offline recovery from this disk alone can decode them all.
 	LastDictionary uint64
 	// StateVersion is the Version of that state. AccessVersion, at most StateVersion, is at or after each revocation of
@@ -63,9 +63,9 @@ type Log struct {
 	relayedAt host.Time
 	// busySince is when the running append or truncation began; 0 if none is running.
 	busySince host.Time
-	// lastWriteDuration is that of the last append or truncation.
+	// lastWriteDuration is how long the last append or truncation took.
 	lastWriteDuration time.Duration
-	// AppendDuration is that of the last append on the worker, so it omits the wait for a busy loop.
+	// AppendDuration is how long the last append took on the worker, so it omits the wait for a busy loop.
 	AppendDuration time.Duration
 	// retryAt is not 0 while the last change to the log failed for lack of space.
 	retryAt host.Time

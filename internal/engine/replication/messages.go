@@ -43,7 +43,7 @@ type Message struct {
 	RepairRequest *RepairRequest
 	// CommitNotice belongs to no session.
 	CommitNotice *CommitNotice
-	// These two belong to no epoch. Session.Run is that of the process that asks.
+	// These two belong to no epoch. Session.Run identifies the process that asks.
 	AgeQuery *AgeQuery
 	AgeReply *AgeReply
 }
@@ -93,7 +93,7 @@ type Diagnostics struct {
 	ReceivedBytes uint64
 	// StagedBytes of CheckpointBytes have been copied, while the replica is rebuilding.
 	StagedBytes, CheckpointBytes uint64
-	// WriteDuration is that of the last log write, or of the running one if it is longer.
+	// WriteDuration is how long the last log write took, or the age of the running one if that is more.
 	WriteDuration time.Duration
 	// IsDiskSlow says that the backlog waits for the disk, not for the link.
 	IsDiskSlow bool

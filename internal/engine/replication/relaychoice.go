@@ -27,7 +27,7 @@ type relayRecord struct {
 	forwardedAt host.Time
 }
 
-// recordMiss suspects the relay on the word of one timely replica, or of any two.
+// recordMiss suspects the relay after a report from one timely replica, or from any two.
 func (r *relayRecord) recordMiss(now host.Time, replica api.NodeID, isTimely bool) {
 	if isTimely || replica != r.missedBy && now-r.missedAt < replicastate.SilenceTimeout {
 		r.suspectedUntil = now + suspicionDuration

@@ -30,7 +30,7 @@ type subscriber struct {
 	node      api.NodeID
 	session   Session
 	nextIndex uint64
-	// source and receivedIndex are those of the last Confirm.
+	// source and receivedIndex are copied from the last Confirm.
 	source        api.NodeID
 	receivedIndex uint64
 	// relayedIndex is Append.RelayedIndex. announceAt is when a heartbeat must carry it; 0 if one has.

@@ -29,7 +29,7 @@ const maxPreparedValueBytes = 16 << 10
 
 // Batch is a group of requests on its way through the sequencer.
 type Batch struct {
-	// DeferralCount and Known are as in forward.RequestBatch.
+	// DeferralCount counts the deferrals that the gateway has received. Known repeats the Contact of its last reply.
 	DeferralCount uint64
 	Known         forward.Known
 

@@ -66,7 +66,7 @@ type Recipient struct {
 	users []activeUser
 	// unsent is nil if the stream has the newest credits.
 	unsent *Credits
-	// BatchInterval is that of the newest credits.
+	// BatchInterval is copied from the newest credits.
 	BatchInterval time.Duration
 }
 

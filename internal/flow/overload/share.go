@@ -23,7 +23,7 @@ type Share struct {
 	// These are sums since the last sample. refusedCost was not admitted, and servedCost has retired without a refusal.
 	refusedCost atomic.Int64
 	servedCost  int64
-	// rate is the cost that is served per second, in the samples in which any is. lastRate is that of the last one.
+	// rate is the cost that is served per second, in the samples in which any is. lastRate covers only the last one.
 	rate, lastRate float64
 	shedder        shedder
 	isShedding     atomic.Bool

@@ -25,7 +25,7 @@ const (
 type sample struct {
 	end                     host.Time
 	servedCost, refusedCost int64
-	// rate is that of this sample, and meanRate the smoothed one.
+	// rate covers this sample alone, and meanRate is smoothed.
 	rate, meanRate           float64
 	openBacklog, longBacklog int64
 	wasStalled               bool

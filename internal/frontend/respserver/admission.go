@@ -21,7 +21,7 @@ const saturationPollInterval = 100 * time.Millisecond
 // admissionState belongs to a connection's reader, except for pendingCount.
 type admissionState struct {
 	classifier overload.Classifier
-	// share is that of user, whose last data command was admitted at admittedAt. It is nil before the first.
+	// share belongs to user, whose last data command was admitted at admittedAt. It is nil before the first.
 	share      *overload.Share
 	user       string
 	admittedAt host.Time

@@ -77,7 +77,7 @@ type connection struct {
 	hasReplyTimeout bool
 	// hasReadTimeout says that a read deadline is set.
 	hasReadTimeout bool
-	// forwardedIdentity is that of the last data command, if hasForwarded.
+	// forwardedIdentity sent the last data command, if hasForwarded.
 	forwardedIdentity auth.Identity
 	hasForwarded      bool
 	// hookContext is created by the first ADMIN, LOSSES or CHANGES.

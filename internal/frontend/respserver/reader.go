@@ -35,7 +35,7 @@ type readBuffer struct {
 	data       []byte
 	idle       []byte
 	connection *connection
-	// hold is created by the first incomplete command that outgrows idle. Its age is that of the command.
+	// hold is created by the first incomplete command that outgrows idle. Its age counts from the command's start.
 	hold *fairshare.Hold
 	// isDropped says that readCommands has returned.
 	isDropped *atomic.Bool

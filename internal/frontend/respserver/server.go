@@ -50,7 +50,7 @@ type Config struct {
 	PostAndRun func(func())
 	// ReadLocal is called on the loop to try a STALE or AFTER read. It may call done on any goroutine.
 	ReadLocal func(request *api.Request, done func(response api.Response, served bool))
-	// Store is as in gateway.Config.
+	// Store, unless it is nil, supplies the gateway's first contact.
 	Store gateway.Store
 	// SendRequests passes a router's batch to the leader, from any goroutine, and takes ownership of it. byteCount
 	// bounds its encoded size. If it is nil, routers are refused.
@@ -69,9 +69,9 @@ type Config struct {
 	MaxInputAge time.Duration
 	// IsRestart says that an earlier process of this node has served clients.
 	IsRestart bool
-	// OnContactGap is as in gateway.Config. It must end the Context of every client connection.
+	// OnContactGap runs when unread requests may be older than the remembered IDs. It must end the Context of every client connection.
 	OnContactGap func()
-	// GetArrivalTime is as in gateway.Config.
+	// GetArrivalTime returns when the message in Receive reached this process. The default is Host.Now.
 	GetArrivalTime func() host.Time
 	// Stages receives the stage times of clients' writes. The default is a new one.
 	Stages  *stages.Recorder
@@ -87,7 +87,7 @@ type Stats struct {
 	FailedLoginCount uint64
 	// OutputBytes is the size of the replies that wait for slow readers.
 	OutputBytes int64
-	// Backlog and IsShedding are those of the overload.Controller. PausedCount connections wait for it.
+	// Backlog and IsShedding are read from the overload.Controller. PausedCount connections wait for it.
 	Backlog, PausedCount int64
 	IsShedding           bool
 	// SuccessCount and ErrorCounts, indexed by api.Code, count the clients' requests that the gateway completed.

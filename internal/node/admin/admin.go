@@ -44,7 +44,7 @@ type Cluster interface {
 	Propose(ctx context.Context, command metadata.Command) error
 	// Execute runs request on the write leader, once the leader's control state includes this node's.
 	Execute(ctx context.Context, request *api.Request) (api.Response, error)
-	// Resubmit and GetTombstone are as in lostwrites.Cluster.
+	// Resubmit and GetTombstone implement lostwrites.Cluster.
 	Resubmit(ctx context.Context, requests []api.Request) []api.Response
 	GetTombstone(table api.TableID, key []byte) (api.Position, error)
 	// GetBackupSource returns this node's checkpoints.
@@ -71,7 +71,7 @@ type Cluster interface {
 
 // Health is a node's answer to a probe.
 type Health struct {
-	// Epoch is that of the node's latest control state, or 0 before its disk check.
+	// Epoch is read from the node's latest control state, or 0 before its disk check.
 	Epoch uint64 `json:"epoch,omitempty"`
 	// ReachesLeader says that a write leader answers the node's requests. A witness sends none.
 	ReachesLeader bool `json:"reaches_leader,omitempty"`

@@ -7,7 +7,7 @@ import (
 	"github.com/tervola/quorate/internal/frontend/respserver"
 )
 
-// Version is that of the messages. A new field needs no new version if a process may ignore it, and do without it.
+// Version numbers the format of the messages. A new field needs no new version if a process may ignore it, and do without it.
 const Version = 1
 
 // Offer accompanies the listeners for successors, for clients and, if HTTPAddress is set, for HTTP.
@@ -19,7 +19,7 @@ type Offer struct {
 	Contact       api.Position `json:"contact"`
 	SealedContact []byte       `json:"sealed_contact"`
 	Logins        []Login      `json:"logins"`
-	// BackupNodes is as in respserver.Server.ListBackupNodes.
+	// BackupNodes holds the backups that have begun through this router.
 	BackupNodes []respserver.BackupNode `json:"backup_nodes"`
 }
 

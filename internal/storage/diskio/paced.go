@@ -21,7 +21,7 @@ type pacedFile struct {
 	task Task
 	// The writeback of the first startedBytes has begun.
 	writtenBytes, startedBytes int64
-	// failure is that of a writeback. The kernel reports it once, so a later sync would succeed.
+	// failure is the error of a writeback. The kernel reports it once, so a later sync would succeed.
 	failure error
 }
 

@@ -12,7 +12,7 @@ import (
 // An intent ends with its epoch, unless the next epoch's first frame suspends it: its commit decision may be behind a
 // fence. It then lasts as long as its table is fenced, so that the merge can resume it.
 
-// closeEarlierIntents follows a catalog entry of frame. previousEpoch is that of the frame before.
+// closeEarlierIntents follows a catalog entry of frame. previousEpoch is read from the frame before.
 func (a *applier) closeEarlierIntents(frame *logentry.Header, previousEpoch uint64) {
 	byIndex, suspended := a.store.intents.byIndex, slices.Sorted(slices.Values(frame.Suspended))
 	for _, index := range slices.Sorted(maps.Keys(byIndex)) {

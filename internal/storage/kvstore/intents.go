@@ -28,7 +28,7 @@ type intent struct {
 	outcome atomic.Uint32
 	version api.Position
 	keys    []intentKey
-	// firstTable is that of the first key, or 0.
+	// firstTable contains the first key, or is 0.
 	firstTable api.TableID
 	// superseded holds the offsets of the keys that a later write has changed.
 	superseded []uint32

@@ -25,7 +25,7 @@ const (
 // MemoryDisk is a simulated disk that holds one store. That store is deterministic, starts no goroutine,
 // and flushes only in Flush, Close and CreateCheckpoint.
 type MemoryDisk struct {
-	// RequestIDRetention and RequestIDMemoryBytes are as in Options, for the stores that are opened later.
+	// RequestIDRetention and RequestIDMemoryBytes set how long the stores that are opened later keep request IDs.
 	RequestIDRetention   time.Duration
 	RequestIDMemoryBytes int64
 	fs                   *vfs.MemFS

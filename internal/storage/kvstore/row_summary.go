@@ -34,7 +34,7 @@ func (c *summaryCache) updateRow(hash uint64, key, row []byte) {
 	}
 }
 
-// setRow stores the summary of a valid row. isCurrent is as for ringCache.setValue.
+// setRow stores the summary of a valid row. It stores nothing if isCurrent, which may be nil, returns false.
 func (c *summaryCache) setRow(hash uint64, key, row []byte, isCurrent func() bool) {
 	value, err := decodeRow(row)
 	if err != nil {

@@ -39,7 +39,7 @@ func (h *history) setContent(content []byte) {
 // matcher splits an input into literals and matches, greedily.
 type matcher struct {
 	history *history
-	// window is history's content, followed by the input. positions is as in history, for window.
+	// window is history's content, followed by the input. positions maps a hash to its last offset in window.
 	window    []byte
 	positions [1 << hashBits]uint16
 	// literals and sequences are the result of findSequences.

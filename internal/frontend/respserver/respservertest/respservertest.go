@@ -34,7 +34,7 @@ type Config struct {
 	DescriptorCount int
 	MaxInputAge     time.Duration
 	IsRestart       bool
-	// SendRequests and Propose are as in respserver.Config.
+	// SendRequests passes a router's batch to the leader, and Propose commits a compression dictionary.
 	SendRequests func(leader api.NodeID, batch *forward.RequestBatch, byteCount int)
 	Propose      func(metadata.Command) error
 	// IsUnjoined leaves the first SetState to the test.
