@@ -27,7 +27,7 @@ func ParsePosition(text string) (Position, error) {
 
 // Less orders positions by epoch, then by index.
 func (p Position) Less(other Position) bool {
-	return p.Epoch < other.Epoch || p.Epoch == other.Epoch && p.Index < other.Index
+	return p.Epoch < other.Epoch || (p.Epoch == other.Epoch && p.Index < other.Index)
 }
 
 // AppendTo appends "epoch:index" to buffer.

@@ -133,7 +133,7 @@ func (c *orderCheck) findOvertaken(session *Session) (overtaken []*Call) {
 	later, hasLaterObservation := keyUses{writes: keySet{}, reads: keySet{}}, false
 	for _, call := range slices.Backward(sent) {
 		outcome, isKnown := c.outcomes[call]
-		isOvertaken := later.conflictsWith(&call.Request) || call.isRead() && hasLaterObservation
+		isOvertaken := later.conflictsWith(&call.Request) || (call.isRead() && hasLaterObservation)
 		if !call.completed && outcome != api.OutcomeCommitted && isOvertaken {
 			overtaken = append(overtaken, call)
 		}

@@ -34,7 +34,7 @@ func (g *Gateway) explainRefusal(err *api.Error, now host.Time) *api.Error {
 		return err
 	case state.Leader == api.NoNode:
 		return api.NewNoLeaderError("the failover to epoch %d is in progress", state.Epoch)
-	case health.IsSilent && g.repliedAt != 0 || g.stream.isSilentFor(suspectTimeout, now):
+	case (health.IsSilent && g.repliedAt != 0) || g.stream.isSilentFor(suspectTimeout, now):
 		return api.NewNoLeaderError("this node cannot reach %s, the leader of epoch %d",
 			state.GetNodeName(state.Leader), state.Epoch)
 	case health.WriteOutage != "":

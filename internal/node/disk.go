@@ -43,7 +43,7 @@ func (s diskSpace) getUsableBytes() int64 {
 }
 
 func (s diskSpace) isFull(wasFull bool) bool {
-	return s.availableBytes < s.reserveBytes || wasFull && s.getUsableBytes() == 0
+	return s.availableBytes < s.reserveBytes || (wasFull && s.getUsableBytes() == 0)
 }
 
 // getLogDiskPath returns a path on the log's file system, once the log exists.

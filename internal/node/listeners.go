@@ -112,7 +112,7 @@ func (n *node) refuseClient(connection net.Conn, reason error) {
 	_ = connection.SetDeadline(time.Now().Add(refusalTimeout))
 	input := make([]byte, 4096)
 	count, err := connection.Read(input)
-	isRestarting := n.isRestart && errors.Is(reason, errStarting) || errors.Is(reason, errShuttingDown)
+	isRestarting := (n.isRestart && errors.Is(reason, errStarting)) || errors.Is(reason, errShuttingDown)
 	reply, isHandshake := respserver.RefuseInput(input[:count], reason)
 	if err == nil && (!isRestarting || !isHandshake) {
 		_, _ = connection.Write(reply)

@@ -53,7 +53,7 @@ func (n *node) repairFiles(cause error) error {
 	if info := findings.Control; info != nil {
 		origin.ClusterID, origin.Name = info.Membership.ClusterID, info.Name
 	}
-	if errors.Is(cause, storage.ErrDiverged) || origin.ClusterID == "" && n.directory.HasData() {
+	if errors.Is(cause, storage.ErrDiverged) || (origin.ClusterID == "" && n.directory.HasData()) {
 		return n.setEverythingAside(cause)
 	}
 	if origin.HasOtherLog {
@@ -172,7 +172,7 @@ func (n *node) checkOrigin(clusterID string, hasControl bool) (repair.Lineage, e
 	switch {
 	case origin.HasOtherLog:
 		return repair.Lineage{}, errOtherLog
-	case err != nil || origin.ClusterID == clusterID && origin.Name == n.self.Name:
+	case err != nil || (origin.ClusterID == clusterID && origin.Name == n.self.Name):
 		return origin.Lineage, err
 	case !hasControl && n.directory.HasData(), origin.ClusterID != "" && n.directory.HasSeparateLog():
 		return repair.Lineage{}, fmt.Errorf("%w: %s holds data of node %q of cluster %s, not of node %q of cluster %s",

@@ -138,7 +138,7 @@ func isCutOff(err error) bool { return api.GetErrorReason(err) == api.ErrorNoLea
 // isTransient reports whether another node, or the same one later, may not fail with err.
 func isTransient(err error) bool {
 	failure, isReply := errors.AsType[*api.Error](err)
-	return err != nil && (!isReply || failure.Code == api.CodeRefused && !failure.IsOverload())
+	return err != nil && (!isReply || (failure.Code == api.CodeRefused && !failure.IsOverload()))
 }
 
 func describeRelayError(err error) error {

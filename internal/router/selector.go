@@ -198,7 +198,7 @@ func compareDistances(a, b time.Duration) int {
 
 func (s *selector) reviewNodes() {
 	now := time.Now()
-	if s.active == nil || len(s.standbys) == 0 || now.Before(s.reviewAt) && !s.hasBecomeLeader() {
+	if s.active == nil || len(s.standbys) == 0 || (now.Before(s.reviewAt) && !s.hasBecomeLeader()) {
 		return
 	}
 	s.reviewAt = now.Add(reviewInterval + rand.N(reviewInterval))

@@ -17,7 +17,7 @@ func parseStream(input string, fragmentBytes int) (commands [][]string, err erro
 	var parser Parser
 	for start, end := 0, 0; ; {
 		arguments, size, err := parser.Parse([]byte(input[start:end]), testLimits, nil)
-		if err != nil || size == 0 && end == len(input) {
+		if err != nil || (size == 0 && end == len(input)) {
 			return commands, err
 		}
 		if start += size; size == 0 {

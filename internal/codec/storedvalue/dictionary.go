@@ -63,7 +63,7 @@ func (d *dictionary) encode(output, value []byte) []byte {
 	defer frameBufferPool.Put(buffer)
 	stored, hasFrame := d.appendFrame(append((*buffer)[:0], framePrefix[0]), value)
 	*buffer = stored
-	if !hasFrame || len(stored) > len(value)-len(value)/8 && !IsCompressed(value) {
+	if !hasFrame || (len(stored) > len(value)-len(value)/8 && !IsCompressed(value)) {
 		return value
 	}
 	return append(output[:0], stored...)

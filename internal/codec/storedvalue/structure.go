@@ -64,7 +64,7 @@ func splitStructure(document string) (fragments []string) {
 			dataStart, dataEnd = match[2], match[3]
 		}
 		data := document[dataStart:dataEnd]
-		if data == "" || !isString && data == "null" || isField && isGenericField(data) {
+		if data == "" || (!isString && data == "null") || (isField && isGenericField(data)) {
 			continue
 		}
 		fragments = append(fragments, document[start:dataStart])

@@ -132,7 +132,7 @@ var errUnresolvedRead = api.Errorf(api.CodeRefused, "a write to this key is unre
 func (r *abortRecord) describeAbort(offset int, isTraced bool) *api.Error {
 	transaction, isDependent := r.aborted[offset], offset >= r.expiredCount
 	isRead, cause := transaction.response != nil, r.cause
-	if offset >= r.directCount || isDependent && transaction.isWrite {
+	if offset >= r.directCount || (isDependent && transaction.isWrite) {
 		cause = causeDependency
 	}
 	switch {
@@ -141,7 +141,7 @@ func (r *abortRecord) describeAbort(offset int, isTraced bool) *api.Error {
 	case !isTraced:
 		return api.Errorf(api.CodeUnknown,
 			"the write did not commit %s, and its abort record has not reached a majority of the data nodes", cause)
-	case isRead || cause == causeDependency && transaction.Caller.Kind == api.KindWrite:
+	case isRead || (cause == causeDependency && transaction.Caller.Kind == api.KindWrite):
 		return &api.Error{Code: api.CodeAborted, Message: "the request read a write that was then aborted", Dependent: true}
 	default:
 		return api.Errorf(api.CodeAborted, "the write did not commit under %s %s", transaction.waitQueue.scope.GetFloor(), cause)

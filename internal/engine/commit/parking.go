@@ -35,7 +35,7 @@ type parkedAwait struct {
 
 func newParkedTree(getKey func(*parkedAwait) uint64) *parkedTree {
 	isLess := func(a, b *parkedAwait) bool {
-		return getKey(a) < getKey(b) || getKey(a) == getKey(b) && a.number < b.number
+		return getKey(a) < getKey(b) || (getKey(a) == getKey(b) && a.number < b.number)
 	}
 	return btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true})
 }

@@ -95,7 +95,7 @@ func (s *Scope) RaiseFloor(minimums []scope.Rule) string {
 	isImplied := floor.Rule.Async
 	for _, minimum := range minimums {
 		rules = append(rules, minimum.Text)
-		isImplied = isImplied || minimum.Implies(floor.Rule) && !floor.Rule.HasVisibleTerm()
+		isImplied = isImplied || (minimum.Implies(floor.Rule) && !floor.Rule.HasVisibleTerm())
 	}
 	if !isImplied {
 		rules = append(rules, floor.Rule.Text)
@@ -159,7 +159,7 @@ func (s *Scope) findReason(now host.Time, t *Transaction) api.Reason {
 	switch {
 	case t.metStep == 0:
 		return api.ReasonNone
-	case s.forcedReason == api.ReasonNone || t.admittedStep < t.metStep && now-t.admittedAt >= s.steps[t.metStep].startOffset:
+	case s.forcedReason == api.ReasonNone || (t.admittedStep < t.metStep && now-t.admittedAt >= s.steps[t.metStep].startOffset):
 		return api.ReasonTimeout
 	default:
 		return s.forcedReason

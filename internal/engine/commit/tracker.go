@@ -151,7 +151,7 @@ func (t *Tracker) AddWrite(now host.Time, write *Transaction, s *Scope, tables [
 // AddAwait sends a receipt once await.Index meets s, and otherwise UNKNOWN. original is the write at that
 // index, which has not aborted, or nil if it is no longer in memory.
 func (t *Tracker) AddAwait(now host.Time, await *Transaction, s *Scope, original *Transaction) {
-	isSlow := t.IsLagging(s) || original != nil && HasSuspended([]*Transaction{original})
+	isSlow := t.IsLagging(s) || (original != nil && HasSuspended([]*Transaction{original}))
 	if !t.admitWaiter(await, 1, isSlow) {
 		return
 	}

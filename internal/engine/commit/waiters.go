@@ -51,7 +51,7 @@ func (t *Tracker) admitWaiter(waiter *Transaction, dependencyCount int, isSlow b
 		}
 	}
 	account := t.waiterBytes.GetAccount(waiter.Caller.User)
-	if account.HasCapacity(size+slowWaiterHeadroom) || !isSlow && account.HasCapacity(size) {
+	if account.HasCapacity(size+slowWaiterHeadroom) || (!isSlow && account.HasCapacity(size)) {
 		waiter.charge = new(newCharge(account, size))
 		return true
 	}

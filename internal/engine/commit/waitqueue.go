@@ -69,7 +69,7 @@ func (l *waitQueue) updateSteps(now host.Time, t *Tracker) (metIndex uint64) {
 				state.delayedIndex, state.delayedAt = min(ruleIndex, l.lastIndex), now
 			}
 			isDelayed := state.delayedIndex > safeIndex && now-state.delayedAt > l.grantThreshold
-			if i <= l.stepInForce && (isDelayed || l.grantThreshold == 0 && l.waiting.Len() > 0) {
+			if i <= l.stepInForce && (isDelayed || (l.grantThreshold == 0 && l.waiting.Len() > 0)) {
 				t.grants.request(now, definition, l)
 			}
 		}

@@ -74,5 +74,5 @@ func (l *lateness) isHeld(now host.Time) bool {
 	if l.isRepeated {
 		hold = repeatedHold
 	}
-	return l.faultAt != 0 && now-l.faultAt < hold || l.risingAt != 0 && now-l.risingAt < firstHold
+	return (l.faultAt != 0 && now-l.faultAt < hold) || (l.risingAt != 0 && now-l.risingAt < firstHold)
 }

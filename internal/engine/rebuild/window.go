@@ -108,7 +108,7 @@ func (w *window) listRequests(now host.Time) (requests []message) {
 	for i := range w.chunks {
 		switch missing := &w.chunks[i]; {
 		case missing.data != nil:
-		case now >= w.probeTime || missing.overtakenTime != 0 && now >= missing.overtakenTime+reorderTimeout:
+		case now >= w.probeTime || (missing.overtakenTime != 0 && now >= missing.overtakenTime+reorderTimeout):
 			addRequest(missing)
 		case missing.overtakenTime == 0 && missing.sequence < w.answeredSequences[getConnectionIndex(missing.sequence)]:
 			missing.overtakenTime = now

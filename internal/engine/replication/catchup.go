@@ -77,7 +77,7 @@ func (p *Progress) chooseCatchUpSource(now host.Time, node api.NodeID) api.NodeI
 		isAhead := healthy.Contains(candidate) || peer.Durable > r.Received
 		canServe := isAhead && p.states.IsReachable(now, candidate) && !peer.Rebuilding
 		score, bestScore := computeScore(candidate), computeScore(best)
-		if canServe && (score > bestScore || score == bestScore && peer.Durable > p.replicas[best].Durable) {
+		if canServe && (score > bestScore || (score == bestScore && peer.Durable > p.replicas[best].Durable)) {
 			best = candidate
 		}
 	}

@@ -129,7 +129,7 @@ func (p *Progress) measureLag(now host.Time, node api.NodeID) (lag time.Duration
 		return lag, false
 	}
 	history := p.state.History
-	if r.Durable >= p.log.Durable.Index || r.member.CaughtUp && r.Durable+1 >= history[len(history)-1].FirstIndex {
+	if r.Durable >= p.log.Durable.Index || (r.member.CaughtUp && r.Durable+1 >= history[len(history)-1].FirstIndex) {
 		return lag, true
 	}
 	age, isKnown := p.log.frameTimes.findAge(r.Durable + 1)

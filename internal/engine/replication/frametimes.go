@@ -34,7 +34,7 @@ func (f *frameTimes) addFrame(header *logentry.Header) {
 		f.marks = f.marks[:len(f.marks)-1]
 	}
 	f.lastMillis = max(f.lastMillis, header.UnixMillis)
-	if header.UnixMillis == 0 || len(f.marks) > 0 && f.lastMillis-f.marks[len(f.marks)-1].unixMillis < frameTimeResolution.Milliseconds() {
+	if header.UnixMillis == 0 || (len(f.marks) > 0 && f.lastMillis-f.marks[len(f.marks)-1].unixMillis < frameTimeResolution.Milliseconds()) {
 		return
 	}
 	if len(f.marks) == maxFrameTimeCount {

@@ -137,7 +137,7 @@ func (m *linkMonitor) updateZones(now host.Time, sampled api.NodeSet) {
 				group.separation.start(now, minSeparation)
 			}
 		}
-		if group.isLocal || group.distantCount < distantIntervalCount && now >= group.separation.endsAt {
+		if group.isLocal || (group.distantCount < distantIntervalCount && now >= group.separation.endsAt) {
 			m.nearNodes |= group.nodes
 		}
 	}

@@ -29,7 +29,7 @@ const pressureShift = 14
 type Session struct{ Run, Number uint64 }
 
 func (s Session) isOlderThan(other Session) bool {
-	return s.Run < other.Run || s.Run == other.Run && s.Number < other.Number
+	return s.Run < other.Run || (s.Run == other.Run && s.Number < other.Number)
 }
 
 // Message is a decoded replication message. Exactly one of its pointers is set.

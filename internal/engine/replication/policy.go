@@ -128,7 +128,7 @@ func (p *relayPolicy) observeQueue(now host.Time, queueDelay time.Duration) {
 
 func (p *relayPolicy) isOverloaded() bool {
 	isDirectOverloaded := p.level == levelDirect && p.queueDelay > p.overloadDelay
-	return p.rate > p.minRate && (isDirectOverloaded || p.level == levelStripe && p.queuedCount >= maxQueuedCount)
+	return p.rate > p.minRate && (isDirectOverloaded || (p.level == levelStripe && p.queuedCount >= maxQueuedCount))
 }
 
 func (p *relayPolicy) advanceRetest(now host.Time) {

@@ -63,7 +63,7 @@ func (p *Progress) SetState(now host.Time, state *metadata.State) {
 	p.states.SetNodes(p.nodes, p.nodes&^state.GetCaughtUpReplicas())
 	for node := range (previous | p.nodes).All() {
 		r, member := &p.replicas[node], state.GetMember(node)
-		if !p.nodes.Contains(node) || r.member != nil && r.member.Incarnation != member.Incarnation {
+		if !p.nodes.Contains(node) || (r.member != nil && r.member.Incarnation != member.Incarnation) {
 			*r = replica{}
 			p.states.ForgetNode(node)
 		}
@@ -98,7 +98,7 @@ func (p *Progress) RecordLocal(now host.Time) {
 func (p *Progress) HandleConfirm(now host.Time, from api.NodeID, session Session, confirm *Confirm, freshIndex uint64) {
 	r := &p.replicas[from]
 	if !p.nodes.Contains(from) || confirm.Incarnation != r.member.Incarnation || confirm.Durable > p.log.Last.Index ||
-		session.isOlderThan(r.session) || session == r.session && confirm.SentAt < r.SentAt {
+		session.isOlderThan(r.session) || (session == r.session && confirm.SentAt < r.SentAt) {
 		return
 	}
 	if session.Run != r.session.Run {

@@ -29,7 +29,7 @@ type relayRecord struct {
 
 // recordMiss suspects the relay after a report from one timely replica, or from any two.
 func (r *relayRecord) recordMiss(now host.Time, replica api.NodeID, isTimely bool) {
-	if isTimely || replica != r.missedBy && now-r.missedAt < replicastate.SilenceTimeout {
+	if isTimely || (replica != r.missedBy && now-r.missedAt < replicastate.SilenceTimeout) {
 		r.suspectedUntil = now + suspicionDuration
 	}
 	r.missedBy, r.missedAt = replica, now

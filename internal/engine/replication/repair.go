@@ -102,8 +102,8 @@ func (f *fanOut) repair(now host.Time, target *subscriber, request *RepairReques
 	for ; offset < f.chunks.Len(); offset++ {
 		chunk := f.chunks.At(offset)
 		isPending := chunk.recipients.Contains(target.node) && chunk.repaired == 0
-		isLost := chunk.isLostWith(silent) || now >= chunk.dueAt && chunk.isLostWith(failed)
-		if chunk == missing || isTimely && isPending && isLost {
+		isLost := chunk.isLostWith(silent) || (now >= chunk.dueAt && chunk.isLostWith(failed))
+		if chunk == missing || (isTimely && isPending && isLost) {
 			f.resendChunk(now, chunk, target.node, isTimely)
 		}
 	}

@@ -151,7 +151,7 @@ func (s *Sender) Advance(now host.Time) (deadline host.Time) {
 		}
 		needsAnnouncement := target.announceAt != 0 && target.receivedIndex < target.relayedIndex
 		if target.sentAt == 0 || now-target.sentAt >= target.getHeartbeatInterval() ||
-			needsAnnouncement && now >= target.announceAt {
+			(needsAnnouncement && now >= target.announceAt) {
 			s.send(now, target, nil)
 		} else if needsAnnouncement {
 			deadline = min(deadline, target.announceAt)

@@ -18,7 +18,7 @@ func (s *Sequencer) resolvePosition(r *prefetchedRequest) (uint64, *api.Error) {
 		return 0, api.Errorf(api.CodeLost, "position %v is not in this cluster's history: a restore separates them",
 			position)
 	case position.Epoch == 0 || position.Index == 0 || position.Epoch > s.state.Epoch ||
-		position.Epoch == s.state.Epoch && (position.Index > s.appender.GetLastIndex() || !s.state.History.Contains(position)):
+		(position.Epoch == s.state.Epoch && (position.Index > s.appender.GetLastIndex() || !s.state.History.Contains(position))):
 		return 0, api.Errorf(api.CodeErr, "no write has position %v", position)
 	case r.mergedIndex != 0:
 		return r.mergedIndex, nil
@@ -62,7 +62,7 @@ func (s *Sequencer) sequenceAwait(r *prefetchedRequest) *api.Error {
 	} else if r.refusal != nil {
 		return r.refusal
 	}
-	if original == nil && r.isAborted && r.mergedIndex == 0 || original != nil && original.State == commit.Aborted {
+	if (original == nil && r.isAborted && r.mergedIndex == 0) || (original != nil && original.State == commit.Aborted) {
 		if original != nil && original.AbortRecord.State == commit.Pending {
 			return api.Errorf(api.CodeUnknown, "the write at %v is being aborted", r.Position)
 		}

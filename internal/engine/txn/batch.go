@@ -357,7 +357,7 @@ func readPoints(store storage.Store, r *prefetchedRequest, source storedvalue.Re
 		}
 		value, err := store.Get(key.table, name, options)
 		switch {
-		case errors.Is(err, storage.ErrNotInMemory) || isLimited && value.OmittedBytes > 0:
+		case errors.Is(err, storage.ErrNotInMemory) || (isLimited && value.OmittedBytes > 0):
 		case err != nil:
 			return err
 		default:

@@ -156,7 +156,7 @@ func (s *Sequencer) answerResend(
 // so far has taken effect, and ABORTED says so where REFUSED would speak only for this one.
 func (s *Sequencer) describeRefusal(r *prefetchedRequest, refusal *api.Error) *api.Error {
 	write := s.findAttempt(r)
-	if isUnresolved(write) || write == nil && !r.record.Aborted {
+	if isUnresolved(write) || (write == nil && !r.record.Aborted) {
 		return refusal
 	}
 	return api.Errorf(api.CodeAborted, "the write was aborted, and is not admitted again: %s", refusal.Message)
@@ -184,7 +184,7 @@ func hasCommitted(pending *pendingWrite) bool {
 // isUnresolved reports whether this leader or a later one may yet commit pending, which may be nil.
 func isUnresolved(pending *pendingWrite) bool {
 	return pending != nil && (pending.State == commit.Pending ||
-		pending.State == commit.Aborted && pending.AbortRecord.State == commit.Pending)
+		(pending.State == commit.Aborted && pending.AbortRecord.State == commit.Pending))
 }
 
 func (s *Sequencer) sequenceOutcome(r *prefetchedRequest) {

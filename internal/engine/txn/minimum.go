@@ -84,9 +84,9 @@ func (s *Sequencer) mayBeBelowMinimum(r *prefetchedRequest) bool {
 	}
 	// A scope that finds no capacity now may find it once the request is sequenced.
 	awaitScope, err := s.resolveAwaitScope(r)
-	return err == errTooManyScopes || err == nil && slices.ContainsFunc(s.catalog.withMinimum, func(t *table) bool {
+	return err == errTooManyScopes || (err == nil && slices.ContainsFunc(s.catalog.withMinimum, func(t *table) bool {
 		return t.checkMinimumRule(awaitScope) != nil
-	})
+	}))
 }
 
 // staysInOverlay reports whether a batch that is prefetched now will find the write at position in the overlay.

@@ -49,7 +49,7 @@ func (s *keySelector) compareKeys(left, right []byte) int {
 
 // addKey reports whether the key is in the span.
 func (s *keySelector) addKey(table api.TableID, key []byte) bool {
-	if table != s.table || bytes.Compare(key, s.start) < 0 || len(s.end) > 0 && bytes.Compare(key, s.end) >= 0 {
+	if table != s.table || bytes.Compare(key, s.start) < 0 || (len(s.end) > 0 && bytes.Compare(key, s.end) >= 0) {
 		return false
 	}
 	if s.keys = append(s.keys, key); len(s.keys) >= 2*s.limit {

@@ -68,7 +68,7 @@ func (s *Sequencer) mergeRange(r *prefetchedRequest, table api.TableID) (page []
 	var previousKey []byte
 	for size := 0; len(stored)+len(written) > 0; {
 		row, isPresent := api.Row{}, false
-		if len(written) == 0 || len(stored) > 0 && selector.compareKeys(stored[0].Key, written[0]) <= 0 {
+		if len(written) == 0 || (len(stored) > 0 && selector.compareKeys(stored[0].Key, written[0]) <= 0) {
 			row, isPresent, stored = stored[0], true, stored[1:]
 		}
 		if len(written) > 0 && (!isPresent || bytes.Equal(row.Key, written[0])) {
@@ -79,7 +79,7 @@ func (s *Sequencer) mergeRange(r *prefetchedRequest, table api.TableID) (page []
 				row.ExpiresAt = link.write.ExpiresAt
 			}
 		}
-		if isPresent && (len(page) == r.Limit || size >= api.MaxRangeBytes) || isTruncated && len(written) == 0 {
+		if (isPresent && (len(page) == r.Limit || size >= api.MaxRangeBytes)) || (isTruncated && len(written) == 0) {
 			if r.Reverse {
 				return page, previousKey
 			}

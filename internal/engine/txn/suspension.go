@@ -101,7 +101,7 @@ func (s *Sequencer) checkSuspension(writeScope *commit.Scope) *api.Error {
 	if s.suspendedBytes.GetAccount(s.caller.User).HasCapacity(0) {
 		return nil
 	}
-	if s.waitsForSuspended() || writeScope != nil && s.tracker.IsLagging(writeScope) {
+	if s.waitsForSuspended() || (writeScope != nil && s.tracker.IsLagging(writeScope)) {
 		return errSuspendedFull
 	}
 	return nil

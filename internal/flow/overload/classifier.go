@@ -30,7 +30,7 @@ func (c *Controller) NewClassifier() Classifier {
 // ObserveRequest follows a request, with which pendingCount are unanswered.
 func (c *Classifier) ObserveRequest(pendingCount int32) {
 	c.requestCount = min(c.requestCount+1, minBatchCount)
-	c.IsOpenLoop = c.IsOpenLoop || c.isSuspect && pendingCount > 1
+	c.IsOpenLoop = c.IsOpenLoop || (c.isSuspect && pendingCount > 1)
 	c.maxPendingCount = max(c.maxPendingCount, pendingCount)
 }
 

@@ -221,7 +221,7 @@ func (a Access) Execute(ctx context.Context, request *api.Request, idText []byte
 // compressed yet.
 func (a Access) prepareRequest(request *api.Request, idText []byte) error {
 	namesRequest := request.Kind == api.KindOutcome || request.Kind == api.KindCancel
-	if len(idText) > api.MaxRequestIDBytes || len(idText) == 0 && namesRequest {
+	if len(idText) > api.MaxRequestIDBytes || (len(idText) == 0 && namesRequest) {
 		return fmt.Errorf("request ID has %d bytes; the limit is 1 to %d", len(idText), api.MaxRequestIDBytes)
 	}
 	if err := checkOperations(request.Operations, len(idText) > 0); err != nil {

@@ -117,7 +117,7 @@ func (c *connection) IsCongested() bool {
 	if c.pipeline.isFirstReady() {
 		unsentBytes += c.chargedBytes.Load()
 	}
-	return unsentBytes > maxBacklogBytes || unsentBytes > 0 && c.server.outputBytes.Load() > c.server.getOutputBudget()/2
+	return unsentBytes > maxBacklogBytes || (unsentBytes > 0 && c.server.outputBytes.Load() > c.server.getOutputBudget()/2)
 }
 
 // ReserveOutput charges a read's reply of another protocol to the output budget, until release is called.

@@ -30,7 +30,7 @@ func (p *pipeline) isFirstUnanswered(cmd *command) bool {
 // pipeline yet. A reply that exists cannot be refused any more, so the connection closes if it is the one to give way.
 func (cmd *command) chargeIfBlocked(replyBytes int, followsCall bool) {
 	c := cmd.connection
-	if c.server.config.Upstream == nil || !followsCall && !c.pipeline.isFirstUnanswered(cmd) {
+	if c.server.config.Upstream == nil || (!followsCall && !c.pipeline.isFirstUnanswered(cmd)) {
 		return
 	}
 	size := int64(commandOverheadBytes+cap(cmd.storage)+replyBytes) - cmd.chargedBytes

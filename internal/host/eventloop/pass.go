@@ -154,7 +154,7 @@ func (l *Loop) takeEvents() {
 
 func (l *Loop) setAlarm(deadline, now host.Time) {
 	alarmAt := l.owner.alarmAt
-	if alarmAt == deadline || now+minKeptDelay <= alarmAt && alarmAt < deadline {
+	if alarmAt == deadline || (now+minKeptDelay <= alarmAt && alarmAt < deadline) {
 		return
 	}
 	l.owner.alarmAt = deadline

@@ -207,7 +207,7 @@ func (h *Handler) logOperation(c *call, name string, err error) {
 	}
 	failure, isAPIError := errors.AsType[*api.Error](err)
 	switch {
-	case err == nil && !slices.Contains(listOperations, name) || isAPIError && failure.Code == api.CodeUnknown:
+	case (err == nil && !slices.Contains(listOperations, name)) || (isAPIError && failure.Code == api.CodeUnknown):
 		h.logger.Info(message, listAttributes(maxChangeLogLength)...)
 		c.recordAction(name, detail, err)
 	case isAPIError && failure.Code == api.CodeNoPerm:

@@ -53,7 +53,7 @@ func (c *call) declareLost(node api.DeclareLostArgument) (api.LossDeclaration, e
 		return !slices.Contains(fence.Awaited, node.Name)
 	})
 	declaration := api.LossDeclaration{Fences: fences, Awaited: c.GetAwaited().Contains(member.ID)}
-	if !node.Confirm || len(fences) == 0 && !declaration.Awaited {
+	if !node.Confirm || (len(fences) == 0 && !declaration.Awaited) {
 		return declaration, nil
 	}
 	_, err := c.commitCommand(node.Name, metadata.Command{DeclareLost: node.Name})

@@ -137,7 +137,7 @@ func (c *call) prepareUser(definition userArgument) (user *metadata.User, err er
 func (c *call) checkTableSpelling(userName, table string) error {
 	state := c.GetState()
 	user := state.FindUser(userName)
-	if state.FindTable(table) != nil || user != nil && user.Rights[table] != "" {
+	if state.FindTable(table) != nil || (user != nil && user.Rights[table] != "") {
 		return nil
 	}
 	for _, existing := range state.ListClientTables() {

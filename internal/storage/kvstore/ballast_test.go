@@ -48,7 +48,7 @@ func TestOpenWaitsForSpaceUntilCanceled(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		var failureCount atomic.Int32
 		options := newTestOptions(errorfs.Wrap(createClosedStore(t), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if operation.Kind != errorfs.OpFileWrite || failureCount.Add(1) > 3 && !shouldCancel {
+			if operation.Kind != errorfs.OpFileWrite || (failureCount.Add(1) > 3 && !shouldCancel) {
 				return nil
 			}
 			if failureCount.Load() == 3 && shouldCancel {

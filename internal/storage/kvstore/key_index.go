@@ -38,7 +38,7 @@ func (t indexTable) findSlot(source *arena, hash uint64, key []byte) (*uint64, r
 	tag := hash & indexTagMask
 	for i := scaleHash(tag, len(t)); ; i = (i + 1) & (len(t) - 1) {
 		slot := atomic.LoadUint64(&t[i])
-		if slot == 0 || slot&indexTagMask == tag && bytes.Equal(source.getKey(record(slot)), key) {
+		if slot == 0 || (slot&indexTagMask == tag && bytes.Equal(source.getKey(record(slot)), key)) {
 			return &t[i], record(slot)
 		}
 	}

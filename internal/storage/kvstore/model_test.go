@@ -78,7 +78,7 @@ func (m *model) applyEntry(logged loggedEntry) {
 		}
 	}
 	maps.DeleteFunc(m.rows, func(key modelKey, value storedvalue.Value) bool {
-		return m.isDropped(key.table) || !value.Found && !slices.Contains(m.catalog.Fenced, key.table)
+		return m.isDropped(key.table) || (!value.Found && !slices.Contains(m.catalog.Fenced, key.table))
 	})
 }
 

@@ -52,7 +52,7 @@ func (p *rangePage) addRow(rowKey, data []byte) error {
 		return err
 	}
 	rowBytes := len(key) + storedvalue.GetSize(value.Data)
-	isFull := len(p.rows) >= p.query.Limit || p.query.StopBytes > 0 && p.byteCount > p.query.StopBytes
+	isFull := len(p.rows) >= p.query.Limit || (p.query.StopBytes > 0 && p.byteCount > p.query.StopBytes)
 	if p.query.StopBytes > 0 && len(p.rows) >= p.query.Limit-p.query.SpareCount {
 		isFull = isFull || p.byteCount+rowBytes > p.query.StopBytes
 	}

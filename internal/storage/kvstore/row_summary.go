@@ -76,7 +76,7 @@ func reduceValue(value *storedvalue.Value, size int, options storedvalue.ReadOpt
 	switch {
 	case options.CounterOnly && !options.VersionOnly:
 		value.Data = appendCounter(nil, value.Data)
-	case options.VersionOnly || options.MaxValueBytes > 0 && size > options.MaxValueBytes:
+	case options.VersionOnly || (options.MaxValueBytes > 0 && size > options.MaxValueBytes):
 		value.Data = nil
 	default:
 		return false

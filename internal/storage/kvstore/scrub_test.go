@@ -104,7 +104,7 @@ func TestFlippedVersionIsDamageOrHasNoEffect(t *testing.T) {
 				if err == nil {
 					err = errors.Join(s.Scrub(allowRead), verifyRows(s, testValueBytes), s.Close())
 				}
-				require.True(t, err == nil || marker != "OPTIONS" && errors.Is(err, storage.ErrCorrupt),
+				require.True(t, err == nil || (marker != "OPTIONS" && errors.Is(err, storage.ErrCorrupt)),
 					"bit %d: %v", bit, err)
 			}
 		})

@@ -90,7 +90,7 @@ func (d *directory) inspectSegment(sequence uint64, successor *segment) (recordR
 	switch {
 	case errors.Is(err, storage.ErrCorrupt):
 		return nil, true, nil
-	case err != nil || successor != nil && sequence > successor.previousSequence:
+	case err != nil || (successor != nil && sequence > successor.previousSequence):
 		return nil, false, err
 	}
 	var end *api.Position

@@ -118,7 +118,7 @@ func TestReadsRunDuringAppendAndTrim(t *testing.T) {
 				if err != nil {
 					return err
 				}
-				if first < count && len(frames) == 0 || !areSameFrames(expected[first:][:len(frames)], frames) {
+				if (first < count && len(frames) == 0) || !areSameFrames(expected[first:][:len(frames)], frames) {
 					return fmt.Errorf("wrong frames at index %d", expected[first].FirstIndex)
 				}
 			}
@@ -256,7 +256,7 @@ func TestDamageIsDetectedOrHasNoEffect(t *testing.T) {
 				image := fixture.fs.CrashClone(vfs.CrashCloneCfg{})
 				flipTwoBits(t, image, path, block+offset)
 				isDetected := fixture.detectDamage(t, image)
-				isInUse := block <= blockBytes && offset < recordHeaderBytes || path == fixture.paths[0] && block+offset == blockBytes+60
+				isInUse := (block <= blockBytes && offset < recordHeaderBytes) || (path == fixture.paths[0] && block+offset == blockBytes+60)
 				require.True(t, isDetected || !isInUse, "offset %d of %s", block+offset, path)
 			}
 		}

@@ -112,7 +112,7 @@ func TestRepairKeepsWhatIsIntactAndAdmitsWhatIsLost(t *testing.T) {
 			// Only the disk stamp can notice that the tail or an orphan log was deleted.
 			_, statErr := image.Stat(path)
 			if !isIntact || len(orphans) < len(fixture.orphans) {
-				require.True(t, plan.StartsIncarnation || statErr != nil && (path == tailPath || path == orphanPath))
+				require.True(t, plan.StartsIncarnation || (statErr != nil && (path == tailPath || path == orphanPath)))
 			}
 			if path != orphanPath {
 				require.Len(t, orphans, len(fixture.orphans))

@@ -164,7 +164,7 @@ func (d *directory) scanSegment(source *segment, index uint64, visit func(*logen
 			if isLast && frame.Last() != source.last {
 				return fmt.Errorf("%w: %s has a frame that ends at %s, expected %s", storage.ErrLogCorrupt, source.path, frame.Last(), source.last)
 			}
-			if frame.LastIndex >= index && !visit(frame) || isLast {
+			if (frame.LastIndex >= index && !visit(frame)) || isLast {
 				return nil
 			}
 		}

@@ -21,7 +21,7 @@ func (l *Log) recoverTornEpoch(markedEpochs []uint64, unused []*segment) error {
 	tail := l.getTail()
 	epoch := max(tail.last.Epoch, 1)
 	isTorn, err := l.hasTornAppend(unused)
-	if err != nil || !isTorn || l.tornEpoch != 0 && l.tornEpoch <= epoch {
+	if err != nil || !isTorn || (l.tornEpoch != 0 && l.tornEpoch <= epoch) {
 		return err
 	}
 	l.tornEpoch = epoch
@@ -67,7 +67,7 @@ func (l *Log) hasTornRecord(file *segment, offset int64) (bool, error) {
 	header := slices.Clone(record[:recordHeaderBytes])
 	setPrecedingPosition(header, tail.last)
 	restored, isValid := parseRecordHeader(header, file.salt, offset)
-	if file.hasDiscardedRecord || isValid && restored.payloadBytes > 0 {
+	if file.hasDiscardedRecord || (isValid && restored.payloadBytes > 0) {
 		return true, nil
 	}
 	// The other signs have no salt. After a truncation, which leaves an empty tail, they also match a removed

@@ -48,7 +48,7 @@ func (w *fileWriter) copyFrames(find segmentFinder, index, endIndex uint64) {
 		var frames []logentry.Frame
 		frames, w.err = w.log.readFrames(find, index, copyBytes)
 		frames = slices.DeleteFunc(frames, func(frame logentry.Frame) bool {
-			return w.epoch != 0 && frame.Epoch != w.epoch || frame.LastIndex >= endIndex
+			return (w.epoch != 0 && frame.Epoch != w.epoch) || frame.LastIndex >= endIndex
 		})
 		if len(frames) == 0 {
 			return
