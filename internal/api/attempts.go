@@ -42,7 +42,8 @@ func (e *Error) ExplainToResender(idText []byte) *Error {
 // NewRefusedAttemptError returns the UNKNOWN for an attempt that cause has stopped before any lookup of its ID.
 func NewRefusedAttemptError(idText []byte, cause *Error) *Error {
 	err := FormatUnknown(idText, refusedAttemptPrefix+cause.Error())
-	err.Reason, err.Attempt = cause.Reason, cause
+	err.Reason = cause.Reason
+	err.Attempt = cause
 	return err
 }
 

@@ -27,7 +27,8 @@ const NowPosition = "$"
 
 // SetStart parses a position or NowPosition.
 func (r *ChangesRequest) SetStart(text string) (err error) {
-	r.After, r.StartsNow = Position{}, text == NowPosition
+	r.After = Position{}
+	r.StartsNow = text == NowPosition
 	if !r.StartsNow {
 		r.After, err = ParsePosition(text)
 	}

@@ -157,7 +157,8 @@ func ParseError(text string) *Error {
 	err := &Error{Message: text}
 	prefix, message, _ := strings.Cut(text, " ")
 	if code, isKnown := parseCode(prefix); isKnown {
-		err.Code, err.Message = code, message
+		err.Code = code
+		err.Message = message
 	}
 	var attemptText string
 	for field := range strings.FieldsSeq(fields) {

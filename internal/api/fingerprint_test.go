@@ -22,13 +22,16 @@ func TestFingerprintCoversEveryField(t *testing.T) {
 		"table":     func(o []Operation) { o[0].Table = []byte("u") },
 		"key":       func(o []Operation) { o[0].Key = []byte("other") },
 		"value":     func(o []Operation) { o[0].Value = nil },
-		"boundary":  func(o []Operation) { o[0].Key, o[0].Value = []byte("keyv"), []byte("alue") },
-		"epoch":     func(o []Operation) { o[0].Version.Epoch++ },
-		"index":     func(o []Operation) { o[0].Version.Index++ },
-		"delta":     func(o []Operation) { o[1].Delta++ },
-		"min":       func(o []Operation) { o[1].Min++ },
-		"max":       func(o []Operation) { o[1].Max++ },
-		"order":     func(o []Operation) { o[0], o[1] = o[1], o[0] },
+		"boundary": func(o []Operation) {
+			o[0].Key = []byte("keyv")
+			o[0].Value = []byte("alue")
+		},
+		"epoch": func(o []Operation) { o[0].Version.Epoch++ },
+		"index": func(o []Operation) { o[0].Version.Index++ },
+		"delta": func(o []Operation) { o[1].Delta++ },
+		"min":   func(o []Operation) { o[1].Min++ },
+		"max":   func(o []Operation) { o[1].Max++ },
+		"order": func(o []Operation) { o[0], o[1] = o[1], o[0] },
 	} {
 		operations := newOperations()
 		change(operations)

@@ -109,7 +109,8 @@ func (c *RouterCommand) loadTLS() (loaded tlsreload.Credentials, err error) {
 	if now := time.Now(); now.Before(pair.Leaf.NotBefore) || now.After(pair.Leaf.NotAfter) {
 		return loaded, fmt.Errorf("TLS certificate %s is valid only from %v to %v", c.Certificate, pair.Leaf.NotBefore, pair.Leaf.NotAfter)
 	}
-	loaded.Config.Certificates, loaded.ExpiresAt = []tls.Certificate{pair}, pair.Leaf.NotAfter
+	loaded.Config.Certificates = []tls.Certificate{pair}
+	loaded.ExpiresAt = pair.Leaf.NotAfter
 	// The certificate may have another authority than the nodes', which this process does not know.
 	if chains, err := pair.Leaf.Verify(x509.VerifyOptions{Roots: loaded.Config.RootCAs}); err == nil {
 		loaded.ExpiresAt = tlsreload.FindExpiry(chains)

@@ -106,7 +106,8 @@ func (n *localNode) isBarred(node api.NodeID, incarnation uint64) bool {
 }
 
 func (n *localNode) setMembership(membership metadata.Membership) {
-	n.membership, n.quorum = membership, membership.GetQuorumMembers()
+	n.membership = membership
+	n.quorum = membership.GetQuorumMembers()
 	n.members = metadata.SelectMembers(membership.Members, func(*metadata.Member) bool { return true })
 	if n.config.OnMembership != nil {
 		n.config.OnMembership(membership)

@@ -116,14 +116,17 @@ func (g *raftGroup) buildRecord(sequence uint64) (record raftRecord, err error) 
 func (g *raftGroup) appendToLog(m *raftpb.Message) error {
 	log := g.log
 	if m.Term != nil {
-		log.term, log.vote, g.isDirty = m.GetTerm(), m.GetVote(), true
+		log.term = m.GetTerm()
+		log.vote = m.GetVote()
+		g.isDirty = true
 	}
 	if snapshot := m.GetSnapshot(); snapshot != nil {
 		replicated, err := decodeSnapshot(snapshot.GetData())
 		if err = errors.Join(err, log.ApplySnapshot(snapshot)); err != nil {
 			return err
 		}
-		log.appliedIndex, log.appliedTerm = snapshot.GetMetadata().GetIndex(), snapshot.GetMetadata().GetTerm()
+		log.appliedIndex = snapshot.GetMetadata().GetIndex()
+		log.appliedTerm = snapshot.GetMetadata().GetTerm()
 		log.encoded = snapshot.GetData()
 		g.isDirty = true
 		g.host.CountEvent("control_snapshot_installed")
@@ -151,7 +154,9 @@ func (g *raftGroup) applyEntries(entries []*raftpb.Entry) error {
 			return fmt.Errorf("apply control entry %d: %w", entry.GetIndex(), err)
 		}
 		if !g.isDeleted {
-			log.appliedIndex, log.appliedTerm, g.isDirty = entry.GetIndex(), entry.GetTerm(), true
+			log.appliedIndex = entry.GetIndex()
+			log.appliedTerm = entry.GetTerm()
+			g.isDirty = true
 		}
 	}
 	return nil

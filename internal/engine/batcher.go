@@ -59,7 +59,9 @@ type batcher struct {
 
 // startFraming makes the first frame abort and suspend the inherited entries at those indexes.
 func (b *batcher) startFraming(aborted, suspended []uint64) {
-	b.isStarted, b.aborted, b.suspended = true, aborted, suspended
+	b.isStarted = true
+	b.aborted = aborted
+	b.suspended = suspended
 }
 
 // Append implements txn.Appender.
@@ -69,7 +71,8 @@ func (b *batcher) Append(logEntry *logentry.Entry) uint64 {
 	if logEntry.Kind != logentry.KindNoop {
 		b.effectiveIndex = b.lastIndex
 	}
-	if b.entryBytes += logEntry.EstimateSize(); b.entryBytes >= b.options.MaxBatchBytes && b.isStarted {
+	b.entryBytes += logEntry.EstimateSize()
+	if b.entryBytes >= b.options.MaxBatchBytes && b.isStarted {
 		b.cutFrame(b.host.Now())
 	}
 	return b.lastIndex
@@ -146,7 +149,8 @@ func (b *batcher) announceCommit(now host.Time) (deadline host.Time) {
 		return deadline
 	}
 	b.log.AnnounceCommit(b.epoch, b.commitIndex, b.replicas)
-	b.publishedAt, b.publishedIndex = now, b.commitIndex
+	b.publishedAt = now
+	b.publishedIndex = b.commitIndex
 	return b.framedAt + probeInterval
 }
 
@@ -166,12 +170,17 @@ func (b *batcher) cutFrame(now host.Time) {
 	if b.effectiveIndex >= header.FirstIndex {
 		b.publishIndex = b.lastIndex
 	}
-	b.entries, b.entryBytes, b.aborted = make([]*logentry.Entry, 0, len(entries)+len(entries)/2), 0, nil
-	b.suspended, b.decided = nil, nil
+	b.entries = make([]*logentry.Entry, 0, len(entries)+len(entries)/2)
+	b.entryBytes = 0
+	b.aborted = nil
+	b.suspended = nil
+	b.decided = nil
 	b.framedAt = now
-	b.publishedAt, b.publishedIndex = now, b.commitIndex
+	b.publishedAt = now
+	b.publishedIndex = b.commitIndex
 	if b.sampledIndex == 0 {
-		b.sampledIndex, b.sampledAt = b.lastIndex, now
+		b.sampledIndex = b.lastIndex
+		b.sampledAt = now
 	}
 	b.unreplicated.Add(b.lastIndex, size)
 	b.states.ObserveAppend(now, b.lastIndex, size)

@@ -150,7 +150,8 @@ func (l *benchmarkLeader) ConfirmEpoch() {
 func (l *benchmarkLeader) ProposeAsLeader(command metadata.LeaderCommand) {
 	state := *l.view.State
 	state.Version++
-	state.Grants, state.GrantSequence = command.SetGrants.Grants, command.SetGrants.Sequence
+	state.Grants = command.SetGrants.Grants
+	state.GrantSequence = command.SetGrants.Sequence
 	l.view.State = &state
 	l.ConfirmEpoch()
 }
@@ -216,20 +217,27 @@ func (g *bookingGenerator) drawRequest() api.Request {
 	put := api.Operation{Table: eventsTable, Key: formatKey("event", g.zipf.Uint64()), Value: g.value}
 	switch choice := g.random.IntN(130); {
 	case choice < 30:
-		request.Kind, request.ReplyByteLimit = api.KindGet, 16<<10
+		request.Kind = api.KindGet
+		request.ReplyByteLimit = 16 << 10
 		request.Table, request.Key = bookingsTable, formatKey("old", g.zipf.Uint64())
 		return request
 	case choice < 60:
-		put.Table, put.Key, put.Condition = bookingsTable, formatKey("new", g.random.Uint64()), api.IfAbsent
+		put.Table = bookingsTable
+		put.Key = formatKey("new", g.random.Uint64())
+		put.Condition = api.IfAbsent
 		request.Operations = []api.Operation{{
 			Kind: api.OpAdd, Table: sailingsTable, Key: formatKey("sailing", g.zipf.Uint64()%10_000),
 			Delta: -1, Max: math.MaxInt64,
 		}}
 	case choice < 80:
-		put.Table, put.Key, put.Condition = bookingsTable, formatKey("old", g.random.Uint64()), api.IfAbsent
+		put.Table = bookingsTable
+		put.Key = formatKey("old", g.random.Uint64())
+		put.Condition = api.IfAbsent
 	}
 	request.Operations = append(request.Operations, put)
-	request.Scope, request.Origin, request.Fingerprint = []byte("strict"), 1, g.random.Uint64()
+	request.Scope = []byte("strict")
+	request.Origin = 1
+	request.Fingerprint = g.random.Uint64()
 	binary.LittleEndian.PutUint64(request.ID[:], g.random.Uint64())
 	binary.LittleEndian.PutUint64(request.ID[8:], g.random.Uint64())
 	return request

@@ -116,7 +116,8 @@ func (e *Engine) AbortRevocable() {
 // SetView follows the control plane.
 func (e *Engine) SetView(view metadata.View) {
 	previous := e.view.State
-	e.view, e.log.LastDictionary = view, uint64(view.State.LastDictionary)
+	e.view = view
+	e.log.LastDictionary = uint64(view.State.LastDictionary)
 	e.transfer.SetLastDictionary(e.log.LastDictionary)
 	e.transfer.SetFollowers(view.State.GetReplicas().Without(view.Self).Without(view.State.Leader))
 	e.updateAccessVersion(previous, view.State)

@@ -47,7 +47,9 @@ func newLeaderFixture(t *testing.T) *leaderFixture {
 	l.sequencer = txn.NewSequencer(f, opened, nil, f, l.tracker, monitor.New(monitor.Options{}, f.Time, replicastate.NewTracker(f.Time, 1)), 1<<20)
 	l.sequencer.SetState(state, nil)
 	l.expirer = txn.NewExpirer(l.sequencer)
-	e.leader, f.leader, f.entries = l, l, nil
+	e.leader = l
+	f.leader = l
+	f.entries = nil
 	return f
 }
 

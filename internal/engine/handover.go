@@ -94,7 +94,8 @@ func (l *leader) advanceHandover(now host.Time) bool {
 			return false
 		}
 		l.tracker.AbortRevocable(now)
-		h.isLastStage, h.deadline = true, now+drainTimeout
+		h.isLastStage = true
+		h.deadline = now + drainTimeout
 		l.engine.host.Logger().Info("stopped sequencing", "epoch", l.engine.view.State.Epoch)
 	}
 	return l.isDrained() || now >= h.deadline

@@ -94,9 +94,11 @@ func (e *Engine) startLeading(now host.Time, inheritance *commit.Inheritance) {
 	l.progress = replication.NewProgress(e.log, l.replicas)
 	l.grants = commit.NewGrants(e.host, config.Link, state.Epoch, l.startIndex)
 	l.tracker = commit.NewTracker(e.host, l.grants, &l.progress.Durable, &l.progress.Applied, l.batcher.appendAbort)
-	l.tracker.LogDecision, l.tracker.Telemetry = l.batcher.appendDecision, config.Telemetry
+	l.tracker.LogDecision = l.batcher.appendDecision
+	l.tracker.Telemetry = config.Telemetry
 	l.sequencer = txn.NewSequencer(e.host, config.Store, config.Log, l.batcher, l.tracker, l.monitor, config.Options.MaxOverlayBytes)
-	l.issuer.SpareRate, l.issuer.MinBatchInterval = config.Options.SpareRate, config.Options.MinBatchInterval
+	l.issuer.SpareRate = config.Options.SpareRate
+	l.issuer.MinBatchInterval = config.Options.MinBatchInterval
 	l.sequencer.Administer = l.administer
 	l.sequencer.ReadLoad.DetectDiskRead = config.DetectDiskRead
 	l.expirer = txn.NewExpirer(l.sequencer)
@@ -110,7 +112,8 @@ func (e *Engine) startLeading(now host.Time, inheritance *commit.Inheritance) {
 }
 
 func (l *leader) setState(now host.Time, state *metadata.State) {
-	l.tracker.Nodes, l.tracker.Leader = state.GetReplicas(), state.Leader
+	l.tracker.Nodes = state.GetReplicas()
+	l.tracker.Leader = state.Leader
 	l.batcher.replicas = l.tracker.Nodes.Without(state.Leader)
 	l.progress.SetState(now, state)
 	l.engine.config.Telemetry.SetState(state)

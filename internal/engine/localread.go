@@ -38,7 +38,8 @@ func (e *Engine) advanceLocalReads(now host.Time) (deadline host.Time) {
 	waiting := e.localReads
 	e.localReads = nil
 	waiting = slices.DeleteFunc(waiting, func(read localRead) bool { return e.startLocalRead(now, read) })
-	if e.localReads = append(waiting, e.localReads...); len(e.localReads) == 0 {
+	e.localReads = append(waiting, e.localReads...)
+	if len(e.localReads) == 0 {
 		return math.MaxInt64
 	}
 	return e.localReads[0].deadline
@@ -61,7 +62,8 @@ func (e *Engine) startLocalRead(now host.Time, read localRead) bool {
 		isRecent = e.freshness.IsWithin(now, request.MaxStaleness)
 	} else if !isFenced && isSurviving(state, request.Position) && state.History.Contains(e.log.Applied) {
 		// Two positions of one history lie in one log, so their indexes are comparable.
-		if isRecent = request.Position.Index <= e.log.Applied.Index; !isRecent && now < read.deadline {
+		isRecent = request.Position.Index <= e.log.Applied.Index
+		if !isRecent && now < read.deadline {
 			return false
 		}
 	}
@@ -78,7 +80,8 @@ func (e *Engine) startLocalRead(now host.Time, read localRead) bool {
 		_, addedAfter := findIntent(store, table, request)
 		isUndecided = hasIntent || addedAfter != addedBefore
 		if response.RequiredByteLimit == 0 {
-			response.InDoubt, response.UnixMillis = isFenced || store.IsFenced(table), unixMillis
+			response.InDoubt = isFenced || store.IsFenced(table)
+			response.UnixMillis = unixMillis
 		}
 		return err
 	}, func() {

@@ -32,7 +32,8 @@ type indexWatch struct {
 
 func (w *indexWatch) checkStall(now host.Time, index uint64) (isStalled bool) {
 	if w.changedAt == 0 || w.index != index {
-		w.index, w.changedAt = index, now
+		w.index = index
+		w.changedAt = now
 	}
 	return now-w.changedAt > majorityStallTimeout
 }

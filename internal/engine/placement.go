@@ -110,7 +110,9 @@ func (p *placement) updateSentScopes(now host.Time, state *metadata.State, sent 
 // reportReplicas fills the fields of report that describe the replicas. A node that does not lead knows none of them.
 func (e *Engine) reportReplicas(report *metadata.LogReport) {
 	if e.leader == nil {
-		report.SlowNodes, report.LaggingNodes, report.UnsettledNodes = 0, 0, ^api.NodeSet(0)
+		report.SlowNodes = 0
+		report.LaggingNodes = 0
+		report.UnsettledNodes = ^api.NodeSet(0)
 		report.FasterStores = 0
 		return
 	}

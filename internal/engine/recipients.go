@@ -59,7 +59,8 @@ func (set *recipientSet) setState(state *metadata.State) {
 	for _, r := range set.proposed {
 		r.isRecorded = true
 	}
-	set.proposal, set.proposed = nil, nil
+	set.proposal = nil
+	set.proposed = nil
 }
 
 // findRecipient returns the recipient that stands for the gateway of s. It adds one if there is none.
@@ -77,7 +78,9 @@ func (set *recipientSet) findRecipient(s *stream, state *metadata.State) *recipi
 	r := set.byID[gateway.GatewayID]
 	if r == nil {
 		r = &recipient{Gateway: gateway}
-		set.byID[r.GatewayID], set.list, set.isChanged = r, append(set.list, r), true
+		set.byID[r.GatewayID] = r
+		set.list = append(set.list, r)
+		set.isChanged = true
 	}
 	return r
 }
@@ -97,8 +100,10 @@ func (set *recipientSet) advance(now host.Time, safeIndex uint64) {
 	}
 	if set.proposal == nil && set.isChanged {
 		set.sequence++
-		set.proposal, set.proposed = &metadata.SetGateways{Sequence: set.sequence}, slices.Clone(set.list)
-		set.isChanged, set.retryAt = false, 0
+		set.proposal = &metadata.SetGateways{Sequence: set.sequence}
+		set.proposed = slices.Clone(set.list)
+		set.isChanged = false
+		set.retryAt = 0
 		for _, r := range set.list {
 			set.proposal.Gateways = append(set.proposal.Gateways, r.Gateway)
 		}
@@ -116,7 +121,8 @@ func (l *leader) holdUnrecorded(now host.Time, s *stream, hasLease bool) {
 	if len(held.responses) == 0 {
 		held.heldAt = now
 	} else if hasLease {
-		s.reply.Responses, held.responses = append(s.reply.Responses, held.responses...), held.responses[:0]
+		s.reply.Responses = append(s.reply.Responses, held.responses...)
+		held.responses = held.responses[:0]
 	}
 	var lastIndex uint64
 	if s.weakIndex > safeIndex && l.grants.NeedsTableGrant() {
@@ -131,7 +137,8 @@ func (l *leader) holdUnrecorded(now host.Time, s *stream, hasLease bool) {
 		return
 	}
 	r := l.recipients.findRecipient(s, l.engine.view.State)
-	r.lastIndex, r.neededAt = max(r.lastIndex, lastIndex), now
+	r.lastIndex = max(r.lastIndex, lastIndex)
+	r.neededAt = now
 	if r.isRecorded {
 		return
 	}

@@ -60,7 +60,8 @@ func summarizeRequests(requests []api.Request) (summary requestSummary) {
 	for i := range requests {
 		request := &requests[i]
 		summary.isUnordered = summary.isUnordered || request.Tag <= summary.lastTag
-		summary.firstTag, summary.lastTag = requests[0].Tag, request.Tag
+		summary.firstTag = requests[0].Tag
+		summary.lastTag = request.Tag
 		summary.hasRead = summary.hasRead || request.Kind.IsRead()
 		for j := range request.Operations {
 			summary.hasTTL = summary.hasTTL || request.Operations[j].TTLSeconds != 0

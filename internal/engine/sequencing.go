@@ -65,8 +65,10 @@ func (l *leader) advanceSnapshots(now host.Time) (deadline host.Time) {
 func (s *stream) sequence(now host.Time, sequencer *txn.Sequencer, view *metadata.View, operationBudget *int) {
 	for s.openCount < s.batches.Len() && s.batches.At(s.openCount).StateVersion <= view.State.Version {
 		batch := s.batches.At(s.openCount)
-		batch.opened, batch.prepared = sequencer.OpenBatch(batch.Requests, batch.prepared), nil
-		batch.opened.DeferralCount, batch.opened.Known = batch.DeferralCount, batch.Known
+		batch.opened = sequencer.OpenBatch(batch.Requests, batch.prepared)
+		batch.prepared = nil
+		batch.opened.Known = batch.Known
+		batch.opened.DeferralCount = batch.DeferralCount
 		s.openCount++
 	}
 	s.advanceReads(sequencer)
@@ -89,7 +91,8 @@ func (s *stream) advanceReads(sequencer *txn.Sequencer) {
 	s.reading = slices.DeleteFunc(s.reading, func(batch *txn.Batch) bool { return !batch.IsReading() })
 	for s.prefetchedCount < s.openCount && len(s.reading) < maxReadingBatches*sequencer.Hints.CountReadingNodes() {
 		batch := s.batches.At(s.prefetchedCount).opened
-		if sequencer.Prefetch(batch); batch.IsReading() {
+		sequencer.Prefetch(batch)
+		if batch.IsReading() {
 			s.reading = append(s.reading, batch)
 		}
 		s.prefetchedCount++

@@ -102,7 +102,8 @@ func (e *Engine) receiveAge(from api.NodeID, run uint64, reply *replication.AgeR
 		case read.arrivedAt >= reply.SentAt:
 			return false
 		case replication.IsAgeWithin(reply.Age, read.request.MaxStaleness):
-			s.answeredAt, s.peer = max(s.answeredAt, reply.SentAt), api.NodeSet(0).With(from)
+			s.answeredAt = max(s.answeredAt, reply.SentAt)
+			s.peer = api.NodeSet(0).With(from)
 			s.roundTrip = e.host.Now() - reply.SentAt
 			return e.startLocalRead(read.arrivedAt, read.localRead)
 		case from == e.view.State.Leader:

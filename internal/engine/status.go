@@ -37,7 +37,8 @@ func (e *Engine) GetLeaderStatus() *api.LeaderStatus {
 		return nil
 	}
 	now, state := e.host.Now(), e.view.State
-	status.Events, status.Awaited = slices.Clone(l.reports.events), map[uint64]api.NodeSet{}
+	status.Events = slices.Clone(l.reports.events)
+	status.Awaited = map[uint64]api.NodeSet{}
 	for i := range state.Fences {
 		status.Awaited[state.Fences[i].Epoch] = l.merger.GetAwaited(&state.Fences[i])
 	}
@@ -125,7 +126,8 @@ func (l *leader) administer(caller commit.Caller, request *api.Request) *api.Err
 		if err != nil {
 			return api.Errorf(api.CodeErr, "encode the leader's status: %v", err)
 		}
-		r.encodedStatus, r.encodedUntil = status, now+largeStatusLifetime
+		r.encodedStatus = status
+		r.encodedUntil = now + largeStatusLifetime
 	}
 	caller.Respond().Value = r.encodedStatus
 	return nil

@@ -161,10 +161,12 @@ func (s *stream) flush(now host.Time, h host.Host, unixMillis int64) {
 		s.reply.Sequence++
 		s.flushedAt = now
 		s.reply.Credits = s.credits.TakeCredits()
-		s.reply.Responses, rest = rest[:count], rest[count:]
+		s.reply.Responses = rest[:count]
+		rest = rest[count:]
 		s.reply.Runs = s.timeline.AppendRuns(s.reply.Runs[:0], s.reply.Responses, h.Now())
 		h.Send(s.node, host.ChannelReply, forward.EncodeReplies(&s.reply))
 	}
 	clear(responses)
-	s.reply.Responses, s.hasDelayedResponses = responses[:0], false
+	s.reply.Responses = responses[:0]
+	s.hasDelayedResponses = false
 }

@@ -27,7 +27,8 @@ func newStreamFixture(t *testing.T) *streamFixture {
 	slowRange := api.Request{Tag: 2, Session: slowSession, Kind: api.KindRange, Table: []byte("t"), Limit: 1}
 	f.acceptBatch(0, newPut(1, 1, "before"), slowRange, newPut(3, 0, "after"))
 	require.Len(t, f.jobs, 1)
-	f.slowJob, f.jobs = f.jobs[0], nil
+	f.slowJob = f.jobs[0]
+	f.jobs = nil
 	return f
 }
 

@@ -86,7 +86,8 @@ func (g *Gateway) sendCall(call *Call, now host.Time) {
 	if call.firstSentAt == 0 {
 		call.firstContact = g.contact
 		// No client learns a generated ID before the call completes, so no other node has sent it.
-		if call.firstSentAt = now; call.idSerial != 0 {
+		call.firstSentAt = now
+		if call.idSerial != 0 {
 			call.Request.FirstEpoch = g.view.State.Epoch
 			g.addSince(&call.Request)
 		}
@@ -105,7 +106,8 @@ func (g *Gateway) sendCall(call *Call, now host.Time) {
 		call.session.number = cmp.Or(call.session.number, g.lastTag+1)
 		call.Request.Session = call.session.number
 	}
-	call.Trace.BatchedAt, call.Trace.Batch = now, g.batchTimes
+	call.Trace.BatchedAt = now
+	call.Trace.Batch = g.batchTimes
 	g.addToBatch(&call.Request, call.getWeight(), now)
 	g.stream.inFlight[call.Request.Tag] = call
 	if call.isRead() {
@@ -118,7 +120,8 @@ func (g *Gateway) addToBatch(request *api.Request, weight int, now host.Time) {
 	g.lastTag++
 	request.Tag = g.lastTag
 	g.batch = append(g.batch, *request)
-	if g.batchWeight += weight; g.batchWeight >= maxBatchBytes {
+	g.batchWeight += weight
+	if g.batchWeight >= maxBatchBytes {
 		g.flushBatch(now)
 	}
 }
@@ -134,7 +137,8 @@ func (g *Gateway) flushBatch(now host.Time) {
 	g.stream.unsequencedBytes += g.batchWeight
 	g.stream.unsettled.PushBack(tagRange{g.stream.sentSequence, g.batch[0].Tag, g.lastTag})
 	clear(g.batch)
-	g.batch, g.batchWeight = g.batch[:0], 0
+	g.batch = g.batch[:0]
+	g.batchWeight = 0
 }
 
 func (g *Gateway) sendThroughHost(batch *forward.RequestBatch) {

@@ -38,7 +38,8 @@ func BenchmarkWrite(b *testing.B) {
 				f.receivedSequence += uint64(len(f.host.TakeSent()))
 				for i := range calls {
 					index++
-					responses[i].Tag, responses[i].Receipt.Position = calls[i].Request.Tag, api.Position{Epoch: 1, Index: index}
+					responses[i].Tag = calls[i].Request.Tag
+					responses[i].Receipt.Position = api.Position{Epoch: 1, Index: index}
 				}
 				f.contact = forward.Contact{Position: api.Position{Epoch: 1, Index: index}}
 				f.contact.SafeIndex = index - safeLag

@@ -19,7 +19,8 @@ func (g *Gateway) GetContact() api.Position { return g.getContact() }
 // SetArrivalContact makes Submit stamp the call with contact, the result of GetContact at the call's arrival. A caller
 // that holds calls before Submit must use it for each of them: the contact advances meanwhile without a gap.
 func (c *Call) SetArrivalContact(contact api.Position) {
-	c.arrivalContact, c.hasArrivalContact = contact, true
+	c.arrivalContact = contact
+	c.hasArrivalContact = true
 }
 
 func (g *Gateway) stampContact(call *Call) {
@@ -43,6 +44,8 @@ func (g *Gateway) updateContact(batch *forward.ReplyBatch) {
 			g.onContactGap()
 		}
 	}
-	g.contact, s.contactSequence = batch.Contact.Position, s.sentSequence
-	g.hasContact, g.staleIndex = true, batch.Contact.StaleIndex
+	g.contact = batch.Contact.Position
+	s.contactSequence = s.sentSequence
+	g.hasContact = true
+	g.staleIndex = batch.Contact.StaleIndex
 }

@@ -58,7 +58,8 @@ func (g *Gateway) advanceEpochCheck(now host.Time) (deadline host.Time) {
 		check.membershipVersion = state.MembershipVersion
 		clear(check.answeredTags[:])
 	}
-	check.queriedAt, check.queriedTag = now, g.lastTag
+	check.queriedAt = now
+	check.queriedTag = g.lastTag
 	query := forward.EncodeEpochCheck(&forward.EpochCheck{
 		Stream: g.stream.id, Epoch: state.Epoch, MembershipVersion: state.MembershipVersion, LastTag: g.lastTag,
 	})
@@ -79,7 +80,8 @@ func AnswerEpochQuery(view *metadata.View, query forward.EpochCheck) []byte {
 	if state.FindIncarnation(metadata.MemberIncarnation{Node: view.Self, Incarnation: view.Incarnation}) == nil {
 		return nil
 	}
-	query.IsAnswer, query.Node = true, view.Self
+	query.IsAnswer = true
+	query.Node = view.Self
 	return forward.EncodeEpochCheck(&query)
 }
 

@@ -81,7 +81,8 @@ func (f *fixture) receiveRequests() (requests []api.Request) {
 			require.Equal(f.t, f.state.Epoch, batch.Epoch)
 			if batch.Stream != f.reply.Stream {
 				require.Greater(f.t, batch.Stream.Number, f.reply.Stream.Number)
-				f.reply, f.receivedSequence = forward.ReplyBatch{Stream: batch.Stream}, 0
+				f.reply = forward.ReplyBatch{Stream: batch.Stream}
+				f.receivedSequence = 0
 			}
 			if batch.Sequence != f.receivedSequence+1 {
 				f.deliverBatch(forward.ReplyBatch{Stream: batch.Stream, Reset: true})
@@ -105,7 +106,8 @@ func (f *fixture) deliverBatch(batch forward.ReplyBatch) {
 
 func (f *fixture) sendResponses(responses ...api.Response) {
 	f.reply.Sequence++
-	f.reply.Responses, f.reply.Contact = responses, f.contact
+	f.reply.Responses = responses
+	f.reply.Contact = f.contact
 	if !f.holding {
 		f.reply.Sequenced = f.receivedSequence
 	}

@@ -178,12 +178,15 @@ func New(config Config) *Gateway {
 	g.queues.bySession, g.local.queues.bySession = map[*Session]*bulkQueue{}, map[*Session]*bulkQueue{}
 	ownMemory := NewMemory(options.MaxBytes)
 	ownMemory.retained.Limit = cmp.Or(config.Options.MaxRetainedBytes, DefaultMaxRetainedBytes)
-	g.memory, g.decodeValue = cmp.Or(config.Memory, ownMemory), config.DecodeValue
-	g.getContact, g.addsSince = config.GetContact, config.AddsSince
+	g.memory = cmp.Or(config.Memory, ownMemory)
+	g.decodeValue = config.DecodeValue
+	g.getContact = config.GetContact
+	g.addsSince = config.AddsSince
 	if g.getContact == nil {
 		g.getContact = func() api.Position { return g.contact }
 	}
-	g.ids, g.onContactGap = newIDGenerator(config.IDKey), config.OnContactGap
+	g.ids = newIDGenerator(config.IDKey)
+	g.onContactGap = config.OnContactGap
 	g.batchTimes = new(stages.Batch)
 	g.getArrivalTime = config.GetArrivalTime
 	if g.getArrivalTime == nil {
@@ -216,7 +219,9 @@ func (g *Gateway) SetView(view metadata.View) {
 
 // Submit starts call. call.Done runs exactly once, inside the machine, possibly before Submit returns.
 func (g *Gateway) Submit(call *Call) {
-	call.Request.Session, call.Request.ReplyByteLimit, call.Request.FirstEpoch = 0, 0, 0
+	call.Request.Session = 0
+	call.Request.ReplyByteLimit = 0
+	call.Request.FirstEpoch = 0
 	call.progress = progress{
 		size: forward.EstimateRequestSize(&call.Request), workWeight: g.estimateWorkWeight(&call.Request),
 		minByteLimit: g.options.MinReplyByteLimit, queuedAt: g.host.Now(),

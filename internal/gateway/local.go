@@ -56,7 +56,9 @@ func (g *Gateway) startLocalRead(call *Call, now host.Time) {
 	g.local.addWeight(call, 1)
 	// After a timeout the engine may still use the request while the caller reuses the call's buffers.
 	request := call.Request
-	request.Table, request.Key, request.End = bytes.Clone(request.Table), bytes.Clone(request.Key), bytes.Clone(request.End)
+	request.Table = bytes.Clone(request.Table)
+	request.Key = bytes.Clone(request.Key)
+	request.End = bytes.Clone(request.End)
 	g.readLocal(&request, func(response api.Response, served bool) {
 		if read.call == nil {
 			return

@@ -86,7 +86,8 @@ func (w *pipelineWindow) closeBatch(now host.Time) pipelinedCalls {
 func (w *pipelineWindow) releaseBatch(batch *sentBatch, now host.Time) {
 	roundTrip := now - batch.sentAt
 	if batch.pipelined.isSample {
-		w.roundTrip, w.sampledAt = roundTrip, now
+		w.roundTrip = roundTrip
+		w.sampledAt = now
 	}
 	w.roundTrip = min(w.roundTrip, roundTrip)
 	if roundTrip <= 2*w.roundTrip+roundTripTolerance {

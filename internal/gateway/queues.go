@@ -71,7 +71,8 @@ func (q *sendQueues) popNext(fitsLargeWindow, isHeldBack func(*Call) bool, now h
 	for q.bulk.Len() > 0 {
 		queue := q.bulk.Front()
 		call := queue.calls.Front()
-		if call.updateByteLimit(); call.isLarge() && !fitsLargeWindow(call) {
+		call.updateByteLimit()
+		if call.isLarge() && !fitsLargeWindow(call) {
 			break
 		}
 		queue.servedAt = now
@@ -84,7 +85,8 @@ func (q *sendQueues) popNext(fitsLargeWindow, isHeldBack func(*Call) bool, now h
 			q.scheduleQueue(q.bulk.PopFront())
 			continue
 		}
-		if q.popFrom(&queue.calls); call.isLarge() || queue.calls.Len() == 0 {
+		q.popFrom(&queue.calls)
+		if call.isLarge() || queue.calls.Len() == 0 {
 			q.scheduleQueue(q.bulk.PopFront())
 		}
 		return call

@@ -37,7 +37,8 @@ type report struct {
 func (g *Gateway) findAwaitedReport() (awaited *metadata.Gateway) {
 	id := metadata.GatewayID{Node: g.view.Self, Run: g.view.Run}
 	if g.report.router != 0 {
-		id.Node, id.Router = api.NoNode, g.report.router
+		id.Node = api.NoNode
+		id.Router = g.report.router
 	}
 	for _, reporter := range g.view.State.ListReporters() {
 		isAwaited := reporter.GatewayID == id && reporter.Epoch > g.report.endedEpoch
@@ -57,12 +58,15 @@ func (g *Gateway) advanceReport(now host.Time) {
 	reporter := g.findAwaitedReport()
 	if reporter == nil {
 		g.DiscardRetained(g.view.State.Epoch)
-		r.isReviewDue, r.rows = false, nil
+		r.isReviewDue = false
+		r.rows = nil
 		return
 	}
 	g.DiscardRetained(reporter.Epoch)
 	if r.epoch != reporter.Epoch {
-		r.epoch, r.rows, r.hasLastRow = reporter.Epoch, nil, false
+		r.epoch = reporter.Epoch
+		r.rows = nil
+		r.hasLastRow = false
 	}
 	call := &Call{Done: g.finishReportCall}
 	call.Request.Operations = g.selectReportRows(reporter)
@@ -85,7 +89,8 @@ func (g *Gateway) selectReportRows(reporter *metadata.Gateway) []api.Operation {
 		}
 		if count == len(r.rows) {
 			last := api.Operation{Key: reporter.EncodeReportKey(), Value: lostwrite.EncodeIndex(retained.omittedIndex)}
-			r.rows, r.hasLastRow = append(r.rows, last), true
+			r.rows = append(r.rows, last)
+			r.hasLastRow = true
 		}
 		r.rows[count].Table = table
 		size += len(r.rows[count].Value)
@@ -103,7 +108,8 @@ func (g *Gateway) appendReportRows(retained *retainedWrites) {
 	record, err := lostwrite.DecodeRecord(write.record)
 	for i := 0; err == nil && g.decodeValue != nil && i < len(record.Operations); i++ {
 		value, decodeErr := g.decodeValue(record.Operations[i].Value)
-		if record.Operations[i].Value = value; decodeErr != nil {
+		record.Operations[i].Value = value
+		if decodeErr != nil {
 			err = decodeErr
 		}
 	}

@@ -84,7 +84,8 @@ func NewUnknownError(idText []byte, cause string) *api.Error {
 }
 
 func (g *Gateway) completeCall(call *Call, response *api.Response) {
-	call.Response, call.completed = *response, true
+	call.Response = *response
+	call.completed = true
 	g.releaseMemory(call)
 	if call.isRead() {
 		call.observeReply(forward.GetReadSize(response))

@@ -55,7 +55,8 @@ func (g *Gateway) ReleaseSession(session *Session) bool {
 	if session.first != nil || session.unknownStreamNumber > g.confirmedStreamNumber {
 		return false
 	}
-	session.number, session.unknownStreamNumber = 0, 0
+	session.number = 0
+	session.unknownStreamNumber = 0
 	return true
 }
 

@@ -161,11 +161,15 @@ func (g *Gateway) Receive(from api.NodeID, _ host.Channel, payload []byte) {
 
 func (g *Gateway) acceptReplies(batch *forward.ReplyBatch, now host.Time) {
 	s := &g.stream
-	s.confirmed, s.receivedSequence, s.receivedAt, s.silentSince = true, batch.Sequence, now, 0
+	s.confirmed = true
+	s.receivedSequence = batch.Sequence
+	s.receivedAt = now
+	s.silentSince = 0
 	g.updateContact(batch)
 	g.releaseSafeWrites(batch.Contact.SafeIndex)
 	s.known = forward.Known{LastIndex: batch.Contact.Position.Index, UnloggedCount: batch.Contact.UnloggedCount}
-	g.repliedAt, g.confirmedStreamNumber = now, s.id.Number
+	g.repliedAt = now
+	g.confirmedStreamNumber = s.id.Number
 	s.hasInteractiveClients = batch.Contact.HasInteractiveClients
 	g.leaderHealth = LeaderHealth{IsServing: batch.Contact.Position != api.Position{}, WriteOutage: batch.Contact.WriteOutage}
 	for s.unsequenced.Len() > 0 && s.unsequenced.Front().sequence <= batch.Sequenced {
@@ -176,7 +180,8 @@ func (g *Gateway) acceptReplies(batch *forward.ReplyBatch, now host.Time) {
 		s.pipeline.releaseBatch(&sequenced, now)
 	}
 	s.largeWindow.releaseOverdue(batch.Sequenced, now)
-	s.epochCheck.isEnabled, s.epochCheck.unconfirmedTag = batch.Contact.HasParallelReads, batch.UnconfirmedTag
+	s.epochCheck.isEnabled = batch.Contact.HasParallelReads
+	s.epochCheck.unconfirmedTag = batch.UnconfirmedTag
 	g.releaseConfirmedReads(now)
 	runs, arrivedAt := stages.RunCursor{Runs: batch.Runs}, g.getArrivalTime()
 	for i := range batch.Responses {

@@ -12,7 +12,8 @@ import (
 
 func newScopedPut(user string, number int) api.Request {
 	request := newPut(user, 1)
-	request.User, request.Scope = user, fmt.Appendf(nil, "ALL CLUSTER ABORT ON (timeout=%dms)", 1000+number)
+	request.User = user
+	request.Scope = fmt.Appendf(nil, "ALL CLUSTER ABORT ON (timeout=%dms)", 1000+number)
 	return request
 }
 

@@ -28,7 +28,8 @@ func (n *testNode) restartWithWallOffset(offset time.Duration, whileStopped func
 	stopNodes(n)
 	whileStopped()
 	directory := n.t.TempDir()
-	n.options.FaultFile, logPath = filepath.Join(directory, "faults"), filepath.Join(directory, "log")
+	n.options.FaultFile = filepath.Join(directory, "faults")
+	logPath = filepath.Join(directory, "log")
 	faults := node.Faults{Clock: eventloop.ClockFaults{WallOffset: offset}}
 	require.NoError(n.t, os.WriteFile(n.options.FaultFile, []byte(faults.String()), 0o600))
 	log, err := os.Create(logPath)

@@ -42,7 +42,8 @@ func (a *fencedArchive) getNodePath(index int) string {
 }
 
 func (n *testNode) logInAs(user string) *testNode {
-	n.user, n.password = user, "archived"
+	n.user = user
+	n.password = "archived"
 	return n
 }
 
@@ -85,7 +86,8 @@ func TestArchivedFencedClusterOpens(t *testing.T) {
 	nodes, dialAddresses := configureNodes(t, names...), map[string]string{}
 	for i, n := range nodes {
 		dialAddresses[n.member.Name] = n.member.PeerAddress
-		n.options.DataDirectory, n.options.DialAddresses = a.getNodePath(i), dialAddresses
+		n.options.DataDirectory = a.getNodePath(i)
+		n.options.DialAddresses = dialAddresses
 	}
 	startNodes(nodes[1:]...)
 	n := nodes[4].logInAs("application")

@@ -135,7 +135,8 @@ func (n *testNode) checkArchivedContents(expected archiveContents, changeCount i
 	startNodes(n)
 	n.waitForMetric("quorate_ready", 1)
 	require.Regexp(t, "^NOAUTH", n.runCommand("PING").GetText())
-	n.user, n.password = "operator", "archived"
+	n.user = "operator"
+	n.password = "archived"
 
 	for id, position := range expected.Requests {
 		require.Equal(t, position, n.sendCounterTransaction(id, "SCOPE", "archived"))
@@ -203,7 +204,8 @@ func TestWriteArchive(t *testing.T) {
 	startCluster([]*testNode{n})
 	// Request IDs belong to a user, so the user who will resend them sends them.
 	n.requireSuccess("ADMIN", api.AdminUserCreate, `{"name": "operator", "password": "archived", "rights": {"*": "admin"}}`)
-	n.user, n.password = "operator", "archived"
+	n.user = "operator"
+	n.password = "archived"
 	w := archiveWriter{n, archiveContents{Rows: map[string]archivedRow{}, Requests: map[string]string{}}}
 	for number := range 1300 {
 		w.putRow(fmt.Sprint("sample/", number%50), formatDocument(number))

@@ -87,7 +87,8 @@ func (d *discovery) reserveCluster(clusterID string) error {
 	if clusterID != d.reservedID && time.Now().Before(d.reservedUntil) {
 		return fmt.Errorf("another initialization is in progress; retry in %s", reservationDuration)
 	}
-	d.reservedID, d.reservedUntil = clusterID, time.Now().Add(reservationDuration)
+	d.reservedID = clusterID
+	d.reservedUntil = time.Now().Add(reservationDuration)
 	return nil
 }
 
@@ -224,7 +225,8 @@ func (n *node) waitForCluster(ctx context.Context, disk control.Disk) *metadata.
 			return nil
 		case request := <-n.discovery.bootstraps:
 			err := control.Bootstrap(disk, request.state, n.self.Name)
-			if request.result <- err; err == nil {
+			request.result <- err
+			if err == nil {
 				return new(request.state.GetMembership())
 			}
 		case <-nextProbe:
@@ -235,7 +237,8 @@ func (n *node) waitForCluster(ctx context.Context, disk control.Disk) *metadata.
 			}
 			switch {
 			case !isOpen:
-				results, nextProbe = nil, time.After(probeInterval)
+				results = nil
+				nextProbe = time.After(probeInterval)
 			case result.Membership == nil || n.discovery.isReserved():
 			case result.Membership.FindMember(n.self.Name) != nil:
 				return result.Membership
@@ -257,7 +260,8 @@ func (n *node) checkMembership(ctx context.Context, offerMembership func(metadat
 		switch other := result.Membership; {
 		case other == nil:
 		case other.ClusterID != own.ClusterID:
-			if foreignCounts[other.ClusterID]++; foreignCounts[other.ClusterID] > len(n.options.Members)/2 {
+			foreignCounts[other.ClusterID]++
+			if foreignCounts[other.ClusterID] > len(n.options.Members)/2 {
 				return fmt.Errorf("%w: %s holds cluster %s, but the other nodes form cluster %s", control.ErrForeignDisk, n.directory.Path, own.ClusterID, other.ClusterID)
 			}
 		case result.ClusterVersion > api.GetRelease().MaxClusterVersion:

@@ -105,7 +105,8 @@ func TestWrongDiskIsRebuilt(t *testing.T) {
 func TestWipedNodeIsRebuiltFromCheckpointAfterTrim(t *testing.T) {
 	nodes := configureNodes(t, "a1", "b1", "c1")
 	for _, n := range nodes {
-		n.options.Engine.Replication.RetainBytes, n.options.Store.FlushInterval = 1, pollInterval
+		n.options.Engine.Replication.RetainBytes = 1
+		n.options.Store.FlushInterval = pollInterval
 	}
 	leader, replica := findRoles(startCluster(nodes))
 	position := leader.writeRows(0, rowCount, "all")

@@ -86,7 +86,8 @@ func startNodes(nodes ...*testNode) {
 	for _, n := range nodes {
 		ctx, cancel := context.WithCancel(context.Background())
 		result, options := make(chan error, 1), n.options
-		n.cancel, n.result = cancel, result
+		n.cancel = cancel
+		n.result = result
 		go func() { result <- node.Run(ctx, options) }()
 	}
 }
@@ -161,7 +162,8 @@ func (n *testNode) waitUntilAllConfirm() {
 // findRoles returns the write leader and one other data node.
 func findRoles(nodes []*testNode) (leader, replica *testNode) {
 	require.Eventually(nodes[0].t, func() bool {
-		leader, replica = nil, nil
+		leader = nil
+		replica = nil
 		for _, n := range nodes {
 			switch n.getMetric("quorate_is_leader") {
 			case 1:

@@ -165,7 +165,8 @@ func (k *historyService) collectTelemetry(ctx context.Context, needsAdvice bool)
 	result, err := callOnLoop(d.instance.ctx, d.instance, d.engineLoop, func(done func(collection)) {
 		done(collection{d.engineLoop.Now(), k.recorder.Take(previous), d.engine.GetReplicaStatus()})
 	})
-	if k.batches = result.batches; err == nil {
+	k.batches = result.batches
+	if err == nil {
 		k.sampler.AddBatches(result.now, result.batches, result.status, needsAdvice)
 	}
 }
@@ -220,7 +221,8 @@ func (k *historyService) exchangeRecords(
 ) (history.Versions, error) {
 	n := k.data.instance.node
 	return k.store.Exchange(versions, func(request *history.Message) (*history.Message, error) {
-		request.ClusterID, request.NeedsAdvice = n.discovery.membership.Load().ClusterID, needsAdvice
+		request.ClusterID = n.discovery.membership.Load().ClusterID
+		request.NeedsAdvice = needsAdvice
 		needsAdvice = false
 		result := n.callMember(ctx, peer, callRequest{History: request})
 		if result.err == nil && result.History == nil {

@@ -127,7 +127,8 @@ func (i *instance) findCluster(ctx context.Context, disk control.Disk, info *con
 	case n.directory.HasData() && origin.ClusterID == "":
 		return nil, errUnknownOrigin
 	case membership == nil:
-		if membership = n.waitForCluster(ctx, disk); membership == nil {
+		membership = n.waitForCluster(ctx, disk)
+		if membership == nil {
 			return nil, nil
 		}
 	}

@@ -68,7 +68,8 @@ func (w sampleWriter) writeFlag(name, help string, isSet bool, labels ...string)
 func (w sampleWriter) writeSample(kind prometheus.ValueType, name, help string, value float64, labels []string) {
 	var labelNames, labelValues []string
 	for i := 0; i < len(labels); i += 2 {
-		labelNames, labelValues = append(labelNames, labels[i]), append(labelValues, labels[i+1])
+		labelNames = append(labelNames, labels[i])
+		labelValues = append(labelValues, labels[i+1])
 	}
 	description := prometheus.NewDesc(name, help, labelNames, nil)
 	sample, err := prometheus.NewConstMetric(description, kind, value, labelValues...)
@@ -191,7 +192,8 @@ func (w sampleWriter) writeDataPlane(d *dataPlane) {
 	ctx, cancel := context.WithTimeout(context.Background(), scrapeTimeout)
 	defer cancel()
 	if status, err := d.getLeaderStatus(ctx); err == nil {
-		if w.writeFlag("quorate_is_leader", "1 on the write leader.", status != nil); status != nil {
+		w.writeFlag("quorate_is_leader", "1 on the write leader.", status != nil)
+		if status != nil {
 			w.writeLeaderStatus(status)
 			w.writeConsumers(ctx, d.feed)
 		}

@@ -58,7 +58,8 @@ type node struct {
 // that a rebuild cannot repair, such as a failed fsync.
 func Run(ctx context.Context, options Options) (err error) {
 	n := &node{options: options, logger: cmp.Or(options.Logger, slog.Default())}
-	if n.self = (metadata.Membership{Members: options.Members}).FindMember(options.Name); n.self == nil {
+	n.self = (metadata.Membership{Members: options.Members}).FindMember(options.Name)
+	if n.self == nil {
 		return fmt.Errorf("the configuration has no node %.64q", options.Name)
 	}
 	if err := CheckPlainText(n.self); err != nil && options.TLS == nil && !options.Insecure {
@@ -70,7 +71,8 @@ func Run(ctx context.Context, options Options) (err error) {
 	defer func() { err = errors.Join(err, n.directory.Close()) }()
 	stopFaults := n.followFaultFile()
 	defer stopFaults()
-	n.metrics, n.discovery.bootstraps = newMetrics(n), make(chan bootstrapRequest)
+	n.metrics = newMetrics(n)
+	n.discovery.bootstraps = make(chan bootstrapRequest)
 	n.isRestart = n.directory.HasData()
 	stopServers, err := n.startServers(ctx)
 	if err != nil {

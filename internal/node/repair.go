@@ -51,7 +51,8 @@ func (n *node) repairFiles(cause error) error {
 		Lineage: origin.Lineage,
 	}
 	if info := findings.Control; info != nil {
-		origin.ClusterID, origin.Name = info.Membership.ClusterID, info.Name
+		origin.ClusterID = info.Membership.ClusterID
+		origin.Name = info.Name
 	}
 	if errors.Is(cause, storage.ErrDiverged) || (origin.ClusterID == "" && n.directory.HasData()) {
 		return n.setEverythingAside(cause)
@@ -131,7 +132,8 @@ func (n *node) readAppliedPosition() (api.Position, error) {
 func (n *node) openStore(minAppliedIndex uint64) (*kvstore.Store, error) {
 	options := n.options.Store
 	options.Budget = &n.ioBudget
-	options.Logger, options.MinAppliedIndex = n.logger, minAppliedIndex
+	options.Logger = n.logger
+	options.MinAppliedIndex = minAppliedIndex
 	return kvstore.Open(datadir.GetStorePath(n.directory.Path), options)
 }
 

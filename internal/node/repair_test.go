@@ -59,7 +59,8 @@ func createFencedImage(t *testing.T) *fencedImage {
 	nodes := configureNodes(t, fencedNames...)
 	for _, n := range nodes {
 		// The orphans must be written within one lease, also on a slow machine.
-		n.options.Control.Lease, n.options.Engine.Replication.RetainBytes = 3*time.Second, 300<<10
+		n.options.Control.Lease = 3 * time.Second
+		n.options.Engine.Replication.RetainBytes = 300 << 10
 		n.options.Store.FlushInterval = 200 * time.Millisecond
 	}
 	leader, _ := findRoles(startCluster(nodes))
@@ -103,7 +104,8 @@ func (image *fencedImage) startSurvivors(t *testing.T) *fencedCluster {
 		directories[name] = copyDirectory(t, directory)
 	}
 	for _, n := range configureNodes(t, fencedNames...) {
-		n.options.DataDirectory, n.options.ScrubPause = directories[n.member.Name], 200*time.Millisecond
+		n.options.DataDirectory = directories[n.member.Name]
+		n.options.ScrubPause = 200 * time.Millisecond
 		if n.member.Name == image.holder {
 			c.holder = n
 			continue
@@ -384,7 +386,8 @@ func TestScrubberRepairsARunningNode(t *testing.T) {
 			t.Parallel()
 			nodes := configureNodes(t, "a1")
 			n := nodes[0]
-			n.options.ScrubPause, n.options.Store.FlushInterval = 100*time.Millisecond, pollInterval
+			n.options.ScrubPause = 100 * time.Millisecond
+			n.options.Store.FlushInterval = pollInterval
 			startCluster(nodes)[0].writeRows(0, rowCount, "all")
 			n.waitForMetric(scrubPasses, n.getMetric(scrubPasses)+2)
 			require.Zero(t, n.getMetric("quorate_scrub_damage_total"))

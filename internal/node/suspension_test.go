@@ -262,7 +262,8 @@ func TestRebuiltOrRepairedReplicaKeepsSuspendedWrite(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			nodes := configureNodes(t, "a1", "b1", "c1", "d1", "e1")
 			for _, n := range nodes {
-				n.options.Engine.Replication.RetainBytes, n.options.Store.FlushInterval = 300<<10, 200*time.Millisecond
+				n.options.Engine.Replication.RetainBytes = 300 << 10
+				n.options.Store.FlushInterval = 200 * time.Millisecond
 			}
 			c := startSuspendingCluster(nodes)
 			position, replies := c.suspendWrite("waiting", waitingScope, "PUT", "bookings", "k", "5")

@@ -58,7 +58,9 @@ func (f *feed) ReadChanges(ctx context.Context, request api.ChangesRequest) (api
 		if err != nil || len(page.Changes) > 0 || blockContext.Err() != nil {
 			return page, err
 		}
-		request.After, request.StartsNow, request.Consumer = page.Next, false, ""
+		request.After = page.Next
+		request.StartsNow = false
+		request.Consumer = ""
 	}
 	key := watchKey{p, request.Table}
 	var joined *watch
@@ -118,7 +120,8 @@ func (f *feed) fetchPage(ctx context.Context, p *pool, request api.ChangesReques
 	search := cursor.Search{After: request.After, Consumer: request.Consumer, Members: f.router.addresses.listMembers()}
 	search.Seeds = f.router.addresses.seeds
 	probe := request
-	probe.Limit, probe.Block = 1, 0
+	probe.Limit = 1
+	probe.Block = 0
 	search.Probe = func(ctx context.Context, address string) error {
 		ctx, turn := fairshare.WithTurn(ctx, f.discardQueue)
 		defer turn.Release()

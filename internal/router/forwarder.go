@@ -95,6 +95,7 @@ func (f *forwarder) GetStats() (busiest gateway.Stats) {
 			busiest = stats
 		}
 	}
-	busiest.QueuedCount, busiest.InFlightCount = queuedCount, inFlightCount
+	busiest.QueuedCount = queuedCount
+	busiest.InFlightCount = inFlightCount
 	return busiest
 }

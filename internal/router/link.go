@@ -61,7 +61,8 @@ func requestLink(ctx context.Context, connection *socket, routerID string) (*buf
 // start serves the link until its context ends. deliver gets the messages that answer no exchange, and returns once it
 // has handled them if mustWait is set.
 func (l *link) start(reader *bufio.Reader, deliver func(group []message, mustWait bool)) {
-	l.wakeup, l.waiters = make(chan struct{}, 1), map[uint64]chan []byte{}
+	l.wakeup = make(chan struct{}, 1)
+	l.waiters = map[uint64]chan []byte{}
 	l.connection.spool.Enable()
 	context.AfterFunc(l.ctx, func() { _ = l.connection.Close() })
 	go func() { l.fail(fmt.Errorf("receive from the node: %w", l.readMessages(reader, deliver))) }()

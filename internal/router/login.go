@@ -246,7 +246,8 @@ func (r *Router) addUserGatewayStates(merged *metadata.State) {
 	}
 	slices.SortFunc(states, func(a, b *metadata.State) int { return cmp.Compare(a.Version, b.Version) })
 	for _, state := range states {
-		merged.Members, merged.RemovedNames = state.Members, state.RemovedNames
+		merged.Members = state.Members
+		merged.RemovedNames = state.RemovedNames
 		merged.Tables = append(merged.Tables, state.Tables...)
 	}
 }

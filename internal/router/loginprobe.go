@@ -51,7 +51,8 @@ func (l *loginProbes) takeNext() *sharedProbe {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	shared := l.next
-	l.next, l.isRunning = nil, shared != nil
+	l.next = nil
+	l.isRunning = shared != nil
 	return shared
 }
 

@@ -172,10 +172,14 @@ func (n *nodeConnection) refreshStatus(ctx context.Context) error {
 }
 
 func (s *nodeStatus) measureLag(previous *nodeStatus) {
-	s.isLagging, s.markIndex, s.markedAt = previous.isLagging, previous.markIndex, previous.markedAt
+	s.markedAt = previous.markedAt
+	s.markIndex = previous.markIndex
+	s.isLagging = previous.isLagging
 	hasReachedMark := s.AppliedIndex+lagEntryCount >= s.markIndex
 	if hasReachedMark || s.receivedAt.Sub(s.markedAt) >= lagTimeout {
-		s.isLagging, s.markIndex, s.markedAt = !hasReachedMark, s.Contact.Index, s.receivedAt
+		s.markedAt = s.receivedAt
+		s.markIndex = s.Contact.Index
+		s.isLagging = !hasReachedMark
 	}
 }
 

@@ -162,7 +162,8 @@ func (l *userGateway) advance() (deadline host.Time) {
 func (l *userGateway) changePath(next *nodeConnection) {
 	l.isMoving = l.isMoving || next != l.path
 	if l.isMoving && (l.path == nil || l.path.ctx.Err() != nil || l.gateway.DrainStream()) {
-		l.path, l.isMoving = next, false
+		l.path = next
+		l.isMoving = false
 		l.gateway.ReopenStream()
 	}
 }
@@ -210,7 +211,8 @@ func (l *userGateway) dialLeader(member *metadata.Member, relayAt host.Time) {
 			p.router.failureLog.Do(func() { p.router.logger.Warn("cannot reach the leader directly", "error", err) })
 		}
 		p.router.loop.Post(func() {
-			dial.node, dial.endedAt = node, l.Now()
+			dial.node = node
+			dial.endedAt = l.Now()
 			if node != nil && l.leader != dial {
 				node.close(errUnneeded)
 			}

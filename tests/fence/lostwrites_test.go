@@ -48,7 +48,9 @@ func (f *lossFixture) commitWrite(writer *client.Client, scope, id string, opera
 func (f *lossFixture) commitLostWrite(writer *client.Client, id string, operations ...client.Operation) client.Position {
 	f.t.Helper()
 	position := f.commitWrite(writer, "async", id, operations...).Position
-	f.ids, f.positions, f.epoch = append(f.ids, id), append(f.positions, position), position.Epoch
+	f.ids = append(f.ids, id)
+	f.positions = append(f.positions, position)
+	f.epoch = position.Epoch
 	return position
 }
 

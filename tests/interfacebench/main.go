@@ -54,7 +54,8 @@ func runMode(
 		return err
 	}
 	if mode == "inputs" {
-		job.executable, job.duration = executable, duration
+		job.executable = executable
+		job.duration = duration
 		return job.runInputs(ctx, directory, selector)
 	}
 	cluster, err := connectTarget(ctx, directory)

@@ -42,7 +42,9 @@ type timingCase struct {
 
 // withOption adds one option to the RESP, HTTP and command line forms.
 func (c timingCase) withOption(words []string, field string, value any, flags string) timingCase {
-	c.command, c.httpBody[field], c.commandLine = append(c.command, words...), value, c.commandLine+" "+flags
+	c.command = append(c.command, words...)
+	c.httpBody[field] = value
+	c.commandLine = c.commandLine + " " + flags
 	return c
 }
 

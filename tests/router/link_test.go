@@ -123,7 +123,8 @@ func TestLinkHasOnlyTheRightsOfItsUser(t *testing.T) {
 	require.Len(t, l.state.Tables, 1)
 	read := api.Request{Kind: api.KindGet, Table: []byte("sailings"), Key: []byte("k"), ReplyByteLimit: 100}
 	staleRead := read
-	staleRead.Consistency, staleRead.MaxStaleness = api.Stale, time.Hour
+	staleRead.Consistency = api.Stale
+	staleRead.MaxStaleness = time.Hour
 	answer, err := l.sendRequest(routerlink.KindLocalRead, staleRead)
 	require.NoError(t, err)
 	require.Empty(t, answer)

@@ -87,7 +87,8 @@ func exportTable(
 		if page.Next == "" {
 			return nil
 		}
-		query.Start, query.Limit = page.Next, chooseRowLimit(page.Rows, query.Limit)
+		query.Start = page.Next
+		query.Limit = chooseRowLimit(page.Rows, query.Limit)
 	}
 }
 

@@ -125,10 +125,13 @@ func DecodeHints(payload []byte) (Hints, error) {
 	hints.Reads = make([]Hint, reader.Count(minHintBytes))
 	for i := range hints.Reads {
 		hint := &hints.Reads[i]
-		hint.HintID, hint.Value.Found = readHintID(reader), reader.Bool()
+		hint.HintID = readHintID(reader)
+		hint.Value.Found = reader.Bool()
 		if hint.Value.Found {
-			hint.VersionOnly, hint.Value.Version = reader.Bool(), reader.Position()
-			hint.Value.ExpiresAt, hint.Value.Data = reader.Int(), reader.Bytes()
+			hint.VersionOnly = reader.Bool()
+			hint.Value.Version = reader.Position()
+			hint.Value.ExpiresAt = reader.Int()
+			hint.Value.Data = reader.Bytes()
 		}
 	}
 	return hints, reader.Err()

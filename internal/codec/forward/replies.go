@@ -133,16 +133,19 @@ func DecodeRepliesInto(payload []byte, scratch []api.Response) (ReplyBatch, erro
 		return ReplyBatch{}, err
 	}
 	batch := ReplyBatch{Stream: stream, Sequence: reader.Uint(), Sequenced: reader.Uint()}
-	batch.Settled, batch.Credits = reader.Uint(), readCredits(reader)
+	batch.Settled = reader.Uint()
+	batch.Credits = readCredits(reader)
 	batch.Contact = Contact{Position: reader.Position(), StaleIndex: reader.Uint(), UnloggedCount: reader.Uint()}
-	batch.Contact.SafeIndex, batch.Contact.WriteOutage = reader.Uint(), string(reader.Bytes())
+	batch.Contact.SafeIndex = reader.Uint()
+	batch.Contact.WriteOutage = string(reader.Bytes())
 	readFlags(reader, &batch)
 	batch.Reset = reader.Bool()
 	batch.Responses = append(scratch[:0], make([]api.Response, reader.Count(minResponseBytes))...)
 	previousRule := ""
 	for i := range batch.Responses {
 		response := &batch.Responses[i]
-		response.Kind, response.Tag = readEnum(reader, api.KindCount-1), reader.Uint()
+		response.Kind = readEnum(reader, api.KindCount-1)
+		response.Tag = reader.Uint()
 		response.NeedsRenewal = reader.Bool()
 		if response.NeedsRenewal {
 			continue
@@ -183,7 +186,8 @@ func appendError(buffer []byte, err *api.Error) []byte {
 
 func readError(reader *wire.Reader) *api.Error {
 	err := &api.Error{Code: readEnum(reader, api.CodeLost), Dependent: reader.Bool(), Message: string(reader.Bytes())}
-	err.Reason, err.IsForAllAttempts = api.ErrorReason(reader.Bytes()), reader.Bool()
+	err.Reason = api.ErrorReason(reader.Bytes())
+	err.IsForAllAttempts = reader.Bool()
 	err.Conflict.Operation = int(min(reader.Uint(), api.MaxOperations))
 	err.Conflict.Reason = readEnum(reader, api.ConflictOverflow)
 	return err
@@ -201,13 +205,18 @@ func appendReceipt(buffer []byte, receipt *api.Receipt, previousRule string) []b
 }
 
 func readReceipt(reader *wire.Reader, receipt *api.Receipt, previousRule string) {
-	receipt.Position, receipt.Rule = reader.Position(), previousRule
+	receipt.Position = reader.Position()
+	receipt.Rule = previousRule
 	if newRule := reader.Bool(); newRule {
 		receipt.Rule = string(reader.Bytes())
 	}
-	receipt.ConfirmedBy, receipt.Results = api.NodeSet(reader.Uint()), wire.ReadList[int64](reader)
-	receipt.Degraded, receipt.AtRisk, receipt.Replayed = reader.Bool(), reader.Bool(), reader.Bool()
-	receipt.Reason, receipt.Leader = readEnum(reader, api.ReasonOperator), api.NodeID(reader.Byte())
+	receipt.ConfirmedBy = api.NodeSet(reader.Uint())
+	receipt.Results = wire.ReadList[int64](reader)
+	receipt.Degraded = reader.Bool()
+	receipt.AtRisk = reader.Bool()
+	receipt.Replayed = reader.Bool()
+	receipt.Reason = readEnum(reader, api.ReasonOperator)
+	receipt.Leader = api.NodeID(reader.Byte())
 }
 
 func appendReadResult(buffer []byte, response *api.Response) []byte {
@@ -224,9 +233,14 @@ func appendReadResult(buffer []byte, response *api.Response) []byte {
 }
 
 func readReadResult(reader *wire.Reader, response *api.Response) {
-	response.Found, response.InDoubt, response.Outcome = reader.Bool(), reader.Bool(), readEnum(reader, api.OutcomeLost)
-	response.Value, response.Version, response.Next = reader.OptionalBytes(), reader.Position(), reader.OptionalBytes()
-	response.ExpiresAt, response.UnixMillis = reader.Int(), reader.Int()
+	response.Found = reader.Bool()
+	response.InDoubt = reader.Bool()
+	response.Outcome = readEnum(reader, api.OutcomeLost)
+	response.Value = reader.OptionalBytes()
+	response.Version = reader.Position()
+	response.Next = reader.OptionalBytes()
+	response.ExpiresAt = reader.Int()
+	response.UnixMillis = reader.Int()
 	response.RequiredByteLimit = remainingReadCount(reader)
 	if count := reader.Count(minRowBytes); count > 0 {
 		response.Rows = make([]api.Row, count)

@@ -97,7 +97,8 @@ var (
 func (b *RequestBatch) Recycle() {
 	requestPool.Put(b.Requests)
 	operationPool.Put(b.operations)
-	b.Requests, b.operations = nil, nil
+	b.Requests = nil
+	b.operations = nil
 }
 
 // DecodeRequests decodes and validates a batch. The result aliases payload.
@@ -107,7 +108,8 @@ func DecodeRequests(payload []byte) (RequestBatch, error) {
 	if err != nil {
 		return RequestBatch{}, err
 	}
-	batch.Requests, batch.operations = requestPool.Get(requestCount), operationPool.Get(operationCount)
+	batch.Requests = requestPool.Get(requestCount)
+	batch.operations = operationPool.Get(operationCount)
 	operations := batch.operations
 	previousUser, previousScope := "", []byte(nil)
 	for i := range batch.Requests {
@@ -149,7 +151,8 @@ func readBatchHeader(reader *wire.Reader) (batch RequestBatch, requestCount, ope
 	batch.ClusterVersion = clusterVersion
 	batch.HasServedInteractive = reader.Bool()
 	batch.Known = Known{LastIndex: reader.Uint(), UnloggedCount: reader.Uint()}
-	operationCount, requestCount = reader.Count(minOperationBytes), reader.Count(minRequestBytes)
+	operationCount = reader.Count(minOperationBytes)
+	requestCount = reader.Count(minRequestBytes)
 	if requestCount > maxRequestCount || operationCount > maxOperationCount {
 		return batch, 0, 0, fmt.Errorf("%w: a batch has %d requests and %d operations; the limits are %d and %d",
 			wire.ErrMalformed, requestCount, operationCount, maxRequestCount, maxOperationCount)
@@ -195,7 +198,9 @@ func appendRequest(buffer []byte, request *api.Request) []byte {
 // readRequest takes the request's operations from the front of unused, and returns the remainder. It keeps
 // request.User if that is the encoded name, which saves an allocation.
 func readRequest(reader *wire.Reader, request *api.Request, unused []api.Operation) []api.Operation {
-	request.Kind, request.Tag, request.Session = api.RequestKind(reader.Byte()), reader.Uint(), reader.Uint()
+	request.Kind = api.RequestKind(reader.Byte())
+	request.Tag = reader.Uint()
+	request.Session = reader.Uint()
 	copy(request.ID[:], reader.Fixed(len(request.ID)))
 	if user := reader.Bytes(); string(user) != request.User {
 		request.User = string(user)
@@ -203,17 +208,25 @@ func readRequest(reader *wire.Reader, request *api.Request, unused []api.Operati
 	request.Scope = reader.OptionalBytes()
 	request.Credential = reader.Uint()
 	if request.Kind.HasIdentity() {
-		request.Fingerprint, request.Since, request.Contact = reader.Fixed64(), reader.Position(), reader.Position()
+		request.Fingerprint = reader.Fixed64()
+		request.Since = reader.Position()
+		request.Contact = reader.Position()
 	}
 	if request.Kind != api.KindWrite {
-		request.Consistency, request.Reverse = api.Consistency(reader.Byte()), reader.Bool()
-		request.Table, request.Key, request.End = reader.OptionalBytes(), reader.OptionalBytes(), reader.OptionalBytes()
-		request.Limit, request.MaxStaleness = int(reader.Int()), time.Duration(reader.Int())
-		request.ReplyByteLimit, request.Position = remainingReadCount(reader), reader.Position()
+		request.Consistency = api.Consistency(reader.Byte())
+		request.Reverse = reader.Bool()
+		request.Table = reader.OptionalBytes()
+		request.Key = reader.OptionalBytes()
+		request.End = reader.OptionalBytes()
+		request.Limit = int(reader.Int())
+		request.MaxStaleness = time.Duration(reader.Int())
+		request.ReplyByteLimit = remainingReadCount(reader)
+		request.Position = reader.Position()
 		readSnapshot(reader, request)
 		return unused
 	}
-	request.FirstEpoch, request.Origin = reader.Uint(), uint32(reader.Uint())
+	request.FirstEpoch = reader.Uint()
+	request.Origin = uint32(reader.Uint())
 	count := reader.Uint()
 	if count > uint64(len(unused)) {
 		reader.Fail()
@@ -245,8 +258,10 @@ func AppendOperation(buffer []byte, operation *api.Operation) []byte {
 
 // ReadOperation is the inverse of AppendOperation.
 func ReadOperation(reader *wire.Reader, operation *api.Operation) {
-	operation.Kind, operation.Condition = api.OperationKind(reader.Byte()), api.Condition(reader.Byte())
-	operation.Table, operation.Key = reader.OptionalBytes(), reader.OptionalBytes()
+	operation.Kind = api.OperationKind(reader.Byte())
+	operation.Condition = api.Condition(reader.Byte())
+	operation.Table = reader.OptionalBytes()
+	operation.Key = reader.OptionalBytes()
 	if operation.HasVersion() {
 		operation.Version = reader.Position()
 	}
@@ -259,7 +274,9 @@ func ReadOperation(reader *wire.Reader, operation *api.Operation) {
 		}
 		operation.TTLSeconds = uint32(seconds)
 	case api.OpAdd:
-		operation.Delta, operation.Min, operation.Max = reader.Int(), reader.Int(), reader.Int()
+		operation.Delta = reader.Int()
+		operation.Min = reader.Int()
+		operation.Max = reader.Int()
 	default:
 	}
 }

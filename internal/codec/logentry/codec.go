@@ -85,7 +85,8 @@ func (d *Decoder) readEntry(reader *wire.Reader, version byte, e *Entry) {
 	case KindCatalog, kindExtendedCatalog:
 		e.Catalog = new(ReadCatalog(reader))
 		if e.Kind == kindExtendedCatalog {
-			e.Kind, e.Catalog.Resubmittable = KindCatalog, wire.ReadList[api.TableID](reader)
+			e.Kind = KindCatalog
+			e.Catalog.Resubmittable = wire.ReadList[api.TableID](reader)
 		}
 		return
 	case KindConflict, KindCancel:
@@ -97,7 +98,8 @@ func (d *Decoder) readEntry(reader *wire.Reader, version byte, e *Entry) {
 	case KindMerged, KindResumed:
 		e.Version = reader.Position()
 	case KindWrite:
-		e.Dependencies, e.WeakRules = wire.ReadList[uint64](reader), wire.ReadList[uint64](reader)
+		e.Dependencies = wire.ReadList[uint64](reader)
+		e.WeakRules = wire.ReadList[uint64](reader)
 		if version == stepsFormatVersion {
 			reader.Bytes() // Its leader acknowledged it without a decision.
 		} else if version > stepsFormatVersion {
@@ -111,15 +113,18 @@ func (d *Decoder) readEntry(reader *wire.Reader, version byte, e *Entry) {
 	}
 	copy(e.ID[:], reader.Fixed(len(e.ID)))
 	if version > firstFormatVersion {
-		e.Fingerprint, e.Origin = reader.Fixed64(), uint32(reader.Uint())
+		e.Fingerprint = reader.Fixed64()
+		e.Origin = uint32(reader.Uint())
 	}
 	e.Results = wire.ReadListInto(reader, &d.results)
 	start := len(d.writes)
 	for range reader.Count(minWriteBytes) {
 		d.writes = append(d.writes, Write{})
 		write := &d.writes[len(d.writes)-1]
-		write.Table, write.Delete = api.TableID(reader.Uint()), reader.Bool()
-		write.Key, write.Value = reader.Bytes(), reader.Bytes()
+		write.Table = api.TableID(reader.Uint())
+		write.Delete = reader.Bool()
+		write.Key = reader.Bytes()
+		write.Value = reader.Bytes()
 		write.ExpiresAt = reader.Int()
 	}
 	e.Writes = slices.Clip(d.writes[start:])

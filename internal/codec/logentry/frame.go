@@ -87,7 +87,8 @@ func ParseFrames(data []byte) ([]Frame, error) {
 		if err != nil {
 			return nil, err
 		}
-		frames, data = append(frames, frame), data[len(frame.Data):]
+		frames = append(frames, frame)
+		data = data[len(frame.Data):]
 	}
 	return frames, nil
 }
@@ -156,8 +157,10 @@ func (d *Decoder) Decode(frame *Frame) ([]Entry, error) {
 	}
 	count := int(frame.LastIndex-frame.FirstIndex) + 1
 	reader, version := wire.NewReader(body), frame.Data[prefixBytes]
-	d.entries, d.writes = slices.Grow(d.entries[:0], count)[:count], d.writes[:0]
-	d.results, d.users = d.results[:0], d.users[:0]
+	d.entries = slices.Grow(d.entries[:0], count)[:count]
+	d.writes = d.writes[:0]
+	d.results = d.results[:0]
+	d.users = d.users[:0]
 	for i := range d.entries {
 		d.readEntry(reader, version, &d.entries[i])
 	}

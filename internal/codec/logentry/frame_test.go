@@ -50,7 +50,8 @@ func TestFramesRoundTrip(t *testing.T) {
 		frame := EncodeFrame(sampleHeader, sampleEntries, compression)
 		require.Equal(t, api.Position{Epoch: 3, Index: 1049}, frame.Last())
 		require.Equal(t, compression != CompressionNone, len(frame.Data) < len(sampleWrites[0].Value))
-		expected, data = append(expected, frame), append(data, frame.Data...)
+		expected = append(expected, frame)
+		data = append(data, frame.Data...)
 	}
 	frames, err := ParseFrames(data)
 	require.NoError(t, err)

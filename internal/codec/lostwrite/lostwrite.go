@@ -69,8 +69,11 @@ func DecodeRecord(data []byte) (record Record, err error) {
 	reader := wire.NewReader(data)
 	record.UnixMillis = reader.Int()
 	copy(record.ID[:], reader.Fixed(len(record.ID)))
-	record.IDText, record.IsGenerated, record.Fingerprint = reader.OptionalBytes(), reader.Bool(), reader.Fixed64()
-	record.Scope, record.Rule = reader.OptionalBytes(), string(reader.Bytes())
+	record.IDText = reader.OptionalBytes()
+	record.IsGenerated = reader.Bool()
+	record.Fingerprint = reader.Fixed64()
+	record.Scope = reader.OptionalBytes()
+	record.Rule = string(reader.Bytes())
 	record.Operations = make([]api.Operation, min(reader.Count(minOperationBytes), api.MaxOperations))
 	for i := range record.Operations {
 		forward.ReadOperation(reader, &record.Operations[i])
@@ -116,7 +119,8 @@ func (a *Assembler) AddChunk(suffix, value []byte) []byte {
 	}
 	hash, number := suffix[:suffixBytes-1], suffix[suffixBytes-1]
 	if number == 0 || !bytes.Equal(hash, a.hash) || len(a.data) > maxRecordBytes {
-		a.hash, a.data = hash, nil
+		a.hash = hash
+		a.data = nil
 	}
 	a.data = append(a.data, value[1:]...)
 	if xxh3.Hash(a.data) != binary.BigEndian.Uint64(hash) {

@@ -36,7 +36,8 @@ func (p *Parser) parseInline(input []byte, limits Limits, arguments [][]byte) ([
 		if len(rest) > 0 && len(rest) == len(line)-size {
 			return arguments[:0], 0, newProtocolError("expected a space after a closing quote")
 		}
-		arguments, line = append(arguments, word), rest
+		arguments = append(arguments, word)
+		line = rest
 	}
 	if len(arguments) > limits.MaxArguments {
 		return arguments[:0], 0, newArgumentCountError(len(arguments), limits)
@@ -48,7 +49,8 @@ func (p *Parser) parseInline(input []byte, limits Limits, arguments [][]byte) ([
 func parseWord(line []byte) (word []byte, size int, err error) {
 	quote := line[0]
 	if quote != '"' && quote != '\'' {
-		if size = bytes.IndexAny(line, inlineSeparators); size < 0 {
+		size = bytes.IndexAny(line, inlineSeparators)
+		if size < 0 {
 			size = len(line)
 		}
 		return line[:size:size], size, nil

@@ -56,10 +56,12 @@ func (p *Parser) Parse(input []byte, limits Limits, scratch [][]byte) (arguments
 	for ; remaining > 0; remaining-- {
 		argument, next, err := parseBulk(input, offset, limits.MaxCommandBytes)
 		if next == 0 {
-			p.offset, p.remaining = offset, remaining
+			p.offset = offset
+			p.remaining = remaining
 			return arguments[:0], 0, err
 		}
-		arguments, offset = append(arguments, argument), next
+		arguments = append(arguments, argument)
+		offset = next
 	}
 	if resumed {
 		// The buffer may have moved since the earlier arguments were seen, so collect them again.

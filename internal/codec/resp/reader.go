@@ -45,9 +45,12 @@ func (r *Reader) Buffered() int { return r.source.Buffered() }
 // reply is a Value of TypeError, not an error. After an error the stream is unusable.
 func (r *Reader) ReadValue() (Value, error) {
 	if r.hasLargeArenas() {
-		r.data, r.elements = nil, nil
+		r.data = nil
+		r.elements = nil
 	}
-	r.data, r.elements, r.earlierBytes = r.data[:0], r.elements[:0], 0
+	r.data = r.data[:0]
+	r.elements = r.elements[:0]
+	r.earlierBytes = 0
 	var value Value
 	if err := r.readInto(&value, 0); err != nil {
 		return Value{}, err
@@ -64,7 +67,8 @@ func (r *Reader) hasLargeArenas() bool {
 func (r *Reader) ReadOwnedValue() (Value, error) {
 	value, err := r.ReadValue()
 	if r.hasLargeArenas() {
-		r.data, r.elements = nil, nil
+		r.data = nil
+		r.elements = nil
 		return value, err
 	}
 	return value.Clone(), err
@@ -125,7 +129,8 @@ func (r *Reader) readBody(value *Value, marker byte, lengthText []byte, depth in
 		value.Bytes, err = r.readBulk(length)
 		return err
 	case marker == '%':
-		value.Type, length = TypeMap, 2*length
+		value.Type = TypeMap
+		length = 2 * length
 	default:
 		value.Type = TypeArray
 	}
@@ -170,7 +175,9 @@ func (r *Reader) allocateBytes(size int64) ([]byte, error) {
 			return make([]byte, size), nil
 		}
 		r.earlierBytes += start
-		r.data, start, end = make([]byte, 0, maxRetainedBytes), 0, int(size)
+		r.data = make([]byte, 0, maxRetainedBytes)
+		start = 0
+		end = int(size)
 	}
 	r.data = extendArena(r.data, end)
 	return r.data[start:end:end], nil

@@ -20,7 +20,8 @@ func parseStream(input string, fragmentBytes int) (commands [][]string, err erro
 		if err != nil || (size == 0 && end == len(input)) {
 			return commands, err
 		}
-		if start += size; size == 0 {
+		start += size
+		if size == 0 {
 			end = min(end+fragmentBytes, len(input))
 		}
 		var command []string

@@ -188,7 +188,8 @@ type RunCursor struct {
 // Next returns the stages of the next response, which are zero if no run covers it.
 func (c *RunCursor) Next() LeaderMicros {
 	for len(c.Runs) > 0 && c.usedCount >= c.Runs[0].ResponseCount {
-		c.Runs, c.usedCount = c.Runs[1:], 0
+		c.Runs = c.Runs[1:]
+		c.usedCount = 0
 	}
 	if len(c.Runs) == 0 {
 		return LeaderMicros{}

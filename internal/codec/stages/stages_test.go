@@ -156,7 +156,8 @@ func BenchmarkWrite(b *testing.B) {
 	requests, responses := make([]api.Request, batchLength), make([]api.Response, batchLength)
 	for tag := uint64(0); tag < uint64(b.N); tag += batchLength {
 		for i := range requests {
-			requests[i].Tag, responses[i].Tag = tag+uint64(i)+1, tag+uint64(i)+1
+			requests[i].Tag = tag + uint64(i) + 1
+			responses[i].Tag = tag + uint64(i) + 1
 		}
 		now := readClock(batchClockCount)
 		timeline.AddBatch(tag, requests, now, now)

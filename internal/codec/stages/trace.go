@@ -28,7 +28,8 @@ type Batch struct {
 // SetReply records the leader's reply. It must run on the gateway's loop.
 func (t *Trace) SetReply(arrivedAt host.Time, leader LeaderMicros) {
 	t.SentAt = t.Batch.SentAt
-	t.RepliedAt, t.Leader = arrivedAt, leader
+	t.RepliedAt = arrivedAt
+	t.Leader = leader
 }
 
 // ComputeDurations returns the stages of a request whose reply was encoded at encodedAt. They add up to the time since

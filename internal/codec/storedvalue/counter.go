@@ -12,7 +12,8 @@ const maxCounterDigits = 19
 func ParseCounter(stored []byte) (counter int64, isCounter bool) {
 	sign, digits := "", stored
 	if len(stored) > 0 && (stored[0] == '-' || stored[0] == '+') {
-		sign, digits = string(stored[:1]), stored[1:]
+		sign = string(stored[:1])
+		digits = stored[1:]
 	}
 	for len(digits) > maxCounterDigits && digits[0] == '0' {
 		digits = digits[1:]

@@ -38,7 +38,8 @@ func newDictionary(data []byte) (*dictionary, error) {
 		if _, err := zstd.InspectDictionary(data); err != nil {
 			return nil, fmt.Errorf("invalid compression dictionary: %w", err)
 		}
-		encoderOptions, decoderOptions = append(encoderOptions, zstd.WithEncoderDict(data)), append(decoderOptions, zstd.WithDecoderDicts(data))
+		encoderOptions = append(encoderOptions, zstd.WithEncoderDict(data))
+		decoderOptions = append(decoderOptions, zstd.WithDecoderDicts(data))
 	}
 	// The constructors fail only on invalid options.
 	d := new(dictionary)

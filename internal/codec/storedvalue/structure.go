@@ -61,7 +61,8 @@ func splitStructure(document string) (fragments []string) {
 		dataStart, dataEnd := match[0], match[1]
 		isString, isField := match[2] >= 0, match[4] >= 0
 		if isString {
-			dataStart, dataEnd = match[2], match[3]
+			dataStart = match[2]
+			dataEnd = match[3]
 		}
 		data := document[dataStart:dataEnd]
 		if data == "" || (!isString && data == "null") || (isField && isGenericField(data)) {

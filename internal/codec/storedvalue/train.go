@@ -50,8 +50,10 @@ func (c *Codec) countValue(t table) bool {
 func (s *sampler) add(value []byte) (samples [][]byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.samples = append(s.samples, bytes.Clone(value[:min(len(value), maxSampleBytes)])); len(s.samples) == sampleCount {
-		samples, s.samples = s.samples, nil
+	s.samples = append(s.samples, bytes.Clone(value[:min(len(value), maxSampleBytes)]))
+	if len(s.samples) == sampleCount {
+		samples = s.samples
+		s.samples = nil
 	}
 	return samples
 }
@@ -108,7 +110,8 @@ func trainDictionary(id uint32, isStructure bool, samples [][]byte, current *dic
 		if decoded, err := candidate.decode(nil, stored); err != nil || !bytes.Equal(decoded, value) {
 			return nil, errors.Join(errors.New("the dictionary does not reproduce a sample"), err)
 		}
-		currentBytes, candidateBytes = currentBytes+len(current.encode(nil, value)), candidateBytes+len(stored)
+		currentBytes = currentBytes + len(current.encode(nil, value))
+		candidateBytes = candidateBytes + len(stored)
 	}
 	if 100*candidateBytes > (100-minGainPercent)*currentBytes {
 		return nil, fmt.Errorf("the dictionary reduces %d stored bytes only to %d", currentBytes, candidateBytes)

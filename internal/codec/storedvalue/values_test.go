@@ -57,7 +57,8 @@ func TestTrainedDictionaryIsUsedAfterActivationDelay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		state := &metadata.State{Tables: []metadata.Table{{ID: 1, Name: "t"}}}
 		writer := NewCodec(func(command metadata.Command) error {
-			state.LastDictionary, state.Tables[0].Dictionaries = 1, []metadata.Dictionary{command.AddDictionary.Dictionary}
+			state.Tables[0].Dictionaries = []metadata.Dictionary{command.AddDictionary.Dictionary}
+			state.LastDictionary = 1
 			return nil
 		})
 		writer.SetState(state)

@@ -33,7 +33,9 @@ func (p *Period) ComputeAdvice(timeout time.Duration, targetShare float64) api.S
 		point := p.getOutcome(candidate).computePoint(candidate)
 		result.Curve = append(result.Curve, point)
 		if result.TimeoutMillis == nil && point.StrictShare >= targetShare {
-			result.TimeoutMillis, result.StrictShare, result.P99Millis = &point.TimeoutMillis, &point.StrictShare, &point.P99Millis
+			result.TimeoutMillis = &point.TimeoutMillis
+			result.StrictShare = &point.StrictShare
+			result.P99Millis = &point.P99Millis
 		}
 	}
 	current := p.Outcomes[timeout]

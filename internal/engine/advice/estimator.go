@@ -67,7 +67,8 @@ func (e *Estimator) AddBatch(batch *telemetry.Batch) {
 	if batch.IsFirst {
 		e.EndEpoch()
 	}
-	e.state, e.replicas = batch.State, batch.State.GetReplicas()
+	e.state = batch.State
+	e.replicas = batch.State.GetReplicas()
 	if len(batch.Observations) == 0 {
 		return
 	}
@@ -91,7 +92,8 @@ func (e *Estimator) EndEpoch() {
 	for key := range e.scopes {
 		e.removeScope(key)
 	}
-	e.monitor, e.pass = nil, pass{}
+	e.monitor = nil
+	e.pass = pass{}
 }
 
 func (e *Estimator) addObservation(o *telemetry.Observation) {
@@ -109,9 +111,11 @@ func (e *Estimator) addObservation(o *telemetry.Observation) {
 			e.peakLags[o.Node] = max(e.peakLags[o.Node], lag)
 		}
 		e.states.ObserveConfirm(o.Time, o.Node, o.Index)
-		e.pass.Durable[o.Node], e.pass.hasChanges = o.Index, true
+		e.pass.Durable[o.Node] = o.Index
+		e.pass.hasChanges = true
 	case telemetry.KindApplied:
-		e.pass.Applied[o.Node], e.pass.hasChanges = o.Index, true
+		e.pass.Applied[o.Node] = o.Index
+		e.pass.hasChanges = true
 	case telemetry.KindPassEnd:
 		e.endPass(o.Time, host.Time(o.Index))
 	}
@@ -119,7 +123,8 @@ func (e *Estimator) addObservation(o *telemetry.Observation) {
 
 func (e *Estimator) endPass(now, deadline host.Time) {
 	p := &e.pass
-	p.now, p.dueAt = now, min(p.dueAt, now)
+	p.now = now
+	p.dueAt = min(p.dueAt, now)
 	isUpdateDue := now-e.updatedAt >= monitorInterval
 	if isUpdateDue {
 		e.updatedAt = now
@@ -129,9 +134,11 @@ func (e *Estimator) endPass(now, deadline host.Time) {
 		for _, s := range e.scopes {
 			s.advance(p)
 		}
-		p.previousDurable, p.previousApplied = p.Durable, p.Applied
+		p.previousDurable = p.Durable
+		p.previousApplied = p.Applied
 	}
-	p.dueAt, p.hasChanges = deadline, false
+	p.dueAt = deadline
+	p.hasChanges = false
 }
 
 func (e *Estimator) updateMonitor(now host.Time) {

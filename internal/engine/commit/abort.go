@@ -88,7 +88,8 @@ func (t *Tracker) abortExpired(cause abortCause) {
 func (r *abortRecord) add(transactions []*Transaction) {
 	for _, transaction := range transactions {
 		if transaction.State == Pending {
-			transaction.State, transaction.AbortRecord = Aborted, &r.Transaction
+			transaction.AbortRecord = &r.Transaction
+			transaction.State = Aborted
 			r.aborted = append(r.aborted, transaction)
 		}
 	}

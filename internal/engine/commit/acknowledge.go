@@ -67,7 +67,8 @@ func (t *Tracker) tryAnswer(transaction *Transaction) bool {
 }
 
 func (t *Tracker) recordMetStep(transaction *Transaction, step int, index uint64) {
-	transaction.isDue, transaction.metStep = true, uint8(step)
+	transaction.isDue = true
+	transaction.metStep = uint8(step)
 	transaction.confirmedBy = t.listConfirmers(index, transaction.waitQueue.scope.steps[step].Rule)
 }
 

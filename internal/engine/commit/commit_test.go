@@ -96,7 +96,9 @@ func (f *fixture) advance(elapsed time.Duration) {
 
 func (f *fixture) commitProposal() {
 	require.NotNil(f.t, f.proposal)
-	f.state.Grants, f.state.GrantSequence, f.proposal = f.proposal.Grants, f.proposal.Sequence, nil
+	f.state.Grants = f.proposal.Grants
+	f.state.GrantSequence = f.proposal.Sequence
+	f.proposal = nil
 	f.grants.SetState(&f.state)
 	f.advance(0)
 }

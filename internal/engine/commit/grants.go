@@ -65,7 +65,9 @@ func NewGrants(h host.Host, link metadata.Link, epoch, startIndex uint64) *Grant
 // SetState records which grants have committed.
 func (g *Grants) SetState(state *metadata.State) {
 	g.base = newLogGrant(scope.NewBaseRule(state.GetTopology().GetNodes()))
-	g.committed, g.earlierOpen, g.reviewAt = nil, false, 0
+	g.committed = nil
+	g.earlierOpen = false
+	g.reviewAt = 0
 	for _, open := range state.Grants {
 		if open.Epoch == g.epoch {
 			g.committed = append(g.committed, grant{open, open.Rule.Fingerprint()})
@@ -166,7 +168,8 @@ func (g *Grants) prepareProposal(durable *api.NodeIndexes) {
 		g.host.CountEvent("grant_narrowed")
 	}
 	g.sequence++
-	g.proposal, g.proposedAt = &metadata.SetGrants{Sequence: g.sequence, CloseEarlier: closeEarlier}, 0
+	g.proposal = &metadata.SetGrants{Sequence: g.sequence, CloseEarlier: closeEarlier}
+	g.proposedAt = 0
 	g.proposal.RecordsGateways = true
 	for _, open := range g.proposed {
 		open.Epoch = g.epoch

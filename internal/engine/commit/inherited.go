@@ -55,7 +55,8 @@ func NewInheritance(state *metadata.State, lastEpoch uint64) *Inheritance {
 func (h *Inheritance) AddFrame(frame *logentry.Frame) error {
 	if frame.Epoch != h.epoch {
 		// This frame's leader has resolved the earlier entries, and has committed those that it does not skip.
-		h.epoch, h.candidates = frame.Epoch, nil
+		h.epoch = frame.Epoch
+		h.candidates = nil
 	}
 	for _, index := range frame.ListSkipped() {
 		h.skipped[index] = true

@@ -31,7 +31,9 @@ type outcomeQueue struct {
 
 // AddOutcome tracks a logged outcome record. Its dependencies are Pending. Requests wait for it through AddRead.
 func (t *Tracker) AddOutcome(now host.Time, record *Transaction, dependencies []*Transaction) {
-	record.isWrite, record.isAnswered, record.admittedAt = true, true, now
+	record.isWrite = true
+	record.isAnswered = true
+	record.admittedAt = now
 	// An abort record precedes the outcome record in the log, so it is safe no later.
 	isAbortRecord := func(other *Transaction) bool { return !other.isWrite }
 	record.dependOn(slices.DeleteFunc(slices.Clone(dependencies), isAbortRecord))

@@ -60,7 +60,8 @@ func (t *Transaction) unlinkKeys() {
 	for i := range t.keyOrders {
 		order := &t.keyOrders[i]
 		linkOrders(order.predecessor, order.successor)
-		order.predecessor, order.successor = nil, nil
+		order.predecessor = nil
+		order.successor = nil
 	}
 }
 

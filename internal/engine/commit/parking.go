@@ -51,7 +51,8 @@ func (t *Tracker) answerAwaits(l *waitQueue) {
 			l.parkAwait(t.now, await, t.deadline)
 		}
 	}
-	l.awaits, t.deadline = nil, deadline
+	l.awaits = nil
+	t.deadline = deadline
 	if !l.parked.isEmpty() {
 		first, _ := l.parked.byTimer.Min()
 		t.deadline = min(deadline, first.wakeAt)
@@ -87,7 +88,8 @@ func (l *waitQueue) unparkAwait(await *Transaction) {
 func (l *waitQueue) wakeAwaits(now host.Time) {
 	p := &l.parked
 	hasNewTimers := p.forcedStep != l.scope.forcedStep || p.forcedAt != l.scope.forcedAt
-	p.forcedStep, p.forcedAt = l.scope.forcedStep, l.scope.forcedAt
+	p.forcedStep = l.scope.forcedStep
+	p.forcedAt = l.scope.forcedAt
 	if p.isEmpty() {
 		return
 	}

@@ -133,7 +133,8 @@ func (s *Scope) updateIndexes(t *Tracker) {
 func (s *Scope) updateForcedStep(now host.Time) {
 	forced, reason := s.Monitor.GetStepInForce()
 	if forced != s.forcedStep {
-		s.forcedStep, s.forcedAt = forced, now
+		s.forcedStep = forced
+		s.forcedAt = now
 	}
 	if forced > 0 {
 		s.forcedReason = reason

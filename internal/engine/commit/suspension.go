@@ -182,7 +182,8 @@ func (t *Tracker) isCopyDurable(resumed *Transaction) bool {
 }
 
 func (t *Tracker) abortUnresumable() {
-	t.expired, t.suspender.unresumable = t.suspender.unresumable, nil
+	t.expired = t.suspender.unresumable
+	t.suspender.unresumable = nil
 	t.abortExpired(causeSingleNode)
 }
 

@@ -125,7 +125,9 @@ func (t *Tracker) admit(now host.Time, transaction *Transaction, s *Scope, table
 	l := t.findWaitQueue(transaction.Caller.User, s, tables)
 	s.updateForcedStep(now)
 	l.usedAt = now
-	transaction.waitQueue, transaction.admittedAt, transaction.admittedStep = l, now, uint8(s.forcedStep)
+	transaction.waitQueue = l
+	transaction.admittedAt = now
+	transaction.admittedStep = uint8(s.forcedStep)
 	t.WaitingCount++
 	return l
 }
@@ -136,7 +138,8 @@ func (t *Tracker) AddWrite(now host.Time, write *Transaction, s *Scope, tables [
 	if l.waiting.Len() == 0 {
 		l.stepInForce = s.forcedStep
 	}
-	l.lastIndex, l.grantThreshold = write.Index, grantThreshold
+	l.lastIndex = write.Index
+	l.grantThreshold = grantThreshold
 	l.waiting.PushBack(write)
 	write.isWrite = true
 	write.isRevocable = s.IsRevocable || HasRevocable(dependencies)
@@ -172,7 +175,8 @@ func (t *Tracker) AddAwait(now host.Time, await *Transaction, s *Scope, original
 
 // AddRead sends response once dependencies, which are Pending, have committed.
 func (t *Tracker) AddRead(caller Caller, response *api.Response, dependencies []*Transaction) {
-	response.Tag, response.Kind = caller.Tag, caller.Kind
+	response.Tag = caller.Tag
+	response.Kind = caller.Kind
 	if len(dependencies) == 0 {
 		*caller.Respond() = *response
 		return
@@ -208,7 +212,8 @@ func (t *Tracker) GetAtRiskCount() int { return t.atRisk.Len() }
 
 // Advance commits, acknowledges and aborts what is due, and returns when the next timer ends.
 func (t *Tracker) Advance(now host.Time) (deadline host.Time) {
-	t.now, t.deadline = now, math.MaxInt64
+	t.now = now
+	t.deadline = math.MaxInt64
 	t.passCount++
 	for _, l := range t.waitQueues {
 		// An empty wait queue keeps its grant until its writes are safe.

@@ -28,7 +28,8 @@ type Caller struct {
 // Respond returns the request's response, for the caller to fill at once.
 func (c Caller) Respond() *api.Response {
 	response := c.Client.AddResponse()
-	response.Tag, response.Kind = c.Tag, c.Kind
+	response.Tag = c.Tag
+	response.Kind = c.Kind
 	return response
 }
 

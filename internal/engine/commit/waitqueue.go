@@ -66,7 +66,8 @@ func (l *waitQueue) updateSteps(now host.Time, t *Tracker) (metIndex uint64) {
 				state.metIndex = max(state.metIndex, definition.Rule.FindIndex(t.durable, eligible))
 			}
 			if state.delayedIndex <= safeIndex || i > l.stepInForce {
-				state.delayedIndex, state.delayedAt = min(ruleIndex, l.lastIndex), now
+				state.delayedIndex = min(ruleIndex, l.lastIndex)
+				state.delayedAt = now
 			}
 			isDelayed := state.delayedIndex > safeIndex && now-state.delayedAt > l.grantThreshold
 			if i <= l.stepInForce && (isDelayed || (l.grantThreshold == 0 && l.waiting.Len() > 0)) {

@@ -68,7 +68,8 @@ func (m *Monitor) updateSteps(now host.Time, elapsed time.Duration, state *Scope
 			m.updateSkipped(now, elapsed, step, definition, fallbackWait)
 		}
 		if definition.Rule.IsMetBy(nodes &^ step.skipped) {
-			first, step.cause = i, api.NoNode
+			first = i
+			step.cause = api.NoNode
 		} else {
 			m.updateCause(step)
 		}
@@ -90,7 +91,8 @@ func (m *Monitor) updateSkipped(
 	isStarting := m.replicas.GetEpochAge(now) <= stallTimeout
 	if isStarting {
 		// The replicas learn of a new leader at different times.
-		grace, elapsed = maxGrace, 0
+		grace = maxGrace
+		elapsed = 0
 	}
 	// A delay that the later steps share is the leader's, or common to the nodes.
 	lateWait := max(timeout, fallbackWait+timeout*minExcessPercent/100)
@@ -99,7 +101,8 @@ func (m *Monitor) updateSkipped(
 	}
 	isFallbackUsuallyTimely := now-step.fallbackTimelyAt < maxGrace
 	previous := step.skipped
-	step.skipped, step.held = nodes&m.replicas.GetSuspects(), 0
+	step.skipped = nodes & m.replicas.GetSuspects()
+	step.held = 0
 	for node := range nodes.All() {
 		record, wait := &step.replicas[node], m.waits.get(node)
 		wasHeld := record.isHeld(now)
@@ -122,7 +125,8 @@ func (m *Monitor) updateSkipped(
 			if record.lateSince != 0 && !wasHeld {
 				step.stalls.addStall(record.peakExcess)
 			}
-			record.lateSince, record.peakExcess = 0, 0
+			record.lateSince = 0
+			record.peakExcess = 0
 			record.reduceLateness(elapsed)
 		}
 		if (wasHeld || wait >= timeout*risingPercent/100) && m.replicas.IsLatencyRising(node, timeout, wait) {
@@ -161,7 +165,8 @@ func (m *Monitor) updateReachability(now host.Time, state *ScopeState) {
 	lag, abortTimeout := m.lags.findForRule(&floor.Rule), floor.Timeout
 	for i := range state.steps {
 		step := &state.definition.Steps[i]
-		lag, abortTimeout = min(lag, m.lags.findForRule(&step.Rule)), abortTimeout+step.Timeout
+		lag = min(lag, m.lags.findForRule(&step.Rule))
+		abortTimeout = abortTimeout + step.Timeout
 	}
 	state.Unreachable = m.replicas.GetEpochAge(now) > stallTimeout && lag > min(abortTimeout, max(abortTimeout/2, stallTimeout))
 	if state.Unreachable {

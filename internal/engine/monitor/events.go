@@ -72,7 +72,8 @@ func (s *ScopeState) acceptChange(next decision) {
 	if next.step != s.decision.step {
 		s.TransitionCount++
 	}
-	s.decision, s.degradedAt = next, 0
+	s.decision = next
+	s.degradedAt = 0
 }
 
 // describeChange returns the event that leads from state.decision to next.

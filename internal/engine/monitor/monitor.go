@@ -125,7 +125,8 @@ func (m *Monitor) Update(now host.Time) (events []Event) {
 		m.updateReachability(now, state)
 		m.updateCommitDelay(now, state)
 		state.Step = m.updateSteps(now, state.skippedTime, state)
-		state.skippedTime, state.isRevised = 0, true
+		state.skippedTime = 0
+		state.isRevised = true
 		if next, isDue := state.findChange(now); isDue {
 			if isReported {
 				events = append(events, m.describeChange(now, state, next))

@@ -133,7 +133,8 @@ func (r recording) replayChecks(t *testing.T, period time.Duration) receipts {
 		if now/period == checkedAt/period {
 			return
 		}
-		checkedAt, monitor.scopes[0].Step = now, 0
+		checkedAt = now
+		monitor.scopes[0].Step = 0
 		for node := range r.nodes.All() {
 			if monitor.replicas.GetLag(now, node) > strictTimeout {
 				monitor.scopes[0].Step = 1

@@ -99,7 +99,8 @@ func (tr *trace) advanceTime(duration time.Duration, getLatency latencyModel) {
 		}
 		tr.monitor.replicas.Update(now)
 		for _, event := range tr.monitor.Update(now) {
-			tr.events, tr.eventTimes = append(tr.events, event), append(tr.eventTimes, tr.elapsed-event.Age)
+			tr.events = append(tr.events, event)
+			tr.eventTimes = append(tr.eventTimes, tr.elapsed-event.Age)
 		}
 		if tr.state.Step > 0 {
 			tr.degradedTime += ms

@@ -100,7 +100,8 @@ func (c *testCluster) scheduleEvent(delay time.Duration, run func()) {
 func (c *testCluster) runUntil(isDone func() bool) {
 	for deadline := c.now + 10*time.Minute; !isDone(); {
 		next := c.events[0]
-		c.events, c.now = c.events[1:], next.time
+		c.events = c.events[1:]
+		c.now = next.time
 		require.Less(c.t, c.now, deadline)
 		next.run()
 	}

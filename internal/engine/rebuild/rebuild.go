@@ -95,7 +95,8 @@ func (t *Transfer) SetLastDictionary(id uint64) { t.source.lastDictionary = id }
 
 // SetVersions makes a target accept a checkpoint only once its stateVersion has reached the source's accessVersion.
 func (t *Transfer) SetVersions(stateVersion, accessVersion uint64) {
-	t.source.stateVersion, t.source.accessVersion = stateVersion, accessVersion
+	t.source.stateVersion = stateVersion
+	t.source.accessVersion = accessVersion
 }
 
 // SetUsableBytes records the free disk space above the node's reserve. A source gives up a checkpoint, and a

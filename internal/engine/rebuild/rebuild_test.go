@@ -74,7 +74,8 @@ func TestResumeAfterPartition(t *testing.T) {
 	partitionTime := c.now
 	require.ErrorIs(t, c.waitForOutcome(result), ErrSourceSilent)
 	require.InDelta(t, 2, (c.now - partitionTime).Seconds(), 0.1)
-	c.faultRate, c.sourceSentBytes = 0, 0
+	c.faultRate = 0
+	c.sourceSentBytes = 0
 	c.requireInstalled(c.startAttempt(0))
 	require.Less(t, c.sourceSentBytes, totalBytes*6/10)
 }
@@ -119,7 +120,8 @@ func TestRebootOfSourceKeepsStagedFiles(t *testing.T) {
 	c.faultRate = 1
 	c.runFor(10 * time.Second)
 	c.restartSource(options)
-	c.faultRate, c.sourceSentBytes = 0, 0
+	c.faultRate = 0
+	c.sourceSentBytes = 0
 	c.requireInstalled(result)
 	require.Equal(t, 2, c.source.eventCounts["rebuild_checkpoint_created"])
 	require.Less(t, c.sourceSentBytes, totalBytes*2/3)

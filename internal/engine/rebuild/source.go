@@ -95,12 +95,14 @@ func (s *source) beginSession(target api.NodeID) {
 	var checkpoint storage.Checkpoint
 	var err error
 	s.host.Run(host.QueueBulk, func() { checkpoint, err = s.store.CreateCheckpoint(id) }, func() {
-		if created.isPreparing = false; err != nil {
+		created.isPreparing = false
+		if err != nil {
 			s.failSession(created, err)
 			return
 		}
 		manifest := checkpoint.GetManifest()
-		created.checkpoint, created.size = checkpoint, manifest.GetSize()
+		created.checkpoint = checkpoint
+		created.size = manifest.GetSize()
 		s.pins.pinLog(target, manifest.Applied.Index)
 		s.host.CountEvent("rebuild_checkpoint_created")
 		s.host.Logger().Info("serving checkpoint", "target", target, "applied", manifest.Applied, "bytes", created.size)
@@ -133,7 +135,8 @@ func (s *source) sendChunk(current *session, request message) {
 	var err error
 	s.host.Run(host.QueueBulk, func() {
 		reply := request
-		reply.kind, reply.data = kindChunk, make([]byte, request.size)
+		reply.kind = kindChunk
+		reply.data = make([]byte, request.size)
 		_, err = checkpoint.ReadAt(reply.data, request.offset)
 		payload = reply.encode()
 	}, func() {

@@ -157,7 +157,8 @@ func (t *target) receiveFromSource(from api.NodeID, m message) {
 			return
 		}
 		manifest.Source = from
-		current.manifest, current.totalBytes = &manifest, manifest.GetSize()
+		current.manifest = &manifest
+		current.totalBytes = manifest.GetSize()
 		current.releasedOffset = m.offset
 		t.holders.addHolder(from)
 		t.keepAliveTime = 0

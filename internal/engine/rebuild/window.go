@@ -99,7 +99,9 @@ func getConnectionIndex(sequence uint64) uint64 { return sequence % host.Rebuild
 func (w *window) listRequests(now host.Time) (requests []message) {
 	addRequest := func(missing *chunk) {
 		w.lastSequence++
-		missing.sequence, missing.overtakenTime, w.probeTime = w.lastSequence, 0, now+w.probeInterval
+		missing.sequence = w.lastSequence
+		missing.overtakenTime = 0
+		w.probeTime = now + w.probeInterval
 		missing.requestTime, missing.inFlightCount = now, w.countMissing()
 		requests = append(requests, message{
 			kind: kindRead, index: getConnectionIndex(missing.sequence), sequence: missing.sequence, offset: missing.offset, size: missing.size,
@@ -119,7 +121,9 @@ func (w *window) listRequests(now host.Time) (requests []message) {
 		size := min(w.chunkBytes, next.Size)
 		w.chunks = append(w.chunks, chunk{offset: next.Offset, size: size})
 		addRequest(&w.chunks[len(w.chunks)-1])
-		if next.Offset, next.Size = next.Offset+size, next.Size-size; next.Size == 0 {
+		next.Offset = next.Offset + size
+		next.Size = next.Size - size
+		if next.Size == 0 {
 			w.unrequested = w.unrequested[1:]
 		}
 		w.limiter.Charge(now, time.Duration(size*int64(time.Second)/w.options.BytesPerSecond), maxBurstTime)
@@ -164,7 +168,8 @@ func (w *window) adaptInFlightLimit(reply delaySample, now host.Time) {
 		return
 	}
 	fastest := w.fastest
-	w.fastest, w.intervalTime = nil, now
+	w.fastest = nil
+	w.intervalTime = now
 	switch targetDelay := w.baseDelay + maxQueueDelay; {
 	case fastest.inFlightCount <= minInFlightChunks:
 		// At the lowest limit there is no queue left to drain, so a high delay belongs to the path.
@@ -185,7 +190,8 @@ func (w *window) adaptChunkSize(receivedBytes int64, now host.Time) {
 	size := int64(float64(w.sampledBytes) * chunkDuration.Seconds() / elapsed.Seconds())
 	w.chunkBytes = min(max(size, getMinChunkBytes(w.options)), w.options.ChunkBytes)
 	if elapsed >= rateSampleInterval {
-		w.sampledBytes, w.sampleTime = w.sampledBytes/2, now-elapsed/2
+		w.sampledBytes = w.sampledBytes / 2
+		w.sampleTime = now - elapsed/2
 	}
 }
 

@@ -27,12 +27,14 @@ func TestWindowFillsALinkWithoutALongQueue(t *testing.T) {
 				}
 				idleTime = max(idleTime, now) + time.Duration(request.size)*time.Second/linkBytesPerSecond
 				request.data = data[:request.size]
-				replies, arrivalTimes = append(replies, request), append(arrivalTimes, idleTime+roundTrip)
+				replies = append(replies, request)
+				arrivalTimes = append(arrivalTimes, idleTime+roundTrip)
 			}
 			now = arrivalTimes[0]
 			w.addChunk(replies[0], now)
 			w.markStaged(1)
-			replies, arrivalTimes = replies[1:], arrivalTimes[1:]
+			replies = replies[1:]
+			arrivalTimes = arrivalTimes[1:]
 		}
 		assert.Less(t, maxWait, 2*maxQueueDelay, "round trip %v", roundTrip)
 		assert.Less(t, now.Seconds(), 1.1*size/linkBytesPerSecond, "round trip %v", roundTrip)

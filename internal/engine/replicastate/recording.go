@@ -73,7 +73,8 @@ func DecodeTrace(trace []byte) ([]Observation, error) {
 		now += time.Duration(reader.Uint()) * time.Microsecond
 		next := Observation{Time: now, Node: node, Index: appendedIndex + uint64(reader.Int())}
 		if node == api.NoNode {
-			next.Bytes, appendedIndex = int(reader.Uint()), next.Index
+			next.Bytes = int(reader.Uint())
+			appendedIndex = next.Index
 		} else if node >= api.MaxMembers {
 			reader.Fail()
 		}

@@ -44,7 +44,8 @@ func (t *Tracker) SetNodes(nodes, joining api.NodeSet) {
 	for node := range (nodes ^ t.nodes).All() {
 		t.ForgetNode(node)
 	}
-	t.nodes, t.joining = nodes, joining
+	t.nodes = nodes
+	t.joining = joining
 }
 
 // ForgetNode discards the record of an incarnation that has been replaced.
@@ -75,7 +76,8 @@ func (t *Tracker) ObserveAppend(now host.Time, lastIndex uint64, bytes int) {
 func (t *Tracker) ObserveConfirm(now host.Time, node api.NodeID, durableIndex uint64) {
 	t.Recorder.add(now, node, durableIndex, 0)
 	r := &t.replicas[node]
-	r.confirmedLag, r.confirmedAt = r.getLag(now), now
+	r.confirmedLag = r.getLag(now)
+	r.confirmedAt = now
 	r.oldest = t.history.findAfter(durableIndex)
 	// An index from before the election says nothing about the latency.
 	if appendedAt := t.history.findAppendTime(durableIndex); appendedAt != 0 {

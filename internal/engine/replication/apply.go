@@ -40,13 +40,15 @@ func (l *Log) advanceApply(now host.Time) (deadline host.Time) {
 	}
 	var frames []logentry.Frame
 	if l.tail.startsAtOrBefore(firstIndex) {
-		if frames = l.tail.read(firstIndex, commitIndex, maxApplyBytes); len(frames) == 0 {
+		frames = l.tail.read(firstIndex, commitIndex, maxApplyBytes)
+		if len(frames) == 0 {
 			l.applier.exhaustedIndex = commitIndex
 			return deadline
 		}
 	}
 	interval := min(time.Duration(commitIndex-l.Applied.Index)*applyIntervalPerEntry, maxApplyInterval)
-	l.applier.running, l.applier.startAt = true, now+max(interval, l.options.ApplyInterval)
+	l.applier.running = true
+	l.applier.startAt = now + max(interval, l.options.ApplyInterval)
 	aborts := slices.Clone(l.aborts)
 	var err error
 	l.host.Run(host.QueueApply, func() {

@@ -19,7 +19,8 @@ func (p *Progress) chooseSource(now host.Time, node api.NodeID, directive *Direc
 		// A new leader may not have heard yet of a peer that retains more.
 		directive.NeedsCheckpoint = !p.retainsNextEntry(directive.Source, node) && p.states.GetEpochAge(now) > replicastate.SilenceTimeout
 	}
-	r.directedSource, r.isRedirected = directive.Source, directive.Source != p.state.Leader
+	r.directedSource = directive.Source
+	r.isRedirected = directive.Source != p.state.Leader
 	r.previousLag = lag
 }
 

@@ -111,7 +111,8 @@ func (p *Progress) GetStatus(now host.Time, node api.NodeID) api.ReplicaStatus {
 	case p.states.GetState(node) == replicastate.CatchingUp || lag > replicastate.MaxLiveLag:
 		status.State = "catching_up"
 	case p.measureApplyLag(r) > maxHealthyApplyLag:
-		status.State, status.Applying = "catching_up", true
+		status.State = "catching_up"
+		status.Applying = true
 		status.Detail = p.explainApply(now, r)
 	}
 	return status

@@ -201,7 +201,8 @@ func (f *fanOut) sendChunk(now host.Time, cohort api.NodeSet, frames []logentry.
 	for node := range cohort.All() {
 		target := f.subscribers[node]
 		target.recordSent(now, frames)
-		target.relayedIndex, target.announceAt = shard.LastIndex, now+hopDelay
+		target.relayedIndex = shard.LastIndex
+		target.announceAt = now + hopDelay
 	}
 	f.chunks.PushBack(chunk)
 	f.chunkBytes += shard.ByteCount

@@ -56,12 +56,14 @@ type logFixture struct {
 
 func newLogFixture(t *testing.T, options Options) logFixture {
 	f := logFixture{t: t, host: hosttest.New(), state: &metadata.State{}}
-	f.state.Epoch, f.state.Leader = 1, a1
+	f.state.Epoch = 1
+	f.state.Leader = a1
 	for id, name := range strings.Fields("a1 a2 a3 b1 b2 b3 c1 c2 c3") {
 		member := metadata.Member{ID: api.NodeID(id), Name: name, Group: name[:1], CaughtUp: true}
 		f.state.Members = append(f.state.Members, member)
 	}
-	options.TailBytes, options.WindowBytes = 16<<20, 1<<20
+	options.TailBytes = 16 << 20
+	options.WindowBytes = 1 << 20
 	f.log = &Log{host: f.host, store: idleStore{}, options: options}
 	return f
 }
@@ -102,7 +104,8 @@ func newLeaderFixture(t *testing.T, options Options) *leaderFixture {
 
 func (f *leaderFixture) receiveConfirm(node api.NodeID, session Session, confirm Confirm) {
 	now := f.host.Time
-	confirm.SentAt, confirm.Echo = now, now-frameInterval
+	confirm.SentAt = now
+	confirm.Echo = now - frameInterval
 	f.sender.HandleConfirm(now, node, session, &confirm)
 	f.progress.HandleConfirm(now, node, session, &confirm, 0)
 	f.sender.SetRedirected(node, f.progress.IsRedirected(node))

@@ -84,9 +84,12 @@ func NewFollower(now host.Time, log *Log, checkpoints CheckpointFetcher, freshne
 
 func (f *Follower) startSession(now host.Time, source api.NodeID) {
 	f.session.Number++
-	f.state.Source, f.heardAt, f.sent = source, now, Confirm{}
+	f.state.Source = source
+	f.heardAt = now
+	f.sent = Confirm{}
 	f.state.IsDraining = false
-	f.gap.expectedIndex, f.timestamp = 0, 0
+	f.gap.expectedIndex = 0
+	f.timestamp = 0
 	f.directive = Directive{Source: source}
 }
 
@@ -119,7 +122,8 @@ func (f *Follower) HandleDirective(now host.Time, session Session, directive *Di
 	case !directive.ShouldDrain:
 		f.changeSource(now)
 	case !f.state.IsDraining:
-		f.state.IsDraining, f.sent.SentAt = true, 0
+		f.state.IsDraining = true
+		f.sent.SentAt = 0
 	}
 }
 
@@ -187,7 +191,8 @@ func (f *Follower) observeLateMessage(now host.Time, session Session) {
 	if session == f.silentSession && f.silentSource != api.NoNode {
 		f.log.host.CountEvent("source_timeout_raised")
 		f.state.SilentSources = f.state.SilentSources.Without(f.silentSource)
-		f.silentSource, f.sourceTimeout = api.NoNode, min(2*(now-f.silentSince), maxSourceTimeout)
+		f.silentSource = api.NoNode
+		f.sourceTimeout = min(2*(now-f.silentSince), maxSourceTimeout)
 	}
 }
 
@@ -227,8 +232,11 @@ func (f *Follower) startRebuild() {
 }
 
 func (f *Follower) avoidSource(now host.Time, source api.NodeID) {
-	f.state.SilentSources, f.silentAt = f.state.SilentSources.With(source), now
-	f.silentSource, f.silentSession, f.silentSince = source, f.session, f.heardAt
+	f.state.SilentSources = f.state.SilentSources.With(source)
+	f.silentAt = now
+	f.silentSource = source
+	f.silentSession = f.session
+	f.silentSince = f.heardAt
 	f.startSession(now, f.leader)
 }
 
@@ -251,7 +259,8 @@ func (f *Follower) Advance(now host.Time) (deadline host.Time) {
 	}
 	state.Base, state.Received, state.Durable, state.Applied = l.Base.Index, l.Last.Index, l.Durable.Index, l.Applied.Index
 	if state.Durable != f.sent.Durable || f.sent.SentAt == 0 || now >= f.getConfirmTime() {
-		state.SentAt, f.isStreaming = now, state.Durable != f.sent.Durable && f.sent.SentAt != 0
+		f.isStreaming = state.Durable != f.sent.Durable && f.sent.SentAt != 0
+		state.SentAt = now
 		state.Echo = f.takeEcho(now)
 		state.PressurePercent = l.getPressurePercent()
 		f.updateDiagnostics(now)
@@ -269,7 +278,8 @@ func (f *Follower) Advance(now host.Time) (deadline host.Time) {
 func (f *Follower) updateDiagnostics(now host.Time) {
 	l, diagnostics := f.log, &f.state.Diagnostics
 	stagedBytes, checkpointBytes := f.checkpoints.GetProgress()
-	diagnostics.StagedBytes, diagnostics.CheckpointBytes = uint64(stagedBytes), uint64(checkpointBytes)
+	diagnostics.StagedBytes = uint64(stagedBytes)
+	diagnostics.CheckpointBytes = uint64(checkpointBytes)
 	diagnostics.ReceivedBytes = uint64(l.appendedBytes)
 	diagnostics.WriteDuration = max(l.lastWriteDuration, l.GetWriteDuration(now))
 	diagnostics.IsDiskSlow = diagnostics.WriteDuration >= slowWriteDuration || 2*l.queuedBytes >= l.options.WindowBytes

@@ -48,7 +48,8 @@ type groupLink struct {
 
 func (m *linkMonitor) setGroups(state *metadata.State) {
 	previous, nodes := m.groups, state.GetReplicas().Without(state.Leader)
-	m.nodes, m.groups = nodes, nil
+	m.nodes = nodes
+	m.groups = nil
 	for node := range nodes.All() {
 		name := state.GetMember(node).Group
 		hasName := func(group groupLink) bool { return group.name == name }
@@ -57,7 +58,8 @@ func (m *linkMonitor) setGroups(state *metadata.State) {
 			if offset := slices.IndexFunc(previous, hasName); offset >= 0 {
 				group = previous[offset]
 			}
-			group.nodes, group.isLocal = 0, name == state.GetMember(state.Leader).Group
+			group.nodes = 0
+			group.isLocal = name == state.GetMember(state.Leader).Group
 			m.groups = append(m.groups, group)
 		}
 		group := &m.groups[slices.IndexFunc(m.groups, hasName)]

@@ -115,15 +115,23 @@ func OpenLog(h host.Host, disk storage.Log, store storage.Store, options Options
 }
 
 func (l *Log) resetTo(position api.Position) {
-	l.Base, l.Applied, l.Durable, l.CommitIndex = position, position, position, position.Index
-	l.epochEnds, l.aborts = []api.Position{position}, nil
+	l.Base = position
+	l.Applied = position
+	l.Durable = position
+	l.CommitIndex = position.Index
+	l.epochEnds = []api.Position{position}
+	l.aborts = nil
 	l.frameTimes = frameTimes{}
 	l.MaxUnixMillis = l.store.GetAppliedMillis()
 	l.discardQueued()
 }
 
 func (l *Log) discardQueued() {
-	l.Last, l.queued, l.queuedBytes, l.tail, l.retryAt = l.Durable, nil, 0, tail{}, 0
+	l.Last = l.Durable
+	l.queued = nil
+	l.queuedBytes = 0
+	l.tail = tail{}
+	l.retryAt = 0
 }
 
 // Append queues a frame that starts at Last.Index+1.
@@ -168,13 +176,15 @@ func (l *Log) finishChange(action string, err error) bool {
 	l.lastWriteDuration = l.GetWriteDuration(now)
 	if errors.Is(err, storage.ErrDiskFull) {
 		l.host.CountEvent("log_disk_full")
-		l.busySince, l.retryAt = 0, now+diskFullRetryInterval
+		l.busySince = 0
+		l.retryAt = now + diskFullRetryInterval
 		return false
 	}
 	if !host.CheckError(l.host, action, err) {
 		return false
 	}
-	l.busySince, l.retryAt = 0, 0
+	l.busySince = 0
+	l.retryAt = 0
 	return true
 }
 

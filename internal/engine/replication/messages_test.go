@@ -45,7 +45,8 @@ func FuzzDecodeMessage(f *testing.F) {
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		if message, err := DecodeMessage(payload); err == nil {
 			if message.AgeQuery != nil || message.AgeReply != nil {
-				message.Epoch, message.Session.Number = 0, 0 // These messages ignore both.
+				message.Epoch = 0
+				message.Session.Number = 0 // These messages ignore both.
 			}
 			if message.Shard != nil {
 				message.Session = Session{}

@@ -36,7 +36,8 @@ type path struct {
 }
 
 func (e *pathEstimator) startSession(node api.NodeID) {
-	e.sampled, e.measured = e.sampled.Without(node), e.measured.Without(node)
+	e.sampled = e.sampled.Without(node)
+	e.measured = e.measured.Without(node)
 }
 
 func (e *pathEstimator) addSample(node api.NodeID, roundTrip time.Duration) {
@@ -48,7 +49,8 @@ func (e *pathEstimator) addSample(node api.NodeID, roundTrip time.Duration) {
 	if !e.measured.Contains(node) || roundTrip < p.base {
 		p.base = roundTrip
 	}
-	e.sampled, e.measured = e.sampled.With(node), e.measured.With(node)
+	e.sampled = e.sampled.With(node)
+	e.measured = e.measured.With(node)
 }
 
 // resetBases takes the latest round trips for those of paths without a queue.
@@ -66,8 +68,10 @@ func (e *pathEstimator) endInterval(now host.Time, appendedBytes int64) (sampled
 	if e.intervalAt != 0 {
 		e.logRate = max(float64(appendedBytes-e.intervalBytes)/(now-e.intervalAt).Seconds(), e.logRate*(1-rateDecay))
 	}
-	e.intervalAt, e.intervalBytes = now, appendedBytes
-	sampled, e.sampled = e.sampled, 0
+	e.intervalAt = now
+	e.intervalBytes = appendedBytes
+	sampled = e.sampled
+	e.sampled = 0
 	return sampled, true
 }
 

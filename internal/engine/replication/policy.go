@@ -74,7 +74,8 @@ type relayPolicy struct {
 func newRelayPolicy(now host.Time, log *Log) relayPolicy {
 	p := relayPolicy{minRate: log.options.MinRelayedRate}
 	if log.relayedAt != 0 && now-log.relayedAt < retestInterval && log.options.FanOut == FanOutAuto {
-		p.level, p.limitRates[levelDirect] = levelStripe, max(p.minRate, 1)
+		p.level = levelStripe
+		p.limitRates[levelDirect] = max(p.minRate, 1)
 		p.retest.start(now, retestInterval)
 		p.unsettledAt = now
 	}
@@ -110,8 +111,10 @@ func (p *relayPolicy) update(now host.Time, rate float64, queueDelay time.Durati
 }
 
 func (p *relayPolicy) setLevel(now host.Time, level int) {
-	p.level, p.unsettledAt = level, now
-	p.retestStep, p.queuedCount = 0, 0
+	p.level = level
+	p.unsettledAt = now
+	p.retestStep = 0
+	p.queuedCount = 0
 }
 
 func (p *relayPolicy) observeQueue(now host.Time, queueDelay time.Duration) {

@@ -59,7 +59,8 @@ func NewProgress(log *Log, states *replicastate.Tracker) *Progress {
 // SetState follows the membership, and forgets the progress of replaced and removed incarnations.
 func (p *Progress) SetState(now host.Time, state *metadata.State) {
 	previous := p.nodes
-	p.state, p.nodes = state, state.GetReplicas()
+	p.state = state
+	p.nodes = state.GetReplicas()
 	p.states.SetNodes(p.nodes, p.nodes&^state.GetCaughtUpReplicas())
 	for node := range (previous | p.nodes).All() {
 		r, member := &p.replicas[node], state.GetMember(node)
@@ -76,7 +77,8 @@ func (p *Progress) SetState(now host.Time, state *metadata.State) {
 func (p *Progress) publish(now host.Time, node api.NodeID) {
 	var durable, applied uint64
 	if r := &p.replicas[node]; r.member != nil && r.member.CaughtUp {
-		durable, applied = r.Durable, r.Applied
+		durable = r.Durable
+		applied = r.Applied
 	}
 	if durable != p.Durable[node] {
 		p.states.ObserveConfirm(now, node, durable)
@@ -114,7 +116,8 @@ func (p *Progress) HandleConfirm(now host.Time, from api.NodeID, session Session
 	}
 	isNewSession := session != r.session
 	wasInterrupted := session.Run != r.session.Run || !p.states.IsReachable(now, from) || r.Rebuilding
-	r.session, r.Confirm = session, *confirm
+	r.session = session
+	r.Confirm = *confirm
 	p.publish(now, from)
 	p.states.ObserveMessage(now, from)
 	p.sampleTransfer(now, r, wasInterrupted)

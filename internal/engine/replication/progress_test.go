@@ -29,7 +29,8 @@ func TestNewIncarnationCountsOnlyOnceItIsMarkedCaughtUp(t *testing.T) {
 	setMember := func(isCaughtUp bool) {
 		state := *f.state
 		state.Members = slices.Clone(state.Members)
-		state.Members[c3].Incarnation, state.Members[c3].CaughtUp = 1, isCaughtUp
+		state.Members[c3].Incarnation = 1
+		state.Members[c3].CaughtUp = isCaughtUp
 		f.progress.SetState(f.host.Time, &state)
 	}
 	setMember(false)

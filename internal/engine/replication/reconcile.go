@@ -22,11 +22,15 @@ type truncation struct {
 
 // FillReport sets the fields of report that describe the log and the store.
 func (l *Log) FillReport(report *metadata.LogReport) {
-	report.DurableIndex, report.AppliedIndex, report.Truncation = l.Durable.Index, l.Applied.Index, l.truncation.count
-	report.DurableEpoch, report.Orphans = l.Durable.Epoch, l.reportedOrphans
+	report.DurableIndex = l.Durable.Index
+	report.AppliedIndex = l.Applied.Index
+	report.Truncation = l.truncation.count
+	report.DurableEpoch = l.Durable.Epoch
+	report.Orphans = l.reportedOrphans
 	report.HasTornAppend = l.TornEpoch != 0
 	if l.truncation.pending {
-		report.DurableEpoch, report.DurableIndex = l.truncation.end.Epoch, l.truncation.end.Index
+		report.DurableEpoch = l.truncation.end.Epoch
+		report.DurableIndex = l.truncation.end.Index
 	}
 }
 
@@ -99,7 +103,8 @@ func (l *Log) truncate(end api.Position, orphanEpochs []uint64) {
 	}, func() {
 		l.host.CountEvent("log_truncated")
 		l.host.Logger().Info("removed entries outside the epoch history", "after", end, "through", l.Durable, "orphan_logs", state.Orphans)
-		l.Durable, l.truncation.pending = end, false
+		l.Durable = end
+		l.truncation.pending = false
 		l.setOrphans(state.Orphans)
 		l.epochEnds = append(slices.DeleteFunc(l.epochEnds, func(p api.Position) bool { return p.Epoch >= end.Epoch }), end)
 		l.aborts = slices.DeleteFunc(l.aborts, func(a abort) bool { return a.recordIndex > end.Index })
@@ -143,7 +148,8 @@ func (l *Log) releaseOrphans(state *metadata.State) {
 	l.setOrphans(slices.Delete(l.Orphans, offset, offset+1))
 	release, event := l.disk.DeleteOrphans, "orphan_log_deleted"
 	if state.IsLost(orphan) {
-		release, event = l.disk.SetOrphansAside, "orphan_log_set_aside"
+		release = l.disk.SetOrphansAside
+		event = "orphan_log_set_aside"
 		l.host.Logger().Warn("keeping an orphan log whose writes were declared lost", "last", orphan)
 	}
 	host.RunChecked(l.host, host.QueueLog, "release an orphan log", func() error { return release(orphan.Epoch) },

@@ -32,7 +32,8 @@ func (r *relayRecord) recordMiss(now host.Time, replica api.NodeID, isTimely boo
 	if isTimely || (replica != r.missedBy && now-r.missedAt < replicastate.SilenceTimeout) {
 		r.suspectedUntil = now + suspicionDuration
 	}
-	r.missedBy, r.missedAt = replica, now
+	r.missedBy = replica
+	r.missedAt = now
 }
 
 // selectTimely returns those of nodes whose lag exceeds the median by at most half or hopDelay. In case most of them have

@@ -56,7 +56,8 @@ func (f *Follower) HandleShard(now host.Time, from api.NodeID, shard *Shard) err
 // recordTimestamp keeps a time on the source's clock for Confirm.Echo. sentAt is 0 in a forwarded shard.
 func (f *Follower) recordTimestamp(now, sentAt host.Time) {
 	if sentAt != 0 {
-		f.timestamp, f.timestampAt = sentAt, now
+		f.timestamp = sentAt
+		f.timestampAt = now
 	}
 }
 

@@ -61,7 +61,8 @@ func (b *reorderBuffer) remove(offset int) {
 // addFrames adds consecutive frames, of which there is at least one.
 func (b *reorderBuffer) addFrames(now host.Time, frames []logentry.Frame, prerequisites Prerequisites) {
 	chunk := b.findOrInsert(now, identifyChunk(frames, 1), prerequisites)
-	chunk.frames, chunk.shards = frames, nil
+	chunk.frames = frames
+	chunk.shards = nil
 }
 
 // addShard adds a shard of epoch. It discards the chunk if its frames turn out to be invalid.
@@ -82,7 +83,8 @@ func (b *reorderBuffer) addShard(now host.Time, from api.NodeID, epoch uint64, s
 		return nil
 	}
 	frames, err := logentry.ParseFrames(b.codec.decode(&chunk.chunkID, chunk.shards))
-	chunk.shards, chunk.shardCount = nil, 0
+	chunk.shards = nil
+	chunk.shardCount = 0
 	if err != nil {
 		return err
 	}

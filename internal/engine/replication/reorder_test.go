@@ -69,7 +69,8 @@ func TestRelayedFramesWaitForTheirPrerequisites(t *testing.T) {
 			require.NoError(t, follower.HandleShard(1, 2, shard))
 		}
 		require.Zero(t, log.Last)
-		log.LastDictionary, log.StateVersion = needed.LastDictionary, needed.AccessVersion
+		log.LastDictionary = needed.LastDictionary
+		log.StateVersion = needed.AccessVersion
 		follower.acceptBuffered(2)
 		require.Equal(t, api.Position{Epoch: 1, Index: 1}, log.Last)
 	}

@@ -123,7 +123,8 @@ func (f *fanOut) resendChunk(now host.Time, chunk *relayedChunk, node api.NodeID
 	shard := f.newShard(chunk.frames, 1)
 	chunk.repaired = chunk.repaired.With(node)
 	if shouldForward {
-		shard.Recipients, chunk.forwardedAt = f.selectLacking(chunk)&^chunk.repaired, now
+		shard.Recipients = f.selectLacking(chunk) &^ chunk.repaired
+		chunk.forwardedAt = now
 	}
 	f.log.host.Send(node, host.ChannelReplication, shard.encodeHeader(f.epoch), joinFrames(chunk.frames))
 }

@@ -26,7 +26,8 @@ func (c *replicaClock) addReading(reading clockReading) { c.later.PushBack(readi
 // renewLease takes the leader's times, as in metadata.View, and reports whether promised has changed.
 func (c *replicaClock) renewLease(promisedAt, leaseUntil host.Time) (hasChanged bool) {
 	for c.later.Len() > 0 && c.later.Front().receivedAt < promisedAt {
-		c.promised, hasChanged = c.later.PopFront(), true
+		c.promised = c.later.PopFront()
+		hasChanged = true
 	}
 	if c.promised.sentAt != 0 {
 		// A stopped leader's clock only shortens this. The eighth allows for clock rates that differ.

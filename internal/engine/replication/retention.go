@@ -31,14 +31,16 @@ func (l *Log) IsTrimDue(now host.Time) bool { return now >= l.trimAt && !l.trimm
 
 // Trim releases old frames that the store has flushed.
 func (l *Log) Trim(now host.Time, limits TrimLimits) {
-	l.trimAt, l.trimming = now+trimInterval, true
+	l.trimAt = now + trimInterval
+	l.trimming = true
 	appliedIndex := l.Applied.Index
 	var flushedIndex uint64
 	var base api.Position
 	trim := func() (err error) {
 		maxIndex, retainBytes := min(flushedIndex, appliedIndex), int64(0)
 		if !limits.DiskFull {
-			maxIndex, retainBytes = min(maxIndex, limits.CheckpointIndex), l.options.RetainBytes
+			maxIndex = min(maxIndex, limits.CheckpointIndex)
+			retainBytes = l.options.RetainBytes
 			if limits.CatchUpIndex < maxIndex {
 				retainBytes *= catchUpRetentionFactor
 			}

@@ -98,7 +98,8 @@ func (s *Sender) HandleConfirm(now host.Time, from api.NodeID, session Session, 
 	} else if current.session != session {
 		return
 	}
-	current.heardAt, current.source = now, confirm.Source
+	current.heardAt = now
+	current.source = confirm.Source
 	current.receivedIndex = max(current.receivedIndex, confirm.Received)
 	if confirm.Source == s.self && confirm.Echo != 0 {
 		s.estimator.addSample(from, now-confirm.Echo)
@@ -111,7 +112,8 @@ func (s *Sender) HandleConfirm(now host.Time, from api.NodeID, session Session, 
 	current.window.Release(confirm.Durable)
 	current.flow.recordReceived(now, confirm.Received)
 	if confirm.IsDraining && !current.isDraining {
-		current.isDraining, current.sentAt = true, 0
+		current.isDraining = true
+		current.sentAt = 0
 	}
 	s.subscribed = s.subscribed.Without(from)
 	if confirm.Source == s.self && !confirm.Rebuilding {
@@ -231,9 +233,11 @@ func (s *Sender) readFromDisk(nodes api.NodeSet, lastIndex uint64, maxBytes int,
 
 func (s *Sender) send(now host.Time, target *subscriber, frames []logentry.Frame) {
 	message := Append{NextIndex: target.nextIndex, Frames: frames, Trimmed: len(frames) == 0 && target.nextIndex <= s.log.Base.Index}
-	message.IsLast, message.RelayedIndex = target.isDraining, target.relayedIndex
+	message.IsLast = target.isDraining
+	message.RelayedIndex = target.relayedIndex
 	s.sendAppend(target, &message)
-	target.sentAt, target.announceAt = now, 0
+	target.sentAt = now
+	target.announceAt = 0
 	if len(frames) > 0 {
 		target.recordSent(now, frames)
 	}

@@ -74,7 +74,8 @@ func (s *Shard) Forward(h host.Host, epoch uint64) {
 		return
 	}
 	forwarded := *s
-	forwarded.Recipients, forwarded.SentAt = 0, 0
+	forwarded.Recipients = 0
+	forwarded.SentAt = 0
 	parts := [][]byte{forwarded.encodeHeader(epoch), s.Data}
 	for node := range s.Recipients.All() {
 		h.Send(node, host.ChannelReplication, parts...)

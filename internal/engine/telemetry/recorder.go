@@ -101,7 +101,8 @@ func (r *Recorder) SetState(state *metadata.State) {
 	}
 	isFirst := r.state == nil || r.state.Epoch != state.Epoch
 	r.collectReceipts()
-	r.state, r.slotCount = state, max(r.slotCount, bits.Len64(uint64(state.GetReplicas())))
+	r.state = state
+	r.slotCount = max(r.slotCount, bits.Len64(uint64(state.GetReplicas())))
 	r.openBatch(isFirst)
 }
 
@@ -109,7 +110,8 @@ func (r *Recorder) openBatch(isFirst bool) {
 	r.batches = append(r.batches, Batch{State: r.state, IsFirst: isFirst, Observations: r.spare[:0]})
 	r.spare = nil
 	if isFirst {
-		r.recorded, r.framedIndex = Progress{}, 0
+		r.recorded = Progress{}
+		r.framedIndex = 0
 	}
 }
 
@@ -173,7 +175,8 @@ func (r *Recorder) appendChanges(list []Observation, observation Observation, re
 	for node, index := range current[:r.slotCount] {
 		if recorded[node] != index {
 			recorded[node] = index
-			observation.Node, observation.Index = api.NodeID(node), index
+			observation.Node = api.NodeID(node)
+			observation.Index = index
 			list = append(list, observation)
 		}
 	}

@@ -19,7 +19,8 @@ func TestValueForADroppedTableIsNotWrittenToItsSuccessor(t *testing.T) {
 	require.Nil(t, f.write(put).Error)
 
 	recreated := state
-	recreated.Tables, recreated.NextTable = []metadata.Table{{ID: 2, Name: "t", DefaultScope: "ALL CLUSTER"}}, 3
+	recreated.Tables = []metadata.Table{{ID: 2, Name: "t", DefaultScope: "ALL CLUSTER"}}
+	recreated.NextTable = 3
 	f.sequencer.SetState(&recreated, nil)
 	lastIndex, err := f.GetLastIndex(), f.write(put).Error
 	require.NotNil(t, err)

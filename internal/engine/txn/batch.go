@@ -69,7 +69,9 @@ func (b *Batch) Recycle() {
 	requestPool.Put(b.requests)
 	keyPool.Put(b.keys)
 	hashPool.Put(b.hashes)
-	b.requests, b.keys, b.hashes = nil, nil, nil
+	b.requests = nil
+	b.keys = nil
+	b.hashes = nil
 }
 
 // IsReleased reports whether the batch needs no further sequencing.
@@ -188,11 +190,13 @@ func (s *Sequencer) OpenBatch(requests []api.Request, prepared *Batch) *Batch {
 		}
 		batch = newBatch(requests, s.catalog)
 	}
-	batch.appliedIndex, batch.storedIndex = min(s.appliedIndex, readIndex), readIndex
+	batch.appliedIndex = min(s.appliedIndex, readIndex)
+	batch.storedIndex = readIndex
 	// SetApplied looks only at the first batch.
 	for i := s.batches.Len() - 1; i >= 0 && s.batches.At(i).storedIndex > readIndex; i-- {
 		earlier := s.batches.At(i)
-		earlier.appliedIndex, earlier.storedIndex = min(earlier.appliedIndex, readIndex), readIndex
+		earlier.appliedIndex = min(earlier.appliedIndex, readIndex)
+		earlier.storedIndex = readIndex
 	}
 	s.batches.PushBack(batch)
 	s.ReadLoad.missCount += batch.missCount
@@ -216,8 +220,10 @@ func newBatch(requests []api.Request, c *catalog) *Batch {
 	keys := batch.keys
 	for i := range requests {
 		r, count := &batch.requests[i], max(len(requests[i].Operations), 1)
-		r.Request, r.batch = &requests[i], batch
-		r.keys, keys = keys[:count], keys[count:]
+		r.Request = &requests[i]
+		r.batch = batch
+		r.keys = keys[:count]
+		keys = keys[count:]
 		r.planReads(c)
 		r.checks.evaluate(c, r)
 		r.isPrefetched = r.query == nil && !r.needsRecord && r.countUnreadKeys() == 0
@@ -233,7 +239,8 @@ func newBatch(requests []api.Request, c *catalog) *Batch {
 
 func (r *prefetchedRequest) planReads(c *catalog) {
 	if r.ID != (api.RequestID{}) {
-		r.key, r.needsRecord = r.DeriveKey(), true
+		r.key = r.DeriveKey()
+		r.needsRecord = true
 		r.keyHash = c.seed.hashKey(0, r.key[:])
 	}
 	if r.Kind == api.KindWrite {
@@ -247,7 +254,8 @@ func (r *prefetchedRequest) planReads(c *catalog) {
 		return
 	}
 	if r.Kind == api.KindGet {
-		key.hash, key.needsValue = c.seed.hashKey(key.table, r.Key), key.table != 0
+		key.hash = c.seed.hashKey(key.table, r.Key)
+		key.needsValue = key.table != 0
 	}
 	if r.Kind == api.KindOutcome && len(c.lostWriteTables) > 0 {
 		r.planLostRows(c)
@@ -266,7 +274,8 @@ func (r *prefetchedRequest) planOperations(c *catalog) {
 	for i := range r.Operations {
 		operation, key := &r.Operations[i], &r.keys[i]
 		key.table = c.findID(operation.Table)
-		key.hash, key.firstUse = c.seed.hashKey(key.table, operation.Key), int32(i)
+		key.hash = c.seed.hashKey(key.table, operation.Key)
+		key.firstUse = int32(i)
 		// Distinct keys with one hash take consecutive slots.
 		for slot := key.hash; len(r.Operations) > 1; slot++ {
 			first, isTaken := firstUses[slot]
@@ -339,7 +348,8 @@ func readPoints(store storage.Store, r *prefetchedRequest, source storedvalue.Re
 			Key: r.key, LegacyKey: r.ID, Fingerprint: r.Fingerprint, MemoryOnly: source.MemoryOnly,
 		})
 		if err == nil {
-			r.record, r.needsRecord = record, false
+			r.record = record
+			r.needsRecord = false
 		} else if !errors.Is(err, storage.ErrNotInMemory) {
 			return err
 		}
@@ -350,7 +360,8 @@ func readPoints(store storage.Store, r *prefetchedRequest, source storedvalue.Re
 			continue
 		}
 		name, options := r.describeRead(i)
-		options.Spilled, options.MemoryOnly = source.Spilled, source.MemoryOnly
+		options.Spilled = source.Spilled
+		options.MemoryOnly = source.MemoryOnly
 		isLimited := source.MemoryOnly && r.Kind == api.KindGet
 		if isLimited {
 			options.MaxValueBytes = min(cmp.Or(options.MaxValueBytes, maxPreparedValueBytes), maxPreparedValueBytes)

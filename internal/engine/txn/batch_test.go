@@ -49,7 +49,8 @@ func TestOpenBatchIsCheckedAgainstALaterCatalog(t *testing.T) {
 	f.applyAll()
 	batch := f.open(newIncrement("id"), f.prepare(newIncrement("id")))
 	state := *f.sequencer.state
-	state.Tables, state.NextTable = []metadata.Table{{ID: 2, Name: "t", DefaultScope: "ALL CLUSTER"}}, 3
+	state.Tables = []metadata.Table{{ID: 2, Name: "t", DefaultScope: "ALL CLUSTER"}}
+	state.NextTable = 3
 	f.sequencer.SetState(&state, nil)
 	require.ErrorContains(t, f.commitBatch(batch).Error, "unknown table")
 }

@@ -41,14 +41,16 @@ type table struct {
 
 func newCatalog(state *metadata.State, seed hashSeed, getAwaited func(*metadata.Fence) api.NodeSet) *catalog {
 	c := &catalog{byName: map[string]*table{}, logged: &logentry.Catalog{NextTable: state.NextTable}, dictionaryTables: map[uint32]api.TableID{}}
-	c.state, c.seed = state, seed
+	c.state = state
+	c.seed = seed
 	c.byID = map[api.TableID]*table{}
 	for i := range state.Tables {
 		t := &table{Table: &state.Tables[i], defaultScope: []byte(state.Tables[i].DefaultScope)}
 		if t.MinimumRule != "" {
 			c.compileMinimumRule(t, state.GetTopology())
 		}
-		c.byName[t.Name], c.byID[t.ID] = t, t
+		c.byName[t.Name] = t
+		c.byID[t.ID] = t
 		c.logged.Live = append(c.logged.Live, t.ID)
 		for _, dictionary := range t.Dictionaries {
 			c.dictionaryTables[dictionary.ID] = t.ID
@@ -66,7 +68,8 @@ func newCatalog(state *metadata.State, seed hashSeed, getAwaited func(*metadata.
 					continue
 				}
 				t.hasSynchronousFence = t.hasSynchronousFence || !grant.Rule.Async
-				if t.lastFenceEpoch = max(t.lastFenceEpoch, fence.Epoch); t.fenceError == nil {
+				t.lastFenceEpoch = max(t.lastFenceEpoch, fence.Epoch)
+				if t.fenceError == nil {
 					t.fenceError = describeFence(t.Name, fence, state.FormatNodes(getAwaited(fence)))
 				}
 			}

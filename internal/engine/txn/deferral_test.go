@@ -11,7 +11,8 @@ import (
 func TestDeferralDiscardsItsSessionUntilAcknowledged(t *testing.T) {
 	for _, isApplied := range []bool{false, true} {
 		f := newFixture(t)
-		if f.write(newOperation(api.OpPut, "k", "0123456789")); isApplied {
+		f.write(newOperation(api.OpPut, "k", "0123456789"))
+		if isApplied {
 			f.applyAll()
 		}
 		get := api.Request{Kind: api.KindGet, Table: []byte("t"), Key: []byte("k"), Session: 7, ReplyByteLimit: 4}

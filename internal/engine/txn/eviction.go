@@ -27,11 +27,13 @@ func (s *Sequencer) SetApplied(now host.Time, appliedIndex uint64) (visibleIndex
 	}
 	storedIndex := s.getStoredIndex()
 	if s.batches.Len() > 0 {
-		appliedIndex, storedIndex = s.batches.Front().appliedIndex, s.batches.Front().storedIndex
+		appliedIndex = s.batches.Front().appliedIndex
+		storedIndex = s.batches.Front().storedIndex
 	}
 	delayedIndex := s.findDelayedIndex(now)
 	if s.spill.index == 0 && s.overlayBytes.GetTotal() <= s.overlayBytes.Limit/delayedEvictionShare {
-		appliedIndex, storedIndex = min(appliedIndex, delayedIndex), min(storedIndex, delayedIndex)
+		appliedIndex = min(appliedIndex, delayedIndex)
+		storedIndex = min(storedIndex, delayedIndex)
 	}
 	s.evictedIndex = max(s.evictedIndex, storedIndex)
 	s.overlay.evict(appliedIndex, storedIndex)

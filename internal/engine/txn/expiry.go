@@ -123,7 +123,8 @@ func (e *Expirer) Advance(now host.Time, unixMillis int64) (deadline host.Time) 
 func (e *Expirer) restartAfterLateApply(unixMillis int64) {
 	s := e.sequencer
 	if resumeIndex := s.overlay.suspended.lastResumeIndex; e.resumeIndex < resumeIndex && resumeIndex <= s.appliedIndex {
-		e.resumeIndex, e.restartAt = resumeIndex, 0
+		e.resumeIndex = resumeIndex
+		e.restartAt = 0
 	}
 	if s.appliedIndex < e.markIndex {
 		return
@@ -131,7 +132,8 @@ func (e *Expirer) restartAfterLateApply(unixMillis int64) {
 	if e.markMillis != 0 && unixMillis >= e.markMillis+1000 {
 		e.restartAt = 0
 	}
-	e.markIndex, e.markMillis = s.appender.GetLastIndex(), e.nextMarkMillis
+	e.markIndex = s.appender.GetLastIndex()
+	e.markMillis = e.nextMarkMillis
 	e.nextMarkMillis = unixMillis
 }
 
@@ -183,7 +185,8 @@ func (e *Expirer) startScan(now host.Time, unixMillis int64) {
 // finishScan sequences the deletes, and advances the cursor of each table that accepts them.
 func (e *Expirer) finishScan(now host.Time) {
 	s, scan := e.sequencer, e.current
-	e.current, e.scanAt = nil, now+expiryScanInterval
+	e.current = nil
+	e.scanAt = now + expiryScanInterval
 	e.Backlog = scan.backlog
 	s.now = now
 	for i := range scan.batch.requests {
@@ -205,7 +208,9 @@ func (e *Expirer) finishScan(now host.Time) {
 
 func (e *Expirer) deleteIfExpired(r *prefetchedRequest, unixMillis int64) {
 	s, key, name := e.sequencer, &r.keys[0], r.Operations[0].Key
-	s.dependencies, s.predecessors, s.writtenTables = s.dependencies[:0], s.predecessors[:0], nil
+	s.dependencies = s.dependencies[:0]
+	s.predecessors = s.predecessors[:0]
+	s.writtenTables = nil
 	s.readKey(key, name)
 	client := &e.independent
 	if len(s.dependencies) > 0 {
@@ -219,7 +224,8 @@ func (e *Expirer) deleteIfExpired(r *prefetchedRequest, unixMillis int64) {
 	}
 	pending := r.pending
 	write := &pending.entry.Writes[0]
-	write.Value, write.ExpiresAt = key.value.Data, key.value.ExpiresAt
+	write.Value = key.value.Data
+	write.ExpiresAt = key.value.ExpiresAt
 	s.predecessors = s.overlay.appendPredecessors(s.predecessors, pending)
 	s.logWrite(pending, e.scope)
 }

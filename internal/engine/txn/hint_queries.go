@@ -84,7 +84,8 @@ func selectReplica(candidates api.NodeSet, keyHash uint64) api.NodeID {
 	selected, maxWeight := api.NoNode, uint64(0)
 	for candidate := range candidates.All() {
 		if weight := hashSeed(keyHash).hashKey(api.TableID(candidate), nil); weight >= maxWeight {
-			selected, maxWeight = candidate, weight
+			selected = candidate
+			maxWeight = weight
 		}
 	}
 	return selected
@@ -156,7 +157,8 @@ func (s *HintSource) Advance(now host.Time) (deadline host.Time) {
 			q.unsent[replica] = q.unsent[replica][:0]
 		}
 		// The interval bounds the leader's system calls.
-		q.unsentReplicas, q.sendAt = 0, now+pacing.MaxInterval
+		q.unsentReplicas = 0
+		q.sendAt = now + pacing.MaxInterval
 	}
 	for q.waits.Len() > 0 && (q.waits.Front().isAnswered || now >= q.waits.Front().startedAt+q.getTimeout()) {
 		q.firstID++

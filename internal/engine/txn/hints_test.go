@@ -128,7 +128,8 @@ func TestVersionThatAGetHasReadNeedsNoQuery(t *testing.T) {
 	f.hints.Reads[0].Value = storedvalue.Value{}
 	isAmended := func(key string) bool {
 		put := newOperation(api.OpPut, key, "1")
-		put.Condition, put.Version = api.IfVersion, hintedValue.Version
+		put.Condition = api.IfVersion
+		put.Version = hintedValue.Version
 		return f.write(put).Error == nil
 	}
 	require.False(t, isAmended("other"))

@@ -25,12 +25,14 @@ func (f *fixture) writeWithID(operations ...api.Operation) *api.Response {
 func TestConflictNamesOperationAndReason(t *testing.T) {
 	add := func(key string, minimum, maximum int64) api.Operation {
 		operation := newOperation(api.OpAdd, key, "")
-		operation.Min, operation.Max = minimum, maximum
+		operation.Min = minimum
+		operation.Max = maximum
 		return operation
 	}
 	conditional := func(kind api.OperationKind, key string, condition api.Condition) api.Operation {
 		operation := newOperation(kind, key, "")
-		operation.Condition, operation.Version = condition, api.Position{Epoch: 9, Index: 9}
+		operation.Condition = condition
+		operation.Version = api.Position{Epoch: 9, Index: 9}
 		return operation
 	}
 	for _, test := range []struct {

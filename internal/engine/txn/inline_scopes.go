@@ -39,7 +39,8 @@ func (s *Scopes) addInline(user string, parsed *scope.Scope) *compiledScope {
 	}
 	account.Add(1)
 	compiled := s.newCompiledScope(parsed.Text, parsed.Text, parsed, s.monitor.TrackInline(user, parsed))
-	compiled.account, compiled.scope.IsInline = account, user != catalogUser
+	compiled.account = account
+	compiled.scope.IsInline = user != catalogUser
 	s.inline[parsed.Text] = compiled
 	return compiled
 }
@@ -66,7 +67,8 @@ func (c *compiledScope) isReplacedBefore(other *compiledScope) bool {
 func (s *Scopes) removeInline(compiled *compiledScope) {
 	s.monitor.Untrack(compiled.scope.Monitor)
 	compiled.account.Add(-1)
-	compiled.isRemoved, compiled.scope.IsRemoved = true, true
+	compiled.isRemoved = true
+	compiled.scope.IsRemoved = true
 	delete(s.inline, compiled.text)
 }
 
@@ -82,5 +84,6 @@ func (s *Scopes) expireInline(now host.Time) {
 			s.removeInline(compiled)
 		}
 	}
-	s.expireAt, s.expiryUseCount = now+inlineScopeIdleTimeout, s.useCount
+	s.expireAt = now + inlineScopeIdleTimeout
+	s.expiryUseCount = s.useCount
 }

@@ -52,7 +52,8 @@ func (t *linkTable) loadBuckets(hashes []uint64) {
 
 func (t *linkTable) insertLink(link *keyLink, owner *pendingWrite) {
 	bucket := t.getBucket(link.hash)
-	link.owner, link.older = owner, *bucket
+	link.owner = owner
+	link.older = *bucket
 	if link.older != nil {
 		link.older.newer = link
 	}
@@ -72,5 +73,7 @@ func (t *linkTable) removeLink(link *keyLink) {
 	} else {
 		*t.getBucket(link.hash) = link.older
 	}
-	link.owner, link.older, link.newer = nil, nil, nil
+	link.owner = nil
+	link.older = nil
+	link.newer = nil
 }

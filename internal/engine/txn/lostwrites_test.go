@@ -17,7 +17,8 @@ func (f *fixture) setLoss(isAcknowledged bool) {
 
 func newGuardedPut(tombstone api.Position) api.Request {
 	put := newOperation(api.OpPut, "k", "lost")
-	put.Condition, put.Version = api.IfTombstone, tombstone
+	put.Condition = api.IfTombstone
+	put.Version = tombstone
 	return api.Request{Operations: []api.Operation{put}}
 }
 

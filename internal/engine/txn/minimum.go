@@ -18,7 +18,8 @@ func (c *catalog) compileMinimumRule(t *table, topology scope.Topology) {
 	if rule.Async {
 		return
 	}
-	t.minimumRule, t.minimumRuleErr = &rule, err
+	t.minimumRule = &rule
+	t.minimumRuleErr = err
 	if !slices.ContainsFunc(c.withMinimum, t.hasSameMinimum) {
 		c.withMinimum = append(c.withMinimum, t)
 	}

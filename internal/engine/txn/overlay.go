@@ -57,9 +57,11 @@ type pendingWrite struct {
 // newPendingWrite returns a write with room for keyCount keys.
 func newPendingWrite(keyCount int) *pendingWrite {
 	pending := new(pendingWrite)
-	pending.entry.Writes, pending.links = pending.firstWrite[:0], pending.firstLink[:0]
+	pending.entry.Writes = pending.firstWrite[:0]
+	pending.links = pending.firstLink[:0]
 	if keyCount > 1 {
-		pending.entry.Writes, pending.links = make([]logentry.Write, 0, keyCount), make([]keyLink, 0, keyCount)
+		pending.entry.Writes = make([]logentry.Write, 0, keyCount)
+		pending.links = make([]keyLink, 0, keyCount)
 	}
 	return pending
 }

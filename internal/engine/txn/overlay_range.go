@@ -52,7 +52,8 @@ func (s *keySelector) addKey(table api.TableID, key []byte) bool {
 	if table != s.table || bytes.Compare(key, s.start) < 0 || (len(s.end) > 0 && bytes.Compare(key, s.end) >= 0) {
 		return false
 	}
-	if s.keys = append(s.keys, key); len(s.keys) >= 2*s.limit {
+	s.keys = append(s.keys, key)
+	if len(s.keys) >= 2*s.limit {
 		s.compactKeys()
 	}
 	return true
@@ -60,10 +61,12 @@ func (s *keySelector) addKey(table api.TableID, key []byte) bool {
 
 func (s *keySelector) compactKeys() {
 	slices.SortFunc(s.keys, s.compareKeys)
-	if s.keys = slices.CompactFunc(s.keys, bytes.Equal); len(s.keys) < s.limit {
+	s.keys = slices.CompactFunc(s.keys, bytes.Equal)
+	if len(s.keys) < s.limit {
 		return
 	}
-	if s.keys = s.keys[:s.limit]; s.isReverse {
+	s.keys = s.keys[:s.limit]
+	if s.isReverse {
 		s.start = s.keys[s.limit-1]
 	} else {
 		s.end = s.keys[s.limit-1]

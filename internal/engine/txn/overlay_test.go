@@ -17,12 +17,14 @@ func TestLookupVisitsAbortedWritesOnce(t *testing.T) {
 	var lastRecord *commit.Transaction
 	for i := range writeCount {
 		pending := newPendingWrite(1)
-		pending.entry.Writes, pending.links = []logentry.Write{{Table: 1, Key: key}}, []keyLink{{hash: hash}}
+		pending.entry.Writes = []logentry.Write{{Table: 1, Key: key}}
+		pending.links = []keyLink{{hash: hash}}
 		pending.account = account
 		o.add(pending)
 		if i > 0 {
 			// The last abort record belongs to the write in the middle.
-			pending.State, pending.AbortRecord = commit.Aborted, &commit.Transaction{Index: uint64(min(i, writeCount-i))}
+			pending.State = commit.Aborted
+			pending.AbortRecord = &commit.Transaction{Index: uint64(min(i, writeCount-i))}
 		}
 		if i == writeCount/2 {
 			lastRecord = pending.AbortRecord

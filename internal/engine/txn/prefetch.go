@@ -60,7 +60,8 @@ func (b *jobBuilder) startJob() {
 	if len(requests) == 0 {
 		return
 	}
-	b.requests, b.readCount = nil, 0
+	b.requests = nil
+	b.readCount = 0
 	batch.jobCount++
 	reader := &prefetcher{
 		host: s.host, store: s.store, awaitedTables: s.awaitedTables, isSpilled: s.getStoredIndex() > s.appliedIndex,

@@ -44,7 +44,8 @@ func (s *Sequencer) Admit(now host.Time, q *Queue, batch *Batch, operationBudget
 		r := &batch.requests[batch.admittedCount]
 		switch last := q.lastWaiting[r.Session]; {
 		case last != nil:
-			last.nextInSession, q.lastWaiting[r.Session] = r, r
+			last.nextInSession = r
+			q.lastWaiting[r.Session] = r
 		case r.isPrefetched:
 			s.sequenceOnce(q, r)
 		default:
@@ -100,7 +101,8 @@ func (b *Batch) releaseIfSequenced() {
 func (b *Batch) Abandon() {
 	for i := range b.requests {
 		r := &b.requests[i]
-		r.isSequenced, r.awaitsHints = true, false
+		r.isSequenced = true
+		r.awaitsHints = false
 		r.endWait()
 	}
 	b.hintWaitCount = 0

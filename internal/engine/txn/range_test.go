@@ -15,7 +15,9 @@ import (
 
 // readPage resends a deferred range, as a gateway does.
 func (f *fixture) readPage(request api.Request) *api.Response {
-	request.Kind, request.Table, request.ReplyByteLimit = api.KindRange, []byte("t"), 256
+	request.Kind = api.KindRange
+	request.Table = []byte("t")
+	request.ReplyByteLimit = 256
 	for {
 		response := f.commitBatch(f.prefetch(request))
 		if response.RequiredByteLimit == 0 {
@@ -78,7 +80,8 @@ func TestRangesMatchAModel(t *testing.T) {
 			for _, row := range response.Rows {
 				actual = append(actual, fmt.Sprintf("%s=%s", row.Key, row.Value))
 			}
-			if hasMore = len(response.Next) > 0; request.Reverse {
+			hasMore = len(response.Next) > 0
+			if request.Reverse {
 				request.End = response.Next
 			} else {
 				request.Key = response.Next

@@ -41,12 +41,15 @@ func (s *Sequencer) sequenceRead(r *prefetchedRequest) *api.Error {
 	response := api.Response{InDoubt: t.fenceError != nil}
 	if r.Kind == api.KindGet {
 		s.readKey(key, r.Key)
-		response.Found, response.Value, response.Version = key.value.Found, key.value.Data, key.value.Version
+		response.Found = key.value.Found
+		response.Value = key.value.Data
+		response.Version = key.value.Version
 		response.ExpiresAt = key.value.ExpiresAt
 	} else {
 		response.Rows, response.Next = s.mergeRange(r, t.ID)
 	}
-	if r.requiredByteLimit = forward.FindRequiredByteLimit(r.Request, &response); r.requiredByteLimit == 0 {
+	r.requiredByteLimit = forward.FindRequiredByteLimit(r.Request, &response)
+	if r.requiredByteLimit == 0 {
 		s.tracker.AddRead(s.caller, &response, s.dependencies)
 	}
 	return nil
@@ -69,13 +72,18 @@ func (s *Sequencer) mergeRange(r *prefetchedRequest, table api.TableID) (page []
 	for size := 0; len(stored)+len(written) > 0; {
 		row, isPresent := api.Row{}, false
 		if len(written) == 0 || (len(stored) > 0 && selector.compareKeys(stored[0].Key, written[0]) <= 0) {
-			row, isPresent, stored = stored[0], true, stored[1:]
+			row = stored[0]
+			isPresent = true
+			stored = stored[1:]
 		}
 		if len(written) > 0 && (!isPresent || bytes.Equal(row.Key, written[0])) {
-			row.Key, written = written[0], written[1:]
+			row.Key = written[0]
+			written = written[1:]
 			hash := s.catalog.seed.hashKey(table, row.Key)
 			if link := s.overlay.find(hash, table, row.Key, &s.dependencies); link != nil {
-				row.Value, row.Version, isPresent = link.write.Value, link.owner.Version, !link.write.Delete
+				row.Value = link.write.Value
+				row.Version = link.owner.Version
+				isPresent = !link.write.Delete
 				row.ExpiresAt = link.write.ExpiresAt
 			}
 		}
@@ -85,8 +93,10 @@ func (s *Sequencer) mergeRange(r *prefetchedRequest, table api.TableID) (page []
 			}
 			return page, row.Key
 		}
-		if previousKey = row.Key; isPresent {
-			page, size = append(page, row), size+len(row.Key)+storedvalue.GetSize(row.Value)
+		previousKey = row.Key
+		if isPresent {
+			page = append(page, row)
+			size = size + len(row.Key) + storedvalue.GetSize(row.Value)
 		}
 	}
 	return page, r.next

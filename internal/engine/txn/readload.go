@@ -42,8 +42,10 @@ func (l *ReadLoad) NeedsHints(now host.Time, maxWorkerCount float64) bool {
 	if elapsed := now - l.startedAt; elapsed >= readLoadInterval {
 		meanDuration := float64(l.sampleDuration) / float64(max(l.sampleCount, 1))
 		l.observeInterval(meanDuration*float64(l.missCount)/float64(elapsed), maxWorkerCount)
-		l.startedAt, l.missCount = now, 0
-		l.sampleCount, l.sampleDuration = 0, 0
+		l.startedAt = now
+		l.missCount = 0
+		l.sampleCount = 0
+		l.sampleDuration = 0
 	}
 	return l.needsHints || maxWorkerCount == 0
 }
@@ -51,12 +53,14 @@ func (l *ReadLoad) NeedsHints(now host.Time, maxWorkerCount float64) bool {
 func (l *ReadLoad) observeInterval(workerCount, maxWorkerCount float64) {
 	isOpposing, requiredCount := workerCount > maxWorkerCount, overloadedIntervalCount
 	if l.needsHints {
-		isOpposing, requiredCount = workerCount < maxWorkerCount/2, underloadedIntervalCount
+		isOpposing = workerCount < maxWorkerCount/2
+		requiredCount = underloadedIntervalCount
 	}
 	l.opposingCount++
 	if !isOpposing {
 		l.opposingCount = 0
 	} else if l.opposingCount == requiredCount {
-		l.needsHints, l.opposingCount = !l.needsHints, 0
+		l.needsHints = !l.needsHints
+		l.opposingCount = 0
 	}
 }

@@ -133,14 +133,16 @@ func (s *Sequencer) sequenceOnce(q *Queue, request *prefetchedRequest) {
 		return
 	}
 	s.caller = commit.Caller{Client: q.client, Tag: request.Tag, Kind: request.Kind, User: request.User}
-	s.dependencies, s.predecessors = s.dependencies[:0], s.predecessors[:0]
+	s.dependencies = s.dependencies[:0]
+	s.predecessors = s.predecessors[:0]
 	if err := s.sequenceRequest(request); err != nil {
 		s.caller.Respond().Error = err
 	} else if request.isDiscarded {
 		deferrals.setLastNumber(request.Session, math.MaxUint64)
 	} else if request.requiredByteLimit > 0 || request.needsRenewal {
 		response := s.caller.Respond()
-		response.RequiredByteLimit, response.NeedsRenewal = request.requiredByteLimit, request.needsRenewal
+		response.RequiredByteLimit = request.requiredByteLimit
+		response.NeedsRenewal = request.needsRenewal
 		if request.Session != 0 {
 			deferrals.blockSession(request.Session)
 		}

@@ -176,7 +176,8 @@ func TestRangePagesMergeUnappliedWrites(t *testing.T) {
 			for _, row := range response.Rows {
 				actual += string(row.Key) + string(row.Value)
 			}
-			if hasMore = len(response.Next) > 0; isReverse {
+			hasMore = len(response.Next) > 0
+			if isReverse {
 				request.End = response.Next
 			} else {
 				request.Key = response.Next

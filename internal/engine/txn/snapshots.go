@@ -182,7 +182,8 @@ func (q *snapshotQueue) answerWaiters(now host.Time, appliedIndex uint64) {
 		switch {
 		case waiter.index <= appliedIndex:
 			response := waiter.caller.Respond()
-			response.Version, response.UnixMillis = waiter.request.ID.Position, waiter.request.ID.UnixMillis
+			response.Version = waiter.request.ID.Position
+			response.UnixMillis = waiter.request.ID.UnixMillis
 		case now-waiter.arrivedAt >= snapshotTimeout:
 			q.overdueIndex = waiter.index
 			waiter.caller.Respond().Error = errSnapshotOverdue

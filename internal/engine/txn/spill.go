@@ -49,7 +49,8 @@ func (s *Sequencer) spillOldest() {
 		if pending.State == commit.Committed && !pending.IsSuspended() {
 			entries = append(entries, storage.SpilledEntry{Position: pending.Version, Entry: &pending.entry})
 		}
-		lastIndex, size = pending.Index, size+pending.bytes
+		lastIndex = pending.Index
+		size = size + pending.bytes
 	}
 	if lastIndex == 0 {
 		return

@@ -19,11 +19,14 @@ func newWrite(operation *api.Operation, table api.TableID) logentry.Write {
 // planWrites builds r.pending as far as the operations alone determine it.
 func (r *prefetchedRequest) planWrites() {
 	pending := newPendingWrite(len(r.Operations))
-	pending.entry.Kind, pending.entry.ID = logentry.KindWrite, r.key
-	pending.entry.Fingerprint, pending.entry.Origin = r.Fingerprint, r.Origin
+	pending.entry.Kind = logentry.KindWrite
+	pending.entry.ID = r.key
+	pending.entry.Fingerprint = r.Fingerprint
+	pending.entry.Origin = r.Origin
 	pending.entry.User = r.User
 	pending.idLink.hash = r.keyHash
-	r.pending, r.isStatic = pending, true
+	r.pending = pending
+	r.isStatic = true
 	for i := range r.Operations {
 		operation, key := &r.Operations[i], &r.keys[r.keys[i].firstUse]
 		r.isStatic = r.isStatic && !operation.ReadsKey() && operation.TTLSeconds == 0
@@ -79,7 +82,8 @@ func (s *Sequencer) sequenceNewWrite(r *prefetchedRequest, writeScope *commit.Sc
 		return nil
 	}
 	pending := r.pending
-	pending.entry.WeakRules, pending.entry.NeedsDecision = writeScope.WeakRules, writeScope.IsRevocable
+	pending.entry.WeakRules = writeScope.WeakRules
+	pending.entry.NeedsDecision = writeScope.IsRevocable
 	pending.entry.Proof = writeScope.Proof
 	for i := 0; !r.isStatic && i < len(r.Operations); i++ {
 		if failure := s.evaluate(r, i, pending); failure != nil {
@@ -89,7 +93,8 @@ func (s *Sequencer) sequenceNewWrite(r *prefetchedRequest, writeScope *commit.Sc
 	}
 	if len(writeScope.WeakRules) > 0 && s.checksUnwrittenTable(r) {
 		// Without a table grant it commits at the safe index, and is never merged.
-		pending.entry.WeakRules, s.writtenTables = nil, nil
+		pending.entry.WeakRules = nil
+		s.writtenTables = nil
 	}
 	s.predecessors = s.overlay.appendPredecessors(s.predecessors, pending)
 	if err := s.checkSuspension(writeScope); err != nil {
@@ -153,7 +158,8 @@ func (s *Sequencer) evaluate(r *prefetchedRequest, offset int, pending *pendingW
 		if failure != nil {
 			return failure
 		}
-		write.Value, write.ExpiresAt = strconv.AppendInt(nil, sum, 10), key.value.ExpiresAt
+		write.Value = strconv.AppendInt(nil, sum, 10)
+		write.ExpiresAt = key.value.ExpiresAt
 		pending.entry.Results = append(pending.entry.Results, sum)
 	}
 	// No client knows this transaction's version yet, so a later IFVERSION on this key fails.
@@ -174,7 +180,9 @@ func (s *Sequencer) logWrite(pending *pendingWrite, writeScope *commit.Scope) {
 		s.WeakIndex = pending.Index
 	}
 	pending.Version = api.Position{Epoch: s.state.Epoch, Index: pending.Index}
-	pending.Caller, pending.Results, pending.Leader = s.caller, pending.entry.Results, s.state.Leader
+	pending.Caller = s.caller
+	pending.Results = pending.entry.Results
+	pending.Leader = s.state.Leader
 	pending.account = s.overlayBytes.GetAccount(s.caller.User)
 	s.overlay.add(pending)
 	s.Hints.filter.recordWrite(pending, pending.Index)
@@ -182,7 +190,8 @@ func (s *Sequencer) logWrite(pending *pendingWrite, writeScope *commit.Scope) {
 	var grantThreshold time.Duration
 	s.tableIDs = s.tableIDs[:0]
 	for _, t := range s.writtenTables {
-		s.tableIDs, grantThreshold = append(s.tableIDs, t.ID), max(grantThreshold, t.GrantThreshold)
+		s.tableIDs = append(s.tableIDs, t.ID)
+		grantThreshold = max(grantThreshold, t.GrantThreshold)
 	}
 	slices.Sort(s.tableIDs)
 	s.tracker.AddWrite(s.now, &pending.Transaction, writeScope, s.tableIDs, grantThreshold, s.dependencies)

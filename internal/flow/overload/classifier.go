@@ -47,5 +47,7 @@ func (c *Classifier) ObserveRead(wasDelayed, isDrained bool) {
 	case c.maxPendingCount > c.depth+c.depth/4:
 		c.IsOpenLoop = true
 	}
-	c.requestCount, c.maxPendingCount, c.wasDelayed = 0, 0, wasDelayed
+	c.requestCount = 0
+	c.maxPendingCount = 0
+	c.wasDelayed = wasDelayed
 }

@@ -113,7 +113,8 @@ func (c *Controller) Advance(now host.Time, upstream Upstream) (deadline host.Ti
 		}
 	}
 	if c.hasProgress || upstream.IsStalled || c.pendingWriteCount == 0 {
-		c.progressAt, c.hasProgress = now, false
+		c.progressAt = now
+		c.hasProgress = false
 	}
 	// A leader that takes writes and commits none lacks a majority. Later requests may need none, or get its refusal.
 	if now-c.progressAt > longDelay {
@@ -138,5 +139,6 @@ func (c *Controller) sampleShares(now host.Time) {
 	}
 	c.isShedding.Store(isShedding)
 	c.isCongested.Store(isShedding || isCongested)
-	c.sampledAt, c.wasStalled = now, false
+	c.sampledAt = now
+	c.wasStalled = false
 }

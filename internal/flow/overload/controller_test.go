@@ -93,7 +93,9 @@ func (q *queueModel) runLeader(serviceCount int) {
 
 // runLoad resets the counters and runs with the given arrival and service counts per millisecond.
 func (q *queueModel) runLoad(duration time.Duration, arrivalCount, serviceCount int) {
-	q.maxLatency, q.servedCount, q.refusedCount = 0, 0, 0
+	q.maxLatency = 0
+	q.servedCount = 0
+	q.refusedCount = 0
 	q.upstream.RoundTrip = q.linkDelay
 	for range duration / ms {
 		q.now += ms
@@ -206,7 +208,8 @@ func TestClosedLoopIsPausedAndNeverRefused(t *testing.T) {
 
 func TestClosedLoopFillsALongPath(t *testing.T) {
 	q := newQueueModel()
-	q.linkDelay, q.isClosedLoop = 400*ms, true
+	q.linkDelay = 400 * ms
+	q.isClosedLoop = true
 	q.runLoad(time.Second, 1, capacity)
 	q.runLoad(10*time.Second, capacity, capacity)
 	q.runLoad(2*time.Second, capacity, capacity)
@@ -279,7 +282,8 @@ func TestClassifier(t *testing.T) {
 
 func TestDebtShrinksTheWindowAndRefusesNoClosedLoop(t *testing.T) {
 	q := newQueueModel()
-	q.isClosedLoop, q.debt = true, 0.5
+	q.isClosedLoop = true
+	q.debt = 0.5
 	q.runLoad(time.Second, capacity, capacity)
 	assert.Equal(t, MaxServiceTime, q.upstream.Credits.ServiceTime)
 	q.debt = 1

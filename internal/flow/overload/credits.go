@@ -124,7 +124,8 @@ func (i *Issuer) IssueCredits(now host.Time, debt float64, recipients iter.Seq[*
 		weight = fallingWeight
 	}
 	i.pressure += weight * (min(pressure, 1) - i.pressure)
-	i.issueAt, i.minLoopDelay = now+issueInterval, math.MaxInt64
+	i.issueAt = now + issueInterval
+	i.minLoopDelay = math.MaxInt64
 	serviceTime := time.Duration(float64(MaxServiceTime) * math.Exp2(-halvingCount*i.pressure))
 
 	// A busy stream has had a request since the last computation.

@@ -209,7 +209,8 @@ func (t *Ticket) Release(err *api.Error) {
 	c.pendingWriteCount--
 	// Other errors skip part of the commit path.
 	if err == nil || err.Code == api.CodeConflict {
-		c.frontier, c.hasProgress = max(c.frontier, t.number), true
+		c.frontier = max(c.frontier, t.number)
+		c.hasProgress = true
 	}
 }
 
@@ -223,7 +224,8 @@ type ticketList struct {
 func (l *ticketList) pushBack(t *Ticket) {
 	l.count++
 	l.lastNumber++
-	t.number, t.previous = l.lastNumber, l.last
+	t.number = l.lastNumber
+	t.previous = l.last
 	if l.last == nil {
 		l.first = t
 	} else {
@@ -244,5 +246,6 @@ func (l *ticketList) remove(t *Ticket) {
 	} else {
 		t.next.previous = t.previous
 	}
-	t.previous, t.next = nil, nil
+	t.previous = nil
+	t.next = nil
 }

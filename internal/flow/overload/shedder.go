@@ -75,7 +75,8 @@ func (s *shedder) detectGrowth(next *sample) bool {
 	// A backlog at its memory limit grows only in refusals.
 	isRising := backlog > max(s.peak, next.longBacklog/2) || next.refusedCost > 0
 	s.stallCost += backlog - s.previous
-	s.peak, s.previous = max(s.peak, backlog), backlog
+	s.peak = max(s.peak, backlog)
+	s.previous = backlog
 	if next.servedCost == 0 {
 		s.exemptCost = max(s.exemptCost, s.stallCost)
 	} else {
@@ -104,7 +105,9 @@ func (s *shedder) reviewRefusals(next *sample) {
 	switch {
 	case next.end-s.reviewedAt < longDelay:
 	case exitDivisor*s.refusedCost > s.servedCost && next.end-s.startedAt < maxSheddingTime:
-		s.reviewedAt, s.servedCost, s.refusedCost = next.end, 0, 0
+		s.reviewedAt = next.end
+		s.servedCost = 0
+		s.refusedCost = 0
 	default:
 		*s = shedder{}
 	}

@@ -233,7 +233,8 @@ func (a Access) prepareRequest(request *api.Request, idText []byte) error {
 	if err := request.Validate(); err != nil {
 		return err
 	}
-	request.User, request.Credential = a.identity.Name, a.identity.GetCredential()
+	request.User = a.identity.Name
+	request.Credential = a.identity.GetCredential()
 	if request.Kind == api.KindWrite {
 		request.Fingerprint = api.ComputeFingerprint(request.Operations)
 	}

@@ -35,14 +35,16 @@ func (d *dispatcher) admitCall(call *gateway.Call) {
 	isOpenLoop := state.classifier.IsOpenLoop
 	isFirstRequest := state.share == nil
 	if isFirstRequest || state.user != call.Request.User {
-		state.share, state.user = s.overload.GetShare(call.Request.User), call.Request.User
+		state.share = s.overload.GetShare(call.Request.User)
+		state.user = call.Request.User
 	}
 	state.admittedAt = d.readAt
 	if !d.connection.inputAge.arrivedAfter.IsZero() {
 		state.admittedAt = s.readClock() // A pause is no part of the call's age.
 	}
 	ticket, isAdmitted := state.share.Admit(state.admittedAt, &call.Request, call.BufferBytes, isOpenLoop)
-	call.Ticket, call.IsShed = ticket, !isAdmitted
+	call.Ticket = ticket
+	call.IsShed = !isAdmitted
 	if isFirstRequest {
 		call.Ticket.MarkFirstRequest()
 	}

@@ -28,7 +28,8 @@ func (s *socket) Write(data []byte) (int, error) {
 		if err != nil && !errors.Is(err, syscall.EAGAIN) {
 			return 0, err
 		}
-		if remainder = data[max(count, 0):]; len(remainder) == 0 {
+		remainder = data[max(count, 0):]
+		if len(remainder) == 0 {
 			return len(data), nil
 		}
 		go s.drainBacklog(s.getFileLocked())

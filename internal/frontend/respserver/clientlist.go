@@ -43,7 +43,8 @@ func (s *Server) ListClients() api.ClientList {
 		group := groups[key]
 		if group == nil {
 			group = new(key)
-			groups[key], group.IdleSeconds = group, idleSeconds
+			groups[key] = group
+			group.IdleSeconds = idleSeconds
 		}
 		group.ConnectionCount++
 		if c.pipeline.weight.Load() > 0 {

@@ -90,7 +90,8 @@ func newConnection(server *Server, accepted *clientlistener.Conn, tlsConfig *tls
 	c.activity.openedAt = server.readClock()
 	c.admission.classifier = server.overload.NewClassifier()
 	c.pipeline.shrunk.L = &c.pipeline.mutex
-	c.stream, c.session.Output = &c.socket, c
+	c.stream = &c.socket
+	c.session.Output = c
 	c.outputHold = fairshare.Hold{Pool: &server.outputPool, Revoke: accepted.Abort}
 	if tlsConfig != nil {
 		c.stream = tls.Server(&c.socket, tlsConfig)

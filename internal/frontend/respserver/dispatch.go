@@ -52,7 +52,8 @@ func (c *connection) dispatchInput(input []byte) (consumed int, err error) {
 		size, err = d.dispatchCommand(input[consumed:])
 	}
 	d.publishCommands()
-	d.connection, d.isClosing = nil, false
+	d.connection = nil
+	d.isClosing = false
 	dispatcherPool.Put(d)
 	return consumed, err
 }
@@ -121,7 +122,9 @@ func (d *dispatcher) forwardCommand(access Access, specification *commandSpecifi
 	cmd := newCommand(d.connection)
 	cmd.copyArguments(d.arguments)
 	call := &cmd.call
-	call.Request.Operations, call.Session, call.BufferBytes = cmd.operations[:0], &d.connection.session, len(cmd.storage)
+	call.Request.Operations = cmd.operations[:0]
+	call.Session = &d.connection.session
+	call.BufferBytes = len(cmd.storage)
 	call.Address = access.Address
 	err := d.parser.parseCall(specification, d.arguments, call)
 	if err == nil {
@@ -134,7 +137,8 @@ func (d *dispatcher) forwardCommand(access Access, specification *commandSpecifi
 	}
 	d.admitCall(call)
 	access.server.compressCall(call, d.readAt)
-	cmd.forwarded, cmd.weight = true, max(minCommandWeight, specification.weight, len(cmd.storage))
+	cmd.forwarded = true
+	cmd.weight = max(minCommandWeight, specification.weight, len(cmd.storage))
 	cmd.withTTL = d.parser.hasOption("WITHTTL")
 	d.calls = append(d.calls, submission{d.connection.accepted.Context, call})
 	d.addCommand(cmd)
@@ -171,7 +175,9 @@ func (d *dispatcher) publishCommands() {
 		c.flushReplies()
 	}
 	clear(d.calls)
-	d.commands, d.calls, d.hasLocalReply = commandList{}, d.calls[:0], false
+	d.commands = commandList{}
+	d.calls = d.calls[:0]
+	d.hasLocalReply = false
 }
 
 // prepareToBlock precedes every wait of a reader, so that neither its earlier commands nor the poller's

@@ -60,7 +60,8 @@ func appendOperation(p *argumentParser, name []byte, request *api.Request) *api.
 	case api.OpPut:
 		operation.Value = p.readBytes("value")
 	case api.OpAdd:
-		operation.Min, operation.Max = math.MinInt64, math.MaxInt64
+		operation.Min = math.MinInt64
+		operation.Max = math.MaxInt64
 		operation.Delta = p.readInteger("delta", math.MinInt64, math.MaxInt64)
 	default:
 	}

@@ -37,7 +37,8 @@ func (s *Server) ListOldPasswordUses() map[string]*api.PasswordUse {
 			if idleTime, wasUsed := s.authenticator.GetIdleTime(identity); wasUsed {
 				use.Add(api.PasswordUse{IdleSeconds: new(int64(idleTime.Seconds()))})
 			}
-			byName[identity.Name], byIdentity[identity] = use, use
+			byName[identity.Name] = use
+			byIdentity[identity] = use
 		}
 	}
 	for _, c := range s.registry.listConnections() {

@@ -51,7 +51,9 @@ func newCommand(c *connection) *command {
 		cmd = &command{}
 		cmd.call.Done = cmd.completeCall
 	}
-	cmd.connection, cmd.protocol, cmd.weight = c, c.protocol, minCommandWeight
+	cmd.connection = c
+	cmd.protocol = c.protocol
+	cmd.weight = minCommandWeight
 	return cmd
 }
 
@@ -61,7 +63,8 @@ func (cmd *command) recycle() {
 		storage = nil
 	}
 	*cmd = command{}
-	cmd.storage, cmd.call.Done = storage, done
+	cmd.storage = storage
+	cmd.call.Done = done
 	commandPool.Put(cmd)
 }
 
@@ -147,7 +150,9 @@ func (p *pipeline) popReady() *command {
 	for last.next != nil && last.next.ready.Load() {
 		last = last.next
 	}
-	if p.commands.first, last.next = last.next, nil; p.commands.first == nil {
+	p.commands.first = last.next
+	last.next = nil
+	if p.commands.first == nil {
 		p.commands.last = nil
 	}
 	return first

@@ -64,7 +64,8 @@ func (c *connection) enterPoller() bool {
 		c.worker = nil
 		return true
 	}
-	if c.readsBeforePolling--; c.readsBeforePolling > 0 || c.needsAuthentication() {
+	c.readsBeforePolling--
+	if c.readsBeforePolling > 0 || c.needsAuthentication() {
 		return false
 	}
 	c.setReadTimeout(false)
@@ -78,7 +79,8 @@ func (c *connection) leavePoller() {
 		return
 	}
 	p, worker := c.server.poller, c.worker
-	worker.replaced, c.worker = true, nil
+	worker.replaced = true
+	c.worker = nil
 	p.removeConnection(c)
 	// The connection's later calls must not overtake those that the worker holds.
 	p.collectCalls(worker)
@@ -139,17 +141,20 @@ func (p *poller) runWorker(connections []*connection) {
 	worker := &pollWorker{unread: connections, calls: make([]submission, 0, len(connections))}
 	for !worker.replaced {
 		if len(worker.unread) == 0 {
-			if p.collectCalls(worker); p.workerCount.Add(-1) > 0 {
+			p.collectCalls(worker)
+			if p.workerCount.Add(-1) > 0 {
 				return
 			}
 			p.finishRound()
-			if worker.unread = p.startRound(); len(worker.unread) == 0 {
+			worker.unread = p.startRound()
+			if len(worker.unread) == 0 {
 				p.releaseConnections()
 				return
 			}
 		}
 		c := worker.unread[0]
-		c.worker, worker.unread = worker, worker.unread[1:]
+		c.worker = worker
+		worker.unread = worker.unread[1:]
 		c.runReader()
 	}
 }
@@ -217,5 +222,6 @@ func (p *poller) releaseConnections() {
 		c.socket.attachFile()
 		go c.runReader()
 	}
-	p.set, p.connections = nil, nil
+	p.set = nil
+	p.connections = nil
 }

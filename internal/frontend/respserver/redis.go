@@ -80,7 +80,8 @@ func runHello(d *dispatcher, _ Access, arguments [][]byte) ([]byte, error) {
 	}
 	protocol := c.protocol
 	if len(arguments) > 0 {
-		if protocol = resp.Protocol(p.readInteger("protocol", 2, 3)); p.err != nil {
+		protocol = resp.Protocol(p.readInteger("protocol", 2, 3))
+		if p.err != nil {
 			return resp.AppendError(nil, "NOPROTO unsupported protocol version: expected 2 or 3"), nil
 		}
 	}

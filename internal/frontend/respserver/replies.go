@@ -71,7 +71,8 @@ func (e *replyEncoder) encodeReceiptFields(state *metadata.State, receipt *api.R
 		fields = appendTextField(fields, "confirmed_by", state.FormatNodes(receipt.ConfirmedBy))
 		fields = appendFlagField(fields, "at_risk", receipt.AtRisk)
 		fields = appendTextField(fields, "leader", state.GetNodeName(receipt.Leader))
-		e.sharedKey, e.sharedFields = key, resp.AppendBulk(fields, "results")
+		e.sharedKey = key
+		e.sharedFields = resp.AppendBulk(fields, "results")
 	}
 	buffer := appendPositionField(e.buffer, "position", receipt.Position)
 	buffer = resp.AppendArrayHeader(append(buffer, e.sharedFields...), len(receipt.Results))
@@ -116,7 +117,8 @@ func appendTTL(buffer []byte, protocol resp.Protocol, expiresAt, now int64) []by
 func appendRangeReply(buffer []byte, protocol resp.Protocol, response *api.Response, withTTL bool) []byte {
 	fieldCount, columnCount := 3, 3
 	if withTTL {
-		fieldCount, columnCount = 4, 4
+		fieldCount = 4
+		columnCount = 4
 	}
 	buffer = resp.AppendBulk(resp.AppendMapHeader(buffer, protocol, fieldCount), "rows")
 	buffer = resp.AppendArrayHeader(buffer, len(response.Rows))

@@ -49,7 +49,8 @@ func (r *routerReleases) addLink(remote net.Addr, release api.Release) (removeLi
 	return func() {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		if r.linkCounts[router]--; r.linkCounts[router] == 0 {
+		r.linkCounts[router]--
+		if r.linkCounts[router] == 0 {
 			delete(r.linkCounts, router)
 		}
 	}

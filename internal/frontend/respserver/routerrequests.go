@@ -50,7 +50,8 @@ func (l *routerLink) checkBatch(batch *forward.RequestBatch) (byteLimit int, err
 	credential := l.identity.GetCredential()
 	for i := range batch.Requests {
 		request := &batch.Requests[i]
-		request.User, request.Credential = l.identity.Name, credential
+		request.User = l.identity.Name
+		request.Credential = credential
 		if err := l.checkRequest(request); err != nil {
 			return 0, err
 		}

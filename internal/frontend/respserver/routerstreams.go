@@ -45,7 +45,8 @@ func (l *routerLink) joinStream() bool {
 		if links.streams[l.router] == nil && links.streamBudget.TryAcquire(l.owner, 1, 0) {
 			links.streams[l.router] = &routerStream{owner: l.owner}
 		}
-		if l.stream = links.streams[l.router]; l.stream != nil {
+		l.stream = links.streams[l.router]
+		if l.stream != nil {
 			l.stream.linkCount++
 			hasJoined.Store(true)
 		}

@@ -194,7 +194,10 @@ func New(config Config) *Server {
 }
 
 // SetHooks installs the handlers of ADMIN and CHANGES. Call it before serving.
-func (s *Server) SetHooks(admin Admin, feed Feed) { s.admin, s.feed = admin, feed }
+func (s *Server) SetHooks(admin Admin, feed Feed) {
+	s.admin = admin
+	s.feed = feed
+}
 
 // SetView applies a new control state.
 func (s *Server) SetView(view metadata.View) {
@@ -252,7 +255,8 @@ func (s *Server) GetStats() Stats {
 	stats.ConnectionCount, stats.RejectedConnectionCount = s.registry.getCounts()
 	stats.FailedLoginCount = s.failedLoginCount.Load()
 	stats.OutputBytes = s.outputBytes.Load()
-	stats.Backlog, stats.IsShedding = s.overload.GetBacklog(), s.overload.IsShedding()
+	stats.Backlog = s.overload.GetBacklog()
+	stats.IsShedding = s.overload.IsShedding()
 	stats.PausedCount = s.pausedCount.Load()
 	return stats
 }

@@ -12,7 +12,8 @@ const snapshotSyntax = "SNAPSHOT [TTL seconds] [RENEW snapshot]"
 
 func parseSnapshot(p *argumentParser, call *gateway.Call) {
 	snapshot := &api.SnapshotRequest{TTL: api.DefaultSnapshotTTL}
-	call.Request.Kind, call.Request.Snapshot = api.KindSnapshot, snapshot
+	call.Request.Kind = api.KindSnapshot
+	call.Request.Snapshot = snapshot
 	for {
 		switch {
 		case p.acceptOption("TTL"):

@@ -59,7 +59,8 @@ type socket struct {
 }
 
 func (s *socket) initialize(tcp clientlistener.Socket, c *connection) error {
-	s.Conn, s.file = tcp, tcp
+	s.Conn = tcp
+	s.file = tcp
 	s.connection = c
 	s.backlogShrunk.L = &s.mutex
 	s.remainingReadCount = math.MaxInt
@@ -173,7 +174,9 @@ func (s *socket) detachFile() bool {
 		return false
 	}
 	_ = s.file.Close() // The duplicate keeps the connection open.
-	s.descriptor, s.file, s.polled = duplicate, nil, true
+	s.descriptor = duplicate
+	s.file = nil
+	s.polled = true
 	return true
 }
 

@@ -148,7 +148,9 @@ func (s *socket) resumeReading() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isInterrupted.Store(false)
-	s.wasResumed, s.prefix, s.remainingReadCount = true, nil, math.MaxInt
+	s.wasResumed = true
+	s.prefix = nil
+	s.remainingReadCount = math.MaxInt
 	_ = s.file.SetReadDeadline(time.Time{})
 }
 
@@ -185,7 +187,8 @@ func (s *Server) ImportConnection(accepted *clientlistener.Conn, state Connectio
 	c.setIdentity(identity)
 	c.activity.name.Store(state.Name)
 	c.activity.library.Store(state.Library)
-	c.hasReplyTimeout, c.socket.prefix = state.HasReplyTimeout, state.Input
+	c.hasReplyTimeout = state.HasReplyTimeout
+	c.socket.prefix = state.Input
 	if state.InputAge > 0 {
 		arrivedAfter := time.Now().Add(-state.InputAge)
 		c.inputAge = inputAge{arrivedAfter: arrivedAfter, markTime: arrivedAfter}

@@ -69,7 +69,8 @@ func (d *dispatcher) waitForOtherUser() {
 		d.prepareToBlock()
 		c.pipeline.waitForWeight(0)
 	}
-	c.forwardedIdentity, c.hasForwarded = c.identity, true
+	c.forwardedIdentity = c.identity
+	c.hasForwarded = true
 }
 
 func (a Access) newRelayedCommand(arguments ...string) *RelayedCommand {

@@ -215,10 +215,13 @@ func TestClockCountsSuspendButNotWallClockSteps(t *testing.T) {
 	}
 	start := c.readTime()
 	require.Positive(t, start)
-	monotonic, wall, boot = time.Second, time.Second, time.Second
+	monotonic = time.Second
+	wall = time.Second
+	boot = time.Second
 	require.Equal(t, time.Second, c.readTime()-start)
 	require.Zero(t, systemCallCount)
-	wall, boot = wall+time.Minute, boot+time.Minute
+	wall = wall + time.Minute
+	boot = boot + time.Minute
 	require.Equal(t, 61*time.Second, c.readTime()-start)
 	wall -= time.Hour
 	require.Equal(t, 61*time.Second, c.readTime()-start)
@@ -235,7 +238,8 @@ func measureLateness(t testing.TB, delay time.Duration, count int) []time.Durati
 	deadline := loop.Now()
 	loop.Start(&testMachine{advance: func() host.Time {
 		if now := loop.Now(); now >= deadline {
-			lateness, deadline = append(lateness, now-deadline), now+delay
+			lateness = append(lateness, now-deadline)
+			deadline = now + delay
 		}
 		if len(lateness) == count {
 			loop.Stop()

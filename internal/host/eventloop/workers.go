@@ -94,5 +94,6 @@ func (p *workerPool) close() {
 	for _, wakeup := range p.idle {
 		close(wakeup)
 	}
-	p.isClosed, p.idle = true, nil
+	p.isClosed = true
+	p.idle = nil
 }

@@ -18,7 +18,8 @@ func newTwoGroupState(t *testing.T, table metadata.Table, sentScopes ...string) 
 	table.Name = "t"
 	state, err := metadata.NewState("test", members, []metadata.Table{table}, nil)
 	require.NoError(t, err)
-	state.Leader, state.SentScopes = state.FindMember("a1").ID, sentScopes
+	state.Leader = state.FindMember("a1").ID
+	state.SentScopes = sentScopes
 	return state
 }
 

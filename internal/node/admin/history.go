@@ -58,7 +58,8 @@ func (c *call) listEvents(leader *api.LeaderStatus) (transitions []api.ScopeEven
 	for _, transition := range leader.Events {
 		current = append(current, history.DescribeTransition(leader.Epoch, transition))
 	}
-	log, transitions = c.filterEvents(c.GetHistory().ListRecentEvents(maxStatusEventCount, current)), []api.ScopeEvent{}
+	log = c.filterEvents(c.GetHistory().ListRecentEvents(maxStatusEventCount, current))
+	transitions = []api.ScopeEvent{}
 	for _, event := range log {
 		if event.Transition != nil && (leader.Epoch == 0 || event.Epoch < leader.Epoch) {
 			transitions = append(transitions, *event.Transition)

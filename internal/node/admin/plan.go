@@ -118,10 +118,12 @@ func (p *planner) predictLeaders() (leaders api.NodeSet, cause string) {
 // compileScope returns nil if the scope is impossible under leader.
 func (p *planner) compileScope(nameOrText string, leader api.NodeID) (compiled *scope.Scope, operatorStep int) {
 	if named := p.state.FindScope(nameOrText); named != nil {
-		nameOrText, operatorStep = named.Text, named.OperatorStep
+		nameOrText = named.Text
+		operatorStep = named.OperatorStep
 	}
 	topology := p.state.GetTopology()
-	if topology.Leader = leader; leader == api.NoNode {
+	topology.Leader = leader
+	if leader == api.NoNode {
 		topology.Leader = metadata.GetFirstNode(topology.GetNodes())
 	}
 	compiled, _ = scope.Compile(nameOrText, topology)
@@ -153,9 +155,11 @@ func (p *planner) predictEffect(name, nameOrText string) api.ScopeEffect {
 	case worst == maxStep:
 		effect.Rule = compiled.GetFloor().Text
 	case worst == 0:
-		effect.Effect, effect.Rule = api.EffectNone, compiled.Steps[0].Rule.Text
+		effect.Effect = api.EffectNone
+		effect.Rule = compiled.Steps[0].Rule.Text
 	default:
-		effect.Effect, effect.Rule = api.EffectDegraded, compiled.Steps[worst].Rule.Text
+		effect.Effect = api.EffectDegraded
+		effect.Rule = compiled.Steps[worst].Rule.Text
 	}
 	return effect
 }

@@ -41,7 +41,8 @@ func (c *call) getStatus(struct{}) (api.ClusterStatus, error) {
 	status.Events, status.Log = c.listEvents(&leader)
 	if cause := c.explainUnknownState(state, unreachable, healths); leader.Epoch == 0 && cause != "" {
 		// Advice from a minority's outdated state could harm a healthy majority.
-		status.StateUnknown, status.Warnings = true, []string{cause}
+		status.StateUnknown = true
+		status.Warnings = []string{cause}
 		for i := range status.Fences {
 			status.Fences[i].Action = "This fence may have lifted since. Ask a node of the majority."
 		}
@@ -126,9 +127,12 @@ func (c *call) describeNodes(state *metadata.State, replicas []api.ReplicaStatus
 
 func describeMember(member metadata.Member) api.NodeStatus {
 	node := api.NodeStatus{Group: member.Group, Role: "data", ClientAddress: member.ClientAddress, HTTPAddress: member.HTTPAddress}
-	node.Name, node.State, node.LagUnknown = member.Name, "reachable", !member.Witness
+	node.Name = member.Name
+	node.State = "reachable"
+	node.LagUnknown = !member.Witness
 	if member.Witness {
-		node.Role, node.State = "witness", "witness"
+		node.Role = "witness"
+		node.State = "witness"
 	}
 	if member.Leaving {
 		node.Membership = "leaving"

@@ -64,7 +64,9 @@ func (c *call) getUpgradeStatus(struct{}) (api.UpgradeStatus, error) {
 		probes.Go(func() {
 			status.Nodes[i] = api.NodeRelease{Name: member.Name, Release: lastReleases[member.Name]}
 			if health, err := c.ProbeNode(ctx, &member); err == nil {
-				status.Nodes[i].Release, status.Nodes[i].Reachable, routers[i] = health.Release, true, health.Routers
+				status.Nodes[i].Release = health.Release
+				status.Nodes[i].Reachable = true
+				routers[i] = health.Routers
 			}
 		})
 	}
@@ -88,7 +90,8 @@ func (c *call) getUpgradeStatus(struct{}) (api.UpgradeStatus, error) {
 	}
 	status.State = api.UpgradeReady
 	if blockers := slices.Concat(listNodeBlockers(&status), listRouterBlockers(&status)); len(blockers) > 0 {
-		status.State, status.Blockers = api.UpgradeInProgress, blockers
+		status.State = api.UpgradeInProgress
+		status.Blockers = blockers
 	}
 	return status, nil
 }
@@ -130,6 +133,8 @@ func (c *call) finalizeUpgrade(argument api.FinalizeArgument) (api.UpgradeStatus
 	if _, err := c.commitCommand(strconv.Itoa(next), metadata.Command{FinalizeUpgrade: next}); err != nil {
 		return status, err
 	}
-	status.ClusterVersion, status.State, status.Blockers = next, api.UpgradeFinalized, []string{}
+	status.ClusterVersion = next
+	status.State = api.UpgradeFinalized
+	status.Blockers = []string{}
 	return status, nil
 }

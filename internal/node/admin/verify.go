@@ -48,7 +48,8 @@ func (c *call) waitForDigest(member *metadata.Member, argument api.VerifyArgumen
 func compareDigests(digests []api.ReplicaDigest) string {
 	stateCounts, hashes := map[string]int{}, map[string]bool{}
 	for _, digest := range digests {
-		if stateCounts[digest.State]++; digest.State == api.DigestReady {
+		stateCounts[digest.State]++
+		if digest.State == api.DigestReady {
 			hashes[digest.Hash] = true
 		}
 	}

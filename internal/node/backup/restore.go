@@ -137,7 +137,8 @@ func (in *input) loadState(ctx context.Context, data *kvstore.Store, result *Res
 			return err
 		}
 	}
-	result.State, result.Position = in.manifest.State, data.GetApplied()
+	result.State = in.manifest.State
+	result.Position = data.GetApplied()
 	if err := result.addSuspendedLosses(data, in.manifest); err != nil {
 		return err
 	}

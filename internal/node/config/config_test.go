@@ -90,8 +90,11 @@ func TestErrorsNameTheCause(t *testing.T) {
 func TestSettingsOverrideTuning(t *testing.T) {
 	tuning, expected := config.NewDefaultTuning(), engine.DefaultOptions()
 	require.NoError(t, tuning.ApplySettings([]string{"relay=true", "log_retention=10MB", "batch_interval=2ms", "compression=ZSTD", "monitor_policy=timeout"}))
-	expected.Replication.SeparatesGroups, expected.Replication.RetainBytes, expected.BatchInterval = true, 10_000_000, 2*time.Millisecond
-	expected.Compression, expected.Monitor.Policy = logentry.CompressionZstd, monitor.PolicyTimeoutOnly
+	expected.Replication.SeparatesGroups = true
+	expected.Replication.RetainBytes = 10_000_000
+	expected.BatchInterval = 2 * time.Millisecond
+	expected.Compression = logentry.CompressionZstd
+	expected.Monitor.Policy = monitor.PolicyTimeoutOnly
 	expected.Replication.FanOut = replication.FanOutRotate
 	require.Equal(t, expected, tuning.GetEngineOptions())
 	require.NoError(t, tuning.ApplySettings([]string{"fan_out=stripe"}))

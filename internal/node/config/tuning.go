@@ -76,7 +76,8 @@ func (t *Tuning) ApplySettings(settings []string) error {
 }
 
 func (t *Tuning) validateRanges() error {
-	if t.Compression = strings.ToLower(t.Compression); !slices.Contains(compressionNames, t.Compression) {
+	t.Compression = strings.ToLower(t.Compression)
+	if !slices.Contains(compressionNames, t.Compression) {
 		return fmt.Errorf("compression is %.32q, expected one of %s", t.Compression, strings.Join(compressionNames, ", "))
 	}
 	if _, err := t.OpenArchive(); err != nil {
@@ -132,13 +133,17 @@ func (t *Tuning) GetControlOptions() control.Options {
 func (t *Tuning) GetEngineOptions() engine.Options {
 	options := engine.DefaultOptions()
 	options.Replication.RetainBytes = int64(t.LogRetention)
-	options.Replication.FanOut, options.Replication.SeparatesGroups = t.FanOut, t.Relay
+	options.Replication.FanOut = t.FanOut
+	options.Replication.SeparatesGroups = t.Relay
 	if t.Relay && t.FanOut == replication.FanOutAuto {
 		options.Replication.FanOut = replication.FanOutRotate
 	}
-	options.Monitor.Policy, options.Rebuild.BytesPerSecond = t.MonitorPolicy, int64(t.RebuildRate)
-	options.BatchInterval, options.MaxUnreplicatedBytes = t.BatchInterval.Duration, int(t.MaxUnreplicated)
-	options.TrustClocks, options.ParallelReads = t.TrustClocks, t.ParallelReads
+	options.Monitor.Policy = t.MonitorPolicy
+	options.Rebuild.BytesPerSecond = int64(t.RebuildRate)
+	options.BatchInterval = t.BatchInterval.Duration
+	options.MaxUnreplicatedBytes = int(t.MaxUnreplicated)
+	options.TrustClocks = t.TrustClocks
+	options.ParallelReads = t.ParallelReads
 	options.Compression = logentry.Compression(slices.Index(compressionNames, t.Compression))
 	return options
 }
@@ -158,7 +163,8 @@ type ByteSize int64
 func (s ByteSize) String() string {
 	suffixes := []string{"B", "KiB", "MiB", "GiB", "TiB"}
 	for s != 0 && s%1024 == 0 && len(suffixes) > 1 {
-		s, suffixes = s/1024, suffixes[1:]
+		s = s / 1024
+		suffixes = suffixes[1:]
 	}
 	return strconv.FormatInt(int64(s), 10) + suffixes[0]
 }

@@ -75,7 +75,8 @@ func (g *writeGroup) appendResults(results []lostlist.Result) ([]lostlist.Result
 			Position: t.write.position, User: t.write.user, ID: t.write.IDText, State: t.state, NewPosition: t.position,
 		}
 		if reason, isSkipped := errors.AsType[skipError](t.err); isSkipped {
-			result.State, result.Reason = lostlist.ResultSkipped, string(reason)
+			result.State = lostlist.ResultSkipped
+			result.Reason = string(reason)
 		} else if t.err != nil {
 			failure := describeFailure(t.write, t.err)
 			firstFailure = cmp.Or[error](firstFailure, failure)

@@ -47,7 +47,8 @@ func ListWrites(ctx context.Context, reader Reader, user string, query lostlist.
 		default:
 			list.Writes = append(list.Writes, describeWrite(write, resubmitted))
 		}
-		count, size = count+1, size+write.size
+		count = count + 1
+		size = size + write.size
 		return count < maxPageWriteCount && size < maxPageBytes
 	})
 	list.Complete = len(list.Gaps) == 0

@@ -93,7 +93,8 @@ func (c *modelCluster) Resubmit(_ context.Context, requests []api.Request) (resp
 }
 
 func (c *modelCluster) resubmitWrite(request *api.Request) (api.Response, error) {
-	if c.beforeResubmit(); c.resubmitError != nil {
+	c.beforeResubmit()
+	if c.resubmitError != nil {
 		return api.Response{}, c.resubmitError
 	}
 	if request.Since != (api.Position{}) {
@@ -173,7 +174,9 @@ func newOperation(kind api.OperationKind, key, value int) api.Operation {
 		operation.Value = fmt.Append(nil, value*valueStep)
 	}
 	if kind == api.OpAdd {
-		operation.Delta, operation.Min, operation.Max = 1, math.MinInt64, math.MaxInt64
+		operation.Delta = 1
+		operation.Min = math.MinInt64
+		operation.Max = math.MaxInt64
 	}
 	return operation
 }
@@ -184,7 +187,8 @@ func loseRandomWrites(random *rand.Rand) (c *modelCluster, expected [keyCount]st
 	for key := range keyCount / 2 {
 		_ = c.commit(newOperation(api.OpPut, key, 1))
 	}
-	reference.rows, reference.last.Index = maps.Clone(c.rows), afterIndex
+	reference.rows = maps.Clone(c.rows)
+	reference.last.Index = afterIndex
 	for value := range 12 {
 		var operations []api.Operation
 		for range 1 + random.IntN(3) {
@@ -262,13 +266,16 @@ func TestAddIsSkippedIfItsClientMayHaveRepeatedIt(t *testing.T) {
 
 func newVersionedPut(key int, lostIndex uint64) api.Operation {
 	operation := newOperation(api.OpPut, key, 5)
-	operation.Condition, operation.Version = api.IfVersion, api.Position{Epoch: 1, Index: lostIndex}
+	operation.Condition = api.IfVersion
+	operation.Version = api.Position{Epoch: 1, Index: lostIndex}
 	return operation
 }
 
 func TestLostVersionDoesNotMatchACounterThatHasChanged(t *testing.T) {
 	c, check := newModelCluster(), newVersionedPut(0, afterIndex+1)
-	c.last, check.Kind, check.Value = api.Position{Epoch: 2}, api.OpCheck, nil
+	c.last = api.Position{Epoch: 2}
+	check.Kind = api.OpCheck
+	check.Value = nil
 	c.results = []int64{1}
 	c.reportWrite(afterIndex+1, "", true, newOperation(api.OpAdd, 0, 0))
 	c.reportWrite(afterIndex+2, "", true, check, newOperation(api.OpPut, 1, 1))
@@ -289,9 +296,12 @@ func TestLostVersionMatchesOnlyTheSameSum(t *testing.T) {
 		"skipped ADD":    {2, true, lostlist.ResultSkipped, ""},
 	} {
 		c, check := newModelCluster(), newVersionedPut(0, afterIndex+2)
-		c.last, check.Kind, check.Value = api.Position{Epoch: 2}, api.OpCheck, nil
+		c.last = api.Position{Epoch: 2}
+		check.Kind = api.OpCheck
+		check.Value = nil
 		require.NoError(t, c.commit(newOperation(api.OpPut, 2, 9)))
-		if c.results = []int64{1}; test.hasSkippedAdd {
+		c.results = []int64{1}
+		if test.hasSkippedAdd {
 			c.reportWrite(afterIndex+1, "", true, newOperation(api.OpAdd, 0, 0), newOperation(api.OpPut, 2, 1))
 		}
 		c.results = []int64{test.lostSum}

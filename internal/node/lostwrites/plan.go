@@ -133,7 +133,8 @@ func (r *resubmitter) planKey(plan *writePlan, use *keyUse, lost api.Position) e
 	if !use.isReplaced && !use.hasLostCounter(&current) {
 		plan.ChangedSumKeyHashes = append(plan.ChangedSumKeyHashes, hash)
 	}
-	first.Version, plan.guardedOffsets = current.Version, append(plan.guardedOffsets, use.firstOffset)
+	first.Version = current.Version
+	plan.guardedOffsets = append(plan.guardedOffsets, use.firstOffset)
 	return nil
 }
 

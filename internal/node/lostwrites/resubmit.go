@@ -119,7 +119,8 @@ func (t *table) checkResubmission() error {
 func (r *resubmitter) findCommitted(t *task) error {
 	key := t.write.encodeResubmissionKey()
 	if known := r.resubmitted.byKey[string(key)]; known != nil {
-		t.state, t.position = lostlist.ResultCommitted, known.position
+		t.state = lostlist.ResultCommitted
+		t.position = known.position
 		return nil
 	}
 	outcome, err := r.cluster.Execute(r.ctx, &api.Request{Kind: api.KindOutcome, ID: t.write.ID, User: t.write.user})
@@ -134,7 +135,8 @@ func (r *resubmitter) findCommitted(t *task) error {
 	if row.Found {
 		t.mark = api.Row{Key: key, Value: row.Value, Version: row.Version}
 	}
-	t.state, t.position = lostlist.ResultCommitted, outcome.Version
+	t.state = lostlist.ResultCommitted
+	t.position = outcome.Version
 	return nil
 }
 
@@ -180,7 +182,9 @@ func (r *resubmitter) buildRequest(t *task) error {
 	}
 	mark := api.Operation{Condition: api.IfAbsent, Table: r.name, Key: write.encodeResubmissionKey(), Value: plan.Encode()}
 	request.Operations = append(plan.operations, mark)
-	t.request, t.plan, t.mark = request, plan, api.Row{Key: mark.Key, Value: mark.Value}
+	t.request = request
+	t.plan = plan
+	t.mark = api.Row{Key: mark.Key, Value: mark.Value}
 	return nil
 }
 
@@ -191,7 +195,8 @@ func (t *task) acceptResponse(response *api.Response) {
 	case response.Receipt.Replayed:
 		t.err = errKeyChanged // The next attempt finds the client's own write.
 	default:
-		t.state, t.position = lostlist.ResultResubmitted, response.Receipt.Position
+		t.state = lostlist.ResultResubmitted
+		t.position = response.Receipt.Position
 		t.mark.Version = t.position
 	}
 }

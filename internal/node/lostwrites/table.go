@@ -141,7 +141,8 @@ func (t *table) scanWrites(cursor string, visit func(*storedWrite) bool) (next s
 			return true // Another gateway has acknowledged a resend.
 		}
 		if data := assembler.AddChunk(key.Suffix, row.Value); data != nil {
-			last, unmatched = storedWrite{position: position, user: key.User, size: len(data)}, nil
+			last = storedWrite{position: position, user: key.User, size: len(data)}
+			unmatched = nil
 			last.Record, last.err = decodeReportedRecord(data)
 			hasCapacity = visit(new(last))
 		}
@@ -179,7 +180,8 @@ func (r *resubmissions) addRow(row *api.Row) {
 	decoded, err := lostwrite.DecodeResubmission(row.Value)
 	if err == nil {
 		added := &resubmission{decoded, row.Version}
-		r.byKey[string(row.Key)], r.byPosition[row.Version] = added, added
+		r.byKey[string(row.Key)] = added
+		r.byPosition[row.Version] = added
 	}
 }
 

@@ -67,7 +67,8 @@ func (a *applier) applyFrames(frames []logentry.Frame, aborted []uint64) error {
 		// The frame of a digest or of a snapshot ends the batch.
 		var digestPositions []api.Position
 		err := a.store.database.update(func(changes batch) (err error) {
-			a.batch, a.batchBytes = changes, 0
+			a.batch = changes
+			a.batchBytes = 0
 			for ; len(frames) > 0 && !a.isBatchComplete() && len(digestPositions) == 0 && err == nil; frames = frames[1:] {
 				digestPositions, err = a.applyFrame(&frames[0], aborted)
 			}

@@ -120,7 +120,8 @@ func (r *benchmarkRun) applyWorkload(b *testing.B, s *Store, w *workload, entryC
 }
 
 func (r *benchmarkRun) readGroup(b *testing.B, s *Store, group applyGroup) {
-	r.readCount, r.lookupCount = r.readCount+len(group.reads), r.lookupCount+len(group.ids)
+	r.readCount = r.readCount + len(group.reads)
+	r.lookupCount = r.lookupCount + len(group.ids)
 	measureThreadTime(b, &r.readTime, func() {
 		for _, read := range group.reads {
 			options := storedvalue.ReadOptions{VersionOnly: read.versionOnly, MemoryOnly: true}

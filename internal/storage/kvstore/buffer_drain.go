@@ -46,7 +46,8 @@ func (w *writeBuffer) drainGeneration(full, next *generation) error {
 		drained.snapshot = snapshot
 		batches = append(batches, drained)
 		// The state refers to the generation's lists of records, which the snapshot must not keep in memory.
-		start, snapshot.drainedState = snapshot.drainedState, nil
+		start = snapshot.drainedState
+		snapshot.drainedState = nil
 	}
 	last := newDrainedBatch(full, start, full.committed.Load())
 	last.spansAfter = full.discarded
@@ -142,7 +143,9 @@ func (w *writeBuffer) encodeRecords(changes *pebbleBatch, drained drainedBatch, 
 	var rowHashes, addedHashes []uint64
 	for records := range slices.Chunk(drained.records, prefetchCount) {
 		source.prefetchValues(records)
-		rows, rowHashes, addedHashes = rows[:0], rowHashes[:0], addedHashes[:0]
+		rows = rows[:0]
+		rowHashes = rowHashes[:0]
+		addedHashes = addedHashes[:0]
 		for _, r := range records {
 			key := source.getKey(r)
 			value, isDelete := source.getValue(r)

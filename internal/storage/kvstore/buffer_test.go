@@ -116,7 +116,8 @@ func TestConcurrentReadsAreAtomicAndFresh(t *testing.T) {
 			rows, _, err := s.ReadRange(storage.RangeQuery{Table: 1, Limit: 2 * groupCount})
 			assert.NoError(t, err)
 			for _, row := range rows {
-				maxIndex, indexSum = max(maxIndex, row.Version.Index), indexSum+row.Version.Index
+				maxIndex = max(maxIndex, row.Version.Index)
+				indexSum = indexSum + row.Version.Index
 			}
 			assert.GreaterOrEqual(t, maxIndex, minIndex)
 			assert.Equal(t, groupCount*(2*maxIndex-groupCount+1), indexSum, "rows are not those of the last entries")

@@ -161,7 +161,8 @@ func (m *runMerge) visitThrough(baseKey, baseValue []byte, visit func(key, value
 				return err
 			}
 		}
-		if m.skipKey(key); bytes.Equal(key, baseKey) {
+		m.skipKey(key)
+		if bytes.Equal(key, baseKey) {
 			return nil
 		}
 	}

@@ -19,7 +19,8 @@ func (c *catalog) isFenced(table api.TableID) bool {
 
 // applyCatalog deletes the keys of newly dropped tables and the tombstones of tables that no longer keep them.
 func (a *applier) applyCatalog(logged *logentry.Catalog) {
-	previous, current := a.catalog, &catalog{
+	previous := a.catalog
+	current := &catalog{
 		NextTable: logged.NextTable,
 		Live:      slices.Sorted(slices.Values(logged.Live)),
 		Fenced:    slices.Sorted(slices.Values(logged.Fenced)),

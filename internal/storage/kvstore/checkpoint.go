@@ -118,7 +118,8 @@ func (c *checkpoint) ReadAt(buffer []byte, offset int64) (readCount int, err err
 		if err := c.readFileAt(i, buffer[readCount:readCount+size], c.manifest.Files[i].Size-remaining); err != nil {
 			return readCount, fmt.Errorf("read checkpoint file %s: %w", c.manifest.Files[i].Name, err)
 		}
-		readCount, offset = readCount+size, offset+int64(size)
+		readCount = readCount + size
+		offset = offset + int64(size)
 	}
 	return readCount, nil
 }

@@ -124,7 +124,8 @@ func (a *applier) prepareDigest(positions []api.Position) error {
 		}
 		s.digests.mutex.Lock()
 		defer s.digests.mutex.Unlock()
-		job.result, job.err = result, err
+		job.result = result
+		job.err = err
 	})
 	return nil
 }

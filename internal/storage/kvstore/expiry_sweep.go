@@ -66,7 +66,8 @@ func (a *applier) advanceSweep() error {
 
 func (a *applier) finishSweepRound(round *sweepRound) error {
 	sweep := &a.expirySweep
-	sweep.result, sweep.unswept = nil, round.bounds
+	sweep.result = nil
+	sweep.unswept = round.bounds
 	if len(round.staleKeys) < maxSweepKeyCount {
 		sweep.nextRoundMillis = a.progress.clockMillis + sweepIntervalMillis
 	}

@@ -124,7 +124,8 @@ func verifyRows(s *Store, valueBytes int) error {
 	defer snapshot.Close()
 	var index uint64
 	err = snapshot.Scan(1, func(key []byte, value storedvalue.Value) error {
-		if index++; string(key) != formatRowKey(index) || string(value.Data) != formatRowValue(index, valueBytes) {
+		index++
+		if string(key) != formatRowKey(index) || string(value.Data) != formatRowValue(index, valueBytes) {
 			return fmt.Errorf("row %d has key %q or an unexpected value", index, key)
 		}
 		return nil

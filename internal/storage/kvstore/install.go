@@ -121,13 +121,15 @@ func (i *installer) appendToFile(file missingFile, data []byte) error {
 	if _, err := i.partial.Write(i.buffer); err != nil {
 		return err
 	}
-	if i.fileOffset += int64(len(data)); i.fileOffset < file.Size {
+	i.fileOffset += int64(len(data))
+	if i.fileOffset < file.Size {
 		return nil
 	}
 	if err := errors.Join(i.partial.Sync(), i.Close()); err != nil {
 		return err
 	}
-	i.missing, i.fileOffset = i.missing[1:], 0
+	i.missing = i.missing[1:]
+	i.fileOffset = 0
 	return root.fs.Rename(partialPath, root.getPath(stagingName, file.name))
 }
 

@@ -66,7 +66,9 @@ func (s *intentSet) load(source reader) error {
 	s.keys = btree.NewBTreeGOptions(isKeyLess, btree.Options{NoLocks: true})
 	s.addedCount++
 	s.mutex.Unlock()
-	s.byIndex, s.released, s.releasedBelow = map[uint64]*intent{}, nil, map[string]uint64{}
+	s.byIndex = map[uint64]*intent{}
+	s.released = nil
+	s.releasedBelow = map[string]uint64{}
 	err := scanIntents(source, func(write *logentry.Entry, version api.Position) error {
 		s.add(write, version)
 		return nil
@@ -129,7 +131,8 @@ func (s *intentSet) publish() {
 	for _, key := range s.released {
 		s.keys.Delete(key)
 	}
-	s.released, s.releasedBelow = nil, map[string]uint64{}
+	s.released = nil
+	s.releasedBelow = map[string]uint64{}
 }
 
 // FindIntent implements storage.Store.

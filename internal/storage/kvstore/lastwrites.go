@@ -21,7 +21,8 @@ type lastWrites struct {
 func (w *lastWrites) reset(appliedIndex uint64) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.loadedIndex, w.anyTableIndex = appliedIndex, appliedIndex
+	w.loadedIndex = appliedIndex
+	w.anyTableIndex = appliedIndex
 	w.unpublished = map[api.TableID]uint64{}
 	w.indexes = map[api.TableID]uint64{}
 }

@@ -68,7 +68,8 @@ func (f *fixture) applyOutcome(write *loggedWrite) {
 	header := logentry.Header{Epoch: 1, FirstIndex: f.getNextPosition().Index}
 	outcome := logentry.NewCopy(logentry.KindResumed, write.entry, write.version)
 	if write.isAborted {
-		header.Aborted, outcome = []uint64{write.version.Index}, logentry.Entry{}
+		header.Aborted = []uint64{write.version.Index}
+		outcome = logentry.Entry{}
 	}
 	frame := logentry.EncodeFrame(header, []*logentry.Entry{&outcome}, logentry.CompressionNone)
 	require.NoError(f.t, f.Apply([]logentry.Frame{frame}, nil))
@@ -83,7 +84,8 @@ func (f *fixture) applyRandomHistory(random *rand.Rand) (writes []*loggedWrite, 
 		for _, number := range random.Perm(12)[:1+random.IntN(3)] {
 			change := newPut(1, fmt.Sprint(number), fmt.Sprint(step, strings.Repeat(".", random.IntN(1500))))
 			if random.IntN(3) == 0 {
-				change.Delete, change.Value = true, nil
+				change.Delete = true
+				change.Value = nil
 			}
 			write.entry.Writes = append(write.entry.Writes, change)
 			hasKey := func(other logentry.Write) bool { return slices.Equal(other.Key, change.Key) }

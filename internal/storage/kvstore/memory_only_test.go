@@ -36,7 +36,8 @@ func TestMemoryOnlyGetRequestNeverMissesARecord(t *testing.T) {
 	require.False(t, record.Found)
 
 	write := newWriteEntry(newPut(1, "k", "v"))
-	write.ID, write.Fingerprint = query.Key, 1
+	write.ID = query.Key
+	write.Fingerprint = 1
 	require.NoError(t, applyEntries(f.Store, 0, write))
 	require.NoError(t, f.Close())
 	f.openStore()

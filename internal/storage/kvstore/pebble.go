@@ -42,7 +42,9 @@ func openPebble(directory string, mode openMode, options Options, diskHealth *he
 	}
 	p.spaceWarnings.Interval = time.Minute
 	settings := newPebbleOptions(options, mode)
-	settings.FS, settings.Logger, settings.Experimental.CompactionScheduler = p.fs, p, p.scheduler
+	settings.FS = p.fs
+	settings.Logger = p
+	settings.Experimental.CompactionScheduler = p.scheduler
 	p.fs.space.directory = directory
 	values := &valuePolicy{space: &p.fs.space, minRewriteAge: options.FlushInterval}
 	settings.Experimental.ValueSeparationPolicy = values.getPolicy
@@ -102,7 +104,8 @@ func openPebble(directory string, mode openMode, options Options, diskHealth *he
 			p.logger.Warn("cannot reserve disk space for the next start", "error", err)
 		}
 		buffer := newWriteBuffer(p, options)
-		result, getBufferedBytes = buffer, buffer.getBufferedBytes
+		result = buffer
+		getBufferedBytes = buffer.getBufferedBytes
 	}
 	if options.Budget != nil && mode != modeReadOnly {
 		p.fs.gauge.start(func() pressures { return p.measurePressures(getBufferedBytes(), options.WriteBufferBytes) })

@@ -26,7 +26,8 @@ func newPebbleOptions(options Options, mode openMode) *pebble.Options {
 	memtableBytes := min(options.WriteBufferBytes/8, 4<<20)
 	if mode != modePrimary {
 		options.WriteBufferBytes = min(options.WriteBufferBytes, 64<<20)
-		memtableBytes, options.BlockCacheBytes = options.WriteBufferBytes/2, 0
+		memtableBytes = options.WriteBufferBytes / 2
+		options.BlockCacheBytes = 0
 	}
 	result := &pebble.Options{
 		FS:                 options.FS,

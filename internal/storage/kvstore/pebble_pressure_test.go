@@ -15,7 +15,8 @@ func TestPressureIsFullBeforePebbleStalls(t *testing.T) {
 	var metrics pebble.Metrics
 	metrics.Levels[0].Sublevels = int32(settings.L0CompactionThreshold / 2) // Pebble starts to compact here.
 	metrics.Levels[5].FillFactor = 1
-	metrics.BlobFiles.ValueSize, metrics.BlobFiles.ReferencedValueSize = 1000*bufferBytes, (1-targetGarbageRatio)*1000*bufferBytes
+	metrics.BlobFiles.ValueSize = 1000 * bufferBytes
+	metrics.BlobFiles.ReferencedValueSize = (1 - targetGarbageRatio) * 1000 * bufferBytes
 	normal := computePressures(&metrics, bufferBytes/4, options.WriteBufferBytes)
 	require.Negative(t, max(normal.flush, normal.compaction, normal.removal))
 
@@ -41,7 +42,8 @@ func TestAdmissionPressureFollowsL0AndReclaimableSpace(t *testing.T) {
 	const bufferBytes, largeDiskBytes = 1 << 20, 1 << 40
 	var metrics pebble.Metrics
 	metrics.Levels[0].Sublevels = 10
-	metrics.BlobFiles.ValueSize, metrics.BlobFiles.ReferencedValueSize = 1000*bufferBytes, 800*bufferBytes
+	metrics.BlobFiles.ValueSize = 1000 * bufferBytes
+	metrics.BlobFiles.ReferencedValueSize = 800 * bufferBytes
 	require.Less(t, computeAdmissionPressure(&metrics, bufferBytes, bufferBytes), 0.5)
 
 	metrics.BlobFiles.ValueSize *= 2

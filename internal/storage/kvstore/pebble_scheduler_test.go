@@ -15,7 +15,8 @@ import (
 func createStalledDatabase(t *testing.T, options Options) int {
 	settings := newPebbleOptions(options, modePrimary)
 	tableCount := settings.L0StopWritesThreshold
-	settings.DisableAutomaticCompactions, settings.L0StopWritesThreshold = true, 2*tableCount
+	settings.DisableAutomaticCompactions = true
+	settings.L0StopWritesThreshold = 2 * tableCount
 	db, err := pebble.Open(testDirectory, settings)
 	require.NoError(t, err)
 	for range tableCount {

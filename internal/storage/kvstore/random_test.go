@@ -63,24 +63,29 @@ func (r *randomRun) generateLog() {
 	current := logentry.Catalog{NextTable: 1}
 	for range 200 {
 		header.Epoch += uint64(r.random.IntN(40) / 39)
-		header.FirstIndex, header.UnixMillis = uint64(len(r.entries)+1), header.UnixMillis+r.random.Int64N(1000)
+		header.FirstIndex = uint64(len(r.entries) + 1)
+		header.UnixMillis = header.UnixMillis + r.random.Int64N(1000)
 		var entries []*logentry.Entry
 		for range 1 + r.random.IntN(5) {
 			logged := loggedEntry{Entry: &logentry.Entry{}, position: api.Position{Epoch: header.Epoch, Index: uint64(len(r.entries) + 1)}}
 			switch choice := r.random.IntN(100); {
 			case choice < 4:
 				current = r.generateCatalog(current)
-				logged.Kind, logged.Catalog = logentry.KindCatalog, new(current)
+				logged.Kind = logentry.KindCatalog
+				logged.Catalog = new(current)
 			case choice < 20:
 				logged.Entry = r.generateTransaction()
-				logged.Kind, logged.Version = logentry.KindMerged, api.Position{Epoch: 1 + r.random.Uint64N(header.Epoch-1), Index: 20 + 20*r.random.Uint64N(30)}
+				logged.Kind = logentry.KindMerged
+				logged.Version = api.Position{Epoch: 1 + r.random.Uint64N(header.Epoch-1), Index: 20 + 20*r.random.Uint64N(30)}
 			case choice < 97:
-				logged.Entry, logged.isAborted = r.generateTransaction(), choice < 30
+				logged.Entry = r.generateTransaction()
+				logged.isAborted = choice < 30
 			}
 			if logged.isAborted {
 				r.aborted = append(r.aborted, logged.position.Index)
 			}
-			r.entries, entries = append(r.entries, logged), append(entries, logged.Entry)
+			r.entries = append(r.entries, logged)
+			entries = append(entries, logged.Entry)
 		}
 		r.frames = append(r.frames, logentry.EncodeFrame(header, entries, logentry.Compression(r.random.IntN(2))))
 	}
@@ -90,7 +95,8 @@ func (r *randomRun) generateCatalog(previous logentry.Catalog) logentry.Catalog 
 	next := logentry.Catalog{NextTable: min(previous.NextTable+api.TableID(r.random.IntN(3)), tableCount+1)}
 	for table := next.NextTable - 1; table > 0; table-- {
 		if (table >= previous.NextTable || slices.Contains(previous.Live, table)) && r.random.IntN(50) > 0 {
-			if next.Live = append(next.Live, table); r.random.IntN(3) > 0 {
+			next.Live = append(next.Live, table)
+			if r.random.IntN(3) > 0 {
 				next.Fenced = append(next.Fenced, table)
 			}
 		}
@@ -115,7 +121,8 @@ func (r *randomRun) generateTransaction() *logentry.Entry {
 			write.ExpiresAt = max(r.random.Int64N(2*maxExpiry)-maxExpiry, 0)
 		}
 		if !isWritten[key] {
-			transaction.Writes, isWritten[key] = append(transaction.Writes, write), true
+			transaction.Writes = append(transaction.Writes, write)
+			isWritten[key] = true
 		}
 	}
 	return transaction
@@ -150,7 +157,8 @@ func (r *randomRun) performRandomAction(newFixture func() *fixture) {
 		manifest, stream := readCheckpoint(r.t, r.Store, r.random.Uint64())
 		require.Equal(r.t, r.GetApplied(), manifest.Applied)
 		require.NoError(r.t, r.Close())
-		r.fixture, r.spilled = newFixture(), nil
+		r.fixture = newFixture()
+		r.spilled = nil
 		require.NoError(r.t, applyEntries(r.Store, 0, r.generateTransaction()))
 		require.NoError(r.t, stageCheckpoint(r.t, r.Store, manifest, stream).Commit())
 		require.Equal(r.t, manifest.Applied, r.GetApplied())
@@ -167,7 +175,8 @@ func (r *randomRun) spillEntries() {
 	var entries []storage.SpilledEntry
 	for _, logged := range pending[:min(len(pending), r.random.IntN(50))] {
 		if logged.Kind == logentry.KindWrite && !logged.isAborted && !slices.Contains(r.spilled, logged) && r.random.IntN(3) > 0 {
-			r.spilled, entries = append(r.spilled, logged), append(entries, storage.SpilledEntry{Position: logged.position, Entry: logged.Entry})
+			r.spilled = append(r.spilled, logged)
+			entries = append(entries, storage.SpilledEntry{Position: logged.position, Entry: logged.Entry})
 		}
 	}
 	slices.SortFunc(r.spilled, func(a, b loggedEntry) int { return cmp.Compare(a.position.Index, b.position.Index) })
@@ -226,7 +235,8 @@ func (r *randomRun) compareRows(expected *model, includeSpilled bool) {
 		require.NoError(r.t, err)
 		if versionOnly {
 			require.Len(r.t, expected.getValue(key).Data, value.OmittedBytes)
-			value.Data, value.OmittedBytes = expected.getValue(key).Data, 0
+			value.Data = expected.getValue(key).Data
+			value.OmittedBytes = 0
 		}
 		require.Equal(r.t, expected.getValue(key), value, key)
 	}
@@ -262,7 +272,9 @@ func (r *randomRun) compareMarkers(expected *model) {
 	for cursor, hasMore := []byte(nil), true; hasMore; {
 		page, next, err := r.ScanExpired(table, cursor, unixMillis, 2)
 		require.NoError(r.t, err)
-		expired, cursor, hasMore = append(expired, page...), next, len(page) == 2
+		expired = append(expired, page...)
+		cursor = next
+		hasMore = len(page) == 2
 	}
 	require.ElementsMatch(r.t, expected.listExpired(table, unixMillis), expired)
 

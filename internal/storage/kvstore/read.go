@@ -57,7 +57,8 @@ func (p *rangePage) addRow(rowKey, data []byte) error {
 		isFull = isFull || p.byteCount+rowBytes > p.query.StopBytes
 	}
 	if len(p.rows) > 0 && (isFull || p.byteCount+rowBytes > api.MaxRangeBytes) {
-		if p.next = bytes.Clone(key); p.query.Reverse {
+		p.next = bytes.Clone(key)
+		if p.query.Reverse {
 			p.next = p.rows[len(p.rows)-1].Key
 		}
 		return errStopScan

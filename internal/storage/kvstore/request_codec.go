@@ -57,7 +57,8 @@ func (c *requestCodec) appendRecord(buffer []byte, id api.RequestID, record stor
 		buffer = logentry.AppendConflict(buffer, record.Conflict)
 	}
 	buffer[flagsOffset] = flags
-	c.index, c.epoch = record.Index, record.Version.Epoch
+	c.index = record.Index
+	c.epoch = record.Version.Epoch
 	return buffer
 }
 

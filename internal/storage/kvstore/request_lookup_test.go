@@ -24,7 +24,8 @@ func TestReusedForgottenIDHasOneAnswerOnEveryNode(t *testing.T) {
 	entries["conflict"].Conflict.IsOriginal = true
 	findIndexes := func(budgetBytes int64, older, newer logentry.Entry) (indexes []uint64) {
 		disk := NewMemoryDisk()
-		disk.RequestIDRetention, disk.RequestIDMemoryBytes = 8*time.Second, budgetBytes
+		disk.RequestIDRetention = 8 * time.Second
+		disk.RequestIDMemoryBytes = budgetBytes
 		f := openFixture(&fixture{t: t, memoryDisk: disk})
 		require.NoError(t, applyEntries(f.Store, 0, &older))
 		for second := range int64(30) {
@@ -52,7 +53,8 @@ func TestRecordIsSupersededOnlyIfItsSuccessorCouldHaveFoundIt(t *testing.T) {
 		return storage.RequestRecord{Found: true, Fingerprint: fingerprint, Index: index, Version: version}
 	}
 	first, aborted, conflict := newRecord(1, 10, 2, 10), newRecord(1, 20, 2, 20), newRecord(2, 5, 2, 5)
-	aborted.Aborted, conflict.Conflict = true, &logentry.Conflict{}
+	aborted.Aborted = true
+	conflict.Conflict = &logentry.Conflict{}
 	merged, laterMerged := newRecord(2, 30, 1, 12), newRecord(3, 50, 2, 40)
 	resumedConflict := newRecord(2, 25, 2, 25)
 	resumedConflict.Conflict = &logentry.Conflict{}

@@ -14,7 +14,8 @@ import (
 func TestRequestIsForgottenOnlyWhenOldAndBeyondTheBudget(t *testing.T) {
 	const budgetCount = 100
 	disk := NewMemoryDisk()
-	disk.RequestIDRetention, disk.RequestIDMemoryBytes = 8*time.Second, budgetCount*indexBytesPerRequest
+	disk.RequestIDRetention = 8 * time.Second
+	disk.RequestIDMemoryBytes = budgetCount * indexBytesPerRequest
 	f := openFixture(&fixture{t: t, memoryDisk: disk})
 	var nowMillis int64
 	requestCount := 0

@@ -42,7 +42,8 @@ func (a *applier) addRequest(logEntry *logentry.Entry, position api.Position, is
 	}
 	id, record := logEntry.ID, newRequestRecord(logEntry, position)
 	if isAborted {
-		record.Aborted, record.Results = true, nil
+		record.Aborted = true
+		record.Results = nil
 	}
 	if logEntry.IsLaterConflict {
 		id = deriveConflictKey(id, logEntry.Fingerprint)

@@ -91,7 +91,8 @@ func (p *progress) advance(frame *logentry.Header, policy *retentionPolicy) {
 		p.clockMillis += stepMillis
 		p.retention.marks.Advance(time.Duration(stepMillis)*time.Millisecond, policy.attemptAge, p.applied.Index)
 	}
-	p.applied, p.frameMillis = frame.Last(), frame.UnixMillis
+	p.applied = frame.Last()
+	p.frameMillis = frame.UnixMillis
 }
 
 // expireRequests forgets the records that are due, and publishes the retention state. Both happen under one lock,

@@ -163,7 +163,9 @@ func (c *ringCache) reset() {
 		if s.memory != nil {
 			s.prefetchedBuckets.Store(nil)
 			unmapMemory(s.memory)
-			s.memory, s.buckets, s.ring = nil, nil, nil
+			s.memory = nil
+			s.buckets = nil
+			s.ring = nil
 		}
 		s.mutex.Unlock()
 	}

@@ -55,15 +55,18 @@ func (s *Snapshot) Scan(table api.TableID, visit func(key []byte, value storedva
 func (s *Snapshot) scanRows(keys span, visit func(rowKey []byte, value storedvalue.Value) error) error {
 	var page []byte
 	for hasMore := true; hasMore; {
-		page, hasMore = page[:0], false
+		page = page[:0]
+		hasMore = false
 		rowCount := 0
 		err := s.runReadStep(func(source reader) error {
 			return source.scan(keys, ascending, func(key, row []byte) error {
 				page = wire.AppendBytes(wire.AppendBytes(page, key), row)
-				if rowCount++; len(page) < scanPageBytes {
+				rowCount++
+				if len(page) < scanPageBytes {
 					return nil
 				}
-				keys.lower, hasMore = getSuccessor(key), true
+				keys.lower = getSuccessor(key)
+				hasMore = true
 				return errStopScan
 			})
 		})

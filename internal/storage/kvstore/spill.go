@@ -66,7 +66,8 @@ func (s *Store) DropSpill() error {
 		return nil
 	}
 	s.mutex.Lock()
-	dropped, s.spill = s.spill, nil
+	dropped = s.spill
+	s.spill = nil
 	s.mutex.Unlock()
 	return s.deleteSpill(dropped)
 }
@@ -86,7 +87,8 @@ func (s *Store) pruneSpill() error {
 		if s.spill == nil {
 			return nil
 		}
-		if isObsolete = s.spill.lastIndex <= appliedIndex; isObsolete {
+		isObsolete = s.spill.lastIndex <= appliedIndex
+		if isObsolete {
 			return nil
 		}
 		return s.spill.database.update(func(changes batch) error { return s.spill.deleteThrough(changes, appliedIndex) })
@@ -100,7 +102,8 @@ func (s *Store) pruneSpill() error {
 // splitSpilled splits a spilled value into the index of its entry and the rest.
 func splitSpilled(data []byte) (index uint64, payload []byte, err error) {
 	reader := wire.NewReader(data)
-	index, payload = reader.Uint(), reader.Rest()
+	index = reader.Uint()
+	payload = reader.Rest()
 	return index, payload, checkRecord(reader, "spilled write")
 }
 
@@ -202,9 +205,11 @@ func scanWithSpill(applied, spilled reader, keys span, order direction, visit fu
 		}
 		preceding := remaining
 		if order == ascending {
-			preceding.upper, remaining.lower = key, getSuccessor(key)
+			preceding.upper = key
+			remaining.lower = getSuccessor(key)
 		} else {
-			preceding.lower, remaining.upper = getSuccessor(key), bytes.Clone(key)
+			preceding.lower = getSuccessor(key)
+			remaining.upper = bytes.Clone(key)
 		}
 		if err := applied.scan(preceding, order, visitRow); err != nil {
 			return err

@@ -49,7 +49,8 @@ func (d rootDirectory) prepareStaging(manifest storage.Manifest) error {
 	identity, keptNames := binary.AppendUvarint(manifestHash[:], manifest.Applied.Index), map[string]bool{}
 	for _, file := range manifest.Files {
 		hash := hashFile(&manifest, manifestHash, file)
-		identity, keptNames[file.Name] = append(identity, hash[:]...), oldHashes[hash]
+		identity = append(identity, hash[:]...)
+		keptNames[file.Name] = oldHashes[hash]
 	}
 	if !bytes.Equal(oldIdentity, identity) {
 		// The other files are durably gone before the new identity exists.

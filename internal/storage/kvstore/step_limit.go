@@ -16,7 +16,8 @@ import (
 func limitSteps(options *pebble.IterOptions, keys span, order direction) (limitKey []byte) {
 	limitKey, passedByte := bytes.Clone(keys.upper), byte(0)
 	if order == descending {
-		limitKey, passedByte = bytes.Clone(keys.lower), 0xff
+		limitKey = bytes.Clone(keys.lower)
+		passedByte = 0xff
 	}
 	stepCount := 0
 	options.SkipPoint = func([]byte) bool {

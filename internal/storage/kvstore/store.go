@@ -141,7 +141,8 @@ func (s *Store) unload() error {
 		err = errors.Join(err, snapshot.(*Snapshot).release())
 	}
 	err = errors.Join(err, s.database.close())
-	s.database, s.spill = nil, nil
+	s.database = nil
+	s.spill = nil
 	return err
 }
 

@@ -156,7 +156,8 @@ func (w *workload) generateGroup(entryCount int, generateEntry func() *logentry.
 			entries[i] = generateEntry()
 			binary.LittleEndian.PutUint64(entries[i].ID[:], w.random.Uint64())
 			binary.LittleEndian.PutUint64(entries[i].ID[8:], w.random.Uint64())
-			entries[i].Fingerprint, entries[i].Origin = w.random.Uint64(), w.random.Uint32N(9)
+			entries[i].Fingerprint = w.random.Uint64()
+			entries[i].Origin = w.random.Uint32N(9)
 			w.group.ids = append(w.group.ids, deriveConflictKey(entries[i].ID, 1))
 			for _, write := range entries[i].Writes {
 				w.group.logicalBytes += len(write.Key) + len(write.Value)

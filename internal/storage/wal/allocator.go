@@ -98,9 +98,11 @@ func (a *allocator) run() {
 		}
 		select {
 		case a.spares <- next:
-			next, fillDue = spare{}, nil
+			next = spare{}
+			fillDue = nil
 		case <-fillDue:
-			next, fillDue = a.fillSpare(next), nil
+			next = a.fillSpare(next)
+			fillDue = nil
 		case <-a.wakeup:
 		case <-retry:
 		case <-a.stop:
@@ -157,7 +159,8 @@ func (a *allocator) prepareSpare() spare {
 	source := &segment{path: a.directory.getPath(a.nextSequence, freeExtension)}
 	a.nextSequence++
 	if len(a.free) > 0 {
-		source, a.free = a.free[0], a.free[1:]
+		source = a.free[0]
+		a.free = a.free[1:]
 	}
 	for a.nextBytes >= 2*a.options.FirstSegmentBytes && a.nextBytes > a.options.GetUsableBytes()/4 {
 		a.nextBytes /= 2

@@ -84,7 +84,8 @@ func (c *crashTest) runStep() {
 	remainingCount := c.random.IntN(1 << c.random.IntN(6))
 	crash := vfs.CrashCloneCfg{UnsyncedDataPercent: c.random.IntN(101), RNG: newRandom(c.random.Int())}
 	c.hooked.setHook(func(errorfs.Op) error {
-		if remainingCount--; remainingCount == -2 {
+		remainingCount--
+		if remainingCount == -2 {
 			image = c.memory.CrashClone(crash)
 		}
 		return nil
@@ -92,7 +93,8 @@ func (c *crashTest) runStep() {
 	c.runOperation()
 	c.hooked.setHook(nil)
 	if image == nil {
-		image, before = c.memory.CrashClone(crash), c.model
+		image = c.memory.CrashClone(crash)
+		before = c.model
 	}
 	require.NoError(c, c.log.Close())
 	c.openImage(image)
@@ -126,7 +128,9 @@ func (c *crashTest) runOperation() {
 		c.epoch++
 		base := api.Position{Epoch: c.epoch, Index: c.random.Uint64N(m.getLast().Index + 20)}
 		require.NoError(c, c.log.Reset(base))
-		m.origin, m.base, m.frames = base, base, nil
+		m.origin = base
+		m.base = base
+		m.frames = nil
 	}
 }
 
@@ -158,7 +162,8 @@ func (c *crashTest) checkContents(before logModel) {
 	isAppend := len(after.frames) > len(before.frames)
 	switch {
 	case state.Last == before.getLast():
-		expected.origin, expected.frames = before.origin, before.frames
+		expected.origin = before.origin
+		expected.frames = before.frames
 	case isAppend:
 		require.Greater(c, state.Last.Index, before.getLast().Index)
 		expected.frames = after.frames[:after.countFrames(state.Last.Index)]
@@ -172,14 +177,16 @@ func (c *crashTest) checkContents(before logModel) {
 	require.True(c, areSameFrames(expected.frames[trimmedCount:], readAllFrames(c, c.log)), "frames differ")
 	require.Len(c, state.Headers, len(expected.frames)-trimmedCount)
 
-	expected.base, expected.orphans = state.Base, map[uint64][]logentry.Frame{}
+	expected.base = state.Base
+	expected.orphans = map[uint64][]logentry.Frame{}
 	var orphanEnds []api.Position
 	for epoch := range c.epoch + 1 {
 		frames, err := c.log.ReadOrphans(epoch, 0, math.MaxInt)
 		require.NoError(c, err)
 		require.True(c, areSameFrames(before.orphans[epoch], frames) || areSameFrames(after.orphans[epoch], frames), "orphans of epoch %d differ", epoch)
 		if len(frames) > 0 {
-			expected.orphans[epoch], orphanEnds = frames, append(orphanEnds, frames[len(frames)-1].Last())
+			expected.orphans[epoch] = frames
+			orphanEnds = append(orphanEnds, frames[len(frames)-1].Last())
 		}
 	}
 	require.Equal(c, orphanEnds, state.Orphans)

@@ -39,7 +39,8 @@ func writeDurably(file vfs.File, data []byte, offset int64) error {
 		if err != nil {
 			return os.NewSyscallError("pwritev2", err)
 		}
-		data, offset = data[written:], offset+int64(written)
+		data = data[written:]
+		offset = offset + int64(written)
 	}
 	return nil
 }

@@ -138,7 +138,8 @@ func measureRecords(frames []logentry.Frame) int {
 	size := 0
 	for size == 0 || len(frames) > 0 {
 		frameCount, payloadBytes := splitRecord(frames)
-		size, frames = size+roundUpToBlock(recordHeaderBytes+payloadBytes), frames[frameCount:]
+		size = size + roundUpToBlock(recordHeaderBytes+payloadBytes)
+		frames = frames[frameCount:]
 	}
 	return size
 }
@@ -173,7 +174,8 @@ func (e *recordEncoder) encode(target *segment, frames []logentry.Frame) ([]byte
 		if frameCount > 0 {
 			before = frames[frameCount-1].Last()
 		}
-		start, frames = start+len(record), frames[frameCount:]
+		start = start + len(record)
+		frames = frames[frameCount:]
 	}
 	return e.buffer[:size], e.points
 }

@@ -74,7 +74,8 @@ func (s *Inspection) inspectSegments(sequences []uint64) error {
 			s.segmentPaths = slices.Insert(s.segmentPaths, 0, d.getPath(sequence, segmentExtension))
 		}
 		if len(recordRanges) > 0 {
-			chain, successor = slices.Concat(recordRanges, chain), recordRanges[0].segment
+			chain = slices.Concat(recordRanges, chain)
+			successor = recordRanges[0].segment
 		}
 	}
 	for _, next := range chain {
@@ -121,7 +122,8 @@ func dropTornRecordRanges(recordRanges []recordRange) []recordRange {
 func (s *Inspection) addRecordRange(next recordRange) {
 	last := len(s.Runs) - 1
 	if last < 0 || !next.startsFile() || s.Runs[last].GetLast() != next.base {
-		s.Runs, s.recordRanges = append(s.Runs, next.frames), append(s.recordRanges, []recordRange{next})
+		s.Runs = append(s.Runs, next.frames)
+		s.recordRanges = append(s.recordRanges, []recordRange{next})
 		return
 	}
 	run := &s.Runs[last]
@@ -148,7 +150,8 @@ func (d *directory) listRecordRanges(file *segment, end *api.Position) (recordRa
 			if followsRecord && len(recordRanges) > 0 {
 				recordRanges[len(recordRanges)-1].isCut = file.isCutAt(offset, &header)
 			}
-			followsRecord, offset = false, offset+blockBytes
+			followsRecord = false
+			offset = offset + blockBytes
 			continue
 		}
 		if err != nil {
@@ -169,14 +172,18 @@ func (d *directory) listRecordRanges(file *segment, end *api.Position) (recordRa
 		if end != nil && current.last.Index >= end.Index {
 			break
 		}
-		followsRecord, offset = true, current.end
+		followsRecord = true
+		offset = current.end
 	}
 	return recordRanges, nil
 }
 
 func newRecordRange(file *segment, first *recordHeader, offset int64) recordRange {
 	p := recordRange{segment: new(*file), frames: storage.LogRun{Base: first.before}}
-	p.base, p.last, p.end, p.previousSequence = first.before, first.before, offset, first.previousSequence
+	p.base = first.before
+	p.last = first.before
+	p.end = offset
+	p.previousSequence = first.previousSequence
 	if offset == blockBytes && first.previousSequence == 0 {
 		p.frames.CommitIndex = first.before.Index // A log begins at a position that was applied.
 	}

@@ -230,7 +230,8 @@ func (l *Log) startSegment(next spare, keepCount int, base api.Position, frames 
 		keepCount--
 	}
 	tail := next.segment
-	tail.base, tail.last = base, base
+	tail.base = base
+	tail.last = base
 	if keepCount > 0 {
 		tail.previousSequence = l.segments[keepCount-1].sequence
 	}

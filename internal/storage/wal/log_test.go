@@ -217,7 +217,8 @@ func newDamageFixture(t testing.TB) *damageFixture {
 	require.NoError(t, log.Truncate(frames[75].Last(), []uint64{1}))
 	later := makeFrames(newRandom(1), api.Position{Epoch: 2, Index: frames[75].LastIndex}, 4, 3000)
 	require.NoError(t, errors.Join(log.Append(later[:2]), log.Append(later[2:])))
-	f.frames, f.orphans = slices.Concat(frames[:76], later), frames[76:]
+	f.frames = slices.Concat(frames[:76], later)
+	f.orphans = frames[76:]
 	for _, s := range append(log.segments, log.orphans[1]) {
 		f.paths = append(f.paths, s.path)
 	}

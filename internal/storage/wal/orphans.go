@@ -49,7 +49,8 @@ func (l *Log) saveOrphans(index uint64, epochs []uint64) error {
 	for _, epoch := range slices.Compact(slices.Sorted(slices.Values(epochs))) {
 		found := false
 		err := l.scanFrames(l.findSegment, index, func(frame *logentry.Frame) bool {
-			index, found = frame.FirstIndex, frame.Epoch == epoch
+			index = frame.FirstIndex
+			found = frame.Epoch == epoch
 			return frame.Epoch < epoch
 		})
 		if err == nil && found {

@@ -86,7 +86,9 @@ func (d *directory) loadSegment(sequence uint64, extension string) (s *segment, 
 	}
 	first, started, err := d.readCorrectedHeader(reader, s, blockBytes)
 	s.allocatedBytes = s.end
-	s.fileBytes, s.base, s.previousSequence = info.Size(), first.before, first.previousSequence
+	s.fileBytes = info.Size()
+	s.base = first.before
+	s.previousSequence = first.previousSequence
 	return s, started, err
 }
 
@@ -109,10 +111,12 @@ func (l *Log) recoverSegments(sequences []uint64) (unused []*segment, err error)
 		case sequence < successor.previousSequence || !started || s.base.Index >= successor.base.Index:
 			return nil, fmt.Errorf("%w: segment %d, which precedes %s, is missing or invalid", storage.ErrLogCorrupt, successor.previousSequence, successor.path)
 		default:
-			s.last, s.end = successor.base, s.fileBytes
+			s.last = successor.base
+			s.end = s.fileBytes
 		}
 		if started {
-			l.segments, successor = append(l.segments, s), s
+			l.segments = append(l.segments, s)
+			successor = s
 		} else {
 			unused = append(unused, s)
 		}
@@ -137,7 +141,8 @@ func (d *directory) recoverTail(s *segment) error {
 	if err := reader.file.SyncData(); err != nil {
 		return err
 	}
-	s.end, s.last = blockBytes, s.base
+	s.end = blockBytes
+	s.last = s.base
 	for {
 		frames, header, err := d.readCorrectedRecord(reader, s, s.end)
 		if errors.Is(err, storage.ErrCorrupt) {

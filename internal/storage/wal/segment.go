@@ -109,7 +109,8 @@ func (r *segmentReader) readBytes(offset int64, size int) ([]byte, error) {
 		buffer = allocateAligned(windowBytes)
 	}
 	count, err := r.file.ReadAt(buffer[:windowBytes], offset)
-	r.window, r.windowOffset = buffer[:count], offset
+	r.window = buffer[:count]
+	r.windowOffset = offset
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}

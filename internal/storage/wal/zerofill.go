@@ -52,7 +52,8 @@ func newZeroFiller(budget *diskio.Budget) *zeroFiller {
 }
 
 func (z *zeroFiller) startSpare(offset, end int64) {
-	z.offset, z.end = offset, end
+	z.offset = offset
+	z.end = end
 	z.unsyncedBytes = 0
 }
 

@@ -31,7 +31,8 @@ var _ storage.Log = (*modelLog)(nil)
 
 func (l *modelLog) clone() *modelLog {
 	image := *l
-	image.frames, image.orphans = slices.Clone(l.frames), maps.Clone(l.orphans)
+	image.frames = slices.Clone(l.frames)
+	image.orphans = maps.Clone(l.orphans)
 	return &image
 }
 

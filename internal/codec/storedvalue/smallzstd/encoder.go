@@ -75,9 +75,11 @@ func appendFrameHeader(output []byte, dictionaryID uint32, contentBytes int) []b
 	descriptor, idBytes := byte(singleSegmentFlag|1), 1
 	switch {
 	case dictionaryID > math.MaxUint16:
-		descriptor, idBytes = singleSegmentFlag|3, 4
+		descriptor = singleSegmentFlag | 3
+		idBytes = 4
 	case dictionaryID > math.MaxUint8:
-		descriptor, idBytes = singleSegmentFlag|2, 2
+		descriptor = singleSegmentFlag | 2
+		idBytes = 2
 	}
 	sizeBytes := 1
 	if contentBytes >= twoByteSizeBase {

@@ -91,7 +91,8 @@ func (m *matcher) findSequences(input []byte) {
 		if position+wordBytes <= len(window) {
 			m.positions[hashWord(loadWord(window, position))] = uint16(position)
 		}
-		literalStart, previousOffset = end, offset
+		literalStart = end
+		previousOffset = offset
 	}
 	m.window = window
 	m.literals = append(literals, window[literalStart:]...)

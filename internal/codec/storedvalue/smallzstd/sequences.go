@@ -75,7 +75,8 @@ func selectTables(sequences []sequence, trained *[fieldCount]fseTable) (tables [
 		mode := byte(repeatMode)
 		tables[field] = &trained[field]
 		if usedSymbols&^trained[field].coveredSymbols != 0 {
-			tables[field], mode = &predefinedTables[field], predefinedMode
+			tables[field] = &predefinedTables[field]
+			mode = predefinedMode
 		}
 		modes |= mode << modeShifts[field]
 	}
@@ -116,7 +117,9 @@ func appendSequences(output []byte, sequences []sequence, trained *[fieldCount]f
 		literalBits, nextLiteralState := literals.encodeSymbol(literalState, s.symbols[literalLengthField])
 		w = w.addBits(offsetState, offsetBits).addBits(matchState, matchBits).addBits(literalState, literalBits)
 		w, output = w.flushBytes(output)
-		offsetState, matchState, literalState = nextOffsetState, nextMatchState, nextLiteralState
+		offsetState = nextOffsetState
+		matchState = nextMatchState
+		literalState = nextLiteralState
 	}
 	w = w.addBits(matchState, matches.accuracyLog)
 	w = w.addBits(offsetState, offsets.accuracyLog)

@@ -106,7 +106,8 @@ func answerBatch(batch *forward.RequestBatch, respond func(*api.Request) api.Res
 	for i := range batch.Requests {
 		request, response := &batch.Requests[i], &responses[len(responses)-1-i]
 		*response = respond(request)
-		response.Tag, response.Kind = request.Tag, request.Kind
+		response.Tag = request.Tag
+		response.Kind = request.Kind
 	}
 	return forward.EncodeReplies(&forward.ReplyBatch{Stream: batch.Stream, Sequence: batch.Sequence, Sequenced: batch.Sequence, Responses: responses})
 }
@@ -119,7 +120,8 @@ func EchoKey(request *api.Request) api.Response {
 		Found:   true, Value: request.Key, Version: position, Outcome: api.OutcomeCommitted,
 	}
 	if request.Kind == api.KindRange {
-		response.Rows, response.Next = []api.Row{{Key: request.Key, Value: request.Key, Version: position}}, request.End
+		response.Rows = []api.Row{{Key: request.Key, Value: request.Key, Version: position}}
+		response.Next = request.End
 	}
 	return response
 }
