@@ -19,7 +19,8 @@ func TestReplyCarriesTheFieldsOfAnError(t *testing.T) {
 		"REFUSED overload: 3 waiting [reason=overload]": NewOverloadError("%d waiting", 3),
 		"ERR gone [reason=cursor_trimmed log_base=2:7]": trimmed,
 		"ERR key [reason=overload] [reason=]":           Errorf(CodeErr, "key [reason=overload]"),
-		"UNKNOWN id=x " + refusedAttemptPrefix + "REFUSED no leader: cut off [reason=no_leader attempt=REFUSED]": NewRefusedAttemptError(
+		"UNKNOWN id=x " + refusedAttemptPrefix +
+			"REFUSED no leader: cut off [reason=no_leader attempt=REFUSED]": NewRefusedAttemptError(
 			[]byte("x"), NewNoLeaderError("cut off")),
 	} {
 		assert.Equal(t, expected, err.FormatReply())
@@ -30,7 +31,8 @@ func TestReplyCarriesTheFieldsOfAnError(t *testing.T) {
 func TestOnlyTheFieldsOfAReplyDecideItsMeaning(t *testing.T) {
 	assert.True(t, ParseError("REFUSED any wording [later_field=1 reason=overload]").IsOverload())
 	assert.False(t, ParseError("REFUSED overload: a message without fields").IsOverload())
-	assert.Equal(t, NewOverloadError("").Reason, ParseAttemptError("UNKNOWN reworded [reason=overload attempt=REFUSED]").Reason)
+	assert.Equal(t, NewOverloadError("").Reason,
+		ParseAttemptError("UNKNOWN reworded [reason=overload attempt=REFUSED]").Reason)
 	assert.Equal(t, CodeRefused, ParseAttemptError("UNKNOWN reworded [attempt=REFUSED]").Code)
 	// A client chooses the text of its request ID.
 	quoted := FormatUnknown([]byte(refusedAttemptPrefix+"REFUSED"), "no answer")

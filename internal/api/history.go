@@ -2,7 +2,8 @@ package api
 
 // HistoryArgument selects the part of the history that a caller lacks.
 type HistoryArgument struct {
-	// Cursor repeats the value that an earlier History returned. If it is empty, or of another node or process, the result is complete.
+	// Cursor repeats the value that an earlier History returned. If it is empty, or of another node or process, the result
+	// is complete.
 	Cursor string `json:"cursor,omitempty"`
 }
 

@@ -7,7 +7,8 @@ import (
 
 // A cluster version names a set of disk and wire formats. The control plane holds the cluster's, and every process
 // writes the formats of that version. A release supports its own cluster version and the preceding one, so two adjacent
-// releases run together until an operator raises the version. docs/internals/formats.md has the rules for changing a format.
+// releases run together until an operator raises the version. docs/internals/formats.md has the rules for changing a
+// format.
 const (
 	// FirstClusterVersion was introduced by release 0.3.0. Earlier releases run together with no other.
 	FirstClusterVersion = 3

@@ -50,7 +50,8 @@ const (
 	IfAbsent
 	IfVersion
 	IfExists
-	// IfTombstone belongs to resubmissions. The key is absent, and Version is the position of its tombstone, or zero without one.
+	// IfTombstone belongs to resubmissions. The key is absent, and Version is the position of its tombstone, or zero
+	// without one.
 	IfTombstone
 )
 

@@ -68,7 +68,8 @@ type Response struct {
 	Receipt Receipt
 	Value   []byte   // KindGet and KindStatus.
 	Version Position // KindGet, KindOutcome, KindCancel and KindPosition.
-	// ExpiresAt is a KindGet's expiry time in Unix milliseconds, or 0. UnixMillis is the cluster's time at a KindGet or KindRange.
+	// ExpiresAt is a KindGet's expiry time in Unix milliseconds, or 0. UnixMillis is the cluster's time at a KindGet or
+	// KindRange.
 	ExpiresAt, UnixMillis int64
 	Rows                  []Row
 	// Next is empty when a range is exhausted. Otherwise it is the start of the next page or, for a

@@ -27,7 +27,8 @@ type SnapshotID struct {
 // ParseSnapshotID accepts only the results of SnapshotID.String, except that of the zero value.
 func ParseSnapshotID(text string) (id SnapshotID, err error) {
 	const maxTextBytes = 64
-	_, err = fmt.Sscanf(text[:min(len(text), maxTextBytes)], snapshotIDFormat, &id.Position.Epoch, &id.Position.Index, &id.UnixMillis)
+	_, err = fmt.Sscanf(text[:min(len(text), maxTextBytes)], snapshotIDFormat, &id.Position.Epoch, &id.Position.Index,
+		&id.UnixMillis)
 	if err != nil || id.String() != text || id.Position.Index == 0 {
 		return SnapshotID{}, fmt.Errorf("invalid snapshot %.64q: expected the snapshot field of a SNAPSHOT reply", text)
 	}
@@ -64,7 +65,8 @@ func (r *Request) validateSnapshot() *Error {
 	case r.Consistency != Linearizable:
 		return Errorf(CodeErr, "request kind %d does not allow consistency %d", r.Kind, r.Consistency)
 	case r.Snapshot.TTL < time.Second || r.Snapshot.TTL > MaxSnapshotTTL:
-		return Errorf(CodeErr, "the snapshot's TTL is %d seconds; expected 1 to %d", r.Snapshot.TTL/time.Second, MaxSnapshotTTL/time.Second)
+		return Errorf(CodeErr, "the snapshot's TTL is %d seconds; expected 1 to %d", r.Snapshot.TTL/time.Second,
+			MaxSnapshotTTL/time.Second)
 	}
 	return nil
 }

@@ -107,7 +107,8 @@ func (c *RouterCommand) loadTLS() (loaded tlsreload.Credentials, err error) {
 		return loaded, fmt.Errorf("load TLS certificate %s: %w", c.Certificate, err)
 	}
 	if now := time.Now(); now.Before(pair.Leaf.NotBefore) || now.After(pair.Leaf.NotAfter) {
-		return loaded, fmt.Errorf("TLS certificate %s is valid only from %v to %v", c.Certificate, pair.Leaf.NotBefore, pair.Leaf.NotAfter)
+		return loaded, fmt.Errorf("TLS certificate %s is valid only from %v to %v", c.Certificate, pair.Leaf.NotBefore,
+			pair.Leaf.NotAfter)
 	}
 	loaded.Config.Certificates = []tls.Certificate{pair}
 	loaded.ExpiresAt = pair.Leaf.NotAfter

@@ -24,8 +24,8 @@ const (
 	scriptTable             = "bookings"
 )
 
-// scriptedCluster runs three engines in lockstep, with their logs and stores in memory. It has no control plane: the test
-// begins each epoch and names its voters, and metadata's transitions do the rest. Clients connect to c.
+// scriptedCluster runs three engines in lockstep, with their logs and stores in memory. It has no control plane: the
+// test begins each epoch and names its voters, and metadata's transitions do the rest. Clients connect to c.
 type scriptedCluster struct {
 	t          *testing.T
 	now        host.Time

@@ -84,7 +84,9 @@ func New(config Config) (*Engine, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Engine{config: config, host: config.Host, log: log, transfer: rebuild.New(config.Host, config.Store, config.Options.Rebuild)}, nil
+	return &Engine{
+		config: config, host: config.Host, log: log, transfer: rebuild.New(config.Host, config.Store, config.Options.Rebuild),
+	}, nil
 }
 
 // GetExtent returns how far the node's files reach.
@@ -229,7 +231,8 @@ func (e *Engine) publishReport(now host.Time) (deadline host.Time) {
 	wasStalled := now < e.unfitUntil && e.view.State.Successor != e.view.Self
 	report.Unfit = e.isShuttingDown || e.lacksDiskSpace() || e.log.IsRebuilding() || wasStalled
 	if report.SealEpoch < e.view.SealEpoch {
-		if writeDuration := e.log.GetWriteDuration(now); e.log.Durable != e.log.Last && writeDuration < sealWriteTimeout && !e.log.IsDiskFull() {
+		if writeDuration := e.log.GetWriteDuration(now); e.log.Durable != e.log.Last && writeDuration < sealWriteTimeout &&
+			!e.log.IsDiskFull() {
 			deadline = now + sealWriteTimeout - writeDuration
 		} else {
 			report.SealEpoch, report.SealedPosition = e.view.SealEpoch, e.log.FindHistoryEnd(e.view.State.History)

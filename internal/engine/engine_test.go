@@ -43,7 +43,8 @@ func TestIndependentWriteOvertakesAWaitingOne(t *testing.T) {
 func TestDegradedReceiptAndStatusNameTheRuleAndTheReplica(t *testing.T) {
 	s := startScriptedCluster(t)
 	s.b.isIsolated = true
-	receipt := s.requireReceipt(s.submitPut("ALL CLUSTER DEGRADE ON (timeout=50ms) TO MAJORITY CLUSTER", "k", "1"), majorityRule)
+	receipt := s.requireReceipt(s.submitPut("ALL CLUSTER DEGRADE ON (timeout=50ms) TO MAJORITY CLUSTER", "k", "1"),
+		majorityRule)
 	require.True(t, receipt.Degraded)
 	require.False(t, receipt.ConfirmedBy.Contains(s.b.view.Self))
 
@@ -153,8 +154,10 @@ func TestSwitchoverNeedsAReachableDataNode(t *testing.T) {
 	s := startScriptedCluster(t)
 	s.b.isIsolated = true
 	s.runFor(2 * time.Second)
-	s.requireError(s.submitRequest(api.Request{Kind: api.KindSwitchover, Key: []byte("b")}), api.CodeRefused, "unreachable")
-	s.requireError(s.submitRequest(api.Request{Kind: api.KindSwitchover, Key: []byte("x")}), api.CodeErr, "not a data node")
+	s.requireError(s.submitRequest(api.Request{Kind: api.KindSwitchover, Key: []byte("b")}), api.CodeRefused,
+		"unreachable")
+	s.requireError(s.submitRequest(api.Request{Kind: api.KindSwitchover, Key: []byte("x")}), api.CodeErr,
+		"not a data node")
 	require.False(t, s.a.hasResigned())
 }
 

@@ -115,7 +115,8 @@ func (l *leader) isDrained() bool {
 	if slices.ContainsFunc(l.streams.ready, (*stream).hasUnsentResponses) {
 		return false
 	}
-	return l.tracker.IsResolvedThrough(lastIndex) && (successor == api.NoNode || l.progress.Durable[successor] == lastIndex)
+	return l.tracker.IsResolvedThrough(lastIndex) &&
+		(successor == api.NoNode || l.progress.Durable[successor] == lastIndex)
 }
 
 // resign ends this process's leadership of the current epoch. reason is in snake_case.

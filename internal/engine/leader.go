@@ -96,7 +96,8 @@ func (e *Engine) startLeading(now host.Time, inheritance *commit.Inheritance) {
 	l.tracker = commit.NewTracker(e.host, l.grants, &l.progress.Durable, &l.progress.Applied, l.batcher.appendAbort)
 	l.tracker.LogDecision = l.batcher.appendDecision
 	l.tracker.Telemetry = config.Telemetry
-	l.sequencer = txn.NewSequencer(e.host, config.Store, config.Log, l.batcher, l.tracker, l.monitor, config.Options.MaxOverlayBytes)
+	l.sequencer = txn.NewSequencer(e.host, config.Store, config.Log, l.batcher, l.tracker, l.monitor,
+		config.Options.MaxOverlayBytes)
 	l.issuer.SpareRate = config.Options.SpareRate
 	l.issuer.MinBatchInterval = config.Options.MinBatchInterval
 	l.sequencer.Administer = l.administer

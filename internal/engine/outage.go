@@ -42,7 +42,8 @@ func (l *leader) checkOutage(now host.Time) {
 	outage := &l.outage
 	isSafeIndexStalled := outage.safe.checkStall(now, l.grants.SafeIndex)
 	dataNodes := l.engine.view.State.GetTopology().GetNodes()
-	isMajorityStalled := outage.majority.checkStall(now, scope.NewBaseRule(dataNodes).FindIndex(&l.progress.Durable, dataNodes))
+	isMajorityStalled := outage.majority.checkStall(now, scope.NewBaseRule(dataNodes).FindIndex(&l.progress.Durable,
+		dataNodes))
 	l.sequencer.DiskFullNodes = l.progress.GetDiskFull(now)
 	outage.spaceRefusal = l.checkReplicaSpace(dataNodes)
 	refusal := l.findWriteRefusal()
@@ -56,7 +57,8 @@ func (l *leader) checkOutage(now host.Time) {
 	case !isSafeIndexStalled:
 		outage.cause = ""
 	case l.inheritance != nil:
-		outage.cause = fmt.Sprintf("waiting for %s to catch up: it has restarted, and may have lost writes that it acknowledged",
+		outage.cause = fmt.Sprintf(
+			"waiting for %s to catch up: it has restarted, and may have lost writes that it acknowledged",
 			l.engine.view.State.FormatNodes(l.inheritance.FindAwaited()))
 	default:
 		outage.cause = "no majority of the data nodes confirms writes" + l.explainLags(now)
@@ -91,7 +93,8 @@ func (l *leader) checkReplicaSpace(dataNodes api.NodeSet) *api.Error {
 	if 2*full.Count() <= dataNodes.Count() {
 		return nil
 	}
-	return api.Errorf(api.CodeRefused, "%s: the disk is full on %s", majorityLacksSpace, l.engine.view.State.FormatNodes(full))
+	return api.Errorf(api.CodeRefused, "%s: the disk is full on %s", majorityLacksSpace,
+		l.engine.view.State.FormatNodes(full))
 }
 
 func (l *leader) explainLags(now host.Time) (text string) {

@@ -38,7 +38,8 @@ type placement struct {
 func (l *leader) compareStorePressures(now host.Time) {
 	p := &l.placement
 	p.fasterStores = 0
-	if l.engine.config.Store.GetPressure() < throttlingPressure || l.progress.GetMajorityPressure() >= sustainablePressure {
+	if l.engine.config.Store.GetPressure() < throttlingPressure ||
+		l.progress.GetMajorityPressure() >= sustainablePressure {
 		p.throttledSince = 0
 		return
 	}

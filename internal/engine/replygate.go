@@ -20,8 +20,8 @@ import (
 // A receipt at or below the safe index needs no round, because every later leader has that write. A receipt under a
 // table grant must not wait for a majority, which may be far away. It goes out once a replica has stored the write
 // within the lease by its own clock. If the rule involves no replica, the leader's clock is the only one; the
-// successor has then fenced the written tables. A receipt for an inherited write waits, because it may name this node as
-// the present leader.
+// successor has then fenced the written tables. A receipt for an inherited write waits, because it may name this node
+// as the present leader.
 type replyGate struct {
 	// arrivals holds the batches that no round has followed yet. Their tags ascend, and exceed confirmedTag.
 	arrivals     deque.Deque[arrival]
@@ -45,7 +45,8 @@ type arrival struct {
 type epochProof struct {
 	epoch  uint64
 	leader api.NodeID
-	// confirmedAt is the send time of the last query that a majority has answered. timelyIndex is the highest index that a replica has stored within the lease.
+	// confirmedAt is the send time of the last query that a majority has answered. timelyIndex is the highest index that a
+	// replica has stored within the lease.
 	confirmedAt            host.Time
 	safeIndex, timelyIndex uint64
 }

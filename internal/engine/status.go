@@ -85,8 +85,9 @@ func (e *Engine) readEventTime() time.Time {
 func (l *leader) recordEvent(event *monitor.Event) {
 	h, r := l.engine.host, &l.reports
 	record := api.ScopeEvent{
-		UnixMicros: l.engine.readEventTime().Add(-event.Age).UnixMicro(), Scope: event.Scope, Degraded: event.ToStep >= event.FromStep,
-		Rule: event.Rule, Reason: event.Reason.String(), Detail: event.Detail,
+		UnixMicros: l.engine.readEventTime().Add(-event.Age).UnixMicro(), Scope: event.Scope,
+		Degraded: event.ToStep >= event.FromStep,
+		Rule:     event.Rule, Reason: event.Reason.String(), Detail: event.Detail,
 	}
 	if member := l.engine.view.State.GetMember(event.Node); member != nil {
 		record.Replica = member.Name

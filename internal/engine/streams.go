@@ -19,7 +19,8 @@ const (
 	maxReplyBytes  = 1 << 20
 )
 
-var errNotServing = api.NewNoLeaderError("the elected node could not sequence the request within %v", forward.HoldTimeout)
+var errNotServing = api.NewNoLeaderError("the elected node could not sequence the request within %v",
+	forward.HoldTimeout)
 
 // stream is the leader's end of one gateway's stream.
 type stream struct {

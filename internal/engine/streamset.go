@@ -59,7 +59,8 @@ func (s *stream) markReady() {
 }
 
 func (s *stream) hasUnsentResponses() bool {
-	return len(s.reply.Responses) > 0 || len(s.gate.held) > 0 || len(s.unrecorded.responses) > 0 || s.reply.UnconfirmedTag != 0
+	return len(s.reply.Responses) > 0 || len(s.gate.held) > 0 || len(s.unrecorded.responses) > 0 ||
+		s.reply.UnconfirmedTag != 0
 }
 
 // removeIdle follows the replies of a pass.

@@ -7,7 +7,8 @@ import (
 
 // A node's own clocks cannot tell how long a request has waited, because they may have stopped with the node. The
 // log can. Each call is stamped with the gateway's last contact, the end of the leader's log at a recent reply, and
-// the leader refuses a write whose stamp has become old. That covers the wait for credit, the gateway's queues and the network.
+// the leader refuses a write whose stamp has become old. That covers the wait for credit, the gateway's queues and the
+// network.
 //
 // A request that is still unread in a socket would get a fresh stamp after a pause or a partition. So before the
 // gateway adopts a position that is far ahead of the previous one, it has those requests discarded. The first contact

@@ -14,9 +14,9 @@ import (
 // With forward.Contact.HasParallelReads, the leader sends a read's rows before its own round has confirmed the epoch.
 // The gateway holds them until that round has, or until its own has, which it starts when it sends the read.
 //
-// A successor needs the seals of a majority, and a node passes the next epoch to its gateway before it reports its seal.
-// So once a majority of gateways has answered, no successor existed when the query was sent. As in package control, that
-// majority must be of the leader's own membership. So the leader must be among those that answer.
+// A successor needs the seals of a majority, and a node passes the next epoch to its gateway before it reports its
+// seal. So once a majority of gateways has answered, no successor existed when the query was sent. As in package
+// control, that majority must be of the leader's own membership. So the leader must be among those that answer.
 
 const (
 	// Queries are a queriesPerRoundTrip-th of the round trip to the leader apart, and at least minQueryInterval.
@@ -105,7 +105,9 @@ func (g *Gateway) countEpochAnswer(answer *forward.EpochCheck) {
 		return
 	}
 	check.answeredTags[answer.Node] = max(check.answeredTags[answer.Node], answer.LastTag)
-	answered := metadata.SelectMembers(state.Members, func(m *metadata.Member) bool { return check.answeredTags[m.ID] >= answer.LastTag })
+	answered := metadata.SelectMembers(state.Members, func(m *metadata.Member) bool {
+		return check.answeredTags[m.ID] >= answer.LastTag
+	})
 	if answered.Contains(state.Leader) && metadata.ContainsMajority(answered, state.GetMembership().GetQuorumMembers()) {
 		check.confirmedTag = answer.LastTag
 		g.releaseConfirmedReads(g.host.Now())

@@ -45,7 +45,9 @@ func (f *fixture) setLeader(leader api.NodeID) {
 }
 
 func newPut(key string, valueBytes int) api.Request {
-	return api.Request{Operations: []api.Operation{{Table: []byte("t"), Key: []byte(key), Value: make([]byte, valueBytes)}}}
+	return api.Request{
+		Operations: []api.Operation{{Table: []byte("t"), Key: []byte(key), Value: make([]byte, valueBytes)}},
+	}
 }
 
 func newGet(key string) api.Request {

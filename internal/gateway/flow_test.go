@@ -123,7 +123,9 @@ func TestInvalidRequestNeverReachesTheStream(t *testing.T) {
 
 func TestLocalReadFallsBackToTheLeader(t *testing.T) {
 	var completions []func(api.Response, bool)
-	f := newFixture(t, Config{ReadLocal: func(_ *api.Request, done func(api.Response, bool)) { completions = append(completions, done) }})
+	f := newFixture(t, Config{
+		ReadLocal: func(_ *api.Request, done func(api.Response, bool)) { completions = append(completions, done) },
+	})
 	var calls []*Call
 	for _, key := range []string{"served", "declined", "stalled"} {
 		request := newGet(key)

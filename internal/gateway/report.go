@@ -15,9 +15,9 @@ const (
 	reportRetryInterval               = 100 * time.Millisecond
 )
 
-// report stores the retained writes of an ended epoch in its lost-write table, with one transaction at a time. It starts
-// while the fence stands, so the gateway need not outlive an operator's decision. Its puts are idempotent, and its last
-// row is sent only after all others have committed.
+// report stores the retained writes of an ended epoch in its lost-write table, with one transaction at a time. It
+// starts while the fence stands, so the gateway need not outlive an operator's decision. Its puts are idempotent, and
+// its last row is sent only after all others have committed.
 type report struct {
 	// isReviewDue says that the state may await a report. It is set until that of the last epoch has ended.
 	isReviewDue bool

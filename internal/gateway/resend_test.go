@@ -13,7 +13,10 @@ import (
 
 func TestFailoverResendsInOrderWithTheSameIDs(t *testing.T) {
 	f, session := newFixture(t, Config{}), new(Session)
-	calls := []*Call{f.submitRequest(session, newPut("a", 1)), f.submitRequest(session, newPut("b", 1)), f.submitRequest(session, newPut("c", 1))}
+	calls := []*Call{
+		f.submitRequest(session, newPut("a", 1)), f.submitRequest(session, newPut("b", 1)),
+		f.submitRequest(session, newPut("c", 1)),
+	}
 	first := f.receiveRequests()
 	require.NotEqual(t, first[0].ID, first[2].ID)
 	f.answerRequests(first[1:2], nil)
@@ -152,11 +155,15 @@ func TestResendNeverFollowsALaterWriteOfTheSameKey(t *testing.T) {
 		resentCount int
 		code        api.Code
 	}{
-		"both logged":          {earlier: newPut("k", 1), outcomes: []api.Outcome{committed, api.OutcomePending}, resentCount: 2},
+		"both logged": {
+			earlier: newPut("k", 1), outcomes: []api.Outcome{committed, api.OutcomePending}, resentCount: 2,
+		},
 		"neither logged":       {earlier: newPut("k", 1), outcomes: []api.Outcome{missing, missing}, resentCount: 2},
 		"read, write missing":  {earlier: newGet("k"), outcomes: []api.Outcome{missing}, resentCount: 2},
 		"only the later write": {newPut("k", 1), []api.Outcome{missing, committed}, 1, api.CodeUnknown},
-		"range, write logged":  {api.Request{Kind: api.KindRange, Table: []byte("t"), Limit: 1}, []api.Outcome{committed}, 1, api.CodeRefused},
+		"range, write logged": {
+			api.Request{Kind: api.KindRange, Table: []byte("t"), Limit: 1}, []api.Outcome{committed}, 1, api.CodeRefused,
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, session := newFixture(t, Config{}), new(Session)
@@ -211,7 +218,9 @@ func TestOvertakenGetSucceedsOnlyIfItsRowIsUnchanged(t *testing.T) {
 		f.contact.Position = api.Position{Epoch: 2, Index: 20}
 		f.setLeader(2)
 		f.sendResponses(api.Response{Tag: f.receiveRequests()[0].Tag, Kind: api.KindOutcome, Outcome: api.OutcomeCommitted})
-		f.sendResponses(api.Response{Tag: f.receiveRequests()[0].Tag, Kind: api.KindGet, Found: version.Epoch != 0, Version: version})
+		f.sendResponses(api.Response{
+			Tag: f.receiveRequests()[0].Tag, Kind: api.KindGet, Found: version.Epoch != 0, Version: version,
+		})
 		if isAccepted {
 			f.requireSuccess(read)
 		} else {

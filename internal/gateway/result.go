@@ -121,6 +121,7 @@ func (g *Gateway) newTimeoutError(now host.Time) *api.Error {
 		return g.explainRefusal(api.NewOverloadError("the request waited %v in this node's queue", timeout), now)
 	default:
 		name := state.GetNodeName(state.Leader)
-		return api.NewNoLeaderError("this node could not reach %s, the leader of epoch %d, within %v", name, state.Epoch, timeout)
+		return api.NewNoLeaderError("this node could not reach %s, the leader of epoch %d, within %v", name, state.Epoch,
+			timeout)
 	}
 }

@@ -58,8 +58,8 @@ func (g *Gateway) encodeRecord(call *Call, receipt *api.Receipt) []byte {
 	return record.Encode()
 }
 
-// retainWrite precedes the completion of call with response. At the memory limit the write is acknowledged nevertheless,
-// and a report then says that it is incomplete.
+// retainWrite precedes the completion of call with response. At the memory limit the write is acknowledged
+// nevertheless, and a report then says that it is incomplete.
 func (g *Gateway) retainWrite(call *Call, response *api.Response) {
 	position := response.GetAcknowledged()
 	retained := g.findRetained(position.Epoch)

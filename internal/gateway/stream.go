@@ -53,7 +53,8 @@ type stream struct {
 	epochCheck    epochCheck
 	deferralCount uint64 // As in forward.RequestBatch.
 	known         forward.Known
-	// hasServedInteractive says that this gateway has answered a client without a pipeline since its last batch. hasInteractiveClients, from the last reply, says that some gateway recently has.
+	// hasServedInteractive says that this gateway has answered a client without a pipeline since its last batch.
+	// hasInteractiveClients, from the last reply, says that some gateway recently has.
 	hasServedInteractive, hasInteractiveClients bool
 }
 
@@ -171,7 +172,9 @@ func (g *Gateway) acceptReplies(batch *forward.ReplyBatch, now host.Time) {
 	g.repliedAt = now
 	g.confirmedStreamNumber = s.id.Number
 	s.hasInteractiveClients = batch.Contact.HasInteractiveClients
-	g.leaderHealth = LeaderHealth{IsServing: batch.Contact.Position != api.Position{}, WriteOutage: batch.Contact.WriteOutage}
+	g.leaderHealth = LeaderHealth{
+		IsServing: batch.Contact.Position != api.Position{}, WriteOutage: batch.Contact.WriteOutage,
+	}
 	for s.unsequenced.Len() > 0 && s.unsequenced.Front().sequence <= batch.Sequenced {
 		sequenced := s.unsequenced.PopFront()
 		g.pacer.ObserveRoundTrip(now - sequenced.sentAt)

@@ -41,7 +41,8 @@ func (s *scopeTexts) addText(text []byte) bool {
 
 func (g *Gateway) estimateWorkWeight(request *api.Request) int {
 	weight := max(len(request.Operations)-lightOperationCount, 0) * operationWeight
-	isScopeText := len(request.Scope) <= api.MaxScopeBytes && bytes.ContainsFunc(request.Scope, func(r rune) bool { return r <= ' ' })
+	isScopeText := len(request.Scope) <= api.MaxScopeBytes &&
+		bytes.ContainsFunc(request.Scope, func(r rune) bool { return r <= ' ' })
 	if !isScopeText || g.scopeTexts.addText(request.Scope) {
 		return weight
 	}

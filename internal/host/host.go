@@ -32,7 +32,8 @@ const (
 )
 
 // ChannelRebuild has RebuildConnectionCount connections, because one loss or one window limits a connection's rate. The
-// further ones are the Channel values from ChannelCount up to ConnectionCount, which only Host.Send and the transport see.
+// further ones are the Channel values from ChannelCount up to ConnectionCount, which only Host.Send and the transport
+// see.
 const (
 	RebuildConnectionCount = 4
 	ConnectionCount        = ChannelCount + RebuildConnectionCount - 1

@@ -57,7 +57,9 @@ func (c adminCluster) ProbeNode(ctx context.Context, member *metadata.Member) (a
 func (c adminCluster) FetchDigest(
 	ctx context.Context, member *metadata.Member, argument api.VerifyArgument,
 ) (api.ReplicaDigest, error) {
-	result := c.instance.node.callMember(ctx, member, callRequest{Digest: &argument.Position, CancelDigests: argument.Cancel})
+	result := c.instance.node.callMember(ctx, member, callRequest{
+		Digest: &argument.Position, CancelDigests: argument.Cancel,
+	})
 	return result.Digest, result.err
 }
 
@@ -98,5 +100,7 @@ func (n *node) answerDigestCall(request *callRequest) api.ReplicaDigest {
 	case digest.Ready:
 		return api.ReplicaDigest{State: api.DigestReady, RowCount: digest.RowCount, Hash: digest.Hash}
 	}
-	return api.ReplicaDigest{State: api.DigestPending, RowCount: digest.RowCount, ProgressPercent: int(100 * digest.Progress)}
+	return api.ReplicaDigest{
+		State: api.DigestPending, RowCount: digest.RowCount, ProgressPercent: int(100 * digest.Progress),
+	}
 }

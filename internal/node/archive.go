@@ -21,7 +21,8 @@ type archivedLog struct {
 // Trim implements storage.Log. retainBytes is 0 if the disk is full.
 func (l archivedLog) Trim(maxIndex uint64, retainBytes int64) (api.Position, error) {
 	progress := l.source.GetReadProgress()
-	if retainBytes == 0 || progress == nil || progress.AfterIndex >= maxIndex || time.Since(progress.ReceivedAt) > archiverTimeout {
+	if retainBytes == 0 || progress == nil || progress.AfterIndex >= maxIndex ||
+		time.Since(progress.ReceivedAt) > archiverTimeout {
 		return l.Log.Trim(maxIndex, retainBytes)
 	}
 	if base, err := l.Log.Trim(progress.AfterIndex, retainBytes); err != nil {

@@ -80,7 +80,8 @@ func TestArchiveDecidesSuspendedWrites(t *testing.T) {
 	}
 
 	increment := filepath.Join(filepath.Dir(directory), "increment")
-	_, err := backup.Create(t.Context(), c.replica.connectClient().RunAdminOperation, increment, &backup.CreateOptions{Base: directory})
+	_, err := backup.Create(t.Context(), c.replica.connectClient().RunAdminOperation, increment,
+		&backup.CreateOptions{Base: directory})
 	require.NoError(t, err)
 	require.Equal(t, expected, restoreSingleNode(t, increment).requireSuccess("RANGE", "bookings", "", ""))
 }
@@ -96,7 +97,8 @@ func TestInterruptedBackupResumesOrStartsAgain(t *testing.T) {
 	createBackup := func(directory string, maxPartCount int) (*backup.Manifest, error) {
 		connected := n.connectClient()
 		return backup.Create(t.Context(), func(ctx context.Context, operation string, argument any) ([]byte, error) {
-			if parts, _ := os.ReadDir(filepath.Join(directory, "data")); operation == api.AdminBackupRead && len(parts) >= maxPartCount {
+			if parts, _ := os.ReadDir(filepath.Join(directory, "data")); operation == api.AdminBackupRead &&
+				len(parts) >= maxPartCount {
 				return nil, errors.New("connection lost")
 			}
 			return connected.RunAdminOperation(ctx, operation, argument)

@@ -52,7 +52,8 @@ func TestRestoredClusterHasTheSameRowsAndVersions(t *testing.T) {
 		n.waitForMetric("quorate_ready", 1)
 		require.Equal(t, expected, n.runCommand("RANGE", "bookings", "", "", "LIMIT", "1000", "AFTER", position))
 	}
-	require.Equal(t, position, nodes[0].runCommand("ADD", "bookings", "counter", "1", "ID", "once").GetField("position").GetText())
+	require.Equal(t, position,
+		nodes[0].runCommand("ADD", "bookings", "counter", "1", "ID", "once").GetField("position").GetText())
 	require.Regexp(t, "^LOST", nodes[0].runCommand("AWAIT", later).GetText())
 	nodes[2].writeRows(0, 1, "all")
 }

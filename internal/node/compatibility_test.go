@@ -149,7 +149,9 @@ func (n *testNode) checkArchivedContents(expected archiveContents, changeCount i
 		expiring, _, err := data.ScanExpired(bookingsID, nil, math.MaxInt64, 10)
 		require.NoError(t, err)
 		require.Len(t, expiring, 2)
-		require.Equal(t, []string{"flushed/hold", "unflushed/hold"}, []string{string(expiring[0].Key), string(expiring[1].Key)})
+		require.Equal(t, []string{"flushed/hold", "unflushed/hold"}, []string{
+			string(expiring[0].Key), string(expiring[1].Key),
+		})
 	})
 }
 
@@ -176,7 +178,8 @@ func (w *archiveWriter) putRow(key, value string, options ...string) {
 
 func formatDocument(number int) string {
 	return fmt.Sprintf(`{"reference":"B-%d","customer_account":%d,"status":"confirmed","origin_port":"FIHEL",`+
-		`"destination_port":"NLRTM","gross_weight_kg":%d,"commodity":"sawn timber"}`, number, number*7919%60000, number*104729%28000)
+		`"destination_port":"NLRTM","gross_weight_kg":%d,"commodity":"sawn timber"}`, number, number*7919%60000,
+		number*104729%28000)
 }
 
 // writeEveryKind overwrites and deletes rows of the earlier calls too.
@@ -203,7 +206,8 @@ func TestWriteArchive(t *testing.T) {
 	storePath := datadir.GetStorePath(n.options.DataDirectory)
 	startCluster([]*testNode{n})
 	// Request IDs belong to a user, so the user who will resend them sends them.
-	n.requireSuccess("ADMIN", api.AdminUserCreate, `{"name": "operator", "password": "archived", "rights": {"*": "admin"}}`)
+	n.requireSuccess("ADMIN", api.AdminUserCreate,
+		`{"name": "operator", "password": "archived", "rights": {"*": "admin"}}`)
 	n.user = "operator"
 	n.password = "archived"
 	w := archiveWriter{n, archiveContents{Rows: map[string]archivedRow{}, Requests: map[string]string{}}}

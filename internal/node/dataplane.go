@@ -88,7 +88,8 @@ func openDataPlane(i *instance) (d *dataPlane, err error) {
 		return nil, err
 	}
 	d.server = respserver.New(respserver.Config{
-		Host: d.gatewayLoop, Post: d.gatewayLoop.Post, ReadLocal: i.machines.ReadLocal, RequireAuth: n.requiresAuthentication(), Version: n.options.Version,
+		Host: d.gatewayLoop, Post: d.gatewayLoop.Post, ReadLocal: i.machines.ReadLocal,
+		RequireAuth: n.requiresAuthentication(), Version: n.options.Version,
 		Options: gateway.Options{BatchInterval: n.options.Engine.BatchInterval}, Store: d.store,
 		MaxInputAge: n.getMaxClientDelay(), IsRestart: d.engine.GetExtent().Last.Index > 0, OnContactGap: n.discardClients,
 		GetArrivalTime: d.gatewayLoop.GetArrivalTime, Stages: n.metrics.stages,
@@ -126,7 +127,8 @@ func (d *dataPlane) setView(view metadata.View) {
 	d.instance.machines.PublishView(view)
 }
 
-// sendRequests has the leader prepare a router's batch on the goroutine of its link, so routers share no such goroutine.
+// sendRequests has the leader prepare a router's batch on the goroutine of its link, so routers share no such
+// goroutine.
 func (d *dataPlane) sendRequests(leader api.NodeID, batch *forward.RequestBatch, byteCount int) {
 	if view := d.instance.view.Load(); view == nil || view.Self != leader {
 		d.instance.node.transport.Send(leader, host.ChannelRequest, forward.EncodeRequests(batch))

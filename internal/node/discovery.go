@@ -111,7 +111,9 @@ type callResult struct {
 }
 
 // callNodes calls the nodes at addresses in parallel. The channel yields one result for each, and closes.
-func (c caller) callNodes(ctx context.Context, addresses map[string]string, request callRequest, timeout time.Duration) <-chan callResult {
+func (c caller) callNodes(
+	ctx context.Context, addresses map[string]string, request callRequest, timeout time.Duration,
+) <-chan callResult {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	results := make(chan callResult, len(addresses))
 	var calls sync.WaitGroup
@@ -182,7 +184,8 @@ func (n *node) handleInitialization(callerName string, request callRequest) erro
 	case !n.discovery.isEmpty.Load():
 		return control.ErrInitialized
 	case len(rejected) > 0:
-		return fmt.Errorf("%s holds the data of an earlier cluster; move it out of the data directory first", rejected[0].Path)
+		return fmt.Errorf("%s holds the data of an earlier cluster; move it out of the data directory first",
+			rejected[0].Path)
 	case n.directory.HasData():
 		return fmt.Errorf("%s holds the data of an earlier cluster; move it away first", n.directory.Path)
 	case request.Bootstrap == nil:
@@ -192,7 +195,8 @@ func (n *node) handleInitialization(callerName string, request callRequest) erro
 		return err
 	}
 	// Rebuilding the state validates it.
-	state, err := metadata.NewState(request.Bootstrap.ClusterID, request.Bootstrap.Members, request.Bootstrap.Tables, request.Bootstrap.Users)
+	state, err := metadata.NewState(request.Bootstrap.ClusterID, request.Bootstrap.Members, request.Bootstrap.Tables,
+		request.Bootstrap.Users)
 	if err != nil {
 		return err
 	}
@@ -262,7 +266,8 @@ func (n *node) checkMembership(ctx context.Context, offerMembership func(metadat
 		case other.ClusterID != own.ClusterID:
 			foreignCounts[other.ClusterID]++
 			if foreignCounts[other.ClusterID] > len(n.options.Members)/2 {
-				return fmt.Errorf("%w: %s holds cluster %s, but the other nodes form cluster %s", control.ErrForeignDisk, n.directory.Path, own.ClusterID, other.ClusterID)
+				return fmt.Errorf("%w: %s holds cluster %s, but the other nodes form cluster %s", control.ErrForeignDisk,
+					n.directory.Path, own.ClusterID, other.ClusterID)
 			}
 		case result.ClusterVersion > api.GetRelease().MaxClusterVersion:
 			return api.GetRelease().CheckClusterVersion(result.ClusterVersion)

@@ -63,8 +63,10 @@ func requireRebuilt(n *testNode, position string) {
 
 func TestWrongDiskIsRebuilt(t *testing.T) {
 	for name, damage := range map[string]func(t *testing.T, root, olderImage string){
-		"wiped":           func(t *testing.T, root, _ string) { require.NoError(t, os.RemoveAll(root)) },
-		"missing_control": func(t *testing.T, root, _ string) { require.NoError(t, os.RemoveAll(datadir.GetControlPath(root))) },
+		"wiped": func(t *testing.T, root, _ string) { require.NoError(t, os.RemoveAll(root)) },
+		"missing_control": func(t *testing.T, root, _ string) {
+			require.NoError(t, os.RemoveAll(datadir.GetControlPath(root)))
+		},
 		"missing_log_and_store": func(t *testing.T, root, _ string) {
 			require.NoError(t, os.RemoveAll(datadir.GetLogPath(root)))
 			require.NoError(t, os.RemoveAll(datadir.GetStorePath(root)))
@@ -155,7 +157,9 @@ type hiddenDescriptorFile struct{ vfs.File }
 
 func (hiddenDescriptorFile) Fd() uintptr { return vfs.InvalidFd }
 
-func (f hiddenDescriptorFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+func (f hiddenDescriptorFS) OpenReadWrite(
+	name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption,
+) (vfs.File, error) {
 	file, err := f.FS.OpenReadWrite(name, category, options...)
 	return hiddenDescriptorFile{file}, err
 }
@@ -190,7 +194,8 @@ func TestFullDiskRefusesWritesUntilSpaceReturns(t *testing.T) {
 	isFull.Store(true)
 	requireDiskFullRefusal(n)
 	isFull.Store(false)
-	require.Eventually(t, func() bool { return n.runCommand("PUT", "bookings", "key", "value").Type != resp.TypeError }, testTimeout, pollInterval)
+	require.Eventually(t, func() bool { return n.runCommand("PUT", "bookings", "key", "value").Type != resp.TypeError },
+		testTimeout, pollInterval)
 
 	stopNodes(n)
 	n.options.DiskReserveBytes = math.MaxInt64

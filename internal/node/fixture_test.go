@@ -65,7 +65,9 @@ func configureNodes(t *testing.T, names ...string) (nodes []*testNode) {
 }
 
 func getInitOptions(nodes []*testNode) node.InitOptions {
-	return node.InitOptions{Members: nodes[0].options.Members, Tables: []metadata.Table{{Name: "bookings", DefaultScope: "majority"}}}
+	return node.InitOptions{
+		Members: nodes[0].options.Members, Tables: []metadata.Table{{Name: "bookings", DefaultScope: "majority"}},
+	}
 }
 
 // startCluster starts and initializes nodes, and waits until they are ready.
@@ -140,7 +142,8 @@ func (n *testNode) getMetric(sample string) float64 {
 
 func (n *testNode) waitForMetric(sample string, minimum float64) {
 	n.t.Helper()
-	require.Eventually(n.t, func() bool { return n.getMetric(sample) >= minimum }, testTimeout, pollInterval, "%s on %s", sample, n.member.Name)
+	require.Eventually(n.t, func() bool { return n.getMetric(sample) >= minimum }, testTimeout, pollInterval, "%s on %s",
+		sample, n.member.Name)
 }
 
 // waitUntilAllConfirm precedes a write under the scope "all" that follows a restart. A node is ready while it is still
@@ -214,7 +217,9 @@ func (n *testNode) requireSuccess(arguments ...string) resp.Value {
 }
 
 func (n *testNode) connectClient() *client.Client {
-	connected, err := client.New(client.Options{Addresses: []string{n.member.ClientAddress}, User: n.user, Password: n.password})
+	connected, err := client.New(client.Options{
+		Addresses: []string{n.member.ClientAddress}, User: n.user, Password: n.password,
+	})
 	require.NoError(n.t, err)
 	n.t.Cleanup(connected.Close)
 	return connected

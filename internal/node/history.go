@@ -51,7 +51,8 @@ func newHistoryService(d *dataPlane) *historyService {
 	n := d.instance.node
 	k := &historyService{
 		data: d, store: history.NewStore(n.self.Name, d.instance.readClusterTime), recorder: new(telemetry.Recorder),
-		loaded: make(chan struct{}), states: make(chan *metadata.State, maxQueuedStateCount), exchangeRequests: make(chan struct{}, 1),
+		loaded: make(chan struct{}), states: make(chan *metadata.State, maxQueuedStateCount),
+		exchangeRequests: make(chan struct{}, 1),
 	}
 	k.sampler = history.NewSampler(k.store, n.options.Engine.Monitor)
 	k.sampler.OnReceipts = n.metrics.commits.addBatch
@@ -83,7 +84,8 @@ func (k *historyService) maintainFiles() {
 	i := k.data.instance
 	logger := loglimit.New(i.node.logger)
 	files := history.Files{
-		Store: k.store, Directory: datadir.GetHistoryPath(i.node.directory.Path), ClusterID: i.node.discovery.membership.Load().ClusterID,
+		Store: k.store, Directory: datadir.GetHistoryPath(i.node.directory.Path),
+		ClusterID: i.node.discovery.membership.Load().ClusterID,
 	}
 	if err := files.Load(); err != nil {
 		logger.Info("cannot read the saved history; the other nodes will supply it", "error", err)
@@ -191,7 +193,9 @@ func (k *historyService) followPeers() {
 	}
 }
 
-func (k *historyService) exchangeWithLeader(ctx context.Context, versions history.Versions, needsAdvice bool) (history.Versions, error) {
+func (k *historyService) exchangeWithLeader(
+	ctx context.Context, versions history.Versions, needsAdvice bool,
+) (history.Versions, error) {
 	state := k.data.instance.getState()
 	if state == nil || state.GetMember(state.Leader) == nil {
 		return nil, errors.New("the cluster has no write leader")
@@ -235,7 +239,8 @@ func (k *historyService) exchangeRecords(
 // answerHistoryCall returns nil if the node cannot take part in an exchange.
 func (n *node) answerHistoryCall(callerName string, request *history.Message) *history.Message {
 	current, membership := n.instance.Load(), n.discovery.membership.Load()
-	if current == nil || current.data == nil || request.ClusterID != membership.ClusterID || membership.FindMember(callerName) == nil {
+	if current == nil || current.data == nil || request.ClusterID != membership.ClusterID ||
+		membership.FindMember(callerName) == nil {
 		return nil
 	}
 	k := current.data.history

@@ -63,8 +63,10 @@ func Initialize(ctx context.Context, options InitOptions) (clusterID string, err
 	if err != nil {
 		return "", fmt.Errorf("nothing was initialized: %w", err)
 	}
-	if err := joinErrors(c.callNodes(context.WithoutCancel(ctx), addresses, callRequest{Bootstrap: state}, 6*reservationDuration)); err != nil {
-		return state.ClusterID, fmt.Errorf("some nodes were not initialized. If a majority was, the others join by themselves; otherwise empty every data directory and repeat: %w", err)
+	if err := joinErrors(c.callNodes(context.WithoutCancel(ctx), addresses, callRequest{Bootstrap: state},
+		6*reservationDuration)); err != nil {
+		return state.ClusterID, fmt.Errorf(
+			"some nodes were not initialized. If a majority was, the others join by themselves; otherwise empty every data directory and repeat: %w", err)
 	}
 	return state.ClusterID, nil
 }
@@ -101,7 +103,9 @@ func joinErrors(results <-chan callResult) (err error) {
 }
 
 // waitUntilEmpty returns the latest cluster version that every node supports.
-func (c caller) waitUntilEmpty(ctx context.Context, addresses map[string]string, hasUsers bool) (clusterVersion int, err error) {
+func (c caller) waitUntilEmpty(
+	ctx context.Context, addresses map[string]string, hasUsers bool,
+) (clusterVersion int, err error) {
 	for {
 		var pending error
 		clusterVersion = math.MaxInt
@@ -112,7 +116,8 @@ func (c caller) waitUntilEmpty(ctx context.Context, addresses map[string]string,
 			case hasOtherRelease || errors.Is(result.err, transport.ErrRefused):
 				return 0, result.err
 			case result.Membership != nil:
-				return 0, fmt.Errorf("%w: node %s belongs to cluster %s", ErrAlreadyInitialized, result.name, result.Membership.ClusterID)
+				return 0, fmt.Errorf("%w: node %s belongs to cluster %s", ErrAlreadyInitialized, result.name,
+					result.Membership.ClusterID)
 			case !result.IsEmpty:
 				pending = errors.Join(pending, cmp.Or(result.err, fmt.Errorf("node %s is still opening its files", result.name)))
 			case result.RequiresAuthentication && !hasUsers:

@@ -94,7 +94,8 @@ func (i *instance) run(ctx context.Context) error {
 	i.watchers.Go(i.watchSetAside)
 	i.watchers.Go(i.applyPasswordReset)
 	i.watchers.Go(func() { i.scrubFiles(disk) })
-	n.logger.Info("started", "cluster_id", membership.ClusterID, "client_address", n.self.ClientAddress, "http_address", n.self.HTTPAddress)
+	n.logger.Info("started", "cluster_id", membership.ClusterID, "client_address", n.self.ClientAddress,
+		"http_address", n.self.HTTPAddress)
 	select {
 	case <-i.ctx.Done():
 		return context.Cause(i.ctx)
@@ -113,7 +114,9 @@ func (i *instance) run(ctx context.Context) error {
 }
 
 // findCluster returns the membership to start with, or nil if it fails or ctx ends.
-func (i *instance) findCluster(ctx context.Context, disk control.Disk, info *control.DiskInfo) (*metadata.Membership, error) {
+func (i *instance) findCluster(
+	ctx context.Context, disk control.Disk, info *control.DiskInfo,
+) (*metadata.Membership, error) {
 	n := i.node
 	origin, err := n.directory.ReadOrigin()
 	membership := n.discovery.membership.Load()
@@ -121,7 +124,8 @@ func (i *instance) findCluster(ctx context.Context, disk control.Disk, info *con
 	case err != nil:
 		return nil, err
 	case info != nil && info.Name != n.self.Name:
-		return nil, fmt.Errorf("%w: %s holds node %q, not %q", control.ErrForeignDisk, n.directory.Path, info.Name, n.self.Name)
+		return nil, fmt.Errorf("%w: %s holds node %q, not %q", control.ErrForeignDisk, n.directory.Path, info.Name,
+			n.self.Name)
 	case info != nil:
 		membership = &info.Membership
 	case n.directory.HasData() && origin.ClusterID == "":
@@ -133,7 +137,8 @@ func (i *instance) findCluster(ctx context.Context, disk control.Disk, info *con
 		}
 	}
 	if member := membership.FindMember(n.self.Name); member != nil && member.Witness != n.self.Witness {
-		return nil, fmt.Errorf("node %q has witness=%t in the cluster, but witness=%t in the configuration", member.Name, member.Witness, n.self.Witness)
+		return nil, fmt.Errorf("node %q has witness=%t in the cluster, but witness=%t in the configuration", member.Name,
+			member.Witness, n.self.Witness)
 	}
 	return membership, nil
 }
@@ -234,7 +239,9 @@ func (i *instance) watchMembership() {
 		plane.Loop.Post(func() { plane.Node.OfferMembership(membership) })
 	}
 	for isDue := true; isDue; isDue = sleep.For(i.ctx, membershipCheckInterval) {
-		controller, err := callOnLoop(i.ctx, i, i.controlLoop, func(done func(api.NodeID)) { done(plane.Node.GetController()) })
+		controller, err := callOnLoop(i.ctx, i, i.controlLoop, func(done func(api.NodeID)) {
+			done(plane.Node.GetController())
+		})
 		if err != nil || controller != api.NoNode {
 			continue
 		}
@@ -271,7 +278,9 @@ func (i *instance) close() error {
 }
 
 // callOnLoop runs start inside loop's machine, and waits for the value that it passes to done.
-func callOnLoop[T any](ctx context.Context, i *instance, loop *eventloop.Loop, start func(done func(T))) (value T, err error) {
+func callOnLoop[T any](
+	ctx context.Context, i *instance, loop *eventloop.Loop, start func(done func(T)),
+) (value T, err error) {
 	results := make(chan T, 1)
 	loop.Post(func() { start(func(result T) { results <- result }) })
 	select {
@@ -286,7 +295,9 @@ func callOnLoop[T any](ctx context.Context, i *instance, loop *eventloop.Loop, s
 
 // proposeCommand commits command, and waits for its result.
 func (i *instance) proposeCommand(ctx context.Context, command metadata.Command) error {
-	result, err := callOnLoop(ctx, i, i.controlLoop, func(done func(error)) { i.machines.Control.Node.Propose(command, done) })
+	result, err := callOnLoop(ctx, i, i.controlLoop, func(done func(error)) {
+		i.machines.Control.Node.Propose(command, done)
+	})
 	if err != nil {
 		return fmt.Errorf("%w: %w", control.ErrTimeout, err)
 	}

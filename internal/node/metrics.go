@@ -30,7 +30,8 @@ func newMetrics(n *node) *metrics {
 	m := &metrics{
 		registry: prometheus.NewRegistry(),
 		stages:   stages.NewRecorder(),
-		events:   prometheus.NewCounterVec(prometheus.CounterOpts{Name: "quorate_events_total", Help: "Rare protocol events."}, []string{"event"}),
+		events: prometheus.NewCounterVec(
+			prometheus.CounterOpts{Name: "quorate_events_total", Help: "Rare protocol events."}, []string{"event"}),
 	}
 	work := prometheus.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "quorate_work_seconds", Help: "Duration of blocking work. The log queue measures appends with their sync.",
@@ -39,7 +40,8 @@ func newMetrics(n *node) *metrics {
 	for queue, name := range [host.QueueCount]string{"control", "log", "apply", "read", "bulk"} {
 		m.workSeconds[queue] = work.WithLabelValues(name)
 	}
-	m.registry.MustRegister(m.events, work, stateCollector{n}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	m.registry.MustRegister(m.events, work, stateCollector{n}, collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	m.registry.MustRegister(m.stages.ListCollectors()...)
 	return m
 }
@@ -88,7 +90,8 @@ func (stateCollector) Describe(chan<- *prometheus.Desc) {}
 // Collect implements prometheus.Collector.
 func (c stateCollector) Collect(samples chan<- prometheus.Metric) {
 	n, w := c.node, sampleWriter(samples)
-	w.writeGauge("quorate_node_info", "The node's identity.", 1, "node", n.self.Name, "group", n.self.Group, "version", n.options.Version)
+	w.writeGauge("quorate_node_info", "The node's identity.", 1, "node", n.self.Name, "group", n.self.Group, "version",
+		n.options.Version)
 	w.writeFlag("quorate_ready", "1 if /readyz succeeds.", n.checkReadiness() == nil)
 	w.writeFreeSpace(n)
 	w.writeFileHealth(n)
@@ -100,21 +103,27 @@ func (c stateCollector) Collect(samples chan<- prometheus.Metric) {
 	if n.options.TLS != nil {
 		certificateExpiry = float64(n.options.TLS.GetCredentials().ExpiresAt.Unix())
 	}
-	w.writeGauge("quorate_certificate_expiry_timestamp_seconds", "When the node's certificate or its authority expires; infinite without TLS.", certificateExpiry)
+	w.writeGauge("quorate_certificate_expiry_timestamp_seconds",
+		"When the node's certificate or its authority expires; infinite without TLS.", certificateExpiry)
 	w.writeFlag("quorate_tls_reload_failed", "1 if the last SIGHUP found invalid TLS files.", n.options.TLS.HasFailed())
 	for channel := range host.ChannelCount {
 		counters, name := n.transport.GetCounters(channel), transport.GetChannelName(channel)
-		w.writeCounter("quorate_peer_sent_bytes_total", "Bytes sent to other nodes.", float64(counters.SentBytes.Load()), "channel", name)
-		w.writeCounter("quorate_peer_received_bytes_total", "Bytes received from other nodes.", float64(counters.ReceivedBytes.Load()), "channel", name)
-		w.writeCounter("quorate_peer_dropped_messages_total", "Messages dropped for an unreachable peer or a full queue.", float64(counters.DroppedMessages.Load()), "channel", name)
-		w.writeCounter("quorate_peer_connections_total", "Connections established to other nodes.", float64(counters.Connections.Load()), "channel", name)
+		w.writeCounter("quorate_peer_sent_bytes_total", "Bytes sent to other nodes.", float64(counters.SentBytes.Load()),
+			"channel", name)
+		w.writeCounter("quorate_peer_received_bytes_total", "Bytes received from other nodes.",
+			float64(counters.ReceivedBytes.Load()), "channel", name)
+		w.writeCounter("quorate_peer_dropped_messages_total", "Messages dropped for an unreachable peer or a full queue.",
+			float64(counters.DroppedMessages.Load()), "channel", name)
+		w.writeCounter("quorate_peer_connections_total", "Connections established to other nodes.",
+			float64(counters.Connections.Load()), "channel", name)
 	}
 	current := n.instance.Load()
 	if current == nil {
 		return
 	}
 	for name, loop := range current.loops {
-		w.writeCounter("quorate_loop_busy_seconds_total", "Time inside a state machine. A rate near 1 means saturation.", loop.GetBusyTime().Seconds(), "loop", name)
+		w.writeCounter("quorate_loop_busy_seconds_total", "Time inside a state machine. A rate near 1 means saturation.",
+			loop.GetBusyTime().Seconds(), "loop", name)
 	}
 	if view := current.view.Load(); view != nil {
 		w.writeView(view, current.machines.Control.HasController())
@@ -129,10 +138,13 @@ func (c stateCollector) Collect(samples chan<- prometheus.Metric) {
 // writeView omits what may have ended since, unless the node reaches a majority.
 func (w sampleWriter) writeView(view *metadata.View, isCurrent bool) {
 	state := view.LatestState
-	w.writeFlag("quorate_state_known", "0 while the node reaches no majority, and so may have an outdated control state.", isCurrent)
+	w.writeFlag("quorate_state_known", "0 while the node reaches no majority, and so may have an outdated control state.",
+		isCurrent)
 	w.writeGauge("quorate_epoch", "The latest epoch that has begun.", float64(state.Epoch))
-	w.writeGauge("quorate_incarnation", "Grows each time the node returns with an empty, older or damaged disk.", float64(view.Incarnation))
-	w.writeFlag("quorate_has_leader", "1 if the node knows that the epoch has a write leader.", isCurrent && state.Leader != api.NoNode)
+	w.writeGauge("quorate_incarnation", "Grows each time the node returns with an empty, older or damaged disk.",
+		float64(view.Incarnation))
+	w.writeFlag("quorate_has_leader", "1 if the node knows that the epoch has a write leader.",
+		isCurrent && state.Leader != api.NoNode)
 	if isCurrent {
 		w.writeGauge("quorate_grants", "Open grants.", float64(len(state.Grants)))
 		w.writeGauge("quorate_fences", "Standing fences.", float64(len(state.Fences)))
@@ -158,28 +170,36 @@ func (w sampleWriter) writeDataPlane(d *dataPlane) {
 	w.writeGauge("quorate_oldest_request_id_age_seconds", "Age of the oldest request ID that the store remembers.",
 		d.store.GetRequestHorizon().OldestAge.Seconds())
 	w.writeGauge("quorate_snapshots", "Snapshots that the store keeps for clients.", float64(d.store.CountSnapshots()))
-	w.writeGauge("quorate_store_pressure", "The store's backlog from 0 to 1. Above 0.5 on the leader or a majority, admission slows.",
+	w.writeGauge("quorate_store_pressure",
+		"The store's backlog from 0 to 1. Above 0.5 on the leader or a majority, admission slows.",
 		d.store.GetPressure())
 	if store, err := d.store.GetMetrics(); err == nil {
 		w.writeGauge("quorate_store_bytes", "Size of the store.", float64(store.DiskBytes))
-		w.writeGauge("quorate_store_compaction_debt_bytes", "Estimated outstanding compaction work.", float64(store.CompactionDebtBytes))
-		w.writeGauge("quorate_store_read_amplification", "Sorted runs that a read may consult.", float64(store.ReadAmplification))
+		w.writeGauge("quorate_store_compaction_debt_bytes", "Estimated outstanding compaction work.",
+			float64(store.CompactionDebtBytes))
+		w.writeGauge("quorate_store_read_amplification", "Sorted runs that a read may consult.",
+			float64(store.ReadAmplification))
 		w.writeGauge("quorate_store_request_index_bytes", "Memory of the request ID index.", float64(store.RequestIndexBytes))
 		w.writeGauge("quorate_store_row_filter_bytes", "Memory of the filter of row keys; 0 until it is built.",
 			float64(store.RowFilterBytes))
 		w.writeGauge("quorate_store_row_filter_keys", "Keys in the filter of row keys.", float64(store.RowFilterKeyCount))
-		w.writeCounter("quorate_store_written_bytes_total", "Bytes written by flushes and compactions.", float64(store.WrittenBytes))
+		w.writeCounter("quorate_store_written_bytes_total", "Bytes written by flushes and compactions.",
+			float64(store.WrittenBytes))
 		w.writeCounter("quorate_store_write_stalls_total", "Write stalls of the store.", float64(store.WriteStallCount))
 	}
 
 	clients := d.server.GetStats()
 	w.writeGauge("quorate_client_connections", "Open RESP connections.", float64(clients.ConnectionCount))
 	w.writeCounter("quorate_failed_logins_total", "Logins with invalid credentials.", float64(clients.FailedLoginCount))
-	w.writeCounter("quorate_client_connections_rejected_total", "RESP connections refused at the limit.", float64(clients.RejectedConnectionCount))
+	w.writeCounter("quorate_client_connections_rejected_total", "RESP connections refused at the limit.",
+		float64(clients.RejectedConnectionCount))
 	w.writeGauge("quorate_client_output_bytes", "Replies that wait for slow readers.", float64(clients.OutputBytes))
-	w.writeGauge("quorate_gateway_pending_requests", "Requests that the gateway has not answered.", float64(clients.QueuedCount+clients.InFlightCount))
-	w.writeGauge("quorate_gateway_pending_bytes", "Size of the requests that the gateway has not answered.", float64(clients.UsedBytes))
-	w.writeGauge("quorate_gateway_retained_bytes", "Memory of the acknowledged writes that no majority holds yet.", float64(clients.RetainedBytes))
+	w.writeGauge("quorate_gateway_pending_requests", "Requests that the gateway has not answered.",
+		float64(clients.QueuedCount+clients.InFlightCount))
+	w.writeGauge("quorate_gateway_pending_bytes", "Size of the requests that the gateway has not answered.",
+		float64(clients.UsedBytes))
+	w.writeGauge("quorate_gateway_retained_bytes", "Memory of the acknowledged writes that no majority holds yet.",
+		float64(clients.RetainedBytes))
 	w.writeGauge("quorate_backlog", "Requests that wait for their turn, weighted by size.", float64(clients.Backlog))
 	w.writeGauge("quorate_paused_connections", "Connections that wait for the backlog.", float64(clients.PausedCount))
 	w.writeFlag("quorate_shedding", "1 while requests are refused for overload.", clients.IsShedding)
@@ -213,15 +233,21 @@ func (w sampleWriter) writeLeaderStatus(status *api.LeaderStatus) {
 			w.writeGauge("quorate_replica_lag_seconds", "Age of a replica's oldest unconfirmed entry, or a lower bound.",
 				replica.LagMillis/1000, "replica", replica.Name)
 		}
-		w.writeGauge("quorate_replica_durable_index", "The last index that a replica has confirmed.", float64(replica.DurableIndex), "replica", replica.Name)
-		w.writeGauge("quorate_replica_state", "1 for a replica's current state.", 1, "replica", replica.Name, "state", replica.State)
+		w.writeGauge("quorate_replica_durable_index", "The last index that a replica has confirmed.",
+			float64(replica.DurableIndex), "replica", replica.Name)
+		w.writeGauge("quorate_replica_state", "1 for a replica's current state.", 1, "replica", replica.Name, "state",
+			replica.State)
 	}
 	for _, scope := range status.Scopes {
-		w.writeFlag("quorate_scope_degraded", "1 if a later step than the first is in force.", scope.Degraded, "scope", scope.Name)
-		w.writeFlag("quorate_scope_unreachable", "1 while the scope's writes are refused.", scope.Unreachable, "scope", scope.Name)
-		w.writeCounter("quorate_scope_transitions_total", "Degrades and restores in this epoch.", float64(scope.TransitionCount), "scope", scope.Name)
+		w.writeFlag("quorate_scope_degraded", "1 if a later step than the first is in force.", scope.Degraded, "scope",
+			scope.Name)
+		w.writeFlag("quorate_scope_unreachable", "1 while the scope's writes are refused.", scope.Unreachable, "scope",
+			scope.Name)
+		w.writeCounter("quorate_scope_transitions_total", "Degrades and restores in this epoch.",
+			float64(scope.TransitionCount), "scope", scope.Name)
 		for _, commits := range scope.Commits {
-			w.writeCounter("quorate_commits_total", "Receipts in this epoch.", float64(commits.Count), "scope", scope.Name, "rule", commits.Rule, "reason", commits.Reason)
+			w.writeCounter("quorate_commits_total", "Receipts in this epoch.", float64(commits.Count), "scope", scope.Name,
+				"rule", commits.Rule, "reason", commits.Reason)
 		}
 	}
 }

@@ -80,10 +80,13 @@ func LoadTLS(name, authorityPath, certificatePath, keyPath string) (loaded tlsre
 		options.KeyUsages = []x509.ExtKeyUsage{usage}
 		chains, err = certificate.Leaf.Verify(options)
 		if err != nil {
-			return loaded, fmt.Errorf("TLS certificate %s must be valid for the DNS name %q, as a server and as a client: %w", certificatePath, name, err)
+			return loaded, fmt.Errorf("TLS certificate %s must be valid for the DNS name %q, as a server and as a client: %w",
+				certificatePath, name, err)
 		}
 	}
-	loaded.Config = &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{certificate}, RootCAs: options.Roots}
+	loaded.Config = &tls.Config{
+		MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{certificate}, RootCAs: options.Roots,
+	}
 	loaded.ExpiresAt = tlsreload.FindExpiry(chains)
 	return loaded, nil
 }

@@ -39,7 +39,9 @@ func RequestPasswordReset(dataDirectory, userName string, readPassword func() (s
 	if err != nil {
 		return err
 	}
-	return directory.WritePasswordReset(datadir.PasswordReset{User: userName, PreviousHash: user.PasswordHash, NewHash: hash})
+	return directory.WritePasswordReset(datadir.PasswordReset{
+		User: userName, PreviousHash: user.PasswordHash, NewHash: hash,
+	})
 }
 
 func findAdministrator(state *metadata.State, name string) (*metadata.User, error) {

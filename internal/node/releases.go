@@ -50,8 +50,8 @@ func (n *node) getReleases() map[string]api.Release {
 	return releases
 }
 
-// appendReleaseConflict adds a line to each readiness reply of next while a peer's release cannot run together with this
-// node's. The status code stays, because the other members may be enough to serve.
+// appendReleaseConflict adds a line to each readiness reply of next while a peer's release cannot run together with
+// this node's. The status code stays, because the other members may be enough to serve.
 func (n *node) appendReleaseConflict(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		next.ServeHTTP(writer, request)

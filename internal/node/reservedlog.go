@@ -11,7 +11,8 @@ import (
 // quotaDivisor relates the bytes that a reservedLog still takes to the space that it leaves.
 const quotaDivisor = 32
 
-var errSpaceReserved = fmt.Errorf("%w: the remaining space is reserved for the store's compactions", storage.ErrDiskFull)
+var errSpaceReserved = fmt.Errorf("%w: the remaining space is reserved for the store's compactions",
+	storage.ErrDiskFull)
 
 // reservedLog leaves the second half of the disk reserve to the store, which needs space to free space. A leader stops
 // at the reserve by itself, but a replica would follow one that has more. There the log takes only a quota, for

@@ -6,7 +6,8 @@ import (
 	"github.com/tervola/quorate/internal/codec/routerlink"
 )
 
-// sendEpochQuery drops the query while the user gateway has no link to the member. The leader's own round then confirms the reads.
+// sendEpochQuery drops the query while the user gateway has no link to the member. The leader's own round then confirms
+// the reads.
 func (l *userGateway) sendEpochQuery(memberID api.NodeID, query []byte) {
 	address := l.state.GetMember(memberID).ClientAddress
 	node, isDialed := l.epochLinks[address]

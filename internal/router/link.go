@@ -46,7 +46,8 @@ func requestLink(ctx context.Context, connection *socket, routerID string) (*buf
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
-	_, err := connection.Write(resp.AppendCommand(nil, routerlink.CommandName, routerlink.Version, routerID, api.GetRelease().Version))
+	_, err := connection.Write(resp.AppendCommand(nil, routerlink.CommandName, routerlink.Version, routerID,
+		api.GetRelease().Version))
 	if err != nil {
 		return nil, err
 	}

@@ -6,8 +6,8 @@ import (
 	"github.com/tervola/quorate/internal/codec/routerlink"
 )
 
-// localReads holds a user gateway's reads that need no leader. The pool's active node answers them from its store, or leaves
-// them to the leader.
+// localReads holds a user gateway's reads that need no leader. The pool's active node answers them from its store, or
+// leaves them to the leader.
 type localReads struct {
 	// node has been sent every pending read. It may be nil.
 	node    *nodeConnection

@@ -19,9 +19,9 @@ import (
 	"github.com/tervola/quorate/internal/metadata/auth"
 )
 
-// The router knows no password hashes, and leaves rights to the nodes. A login that a node accepts becomes a pool, and a user in a
-// metadata.State that the router makes up for its front end. Removing the user from that state ends the access of its
-// connections, by the same means as on a node.
+// The router knows no password hashes, and leaves rights to the nodes. A login that a node accepts becomes a pool, and
+// a user in a metadata.State that the router makes up for its front end. Removing the user from that state ends the
+// access of its connections, by the same means as on a node.
 
 const (
 	// loginSlotCount bounds the logins that are at the nodes, and loginQueueTimeout the wait for a turn.
@@ -236,7 +236,8 @@ func (r *Router) publishState() {
 	r.server.SetView(metadata.View{State: state})
 }
 
-// addUserGatewayStates gives merged the newest members, and every user's tables. Of two with one name, the newer comes last.
+// addUserGatewayStates gives merged the newest members, and every user's tables. Of two with one name, the newer comes
+// last.
 func (r *Router) addUserGatewayStates(merged *metadata.State) {
 	var states []*metadata.State
 	for _, l := range r.forwarder.userGateways {

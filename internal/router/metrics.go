@@ -64,12 +64,14 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 	if expiresAt := source.GetCredentials().ExpiresAt; !expiresAt.IsZero() {
 		expirySeconds = int(expiresAt.Unix())
 	}
-	emit(gauge, "certificate_expiry_timestamp_seconds", "When the certificate or its authority expires.", expirySeconds, nil)
+	emit(gauge, "certificate_expiry_timestamp_seconds", "When the certificate or its authority expires.", expirySeconds,
+		nil)
 	emit(counter, "failed_logins_total", "Logins with invalid credentials.", int(stats.FailedLoginCount), nil)
 	emit(gauge, "client_connections", "Open connections of clients.", stats.ConnectionCount, nil)
 	emit(gauge, "node_connections", "Open connections to nodes.", r.dialer.descriptors.GetTotal(), nil)
 	emit(gauge, "unanswered_bytes", "Memory of the unanswered commands.", stats.UsedBytes, nil)
-	emit(gauge, "retained_bytes", "Memory of the acknowledged writes that no majority holds yet.", stats.RetainedBytes, nil)
+	emit(gauge, "retained_bytes", "Memory of the acknowledged writes that no majority holds yet.", stats.RetainedBytes,
+		nil)
 	emit(gauge, "unread_reply_bytes", "Replies that wait for slow clients.", int(stats.OutputBytes), nil)
 	emit(counter, "rejected_connections_total", "Connections beyond a share.", int(stats.RejectedConnectionCount), nil)
 	emitFlag("shedding", "1 while requests are refused for overload.", stats.IsShedding)

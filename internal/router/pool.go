@@ -11,8 +11,8 @@ import (
 	"github.com/tervola/quorate/internal/metadata/auth"
 )
 
-// pool holds one login's connections to the nodes. They are authenticated as that user, so a node applies its rights and
-// its shares of every limit as if the clients had connected there.
+// pool holds one login's connections to the nodes. They are authenticated as that user, so a node applies its rights
+// and its shares of every limit as if the clients had connected there.
 type pool struct {
 	router *Router
 	login  credentials

@@ -22,7 +22,9 @@ func TestSuccessorDiscardsInputOnlyAfterAGapInThePredecessorsContact(t *testing.
 		t.Cleanup(func() { r.loop.Close() })
 		sent := r.contact.Load()
 		require.Equal(t, inherited, sent.position)
-		status := routerlink.Status{IsAuthorized: true, HasContact: true, Contact: api.Position{Epoch: 1, Index: 900}, HasGap: hasGap}
+		status := routerlink.Status{
+			IsAuthorized: true, HasContact: true, Contact: api.Position{Epoch: 1, Index: 900}, HasGap: hasGap,
+		}
 		r.runOnLoop(func() { r.observeStatus(&nodeConnection{pool: r.anonymous}, &nodeStatus{Status: status}, sent) })
 		require.Equal(t, hasGap, previous.inputContext.Err() != nil)
 	}

@@ -37,7 +37,8 @@ func Run(ctx context.Context, options Options) error {
 	if err := serve(ctx, options, relay); err != nil || relay.CountStreams() == 0 {
 		return err
 	}
-	options.Logger.Info("decrypting for the new router until these clients disconnect", "connections", relay.CountStreams())
+	options.Logger.Info("decrypting for the new router until these clients disconnect",
+		"connections", relay.CountStreams())
 	// A service manager signals both processes, and the successor closes each connection at a better moment.
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(drainTimeout, cancel) })()
 	relay.Wait(relayContext)

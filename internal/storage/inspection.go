@@ -60,7 +60,7 @@ func (r *LogRun) Contains(position api.Position) bool {
 // NoRun is an offset in LogInspection.Runs that selects none.
 const NoRun = -1
 
-// LogRepair says what becomes of a surveyed log. Every file with frames that it does not keep is set aside.
+// LogRepair says what becomes of an inspected log. Every file with frames that it does not keep is set aside.
 // The intact prefix of each orphan log is always kept.
 type LogRepair struct {
 	// Applied is the store's position. The repaired log starts at or before it.

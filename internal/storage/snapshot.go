@@ -11,7 +11,8 @@ import (
 // RowReader reads the rows of a Store or a Snapshot. Calls may run concurrently.
 type RowReader interface {
 	Get(table api.TableID, key []byte, options storedvalue.ReadOptions) (storedvalue.Value, error)
-	// ReadRange reads one state until query.Limit rows or api.MaxRangeBytes. next bounds the next page, and is empty after the last.
+	// ReadRange reads one state until query.Limit rows or api.MaxRangeBytes. next bounds the next page, and is empty after
+	// the last.
 	ReadRange(query RangeQuery) (rows []api.Row, next []byte, err error)
 }
 

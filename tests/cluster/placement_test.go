@@ -62,7 +62,7 @@ func TestLeadershipReturnsOnlyToAMajorityOfThePreferredGroup(t *testing.T) {
 	f.injectFault("stop", "a1", "a2", "a3")
 	f.waitForLeaderIn("b", "c")
 	f.injectFault("start", "a1")
-	// The leader surveys the preferred group twice meanwhile.
+	// The leader probes the preferred group twice meanwhile.
 	for deadline := time.Now().Add(26 * time.Second); time.Now().Before(deadline); time.Sleep(250 * time.Millisecond) {
 		status, err := f.Admin.GetStatus(t.Context())
 		require.NoError(t, err)

@@ -61,7 +61,8 @@ func TestTableGivesUpItsMissingLeaderAfterItsTimeout(t *testing.T) {
 	leader, replica := connectClient(t, nodes[leaderIndex]), connectClient(t, nodes[(leaderIndex+1)%len(nodes)])
 	waitForStatus(t, leader, func(status client.Status) bool {
 		_, err := putValue(leader, "async", "kept")
-		return err == nil && slices.ContainsFunc(status.Grants, func(grant client.GrantStatus) bool { return len(grant.Tables) > 0 })
+		return err == nil &&
+			slices.ContainsFunc(status.Grants, func(grant client.GrantStatus) bool { return len(grant.Tables) > 0 })
 	})
 	require.NoError(t, cluster.InjectFault("partition", first.Leader))
 	lost, err := putValue(leader, "async", "lost")

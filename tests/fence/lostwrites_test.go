@@ -38,14 +38,18 @@ func (f *lossFixture) connectUser(user, address string) *client.Client {
 	return clustertest.NewClient(f.t, client.Options{Addresses: []string{address}, User: user, Password: testPassword})
 }
 
-func (f *lossFixture) commitWrite(writer *client.Client, scope, id string, operations ...client.Operation) client.Receipt {
+func (f *lossFixture) commitWrite(
+	writer *client.Client, scope, id string, operations ...client.Operation,
+) client.Receipt {
 	f.t.Helper()
 	receipt, err := writer.Commit(f.t.Context(), client.WriteOptions{Scope: scope, RequestID: id}, operations...)
 	require.NoError(f.t, err)
 	return receipt
 }
 
-func (f *lossFixture) commitLostWrite(writer *client.Client, id string, operations ...client.Operation) client.Position {
+func (f *lossFixture) commitLostWrite(
+	writer *client.Client, id string, operations ...client.Operation,
+) client.Position {
 	f.t.Helper()
 	position := f.commitWrite(writer, "async", id, operations...).Position
 	f.ids = append(f.ids, id)
@@ -80,19 +84,27 @@ func newPut(key, value string) client.Operation { return client.Put(lostTable, k
 
 func startLossFixture(t *testing.T) *lossFixture {
 	// The lost writes must fit in one lease, also on a slow machine.
-	cluster := clustertest.StartCluster(t, devcluster.Options{Groups: "a=3", RouterCount: 1, Settings: []string{"lease=4s"}})
+	cluster := clustertest.StartCluster(t, devcluster.Options{
+		Groups: "a=3", RouterCount: 1, Settings: []string{"lease=4s"},
+	})
 	f, nodes := &lossFixture{t: t, cluster: cluster}, cluster.GetManifest().GetDataNodes()
 	anonymous := connectClient(t, nodes[0])
-	_, err := anonymous.CreateTable(t.Context(), client.TableSettings{Name: lostTable, GrantThreshold: new(client.Duration(0))})
+	_, err := anonymous.CreateTable(t.Context(), client.TableSettings{
+		Name: lostTable, GrantThreshold: new(client.Duration(0)),
+	})
 	require.NoError(t, err)
 	f.leader = f.commitWrite(anonymous, "ALL CLUSTER ABORT ON (timeout=60s)", "",
 		newPut("chain", "old"), newPut("recreated", "old"), newPut("counter", "100")).Leader
 	f.replica = nodes[slices.IndexFunc(nodes, func(node devcluster.Node) bool { return node.Name != f.leader })]
-	_, err = anonymous.CreateUser(t.Context(), client.User{Name: "admin", Password: testPassword, Rights: map[string]string{"*": "admin"}})
+	_, err = anonymous.CreateUser(t.Context(), client.User{
+		Name: "admin", Password: testPassword, Rights: map[string]string{"*": "admin"},
+	})
 	require.NoError(t, err)
 	f.admin = f.connectUser("admin", f.replica.ClientAddress)
 	for _, name := range []string{"alice", "bob"} {
-		_, err = f.admin.CreateUser(t.Context(), client.User{Name: name, Password: testPassword, Rights: map[string]string{lostTable: "write"}})
+		_, err = f.admin.CreateUser(t.Context(), client.User{
+			Name: name, Password: testPassword, Rights: map[string]string{lostTable: "write"},
+		})
 		require.NoError(t, err)
 	}
 	router := cluster.GetManifest().Routers[0].ClientAddress
@@ -100,7 +112,8 @@ func startLossFixture(t *testing.T) *lossFixture {
 	return f
 }
 
-// isolateLeader follows receipts that precede the replicas' confirmations, for which the control group records the router.
+// isolateLeader follows receipts that precede the replicas' confirmations, for which the control group records the
+// router.
 func (f *lossFixture) isolateLeader() {
 	require.NoError(f.t, f.cluster.InjectFault("delay", f.leader, "50ms"))
 	for range 20 {
@@ -149,7 +162,8 @@ func TestLostWritesAreListedAndResubmittedOnce(t *testing.T) {
 	f.commitLostWrite(f.alice, "chain-2", newPut("chain", "2").IfVersion(first))
 	f.commitLostWrite(f.alice, "overwritten", newPut("overwritten", "lost"), newPut("sibling", "lost"))
 	f.commitLostWrite(f.alice, "deleted", newPut("deleted", "lost"))
-	f.commitLostWrite(f.alice, "booking", newPut("booking", "\xff\x00").IfAbsent(), client.Add(lostTable, "counter", -5).WithMin(0))
+	f.commitLostWrite(f.alice, "booking", newPut("booking", "\xff\x00").IfAbsent(),
+		client.Add(lostTable, "counter", -5).WithMin(0))
 	f.commitLostWrite(f.alice, "reset", newPut("counter", "0"))
 	f.commitLostWrite(f.alice, "delete", client.Delete(lostTable, "recreated"))
 	f.commitLostWrite(f.alice, "recreate", newPut("recreated", "new").IfAbsent())
@@ -208,7 +222,8 @@ func TestLostWritesAreListedAndResubmittedOnce(t *testing.T) {
 	f.runCommand("admin", "losses", "--acknowledge", fmt.Sprint(f.epoch))
 	_, err = f.admin.ResubmitLostWrites(ctx, f.epoch, "")
 	require.ErrorContains(t, err, "is acknowledged")
-	require.Equal(t, f.requireOutcome("alice", "booking", "committed").Position, f.waitForCompleteList().Writes[4].ResubmittedAt)
+	require.Equal(t, f.requireOutcome("alice", "booking", "committed").Position,
+		f.waitForCompleteList().Writes[4].ResubmittedAt)
 	f.runCommand("admin", "losses", "--acknowledge", fmt.Sprint(f.epoch), "--delete-writes")
 	require.Contains(t, f.runCommand("admin", "losses", "--writes"), "0 listed as lost. The list is incomplete")
 }
@@ -239,7 +254,9 @@ func (f *lossFixture) checkResubmission() {
 	}
 	require.Contains(t, f.runCommand("admin", "losses", "--resubmit", fmt.Sprint(f.epoch)),
 		"0 resubmitted, 7 already committed, 4 skipped.")
-	booking := []client.Operation{newPut("booking", "\xff\x00").IfAbsent(), client.Add(lostTable, "counter", -5).WithMin(0)}
+	booking := []client.Operation{
+		newPut("booking", "\xff\x00").IfAbsent(), client.Add(lostTable, "counter", -5).WithMin(0),
+	}
 	require.True(t, f.commitWrite(f.alice, "majority", "booking", booking...).Replayed)
 	for key, expected := range map[string]string{
 		"chain": "2", "overwritten": "newer", "sibling": "", "deleted": "", "booking": "\xff\x00", "counter": "94",

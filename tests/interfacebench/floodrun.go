@@ -78,7 +78,8 @@ func (r *floodRun) measureRow(ctx context.Context, duration time.Duration) strin
 		group.Go(func() { cells[i] = measure() })
 	}
 	group.Wait()
-	row := fmt.Sprintf("| %s | %.0f | %.0f |", r.name, float64(r.successCount.Load())/duration.Seconds(), float64(r.errorCount.Load())/duration.Seconds())
+	row := fmt.Sprintf("| %s | %.0f | %.0f |", r.name, float64(r.successCount.Load())/duration.Seconds(),
+		float64(r.errorCount.Load())/duration.Seconds())
 	for _, cell := range cells {
 		row += " " + cell + " |"
 	}
@@ -104,7 +105,8 @@ func (r *floodRun) runConnection(ctx context.Context) error {
 	replies := make(chan struct{}, r.pipelineDepth)
 	defer close(replies)
 	go func() {
-		for sentCount, isOpen := 1, true; isOpen && socket.sendCommand(r.buildCommand(int(r.serial.Add(1)))) == nil; sentCount++ {
+		for sentCount, isOpen := 1, true; isOpen &&
+			socket.sendCommand(r.buildCommand(int(r.serial.Add(1)))) == nil; sentCount++ {
 			if sentCount >= cmp.Or(r.pipelineDepth, unreadCount) {
 				_, isOpen = <-replies
 			}
@@ -136,7 +138,8 @@ func (r *floodRun) runHTTPConnection(ctx context.Context) error {
 	}
 	socket, err := dialNode(ctx, r.target.gateway.HTTPAddress)
 	for sentCount := 0; err == nil && sentCount < unreadCount; sentCount++ {
-		_, err = fmt.Fprintf(socket, "POST /v1/range HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s", len(r.httpRange), r.httpRange)
+		_, err = fmt.Fprintf(socket, "POST /v1/range HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s",
+			len(r.httpRange), r.httpRange)
 	}
 	return err
 }

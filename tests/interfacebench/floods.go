@@ -38,10 +38,16 @@ var floods = []flood{
 	{name: "None"},
 	{name: "GET 1 MiB, 1 x 5,000", connectionCount: 1, pipelineDepth: 5000, buildCommand: buildLargeGet},
 	{name: "GET 1 MiB, 32 x 128", connectionCount: 32, pipelineDepth: 128, buildCommand: buildLargeGet},
-	{name: "GET STALE 1 MiB, 32 x 128", connectionCount: 32, pipelineDepth: 128, buildCommand: addStaleOption(buildLargeGet)},
+	{
+		name: "GET STALE 1 MiB, 32 x 128", connectionCount: 32, pipelineDepth: 128,
+		buildCommand: addStaleOption(buildLargeGet),
+	},
 	{name: "GET 1 MiB, 32 never read", connectionCount: 32, buildCommand: buildLargeGet},
 	{name: "RANGE 3 MiB, 250 x 4", connectionCount: 250, pipelineDepth: 4, buildCommand: buildLargeRange},
-	{name: "RANGE STALE 3 MiB, 250 x 4", connectionCount: 250, pipelineDepth: 4, buildCommand: addStaleOption(buildLargeRange)},
+	{
+		name: "RANGE STALE 3 MiB, 250 x 4", connectionCount: 250, pipelineDepth: 4,
+		buildCommand: addStaleOption(buildLargeRange),
+	},
 	{name: "RANGE 10,000 rows, 250 x 4", connectionCount: 250, pipelineDepth: 4, buildCommand: func(serial int) []string {
 		return []string{"RANGE", table, getSmallKey(serial), "", "LIMIT", "10000"}
 	}},
@@ -54,11 +60,17 @@ var floods = []flood{
 		return []string{"PUT", table, getSmallKey(serial), smallValue}
 	}},
 	{name: "Distinct inline scopes, 8 x 256", connectionCount: 8, pipelineDepth: 256, buildCommand: func(serial int) []string {
-		return []string{"PUT", table, "flood-scope", "v", "SCOPE", fmt.Sprintf("ALL CLUSTER DEGRADE ON (timeout=%dus) TO ANY 1 CLUSTER", 20_000+serial)}
+		return []string{
+			"PUT", table, "flood-scope", "v", "SCOPE", fmt.Sprintf("ALL CLUSTER DEGRADE ON (timeout=%dus) TO ANY 1 CLUSTER",
+				20_000+serial),
+		}
 	}},
 	{name: "Distinct 2 KB scopes, 8 x 256", connectionCount: 8, pipelineDepth: 256, buildCommand: func(serial int) []string {
 		terms := strings.Repeat("ANY 1 (a) AND ", 140)
-		return []string{"PUT", table, "flood-scope", "v", "SCOPE", fmt.Sprintf("%sALL CLUSTER ABORT ON (timeout=%dus)", terms, 2_000_000+serial)}
+		return []string{
+			"PUT", table, "flood-scope", "v", "SCOPE", fmt.Sprintf("%sALL CLUSTER ABORT ON (timeout=%dus)", terms,
+				2_000_000+serial),
+		}
 	}},
 	{name: "TXN 1,000 CHECKs, 32 x 32", connectionCount: 32, pipelineDepth: 32, buildCommand: func(serial int) []string {
 		command := buildTransaction("CHECK", "absent", serial%99*transactionSize, "IFABSENT")

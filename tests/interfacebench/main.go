@@ -90,9 +90,13 @@ func connectTarget(ctx context.Context, directory string) (*target, error) {
 	}
 	leaderIndex := slices.IndexFunc(nodes, func(node devcluster.Node) bool { return node.Name == status.Leader })
 	if leaderIndex < 0 || len(nodes) < 3 {
-		return nil, fmt.Errorf("expected a leader and at least 3 data nodes; found leader %q and %d nodes", status.Leader, len(nodes))
+		return nil, fmt.Errorf("expected a leader and at least 3 data nodes; found leader %q and %d nodes", status.Leader,
+			len(nodes))
 	}
-	cluster := &target{leader: nodes[leaderIndex], gateway: nodes[(leaderIndex+1)%len(nodes)], otherGateway: nodes[(leaderIndex+2)%len(nodes)]}
+	cluster := &target{
+		leader: nodes[leaderIndex], gateway: nodes[(leaderIndex+1)%len(nodes)],
+		otherGateway: nodes[(leaderIndex+2)%len(nodes)],
+	}
 	cluster.client, err = client.New(client.Options{Addresses: []string{cluster.gateway.ClientAddress}})
 	return cluster, err
 }

@@ -69,13 +69,19 @@ func (t *target) listTimingCases(ctx context.Context, cursor client.Position, sn
 	}
 	newRangeCase := func(name, start string, limit int) timingCase {
 		query := client.RangeQuery{Table: table, Start: start, Limit: limit}
-		return timingCase{name, []string{"RANGE", table, start, "", "LIMIT", strconv.Itoa(limit)}, object{"table": table, "start": start, "limit": limit},
-			func() error { return discardResult(t.client.GetRange(ctx, query)) }, fmt.Sprintf("range bookings %s --limit %d", start, limit), ""}
+		return timingCase{name, []string{"RANGE", table, start, "", "LIMIT", strconv.Itoa(limit)}, object{
+			"table": table, "start": start, "limit": limit,
+		},
+			func() error { return discardResult(t.client.GetRange(ctx, query)) },
+			fmt.Sprintf("range bookings %s --limit %d", start, limit), ""}
 	}
 	newChangesCase := func(name string, limit int) timingCase {
 		query := client.ChangesQuery{After: cursor, Limit: limit}
-		return timingCase{name, []string{"CHANGES", after, "LIMIT", strconv.Itoa(limit)}, object{"position": after, "limit": limit},
-			func() error { return discardResult(t.client.GetChanges(ctx, query)) }, fmt.Sprintf("changes %s --limit %d", after, limit), ""}
+		return timingCase{name, []string{"CHANGES", after, "LIMIT", strconv.Itoa(limit)}, object{
+			"position": after, "limit": limit,
+		},
+			func() error { return discardResult(t.client.GetChanges(ctx, query)) },
+			fmt.Sprintf("changes %s --limit %d", after, limit), ""}
 	}
 	newRangeAtCase := func(name string, limit int) timingCase {
 		query := client.RangeQuery{Table: table, Start: smallKey, Limit: limit, ReadOptions: client.ReadOptions{At: snapshot}}
@@ -84,7 +90,9 @@ func (t *target) listTimingCases(ctx context.Context, cursor client.Position, sn
 		return timing.withOption([]string{"AT", snapshot}, "at", snapshot, "--at "+snapshot)
 	}
 	newGetAtCase := func(name, key string) timingCase {
-		return timingCase{name, []string{"GET", table, key, "AT", snapshot}, object{"table": table, "key": key, "at": snapshot},
+		return timingCase{name, []string{"GET", table, key, "AT", snapshot}, object{
+			"table": table, "key": key, "at": snapshot,
+		},
 			newGetCall(key, client.ReadOptions{At: snapshot}), "get --at " + snapshot + " bookings " + key, ""}
 	}
 	// The consumer stays at cursor, so each request reads its row but saves none.
@@ -98,7 +106,8 @@ func (t *target) listTimingCases(ctx context.Context, cursor client.Position, sn
 	}
 	newReplaceCase := func(name, key, value string) timingCase {
 		operation := client.Put(table, key, []byte(value)).IfExists()
-		timing := newPutCase(name, key, value).withOption([]string{"IFEXISTS", "ID", uniqueText}, "if_exists", true, "--if-exists")
+		timing := newPutCase(name, key, value).withOption([]string{"IFEXISTS", "ID", uniqueText}, "if_exists", true,
+			"--if-exists")
 		timing.httpBody["id"] = uniqueText
 		timing.callClient = func() error { return discardResult(t.client.Commit(ctx, client.WriteOptions{}, operation)) }
 		return timing
@@ -110,9 +119,13 @@ func (t *target) listTimingCases(ctx context.Context, cursor client.Position, sn
 	return []timingCase{
 		{"GET, 200 B", []string{"GET", table, smallKey}, object{"table": table, "key": smallKey},
 			newGetCall(smallKey, client.ReadOptions{}), "get bookings " + smallKey, ""},
-		{"GET STALE, 200 B", []string{"GET", table, smallKey, "STALE", "1000"}, object{"table": table, "key": smallKey, "stale_ms": 1000},
+		{"GET STALE, 200 B", []string{"GET", table, smallKey, "STALE", "1000"}, object{
+			"table": table, "key": smallKey, "stale_ms": 1000,
+		},
 			newGetCall(smallKey, client.ReadOptions{MaxStaleness: time.Second}), "get --stale 1s bookings " + smallKey, ""},
-		{"GET AFTER, 200 B", []string{"GET", table, smallKey, "AFTER", after}, object{"table": table, "key": smallKey, "after": after},
+		{"GET AFTER, 200 B", []string{"GET", table, smallKey, "AFTER", after}, object{
+			"table": table, "key": smallKey, "after": after,
+		},
 			newGetCall(smallKey, client.ReadOptions{After: cursor}), "get --after " + after + " bookings " + smallKey, ""},
 		{"GET, 1 MiB", []string{"GET", table, largeKey}, object{"table": table, "key": largeKey},
 			newGetCall(largeKey, client.ReadOptions{}), "get bookings " + largeKey, ""},
@@ -123,7 +136,10 @@ func (t *target) listTimingCases(ctx context.Context, cursor client.Position, sn
 		newChangesCase("CHANGES, 10,000 changes", 10_000),
 		newConsumerCase("CHANGES CONSUMER, 1,000 changes", 1000),
 		newConsumerCase("CHANGES CONSUMER, 10,000 changes", 10_000),
-		{"SNAPSHOT", []string{"SNAPSHOT"}, object{}, func() error { return discardResult(t.client.TakeSnapshot(ctx, 0)) }, "snapshot", ""},
+		{
+			"SNAPSHOT", []string{"SNAPSHOT"}, object{}, func() error { return discardResult(t.client.TakeSnapshot(ctx, 0)) },
+			"snapshot", "",
+		},
 		newGetAtCase("GET AT, 200 B", smallKey),
 		newGetAtCase("GET AT, 1 MiB", largeKey),
 		newRangeAtCase("RANGE AT, 10 rows", 10),
@@ -164,7 +180,8 @@ func (t *target) runTimings(ctx context.Context, selector *regexp.Regexp) error 
 			continue
 		}
 		calls := []func() error{
-			func() error { return socket.runCommand(listArguments(timing.command)...) }, t.newHTTPCall(ctx, &timing), timing.callClient, t.newCommandLineCall(ctx, &timing),
+			func() error { return socket.runCommand(listArguments(timing.command)...) }, t.newHTTPCall(ctx, &timing),
+			timing.callClient, t.newCommandLineCall(ctx, &timing),
 		}
 		fmt.Printf("| %s |", timing.name)
 		for _, call := range calls {
@@ -191,7 +208,8 @@ func (t *target) dropConsumers(ctx context.Context) error {
 }
 
 func measureLatencies(call func() error) (latencies []time.Duration, err error) {
-	for end := time.Now().Add(timingDuration); call != nil && err == nil && (len(latencies) < minTimingCount || time.Now().Before(end)); {
+	for end := time.Now().Add(timingDuration); call != nil && err == nil &&
+		(len(latencies) < minTimingCount || time.Now().Before(end)); {
 		start := time.Now()
 		err = call()
 		latencies = append(latencies, time.Since(start))
@@ -212,7 +230,8 @@ func (t *target) newHTTPCall(ctx context.Context, timing *timingCase) func() err
 
 // postRequest reads the reply without decoding it.
 func (t *target) postRequest(ctx context.Context, httpClient *http.Client, operation string, body []byte) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+t.gateway.HTTPAddress+"/v1/"+operation, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+t.gateway.HTTPAddress+"/v1/"+operation,
+		bytes.NewReader(body))
 	if err != nil {
 		return err
 	}
@@ -232,7 +251,8 @@ func (t *target) newCommandLineCall(ctx context.Context, timing *timingCase) fun
 		return nil
 	}
 	return func() error {
-		command := exec.CommandContext(ctx, t.executable, append(listArguments(strings.Fields(timing.commandLine)), "--json", "--addr", t.gateway.ClientAddress)...)
+		command := exec.CommandContext(ctx, t.executable, append(listArguments(strings.Fields(timing.commandLine)), "--json",
+			"--addr", t.gateway.ClientAddress)...)
 		command.Stdin = strings.NewReader(timing.standardInput)
 		return command.Run()
 	}

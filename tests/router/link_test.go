@@ -155,7 +155,8 @@ func TestLinkHasOnlyTheRightsOfItsUser(t *testing.T) {
 func TestDamagedValueFailsOnlyTheReadsOfItsRow(t *testing.T) {
 	t.Parallel()
 	const cause = "the stored value cannot be decompressed"
-	manifest := clustertest.StartCluster(t, devcluster.Options{Groups: "a=1", NoWitness: true, RouterCount: 1}).GetManifest()
+	manifest := clustertest.StartCluster(t,
+		devcluster.Options{Groups: "a=1", NoWitness: true, RouterCount: 1}).GetManifest()
 	address := manifest.Nodes[0].ClientAddress
 	root, l := createUsers(t, address), openLink(t, address, "damage")
 	write := newWrite("bookings", "\xff\x28\xb5\x2f\xfd\x20\x05damaged")

@@ -49,7 +49,9 @@ func TestGoRedis(t *testing.T) {
 
 func TestRueidis(t *testing.T) {
 	require.NotEmpty(t, address, "QUORATE_ADDRESS is not set")
-	client, err := rueidis.NewClient(rueidis.ClientOption{InitAddress: []string{address}, Username: user, Password: password})
+	client, err := rueidis.NewClient(rueidis.ClientOption{
+		InitAddress: []string{address}, Username: user, Password: password,
+	})
 	require.NoError(t, err)
 	defer client.Close()
 	checkCommands(t, func(arguments ...string) (any, error) {

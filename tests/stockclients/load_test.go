@@ -140,7 +140,8 @@ func startLoad(t *testing.T, address string) *load {
 func startLoadAt(t *testing.T, server endpoint) *load {
 	ctx, cancel := context.WithCancel(t.Context())
 	l := &load{
-		t: t, server: server, prefix: rand.Text(), cancel: cancel, successCounts: map[string]int{}, failures: map[string][]string{},
+		t: t, server: server, prefix: rand.Text(), cancel: cancel, successCounts: map[string]int{},
+		failures: map[string][]string{},
 	}
 	for library, run := range loaders {
 		l.running.Go(func() {

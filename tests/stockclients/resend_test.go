@@ -52,7 +52,9 @@ func sendWithGoRedis(ctx context.Context, address string, command []string) stri
 }
 
 func sendWithRueidis(ctx context.Context, address string, command []string) string {
-	client, err := rueidis.NewClient(rueidis.ClientOption{InitAddress: []string{address}, Username: user, Password: password})
+	client, err := rueidis.NewClient(rueidis.ClientOption{
+		InitAddress: []string{address}, Username: user, Password: password,
+	})
 	if err != nil {
 		return formatResult(nil, err)
 	}

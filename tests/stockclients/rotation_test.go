@@ -105,7 +105,8 @@ func (c *tlsCluster) startProcess(name string, arguments ...string) {
 }
 
 func (c *tlsCluster) startNode(name string) {
-	c.startProcess(name, "serve", "--config", "cluster.toml", "--node", name, "--data-dir", name, "--set", "disk_reserve=16MiB")
+	c.startProcess(name, "serve", "--config", "cluster.toml", "--node", name, "--data-dir", name, "--set",
+		"disk_reserve=16MiB")
 }
 
 func (c *tlsCluster) startRouter() {

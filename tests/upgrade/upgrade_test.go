@@ -46,7 +46,9 @@ type fixture struct {
 
 func startFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, installedPath: filepath.Join(t.TempDir(), "quorate")}
-	f.binaries = map[string]string{currentVersion: clustertest.GetExecutable(), nextVersion: clustertest.BuildTestRelease(t)}
+	f.binaries = map[string]string{
+		currentVersion: clustertest.GetExecutable(), nextVersion: clustertest.BuildTestRelease(t),
+	}
 	f.installRelease(currentVersion)
 	f.cluster = clustertest.StartCluster(t, devcluster.Options{Executable: f.installedPath, Groups: "a=3", RouterCount: 2})
 	var err error
@@ -97,7 +99,8 @@ func (f *fixture) waitUntilHealthy() {
 
 func (f *fixture) runUpgradeCommand(subcommand string) (status client.UpgradeStatus, err error) {
 	address := f.cluster.GetManifest().Nodes[0].ClientAddress
-	output, err := exec.CommandContext(f.t.Context(), f.binaries[currentVersion], "upgrade", subcommand, "--json", "--addr", address).CombinedOutput()
+	output, err := exec.CommandContext(f.t.Context(), f.binaries[currentVersion], "upgrade", subcommand, "--json",
+		"--addr", address).CombinedOutput()
 	if err != nil {
 		return status, fmt.Errorf("%w: %s", err, output)
 	}
@@ -122,14 +125,16 @@ func addThroughRouter(ctx context.Context, router devcluster.Router) error {
 	reader := resp.NewReader(connection, 4096)
 	for count := 1; sleep.For(ctx, 2*time.Millisecond); count++ {
 		_ = connection.SetDeadline(time.Now().Add(waitTimeout)) // The write fails too if the connection has ended.
-		commands := resp.AppendCommand(nil, "ADD", "sailings", router.Name, "1", "SCOPE", "strict", "ID", fmt.Sprint(router.Name, "-", count))
+		commands := resp.AppendCommand(nil, "ADD", "sailings", router.Name, "1", "SCOPE", "strict", "ID",
+			fmt.Sprint(router.Name, "-", count))
 		if _, err := connection.Write(resp.AppendCommand(commands, "GET", "sailings", router.Name)); err != nil {
 			return err
 		}
 		var reply resp.Value
 		for range 2 {
 			if reply, err = reader.ReadValue(); err != nil || reply.Type == resp.TypeError {
-				return fmt.Errorf("%s answered command %d with %q (read error: %s)", router.Name, count, reply.GetText(), fmt.Sprint(err))
+				return fmt.Errorf("%s answered command %d with %q (read error: %s)", router.Name, count, reply.GetText(),
+					fmt.Sprint(err))
 			}
 		}
 		if sum := reply.GetField("value").GetText(); sum != strconv.Itoa(count) {
@@ -200,7 +205,9 @@ func (f *fixture) requireNodeRefusesToStart(name string) {
 		return contents
 	}
 	before := readControlFiles()
-	for directory, expected := range map[string]string{dataDirectory: "has format version 4", f.t.TempDir(): "finalized at cluster version 4"} {
+	for directory, expected := range map[string]string{
+		dataDirectory: "has format version 4", f.t.TempDir(): "finalized at cluster version 4",
+	} {
 		ctx, cancel := context.WithTimeout(f.t.Context(), waitTimeout)
 		output, err := exec.CommandContext(ctx, f.binaries[currentVersion],
 			"serve", "--config", f.cluster.GetConfigPath(), "--node", name, "--data-dir", directory).CombinedOutput()

@@ -18,7 +18,9 @@ func FuzzRowEncoderMatchesTheStandardLibrary(f *testing.F) {
 	f.Add([]byte("k"), []byte{}, int64(minExpiresAt))
 	f.Fuzz(func(t *testing.T, key, value []byte, expiresAt int64) {
 		row := storedvalue.Value{Data: value, Version: api.Position{Epoch: 1, Index: 2}, ExpiresAt: expiresAt}
-		line := record[any]{Table: "t", Key: strictjson.ConvertBytes(key), Value: strictjson.ConvertBytes(value), Version: row.Version}
+		line := record[any]{
+			Table: "t", Key: strictjson.ConvertBytes(key), Value: strictjson.ConvertBytes(value), Version: row.Version,
+		}
 		if expiresAt != 0 {
 			line.ExpiresAt = &expiresAt
 		}

@@ -39,7 +39,9 @@ type ExportResult struct {
 }
 
 // Export writes each table in key order. Unless options.Read is set, it takes a snapshot and reads that.
-func Export(ctx context.Context, source *client.Client, output io.Writer, options ExportOptions) (result ExportResult, err error) {
+func Export(
+	ctx context.Context, source *client.Client, output io.Writer, options ExportOptions,
+) (result ExportResult, err error) {
 	if len(options.Tables) == 0 {
 		tables, err := source.ListTables(ctx)
 		if err != nil {

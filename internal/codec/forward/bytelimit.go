@@ -24,8 +24,9 @@ func GetRowLimit(request *api.Request) int {
 	return min(request.Limit, request.ReplyByteLimit/rowOverheadBytes+1)
 }
 
-// A range may pass one stored key for each byte of its byte limit, or minStepCount. One over more tombstones is deferred
-// to a byte limit of at least minSlowByteLimit, so that a gateway's large window lets only a few run at a time.
+// A range may pass one stored key for each byte of its byte limit, or minStepCount. One over more tombstones is
+// deferred to a byte limit of at least minSlowByteLimit, so that a gateway's large window lets only a few run at a
+// time.
 const minStepCount, minSlowByteLimit = 16 << 10, 1 << 20
 
 // GetMaxStepCount returns storage.RangeQuery.MaxStepCount for a range.

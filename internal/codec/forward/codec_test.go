@@ -18,11 +18,18 @@ func newRequestBatch() RequestBatch {
 	table, key := []byte("bookings"), []byte("k\x00")
 	return RequestBatch{Stream: StreamID{3, 4, 5}, Epoch: 6, Sequence: 7, StateVersion: 8, Requests: []api.Request{
 		{Tag: math.MaxUint64, FirstEpoch: 5, Origin: math.MaxUint32, Contact: api.Position{Epoch: 5, Index: 8}, User: "ann", Credential: math.MaxUint64, Fingerprint: math.MaxUint64, Since: maxPosition, ID: api.RequestID{1, 15: 2}, Scope: []byte("strict"), Operations: []api.Operation{
-			{Table: table, Key: key, Value: []byte("v"), TTLSeconds: math.MaxUint32, Condition: api.IfVersion, Version: maxPosition},
+			{
+				Table: table, Key: key, Value: []byte("v"), TTLSeconds: math.MaxUint32, Condition: api.IfVersion,
+				Version: maxPosition,
+			},
 			{Kind: api.OpAdd, Table: table, Key: key, Delta: -1, Min: math.MinInt64, Max: math.MaxInt64},
 		}},
 		{Kind: api.KindGet, Table: table, Key: key, Consistency: api.Stale, MaxStaleness: time.Second},
-		{Operations: []api.Operation{{Kind: api.OpDelete, Table: table, Key: key}, {Kind: api.OpCheck, Condition: api.IfAbsent, Table: table, Key: key}}},
+		{
+			Operations: []api.Operation{
+				{Kind: api.OpDelete, Table: table, Key: key}, {Kind: api.OpCheck, Condition: api.IfAbsent, Table: table, Key: key},
+			},
+		},
 		{Kind: api.KindRange, Table: table, End: key, Limit: 9, Reverse: true, Consistency: api.After, Position: maxPosition},
 		{Kind: api.KindCancel, ID: api.RequestID{9}, User: "bo"},
 	}}
@@ -44,14 +51,23 @@ func newHints() Hints {
 }
 
 func newReplyBatch() ReplyBatch {
-	receipt := api.Receipt{Position: maxPosition, Rule: "ASYNC", ConfirmedBy: math.MaxUint64, Results: []int64{-1, 4}, Degraded: true, AtRisk: true, Reason: api.ReasonOperator, Leader: 2, Replayed: true}
+	receipt := api.Receipt{
+		Position: maxPosition, Rule: "ASYNC", ConfirmedBy: math.MaxUint64, Results: []int64{-1, 4}, Degraded: true,
+		AtRisk: true, Reason: api.ReasonOperator, Leader: 2, Replayed: true,
+	}
 	return ReplyBatch{Stream: StreamID{3, 4, 5}, Sequence: 6, Sequenced: 7, UnconfirmedTag: 5, Contact: Contact{HasParallelReads: true}, Responses: []api.Response{
 		{Tag: 1, Receipt: receipt},
 		{Tag: 2, Error: &api.Error{Code: api.CodeAborted, Message: "dependency", Dependent: true}},
 		{Tag: 3, Kind: api.KindAwait, Receipt: receipt},
 		{Tag: 4, Kind: api.KindVerify, Receipt: api.Receipt{Rule: "ALL CLUSTER"}},
-		{Tag: 5, Kind: api.KindGet, Found: true, InDoubt: true, Value: []byte("v"), Version: maxPosition, ExpiresAt: 9, UnixMillis: 8},
-		{Tag: 6, Kind: api.KindRange, Rows: []api.Row{{Key: []byte("k"), Value: []byte("v"), Version: maxPosition, ExpiresAt: 9}}, Next: []byte("l")},
+		{
+			Tag: 5, Kind: api.KindGet, Found: true, InDoubt: true, Value: []byte("v"), Version: maxPosition, ExpiresAt: 9,
+			UnixMillis: 8,
+		},
+		{
+			Tag: 6, Kind: api.KindRange,
+			Rows: []api.Row{{Key: []byte("k"), Value: []byte("v"), Version: maxPosition, ExpiresAt: 9}}, Next: []byte("l"),
+		},
 		{Tag: 7, Kind: api.KindOutcome, Outcome: api.OutcomeInDoubt},
 		{Tag: 8, Kind: api.KindCancel, Outcome: api.OutcomeCommitted, Version: maxPosition, Receipt: receipt},
 		{Tag: 9, Error: api.NewConflictError(api.Conflict{Operation: 3, Reason: api.ConflictOverflow}, "text")},
@@ -95,7 +111,9 @@ func FuzzDecodeBatches(f *testing.F) {
 	f.Add(EncodeHintQuery(new(newHintQuery())))
 	f.Add(EncodeHints(new(newHints())))
 	f.Add(EncodeReplies(new(newReplyBatch())))
-	f.Add(EncodeEpochCheck(&EpochCheck{Stream: StreamID{1, 2, 3}, Epoch: 4, MembershipVersion: 5, LastTag: 6, IsAnswer: true, Node: 7}))
+	f.Add(EncodeEpochCheck(&EpochCheck{
+		Stream: StreamID{1, 2, 3}, Epoch: 4, MembershipVersion: 5, LastTag: 6, IsAnswer: true, Node: 7,
+	}))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		if check, err := DecodeEpochCheck(payload); err == nil {
 			checkRoundTrip(t, check, EncodeEpochCheck, DecodeEpochCheck)

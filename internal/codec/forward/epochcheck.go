@@ -7,7 +7,7 @@ import (
 
 // A gateway sends an EpochCheck to the gateways of the data nodes on host.ChannelReply, and gets it back with IsAnswer.
 //
-//	check = marker version router run number epoch roster_version last_tag is_answer node
+//	check = marker version router run number epoch membership_version last_tag is_answer node
 const epochCheckMarker = 0xfd
 
 // EpochCheck asks whether a node's latest state still has Epoch and MembershipVersion. Only such a node answers.

@@ -94,7 +94,8 @@ type ReplyBatch struct {
 type Contact struct {
 	// Position is the end of the log.
 	Position api.Position
-	// SafeIndex ends the part of the log that a majority holds. A gateway retains the writes that it acknowledges above it.
+	// SafeIndex ends the part of the log that a majority holds. A gateway retains the writes that it acknowledges above
+	// it.
 	SafeIndex uint64
 	// StaleIndex was the end of the log about the maximum age of an attempt ago.
 	StaleIndex uint64
@@ -110,10 +111,12 @@ type Contact struct {
 
 // MayPrecedeConfirmation reports whether a leader with Contact.HasParallelReads sends response at once.
 func MayPrecedeConfirmation(response *api.Response) bool {
-	return (response.Kind == api.KindGet || response.Kind == api.KindRange) && response.Error == nil && !response.IsDeferred()
+	return (response.Kind == api.KindGet || response.Kind == api.KindRange) && response.Error == nil &&
+		!response.IsDeferred()
 }
 
-// IsUnconfirmed reports whether response may be from a deposed leader, given the stream's last ReplyBatch.UnconfirmedTag.
+// IsUnconfirmed reports whether response may be from a deposed leader, given the stream's last
+// ReplyBatch.UnconfirmedTag.
 func IsUnconfirmed(response *api.Response, unconfirmedTag uint64) bool {
 	return unconfirmedTag != 0 && response.Tag >= unconfirmedTag && MayPrecedeConfirmation(response)
 }

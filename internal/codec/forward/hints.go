@@ -73,7 +73,8 @@ func IsHintQuery(payload []byte) bool { return len(payload) > 0 && payload[0] ==
 // EncodeHintQuery encodes query. It keeps no reference to it.
 func EncodeHintQuery(query *HintQuery) []byte {
 	buffer := append(make([]byte, 0, maxHeaderBytes+64*len(query.Reads)), hintQueryKind)
-	buffer = wire.AppendUint(wire.AppendInt(wire.AppendUint(buffer, query.Epoch), int64(query.SentAt)), uint64(len(query.Reads)))
+	buffer = wire.AppendUint(wire.AppendInt(wire.AppendUint(buffer, query.Epoch), int64(query.SentAt)),
+		uint64(len(query.Reads)))
 	for i := range query.Reads {
 		read := &query.Reads[i]
 		buffer = wire.AppendBytes(wire.AppendUint(appendHintID(buffer, read.HintID), uint64(read.Table)), read.Key)
@@ -89,11 +90,15 @@ func DecodeHintQuery(payload []byte) (HintQuery, error) {
 	if reader.Byte() != hintQueryKind {
 		return HintQuery{}, wire.ErrMalformed
 	}
-	query := HintQuery{Epoch: reader.Uint(), SentAt: time.Duration(reader.Int()), Reads: make([]HintRead, reader.Count(minHintReadBytes))}
+	query := HintQuery{
+		Epoch: reader.Uint(), SentAt: time.Duration(reader.Int()), Reads: make([]HintRead, reader.Count(minHintReadBytes)),
+	}
 	for i := range query.Reads {
 		query.Reads[i] = HintRead{
 			HintID: readHintID(reader), Table: api.TableID(reader.Uint()), Key: reader.Bytes(),
-			Options: storedvalue.ReadOptions{VersionOnly: reader.Bool(), CounterOnly: reader.Bool(), MaxValueBytes: readOffset(reader)},
+			Options: storedvalue.ReadOptions{
+				VersionOnly: reader.Bool(), CounterOnly: reader.Bool(), MaxValueBytes: readOffset(reader),
+			},
 		}
 	}
 	return query, reader.Err()

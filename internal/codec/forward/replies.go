@@ -16,7 +16,7 @@ import (
 //	response = kind tag needs_renewal [failed ( error | receipt | read | receipt read )]      by kind
 //	error    = code dependent message reason all_attempts conflict_operation conflict_reason
 //	receipt  = position new_rule [rule] confirmed_by results degraded at_risk replayed reason leader
-//	read     = found in_doubt outcome value version next expires_at unix_millis required_allowance row_count row...
+//	read     = found in_doubt outcome value version next expires_at unix_millis required_byte_limit row_count row...
 //	row      = key value version expires_at
 //
 // A receipt without new_rule repeats the rule of the previous receipt in its batch.
@@ -221,7 +221,8 @@ func readReceipt(reader *wire.Reader, receipt *api.Receipt, previousRule string)
 
 func appendReadResult(buffer []byte, response *api.Response) []byte {
 	buffer = append(wire.AppendBool(wire.AppendBool(buffer, response.Found), response.InDoubt), byte(response.Outcome))
-	buffer = wire.AppendBytes(wire.AppendPosition(wire.AppendBytes(buffer, response.Value), response.Version), response.Next)
+	buffer = wire.AppendBytes(wire.AppendPosition(wire.AppendBytes(buffer, response.Value), response.Version),
+		response.Next)
 	buffer = wire.AppendInt(wire.AppendInt(buffer, response.ExpiresAt), response.UnixMillis)
 	buffer = wire.AppendUint(wire.AppendUint(buffer, uint64(response.RequiredByteLimit)), uint64(len(response.Rows)))
 	for i := range response.Rows {
@@ -246,6 +247,8 @@ func readReadResult(reader *wire.Reader, response *api.Response) {
 		response.Rows = make([]api.Row, count)
 	}
 	for i := range response.Rows {
-		response.Rows[i] = api.Row{Key: reader.Bytes(), Value: reader.Bytes(), Version: reader.Position(), ExpiresAt: reader.Int()}
+		response.Rows[i] = api.Row{
+			Key: reader.Bytes(), Value: reader.Bytes(), Version: reader.Position(), ExpiresAt: reader.Int(),
+		}
 	}
 }

@@ -19,7 +19,7 @@ import (
 //	request   = kind tag session id[16] user scope credential [identity] ( write | read )      by kind
 //	identity  = fingerprint:u64 since contact
 //	write     = first_epoch origin operation_count operation...
-//	read      = consistency reverse table key end limit max_staleness reply_allowance position [snapshot]
+//	read      = consistency reverse table key end limit max_staleness reply_byte_limit position [snapshot]
 //	snapshot  = position unix_millis ttl
 //	operation = kind condition table key [version] [value ttl | delta min max]
 const (
@@ -92,8 +92,8 @@ var (
 	operationPool slicepool.Pool[api.Operation]
 )
 
-// Recycle lets DecodeRequests reuse the memory of a batch that it has returned. Nothing may refer to the batch's requests
-// or operations any longer. The payload stays valid.
+// Recycle lets DecodeRequests reuse the memory of a batch that it has returned. Nothing may refer to the batch's
+// requests or operations any longer. The payload stays valid.
 func (b *RequestBatch) Recycle() {
 	requestPool.Put(b.Requests)
 	operationPool.Put(b.operations)
@@ -147,7 +147,10 @@ func readBatchHeader(reader *wire.Reader) (batch RequestBatch, requestCount, ope
 	if err != nil {
 		return batch, 0, 0, err
 	}
-	batch = RequestBatch{Stream: stream, Epoch: reader.Uint(), Sequence: reader.Uint(), StateVersion: reader.Uint(), DeferralCount: reader.Uint()}
+	batch = RequestBatch{
+		Stream: stream, Epoch: reader.Uint(), Sequence: reader.Uint(), StateVersion: reader.Uint(),
+		DeferralCount: reader.Uint(),
+	}
 	batch.ClusterVersion = clusterVersion
 	batch.HasServedInteractive = reader.Bool()
 	batch.Known = Known{LastIndex: reader.Uint(), UnloggedCount: reader.Uint()}

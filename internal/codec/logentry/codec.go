@@ -37,7 +37,8 @@ func (c *Catalog) AppendTo(buffer []byte) []byte {
 // ReadCatalog reads the fields before Resubmittable.
 func ReadCatalog(reader *wire.Reader) Catalog {
 	return Catalog{
-		NextTable: api.TableID(reader.Uint()), Live: wire.ReadList[api.TableID](reader), Fenced: wire.ReadList[api.TableID](reader),
+		NextTable: api.TableID(reader.Uint()), Live: wire.ReadList[api.TableID](reader),
+		Fenced: wire.ReadList[api.TableID](reader),
 	}
 }
 

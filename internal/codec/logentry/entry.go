@@ -90,8 +90,8 @@ type Entry struct {
 	// from a frame of version 1 has no fingerprint, and its ID does not depend on the user.
 	ID          api.RequestID
 	Fingerprint uint64
-	// The next three fields belong to KindWrite and its copies. User is the authenticated user's name, or empty. Writes has at most one
-	// element per key.
+	// The next three fields belong to KindWrite and its copies. User is the authenticated user's name, or empty. Writes
+	// has at most one element per key.
 	User    string
 	Writes  []Write
 	Results []int64

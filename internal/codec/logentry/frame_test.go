@@ -27,8 +27,14 @@ var (
 	}
 	sampleEntries = []*Entry{
 		{Kind: KindNoop},
-		{Kind: KindWrite, ID: api.RequestID{1}, Writes: sampleWrites, Results: []int64{math.MinInt64, 41}, Dependencies: []uint64{1040}, WeakRules: []uint64{math.MaxUint64}},
-		{Kind: KindMerged, User: "booking", ID: api.RequestID{2}, Writes: sampleWrites[1:], Version: api.Position{Epoch: 2, Index: 990}},
+		{
+			Kind: KindWrite, ID: api.RequestID{1}, Writes: sampleWrites, Results: []int64{math.MinInt64, 41},
+			Dependencies: []uint64{1040}, WeakRules: []uint64{math.MaxUint64},
+		},
+		{
+			Kind: KindMerged, User: "booking", ID: api.RequestID{2}, Writes: sampleWrites[1:],
+			Version: api.Position{Epoch: 2, Index: 990},
+		},
 		{Kind: KindCatalog, Catalog: &Catalog{NextTable: 4, Live: []api.TableID{1, 3}, Fenced: []api.TableID{3}}},
 		{Kind: KindDigest},
 		{
@@ -129,7 +135,8 @@ func FuzzDecode(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
 		prefix := binary.LittleEndian.AppendUint32(nil, uint32(prefixBytes+len(body)))
-		frame, err := ParseFrame(append(binary.LittleEndian.AppendUint32(prefix, crc32.Checksum(body, checksumTable)), body...))
+		frame, err := ParseFrame(append(binary.LittleEndian.AppendUint32(prefix, crc32.Checksum(body, checksumTable)),
+			body...))
 		var entries []Entry
 		if err == nil {
 			entries, err = frame.DecodeEntries()

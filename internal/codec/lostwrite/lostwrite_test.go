@@ -15,7 +15,10 @@ func newRecord(value []byte) *Record {
 	return &Record{
 		UnixMillis: 1000, ID: api.RequestID{1}, IDText: []byte("id"), Fingerprint: 2, Scope: []byte("async"), Rule: "ASYNC",
 		Operations: []api.Operation{
-			{Table: []byte("t"), Key: []byte("k"), Value: value, TTLSeconds: 3, Condition: api.IfVersion, Version: api.Position{Epoch: 4, Index: 5}},
+			{
+				Table: []byte("t"), Key: []byte("k"), Value: value, TTLSeconds: 3, Condition: api.IfVersion,
+				Version: api.Position{Epoch: 4, Index: 5},
+			},
 			{Kind: api.OpAdd, Table: []byte("t"), Key: []byte("c"), Delta: -6, Min: -7, Max: 8},
 		},
 		Results: []int64{-6},

@@ -99,7 +99,8 @@ func parseBulk(input []byte, offset, maxEnd int) (argument []byte, next int, err
 	case start == 0:
 		return nil, 0, err
 	case end+2 > maxEnd:
-		return nil, 0, newProtocolError("command is too large: an argument of %d bytes exceeds the limit of %d bytes per command", length, maxEnd)
+		return nil, 0, newProtocolError(
+			"command is too large: an argument of %d bytes exceeds the limit of %d bytes per command", length, maxEnd)
 	case end+2 > len(input):
 		return nil, 0, nil
 	case input[end] != '\r' || input[end+1] != '\n':
@@ -123,7 +124,8 @@ func parseLength(input []byte, start int) (length, next int, err error) {
 				return length, i + 2, nil
 			}
 		}
-		return 0, 0, newProtocolError("invalid length %q: expected at most %d digits and CRLF", input[start:i+1], maxLengthDigits)
+		return 0, 0, newProtocolError("invalid length %q: expected at most %d digits and CRLF", input[start:i+1],
+			maxLengthDigits)
 	}
 	return 0, 0, nil
 }

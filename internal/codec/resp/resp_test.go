@@ -101,7 +101,8 @@ func TestReaderDecodesBothProtocols(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, Value{Type: TypeError, Bytes: []byte("ERR longer than the read buffer  +OK ")}, value)
 		require.Equal(t, strings.Repeat("\r\n", 100), reply.GetField("value").GetText())
-		require.Equal(t, []Value{{Type: TypeInteger, Integer: -41}, {Type: TypeInteger, Integer: 1}}, reply.GetField("results").Elements)
+		require.Equal(t, []Value{{Type: TypeInteger, Integer: -41}, {Type: TypeInteger, Integer: 1}},
+			reply.GetField("results").Elements)
 		require.Equal(t, Value{}, reply.Elements[5])
 	}
 }
@@ -124,7 +125,10 @@ func TestReaderKeepsEveryStringOfALargeReply(t *testing.T) {
 }
 
 func TestReaderRejectsMalformedAndOversizedReplies(t *testing.T) {
-	for _, input := range []string{"\r\n", "?\r\n", ":x\r\n", "$-2\r\n", "$99999999999\r\n", "$1\r\nabc", "%9999999\r\n", strings.Repeat("*1\r\n", 20), strings.Repeat("+", 1<<17)} {
+	for _, input := range []string{
+		"\r\n", "?\r\n", ":x\r\n", "$-2\r\n", "$99999999999\r\n", "$1\r\nabc", "%9999999\r\n", strings.Repeat("*1\r\n", 20),
+		strings.Repeat("+", 1<<17),
+	} {
 		_, err := NewReader(strings.NewReader(input), 4096).ReadValue()
 		require.ErrorIs(t, err, ErrProtocol)
 	}

@@ -9,8 +9,9 @@ import (
 	"github.com/tervola/quorate/internal/api"
 )
 
-// A router's stored forms are not decompressed on their way into the log; see journal/untrusted-values.md. Their headers
-// bound what a reader holds and decodes, and a frame that then fails to decode gives an error for its row alone.
+// A router's stored forms are not decompressed on their way into the log; see journal/untrusted-values.md. Their
+// headers bound what a reader holds and decodes, and a frame that then fails to decode gives an error for its row
+// alone.
 
 // CheckSizes fails unless the sizes that the stored forms of operations state are within the limits, and cover the
 // stored forms themselves.
@@ -29,7 +30,8 @@ func CheckSizes(operations []api.Operation) error {
 		totalBytes += len(operations[i].Key) + valueBytes
 		switch {
 		case len(stored) > valueBytes+api.MaxFramingBytes:
-			return fmt.Errorf("the stored value of operation %d has %d bytes, but states a size of %d", i+1, len(stored), valueBytes)
+			return fmt.Errorf("the stored value of operation %d has %d bytes, but states a size of %d", i+1, len(stored),
+				valueBytes)
 		case valueBytes > api.MaxValueBytes || totalBytes > api.MaxTransactionBytes:
 			return fmt.Errorf("operation %d exceeds the size limit of a value or a transaction", i+1)
 		}

@@ -29,7 +29,8 @@ func FuzzUntrustedStoredForm(f *testing.F) {
 	reader.SetState(purger.State)
 	short, long := reader.plain.encode(nil, framePrefix), reader.plain.encode(nil, make([]byte, api.MaxValueBytes))
 	for _, seed := range [][]byte{
-		stored, stored[:len(stored)-3], long, slices.Concat(short, long[1:]), slices.Concat(short, short[1:]), []byte(truncatedFrame),
+		stored, stored[:len(stored)-3], long, slices.Concat(short, long[1:]), slices.Concat(short, short[1:]),
+		[]byte(truncatedFrame),
 	} {
 		f.Add(seed)
 	}

@@ -119,7 +119,8 @@ func (c *Codec) decodeInto(output, stored []byte) ([]byte, *api.Error) {
 	id := GetDictionaryID(stored)
 	d := c.catalog.Load().byID[id]
 	if d == nil {
-		return nil, api.Errorf(api.CodeRefused, "this node lacks compression dictionary %d: its control state is behind, or the table was dropped", id)
+		return nil, api.Errorf(api.CodeRefused,
+			"this node lacks compression dictionary %d: its control state is behind, or the table was dropped", id)
 	}
 	value, err := d.decode(output, stored)
 	if err != nil {

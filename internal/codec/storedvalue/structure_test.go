@@ -33,7 +33,9 @@ func FuzzStructureHoldsNoData(f *testing.F) {
 	f.Fuzz(func(t *testing.T, document string) {
 		for _, fragment := range splitStructure(document) {
 			require.NotRegexp(t, longNumber, fragment)
-			for text := range strings.FieldsFuncSeq(fragment, func(r rune) bool { return strings.ContainsRune(punctuation+`"`, r) }) {
+			for text := range strings.FieldsFuncSeq(fragment, func(r rune) bool {
+				return strings.ContainsRune(punctuation+`"`, r)
+			}) {
 				require.True(t, isGenericField(strings.ReplaceAll(text, "null", "id")), "%q in %q", text, fragment)
 			}
 		}
@@ -43,7 +45,8 @@ func FuzzStructureHoldsNoData(f *testing.F) {
 // generatePersonalDocument has the same person in values and in field names.
 func generatePersonalDocument(random *rand.Rand) []byte {
 	return fmt.Appendf(nil, `{"customer_name":"Zebulon Quackenbush","account_number":8812345600000785,"permissions":`+
-		`{"quackenbush":true,"zebulon@example.org":%d,"8812345600000785":1},"transaction_reference":"%d"}`, random.IntN(99), random.Uint32())
+		`{"quackenbush":true,"zebulon@example.org":%d,"8812345600000785":1},"transaction_reference":"%d"}`, random.IntN(99),
+		random.Uint32())
 }
 
 // trainTable writes enough values for one round of training, and returns the stored form of a later one.

@@ -22,7 +22,8 @@ func encodeValue(codec *Codec, value []byte) []byte {
 
 func generateDocument(random *rand.Rand) []byte {
 	return fmt.Appendf(nil, `{"reference":"%d","customer_account":%d,"status":"confirmed","origin_port":"FIHEL",`+
-		`"destination_port":"NLRTM","gross_weight_kg":%d,"commodity":"sawn timber"}`, random.Uint32(), random.IntN(60000), random.IntN(28000))
+		`"destination_port":"NLRTM","gross_weight_kg":%d,"commodity":"sawn timber"}`, random.Uint32(), random.IntN(60000),
+		random.IntN(28000))
 }
 
 func generateSamples(generate func(*rand.Rand) []byte) (samples [][]byte) {
@@ -39,7 +40,9 @@ func FuzzRoundTrip(f *testing.F) {
 	require.NoError(f, err)
 	trained, err := newDictionary(data)
 	require.NoError(f, err)
-	for _, seed := range [][]byte{{}, []byte("41"), framePrefix, samples[0], trained.encode(nil, samples[0]), make([]byte, api.MaxValueBytes)} {
+	for _, seed := range [][]byte{
+		{}, []byte("41"), framePrefix, samples[0], trained.encode(nil, samples[0]), make([]byte, api.MaxValueBytes),
+	} {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, value []byte) {

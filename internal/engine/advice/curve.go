@@ -12,11 +12,12 @@ import (
 
 const latencyQuantile = 0.99
 
-// listCandidates returns the timeouts of the curve: fewer than 64, for a levelSet. The monitor is replayed under each. A
-// hold can cost most strict receipts under one timeout and none under the next, so nothing is interpolated.
+// listCandidates returns the timeouts of the curve: fewer than 64, for a levelSet. The monitor is replayed under each.
+// A hold can cost most strict receipts under one timeout and none under the next, so nothing is interpolated.
 func listCandidates() (timeouts []time.Duration) {
 	for _, millis := range []time.Duration{
-		1, 2, 3, 4, 5, 6, 8, 10, 12, 15, 17, 20, 22, 25, 28, 30, 32, 36, 40, 45, 50, 55, 60, 65, 70, 80, 90, 100, 110, 120, 130,
+		1, 2, 3, 4, 5, 6, 8, 10, 12, 15, 17, 20, 22, 25, 28, 30, 32, 36, 40, 45, 50, 55, 60, 65, 70, 80, 90, 100, 110, 120,
+		130,
 		150, 170, 200, 220, 250, 300, 340, 400, 500, 600, 800, 1000, 1200, 1500, 2000, 2500, 3000, 4000, 5000, 7000,
 	} {
 		timeouts = append(timeouts, millis*time.Millisecond)
@@ -27,7 +28,9 @@ func listCandidates() (timeouts []time.Duration) {
 // ComputeAdvice fills in what follows from the writes of p, which is not empty. timeout is the scope's present one, and
 // targetShare is from 0 to 1.
 func (p *Period) ComputeAdvice(timeout time.Duration, targetShare float64) api.ScopeAdvice {
-	result := api.ScopeAdvice{Scope: p.Scope, TargetStrictShare: targetShare, WriteCount: p.WriteCount, Warnings: []string{}}
+	result := api.ScopeAdvice{
+		Scope: p.Scope, TargetStrictShare: targetShare, WriteCount: p.WriteCount, Warnings: []string{},
+	}
 	candidates := listCandidates()
 	for _, candidate := range candidates {
 		point := p.getOutcome(candidate).computePoint(candidate)
@@ -70,7 +73,8 @@ func (p *Period) listNodeCosts(outcome *Outcome) []api.NodeCost {
 	costs := []api.NodeCost{}
 	for name, count := range p.LastCounts {
 		costs = append(costs, api.NodeCost{
-			Name: name, LastShare: float64(count) / float64(p.WriteCount), DegradedShare: outcome.computeShare(outcome.DegradedCounts[name]),
+			Name: name, LastShare: float64(count) / float64(p.WriteCount),
+			DegradedShare: outcome.computeShare(outcome.DegradedCounts[name]),
 		})
 	}
 	slices.SortFunc(costs, func(a, b api.NodeCost) int {

@@ -19,8 +19,8 @@ const (
 	monitorInterval = time.Millisecond
 	// MaxScopeCount bounds the scopes that are followed at one time.
 	MaxScopeCount = 8
-	// idleTimeout exceeds the monitor's memory of a fault. A scope without writes, and a timeout that no lag has come near,
-	// are no longer followed after it.
+	// idleTimeout exceeds the monitor's memory of a fault. A scope without writes, and a timeout that no lag has come
+	// near, are no longer followed after it.
 	idleTimeout = 45 * time.Second
 )
 

@@ -196,7 +196,8 @@ func (s *scopeEstimator) cacheOutcomes(period *Period) {
 	}
 }
 
-// listAwaited returns the nodes of the first step's terms that did not hold for index before pass p, and that lacked it.
+// listAwaited returns the nodes of the first step's terms that did not hold for index before pass p, and that lacked
+// it.
 func (s *scopeEstimator) listAwaited(index uint64, p *pass) (awaited api.NodeSet) {
 	for _, term := range s.steps[0].Rule.Terms {
 		indexes := &p.previousDurable

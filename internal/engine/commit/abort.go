@@ -127,7 +127,8 @@ func (t *Tracker) refuseBlockedReads(record *abortRecord) {
 	})
 }
 
-var errUnresolvedRead = api.Errorf(api.CodeRefused, "a write to this key is unresolved, because a majority of the data nodes is not confirming")
+var errUnresolvedRead = api.Errorf(api.CodeRefused,
+	"a write to this key is unresolved, because a majority of the data nodes is not confirming")
 
 // describeAbort returns the reply to r.aborted[offset].
 func (r *abortRecord) describeAbort(offset int, isTraced bool) *api.Error {
@@ -145,6 +146,7 @@ func (r *abortRecord) describeAbort(offset int, isTraced bool) *api.Error {
 	case isRead || (cause == causeDependency && transaction.Caller.Kind == api.KindWrite):
 		return &api.Error{Code: api.CodeAborted, Message: "the request read a write that was then aborted", Dependent: true}
 	default:
-		return api.Errorf(api.CodeAborted, "the write did not commit under %s %s", transaction.waitQueue.scope.GetFloor(), cause)
+		return api.Errorf(api.CodeAborted, "the write did not commit under %s %s", transaction.waitQueue.scope.GetFloor(),
+			cause)
 	}
 }

@@ -60,7 +60,8 @@ func (t *Tracker) tryAnswer(transaction *Transaction) bool {
 		t.expired = append(t.expired, transaction)
 	default:
 		t.host.CountEvent("receipt_timeout")
-		t.startResponse(transaction).Error = api.Errorf(api.CodeUnknown, "the write at %v has not met %s within the scope's timeout",
+		t.startResponse(transaction).Error = api.Errorf(api.CodeUnknown,
+			"the write at %v has not met %s within the scope's timeout",
 			transaction.Version, l.scope.GetFloor())
 	}
 	return true
@@ -130,7 +131,8 @@ func (t *Tracker) sendReceipt(transaction *Transaction) {
 		transaction.Leader = t.Leader
 	}
 	t.startResponse(transaction).Receipt = api.Receipt{
-		Position: transaction.Version, Rule: step.Rule.Text, ConfirmedBy: transaction.confirmedBy, Results: transaction.Results,
+		Position: transaction.Version, Rule: step.Rule.Text, ConfirmedBy: transaction.confirmedBy,
+		Results:  transaction.Results,
 		Degraded: transaction.metStep > 0, AtRisk: step.Rule.Async, Reason: reason, Leader: transaction.Leader,
 		Replayed: transaction.IsReplayed,
 	}

@@ -37,7 +37,9 @@ type fixture struct {
 
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, host: hosttest.New(), lastIndex: 1}
-	f.state = metadata.State{Epoch: 1, Grants: []metadata.Grant{{Epoch: 1, Rule: scope.NewBaseRule(allNodes), Eligible: allNodes}}}
+	f.state = metadata.State{
+		Epoch: 1, Grants: []metadata.Grant{{Epoch: 1, Rule: scope.NewBaseRule(allNodes), Eligible: allNodes}},
+	}
 	for node := range allNodes.All() {
 		f.state.Members = append(f.state.Members, metadata.Member{ID: node, Group: "a", CaughtUp: true})
 	}

@@ -63,8 +63,8 @@ func (l *waitQueue) requireDecision(write *Transaction) {
 	l.undecided.PushBack(write)
 }
 
-// decideMet logs the decision of the wait queue's writes for which a step holds. It does not wait until they are safe, since
-// the decision follows them in the log.
+// decideMet logs the decision of the wait queue's writes for which a step holds. It does not wait until they are safe,
+// since the decision follows them in the log.
 func (t *Tracker) decideMet(l *waitQueue) {
 	var ruleIndex uint64
 	for i := range l.scope.steps {
@@ -90,7 +90,8 @@ func (t *Tracker) decideMet(l *waitQueue) {
 	}
 }
 
-// releaseDecided lets the wait queue's writes commit whose decisions are durable. metIndex is the result of updateSteps.
+// releaseDecided lets the wait queue's writes commit whose decisions are durable. metIndex is the result of
+// updateSteps.
 func (t *Tracker) releaseDecided(l *waitQueue, metIndex uint64) {
 	safeIndex := t.grants.SafeIndex
 	if !isSafeOnOneNode(l.scope.nodes) {

@@ -132,7 +132,9 @@ func (g *Grants) findEligible(fingerprint uint64, tables []api.TableID) api.Node
 }
 
 // UpdateDesired opens the grants that are needed and closes the others. lastIndex is the last sequenced index.
-func (g *Grants) UpdateDesired(now host.Time, states *replicastate.Tracker, durable *api.NodeIndexes, lastIndex uint64) {
+func (g *Grants) UpdateDesired(
+	now host.Time, states *replicastate.Tracker, durable *api.NodeIndexes, lastIndex uint64,
+) {
 	g.reviewAt = now + grantReviewInterval
 	desired := g.listDesired(now, states, durable)
 	if !desired.contains(g.usable) {
@@ -190,7 +192,9 @@ func (g *Grants) listDesired(now host.Time, states *replicastate.Tracker, durabl
 	for _, need := range g.needs {
 		if eligible := live & need.rule.GetNodes(); len(need.neededAt) > 0 && need.rule.IsMetBy(eligible) {
 			tables := slices.Sorted(maps.Keys(need.neededAt))
-			desired = append(desired, grant{metadata.Grant{Rule: need.rule, Eligible: eligible, Tables: tables}, need.fingerprint})
+			desired = append(desired, grant{
+				metadata.Grant{Rule: need.rule, Eligible: eligible, Tables: tables}, need.fingerprint,
+			})
 		}
 	}
 	return desired

@@ -67,7 +67,10 @@ func NewScope(name string, compiled *scope.Scope, baseRule scope.Rule, state *mo
 	}
 	var offset time.Duration
 	for _, definition := range compiled.Steps {
-		next := step{Step: definition, fingerprint: definition.Rule.Fingerprint(), isWeak: !definition.Rule.Implies(baseRule), startOffset: offset}
+		next := step{
+			Step: definition, fingerprint: definition.Rule.Fingerprint(), isWeak: !definition.Rule.Implies(baseRule),
+			startOffset: offset,
+		}
 		next.dependsOnLeader = definition.Rule.Async || strings.Contains(definition.Rule.Text, "ORIGIN_GROUP")
 		if next.isWeak {
 			s.WeakRules = append(s.WeakRules, next.fingerprint)
@@ -160,7 +163,8 @@ func (s *Scope) findReason(now host.Time, t *Transaction) api.Reason {
 	switch {
 	case t.metStep == 0:
 		return api.ReasonNone
-	case s.forcedReason == api.ReasonNone || (t.admittedStep < t.metStep && now-t.admittedAt >= s.steps[t.metStep].startOffset):
+	case s.forcedReason == api.ReasonNone ||
+		(t.admittedStep < t.metStep && now-t.admittedAt >= s.steps[t.metStep].startOffset):
 		return api.ReasonTimeout
 	default:
 		return s.forcedReason
@@ -180,7 +184,9 @@ func (s *Scope) GetStatus(now host.Time) api.ScopeStatus {
 	for i := range s.steps {
 		for reason, count := range s.steps[i].receiptCounts {
 			if count > 0 {
-				status.Commits = append(status.Commits, api.CommitCount{Rule: s.steps[i].Rule.Text, Reason: api.Reason(reason).String(), Count: count})
+				status.Commits = append(status.Commits, api.CommitCount{
+					Rule: s.steps[i].Rule.Text, Reason: api.Reason(reason).String(), Count: count,
+				})
 			}
 		}
 	}

@@ -80,7 +80,9 @@ func (e unresolvedEntry) isResolved(safeIndex uint64) bool {
 }
 
 // NewTracker returns a Tracker that reads the nodes' progress from durable and applied.
-func NewTracker(h host.Host, grants *Grants, durable, applied *api.NodeIndexes, logAbort func([]uint64) uint64) *Tracker {
+func NewTracker(
+	h host.Host, grants *Grants, durable, applied *api.NodeIndexes, logAbort func([]uint64) uint64,
+) *Tracker {
 	return &Tracker{
 		host: h, grants: grants, durable: durable, applied: applied, logAbort: logAbort,
 		waitQueueTables: fairshare.Accounts{Limit: maxWaitQueueTables, HeadroomDivisor: 1},
@@ -88,8 +90,8 @@ func NewTracker(h host.Host, grants *Grants, durable, applied *api.NodeIndexes, 
 	}
 }
 
-// findWaitQueue may add a wait queue. Tables matter only to a table grant, so a user who has no capacity for them gets the wait queue
-// without tables, whose steps are met at the safe index.
+// findWaitQueue may add a wait queue. Tables matter only to a table grant, so a user who has no capacity for them gets
+// the wait queue without tables, whose steps are met at the safe index.
 func (t *Tracker) findWaitQueue(user string, s *Scope, tables []api.TableID) *waitQueue {
 	if len(s.WeakRules) == 0 {
 		tables = nil
@@ -133,7 +135,9 @@ func (t *Tracker) admit(now host.Time, transaction *Transaction, s *Scope, table
 }
 
 // AddWrite tracks a logged write to tables (ascending). Its dependencies are Pending.
-func (t *Tracker) AddWrite(now host.Time, write *Transaction, s *Scope, tables []api.TableID, grantThreshold time.Duration, dependencies []*Transaction) {
+func (t *Tracker) AddWrite(
+	now host.Time, write *Transaction, s *Scope, tables []api.TableID, grantThreshold time.Duration, dependencies []*Transaction,
+) {
 	l := t.admit(now, write, s, tables)
 	if l.waiting.Len() == 0 {
 		l.stepInForce = s.forcedStep

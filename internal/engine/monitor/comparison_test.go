@@ -32,15 +32,19 @@ var heldOutTraces = map[string]func(*trace){
 	},
 	"sawtooth": func(tr *trace) {
 		start, length, peak := tr.elapsed, tr.drawDuration(2*time.Second, 12*time.Second), tr.drawDuration(25*ms, 200*ms)
-		tr.advanceTime(length, delayFaultyNode(func(elapsed time.Duration) time.Duration { return peak * (elapsed - start) / length }))
+		tr.advanceTime(length, delayFaultyNode(func(elapsed time.Duration) time.Duration {
+			return peak * (elapsed - start) / length
+		}))
 	},
 	"two replicas at random": func(tr *trace) {
 		slowNode := faultyNode - api.NodeID(tr.random.IntN(2))
-		tr.advanceTime(tr.drawDuration(4*time.Second, 10*time.Second), tr.pauseNodes(1<<slowNode, tr.drawDuration(time.Second, 3*time.Second)))
+		tr.advanceTime(tr.drawDuration(4*time.Second, 10*time.Second),
+			tr.pauseNodes(1<<slowNode, tr.drawDuration(time.Second, 3*time.Second)))
 	},
 }
 
-// stallTraces consist mostly of short stalls. A plain threshold has fewer timeouts there, because it has no grace period.
+// stallTraces consist mostly of short stalls. A plain threshold has fewer timeouts there, because it has no grace
+// period.
 var stallTraces = []string{"log-normal stalls of any node", "Pareto outages"}
 
 func TestPoliciesOnHeldOutTraces(t *testing.T) {

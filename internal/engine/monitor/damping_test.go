@@ -24,7 +24,8 @@ var oscillations = map[string]func(*trace){
 	"sine with jitter": func(tr *trace) {
 		start, period := tr.elapsed, tr.drawDuration(2*time.Second, 20*time.Second)
 		tr.advanceTime(period, delayFaultyNode(func(elapsed time.Duration) time.Duration {
-			return strictTimeout - time.Duration(float64(12*ms)*math.Cos(2*math.Pi*float64(elapsed-start)/float64(period))) + tr.drawJitter()
+			return strictTimeout - time.Duration(float64(12*ms)*math.Cos(2*math.Pi*float64(elapsed-start)/float64(period))) +
+				tr.drawJitter()
 		}))
 	},
 	"packet loss": func(tr *trace) {
@@ -79,7 +80,8 @@ func TestOscillatingLagCausesFewTransitions(t *testing.T) {
 			tr.logFigures(t)
 			assert.LessOrEqual(t, transitions.CountPeakPerMinute(tr.eventTimes), 4)
 			assert.LessOrEqual(t, len(tr.events), 10)
-			assert.LessOrEqual(t, transitions.CountPeakPerMinute(tr.getRecording(t).replay(t, PolicyPredictive).listTransitions()), 4)
+			assert.LessOrEqual(t,
+				transitions.CountPeakPerMinute(tr.getRecording(t).replay(t, PolicyPredictive).listTransitions()), 4)
 			assert.Zero(t, tr.state.Step)
 		})
 	}
@@ -128,12 +130,13 @@ func TestClusterBeyondTimeoutCausesFewTransitions(t *testing.T) {
 	tr := newHealthyTrace(t, strictText)
 	for tr.elapsed < time.Minute {
 		slowNode, excess := api.NodeID(tr.random.IntN(nodeCount)), tr.drawDuration(0, 30*ms)
-		tr.advanceTime(tr.drawDuration(20*ms, 100*ms), addCommonLatency(60*ms, func(node api.NodeID, _ time.Duration) time.Duration {
-			if node == slowNode {
-				return excess
-			}
-			return 0
-		}))
+		tr.advanceTime(tr.drawDuration(20*ms, 100*ms),
+			addCommonLatency(60*ms, func(node api.NodeID, _ time.Duration) time.Duration {
+				if node == slowNode {
+					return excess
+				}
+				return 0
+			}))
 	}
 	tr.advanceTime(15*time.Second, addCommonLatency(60*ms, setFaultyLatency(0)))
 	tr.logFigures(t)

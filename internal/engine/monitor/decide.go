@@ -168,7 +168,8 @@ func (m *Monitor) updateReachability(now host.Time, state *ScopeState) {
 		lag = min(lag, m.lags.findForRule(&step.Rule))
 		abortTimeout = abortTimeout + step.Timeout
 	}
-	state.Unreachable = m.replicas.GetEpochAge(now) > stallTimeout && lag > min(abortTimeout, max(abortTimeout/2, stallTimeout))
+	state.Unreachable = m.replicas.GetEpochAge(now) > stallTimeout &&
+		lag > min(abortTimeout, max(abortTimeout/2, stallTimeout))
 	if state.Unreachable {
 		state.Blocking = m.lags.selectAtLeast(floor.Rule.GetNodes(), lag)
 	}

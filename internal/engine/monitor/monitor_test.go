@@ -20,7 +20,8 @@ func TestPausedReplicaDegradesAndRestores(t *testing.T) {
 		assert.Less(t, tr.eventTimes[0]-start-appendInterval, 25*ms)
 		assert.Equal(t, Event{"test", 0, 1, "MAJORITY CLUSTER", api.ReasonMonitor, faultyNode, tr.events[0].Detail, minListedDuration}, tr.events[0])
 		assert.Contains(t, tr.events[0].Detail, "timeout of 20ms")
-		assert.Equal(t, Event{"test", 1, 0, "ALL CLUSTER", api.ReasonMonitor, faultyNode, tr.events[1].Detail, 0}, tr.events[1])
+		assert.Equal(t, Event{"test", 1, 0, "ALL CLUSTER", api.ReasonMonitor, faultyNode, tr.events[1].Detail, 0},
+			tr.events[1])
 		assert.Less(t, tr.eventTimes[1]-start, 12*time.Second)
 		assert.Equal(t, uint64(2), tr.state.TransitionCount)
 	}
@@ -64,7 +65,9 @@ func TestQueueThatDrainsIsNotSkipped(t *testing.T) {
 func TestSteepRampIsSkippedLikeAFailure(t *testing.T) {
 	tr := newHealthyTrace(t, strictText)
 	start := tr.elapsed
-	tr.advanceTime(300*ms, delayFaultyNode(func(elapsed time.Duration) time.Duration { return (elapsed - start) * 40 / 300 }))
+	tr.advanceTime(300*ms, delayFaultyNode(func(elapsed time.Duration) time.Duration {
+		return (elapsed - start) * 40 / 300
+	}))
 	assert.Less(t, tr.timeoutTime, 25*ms)
 	assert.Equal(t, 1, tr.state.Step)
 }
@@ -84,7 +87,9 @@ func TestLoadThatSlowsAllNodesInProportionCausesNoHold(t *testing.T) {
 
 func TestSteadyLatencyUnderTimeoutStaysStrict(t *testing.T) {
 	tr := newHealthyTrace(t, strictText)
-	tr.advanceTime(30*time.Second, delayFaultyNode(func(time.Duration) time.Duration { return tr.drawDuration(13*ms, 17*ms) }))
+	tr.advanceTime(30*time.Second, delayFaultyNode(func(time.Duration) time.Duration {
+		return tr.drawDuration(13*ms, 17*ms)
+	}))
 	assert.Empty(t, tr.events)
 }
 

@@ -42,7 +42,8 @@ func TestRecordedSingleFaultEndsWithinTwoSeconds(t *testing.T) {
 	forEachRecording(t, func(t *testing.T, r recording) {
 		healthy := r.replay(t, PolicyTimeoutOnly).selectSpan(end+2*time.Second, time.Hour)
 		recovered := r.addDelay(delayFaultyNodeBetween(start, end, 50*ms)).replay(t, PolicyPredictive)
-		assert.InDelta(t, healthy.getStrictPercent(), recovered.selectSpan(end+2*time.Second, time.Hour).getStrictPercent(), 1)
+		assert.InDelta(t, healthy.getStrictPercent(), recovered.selectSpan(end+2*time.Second, time.Hour).getStrictPercent(),
+			1)
 	})
 }
 

@@ -102,7 +102,9 @@ func (r recording) addDelay(getDelay latencyModel) recording {
 			result.observations = append(result.observations, observation)
 		}
 	}
-	slices.SortStableFunc(result.observations, func(a, b replicastate.Observation) int { return cmp.Compare(a.Time, b.Time) })
+	slices.SortStableFunc(result.observations, func(a, b replicastate.Observation) int {
+		return cmp.Compare(a.Time, b.Time)
+	})
 	return result
 }
 

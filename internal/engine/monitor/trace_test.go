@@ -71,7 +71,10 @@ func newTrace(t testing.TB, scopeText string) *trace {
 	require.NoError(t, err)
 	monitor := New(Options{}, clockOrigin, replicastate.NewTracker(clockOrigin, nodes))
 	monitor.replicas.Recorder = replicastate.NewRecorder(clockOrigin)
-	return &trace{monitor: monitor, state: monitor.Track("test", compiled), random: rand.New(rand.NewPCG(1, 2)), appendInterval: ms, appendBytes: 40_000}
+	return &trace{
+		monitor: monitor, state: monitor.Track("test", compiled), random: rand.New(rand.NewPCG(1, 2)), appendInterval: ms,
+		appendBytes: 40_000,
+	}
 }
 
 // newHealthyTrace returns a trace that has run for two seconds, beyond stallTimeout.

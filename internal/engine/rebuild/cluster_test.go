@@ -66,8 +66,12 @@ func openPebbleStore(t *testing.T) (*kvstore.Store, error) {
 	return kvstore.Open(t.TempDir(), kvstore.Options{})
 }
 
-func newTestCluster(t *testing.T, seed uint64, openStore func(*testing.T) (*kvstore.Store, error), options Options) *testCluster {
-	c := &testCluster{t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Second, usedConnections: map[host.Channel]bool{}}
+func newTestCluster(
+	t *testing.T, seed uint64, openStore func(*testing.T) (*kvstore.Store, error), options Options,
+) *testCluster {
+	c := &testCluster{
+		t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Second, usedConnections: map[host.Channel]bool{},
+	}
 	c.source = c.addNode(openStore, options)
 	c.target = c.addNode(openStore, options)
 	c.source.applyRows(500)
@@ -121,7 +125,9 @@ func (c *testCluster) runUntilHalfStaged() {
 
 func (c *testCluster) startAttempt(minIndex uint64) *outcome {
 	result := new(outcome)
-	c.target.Start(sourceID, minIndex, func(applied api.Position, err error) { *result = outcome{result.callCount + 1, applied, err} })
+	c.target.Start(sourceID, minIndex, func(applied api.Position, err error) {
+		*result = outcome{result.callCount + 1, applied, err}
+	})
 	require.Zero(c.t, result.callCount)
 	c.t.Cleanup(func() { require.Equal(c.t, 1, result.callCount) })
 	return result
@@ -141,7 +147,9 @@ func (c *testCluster) requireInstalled(result *outcome) {
 func (n *testNode) applyRows(rowCount int) {
 	for range rowCount {
 		index := n.store.GetApplied().Index + 1
-		write := logentry.Write{Table: 1, Key: fmt.Append(nil, index), Value: []byte(strings.Repeat(fmt.Sprint(index*index), 30))}
+		write := logentry.Write{
+			Table: 1, Key: fmt.Append(nil, index), Value: []byte(strings.Repeat(fmt.Sprint(index*index), 30)),
+		}
 		entries := []*logentry.Entry{{Kind: logentry.KindWrite, Writes: []logentry.Write{write}}}
 		frame := logentry.EncodeFrame(logentry.Header{Epoch: 1, FirstIndex: index}, entries, logentry.CompressionNone)
 		require.NoError(n.cluster.t, n.store.Apply([]logentry.Frame{frame}, nil))

@@ -9,7 +9,8 @@ import (
 	"github.com/tervola/quorate/internal/storage"
 )
 
-// holderCount replicas pin the log, so that the loss of one does not waste the copy. More would cost each disk the space.
+// holderCount replicas pin the log, so that the loss of one does not waste the copy. More would cost each disk the
+// space.
 const holderCount = 2
 
 // logHolders is a target's record of the peers that pin their log for it. Holders announce their pins and the target
@@ -43,8 +44,8 @@ func (h *logHolders) getHeldIndex() uint64 {
 	return max(h.log.DurableIndex, h.store.GetApplied().Index)
 }
 
-// renewSilentPins asks the holders that have stopped announcing, because a restart forgets a pin. It gives up each after
-// timeout.
+// renewSilentPins asks the holders that have stopped announcing, because a restart forgets a pin. It gives up each
+// after timeout.
 func (h *logHolders) renewSilentPins(timeout time.Duration) {
 	h.nodes = h.listHeard(timeout)
 	for node := range (h.nodes &^ h.listHeard(2*keepAliveInterval)).All() {

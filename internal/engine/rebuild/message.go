@@ -74,14 +74,18 @@ func setChecksum(payload []byte) []byte {
 
 // decodeMessage returns a message that aliases payload.
 func decodeMessage(payload []byte) (message, error) {
-	if len(payload) < crc32.Size || binary.LittleEndian.Uint32(payload) != crc32.Checksum(payload[crc32.Size:], checksumTable) {
+	if len(payload) < crc32.Size ||
+		binary.LittleEndian.Uint32(payload) != crc32.Checksum(payload[crc32.Size:], checksumTable) {
 		return message{}, errors.New("checksum mismatch")
 	}
 	reader := wire.NewReader(payload[crc32.Size:])
 	if version := reader.Byte(); version != formatVersion {
 		return message{}, fmt.Errorf("format version %d, expected %d", version, formatVersion)
 	}
-	m := message{messageKind(reader.Byte()), reader.Uint(), reader.Uint(), reader.Uint(), int64(reader.Uint()), int64(reader.Uint()), reader.Rest()}
+	m := message{
+		messageKind(reader.Byte()), reader.Uint(), reader.Uint(), reader.Uint(), int64(reader.Uint()), int64(reader.Uint()),
+		reader.Rest(),
+	}
 	if m.kind >= kindCount || m.offset < 0 || m.size < 0 || m.size > maxChunkBytes {
 		reader.Fail()
 	}

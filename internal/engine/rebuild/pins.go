@@ -79,7 +79,8 @@ func (p *logPins) advance() {
 		switch {
 		case p.usableBytes < pin.minUsableBytes:
 			p.host.CountEvent("rebuild_log_released_for_space")
-			p.host.Logger().Warn("released the log of a rebuild to free disk space", "target", target, "usable_bytes", p.usableBytes)
+			p.host.Logger().Warn("released the log of a rebuild to free disk space", "target", target,
+				"usable_bytes", p.usableBytes)
 			pin.minIndex = pin.index + 1
 			p.releasePin(target)
 		case now >= pin.deadline || pin.index < p.log.BaseIndex:

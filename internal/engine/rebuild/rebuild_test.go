@@ -19,7 +19,9 @@ var (
 )
 
 func TestTransferOverFaultyLink(t *testing.T) {
-	for name, openStore := range map[string]func(*testing.T) (*kvstore.Store, error){"memory": openMemoryStore, "pebble": openPebbleStore} {
+	for name, openStore := range map[string]func(*testing.T) (*kvstore.Store, error){
+		"memory": openMemoryStore, "pebble": openPebbleStore,
+	} {
 		t.Run(name, func(t *testing.T) {
 			for seed := range uint64(8) {
 				c := newTestCluster(t, seed, openStore, smallChunks)

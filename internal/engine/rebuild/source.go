@@ -37,8 +37,8 @@ type session struct {
 	releasedOffset   int64
 	isReleasing      bool
 	pendingReadBytes int64
-	// reads holds the unanswered requests of each connection in order. Replies keep that order, because the target takes a reply that
-	// trails a later one for lost, and behind a slow link it would trail for long.
+	// reads holds the unanswered requests of each connection in order. Replies keep that order, because the target takes a
+	// reply that trails a later one for lost, and behind a slow link it would trail for long.
 	reads    [host.RebuildConnectionCount][]*chunkRead
 	deadline host.Time
 }
@@ -219,7 +219,8 @@ func (s *source) expireSessions() {
 			s.endSession(current)
 		case s.usableBytes < current.minUsableBytes:
 			s.host.CountEvent("rebuild_released_for_space")
-			s.host.Logger().Warn("released a checkpoint to free disk space", "target", current.target, "usable_bytes", s.usableBytes)
+			s.host.Logger().Warn("released a checkpoint to free disk space", "target", current.target,
+				"usable_bytes", s.usableBytes)
 			s.endSession(current)
 		}
 	}

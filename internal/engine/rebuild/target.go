@@ -42,7 +42,8 @@ type request struct {
 // attempt fetches one checkpoint. If the source releases that, the next attempt keeps the files that are in both.
 type attempt struct {
 	request
-	// initialMissingBytes were not staged when the window was created. previousMissingBytes is the same count for the attempt before.
+	// initialMissingBytes were not staged when the window was created. previousMissingBytes is the same count for the
+	// attempt before.
 	initialMissingBytes, previousMissingBytes int64
 	// earlierStagedBytes is getStagedBytes of the attempt before.
 	earlierStagedBytes, totalBytes int64
@@ -114,7 +115,9 @@ func (t *target) start(source api.NodeID, minIndex uint64, done func(api.Positio
 		t.callLater(func() { done(api.Position{}, ErrInProgress) })
 		return
 	}
-	t.attempt = &attempt{request: request{source, minIndex, done}, previousMissingBytes: math.MaxInt64, silentSince: t.host.Now()}
+	t.attempt = &attempt{
+		request: request{source, minIndex, done}, previousMissingBytes: math.MaxInt64, silentSince: t.host.Now(),
+	}
 	t.advance()
 }
 
@@ -180,7 +183,8 @@ func (t *target) renewAttempt(released *attempt) {
 		for node := range t.holders.nodes.All() {
 			t.holders.releaseHolder(node)
 		}
-		t.finishAttempt(api.Position{}, errors.New("the source no longer has the checkpoint, or no peer has the log that follows it"))
+		t.finishAttempt(api.Position{},
+			errors.New("the source no longer has the checkpoint, or no peer has the log that follows it"))
 		return
 	}
 	t.host.CountEvent("rebuild_renewed")
@@ -259,14 +263,17 @@ func (t *target) advanceStaging(current *attempt) {
 	case current.window.missingBytes == 0:
 		current.isInstalling = true
 		t.sendKeepAlive(current)
-		t.runStaging(host.QueueApply, func() error { return errors.Join(t.staging.installer.Commit(), t.staging.close()) }, func() {
-			t.host.CountEvent("rebuild_installed")
-			t.installedBytes = current.totalBytes
-			t.finishAttempt(manifest.Applied, nil)
-		})
+		t.runStaging(host.QueueApply, func() error { return errors.Join(t.staging.installer.Commit(), t.staging.close()) },
+			func() {
+				t.host.CountEvent("rebuild_installed")
+				t.installedBytes = current.totalBytes
+				t.finishAttempt(manifest.Applied, nil)
+			})
 	default:
 		if parts := current.window.listReady(); len(parts) > 0 {
-			t.runStaging(host.QueueBulk, func() error { return t.staging.writeParts(parts) }, func() { current.window.markStaged(len(parts)) })
+			t.runStaging(host.QueueBulk, func() error { return t.staging.writeParts(parts) }, func() {
+				current.window.markStaged(len(parts))
+			})
 		}
 	}
 }

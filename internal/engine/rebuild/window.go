@@ -104,7 +104,8 @@ func (w *window) listRequests(now host.Time) (requests []message) {
 		w.probeTime = now + w.probeInterval
 		missing.requestTime, missing.inFlightCount = now, w.countMissing()
 		requests = append(requests, message{
-			kind: kindRead, index: getConnectionIndex(missing.sequence), sequence: missing.sequence, offset: missing.offset, size: missing.size,
+			kind: kindRead, index: getConnectionIndex(missing.sequence), sequence: missing.sequence, offset: missing.offset,
+			size: missing.size,
 		})
 	}
 	for i := range w.chunks {
@@ -138,7 +139,8 @@ func (w *window) addChunk(reply message, now host.Time) {
 	answered := &w.answeredSequences[getConnectionIndex(reply.sequence)]
 	*answered, w.probeTime = max(*answered, reply.sequence), now+w.probeInterval
 	for i := range w.chunks {
-		if missing := &w.chunks[i]; missing.data == nil && missing.offset == reply.offset && missing.size == int64(len(reply.data)) {
+		if missing := &w.chunks[i]; missing.data == nil && missing.offset == reply.offset &&
+			missing.size == int64(len(reply.data)) {
 			missing.data = reply.data
 			w.adaptChunkSize(missing.size, now)
 			if reply.sequence == missing.sequence {

@@ -17,7 +17,8 @@ func (p *Progress) chooseSource(now host.Time, node api.NodeID, directive *Direc
 	if p.needsCatchUpSource(node, lag) {
 		directive.Source = p.chooseCatchUpSource(now, node)
 		// A new leader may not have heard yet of a peer that retains more.
-		directive.NeedsCheckpoint = !p.retainsNextEntry(directive.Source, node) && p.states.GetEpochAge(now) > replicastate.SilenceTimeout
+		directive.NeedsCheckpoint = !p.retainsNextEntry(directive.Source, node) &&
+			p.states.GetEpochAge(now) > replicastate.SilenceTimeout
 	}
 	r.directedSource = directive.Source
 	r.isRedirected = directive.Source != p.state.Leader

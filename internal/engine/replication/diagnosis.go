@@ -38,7 +38,9 @@ func (r *replica) countUnapplied(log *Log) float64 {
 // sampleTransfer keeps two samples, of which the first is at least transferSampleInterval older than the second.
 // A restart discards them, since an outage says nothing about the rate that follows it.
 func (p *Progress) sampleTransfer(now host.Time, r *replica, shouldRestart bool) {
-	sample := transferSample{now, p.log.appendedBytes, int64(r.ReceivedBytes), r.countRemaining(p.log), r.countUnapplied(p.log)}
+	sample := transferSample{
+		now, p.log.appendedBytes, int64(r.ReceivedBytes), r.countRemaining(p.log), r.countUnapplied(p.log),
+	}
 	switch {
 	case shouldRestart:
 		r.samples = [2]transferSample{1: sample}
@@ -68,7 +70,8 @@ func (p *Progress) explainCopy(now host.Time, r *replica) string {
 		return text
 	}
 	rate := copiedBytes / elapsed.Seconds()
-	return fmt.Sprintf("%s at %.1f MB/s, %s", text, rate/1e6, formatTimeLeft((float64(r.CheckpointBytes)-float64(r.StagedBytes))/rate))
+	return fmt.Sprintf("%s at %.1f MB/s, %s", text, rate/1e6,
+		formatTimeLeft((float64(r.CheckpointBytes)-float64(r.StagedBytes))/rate))
 }
 
 func (p *Progress) explainApply(now host.Time, r *replica) string {

@@ -109,8 +109,8 @@ func (c *flowControl) hasCohortCapacity(logRate float64) bool {
 	return c.inFlightBytes < limitBytes
 }
 
-// detectStall lowers the limit to the bytes in flight if none have arrived for replicastate.SilenceTimeout. They may be lost, and
-// whatever followed them would be discarded.
+// detectStall lowers the limit to the bytes in flight if none have arrived for replicastate.SilenceTimeout. They may be
+// lost, and whatever followed them would be discarded.
 func (c *flowControl) detectStall(now host.Time) {
 	if c.inFlight.Len() > 0 && now-max(c.receivedAt, c.inFlight.Front().sentAt) > replicastate.SilenceTimeout {
 		c.limitBytes = max(min(c.limitBytes, c.inFlightBytes), c.minBytes)

@@ -50,8 +50,8 @@ type Follower struct {
 	heardAt, silentAt host.Time
 	// directive is the last one of this session, or one that names state.Source before the first.
 	directive Directive
-	// Directives have arrived without a gap of replicastate.SilenceTimeout from connectedAt until directedAt. At other times the
-	// fault may be this node's, so a silent source is not blamed.
+	// Directives have arrived without a gap of replicastate.SilenceTimeout from connectedAt until directedAt. At other
+	// times the fault may be this node's, so a silent source is not blamed.
 	connectedAt, directedAt host.Time
 	sourceTimeout           time.Duration
 	// silentSource was abandoned in silentSession, and has not been heard since silentSince.
@@ -72,7 +72,9 @@ type Follower struct {
 
 // NewFollower starts following view's leader. The numbers of its sessions start at now, which keeps them
 // above those of any earlier Follower of this process.
-func NewFollower(now host.Time, log *Log, checkpoints CheckpointFetcher, freshness *Freshness, view *metadata.View) *Follower {
+func NewFollower(
+	now host.Time, log *Log, checkpoints CheckpointFetcher, freshness *Freshness, view *metadata.View,
+) *Follower {
 	return &Follower{
 		log: log, checkpoints: checkpoints, freshness: freshness, epoch: view.State.Epoch, leader: view.State.Leader,
 		session: Session{view.Run, uint64(now)}, heardAt: now, effectiveIndex: log.Last.Index, rejoinIndex: math.MaxUint64,

@@ -13,7 +13,9 @@ import (
 func TestFollowerAcceptsNoFrameBeforeTheRevocationsOfItsSource(t *testing.T) {
 	log := &Log{StateVersion: 6, Last: api.Position{Epoch: 1, Index: 4}}
 	follower := &Follower{log: log}
-	message := &Append{NextIndex: 5, Prerequisites: Prerequisites{AccessVersion: 7}, Frames: []logentry.Frame{frameAtIndex5}}
+	message := &Append{
+		NextIndex: 5, Prerequisites: Prerequisites{AccessVersion: 7}, Frames: []logentry.Frame{frameAtIndex5},
+	}
 	follower.HandleAppend(1, Session{}, message)
 	require.EqualValues(t, 4, log.Last.Index)
 	log.StateVersion = 7

@@ -34,7 +34,8 @@ func (f *frameTimes) addFrame(header *logentry.Header) {
 		f.marks = f.marks[:len(f.marks)-1]
 	}
 	f.lastMillis = max(f.lastMillis, header.UnixMillis)
-	if header.UnixMillis == 0 || (len(f.marks) > 0 && f.lastMillis-f.marks[len(f.marks)-1].unixMillis < frameTimeResolution.Milliseconds()) {
+	if header.UnixMillis == 0 ||
+		(len(f.marks) > 0 && f.lastMillis-f.marks[len(f.marks)-1].unixMillis < frameTimeResolution.Milliseconds()) {
 		return
 	}
 	if len(f.marks) == maxFrameTimeCount {
@@ -47,7 +48,8 @@ func (f *frameTimes) coalesceMarks() {
 	kept := f.marks[:1]
 	for i := 1; i < len(f.marks); i++ {
 		// Without mark i, its frames get the time of the last kept one.
-		if mark := f.marks[i]; mark.unixMillis-kept[len(kept)-1].unixMillis > (f.lastMillis-mark.unixMillis)/frameTimeAgeDivisor {
+		if mark := f.marks[i]; mark.unixMillis-kept[len(
+			kept)-1].unixMillis > (f.lastMillis-mark.unixMillis)/frameTimeAgeDivisor {
 			kept = append(kept, mark)
 		}
 	}

@@ -31,8 +31,8 @@ type Log struct {
 	CompleteEpoch uint64
 	// TornEpoch, unless 0, is the earliest epoch from which a discarded last append may have held entries.
 	TornEpoch uint64
-	// LastDictionary is the newest compression dictionary in the node's durable control state. No value in the log needs a later one, so
-	// an offline recovery from this disk alone can decode them all.
+	// LastDictionary is the newest compression dictionary in the node's durable control state. No value in the log needs a
+	// later one, so an offline recovery from this disk alone can decode them all.
 	LastDictionary uint64
 	// StateVersion is the Version of that state. AccessVersion, at most StateVersion, is at or after each revocation of
 	// a user's access that preceded an entry of the log.
@@ -90,9 +90,11 @@ func OpenLog(h host.Host, disk storage.Log, store storage.Store, options Options
 		return nil, fmt.Errorf("load log state: %w", err)
 	}
 	if state.Base.Index > applied.Index {
-		return nil, fmt.Errorf("%w: the store ends at %v but the log starts after %v", storage.ErrLogCorrupt, applied, state.Base)
+		return nil, fmt.Errorf("%w: the store ends at %v but the log starts after %v", storage.ErrLogCorrupt, applied,
+			state.Base)
 	}
-	if len(state.Headers) > 0 && (state.Headers[0].FirstIndex != applied.Index+1 || state.Headers[0].Epoch < applied.Epoch) {
+	if len(state.Headers) > 0 &&
+		(state.Headers[0].FirstIndex != applied.Index+1 || state.Headers[0].Epoch < applied.Epoch) {
 		return nil, fmt.Errorf("%w: the frame that ends at %v does not continue the store, which ends at %v",
 			storage.ErrLogCorrupt, state.Headers[0].Last(), applied)
 	}

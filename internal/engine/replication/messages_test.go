@@ -31,11 +31,14 @@ func encodeAny(message Message) []byte {
 	}
 }
 
-var frameAtIndex5 = logentry.EncodeFrame(logentry.Header{Epoch: 1, FirstIndex: 5}, []*logentry.Entry{{}}, logentry.CompressionNone)
+var frameAtIndex5 = logentry.EncodeFrame(logentry.Header{Epoch: 1, FirstIndex: 5}, []*logentry.Entry{{}},
+	logentry.CompressionNone)
 
 func FuzzDecodeMessage(f *testing.F) {
 	f.Add(encodeAny(Message{Epoch: 1, Append: &Append{NextIndex: 5, Frames: []logentry.Frame{frameAtIndex5}}}))
-	f.Add(encodeAny(Message{Epoch: 1, Session: Session{3, 4}, Confirm: &Confirm{Durable: 9, Source: 2, SentAt: time.Hour}}))
+	f.Add(encodeAny(Message{
+		Epoch: 1, Session: Session{3, 4}, Confirm: &Confirm{Durable: 9, Source: 2, SentAt: time.Hour},
+	}))
 	f.Add(encodeAny(Message{Epoch: 1, Directive: &Directive{Source: 1, FreshAt: time.Hour, FreshIndex: 7}}))
 	f.Add(encodeAny(Message{Session: Session{Run: 3}, AgeQuery: &AgeQuery{SentAt: time.Hour, Applied: 7}}))
 	f.Add(encodeAny(Message{Session: Session{Run: 3}, AgeReply: &AgeReply{SentAt: time.Hour, Age: unknownAge}}))
@@ -59,7 +62,9 @@ func FuzzDecodeMessage(f *testing.F) {
 }
 
 func TestAppendWithGapIsMalformed(t *testing.T) {
-	_, err := DecodeMessage(encodeAny(Message{Epoch: 1, Append: &Append{NextIndex: 4, Frames: []logentry.Frame{frameAtIndex5}}}))
+	_, err := DecodeMessage(encodeAny(Message{
+		Epoch: 1, Append: &Append{NextIndex: 4, Frames: []logentry.Frame{frameAtIndex5}},
+	}))
 	require.Error(t, err)
 }
 

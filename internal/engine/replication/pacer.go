@@ -38,7 +38,8 @@ func (p *catchUpPacer) observeQueue(queueDelay time.Duration) {
 // computeInterval returns the minimum time from sending frames to sending the next ones.
 func (p *catchUpPacer) computeInterval(frames []logentry.Frame, liveRate float64) time.Duration {
 	fullRate := catchUpBaseRate + catchUpRateFactor*liveRate
-	return computePacedInterval(sumFrameBytes(frames), (1-p.catchUpThrottle)*fullRate+p.catchUpThrottle*minCatchUpRateFactor*liveRate, liveRate)
+	return computePacedInterval(sumFrameBytes(frames),
+		(1-p.catchUpThrottle)*fullRate+p.catchUpThrottle*minCatchUpRateFactor*liveRate, liveRate)
 }
 
 func computePacedInterval(byteCount int, rate, liveRate float64) time.Duration {

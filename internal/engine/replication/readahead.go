@@ -9,8 +9,8 @@ import (
 	"github.com/tervola/quorate/internal/storage"
 )
 
-// readAhead holds the next frames of one subscriber's backlog. The log files bypass the page cache, so with one read for
-// each message a busy disk's latency would limit the catch-up, possibly to less than the write rate.
+// readAhead holds the next frames of one subscriber's backlog. The log files bypass the page cache, so with one read
+// for each message a busy disk's latency would limit the catch-up, possibly to less than the write rate.
 type readAhead struct {
 	cache tail
 	// nextIndex follows the last frame that was read.

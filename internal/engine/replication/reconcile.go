@@ -72,7 +72,8 @@ func (l *Log) Reconcile(now host.Time, view *metadata.View) bool {
 	}
 	end := l.FindHistoryEnd(state.History)
 	if end.Index < l.CommitIndex || !state.History.Contains(end) {
-		l.host.Fail(fmt.Errorf("%w: the log ends at %v and is committed up to index %d, but the epoch history lacks that index",
+		l.host.Fail(fmt.Errorf(
+			"%w: the log ends at %v and is committed up to index %d, but the epoch history lacks that index",
 			storage.ErrDiverged, l.Durable, l.CommitIndex))
 		return false
 	}
@@ -102,7 +103,8 @@ func (l *Log) truncate(end api.Position, orphanEpochs []uint64) {
 		return err
 	}, func() {
 		l.host.CountEvent("log_truncated")
-		l.host.Logger().Info("removed entries outside the epoch history", "after", end, "through", l.Durable, "orphan_logs", state.Orphans)
+		l.host.Logger().Info("removed entries outside the epoch history", "after", end, "through", l.Durable,
+			"orphan_logs", state.Orphans)
 		l.Durable = end
 		l.truncation.pending = false
 		l.setOrphans(state.Orphans)

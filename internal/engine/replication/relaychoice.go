@@ -36,8 +36,8 @@ func (r *relayRecord) recordMiss(now host.Time, replica api.NodeID, isTimely boo
 	r.missedAt = now
 }
 
-// selectTimely returns those of nodes whose lag exceeds the median by at most half or hopDelay. In case most of them have
-// failed, it must also be within minBacklogDelay of twice the lowest. There is at least one.
+// selectTimely returns those of nodes whose lag exceeds the median by at most half or hopDelay. In case most of them
+// have failed, it must also be within minBacklogDelay of twice the lowest. There is at least one.
 func (f *fanOut) selectTimely(now host.Time, nodes api.NodeSet) api.NodeSet {
 	states := f.progress.states
 	lags := make([]time.Duration, 0, api.MaxMembers)

@@ -232,7 +232,9 @@ func (s *Sender) readFromDisk(nodes api.NodeSet, lastIndex uint64, maxBytes int,
 }
 
 func (s *Sender) send(now host.Time, target *subscriber, frames []logentry.Frame) {
-	message := Append{NextIndex: target.nextIndex, Frames: frames, Trimmed: len(frames) == 0 && target.nextIndex <= s.log.Base.Index}
+	message := Append{
+		NextIndex: target.nextIndex, Frames: frames, Trimmed: len(frames) == 0 && target.nextIndex <= s.log.Base.Index,
+	}
 	message.IsLast = target.isDraining
 	message.RelayedIndex = target.relayedIndex
 	s.sendAppend(target, &message)

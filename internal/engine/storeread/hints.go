@@ -14,7 +14,9 @@ func ReadHints(store storage.Store, query forward.HintQuery) (*forward.Hints, er
 		if err != nil {
 			return nil, err
 		}
-		hints.Reads[i] = forward.Hint{HintID: read.HintID, VersionOnly: read.Options.VersionOnly || value.OmittedBytes > 0, Value: value}
+		hints.Reads[i] = forward.Hint{
+			HintID: read.HintID, VersionOnly: read.Options.VersionOnly || value.OmittedBytes > 0, Value: value,
+		}
 	}
 	return hints, nil
 }

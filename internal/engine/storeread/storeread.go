@@ -49,7 +49,9 @@ type SnapshotResult struct {
 }
 
 // ReadSnapshot answers a read with api.AtSnapshot. unixMillis is the cluster's time.
-func ReadSnapshot(store storage.Store, table api.TableID, request *api.Request, unixMillis int64) (SnapshotResult, error) {
+func ReadSnapshot(
+	store storage.Store, table api.TableID, request *api.Request, unixMillis int64,
+) (SnapshotResult, error) {
 	snapshot := store.FindSnapshot(request.Snapshot.ID, unixMillis)
 	if snapshot == nil {
 		return newFailure(ErrSnapshotLost), nil

@@ -171,7 +171,9 @@ func (r *Recorder) EndPass(now, deadline host.Time, framedIndex uint64, durable,
 	batch.Observations = list
 }
 
-func (r *Recorder) appendChanges(list []Observation, observation Observation, recorded, current *api.NodeIndexes) []Observation {
+func (r *Recorder) appendChanges(
+	list []Observation, observation Observation, recorded, current *api.NodeIndexes,
+) []Observation {
 	for node, index := range current[:r.slotCount] {
 		if recorded[node] != index {
 			recorded[node] = index

@@ -19,7 +19,8 @@ func (s *Sequencer) resolveScope(r *prefetchedRequest) (*commit.Scope, *api.Erro
 	first := s.writtenTables[0]
 	for _, t := range s.writtenTables[1:] {
 		if t.DefaultScope != first.DefaultScope {
-			return nil, api.Errorf(api.CodeErr, "tables %q and %q have different default scopes; name one with SCOPE", first.Name, t.Name)
+			return nil, api.Errorf(api.CodeErr, "tables %q and %q have different default scopes; name one with SCOPE",
+				first.Name, t.Name)
 		}
 	}
 	return s.Scopes.resolve(catalogUser, first.defaultScope)
@@ -42,7 +43,8 @@ func (s *Sequencer) checkAdmission(writeScope *commit.Scope) *api.Error {
 	if full := writeScope.Monitor.Blocking & s.DiskFullNodes; full != 0 {
 		cause += "; the disk is full on " + s.state.FormatNodes(full)
 	}
-	return api.Errorf(api.CodeRefused, "the floor %s is unreachable: not confirming in time: %s", writeScope.GetFloor(), cause)
+	return api.Errorf(api.CodeRefused, "the floor %s is unreachable: not confirming in time: %s", writeScope.GetFloor(),
+		cause)
 }
 
 // checkCapacity returns the reason to log nothing for a client now, or nil.

@@ -14,7 +14,9 @@ func TestValueForADroppedTableIsNotWrittenToItsSuccessor(t *testing.T) {
 	put := newOperation(api.OpPut, "k", "\xff\x28\xb5\x2f\xfd\x21\x07\x01\x09\x00\x00v")
 	f := newFixture(t)
 	state := *f.sequencer.state
-	state.Tables = []metadata.Table{{ID: 1, Name: "t", DefaultScope: "ALL CLUSTER", Dictionaries: []metadata.Dictionary{{ID: 7}}}}
+	state.Tables = []metadata.Table{
+		{ID: 1, Name: "t", DefaultScope: "ALL CLUSTER", Dictionaries: []metadata.Dictionary{{ID: 7}}},
+	}
 	f.sequencer.SetState(&state, nil)
 	require.Nil(t, f.write(put).Error)
 

@@ -18,7 +18,8 @@ func (s *Sequencer) resolvePosition(r *prefetchedRequest) (uint64, *api.Error) {
 		return 0, api.Errorf(api.CodeLost, "position %v is not in this cluster's history: a restore separates them",
 			position)
 	case position.Epoch == 0 || position.Index == 0 || position.Epoch > s.state.Epoch ||
-		(position.Epoch == s.state.Epoch && (position.Index > s.appender.GetLastIndex() || !s.state.History.Contains(position))):
+		(position.Epoch == s.state.Epoch &&
+			(position.Index > s.appender.GetLastIndex() || !s.state.History.Contains(position))):
 		return 0, api.Errorf(api.CodeErr, "no write has position %v", position)
 	case r.mergedIndex != 0:
 		return r.mergedIndex, nil
@@ -84,10 +85,15 @@ func (s *Sequencer) sequenceAwait(r *prefetchedRequest) *api.Error {
 }
 
 // awaitReceipt answers the current request with a receipt once index meets awaitScope.
-func (s *Sequencer) awaitReceipt(awaitScope *commit.Scope, index uint64, version api.Position, results []int64, original *commit.Transaction) *commit.Transaction {
-	transaction := &commit.Transaction{Caller: s.caller, Index: index, Version: version, Results: results, Leader: s.state.Leader}
+func (s *Sequencer) awaitReceipt(
+	awaitScope *commit.Scope, index uint64, version api.Position, results []int64, original *commit.Transaction,
+) *commit.Transaction {
+	transaction := &commit.Transaction{
+		Caller: s.caller, Index: index, Version: version, Results: results, Leader: s.state.Leader,
+	}
 	for _, start := range s.state.History {
-		if start.Epoch == version.Epoch && (s.state.GetMember(start.Leader) != nil || s.state.RemovedNames[start.Leader] != "") {
+		if start.Epoch == version.Epoch &&
+			(s.state.GetMember(start.Leader) != nil || s.state.RemovedNames[start.Leader] != "") {
 			transaction.Leader = start.Leader
 		}
 	}

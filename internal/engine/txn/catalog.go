@@ -40,7 +40,10 @@ type table struct {
 }
 
 func newCatalog(state *metadata.State, seed hashSeed, getAwaited func(*metadata.Fence) api.NodeSet) *catalog {
-	c := &catalog{byName: map[string]*table{}, logged: &logentry.Catalog{NextTable: state.NextTable}, dictionaryTables: map[uint32]api.TableID{}}
+	c := &catalog{
+		byName: map[string]*table{}, logged: &logentry.Catalog{NextTable: state.NextTable},
+		dictionaryTables: map[uint32]api.TableID{},
+	}
 	c.state = state
 	c.seed = seed
 	c.byID = map[api.TableID]*table{}
@@ -82,7 +85,8 @@ func newCatalog(state *metadata.State, seed hashSeed, getAwaited func(*metadata.
 func describeFence(tableName string, fence *metadata.Fence, awaited string) *api.Error {
 	remedy := "they are being merged"
 	if awaited != "" {
-		remedy = fmt.Sprintf("awaiting %s: bring those nodes back, or give up their writes with 'quorate node declare-lost'", awaited)
+		remedy = fmt.Sprintf("awaiting %s: bring those nodes back, or give up their writes with 'quorate node declare-lost'",
+			awaited)
 	}
 	return api.Errorf(api.CodeRefused, "table %q is fenced, because acknowledged writes after %d:%d may be missing; %s",
 		tableName, fence.Epoch, fence.AfterIndex, remedy)

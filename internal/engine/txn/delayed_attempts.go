@@ -2,12 +2,14 @@ package txn
 
 import "github.com/tervola/quorate/internal/api"
 
-// A gateway that loses its leader answers UNKNOWN, but its batch may still be in the network. The client resends through
-// another gateway and gets REFUSED or ABORTED. If the batch then arrived and committed, that reply would be wrong.
+// A gateway that loses its leader answers UNKNOWN, but its batch may still be in the network. The client resends
+// through another gateway and gets REFUSED or ABORTED. If the batch then arrived and committed, that reply would be
+// wrong.
 //
 // So each batch says what its gateway had heard from this leader when it was sent. A write is logged only if that
-// includes every other attempt under its ID. Otherwise it is deferred, and its gateway sends it again only if the client
-// is still waiting. Nothing here is durable, because a batch is valid in one epoch. See journal/delayed-attempts.md.
+// includes every other attempt under its ID. Otherwise it is deferred, and its gateway sends it again only if the
+// client is still waiting. Nothing here is durable, because a batch is valid in one epoch. See
+// journal/delayed-attempts.md.
 
 // unloggedSlotCount bounds the memory of unloggedAttempts. IDs that share a slot can cost each other one round trip.
 const unloggedSlotCount = 1 << 16

@@ -13,12 +13,12 @@ import (
 	"github.com/tervola/quorate/internal/host"
 )
 
-// A key that the leader lacks in memory is read by the replica that its hash selects. So the cold reads have the disks of
-// all replicas, and each replica caches other keys. See journal/replica-reads.md.
+// A key that the leader lacks in memory is read by the replica that its hash selects. So the cold reads have the disks
+// of all replicas, and each replica caches other keys. See journal/replica-reads.md.
 
 const (
-	// The leader makes a read itself after minHintTimeout plus hintDelayFactor times the replicas' mean delay. A delay that
-	// all have, as behind a busy leader, must not return their reads to it.
+	// The leader makes a read itself after minHintTimeout plus hintDelayFactor times the replicas' mean delay. A delay
+	// that all have, as behind a busy leader, must not return their reads to it.
 	minHintTimeout, maxHintTimeout = 20 * time.Millisecond, 500 * time.Millisecond
 	hintDelayFactor                = 3
 	// hintDelayWindow is about the number of replies in that mean.
@@ -130,7 +130,9 @@ func (q *hintQueries) addReads(r *prefetchedRequest, wait hintWait) {
 			options.MaxValueBytes = min(cmp.Or(options.MaxValueBytes, maxPreparedValueBytes), maxPreparedValueBytes)
 		}
 		id := forward.HintID{Request: q.firstID + uint64(q.waits.Len()), Operation: i}
-		q.unsent[wait.replica] = append(q.unsent[wait.replica], forward.HintRead{HintID: id, Table: r.keys[i].table, Key: name, Options: options})
+		q.unsent[wait.replica] = append(q.unsent[wait.replica], forward.HintRead{
+			HintID: id, Table: r.keys[i].table, Key: name, Options: options,
+		})
 	}
 	q.unsentReplicas = q.unsentReplicas.With(wait.replica)
 	q.waits.PushBack(&wait)

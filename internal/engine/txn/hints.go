@@ -120,7 +120,8 @@ func (s *HintSource) applyRecentHints(r *prefetchedRequest) {
 			continue
 		}
 		if recent := s.getRecentHint(key); recent.table == key.table && bytes.Equal(recent.key, r.Operations[i].Key) {
-			s.applyHint(r, &forward.Hint{HintID: forward.HintID{Operation: i}, VersionOnly: true, Value: recent.value}, recent.applied)
+			s.applyHint(r, &forward.Hint{HintID: forward.HintID{Operation: i}, VersionOnly: true, Value: recent.value},
+				recent.applied)
 		}
 	}
 }

@@ -17,7 +17,8 @@ import (
 
 var (
 	errReusedID = api.Errorf(api.CodeErr,
-		"the request ID was reused: it belongs to a write with other operations; choose a new ID").WithReason(api.ErrorReusedID)
+		"the request ID was reused: it belongs to a write with other operations; choose a new ID").WithReason(
+		api.ErrorReusedID)
 	errCancelled = api.Errorf(api.CodeAborted,
 		"the request ID was cancelled with CANCEL, so no write with it takes effect").WithReason(api.ErrorCancelled)
 	errCancelInDoubt = api.Errorf(api.CodeUnknown,

@@ -93,7 +93,8 @@ func (s *Sequencer) readLostRow(r *prefetchedRequest, table api.TableID, kind by
 	return key.value
 }
 
-// refineOutcome returns response, unless that says that no attempt has taken effect and a list of lost writes has r's ID.
+// refineOutcome returns response, unless that says that no attempt has taken effect and a list of lost writes has r's
+// ID.
 func (s *Sequencer) refineOutcome(r *prefetchedRequest, response *api.Response) *api.Response {
 	withoutEffect := []api.Outcome{api.OutcomeNotFound, api.OutcomeAborted, api.OutcomeConflict}
 	if response.Error != nil || !slices.Contains(withoutEffect, response.Outcome) {

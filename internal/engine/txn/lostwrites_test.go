@@ -11,7 +11,9 @@ import (
 
 func (f *fixture) setLoss(isAcknowledged bool) {
 	state := *f.sequencer.state
-	state.Losses = []metadata.Loss{{Tables: []api.TableID{1}, Gateways: make([]metadata.Gateway, 1), IsAcknowledged: isAcknowledged}}
+	state.Losses = []metadata.Loss{
+		{Tables: []api.TableID{1}, Gateways: make([]metadata.Gateway, 1), IsAcknowledged: isAcknowledged},
+	}
 	f.sequencer.SetState(&state, nil)
 }
 

@@ -46,7 +46,8 @@ func (t *table) checkMinimumRule(requested *commit.Scope) *api.Error {
 		return nil
 	}
 	if rule := requested.FindStepBelow(*t.minimumRule); rule != "" {
-		return api.Errorf(api.CodeRefused, "step %s is below the minimum rule %s of table %q", rule, t.minimumRule.Text, t.Name)
+		return api.Errorf(api.CodeRefused, "step %s is below the minimum rule %s of table %q", rule, t.minimumRule.Text,
+			t.Name)
 	}
 	return nil
 }

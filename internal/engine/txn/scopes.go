@@ -82,7 +82,9 @@ func (s *Scopes) setState(state *metadata.State) {
 		if compiled != nil && compiled.text == definition.Text {
 			delete(previous, definition.Name)
 		} else if parsed, err := scope.Compile(definition.Text, s.topology); err != nil {
-			compiled = &compiledScope{text: definition.Text, err: api.Errorf(api.CodeRefused, "scope %q: %v", definition.Name, err)}
+			compiled = &compiledScope{
+				text: definition.Text, err: api.Errorf(api.CodeRefused, "scope %q: %v", definition.Name, err),
+			}
 		} else {
 			tracked := s.monitor.Track(definition.Name, parsed)
 			compiled = s.newCompiledScope(definition.Name, definition.Text, parsed, tracked)
@@ -132,7 +134,8 @@ func (s *Scopes) List() []*commit.Scope {
 	return append(listTracked(s.named), listTracked(s.inline)...)
 }
 
-// TakeSentScopes returns, in the form of metadata.State.SentScopes, the scopes that writes have named since its last call.
+// TakeSentScopes returns, in the form of metadata.State.SentScopes, the scopes that writes have named since its last
+// call.
 func (s *Scopes) TakeSentScopes() (texts []string) {
 	for _, scopes := range []map[string]*compiledScope{s.named, s.inline} {
 		for _, compiled := range scopes {

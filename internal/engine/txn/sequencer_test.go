@@ -39,7 +39,8 @@ func newFixture(t testing.TB) *fixture {
 	require.NoError(t, err)
 	f := &fixture{t: t, host: hosttest.New(), store: opened, grants: &commit.Grants{StampedIndex: math.MaxUint64}}
 	f.tracker = commit.NewTracker(f.host, f.grants, &f.durable, &f.durable, nil)
-	f.sequencer = NewSequencer(f.host, opened, nil, f, f.tracker, monitor.New(monitor.Options{}, f.host.Time, replicastate.NewTracker(f.host.Time, 1)), 1<<20)
+	f.sequencer = NewSequencer(f.host, opened, nil, f, f.tracker,
+		monitor.New(monitor.Options{}, f.host.Time, replicastate.NewTracker(f.host.Time, 1)), 1<<20)
 	f.sequencer.SetState(&metadata.State{
 		Epoch: 1, NextTable: 2, History: metadata.History{{Epoch: 1, FirstIndex: 1}},
 		Members: []metadata.Member{{Name: "a1", Group: "a", CaughtUp: true}},
@@ -109,7 +110,8 @@ func (f *fixture) applyAll() {
 
 func (f *fixture) applyLog() {
 	applied := f.store.GetApplied().Index
-	frame := logentry.EncodeFrame(logentry.Header{Epoch: 1, FirstIndex: applied + 1}, f.entries[applied:], logentry.CompressionNone)
+	frame := logentry.EncodeFrame(logentry.Header{Epoch: 1, FirstIndex: applied + 1}, f.entries[applied:],
+		logentry.CompressionNone)
 	require.NoError(f.t, f.store.Apply([]logentry.Frame{frame}, nil))
 	f.sequencer.SetApplied(f.host.Time, frame.LastIndex)
 }
@@ -120,7 +122,10 @@ func (f *fixture) evictApplied() {
 }
 
 func newOperation(kind api.OperationKind, key, value string) api.Operation {
-	return api.Operation{Kind: kind, Table: []byte("t"), Key: []byte(key), Value: []byte(value), Delta: 1, Min: math.MinInt64, Max: math.MaxInt64}
+	return api.Operation{
+		Kind: kind, Table: []byte("t"), Key: []byte(key), Value: []byte(value), Delta: 1, Min: math.MinInt64,
+		Max: math.MaxInt64,
+	}
 }
 
 func TestPrefetchSeesWriteAppliedBeforeSequencing(t *testing.T) {
@@ -155,7 +160,9 @@ func TestFailedAddLogsNothing(t *testing.T) {
 
 func TestDuplicateGetsOriginalReceiptBeforeAndAfterApply(t *testing.T) {
 	f := newFixture(t)
-	request := api.Request{ID: api.HashRequestID([]byte("id")), Operations: []api.Operation{newOperation(api.OpAdd, "k", "")}}
+	request := api.Request{
+		ID: api.HashRequestID([]byte("id")), Operations: []api.Operation{newOperation(api.OpAdd, "k", "")},
+	}
 	expected := f.commitBatch(f.prefetch(request)).Receipt
 	require.Equal(t, expected, f.commitBatch(f.prefetch(request)).Receipt)
 	f.applyAll()
@@ -168,7 +175,8 @@ func TestRangePagesMergeUnappliedWrites(t *testing.T) {
 		f.write(newOperation(api.OpPut, key, "0"))
 	}
 	f.applyAll()
-	f.write(newOperation(api.OpPut, "b", "1"), newOperation(api.OpDelete, "c", ""), newOperation(api.OpPut, "e", "1"), newOperation(api.OpPut, "h", "1"))
+	f.write(newOperation(api.OpPut, "b", "1"), newOperation(api.OpDelete, "c", ""), newOperation(api.OpPut, "e", "1"),
+		newOperation(api.OpPut, "h", "1"))
 	for isReverse, expected := range map[bool]string{false: "a0b1e1g0h1", true: "h1g0e1b1a0"} {
 		request, actual := api.Request{Kind: api.KindRange, Table: []byte("t"), Limit: 2, Reverse: isReverse}, ""
 		for hasMore := true; hasMore; {

@@ -34,7 +34,9 @@ func (s *Sequencer) AdvanceSpill(maxBytes int) {
 func (s *Sequencer) DropSpill() {
 	if s.spill != (spill{}) {
 		s.spill = spill{isRunning: true}
-		host.RunChecked(s.host, host.QueueApply, "discard spilled writes", s.store.DropSpill, func() { s.spill.isRunning = false })
+		host.RunChecked(s.host, host.QueueApply, "discard spilled writes", s.store.DropSpill, func() {
+			s.spill.isRunning = false
+		})
 	}
 }
 

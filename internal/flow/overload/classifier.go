@@ -8,7 +8,8 @@ const minBatchCount = 32
 //
 // A closed loop shows its depth at once: in its first requests, in a batch, or in input that has waited to be read.
 // An open loop exceeds that depth one request at a time, whenever a reply is late. A client that waits for each reply
-// never does. Many closed loops that share a connection can pass for an open one, but their backlog does not keep growing.
+// never does. Many closed loops that share a connection can pass for an open one, but their backlog does not keep
+// growing.
 type Classifier struct {
 	IsOpenLoop bool
 	// isSuspect makes any pipeline an open loop.

@@ -77,8 +77,8 @@ type Controller struct {
 	// wasStalled says that Upstream.IsStalled was set since sampledAt.
 	wasStalled bool
 	sampledAt  host.Time
-	// progressAt is the last Advance after a successful write, without a pending one, or without a leader. hasProgress says
-	// that such a write has been answered since.
+	// progressAt is the last Advance after a successful write, without a pending one, or without a leader. hasProgress
+	// says that such a write has been answered since.
 	progressAt  host.Time
 	hasProgress bool
 	// pendingWriteCount counts the writes between TrySubmit and Release.

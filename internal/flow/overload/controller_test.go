@@ -330,7 +330,9 @@ func TestBurstAfterLowLoadIsNotRefusedBelowCapacity(t *testing.T) {
 	// One of ten routers has a tenth of the spare rate, and of 90,000 writes/s.
 	const arrivalCount = 9
 	for _, latency := range []time.Duration{20 * ms, 50 * ms, 100 * ms, 150 * ms, 200 * ms} {
-		q := &queueModel{now: time.Hour, linkDelay: 2 * ms, commitDelay: latency, issuer: Issuer{SpareRate: DefaultSpareRate / 10}}
+		q := &queueModel{
+			now: time.Hour, linkDelay: 2 * ms, commitDelay: latency, issuer: Issuer{SpareRate: DefaultSpareRate / 10},
+		}
 		q.runLoad(ms, 1, capacity)
 		q.runLoad(time.Second, 0, capacity)
 		q.runLoad(10*time.Second, arrivalCount, capacity)
@@ -343,7 +345,9 @@ func TestSheddingEndsWhenTheCapacityReturns(t *testing.T) {
 	const arrivalCount = 10
 	for _, latency := range []time.Duration{10 * ms, 25 * ms, 40 * ms, 80 * ms, 150 * ms} {
 		for _, reducedCapacity := range []int{2, 5, 7} {
-			q := &queueModel{now: time.Hour, linkDelay: 2 * ms, commitDelay: latency, issuer: Issuer{SpareRate: DefaultSpareRate / 10}}
+			q := &queueModel{
+				now: time.Hour, linkDelay: 2 * ms, commitDelay: latency, issuer: Issuer{SpareRate: DefaultSpareRate / 10},
+			}
 			q.runLoad(4*time.Second, arrivalCount, reducedCapacity)
 			assert.True(t, q.controller.IsShedding())
 			q.runLoad(4*time.Second, arrivalCount, reducedCapacity)

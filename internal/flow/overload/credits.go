@@ -30,9 +30,9 @@ const (
 	maxBatchInterval   = 20 * time.Millisecond
 )
 
-// Credits is what the leader allows one gateway. Each user may have in flight what the cluster serves in ServiceTime, at
-// that user's measured rate plus a spare rate. So a window grows while the latency is below ServiceTime, and the rates
-// of users who saturate the cluster converge to the ratio of their spare rates. A Credits is immutable.
+// Credits is what the leader allows one gateway. Each user may have in flight what the cluster serves in ServiceTime,
+// at that user's measured rate plus a spare rate. So a window grows while the latency is below ServiceTime, and the
+// rates of users who saturate the cluster converge to the ratio of their spare rates. A Credits is immutable.
 type Credits struct {
 	ServiceTime time.Duration
 	Users       []UserCredit
@@ -92,8 +92,8 @@ func (r *Recipient) TakeCredits() *Credits {
 	return credits
 }
 
-// Issuer computes a leader's credits. Its one signal is the pressure: the highest of the standing wait for the sequencer
-// and the leader's debts, from 0 to 1. Each tenth of it halves Credits.ServiceTime.
+// Issuer computes a leader's credits. Its one signal is the pressure: the highest of the standing wait for the
+// sequencer and the leader's debts, from 0 to 1. Each tenth of it halves Credits.ServiceTime.
 type Issuer struct {
 	// SpareRate is divided equally between the active users, and each user's part between that user's streams.
 	SpareRate uint64
@@ -112,8 +112,8 @@ func (i *Issuer) ObserveLoopDelay(delay time.Duration) { i.minLoopDelay = min(i.
 // IsDue reports whether to call IssueCredits.
 func (i *Issuer) IsDue(now host.Time) bool { return now >= i.issueAt }
 
-// IssueCredits gives each recipient new credits. debt is the used fraction of the fullest budget at whose end writes are
-// refused or stall. Its first half is no pressure.
+// IssueCredits gives each recipient new credits. debt is the used fraction of the fullest budget at whose end writes
+// are refused or stall. Its first half is no pressure.
 func (i *Issuer) IssueCredits(now host.Time, debt float64, recipients iter.Seq[*Recipient]) {
 	pressure := max(2*debt-1, 0)
 	if i.minLoopDelay != math.MaxInt64 {

@@ -53,8 +53,8 @@ func (q *Queue[R]) HoldRequest(now host.Time, request R) bool {
 	return true
 }
 
-// ReleaseRequests removes each user's requests in order, until one must wait. release starts a request, or refuses it if
-// refusal is set. It must not use q.
+// ReleaseRequests removes each user's requests in order, until one must wait. release starts a request, or refuses it
+// if refusal is set. It must not use q.
 func (q *Queue[R]) ReleaseRequests(now host.Time, release func(request R, refusal *api.Error)) {
 	q.users = slices.DeleteFunc(q.users, func(queue *userQueue[R]) bool {
 		for queue.requests.Len() > 0 {

@@ -68,7 +68,8 @@ func (s *Share) updateWindow(upstream *Upstream) {
 	s.window.Store(int64(credit*cmp.Or(s.shedder.windowScale, 1)+inTransit) + minWindow)
 }
 
-// getRecentRate follows a rise at once. The mean alone would limit a burst after low load, which then looks like overload.
+// getRecentRate follows a rise at once. The mean alone would limit a burst after low load, which then looks like
+// overload.
 func (s *Share) getRecentRate() float64 { return max(s.rate, s.lastRate) }
 
 // getLongBacklog returns what is served in longDelay, and at least a window. It stays within reach of the memory limit.

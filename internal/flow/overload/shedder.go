@@ -34,8 +34,8 @@ type sample struct {
 // isRateRising says that meanRate is no measure of the capacity yet.
 func (s *sample) isRateRising() bool { return s.rate > risingRateFactor*s.meanRate }
 
-// shedder decides whether one user's open loops are refused beyond the window. That begins once their backlog is long and
-// still growing. The backlog of a leader change does not count, nor does that of the longest other stall.
+// shedder decides whether one user's open loops are refused beyond the window. That begins once their backlog is long
+// and still growing. The backlog of a leader change does not count, nor does that of the longest other stall.
 //
 // Replies leave a connection in order, so a refusal takes as long as an admitted request. The shedder therefore seeks
 // the smallest part of the window that keeps the rate.

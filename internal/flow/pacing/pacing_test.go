@@ -9,7 +9,9 @@ import (
 
 func TestIntervalFollowsRoundTripWithinBounds(t *testing.T) {
 	const minimum = 500 * time.Microsecond
-	for roundTrip, expected := range map[time.Duration]time.Duration{0: minimum, 4 * time.Millisecond: time.Millisecond, time.Second: MaxInterval} {
+	for roundTrip, expected := range map[time.Duration]time.Duration{
+		0: minimum, 4 * time.Millisecond: time.Millisecond, time.Second: MaxInterval,
+	} {
 		pacer := Pacer{MinInterval: minimum}
 		pacer.ObserveRoundTrip(time.Hour)
 		require.Equal(t, minimum, pacer.GetInterval(), "after one outlier")

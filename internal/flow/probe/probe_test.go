@@ -35,13 +35,14 @@ func TestFindFasterGateway(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				start := time.Now()
 				detector := Detector{Timing: ClientTiming}
-				index, found := detector.FindFasterGateway(t.Context(), 0, len(test.roundTrips), func(ctx context.Context, index int) error {
-					if test.roundTrips[index] == failing {
-						return errors.New("connection refused")
-					}
-					sleep.For(ctx, max(test.leaderStart-time.Since(start), 0)+test.roundTrips[index])
-					return ctx.Err()
-				})
+				index, found := detector.FindFasterGateway(t.Context(), 0, len(test.roundTrips),
+					func(ctx context.Context, index int) error {
+						if test.roundTrips[index] == failing {
+							return errors.New("connection refused")
+						}
+						sleep.For(ctx, max(test.leaderStart-time.Since(start), 0)+test.roundTrips[index])
+						return ctx.Err()
+					})
 				if !found {
 					index = none
 				}

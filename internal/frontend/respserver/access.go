@@ -19,7 +19,8 @@ import (
 
 var (
 	errNotJoined         = api.NewNoLeaderError("this node has not joined the cluster yet")
-	errConnectionClosing = api.Errorf(api.CodeRefused, "the connection is closing: repeat the command on another one").WithReason(api.ErrorClosing)
+	errConnectionClosing = api.Errorf(api.CodeRefused,
+		"the connection is closing: repeat the command on another one").WithReason(api.ErrorClosing)
 	// A silent resend without an ID would add twice, or conflict with its own first attempt.
 	errMissingID = errors.New("a write with a condition or ADD needs an ID, because client libraries resend silently: " +
 		"add ID <unique request ID>, such as a new UUID, at the end of the command or directly after TXN")
@@ -110,7 +111,9 @@ func (s *Server) Resubmit(ctx context.Context, requests []api.Request) []api.Res
 	var waiters []func() api.Response
 	for i := range requests {
 		s.codec.EncodeRequest(&requests[i])
-		waiters = append(waiters, s.submitCall(ctx, &gateway.Call{Request: requests[i], IsResubmission: true, Session: session}))
+		waiters = append(waiters, s.submitCall(ctx, &gateway.Call{
+			Request: requests[i], IsResubmission: true, Session: session,
+		}))
 	}
 	responses := make([]api.Response, len(requests))
 	for i, waitForResponse := range waiters {

@@ -52,7 +52,8 @@ func RefuseInput(input []byte, reason error) (reply []byte, isHandshake bool) {
 	if err != nil || size == 0 {
 		arguments = nil
 	}
-	reply = appendError(nil, explainRejection(arguments, api.Errorf(api.CodeRefused, "%v", reason).WithReason(api.ErrorClosing)))
+	reply = appendError(nil,
+		explainRejection(arguments, api.Errorf(api.CodeRefused, "%v", reason).WithReason(api.ErrorClosing)))
 	return reply, len(arguments) > 0 && findCommand(arguments[0]).isHandshake
 }
 

@@ -23,7 +23,8 @@ func TestRefusedResendIsUnknown(t *testing.T) {
 	client := dialNode(t, node)
 	refusal := api.Errorf(api.CodeRefused, "overload").WithReason(api.ErrorOverload)
 	failure.Store(refusal)
-	require.Regexp(t, "^-UNKNOWN id=x .*: REFUSED overload \\[reason=overload attempt=REFUSED\\]$", client.runInline("PUT t k v ID x"))
+	require.Regexp(t, "^-UNKNOWN id=x .*: REFUSED overload \\[reason=overload attempt=REFUSED\\]$",
+		client.runInline("PUT t k v ID x"))
 	require.Equal(t, "-REFUSED overload [reason=overload]", client.runInline("PUT t k v"))
 	require.Equal(t, "-REFUSED overload [reason=overload]", client.runInline("OUTCOME x"))
 	for _, definite := range []*api.Error{refusal.MarkAllAttempts(), api.Errorf(api.CodeAborted, "timeout")} {

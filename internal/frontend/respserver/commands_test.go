@@ -26,7 +26,9 @@ func TestReplyFormats(t *testing.T) {
 	node.SetState(metadata.State{
 		Tables: []metadata.Table{{ID: 1, Name: "events"}},
 		Losses: []metadata.Loss{{Epoch: 1, AfterIndex: 5, Tables: []api.TableID{1, 2}}},
-		Fences: []metadata.Fence{{Epoch: 2, AfterIndex: 9, Grants: []metadata.Grant{{Tables: []api.TableID{1}}, {Tables: []api.TableID{1}}}}},
+		Fences: []metadata.Fence{
+			{Epoch: 2, AfterIndex: 9, Grants: []metadata.Grant{{Tables: []api.TableID{1}}, {Tables: []api.TableID{1}}}},
+		},
 	})
 	client := dialNode(t, node)
 	for command, expected := range map[string]string{
@@ -143,7 +145,8 @@ func TestInvalidCommandsNameTheCauseAndKeepTheConnection(t *testing.T) {
 	}
 	value := strings.Repeat("v", api.MaxValueBytes)
 	require.Contains(t, client.runCommand("PUT", "t", "k", value+"v"), "value is too large")
-	require.Contains(t, client.runCommand(strings.Fields("TXN"+strings.Repeat(" PUT t k "+value, 5))...), "transaction is too large")
+	require.Contains(t, client.runCommand(strings.Fields("TXN"+strings.Repeat(" PUT t k "+value, 5))...),
+		"transaction is too large")
 	require.Contains(t, client.runInline("HELLO 4"), "-NOPROTO")
 }
 
@@ -160,7 +163,9 @@ func TestAuthenticationAndRightsApplyToOpenConnections(t *testing.T) {
 	hash, err := auth.HashPassword("secret")
 	require.NoError(t, err)
 	setUser := func(hash, right string) {
-		node.SetState(metadata.State{Users: []metadata.User{{Name: "app", PasswordHash: hash, Rights: map[string]string{"t": right}}}})
+		node.SetState(metadata.State{
+			Users: []metadata.User{{Name: "app", PasswordHash: hash, Rights: map[string]string{"t": right}}},
+		})
 	}
 	setUser(hash, "write")
 	for _, command := range []string{"GET t k", "ADMIN status", "LOSSES", "HELLO 3", "AUTH app wrong"} {

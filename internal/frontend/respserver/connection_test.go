@@ -57,7 +57,8 @@ func TestLongPipelinesAreAnsweredInOrder(t *testing.T) {
 		var expected []string
 		for i := range 5000 {
 			key := fmt.Sprintf("%0*d", i%1000, i)
-			input = resp.AppendCommand(resp.AppendCommand(resp.AppendCommand(input, "GET", "t", key), "ECHO", key), "PUT", "t", key, key)
+			input = resp.AppendCommand(resp.AppendCommand(resp.AppendCommand(input, "GET", "t", key), "ECHO", key), "PUT", "t",
+				key, key)
 			expected = append(expected, "[value "+key+" version 3:1042 in_doubt :0 ttl_ms null]", key, expectedReceipt)
 		}
 		clients := []*testClient{dial(), dial()}

@@ -21,7 +21,8 @@ const (
 	statePollInterval = 2 * time.Millisecond
 )
 
-var errStateLag = api.Errorf(api.CodeRefused, "this node is behind the write leader's control state").WithReason(api.ErrorBehind)
+var errStateLag = api.Errorf(api.CodeRefused, "this node is behind the write leader's control state").WithReason(
+	api.ErrorBehind)
 
 // localOperations change nothing. They must also work on a node that is cut off, or ask the write leader themselves.
 var localOperations = []string{

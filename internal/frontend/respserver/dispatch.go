@@ -197,7 +197,8 @@ func (d *dispatcher) waitForCapacity() {
 		d.prepareToBlock()
 		c.pipeline.waitForWeight(maxPipelineWeight * 3 / 4)
 	}
-	if backlog := c.socket.backlogBytes.Load(); backlog > maxBacklogBytes || (backlog > 0 && c.server.outputBytes.Load() > c.server.getOutputBudget()) {
+	if backlog := c.socket.backlogBytes.Load(); backlog > maxBacklogBytes ||
+		(backlog > 0 && c.server.outputBytes.Load() > c.server.getOutputBudget()) {
 		d.prepareToBlock()
 		c.socket.waitForEmptyBacklog()
 	}

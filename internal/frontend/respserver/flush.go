@@ -96,7 +96,8 @@ func (cmd *command) chargeOutput(size int) bool {
 	return true
 }
 
-// addOutputBytes changes the size of the connection's unsent replies, and reports whether the pool has capacity for them.
+// addOutputBytes changes the size of the connection's unsent replies, and reports whether the pool has capacity for
+// them.
 func (c *connection) addOutputBytes(count int) bool {
 	c.outputMutex.Lock()
 	defer c.outputMutex.Unlock()

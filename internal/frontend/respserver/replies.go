@@ -63,7 +63,9 @@ func (e *replyEncoder) encodeReply(cmd *command) {
 const receiptFieldCount = 9
 
 func (e *replyEncoder) encodeReceiptFields(state *metadata.State, receipt *api.Receipt) {
-	key := receiptKey{state, receipt.ConfirmedBy, receipt.Leader, receipt.Reason, receipt.Degraded, receipt.AtRisk, receipt.Rule}
+	key := receiptKey{
+		state, receipt.ConfirmedBy, receipt.Leader, receipt.Reason, receipt.Degraded, receipt.AtRisk, receipt.Rule,
+	}
 	if key != e.sharedKey {
 		fields := appendTextField(e.sharedFields[:0], "rule", receipt.Rule)
 		fields = appendFlagField(fields, "degraded", receipt.Degraded)

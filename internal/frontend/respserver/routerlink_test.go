@@ -168,7 +168,9 @@ func TestLinkRefusesBatchesBeyondTheLimits(t *testing.T) {
 		// A value of one byte after 1,000 empty blocks, which a RANGE would count as one byte.
 		"padding":        {newStoredWrite("t", []byte(frameStart+"\x20\x01"+strings.Repeat("\x00", 3000)+"\x09\x00\x00v"))},
 		"consumer write": {newStoredWrite(metadata.ConsumerTableName, nil)},
-		"consumer read":  {{Kind: api.KindGet, Table: []byte(metadata.ConsumerTableName), Key: []byte("k"), ReplyByteLimit: 1}},
+		"consumer read": {
+			{Kind: api.KindGet, Table: []byte(metadata.ConsumerTableName), Key: []byte("k"), ReplyByteLimit: 1},
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newLinkFixture(t)
@@ -185,7 +187,9 @@ func TestOnlyAuthorizedWritesTrainADictionary(t *testing.T) {
 	hash, err := auth.HashPassword("secret")
 	require.NoError(t, err)
 	f.SetState(metadata.State{
-		Users:  []metadata.User{{Name: "app", PasswordHash: hash, Rights: map[string]string{"own": "write", "other": "read"}}},
+		Users: []metadata.User{
+			{Name: "app", PasswordHash: hash, Rights: map[string]string{"own": "write", "other": "read"}},
+		},
 		Tables: []metadata.Table{{ID: 1, Name: "other"}, {ID: 2, Name: "own"}},
 	})
 	l, random, codec := f.openLink("r", "AUTH app secret"), rand.New(rand.NewPCG(1, 2)), storedvalue.NewCodec(nil)

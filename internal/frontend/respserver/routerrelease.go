@@ -25,7 +25,8 @@ func parseRouterRelease(arguments [][]byte) (release api.Release, err error) {
 	}
 	release.MaxClusterVersion, err = strconv.Atoi(string(arguments[0]))
 	if err != nil || !releaseVersionPattern.MatchString(release.Version) {
-		return release, fmt.Errorf("the router's protocol version is %.16q and its release %.32q, expected a number and a version such as %s",
+		return release, fmt.Errorf(
+			"the router's protocol version is %.16q and its release %.32q, expected a number and a version such as %s",
 			arguments[0], release.Version, api.GetRelease().Version)
 	}
 	return release, nil
@@ -62,6 +63,8 @@ func (s *Server) ListRouters() []api.RouterRelease {
 	releases.mutex.Lock()
 	routers := slices.Collect(maps.Keys(releases.linkCounts))
 	releases.mutex.Unlock()
-	slices.SortFunc(routers, func(left, right api.RouterRelease) int { return left.MaxClusterVersion - right.MaxClusterVersion })
+	slices.SortFunc(routers, func(left, right api.RouterRelease) int {
+		return left.MaxClusterVersion - right.MaxClusterVersion
+	})
 	return routers[:min(len(routers), maxListedRouterCount)]
 }

@@ -14,9 +14,10 @@ import (
 	"github.com/tervola/quorate/internal/metadata/auth"
 )
 
-// A node checks a router's batch on the link's goroutine, gives it the link's user, and passes it to the leader, which is
-// normally the node itself. The leader checks that user's rights as it does for a node's batch. The fields that remain
-// the router's, such as the fingerprint and the contact, decide only the outcomes of that user's own request IDs.
+// A node checks a router's batch on the link's goroutine, gives it the link's user, and passes it to the leader, which
+// is normally the node itself. The leader checks that user's rights as it does for a node's batch. The fields that
+// remain the router's, such as the fingerprint and the contact, decide only the outcomes of that user's own request
+// IDs.
 
 // decodedRequestBytes and decodedOperationBytes approximate the leader's memory beyond the encoded batch.
 const decodedRequestBytes, decodedOperationBytes = 512, 128

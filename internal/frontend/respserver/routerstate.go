@@ -37,8 +37,8 @@ func (l *routerLink) sendState(state *metadata.State, encodedByUser map[string][
 	l.enqueue(routerlink.KindState, 0, encodedByUser[user])
 }
 
-// selectRouterState returns what a gateway needs of state: the rights of user, the tables that it may read, and as Losses
-// only the reports that are awaited from that user's routers.
+// selectRouterState returns what a gateway needs of state: the rights of user, the tables that it may read, and as
+// Losses only the reports that are awaited from that user's routers.
 func selectRouterState(state *metadata.State, user string) *metadata.State {
 	selected := &metadata.State{
 		Version: state.Version, GrantUpdateCount: state.GrantUpdateCount, Epoch: state.Epoch, Leader: state.Leader,
@@ -46,7 +46,8 @@ func selectRouterState(state *metadata.State, user string) *metadata.State {
 	}
 	for _, member := range state.Members {
 		selected.Members = append(selected.Members, metadata.Member{
-			ID: member.ID, Name: member.Name, Witness: member.Witness, Joining: member.Joining, ClientAddress: member.ClientAddress,
+			ID: member.ID, Name: member.Name, Witness: member.Witness, Joining: member.Joining,
+			ClientAddress: member.ClientAddress,
 		})
 	}
 	for _, reporter := range state.ListReporters() {

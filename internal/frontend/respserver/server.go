@@ -69,7 +69,8 @@ type Config struct {
 	MaxInputAge time.Duration
 	// IsRestart says that an earlier process of this node has served clients.
 	IsRestart bool
-	// OnContactGap runs when unread requests may be older than the remembered IDs. It must end the Context of every client connection.
+	// OnContactGap runs when unread requests may be older than the remembered IDs. It must end the Context of every client
+	// connection.
 	OnContactGap func()
 	// GetArrivalTime returns when the message in Receive reached this process. The default is Host.Now.
 	GetArrivalTime func() host.Time

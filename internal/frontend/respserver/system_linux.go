@@ -59,7 +59,9 @@ func newPollSet() (*pollSet, error) {
 }
 
 func (s *pollSet) addDescriptor(descriptor int) error {
-	return unix.EpollCtl(s.descriptor, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(descriptor)})
+	return unix.EpollCtl(s.descriptor, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{
+		Events: unix.EPOLLIN, Fd: int32(descriptor),
+	})
 }
 
 // wakeDescriptor makes a member ready whenever it is writable too.

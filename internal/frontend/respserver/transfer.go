@@ -68,7 +68,8 @@ func (interruptedError) Error() string   { return "the connection is moving to a
 func (interruptedError) Timeout() bool   { return true }
 func (interruptedError) Temporary() bool { return true }
 
-// ExportConnections is a Shutdown that passes each connection to export instead of closing it. Serve must have returned.
+// ExportConnections is a Shutdown that passes each connection to export instead of closing it. Serve must have
+// returned.
 func (s *Server) ExportConnections(ctx context.Context, export ExportFunc) {
 	r := s.registry
 	r.export.Store(&export)

@@ -191,7 +191,9 @@ func TestParallelQueueRunsUpToItsLimit(t *testing.T) {
 
 func TestFailSilencesTheMachine(t *testing.T) {
 	failures, sentCount := make(chan error, 1), 0
-	loop := newTestLoop(t, Config{Fail: func(err error) { failures <- err }, Send: func(api.NodeID, host.Channel, ...[]byte) { sentCount++ }})
+	loop := newTestLoop(t, Config{
+		Fail: func(err error) { failures <- err }, Send: func(api.NodeID, host.Channel, ...[]byte) { sentCount++ },
+	})
 	loop.Post(func() {
 		loop.Send(0, host.ChannelReplication)
 		loop.Fail(errors.New("fsync failed"))

@@ -179,7 +179,8 @@ func (h *Handler) Handle(ctx context.Context, user, name string, body []byte) ([
 	name = strings.ToLower(name)
 	run := operations[name]
 	if run == nil {
-		return nil, fmt.Errorf("unknown ADMIN operation %.64q: expected one of %s", name, strings.Join(slices.Sorted(maps.Keys(operations)), ", "))
+		return nil, fmt.Errorf("unknown ADMIN operation %.64q: expected one of %s", name,
+			strings.Join(slices.Sorted(maps.Keys(operations)), ", "))
 	}
 	c := &call{Cluster: h.cluster, ctx: ctx, user: user}
 	result, err := run(c, body)

@@ -73,7 +73,9 @@ func (*mockCluster) FetchOldPasswordUses(context.Context, *metadata.Member) map[
 	return nil
 }
 
-func (c *mockCluster) FetchDigest(_ context.Context, member *metadata.Member, _ api.VerifyArgument) (api.ReplicaDigest, error) {
+func (c *mockCluster) FetchDigest(
+	_ context.Context, member *metadata.Member, _ api.VerifyArgument,
+) (api.ReplicaDigest, error) {
 	return c.digests[member.ID], nil
 }
 
@@ -86,11 +88,16 @@ func runOperation[Result any](t *testing.T, cluster *mockCluster, operation, bod
 }
 
 func TestChangesNeedTheAdminRightAndAreLogged(t *testing.T) {
-	cluster := newMockCluster(t, metadata.User{Name: "app", PasswordHash: "hash", Rights: map[string]string{"*": "write", "events": "admin"}})
+	cluster := newMockCluster(t, metadata.User{
+		Name: "app", PasswordHash: "hash", Rights: map[string]string{"*": "write", "events": "admin"},
+	})
 	for _, operation := range []string{
-		api.AdminTableCreate, api.AdminTableAlter, api.AdminTableDrop, api.AdminScopeCreate, api.AdminScopeAlter, api.AdminScopeDrop,
-		api.AdminScopeDegrade, api.AdminScopeRestore, api.AdminUserList, api.AdminUserCreate, api.AdminUserAlter, api.AdminUserDrop,
-		api.AdminNodeAdd, api.AdminNodeRemove, api.AdminDeclareLost, api.AdminSwitchover, api.AdminVerify, api.AdminLossAcknowledge,
+		api.AdminTableCreate, api.AdminTableAlter, api.AdminTableDrop, api.AdminScopeCreate, api.AdminScopeAlter,
+		api.AdminScopeDrop,
+		api.AdminScopeDegrade, api.AdminScopeRestore, api.AdminUserList, api.AdminUserCreate, api.AdminUserAlter,
+		api.AdminUserDrop,
+		api.AdminNodeAdd, api.AdminNodeRemove, api.AdminDeclareLost, api.AdminSwitchover, api.AdminVerify,
+		api.AdminLossAcknowledge,
 		api.AdminUpgradeFinalize,
 	} {
 		_, err := cluster.Handle(t.Context(), "app", operation, nil)
@@ -106,7 +113,8 @@ func TestChangesNeedTheAdminRightAndAreLogged(t *testing.T) {
 
 func TestPasswordIsNeitherLoggedNorReplicated(t *testing.T) {
 	cluster := newMockCluster(t)
-	change := runOperation[api.CatalogChange](t, cluster, "USER.CREATE", `{"name": "root", "password": "secret", "rights": {"*": "ADMIN"}}`)
+	change := runOperation[api.CatalogChange](t, cluster, "USER.CREATE",
+		`{"name": "root", "password": "secret", "rights": {"*": "ADMIN"}}`)
 	assert.False(t, change.LeaderApplied)
 	assert.NotContains(t, cluster.log.String()+cluster.proposals[0].CreateUser.PasswordHash, "secret")
 	assert.Equal(t, map[string]string{"*": "admin"}, cluster.proposals[0].CreateUser.Rights)
@@ -180,8 +188,9 @@ func TestStatusNamesTheNodeThatHadTheOnlyCurrentLog(t *testing.T) {
 func TestVerifyIsIdenticalOnlyIfEveryReplicaAgrees(t *testing.T) {
 	cluster, first := newMockCluster(t), api.ReplicaDigest{State: api.DigestReady, Hash: "01"}
 	for expected, second := range map[string]api.ReplicaDigest{
-		api.VerifyIdentical: first, api.VerifyDifferent: {State: api.DigestReady, Hash: "02"}, api.VerifyIncomplete: {State: api.DigestMissing},
-		api.VerifyCancelled: {State: api.DigestCancelled},
+		api.VerifyIdentical: first, api.VerifyDifferent: {State: api.DigestReady, Hash: "02"},
+		api.VerifyIncomplete: {State: api.DigestMissing},
+		api.VerifyCancelled:  {State: api.DigestCancelled},
 	} {
 		cluster.digests = [2]api.ReplicaDigest{first, second}
 		assert.Equal(t, expected, runOperation[api.Verification](t, cluster, api.AdminVerify, `{"position": "1:5"}`).Result)

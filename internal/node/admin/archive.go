@@ -24,7 +24,9 @@ func (c *call) readArchive(request archive.ReadRequest) ([]byte, error) {
 	appliedIndex := source.Store.GetApplied().Index
 	var position, version api.Response
 	var queries errgroup.Group
-	for kind, response := range map[api.RequestKind]*api.Response{api.KindPosition: &position, api.KindStateVersion: &version} {
+	for kind, response := range map[api.RequestKind]*api.Response{
+		api.KindPosition: &position, api.KindStateVersion: &version,
+	} {
 		queries.Go(func() (err error) {
 			*response, err = c.Execute(c.ctx, &api.Request{Kind: kind})
 			return err

@@ -21,8 +21,11 @@ func (c *call) beginBackup(request backup.BeginRequest) (*backup.Description, er
 	if err != nil {
 		return nil, err
 	}
-	if !c.waitUntil(backupApplyTimeout, 5*time.Millisecond, func() bool { return source.Store.GetApplied().Index >= leader.LastIndex }) {
-		return nil, api.Errorf(api.CodeRefused, "node %s has applied index %d, but a backup needs index %d; retry, or use another node",
+	if !c.waitUntil(backupApplyTimeout, 5*time.Millisecond, func() bool {
+		return source.Store.GetApplied().Index >= leader.LastIndex
+	}) {
+		return nil, api.Errorf(api.CodeRefused,
+			"node %s has applied index %d, but a backup needs index %d; retry, or use another node",
 			c.GetName(), source.Store.GetApplied().Index, leader.LastIndex)
 	}
 	return source.OpenSnapshot(request, func() (*metadata.State, error) {

@@ -45,7 +45,8 @@ func (c *call) alterTable(settings api.TableChange) (api.CatalogChange, error) {
 }
 
 func (c *call) dropTable(table api.NameArgument) (api.CatalogChange, error) {
-	return c.changeTable(api.TableChange{TableSettings: api.TableSettings{Name: table.Name}}, metadata.Command{DropTable: table.Name})
+	return c.changeTable(api.TableChange{TableSettings: api.TableSettings{Name: table.Name}},
+		metadata.Command{DropTable: table.Name})
 }
 
 func (c *call) changeTable(settings api.TableChange, command metadata.Command) (api.CatalogChange, error) {
@@ -84,7 +85,9 @@ type (
 )
 
 func (c *call) createScope(definition scopeTextArgument) (api.CatalogChange, error) {
-	return c.commitCommand(definition.Name, metadata.Command{CreateScope: &metadata.NamedScope{Name: definition.Name, Text: definition.Text}})
+	return c.commitCommand(definition.Name, metadata.Command{
+		CreateScope: &metadata.NamedScope{Name: definition.Name, Text: definition.Text},
+	})
 }
 
 func (c *call) alterScope(change api.ScopeChange) (api.CatalogChange, error) {
@@ -98,7 +101,8 @@ func (c *call) dropScope(named api.NameArgument) (api.CatalogChange, error) {
 
 func (c *call) degradeScope(definition scopeStepArgument) (api.CatalogChange, error) {
 	if step := definition.OperatorStep; step != 0 && step < 2 {
-		return api.CatalogChange{}, fmt.Errorf("step is %d; expected 2 or more, or restore the scope to return to step 1", step)
+		return api.CatalogChange{}, fmt.Errorf("step is %d; expected 2 or more, or restore the scope to return to step 1",
+			step)
 	}
 	override := metadata.NamedScope{Name: definition.Name, OperatorStep: max(definition.OperatorStep-1, 0)}
 	return c.commitCommand(definition.Name, metadata.Command{DegradeScope: &override})

@@ -14,7 +14,9 @@ func TestOutageDependsOnTheNodesThatAreDown(t *testing.T) {
 	for _, name := range []string{"a1", "a2", "b1", "b2", "c1"} {
 		members = append(members, metadata.Member{Name: name, Group: name[:1]})
 	}
-	state, err := metadata.NewState("test", members, []metadata.Table{{Name: "local", DefaultScope: "ALL ORIGIN_GROUP"}}, nil)
+	state, err := metadata.NewState("test", members, []metadata.Table{
+		{Name: "local", DefaultScope: "ALL ORIGIN_GROUP"},
+	}, nil)
 	require.NoError(t, err)
 	state.Leader = state.FindMember("a1").ID
 	selectNodes := func(names []string) (nodes api.NodeSet) {
@@ -29,7 +31,9 @@ func TestOutageDependsOnTheNodesThatAreDown(t *testing.T) {
 	}{
 		"healthy removal":          {removed: "a1"},
 		"removal of a failed node": {down: []string{"b1", "b2"}, removed: "b1"},
-		"replicas that lag":        {behind: []string{"b1", "b2"}, down: []string{"w1"}, removed: "c1", expect: "majority of the data nodes"},
+		"replicas that lag": {
+			behind: []string{"b1", "b2"}, down: []string{"w1"}, removed: "c1", expect: "majority of the data nodes",
+		},
 		"half and the witness":     {down: []string{"b1", "b2"}, removed: "c1", expect: `floor MAJORITY CLUSTER of scope`},
 		"leader in a broken group": {down: []string{"b2"}, leader: "b1", expect: `ALL ORIGIN_GROUP of table "local"`},
 		"successor may be there":   {down: []string{"b2"}, removed: "a1", expect: `ALL ORIGIN_GROUP of table "local"`},

@@ -19,7 +19,8 @@ const (
 	historyFetchTimeout = 2 * time.Second
 	// A status looks at the last maxStatusEventCount records of events, and has a log of maxStatusLogLength.
 	maxStatusEventCount, maxStatusLogLength = 200, 20
-	// minMissCount writes must be able to miss the target for a share to be known within about a third of its distance to 1.
+	// minMissCount writes must be able to miss the target for a share to be known within about a third of its distance to
+	// 1.
 	minMissCount = 10
 )
 
@@ -44,7 +45,8 @@ func (c *call) recordAction(name string, argument []byte, err error) {
 	c.RecordEvent(api.ClusterEvent{Kind: api.EventOperator, Epoch: c.GetState().Epoch, Message: message})
 }
 
-// filterEvents removes the operators' actions, which name users and their rights, unless the caller is an administrator.
+// filterEvents removes the operators' actions, which name users and their rights, unless the caller is an
+// administrator.
 func (c *call) filterEvents(events []api.ClusterEvent) []api.ClusterEvent {
 	if auth.Authorize(c.GetState(), c.user, auth.Admin, auth.AllTables) == nil {
 		return events
@@ -92,7 +94,8 @@ func (c *call) adviseScope(argument api.AdviceArgument) (result api.ScopeAdvice,
 		return result, err
 	}
 	if len(definition.Steps) < 2 {
-		return result, fmt.Errorf("scope %q has no DEGRADE ON, and so no timeout to choose: it is %s", named.Name, definition.Text)
+		return result, fmt.Errorf("scope %q has no DEGRADE ON, and so no timeout to choose: it is %s", named.Name,
+			definition.Text)
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, historyFetchTimeout)
 	defer cancel()
@@ -102,11 +105,13 @@ func (c *call) adviseScope(argument api.AdviceArgument) (result api.ScopeAdvice,
 		result.Warnings = append(result.Warnings, fmt.Sprintf("The newest writes may be missing: %v.", fetchErr))
 	}
 	if targetShare < 1 && float64(result.WriteCount)*(1-targetShare) < minMissCount {
-		result.Warnings = append(result.Warnings, fmt.Sprintf("%d writes are too few to predict this share; it takes at least %.0f.",
-			result.WriteCount, minMissCount/(1-targetShare)))
+		result.Warnings = append(result.Warnings,
+			fmt.Sprintf("%d writes are too few to predict this share; it takes at least %.0f.",
+				result.WriteCount, minMissCount/(1-targetShare)))
 	}
 	if named.OperatorStep > 0 {
-		result.Warnings = append(result.Warnings, "An operator has degraded the scope. The figures apply after `scope restore`.")
+		result.Warnings = append(result.Warnings,
+			"An operator has degraded the scope. The figures apply after `scope restore`.")
 	}
 	return result, err
 }

@@ -83,11 +83,13 @@ func (c *call) switchLeader(node api.NodeChange) (api.Leadership, error) {
 		after, _ = c.fetchLeaderStatus(leaderApplyTimeout)
 		return after.Epoch > before.Epoch
 	}) {
-		return api.Leadership{}, api.Errorf(api.CodeUnknown, "the handover began, but no new leader answered within %v", switchoverTimeout)
+		return api.Leadership{}, api.Errorf(api.CodeUnknown, "the handover began, but no new leader answered within %v",
+			switchoverTimeout)
 	}
 	leadership := getLeadership(&after)
 	if leadership.Leader != node.Name {
-		return leadership, api.Errorf(api.CodeRefused, "node %q was not ready in time, so %s leads epoch %d", node.Name, leadership.Leader, leadership.Epoch)
+		return leadership, api.Errorf(api.CodeRefused, "node %q was not ready in time, so %s leads epoch %d", node.Name,
+			leadership.Leader, leadership.Epoch)
 	}
 	return leadership, nil
 }

@@ -18,12 +18,16 @@ func newPlanner(t *testing.T) *planner {
 	for _, name := range strings.Fields("a1 a2 a3 b1 b2 b3 c1 c2 c3") {
 		members = append(members, metadata.Member{Name: name, Group: name[:1]})
 	}
-	tables := []metadata.Table{{Name: "bookings", MinimumRule: "MAJORITY CLUSTER"}, {Name: "events"}, {Name: "pairs", DefaultScope: "any_two"}}
+	tables := []metadata.Table{
+		{Name: "bookings", MinimumRule: "MAJORITY CLUSTER"}, {Name: "events"}, {Name: "pairs", DefaultScope: "any_two"},
+	}
 	state, err := metadata.NewState("test", members, tables, nil)
 	require.NoError(t, err)
 	state.Epoch, state.Leader = 1, state.FindMember("a1").ID
 	state.History = metadata.History{{Epoch: 1, FirstIndex: 1, Leader: state.Leader}}
-	state.Grants = []metadata.Grant{{Epoch: 1, Rule: scope.NewBaseRule(state.GetReplicas()), Eligible: state.GetReplicas()}}
+	state.Grants = []metadata.Grant{
+		{Epoch: 1, Rule: scope.NewBaseRule(state.GetReplicas()), Eligible: state.GetReplicas()},
+	}
 	return &planner{state: state, leader: &api.LeaderStatus{}}
 }
 
@@ -43,19 +47,43 @@ func TestPlanFollowsTheLiveState(t *testing.T) {
 		prepare      func(*planner)
 		expected     []string
 	}{
-		"one replica":        {down: "c3", expected: []string{"leaders [a1]", "strict degraded MAJORITY CLUSTER", "all refused ALL CLUSTER", "group_strict none", "fences []"}},
-		"the witness":        {down: "w1", expected: []string{"strict none ALL CLUSTER", "all none"}},
-		"an earlier failure": {down: "b", failed: "c1 w1", expected: []string{"leaders []", "async refused ASYNC", "majority of the members"}},
-		"an unused floor":    {down: "a2 a3", expected: []string{"leaders [a1]", "group_strict refused MAJORITY ORIGIN_GROUP"}},
-		"a floor in use":     {down: "a2 a3", prepare: useGroupStrict, expected: []string{"leaders [b1 b2 b3 c1 c2 c3]", "group_strict none", "fences []"}},
-		"the leader":         {down: "a1", expected: []string{"leaders [a2 a3]", "group_strict degraded", "fences []"}},
-		"unequal successors": {down: "a b1", expected: []string{"group_strict degraded MAJORITY ORIGIN_GROUP true", "fences [{pairs ANY 2 CLUSTER rule_in_use}]"}},
-		"a preferred group":  {down: "a1", prepare: func(p *planner) { p.preferred = p.state.SelectGroup("c") }, expected: []string{"leaders [c1 c2 c3]"}},
-		"an operator's step": {down: "w1", prepare: func(p *planner) { p.state.FindScope("strict").OperatorStep = 1 }, expected: []string{"{strict degraded"}},
+		"one replica": {
+			down: "c3", expected: []string{
+				"leaders [a1]", "strict degraded MAJORITY CLUSTER", "all refused ALL CLUSTER", "group_strict none", "fences []",
+			},
+		},
+		"the witness": {down: "w1", expected: []string{"strict none ALL CLUSTER", "all none"}},
+		"an earlier failure": {
+			down: "b", failed: "c1 w1", expected: []string{"leaders []", "async refused ASYNC", "majority of the members"},
+		},
+		"an unused floor": {
+			down: "a2 a3", expected: []string{"leaders [a1]", "group_strict refused MAJORITY ORIGIN_GROUP"},
+		},
+		"a floor in use": {
+			down: "a2 a3", prepare: useGroupStrict, expected: []string{
+				"leaders [b1 b2 b3 c1 c2 c3]", "group_strict none", "fences []",
+			},
+		},
+		"the leader": {down: "a1", expected: []string{"leaders [a2 a3]", "group_strict degraded", "fences []"}},
+		"unequal successors": {
+			down: "a b1", expected: []string{
+				"group_strict degraded MAJORITY ORIGIN_GROUP true", "fences [{pairs ANY 2 CLUSTER rule_in_use}]",
+			},
+		},
+		"a preferred group": {
+			down: "a1", prepare: func(p *planner) { p.preferred = p.state.SelectGroup("c") },
+			expected: []string{"leaders [c1 c2 c3]"},
+		},
+		"an operator's step": {
+			down: "w1", prepare: func(p *planner) { p.state.FindScope("strict").OperatorStep = 1 },
+			expected: []string{"{strict degraded"},
+		},
 		"an open grant and use": {down: "a1", expected: []string{"fences [{pairs ASYNC open_grant} {events ASYNC rule_in_use}]"}, prepare: func(p *planner) {
 			compiled, _ := p.compileScope("async", p.state.Leader)
 			rule := compiled.GetFloor()
-			p.state.Grants = append(p.state.Grants, metadata.Grant{Rule: rule, Eligible: rule.GetNodes(), Tables: []api.TableID{p.state.FindTable("pairs").ID}})
+			p.state.Grants = append(p.state.Grants, metadata.Grant{
+				Rule: rule, Eligible: rule.GetNodes(), Tables: []api.TableID{p.state.FindTable("pairs").ID},
+			})
 			p.leader.Scopes = []api.ScopeStatus{{Name: "async", Commits: []api.CommitCount{{Rule: "ASYNC", Count: 1}}}}
 		}},
 	} {
@@ -68,7 +96,8 @@ func TestPlanFollowsTheLiveState(t *testing.T) {
 			plan := p.computePlan(availability{reachable, reachable & p.state.GetReplicas(), 0}, p.selectNames(t, test.down))
 			require.ElementsMatch(t, strings.Fields(test.failed), plan.Unavailable)
 			for _, expected := range test.expected {
-				require.Contains(t, fmt.Sprintf("leaders %v %s %v fences %v", plan.Leaders, plan.Cause, plan.Scopes, plan.Fences), expected)
+				require.Contains(t, fmt.Sprintf("leaders %v %s %v fences %v", plan.Leaders, plan.Cause, plan.Scopes, plan.Fences),
+					expected)
 			}
 		})
 	}

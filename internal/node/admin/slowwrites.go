@@ -7,7 +7,9 @@ import (
 )
 
 func (c *call) listSlowWrites(struct{}) (api.SlowWrites, error) {
-	writes := slices.DeleteFunc(c.ListSlowRequests(), func(request api.SlowRequest) bool { return request.Kind != "write" })
+	writes := slices.DeleteFunc(c.ListSlowRequests(), func(request api.SlowRequest) bool {
+		return request.Kind != "write"
+	})
 	return api.SlowWrites{Node: c.GetName(), Writes: writes}, nil
 }
 

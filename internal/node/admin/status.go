@@ -25,7 +25,8 @@ func (c *call) getStatus(struct{}) (api.ClusterStatus, error) {
 	nodes, healths := c.describeNodes(state, leader.Replicas)
 	unreachable := findUnreachable(state, nodes)
 	status := api.ClusterStatus{
-		ClusterID: state.ClusterID, AnsweredBy: c.GetName(), Leader: getLeadership(&leader).Leader, Epoch: cmp.Or(leader.Epoch, state.Epoch),
+		ClusterID: state.ClusterID, AnsweredBy: c.GetName(), Leader: getLeadership(&leader).Leader,
+		Epoch:     cmp.Or(leader.Epoch, state.Epoch),
 		LastIndex: leader.LastIndex, SafeIndex: leader.SafeIndex, CommitIndex: leader.CommitIndex,
 		WaitingCount: leader.WaitingCount, AtRiskCount: leader.AtRiskCount,
 		OldestRequestIDAgeSeconds: leader.OldestRequestIDAgeSeconds,
@@ -109,7 +110,8 @@ func (c *call) describeNodes(state *metadata.State, replicas []api.ReplicaStatus
 	var probes sync.WaitGroup
 	for i := range nodes {
 		node := &nodes[i]
-		if index := slices.IndexFunc(replicas, func(replica api.ReplicaStatus) bool { return replica.Name == node.Name }); index >= 0 {
+		if index := slices.IndexFunc(replicas,
+			func(replica api.ReplicaStatus) bool { return replica.Name == node.Name }); index >= 0 {
 			node.ReplicaStatus = replicas[index]
 			continue
 		}
@@ -126,7 +128,9 @@ func (c *call) describeNodes(state *metadata.State, replicas []api.ReplicaStatus
 }
 
 func describeMember(member metadata.Member) api.NodeStatus {
-	node := api.NodeStatus{Group: member.Group, Role: "data", ClientAddress: member.ClientAddress, HTTPAddress: member.HTTPAddress}
+	node := api.NodeStatus{
+		Group: member.Group, Role: "data", ClientAddress: member.ClientAddress, HTTPAddress: member.HTTPAddress,
+	}
 	node.Name = member.Name
 	node.State = "reachable"
 	node.LagUnknown = !member.Witness
@@ -144,7 +148,10 @@ func describeMember(member metadata.Member) api.NodeStatus {
 
 func describeGrants(state *metadata.State, grants []metadata.Grant) []api.GrantStatus {
 	return convertAll(grants, func(grant metadata.Grant) api.GrantStatus {
-		return api.GrantStatus{Epoch: grant.Epoch, Rule: grant.Rule.Text, Eligible: state.ListNodeNames(grant.Eligible), Tables: state.GetTableNames(grant.Tables)}
+		return api.GrantStatus{
+			Epoch: grant.Epoch, Rule: grant.Rule.Text, Eligible: state.ListNodeNames(grant.Eligible),
+			Tables: state.GetTableNames(grant.Tables),
+		}
 	})
 }
 
@@ -156,12 +163,15 @@ func describeFences(state *metadata.State, leader *api.LeaderStatus) []api.Fence
 		}
 		action := "No action is needed: the leader is merging the recovered writes."
 		if awaited != 0 {
-			action = fmt.Sprintf("Restart or reconnect %s: the writes are then merged and nothing is lost. For a node whose disk is "+
-				"permanently lost, run `quorate node declare-lost NODE`, which shows what may be lost.", state.FormatNodes(awaited))
+			action = fmt.Sprintf(
+				"Restart or reconnect %s: the writes are then merged and nothing is lost. For a node whose disk is "+
+					"permanently lost, run `quorate node declare-lost NODE`, which shows what may be lost.",
+				state.FormatNodes(awaited))
 		}
 		if replaced := awaited & fence.Replaced; replaced != 0 {
-			action += fmt.Sprintf(" The present disk of %s does not provably hold the writes: it was empty, damaged or an old image. "+
-				"What it holds is merged before any loss is recorded.", state.FormatNodes(replaced))
+			action += fmt.Sprintf(
+				" The present disk of %s does not provably hold the writes: it was empty, damaged or an old image. "+
+					"What it holds is merged before any loss is recorded.", state.FormatNodes(replaced))
 		}
 		var declareLostAt int64
 		if timeout := state.GetFenceTimeout(&fence); timeout != 0 && fence.StartMicros != 0 && !fence.IsExpired {
@@ -201,13 +211,15 @@ func listWarnings(state *metadata.State, leader *api.LeaderStatus, awaited, unre
 		warnings = append(warnings, fmt.Sprintf("Epoch %d has no write leader yet. %s", state.Epoch, requirement))
 	default:
 		name := state.GetNodeName(state.Leader)
-		warnings = append(warnings, fmt.Sprintf("The last known write leader, %s, did not answer within %v. %s", name, leaderStatusTimeout, requirement))
+		warnings = append(warnings, fmt.Sprintf("The last known write leader, %s, did not answer within %v. %s", name,
+			leaderStatusTimeout, requirement))
 	}
 	for _, grant := range state.Grants {
 		for node := range grant.Eligible.All() {
 			if single := api.NodeSet(0).With(node); grant.IsLogGrant() && grant.Rule.IsMetBy(single) {
-				warnings = append(warnings, fmt.Sprintf("Writes can commit on one disk, that of %s, and a failover must wait for that disk. "+
-					"If it is lost or damaged, keep its files and run `quorate recover`.", state.FormatNodes(single)))
+				warnings = append(warnings,
+					fmt.Sprintf("Writes can commit on one disk, that of %s, and a failover must wait for that disk. "+
+						"If it is lost or damaged, keep its files and run `quorate recover`.", state.FormatNodes(single)))
 			}
 		}
 	}
@@ -217,7 +229,8 @@ func listWarnings(state *metadata.State, leader *api.LeaderStatus, awaited, unre
 		}
 		if replica.SetAsideBytes > 0 {
 			warnings = append(warnings, fmt.Sprintf("Node %s keeps %d bytes of set-aside files. They are in rejected-* in its "+
-				"data directory, with a reason.json; see \"Set-aside files\" in the operations guide.", replica.Name, replica.SetAsideBytes))
+				"data directory, with a reason.json; see \"Set-aside files\" in the operations guide.", replica.Name,
+				replica.SetAsideBytes))
 		}
 	}
 	if state.Departing != "" {

@@ -28,7 +28,8 @@ func DescribeReleaseConflict(releases map[string]api.Release) string {
 	}
 	var conflicts []string
 	for _, version := range slices.Sorted(maps.Keys(namesByVersion)) {
-		conflicts = append(conflicts, fmt.Sprintf("release %.32s on %s", version, strings.Join(namesByVersion[version], ", ")))
+		conflicts = append(conflicts,
+			fmt.Sprintf("release %.32s on %s", version, strings.Join(namesByVersion[version], ", ")))
 	}
 	if len(conflicts) == 0 {
 		return ""
@@ -126,7 +127,8 @@ func (c *call) finalizeUpgrade(argument api.FinalizeArgument) (api.UpgradeStatus
 	case len(listNodeBlockers(&status)) > 0:
 		return status, api.Errorf(api.CodeRefused, "cannot finalize: %s", strings.Join(status.Blockers, "; "))
 	case len(status.Blockers) > 0 && !argument.Confirm:
-		return status, api.Errorf(api.CodeRefused, "cannot finalize: %s. Upgrade the routers, or confirm with --yes to disconnect them",
+		return status, api.Errorf(api.CodeRefused,
+			"cannot finalize: %s. Upgrade the routers, or confirm with --yes to disconnect them",
 			strings.Join(status.Blockers, "; "))
 	}
 	next := status.ClusterVersion + 1

@@ -41,12 +41,21 @@ func TestFinalizationNeedsEveryNodeAndRouterUpgraded(t *testing.T) {
 		expectedError           string
 		raisesVersion           bool
 	}{
-		"no upgrade":           {map[string]admin.Health{"a1": current, "a2": current}, "", api.UpgradeFinalized, "", false},
-		"old node":             {map[string]admin.Health{"a1": current, "a2": next}, `{"confirm": true}`, api.UpgradeInProgress, "node a1 runs release 0.3.0", false},
-		"stopped node":         {map[string]admin.Health{"a1": next}, `{"confirm": true}`, api.UpgradeInProgress, "node a2 does not answer", false},
-		"old router":           {map[string]admin.Health{"a1": next, "a2": withOldRouter}, "", api.UpgradeInProgress, "a router at 192.0.2.7", false},
-		"old router confirmed": {map[string]admin.Health{"a1": next, "a2": withOldRouter}, `{"confirm": true}`, api.UpgradeInProgress, "", true},
-		"all upgraded":         {map[string]admin.Health{"a1": next, "a2": next}, "", api.UpgradeReady, "", true},
+		"no upgrade": {map[string]admin.Health{"a1": current, "a2": current}, "", api.UpgradeFinalized, "", false},
+		"old node": {
+			map[string]admin.Health{"a1": current, "a2": next}, `{"confirm": true}`, api.UpgradeInProgress,
+			"node a1 runs release 0.3.0", false,
+		},
+		"stopped node": {
+			map[string]admin.Health{"a1": next}, `{"confirm": true}`, api.UpgradeInProgress, "node a2 does not answer", false,
+		},
+		"old router": {
+			map[string]admin.Health{"a1": next, "a2": withOldRouter}, "", api.UpgradeInProgress, "a router at 192.0.2.7", false,
+		},
+		"old router confirmed": {
+			map[string]admin.Health{"a1": next, "a2": withOldRouter}, `{"confirm": true}`, api.UpgradeInProgress, "", true,
+		},
+		"all upgraded": {map[string]admin.Health{"a1": next, "a2": next}, "", api.UpgradeReady, "", true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster := &upgradingCluster{newMockCluster(t), test.healths, map[string]api.Release{"a2": api.TestRelease}}
@@ -77,13 +86,18 @@ func TestFinalizationNeedsEveryNodeAndRouterUpgraded(t *testing.T) {
 
 func TestOnlyAnAdministratorSeesTheRoutersAddresses(t *testing.T) {
 	const address = "192.0.2.7"
-	health := admin.Health{Release: api.TestRelease, Routers: []api.RouterRelease{{Address: address, Release: api.GetRelease()}}}
+	health := admin.Health{
+		Release: api.TestRelease, Routers: []api.RouterRelease{{Address: address, Release: api.GetRelease()}},
+	}
 	cluster := &upgradingCluster{newMockCluster(t), map[string]admin.Health{"a1": health, "a2": health}, nil}
 	cluster.state.Users = []metadata.User{
-		{Name: "operator", Rights: map[string]string{"*": "admin"}}, {Name: "service", Rights: map[string]string{"*": "write"}},
+		{Name: "operator", Rights: map[string]string{"*": "admin"}}, {
+			Name: "service", Rights: map[string]string{"*": "write"},
+		},
 	}
 	for user, seesAddress := range map[string]bool{"operator": true, "service": false} {
-		encoded, err := admin.New(cluster, slog.New(slog.DiscardHandler)).Handle(t.Context(), user, api.AdminUpgradeStatus, nil)
+		encoded, err := admin.New(cluster, slog.New(slog.DiscardHandler)).Handle(t.Context(), user, api.AdminUpgradeStatus,
+			nil)
 		require.NoError(t, err)
 		assert.Contains(t, string(encoded), "a router at")
 		assert.Equal(t, seesAddress, strings.Contains(string(encoded), address), user)

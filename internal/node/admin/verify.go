@@ -23,7 +23,9 @@ func (c *call) verifyReplicas(argument api.VerifyArgument) (api.Verification, er
 		}
 		argument.Position = response.Receipt.Position
 	}
-	replicas := slices.DeleteFunc(slices.Clone(c.GetState().Members), func(member metadata.Member) bool { return member.Witness })
+	replicas := slices.DeleteFunc(slices.Clone(c.GetState().Members), func(member metadata.Member) bool {
+		return member.Witness
+	})
 	digests := make([]api.ReplicaDigest, len(replicas))
 	var fetches sync.WaitGroup
 	for i := range replicas {

@@ -35,7 +35,8 @@ func TestDefaultsAndEquivalentSpellings(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "127.0.0.1:7400", expected.Nodes[0].ClientAddress)
 	require.Equal(t, engine.DefaultOptions(), expected.Tuning.GetEngineOptions())
-	respelled, err := config.Parse([]byte("\ufeff" + strings.NewReplacer("\n", "\r\n\r\n", "name", "NAME", "node", "Node").Replace(oneNode)))
+	respelled, err := config.Parse(
+		[]byte("\ufeff" + strings.NewReplacer("\n", "\r\n\r\n", "name", "NAME", "node", "Node").Replace(oneNode)))
 	require.NoError(t, err)
 	require.Equal(t, expected, respelled)
 	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(oneNode)
@@ -89,7 +90,9 @@ func TestErrorsNameTheCause(t *testing.T) {
 
 func TestSettingsOverrideTuning(t *testing.T) {
 	tuning, expected := config.NewDefaultTuning(), engine.DefaultOptions()
-	require.NoError(t, tuning.ApplySettings([]string{"relay=true", "log_retention=10MB", "batch_interval=2ms", "compression=ZSTD", "monitor_policy=timeout"}))
+	require.NoError(t, tuning.ApplySettings([]string{
+		"relay=true", "log_retention=10MB", "batch_interval=2ms", "compression=ZSTD", "monitor_policy=timeout",
+	}))
 	expected.Replication.SeparatesGroups = true
 	expected.Replication.RetainBytes = 10_000_000
 	expected.BatchInterval = 2 * time.Millisecond
@@ -99,7 +102,8 @@ func TestSettingsOverrideTuning(t *testing.T) {
 	require.Equal(t, expected, tuning.GetEngineOptions())
 	require.NoError(t, tuning.ApplySettings([]string{"fan_out=stripe"}))
 	require.Equal(t, replication.FanOutStripe, tuning.GetEngineOptions().Replication.FanOut)
-	require.ErrorContains(t, tuning.ApplySettings([]string{"fan_out=tree"}), "expected one of auto, direct, rotate, stripe")
+	require.ErrorContains(t, tuning.ApplySettings([]string{"fan_out=tree"}),
+		"expected one of auto, direct, rotate, stripe")
 	require.ErrorContains(t, tuning.ApplySettings([]string{"relay"}), "expected KEY=VALUE")
 	require.ErrorContains(t, tuning.ApplySettings([]string{"relay=yes"}), `invalid setting "relay=yes"`)
 }

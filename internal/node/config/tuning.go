@@ -54,8 +54,9 @@ var compressionNames = []string{"none", "s2", "zstd"}
 func NewDefaultTuning() Tuning {
 	options := engine.DefaultOptions()
 	return Tuning{
-		GCHeadroom: 256 << 20, LogRetention: ByteSize(options.Replication.RetainBytes), MaxUnreplicated: ByteSize(options.MaxUnreplicatedBytes),
-		BatchInterval: Duration{options.BatchInterval}, Compression: compressionNames[options.Compression],
+		GCHeadroom: 256 << 20, LogRetention: ByteSize(options.Replication.RetainBytes),
+		MaxUnreplicated: ByteSize(options.MaxUnreplicatedBytes),
+		BatchInterval:   Duration{options.BatchInterval}, Compression: compressionNames[options.Compression],
 		Lease: Duration{control.Options{}.WithDefaults().Lease}, RequestIDRetention: Duration{api.RequestIDRetention},
 		RequestIDMemory: api.RequestIDMemoryBytes, AutoHandover: true,
 	}

@@ -49,7 +49,9 @@ func newModelCluster() *modelCluster {
 		Epoch: 2, Tables: []metadata.Table{{ID: 1, Name: "t"}, {ID: 2, Name: string(lostTable)}},
 		Losses: []metadata.Loss{{Epoch: 1, AfterIndex: afterIndex, Tables: []api.TableID{1}, IsListed: true}},
 	}
-	return &modelCluster{state: state, rows: map[string]modelRow{}, last: api.Position{Epoch: 1}, beforeResubmit: func() {}}
+	return &modelCluster{
+		state: state, rows: map[string]modelRow{}, last: api.Position{Epoch: 1}, beforeResubmit: func() {},
+	}
 }
 
 func (c *modelCluster) GetState() *metadata.State { return c.state }

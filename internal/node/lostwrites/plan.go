@@ -11,9 +11,9 @@ import (
 )
 
 // A key is newer than a lost write if its row or its tombstone has a later version, unless that version is the
-// resubmission of an earlier lost write. A put or a delete of a newer key skips the whole transaction. An ADD applies to
-// a newer counter, within its bounds, and that counter stays newer. Every other written key gets a guard: a condition
-// that it is still as it was read.
+// resubmission of an earlier lost write. A put or a delete of a newer key skips the whole transaction. An ADD applies
+// to a newer counter, within its bounds, and that counter stays newer. Every other written key gets a guard: a
+// condition that it is still as it was read.
 
 type writePlan struct {
 	operations []api.Operation

@@ -98,7 +98,8 @@ func describeFailure(write *storedWrite, err error) *api.Error {
 	if !isReply {
 		cause = api.Errorf(api.CodeUnknown, "%v", err) // The write may have been sent before its context ended.
 	}
-	return api.Errorf(cause.Code, "the resubmission has stopped at %v, and is safe to repeat: %s", write.position, cause.Message).
+	return api.Errorf(cause.Code, "the resubmission has stopped at %v, and is safe to repeat: %s", write.position,
+		cause.Message).
 		WithReason(cause.Reason)
 }
 

@@ -17,7 +17,8 @@ const scanRowCount = 2000
 
 var (
 	errInvalidRecord = errors.New("its record is invalid")
-	errMissingRecord = errors.New("AWAIT, OUTCOME or CANCEL has acknowledged it, but no gateway has reported its operations")
+	errMissingRecord = errors.New(
+		"AWAIT, OUTCOME or CANCEL has acknowledged it, but no gateway has reported its operations")
 )
 
 // Reader reads through the write leader without checking rights.
@@ -106,8 +107,8 @@ func (t *table) parseCursor(cursor string) (firstIndex uint64, err error) {
 	return firstIndex, nil
 }
 
-// scanWrites calls visit once for each write from cursor on. Once visit has returned false, it stops at the next index, and
-// returns its cursor. An incomplete record is left out: its gateway's report has not ended.
+// scanWrites calls visit once for each write from cursor on. Once visit has returned false, it stops at the next index,
+// and returns its cursor. An incomplete record is left out: its gateway's report has not ended.
 func (t *table) scanWrites(cursor string, visit func(*storedWrite) bool) (next string, err error) {
 	firstIndex, err := t.parseCursor(cursor)
 	if err != nil {

@@ -78,7 +78,8 @@ func Decide(findings *Findings) Plan {
 		expected = info.Extent
 	}
 	held, isWhole := measureLog(log, plan.Log)
-	// The inspection takes a newest segment without a readable header for the spare. The stamp may show that it was the tail.
+	// The inspection takes a newest segment without a readable header for the spare. The stamp may show that it was the
+	// tail.
 	isWhole = isWhole && held.CheckCovers(expected) == nil
 	if !isWhole {
 		plan.Unmerged = EpochRange{First: plan.Log.Applied.Epoch, Last: math.MaxUint64}

@@ -7,7 +7,8 @@ import (
 	"github.com/tervola/quorate/internal/frontend/respserver"
 )
 
-// Version numbers the format of the messages. A new field needs no new version if a process may ignore it, and do without it.
+// Version numbers the format of the messages. A new field needs no new version if a process may ignore it, and do
+// without it.
 const Version = 1
 
 // Offer accompanies the listeners for successors, for clients and, if HTTPAddress is set, for HTTP.

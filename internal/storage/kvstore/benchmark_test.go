@@ -25,19 +25,22 @@ import (
 )
 
 var (
-	preloadCount  = flag.Int("preload", 1_000_000, "rows that BenchmarkStore loads before it measures")
-	writeCount    = flag.Int("writes", 4_000_000, "writes that BenchmarkStore measures")
-	groupSize     = flag.Int("group", 200, "entries per Apply call in BenchmarkStore")
-	writeRate     = flag.Int("rate", 0, "writes per second in BenchmarkStore; 0 is unlimited")
-	readPeriod    = flag.Int("read-period", 0, "BenchmarkStore makes the leader's reads for one Apply call in this many; 0 is never")
-	usesRawValues = flag.Bool("raw-values", false, "BenchmarkStore writes JSON, instead of values that a gateway has compressed")
+	preloadCount = flag.Int("preload", 1_000_000, "rows that BenchmarkStore loads before it measures")
+	writeCount   = flag.Int("writes", 4_000_000, "writes that BenchmarkStore measures")
+	groupSize    = flag.Int("group", 200, "entries per Apply call in BenchmarkStore")
+	writeRate    = flag.Int("rate", 0, "writes per second in BenchmarkStore; 0 is unlimited")
+	readPeriod   = flag.Int("read-period", 0,
+		"BenchmarkStore makes the leader's reads for one Apply call in this many; 0 is never")
+	usesRawValues = flag.Bool("raw-values", false,
+		"BenchmarkStore writes JSON, instead of values that a gateway has compressed")
 	cacheMiB      = flag.Int64("cache-mib", 0, "size of each of the caches in BenchmarkStore; 0 is the default")
 	bufferMiB     = flag.Int64("buffer-mib", 0, "size of the write buffer in BenchmarkStore; 0 is the default")
 	rangeInterval = flag.Duration("range-interval", 0, "pause between BenchmarkStore's ranges; 0 is no ranges")
 	usesLongKeys  = flag.Bool("long-keys", false, "BenchmarkStore's keys have 128 random bits instead of 64")
 	coldShare     = flag.Float64("cold-share", 0, "fraction of BenchmarkStore's keys that is uniform over all bookings")
 	eventTTL      = flag.Duration("ttl", 0, "TTL of BenchmarkStore's events, which no leader deletes; 0 is none")
-	isRecovering  = flag.Bool("recovery", false, "BenchmarkStore also measures reopening, a checkpoint, a digest and ranges")
+	isRecovering  = flag.Bool("recovery", false,
+		"BenchmarkStore also measures reopening, a checkpoint, a digest and ranges")
 )
 
 func readClock(b *testing.B, clock int32) time.Duration {
@@ -87,7 +90,9 @@ func (r *benchmarkRun) generateBundles(
 }
 
 // applyWorkload applies entryCount entries, while another goroutine makes the leader's reads.
-func (r *benchmarkRun) applyWorkload(b *testing.B, s *Store, w *workload, entryCount int, generateEntry func() *logentry.Entry) {
+func (r *benchmarkRun) applyWorkload(
+	b *testing.B, s *Store, w *workload, entryCount int, generateEntry func() *logentry.Entry,
+) {
 	bundles, readBundles := make(chan []applyGroup, 2), make(chan []applyGroup)
 	go r.generateBundles(b, bundles, w, entryCount, generateEntry)
 	var reader sync.WaitGroup
@@ -288,7 +293,8 @@ func measureRecovery(b *testing.B, directory string) {
 	checkpoint, err := s.CreateCheckpoint(1)
 	require.NoError(b, err)
 	manifest := checkpoint.GetManifest()
-	_, err = io.CopyBuffer(struct{ io.Writer }{io.Discard}, io.NewSectionReader(checkpoint, 0, manifest.GetSize()), make([]byte, 256<<10))
+	_, err = io.CopyBuffer(struct{ io.Writer }{io.Discard}, io.NewSectionReader(checkpoint, 0, manifest.GetSize()),
+		make([]byte, 256<<10))
 	require.NoError(b, err)
 	b.ReportMetric(float64(manifest.GetSize())/1e6/time.Since(startTime).Seconds(), "checkpoint-MB/s")
 	b.ReportMetric(float64(len(manifest.Files)), "files")

@@ -68,7 +68,9 @@ func (w *writeBuffer) drainGeneration(full, next *generation) error {
 func (w *writeBuffer) updatePartitions(drained drainedBatch) {
 	keyCount := len(drained.records)
 	targetCount := keyCount*(w.generationBytes/partitionsPerBuffer)/drained.maxBytes + 1
-	w.partitions.balancePartitions(keyCount, targetCount, func(index int) []byte { return drained.source.getKey(drained.records[index]) })
+	w.partitions.balancePartitions(keyCount, targetCount, func(index int) []byte {
+		return drained.source.getKey(drained.records[index])
+	})
 }
 
 func (w *writeBuffer) waitForDrain() error {

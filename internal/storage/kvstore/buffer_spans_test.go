@@ -55,7 +55,9 @@ func TestMaskedScanOfEverySpan(t *testing.T) {
 		first, second := span{lower: encodeKey(1), upper: encodeKey(4)}, span{lower: encodeKey(2), upper: encodeKey(3)}
 		for bounds := range (keyCount + 1) * (keyCount + 1) {
 			keys := span{lower: encodeKey(bounds / (keyCount + 1)), upper: encodeKey(bounds % (keyCount + 1))}
-			expected := slices.DeleteFunc([]byte{0, 4, 5}, func(number byte) bool { return !keys.contains(encodeKey(int(number))) })
+			expected := slices.DeleteFunc([]byte{0, 4, 5}, func(number byte) bool {
+				return !keys.contains(encodeKey(int(number)))
+			})
 			for _, order := range []direction{ascending, descending} {
 				actual := []byte{}
 				require.NoError(t, maskedScanner{maskedScanner{base, first}, second}.scan(keys, order, func(_, value []byte) error {

@@ -47,12 +47,13 @@ func (r *transcript) recordReads(source reader) {
 	for range 10 {
 		r.recordGet(source)
 	}
-	require.NoError(r.t, source.scan(span{lower: r.pickKey(), upper: r.pickKey()}, r.random.IntN(2) == 0, func(key, value []byte) error {
-		if r.random.IntN(30) == 0 {
-			return errStopScan
-		}
-		return r.recordPair(key, value)
-	}))
+	require.NoError(r.t, source.scan(span{lower: r.pickKey(), upper: r.pickKey()}, r.random.IntN(2) == 0,
+		func(key, value []byte) error {
+			if r.random.IntN(30) == 0 {
+				return errStopScan
+			}
+			return r.recordPair(key, value)
+		}))
 }
 
 func (r *transcript) buildBatch(changes batch) error {
@@ -168,7 +169,8 @@ func TestRowsSurviveBlobRewriteCrashAndCheckpoint(t *testing.T) {
 		require.True(t, time.Now().Before(deadline), "no blob file was rewritten")
 		logged := loggedEntry{Entry: newWriteEntry(), position: api.Position{Epoch: 1, Index: source.GetApplied().Index + 1}}
 		for _, number := range random.Perm(keyCount)[:200] {
-			logged.Writes = append(logged.Writes, newPut(1, formatRowKey(uint64(number)), formatRowValue(random.Uint64(), 10+random.IntN(500))))
+			logged.Writes = append(logged.Writes,
+				newPut(1, formatRowKey(uint64(number)), formatRowValue(random.Uint64(), 10+random.IntN(500))))
 		}
 		expected.applyEntry(logged)
 		require.NoError(t, applyEntries(source.Store, 0, logged.Entry))

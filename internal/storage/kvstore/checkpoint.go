@@ -72,8 +72,8 @@ func (s *Store) readCheckpointPosition(directory string) (api.Position, error) {
 	return state.applied, errors.Join(err, source.close())
 }
 
-// compareLifetimes puts first the files that a compaction will replace soonest, because the checkpoint keeps their space
-// until they are copied: tables before blob files, and the newest of each first.
+// compareLifetimes puts first the files that a compaction will replace soonest, because the checkpoint keeps their
+// space until they are copied: tables before blob files, and the newest of each first.
 func compareLifetimes(firstName, secondName string) int {
 	// tableExtension sorts after blobExtension.
 	return cmp.Or(cmp.Compare(filepath.Ext(secondName), filepath.Ext(firstName)),

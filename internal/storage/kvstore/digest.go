@@ -22,7 +22,8 @@ const maxDigestCount = 8
 const digestProgressBytes = 64 << 10
 
 // ErrNoDigest reports an applied position without a digest.
-var ErrNoDigest = errors.New("no digest at this position: the node has since restarted, been rebuilt or computed newer digests")
+var ErrNoDigest = errors.New(
+	"no digest at this position: the node has since restarted, been rebuilt or computed newer digests")
 
 // ErrDigestCancelled reports a digest that CancelDigests ended.
 var ErrDigestCancelled = errors.New("the digest was cancelled")

@@ -167,7 +167,9 @@ func TestDamagedBlobFileIsDetectedBeforeRewrite(t *testing.T) {
 			require.NoError(t, err)
 			// The first row stays. Each call fails once the damage is found.
 			for count := uint64(1); count <= deletedCount && err == nil; count++ {
-				err = applyEntries(s, 0, newWriteEntry(logentry.Write{Table: 1, Key: []byte(formatRowKey(count + 1)), Delete: true}))
+				err = applyEntries(s, 0, newWriteEntry(logentry.Write{
+					Table: 1, Key: []byte(formatRowKey(count + 1)), Delete: true,
+				}))
 				if err == nil && count%deletesPerFlush == 0 {
 					err = compactAll()
 				}

@@ -70,8 +70,12 @@ func decodeExpiryTime(expiryKey []byte) int64 {
 // ScanExpired returns up to limit keys of table with 0 < ExpiresAt <= unixMillis, in order of expiry time.
 // cursor is nil or the next of an earlier call for table; a key that is later written with an expiry time
 // before the cursor is found only from nil.
-func (s *Store) ScanExpired(table api.TableID, cursor []byte, unixMillis int64, limit int) (expired []storage.ExpiredKey, next []byte, err error) {
-	keys := span{lower: encodeTableKey(prefixExpiry, table, cursor), upper: encodeExpiryKey(table, uint64(max(unixMillis, 0))+1, nil)}
+func (s *Store) ScanExpired(
+	table api.TableID, cursor []byte, unixMillis int64, limit int,
+) (expired []storage.ExpiredKey, next []byte, err error) {
+	keys := span{
+		lower: encodeTableKey(prefixExpiry, table, cursor), upper: encodeExpiryKey(table, uint64(max(unixMillis, 0))+1, nil),
+	}
 	next = bytes.Clone(cursor)
 	for hasMore := true; hasMore && len(expired) < limit; {
 		pageLimit := min(limit-len(expired), expiryPageKeyCount)

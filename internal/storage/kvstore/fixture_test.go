@@ -98,7 +98,8 @@ func applyEntries(s *Store, unixMillis int64, entries ...*logentry.Entry) error 
 func applyRows(s *Store, rowCount, valueBytes int) error {
 	for range rowCount {
 		index := s.GetApplied().Index + 1
-		if err := applyEntries(s, 0, newWriteEntry(newPut(1, formatRowKey(index), formatRowValue(index, valueBytes)))); err != nil {
+		if err := applyEntries(s, 0,
+			newWriteEntry(newPut(1, formatRowKey(index), formatRowValue(index, valueBytes)))); err != nil {
 			return err
 		}
 	}
@@ -151,7 +152,8 @@ func stageCheckpoint(t *testing.T, target *Store, manifest storage.Manifest, str
 	installer, err := target.BeginInstall(manifest)
 	require.NoError(t, err)
 	for _, missing := range installer.ListMissing() {
-		_, err = installer.Write(stream[min(int(missing.Offset), len(stream)):min(int(missing.Offset+missing.Size), len(stream))])
+		_, err = installer.Write(stream[min(int(missing.Offset), len(stream)):min(int(missing.Offset+missing.Size),
+			len(stream))])
 		require.NoError(t, err)
 	}
 	return installer

@@ -159,7 +159,8 @@ func (i *installer) Commit() error {
 	}
 	if err != nil {
 		// The cause is not wrapped: damage to the staged files is not damage to this store.
-		return errors.Join(errors.New("staged checkpoint is invalid: "+err.Error()), root.remove(stagingIdentityName, stagingName))
+		return errors.Join(errors.New("staged checkpoint is invalid: "+err.Error()),
+			root.remove(stagingIdentityName, stagingName))
 	}
 	if err := i.store.replaceDatabase(); err != nil {
 		return fmt.Errorf("%w: install checkpoint at %v: %w", storage.ErrCorrupt, applied, err)

@@ -42,9 +42,11 @@ func TestStagedFileIsKeptOnlyIfItIsEqual(t *testing.T) {
 		"same checkpoint": {func(m *storage.Manifest) { m.ID = 1 }, nil},
 		"next checkpoint": {func(*storage.Manifest) {}, []storage.ByteRange{{Offset: 3, Size: 4}}},
 		"other source":    {func(m *storage.Manifest) { m.Source++ }, []storage.ByteRange{{Size: 7}}},
-		"other time":      {func(m *storage.Manifest) { m.Files[0].ModifiedUnixNanos++ }, []storage.ByteRange{{Size: 1}, {Offset: 3, Size: 4}}},
-		"other size":      {func(m *storage.Manifest) { m.Files[1].Size++ }, []storage.ByteRange{{Offset: 1, Size: 7}}},
-		"removed file":    {func(m *storage.Manifest) { m.Files = m.Files[1:2] }, nil},
+		"other time": {
+			func(m *storage.Manifest) { m.Files[0].ModifiedUnixNanos++ }, []storage.ByteRange{{Size: 1}, {Offset: 3, Size: 4}},
+		},
+		"other size":   {func(m *storage.Manifest) { m.Files[1].Size++ }, []storage.ByteRange{{Offset: 1, Size: 7}}},
+		"removed file": {func(m *storage.Manifest) { m.Files = m.Files[1:2] }, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			target := newPebbleFixture(t)
@@ -66,7 +68,9 @@ func TestStagedFileIsKeptOnlyIfItIsEqual(t *testing.T) {
 
 func TestBeginInstallRefusesInvalidManifest(t *testing.T) {
 	s := newPebbleFixture(t)
-	for _, name := range []string{"", ".", "..", "../data", "/data", "a/b", `a\b`, "a\x00", "a\n", partialName, strings.Repeat("a", 200)} {
+	for _, name := range []string{
+		"", ".", "..", "../data", "/data", "a/b", `a\b`, "a\x00", "a\n", partialName, strings.Repeat("a", 200),
+	} {
 		_, err := s.BeginInstall(storage.Manifest{Files: []storage.CheckpointFile{{Name: name}}})
 		require.ErrorContains(t, err, "invalid checkpoint file name", name)
 	}
@@ -156,7 +160,8 @@ func TestCrashAtEveryStepOfInstall(t *testing.T) {
 	require.NoError(t, target.Flush())
 	isRecording.Store(true)
 	require.NoError(t, stageCheckpoint(t, target, manifest, stream).Commit())
-	require.EqualValues(t, newRowCount, openFixture(&fixture{t: t, fs: fs.CrashClone(vfs.CrashCloneCfg{})}).GetApplied().Index)
+	require.EqualValues(t, newRowCount,
+		openFixture(&fixture{t: t, fs: fs.CrashClone(vfs.CrashCloneCfg{})}).GetApplied().Index)
 	require.NoError(t, target.Close())
 
 	resumedCount := 0

@@ -223,7 +223,8 @@ func (a *applier) supersedeIntents(rowKey []byte, version api.Position) {
 func (a *applier) applyResumed(resumed *logentry.Entry, index uint64) error {
 	open := a.store.intents.byIndex[resumed.Version.Index]
 	if open == nil {
-		return fmt.Errorf("%w: entry %d resumes the write at %v, which has no intent", storage.ErrCorrupt, index, resumed.Version)
+		return fmt.Errorf("%w: entry %d resumes the write at %v, which has no intent", storage.ErrCorrupt, index,
+			resumed.Version)
 	}
 	open.outcome.Store(intentCommitted)
 	a.closeIntent(resumed.Version.Index)

@@ -68,7 +68,9 @@ func (s *leasedSnapshot) GetTableStatus(table api.TableID) storage.TableStatus {
 }
 
 // Get implements storage.Snapshot.
-func (s *leasedSnapshot) Get(table api.TableID, key []byte, options storedvalue.ReadOptions) (value storedvalue.Value, err error) {
+func (s *leasedSnapshot) Get(
+	table api.TableID, key []byte, options storedvalue.ReadOptions,
+) (value storedvalue.Value, err error) {
 	err = s.useRows(func(rows *resolvedRows) error {
 		return rows.get(encodeTableKey(prefixRow, table, key), func(row []byte) (err error) {
 			value, err = copyRow(row, options)

@@ -25,7 +25,8 @@ type leasedSnapshots struct {
 }
 
 func expiresEarlier(left, right *leasedSnapshot) bool {
-	return cmp.Or(cmp.Compare(left.expiresAt, right.expiresAt), cmp.Compare(left.id.Position.Index, right.id.Position.Index)) < 0
+	return cmp.Or(cmp.Compare(left.expiresAt, right.expiresAt),
+		cmp.Compare(left.id.Position.Index, right.id.Position.Index)) < 0
 }
 
 // reset requires that the store has released all its snapshots.

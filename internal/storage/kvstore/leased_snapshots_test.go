@@ -22,7 +22,9 @@ func (f *fixture) getNextPosition() api.Position {
 
 func (f *fixture) applyLease(id api.SnapshotID, unixMillis, expiresAt int64) {
 	logged := &logentry.Snapshots{Leases: []logentry.SnapshotLease{{ID: id, ExpiresAt: expiresAt}}}
-	require.NoError(f.t, applyEntries(f.Store, unixMillis, &logentry.Entry{Kind: logentry.KindSnapshot, Snapshots: logged}))
+	require.NoError(f.t, applyEntries(f.Store, unixMillis, &logentry.Entry{
+		Kind: logentry.KindSnapshot, Snapshots: logged,
+	}))
 }
 
 func (f *fixture) takeSnapshot(unixMillis, expiresAt int64) api.SnapshotID {

@@ -95,7 +95,9 @@ func (s *Store) readMarker(key []byte, decode func(*wire.Reader)) error {
 // ListSuperseded returns, for the applied logentry.KindMerged entry at index, the ascending offsets in
 // its Writes of the writes that had no effect. The change feed omits them.
 func (s *Store) ListSuperseded(index uint64) (offsets []uint32, err error) {
-	err = s.readMarker(encodeIndexKey(prefixSuperseded, index), func(reader *wire.Reader) { offsets = wire.ReadList[uint32](reader) })
+	err = s.readMarker(encodeIndexKey(prefixSuperseded, index), func(reader *wire.Reader) {
+		offsets = wire.ReadList[uint32](reader)
+	})
 	return offsets, err
 }
 
@@ -118,7 +120,9 @@ func (s *Store) GetLastMerged(epoch uint64) (index uint64, err error) {
 
 // ListAborted implements storage.Store.
 func (s *Store) ListAborted(firstIndex, lastIndex uint64) (indexes []uint64, err error) {
-	keys := span{lower: encodeIndexKey(prefixAborted, firstIndex), upper: getSuccessor(encodeIndexKey(prefixAborted, lastIndex))}
+	keys := span{
+		lower: encodeIndexKey(prefixAborted, firstIndex), upper: getSuccessor(encodeIndexKey(prefixAborted, lastIndex)),
+	}
 	err = s.useDatabase(func() error {
 		return s.database.scan(keys, ascending, func(key, _ []byte) error {
 			indexes = append(indexes, decodeIndex(key))

@@ -74,7 +74,9 @@ func (m *model) applyEntry(logged loggedEntry) {
 		case isMerged && (m.merged[version] != index || !m.rows[key].Version.Less(version) || m.isDropped(write.Table)):
 			m.superseded[index] = append(m.superseded[index], uint32(i))
 		default:
-			m.rows[key] = storedvalue.Value{Found: !write.Delete, Version: version, ExpiresAt: write.ExpiresAt, Data: write.Value}
+			m.rows[key] = storedvalue.Value{
+				Found: !write.Delete, Version: version, ExpiresAt: write.ExpiresAt, Data: write.Value,
+			}
 		}
 	}
 	maps.DeleteFunc(m.rows, func(key modelKey, value storedvalue.Value) bool {
@@ -92,8 +94,11 @@ func (m *model) getValue(key modelKey) storedvalue.Value {
 // listRows ignores query.Limit.
 func (m *model) listRows(query storage.RangeQuery) (rows []api.Row) {
 	for key, value := range m.rows {
-		if value.Found && key.table == query.Table && key.key >= string(query.Start) && (len(query.End) == 0 || key.key < string(query.End)) {
-			rows = append(rows, api.Row{Key: []byte(key.key), Value: value.Data, Version: value.Version, ExpiresAt: value.ExpiresAt})
+		if value.Found && key.table == query.Table && key.key >= string(query.Start) &&
+			(len(query.End) == 0 || key.key < string(query.End)) {
+			rows = append(rows, api.Row{
+				Key: []byte(key.key), Value: value.Data, Version: value.Version, ExpiresAt: value.ExpiresAt,
+			})
 		}
 	}
 	slices.SortFunc(rows, func(a, b api.Row) int { return slices.Compare(a.Key, b.Key) })

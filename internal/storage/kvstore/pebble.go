@@ -223,8 +223,9 @@ func (p *pebbleDatabase) getMetrics() Metrics {
 	// Pebble v2.1.7 starts Local.LiveSize at 0 when it opens a database.
 	metrics.BlobFiles.Local.LiveSize = metrics.BlobFiles.LiveSize
 	return Metrics{
-		DiskBytes: metrics.DiskSpaceUsage(), WrittenBytes: p.fs.writtenBytes.Load(), CompactionDebtBytes: metrics.Compact.EstimatedDebt,
-		ReadAmplification: metrics.ReadAmp(), WriteStallCount: p.stallCount.Load(),
+		DiskBytes: metrics.DiskSpaceUsage(), WrittenBytes: p.fs.writtenBytes.Load(),
+		CompactionDebtBytes: metrics.Compact.EstimatedDebt,
+		ReadAmplification:   metrics.ReadAmp(), WriteStallCount: p.stallCount.Load(),
 	}
 }
 

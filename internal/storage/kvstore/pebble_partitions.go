@@ -8,10 +8,10 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// A compaction takes every file that overlaps its input. Pebble's own split keys move with each flush, so with random keys
-// one compaction takes all of L0 and the base level, and no other can run. Files that end at the same keys in every flush
-// and level form partitions that compact in parallel, each with a part of the temporary space. The keys are not stored,
-// and affect no result. See journal/store-steady-state.md.
+// A compaction takes every file that overlaps its input. Pebble's own split keys move with each flush, so with random
+// keys one compaction takes all of L0 and the base level, and no other can run. Files that end at the same keys in
+// every flush and level form partitions that compact in parallel, each with a part of the temporary space. The keys are
+// not stored, and affect no result. See journal/store-steady-state.md.
 
 // partitionsPerBuffer is the number of partitions in the flush of a full write buffer.
 const partitionsPerBuffer = 8
@@ -52,8 +52,8 @@ func (p *partitioner) balancePartitions(keyCount, targetCount int, getKey func(i
 	p.splitKeys.Store(&splitKeys)
 }
 
-// findPartitionEnd implements pebble.SpanPolicyFunc. The rows always start a partition: request records expire together,
-// so files that hold no rows are deleted without a rewrite.
+// findPartitionEnd implements pebble.SpanPolicyFunc. The rows always start a partition: request records expire
+// together, so files that hold no rows are deleted without a rewrite.
 func (p *partitioner) findPartitionEnd(startKey []byte) (policy pebble.SpanPolicy, endKey []byte, err error) {
 	if firstRowKey := []byte{prefixRow}; bytes.Compare(startKey, firstRowKey) < 0 {
 		return policy, firstRowKey, nil

@@ -22,7 +22,8 @@ type pressures struct {
 	admission float64
 }
 
-// maxL0FlushCount is the content of L0, in flushes, at which the admission pressure is 1. Pebble stalls at 100 sublevels.
+// maxL0FlushCount is the content of L0, in flushes, at which the admission pressure is 1. Pebble stalls at 100
+// sublevels.
 const maxL0FlushCount = 80
 
 var fullPressures = pressures{flush: 1, compaction: 1, removal: 1}
@@ -41,7 +42,8 @@ func computePressures(metrics *pebble.Metrics, bufferedBytes uint64, writeBuffer
 		// Writes stall once two generations have filled during one flush, which takes at least 1.5 buffers.
 		flush: scaleBetween(countBuffers(bufferedBytes), 0.5, 1),
 		compaction: max(
-			scaleBetween(float64(metrics.Levels[0].Sublevels), 14, 28), scaleBetween(garbageRatio, targetGarbageRatio, 1.5*targetGarbageRatio)),
+			scaleBetween(float64(metrics.Levels[0].Sublevels), 14, 28), scaleBetween(garbageRatio, targetGarbageRatio,
+				1.5*targetGarbageRatio)),
 		removal: scaleBetween(countBuffers(metrics.Table.ObsoleteSize+blobs.ObsoleteSize), 8, 32),
 	}
 	for level := 1; level < len(metrics.Levels)-1; level++ {
@@ -50,8 +52,8 @@ func computePressures(metrics *pebble.Metrics, bufferedBytes uint64, writeBuffer
 	return result
 }
 
-// computeAdmissionPressure counts L0 also by its size, because compactions within L0 reduce only its sublevels. The debt
-// of a lower level reaches L0, whose compactions Pebble then postpones.
+// computeAdmissionPressure counts L0 also by its size, because compactions within L0 reduce only its sublevels. The
+// debt of a lower level reaches L0, whose compactions Pebble then postpones.
 //
 // The disk's part is about 0.5 when usableBytes, the free space above a node's reserve, equals what background work has
 // yet to free. Slower writes would not help a disk that is full of live data: the reserve handles that.
@@ -60,7 +62,8 @@ func computeAdmissionPressure(metrics *pebble.Metrics, usableBytes uint64, write
 	flushCount := max(float64(top.Sublevels), float64(top.AggregateSize())/float64(writeBufferBytes))
 	excessGarbageBytes := max(float64(blobs.ValueSize)-float64(blobs.ReferencedValueSize)/(1-targetGarbageRatio), 0)
 	reclaimableBytes := excessGarbageBytes + float64(metrics.Table.ObsoleteSize+blobs.ObsoleteSize)
-	return max(flushCount/maxL0FlushCount, reclaimableBytes/(reclaimableBytes+float64(usableBytes)+float64(writeBufferBytes)))
+	return max(flushCount/maxL0FlushCount,
+		reclaimableBytes/(reclaimableBytes+float64(usableBytes)+float64(writeBufferBytes)))
 }
 
 // measurePressures reads Pebble's metrics and the free space.

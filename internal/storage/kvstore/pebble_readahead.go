@@ -7,9 +7,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// Pebble turns the kernel's readahead off, and detects sequential reads in each iterator's blob readers instead. In v2.1.7
-// an iterator has five of them. So a compaction or a scan that merges more blob files loses that state after nearly every
-// value, and waits for the disk at each block. This file keeps the state with the open file.
+// Pebble turns the kernel's readahead off, and detects sequential reads in each iterator's blob readers instead. In
+// v2.1.7 an iterator has five of them. So a compaction or a scan that merges more blob files loses that state after
+// nearly every value, and waits for the disk at each block. This file keeps the state with the open file.
 
 const (
 	// minSequentialReadCount keeps point reads of adjacent blocks from starting a readahead.

@@ -49,7 +49,8 @@ func TestOpenDoesNotWaitForCompaction(t *testing.T) {
 		db, err = openPebble(testDirectory, modePrimary, options, new(health))
 		openResult <- err
 	}()
-	require.Eventually(t, func() bool { return len(openResult) == 1 }, testTimeout, pollInterval, "openPebble waits for a compaction")
+	require.Eventually(t, func() bool { return len(openResult) == 1 }, testTimeout, pollInterval,
+		"openPebble waits for a compaction")
 	require.NoError(t, <-openResult)
 	require.Equal(t, tableCount, db.getMetrics().ReadAmplification)
 

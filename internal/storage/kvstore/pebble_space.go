@@ -6,9 +6,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// A compaction frees its input only when it ends, and may write gigabytes until then. A rewrite of a blob file needs the
-// space of one file and frees more. So on a nearly full disk the store keeps less garbage, and a compaction that runs out
-// of space fails instead of waiting, which deletes its output. See journal/store-at-scale.md.
+// A compaction frees its input only when it ends, and may write gigabytes until then. A rewrite of a blob file needs
+// the space of one file and frees more. So on a nearly full disk the store keeps less garbage, and a compaction that
+// runs out of space fails instead of waiting, which deletes its output. See journal/store-at-scale.md.
 
 const (
 	compactionCategory, rewriteCategory = "pebble-compaction", "pebble-blob-file-rewrite"

@@ -60,7 +60,9 @@ func TestScarceSpaceFreesGarbageBelowTheNormalTarget(t *testing.T) {
 	require.NoError(t, applyRows(s, rowCount, testValueBytes))
 	require.NoError(t, s.Flush())
 	for index := range uint64(deletedCount) {
-		require.NoError(t, applyEntries(s, 0, newWriteEntry(logentry.Write{Table: 1, Key: []byte(formatRowKey(index + 2)), Delete: true})))
+		require.NoError(t, applyEntries(s, 0, newWriteEntry(logentry.Write{
+			Table: 1, Key: []byte(formatRowKey(index + 2)), Delete: true,
+		})))
 	}
 	require.NoError(t, s.Flush())
 	db := s.database.(*writeBuffer).db

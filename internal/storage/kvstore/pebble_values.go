@@ -8,10 +8,10 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// Values are kept in blob files, so that most compactions rewrite keys only. A compaction that does rewrite values frees a
-// blob file only if it covers the file's whole key range. Otherwise it leaves garbage, whose removal copies the rest of the
-// file again. So values are rewritten as they leave L0, where one compaction covers whole files, and most overwritten
-// values are dropped. Its output files have narrow key ranges. See journal/store-steady-state.md.
+// Values are kept in blob files, so that most compactions rewrite keys only. A compaction that does rewrite values
+// frees a blob file only if it covers the file's whole key range. Otherwise it leaves garbage, whose removal copies the
+// rest of the file again. So values are rewritten as they leave L0, where one compaction covers whole files, and most
+// overwritten values are dropped. Its output files have narrow key ranges. See journal/store-steady-state.md.
 
 const (
 	minSeparatedValueBytes = 64

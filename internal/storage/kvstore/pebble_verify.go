@@ -70,7 +70,8 @@ func verifyBlobFile(readable objstorage.Readable) error {
 	defer index.Release()
 	var decoder colblk.BlockDecoder
 	decoder.Init(index.BlockData(), indexHeaderBytes)
-	offsets := colblk.DecodeColumn(&decoder, offsetsColumn, decoder.Rows()+1, colblk.DataTypeUint, colblk.DecodeUnsafeUints)
+	offsets := colblk.DecodeColumn(&decoder, offsetsColumn, decoder.Rows()+1, colblk.DataTypeUint,
+		colblk.DecodeUnsafeUints)
 	for i := range decoder.Rows() {
 		handle := block.Handle{Offset: offsets.At(i), Length: offsets.At(i+1) - offsets.At(i) - block.TrailerLen}
 		values, err := reader.ReadValueBlock(ctx, block.NoReadEnv, nil, handle)

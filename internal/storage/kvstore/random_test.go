@@ -67,7 +67,9 @@ func (r *randomRun) generateLog() {
 		header.UnixMillis = header.UnixMillis + r.random.Int64N(1000)
 		var entries []*logentry.Entry
 		for range 1 + r.random.IntN(5) {
-			logged := loggedEntry{Entry: &logentry.Entry{}, position: api.Position{Epoch: header.Epoch, Index: uint64(len(r.entries) + 1)}}
+			logged := loggedEntry{
+				Entry: &logentry.Entry{}, position: api.Position{Epoch: header.Epoch, Index: uint64(len(r.entries) + 1)},
+			}
 			switch choice := r.random.IntN(100); {
 			case choice < 4:
 				current = r.generateCatalog(current)
@@ -174,7 +176,8 @@ func (r *randomRun) spillEntries() {
 	pending := r.entries[r.GetApplied().Index:]
 	var entries []storage.SpilledEntry
 	for _, logged := range pending[:min(len(pending), r.random.IntN(50))] {
-		if logged.Kind == logentry.KindWrite && !logged.isAborted && !slices.Contains(r.spilled, logged) && r.random.IntN(3) > 0 {
+		if logged.Kind == logentry.KindWrite && !logged.isAborted && !slices.Contains(r.spilled, logged) &&
+			r.random.IntN(3) > 0 {
 			r.spilled = append(r.spilled, logged)
 			entries = append(entries, storage.SpilledEntry{Position: logged.position, Entry: logged.Entry})
 		}
@@ -205,7 +208,8 @@ func (r *randomRun) compareWithModel() {
 }
 
 // findExpectedRecord models the lookup among the writes of one ID, without the production code. A write is forgotten
-// once a leader that had it in its log has sequenced another. The newest of the others decides, and else the newest abort.
+// once a leader that had it in its log has sequenced another. The newest of the others decides, and else the newest
+// abort.
 func findExpectedRecord(records []storage.RequestRecord) storage.RequestRecord {
 	newestFirst := slices.Clone(records)
 	slices.SortStableFunc(newestFirst, func(a, b storage.RequestRecord) int {
@@ -231,7 +235,9 @@ func findExpectedRecord(records []storage.RequestRecord) storage.RequestRecord {
 func (r *randomRun) compareRows(expected *model, includeSpilled bool) {
 	for range 20 {
 		key, versionOnly := r.pickKey(), r.random.IntN(2) == 0
-		value, err := r.Get(key.table, []byte(key.key), storedvalue.ReadOptions{Spilled: includeSpilled, VersionOnly: versionOnly})
+		value, err := r.Get(key.table, []byte(key.key), storedvalue.ReadOptions{
+			Spilled: includeSpilled, VersionOnly: versionOnly,
+		})
 		require.NoError(r.t, err)
 		if versionOnly {
 			require.Len(r.t, expected.getValue(key).Data, value.OmittedBytes)
@@ -240,7 +246,9 @@ func (r *randomRun) compareRows(expected *model, includeSpilled bool) {
 		}
 		require.Equal(r.t, expected.getValue(key), value, key)
 	}
-	query := storage.RangeQuery{Table: r.pickKey().table, Limit: 1 + r.random.IntN(4), Reverse: r.random.IntN(2) == 0, Spilled: includeSpilled}
+	query := storage.RangeQuery{
+		Table: r.pickKey().table, Limit: 1 + r.random.IntN(4), Reverse: r.random.IntN(2) == 0, Spilled: includeSpilled,
+	}
 	for _, bound := range []*[]byte{&query.Start, &query.End} {
 		if r.random.IntN(3) == 0 {
 			*bound = []byte(r.pickKey().key)

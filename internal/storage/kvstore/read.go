@@ -11,7 +11,9 @@ import (
 )
 
 // Get implements storage.Store.
-func (s *Store) Get(table api.TableID, key []byte, options storedvalue.ReadOptions) (value storedvalue.Value, err error) {
+func (s *Store) Get(
+	table api.TableID, key []byte, options storedvalue.ReadOptions,
+) (value storedvalue.Value, err error) {
 	rowKey := encodeTableKey(prefixRow, table, key)
 	err = s.useDatabase(func() (err error) {
 		if options.Spilled && s.spill != nil {
@@ -72,7 +74,9 @@ func (p *rangePage) addRow(rowKey, data []byte) error {
 }
 
 func newRangeSpan(query storage.RangeQuery) span {
-	keys := span{lower: encodeTableKey(prefixRow, query.Table, query.Start), upper: encodeTableKey(prefixRow, query.Table, query.End)}
+	keys := span{
+		lower: encodeTableKey(prefixRow, query.Table, query.Start), upper: encodeTableKey(prefixRow, query.Table, query.End),
+	}
 	if len(query.End) == 0 {
 		keys.upper = newTableSpan(prefixRow, query.Table).upper
 	}

@@ -9,8 +9,8 @@ import (
 	"github.com/tervola/quorate/internal/codec/logentry"
 )
 
-// A backup has neither intents nor tombstones, from which Apply derives the effect of a resumed or a merged entry. So an
-// archive records that effect as the source's store has decided it, and a restore replays it.
+// A backup has neither intents nor tombstones, from which Apply derives the effect of a resumed or a merged entry. So
+// an archive records that effect as the source's store has decided it, and a restore replays it.
 
 // CollectSuperseded returns ListSuperseded for each index in [firstIndex, lastIndex] that has such writes.
 func (s *Store) CollectSuperseded(firstIndex, lastIndex uint64) (map[uint64][]uint32, error) {

@@ -6,9 +6,9 @@ import (
 	"github.com/tervola/quorate/internal/storage"
 )
 
-// Nodes forget records at different times. A leader that has forgotten an ID accepts it again, and a node that still has
-// the older records must answer as that leader did. The log shows where this happened: a record follows one that would
-// have decided its request. See journal/request-age.md.
+// Nodes forget records at different times. A leader that has forgotten an ID accepts it again, and a node that still
+// has the older records must answer as that leader did. The log shows where this happened: a record follows one that
+// would have decided its request. See journal/request-age.md.
 
 // Ranks of the records that a lookup finds. The highest decides the request.
 const (

@@ -103,7 +103,9 @@ func (a *applier) expireRequests() {
 	defer s.horizonMutex.Unlock()
 	firstIndex, endIndex := s.requests.expire(a.progress.clockMillis)
 	if firstIndex < endIndex {
-		a.batch.discardSpan(span{lower: encodeIndexKey(prefixRequests, firstIndex), upper: encodeIndexKey(prefixRequests, endIndex)})
+		a.batch.discardSpan(span{
+			lower: encodeIndexKey(prefixRequests, firstIndex), upper: encodeIndexKey(prefixRequests, endIndex),
+		})
 		a.progress.retention.forgottenIndex = max(a.progress.retention.forgottenIndex, endIndex-1)
 	}
 	s.publishRetention(&a.progress)

@@ -146,7 +146,9 @@ func (f *rowFilter) scanKeys(target *keyFilter, closing <-chan struct{}) error {
 	return scanners.Wait()
 }
 
-func (f *rowFilter) scanRange(target *keyFilter, remaining span, task diskio.Task, closing <-chan struct{}) (err error) {
+func (f *rowFilter) scanRange(
+	target *keyFilter, remaining span, task diskio.Task, closing <-chan struct{},
+) (err error) {
 	for err == nil && remaining.lower != nil {
 		select {
 		case <-closing:

@@ -43,8 +43,8 @@ func (s *Store) Scrub(throttle func(byteCount int) error) error {
 	return classifyOpenError(err)
 }
 
-// verifyFromCursor verifies each of the sorted names once. The cursor only rotates their order, so a missing, damaged or
-// unwritable one is no error.
+// verifyFromCursor verifies each of the sorted names once. The cursor only rotates their order, so a missing, damaged
+// or unwritable one is no error.
 func (s *Store) verifyFromCursor(files *throttledFS, names []string) error {
 	cursorPath := s.root.getPath(scrubCursorName)
 	cursor, _ := readFile(s.root.fs, cursorPath)

@@ -146,7 +146,9 @@ func (s *spill) addEntry(changes batch, spilled storage.SpilledEntry) (err error
 }
 
 func (s *spill) deleteThrough(changes batch, appliedIndex uint64) error {
-	keyLists := span{lower: encodeIndexKey(prefixSpilledKeys, s.prunedIndex+1), upper: encodeIndexKey(prefixSpilledKeys, appliedIndex+1)}
+	keyLists := span{
+		lower: encodeIndexKey(prefixSpilledKeys, s.prunedIndex+1), upper: encodeIndexKey(prefixSpilledKeys, appliedIndex+1),
+	}
 	s.prunedIndex = appliedIndex
 	return s.database.scan(keyLists, ascending, func(listKey, keyList []byte) error {
 		changes.delete(listKey)

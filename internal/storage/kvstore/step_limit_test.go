@@ -47,7 +47,8 @@ func TestRangeStopsAtItsStepLimit(t *testing.T) {
 	require.ErrorIs(t, err, storage.ErrStepLimit)
 }
 
-// BenchmarkRangeOverDeletedRows reads the one row that follows -preload deleted ones, until compactions have removed them.
+// BenchmarkRangeOverDeletedRows reads the one row that follows -preload deleted ones, until compactions have removed
+// them.
 func BenchmarkRangeOverDeletedRows(b *testing.B) {
 	const writesPerEntry, maxStepCount = 1000, 10_000
 	s, err := Open(b.TempDir(), Options{})

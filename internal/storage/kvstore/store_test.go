@@ -19,13 +19,17 @@ const (
 )
 
 func (f *fixture) countKeys(prefix byte) (keyCount int) {
-	require.NoError(f.t, f.database.scan(newPrefixSpan(prefix), ascending, func(_, _ []byte) error { keyCount++; return nil }))
+	require.NoError(f.t, f.database.scan(newPrefixSpan(prefix), ascending, func(_, _ []byte) error {
+		keyCount++
+		return nil
+	}))
 	return keyCount
 }
 
 func TestApplyRefusesGap(t *testing.T) {
 	s := newPebbleFixture(t)
-	frame := logentry.EncodeFrame(logentry.Header{Epoch: 1, FirstIndex: 2}, []*logentry.Entry{{}}, logentry.CompressionNone)
+	frame := logentry.EncodeFrame(logentry.Header{Epoch: 1, FirstIndex: 2}, []*logentry.Entry{{}},
+		logentry.CompressionNone)
 	require.ErrorContains(t, s.Apply([]logentry.Frame{frame}, nil), "does not continue from 0:0")
 	require.NoError(t, applyRows(s.Store, 1, 1))
 }
@@ -91,7 +95,9 @@ func TestRangePageIsBoundedInBytes(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, rows, 3)
 	require.Equal(t, formatRowKey(4), string(next))
-	rows, next, err = s.ReadRange(storage.RangeQuery{Table: 1, Limit: api.MaxRangeRows, StopBytes: api.MaxValueBytes * 3 / 2})
+	rows, next, err = s.ReadRange(storage.RangeQuery{
+		Table: 1, Limit: api.MaxRangeRows, StopBytes: api.MaxValueBytes * 3 / 2,
+	})
 	require.NoError(t, err)
 	require.Len(t, rows, 2)
 	require.Equal(t, formatRowKey(3), string(next))
@@ -119,7 +125,9 @@ func TestDigestCoversRowsAtEndOfFrame(t *testing.T) {
 	runOnBackends(t, func(t *testing.T, newFixture func() *fixture) {
 		expiring := newPut(1, "ab", "c")
 		expiring.ExpiresAt = 5
-		for _, write := range []logentry.Write{newPut(1, "ab", "c"), newPut(1, "a", "bc"), newPut(2, "ab", "c"), newPut(1, "ab", "d"), expiring} {
+		for _, write := range []logentry.Write{
+			newPut(1, "ab", "c"), newPut(1, "a", "bc"), newPut(2, "ab", "c"), newPut(1, "ab", "d"), expiring,
+		} {
 			digest := newFixture().computeDigest(write)
 			require.EqualValues(t, 1, digest.RowCount)
 			hashes[digest.Hash]++
@@ -141,7 +149,9 @@ func FuzzDecodeRecords(f *testing.F) {
 	f.Add(appendRowHeader(nil, api.Position{Epoch: 3, Index: 1042}, 7))
 	f.Add((&progress{frameMillis: 5}).encode())
 	f.Add((&catalog{NextTable: 3, Live: []api.TableID{1, 2}, Fenced: []api.TableID{2}}).encode())
-	f.Add(new(requestCodec).appendRecord([]byte{0, 1}, newRequestID(1), storage.RequestRecord{Index: 9, Results: []int64{-1}}))
+	f.Add(new(requestCodec).appendRecord([]byte{0, 1}, newRequestID(1), storage.RequestRecord{
+		Index: 9, Results: []int64{-1},
+	}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if value, err := decodeRow(data); err == nil {
 			decoded, err := decodeRow(append(appendRowHeader(nil, value.Version, value.ExpiresAt), value.Data...))

@@ -38,7 +38,8 @@ var getCorpus = sync.OnceValue(func() (corpus []byte) {
 			corpus = binary.LittleEndian.AppendUint64(corpus, random.Uint64())
 			continue
 		}
-		corpus = fmt.Appendf(corpus, `{"container":"TRVU%07d","origin":%q,"destination":%q,"weight_kg":%d,"seal":"%012x","status":"confirmed"},`,
+		corpus = fmt.Appendf(corpus,
+			`{"container":"TRVU%07d","origin":%q,"destination":%q,"weight_kg":%d,"seal":"%012x","status":"confirmed"},`,
 			random.IntN(1e7), ports[random.IntN(8)], ports[random.IntN(8)], random.IntN(30_000), random.Uint64()>>16)
 	}
 	return corpus
@@ -90,7 +91,8 @@ func (w *workload) pickRecentKey() []byte {
 	if w.isScattered { // The newest 1% of the bookings get a third of the picks.
 		return formatKey(w.bookingCount - uint64(math.Pow(w.random.Float64(), 4)*float64(w.bookingCount)))
 	}
-	return formatKey(w.bookingCount - w.pickZipf(w.bookingCount/generatorCount)*generatorCount - w.random.Uint64N(generatorCount))
+	return formatKey(w.bookingCount - w.pickZipf(w.bookingCount/generatorCount)*generatorCount - w.random.Uint64N(
+		generatorCount))
 }
 
 func (w *workload) pickValue(size int) []byte {
@@ -114,7 +116,9 @@ func (w *workload) generateInsert() *logentry.Entry {
 }
 
 func (w *workload) generatePut() *logentry.Entry {
-	return newWriteEntry(logentry.Write{Table: bookingsTable, Key: formatKey(1 + w.pickZipf(w.bookingCount)), Value: w.pickValue(1000)})
+	return newWriteEntry(logentry.Write{
+		Table: bookingsTable, Key: formatKey(1 + w.pickZipf(w.bookingCount)), Value: w.pickValue(1000),
+	})
 }
 
 func (w *workload) generateBooking() *logentry.Entry {
@@ -139,7 +143,9 @@ func (w *workload) generateBooking() *logentry.Entry {
 	if choice >= 70 {
 		sailing, capacity := formatKey(w.pickZipf(sailingCount)), w.random.Int64N(1e6)
 		result.Results = []int64{capacity}
-		result.Writes = append(result.Writes, logentry.Write{Table: sailingsTable, Key: sailing, Value: strconv.AppendInt(nil, capacity, 10)})
+		result.Writes = append(result.Writes, logentry.Write{
+			Table: sailingsTable, Key: sailing, Value: strconv.AppendInt(nil, capacity, 10),
+		})
 		w.group.reads = append(w.group.reads, pointRead{sailingsTable, sailing, false})
 	} else {
 		reads := w.group.reads[len(w.group.reads)-2:]
@@ -163,7 +169,9 @@ func (w *workload) generateGroup(entryCount int, generateEntry func() *logentry.
 				w.group.logicalBytes += len(write.Key) + len(write.Value)
 			}
 		}
-		header := logentry.Header{Epoch: 1, FirstIndex: w.lastIndex + 1, UnixMillis: int64(w.lastIndex * 1000 / simulatedRate)}
+		header := logentry.Header{
+			Epoch: 1, FirstIndex: w.lastIndex + 1, UnixMillis: int64(w.lastIndex * 1000 / simulatedRate),
+		}
 		w.group.frames = append(w.group.frames, logentry.EncodeFrame(header, entries, logentry.CompressionS2))
 		w.lastIndex += uint64(len(entries))
 	}

@@ -47,7 +47,9 @@ type allocator struct {
 	filler       *zeroFiller
 }
 
-func startAllocator(directory *directory, options Options, nextSequence uint64, usedBytes int64, released []*segment) *allocator {
+func startAllocator(
+	directory *directory, options Options, nextSequence uint64, usedBytes int64, released []*segment,
+) *allocator {
 	a := &allocator{
 		directory: directory, options: options, nextSequence: nextSequence, released: released,
 		spares: make(chan spare), wakeup: make(chan struct{}, 1), stop: make(chan struct{}), done: make(chan struct{}),

@@ -29,7 +29,8 @@ func BenchmarkAppend(b *testing.B) {
 				var latencies []time.Duration
 				startCPUTime := getProcessCPUTime(b)
 				for b.Loop() {
-					frame := logentry.EncodeFrame(logentry.Header{Epoch: 1, FirstIndex: uint64(len(latencies) + 1)}, entries, logentry.CompressionNone)
+					frame := logentry.EncodeFrame(logentry.Header{Epoch: 1, FirstIndex: uint64(len(latencies) + 1)}, entries,
+						logentry.CompressionNone)
 					start := time.Now()
 					require.NoError(b, log.Append([]logentry.Frame{frame}))
 					_, err := log.Trim(math.MaxUint64, retainBytes)

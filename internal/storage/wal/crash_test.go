@@ -35,7 +35,9 @@ func (m logModel) getLast() api.Position { return m.getEnd(len(m.frames)) }
 
 // countFrames returns how many frames end at or below index.
 func (m logModel) countFrames(index uint64) int {
-	count, _ := slices.BinarySearchFunc(m.frames, index+1, func(frame logentry.Frame, index uint64) int { return cmp.Compare(frame.LastIndex, index) })
+	count, _ := slices.BinarySearchFunc(m.frames, index+1, func(frame logentry.Frame, index uint64) int {
+		return cmp.Compare(frame.LastIndex, index)
+	})
 	return count
 }
 
@@ -183,7 +185,8 @@ func (c *crashTest) checkContents(before logModel) {
 	for epoch := range c.epoch + 1 {
 		frames, err := c.log.ReadOrphans(epoch, 0, math.MaxInt)
 		require.NoError(c, err)
-		require.True(c, areSameFrames(before.orphans[epoch], frames) || areSameFrames(after.orphans[epoch], frames), "orphans of epoch %d differ", epoch)
+		require.True(c, areSameFrames(before.orphans[epoch], frames) || areSameFrames(after.orphans[epoch], frames),
+			"orphans of epoch %d differ", epoch)
 		if len(frames) > 0 {
 			expected.orphans[epoch] = frames
 			orphanEnds = append(orphanEnds, frames[len(frames)-1].Last())

@@ -28,7 +28,8 @@ func makeFrames(random *rand.Rand, last api.Position, count, maxValueBytes int) 
 			value[offset] = byte(random.Uint32())
 		}
 		entries := []*logentry.Entry{{Kind: logentry.KindWrite, Writes: []logentry.Write{{Value: value}}}, {}, {}}
-		frames[i] = logentry.EncodeFrame(logentry.Header{Epoch: last.Epoch, FirstIndex: last.Index + 1}, entries[:1+random.IntN(3)], logentry.CompressionNone)
+		frames[i] = logentry.EncodeFrame(logentry.Header{Epoch: last.Epoch, FirstIndex: last.Index + 1},
+			entries[:1+random.IntN(3)], logentry.CompressionNone)
 		last = frames[i].Last()
 	}
 	return frames

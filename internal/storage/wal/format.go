@@ -88,7 +88,8 @@ func encodeFileHeader(h fileHeader) []byte {
 }
 
 func parseFileHeader(block []byte, expectedSequence uint64) (fileHeader, error) {
-	if len(block) < fileHeaderBytes || !hasValidChecksum(block[:fileHeaderBytes], 0) || getField(block, 0) != segmentMagic {
+	if len(block) < fileHeaderBytes || !hasValidChecksum(block[:fileHeaderBytes], 0) ||
+		getField(block, 0) != segmentMagic {
 		return fileHeader{}, fmt.Errorf("%w: invalid file header", storage.ErrLogCorrupt)
 	}
 	if version := getField(block, 1); version != formatVersion {
@@ -99,13 +100,15 @@ func parseFileHeader(block []byte, expectedSequence uint64) (fileHeader, error) 
 		last: api.Position{Epoch: getField(block, 5), Index: getField(block, 6)},
 	}
 	if header.sequence != expectedSequence {
-		return fileHeader{}, fmt.Errorf("%w: header has sequence %d, expected %d", storage.ErrLogCorrupt, header.sequence, expectedSequence)
+		return fileHeader{}, fmt.Errorf("%w: header has sequence %d, expected %d", storage.ErrLogCorrupt, header.sequence,
+			expectedSequence)
 	}
 	return header, nil
 }
 
 func parseRecordHeader(data []byte, salt uint64, offset int64) (recordHeader, bool) {
-	if len(data) < recordHeaderBytes || !hasValidChecksum(data[:recordHeaderBytes], salt+uint64(offset)) || getField(data, 1) > maxPayloadBytes {
+	if len(data) < recordHeaderBytes || !hasValidChecksum(data[:recordHeaderBytes], salt+uint64(offset)) ||
+		getField(data, 1) > maxPayloadBytes {
 		return recordHeader{}, false
 	}
 	return recordHeader{

@@ -86,7 +86,9 @@ func (s *Inspection) inspectSegments(sequences []uint64) error {
 
 // inspectSegment returns the ranges of one file that belong to the log. successor is the oldest range so far, or nil.
 // isDamaged matters only without ranges: it is false for an intact spare, and for a released file.
-func (d *directory) inspectSegment(sequence uint64, successor *segment) (recordRanges []recordRange, isDamaged bool, err error) {
+func (d *directory) inspectSegment(
+	sequence uint64, successor *segment,
+) (recordRanges []recordRange, isDamaged bool, err error) {
 	file, isStarted, err := d.loadSegment(sequence, segmentExtension)
 	switch {
 	case errors.Is(err, storage.ErrCorrupt):

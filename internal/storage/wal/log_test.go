@@ -28,7 +28,8 @@ func TestReadFindsEveryFrameBeforeAndAfterReopen(t *testing.T) {
 	for _, buffered := range []bool{false, true} {
 		path, options := t.TempDir(), Options{Buffered: buffered}
 		log := openLog(t, path, options)
-		expected := slices.Concat(appendFrames(t, log, 40, 40<<10), appendFrames(t, log, 1, 4<<20), appendFrames(t, log, 5, 100))
+		expected := slices.Concat(appendFrames(t, log, 40, 40<<10), appendFrames(t, log, 1, 4<<20),
+			appendFrames(t, log, 5, 100))
 		for range 2 {
 			for _, frame := range expected {
 				frames, err := log.Read(frame.FirstIndex, 1)
@@ -51,7 +52,8 @@ func TestInvalidChangesAreRefused(t *testing.T) {
 	log := openLog(t, "/log", getTestOptions(vfs.NewMem()))
 	expected := appendFrames(t, log, 3, 100)
 	require.ErrorContains(t, log.Append(expected[:1]), "does not continue the log")
-	require.ErrorContains(t, log.Truncate(api.Position{Epoch: 2, Index: expected[0].LastIndex}, nil), "neither the base nor the end of a frame")
+	require.ErrorContains(t, log.Truncate(api.Position{Epoch: 2, Index: expected[0].LastIndex}, nil),
+		"neither the base nor the end of a frame")
 	require.Equal(t, expected, readAllFrames(t, log))
 }
 
@@ -135,7 +137,9 @@ func TestReadsRunDuringAppendAndTrim(t *testing.T) {
 
 func TestFullDiskHasNoEffect(t *testing.T) {
 	// A copy-on-write file system can refuse even a write to allocated blocks.
-	for name, kind := range map[string]errorfs.OpKind{"allocation": errorfs.OpFilePreallocate, "write": errorfs.OpFileWriteAt, "sync": errorfs.OpFileSyncData} {
+	for name, kind := range map[string]errorfs.OpKind{
+		"allocation": errorfs.OpFilePreallocate, "write": errorfs.OpFileWriteAt, "sync": errorfs.OpFileSyncData,
+	} {
 		t.Run(name, func(t *testing.T) {
 			fs := newHookedFS(vfs.NewMem())
 			log := openLog(t, "/log", getTestOptions(fs))
@@ -257,7 +261,8 @@ func TestDamageIsDetectedOrHasNoEffect(t *testing.T) {
 				image := fixture.fs.CrashClone(vfs.CrashCloneCfg{})
 				flipTwoBits(t, image, path, block+offset)
 				isDetected := fixture.detectDamage(t, image)
-				isInUse := (block <= blockBytes && offset < recordHeaderBytes) || (path == fixture.paths[0] && block+offset == blockBytes+60)
+				isInUse := (block <= blockBytes && offset < recordHeaderBytes) ||
+					(path == fixture.paths[0] && block+offset == blockBytes+60)
 				require.True(t, isDetected || !isInUse, "offset %d of %s", block+offset, path)
 			}
 		}

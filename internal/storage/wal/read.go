@@ -42,7 +42,8 @@ func (l *Log) findSegment(index uint64) (*segment, error) {
 	if base := l.segments[0].base; index <= base.Index {
 		return nil, fmt.Errorf("%w: index %d, log base %s", storage.ErrTrimmed, index, base)
 	}
-	if i := sort.Search(len(l.segments), func(i int) bool { return l.segments[i].last.Index >= index }); i < len(l.segments) {
+	if i := sort.Search(len(l.segments),
+		func(i int) bool { return l.segments[i].last.Index >= index }); i < len(l.segments) {
 		return l.segments[i], nil
 	}
 	return nil, nil

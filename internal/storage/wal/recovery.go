@@ -16,7 +16,8 @@ func (l *Log) recoverFiles() error {
 	if err := d.fs.MkdirAll(d.path, 0o700); err != nil {
 		return err
 	}
-	if err := errors.Join(diskio.SyncDirectory(d.fs, d.fs.PathDir(d.path)), diskio.SyncDirectory(d.fs, d.path)); err != nil {
+	if err := errors.Join(diskio.SyncDirectory(d.fs, d.fs.PathDir(d.path)),
+		diskio.SyncDirectory(d.fs, d.path)); err != nil {
 		return err
 	}
 	files, err := d.listFiles()
@@ -109,7 +110,8 @@ func (l *Log) recoverSegments(sequences []uint64) (unused []*segment, err error)
 		case sequence > successor.previousSequence:
 			started = false
 		case sequence < successor.previousSequence || !started || s.base.Index >= successor.base.Index:
-			return nil, fmt.Errorf("%w: segment %d, which precedes %s, is missing or invalid", storage.ErrLogCorrupt, successor.previousSequence, successor.path)
+			return nil, fmt.Errorf("%w: segment %d, which precedes %s, is missing or invalid", storage.ErrLogCorrupt,
+				successor.previousSequence, successor.path)
 		default:
 			s.last = successor.base
 			s.end = s.fileBytes
@@ -147,7 +149,8 @@ func (d *directory) recoverTail(s *segment) error {
 		frames, header, err := d.readCorrectedRecord(reader, s, s.end)
 		if errors.Is(err, storage.ErrCorrupt) {
 			if s.isCutAt(s.end, &header) {
-				return fmt.Errorf("%w: %s is truncated to %d of %d bytes", storage.ErrLogCorrupt, s.path, s.fileBytes, s.allocatedBytes)
+				return fmt.Errorf("%w: %s is truncated to %d of %d bytes", storage.ErrLogCorrupt, s.path, s.fileBytes,
+					s.allocatedBytes)
 			}
 			break
 		}
@@ -163,7 +166,8 @@ func (d *directory) recoverTail(s *segment) error {
 		}
 		s.hasDiscardedRecord = s.hasDiscardedRecord || valid
 		if valid && header.appendOffset > s.end {
-			return fmt.Errorf("%w: invalid record at offset %d of %s, which was synced up to offset %d", storage.ErrLogCorrupt, s.end, s.path, header.appendOffset)
+			return fmt.Errorf("%w: invalid record at offset %d of %s, which was synced up to offset %d", storage.ErrLogCorrupt,
+				s.end, s.path, header.appendOffset)
 		}
 	}
 	return nil

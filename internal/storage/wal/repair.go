@@ -11,7 +11,7 @@ import (
 	"github.com/tervola/quorate/internal/storage"
 )
 
-// Repair makes the surveyed log one that Open accepts, and passes the files that leave it to setAside.
+// Repair makes the inspected log one that Open accepts, and passes the files that leave it to setAside.
 // Each step is atomic, and writes what it keeps before it moves the original, so a crash loses nothing that the
 // repair would have kept. Call it at most once.
 func (s *Inspection) Repair(plan storage.LogRepair, setAside func(path string) error) error {

@@ -103,7 +103,8 @@ func (r *segmentReader) readBytes(offset int64, size int) ([]byte, error) {
 	if start := int(offset - r.windowOffset); start >= 0 && start+size <= len(r.window) {
 		return r.window[start : start+size], nil
 	}
-	windowBytes := max(size, min(max(roundUpToBlock(2*len(r.window)), minReadBytes), maxReadBytes, int(r.limit-offset)&^(blockBytes-1)))
+	windowBytes := max(size, min(max(roundUpToBlock(2*len(r.window)), minReadBytes), maxReadBytes,
+		int(r.limit-offset)&^(blockBytes-1)))
 	buffer := r.pooled[:]
 	if windowBytes > len(buffer) {
 		buffer = allocateAligned(windowBytes)
@@ -163,7 +164,8 @@ func (d *directory) scanSegment(source *segment, index uint64, visit func(*logen
 			frame := &frames[i]
 			isLast := frame.LastIndex >= source.last.Index
 			if isLast && frame.Last() != source.last {
-				return fmt.Errorf("%w: %s has a frame that ends at %s, expected %s", storage.ErrLogCorrupt, source.path, frame.Last(), source.last)
+				return fmt.Errorf("%w: %s has a frame that ends at %s, expected %s", storage.ErrLogCorrupt, source.path,
+					frame.Last(), source.last)
 			}
 			if (frame.LastIndex >= index && !visit(frame)) || isLast {
 				return nil

@@ -289,7 +289,7 @@ var mutations = []mutation{
 	disableCondition("append_may_overtake_shards", "engine/replication/follower.go", "message.RelayedIndex > f.log.Last.Index"),
 	{"missing_shard_is_repaired", "engine/replication/repair.go", "s.fanOut.repair(now, target, request)", ""},
 	{"repair_is_forwarded", "engine/replication/repair.go", "chunk, target.node, isTimely)", "chunk, target.node, false)"},
-	{"last_shard_is_announced", "engine/replication/fanout.go", "now+hopDelay", "0"},
+	{"last_shard_is_announced", "engine/replication/fanout.go", "now + hopDelay", "0"},
 	{"slow_replica_is_no_relay", "engine/replication/fanout.go", "f.selectTimely(now, cohort)", "cohort"},
 	disableCondition("suspect_is_no_relay", "engine/replication/relaychoice.go", "now < record.suspectedUntil"),
 	{"unreachable_replica_is_fed_directly", "engine/replication/reachability.go", "f.bypassRelays(now, node)\n", "\n"},

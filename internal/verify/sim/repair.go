@@ -134,7 +134,9 @@ func (l *modelLog) inspectFiles(damage fileDamage) (inspection storage.LogInspec
 }
 
 // repair does what wal.Inspection.Repair would, and returns the frames that it sets aside.
-func (l *modelLog) repair(plan storage.LogRepair, inspection storage.LogInspection, runs [][]logentry.Frame) []logentry.Frame {
+func (l *modelLog) repair(
+	plan storage.LogRepair, inspection storage.LogInspection, runs [][]logentry.Frame,
+) []logentry.Frame {
 	var setAside []logentry.Frame
 	l.base = plan.Applied
 	l.frames = nil

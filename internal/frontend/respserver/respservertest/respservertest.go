@@ -62,7 +62,9 @@ func Start(t testing.TB, config Config) *Node {
 		node.Loop.Post(func() { node.Server.Receive(0, host.ChannelReply, payload) })
 	}
 	var err error
-	node.Loop, err = eventloop.New(eventloop.Config{Send: send, CountEvent: func(string) {}, Logger: slog.New(slog.DiscardHandler)})
+	node.Loop, err = eventloop.New(eventloop.Config{
+		Send: send, CountEvent: func(string) {}, Logger: slog.New(slog.DiscardHandler),
+	})
 	require.NoError(t, err)
 	node.Server = respserver.New(respserver.Config{
 		Host: node.Loop, Post: node.Loop.Post, PostAndRun: node.Loop.PostAndRun, MaxInputAge: config.MaxInputAge,
@@ -109,15 +111,19 @@ func answerBatch(batch *forward.RequestBatch, respond func(*api.Request) api.Res
 		response.Tag = request.Tag
 		response.Kind = request.Kind
 	}
-	return forward.EncodeReplies(&forward.ReplyBatch{Stream: batch.Stream, Sequence: batch.Sequence, Sequenced: batch.Sequence, Responses: responses})
+	return forward.EncodeReplies(&forward.ReplyBatch{
+		Stream: batch.Stream, Sequence: batch.Sequence, Sequenced: batch.Sequence, Responses: responses,
+	})
 }
 
 // EchoKey answers every request successfully. The value that a read finds is its key.
 func EchoKey(request *api.Request) api.Response {
 	position := api.Position{Epoch: 3, Index: 1042}
 	response := api.Response{
-		Receipt: api.Receipt{Position: position, Rule: "ANY 2 CLUSTER", ConfirmedBy: 0b11, Degraded: true, Reason: api.ReasonMonitor},
-		Found:   true, Value: request.Key, Version: position, Outcome: api.OutcomeCommitted,
+		Receipt: api.Receipt{
+			Position: position, Rule: "ANY 2 CLUSTER", ConfirmedBy: 0b11, Degraded: true, Reason: api.ReasonMonitor,
+		},
+		Found: true, Value: request.Key, Version: position, Outcome: api.OutcomeCommitted,
 	}
 	if request.Kind == api.KindRange {
 		response.Rows = []api.Row{{Key: request.Key, Value: request.Key, Version: position}}
@@ -138,6 +144,8 @@ func (mockHooks) ReadChanges(ctx context.Context, request api.ChangesRequest) (a
 	if request.Block > 0 && !sleep.For(ctx, request.Block) {
 		return api.ChangesPage{}, ctx.Err()
 	}
-	change := api.Change{Position: request.After, Version: request.After, Table: request.Table, Delete: true, Key: []byte("k")}
+	change := api.Change{
+		Position: request.After, Version: request.After, Table: request.Table, Delete: true, Key: []byte("k"),
+	}
 	return api.ChangesPage{Changes: []api.Change{change}, Next: request.After}, nil
 }
