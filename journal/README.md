@@ -9,6 +9,7 @@ the commit at which they were taken; [docs/](../docs) has the current ones. The 
 | [Prior art](prior-art.md) | What other systems do, and what was taken from them |
 | [Two planes](two-planes.md) | Raft for metadata only, because it would truncate writes under weak rules |
 | [Lease and failover](lease-and-failover.md) | The lease's length, and who leads next |
+| [Planned handovers](handover.md) | Which writes must end on the old leader, and the gap by stage |
 | [Leader placement](leader-placement.md) | How a slow leader finds a better one, why a heartbeat does not show a lack of CPU, and how floors rank the leaders |
 | [A default read in one round trip](parallel-reads.md) | Gateways can confirm the epoch themselves; why that is off by default |
 | [Reads without a trusted clock](clocks.md) | A majority confirms reads; why no local `STALE` read is safe; what a deposed leader can still acknowledge |

@@ -75,9 +75,11 @@ The changed checks are as strict as before, except that the oracle skipped any e
 
 Open, from reading:
 
-- A list omits a write whose client learned its receipt only from `AWAIT` or `OUTCOME`.
 - One user's 1,024 router IDs make every list of that epoch incomplete. The list says so.
-- A repeated `GET` can show a merged row, which a later read of its connection lacked. That read was marked as in doubt.
+
+Fixed since: a list [names a write](lost-writes.md#receipts-from-queries) that only `AWAIT` or `OUTCOME` has acknowledged. And a repeated `GET` could show a merged row that a later
+`in_doubt` read of its connection lacked. Such a read may lack a write, but a connection's reads must not go back in time, so that `GET` is now refused
+(`TestOvertakenGetShowsNoRowThatALaterReadHasLacked`).
 
 ## Upgrades, passwords, takeover and the history
 
@@ -96,8 +98,8 @@ keeps working, and no client's text that reaches a terminal or a page unescaped.
 The other checks that changed from messages to reason codes are as strict as before. `TestLinkHasOnlyTheRightsOfItsUser` follows a change
 of the product: a link may store a value with a damaged body, which `TestDamagedValueFailsOnlyTheReadsOfItsRow` covers.
 
-Open, from reading: a successor that is paused before `Ready` blocks later takeovers until it ends, while the router keeps serving.
-`upgrade status` shows the routers' IP addresses to any user.
+Fixed since: a successor that was paused before `Ready` [blocked later takeovers](router-takeover.md#a-paused-successor), and
+`upgrade status` showed the routers' IP addresses to any user.
 
 ## Full disks, moves and the last changed tests of `dab67d9`
 

@@ -56,6 +56,16 @@ record filters the rows when they are read. Every key names its user, so the lea
 Merged entries would have given "only if newer" for free, but they apply each key by itself. That is right behind a fence, where nothing has read the table,
 and breaks atomicity afterwards.
 
+Writes were first resubmitted one at a time, with an `OUTCOME`, a read of each key and a commit in series. Consecutive writes without a common key cannot affect each other's plans, so they
+now read concurrently and commit in one pipeline, which keeps their order. 1,000 bookings on 2,000 counters, with 2 ms between nodes, took 0.52 s, against 14.9 s with groups of one (one run each).
+Writes to a single key remain serial.
+
+## Receipts from queries
+
+A client whose reply was lost can get its receipt from `AWAIT`, `OUTCOME` or `CANCEL`, through a gateway that never saw the operations. The list then lacked that write and could say that it was complete.
+Such a reply now waits for its gateway's record like any other, and the gateway reports the position. Calling every such list incomplete would have been simpler, but usually another gateway has the write.
+So only a position without a record becomes a gap, which names it.
+
 ## Measurements
 
 On a machine with a load average near 100 on 32 cores, so only the counts resolve 2%. Instructions are Cachegrind's, as the difference between two run lengths.

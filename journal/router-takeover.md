@@ -51,3 +51,12 @@ Errors in 10 stops behind HAProxy, with 4 workers for each library, on a shared 
 
 The takeover column is from 4 restarts. Without a balancer, refused connections dominate, and they last as long as the drain and the next start. For redis-py and rueidis
 together, SIGTERM gave 42% more errors than SIGKILL before, and 12, 10 and 7% more now, since the next start waits for the drain. That is what the takeover is for.
+
+With four clients that pause for 5 ms, the process exits 11 to 18 ms after SIGTERM and 2 to 6 ms after SIGKILL. The next one listened after 45 to 61 ms, and after 36 to 53 ms
+since it polls for its first contact each millisecond. The difference between the signals is the time for the last replies, and remains. A client that never pauses extends it to 500 ms.
+Keeping the listener open meanwhile would turn refusals, which a balancer repeats elsewhere, into resets, which it cannot. That was not built.
+
+## A paused successor
+
+Offers were serial, so a successor that stopped before `Ready` blocked every later one. A timeout would still fail those that start within it. Now each process gets its offer at once,
+and the first `Ready` wins. The others hold the listeners too, so they are told to exit.

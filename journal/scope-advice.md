@@ -52,6 +52,16 @@ So the replay is right, and the three misses are changes of the noise between tw
 0.1 points. In one of them the estimate for the second run was 2.9 points too low, at 100 ms but not at 110 ms. The likely cause is a hold for a rising
 latency in the replay alone, which depends on the phase of the monitor's 400 ms windows. That can still happen.
 
+To separate a bias from the machine, six more pairs ran on three cores that no other process used measurably: nine nodes, 1,000 writes/s, 25 s for each run, and a target of 99.5%.
+
+| Advised, ms | 12 | 20 | 12 | 10 | 12 | 10 |
+|---|---|---|---|---|---|---|
+| Predicted, % | 99.50 | 99.50 | 99.58 | 99.56 | 99.60 | 99.57 |
+| Second run | 99.82 | 99.80 | 99.80 | 99.70 | 99.78 | 99.77 |
+| Its own estimate | 99.80 | 99.78 | 99.79 | 99.68 | 99.78 | 99.77 |
+
+All six are within 0.5 points, and the replay is within 0.02. Each second run was the better one, probably because the first began on a new cluster. The predictor is unchanged.
+
 ## Cost
 
 `BenchmarkWrite` in `engine/telemetry`: 27 to 33 ns for each write, with its share of the pass, and no allocation. One 10 s profile of a leader at 20,000 writes/s on that

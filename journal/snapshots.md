@@ -43,3 +43,28 @@ in ms, over alternating runs of 12 s:
 
 So one snapshot costs nothing measurable, but the highest rate about doubles p99, and leaves p50 at 2 ms. A profile showed no single cause. Flushes then keep a
 version of a busy key for each snapshot, and the small batches pass through Pebble's memtable. A longer interval between snapshots was not tried.
+
+## The cost of an export
+
+Repeated exports on the cluster's own machine raised p99 by 22, 20 and 16%. An export ran as fast as one core of the node and one of the command allowed. Decompression is 58% of the node's part.
+CPU seconds for 511 MB, two runs each on a shared machine:
+
+| | Command | Node |
+|---|---|---|
+| Before: `encoding/json`, pages of 4 MiB | 5.1, 4.6 | 3.6, 2.9 |
+| An appending encoder, pages of 256 KiB | 5.8, 4.9 | 4.6, 3.8 |
+| The same with 1 MiB | 4.7, 4.7 | 3.3, 3.1 |
+| 256 KiB and `GOGC=800` | 3.9, 3.5 | 4.1, 3.6 |
+| **1 MiB and `GOGC=800`** | 3.0, 2.9 | 3.4, 3.5 |
+
+I expected small pages to be cheaper. With the old encoder they cost the command 6.5 to 8.0 s. The default limit of 50 MB/s then halves the load, from about 1.2 cores to 0.6, and makes an export
+about half as long again.
+
+A gain in p99 is not shown. The only measurement had three nodes, a router, 4,000 writes/s and the export on three shared cores, where a loop that burns 0.6 cores does as much harm. Rounds alternated:
+
+| Beside the writes | p99, ms | In a second set |
+|---|---|---|
+| Nothing | 5.9, 9.5, 14.3, 12.8, 10.0 | 12.3, 6.3, 13.2, 16.9, 11.6 |
+| The export before | 17.4, 17.4, 18.2, 14.6, 20.5 | 15.6, 14.7, 16.4, 17.9, 28.4 |
+| The export now | 21.0, 18.7, 14.0, 13.7, 21.0 | 12.3, 12.5, 29.7, 34.3, 19.2 |
+| That loop | | 8.1, 21.0, 24.1, 48.6, 14.6 |

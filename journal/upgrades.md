@@ -71,7 +71,7 @@ The main job at 40,000 writes/s with 60,000 connections and ten routers: 60 rest
 The merged results said 106 and 33 ms, and I nearly reported the second. The generators' clocks differed by up to 200 ms, so their gaps did not overlap. `bench merge` now takes the shards' own gaps.
 
 In the long gaps, about 150 ms passed between the last receipt and the resignation, which is the drain's timeout. The checker writes under every scope, so a write under `all` can wait for a slow replica.
-Ending the drain sooner would abort those writes. A drain that first holds back only the slow scopes' new writes was not built.
+Ending the drain sooner would abort those writes, so it now has [two stages](handover.md).
 
 ## A controller that stops at its own commit
 
