@@ -92,6 +92,7 @@ the commit at which they were taken; [docs/](../docs) has the current ones. The 
 | [A hash index in the write buffer](store-hash-buffer.md) | Half the CPU per write; why huge pages lost, and what remains |
 | [A filter of row keys](store-row-filter.md) | Absent keys from memory, and a slow eviction in Pebble's cache |
 | [The store at scale](store-at-scale.md) | Expiry, restarts and table drops; geometries that were not adopted |
+| [The store's steady state](store-steady-state.md) | Why disks filled; value layouts, partitions and the replicas' pressure |
 | [Store faults](store-faults.md) | Full disks, damage and rebuilds |
 | [Disk repair](disk-repair.md) | A damaged node keeps what is intact; late disks, set-aside files and the scrubber |
 | [Torn appends](torn-appends.md) | A loss record for a damaged last record; gaps in orphan logs |

@@ -121,3 +121,4 @@ ended, and three did not in time. The small write buffer reaches 200 flushes fou
 
 Next: profile a replica in that state; cache a reader for each blob file in a compaction, which took 4.5 times less CPU in the study and needs a patch of Pebble; and let the
 pressure of a majority of the replicas slow admission.
+[The steady state](store-steady-state.md) continues from here.
