@@ -11,7 +11,7 @@ state machines. `engine` and `merge` were tested almost only through the simulat
 | Split `control.Node` | 400 | Identical |
 | `node/wiring`, with the simulator's earlier posting rules patched in | 200 | Identical digests. 23 traces print another type name |
 | One rate limiter; hints and snapshots out of `txn.Sequencer` | 200 | Identical |
-| Names, parentheses, statements and line breaks, first pass | 120 | Identical |
+| Names, parentheses, statements and line breaks, in two passes | 120 and 200 | Identical |
 
 ## The control plane
 
@@ -42,6 +42,11 @@ second model checked the changes.
 
 A wrong first correction of the last one waited for the replica to be complete, which in those seeds gave it the frame that it must lack.
 The other directed tests run with one seed, and may have such races too.
+
+A changed course can also make a test pass without reaching its case. So each of the 89 mutations that [only directed tests detect](safeguard-removal.md)
+was run against the tests on record: 81 were still detected by them, and 5 by another test. For `old_image_refutes_image`,
+`epoch_start_resolves_inheritance` and `one_slow_link_is_no_congestion` none of the tests tried failed, and each now has a unit test. The first was
+already undetected before this change; the other two were not checked there.
 
 ## Scripted tests
 

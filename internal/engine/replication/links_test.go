@@ -32,5 +32,7 @@ func TestFanOutSeesTheQueueOfItsSlowestLinks(t *testing.T) {
 			monitor.update(now, sampled)
 		}
 		assert.Equal(t, test.expected, monitor.slowestDelay, name)
+		isQueueShared := 2*test.queued.Count() > allNodes.Count()
+		assert.Equal(t, isQueueShared, monitor.queueDelay > 0, name)
 	}
 }

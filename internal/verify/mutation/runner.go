@@ -147,7 +147,8 @@ func runDirectedTests(ctx context.Context, overlayPath string) (failed []string,
 	// One test for each core would exceed the memory limit on a large machine.
 	output, err := runGo(ctx, "test", "-exec", memoryLimiter, "-overlay", overlayPath, "-vet=off", "-skip", "Seed",
 		"-parallel", "4", "./internal/verify/sim", "./internal/control", "./internal/metadata",
-		"./internal/engine", "./internal/engine/merge", "./internal/engine/txn")
+		"./internal/engine", "./internal/engine/commit", "./internal/engine/merge", "./internal/engine/replication",
+		"./internal/engine/txn")
 	for _, match := range failedTestPattern.FindAllSubmatch(output, -1) {
 		failed = append(failed, string(match[1]))
 		err = nil
