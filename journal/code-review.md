@@ -120,3 +120,24 @@ Model-written, by a model that wrote none of this code.
 | The dashboard's hover, the digest's rows (df80c0e) | As strict: the same points, assertions and tolerance. A merged write gap can now only be overstated |
 | The ported hint tests (826971c) | As strict: each of five removed safeguards fails a ported test. The simulator's cases now also require that a hint was found outdated |
 | `TestSourceRestartsEndAttemptThatGainsNothing` (1cd7503) | As strict. The product now survives one restart, so the test makes two, and requires the same error and the same rows afterwards |
+
+## The changes after `dab67d9`
+
+By the same model, from the diffs. It did not read the split of `control.Node`, the overload controller or the benchmarks' tools line by line.
+
+| Change | Finding | Outcome |
+|---|---|---|
+| Parallel reads | No defect. They rest on the gateway getting each view before the engine | That comment now says so |
+| The handover in two stages | A deferred write crossed the link once per round trip | Such writes now wait for the successor |
+| Two holders of a rebuild's log | A holder that restarted during the catch-up never pinned again | The target renews the pin |
+| One state per replica; the store's partitions and value rewrites; compression in place; pipelined resubmissions | No defect | |
+| Parentheses and line wrapping | The syntax trees are equal, but for one extracted variable | |
+
+| Changed test | Verdict |
+|---|---|
+| The oracle lets a deposed leader send unconfirmed rows | As strict. It needs a clock fault, and fails if the rows reach a client |
+| Three set-ups after the shared wiring (2a9223d, 340c279) | As strict: the assertions are the same, and each set-up now produces the condition that they check |
+| `checkOutdatedStops` waits for the finalization (53b78ab) | As strict: the condition is the same, and nothing proposes a finalization after the heal |
+| A catch-up from a slow source, with reads of 100 ms instead of 200 | Weaker. The earlier test still passed, and is restored. Two shortened rebuild tests also pass in their earlier form |
+| A damaged blob file (14174db) | Stricter: it covers both kinds of rewrite |
+| `TestOnlyAStarvedLeaderHandsOverForCPU`, with 75% of steal instead of 25% | **Weaker,** because the product changed on purpose: a leader with 25% no longer hands over. That affects only latency |
