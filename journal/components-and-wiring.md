@@ -70,3 +70,13 @@ errors differently. Five computed the next allowed time of a rate: now `pacing.L
 
 A throwaway program split a parallel assignment where type information showed that no later operand can see an earlier target. It left the swaps, and
 those with a call that it could not prove harmless. `respserver.Server` and `kvstore.Store` were not split.
+
+## Speed
+
+`BenchmarkLeaderLoop` at 90,000 writes/s, alternately on two cores of a shared machine, in ns of the loop per write. The runs vary by more than any
+difference, so they exclude only a large loss.
+
+| Step | Before | After |
+|---|---|---|
+| Rate limiter and sequencer | 5,289, 5,180, 6,937 | 4,233, 7,167, 5,032 |
+| Names and statements in the data path | 6,555, 7,828, 5,142 | 6,310, 6,021, 7,731 |
