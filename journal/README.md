@@ -88,6 +88,8 @@ the commit at which they were taken; [docs/](../docs) has the current ones. The 
 | [Change feed](change-feed.md) | Cursors that survive failover and merge |
 | [Replica reads](replica-reads.md) | The leader names its cold keys, each to one replica |
 | [Rebuild](rebuild.md) | Four connections, files kept across checkpoints, and why there is one source |
+| [A rebuild that ends caught up](rebuild-convergence.md) | Two holders of the log, a busy source, and key ranges from several replicas |
+| [Long operations](long-operations.md) | The p99 during each, the pace of a mass expiry, and the row filter after a restart |
 | [CPU per write](cpu-per-write.md) | Fewer frames and applies under load, and a router without garbage; what gained nothing |
 | [A hash index in the write buffer](store-hash-buffer.md) | Half the CPU per write; why huge pages lost, and what remains |
 | [A filter of row keys](store-row-filter.md) | Absent keys from memory, and a slow eviction in Pebble's cache |

@@ -8,6 +8,8 @@ checkpoint whenever every peer lagged by half a second, which is when it has lea
 
 ## Several sources: not built
 
+Key ranges were [built and measured later](rebuild-convergence.md).
+
 | Option | Verdict |
 |---|---|
 | Rows by key range, from snapshots of several replicas | Values are in blob files by time of writing, so each source reads at random, and the target compacts everything again |
