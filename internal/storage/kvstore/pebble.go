@@ -155,6 +155,9 @@ func classifyOpenError(err error) error {
 }
 
 func (p *pebbleDatabase) recordBackgroundError(err error) {
+	if errors.Is(err, errClosing) {
+		return
+	}
 	p.fs.shouldPause.Store(true)
 	if diskio.IsOutOfSpace(err) {
 		p.spaceWarnings.Do(func() { p.logger.Warn("a compaction ran out of disk space, and will start again", "error", err) })
@@ -236,6 +239,7 @@ func (p *pebbleDatabase) estimateBytes(keys span) uint64 {
 
 func (p *pebbleDatabase) close() error {
 	p.fs.gauge.stop()
+	p.fs.isClosing.Store(true)
 	return classifyError(p.db.Close())
 }
 

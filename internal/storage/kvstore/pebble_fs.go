@@ -16,6 +16,9 @@ import (
 // flushCategory is what Pebble passes to Create for the output of a flush.
 const flushCategory = "pebble-memtable-flush"
 
+// errClosing ends a compaction at its next table. Pebble's Close would otherwise wait seconds for all of it.
+var errClosing = errors.New("the store is closing")
+
 // fileBufferPool holds buffers that turn Pebble's 4 KiB writes into few system calls.
 var fileBufferPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, diskio.StepBytes) }}
 
@@ -32,6 +35,8 @@ type pebbleFS struct {
 	flushFailures, compactionFailures outputFailures
 	// isEnabled is false while the database opens. A full disk then goes to waitDuringOpen, if that is set.
 	isEnabled atomic.Bool
+	// isClosing is set after the last flush.
+	isClosing atomic.Bool
 	// waitDuringOpen pauses, and reports whether to retry.
 	waitDuringOpen func() bool
 	// shouldPause delays the next Create, and so the retry of a failed flush or compaction.
@@ -65,6 +70,9 @@ func (f *pebbleFS) retryWhileFull(operation func() error) error {
 }
 
 func (f *pebbleFS) Create(name string, category vfs.DiskWriteCategory) (file vfs.File, err error) {
+	if f.isClosing.Load() && category == compactionCategory && path.Ext(name) == tableExtension {
+		return nil, errClosing
+	}
 	if f.shouldPause.Swap(false) {
 		time.Sleep(retryInterval)
 	}

@@ -14,9 +14,24 @@ import (
 	"github.com/tervola/quorate/internal/codec/logentry"
 )
 
+func flushOverlappingRows(t *testing.T, s *Store, valueBytes int) {
+	t.Helper()
+	const flushCount, rowsPerFlush = 3, 100
+	for range flushCount {
+		require.NoError(t, applyRows(s, rowsPerFlush, valueBytes))
+		// The first row is written again, so that the flushes overlap.
+		var writes []logentry.Write
+		for _, index := range []uint64{1, s.GetApplied().Index + 1} {
+			writes = append(writes, newPut(1, formatRowKey(index), formatRowValue(index, valueBytes)))
+		}
+		require.NoError(t, applyEntries(s, 0, newWriteEntry(writes...)))
+		require.NoError(t, s.Flush())
+	}
+}
+
 // Each write and sync of a compaction's blob file fails in turn, while its table has space.
 func TestFailedBlobFileFailsItsCompactionAndIsDeleted(t *testing.T) {
-	const flushCount, rowsPerFlush, valueBytes = 3, 100, 4 << 10
+	const valueBytes = 4 << 10
 	var remainingCount atomic.Int64
 	failingKinds := []errorfs.OpKind{errorfs.OpFileWrite, errorfs.OpFileSync, errorfs.OpFileSyncData}
 	inject := func(operation errorfs.Op) error {
@@ -29,16 +44,7 @@ func TestFailedBlobFileFailsItsCompactionAndIsDeleted(t *testing.T) {
 	s, err := Open(testDirectory, Options{FS: errorfs.Wrap(emptyBallastFS{vfs.NewMem()}, errorfs.InjectorFunc(inject))})
 	require.NoError(t, err)
 	buffer := s.database.(*writeBuffer)
-	for range flushCount {
-		require.NoError(t, applyRows(s, rowsPerFlush, valueBytes))
-		// The first row is written again, so that the flushes overlap.
-		var writes []logentry.Write
-		for _, index := range []uint64{1, s.GetApplied().Index + 1} {
-			writes = append(writes, newPut(1, formatRowKey(index), formatRowValue(index, valueBytes)))
-		}
-		require.NoError(t, applyEntries(s, 0, newWriteEntry(writes...)))
-		require.NoError(t, s.Flush())
-	}
+	flushOverlappingRows(t, s, valueBytes)
 	countFiles := func() int {
 		names, err := s.root.fs.List(s.root.getPath(dataName))
 		require.NoError(t, err)
@@ -59,6 +65,24 @@ func TestFailedBlobFileFailsItsCompactionAndIsDeleted(t *testing.T) {
 		require.NoError(t, verifyRows(s, valueBytes))
 	}
 	require.GreaterOrEqual(t, failureCount, int64(3))
+	require.NoError(t, verifyRows(s, valueBytes))
+	require.NoError(t, s.Close())
+}
+
+func TestClosingStoreEndsItsCompactionAndKeepsItsRows(t *testing.T) {
+	const valueBytes = 4 << 10
+	options := Options{FS: emptyBallastFS{vfs.NewMem()}}
+	s, err := Open(testDirectory, options)
+	require.NoError(t, err)
+	flushOverlappingRows(t, s, valueBytes)
+	buffer, rows := s.database.(*writeBuffer), newPrefixSpan(prefixRow)
+
+	buffer.fs.isClosing.Store(true)
+	require.ErrorIs(t, buffer.db.Compact(t.Context(), rows.lower, rows.upper, false), errClosing)
+	require.NoError(t, s.Close())
+
+	s, err = Open(testDirectory, options)
+	require.NoError(t, err)
 	require.NoError(t, verifyRows(s, valueBytes))
 	require.NoError(t, s.Close())
 }
