@@ -256,3 +256,29 @@ The price of the gap: a replica that falls behind while it confirms, as behind a
 
 A replica whose latency was uniform from 8 to 20 ms was held for 26 s of 10 idle minutes, and for 22 s at 20 writes/s. The lowest of four to eight samples is noise.
 A window is now 300 frames instead of 400 ms, and both are 0 s. At a low rate a ramp is therefore predicted late or not at all, and is skipped like any late replica.
+
+## On a quiet machine
+
+`tools/flowcontrol/run-monitor.sh` at 603113d: 32 vCPUs, one disk, 8,000 connections through four routers, and a new cluster for each run. No run had an error, an election or a needless hold.
+
+| Strict receipts in alternated runs of 30 s, % | `timeout` | `predictive` |
+|---|---|---|
+| 2,000 writes/s | 99.998, 100, 100 | 100, 100, 100 |
+| 40,000/s | 100, 100, 100 | 100, 99.86, 100 |
+| 90,000/s | 100, 99.77, 97.63 | 100, 99.95, 99.52 |
+| 40,000/s, with another replica paused for 20 to 100 ms each second | 95.45, 95.51, 95.54 | 95.37, 95.30, 95.27 |
+
+The cause of the runs below 99.9% was not traced.
+
+| Fault of one replica at 90,000/s | Skipped after, ms | Timeouts | Catch-up, s |
+|---|---|---|---|
+| Pause | 29.9, 21.1, 24.7 | 1,177, 349, 398 | 1.1 to 1.2 |
+| Kill | 23.2, 22.5, 21.8 | 235, 335, 373 | 1.9 |
+| 50 ms of link delay | 19.9, 21.9, 22.9 | 449, 401, 383 | 0.1 |
+| A link of 1 MB/s | 25.9, 25.0, 28.5 | 596, 501, 377 | 1.1 |
+| 50 ms of disk delay | 31.2, 71.1, 48.5 | 584, 507, 314 | 0.1 |
+
+The times run from the request for the fault, so the last row includes up to 100 ms until the node reads it. Each run was strict 1.0 s after its catch-up.
+
+40 s of swinging lag at 40,000/s gave 4 transitions each time, and strict receipts 11.7, 7.6 and 8.1 s after that period. Two runs of 10 minutes on four shared cores, at 1,000 and 400 writes/s,
+had at most 4 and 1 in a minute, and took 13.0 and 6.9 s. The first had one leader change, whose log was not kept; it preceded a [correction of the CPU wait](leader-placement.md#threads-that-exit).

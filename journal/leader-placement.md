@@ -120,10 +120,29 @@ still had a core of steal as a replica. The third followed a burst during the pr
 On sets where every machine is noisy, the eightfold weight gave up to three handovers in 5 minutes. Steal moves between machines, and 2 s of it predict little. Leading also adds a
 wait near 90%, so the real limit was 14%. In 30 simulated minutes of steal with a mean of 20% of the busy time, redrawn every 10 s, it caused six handovers, and none without the weight.
 
-The weight is gone: a leader is starved if it gets a third of the CPU that it asks for. The price is that a leader with a lasting 30 to 47% stays, at the p50 of the table above, until its delay
+The weight is gone: a leader is starved if it gets a third of the CPU that it asks for. The price is that a leader with a lasting steal of 25% of its busy time, up to about twice that time, stays. At 29 to 47% the p50 was 37 to 40 ms against 13 to 27; the cost in p99 was not measured. It stays until its delay
 is much worse than the others' or an operator switches over. A longer probe for steal alone would have been a further timer, and was not built.
 
 ## A probe that began too early
 
 One of four starved leaders handed over after 5.3 s, and the others after 3.0. A longer delay can start the probe before the first CPU window of the fault has ended. The probe then counted
 the healthy window before it, and a second one was needed: after 15 s in the directed test. Only the windows that end during a probe count now.
+
+## Threads that exit
+
+A leader at 400 writes/s, on four cores shared with a second cluster and other work, handed over with a wait of 464% to a candidate on the same cores that reported 0%. The sum of the threads' statistics
+falls when a thread exits, as each batch thread does, and that read as no wait. The growth is now summed per thread, without the batch threads, which wait by design.
+That this caused the handover is likely, and not shown. A further run of 30 minutes at 4f62f38 had none.
+
+## On a quiet machine
+
+`tools/flowcontrol/run-monitor.sh` at 603113d, 40,000 writes/s from 8,000 connections through four routers, three runs each:
+
+| Fault of the leader | Successor after, s | Errors |
+|---|---|---|
+| 50 ms of link delay | 2.7, 2.7, 2.7 | None |
+| 30 to 35% of the CPU that it used before (`BUSY_LOOPS=1`) | 3.0, 2.9, 3.0 | None |
+| 16 to 20% | 3.0, 3.1, 3.0 | 11,015; 29,236; 14,641 |
+
+The target's quarter lies between the last two rows. The errors' kind was not recorded; in earlier runs they were refusals for overload. A shorter probe would avoid some, and would
+let short starvation cause handovers. At 2,000 writes/s, 15 switchovers caused no degraded receipt and no error.

@@ -41,9 +41,10 @@ conversions of units, and some defaults. The *commit path* is the whole of each 
 | 16c190d (0.1.0) | 88 | 109 | 142 | 184 |
 | 23ab9a7 (0.2.0) | 220 | 258 | 297 | 373 |
 | dab67d9, before these changes | 236 | 286 | 376 | 493 |
-| After them | 218 | 267 | 359 | 475 |
+| 4f62f38, after them | 217 | 266 | 362 | 478 |
+| 30794a3, with the pacing of frames and applies, and a limit for floods | **221** | 271 | 367 | 485 |
 
-Part of the decrease merges constants of one meaning. The packages of the commit path have also gained snapshots, client lists and router takeovers since 0.2.0.
+So the goal of fewer constants than 0.2.0 is missed by two. About half of the decrease merges constants of one meaning. The packages of the commit path have also gained snapshots, client lists and router takeovers since 0.2.0.
 
 A *controller* is state that measurements change over time, and that changes a limit, a rate, a timeout or a route. An estimator that a controller reads counts too. This list is by hand.
 
@@ -60,3 +61,4 @@ A *controller* is state that measurements change over time, and that changes a l
 | **Total** | **29** | **11** | **10** |
 
 So there are 39 controllers against 40. The count of 31 that began this work came without a list, and cannot be repeated.
+Rules without a state, such as the cohort limit and the intervals of frames and applies, are not counted, so the margin of one depends on the definition.
