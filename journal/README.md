@@ -60,7 +60,8 @@ the commit at which they were taken; [docs/](../docs) has the current ones. The 
 | [Event loop](event-loop.md) | How the state machines are hosted |
 | [Garbage collection](garbage-collection.md) | The recurring stalls of long runs were the leader's collections |
 | [Handoffs and the runtime](thread-wakeups.md) | Passes on the goroutine that brings the event; the sockets' roofline; why the CPU per write did not halve |
-| [Idle connections](idle-connections.md) | The input's own clients took the cores |
+| [Idle connections](idle-connections.md) | The input's own clients took the cores; why another user's logins were closed |
+| [Background priority](background-priority.md) | Long work yields until the network has been polled; why goodput dipped every 10 s |
 | [Idle CPU](idle-cpu.md) | Where an idle node's time goes |
 | [Large inputs](large-inputs.md) | Keeping floods and large values from starving other clients |
 | [Limits on clients](client-limits.md) | Fair shares of descriptors, memory and time; idle feed consumers |

@@ -35,3 +35,17 @@ test had three nodes on tmpfs, and all 6,700 other clients on the flooded one: 6
 | No goroutine until a connection's first byte | 11,000 stacks make a collection take 60 to 74 ms, and without them it took 42 to 49. But the p99 of the smaller test was 8.3 and 10.5 ms against 8.7 and 9.5, and the node used 0.1 to 0.2 cores more. Built in `3706fb2`, and removed by the next commit |
 
 On a quiet machine at `7bf8ece`, three runs of each input gave ratios of 0.8 to 1.7. The node took 0.6 to 1.1 more cores than without the input.
+
+## Another user's new connection was closed
+
+One user's idle connections leave about 124 of a router's descriptors for logins. Whenever those were taken, a new connection replaced the oldest of their largest owner.
+Another user that opened more than that at once was that owner, and lost logins that only waited for the password hash. A test with 200 logins fails so at a node and a router.
+
+| Option | Result |
+|---|---|
+| Replace an idle identified connection | Not built. Anonymous clients could then close the main job's connections |
+| A larger reserve | Not built. It lowers the connection limit, and a larger pool exceeds it again |
+| A connection that waits for the server is replaced only if such have half of the descriptors; a silent one after 100 ms, if dozens are | The test passes, but a probe was closed in the first benchmark run, probably because its busy process took over 100 ms to send `AUTH` |
+| **The same, but a minority of silent ones first gets 2 s** | No error in five runs. A silent flood beside a full server delays new connections once, by up to 2 s |
+
+That removed `Pool.Shared` and `Hold.ChangeOwner`. Wrong passwords beside a full server now delay new connections, where they used to be replaced; that was not measured.
