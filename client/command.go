@@ -131,7 +131,7 @@ func (c *Client) runAttempt(ctx context.Context, command *command) (result attem
 	generation := c.pool.generation.Load()
 	connection, err := c.pool.acquireConnection(ctx, command.class, generation)
 	if err != nil {
-		result = attemptResult{err: err, isNodeFailure: !isPermanent(err)}
+		result = attemptResult{err: markAttemptOnly(err), isNodeFailure: !isPermanent(err)}
 	} else {
 		result.reply, result.isUnanswered, result.err = connection.sendCommand(ctx, command)
 		result.mayHaveEffect = command.hasEffect && (result.isUnanswered || command.isAmbiguous(result.err))
@@ -148,6 +148,17 @@ func (c *Client) runAttempt(ctx context.Context, command *command) (result attem
 		c.pool.abandonNode(generation)
 	}
 	return result
+}
+
+// markAttemptOnly takes a failure to connect. A node that refuses the handshake has not seen the request ID.
+func markAttemptOnly(err error) error {
+	reply, isReply := errors.AsType[*Error](err)
+	if !isReply || reply.Code != ErrRefused {
+		return err
+	}
+	marked := *reply // Other calls have waited for the same connection.
+	marked.isAttemptOnly = true
+	return &marked
 }
 
 // isPermanent reports whether a failure to connect would recur on every node.

@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"strings"
 	"sync/atomic"
@@ -210,4 +211,31 @@ func TestConnectWaitsForANodeThatClosesConnectionsUntilItIsReady(t *testing.T) {
 		}
 	}()
 	require.NoError(t, newClient(t, client.Options{DialTimeout: time.Minute}, node).Connect(t.Context()))
+}
+
+// A starting node refuses CLUSTERID. It has not seen the request ID, with which an earlier call may have committed.
+func TestRefusedHandshakeIsUnknownUnderTheCallersID(t *testing.T) {
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	go func() {
+		for socket, err := listener.Accept(); err == nil; socket, err = listener.Accept() {
+			go func() {
+				defer socket.Close()
+				_, _ = io.WriteString(socket, "-REFUSED this node is opening its files [reason=closing]\r\n")
+				_, _ = io.Copy(io.Discard, socket)
+			}()
+		}
+	}()
+	node := &mockNode{address: listener.Addr().String()}
+	database := newClient(t, client.Options{RetryTimeout: 50 * time.Millisecond}, node)
+
+	_, commitErr := database.Commit(t.Context(), client.WriteOptions{RequestID: "x"}, client.Put("t", "k", nil))
+	_, cancelErr := database.Cancel(t.Context(), "x")
+	for _, err := range []error{commitErr, cancelErr} {
+		require.ErrorIs(t, err, client.ErrUnknown)
+		require.ErrorContains(t, err, "opening its files")
+	}
+	_, err = database.Put(t.Context(), "t", "k", nil)
+	require.ErrorIs(t, err, client.ErrRefused)
 }
