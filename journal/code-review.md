@@ -141,3 +141,4 @@ By the same model, from the diffs. It did not read the split of `control.Node`, 
 | A catch-up from a slow source, with reads of 100 ms instead of 200 | Weaker. The earlier test still passed, and is restored. Two shortened rebuild tests also pass in their earlier form |
 | A damaged blob file (14174db) | Stricter: it covers both kinds of rewrite |
 | `TestOnlyAStarvedLeaderHandsOverForCPU`, with 75% of steal instead of 25% | **Weaker,** because the product changed on purpose: a leader with 25% no longer hands over. That affects only latency |
+| The `lost_writes` checker includes queries (bd540cd) | Stricter: a complete list must now also have a write that only `AWAIT`, `OUTCOME` or `CANCEL` acknowledged |

@@ -369,3 +369,41 @@ unchanged (62 violations), and the same test for an overtaken `GET` (89).
 At these rates the leader asks for no hints, so that scenario used a build with `MaxReadLoad` 0. Not covered: HTTP, the Go client, S3, `recover`, `export`, membership
 changes, full disks and the loss of unsynced writes. `losses --resubmit` is slow under load: 40 s for 222 writes at worst, with a failover. If it stops midway,
 its error could start with `REFUSED` although earlier writes had committed; it is now `UNKNOWN`.
+
+## HTTP, the Go client, TLS, rebuilds and full disks
+
+Model-written, by a model that wrote none of the product except the fixes below. Its recorder and checker use only the binary and the public Go client. Each transaction increments
+a key of its own, so a final scan gives the commits and their order. Requests go over RESP, HTTP and the Go client, directly and through two routers, and are resent and cancelled through any of them.
+
+| Promise | Check |
+|---|---|
+| P1, P2 | The rule is a step of the scope, and `confirmed_by` meets it without a node that was down or cut off. The write exists at its position, with its results. No write exists after a definite error |
+| P3, strict serializability | One leader per epoch. Each read and conflict matches a state of the replay that real time allows |
+| P4 | Local reads match a prefix. Every node's final rows are equal, and `verify` agrees |
+| P5 | Only `ASYNC` receipts of a destroyed leader are lost. `LOSSES`, `AWAIT` and complete lists name them. Two concurrent resubmissions across a failover commit each once |
+| At most once, one outcome | Each own key is 1, and none exists after a `CONFLICT` or a cancellation |
+| `STALE`, `AFTER`, snapshots, `TTL`, pipelines, the feed | Their bounds |
+
+| Scenario | Data nodes | Faults |
+|---|---|---|
+| Crashes | 9 | Kills, pauses and partitions of leaders, replicas, routers and all nodes |
+| Reads, without and with `parallel_reads` | 5 | A frozen leader and router resume behind a partition, with reads in their sockets. Old images, wrong clocks |
+| Handovers | 5 and 4 | Switchovers and SIGTERM with `all` writes in flight, also with a slow replica or a kill meanwhile. Router takeovers |
+| Losses | 3 | A leader is cut off and wiped |
+| Rebuilds | 5 | Wipes with 80 MB of rows, and a second failure during the copy. The rebuilt node then leads |
+| TLS, with users | 5 | Disks of 500 MiB on tmpfs, filled to 0, 10 or 40 MiB on one node, a majority or all, with kills meanwhile |
+
+| Code | Runs of all scenarios | Calls | Commits | Faults | Checkpoints | Violations |
+|---|---:|---:|---:|---:|---:|---:|
+| 20bdbd4 | 3 | 3,799,746 | 783,412 | 508 | 33 | **1** |
+| With its fix, which changes only the Go client | 1 | 1,130,637 | 233,248 | 168 | 15 | 0 |
+
+| Finding | Test of the fix |
+|---|---|
+| **A wrong answer.** A starting node refused the handshake, and the Go client returned `ErrRefused` for a caller's ID that had committed. It is now `ErrUnknown` | `TestRefusedHandshakeIsUnknownUnderTheCallersID` |
+| In an earlier run, a full disk [crashed a node](store-faults.md#a-blob-file-without-space) | `TestFailedBlobFileFailsItsCompactionAndIsDeleted` |
+| Also earlier, a failover with a full majority [stopped reads](store-at-scale.md) | `TestWritesStopOnceAMajorityIsBelowItsReserve` |
+
+The wrong answer appeared once in millions of calls, so the clean run after it says little; its test is the evidence. In each clean scenario the checker detected 11 planted corruptions.
+With `trust_clocks`, it found a frozen leader's outdated reads within 15 s. Three scenarios ran on an earlier `-race` build, and one with flipped bits in the store, without a finding.
+The machine was shared. Not covered: S3, backups, `recover`, `export`, membership changes, partitions under TLS and the loss of unsynced writes.
