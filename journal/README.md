@@ -119,4 +119,5 @@ the commit at which they were taken; [docs/](../docs) has the current ones. The 
 | [Code review](code-review.md) | A model-written review of the server |
 | [Independent check](independent-check.md) | A model-written check of each promise, and of changed tests |
 | [Regression tests](regression-tests.md) | The test for each fault of 23ab9a7, and how it was shown to fail |
+| [Thirty minutes](thirty-minutes.md) | The main job on ten times the memory: disks hold, and cold reads set the tail |
 | [Measurement log](measurement-log.md) | The commits and conditions of the published figures, and earlier runs |

@@ -2,6 +2,14 @@
 
 [Results](../docs/results.md) has the current figures. This entry has their commits and conditions, and the result pages as they stood at dab67d9.
 
+| Figures | Commit |
+|---|---|
+| Separate machines, alternated with 0.2.0 | fdf0629 |
+| Separate machines for 70 s, and [for 30 minutes](thirty-minutes.md) | 9977de6 |
+| [Rolling upgrade](upgrades.md) | 03128eb |
+| The monitor on one machine | 603113d |
+| 102,000 seeds from 42,000,000 | 20bdbd4 |
+
 ## Benchmarks on separate machines
 
 The main job: the [`booking` workload](../docs/reference/cli.md#local-cluster) under `strict`, with 60,000 plain clients. [One machine](../docs/results.md#one-machine) has the

@@ -347,3 +347,14 @@ Each connection that replaced another left 18 KB of buffers. They are now recycl
 each. Most of the remaining garbage is from the 1 MiB writes of the benchmark's probe. A collection still takes 110 to 170 ms with 18,000 goroutines.
 
 The router also collected twice in a row: its schedule called `runtime.GC` during a collection that the runtime had started, and that call waits and then runs another.
+
+## 6,000 TLS connections with enough cores for the clients
+
+The last misses were blamed in part on the pools' three cores. At a43014b, with 18 cores for them, one for the router and one for the nodes, no run recovered within 10 s either.
+Tests ran on other cores and the same disk. The miss is therefore the product's, and the socket filter above is the next design to try.
+
+| Capacity | Goodput in each second after a 1 s stall, % |
+|---|---|
+| 55,229 | 50 81 66 63 53 59 61 47 62 53 |
+| 38,328 | 112 119 105 107 89 81 92 101 99 91 |
+| 37,718 | 33 83 79 73 57 58 85 80 81 81 |

@@ -77,3 +77,19 @@ Ending the drain sooner would abort those writes, so it now has [two stages](han
 
 In seed 41011120 at e2dbca0, the witness returned to the earlier release during a finalization, became the controller, committed that entry and stopped, as it must. The checker looked 300 ms later,
 before the others had elected a controller and learned of the commit, and reported a stop without a finalization. It now waits for the cluster version as for every other step of a recovery.
+
+## The shorter handover on separate machines
+
+At 03128eb and 40,000 writes/s, 60 restarts and the finalization gave no error in 14 million replies, and the history checker found no violation. The gap still misses 100 ms in four of six handovers.
+Each cell is the longest gap of a generator within 2 s of the handover, in ms:
+
+| Handover | 1, to a2 | 2, to a1 | 3, to a2 | 4, to a1 | 5, to a2 | 6, to a1 |
+|---|---|---|---|---|---|---|
+| Lowest, median and highest of ten | 197, 285, 587 | 90, 137, 170 | 53, 63, 81 | 143, 258, 299 | 39, 67, 91 | 68, 93, 139 |
+
+After the first, the new leader's lease renewals took 140 to 180 ms for two seconds, and it changed its fan-out twice. So the long gaps there follow the election. Whether the machine or the
+backlog caused that is not known, and the fourth was not analysed.
+
+An earlier run at 9977de6 ended after 47 restarts, because later ones took up to 13 s each, nearly all of it in stopping. Pebble's `Close` waits for running compactions, which now rewrite
+values. A closing store now fails a compaction's next table. In the run above, which had less steal and finished sooner, restarts took 0.9 to 3.3 s. One local pair gave 2.4 s before and 1.0 s after,
+and eight pairs, probably without a running compaction, showed no gain. So the cause is likely, but not proved.
