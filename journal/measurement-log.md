@@ -9,6 +9,8 @@
 | [Rolling upgrade](upgrades.md) | 03128eb |
 | The monitor on one machine | 603113d |
 | 102,000 seeds from 42,000,000 | 20bdbd4 |
+| The fault suite, seed 2723479169. Its first run had gaps of 602 and 618 ms while a benchmark on the same machine was starved too; the second had only tests on two other cores beside it | a43014b |
+| The README's test command on a fresh clone and two cores: passed in 15 minutes | a43014b |
 
 ## Benchmarks on separate machines
 

@@ -93,3 +93,6 @@ backlog caused that is not known, and the fourth was not analysed.
 An earlier run at 9977de6 ended after 47 restarts, because later ones took up to 13 s each, nearly all of it in stopping. Pebble's `Close` waits for running compactions, which now rewrite
 values. A closing store now fails a compaction's next table. In the run above, which had less steal and finished sooner, restarts took 0.9 to 3.3 s. One local pair gave 2.4 s before and 1.0 s after,
 and eight pairs, probably without a running compaction, showed no gain. So the cause is likely, but not proved.
+
+Two runs of `run-upgrade.sh` at 40,000 writes/s on one machine also finalized without a violation, but failed its limits: gaps of 369 and 190 ms, and 464,802 and 148,217 refusals for overload.
+The machine had 18 and 22% steal. In the first, the overload began before any restart. No control without an upgrade was run.
