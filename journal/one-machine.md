@@ -91,3 +91,21 @@ afterwards, so the catch-up is the suspect.
 | 16,384 | 272, 223, 251 | 242, 165, 146 | 58, 70, 62 | 4.1 |
 
 At 9c8fb22, 100 writes/s from direct clients had a p99 of 6.5, 4.9 and 4.0 ms. The slowest writes were 3.6 to 5.5 s into each run, probably while the nodes flushed the preload.
+
+## The headline at 563bc8e: missed
+
+Alternated with 23ab9a7 on another machine that ran nothing else. [The results](../docs/results.md#one-machine) have the figures. No answer check failed.
+
+| 90 s, a replica paused | 563bc8e | 23ab9a7 |
+|---|---|---|
+| Served, 1,000/s | 82, 87, 87 | 90, 86, 86 |
+| p50; mean wait for a majority, ms | 60, 40, 37; 72, 50, 51 | 24, 64, 47; 23, 79, 97 |
+| Steal, % | 15, 0.7, 0.1 | 1.1, 4.9, 1.4 |
+| `diskbench -steady grow` for 15 s afterwards: p99, ms | 3.9, 3.7, 3.8 | 3.3, 3.8, 3.6 |
+| 20 s on tmpfs: worst window, ms | Not run | 37, 41, 25 |
+
+Over a third of the cores were idle, and 23ab9a7 peaked at half of its known 196,000/s. That and its runs on tmpfs point at the disk. But the model's 620 MB/s showed no tail, so this is not proven:
+the nodes may write more than the model, or the disk may slow only after more than 15 s. The next step is to record the device's bytes during a run, and to give the model that rate for 90 s.
+
+Two figures are worse than at 23ab9a7. The peak is 12% lower. With 256 puts in flight under `all`, the rate is a third lower, probably from the commit decision's second round;
+[exempting its frame](cpu-per-write.md) from the load's delay gained nothing. The same cases also took about a minute longer outside their measured time, which is not explained.
