@@ -32,3 +32,7 @@ With 256 puts in flight under `all`, the first version served 36,000 to 39,000 a
 ## What the hardware allows
 
 Per write, the sockets need about 26 µs without a database, nine stores 32 and compression 8. That leaves 44 of the 110 for the leader, nine logs and all parsing. The leader's process alone takes 35.
+
+A build with at least 1 ms between the passes of a busy loop was also made. It was not kept, and no figures of it were recorded.
+
+The exemption of frames with a commit decision [gained nothing](one-machine.md#the-headline-at-563bc8e-missed), so it is a candidate for removal.

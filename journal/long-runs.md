@@ -72,3 +72,8 @@ is confirmed. Any change of timing gives a seed another run, so they cannot be r
 
 With `--probes`, a paused replica of 0.1.0 still gave a worst window of 2,851 ms, so the current generator's probes seem not to work against that
 release. Those runs are published as plain clients.
+
+## Runs that gave no result
+
+- A fresh clone on two cores, beside a load average of 50 to 120, ended `tests/cluster` at Go's default timeout of 10 minutes. No assertion had failed. The README now uses CI's 20 minutes.
+- Four runs meant to compare the final monitor with `monitor_policy=timeout` on separate machines never formed a cluster: they were started before the previous run had ended. That comparison is still missing.

@@ -21,7 +21,7 @@ would name every node of a distant group. Read hints keep their own timeout, whi
 
 | Candidate | Result |
 |---|---|
-| The cohort's second send window | Now a function of the estimator's log rate. Twelve simulated backlogs, at round trips of 2 to 120 ms, drained in 8.9 s in all against 8.3. `TestBacklogDrainsWithDeadRelays` fails for 1 of 160 other seeds and cases, against 2 before all these changes: a [split cohort](thin-leader.md) remains possible |
+| The cohort's second send window | Now a function of the estimator's log rate. Twelve simulated backlogs, at round trips of 2 to 120 ms, drained in 8.9 s in all against 8.3. `TestBacklogDrainsWithFailedRelays` fails for 1 of 160 other seeds and cases, against 2 before all these changes: a [split cohort](thin-leader.md) remains possible |
 | That window as 2 MiB plus twice the bytes of a round trip | 8.4 s, but by calculation it throttles 100 MB/s of log from 26 ms of latency. Not used |
 | The backlog correction in the choice of relays | Kept: without it one relay took a whole burst |
 | `periodic` and `threshold` | Now only in the replay that compares them |

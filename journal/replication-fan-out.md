@@ -78,7 +78,7 @@ tried: a hash chain of sequence numbers that needs no deletes, and moving both c
 
 ## A zone that split during a backlog
 
-`TestBacklogDrainsWithDeadRelays` took 2.9 to 3.9 s instead of under 1.2 with 4 of 150 seeds. One group had drained its share of the backlog, at 1 ms of
+`TestBacklogDrainsWithFailedRelays` took 2.9 to 3.9 s instead of under 1.2 with 4 of 150 seeds. One group had drained its share of the backlog, at 1 ms of
 queue, while the others still had 110 ms. The lowest queue then said that the leader's link was free, so a third group became a zone of its own, and its extra
 copies kept the link full. Taking the second lowest queue changed nothing, since a whole group was prompt. Now a queue toward the leader's own group also
 counts as a full link: 0 of 150.

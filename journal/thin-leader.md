@@ -93,7 +93,7 @@ On separate machines, five of six failovers at 90,000 writes/s were followed by 
 The logs of three of them show a queue of 59 to 187 ms and a change to rotation. The collapse did not recur at 9a6dbe0, in seven failovers, but a trace each 50 ms
 showed its start: with no failed relay, repairs took 3.4 MiB of an interval whose chunks took 2.9 MiB.
 
-The simulator reproduces it with every uplink limited, dead relays, and 390 ms of backlog (`TestBacklogDrainsWithDeadRelays`). Its traces showed four causes.
+The simulator reproduces it with every uplink limited, dead relays, and 390 ms of backlog (`TestBacklogDrainsWithFailedRelays`). Its traces showed four causes.
 
 | Cause | Change |
 |---|---|
@@ -185,3 +185,8 @@ overload. Now only half of the scope's timeout does. Fewer packets and fewer thr
 Transparent huge pages cut its CPU by about 7% in two pairs, and did not lower the p99.
 
 What did line up with every degraded episode on quiet machines was the leader's garbage collection, then once in 0.9 s.
+
+## Open: a slow drain after three relays fail
+
+`TestBacklogDrainsWithFailedRelays` passes with its seed, 1. At 6161ab5, with seeds 1 to 60 in `scenario_test.go`, its case `rotate/c1,c2,c3` exceeds the limit of 1.2 s four times:
+seeds 19, 33, 34 and 35 take 2.6, 3.3, 2.65 and 1.5 s. Seed 1 took 1.6 s in a build whose reply batches were 2 bytes longer, so its pass is partly luck. A split cohort is the likely cause.
