@@ -39,6 +39,7 @@ func (*FaultCommand) Help() string {
 	slow-disk NODE 30ms   delay every disk write
 	clock-ahead NODE 1h   offset the wall clock; also clock-behind
 	partition a1,a2,a3    silently separate these nodes from the rest
+	stall-log a1,a2       block only the log that these nodes send to the rest
 	heal                  end all link, clock and slow-disk faults`
 }
 

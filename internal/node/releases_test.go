@@ -25,7 +25,7 @@ func serveAsRelease020(t *testing.T, address string) (stop func() error) {
 	t.Cleanup(func() { _ = listener.Close() })
 	go func() {
 		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
-			_, _ = transport.ReadCallerName(connection)
+			_, _, _ = transport.ReadCaller(connection)
 			_, _ = connection.Write(reply)
 			_ = connection.Close()
 		}

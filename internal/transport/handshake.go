@@ -197,9 +197,9 @@ func Call(ctx context.Context, identity *tls.Config, caller string, target Peer,
 	return connection.reply.Response, nil
 }
 
-// ReadCallerName consumes the handshake of a connection without TLS, and returns the dialer's name.
-func ReadCallerName(reader io.Reader) (string, error) {
+// ReadCaller consumes the handshake of a connection without TLS, and returns the dialer's name and channel.
+func ReadCaller(reader io.Reader) (string, host.Channel, error) {
 	var request hello
 	err := readHandshake(reader, &request)
-	return request.From.Name, err
+	return request.From.Name, request.Channel, err
 }

@@ -19,7 +19,7 @@ const (
 	minBytesPerSecond = 1000
 	actionNames       = "kill, stop, start, replace, pause, freeze, resume, wipe, flip-bit, truncate, flip-last-record, " +
 		"save-image, restore-image, unmount, mount, delay, loss, bandwidth, slow-disk, " +
-		"clock-ahead, clock-behind, partition or heal"
+		"clock-ahead, clock-behind, partition, stall-log or heal"
 )
 
 var errNoProxy = errors.New("link faults need the proxy, but the cluster was started with --no-proxy")
@@ -49,6 +49,8 @@ func (c *Cluster) InjectFault(arguments ...string) error {
 		err = c.injectValuedFault(action, operands)
 	case "partition":
 		err = c.injectPartition(operands)
+	case "stall-log":
+		err = c.injectLogStall(operands)
 	case "heal":
 		if len(operands) > 0 {
 			return errors.New("heal takes no arguments: it ends all link, clock and slow-disk faults")
@@ -194,6 +196,23 @@ func (c *Cluster) injectPartition(operands []string) error {
 		for _, n := range c.nodes {
 			conditions[n.Name].isPartitioned = slices.Contains(nodes, n)
 			conditions[n.Name].isOneWay = len(names) < len(operands)
+		}
+	})
+	return nil
+}
+
+// injectLogStall replaces the previous stall. The named nodes still exchange heartbeats and requests with the others.
+func (c *Cluster) injectLogStall(operands []string) error {
+	nodes, err := c.findNodes(operands)
+	if err != nil {
+		return err
+	}
+	if c.options.NoProxy {
+		return errNoProxy
+	}
+	c.network.changeConditions(func(conditions map[string]*nodeConditions) {
+		for _, n := range c.nodes {
+			conditions[n.Name].isLogStalled = slices.Contains(nodes, n)
 		}
 	})
 	return nil

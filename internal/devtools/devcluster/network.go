@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/node/config"
 )
 
@@ -32,6 +33,8 @@ type nodeConditions struct {
 	loss                        float64
 	sendLimiter, receiveLimiter *rate.Limiter
 	isPartitioned, isOneWay     bool
+	// isLogStalled blocks the replication channel to the nodes without it.
+	isLogStalled bool
 }
 
 func (n *nodeConditions) setBandwidth(bytesPerSecond float64) {
@@ -62,6 +65,7 @@ type linkConditions struct {
 // route is one direction of a connection. Messages flow from the dialer, and only acknowledgements flow back.
 type route struct {
 	dialer, acceptor string
+	channel          host.Channel
 	isReverse        bool
 }
 
@@ -93,7 +97,9 @@ func (n *network) getConditions(r route) (link linkConditions, blockedUntil <-ch
 	state := n.state.Load()
 	source, target := cmp.Or(state.nodes[r.dialer], unknownNode), state.nodes[r.acceptor]
 	link.loss = 1 - (1-source.loss)*(1-target.loss)
-	if link.loss == 1 || (source.isPartitioned != target.isPartitioned && (source.isPartitioned || !target.isOneWay)) {
+	isPartitioned := source.isPartitioned != target.isPartitioned && (source.isPartitioned || !target.isOneWay)
+	isStalled := r.channel == host.ChannelReplication && source.isLogStalled && !target.isLogStalled
+	if link.loss == 1 || isPartitioned || isStalled {
 		blockedUntil = state.replaced
 	}
 	if r.isReverse {

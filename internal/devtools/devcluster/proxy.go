@@ -55,11 +55,11 @@ func (n *network) proxyConnection(ctx context.Context, client net.Conn, target c
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = client.Close() })
 	var handshake bytes.Buffer
-	caller, err := transport.ReadCallerName(io.TeeReader(client, &handshake))
+	caller, channel, err := transport.ReadCaller(io.TeeReader(client, &handshake))
 	if err != nil {
 		return
 	}
-	if _, blockedUntil := n.getConditions(route{caller, target.Name, false}); blockedUntil != nil {
+	if _, blockedUntil := n.getConditions(route{caller, target.Name, channel, false}); blockedUntil != nil {
 		_, _ = io.Copy(io.Discard, client) // Like a dropped SYN: silence until the dialer gives up.
 		return
 	}
@@ -71,10 +71,10 @@ func (n *network) proxyConnection(ctx context.Context, client net.Conn, target c
 	context.AfterFunc(ctx, func() { _ = server.Close() })
 	var reverse sync.WaitGroup
 	reverse.Go(func() {
-		n.forwardBytes(ctx, route{caller, target.Name, true}, server, client)
+		n.forwardBytes(ctx, route{caller, target.Name, channel, true}, server, client)
 		cancel()
 	})
-	n.forwardBytes(ctx, route{caller, target.Name, false}, io.MultiReader(&handshake, reader), server)
+	n.forwardBytes(ctx, route{caller, target.Name, channel, false}, io.MultiReader(&handshake, reader), server)
 	cancel()
 	reverse.Wait()
 }
