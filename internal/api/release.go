@@ -12,11 +12,13 @@ import (
 const (
 	// FirstClusterVersion was introduced by release 0.3.0. Earlier releases run together with no other.
 	FirstClusterVersion = 3
+	// ClusterVersion4 was introduced by release 0.4.0.
+	ClusterVersion4 = 4
 	// TestClusterVersion follows that of this release. It changes formats only so that tests can upgrade.
 	TestClusterVersion = latestClusterVersion + 1
 
-	latestClusterVersion = 3
-	releaseName          = "0.3.0"
+	latestClusterVersion = ClusterVersion4
+	releaseName          = "0.4.0"
 )
 
 // ErrUnsupportedVersion reports a cluster or a file whose formats a release does not know.
@@ -37,6 +39,9 @@ func IsTestBuild() bool { return testBuild != "" }
 
 // TestRelease is the release of a test build, and of upgraded nodes in the simulator.
 var TestRelease = Release{releaseName + "+next", TestClusterVersion}
+
+// PreviousRelease runs together with this release until the upgrade is finalized.
+var PreviousRelease = Release{"0.3.0", latestClusterVersion - 1}
 
 // GetRelease returns the release of this binary.
 func GetRelease() Release {

@@ -17,7 +17,7 @@ func (n *Node) receiveMessage(from, relay api.NodeID, payload []byte) {
 		return
 	}
 	m := &n.incoming
-	payload, err := decodeFormat(payload, messageVersion, n.config.Release)
+	payload, err := decodeFormat(payload, n.config.Release)
 	if err != nil || m.decode(payload) != nil {
 		n.host.CountEvent("control_malformed_message")
 		return

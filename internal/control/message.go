@@ -14,7 +14,7 @@ import (
 	"github.com/tervola/quorate/internal/metadata"
 )
 
-// messageVersion is the first byte of every message.
+// messageVersion is the lowest first byte of a message. encodeFormat raises it.
 const messageVersion = 3
 
 type messageKind uint8
@@ -97,7 +97,7 @@ func (m *message) encode(stamps *stampTable) []byte {
 // decode replaces m, reusing the capacity of m.stamps. The body aliases payload.
 func (m *message) decode(payload []byte) error {
 	const fixedBytes = 10
-	if len(payload) < fixedBytes || payload[0] != messageVersion || payload[1] == 0 || payload[1] >= byte(kindLimit) {
+	if len(payload) < fixedBytes || payload[0] < messageVersion || payload[1] == 0 || payload[1] >= byte(kindLimit) {
 		return wire.ErrMalformed
 	}
 	*m = message{kind: messageKind(payload[1]), clusterHash: binary.LittleEndian.Uint64(payload[2:]), stamps: m.stamps[:0]}

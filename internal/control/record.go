@@ -12,7 +12,8 @@ import (
 	"github.com/tervola/quorate/internal/metadata"
 )
 
-// recordVersion is the first byte of every record. Versions 1 and 2 have shorter stampRecords and fewer JSON fields.
+// recordVersion is the first byte of a record until encodeFormat raises it. Versions 1 and 2 have shorter stampRecords
+// and fewer JSON fields.
 const recordVersion = 3
 
 // raftRecord is the value of RecordRaft. The log on disk is always compacted to the applied index, so a
@@ -148,14 +149,11 @@ func loadRecord(
 	if len(value) == 0 || err != nil {
 		return false, err
 	}
-	if value, err = decodeFormat(value, recordVersion, release); err != nil {
+	if value, err = decodeFormat(value, release); errors.Is(err, api.ErrUnsupportedVersion) {
+		// Not ErrCorrupt: a downgrade must not discard the data of a later release.
+		return false, fmt.Errorf("control record %d: %w", record, err)
+	} else if err != nil {
 		return false, fmt.Errorf("%w: control record %d: %w", ErrCorrupt, record, err)
-	}
-	// Not ErrCorrupt: a downgrade must not discard the data of a later release.
-	if value[0] > recordVersion {
-		return false, fmt.Errorf("%w: control record %d has format version %d, but this release reads version %d: "+
-			"the cluster was finalized with a newer release than %s, so install that one",
-			api.ErrUnsupportedVersion, record, value[0], recordVersion, release.Version)
 	}
 	reader := wire.NewReader(value[1:])
 	decode(reader, value[0])

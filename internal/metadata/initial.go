@@ -15,7 +15,8 @@ func NewState(clusterID string, members []Member, tables []Table, users []User) 
 	}
 	state := &State{
 		Version: 1, ClusterID: clusterID, MembershipVersion: 1, NextTable: 1,
-		Epoch: 1, Leader: api.NoNode, Resigned: true, Successor: api.NoNode,
+		ClusterVersion: api.GetRelease().MaxClusterVersion,
+		Epoch:          1, Leader: api.NoNode, Resigned: true, Successor: api.NoNode,
 	}
 	for _, builtin := range scope.Builtins {
 		state.Scopes = append(state.Scopes, NamedScope{Name: builtin.Name, Text: builtin.Text})
@@ -73,10 +74,8 @@ func NewRecoveredState(
 	state.Scopes = previous.Scopes
 	state.Users = previous.Users
 	state.LastDictionary = previous.LastDictionary
-	// The earlier release can still return if it could in previous. A backup of any age stays restorable.
-	release := api.GetRelease()
-	state.ClusterVersion = max(previous.GetClusterVersion(), release.GetMinClusterVersion())
-	if err := release.CheckClusterVersion(state.ClusterVersion); err != nil {
+	// Like every new cluster it has the latest cluster version. A backup of any earlier one stays restorable.
+	if err := api.GetRelease().CheckClusterVersion(max(previous.GetClusterVersion(), state.ClusterVersion)); err != nil {
 		return nil, err
 	}
 	state.Epoch = previous.Epoch + 1

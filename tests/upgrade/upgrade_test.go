@@ -206,7 +206,7 @@ func (f *fixture) requireNodeRefusesToStart(name string) {
 	}
 	before := readControlFiles()
 	for directory, expected := range map[string]string{
-		dataDirectory: "has format version 4", f.t.TempDir(): "finalized at cluster version 4",
+		dataDirectory: "has format version 5", f.t.TempDir(): "finalized at cluster version 5",
 	} {
 		ctx, cancel := context.WithTimeout(f.t.Context(), waitTimeout)
 		output, err := exec.CommandContext(ctx, f.binaries[currentVersion],

@@ -44,7 +44,7 @@ func TestFinalizationNeedsEveryNodeAndRouterUpgraded(t *testing.T) {
 		"no upgrade": {map[string]admin.Health{"a1": current, "a2": current}, "", api.UpgradeFinalized, "", false},
 		"old node": {
 			map[string]admin.Health{"a1": current, "a2": next}, `{"confirm": true}`, api.UpgradeInProgress,
-			"node a1 runs release 0.3.0", false,
+			"node a1 runs release " + api.GetRelease().Version, false,
 		},
 		"stopped node": {
 			map[string]admin.Health{"a1": next}, `{"confirm": true}`, api.UpgradeInProgress, "node a2 does not answer", false,

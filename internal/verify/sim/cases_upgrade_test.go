@@ -38,7 +38,7 @@ func TestEarlierReleaseReturnsUntilFinalization(t *testing.T) {
 	reverted.stopCleanly()
 	before := reverted.disk.control.Clone()
 	_, err := control.ReadDisk(before)
-	require.ErrorContains(t, err, "has format version 4")
+	require.ErrorContains(t, err, "has format version 5")
 	require.NotErrorIs(t, err, control.ErrCorrupt, "a repair would set the files aside")
 	reverted.hasNextRelease = false
 	reverted.start()

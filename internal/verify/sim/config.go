@@ -84,6 +84,9 @@ type clusterConfig struct {
 	requestIDRetention time.Duration
 	// requestIDMemoryBytes is kvstore.Options.RequestIDMemoryBytes.
 	requestIDMemoryBytes int64
+	// startsOnPreviousRelease makes an upgrade go from api.PreviousRelease to this release, and not from this release
+	// to api.TestRelease. Both run this code, so they differ only by what depends on the release or cluster version.
+	startsOnPreviousRelease bool
 }
 
 func (c *clusterConfig) getRequestIDRetention() time.Duration {

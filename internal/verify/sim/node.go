@@ -31,7 +31,7 @@ type node struct {
 	process      *process
 	lastArrivals [api.MaxMembers][host.ConnectionCount]time.Duration
 
-	// hasNextRelease says that the node's next process runs api.TestRelease.
+	// hasNextRelease says that the node's next process runs the later release.
 	hasNextRelease bool
 
 	extraDiskDelay time.Duration

@@ -84,6 +84,7 @@ func RunSeed(seed uint64, trace io.Writer) Result {
 	if seed >= firstPacedSeed && seed%pacedSeedInterval == 0 {
 		config.engine.MinBatchInterval = drawElement(random, 2*time.Millisecond, 20*time.Millisecond)
 	}
+	config.startsOnPreviousRelease = seed >= firstUpgradeSeed && seed%(2*upgradeSeedInterval) == 0
 	s := newSimulation(config, random, trace)
 	s.upgrade = newUpgrade(seed)
 	s.runRandomScenario()

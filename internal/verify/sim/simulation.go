@@ -49,6 +49,7 @@ func newSimulation(config clusterConfig, random randomSource, trace io.Writer) *
 	if !s.checkError("create the cluster", err) {
 		return s
 	}
+	state.ClusterVersion = config.getEarlierRelease().MaxClusterVersion
 	s.state = state
 	s.tracef("cluster: %v, link %v, between groups %v, disk %v, tables %+v, engine %+v",
 		config.topology, config.linkDelay, config.groupDelay, config.diskDelay, state.Tables, config.engine)

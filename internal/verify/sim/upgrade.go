@@ -10,8 +10,8 @@ import (
 	"github.com/tervola/quorate/internal/metadata"
 )
 
-// From firstUpgradeSeed on, one seed in upgradeSeedInterval upgrades to api.TestRelease during its faults. The recorded
-// seeds are lower, and an upgrade would change what they do.
+// From firstUpgradeSeed on, one seed in upgradeSeedInterval upgrades during its faults, and every second of those starts
+// on api.PreviousRelease. The recorded seeds are lower, and an upgrade would change what they do.
 const firstUpgradeSeed, upgradeSeedInterval = 20_000_000, 4
 
 // upgrade is an operator who changes the nodes' binaries in both directions, and then finalizes.
@@ -31,23 +31,45 @@ func newUpgrade(seed uint64) upgrade {
 
 // readControlDisk reads the records of every release.
 func readControlDisk(disk control.Disk) (*control.DiskInfo, error) {
+	if info, err := control.ReadDisk(disk); !errors.Is(err, api.ErrUnsupportedVersion) {
+		return info, err
+	}
 	return control.ReadDiskAs(api.TestRelease, disk)
 }
 
 // getInstalledRelease returns the release of the node's next process.
 func (n *node) getInstalledRelease() api.Release {
 	if n.hasNextRelease {
-		return api.TestRelease
+		return n.simulation.config.getLaterRelease()
+	}
+	return n.simulation.config.getEarlierRelease()
+}
+
+func (c *clusterConfig) getEarlierRelease() api.Release {
+	if c.startsOnPreviousRelease {
+		return api.PreviousRelease
 	}
 	return api.GetRelease()
 }
 
+func (c *clusterConfig) getLaterRelease() api.Release {
+	if c.startsOnPreviousRelease {
+		return api.GetRelease()
+	}
+	return api.TestRelease
+}
+
+func (s *simulation) isFinalized() bool {
+	return s.state.GetClusterVersion() == s.config.getLaterRelease().MaxClusterVersion
+}
+
 // isOutdatedReleaseError reports whether err is the refusal of the earlier release to run after a finalization.
 func (n *node) isOutdatedReleaseError(release api.Release, err error) bool {
-	if !errors.Is(err, api.ErrUnsupportedVersion) || release == api.TestRelease || !n.simulation.upgrade.hasProposed {
+	s := n.simulation
+	if !errors.Is(err, api.ErrUnsupportedVersion) || release == s.config.getLaterRelease() || !s.upgrade.hasProposed {
 		return false
 	}
-	n.simulation.countEvent("outdated_release_stopped")
+	s.countEvent("outdated_release_stopped")
 	return true
 }
 
@@ -55,8 +77,7 @@ func (n *node) isOutdatedReleaseError(release api.Release, err error) bool {
 // release. A controller of that release stops before it announces the commit, which the others then learn only after
 // an election.
 func (s *simulation) checkOutdatedStops() {
-	isFinalized := func() bool { return s.state.GetClusterVersion() == api.TestClusterVersion }
-	if count := s.eventCounts["outdated_release_stopped"]; count > 0 && !s.waitUntil(progressTimeout, isFinalized) {
+	if count := s.eventCounts["outdated_release_stopped"]; count > 0 && !s.waitUntil(progressTimeout, s.isFinalized) {
 		s.fail(CheckerCrash, "the earlier release stopped %d times, but the cluster version is still %d", count,
 			s.state.GetClusterVersion())
 	}
@@ -76,11 +97,12 @@ func (p *process) checkRelease(view *metadata.View) {
 // runUpgrade changes the binary of one node at a time. It reverts some of the first revertibleCount changes.
 func (f *faultInjector) runUpgrade(revertibleCount int) {
 	random := randomSource{f.upgrade.random}
-	if f.isStopped || f.state.GetClusterVersion() == api.TestClusterVersion {
+	if f.isStopped || f.isFinalized() {
 		return
 	}
 	members := f.listMembers(matchAnyNode)
-	pending := f.listMembers(func(n *node) bool { return !n.isRunning() || n.process.release != api.TestRelease })
+	later := f.config.getLaterRelease()
+	pending := f.listMembers(func(n *node) bool { return !n.isRunning() || n.process.release != later })
 	switch {
 	case revertibleCount > 0:
 		target := drawElement(random, members...)
@@ -108,13 +130,13 @@ func (f *faultInjector) runUpgrade(revertibleCount int) {
 	})
 }
 
-// finalizeUpgrade is called once every member runs api.TestRelease. Nodes that are added later get it too.
+// finalizeUpgrade is called once every member runs the later release. Nodes that are added later get it too.
 func (s *simulation) finalizeUpgrade() {
 	s.upgrade.hasProposed = true
 	for _, n := range s.nodes {
 		n.hasNextRelease = true
 	}
-	s.propose(metadata.Command{FinalizeUpgrade: api.TestClusterVersion}, func(err error) {
+	s.propose(metadata.Command{FinalizeUpgrade: s.config.getLaterRelease().MaxClusterVersion}, func(err error) {
 		if err == nil {
 			s.countEvent("upgrade_finalized")
 		}
