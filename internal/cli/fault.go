@@ -40,6 +40,7 @@ func (*FaultCommand) Help() string {
 	clock-ahead NODE 1h   offset the wall clock; also clock-behind
 	partition a1,a2,a3    silently separate these nodes from the rest
 	stall-log a1,a2       block only the log that these nodes send to the rest
+	stall-control c1      block only the control messages to and from these nodes
 	heal                  end all link, clock and slow-disk faults`
 }
 

@@ -19,7 +19,7 @@ const (
 	minBytesPerSecond = 1000
 	actionNames       = "kill, stop, start, replace, pause, freeze, resume, wipe, flip-bit, truncate, flip-last-record, " +
 		"save-image, restore-image, unmount, mount, delay, loss, bandwidth, slow-disk, " +
-		"clock-ahead, clock-behind, partition, stall-log or heal"
+		"clock-ahead, clock-behind, partition, stall-log, stall-control or heal"
 )
 
 var errNoProxy = errors.New("link faults need the proxy, but the cluster was started with --no-proxy")
@@ -50,7 +50,9 @@ func (c *Cluster) InjectFault(arguments ...string) error {
 	case "partition":
 		err = c.injectPartition(operands)
 	case "stall-log":
-		err = c.injectLogStall(operands)
+		err = c.injectStall(operands, func(n *nodeConditions, isStalled bool) { n.isLogStalled = isStalled })
+	case "stall-control":
+		err = c.injectStall(operands, func(n *nodeConditions, isStalled bool) { n.isControlStalled = isStalled })
 	case "heal":
 		if len(operands) > 0 {
 			return errors.New("heal takes no arguments: it ends all link, clock and slow-disk faults")
@@ -201,8 +203,8 @@ func (c *Cluster) injectPartition(operands []string) error {
 	return nil
 }
 
-// injectLogStall replaces the previous stall. The named nodes still exchange heartbeats and requests with the others.
-func (c *Cluster) injectLogStall(operands []string) error {
+// injectStall replaces the previous stall of one channel. The named nodes' other channels keep working.
+func (c *Cluster) injectStall(operands []string, setStalled func(n *nodeConditions, isStalled bool)) error {
 	nodes, err := c.findNodes(operands)
 	if err != nil {
 		return err
@@ -212,7 +214,7 @@ func (c *Cluster) injectLogStall(operands []string) error {
 	}
 	c.network.changeConditions(func(conditions map[string]*nodeConditions) {
 		for _, n := range c.nodes {
-			conditions[n.Name].isLogStalled = slices.Contains(nodes, n)
+			setStalled(conditions[n.Name], slices.Contains(nodes, n))
 		}
 	})
 	return nil

@@ -35,6 +35,8 @@ type nodeConditions struct {
 	isPartitioned, isOneWay     bool
 	// isLogStalled blocks the replication channel to the nodes without it.
 	isLogStalled bool
+	// isControlStalled blocks the control channel to and from the nodes without it.
+	isControlStalled bool
 }
 
 func (n *nodeConditions) setBandwidth(bytesPerSecond float64) {
@@ -98,7 +100,8 @@ func (n *network) getConditions(r route) (link linkConditions, blockedUntil <-ch
 	source, target := cmp.Or(state.nodes[r.dialer], unknownNode), state.nodes[r.acceptor]
 	link.loss = 1 - (1-source.loss)*(1-target.loss)
 	isPartitioned := source.isPartitioned != target.isPartitioned && (source.isPartitioned || !target.isOneWay)
-	isStalled := r.channel == host.ChannelReplication && source.isLogStalled && !target.isLogStalled
+	isStalled := (r.channel == host.ChannelReplication && source.isLogStalled && !target.isLogStalled) ||
+		(r.channel == host.ChannelControl && source.isControlStalled != target.isControlStalled)
 	if link.loss == 1 || isPartitioned || isStalled {
 		blockedUntil = state.replaced
 	}
