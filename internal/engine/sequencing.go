@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -29,6 +30,7 @@ func (l *leader) sequenceRequests(now host.Time) (deadline host.Time) {
 	}
 	l.sequencer.AdvanceSpill(spillBytes)
 	l.sequencer.UnixMillis = e.readClusterTime(now)
+	l.sequencer.PassedMillis = cmp.Or(e.view.Time.PassedMicros/1000, e.config.Store.GetAppliedMillis())
 	l.updateHintDemand(now)
 	l.passCount++
 	start, operationBudget := e.host.Now(), maxPassOperations

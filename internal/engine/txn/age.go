@@ -55,6 +55,7 @@ func (s *Sequencer) getLastPosition() api.Position {
 	return api.Position{Epoch: s.state.Epoch, Index: s.appender.GetLastIndex()}
 }
 
+// sequencePosition answers with the time by which rows expire. A TTL that a client derives from it never ends early.
 func (s *Sequencer) sequencePosition() {
-	s.answerAtOnce(&api.Response{Version: s.getLastPosition(), UnixMillis: s.host.WallTime().UnixMilli()})
+	s.answerAtOnce(&api.Response{Version: s.getLastPosition(), UnixMillis: s.PassedMillis})
 }

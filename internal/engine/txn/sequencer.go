@@ -39,9 +39,9 @@ type Sequencer struct {
 	DiscardsRevocable bool
 	// DiskFullNodes explains a floor that is unreachable.
 	DiskFullNodes api.NodeSet
-	// UnixMillis is the time from which a TTL counts.
-	UnixMillis int64
-	ReadLoad   ReadLoad
+	// UnixMillis is the time from which a TTL counts, and PassedMillis the time by which it ends.
+	UnixMillis, PassedMillis int64
+	ReadLoad                 ReadLoad
 	// ttlWriteCount counts the operations with a TTL since the Expirer's last scan began.
 	ttlWriteCount int
 	// WeakIndex is the last write that a table grant could acknowledge.
