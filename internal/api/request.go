@@ -109,6 +109,17 @@ const (
 	AtSnapshot               // Snapshot applies.
 )
 
+// Author is the access under which a node has accepted a command. That node may have missed a revocation, so the
+// leader checks it again.
+type Author struct {
+	// Name and Credential are those of the client's own requests.
+	Name       string
+	Credential uint64
+	// Right is the auth.Right that the command needs on Table, or 0.
+	Right uint8
+	Table string
+}
+
 // Request is a client command within the limits above. Its byte slices are immutable.
 type Request struct {
 	// Tag is chosen by the gateway and returned in the Response.
@@ -130,6 +141,9 @@ type Request struct {
 	// Credential identifies the password that User gave, so that the leader can check the request against its own
 	// users. It is 0 in a request of the node itself, which needs no right.
 	Credential uint64
+	// Author, unless nil, is the client for whose command the node makes a request without a Credential. It is
+	// immutable, and needs ClusterVersion4.
+	Author *Author
 	// Fingerprint is ComputeFingerprint of Operations, taken before their values were compressed.
 	Fingerprint uint64
 	// Since is a position that the client saw before its first attempt, or zero.

@@ -32,6 +32,7 @@ func newRequestBatch() RequestBatch {
 		},
 		{Kind: api.KindRange, Table: table, End: key, Limit: 9, Reverse: true, Consistency: api.After, Position: maxPosition},
 		{Kind: api.KindCancel, ID: api.RequestID{9}, User: "bo"},
+		{Kind: api.KindSwitchover, Author: &api.Author{Name: "cy", Credential: math.MaxUint64, Right: 3, Table: "*"}},
 	}}
 }
 

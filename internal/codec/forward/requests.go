@@ -16,7 +16,8 @@ import (
 //
 //	batch     = version router run number epoch sequence state_version deferral_count served_interactive
 //	            known_index known_unlogged_count operation_count request_count request...
-//	request   = kind tag session id[16] user scope credential [identity] ( write | read )      by kind
+//	request   = kind tag session id[16] user scope credential [author] [identity] ( write | read )      by kind
+//	author    = name credential right table                                 if kind has authorFlag
 //	identity  = fingerprint:u64 since contact
 //	write     = first_epoch origin operation_count operation...
 //	read      = consistency reverse table key end limit max_staleness reply_byte_limit position [snapshot]
@@ -27,6 +28,8 @@ const (
 	minRequestBytes   = 20
 	minOperationBytes = 4
 	maxHeaderBytes    = 141
+	maxAuthorBytes    = 20 // Without the two names.
+	authorFlag        = 0x80
 )
 
 // testFormatMarker precedes a batch in api.TestClusterVersion. Another build reads it as an unknown version.
@@ -45,6 +48,9 @@ const (
 // EstimateRequestSize returns an upper bound on the encoded size of request.
 func EstimateRequestSize(request *api.Request) int {
 	size := requestBytes + len(request.User) + len(request.Scope)
+	if author := request.Author; author != nil {
+		size += maxAuthorBytes + len(author.Name) + len(author.Table)
+	}
 	if request.Kind != api.KindWrite {
 		return size + 60 + maxSnapshotBytes + len(request.Table) + len(request.Key) + len(request.End)
 	}
@@ -176,9 +182,17 @@ func readHeader(reader *wire.Reader) (StreamID, error) {
 }
 
 func appendRequest(buffer []byte, request *api.Request) []byte {
-	buffer = wire.AppendUint(wire.AppendUint(append(buffer, byte(request.Kind)), request.Tag), request.Session)
+	kind := byte(request.Kind)
+	if request.Author != nil {
+		kind |= authorFlag
+	}
+	buffer = wire.AppendUint(wire.AppendUint(append(buffer, kind), request.Tag), request.Session)
 	buffer = wire.AppendBytes(wire.AppendBytes(append(buffer, request.ID[:]...), request.User), request.Scope)
 	buffer = wire.AppendUint(buffer, request.Credential)
+	if author := request.Author; author != nil {
+		buffer = wire.AppendUint(wire.AppendBytes(buffer, author.Name), author.Credential)
+		buffer = wire.AppendBytes(append(buffer, author.Right), author.Table)
+	}
 	if request.Kind.HasIdentity() {
 		buffer = wire.AppendFixed64(buffer, request.Fingerprint)
 		buffer = wire.AppendPosition(wire.AppendPosition(buffer, request.Since), request.Contact)
@@ -201,7 +215,8 @@ func appendRequest(buffer []byte, request *api.Request) []byte {
 // readRequest takes the request's operations from the front of unused, and returns the remainder. It keeps
 // request.User if that is the encoded name, which saves an allocation.
 func readRequest(reader *wire.Reader, request *api.Request, unused []api.Operation) []api.Operation {
-	request.Kind = api.RequestKind(reader.Byte())
+	kind := reader.Byte()
+	request.Kind = api.RequestKind(kind &^ authorFlag)
 	request.Tag = reader.Uint()
 	request.Session = reader.Uint()
 	copy(request.ID[:], reader.Fixed(len(request.ID)))
@@ -210,6 +225,11 @@ func readRequest(reader *wire.Reader, request *api.Request, unused []api.Operati
 	}
 	request.Scope = reader.OptionalBytes()
 	request.Credential = reader.Uint()
+	if kind&authorFlag != 0 {
+		request.Author = &api.Author{
+			Name: string(reader.Bytes()), Credential: reader.Uint(), Right: reader.Byte(), Table: string(reader.Bytes()),
+		}
+	}
 	if request.Kind.HasIdentity() {
 		request.Fingerprint = reader.Fixed64()
 		request.Since = reader.Position()

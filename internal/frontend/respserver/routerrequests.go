@@ -53,6 +53,7 @@ func (l *routerLink) checkBatch(batch *forward.RequestBatch) (byteLimit int, err
 		request := &batch.Requests[i]
 		request.User = l.identity.Name
 		request.Credential = credential
+		request.Author = nil
 		if err := l.checkRequest(request); err != nil {
 			return 0, err
 		}

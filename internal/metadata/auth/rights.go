@@ -124,17 +124,19 @@ func computeCredential(passwordHash string) uint64 {
 }
 
 func hasCredential(user *metadata.User, credential uint64) bool {
-	return computeCredential(user.PasswordHash) == credential ||
-		(user.OldPasswordHash != "" && computeCredential(user.OldPasswordHash) == credential)
+	return user != nil && (computeCredential(user.PasswordHash) == credential ||
+		(user.OldPasswordHash != "" && computeCredential(user.OldPasswordHash) == credential))
 }
 
 // CheckRequest checks that state still allows a request that a node has authorized, perhaps in an earlier state.
 func CheckRequest(state *metadata.State, request *api.Request) *api.Error {
-	if request.Credential == 0 || (request.Credential == anonymousCredential && len(state.Users) == 0) {
+	if request.Credential == 0 {
+		return CheckAuthor(state, request.Author)
+	}
+	if request.Credential == anonymousCredential && len(state.Users) == 0 {
 		return nil
 	}
-	user := state.FindUser(request.User)
-	if user == nil || !hasCredential(user, request.Credential) {
+	if !hasCredential(state.FindUser(request.User), request.Credential) {
 		return errAuthenticationRequired
 	}
 	err, _ := errors.AsType[*api.Error](AuthorizeRequest(state, request.User, request))
