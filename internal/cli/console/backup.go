@@ -115,7 +115,7 @@ func (c *Console) PrintPruneResult(result *backup.PruneResult) error {
 		addRows("delete", result.Deleted)
 		addRows("keep", result.Kept)
 		if len(result.Ignored) > 0 {
-			r.addLine("Ignored, since they are no complete backups: %q.", result.Ignored)
+			r.addLine("Ignored, since they are links or no complete backups: %q.", result.Ignored)
 		}
 		if result.IsDryRun {
 			r.addLine("Add --yes to delete %d backups and %d archive objects.", len(result.Deleted), result.ArchiveObjectCount)

@@ -93,10 +93,12 @@ func openBase(ctx context.Context, output *objectstore.Store, location string) (
 		return nil, nil
 	}
 	base, err := openBackup(ctx, location)
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
-	case base.store.Resolve("..").String() != output.Resolve("..").String():
+	}
+	base.store = base.store.ResolveLinks() // The manifest must not name a link, which can move.
+	switch {
+	case base.store.Resolve("..").String() != output.Resolve("..").ResolveLinks().String():
 		return nil, fmt.Errorf("the base %s and the new backup %s must have the same parent directory", base.store, output)
 	case base.FormatVersion <= streamFormatVersion:
 		return nil, fmt.Errorf("the base %s is of an earlier release; take a full backup", base.store)

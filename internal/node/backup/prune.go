@@ -42,7 +42,7 @@ func (b *storedBackup) getSummary() Summary {
 type PruneResult struct {
 	Kept    []Summary `json:"kept"`
 	Deleted []Summary `json:"deleted"`
-	// Ignored names what is no complete backup: other files, and running, interrupted or damaged backups.
+	// Ignored names other files, running, interrupted or damaged backups, and symbolic links that are not kept.
 	Ignored            []string `json:"ignored"`
 	ArchiveObjectCount int      `json:"archive_object_count"`
 	IsDryRun           bool     `json:"dry_run"`
@@ -50,13 +50,22 @@ type PruneResult struct {
 
 // Prune deletes the backups in the directory at location that no restore to options.Cutoff or later needs. For each
 // cluster it keeps the anchor, which is its last backup before the cutoff, all later ones, and their bases. It deletes
-// nothing unless the anchors are intact.
+// nothing unless the anchors are intact, and nothing through a symbolic link in the directory.
 func Prune(ctx context.Context, location string, options PruneOptions) (*PruneResult, error) {
 	result := &PruneResult{Kept: []Summary{}, Deleted: []Summary{}, Ignored: []string{}, IsDryRun: options.IsDryRun}
-	backups, err := result.listBackups(ctx, location)
+	parent, err := objectstore.Open(location)
 	if err != nil {
 		return nil, err
 	}
+	parent = parent.ResolveLinks()
+	backups, ignored, err := listBackups(ctx, parent, nil)
+	if err != nil {
+		return nil, err
+	}
+	if len(backups) == 0 {
+		return nil, fmt.Errorf("no subdirectory of %s is a complete backup", parent)
+	}
+	result.Ignored = append(result.Ignored, ignored...)
 	anchors, obsolete := result.selectObsolete(backups, options.Cutoff)
 	for i := 0; i < len(anchors) && !options.IsDryRun; i++ {
 		if err = anchors[i].openBases(ctx); err == nil {
@@ -73,51 +82,64 @@ func Prune(ctx context.Context, location string, options PruneOptions) (*PruneRe
 	}
 	// An increment goes before its base, so an interruption leaves none without it.
 	for i := len(obsolete) - 1; i >= 0 && !options.IsDryRun; i-- {
-		if err := obsolete[i].deleteObjects(ctx); err != nil {
+		if err = checkNoNewIncrement(ctx, parent, backups, obsolete[i]); err == nil {
+			err = obsolete[i].deleteObjects(ctx)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
 	return result, nil
 }
 
-// listBackups returns the backups in order of time, and sets r.Ignored.
-func (r *PruneResult) listBackups(ctx context.Context, location string) (backups []*storedBackup, err error) {
-	parent, err := objectstore.Open(location)
-	if err != nil {
-		return nil, err
-	}
+// listBackups returns the backups in parent that are not in known, in order of time, and the names of other entries.
+func listBackups(
+	ctx context.Context, parent *objectstore.Store, known []*storedBackup,
+) (backups []*storedBackup, ignored []string, err error) {
 	names, err := parent.ListNames(ctx, "")
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for _, name := range names {
+		if slices.ContainsFunc(known, func(b *storedBackup) bool { return b.store.GetBaseName() == name }) {
+			continue
+		}
 		b := &storedBackup{store: parent.Resolve(name)}
 		switch b.Manifest, err = readManifest(ctx, b.store); {
 		case errors.Is(err, ErrDamaged), errors.Is(err, syscall.ENOTDIR):
-			r.Ignored = append(r.Ignored, name)
+			ignored = append(ignored, name)
 		case err != nil:
-			return nil, err
+			return nil, nil, err
 		default:
 			backups = append(backups, b)
 		}
-	}
-	if len(backups) == 0 {
-		return nil, fmt.Errorf("no subdirectory of %s is a complete backup", parent)
 	}
 	slices.SortStableFunc(backups, func(left, right *storedBackup) int {
 		leftIndex, rightIndex := left.Checkpoint.Applied.Index, right.Checkpoint.Applied.Index
 		return cmp.Or(left.GetTime().Compare(right.GetTime()), cmp.Compare(leftIndex, rightIndex))
 	})
-	return backups, nil
+	return backups, ignored, nil
 }
 
-// selectObsolete sets r.Kept and r.Deleted.
-func (r *PruneResult) selectObsolete(backups []*storedBackup, cutoff time.Time) (anchors, obsolete []*storedBackup) {
-	baseNames := map[string]string{}
-	for _, b := range backups {
-		baseNames[b.store.GetBaseName()] = b.getSummary().Base
+// isLink takes a store whose parent has a path without symbolic links.
+func isLink(store *objectstore.Store) bool { return store.ResolveLinks().String() != store.String() }
+
+// collectChain adds key to keys, with the bases of all backups that have it.
+func collectChain(key stateKey, backups []*storedBackup, keys map[stateKey]bool) {
+	if keys[key] {
+		return
 	}
-	isKept, hasAnchor := map[string]bool{}, map[string]bool{}
+	keys[key] = true
+	for _, b := range backups {
+		if b.getKey() == key && b.Base != nil {
+			collectChain(b.getBaseKey(), backups, keys)
+		}
+	}
+}
+
+// selectObsolete sets r.Kept and r.Deleted, and adds links to r.Ignored.
+func (r *PruneResult) selectObsolete(backups []*storedBackup, cutoff time.Time) (anchors, obsolete []*storedBackup) {
+	isKept, hasAnchor := map[stateKey]bool{}, map[string]bool{}
 	for _, b := range slices.Backward(backups) {
 		if hasAnchor[b.State.ClusterID] {
 			continue
@@ -126,19 +148,36 @@ func (r *PruneResult) selectObsolete(backups []*storedBackup, cutoff time.Time) 
 			hasAnchor[b.State.ClusterID] = true
 			anchors = append(anchors, b)
 		}
-		for name := b.store.GetBaseName(); name != "" && !isKept[name]; name = baseNames[name] {
-			isKept[name] = true
-		}
+		collectChain(b.getKey(), backups, isKept)
 	}
 	for _, b := range backups {
-		if summary := b.getSummary(); isKept[summary.Name] {
+		switch summary := b.getSummary(); {
+		case isKept[b.getKey()]:
 			r.Kept = append(r.Kept, summary)
-		} else {
+		case isLink(b.store):
+			r.Ignored = append(r.Ignored, summary.Name)
+		default:
 			r.Deleted = append(r.Deleted, summary)
 			obsolete = append(obsolete, b)
 		}
 	}
 	return anchors, obsolete
+}
+
+// checkNoNewIncrement fails if a backup that was completed after the listing of known needs obsolete. The verification
+// in between can take hours.
+func checkNoNewIncrement(
+	ctx context.Context, parent *objectstore.Store, known []*storedBackup, obsolete *storedBackup,
+) error {
+	added, _, err := listBackups(ctx, parent, known)
+	for _, b := range added {
+		isNeeded := map[stateKey]bool{}
+		if collectChain(b.getKey(), slices.Concat(known, added), isNeeded); isNeeded[obsolete.getKey()] {
+			return fmt.Errorf("%s was not deleted, because the new backup %s needs it; repeat the command",
+				obsolete.store, b.store)
+		}
+	}
+	return err
 }
 
 // pruneArchive deletes nothing unless the archive's cluster has an anchor.

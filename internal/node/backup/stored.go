@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/storage/kvstore"
 	"github.com/tervola/quorate/internal/storage/objectstore"
 )
@@ -29,22 +30,54 @@ func openBackup(ctx context.Context, location string) (*storedBackup, error) {
 	return b, b.openBases(ctx)
 }
 
+// stateKey identifies the rows of a backup. A name does not: a link or a copy gives a backup several, and can move.
+type stateKey struct {
+	clusterID string
+	position  api.Position
+}
+
+func (m *Manifest) getKey() stateKey { return stateKey{m.State.ClusterID, m.Checkpoint.Applied} }
+
+// getBaseKey needs m.Base.
+func (m *Manifest) getBaseKey() stateKey { return stateKey{m.State.ClusterID, m.Base.Position} }
+
 // openBases reads the manifests down to the full backup.
 func (b *storedBackup) openBases(ctx context.Context) (err error) {
-	isVisited := map[string]bool{}
+	isVisited := map[uint64]bool{}
 	for ; b.Base != nil; b = b.base {
-		base := &storedBackup{store: b.store.Resolve("../" + b.Base.Name)}
-		if base.Manifest, err = readManifest(ctx, base.store); err != nil {
-			return fmt.Errorf("open the base of %s: %w", b.store, err)
+		isVisited[b.Checkpoint.ID] = true
+		isBase := func(other *storedBackup) bool {
+			return other.getKey() == b.getBaseKey() && !isVisited[other.Checkpoint.ID]
 		}
-		isSame := base.State.ClusterID == b.State.ClusterID && base.Checkpoint.Applied == b.Base.Position
-		if !isSame || isVisited[b.Base.Name] {
-			return newDamageError(base.store, manifestName, "is not the base of %s, at %v", b.store, b.Base.Position)
+		if b.base, err = b.findBase(ctx, isBase); err != nil {
+			return err
 		}
-		isVisited[b.Base.Name] = true
-		b.base = base
 	}
 	return nil
+}
+
+// findBase tries Base.Name first, and then the other backups beside b and beside the target of b, if that is a link.
+// The base may have been renamed, and release 0.3.0 recorded the name of a link.
+func (b *storedBackup) findBase(ctx context.Context, isBase func(*storedBackup) bool) (*storedBackup, error) {
+	named := &storedBackup{store: b.store.Resolve("../" + b.Base.Name)}
+	var err error
+	if named.Manifest, err = readManifest(ctx, named.store); err != nil {
+		err = fmt.Errorf("open the base of %s: %w", b.store, err)
+	} else if isBase(named) {
+		return named, nil
+	} else {
+		err = newDamageError(named.store, manifestName, "is not the base of %s, at %v", b.store, b.Base.Position)
+	}
+	for _, parent := range []*objectstore.Store{b.store.Resolve(".."), b.store.ResolveLinks().Resolve("..")} {
+		names, _ := parent.ListNames(ctx, "") // err already describes the failure of the search.
+		for _, name := range names {
+			other := &storedBackup{store: parent.Resolve(name)}
+			if other.Manifest, _ = readManifest(ctx, other.store); other.Manifest != nil && isBase(other) {
+				return other, nil
+			}
+		}
+	}
+	return nil, err
 }
 
 // getTotalBytes includes the bases. b may be nil.

@@ -101,6 +101,13 @@ func (fileBackend) deleteObject(ctx context.Context, key string) error {
 // deleteEmptyDirectory does not use os.Remove, which would also delete a symbolic link to a directory that is in use.
 func (fileBackend) deleteEmptyDirectory(key string) { _ = syscall.Rmdir(key) }
 
+func (fileBackend) resolveLinks(key string) string {
+	if resolved, err := filepath.EvalSymlinks(key); err == nil {
+		return resolved
+	}
+	return key
+}
+
 func (fileBackend) formatKey(key string) string { return key }
 
 func ignoreMissing(err error) error {

@@ -18,6 +18,7 @@ type backend interface {
 	listNames(ctx context.Context, key string) ([]string, error)
 	deleteObject(ctx context.Context, key string) error
 	deleteEmptyDirectory(key string)
+	resolveLinks(key string) string
 	formatKey(key string) string
 }
 
@@ -44,6 +45,9 @@ func Open(location string) (*Store, error) {
 
 // Resolve returns the Store at a relative path, which may start with "..".
 func (s *Store) Resolve(relativePath string) *Store { return &Store{s.backend, s.getKey(relativePath)} }
+
+// ResolveLinks returns the same directory under its path without symbolic links, or s if it cannot be reached.
+func (s *Store) ResolveLinks() *Store { return &Store{s.backend, s.backend.resolveLinks(s.prefix)} }
 
 // GetBaseName returns the last element of the prefix.
 func (s *Store) GetBaseName() string { return path.Base(s.prefix) }

@@ -110,6 +110,8 @@ func (b s3Backend) deleteObject(ctx context.Context, key string) error {
 // deleteEmptyDirectory does nothing, because a bucket has no directories.
 func (s3Backend) deleteEmptyDirectory(string) {}
 
+func (s3Backend) resolveLinks(key string) string { return key }
+
 func (b s3Backend) formatKey(key string) string { return "s3://" + b.bucket + key }
 
 func convertS3Error(err error) error {
