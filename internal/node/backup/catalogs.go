@@ -108,15 +108,7 @@ func (h catalogHistory) listFences(logged loggedCatalog, live []api.TableID) []m
 			}
 		}
 	}
-	// If the archive has missed the catalog of a fence, that fence is taken to be of the last failover.
-	unexplained := slices.DeleteFunc(slices.Clone(live), func(table api.TableID) bool {
-		return !logged.IsFenced(table) || standing.IsFenced(table)
-	})
-	if history := h.getLatest().History.CutAt(position.Index); len(unexplained) > 0 && len(history) > 1 {
-		standing.Fences = append(standing.Fences, metadata.Fence{
-			Epoch: history[len(history)-2].Epoch, AfterIndex: history[len(history)-1].FirstIndex - 1,
-			Grants: []metadata.Grant{{Tables: unexplained}},
-		})
-	}
-	return standing.Fences
+	standing.History, standing.ExaminedEpoch = h.getLatest().History, h.getLatest().ExaminedEpoch
+	fenced := slices.DeleteFunc(slices.Clone(live), func(table api.TableID) bool { return !logged.IsFenced(table) })
+	return append(standing.Fences, listPossibleFences(&standing, position, fenced)...)
 }

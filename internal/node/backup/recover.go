@@ -46,19 +46,34 @@ func OpenRecovery(paths []string) (*Recovery, error) {
 			r.Position = unapplied.last
 		}
 	}
-	if r.holder == nil {
-		return nil, errors.Join(errors.New("none of the directories belongs to a data node"), r.Close())
+	err := errors.New("none of the directories belongs to a data node")
+	if r.holder != nil {
+		err = r.planLosses()
 	}
-	for i := range r.State.Fences {
-		if err := r.planMerge(&r.State.Fences[i]); err != nil {
-			return nil, errors.Join(err, r.Close())
-		}
-	}
-	r.Losses = append(r.Losses, listTailLosses(r.State, r.Position)...)
-	if err := r.addSkippedLosses(r.holder.store, r.State, r.State.ListUnexaminedEpochs()); err != nil {
+	if err = errors.Join(err, r.checkSetAside()); err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
 	return r, nil
+}
+
+// planLosses plans the merges, and sets Losses to what they leave out.
+func (r *Recovery) planLosses() error {
+	fenced, err := r.listFencedTables()
+	if err != nil {
+		return err
+	}
+	r.addLiftedFences(fenced)
+	for i := range r.State.Fences {
+		if err := r.planMerge(&r.State.Fences[i]); err != nil {
+			return err
+		}
+	}
+	possible, err := listFenceLosses(r.holder.store, listPossibleFences(r.State, r.Position, fenced))
+	if err != nil {
+		return err
+	}
+	r.Losses = slices.Concat(r.Losses, possible, listTailLosses(r.State, r.Position))
+	return r.addSkippedLosses(r.holder.store, r.State, r.State.ListUnexaminedEpochs())
 }
 
 func (r *Recovery) addSurvivor(path string) error {
@@ -214,7 +229,8 @@ func (r *Recovery) commitIntents(data *kvstore.Store, history metadata.History) 
 }
 
 func (r *Recovery) applyCopy(data *kvstore.Store, logged *logentry.Entry) error {
-	return data.Apply([]logentry.Frame{r.encodeNextCopy(logged, time.Now())}, nil)
+	// This machine's clock alone must not advance the log's time, which never decreases.
+	return data.Apply([]logentry.Frame{r.encodeNextCopy(logged, time.UnixMilli(data.GetAppliedMillis()))}, nil)
 }
 
 // encodeNextCopy counts logged as merged, and returns its frame.

@@ -147,15 +147,7 @@ func (in *input) loadState(ctx context.Context, data *kvstore.Store, result *Res
 			return err
 		}
 	}
-	var losses []metadata.Loss
-	for _, fence := range result.State.Fences {
-		lastMerged, err := data.GetLastMerged(fence.Epoch)
-		if err != nil {
-			return err
-		}
-		afterIndex := max(fence.AfterIndex, lastMerged)
-		losses = append(losses, metadata.Loss{Epoch: fence.Epoch, AfterIndex: afterIndex, Tables: fence.GetTables()})
-	}
+	losses, err := listFenceLosses(data, result.State.Fences)
 	result.Losses = slices.Concat(losses, listTailLosses(result.State, result.Position), result.Losses)
-	return nil
+	return err
 }

@@ -28,6 +28,7 @@ type survivor struct {
 	store    *kvstore.Store
 	log      storage.Log
 	logState storage.LogState
+	setAside []datadir.Rejected
 	closers  []io.Closer
 }
 
@@ -41,7 +42,10 @@ func (s *survivor) openFiles(path string) error {
 		return err
 	}
 	s.closers = append(s.closers, directory)
-	s.DiskInfo, err = findControlRecords(directory)
+	if s.setAside, err = directory.ListRejected(); err != nil {
+		return err
+	}
+	s.DiskInfo, err = findControlRecords(directory, s.setAside)
 	if err != nil || !directory.HasData() {
 		return err
 	}
@@ -49,21 +53,19 @@ func (s *survivor) openFiles(path string) error {
 }
 
 // findControlRecords also reads damaged records, and those that a node has set aside without being able to rejoin.
-func findControlRecords(directory *datadir.Directory) (*control.DiskInfo, error) {
+func findControlRecords(directory *datadir.Directory, setAside []datadir.Rejected) (*control.DiskInfo, error) {
 	if info := filedisk.ReadDamaged(datadir.GetControlPath(directory.Path)); info != nil && info.State != nil {
 		return info, nil
 	}
 	origin, originErr := directory.ReadOrigin()
-	directories, err := directory.ListRejected()
-	for _, rejected := range slices.Backward(directories) {
+	for _, rejected := range slices.Backward(setAside) {
 		info := filedisk.ReadDamaged(rejected.GetControlPath())
 		if info != nil && info.State != nil && info.Membership.ClusterID == origin.ClusterID {
 			info.Incarnation = 0 // The files may lack what that incarnation confirmed.
 			return info, nil
 		}
 	}
-	return nil, cmp.Or(originErr, err,
-		errors.New("the node has not joined a cluster, or its control records are unreadable"))
+	return nil, cmp.Or(originErr, errors.New("the node has not joined a cluster, or its control records are unreadable"))
 }
 
 func (s *survivor) openData(path string) (err error) {

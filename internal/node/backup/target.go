@@ -69,11 +69,14 @@ func listTableIDs(state *metadata.State) []api.TableID {
 	return tables
 }
 
-// listTailLosses returns what is lost when the history ends at last.
+// listTailLosses returns what is lost when the history ends at last. If a failover forked there, the epoch of last may
+// have acknowledged more; the caller accounts for that only if state has its fence.
 func listTailLosses(state *metadata.State, last api.Position) (losses []metadata.Loss) {
 	tables := listTableIDs(state)
 	for _, start := range state.History {
-		if end, _ := state.History.FindEnd(start.Epoch); end > last.Index && len(tables) > 0 {
+		end, _ := state.History.FindEnd(start.Epoch)
+		isCut := end > last.Index || (end == last.Index && state.FindFence(start.Epoch) == nil)
+		if isCut && len(tables) > 0 {
 			losses = append(losses, metadata.Loss{Epoch: start.Epoch, AfterIndex: last.Index, Tables: tables})
 		}
 	}

@@ -134,6 +134,9 @@ func (r *Rejected) create() error {
 // GetControlPath returns where the directory has control records, if it has any.
 func (r *Rejected) GetControlPath() string { return filepath.Join(r.Path, controlName) }
 
+// GetLogPath returns where the directory has log files, if it has any.
+func (r *Rejected) GetLogPath() string { return filepath.Join(r.Path, logName) }
+
 // GetStorePath returns where the directory has a store, if it has one.
 func (r *Rejected) GetStorePath() string { return filepath.Join(r.Path, storeName) }
 

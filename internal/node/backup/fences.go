@@ -1,0 +1,76 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/logentry"
+	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/storage/kvstore"
+)
+
+// A control state can be ahead of the log that a restore or a recovery keeps. It then lacks a fence whose merge that
+// log lacks too. So the log's last catalog entry decides which tables have missing writes.
+
+// listPossibleFences covers the tables of fenced that no fence of state explains. Their fence can be of any epoch
+// before that of position, since the last restore.
+func listPossibleFences(state *metadata.State, position api.Position, fenced []api.TableID) (fences []metadata.Fence) {
+	unexplained := slices.DeleteFunc(slices.Clone(fenced), state.IsFenced)
+	for _, start := range state.History {
+		isCandidate := state.ExaminedEpoch < start.Epoch && start.Epoch < position.Epoch
+		if isCandidate && len(unexplained) > 0 && state.FindFence(start.Epoch) == nil {
+			fork, _ := state.History.FindEnd(start.Epoch)
+			fences = append(fences, metadata.Fence{
+				Epoch: start.Epoch, AfterIndex: fork, Grants: []metadata.Grant{{Tables: unexplained}},
+			})
+		}
+	}
+	return fences
+}
+
+// listFenceLosses returns what data has not merged of each fence.
+func listFenceLosses(data *kvstore.Store, fences []metadata.Fence) (losses []metadata.Loss, _ error) {
+	for _, fence := range fences {
+		lastMerged, err := data.GetLastMerged(fence.Epoch)
+		if err != nil {
+			return nil, err
+		}
+		afterIndex := max(fence.AfterIndex, lastMerged)
+		losses = append(losses, metadata.Loss{Epoch: fence.Epoch, AfterIndex: afterIndex, Tables: fence.GetTables()})
+	}
+	return losses, nil
+}
+
+// listFencedTables returns the tables that are fenced at Position.
+func (r *Recovery) listFencedTables() ([]api.TableID, error) {
+	isFenced := r.holder.store.IsFenced
+	err := r.unapplied.visitFrames(context.Background(), func(frame *logentry.Frame) error {
+		entries, err := frame.DecodeEntries()
+		for i := range entries {
+			if catalog := entries[i].Catalog; catalog != nil {
+				isFenced = func(table api.TableID) bool { return slices.Contains(catalog.Fenced, table) }
+			}
+		}
+		return err
+	})
+	return slices.DeleteFunc(listTableIDs(r.State), func(table api.TableID) bool { return !isFenced(table) }), err
+}
+
+// addLiftedFences returns to State the fences that only an earlier survivor has, if their merge follows Position.
+func (r *Recovery) addLiftedFences(fenced []api.TableID) {
+	isFenced := func(table api.TableID) bool { return slices.Contains(fenced, table) }
+	for _, s := range r.survivors {
+		for _, fence := range s.State.Fences {
+			fork, isInHistory := r.State.History.FindEnd(fence.Epoch)
+			isUnmerged := fence.Epoch >= r.Position.Epoch || slices.ContainsFunc(fence.GetTables(), isFenced)
+			if isInHistory && isUnmerged && r.State.FindFence(fence.Epoch) == nil {
+				fence.AfterIndex = fork
+				fence.Replaced = fence.GetEligible() // A node deletes its orphans after the lift, so none accounts for them.
+				r.State.Fences = append(r.State.Fences, fence)
+			}
+		}
+	}
+	slices.SortFunc(r.State.Fences, func(left, right metadata.Fence) int { return cmp.Compare(left.Epoch, right.Epoch) })
+}

@@ -1,0 +1,108 @@
+package backup
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/logentry"
+	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/node/datadir"
+	"github.com/tervola/quorate/internal/storage"
+	"github.com/tervola/quorate/internal/storage/wal"
+)
+
+var onlyTable = []api.TableID{1}
+
+// newFailoverStates returns a state in which epoch 1 is fenced after index 1, and a later one without the fence.
+func newFailoverStates(t *testing.T) (fenced, lifted *metadata.State) {
+	members := []metadata.Member{{Name: "a1", Group: "a"}, {Name: "b1", Group: "b"}}
+	lifted, err := metadata.NewState("old", members, []metadata.Table{{Name: "t"}}, nil)
+	require.NoError(t, err)
+	lifted.Epoch = 3
+	lifted.History = metadata.History{{Epoch: 1, FirstIndex: 1}, {Epoch: 2, FirstIndex: 2}, {Epoch: 3, FirstIndex: 3}}
+	fenced = new(*lifted)
+	grant := metadata.Grant{Epoch: 1, Rule: weakRule, Eligible: 1, Tables: onlyTable}
+	fenced.Fences = []metadata.Fence{{Epoch: 1, AfterIndex: 1, Grants: []metadata.Grant{grant}}}
+	lifted.Version++
+	return fenced, lifted
+}
+
+func newCatalogFrame(epoch, index uint64, fenced []api.TableID) logentry.Frame {
+	catalog := &logentry.Catalog{NextTable: 2, Live: onlyTable, Fenced: fenced}
+	return logentry.EncodeFrame(logentry.Header{Epoch: epoch, FirstIndex: index},
+		[]*logentry.Entry{{Kind: logentry.KindCatalog, Catalog: catalog}}, logentry.CompressionNone)
+}
+
+func appendFrames(frames ...logentry.Frame) func(storage.Log) error {
+	return func(log storage.Log) error {
+		if len(frames) == 0 {
+			return nil
+		}
+		return log.Append(frames)
+	}
+}
+
+// The write at 1:2 was acknowledged behind the fence, and merged after the end of every surviving log.
+func TestRecoveryReportsAFenceThatLiftedAfterTheSurvivingLog(t *testing.T) {
+	fenced, lifted := newFailoverStates(t)
+	frames := []logentry.Frame{
+		newFrame(1, 1, "common"), newCatalogFrame(2, 2, onlyTable), newCatalogFrame(3, 3, onlyTable),
+		newCatalogFrame(3, 4, nil),
+	}
+	for frameCount := 1; frameCount <= len(frames); frameCount++ {
+		for _, holderState := range []*metadata.State{fenced, lifted} {
+			_, losses := recoverRows(t, writeSurvivor(t, holderState, "b1", appendFrames(frames[:frameCount]...)),
+				writeSurvivor(t, lifted, "a1", appendFrames()))
+			isLost := (&metadata.State{Losses: losses}).IsLost(api.Position{Epoch: 1, Index: 2})
+			require.Equal(t, frameCount < len(frames), isLost, "%d frames, losses %v", frameCount, losses)
+		}
+	}
+
+	rows, _ := recoverRows(t, writeSurvivor(t, lifted, "b1", appendFrames(frames[:3]...)),
+		writeSurvivor(t, fenced, "a1", appendFrames(frames[0], newFrame(1, 2, "orphan"))))
+	require.Equal(t, []string{"common@1:1", "orphan@1:2"}, rows)
+}
+
+func TestRestoreAtAForkReportsTheRestOfItsEpoch(t *testing.T) {
+	_, lifted := newFailoverStates(t)
+	require.Contains(t, listTailLosses(lifted, api.Position{Epoch: 1, Index: 1}),
+		metadata.Loss{Epoch: 1, AfterIndex: 1, Tables: onlyTable})
+}
+
+func TestRecoveryRefusesToOmitSetAsideWrites(t *testing.T) {
+	fenced, lifted := newFailoverStates(t)
+	frames := []logentry.Frame{newFrame(1, 1, "first"), newFrame(2, 2, "second"), newFrame(3, 3, "third")}
+	orphans := []logentry.Frame{frames[0], newFrame(1, 2, "orphan")}
+	for name, test := range map[string]struct {
+		state             *metadata.State
+		current, setAside []logentry.Frame
+		expectedEnd       string
+	}{
+		"empty log":          {lifted, nil, frames, "3:3"},
+		"shorter log":        {lifted, frames[:2], frames, "3:3"},
+		"orphan of a fence":  {fenced, frames, orphans, "1:2"},
+		"equal log":          {lifted, frames, frames, ""},
+		"outside of history": {lifted, frames, orphans, ""},
+	} {
+		path := writeSurvivor(t, test.state, "b1", appendFrames(test.current...))
+		rejected := datadir.Rejected{Path: filepath.Join(path, "rejected-20270109T120000.000000Z")}
+		require.NoError(t, os.Mkdir(rejected.Path, 0o700))
+		log, err := wal.Open(filepath.Join(rejected.Path, "log"), wal.Options{})
+		require.NoError(t, err)
+		require.NoError(t, errors.Join(log.Append(test.setAside), log.Close()))
+
+		recovery, err := OpenRecovery([]string{path})
+		if test.expectedEnd != "" {
+			require.ErrorContains(t, err, rejected.Path+" hold writes up to "+test.expectedEnd, name)
+			require.NoError(t, rejected.Remove())
+			recovery, err = OpenRecovery([]string{path})
+		}
+		require.NoError(t, err, name)
+		require.NoError(t, recovery.Close())
+	}
+}
