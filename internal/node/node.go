@@ -23,6 +23,7 @@ import (
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/node/datadir"
 	"github.com/tervola/quorate/internal/storage/diskio"
+	"github.com/tervola/quorate/internal/storage/kvstore"
 	"github.com/tervola/quorate/internal/transport"
 )
 
@@ -99,8 +100,8 @@ func (n *node) runInstances(ctx context.Context) error {
 		if repairErr := n.repairFiles(err); repairErr != nil {
 			return fmt.Errorf("%w; the repair failed: %w", err, repairErr)
 		}
-		if errors.Is(closeErr, errCloseTimeout) {
-			return closeErr
+		if errors.Is(closeErr, errCloseTimeout) || errors.Is(closeErr, kvstore.ErrStillOpen) {
+			return fmt.Errorf("the files are repaired, but the node needs a restart: %w", closeErr)
 		}
 	}
 	return nil

@@ -17,12 +17,12 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
 	"os"
 	"path/filepath"
 	"sync"
 
 	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/storage/diskio"
 )
 
 const (
@@ -142,12 +142,16 @@ func (d *Disk) openRecord(directory string, record control.Record) error {
 // cache but marks them clean, so the next process would read a vote that is on no disk. An interrupted rewrite is
 // harmless, since it changes no byte that was durable in the other file, nor in this one if its last sync succeeded.
 func rewriteFile(file *os.File) error {
-	contents, err := io.ReadAll(file)
+	contents, unreadableOffsets, err := diskio.ReadAllSectors(file)
 	if err != nil {
 		return err
 	}
-	if _, err := file.WriteAt(contents, 0); err != nil {
-		return err
+	start := int64(0)
+	for _, end := range append(unreadableOffsets, int64(len(contents))) {
+		if _, err := file.WriteAt(contents[min(start, end):end], start); err != nil {
+			return err
+		}
+		start = end + diskio.SectorBytes
 	}
 	return syncData(file)
 }
@@ -160,12 +164,8 @@ func (d *Disk) Load(record control.Record) ([]byte, error) {
 	var latest []byte
 	found := false
 	for index, file := range r.files {
-		info, err := file.Stat()
+		contents, _, err := diskio.ReadAllSectors(file)
 		if err != nil {
-			return nil, err
-		}
-		contents := make([]byte, info.Size())
-		if _, err := file.ReadAt(contents, 0); err != nil && !errors.Is(err, io.EOF) {
 			return nil, err
 		}
 		if len(contents) < layouts[record].size {

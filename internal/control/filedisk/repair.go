@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 
 	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/storage/diskio"
 )
 
 // ReadDamaged reads what it can of a directory that may be damaged, and changes nothing. It returns nil if the node's
@@ -19,7 +20,7 @@ func ReadDamaged(directory string) *control.DiskInfo {
 	for record := range control.RecordCount {
 		var latest uint64
 		for index := range 2 {
-			contents, _ := os.ReadFile(getPath(directory, record, index)) // A partial read may still hold a copy.
+			contents, _ := diskio.ReadChecksummedFile(getPath(directory, record, index)) // A partial read may still hold a copy.
 			generation, value, isFound := findLatestCopy(contents, layouts[record].size)
 			if !isFound {
 				continue
@@ -63,6 +64,7 @@ func (d *Disk) Scrub() (repairedCount int, err error) {
 		if d.records[record].isIntact() {
 			continue
 		}
+		d.records[record].usedBytes = [2]int{} // Only a write of a whole sector heals a bad one.
 		// The first saves put the value into the undamaged file, before a blank one can appear beside it.
 		err := d.saveToBothFiles(record)
 		if err == nil {

@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"errors"
 	"os"
+
+	"github.com/tervola/quorate/internal/storage/diskio"
 )
 
 const clockName = "clock"
@@ -22,7 +24,7 @@ func (d *Directory) GetClockAnchorPath() string { return d.getCurrentPath(clockN
 
 // ReadClockAnchor returns the zero ClockAnchor if the file is absent or damaged.
 func (d *Directory) ReadClockAnchor() (ClockAnchor, error) {
-	data, err := os.ReadFile(d.GetClockAnchorPath())
+	data, err := diskio.ReadChecksummedFile(d.GetClockAnchorPath())
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return ClockAnchor{}, err
 	}

@@ -88,7 +88,7 @@ func (d *Directory) restoreOriginCopies() error {
 }
 
 func readOrigin(path string) (Origin, error) {
-	data, err := os.ReadFile(path)
+	data, err := diskio.ReadChecksummedFile(path)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return Origin{}, err
 	}

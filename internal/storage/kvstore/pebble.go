@@ -2,8 +2,11 @@ package kvstore
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 	"log/slog"
 	"strings"
 	"sync/atomic"
@@ -134,7 +137,8 @@ func classifyError(err error) error {
 	switch {
 	case err == nil:
 		return nil
-	case pebble.IsCorruptionError(err):
+	// Pebble reads only ranges that it has written, so the end of a file means that the file was truncated.
+	case pebble.IsCorruptionError(err) || errors.Is(err, diskio.ErrUnreadable) || errors.Is(err, io.EOF):
 		return fmt.Errorf("%w: %w", storage.ErrCorrupt, err)
 	case diskio.IsOutOfSpace(err):
 		return fmt.Errorf("%w: %w", storage.ErrDiskFull, err)
@@ -145,13 +149,20 @@ func classifyError(err error) error {
 // classifyOpenError also treats missing and unparsable files as corruption; Pebble does not mark them all.
 // A database from a later release is not corrupt.
 func classifyOpenError(err error) error {
-	if err == nil || strings.Contains(err.Error(), "unknown format major version") {
+	switch {
+	case err == nil || strings.Contains(err.Error(), "unknown format major version"):
 		return err
-	}
-	if errno, isSystemError := errors.AsType[syscall.Errno](err); !isSystemError || errno == syscall.ENOENT {
+	case errors.Is(err, errLocked) || errors.Is(err, errEngineFailed) || errors.Is(err, ErrClosed):
+		return err
+	case !isSystemError(err) || errors.Is(err, fs.ErrNotExist):
 		return fmt.Errorf("%w: %w", storage.ErrCorrupt, err)
 	}
 	return classifyError(err)
+}
+
+func isSystemError(err error) bool {
+	_, isErrno := errors.AsType[syscall.Errno](err)
+	return isErrno
 }
 
 func (p *pebbleDatabase) recordBackgroundError(err error) {
@@ -179,12 +190,10 @@ func (p *pebbleDatabase) Errorf(format string, arguments ...any) {
 	p.logger.Error("pebble", "message", fmt.Sprintf(format, arguments...))
 }
 
-// Fatalf implements pebble.Logger. It must not return, so it blocks its goroutine; the node learns of
-// the failure from its next Apply or GetFlushedIndex, and stops.
+// Fatalf implements pebble.Logger. It must not return.
 func (p *pebbleDatabase) Fatalf(format string, arguments ...any) {
 	p.Errorf(format, arguments...)
-	p.health.setFailure(errors.New("storage engine failed: " + fmt.Sprintf(format, arguments...)))
-	select {}
+	p.health.stopEngine(fmt.Sprintf(format, arguments...))
 }
 
 func (p *pebbleDatabase) flush() error { return classifyError(p.db.Flush()) }
@@ -194,7 +203,8 @@ func (p *pebbleDatabase) getFlushed(key []byte, visit func(value []byte) error) 
 	return p.iterate(options, pebbleCursor{order: ascending}, func(_, value []byte) error { return visit(value) })
 }
 
-func (p *pebbleDatabase) writeCheckpoint(directory string) error {
+func (p *pebbleDatabase) writeCheckpoint(directory string) (err error) {
+	defer recoverMarkerPanic(&err)
 	return classifyError(p.db.Checkpoint(directory))
 }
 
@@ -258,7 +268,14 @@ func (r pebbleReader) get(key []byte, visit func(value []byte) error) error {
 	} else if err != nil {
 		return classifyError(err)
 	}
-	return errors.Join(visit(value), classifyError(closer.Close()))
+	if len(value) > 0 {
+		return errors.Join(visit(value), classifyError(closer.Close()))
+	}
+	// If Get cannot fetch the value from its blob file, it returns an empty one, and only Close reports the error.
+	if err := closer.Close(); err != nil {
+		return classifyError(err)
+	}
+	return visit(nil)
 }
 
 func (r pebbleReader) scan(keys span, order direction, visit func(key, value []byte) error) error {
@@ -285,16 +302,16 @@ func (r pebbleReader) iterate(
 	for cursor.seekStart(options); cursor.state == pebble.IterValid; cursor.advance() {
 		var value []byte
 		if !cursor.omitsValues {
-			value, err = iterator.ValueAndErr()
+			if value, err = iterator.ValueAndErr(); err != nil {
+				break
+			}
 		}
-		if err == nil {
-			err = visit(iterator.Key(), value)
-		}
-		if err != nil {
-			break
+		if visitErr := visit(iterator.Key(), value); visitErr != nil {
+			return errors.Join(ignoreStop(visitErr), classifyError(iterator.Close()))
 		}
 	}
-	return errors.Join(classifyError(ignoreStop(err)), classifyError(iterator.Close()), cursor.checkLimit())
+	// A caller takes storage.ErrStepLimit for no failure, so it accompanies no other error.
+	return cmp.Or(classifyError(cmp.Or(err, iterator.Close())), cursor.checkLimit())
 }
 
 func (r pebbleReader) close() error { return classifyError(r.source.Close()) }

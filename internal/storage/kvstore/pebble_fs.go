@@ -3,6 +3,9 @@ package kvstore
 import (
 	"bufio"
 	"errors"
+	"fmt"
+	"io"
+	"io/fs"
 	"path"
 	"sync"
 	"sync/atomic"
@@ -18,6 +21,8 @@ const flushCategory = "pebble-memtable-flush"
 
 // errClosing ends a compaction at its next table. Pebble's Close would otherwise wait seconds for all of it.
 var errClosing = errors.New("the store is closing")
+
+var errLocked = errors.New("cannot lock")
 
 // fileBufferPool holds buffers that turn Pebble's 4 KiB writes into few system calls.
 var fileBufferPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, diskio.StepBytes) }}
@@ -101,6 +106,8 @@ func (f *pebbleFS) Create(name string, category vfs.DiskWriteCategory) (file vfs
 		file = f.flushFailures.wrapFile(name, file)
 	case compactionCategory:
 		file = f.compactionFailures.wrapFile(name, file)
+	case rewriteCategory:
+		file = fatalFile{file, f.health}
 	}
 	return file, nil
 }
@@ -137,6 +144,15 @@ func (f *pebbleFS) Remove(name string) error {
 
 func (f *pebbleFS) Rename(oldName, newName string) error {
 	return f.retryWhileFull(func() error { return f.FS.Rename(oldName, newName) })
+}
+
+// Lock marks its error, which for a lock of this process has no errno, and would count as damage.
+func (f *pebbleFS) Lock(name string) (io.Closer, error) {
+	lock, err := f.FS.Lock(name)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("%w %s: %w", errLocked, name, err)
+	}
+	return lock, err
 }
 
 func (f *pebbleFS) Unwrap() vfs.FS { return f.FS }

@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"slices"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -37,8 +36,6 @@ func (s *Store) Scrub(throttle func(byteCount int) error) error {
 		return nil
 	case errors.Is(err, storage.ErrCorrupt) || errors.Is(err, storage.ErrDiskFull):
 		return err
-	case errors.Is(err, syscall.EIO):
-		return fmt.Errorf("%w: %w", storage.ErrCorrupt, err)
 	}
 	return classifyOpenError(err)
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -18,6 +19,13 @@ import (
 
 // ErrClosed reports use of a closed store, or of a snapshot whose store was closed or rebuilt.
 var ErrClosed = errors.New("store was closed or replaced by a checkpoint")
+
+// ErrStillOpen reports that Close has given up. Until the process ends, the store may write to its directory, and
+// holds the lock of that path.
+var ErrStillOpen = errors.New("the store has not closed")
+
+// damagedCloseTimeout bounds the close of a damaged store, whose failing compactions can stall its flush for ever.
+const damagedCloseTimeout = 15 * time.Second
 
 // Store implements storage.Store.
 type Store struct {
@@ -68,6 +76,7 @@ var _ storage.Store = (*Store)(nil)
 // While the disk is full, reads continue, and Apply blocks once the write buffer is full.
 func Open(directory string, options Options) (*Store, error) {
 	options.setDefaults()
+	options.FS = diskio.RereadFS{FS: options.FS}
 	diskHealth := new(health)
 	return openStore(options.FS, directory, &Store{
 		health:        diskHealth,
@@ -163,15 +172,29 @@ func (s *Store) flushDatabase() error {
 	return s.useDatabase(func() error { return s.database.flush() })
 }
 
-// Close flushes and closes the store. If the disk is full or has failed, it returns that error without
-// waiting for the flush.
+// Close flushes and closes the store. If the disk is full or has failed, it returns that error and ErrStillOpen without
+// waiting for the flush. Damage usually blocks no flush, so Close then waits, and a repair can follow.
 func (s *Store) Close() error {
-	return s.health.runUntilBlocked(s.runBackground, func() error {
+	closed := make(chan struct{})
+	err := s.health.runUntilBlocked(s.runBackground, func() error {
+		defer close(closed)
 		err := s.flushDatabase()
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		return errors.Join(err, s.unload())
 	})
+	if errors.Is(err, storage.ErrCorrupt) {
+		select {
+		case <-closed:
+		case <-time.After(damagedCloseTimeout):
+		}
+	}
+	select {
+	case <-closed:
+		return err
+	default:
+		return errors.Join(err, ErrStillOpen)
+	}
 }
 
 // GetApplied implements storage.Store.

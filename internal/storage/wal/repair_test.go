@@ -6,9 +6,11 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
@@ -172,17 +174,44 @@ func TestScrubFindsDamageInEveryFile(t *testing.T) {
 	}
 }
 
+func TestBadSectorIsRepairedLikeOtherDamage(t *testing.T) {
+	t.Parallel()
+	fixture := newDamageFixture(t)
+	image := errorfs.Wrap(fixture.fs.CrashClone(vfs.CrashCloneCfg{}), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && op.Path == fixture.paths[0] && op.Offset <= blockBytes {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	_, err := Open("/log", getTestOptions(image))
+	require.ErrorIs(t, err, storage.ErrLogCorrupt)
+	applied := fixture.frames[77].Last()
+	log, plan, setAside := repairLog(t, image, applied)
+	require.Contains(t, setAside, fixture.paths[0])
+	require.False(t, plan.StartsIncarnation)
+	frames, err := log.Read(applied.Index+1, math.MaxInt)
+	require.NoError(t, err)
+	require.True(t, areSameFrames(fixture.frames[78:], frames))
+}
+
 func FuzzInspectLog(f *testing.F) {
 	fixture := newDamageFixture(f)
 	f.Add(uint8(1), uint16(blockBytes), []byte{1, 2, 3})
+	f.Add(uint8(0xb7), uint16(blockBytes), []byte("00"))
 	f.Fuzz(func(t *testing.T, fileOffset uint8, offset uint16, replacement []byte) {
 		image := fixture.fs.CrashClone(vfs.CrashCloneCfg{})
 		changeFile(t, image, fixture.paths[int(fileOffset)%len(fixture.paths)], func(data []byte) []byte {
 			copy(data[int(offset)%len(data):], replacement)
 			return data
 		})
-		log, _, _ := repairLog(t, image, api.Position{})
+		log, plan, _ := repairLog(t, image, api.Position{})
 		frames := readAllFrames(t, log)
-		require.True(t, areSameFrames(fixture.frames[:len(frames)], frames))
+		if len(frames) <= len(fixture.frames) && areSameFrames(fixture.frames[:len(frames)], frames) {
+			return
+		}
+		// Without its successor, a segment again has the frames that a truncation had removed. They are a log that this
+		// node once held, but not one that it may vouch for.
+		require.True(t, areSameFrames(slices.Concat(fixture.frames[:76], fixture.orphans)[:len(frames)], frames))
+		require.True(t, plan.StartsIncarnation)
 	})
 }

@@ -3,7 +3,6 @@ package wal
 import (
 	"errors"
 	"fmt"
-	"io"
 	"sort"
 	"sync"
 
@@ -13,6 +12,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/logentry"
 	"github.com/tervola/quorate/internal/storage"
+	"github.com/tervola/quorate/internal/storage/diskio"
 )
 
 const (
@@ -109,10 +109,10 @@ func (r *segmentReader) readBytes(offset int64, size int) ([]byte, error) {
 	if windowBytes > len(buffer) {
 		buffer = allocateAligned(windowBytes)
 	}
-	count, err := r.file.ReadAt(buffer[:windowBytes], offset)
+	count, _, err := diskio.ReadSectors(r.file, buffer[:windowBytes], offset)
 	r.window = buffer[:count]
 	r.windowOffset = offset
-	if err != nil && !errors.Is(err, io.EOF) {
+	if err != nil {
 		return nil, err
 	}
 	return r.window[:min(size, count)], nil
