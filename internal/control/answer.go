@@ -49,8 +49,14 @@ type checkAnswer struct {
 	// with IsRejected has proved.
 	Evidence             rollbackEvidence `json:",omitzero"`
 	HasRecordedRejection bool             `json:",omitempty"`
+	// IsUnverified says that the member's process has not finished its own check, so its disk may have rolled back too.
+	IsUnverified bool `json:",omitempty"`
+	// RollbackLimit is that of the State at Applied. Release 0.3.0 sends neither field.
+	RollbackLimit int `json:",omitempty"`
 
 	receivedAt host.Time
+	// run is the Run in the member's own stamp.
+	run uint64
 }
 
 // isEmpty reports whether the member has lost its disk, and has no control log yet.
@@ -72,16 +78,29 @@ func (g *raftGroup) describeLog() *checkAnswer {
 	}
 	answer := &checkAnswer{
 		Term: log.term, Last: log.getLastPosition(), Applied: log.getAppliedPosition(),
-		VoterSets: []voterSet{{log.appliedIndex, g.latest.State.GetVoters()}},
+		VoterSets:     []voterSet{{log.appliedIndex, g.latest.State.GetVoters()}},
+		RollbackLimit: g.latest.State.GetRollbackLimit(),
 	}
-	if answer.Last.Index <= log.appliedIndex {
-		return answer
+	entries := g.listUnappliedEntries()
+	if slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool { return entry.GetType() == raftpb.EntryConfChange }) {
+		_, pendingSets := g.previewEntries(entries)
+		answer.VoterSets = append(answer.VoterSets, pendingSets...)
 	}
-	entries, err := log.Entries(log.appliedIndex+1, answer.Last.Index+1, math.MaxUint64)
+	return answer
+}
+
+func (g *raftGroup) listUnappliedEntries() []*raftpb.Entry {
+	log := g.log
+	if log.getLastIndex() <= log.appliedIndex {
+		return nil
+	}
+	entries, err := log.Entries(log.appliedIndex+1, log.getLastIndex()+1, math.MaxUint64)
 	g.failOnError(err)
-	if !slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool { return entry.GetType() == raftpb.EntryConfChange }) {
-		return answer
-	}
+	return entries
+}
+
+// previewEntries returns the state that entries would produce, and the voters after each entry that may change them.
+func (g *raftGroup) previewEntries(entries []*raftpb.Entry) (state *metadata.State, voterSets []voterSet) {
 	pending := g.latest
 	for _, entry := range entries {
 		p, err := decodeProposal(entry)
@@ -91,10 +110,10 @@ func (g *raftGroup) describeLog() *checkAnswer {
 		}
 		pending = pending.ApplyProposal(p)
 		if p.ChangesVoters() {
-			answer.VoterSets = append(answer.VoterSets, voterSet{entry.GetIndex(), pending.State.GetVoters()})
+			voterSets = append(voterSets, voterSet{entry.GetIndex(), pending.State.GetVoters()})
 		}
 	}
-	return answer
+	return pending.State, voterSets
 }
 
 // answerSet holds the latest answer of each member; nil before the first.
@@ -145,11 +164,47 @@ func (s *answerSet) listVoterSets(own *checkAnswer) (voterSets []api.NodeSet) {
 	return voterSets
 }
 
-// isDecisive reports whether peers, which excludes self, has a node in every majority of each membership.
-// If self is the only voter, no peer can know anything, and the empty set is decisive.
-func isDecisive(peers api.NodeSet, self api.NodeID, voterSets []api.NodeSet) bool {
-	return !slices.ContainsFunc(voterSets, func(voters api.NodeSet) bool {
-		rest := voters &^ peers
-		return rest.Without(self) != 0 && metadata.ContainsMajority(rest, voters)
+// isDecisive reports whether, in every membership that the answers show to be possible, peers has a node in every
+// majority whose disk has not rolled back together with this node's. peers excludes this node.
+func (c *diskCheck) isDecisive(peers api.NodeSet) bool {
+	if c.isSoleVoter() {
+		return c.getPossibleVoters()&^peers == 0
+	}
+	suspects, suspectLimit := c.selectSuspects(), c.getRollbackLimit()-1
+	return !slices.ContainsFunc(c.voterSets, func(voters api.NodeSet) bool {
+		return !intersectsEveryMajority(peers, suspects, suspectLimit, c.self, voters)
 	})
+}
+
+// getRollbackLimit returns the limit of the latest State that this node or any answer has applied.
+func (c *diskCheck) getRollbackLimit() int {
+	limit, applied := c.latest.State.GetRollbackLimit(), c.group.log.getAppliedPosition()
+	for _, answer := range c.answers {
+		if answer != nil && applied.isBefore(answer.Applied) {
+			limit, applied = max(answer.RollbackLimit, 1), answer.Applied
+		}
+	}
+	return limit
+}
+
+// selectSuspects returns the peers whose answers may omit what they have acknowledged: those that are empty, that have
+// not finished their own check, or that have restarted since they answered.
+func (c *diskCheck) selectSuspects() api.NodeSet {
+	return metadata.SelectMembers(c.membership.Members, func(m *metadata.Member) bool {
+		answer := c.answers[m.ID]
+		return answer != nil && (answer.isEmpty() || answer.IsUnverified || answer.run < c.stamps.known[m.ID].Run)
+	})
+}
+
+// intersectsEveryMajority reports whether peers, without any suspectLimit of suspects, has a node in every majority of
+// voters. If it holds all voters except self, no further answer could add anything, and the result is true.
+func intersectsEveryMajority(peers, suspects api.NodeSet, suspectLimit int, self api.NodeID, voters api.NodeSet) bool {
+	rest := voters &^ peers
+	if rest.Without(self) == 0 {
+		return true
+	}
+	for range min(suspectLimit, (suspects & voters &^ rest).Count()) {
+		rest = rest.With(metadata.GetFirstNode(suspects & voters &^ rest))
+	}
+	return !metadata.ContainsMajority(rest, voters)
 }

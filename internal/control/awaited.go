@@ -1,6 +1,8 @@
 package control
 
 import (
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -102,28 +104,25 @@ func (w *waitTracker) receiveWaitReport(from api.NodeID, m *message) {
 }
 
 // findAwaited returns the silent voters that keep this process from voting.
-func (c *diskCheck) findAwaited() (awaited api.NodeSet) {
+func (c *diskCheck) findAwaited() api.NodeSet {
 	if c.isVerified || (c.phase != phaseChecking && c.phase != phaseAnnouncing) {
 		return 0
 	}
 	responsive := c.answers.selectNodes(c.isResponsive)
-	if !c.hasMajorityWith(responsive) || isDecisive(responsive|c.waived, c.self, c.voterSets) {
+	if !c.hasMajorityWith(responsive) || c.isDecisive(responsive|c.waived) {
 		return 0
 	}
-	for _, voters := range c.voterSets {
-		awaited |= voters
-	}
-	return awaited.Without(c.self) &^ responsive &^ c.waived
+	return c.getPossibleVoters() &^ responsive &^ c.waived
 }
 
 // convertDeclaration turns a DeclareLost of an awaited member into a BarMember, and sets Command.SetsIsBarred.
 func (w *waitTracker) convertDeclaration(command metadata.Command) metadata.Command {
-	command.SetsIsBarred = command.DeclareLost != ""
+	command.SetsIsBarred = command.DeclareLost != "" || command.BarMember != ""
 	member := w.membership.FindMember(command.DeclareLost)
 	if member == nil || member.ID == w.self || !w.nodes.Contains(member.ID) {
 		return command
 	}
-	return metadata.Command{BarMember: member.Name, SetsIsBarred: true}
+	return metadata.Command{Author: command.Author, BarMember: member.Name, SetsIsBarred: true}
 }
 
 // sendWaiver runs for as long as the BarMember of the member called name is pending.
@@ -134,6 +133,17 @@ func (w *waitTracker) sendWaiver(name string) {
 		w.check.receiveWaiver(&waiver)
 		w.network.sendToPeers(w.members, waiver)
 	}
+}
+
+// explainTimeout returns the error of command at its timeout. One waiver may not end the disk checks' wait, and a
+// BarMember is not submitted before it has ended.
+func (w *waitTracker) explainTimeout(command *pendingCommand) error {
+	err := command.getTimeoutError()
+	if name := command.command.BarMember; name != "" && w.nodes != 0 && errors.Is(err, ErrUnavailable) {
+		return fmt.Errorf("%w: the disk checks no longer wait for %s, but that is not enough. Declare the next node that "+
+			"`quorate status` awaits, and repeat this command if it names %s again", err, name, name)
+	}
+	return err
 }
 
 func (c *diskCheck) receiveWaiver(waiver *message) {

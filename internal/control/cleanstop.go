@@ -12,7 +12,8 @@ import (
 //
 // Proving that takes less than a decisive set: any two starts from one stamp need only share one peer. With an odd
 // number of voters, a bare majority that includes the node itself is enough if it also includes the recorder, a peer
-// that the stamp names. So with one of three nodes down, either of the others can be restarted.
+// that the stamp names. So with one of three nodes down, either of the others can be restarted. Where several disks
+// may roll back together, the peers of that majority must have finished their own checks.
 
 // cleanStop is what the disk says about the end of the previous process. It is zero after a crash.
 type cleanStop struct {
@@ -57,6 +58,11 @@ func (c *diskCheck) confirmsCleanStop(peers api.NodeSet) bool {
 		return false
 	}
 	peers &^= c.answers.selectNodes((*checkAnswer).isEmpty)
-	hasMajority := metadata.ContainsMajority(peers.With(c.self), stop.voters)
-	return isDecisive(peers, c.self, voterSets) || (hasMajority && peers&stop.recorder != 0)
+	if c.isDecisive(peers) {
+		return true
+	}
+	if c.getRollbackLimit() > 1 {
+		peers &^= c.selectSuspects()
+	}
+	return metadata.ContainsMajority(peers.With(c.self), stop.voters) && peers&stop.recorder != 0
 }

@@ -33,6 +33,7 @@ func newTestState(t testing.TB, names string) *metadata.State {
 	}
 	state, err := metadata.NewState("test", members, []metadata.Table{{Name: "bookings"}, {Name: "events"}}, nil)
 	require.NoError(t, err)
+	state.ClusterVersion = api.GetRelease().MaxClusterVersion
 	return state
 }
 

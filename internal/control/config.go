@@ -19,6 +19,10 @@ var (
 // ErrReplaced is the reason for Config.OnDiskRejected that casts no doubt on the data files.
 var ErrReplaced = errors.New("the incarnation was replaced")
 
+// ErrForked is the reason for Config.OnDiskRejected after which no data file may be reused. The node may have led alone
+// since its disk rolled back, and logged other entries under positions that the cluster's history also has.
+var ErrForked = errors.New("the node may have run apart from its cluster")
+
 // Config holds the dependencies of a Node. Callbacks run inside the machine, not before its first Advance.
 type Config struct {
 	Host host.Host

@@ -133,7 +133,8 @@ func (c *controller) finishFailover(state *metadata.State) {
 	}
 	awaited := state.GetCaughtUpReplicas().Without(state.GetSuspectedLeader()) &^ reported
 	expected := c.network.selectAnswering(awaited)
-	available := expected | metadata.SelectMembers(state.Members, func(m *metadata.Member) bool {
+	// A leader that resigns without a successor is usually unfit, which only its report says.
+	available := expected.Without(state.GetResignedLeader()) | metadata.SelectMembers(state.Members, func(m *metadata.Member) bool {
 		return reported.Contains(m.ID) && m.CaughtUp && !c.statuses[m.ID].report.Unfit
 	})
 	reports := make([]metadata.SealReport, 0, reported.Count())

@@ -19,7 +19,8 @@ import (
 //
 // A process that fails the first step enters phaseRejected, as evidence.go explains.
 //
-// A peer that has lost its disk answers as empty. It is then the one faulty disk, and waiting for it cannot help.
+// Up to metadata.State.GetRollbackLimit disks may have rolled back, this node's included. So the set must stay
+// decisive without that many peers, less one, that have lost their disks or have not finished their own checks.
 // A new incarnation has forgotten nothing, so it only writes its Run. cleanstop.go has a shorter proof.
 
 // diskCheck performs those steps, and phaseJoining.
@@ -39,6 +40,8 @@ type diskCheck struct {
 	// waived holds the members that an operator has declared lost, and foreign those of another cluster.
 	waived, foreign     api.NodeSet
 	queryAt, logQueryAt host.Time
+	// nonMemberQueryAt limits the rate of queries to each node that the membership lacks.
+	nonMemberQueryAt [api.MaxMembers]host.Time
 	// passAt ends phaseChecking's wait for further answers after a decisive set's; 0 before that.
 	passAt    host.Time
 	cleanStop cleanStop
@@ -116,7 +119,7 @@ func (c *diskCheck) advance() {
 
 func (c *diskCheck) hasPassedCheck() bool {
 	answered := c.answers.selectNodes(func(*checkAnswer) bool { return true })
-	isSufficient := isDecisive(answered|c.waived, c.self, c.voterSets) || c.confirmsCleanStop(answered)
+	isSufficient := c.isDecisive(answered|c.waived) || c.confirmsCleanStop(answered)
 	if !isSufficient || !c.hasMajorityWith(answered) {
 		return false
 	}
@@ -142,8 +145,10 @@ func (c *diskCheck) isResponsive(answer *checkAnswer) bool {
 	return c.now-answer.receivedAt < c.options.getLinkTimeout() && (c.phase == phaseChecking || c.isRecordedBy(answer))
 }
 
-func (c *diskCheck) sendStampQuery() {
-	c.network.sendToPeers(c.members, message{
+func (c *diskCheck) sendStampQuery() { c.queryPeers(c.members) }
+
+func (c *diskCheck) queryPeers(peers api.NodeSet) {
+	c.network.sendToPeers(peers, message{
 		kind: kindStampQuery, value: c.nonce, epoch: c.membership.Version, stampNodes: api.NodeSet(0).With(c.self),
 		body: metadata.EncodeJSON(c.query),
 	})
@@ -153,6 +158,7 @@ func (c *diskCheck) sendStampQuery() {
 func (c *diskCheck) answerStampQuery(from api.NodeID, query *message) {
 	c.mergeStamps(from, query.stamps)
 	answer := c.buildOwnAnswer()
+	answer.IsUnverified = c.phase != phaseRunning
 	answer.RecordedRun = c.stamps.getStored(from).Run
 	isDurable := c.stamps.recordEvidence(from, query.value, query.query)
 	answer.HasRecordedRejection = isDurable && query.query.IsRejected
@@ -182,6 +188,7 @@ func (c *diskCheck) receiveStampReply(from api.NodeID, reply *message) {
 		return
 	}
 	reply.answer.receivedAt = c.now
+	reply.answer.run = reply.findStamp(from).Run
 	c.answers[from] = reply.answer
 	if c.phase == phaseJoining {
 		c.requestIncarnation(from, reply.findStamp(c.self))
@@ -251,6 +258,23 @@ func (c *diskCheck) receiveForeignMessage(from api.NodeID, m *message) {
 	}
 }
 
+// observeSender asks the sender of m for its membership if that is later than this node's. No member that this node
+// knows may be running. An incarnation is the version of the membership that created it.
+func (c *diskCheck) observeSender(from api.NodeID, m *message) {
+	version := m.incarnation
+	if m.kind == kindStampQuery {
+		version = max(version, m.epoch)
+	}
+	if version <= c.membership.Version {
+		return
+	}
+	c.rejectIfSuperseded(version)
+	if !c.members.Contains(from) && c.phase != phaseStopped && c.now >= c.nonMemberQueryAt[from] {
+		c.nonMemberQueryAt[from] = c.now + c.options.getRaftTick()
+		c.queryPeers(api.NodeSet(0).With(from))
+	}
+}
+
 // learnMembership adopts membership if it is more recent, and acts on what it says about this node. A departing node
 // keeps the membership that includes it.
 func (c *diskCheck) learnMembership(membership metadata.Membership) {
@@ -261,6 +285,7 @@ func (c *diskCheck) learnMembership(membership metadata.Membership) {
 		return
 	}
 	c.setMembership(c.retainDepartingMember(membership))
+	c.rejectIfSuperseded(membership.Version)
 	member := membership.FindMember(c.config.Name)
 	switch {
 	case member == nil:

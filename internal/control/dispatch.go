@@ -26,6 +26,7 @@ func (n *Node) receiveMessage(from, relay api.NodeID, payload []byte) {
 		n.check.receiveForeignMessage(from, m)
 		return
 	}
+	n.check.observeSender(from, m)
 	if m.membership != nil {
 		n.check.learnMembership(*m.membership)
 	}

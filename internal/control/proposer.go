@@ -96,7 +96,7 @@ func (p *proposer) advance() {
 		if isFinished, err := p.advanceCommand(command); isFinished {
 			p.finishCommand(err)
 		} else if p.isDue(command.timeoutAt) {
-			p.finishCommand(command.getTimeoutError())
+			p.finishCommand(p.waits.explainTimeout(command))
 		} else {
 			return
 		}

@@ -13,7 +13,7 @@ import (
 
 // An image that is a few milliseconds old passes the disk check, so every process assumes that an earlier one
 // cast votes and acknowledged entries that its disk does not show. Any majority that counted them includes a
-// member of each decisive set (see isDecisive), which gives the process an upper bound on what it forgot:
+// member of each decisive set (see isDecisive) that still knows them. That bounds what the process forgot:
 //
 //   - It casts no vote in any term that those members have reached.
 //   - Before it starts Raft, it copies the log of any of them that is ahead of its own. A log that would win an
@@ -46,7 +46,7 @@ func (g *raftGroup) adoptTerm(term uint64) error {
 func (c *diskCheck) hasForgottenEntries() bool {
 	last := c.group.log.getLastPosition()
 	included := c.answers.selectNodes(func(a *checkAnswer) bool { return c.isRecordedBy(a) && !last.isBefore(a.Last) })
-	return !last.isBefore(c.answers.getLatestApplied()) && isDecisive(included|c.waived, c.self, c.voterSets)
+	return !last.isBefore(c.answers.getLatestApplied()) && c.isDecisive(included|c.waived)
 }
 
 // requestLaterLog asks one member at a time, since a log includes the whole State.

@@ -161,15 +161,19 @@ func TestAnswerListsUncommittedMembership(t *testing.T) {
 func TestDecisiveSetHasAPeerInEveryMajority(t *testing.T) {
 	const self = 0
 	random := rand.New(rand.NewPCG(1, 1))
-	for range 2000 {
+	for range 6000 {
 		voters, peers := api.NodeSet(random.IntN(128)), api.NodeSet(random.IntN(128)).Without(self)
+		suspects, suspectLimit := api.NodeSet(random.IntN(128)), random.IntN(3)
 		expected := true
 		for majority := range api.NodeSet(128) {
-			if majority&^voters == 0 && metadata.ContainsMajority(majority, voters) && majority&peers == 0 {
-				expected = voters == 1<<self
+			shared := majority & peers
+			mayHaveForgotten := shared&^suspects == 0 && shared.Count() <= suspectLimit
+			if majority&^voters == 0 && metadata.ContainsMajority(majority, voters) && mayHaveForgotten {
+				expected = voters&^peers.With(self) == 0
 			}
 		}
-		require.Equal(t, expected, isDecisive(peers, self, []api.NodeSet{voters}), "voters %b, peers %b", voters, peers)
+		require.Equal(t, expected, intersectsEveryMajority(peers, suspects, suspectLimit, self, voters),
+			"voters %b, peers %b, at most %d of suspects %b", voters, peers, suspectLimit, suspects)
 	}
 }
 
@@ -201,11 +205,14 @@ func TestAvailabilityAfterPowerLoss(t *testing.T) {
 		members, absent string
 		isWaiting       bool
 	}{
-		{nineNodes, "a1 c3", false},
-		{nineNodes, "a1 a2 a3 w1", false},
+		{nineNodes, "a1 w1", false},
+		{nineNodes, "a1 c3", true},
+		{nineNodes, "a1 a2 a3 w1", true},
 		{nineNodes, "a1 a2 a3 b1", true},
-		{"a1 a2 a3 b1 b2 b3 c1 c2 c3", "a1 a2 a3", false},
-		{fiveNodes, "a1", false},
+		{"a1 a2 a3 b1 b2 b3 c1 c2 c3", "a1", false},
+		{"a1 a2 a3 b1 b2 b3 c1 c2 c3", "a1 a2 a3", true},
+		{"a1 a2 b1 b2 c1 w1", "w1", false},
+		{fiveNodes, "a1", true},
 		{fiveNodes, "a1 a2", true},
 		{"a1 a2 b1 b2 w1", "a1", false},
 		{"a1 b1 c1 w1", "w1", false},
@@ -228,8 +235,14 @@ func TestAvailabilityAfterPowerLoss(t *testing.T) {
 			for _, name := range present {
 				require.Equal(t, absent, c.state.ListNodeNames(c.getNode(name).process.GetAwaited()))
 			}
-			for _, name := range absent {
-				require.NoError(t, c.proposeCommand(present[0], metadata.Command{DeclareLost: name}))
+			// A declaration that does not end the disk checks' wait is repeated if the failover awaits its node.
+			for _, name := range slices.Concat(absent, absent) {
+				if !c.getNode(present[0]).process.GetAwaited().Contains(c.getNode(name).id) {
+					continue
+				}
+				if err := c.proposeCommand(present[0], metadata.Command{DeclareLost: name}); err != nil {
+					require.ErrorContains(t, err, "the disk checks no longer wait for "+name)
+				}
 				c.runFor(2 * time.Second)
 			}
 			c.waitForLease(2)

@@ -200,6 +200,8 @@ func (s *State) applyCommand(c *Command) error {
 		return s.finalizeUpgrade(c.FinalizeUpgrade)
 	case c.DeleteLostWrites != 0:
 		return s.deleteLostWrites(c.DeleteLostWrites)
+	case len(c.RecordDivergence) > 0:
+		return s.recordDivergence(c.RecordDivergence)
 	case c.BarMember != "":
 		return s.barMember(c.BarMember, c.SetsIsBarred)
 	default:

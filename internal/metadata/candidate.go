@@ -49,7 +49,7 @@ type candidate struct {
 // ChooseLeader returns the best candidate, or nil unless a majority has sealed and covers every log grant.
 func (s *State) ChooseLeader(reports []SealReport, favored api.NodeSet) *candidate {
 	var sealed api.NodeSet
-	coverage := Coverage{Lost: ^s.GetCaughtUpReplicas()}
+	coverage := Coverage{Lost: ^s.GetCaughtUpReplicas(), RollbackLimit: s.GetRollbackLimit()}
 	logs := make([]SealReport, 0, len(reports))
 	for _, report := range reports {
 		member := s.FindIncarnation(MemberIncarnation{report.Node, report.Incarnation})
@@ -101,6 +101,14 @@ func (s *State) ChooseLeader(reports []SealReport, favored api.NodeSet) *candida
 // GetSuspectedLeader returns the previous leader if the present failover began with its silence.
 func (s *State) GetSuspectedLeader() api.NodeID {
 	if s.Resigned || len(s.History) == 0 {
+		return api.NoNode
+	}
+	return s.History[len(s.History)-1].Leader
+}
+
+// GetResignedLeader returns the previous leader if it has resigned without naming a successor.
+func (s *State) GetResignedLeader() api.NodeID {
+	if !s.Resigned || s.Successor != api.NoNode || len(s.History) == 0 {
 		return api.NoNode
 	}
 	return s.History[len(s.History)-1].Leader

@@ -2,6 +2,8 @@ package metadata
 
 import (
 	"time"
+
+	"github.com/tervola/quorate/internal/api"
 )
 
 // DefaultGrantThreshold and DefaultScopeName are the settings of a table created without options.
@@ -58,6 +60,9 @@ type Command struct {
 	FinalizeUpgrade int `json:",omitempty"`
 	// DeleteLostWrites is AcknowledgeLosses that also drops the epoch's lost-write table.
 	DeleteLostWrites uint64 `json:",omitempty"`
+	// RecordDivergence comes from a node that has set aside committed entries, and holds the last position of each of
+	// their epochs. It needs cluster version 4.
+	RecordDivergence []api.Position `json:",omitempty"`
 }
 
 // AlterTable changes the settings of table Name that are not nil.

@@ -7,8 +7,21 @@ import "github.com/tervola/quorate/internal/api"
 //
 // After a restart the second statement is unproven: a damaged last record looks like a torn one, and a recent image
 // carries a valid stamp. Such a report is uncertain until the process has caught up with a leader. Distrusting all
-// of them would leave no usable report after a power loss, so Coverage distrusts each in turn, which tolerates one
-// faulty disk. Waiting only helps while some eligible node can still report; after that, all copies are known.
+// of them would leave no usable report after a power loss, so Coverage distrusts every set of RollbackLimit
+// reports in turn. Waiting only helps while some eligible node can still report; after that, all copies are known.
+
+// maxRollbackLimit is one group of the reference topology, whose disks may be restored from one storage snapshot.
+const maxRollbackLimit = 3
+
+// GetRollbackLimit returns how many disks may have rolled back unnoticed at once: a minority of the data nodes, but at
+// least 1 and at most maxRollbackLimit. A member of release 0.3.0 derives the leader and the fences with a limit of 1.
+func (s *State) GetRollbackLimit() int {
+	if s.GetClusterVersion() < api.ClusterVersion4 {
+		return 1
+	}
+	dataNodes := SelectMembers(s.Members, func(m *Member) bool { return !m.Witness && !m.Adding })
+	return max(1, min((dataNodes.Count()-1)/2, maxRollbackLimit))
+}
 
 // Coverage describes the reports of a failover, or those that resolve a fence.
 type Coverage struct {
@@ -16,6 +29,8 @@ type Coverage struct {
 	Accounted api.NodeSet
 	// Uncertain holds the nodes whose report may lack entries that they confirmed.
 	Uncertain api.NodeSet
+	// RollbackLimit is how many reports of Uncertain may do so at once. 0 means 1.
+	RollbackLimit int
 	// Lost holds the nodes whose report is not expected, because their disk was replaced or declared lost.
 	Lost api.NodeSet
 	// Torn holds the reporters that may have lost their last confirmed appends: they have discarded an invalid one, or
@@ -58,7 +73,7 @@ func (g *Grant) needsFence(coverage Coverage) bool {
 }
 
 // IsCoveredBy reports whether every write that met the grant, and that any node can still report, is on an
-// accounted node, even if one uncertain report is wrong.
+// accounted node, even if coverage.RollbackLimit uncertain reports are wrong.
 func (g *Grant) IsCoveredBy(coverage Coverage) bool {
 	unaccounted := g.Eligible &^ coverage.Accounted
 	if g.Rule.IsMetBy(unaccounted) {
@@ -67,12 +82,22 @@ func (g *Grant) IsCoveredBy(coverage Coverage) bool {
 	if unaccounted&^coverage.Lost == 0 {
 		return true
 	}
-	for node := range (g.Eligible & coverage.Accounted & coverage.Uncertain).All() {
-		if g.Rule.IsMetBy(unaccounted.With(node)) {
-			return false
-		}
+	return !g.isMetWithAny(unaccounted, g.Eligible&coverage.Accounted&coverage.Uncertain, max(coverage.RollbackLimit, 1))
+}
+
+// isMetWithAny reports whether nodes and at most count of candidates meet the rule.
+func (g *Grant) isMetWithAny(nodes, candidates api.NodeSet, count int) bool {
+	switch {
+	case count == 0:
+		return g.Rule.IsMetBy(nodes)
+	case !g.Rule.IsMetBy(nodes | candidates):
+		return false
+	case candidates.Count() <= count:
+		return true
 	}
-	return true
+	first := GetFirstNode(candidates)
+	others := candidates.Without(first)
+	return g.isMetWithAny(nodes.With(first), others, count-1) || g.isMetWithAny(nodes, others, count)
 }
 
 // countUncovered counts the table grants that are not covered. If a log grant is not, ok is false.

@@ -80,8 +80,17 @@ func (i *instance) run(ctx context.Context) error {
 	}
 	n.setMembership(*membership)
 	i.hasControl = info != nil
+	var laterMembership *metadata.Membership
+	if info != nil && info.State != nil && len(membership.Members) == 1 {
+		if laterMembership = n.findLaterMembership(ctx, info.State); ctx.Err() != nil {
+			return nil
+		}
+	}
 	if err := i.createMachines(disk, membership); err != nil {
 		return err
+	}
+	if laterMembership != nil {
+		i.machines.Control.Node.OfferMembership(*laterMembership)
 	}
 	i.handler = n.newHandler(i)
 	n.instance.Store(i)
@@ -92,6 +101,7 @@ func (i *instance) run(ctx context.Context) error {
 	i.watchers.Go(i.watchMembership)
 	i.watchers.Go(i.watchDisk)
 	i.watchers.Go(i.watchSetAside)
+	i.watchers.Go(i.reportDivergence)
 	i.watchers.Go(i.applyPasswordReset)
 	i.watchers.Go(func() { i.scrubFiles(disk) })
 	n.logger.Info("started", "cluster_id", membership.ClusterID, "client_address", n.self.ClientAddress,

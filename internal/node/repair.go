@@ -32,6 +32,10 @@ func needsRepair(err error) bool {
 		errors.Is(err, errDiskRejected) || errors.Is(err, errUnknownOrigin)
 }
 
+func isDivergence(err error) bool {
+	return errors.Is(err, storage.ErrDiverged) || errors.Is(err, control.ErrForked)
+}
+
 func markControlDamage(err error) error {
 	if errors.Is(err, control.ErrCorrupt) {
 		return fmt.Errorf("%w: %w", errControlDamaged, err)
@@ -54,7 +58,12 @@ func (n *node) repairFiles(cause error) error {
 		origin.ClusterID = info.Membership.ClusterID
 		origin.Name = info.Name
 	}
-	if errors.Is(cause, storage.ErrDiverged) || (origin.ClusterID == "" && n.directory.HasData()) {
+	if isDivergence(cause) {
+		if err := n.saveDivergence(cause, origin.ClusterID); err != nil {
+			return err
+		}
+	}
+	if isDivergence(cause) || (origin.ClusterID == "" && n.directory.HasData()) {
 		return n.setEverythingAside(cause)
 	}
 	if origin.HasOtherLog {
@@ -158,7 +167,7 @@ func (n *node) setEverythingAside(cause error) error {
 	if err := rejected.MoveAll(); err != nil {
 		return err
 	}
-	if errors.Is(cause, storage.ErrDiverged) {
+	if isDivergence(cause) {
 		n.metrics.countEvent("history_diverged")
 	}
 	n.metrics.countEvent("disk_set_aside")

@@ -31,7 +31,7 @@ const (
 )
 
 // fencedNames has enough nodes to elect a leader after all have restarted but one.
-var fencedNames = []string{"a1", "a2", "b1", "b2", "c1"}
+var fencedNames = []string{"a1", "a2", "b1", "b2", "c1", "w1"}
 
 // fencedImage holds the directories of a stopped cluster whose fence awaits holder.
 type fencedImage struct {
@@ -110,7 +110,9 @@ func (image *fencedImage) startSurvivors(t *testing.T) *fencedCluster {
 			c.holder = n
 			continue
 		}
-		c.survivor = n
+		if !n.member.Witness {
+			c.survivor = n
+		}
 		startNodes(n)
 	}
 	return c
@@ -347,7 +349,12 @@ func TestDivergedNodeKeepsItsFilesAndRejoins(t *testing.T) {
 	leader.writeRows(10, 11, "majority")
 	startNodes(replica)
 	replica.waitForMetric(`quorate_events_total{event="history_diverged"}`, 1)
+	leader.waitForMetric("quorate_losses", 1)
+	status, err := leader.connectClient().GetStatus(t.Context())
+	require.NoError(t, err)
+	require.Contains(t, strings.Join(status.Warnings, " "), fmt.Sprintf("writes of epoch %d above", state.Last.Epoch))
 	requireKeptForOperator(replica, leader, "log/*.log")
+	require.EqualValues(t, 1, leader.getMetric("quorate_losses"))
 }
 
 // A single node cannot start a new incarnation, since no other member could admit it.

@@ -92,13 +92,20 @@ func TestOldImageGivesNoSecondLeaderAcrossRemovals(t *testing.T) {
 	f.waitForReceipt(current, "bookings", "all", func(client.Receipt) bool { return true })
 }
 
-func TestClusterResumesAfterPowerLossWithoutTwoNodes(t *testing.T) {
+// Two absent data nodes and three images could have been a majority.
+func TestClusterResumesAfterPowerLossWithoutOneDataNode(t *testing.T) {
 	f := startWithLeader(t)
 	absent, present := []string{"a1", "c3"}, []string{"a2", "a3", "b1", "b2", "b3", "c1", "c2", "w1"}
 	f.injectFault("kill", slices.Concat(absent, present)...)
 	f.injectFault("start", present...)
+	observer := f.connectClient("b1")
+	f.waitUntil("the status awaits the absent members", func() bool {
+		status, err := observer.GetStatus(t.Context())
+		return err == nil && slices.Equal(status.Awaited, absent)
+	})
+	f.injectFault("start", "c3")
 	f.waitForFailover("a1")
 	f.waitForReceipts()
-	f.injectFault("start", absent...)
+	f.injectFault("start", "a1")
 	assert.Empty(t, f.checkHistory().Losses)
 }

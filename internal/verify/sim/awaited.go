@@ -22,9 +22,9 @@ func (s *simulation) awaitsStartingNode(waiter, absent *node) bool {
 	return len(s.listMembers(isStarting)) > 0 && !s.isWaitUnavoidable(absent)
 }
 
-// isWaitUnavoidable reports whether absent, the other unavailable nodes and one restarted node can have formed a
-// majority or met a log grant. If that node's disk has rolled back, only they know what they committed. The
-// memberships before and after a change in progress both count. absent may be nil.
+// isWaitUnavoidable reports whether absent, the other unavailable nodes and the tolerated number of restarted nodes can
+// have formed a majority or met a log grant. If their disks have rolled back, only the others know what they committed.
+// The memberships before and after a change in progress both count. absent may be nil.
 func (s *simulation) isWaitUnavoidable(absent *node) bool {
 	var unavailable, before, after api.NodeSet
 	for _, n := range s.nodes {
@@ -42,9 +42,18 @@ func (s *simulation) isWaitUnavoidable(absent *node) bool {
 			after = after.With(n.slot)
 		}
 	}
-	canFormMajority := func(members api.NodeSet) bool { return 2*((unavailable&members).Count()+1) > members.Count() }
-	canMeetLogGrant := func(restarted *node) bool { return s.meetsLogGrant(unavailable.With(restarted.slot)) }
-	return canFormMajority(before) || canFormMajority(after) || len(s.listMembers(canMeetLogGrant)) > 0
+	limit := s.state.GetRollbackLimit()
+	canFormMajority := func(members api.NodeSet) bool { return 2*((unavailable&members).Count()+limit) > members.Count() }
+	return canFormMajority(before) || canFormMajority(after) || s.meetsLogGrantWithAny(unavailable, limit)
+}
+
+// meetsLogGrantWithAny reports whether slots and count further members meet a log grant.
+func (s *simulation) meetsLogGrantWithAny(slots api.NodeSet, count int) bool {
+	if count == 0 {
+		return s.meetsLogGrant(slots)
+	}
+	completesGrant := func(n *node) bool { return s.meetsLogGrantWithAny(slots.With(n.slot), count-1) }
+	return len(s.listMembers(completesGrant)) > 0
 }
 
 // restartDepartingMember starts the member whose deletion the others may not have stored, if they cannot continue

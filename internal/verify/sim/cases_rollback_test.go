@@ -99,11 +99,14 @@ func TestFenceDoesNotRestOnOneRestartedNode(t *testing.T) {
 	s.requireValue("events", "k", "1")
 }
 
-func TestClusterResumesAfterPowerLossWithoutTwoNodes(t *testing.T) {
+// Two absent data nodes and three images could have been a majority.
+func TestClusterResumesAfterPowerLossWithoutOneDataNode(t *testing.T) {
 	s := newScenario(t, threeByThree)
 	s.commitWrite("majority", newPut("bookings", "k", "1"))
 	s.killNodes("a1,a2,a3,b1,b2,b3,c1,c2,c3,w1")
 	s.startNodes("a2,a3,b1,b2,b3,c1,c2,w1")
+	s.requireAwaited("b1", "a1,c3")
+	s.startNodes("c3")
 	s.waitForLeader(2)
 	s.requireValue("bookings", "k", "1")
 }

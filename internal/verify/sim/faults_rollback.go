@@ -12,8 +12,9 @@ import (
 )
 
 // A rollback takes from a disk what it had synced, and may leave no trace: an image of any age replaces the disk,
-// or the last frames of the log are damaged, which looks like a torn write. The design tolerates one such disk at a
-// time. Beside other damaged disks it tolerates only images that the disk check is certain to reject.
+// or the last frames of the log are damaged, which looks like a torn write. The design tolerates
+// State.GetRollbackLimit such disks at a time. Beside other damaged disks, only images are injected that the disk check
+// is certain to reject.
 
 // restoreOldDisk takes an image of the disk, and puts it back between a millisecond and seconds later.
 func (f *faultInjector) restoreOldDisk(target *node) {
@@ -24,12 +25,16 @@ func (f *faultInjector) restoreOldDisk(target *node) {
 			target.stopCleanly()
 			f.schedule(f.random.drawDuration(0, min(age, 100*time.Millisecond)), target.start)
 		}
-		var err error
-		image, err = target.disk.clone()
-		f.checkError("copy a disk", err)
-		image.intactIncarnations = nil
+		image = f.takeImage(target)
 	}
-	f.scheduleRollback(target, age, takeImage, func() bool { return f.restoreImage(target, image) })
+	f.scheduleRollback([]*node{target}, age, takeImage, func() bool { return f.restoreImage(target, image) })
+}
+
+func (s *simulation) takeImage(target *node) *disk {
+	image, err := target.disk.clone()
+	s.checkError("copy a disk", err)
+	image.intactIncarnations = nil
+	return image
 }
 
 // restoreImage stops target and gives it image, if the design tolerates that. It reports whether it did.
@@ -63,7 +68,7 @@ func (s *simulation) restoreImage(target *node, image *disk) bool {
 }
 
 func (f *faultInjector) damageLogTail(target *node) {
-	f.scheduleRollback(target, 0, func() {}, func() bool {
+	f.scheduleRollback([]*node{target}, 0, func() {}, func() bool {
 		if len(target.disk.log.frames) == 0 || !f.toleratesRollback(target) {
 			return false
 		}
@@ -77,40 +82,45 @@ func (f *faultInjector) damageLogTail(target *node) {
 	})
 }
 
-// scheduleRollback calls prepare, and rollBack after age. rollBack reports whether it has stopped target.
+// scheduleRollback calls prepare, and rollBack after age. rollBack reports whether it has stopped targets.
 //
-// A rollback matters if target is the only node that two majorities share. So the cluster is often split first, with
-// target in a bare majority that may remove some of the others. Target then restarts on the side of those others.
-func (f *faultInjector) scheduleRollback(target *node, age time.Duration, prepare func(), rollBack func() bool) {
+// A rollback matters if targets are all that two majorities share. So the cluster is often split first, with them in
+// a bare majority that may remove some of the others. They then restart on the side of those others.
+func (f *faultInjector) scheduleRollback(targets []*node, age time.Duration, prepare func(), rollBack func() bool) {
+	startTargets := func() {
+		for _, target := range targets {
+			target.start()
+		}
+	}
 	var outsiders []*node
 	heal, delay := func() {}, age
 	if f.random.drawBool(0.75) {
 		splitDuration := f.random.drawLogDuration(20*time.Millisecond, 3*time.Second)
 		delay = max(age, splitDuration)
-		f.schedule(delay-splitDuration, func() { outsiders, heal = f.confineToMajority(target, splitDuration) })
+		f.schedule(delay-splitDuration, func() { outsiders, heal = f.confineToMajority(targets, splitDuration) })
 	}
 	f.schedule(delay-age, prepare)
 	f.schedule(delay-min(delay, f.random.drawLogDuration(time.Millisecond, 100*time.Millisecond)), f.startBurst)
 	f.schedule(delay+1, func() {
 		heal()
-		if f.isStopped || target.getMember() == nil || !rollBack() {
+		if f.isStopped || targets[0].getMember() == nil || !rollBack() {
 			return
 		}
 		if len(outsiders) == 0 {
-			f.scheduleRepair(target.start)
+			f.scheduleRepair(startTargets)
 			return
 		}
-		side := newNodeSet(append(outsiders, target)...)
+		side := newNodeSet(append(outsiders, targets...)...)
 		if witness := f.drawMember(func(n *node) bool { return n.isWitness }); witness != nil && f.random.drawBool(0.7) {
 			side |= newNodeSet(witness)
 		}
 		f.blockMessages(matchBothWays(side, ^side))
-		f.schedule(f.random.drawLogDuration(time.Millisecond, 100*time.Millisecond), target.start)
+		f.schedule(f.random.drawLogDuration(time.Millisecond, 100*time.Millisecond), startTargets)
 	})
 }
 
-// confineToMajority cuts off as many data nodes as a majority that includes target can spare.
-func (f *faultInjector) confineToMajority(target *node, duration time.Duration) (outsiders []*node, heal func()) {
+// confineToMajority cuts off as many data nodes as a majority that includes targets can spare.
+func (f *faultInjector) confineToMajority(targets []*node, duration time.Duration) (outsiders []*node, heal func()) {
 	if f.isStopped {
 		return nil, func() {}
 	}
@@ -118,10 +128,10 @@ func (f *faultInjector) confineToMajority(target *node, duration time.Duration) 
 	if f.random.drawBool(0.3) {
 		spared = nil
 	}
-	outsiders = f.listMembers(func(n *node) bool { return n.isDataNode() && n != target && n != spared })
+	outsiders = f.listMembers(func(n *node) bool { return n.isDataNode() && !slices.Contains(targets, n) && n != spared })
 	f.random.Shuffle(len(outsiders), func(i, j int) { outsiders[i], outsiders[j] = outsiders[j], outsiders[i] })
 	outsiders = outsiders[:min(len(outsiders), (len(f.state.Members)-1)/2)]
-	f.tracef("fault: cut off %v before a rollback of %s", outsiders, target)
+	f.tracef("fault: cut off %v before a rollback of %v", outsiders, targets)
 	if f.random.drawBool(0.3) {
 		for _, outsider := range outsiders {
 			f.schedule(f.random.drawDuration(0, duration), func() {

@@ -1,0 +1,52 @@
+package control
+
+import (
+	"fmt"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/metadata"
+)
+
+// A restored or recovered cluster begins with one voter, and so does one that grows from a single member. That voter
+// is a majority by itself, so its disk may be an image from before any other member was promoted. It therefore needs the
+// answers of all of them.
+//
+// An image from before they were even added names nobody to ask. It passes, and its stamps then follow those that the
+// members know. But a sole voter commits every change of membership, so any later membership refutes its disk.
+
+// isSoleVoter reports whether the answers and this node's own log show no other voter.
+func (c *diskCheck) isSoleVoter() bool {
+	return len(c.voterSets) == 1 && c.voterSets[0] == api.NodeSet(0).With(c.self)
+}
+
+// getPossibleVoters returns the peers that may have voted.
+func (c *diskCheck) getPossibleVoters() (nodes api.NodeSet) {
+	for _, voters := range c.voterSets {
+		nodes |= voters
+	}
+	if c.isSoleVoter() {
+		// A member that is removed before its promotion is never promoted.
+		nodes = metadata.SelectMembers(c.membership.Members, func(m *metadata.Member) bool {
+			return !m.Joining || !m.Leaving
+		})
+	}
+	return nodes.Without(c.self)
+}
+
+// rejectIfSuperseded rejects the disk of a sole voter whose log does not reach membershipVersion, which a peer has.
+func (c *diskCheck) rejectIfSuperseded(membershipVersion uint64) {
+	applied, self := c.latest.State, api.NodeSet(0).With(c.self)
+	if applied == nil || membershipVersion <= applied.MembershipVersion || applied.GetVoters() != self {
+		return
+	}
+	last, _ := c.group.previewEntries(c.group.listUnappliedEntries())
+	if membershipVersion <= last.MembershipVersion || last.GetVoters() != self {
+		return
+	}
+	reason := fmt.Errorf("the disk is an old image: this node is the only voter of its membership version %d, "+
+		"but a peer has version %d", last.MembershipVersion, membershipVersion)
+	if c.stamps.getStored(c.self).Run != 0 {
+		reason = fmt.Errorf("%w: %w", ErrForked, reason)
+	}
+	c.rejectDisk(reason)
+}
