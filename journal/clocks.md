@@ -51,6 +51,8 @@ the replicas on its side.
 
 ## What a deposed leader can still acknowledge
 
+This section describes release 0.3.0. [F19](bug-f19-deposed-leader.md) removed its third and last rows.
+
 | Write | Outcome |
 |---|---|
 | Inherited from an earlier epoch | Only after a round. The fault suite saw such a receipt name a deposed node as the leader |

@@ -242,7 +242,7 @@ func (l *leader) observeProgress(now host.Time) {
 	}
 	if l.promisedAt < e.view.PromisedAt {
 		l.promisedAt = e.view.PromisedAt
-		l.progress.RenewLease(now, l.promisedAt, e.view.LeaseUntil, l.getFreshIndex())
+		l.progress.RenewLease(now, l.promisedAt, l.getFreshIndex())
 		if l.isServing {
 			e.freshness.Add(l.promisedAt, l.getFreshIndex())
 		}

@@ -17,11 +17,9 @@ import (
 // confirmed the epoch after the request arrived. The round starts at the arrival and overlaps the prefetch. Only
 // responses wait: the sequencer and the other responses carry on.
 //
-// A receipt at or below the safe index needs no round, because every later leader has that write. A receipt under a
-// table grant must not wait for a majority, which may be far away. It goes out once a replica has stored the write
-// within the lease by its own clock. If the rule involves no replica, the leader's clock is the only one; the
-// successor has then fenced the written tables. A receipt for an inherited write waits, because it may name this node
-// as the present leader.
+// A receipt at or below the safe index needs no round, because every later leader has that write. A write under a
+// table grant has had its round before it was logged, as txn/confirmation.go explains. A receipt for an inherited write
+// waits, because it may name this node as the present leader.
 type replyGate struct {
 	// arrivals holds the batches that no round has followed yet. Their tags ascend, and exceed confirmedTag.
 	arrivals     deque.Deque[arrival]
@@ -43,12 +41,10 @@ type arrival struct {
 
 // epochProof is what shows that an epoch has had no successor.
 type epochProof struct {
-	epoch  uint64
-	leader api.NodeID
-	// confirmedAt is the send time of the last query that a majority has answered. timelyIndex is the highest index that a
-	// replica has stored within the lease.
-	confirmedAt            host.Time
-	safeIndex, timelyIndex uint64
+	epoch uint64
+	// confirmedAt is the send time of the last query that a majority has answered.
+	confirmedAt host.Time
+	safeIndex   uint64
 }
 
 // requestSummary is what the gate needs to know of a batch. Its tags are 0 for an empty one.
@@ -137,6 +133,15 @@ func (g *replyGate) getUnconfirmedTag() uint64 {
 	return g.confirmedTag + 1
 }
 
+// findConfirmedTag returns the highest tag that arrived before confirmedAt, or confirmedTag.
+func (g *replyGate) findConfirmedTag(confirmedAt host.Time) uint64 {
+	count := sort.Search(g.arrivals.Len(), func(i int) bool { return g.arrivals.At(i).receivedAt >= confirmedAt })
+	if count == 0 {
+		return g.confirmedTag
+	}
+	return g.arrivals.At(count - 1).lastTag
+}
+
 // findArrival returns the arrival of a tag above confirmedTag.
 func (g *replyGate) findArrival(tag uint64) arrival {
 	offset := sort.Search(g.arrivals.Len(), func(i int) bool { return g.arrivals.At(i).lastTag >= tag })
@@ -161,7 +166,5 @@ func (g *replyGate) isProven(response *api.Response, proof *epochProof) bool {
 }
 
 func (p *epochProof) coversReceipt(receipt *api.Receipt) bool {
-	involvesReplica := !receipt.AtRisk && receipt.ConfirmedBy.Without(p.leader) != 0
-	isCovered := receipt.Position.Index <= max(p.safeIndex, p.timelyIndex)
-	return receipt.Position.Epoch >= p.epoch && (isCovered || !involvesReplica)
+	return receipt.Position.Epoch >= p.epoch && receipt.Position.Index <= p.safeIndex
 }

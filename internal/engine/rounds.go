@@ -40,13 +40,20 @@ func (p *roundPacer) takeRound(now, answeredAt host.Time, isBusy bool) (isDue bo
 	return true, math.MaxInt64
 }
 
-// advanceRounds asks the control plane to confirm the epoch when a request waits for that.
+// advanceRounds asks the control plane to confirm the epoch when a request waits for that, and passes the
+// answers to the writes that wait.
 func (l *leader) advanceRounds(now host.Time) (deadline host.Time) {
 	e := l.engine
+	confirmedAt := l.getEpochProof().confirmedAt
 	for _, s := range l.streams.ready {
+		s.queue.SetConfirmedTag(s.gate.findConfirmedTag(confirmedAt))
 		l.rounds.requireRound(s.gate.ttlAt)
 		if !e.config.Options.TrustClocks {
 			l.rounds.requireRound(s.gate.readAt)
+		}
+		// The round also serves the writes that wait behind that one in its session.
+		if s.queue.HasUnconfirmed() && s.batches.Len() > 0 {
+			l.rounds.requireRound(s.batches.Back().receivedAt)
 		}
 	}
 	isDue, deadline := l.rounds.takeRound(now, e.view.ConfirmedAt, l.tracker.WaitingCount >= pacing.MinRequestCount)
@@ -58,10 +65,7 @@ func (l *leader) advanceRounds(now host.Time) (deadline host.Time) {
 
 func (l *leader) getEpochProof() epochProof {
 	view := &l.engine.view
-	proof := epochProof{
-		epoch: view.State.Epoch, leader: view.Self, confirmedAt: view.ConfirmedAt,
-		safeIndex: l.grants.SafeIndex, timelyIndex: l.progress.TimelyIndex,
-	}
+	proof := epochProof{epoch: view.State.Epoch, confirmedAt: view.ConfirmedAt, safeIndex: l.grants.SafeIndex}
 	if l.engine.config.Options.TrustClocks {
 		proof.confirmedAt = math.MaxInt64
 	}

@@ -89,7 +89,6 @@ func (g *Gateway) sendCall(call *Call, now host.Time) {
 		call.firstSentAt = now
 		if call.idSerial != 0 {
 			call.Request.FirstEpoch = g.view.State.Epoch
-			g.addSince(&call.Request)
 		}
 	}
 	switch {

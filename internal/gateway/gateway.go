@@ -76,8 +76,6 @@ type Config struct {
 	OnContactGap func()
 	// GetContact replaces the gateway's own contact in a router, which must notice a gap before any login.
 	GetContact func() api.Position
-	// AddsSince gives each write with a generated ID a SINCE, so that a fenced table can accept it.
-	AddsSince bool
 	// Memory, if set, replaces Options.MaxBytes with a budget that several gateways share.
 	Memory *Memory
 	// DecodeValue returns the value of a stored form. It is nil if no value is compressed.
@@ -121,7 +119,6 @@ type Gateway struct {
 	hasContact   bool
 	onContactGap func()
 	getContact   func() api.Position
-	addsSince    bool
 	// leaderHealth is what the leader reported in its last reply, which arrived at repliedAt.
 	leaderHealth LeaderHealth
 	repliedAt    host.Time
@@ -181,7 +178,6 @@ func New(config Config) *Gateway {
 	g.memory = cmp.Or(config.Memory, ownMemory)
 	g.decodeValue = config.DecodeValue
 	g.getContact = config.GetContact
-	g.addsSince = config.AddsSince
 	if g.getContact == nil {
 		g.getContact = func() api.Position { return g.contact }
 	}

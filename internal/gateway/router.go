@@ -1,7 +1,5 @@
 package gateway
 
-import "github.com/tervola/quorate/internal/api"
-
 // A router runs one Gateway for each user, and chooses the connection that carries its stream. This file holds what
 // that needs beyond a node's gateway.
 
@@ -69,10 +67,3 @@ func (g *Gateway) recordUnknownCall(call *Call) {
 
 // GetResendCount returns the number of attempts that have followed an unanswered one.
 func (g *Gateway) GetResendCount() uint64 { return g.resendCount }
-
-// addSince precedes the first attempt under a generated ID, and so every position of the log precedes that attempt.
-func (g *Gateway) addSince(request *api.Request) {
-	if lastIndex := g.stream.known.LastIndex; g.addsSince && lastIndex != 0 && request.Since == (api.Position{}) {
-		request.Since = api.Position{Epoch: g.view.State.Epoch, Index: lastIndex}
-	}
-}

@@ -59,7 +59,7 @@ func (r *Router) newUserGateway(p *pool) *userGateway {
 	l := &userGateway{Host: r.loop, pool: p, reads: localReads{pending: map[uint64]localRead{}}}
 	l.epochLinks = map[string]*nodeConnection{}
 	config := gateway.Config{
-		Host: l, SendBatch: l.sendBatch, ReadLocal: l.startLocalRead, Memory: r.forwarder.memory, AddsSince: true,
+		Host: l, SendBatch: l.sendBatch, ReadLocal: l.startLocalRead, Memory: r.forwarder.memory,
 		Options:     gateway.Options{LargeReadBytes: largeReadBytes},
 		GetContact:  func() api.Position { return r.contact.Load().position },
 		DecodeValue: r.server.DecodeValue,

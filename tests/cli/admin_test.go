@@ -54,13 +54,12 @@ func TestScopeAndLeaderChangeUnderLoad(t *testing.T) {
 	c.requireFailure("unknown scope", "put", "bookings", "k", "v", "--scope", "custom")
 }
 
-// fenceEvents leaves an acknowledged write on the partitioned a1 only, and directs commands to a2.
+// fenceEvents leaves an acknowledged write on a1 only, and directs commands to a2.
 func (c *testCluster) fenceEvents() (orphan string) {
 	waitUntil(c.t, func() bool {
 		c.runCommand("put", "events", "replicated", "v", "--scope", "async")
 		return len(runJSON[client.Status](c.shell, "status").Grants) > 1
 	})
-	// The client is connected beforehand, so that the write is accepted within a1's lease.
 	commitEvent := func(key string) string {
 		receipt, err := c.database.Commit(c.t.Context(), client.WriteOptions{Scope: "async"},
 			client.Put("events", key, []byte("v")))
@@ -68,7 +67,7 @@ func (c *testCluster) fenceEvents() (orphan string) {
 		return receipt.Position.String()
 	}
 	commitEvent("replicated")
-	c.injectFault("partition", "a1")
+	c.injectFault("stall-log", "a1")
 	orphan = commitEvent("orphan")
 	c.injectFault("kill", "a1")
 	c.shell = c.withEnvironment("QUORATE_ADDR=" + c.addresses[1])

@@ -13,7 +13,7 @@ import (
 
 // The image is taken after the partition, so no stamp refutes it. It returns while the loss still awaits reports.
 func TestImageThatReturnsAfterDeclareLostGetsALossRecord(t *testing.T) {
-	// The image and the last write must fit in one lease, also on a slow machine.
+	// The first leader must stay, also on a slow machine.
 	f := startFixture(t, devcluster.Options{Settings: []string{"lease=5s"}}, "strict", "async")
 	holder := f.waitUntilHealthy()
 	gateway := f.connectClient(holder)
@@ -25,7 +25,7 @@ func TestImageThatReturnsAfterDeclareLostGetsALossRecord(t *testing.T) {
 		hasEvents := func(grant client.GrantStatus) bool { return slices.Contains(grant.Tables, "events") }
 		return slices.ContainsFunc(status.Grants, hasEvents)
 	})
-	f.injectFault("partition", holder)
+	f.injectFault("stall-log", holder)
 	f.injectFault("save-image", holder)
 	lost, err := f.putKey(gateway, "events", "lost", "async")
 	require.NoError(t, err)

@@ -28,7 +28,7 @@ func getOrphanKey(index int) string { return fmt.Sprint("orphan", index) }
 
 func startOrphanFixture(t *testing.T) *orphanFixture {
 	t.Helper()
-	// The orphans must be written within one lease, also on a slow machine.
+	// The first leader must stay, also on a slow machine.
 	f := &orphanFixture{fixture: startFixture(t, devcluster.Options{Settings: []string{"lease=2s"}}, "strict", "async")}
 	f.oldLeader = f.waitUntilHealthy()
 	gateway := f.connectClient(f.oldLeader)
@@ -44,7 +44,7 @@ func startOrphanFixture(t *testing.T) *orphanFixture {
 			return slices.Contains(grant.Tables, "events")
 		})
 	})
-	f.injectFault("partition", f.oldLeader)
+	f.injectFault("stall-log", f.oldLeader)
 	var writers sync.WaitGroup
 	for i := range f.orphans {
 		writers.Go(func() {
@@ -54,6 +54,7 @@ func startOrphanFixture(t *testing.T) *orphanFixture {
 		})
 	}
 	writers.Wait()
+	f.injectFault("partition", f.oldLeader)
 	for _, receipt := range f.orphans {
 		require.True(t, receipt.AtRisk)
 		require.Equal(t, []string{f.oldLeader}, receipt.ConfirmedBy)

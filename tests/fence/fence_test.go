@@ -40,7 +40,7 @@ func waitForStatus(t *testing.T, connected *client.Client, matches func(client.S
 
 func TestTableGivesUpItsMissingLeaderAfterItsTimeout(t *testing.T) {
 	const timeout = 4 * time.Second
-	// The partition and the last write must fit in one lease, also on a slow machine.
+	// The first leader must stay, also on a slow machine.
 	cluster := clustertest.StartCluster(t, devcluster.Options{Groups: "a=3", Settings: []string{"lease=3s"}})
 	nodes := cluster.GetManifest().GetDataNodes()
 	output, err := runCommand(nodes[0], "table", "create", "scans", "--grant-threshold=0", "--declare-lost-after=1h")
@@ -64,7 +64,7 @@ func TestTableGivesUpItsMissingLeaderAfterItsTimeout(t *testing.T) {
 		return err == nil &&
 			slices.ContainsFunc(status.Grants, func(grant client.GrantStatus) bool { return len(grant.Tables) > 0 })
 	})
-	require.NoError(t, cluster.InjectFault("partition", first.Leader))
+	require.NoError(t, cluster.InjectFault("stall-log", first.Leader))
 	lost, err := putValue(leader, "async", "lost")
 	require.NoError(t, err)
 	require.NoError(t, cluster.InjectFault("kill", first.Leader))

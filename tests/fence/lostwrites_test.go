@@ -83,7 +83,7 @@ func (f *lossFixture) requireOutcome(user, id, expected string) client.Outcome {
 func newPut(key, value string) client.Operation { return client.Put(lostTable, key, []byte(value)) }
 
 func startLossFixture(t *testing.T) *lossFixture {
-	// The lost writes must fit in one lease, also on a slow machine.
+	// The first leader must stay, also on a slow machine.
 	cluster := clustertest.StartCluster(t, devcluster.Options{
 		Groups: "a=3", RouterCount: 1, Settings: []string{"lease=4s"},
 	})
@@ -112,9 +112,9 @@ func startLossFixture(t *testing.T) *lossFixture {
 	return f
 }
 
-// isolateLeader follows receipts that precede the replicas' confirmations, for which the control group records the
+// stallLog follows receipts that precede the replicas' confirmations, for which the control group records the
 // router.
-func (f *lossFixture) isolateLeader() {
+func (f *lossFixture) stallLog() {
 	require.NoError(f.t, f.cluster.InjectFault("delay", f.leader, "50ms"))
 	for range 20 {
 		f.commitWrite(f.alice, "async", "", newPut("earlier", "1"))
@@ -122,7 +122,7 @@ func (f *lossFixture) isolateLeader() {
 		time.Sleep(20 * time.Millisecond)
 	}
 	f.commitWrite(f.alice, "majority", "", newPut("earlier", "2"))
-	require.NoError(f.t, f.cluster.InjectFault("partition", f.leader))
+	require.NoError(f.t, f.cluster.InjectFault("stall-log", f.leader))
 }
 
 func (f *lossFixture) waitForCompleteList() (list client.LostWrites) {
@@ -156,7 +156,7 @@ func TestLostWritesAreListedAndResubmittedOnce(t *testing.T) {
 	for len(largest) < 1000 {
 		largest = append(largest, newPut(fmt.Sprint("large/", len(largest)), "1"))
 	}
-	f.isolateLeader()
+	f.stallLog()
 	startTime := time.Now()
 	first := f.commitLostWrite(f.alice, "chain-1", newPut("chain", "1"))
 	f.commitLostWrite(f.alice, "chain-2", newPut("chain", "2").IfVersion(first))

@@ -99,7 +99,7 @@ func TestRestoreFromS3UndoesMistakesAfterAFailover(t *testing.T) {
 }
 
 func TestRestoreBeforeAMergeReportsItsWritesAsLost(t *testing.T) {
-	// The orphans must be written within one lease, also on a slow machine.
+	// The first leader must stay, also on a slow machine.
 	cluster, o := startCluster(t, "lease=3s")
 	directory, leader := t.TempDir(), o.getField("leader", "status")
 	archive, fenced := directory+"/archive", directory+"/fenced"
@@ -109,9 +109,10 @@ func TestRestoreBeforeAMergeReportsItsWritesAsLost(t *testing.T) {
 	for !strings.Contains(old.runCommand("status", "--json"), `"tables":["events"]`) {
 		old.runCommand("put", "events", "granted", "v", "--scope", "async")
 	}
-	require.NoError(t, cluster.InjectFault("partition", leader))
+	require.NoError(t, cluster.InjectFault("stall-log", leader))
 	orphan := old.getField("position", "put", "events", "orphan", "v", "--scope", "async")
 	old.runCommand("put", "events", "deleted", "v", "--scope", "async")
+	require.NoError(t, cluster.InjectFault("partition", leader))
 	survivors.waitForSuccess("put", "bookings", "elected", "v")
 	beforeMerge := survivors.getField("position", "delete", "events", "deleted")
 	survivors.runCommand("backup", "--output", fenced)

@@ -90,3 +90,8 @@ func (g *Grants) mayBeOpen(fingerprint uint64, table api.TableID) bool {
 		return open != nil && containsTable(open.Tables, table)
 	})
 }
+
+// MayHaveTableGrant reports whether a grant for a step of s on table is open or proposed.
+func (t *Tracker) MayHaveTableGrant(s *Scope, table api.TableID) bool {
+	return slices.ContainsFunc(s.WeakRules, func(fingerprint uint64) bool { return t.grants.mayBeOpen(fingerprint, table) })
+}

@@ -17,8 +17,6 @@ const directiveInterval = 100 * time.Millisecond
 type Progress struct {
 	// Durable and Applied are 0 for a node that does not count toward rules.
 	Durable, Applied api.NodeIndexes
-	// TimelyIndex is the highest index that a replica has stored within the leader's lease by its own clock.
-	TimelyIndex uint64
 	// Applying holds the replicas whose store trailed the leader's by over maxHealthyApplyLag at their last Directive.
 	// After a rebuild that can last for minutes, while the log is complete.
 	Applying api.NodeSet
@@ -111,9 +109,6 @@ func (p *Progress) HandleConfirm(now host.Time, from api.NodeID, session Session
 		r.advancedAt = now
 	}
 	r.clock.addReading(clockReading{confirm.SentAt, now})
-	if confirm.SentAt < r.clock.leaseUntil {
-		p.TimelyIndex = max(p.TimelyIndex, confirm.Durable)
-	}
 	isNewSession := session != r.session
 	wasInterrupted := session.Run != r.session.Run || !p.states.IsReachable(now, from) || r.Rebuilding
 	r.session = session
@@ -127,10 +122,10 @@ func (p *Progress) HandleConfirm(now host.Time, from api.NodeID, session Session
 	}
 }
 
-// RenewLease follows the times of metadata.View. It tells each replica at once how recent a state freshIndex is.
-func (p *Progress) RenewLease(now, promisedAt, leaseUntil host.Time, freshIndex uint64) {
+// RenewLease follows metadata.View.PromisedAt. It tells each replica at once how recent a state freshIndex is.
+func (p *Progress) RenewLease(now, promisedAt host.Time, freshIndex uint64) {
 	for node := range p.nodes.All() {
-		if p.replicas[node].clock.renewLease(promisedAt, leaseUntil) {
+		if p.replicas[node].clock.renewLease(promisedAt) {
 			p.sendDirective(now, node, freshIndex)
 		}
 	}

@@ -103,6 +103,8 @@ type prefetchedRequest struct {
 	checks   catalogChecks
 	// isDiscarded follows from Sequencer.DiscardsRevocable.
 	isDiscarded bool
+	// isUnconfirmed says that the last try to sequence a write has changed nothing, because it needs a round.
+	isUnconfirmed bool
 	// needsRenewal is set for a write, and requiredByteLimit is positive for a read, that is to be deferred.
 	needsRenewal      bool
 	requiredByteLimit int

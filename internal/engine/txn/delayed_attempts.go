@@ -51,7 +51,7 @@ func (s *Sequencer) sequenceAttempt(r *prefetchedRequest) *api.Error {
 	err := s.sequenceWrite(r)
 	// A lookup prefers the ID's conflict to an aborted write, and so would not show the index of this one.
 	isInLookup := r.pending.Index != 0 && r.record.Conflict == nil && s.outcomes.firstConflicts[r.key] == nil
-	if r.Origin != 0 && !r.needsRenewal && !isInLookup {
+	if r.Origin != 0 && !r.needsRenewal && !r.isUnconfirmed && !isInLookup {
 		s.unlogged.addAttempt(r.keyHash)
 	}
 	return err

@@ -9,7 +9,7 @@ import (
 
 // A read can take long: a range over many tombstones, or a row on a busy disk. Only the requests of one session have
 // an order, so the other sessions of its stream overtake it, as those of other streams always do. A request that is not
-// ready starts a list of its session, which the session's later requests join. Each request is visited at most twice,
+// ready starts a list of its session, which the session's later requests join. Each request is visited at most three times,
 // however long it waits.
 
 // Queue orders the requests of one gateway stream.
@@ -21,6 +21,9 @@ type Queue struct {
 	lastWaiting map[uint64]*prefetchedRequest
 	// ready holds the first requests of lists, once they are prefetched or abandoned.
 	ready deque.Deque[*prefetchedRequest]
+	// unconfirmed holds the first requests of lists that wait until confirmedTag reaches their Tag.
+	unconfirmed  []*prefetchedRequest
+	confirmedTag uint64
 }
 
 // NewQueue returns a Queue whose responses go to client, at once or later.
@@ -45,14 +48,13 @@ func (s *Sequencer) Admit(now host.Time, q *Queue, batch *Batch, operationBudget
 		switch last := q.lastWaiting[r.Session]; {
 		case last != nil:
 			last.nextInSession = r
-			q.lastWaiting[r.Session] = r
 		case r.isPrefetched:
-			s.sequenceOnce(q, r)
+			s.sequenceOrHold(q, r)
 		default:
 			r.isFirstInSession = true
-			if r.Session != 0 {
-				q.lastWaiting[r.Session] = r
-			}
+		}
+		if !r.isSequenced && r.Session != 0 {
+			q.lastWaiting[r.Session] = r
 		}
 		*operationBudget -= s.takeCost(r)
 	}
@@ -69,14 +71,18 @@ func (s *Sequencer) takeCost(r *prefetchedRequest) int {
 
 // SequenceReady sequences the admitted requests that no longer wait, until they have used up operationBudget.
 func (s *Sequencer) SequenceReady(now host.Time, q *Queue, operationBudget *int) {
+	q.releaseConfirmed()
 	if q.ready.Len() > 0 {
 		s.prepareSequencing(now)
 	}
 	for q.ready.Len() > 0 && *operationBudget > 0 {
 		r := q.ready.PopFront()
 		if !r.isSequenced {
-			s.sequenceOnce(q, r)
+			s.sequenceOrHold(q, r)
 			*operationBudget -= s.takeCost(r)
+			if r.isUnconfirmed {
+				continue
+			}
 			r.batch.releaseIfSequenced()
 		}
 		next := r.nextInSession

@@ -81,6 +81,10 @@ func (s *Sequencer) sequenceNewWrite(r *prefetchedRequest, writeScope *commit.Sc
 		r.needsRenewal = true
 		return nil
 	}
+	if s.needsConfirmation(r, writeScope) {
+		r.isUnconfirmed = true
+		return nil
+	}
 	pending := r.pending
 	pending.entry.WeakRules = writeScope.WeakRules
 	pending.entry.NeedsDecision = writeScope.IsRevocable
@@ -114,8 +118,8 @@ func (s *Sequencer) startTimer(r *prefetchedRequest, writeScope *commit.Scope) {
 	r.pending.Timer = s.tracker.Telemetry.AddWrite(s.now, writeScope.Telemetry, r.pending.Index, s.tableIDs)
 }
 
-// checksUnwrittenTable reports whether r reads a table that a fence for its writes would not cover. A deposed leader
-// whose clock has stopped may have an outdated copy of that table.
+// checksUnwrittenTable reports whether r reads a table that a fence for its writes would not cover. With trust_clocks,
+// a deposed leader whose clock has stopped may have an outdated copy of that table.
 func (s *Sequencer) checksUnwrittenTable(r *prefetchedRequest) bool {
 	return slices.ContainsFunc(r.keys, func(key prefetchedKey) bool {
 		return !slices.ContainsFunc(s.writtenTables, func(t *table) bool { return t.ID == key.table })

@@ -36,7 +36,7 @@ func restoreOldDisk(s *script) {
 	}
 	s.sleepBetween(500, 1500)
 	if isLeader { // It alone then holds some writes, whose loss an undetected copy would conceal.
-		s.injectFault("partition", names)
+		s.isolateWithOrphans(names)
 		s.sleepBetween(100, 800)
 	}
 	s.destroyDisks("restore-image", names)
@@ -118,10 +118,17 @@ func (s *script) drawOrphanHolders() []string {
 
 // isolateAndKill leaves acknowledged writes on nodes alone, which include the leader.
 func (s *script) isolateAndKill(nodes []string) {
-	s.injectFault("partition", nodes)
+	s.isolateWithOrphans(nodes)
 	s.sleepBetween(100, 800)
 	s.injectFault("kill", nodes)
 	s.findSuccessor()
+}
+
+// isolateWithOrphans first stalls the log of nodes, because a leader that is cut off accepts no write under a table grant.
+func (s *script) isolateWithOrphans(nodes []string) {
+	s.injectFault("stall-log", nodes)
+	s.sleepBetween(60, 100)
+	s.injectFault("partition", nodes)
 }
 
 // destroyDisks injects a fault that may delete acknowledged writes. The scenario then declares the nodes lost if a

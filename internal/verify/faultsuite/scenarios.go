@@ -2,7 +2,6 @@ package faultsuite
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/tervola/quorate/client"
@@ -171,14 +170,11 @@ func newBlockedLeaderFault(action string) func(*script) {
 // pausePastRetention leaves attempts in the sockets of a node until the cluster has forgotten their request IDs, under
 // which their clients have resent them elsewhere.
 func pausePastRetention(s *script) {
-	node, start := s.drawDataNode(), s.run.getElapsed()
+	node := s.drawDataNode()
 	action := drawElement(s.random, "pause", "freeze")
 	s.injectFault(action, node)
 	s.sleepPastRetention()
 	s.injectFault("resume", node)
-	if action == "freeze" {
-		s.recordFreeze(node, start)
-	}
 	s.holdFault()
 }
 
@@ -188,29 +184,17 @@ func (s *script) sleepPastRetention() {
 	s.sleepBetween(3*retentionMillis, 4*retentionMillis)
 }
 
-// recordFreeze follows the resume of nodes whose clocks have stood still since start. Only a leader's freeze
-// excuses anything.
-func (s *script) recordFreeze(nodes []string, start time.Duration) {
-	if !slices.Contains(nodes, s.leader) {
-		return
-	}
-	end := s.run.getElapsed() + s.run.tuning.Lease.Duration
-	freeze := historycheck.Interval{Nodes: s.run.getNodeSet(nodes), Start: start, End: end}
-	s.run.environment.Freezes = append(s.run.environment.Freezes, freeze)
-}
-
 // newFreeze returns a scenario in which a node's clocks stop for longer than a lease. In half of the runs it resumes
 // behind a partition, and so cannot learn what it has missed.
 func newFreeze(selectNodes nodeSelector) func(*script) {
 	return func(s *script) {
-		nodes, start := selectNodes(s), s.run.getElapsed()
+		nodes := selectNodes(s)
 		s.injectFault("freeze", nodes)
 		s.sleepBetween(1000, 2500)
 		if s.random.IntN(2) == 0 {
 			s.injectFault("partition", nodes)
 		}
 		s.injectFault("resume", nodes)
-		s.recordFreeze(nodes, start)
 		s.sleepBetween(500, 1500)
 	}
 }
@@ -231,7 +215,7 @@ func offsetClock(s *script) {
 
 // killSuccessor fails over twice, the second time while the first leader's writes are being merged.
 func killSuccessor(s *script) {
-	s.injectFault("partition", s.getLeader())
+	s.isolateWithOrphans(s.getLeader())
 	s.sleepBetween(100, 400)
 	s.injectFault("kill", s.getLeader())
 	successor := s.findSuccessor()

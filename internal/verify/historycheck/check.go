@@ -150,11 +150,6 @@ func Check(directory string, environment *Environment) (*Report, error) {
 }
 
 func (c *checker) checkItem(item Item, records []*Record) {
-	for _, record := range records {
-		if c.backdateAttempt(record) {
-			c.Counts["write through a node whose clocks had stopped"]++
-		}
-	}
 	t := buildTimeline(item, records)
 	for i := range t.applied {
 		c.checkAppliedWrite(t, i)

@@ -158,8 +158,6 @@ type Environment struct {
 	Isolations []Interval
 	// Partitions holds the periods in which messages could not make a round trip between Nodes and the others.
 	Partitions []Interval
-	// Freezes holds the periods from a stop of the clocks of Nodes until at most one lease after they had resumed.
-	Freezes []Interval
 	// Absences holds the periods in which Nodes may not have been members.
 	Absences []Interval
 	// Wipes says that the disks of Nodes were destroyed together by End. Every node held the writes acknowledged

@@ -27,7 +27,6 @@ func readEpochSpans(directory string, environment *Environment) (spans epochSpan
 			defer mutex.Unlock()
 			for i := range batch {
 				if r := &batch[i]; r.Kind.IsWrite() && r.Result == OK {
-					environment.backdateAttempt(r)
 					span := spans[r.Position.Epoch]
 					span.addReceipt(r, environment.mayBeInherited(r))
 					spans[r.Position.Epoch] = span

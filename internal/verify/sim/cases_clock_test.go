@@ -119,21 +119,9 @@ func TestDeposedLeaderWithStoppedClocksRefreshesNoReplica(t *testing.T) {
 	s.requireNoAnswer(s.startCall("a2", newStaleGet("k", time.Second)))
 }
 
-// a2 is cut off with the leader, and still confirms. Its clock shows that the lease has ended.
-func TestDeposedLeaderWithStoppedClocksGivesNoReceiptThatInvolvesAReplica(t *testing.T) {
-	s := newScenario(t, threeByThree)
-	s.commitWrite("any_two", newPut("events", "k", "1"))
-	s.requireCondition(func() bool { return s.hasGrant(func(grant metadata.Grant) bool { return !grant.IsLogGrant() }) })
-	s.runFor(20 * time.Millisecond)
-	resume := s.freezeNode("a1")
-	s.isolateNodes("a1,a2")
-	s.waitForLeader(2)
-	resume()
-	s.requireNoAnswer(s.startCall("a1", newWrite("any_two", newPut("events", "k", "2"))))
-}
-
+// Without TrustClocks the write is not even logged.
 func TestDeposedLeaderWithStoppedClocksCommitsNoOutdatedCheck(t *testing.T) {
-	s := newScenario(t, threeByThree)
+	s := newScenario(t, threeByThree, func(options *engine.Options) { options.TrustClocks = true })
 	version := s.commitWrite("all", newPut("bookings", "lock", "1")).Position
 	s.openAsyncGrant()
 	s.runFor(20 * time.Millisecond)
@@ -177,7 +165,9 @@ func TestStaleReadNeedsOnlyOneOtherNode(t *testing.T) {
 func TestTrustedClocksSaveTheRoundTrip(t *testing.T) {
 	s := newScenario(t, threeNodes, func(options *engine.Options) { options.TrustClocks = true })
 	s.requireValue("bookings", "k", "")
+	s.openTableGrant("async")
 	s.isolateNodes("a1")
+	s.commitWrite("async", newPut("events", "k", "1"))
 	s.requireSuccess(s.startCall("a1", newGet("bookings", "k")))
 	s.requireSuccess(s.startCall("a1", newStaleGet("k", time.Second)))
 	require.EqualValues(t, 1, s.state.Epoch)

@@ -39,8 +39,7 @@ func TestCrashAbortsWriteThatMetNoStep(t *testing.T) {
 				}
 				write := newWrite(test.scope, newPut(table, "k", "5"))
 				write.ID = api.RequestID{1}
-				s.startCall("a1", write)
-				s.startCall("a1", newWrite("majority", newIncrement(table, "k"), newPut("sailings", "copy", "6")))
+				s.startPipeline("a1", write, newWrite("majority", newIncrement(table, "k"), newPut("sailings", "copy", "6")))
 				s.runFor(10 * time.Millisecond)
 				position := s.oracle.writeList[1].version
 				s.killNodes("a1")
@@ -154,10 +153,10 @@ func (s *scenario) confineDecision() {
 func TestMergeResumesWriteWhoseDecisionIsBehindTheFence(t *testing.T) {
 	s := newScenario(t, threeByThree)
 	s.stallOriginGroup()
-	write := s.startCall("a1", newWrite("group_strict", newPut("events", "k", "5"), newPut("events", "deleted", "1")))
-	increment := s.startCall("a1", newWrite("group_strict", newIncrement("events", "k")))
 	deletion := api.Operation{Kind: api.OpDelete, Table: []byte("events"), Key: []byte("deleted")}
-	overwrite := s.startCall("a1", newWrite("majority", deletion))
+	calls := s.startPipeline("a1", newWrite("group_strict", newPut("events", "k", "5"), newPut("events", "deleted", "1")),
+		newWrite("group_strict", newIncrement("events", "k")), newWrite("majority", deletion))
+	write, increment, overwrite := calls[0], calls[1], calls[2]
 	s.confineDecision()
 	await := api.Request{Kind: api.KindAwait, Position: s.requireSuccess(write).Receipt.Position}
 	s.requireSuccess(increment)
@@ -186,12 +185,12 @@ func TestMajorityReceiptWaitsForDecisionUnderTableGrant(t *testing.T) {
 	s.stallOriginGroup()
 	request := newWrite("group_strict", newPut("events", "k", "5"))
 	request.ID = api.RequestID{1}
-	write := s.startCall("a1", request)
 	insert := newWrite("majority", newPut("events", "k", "0"))
 	insert.ID = api.RequestID{2}
 	insert.Operations[0].Condition = api.IfAbsent
-	conflict := s.startCall("a1", insert)
-	dependent := s.startCall("a1", newWrite("majority", newIncrement("events", "k"), newPut("bookings", "copy", "6")))
+	calls := s.startPipeline("a1", request, insert,
+		newWrite("majority", newIncrement("events", "k"), newPut("bookings", "copy", "6")))
+	write, conflict, dependent := calls[0], calls[1], calls[2]
 	s.confineDecision()
 	await := s.startCall("a1", api.Request{Kind: api.KindAwait, Position: s.requireSuccess(write).Receipt.Position})
 	outcome := s.requireSuccess(s.startCall("a1", api.Request{Kind: api.KindOutcome, ID: request.ID}))

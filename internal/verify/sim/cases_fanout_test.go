@@ -50,13 +50,14 @@ type streamSample struct {
 
 func newStreamScenario(
 	t *testing.T, members topology, mode replication.FanOut, roundTrip time.Duration,
+	configure ...func(*engine.Options),
 ) *streamScenario {
 	s := &streamScenario{scope: "strict", interval: streamWriteInterval}
-	config := newScenarioConfig(members, func(options *engine.Options) {
+	config := newScenarioConfig(members, append(configure, func(options *engine.Options) {
 		options.Replication.FanOut = mode
 		options.Replication.TailBytes /= streamScale
 		options.Replication.WindowBytes /= streamScale
-	})
+	})...)
 	config.groupDelay = roundTrip / 2
 	s.scenario = startScenario(t, config)
 	s.output = nil // The values would take most of the time and memory.
@@ -368,7 +369,9 @@ func TestSlowForwardingSetsNoReplicaBack(t *testing.T) {
 
 func TestNoFrameIsForwardedBetweenDistantGroups(t *testing.T) {
 	forEachRelayedFanOut(t, func(t *testing.T, mode replication.FanOut) {
-		s := newStreamScenario(t, threeByThree, mode, distantRoundTrip)
+		// Without the round that confirms the epoch, the latency shows the route of the frames.
+		trustClocks := func(options *engine.Options) { options.TrustClocks = true }
+		s := newStreamScenario(t, threeByThree, mode, distantRoundTrip, trustClocks)
 		s.scope = "group_strict"
 		s.runFor(500 * time.Millisecond)
 		sample := s.measure(300 * time.Millisecond)

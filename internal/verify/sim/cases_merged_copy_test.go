@@ -25,8 +25,10 @@ func (s *scenario) mergeOnOneOfTwoNodes() *loggedWrite {
 
 func TestOrphanOutlivesARollbackOfItsOnlyMergedCopy(t *testing.T) {
 	s := newScenario(t, twoDataNodes)
-	write, leader := s.mergeOnOneOfTwoNodes(), s.findNode("b1")
-	s.runFor(20 * time.Millisecond)
+	leader := s.findNode("b1")
+	leader.disk.skipsRandomFlushes = true
+	write := s.mergeOnOneOfTwoNodes()
+	s.requireCondition(func() bool { return write.appliers != 0 })
 	require.Equal(t, newNodeSet(leader), write.appliers)
 	for mergedIndex := write.appliedIndex; leader.disk.log.getLast().Index >= mergedIndex; {
 		leader.dropLastFrames(1)

@@ -55,7 +55,7 @@ func (o *serialOrder) checkCalls() {
 		o.observed.raiseRank(c.completedAt, c.rank)
 	}
 	for _, write := range o.effective {
-		if origin := o.findOrigin(write); origin != nil && !isExpiry(write) && !o.isLateOrphan(write, origin) {
+		if origin := o.findOrigin(write); origin != nil && !isExpiry(write) {
 			if rank := o.observed.findRankBefore(origin.invokedAt); rank >= write.rank {
 				o.fail(CheckerSerializability, "%v took effect at %v, but a call had observed %v before it began", origin,
 					write.version, o.getVersion(rank))

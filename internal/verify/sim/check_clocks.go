@@ -21,9 +21,6 @@ type clockFaults struct {
 	hasStopped, hasJumped bool
 }
 
-// breaksLease reports whether two leaders may believe in their leases at once.
-func (f *clockFaults) breaksLease() bool { return f.hasStopped || f.hasJumped }
-
 // breaksLeaseOf reports whether leader may believe in an expired lease. A stopped clock misleads only its own node.
 func (f *clockFaults) breaksLeaseOf(leader *node) bool {
 	return f.hasJumped || (f.hasStopped && leader == f.node)
@@ -44,29 +41,13 @@ func (o *oracle) isLateReplyPermitted(leader *process, c *call, response *api.Re
 		return false
 	case c == nil || c.invokedEpoch <= leader.engineView.State.Epoch || response.RequiredByteLimit > 0:
 		return true
-	case response.Kind == api.KindWrite:
-		// A rule that involves no replica involves no second clock. A member's jump breaks its promise unnoticed.
-		receipt := &response.Receipt
-		isLocal := receipt.AtRisk || receipt.ConfirmedBy.Without(leader.node.slot) == 0
-		isMinority := 2*receipt.ConfirmedBy.Count() <= leader.engineView.State.GetReplicas().Count()
-		return receipt.Replayed || isLocal || (o.clockFaults.hasJumped && isMinority)
+	case response.Kind == api.KindWrite || response.Kind == api.KindAwait:
+		// It may repeat what it knows of an earlier write that every successor has.
+		isEarlier := response.Receipt.Replayed || response.Kind == api.KindAwait
+		return isEarlier && o.state.History.Contains(response.Receipt.Position)
 	default:
-		kinds := []api.RequestKind{api.KindAwait, api.KindPosition, api.KindStatus, api.KindSwitchover}
-		return slices.Contains(kinds, response.Kind)
+		return slices.Contains([]api.RequestKind{api.KindPosition, api.KindStatus, api.KindSwitchover}, response.Kind)
 	}
-}
-
-// isLateOrphan reports whether a deposed leader with a broken lease accepted write, which used only the tables that
-// its fence then closed. Its version precedes the successor's, which only those tables could show.
-func (o *oracle) isLateOrphan(write *loggedWrite, origin *call) bool {
-	operations := origin.Request.Operations
-	usesOtherTable := slices.ContainsFunc(operations, func(used api.Operation) bool {
-		return !slices.ContainsFunc(operations, func(written api.Operation) bool {
-			return written.Kind != api.OpCheck && string(written.Table) == string(used.Table)
-		})
-	})
-	isLate := write.wasMerged && origin.invokedEpoch > write.version.Epoch
-	return o.clockFaults.breaksLease() && isLate && !usesOtherTable
 }
 
 // checkFrameTime checks that the times of a log never decrease, and that no wrong clock moves them ahead.

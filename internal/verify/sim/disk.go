@@ -19,6 +19,8 @@ type disk struct {
 	rejected []rejectedFiles
 	// intactIncarnations holds the replaced incarnations of which no fault has taken any entry from this disk.
 	intactIncarnations []uint64
+	// skipsRandomFlushes lets a directed test rely on what a crash takes from the store.
+	skipsRandomFlushes bool
 }
 
 func newDisk(n *node) *disk {
@@ -58,7 +60,7 @@ func (o observedStore) GetFlushedIndex() (uint64, error) {
 }
 
 func (o observedStore) flushWithProbability(probability float64) error {
-	if o.node.simulation.random.drawBool(probability) {
+	if o.node.simulation.random.drawBool(probability) && !o.node.disk.skipsRandomFlushes {
 		return o.Flush()
 	}
 	return nil

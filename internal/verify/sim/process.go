@@ -100,7 +100,7 @@ func (p *process) openDataPlane() (err error) {
 	p.gateway = gateway.New(gateway.Config{
 		Host: p.gatewayHost, Store: p.store, ReadLocal: p.readLocal,
 		IDKey:        api.HashRequestID(wire.AppendUint(nil, p.simulation.random.Uint64())),
-		OnContactGap: p.closeSockets, AddsSince: p.simulation.config.hasRouters, Options: p.simulation.config.gateway,
+		OnContactGap: p.closeSockets, Options: p.simulation.config.gateway,
 	})
 	if p.simulation.config.recordsTelemetry {
 		p.telemetry = new(telemetry.Recorder)
