@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // The local time equals the true time, unless the leader is the wrong node: then its clock has omitted a pause that
@@ -53,4 +54,27 @@ func TestClusterTimeBoundsHoldWithOneWrongNode(t *testing.T) {
 		}
 	}
 	require.Greater(t, checkedCount, 1000)
+}
+
+func TestOnlyASoleMemberTrustsItsOwnClock(t *testing.T) {
+	requireKnownTime := func(state *metadata.State, expected bool) {
+		t.Helper()
+		process := &testProcess{cluster: &testCluster{now: time.Second}}
+		clock := clusterClock{localNode: &localNode{host: process, now: time.Second}}
+		clock.setMembership(state.GetMembership())
+		clock.updateClusterTime(&clockSamples{}, time.Second)
+		require.Equal(t, expected, clock.time.PassedMicros != 0)
+	}
+	for names, expected := range map[string]bool{"a1": true, "a1 w1": false, "a1 b1": false, "a1 b1 c1 w1": false} {
+		previous := newTestState(t, names)
+		restored, err := metadata.NewRecoveredState("restored", previous.Members, "a1", previous, api.Position{})
+		require.NoError(t, err)
+		requireKnownTime(restored, expected)
+	}
+	for _, added := range []metadata.Member{{Name: "b1", Group: "b"}, {Name: "w1", Witness: true}} {
+		command := &metadata.OperatorCommand{Command: metadata.Command{AddMember: &added}}
+		grown := metadata.ReplicatedState{State: newTestState(t, "a1")}.ApplyProposal(&metadata.Proposal{Operator: command})
+		require.Len(t, grown.State.Members, 2)
+		requireKnownTime(grown.State, true)
+	}
 }

@@ -106,3 +106,18 @@ func TestRecoveryRefusesToOmitSetAsideWrites(t *testing.T) {
 		require.NoError(t, recovery.Close())
 	}
 }
+
+func TestRecoveryKeepsTheTimeOfTheLog(t *testing.T) {
+	fenced, _ := newFailoverStates(t)
+	recovery, err := OpenRecovery([]string{
+		writeSurvivor(t, fenced, "a1", appendFrames(newFrame(1, 1, "common"), newFrame(1, 2, "orphan"))),
+	})
+	require.NoError(t, err)
+	target := &Target{Members: fenced.Members, Name: "a1", Directory: t.TempDir()}
+	require.NoError(t, errors.Join(recovery.CreateCluster(t.Context(), target), recovery.Close()))
+	require.EqualValues(t, 1, recovery.MergedCount)
+	created := &survivor{}
+	require.NoError(t, created.openFiles(target.Directory))
+	require.Zero(t, created.store.GetAppliedMillis())
+	require.NoError(t, created.closeFiles())
+}
