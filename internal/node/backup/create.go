@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"time"
 
@@ -41,11 +43,11 @@ func Create(
 	if err != nil {
 		return nil, err
 	}
-	d := &download{runAdmin: runAdmin, store: store, limiter: rate.NewLimiter(rate.Inf, 1)}
+	d := &download{runAdmin: runAdmin, store: store, limiter: rate.NewLimiter(rate.Inf, kvstore.ExportPageBytes)}
 	if options.BytesPerSecond > 0 {
-		d.limiter.SetLimit(rate.Limit(options.BytesPerSecond) / kvstore.ExportPageBytes)
+		d.limiter.SetLimit(rate.Limit(options.BytesPerSecond))
 	}
-	if d.storedParts, err = listInterruptedParts(ctx, store); err != nil {
+	if err := d.findInterruptedRuns(ctx); err != nil {
 		return nil, err
 	}
 	base, err := openBase(ctx, store, options.Base)
@@ -56,7 +58,7 @@ func Create(
 	if err != nil {
 		return nil, err
 	}
-	if base != nil {
+	if err = d.checkStoredManifest(m); err == nil && base != nil {
 		err = base.checkIncrement(m)
 	}
 	if err == nil {
@@ -73,18 +75,48 @@ func Create(
 	return m, err
 }
 
-// listInterruptedParts fails if store holds anything but parts.
-func listInterruptedParts(ctx context.Context, store *objectstore.Store) ([]partName, error) {
-	names, err := store.ListNames(ctx, "")
+// findInterruptedRuns fails if d.store holds anything but parts, and a manifest that lacks its checksums.
+func (d *download) findInterruptedRuns(ctx context.Context) error {
+	names, err := d.store.ListNames(ctx, "")
 	if err != nil {
-		return nil, err
+		return err
 	}
 	for _, name := range names {
+		if name == manifestName {
+			encoded, err := d.store.ReadObject(ctx, name)
+			if err != nil {
+				return err
+			}
+			if m := new(Manifest); json.Unmarshal(encoded, m) == nil && m.FormatVersion == formatVersion && m.State != nil {
+				d.storedManifest = m
+				continue
+			}
+		}
 		if name != partDirectory {
-			return nil, fmt.Errorf("%s is not empty: it holds %q", store, name)
+			return fmt.Errorf("%s is not empty: it holds %q", d.store, name)
 		}
 	}
-	return listParts(ctx, store)
+	d.storedParts, err = listParts(ctx, d.store)
+	return err
+}
+
+// checkStoredManifest keeps a backup of another cluster, even if it is incomplete.
+func (d *download) checkStoredManifest(m *Manifest) error {
+	if stored := d.storedManifest; stored != nil && stored.State.ClusterID != m.State.ClusterID {
+		return fmt.Errorf("%s is not empty: it holds %q of cluster %s", d.store, manifestName, stored.State.ClusterID)
+	}
+	return nil
+}
+
+// deleteStoredManifest makes room for the manifest of this run, unless another run has completed the backup meanwhile.
+func (d *download) deleteStoredManifest(ctx context.Context) error {
+	if d.storedManifest == nil {
+		return nil
+	}
+	if _, err := d.store.ReadObject(ctx, checksumsName); !errors.Is(err, fs.ErrNotExist) {
+		return cmp.Or(err, fmt.Errorf("%s is not empty: it holds %q", d.store, checksumsName))
+	}
+	return d.store.DeleteObject(ctx, manifestName)
 }
 
 // openBase returns nil if location is empty.
@@ -145,6 +177,7 @@ func (d *download) beginSnapshot(ctx context.Context, base *storedBackup) (*Mani
 	d.snapshotID, d.purger = m.Checkpoint.ID, storedvalue.NewPurger(m.State)
 	d.hasStoredPart.Store(slices.Contains(request.ResumeIDs, d.snapshotID))
 	m.State = d.purger.State
+	d.hasScannedBytes, m.CountsScannedBytes = m.CountsScannedBytes, false
 	return m, nil
 }
 
@@ -167,6 +200,9 @@ func (d *download) copySnapshot(ctx context.Context, m *Manifest) error {
 	if err := (&storedBackup{Manifest: m, store: d.store}).openBases(ctx); err != nil {
 		return err
 	}
+	if err := d.deleteStoredManifest(ctx); err != nil {
+		return err
+	}
 	if err := m.save(ctx, d.store); err != nil {
 		return err
 	}
@@ -176,5 +212,6 @@ func (d *download) copySnapshot(ctx context.Context, m *Manifest) error {
 			_ = d.store.DeleteObject(ctx, part.String()) // The backup is complete without this.
 		}
 	}
+	_ = deleteTemporaryFiles(ctx, d.store) // Prune tries again.
 	return nil
 }

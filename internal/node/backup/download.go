@@ -25,12 +25,16 @@ type download struct {
 	runAdmin   archive.AdminFunc
 	snapshotID uint64
 	purger     *storedvalue.Purger
-	// limiter counts pages.
+	// hasScannedBytes is Description.CountsScannedBytes.
+	hasScannedBytes bool
+	// limiter counts bytes of the node's store.
 	limiter  *rate.Limiter
 	store    *objectstore.Store
 	progress io.Writer
 	// storedParts holds what earlier runs have stored, of any snapshot.
 	storedParts []partName
+	// storedManifest is nil unless an earlier run was interrupted between the manifest and the checksums.
+	storedManifest *Manifest
 	// hasStoredPart says that a later run would have something to resume.
 	hasStoredPart atomic.Bool
 }
@@ -41,7 +45,7 @@ func (d *download) copyRange(ctx context.Context, keyRange int) ([]partName, err
 	if err != nil {
 		return nil, err
 	}
-	request := ChunkRequest{ID: d.snapshotID, KeyRange: keyRange, After: lastKey}
+	request := ChunkRequest{ID: d.snapshotID, KeyRange: keyRange, After: lastKey, NeedsScannedBytes: d.hasScannedBytes}
 	var data []byte
 	for {
 		data, err = d.fetchPart(ctx, &request, data[:0])
@@ -90,9 +94,6 @@ func (d *download) fetchPart(ctx context.Context, request *ChunkRequest, buffer 
 		if err != nil || len(page) == 0 {
 			return buffer, err
 		}
-		if err := d.limiter.Wait(ctx); err != nil {
-			return nil, err
-		}
 		page, request.After, err = kvstore.ConvertPage(page, d.purger.Convert)
 		if err != nil {
 			return nil, err
@@ -104,14 +105,26 @@ func (d *download) fetchPart(ctx context.Context, request *ChunkRequest, buffer 
 	return buffer, nil
 }
 
+// fetchPage returns once the rate allows what the node has read for the page.
 func (d *download) fetchPage(ctx context.Context, request ChunkRequest) ([]byte, error) {
 	reply, err := d.runAdmin(ctx, api.AdminBackupRead, request)
 	if err != nil {
 		return nil, fmt.Errorf("read a page of the snapshot: %w", err)
 	}
 	length := len(reply) - checksumBytes
-	if length < 0 || crc32.ChecksumIEEE(reply[:length]) != binary.LittleEndian.Uint32(reply[length:]) {
+	pageLength := length
+	if request.NeedsScannedBytes {
+		pageLength -= countBytes
+	}
+	if pageLength < 0 || crc32.ChecksumIEEE(reply[:length]) != binary.LittleEndian.Uint32(reply[length:]) {
 		return nil, errors.New("a page of the snapshot was damaged in transit")
 	}
-	return reply[:length], nil
+	scannedBytes := max(pageLength, kvstore.ExportPageBytes)
+	if request.NeedsScannedBytes {
+		scannedBytes = int(binary.LittleEndian.Uint32(reply[pageLength:]))
+	}
+	for ; pageLength > 0 && scannedBytes > 0 && err == nil; scannedBytes -= d.limiter.Burst() {
+		err = d.limiter.WaitN(ctx, min(scannedBytes, d.limiter.Burst()))
+	}
+	return reply[:pageLength], err
 }

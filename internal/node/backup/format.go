@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -77,10 +78,21 @@ func (m *Manifest) save(ctx context.Context, store *objectstore.Store) error {
 	if err != nil {
 		return err
 	}
-	if err := store.CreateObject(ctx, manifestName, encoded); err != nil {
+	if err := ensureObject(ctx, store, manifestName, encoded); err != nil {
 		return err
 	}
-	return store.CreateObject(ctx, checksumsName, m.formatChecksums(encoded))
+	return ensureObject(ctx, store, checksumsName, m.formatChecksums(encoded))
+}
+
+// ensureObject accepts an existing object with the same data: an S3 write whose reply is lost finds its own.
+func ensureObject(ctx context.Context, store *objectstore.Store, name string, data []byte) error {
+	err := store.CreateObject(ctx, name, data)
+	if errors.Is(err, fs.ErrExist) {
+		if stored, readErr := store.ReadObject(ctx, name); readErr != nil || bytes.Equal(stored, data) {
+			return readErr
+		}
+	}
+	return err
 }
 
 // readObject reports a missing object as damage.

@@ -89,7 +89,18 @@ func Prune(ctx context.Context, location string, options PruneOptions) (*PruneRe
 			return nil, err
 		}
 	}
+	// Release 0.3.0 left the temporary files of a backup that it pruned, which is now an ignored entry.
+	for i := 0; i < len(ignored) && !options.IsDryRun; i++ {
+		if store := parent.Resolve(ignored[i]); !isLink(store) {
+			_ = deleteTemporaryFiles(ctx, store) // The entry may be another user's.
+		}
+	}
 	return result, nil
+}
+
+// deleteTemporaryFiles deletes what killed runs of Create have left in store, which includes rows.
+func deleteTemporaryFiles(ctx context.Context, store *objectstore.Store) error {
+	return errors.Join(store.DeleteTemporaryFiles(ctx, partDirectory), store.DeleteTemporaryFiles(ctx, ""))
 }
 
 // listBackups returns the backups in parent that are not in known, in order of time, and the names of other entries.
@@ -200,6 +211,9 @@ func pruneArchive(ctx context.Context, anchors []*storedBackup, options PruneOpt
 
 // deleteObjects deletes the manifest last, so that the next Prune completes an interrupted one.
 func (b *storedBackup) deleteObjects(ctx context.Context) error {
+	if err := deleteTemporaryFiles(ctx, b.store); err != nil {
+		return err
+	}
 	parts, err := b.store.ListNames(ctx, partDirectory)
 	var names []string
 	for _, part := range parts {

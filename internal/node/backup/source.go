@@ -23,6 +23,7 @@ import (
 const (
 	chunkBytes    = 2 << 20
 	checksumBytes = 4
+	countBytes    = 4
 	// rangeCount bounds the key ranges of a backup, which are read in parallel.
 	rangeCount = 4
 	// A snapshot retains disk space as the store changes, so they are few. An unused one is released after
@@ -55,6 +56,9 @@ type Description struct {
 	State *metadata.State `json:"state"`
 	// Suspended is nil if the node or the command was of release 0.2.0 or earlier.
 	Suspended *SuspendedWrites `json:"suspended,omitempty"`
+	// CountsScannedBytes says that the node knows ChunkRequest.NeedsScannedBytes, unlike one of release 0.3.0. It is
+	// false in a manifest.
+	CountsScannedBytes bool `json:"counts_scanned_bytes,omitempty"`
 }
 
 // ChunkRequest is the argument of api.AdminBackupRead and api.AdminBackupEnd.
@@ -64,6 +68,8 @@ type ChunkRequest struct {
 	KeyRange int `json:"range,omitempty"`
 	// After is the last key of the range's previous chunk.
 	After []byte `json:"after,omitempty"`
+	// NeedsScannedBytes appends to the page how much of the store it covers, as 4 bytes in little-endian order.
+	NeedsScannedBytes bool `json:"needs_scanned_bytes,omitempty"`
 }
 
 // Source serves snapshots of a node's store to `quorate backup`. It is safe for concurrent use.
@@ -115,6 +121,7 @@ func (s *Source) OpenSnapshot(request BeginRequest, getState func() (*metadata.S
 		return nil, err
 	}
 	open := &openSnapshot{snapshot: snapshot, base: request.Base}
+	open.description.CountsScannedBytes = true
 	open.description.LogTime = time.UnixMilli(s.Store.GetAppliedMillis()).UTC()
 	open.description.State, err = getState()
 	if err == nil {
@@ -194,13 +201,17 @@ func (s *Source) ReadChunk(request ChunkRequest) ([]byte, error) {
 	open.mutex.RLock()
 	defer open.mutex.RUnlock()
 	var page []byte
+	var scannedBytes int
 	task := diskio.Task{Budget: s.budget, GetPressure: func() float64 { return exportPressure }}
 	err := task.RunStep(func() (err error) {
-		page, err = open.snapshot.ExportPage(query)
+		page, scannedBytes, err = open.snapshot.ExportPage(query)
 		return err
 	})
 	if err != nil {
 		return nil, err
+	}
+	if request.NeedsScannedBytes {
+		page = binary.LittleEndian.AppendUint32(page, uint32(scannedBytes))
 	}
 	return binary.LittleEndian.AppendUint32(page, crc32.ChecksumIEEE(page)), nil
 }

@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
@@ -258,6 +259,62 @@ func TestPruneKeepsWhatAReplayNeeds(t *testing.T) {
 		versions, err := f.listCatalogVersions(t.Context())
 		require.NoError(t, err)
 		require.Equal(t, []uint64{3, 4}, versions)
+	})
+}
+
+func TestArchiversThatStartTogetherWriteOneChain(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		time.Sleep(3 * time.Second)
+		f.mocks[1].trimmedIndex.Store(baseIndex + 5)
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		var archivers []*Archiver
+		for offset := range 2 {
+			archiver, err := NewArchiver(ctx, f.Archive, "one", f.nodes[offset:], slog.New(slog.DiscardHandler))
+			require.NoError(t, err)
+			archivers = append(archivers, archiver)
+		}
+		var running sync.WaitGroup
+		for _, archiver := range archivers {
+			running.Go(func() { assert.NoError(t, archiver.Run(ctx)) })
+		}
+		running.Wait()
+		var lastIndex uint64
+		for firstIndex, err := range f.listSegments(t.Context(), 0, ascending) {
+			require.NoError(t, err)
+			segment, err := f.readSegment(t.Context(), firstIndex)
+			require.NoError(t, err)
+			require.Contains(t, []uint64{0, firstIndex - 1}, lastIndex)
+			lastIndex = segment.GetLast().Index
+		}
+		require.Greater(t, lastIndex, uint64(baseIndex+70))
+	})
+}
+
+func TestOverlappingChainsOfAnEarlierReleaseHaveNoGap(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		time.Sleep(5 * time.Second)
+		f.archiveFor(5 * time.Second)
+		first, err := f.ReadFirstSegment(t.Context())
+		require.NoError(t, err)
+		ended := *first
+		ended.After, ended.Frames = first.Frames[0].Last(), first.Frames[1:3]
+		require.NoError(t, f.store.CreateObject(t.Context(), formatSegmentName(baseIndex+2), ended.encodeObject()))
+		_, err = f.Prune(t.Context(), baseIndex+5, 1, false)
+		require.NoError(t, err)
+		_, err = f.verifyAfter(baseIndex+5, 0)
+		require.NoError(t, err)
+	})
+}
+
+func TestPruneDeletesTheTemporaryFileOfAKilledArchiver(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.archiveFor(9 * time.Second)
+		temporary := filepath.Join(filepath.Dir(f.store.FormatName(formatSegmentName(baseIndex))), ".incomplete-1")
+		require.NoError(t, os.WriteFile(temporary, []byte("rows"), 0o600))
+		_, err := f.Prune(t.Context(), baseIndex+80, 1, false)
+		require.NoError(t, err)
+		require.NoFileExists(t, temporary)
 	})
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/loglimit"
 	"github.com/tervola/quorate/internal/base/sleep"
+	"github.com/tervola/quorate/internal/base/wire"
 )
 
 // The archive trails the log by segmentInterval and one upload, and by nodeTimeout more when its node stalls.
@@ -73,6 +74,27 @@ func (a *Archive) pinCluster(ctx context.Context, clusterID string) error {
 			ErrOtherCluster, a, pinnedID, clusterID)
 	}
 	return err
+}
+
+// pinStart returns first, or an empty segment at the start that another archiver has chosen. Nodes retain different
+// parts of the log, and two chains of segments would overlap, so that the nearest segment need not hold an index.
+func (a *Archive) pinStart(ctx context.Context, first *Segment) (*Segment, error) {
+	start := first.After
+	err := a.store.CreateObject(ctx, firstPositionName, finishObject(wire.AppendPosition(beginObject(0), start)))
+	if errors.Is(err, fs.ErrExist) {
+		err = a.readObject(ctx, firstPositionName, func(body []byte) error {
+			reader := wire.NewReader(body)
+			start = reader.Position()
+			return reader.Err()
+		})
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case start != first.After:
+		return newSegment(first.ClusterID, start), nil
+	}
+	return first, nil
 }
 
 func (a *Archiver) resumeFromArchive(ctx context.Context) error {
@@ -161,7 +183,9 @@ func (a *Archiver) copyBatch(ctx context.Context) (leaderIndex uint64, err error
 	if a.pending != nil {
 		a.pending.appendSegment(received.segment)
 	} else if len(received.segment.Frames) > 0 {
-		a.pending = received.segment
+		if a.pending, err = a.archive.pinStart(ctx, received.segment); err != nil {
+			return 0, err
+		}
 	}
 	if len(received.segment.Frames) == 0 || received.segment.GetLast().Index >= received.AppliedIndex {
 		sleep.For(ctx, pollInterval)

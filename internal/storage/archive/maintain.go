@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"path"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -38,14 +39,28 @@ func (a *Archive) Verify(
 // Prune deletes the objects that no replay needs, after a backup at index with a state of stateVersion. It deletes the
 // oldest first, so an interruption leaves no gap. With isDryRun it only counts them.
 func (a *Archive) Prune(ctx context.Context, index, stateVersion uint64, isDryRun bool) (objectCount int, err error) {
-	kept, err := a.readNearestSegment(ctx, index, descending)
-	if kept == nil || err != nil {
+	keptIndex, err := a.findReplayStart(ctx, index+1)
+	if keptIndex == index+1 { // The segment that ends at the backup stays.
+		keptIndex, err = a.findReplayStart(ctx, index)
+	}
+	if keptIndex == 0 || err != nil {
 		return 0, err
 	}
+	kept, err := a.readSegment(ctx, keptIndex)
+	if err != nil {
+		return 0, err
+	}
+	isCleaned := map[string]bool{}
 	deleteObject := func(name string) error {
 		objectCount++
 		if isDryRun {
 			return nil
+		}
+		if directory := path.Dir(name); !isCleaned[directory] { // A killed archiver may have left entries there.
+			isCleaned[directory] = true
+			if err := a.store.DeleteTemporaryFiles(ctx, directory); err != nil {
+				return err
+			}
 		}
 		return a.store.DeleteObject(ctx, name)
 	}

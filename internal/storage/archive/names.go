@@ -4,13 +4,20 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"path"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 )
 
-const clusterName, logDirectory, catalogDirectory = "cluster", "log", "catalog"
+const clusterName, firstPositionName, logDirectory, catalogDirectory = "cluster", "start", "log", "catalog"
+
+const (
+	indexesPerDirectory = 1_000_000
+	// The first window of listChildren fits into one page of an S3 listing.
+	firstWindowWidth, windowGrowth = 1000, 8
+)
 
 // segmentPathPattern matches a segment and its directories. The levels keep each listing short.
 var segmentPathPattern = regexp.MustCompile(`^log/\d{11}(/\d{3}(/\d{6})?)?$`)
@@ -53,15 +60,11 @@ func (a *Archive) listSegments(ctx context.Context, startIndex uint64, order dir
 func (a *Archive) walkDirectory(
 	ctx context.Context, directory, startName string, order direction, yield func(uint64, error) bool,
 ) bool {
-	children, err := a.store.ListNames(ctx, directory)
-	if err != nil {
-		yield(0, err)
-		return false
-	}
-	if order == descending {
-		slices.Reverse(children)
-	}
-	for _, child := range children {
+	for child, err := range a.listChildren(ctx, directory, startName, order) {
+		if err != nil {
+			yield(0, err)
+			return false
+		}
 		name := directory + "/" + child
 		if !segmentPathPattern.MatchString(name) || direction(strings.Compare(startName[:len(name)], name)) == order {
 			continue
@@ -75,6 +78,42 @@ func (a *Archive) walkDirectory(
 		}
 	}
 	return true
+}
+
+// listChildren yields at least the names in directory from startName on. A directory of segments can have 50,000 names,
+// which S3 lists only forwards and 1,000 at a time. So a descending walk lists it in windows that grow.
+func (a *Archive) listChildren(
+	ctx context.Context, directory, startName string, order direction,
+) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		yieldRange := func(after, through string) bool {
+			names, err := a.store.ListNamesBetween(ctx, directory, after, through)
+			if err != nil {
+				yield("", err)
+				return false
+			}
+			if order == descending {
+				slices.Reverse(names)
+			}
+			return !slices.ContainsFunc(names, func(name string) bool { return !yield(name, nil) })
+		}
+		startDirectory, startChild := path.Split(startName)
+		if order == ascending || len(directory)+1 < len(startDirectory) {
+			yieldRange("", "")
+			return
+		}
+		last := indexesPerDirectory - 1
+		if directory+"/" == startDirectory {
+			last, _ = strconv.Atoi(startChild) // formatSegmentName has formatted it.
+		}
+		formatChild := func(offset int) string { return fmt.Sprintf("%06d", offset) }
+		for width := firstWindowWidth; last >= width; last, width = last-width, width*windowGrowth {
+			if !yieldRange(formatChild(last-width), formatChild(last)) {
+				return
+			}
+		}
+		yieldRange("", formatChild(last))
+	}
 }
 
 // findSegment returns the first element of listSegments, or 0.

@@ -76,7 +76,10 @@ func (a *Archive) readSegment(ctx context.Context, firstIndex uint64) (segment *
 
 // ReadSegment returns the segment that holds the entry at index. If none does, the error matches ErrGap.
 func (a *Archive) ReadSegment(ctx context.Context, index uint64) (*Segment, error) {
-	segment, err := a.readNearestSegment(ctx, index, descending)
+	segment, err := a.readSegment(ctx, index) // A sequential reader needs no listing.
+	if errors.Is(err, ErrGap) {
+		segment, err = a.readNearestSegment(ctx, index, descending)
+	}
 	if err == nil && (segment == nil || segment.GetLast().Index < index) {
 		return nil, fmt.Errorf("%w: %s lacks index %d", ErrGap, a, index)
 	}
@@ -101,11 +104,34 @@ func (a *Archive) readNearestSegment(ctx context.Context, index uint64, order di
 	return a.readSegment(ctx, firstIndex)
 }
 
+// maxOverlapCount is how many segments findReplayStart reads.
+const maxOverlapCount = 16
+
+// findReplayStart returns the first index of the segment that holds index or, without one, of the nearest before it; or
+// 0. Two archivers of release 0.3.0 could write overlapping chains, of which the nearest one may have ended.
+func (a *Archive) findReplayStart(ctx context.Context, index uint64) (nearestIndex uint64, _ error) {
+	readCount := 0
+	for firstIndex, err := range a.listSegments(ctx, index, descending) {
+		if err != nil {
+			return 0, err
+		}
+		nearestIndex = max(nearestIndex, firstIndex)
+		segment, err := a.readSegment(ctx, firstIndex)
+		if readCount++; errors.Is(err, ErrDamaged) || readCount > maxOverlapCount {
+			break // The caller reports damage to a segment that it needs.
+		}
+		if err != nil || segment.GetLast().Index >= index {
+			return firstIndex, err
+		}
+	}
+	return nearestIndex, nil
+}
+
 // ScanSegments yields the segments of a cluster that end after afterIndex, in order and without a gap, or else an
 // error. It reads ahead.
 func (a *Archive) ScanSegments(ctx context.Context, clusterID string, afterIndex uint64) iter.Seq2[*Segment, error] {
 	return func(yield func(*Segment, error) bool) {
-		startIndex, err := a.findSegment(ctx, afterIndex+1, descending)
+		startIndex, err := a.findReplayStart(ctx, afterIndex+1)
 		if err != nil {
 			yield(nil, err)
 			return

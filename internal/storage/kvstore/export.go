@@ -32,9 +32,9 @@ type ExportQuery struct {
 }
 
 // ExportPage returns the first page of query, which is empty if there is no key. Calls may run concurrently.
-func (s *Snapshot) ExportPage(query ExportQuery) (page []byte, err error) {
+// scannedBytes includes unchanged values, and exceeds ExportPageBytes by up to one row.
+func (s *Snapshot) ExportPage(query ExportQuery) (page []byte, scannedBytes int, err error) {
 	page = make([]byte, 0, ExportPageBytes+ExportPageBytes/16)
-	scannedBytes := 0
 	addKey := func(key, value []byte) error {
 		scannedBytes += len(key) + len(value)
 		if isRowKey(key) && wire.NewReader(value).Position().Less(query.UnchangedBelow) {
@@ -57,7 +57,7 @@ func (s *Snapshot) ExportPage(query ExportQuery) (page []byte, err error) {
 		}
 		return err
 	})
-	return page, err
+	return page, scannedBytes, err
 }
 
 // GetNextTable returns a table ID above every one that the applied log has used.

@@ -17,7 +17,7 @@ func exportPages(t require.TestingT, snapshot *Snapshot, queries ...ExportQuery)
 	return func(yield func([]byte, error) bool) {
 		for _, query := range queries {
 			for {
-				page, err := snapshot.ExportPage(query)
+				page, _, err := snapshot.ExportPage(query)
 				require.NoError(t, err)
 				if len(page) == 0 {
 					break

@@ -23,10 +23,20 @@ const syncStepBytes = 1 << 20
 // fileBackend creates files that only their owner can read, since they hold password hashes.
 type fileBackend struct{}
 
-func (fileBackend) createObject(ctx context.Context, key string, data []byte) error {
-	if err := ctx.Err(); err != nil {
-		return err
+// createObject starts again if a concurrent deletion has removed its temporary file or its empty directory.
+func (fileBackend) createObject(ctx context.Context, key string, data []byte) (err error) {
+	for range maxAttemptCount {
+		if err = ctx.Err(); err == nil {
+			err = createFile(key, data)
+		}
+		if !errors.Is(err, fs.ErrNotExist) {
+			break
+		}
 	}
+	return err
+}
+
+func createFile(key string, data []byte) error {
 	directory := filepath.Dir(key)
 	if err := createDirectory(directory); err != nil {
 		return err
@@ -39,7 +49,7 @@ func (fileBackend) createObject(ctx context.Context, key string, data []byte) er
 	if err == nil {
 		err = os.Link(file.Name(), key) // Unlike a rename, it fails if key exists.
 	}
-	return errors.Join(err, os.Remove(file.Name()), diskio.SyncDirectory(vfs.Default, directory))
+	return errors.Join(err, ignoreMissing(os.Remove(file.Name())), diskio.SyncDirectory(vfs.Default, directory))
 }
 
 // writeInSteps syncs after each step, because the sync of a log on the same device waits for every earlier byte.
@@ -81,12 +91,27 @@ func (fileBackend) readObject(ctx context.Context, key string) ([]byte, error) {
 	return data, err
 }
 
-func (fileBackend) listNames(_ context.Context, key string) (names []string, err error) {
+func (fileBackend) listNames(_ context.Context, key, after, through string) (names []string, err error) {
 	entries, err := os.ReadDir(key)
 	for _, entry := range entries {
-		if name := entry.Name(); name != "lost+found" && !strings.HasPrefix(name, temporaryPrefix) {
+		name := entry.Name()
+		isInRange := name > after && (through == "" || name <= through)
+		if isInRange && name != "lost+found" && !strings.HasPrefix(name, temporaryPrefix) {
 			names = append(names, name)
 		}
+	}
+	return names, ignoreMissing(err)
+}
+
+func (fileBackend) listTemporaryFiles(key string) (names []string, err error) {
+	entries, err := os.ReadDir(key)
+	for _, entry := range entries {
+		if entry.Type().IsRegular() && strings.HasPrefix(entry.Name(), temporaryPrefix) {
+			names = append(names, entry.Name())
+		}
+	}
+	if errors.Is(err, syscall.ENOTDIR) {
+		return nil, nil
 	}
 	return names, ignoreMissing(err)
 }

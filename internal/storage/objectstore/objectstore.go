@@ -11,11 +11,15 @@ import (
 	"strings"
 )
 
+// maxAttemptCount bounds the attempts at one object that a backend makes itself.
+const maxAttemptCount = 3
+
 // backend takes absolute keys, whose elements are separated by slashes. Store documents its methods.
 type backend interface {
 	createObject(ctx context.Context, key string, data []byte) error
 	readObject(ctx context.Context, key string) ([]byte, error)
-	listNames(ctx context.Context, key string) ([]string, error)
+	listNames(ctx context.Context, key, after, through string) ([]string, error)
+	listTemporaryFiles(key string) ([]string, error)
 	deleteObject(ctx context.Context, key string) error
 	deleteEmptyDirectory(key string)
 	resolveLinks(key string) string
@@ -73,7 +77,13 @@ func (s *Store) ReadObject(ctx context.Context, name string) ([]byte, error) {
 
 // ListNames returns the objects and subdirectories of directory, in ascending order. A missing directory is empty.
 func (s *Store) ListNames(ctx context.Context, directory string) ([]string, error) {
-	names, err := s.backend.listNames(ctx, s.getKey(directory))
+	return s.ListNamesBetween(ctx, directory, "", "")
+}
+
+// ListNamesBetween is ListNames for the names in (after, through], of a directory without subdirectories. An empty
+// bound is open. On S3 its time depends only on the length of the result.
+func (s *Store) ListNamesBetween(ctx context.Context, directory, after, through string) ([]string, error) {
+	names, err := s.backend.listNames(ctx, s.getKey(directory), after, through)
 	slices.Sort(names)
 	return names, s.describeError("list", directory, err)
 }
@@ -88,6 +98,17 @@ func (s *Store) DeleteObject(ctx context.Context, name string) error {
 		s.backend.deleteEmptyDirectory(s.getKey(name))
 	}
 	return nil
+}
+
+// DeleteTemporaryFiles deletes what interrupted calls of CreateObject have left in directory. A running call starts
+// again.
+func (s *Store) DeleteTemporaryFiles(ctx context.Context, directory string) error {
+	names, err := s.backend.listTemporaryFiles(s.getKey(directory))
+	err = s.describeError("list", directory, err)
+	for i := 0; err == nil && i < len(names); i++ {
+		err = s.DeleteObject(ctx, path.Join(directory, names[i]))
+	}
+	return err
 }
 
 func (s *Store) describeError(action, name string, err error) error {

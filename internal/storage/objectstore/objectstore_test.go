@@ -55,6 +55,13 @@ func checkContract(t *testing.T, location string) {
 		require.NoError(t, store.DeleteObject(ctx, "data/1"))
 	}
 	require.Empty(t, listNames(store, "data"))
+
+	for _, name := range []string{"1", "2", "3", "4"} {
+		require.NoError(t, store.CreateObject(ctx, "range/"+name, []byte(name)))
+	}
+	names, err := store.ListNamesBetween(ctx, "range", "1", "3")
+	require.NoError(t, err)
+	require.Equal(t, []string{"2", "3"}, names)
 }
 
 func TestDirectoryMeetsTheContract(t *testing.T) { checkContract(t, t.TempDir()) }

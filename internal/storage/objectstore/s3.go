@@ -75,31 +75,46 @@ func (b s3Backend) createObject(ctx context.Context, key string, data []byte) er
 	return convertS3Error(err)
 }
 
+// readObject repeats a transfer that ends within the body, which the library does not.
 func (b s3Backend) readObject(ctx context.Context, key string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, s3Timeout)
 	defer cancel()
-	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.bucket, key[1:], minio.GetObjectOptions{})
-	if err != nil {
-		return nil, convertS3Error(err)
+	for attempt := 1; ; attempt++ {
+		body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.bucket, key[1:], minio.GetObjectOptions{})
+		if err != nil {
+			return nil, convertS3Error(err)
+		}
+		data, err := io.ReadAll(body)
+		_ = body.Close() // The read has reported any failure.
+		if err == nil || attempt == maxAttemptCount {
+			return data, err
+		}
 	}
-	defer body.Close()
-	return io.ReadAll(body)
 }
 
-func (b s3Backend) listNames(ctx context.Context, key string) (names []string, err error) {
+func (b s3Backend) listNames(ctx context.Context, key, after, through string) (names []string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, s3Timeout)
 	defer cancel()
-	prefix := strings.TrimLeft(key+"/", "/")
-	for object := range b.client.ListObjectsIter(ctx, b.bucket, minio.ListObjectsOptions{Prefix: prefix}) {
+	options := minio.ListObjectsOptions{Prefix: strings.TrimLeft(key+"/", "/")}
+	if after != "" {
+		options.StartAfter = options.Prefix + after
+	}
+	for object := range b.client.ListObjectsIter(ctx, b.bucket, options) {
 		if object.Err != nil {
 			return nil, object.Err
 		}
-		if object.Key != prefix {
+		if through != "" && path.Base(object.Key) > through {
+			break
+		}
+		if object.Key != options.Prefix {
 			names = append(names, path.Base(object.Key))
 		}
 	}
 	return names, ctx.Err() // The iterator ends silently with its context.
 }
+
+// listTemporaryFiles finds none, because an upload is atomic.
+func (s3Backend) listTemporaryFiles(string) ([]string, error) { return nil, nil }
 
 func (b s3Backend) deleteObject(ctx context.Context, key string) error {
 	ctx, cancel := context.WithTimeout(ctx, s3Timeout)
