@@ -14,6 +14,9 @@ import (
 const (
 	maxQueuedCommands = 256
 	maxCommandBytes   = 16 << 10
+	// maxStateBytes is half of the transport's limit for a message, in which a snapshot must fit. The rest is for the
+	// unapplied entries that may accompany it, and for the history, grants and fences, which are never refused.
+	maxStateBytes = 8 << 20
 )
 
 // pendingCommand is one call of Propose.
@@ -125,6 +128,9 @@ func (p *proposer) advanceCommand(c *pendingCommand) (isFinished bool, err error
 	hasController := p.view.State != nil && p.members.Contains(p.group.controller)
 	if hasController && p.now < c.timeoutAt && p.takeTick(&p.sendAt, p.options.getRaftTick()) {
 		if c.sequence == 0 {
+			if err := p.checkStateSize(&c.command); err != nil {
+				return true, err
+			}
 			p.sequence++
 			c.sequence = p.sequence
 		}
@@ -135,6 +141,23 @@ func (p *proposer) advanceCommand(c *pendingCommand) (isFinished bool, err error
 		})
 	}
 	return false, nil
+}
+
+// checkStateSize refuses a command that enlarges the catalog beyond maxStateBytes. The limits on counts and lengths do
+// not imply that one, because JSON takes up to six bytes for a character.
+func (p *proposer) checkStateSize(command *metadata.Command) error {
+	if !command.MayEnlargeCatalog() || len(p.group.log.encodeLatest())+2*maxCommandBytes <= maxStateBytes {
+		return nil
+	}
+	// The Raft log's result reports an invalid command.
+	if next, err := p.latest.State.PreviewCommand(*command); err == nil {
+		size := len(metadata.EncodeJSON(next))
+		if size > maxStateBytes && size > len(metadata.EncodeJSON(p.latest.State)) {
+			return fmt.Errorf("the catalog would have %d bytes in JSON; the limit is %d. Drop or shorten tables, scopes or users",
+				size, maxStateBytes)
+		}
+	}
+	return nil
 }
 
 // awaitPublication reports whether the members have published c, so that a client can use a new table or

@@ -12,7 +12,7 @@ import (
 	"github.com/tervola/quorate/internal/scope"
 )
 
-// Catalog limits. They keep a snapshot of State within one message.
+// Catalog limits. The proposer of a command also limits the encoded size.
 const (
 	maxTableCount = 1024
 	maxScopeCount = 256

@@ -1,6 +1,10 @@
 package metadata
 
-import "errors"
+import (
+	"errors"
+	"maps"
+	"slices"
+)
 
 // PreviewCommand returns the state that command would produce, and changes nothing.
 func (s *State) PreviewCommand(command Command) (*State, error) {
@@ -12,4 +16,12 @@ func (s *State) PreviewCommand(command Command) (*State, error) {
 		return next, nil
 	}
 	return next, err
+}
+
+// MayEnlargeCatalog reports whether the command stores text of a user's choice. Revoking a right or a password does not.
+func (c *Command) MayEnlargeCatalog() bool {
+	grantsRight := c.AlterUser != nil &&
+		slices.ContainsFunc(slices.Collect(maps.Values(c.AlterUser.Rights)), func(right string) bool { return right != "" })
+	return c.CreateTable != nil || c.AlterTable != nil || c.CreateScope != nil || c.AlterScope != nil ||
+		c.CreateUser != nil || grantsRight
 }
