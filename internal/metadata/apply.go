@@ -94,6 +94,9 @@ func (r ReplicatedState) ApplyProposal(p *Proposal) ReplicatedState {
 		if p.Leader == nil || (p.Leader.SetGrants == nil && p.Leader.SetGateways == nil && p.Leader.SetSentScopes == nil) {
 			next.GrantUpdateCount = 0
 		}
+		if operator != nil {
+			next.countCatalogChange(r.State)
+		}
 		r.State = next
 	}
 	if operator != nil {

@@ -44,6 +44,8 @@ type State struct {
 	// Scopes includes the built-in scopes.
 	Scopes []NamedScope
 	Users  []User
+	// CatalogChangeCount counts the operators' changes to Tables, Scopes and Users, from cluster version 4 on.
+	CatalogChangeCount uint64 `json:",omitempty"`
 	// SentScopes holds, in ascending order, the scopes with ORIGIN_GROUP that clients have sent lately: the name of a
 	// named one, and the scope.Scope.FormatRules of any other.
 	SentScopes []string `json:",omitempty"`

@@ -132,6 +132,12 @@ type Header struct {
 	Suspended []uint64
 	// Decided lists the indexes of earlier entries with NeedsDecision that have met a step of their scope.
 	Decided []uint64
+	// CatalogSequence is the leader's metadata.State.GetCatalogSequence. It orders changes of users, scopes and tables'
+	// settings within the log.
+	CatalogSequence uint64
+	// ClockOffsetMillis, unless 0, says that the members' clocks disagreed: the true time lies between UnixMillis and
+	// UnixMillis + ClockOffsetMillis. Both fields are 0 before cluster version 4.
+	ClockOffsetMillis int64
 }
 
 // ListSkipped returns the indexes that this batch makes apply skip. An earlier batch may have named them too.

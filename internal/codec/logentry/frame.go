@@ -10,19 +10,20 @@ import (
 	"github.com/tervola/quorate/internal/base/wire"
 )
 
-// Frame format, version 3. Fixed-width integers are little-endian.
+// Frame format, version 4. Fixed-width integers are little-endian.
 //
 //	size u32 | crc32c u32 | version u8 | compression u8 | header varints | entries
 //
 // size counts the whole frame. The checksum covers everything after it. Only the entries are compressed.
 // Frames of version 1, which release 0.1 wrote, lack the suspended indexes and some fields of entries.
 // Those of version 2, from release 0.2, lack the decided indexes and the users, and have a scope's steps in place of
-// NeedsDecision.
+// NeedsDecision. Those of version 3 lack CatalogSequence and ClockOffsetMillis, and are written if both are 0.
 const (
-	firstFormatVersion = 1
-	stepsFormatVersion = 2
-	formatVersion      = 3
-	prefixBytes        = 8
+	firstFormatVersion    = 1
+	stepsFormatVersion    = 2
+	decisionFormatVersion = 3
+	formatVersion         = 4
+	prefixBytes           = 8
 	// MaxFrameBytes bounds a frame, and its entries after decompression.
 	MaxFrameBytes = 8 << 20
 )
@@ -36,7 +37,7 @@ var ErrUnknownVersion = fmt.Errorf("%w: unsupported format version", ErrInvalidF
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
 // maxHeaderBytes bounds a frame without its entries and the elements of its lists.
-const maxHeaderBytes = prefixBytes + 2 + 8*binary.MaxVarintLen64
+const maxHeaderBytes = prefixBytes + 2 + 10*binary.MaxVarintLen64
 
 // EncodeFrame encodes entries, which must not be empty. It derives header.LastIndex.
 func EncodeFrame(header Header, entries []*Entry, compression Compression) Frame {
@@ -45,12 +46,16 @@ func EncodeFrame(header Header, entries []*Entry, compression Compression) Frame
 	for _, logEntry := range entries {
 		size += logEntry.EstimateSize()
 	}
-	data := append(make([]byte, prefixBytes, size), formatVersion, byte(CompressionNone))
+	data := append(make([]byte, prefixBytes, size), decisionFormatVersion, byte(CompressionNone))
 	for _, field := range [...]uint64{header.Epoch, header.FirstIndex, header.LastIndex, header.CommitIndex} {
 		data = wire.AppendUint(data, field)
 	}
 	data = wire.AppendList(wire.AppendInt(data, header.UnixMillis), header.Aborted)
 	data = wire.AppendList(wire.AppendList(data, header.Suspended), header.Decided)
+	if header.CatalogSequence != 0 || header.ClockOffsetMillis != 0 {
+		data[prefixBytes] = formatVersion
+		data = wire.AppendInt(wire.AppendUint(data, header.CatalogSequence), header.ClockOffsetMillis)
+	}
 	headerSize := len(data)
 	data = appendEntries(data, entries)
 	if compression != CompressionNone && len(data)-headerSize >= minCompressedBytes {
@@ -109,6 +114,9 @@ func splitFrame(data []byte) (header Header, compression Compression, body []byt
 	}
 	if version > stepsFormatVersion {
 		header.Decided = wire.ReadList[uint64](reader)
+	}
+	if version > decisionFormatVersion {
+		header.CatalogSequence, header.ClockOffsetMillis = reader.Uint(), reader.Int()
 	}
 	body = reader.Rest()
 	if reader.Err() != nil || header.CommitIndex >= header.FirstIndex || header.LastIndex < header.FirstIndex {

@@ -49,6 +49,18 @@ var (
 	}
 )
 
+func TestOnlyFramesWithACatalogSequenceOrClockOffsetHaveVersion4(t *testing.T) {
+	for version, header := range map[byte]Header{
+		3: {FirstIndex: 1}, 4: {FirstIndex: 1, CatalogSequence: 300, ClockOffsetMillis: -60_000},
+	} {
+		frame := EncodeFrame(header, sampleEntries, CompressionNone)
+		require.Equal(t, version, frame.Data[prefixBytes])
+		parsed, err := ParseFrame(frame.Data)
+		require.NoError(t, err)
+		require.Equal(t, frame, parsed)
+	}
+}
+
 func TestFramesRoundTrip(t *testing.T) {
 	var expected []Frame
 	var data []byte
