@@ -3,6 +3,7 @@ package auth
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"unicode"
 	"unicode/utf8"
 
@@ -43,7 +44,21 @@ func HashPassword(password string) (string, error) {
 	return string(hash), nil
 }
 
-// VerifyPassword takes as long as HashPassword.
+// VerifyPassword takes as long as HashPassword. It accepts only one password for each hash.
 func VerifyPassword(hash, password string) bool {
-	return len(password) <= MaxPasswordBytes && bcrypt.CompareHashAndPassword([]byte(hash), []byte(password)) == nil
+	return len(password) <= MaxPasswordBytes && !repeatsShorterPassword(password) &&
+		bcrypt.CompareHashAndPassword([]byte(hash), []byte(password)) == nil
+}
+
+// repeatsShorterPassword reports whether bcrypt has the same key for a part of password that ends before a NUL. Not
+// every NUL is refused, because release 0.1.0 has hashed such passwords.
+func repeatsShorterPassword(password string) bool {
+	// bcrypt repeats the password and a final NUL.
+	expandKey := func(text string) string { return strings.Repeat(text+"\x00", MaxPasswordBytes)[:MaxPasswordBytes] }
+	for i := range len(password) {
+		if password[i] == 0 && expandKey(password[:i]) == expandKey(password) {
+			return true
+		}
+	}
+	return false
 }
