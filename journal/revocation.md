@@ -21,8 +21,8 @@ one's snapshot ends; so each engine derives its own from the views that it sees.
 Grants and new users cause no wait. A revoked read's call stays in the gateway, linked to its connection's later calls, so that
 connection recycles no command until the call ends.
 
-**A cut-off node** still serves `STALE` reads, the feed and an open backup from data that preceded the revocation. No node can do
-otherwise without refusing all such reads while it is cut off.
+**A cut-off node** serves `STALE` reads, the feed and an open backup from data that preceded the revocation, [for 20 s](bug-f43-cut-off-access.md).
+Later tests showed that the author must also reach [the leader](bug-f41-revoked-administrator.md), and that such a node must not [deny](bug-f30-false-denials.md).
 
 **`LOSSES`** had the same fault: a partitioned node answered with an empty list. It uses the same wait for the leader's version, which the
 leader confirms as it does a read. That kept the list's encoding out of the protocol between nodes.

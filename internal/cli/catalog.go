@@ -95,7 +95,7 @@ func (c *tableDropCommand) Run(ctx context.Context, s *session) error {
 }
 
 func (*tableListCommand) Run(ctx context.Context, s *session) error {
-	return s.checkReportAge(ctx, printWith(s.PrintTables)(s.ListTables(ctx)))
+	return printWith(s.PrintTables)(s.ListTables(ctx))
 }
 
 func (c *scopeCreateCommand) Run(ctx context.Context, s *session) error {
@@ -111,11 +111,11 @@ func (c *scopeDropCommand) Run(ctx context.Context, s *session) error {
 }
 
 func (*scopeListCommand) Run(ctx context.Context, s *session) error {
-	return s.checkReportAge(ctx, printWith(s.PrintScopes)(s.ListScopes(ctx)))
+	return printWith(s.PrintScopes)(s.ListScopes(ctx))
 }
 
 func (c *scopeExplainCommand) Run(ctx context.Context, s *session) error {
-	return s.checkReportAge(ctx, printWith(s.PrintExplanation)(s.ExplainScope(ctx, c.Scope)))
+	return printWith(s.PrintExplanation)(s.ExplainScope(ctx, c.Scope))
 }
 
 func (c *scopeDegradeCommand) Run(ctx context.Context, s *session) error {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"time"
 
 	"github.com/alecthomas/kong"
 
@@ -13,8 +12,6 @@ import (
 	"github.com/tervola/quorate/internal/cli/console"
 	"github.com/tervola/quorate/internal/metadata/auth"
 )
-
-const leaderCheckTimeout = time.Second
 
 // ClientCommands holds the commands that connect to a running cluster.
 type ClientCommands struct {
@@ -116,20 +113,6 @@ func (f *ClientFlags) AfterApply(command *kong.Context) error {
 		}
 		return &session{connected, f.newConsole()}, err
 	})
-}
-
-// checkReportAge follows a report that a node also gives while it is cut off, and returns err, the report's error.
-func (s *session) checkReportAge(ctx context.Context, err error) error {
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, leaderCheckTimeout)
-	defer cancel()
-	_, err = s.GetPosition(ctx)
-	if err != nil {
-		s.PrintOutdatedNote()
-	}
-	return nil
 }
 
 // printWith returns a function that prints the result of a call, or returns its error.

@@ -50,7 +50,7 @@ func (c *ServeCommand) Run(ctx context.Context) error {
 	return node.Run(ctx, node.Options{
 		Name: c.Node, Members: cluster.GetMembers(), DialAddresses: cluster.GetDialAddresses(), DataDirectory: c.DataDir,
 		TLS: identity, Insecure: c.Insecure, Pprof: c.Pprof, FaultFile: c.FaultFile, Version: version,
-		Logger: logger, LogDirectory: c.LogDir, FeedArchive: feedArchive,
+		Logger: logger, LogDirectory: c.LogDir, FeedArchive: feedArchive, AccessTimeout: tuning.AccessTimeout.Duration,
 		DiskReserveBytes: uint64(tuning.DiskReserve), ScrubBytesPerSecond: int64(tuning.ScrubRate),
 		Engine:  tuning.GetEngineOptions(),
 		Control: tuning.GetControlOptions(),

@@ -64,5 +64,5 @@ func (c *userDropCommand) Run(ctx context.Context, s *session) error {
 }
 
 func (*userListCommand) Run(ctx context.Context, s *session) error {
-	return s.checkReportAge(ctx, printWith(s.PrintUsers)(s.ListUsers(ctx)))
+	return printWith(s.PrintUsers)(s.ListUsers(ctx))
 }

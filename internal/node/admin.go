@@ -7,6 +7,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/metadata/auth"
 	"github.com/tervola/quorate/internal/node/admin"
 	"github.com/tervola/quorate/internal/node/backup"
 	"github.com/tervola/quorate/internal/node/history"
@@ -50,7 +51,7 @@ func (c adminCluster) GetAwaited() api.NodeSet { return c.instance.getWait().nod
 func (c adminCluster) GetReleases() map[string]api.Release { return c.instance.node.getReleases() }
 
 func (c adminCluster) ProbeNode(ctx context.Context, member *metadata.Member) (admin.Health, error) {
-	result := c.instance.node.callMember(ctx, member, callRequest{Health: true})
+	result := c.instance.node.callMember(ctx, member, callRequest{Health: true, Author: auth.GetAuthor(ctx)})
 	return result.Health, result.err
 }
 
@@ -65,6 +66,18 @@ func (c adminCluster) FetchDigest(
 
 func (c adminCluster) FetchOldPasswordUses(ctx context.Context, member *metadata.Member) map[string]*api.PasswordUse {
 	return c.instance.node.callMember(ctx, member, callRequest{OldPasswordUses: true}).OldPasswordUses
+}
+
+// findDenialVersion returns admin.Health.DenialVersion. A node that waits for its disk check uses the state on its disk.
+func (n *node) findDenialVersion(author *api.Author) uint64 {
+	current := n.instance.Load()
+	if current == nil {
+		return 0
+	}
+	if state := cmp.Or(current.getState(), current.getWait().state); state != nil && auth.CheckAuthor(state, author) != nil {
+		return state.Version
+	}
+	return 0
 }
 
 func (n *node) listOldPasswordUses() map[string]*api.PasswordUse {

@@ -89,7 +89,7 @@ func openDataPlane(i *instance) (d *dataPlane, err error) {
 	}
 	d.server = respserver.New(respserver.Config{
 		Host: d.gatewayLoop, Post: d.gatewayLoop.Post, ReadLocal: i.machines.ReadLocal,
-		RequireAuth: n.requiresAuthentication(), Version: n.options.Version,
+		RequireAuth: n.requiresAuthentication(), Version: n.options.Version, AccessTimeout: n.options.AccessTimeout,
 		Options: gateway.Options{BatchInterval: n.options.Engine.BatchInterval}, Store: d.store,
 		MaxInputAge: n.getMaxClientDelay(), IsRestart: d.engine.GetExtent().Last.Index > 0, OnContactGap: n.discardClients,
 		GetArrivalTime: d.gatewayLoop.GetArrivalTime, Stages: n.metrics.stages,
@@ -110,6 +110,7 @@ func (d *dataPlane) start() {
 	d.gatewayLoop.Start(d.server)
 	d.history.start()
 	d.instance.watchers.Go(d.instance.publishStartupState)
+	d.instance.watchers.Go(func() { d.server.ConfirmStatePeriodically(d.instance.ctx) })
 	d.instance.watchers.Go(func() {
 		if err := d.server.Serve(d.clients, d.instance.node.clientTLS); err != nil {
 			d.instance.fail(err)

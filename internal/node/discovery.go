@@ -36,8 +36,9 @@ type callRequest struct {
 	Digest *api.Position `json:"digest,omitempty"`
 	// CancelDigests, with Digest, ends the store's digests instead.
 	CancelDigests bool `json:"cancel_digests,omitempty"`
-	// Health asks for the node's admin.Health.
-	Health bool `json:"health,omitempty"`
+	// Health asks for the node's admin.Health, on behalf of Author unless that is nil.
+	Health bool        `json:"health,omitempty"`
+	Author *api.Author `json:"author,omitempty"`
 	// History is one step of an exchange of history records.
 	History *history.Message `json:"history_v1,omitempty"`
 	// OldPasswordUses asks which old passwords the node's clients use.
@@ -157,7 +158,9 @@ func (n *node) handleCall(callerName string, data []byte) ([]byte, error) {
 		return json.Marshal(callResponse{OldPasswordUses: n.listOldPasswordUses()})
 	}
 	if request.Health {
-		return json.Marshal(callResponse{Health: n.getHealth()})
+		health := n.getHealth()
+		health.DenialVersion = n.findDenialVersion(request.Author)
+		return json.Marshal(callResponse{Health: health})
 	}
 	if request != (callRequest{}) {
 		if err := n.handleInitialization(callerName, request); err != nil {

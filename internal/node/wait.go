@@ -5,6 +5,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/sleep"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // startupStatusDelay exceeds an ordinary start, during which a client is better served by a refusal that it retries.
@@ -14,17 +15,20 @@ const startupStatusDelay = time.Second
 type memberWait struct {
 	nodes  api.NodeSet
 	reason string
+	// state is the result of control.Node.GetLatestState at that time.
+	state *metadata.State
 }
 
 // publishWait runs on the control loop.
 func (i *instance) publishWait(awaited api.NodeSet) {
-	controlNode, wait := i.machines.Control.Node, &memberWait{nodes: awaited}
+	controlNode := i.machines.Control.Node
+	wait := &memberWait{nodes: awaited, state: controlNode.GetLatestState()}
 	if awaited != 0 {
 		wait.reason = controlNode.GetMembership().DescribeWait(awaited)
 	}
 	i.wait.Store(wait)
 	if i.data != nil {
-		i.data.server.SetStartupWait(controlNode.GetLatestState(), wait.reason)
+		i.data.server.SetStartupWait(wait.state, wait.reason)
 	}
 }
 

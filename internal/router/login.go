@@ -14,7 +14,6 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/sleep"
 	"github.com/tervola/quorate/internal/flow/fairshare"
-	"github.com/tervola/quorate/internal/frontend/respserver"
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/metadata/auth"
 )
@@ -141,6 +140,8 @@ func (r *Router) openPool(ctx context.Context, login credentials) (*pool, error)
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	p := r.newPool(login)
+	// A node that cannot confirm its users refuses a login that it would deny. The anonymous pool soon leaves it.
+	var refusal *api.Error
 	for {
 		current, err := r.anonymous.waitForNode(ctx)
 		if err != nil {
@@ -153,14 +154,16 @@ func (r *Router) openPool(ctx context.Context, login credentials) (*pool, error)
 		if err == nil {
 			return r.startPool(ctx, p, node)
 		}
-		_, isRefusal := errors.AsType[*api.Error](err)
-		if isRefusal {
-			p.close()
-			return nil, respserver.ConvertError(err)
+		if reply, isReply := errors.AsType[*api.Error](err); isReply {
+			refusal = reply
+			if reply.Reason != api.ErrorNoLeader && reply.Reason != api.ErrorBehind {
+				p.close()
+				return nil, reply
+			}
 		}
 		if !sleep.For(ctx, dialInterval+rand.N(dialInterval)) {
 			p.close()
-			return nil, newUnreachableError(err)
+			return nil, cmp.Or(refusal, newUnreachableError(err))
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/sharedcall"
 	"github.com/tervola/quorate/internal/codec/routerlink"
 	"github.com/tervola/quorate/internal/flow/fairshare"
 )
@@ -43,7 +44,7 @@ type nodeConnection struct {
 	status atomic.Pointer[nodeStatus]
 	// exchangeCount is the number of relayed commands that rely on this connection to notice a failure of the node.
 	exchangeCount atomic.Int64
-	loginProbes   loginProbes
+	loginProbes   sharedcall.Group
 
 	mutex sync.Mutex
 	// roundTrips holds the times of the last probes that were answered, or are 0.

@@ -40,10 +40,7 @@ func TestReportsGiveTheMajoritysViewOrSayThatItIsUnknown(t *testing.T) {
 	assert.NotRegexp(t, "(?i)no leader|restart|declare-lost|recover", output)
 	assert.Contains(t, minority.runCommand("status", "--json"), `"state_unknown":true`)
 	minority.requireFailure("is unknown", "node", "declare-lost", "b1")
-	output, diagnostics, err := minority.tryCommand("table", "list")
-	require.NoError(t, err)
-	assert.NotContains(t, output, "recent")
-	assert.Contains(t, diagnostics, "may be outdated")
+	assert.NotContains(t, minority.requireFailure("no leader", "table", "list"), "bookings")
 }
 
 func TestStatusNamesTheAbsentHalfAfterARestart(t *testing.T) {

@@ -81,11 +81,6 @@ func describeUnreachableGroups(nodes []client.NodeStatus) string {
 	return ";" + text.String()
 }
 
-// PrintOutdatedNote follows a report that a node has given without reaching a leader.
-func (c *Console) PrintOutdatedNote() {
-	c.printNote("WARNING: no write leader has answered, so this is one node's last knowledge, and may be outdated.")
-}
-
 func describeFence(fence client.FenceStatus) string {
 	return fmt.Sprintf("writes to %s acknowledged in epoch %d above index %d; awaiting %s",
 		strings.Join(fence.Tables, ", "), fence.Epoch, fence.AfterIndex, cmp.Or(strings.Join(fence.Awaited, ", "), "no node"))

@@ -64,7 +64,7 @@ func (i *importer) listOperations(ctx context.Context, rows []row) (operations [
 }
 
 func (i *importer) commitOperations(ctx context.Context, current *batch, operations []client.Operation) error {
-	receipt, err := i.destination.Commit(ctx, client.WriteOptions{Scope: current.scope}, operations...)
+	receipt, err := i.destination.Commit(ctx, client.WriteOptions{Scope: i.options.Scope}, operations...)
 	failure, isFailure := errors.AsType[*client.Error](err)
 	if isFailure && failure.Code == client.ErrUnknown {
 		receipt.Rule, err = i.resolveOutcome(ctx, failure, current.lastLine)

@@ -20,6 +20,9 @@ import (
 // pageBytes takes a node about 6 ms. Smaller pages cost more CPU time; see journal/snapshots.md.
 const pageBytes = 1 << 20
 
+// maxSnapshotCount bounds the attempts to take a snapshot while the set of tables does not change.
+const maxSnapshotCount = 20
+
 // ExportOptions modifies Export.
 type ExportOptions struct {
 	// Tables defaults to every table.
@@ -42,21 +45,8 @@ type ExportResult struct {
 func Export(
 	ctx context.Context, source *client.Client, output io.Writer, options ExportOptions,
 ) (result ExportResult, err error) {
-	if len(options.Tables) == 0 {
-		tables, err := source.ListTables(ctx)
-		if err != nil {
-			return result, err
-		}
-		for _, table := range tables {
-			options.Tables = append(options.Tables, table.Name)
-		}
-	}
-	if options.Read == (client.ReadOptions{}) {
-		snapshot, err := source.TakeSnapshot(ctx, api.DefaultSnapshotTTL)
-		if err != nil {
-			return result, fmt.Errorf("take a snapshot: %w", err)
-		}
-		options.Read.At = snapshot.ID
+	if err := selectRows(ctx, source, &options); err != nil {
+		return result, err
 	}
 	if options.Read.At != "" {
 		renewalCtx, stopRenewal := context.WithCancel(ctx)
@@ -71,6 +61,41 @@ func Export(
 		}
 	}
 	return result, encoder.Flush()
+}
+
+// selectRows completes options.Tables and options.Read. The snapshot has exactly the listed tables if the list is the
+// same before and after it.
+func selectRows(ctx context.Context, source *client.Client, options *ExportOptions) (err error) {
+	needsTables, needsSnapshot := len(options.Tables) == 0, options.Read == client.ReadOptions{}
+	if needsTables {
+		options.Tables, err = listTableNames(ctx, source)
+	}
+	if err != nil || !needsSnapshot {
+		return err
+	}
+	for range maxSnapshotCount {
+		snapshot, err := source.TakeSnapshot(ctx, api.DefaultSnapshotTTL)
+		if err != nil {
+			return fmt.Errorf("take a snapshot: %w", err)
+		}
+		options.Read.At = snapshot.ID
+		earlierTables := options.Tables
+		if needsTables {
+			options.Tables, err = listTableNames(ctx, source)
+		}
+		if err != nil || slices.Equal(earlierTables, options.Tables) {
+			return err
+		}
+	}
+	return fmt.Errorf("tables were created or dropped around each of %d snapshots: name the tables", maxSnapshotCount)
+}
+
+func listTableNames(ctx context.Context, source *client.Client) (names []string, err error) {
+	tables, err := source.ListTables(ctx)
+	for _, table := range tables {
+		names = append(names, table.Name)
+	}
+	return names, err
 }
 
 func exportTable(

@@ -61,7 +61,8 @@ type ImportResult struct {
 type importer struct {
 	destination Destination
 	options     ImportOptions
-	// defaultScopes maps each table to its default scope.
+	// defaultScopes maps each table to its default scope at the start. That only divides the lines into transactions,
+	// whose tables must have the same one. The leader applies the present default.
 	defaultScopes map[string]string
 	result        ImportResult
 	batch         batch

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -23,6 +24,7 @@ const validLine = `{"table": "t", "key": "k", "value": "v"}` + "\n"
 // mockDestination fails every transaction after the first if laterErr is set.
 type mockDestination struct {
 	transactions [][]client.Operation
+	scopes       []string
 	laterErr     error
 	// cancelState is the state that a cancellation finds.
 	cancelState string
@@ -41,7 +43,11 @@ func (d *mockDestination) Commit(
 		return client.Receipt{}, d.laterErr
 	}
 	d.transactions = append(d.transactions, operations)
-	return client.Receipt{Rule: options.Scope}, nil
+	d.scopes = append(d.scopes, options.Scope)
+	if reflect.ValueOf(operations[0]).FieldByName("table").String() == "events" {
+		return client.Receipt{Rule: "async"}, nil
+	}
+	return client.Receipt{Rule: "strict"}, nil
 }
 
 func (d *mockDestination) CancelSince(context.Context, string, client.Position) (client.Outcome, error) {
@@ -78,6 +84,15 @@ func TestEquivalentFilesImportTheSameRows(t *testing.T) {
 				client.Put("events", "12345678901234567890", []byte("7")),
 			},
 		}, destination.transactions)
+	}
+}
+
+func TestImportLeavesTheDefaultScopeToTheLeader(t *testing.T) {
+	for _, scope := range []string{"", "majority"} {
+		var destination mockDestination
+		_, err := destination.importText(t, validLine, jsonl.ImportOptions{Scope: scope})
+		require.NoError(t, err)
+		assert.Equal(t, []string{scope}, destination.scopes)
 	}
 }
 

@@ -62,6 +62,10 @@ func newFixture(t *testing.T) *fixture {
 
 func (f *fixture) GetState() *metadata.State { return f.state.Load() }
 
+func (f *fixture) FetchState(context.Context) (*metadata.State, error) {
+	return f.GetState(), f.leaderErr
+}
+
 func (f *fixture) Execute(context.Context, *api.Request) (api.Response, error) {
 	return api.Response{Version: f.leaderPosition}, f.leaderErr
 }

@@ -3,6 +3,7 @@ package feed
 import (
 	"context"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -15,6 +16,12 @@ import (
 
 // findStart returns the position after which request's page starts.
 func (f *Feed) findStart(ctx context.Context, request *api.ChangesRequest) (api.Position, error) {
+	if checkTable(f.cluster.GetState(), request.Table) != nil {
+		// This node may have missed the table's creation.
+		if _, err := f.cluster.FetchState(ctx); err != nil {
+			return api.Position{}, err
+		}
+	}
 	switch {
 	case request.Consumer != "":
 		return f.advanceConsumer(ctx, request)
@@ -83,13 +90,40 @@ func (f *Feed) advanceConsumer(ctx context.Context, request *api.ChangesRequest)
 	}
 	update := consumers.Consumer{Name: request.Consumer, User: fairshare.GetOwner(ctx).User, Table: request.Table}
 	update.Cursor = f.newCursor(ctx, request.After)
-	return f.consumers.AdvanceCursor(ctx, update, func() (consumers.Cursor, error) {
-		if !request.StartsNow {
+	position, err := f.consumers.AdvanceCursor(ctx, update, func() (consumers.Cursor, error) {
+		findPosition := f.findOldestPosition
+		if request.StartsNow {
+			findPosition = f.findPresentPosition
+		} else if request.After != (api.Position{}) {
 			return update.Cursor, nil
 		}
-		position, err := f.findPresentPosition(ctx)
+		position, err := findPosition(ctx)
 		return f.newCursor(ctx, position), err
 	})
+	if err == nil && position == (api.Position{}) {
+		return f.findFirstPosition(ctx) // Release 0.3.0 has saved it.
+	}
+	return position, err
+}
+
+// findOldestPosition returns the position that 0:0 stands for now. A consumer cannot keep 0:0, whose meaning moves as
+// the log is trimmed.
+func (f *Feed) findOldestPosition(ctx context.Context) (api.Position, error) {
+	log, err := f.log.LoadState(math.MaxUint64)
+	if err != nil || log.Base.Index > 0 {
+		return log.Base, err
+	}
+	return f.findFirstPosition(ctx)
+}
+
+// findFirstPosition returns the position of the cluster's first entry, which precedes every change: an epoch starts
+// with its catalog.
+func (f *Feed) findFirstPosition(ctx context.Context) (api.Position, error) {
+	history, err := f.waitUntilApplied(ctx, api.Position{Index: 1}, applyTimeout)
+	if err != nil {
+		return api.Position{}, err
+	}
+	return api.Position{Epoch: history[0].Epoch, Index: 1}, nil
 }
 
 // newCursor dates an applied position by the entry that follows it, which is the oldest that a consumer has yet to

@@ -74,14 +74,20 @@ func (e *exchange) checkBodySize(size int64) error {
 	if size <= freeBodyBytes {
 		return nil
 	}
-	switch limit := e.getBodyLimit(); {
-	case size <= int64(limit):
-		return nil
-	case e.request.Pattern == putPattern && limit < maxPutBodyBytes:
-		return api.Errorf(api.CodeNoPerm, "user %q lacks the write right on every table", e.access.GetOwner().User)
-	default:
-		return fmt.Errorf("request body is too large: the limit for this operation and user is %d bytes", limit)
+	checkLimit := func() error {
+		switch limit := e.getBodyLimit(); {
+		case size <= int64(limit):
+			return nil
+		case e.request.Pattern == putPattern && limit < maxPutBodyBytes:
+			return api.Errorf(api.CodeNoPerm, "user %q lacks the write right on every table", e.access.GetOwner().User)
+		default:
+			return fmt.Errorf("request body is too large: the limit for this operation and user is %d bytes", limit)
+		}
 	}
+	if e.access.GetHighestRight() >= auth.Write {
+		return checkLimit()
+	}
+	return e.access.Authorize(e.request.Context(), checkLimit)
 }
 
 // readBody allocates only as the body arrives, so a declared length reserves nothing.

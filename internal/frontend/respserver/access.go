@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"strconv"
 
 	"github.com/tervola/quorate/internal/api"
@@ -69,7 +70,7 @@ func (s *Server) Authenticate(ctx context.Context, name, password string) (auth.
 	ctx = fairshare.WithOwner(ctx, fairshare.Owner{User: class, Address: accepted.GetOwner().Address})
 	identity, err := s.verifyPassword(ctx, state, name, password)
 	accepted.HasFailedLogin.Store(err != nil)
-	if failure, isFailure := errors.AsType[*api.Error](err); isFailure && failure.Code == api.CodeNoAuth {
+	if hasCode(err, api.CodeNoAuth) {
 		s.failedLoginCount.Add(1)
 	}
 	return identity, err
@@ -81,7 +82,18 @@ func (s *Server) verifyPassword(
 	if s.config.Upstream != nil {
 		return s.config.Upstream.Authenticate(ctx, name, password)
 	}
-	return s.authenticator.Authenticate(ctx, state, name, password)
+	identity, err := s.authenticator.Authenticate(ctx, state, name, password)
+	if err == nil || hasCode(err, api.CodeRefused) {
+		return identity, err
+	}
+	if refusal := s.confirmDenial(ctx, s.readClock(), err); refusal != nil {
+		s.failedLoginCount.Add(1)
+		return identity, refusal
+	}
+	if confirmed := s.GetState(); !auth.HasSamePasswords(state, confirmed, name) {
+		return s.authenticator.Authenticate(ctx, confirmed, name, password)
+	}
+	return identity, err
 }
 
 // GetAccess checks that identity is valid in the current control state.
@@ -99,17 +111,28 @@ func (s *Server) checkAccess(state *metadata.State, identity auth.Identity) (Acc
 	return Access{server: s, state: state, identity: identity}, nil
 }
 
-// Execute runs request without checking any rights. Its error is a *api.Error, also in Response.Error.
-// If ctx ends first, a write's outcome is unknown and request's byte slices may still be read.
+// Execute runs request, which needs only the access of ctx's api.Author, if there is one. Its error is a *api.Error, also
+// in Response.Error. If ctx ends first, a write's outcome is unknown and request's byte slices may still be read.
 func (s *Server) Execute(ctx context.Context, request *api.Request) (api.Response, error) {
-	return s.executeCall(ctx, &gateway.Call{Request: *request})
+	author, err := s.getAuthor(ctx, request.Kind)
+	if err != nil {
+		return api.Response{Kind: request.Kind, Error: ConvertError(err)}, err
+	}
+	call := &gateway.Call{Request: *request}
+	call.Request.Author = author
+	return s.executeCall(ctx, call)
 }
 
 // Resubmit implements lostwrites.Cluster.
 func (s *Server) Resubmit(ctx context.Context, requests []api.Request) []api.Response {
+	author, err := s.getAuthor(ctx, api.KindWrite)
+	if err != nil {
+		return slices.Repeat([]api.Response{{Error: ConvertError(err)}}, len(requests))
+	}
 	session := new(gateway.Session)
 	var waiters []func() api.Response
 	for i := range requests {
+		requests[i].Author = author
 		s.codec.EncodeRequest(&requests[i])
 		waiters = append(waiters, s.submitCall(ctx, &gateway.Call{
 			Request: requests[i], IsResubmission: true, Session: session,
@@ -192,6 +215,9 @@ func (a Access) GetHighestRight() auth.Right { return auth.GetHighestRight(a.sta
 func (a Access) Execute(ctx context.Context, request *api.Request, idText []byte) (api.Response, error) {
 	trace := stages.Trace{ReadAt: a.server.readClock()}
 	err := a.prepareRequest(request, idText)
+	if hasCode(err, api.CodeNoPerm) {
+		err = a.reviewDenial(ctx, trace.ReadAt, err, func() error { return a.prepareRequest(request, idText) })
+	}
 	if err != nil {
 		return api.Response{}, err
 	}

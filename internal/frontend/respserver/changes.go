@@ -82,6 +82,9 @@ func runChanges(d *dispatcher, access Access, _ [][]byte) ([]byte, error) {
 }
 
 func (a Access) readPage(ctx context.Context, request api.ChangesRequest) (api.ChangesPage, error) {
+	if err := a.authorizeFeed(ctx, request.Table); err != nil {
+		return api.ChangesPage{}, err
+	}
 	ctx, stop := a.server.watchAccess(ctx, func(state *metadata.State) error {
 		return a.checkFeedAccess(state, request.Table)
 	})
@@ -97,6 +100,7 @@ func (a Access) readPage(ctx context.Context, request api.ChangesRequest) (api.C
 	case a.server.feed == nil:
 		return api.ChangesPage{}, errors.New("this node serves no change feed")
 	}
+	ctx = auth.WithRight(auth.WithAuthor(ctx, a.identity), auth.Read, cmp.Or(request.Table, auth.AllTables))
 	page, err := a.server.feed.ReadChanges(ctx, request)
 	a.server.waitForLoop(ctx)
 	if ctx.Err() != nil {
@@ -107,6 +111,17 @@ func (a Access) readPage(ctx context.Context, request api.ChangesRequest) (api.C
 
 // DecodeValue returns the value whose stored form is stored.
 func (s *Server) DecodeValue(stored []byte) ([]byte, *api.Error) { return s.codec.Decode(stored) }
+
+// authorizeFeed gives a a recent state in which the user may follow tableName. A router leaves that to its nodes.
+func (a *Access) authorizeFeed(ctx context.Context, tableName string) error {
+	if a.server.config.Upstream != nil {
+		return nil
+	}
+	if err := a.requireRecentState(ctx); err != nil {
+		return err
+	}
+	return a.Authorize(ctx, func() error { return a.checkFeedAccess(a.state, tableName) })
+}
 
 // checkFeedAccess checks that state lets the user follow the table that was called tableName when the request came.
 func (a Access) checkFeedAccess(state *metadata.State, tableName string) error {

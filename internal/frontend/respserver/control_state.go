@@ -4,31 +4,32 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strconv"
 	"strings"
-	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/base/sleep"
-	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/metadata/auth"
 )
 
 // This file holds the commands that the node answers from its copy of the control state.
 
-const (
-	// stateLagTimeout bounds the wait for this node's control state to include the write leader's.
-	stateLagTimeout   = 2 * time.Second
-	statePollInterval = 2 * time.Millisecond
+// An ADMIN operation runs in a control state that the write leader has just confirmed, unless one of these lists has it.
+var (
+	// localOperations do not ask for that. They describe an outage, continue a backup, or ask the leader themselves.
+	localOperations = []string{
+		api.AdminStatus, api.AdminUpgradeStatus, api.AdminHistory,
+		api.AdminBackupRead, api.AdminBackupEnd, api.AdminArchiveRead,
+	}
+	// controlOperations also run without an answer, because they may restore a leader. The control group checks their
+	// author.
+	controlOperations = []string{
+		api.AdminTableCreate, api.AdminTableAlter, api.AdminTableDrop,
+		api.AdminScopeCreate, api.AdminScopeAlter, api.AdminScopeDrop, api.AdminScopeDegrade, api.AdminScopeRestore,
+		api.AdminUserCreate, api.AdminUserAlter, api.AdminUserDrop,
+		api.AdminNodeAdd, api.AdminNodeRemove, api.AdminDeclareLost, api.AdminLossAcknowledge, api.AdminUpgradeFinalize,
+	}
+	// diagnosticOperations also run without an answer, within Config.AccessTimeout. They do not report the catalog.
+	diagnosticOperations = []string{api.AdminPlan, api.AdminSlowWrites, api.AdminSlowRequests, api.AdminClientList}
 )
-
-var errStateLag = api.Errorf(api.CodeRefused, "this node is behind the write leader's control state").WithReason(
-	api.ErrorBehind)
-
-// localOperations change nothing. They must also work on a node that is cut off, or ask the write leader themselves.
-var localOperations = []string{
-	api.AdminStatus, api.AdminTableList, api.AdminScopeList, api.AdminScopeExplain, api.AdminUpgradeStatus,
-	api.AdminBackupRead, api.AdminBackupEnd, api.AdminArchiveRead, api.AdminScopeAdvise, api.AdminHistory,
-}
 
 // Loss is one element of the LOSSES reply.
 type Loss struct {
@@ -41,23 +42,6 @@ type Loss struct {
 	State string `json:"state"`
 	// Time, unless it is 0, is the Unix time in milliseconds of the failover that followed these writes.
 	Time int64 `json:"time,omitempty"`
-}
-
-// fetchState returns a control state that includes the one that the write leader had at some time during the call.
-func (a Access) fetchState(ctx context.Context) (*metadata.State, error) {
-	response, err := a.Execute(ctx, &api.Request{Kind: api.KindStateVersion}, nil)
-	if err != nil {
-		return nil, err
-	}
-	version, _ := strconv.ParseUint(string(response.Value), 10, 64) // The leader has formatted it.
-	ctx, cancel := context.WithTimeout(ctx, stateLagTimeout)
-	defer cancel()
-	for a.server.GetState().Version < version {
-		if !sleep.For(ctx, statePollInterval) {
-			return nil, errStateLag
-		}
-	}
-	return a.server.GetState(), nil
 }
 
 // ListLosses returns the loss records, followed by the standing fences.
@@ -83,9 +67,6 @@ func (a Access) ListLosses(ctx context.Context) ([]Loss, error) {
 }
 
 // RunAdmin runs an administrative operation.
-//
-// A node that was paused or cut off has outdated users, and may hold an outdated command. Asking the write leader first
-// reveals both. Without a leader the operation runs nevertheless, because it may be the one that restores a leader.
 func (a Access) RunAdmin(ctx context.Context, operation string, body []byte) ([]byte, error) {
 	s := a.server
 	if s.admin == nil {
@@ -100,16 +81,9 @@ func (a Access) RunAdmin(ctx context.Context, operation string, body []byte) ([]
 		return nil, err
 	}
 	defer release()
-	if state != nil && state.Leader != api.NoNode && !slices.Contains(localOperations, name) {
-		_, err := a.fetchState(ctx)
-		if err == nil {
-			// The gateway judges a gap only by a request that it sent after its last contact, and a reply from
-			// before the pause may have become that contact after the first request had left.
-			_, err = a.fetchState(ctx)
-		}
-		if err != nil && (errors.Is(err, errStateLag) || ConvertError(err).Code != api.CodeRefused) {
-			return nil, err
-		}
+	unconfirmed, err := a.confirmOperation(ctx, name)
+	if err != nil {
+		return nil, err
 	}
 	if ctx.Err() != nil {
 		return nil, errConnectionClosing
@@ -117,5 +91,48 @@ func (a Access) RunAdmin(ctx context.Context, operation string, body []byte) ([]
 	if err := s.authenticator.CheckIdentity(s.GetAdminState(), a.identity); err != nil {
 		return nil, err
 	}
-	return s.admin.Handle(ctx, a.identity.Name, operation, body)
+	var result []byte
+	runOperation := func() (err error) {
+		result, err = s.admin.Handle(auth.WithAuthor(ctx, a.identity), a.identity.Name, operation, body)
+		return err
+	}
+	switch err = runOperation(); {
+	case !hasCode(err, api.CodeNoPerm):
+	case unconfirmed != nil:
+		err = newUnconfirmedError(unconfirmed, err)
+	case slices.Contains(localOperations, name):
+		err = a.reviewDenial(ctx, s.readClock(), err, runOperation)
+	}
+	return result, err
+}
+
+// confirmOperation asks the write leader, as far as the operation called name needs that. A node that was paused or cut
+// off has outdated users, and may hold an outdated command. The answer reveals both. If the operation may run without
+// one, unconfirmed says why there is none.
+func (a Access) confirmOperation(ctx context.Context, name string) (unconfirmed, err error) {
+	s := a.server
+	if slices.Contains(localOperations, name) {
+		if slices.Contains(startupOperations, name) {
+			return nil, nil
+		}
+		return nil, a.requireRecentState(ctx)
+	}
+	needsNoLeader := func() bool {
+		return slices.Contains(controlOperations, name) || (slices.Contains(diagnosticOperations, name) && s.isStateRecent())
+	}
+	switch state := s.GetState(); {
+	case state == nil:
+		return s.getStartupRefusal(), nil
+	case state.Leader == api.NoNode && needsNoLeader():
+		return api.NewNoLeaderError("the failover to epoch %d is in progress", state.Epoch), nil
+	}
+	if _, err = a.fetchState(ctx); err == nil {
+		// The gateway judges a gap only by a request that it sent after its last contact, and a reply from
+		// before the pause may have become that contact after the first request had left.
+		_, err = a.fetchState(ctx)
+	}
+	if hasCode(err, api.CodeRefused) && !errors.Is(err, errStateLag) && needsNoLeader() {
+		return err, nil
+	}
+	return nil, err
 }

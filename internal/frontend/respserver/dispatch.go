@@ -6,6 +6,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/resp"
+	"github.com/tervola/quorate/internal/gateway"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata/auth"
 )
@@ -130,6 +131,9 @@ func (d *dispatcher) forwardCommand(access Access, specification *commandSpecifi
 	if err == nil {
 		err = access.prepareRequest(&call.Request, call.IDText)
 	}
+	if hasCode(err, api.CodeNoPerm) {
+		err = d.reviewDenial(access, call, err)
+	}
 	if err != nil {
 		cmd.recycle()
 		d.addReply(nil, err)
@@ -142,6 +146,14 @@ func (d *dispatcher) forwardCommand(access Access, specification *commandSpecifi
 	cmd.withTTL = d.parser.hasOption("WITHTTL")
 	d.calls = append(d.calls, submission{d.connection.accepted.Context, call})
 	d.addCommand(cmd)
+}
+
+// reviewDenial prepares call again, in a confirmed state. The commands of one read share the confirmation.
+func (d *dispatcher) reviewDenial(access Access, call *gateway.Call, denial error) error {
+	d.prepareToBlock()
+	return access.reviewDenial(d.connection.accepted.Context, d.readAt, denial, func() error {
+		return access.prepareRequest(&call.Request, call.IDText)
+	})
 }
 
 func (d *dispatcher) addReply(reply []byte, err error) {

@@ -141,7 +141,7 @@ func (l *routerLink) startLocalRead(tag uint64, body []byte) error {
 		l.runOnLoop(func() { l.enqueue(routerlink.KindLocalRead, tag, nil) })
 		return nil
 	}
-	s.config.ReadLocal(request, func(response api.Response, isServed bool) {
+	s.readLocal(request, func(response api.Response, isServed bool) {
 		response.Kind = request.Kind
 		s.config.Post(func() {
 			l.releaseBytes(weight)

@@ -63,6 +63,9 @@ type Config struct {
 	Propose func(metadata.Command) error
 	// RequireAuth rejects anonymous clients even while the cluster has no users.
 	RequireAuth bool
+	// AccessTimeout, unless 0, is how long the node serves its own data by users that no leader has confirmed. It needs
+	// ConfirmStatePeriodically.
+	AccessTimeout time.Duration
 	// Version is the product version that HELLO and INFO report.
 	Version string
 	// MaxInputAge is how long a write may wait unread behind its connection's earlier commands. The default is 1 minute.
@@ -106,6 +109,7 @@ type Server struct {
 	failedLoginCount atomic.Uint64
 	startTime        time.Time
 	watchSet         watchSet
+	confirmation     stateConfirmation
 	codec            *storedvalue.Codec
 	admin            Admin
 	feed             Feed
@@ -161,13 +165,6 @@ func New(config Config) *Server {
 		config.PostAndRun = config.Post
 	}
 	config.MaxInputAge = cmp.Or(config.MaxInputAge, time.Minute)
-	if config.ReadLocal != nil {
-		gatewayConfig.ReadLocal = func(request *api.Request, done func(api.Response, bool)) {
-			config.ReadLocal(request, func(response api.Response, served bool) {
-				config.Post(func() { done(response, served) })
-			})
-		}
-	}
 	s := &Server{
 		config:        config,
 		logger:        config.Host.Logger(),
@@ -183,6 +180,13 @@ func New(config Config) *Server {
 		pageQueue:     fairshare.NewUserQueue(pageSlotCount, userPageSlotCount),
 		inputQueues:   newInputQueues(),
 	}
+	if config.ReadLocal != nil {
+		gatewayConfig.ReadLocal = func(request *api.Request, done func(api.Response, bool)) {
+			s.readLocal(request, func(response api.Response, served bool) {
+				config.Post(func() { done(response, served) })
+			})
+		}
+	}
 	gatewayConfig.DecodeValue = s.DecodeValue
 	s.gateway = gateway.New(gatewayConfig)
 	s.overload.MaxBytes = config.Options.MaxBytes
@@ -192,6 +196,15 @@ func New(config Config) *Server {
 	}
 	s.poller = newPoller(s)
 	return s
+}
+
+// readLocal is Config.ReadLocal, except that it leaves the read to the leader while the users may be long outdated.
+func (s *Server) readLocal(request *api.Request, done func(response api.Response, served bool)) {
+	if !s.isStateRecent() {
+		done(api.Response{}, false)
+		return
+	}
+	s.config.ReadLocal(request, done)
 }
 
 // SetHooks installs the handlers of ADMIN and CHANGES. Call it before serving.
@@ -205,6 +218,9 @@ func (s *Server) SetView(view metadata.View) {
 	s.gateway.SetView(view)
 	s.links.view = view
 	if previous := s.state.Load(); previous != view.State {
+		if previous == nil {
+			s.confirmation.confirmedAt.Store(int64(s.readClock()))
+		}
 		s.codec.SetState(view.State) // Whoever sees the state has its dictionaries.
 		s.state.Store(view.State)
 		s.revokeAccess(previous, view.State)

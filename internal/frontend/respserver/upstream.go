@@ -49,9 +49,9 @@ type RelayedCommand struct {
 }
 
 // repeatableOperations change nothing, or the same thing again.
-var repeatableOperations = slices.Concat(localOperations, []string{
-	api.AdminPlan, api.AdminUserList, api.AdminConsumerList, api.AdminLossWrites,
-	api.AdminSlowWrites, api.AdminSlowRequests, api.AdminClientList,
+var repeatableOperations = slices.Concat(localOperations, diagnosticOperations, []string{
+	api.AdminTableList, api.AdminScopeList, api.AdminScopeExplain, api.AdminScopeAdvise,
+	api.AdminUserList, api.AdminConsumerList, api.AdminLossWrites,
 })
 
 func (s *Server) getMaxInputAge() time.Duration {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/crypto/bcrypt"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/metadata"
@@ -43,6 +44,32 @@ func TestPasswordHashVerifiesOnlyTheExactPassword(t *testing.T) {
 	require.False(t, VerifyPassword(hash, password+"x"))
 	_, err = HashPassword("")
 	require.ErrorContains(t, err, "expected 1 to 72")
+}
+
+func TestRepetitionOfAPasswordIsNotThatPassword(t *testing.T) {
+	long := strings.Repeat("p", 50)
+	for password, repetition := range map[string]string{
+		"secret": "secret\x00secret", long: long + "\x00" + long[:21], "a\x00b": "a\x00b\x00a\x00b",
+	} {
+		hash, err := bcrypt.GenerateFromPassword([]byte(password), bcrypt.MinCost)
+		require.NoError(t, err)
+		require.NoError(t, bcrypt.CompareHashAndPassword(hash, []byte(repetition)))
+		require.False(t, VerifyPassword(string(hash), repetition))
+		require.True(t, VerifyPassword(string(hash), password))
+	}
+}
+
+func TestRequestNeedsThePasswordAndTheRightOfItsAuthor(t *testing.T) {
+	state := newState("hash")
+	ctx := WithAuthor(t.Context(), NewIdentity(&state.Users[0]))
+	checkAuthor := func(state *metadata.State, right Right) *api.Error {
+		author := GetAuthor(WithRight(ctx, right, "sailings"))
+		return CheckRequest(state, &api.Request{Kind: api.KindSwitchover, User: "another", Author: author})
+	}
+	require.Nil(t, checkAuthor(state, None))
+	require.Nil(t, checkAuthor(state, Read))
+	require.ErrorContains(t, checkAuthor(state, Admin), "NOPERM")
+	require.ErrorContains(t, checkAuthor(newState("changed"), None), "NOAUTH")
 }
 
 func TestConcurrentLoginsShareOneHash(t *testing.T) {

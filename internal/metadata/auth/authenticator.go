@@ -5,6 +5,7 @@ import (
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
+	"slices"
 	"strings"
 	"sync"
 
@@ -98,6 +99,15 @@ func (a *Authenticator) Authenticate(
 	identity := Identity{name, current.matchedHash}
 	a.RecordUse(identity)
 	return identity, nil
+}
+
+// HasSamePasswords reports whether every login of the user called name has the same result in both states.
+func HasSamePasswords(left, right *metadata.State, name string) bool {
+	leftUser, rightUser := left.FindUser(name), right.FindUser(name)
+	if leftUser == nil || rightUser == nil {
+		return leftUser == rightUser && (len(left.Users) == 0) == (len(right.Users) == 0)
+	}
+	return slices.Equal(leftUser.ListPasswordHashes(), rightUser.ListPasswordHashes())
 }
 
 // attempt is one login.

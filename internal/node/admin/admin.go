@@ -12,6 +12,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -61,7 +62,7 @@ type Cluster interface {
 	RecordEvent(event api.ClusterEvent)
 	// GetReleases returns the last known release of the members, by name.
 	GetReleases() map[string]api.Release
-	// ProbeNode succeeds if member's process answers.
+	// ProbeNode succeeds if member's process answers. It and Execute pass on the api.Author of ctx.
 	ProbeNode(ctx context.Context, member *metadata.Member) (Health, error)
 	// FetchOldPasswordUses returns respserver.Server.ListOldPasswordUses of member, or nil if that does not answer.
 	FetchOldPasswordUses(ctx context.Context, member *metadata.Member) map[string]*api.PasswordUse
@@ -77,6 +78,8 @@ type Health struct {
 	ReachesLeader bool `json:"reaches_leader,omitempty"`
 	// NotReadyReason is empty while /readyz succeeds.
 	NotReadyReason string `json:"not_ready_reason,omitempty"`
+	// DenialVersion, unless 0, is the version of the node's control state, which denies the probe's api.Author.
+	DenialVersion uint64 `json:"denial_version,omitempty"`
 	// Release is the node's, and Routers holds those of the routers that are connected to it.
 	Release api.Release         `json:"release"`
 	Routers []api.RouterRelease `json:"routers,omitempty"`
@@ -105,6 +108,8 @@ type call struct {
 	// author is the access that requireAdmin has checked.
 	author      *metadata.Author
 	hasProposed bool
+	// denial is another node's answer to the api.Author of ctx.
+	denial atomic.Pointer[api.Error]
 }
 
 type operation func(c *call, body []byte) (any, error)
@@ -184,6 +189,9 @@ func (h *Handler) Handle(ctx context.Context, user, name string, body []byte) ([
 	}
 	c := &call{Cluster: h.cluster, ctx: ctx, user: user}
 	result, err := run(c, body)
+	if err == nil {
+		err = c.checkResult(name)
+	}
 	if c.auditDetail != nil {
 		h.logOperation(c, name, err)
 	}
@@ -222,6 +230,11 @@ func (h *Handler) logOperation(c *call, name string, err error) {
 func (c *call) requireAdmin(table string, auditDetail any) error {
 	state := c.GetState()
 	c.auditDetail, c.author = auditDetail, state.NewAuthor(c.user, table)
+	c.ctx = auth.WithRight(c.ctx, auth.Admin, table)
+	// c.author has the passwords of state, which must still include the caller's.
+	if denial := auth.CheckAuthor(state, auth.GetAuthor(c.ctx)); denial != nil {
+		return denial
+	}
 	return auth.Authorize(state, c.user, auth.Admin, table)
 }
 
@@ -229,6 +242,10 @@ func (c *call) requireAdmin(table string, auditDetail any) error {
 func (c *call) commitCommand(name string, command metadata.Command) (api.CatalogChange, error) {
 	if name == "" {
 		return api.CatalogChange{}, errors.New("name is required")
+	}
+	// A declaration ends disk checks before the control group can check its author.
+	if err := c.checkAuthor(); err != nil {
+		return api.CatalogChange{}, err
 	}
 	command.Author = c.author
 	switch err := c.Propose(c.ctx, command); {
@@ -239,6 +256,7 @@ func (c *call) commitCommand(name string, command metadata.Command) (api.Catalog
 	case err != nil:
 		return api.CatalogChange{}, err
 	}
+	c.ctx = auth.WithoutAuthor(c.ctx) // The command may have ended its own access.
 	_, err := c.fetchLeaderStatus(leaderApplyTimeout)
 	return api.CatalogChange{LeaderApplied: err == nil}, nil
 }

@@ -7,7 +7,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/metadata/auth"
 	"github.com/tervola/quorate/internal/storage/archive"
 )
 
@@ -36,12 +35,20 @@ func (c *call) readArchive(request archive.ReadRequest) ([]byte, error) {
 		return nil, err
 	}
 	leaderVersion, _ := strconv.ParseUint(string(version.Value), 10, 64) // The leader has formatted it.
-	isCurrent := func() bool { return source.Catalogs.GetVersion() >= leaderVersion }
-	if !c.waitUntil(archiveStateTimeout, 2*time.Millisecond, isCurrent) {
-		return nil, api.Errorf(api.CodeRefused, "the control state of node %s is behind", c.GetName())
-	}
-	if err := auth.Authorize(c.GetState(), c.user, auth.Admin, auth.AllTables); err != nil {
+	if err := c.waitForVersion(source.Catalogs.GetVersion, leaderVersion); err != nil {
 		return nil, err
 	}
-	return source.ReadBatch(request, appliedIndex, position.Version.Index)
+	batch, err := source.ReadBatch(request, appliedIndex, position.Version.Index)
+	if err != nil {
+		return nil, err
+	}
+	// checkResult must see every revocation that the batch's catalogs hold.
+	return batch, c.waitForVersion(func() uint64 { return c.GetState().Version }, source.Catalogs.GetVersion())
+}
+
+func (c *call) waitForVersion(getVersion func() uint64, version uint64) error {
+	if !c.waitUntil(archiveStateTimeout, 2*time.Millisecond, func() bool { return getVersion() >= version }) {
+		return api.Errorf(api.CodeRefused, "the control state of node %s is behind", c.GetName())
+	}
+	return nil
 }

@@ -24,7 +24,8 @@ func (c *call) planOutage(argument api.PlanArgument) (api.Plan, error) {
 	present := availabilities[0]
 	if leader.Epoch == 0 && mayHaveOwnLeader(state, ^present.reachable) {
 		return api.Plan{}, api.Errorf(api.CodeRefused,
-			"the state of the cluster is unknown: %s reaches no majority of the members; see status", c.GetName())
+			"the state of the cluster is unknown: %s reaches no majority of the members; see status", c.GetName(),
+		).WithReason(api.ErrorNoLeader)
 	}
 	p := planner{state: state, leader: &leader, preferred: state.SelectGroup(c.GetPreferredGroup())}
 	return p.computePlan(present, down), nil

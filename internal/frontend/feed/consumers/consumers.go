@@ -3,6 +3,7 @@
 package consumers
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,9 +26,11 @@ const (
 	maxAttemptCount = 16
 )
 
-// Cluster runs requests and commands without checking rights.
+// Cluster runs requests and commands. A request needs only the access of its context's api.Author.
 type Cluster interface {
 	GetState() *metadata.State
+	// FetchState returns a state that includes the one that the write leader had at some time during the call.
+	FetchState(ctx context.Context) (*metadata.State, error)
 	Execute(ctx context.Context, request *api.Request) (api.Response, error)
 	Propose(ctx context.Context, command metadata.Command) error
 }
@@ -62,19 +65,32 @@ func NewRegistry(cluster Cluster) *Registry {
 	return &Registry{cluster: cluster, creationSlot: make(chan struct{}, 1)}
 }
 
-// checkAccess admits the consumer's user and administrators. If that user does not exist, it admits every reader of the
-// table, so that a consumer survives the creation of the first user and the replacement of its own.
-func (c *Consumer) checkAccess(state *metadata.State, user string) error {
-	if user == c.User || auth.Authorize(state, user, auth.Admin, auth.AllTables) == nil {
-		return nil
+// findRequiredRight returns the right with which user, who does not own the consumer, may use it. That is the
+// administrator's. If the owner does not exist, it is that of the table's readers, so that a consumer survives the
+// creation of the first user and the replacement of its own.
+func (c *Consumer) findRequiredRight(state *metadata.State, user string) (right auth.Right, table string, err error) {
+	if state.FindUser(c.User) == nil {
+		table = cmp.Or(c.Table, auth.AllTables)
+		return auth.Read, table, auth.Authorize(state, user, auth.Read, table)
 	}
-	if state.FindUser(c.User) != nil {
-		return api.Errorf(api.CodeNoPerm, "consumer %q belongs to another user", c.Name)
+	if auth.Authorize(state, user, auth.Admin, auth.AllTables) != nil {
+		err = api.Errorf(api.CodeNoPerm, "consumer %q belongs to another user", c.Name)
 	}
-	if c.Table == "" {
-		return auth.Authorize(state, user, auth.Read, auth.AllTables)
+	return auth.Admin, auth.AllTables, err
+}
+
+// authorizeChange returns the context in which user may change stored. This node may not know the owner yet, so it
+// uses a control state that follows the read of the row.
+func (r *Registry) authorizeChange(ctx context.Context, user string, stored *Consumer) (context.Context, error) {
+	if user == stored.User {
+		return ctx, nil
 	}
-	return auth.Authorize(state, user, auth.Read, c.Table)
+	state, err := r.cluster.FetchState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	right, table, err := stored.findRequiredRight(state, user)
+	return auth.WithRight(ctx, right, table), err
 }
 
 // AdvanceCursor moves the consumer called update.Name forward to update.Cursor, on behalf of update.User, and returns
@@ -82,7 +98,8 @@ func (c *Consumer) checkAccess(state *metadata.State, user string) error {
 func (r *Registry) AdvanceCursor(
 	ctx context.Context, update Consumer, getFirstCursor func() (Cursor, error),
 ) (position api.Position, err error) {
-	err = repeatAttempt(ctx, update.Name, func() error {
+	// A repetition saves the same cursor, so an error need not say whether an attempt has.
+	_, err = repeatAttempt(ctx, update.Name, func() error {
 		stored, err := r.findConsumer(ctx, update.User, update.Name)
 		if err != nil {
 			return err
@@ -102,6 +119,10 @@ func (r *Registry) AdvanceCursor(
 }
 
 func (r *Registry) updateConsumer(ctx context.Context, stored, update *Consumer) (api.Position, error) {
+	ctx, err := r.authorizeChange(ctx, update.User, stored)
+	if err != nil {
+		return api.Position{}, err
+	}
 	if stored.Table != update.Table {
 		return api.Position{}, fmt.Errorf("consumer %q follows %s, but the request selects %s",
 			stored.Name, describeTable(stored.Table), describeTable(update.Table))
@@ -160,7 +181,7 @@ func (r *Registry) createConsumer(ctx context.Context, created *Consumer) error 
 // DropConsumer deletes the consumer called name, on behalf of user.
 func (r *Registry) DropConsumer(ctx context.Context, user, name string) error {
 	wasFound := false
-	return repeatAttempt(ctx, name, func() error {
+	mayHaveEffect, err := repeatAttempt(ctx, name, func() error {
 		stored, err := r.findConsumer(ctx, user, name)
 		if err == nil && stored == nil && !wasFound {
 			return metadata.NewUnknownError("consumer", name)
@@ -169,15 +190,32 @@ func (r *Registry) DropConsumer(ctx context.Context, user, name string) error {
 			return err
 		}
 		wasFound = true
-		return r.commitOperations(ctx, user, newOperation(api.OpDelete, name, stored.rowVersion))
+		changeContext, err := r.authorizeChange(ctx, user, stored)
+		if err != nil {
+			return err
+		}
+		return r.commitOperations(changeContext, user, newOperation(api.OpDelete, name, stored.rowVersion))
 	})
+	if err != nil && mayHaveEffect {
+		return api.Errorf(api.CodeUnknown, "consumer %q may have been dropped; the last attempt ended with: %v", name, err)
+	}
+	return err
 }
 
 // ListConsumers returns the consumers that user may use, in the order of their names.
 func (r *Registry) ListConsumers(ctx context.Context, user string) ([]Consumer, error) {
 	all, _, err := r.readAll(ctx, user)
-	state := r.cluster.GetState()
-	return slices.DeleteFunc(all, func(c Consumer) bool { return c.checkAccess(state, user) != nil }), err
+	if err != nil {
+		return nil, err
+	}
+	state, err := r.cluster.FetchState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(all, func(c Consumer) bool {
+		_, _, err := c.findRequiredRight(state, user)
+		return c.User != user && err != nil
+	}), nil
 }
 
 // ListAllConsumers returns the consumers of every user.
@@ -187,16 +225,18 @@ func (r *Registry) ListAllConsumers(ctx context.Context) ([]Consumer, error) {
 }
 
 // repeatAttempt runs attempt, which reads and then writes conditionally, until its write has a definite result.
-func repeatAttempt(ctx context.Context, name string, attempt func() error) error {
+// mayHaveEffect says that the outcome of an attempt is unknown.
+func repeatAttempt(ctx context.Context, name string, attempt func() error) (mayHaveEffect bool, err error) {
 	for count := 1; ; count++ {
 		err := attempt()
 		failure, isReply := errors.AsType[*api.Error](err)
 		if !isReply || !slices.Contains([]api.Code{api.CodeConflict, api.CodeAborted, api.CodeUnknown}, failure.Code) {
-			return err
+			return mayHaveEffect, err
 		}
+		mayHaveEffect = mayHaveEffect || failure.Code == api.CodeUnknown
 		if count == maxAttemptCount || ctx.Err() != nil {
-			return api.Errorf(api.CodeRefused, "consumer %q was not saved in %d attempts; the last one ended with %v",
-				name, count, failure.Code)
+			return mayHaveEffect, api.Errorf(api.CodeRefused,
+				"consumer %q was not saved in %d attempts; the last one ended with %v", name, count, failure.Code)
 		}
 	}
 }

@@ -4,18 +4,13 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"strconv"
-	"time"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/base/sleep"
 	"github.com/tervola/quorate/internal/metadata"
 )
 
-// A request of this file has no Credential, so it needs no right. Its User only selects the budgets that it uses.
-
-// stateTimeout bounds the wait for the node's control state to reach the leader's.
-const stateTimeout, statePollInterval = time.Second, 5 * time.Millisecond
+// A request of this file has no Credential. The leader checks the api.Author of its context instead, and its User only
+// selects the budgets that it uses.
 
 var tableName = []byte(metadata.ConsumerTableName)
 
@@ -55,35 +50,20 @@ func (r *Registry) commitOperations(ctx context.Context, user string, operations
 }
 
 // hasTable is false only if the leader's control state lacks the table too.
-func (r *Registry) hasTable(ctx context.Context, user string) (bool, error) {
+func (r *Registry) hasTable(ctx context.Context) (bool, error) {
 	if r.cluster.GetState().FindTable(metadata.ConsumerTableName) != nil {
 		return true, nil
 	}
-	response, err := r.cluster.Execute(ctx, &api.Request{Kind: api.KindStateVersion, User: user})
-	if err != nil {
-		return false, err
-	}
-	leaderVersion, err := strconv.ParseUint(string(response.Value), 10, 64)
-	if err != nil {
-		return false, fmt.Errorf("parse the leader's state version: %w", err)
-	}
-	ctx, cancel := context.WithTimeout(ctx, stateTimeout)
-	defer cancel()
-	for r.cluster.GetState().Version < leaderVersion {
-		if !sleep.For(ctx, statePollInterval) {
-			return false, api.Errorf(api.CodeRefused, "this node is behind version %d of the control state", leaderVersion).
-				WithReason(api.ErrorBehind)
-		}
-	}
-	return r.cluster.GetState().FindTable(metadata.ConsumerTableName) != nil, nil
+	state, err := r.cluster.FetchState(ctx)
+	return err == nil && state.FindTable(metadata.ConsumerTableName) != nil, err
 }
 
-// findConsumer returns nil if there is none called name, and an error if user may not use it.
+// findConsumer returns nil if there is none called name.
 func (r *Registry) findConsumer(ctx context.Context, user, name string) (*Consumer, error) {
 	if err := metadata.ValidateConsumerName(name); err != nil {
 		return nil, err
 	}
-	if exists, err := r.hasTable(ctx, user); !exists {
+	if exists, err := r.hasTable(ctx); !exists {
 		return nil, err
 	}
 	response, err := r.cluster.Execute(ctx, &api.Request{
@@ -92,19 +72,12 @@ func (r *Registry) findConsumer(ctx context.Context, user, name string) (*Consum
 	if err != nil || !response.Found {
 		return nil, err
 	}
-	consumer, err := decodeConsumer(name, response.Value, response.Version)
-	if err != nil {
-		return nil, err
-	}
-	if err := consumer.checkAccess(r.cluster.GetState(), user); err != nil {
-		return nil, err
-	}
-	return consumer, nil
+	return decodeConsumer(name, response.Value, response.Version)
 }
 
 // readAll returns every consumer, and a version of creationKey that precedes the creation of any that it has missed.
 func (r *Registry) readAll(ctx context.Context, user string) (all []Consumer, creationVersion api.Position, err error) {
-	hasMore, err := r.hasTable(ctx, user)
+	hasMore, err := r.hasTable(ctx)
 	for start := []byte(nil); hasMore; {
 		request := api.Request{Kind: api.KindRange, User: user, Table: tableName, Key: start, Limit: MaxCount + 1}
 		response, err := r.cluster.Execute(ctx, &request)

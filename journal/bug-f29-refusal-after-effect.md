@@ -1,0 +1,12 @@
+# F29: `consumer.drop` was `REFUSED` after it had dropped the consumer
+
+**Found by** a model-written test of the clients, which cut the leader off during eight drops.
+
+**Cause.** The drop repeats its read and its delete after an `UNKNOWN`, and returned the refusal of the next read.
+
+**Fix.** Any failure after an `UNKNOWN` is `UNKNOWN`. `CHANGES` keeps its refusals, on which clients move to another node: its only effect is to save a
+position that the client has declared processed, and the guide says so.
+
+**Cost.** None.
+
+**Test.** `TestDropIsRefusedOnlyIfNoAttemptMayHaveSucceeded` in `internal/frontend/feed/consumers`.

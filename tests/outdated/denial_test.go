@@ -1,0 +1,80 @@
+package outdated_test
+
+import (
+	"bytes"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/client"
+	"github.com/tervola/quorate/internal/cli/jsonl"
+	"github.com/tervola/quorate/internal/devtools/devcluster"
+)
+
+func (f *fixture) createTable(name string) {
+	f.t.Helper()
+	_, err := f.database.CreateTable(f.t.Context(), client.TableSettings{Name: name})
+	require.NoError(f.t, err)
+}
+
+func TestOutdatedNodeDeniesNothing(t *testing.T) {
+	for _, fault := range isolatingFaults {
+		t.Run(fault, func(t *testing.T) {
+			f := startFixture(t, devcluster.Options{})
+			set := f.prepareCommands(nil)
+			set.commands["AUTH"], set.connections["AUTH"] = "AUTH later later", f.dialNode(f.replica)
+			set.commands["CHANGES later"] = "CHANGES 0:0 TABLE later"
+			set.connections["CHANGES later"] = f.dialAsUser(f.replica, "root")
+			f.injectFault(fault, f.replica.Name)
+			_, err := f.database.AlterUser(t.Context(), client.User{Name: "subject", Rights: adminRights})
+			require.NoError(t, err)
+			f.createUser("later", adminRights)
+			f.createTable("later")
+			for name, errorText := range set.runCommands(set.listNamesWithout(), func() {}) {
+				assert.Regexp(t, `^$|^(REFUSED|UNKNOWN) .*\[reason=(no_leader|behind|overload)\b`, errorText, name)
+			}
+
+			for _, user := range []string{"subject", "later"} {
+				_, err = f.newClient(user, f.replica, f.leader).Get(t.Context(), "bookings", "k", client.ReadOptions{})
+				require.NoError(t, err, user)
+			}
+			_, err = f.newClient("root", f.replica, f.leader).GetChanges(t.Context(), client.ChangesQuery{Table: "later"})
+			require.NoError(t, err)
+		})
+	}
+}
+
+func TestRouterKeepsALoginThatOnlyAnOutdatedNodeRejects(t *testing.T) {
+	f := startFixture(t, devcluster.Options{RouterCount: 1})
+	f.createUser("root", adminRights)
+	f.dialAsUser(f.replica, "root")
+	f.injectFault("partition", f.replica.Name)
+	f.createUser("later", adminRights)
+	connection := f.dialAsUser(devcluster.Node{ClientAddress: f.GetManifest().Routers[0].ClientAddress}, "later")
+	f.injectFault("kill", f.leader.Name, f.otherReplica.Name)
+	require.Regexp(t, "^REFUSED", connection.runLine("GET bookings k"))
+	f.injectFault("start", f.leader.Name, f.otherReplica.Name)
+	f.injectFault("heal")
+	f.waitUntil("the connection works again", func() bool {
+		errorText := connection.runLine("GET bookings k")
+		require.NotRegexp(t, "^NOAUTH", errorText)
+		return errorText == ""
+	})
+}
+
+func TestExportHasATableThatItsNodeHadMissed(t *testing.T) {
+	f := startFixture(t, devcluster.Options{})
+	f.injectFault("partition", f.replica.Name)
+	f.createTable("invoices")
+	f.commitOperations(client.Put("bookings", "b1", nil), client.Put("invoices", "b1", nil))
+	healed := make(chan error)
+	time.AfterFunc(time.Second, func() { healed <- f.InjectFault("heal") })
+	var output bytes.Buffer
+	_, err := jsonl.Export(t.Context(), f.newClient("", f.replica), &output, jsonl.ExportOptions{Progress: io.Discard})
+	require.NoError(t, <-healed)
+	require.NoError(t, err)
+	require.Contains(t, output.String(), `"invoices"`)
+}
