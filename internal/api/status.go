@@ -22,6 +22,8 @@ type LeaderStatus struct {
 	Events []ScopeEvent `json:"events"`
 	// Awaited holds the nodes that each epoch's fence waits for.
 	Awaited map[uint64]NodeSet `json:"awaited"`
+	// AwaitedHolders holds those of Awaited whose present incarnation may hold writes, even if no grant names it.
+	AwaitedHolders NodeSet `json:"awaited_holders,omitempty"`
 }
 
 // ReplicaStatus is one data node's progress, the leader's included.

@@ -18,6 +18,8 @@ const (
 	// maxUnansweredHeartbeats in a row make a leader stop claiming the support of a majority, so that one
 	// that can send but not receive is replaced.
 	maxUnansweredHeartbeats = 2
+	// answerTimeout is how long a member counts as running after its last promise has arrived.
+	answerTimeout = time.Second
 )
 
 // leaseHolder is the write leader's side of the lease protocol.
@@ -43,6 +45,8 @@ type lease struct {
 	promisedAt host.Time
 	// promises holds, for each member, the send time of the latest heartbeat that it has answered.
 	promises [api.MaxMembers]host.Time
+	// promiseArrivals holds the time at which each member's last promise has arrived, however late.
+	promiseArrivals [api.MaxMembers]host.Time
 	// promiseLengths holds the length of each of promises.
 	promiseLengths [api.MaxMembers]time.Duration
 	// answeredAt is the latest of promises that a majority has reached, even if too late for a lease.
@@ -127,6 +131,7 @@ func (l *leaseHolder) sendHeartbeat() {
 
 func (l *leaseHolder) countPromise(from api.NodeID, sentAt host.Time, length time.Duration) {
 	l.countAnswer(from, sentAt)
+	l.promiseArrivals[from] = l.now
 	if sentAt > l.promises[from] {
 		l.promises[from], l.promiseLengths[from] = sentAt, length
 	}
@@ -147,6 +152,17 @@ func (l *leaseHolder) countPromise(from api.NodeID, sentAt host.Time, length tim
 		l.until = until
 		l.unansweredCount = 0
 	}
+}
+
+// listAnsweringNodes returns metadata.View.AnsweringNodes.
+func (l *leaseHolder) listAnsweringNodes() api.NodeSet {
+	if len(l.latest.State.Fences) == 0 {
+		return 0
+	}
+	return metadata.SelectMembers(l.latest.State.Members, func(member *metadata.Member) bool {
+		arrival := l.promiseArrivals[member.ID]
+		return arrival != 0 && l.now-arrival <= answerTimeout
+	})
 }
 
 func (l *leaseHolder) measureRenewal(answeredAt host.Time) {

@@ -297,6 +297,7 @@ func (n *Node) publishView() {
 		view.LeaseUntil = n.lease.until
 		view.ConfirmedAt = n.lease.confirmation.confirmedAt
 		view.StampedIndex = n.lease.spread.logIndex
+		view.AnsweringNodes = n.lease.listAnsweringNodes()
 		view.BetterLeaders = n.lease.succession.betterLeaders
 	}
 	if view != n.view {

@@ -185,6 +185,7 @@ func (e *Engine) Advance() (deadline host.Time) {
 	}
 	deadline = now + time.Second
 	if e.leader != nil {
+		e.leader.updateAwaited()
 		deadline = e.leader.advance(now)
 	}
 	// Sending first lets the replicas' writes overlap the local one.

@@ -77,11 +77,18 @@ func (e *Engine) receiveMerge(from api.NodeID, payload []byte) error {
 		e.reporter.HandleFetch(message.Start)
 	case e.leader == nil:
 	case message.Kind == merge.KindFrames:
-		err = e.leader.merger.HandleFrames(from, &message)
-	case message.Kind == merge.KindReport && e.leader.merger.HandleReport(e.host.Now(), from, &message):
-		// Refusals name the nodes that a fence still awaits.
-		e.leader.sequencer.SetState(e.view.State, e.leader.merger.GetAwaited)
-		e.leader.publishPreparer()
+		err = e.leader.merger.HandleFrames(e.host.Now(), from, &message)
+	case message.Kind == merge.KindReport:
+		e.leader.merger.HandleReport(e.host.Now(), from, &message)
 	}
 	return err
+}
+
+// updateAwaited keeps the nodes that a fence awaits up to date, also in the text of its refusals.
+func (l *leader) updateAwaited() {
+	l.merger.AnsweringNodes = l.engine.view.AnsweringNodes
+	if l.merger.UpdateAwaited() {
+		l.sequencer.SetState(l.engine.view.State, l.merger.GetAwaited)
+		l.publishPreparer()
+	}
 }

@@ -41,6 +41,7 @@ func (e *Engine) GetLeaderStatus() *api.LeaderStatus {
 	status.Awaited = map[uint64]api.NodeSet{}
 	for i := range state.Fences {
 		status.Awaited[state.Fences[i].Epoch] = l.merger.GetAwaited(&state.Fences[i])
+		status.AwaitedHolders |= l.merger.ListAwaitedHolders(&state.Fences[i])
 	}
 	for _, tracked := range l.sequencer.Scopes.List() {
 		described := tracked.GetStatus(now)

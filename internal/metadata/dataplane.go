@@ -41,6 +41,9 @@ type View struct {
 	SlowNodes api.NodeSet
 	// BetterLeaders holds the nodes to one of which this leader should hand over now.
 	BetterLeaders api.NodeSet
+	// AnsweringNodes holds the members that have lately answered a heartbeat, which needs no disk. It is 0 unless this
+	// process leads and a fence stands.
+	AnsweringNodes api.NodeSet
 	// RollbackEpoch, if not 0, says that members have seen an old image or a damaged log of this node. Its present files
 	// may lack confirmations of that epoch and of earlier ones.
 	RollbackEpoch uint64
@@ -118,6 +121,7 @@ type LeaderCommand struct {
 	TimeFence     *TimeFence     `json:",omitempty"`
 	AbandonRule   *AbandonRule   `json:",omitempty"`
 	SetSentScopes *SetSentScopes `json:",omitempty"`
+	SetOffers     *SetOffers     `json:",omitempty"`
 }
 
 // SetGrants replaces the current epoch's grants, unless Sequence is at most State.GrantSequence.

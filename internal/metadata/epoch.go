@@ -98,6 +98,8 @@ func (s *State) applyLeaderCommand(command *LeaderCommand) error {
 		return s.liftFence(command.LiftFence)
 	case command.AbandonRule != nil:
 		return s.abandonRule(command.AbandonRule)
+	case command.SetOffers != nil:
+		return s.setOffers(command.SetOffers)
 	case command.TimeFence != nil:
 		return s.timeFence(command.TimeFence)
 	case command.SetSentScopes != nil:

@@ -40,6 +40,8 @@ type Fence struct {
 	// AbandonedRules holds the rule texts of the doubtful grants under which a leader may have merged an undecided write.
 	// Their tables get a loss record, whichever leader lifts the fence and whatever the nodes offer by then.
 	AbandonedRules []string `json:",omitempty"`
+	// Offers holds the end of each orphan log that a node has last reported, until the node is barred.
+	Offers map[api.NodeID]uint64 `json:",omitempty"`
 }
 
 // Predecessor is a replaced incarnation that has counted toward rules.
@@ -329,6 +331,9 @@ func (s *State) barMember(name string, setsIsBarred bool) error {
 	err := s.replaceIncarnation(member, &JoinRequest{})
 	member.Predecessor.IsBarred = setsIsBarred
 	s.markPredecessorLost(member.ID)
+	for i := range s.Fences {
+		s.Fences[i].setOffer(member.ID, 0)
+	}
 	return err
 }
 

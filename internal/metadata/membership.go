@@ -166,7 +166,7 @@ func (s *State) CanDelete(member *Member) bool {
 		needed |= s.Fences[i].GetEligible()
 	}
 	return member.Leaving && s.PendingQuorumVersion == 0 && s.Leader != api.NoNode && s.Leader != member.ID &&
-		!needed.Contains(member.ID)
+		!needed.Contains(member.ID) && !s.hasOffer(member.ID)
 }
 
 func (s *State) deleteMember(id *MemberIncarnation) error {

@@ -180,8 +180,8 @@ func (f *fixture) deliverMessages(from api.NodeID) {
 		case message.Kind == KindReport:
 			f.merger.HandleReport(f.host.Time, from, &message)
 		case message.Kind == KindFrames:
-			require.NoError(f.t, f.merger.HandleFrames(from, &message))
-			require.NoError(f.t, f.merger.HandleFrames(from, &message), "a repeated fetch is answered twice")
+			require.NoError(f.t, f.merger.HandleFrames(f.host.Time, from, &message))
+			require.NoError(f.t, f.merger.HandleFrames(f.host.Time, from, &message), "a repeated fetch is answered twice")
 		case !receiver.isDown:
 			receiver.fetchCount++
 			receiver.reporter.HandleFetch(message.Start)

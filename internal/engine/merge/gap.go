@@ -12,7 +12,8 @@ import (
 
 // listHolders returns the reporters that may have the job's next orphan.
 func (m *Merger) listHolders(j *job) (holders api.NodeSet) {
-	for node := range (m.reported &^ j.gaps[j.nextIndex]).All() {
+	candidates := (j.reporters & m.reported) | m.listReporters(j.fence)
+	for node := range (candidates &^ j.gaps[j.nextIndex]).All() {
 		if m.findOrphanEnd(node, j.fence) >= j.nextIndex {
 			holders = holders.With(node)
 		}
@@ -33,11 +34,10 @@ func (m *Merger) chooseHolder(now host.Time, j *job) api.NodeID {
 	return holder
 }
 
-// recordGap records that the holder lacks the job's next orphan.
-func (m *Merger) recordGap(j *job) {
+// recordGap records that holder lacks the job's next orphan.
+func (m *Merger) recordGap(j *job, holder api.NodeID) {
 	m.host.CountEvent("orphan_gap_found")
-	j.gaps[j.nextIndex] = j.gaps[j.nextIndex].With(j.holder)
-	j.retryAt = 0
+	j.gaps[j.nextIndex] = j.gaps[j.nextIndex].With(holder)
 	if j.isMerging || m.listHolders(j) != 0 {
 		return
 	}
@@ -45,7 +45,7 @@ func (m *Merger) recordGap(j *job) {
 		"epoch", j.fence.Epoch, "index", j.nextIndex, "reported_end", j.lastIndex)
 	j.lastIndex = j.nextIndex - 1
 	// The coverage relied on the accounted nodes' orphans, so it proves nothing if some of those are left out.
-	for node := range (m.reported & j.fence.GetEligible()).All() {
+	for node := range (j.reporters & m.reported & j.fence.GetEligible()).All() {
 		if m.isAccounted(node, j.fence) && m.findOrphanEnd(node, j.fence) > j.lastIndex {
 			j.abandoned = j.fence.Grants
 		}

@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -16,15 +17,17 @@ const (
 	holderTimeout      = time.Second
 	fetchRetryInterval = 500 * time.Millisecond
 	liftRetryInterval  = 50 * time.Millisecond
-	// lossGrace is how long a loss waits for the data nodes that have not reported. The fence does not await them,
-	// but one that is running may hold the writes: a replica that was ahead, or the successor of a lost incarnation.
+	// lossGrace is how long a loss waits for the data nodes that neither report nor answer heartbeats. One may be about
+	// to: after an election, or as the successor of a lost incarnation.
 	lossGrace = time.Second
 )
 
-// Merger resolves the fences, one at a time, on the leader of one epoch.
+// Merger resolves the fences on the leader of one epoch.
 type Merger struct {
 	// GetRedundantIndex returns the part of the safe index that outlasts one rollback. Set it before Advance.
 	GetRedundantIndex func() uint64
+	// AnsweringNodes is metadata.View.AnsweringNodes.
+	AnsweringNodes api.NodeSet
 
 	host        host.Host
 	link        metadata.Link
@@ -34,13 +37,24 @@ type Merger struct {
 	// reported is the set of nodes whose current incarnation has an element in reports.
 	reported api.NodeSet
 	reports  [api.MaxMembers]*report
-	job      *job
+	// resolutions has an element for the epoch of each fence.
+	resolutions map[uint64]*resolution
 	// lastAppendedIndex is the highest loggedIndex of any job.
 	lastAppendedIndex uint64
-	// lossAt holds the end of lossGrace for each fence that could only be lifted with a loss.
-	lossAt map[uint64]host.Time
-	// undecided holds, by the epoch of their fence, the intents for which a job has found no decision.
-	undecided map[uint64][]storage.Intent
+}
+
+// resolution is the leader's progress with one fence.
+type resolution struct {
+	job *job
+	// lossAt is the end of lossGrace, once the fence could only be lifted with a loss.
+	lossAt host.Time
+	// undecided holds the intents for which a job has found no decision.
+	undecided []storage.Intent
+	// failedHolders holds the nodes that have been silent since a job needed their orphans.
+	failedHolders api.NodeSet
+	// awaited is the result of GetAwaited at the last UpdateAwaited.
+	awaited       api.NodeSet
+	offersRetryAt host.Time
 }
 
 type report struct {
@@ -51,8 +65,12 @@ type report struct {
 // job reads the orphans twice: first for their abort records, decisions and gaps, then to merge them.
 type job struct {
 	selector
-	lift      metadata.LiftFence
+	lift metadata.LiftFence
+	// reporters holds the nodes on whose reports the job rests.
+	reporters api.NodeSet
+	// holder was last asked for nextIndex, or is api.NoNode. Its first report after refetchAt repeats the fetch.
 	holder    api.NodeID
+	refetchAt host.Time
 	isMerging bool
 	// intents holds the writes up to the fork whose decisions may be in the orphan log.
 	intents []storage.Intent
@@ -73,32 +91,51 @@ type job struct {
 
 // NewMerger returns a Merger that logs through appendEntry. Call SetState next.
 func NewMerger(h host.Host, link metadata.Link, store storage.Store, appendEntry func(*logentry.Entry) uint64) *Merger {
-	return &Merger{
-		host: h, link: link, store: store, appendEntry: appendEntry,
-		lossAt: map[uint64]host.Time{}, undecided: map[uint64][]storage.Intent{},
+	return &Merger{host: h, link: link, store: store, appendEntry: appendEntry, resolutions: map[uint64]*resolution{}}
+}
+
+// SetState discards the reports of replaced incarnations, and the resolutions of lifted fences.
+func (m *Merger) SetState(state *metadata.State) {
+	m.state = state
+	var replaced api.NodeSet
+	for node := range m.reported.All() {
+		if !m.isCurrent(node, m.reports[node].Incarnation) {
+			replaced = replaced.With(node)
+		}
+	}
+	m.reported &^= replaced
+	for _, epoch := range slices.Sorted(maps.Keys(m.resolutions)) {
+		if state.FindFence(epoch) != nil {
+			continue
+		}
+		if j := m.resolutions[epoch].job; j != nil {
+			m.host.CountEvent("fence_lifted")
+			m.host.Logger().Info("lifted a fence", "epoch", epoch, "merged_writes", len(j.merged),
+				"surviving_index", j.lift.SurvivingIndex, "tables_with_losses", j.lift.LostTables)
+		}
+		delete(m.resolutions, epoch)
+	}
+	for i := range state.Fences {
+		fence := &state.Fences[i]
+		if m.resolutions[fence.Epoch] == nil {
+			m.resolutions[fence.Epoch] = &resolution{}
+		}
+		j := m.resolutions[fence.Epoch].job
+		switch {
+		case j == nil:
+		case !j.lift.Basis.HoldsFor(fence):
+			j.isOutdated = true
+			j.isLiftProposed = false
+		case replaced&j.reporters != 0 && !j.hasReadAll():
+			j.isOutdated = true
+		}
 	}
 }
 
-// SetState discards the reports of replaced incarnations, and the job of a lifted fence.
-func (m *Merger) SetState(state *metadata.State) {
-	m.state = state
-	for node := range m.reported.All() {
-		if !m.isCurrent(node, m.reports[node].Incarnation) {
-			m.reported = m.reported.Without(node)
-		}
-	}
-	if m.job != nil && state.FindFence(m.job.fence.Epoch) == nil {
-		m.host.CountEvent("fence_lifted")
-		m.host.Logger().Info("lifted a fence", "epoch", m.job.fence.Epoch, "merged_writes", len(m.job.merged),
-			"surviving_index", m.job.lift.SurvivingIndex, "tables_with_losses", m.job.lift.LostTables)
-		delete(m.undecided, m.job.fence.Epoch)
-		m.job = nil
-	}
-	if j := m.job; j != nil && !j.lift.Basis.HoldsFor(state.FindFence(j.fence.Epoch)) {
-		j.isOutdated = true
-		j.isLiftProposed = false
-	}
-}
+// hasReadAll reports whether the job has logged every entry that it will.
+func (j *job) hasReadAll() bool { return j.isMerging && j.nextIndex > j.lastIndex }
+
+func (j *job) getSurvivingIndex() uint64 { return max(j.lastIndex, j.lastMerged) }
 
 func (m *Merger) isCurrent(node api.NodeID, incarnation uint64) bool {
 	member := m.state.GetMember(node)
@@ -107,21 +144,44 @@ func (m *Merger) isCurrent(node api.NodeID, incarnation uint64) bool {
 
 // GetAwaited returns the nodes that fence still waits for.
 func (m *Merger) GetAwaited(fence *metadata.Fence) api.NodeSet {
+	if j := m.resolutions[fence.Epoch].job; j != nil && j.hasReadAll() && !j.isOutdated {
+		return m.findAwaitedByLift(j, fence)
+	}
 	_, awaited := m.resolveFence(fence)
-	return awaited | m.findAwaitedCopiers(fence)
+	return awaited
+}
+
+// UpdateAwaited reports whether any result of GetAwaited has changed since its last call.
+func (m *Merger) UpdateAwaited() (hasChanged bool) {
+	for i := range m.state.Fences {
+		r, awaited := m.resolutions[m.state.Fences[i].Epoch], m.GetAwaited(&m.state.Fences[i])
+		hasChanged = hasChanged || awaited != r.awaited
+		r.awaited = awaited
+	}
+	return hasChanged
 }
 
 func (m *Merger) resolveFence(fence *metadata.Fence) (abandoned []metadata.Grant, awaited api.NodeSet) {
 	abandoned, awaited = fence.Resolve(m.describeCoverage(fence))
 	if awaited == 0 {
-		awaited = m.findAwaitedProvers(fence, abandoned, m.listLogs(fence))
+		awaited = m.findAwaitedProvers(fence, abandoned, m.listLogs(fence)) |
+			m.findAwaitedHolders(fence, abandoned, m.findLastOffered(fence))
 	}
 	return abandoned, awaited
 }
 
+// findAwaitedByLift follows the job's second pass. A proposed lift may commit at any moment, so it awaits no report.
+func (m *Merger) findAwaitedByLift(j *job, fence *metadata.Fence) api.NodeSet {
+	if j.isLiftProposed {
+		return m.findAwaitedCopiers(j, fence)
+	}
+	return m.findAwaitedCopiers(j, fence) | m.findAwaitedHolders(fence, j.abandoned, j.getSurvivingIndex())
+}
+
 func (m *Merger) describeCoverage(fence *metadata.Fence) metadata.Coverage {
 	var accounted, uncertain, torn api.NodeSet
-	for node := range m.reported.All() {
+	reporters := m.listReporters(fence)
+	for node := range reporters.All() {
 		report := m.reports[node]
 		if m.isAccounted(node, fence) {
 			accounted = accounted.With(node)
@@ -135,7 +195,7 @@ func (m *Merger) describeCoverage(fence *metadata.Fence) metadata.Coverage {
 		}
 	}
 	// The successor of a replaced incarnation may still hold what an uncertain reporter has lost.
-	unreported := m.state.GetReplicas() &^ m.reported &^ fence.Lost
+	unreported := m.state.GetReplicas() &^ reporters &^ fence.Lost
 	lost := fence.Replaced &^ unreported
 	return metadata.Coverage{Accounted: accounted, Uncertain: uncertain, Lost: lost, Torn: torn}
 }
@@ -160,67 +220,68 @@ func (m *Merger) GetSetAsideBytes(now host.Time, node api.NodeID) uint64 {
 	return m.reports[node].SetAsideBytes
 }
 
-// HandleReport records a node's orphan logs, and reports whether this is its first report.
-func (m *Merger) HandleReport(now host.Time, from api.NodeID, message *Message) (isFirst bool) {
+// HandleReport records a node's orphan logs.
+func (m *Merger) HandleReport(now host.Time, from api.NodeID, message *Message) {
 	if !m.isCurrent(from, message.Incarnation) {
-		return false
+		return
 	}
-	isFirst = !m.reported.Contains(from)
-	if j := m.job; isFirst && j != nil && len(j.abandoned) > 0 {
-		j.isOutdated = true
+	for _, r := range m.resolutions {
+		r.failedHolders = r.failedHolders.Without(from)
+		if j := r.job; j != nil && len(j.abandoned) > 0 && !(j.reporters & m.reported).Contains(from) {
+			j.isOutdated = true
+		}
 	}
 	m.reported = m.reported.With(from)
 	m.reports[from] = &report{*message, now}
-	return isFirst
 }
 
-// Advance takes the next step. The epoch has started, and every request that is still to be sequenced
+// Advance takes the next step for each fence. The epoch has started, and every request that is still to be sequenced
 // sees the applied state up to visibleIndex.
 func (m *Merger) Advance(now host.Time, visibleIndex uint64) {
-	for i := 0; m.job == nil && i < len(m.state.Fences); i++ {
-		m.start(now, &m.state.Fences[i])
+	for i := range m.state.Fences {
+		fence := &m.state.Fences[i]
+		r := m.resolutions[fence.Epoch]
+		m.proposeOffers(now, fence, r)
+		if r.job == nil {
+			m.start(now, fence)
+		} else {
+			m.advanceJob(now, visibleIndex, fence, r)
+		}
 	}
-	j := m.job
-	if j != nil && j.hasLastMerged && j.nextIndex > j.lastIndex && !j.isMerging && !j.isOutdated {
-		m.undecided[j.fence.Epoch] = j.listUndecided()
+}
+
+func (m *Merger) advanceJob(now host.Time, visibleIndex uint64, fence *metadata.Fence, r *resolution) {
+	j := r.job
+	if j.hasLastMerged && j.nextIndex > j.lastIndex && !j.isMerging && !j.isOutdated {
+		r.undecided = j.listUndecided()
 		if m.findAwaitedProvers(j.fence, j.abandoned, j.logs) != 0 {
 			m.host.CountEvent("merge_awaits_proof")
-			m.job = nil
+			r.job = nil
 			return
 		}
 		m.beginMerging(j)
 	}
 	switch {
-	case j == nil || now < j.retryAt || visibleIndex < j.loggedIndex || !j.hasLastMerged:
+	case now < j.retryAt || visibleIndex < j.loggedIndex || !j.hasLastMerged:
 	case j.isOutdated && !j.isLiftProposed:
-		m.job = nil
-	case j.ruleToAbandon != "" && slices.Contains(m.state.FindFence(j.fence.Epoch).AbandonedRules, j.ruleToAbandon):
-		m.job = nil
+		r.job = nil
+	case j.ruleToAbandon != "" && slices.Contains(fence.AbandonedRules, j.ruleToAbandon):
+		r.job = nil
 	case j.ruleToAbandon != "":
 		j.retryAt = now + liftRetryInterval
 		m.host.CountEvent("doubtful_rule_abandoned")
 		command := &metadata.AbandonRule{FenceEpoch: j.fence.Epoch, Rule: j.ruleToAbandon}
 		m.link.ProposeAsLeader(metadata.LeaderCommand{Epoch: m.state.Epoch, AbandonRule: command})
-	case m.findAwaitedCopiers(m.state.FindFence(j.fence.Epoch)) != 0:
-	case j.nextIndex > j.lastIndex:
+	case j.nextIndex <= j.lastIndex:
+		if !m.fetchOrphans(now, j) {
+			m.start(now, fence)
+		}
+	case m.findAwaitedByLift(j, fence) == 0:
 		j.retryAt = now + liftRetryInterval
 		j.isLiftProposed = true
-		j.lift.SurvivingIndex, j.lift.LostTables = max(j.lastIndex, j.lastMerged), metadata.ListGrantTables(j.abandoned)
+		j.lift.SurvivingIndex, j.lift.LostTables = j.getSurvivingIndex(), metadata.ListGrantTables(j.abandoned)
 		m.link.ProposeAsLeader(metadata.LeaderCommand{Epoch: m.state.Epoch, LiftFence: new(j.lift)})
-	default:
-		j.holder = m.chooseHolder(now, j)
-		if j.holder == api.NoNode {
-			m.job = nil
-			return
-		}
-		j.retryAt = now + fetchRetryInterval
-		fetch := Message{Kind: KindFetch, Epoch: m.state.Epoch, Start: api.Position{Epoch: j.fence.Epoch, Index: j.nextIndex}}
-		m.host.Send(j.holder, host.ChannelMerge, fetch.encode()...)
 	}
-}
-
-func (m *Merger) isResponsive(now host.Time, node api.NodeID) bool {
-	return now-m.reports[node].heardAt <= holderTimeout
 }
 
 func (m *Merger) findOrphanEnd(node api.NodeID, fence *metadata.Fence) uint64 {
@@ -234,7 +295,7 @@ func (m *Merger) findOrphanEnd(node api.NodeID, fence *metadata.Fence) uint64 {
 
 // listLogs returns selector.logs. A new incarnation's own log may be shorter than what it found in the node's files.
 func (m *Merger) listLogs(fence *metadata.Fence) (logs []metadata.SealedLog) {
-	for node := range m.reported.All() {
+	for node := range m.listReporters(fence).All() {
 		end := m.findOrphanEnd(node, fence)
 		if end == fence.AfterIndex {
 			end = min(end, max(m.reports[node].DurableIndex, fence.GetKnownEnd(node)))
@@ -244,7 +305,7 @@ func (m *Merger) listLogs(fence *metadata.Fence) (logs []metadata.SealedLog) {
 	return logs
 }
 
-// start begins a job if fence is resolved and a holder of its longest orphan log is responsive.
+// start begins a job, in place of any other, if fence is resolved.
 func (m *Merger) start(now host.Time, fence *metadata.Fence) {
 	abandoned, awaited := m.resolveFence(fence)
 	if awaited != 0 || (len(abandoned) > 0 && !m.isLossDue(now, fence)) {
@@ -253,20 +314,10 @@ func (m *Merger) start(now host.Time, fence *metadata.Fence) {
 	j := &job{selector: newSelector(fence), holder: api.NoNode, nextIndex: fence.AfterIndex + 1}
 	j.gaps, j.logs, j.abandoned = map[uint64]api.NodeSet{}, m.listLogs(fence), abandoned
 	j.doubtful = fence.ListDoubtfulGrants(m.describeCoverage(fence))
-	for node := range m.reported.All() {
-		j.lastIndex = max(j.lastIndex, m.findOrphanEnd(node, fence))
-	}
-	hasResponsiveHolder := false
-	for node := range m.reported.All() {
-		isLongest := m.findOrphanEnd(node, fence) == j.lastIndex
-		hasResponsiveHolder = hasResponsiveHolder || (isLongest && m.isResponsive(now, node))
-	}
-	if !hasResponsiveHolder {
-		return
-	}
+	j.reporters, j.lastIndex = m.listReporters(fence), m.findLastOffered(fence)
 	basis := &metadata.LiftBasis{Lost: fence.Lost, Predecessors: fence.Predecessors}
 	j.lift = metadata.LiftFence{FenceEpoch: fence.Epoch, Basis: basis}
-	m.job = j
+	m.resolutions[fence.Epoch].job = j
 	var lastMerged uint64
 	var aborted []uint64
 	var intents []storage.Intent
@@ -295,52 +346,20 @@ func (m *Merger) beginMerging(j *job) {
 	for _, intent := range j.intents {
 		if resumed := j.selectCopy(logentry.KindResumed, intent.Index, intent.Entry); resumed != nil {
 			m.host.CountEvent("inherited_write_resumed")
-			m.appendCopy(resumed)
+			m.appendCopy(j, resumed)
 		}
 	}
 }
 
-func (m *Merger) appendCopy(entry *logentry.Entry) {
+func (m *Merger) appendCopy(j *job, entry *logentry.Entry) {
 	m.lastAppendedIndex = m.appendEntry(entry)
-	m.job.loggedIndex = m.lastAppendedIndex
+	j.loggedIndex = m.lastAppendedIndex
 }
 
 func (m *Merger) isLossDue(now host.Time, fence *metadata.Fence) bool {
-	if m.lossAt[fence.Epoch] == 0 {
-		m.lossAt[fence.Epoch] = now + lossGrace
+	r := m.resolutions[fence.Epoch]
+	if r.lossAt == 0 {
+		r.lossAt = now + lossGrace
 	}
-	return m.state.GetReplicas()&^m.reported == 0 || now >= m.lossAt[fence.Epoch]
-}
-
-// HandleFrames consumes the part of the orphan log that was last requested.
-func (m *Merger) HandleFrames(from api.NodeID, message *Message) error {
-	j := m.job
-	if j == nil || from != j.holder || j.nextIndex > j.lastIndex || len(message.Frames) == 0 ||
-		message.Start != (api.Position{Epoch: j.fence.Epoch, Index: j.nextIndex}) {
-		return nil
-	}
-	for i := 0; i < len(message.Frames) && j.nextIndex <= j.lastIndex; i++ {
-		frame := &message.Frames[i]
-		if frame.FirstIndex > j.nextIndex {
-			m.recordGap(j)
-			break
-		}
-		j.recordHeader(frame)
-		if j.isMerging {
-			if err := m.mergeFrame(frame); err != nil {
-				return err
-			}
-		}
-		j.nextIndex = frame.LastIndex + 1
-		j.retryAt = 0
-	}
-	return nil
-}
-
-func (m *Merger) mergeFrame(frame *logentry.Frame) error {
-	return m.job.convertFrame(frame, func(merged *logentry.Entry) error {
-		m.host.CountEvent("orphan_merged")
-		m.appendCopy(merged)
-		return nil
-	})
+	return m.state.GetReplicas()&^m.listReporters(fence) == 0 || now >= r.lossAt
 }

@@ -66,7 +66,8 @@ func TestSilentHolderIsReplaced(t *testing.T) {
 	f.addOrphanedWrites(replica, 11, 12, 13)
 	f.addOrphanedWrites(oldLeader, 11, 12, 13)
 	require.True(t, f.runUntil(func() bool { return len(f.entries) == 1 }))
-	f.nodes[f.merger.job.holder].isDown = true
+	require.Zero(t, f.nodes[replica].fetchCount)
+	f.nodes[oldLeader].isDown = true
 	f.requireLift(13)
 	f.requireMerged(11, 12, 13)
 }
@@ -85,7 +86,7 @@ func TestShorterLogDoesNotReplaceTheLongest(t *testing.T) {
 	f.addOrphanedWrites(oldLeader, 11, 12)
 	f.runStep()
 	f.nodes[oldLeader].isDown = true
-	f.requireWait()
+	f.requireWait(oldLeader)
 	f.requireMerged()
 
 	f.nodes[oldLeader].isDown = false

@@ -22,12 +22,16 @@ type Reporter struct {
 	leader   api.NodeID
 	template Message
 	reportAt host.Time
+	// pendingReads holds the start of each read that is in progress.
+	pendingReads map[api.Position]bool
 }
 
 // NewReporter returns a Reporter for view's leader.
 func NewReporter(h host.Host, disk storage.Log, view *metadata.View, inheritedStamps []metadata.Stamp) *Reporter {
 	template := Message{Epoch: view.State.Epoch, Incarnation: view.Incarnation, InheritedStamps: inheritedStamps}
-	return &Reporter{host: h, disk: disk, leader: view.State.Leader, template: template}
+	return &Reporter{
+		host: h, disk: disk, leader: view.State.Leader, template: template, pendingReads: map[api.Position]bool{},
+	}
 }
 
 // Report periodically sends report, which describes the node's files. Call it while any fence stands, or
@@ -43,13 +47,20 @@ func (r *Reporter) Report(now host.Time, report Message) {
 	}
 }
 
-// HandleFetch sends the leader a part of an orphan log.
+// HandleFetch sends the leader a part of an orphan log. Fetches that are repeated during a slow read share its reply.
 func (r *Reporter) HandleFetch(start api.Position) {
+	if r.pendingReads[start] {
+		return
+	}
+	r.pendingReads[start] = true
 	reply := r.template
 	reply.Kind = KindFrames
 	reply.Start = start
 	host.RunChecked(r.host, host.QueueBulk, "read an orphan log", func() (err error) {
 		reply.Frames, err = r.disk.ReadOrphans(start.Epoch, start.Index, maxFetchBytes)
 		return err
-	}, func() { r.host.Send(r.leader, host.ChannelMerge, reply.encode()...) })
+	}, func() {
+		delete(r.pendingReads, start)
+		r.host.Send(r.leader, host.ChannelMerge, reply.encode()...)
+	})
 }

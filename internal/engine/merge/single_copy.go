@@ -8,11 +8,7 @@ import (
 // findAwaitedCopiers returns the node that must store the merged entries before fence lifts. With two data nodes they
 // can be safe on the leader alone. The lift deletes the orphan logs, so one rollback would then lose them. An expired
 // fence has given up only the writes that no node has offered.
-func (m *Merger) findAwaitedCopiers(fence *metadata.Fence) (awaited api.NodeSet) {
-	j := m.job
-	if j == nil || j.fence.Epoch != fence.Epoch || !j.isMerging || j.nextIndex <= j.lastIndex {
-		return 0
-	}
+func (m *Merger) findAwaitedCopiers(j *job, fence *metadata.Fence) (awaited api.NodeSet) {
 	// An earlier leader's merged entries precede the epoch's first entry.
 	startIndex := m.state.History[len(m.state.History)-1].FirstIndex
 	if m.GetRedundantIndex() >= max(m.lastAppendedIndex, startIndex) {

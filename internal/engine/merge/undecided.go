@@ -23,7 +23,7 @@ func (j *job) listUndecided() []storage.Intent {
 func (m *Merger) findAwaitedProvers(
 	fence *metadata.Fence, abandoned []metadata.Grant, logs []metadata.SealedLog,
 ) (awaited api.NodeSet) {
-	for _, intent := range m.undecided[fence.Epoch] {
+	for _, intent := range m.resolutions[fence.Epoch].undecided {
 		if HasGrantFor(abandoned, intent.Entry) {
 			continue
 		}

@@ -56,7 +56,7 @@ func (c *call) declareLost(node api.DeclareLostArgument) (api.LossDeclaration, e
 	if !node.Confirm || (len(fences) == 0 && !declaration.Awaited) {
 		return declaration, nil
 	}
-	_, err := c.commitCommand(node.Name, metadata.Command{DeclareLost: node.Name})
+	_, err := c.commitCommand(node.Name, metadata.NewLossDeclaration(member, leaderStatus.AwaitedHolders))
 	declaration.Declared = true
 	return declaration, err
 }

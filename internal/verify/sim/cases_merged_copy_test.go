@@ -18,8 +18,11 @@ func (s *scenario) mergeOnOneOfTwoNodes() *loggedWrite {
 	orphan, _ := s.createOrphan(newPut("events", "k", "2"))
 	write := s.oracle.writes[orphan.Response.Receipt.Position]
 	s.blockCatchUp("a1")
+	// If a1 confirmed first, b1 would stop relying on its own disk, and apply the merged write only much later.
+	heal := s.confineLog("a1")
 	s.startNodes("a1")
-	s.requireCondition(func() bool { return write.holders.Count() == 2 })
+	s.requireCondition(func() bool { return write.appliers != 0 })
+	heal()
 	return write
 }
 
@@ -28,7 +31,7 @@ func TestOrphanOutlivesARollbackOfItsOnlyMergedCopy(t *testing.T) {
 	leader := s.findNode("b1")
 	leader.disk.skipsRandomFlushes = true
 	write := s.mergeOnOneOfTwoNodes()
-	s.requireCondition(func() bool { return write.appliers != 0 })
+	s.runFor(20 * time.Millisecond)
 	require.Equal(t, newNodeSet(leader), write.appliers)
 	for mergedIndex := write.appliedIndex; leader.disk.log.getLast().Index >= mergedIndex; {
 		leader.dropLastFrames(1)

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"maps"
+	"time"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/logentry"
@@ -12,6 +13,8 @@ import (
 // offerLog records the orphan logs that were reported to one process while it led.
 type offerLog struct {
 	reports [api.MaxMembers]merge.Message
+	// reportedAt holds the arrival of each report by the process's clock.
+	reportedAt [api.MaxMembers]time.Duration
 	// orphans holds each reporter's orphan logs as they were when its report arrived.
 	orphans [api.MaxMembers]map[uint64][]logentry.Frame
 	// lifts holds each encoded command with a LiftFence that the process has proposed.
@@ -27,6 +30,7 @@ func (p *process) observeOffer(sender *node, payload []byte) {
 	member := state.GetMember(sender.slot)
 	if member != nil && member.Incarnation == message.Incarnation && message.Epoch == state.Epoch {
 		p.offers.reports[sender.slot] = message
+		p.offers.reportedAt[sender.slot] = p.engineHost.Now()
 		p.offers.orphans[sender.slot] = maps.Clone(sender.disk.log.orphans)
 	}
 }
@@ -38,8 +42,9 @@ func (o *offerLog) hasGapAt(node api.NodeID, position api.Position) bool {
 	return offset < len(frames) && frames[offset].FirstIndex > position.Index
 }
 
-// checkLiftAgainstOffers checks that a leader gives up no entry that a node had offered when it decided to.
-// Entries beyond an index that every reporter lacks cannot be merged.
+// checkLiftAgainstOffers checks that a leader gives up no entry that a node had offered when it decided to, or that a
+// running node may still offer. Entries beyond an index that every reporter lacks cannot be merged, and an expired fence
+// does not await a node that has failed.
 func (p *process) checkLiftAgainstOffers(command *metadata.LeaderCommand) {
 	lift := command.LiftFence
 	if lift == nil || len(lift.LostTables) == 0 {
@@ -54,15 +59,29 @@ func (p *process) checkLiftAgainstOffers(command *metadata.LeaderCommand) {
 	}
 	p.offers.lifts[encoded] = true
 	firstLost := api.Position{Epoch: lift.FenceEpoch, Index: lift.SurvivingIndex + 1}
-	for _, member := range p.engineView.State.Members {
-		report := &p.offers.reports[member.ID]
-		for _, end := range report.Orphans {
-			isCurrent := report.Epoch == command.Epoch && report.Incarnation == member.Incarnation
-			isOffered := end.Epoch == lift.FenceEpoch && !end.Less(firstLost) && !p.offers.hasGapAt(member.ID, firstLost)
-			if isCurrent && isOffered {
-				p.simulation.fail(CheckerDurability, "%s gives up the writes above %d, but %s has offered up to %v",
-					p.node, lift.SurvivingIndex, member.Name, end)
+	view := &p.engineView
+	fence := view.State.FindFence(lift.FenceEpoch)
+	for _, member := range view.State.Members {
+		report, isRunning := &p.offers.reports[member.ID], view.AnsweringNodes.Contains(member.ID)
+		var offeredIndex uint64
+		switch {
+		case member.Witness:
+		case report.Epoch == command.Epoch && report.Incarnation == member.Incarnation:
+			isRunning = isRunning || p.engineHost.Now()-p.offers.reportedAt[member.ID] < time.Second
+			for _, end := range report.Orphans {
+				if end.Epoch == lift.FenceEpoch && !p.offers.hasGapAt(member.ID, firstLost) {
+					offeredIndex = end.Index
+				}
 			}
+		case isRunning:
+			p.simulation.fail(CheckerDurability, "%s gives up the writes above %d, but %s is running and has not reported",
+				p.node, lift.SurvivingIndex, member.Name)
+		default:
+			offeredIndex = fence.Offers[member.ID]
+		}
+		if offeredIndex > lift.SurvivingIndex && (isRunning || !fence.IsExpired) {
+			p.simulation.fail(CheckerDurability, "%s gives up the writes above %d, but %s has offered up to %d",
+				p.node, lift.SurvivingIndex, member.Name, offeredIndex)
 		}
 	}
 }

@@ -1,0 +1,154 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
+)
+
+// holderWaitDuration exceeds every timeout of a merge.
+const holderWaitDuration = 5 * time.Second
+
+// leaveOrphanOnReplica destroys a1 after an ASYNC write of events/k. Only a2 holds it, which has missed the election.
+// The caller starts a2.
+func (s *scenario) leaveOrphanOnReplica() {
+	s.confineLog("a1,a2")
+	s.commitWrite("async", newPut("events", "k", "1"))
+	s.runFor(20 * time.Millisecond)
+	s.killNodes("a2")
+	s.destroyLeader()
+}
+
+// blockOrphanFrames lets the named node report its orphan logs, but not send them.
+func (s *scenario) blockOrphanFrames(name string) (heal func()) {
+	holder := newNodeSet(s.findNode(name))
+	return s.dropMessages(matchChannels(matchOneWay(^holder, holder), host.ChannelMerge))
+}
+
+func (s *scenario) requireFenceAwaits(names string) {
+	s.t.Helper()
+	s.runFor(holderWaitDuration)
+	require.Len(s.t, s.state.Fences, 1)
+	require.Equal(s.t, names, s.state.FormatNodes(s.getLeaderStatus().Awaited[1]))
+}
+
+// declareHolderLost does what `node declare-lost` does.
+func (s *scenario) declareHolderLost(name string) {
+	target := s.findNode(name)
+	target.isDeclaredLost = true
+	command := metadata.NewLossDeclaration(target.getMember(), s.getLeaderStatus().AwaitedHolders)
+	s.proposeOn(s.findLeader(), command, nil)
+}
+
+func (s *scenario) requireLift() {
+	s.t.Helper()
+	s.requireCondition(func() bool { return len(s.state.Fences) == 0 })
+	s.runFor(20 * time.Millisecond)
+}
+
+func (s *scenario) switchOverFromFencingLeader() {
+	successor := "b1"
+	if s.findLeader().name == successor {
+		successor = "c1"
+	}
+	s.startCall(successor, api.Request{Kind: api.KindSwitchover, Key: []byte(successor)})
+	require.Equal(s.t, successor, s.waitForLeader(3))
+}
+
+func TestLossAwaitsARunningNodeWhoseDiskDelaysItsReport(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	s.leaveOrphanOnReplica()
+	holder := s.findNode("a2")
+	holder.setStalled(true, host.QueueLog)
+	holder.start()
+	s.runFor(time.Second)
+	s.declareLost(s.findNode("a1"))
+	s.requireFenceAwaits("a2")
+	s.switchOverFromFencingLeader()
+	s.requireFenceAwaits("a2")
+	holder.setStalled(false, host.QueueLog)
+	s.requireLift()
+	s.requireValue("events", "k", "1")
+}
+
+func TestOfferedOrphanOutlivesItsHolderAndTheLeader(t *testing.T) {
+	for name, isHolderLost := range map[string]bool{"holder returns": false, "holder is declared lost": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, threeByThree)
+			s.leaveOrphanOnReplica()
+			s.startNodes("a2")
+			s.runFor(time.Second)
+			s.killNodes("a2")
+			s.declareLost(s.findNode("a1"))
+			s.requireFenceAwaits("a2")
+			s.switchOverFromFencingLeader()
+			s.requireFenceAwaits("a2")
+			if isHolderLost {
+				s.declareHolderLost("a2")
+				s.requireLift()
+				s.requireValue("events", "k", "")
+				return
+			}
+			s.restartUntilLifted("a2")
+			s.requireValue("events", "k", "1")
+		})
+	}
+}
+
+// returnBrieflyAndFail has a1 report its orphan, and fail before the leader has read it.
+func (s *scenario) returnBrieflyAndFail() {
+	s.createOrphan(newPut("events", "k", "1"))
+	heal := s.blockOrphanFrames("a1")
+	s.startNodes("a1")
+	s.runFor(500 * time.Millisecond)
+	require.Zero(s.t, s.getLeaderStatus().Awaited[1])
+	s.killNodes("a1")
+	heal()
+}
+
+func TestFenceAwaitsAHolderThatFailsAfterItsReport(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	s.returnBrieflyAndFail()
+	s.requireFenceAwaits("a1")
+	s.requireErrorText(api.CodeRefused, "a1", s.startCall("b1", newWrite("", newIncrement("events", "n"))))
+	s.declareHolderLost("a1")
+	s.requireLift()
+	require.Len(t, s.state.Losses, 1)
+}
+
+func TestFenceExpiresAlthoughAFailedHolderHasReported(t *testing.T) {
+	config := newScenarioConfig(threeByThree)
+	config.tables = []metadata.Table{{Name: "events", DeclareLostAfter: 4 * time.Second}}
+	s := startScenario(t, config)
+	s.returnBrieflyAndFail()
+	s.requireLift()
+	require.Len(t, s.state.Losses, 1)
+}
+
+func TestMergeCompletesOnASlowLink(t *testing.T) {
+	const writeCount, valueBytes, bytesPerSecond = 12, 512 << 10, 1e6
+	s := newScenario(t, threeByThree)
+	s.confineLog("a1")
+	for number := range writeCount {
+		value := make([]byte, valueBytes)
+		for i := range value {
+			value[i] = 'a' + byte(s.random.IntN(26))
+		}
+		s.commitWrite("async", newPut("events", fmt.Sprint("k", number), string(value)))
+	}
+	s.killNodes("a1")
+	s.network.removeAllFaults()
+	s.waitForLeader(2)
+	t.Cleanup(s.network.limitUplink(s.findNode("a1"), bytesPerSecond))
+	s.startNodes("a1")
+	// The orphan log is read twice, and no part may cross the link a third time.
+	timeout := time.Duration(2.5 * writeCount * valueBytes / bytesPerSecond * float64(time.Second))
+	require.True(t, s.waitUntil(timeout, func() bool { return len(s.state.Fences) == 0 }))
+	require.EqualValues(t, writeCount, s.eventCounts["orphan_merged"])
+}
