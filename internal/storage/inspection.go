@@ -11,7 +11,7 @@ type LogInspection struct {
 	Runs []LogRun
 	// IsEndLost says that frames may be missing after the last run.
 	IsEndLost bool
-	// Orphans holds the end of the intact prefix of each orphan log, in epoch order.
+	// Orphans holds the last intact position of each orphan log, in epoch order.
 	Orphans []api.Position
 	// AreOrphansLost says that an orphan log has lost frames.
 	AreOrphansLost bool
@@ -44,7 +44,7 @@ func (r *LogRun) GetLast() api.Position {
 	return r.EpochEnds[len(r.EpochEnds)-1]
 }
 
-// GetOrphanBase returns the index above which the frames of LogRepair.OrphanedRun are kept.
+// GetOrphanBase returns the index above which the frames of an orphaned run are kept.
 func (r *LogRun) GetOrphanBase() uint64 { return max(r.Base.Index, r.CommitIndex) }
 
 // Contains reports whether position is Base or lies in one of the frames.
@@ -61,7 +61,7 @@ func (r *LogRun) Contains(position api.Position) bool {
 const NoRun = -1
 
 // LogRepair says what becomes of an inspected log. Every file with frames that it does not keep is set aside.
-// The intact prefix of each orphan log is always kept.
+// The intact frames of each orphan log are always kept.
 type LogRepair struct {
 	// Applied is the store's position. The repaired log starts at or before it.
 	Applied api.Position
@@ -69,4 +69,15 @@ type LogRepair struct {
 	KeptRun int
 	// OrphanedRun is a run whose uncommitted frames join the orphan logs of their epochs, or NoRun.
 	OrphanedRun int
+	// DetachedRuns holds the later runs, ascending, which follow a gap that may be uncommitted. They join the orphan logs
+	// too: a merge can use them if the history or another node has the missing frames.
+	DetachedRuns []int
+}
+
+// ListOrphanedRuns returns OrphanedRun, unless it is NoRun, and DetachedRuns.
+func (r *LogRepair) ListOrphanedRuns() []int {
+	if r.OrphanedRun == NoRun {
+		return r.DetachedRuns
+	}
+	return append([]int{r.OrphanedRun}, r.DetachedRuns...)
 }

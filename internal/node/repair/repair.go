@@ -107,7 +107,7 @@ func Decide(findings *Findings) Plan {
 }
 
 // selectRun keeps the latest run that continues the store. Without one, it saves the uncommitted frames of the
-// latest run that lacks only committed ones: with a gap before them, a merge could not use them.
+// latest run that lacks only committed ones. The runs that follow either are detached.
 func selectRun(findings *Findings) storage.LogRepair {
 	selection := storage.LogRepair{KeptRun: storage.NoRun, OrphanedRun: storage.NoRun}
 	if !findings.IsStoreDamaged {
@@ -123,6 +123,8 @@ func selectRun(findings *Findings) storage.LogRepair {
 		case selection.Applied.Index < run.Base.Index && isBaseCommitted:
 			selection.OrphanedRun = offset
 			return selection
+		case selection.Applied.Index < run.Base.Index:
+			selection.DetachedRuns = slices.Insert(selection.DetachedRuns, 0, offset)
 		}
 	}
 	return selection

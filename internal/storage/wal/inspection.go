@@ -21,6 +21,8 @@ type Inspection struct {
 	// segmentPaths is ascending, and omits intact spares.
 	segmentPaths []string
 	lastSequence uint64
+	// orphanRanges holds the intact parts of each epoch's orphan log.
+	orphanRanges map[uint64][]recordRange
 	// damagedOrphans holds the paths of the orphan logs that have lost frames.
 	damagedOrphans []string
 }
@@ -39,7 +41,7 @@ func (p *recordRange) startsFile() bool { return p.points[0].offset == blockByte
 
 // InspectLog reads every record of the log at path. It corrects what it can, and changes nothing else.
 func InspectLog(path string, options Options) (*Inspection, error) {
-	s := &Inspection{source: newLog(path, options)}
+	s := &Inspection{source: newLog(path, options), orphanRanges: map[uint64][]recordRange{}}
 	files, err := s.source.directory.listFiles()
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -204,11 +206,14 @@ func (s *Inspection) inspectOrphans(sequences []uint64) error {
 		if err != nil && !errors.Is(err, storage.ErrCorrupt) {
 			return err
 		}
-		hasPrefix := len(recordRanges) > 0 && recordRanges[0].startsFile()
-		if hasPrefix {
-			l.orphans[recordRanges[0].last.Epoch] = recordRanges[0].segment
+		var last api.Position
+		if len(recordRanges) > 0 {
+			lastRange := recordRanges[len(recordRanges)-1]
+			last = lastRange.last
+			l.orphans[last.Epoch] = lastRange.segment
+			s.orphanRanges[last.Epoch] = recordRanges
 		}
-		if !hasPrefix || recordRanges[0].last != file.last {
+		if len(recordRanges) != 1 || !recordRanges[0].startsFile() || last != file.last {
 			s.AreOrphansLost = true
 			s.damagedOrphans = append(s.damagedOrphans, l.directory.getPath(sequence, orphanExtension))
 		}

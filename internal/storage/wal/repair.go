@@ -22,9 +22,9 @@ func (s *Inspection) Repair(plan storage.LogRepair, setAside func(path string) e
 	if err := s.repairOrphans(setAside); err != nil {
 		return err
 	}
-	if plan.OrphanedRun != storage.NoRun {
-		s.selectRun(plan.OrphanedRun)
-		run := &s.Runs[plan.OrphanedRun]
+	for _, offset := range plan.ListOrphanedRuns() {
+		s.selectRun(offset)
+		run := &s.Runs[offset]
 		var epochs []uint64
 		for _, end := range run.EpochEnds {
 			epochs = append(epochs, end.Epoch)
@@ -57,20 +57,23 @@ func (s *Inspection) selectRun(offset int) {
 	}
 }
 
-// repairOrphans replaces each damaged orphan log by a copy of its intact prefix.
+// repairOrphans replaces each damaged orphan log by a copy of its intact frames.
 func (s *Inspection) repairOrphans(setAside func(path string) error) error {
 	l := s.source
 	for _, end := range s.Orphans {
 		if !slices.Contains(s.damagedOrphans, l.orphans[end.Epoch].path) {
 			continue
 		}
-		prefix, err := l.writeOrphans(end.Epoch, func(w *fileWriter) {
-			w.copyFrames(l.newOrphanFinder(end.Epoch), 0, math.MaxUint64)
+		intact, err := l.writeOrphans(end.Epoch, func(w *fileWriter) {
+			for _, part := range s.orphanRanges[end.Epoch] {
+				l.orphans[end.Epoch] = part.segment
+				w.copyFrames(l.newOrphanFinder(end.Epoch), part.base.Index+1, math.MaxUint64)
+			}
 		})
 		if err != nil {
 			return err
 		}
-		l.orphans[end.Epoch] = prefix
+		l.orphans[end.Epoch] = intact
 	}
 	for _, path := range s.damagedOrphans {
 		if err := setAside(path); err != nil {

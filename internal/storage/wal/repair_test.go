@@ -109,7 +109,16 @@ func TestRepairKeepsWhatIsIntactAndAdmitsWhatIsLost(t *testing.T) {
 			}
 			orphans, err := log.ReadOrphans(1, 0, math.MaxInt)
 			require.NoError(t, err)
-			require.True(t, areSameFrames(fixture.orphans[:len(orphans)], orphans))
+			// The frames after a gap are orphans too, whether they were in the log or in the orphan log.
+			remaining := slices.Concat(fixture.frames[:76], fixture.orphans)
+			for _, orphan := range orphans {
+				offset := slices.IndexFunc(remaining, func(frame logentry.Frame) bool { return isSameFrame(frame, orphan) })
+				require.GreaterOrEqual(t, offset, 0, "the orphan at %v is no original frame, or out of order", orphan.Last())
+				remaining = remaining[offset+1:]
+			}
+			orphans = slices.DeleteFunc(orphans, func(orphan logentry.Frame) bool {
+				return orphan.FirstIndex < fixture.orphans[0].FirstIndex
+			})
 
 			// Only the disk stamp can notice that the tail or an orphan log was deleted.
 			_, statErr := image.Stat(path)

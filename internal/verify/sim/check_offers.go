@@ -2,6 +2,7 @@ package sim
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -17,6 +18,8 @@ type offerLog struct {
 	reportedAt [api.MaxMembers]time.Duration
 	// orphans holds each reporter's orphan logs as they were when its report arrived.
 	orphans [api.MaxMembers]map[uint64][]logentry.Frame
+	// rejected holds each reporter's set-aside files at that time.
+	rejected [api.MaxMembers][]rejectedFiles
 	// lifts holds each encoded command with a LiftFence that the process has proposed.
 	lifts map[string]bool
 }
@@ -31,6 +34,7 @@ func (p *process) observeOffer(sender *node, payload []byte) {
 	if member != nil && member.Incarnation == message.Incarnation && message.Epoch == state.Epoch {
 		p.offers.reports[sender.slot] = message
 		p.offers.reportedAt[sender.slot] = p.engineHost.Now()
+		p.offers.rejected[sender.slot] = sender.disk.rejected
 		p.offers.orphans[sender.slot] = maps.Clone(sender.disk.log.orphans)
 	}
 }
@@ -40,6 +44,15 @@ func (o *offerLog) hasGapAt(node api.NodeID, position api.Position) bool {
 	frames := o.orphans[node][position.Epoch]
 	offset, _ := findFrameOffset(frames, position.Index)
 	return offset < len(frames) && frames[offset].FirstIndex > position.Index
+}
+
+// hasSetAside reports whether a repair had set aside member's intact copy of the write at position when it reported.
+func (p *process) hasSetAside(member *metadata.Member, position api.Position) bool {
+	write := p.simulation.oracle.writes[position]
+	isIntact := write != nil && !write.lostHolders.Contains(p.simulation.findNode(member.Name).index)
+	return isIntact && slices.ContainsFunc(p.offers.rejected[member.ID], func(files rejectedFiles) bool {
+		return containsPosition(files.frames, position)
+	})
 }
 
 // checkLiftAgainstOffers checks that a leader gives up no entry that a node had offered when it decided to, or that a
@@ -72,6 +85,9 @@ func (p *process) checkLiftAgainstOffers(command *metadata.LeaderCommand) {
 				if end.Epoch == lift.FenceEpoch && !p.offers.hasGapAt(member.ID, firstLost) {
 					offeredIndex = end.Index
 				}
+			}
+			if p.hasSetAside(&member, firstLost) {
+				offeredIndex = firstLost.Index
 			}
 		case isRunning:
 			p.simulation.fail(CheckerDurability, "%s gives up the writes above %d, but %s is running and has not reported",

@@ -61,7 +61,7 @@ func (n *node) damageSegment() {
 // destroyFrames makes the log's frames at the offsets [start, end) unreadable.
 func (n *node) destroyFrames(start, end int) {
 	frames := n.disk.log.frames
-	// The frames after a gap stay on the disk, but cannot be merged.
+	// The frames after a gap can be merged only if others have the missing ones, which checkLiftAgainstOffers checks.
 	n.recordFrameLoss(frames[start:end], frames[start:])
 	n.repairDisk(fileDamage{gapStart: start, gapEnd: end})
 }
@@ -78,7 +78,8 @@ func (f *faultInjector) damageNextOrphanLog(*node) {
 	}
 }
 
-// damageOrphanLog truncates an orphan log, which the server notices, or deletes one, which only the stamp reveals.
+// damageOrphanLog destroys frames of an orphan log, which the server notices, or deletes one, which only the stamp
+// reveals.
 func (n *node) damageOrphanLog() {
 	s, orphans := n.simulation, n.disk.log.orphans
 	if len(orphans) == 0 {
@@ -90,9 +91,16 @@ func (n *node) damageOrphanLog() {
 		n.deleteOrphanLog(epoch)
 		return
 	}
-	n.recordFrameLoss(frames[keptCount:], frames[keptCount:])
-	orphans[epoch] = frames[:keptCount]
-	if keptCount == 0 {
+	n.destroyOrphans(epoch, keptCount, drawElement(s.random, keptCount+1, len(frames)))
+}
+
+// destroyOrphans makes the frames of epoch's orphan log at the offsets [start, end) unreadable.
+func (n *node) destroyOrphans(epoch uint64, start, end int) {
+	orphans := n.disk.log.orphans
+	frames := orphans[epoch]
+	n.recordFrameLoss(frames[start:end], frames[start:])
+	orphans[epoch] = slices.Concat(frames[:start], frames[end:])
+	if len(orphans[epoch]) == 0 {
 		delete(orphans, epoch)
 	}
 	n.repairDisk(fileDamage{areOrphansLost: true})

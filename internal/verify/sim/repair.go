@@ -148,7 +148,7 @@ func (l *modelLog) repair(
 		}
 		setAside = append(setAside, frames...)
 		for _, frame := range frames {
-			if offset == plan.OrphanedRun && frame.LastIndex > inspection.Runs[offset].GetOrphanBase() {
+			if slices.Contains(plan.ListOrphanedRuns(), offset) && frame.LastIndex > inspection.Runs[offset].GetOrphanBase() {
 				l.addOrphan(frame)
 			}
 		}
