@@ -105,7 +105,7 @@ func (e *Engine) startLeading(now host.Time, inheritance *commit.Inheritance) {
 	l.expirer = txn.NewExpirer(l.sequencer)
 	l.merger = merge.NewMerger(e.host, config.Link, config.Store, l.sequencer.AppendMerged)
 	l.merger.GetRedundantIndex = l.grants.GetRedundantIndex
-	l.recipients = recipientSet{link: config.Link, epoch: state.Epoch, byID: map[metadata.GatewayID]*recipient{}}
+	l.recipients = newRecipientSet(config.Link, state.Epoch)
 	l.resolveInheritance()
 	l.setState(now, state)
 	e.leader = l

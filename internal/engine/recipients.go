@@ -14,8 +14,9 @@ import (
 const (
 	// recipientIdleTimeout is how long the control state names a gateway after its last unsafe receipt, at least.
 	recipientIdleTimeout = 10 * time.Second
-	// maxRecipientCount bounds the control state. Further gateways share metadata.OtherGateways.
-	maxRecipientCount = 1024
+	// maxRecipientCount bounds the control state. A user's routers get at most as many entries as remain free, so that
+	// one user takes at most half. Its further routers share its own entry for metadata.OtherGateways.
+	maxRecipientCount = 2048
 )
 
 // recipientSet keeps metadata.State.Gateways ahead of the receipts. A receipt is unsafe while its write is above the
@@ -27,7 +28,10 @@ type recipientSet struct {
 	link  metadata.Link
 	epoch uint64
 	list  []*recipient
-	byID  map[metadata.GatewayID]*recipient
+	// byID holds the elements of list. A client chooses its router's ID, so that is unique only within a user.
+	byID map[metadata.Gateway]*recipient
+	// userCounts holds the number of elements of each Gateway.User.
+	userCounts map[string]int
 	// isChanged says that list differs from the last proposal.
 	isChanged bool
 	// proposed holds the recipients of proposal, which is nil once it has committed.
@@ -52,6 +56,10 @@ type unrecordedReceipts struct {
 	heldAt host.Time
 }
 
+func newRecipientSet(link metadata.Link, epoch uint64) recipientSet {
+	return recipientSet{link: link, epoch: epoch, byID: map[metadata.Gateway]*recipient{}, userCounts: map[string]int{}}
+}
+
 func (set *recipientSet) setState(state *metadata.State) {
 	if set.proposal == nil || state.GatewaySequence < set.sequence {
 		return
@@ -72,13 +80,14 @@ func (set *recipientSet) findRecipient(s *stream, state *metadata.State) *recipi
 	} else {
 		gateway.User = s.user
 	}
-	if set.byID[gateway.GatewayID] == nil && id.Router != 0 && len(set.list) >= maxRecipientCount {
-		gateway = metadata.Gateway{GatewayID: metadata.OtherGateways}
+	if set.byID[gateway] == nil && id.Router != 0 && set.userCounts[s.user] >= maxRecipientCount-len(set.list) {
+		gateway.GatewayID = metadata.OtherGateways
 	}
-	r := set.byID[gateway.GatewayID]
+	r := set.byID[gateway]
 	if r == nil {
 		r = &recipient{Gateway: gateway}
-		set.byID[r.GatewayID] = r
+		set.byID[gateway] = r
+		set.userCounts[gateway.User]++
 		set.list = append(set.list, r)
 		set.isChanged = true
 	}
@@ -92,7 +101,10 @@ func (set *recipientSet) advance(now host.Time, safeIndex uint64) {
 		set.list = slices.DeleteFunc(set.list, func(r *recipient) bool {
 			isIdle := r.lastIndex <= safeIndex && now-r.neededAt >= recipientIdleTimeout
 			if isIdle {
-				delete(set.byID, r.GatewayID)
+				delete(set.byID, r.Gateway)
+				if set.userCounts[r.User]--; set.userCounts[r.User] == 0 {
+					delete(set.userCounts, r.User)
+				}
 				set.isChanged = true
 			}
 			return isIdle

@@ -21,7 +21,8 @@ type GatewayID struct {
 	Router, Run uint64
 }
 
-// OtherGateways stands for the gateways beyond the leader's limit. It never reports.
+// OtherGateways stands for the routers of one user beyond the leader's limit, or for those of all users if
+// Gateway.User is empty. It never reports.
 var OtherGateways = GatewayID{Node: api.NoNode}
 
 // Gateway says that a gateway may have acknowledged writes of Epoch that no majority holds.

@@ -90,9 +90,9 @@ func (t *table) listGaps(isVisible func(user string) bool) ([]string, error) {
 			subject = fmt.Sprintf("a router of user %q", gateway.User)
 		}
 		switch {
-		case gateway.Router != 0 && !isVisible(gateway.User):
+		case (gateway.Router != 0 || gateway.User != "") && !isVisible(gateway.User):
 		case gateway.GatewayID == metadata.OtherGateways:
-			gaps = append(gaps, "more gateways have acknowledged writes than the leader records")
+			gaps = append(gaps, describeOverflow(gateway.User))
 		case !hasReported:
 			gaps = append(gaps, subject+" has not reported its writes: it has stopped or restarted, or reaches no leader")
 		case omittedIndex > t.loss.AfterIndex:
@@ -101,4 +101,11 @@ func (t *table) listGaps(isVisible func(user string) bool) ([]string, error) {
 	}
 	slices.Sort(gaps)
 	return gaps, err
+}
+
+func describeOverflow(user string) string {
+	if user == "" {
+		return "more gateways have acknowledged writes than the leader records"
+	}
+	return fmt.Sprintf("more routers of user %q have acknowledged writes than the leader records", user)
 }
