@@ -197,7 +197,9 @@ func (m *Merger) describeCoverage(fence *metadata.Fence) metadata.Coverage {
 	// The successor of a replaced incarnation may still hold what an uncertain reporter has lost.
 	unreported := m.state.GetReplicas() &^ reporters &^ fence.Lost
 	lost := fence.Replaced &^ unreported
-	return metadata.Coverage{Accounted: accounted, Uncertain: uncertain, Lost: lost, Torn: torn}
+	return metadata.Coverage{
+		Accounted: accounted, Uncertain: uncertain, Lost: lost, Torn: torn, RollbackLimit: m.state.GetRollbackLimit(),
+	}
 }
 
 // isUncertain reports whether node's process may lack entries that the node confirmed in the fence's epoch.
