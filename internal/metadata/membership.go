@@ -66,7 +66,10 @@ func (s *State) checkMembershipIdle(exempt string) error {
 			}
 		}
 	}
-	return nil
+	if member := s.FindMember(exempt); member != nil && (member.Leaving || member.Adding) {
+		return nil // Its removal leaves the topology as it is.
+	}
+	return s.checkTopologyIdle()
 }
 
 func newRemovalError(name string) error {

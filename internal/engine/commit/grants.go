@@ -36,6 +36,10 @@ type Grants struct {
 	epoch      uint64
 	startIndex uint64
 	base       grant
+	// outdatedRules is State.ListOutdatedBaseRules. The entries up to transitionIndex may have been admitted under one of
+	// them. It is 0 until the first review after base has changed.
+	outdatedRules   []scope.Rule
+	transitionIndex uint64
 	// eligible is the last result of selectEligible.
 	eligible api.NodeSet
 	needs    []*grantNeed
@@ -64,7 +68,12 @@ func NewGrants(h host.Host, link metadata.Link, epoch, startIndex uint64) *Grant
 
 // SetState records which grants have committed.
 func (g *Grants) SetState(state *metadata.State) {
-	g.base = newLogGrant(scope.NewBaseRule(state.GetTopology().GetNodes()))
+	base := newLogGrant(scope.NewBaseRule(state.GetTopology().GetNodes()))
+	if base.fingerprint != g.base.fingerprint {
+		g.transitionIndex = 0
+	}
+	g.base = base
+	g.outdatedRules = state.ListOutdatedBaseRules()
 	g.committed = nil
 	g.earlierOpen = false
 	g.reviewAt = 0
@@ -136,6 +145,9 @@ func (g *Grants) UpdateDesired(
 	now host.Time, states *replicastate.Tracker, durable *api.NodeIndexes, lastIndex uint64,
 ) {
 	g.reviewAt = now + grantReviewInterval
+	if g.transitionIndex == 0 {
+		g.transitionIndex = max(lastIndex, g.startIndex)
+	}
 	desired := g.listDesired(now, states, durable)
 	if !desired.contains(g.usable) {
 		g.releaseIndex = lastIndex
@@ -185,7 +197,7 @@ func (g *Grants) listDesired(now host.Time, states *replicastate.Tracker, durabl
 	active := live | states.GetUnsettled() | findAhead(durable, g.base.Eligible, g.SafeIndex)
 	g.eligible = selectEligible(g.base.Rule, active, g.eligible)
 	desired[0].Eligible = g.eligible
-	if 2*live.Count() == g.base.Eligible.Count() {
+	if 2*live.Count() == g.base.Eligible.Count() && g.isTransitionStored(durable) {
 		desired = append(desired, newLogGrant(scope.NewRule("ALL OF HALF THE DATA NODES", live, live.Count())))
 	}
 	g.expireNeeds(now)
@@ -198,4 +210,11 @@ func (g *Grants) listDesired(now host.Time, states *replicastate.Tracker, durabl
 		}
 	}
 	return desired
+}
+
+// isTransitionStored reports whether the entries that were admitted under another topology are on a majority of that
+// topology, or of the present one. Otherwise half of the data nodes may meet no step of their scopes.
+func (g *Grants) isTransitionStored(durable *api.NodeIndexes) bool {
+	isUnmet := func(rule scope.Rule) bool { return rule.FindIndex(durable, metadata.AllNodes) < g.transitionIndex }
+	return !isUnmet(g.base.Rule) || !slices.ContainsFunc(g.outdatedRules, isUnmet)
 }

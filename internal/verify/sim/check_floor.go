@@ -30,7 +30,7 @@ func (o *serialOrder) checkFloors() {
 }
 
 // hasMetStep reports whether write met a step of c's scope as state defines it. A step that any half of the data
-// nodes meets, or ASYNC, is also met by whatever a later leader applies.
+// nodes meets needs no decision, so the holders of a merged copy count for it. Whatever is applied meets ASYNC.
 func (o *oracle) hasMetStep(write *loggedWrite, c *call, state *metadata.State) bool {
 	if c.invokedAt > write.loggedAt || hasLostScope(state, &c.Request) {
 		return false
@@ -38,7 +38,7 @@ func (o *oracle) hasMetStep(write *loggedWrite, c *call, state *metadata.State) 
 	context := newRuleContext(state, o.findNode(state.GetNodeName(state.Leader)))
 	return slices.ContainsFunc(listStepRules(state, findScopeName(state, &c.Request)), func(rule string) bool {
 		return rule == "ASYNC" || context.isRuleMet(rule, write.floorHolders, write.floorHolders) ||
-			context.isMetByEveryHalf(rule) ||
+			(context.isRuleMet(rule, write.copyHolders, write.copyHolders) && context.isMetByEveryHalf(rule)) ||
 			(o.mayHaveLostDecision(write) && context.canMinorityMeet(rule, context.cluster))
 	})
 }

@@ -86,6 +86,8 @@ type loggedWrite struct {
 	revertedAt time.Duration
 	// floorHolders had stored the write itself when it first took effect.
 	floorHolders api.NodeSet
+	// copyHolders had stored the write or a copy of it then.
+	copyHolders api.NodeSet
 	// isSkipped says that a node has applied the write's frame without it.
 	isSkipped bool
 	// awaitsMerge says that a successor has suspended the write, because its decision may be behind a fence.
@@ -237,6 +239,7 @@ func (o *oracle) recordApply(n *node, logged *loggedFrame) {
 				write.appliedIndex = index
 				write.wasMerged = logged.first.Epoch != write.version.Epoch
 				write.floorHolders |= write.originalHolders
+				write.copyHolders = write.floorHolders | write.holders
 				o.checkKeyOrder(write)
 			}
 		} else if write != nil {

@@ -162,8 +162,11 @@ func (p *process) readLocal(request *api.Request, done func(api.Response, bool))
 }
 
 func (p *process) receive(sender *node, channel host.Channel, payload []byte) {
-	// The transport refuses a peer that the membership lacks. A server without a controller asks the nodes in
-	// its configuration file for their memberships.
+	// The transport admits a peer that the membership lacks, unless another has its slot. A server without a controller
+	// then asks the nodes in its configuration file for their memberships.
+	if p.peers[sender.slot] == nil {
+		p.peers[sender.slot] = sender
+	}
 	if p.peers[sender.slot] != sender {
 		if sender.isRunning() && p.control.GetController() == api.NoNode {
 			membership := sender.process.control.GetMembership()

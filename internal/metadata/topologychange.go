@@ -1,0 +1,35 @@
+package metadata
+
+import (
+	"errors"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/scope"
+)
+
+// A write needs no commit decision if every log grant of its topology implies a step of its scope. After one data node
+// is added or removed, a majority of the new topology still does, but half of it may not. So the earlier base grant
+// stays open until a majority of either topology holds those writes. Until then no leader takes the grant for half of the
+// data nodes, and the topology does not change again.
+
+// checkTopologyIdle refuses nothing below cluster version 4, because release 0.3.0 would apply the command.
+func (s *State) checkTopologyIdle() error {
+	if s.GetClusterVersion() < api.ClusterVersion4 || len(s.ListOutdatedBaseRules()) == 0 {
+		return nil
+	}
+	return retryableError{
+		errors.New("the last change of the data nodes is not complete: no majority holds the writes that preceded it"),
+	}
+}
+
+// ListOutdatedBaseRules returns the rules of the open base grants that range over other nodes than the topology.
+func (s *State) ListOutdatedBaseRules() (rules []scope.Rule) {
+	base := scope.NewBaseRule(s.GetTopology().GetNodes())
+	for i := range s.Grants {
+		if grant := &s.Grants[i]; grant.IsLogGrant() && grant.Rule.Text == base.Text &&
+			grant.Rule.GetNodes() != base.GetNodes() {
+			rules = append(rules, grant.Rule)
+		}
+	}
+	return rules
+}

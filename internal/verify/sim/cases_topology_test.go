@@ -1,0 +1,74 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
+)
+
+const slowMajority = "MAJORITY CLUSTER ABORT ON (timeout=10s)"
+
+// requireNotAppliedAfterRestart restarts the leader a1, and checks that the last logged write stays without effect.
+func (s *scenario) requireNotAppliedAfterRestart() {
+	s.t.Helper()
+	write := s.oracle.writeList[len(s.oracle.writeList)-1]
+	s.killNodes("a1")
+	s.startNodes("a1")
+	require.Equal(s.t, "a1", s.waitForElection(2))
+	s.runFor(4 * time.Second)
+	require.False(s.t, write.isEffective())
+}
+
+func TestRemovalDoesNotCommitMajorityWriteOnHalfOfTheNodes(t *testing.T) {
+	for name, test := range map[string]struct {
+		members          topology
+		holders, removed string
+		delay            time.Duration
+	}{
+		"three nodes":              {topology{1, 3, true}, "a1", "a2", 20 * time.Millisecond},
+		"three nodes, late crash":  {topology{1, 3, true}, "a1", "a2", 2 * time.Second},
+		"nine nodes":               {threeByThree, "a1,a2,a3,b1", "c3", 20 * time.Millisecond},
+		"nine nodes, late restart": {threeByThree, "a1,a2,a3,b1", "c3", 2 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, test.members)
+			s.confineLog(test.holders)
+			s.startCall("a1", newWrite(slowMajority, newPut("bookings", "k", "1")))
+			s.runFor(10 * time.Millisecond)
+			s.findNode(test.removed).isRemovalRequested = true
+			s.proposeOn(s.findNode("a1"), metadata.Command{RemoveMember: test.removed}, nil)
+			s.runFor(test.delay)
+			s.requireNotAppliedAfterRestart()
+		})
+	}
+}
+
+// a1 and the added a4 are half of four nodes, and no majority of three.
+func TestAdditionDoesNotCommitMajorityWriteOnHalfOfTheNodes(t *testing.T) {
+	s := newScenario(t, topology{1, 3, true})
+	s.blockDelivery("a2", host.ChannelReplication)
+	s.blockDelivery("a3", host.ChannelReplication)
+	s.startCall("a1", newWrite(slowMajority, newPut("bookings", "k", "1")))
+	s.proposeOn(s.findNode("a1"), metadata.Command{AddMember: &metadata.Member{Name: "a4", Group: "a"}}, nil)
+	s.requireCondition(func() bool { return s.state.GetTopology().GetNodes().Count() == 4 })
+	s.runFor(2 * time.Second)
+	s.requireNotAppliedAfterRestart()
+	var result error
+	s.proposeOn(s.findNode("a1"), metadata.Command{RemoveMember: "a3"}, func(err error) { result = err })
+	s.runFor(4 * time.Second)
+	require.ErrorContains(t, result, "the last change of the data nodes is not complete")
+}
+
+// The leaving a2 completes the earlier majority, so a1 can then serve alone.
+func TestRemovalBesideAnAbsentNodeKeepsServing(t *testing.T) {
+	s := newScenario(t, topology{1, 3, true})
+	s.blockDelivery("a3", host.ChannelReplication)
+	s.runFor(time.Second)
+	s.removeNode("a2")
+	s.commitWrite("async", newPut("bookings", "k", "1"))
+	s.requireValue("bookings", "k", "1")
+}
