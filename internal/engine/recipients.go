@@ -28,8 +28,7 @@ type recipientSet struct {
 	link  metadata.Link
 	epoch uint64
 	list  []*recipient
-	// byID holds the elements of list. A client chooses its router's ID, so that is unique only within a user.
-	byID map[metadata.Gateway]*recipient
+	byID  map[recipientID]*recipient
 	// userCounts holds the number of elements of each Gateway.User.
 	userCounts map[string]int
 	// isChanged says that list differs from the last proposal.
@@ -39,6 +38,19 @@ type recipientSet struct {
 	proposed           []*recipient
 	sequence           uint64
 	retryAt, expiresAt host.Time
+}
+
+// recipientID has a user only for metadata.OtherGateways. Any other GatewayID is unique.
+type recipientID struct {
+	metadata.GatewayID
+	user string
+}
+
+func getRecipientID(gateway *metadata.Gateway) recipientID {
+	if gateway.GatewayID == metadata.OtherGateways {
+		return recipientID{gateway.GatewayID, gateway.User}
+	}
+	return recipientID{GatewayID: gateway.GatewayID}
 }
 
 type recipient struct {
@@ -57,7 +69,7 @@ type unrecordedReceipts struct {
 }
 
 func newRecipientSet(link metadata.Link, epoch uint64) recipientSet {
-	return recipientSet{link: link, epoch: epoch, byID: map[metadata.Gateway]*recipient{}, userCounts: map[string]int{}}
+	return recipientSet{link: link, epoch: epoch, byID: map[recipientID]*recipient{}, userCounts: map[string]int{}}
 }
 
 func (set *recipientSet) setState(state *metadata.State) {
@@ -80,13 +92,14 @@ func (set *recipientSet) findRecipient(s *stream, state *metadata.State) *recipi
 	} else {
 		gateway.User = s.user
 	}
-	if set.byID[gateway] == nil && id.Router != 0 && set.userCounts[s.user] >= maxRecipientCount-len(set.list) {
+	isOverLimit := id.Router != 0 && set.userCounts[s.user] >= maxRecipientCount-len(set.list)
+	if isOverLimit && set.byID[getRecipientID(&gateway)] == nil {
 		gateway.GatewayID = metadata.OtherGateways
 	}
-	r := set.byID[gateway]
+	r := set.byID[getRecipientID(&gateway)]
 	if r == nil {
 		r = &recipient{Gateway: gateway}
-		set.byID[gateway] = r
+		set.byID[getRecipientID(&gateway)] = r
 		set.userCounts[gateway.User]++
 		set.list = append(set.list, r)
 		set.isChanged = true
@@ -101,7 +114,7 @@ func (set *recipientSet) advance(now host.Time, safeIndex uint64) {
 		set.list = slices.DeleteFunc(set.list, func(r *recipient) bool {
 			isIdle := r.lastIndex <= safeIndex && now-r.neededAt >= recipientIdleTimeout
 			if isIdle {
-				delete(set.byID, r.Gateway)
+				delete(set.byID, getRecipientID(&r.Gateway))
 				if set.userCounts[r.User]--; set.userCounts[r.User] == 0 {
 					delete(set.userCounts, r.User)
 				}

@@ -17,14 +17,16 @@ func recordRouter(set *recipientSet, user string, router uint64) metadata.Gatewa
 
 func TestRoutersOfOneUserLeaveEntriesForTheOthers(t *testing.T) {
 	set := newRecipientSet(nil, 1)
+	var routerID uint64
 	for _, user := range []string{"mallory", "trudy"} {
 		var last metadata.Gateway
-		for router := range uint64(2 * maxRecipientCount) {
-			last = recordRouter(&set, user, 1+router)
+		for range 2 * maxRecipientCount {
+			routerID++
+			last = recordRouter(&set, user, routerID)
 		}
 		require.Equal(t, metadata.Gateway{GatewayID: metadata.OtherGateways, User: user}, last)
 	}
 	require.LessOrEqual(t, len(set.list), maxRecipientCount)
-	expected := metadata.Gateway{GatewayID: metadata.GatewayID{Node: api.NoNode, Router: 1}, User: "alice"}
-	require.Equal(t, expected, recordRouter(&set, "alice", 1), "another user has chosen the same router ID")
+	expected := metadata.Gateway{GatewayID: metadata.GatewayID{Node: api.NoNode, Router: routerID + 1}, User: "alice"}
+	require.Equal(t, expected, recordRouter(&set, "alice", routerID+1))
 }
