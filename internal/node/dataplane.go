@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -89,8 +90,9 @@ func openDataPlane(i *instance) (d *dataPlane, err error) {
 	}
 	d.server = respserver.New(respserver.Config{
 		Host: d.gatewayLoop, Post: d.gatewayLoop.Post, ReadLocal: i.machines.ReadLocal,
-		RequireAuth: n.requiresAuthentication(), Version: n.options.Version, AccessTimeout: n.options.AccessTimeout,
-		Options: gateway.Options{BatchInterval: n.options.Engine.BatchInterval}, Store: d.store,
+		RequireAuth: n.requiresAuthentication(), Version: n.options.Version,
+		AccessTimeout: cmp.Or(n.options.AccessTimeout, defaultAccessTimeout),
+		Options:       gateway.Options{BatchInterval: n.options.Engine.BatchInterval}, Store: d.store,
 		MaxInputAge: n.getMaxClientDelay(), IsRestart: d.engine.GetExtent().Last.Index > 0, OnContactGap: n.discardClients,
 		GetArrivalTime: d.gatewayLoop.GetArrivalTime, Stages: n.metrics.stages,
 		PostAndRun: d.gatewayLoop.PostAndRun, SendRequests: d.sendRequests,

@@ -18,6 +18,9 @@ import (
 	"github.com/tervola/quorate/internal/storage/wal"
 )
 
+// defaultAccessTimeout outlasts a failover, and a client's retries during it.
+const defaultAccessTimeout = 20 * time.Second
+
 // Options configures Run.
 type Options struct {
 	Name string
@@ -45,7 +48,7 @@ type Options struct {
 	// not 0, is the time between its passes, which otherwise grows with their duration.
 	ScrubBytesPerSecond int64
 	ScrubPause          time.Duration
-	// AccessTimeout is respserver.Config.AccessTimeout.
+	// AccessTimeout is respserver.Config.AccessTimeout. The default is defaultAccessTimeout.
 	AccessTimeout time.Duration
 	// FeedArchive, unless nil, serves CHANGES for cursors that precede the log.
 	FeedArchive *archive.Archive

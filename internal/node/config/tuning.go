@@ -29,7 +29,7 @@ type Tuning struct {
 	Archive            string             `toml:"archive,omitempty"`
 	RequestIDRetention Duration           `toml:"request_id_retention"`
 	RequestIDMemory    ByteSize           `toml:"request_id_memory"`
-	AccessTimeout      Duration           `toml:"access_timeout"`
+	AccessTimeout      Duration           `toml:"access_timeout,omitempty"`
 	BufferedLog        bool               `toml:"buffered_log"`
 	DiskReserve        OptionalSize       `toml:"disk_reserve,omitempty"`
 	MaxUnreplicated    ByteSize           `toml:"max_unreplicated_bytes"`
@@ -59,7 +59,7 @@ func NewDefaultTuning() Tuning {
 		MaxUnreplicated: ByteSize(options.MaxUnreplicatedBytes),
 		BatchInterval:   Duration{options.BatchInterval}, Compression: compressionNames[options.Compression],
 		Lease: Duration{control.Options{}.WithDefaults().Lease}, RequestIDRetention: Duration{api.RequestIDRetention},
-		RequestIDMemory: api.RequestIDMemoryBytes, AutoHandover: true, AccessTimeout: Duration{20 * time.Second},
+		RequestIDMemory: api.RequestIDMemoryBytes, AutoHandover: true,
 	}
 }
 
@@ -94,7 +94,7 @@ func (t *Tuning) validateRanges() error {
 		checkRange("log_retention", t.LogRetention, 0, unlimited),
 		checkRange("request_id_retention", t.RequestIDRetention.Duration, time.Second, 6*time.Hour),
 		checkRange("request_id_memory", t.RequestIDMemory, 0, 64<<30),
-		checkRange("access_timeout", t.AccessTimeout.Duration, time.Second, 365*24*time.Hour),
+		checkRange("access_timeout", cmp.Or(t.AccessTimeout.Duration, time.Second), time.Second, 365*24*time.Hour),
 		checkRange("disk_reserve", t.DiskReserve, 0, unlimited),
 		checkRange("max_unreplicated_bytes", t.MaxUnreplicated, 1<<20, unlimited),
 		checkRange("rebuild_rate", cmp.Or(t.RebuildRate, 1<<20), 1<<20, 1<<40),
