@@ -157,10 +157,7 @@ func (s *State) countSteps(text string) (stepCount int, err error) {
 
 // checkTable checks that the table's default scope can be met and satisfies its minimum rule.
 func (s *State) checkTable(table *Table) error {
-	text := table.DefaultScope
-	if named := s.FindScope(text); named != nil {
-		text = named.Text
-	}
+	text := s.GetScopeText(table.DefaultScope)
 	return s.checkEachOrigin(func(topology scope.Topology) error {
 		compiled, err := scope.Compile(text, topology)
 		if err != nil {
@@ -173,11 +170,9 @@ func (s *State) checkTable(table *Table) error {
 		if err != nil {
 			return fmt.Errorf("minimum rule of table %q: %w", table.Name, err)
 		}
-		for _, step := range compiled.Steps {
-			if !minimum.Async && !step.Rule.Implies(minimum) {
-				return fmt.Errorf("step %q of default scope %q is below the minimum rule %q of table %q",
-					step.Rule.Text, table.DefaultScope, minimum.Text, table.Name)
-			}
+		if step := compiled.FindStepBelow(minimum); step != "" {
+			return fmt.Errorf("step %q of default scope %q is below the minimum rule %q of table %q",
+				step, table.DefaultScope, minimum.Text, table.Name)
 		}
 		return nil
 	})
@@ -236,7 +231,18 @@ func (s *State) alterScope(definition *NamedScope) error {
 	}
 	named.Text = strings.TrimSpace(definition.Text)
 	named.OperatorStep = 0
-	return s.CheckTableRules()
+	if s.GetClusterVersion() < api.ClusterVersion4 {
+		return s.CheckTableRules()
+	}
+	// An added node may have put another table's default scope below its minimum rule under some leader.
+	for i := range s.Tables {
+		if table := &s.Tables[i]; table.DefaultScope == named.Name {
+			if err := s.checkTable(table); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func (s *State) dropScope(name string) error {

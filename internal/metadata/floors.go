@@ -28,30 +28,47 @@ type Floor struct {
 	// Text is the text of a scope. That of a rule is one too.
 	Text string
 	Use  FloorUse
+	// IsStatic says that Text need only be valid, and that each step must imply MinimumRule unless that is empty. Which
+	// nodes are available does not matter.
+	IsStatic    bool
+	MinimumRule string
 }
 
-// SetSentScopes replaces State.SentScopes.
-type SetSentScopes struct{ Scopes []string }
+// DependsOnLeader reports whether the leader's group affects the floor.
+func (f *Floor) DependsOnLeader() bool {
+	return scope.UsesOriginGroup(f.Text) || scope.UsesOriginGroup(f.MinimumRule)
+}
+
+// HasSameCondition reports whether other is met exactly when f is.
+func (f *Floor) HasSameCondition(other Floor) bool {
+	return f.Text == other.Text && f.IsStatic == other.IsStatic && f.MinimumRule == other.MinimumRule
+}
+
+// SetSentScopes replaces State.SentScopes and State.ScopeUses.
+type SetSentScopes struct {
+	Scopes []string
+	Uses   []ScopeUse `json:",omitempty"`
+}
 
 func (s *State) setSentScopes(command *SetSentScopes) error {
-	if slices.Equal(s.SentScopes, command.Scopes) {
+	if slices.Equal(s.SentScopes, command.Scopes) && slices.Equal(s.ScopeUses, command.Uses) {
 		return errIgnored
 	}
-	s.SentScopes = command.Scopes
+	s.SentScopes, s.ScopeUses = command.Scopes, command.Uses
 	return nil
 }
 
-// ListFloors returns the floors of the tables, the named scopes and SentScopes, ascending in Use.
+// ListFloors returns the floors of the tables, the named scopes, SentScopes and ScopeUses, ascending in Use.
 func (s *State) ListFloors() (floors []Floor) {
 	for _, table := range s.ListClientTables() {
-		text := table.DefaultScope
-		if named := s.FindScope(text); named != nil {
-			text = named.Text
-		}
-		floors = append(floors, Floor{fmt.Sprintf("table %q", table.Name), text, UseCatalog})
+		text := s.GetScopeText(table.DefaultScope)
+		floors = append(floors, Floor{Subject: fmt.Sprintf("table %q", table.Name), Text: text, Use: UseCatalog})
 		if table.MinimumRule != "" {
 			subject := fmt.Sprintf("the minimum rule of table %q", table.Name)
-			floors = append(floors, Floor{subject, table.MinimumRule, UseCatalog})
+			floors = append(floors, Floor{Subject: subject, Text: table.MinimumRule, Use: UseCatalog}, Floor{
+				Subject: fmt.Sprintf("the default scope of table %q", table.Name), Text: text, Use: UseCatalog,
+				IsStatic: true, MinimumRule: table.MinimumRule,
+			})
 		}
 	}
 	for _, named := range s.Scopes {
@@ -59,13 +76,14 @@ func (s *State) ListFloors() (floors []Floor) {
 		if slices.Contains(s.SentScopes, named.Name) {
 			use = UseCatalog
 		}
-		floors = append(floors, Floor{fmt.Sprintf("scope %q", named.Name), named.Text, use})
+		floors = append(floors, Floor{Subject: fmt.Sprintf("scope %q", named.Name), Text: named.Text, Use: use})
 	}
 	for _, text := range s.SentScopes {
 		if s.FindScope(text) == nil && scope.UsesOriginGroup(text) {
-			floors = append(floors, Floor{fmt.Sprintf("the inline scope %q", text), text, UseInline})
+			floors = append(floors, Floor{Subject: fmt.Sprintf("the inline scope %q", text), Text: text, Use: UseInline})
 		}
 	}
+	floors = append(floors, s.listUseFloors()...)
 	slices.SortStableFunc(floors, func(a, b Floor) int { return int(a.Use) - int(b.Use) })
 	return floors
 }

@@ -15,6 +15,9 @@ func (s *State) PreviewCommand(command Command) (*State, error) {
 		next.FindMember(command.RemoveMember).Leaving = true
 		return next, nil
 	}
+	if _, isRetryable := errors.AsType[retryableError](err); isRetryable && command.AddMember != nil {
+		_, err = next.insertMember(command.AddMember)
+	}
 	return next, err
 }
 

@@ -16,7 +16,7 @@ type Ranker struct {
 	state  *State
 	groups []scope.Group
 	floors []Floor
-	// compiled holds, for the Text of each floor, its scope under a leader in each of groups; nil where it has none.
+	// compiled holds, for the Text and the MinimumRule of each floor, its scope under a leader in each of groups; nil where it has none.
 	compiled map[string][]*scope.Scope
 }
 
@@ -58,13 +58,18 @@ func (r *Ranker) setState(state *State) {
 	}
 	*r = Ranker{state: state, groups: groups, compiled: map[string][]*scope.Scope{}}
 	for _, floor := range state.ListFloors() {
-		if !scope.UsesOriginGroup(floor.Text) || r.compiled[floor.Text] != nil || len(r.floors) == maxRankedFloors {
+		// SentScopes already has each use without a minimum rule that depends on the leader.
+		isRedundant := (floor.IsStatic && floor.MinimumRule == "") || slices.ContainsFunc(r.floors, floor.HasSameCondition)
+		if isRedundant || !floor.DependsOnLeader() || len(r.floors) == maxRankedFloors {
 			continue
 		}
 		r.floors = append(r.floors, floor)
-		r.compiled[floor.Text] = previous[floor.Text]
-		if previous[floor.Text] == nil {
-			r.compiled[floor.Text] = compileForEachGroup(floor.Text, groups)
+		for _, text := range []string{floor.Text, floor.MinimumRule} {
+			if previous[text] != nil {
+				r.compiled[text] = previous[text]
+			} else if text != "" && r.compiled[text] == nil {
+				r.compiled[text] = compileForEachGroup(text, groups)
+			}
 		}
 	}
 }
@@ -82,10 +87,18 @@ func compileForEachGroup(text string, groups []scope.Group) []*scope.Scope {
 func (r *Ranker) countUnmet(leader api.NodeID, available api.NodeSet) (unmet UnmetFloors) {
 	index := slices.IndexFunc(r.groups, func(group scope.Group) bool { return group.Nodes.Contains(leader) })
 	for _, floor := range r.floors {
-		scopes := r.compiled[floor.Text]
-		if index < 0 || scopes[index] == nil || !scopes[index].CanCommitWith(available.With(leader)) {
+		if index < 0 || !r.isMet(&floor, index, available.With(leader)) {
 			unmet[floor.Use]++
 		}
 	}
 	return unmet
+}
+
+func (r *Ranker) isMet(floor *Floor, groupIndex int, available api.NodeSet) bool {
+	compiled := r.compiled[floor.Text][groupIndex]
+	if compiled == nil || !floor.IsStatic {
+		return compiled != nil && compiled.CanCommitWith(available)
+	}
+	minimum := r.compiled[floor.MinimumRule][groupIndex]
+	return minimum != nil && compiled.FindStepBelow(minimum.GetFloor()) == ""
 }

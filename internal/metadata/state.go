@@ -49,6 +49,9 @@ type State struct {
 	// SentScopes holds, in ascending order, the scopes with ORIGIN_GROUP that clients have sent lately: the name of a
 	// named one, and the scope.Scope.FormatRules of any other.
 	SentScopes []string `json:",omitempty"`
+	// ScopeUses holds, in ascending order, what writes with a SCOPE have lately been admitted under. It changes together
+	// with SentScopes, from cluster version 4 on.
+	ScopeUses []ScopeUse `json:",omitempty"`
 
 	// Epoch is the latest epoch that has begun. Leader is api.NoNode until its SetLeader commits.
 	Epoch  uint64

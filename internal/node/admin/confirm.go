@@ -72,11 +72,26 @@ func (c *call) commitUnlessOutage(name string, command metadata.Command, isConfi
 	// commitCommand reports an invalid command.
 	if after, err := before.PreviewCommand(command); err == nil && !isConfirmed {
 		availabilities, _ := c.fetchAvailabilities(before)
+		if command.AddMember != nil {
+			assumeCaughtUp(after.FindMember(command.AddMember.Name), availabilities)
+		}
 		if err := checkOutage(before, after, availabilities...); err != nil {
 			return api.CatalogChange{}, err
 		}
 	}
 	return c.commitCommand(name, command)
+}
+
+// assumeCaughtUp completes the addition of member, which belongs to a preview, and makes it available.
+func assumeCaughtUp(member *metadata.Member, availabilities []availability) {
+	member.Joining, member.Adding = false, false
+	for i := range availabilities {
+		nodes := &availabilities[i]
+		nodes.reachable = nodes.reachable.With(member.ID)
+		if !member.Witness {
+			nodes.confirming = nodes.confirming.With(member.ID)
+		}
+	}
 }
 
 // checkSwitchover refuses a leader under which writes would stop. The present leader refuses one that cannot lead.

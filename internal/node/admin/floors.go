@@ -19,6 +19,11 @@ func explainUnmetFloor(
 		return "" // A built-in scope, such as any_two, can be impossible in a small cluster.
 	case err != nil:
 		return fmt.Sprintf("%s %s invalid: %v", floor.Subject, verb, err)
+	case floor.IsStatic:
+		if step := findStepBelowMinimum(compiled, floor.MinimumRule, topology); step != "" {
+			return fmt.Sprintf("the step %s of %s %s below the minimum rule %s", step, floor.Subject, verb, floor.MinimumRule)
+		}
+		return ""
 	case compiled.CanCommitWith(confirming):
 		return ""
 	}
@@ -27,7 +32,20 @@ func explainUnmetFloor(
 		rule.Text, floor.Subject, verb, state.FormatNodes(rule.GetNodes()&^confirming))
 }
 
-// listFloorWarnings describes the floors in use that the leader cannot meet, once for each distinct scope text.
+// findStepBelowMinimum returns the text of a step of compiled for which the leader refuses writes, or "". An invalid
+// minimumRule refuses every step.
+func findStepBelowMinimum(compiled *scope.Scope, minimumRule string, topology scope.Topology) string {
+	if minimumRule == "" {
+		return ""
+	}
+	minimum, err := scope.CompileRule(minimumRule, topology)
+	if err != nil {
+		return compiled.GetFloor().Text
+	}
+	return compiled.FindStepBelow(minimum)
+}
+
+// listFloorWarnings describes the floors in use that the leader cannot meet, once for each distinct condition.
 func listFloorWarnings(state *metadata.State, leader *api.LeaderStatus) (warnings []string) {
 	if leader.Epoch != state.Epoch || state.Leader == api.NoNode {
 		return nil
@@ -38,18 +56,18 @@ func listFloorWarnings(state *metadata.State, leader *api.LeaderStatus) (warning
 			confirming = confirming.With(member.ID)
 		}
 	}
-	var texts []string
+	var examined []metadata.Floor
 	for _, floor := range state.ListFloors() {
-		if floor.Use == metadata.UseNone || slices.Contains(texts, floor.Text) {
+		if floor.Use == metadata.UseNone || slices.ContainsFunc(examined, floor.HasSameCondition) {
 			continue
 		}
-		texts = append(texts, floor.Text)
+		examined = append(examined, floor)
 		cause := explainUnmetFloor(state, state.GetTopology(), floor, confirming, "is")
 		if cause == "" {
 			continue
 		}
 		warning := fmt.Sprintf("Under the leader %s, %s.", state.GetNodeName(state.Leader), cause)
-		if scope.UsesOriginGroup(floor.Text) {
+		if floor.DependsOnLeader() {
 			warning += " It hands over by itself once another group can meet more of the floors in use."
 		}
 		warnings = append(warnings, warning)

@@ -72,10 +72,10 @@ func (p *planner) computePlan(present availability, down api.NodeSet) api.Plan {
 	plan.HasLeader, plan.Leaders = p.leaders != 0, state.ListNodeNames(p.leaders)
 	plan.LeaderChanges = plan.HasLeader && (state.Leader == api.NoNode || !p.leaders.Contains(state.Leader))
 	plan.Scopes = convertAll(state.Scopes, func(named metadata.NamedScope) api.ScopeEffect {
-		return p.predictEffect(named.Name, named.Name)
+		return p.predictEffect(named.Name, named.Name, "")
 	})
 	plan.Tables = convertAll(state.ListClientTables(), func(table metadata.Table) api.ScopeEffect {
-		return p.predictEffect(table.Name, table.DefaultScope)
+		return p.predictEffect(table.Name, table.DefaultScope, table.MinimumRule)
 	})
 	plan.Fences = p.listFences()
 	return plan
@@ -131,14 +131,17 @@ func (p *planner) compileScope(nameOrText string, leader api.NodeID) (compiled *
 	return compiled, operatorStep
 }
 
-func (p *planner) predictEffect(name, nameOrText string) api.ScopeEffect {
+func (p *planner) predictEffect(name, nameOrText, minimumRule string) api.ScopeEffect {
 	effect := api.ScopeEffect{Name: name, Effect: api.EffectRefused}
 	// steps holds the step that each possible leader would meet, or maxStep.
 	const maxStep = 1 << 16
 	var steps []int
 	for leader := range p.leaders.All() {
 		step := maxStep
-		if compiled, firstStep := p.compileScope(nameOrText, leader); compiled != nil {
+		topology := p.state.GetTopology()
+		topology.Leader = leader
+		compiled, firstStep := p.compileScope(nameOrText, leader)
+		if compiled != nil && findStepBelowMinimum(compiled, minimumRule, topology) == "" {
 			if met := findMetStep(compiled, firstStep, p.nodes.confirming); met >= 0 {
 				step = met
 			}

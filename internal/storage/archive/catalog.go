@@ -57,6 +57,7 @@ func isSameCatalog(left, right *metadata.State) bool {
 		state.GrantSequence = 0
 		state.Grants = nil
 		state.SentScopes = nil
+		state.ScopeUses = nil
 		return &state
 	}
 	return reflect.DeepEqual(clearVolatileFields(*left), clearVolatileFields(*right))
