@@ -178,8 +178,9 @@ func (c *Client) DropUser(ctx context.Context, name string) (CatalogChange, erro
 }
 
 // AddNode starts adding a member. Its NodeStatus.Membership is joining until it has caught up.
-func (c *Client) AddNode(ctx context.Context, node Node) (CatalogChange, error) {
-	return runAdminChange[CatalogChange](ctx, c, api.AdminNodeAdd, node)
+func (c *Client) AddNode(ctx context.Context, node Node, confirm ...Confirmation) (CatalogChange, error) {
+	addition := api.NodeAddition{NodeDefinition: node, Confirm: slices.Contains(confirm, Confirmed)}
+	return runAdminChange[CatalogChange](ctx, c, api.AdminNodeAdd, addition)
 }
 
 // RemoveNode starts removing a member. It leaves Status.Nodes once no grant or fence needs it.

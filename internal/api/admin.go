@@ -23,7 +23,7 @@ const (
 	AdminUserDrop     = "user.drop"         // NameArgument -> CatalogChange
 	AdminConsumerList = "consumer.list"     // none -> []Consumer
 	AdminConsumerDrop = "consumer.drop"     // NameArgument -> CatalogChange
-	AdminNodeAdd      = "node.add"          // NodeDefinition -> CatalogChange
+	AdminNodeAdd      = "node.add"          // NodeAddition -> CatalogChange
 	AdminNodeRemove   = "node.remove"       // NodeChange -> CatalogChange
 	AdminDeclareLost  = "node.declare-lost" // DeclareLostArgument -> LossDeclaration
 	AdminSwitchover   = "switchover"        // NodeChange -> Leadership
@@ -61,6 +61,12 @@ type NameArgument struct {
 type NodeChange struct {
 	Name    string `json:"name"`
 	Confirm bool   `json:"confirm,omitempty"`
+}
+
+// NodeAddition defines a new member. Confirm allows one under which writes would stop.
+type NodeAddition struct {
+	NodeDefinition
+	Confirm bool `json:"confirm,omitempty"`
 }
 
 // ScopeChange redefines a scope. Confirm allows a change that would stop writes.

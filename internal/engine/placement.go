@@ -9,6 +9,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/scope"
 )
 
 const (
@@ -18,6 +19,8 @@ const (
 	sentScopesInterval = 500 * time.Millisecond
 	// maxSentInlineScopes bounds what clients' scope texts add to the control state.
 	maxSentInlineScopes = 16
+	// maxNamedScopeUses bounds the elements of metadata.State.ScopeUses for named scopes.
+	maxNamedScopeUses = 512
 	// A leader whose store pressure stays above throttlingPressure for storePressureTimeout is slower than a replica below
 	// sustainablePressure. At throttlingPressure, the credits are a quarter of their maximum.
 	throttlingPressure, sustainablePressure = 0.6, 0.5
@@ -29,6 +32,8 @@ type placement struct {
 	proposeAt host.Time
 	// sentAt holds the last use of each element that metadata.State.SentScopes should have; nil before the first check.
 	sentAt map[string]host.Time
+	// usedAt is the same for metadata.State.ScopeUses.
+	usedAt map[metadata.ScopeUse]host.Time
 	// throttledSince is when the leader's store alone began to lower the credits, or 0.
 	throttledSince host.Time
 	// fasterStores is metadata.LogReport.FasterStores.
@@ -75,11 +80,51 @@ func (l *leader) handOverIfMisplaced(now host.Time) {
 func (l *leader) proposeSentScopes(now host.Time) {
 	p, state := &l.placement, l.engine.view.State
 	scopes := p.updateSentScopes(now, state, l.sequencer.Scopes.TakeSentScopes())
-	if l.isServing && now >= p.proposeAt && !slices.Equal(scopes, state.SentScopes) {
+	uses := p.updateScopeUses(now, state, l.sequencer.Scopes.TakeUses)
+	hasChanged := !slices.Equal(scopes, state.SentScopes) || !slices.Equal(uses, state.ScopeUses)
+	if l.isServing && now >= p.proposeAt && hasChanged {
 		p.proposeAt = now + sentScopesInterval
-		command := metadata.LeaderCommand{Epoch: state.Epoch, SetSentScopes: &metadata.SetSentScopes{Scopes: scopes}}
-		l.engine.config.Link.ProposeAsLeader(command)
+		command := &metadata.SetSentScopes{Scopes: scopes, Uses: uses}
+		l.engine.config.Link.ProposeAsLeader(metadata.LeaderCommand{Epoch: state.Epoch, SetSentScopes: command})
 	}
+}
+
+// updateScopeUses returns the value that state.ScopeUses should have. A refused write prolongs a use, but starts none.
+func (p *placement) updateScopeUses(
+	now host.Time, state *metadata.State, takeUses func(visit func(use metadata.ScopeUse, isSatisfied bool)),
+) []metadata.ScopeUse {
+	if p.usedAt == nil {
+		p.usedAt = map[metadata.ScopeUse]host.Time{}
+		for _, use := range state.ScopeUses {
+			p.usedAt[use] = now
+		}
+	}
+	var started []metadata.ScopeUse
+	takeUses(func(use metadata.ScopeUse, isSatisfied bool) {
+		if _, isKnown := p.usedAt[use]; isKnown {
+			p.usedAt[use] = now
+		} else if isSatisfied && state.GetClusterVersion() >= api.ClusterVersion4 {
+			started = append(started, use)
+		}
+	})
+	maps.DeleteFunc(p.usedAt, func(_ metadata.ScopeUse, usedAt host.Time) bool { return now-usedAt > sentScopeLifetime })
+	slices.SortFunc(started, metadata.ScopeUse.Compare)
+	for _, use := range slices.Compact(started) {
+		if p.hasCapacityFor(use) {
+			p.usedAt[use] = now
+		}
+	}
+	return slices.SortedFunc(maps.Keys(p.usedAt), metadata.ScopeUse.Compare)
+}
+
+func (p *placement) hasCapacityFor(use metadata.ScopeUse) bool {
+	isNamed, count := scope.IsName(use.Scope), 0
+	for other := range p.usedAt {
+		if scope.IsName(other.Scope) == isNamed {
+			count++
+		}
+	}
+	return count < maxSentInlineScopes || (isNamed && count < maxNamedScopeUses)
 }
 
 // updateSentScopes returns the value that state.SentScopes should have. A new scope text displaces none that is in use.

@@ -29,7 +29,9 @@ func (s *Sequencer) resolveScope(r *prefetchedRequest) (*commit.Scope, *api.Erro
 // checkAdmission returns the reason to refuse a new write to writtenTables, or nil.
 func (s *Sequencer) checkAdmission(writeScope *commit.Scope) *api.Error {
 	for _, t := range s.writtenTables {
-		if err := t.checkMinimumRule(writeScope); err != nil {
+		err := t.checkMinimumRule(writeScope)
+		s.Scopes.recordUse(writeScope, t.MinimumRule, err == nil)
+		if err != nil {
 			return err
 		}
 	}

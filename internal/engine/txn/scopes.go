@@ -52,6 +52,12 @@ type compiledScope struct {
 	sentText string
 	// isSent says that a write has named the scope since the last TakeSentScopes.
 	isSent bool
+	// useText is metadata.ScopeUse.Scope. minimumUses holds the minimum rules of the tables that writes have named the
+	// scope for since the last TakeUses.
+	useText     string
+	minimumUses []minimumUse
+	// needsMembers caches mayBecomeInvalid.
+	needsMembers *bool
 	// account is set for an inline scope. A removed one may still be among the cached spellings.
 	account   *fairshare.Account
 	isRemoved bool
@@ -89,6 +95,7 @@ func (s *Scopes) setState(state *metadata.State) {
 			tracked := s.monitor.Track(definition.Name, parsed)
 			compiled = s.newCompiledScope(definition.Name, definition.Text, parsed, tracked)
 		}
+		compiled.useText = definition.Name
 		if scope.UsesOriginGroup(definition.Text) {
 			compiled.sentText = definition.Name
 		}
@@ -106,8 +113,9 @@ func (s *Scopes) setState(state *metadata.State) {
 func (s *Scopes) newCompiledScope(name, text string, parsed *scope.Scope, state *monitor.ScopeState) *compiledScope {
 	baseRule := scope.NewBaseRule(s.topology.GetNodes())
 	compiled := &compiledScope{text: text, scope: commit.NewScope(name, parsed, baseRule, state)}
+	compiled.useText = parsed.FormatRules()
 	if scope.UsesOriginGroup(text) {
-		compiled.sentText = parsed.FormatRules()
+		compiled.sentText = compiled.useText
 	}
 	return compiled
 }
@@ -198,7 +206,8 @@ func (s *Scopes) compile(user, spelling string) *compiledScope {
 		return &compiledScope{err: api.Errorf(api.CodeErr, "unknown scope %.128q", spelling)}
 	}
 	s.compiledBytes += len(spelling)
-	parsed, err := scope.CompileNew(spelling, s.topology)
+	// Whether a step implies an earlier one depends on the members, which may change while clients send the same text.
+	parsed, err := scope.Compile(spelling, s.topology)
 	if err != nil {
 		return &compiledScope{err: api.Errorf(api.CodeErr, "invalid scope: %v", err)}
 	}

@@ -15,7 +15,7 @@ const (
 	switchoverPollInterval = 5 * time.Millisecond
 )
 
-func (c *call) addNode(node api.NodeDefinition) (api.CatalogChange, error) {
+func (c *call) addNode(node api.NodeAddition) (api.CatalogChange, error) {
 	member := metadata.Member{
 		Name: node.Name, Group: node.Group, Witness: node.Witness,
 		PeerAddress: node.PeerAddress, ClientAddress: node.ClientAddress, HTTPAddress: node.HTTPAddress,
@@ -26,7 +26,7 @@ func (c *call) addNode(node api.NodeDefinition) (api.CatalogChange, error) {
 	if err := metadata.CheckLetterCase(c.GetState().Members, []metadata.Member{member}); err != nil {
 		return api.CatalogChange{}, err
 	}
-	return c.commitCommand(node.Name, metadata.Command{AddMember: &member})
+	return c.commitUnlessOutage(node.Name, metadata.Command{AddMember: &member}, node.Confirm)
 }
 
 func (c *call) removeNode(node api.NodeChange) (api.CatalogChange, error) {

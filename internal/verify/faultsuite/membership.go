@@ -1,6 +1,7 @@
 package faultsuite
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -83,9 +84,12 @@ func (s *script) restoreMembers() {
 	r.environment.Wipes = wipes // The disk of a node that has left the cluster excuses no loss.
 	s.downNodes = removeNames(s.downNodes, r.removedNodes)
 	absences := r.environment.Absences[len(r.environment.Absences)-len(r.removedNodes):]
+	addNode := func(ctx context.Context, node client.Node) (client.CatalogChange, error) {
+		return r.Admin.AddNode(ctx, node, client.Confirmed)
+	}
 	for i, name := range slices.Backward(r.removedNodes) {
 		node := r.members[slices.IndexFunc(r.members, func(node config.Node) bool { return node.Name == name })]
-		runCommand(s, r.Admin.AddNode, client.Node{
+		runCommand(s, addNode, client.Node{
 			Name: node.Name, Group: node.Group,
 			PeerAddress: node.PeerAddress, ClientAddress: node.ClientAddress, HTTPAddress: node.HTTPAddress,
 		})

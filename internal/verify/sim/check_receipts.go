@@ -194,18 +194,14 @@ func hasLostScope(state *metadata.State, request *api.Request) bool {
 	if len(request.Scope) == 0 && slices.ContainsFunc(request.Operations, isDropped) {
 		return true
 	}
-	compile, text := scope.CompileNew, findScopeName(state, request)
+	text := findScopeName(state, request)
 	hasOtherDefault := func(operation api.Operation) bool {
 		return operation.Kind != api.OpCheck && state.FindTable(string(operation.Table)).DefaultScope != text
 	}
 	if len(request.Scope) == 0 && slices.ContainsFunc(request.Operations, hasOtherDefault) {
 		return true
 	}
-	if named := state.FindScope(text); named != nil {
-		compile = scope.Compile
-		text = named.Text
-	}
-	_, err := compile(text, state.GetTopology())
+	_, err := scope.Compile(state.GetScopeText(text), state.GetTopology())
 	return err != nil
 }
 
