@@ -75,3 +75,17 @@ func TestNodeThatOneUserAvoidsKeepsAnotherUsersNode(t *testing.T) {
 	require.Same(t, kept, other.active)
 	_, _ = startOnFirstNode("later", false) // A new pool does not avoid the node either.
 }
+
+// Logins go to the node of the anonymous pool, and one that is cut off refuses those that it does not know.
+func TestNodeThatIsCutOffWinsNoRace(t *testing.T) {
+	r, err := newRouter(t.Context(), Options{Logger: slog.New(slog.DiscardHandler)}, 100, nil)
+	require.NoError(t, err)
+	t.Cleanup(func() { r.loop.Close() })
+	s := r.newPool(credentials{}).newSelector()
+	slow, cutOff := connectMockNode(t, s.pool, "a1", true), connectMockNode(t, s.pool, "a2", false)
+	cutOff.status.Load().HasContact = false
+	s.standbys = []*nodeConnection{slow, cutOff}
+	s.replaceFailedNodes()
+	s.leaveLaggingNode()
+	require.Same(t, slow, s.active)
+}

@@ -280,10 +280,18 @@ func (s *selector) waitForProbeTime(timer *time.Timer) bool {
 
 func (s *selector) leaveLaggingNode() {
 	nodes := s.listNodes()
+	ranks := make([]int, len(nodes))
+	for i, n := range nodes {
+		ranks[i] = s.getRank(n)
+	}
 	// While no node reaches a leader, the race must end for the next review.
 	ctx, cancel := context.WithTimeout(s.active.ctx, reviewInterval)
 	defer cancel()
 	index, isFaster := s.detector.FindFasterGateway(ctx, 0, len(nodes), func(ctx context.Context, index int) error {
+		// A node that is cut off wins by the probes of a pool without a login, which do not go to the leader.
+		if ranks[index] == rankCutOff && ranks[0] != rankCutOff {
+			return errCutOff
+		}
 		return nodes[index].sendProbe(ctx)
 	})
 	if isFaster {
