@@ -122,6 +122,8 @@ type LeaderCommand struct {
 	AbandonRule   *AbandonRule   `json:",omitempty"`
 	SetSentScopes *SetSentScopes `json:",omitempty"`
 	SetOffers     *SetOffers     `json:",omitempty"`
+
+	UpdateLossCheck *UpdateLossCheck `json:",omitempty"`
 }
 
 // SetGrants replaces the current epoch's grants, unless Sequence is at most State.GrantSequence.
@@ -151,6 +153,9 @@ type LiftFence struct {
 	FenceEpoch     uint64
 	SurvivingIndex uint64
 	LostTables     []api.TableID
+	// CheckedTables, without LostTables, leaves a LossCheck that awaits Unreported.
+	CheckedTables []api.TableID `json:",omitempty"`
+	Unreported    Unreported    `json:",omitzero"`
 	// Basis makes the command conditional on the fence that the leader has resolved. Release 0.2.0 logged none.
 	Basis *LiftBasis `json:",omitempty"`
 }

@@ -53,6 +53,7 @@ func (s *State) setLeader(command *SetLeader) error {
 	if command.RecordsTornLogs {
 		s.Losses = append(s.Losses, s.listTornLogLosses(previous, winner.Position.Index, winner.coverage)...)
 	}
+	s.addFailoverChecks(winner.coverage)
 	s.Leader = winner.Node
 	s.LeaderRun = winner.Run
 	s.GrantSequence = 0
@@ -100,6 +101,8 @@ func (s *State) applyLeaderCommand(command *LeaderCommand) error {
 		return s.abandonRule(command.AbandonRule)
 	case command.SetOffers != nil:
 		return s.setOffers(command.SetOffers)
+	case command.UpdateLossCheck != nil:
+		return s.updateLossCheck(command.UpdateLossCheck)
 	case command.TimeFence != nil:
 		return s.timeFence(command.TimeFence)
 	case command.SetSentScopes != nil:

@@ -82,6 +82,8 @@ type Loss struct {
 	// LastIndex, unless it is 0, limits the record to the writes up to that index that a backup left suspended.
 	LastIndex uint64 `json:",omitempty"`
 	Tables    []api.TableID
+	// IsPossible says that entries above AfterIndex exist, but that no acknowledgement of one is known.
+	IsPossible bool `json:",omitempty"`
 	// IsAcknowledged says that an operator has ended the warning in the status.
 	IsAcknowledged bool `json:",omitempty"`
 	// UnixMicros is the StartMicros of the fence that ended in this loss, or 0.
@@ -240,7 +242,7 @@ func (p *Predecessor) observeSuccessor(successor *JoinRequest, lastEpoch uint64)
 // updateFences fences the table grants that need it, and fits every fence to the history.
 func (s *State) updateFences(coverage Coverage) {
 	for _, grant := range s.Grants {
-		if grant.IsLogGrant() || !grant.needsFence(coverage) {
+		if grant.IsLogGrant() || (!grant.needsFence(coverage) && !s.needsMergeFromReplicas(&grant, coverage)) {
 			continue
 		}
 		if s.FindFence(grant.Epoch) == nil {
@@ -288,11 +290,13 @@ func (s *State) liftFence(command *LiftFence) error {
 	if command.Basis != nil && !command.Basis.HoldsFor(fence) {
 		return errIgnored
 	}
+	loss := s.newListedLoss(fence.Epoch, command.SurvivingIndex, command.LostTables)
+	loss.UnixMicros = fence.StartMicros
 	if len(command.LostTables) > 0 {
-		s.Losses = append(s.Losses, Loss{
-			Epoch: fence.Epoch, AfterIndex: command.SurvivingIndex, Tables: command.LostTables, UnixMicros: fence.StartMicros,
-			IsListed: s.RecordsGateways(fence.Epoch), Gateways: s.ListGateways(fence.Epoch),
-		})
+		s.Losses = append(s.Losses, loss)
+	} else if len(command.CheckedTables) > 0 {
+		loss.Tables = command.CheckedTables
+		s.addLossCheck(LossCheck{loss, command.Unreported})
 	}
 	s.Fences = slices.DeleteFunc(s.Fences, func(f Fence) bool { return f.Epoch == command.FenceEpoch })
 	s.updateLostWriteTables()

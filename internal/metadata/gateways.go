@@ -46,15 +46,15 @@ func FormatLostWriteTableName(epoch uint64) string {
 }
 
 // FindLostWriteTable returns the table in which the gateways of epoch store their retained writes, or nil. It exists
-// while the epoch has a fence or a Loss with any gateway.
+// while the epoch has a fence, a LossCheck or a Loss with any gateway.
 func (s *State) FindLostWriteTable(epoch uint64) *Table {
 	return s.FindTable(FormatLostWriteTableName(epoch))
 }
 
-// ListReporters returns the gateways of every fence and of every Loss.
+// ListReporters returns the gateways of every fence, LossCheck and Loss.
 func (s *State) ListReporters() (gateways []Gateway) {
-	for i := range s.Losses {
-		gateways = append(gateways, s.Losses[i].Gateways...)
+	for _, loss := range s.ListPossibleLosses() {
+		gateways = append(gateways, loss.Gateways...)
 	}
 	for i := range s.Fences {
 		gateways = append(gateways, s.ListGateways(s.Fences[i].Epoch)...)
@@ -108,7 +108,7 @@ func (s *State) updateLostWriteTables() {
 		return a.Epoch == b.Epoch
 	}) {
 		epoch := first.Epoch
-		hasLoss := slices.ContainsFunc(s.Losses, func(loss Loss) bool {
+		hasLoss := slices.ContainsFunc(s.ListPossibleLosses(), func(loss Loss) bool {
 			return loss.Epoch == epoch && len(loss.Gateways) > 0
 		})
 		switch {

@@ -79,6 +79,8 @@ type State struct {
 	FirstGatewayEpoch uint64    `json:",omitempty"`
 	Fences            []Fence
 	Losses            []Loss
+	// LossChecks holds the ended epochs that may still get a Loss, although they have no fence.
+	LossChecks []LossCheck `json:",omitempty"`
 	// Losses includes the suspended writes of every restore up to ExaminedEpoch. Release 0.2.0 did not record them.
 	ExaminedEpoch uint64 `json:",omitempty"`
 }

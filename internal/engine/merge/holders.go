@@ -53,14 +53,18 @@ func (m *Merger) findAwaitedHolders(
 	if len(abandoned) == 0 {
 		return 0
 	}
-	isSynchronous := func(grant metadata.Grant) bool { return !grant.Rule.Async }
-	awaitsFailedNodes := !fence.IsExpired || slices.ContainsFunc(abandoned, isSynchronous)
 	for node := range (m.state.GetReplicas() &^ m.listReporters(fence)).All() {
-		if m.AnsweringNodes.Contains(node) || (awaitsFailedNodes && m.findEarlierOffer(node, fence) > survivingIndex) {
+		hasOffered := m.findEarlierOffer(node, fence) > survivingIndex
+		if m.AnsweringNodes.Contains(node) || (hasOffered && awaitsFailedNodes(fence, abandoned)) {
 			awaited = awaited.With(node)
 		}
 	}
 	return awaited
+}
+
+// awaitsFailedNodes reports whether only an operator may give up the writes under grants.
+func awaitsFailedNodes(fence *metadata.Fence, grants []metadata.Grant) bool {
+	return !fence.IsExpired || slices.ContainsFunc(grants, func(grant metadata.Grant) bool { return !grant.Rule.Async })
 }
 
 // findEarlierOffer returns the last index that node is known to hold, although it is none of fence's reporters.
@@ -79,8 +83,11 @@ func (m *Merger) findEarlierOffer(node api.NodeID, fence *metadata.Fence) uint64
 // incarnation ends the wait.
 func (m *Merger) ListAwaitedHolders(fence *metadata.Fence) (holders api.NodeSet) {
 	for node := range (m.GetAwaited(fence) &^ m.listReporters(fence)).Without(m.state.Leader).All() {
-		isMember := m.state.GetMember(node) != nil
-		if isMember && (m.AnsweringNodes.Contains(node) || m.findEarlierOffer(node, fence) > fence.AfterIndex) {
+		if m.state.GetMember(node) == nil {
+			continue
+		}
+		isUndeclared := (fence.GetEligible() &^ fence.Lost).Contains(node)
+		if !isUndeclared || m.AnsweringNodes.Contains(node) || m.findEarlierOffer(node, fence) > fence.AfterIndex {
 			holders = holders.With(node)
 		}
 	}

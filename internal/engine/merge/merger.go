@@ -39,14 +39,17 @@ type Merger struct {
 	reports  [api.MaxMembers]*report
 	// resolutions has an element for the epoch of each fence.
 	resolutions map[uint64]*resolution
+	// checks holds the progress of each metadata.LossCheck by its epoch.
+	checks map[uint64]*checkProgress
 	// lastAppendedIndex is the highest loggedIndex of any job.
 	lastAppendedIndex uint64
 }
 
 // resolution is the leader's progress with one fence.
 type resolution struct {
-	job *job
-	// lossAt is the end of lossGrace, once the fence could only be lifted with a loss.
+	job      *job
+	receipts receipts
+	// lossAt is the end of lossGrace, once the fence could only be lifted with a loss or a metadata.LossCheck.
 	lossAt host.Time
 	// undecided holds the intents for which a job has found no decision.
 	undecided []storage.Intent
@@ -66,6 +69,8 @@ type report struct {
 type job struct {
 	selector
 	lift metadata.LiftFence
+	// unverified holds the grants whose coverage trusts a restarted node.
+	unverified []metadata.Grant
 	// reporters holds the nodes on whose reports the job rests.
 	reporters api.NodeSet
 	// holder was last asked for nextIndex, or is api.NoNode. Its first report after refetchAt repeats the fetch.
@@ -91,7 +96,10 @@ type job struct {
 
 // NewMerger returns a Merger that logs through appendEntry. Call SetState next.
 func NewMerger(h host.Host, link metadata.Link, store storage.Store, appendEntry func(*logentry.Entry) uint64) *Merger {
-	return &Merger{host: h, link: link, store: store, appendEntry: appendEntry, resolutions: map[uint64]*resolution{}}
+	return &Merger{
+		host: h, link: link, store: store, appendEntry: appendEntry,
+		resolutions: map[uint64]*resolution{}, checks: map[uint64]*checkProgress{},
+	}
 }
 
 // SetState discards the reports of replaced incarnations, and the resolutions of lifted fences.
@@ -104,6 +112,7 @@ func (m *Merger) SetState(state *metadata.State) {
 		}
 	}
 	m.reported &^= replaced
+	maps.DeleteFunc(m.checks, func(epoch uint64, _ *checkProgress) bool { return state.FindLossCheck(epoch) == nil })
 	for _, epoch := range slices.Sorted(maps.Keys(m.resolutions)) {
 		if state.FindFence(epoch) != nil {
 			continue
@@ -144,8 +153,8 @@ func (m *Merger) isCurrent(node api.NodeID, incarnation uint64) bool {
 
 // GetAwaited returns the nodes that fence still waits for.
 func (m *Merger) GetAwaited(fence *metadata.Fence) api.NodeSet {
-	if j := m.resolutions[fence.Epoch].job; j != nil && j.hasReadAll() && !j.isOutdated {
-		return m.findAwaitedByLift(j, fence)
+	if r := m.resolutions[fence.Epoch]; r.job != nil && r.job.hasReadAll() && !r.job.isOutdated {
+		return m.findAwaitedByLift(fence, r)
 	}
 	_, awaited := m.resolveFence(fence)
 	return awaited
@@ -168,14 +177,6 @@ func (m *Merger) resolveFence(fence *metadata.Fence) (abandoned []metadata.Grant
 			m.findAwaitedHolders(fence, abandoned, m.findLastOffered(fence))
 	}
 	return abandoned, awaited
-}
-
-// findAwaitedByLift follows the job's second pass. A proposed lift may commit at any moment, so it awaits no report.
-func (m *Merger) findAwaitedByLift(j *job, fence *metadata.Fence) api.NodeSet {
-	if j.isLiftProposed {
-		return m.findAwaitedCopiers(j, fence)
-	}
-	return m.findAwaitedCopiers(j, fence) | m.findAwaitedHolders(fence, j.abandoned, j.getSurvivingIndex())
 }
 
 func (m *Merger) describeCoverage(fence *metadata.Fence) metadata.Coverage {
@@ -227,14 +228,15 @@ func (m *Merger) HandleReport(now host.Time, from api.NodeID, message *Message) 
 	if !m.isCurrent(from, message.Incarnation) {
 		return
 	}
-	for _, r := range m.resolutions {
-		r.failedHolders = r.failedHolders.Without(from)
-		if j := r.job; j != nil && len(j.abandoned) > 0 && !(j.reporters & m.reported).Contains(from) {
-			j.isOutdated = true
-		}
-	}
+	previous := m.reported
 	m.reported = m.reported.With(from)
 	m.reports[from] = &report{*message, now}
+	for _, r := range m.resolutions {
+		r.failedHolders = r.failedHolders.Without(from)
+		if j := r.job; j != nil && !(j.reporters & previous).Contains(from) {
+			j.isOutdated = j.isOutdated || len(j.abandoned) > 0 || m.findOrphanEnd(from, j.fence) > j.getSurvivingIndex()
+		}
+	}
 }
 
 // Advance takes the next step for each fence. The epoch has started, and every request that is still to be sequenced
@@ -246,10 +248,13 @@ func (m *Merger) Advance(now host.Time, visibleIndex uint64) {
 		m.proposeOffers(now, fence, r)
 		if r.job == nil {
 			m.start(now, fence)
-		} else {
+		}
+		if r.job != nil {
+			m.pollReceipts(now, visibleIndex, fence.Epoch, m.state.ListGateways(fence.Epoch), &r.receipts)
 			m.advanceJob(now, visibleIndex, fence, r)
 		}
 	}
+	m.advanceLossChecks(now, visibleIndex)
 }
 
 func (m *Merger) advanceJob(now host.Time, visibleIndex uint64, fence *metadata.Fence, r *resolution) {
@@ -278,11 +283,8 @@ func (m *Merger) advanceJob(now host.Time, visibleIndex uint64, fence *metadata.
 		if !m.fetchOrphans(now, j) {
 			m.start(now, fence)
 		}
-	case m.findAwaitedByLift(j, fence) == 0:
-		j.retryAt = now + liftRetryInterval
-		j.isLiftProposed = true
-		j.lift.SurvivingIndex, j.lift.LostTables = j.getSurvivingIndex(), metadata.ListGrantTables(j.abandoned)
-		m.link.ProposeAsLeader(metadata.LeaderCommand{Epoch: m.state.Epoch, LiftFence: new(j.lift)})
+	default:
+		m.proposeLift(now, fence, r)
 	}
 }
 
@@ -316,6 +318,7 @@ func (m *Merger) start(now host.Time, fence *metadata.Fence) {
 	j := &job{selector: newSelector(fence), holder: api.NoNode, nextIndex: fence.AfterIndex + 1}
 	j.gaps, j.logs, j.abandoned = map[uint64]api.NodeSet{}, m.listLogs(fence), abandoned
 	j.doubtful = fence.ListDoubtfulGrants(m.describeCoverage(fence))
+	j.unverified = fence.ListUnverifiedGrants(m.describeCoverage(fence))
 	j.reporters, j.lastIndex = m.listReporters(fence), m.findLastOffered(fence)
 	basis := &metadata.LiftBasis{Lost: fence.Lost, Predecessors: fence.Predecessors}
 	j.lift = metadata.LiftFence{FenceEpoch: fence.Epoch, Basis: basis}
@@ -359,9 +362,14 @@ func (m *Merger) appendCopy(j *job, entry *logentry.Entry) {
 }
 
 func (m *Merger) isLossDue(now host.Time, fence *metadata.Fence) bool {
-	r := m.resolutions[fence.Epoch]
+	graceEnd := m.resolutions[fence.Epoch].getGraceEnd(now)
+	return m.state.GetReplicas()&^m.listReporters(fence) == 0 || now >= graceEnd
+}
+
+// getGraceEnd returns the end of lossGrace, which its first call begins.
+func (r *resolution) getGraceEnd(now host.Time) host.Time {
 	if r.lossAt == 0 {
 		r.lossAt = now + lossGrace
 	}
-	return m.state.GetReplicas()&^m.listReporters(fence) == 0 || now >= r.lossAt
+	return r.lossAt
 }

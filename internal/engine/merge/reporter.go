@@ -34,8 +34,8 @@ func NewReporter(h host.Host, disk storage.Log, view *metadata.View, inheritedSt
 	}
 }
 
-// Report periodically sends report, which describes the node's files. Call it while any fence stands, or
-// report.SetAsideBytes is not 0.
+// Report periodically sends report, which describes the node's files. Call it while any fence stands, a loss
+// check awaits the node, or report.SetAsideBytes is not 0.
 func (r *Reporter) Report(now host.Time, report Message) {
 	if now >= r.reportAt {
 		r.reportAt = now + reportInterval

@@ -117,7 +117,7 @@ func (l *Log) truncate(end api.Position, orphanEpochs []uint64) {
 // listKeptEpochs returns the epochs whose entries outside the history may have been acknowledged.
 func listKeptEpochs(state *metadata.State) []uint64 {
 	epochs := state.ListOrphanEpochs()
-	for _, loss := range state.Losses {
+	for _, loss := range state.ListPossibleLosses() {
 		epochs = append(epochs, loss.Epoch)
 	}
 	return epochs
@@ -137,11 +137,13 @@ func (l *Log) releaseTornEpoch(state *metadata.State) {
 		func() { l.host.CountEvent("torn_epoch_cleared") })
 }
 
-// releaseOrphans releases one orphan log that no fence can need. If a loss record includes some of its entries,
-// it may be their only copy, and is kept for an operator.
+// releaseOrphans releases one orphan log that no fence or loss check can need. If a loss record includes some of its
+// entries, it may be their only copy, and is kept for an operator.
 func (l *Log) releaseOrphans(state *metadata.State) {
 	offset := slices.IndexFunc(l.Orphans, func(orphan api.Position) bool {
-		return orphan.Epoch < state.Epoch && !slices.Contains(state.ListOrphanEpochs(), orphan.Epoch)
+		check := state.FindLossCheck(orphan.Epoch)
+		isEvidence := check != nil && check.AfterIndex < orphan.Index
+		return orphan.Epoch < state.Epoch && !isEvidence && !slices.Contains(state.ListOrphanEpochs(), orphan.Epoch)
 	})
 	if offset < 0 {
 		return

@@ -25,8 +25,7 @@ type lostRow struct {
 
 // addLosses completes the catalog after its tables.
 func (c *catalog) addLosses() {
-	for i := range c.state.Losses {
-		loss := &c.state.Losses[i]
+	for _, loss := range c.state.ListPossibleLosses() {
 		if definition := c.state.FindLostWriteTable(loss.Epoch); definition != nil && len(loss.Gateways) > 0 {
 			c.lostWriteTables = append(c.lostWriteTables, definition.ID)
 		}

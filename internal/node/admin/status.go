@@ -248,8 +248,12 @@ func listWarnings(state *metadata.State, leader *api.LeaderStatus, awaited, unre
 		if loss.IsListed {
 			limit = "; 'quorate losses --writes' lists them"
 		}
-		warnings = append(warnings, fmt.Sprintf("Acknowledged writes of epoch %d above index %d to %s are lost%s.",
-			loss.Epoch, loss.AfterIndex, strings.Join(state.GetTableNames(loss.Tables), ", "), limit))
+		verb := "are"
+		if loss.IsPossible {
+			verb = "may be"
+		}
+		warnings = append(warnings, fmt.Sprintf("Acknowledged writes of epoch %d above index %d to %s %s lost%s.",
+			loss.Epoch, loss.AfterIndex, strings.Join(state.GetTableNames(loss.Tables), ", "), verb, limit))
 	}
 	return slices.Compact(warnings)
 }

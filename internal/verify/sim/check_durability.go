@@ -43,7 +43,10 @@ func (o *oracle) checkLostWrite(write *loggedWrite) {
 		o.fail(CheckerLossRecord, "no loss record in %+v names the lost write at %v", o.state.Losses, write.version)
 	}
 	if !write.wasRolledBack {
-		o.checkLossWasUnavoidable(write)
+		o.checkLossWasDeclared(write)
+	}
+	if !write.wasRolledBack || o.hasTrace(write) {
+		o.checkCopiesAreKept(write)
 	}
 	o.countEvent("acknowledged_write_lost_with_its_disks")
 }
@@ -57,15 +60,16 @@ func (o *oracle) getDeclaredNodes() api.NodeSet {
 	return newNodeSet(slices.DeleteFunc(slices.Clone(o.nodes), func(n *node) bool { return !n.isDeclaredLost })...)
 }
 
-// checkLossWasUnavoidable checks that an operator gave up a holder of write, and that no node has deleted its copy.
-func (o *oracle) checkLossWasUnavoidable(write *loggedWrite) {
+// checkLossWasDeclared checks that an operator gave up a holder of write.
+func (o *oracle) checkLossWasDeclared(write *loggedWrite) {
 	if write.holders&o.getDeclaredNodes() == 0 && o.getExpiredHolder(write) == 0 {
 		o.fail(CheckerDurability, "the write at %v is lost, but none of its holders %b was declared lost", write.version,
 			write.holders)
 	}
-	for _, n := range o.listMembers(func(n *node) bool {
-		return (write.originalHolders &^ write.lostHolders).Contains(n.index)
-	}) {
+}
+
+func (o *oracle) checkCopiesAreKept(write *loggedWrite) {
+	for _, n := range o.listIntactHolders(write) {
 		if n.unmountedDisk == nil && !n.disk.holdsWrite(write.version) {
 			o.fail(CheckerDurability, "%s has deleted its copy of the lost write at %v", n, write.version)
 		}
@@ -75,8 +79,25 @@ func (o *oracle) checkLossWasUnavoidable(write *loggedWrite) {
 
 // isLossExplained excuses a missing loss record after a rollback: no node can report a write of which no trace remains.
 func (o *oracle) isLossExplained(write *loggedWrite) bool {
-	isUntraced := write.wasRolledBack && !write.isRollbackTraced && !o.wasRemountDeclaredLost(write)
+	isUntraced := write.wasRolledBack && !write.isRollbackTraced && !o.wasRemountDeclaredLost(write) &&
+		!o.hasTrace(write)
 	return o.isNamedByLossRecord(write) || isUntraced || o.isLostAfterDrop(write)
+}
+
+// hasTrace reports whether the cluster still has the gateway that acknowledged write, or an intact copy of it.
+func (o *oracle) hasTrace(write *loggedWrite) bool {
+	if len(write.receipts) == 0 || o.config.startsOnPreviousRelease || o.reportsEndedAt == 0 {
+		return false
+	}
+	return len(o.listIntactHolders(write)) > 0 || slices.ContainsFunc(o.completedCalls, func(c *call) bool {
+		isRunning := !c.process.isStopped && c.process.node.getMember() != nil
+		return isRunning && c.hasSucceeded() && c.Response.GetAcknowledged() == write.version
+	})
+}
+
+// listIntactHolders returns the members whose disks have stored write, and have had no fault since.
+func (o *oracle) listIntactHolders(write *loggedWrite) []*node {
+	return o.listMembers(func(n *node) bool { return (write.originalHolders &^ write.lostHolders).Contains(n.index) })
 }
 
 // isLostAfterDrop reports whether a loss record has write's position, and came too late to name any of its tables.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/lostlist"
@@ -45,6 +46,9 @@ func (s *simulation) requireReports(version int) (queries []api.Request) {
 	s.requireProgress("end every report of lost writes", func() bool {
 		return version != s.structureVersion || len(s.listMembers(hasPendingReport)) == 0
 	})
+	if len(s.state.LossChecks) > 0 {
+		s.runFor(time.Second) // A check may await an ended gateway for much longer.
+	}
 	s.oracle.reportsEndedAt = s.now
 	for _, loss := range s.state.Losses {
 		for _, c := range s.oracle.listLostCalls(&loss) {

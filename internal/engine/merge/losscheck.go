@@ -1,0 +1,69 @@
+package merge
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
+)
+
+// gatewayReportTimeout is how long one leader keeps a lost-write table for the gateways of a metadata.LossCheck. Nothing
+// tells a router that has ended from one that is paused, and the table holds users' values.
+const gatewayReportTimeout = 10 * time.Minute
+
+// checkProgress is the leader's progress with one metadata.LossCheck.
+type checkProgress struct {
+	receipts           receipts
+	startedAt, retryAt host.Time
+}
+
+func (m *Merger) advanceLossChecks(now host.Time, visibleIndex uint64) {
+	for i := range m.state.LossChecks {
+		check := &m.state.LossChecks[i]
+		progress := m.checks[check.Epoch]
+		if progress == nil {
+			progress = &checkProgress{startedAt: now}
+			m.checks[check.Epoch] = progress
+		}
+		m.pollReceipts(now, visibleIndex, check.Epoch, check.Gateways, &progress.receipts)
+		if now < progress.retryAt || !progress.receipts.isRead {
+			continue
+		}
+		if update := m.evaluateLossCheck(now, check, progress); update != (metadata.UpdateLossCheck{}) {
+			update.CheckEpoch = check.Epoch
+			progress.retryAt = now + liftRetryInterval
+			m.host.CountEvent("loss_check_updated")
+			m.link.ProposeAsLeader(metadata.LeaderCommand{Epoch: m.state.Epoch, UpdateLossCheck: &update})
+		}
+	}
+}
+
+// evaluateLossCheck returns the change that the reports call for, without its CheckEpoch.
+func (m *Merger) evaluateLossCheck(
+	now host.Time, check *metadata.LossCheck, progress *checkProgress,
+) (update metadata.UpdateLossCheck) {
+	unreported := progress.receipts.unreported
+	switch {
+	case progress.receipts.lastIndex > check.AfterIndex:
+		return metadata.UpdateLossCheck{IsLost: true}
+	case check.IsListed && len(unreported) == 0:
+		return metadata.UpdateLossCheck{ClearedNodes: check.Nodes, EndsList: true}
+	}
+	update.ClearedNodes = check.Nodes &^ m.state.GetReplicas()
+	for node := range (check.Nodes & m.reported).All() {
+		if slices.ContainsFunc(m.reports[node].Orphans, func(end api.Position) bool {
+			return end.Epoch == check.Epoch && end.Index > check.AfterIndex
+		}) {
+			// The entries may also have left the leader just before a crash, and never have been acknowledged.
+			return metadata.UpdateLossCheck{IsLost: true, IsPossible: true}
+		}
+		update.ClearedNodes = update.ClearedNodes.With(node)
+	}
+	isAwaited := slices.ContainsFunc(check.GatewayIDs, func(id metadata.GatewayID) bool {
+		return slices.Contains(unreported, id)
+	})
+	update.EndsList = len(check.Gateways) > 0 && (!isAwaited || now-progress.startedAt >= gatewayReportTimeout)
+	return update
+}

@@ -1,0 +1,180 @@
+package metadata
+
+import (
+	"slices"
+
+	"github.com/tervola/quorate/internal/api"
+)
+
+// A restarted node that met a rule alone may have rolled back without a trace on its own disk. Two others can still
+// show it: the gateway that has acknowledged a missing write, and a replica that holds one. The tables do not wait for
+// those that are unreachable, because every crash of such a node looks the same. A LossCheck keeps their evidence from
+// being deleted, and becomes a loss record if any appears. All of this needs api.ClusterVersion4.
+
+// LossCheck holds the Loss that is recorded if a gateway or a node reports a write above its AfterIndex.
+type LossCheck struct {
+	Loss
+	Unreported
+}
+
+// Unreported names those that may still report a write of an ended epoch.
+type Unreported struct {
+	Nodes      api.NodeSet `json:",omitempty"`
+	GatewayIDs []GatewayID `json:",omitempty"`
+}
+
+// IsEmpty reports whether no evidence can follow.
+func (u *Unreported) IsEmpty() bool { return u.Nodes == 0 && len(u.GatewayIDs) == 0 }
+
+// UpdateLossCheck advances the LossCheck of CheckEpoch, and removes it once it awaits nothing.
+type UpdateLossCheck struct {
+	CheckEpoch uint64
+	// IsLost records the loss, with IsPossible.
+	IsLost, IsPossible bool `json:",omitempty"`
+	// ClearedNodes have no entry above AfterIndex, or need not report.
+	ClearedNodes api.NodeSet `json:",omitempty"`
+	// EndsList says that no further report of a gateway is awaited. It drops the lost-write table.
+	EndsList bool `json:",omitempty"`
+}
+
+// FindLossCheck returns epoch's LossCheck, or nil.
+func (s *State) FindLossCheck(epoch uint64) *LossCheck {
+	return FindElement(s.LossChecks, func(check *LossCheck) bool { return check.Epoch == epoch })
+}
+
+// IsAwaitedByLossCheck reports whether node must report its orphan logs, although no fence may stand.
+func (s *State) IsAwaitedByLossCheck(node api.NodeID) bool {
+	return slices.ContainsFunc(s.LossChecks, func(check LossCheck) bool { return check.Nodes.Contains(node) })
+}
+
+// ListPossibleLosses returns the loss records, followed by those that a LossCheck may add.
+func (s *State) ListPossibleLosses() []Loss {
+	losses := slices.Clip(s.Losses)
+	for i := range s.LossChecks {
+		losses = append(losses, s.LossChecks[i].Loss)
+	}
+	return losses
+}
+
+// ListUnverifiedGrants returns the grants under which a write may be missing if an uncertain reporter has rolled back.
+func (f *Fence) ListUnverifiedGrants(coverage Coverage) []Grant {
+	return slices.DeleteFunc(slices.Clone(f.Grants), func(grant Grant) bool { return !grant.mayRestOnRollback(coverage) })
+}
+
+func (g *Grant) mayRestOnRollback(coverage Coverage) bool {
+	uncertain := g.Eligible & coverage.Accounted & coverage.Uncertain
+	return uncertain != 0 && g.isMetWithAny(g.Eligible&^coverage.Accounted, uncertain, max(coverage.RollbackLimit, 1))
+}
+
+// needsMergeFromReplicas reports whether an ASYNC grant needs a fence although its node has reported. After a rollback
+// of that node, only replicas hold its last committed writes, which the orphans of other grants may have read.
+func (s *State) needsMergeFromReplicas(grant *Grant, coverage Coverage) bool {
+	return s.GetClusterVersion() >= api.ClusterVersion4 && grant.Rule.Async && grant.mayRestOnRollback(coverage)
+}
+
+// newListedLoss returns a record whose list the gateways of epoch complete.
+func (s *State) newListedLoss(epoch, afterIndex uint64, tables []api.TableID) Loss {
+	return Loss{
+		Epoch: epoch, AfterIndex: afterIndex, Tables: tables, IsListed: s.RecordsGateways(epoch),
+		Gateways: s.ListGateways(epoch),
+	}
+}
+
+// addLossCheck copies the slice, which published states share.
+func (s *State) addLossCheck(check LossCheck) {
+	if len(check.GatewayIDs) == 0 {
+		check.Gateways, check.IsListed = nil, false
+	}
+	s.LossChecks = append(slices.Clip(s.LossChecks), check)
+}
+
+// addFailoverChecks follows a failover, which trusts restarted nodes without a fence if every eligible node has
+// reported. No other node can have their writes, but the gateways may have acknowledged some.
+func (s *State) addFailoverChecks(coverage Coverage) {
+	if s.GetClusterVersion() < api.ClusterVersion4 {
+		return
+	}
+	s.fitLossChecks()
+	for _, start := range s.History[:len(s.History)-1] {
+		tables := s.listUnverifiedTables(start.Epoch, coverage)
+		if len(tables) == 0 || s.FindFence(start.Epoch) != nil || s.FindLossCheck(start.Epoch) != nil {
+			continue
+		}
+		end, _ := s.History.FindEnd(start.Epoch)
+		check := LossCheck{Loss: s.newListedLoss(start.Epoch, end, tables)}
+		for _, gateway := range check.Gateways {
+			if gateway.CanReport(coverage.Uncertain) {
+				check.GatewayIDs = append(check.GatewayIDs, gateway.GatewayID)
+			}
+		}
+		if !check.IsEmpty() && !s.IsLost(api.Position{Epoch: start.Epoch, Index: end + 1}) {
+			s.addLossCheck(check)
+		}
+	}
+}
+
+// listUnverifiedTables returns the tables whose writes of epoch may have rested on uncertain reporters alone. Of the
+// log grants, that concerns only one that a single node meets.
+func (s *State) listUnverifiedTables(epoch uint64, coverage Coverage) []api.TableID {
+	var unverified []Grant
+	for _, grant := range s.Grants {
+		switch {
+		case grant.Epoch != epoch:
+		case !grant.IsLogGrant() && grant.mayRestOnRollback(coverage):
+			unverified = append(unverified, grant)
+		case grant.IsLogGrant() && grant.FindSoleHolders()&coverage.Uncertain != 0:
+			for _, table := range s.ListClientTables() {
+				grant.Tables = append(grant.Tables, table.ID)
+			}
+			unverified = append(unverified, grant)
+		}
+	}
+	return ListGrantTables(unverified)
+}
+
+// fitLossChecks follows a fork that is lower than that of a check, and yields to a fence that has arisen since.
+func (s *State) fitLossChecks() {
+	checks := s.LossChecks
+	s.LossChecks = nil
+	for _, check := range checks {
+		end, isInHistory := s.History.FindEnd(check.Epoch)
+		if slices.ContainsFunc(s.Grants, func(grant Grant) bool { return grant.Epoch == check.Epoch }) {
+			check.AfterIndex = end
+		}
+		switch {
+		case !isInHistory:
+			s.dropLostWriteTable(check.Epoch)
+		case s.FindFence(check.Epoch) == nil:
+			s.LossChecks = append(s.LossChecks, check)
+		}
+	}
+}
+
+// CanReport reports whether the gateway may still run, given nodes that have restarted since it was recorded.
+func (id GatewayID) CanReport(restarted api.NodeSet) bool {
+	return id != OtherGateways && (id.Node == api.NoNode || !restarted.Contains(id.Node))
+}
+
+func (s *State) updateLossCheck(command *UpdateLossCheck) error {
+	s.LossChecks = slices.Clone(s.LossChecks)
+	check := s.FindLossCheck(command.CheckEpoch)
+	switch {
+	case check == nil:
+		return errIgnored
+	case command.IsLost:
+		check.IsPossible = command.IsPossible
+		s.Losses = append(s.Losses, check.Loss)
+		check.Unreported = Unreported{}
+	case command.EndsList && len(check.Gateways) > 0:
+		check.Gateways, check.GatewayIDs, check.IsListed = nil, nil, false
+		s.dropLostWriteTable(check.Epoch)
+	case command.ClearedNodes&check.Nodes == 0:
+		return errIgnored
+	}
+	check.Nodes &^= command.ClearedNodes
+	s.LossChecks = slices.DeleteFunc(s.LossChecks, func(c LossCheck) bool { return c.IsEmpty() })
+	if len(s.LossChecks) == 0 {
+		s.LossChecks = nil // As after decoding.
+	}
+	return nil
+}

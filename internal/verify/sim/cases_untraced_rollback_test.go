@@ -1,0 +1,182 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/host"
+)
+
+// rollBackAcknowledgedWrite has the named gateway acknowledge an ASYNC put of "2" to events/k that only holders store.
+// It then stops them, and gives a1 an image from before that write which no stamp refutes.
+func (s *scenario) rollBackAcknowledgedWrite(gateway, holders string) (api.Request, api.Position) {
+	leader := s.findNode("a1")
+	s.confineLog(holders)
+	s.commitUnsafeWrite(gateway, "k", "1")
+	leader.setStalled(true, host.QueueControl)
+	s.runFor(5 * time.Millisecond)
+	image := s.takeImage(leader)
+	write := newIDWrite("alice", "lost", "async", newPut("events", "k", "2"))
+	position := s.requireSuccess(s.startCall(gateway, write)).Receipt.Position
+	s.runFor(5 * time.Millisecond)
+	s.killNodes(holders)
+	leader.rollBackDisk(image)
+	leader.setStalled(false, host.QueueControl)
+	s.network.removeAllFaults()
+	return write, position
+}
+
+func (s *scenario) requireLossBefore(position api.Position, isPossible bool) {
+	s.t.Helper()
+	s.requireCondition(func() bool { return len(s.state.Losses) > 0 })
+	s.runFor(200 * time.Millisecond)
+	require.Len(s.t, s.state.Losses, 1)
+	require.Equal(s.t, position.Index-1, s.state.Losses[0].AfterIndex)
+	require.Equal(s.t, isPossible, s.state.Losses[0].IsPossible)
+	require.Empty(s.t, s.state.LossChecks)
+	require.Zero(s.t, s.eventCounts["disk_rejected"])
+}
+
+func TestGatewayRevealsARollbackOfTheOnlyHolder(t *testing.T) {
+	for _, hasRouters := range []bool{false, true} {
+		for _, missesFailover := range []bool{false, true} {
+			t.Run(fmt.Sprint("routers=", hasRouters, ",missesFailover=", missesFailover), func(t *testing.T) {
+				config := newScenarioConfig(threeByThree)
+				config.hasRouters = hasRouters
+				s := startScenario(t, config)
+				write, position := s.rollBackAcknowledgedWrite("b1", "a1")
+				if missesFailover {
+					s.waitForLeader(2)
+				}
+				s.startNodes("a1")
+				s.waitForElection(2)
+				s.requireLift()
+				require.Len(t, s.state.Losses, 1, "no moment may have neither the fence nor the loss record")
+				s.requireLossBefore(position, false)
+				list := s.readLostWrites(1)
+				require.True(t, list.Complete, list.Gaps)
+				require.Len(t, list.Writes, 1)
+				s.requireOutcome(api.OutcomeLost, api.KindOutcome, write)
+			})
+		}
+	}
+}
+
+func TestGatewayRevealsARollbackAfterTheLift(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	write, position := s.rollBackAcknowledgedWrite("b3", "a1")
+	heal := s.isolateNodes("b3")
+	s.waitForLeader(2)
+	s.startNodes("a1")
+	s.requireLift()
+	require.Empty(t, s.state.Losses)
+	heal()
+	s.requireLossBefore(position, false)
+	s.requireOutcome(api.OutcomeLost, api.KindOutcome, write)
+}
+
+func TestGatewayRevealsARollbackOfTheOnlyCurrentLog(t *testing.T) {
+	config := newScenarioConfig(twoDataNodes)
+	config.hasRouters = true
+	s := startScenario(t, config)
+	s.confineLog("a1")
+	s.startCall("a1", newWrite("strict", newPut("bookings", "k", "1")))
+	s.runFor(2 * time.Second)
+	require.True(t, s.meetsLogGrant(api.NodeSet(0).With(s.findNode("a1").slot)))
+	_, position := s.rollBackAcknowledgedWrite("b1", "a1")
+	s.startNodes("a1")
+	s.requireLossBefore(position, false)
+}
+
+// Every eligible node reports to the failover, so it creates no fence.
+func TestGatewayRevealsSimultaneousImagesOfBothHolders(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	s.openTableGrant("any_two")
+	s.runFor(50 * time.Millisecond)
+	s.confineLog("a1,a2")
+	s.requireSuccess(s.startCall("b1", newWrite("any_two", newPut("events", "k", "1"))))
+	s.stallControlDisks(true)
+	s.runFor(5 * time.Millisecond)
+	holders := s.getNodes("a1,a2")
+	images := []*disk{s.takeImage(holders[0]), s.takeImage(holders[1])}
+	position := s.requireSuccess(s.startCall("b1", newWrite("any_two", newPut("events", "k", "2")))).Receipt.Position
+	for offset, holder := range holders {
+		holder.rollBackDisk(images[offset])
+	}
+	s.stallControlDisks(false)
+	s.network.removeAllFaults()
+	s.startNodes("a1,a2")
+	s.requireLossBefore(position, false)
+	require.Zero(t, s.eventCounts["fence_created"])
+}
+
+func TestRunningReplicaRestoresAWriteThatItsLeaderHasRolledBack(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	s.rollBackAcknowledgedWrite("a1", "a1,a2")
+	s.startNodes("a1")
+	s.waitForElection(2)
+	s.startNodes("a2")
+	s.requireLift()
+	s.requireValue("events", "k", "2")
+	require.Empty(t, s.state.Losses)
+}
+
+// The gateway's report proves that an acknowledged write is missing.
+func TestFenceAwaitsAbsentReplicasOnceARollbackIsProven(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	s.rollBackAcknowledgedWrite("b1", "a1,a2")
+	s.startNodes("a1")
+	s.requireFenceAwaits("a2")
+	s.restartUntilLifted("a2")
+	s.requireValue("events", "k", "2")
+	require.Empty(t, s.state.Losses)
+}
+
+func TestLateReplicaKeepsAndReportsAWriteThatItsLeaderHasRolledBack(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	_, position := s.rollBackAcknowledgedWrite("a1", "a1,a2")
+	s.startNodes("a1")
+	s.waitForLeader(2)
+	s.requireLift()
+	require.Empty(t, s.state.Losses)
+	require.Nil(t, s.state.FindLostWriteTable(1))
+	s.startNodes("a2")
+	s.requireLossBefore(position, true)
+	require.True(t, containsPosition(s.findNode("a2").disk.log.setAside, position))
+}
+
+// a2 holds a write that a1 never stored, and so never acknowledged.
+func TestCompleteReportsOfGatewaysRuleOutALoss(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	s.confineLog("a1,a2")
+	s.commitUnsafeWrite("b1", "k", "1")
+	leader := s.findNode("a1")
+	leader.setStalled(true, host.QueueLog)
+	s.startCall("b1", newWrite("async", newPut("events", "k", "2")))
+	s.runFor(5 * time.Millisecond)
+	s.killNodes("a1,a2")
+	leader.setStalled(false, host.QueueLog)
+	s.network.removeAllFaults()
+	s.waitForLeader(2)
+	s.restartUntilLifted("a1")
+	require.Empty(t, s.state.LossChecks)
+	s.startNodes("a2")
+	s.runFor(time.Second)
+	require.Empty(t, s.state.Losses)
+	require.False(t, s.findNode("a2").disk.holdsWrite(s.oracle.writeList[1].version))
+}
+
+func TestLossCheckEndsWithoutEvidence(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	s.killNodes("c3")
+	s.createOrphan(newPut("events", "k", "1"))
+	s.restartUntilLifted("a1")
+	require.Len(t, s.state.LossChecks, 1)
+	s.startNodes("c3")
+	s.requireCondition(func() bool { return len(s.state.LossChecks) == 0 })
+	require.Empty(t, s.state.Losses)
+}
