@@ -94,20 +94,31 @@ type Loss struct {
 	State string `json:"state"`
 	// Time, unless it is 0, is the Unix time in milliseconds of the failover that followed these writes.
 	Time int64 `json:"time,omitempty"`
+	// Possible says that a node holds writes above AfterIndex, but that no acknowledgement of one is known.
+	Possible bool `json:"possible,omitempty"`
+	// Undecided holds the first 1,000 of UndecidedCount writes that have committed because their commit decisions may be
+	// lost. Each may have been acknowledged, or may never have met its floor.
+	Undecided      []Position `json:"undecided,omitempty"`
+	UndecidedCount int        `json:"undecided_count,omitempty"`
 }
 
 // ListLosses returns the loss records and the standing fences.
 func (c *Client) ListLosses(ctx context.Context) ([]Loss, error) {
 	return runAndDecode(ctx, c, newCommand("LOSSES"), func(d *decoder, reply resp.Value) []Loss {
 		return decodeList(reply, func(loss resp.Value) Loss {
-			return Loss{
+			decoded := Loss{
 				Epoch:      uint64(d.getField(loss, "epoch").Integer),
 				AfterIndex: uint64(d.getField(loss, "after_index").Integer),
 				LastIndex:  uint64(loss.GetField("last_index").Integer),
 				Tables:     decodeList(d.getField(loss, "tables"), resp.Value.GetText),
 				State:      d.getField(loss, "state").GetText(),
 				Time:       loss.GetField("time").Integer,
+				Possible:   loss.GetField("possible").Integer != 0,
 			}
+			if decoded.UndecidedCount = int(loss.GetField("undecided_count").Integer); decoded.UndecidedCount > 0 {
+				decoded.Undecided = decodeList(d.getField(loss, "undecided"), d.decodePosition)
+			}
+			return decoded
 		})
 	})
 }

@@ -122,6 +122,7 @@ type LeaderCommand struct {
 	AbandonRule   *AbandonRule   `json:",omitempty"`
 	SetSentScopes *SetSentScopes `json:",omitempty"`
 	SetOffers     *SetOffers     `json:",omitempty"`
+	AddUndecided  *AddUndecided  `json:",omitempty"`
 
 	UpdateLossCheck *UpdateLossCheck `json:",omitempty"`
 }

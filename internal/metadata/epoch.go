@@ -103,6 +103,8 @@ func (s *State) applyLeaderCommand(command *LeaderCommand) error {
 		return s.setOffers(command.SetOffers)
 	case command.UpdateLossCheck != nil:
 		return s.updateLossCheck(command.UpdateLossCheck)
+	case command.AddUndecided != nil:
+		return s.addUndecided(command.AddUndecided)
 	case command.TimeFence != nil:
 		return s.timeFence(command.TimeFence)
 	case command.SetSentScopes != nil:

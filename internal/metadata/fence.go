@@ -42,6 +42,8 @@ type Fence struct {
 	AbandonedRules []string `json:",omitempty"`
 	// Offers holds the end of each orphan log that a node has last reported, until the node is barred.
 	Offers map[api.NodeID]uint64 `json:",omitempty"`
+	// Undecided becomes that of the Loss.
+	Undecided UndecidedWrites `json:",omitzero"`
 }
 
 // Predecessor is a replaced incarnation that has counted toward rules.
@@ -84,6 +86,8 @@ type Loss struct {
 	Tables    []api.TableID
 	// IsPossible says that entries above AfterIndex exist, but that no acknowledgement of one is known.
 	IsPossible bool `json:",omitempty"`
+	// Undecided holds writes up to AfterIndex.
+	Undecided UndecidedWrites `json:",omitzero"`
 	// IsAcknowledged says that an operator has ended the warning in the status.
 	IsAcknowledged bool `json:",omitempty"`
 	// UnixMicros is the StartMicros of the fence that ended in this loss, or 0.
@@ -291,7 +295,7 @@ func (s *State) liftFence(command *LiftFence) error {
 		return errIgnored
 	}
 	loss := s.newListedLoss(fence.Epoch, command.SurvivingIndex, command.LostTables)
-	loss.UnixMicros = fence.StartMicros
+	loss.UnixMicros, loss.Undecided = fence.StartMicros, fence.Undecided
 	if len(command.LostTables) > 0 {
 		s.Losses = append(s.Losses, loss)
 	} else if len(command.CheckedTables) > 0 {

@@ -81,9 +81,14 @@ func (c *Console) PrintUsers(users []client.User) error {
 	})
 }
 
-// PrintLossDeclaration prints what may be lost, and fails if that still needs confirmation.
-func (c *Console) PrintLossDeclaration(declaration client.LossDeclaration) error {
-	err := c.printResult(declaration, func(r report) {
+// PrintLossDeclaration prints what may be lost, and fails if that still needs confirmation. losses holds the
+// records that the declaration has caused so far.
+func (c *Console) PrintLossDeclaration(declaration client.LossDeclaration, losses []client.Loss) error {
+	result := struct {
+		client.LossDeclaration
+		Losses []client.Loss `json:"losses,omitempty"`
+	}{declaration, losses}
+	err := c.printResult(result, func(r report) {
 		if declaration.Awaited {
 			r.addLine("The cluster is waiting for this node. Without it, confirmed writes are lost only if the disk of " +
 				"a restarted node was also damaged or replaced by an image. If this node returns, it is rebuilt.")
@@ -99,9 +104,13 @@ func (c *Console) PrintLossDeclaration(declaration client.LossDeclaration) error
 		}
 		if declaration.Declared && len(declaration.Fences) == 0 {
 			r.addLine("Declared lost.")
+		} else if len(losses) > 0 {
+			r.addLine("Declared lost. `quorate losses` lists the lost writes.")
 		} else if declaration.Declared {
-			r.addLine("Declared lost. Once no node is awaited, the fence lifts and `quorate losses` lists the lost writes.")
+			r.addLine("Declared lost. Once no node is awaited, the fence lifts and `quorate losses` lists the lost writes, " +
+				"and any that have committed without a decision.")
 		}
+		addUndecided(r, losses)
 	})
 	if err == nil && !declaration.Declared && (declaration.Awaited || len(declaration.Fences) > 0) {
 		return errors.New("nothing was changed: repeat with --yes to give these writes up permanently")

@@ -144,11 +144,34 @@ func (c *Console) PrintLosses(losses []client.Loss) error {
 			if loss.LastIndex != 0 {
 				state += fmt.Sprintf(" if suspended, up to index %d", loss.LastIndex)
 			}
+			if loss.Possible {
+				state = "possibly " + state
+			}
 			failoverTime := "-"
 			if loss.Time != 0 {
 				failoverTime = time.UnixMilli(loss.Time).UTC().Format(time.RFC3339)
 			}
 			r.addRow(loss.Epoch, loss.AfterIndex, state, loss.Tables, failoverTime)
 		}
+		addUndecided(r, losses)
 	})
+}
+
+// undecidedHeading takes the number of writes.
+const undecidedHeading = "Committed without a decision: %d writes, which may never have met their floor, " +
+	"or may have been answered ABORTED."
+
+func addUndecided(r report, losses []client.Loss) {
+	for _, loss := range losses {
+		if loss.UndecidedCount > 0 {
+			r.addRow()
+			r.addLine(undecidedHeading+" The versions of their rows:", loss.UndecidedCount)
+		}
+		for _, position := range loss.Undecided {
+			r.addLine("  %s", position)
+		}
+		if omittedCount := loss.UndecidedCount - len(loss.Undecided); omittedCount > 0 {
+			r.addLine("  and %d later ones, up to index %d", omittedCount, loss.AfterIndex)
+		}
+	}
 }

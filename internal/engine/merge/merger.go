@@ -88,7 +88,8 @@ type job struct {
 	// lastMerged is the last orphan that any job has merged, once hasLastMerged.
 	lastMerged    uint64
 	hasLastMerged bool
-	retryAt       host.Time
+
+	retryAt, undecidedRetryAt host.Time
 	// isOutdated says that a report or a change of the fence since the job began may change the loss. While
 	// isLiftProposed the fence may lift at any moment, so nothing more can be merged. A change voids that proposal.
 	isOutdated, isLiftProposed bool
@@ -269,6 +270,7 @@ func (m *Merger) advanceJob(now host.Time, visibleIndex uint64, fence *metadata.
 		m.beginMerging(j)
 	}
 	switch {
+	case !m.proposeUndecided(now, fence, j):
 	case now < j.retryAt || visibleIndex < j.loggedIndex || !j.hasLastMerged:
 	case j.isOutdated && !j.isLiftProposed:
 		r.job = nil

@@ -218,7 +218,8 @@ func TestOfflineMergeKeepsUndecidedWritesAndSkipsAbortedOnes(t *testing.T) {
 		return nil
 	}
 	require.NoError(t, ConvertOrphans(&f.store, f.state.History, f.getFence(), scanFrames,
-		func(entry *logentry.Entry) error {
+		func(entry *logentry.Entry, isUndecided bool) error {
+			require.True(t, isUndecided)
 			f.entries = append(f.entries, entry)
 			return nil
 		}))

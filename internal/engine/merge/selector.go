@@ -33,6 +33,8 @@ type selector struct {
 	abortedInHistory []uint64
 	// merged holds the indexes selected so far, ascending.
 	merged []uint64
+	// mergedUndecided holds those of merged that have neither a decision nor a proof.
+	mergedUndecided []uint64
 }
 
 func newSelector(fence *metadata.Fence) selector {
@@ -54,11 +56,11 @@ func listAbortedInHistory(store storage.Store, history metadata.History, fence *
 	return aborted, err
 }
 
-// ConvertOrphans merges offline: it calls emit with each entry that merges an orphan behind fence. It calls
-// scan twice, and scan visits every frame of the orphan log in order.
+// ConvertOrphans merges offline: it calls emit with each entry that merges an orphan behind fence, and with
+// whether that lacks its decision. It calls scan twice, and scan visits every frame of the orphan log in order.
 func ConvertOrphans(
 	store storage.Store, history metadata.History, fence *metadata.Fence,
-	scan func(visit func(*logentry.Frame) error) error, emit func(*logentry.Entry) error,
+	scan func(visit func(*logentry.Frame) error) error, emit func(merged *logentry.Entry, isUndecided bool) error,
 ) error {
 	aborted, err := listAbortedInHistory(store, history, fence)
 	if err != nil {
@@ -73,7 +75,12 @@ func ConvertOrphans(
 	}); err != nil {
 		return err
 	}
-	return scan(func(frame *logentry.Frame) error { return s.convertFrame(frame, emit) })
+	return scan(func(frame *logentry.Frame) error {
+		return s.convertFrame(frame, func(merged *logentry.Entry) error {
+			_, isUndecided := slices.BinarySearch(s.mergedUndecided, merged.Version.Index)
+			return emit(merged, isUndecided)
+		})
+	})
 }
 
 func (s *selector) recordHeader(frame *logentry.Frame) {
@@ -121,13 +128,19 @@ func (s *selector) selectCopy(kind logentry.Kind, index uint64, write *logentry.
 		}
 	}
 	s.merged = append(s.merged, index)
+	if s.isUndecided(index, write) {
+		s.mergedUndecided = append(s.mergedUndecided, index)
+	}
 	return new(logentry.NewCopy(kind, write, api.Position{Epoch: s.fence.Epoch, Index: index}))
 }
 
 // lacksDecision reports whether the write at index needs a decision that no acknowledgement can have rested on.
 func (s *selector) lacksDecision(index uint64, write *logentry.Entry) bool {
-	isProven := IsProven(write.Proof, index, s.logs)
-	return write.NeedsDecision && !s.decided[index] && !isProven && !HasGrantFor(s.abandoned, write)
+	return s.isUndecided(index, write) && !HasGrantFor(s.abandoned, write)
+}
+
+func (s *selector) isUndecided(index uint64, write *logentry.Entry) bool {
+	return write.NeedsDecision && !s.decided[index] && !IsProven(write.Proof, index, s.logs)
 }
 
 // findRuleToAbandon keeps an undecided write that may have been acknowledged, at the price of a loss record. The fence

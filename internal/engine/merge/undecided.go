@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/storage"
 )
@@ -34,4 +35,20 @@ func (m *Merger) findAwaitedProvers(
 		}
 	}
 	return awaited
+}
+
+// proposeUndecided reports whether fence names every write that the job has merged without a decision, and otherwise
+// proposes them. A later leader could not name an intent that this one has resumed.
+func (m *Merger) proposeUndecided(now host.Time, fence *metadata.Fence, j *job) (isRecorded bool) {
+	count := len(j.mergedUndecided)
+	writes := metadata.UndecidedWrites{Indexes: j.mergedUndecided[:min(count, metadata.MaxUndecidedIndexes)], Count: count}
+	if count == 0 || m.state.GetClusterVersion() < api.ClusterVersion4 || fence.Undecided.Includes(writes) {
+		return true
+	}
+	if now >= j.undecidedRetryAt {
+		j.undecidedRetryAt = now + liftRetryInterval
+		command := &metadata.AddUndecided{FenceEpoch: fence.Epoch, UndecidedWrites: writes}
+		m.link.ProposeAsLeader(metadata.LeaderCommand{Epoch: m.state.Epoch, AddUndecided: command})
+	}
+	return false
 }

@@ -42,6 +42,10 @@ type Loss struct {
 	State string `json:"state"`
 	// Time, unless it is 0, is the Unix time in milliseconds of the failover that followed these writes.
 	Time int64 `json:"time,omitempty"`
+	// Possible is metadata.Loss.IsPossible. Undecided and UndecidedCount describe its Undecided.
+	Possible       bool           `json:"possible,omitempty"`
+	Undecided      []api.Position `json:"undecided,omitempty"`
+	UndecidedCount int            `json:"undecided_count,omitempty"`
 }
 
 // ListLosses returns the loss records, followed by the standing fences.
@@ -52,9 +56,14 @@ func (a Access) ListLosses(ctx context.Context) ([]Loss, error) {
 	}
 	losses := []Loss{}
 	for _, loss := range state.Losses {
+		var undecided []api.Position
+		for _, index := range loss.Undecided.Indexes {
+			undecided = append(undecided, api.Position{Epoch: loss.Epoch, Index: index})
+		}
 		losses = append(losses, Loss{
 			Epoch: loss.Epoch, AfterIndex: loss.AfterIndex, LastIndex: loss.LastIndex,
 			Tables: state.GetTableNames(loss.Tables), State: "lost", Time: loss.UnixMicros / 1000,
+			Possible: loss.IsPossible, Undecided: undecided, UndecidedCount: loss.Undecided.Count,
 		})
 	}
 	for _, fence := range state.Fences {

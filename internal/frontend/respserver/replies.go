@@ -149,6 +149,12 @@ func appendLosses(buffer []byte, protocol resp.Protocol, losses []Loss) []byte {
 		if loss.Time != 0 {
 			fieldCount++
 		}
+		if loss.Possible {
+			fieldCount++
+		}
+		if loss.UndecidedCount != 0 {
+			fieldCount += 2
+		}
 		buffer = appendIntegerField(resp.AppendMapHeader(buffer, protocol, fieldCount), "epoch", int64(loss.Epoch))
 		buffer = appendIntegerField(buffer, "after_index", int64(loss.AfterIndex))
 		buffer = resp.AppendCommand(resp.AppendBulk(buffer, "tables"), loss.Tables...)
@@ -158,6 +164,16 @@ func appendLosses(buffer []byte, protocol resp.Protocol, losses []Loss) []byte {
 		}
 		if loss.Time != 0 {
 			buffer = appendIntegerField(buffer, "time", loss.Time)
+		}
+		if loss.Possible {
+			buffer = appendFlagField(buffer, "possible", true)
+		}
+		if loss.UndecidedCount != 0 {
+			buffer = appendIntegerField(buffer, "undecided_count", int64(loss.UndecidedCount))
+			buffer = resp.AppendArrayHeader(resp.AppendBulk(buffer, "undecided"), len(loss.Undecided))
+			for _, position := range loss.Undecided {
+				buffer = appendPosition(buffer, position)
+			}
 		}
 	}
 	return buffer

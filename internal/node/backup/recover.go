@@ -20,6 +20,8 @@ import (
 type Recovery struct {
 	// Result has Position and Losses, and the old cluster's State until CreateCluster succeeds.
 	Result
+	// Undecided is complete once CreateCluster has succeeded.
+	Undecided []UndecidedWrite
 	survivors []*survivor
 	// holder has the longest log in the history; unapplied is the part of it that its store lacks.
 	holder    *survivor
@@ -197,7 +199,11 @@ func (r *Recovery) applyLog(ctx context.Context, data *kvstore.Store, old *metad
 		}
 	}
 	slices.Sort(aborted)
+	examineFrame := r.newTailExaminer(aborted, r.isAtEpochEnd(old.History))
 	return r.unapplied.visitFrames(ctx, func(frame *logentry.Frame) error {
+		if err := examineFrame(frame); err != nil {
+			return err
+		}
 		start, _ := slices.BinarySearch(aborted, frame.FirstIndex)
 		end, _ := slices.BinarySearch(aborted, frame.LastIndex+1)
 		return data.Apply([]logentry.Frame{*frame}, aborted[start:end])
@@ -208,7 +214,10 @@ func (r *Recovery) mergeOrphans(
 	ctx context.Context, data *kvstore.Store, fence *metadata.Fence, orphans frameRange,
 ) error {
 	scan := func(visit func(*logentry.Frame) error) error { return orphans.visitFrames(ctx, visit) }
-	return merge.ConvertOrphans(data, r.State.History, fence, scan, func(merged *logentry.Entry) error {
+	return merge.ConvertOrphans(data, r.State.History, fence, scan, func(merged *logentry.Entry, isUndecided bool) error {
+		if isUndecided {
+			r.addUndecided(merged.Version, merged)
+		}
 		return r.applyCopy(data, merged)
 	})
 }
@@ -223,6 +232,7 @@ func (r *Recovery) commitIntents(data *kvstore.Store, history metadata.History) 
 		copies = slices.DeleteFunc(copies, isAborted)
 	}
 	for i := 0; err == nil && i < len(copies); i++ {
+		r.addUndecided(copies[i].Version, copies[i])
 		err = r.applyCopy(data, copies[i])
 	}
 	return err

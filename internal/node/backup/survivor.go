@@ -130,7 +130,8 @@ func (s *survivor) findUnapplied(history metadata.History) frameRange {
 	return frames
 }
 
-// findOrphans returns the frames behind fence. A node that never learned of the fence has them in its log.
+// findOrphans returns the frames behind fence. A node that never learned of the fence has them in its log, and after a
+// repair those beyond a gap in an orphan log.
 func (s *survivor) findOrphans(fence *metadata.Fence) frameRange {
 	frames := frameRange{fence.AfterIndex, api.Position{Epoch: fence.Epoch, Index: fence.AfterIndex}, s.log.Read}
 	for _, header := range s.logState.Headers {
@@ -138,10 +139,15 @@ func (s *survivor) findOrphans(fence *metadata.Fence) frameRange {
 			frames.last = header.Last()
 		}
 	}
+	logEndIndex := frames.last.Index
 	for _, end := range s.logState.Orphans {
 		if end.Epoch == fence.Epoch && frames.last.Less(end) {
 			frames.last = end
 			frames.read = func(index uint64, maxBytes int) ([]logentry.Frame, error) {
+				if index <= logEndIndex {
+					logged, err := s.log.Read(index, maxBytes)
+					return slices.DeleteFunc(logged, func(frame logentry.Frame) bool { return frame.Epoch != end.Epoch }), err
+				}
 				return s.log.ReadOrphans(end.Epoch, index, maxBytes)
 			}
 		}

@@ -163,6 +163,9 @@ func (r *Run) loadLosses(ctx context.Context) error {
 		if loss.State != "lost" {
 			return fmt.Errorf("LOSSES has %+v although no fence stands", loss)
 		}
+		if loss.Possible {
+			continue // A crash alone can cause such a record, so it needs no declare-lost and excuses no missing write.
+		}
 		r.environment.Losses = append(r.environment.Losses, historycheck.Loss{
 			Epoch: loss.Epoch, AfterIndex: loss.AfterIndex, Tables: loss.Tables,
 		})

@@ -1,0 +1,42 @@
+package metadata
+
+import "slices"
+
+// MaxUndecidedIndexes bounds UndecidedWrites.Indexes.
+const MaxUndecidedIndexes = 1000
+
+// UndecidedWrites names the writes that a merge has committed because their decisions may be among the lost entries.
+// Each may have been acknowledged, or may never have met its floor.
+type UndecidedWrites struct {
+	// Indexes is ascending, and holds the first of Count writes.
+	Indexes []uint64
+	Count   int
+}
+
+// AddUndecided adds to the Fence.Undecided of FenceEpoch. It needs api.ClusterVersion4.
+type AddUndecided struct {
+	FenceEpoch uint64
+	UndecidedWrites
+}
+
+// Union returns the writes of both. Beyond MaxUndecidedIndexes, its Count is a lower bound.
+func (u UndecidedWrites) Union(other UndecidedWrites) UndecidedWrites {
+	indexes := slices.Compact(slices.Sorted(slices.Values(slices.Concat(u.Indexes, other.Indexes))))
+	count := max(u.Count, other.Count, min(len(indexes), MaxUndecidedIndexes))
+	return UndecidedWrites{indexes[:min(len(indexes), MaxUndecidedIndexes)], count}
+}
+
+// Includes reports whether Union would add nothing to u.
+func (u UndecidedWrites) Includes(other UndecidedWrites) bool {
+	union := u.Union(other)
+	return union.Count == u.Count && slices.Equal(union.Indexes, u.Indexes)
+}
+
+func (s *State) addUndecided(command *AddUndecided) error {
+	fence := s.FindFence(command.FenceEpoch)
+	if fence == nil || fence.Undecided.Includes(command.UndecidedWrites) {
+		return errIgnored
+	}
+	fence.Undecided = fence.Undecided.Union(command.UndecidedWrites)
+	return nil
+}
