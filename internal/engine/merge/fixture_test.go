@@ -75,12 +75,20 @@ type scriptedStore struct {
 	aborted   []uint64
 	copyIndex uint64
 	intents   []storage.Intent
+	// merged holds the orphans that an earlier leader has merged.
+	merged []uint64
 }
 
 func (s *scriptedStore) GetLastMerged(uint64) (uint64, error)              { return s.lastMerged, nil }
 func (s *scriptedStore) ListAborted(_, _ uint64) ([]uint64, error)         { return s.aborted, nil }
-func (s *scriptedStore) GetMergedIndex(api.Position) (uint64, error)       { return s.copyIndex, nil }
 func (s *scriptedStore) ListEpochIntents(uint64) ([]storage.Intent, error) { return s.intents, nil }
+
+func (s *scriptedStore) GetMergedIndex(position api.Position) (uint64, error) {
+	if slices.Contains(s.merged, position.Index) {
+		return forkIndex + 1, nil
+	}
+	return s.copyIndex, nil
+}
 
 func newFixture(t *testing.T) *fixture {
 	grant := metadata.Grant{Epoch: fencedEpoch, Rule: weakRule, Eligible: allNodes, Tables: []api.TableID{fencedTable}}

@@ -9,6 +9,7 @@ import (
 // later failover lowers the fork. A report names only the end of an orphan log, so the job finds a gap when it
 // reads there, and continues with another holder. If every holder lacks the index, the merge ends before it: later
 // entries may have read the missing ones. The first pass finds every gap, so nothing beyond one is ever logged.
+// Only a gap in the part that an earlier job has merged is passed.
 
 // listHolders returns the reporters that may have the job's next orphan.
 func (m *Merger) listHolders(j *job) (holders api.NodeSet) {
@@ -41,6 +42,10 @@ func (m *Merger) recordGap(j *job, holder api.NodeID) {
 	if j.isMerging || m.listHolders(j) != 0 {
 		return
 	}
+	if j.nextIndex <= j.lastMerged {
+		m.skipMergedOrphans(j)
+		return
+	}
 	m.host.Logger().Warn("every orphan log lacks an index; the merge ends before it",
 		"epoch", j.fence.Epoch, "index", j.nextIndex, "reported_end", j.lastIndex)
 	j.lastIndex = j.nextIndex - 1
@@ -50,4 +55,29 @@ func (m *Merger) recordGap(j *job, holder api.NodeID) {
 			j.abandoned = j.fence.Grants
 		}
 	}
+}
+
+// skipMergedOrphans continues the job after the last orphan that any job has merged. It selects no earlier one, whose
+// abort record may be in the gap.
+func (m *Merger) skipMergedOrphans(j *job) {
+	m.host.CountEvent("merged_orphans_skipped")
+	j.hasLastMerged = false
+	first := api.Position{Epoch: j.fence.Epoch, Index: j.fence.AfterIndex + 1}
+	lastMerged := j.lastMerged
+	var merged []uint64
+	host.RunChecked(m.host, host.QueueBulk, "read the merged indexes", func() error {
+		for position := first; position.Index <= lastMerged; position.Index++ {
+			copyIndex, err := m.store.GetMergedIndex(position)
+			if err != nil {
+				return err
+			}
+			if copyIndex != 0 {
+				merged = append(merged, position.Index)
+			}
+		}
+		return nil
+	}, func() {
+		j.hasLastMerged = true
+		j.skippedIndex, j.mergedEarlier, j.nextIndex = lastMerged, merged, lastMerged+1
+	})
 }

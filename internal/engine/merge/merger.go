@@ -348,7 +348,7 @@ func (m *Merger) start(now host.Time, fence *metadata.Fence) {
 
 // beginMerging ends the job's first pass. The intents precede every orphan.
 func (m *Merger) beginMerging(j *job) {
-	j.nextIndex = j.fence.AfterIndex + 1
+	j.nextIndex = max(j.fence.AfterIndex, j.skippedIndex) + 1
 	j.isMerging = true
 	for _, intent := range j.intents {
 		if resumed := j.selectCopy(logentry.KindResumed, intent.Index, intent.Entry); resumed != nil {

@@ -109,6 +109,16 @@ func TestGapInEveryLogEndsTheMergeWithALoss(t *testing.T) {
 	f.requireMerged(11)
 }
 
+func TestGapAmongTheOrphansOfAnEarlierMergeIsPassed(t *testing.T) {
+	f := newFixture(t)
+	f.store.merged, f.store.lastMerged = []uint64{13}, 13
+	f.addOrphanedWrites(oldLeader, 11, 13) // The missing entry has aborted the first.
+	f.addOrphan(oldLeader, logentry.Header{FirstIndex: 14}, newWrite(14, 11))
+	f.addOrphan(oldLeader, logentry.Header{FirstIndex: 15}, newWrite(15, 13))
+	f.requireLift(15)
+	f.requireMerged(15)
+}
+
 func TestLossWaitsBrieflyForANodeThatIsNotEligible(t *testing.T) {
 	f := newFixture(t)
 	f.getFence().Grants[0].Eligible = allNodes.Without(replica)

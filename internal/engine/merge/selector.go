@@ -33,6 +33,9 @@ type selector struct {
 	abortedInHistory []uint64
 	// merged holds the indexes selected so far, ascending.
 	merged []uint64
+	// No orphan up to skippedIndex is selected. mergedEarlier holds those that another job has merged, ascending.
+	skippedIndex  uint64
+	mergedEarlier []uint64
 	// mergedUndecided holds those of merged that have neither a decision nor a proof.
 	mergedUndecided []uint64
 }
@@ -105,7 +108,7 @@ func (s *selector) convertFrame(frame *logentry.Frame, emit func(*logentry.Entry
 // convert returns the entry that merges the orphan at index, or nil if the orphan cannot have committed.
 // It is called in index order.
 func (s *selector) convert(index uint64, orphan *logentry.Entry) *logentry.Entry {
-	if orphan.Kind != logentry.KindWrite || index <= s.fence.AfterIndex {
+	if orphan.Kind != logentry.KindWrite || index <= max(s.fence.AfterIndex, s.skippedIndex) {
 		return nil
 	}
 	return s.selectCopy(logentry.KindMerged, index, orphan)
@@ -123,7 +126,8 @@ func (s *selector) selectCopy(kind logentry.Kind, index uint64, write *logentry.
 	for _, dependency := range write.Dependencies {
 		_, isMerged := slices.BinarySearch(s.merged, dependency)
 		_, isAborted := slices.BinarySearch(s.abortedInHistory, dependency)
-		if !isMerged && (isAborted || dependency > s.fence.AfterIndex) {
+		_, wasMerged := slices.BinarySearch(s.mergedEarlier, dependency)
+		if !isMerged && !wasMerged && (isAborted || dependency > s.fence.AfterIndex) {
 			return nil
 		}
 	}
