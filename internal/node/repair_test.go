@@ -60,6 +60,7 @@ func createFencedImage(t *testing.T) *fencedImage {
 	for _, n := range nodes {
 		// The orphans must be written within one lease, also on a slow machine.
 		n.options.Control.Lease = 3 * time.Second
+		n.options.Engine.TrustClocks = true // Otherwise a leader without a majority accepts no write.
 		n.options.Engine.Replication.RetainBytes = 300 << 10
 		n.options.Store.FlushInterval = 200 * time.Millisecond
 	}
