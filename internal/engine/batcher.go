@@ -34,6 +34,10 @@ type batcher struct {
 	replicas api.NodeSet
 	// readTime returns the time of a frame in Unix milliseconds.
 	readTime func() int64
+	// readClockOffset returns the logentry.Header.ClockOffsetMillis of the last readTime.
+	readClockOffset func() int64
+	// catalogSequence is 0 while the cluster version excludes that field and the clock offset from frames.
+	catalogSequence uint64
 	// entries are the unframed entries that end at lastIndex.
 	entries                     []*logentry.Entry
 	entryBytes                  int
@@ -166,6 +170,9 @@ func (b *batcher) cutFrame(now host.Time) {
 	header := logentry.Header{
 		Epoch: b.epoch, FirstIndex: b.lastIndex + 1 - uint64(len(entries)), CommitIndex: b.commitIndex,
 		UnixMillis: b.readTime(), Aborted: b.aborted, Suspended: b.suspended, Decided: b.decided,
+	}
+	if b.catalogSequence != 0 {
+		header.CatalogSequence, header.ClockOffsetMillis = b.catalogSequence, b.readClockOffset()
 	}
 	if b.effectiveIndex >= header.FirstIndex {
 		b.publishIndex = b.lastIndex

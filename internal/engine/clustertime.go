@@ -46,6 +46,16 @@ func (c *leaderClock) readFrameTime(clusterTime *metadata.ClusterTime) (unixMill
 	return c.frameTime.UnixMilli()
 }
 
+// getFrameOffset returns how far the upper reading was from the time of the last frame, or 0 if message delays explain
+// it. Of two clocks that disagree, either may be the correct one.
+func (c *leaderClock) getFrameOffset() (millis int64) {
+	offset := c.upperReading.Sub(c.frameTime)
+	if c.upperReading.IsZero() || offset.Abs() <= maxBoundJitter {
+		return 0
+	}
+	return offset.Milliseconds()
+}
+
 // readClusterTime returns the time for a local read, which is the node's own until it has heard a leader.
 func (e *Engine) readClusterTime(now host.Time) (unixMillis int64) {
 	switch {

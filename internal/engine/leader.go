@@ -90,6 +90,7 @@ func (e *Engine) startLeading(now host.Time, inheritance *commit.Inheritance) {
 	}
 	l.clock.frameTime = time.UnixMilli(e.log.MaxUnixMillis)
 	l.batcher.readTime = func() int64 { return l.clock.readFrameTime(&e.view.Time) }
+	l.batcher.readClockOffset = l.clock.getFrameOffset
 	l.batcher.pacer.MinInterval = config.Options.BatchInterval
 	l.progress = replication.NewProgress(e.log, l.replicas)
 	l.grants = commit.NewGrants(e.host, config.Link, state.Epoch, l.startIndex)
@@ -116,6 +117,7 @@ func (l *leader) setState(now host.Time, state *metadata.State) {
 	l.tracker.Nodes = state.GetReplicas()
 	l.tracker.Leader = state.Leader
 	l.batcher.replicas = l.tracker.Nodes.Without(state.Leader)
+	l.batcher.catalogSequence = state.GetCatalogSequence()
 	l.progress.SetState(now, state)
 	l.engine.config.Telemetry.SetState(state)
 	l.grants.SetState(state)

@@ -124,7 +124,7 @@ func (d *dataPlane) setView(view metadata.View) {
 	if previous := d.instance.view.Load(); previous == nil || previous.LatestState != view.LatestState {
 		d.history.offerState(view.LatestState)
 		d.engineLoop.Post(func() {
-			d.archive.Catalogs.RecordState(view.LatestState, d.engine.GetExtent().Last.Index, d.engineLoop.WallTime())
+			d.archive.Catalogs.RecordState(view.LatestState, d.engine.GetExtent().Last.Index, d.instance.readClusterTime())
 		})
 	}
 	d.instance.machines.PublishView(view)

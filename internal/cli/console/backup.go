@@ -48,9 +48,11 @@ func (c *Console) PrintRecovery(result *backup.Result, source string, isCreated 
 	fields := map[string]any{"created": isCreated, "source": source, "position": result.Position, "losses": losses}
 	if replay := result.Replay; replay != nil {
 		fields["replay"] = replay
-		if len(replay.OmittedTables) > 0 {
-			c.printNote("Warning: tables %v are omitted. They were created and dropped while no archiver ran.",
-				state.GetTableNames(replay.OmittedTables))
+	}
+	if warnings := result.ListWarnings(); len(warnings) > 0 {
+		fields["warnings"] = warnings
+		for _, warning := range warnings {
+			c.printNote("Warning: %s.", warning)
 		}
 	}
 	if isCreated {
@@ -96,6 +98,13 @@ func (c *Console) PrintBackupVerification(verification *backup.Verification) err
 		case extent == nil:
 		case extent.SegmentCount == 0:
 			r.addLine("The archive has nothing after position %s.", extent.After)
+		case len(extent.CatalogGaps) > 0:
+			r.addLine("The archive has every entry from position %s to %s, %s.", extent.After, extent.Last,
+				formatLogTime(extent.LastTime))
+			for _, gap := range extent.CatalogGaps {
+				r.addLine("Warning: it lacks the users, scopes and tables' settings from %s, %s, to %s, %s.", gap.First,
+					formatLogTime(gap.FirstTime), gap.Last, formatLogTime(gap.LastTime))
+			}
 		default:
 			r.addLine("The archive is intact from position %s to %s, %s.", extent.After, extent.Last,
 				formatLogTime(extent.LastTime))

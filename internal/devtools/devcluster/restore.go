@@ -22,6 +22,9 @@ func (c *Cluster) restoreFirstNode(ctx context.Context) error {
 	})
 	if err == nil {
 		options.Logger.Info("restored the data", "position", result.Position, "row_count", result.RowCount)
+		for _, warning := range result.ListWarnings() {
+			options.Logger.Warn("the restore is incomplete", "cause", warning)
+		}
 	}
 	return err
 }

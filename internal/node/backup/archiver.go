@@ -17,21 +17,29 @@ func ArchiveLog(ctx context.Context, output *archive.Archive, options client.Opt
 	}
 	options.RetryTimeout = time.Nanosecond // The archiver selects the next node itself.
 	options.DisableProbes = true
-	var nodes []archive.Node
-	for _, address := range options.Addresses {
+	connectNode := func(address string) (archive.AdminFunc, func(), error) {
 		nodeOptions := options
 		nodeOptions.Addresses = []string{address}
 		connected, err := client.New(nodeOptions)
 		if err != nil {
+			return nil, nil, err
+		}
+		return connected.RunAdminOperation, connected.Close, nil
+	}
+	var nodes []archive.Node
+	for _, address := range options.Addresses {
+		runAdmin, closeNode, err := connectNode(address)
+		if err != nil {
 			return err
 		}
-		defer connected.Close()
-		nodes = append(nodes, archive.Node{Address: address, RunAdmin: connected.RunAdminOperation})
+		defer closeNode()
+		nodes = append(nodes, archive.Node{Address: address, RunAdmin: runAdmin})
 	}
 	archiver, err := archive.NewArchiver(ctx, output, options.ClusterID, nodes, logger)
 	if err != nil {
 		return err
 	}
+	archiver.ConnectMember = connectNode
 	return archiver.Run(ctx)
 }
 

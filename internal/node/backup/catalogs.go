@@ -8,8 +8,8 @@ import (
 	"github.com/tervola/quorate/internal/storage/archive"
 )
 
-// The log says exactly which tables exist and which are fenced at a position. The rest of the control state has no
-// position, so it comes from the catalogs around the restore point:
+// The log says exactly which tables exist and which are fenced at a position, and which catalog was in force. The rest of
+// the control state comes from the catalogs around the restore point:
 //
 //   - Users, scopes and settings, from the last catalog before the point that has the log's tables.
 //   - Dictionaries, the epoch history and the losses of earlier epochs, from the latest catalog. They only grow, and a
@@ -26,23 +26,34 @@ type loggedCatalog interface {
 	IsFenced(table api.TableID) bool
 }
 
-func (h catalogHistory) getLatest() *metadata.State { return h[len(h)-1].State }
-
-// deriveState returns the control state at the position of logged, and the tables that no catalog defines.
-func (h catalogHistory) deriveState(
-	logged loggedCatalog, precedesPoint func(archive.Catalog) bool,
-) (_ *metadata.State, omitted []api.TableID) {
-	var live []api.TableID
+func listLiveTables(logged loggedCatalog) (live []api.TableID) {
 	for table := api.TableID(1); table < logged.GetNextTable(); table++ {
 		if !logged.IsDropped(table) {
 			live = append(live, table)
 		}
 	}
+	return live
+}
+
+func (h catalogHistory) getLatest() *metadata.State { return h[len(h)-1].State }
+
+// hasSequence reports whether h has the catalog of a frame. The backup's may be slightly ahead of its position.
+func (h catalogHistory) hasSequence(sequence uint64) bool {
+	return sequence <= h[0].State.GetCatalogSequence() ||
+		slices.ContainsFunc(h, func(catalog archive.Catalog) bool { return catalog.State.GetCatalogSequence() == sequence })
+}
+
+// deriveState returns the control state at the position of logged, and the names that it has given to tables that no
+// catalog defines.
+func (h catalogHistory) deriveState(
+	logged loggedCatalog, precedesPoint func(archive.Catalog) bool,
+) (_ *metadata.State, generatedNames []string) {
+	live := listLiveTables(logged)
 	offset := h.findInForce(logged.GetNextTable(), live, precedesPoint)
 	state, latest := *h[offset].State, h.getLatest()
 	state.Epoch = latest.Epoch
 	state.History = latest.History
-	state.NextTable = latest.NextTable
+	state.NextTable = max(latest.NextTable, logged.GetNextTable())
 	state.LastDictionary = latest.LastDictionary
 	isLater := func(loss metadata.Loss) bool { return loss.Epoch >= logged.GetApplied().Epoch }
 	state.Losses = slices.DeleteFunc(slices.Clone(latest.Losses), isLater)
@@ -51,11 +62,14 @@ func (h catalogHistory) deriveState(
 	for _, id := range live {
 		if table := h.findDefinition(id, offset); table != nil {
 			state.Tables = append(state.Tables, *table)
-		} else {
-			omitted = append(omitted, id)
 		}
 	}
-	return &state, omitted
+	for _, id := range live {
+		if state.GetTable(id) == nil {
+			generatedNames = append(generatedNames, state.AddUndefinedTable(id))
+		}
+	}
+	return &state, generatedNames
 }
 
 // findInForce returns the offset of the last catalog before the point, or of the nearest that has exactly these tables.

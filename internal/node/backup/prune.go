@@ -155,7 +155,8 @@ func (r *PruneResult) selectObsolete(backups []*storedBackup, cutoff time.Time) 
 		if hasAnchor[b.State.ClusterID] {
 			continue
 		}
-		if !b.GetTime().After(cutoff) {
+		// The log's time trails while the members' clocks disagree, so the clock of the backup's command must agree.
+		if !b.GetTime().After(cutoff) && !b.CreatedAt.After(cutoff) {
 			hasAnchor[b.State.ClusterID] = true
 			anchors = append(anchors, b)
 		}

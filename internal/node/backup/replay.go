@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -19,7 +20,7 @@ type ReplaySummary struct {
 	Seconds    float64 `json:"seconds"`
 	// LogTime is the time of the last entry.
 	LogTime time.Time `json:"log_time"`
-	// OmittedTables existed at the restore point, but were created and dropped while no archiver could learn of them.
+	// OmittedTables existed at the restore point, but their rows need a dictionary that the archive lacks.
 	OmittedTables []api.TableID `json:"omitted_tables,omitempty"`
 	// lastPositions holds, for each dropped table of input.tables, the position before the drop.
 	lastPositions map[api.TableID]api.Position
@@ -34,6 +35,10 @@ type replay struct {
 	catalogs catalogHistory
 	// isAborted holds the indexes that replayed frames have aborted.
 	isAborted map[uint64]bool
+	// last is the header of the last replayed frame.
+	last logentry.Header
+	// certainEnd is the last position that precedes point.Time by every clock.
+	certainEnd api.Position
 }
 
 // replayArchive advances data and result from the backup to the restore point.
@@ -41,6 +46,7 @@ func (in *input) replayArchive(ctx context.Context, data *kvstore.Store, result 
 	startTime := time.Now()
 	r := &replay{input: in, data: data, catalogs: catalogHistory{{State: result.State}}, isAborted: map[uint64]bool{}}
 	r.summary.lastPositions = map[api.TableID]api.Position{}
+	r.certainEnd = data.GetApplied()
 	if err := in.checkStart(data.GetApplied(), r.getLogTime()); err != nil {
 		return err
 	}
@@ -48,6 +54,11 @@ func (in *input) replayArchive(ctx context.Context, data *kvstore.Store, result 
 		return err
 	}
 	position := data.GetApplied()
+	if r.point.Time != nil && r.certainEnd != position {
+		return fmt.Errorf("%w by %v around the restore point. Position %v precedes it by every clock, and %v by the slower "+
+			"one; select a position with --to-position", errClocksDisagreed,
+			time.Duration(r.last.ClockOffsetMillis)*time.Millisecond, r.certainEnd, position)
+	}
 	if expected := in.point.Position; expected != nil && *expected != position {
 		return fmt.Errorf("position %v is not in the archived log, which has %v at that index", expected, position)
 	}
@@ -60,7 +71,8 @@ func (in *input) replayArchive(ctx context.Context, data *kvstore.Store, result 
 	if r.summary.EntryCount == 0 {
 		return nil
 	}
-	result.State, r.summary.OmittedTables = r.catalogs.deriveState(data, r.precedesPoint)
+	result.State, result.UndefinedTables = r.catalogs.deriveState(data, r.precedesPoint)
+	result.LacksCatalog = !r.catalogs.hasSequence(r.last.CatalogSequence)
 	if err := r.resolveSuspended(ctx, result); err != nil {
 		return err
 	}
@@ -71,12 +83,16 @@ func (in *input) replayArchive(ctx context.Context, data *kvstore.Store, result 
 
 func (r *replay) getLogTime() time.Time { return time.UnixMilli(r.data.GetAppliedMillis()).UTC() }
 
+var errClocksDisagreed = errors.New("--to-time cannot tell which writes to include: the cluster's clocks disagreed")
+
 // maxLogTimeDelay is how far the time of a frame may trail the clocks of a healthy cluster.
 const maxLogTimeDelay = time.Second
 
 // precedesPoint reports whether a catalog change happened before the restore point, which the store has reached.
 func (r *replay) precedesPoint(catalog archive.Catalog) bool {
 	switch {
+	case r.last.CatalogSequence != 0 && r.point != Point{Archive: r.point.Archive}:
+		return catalog.State.GetCatalogSequence() <= r.last.CatalogSequence
 	case r.point.Time != nil:
 		return !catalog.ObservedAt.After(*r.point.Time)
 	case r.point.Position != nil:
@@ -127,6 +143,10 @@ func (r *replay) applySegment(ctx context.Context, segment *archive.Segment) err
 		return err
 	}
 	for i := range frames {
+		r.last = frames[i].Header
+		if r.point.Time != nil && r.last.UnixMillis+r.last.ClockOffsetMillis <= r.point.Time.UnixMilli() {
+			r.certainEnd = r.last.Last()
+		}
 		for _, index := range frames[i].Aborted {
 			r.isAborted[index] = true
 		}
@@ -153,7 +173,13 @@ func (r *replay) selectFrames(frames []logentry.Frame) (selected []logentry.Fram
 	for _, frame := range frames {
 		switch {
 		case frame.LastIndex <= appliedIndex:
-		case frame.FirstIndex > lastIndex, r.point.Time != nil && frame.UnixMillis > r.point.Time.UnixMilli():
+		case frame.FirstIndex > lastIndex:
+			return selected, nil
+		case r.point.Time != nil && frame.UnixMillis > r.point.Time.UnixMilli():
+			if frame.UnixMillis+frame.ClockOffsetMillis <= r.point.Time.UnixMilli() {
+				return nil, fmt.Errorf("%w with the log's time at %v, which was %v ahead; select a position with --to-position",
+					errClocksDisagreed, frame.Last(), time.Duration(-frame.ClockOffsetMillis)*time.Millisecond)
+			}
 			return selected, nil
 		case frame.LastIndex > lastIndex:
 			frame, err = frame.CutAfter(lastIndex)

@@ -55,10 +55,33 @@ type Result struct {
 	// Losses holds the elements of State.Losses that the old cluster did not have.
 	Losses                []metadata.Loss
 	RowCount, MergedCount uint64
+	// LacksCatalog says that changes of users, scopes or tables precede Position, and that no input has them.
+	LacksCatalog bool
+	// UndefinedTables holds the generated names of the tables that only the log knows.
+	UndefinedTables []string
 	// Replay is nil unless an archive was replayed.
 	Replay *ReplaySummary
 	// mergeEpoch precedes the new cluster's first epoch. It is the epoch of the entries that Recover merges.
 	mergeEpoch uint64
+	// omittedNames holds the names of Replay.OmittedTables.
+	omittedNames []string
+}
+
+// ListWarnings says what the catalog lacks of that at Position.
+func (r *Result) ListWarnings() (warnings []string) {
+	if r.LacksCatalog {
+		warnings = append(warnings, fmt.Sprintf("some changes of users, scopes or tables before position %v are in none of "+
+			"the inputs. Check the users, their rights and the tables' settings", r.Position))
+	}
+	if len(r.UndefinedTables) > 0 {
+		warnings = append(warnings, fmt.Sprintf("tables %v have their rows, but their names and settings are lost",
+			r.UndefinedTables))
+	}
+	if len(r.omittedNames) > 0 {
+		warnings = append(warnings, fmt.Sprintf("tables %v are omitted, because their rows need a dictionary that the "+
+			"archive lacks", r.omittedNames))
+	}
+	return warnings
 }
 
 func listTableIDs(state *metadata.State) []api.TableID {
@@ -134,24 +157,35 @@ func (t *Target) createNode(ctx context.Context, result *Result, fill func(*kvst
 	})
 }
 
+var errNoDictionary = errors.New("which no catalog has")
+
 // countRows reads every row, which finds damage that the store's files had before they were copied.
 func (r *Result) countRows(ctx context.Context, data *kvstore.Store, progress io.Writer) error {
 	snapshot, err := data.OpenSnapshot()
 	if err != nil {
 		return err
 	}
-	for _, table := range r.State.Tables {
-		if err = snapshot.Scan(table.ID, func(_ []byte, row storedvalue.Value) error {
+	for _, table := range slices.Clone(r.State.Tables) {
+		startCount := r.RowCount
+		err = snapshot.Scan(table.ID, func(_ []byte, row storedvalue.Value) error {
 			if !metadata.IsInternalTable(table.Name) {
 				r.RowCount++
 			}
 			id := storedvalue.GetDictionaryID(row.Data)
 			if id != 0 && !slices.ContainsFunc(table.Dictionaries, func(d metadata.Dictionary) bool { return d.ID == id }) {
-				return fmt.Errorf("the row at %v needs dictionary %d, which no catalog has", row.Version, id)
+				return fmt.Errorf("the row at %v needs dictionary %d, %w", row.Version, id, errNoDictionary)
 			}
 			_, _ = progress.Write(row.Data)
 			return ctx.Err()
-		}); err != nil {
+		})
+		if errors.Is(err, errNoDictionary) && r.Replay != nil { // The other tables are still restorable.
+			r.RowCount, err = startCount, nil
+			r.Replay.OmittedTables = append(r.Replay.OmittedTables, table.ID)
+			r.omittedNames = append(r.omittedNames, table.Name)
+			isOmitted := func(other metadata.Table) bool { return other.ID == table.ID }
+			r.State.Tables = slices.DeleteFunc(slices.Clone(r.State.Tables), isOmitted)
+		}
+		if err != nil {
 			err = fmt.Errorf("read table %q: %w", table.Name, err)
 			break
 		}

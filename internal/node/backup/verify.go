@@ -33,8 +33,7 @@ func Verify(ctx context.Context, location, archiveLocation string, progress Prog
 }
 
 func (in *input) verifyArchive(ctx context.Context) (*archive.Extent, error) {
-	state := in.manifest.State
-	after, version := in.manifest.Checkpoint.Applied, state.Version
+	state, after := in.manifest.State, in.manifest.Checkpoint.Applied
 	first, err := in.archive.ReadFirstSegment(ctx)
 	switch {
 	case first == nil && err == nil:
@@ -43,9 +42,13 @@ func (in *input) verifyArchive(ctx context.Context) (*archive.Extent, error) {
 	case err != nil:
 		return nil, err
 	case first.After.Index > 0:
-		after = first.After
-		version = first.CatalogVersion - 1
+		// A restore from here needs a backup, which has the catalog of the first segment or a later one.
+		catalogs, err := in.archive.ListCatalogs(ctx, first.CatalogVersion-1, first.CatalogVersion)
+		if err != nil {
+			return nil, err
+		}
+		after, state = first.After, catalogs[0].State
 	}
-	extent, err := in.archive.Verify(ctx, state.ClusterID, after, version, observeSegments(in.progress, "Verifying"))
+	extent, err := in.archive.Verify(ctx, state.ClusterID, after, state, observeSegments(in.progress, "Verifying"))
 	return &extent, err
 }

@@ -138,7 +138,8 @@ func (f *fixture) archiveFor(duration time.Duration) {
 }
 
 func (f *fixture) verifyAfter(index, version uint64) (Extent, error) {
-	return f.Verify(f.t.Context(), "one", api.Position{Epoch: 1, Index: index}, version, func(segment *Segment) {
+	known := &metadata.State{Version: version}
+	return f.Verify(f.t.Context(), "one", api.Position{Epoch: 1, Index: index}, known, func(segment *Segment) {
 		for _, frame := range segment.Frames {
 			aborted, _ := segment.ListAborted(frame.FirstIndex, frame.LastIndex)
 			require.Equal(f.t, frame.FirstIndex%abortInterval == 0, len(aborted) == 1)

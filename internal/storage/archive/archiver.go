@@ -30,6 +30,10 @@ const (
 
 // Archiver copies a cluster's log into an archive.
 type Archiver struct {
+	// ConnectMember, unless nil, returns a connection to a data node that the control state names, and a function that
+	// closes it. The archiver asks such nodes only for catalogs that its own node has missed.
+	ConnectMember func(address string) (AdminFunc, func(), error)
+
 	archive   *Archive
 	clusterID string
 	nodes     nodeSelector
@@ -39,6 +43,8 @@ type Archiver struct {
 	pending *Segment
 	// catalogVersion identifies the last stored catalog. No frame of pending needs a later one.
 	catalogVersion uint64
+	// catalogSequence is the GetCatalogSequence of that catalog, or 0 until this archiver has stored or read it.
+	catalogSequence uint64
 	// archivedAt is the time of the archive's last frame.
 	archivedAt            time.Time
 	flushedAt, reportedAt time.Time
@@ -101,6 +107,7 @@ func (a *Archiver) resumeFromArchive(ctx context.Context) error {
 	last, err := a.archive.ReadLastSegment(ctx)
 	if last != nil && err == nil {
 		a.continueAfter(last)
+		a.catalogSequence = 0
 	}
 	return err
 }
@@ -171,12 +178,16 @@ func (a *Archiver) copyBatch(ctx context.Context) (leaderIndex uint64, err error
 	if a.pending != nil {
 		after = new(a.pending.GetLast())
 	}
-	received, err := a.nodes.readBatch(ctx, a.clusterID, ReadRequest{after, a.catalogVersion, a.archivedAt})
+	request := ReadRequest{After: after, CatalogVersion: a.catalogVersion, ArchivedAt: a.archivedAt}
+	received, err := a.nodes.readBatch(ctx, a.clusterID, request)
 	if err != nil {
 		return 0, err
 	}
 	for _, catalog := range received.Catalogs {
-		if err := a.storeCatalog(ctx, catalog); err != nil {
+		if err = a.storeMissedCatalogs(ctx, catalog.State); err == nil {
+			err = a.storeCatalog(ctx, catalog)
+		}
+		if err != nil {
 			return 0, err
 		}
 	}
@@ -204,7 +215,7 @@ func (a *Archiver) storeCatalog(ctx context.Context, catalog Catalog) error {
 	if err != nil && !errors.Is(err, fs.ErrExist) { // A version has the same state on every node.
 		return err
 	}
-	a.catalogVersion = catalog.State.Version
+	a.catalogVersion, a.catalogSequence = catalog.State.Version, catalog.State.GetCatalogSequence()
 	return nil
 }
 

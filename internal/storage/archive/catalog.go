@@ -12,8 +12,8 @@ import (
 // maxRecordedCatalogs bounds the changes that a node remembers for an archiver that is behind.
 const maxRecordedCatalogs = 1024
 
-// Catalog is a control state, with the point at which a node learned of it. The control plane and the log have no
-// common order, so that point dates the changes that log no entry: those of users, scopes and tables' settings.
+// Catalog is a control state. Frames name the one in force by its State.GetCatalogSequence. Before cluster version 4
+// they name none, and only the point at which a node learned of a catalog dates it.
 type Catalog struct {
 	State      *metadata.State `json:"state"`
 	ObservedAt time.Time       `json:"observed_at"`

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/logentry"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // Extent describes the entries of an archive in (After, Last].
@@ -14,19 +16,51 @@ type Extent struct {
 	Last         api.Position `json:"last"`
 	LastTime     time.Time    `json:"last_time,omitzero"`
 	SegmentCount int          `json:"segment_count"`
+	// CatalogGaps is ascending.
+	CatalogGaps []CatalogGap `json:"catalog_gaps,omitempty"`
 }
 
-// Verify reads every object that a replay from after would read, given the catalogs up to afterVersion.
+// CatalogGap spans consecutive frames whose users, scopes and tables' settings the archive lacks.
+type CatalogGap struct {
+	First     api.Position `json:"first"`
+	Last      api.Position `json:"last"`
+	FirstTime time.Time    `json:"first_time"`
+	LastTime  time.Time    `json:"last_time"`
+}
+
+// addCatalogGap takes the frames that lack their catalog, in order.
+func (e *Extent) addCatalogGap(frame *logentry.Frame) {
+	logTime := time.UnixMilli(frame.UnixMillis).UTC()
+	if count := len(e.CatalogGaps); count == 0 || e.CatalogGaps[count-1].Last.Index+1 != frame.FirstIndex {
+		first := api.Position{Epoch: frame.Epoch, Index: frame.FirstIndex}
+		e.CatalogGaps = append(e.CatalogGaps, CatalogGap{First: first, FirstTime: logTime})
+	}
+	gap := &e.CatalogGaps[len(e.CatalogGaps)-1]
+	gap.Last, gap.LastTime = frame.Last(), logTime
+}
+
+// Verify reads every object that a replay from after would read, given the catalogs up to that of known.
 func (a *Archive) Verify(
-	ctx context.Context, clusterID string, after api.Position, afterVersion uint64, observe func(*Segment),
+	ctx context.Context, clusterID string, after api.Position, known *metadata.State, observe func(*Segment),
 ) (Extent, error) {
 	extent := Extent{After: after, Last: after}
+	afterVersion, isStored := known.Version, map[uint64]bool{}
 	for segment, err := range a.ScanSegments(ctx, clusterID, after.Index) {
 		if err != nil {
 			return extent, err
 		}
-		if _, err := a.ListCatalogs(ctx, afterVersion, segment.CatalogVersion); err != nil {
+		catalogs, err := a.ListCatalogs(ctx, afterVersion, segment.CatalogVersion)
+		if err != nil {
 			return extent, err
+		}
+		for _, catalog := range catalogs {
+			isStored[catalog.State.GetCatalogSequence()] = true
+		}
+		for i := range segment.Frames {
+			frame := &segment.Frames[i]
+			if frame.CatalogSequence > known.GetCatalogSequence() && !isStored[frame.CatalogSequence] {
+				extent.addCatalogGap(frame)
+			}
 		}
 		observe(segment)
 		afterVersion = max(afterVersion, segment.CatalogVersion)

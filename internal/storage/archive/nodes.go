@@ -14,6 +14,9 @@ import (
 const (
 	// nodeTimeout is how long a node may take to answer, or to apply what the leader has logged, before others are asked.
 	nodeTimeout = 2 * time.Second
+	// catalogTimeout is how long a silent node can delay the archive while the archiver looks for missed catalogs. It is
+	// below drainTimeout.
+	catalogTimeout = 3 * time.Second
 	// readTimeout bounds the transfer of one batch.
 	readTimeout = 30 * time.Second
 )

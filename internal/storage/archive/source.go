@@ -29,6 +29,8 @@ type ReadRequest struct {
 	CatalogVersion uint64 `json:"catalog_version"`
 	// ArchivedAt is the time of the last frame in the archive.
 	ArchivedAt time.Time `json:"archived_at,omitzero"`
+	// OmitsFrames asks only for catalogs. The node then retains no log for the archiver.
+	OmitsFrames bool `json:"omits_frames,omitempty"`
 }
 
 // batch is the result of api.AdminArchiveRead.
@@ -106,9 +108,11 @@ func (s *Source) ReadBatch(request ReadRequest, appliedIndex, leaderIndex uint64
 	if request.After != nil && request.After.Index >= log.Base.Index {
 		segment.After = *request.After
 	}
-	s.lastRead.Store(&ReadProgress{segment.After.Index, time.Now(), request.ArchivedAt})
-	if len(catalogs) > maxBatchCatalogs {
-		catalogs = catalogs[:maxBatchCatalogs]
+	if !request.OmitsFrames {
+		s.lastRead.Store(&ReadProgress{segment.After.Index, time.Now(), request.ArchivedAt})
+	}
+	if len(catalogs) > maxBatchCatalogs || request.OmitsFrames {
+		catalogs = catalogs[:min(len(catalogs), maxBatchCatalogs)]
 	} else if err := s.fillSegment(segment, appliedIndex, state.History); err != nil {
 		return nil, err
 	}

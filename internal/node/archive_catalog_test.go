@@ -1,0 +1,112 @@
+package node_test
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/client"
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/node/backup"
+	"github.com/tervola/quorate/internal/storage/archive"
+)
+
+// extendArchive runs an archiver that has only this node's address, until the archive has a new write.
+func (n *testNode) extendArchive(location string) {
+	output, err := archive.Open(location)
+	require.NoError(n.t, err)
+	position := parsePosition(n.t, n.writeRows(0, 1, "majority"))
+	ctx, cancel := context.WithCancel(n.t.Context())
+	defer cancel()
+	result, options := make(chan error, 1), client.Options{Addresses: []string{n.member.ClientAddress}}
+	go func() { result <- backup.ArchiveLog(ctx, output, options, n.options.Logger) }()
+	require.Eventually(n.t, func() bool {
+		last, _ := output.ReadLastSegment(ctx)
+		return last != nil && !last.GetLast().Less(position)
+	}, testTimeout, pollInterval)
+	cancel()
+	require.NoError(n.t, <-result)
+}
+
+// createScope returns the position of a later write.
+func (n *testNode) createScope(name string) api.Position {
+	n.requireSuccess("ADMIN", "scope.create", fmt.Sprintf(`{"name": %q, "text": "MAJORITY CLUSTER"}`, name))
+	return parsePosition(n.t, n.writeRows(0, 1, "majority"))
+}
+
+func restorePosition(t *testing.T, directory, location string, position api.Position) *backup.Result {
+	target := configureNodes(t, "x1")[0].getTarget()
+	target.Point = backup.Point{Archive: location, Position: &position}
+	result, err := backup.Restore(t.Context(), directory, target)
+	require.NoError(t, err)
+	return result
+}
+
+func listAddedScopes(state *metadata.State) (names []string) {
+	for _, named := range state.Scopes {
+		if strings.HasPrefix(named.Name, "added") {
+			names = append(names, named.Name)
+		}
+	}
+	return names
+}
+
+func TestRestoreHasTheCatalogsThatTheArchiversNodeMissed(t *testing.T) {
+	t.Parallel()
+	leader, replica := findRoles(startCluster(configureNodes(t, "a1", "b1", "c1")))
+	location := t.TempDir()
+	replica.extendArchive(location)
+	directory, _ := replica.createBackup()
+	stopNodes(replica)
+	var names []string
+	var positions []api.Position
+	for i := range 20 { // They exceed one reply.
+		names = append(names, fmt.Sprintf("added%02d", i))
+		positions = append(positions, leader.createScope(names[i]))
+	}
+	for range 2 { // The second start forgets whatever the first has learned.
+		stopNodes(replica)
+		startNodes(replica)
+		replica.waitForMetric("quorate_ready", 1)
+	}
+	replica.extendArchive(location)
+
+	for _, i := range []int{0, 10, 18} {
+		result := restorePosition(t, directory, location, positions[i])
+		require.ElementsMatch(t, names[:i+1], listAddedScopes(result.State))
+		require.Empty(t, result.ListWarnings())
+	}
+	verification, err := backup.Verify(t.Context(), directory, location, nil)
+	require.NoError(t, err)
+	require.Empty(t, verification.Archive.CatalogGaps)
+}
+
+func TestRestoreAndVerifyReportACatalogThatNoNodeHas(t *testing.T) {
+	t.Parallel()
+	n, location := startCluster(configureNodes(t, "a1"))[0], t.TempDir()
+	directory, _ := n.createBackup()
+	before := n.createScope("added1")
+	n.extendArchive(location)
+	within := n.createScope("added2")
+	after := n.createScope("added3")
+	stopNodes(n)
+	startNodes(n)
+	n.waitForMetric("quorate_ready", 1)
+	n.extendArchive(location)
+
+	require.True(t, restorePosition(t, directory, location, within).LacksCatalog)
+	for position, scopeCount := range map[api.Position]int{before: 1, after: 3} {
+		result := restorePosition(t, directory, location, position)
+		require.Len(t, listAddedScopes(result.State), scopeCount)
+		require.Empty(t, result.ListWarnings())
+	}
+	verification, err := backup.Verify(t.Context(), directory, location, nil)
+	require.NoError(t, err)
+	require.Len(t, verification.Archive.CatalogGaps, 1)
+	gap := verification.Archive.CatalogGaps[0]
+	require.True(t, before.Less(gap.First) && !gap.Last.Less(within) && gap.Last.Less(after), gap)
+}

@@ -1,0 +1,91 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/tervola/quorate/internal/metadata"
+)
+
+// storeMissedCatalogs stores the catalogs that precede next and that the archiver's node has not seen, because it was
+// down or cut off, or has restarted. Every other node that answers may still have some.
+func (a *Archiver) storeMissedCatalogs(ctx context.Context, next *metadata.State) error {
+	if a.catalogSequence == 0 && a.catalogVersion != 0 && next.GetCatalogSequence() != 0 {
+		last, err := a.archive.readCatalog(ctx, a.catalogVersion)
+		if err != nil && !errors.Is(err, ErrDamaged) && !errors.Is(err, ErrGap) {
+			return err
+		}
+		a.catalogSequence = last.State.GetCatalogSequence()
+	}
+	isComplete := func() bool { return next.GetCatalogSequence() <= a.catalogSequence+1 }
+	if isComplete() {
+		return nil
+	}
+	nodes, closeNodes := a.connectAllNodes(next)
+	defer closeNodes()
+	for !isComplete() {
+		var catalogs []Catalog
+		catalogs, nodes = a.collectCatalogs(ctx, nodes)
+		catalogs = slices.DeleteFunc(catalogs, func(catalog Catalog) bool { return catalog.State.Version >= next.Version })
+		if len(catalogs) == 0 || ctx.Err() != nil {
+			break
+		}
+		// A reply is limited, so the next round may fill a gap after the first catalog.
+		for i := 0; i == 0 || (i < len(catalogs) && catalogs[i].State.GetCatalogSequence() <= a.catalogSequence+1); i++ {
+			if err := a.storeCatalog(ctx, catalogs[i]); err != nil {
+				return err
+			}
+		}
+	}
+	if !isComplete() && a.catalogVersion != 0 && ctx.Err() == nil {
+		a.logger.Warn("no node has some changes of users, scopes or tables; take a backup",
+			"archived_sequence", a.catalogSequence, "next_sequence", next.GetCatalogSequence())
+	}
+	return ctx.Err()
+}
+
+// connectAllNodes returns the archiver's own nodes, and the other data nodes of state.
+func (a *Archiver) connectAllNodes(state *metadata.State) (nodes []Node, closeNodes func()) {
+	nodes = slices.Clone(a.nodes.nodes)
+	var closers []func()
+	for _, member := range state.Members {
+		isListed := slices.ContainsFunc(nodes, func(node Node) bool { return node.Address == member.ClientAddress })
+		if isListed || member.Witness || a.ConnectMember == nil {
+			continue
+		}
+		if runAdmin, closeNode, err := a.ConnectMember(member.ClientAddress); err == nil {
+			nodes, closers = append(nodes, Node{member.ClientAddress, runAdmin}), append(closers, closeNode)
+		}
+	}
+	return nodes, func() {
+		for _, closeNode := range closers {
+			closeNode()
+		}
+	}
+}
+
+// collectCatalogs returns the first catalogs that nodes have after the archive's, in ascending order, and the nodes that
+// have answered.
+func (a *Archiver) collectCatalogs(ctx context.Context, nodes []Node) (catalogs []Catalog, answered []Node) {
+	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
+	defer cancel()
+	batches := make([]*batch, len(nodes))
+	var readers sync.WaitGroup
+	for i, node := range nodes {
+		readers.Go(func() {
+			batches[i], _ = node.readBatch(ctx, a.clusterID, ReadRequest{CatalogVersion: a.catalogVersion, OmitsFrames: true})
+		})
+	}
+	readers.Wait()
+	for i, received := range batches {
+		if received != nil {
+			catalogs, answered = append(catalogs, received.Catalogs...), append(answered, nodes[i])
+		}
+	}
+	compare := func(left, right Catalog) int { return cmp.Compare(left.State.Version, right.State.Version) }
+	slices.SortFunc(catalogs, compare)
+	return slices.CompactFunc(catalogs, func(left, right Catalog) bool { return compare(left, right) == 0 }), answered
+}
