@@ -2,11 +2,9 @@ package backup
 
 import (
 	"cmp"
-	"context"
 	"slices"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/codec/logentry"
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/storage/kvstore"
 )
@@ -41,21 +39,6 @@ func listFenceLosses(data *kvstore.Store, fences []metadata.Fence) (losses []met
 		losses = append(losses, metadata.Loss{Epoch: fence.Epoch, AfterIndex: afterIndex, Tables: fence.GetTables()})
 	}
 	return losses, nil
-}
-
-// listFencedTables returns the tables that are fenced at Position.
-func (r *Recovery) listFencedTables() ([]api.TableID, error) {
-	isFenced := r.holder.store.IsFenced
-	err := r.unapplied.visitFrames(context.Background(), func(frame *logentry.Frame) error {
-		entries, err := frame.DecodeEntries()
-		for i := range entries {
-			if catalog := entries[i].Catalog; catalog != nil {
-				isFenced = func(table api.TableID) bool { return slices.Contains(catalog.Fenced, table) }
-			}
-		}
-		return err
-	})
-	return slices.DeleteFunc(listTableIDs(r.State), func(table api.TableID) bool { return !isFenced(table) }), err
 }
 
 // addLiftedFences returns to State the fences that only an earlier survivor has, if their merge follows Position.

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -60,10 +61,16 @@ func OpenRecovery(paths []string) (*Recovery, error) {
 
 // planLosses plans the merges, and sets Losses to what they leave out.
 func (r *Recovery) planLosses() error {
-	fenced, err := r.listFencedTables()
+	logged, sequence, err := r.readLoggedCatalog()
 	if err != nil {
 		return err
 	}
+	r.LacksCatalog = r.State.GetCatalogSequence() < sequence || r.State.NextTable < logged.NextTable
+	r.State = new(*r.State)
+	r.UndefinedTables = r.State.AdoptLoggedTables(logged.NextTable, logged.Live)
+	fenced := slices.DeleteFunc(listTableIDs(r.State), func(id api.TableID) bool {
+		return !slices.Contains(logged.Fenced, id)
+	})
 	r.addLiftedFences(fenced)
 	for i := range r.State.Fences {
 		if err := r.planMerge(&r.State.Fences[i]); err != nil {
@@ -76,6 +83,23 @@ func (r *Recovery) planLosses() error {
 	}
 	r.Losses = slices.Concat(r.Losses, possible, listTailLosses(r.State, r.Position))
 	return r.addSkippedLosses(r.holder.store, r.State, r.State.ListUnexaminedEpochs())
+}
+
+// readLoggedCatalog returns the log's catalog at Position, and the last known logentry.Header.CatalogSequence. A replica
+// stores frames without waiting for its control state, so every survivor's can be behind them.
+func (r *Recovery) readLoggedCatalog() (_ *logentry.Catalog, sequence uint64, _ error) {
+	data := r.holder.store
+	logged := &logentry.Catalog{NextTable: data.GetNextTable(), Live: listLiveTables(data)}
+	logged.Fenced = slices.DeleteFunc(slices.Clone(logged.Live), func(id api.TableID) bool { return !data.IsFenced(id) })
+	err := r.unapplied.visitFrames(context.Background(), func(frame *logentry.Frame) error {
+		entries, err := frame.DecodeEntries()
+		for i := range entries {
+			logged = cmp.Or(entries[i].Catalog, logged)
+		}
+		sequence = frame.CatalogSequence
+		return err
+	})
+	return logged, sequence, err
 }
 
 func (r *Recovery) addSurvivor(path string) error {

@@ -121,3 +121,22 @@ func TestRecoveryKeepsTheTimeOfTheLog(t *testing.T) {
 	require.Zero(t, created.store.GetAppliedMillis())
 	require.NoError(t, created.closeFiles())
 }
+
+// The survivor's control state lacks the drop of table 1 and the creation of table 2.
+func TestRecoveryKeepsATableThatOnlyTheLogKnows(t *testing.T) {
+	_, state := newFailoverStates(t)
+	state.Users = []metadata.User{{Name: "reader", Rights: map[string]string{"t": "read", "recovered-2": "read"}}}
+	frame := logentry.EncodeFrame(logentry.Header{Epoch: 1, FirstIndex: 1}, []*logentry.Entry{
+		{Kind: logentry.KindCatalog, Catalog: &logentry.Catalog{NextTable: 3, Live: []api.TableID{2}}},
+		{Kind: logentry.KindWrite, Writes: []logentry.Write{{Table: 2, Key: []byte("jane")}}},
+	}, logentry.CompressionNone)
+	state.History = state.History[:1]
+	recovery, err := OpenRecovery([]string{writeSurvivor(t, state, "b1", appendFrames(frame))})
+	require.NoError(t, err)
+	target := &Target{Members: state.Members, Name: "b1", Directory: t.TempDir()}
+	require.NoError(t, errors.Join(recovery.CreateCluster(t.Context(), target), recovery.Close()))
+	require.EqualValues(t, 1, recovery.RowCount)
+	require.EqualValues(t, 3, recovery.State.NextTable)
+	require.Equal(t, []string{"recovered-2_"}, recovery.State.GetTableNames(listTableIDs(recovery.State)))
+	require.NotContains(t, recovery.State.Users[0].Rights, "t")
+}
