@@ -111,6 +111,17 @@ func TestChangesNeedTheAdminRightAndAreLogged(t *testing.T) {
 	assert.Equal(t, []metadata.Command{{DropTable: "events", Author: author}}, cluster.proposals)
 }
 
+func TestRightThatTheGeneralOneOutranksIsRefused(t *testing.T) {
+	cluster := newMockCluster(t, metadata.User{Name: "app", PasswordHash: "hash", Rights: map[string]string{"*": "admin"}})
+	for rights, isRefused := range map[string]bool{
+		`{"events": "none"}`: true, `{"events": "read", "*": "write"}`: true,
+		`{"events": "admin"}`: false, `{"events": "none", "*": "none"}`: false, `{"events": "write", "*": "read"}`: false,
+	} {
+		_, err := cluster.Handle(t.Context(), "app", api.AdminUserAlter, []byte(`{"name": "app", "rights": `+rights+"}"))
+		assert.Equal(t, isRefused, err != nil, "%s: %v", rights, err)
+	}
+}
+
 func TestPasswordIsNeitherLoggedNorReplicated(t *testing.T) {
 	cluster := newMockCluster(t)
 	change := runOperation[api.CatalogChange](t, cluster, "USER.CREATE",

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"sync"
 
@@ -126,10 +128,30 @@ func (c *call) prepareUser(definition userArgument) (user *metadata.User, err er
 		}
 		user.Rights[table] = right.String()
 	}
+	if err := c.checkOutrankedRights(user); err != nil {
+		return nil, err
+	}
 	if password != "" {
 		user.PasswordHash, err = auth.HashPassword(password)
 	}
 	return user, err
+}
+
+// checkOutrankedRights refuses a change that sets a right on a table below the user's right on every table. The higher
+// one applies, so the change would not restrict the user.
+func (c *call) checkOutrankedRights(change *metadata.User) error {
+	generalText, isChanged := change.Rights[auth.AllTables]
+	if present := c.GetState().FindUser(change.Name); present != nil && !isChanged {
+		generalText = present.Rights[auth.AllTables]
+	}
+	generalRight, _ := auth.ParseRight(generalText) // An empty text gives auth.None.
+	for _, table := range slices.Sorted(maps.Keys(change.Rights)) {
+		if right, _ := auth.ParseRight(change.Rights[table]); right < generalRight {
+			return fmt.Errorf("user %.80q would keep the %v right on table %.80q, through its right on %q: lower that too",
+				change.Name, generalRight, table, auth.AllTables)
+		}
+	}
+	return nil
 }
 
 // checkTableSpelling refuses a right on an absent table whose name differs only in letter case from a table

@@ -1,0 +1,12 @@
+# F96: `--right TABLE=none` printed `OK` and restricted nobody
+
+**Found by** a model-written test of the operator's tools. A user with `*=write` kept writing the table.
+
+**Cause.** The higher of the two rights applies, and `none` only deletes the table's entry.
+
+**Fix.** A change that sets a table's right below the user's resulting right on `*` is refused. Letting the table's entry win would silently take access
+from existing users, and needs a stored `none`.
+
+**Cost.** Such a command now fails. An entry beside a right on `*` can be deleted only together with that right.
+
+**Test.** `TestRightThatTheGeneralOneOutranksIsRefused` in `internal/node/admin`.
