@@ -41,18 +41,16 @@ type ExportResult struct {
 	InDoubt bool `json:"in_doubt"`
 }
 
-// Export writes each table in key order. Unless options.Read is set, it takes a snapshot and reads that.
+// Export writes each table in key order. Unless options.Read names a snapshot, it takes one, which meets any other bound.
 func Export(
 	ctx context.Context, source *client.Client, output io.Writer, options ExportOptions,
 ) (result ExportResult, err error) {
 	if err := selectRows(ctx, source, &options); err != nil {
 		return result, err
 	}
-	if options.Read.At != "" {
-		renewalCtx, stopRenewal := context.WithCancel(ctx)
-		defer stopRenewal()
-		go renewSnapshot(renewalCtx, source, options.Read.At)
-	}
+	renewalCtx, stopRenewal := context.WithCancel(ctx)
+	defer stopRenewal()
+	go renewSnapshot(renewalCtx, source, options.Read.At)
 	encoder := newRowEncoder(io.MultiWriter(output, options.Progress, newThrottle(ctx, options.BytesPerSecond)))
 	for _, table := range options.Tables {
 		query := client.RangeQuery{Table: table, Limit: 1, ReadOptions: options.Read}
@@ -66,19 +64,26 @@ func Export(
 // selectRows completes options.Tables and options.Read. The snapshot has exactly the listed tables if the list is the
 // same before and after it.
 func selectRows(ctx context.Context, source *client.Client, options *ExportOptions) (err error) {
-	needsTables, needsSnapshot := len(options.Tables) == 0, options.Read == client.ReadOptions{}
+	needsTables := len(options.Tables) == 0
 	if needsTables {
 		options.Tables, err = listTableNames(ctx, source)
 	}
-	if err != nil || !needsSnapshot {
+	if err != nil || options.Read.At != "" {
 		return err
+	}
+	if options.Read.After != (client.Position{}) && len(options.Tables) > 0 {
+		// This read fails if that write is lost. Otherwise every later snapshot has it.
+		query := client.RangeQuery{Table: options.Tables[0], Limit: 1, ReadOptions: options.Read}
+		if _, err := source.GetRange(ctx, query); err != nil {
+			return err
+		}
 	}
 	for range maxSnapshotCount {
 		snapshot, err := source.TakeSnapshot(ctx, api.DefaultSnapshotTTL)
 		if err != nil {
 			return fmt.Errorf("take a snapshot: %w", err)
 		}
-		options.Read.At = snapshot.ID
+		options.Read = client.ReadOptions{At: snapshot.ID}
 		earlierTables := options.Tables
 		if needsTables {
 			options.Tables, err = listTableNames(ctx, source)
