@@ -2,11 +2,13 @@ package node
 
 import (
 	"context"
+	"errors"
 
 	"github.com/tervola/quorate/internal/frontend/feed"
 	"github.com/tervola/quorate/internal/frontend/respserver"
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/node/admin"
+	"github.com/tervola/quorate/internal/storage"
 )
 
 // feedCluster implements feed.Cluster.
@@ -17,6 +19,14 @@ type feedCluster struct {
 
 func (c feedCluster) Propose(ctx context.Context, command metadata.Command) error {
 	return c.instance.proposeCommand(ctx, command)
+}
+
+// ReportReadFailure leaves the damage of the store to the store, which reports its own.
+func (c feedCluster) ReportReadFailure(err error) {
+	c.instance.node.logger.Error("the change feed cannot read this node's files", "error", err)
+	if errors.Is(err, storage.ErrLogCorrupt) {
+		c.instance.reportDamage(err)
+	}
 }
 
 func (d *dataPlane) newFeed(cluster feedCluster) *feed.Feed {

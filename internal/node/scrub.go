@@ -43,7 +43,7 @@ func (i *instance) scrubFiles(disk *filedisk.Disk) {
 		case errors.Is(err, storage.ErrCorrupt):
 			n.scrub.damageCount.Add(1)
 			n.logger.Error("the scrubber found damage", "error", err)
-			i.damage <- err
+			i.reportDamage(err)
 			return
 		case err != nil:
 			n.scrub.failureCount.Add(1)
@@ -52,6 +52,14 @@ func (i *instance) scrubFiles(disk *filedisk.Disk) {
 			n.scrub.passCount.Add(1)
 		}
 		pause = max(minScrubPause, min(scrubPauseFactor*time.Since(start), maxScrubPause))
+	}
+}
+
+// reportDamage ends the instance for a repair, unless an earlier report does.
+func (i *instance) reportDamage(err error) {
+	select {
+	case i.damage <- err:
+	default:
 	}
 }
 

@@ -128,3 +128,20 @@ func TestRevokedRightEndsARoutedReadThatWaits(t *testing.T) {
 	injectFault(t, cluster, "resume "+replica.Name)
 	require.Equal(t, "ALL CLUSTER", writer.readReply().GetField("rule").GetText())
 }
+
+func TestRoutedConsumerCanTellARevocationFromADrop(t *testing.T) {
+	t.Parallel()
+	node := clustertest.StartCluster(t, devcluster.Options{Groups: "a=1", NoWitness: true}).GetManifest().Nodes[0]
+	root := createUsers(t, node, `{"bookings": "read"}`)
+	router := startRouter(t, node.ClientAddress)
+	for _, test := range [][3]string{
+		{"app", `ADMIN user.alter '{"name": "app", "rights": {"bookings": "none"}}'`, "^NOPERM"},
+		{"root", `ADMIN table.drop '{"name": "bookings"}'`, "^ERR"},
+	} {
+		consumer := dialAsUser(t, router, test[0])
+		consumer.sendLine("CHANGES $ TABLE bookings BLOCK 300000")
+		time.Sleep(500 * time.Millisecond) // The reply must be the same if the request has not blocked by then.
+		root.requireSuccess(test[1])
+		require.Regexp(t, test[2], consumer.readReply().GetText())
+	}
+}

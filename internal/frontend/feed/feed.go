@@ -5,7 +5,10 @@ package feed
 
 import (
 	"context"
+	"errors"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/sleep"
@@ -49,6 +52,8 @@ type Store interface {
 type Cluster interface {
 	consumers.Cluster
 	DecodeValue(stored []byte) ([]byte, *api.Error)
+	// ReportReadFailure takes an error of the log or the store. The client does not get it, since it may name files.
+	ReportReadFailure(err error)
 }
 
 // Feed implements respserver.Feed.
@@ -64,13 +69,15 @@ type Feed struct {
 	cache         frameCache
 	unappliedScan unappliedScan
 	waitSet       waitSet
+	// failureReports limits the calls of Cluster.ReportReadFailure.
+	failureReports rate.Sometimes
 }
 
 // New returns a Feed.
 func New(log Log, store Store, cluster Cluster) *Feed {
 	return &Feed{
 		log: log, store: store, cluster: cluster, consumers: consumers.NewRegistry(cluster),
-		readSlots: fairshare.Queue{SlotCount: maxConcurrentReads},
+		readSlots: fairshare.Queue{SlotCount: maxConcurrentReads}, failureReports: rate.Sometimes{Interval: time.Second},
 	}
 }
 
@@ -83,6 +90,15 @@ func (f *Feed) SetArchive(source Archive) {
 // Pages share their keys and values, so the caller must not modify them. A page takes ctx's fairshare.Turn before it
 // grows beyond api.SmallPageBytes.
 func (f *Feed) ReadChanges(ctx context.Context, request api.ChangesRequest) (api.ChangesPage, error) {
+	page, err := f.readPage(ctx, request)
+	if failure, isDiskError := errors.AsType[diskError](err); isDiskError {
+		f.failureReports.Do(func() { f.cluster.ReportReadFailure(failure.error) })
+		return api.ChangesPage{}, cursor.NewReadError(page.Next)
+	}
+	return page, err
+}
+
+func (f *Feed) readPage(ctx context.Context, request api.ChangesRequest) (api.ChangesPage, error) {
 	blockDeadline := time.Now().Add(request.Block)
 	var err error
 	if request.After, err = f.findStart(ctx, &request); err != nil {
@@ -105,6 +121,8 @@ func (f *Feed) ReadChanges(ctx context.Context, request api.ChangesRequest) (api
 	}
 	if err == nil && reader.page.Next == request.After {
 		err = f.checkLeader(ctx)
+	} else if err == nil && len(reader.page.Changes) == 0 {
+		err = f.checkLag(ctx)
 	}
 	return reader.page, err
 }

@@ -15,7 +15,9 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/logentry"
 	"github.com/tervola/quorate/internal/frontend/feed"
+	"github.com/tervola/quorate/internal/frontend/feed/cursor"
 	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/storage"
 	"github.com/tervola/quorate/internal/storage/kvstore"
 	"github.com/tervola/quorate/internal/storage/wal"
 )
@@ -39,6 +41,8 @@ type fixture struct {
 	leaderPosition api.Position
 	// readCount counts the feed's reads of the log.
 	readCount atomic.Int64
+	// readFailures holds the arguments of ReportReadFailure.
+	readFailures []error
 	// decodeCount counts the values that the feed has decoded.
 	decodeCount atomic.Int64
 }
@@ -71,6 +75,8 @@ func (f *fixture) Execute(context.Context, *api.Request) (api.Response, error) {
 }
 
 func (f *fixture) Propose(context.Context, metadata.Command) error { return errors.ErrUnsupported }
+
+func (f *fixture) ReportReadFailure(err error) { f.readFailures = append(f.readFailures, err) }
 
 func (f *fixture) DecodeValue(stored []byte) ([]byte, *api.Error) {
 	f.decodeCount.Add(1)
@@ -241,4 +247,29 @@ func TestNodeWithoutALeaderServesItsLogAndThenRefuses(t *testing.T) {
 	f.leaderErr = api.Errorf(api.CodeRefused, "no leader")
 	f.requirePage(api.ChangesRequest{}, "1:1 1:1 put bookings a=va")
 	f.requireError(1, 1, "REFUSED no leader")
+}
+
+// failingLog fails its first failureCount reads.
+type failingLog struct {
+	feed.Log
+	failureCount int
+}
+
+func (l *failingLog) Read(index uint64, maxBytes int) ([]logentry.Frame, error) {
+	if l.failureCount--; l.failureCount >= 0 {
+		return nil, fmt.Errorf("%w: /a/path", storage.ErrLogCorrupt)
+	}
+	return l.Log.Read(index, maxBytes)
+}
+
+func TestDamagedLogSendsTheConsumerToAnotherNode(t *testing.T) {
+	f := newFixture(t)
+	f.applyFrame(newPut(bookings, "a"))
+	f.Feed = feed.New(&failingLog{f.log, 3}, f.store, f)
+	_, err := f.ReadChanges(t.Context(), api.ChangesRequest{Limit: 1})
+	require.True(t, cursor.IsTrimmed(err), err)
+	require.NotContains(t, err.Error(), "/a/path")
+	f.requirePage(api.ChangesRequest{}, "1:1 1:1 put bookings a=va")
+	require.Len(t, f.readFailures, 1, "a failure that does not repeat is no damage")
+	require.ErrorIs(t, f.readFailures[0], storage.ErrLogCorrupt)
 }

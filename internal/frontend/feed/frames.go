@@ -181,12 +181,37 @@ func (f *Feed) loadFrames(index uint64) ([]*sharedFrame, error) {
 	if len(shared) > 0 {
 		return shared, nil
 	}
-	frames, err := f.log.Read(index, readBytes)
+	frames, err := f.readLog(index)
 	for _, frame := range logentry.CutUnapplied(frames, appliedIndex, history.Contains) {
 		shared = append(shared, f.cache.shareFrame(frame, f.store))
 		f.cache.addFrame(shared[len(shared)-1])
 	}
 	return shared, err
+}
+
+// readLog repeats a read that finds damage, which only then counts as such.
+func (f *Feed) readLog(index uint64) ([]logentry.Frame, error) {
+	frames, err := f.log.Read(index, readBytes)
+	if errors.Is(err, storage.ErrCorrupt) {
+		frames, err = f.log.Read(index, readBytes)
+	}
+	if errors.Is(err, storage.ErrTrimmed) {
+		return frames, err
+	}
+	return frames, markDiskError(err)
+}
+
+// diskError is a failure of this node's log or store, which the other nodes do not share.
+type diskError struct{ error }
+
+func (e diskError) Unwrap() error { return e.error }
+
+// markDiskError returns nil for nil.
+func markDiskError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return diskError{err}
 }
 
 // unappliedScan lets concurrent callers share a scan that began after each of them had called.
@@ -211,7 +236,7 @@ func (f *Feed) findLastUnappliedWrite() (uint64, error) {
 }
 
 func (f *Feed) scanUnapplied() (uint64, error) {
-	frames, err := f.log.Read(f.store.GetApplied().Index+1, readBytes)
+	frames, err := f.readLog(f.store.GetApplied().Index + 1)
 	if errors.Is(err, storage.ErrTrimmed) {
 		return 0, nil // Those frames have been applied meanwhile.
 	}
@@ -220,8 +245,8 @@ func (f *Feed) scanUnapplied() (uint64, error) {
 		var entries []logentry.Entry
 		entries, err = decoder.Decode(&frames[i])
 		if slices.ContainsFunc(entries, func(logged logentry.Entry) bool { return len(logged.Writes) > 0 }) {
-			return frames[i].LastIndex, err
+			return frames[i].LastIndex, markDiskError(err)
 		}
 	}
-	return 0, err
+	return 0, markDiskError(err)
 }

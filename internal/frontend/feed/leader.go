@@ -2,7 +2,6 @@ package feed
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"time"
 
@@ -24,6 +23,8 @@ type lagMark struct {
 	mutex    sync.Mutex
 	position api.Position
 	markedAt time.Time
+	// checkedAt is when checkLag last asked the leader.
+	checkedAt time.Time
 }
 
 // checkLeader returns a refusal unless the node reaches the leader and follows its log.
@@ -39,11 +40,38 @@ func (f *Feed) checkLeader(ctx context.Context) error {
 	if !applied.Less(mark.position) {
 		mark.position = response.Version
 		mark.markedAt = time.Now()
-	} else if time.Since(mark.markedAt) >= lagTimeout {
-		return cursor.NewBehindError(mark.position, applied)
+	}
+	return mark.checkApplied(applied)
+}
+
+// checkApplied requires the mutex.
+func (m *lagMark) checkApplied(applied api.Position) error {
+	if applied.Less(m.position) && time.Since(m.markedAt) >= lagTimeout {
+		return cursor.NewBehindError(m.position, applied)
 	}
 	return nil
 }
+
+// checkLag is checkLeader for an empty page whose cursor has moved over the writes of other tables. A node that is far
+// behind gives those too. It asks the leader at most once per leaderCheckInterval.
+func (f *Feed) checkLag(ctx context.Context) error {
+	mark := &f.lagMark
+	mark.mutex.Lock()
+	isDue, err := time.Since(mark.checkedAt) >= leaderCheckInterval, mark.checkApplied(f.store.GetApplied())
+	if isDue {
+		mark.checkedAt = time.Now()
+	}
+	mark.mutex.Unlock()
+	if isDue && err == nil {
+		err = f.checkLeader(ctx)
+	}
+	if isOverload(err) {
+		return nil
+	}
+	return err
+}
+
+func isOverload(err error) bool { return api.GetErrorReason(err) == api.ErrorOverload }
 
 // checkLeaderForWaits fails every wait if checkLeader does. One call serves all consumers.
 func (f *Feed) checkLeaderForWaits() {
@@ -53,7 +81,7 @@ func (f *Feed) checkLeaderForWaits() {
 	defer set.mutex.Unlock()
 	set.isCheckingLeader = false
 	set.leaderCheckedAt = time.Now()
-	if refusal, isRefusal := errors.AsType[*api.Error](err); err == nil || (isRefusal && refusal.IsOverload()) {
+	if err == nil || isOverload(err) {
 		return
 	}
 	for tableName, wait := range set.waits {

@@ -65,3 +65,17 @@ func TestBlockedConsumersAreRefusedByANodeThatCannotFollowTheLeader(t *testing.T
 		})
 	}
 }
+
+func TestPollingConsumerIsRefusedByANodeThatStaysBehind(t *testing.T) {
+	f := newFixture(t)
+	f.leaderPosition = api.Position{Epoch: 1, Index: 1000}
+	request := api.ChangesRequest{Table: "bookings", Limit: 1}
+	f.applyFrame(newPut(events, "a"))
+	page, err := f.ReadChanges(t.Context(), request)
+	assert.NoError(t, err)
+	time.Sleep(5 * time.Second)
+	f.applyFrame(newPut(events, "b"))
+	request.After = page.Next
+	_, err = f.ReadChanges(t.Context(), request)
+	assert.ErrorContains(t, err, "REFUSED this node is behind position 1:1000")
+}

@@ -120,16 +120,19 @@ func (r *pageReader) skipTrimmed() error {
 		return cursor.NewTrimmedError(r.page.Next, log.Base)
 	}
 	r.page.Next = log.Base
-	return err
+	return markDiskError(err)
 }
 
 // addFrame adds whole entries, and reports whether the page can continue with the next frame.
 func (r *pageReader) addFrame(state *metadata.State, frame *sharedFrame) (bool, error) {
 	entries, err := frame.decode()
 	if err != nil {
-		return false, err
+		return false, diskError{err}
 	}
 	aborted, err := frame.effects.ListAborted(frame.FirstIndex, frame.LastIndex)
+	if err != nil {
+		return false, diskError{err}
+	}
 	isTableUnknown := func(write logentry.Write) bool { return write.Table >= state.NextTable }
 	for index := r.page.Next.Index + 1; err == nil && index <= frame.LastIndex && r.canGrow(); index++ {
 		logged := &entries[index-frame.FirstIndex]
@@ -178,7 +181,7 @@ func (r *pageReader) addEntry(state *metadata.State, frame *sharedFrame, logged 
 	if logged.Kind == logentry.KindMerged || logged.Kind == logentry.KindResumed {
 		version = logged.Version
 		if superseded, err = frame.effects.ListSuperseded(position.Index); err != nil {
-			return err
+			return diskError{err}
 		}
 	}
 	for offset := range logged.Writes {

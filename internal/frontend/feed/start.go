@@ -111,7 +111,7 @@ func (f *Feed) advanceConsumer(ctx context.Context, request *api.ChangesRequest)
 func (f *Feed) findOldestPosition(ctx context.Context) (api.Position, error) {
 	log, err := f.log.LoadState(math.MaxUint64)
 	if err != nil || log.Base.Index > 0 {
-		return log.Base, err
+		return log.Base, markDiskError(err)
 	}
 	return f.findFirstPosition(ctx)
 }
@@ -149,5 +149,5 @@ func checkTable(state *metadata.State, name string) error {
 
 func newHistoryError(position api.Position) error {
 	return fmt.Errorf("position %v is not in the log's history: "+
-		"resume from the `next` of a CHANGES reply, or from 0:0", position)
+		"resume from the `next` of a CHANGES reply, or else %s", position, cursor.ReloadAdvice)
 }

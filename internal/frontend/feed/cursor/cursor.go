@@ -15,6 +15,13 @@ import (
 // SearchTimeout is how long a search waits for a silent node. It exceeds a node's wait for a leader.
 const SearchTimeout = 5 * time.Second
 
+// The remedies for a cursor that cannot be resumed. 0:0 is none: it depends on the node, and never fails.
+const (
+	ReloadAdvice = "reload the tables, and resume from the `next` of a CHANGES $ that precedes the reload"
+	// ConsumerReloadAdvice is for a named consumer.
+	ConsumerReloadAdvice = "drop the consumer, create it again at $, and then reload the tables"
+)
+
 const positionPrefix = "the writes after position "
 
 // NewBehindError returns the refusal of a node that has not applied position.
@@ -41,7 +48,14 @@ func NewArchiveError(position api.Position, cause error) *api.Error {
 		position, cause).WithReason(api.ErrorArchiveFailed)
 }
 
-// IsTrimmed reports whether err is from NewTrimmedError or NewArchiveError.
+// NewReadError returns the refusal of a node that cannot read its own log after position. It has the reason of
+// NewArchiveError, on which every release asks the other nodes.
+func NewReadError(position api.Position) *api.Error {
+	return api.Errorf(api.CodeRefused, positionPrefix+"%v cannot be read from this node's disk", position).
+		WithReason(api.ErrorArchiveFailed)
+}
+
+// IsTrimmed reports whether err is from NewTrimmedError, NewArchiveError or NewReadError.
 func IsTrimmed(err error) bool {
 	return isGone(err) || api.GetErrorReason(err) == api.ErrorArchiveFailed
 }
@@ -111,9 +125,9 @@ func (s Search) explainFailures(failures map[string]error) *api.Error {
 			oldest = failure.LogBase
 		}
 	}
-	remedy := "reload the tables and resume from 0:0"
+	remedy := ReloadAdvice
 	if s.Consumer != "" {
-		remedy = "drop the consumer, create it again and reload the tables"
+		remedy = ConsumerReloadAdvice
 	}
 	return api.Errorf(api.CodeErr, "%s by any node: the longest log starts after %v; %s", prefix, oldest, remedy).
 		WithReason(api.ErrorCursorExpired)

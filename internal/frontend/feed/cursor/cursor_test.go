@@ -33,7 +33,7 @@ func TestSearchAdvisesAReloadOnlyIfEveryMemberLacksTheCursor(t *testing.T) {
 	}{
 		{[]string{"rebuilt", "silent", "retains"}, nil, "^retains$"},
 		{nil, []string{"rebuilt", "retains"}, "^retains$"},
-		{[]string{"rebuilt", "trimmed"}, []string{"silent"}, "^ERR .* starts after 1:10; reload the tables"},
+		{[]string{"rebuilt", "trimmed"}, []string{"silent"}, "^ERR .* starts after 1:10; reload .* precedes the reload"},
 		{[]string{"rebuilt", "silent"}, []string{"rebuilt", "alias"}, "^REFUSED .* silent may retain them"},
 		{[]string{"silent"}, []string{"translated"}, "^ERR .*reload the tables"},
 		{nil, []string{"rebuilt"}, "^REFUSED .*unknown"},
