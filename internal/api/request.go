@@ -53,6 +53,9 @@ const (
 	// IfTombstone belongs to resubmissions. The key is absent, and Version is the position of its tombstone, or zero
 	// without one.
 	IfTombstone
+	// IfLastReplaced belongs to resubmissions, from cluster version 4 on. The key is present, and Version is the
+	// position of its last recorded put or delete, or zero without one. Later ADDs do not count.
+	IfLastReplaced
 )
 
 // Operation is one step of a transaction. It observes the earlier operations of its transaction.
@@ -69,7 +72,10 @@ type Operation struct {
 }
 
 // HasVersion reports whether the condition uses Version.
-func (o *Operation) HasVersion() bool { return o.Condition == IfVersion || o.Condition == IfTombstone }
+func (o *Operation) HasVersion() bool { return o.Condition == IfVersion || o.ReadsTombstone() }
+
+// ReadsTombstone reports whether the condition needs storage.Store.GetTombstone.
+func (o *Operation) ReadsTombstone() bool { return o.Condition >= IfTombstone }
 
 // ReadsKey reports whether the result depends on the state of the key.
 func (o *Operation) ReadsKey() bool { return o.Kind == OpAdd || o.Condition != Unconditional }

@@ -220,7 +220,7 @@ func (g *Gateway) Submit(call *Call) {
 	call.Request.FirstEpoch = 0
 	call.progress = progress{
 		size: forward.EstimateRequestSize(&call.Request), workWeight: g.estimateWorkWeight(&call.Request),
-		minByteLimit: g.options.MinReplyByteLimit, queuedAt: g.host.Now(),
+		minByteLimit: g.options.MinReplyByteLimit, queuedAt: g.host.Now(), submittedState: g.view.State,
 	}
 	g.stampContact(call)
 	g.hasPacedCall = g.hasPacedCall || call.IsPaced

@@ -95,7 +95,8 @@ type Store interface {
 	ListAborted(firstIndex, lastIndex uint64) ([]uint64, error)
 	// GetMergedIndex returns the index of the first applied copy of the transaction with version, or 0.
 	GetMergedIndex(version api.Position) (uint64, error)
-	// GetTombstone returns the version of the last applied delete of key since its table has kept tombstones, or zero.
+	// GetTombstone returns the version of the last applied delete or logentry.Write.ReplacesCounter of key, since its
+	// table has kept tombstones, or zero.
 	GetTombstone(table api.TableID, key []byte) (api.Position, error)
 	// GetLastMerged returns the highest Version.Index among epoch's applied merged entries, or 0.
 	GetLastMerged(epoch uint64) (uint64, error)

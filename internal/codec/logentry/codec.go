@@ -71,10 +71,28 @@ func appendFields(buffer []byte, e *Entry) []byte {
 	buffer = wire.AppendUint(buffer, uint64(len(e.Writes)))
 	for i := range e.Writes {
 		write := &e.Writes[i]
-		buffer = wire.AppendBool(wire.AppendUint(buffer, uint64(write.Table)), write.Delete)
+		buffer = append(wire.AppendUint(buffer, uint64(write.Table)), encodeWriteKind(write))
 		buffer = wire.AppendInt(wire.AppendBytes(wire.AppendBytes(buffer, write.Key), write.Value), write.ExpiresAt)
 	}
 	return buffer
+}
+
+// Values of the byte that follows a Write's table.
+const (
+	writeKindPut = iota
+	writeKindDelete
+	writeKindCounter
+)
+
+func encodeWriteKind(write *Write) byte {
+	switch {
+	case write.Delete:
+		return writeKindDelete
+	case write.ReplacesCounter:
+		return writeKindCounter
+	default:
+		return writeKindPut
+	}
 }
 
 func (d *Decoder) readEntry(reader *wire.Reader, version byte, e *Entry) {
@@ -123,7 +141,9 @@ func (d *Decoder) readEntry(reader *wire.Reader, version byte, e *Entry) {
 		d.writes = append(d.writes, Write{})
 		write := &d.writes[len(d.writes)-1]
 		write.Table = api.TableID(reader.Uint())
-		write.Delete = reader.Bool()
+		kind := reader.Byte()
+		write.ReplacesCounter = kind == writeKindCounter
+		write.Delete = kind != writeKindPut && kind != writeKindCounter
 		write.Key = reader.Bytes()
 		write.Value = reader.Bytes()
 		write.ExpiresAt = reader.Int()

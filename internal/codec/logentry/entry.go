@@ -36,7 +36,10 @@ const (
 type Write struct {
 	Table  api.TableID
 	Delete bool
-	Key    []byte
+	// ReplacesCounter marks an integer that is no mere sum of the key's earlier value, on a table that keeps tombstones.
+	// It leaves a tombstone like a delete, so that no lost ADD is resubmitted on top of it. It needs cluster version 4.
+	ReplacesCounter bool
+	Key             []byte
 	// Value and ExpiresAt are empty in a client's delete. In an expiry they are copied from the deleted row.
 	Value []byte
 	// ExpiresAt is in Unix milliseconds; 0 means never. The key is readable until a later entry deletes it.

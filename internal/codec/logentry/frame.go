@@ -17,7 +17,8 @@ import (
 // size counts the whole frame. The checksum covers everything after it. Only the entries are compressed.
 // Frames of version 1, which release 0.1 wrote, lack the suspended indexes and some fields of entries.
 // Those of version 2, from release 0.2, lack the decided indexes and the users, and have a scope's steps in place of
-// NeedsDecision. Those of version 3 lack CatalogSequence and ClockOffsetMillis, and are written if both are 0.
+// NeedsDecision. Those of version 3 lack CatalogSequence, ClockOffsetMillis and Write.ReplacesCounter, and are written
+// if all of those are zero.
 const (
 	firstFormatVersion    = 1
 	stepsFormatVersion    = 2
@@ -43,8 +44,12 @@ const maxHeaderBytes = prefixBytes + 2 + 10*binary.MaxVarintLen64
 func EncodeFrame(header Header, entries []*Entry, compression Compression) Frame {
 	header.LastIndex = header.FirstIndex + uint64(len(entries)) - 1
 	size := maxHeaderBytes + binary.MaxVarintLen64*(len(header.Aborted)+len(header.Suspended)+len(header.Decided))
+	needsLatestVersion := header.CatalogSequence != 0 || header.ClockOffsetMillis != 0
 	for _, logEntry := range entries {
 		size += logEntry.EstimateSize()
+		for i := range logEntry.Writes {
+			needsLatestVersion = needsLatestVersion || logEntry.Writes[i].ReplacesCounter
+		}
 	}
 	data := append(make([]byte, prefixBytes, size), decisionFormatVersion, byte(CompressionNone))
 	for _, field := range [...]uint64{header.Epoch, header.FirstIndex, header.LastIndex, header.CommitIndex} {
@@ -52,7 +57,7 @@ func EncodeFrame(header Header, entries []*Entry, compression Compression) Frame
 	}
 	data = wire.AppendList(wire.AppendInt(data, header.UnixMillis), header.Aborted)
 	data = wire.AppendList(wire.AppendList(data, header.Suspended), header.Decided)
-	if header.CatalogSequence != 0 || header.ClockOffsetMillis != 0 {
+	if needsLatestVersion {
 		data[prefixBytes] = formatVersion
 		data = wire.AppendInt(wire.AppendUint(data, header.CatalogSequence), header.ClockOffsetMillis)
 	}

@@ -1,13 +1,15 @@
 // Package lostwrite defines the values of a lost-write table, whose keys package metadata defines.
 //
 //	report       = version omitted_index
-//	id           = version index
-//	resubmission = version index newer_key_hashes:list changed_sum_key_hashes:list
+//	id           = version index [is_unused]
+//	resubmission = version index newer_key_hashes:list changed_sum_key_hashes:list [run:u64]
 //	write chunk  = version part                 the key's suffix is record_hash:u64 chunk_number:u8
 //	receipt      = version                      a chunk's key without a suffix
 //	record       = unix_millis id[16] id_text is_generated fingerprint:u64 scope rule operation_count operation... results:list
+//	               [table_ids:list]
 //
-// An operation is encoded as in package forward, with its value uncompressed.
+// An operation is encoded as in package forward, with its value uncompressed. The fields in brackets are written from
+// cluster version 4 on.
 package lostwrite
 
 import (
@@ -47,11 +49,13 @@ type Record struct {
 	Operations []api.Operation
 	// Results holds the sum of each ADD, as in the receipt.
 	Results []int64
+	// TableIDs is empty, or holds the table of each operation. An element is 0 if the gateway did not know that table.
+	TableIDs []api.TableID
 }
 
 // Encode returns the record with one allocation.
 func (r *Record) Encode() []byte {
-	size := 64 + len(r.IDText) + len(r.Scope) + len(r.Rule) + binary.MaxVarintLen64*len(r.Results)
+	size := 64 + len(r.IDText) + len(r.Scope) + len(r.Rule) + binary.MaxVarintLen64*(len(r.Results)+len(r.TableIDs))
 	for i := range r.Operations {
 		size += forward.EstimateOperationSize(&r.Operations[i])
 	}
@@ -61,7 +65,11 @@ func (r *Record) Encode() []byte {
 	for i := range r.Operations {
 		buffer = forward.AppendOperation(buffer, &r.Operations[i])
 	}
-	return wire.AppendList(buffer, r.Results)
+	buffer = wire.AppendList(buffer, r.Results)
+	if len(r.TableIDs) > 0 {
+		buffer = wire.AppendList(buffer, r.TableIDs)
+	}
+	return buffer
 }
 
 // DecodeRecord decodes and validates a record. The result aliases data.
@@ -79,6 +87,11 @@ func DecodeRecord(data []byte) (record Record, err error) {
 		forward.ReadOperation(reader, &record.Operations[i])
 	}
 	record.Results = wire.ReadList[int64](reader)
+	if reader.Len() > 0 {
+		if record.TableIDs = wire.ReadList[api.TableID](reader); len(record.TableIDs) != len(record.Operations) {
+			reader.Fail()
+		}
+	}
 	request := api.Request{Kind: api.KindWrite, Scope: record.Scope, Operations: record.Operations}
 	if request.ValidateStored() != nil || record.ID == (api.RequestID{}) || record.Fingerprint == 0 {
 		reader.Fail()
@@ -139,6 +152,18 @@ func DecodeIndex(value []byte) (index uint64, err error) {
 	return index, reader.Err()
 }
 
+// EncodeUnusedID returns the value of an ID row whose request ID has had no logged attempt since its write was lost.
+func EncodeUnusedID(index uint64) []byte { return wire.AppendBool(EncodeIndex(index), true) }
+
+// DecodeID decodes the value of an ID row.
+func DecodeID(value []byte) (index uint64, isUnused bool, err error) {
+	reader := wire.NewReader(value)
+	index = readIndex(reader)
+	isUnused = reader.Len() > 0 && reader.Bool()
+	err = reader.Err()
+	return index, isUnused && err == nil, err
+}
+
 func readIndex(reader *wire.Reader) uint64 {
 	if reader.Byte() != formatVersion {
 		reader.Fail()
@@ -154,16 +179,25 @@ type Resubmission struct {
 	// ChangedSumKeyHashes identifies the other counters whose sums differ from those of the lost write, because an
 	// earlier lost write was skipped or is not listed.
 	ChangedSumKeyHashes []uint64
+	// Run is 0, or a random number that tells concurrent resubmissions of one write apart.
+	Run uint64
 }
 
 // Encode returns the row's value.
 func (r *Resubmission) Encode() []byte {
-	return wire.AppendList(wire.AppendList(EncodeIndex(r.LostIndex), r.NewerKeyHashes), r.ChangedSumKeyHashes)
+	value := wire.AppendList(wire.AppendList(EncodeIndex(r.LostIndex), r.NewerKeyHashes), r.ChangedSumKeyHashes)
+	if r.Run != 0 {
+		value = wire.AppendFixed64(value, r.Run)
+	}
+	return value
 }
 
 // DecodeResubmission is the inverse of Resubmission.Encode.
 func DecodeResubmission(value []byte) (Resubmission, error) {
 	reader := wire.NewReader(value)
-	decoded := Resubmission{readIndex(reader), wire.ReadList[uint64](reader), wire.ReadList[uint64](reader)}
+	decoded := Resubmission{readIndex(reader), wire.ReadList[uint64](reader), wire.ReadList[uint64](reader), 0}
+	if reader.Len() > 0 {
+		decoded.Run = reader.Fixed64()
+	}
 	return decoded, reader.Err()
 }

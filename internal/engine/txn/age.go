@@ -17,7 +17,7 @@ func (s *Sequencer) checkAge(r *prefetchedRequest) *api.Error {
 	if r.key == (api.RequestID{}) {
 		return nil
 	}
-	if r.Since != (api.Position{}) {
+	if r.Since != (api.Position{}) && !s.isUnusedID(r, r.findResubmittedTable(s.catalog)) {
 		if err := s.checkSince(r.Since); err != nil {
 			return err
 		}
@@ -39,12 +39,18 @@ func (s *Sequencer) checkSince(since api.Position) *api.Error {
 	if s.state.IsForeign(since) {
 		return newSinceError(api.CodeErr, since, "belongs to another cluster, or to history that a restore discarded")
 	}
-	if forgotten := s.horizon.ForgottenIndex; forgotten != 0 && s.state.History.FindSharedIndex(since) <= forgotten {
+	if !s.remembersIDsSince(since) {
 		s.host.CountEvent("stale_since_refused")
 		return newSinceError(api.CodeUnknown, since,
 			"is older than the remembered request IDs: this attempt had no effect, but an earlier one may have")
 	}
 	return nil
+}
+
+func (s *Sequencer) remembersIDsSince(since api.Position) bool {
+	forgotten := s.horizon.ForgottenIndex
+	isTooOld := forgotten != 0 && s.state.History.FindSharedIndex(since) <= forgotten
+	return !isTooOld
 }
 
 func newSinceError(code api.Code, since api.Position, defect string) *api.Error {

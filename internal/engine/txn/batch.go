@@ -110,11 +110,13 @@ type prefetchedRequest struct {
 	requiredByteLimit int
 	needsRecord       bool
 	record            storage.RequestRecord
+	// lostRows are read together with record.
+	lostRows []lostRow
 	// query is set for a request that reads more than keys and its record.
 	*query
 }
 
-// query holds the reads of a RANGE, or of a request that names a position, a snapshot or a lost write.
+// query holds the reads of a RANGE, or of a request that names a position, a snapshot or a tombstone.
 type query struct {
 	// rangeLimit allows for the rows that unapplied deletes may remove.
 	rangeLimit int
@@ -130,8 +132,6 @@ type query struct {
 	refusal *api.Error
 	// snapshotResult answers a read with api.AtSnapshot.
 	snapshotResult *storeread.SnapshotResult
-	// lostRows belong to an OUTCOME.
-	lostRows []lostRow
 }
 
 type prefetchedKey struct {
@@ -145,6 +145,8 @@ type prefetchedKey struct {
 	// needsValue says that value has yet to be read, and isCounter that an ADD uses it.
 	needsValue, isCounter bool
 	value                 storedvalue.Value
+	// tombstone is read for a condition that needs it.
+	tombstone api.Position
 }
 
 // Preparer prepares batches for one state of a Sequencer. It is safe on any goroutine.
@@ -247,6 +249,11 @@ func (r *prefetchedRequest) planReads(c *catalog) {
 	}
 	if r.Kind == api.KindWrite {
 		r.planOperations(c)
+	}
+	if r.needsRecord {
+		r.planLostRows(c)
+	}
+	if r.Kind == api.KindWrite {
 		return
 	}
 	key := &r.keys[0]
@@ -258,9 +265,6 @@ func (r *prefetchedRequest) planReads(c *catalog) {
 	if r.Kind == api.KindGet {
 		key.hash = c.seed.hashKey(key.table, r.Key)
 		key.needsValue = key.table != 0
-	}
-	if r.Kind == api.KindOutcome && len(c.lostWriteTables) > 0 {
-		r.planLostRows(c)
 	}
 	if r.Kind == api.KindRange || r.namesPosition() {
 		r.query = new(query)
@@ -294,7 +298,7 @@ func (r *prefetchedRequest) planOperations(c *catalog) {
 		if operation.Kind == api.OpAdd {
 			r.keys[key.firstUse].isCounter = true
 		}
-		if operation.Condition == api.IfTombstone && r.query == nil {
+		if operation.ReadsTombstone() && r.query == nil {
 			r.query = new(query)
 		}
 	}
@@ -349,6 +353,9 @@ func readPoints(store storage.Store, r *prefetchedRequest, source storedvalue.Re
 		record, err := store.GetRequest(storage.RequestQuery{
 			Key: r.key, LegacyKey: r.ID, Fingerprint: r.Fingerprint, MemoryOnly: source.MemoryOnly,
 		})
+		if err == nil {
+			err = readLostRows(store, r, source)
+		}
 		if err == nil {
 			r.record = record
 			r.needsRecord = false

@@ -22,6 +22,8 @@ type catalog struct {
 	// dictionaryTables maps the ID of each compression dictionary to its table.
 	dictionaryTables map[uint32]api.TableID
 	lostWriteTables  []api.TableID
+	// flaggedTables holds those of lostWriteTables that flag unused IDs, and inDoubtTables those of standing fences.
+	flaggedTables, inDoubtTables []api.TableID
 }
 
 type table struct {

@@ -21,10 +21,13 @@ func describeConflict(r *prefetchedRequest, conflict *logentry.Conflict) *api.Re
 	return &api.Response{Error: api.NewConflictError(conflict.Conflict, text)}
 }
 
-func checkCondition(operation *api.Operation, current *storedvalue.Value) *logentry.Conflict {
+func checkCondition(operation *api.Operation, key *prefetchedKey) *logentry.Conflict {
+	current := &key.value
 	switch {
-	case operation.Condition == api.IfTombstone && (current.Found || current.Version != operation.Version):
+	case operation.Condition == api.IfTombstone && (current.Found || key.tombstone != operation.Version):
 		return newConflict(api.ConflictVersion, "expected no value and no delete after %v", operation.Version)
+	case operation.Condition == api.IfLastReplaced && (!current.Found || key.tombstone != operation.Version):
+		return newConflict(api.ConflictVersion, "expected a value and no put or delete after %v", operation.Version)
 	case operation.Condition == api.IfAbsent && current.Found:
 		return newConflict(api.ConflictExists, "expected no value, but the current version is %v", current.Version)
 	case operation.Condition == api.IfExists && !current.Found:

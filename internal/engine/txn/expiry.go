@@ -88,13 +88,15 @@ func (r *expiryResponses) AddResponse() *api.Response {
 
 // NewExpirer returns an Expirer that writes through sequencer.
 func NewExpirer(sequencer *Sequencer) *Expirer {
-	// A step without a table grant is met only up to the safe index.
+	return &Expirer{sequencer: sequencer, scope: newSafeIndexScope("expiry"), cursors: map[api.TableID][]byte{}}
+}
+
+// newSafeIndexScope returns a scope for the leader's own writes. A step without a table grant is met only up to the safe
+// index.
+func newSafeIndexScope(name string) *commit.Scope {
 	rule := scope.NewRule("THE SAFE INDEX", ^api.NodeSet(0), 1)
 	definition := &scope.Scope{Steps: []scope.Step{{Rule: rule, Timeout: expiryTimeout}}}
-	return &Expirer{
-		sequencer: sequencer, scope: commit.NewScope("expiry", definition, rule, new(monitor.ScopeState)),
-		cursors: map[api.TableID][]byte{},
-	}
+	return commit.NewScope(name, definition, rule, new(monitor.ScopeState))
 }
 
 // Advance scans or sequences. The caller holds the lease, and knows that the time unixMillis has passed.

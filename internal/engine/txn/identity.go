@@ -254,6 +254,7 @@ func (s *Sequencer) sequenceCancel(r *prefetchedRequest) *api.Error {
 		s.tracker.CancelWrite(s.now, &write.Transaction)
 	}
 	s.observe(s.findAttempt(r))
+	s.markIDUsed(r)
 	s.host.CountEvent("cancellation_logged")
 	return s.answerAfterOutcome(s.logOutcome(logentry.Entry{Kind: logentry.KindCancel, ID: r.key}), cancelled)
 }

@@ -1,20 +1,16 @@
 package txn
 
 import (
-	"math"
 	"slices"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/lostwrite"
 	"github.com/tervola/quorate/internal/codec/storedvalue"
 	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/storage"
 )
 
-// This file holds the sequencer's part of the lists of lost writes: OUTCOME looks an ID up in them, and the condition
-// api.IfTombstone lets a resubmission respect a later delete.
-
-// unknownTombstone equals the version of no delete.
-var unknownTombstone = api.Position{Epoch: math.MaxUint64}
+// This file holds the sequencer's lookups of a request ID in the lists of lost writes.
 
 // lostRow is the prefetched row of one request ID in one lost-write table.
 type lostRow struct {
@@ -30,6 +26,7 @@ func (c *catalog) addLosses() {
 			c.lostWriteTables = append(c.lostWriteTables, definition.ID)
 		}
 		if loss.AllowsResubmission() {
+			c.addFlaggedTable(loss.Epoch, false)
 			c.logged.Resubmittable = append(c.logged.Resubmittable, loss.Tables...)
 		}
 	}
@@ -38,52 +35,37 @@ func (c *catalog) addLosses() {
 		if definition := c.state.FindLostWriteTable(c.state.Fences[i].Epoch); definition != nil {
 			c.lostWriteTables = append(c.lostWriteTables, definition.ID)
 		}
+		c.addFlaggedTable(c.state.Fences[i].Epoch, true)
 	}
 }
 
+// planLostRows follows the planning of r's keys.
 func (r *prefetchedRequest) planLostRows(c *catalog) {
-	r.query = new(query)
-	for _, table := range c.lostWriteTables {
-		r.lostRows = append(r.lostRows,
-			lostRow{table: table, kind: metadata.LostKindID}, lostRow{table: table, kind: metadata.LostKindResubmission})
-	}
-}
-
-// readLossRows follows the reads of r's keys.
-func (p *prefetcher) readLossRows(r *prefetchedRequest) (err error) {
-	for i := 0; i < len(r.lostRows) && err == nil; i++ {
-		row := &r.lostRows[i]
-		key := metadata.EncodeLostIDKey(row.kind, r.ID, r.GetIDOwner())
-		row.value, err = p.store.Get(row.table, key, storedvalue.ReadOptions{Spilled: p.isSpilled})
-	}
-	for i := 0; i < len(r.Operations) && err == nil; i++ {
-		key := &r.keys[i]
-		switch {
-		case r.Operations[i].Condition != api.IfTombstone || key.value.Found:
-		case p.isSpilled:
-			key.value.Version = unknownTombstone // A spilled delete has none yet.
-		default:
-			key.value.Version, err = p.store.GetTombstone(key.table, r.Operations[i].Key)
+	if r.Kind == api.KindOutcome {
+		for _, table := range c.lostWriteTables {
+			r.lostRows = append(r.lostRows,
+				lostRow{table: table, kind: metadata.LostKindID}, lostRow{table: table, kind: metadata.LostKindResubmission})
+		}
+	} else if r.mayUseLostID(c) {
+		for _, table := range c.flaggedTables {
+			r.lostRows = append(r.lostRows, lostRow{table: table, kind: metadata.LostKindID})
 		}
 	}
-	return err
 }
 
-// readTombstone follows readKey, and gives an absent key the version of a delete in the overlay.
-func (s *Sequencer) readTombstone(key *prefetchedKey, name []byte) {
-	if link := s.overlay.find(key.hash, key.table, name, &s.dependencies); link != nil {
-		key.value.Version = link.owner.Version
+func readLostRows(store storage.Store, r *prefetchedRequest, source storedvalue.ReadOptions) (err error) {
+	for i := 0; i < len(r.lostRows) && err == nil; i++ {
+		row := &r.lostRows[i]
+		row.value, err = store.Get(row.table, metadata.EncodeLostIDKey(row.kind, r.ID, r.GetIDOwner()), source)
 	}
-	if !s.catalog.logged.KeepsTombstones(key.table) && !key.value.Found {
-		key.value.Version = unknownTombstone
-	}
+	return err
 }
 
 // readLostRow returns the row of r's ID. The overlay has every row of a table that the prefetch did not know.
 func (s *Sequencer) readLostRow(r *prefetchedRequest, table api.TableID, kind byte) storedvalue.Value {
 	name := metadata.EncodeLostIDKey(kind, r.ID, r.GetIDOwner())
 	key := prefetchedKey{hash: s.seed.hashKey(table, name), table: table}
-	for i := 0; r.query != nil && i < len(r.lostRows); i++ {
+	for i := range r.lostRows {
 		if row := &r.lostRows[i]; row.table == table && row.kind == kind {
 			key.value = row.value
 		}
@@ -93,7 +75,7 @@ func (s *Sequencer) readLostRow(r *prefetchedRequest, table api.TableID, kind by
 }
 
 // refineOutcome returns response, unless that says that no attempt has taken effect and a list of lost writes has r's
-// ID.
+// ID. A resend that may have committed and been forgotten rules that out.
 func (s *Sequencer) refineOutcome(r *prefetchedRequest, response *api.Response) *api.Response {
 	withoutEffect := []api.Outcome{api.OutcomeNotFound, api.OutcomeAborted, api.OutcomeConflict}
 	if response.Error != nil || !slices.Contains(withoutEffect, response.Outcome) {
@@ -109,9 +91,10 @@ func (s *Sequencer) refineOutcome(r *prefetchedRequest, response *api.Response) 
 			receipt := s.tracker.DescribeDurability(resubmission.Version.Index, nil)
 			return &api.Response{Outcome: api.OutcomeCommitted, Version: resubmission.Version, Receipt: receipt}
 		}
-		index, err := lostwrite.DecodeIndex(s.readLostRow(r, table, metadata.LostKindID).Data)
-		if err == nil && index > loss.AfterIndex {
-			response = &api.Response{Outcome: api.OutcomeLost, Version: api.Position{Epoch: loss.Epoch, Index: index}}
+		index, _, err := lostwrite.DecodeID(s.readLostRow(r, table, metadata.LostKindID).Data)
+		position := api.Position{Epoch: loss.Epoch, Index: index}
+		if err == nil && index > loss.AfterIndex && (s.isUnusedID(r, table) || s.remembersIDsSince(position)) {
+			response = &api.Response{Outcome: api.OutcomeLost, Version: position}
 		}
 	}
 	return response

@@ -114,6 +114,17 @@ func (o *overlay) find(hash uint64, table api.TableID, key []byte, dependencies 
 	return nil
 }
 
+// findReplacement is find for the writes that leave a tombstone. It passes over the sums of ADDs.
+func (o *overlay) findReplacement(hash uint64, table api.TableID, key []byte, dependencies *dependencySet) *keyLink {
+	for link := *o.links.getBucket(hash); link != nil; link = link.older {
+		isCandidate := link.hasKey(hash, table, key) && (link.write.Delete || link.write.ReplacesCounter)
+		if isCandidate && dependencies.observe(link.owner) {
+			return link
+		}
+	}
+	return nil
+}
+
 // keepLastAborted unlinks one of two consecutive aborted writes to a key, so that no later lookup visits both, and
 // returns the other. A reader needs only the later abort record, which is safe no sooner. newer may be nil.
 func (o *overlay) keepLastAborted(newer, older *keyLink) *keyLink {

@@ -146,7 +146,7 @@ func (p *prefetcher) read(r *prefetchedRequest) error {
 		p.keyDuration += p.host.Now() - start
 	}
 	if err == nil && r.query != nil {
-		err = p.readLossRows(r)
+		err = p.readTombstones(r)
 	}
 	return err
 }

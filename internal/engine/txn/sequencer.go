@@ -30,8 +30,10 @@ type Appender interface {
 // Sequencer serves one epoch. Requests reach it only after every inherited entry has been applied, and it
 // sequences them only while the leader holds the lease.
 type Sequencer struct {
-	Scopes *Scopes
-	Hints  HintSource
+	// safeIndexScope commits the writes of unused_ids.go.
+	safeIndexScope *commit.Scope
+	Scopes         *Scopes
+	Hints          HintSource
 	// WriteRefusal, if set, answers every new write.
 	WriteRefusal *api.Error
 	// DiscardsRevocable leaves each new write under a revocable scope unanswered, with the later requests of its session.
@@ -98,6 +100,7 @@ func NewSequencer(
 		merged:         mergedIDs{indexes: map[api.RequestID]uint64{}},
 		outcomes:       newOutcomeOverlay(),
 		snapshots:      newSnapshotQueue(store, appender),
+		safeIndexScope: newSafeIndexScope("lost ID"),
 	}
 	s.Hints = HintSource{
 		host: h, appender: appender, readLocally: s.prefetchRequest,

@@ -85,6 +85,7 @@ func (s *Sequencer) sequenceNewWrite(r *prefetchedRequest, writeScope *commit.Sc
 		r.isUnconfirmed = true
 		return nil
 	}
+	s.markIDUsed(r)
 	pending := r.pending
 	pending.entry.WeakRules = writeScope.WeakRules
 	pending.entry.NeedsDecision = writeScope.IsRevocable
@@ -100,6 +101,8 @@ func (s *Sequencer) sequenceNewWrite(r *prefetchedRequest, writeScope *commit.Sc
 		pending.entry.WeakRules = nil
 		s.writtenTables = nil
 	}
+	s.markReplacedCounters(r)
+	s.flagReportedIDs(pending)
 	s.predecessors = s.overlay.appendPredecessors(s.predecessors, pending)
 	if err := s.checkSuspension(writeScope); err != nil {
 		return err
@@ -145,11 +148,11 @@ func (s *Sequencer) evaluate(r *prefetchedRequest, offset int, pending *pendingW
 	operation, key := &r.Operations[offset], &r.keys[r.keys[offset].firstUse]
 	if int(key.firstUse) == offset && operation.ReadsKey() {
 		s.readKey(key, operation.Key)
-		if operation.Condition == api.IfTombstone {
+		if operation.ReadsTombstone() {
 			s.readTombstone(key, operation.Key)
 		}
 	}
-	if failure := checkCondition(operation, &key.value); failure != nil || operation.Kind == api.OpCheck {
+	if failure := checkCondition(operation, key); failure != nil || operation.Kind == api.OpCheck {
 		return failure
 	}
 	write := newWrite(operation, key.table)

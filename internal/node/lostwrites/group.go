@@ -114,7 +114,7 @@ func (r *resubmitter) runAttempt(tasks []*task) {
 	for i, response := range r.cluster.Resubmit(r.ctx, requests) {
 		sent[i].acceptResponse(&response)
 	}
-	runConcurrently(tasks, r.reviewSkip)
+	runConcurrently(tasks, r.reviewAttempt)
 	for _, t := range tasks {
 		if t.mark.Version != (api.Position{}) {
 			r.resubmitted.addRow(&t.mark)

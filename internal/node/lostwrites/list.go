@@ -16,7 +16,7 @@ import (
 const maxPageWriteCount, maxPageBytes = 2000, 1 << 20
 
 // ListWrites returns a page of the writes that user may see: all of them with the admin right on every table, and
-// otherwise the user's own.
+// otherwise the user's own, on tables that it may read.
 func ListWrites(ctx context.Context, reader Reader, user string, query lostlist.Query) (lostlist.List, error) {
 	t, err := openTable(ctx, reader, query.Epoch)
 	if err != nil {
@@ -44,6 +44,9 @@ func ListWrites(ctx context.Context, reader Reader, user string, query lostlist.
 		case !isVisible(write.user):
 		case write.err != nil:
 			list.Gaps = append(list.Gaps, fmt.Sprintf("the write at %v is not listed: %v", write.position, write.err))
+		case !t.mayRead(user, write):
+			list.Gaps = append(list.Gaps, fmt.Sprintf("the write at %v is not listed: user %q may not read all its tables",
+				write.position, user))
 		default:
 			list.Writes = append(list.Writes, describeWrite(write, resubmitted))
 		}
@@ -53,6 +56,19 @@ func ListWrites(ctx context.Context, reader Reader, user string, query lostlist.
 	})
 	list.Complete = len(list.Gaps) == 0
 	return list, err
+}
+
+// mayRead reports whether user has the read right on the very tables of write. A user's name can have had another owner.
+func (t *table) mayRead(user string, write *storedWrite) bool {
+	if auth.Authorize(t.state, user, auth.Read, auth.AllTables) == nil {
+		return true
+	}
+	for i := range write.Operations {
+		if table := t.findTable(write, i); table == nil || auth.Authorize(t.state, user, auth.Read, table.Name) != nil {
+			return false
+		}
+	}
+	return true
 }
 
 func describeWrite(write *storedWrite, resubmitted *resubmissions) lostlist.Write {

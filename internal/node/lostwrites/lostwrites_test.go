@@ -24,13 +24,17 @@ const afterIndex = 100
 
 var lostTable = []byte(metadata.FormatLostWriteTableName(1))
 
+var writeRights = map[string]string{"t": "write"}
+
 // modelRow is a row, or a tombstone if value is nil.
 type modelRow struct {
 	value   []byte
 	version api.Position
+	// replacedAt is the version of the last put or delete.
+	replacedAt api.Position
 }
 
-// modelCluster is a Cluster that remembers no request ID. Its rows are by table name and key, joined.
+// modelCluster is a Cluster that remembers only the request IDs in outcomes. Its rows are by table name and key, joined.
 type modelCluster struct {
 	state *metadata.State
 	rows  map[string]modelRow
@@ -42,28 +46,36 @@ type modelCluster struct {
 	// results holds the sums of the last transaction, and of the next reported write.
 	results       []int64
 	pipelineCount int
+	// outcomes holds the replies to resends. unusedIDs holds the IDs that a list flags.
+	outcomes  map[api.RequestID]api.Response
+	unusedIDs map[api.RequestID]bool
 }
 
 func newModelCluster() *modelCluster {
 	state := &metadata.State{
-		Epoch: 2, Tables: []metadata.Table{{ID: 1, Name: "t"}, {ID: 2, Name: string(lostTable)}},
+		ClusterVersion: api.ClusterVersion4, Epoch: 2,
+		Tables: []metadata.Table{{ID: 1, Name: "t"}, {ID: 2, Name: string(lostTable)}},
 		Losses: []metadata.Loss{{Epoch: 1, AfterIndex: afterIndex, Tables: []api.TableID{1}, IsListed: true}},
 	}
 	return &modelCluster{
 		state: state, rows: map[string]modelRow{}, last: api.Position{Epoch: 1}, beforeResubmit: func() {},
+		outcomes: map[api.RequestID]api.Response{}, unusedIDs: map[api.RequestID]bool{},
 	}
 }
 
 func (c *modelCluster) GetState() *metadata.State { return c.state }
 
 func (c *modelCluster) GetTombstone(_ api.TableID, key []byte) (api.Position, error) {
-	return c.rows["t"+string(key)].version, nil
+	return c.rows["t"+string(key)].replacedAt, nil
 }
 
 func (c *modelCluster) Execute(_ context.Context, request *api.Request) (response api.Response, _ error) {
 	table := string(request.Table)
 	if row := c.rows[table+string(request.Key)]; request.Kind == api.KindGet && row.value != nil {
 		return api.Response{Found: true, Value: row.value, Version: row.version}, nil
+	}
+	if receipt := c.outcomes[request.ID].Receipt; request.Kind == api.KindOutcome && receipt.Position.Epoch != 0 {
+		return api.Response{Outcome: api.OutcomeCommitted, Version: receipt.Position}, nil
 	}
 	if request.Kind != api.KindRange {
 		return response, nil
@@ -99,11 +111,17 @@ func (c *modelCluster) resubmitWrite(request *api.Request) (api.Response, error)
 	if c.resubmitError != nil {
 		return api.Response{}, c.resubmitError
 	}
-	if request.Since != (api.Position{}) {
+	if outcome, isKnown := c.outcomes[request.ID]; isKnown {
+		return outcome, nil
+	}
+	if request.Since != (api.Position{}) && !c.unusedIDs[request.ID] {
 		return api.Response{}, api.Errorf(api.CodeUnknown, "forgotten").WithReason(api.ErrorStaleSince)
 	}
 	err := c.commit(request.Operations...)
-	return api.Response{Receipt: api.Receipt{Position: c.last}}, err
+	if err == nil {
+		c.outcomes[request.ID] = api.Response{Receipt: api.Receipt{Position: c.last}}
+	}
+	return c.outcomes[request.ID], err
 }
 
 func (c *modelCluster) commit(operations ...api.Operation) error {
@@ -117,7 +135,8 @@ func (c *modelCluster) commit(operations ...api.Operation) error {
 			row = c.rows[name]
 		}
 		isFound, isSame := row.value != nil, row.version == operation.Version
-		holds := []bool{true, !isFound, isFound && isSame, isFound, !isFound && isSame}
+		holds := []bool{true, !isFound, isFound && isSame, isFound, !isFound && isSame,
+			isFound && row.replacedAt == operation.Version}
 		if !holds[operation.Condition] {
 			return api.NewConflictError(api.Conflict{Operation: i + 1, Reason: api.ConflictVersion}, name)
 		}
@@ -126,8 +145,11 @@ func (c *modelCluster) commit(operations ...api.Operation) error {
 		if operation.Kind == api.OpAdd {
 			c.results = append(c.results, counter+operation.Delta)
 		}
+		if operation.Kind == api.OpPut || operation.Kind == api.OpDelete {
+			row.replacedAt = c.last
+		}
 		if operation.Kind != api.OpCheck {
-			changed[name] = modelRow{values[operation.Kind], c.last}
+			changed[name] = modelRow{values[operation.Kind], c.last, row.replacedAt}
 		}
 	}
 	maps.Copy(c.rows, changed)
@@ -135,13 +157,16 @@ func (c *modelCluster) commit(operations ...api.Operation) error {
 }
 
 func (c *modelCluster) reportWrite(index uint64, user string, isGenerated bool, operations ...api.Operation) {
-	id := fmt.Append(nil, index)
-	record := lostwrite.Record{
+	id := fmt.Append(nil, index, user)
+	c.reportRecord(api.Position{Epoch: 1, Index: index}, user, &lostwrite.Record{
 		ID: api.HashRequestID(id), IDText: id, IsGenerated: isGenerated, Fingerprint: 1, Operations: operations,
 		Results: c.results,
-	}
-	for _, put := range lostwrite.AppendRows(nil, index, user, &record) {
-		c.rows[string(lostTable)+string(put.Key)] = modelRow{value: put.Value}
+	})
+}
+
+func (c *modelCluster) reportRecord(position api.Position, user string, record *lostwrite.Record) {
+	for _, put := range lostwrite.AppendRows(nil, position.Index, user, record) {
+		c.rows[metadata.FormatLostWriteTableName(position.Epoch)+string(put.Key)] = modelRow{value: put.Value}
 	}
 }
 
@@ -152,10 +177,12 @@ func (c *modelCluster) listValues() (values [keyCount]string) {
 	return values
 }
 
-func (c *modelCluster) resubmitAll(t *testing.T) []lostlist.Result {
-	page, err := ResubmitWrites(t.Context(), c, lostlist.ResubmitQuery{Query: lostlist.Query{Epoch: 1}})
+func (c *modelCluster) resubmitAll(t *testing.T) []lostlist.Result { return c.resubmitEpoch(t, 1) }
+
+func (c *modelCluster) resubmitEpoch(t *testing.T, epoch uint64) []lostlist.Result {
+	page, err := ResubmitWrites(t.Context(), c, lostlist.ResubmitQuery{Query: lostlist.Query{Epoch: epoch}})
 	require.NoError(t, err)
-	for query := (lostlist.Query{Epoch: 1}); page.Next != ""; {
+	for query := (lostlist.Query{Epoch: epoch}); page.Next != ""; {
 		query.Cursor = page.Next
 		earlier := page.Results
 		page, err = ResubmitWrites(t.Context(), c, lostlist.ResubmitQuery{Query: query})
@@ -247,7 +274,7 @@ func TestResubmissionOverwritesNoNewerWrite(t *testing.T) {
 			for key, newer := range newerValues {
 				expected, _ := strconv.Atoi(newer)
 				actual, _ := strconv.Atoi(c.listValues()[key])
-				require.Equal(t, expected/valueStep, actual/valueStep, "key %d", key)
+				require.Equal(t, expected, actual, "key %d", key)
 				require.Equal(t, newer == "", c.listValues()[key] == "", "key %d", key)
 			}
 		})
@@ -259,6 +286,7 @@ func TestAddIsSkippedIfItsClientMayHaveRepeatedIt(t *testing.T) {
 	c.last = api.Position{Epoch: 2}
 	c.reportWrite(afterIndex+1, "", false, newOperation(api.OpAdd, 0, 0))
 	c.reportWrite(afterIndex+2, "", false, newOperation(api.OpAdd, 1, 0))
+	c.unusedIDs[api.HashRequestID(fmt.Append(nil, afterIndex+2, ""))] = true
 	require.NoError(t, c.commit(newOperation(api.OpAdd, 0, 0)))
 	results := c.resubmitAll(t)
 	require.Contains(t, results[0].Reason, "its client may have repeated it")
@@ -344,7 +372,7 @@ func TestErrorIsUnknownOnceAWriteMayHaveCommitted(t *testing.T) {
 func TestRecordsOfOneUserDoNotStopThoseOfAnother(t *testing.T) {
 	c, oversized := newModelCluster(), newOperation(api.OpPut, 2, 1)
 	c.last = api.Position{Epoch: 2}
-	c.state.Users = []metadata.User{{Name: "bob", Rights: map[string]string{"t": "write"}}}
+	c.state.Users = []metadata.User{{Name: "bob", Rights: writeRights}}
 	oversized.Value = bytes.Repeat([]byte{api.StoredFormMarker}, api.MaxValueBytes+1)
 	c.reportWrite(afterIndex+1, "", true, newOperation(api.OpPut, 0, 1))
 	c.reportWrite(afterIndex+1, "bob", true, newOperation(api.OpPut, 1, 1))
@@ -358,7 +386,7 @@ func TestRecordsOfOneUserDoNotStopThoseOfAnother(t *testing.T) {
 func TestPagesHoldEachLostWriteOfTheUserOnce(t *testing.T) {
 	const writeCount = maxPageWriteCount + 10
 	c, operation := newModelCluster(), newOperation(api.OpPut, 0, 1)
-	c.state.Users = []metadata.User{{Name: "alice"}, {Name: "bob"}}
+	c.state.Users = []metadata.User{{Name: "alice", Rights: writeRights}, {Name: "bob", Rights: writeRights}}
 	for index := range uint64(afterIndex + writeCount) {
 		c.reportWrite(index+1, "alice", true, operation)
 		c.reportWrite(index+1, "alice", false, operation) // Another gateway's record.
@@ -404,7 +432,7 @@ func TestWritesToDistinctKeysShareAPipelineInTheirOrder(t *testing.T) {
 
 func TestReceiptWithoutARecordIsAGapOfItsUser(t *testing.T) {
 	c := newModelCluster()
-	c.state.Users = []metadata.User{{Name: "alice"}, {Name: "bob"}, {Name: "carol"}}
+	c.state.Users = []metadata.User{{Name: "alice"}, {Name: "bob", Rights: writeRights}, {Name: "carol"}}
 	c.reportWrite(afterIndex+2, "bob", true, newOperation(api.OpPut, 0, 1))
 	for user, offsets := range map[string][]uint64{"alice": {0, 1, 2, 3}, "carol": {2}} {
 		for _, offset := range offsets {

@@ -11,9 +11,10 @@ import (
 )
 
 // A key is newer than a lost write if its row or its tombstone has a later version, unless that version is the
-// resubmission of an earlier lost write. A put or a delete of a newer key skips the whole transaction. An ADD applies
-// to a newer counter, within its bounds, and that counter stays newer. Every other written key gets a guard: a
-// condition that it is still as it was read.
+// resubmission of an earlier lost write, also of an earlier epoch. A put or a delete of a newer key skips the whole
+// transaction. An ADD applies to a newer counter, within its bounds, unless a newer put or delete has replaced it; that
+// counter stays newer. Every written key gets a guard: a condition that it is still as it was read, or for a newer
+// counter that nothing has replaced it since.
 
 type writePlan struct {
 	operations []api.Operation
@@ -34,21 +35,22 @@ type keyUse struct {
 func (r *resubmitter) planWrite(write *storedWrite) (*writePlan, error) {
 	plan := &writePlan{operations: slices.Clone(write.Operations)}
 	plan.LostIndex = write.position.Index
+	plan.Run = r.run
 	results := write.Results
 	var uses []*keyUse
 	usesByKey := map[[2]string]*keyUse{}
 	for i := range plan.operations {
 		operation := &plan.operations[i]
-		table, err := r.findTable(operation)
-		if err == nil {
-			err = r.translateVersion(operation, table)
+		table := r.findTable(write, i)
+		if table == nil {
+			return nil, newSkipError("table %q was dropped, or is not in the loss record", operation.Table)
 		}
-		if err != nil {
+		if err := r.translateVersion(operation, table.ID); err != nil {
 			return nil, err
 		}
 		name := [2]string{string(operation.Table), string(operation.Key)}
 		if usesByKey[name] == nil {
-			usesByKey[name] = &keyUse{table: table, firstOffset: i}
+			usesByKey[name] = &keyUse{table: table.ID, firstOffset: i}
 			uses = append(uses, usesByKey[name])
 		}
 		use := usesByKey[name]
@@ -108,11 +110,10 @@ func (r *resubmitter) planKey(plan *writePlan, use *keyUse, lost api.Position) e
 		return err
 	}
 	hash := hashKey(use.table, first.Key)
-	isNewer := lost.Less(current.Version)
-	if earlier := r.resubmitted.byPosition[current.Version]; earlier != nil && earlier.LostIndex < lost.Index {
-		isNewer = slices.Contains(earlier.NewerKeyHashes, hash)
-	}
+	isNewer, err := r.isNewer(current.Version, hash, lost)
 	switch {
+	case err != nil:
+		return err
 	case isNewer && !current.Found:
 		return newSkipError("key %.128q of table %q was deleted at %v", first.Key, first.Table, current.Version)
 	case isNewer && use.isReplaced:
@@ -121,10 +122,7 @@ func (r *resubmitter) planKey(plan *writePlan, use *keyUse, lost api.Position) e
 		return newSkipError("the condition on key %.128q of table %q fails now", first.Key, first.Table)
 	case isNewer:
 		plan.NewerKeyHashes = append(plan.NewerKeyHashes, hash)
-		if first.Condition == api.Unconditional {
-			first.Condition = api.IfExists
-		}
-		return nil
+		return r.planNewerCounter(plan, use, lost)
 	case current.Found:
 		first.Condition = api.IfVersion
 	default:
@@ -134,6 +132,42 @@ func (r *resubmitter) planKey(plan *writePlan, use *keyUse, lost api.Position) e
 		plan.ChangedSumKeyHashes = append(plan.ChangedSumKeyHashes, hash)
 	}
 	first.Version = current.Version
+	plan.guardedOffsets = append(plan.guardedOffsets, use.firstOffset)
+	return nil
+}
+
+// isNewer reports whether the write at version, of the key with hash, is newer than the write at lost.
+func (r *resubmitter) isNewer(version api.Position, hash uint64, lost api.Position) (bool, error) {
+	if !lost.Less(version) {
+		return false, nil
+	}
+	earlier, err := r.findResubmission(version)
+	if earlier == nil || !earlier.lostPosition.Less(lost) {
+		return true, err
+	}
+	return slices.Contains(earlier.NewerKeyHashes, hash), nil
+}
+
+// planNewerCounter lets the ADDs of the write at lost apply to a counter that only ADDs have changed since.
+func (r *resubmitter) planNewerCounter(plan *writePlan, use *keyUse, lost api.Position) error {
+	first := &plan.operations[use.firstOffset]
+	replacedAt, err := r.cluster.GetTombstone(use.table, first.Key)
+	if err != nil {
+		return err
+	}
+	isNewer, err := r.isNewer(replacedAt, hashKey(use.table, first.Key), lost)
+	switch {
+	case err != nil:
+		return err
+	case isNewer:
+		return newSkipError("key %.128q of table %q has a newer put or delete at %v", first.Key, first.Table, replacedAt)
+	case first.Condition == api.IfVersion:
+	case r.state.GetClusterVersion() < api.ClusterVersion4:
+		first.Condition = api.IfExists
+	default:
+		first.Condition = api.IfLastReplaced
+		first.Version = replacedAt
+	}
 	plan.guardedOffsets = append(plan.guardedOffsets, use.firstOffset)
 	return nil
 }

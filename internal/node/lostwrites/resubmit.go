@@ -1,16 +1,17 @@
 package lostwrites
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/lostlist"
-	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/metadata/auth"
 )
 
@@ -51,6 +52,9 @@ type resubmitter struct {
 	cluster     Cluster
 	scope       []byte
 	resubmitted *resubmissions
+	earlier     earlierLosses
+	// run is lostwrite.Resubmission.Run.
+	run uint64
 }
 
 // ResubmitWrites repeats a page of lost writes in their original order, except that a write which has met a concurrent
@@ -65,6 +69,9 @@ func ResubmitWrites(ctx context.Context, cluster Cluster, query lostlist.Resubmi
 		return page, err
 	}
 	r := &resubmitter{table: t, cluster: cluster, scope: []byte(cmp.Or(query.Scope, "majority"))}
+	if t.state.GetClusterVersion() >= api.ClusterVersion4 {
+		r.run = rand.Uint64()
+	}
 	if r.resubmitted, err = t.readResubmissions(); err != nil {
 		return page, err
 	}
@@ -129,16 +136,19 @@ func (r *resubmitter) findCommitted(t *task) error {
 		return err
 	}
 	// A concurrent operation may have resubmitted it, and later writes then build on that.
-	row, err := r.cluster.Execute(r.ctx, &api.Request{Kind: api.KindGet, Table: r.name, Key: key})
-	if err != nil {
+	if err := r.readMark(t); err != nil {
 		return err
-	}
-	if row.Found {
-		t.mark = api.Row{Key: key, Value: row.Value, Version: row.Version}
 	}
 	t.state = lostlist.ResultCommitted
 	t.position = outcome.Version
 	return nil
+}
+
+func (r *resubmitter) readMark(t *task) error {
+	key := t.write.encodeResubmissionKey()
+	row, err := r.cluster.Execute(r.ctx, &api.Request{Kind: api.KindGet, Table: r.name, Key: key})
+	t.mark = api.Row{Key: key, Value: row.Value, Version: row.Version}
+	return err
 }
 
 // prepareAttempt either ends t or gives it a request. It changes nothing else, so tasks can run it concurrently.
@@ -153,10 +163,18 @@ func (r *resubmitter) prepareAttempt(t *task) {
 	}
 }
 
-// reviewSkip follows an attempt. The newer version may be this very write, from its client or a concurrent operation.
-func (r *resubmitter) reviewSkip(t *task) {
+// reviewAttempt looks for a concurrent operation's resubmission. A receipt may be its, with another plan. And a newer
+// version may be this very write, from that operation or from its client.
+func (r *resubmitter) reviewAttempt(t *task) {
 	_, isSkipped := errors.AsType[skipError](t.err)
-	if isSkipped && t.write.err == nil && r.findCommitted(t) == nil && t.state != "" {
+	switch {
+	case t.state == lostlist.ResultResubmitted:
+		if err := r.readMark(t); err != nil {
+			t.err = api.Errorf(api.CodeUnknown, "cannot read its resubmission: %v", err).WithReason(api.GetErrorReason(err))
+		} else if !bytes.Equal(t.mark.Value, t.plan.Encode()) {
+			t.state = lostlist.ResultCommitted
+		}
+	case isSkipped && t.write.err == nil && r.findCommitted(t) == nil && t.state != "":
 		t.err = nil
 	}
 }
@@ -177,15 +195,14 @@ func (r *resubmitter) buildRequest(t *task) error {
 	if err != nil {
 		return err
 	}
-	// Only an unchanged key or the remembered IDs can show that the client has not repeated the write itself.
-	if !write.IsGenerated && len(plan.guardedOffsets) == 0 {
+	// The client may have repeated or cancelled the write. The leader waives Since if it knows that the ID is unused.
+	if !write.IsGenerated {
 		request.Since = write.position
 	}
 	mark := api.Operation{Condition: api.IfAbsent, Table: r.name, Key: write.encodeResubmissionKey(), Value: plan.Encode()}
 	request.Operations = append(plan.operations, mark)
 	t.request = request
 	t.plan = plan
-	t.mark = api.Row{Key: mark.Key, Value: mark.Value}
 	return nil
 }
 
@@ -198,7 +215,6 @@ func (t *task) acceptResponse(response *api.Response) {
 	default:
 		t.state = lostlist.ResultResubmitted
 		t.position = response.Receipt.Position
-		t.mark.Version = t.position
 	}
 }
 
@@ -212,20 +228,12 @@ func (p *writePlan) classifyError(reply *api.Error) error {
 		}
 		return newSkipError("a condition fails now: %s", reply.Message)
 	case reply.Reason == api.ErrorStaleSince:
-		return newSkipError("its counters have changed and its ID may be forgotten, so its client may have repeated it")
+		return newSkipError("its ID may be forgotten, so its client may have repeated it or cancelled it")
+	case reply.Reason == api.ErrorReusedID:
+		return errKeyChanged // The next attempt finds the write that has taken the ID.
 	case reply.Reason == api.ErrorCancelled:
 		return newSkipError("its request ID was cancelled")
 	default:
 		return reply
 	}
-}
-
-// findTable returns a table that operation may use. A written one must be in the loss record, and so have tombstones.
-func (r *resubmitter) findTable(operation *api.Operation) (api.TableID, error) {
-	table := r.state.FindTable(string(operation.Table))
-	isValid := table != nil && !metadata.IsInternalTable(table.Name)
-	if !isValid || (operation.Kind != api.OpCheck && !slices.Contains(r.loss.Tables, table.ID)) {
-		return 0, newSkipError("table %q was dropped, or is not in the loss record", operation.Table)
-	}
-	return table.ID, nil
 }

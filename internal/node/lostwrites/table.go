@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"github.com/tervola/quorate/internal/api"
@@ -59,6 +60,9 @@ func openTable(ctx context.Context, reader Reader, epoch uint64) (*table, error)
 		t.loss = metadata.Loss{
 			Epoch: epoch, AfterIndex: fence.AfterIndex, IsListed: state.RecordsGateways(epoch),
 			Gateways: state.ListGateways(epoch),
+		}
+		for _, grant := range fence.Grants {
+			t.loss.Tables = append(t.loss.Tables, grant.Tables...)
 		}
 	}
 	// Only the record of a lifted fence has a list. A restore or a torn log can add others.
@@ -165,35 +169,18 @@ func decodeReportedRecord(data []byte) (lostwrite.Record, error) {
 	return record, nil
 }
 
-// resubmission is a row of kind metadata.LostKindResubmission.
-type resubmission struct {
-	lostwrite.Resubmission
-	position api.Position
-}
-
-// resubmissions finds a resubmission by its key and by its position.
-type resubmissions struct {
-	byKey      map[string]*resubmission
-	byPosition map[api.Position]*resubmission
-}
-
-func (r *resubmissions) addRow(row *api.Row) {
-	decoded, err := lostwrite.DecodeResubmission(row.Value)
-	if err == nil {
-		added := &resubmission{decoded, row.Version}
-		r.byKey[string(row.Key)] = added
-		r.byPosition[row.Version] = added
+// findTable returns the table that write's operation at offset has used, or nil if that was dropped. A written one must
+// be in the loss record, and so have tombstones.
+func (t *table) findTable(write *storedWrite, offset int) *metadata.Table {
+	operation := &write.Operations[offset]
+	table := t.state.FindTable(string(operation.Table))
+	switch {
+	case table == nil || metadata.IsInternalTable(table.Name):
+		return nil
+	case len(write.TableIDs) > 0 && write.TableIDs[offset] != 0 && write.TableIDs[offset] != table.ID:
+		return nil
+	case operation.Kind != api.OpCheck && !slices.Contains(t.loss.Tables, table.ID):
+		return nil
 	}
-}
-
-func (w *storedWrite) encodeResubmissionKey() []byte {
-	return metadata.EncodeLostIDKey(metadata.LostKindResubmission, w.ID, w.user)
-}
-
-func (t *table) readResubmissions() (*resubmissions, error) {
-	all := &resubmissions{map[string]*resubmission{}, map[api.Position]*resubmission{}}
-	return all, t.scanRows([]byte{metadata.LostKindResubmission}, func(_ *metadata.LostKey, row *api.Row) bool {
-		all.addRow(row)
-		return true
-	})
+	return table
 }

@@ -169,11 +169,11 @@ func (a *applier) applyWrite(write *logentry.Write, version api.Position) {
 	a.key = appendTableKey(a.key[:0], prefixRow, write.Table, write.Key)
 	a.supersedeIntents(a.key, version)
 	a.header = appendRowHeader(a.header[:0], version, write.ExpiresAt)
+	if (write.Delete || write.ReplacesCounter) && (*logentry.Catalog)(a.catalog).KeepsTombstones(write.Table) {
+		a.batch.set(encodeTableKey(prefixTombstone, write.Table, write.Key), a.header, nil)
+	}
 	if write.Delete {
 		a.batch.delete(a.key)
-		if (*logentry.Catalog)(a.catalog).KeepsTombstones(write.Table) {
-			a.batch.set(encodeTableKey(prefixTombstone, write.Table, write.Key), a.header, nil)
-		}
 		return
 	}
 	a.batch.set(a.key, a.header, write.Value)

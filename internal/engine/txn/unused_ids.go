@@ -1,0 +1,104 @@
+package txn
+
+import (
+	"slices"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/lostwrite"
+	"github.com/tervola/quorate/internal/engine/commit"
+	"github.com/tervola/quorate/internal/metadata"
+)
+
+// An operator may resubmit a lost write long after the store has forgotten what its client did with the ID: a resend
+// that committed or conflicted, or a cancellation. So the list of lost writes says which IDs are unused. The leader
+// sets that flag on each ID that is reported while the fence stands, since the fence has let no attempt have an outcome.
+// It clears the flag before it logs one. Without the flag, only the remembered IDs count.
+// See journal/bug-f21-resubmit-after-final-outcome.md.
+
+// discardedResponses is a commit.Client.
+type discardedResponses struct{}
+
+// AddResponse implements commit.Client.
+func (discardedResponses) AddResponse() *api.Response { return new(api.Response) }
+
+func (c *catalog) addFlaggedTable(epoch uint64, isInDoubt bool) {
+	definition := c.state.FindLostWriteTable(epoch)
+	if definition == nil || c.state.GetClusterVersion() < api.ClusterVersion4 {
+		return
+	}
+	c.flaggedTables = append(c.flaggedTables, definition.ID)
+	if isInDoubt {
+		c.inDoubtTables = append(c.inDoubtTables, definition.ID)
+	}
+}
+
+// findResubmittedTable returns the lost-write table of which r resubmits a write, or 0.
+func (r *prefetchedRequest) findResubmittedTable(c *catalog) api.TableID {
+	last := len(r.Operations) - 1
+	if last < 1 || r.Operations[last].Condition != api.IfAbsent || !slices.Contains(c.flaggedTables, r.keys[last].table) {
+		return 0
+	}
+	return r.keys[last].table
+}
+
+// mayUseLostID reports whether r is a write or a CANCEL whose ID may be flagged.
+func (r *prefetchedRequest) mayUseLostID(c *catalog) bool {
+	return len(c.flaggedTables) > 0 && (r.Kind == api.KindCancel || r.Origin != 0 || r.findResubmittedTable(c) != 0)
+}
+
+// isUnusedID reports whether table, which may be 0, flags r's ID.
+func (s *Sequencer) isUnusedID(r *prefetchedRequest, table api.TableID) bool {
+	if !slices.Contains(s.catalog.flaggedTables, table) {
+		return false
+	}
+	_, isUnused, _ := lostwrite.DecodeID(s.readLostRow(r, table, metadata.LostKindID).Data)
+	return isUnused
+}
+
+// flagReportedIDs precedes the logging of pending.
+func (s *Sequencer) flagReportedIDs(pending *pendingWrite) {
+	for i := range pending.entry.Writes {
+		write := &pending.entry.Writes[i]
+		if !slices.Contains(s.catalog.inDoubtTables, write.Table) || write.Key[0] != metadata.LostKindID {
+			continue
+		}
+		if index, _, err := lostwrite.DecodeID(write.Value); err == nil {
+			write.Value = lostwrite.EncodeUnusedID(index)
+		}
+	}
+}
+
+// markIDUsed precedes the logging of an attempt or a cancellation of r, which then depends on the cleared flags. A
+// resubmission has its own row in its own list.
+func (s *Sequencer) markIDUsed(r *prefetchedRequest) {
+	if !r.mayUseLostID(s.catalog) {
+		return
+	}
+	for _, table := range s.catalog.flaggedTables {
+		index, isUnused, _ := lostwrite.DecodeID(s.readLostRow(r, table, metadata.LostKindID).Data)
+		if isUnused && table != r.findResubmittedTable(s.catalog) {
+			s.clearUnusedFlag(table, metadata.EncodeLostIDKey(metadata.LostKindID, r.ID, r.GetIDOwner()), index)
+		}
+	}
+}
+
+// clearUnusedFlag logs a write of its own, so that the current request keeps its scope and its tables.
+func (s *Sequencer) clearUnusedFlag(table api.TableID, key []byte, index uint64) {
+	caller, writtenTables, dependencies := s.caller, s.writtenTables, slices.Clone(s.dependencies)
+	internal := prefetchedRequest{
+		Request: &api.Request{Operations: []api.Operation{{Key: key, Value: lostwrite.EncodeIndex(index)}}},
+		keys:    []prefetchedKey{{hash: s.seed.hashKey(table, key), table: table}},
+	}
+	internal.planWrites()
+	s.caller = commit.Caller{Client: discardedResponses{}, Kind: api.KindWrite, User: caller.User}
+	s.writtenTables = nil
+	s.dependencies = s.dependencies[:0]
+	s.predecessors = s.overlay.appendPredecessors(s.predecessors[:0], internal.pending)
+	s.logWrite(internal.pending, s.safeIndexScope)
+	s.host.CountEvent("lost_id_used")
+	s.caller = caller
+	s.writtenTables = writtenTables
+	s.predecessors = s.predecessors[:0]
+	s.dependencies = dependencies
+	s.observe(internal.pending)
+}
