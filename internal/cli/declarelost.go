@@ -23,20 +23,23 @@ func (c *nodeDeclareLostCommand) Run(ctx context.Context, s *session) error {
 	}
 	var losses []client.Loss
 	if declaration.Declared && len(declaration.Fences) > 0 {
-		losses = waitForLosses(ctx, s.Client, declaration.Fences)
+		losses = waitForLosses(ctx, s.Client, c.Name, declaration.Fences)
 	}
 	return s.PrintLossDeclaration(declaration, losses)
 }
 
-// waitForLosses returns the loss records in which fences have ended, once none of them is merging. The declaration
-// has committed, so a failed query only leaves the result empty.
-func waitForLosses(ctx context.Context, c *client.Client, fences []client.FenceStatus) []client.Loss {
+// waitForLosses returns the loss records in which fences have ended, unless they await another node than name. The
+// declaration has committed, so a failed query only leaves the result empty.
+func waitForLosses(ctx context.Context, c *client.Client, name string, fences []client.FenceStatus) []client.Loss {
 	ctx, cancel := context.WithTimeout(ctx, liftTimeout)
 	defer cancel()
 	isDeclared := func(epoch uint64) bool {
 		return slices.ContainsFunc(fences, func(fence client.FenceStatus) bool { return fence.Epoch == epoch })
 	}
-	isMerging := func(fence client.FenceStatus) bool { return isDeclared(fence.Epoch) && len(fence.Awaited) == 0 }
+	isMerging := func(fence client.FenceStatus) bool {
+		isOther := func(awaited string) bool { return awaited != name } // The leader may not have the declaration yet.
+		return isDeclared(fence.Epoch) && !slices.ContainsFunc(fence.Awaited, isOther)
+	}
 	for {
 		status, err := c.GetStatus(ctx)
 		if err != nil || status.Leader == "" {

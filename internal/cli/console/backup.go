@@ -57,6 +57,9 @@ func (c *Console) PrintRecovery(result *backup.Result, source string, isCreated 
 	}
 	if isCreated {
 		fields["cluster_id"], fields["row_count"], fields["merged_count"] = state.ClusterID, result.RowCount, result.MergedCount
+		if len(result.Undecided) > 0 {
+			fields["undecided"] = result.Undecided
+		}
 		if err := state.CheckTableRules(); err != nil {
 			c.printNote("Warning: %v. Change it with 'quorate table alter' once the cluster runs.", err)
 		}
@@ -65,6 +68,12 @@ func (c *Console) PrintRecovery(result *backup.Result, source string, isCreated 
 		r.addLine("The data of %s reaches position %s.", source, result.Position)
 		if replay := result.Replay; replay != nil {
 			r.addLine("Replayed %d archived entries, up to %s.", replay.EntryCount, formatLogTime(replay.LogTime))
+		}
+		if len(result.Undecided) > 0 {
+			r.addLine(undecidedHeading, len(result.Undecided))
+		}
+		for _, write := range result.Undecided {
+			r.addLine("  %s %s", write.Position, write.FormatRows())
 		}
 		for _, loss := range result.Losses {
 			tables, after := state.GetTableNames(loss.Tables), api.Position{Epoch: loss.Epoch, Index: loss.AfterIndex}

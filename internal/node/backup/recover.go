@@ -21,8 +21,6 @@ import (
 type Recovery struct {
 	// Result has Position and Losses, and the old cluster's State until CreateCluster succeeds.
 	Result
-	// Undecided is complete once CreateCluster has succeeded.
-	Undecided []UndecidedWrite
 	survivors []*survivor
 	// holder has the longest log in the history; unapplied is the part of it that its store lacks.
 	holder    *survivor

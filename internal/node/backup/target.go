@@ -59,6 +59,8 @@ type Result struct {
 	LacksCatalog bool
 	// UndefinedTables holds the generated names of the tables that only the log knows.
 	UndefinedTables []string
+	// Undecided is complete once Recovery.CreateCluster has succeeded.
+	Undecided []UndecidedWrite
 	// Replay is nil unless an archive was replayed.
 	Replay *ReplaySummary
 	// mergeEpoch precedes the new cluster's first epoch. It is the epoch of the entries that Recover merges.
