@@ -43,6 +43,9 @@ func TestConcurrentCallsGetTheirOwnReplies(t *testing.T) {
 func TestTransactionReachesTheLeaderUnchanged(t *testing.T) {
 	version, received := client.Position{Epoch: 2, Index: 9}, make(chan string, 1)
 	database := connectToFrontend(t, func(request *api.Request) api.Response {
+		if request.Kind == api.KindPosition {
+			return api.Response{Version: version}
+		}
 		text := fmt.Sprintf("%s %t", request.Scope, request.ID == api.HashRequestID([]byte("r1")))
 		for _, o := range request.Operations {
 			text += fmt.Sprintf("|%d %s %s=%s condition=%d %v ttl=%d", o.Kind, o.Table, o.Key, o.Value, o.Condition, o.Version,

@@ -42,6 +42,8 @@ type command struct {
 	hasCallerID bool
 	// startTime is when the call began, if it runs several commands. They then share its RetryTimeout.
 	startTime time.Time
+	// newResend, if set, returns what replaces the command once an attempt may have had an effect, or nil to end the call.
+	newResend func(ctx context.Context) *command
 }
 
 func newCommand(arguments ...string) *command {
@@ -100,6 +102,13 @@ func (c *Client) runCommand(ctx context.Context, command *command) (resp.Value, 
 		mayHaveEffect = mayHaveEffect || result.mayHaveEffect
 		hasUnansweredAttempt = hasUnansweredAttempt || result.isUnanswered
 		mayRetry := result.isNodeFailure && (!mayHaveEffect || command.requestID != "")
+		if mayRetry && mayHaveEffect && command.newResend != nil {
+			resend := command.newResend(ctx)
+			if mayRetry = resend != nil; mayRetry {
+				resend.replyTimeout = command.replyTimeout
+				command = resend
+			}
+		}
 		if !mayRetry || !sleepWithJitter(ctx, backoff) || time.Now().After(retryDeadline) ||
 			time.Now().After(retryDeadline.Round(0)) {
 			if hasUnansweredAttempt && command.requestID != "" {

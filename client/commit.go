@@ -21,6 +21,8 @@ type transaction struct {
 	startTime  time.Time
 	// hasCallerID says that the caller chose the request ID, so other calls may have sent it.
 	hasCallerID bool
+	// newResend is command.newResend.
+	newResend func(ctx context.Context) *command
 }
 
 // Commit runs operations as one atomic transaction. Each operation observes the ones before it.
@@ -29,11 +31,15 @@ func (c *Client) Commit(ctx context.Context, options WriteOptions, operations ..
 	if err != nil {
 		return Receipt{}, err
 	}
-	t := transaction{c, options.Scope, operations, time.Now(), options.RequestID != ""}
+	t := transaction{
+		client: c, scope: options.Scope, operations: operations, startTime: time.Now(), hasCallerID: options.RequestID != "",
+	}
 	if options.RequestID == "" && options.Since == (Position{}) {
 		return t.sendAsNewRequest(ctx)
 	}
-	// An earlier process may have used the caller's ID, so the Client knows no position before its first attempt.
+	if options.Since == (Position{}) {
+		t.prepareResend(ctx, options.RequestID)
+	}
 	return t.sendRequest(ctx, cmp.Or(options.RequestID, rand.Text()), options.Since)
 }
 
@@ -99,7 +105,7 @@ func (t *transaction) resolveOutcome(ctx context.Context, unknown *Error) (Recei
 	return Receipt{}, unknown
 }
 
-func (t *transaction) sendRequest(ctx context.Context, requestID string, since Position) (Receipt, error) {
+func (t *transaction) newCommand(requestID string, since Position) *command {
 	command := &command{
 		class: writeClass + t.scope, hasEffect: true, requestID: requestID, since: since, startTime: t.startTime,
 		hasCallerID: t.hasCallerID,
@@ -114,6 +120,12 @@ func (t *transaction) sendRequest(ctx context.Context, requestID string, since P
 		}
 		command.appendText(operation.modifiers...)
 	}
+	return command
+}
+
+func (t *transaction) sendRequest(ctx context.Context, requestID string, since Position) (Receipt, error) {
+	command := t.newCommand(requestID, since)
+	command.newResend = t.newResend
 	receipt, err := runAndDecode(ctx, t.client, command, (*decoder).decodeReceipt)
 	if err == nil && !receipt.Replayed {
 		t.client.recent.storePosition(receipt.Position)

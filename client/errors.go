@@ -82,7 +82,7 @@ func unwrapReply(err error) error {
 // parseErrorReply returns the error of the attempt that text answers.
 func parseErrorReply(text string) *Error {
 	parsed := api.ParseError(text)
-	reply := cmp.Or(parsed.Attempt, parsed)
+	reply := cmp.Or(parsed.Attempt, parsed).ConvertConnectionLimit()
 	err := &Error{
 		Code: Code(reply.Code.String()), Message: reply.Message, Reason: string(reply.Reason),
 		reply: reply, isAttemptOnly: parsed.Attempt != nil,

@@ -46,7 +46,7 @@ func TestErrorSpeaksForEveryAttempt(t *testing.T) {
 		} {
 			last := startConstantNode(t, "-"+string(code)+" cause\r\n")
 			database := newClient(t, client.Options{}, startConstantNode(t, firstReply), last)
-			_, err := database.Commit(t.Context(), client.WriteOptions{RequestID: "r1"}, client.Delete("t", "k"))
+			_, err := database.Commit(t.Context(), client.WriteOptions{RequestID: "r1"}, client.Add("t", "k", 1))
 			var failure *client.Error
 			require.ErrorAs(t, err, &failure)
 			require.ErrorIs(t, err, expected)

@@ -21,7 +21,7 @@ var sinceRefusals = []string{
 	"-REFUSED the table is fenced [reason=fenced_resend]\r\n",
 }
 
-// scriptedNode answers the Nth POSITION with 1:N, and the other commands with its replies in turn.
+// scriptedNode answers the Nth POSITION with 1:N, OUTCOME with not_found, and the other commands with its replies in turn.
 type scriptedNode struct {
 	*mockNode
 	positionCount, replyCount atomic.Int64
@@ -32,6 +32,9 @@ func startScriptedNode(t *testing.T, replies ...string) *scriptedNode {
 	node.mockNode = startMockNode(t, func(command string) string {
 		if command == "POSITION" {
 			return formatPositionReply(fmt.Sprint("1:", node.positionCount.Add(1)))
+		}
+		if strings.HasPrefix(command, "OUTCOME") {
+			return "%1\r\n+state\r\n+not_found\r\n"
 		}
 		reply := replies[min(int(node.replyCount.Add(1)), len(replies))-1]
 		return strings.Replace(reply, "id=ID", "id="+strings.Fields(command)[2], 1)
@@ -127,5 +130,43 @@ func TestGeneratedIDIsCancelledToResolveAnAmbiguousAttempt(t *testing.T) {
 		node := startScriptedNode(t, closeConnection, refusal, test.cancelReply, test.resendReply)
 		require.ErrorIs(t, node.deleteKey(t, client.WriteOptions{}), test.expected, test.cancelReply)
 		assert.Equal(t, "CANCEL A SINCE 1:1", node.listCommands()[2])
+	}
+}
+
+func TestResendUnderACallersIDHasASinceFromBeforeTheCall(t *testing.T) {
+	node := startScriptedNode(t, closeConnection, sinceRefusals[0])
+	_, err := newClient(t, client.Options{}, node.mockNode).Commit(t.Context(), client.WriteOptions{RequestID: "r1"},
+		client.Add("t", "k", 1))
+	var failure *client.Error
+	require.ErrorAs(t, err, &failure)
+	assert.Equal(t, []any{client.ErrUnknown, client.Position{}}, []any{failure.Code, failure.Since})
+	assert.Equal(t, []string{"TXN ID r1 ADD t k 1", "TXN ID r1 SINCE 1:1 ADD t k 1"}, node.getCommands())
+}
+
+// A SINCE of epoch 2 would pass a fence of epoch 1, behind which an earlier call's write may be.
+func TestResendUnderACallersIDPassesNoEarlierFence(t *testing.T) {
+	for _, test := range []struct {
+		fenceEpoch  int
+		fencedTable string
+		expected    error
+	}{{1, "t", client.ErrUnknown}, {1, "other", nil}, {2, "t", nil}} {
+		node := startMockNode(t, func(command string) string {
+			switch {
+			case command == "POSITION":
+				return formatPositionReply("2:5")
+			case command == "OUTCOME r1":
+				return "%1\r\n+state\r\n+in_doubt\r\n"
+			case command == "LOSSES":
+				return fmt.Sprintf("*1\r\n%%4\r\n+epoch\r\n:%d\r\n+after_index\r\n:3\r\n+tables\r\n*1\r\n+%s\r\n+state\r\n+in_doubt\r\n",
+					test.fenceEpoch, test.fencedTable)
+			case strings.Contains(command, "SINCE"):
+				return receiptReply
+			default:
+				return closeConnection
+			}
+		})
+		_, err := newClient(t, client.Options{}, node).Commit(t.Context(), client.WriteOptions{RequestID: "r1"},
+			client.Delete("t", "k"))
+		require.ErrorIs(t, err, test.expected, test)
 	}
 }

@@ -36,7 +36,7 @@ type WriteOptions struct {
 	RequestID string
 	// Since is a position that the caller saw before the first attempt with RequestID, such as that of GetPosition.
 	// If the cluster may have forgotten IDs that old, the write fails with ErrUnknown instead of taking effect again.
-	// Without a RequestID, the default is a recent position.
+	// Without a RequestID, the default is a recent position. With one, the default protects only the resends of one call.
 	Since Position
 }
 

@@ -164,7 +164,7 @@ func sendHello(connection net.Conn, login credentials) error {
 	if err != nil || value.Type != resp.TypeError {
 		return err
 	}
-	failure := api.ParseAttemptError(value.GetText())
+	failure := api.ParseAttemptError(value.GetText()).ConvertConnectionLimit()
 	if failure.Code == api.CodeNoAuth && login == (credentials{}) {
 		return nil
 	}

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/flow/fairshare"
 	"github.com/tervola/quorate/internal/frontend/clientlistener"
 )
@@ -21,7 +22,7 @@ import (
 const acceptBackoff = 20 * time.Millisecond
 
 // errTooManyClients starts with the text that stock clients recognize.
-var errTooManyClients = errors.New("max number of clients reached: this user or address holds its share of connections")
+var errTooManyClients = errors.New(api.ConnectionLimitText + ": this user or address holds its share of connections")
 
 // registry tracks the open connections.
 type registry struct {

@@ -1,0 +1,58 @@
+package client
+
+import (
+	"context"
+	"slices"
+
+	"github.com/tervola/quorate/internal/api"
+)
+
+// An earlier process may have used a caller's ID, so the Client knows no position before its first attempt, and sends
+// none with its own first one. But it can vouch for this call: once an attempt may have had an effect, the resends carry
+// a SINCE from before that attempt. They then cannot run as a new request after the cluster has forgotten the ID.
+
+// prepareResend precedes the first attempt under a caller's requestID without a Since.
+func (t *transaction) prepareResend(ctx context.Context, requestID string) {
+	since := t.client.recent.getPosition(t.startTime)
+	if since == (Position{}) {
+		// After a failure, the one attempt reports the cause in the terms of the request ID.
+		since, _ = t.client.fetchPosition(ctx, writeClass+t.scope, t.startTime)
+	}
+	t.newResend = func(ctx context.Context) *command {
+		if since == (Position{}) || t.mayPassFence(ctx, requestID, since) {
+			return nil
+		}
+		resend := t.newCommand(requestID, since)
+		resend.since = Position{} // The caller must not take it for one that precedes its earlier calls.
+		return resend
+	}
+}
+
+// mayPassFence reports whether since could admit the write to a fenced table, whose missing writes may include an
+// earlier call's.
+func (t *transaction) mayPassFence(ctx context.Context, requestID string, since Position) bool {
+	if slices.ContainsFunc(t.operations, Operation.readsKey) {
+		return false
+	}
+	// Only the leader is sure to know every fence.
+	query := newCommand("OUTCOME", requestID)
+	query.class, query.startTime = readClass, t.startTime
+	outcome, err := runAndDecode(ctx, t.client, query, (*decoder).decodeOutcome)
+	if err != nil || outcome.State != api.OutcomeInDoubt.String() {
+		return err != nil
+	}
+	// A node that lists a later fence knows the earlier ones too. A failure leaves the list empty.
+	losses, _ := t.client.ListLosses(ctx)
+	fences := slices.DeleteFunc(losses, func(loss Loss) bool { return loss.State != api.OutcomeInDoubt.String() })
+	return len(fences) == 0 || slices.ContainsFunc(fences, func(fence Loss) bool {
+		isWritten := func(operation Operation) bool { return slices.Contains(fence.Tables, operation.table) }
+		return fence.Epoch < since.Epoch && slices.ContainsFunc(t.operations, isWritten)
+	})
+}
+
+func (o Operation) readsKey() bool {
+	isCondition := func(modifier string) bool {
+		return slices.Contains([]string{"IFABSENT", "IFEXISTS", "IFVERSION"}, modifier)
+	}
+	return o.name == "ADD" || slices.ContainsFunc(o.modifiers, isCondition)
+}
