@@ -75,6 +75,9 @@ func (e *Engine) startLocalRead(now host.Time, read localRead) bool {
 	var response api.Response
 	var isUndecided bool
 	host.RunChecked(e.host, host.QueueRead, "read the store", func() (err error) {
+		if isUndecided, err = isAfterSkipped(store, request); isUndecided || err != nil {
+			return err
+		}
 		hasIntent, addedBefore := findIntent(store, table, request)
 		response, err = storeread.ReadRows(store, table, request)
 		_, addedAfter := findIntent(store, table, request)
@@ -89,6 +92,15 @@ func (e *Engine) startLocalRead(now host.Time, read localRead) bool {
 		read.done(response, !isUndecided && !store.IsDropped(table))
 	})
 	return true
+}
+
+// isAfterSkipped reports whether request is an AFTER read of an applied entry that was aborted or suspended. It blocks.
+func isAfterSkipped(store storage.Store, request *api.Request) (bool, error) {
+	if request.Consistency != api.After {
+		return false, nil
+	}
+	skipped, err := store.ListAborted(request.Position.Index, request.Position.Index)
+	return len(skipped) > 0, err
 }
 
 // isSurviving reports whether state alone shows that no failover or restore has lost the write at position.

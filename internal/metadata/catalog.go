@@ -170,6 +170,9 @@ func (s *State) checkTable(table *Table) error {
 		if err != nil {
 			return fmt.Errorf("minimum rule of table %q: %w", table.Name, err)
 		}
+		for i := 0; i < len(minimum.Terms) && s.GetClusterVersion() < api.ClusterVersion4; i++ {
+			minimum.Terms[i].Visible = false // Members of release 0.3.0 apply the same command, and ignore the level.
+		}
 		if step := compiled.FindStepBelow(minimum); step != "" {
 			return fmt.Errorf("step %q of default scope %q is below the minimum rule %q of table %q",
 				step, table.DefaultScope, minimum.Text, table.Name)

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
 )
 
 func TestDroppedTableLeavesNoRight(t *testing.T) {
@@ -89,4 +91,12 @@ func TestOperatorCommands(t *testing.T) {
 	require.Equal(t, &User{Name: "root", PasswordHash: "hash", Rights: map[string]string{"*": "admin", "t": "read"}},
 		replicated.State.FindUser("root"))
 	require.Zero(t, replicated.State.FindScope("strict").OperatorStep)
+}
+
+func TestDefaultScopeNeedsTheVisibilityOfTheMinimumRule(t *testing.T) {
+	state := newServingState(t)
+	table := &Table{Name: "t", DefaultScope: "all", MinimumRule: "ALL CLUSTER ON visible"}
+	require.ErrorContains(t, state.checkTable(table), "below the minimum rule")
+	state.ClusterVersion = api.ClusterVersion4 - 1
+	require.NoError(t, state.checkTable(table))
 }

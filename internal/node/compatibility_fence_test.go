@@ -47,6 +47,11 @@ func (n *testNode) logInAs(user string) *testNode {
 	return n
 }
 
+// requireLegacyID expects command to find a record of release 0.1, which cannot show whose request it is.
+func (n *testNode) requireLegacyID(position string, command ...string) {
+	require.Regexp(n.t, "^UNKNOWN .* the write at "+position+" under this request ID", n.runCommand(command...).GetText())
+}
+
 // checkContents resends every request. Without hasOrphan, it expects the orphaned write to be lost.
 func (a *fencedArchive) checkContents(n *testNode, hasOrphan bool) {
 	t := n.t
@@ -60,9 +65,8 @@ func (a *fencedArchive) checkContents(n *testNode, hasOrphan bool) {
 		}
 		counts[request.Table]++
 		n.requireSuccess("AWAIT", request.Position)
-		require.Equal(t, "committed", n.requireSuccess("OUTCOME", request.ID).GetField("state").GetText(), request.ID)
-		receipt := n.requireSuccess("ADD", request.Table, "counter", "1", "ID", request.ID, "SCOPE", "majority")
-		require.Equal(t, request.Position, receipt.GetField("position").GetText(), request.ID)
+		n.requireLegacyID(request.Position, "OUTCOME", request.ID)
+		n.requireLegacyID(request.Position, "ADD", request.Table, "counter", "1", "ID", request.ID, "SCOPE", "majority")
 	}
 	for table, count := range counts {
 		require.Equal(t, fmt.Sprint(count), n.requireSuccess("GET", table, "counter").GetField("value").GetText(),

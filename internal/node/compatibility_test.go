@@ -40,6 +40,8 @@ type archiveContents struct {
 	// log. Releases before 0.3.0 have neither.
 	EarlierRows     map[string]archivedRow `json:"earlier_rows"`
 	EarlierPosition string                 `json:"earlier_position"`
+	// hasLegacyIDs says that release 0.1 wrote the archive.
+	hasLegacyIDs bool
 }
 
 type archivedRow struct {
@@ -112,6 +114,7 @@ func extractArchive(t *testing.T, path string) (directory string, contents archi
 	require.NoError(t, errors.Join(os.CopyFS(directory, archive), archive.Close()))
 	data, err := os.ReadFile(filepath.Join(directory, "expected.json"))
 	require.NoError(t, errors.Join(err, json.Unmarshal(data, &contents)))
+	contents.hasLegacyIDs = filepath.Base(path) == "0.1.0.zip"
 	return directory, contents
 }
 
@@ -139,7 +142,11 @@ func (n *testNode) checkArchivedContents(expected archiveContents, changeCount i
 	n.password = "archived"
 
 	for id, position := range expected.Requests {
-		require.Equal(t, position, n.sendCounterTransaction(id, "SCOPE", "archived"))
+		if expected.hasLegacyIDs {
+			n.requireLegacyID(position, newCounterTransaction(id, "SCOPE", "archived")...)
+		} else {
+			require.Equal(t, position, n.sendCounterTransaction(id, "SCOPE", "archived"))
+		}
 	}
 	require.Equal(t, expected.Rows, n.readArchivedRows())
 	require.Len(t, n.requireSuccess("CHANGES", "0:0", "LIMIT", "10000").GetField("changes").Elements, changeCount)
@@ -158,10 +165,13 @@ func (n *testNode) checkArchivedContents(expected archiveContents, changeCount i
 // deletedKeys maps the ID of each counter transaction to the key that it deletes.
 var deletedKeys = map[string]string{"flushed": "sample/0", "unflushed": "sample/1"}
 
-func (n *testNode) sendCounterTransaction(id string, options ...string) (position string) {
+func newCounterTransaction(id string, options ...string) []string {
 	command := append([]string{"TXN", "ID", id}, options...)
-	command = append(command, "ADD", "bookings", "counter", "7", "DELETE", "bookings", deletedKeys[id])
-	return n.requireSuccess(command...).GetField("position").GetText()
+	return append(command, "ADD", "bookings", "counter", "7", "DELETE", "bookings", deletedKeys[id])
+}
+
+func (n *testNode) sendCounterTransaction(id string, options ...string) (position string) {
+	return n.requireSuccess(newCounterTransaction(id, options...)...).GetField("position").GetText()
 }
 
 // archiveWriter sends writes and records their expected effect.

@@ -18,6 +18,11 @@ func (r Rule) Implies(other Rule) bool {
 	return true
 }
 
+// ImpliesWithVisibility is Implies, and also requires the visible terms of r to imply those of other.
+func (r Rule) ImpliesWithVisibility(other Rule) bool {
+	return r.Implies(other) && r.selectVisible().Implies(other.selectVisible())
+}
+
 type implicationSearch struct {
 	rule           Rule
 	remainingSteps int

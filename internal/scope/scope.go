@@ -168,7 +168,7 @@ func (r Rule) selectVisible() (visible Rule) {
 // FindStepBelow returns the text of the first step that does not imply minimum, or "". Every step satisfies ASYNC.
 func (s *Scope) FindStepBelow(minimum Rule) string {
 	for _, step := range s.Steps {
-		if !minimum.Async && !step.Rule.Implies(minimum) {
+		if !minimum.Async && !step.Rule.ImpliesWithVisibility(minimum) {
 			return step.Rule.Text
 		}
 	}

@@ -33,6 +33,9 @@ type RequestRecord struct {
 	Index   uint64
 	Version api.Position
 	Results []int64
+	// WeakRules and Tables, which ascends, describe the entry of a spilled write. They are nil for an applied one.
+	WeakRules []uint64
+	Tables    []api.TableID
 }
 
 // IsCommitted reports whether the record is of a write that took effect.

@@ -17,6 +17,11 @@ func (t *Tracker) ListHolders(index uint64) (holders api.NodeSet) {
 	return holders
 }
 
+// IsVisible reports whether the visible terms of rule hold at index.
+func (t *Tracker) IsVisible(rule *scope.Rule, index uint64) bool {
+	return index <= rule.FindVisibleIndex(t.applied)
+}
+
 // listConfirmers returns the ConfirmedBy of a receipt under rule. A failover does not ask a node that is not yet
 // eligible for the base grant, so above the safe index such a node is listed only if rule needs it. The list would
 // otherwise show a majority that does not protect the write.

@@ -14,7 +14,7 @@ import (
 
 func (f *fixture) addAwait(user string, s *Scope, write *Transaction) *Transaction {
 	await := &Transaction{Caller: Caller{Client: f, Kind: api.KindAwait, User: user}, Index: write.Index}
-	f.tracker.AddAwait(f.host.Time, await, s, write)
+	f.tracker.AddAwait(f.host.Time, await, s, write, GrantNeeds{})
 	return await
 }
 
@@ -83,7 +83,7 @@ func TestWaitersRefuseOnlyTheUserWhoHoldsThem(t *testing.T) {
 	for f.responses = nil; len(f.responses) == 0; {
 		f.addAwait("heavy", all, held)
 	}
-	f.tracker.AddAwait(f.host.Time, &Transaction{Caller: Caller{Client: f, User: "heavy"}}, all, held)
+	f.tracker.AddAwait(f.host.Time, &Transaction{Caller: Caller{Client: f, User: "heavy"}}, all, held, GrantNeeds{})
 	require.Equal(t, api.CodeRefused, f.responses[0].Error.Code)
 	require.Equal(t, api.CodeUnknown, f.responses[1].Error.Code, "a resend")
 

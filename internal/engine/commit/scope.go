@@ -84,7 +84,7 @@ func NewScope(name string, compiled *scope.Scope, baseRule scope.Rule, state *mo
 // FindStepBelow returns the text of the first step that does not imply minimum, or "".
 func (s *Scope) FindStepBelow(minimum scope.Rule) string {
 	for i := range s.steps {
-		if !s.steps[i].Rule.Implies(minimum) {
+		if !s.steps[i].Rule.ImpliesWithVisibility(minimum) {
 			return s.steps[i].Rule.Text
 		}
 	}
@@ -103,8 +103,17 @@ func (s *Scope) RaiseFloor(minimums []scope.Rule) string {
 	if !isImplied {
 		rules = append(rules, floor.Rule.Text)
 	}
-	timeout := min(floor.startOffset+floor.Timeout, scope.MaxDuration)
+	timeout := min(s.GetAbortTimeout(), scope.MaxDuration)
 	return fmt.Sprintf("%s ABORT ON (timeout=%dms)", strings.Join(rules, " AND "), max(timeout.Milliseconds(), 1))
+}
+
+// GetAbortTimeout returns the sum of the steps' timeouts. s may be nil.
+func (s *Scope) GetAbortTimeout() time.Duration {
+	if s == nil {
+		return scope.DefaultAbortTimeout
+	}
+	floor := &s.steps[len(s.steps)-1]
+	return floor.startOffset + floor.Timeout
 }
 
 // GetFloor returns the text of the last step's rule.

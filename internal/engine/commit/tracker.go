@@ -48,6 +48,7 @@ type Tracker struct {
 	suspender  suspender
 	aborts     []*abortRecord
 	outcomes   outcomeQueue
+	conflicts  conflictTimers
 	// grantedDecisionIndex is the log index of the newest decision that a table grant has made durable.
 	grantedDecisionIndex uint64
 	held                 deque.Deque[heldDependent]
@@ -155,9 +156,15 @@ func (t *Tracker) AddWrite(
 	t.unresolved.PushBack(unresolvedEntry{write, write.Index})
 }
 
+// GrantNeeds says which table grants cover a write: those for one of WeakRules that list Tables, which ascends.
+type GrantNeeds struct {
+	WeakRules []uint64
+	Tables    []api.TableID
+}
+
 // AddAwait sends a receipt once await.Index meets s, and otherwise UNKNOWN. original is the write at that
-// index, which has not aborted, or nil if it is no longer in memory.
-func (t *Tracker) AddAwait(now host.Time, await *Transaction, s *Scope, original *Transaction) {
+// index, which has not aborted, or nil if it is no longer in memory. needs then describes it, as far as it is known.
+func (t *Tracker) AddAwait(now host.Time, await *Transaction, s *Scope, original *Transaction, needs GrantNeeds) {
 	isSlow := t.IsLagging(s) || (original != nil && HasSuspended([]*Transaction{original}))
 	if !t.admitWaiter(await, 1, isSlow) {
 		return
@@ -168,10 +175,11 @@ func (t *Tracker) AddAwait(now host.Time, await *Transaction, s *Scope, original
 		if original.State == Pending {
 			await.dependOn([]*Transaction{original})
 		}
-		// A merge takes an entry only for a grant of one of the entry's own steps.
-		if slices.Equal(s.WeakRules, original.waitQueue.scope.WeakRules) {
-			tables = original.waitQueue.tables
-		}
+		needs = GrantNeeds{original.waitQueue.scope.WeakRules, original.waitQueue.tables}
+	}
+	// A merge takes an entry only for a grant of one of the entry's own steps.
+	if slices.Equal(s.WeakRules, needs.WeakRules) {
+		tables = needs.Tables
 	}
 	l := t.admit(now, await, s, tables)
 	l.awaits = append(l.awaits, await)
@@ -179,17 +187,24 @@ func (t *Tracker) AddAwait(now host.Time, await *Transaction, s *Scope, original
 
 // AddRead sends response once dependencies, which are Pending, have committed.
 func (t *Tracker) AddRead(caller Caller, response *api.Response, dependencies []*Transaction) {
+	t.addWaiter(caller, response, dependencies)
+}
+
+// addWaiter returns nil if it has answered the request.
+func (t *Tracker) addWaiter(caller Caller, response *api.Response, dependencies []*Transaction) *Transaction {
 	response.Tag = caller.Tag
 	response.Kind = caller.Kind
 	if len(dependencies) == 0 {
 		*caller.Respond() = *response
-		return
+		return nil
 	}
 	read := &Transaction{Caller: caller, isMet: true, response: new(*response)}
-	if t.admitWaiter(read, len(dependencies), HasSuspended(dependencies)) {
-		t.WaitingCount++
-		read.dependOn(dependencies)
+	if !t.admitWaiter(read, len(dependencies), HasSuspended(dependencies)) {
+		return nil
 	}
+	t.WaitingCount++
+	read.dependOn(dependencies)
+	return read
 }
 
 // GetCommitIndex returns the highest index up to which every entry is resolved and safe, or 0.
@@ -250,6 +265,7 @@ func (t *Tracker) Advance(now host.Time) (deadline host.Time) {
 		}
 		return isIdle
 	})
+	t.expireConflicts()
 	t.abortExpired(causeTimeout)
 	t.abortUnresumable()
 	for t.atRisk.Len() > 0 && t.atRisk.Front() <= t.grants.SafeIndex {

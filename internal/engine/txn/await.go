@@ -6,6 +6,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/logentry"
 	"github.com/tervola/quorate/internal/engine/commit"
+	"github.com/tervola/quorate/internal/storage"
 )
 
 var defaultAwaitScope = []byte("majority")
@@ -33,6 +34,36 @@ func (s *Sequencer) resolvePosition(r *prefetchedRequest) (uint64, *api.Error) {
 		return 0, describeDoubt(position)
 	}
 	return 0, api.Errorf(api.CodeLost, "the write at %v did not survive the end of its epoch", position)
+}
+
+// checkNotAborted follows resolvePosition. original is the write at r.Position, or nil if it is no longer in memory.
+func (s *Sequencer) checkNotAborted(r *prefetchedRequest, original *commit.Transaction) *api.Error {
+	isAborted := r.isAborted && r.mergedIndex == 0
+	if original != nil {
+		isAborted = original.State == commit.Aborted
+	}
+	switch {
+	case !isAborted:
+		return nil
+	case original != nil && original.AbortRecord.State == commit.Pending:
+		return api.Errorf(api.CodeUnknown, "the write at %v is being aborted", r.Position)
+	case s.state.FindFence(r.Position.Epoch) != nil:
+		return describeDoubt(r.Position)
+	default:
+		return api.Errorf(api.CodeAborted, "the write at %v was aborted", r.Position)
+	}
+}
+
+// checkAfter returns the reason why a read cannot include the write at r.Position, or nil.
+func (s *Sequencer) checkAfter(r *prefetchedRequest) *api.Error {
+	index, err := s.resolvePosition(r)
+	if err != nil {
+		return err
+	}
+	if pending := s.overlay.findByIndex(index); pending != nil {
+		return s.checkNotAborted(r, &pending.Transaction)
+	}
+	return s.checkNotAborted(r, nil)
 }
 
 func describeDoubt(position api.Position) *api.Error {
@@ -63,14 +94,8 @@ func (s *Sequencer) sequenceAwait(r *prefetchedRequest) *api.Error {
 	} else if r.refusal != nil {
 		return r.refusal
 	}
-	if (original == nil && r.isAborted && r.mergedIndex == 0) || (original != nil && original.State == commit.Aborted) {
-		if original != nil && original.AbortRecord.State == commit.Pending {
-			return api.Errorf(api.CodeUnknown, "the write at %v is being aborted", r.Position)
-		}
-		if s.state.FindFence(r.Position.Epoch) != nil {
-			return describeDoubt(r.Position)
-		}
-		return api.Errorf(api.CodeAborted, "the write at %v was aborted", r.Position)
+	if err := s.checkNotAborted(r, original); err != nil {
+		return err
 	}
 	if slices.Contains(r.awaitedTables, unknownTable) && !s.meetsEveryMinimum(index) {
 		return api.Errorf(api.CodeUnknown,
@@ -80,24 +105,25 @@ func (s *Sequencer) sequenceAwait(r *prefetchedRequest) *api.Error {
 	if err != nil {
 		return err
 	}
-	s.awaitReceipt(awaitScope, index, r.Position, nil, original)
+	s.awaitReceipt(awaitScope, &storage.RequestRecord{Index: index, Version: r.Position}, original)
 	return nil
 }
 
-// awaitReceipt answers the current request with a receipt once index meets awaitScope.
+// awaitReceipt answers the current request with a receipt once write.Index meets awaitScope.
 func (s *Sequencer) awaitReceipt(
-	awaitScope *commit.Scope, index uint64, version api.Position, results []int64, original *commit.Transaction,
+	awaitScope *commit.Scope, write *storage.RequestRecord, original *commit.Transaction,
 ) *commit.Transaction {
 	transaction := &commit.Transaction{
-		Caller: s.caller, Index: index, Version: version, Results: results, Leader: s.state.Leader,
+		Caller: s.caller, Index: write.Index, Version: write.Version, Results: write.Results, Leader: s.state.Leader,
 	}
 	for _, start := range s.state.History {
-		if start.Epoch == version.Epoch &&
+		if start.Epoch == write.Version.Epoch &&
 			(s.state.GetMember(start.Leader) != nil || s.state.RemovedNames[start.Leader] != "") {
 			transaction.Leader = start.Leader
 		}
 	}
-	s.tracker.AddAwait(s.now, transaction, awaitScope, original)
+	needs := commit.GrantNeeds{WeakRules: write.WeakRules, Tables: write.Tables}
+	s.tracker.AddAwait(s.now, transaction, awaitScope, original, needs)
 	return transaction
 }
 
@@ -105,7 +131,7 @@ func (s *Sequencer) sequenceVerify() *api.Error {
 	awaitScope, err := s.Scopes.resolve(catalogUser, defaultAwaitScope)
 	if err == nil {
 		index := s.appender.Append(&logentry.Entry{Kind: logentry.KindDigest})
-		s.awaitReceipt(awaitScope, index, api.Position{Epoch: s.state.Epoch, Index: index}, nil, nil)
+		s.awaitReceipt(awaitScope, &storage.RequestRecord{Index: index, Version: s.getLastPosition()}, nil)
 	}
 	return err
 }

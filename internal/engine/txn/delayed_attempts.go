@@ -51,8 +51,15 @@ func (s *Sequencer) sequenceAttempt(r *prefetchedRequest) *api.Error {
 	err := s.sequenceWrite(r)
 	// A lookup prefers the ID's conflict to an aborted write, and so would not show the index of this one.
 	isInLookup := r.pending.Index != 0 && r.record.Conflict == nil && s.outcomes.firstConflicts[r.key] == nil
-	if r.Origin != 0 && !r.needsRenewal && !r.isUnconfirmed && !isInLookup {
+	if r.Origin != 0 && !r.needsRenewal && !r.isUnconfirmed && !isInLookup && !s.hasFinalOutcome(r) {
 		s.unlogged.addAttempt(r.keyHash)
 	}
 	return err
+}
+
+// hasFinalOutcome reports whether the reply to r was settled before it, so that no delayed attempt can contradict it.
+func (s *Sequencer) hasFinalOutcome(r *prefetchedRequest) bool {
+	hasConflict := r.record.Conflict != nil && r.record.Fingerprint == r.Fingerprint
+	return hasConflict || r.record.IsCommitted() || r.record.Cancelled || hasCommitted(s.findAttempt(r)) ||
+		hasCommitted(s.outcomes.conflicts[conflictKey{r.key, r.Fingerprint}])
 }

@@ -47,28 +47,13 @@ func (s *Sequencer) answerAppliedOutcome(r *prefetchedRequest, response *api.Res
 	s.answerAtOnce(response)
 }
 
-// matchesRecord reports whether the prefetched record is of r itself. A write that release 0.1 logged has no
-// fingerprint, and only the number of its results can tell it from r.
-func (r *prefetchedRequest) matchesRecord() bool {
-	if r.record.Fingerprint != 0 {
-		return r.record.Fingerprint == r.Fingerprint
-	}
-	resultCount := 0
-	for i := range r.Operations {
-		if r.Operations[i].Kind == api.OpAdd {
-			resultCount++
-		}
-	}
-	return resultCount == len(r.record.Results)
-}
-
 // answerKnownID reports whether r's ID already decides the reply, which is then either err or on its way.
 func (s *Sequencer) answerKnownID(r *prefetchedRequest, writeScope *commit.Scope) (isKnown bool, err *api.Error) {
 	record, write := &r.record, s.findAttempt(r)
 	conflict, cancellation := s.outcomes.conflicts[conflictKey{r.key, r.Fingerprint}], s.outcomes.cancellations[r.key]
 	isWriteLive := s.observe(write)
 	switch {
-	case record.IsCommitted() && r.matchesRecord():
+	case record.IsCommitted() && record.Fingerprint == r.Fingerprint:
 		err = s.answerResend(r, writeScope, record, nil)
 	case isWriteLive && write.entry.Fingerprint == r.Fingerprint:
 		first := storage.RequestRecord{
@@ -78,7 +63,7 @@ func (s *Sequencer) answerKnownID(r *prefetchedRequest, writeScope *commit.Scope
 	case record.Conflict != nil && record.Fingerprint == r.Fingerprint:
 		s.answerAppliedOutcome(r, describeConflict(r, record.Conflict))
 	case s.observe(conflict):
-		err = s.answerAfterOutcome(conflict, describeConflict(r, conflict.entry.Conflict))
+		err = s.answerAfterConflict(r, writeScope, conflict)
 	case record.IsCommitted() || isWriteLive:
 		s.host.CountEvent("request_id_reused")
 		s.answerAtOnce(&api.Response{Error: errReusedID})
@@ -148,7 +133,7 @@ func (s *Sequencer) answerResend(
 	if err != nil {
 		return err
 	}
-	await := s.awaitReceipt(writeScope, first.Index, first.Version, first.Results, original)
+	await := s.awaitReceipt(writeScope, first, original)
 	await.IsReplayed = first.Origin != r.Origin
 	return nil
 }

@@ -93,16 +93,6 @@ func TestManyConflictsUnderOneIDAreAllReplayed(t *testing.T) {
 	require.Zero(t, f.sequencer.GetOverlayBytes())
 }
 
-func TestRecordWithoutFingerprintMatchesByItsResults(t *testing.T) {
-	f := newFixture(t)
-	f.Append(&logentry.Entry{Kind: logentry.KindWrite, ID: testID, Results: []int64{7}})
-	f.applyAll()
-	receipt := f.writeWithID(newOperation(api.OpAdd, "k", "")).Receipt
-	require.True(t, receipt.Replayed)
-	require.Equal(t, []int64{7}, receipt.Results)
-	require.Equal(t, errReusedID, f.writeWithID(newOperation(api.OpPut, "k", "1")).Error)
-}
-
 func TestOutcomeOutlastsItsTableAndScope(t *testing.T) {
 	for _, test := range []struct {
 		name string
@@ -141,5 +131,31 @@ func TestOutcomeOutlastsItsTableAndScope(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestRecordOfRelease01AnswersNoRequest(t *testing.T) {
+	f := newFixture(t)
+	index := f.Append(&logentry.Entry{
+		Kind: logentry.KindWrite, ID: testID, Results: []int64{4711},
+		Writes: []logentry.Write{{Table: 1, Key: []byte("other"), Value: []byte("4711")}},
+	})
+	f.applyAll()
+	operations := []api.Operation{newOperation(api.OpAdd, "k", "")}
+	expected := newLegacyIDError(api.Position{Epoch: 1, Index: index})
+	require.Equal(t, expected, f.writeWithID(operations...).Error)
+	for _, kind := range []api.RequestKind{api.KindOutcome, api.KindCancel} {
+		require.Equal(t, expected, f.commitBatch(f.prefetch(api.Request{Kind: kind, ID: testID, User: "ann"})).Error)
+	}
+
+	later := api.Request{
+		ID: testID, User: "ann", Origin: 1, Fingerprint: api.ComputeFingerprint(operations), Operations: operations,
+		Since: api.Position{Epoch: 1, Index: index},
+	}
+	for range 3 { // The write is new, then in the overlay, and then in the store.
+		require.Equal(t, []int64{1}, f.commitBatch(f.prefetch(later)).Receipt.Results)
+		if later.Origin++; later.Origin == 3 {
+			f.applyAll()
+		}
 	}
 }

@@ -75,7 +75,7 @@ func (s *Sequencer) raiseToMinimum(requested *commit.Scope, tables []*table) (*c
 func (s *Sequencer) meetsEveryMinimum(index uint64) bool {
 	holders := s.tracker.ListHolders(index)
 	return !slices.ContainsFunc(s.catalog.withMinimum, func(t *table) bool {
-		return t.minimumRuleErr != nil || !t.minimumRule.IsMetBy(holders)
+		return t.minimumRuleErr != nil || !t.minimumRule.IsMetBy(holders) || !s.tracker.IsVisible(t.minimumRule, index)
 	})
 }
 

@@ -69,9 +69,9 @@ func deleteIfNewest[Key comparable](records map[Key]*pendingWrite, key Key, reco
 
 // answerConflict answers a write whose condition failed. If the client chose the ID, other attempts may be on their
 // way, so the conflict is logged first. The attempts under a generated ID are this gateway's, on discarded streams.
-func (s *Sequencer) answerConflict(r *prefetchedRequest, conflict *logentry.Conflict) *api.Error {
+func (s *Sequencer) answerConflict(r *prefetchedRequest, writeScope *commit.Scope, conflict *logentry.Conflict) *api.Error {
 	if r.Origin == 0 {
-		s.tracker.AddRead(s.caller, describeConflict(r, conflict), s.dependencies)
+		s.tracker.AddConflict(s.caller, describeConflict(r, conflict), s.dependencies, s.now+writeScope.GetAbortTimeout())
 		return nil
 	}
 	if s.tracker.HasOverdueOutcome() {
@@ -87,7 +87,20 @@ func (s *Sequencer) answerConflict(r *prefetchedRequest, conflict *logentry.Conf
 	record := s.logOutcome(logentry.Entry{
 		Kind: logentry.KindConflict, ID: r.key, Fingerprint: r.Fingerprint, Conflict: conflict, IsLaterConflict: isLater,
 	})
-	return s.answerAfterOutcome(record, describeConflict(r, conflict))
+	return s.answerAfterConflict(r, writeScope, record)
+}
+
+// answerAfterConflict is answerAfterOutcome, within the timeout of writeScope if record waits for a write. writeScope
+// may be nil.
+func (s *Sequencer) answerAfterConflict(r *prefetchedRequest, writeScope *commit.Scope, record *pendingWrite) *api.Error {
+	response := describeConflict(r, record.entry.Conflict)
+	if !record.IsBlocked() || s.tracker.HasOverdueOutcome() {
+		return s.answerAfterOutcome(record, response)
+	}
+	s.dependencies = s.dependencies[:0]
+	s.dependencies.observe(record)
+	s.tracker.AddConflict(s.caller, response, s.dependencies, s.now+writeScope.GetAbortTimeout())
+	return nil
 }
 
 // logOutcome logs a conflict or a cancellation that rests on the current request's dependencies.

@@ -31,7 +31,7 @@ func (s *Sequencer) sequenceRead(r *prefetchedRequest) *api.Error {
 		return nil
 	}
 	if r.Consistency == api.After && r.Position != (api.Position{}) {
-		if _, err := s.resolvePosition(r); err != nil {
+		if err := s.checkAfter(r); err != nil {
 			return err
 		}
 	}

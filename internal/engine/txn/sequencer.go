@@ -161,6 +161,9 @@ func (s *Sequencer) sequenceRequest(request *prefetchedRequest) *api.Error {
 	if request.checks.accessError != nil {
 		return request.checks.accessError
 	}
+	if err := s.checkLegacyRecord(request); err != nil {
+		return err
+	}
 	switch request.Kind {
 	case api.KindWrite:
 		return s.sequenceAttempt(request)

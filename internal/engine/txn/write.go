@@ -93,7 +93,7 @@ func (s *Sequencer) sequenceNewWrite(r *prefetchedRequest, writeScope *commit.Sc
 	for i := 0; !r.isStatic && i < len(r.Operations); i++ {
 		if failure := s.evaluate(r, i, pending); failure != nil {
 			failure.Operation = i + 1
-			return s.answerConflict(r, failure)
+			return s.answerConflict(r, writeScope, failure)
 		}
 	}
 	if len(writeScope.WeakRules) > 0 && s.checksUnwrittenTable(r) {

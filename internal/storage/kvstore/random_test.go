@@ -203,6 +203,7 @@ func (r *randomRun) compareWithModel() {
 	for number := range requestCount {
 		record, err := r.GetRequest(storage.RequestQuery{Key: newRequestID(number)})
 		require.NoError(r.t, err)
+		r.compareGrantNeeds(&record, appliedIndex)
 		require.Equal(r.t, findExpectedRecord(expected.requests[newRequestID(number)]), record)
 	}
 }
@@ -308,4 +309,21 @@ func (r *randomRun) compareMarkers(expected *model) {
 	lastMerged, err := r.GetLastMerged(epoch)
 	require.NoError(r.t, err)
 	require.Equal(r.t, expectedLast, lastMerged)
+}
+
+// compareGrantNeeds checks and clears the fields that only the record of a spilled write has.
+func (r *randomRun) compareGrantNeeds(record *storage.RequestRecord, appliedIndex uint64) {
+	var weakRules []uint64
+	var tables []api.TableID
+	for _, logged := range r.spilled {
+		if logged.position.Index == record.Index && record.Index > appliedIndex {
+			weakRules = logged.WeakRules
+			for _, write := range logged.Writes {
+				tables = append(tables, write.Table)
+			}
+		}
+	}
+	slices.Sort(tables)
+	require.Equal(r.t, []any{weakRules, slices.Compact(tables)}, []any{record.WeakRules, record.Tables})
+	record.WeakRules, record.Tables = nil, nil
 }

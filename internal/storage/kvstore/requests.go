@@ -139,6 +139,7 @@ func (s *Store) readSpilledRequest(id api.RequestID) (storage.RequestRecord, err
 	}
 	reader := wire.NewReader(payload)
 	_, record := new(requestCodec).readRecord(reader)
+	readGrantNeeds(reader, &record)
 	return record, checkRecord(reader, "spilled request")
 }
 

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/wire"
+	"github.com/tervola/quorate/internal/codec/logentry"
 	"github.com/tervola/quorate/internal/storage"
 )
 
@@ -138,11 +140,36 @@ func (s *spill) addEntry(changes batch, spilled storage.SpilledEntry) (err error
 	}
 	if id := spilled.Entry.ID; id != (api.RequestID{}) {
 		record := newRequestRecord(spilled.Entry, spilled.Position)
-		setIfNewer(encodeSpilledRequestKey(id), new(requestCodec).appendRecord(nil, id, record), nil)
+		setIfNewer(encodeSpilledRequestKey(id), new(requestCodec).appendRecord(nil, id, record),
+			encodeGrantNeeds(spilled.Entry))
 	}
 	changes.set(encodeIndexKey(prefixSpilledKeys, index), wire.AppendBytes(keyList, ""), nil)
 	s.lastIndex = max(s.lastIndex, index)
 	return err
+}
+
+// encodeGrantNeeds encodes what decides whether a table grant covers logged. It follows a spilled request record.
+func encodeGrantNeeds(logged *logentry.Entry) []byte {
+	buffer := wire.AppendUint(nil, uint64(len(logged.WeakRules)))
+	for _, fingerprint := range logged.WeakRules {
+		buffer = wire.AppendFixed64(buffer, fingerprint)
+	}
+	buffer = wire.AppendUint(buffer, uint64(len(logged.Writes)))
+	for i := range logged.Writes {
+		buffer = wire.AppendUint(buffer, uint64(logged.Writes[i].Table))
+	}
+	return buffer
+}
+
+func readGrantNeeds(reader *wire.Reader, record *storage.RequestRecord) {
+	for range reader.Count(8) {
+		record.WeakRules = append(record.WeakRules, reader.Fixed64())
+	}
+	for range reader.Count(1) {
+		record.Tables = append(record.Tables, api.TableID(reader.Uint()))
+	}
+	slices.Sort(record.Tables)
+	record.Tables = slices.Compact(record.Tables)
 }
 
 func (s *spill) deleteThrough(changes batch, appliedIndex uint64) error {

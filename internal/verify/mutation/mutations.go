@@ -39,7 +39,7 @@ var mutations = []mutation{
 	forceCondition("preparation_has_no_gap", "engine/txn/batch.go", "prepared.readPosition.Index >= s.evictedIndex"),
 	{"overlay_outlives_preparation", "engine/txn/batch.go", "min(readIndex, prepared.readPosition.Index)", "readIndex + 0"},
 	disableCondition("checks_follow_catalog", "engine/txn/sequencer.go", "request.checks.catalog != s.catalog"),
-	{"request_id_lookup", "engine/txn/identity.go", "case record.IsCommitted() && r.matchesRecord():", "case false:"},
+	{"request_id_lookup", "engine/txn/identity.go", "case record.IsCommitted() &&", "case false &&"},
 	{"spill_ends_with_epoch", "engine/leader.go", "l.sequencer.DropSpill()", ""},
 	disableCondition("truncation_drops_abort_records", "engine/replication/reconcile.go", "a.recordIndex > end.Index"),
 	{"handover_keeps_session_order", "engine/txn/sequencer.go", "Session, math.MaxUint64)", "Session, math.MaxUint64&0)"},
@@ -243,7 +243,7 @@ var mutations = []mutation{
 
 	// Request identity and age.
 	forceCondition("identity_has_user", "api/identity.go", `owner == ""`),
-	{"identity_has_fingerprint", "engine/txn/identity.go", "return r.record.Fingerprint == r.Fingerprint", "return true"},
+	{"identity_has_fingerprint", "engine/txn/identity.go", "IsCommitted() && record.Fingerprint == r.Fingerprint", "IsCommitted()"},
 	forceCondition("identity_of_pending_write", "engine/txn/identity.go", "write.entry.Fingerprint == r.Fingerprint"),
 	{"identity_reuse_is_refused", "engine/txn/identity.go", "case record.IsCommitted() || isWriteLive:", "case false:"},
 	forceCondition("identity_conflict_is_logged", "engine/txn/outcomes.go", "r.Origin == 0"),

@@ -1,0 +1,106 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/engine"
+	"github.com/tervola/quorate/internal/host"
+)
+
+func TestResendOfASpilledWriteGetsItsReceipt(t *testing.T) {
+	for _, scope := range []string{"async", "any_two", "group_strict"} {
+		t.Run(scope, func(t *testing.T) {
+			s := newScenario(t, threeByThree, func(options *engine.Options) { options.SpillBytes = 1 })
+			s.confineLog(originNodes)
+			write := newIDWrite("", "x", scope, newIncrement("events", "k"))
+			first := s.requireSuccess(s.startCall("a1", write)).Receipt
+			s.requireCondition(func() bool { return s.eventCounts["overlay_spilled"] > 0 })
+			s.runFor(100 * time.Millisecond)
+			resend := s.requireSuccess(s.startCall("a1", write)).Receipt
+			require.Equal(t, []any{first.Position, first.Rule, first.Results, true},
+				[]any{resend.Position, resend.Rule, resend.Results, resend.Replayed})
+
+			// No merge would take the write for the grant of another rule.
+			write.Scope = []byte("ANY 3 CLUSTER")
+			s.commitWrite("ANY 3 CLUSTER", newPut("events", "other", "1"))
+			s.requireError(api.CodeUnknown, s.startCall("a1", write))
+		})
+	}
+}
+
+func TestMinimumRuleKeepsItsVisibility(t *testing.T) {
+	const minimum = "ALL CLUSTER ON visible"
+	s := newScenario(t, threeNodes)
+	earlier := newIDWrite("", "x", "all", newPut("bookings", "k", "1"))
+	s.findNode("a3").setStalled(true, host.QueueApply)
+	position := s.requireSuccess(s.startCall("a1", earlier)).Receipt.Position
+	s.setMinimumRule("bookings", minimum)
+	for _, scope := range []string{"all", "ALL CLUSTER AND ANY 2 CLUSTER ON visible"} {
+		s.requireErrorText(api.CodeRefused, "below the minimum", s.startCall("a1", newWrite(scope, earlier.Operations...)))
+	}
+	resend := s.startCall("a1", earlier)
+	await := s.startCall("a1", api.Request{Kind: api.KindAwait, Position: position, Scope: []byte("all")})
+	s.runFor(100 * time.Millisecond)
+	require.False(t, resend.isCompleted() || await.isCompleted())
+	s.findNode("a3").setStalled(false, host.QueueApply)
+	require.Equal(t, minimum, s.requireSuccess(resend).Receipt.Rule)
+	require.Equal(t, minimum, s.requireSuccess(await).Receipt.Rule)
+}
+
+func TestAfterFailsIfItsWriteAborts(t *testing.T) {
+	s := newScenario(t, threeNodes)
+	s.commitWrite("all", newPut("bookings", "k", "old"))
+	s.killNodes("a3")
+	write := s.startCall("a1", newWrite("ALL CLUSTER ABORT ON (timeout=500ms)", newPut("bookings", "k", "new")))
+	s.runFor(10 * time.Millisecond)
+	read := newGet("bookings", "k")
+	read.Consistency, read.Position = api.After, s.oracle.writeList[1].version
+	early := s.startCall("a2", read)
+	s.requireError(api.CodeAborted, write)
+	s.requireError(api.CodeAborted, early)
+	for range 2 { // The write is in the leader's overlay, and then only in the stores.
+		s.requireError(api.CodeAborted, s.startCall("a1", read))
+		s.requireError(api.CodeAborted, s.startCall("a2", read))
+		s.runFor(time.Second)
+	}
+}
+
+func TestFailedConditionOnAWaitingWriteKeepsItsOwnTimeout(t *testing.T) {
+	const timeout = 200 * time.Millisecond
+	s := newScenario(t, threeNodes)
+	heal := s.isolateNodes("a3")
+	first := s.startCall("a1", newWrite("ALL CLUSTER ABORT ON (timeout=15s)", newPut("bookings", "k", "1")))
+	s.runFor(10 * time.Millisecond)
+	insert := newPut("bookings", "k", "2")
+	insert.Condition = api.IfAbsent
+	const scope = "MAJORITY CLUSTER ABORT ON (timeout=200ms)"
+	withID := newIDWrite("", "x", scope, insert)
+	for _, request := range []api.Request{newWrite(scope, insert), withID, withID} {
+		c := s.startCall("a1", request)
+		s.requireError(api.CodeRefused, c)
+		require.InDelta(t, timeout, c.completedAt-c.invokedAt, float64(timeout/10))
+	}
+	heal()
+	s.requireSuccess(first)
+	s.requireError(api.CodeConflict, s.startCall("a1", withID))
+}
+
+func TestReplaysOfAConflictDelayNoOtherWriteUnderItsID(t *testing.T) {
+	s := newScenario(t, threeNodes)
+	update := newPut("bookings", "k", "1")
+	update.Condition = api.IfExists
+	conflicted := newIDWrite("", "x", "majority", update)
+	s.requireError(api.CodeConflict, s.startCall("a1", conflicted))
+	slow := newNodeSet(s.findNode("a2"))
+	s.network.addFault(&linkFault{matches: matchOneWay(slow, ^slow), delay: 30 * time.Millisecond})
+	write := s.startCall("a2", newIDWrite("", "x", "majority", newPut("bookings", "other", "1")))
+	for range 100 {
+		s.startCall("a1", conflicted)
+		s.runFor(5 * time.Millisecond)
+	}
+	require.True(t, write.hasSucceeded(), write.String())
+}
