@@ -154,6 +154,8 @@ type LiftFence struct {
 	FenceEpoch     uint64
 	SurvivingIndex uint64
 	LostTables     []api.TableID
+	// IsPossible is that of the Loss.
+	IsPossible bool `json:",omitempty"`
 	// CheckedTables, without LostTables, leaves a LossCheck that awaits Unreported.
 	CheckedTables []api.TableID `json:",omitempty"`
 	Unreported    Unreported    `json:",omitzero"`

@@ -84,7 +84,7 @@ type Loss struct {
 	// LastIndex, unless it is 0, limits the record to the writes up to that index that a backup left suspended.
 	LastIndex uint64 `json:",omitempty"`
 	Tables    []api.TableID
-	// IsPossible says that entries above AfterIndex exist, but that no acknowledgement of one is known.
+	// IsPossible says that entries above AfterIndex may exist, but that no acknowledgement of one is known.
 	IsPossible bool `json:",omitempty"`
 	// Undecided holds writes up to AfterIndex.
 	Undecided UndecidedWrites `json:",omitzero"`
@@ -297,6 +297,7 @@ func (s *State) liftFence(command *LiftFence) error {
 	loss := s.newListedLoss(fence.Epoch, command.SurvivingIndex, command.LostTables)
 	loss.UnixMicros, loss.Undecided = fence.StartMicros, fence.Undecided
 	if len(command.LostTables) > 0 {
+		loss.IsPossible = command.IsPossible
 		s.Losses = append(s.Losses, loss)
 	} else if len(command.CheckedTables) > 0 {
 		loss.Tables = command.CheckedTables

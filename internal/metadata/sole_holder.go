@@ -22,7 +22,8 @@ func (s *State) listTornLogLosses(previous History, fork uint64, coverage Covera
 			continue
 		}
 		if tables := s.listTablesWithoutTornFence(start.Epoch, coverage); len(tables) > 0 {
-			losses = append(losses, Loss{Epoch: start.Epoch, AfterIndex: fork, Tables: tables})
+			isPossible := s.GetClusterVersion() >= api.ClusterVersion4
+			losses = append(losses, Loss{Epoch: start.Epoch, AfterIndex: fork, Tables: tables, IsPossible: isPossible})
 		}
 	}
 	return losses

@@ -63,6 +63,7 @@ func (m *Merger) completeLift(now host.Time, fence *metadata.Fence, r *resolutio
 	j.lift.SurvivingIndex = j.getSurvivingIndex()
 	if len(j.abandoned) > 0 || r.isRefuted() {
 		j.lift.LostTables = metadata.ListGrantTables(slices.Concat(j.abandoned, suspect))
+		j.lift.IsPossible = !r.isRefuted() && j.areAbandonedCovered && m.state.GetClusterVersion() >= api.ClusterVersion4
 		return true
 	}
 	unreported := m.listUnreported(fence, r)

@@ -53,6 +53,8 @@ type resolution struct {
 	lossAt host.Time
 	// undecided holds the intents for which a job has found no decision.
 	undecided []storage.Intent
+	// awaitedRules holds each selector.ruleToAwait that a job has found.
+	awaitedRules []string
 	// failedHolders holds the nodes that have been silent since a job needed their orphans.
 	failedHolders api.NodeSet
 	// awaited is the result of GetAwaited at the last UpdateAwaited.
@@ -71,6 +73,8 @@ type job struct {
 	lift metadata.LiftFence
 	// unverified holds the grants whose coverage trusts a restarted node.
 	unverified []metadata.Grant
+	// areAbandonedCovered says that a write is missing only if a reporter has also rolled back.
+	areAbandonedCovered bool
 	// reporters holds the nodes on whose reports the job rests.
 	reporters api.NodeSet
 	// holder was last asked for nextIndex, or is api.NoNode. Its first report after refetchAt repeats the fetch.
@@ -175,7 +179,7 @@ func (m *Merger) resolveFence(fence *metadata.Fence) (abandoned []metadata.Grant
 	abandoned, awaited = fence.Resolve(m.describeCoverage(fence))
 	if awaited == 0 {
 		awaited = m.findAwaitedProvers(fence, abandoned, m.listLogs(fence)) |
-			m.findAwaitedHolders(fence, abandoned, m.findLastOffered(fence))
+			m.findAwaitedHolders(fence, abandoned, m.findLastOffered(fence)) | m.findAwaitedDisks(fence, abandoned)
 	}
 	return abandoned, awaited
 }
@@ -274,6 +278,10 @@ func (m *Merger) advanceJob(now host.Time, visibleIndex uint64, fence *metadata.
 	case now < j.retryAt || visibleIndex < j.loggedIndex || !j.hasLastMerged:
 	case j.isOutdated && !j.isLiftProposed:
 		r.job = nil
+	case j.ruleToAwait != "":
+		m.host.CountEvent("merge_awaits_replaced_disk")
+		r.awaitedRules = append(r.awaitedRules, j.ruleToAwait)
+		r.job = nil
 	case j.ruleToAbandon != "" && slices.Contains(fence.AbandonedRules, j.ruleToAbandon):
 		r.job = nil
 	case j.ruleToAbandon != "":
@@ -319,8 +327,10 @@ func (m *Merger) start(now host.Time, fence *metadata.Fence) {
 	}
 	j := &job{selector: newSelector(fence), holder: api.NoNode, nextIndex: fence.AfterIndex + 1}
 	j.gaps, j.logs, j.abandoned = map[uint64]api.NodeSet{}, m.listLogs(fence), abandoned
-	j.doubtful = fence.ListDoubtfulGrants(m.describeCoverage(fence))
-	j.unverified = fence.ListUnverifiedGrants(m.describeCoverage(fence))
+	j.undeclared = m.listUndeclaredGrants(fence, abandoned)
+	coverage := m.describeCoverage(fence)
+	j.doubtful, j.unverified = fence.ListDoubtfulGrants(coverage), fence.ListUnverifiedGrants(coverage)
+	j.areAbandonedCovered = !slices.ContainsFunc(abandoned, func(g metadata.Grant) bool { return !g.IsCoveredBy(coverage) })
 	j.reporters, j.lastIndex = m.listReporters(fence), m.findLastOffered(fence)
 	basis := &metadata.LiftBasis{Lost: fence.Lost, Predecessors: fence.Predecessors}
 	j.lift = metadata.LiftFence{FenceEpoch: fence.Epoch, Basis: basis}

@@ -26,6 +26,10 @@ type selector struct {
 	// ruleToAbandon is the rule text of a doubtful grant which an undecided write needs. Nothing more is selected once it
 	// is set.
 	ruleToAbandon string
+	// undeclared holds the abandoned and the doubtful grants with a lost disk that no operator has given up. ruleToAwait is
+	// the rule text of one which an undecided write needs. Nothing more is selected once it is set.
+	undeclared  []metadata.Grant
+	ruleToAwait string
 	// logs says how far each reporter holds the entries of the fence's epoch.
 	logs []metadata.SealedLog
 	// abortedInHistory holds the epoch's aborted indexes up to the fork, ascending. A later leader may have aborted
@@ -119,8 +123,9 @@ func (s *selector) selectCopy(kind logentry.Kind, index uint64, write *logentry.
 	if s.aborted[index] || !HasGrantFor(s.fence.Grants, write) {
 		return nil
 	}
+	s.findRuleToAwait(index, write)
 	s.findRuleToAbandon(index, write)
-	if s.ruleToAbandon != "" || s.lacksDecision(index, write) {
+	if s.ruleToAwait != "" || s.ruleToAbandon != "" || s.lacksDecision(index, write) {
 		return nil
 	}
 	for _, dependency := range write.Dependencies {

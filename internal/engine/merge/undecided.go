@@ -24,8 +24,12 @@ func (j *job) listUndecided() []storage.Intent {
 func (m *Merger) findAwaitedProvers(
 	fence *metadata.Fence, abandoned []metadata.Grant, logs []metadata.SealedLog,
 ) (awaited api.NodeSet) {
+	// A torn append abandons a grant too, but its node can still catch up.
+	declared := slices.DeleteFunc(slices.Clone(abandoned), func(grant metadata.Grant) bool {
+		return grant.Eligible&getDeclaredNodes(fence) == 0
+	})
 	for _, intent := range m.resolutions[fence.Epoch].undecided {
-		if HasGrantFor(abandoned, intent.Entry) {
+		if HasGrantFor(declared, intent.Entry) {
 			continue
 		}
 		for i := range fence.Grants {

@@ -163,6 +163,10 @@ func TestOrphanOutlivesARollbackAndAWipeOfItsDecision(t *testing.T) {
 	holder.start()
 	s.requireCondition(func() bool { return !holder.isRolledBack })
 	s.findNode("a2").wipeDisk()
+	s.startNodes("a2")
+	s.runFor(3 * time.Second)
+	require.Len(t, s.state.Fences, 1)
+	s.declareLost(s.findNode("a2"))
 	s.restartUntilLifted("a2")
 	s.requireValue("events", "k", "2")
 }
@@ -184,6 +188,8 @@ func TestUndecidedMergeGetsItsLossRecordFromTheNextLeader(t *testing.T) {
 	for _, name := range []string{"a1", "a2", "a3"} {
 		s.findNode(name).start()
 	}
+	s.runFor(3 * time.Second)
+	s.declareLost(s.findNode("a2"))
 	s.requireCondition(undecided.isEffective)
 	leader.kill()
 	require.Len(t, s.state.Fences, 1)

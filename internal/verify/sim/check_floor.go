@@ -9,7 +9,7 @@ import (
 )
 
 // checkFloors checks P2 for the writes without a receipt too: none takes effect before the disks that have stored it
-// meet a step of its scope. Only a loss record for its tables excuses that, and only if a minority can meet a step.
+// meet a step of its scope. Only a loss record for its tables excuses that, and only as mayHaveMetUnseen says.
 func (o *serialOrder) checkFloors() {
 	statesByEpoch := map[uint64][]*metadata.State{}
 	for _, state := range o.controlStates {
@@ -39,8 +39,26 @@ func (o *oracle) hasMetStep(write *loggedWrite, c *call, state *metadata.State) 
 	return slices.ContainsFunc(listStepRules(state, findScopeName(state, &c.Request)), func(rule string) bool {
 		return rule == "ASYNC" || context.isRuleMet(rule, write.floorHolders, write.floorHolders) ||
 			(context.isRuleMet(rule, write.copyHolders, write.copyHolders) && context.isMetByEveryHalf(rule)) ||
-			(o.mayHaveLostDecision(write) && context.canMinorityMeet(rule, context.cluster))
+			(o.mayHaveLostDecision(write) && o.mayHaveMetUnseen(context, rule))
 	})
+}
+
+// mayHaveMetUnseen reports whether a minority meets rule that needs a node which an operator has declared lost, or that
+// is one node whose log has visibly lost its end.
+func (o *oracle) mayHaveMetUnseen(c ruleContext, rule string) bool {
+	isMet := func(nodes api.NodeSet) bool { return c.isRuleMet(rule, nodes, nodes) }
+	declared := o.getDeclaredNodes()
+	for subset := c.cluster; subset != 0; subset = (subset - 1) & c.cluster {
+		if 2*subset.Count() <= c.cluster.Count() && isMet(subset) && !isMet(subset&^declared) {
+			o.countEvent("floor_excused_by_declaration")
+			return true
+		}
+	}
+	if slices.ContainsFunc(o.nodes, func(n *node) bool { return n.hasTornLog && isMet(newNodeSet(n)) }) {
+		o.countEvent("floor_excused_by_torn_sole_holder")
+		return true
+	}
+	return false
 }
 
 func (c ruleContext) isMetByEveryHalf(rule string) bool {

@@ -102,6 +102,7 @@ func (l *modelLog) Append(frames []logentry.Frame) error {
 // markTorn does what wal.Open would if an invalid record followed the last frame.
 func (l *modelLog) markTorn() {
 	l.node.simulation.countEvent("append_torn")
+	l.node.hasTornLog = true
 	epoch := max(l.getLast().Epoch, 1)
 	l.tornEpoch = min(cmp.Or(l.tornEpoch, epoch), epoch)
 }

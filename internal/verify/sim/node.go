@@ -58,6 +58,8 @@ type node struct {
 	refutedIncarnations []uint64
 	// spreadStamps holds, by incarnation, the highest stamp that a majority had stored when such a disk vanished.
 	spreadStamps map[uint64]metadata.Stamp
+	// hasTornLog says that the node has ever discarded an invalid last append.
+	hasTornLog bool
 	// isDeclaredLost and isRemovalRequested say that an operator's command may have taken effect.
 	isDeclaredLost, isRemovalRequested bool
 	// pendingDeclarationCount counts the declare-lost commands whose outcome is not known.

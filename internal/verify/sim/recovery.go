@@ -105,7 +105,11 @@ func (s *simulation) requireGateway(isGateway func(*node) bool) bool {
 func (s *simulation) declareDestroyedDisksLost() {
 	var awaited api.NodeSet
 	for i := range s.state.Fences {
-		_, nodes := s.state.Fences[i].Resolve(metadata.Coverage{Accounted: ^s.state.Fences[i].Replaced})
+		coverage := metadata.Coverage{Accounted: ^s.state.Fences[i].Replaced}
+		if s.eventCounts["merge_awaits_replaced_disk"] > 0 {
+			coverage.Uncertain, coverage.RollbackLimit = metadata.AllNodes, s.state.GetRollbackLimit()
+		}
+		_, nodes := s.state.Fences[i].Resolve(coverage)
 		for _, n := range s.listMembers(func(n *node) bool { return nodes.Contains(n.slot) }) {
 			if !n.mustAccountFor(s.state.Fences[i].Predecessors[n.slot]) {
 				awaited = awaited.With(n.slot)
