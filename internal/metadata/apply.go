@@ -191,6 +191,8 @@ func (s *State) applyCommand(c *Command) error {
 		return s.createUser(c.CreateUser)
 	case c.AlterUser != nil:
 		return s.alterUser(c.AlterUser, c.PasswordChange)
+	case c.ResetPassword != nil:
+		return s.resetPassword(c.ResetPassword)
 	case c.DropUser != "":
 		return s.dropUser(c.DropUser)
 	case c.AddMember != nil:

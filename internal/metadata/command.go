@@ -45,6 +45,9 @@ type Command struct {
 	// PasswordChange accompanies AlterUser.
 	PasswordChange PasswordChange `json:",omitempty"`
 	DropUser       string         `json:",omitempty"`
+	// ResetPassword comes from a node's disk, and needs api.ClusterVersion4. It uses an administrator's Name and a new
+	// PasswordHash. It takes effect once, so an old image of that disk cannot undo a later change.
+	ResetPassword *User `json:",omitempty"`
 
 	// AddMember uses Name, Group, Witness and the addresses.
 	AddMember *Member `json:",omitempty"`

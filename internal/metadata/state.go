@@ -39,6 +39,8 @@ type State struct {
 
 	Tables    []Table
 	NextTable api.TableID
+	// DroppedTables holds the names of the tables that were dropped at api.ClusterVersion4 or later. See WasTableDropped.
+	DroppedTables []string `json:",omitempty"`
 	// LastDictionary is the highest Dictionary.ID. IDs are never reused.
 	LastDictionary uint32
 	// Scopes includes the built-in scopes.
@@ -46,6 +48,8 @@ type State struct {
 	Users  []User
 	// CatalogChangeCount counts the operators' changes to Tables, Scopes and Users, from cluster version 4 on.
 	CatalogChangeCount uint64 `json:",omitempty"`
+	// PasswordResets identifies each Command.ResetPassword that has taken effect.
+	PasswordResets []uint64 `json:",omitempty"`
 	// SentScopes holds, in ascending order, the scopes with ORIGIN_GROUP that clients have sent lately: the name of a
 	// named one, and the scope.Scope.FormatRules of any other.
 	SentScopes []string `json:",omitempty"`
@@ -63,6 +67,8 @@ type State struct {
 	Resigned  bool
 	Successor api.NodeID
 	History   History
+	// FormerLeaders names the leader of each epoch whose slot has passed to another member.
+	FormerLeaders map[uint64]string `json:",omitempty"`
 	// SealedLogs holds the logs whose reports elected Leader.
 	SealedLogs []SealedLog `json:",omitempty"`
 	// EarlierLogs holds the longest log that each member has reported to an earlier failover, as far as it is still in
@@ -126,6 +132,9 @@ type Table struct {
 	DeclareLostAfter time.Duration  `json:",omitempty"`
 	DictionaryMode   DictionaryMode `json:",omitempty"`
 	Dictionaries     []Dictionary   `json:",omitempty"`
+	// ReplacesAfter is zero unless an earlier table may have had this name. Then it is a position that the log reached
+	// between that table's drop and this one's creation.
+	ReplacesAfter api.Position `json:",omitzero"`
 }
 
 // NamedScope is a catalog scope. Name is in lower case.

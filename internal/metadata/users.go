@@ -1,9 +1,14 @@
 package metadata
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/tervola/quorate/internal/api"
 )
 
 const maxPasswordHashBytes = 512
@@ -90,6 +95,22 @@ func (s *State) alterUser(change *User, passwordChange PasswordChange) error {
 		user.Rights = rights
 		return nil
 	})
+}
+
+func (s *State) resetPassword(reset *User) error {
+	id := xxh3.HashString(reset.PasswordHash) // The hash has a random salt.
+	switch user := s.FindUser(reset.Name); {
+	case s.GetClusterVersion() < api.ClusterVersion4:
+		return errors.New("this form of a password reset needs 'quorate upgrade finalize'")
+	case user == nil || user.Rights["*"] != "admin":
+		return fmt.Errorf("%q is no longer a user with the admin right on \"*\"", reset.Name)
+	case slices.Contains(s.PasswordResets, id) && user.PasswordHash == reset.PasswordHash:
+		return nil
+	case slices.Contains(s.PasswordResets, id):
+		return fmt.Errorf("this reset has already taken effect, and the password of user %q has changed since", reset.Name)
+	}
+	s.PasswordResets = append(slices.Clip(s.PasswordResets), id)
+	return s.alterUser(&User{Name: reset.Name, PasswordHash: reset.PasswordHash}, ReplacePasswords)
 }
 
 func (s *State) dropUser(name string) error {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/sleep"
 	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/control/filedisk"
@@ -39,9 +40,11 @@ func RequestPasswordReset(dataDirectory, userName string, readPassword func() (s
 	if err != nil {
 		return err
 	}
-	return directory.WritePasswordReset(datadir.PasswordReset{
-		User: userName, PreviousHash: user.PasswordHash, NewHash: hash,
-	})
+	reset := datadir.PasswordReset{User: userName, NewHash: hash}
+	if info.State.GetClusterVersion() < api.ClusterVersion4 {
+		reset.PreviousHash = user.PasswordHash
+	}
+	return directory.WritePasswordReset(reset)
 }
 
 func findAdministrator(state *metadata.State, name string) (*metadata.User, error) {
@@ -80,9 +83,11 @@ func (i *instance) applyPasswordReset() {
 }
 
 func (i *instance) proposePasswordReset(reset *datadir.PasswordReset) error {
-	command := metadata.Command{
-		Author:    &metadata.Author{Name: reset.User, PasswordHash: reset.PreviousHash, Table: auth.AllTables},
-		AlterUser: &metadata.User{Name: reset.User, PasswordHash: reset.NewHash},
+	user := &metadata.User{Name: reset.User, PasswordHash: reset.NewHash}
+	command := metadata.Command{ResetPassword: user}
+	if reset.PreviousHash != "" {
+		author := &metadata.Author{Name: reset.User, PasswordHash: reset.PreviousHash, Table: auth.AllTables}
+		command = metadata.Command{Author: author, AlterUser: user}
 	}
 	for sleep.For(i.ctx, passwordResetRetryInterval) {
 		if i.getState() == nil {

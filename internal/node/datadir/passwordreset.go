@@ -18,7 +18,8 @@ const (
 type PasswordReset struct {
 	Version int
 	User    string
-	// The change applies only while the user has PreviousHash, so an old disk image cannot repeat it.
+	// An old disk image must not repeat the change. From cluster version 4 the cluster records it, and PreviousHash is
+	// empty. Otherwise it applies only while the user has PreviousHash.
 	PreviousHash, NewHash string
 }
 
