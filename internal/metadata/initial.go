@@ -71,6 +71,7 @@ func NewRecoveredState(
 	}
 	state.Tables = previous.Tables
 	state.NextTable = previous.NextTable
+	state.DroppedTables = previous.DroppedTables
 	state.Scopes = previous.Scopes
 	state.Users = previous.Users
 	state.LastDictionary = previous.LastDictionary
@@ -80,6 +81,8 @@ func NewRecoveredState(
 	}
 	state.Epoch = previous.Epoch + 1
 	state.History = previous.History.CutAt(last.Index)
+	state.FormerLeaders = previous.FormerLeaders
+	state.keepLeaderNames(previous)
 	state.Losses = previous.Losses
 	return state, nil
 }

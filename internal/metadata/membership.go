@@ -124,9 +124,13 @@ func (s *State) addMember(definition *Member) error {
 		}
 	}
 	s.MembershipVersion++
+	previous := s.clone()
 	member, err := s.insertMember(definition)
 	if err != nil {
 		return err
+	}
+	if s.GetClusterVersion() >= api.ClusterVersion4 {
+		s.keepLeaderNames(previous)
 	}
 	member.Learner = true
 	member.Joining = true

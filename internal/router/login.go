@@ -252,6 +252,7 @@ func (r *Router) addUserGatewayStates(merged *metadata.State) {
 	for _, state := range states {
 		merged.Members = state.Members
 		merged.RemovedNames = state.RemovedNames
+		merged.FormerLeaders = state.FormerLeaders
 		merged.Tables = append(merged.Tables, state.Tables...)
 	}
 }

@@ -152,7 +152,7 @@ func (e *exchange) requestReceipt(request *api.Request) (any, error) {
 		Position: receipt.Position, Rule: receipt.Rule, Degraded: receipt.Degraded, Reason: receipt.Reason.String(),
 		ConfirmedBy: state.ListNodeNames(receipt.ConfirmedBy),
 		AtRisk:      receipt.AtRisk,
-		Leader:      state.GetNodeName(receipt.Leader),
+		Leader:      state.GetLeaderName(&receipt),
 		Results:     append([]int64{}, receipt.Results...),
 		Replayed:    receipt.Replayed,
 	}, nil

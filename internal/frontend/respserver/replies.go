@@ -25,6 +25,7 @@ type receiptKey struct {
 	reason           api.Reason
 	degraded, atRisk bool
 	rule             string
+	epoch            uint64
 }
 
 func (e *replyEncoder) encodeReply(cmd *command) {
@@ -65,6 +66,7 @@ const receiptFieldCount = 9
 func (e *replyEncoder) encodeReceiptFields(state *metadata.State, receipt *api.Receipt) {
 	key := receiptKey{
 		state, receipt.ConfirmedBy, receipt.Leader, receipt.Reason, receipt.Degraded, receipt.AtRisk, receipt.Rule,
+		receipt.Position.Epoch,
 	}
 	if key != e.sharedKey {
 		fields := appendTextField(e.sharedFields[:0], "rule", receipt.Rule)
@@ -72,7 +74,7 @@ func (e *replyEncoder) encodeReceiptFields(state *metadata.State, receipt *api.R
 		fields = appendTextField(fields, "reason", receipt.Reason.String())
 		fields = appendTextField(fields, "confirmed_by", state.FormatNodes(receipt.ConfirmedBy))
 		fields = appendFlagField(fields, "at_risk", receipt.AtRisk)
-		fields = appendTextField(fields, "leader", state.GetNodeName(receipt.Leader))
+		fields = appendTextField(fields, "leader", state.GetLeaderName(receipt))
 		e.sharedKey = key
 		e.sharedFields = resp.AppendBulk(fields, "results")
 	}

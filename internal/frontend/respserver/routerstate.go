@@ -43,6 +43,7 @@ func selectRouterState(state *metadata.State, user string) *metadata.State {
 	selected := &metadata.State{
 		Version: state.Version, GrantUpdateCount: state.GrantUpdateCount, Epoch: state.Epoch, Leader: state.Leader,
 		RemovedNames: state.RemovedNames, ClusterVersion: state.ClusterVersion, MembershipVersion: state.MembershipVersion,
+		FormerLeaders: state.FormerLeaders,
 	}
 	for _, member := range state.Members {
 		selected.Members = append(selected.Members, metadata.Member{
