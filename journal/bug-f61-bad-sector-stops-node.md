@@ -10,7 +10,7 @@
 so `diskio.ReadSectors` gives them garbage in its place, and the readable sectors around it. For Pebble's files it is `storage.ErrCorrupt`.
 The start's rewrite of a control file skips such a sector, so that garbage never replaces bytes that may become readable again. The scrubber then writes the file in whole sectors.
 
-**Cost.** One second for each read that meets the sector.
+**Cost.** 3 s for each read that meets the sector.
 
 **Tests.** `TestBadSectorIsRepairedLikeOtherDamage` (`internal/storage/wal`), `TestReadErrorIsDamageOnlyIfItRepeats` (`internal/storage/kvstore`) and
 `TestOnlyASectorThatStaysUnreadableIsReplaced` (`internal/storage/diskio`). The control files use the operating system directly, so only the FUSE case reaches them.

@@ -6,4 +6,4 @@
 The test accepted only a prefix of the final log.
 
 **Fix.** It also accepts a prefix of the log before the truncation, and then requires a new incarnation, so the node vouches for none of it.
-Any other frames still fail. The failing input is now a seed of the test, and 11,850 further inputs passed.
+Any other frames still fail, and so does a shortened log without a new incarnation, which an independent check asked for. The failing input is now a seed of the test.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 	"syscall"
 	"time"
@@ -11,35 +12,64 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// EIO from a read is either a passing fault of the path to the disk or a bad sector. It counts as damage only if it
-// repeats for about a second. A longer outage of the whole disk fails a sync first, since a node syncs both of its disks
-// every 100 ms, and that stops the node without a repair.
+// A failed read is a passing fault, an outage of the whole disk or a bad sector. Only the last is damage. So a read is
+// repeated for about 3 s, and then once more after the disk has shown that it can sync a write.
 
 // SectorBytes is the unit in which a read fails.
 const SectorBytes = 4096
 
 // rereadPauses precede the repetitions of a read.
-var rereadPauses = [...]time.Duration{10 * time.Millisecond, 200 * time.Millisecond, 800 * time.Millisecond}
+var rereadPauses = [...]time.Duration{10 * time.Millisecond, 200 * time.Millisecond, time.Second, 2 * time.Second}
 
-// ErrUnreadable reports a read that has failed with EIO every time.
+// ErrUnreadable reports a read that keeps failing on a disk that works otherwise.
 var ErrUnreadable = errors.New("the read fails repeatedly")
 
-func repeatRead(read func() (int, error)) (int, error) {
+// isMediumError includes what Linux returns for a direct read of a bad sector, and for a failed integrity check.
+func isMediumError(err error) bool {
+	errno, _ := errors.AsType[syscall.Errno](err)
+	return errno == syscall.EIO || errno == syscall.ENODATA || errno == syscall.EILSEQ || errno == syscall.EBADMSG
+}
+
+// Location names a file that is open for reading.
+type Location struct {
+	FS   vfs.FS
+	Path string
+}
+
+// probeDisk syncs a write to an unlinked file beside l. A full disk has answered too.
+func (l Location) probeDisk() error {
+	path := fmt.Sprintf("%s/probe-%x", l.FS.PathDir(l.Path), rand.Uint64())
+	file, err := l.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err == nil {
+		removeErr := l.FS.Remove(path)
+		_, writeErr := file.Write(make([]byte, SectorBytes))
+		err = errors.Join(removeErr, writeErr, file.Sync(), file.Close())
+	}
+	if IsOutOfSpace(err) {
+		return nil
+	}
+	return err
+}
+
+func (l Location) repeatRead(read func() (int, error)) (int, error) {
 	count, err := read()
-	for _, pause := range rereadPauses {
-		if !errors.Is(err, syscall.EIO) {
-			break
-		}
-		time.Sleep(pause)
+	for i := 0; i < len(rereadPauses) && isMediumError(err); i++ {
+		time.Sleep(rereadPauses[i])
 		count, err = read()
 	}
-	if errors.Is(err, syscall.EIO) {
+	if !isMediumError(err) {
+		return count, err
+	}
+	if probeErr := l.probeDisk(); probeErr != nil {
+		return count, fmt.Errorf("%w, and the disk takes no write either: %s", err, probeErr.Error())
+	}
+	if count, err = read(); isMediumError(err) {
 		err = fmt.Errorf("%w: %w", ErrUnreadable, err)
 	}
 	return count, err
 }
 
-// RereadFS repeats the reads that fail with EIO, in the files that Open returns.
+// RereadFS repeats the reads that fail, in the files that Open returns.
 type RereadFS struct{ vfs.FS }
 
 // Open implements vfs.FS.
@@ -48,32 +78,37 @@ func (f RereadFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error)
 	if err != nil {
 		return nil, err
 	}
-	return rereadFile{file}, nil
+	return rereadFile{file, Location{f.FS, name}}, nil
 }
 
 // Unwrap implements vfs.FS.
 func (f RereadFS) Unwrap() vfs.FS { return f.FS }
 
-type rereadFile struct{ vfs.File }
+type rereadFile struct {
+	vfs.File
+	location Location
+}
 
 func (f rereadFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	return repeatRead(func() (int, error) { return f.File.ReadAt(buffer, offset) })
+	return f.location.repeatRead(func() (int, error) { return f.File.ReadAt(buffer, offset) })
 }
 
 func (f rereadFile) Read(buffer []byte) (int, error) {
-	return repeatRead(func() (int, error) { return f.File.Read(buffer) })
+	return f.location.repeatRead(func() (int, error) { return f.File.Read(buffer) })
 }
 
 // ReadSectors is ReadAt for a file whose checksums the caller verifies. It fills each sector that stays unreadable with
 // 0xff, so that the caller handles it like any other damage, and returns those sectors' offsets. offset is a multiple of
 // SectorBytes. The end of the file is no error.
-func ReadSectors(file io.ReaderAt, buffer []byte, offset int64) (count int, unreadableOffsets []int64, err error) {
-	count, err = repeatRead(func() (int, error) { return file.ReadAt(buffer, offset) })
+func (l Location) ReadSectors(
+	file io.ReaderAt, buffer []byte, offset int64,
+) (count int, unreadableOffsets []int64, err error) {
+	count, err = l.repeatRead(func() (int, error) { return file.ReadAt(buffer, offset) })
 	if errors.Is(err, ErrUnreadable) {
 		for count, err = 0, nil; count < len(buffer) && err == nil; {
 			sector, sectorOffset := buffer[count:min(count+SectorBytes, len(buffer))], offset+int64(count)
 			var sectorCount int
-			if sectorCount, err = file.ReadAt(sector, sectorOffset); errors.Is(err, syscall.EIO) {
+			if sectorCount, err = file.ReadAt(sector, sectorOffset); isMediumError(err) {
 				for i := range sector {
 					sector[i] = 0xff
 				}
@@ -96,7 +131,7 @@ func ReadAllSectors(file *os.File) (contents []byte, unreadableOffsets []int64, 
 		return nil, nil, err
 	}
 	contents = make([]byte, info.Size())
-	count, unreadableOffsets, err := ReadSectors(file, contents, 0)
+	count, unreadableOffsets, err := Location{vfs.Default, file.Name()}.ReadSectors(file, contents, 0)
 	return contents[:count], unreadableOffsets, err
 }
 

@@ -216,6 +216,7 @@ func FuzzInspectLog(f *testing.F) {
 		log, plan, _ := repairLog(t, image, api.Position{})
 		frames := readAllFrames(t, log)
 		if len(frames) <= len(fixture.frames) && areSameFrames(fixture.frames[:len(frames)], frames) {
+			require.True(t, len(frames) == len(fixture.frames) || plan.StartsIncarnation)
 			return
 		}
 		// Without its successor, a segment again has the frames that a truncation had removed. They are a log that this

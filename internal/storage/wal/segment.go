@@ -76,12 +76,15 @@ func (s *segment) findOffset(index uint64) int64 {
 
 // segmentReader reads a file through a window of aligned blocks.
 type segmentReader struct {
-	file   vfs.File
-	pooled *[maxReadBytes]byte
+	file     vfs.File
+	location diskio.Location
+	pooled   *[maxReadBytes]byte
 	// window holds the file's bytes from windowOffset. No read-ahead passes limit.
 	window       []byte
 	windowOffset int64
 	limit        int64
+	// unreadableOffsets holds the blocks of window that are filled with garbage.
+	unreadableOffsets []int64
 }
 
 func (d *directory) openReader(path string, limit int64) (*segmentReader, error) {
@@ -89,7 +92,8 @@ func (d *directory) openReader(path string, limit int64) (*segmentReader, error)
 	if err != nil {
 		return nil, err
 	}
-	return &segmentReader{file: file, pooled: windowPool.Get().(*[maxReadBytes]byte), limit: limit}, nil
+	location := diskio.Location{FS: d.fs, Path: path}
+	return &segmentReader{file: file, location: location, pooled: windowPool.Get().(*[maxReadBytes]byte), limit: limit}, nil
 }
 
 func (r *segmentReader) close() {
@@ -109,7 +113,8 @@ func (r *segmentReader) readBytes(offset int64, size int) ([]byte, error) {
 	if windowBytes > len(buffer) {
 		buffer = allocateAligned(windowBytes)
 	}
-	count, _, err := diskio.ReadSectors(r.file, buffer[:windowBytes], offset)
+	count, unreadableOffsets, err := r.location.ReadSectors(r.file, buffer[:windowBytes], offset)
+	r.unreadableOffsets = unreadableOffsets
 	r.window = buffer[:count]
 	r.windowOffset = offset
 	if err != nil {

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/tervola/quorate/internal/codec/logentry"
@@ -51,7 +52,7 @@ func (l *Log) hasTornAppend(unused []*segment) (isTorn bool, err error) {
 }
 
 // hasTornRecord reports whether the invalid record at offset still shows that it continued the tail: by its header's
-// checksum or a later one, by the position in its header, or by its first frame.
+// checksum or a later one, by the position in its header, or by its first frame. An unreadable block may have been one.
 func (l *Log) hasTornRecord(file *segment, offset int64) (bool, error) {
 	tail := l.getTail()
 	reader, err := l.directory.openReader(file.path, file.fileBytes)
@@ -63,6 +64,12 @@ func (l *Log) hasTornRecord(file *segment, offset int64) (bool, error) {
 	record, err := reader.readBytes(offset, roundUpToBlock(size))
 	if err != nil || len(record) < blockBytes {
 		return file.hasDiscardedRecord, err
+	}
+	if slices.Contains(reader.unreadableOffsets, offset) {
+		return true, nil
+	}
+	if _, _, err := reader.readRecord(file, offset); err == nil {
+		return false, fmt.Errorf("offset %d of %s was unreadable at first, and is intact now: start again", offset, file.path)
 	}
 	header := slices.Clone(record[:recordHeaderBytes])
 	setPrecedingPosition(header, tail.last)

@@ -1,7 +1,9 @@
 package wal
 
 import (
+	"errors"
 	"math"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -42,6 +44,59 @@ func TestDamageToTheLastRecordSetsTheTornEpoch(t *testing.T) {
 			require.EqualValues(t, 1, tornEpoch, "offset %d, startsSegment %t", offset, startsSegment)
 			require.Equal(t, expected, readAllFrames(t, damaged))
 		}
+	}
+}
+
+// faultyReadFS fails the first failureCount reads that include badOffset.
+type faultyReadFS struct {
+	vfs.FS
+	badPath      string
+	badOffset    int64
+	failureCount int
+}
+
+type faultyReadFile struct {
+	vfs.File
+	fs *faultyReadFS
+}
+
+func (f *faultyReadFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.Open(name, options...)
+	if err != nil || name != f.badPath {
+		return file, err
+	}
+	return faultyReadFile{file, f}, nil
+}
+
+func (f faultyReadFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if offset <= f.fs.badOffset && f.fs.badOffset < offset+int64(len(buffer)) && f.fs.failureCount > 0 {
+		f.fs.failureCount--
+		return 0, syscall.ENODATA
+	}
+	return f.File.ReadAt(buffer, offset)
+}
+
+func TestUnreadableLastRecordIsNotTakenForTheEnd(t *testing.T) {
+	// Seven failures last for exactly one call of ReadSectors.
+	for name, failureCount := range map[string]int{"for good": math.MaxInt, "at first": 7} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			fs := vfs.NewCrashableMem()
+			log := openLog(t, "/log", getTestOptions(fs))
+			appendFrames(t, log, 3, 20)
+			tail := log.getTail()
+			image := &faultyReadFS{fs.CrashClone(vfs.CrashCloneCfg{}), tail.path, tail.end - blockBytes, failureCount}
+			reopened, err := Open("/log", getTestOptions(image))
+			if name == "at first" {
+				require.ErrorContains(t, err, "is intact now")
+				reopened, err = Open("/log", getTestOptions(image))
+			}
+			require.NoError(t, err)
+			state, err := reopened.LoadState(math.MaxUint64)
+			require.NoError(t, errors.Join(err, reopened.Close()))
+			require.Equal(t, name == "for good", state.TornEpoch != 0)
+			require.Equal(t, name == "at first", reopened.getTail().last == tail.last)
+		})
 	}
 }
 
