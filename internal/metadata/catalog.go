@@ -232,10 +232,14 @@ func (s *State) alterScope(definition *NamedScope) error {
 	if err := s.validateScopeText(definition.Text); err != nil {
 		return err
 	}
+	previous := *named
 	named.Text = strings.TrimSpace(definition.Text)
 	named.OperatorStep = 0
 	if s.GetClusterVersion() < api.ClusterVersion4 {
 		return s.CheckTableRules()
+	}
+	if named.OperatorStep, err = s.findHeldStep(&previous, named.Text); err != nil {
+		return err
 	}
 	// An added node may have put another table's default scope below its minimum rule under some leader.
 	for i := range s.Tables {
@@ -246,6 +250,23 @@ func (s *State) alterScope(definition *NamedScope) error {
 		}
 	}
 	return nil
+}
+
+// findHeldStep returns the step of text with the rule that an operator has brought into force in previous, if any.
+func (s *State) findHeldStep(previous *NamedScope, text string) (int, error) {
+	if previous.OperatorStep == 0 {
+		return 0, nil
+	}
+	before, beforeErr := scope.Compile(previous.Text, s.GetTopology())
+	after, afterErr := scope.Compile(text, s.GetTopology())
+	if beforeErr == nil && afterErr == nil && previous.OperatorStep < len(before.Steps) {
+		held := before.Steps[previous.OperatorStep].Rule.Text
+		if index := slices.IndexFunc(after.Steps, func(step scope.Step) bool { return step.Rule.Text == held }); index > 0 {
+			return index, nil
+		}
+	}
+	return 0, fmt.Errorf("scope %q is degraded to step %d, and the new text has no such fallback; run `quorate scope restore` first",
+		previous.Name, previous.OperatorStep+1)
 }
 
 func (s *State) dropScope(name string) error {

@@ -100,3 +100,23 @@ func TestDefaultScopeNeedsTheVisibilityOfTheMinimumRule(t *testing.T) {
 	state.ClusterVersion = api.ClusterVersion4 - 1
 	require.NoError(t, state.checkTable(table))
 }
+
+func TestAlteringAScopeKeepsOrRefusesToEndItsDegradation(t *testing.T) {
+	state := newTestState(t, "a1 b1 c1")
+	applyCommand := func(command Command) error {
+		next, err := state.PreviewCommand(command)
+		if err == nil {
+			state = next
+		}
+		return err
+	}
+	alterScope := func(text string) error { return applyCommand(Command{AlterScope: &NamedScope{Name: "s", Text: text}}) }
+	definition := &NamedScope{Name: "s", Text: "ALL CLUSTER DEGRADE ON (timeout=20ms) TO ANY 1 CLUSTER"}
+	require.NoError(t, applyCommand(Command{CreateScope: definition}))
+	require.NoError(t, applyCommand(Command{DegradeScope: definition}))
+	require.NoError(t, alterScope("ALL CLUSTER DEGRADE ON (timeout=1s) TO ANY 2 CLUSTER DEGRADE ON (timeout=1s) TO ANY 1 CLUSTER"))
+	require.Equal(t, 2, state.FindScope("s").OperatorStep)
+	require.ErrorContains(t, alterScope("ALL CLUSTER DEGRADE ON (timeout=1s) TO ASYNC"), "scope restore")
+	require.NoError(t, applyCommand(Command{RestoreScope: "s"}))
+	require.NoError(t, alterScope("ALL CLUSTER DEGRADE ON (timeout=1s) TO ASYNC"))
+}
