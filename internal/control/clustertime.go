@@ -116,21 +116,11 @@ type clusterClock struct {
 	anchor clockAnchor
 }
 
-// isSoleClock reports whether the cluster has one member, apart from one that is being added. The first node of a
-// restored cluster is the only voter too, but the others' clocks are about to outvote it.
-func (c *clusterClock) isSoleClock() bool {
-	return c.quorum.Count() == 1 && !slices.ContainsFunc(c.membership.Members, func(m metadata.Member) bool {
-		const foundingIncarnation = 1
-		isUnstartedAddition := m.Incarnation > foundingIncarnation && m.JoinToken == 0
-		return m.ID != c.self && !m.Adding && !isUnstartedAddition
-	})
-}
-
 // updateClusterTime runs on the leader, whose epoch a majority has confirmed at confirmedAt. Each change costs a View,
 // so an answer that proves nothing new makes none.
 func (c *clusterClock) updateClusterTime(samples *clockSamples, confirmedAt host.Time) {
 	own := clockSample{sentAt: c.now, receivedAt: c.now, unixMicros: c.host.WallTime().UnixMicro()}
-	peers, isAlone := c.members.Without(c.self), c.isSoleClock()
+	peers, isAlone := c.members.Without(c.self), c.quorum.Count() == 1 && c.membership.HasOneMember()
 	if isAlone {
 		samples.addSample(c.self, c.anchor.carryForward(own))
 		peers = api.NodeSet(0).With(c.self)

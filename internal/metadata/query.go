@@ -60,6 +60,16 @@ func (r Membership) GetQuorumMembers() api.NodeSet {
 	return SelectMembers(r.Members, func(m *Member) bool { return !m.Joining && m.Name != r.Departing })
 }
 
+// HasOneMember does not count a member that `node add` is adding. It counts those that have yet to join a restored
+// cluster, whose clocks are about to outvote that of its first node.
+func (r Membership) HasOneMember() bool {
+	return SelectMembers(r.Members, func(m *Member) bool {
+		const foundingIncarnation = 1
+		isUnstartedAddition := m.Incarnation > foundingIncarnation && m.JoinToken == 0
+		return !m.Joining || (!m.Adding && !isUnstartedAddition)
+	}).Count() == 1
+}
+
 // GetMembership returns the cluster's identity and members.
 func (s *State) GetMembership() Membership {
 	return Membership{s.ClusterID, s.MembershipVersion, s.Members, s.Departing}

@@ -23,7 +23,7 @@ func (i *instance) measureWallClockStep(membership *metadata.Membership) time.Du
 	if err != nil {
 		n.logger.Warn("cannot read the clock anchor", "error", err)
 	}
-	isAlone := hasOneMember(membership)
+	isAlone := membership.HasOneMember()
 	if isAlone && current.BootID != "" && current.BootID == recorded.BootID {
 		step := time.Duration(current.BootUnixMicros-recorded.BootUnixMicros) * time.Microsecond
 		if step.Abs() > maxUnreportedStep {
@@ -44,15 +44,4 @@ func (i *instance) measureWallClockStep(membership *metadata.Membership) time.Du
 		n.logger.Warn("cannot write the clock anchor", "error", err)
 	}
 	return 0
-}
-
-// hasOneMember does not count a member that has yet to join.
-func hasOneMember(membership *metadata.Membership) bool {
-	joinedCount := 0
-	for i := range membership.Members {
-		if !membership.Members[i].Joining {
-			joinedCount++
-		}
-	}
-	return joinedCount == 1
 }

@@ -53,6 +53,8 @@ type callResponse struct {
 	ClusterVersion int         `json:"cluster_version,omitempty"`
 	// IsEmpty is set once the node has found its disk empty, and until it belongs to a cluster.
 	IsEmpty bool `json:"empty,omitempty"`
+	// IsJoining says that the node has only heard of Membership, and has never taken part in that cluster.
+	IsJoining bool `json:"joining,omitempty"`
 	// RequiresAuthentication is set if the node serves no anonymous client.
 	RequiresAuthentication bool `json:"requires_authentication,omitempty"`
 	// Digest answers callRequest.Digest.
@@ -74,7 +76,10 @@ type bootstrapRequest struct {
 type discovery struct {
 	membership atomic.Pointer[metadata.Membership]
 	isEmpty    atomic.Bool
+	isJoining  atomic.Bool
 	bootstraps chan bootstrapRequest
+	// abandonedID names the cluster that the next round of waitForCluster skips.
+	abandonedID string
 
 	mutex         sync.Mutex
 	reservedID    string
@@ -169,7 +174,7 @@ func (n *node) handleCall(callerName string, data []byte) ([]byte, error) {
 	}
 	response := callResponse{
 		Membership: n.discovery.membership.Load(), Release: api.GetRelease(), IsEmpty: n.discovery.isEmpty.Load(),
-		RequiresAuthentication: n.requiresAuthentication(),
+		IsJoining: n.discovery.isJoining.Load(), RequiresAuthentication: n.requiresAuthentication(),
 	}
 	if current := n.instance.Load(); current != nil {
 		response.ClusterVersion = current.getState().GetClusterVersion()
@@ -245,8 +250,10 @@ func (n *node) waitForCluster(ctx context.Context, disk control.Disk) *metadata.
 			switch {
 			case !isOpen:
 				results = nil
+				n.discovery.abandonedID = ""
 				nextProbe = time.After(probeInterval)
 			case result.Membership == nil || n.discovery.isReserved():
+			case result.Membership.ClusterID == n.discovery.abandonedID:
 			case result.Membership.FindMember(n.self.Name) != nil:
 				return result.Membership
 			default:
@@ -256,27 +263,4 @@ func (n *node) waitForCluster(ctx context.Context, disk control.Disk) *metadata.
 			}
 		}
 	}
-}
-
-// checkMembership explains why a node gets no answer from its peers: a majority of the configured nodes
-// belongs to another cluster, the cluster's messages have a format that this release cannot read, or a later
-// membership exists, which it passes to offerMembership.
-func (n *node) checkMembership(ctx context.Context, offerMembership func(metadata.Membership)) error {
-	own, foreignCounts := n.discovery.membership.Load(), map[string]int{}
-	for result := range n.probePeers(ctx) {
-		switch other := result.Membership; {
-		case other == nil:
-		case other.ClusterID != own.ClusterID:
-			foreignCounts[other.ClusterID]++
-			if foreignCounts[other.ClusterID] > len(n.options.Members)/2 {
-				return fmt.Errorf("%w: %s holds cluster %s, but the other nodes form cluster %s", control.ErrForeignDisk,
-					n.directory.Path, own.ClusterID, other.ClusterID)
-			}
-		case result.ClusterVersion > api.GetRelease().MaxClusterVersion:
-			return api.GetRelease().CheckClusterVersion(result.ClusterVersion)
-		case other.Version > own.Version:
-			offerMembership(*other)
-		}
-	}
-	return nil
 }

@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/sleep"
 	"github.com/tervola/quorate/internal/control"
@@ -51,6 +53,9 @@ type instance struct {
 	handler     http.Handler
 	// hasControl says that the instance has started from control records, and not as a new incarnation.
 	hasControl bool
+	// startedEmpty says that it has started without control records, log entries or a lineage.
+	startedEmpty      bool
+	foreignLogLimiter rate.Sometimes
 	// view is nil until the disk check has passed.
 	view atomic.Pointer[metadata.View]
 	wait atomic.Pointer[memberWait]
@@ -58,6 +63,7 @@ type instance struct {
 
 func newInstance(n *node) *instance {
 	i := &instance{node: n, loops: map[string]*eventloop.Loop{}, damage: make(chan error, 1)}
+	i.foreignLogLimiter.Interval = time.Minute
 	i.ctx, i.cancel = context.WithCancelCause(context.Background())
 	return i
 }
@@ -78,6 +84,7 @@ func (i *instance) run(ctx context.Context) error {
 	if membership == nil {
 		return err
 	}
+	n.discovery.isJoining.Store(info == nil)
 	n.setMembership(*membership)
 	i.hasControl = info != nil
 	var laterMembership *metadata.Membership
@@ -177,6 +184,8 @@ func (i *instance) createMachines(disk control.Disk, membership *metadata.Member
 		}
 		extent = i.data.engine.GetExtent()
 	}
+	hasLineage := len(lineage.Stamps) > 0 || lineage.DamagedIncarnation != 0
+	i.startedEmpty = !i.hasControl && !hasLineage && extent.FindEnd() == api.Position{}
 	config.WallClockStep = i.measureWallClockStep(membership)
 	if err := extent.CheckCovers(lineage.Extent); err != nil && !i.hasControl {
 		return fmt.Errorf("%w: %w", errDiskRejected, err)
@@ -209,6 +218,7 @@ func (i *instance) publishView(view metadata.View) {
 		i.data.setView(view)
 	}
 	if i.view.Swap(&view) == nil {
+		i.node.discovery.isJoining.Store(false)
 		i.node.logger.Info("passed the disk check", "incarnation", view.Incarnation)
 	}
 }
@@ -255,7 +265,7 @@ func (i *instance) watchMembership() {
 		if err != nil || controller != api.NoNode {
 			continue
 		}
-		if err := i.node.checkMembership(i.ctx, offerMembership); err != nil {
+		if err := i.checkMembership(i.ctx, offerMembership); err != nil {
 			i.fail(err)
 		}
 	}

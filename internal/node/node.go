@@ -17,6 +17,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/frontend/clientlistener"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/host/eventloop"
@@ -92,6 +93,12 @@ func (n *node) runInstances(ctx context.Context) error {
 		closeErr := current.close()
 		if hasStarted := current.handler != nil; !hasStarted && diskio.IsOutOfSpace(err) && closeErr == nil {
 			n.logger.Warn("the disk is full: waiting for free space to create the node's files", "error", err)
+			continue
+		}
+		if errors.Is(err, control.ErrForeignDisk) && current.canLeaveCluster() && closeErr == nil {
+			if err := n.leaveCluster(err); err != nil {
+				return err
+			}
 			continue
 		}
 		if !needsRepair(err) {

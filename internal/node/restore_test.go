@@ -6,8 +6,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/control"
 	"github.com/tervola/quorate/internal/node"
 	"github.com/tervola/quorate/internal/node/backup"
+	"github.com/tervola/quorate/internal/node/datadir"
 )
 
 func TestCopiesOfOneClusterShareNoLaterPosition(t *testing.T) {
@@ -68,4 +70,42 @@ func TestNewClusterRefusesGroupsThatDifferOnlyInLetterCase(t *testing.T) {
 	startNodes(nodes...)
 	_, err := node.Initialize(t.Context(), getInitOptions(nodes))
 	require.ErrorContains(t, err, `groups "a" and "A" differ only in letter case`)
+}
+
+func TestRestoredClusterFormsBesideANodeOfTheOldOne(t *testing.T) {
+	t.Parallel()
+	nodes := startCluster(configureNodes(t, "a1", "b1", "c1", "d1", "e1"))
+	nodes[0].writeRows(0, 1, "all")
+	directory, manifest := nodes[0].createBackup()
+	restored, empty, old := nodes[0], nodes[1:4], nodes[4]
+	stopNodes(nodes[:4]...)
+	for _, n := range nodes[:4] {
+		n.options.DataDirectory = t.TempDir()
+	}
+	result, err := backup.Restore(t.Context(), directory, restored.getTarget())
+	require.NoError(t, err)
+	waitForOrigin := func(clusterID string) {
+		for _, n := range empty {
+			require.Eventually(t, func() bool {
+				origin, _ := (&datadir.Directory{Path: n.options.DataDirectory}).ReadOrigin()
+				return origin.ClusterID == clusterID
+			}, testTimeout, pollInterval)
+		}
+	}
+	startNodes(empty...)
+	waitForOrigin(manifest.State.ClusterID)
+	startNodes(restored)
+	waitForOrigin(result.State.ClusterID)
+
+	old.cancel()
+	if err := old.waitForExit(); err != nil {
+		require.ErrorIs(t, err, control.ErrForeignDisk)
+	}
+	old.options.DataDirectory = t.TempDir()
+	startNodes(old)
+	key, value := formatRow(0)
+	for _, n := range nodes {
+		n.waitForMetric("quorate_ready", 1)
+		require.Equal(t, value, n.requireSuccess("GET", "bookings", key).GetField("value").GetText())
+	}
 }

@@ -111,6 +111,7 @@ func (t *Transport) GetCounters(channel host.Channel) *Counters {
 func (t *Transport) SetPeers(clusterID string, peers []Peer) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	isOtherCluster := t.clusterID != clusterID // An empty node can leave a cluster that it has not joined.
 	t.clusterID = clusterID
 	t.peers = map[api.NodeID]Peer{}
 	for _, peer := range peers {
@@ -120,14 +121,14 @@ func (t *Transport) SetPeers(clusterID string, peers []Peer) {
 		}
 	}
 	for _, stream := range t.inbound {
-		if t.admitPeer(stream.peer) != nil {
+		if isOtherCluster || t.admitPeer(stream.peer) != nil {
 			stream.cancel()
 		}
 	}
 	for node := range t.links {
 		for channel := range t.links[node] {
 			l := t.links[node][channel].Load()
-			if l != nil && (l.peer != t.peers[l.peer.ID] || l.dialer.hello.From != t.self) {
+			if l != nil && (isOtherCluster || l.peer != t.peers[l.peer.ID] || l.dialer.hello.From != t.self) {
 				t.links[node][channel].Store(nil)
 				l.cancel()
 			}
