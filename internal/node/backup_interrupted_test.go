@@ -80,3 +80,17 @@ func TestBackupRateCountsLargeValues(t *testing.T) {
 		require.Greater(t, time.Since(startTime), (valueCount-1)*valueBytes*time.Second/bytesPerSecond, test.name)
 	}
 }
+
+func TestBackupFailsIfAStoredPartDisappears(t *testing.T) {
+	t.Parallel()
+	s := startBackupSet(t)
+	connected := s.connectClient()
+	_, err := backup.Create(t.Context(), func(ctx context.Context, operation string, argument any) ([]byte, error) {
+		parts, _ := filepath.Glob(s.getPath("data/0*"))
+		for _, part := range parts {
+			_ = os.Remove(part) // Another range may have removed it.
+		}
+		return connected.RunAdminOperation(ctx, operation, argument)
+	}, s.parent, nil)
+	require.ErrorContains(t, err, "has disappeared")
+}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path"
 	"slices"
 	"time"
 
@@ -108,6 +109,31 @@ func (d *download) checkStoredManifest(m *Manifest) error {
 	return nil
 }
 
+// commitManifest completes the backup. While its file system is unmounted, writes succeed in the directory that it hides,
+// so the parts must be present both before and after.
+func (d *download) commitManifest(ctx context.Context, m *Manifest) error {
+	checkParts := func() error {
+		parts, err := d.store.ListNames(ctx, partDirectory)
+		for i := 0; err == nil && i < len(m.Checkpoint.Files); i++ {
+			name := m.Checkpoint.Files[i].Name
+			if _, isPresent := slices.BinarySearch(parts, path.Base(name)); !isPresent {
+				return newDamageError(d.store, name, "has disappeared")
+			}
+		}
+		return err
+	}
+	if err := checkParts(); err != nil {
+		return err
+	}
+	if err := d.deleteStoredManifest(ctx); err != nil {
+		return err
+	}
+	if err := m.save(ctx, d.store); err != nil {
+		return err
+	}
+	return checkParts()
+}
+
 // deleteStoredManifest makes room for the manifest of this run, unless another run has completed the backup meanwhile.
 func (d *download) deleteStoredManifest(ctx context.Context) error {
 	if d.storedManifest == nil {
@@ -200,10 +226,7 @@ func (d *download) copySnapshot(ctx context.Context, m *Manifest) error {
 	if err := (&storedBackup{Manifest: m, store: d.store}).openBases(ctx); err != nil {
 		return err
 	}
-	if err := d.deleteStoredManifest(ctx); err != nil {
-		return err
-	}
-	if err := m.save(ctx, d.store); err != nil {
+	if err := d.commitManifest(ctx, m); err != nil {
 		return err
 	}
 	// Only the run that has saved the manifest deletes, so concurrent runs cannot damage each other's backup.

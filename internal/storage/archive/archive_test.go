@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -305,6 +306,38 @@ func TestOverlappingChainsOfAnEarlierReleaseHaveNoGap(t *testing.T) {
 		require.NoError(t, err)
 		_, err = f.verifyAfter(baseIndex+5, 0)
 		require.NoError(t, err)
+	})
+}
+
+// Renames stand in for the unmount and the mount.
+func TestUnmountedArchiveGetsNoGapAndReportsNone(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		mountPoint, unmounted := f.String(), filepath.Join(t.TempDir(), "unmounted")
+		for _, startsUnmounted := range []bool{false, true} {
+			f.archiveFor(3 * time.Second)
+			var stop func() error
+			if !startsUnmounted {
+				stop = f.startArchiver()
+				time.Sleep(time.Second)
+			}
+			synctest.Wait()
+			require.NoError(t, errors.Join(os.Rename(mountPoint, unmounted), os.Mkdir(mountPoint, 0o700)))
+			if startsUnmounted {
+				stop = f.startArchiver()
+			} else {
+				_, err := f.ReadSegment(t.Context(), baseIndex+1)
+				assert.ErrorContains(t, err, "is no archive")
+				assert.NotErrorIs(t, err, ErrGap)
+			}
+			time.Sleep(7 * time.Second)
+			synctest.Wait()
+			require.NoError(t, errors.Join(os.RemoveAll(mountPoint), os.Rename(unmounted, mountPoint)))
+			time.Sleep(5 * time.Second)
+			require.NoError(t, stop())
+			extent, err := f.verifyAfter(baseIndex, 0)
+			require.NoError(t, err)
+			require.WithinDuration(t, time.Now(), extent.LastTime, time.Second)
+		}
 	})
 }
 

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -45,6 +46,8 @@ type Archiver struct {
 	catalogVersion uint64
 	// catalogSequence is the GetCatalogSequence of that catalog, or 0 until this archiver has stored or read it.
 	catalogSequence uint64
+	// lastName is the name of the last stored segment, or clusterName.
+	lastName string
 	// archivedAt is the time of the archive's last frame.
 	archivedAt            time.Time
 	flushedAt, reportedAt time.Time
@@ -105,17 +108,45 @@ func (a *Archive) pinStart(ctx context.Context, first *Segment) (*Segment, error
 
 func (a *Archiver) resumeFromArchive(ctx context.Context) error {
 	last, err := a.archive.ReadLastSegment(ctx)
-	if last != nil && err == nil {
-		a.continueAfter(last)
-		a.catalogSequence = 0
+	if err != nil {
+		return err
 	}
-	return err
+	a.pending, a.lastName = nil, clusterName
+	a.catalogVersion, a.catalogSequence = 0, 0
+	if last != nil {
+		a.continueAfter(last)
+	}
+	return nil
+}
+
+// createObject adds an object only beside the last one. While the archive's file system is unmounted, a write would
+// succeed in the directory that it hides.
+func (a *Archiver) createObject(ctx context.Context, name string, data []byte) error {
+	if err := a.checkLocation(ctx); err != nil {
+		return err
+	}
+	err := a.archive.store.CreateObject(ctx, name, data)
+	return cmp.Or(a.checkLocation(ctx), err)
+}
+
+// checkLocation fails if the last object is missing. If the location is still an archive of the cluster, the next attempt
+// continues from its end.
+func (a *Archiver) checkLocation(ctx context.Context) error {
+	isPresent, err := a.archive.store.HasObject(ctx, a.lastName)
+	if isPresent || err != nil {
+		return err
+	}
+	missingErr := fmt.Errorf("%s has disappeared, as it would if its file system were unmounted", a.archive.store.FormatName(a.lastName))
+	if clusterID, err := a.archive.ReadClusterID(ctx); err != nil || clusterID != a.clusterID {
+		return missingErr
+	}
+	return errors.Join(missingErr, a.resumeFromArchive(ctx))
 }
 
 func (a *Archiver) continueAfter(stored *Segment) {
 	a.pending = newSegment(a.clusterID, stored.GetLast())
 	a.catalogVersion, a.archivedAt = stored.CatalogVersion, stored.GetLastTime()
-	a.flushedAt = time.Now()
+	a.flushedAt, a.lastName = time.Now(), formatSegmentName(stored.After.Index+1)
 	if time.Since(a.reportedAt) >= reportInterval {
 		a.reportProgress()
 	}
@@ -211,7 +242,7 @@ func (a *Archiver) storeCatalog(ctx context.Context, catalog Catalog) error {
 		return err
 	}
 	data := finishObject(append(beginObject(len(body)), body...))
-	err = a.archive.store.CreateObject(ctx, formatCatalogName(catalog.State.Version), data)
+	err = a.createObject(ctx, formatCatalogName(catalog.State.Version), data)
 	if err != nil && !errors.Is(err, fs.ErrExist) { // A version has the same state on every node.
 		return err
 	}
@@ -232,7 +263,7 @@ func (a *Archiver) flushSegment(ctx context.Context) error {
 		return nil
 	}
 	a.pending.CatalogVersion = a.catalogVersion
-	err := a.archive.store.CreateObject(ctx, formatSegmentName(a.pending.After.Index+1), a.pending.encodeObject())
+	err := a.createObject(ctx, formatSegmentName(a.pending.After.Index+1), a.pending.encodeObject())
 	if errors.Is(err, fs.ErrExist) {
 		return a.resumeFromArchive(ctx) // Another archiver, or an attempt whose reply was lost, has written it.
 	}

@@ -41,11 +41,14 @@ func openMockBucket(t *testing.T, firstIndexes []uint64) (*mockBucket, *Archive)
 
 func (b *mockBucket) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	name := strings.TrimPrefix(request.URL.Path, "/bucket/")
+	writer.Header().Set("Last-Modified", "Sat, 09 Jan 2027 00:00:00 GMT")
 	offset, isFound := slices.BinarySearch(b.names, name)
 	switch query := request.URL.Query(); {
 	case name == "":
 		after := max(query.Get("start-after"), query.Get("continuation-token"))
 		_, _ = writer.Write(b.listPage(query.Get("prefix"), after))
+	case name == clusterName:
+		_, _ = writer.Write(finishObject(append(beginObject(0), "one"...)))
 	case isFound:
 		firstIndex := b.firstIndexes[offset]
 		segment := newSegment("one", api.Position{Epoch: 1, Index: firstIndex - 1})
@@ -53,7 +56,6 @@ func (b *mockBucket) ServeHTTP(writer http.ResponseWriter, request *http.Request
 		segment.Frames = append(segment.Frames, logentry.EncodeFrame(logentry.Header{Epoch: 1, FirstIndex: firstIndex},
 			entries, logentry.CompressionNone))
 		data := segment.encodeObject()
-		writer.Header().Set("Last-Modified", "Sat, 09 Jan 2027 00:00:00 GMT")
 		writer.Header().Set("Content-Length", fmt.Sprint(len(data)))
 		if b.truncatesNextBody.Swap(false) {
 			data = data[:len(data)/2]

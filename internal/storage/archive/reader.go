@@ -81,6 +81,9 @@ func (a *Archive) ReadSegment(ctx context.Context, index uint64) (*Segment, erro
 		segment, err = a.readNearestSegment(ctx, index, descending)
 	}
 	if err == nil && (segment == nil || segment.GetLast().Index < index) {
+		if _, err := a.ReadClusterID(ctx); err != nil { // An unmounted or mistyped location proves no gap.
+			return nil, err
+		}
 		return nil, fmt.Errorf("%w: %s lacks index %d", ErrGap, a, index)
 	}
 	return segment, err

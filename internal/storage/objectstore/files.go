@@ -91,6 +91,11 @@ func (fileBackend) readObject(ctx context.Context, key string) ([]byte, error) {
 	return data, err
 }
 
+func (fileBackend) hasObject(_ context.Context, key string) (bool, error) {
+	_, err := os.Stat(key)
+	return err == nil, ignoreMissing(err)
+}
+
 func (fileBackend) listNames(_ context.Context, key, after, through string) (names []string, err error) {
 	entries, err := os.ReadDir(key)
 	for _, entry := range entries {

@@ -18,6 +18,7 @@ const maxAttemptCount = 3
 type backend interface {
 	createObject(ctx context.Context, key string, data []byte) error
 	readObject(ctx context.Context, key string) ([]byte, error)
+	hasObject(ctx context.Context, key string) (bool, error)
 	listNames(ctx context.Context, key, after, through string) ([]string, error)
 	listTemporaryFiles(key string) ([]string, error)
 	deleteObject(ctx context.Context, key string) error
@@ -73,6 +74,12 @@ func (s *Store) CreateObject(ctx context.Context, name string, data []byte) erro
 func (s *Store) ReadObject(ctx context.Context, name string) ([]byte, error) {
 	data, err := s.backend.readObject(ctx, s.getKey(name))
 	return data, s.describeError("read", name, err)
+}
+
+// HasObject reports whether an object exists.
+func (s *Store) HasObject(ctx context.Context, name string) (bool, error) {
+	isPresent, err := s.backend.hasObject(ctx, s.getKey(name))
+	return isPresent, s.describeError("find", name, err)
 }
 
 // ListNames returns the objects and subdirectories of directory, in ascending order. A missing directory is empty.

@@ -59,6 +59,11 @@ func checkContract(t *testing.T, location string) {
 	for _, name := range []string{"1", "2", "3", "4"} {
 		require.NoError(t, store.CreateObject(ctx, "range/"+name, []byte(name)))
 	}
+	for name, expected := range map[string]bool{"range/1": true, "range/5": false, "ran": false} {
+		isPresent, err := store.HasObject(ctx, name)
+		require.NoError(t, err)
+		require.Equal(t, expected, isPresent, name)
+	}
 	names, err := store.ListNamesBetween(ctx, "range", "1", "3")
 	require.NoError(t, err)
 	require.Equal(t, []string{"2", "3"}, names)

@@ -92,6 +92,16 @@ func (b s3Backend) readObject(ctx context.Context, key string) ([]byte, error) {
 	}
 }
 
+// hasObject lists, because the reply to a HEAD does not tell a missing object from a missing bucket.
+func (b s3Backend) hasObject(ctx context.Context, key string) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, s3Timeout)
+	defer cancel()
+	for object := range b.client.ListObjectsIter(ctx, b.bucket, minio.ListObjectsOptions{Prefix: key[1:], MaxKeys: 1}) {
+		return object.Key == key[1:], object.Err
+	}
+	return false, ctx.Err()
+}
+
 func (b s3Backend) listNames(ctx context.Context, key, after, through string) (names []string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, s3Timeout)
 	defer cancel()
