@@ -9,9 +9,14 @@ import (
 	"github.com/tervola/quorate/internal/api"
 )
 
-// A router's stored forms are not decompressed on their way into the log; see journal/untrusted-values.md. Their
-// headers bound what a reader holds and decodes, and a frame that then fails to decode gives an error for its row
-// alone.
+// A router's stored forms are client input. Their headers bound what a reader holds and decodes, and only a frame that
+// decodes may enter the log; see journal/bug-f46-undecodable-value.md.
+
+// refusedForm is the header of an empty frame whose dictionary has ID math.MaxUint32, which belongs to no table.
+var refusedForm = slices.Concat(framePrefix, []byte{0x23, 0xff, 0xff, 0xff, 0xff, 0})
+
+// MaxReplacementGrowth bounds the bytes that ReplaceUndecodable adds to a value.
+const MaxReplacementGrowth = 6
 
 // CheckSizes fails unless the sizes that the stored forms of operations state are within the limits, and cover the
 // stored forms themselves.
@@ -37,6 +42,25 @@ func CheckSizes(operations []api.Operation) error {
 		}
 	}
 	return nil
+}
+
+// ReplaceUndecodable replaces each stored form that fails to decode with one that a leader of any release refuses. The
+// leader first checks the user's rights and answers a resend, so the reply reveals nothing about the dictionary of
+// another table, and a write whose dictionary was dropped after its commit keeps its receipt.
+func (c *Codec) ReplaceUndecodable(operations []api.Operation) {
+	buffer := frameBufferPool.Get().(*[]byte)
+	defer frameBufferPool.Put(buffer)
+	for i := range operations {
+		if !IsCompressed(operations[i].Value) {
+			continue
+		}
+		value, err := c.decodeInto(*buffer, operations[i].Value)
+		if err != nil {
+			operations[i].Value = refusedForm
+		} else {
+			*buffer = value
+		}
+	}
 }
 
 // SampleStored is the sampling of EncodeRequest for the stored forms of an authorized write. It decodes only the few

@@ -76,13 +76,15 @@ func (c *catalogChecks) resolveTables(r *prefetchedRequest) (fenceError, err *ap
 }
 
 // checkDictionaries refuses a value that a gateway compressed for an earlier table of the same name. That
-// table's dictionaries were dropped with it, so no node could read the value.
+// table's dictionaries were dropped with it, so no node could read the value. The same refuses a router's value that
+// storedvalue.Codec.ReplaceUndecodable has replaced.
 func (c *catalogChecks) checkDictionaries(r *prefetchedRequest) *api.Error {
 	for i := range r.Operations {
 		id := storedvalue.GetDictionaryID(r.Operations[i].Value)
 		if id != 0 && c.catalog.dictionaryTables[id] != r.keys[i].table {
 			return api.Errorf(api.CodeRefused,
-				"table %q was dropped and created again while the write was in progress", r.Operations[i].Table)
+				"a value cannot be decompressed: table %q was dropped and created again while the write was in progress, "+
+					"or the router sent a damaged value", r.Operations[i].Table)
 		}
 	}
 	return nil

@@ -72,6 +72,8 @@ type routerLink struct {
 	probeCount atomic.Int32
 	// authorizedAt is the time of the last message with a valid login. It belongs to the link's goroutine.
 	authorizedAt time.Time
+	// decodePacer belongs to the link's goroutine.
+	decodePacer inputPacer
 	// stream is nil until the first batch. The link's goroutine waits while the loop sets it.
 	stream *routerStream
 	// output belongs to the loop.

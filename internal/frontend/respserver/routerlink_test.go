@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -178,6 +179,26 @@ func TestLinkRefusesBatchesBeyondTheLimits(t *testing.T) {
 			waitUntil(t, func() bool { return f.Server.GetLinkBytes() == 0 })
 			require.NotZero(t, f.openLink("r").sendBatch(1, largest, longest))
 		})
+	}
+}
+
+func TestLeaderGetsNoUndecodableValueThatItWouldAccept(t *testing.T) {
+	t.Parallel()
+	intact := newStoredWrite("t", []byte(strings.Repeat("timber ", 100)))
+	storedvalue.NewCodec(nil).EncodeRequest(&intact)
+	compressed, f := intact.Operations[0].Value, newLinkFixture(t)
+	write := newStoredWrite("t", compressed, []byte("plain"), []byte("\xff\x28\xb5\x2f\xfd\x20\x05damaged"),
+		compressed[:len(compressed)-1], []byte("\xff\x28\xb5\x2f\xfd\x20\x05"),
+		[]byte("\xff\x28\xb5\x2f\xfd\x21\x01\x05a dictionary that only the leader knows"))
+	batch := forward.RequestBatch{Sequence: 1, Requests: []api.Request{write}}
+	f.openLink("r").sendText(string(routerlink.AppendMessage(nil, routerlink.KindBatch, 0, forward.EncodeRequests(&batch))))
+	received, err := forward.DecodeRequests(<-f.sent)
+	require.NoError(t, err)
+	operations := received.Requests[0].Operations
+	require.Equal(t, compressed, operations[0].Value)
+	require.Equal(t, "plain", string(operations[1].Value))
+	for _, operation := range operations[2:] {
+		require.EqualValues(t, uint32(math.MaxUint32), storedvalue.GetDictionaryID(operation.Value))
 	}
 }
 

@@ -22,6 +22,10 @@ import (
 // decodedRequestBytes and decodedOperationBytes approximate the leader's memory beyond the encoded batch.
 const decodedRequestBytes, decodedOperationBytes = 512, 128
 
+// Values that expand by at most the factor maxUnpacedExpansion are decoded without a pause. Decoding a byte of the
+// others costs less than 1/decodeSpeedFactor of reading one.
+const maxUnpacedExpansion, decodeSpeedFactor = 16, 4
+
 // decodeBatch returns a batch of the link's user, for which it has reserved weight bytes of the budget. That excludes
 // byte limit, the size of the replies.
 func (l *routerLink) decodeBatch(body []byte) (batch forward.RequestBatch, weight, byteLimit int, err error) {
@@ -78,10 +82,28 @@ func (l *routerLink) checkRequest(request *api.Request) error {
 		return errors.New("a write has no fingerprint")
 	}
 	err := cmp.Or(checkOperations(request.Operations, true), storedvalue.CheckSizes(request.Operations))
-	if err == nil && auth.CheckRequest(l.server.GetState(), request) == nil {
+	if err == nil {
+		err = l.paceDecoding(request.Operations)
+	}
+	if err != nil {
+		return err
+	}
+	l.server.codec.ReplaceUndecodable(request.Operations)
+	if auth.CheckRequest(l.server.GetState(), request) == nil {
 		l.server.codec.SampleStored(request.Operations)
 	}
-	return err
+	return nil
+}
+
+// paceDecoding charges the user's input pace for the bytes that values expand to beyond maxUnpacedExpansion, because a
+// frame of 100 bytes can state 1 MiB.
+func (l *routerLink) paceDecoding(operations []api.Operation) error {
+	byteCount := 0
+	for i := range operations {
+		stored := operations[i].Value
+		byteCount += max(storedvalue.GetSize(stored)-maxUnpacedExpansion*len(stored), 0)
+	}
+	return l.decodePacer.paceRead(l.connection.accepted.Context, l.connection, byteCount/decodeSpeedFactor)
 }
 
 // usesInternalTable matters in a cluster without users, whose leader checks no right.
@@ -103,8 +125,11 @@ func (l *routerLink) forwardBatch(body []byte) error {
 	if err != nil {
 		return err
 	}
-	// checkBatch has replaced the stream, and each request's user and credential.
+	// checkBatch has replaced the stream, each request's user and credential, and the values that fail to decode.
 	byteCount := len(body) + binary.MaxVarintLen64 + len(batch.Requests)*(len(l.identity.Name)+2*binary.MaxVarintLen64)
+	for i := range batch.Requests {
+		byteCount += len(batch.Requests[i].Operations) * storedvalue.MaxReplacementGrowth
+	}
 	if byteCount > host.MaxMessageBytes {
 		err = errors.New("a batch exceeds the size limit of a message")
 	} else if byteLimit > 0 {
