@@ -10,6 +10,7 @@ import (
 	"github.com/tervola/quorate/internal/codec/stages"
 	"github.com/tervola/quorate/internal/engine/commit"
 	"github.com/tervola/quorate/internal/engine/txn"
+	"github.com/tervola/quorate/internal/flow/fairshare"
 	"github.com/tervola/quorate/internal/host"
 )
 
@@ -17,6 +18,8 @@ const (
 	// maxStreamBytes bounds a stream's unsequenced requests. Gateways stay well below it.
 	maxStreamBytes = 32 << 20
 	maxReplyBytes  = 1 << 20
+	// maxIdleResponseCount bounds the capacity of the reply that an idle router's stream keeps.
+	maxIdleResponseCount = 128
 )
 
 var errNotServing = api.NewNoLeaderError("the elected node could not sequence the request within %v",
@@ -46,17 +49,21 @@ type stream struct {
 	// reading holds the batches that wait for hints or workers.
 	reading []*txn.Batch
 	queue   *txn.Queue
+	// deferralBytes of the queue's deferrals are charged to deferralAccount, which is nil for a node's own gateway.
+	deferralBytes   int
+	deferralAccount *fairshare.Account
 	// reply is the next reply batch. It is sent, even if empty, when isReplyDue is set.
 	reply      forward.ReplyBatch
 	isReplyDue bool
 	flushedAt  host.Time
 	// hasDelayedResponses says that reply or gate has responses of a paced pass. They too leave only under the lease.
 	hasDelayedResponses bool
-	isReplaced          bool
-	unrecorded          unrecordedReceipts
-	gate                replyGate
-	credits             streamCredits
-	timeline            stages.Timeline
+	// isReplaced says that the stream has ended: it accepts no batch, and its responses are discarded.
+	isReplaced bool
+	unrecorded unrecordedReceipts
+	gate       replyGate
+	credits    streamCredits
+	timeline   stages.Timeline
 }
 
 type queuedBatch struct {
@@ -74,7 +81,7 @@ func (set *streamSet) accept(now host.Time, from api.NodeID, batch *queuedBatch)
 	if s.reply.Stream != batch.Stream || batch.Sequence != s.receivedSequence+1 || s.queuedBytes > maxStreamBytes {
 		return false
 	}
-	if !s.gate.addArrival(now, &batch.summary) {
+	if s.isReplaced || !s.gate.addArrival(now, &batch.summary) {
 		return false
 	}
 	s.markReady()
@@ -88,6 +95,21 @@ func (set *streamSet) accept(now host.Time, from api.NodeID, batch *queuedBatch)
 	s.batches.PushBack(batch)
 	s.queuedBytes += batch.bytes
 	return true
+}
+
+// chargeDeferrals reports whether the stream may continue. Only the gateway's acknowledgement removes a deferral, and a
+// router is a client, so its deferrals count toward its user.
+func (s *stream) chargeDeferrals() bool {
+	byteCount := s.queue.Deferrals.GetBytes()
+	if s.reply.Stream.Router == 0 || (byteCount == 0 && s.deferralBytes == 0) {
+		return true
+	}
+	if s.deferralAccount == nil {
+		s.deferralAccount = s.set.getDeferralAccount(s.user)
+	}
+	s.deferralAccount.Add(byteCount - s.deferralBytes)
+	s.deferralBytes = byteCount
+	return byteCount == 0 || s.deferralAccount.HasCapacity(0)
 }
 
 func newStream(set *streamSet, node api.NodeID, id forward.StreamID) *stream {

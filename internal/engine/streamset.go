@@ -7,6 +7,8 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/forward"
+	"github.com/tervola/quorate/internal/engine/txn"
+	"github.com/tervola/quorate/internal/flow/fairshare"
 	"github.com/tervola/quorate/internal/host"
 )
 
@@ -29,6 +31,27 @@ type streamSet struct {
 	// ready holds the streams that a pass visits: those with a batch, a response or an entry that is not safe.
 	ready    []*stream
 	expireAt host.Time
+	// deferralBytes counts the deferrals that routers have not acknowledged.
+	deferralBytes fairshare.Accounts
+}
+
+// maxDeferralBytes is the limit of streamSet.deferralBytes. One user may hold two thirds of it.
+const maxDeferralBytes, deferralHeadroomDivisor = 48 << 20, 2
+
+func (set *streamSet) getDeferralAccount(user string) *fairshare.Account {
+	set.deferralBytes.Limit = maxDeferralBytes
+	set.deferralBytes.HeadroomDivisor = deferralHeadroomDivisor
+	return set.deferralBytes.GetAccount(user)
+}
+
+// endStream releases what s holds. The caller removes it from ready.
+func (set *streamSet) endStream(s *stream) {
+	for s.batches.Len() > 0 {
+		s.popBatch()
+	}
+	s.isReplaced = true
+	s.queue.Deferrals = txn.Deferrals{}
+	s.chargeDeferrals()
 }
 
 // findStream returns the gateway's newest stream, which is a new one if id is newer than the last.
@@ -38,10 +61,7 @@ func (set *streamSet) findStream(from api.NodeID, id forward.StreamID) *stream {
 		if !s.reply.Stream.Precedes(id) {
 			return s
 		}
-		for s.batches.Len() > 0 {
-			s.popBatch()
-		}
-		s.isReplaced = true
+		set.endStream(s)
 		set.ready = slices.DeleteFunc(set.ready, func(other *stream) bool { return other == s })
 	}
 	if set.byGateway == nil {
@@ -68,6 +88,13 @@ func (set *streamSet) removeIdle(now host.Time, safeIndex uint64) {
 	set.ready = slices.DeleteFunc(set.ready, func(s *stream) bool {
 		s.isReady = s.isReplyDue || s.hasUnsentResponses() || s.batches.Len() > 0 || s.lastIndex > safeIndex
 		s.visitedAt = now
+		if !s.chargeDeferrals() {
+			set.endStream(s) // The gateway's next batch gets the reset.
+			s.isReady = false
+		}
+		if !s.isReady && s.reply.Stream.Router != 0 && cap(s.reply.Responses) > maxIdleResponseCount {
+			s.reply.Responses = nil
+		}
 		return !s.isReady
 	})
 	if now < set.expireAt {
@@ -75,8 +102,11 @@ func (set *streamSet) removeIdle(now host.Time, safeIndex uint64) {
 	}
 	set.expireAt = now + forward.RouterStreamTimeout
 	maps.DeleteFunc(set.byGateway, func(key gatewayKey, s *stream) bool {
-		s.isReplaced = key.router != 0 && now-s.visitedAt > forward.RouterStreamTimeout
-		return s.isReplaced
+		isExpired := key.router != 0 && now-s.visitedAt > forward.RouterStreamTimeout
+		if isExpired {
+			set.endStream(s)
+		}
+		return isExpired
 	})
 }
 

@@ -14,7 +14,15 @@ type Deferrals struct {
 	lastNumbers map[uint64]uint64
 	// knownCount is the forward.RequestBatch.DeferralCount of the batch that is being sequenced.
 	knownCount uint64
+	// peakCount is the highest number of entries since there were none, because a map never shrinks.
+	peakCount int
 }
+
+// deferralBytes approximates an element of sessions with one of lastNumbers.
+const deferralBytes = 80
+
+// GetBytes returns the memory that d holds.
+func (d *Deferrals) GetBytes() int { return d.peakCount * deferralBytes }
 
 // Acknowledge forgets the deferrals that a batch knew. That batch and all earlier ones have been sequenced.
 func (d *Deferrals) Acknowledge(count uint64) {
@@ -24,6 +32,9 @@ func (d *Deferrals) Acknowledge(count uint64) {
 		if d.lastNumbers[session] == d.acknowledgedCount {
 			delete(d.lastNumbers, session)
 		}
+	}
+	if len(d.lastNumbers) == 0 && d.peakCount > 0 {
+		*d = Deferrals{acknowledgedCount: d.acknowledgedCount, knownCount: d.knownCount}
 	}
 }
 
@@ -39,4 +50,5 @@ func (d *Deferrals) setLastNumber(session, number uint64) {
 		d.lastNumbers = map[uint64]uint64{}
 	}
 	d.lastNumbers[session] = number
+	d.peakCount = max(d.peakCount, len(d.lastNumbers), d.sessions.Len())
 }

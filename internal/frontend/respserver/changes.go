@@ -62,6 +62,17 @@ func hasDefaultReplyTimeout(libraryName []byte) bool {
 	return bytes.HasPrefix(libraryName, []byte("go-redis"))
 }
 
+// checkChangesNames bounds the size of a request, which is in no budget while it waits.
+func checkChangesNames(request *api.ChangesRequest) error {
+	if len(request.Table) > api.MaxTableNameBytes {
+		return fmt.Errorf("the table name has %d bytes; the limit is %d", len(request.Table), api.MaxTableNameBytes)
+	}
+	if request.Consumer == "" {
+		return nil
+	}
+	return metadata.ValidateConsumerName(request.Consumer)
+}
+
 func runChanges(d *dispatcher, access Access, _ [][]byte) ([]byte, error) {
 	d.parser.reset(d.arguments)
 	request := parseChanges(&d.parser)
@@ -82,6 +93,9 @@ func runChanges(d *dispatcher, access Access, _ [][]byte) ([]byte, error) {
 }
 
 func (a Access) readPage(ctx context.Context, request api.ChangesRequest) (api.ChangesPage, error) {
+	if err := checkChangesNames(&request); err != nil {
+		return api.ChangesPage{}, err
+	}
 	if err := a.authorizeFeed(ctx, request.Table); err != nil {
 		return api.ChangesPage{}, err
 	}

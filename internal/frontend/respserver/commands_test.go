@@ -185,3 +185,9 @@ func TestAuthenticationAndRightsApplyToOpenConnections(t *testing.T) {
 	setUser("changed", "read")
 	require.Contains(t, client.runInline("GET t k"), "-NOAUTH")
 }
+
+func TestChangesRefusesLongNamesBeforeItWaits(t *testing.T) {
+	client, name := dialNode(t, respservertest.Start(t, respservertest.Config{})), strings.Repeat("n", 100_000)
+	require.Contains(t, client.runCommand("CHANGES", "1:2", "CONSUMER", name), "-ERR invalid consumer name")
+	require.Contains(t, client.runCommand("CHANGES", "1:2", "TABLE", name), "-ERR the table name has 100000 bytes")
+}
