@@ -66,6 +66,11 @@ func (d *dataPlane) checkFreeSpace() {
 	d.reservedLog.observeSpace(dataSpace, logSpace)
 	usableBytes := min(dataSpace.getUsableBytes(), logSpace.getUsableBytes())
 	d.isDiskFull.Store(isFull)
+	if dataSpace.isFull(wasFull) {
+		if count := d.store.ReleaseOutdatedSnapshots(); count > 0 {
+			n.logger.Warn("released snapshots to free disk space", "snapshot_count", count)
+		}
+	}
 	d.engineLoop.Post(func() { d.engine.SetDiskSpace(isFull, usableBytes) })
 	if isFull == wasFull {
 		return

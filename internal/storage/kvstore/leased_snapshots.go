@@ -2,6 +2,7 @@ package kvstore
 
 import (
 	"cmp"
+	"slices"
 	"sync"
 
 	"github.com/tidwall/btree"
@@ -17,10 +18,10 @@ const maxLeasedSnapshots = 8192
 // leasedSnapshots holds the snapshots of logentry.KindSnapshot entries, until the time of the applied log passes their
 // leases. They are not stored, so a restart keeps only those whose entries it replays. See journal/snapshots.md.
 type leasedSnapshots struct {
-	// The writer changes byID and leasedSnapshot.expiresAt under mutex, and reads them without it.
+	// mutex also guards leasedSnapshot.expiresAt.
 	mutex sync.RWMutex
 	byID  map[api.SnapshotID]*leasedSnapshot
-	// Only the writer uses byExpiry, which has the same elements.
+	// byExpiry has the same elements.
 	byExpiry *btree.BTreeG[*leasedSnapshot]
 }
 
@@ -37,17 +38,15 @@ func (l *leasedSnapshots) reset() {
 	l.byExpiry = btree.NewBTreeGOptions(expiresEarlier, btree.Options{NoLocks: true})
 }
 
-// extendLease adds snapshot if it is new.
+// extendLease adds snapshot if it is new. It requires mutex.
 func (l *leasedSnapshots) extendLease(snapshot *leasedSnapshot, expiresAt int64) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
 	l.byExpiry.Delete(snapshot)
 	snapshot.expiresAt = max(snapshot.expiresAt, expiresAt)
 	l.byExpiry.Set(snapshot)
 	l.byID[snapshot.id] = snapshot
 }
 
-// removeExpired also removes the snapshots beyond maxLeasedSnapshots that would expire first.
+// removeExpired also removes the snapshots beyond maxLeasedSnapshots that would expire first. It requires mutex.
 func (l *leasedSnapshots) removeExpired(unixMillis int64) (removed []*leasedSnapshot) {
 	for l.byExpiry.Len() > 0 {
 		first, _ := l.byExpiry.Min()
@@ -55,9 +54,7 @@ func (l *leasedSnapshots) removeExpired(unixMillis int64) (removed []*leasedSnap
 			break
 		}
 		l.byExpiry.Delete(first)
-		l.mutex.Lock()
 		delete(l.byID, first.id)
-		l.mutex.Unlock()
 		removed = append(removed, first)
 	}
 	return removed
@@ -81,11 +78,34 @@ func (s *Store) CountSnapshots() int {
 	return len(s.leased.byID)
 }
 
+// ReleaseOutdatedSnapshots ends the leased snapshots that may hold rows which have since been replaced or dropped, and
+// returns their number. It is for a full disk: leases end only by the log, which a full disk stops. It does not wait for
+// Apply, or for reads.
+func (s *Store) ReleaseOutdatedSnapshots() int {
+	lastWriteIndex, current := s.GetLastWriteIndex(nil), s.catalog.Load()
+	var outdated []*leasedSnapshot
+	s.leased.mutex.Lock()
+	defer s.leased.mutex.Unlock()
+	for id, snapshot := range s.leased.byID {
+		if id.Position.Index < lastWriteIndex || slices.ContainsFunc(snapshot.catalog.Live, current.isDropped) {
+			s.leased.byExpiry.Delete(snapshot)
+			delete(s.leased.byID, id)
+			outdated = append(outdated, snapshot)
+		}
+	}
+	if len(outdated) > 0 {
+		s.runBackground(func() { s.closeSnapshots(outdated) })
+	}
+	return len(outdated)
+}
+
 // updateSnapshots runs between the commit of a batch and its publication, so a reader that sees an entry applied finds
 // its snapshot.
 func (a *applier) updateSnapshots() error {
 	leased, logged := &a.store.leased, a.loggedSnapshots
 	a.loggedSnapshots = nil
+	leased.mutex.Lock()
+	defer leased.mutex.Unlock()
 	if logged != nil && a.replay == nil {
 		if err := a.applyLeases(logged); err != nil {
 			return err

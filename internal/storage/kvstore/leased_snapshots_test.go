@@ -33,6 +33,28 @@ func (f *fixture) takeSnapshot(unixMillis, expiresAt int64) api.SnapshotID {
 	return id
 }
 
+func TestFullDiskReleasesOnlyTheSnapshotsThatHoldGarbage(t *testing.T) {
+	runOnBackends(t, func(t *testing.T, newFixture func() *fixture) {
+		f := newFixture()
+		applyCatalog := func(live ...api.TableID) {
+			logged := &logentry.Catalog{NextTable: 3, Live: live}
+			require.NoError(t, applyEntries(f.Store, 0, &logentry.Entry{Kind: logentry.KindCatalog, Catalog: logged}))
+		}
+		applyCatalog(1, 2)
+		overwritten := f.takeSnapshot(0, 1000)
+		require.NoError(t, applyEntries(f.Store, 0, newWriteEntry(newPut(1, "k", "v"))))
+		current := f.takeSnapshot(0, 1000)
+		require.Equal(t, 1, f.ReleaseOutdatedSnapshots())
+		f.applyLease(overwritten, 0, 2000)
+		require.Nil(t, f.FindSnapshot(overwritten, 0))
+		require.NotNil(t, f.FindSnapshot(current, 0))
+
+		applyCatalog(1)
+		require.Equal(t, 1, f.ReleaseOutdatedSnapshots())
+		require.Zero(t, f.CountSnapshots())
+	})
+}
+
 // readPages returns "key=value@version" for each row of table 1, in ascending order.
 func readPages(source storage.RowReader, limit int, isReverse bool) (texts []string, err error) {
 	for query := (storage.RangeQuery{Table: 1, Limit: limit, Reverse: isReverse}); ; {

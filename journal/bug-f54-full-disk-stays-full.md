@@ -1,0 +1,20 @@
+# F54: a full disk stayed full
+
+**Found by** a model-written stress test, on small file systems.
+
+## Snapshots
+
+**How it showed.** A replica that had filled its disk kept over 200 expired snapshots, and with them 800 MB of overwritten rows. And one reader's snapshot kept a dropped table for an hour, while all writes were refused.
+
+**Cause.** A lease ends by the time of the applied log, and a full disk stops the log. Nothing else ended a snapshot.
+
+**Fix.** Below the reserve, a node releases each snapshot that precedes a write or a table's drop, as a restart would. A timer for expired leases would have ended only the first case.
+Releasing all of them would have made an `export` from a full cluster impossible; a snapshot that holds no garbage stays.
+
+**Cost.** A read at such a snapshot goes to the leader, and is `LOST` if its disk is full too.
+
+**Test.** `TestFullDiskReleasesOnlyTheSnapshotsThatHoldGarbage` (`internal/storage/kvstore`).
+
+## Not fixed
+
+A store without room for one compaction cannot free its garbage, and a start on a disk without a free byte waits if its ballast file is gone. Both end when space is added.
