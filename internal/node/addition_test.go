@@ -6,6 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/client"
+	"github.com/tervola/quorate/internal/control"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 func (n *testNode) getDefinition() client.Node {
@@ -26,4 +28,21 @@ func TestAdditionBelowAMinimumRuleNeedsConfirmation(t *testing.T) {
 	require.ErrorContains(t, err, "below the minimum rule")
 	_, err = connection.AddNode(t.Context(), added, client.Confirmed)
 	require.NoError(t, err)
+}
+
+// The other nodes still run with a configuration that lists the first c1.
+func TestRemovedNameIsAddedAtAnotherAddress(t *testing.T) {
+	t.Parallel()
+	nodes := startCluster(configureNodes(t, "a1", "b1", "c1"))
+	connection, added := nodes[0].connectClient(), configureNodes(t, "c1")[0]
+	_, err := connection.RemoveNode(t.Context(), "c1", client.Confirmed)
+	require.NoError(t, err)
+	require.ErrorIs(t, nodes[2].waitForExit(), control.ErrRemoved)
+	require.Eventually(t, func() bool {
+		_, err := connection.AddNode(t.Context(), added.getDefinition())
+		return err == nil
+	}, testTimeout, pollInterval)
+	added.options.Members = []metadata.Member{nodes[0].member, nodes[1].member, added.member}
+	startNodes(added)
+	added.waitForMetric("quorate_ready", 1)
 }

@@ -39,6 +39,7 @@ type node struct {
 	transport *transport.Transport
 	metrics   *metrics
 	discovery discovery
+	addresses memberAddresses
 	releases  peerReleases
 	// clientTLS is Options.TLS with a limit on handshakes, which RESP and HTTP share.
 	clientTLS       *tls.Config
@@ -131,6 +132,9 @@ func (n *node) setMembership(membership metadata.Membership) {
 	for i, member := range membership.Members {
 		peers[i] = transport.Peer{ID: member.ID, Name: member.Name, Address: member.PeerAddress}
 	}
+	for _, member := range n.addresses.observeMembers(membership.Members, n.options.Members) {
+		n.transport.RemoveDialAddress(member.Name)
+	}
 	n.transport.SetPeers(membership.ClusterID, peers)
 	n.discovery.membership.Store(&membership)
 }
@@ -142,6 +146,7 @@ func (n *node) getDialAddresses() map[string]string {
 		addresses[member.Name] = member.PeerAddress
 	}
 	maps.Copy(addresses, n.options.DialAddresses)
+	n.addresses.copyReplaced(addresses)
 	delete(addresses, n.self.Name)
 	return addresses
 }

@@ -11,6 +11,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -134,6 +135,14 @@ func (t *Transport) SetPeers(clusterID string, peers []Peer) {
 			}
 		}
 	}
+}
+
+// RemoveDialAddress makes later links to the node called name use its Peer.Address.
+func (t *Transport) RemoveDialAddress(name string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.config.DialAddresses = maps.Clone(t.config.DialAddresses)
+	delete(t.config.DialAddresses, name)
 }
 
 // admitPeer records peer unless its ID belongs to another node. The caller holds t.mutex.
