@@ -7,6 +7,9 @@
 **Fix.** Any failure after an `UNKNOWN` is `UNKNOWN`. `CHANGES` keeps its refusals, on which clients move to another node: its only effect is to save a
 position that the client has declared processed, and the guide says so.
 
+`switchover` had the same fault, by reading: it was `REFUSED` if the leader took the request without answering, or if another node than the named one took over.
+Both are now `UNKNOWN`.
+
 **Cost.** None.
 
 **Test.** `TestDropIsRefusedOnlyIfNoAttemptMayHaveSucceeded` in `internal/frontend/feed/consumers`.

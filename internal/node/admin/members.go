@@ -76,6 +76,10 @@ func (c *call) switchLeader(node api.NodeChange) (api.Leadership, error) {
 		}
 	}
 	if _, err := c.Execute(c.ctx, &api.Request{Kind: api.KindSwitchover, Key: []byte(node.Name)}); err != nil {
+		// Unless the refusal is the leader's own, it may have taken the request without answering.
+		if api.GetErrorReason(err) == api.ErrorNoLeader || c.ctx.Err() != nil {
+			err = api.Errorf(api.CodeUnknown, "the handover may have begun: %v", err)
+		}
 		return api.Leadership{}, err
 	}
 	var after api.LeaderStatus
@@ -88,7 +92,7 @@ func (c *call) switchLeader(node api.NodeChange) (api.Leadership, error) {
 	}
 	leadership := getLeadership(&after)
 	if leadership.Leader != node.Name {
-		return leadership, api.Errorf(api.CodeRefused, "node %q was not ready in time, so %s leads epoch %d", node.Name,
+		return leadership, api.Errorf(api.CodeUnknown, "node %q was not ready in time, so %s leads epoch %d", node.Name,
 			leadership.Leader, leadership.Epoch)
 	}
 	return leadership, nil
