@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"time"
 	"cmp"
 	"slices"
 
@@ -49,10 +50,18 @@ func (g *Gateway) findRetained(epoch uint64) *retainedWrites {
 	return g.retained[len(g.retained)-1]
 }
 
+// readClusterTime returns this machine's time only until it has heard a leader's.
+func (g *Gateway) readClusterTime() time.Time {
+	if g.view.Time.MeasuredAt == 0 {
+		return g.host.WallTime()
+	}
+	return g.view.Time.GetUpperBound(g.host.Now())
+}
+
 func (g *Gateway) encodeRecord(call *Call, receipt *api.Receipt) []byte {
 	request := &call.Request
 	record := lostwrite.Record{
-		UnixMillis: g.host.WallTime().UnixMilli(), ID: request.ID, IDText: g.ids.getText(call),
+		UnixMillis: g.readClusterTime().UnixMilli(), ID: request.ID, IDText: g.ids.getText(call),
 		IsGenerated: call.idSerial != 0, Fingerprint: request.Fingerprint, Scope: request.Scope, Rule: receipt.Rule,
 		Operations: request.Operations, Results: receipt.Results,
 	}

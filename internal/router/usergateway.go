@@ -31,6 +31,8 @@ type userGateway struct {
 	// state is the newest that any of the pool's links has brought, or nil. So a replica announces a frozen leader's
 	// successor.
 	state *metadata.State
+	// clusterTime is from the last status of any of those links. It dates the writes that the gateway retains.
+	clusterTime metadata.ClusterTime
 	// leader is the last dial of the present leader, or nil.
 	leader *leaderDial
 	// path carries the gateway's stream. It is leader.node, or else the pool's active node, or nil.
@@ -97,6 +99,20 @@ func (l *userGateway) receiveMessage(received message) {
 	}
 }
 
+// setClusterTime ignores 0.
+func (l *userGateway) setClusterTime(unixMicros int64) {
+	if unixMicros != 0 {
+		l.clusterTime = metadata.ClusterTime{MeasuredAt: l.Now(), LowerMicros: unixMicros, UpperMicros: unixMicros}
+		l.publishView()
+	}
+}
+
+func (l *userGateway) publishView() {
+	if l.state != nil {
+		l.gateway.SetView(metadata.View{State: l.state, Self: api.NoNode, Time: l.clusterTime})
+	}
+}
+
 func (l *userGateway) setState(state *metadata.State) {
 	if l.state != nil && state.Version <= l.state.Version {
 		return
@@ -114,7 +130,7 @@ func (l *userGateway) setState(state *metadata.State) {
 		l.revokeReads(state)
 	}
 	l.state = state
-	l.gateway.SetView(metadata.View{State: state, Self: api.NoNode})
+	l.publishView()
 	r := l.pool.router
 	r.addresses.setMembers(addresses)
 	if r.server.GetState() != nil {

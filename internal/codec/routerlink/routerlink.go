@@ -65,6 +65,8 @@ type Status struct {
 	// HasGap says that Contact is so far ahead of the query's that the router's unread requests may be too old.
 	HasGap       bool   `json:"has_gap"`
 	AppliedIndex uint64 `json:"applied_index"`
+	// UnixMicros is the cluster's time, or 0 if the node does not know it.
+	UnixMicros int64 `json:"time_us,omitempty"`
 	// WriteOutage, unless empty, says why writes cannot commit.
 	WriteOutage string `json:"write_outage"`
 	// MaxClientDelay is how long a client may be cut off, and how long its write may wait unread.

@@ -88,9 +88,14 @@ func (l *routerLink) answerStatus(tag uint64, body []byte) error {
 	if err := json.Unmarshal(body, &query); err != nil {
 		return err
 	}
-	answer, err := json.Marshal(l.describeStatus(&query))
-	l.runOnLoop(func() { l.enqueue(routerlink.KindStatus, tag, answer) })
-	return err
+	status := l.describeStatus(&query)
+	l.runOnLoop(func() {
+		if clusterTime := &l.server.links.view.Time; status.HasContact && clusterTime.MeasuredAt != 0 {
+			status.UnixMicros = clusterTime.GetUpperBound(l.server.readClock()).UnixMicro()
+		}
+		l.enqueue(routerlink.KindStatus, tag, metadata.EncodeJSON(status))
+	})
+	return nil
 }
 
 func (l *routerLink) describeStatus(query *routerlink.StatusQuery) *routerlink.Status {
