@@ -56,6 +56,16 @@ type SnapshotRequest struct {
 // UsesSnapshot reports whether Request.Snapshot must be set.
 func (r *Request) UsesSnapshot() bool { return r.Kind == KindSnapshot || r.Consistency == AtSnapshot }
 
+// IsRenewal reports whether r renews a snapshot.
+func (r *Request) IsRenewal() bool { return r.Kind == KindSnapshot && r.Snapshot.ID != SnapshotID{} }
+
+// MarkSnapshotHeld tells the leader that the sender's node has the snapshot that r renews. It sets Position, which a
+// leader of release 0.3.0 ignores.
+func (r *Request) MarkSnapshotHeld() { r.Position = r.Snapshot.ID.Position }
+
+// IsSnapshotHeld reports whether MarkSnapshotHeld was called.
+func (r *Request) IsSnapshotHeld() bool { return r.Position == r.Snapshot.ID.Position }
+
 func (r *Request) validateSnapshot() *Error {
 	switch {
 	case r.Snapshot == nil:

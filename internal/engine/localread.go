@@ -48,7 +48,9 @@ func (e *Engine) advanceLocalReads(now host.Time) (deadline host.Time) {
 // startLocalRead serves or declines read, or returns false if it should wait for the apply.
 func (e *Engine) startLocalRead(now host.Time, read localRead) bool {
 	state, request := e.view.State, read.request
-	if state == nil || !e.isCaughtUp() || state.FindTable(string(request.Table)) == nil {
+	// Until it has heard a leader, the node has only its own clock for a reply's TTLs and time.
+	hasClusterTime := e.view.Time.MeasuredAt != 0
+	if state == nil || !hasClusterTime || !e.isCaughtUp() || state.FindTable(string(request.Table)) == nil {
 		read.done(api.Response{}, false)
 		return true
 	}
@@ -120,8 +122,8 @@ func findIntent(store storage.Store, table api.TableID, request *api.Request) (i
 	return store.FindIntent(table, request.Key, append(slices.Clip(request.Key), 0))
 }
 
-// startSnapshotRead is startLocalRead for a read with api.AtSnapshot. Errors are left to the leader, which may still
-// hold a snapshot that this node has lost.
+// startSnapshotRead is startLocalRead for a read with api.AtSnapshot. The leader may still hold a snapshot that this
+// node has lost, and knows the outcome of a waiting write. Any other error is final, and the leader may lack the snapshot.
 func (e *Engine) startSnapshotRead(now host.Time, table api.TableID, read localRead) bool {
 	if read.request.Snapshot.ID.Position.Index > e.log.Applied.Index && now < read.deadline {
 		return false
@@ -132,7 +134,7 @@ func (e *Engine) startSnapshotRead(now host.Time, table api.TableID, read localR
 		result, err = storeread.ReadSnapshot(store, table, read.request, unixMillis)
 		return err
 	}, func() {
-		isServed := result.Response.Error == nil && !store.IsDropped(table)
+		isServed := result.Response.Error != storeread.ErrSnapshotLost && result.UndecidedIndex == 0 && !store.IsDropped(table)
 		if !isServed {
 			e.host.CountEvent("snapshot_read_forwarded")
 		}

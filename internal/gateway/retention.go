@@ -1,9 +1,9 @@
 package gateway
 
 import (
-	"time"
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/gammazero/deque"
 

@@ -39,6 +39,10 @@ func (f *forwarder) Submit(call *gateway.Call) {
 		call.Done(call)
 		return
 	}
+	if call.Request.IsRenewal() {
+		go p.relayRenewal(call)
+		return
+	}
 	p.userGateway.gateway.Submit(call)
 }
 

@@ -54,3 +54,22 @@ func TestImportIgnoresTheLeadersWallClock(t *testing.T) {
 		})
 	}
 }
+
+// A restarted node cannot complete a majority, so the failover waits for the leader.
+func TestRestartedReplicaShowsNoTimeOfItsOwn(t *testing.T) {
+	f := startFixture(t, devcluster.Options{})
+	f.offsetClock("clock-ahead", f.replica)
+	put := client.Put("bookings", "k", nil).WithTTL(30 * time.Minute)
+	receipt, err := f.database.Commit(t.Context(), everywhereVisible, put)
+	require.NoError(t, err)
+	time.Sleep(time.Second) // A later frame stores the commit index meanwhile.
+	f.injectFault("kill", f.leader.Name, f.replica.Name)
+	f.injectFault("start", f.replica.Name)
+	time.Sleep(3 * time.Second) // The replica passes its disk check meanwhile.
+	started := make(chan error)
+	time.AfterFunc(time.Second, func() { started <- f.InjectFault("start", f.leader.Name) })
+	item, err := f.newClient("", f.replica).Get(t.Context(), "bookings", "k", client.ReadOptions{After: receipt.Position})
+	require.NoError(t, <-started)
+	require.NoError(t, err)
+	require.InDelta(t, 30, item.TTL.Minutes(), 5)
+}

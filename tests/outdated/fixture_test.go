@@ -22,6 +22,8 @@ const (
 	pollInterval = 20 * time.Millisecond
 )
 
+var everywhereVisible = client.WriteOptions{Scope: "ALL CLUSTER ON visible ABORT ON (timeout=60s)"}
+
 func TestMain(m *testing.M) { os.Exit(clustertest.RunTests(m)) }
 
 // fixture is a cluster of three data nodes.

@@ -26,6 +26,5 @@ func TestPasswordIsResetOnANodeThatMissedItsLastChange(t *testing.T) {
 	output, err := reset.CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	f.injectFault("start", f.replica.Name)
-	connection := f.dialNode(f.leader)
-	f.waitUntil("the password is reset", func() bool { return connection.runLine("AUTH root replacement") == "" })
+	f.waitUntil("the password is reset", func() bool { return f.dialNode(f.leader).runLine("AUTH root replacement") == "" })
 }

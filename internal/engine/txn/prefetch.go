@@ -65,7 +65,7 @@ func (b *jobBuilder) startJob() {
 	batch.jobCount++
 	reader := &prefetcher{
 		host: s.host, store: s.store, awaitedTables: s.awaitedTables, isSpilled: s.getStoredIndex() > s.appliedIndex,
-		unixMillis: s.UnixMillis, detectDiskRead: s.ReadLoad.DetectDiskRead,
+		unixMillis: s.PassedMillis, detectDiskRead: s.ReadLoad.DetectDiskRead,
 	}
 	host.RunChecked(s.host, host.QueueRead, "prefetch", func() error { return reader.runJob(requests) }, func() {
 		batch.jobCount--

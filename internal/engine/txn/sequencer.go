@@ -183,7 +183,7 @@ func (s *Sequencer) sequenceRequest(request *prefetchedRequest) *api.Error {
 		s.sequenceStateVersion()
 		return nil
 	case api.KindSnapshot:
-		return s.snapshots.admitRequest(s.now, s.UnixMillis, s.caller, *request.Snapshot)
+		return s.admitSnapshotRequest(request.Request)
 	case api.KindVerify:
 		return s.sequenceVerify()
 	default:

@@ -61,6 +61,8 @@ type snapshotWaiter struct {
 	request   api.SnapshotRequest
 	index     uint64
 	arrivedAt host.Time
+	// isOwnRenewal says that the leader's store had the snapshot at the request's arrival.
+	isOwnRenewal bool
 }
 
 // longLease counts toward account until ExpiresAt. Its ID is zero until it is logged.
@@ -75,26 +77,29 @@ func newSnapshotQueue(store storage.Store, appender Appender) snapshotQueue {
 	}
 }
 
-func (q *snapshotQueue) admitRequest(
-	now host.Time, unixMillis int64, caller commit.Caller, request api.SnapshotRequest,
-) *api.Error {
+// admitSnapshotRequest starts a lease from the upper bound of the cluster's time and ends it by the lower, like a TTL.
+func (s *Sequencer) admitSnapshotRequest(r *api.Request) *api.Error {
+	q, request := &s.snapshots, *r.Snapshot
 	if q.overdueIndex > q.store.GetApplied().Index {
 		return errSnapshotOverdue
 	}
-	finalAge := request.TTL
+	waiter, finalAge := &snapshotWaiter{caller: s.caller, request: request, arrivedAt: s.now}, request.TTL
 	if request.ID != (api.SnapshotID{}) {
-		if q.store.FindSnapshot(request.ID, unixMillis) == nil {
+		waiter.isOwnRenewal = q.store.FindSnapshot(request.ID, s.PassedMillis) != nil
+		// This node may have restarted since an earlier epoch.
+		isHeldElsewhere := r.IsSnapshotHeld() && request.ID.Position.Epoch < s.state.Epoch
+		if !waiter.isOwnRenewal && !isHeldElsewhere {
 			return storeread.ErrSnapshotLost
 		}
-		finalAge += time.Duration(unixMillis-request.ID.UnixMillis) * time.Millisecond
+		finalAge += time.Duration(max(s.PassedMillis-request.ID.UnixMillis, 0)) * time.Millisecond
 	}
 	if finalAge > api.MaxSnapshotAge {
 		return errSnapshotTooOld
 	}
-	if finalAge > api.DefaultSnapshotTTL && !q.admitLongLease(caller.User, request, unixMillis) {
+	if finalAge > api.DefaultSnapshotTTL && !q.admitLongLease(s.caller.User, request, s.UnixMillis) {
 		return errTooManySnapshots
 	}
-	q.waiting.PushBack(&snapshotWaiter{caller: caller, request: request, arrivedAt: now})
+	q.waiting.PushBack(waiter)
 	return nil
 }
 
@@ -180,6 +185,8 @@ func (q *snapshotQueue) answerWaiters(now host.Time, appliedIndex uint64) {
 	for ; q.loggedCount > 0; q.loggedCount-- {
 		waiter := q.waiting.Front()
 		switch {
+		case waiter.index <= appliedIndex && waiter.isOwnRenewal && q.store.FindSnapshot(waiter.request.ID, 0) == nil:
+			waiter.caller.Respond().Error = storeread.ErrSnapshotLost // It has expired before the entry, on every node.
 		case waiter.index <= appliedIndex:
 			response := waiter.caller.Respond()
 			response.Version = waiter.request.ID.Position

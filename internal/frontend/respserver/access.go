@@ -267,6 +267,7 @@ func (a Access) prepareRequest(request *api.Request, idText []byte) error {
 	if request.Kind == api.KindWrite {
 		request.Fingerprint = api.ComputeFingerprint(request.Operations)
 	}
+	a.server.markHeldSnapshot(request)
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/resp"
 	"github.com/tervola/quorate/internal/gateway"
+	"github.com/tervola/quorate/internal/storage"
 )
 
 const snapshotSyntax = "SNAPSHOT [TTL seconds] [RENEW snapshot]"
@@ -23,6 +24,17 @@ func parseSnapshot(p *argumentParser, call *gateway.Call) {
 		default:
 			return
 		}
+	}
+}
+
+// markHeldSnapshot lets a leader that has restarted renew a snapshot that this node still serves.
+func (s *Server) markHeldSnapshot(request *api.Request) {
+	if !request.IsRenewal() {
+		return
+	}
+	store, hasSnapshots := s.config.Store.(storage.Store)
+	if hasSnapshots && store.FindSnapshot(request.Snapshot.ID, store.GetAppliedMillis()) != nil {
+		request.MarkSnapshotHeld()
 	}
 }
 

@@ -1,0 +1,43 @@
+package outdated_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/client"
+	"github.com/tervola/quorate/internal/devtools/devcluster"
+)
+
+func TestSnapshotOutlivesARestartOfTheNextLeader(t *testing.T) {
+	f := startFixture(t, devcluster.Options{RouterCount: 1})
+	snapshot, err := f.database.TakeSnapshot(t.Context(), time.Hour)
+	require.NoError(t, err)
+	f.createTable("later")
+	_, err = f.database.Commit(t.Context(), everywhereVisible, client.Put("later", "k", nil))
+	require.NoError(t, err)
+	f.injectFault("stop", f.otherReplica.Name)
+	f.injectFault("start", f.otherReplica.Name)
+	f.waitUntil("the restarted node leads", func() bool {
+		_, err := f.database.SwitchLeader(t.Context(), f.otherReplica.Name)
+		return err == nil
+	})
+	_, err = f.newClient("", f.otherReplica).RenewSnapshot(t.Context(), snapshot.ID, time.Hour)
+	require.ErrorIs(t, err, client.ErrLost)
+
+	holder := f.newClient("", f.replica)
+	_, err = holder.RenewSnapshot(t.Context(), snapshot.ID, time.Hour)
+	require.NoError(t, err)
+	// A fenced table's refusal takes the same path.
+	f.waitUntil("the holder's own error is returned", func() bool {
+		_, err := holder.Get(t.Context(), "later", "k", client.ReadOptions{At: snapshot.ID})
+		return errors.Is(err, client.ErrInvalid)
+	})
+	routed := f.newClient("", devcluster.Node{ClientAddress: f.GetManifest().Routers[0].ClientAddress})
+	f.waitUntil("the router uses a node that holds the snapshot", func() bool {
+		renewed, err := routed.RenewSnapshot(t.Context(), snapshot.ID, time.Hour)
+		return err == nil && renewed == snapshot
+	})
+}
