@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/control"
 )
 
 // The nodes with images are all that the write's majority shares with the nodes that start later.
@@ -88,4 +90,24 @@ func TestCleanStopsDoNotVouchForEachOther(t *testing.T) {
 	for _, n := range s.getNodes(group) {
 		require.Nil(t, n.process.view.State)
 	}
+}
+
+// The image is from before a1 first started, so it names a1 as the only voter.
+func TestImageOfRestoredNodeAwaitsTheOtherMembers(t *testing.T) {
+	config := newScenarioConfig(topology{3, 1, true})
+	config.startsRestored = true
+	s := startScenario(t, config)
+	restored := s.findNode("a1")
+	image := newDisk(restored)
+	require.NoError(t, control.Bootstrap(image.control, s.firstState, restored.name))
+	s.requireCondition(s.isRecovered)
+	s.runFor(time.Second)
+	s.commitWrite("all", newPut("bookings", "k", "1"))
+	s.killNodes("b1,c1,w1")
+	restored.rollBackDisk(image)
+	restored.start()
+	s.requireAwaited("a1", "b1,c1,w1")
+	s.startNodes("b1,c1,w1")
+	s.waitForLeader(2)
+	s.requireValue("bookings", "k", "1")
 }

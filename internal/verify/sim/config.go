@@ -87,6 +87,8 @@ type clusterConfig struct {
 	// startsOnPreviousRelease makes an upgrade go from api.PreviousRelease to this release, and not from this release
 	// to api.TestRelease. Both run this code, so they differ only by what depends on the release or cluster version.
 	startsOnPreviousRelease bool
+	// startsRestored bootstraps only a1, as a restore does. The other nodes start empty.
+	startsRestored bool
 }
 
 func (c *clusterConfig) getRequestIDRetention() time.Duration {

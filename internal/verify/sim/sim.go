@@ -77,6 +77,9 @@ type Result struct {
 // From firstPacedSeed on, one seed in pacedSeedInterval paces its streams. The recorded seeds are lower.
 const firstPacedSeed, pacedSeedInterval = 30_000_000, 3
 
+// From firstRestoredSeed on, one seed in restoredSeedInterval starts as a restored cluster.
+const firstRestoredSeed, restoredSeedInterval = 60_000_000, 5
+
 // RunSeed simulates one seed. If trace is not nil, it gets a line for every request, fault and state change.
 func RunSeed(seed uint64, trace io.Writer) Result {
 	random := newRandomSource(seed)
@@ -85,6 +88,7 @@ func RunSeed(seed uint64, trace io.Writer) Result {
 		config.engine.MinBatchInterval = drawElement(random, 2*time.Millisecond, 20*time.Millisecond)
 	}
 	config.startsOnPreviousRelease = seed >= firstUpgradeSeed && seed%(2*upgradeSeedInterval) == 0
+	config.startsRestored = seed >= firstRestoredSeed && seed%restoredSeedInterval == 0
 	s := newSimulation(config, random, trace)
 	s.upgrade = newUpgrade(seed)
 	s.runRandomScenario()

@@ -32,6 +32,8 @@ type simulation struct {
 	eventCounts      map[string]int
 	// onEvent, if not nil, observes Host.CountEvent. It runs inside a machine, so it may only schedule.
 	onEvent func(source *node, name string)
+	// firstState is the one with which the cluster was bootstrapped.
+	firstState *metadata.State
 	// failure is the first violation. Nothing runs after it.
 	failure *Failure
 	// isFullyChecked says that the cluster recovered, and that the oracle checked the whole history.
@@ -46,16 +48,22 @@ func newSimulation(config clusterConfig, random randomSource, trace io.Writer) *
 	s.network = network{simulation: s}
 	s.oracle = newOracle(s)
 	state, err := metadata.NewState("simulated", config.topology.listMembers(), config.tables, nil)
+	if err == nil && config.startsRestored {
+		state.Epoch = 0
+		state, err = metadata.NewRecoveredState("restored", state.Members, "a1", state, api.Position{})
+	}
 	if !s.checkError("create the cluster", err) {
 		return s
 	}
 	state.ClusterVersion = config.getEarlierRelease().MaxClusterVersion
-	s.state = state
+	s.state, s.firstState = state, state
 	s.tracef("cluster: %v, link %v, between groups %v, disk %v, tables %+v, engine %+v",
 		config.topology, config.linkDelay, config.groupDelay, config.diskDelay, state.Tables, config.engine)
 	for i := range state.Members {
 		n := s.addNode(&state.Members[i])
-		s.checkError("bootstrap "+n.name, control.Bootstrap(n.disk.control, state, n.name))
+		if !state.Members[i].Joining {
+			s.checkError("bootstrap "+n.name, control.Bootstrap(n.disk.control, state, n.name))
+		}
 		n.start()
 	}
 	return s
