@@ -47,6 +47,9 @@ func (s *State) createTable(table Table) error {
 		maxTableCount); err != nil {
 		return err
 	}
+	if !s.WasTableDropped(table.Name) {
+		table.ReplacesAfter = api.Position{}
+	}
 	table.ID = s.NextTable
 	s.NextTable++
 	s.Tables = append(s.Tables, table)
@@ -108,7 +111,16 @@ func (s *State) dropTable(name string) error {
 		}
 	}
 	s.Tables = slices.DeleteFunc(s.Tables, func(t Table) bool { return t.Name == name })
+	if s.GetClusterVersion() >= api.ClusterVersion4 && !s.WasTableDropped(name) && !IsInternalTable(name) {
+		s.DroppedTables = append(slices.Clip(s.DroppedTables), name)
+	}
 	return nil
+}
+
+// WasTableDropped reports whether a dropped table was called name. Once maxTableCount names are recorded, every name
+// counts.
+func (s *State) WasTableDropped(name string) bool {
+	return len(s.DroppedTables) >= maxTableCount || slices.Contains(s.DroppedTables, name)
 }
 
 // revokeRights removes every user's right on the table called name, which a later table may be called too.

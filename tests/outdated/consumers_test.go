@@ -11,6 +11,39 @@ import (
 	"github.com/tervola/quorate/internal/devtools/devcluster"
 )
 
+func TestCursorDoesNotPassToALaterTableOfTheSameName(t *testing.T) {
+	f := startFixture(t, devcluster.Options{RouterCount: 1})
+	routed := f.newClient("", devcluster.Node{ClientAddress: f.GetManifest().Routers[0].ClientAddress})
+	readKeys := func(query client.ChangesQuery, expected string) (next client.Position) {
+		query.Block = waitTimeout
+		page, err := routed.GetChanges(t.Context(), query)
+		require.NoError(t, err)
+		require.Len(t, page.Changes, 1)
+		require.Equal(t, expected, page.Changes[0].Key)
+		return page.Next
+	}
+	f.commitOperations(client.Put("bookings", "old", nil))
+	next := readKeys(client.ChangesQuery{Consumer: "copy", Table: "bookings"}, "old")
+	_, err := f.database.DropTable(t.Context(), "bookings")
+	require.NoError(t, err)
+	f.createTable("bookings")
+	f.createTable("unrelated")
+	f.commitOperations(client.Put("bookings", "new", nil), client.Put("unrelated", "first", nil))
+
+	for _, query := range []client.ChangesQuery{{Consumer: "copy"}, {Consumer: "copy", After: next}, {After: next}} {
+		query.Table = "bookings"
+		for _, database := range []*client.Client{f.database, routed} {
+			_, err = database.GetChanges(t.Context(), query)
+			require.ErrorContains(t, err, "was dropped and created again")
+		}
+	}
+	readKeys(client.ChangesQuery{Table: "unrelated", After: next}, "first")
+	readKeys(client.ChangesQuery{Table: "bookings"}, "new")
+	next = readKeys(client.ChangesQuery{Consumer: "later", Table: "bookings"}, "new")
+	f.commitOperations(client.Put("bookings", "last", nil))
+	readKeys(client.ChangesQuery{Consumer: "later", Table: "bookings", After: next}, "last")
+}
+
 func TestConsumerFromTheOldestChangeSkipsNone(t *testing.T) {
 	f := startFixture(t, devcluster.Options{Settings: []string{"log_retention=2MiB"}})
 	connection, value := f.dialNode(f.leader), make([]byte, api.MaxValueBytes)

@@ -45,6 +45,7 @@ type Store interface {
 	GetAppliedMillis() int64
 	GetApplied() api.Position
 	GetNextTable() api.TableID
+	IsDropped(table api.TableID) bool
 	GetLastWriteIndex(table *api.TableID) uint64
 }
 
@@ -106,25 +107,34 @@ func (f *Feed) readPage(ctx context.Context, request api.ChangesRequest) (api.Ch
 	}
 	reader := pageReader{Feed: f, request: request, page: api.ChangesPage{Next: request.After}}
 	reader.turn = fairshare.GetTurn(ctx)
-	if err := reader.readApplied(ctx); err != nil || reader.isFull() {
-		return reader.page, err
+	table := f.cluster.GetState().FindTable(request.Table)
+	if err = reader.fillPage(ctx, blockDeadline); err == nil {
+		err = reader.checkNextCursor(table)
 	}
-	if len(reader.page.Changes) > 0 || request.Block < applyTimeout {
-		err = reader.readLatestWrites(ctx)
+	return reader.page, err
+}
+
+func (r *pageReader) fillPage(ctx context.Context, blockDeadline time.Time) (err error) {
+	if err := r.readApplied(ctx); err != nil || r.isFull() {
+		return err
 	}
-	if err == nil && len(reader.page.Changes) == 0 && request.Block > 0 {
-		err = reader.waitForChanges(ctx, blockDeadline)
+	request := &r.request
+	if len(r.page.Changes) > 0 || request.Block < applyTimeout {
+		err = r.readLatestWrites(ctx)
 	}
-	if applied := f.store.GetApplied(); err == nil &&
+	if err == nil && len(r.page.Changes) == 0 && request.Block > 0 {
+		err = r.waitForChanges(ctx, blockDeadline)
+	}
+	if applied := r.store.GetApplied(); err == nil &&
 		(applied.Index < request.After.Index || applied.Epoch < request.After.Epoch) {
 		err = cursor.NewBehindError(request.After, applied)
 	}
-	if err == nil && reader.page.Next == request.After {
-		err = f.checkLeader(ctx)
-	} else if err == nil && len(reader.page.Changes) == 0 {
-		err = f.checkLag(ctx)
+	if err == nil && r.page.Next == request.After {
+		err = r.checkLeader(ctx)
+	} else if err == nil && len(r.page.Changes) == 0 {
+		err = r.checkLag(ctx)
 	}
-	return reader.page, err
+	return err
 }
 
 // findLatestWrite sets latestIndex and latestFoundAt, unless they are set.

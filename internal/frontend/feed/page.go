@@ -45,7 +45,7 @@ func (r *pageReader) canGrow() bool { return !r.isFull() && !r.needsTurn }
 func (r *pageReader) readApplied(ctx context.Context) error {
 	applied, state := r.store.GetApplied(), r.cluster.GetState()
 	r.isBehind = false
-	if err := checkTable(state, r.request.Table); err != nil {
+	if err := r.checkTableOfCursor(state); err != nil {
 		return err
 	}
 	if next := r.page.Next; !state.History.Contains(next) {

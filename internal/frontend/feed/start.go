@@ -98,6 +98,9 @@ func (f *Feed) advanceConsumer(ctx context.Context, request *api.ChangesRequest)
 			return update.Cursor, nil
 		}
 		position, err := findPosition(ctx)
+		if err == nil {
+			position, err = f.skipReplacedTable(ctx, position, request.Table)
+		}
 		return f.newCursor(ctx, position), err
 	})
 	if err == nil && position == (api.Position{}) {

@@ -56,10 +56,28 @@ func (c *call) changeTable(settings api.TableChange, command metadata.Command) (
 	if settings.DefaultScope != nil && strings.TrimSpace(*settings.DefaultScope) == "" {
 		return api.CatalogChange{}, errors.New("default_scope is empty: give a scope's name or text, or omit the field")
 	}
+	if table := command.CreateTable; table != nil {
+		var err error
+		if table.ReplacesAfter, err = c.findReplacementPosition(table.Name); err != nil {
+			return api.CatalogChange{}, err
+		}
+	}
 	if command.AlterTable != nil && settings.DefaultScope != nil {
 		return c.commitUnlessOutage(settings.Name, command, settings.Confirm)
 	}
 	return c.commitCommand(settings.Name, command)
+}
+
+// findReplacementPosition returns the metadata.Table.ReplacesAfter of a new table called name.
+func (c *call) findReplacementPosition(name string) (api.Position, error) {
+	switch state := c.GetState(); {
+	case !state.WasTableDropped(name):
+		return api.Position{}, nil
+	case state.Leader == api.NoNode:
+		return api.Position{Epoch: state.Epoch}, nil // The next leader's first entry has the drop.
+	}
+	response, err := c.Execute(c.ctx, &api.Request{Kind: api.KindPosition})
+	return response.Version, err
 }
 
 func (c *call) listScopes(struct{}) ([]api.ScopeDefinition, error) {

@@ -1,0 +1,71 @@
+package feed
+
+import (
+	"context"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/frontend/feed/cursor"
+	"github.com/tervola/quorate/internal/metadata"
+)
+
+// The feed has no deletes for the rows of a dropped table, so a consumer must not pass from it to a later table of the
+// same name. No cursor of the former reaches its drop in the log, and every cursor of the latter has reached its
+// metadata.Table.ReplacesAfter, which lies between the two.
+
+// getReplacementPosition returns zero unless state has a table called name that replaces another.
+func getReplacementPosition(state *metadata.State, name string) api.Position {
+	if table := state.FindTable(name); table != nil {
+		return table.ReplacesAfter
+	}
+	return api.Position{}
+}
+
+// checkTableOfCursor returns an error unless the request's cursor is one of the present table of its name.
+func (r *pageReader) checkTableOfCursor(state *metadata.State) error {
+	name, after := r.request.Table, r.request.After
+	if err := checkTable(state, name); err != nil || after == (api.Position{}) {
+		return err
+	}
+	if after.Less(getReplacementPosition(state, name)) {
+		advice := cursor.ReloadAdvice
+		if r.request.Consumer != "" {
+			advice = cursor.ConsumerReloadAdvice
+		}
+		return api.Errorf(api.CodeErr, "table %q was dropped and created again after position %v: %s", name, after, advice).
+			WithReason(api.ErrorCursorExpired)
+	}
+	return nil
+}
+
+// checkNextCursor returns an error unless the finished page's cursor is one of table, which the request selected at its
+// start.
+func (r *pageReader) checkNextCursor(table *metadata.Table) error {
+	switch {
+	case table == nil:
+		return nil
+	case r.store.IsDropped(table.ID):
+		return api.Errorf(api.CodeErr, "table %q was dropped", table.Name)
+	case r.page.Next.Less(table.ReplacesAfter):
+		return cursor.NewBehindError(table.ReplacesAfter, r.page.Next)
+	}
+	return nil
+}
+
+// skipReplacedTable returns position, or else the first cursor of the table called name.
+func (f *Feed) skipReplacedTable(ctx context.Context, position api.Position, name string) (api.Position, error) {
+	first := getReplacementPosition(f.cluster.GetState(), name)
+	if !position.Less(first) {
+		return position, nil
+	}
+	history, err := f.waitUntilApplied(ctx, first, applyTimeout)
+	if err != nil || history.Contains(first) {
+		return first, err
+	}
+	// A failover has discarded it. The next epoch starts with a catalog.
+	for _, start := range history {
+		if position = (api.Position{Epoch: start.Epoch, Index: start.FirstIndex}); first.Less(position) {
+			break
+		}
+	}
+	return position, nil
+}
