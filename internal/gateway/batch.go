@@ -71,6 +71,8 @@ func (g *Gateway) sendQueued(now host.Time) (deadline host.Time) {
 		}
 		if call.IsAbandoned() {
 			g.failCall(call, ErrAbandoned)
+		} else if err := g.checkHeldAttempt(call, now); err != nil {
+			g.failCall(call, err)
 		} else {
 			g.sendCall(call, now)
 		}
@@ -80,6 +82,7 @@ func (g *Gateway) sendQueued(now host.Time) (deadline host.Time) {
 }
 
 func (g *Gateway) sendCall(call *Call, now host.Time) {
+	g.addKnowledge(call, now)
 	if call.ambiguous {
 		g.resendCount++
 	}
@@ -155,7 +158,7 @@ func (g *Gateway) sendBatch(now host.Time) {
 	g.transmitBatch(&forward.RequestBatch{
 		Stream: s.id, Epoch: state.Epoch, Sequence: s.sentSequence, StateVersion: state.Version - state.GrantUpdateCount,
 		DeferralCount: s.deferralCount, Requests: g.batch, HasServedInteractive: s.hasServedInteractive,
-		Known: s.known, ClusterVersion: state.ClusterVersion,
+		Known: g.takeBatchKnown(), ClusterVersion: state.ClusterVersion,
 	})
 	g.batchTimes.SentAt = g.host.Now()
 	g.batchTimes = new(stages.Batch)

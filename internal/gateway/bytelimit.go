@@ -44,12 +44,17 @@ func (c *Call) raiseByteLimit(response *api.Response) {
 	c.observeReply(response.RequiredByteLimit)
 }
 
-// requeueDeferred queues a call that the leader deferred, followed by the later calls of its session,
+// requeueDeferred queues a call that the leader deferred, unless it may not be renewed, followed by the later calls of its session,
 // which the leader discards.
 func (g *Gateway) requeueDeferred(deferred *Call, response *api.Response, now host.Time) {
-	if response.NeedsRenewal {
+	isRefused := response.NeedsRenewal && !deferred.mayRenew(now)
+	switch {
+	case isRefused:
+		g.host.CountEvent("gateway_held_attempt_refused")
+	case response.NeedsRenewal:
 		g.host.CountEvent("gateway_write_renewed")
-	} else {
+		deferred.isRenewed = true
+	default:
 		g.host.CountEvent("gateway_read_deferred")
 		deferred.raiseByteLimit(response)
 	}
@@ -72,6 +77,11 @@ func (g *Gateway) requeueDeferred(deferred *Call, response *api.Response, now ho
 		calls = g.queues.drainSessionTo(calls, deferred.session)
 	}
 	for _, call := range calls {
-		g.queues.push(call)
+		if call != deferred || !isRefused {
+			g.queues.push(call)
+		}
+	}
+	if isRefused {
+		g.failCall(deferred, errHeldAttempt)
 	}
 }

@@ -43,6 +43,8 @@ type Call struct {
 	Response api.Response
 	// Trace gets the times of the last attempt.
 	Trace stages.Trace
+	// ArrivedAt is the earliest time at which the request can have reached this process. The default is that of Submit.
+	ArrivedAt host.Time
 	// arrivalContact is valid if hasArrivalContact is set. See SetArrivalContact.
 	arrivalContact    api.Position
 	hasArrivalContact bool
@@ -52,6 +54,7 @@ type Call struct {
 
 // progress is the gateway's record of a call.
 type progress struct {
+	heldAttempt
 	size     int
 	idSerial uint64 // Nonzero if the gateway generated the ID.
 	// submittedState is the control state at the submission, or nil.
@@ -98,6 +101,8 @@ type Output interface {
 type Session struct {
 	// Output, if set, holds back the session's large reads while it is congested.
 	Output Output
+	// Peer, if set, is asked before a write under a client's ID may follow another attempt.
+	Peer Peer
 	// IsAbandoned, which any goroutine may set, fails the session's calls instead of their next attempt.
 	IsAbandoned atomic.Bool
 	// HasInputEnded says that the client has either gone or closed only its sending half. It acts as IsAbandoned only

@@ -18,10 +18,13 @@ import (
 func (g *Gateway) GetContact() api.Position { return g.getContact() }
 
 // SetArrivalContact makes Submit stamp the call with contact, the result of GetContact at the call's arrival. A caller
-// that holds calls before Submit must use it for each of them: the contact advances meanwhile without a gap.
+// that holds calls before Submit must use it for each of them: the contact advances meanwhile without a gap. Only the first
+// use counts.
 func (c *Call) SetArrivalContact(contact api.Position) {
-	c.arrivalContact = contact
-	c.hasArrivalContact = true
+	if !c.hasArrivalContact {
+		c.arrivalContact = contact
+		c.hasArrivalContact = true
+	}
 }
 
 func (g *Gateway) stampContact(call *Call) {

@@ -13,6 +13,8 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/gammazero/deque"
+
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/forward"
 	"github.com/tervola/quorate/internal/codec/stages"
@@ -119,6 +121,7 @@ type Gateway struct {
 	hasContact   bool
 	onContactGap func()
 	getContact   func() api.Position
+	knownSamples deque.Deque[knownSample]
 	// leaderHealth is what the leader reported in its last reply, which arrived at repliedAt.
 	leaderHealth LeaderHealth
 	repliedAt    host.Time
@@ -152,10 +155,11 @@ type Gateway struct {
 	decodeValue func([]byte) ([]byte, *api.Error)
 
 	// batch holds the requests of the batch under construction; it is empty outside Advance.
-	batch       []api.Request
-	batchWeight int
-	batchTimes  *stages.Batch
-	responses   []api.Response
+	batch          []api.Request
+	batchWeight    int
+	batchKnowledge batchKnowledge
+	batchTimes     *stages.Batch
+	responses      []api.Response
 }
 
 // New returns a Gateway. It refuses every call until the first SetView.
@@ -222,6 +226,7 @@ func (g *Gateway) Submit(call *Call) {
 		size: forward.EstimateRequestSize(&call.Request), workWeight: g.estimateWorkWeight(&call.Request),
 		minByteLimit: g.options.MinReplyByteLimit, queuedAt: g.host.Now(), submittedState: g.view.State,
 	}
+	call.ArrivedAt = cmp.Or(call.ArrivedAt, call.queuedAt)
 	g.stampContact(call)
 	g.hasPacedCall = g.hasPacedCall || call.IsPaced
 	isPipelined := g.detectPipeline(call)

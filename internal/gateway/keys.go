@@ -10,6 +10,8 @@ import (
 type keyUses struct {
 	writes, reads keySet
 	ranges        []*api.Request
+	// hasSnapshot says that every key is read.
+	hasSnapshot bool
 }
 
 func (u *keyUses) addReads(request *api.Request) {
@@ -18,6 +20,8 @@ func (u *keyUses) addReads(request *api.Request) {
 		u.reads[tableKey{string(request.Table), string(request.Key)}] = true
 	case api.KindRange:
 		u.ranges = append(u.ranges, request)
+	case api.KindSnapshot:
+		u.hasSnapshot = u.hasSnapshot || createsSnapshot(request)
 	default:
 		for i := range request.Operations {
 			if operation := &request.Operations[i]; operation.Kind == api.OpAdd || operation.Condition != api.Unconditional {
@@ -27,6 +31,10 @@ func (u *keyUses) addReads(request *api.Request) {
 	}
 }
 
+func createsSnapshot(request *api.Request) bool {
+	return request.Kind == api.KindSnapshot && request.Snapshot.ID == api.SnapshotID{}
+}
+
 // conflictsWith reports whether request uses a written key, or is a write that uses a key that was read.
 func (u *keyUses) conflictsWith(request *api.Request) bool {
 	used := keySet{}
@@ -34,7 +42,7 @@ func (u *keyUses) conflictsWith(request *api.Request) bool {
 		used[tableKey{string(request.Operations[i].Table), string(request.Operations[i].Key)}] = true
 	}
 	for key := range used {
-		if u.reads[key] {
+		if u.reads[key] || u.hasSnapshot {
 			return true
 		}
 	}

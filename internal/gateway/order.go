@@ -20,7 +20,7 @@ import (
 //
 // Reads must not go back in time either. A RANGE waits for a write while the GET after it is answered, and the leader
 // fails. Resent, the RANGE would show a later state than the GET, whichever keys they cover. So no read is resent once
-// a later read, condition or ADD of its connection has been answered or logged.
+// a later read, condition, ADD or SNAPSHOT of its connection has been answered or logged. A SNAPSHOT reads every key.
 //
 // A GET is the exception, if its row turns out to be unchanged since before the call: any position gives that reply.
 type orderCheck struct {
@@ -159,7 +159,6 @@ func (c *Call) observesState() bool {
 	if err := c.Response.Error; c.completed && err != nil {
 		return err.Code == api.CodeConflict
 	}
-	return c.isRead() || slices.ContainsFunc(c.Request.Operations, func(operation api.Operation) bool {
-		return operation.ReadsKey()
-	})
+	return c.isRead() || createsSnapshot(&c.Request) ||
+		slices.ContainsFunc(c.Request.Operations, func(operation api.Operation) bool { return operation.ReadsKey() })
 }

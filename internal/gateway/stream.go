@@ -169,6 +169,7 @@ func (g *Gateway) acceptReplies(batch *forward.ReplyBatch, now host.Time) {
 	g.updateContact(batch)
 	g.releaseSafeWrites(batch.Contact.SafeIndex)
 	s.known = forward.Known{LastIndex: batch.Contact.Position.Index, UnloggedCount: batch.Contact.UnloggedCount}
+	g.sampleKnown(batch.Contact.Position.Epoch, now)
 	g.repliedAt = now
 	g.confirmedStreamNumber = s.id.Number
 	s.hasInteractiveClients = batch.Contact.HasInteractiveClients

@@ -11,12 +11,11 @@ import (
 	"github.com/tervola/quorate/internal/frontend/clientlistener"
 )
 
-// minClientDelay keeps a short request_id_retention from failing healthy clients. Request records outlive the
-// retention by a minute, which covers it twice.
+// minClientDelay keeps a short request_id_retention from failing healthy clients.
 const minClientDelay = 15 * time.Second
 
-// getMaxClientDelay bounds both how long a client may be cut off, and how long its request may then wait unread.
-// See package clientlistener.
+// getMaxClientDelay bounds both how long a client may be cut off, and how long a write without a request ID may then
+// wait unread. See package clientlistener.
 func (n *node) getMaxClientDelay() time.Duration {
 	return max(cmp.Or(n.options.Store.RequestIDRetention, api.RequestIDRetention)/4, minClientDelay)
 }
@@ -36,24 +35,43 @@ func (n *node) discardClients() {
 	n.logger.Info("closed the client connections, because their unread requests may be older than the remembered IDs")
 }
 
-type acceptedAtKey struct{}
+// maxHTTPBusyDuration is half of the time for which request records allow an attempt to wait unread.
+const maxHTTPBusyDuration = 15 * time.Second
+
+type connectionAgeKey struct{}
+
+// connectionAge bounds how long an HTTP request has waited behind those that its client pipelined before it. It belongs
+// to the connection's goroutine.
+type connectionAge struct {
+	acceptedAt time.Time
+	// busyDuration is the time that the connection's requests have taken.
+	busyDuration time.Duration
+}
 
 // newHTTPConnectionContext implements http.Server.ConnContext. Each request's context ends at discardClients.
 func newHTTPConnectionContext(_ context.Context, connection net.Conn) context.Context {
 	accepted := clientlistener.AdoptHTTPConnection(connection)
-	return context.WithValue(accepted.GetRequestContext(), acceptedAtKey{}, time.Now())
+	return context.WithValue(accepted.GetRequestContext(), connectionAgeKey{}, &connectionAge{acceptedAt: time.Now()})
 }
 
-// agingWriter ends its connection with the first reply after closeAt. An HTTP client may pipeline requests behind one
-// that blocks, and so none of them waits longer than that.
+// agingWriter ends its connection with the first reply after closeAt.
 type agingWriter struct {
 	http.ResponseWriter
 	closeAt time.Time
 }
 
-func (n *node) limitConnectionAge(writer http.ResponseWriter, request *http.Request) http.ResponseWriter {
-	acceptedAt := request.Context().Value(acceptedAtKey{}).(time.Time)
-	return agingWriter{writer, acceptedAt.Add(n.getMaxClientDelay())}
+// limitConnectionAge closes a connection before a pipelined request can have waited on it for longer than its ID lasts.
+func (n *node) limitConnectionAge(next http.HandlerFunc) http.HandlerFunc {
+	maxBusy := min(cmp.Or(n.options.Store.RequestIDRetention, api.RequestIDRetention)/4, maxHTTPBusyDuration)
+	return func(writer http.ResponseWriter, request *http.Request) {
+		age, startTime := request.Context().Value(connectionAgeKey{}).(*connectionAge), time.Now()
+		if age.busyDuration > 2*maxBusy {
+			panic(http.ErrAbortHandler) // The last reply took that long after its header.
+		}
+		remaining := min(maxBusy-age.busyDuration, n.getMaxClientDelay()-startTime.Sub(age.acceptedAt))
+		next(agingWriter{writer, startTime.Add(remaining)}, request)
+		age.busyDuration += time.Since(startTime)
+	}
 }
 
 // WriteHeader implements http.ResponseWriter.

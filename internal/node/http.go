@@ -17,8 +17,7 @@ var (
 
 func (n *node) newHTTPServer() *http.Server {
 	idleHandler := n.newHandler(nil)
-	server := httpapi.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		writer = n.limitConnectionAge(writer, request)
+	server := httpapi.NewServer(n.limitConnectionAge(func(writer http.ResponseWriter, request *http.Request) {
 		if current := n.instance.Load(); current != nil {
 			current.handler.ServeHTTP(writer, request)
 		} else {

@@ -6,32 +6,43 @@ import "github.com/tervola/quorate/internal/api"
 // through another gateway and gets REFUSED or ABORTED. If the batch then arrived and committed, that reply would be
 // wrong.
 //
-// So each batch says what its gateway had heard from this leader when it was sent. A write is logged only if that
-// includes every other attempt under its ID. Otherwise it is deferred, and its gateway sends it again only if the
-// client is still waiting. Nothing here is durable, because a batch is valid in one epoch. See
+// So each batch says what its gateway had heard from this leader before its writes arrived. A write is logged only if that
+// includes every other attempt under its ID. Otherwise it is deferred, and its gateway sends it again only if it
+// can be a retry. Nothing here is durable, because a batch is valid in one epoch. See
 // journal/delayed-attempts.md.
 
-// unloggedSlotCount bounds the memory of unloggedAttempts. IDs that share a slot can cost each other one round trip.
+// unloggedSlotCount bounds the memory of unloggedAttempts. Three IDs that share a slot can cost one of them a deferral.
 const unloggedSlotCount = 1 << 16
 
 // unloggedAttempts numbers the attempts under clients' IDs that have not become a write in the log.
 type unloggedAttempts struct {
 	count uint64
-	// lastNumbers holds the number of each slot's last attempt. It is nil while count is 0.
-	lastNumbers []uint64
+	// slots is nil while count is 0.
+	slots []unloggedSlot
 }
 
+// unloggedSlot holds the number of the last attempt under keyHash, and that of the last one under any other of its IDs.
+type unloggedSlot struct{ keyHash, number, otherNumber uint64 }
+
 func (u *unloggedAttempts) addAttempt(keyHash uint64) {
-	if u.lastNumbers == nil {
-		u.lastNumbers = make([]uint64, unloggedSlotCount)
+	if u.slots == nil {
+		u.slots = make([]unloggedSlot, unloggedSlotCount)
 	}
 	u.count++
-	u.lastNumbers[keyHash%unloggedSlotCount] = u.count
+	slot := &u.slots[keyHash%unloggedSlotCount]
+	if slot.keyHash != keyHash {
+		slot.keyHash, slot.otherNumber = keyHash, slot.number
+	}
+	slot.number = u.count
 }
 
 // hasAttemptAfter reports whether an attempt with keyHash may have followed the first knownCount ones.
 func (u *unloggedAttempts) hasAttemptAfter(knownCount, keyHash uint64) bool {
-	return u.count > knownCount && u.lastNumbers[keyHash%unloggedSlotCount] > knownCount
+	if u.count <= knownCount {
+		return false
+	}
+	slot := &u.slots[keyHash%unloggedSlotCount]
+	return slot.otherNumber > knownCount || (slot.keyHash == keyHash && slot.number > knownCount)
 }
 
 // GetUnloggedCount returns forward.Contact.UnloggedCount.

@@ -2,12 +2,14 @@ package respserver_test
 
 import (
 	"errors"
+	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/resp"
 	"github.com/tervola/quorate/internal/frontend/respserver"
 	"github.com/tervola/quorate/internal/frontend/respserver/respservertest"
 	"github.com/tervola/quorate/internal/metadata"
@@ -43,6 +45,11 @@ func TestRefusalBeforeTheGatewayDeniesNoResend(t *testing.T) {
 		reply, _ := respserver.RefuseInput([]byte(command+"\r\n"), errors.New("the node is starting"))
 		require.Regexp(t, expected, string(reply))
 	}
+	largeWrite := "PUT t k " + strings.Repeat("v", 200_000)
+	client.sendText(string(resp.AppendCommand(nil, strings.Fields(largeWrite+" ID r")...)))
+	require.Regexp(t, "^-UNKNOWN id=r ", client.readReply())
+	client.sendText(string(resp.AppendCommand(nil, strings.Fields(largeWrite)...)))
+	require.Regexp(t, "^-REFUSED ", client.readReply())
 	reply, _ := respserver.RefuseInput([]byte("*6\r\n$3\r\nPUT\r\n"), errors.New("the node is starting"))
 	require.Regexp(t, "^-UNKNOWN ", string(reply), "the rest of the command may hold an ID")
 }

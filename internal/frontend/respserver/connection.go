@@ -92,6 +92,7 @@ func newConnection(server *Server, accepted *clientlistener.Conn, tlsConfig *tls
 	c.pipeline.shrunk.L = &c.pipeline.mutex
 	c.stream = &c.socket
 	c.session.Output = c
+	c.session.Peer = &c.socket
 	c.outputHold = fairshare.Hold{Pool: &server.outputPool, Revoke: accepted.Abort}
 	if tlsConfig != nil {
 		c.stream = tls.Server(&c.socket, tlsConfig)

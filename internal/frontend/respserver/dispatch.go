@@ -63,9 +63,10 @@ func (c *connection) dispatchInput(input []byte) (consumed int, err error) {
 func (d *dispatcher) dispatchCommand(input []byte) (size int, err error) {
 	c, limits := d.connection, commandLimits
 	access, accessErr := c.server.GetAccess(c.identity)
-	if accessErr != nil {
+	if accessErr != nil && c.server.GetState() != nil {
+		// A server that has not joined reads the whole command, because its refusal must name the request ID.
 		limits = anonymousLimits
-	} else if len(input) >= pooledBufferBytes && access.GetHighestRight() < auth.Write {
+	} else if accessErr == nil && len(input) >= pooledBufferBytes && access.GetHighestRight() < auth.Write {
 		limits = readerLimits
 	}
 	if d.arguments, size, err = c.parser.Parse(input, limits, d.arguments); err != nil {
@@ -102,7 +103,7 @@ func (d *dispatcher) dispatchCommand(input []byte) (size int, err error) {
 	case c.hasFailedSelect && specification.usesData:
 		d.addReply(nil, errOtherDatabase)
 	case specification.hasEffect && c.inputAge.exceeds(c.server.getMaxInputAge()):
-		d.addReply(nil, errOldInput)
+		d.addReply(nil, explainRejection(d.arguments, errOldInput))
 		d.closeConnection()
 	case specification.parse != nil:
 		d.forwardCommand(access, specification)
@@ -139,6 +140,7 @@ func (d *dispatcher) forwardCommand(access Access, specification *commandSpecifi
 		d.addReply(nil, err)
 		return
 	}
+	d.stampArrival(call)
 	d.admitCall(call)
 	access.server.compressCall(call, d.readAt)
 	cmd.forwarded = true
@@ -195,7 +197,7 @@ func (d *dispatcher) publishCommands() {
 // prepareToBlock precedes every wait of a reader, so that neither its earlier commands nor the poller's
 // other connections wait with it.
 func (d *dispatcher) prepareToBlock() {
-	d.connection.inputAge.noteBlock()
+	d.connection.noteBlock()
 	d.connection.leavePoller()
 	d.publishCommands()
 }

@@ -4,10 +4,12 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/gateway"
 )
 
-var errOldInput = api.Errorf(api.CodeUnknown, "this attempt has no effect, because it waited behind earlier "+
-	"commands for so long that its ID may be forgotten; closing the connection")
+var errOldInput = api.Errorf(api.CodeRefused,
+	"the command waited behind earlier ones for a quarter of request_id_retention; closing the connection").WithReason(
+	api.ErrorClosing)
 
 // inputAge bounds how long a connection's unparsed input has waited because its reader was blocked.
 //
@@ -19,14 +21,53 @@ type inputAge struct {
 	arrivedAfter time.Time
 	markTime     time.Time
 	markOffset   int64
+	// contact and markContact are the gateway's at those two times, or zero if there was none.
+	contact, markContact api.Position
 }
 
 // noteBlock precedes each wait of the reader.
-func (a *inputAge) noteBlock() {
+func (c *connection) noteBlock() {
+	a := &c.inputAge
 	if a.arrivedAfter.IsZero() {
 		now := time.Now()
 		*a = inputAge{arrivedAfter: now, markTime: now}
 	}
+	// A router has a recent contact only once a user has logged in.
+	if a.contact == (api.Position{}) && !c.needsAuthentication() {
+		a.contact = c.server.readContact()
+		a.markContact = a.contact
+	}
+}
+
+// readContact is Forwarder.GetContact for any goroutine.
+func (s *Server) readContact() api.Position {
+	if s.config.Upstream != nil {
+		return s.config.Upstream.GetContact()
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.publishedStats.Contact
+}
+
+// stampArrival makes the age of call run from the time at which its input may have arrived. Only a client's ID can
+// have had another attempt meanwhile, and a SINCE makes its age irrelevant.
+func (d *dispatcher) stampArrival(call *gateway.Call) {
+	a := &d.connection.inputAge
+	call.ArrivedAt = d.readAt
+	if a.arrivedAfter.IsZero() || !hasClientID(call) {
+		return
+	}
+	call.ArrivedAt = max(d.connection.server.readClock()-time.Since(a.arrivedAfter), 1)
+	if a.contact != (api.Position{}) && call.Request.Since == (api.Position{}) {
+		call.SetArrivalContact(a.contact)
+	}
+}
+
+// HasClosed implements gateway.Peer.
+func (s *socket) HasClosed() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.descriptor < 0 || hasPeerClosed(s.descriptor)
 }
 
 // advanceMark runs when every complete command that was read has started. hasBufferedInput says that TLS may hold more.
@@ -40,7 +81,10 @@ func (a *inputAge) advanceMark(s *socket, hasBufferedInput bool) {
 		*a = inputAge{}
 		return
 	}
-	*a = inputAge{arrivedAfter: a.markTime, markTime: now, markOffset: s.readBytes + int64(unreadBytes)}
+	*a = inputAge{
+		arrivedAfter: a.markTime, markTime: now, markOffset: s.readBytes + int64(unreadBytes),
+		contact: a.markContact, markContact: s.connection.server.readContact(),
+	}
 }
 
 func (a *inputAge) exceeds(limit time.Duration) bool {

@@ -17,14 +17,17 @@ var blockingCommands = strings.Repeat("CHANGES 0:0 BLOCK 300\r\n", 4)
 func TestWriteThatWaitedUnreadDoesNotRun(t *testing.T) {
 	node := respservertest.Start(t, respservertest.Config{MaxInputAge: time.Millisecond})
 	padding := strings.Repeat("\r\n", 100_000)
-	for _, input := range []string{"PUT t k v ID r", padding + "PUT t k v ID r", "ADMIN table.drop {}"} {
+	for input, expected := range map[string]string{
+		"PUT t k v ID r": "^-UNKNOWN id=r this attempt had no effect", padding + "PUT t k v ID r": "^-UNKNOWN id=r ",
+		"PUT t k v": "^-REFUSED the command waited", "ADMIN table.drop {}": "^-REFUSED the command waited",
+	} {
 		client := dialNode(t, node)
 		client.sendText(blockingCommands + "PING\r\n" + input + "\r\nPUT t k v\r\n")
 		for range 4 {
 			require.Contains(t, client.readReply(), "changes")
 		}
 		require.Equal(t, "PONG", client.readReply())
-		require.Contains(t, client.readReply(), "-UNKNOWN this attempt has no effect")
+		require.Regexp(t, expected, client.readReply())
 		client.requireEOF()
 	}
 	require.Zero(t, node.Server.GetStats().SuccessCount)

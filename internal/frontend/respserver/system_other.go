@@ -29,3 +29,9 @@ func countUnreadBytes(descriptor int) int {
 	count, _ := unix.IoctlGetInt(descriptor, fionread) // If it fails, so does the next read.
 	return count
 }
+
+// hasPeerClosed sees the end of input only once all before it has been read.
+func hasPeerClosed(descriptor int) bool {
+	count, _, err := unix.Recvfrom(descriptor, make([]byte, 1), unix.MSG_PEEK|unix.MSG_DONTWAIT)
+	return (err == nil && count == 0) || errors.Is(err, unix.ECONNRESET)
+}

@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/sleep"
 	"github.com/tervola/quorate/internal/codec/resp"
 	"github.com/tervola/quorate/internal/frontend/clientlistener"
@@ -38,6 +39,8 @@ type ConnectionState struct {
 	Input []byte `json:"input"`
 	// InputAge is how long Input and the socket's unread bytes may have waited. It is 0 if there are none.
 	InputAge time.Duration `json:"input_age_ns"`
+	// InputContact was the exporter's contact at that time.
+	InputContact api.Position `json:"input_contact,omitzero"`
 }
 
 // Stream is a connection whose Read and Write block, and may run concurrently.
@@ -101,7 +104,7 @@ func (c *connection) markStarted() {
 
 // exportConnection replaces finish for a reader that was interrupted.
 func (c *connection) exportConnection() {
-	c.inputAge.noteBlock()
+	c.noteBlock()
 	c.pipeline.waitForWeight(0)
 	c.socket.waitForEmptyBacklog()
 	exported := &ExportedConnection{Identity: c.identity, Session: &c.session, Descriptor: c.socket.descriptor}
@@ -111,7 +114,7 @@ func (c *connection) exportConnection() {
 		Name: c.activity.name.Load(), Library: c.activity.library.Load(),
 	}
 	if len(exported.Input) > 0 || countUnreadBytes(c.socket.descriptor) > 0 {
-		exported.InputAge = time.Since(c.inputAge.arrivedAfter)
+		exported.InputAge, exported.InputContact = time.Since(c.inputAge.arrivedAfter), c.inputAge.contact
 	}
 	if secure, ok := c.stream.(*tls.Conn); ok {
 		c.socket.resumeReading()
@@ -192,7 +195,9 @@ func (s *Server) ImportConnection(accepted *clientlistener.Conn, state Connectio
 	c.socket.prefix = state.Input
 	if state.InputAge > 0 {
 		arrivedAfter := time.Now().Add(-state.InputAge)
-		c.inputAge = inputAge{arrivedAfter: arrivedAfter, markTime: arrivedAfter}
+		c.inputAge = inputAge{
+			arrivedAfter: arrivedAfter, markTime: arrivedAfter, contact: state.InputContact, markContact: state.InputContact,
+		}
 	}
 	if err == nil && !c.needsAuthentication() {
 		err = s.IdentifyConnection(accepted, identity.Name)

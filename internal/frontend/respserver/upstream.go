@@ -25,7 +25,7 @@ type Forwarder interface {
 	GetContact() api.Position
 }
 
-// Upstream is a router's connection to the nodes. The methods beyond Forwarder are safe on any goroutine.
+// Upstream is a router's connection to the nodes. GetContact and the methods beyond Forwarder are safe on any goroutine.
 type Upstream interface {
 	Forwarder
 	// Authenticate returns an identity that is valid in the Server's state.

@@ -37,6 +37,7 @@ func (a *admission) admitCall(c *call) {
 	c.Ticket = ticket
 	c.IsShed = !isAdmitted
 	c.SetArrivalContact(a.GetContact())
+	c.ArrivedAt = now
 	if a.held.HoldRequest(now, c) {
 		a.host.CountEvent("call_waits_for_credit")
 	} else {

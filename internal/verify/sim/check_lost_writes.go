@@ -125,10 +125,21 @@ func (o *oracle) checkLostCall(c *call, loss *metadata.Loss, list *lostlist.List
 	for _, query := range o.completedCalls {
 		isFinal := query.Request.Kind == api.KindOutcome && query.hasSucceeded() && query.invokedAt >= o.reportsEndedAt
 		isOfWrite := query.Request.ID == c.Request.ID && query.Request.User == c.Request.User
-		if isFinal && isOfWrite && query.Response.Outcome == api.OutcomeNotFound {
+		if isFinal && isOfWrite && query.Response.Outcome == api.OutcomeNotFound && !o.mayLackIDFlag(c, query) {
 			o.fail(CheckerOutcome, "%v, but %v is in the list of lost writes", query, c)
 		}
 	}
+}
+
+// mayLackIDFlag reports whether the lost write was reported before cluster version 4, which flags unused IDs, and so
+// long before query that the outcome of a resend may be forgotten.
+func (o *oracle) mayLackIDFlag(write, query *call) bool {
+	for _, state := range o.controlStates {
+		if state.GetClusterVersion() < api.ClusterVersion4 && state.FindFence(write.Response.GetAcknowledged().Epoch) != nil {
+			return query.completedAt-write.invokedAt > o.config.getRequestIDRetention()
+		}
+	}
+	return false
 }
 
 // checkLostOutcome checks the position in an OUTCOME that says lost.

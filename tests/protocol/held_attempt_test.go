@@ -1,0 +1,79 @@
+package protocol_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/codec/resp"
+	"github.com/tervola/quorate/internal/devtools/devcluster"
+	"github.com/tervola/quorate/internal/devtools/devcluster/clustertest"
+)
+
+func TestAttemptThatWaitsUnreadInAPipelineDoesNotOutliveItsID(t *testing.T) {
+	t.Parallel()
+	options := shortRetention
+	options.RouterCount = 1
+	for _, server := range []string{"node", "router"} {
+		t.Run(server, func(t *testing.T) {
+			t.Parallel()
+			cluster := clustertest.StartCluster(t, options)
+			leader, _ := findLeaderAndReplica(t, cluster)
+			address := leader.ClientAddress
+			if server == "router" {
+				address = cluster.GetManifest().Routers[0].ClientAddress
+			}
+			other, pipeline := dialAddress(t, leader.ClientAddress), dialAddress(t, address)
+			position := pipeline.requireSuccess("PUT sailings s 10").GetField("position").GetText()
+			// Four blocked pages fill the pipeline, until the next write to bookings.
+			const sale = "ADD sailings s -1 ID sale"
+			pipeline.sendLine(strings.Repeat("CHANGES "+position+" TABLE bookings BLOCK 60000\r\n", 4) + sale)
+			other.requireSuccess(sale)
+			waitForForgottenID(t, other, "sale")
+			other.requireSuccess("PUT bookings k v")
+			for range 4 {
+				require.NotEqual(t, resp.TypeError, pipeline.readReply().Type)
+			}
+			require.Regexp(t, "^UNKNOWN id=sale ", pipeline.readReply().GetText())
+			require.Equal(t, "9", other.requireSuccess("GET sailings s").GetField("value").GetText())
+		})
+	}
+}
+
+func TestAttemptInAPausedRouterHasNoEffectAfterItsResendWasRefused(t *testing.T) {
+	t.Parallel()
+	// The router's clocks miss a freeze, so only the closed connection tells.
+	for fault, closesConnection := range map[string]bool{"pause": false, "freeze": true} {
+		t.Run(fault, func(t *testing.T) {
+			t.Parallel()
+			cluster := clustertest.StartCluster(t, devcluster.Options{Groups: "a=3", RouterCount: 1, Settings: []string{"lease=2s"}})
+			leader, replica := findLeaderAndReplica(t, cluster)
+			router := cluster.GetManifest().Routers[0]
+			first, second := dialAddress(t, router.ClientAddress), dialAddress(t, leader.ClientAddress)
+			first.requireSuccess("PUT bookings other v")
+			injectFault(t, cluster, fault+" "+router.Name)
+			injectFault(t, cluster, "pause "+replica.Name)
+			const booking = "PUT bookings seat alice SCOPE all ID booking"
+			first.sendLine(booking)
+			if closesConnection {
+				require.NoError(t, first.Close())
+			}
+			second.sendLine(booking)
+			require.Regexp(t, "^(ABORTED|REFUSED) ", second.readReply().GetText())
+			injectFault(t, cluster, "resume "+replica.Name)
+			require.Eventually(t, func() bool {
+				second.sendLine("PUT bookings other v SCOPE all")
+				return second.readReply().Type != resp.TypeError
+			}, waitTimeout, 10*time.Millisecond)
+			injectFault(t, cluster, "resume "+router.Name)
+			if !closesConnection {
+				require.Regexp(t, "^UNKNOWN id=booking ", first.readReply().GetText())
+			}
+			dialAddress(t, router.ClientAddress).requireSuccess("PUT bookings later v SCOPE all")
+			time.Sleep(500 * time.Millisecond)
+			require.NotEqual(t, "committed", second.requireSuccess("OUTCOME booking").GetField("state").GetText())
+		})
+	}
+}
