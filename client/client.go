@@ -122,7 +122,9 @@ func (c *Client) tryEachAddress(ctx context.Context) error {
 	var failures []error
 	for range c.options.Addresses {
 		generation := c.pool.generation.Load()
-		connection, err := c.pool.acquireConnection(ctx, exclusiveClass, generation)
+		nodeContext, stop := c.pool.followNode(ctx)
+		connection, err := c.pool.acquireConnection(nodeContext, exclusiveClass, generation)
+		stop()
 		if err == nil {
 			c.pool.releaseConnection(connection)
 			return nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -25,9 +26,10 @@ const (
 	snapshotClass = "snapshot"
 	// exclusiveClass selects a connection that no other call uses meanwhile.
 	exclusiveClass = ""
-	// overflowClass is shared by the classes beyond maxClassCount.
-	overflowClass      = "overflow"
-	maxClassCount      = 16
+	// writeClass and awaitClass each have a connection for maxScopeCount scopes. The further ones share that of
+	// overflowPrefix followed by the class.
+	overflowPrefix     = "overflow "
+	maxScopeCount      = 16
 	maxIdleConnections = 4
 )
 
@@ -132,11 +134,25 @@ func (p *pool) findClass(class string) (string, *connection) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	current, exists := p.classes[class]
-	if !exists && len(p.classes) >= maxClassCount && class != probeClass {
-		return overflowClass, p.classes[overflowClass]
+	if exists {
+		return class, current
 	}
-	p.classes[class] = current
-	return class, current
+	for _, prefix := range []string{writeClass, awaitClass} {
+		if strings.HasPrefix(class, prefix) && p.countClassesLocked(prefix) >= maxScopeCount {
+			return overflowPrefix + prefix, p.classes[overflowPrefix+prefix]
+		}
+	}
+	p.classes[class] = nil
+	return class, nil
+}
+
+func (p *pool) countClassesLocked(prefix string) (count int) {
+	for class := range p.classes {
+		if strings.HasPrefix(class, prefix) {
+			count++
+		}
+	}
+	return count
 }
 
 func (p *pool) reconnectClass(class string, generation uint64) (*connection, error) {
