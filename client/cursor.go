@@ -9,12 +9,6 @@ import (
 
 // readFromOtherNode serves a query whose cursor precedes the log of the current node. The other calls stay there.
 func (c *Client) readFromOtherNode(ctx context.Context, query ChangesQuery) (resp.Value, error) {
-	if address := c.fallbackAddress.Load(); address != nil {
-		if reply, err := c.runOnAddress(ctx, *address, newChangesCommand(query)); err == nil {
-			return reply, nil
-		}
-		c.fallbackAddress.CompareAndSwap(address, nil)
-	}
 	probe := query
 	probe.Limit = 1
 	probe.Block = 0
@@ -23,18 +17,24 @@ func (c *Client) readFromOtherNode(ctx context.Context, query ChangesQuery) (res
 		_, err := c.runOnAddress(ctx, address, newChangesCommand(probe))
 		return unwrapReply(err)
 	}
-	status, _ := c.GetStatus(ctx) // Without the members, the search does not claim that no node has the cursor.
-	for _, node := range status.Nodes {
-		if node.Role == "data" {
-			search.Members = append(search.Members, node.ClientAddress)
+	search.ListMembers = func(ctx context.Context) (members []string) {
+		status, _ := c.GetStatus(ctx) // Without the members, the search does not claim that no node has the cursor.
+		for _, node := range status.Nodes {
+			if node.Role == "data" {
+				members = append(members, node.ClientAddress)
+			}
 		}
+		return members
 	}
-	address, failure := search.FindNode(ctx)
+	var reply resp.Value
+	failure, err := search.FetchPage(ctx, &c.fallbackAddress, func(ctx context.Context, address string) (err error) {
+		reply, err = c.runOnAddress(ctx, address, newChangesCommand(query))
+		return err
+	})
 	if failure != nil {
 		return resp.Value{}, parseErrorReply(failure.FormatReply())
 	}
-	c.fallbackAddress.Store(&address)
-	return c.runOnAddress(ctx, address, newChangesCommand(query))
+	return reply, err
 }
 
 // runOnAddress makes one attempt, on a connection whose failure does not move the pool.

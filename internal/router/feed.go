@@ -23,8 +23,6 @@ const (
 	fetchSlotCount, userFetchSlotCount = 256, 32
 	// discardSlotCount bounds the large pages that are being read for a watch or a search.
 	discardSlotCount, userDiscardSlotCount = 4, 2
-	// fallbackTimeout is how long the node that has served the last search may take, beyond BLOCK, before the next one.
-	fallbackTimeout = 2 * cursor.SearchTimeout
 )
 
 // feed implements respserver.Feed.
@@ -108,15 +106,6 @@ func (f *feed) fetchPage(ctx context.Context, p *pool, request api.ChangesReques
 	if !cursor.IsTrimmed(activeErr) && !cursor.IsBehind(activeErr) {
 		return page, activeErr
 	}
-	if address := f.fallbackAddress.Load(); address != nil {
-		fallbackContext, cancel := context.WithTimeout(ctx, request.Block+fallbackTimeout)
-		defer cancel()
-		if page, err := p.relayChanges(fallbackContext, *address, request); err == nil {
-			return page, nil
-		}
-		f.fallbackAddress.CompareAndSwap(address, nil)
-		fairshare.GetTurn(ctx).Release()
-	}
 	search := cursor.Search{After: request.After, Consumer: request.Consumer, Members: f.router.addresses.listMembers()}
 	search.Seeds = f.router.addresses.seeds
 	probe := request
@@ -128,11 +117,15 @@ func (f *feed) fetchPage(ctx context.Context, p *pool, request api.ChangesReques
 		_, err := p.relayChanges(ctx, address, probe)
 		return err
 	}
-	address, failure := search.FindNode(ctx)
+	failure, err := search.FetchPage(ctx, &f.fallbackAddress, func(ctx context.Context, address string) (err error) {
+		if page, err = p.relayChanges(ctx, address, request); err != nil {
+			fairshare.GetTurn(ctx).Release()
+		}
+		return err
+	})
 	switch {
 	case failure == nil:
-		f.fallbackAddress.Store(&address)
-		return p.relayChanges(ctx, address, request)
+		return page, err
 	case cursor.IsBehind(activeErr):
 		return page, activeErr
 	default:

@@ -71,12 +71,17 @@ type Search struct {
 	// Members holds the client addresses of all data nodes. Seeds holds the addresses that the caller was given, which
 	// may be all that it can reach.
 	Members, Seeds []string
+	// ListMembers, unless nil, supplies Members once they are needed.
+	ListMembers func(ctx context.Context) []string
 	// Probe asks one node for a change after After. Its calls are concurrent. A reply's error is an *api.Error.
 	Probe func(ctx context.Context, address string) error
 }
 
 // FindNode returns the first address whose probe succeeds. Its error is an ERR only if every member lacks the cursor.
 func (s Search) FindNode(ctx context.Context) (string, *api.Error) {
+	if s.ListMembers != nil {
+		s.Members = s.ListMembers(ctx)
+	}
 	ctx, cancel := context.WithTimeout(ctx, SearchTimeout)
 	defer cancel()
 	type result struct {
