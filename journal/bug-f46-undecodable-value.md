@@ -21,4 +21,4 @@ A frame of 100 bytes can state 1 MiB. So what a value expands beyond 16 times it
 **Cost.** The decoding returns to the router's node, outside its loops. The earlier entry measured 14% of the leader's CPU time at 82,000 writes/s; it was not measured again.
 No format changes. A node of 0.3.0 still accepts such a value, and a row that is already stored fails as before until it is overwritten or deleted.
 
-**Test.** `TestLeaderGetsNoUndecodableValueThatItWouldAccept`.
+**Tests.** `TestLeaderGetsNoUndecodableValueThatItWouldAccept`, and `TestDamagedValueIsRefused` in place of a test that expected the receipt.

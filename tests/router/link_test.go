@@ -152,30 +152,33 @@ func TestLinkHasOnlyTheRightsOfItsUser(t *testing.T) {
 	require.Equal(t, resp.TypeNull, requireSuccess(t, root, "GET bookings k").Type)
 }
 
-func TestDamagedValueFailsOnlyTheReadsOfItsRow(t *testing.T) {
+func TestDamagedValueIsRefused(t *testing.T) {
 	t.Parallel()
-	const cause = "the stored value cannot be decompressed"
 	manifest := clustertest.StartCluster(t,
 		devcluster.Options{Groups: "a=1", NoWitness: true, RouterCount: 1}).GetManifest()
 	address := manifest.Nodes[0].ClientAddress
 	root, l := createUsers(t, address), openLink(t, address, "damage")
 	write := newWrite("bookings", "\xff\x28\xb5\x2f\xfd\x20\x05damaged")
 	require.NoError(t, write.Contact.UnmarshalText(requireSuccess(t, root, "PUT bookings a v").GetField("position").Bytes))
-	_, err := l.sendRequest(routerlink.KindBatch, write)
+	answer, err := l.sendRequest(routerlink.KindBatch, write)
 	require.NoError(t, err)
+	replies, err := forward.DecodeReplies(answer)
+	require.NoError(t, err)
+	require.NotNil(t, replies.Responses[0].Error)
+	require.Contains(t, replies.Responses[0].Error.FormatReply(), "REFUSED a value cannot be decompressed")
 	requireSuccess(t, root, "PUT bookings z v SCOPE all")
+	require.Equal(t, resp.TypeNull, requireSuccess(t, root, "GET bookings k").Type)
 
 	for _, address := range []string{address, manifest.Routers[0].ClientAddress} {
 		reader := clustertest.NewClient(t, client.Options{Addresses: []string{address}, User: "root", Password: "secret"})
 		var page client.ChangesPage
 		require.Eventually(t, func() bool {
 			page, err = reader.GetChanges(t.Context(), client.ChangesQuery{})
-			return err != nil || len(page.Changes) == 3
+			return err != nil || len(page.Changes) >= 2
 		}, time.Minute, 10*time.Millisecond)
 		require.NoError(t, err)
-		require.Contains(t, page.Changes[1].Error, cause)
-		require.Nil(t, page.Changes[1].Value)
-		require.Empty(t, page.Changes[2].Error)
+		require.Len(t, page.Changes, 2)
+		require.Empty(t, page.Changes[0].Error+page.Changes[1].Error)
 	}
 
 	runCommand := func(arguments ...string) (string, error) {
@@ -185,21 +188,13 @@ func TestDamagedValueFailsOnlyTheReadsOfItsRow(t *testing.T) {
 		return string(output), err
 	}
 	backup := filepath.Join(t.TempDir(), "backup")
-	for _, line := range []string{"verify", "backup --output " + backup, "backup verify " + backup, "get bookings z"} {
+	for _, line := range []string{
+		"verify", "backup --output " + backup, "backup verify " + backup, "range bookings", "export",
+		"export --input " + backup,
+	} {
 		output, err := runCommand(strings.Fields(line)...)
 		require.NoError(t, err, output)
 	}
-	for line, expected := range map[string]string{
-		"get bookings k": cause, "range bookings": `key "k": ` + cause, "export": `key "k": ` + cause,
-		"export --input " + backup: `key "k" of table "bookings"`,
-	} {
-		output, err := runCommand(strings.Fields(line)...)
-		require.Error(t, err, line)
-		require.Contains(t, output, expected)
-	}
-	requireSuccess(t, root, "DELETE bookings k")
-	output, err := runCommand("export")
-	require.NoError(t, err, output)
 }
 
 func (l *link) queryStatus(t *testing.T, query routerlink.StatusQuery) (status routerlink.Status) {
