@@ -1,0 +1,22 @@
+# F11: a fence lifted without a loss record, and deleted the list of the lost writes
+
+**Found by** a model-written test of the known bugs, on real processes.
+
+**How it showed.** The only holder of five `ASYNC` writes returned as a recent image. Under the fence, `losses --writes` listed them. After the lift they were missing, and `LOSSES` was empty.
+
+**Cause.** The lift compared only disks. [The argument](rollbacks.md#what-is-unavoidable) that such a loss leaves no trace predates the gateways' reports.
+
+**Fix** (`internal/engine/merge/lift.go`). Before the lift, the leader reads the highest index that a gateway has reported or failed to retain. If that is above the merged log, the fence ends in a loss record with its list.
+No grant is abandoned, so no undecided write commits.
+
+Waiting for every gateway is impossible, because nothing tells an ended router from a paused one. So the fence waits a second, and then leaves a *loss check* (`internal/metadata/losscheck.go`). It keeps the list's table and
+the tombstones for 10 minutes, and becomes a loss record if a late report calls for one. A failover adds a check too where it trusts restarted nodes without a fence: the one current log of two data nodes, or
+simultaneous images of all holders of a weak write.
+
+A replica may hold a write whose decision only the restarted node had stored. A gateway's receipt then replaces the decision. Without one the write is not merged, and the loss check covers it unless a later write was merged.
+
+**What remains.** A write of the rolled-back node's own clients, of which no replica has a copy, leaves no trace.
+
+**Cost.** A few reads of the store for each fence, and up to a second more if a recorded gateway has ended. The check needs cluster version 4; the comparison before the lift does not.
+
+**Tests.** `TestGatewayReveals…` (`internal/verify/sim/cases_untraced_rollback_test.go`). On real processes the bug showed in each of three variants before, and in none of 24 trials after.

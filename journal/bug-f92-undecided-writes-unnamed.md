@@ -1,0 +1,16 @@
+# F92: nothing named the writes that commit without a decision
+
+**Found by** a model-written test of the known bugs, on real processes.
+
+**How it showed.** After `declare-lost`, a write committed that had never met its floor. After `recover`, one committed that had been `ABORTED`. Neither command said so.
+
+**Cause.** The survivors cannot tell such a write from an acknowledged one, so [it must commit](inherited-writes.md#what-remains-and-why). That has no fix. But the merge and the recovery know which writes they are.
+
+**Change.** The leader records them in the fence as it merges them, and the loss record keeps the first 1,000 positions and the count. `declare-lost` waits up to 30 s for the lift, and prints them, as `losses` does.
+It holds no keys, because every user can read `LOSSES`. `recover` prints each position with its tables and keys.
+
+A leader that fails between logging such a write and the commit of that record leaves it unnamed.
+
+**Cost.** One control command for a merge that has such writes, from cluster version 4 on.
+
+**Tests.** `TestDeclareLostNamesTheWriteThatCommitsWithoutADecision` (`tests/fence`) and `TestRecoveryNamesTheWritesThatItCommitsWithoutADecision` (`internal/node/backup`).
