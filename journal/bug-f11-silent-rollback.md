@@ -13,9 +13,10 @@ Waiting for every gateway is impossible, because nothing tells an ended router f
 the tombstones for 10 minutes, and becomes a loss record if a late report calls for one. A failover adds a check too where it trusts restarted nodes without a fence: the one current log of two data nodes, or
 simultaneous images of all holders of a weak write.
 
-A replica may hold a write whose decision only the restarted node had stored. A gateway's receipt then replaces the decision. Without one the write is not merged, and the loss check covers it unless a later write was merged.
+A replica may hold a write whose decision only the restarted node had stored. A gateway's receipt then replaces the decision. Without one the write is not merged, and the loss check covers it.
+That is limited to rules that one node meets: for the others, every crash of a group gave a `possible` record.
 
-**What remains.** A write of the rolled-back node's own clients, of which no replica has a copy, leaves no trace.
+**What remains.** A write of the rolled-back node's own clients, of which no replica has a copy, leaves no trace. Nor does one whose copy lacks its decision, if a later write is merged or several nodes have rolled back.
 
 **Cost.** A few reads of the store for each fence, and up to a second more if a recorded gateway has ended. The check needs cluster version 4; the comparison before the lift does not.
 

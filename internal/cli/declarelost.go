@@ -50,5 +50,7 @@ func waitForLosses(ctx context.Context, c *client.Client, name string, fences []
 		}
 	}
 	losses, _ := c.ListLosses(ctx)
-	return slices.DeleteFunc(losses, func(loss client.Loss) bool { return loss.State != "lost" || !isDeclared(loss.Epoch) })
+	return slices.DeleteFunc(losses, func(loss client.Loss) bool {
+		return loss.State != "lost" || !isDeclared(loss.Epoch)
+	})
 }

@@ -13,7 +13,8 @@ import (
 // progress until then.
 //
 // Before a loss the fence also awaits the nodes that its grants do not name: each that is running and has not reported,
-// and each that has offered entries which no reporter holds.
+// and each that has offered entries which no reporter holds. An expired fence awaits only the former, and only until
+// this leader has held it for its timeout.
 
 // listReporters returns the nodes whose reports count for fence.
 func (m *Merger) listReporters(fence *metadata.Fence) api.NodeSet {
@@ -50,7 +51,7 @@ func (m *Merger) findLastOffered(fence *metadata.Fence) (lastIndex uint64) {
 func (m *Merger) findAwaitedHolders(
 	fence *metadata.Fence, abandoned []metadata.Grant, survivingIndex uint64,
 ) (awaited api.NodeSet) {
-	if len(abandoned) == 0 {
+	if len(abandoned) == 0 || (!awaitsFailedNodes(fence, abandoned) && m.resolutions[fence.Epoch].hasOutlastedTimeout) {
 		return 0
 	}
 	for node := range (m.state.GetReplicas() &^ m.listReporters(fence)).All() {

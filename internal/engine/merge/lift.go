@@ -32,11 +32,12 @@ func (m *Merger) listSuspectGrants(r *resolution) []metadata.Grant {
 func (m *Merger) findAwaitedByLift(fence *metadata.Fence, r *resolution) api.NodeSet {
 	j := r.job
 	awaited := m.findAwaitedCopiers(j, fence)
-	if j.isLiftProposed {
+	// A fence that gives nothing up leaves the nodes that do not report to its loss check.
+	if j.isLiftProposed || (len(j.abandoned) == 0 && !r.isRefuted()) {
 		return awaited
 	}
 	suspect := m.listSuspectGrants(r)
-	if r.isRefuted() && len(j.abandoned) == 0 && awaitsFailedNodes(fence, suspect) {
+	if len(j.abandoned) == 0 && awaitsFailedNodes(fence, suspect) {
 		// Any data node may hold the missing writes, and no operator has given them up.
 		awaited |= m.state.GetCaughtUpReplicas() &^ m.listReporters(fence)
 	}
@@ -56,17 +57,25 @@ func (m *Merger) proposeLift(now host.Time, fence *metadata.Fence, r *resolution
 
 // completeLift sets the outcome in the job's lift. It reports false while further reports are likely.
 func (m *Merger) completeLift(now host.Time, fence *metadata.Fence, r *resolution) (isComplete bool) {
-	if !r.receipts.isRead {
+	j := r.job
+	if !r.receipts.setCandidates(j.suspects) {
 		return false
 	}
-	j, suspect := r.job, m.listSuspectGrants(r)
+	// A receipt proves that its write was decided. The next job merges it.
+	if slices.ContainsFunc(j.suspects, func(index uint64) bool { return r.receipts.acknowledged[index] }) {
+		m.host.CountEvent("receipt_replaces_decision")
+		j.isOutdated = true
+		return false
+	}
+	suspect := m.listSuspectGrants(r)
 	j.lift.SurvivingIndex = j.getSurvivingIndex()
 	if len(j.abandoned) > 0 || r.isRefuted() {
 		j.lift.LostTables = metadata.ListGrantTables(slices.Concat(j.abandoned, suspect))
 		j.lift.IsPossible = !r.isRefuted() && j.areAbandonedCovered && m.state.GetClusterVersion() >= api.ClusterVersion4
 		return true
 	}
-	unreported := m.listUnreported(fence, r)
+	checkedIndex := j.getCheckedIndex()
+	unreported := m.listUnreported(fence, r, checkedIndex)
 	if len(suspect) == 0 || unreported.IsEmpty() {
 		return true
 	}
@@ -74,17 +83,34 @@ func (m *Merger) completeLift(now host.Time, fence *metadata.Fence, r *resolutio
 		return false
 	}
 	if m.state.GetClusterVersion() >= api.ClusterVersion4 {
+		j.lift.SurvivingIndex = checkedIndex
 		j.lift.CheckedTables, j.lift.Unreported = metadata.ListGrantTables(suspect), unreported
 	}
 	return true
 }
 
-// listUnreported returns those that may know of a write above the job's surviving index.
-func (m *Merger) listUnreported(fence *metadata.Fence, r *resolution) (unreported metadata.Unreported) {
+// getCheckedIndex returns the AfterIndex of a loss check. It precedes the suspects that no merged write follows, if
+// one rollback can have taken their decisions. Under other rules, every crash of their nodes leaves such writes.
+func (j *job) getCheckedIndex() uint64 {
+	if !slices.ContainsFunc(j.unverified, func(grant metadata.Grant) bool { return grant.FindSoleHolders() != 0 }) {
+		return j.getSurvivingIndex()
+	}
+	lastMerged := j.lastMerged
+	if len(j.merged) > 0 {
+		lastMerged = max(lastMerged, j.merged[len(j.merged)-1])
+	}
+	if offset, _ := slices.BinarySearch(j.suspects, lastMerged+1); offset < len(j.suspects) {
+		return j.suspects[offset] - 1
+	}
+	return j.getSurvivingIndex()
+}
+
+// listUnreported returns those that may know of a write above index.
+func (m *Merger) listUnreported(fence *metadata.Fence, r *resolution, index uint64) (unreported metadata.Unreported) {
 	unreported.Nodes = m.state.GetReplicas()
 	var restartedLeader api.NodeSet
 	for node := range m.listReporters(fence).All() {
-		if m.findOrphanEnd(node, fence) <= r.job.getSurvivingIndex() {
+		if m.findOrphanEnd(node, fence) <= index {
 			unreported.Nodes = unreported.Nodes.Without(node)
 		}
 		isLeader := func(start metadata.EpochStart) bool { return start.Epoch == fence.Epoch && start.Leader == node }

@@ -9,8 +9,8 @@ import (
 	"github.com/tervola/quorate/internal/metadata"
 )
 
-// gatewayReportTimeout is how long one leader keeps a lost-write table for the gateways of a metadata.LossCheck. Nothing
-// tells a router that has ended from one that is paused, and the table holds users' values.
+// gatewayReportTimeout is how long one leader keeps a lost-write table for the gateways of a metadata.LossCheck.
+// Nothing tells a router that has ended from one that is paused, and the table holds users' values.
 const gatewayReportTimeout = 10 * time.Minute
 
 // checkProgress is the leader's progress with one metadata.LossCheck.

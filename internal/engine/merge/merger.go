@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -49,6 +50,9 @@ type Merger struct {
 type resolution struct {
 	job      *job
 	receipts receipts
+	// hasOutlastedTimeout says that State.GetFenceTimeout has passed since the first Advance, at startedAt.
+	startedAt           host.Time
+	hasOutlastedTimeout bool
 	// lossAt is the end of lossGrace, once the fence could only be lifted with a loss or a metadata.LossCheck.
 	lossAt host.Time
 	// undecided holds the intents for which a job has found no decision.
@@ -71,8 +75,6 @@ type report struct {
 type job struct {
 	selector
 	lift metadata.LiftFence
-	// unverified holds the grants whose coverage trusts a restarted node.
-	unverified []metadata.Grant
 	// areAbandonedCovered says that a write is missing only if a reporter has also rolled back.
 	areAbandonedCovered bool
 	// reporters holds the nodes on whose reports the job rests.
@@ -250,6 +252,8 @@ func (m *Merger) Advance(now host.Time, visibleIndex uint64) {
 	for i := range m.state.Fences {
 		fence := &m.state.Fences[i]
 		r := m.resolutions[fence.Epoch]
+		r.startedAt = cmp.Or(r.startedAt, now)
+		r.hasOutlastedTimeout = fence.IsExpired && now-r.startedAt >= m.state.GetFenceTimeout(fence)
 		m.proposeOffers(now, fence, r)
 		if r.job == nil {
 			m.start(now, fence)
@@ -331,6 +335,7 @@ func (m *Merger) start(now host.Time, fence *metadata.Fence) {
 	coverage := m.describeCoverage(fence)
 	j.doubtful, j.unverified = fence.ListDoubtfulGrants(coverage), fence.ListUnverifiedGrants(coverage)
 	j.areAbandonedCovered = !slices.ContainsFunc(abandoned, func(g metadata.Grant) bool { return !g.IsCoveredBy(coverage) })
+	maps.Copy(j.decided, m.resolutions[fence.Epoch].receipts.acknowledged)
 	j.reporters, j.lastIndex = m.listReporters(fence), m.findLastOffered(fence)
 	basis := &metadata.LiftBasis{Lost: fence.Lost, Predecessors: fence.Predecessors}
 	j.lift = metadata.LiftFence{FenceEpoch: fence.Epoch, Basis: basis}

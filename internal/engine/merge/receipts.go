@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -20,10 +21,24 @@ type receipts struct {
 	lastIndex uint64
 	// unreported holds the gateways whose reports have not ended.
 	unreported []metadata.GatewayID
-	// isRead says that both have been read at least once. The last read began at readAt, and saw readIndex.
+	// acknowledged holds those of candidates for which a gateway has reported a receipt.
+	candidates   []uint64
+	acknowledged map[uint64]bool
+	// isRead says that all of that has been read at least once. The last read began at readAt, and saw readIndex.
 	isRead, isReading bool
 	readAt            host.Time
 	readIndex         uint64
+}
+
+// setCandidates reports whether acknowledged is valid for candidates. Otherwise a later poll makes it so.
+func (r *receipts) setCandidates(candidates []uint64) (isRead bool) {
+	if !slices.Equal(r.candidates, candidates) {
+		if r.isReading {
+			return false
+		}
+		r.candidates, r.isRead = candidates, false
+	}
+	return r.isRead
 }
 
 // pollReceipts reads the table of epoch again, if a report of gateways may have advanced.
@@ -43,12 +58,20 @@ func (m *Merger) pollReceipts(now host.Time, visibleIndex, epoch uint64, gateway
 	r.isReading, r.readAt, r.readIndex = true, now, visibleIndex
 	var lastIndex uint64
 	var unreported []metadata.GatewayID
+	candidates, acknowledged := r.candidates, map[uint64]bool{}
+	maps.Copy(acknowledged, r.acknowledged)
 	host.RunChecked(m.host, host.QueueBulk, "read the gateways' reports", func() (err error) {
 		lastIndex, unreported, err = readReceipts(m.store, table.ID, gateways)
+		for i := 0; err == nil && i < len(candidates); i++ {
+			var isReported bool
+			if isReported, err = hasReceipt(m.store, table.ID, candidates[i]); isReported {
+				acknowledged[candidates[i]] = true
+			}
+		}
 		return err
 	}, func() {
 		r.isRead, r.isReading = true, false
-		r.lastIndex, r.unreported = max(r.lastIndex, lastIndex), unreported
+		r.lastIndex, r.unreported, r.acknowledged = max(r.lastIndex, lastIndex), unreported, acknowledged
 	})
 }
 
@@ -78,4 +101,13 @@ func readReceipts(
 		lastIndex = max(lastIndex, key.Index)
 	}
 	return lastIndex, unreported, err
+}
+
+// hasReceipt reports whether table has a row of the write at index. It blocks.
+func hasReceipt(store storage.Store, table api.TableID, index uint64) (bool, error) {
+	rows, _, err := store.ReadRange(storage.RangeQuery{
+		Table: table, Start: metadata.EncodeLostWritePrefix(index, ""), End: metadata.EncodeLostWritePrefix(index+1, ""),
+		Limit: 1,
+	})
+	return len(rows) > 0, err
 }

@@ -30,6 +30,10 @@ type selector struct {
 	// the rule text of one which an undecided write needs. Nothing more is selected once it is set.
 	undeclared  []metadata.Grant
 	ruleToAwait string
+	// unverified holds those whose coverage trusts a restarted node. suspects holds the orphans under them that were not
+	// selected for lack of a decision, ascending: a rollback of that node may have taken it.
+	unverified []metadata.Grant
+	suspects   []uint64
 	// logs says how far each reporter holds the entries of the fence's epoch.
 	logs []metadata.SealedLog
 	// abortedInHistory holds the epoch's aborted indexes up to the fork, ascending. A later leader may have aborted
@@ -125,7 +129,13 @@ func (s *selector) selectCopy(kind logentry.Kind, index uint64, write *logentry.
 	}
 	s.findRuleToAwait(index, write)
 	s.findRuleToAbandon(index, write)
-	if s.ruleToAwait != "" || s.ruleToAbandon != "" || s.lacksDecision(index, write) {
+	if s.ruleToAwait != "" || s.ruleToAbandon != "" {
+		return nil
+	}
+	if s.lacksDecision(index, write) {
+		if kind == logentry.KindMerged && HasGrantFor(s.unverified, write) {
+			s.suspects = append(s.suspects, index)
+		}
 		return nil
 	}
 	for _, dependency := range write.Dependencies {

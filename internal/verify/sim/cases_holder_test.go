@@ -152,3 +152,37 @@ func TestMergeCompletesOnASlowLink(t *testing.T) {
 	require.True(t, s.waitUntil(timeout, func() bool { return len(s.state.Fences) == 0 }))
 	require.EqualValues(t, writeCount, s.eventCounts["orphan_merged"])
 }
+
+func TestExpiredFenceGivesARunningNodeItsTimeoutUnderEachLeader(t *testing.T) {
+	config := newScenarioConfig(threeByThree)
+	config.tables = []metadata.Table{{Name: "events", DeclareLostAfter: 5 * time.Second}}
+	s := startScenario(t, config)
+	s.leaveOrphanOnReplica()
+	holder := s.findNode("a2")
+	holder.setStalled(true, host.QueueLog)
+	holder.start()
+	s.runFor(3 * time.Second)
+	s.switchOverFromFencingLeader()
+	s.runFor(4 * time.Second)
+	require.True(t, s.state.Fences[0].IsExpired)
+	holder.setStalled(false, host.QueueLog)
+	s.requireLift()
+	s.requireValue("events", "k", "1")
+}
+
+func TestHungDiskDelaysNoFenceThatNeedsNoOperator(t *testing.T) {
+	for name, timeout := range map[string]time.Duration{"leader restarts": 0, "fence expires": 3 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			config := newScenarioConfig(threeByThree)
+			config.tables = []metadata.Table{{Name: "events", DeclareLostAfter: timeout}}
+			s := startScenario(t, config)
+			s.findNode("c1").setStalled(true, host.QueueControl, host.QueueLog)
+			s.createOrphan(newPut("events", "k", "1"))
+			if timeout == 0 {
+				s.startNodes("a1")
+			}
+			s.requireLift()
+			require.Equal(t, timeout != 0, len(s.state.Losses) > 0)
+		})
+	}
+}

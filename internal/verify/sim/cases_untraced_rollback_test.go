@@ -180,3 +180,35 @@ func TestLossCheckEndsWithoutEvidence(t *testing.T) {
 	s.requireCondition(func() bool { return len(s.state.LossChecks) == 0 })
 	require.Empty(t, s.state.Losses)
 }
+
+// a1 is a group by itself, so it alone stores the write's decision. b1 stores the write, and misses the failover.
+func TestWriteWhoseOnlyDecisionIsRolledBackIsMergedOrReported(t *testing.T) {
+	for gateway, isMerged := range map[string]bool{"c1": true, "a1": false} {
+		t.Run(gateway, func(t *testing.T) {
+			s := newScenario(t, topology{7, 1, true})
+			leader, replica := s.findNode("a1"), s.findNode("b1")
+			s.confineLog("a1,b1")
+			s.requireSuccess(s.startCall(gateway, newWrite("group_strict", newPut("events", "k", "1"))))
+			leader.setStalled(true, host.QueueControl)
+			s.runFor(5 * time.Millisecond)
+			image, frameCount := s.takeImage(leader), len(replica.disk.log.frames)
+			leader.setStalled(true, host.QueueLog)
+			write := s.startCall(gateway, newWrite("group_strict", newPut("events", "k", "2")))
+			s.requireCondition(func() bool { return len(replica.disk.log.frames) > frameCount })
+			replica.kill()
+			leader.setStalled(false, host.QueueLog)
+			position := s.requireSuccess(write).Receipt.Position
+			leader.rollBackDisk(image)
+			leader.setStalled(false, host.QueueControl)
+			s.network.removeAllFaults()
+			s.waitForLeader(2)
+			s.restartUntilLifted("a1,b1")
+			if !isMerged {
+				s.requireLossBefore(position, true)
+				return
+			}
+			s.requireValue("events", "k", "2")
+			require.Empty(t, s.state.Losses)
+		})
+	}
+}

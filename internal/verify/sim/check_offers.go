@@ -57,7 +57,7 @@ func (p *process) hasSetAside(member *metadata.Member, position api.Position) bo
 
 // checkLiftAgainstOffers checks that a leader gives up no entry that a node had offered when it decided to, or that a
 // running node may still offer. Entries beyond an index that every reporter lacks cannot be merged, and an expired fence
-// does not await a node that has failed.
+// need not await a node that has stopped reporting.
 func (p *process) checkLiftAgainstOffers(command *metadata.LeaderCommand) {
 	lift := command.LiftFence
 	if lift == nil || len(lift.LostTables) == 0 {
@@ -75,7 +75,8 @@ func (p *process) checkLiftAgainstOffers(command *metadata.LeaderCommand) {
 	view := &p.engineView
 	fence := view.State.FindFence(lift.FenceEpoch)
 	for _, member := range view.State.Members {
-		report, isRunning := &p.offers.reports[member.ID], view.AnsweringNodes.Contains(member.ID)
+		report := &p.offers.reports[member.ID]
+		isRunning := view.AnsweringNodes.Contains(member.ID) && !fence.IsExpired
 		var offeredIndex uint64
 		switch {
 		case member.Witness:
