@@ -150,6 +150,15 @@ func (s *State) fitLossChecks() {
 	}
 }
 
+// listTablesWithoutLossChecks omits the lost-write tables of the checks, which no gateway of a new cluster completes.
+func (s *State) listTablesWithoutLossChecks() []Table {
+	return slices.DeleteFunc(slices.Clone(s.Tables), func(table Table) bool {
+		return slices.ContainsFunc(s.LossChecks, func(check LossCheck) bool {
+			return table.Name == FormatLostWriteTableName(check.Epoch)
+		})
+	})
+}
+
 // CanReport reports whether the gateway may still run, given nodes that have restarted since it was recorded.
 func (id GatewayID) CanReport(restarted api.NodeSet) bool {
 	return id != OtherGateways && (id.Node == api.NoNode || !restarted.Contains(id.Node))
