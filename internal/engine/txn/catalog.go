@@ -22,6 +22,7 @@ type catalog struct {
 	// dictionaryTables maps the ID of each compression dictionary to its table.
 	dictionaryTables map[uint32]api.TableID
 	lostWriteTables  []api.TableID
+	droppedFences    []droppedFence
 	// flaggedTables holds those of lostWriteTables that flag unused IDs, and inDoubtTables those of standing fences.
 	flaggedTables, inDoubtTables []api.TableID
 }
@@ -70,6 +71,7 @@ func newCatalog(state *metadata.State, seed hashSeed, getAwaited func(*metadata.
 				}
 				t := c.byID[id]
 				if t == nil {
+					c.droppedFences = append(c.droppedFences, droppedFence{id, fence.Epoch})
 					continue
 				}
 				t.hasSynchronousFence = t.hasSynchronousFence || !grant.Rule.Async

@@ -27,6 +27,7 @@ func (c *catalogChecks) evaluate(current *catalog, r *prefetchedRequest) {
 	c.catalog, c.accessError = current, auth.CheckRequest(current.state, r.Request)
 	if r.Kind == api.KindWrite {
 		c.fenceError, c.tableError = c.resolveTables(r)
+		c.checkDroppedTables(r)
 		c.dictionaryError = c.checkDictionaries(r)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/engine"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 func TestResendOfASpilledWriteGetsItsReceipt(t *testing.T) {
@@ -103,4 +104,30 @@ func TestReplaysOfAConflictDelayNoOtherWriteUnderItsID(t *testing.T) {
 		s.runFor(5 * time.Millisecond)
 	}
 	require.True(t, write.hasSucceeded(), write.String())
+}
+
+func TestResendOfAnOrphanDoesNotRunOnTheNamesakeOfItsDroppedTable(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	changeCatalog := func(command metadata.Command, exists bool) {
+		s.propose(command, nil)
+		s.requireCondition(func() bool { return (s.state.FindTable("events") != nil) == exists })
+		s.runFor(50 * time.Millisecond)
+	}
+	heal := s.confineLog("a1")
+	write := newIDWrite("", "x", "async", newIncrement("events", "k"))
+	position := s.requireSuccess(s.startCall("a1", write)).Receipt.Position
+	changeCatalog(metadata.Command{DropTable: "events"}, false)
+	s.killNodes("a1")
+	heal()
+	s.waitForLeader(2)
+	require.Equal(t, api.CodeUnknown, s.getClientCode(s.startCall("b1", write)))
+	changeCatalog(metadata.Command{CreateTable: &metadata.Table{Name: "events"}}, true)
+	require.Equal(t, api.CodeUnknown, s.getClientCode(s.startCall("b1", write)))
+	s.requireSuccess(s.startCall("b1", newIDWrite("", "y", "", newPut("sailings", "k", "1"))))
+	s.requireSuccess(s.startCall("b1", newWrite("", newPut("events", "other", "1"))))
+
+	s.restartUntilLifted("a1")
+	require.Equal(t, position, s.requireSuccess(s.startCall("b1", write)).Receipt.Position)
+	// The oracle's model knows tables by name, so it would expect the orphan's row in the new table.
+	s.commitWrite("", newPut("events", "k", "new"))
 }
