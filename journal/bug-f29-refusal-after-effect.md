@@ -12,4 +12,5 @@ Both are now `UNKNOWN`.
 
 **Cost.** None.
 
-**Test.** `TestDropIsRefusedOnlyIfNoAttemptMayHaveSucceeded` in `internal/frontend/feed/consumers`.
+**Tests.** `TestDropIsRefusedOnlyIfNoAttemptMayHaveSucceeded` in `internal/frontend/feed/consumers`, and `TestSwitchoverIsRefusedOnlyByTheLeader` in
+`internal/node/admin`.
