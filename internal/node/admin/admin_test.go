@@ -116,6 +116,7 @@ func TestRightThatTheGeneralOneOutranksIsRefused(t *testing.T) {
 	for rights, isRefused := range map[string]bool{
 		`{"events": "none"}`: true, `{"events": "read", "*": "write"}`: true,
 		`{"events": "admin"}`: false, `{"events": "none", "*": "none"}`: false, `{"events": "write", "*": "read"}`: false,
+		`{"events": "none", "*": "write"}`: false,
 	} {
 		_, err := cluster.Handle(t.Context(), "app", api.AdminUserAlter, []byte(`{"name": "app", "rights": `+rights+"}"))
 		assert.Equal(t, isRefused, err != nil, "%s: %v", rights, err)

@@ -138,7 +138,7 @@ func (c *call) prepareUser(definition userArgument) (user *metadata.User, err er
 }
 
 // checkOutrankedRights refuses a change that sets a right on a table below the user's right on every table. The higher
-// one applies, so the change would not restrict the user.
+// one applies, so the change would not restrict the user. It may replace a table's right by one on every table.
 func (c *call) checkOutrankedRights(change *metadata.User) error {
 	generalText, isChanged := change.Rights[auth.AllTables]
 	if present := c.GetState().FindUser(change.Name); present != nil && !isChanged {
@@ -146,7 +146,8 @@ func (c *call) checkOutrankedRights(change *metadata.User) error {
 	}
 	generalRight, _ := auth.ParseRight(generalText) // An empty text gives auth.None.
 	for _, table := range slices.Sorted(maps.Keys(change.Rights)) {
-		if right, _ := auth.ParseRight(change.Rights[table]); right < generalRight {
+		right, _ := auth.ParseRight(change.Rights[table])
+		if isReplaced := isChanged && right == auth.None; right < generalRight && !isReplaced {
 			return fmt.Errorf("user %.80q would keep the %v right on table %.80q, through its right on %q: lower that too",
 				change.Name, generalRight, table, auth.AllTables)
 		}
