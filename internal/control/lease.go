@@ -65,12 +65,13 @@ type lease struct {
 	confirmAt, proposeAt host.Time
 }
 
-func (l *leaseHolder) resignEpoch(epoch uint64, successor api.NodeID) {
+func (l *leaseHolder) resignEpoch(epoch uint64, successor api.NodeID, isLogSafe bool) {
 	if successor != api.NoNode {
 		l.succession.recordHandover(l.host.Now())
 	}
 	if epoch >= l.resignation.Epoch {
 		l.resignation = metadata.BeginEpoch{Epoch: epoch + 1, Resigned: true, Successor: successor}
+		l.resignation.ClosesTableGrants = isLogSafe && l.latest.State.GetClusterVersion() >= api.ClusterVersion4
 		l.proposeAt = 0
 	}
 }
@@ -78,7 +79,7 @@ func (l *leaseHolder) resignEpoch(epoch uint64, successor api.NodeID) {
 func (l *leaseHolder) advance() {
 	state := l.latest.State
 	if state.Leader == l.self && state.LeaderRun != l.run {
-		l.resignEpoch(state.Epoch, api.NoNode) // An epoch belongs to one process.
+		l.resignEpoch(state.Epoch, api.NoNode, false) // An epoch belongs to one process.
 	}
 	if hasResigned := l.resignation.Epoch > state.Epoch; state.Leader != l.self || hasResigned {
 		l.epoch = 0

@@ -198,7 +198,9 @@ func (n *Node) Propose(command metadata.Command, done func(error)) {
 func (n *Node) ConfirmEpoch() { n.lease.confirmation.isRequested = true }
 
 // Resign implements Link.
-func (n *Node) Resign(epoch uint64, successor api.NodeID) { n.lease.resignEpoch(epoch, successor) }
+func (n *Node) Resign(epoch uint64, successor api.NodeID, isLogSafe bool) {
+	n.lease.resignEpoch(epoch, successor, isLogSafe)
+}
 
 // ReportLog implements Link.
 func (n *Node) ReportLog(report metadata.LogReport) { n.logReport = report }

@@ -123,10 +123,11 @@ func (l *leader) isDrained() bool {
 func (e *Engine) resign(reason string, successor api.NodeID) {
 	e.host.CountEvent("resigned_" + reason)
 	e.host.Logger().Info("resigned as write leader", "epoch", e.view.State.Epoch, "reason", reason)
+	isLogSafe := e.leader != nil && e.leader.grants.GetRedundantIndex() >= max(e.leader.batcher.lastIndex, 1)
 	if e.leader != nil {
 		e.config.Telemetry.SetResignation(reason)
 		e.leader.close()
 		e.leader = nil
 	}
-	e.config.Link.Resign(e.view.State.Epoch, successor)
+	e.config.Link.Resign(e.view.State.Epoch, successor, isLogSafe)
 }

@@ -107,8 +107,9 @@ type Link interface {
 	// ConfirmEpoch asks the members at once whether the epoch is still the latest, which advances View.ConfirmedAt.
 	ConfirmEpoch()
 	// Resign says that this process will never again sequence or acknowledge in epoch. The control plane
-	// starts a failover at once, preferring successor unless it is api.NoNode.
-	Resign(epoch uint64, successor api.NodeID)
+	// starts a failover at once, preferring successor unless it is api.NoNode. isLogSafe says that the epoch's
+	// whole log has met a log grant.
+	Resign(epoch uint64, successor api.NodeID, isLogSafe bool)
 }
 
 // LeaderCommand is an idempotent command, ignored unless Epoch is State.Epoch. One other field is set.

@@ -12,6 +12,9 @@ type BeginEpoch struct {
 	Epoch     uint64
 	Resigned  bool
 	Successor api.NodeID
+	// ClosesTableGrants says that no write of the resigned leader rests on a table grant any more, so its tables need no
+	// fence. It needs cluster version 4.
+	ClosesTableGrants bool `json:",omitempty"`
 }
 
 // SetLeader carries the one set of reports from which every member derives leader, fork and fences.
@@ -27,6 +30,9 @@ type SetLeader struct {
 func (s *State) beginEpoch(command *BeginEpoch) error {
 	if command.Epoch != s.Epoch+1 || s.Leader == api.NoNode {
 		return errIgnored
+	}
+	if command.ClosesTableGrants {
+		s.Grants = slices.DeleteFunc(s.Grants, func(g Grant) bool { return g.Epoch == s.Epoch && !g.IsLogGrant() })
 	}
 	s.Epoch = command.Epoch
 	s.Leader = api.NoNode
