@@ -9,7 +9,8 @@ import (
 
 // One backup can be restored many times, and the original cluster goes on after it. These clusters share a
 // prefix of the log and know nothing of each other, yet a client can carry a position from one to another.
-// So each restore continues at a random epoch. Two clusters that begin n epochs each then share one with a
+// So each restore continues at a random epoch, and so does a new cluster.
+// Two clusters that begin n epochs each then share one with a
 // probability of 2n/restoredEpochRange, whatever their clocks say. See journal/restored-positions.md.
 const (
 	// foreignEpochDistance exceeds the number of epochs by which a node can lag its own cluster.
@@ -28,10 +29,11 @@ func DrawRestoredEpoch(lastEpoch uint64) uint64 {
 }
 
 // IsForeign reports whether position is of another cluster: the original after the backup that this cluster
-// was restored from, or another restore. A position of this cluster's own lost writes is not foreign.
+// was restored from, or another restore. A position of this cluster's own lost writes is not foreign, nor is one
+// of epoch 0, which precedes every log.
 func (s *State) IsForeign(position api.Position) bool {
 	distance := max(position.Epoch, s.Epoch) - min(position.Epoch, s.Epoch)
-	return distance > foreignEpochDistance && !s.History.Contains(position)
+	return position.Epoch != 0 && distance > foreignEpochDistance && !s.History.Contains(position)
 }
 
 // ListUnexaminedEpochs returns the epochs at which release 0.2.0 restored a backup. Their suspended writes are lost,

@@ -208,7 +208,7 @@ func (n *node) handleInitialization(callerName string, request callRequest) erro
 	if err != nil {
 		return err
 	}
-	state.ClusterVersion = request.Bootstrap.ClusterVersion
+	state.ClusterVersion, state.Epoch = request.Bootstrap.ClusterVersion, max(state.Epoch, request.Bootstrap.Epoch)
 	if err := api.GetRelease().CheckClusterVersion(state.GetClusterVersion()); err != nil {
 		return err
 	}

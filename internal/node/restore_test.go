@@ -58,6 +58,16 @@ func TestCopiesOfOneClusterShareNoLaterPosition(t *testing.T) {
 	}
 }
 
+func TestNewClustersShareNoPosition(t *testing.T) {
+	t.Parallel()
+	first, second := startCluster(configureNodes(t, "a1"))[0], startCluster(configureNodes(t, "a1", "b1", "w1"))[0]
+	foreign := first.writeRows(0, 1, "all")
+	own := second.writeRows(0, 10, "all")
+	require.NotEqual(t, parsePosition(t, foreign).Epoch, parsePosition(t, own).Epoch)
+	require.Regexp(t, "^LOST", second.runCommand("AWAIT", foreign).GetText())
+	require.Regexp(t, "^LOST", first.runCommand("AWAIT", own).GetText())
+}
+
 func parsePosition(t *testing.T, text string) api.Position {
 	position, err := api.ParsePosition(text)
 	require.NoError(t, err)

@@ -39,11 +39,11 @@ func TestCursorMovesOnlyForwardAndSurvivesAFailover(t *testing.T) {
 	f.requireKeys(f.database, newQuery(earlier), "second")
 	leader, _ = f.listNodes()
 	for line, expected := range map[string]string{
-		"CHANGES 99:99999999 CONSUMER mail":     "REFUSED this node is behind",
-		"CHANGES 0:99999999 CONSUMER mail":      "ERR position 0:99999999 is not in the log's history",
-		"CHANGES $ CONSUMER mail TABLE events":  "follows every table",
-		"CHANGES $ CONSUMER other TABLE absent": "unknown table",
-		"CHANGES $ CONSUMER $":                  "invalid consumer name",
+		fmt.Sprintf("CHANGES %d:99999999 CONSUMER mail", earlier.Epoch+98): "REFUSED this node is behind",
+		"CHANGES 0:99999999 CONSUMER mail":                                 "ERR position 0:99999999 is not in the log's history",
+		"CHANGES $ CONSUMER mail TABLE events":                             "follows every table",
+		"CHANGES $ CONSUMER other TABLE absent":                            "unknown table",
+		"CHANGES $ CONSUMER $":                                             "invalid consumer name",
 	} {
 		assert.Contains(t, f.sendRESP(leader.ClientAddress, line).GetText(), expected)
 	}
