@@ -10,7 +10,7 @@ without a word about the files that held every write.
 **Fix.** `recover` inspects each `rejected-*` directory: the intact runs of its log, its orphan logs and, for a store, the disk stamp. If one reaches beyond the recovery, within the history or behind a fence,
 the command fails and names the directory and the position. An operator who accepts the loss moves the directory away.
 
-Using those files was rejected. A node sets a store aside only if it is damaged, and a log only if it does not continue the store. The result would have holes that no position describes.
+Using a damaged store, or a log that does not continue the store, was rejected: the result would have holes that no position describes. [F116](bug-f116-recover-and-damaged-set-aside-log.md) uses a log that does.
 
 **Cost.** `recover` reads the set-aside logs once. In the case above it creates no cluster: the remedy is a backup with an archive.
 

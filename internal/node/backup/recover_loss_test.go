@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
@@ -139,4 +140,38 @@ func TestRecoveryKeepsATableThatOnlyTheLogKnows(t *testing.T) {
 	require.EqualValues(t, 3, recovery.State.NextTable)
 	require.Equal(t, []string{"recovered-2_"}, recovery.State.GetTableNames(listTableIDs(recovery.State)))
 	require.NotContains(t, recovery.State.Users[0].Rights, "t")
+}
+
+func TestRecoveryUsesOrNamesADamagedSetAsideLog(t *testing.T) {
+	_, state := newFailoverStates(t)
+	state.History = state.History[:1]
+	for _, damagedText := range []string{"second", ""} { // The empty text is found in the file's header.
+		earlier := writeSurvivor(t, state, "b1", func(log storage.Log) error {
+			return errors.Join(log.Append([]logentry.Frame{newFrame(1, 1, "first")}),
+				log.Append([]logentry.Frame{newFrame(1, 2, "second")}), log.Append([]logentry.Frame{newFrame(1, 3, "third")}))
+		})
+		path := writeSurvivor(t, state, "b1", appendFrames())
+		rejected := filepath.Join(path, "rejected-20270109T120000.000000Z")
+		require.NoError(t, os.Rename(filepath.Dir(datadir.GetLogPath(earlier)), rejected))
+		segments, _ := filepath.Glob(filepath.Join(rejected, "log", "*.log"))
+		data, err := os.ReadFile(segments[0])
+		require.NoError(t, err)
+		copy(data[bytes.Index(data, []byte(damagedText)):], "xxxxxx")
+		require.NoError(t, os.WriteFile(segments[0], data, 0o600))
+
+		s := &survivor{}
+		require.NoError(t, s.openFiles(path))
+		s.setAside[0].control.Extent.Last = api.Position{Epoch: 1, Index: 3} // A running node stamps that.
+		recovery := &Recovery{Result: Result{State: state}, survivors: []*survivor{s}}
+		recovery.Position = s.findUnapplied(state.History).last
+		err = errors.Join(recovery.checkSetAside(), recovery.Close())
+		if damagedText == "" {
+			require.ErrorContains(t, err, rejected+" hold writes up to 1:3")
+			continue
+		}
+		require.NoError(t, err)
+		require.Contains(t, recovery.ListWarnings()[0], rejected)
+		rows, _ := recoverRows(t, path)
+		require.Equal(t, []string{"first@1:1"}, rows)
+	}
 }

@@ -28,7 +28,7 @@ type survivor struct {
 	store    *kvstore.Store
 	log      storage.Log
 	logState storage.LogState
-	setAside []datadir.Rejected
+	setAside []*setAsideFiles
 	closers  []io.Closer
 }
 
@@ -42,14 +42,20 @@ func (s *survivor) openFiles(path string) error {
 		return err
 	}
 	s.closers = append(s.closers, directory)
-	if s.setAside, err = directory.ListRejected(); err != nil {
-		return err
+	rejected, err := directory.ListRejected()
+	if err == nil {
+		s.DiskInfo, err = findControlRecords(directory, rejected)
 	}
-	s.DiskInfo, err = findControlRecords(directory, s.setAside)
+	if err == nil {
+		err = s.inspectSetAside(rejected)
+	}
 	if err != nil || !directory.HasData() {
 		return err
 	}
-	return s.openData(path)
+	if err := s.openData(path); err != nil {
+		return err
+	}
+	return s.extendLog()
 }
 
 // findControlRecords also reads damaged records, and those that a node has set aside without being able to rejoin.

@@ -66,11 +66,13 @@ type Result struct {
 	// mergeEpoch precedes the new cluster's first epoch. It is the epoch of the entries that Recover merges.
 	mergeEpoch uint64
 	// omittedNames holds the names of Replay.OmittedTables.
-	omittedNames []string
+	omittedNames     []string
+	setAsideWarnings []string
 }
 
-// ListWarnings says what the catalog lacks of that at Position.
+// ListWarnings says what the result lacks of its inputs, or of the catalog at Position.
 func (r *Result) ListWarnings() (warnings []string) {
+	warnings = slices.Clone(r.setAsideWarnings)
 	if r.LacksCatalog {
 		warnings = append(warnings, fmt.Sprintf("some changes of users, scopes or tables before position %v are in none of "+
 			"the inputs. Check the users, their rights and the tables' settings", r.Position))

@@ -52,6 +52,12 @@ func InspectLog(path string, options Options) (*Inspection, error) {
 	return s, s.inspectOrphans(slices.Sorted(slices.Values(files[orphanExtension])))
 }
 
+// ReadRun is storage.Log.Read for the element of Runs at offset. It is not safe for concurrent use.
+func (s *Inspection) ReadRun(offset int, index uint64, maxBytes int) ([]logentry.Frame, error) {
+	s.selectRun(offset)
+	return s.source.Read(index, maxBytes)
+}
+
 // inspectSegments follows the chain back from the newest file. Beyond a break it assumes that the next older
 // file is a predecessor. If that one had been truncated away, its frames are still those of a real log.
 func (s *Inspection) inspectSegments(sequences []uint64) error {
