@@ -12,10 +12,9 @@ and after a restore to a time within that failover.
 - A log that ends at a fork gets a record for the rest of its epoch, unless a known fence accounts for it.
 - `recover` takes the fences of every survivor, if the log's last catalog entry still lists their tables. It merges the orphans that it finds, but always records a loss beyond them,
   since a node deletes its orphans after the lift.
-- For a table that the log shows as fenced and no known fence explains, every earlier epoch gets a record beyond its fork and its merged writes. `restore` had assumed the last failover, which is wrong after two.
-
-One case remains uncovered: two fences stand on one table at the log's end, and the surviving states know exactly one of them. The log names fenced tables, not epochs.
+- The log names fenced tables, not epochs, and a table can have two fences. So while it shows one as fenced, each earlier epoch without a known fence gets a record beyond its fork and its merged writes,
+  back to the backup or to the last epoch that began without a fence. `restore` had assumed the last failover, which is wrong after two.
 
 **Cost.** More records that say "lost, if there were any". None covers a surviving write of the history.
 
-**Tests.** `TestRecoveryReportsAFenceThatLiftedAfterTheSurvivingLog` and `TestRestoreAtAForkReportsTheRestOfItsEpoch` in `internal/node/backup`.
+**Tests.** `TestRecoveryReportsAFenceThatLiftedAfterTheSurvivingLog`, `TestRecoveryReportsASecondFenceOfOneTable` and `TestRestoreAtAForkReportsTheRestOfItsEpoch` in `internal/node/backup`.

@@ -57,7 +57,7 @@ func (h catalogHistory) deriveState(
 	state.LastDictionary = latest.LastDictionary
 	isLater := func(loss metadata.Loss) bool { return loss.Epoch >= logged.GetApplied().Epoch }
 	state.Losses = slices.DeleteFunc(slices.Clone(latest.Losses), isLater)
-	state.Fences = h[offset:].listFences(logged, live)
+	state.Fences = h.listFences(offset, logged, live)
 	state.Tables = nil
 	for _, id := range live {
 		if table := h.findDefinition(id, offset); table != nil {
@@ -110,11 +110,12 @@ func (h catalogHistory) findDefinition(id api.TableID, offset int) (definition *
 	return definition
 }
 
-// listFences returns the fences whose merge the log has not completed. h starts with the catalog in force.
-func (h catalogHistory) listFences(logged loggedCatalog, live []api.TableID) []metadata.Fence {
+// listFences returns the fences whose merge the log has not completed. h[offset] is in force. The archive
+// may have missed the catalog of a fence that followed the backup.
+func (h catalogHistory) listFences(offset int, logged loggedCatalog, live []api.TableID) []metadata.Fence {
 	var standing metadata.State
 	position := logged.GetApplied()
-	for _, catalog := range slices.Backward(h) {
+	for _, catalog := range slices.Backward(h[offset:]) {
 		for _, fence := range catalog.State.Fences {
 			isStanding := fence.Epoch < position.Epoch && slices.ContainsFunc(fence.GetTables(), logged.IsFenced)
 			if isStanding && standing.FindFence(fence.Epoch) == nil {
@@ -124,5 +125,9 @@ func (h catalogHistory) listFences(logged loggedCatalog, live []api.TableID) []m
 	}
 	standing.History, standing.ExaminedEpoch = h.getLatest().History, h.getLatest().ExaminedEpoch
 	fenced := slices.DeleteFunc(slices.Clone(live), func(table api.TableID) bool { return !logged.IsFenced(table) })
-	return append(standing.Fences, listPossibleFences(&standing, position, fenced)...)
+	firstEpoch := h[0].State.Epoch
+	for _, fence := range h[0].State.Fences {
+		firstEpoch = min(firstEpoch, fence.Epoch)
+	}
+	return append(standing.Fences, listPossibleFences(&standing, firstEpoch, position, fenced)...)
 }

@@ -12,20 +12,36 @@ import (
 // A control state can be ahead of the log that a restore or a recovery keeps. It then lacks a fence whose merge that
 // log lacks too. So the log's last catalog entry decides which tables have missing writes.
 
-// listPossibleFences covers the tables of fenced that no fence of state explains. Their fence can be of any epoch
-// before that of position, since the last restore.
-func listPossibleFences(state *metadata.State, position api.Position, fenced []api.TableID) (fences []metadata.Fence) {
-	unexplained := slices.DeleteFunc(slices.Clone(fenced), state.IsFenced)
+// listPossibleFences returns a fence on the tables of fenced for each epoch from firstEpoch to before that of position,
+// unless state has its fence. The log names no epochs, and a table can have several fences.
+func listPossibleFences(
+	state *metadata.State, firstEpoch uint64, position api.Position, fenced []api.TableID,
+) (fences []metadata.Fence) {
 	for _, start := range state.History {
-		isCandidate := state.ExaminedEpoch < start.Epoch && start.Epoch < position.Epoch
-		if isCandidate && len(unexplained) > 0 && state.FindFence(start.Epoch) == nil {
+		isCandidate := max(firstEpoch, state.ExaminedEpoch+1) <= start.Epoch && start.Epoch < position.Epoch
+		if isCandidate && len(fenced) > 0 && state.FindFence(start.Epoch) == nil {
 			fork, _ := state.History.FindEnd(start.Epoch)
 			fences = append(fences, metadata.Fence{
-				Epoch: start.Epoch, AfterIndex: fork, Grants: []metadata.Grant{{Tables: unexplained}},
+				Epoch: start.Epoch, AfterIndex: fork, Grants: []metadata.Grant{{Tables: fenced}},
 			})
 		}
 	}
 	return fences
+}
+
+// findUnfencedEpoch returns the last epoch whose first entry, in the holder's log, lists no fenced table; or 0.
+func (r *Recovery) findUnfencedEpoch() uint64 {
+	for _, start := range slices.Backward(r.State.History.CutAt(r.Position.Index)) {
+		frames, err := r.holder.log.Read(start.FirstIndex, 1)
+		if err != nil || len(frames) == 0 || frames[0].Epoch != start.Epoch {
+			break // The log has been trimmed, or is damaged there.
+		}
+		entries, err := frames[0].DecodeEntries()
+		if err == nil && entries[0].Catalog != nil && len(entries[0].Catalog.Fenced) == 0 {
+			return start.Epoch
+		}
+	}
+	return 0
 }
 
 // listFenceLosses returns what data has not merged of each fence.

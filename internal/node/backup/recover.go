@@ -75,7 +75,8 @@ func (r *Recovery) planLosses() error {
 			return err
 		}
 	}
-	possible, err := listFenceLosses(r.holder.store, listPossibleFences(r.State, r.Position, fenced))
+	possibleFences := listPossibleFences(r.State, r.findUnfencedEpoch(), r.Position, fenced)
+	possible, err := listFenceLosses(r.holder.store, possibleFences)
 	if err != nil {
 		return err
 	}

@@ -69,6 +69,21 @@ func TestRecoveryReportsAFenceThatLiftedAfterTheSurvivingLog(t *testing.T) {
 	require.Equal(t, []string{"common@1:1", "orphan@1:2"}, rows)
 }
 
+// The fence of epoch 1 still stands, and that of epoch 2 has lifted after the surviving log.
+func TestRecoveryReportsASecondFenceOfOneTable(t *testing.T) {
+	fenced, _ := newFailoverStates(t)
+	_, losses := recoverRows(t, writeSurvivor(t, fenced, "b1",
+		appendFrames(newFrame(1, 1, "common"), newCatalogFrame(2, 2, onlyTable), newCatalogFrame(3, 3, onlyTable))))
+	require.Contains(t, losses, metadata.Loss{Epoch: 2, AfterIndex: 2, Tables: onlyTable})
+
+	_, lifted := newFailoverStates(t)
+	_, losses = recoverRows(t, writeSurvivor(t, lifted, "b1",
+		appendFrames(newFrame(1, 1, "common"), newCatalogFrame(2, 2, nil), newCatalogFrame(3, 3, onlyTable))))
+	require.Equal(t, []metadata.Loss{
+		{Epoch: 2, AfterIndex: 2, Tables: onlyTable}, {Epoch: 3, AfterIndex: 3, Tables: onlyTable},
+	}, losses)
+}
+
 func TestRestoreAtAForkReportsTheRestOfItsEpoch(t *testing.T) {
 	_, lifted := newFailoverStates(t)
 	require.Contains(t, listTailLosses(lifted, api.Position{Epoch: 1, Index: 1}),

@@ -1,0 +1,15 @@
+# F40: a new cluster confirmed another cluster's position
+
+**Found by** a model-written test of the known limits.
+
+**Symptom.** `AWAIT` of one freshly formed cluster's position got a receipt from another, and the position passed its `IFVERSION`.
+
+**Cause.** Every `init` began at epoch 1.
+
+**Fix.** `init` draws the first epoch as a restore does ([positions after a restore](restored-positions.md)), unless a node of 0.3.0 takes part.
+That exposed a second fault, which restored clusters already had: `SINCE 0:0` counted as a position of another cluster. Epoch 0 no longer does.
+
+**Cost.** Positions have about 12 digits before the colon. An epoch takes 6 bytes instead of 1 in each row's version and each frame; the effect on speed was not measured.
+Clusters that an earlier release formed keep their small epochs, and a copied data directory still shares its positions.
+
+**Tests.** `TestNewClustersShareNoPosition` in `internal/node`.
