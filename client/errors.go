@@ -20,7 +20,7 @@ const (
 	ErrNoAuth Code = "NOAUTH"
 	// ErrNoPermission reports a missing right.
 	ErrNoPermission Code = "NOPERM"
-	// ErrConflict reports a failed condition. It is final: no attempt with that request ID takes effect later.
+	// ErrConflict reports a failed condition. It is final: those operations never take effect under that request ID.
 	ErrConflict Code = "CONFLICT"
 	// ErrRefused reports a command that the cluster did not admit, or that reached no node.
 	ErrRefused Code = "REFUSED"

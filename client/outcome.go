@@ -17,8 +17,9 @@ func (c *Client) Await(ctx context.Context, position Position, scope string) (Re
 
 // Outcome is the present state of a request ID.
 type Outcome struct {
-	// State is committed, conflict, cancelled, pending, aborted, not_found, in_doubt or lost. Only the first
-	// three are final, because a delayed attempt can still arrive.
+	// State is committed, conflict, cancelled, pending, aborted, not_found, in_doubt or lost. It describes the ID:
+	// committed and cancelled are final, and conflict is final for the operations that had it. The ID stays free for
+	// others, so conflict becomes cancelled after Cancel, and in_doubt while a table is fenced.
 	State    string   `json:"state"`
 	Position Position `json:"position,omitzero"`
 	// Rule, ConfirmedBy and AtRisk say, like a Receipt, what a logged write has met so far.

@@ -98,3 +98,37 @@ func TestSnapshotOmitsNoSuccessfulWriteThatPrecedesItInItsPipeline(t *testing.T)
 	s.requireError(api.CodeUnknown, calls[0])
 	s.requireValue("bookings", "k", "old")
 }
+
+// These attempts have the bytes, the connection and the timing of a retry, so they run as one. Only CANCEL excludes them.
+func TestAttemptThatLooksLikeARetryCommitsAfterARefusalUnlessCancelled(t *testing.T) {
+	delays := map[string]func(s *scenario, booking api.Request) (deliver func() *call){
+		"held by a proxy": func(s *scenario, booking api.Request) func() *call {
+			return func() *call { return s.startCall("a2", booking) }
+		},
+		"open connection and stopped clocks": func(s *scenario, booking api.Request) func() *call {
+			resume, held := s.freezeNode("a2"), s.startCall("a2", booking)
+			return func() *call {
+				resume()
+				return held
+			}
+		},
+	}
+	for name, delay := range delays {
+		for _, isCancelled := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, "/cancelled=", isCancelled), func(t *testing.T) {
+				s := newScenario(t, threeNodes)
+				s.setMinimumRule("bookings", "MAJORITY CLUSTER")
+				booking := newIDWrite("", "x", "majority", newPut("bookings", "b", "confirmed"))
+				deliver := delay(s, booking)
+				booking.Scope = []byte("async")
+				require.Equal(t, api.CodeRefused, s.getClientCode(s.startCall("a1", booking)))
+				if isCancelled {
+					s.requireOutcome(api.OutcomeCancelled, api.KindCancel, booking)
+					s.requireErrorReason(api.CodeAborted, api.ErrorCancelled, deliver())
+				} else {
+					s.requireSuccess(deliver())
+				}
+			})
+		}
+	}
+}

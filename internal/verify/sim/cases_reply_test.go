@@ -131,3 +131,32 @@ func TestResendOfAnOrphanDoesNotRunOnTheNamesakeOfItsDroppedTable(t *testing.T) 
 	// The oracle's model knows tables by name, so it would expect the orphan's row in the new table.
 	s.commitWrite("", newPut("events", "k", "new"))
 }
+
+// OUTCOME describes an ID, which a conflict leaves free for other operations.
+func TestConflictIsFinalForItsOperationsButNotForItsID(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	update := newPut("events", "k", "1")
+	update.Condition = api.IfExists
+	cancelled, reused := newIDWrite("", "cancelled", "", update), newIDWrite("", "reused", "", update)
+	requireConflicts := func() {
+		for _, request := range []api.Request{cancelled, reused} {
+			s.requireError(api.CodeConflict, s.startCall("b1", request))
+		}
+	}
+	requireConflicts()
+	s.requireOutcome(api.OutcomeConflict, api.KindOutcome, reused)
+	s.requireOutcome(api.OutcomeCancelled, api.KindCancel, cancelled)
+
+	heal := s.confineLog("a1")
+	s.requireSuccess(s.startCall("a1", newIDWrite("", "reused", "async", newPut("events", "k", "2"))))
+	s.killNodes("a1")
+	heal()
+	s.waitForLeader(2)
+	s.requireOutcome(api.OutcomeInDoubt, api.KindOutcome, reused)
+	s.requireOutcome(api.OutcomeCancelled, api.KindOutcome, cancelled)
+	requireConflicts()
+
+	s.restartUntilLifted("a1")
+	s.requireOutcome(api.OutcomeCommitted, api.KindOutcome, reused)
+	requireConflicts()
+}

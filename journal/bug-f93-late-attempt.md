@@ -1,0 +1,11 @@
+# F93: `ABORTED` said "never will"
+
+**Found by** a model-written test of the known issues.
+
+**How it showed.** An attempt that a proxy or a library holds can commit after its resend was `REFUSED` or `ABORTED`, although the table of errors said that an aborted write never will.
+
+**Cause.** A retry under the same ID is a documented service, and [no implementation can tell the two apart](delayed-attempts.md).
+
+**Fix.** None is known for the behaviour. [F25](bug-f25-held-attempt.md) excludes most attempts that a node or a router holds. The table now says what holds: no attempt has taken effect so far, and `CANCEL` makes that final.
+
+**Test.** `TestAttemptThatLooksLikeARetryCommitsAfterARefusalUnlessCancelled` in the simulator shows the commit, for a proxy and for what remains of F25, and that `CANCEL` excludes it.
