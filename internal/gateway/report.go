@@ -5,14 +5,17 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/lostwrite"
+	"github.com/tervola/quorate/internal/flow/pacing"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata"
 )
 
 const (
-	// One transaction of a report ends with the row that reaches either limit.
+	// One transaction of a report ends with the row that reaches either limit, or that of report.sizer.
 	maxReportRowCount, maxReportBytes = 512, 512 << 10
 	reportRetryInterval               = 100 * time.Millisecond
+	// reportScope outlasts the largest row on a slow link. An aborted row is replicated all the same, and so is its retry.
+	reportScope = "MAJORITY CLUSTER ABORT ON (timeout=60s)"
 )
 
 // report stores the retained writes of an ended epoch in its lost-write table, with one transaction at a time. It
@@ -30,7 +33,10 @@ type report struct {
 	// endedEpoch is the last epoch whose report has ended.
 	endedEpoch uint64
 	isSending  bool
-	retryAt    host.Time
+	// The transaction in progress has sentBytes, and was sent at sentAt. The next one waits for sendAt.
+	sentBytes      int
+	sentAt, sendAt host.Time
+	sizer          pacing.BatchSizer
 }
 
 // findAwaitedReport returns the first entry that awaits this gateway's report, or nil.
@@ -52,7 +58,7 @@ func (g *Gateway) findAwaitedReport() (awaited *metadata.Gateway) {
 // advanceReport waits for a serving leader, since no earlier epoch can get a fence after that.
 func (g *Gateway) advanceReport(now host.Time) {
 	r := &g.report
-	if !r.isReviewDue || r.isSending || now < r.retryAt || !g.stream.confirmed || !g.leaderHealth.IsServing {
+	if !r.isReviewDue || r.isSending || now < r.sendAt || !g.stream.confirmed || !g.leaderHealth.IsServing {
 		return
 	}
 	reporter := g.findAwaitedReport()
@@ -71,7 +77,9 @@ func (g *Gateway) advanceReport(now host.Time) {
 	call := &Call{Done: g.finishReportCall}
 	call.Request.Operations = g.selectReportRows(reporter)
 	call.Request.Fingerprint = api.ComputeFingerprint(call.Request.Operations)
+	call.Request.Scope = []byte(reportScope)
 	r.isSending = true
+	r.sentAt = now
 	g.Submit(call)
 }
 
@@ -80,7 +88,7 @@ func (g *Gateway) selectReportRows(reporter *metadata.Gateway) []api.Operation {
 	r, retained := &g.report, g.findRetained(reporter.Epoch)
 	table := []byte(metadata.FormatLostWriteTableName(reporter.Epoch))
 	count := 0
-	for size := 0; count < maxReportRowCount && size < maxReportBytes; count++ {
+	for r.sentBytes = 0; count < maxReportRowCount && r.sentBytes < min(r.sizer.GetLimit(), maxReportBytes); count++ {
 		for count == len(r.rows) && retained.writes.Len() > 0 {
 			g.appendReportRows(retained)
 		}
@@ -93,7 +101,7 @@ func (g *Gateway) selectReportRows(reporter *metadata.Gateway) []api.Operation {
 			r.hasLastRow = true
 		}
 		r.rows[count].Table = table
-		size += len(r.rows[count].Value)
+		r.sentBytes += len(r.rows[count].Key) + len(r.rows[count].Value)
 	}
 	return r.rows[:count:count]
 }
@@ -125,11 +133,14 @@ func (g *Gateway) appendReportRows(retained *retainedWrites) {
 func (g *Gateway) finishReportCall(call *Call) {
 	r := &g.report
 	r.isSending = false
+	now := g.host.Now()
 	if call.Response.Error != nil {
 		g.host.CountEvent("gateway_report_retry")
-		r.retryAt = g.host.Now() + reportRetryInterval
+		r.sizer.RecordFailure()
+		r.sendAt = now + reportRetryInterval
 		return
 	}
+	r.sendAt = now + r.sizer.RecordBatch(r.sentBytes, now-r.sentAt)
 	r.rows = r.rows[len(call.Request.Operations):]
 	if len(r.rows) == 0 && r.hasLastRow {
 		g.host.CountEvent("gateway_report_ended")

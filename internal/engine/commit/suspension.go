@@ -85,6 +85,9 @@ func (t *Tracker) IsLagging(s *Scope) bool {
 	})
 }
 
+// GetSafeIndex returns Grants.SafeIndex.
+func (t *Tracker) GetSafeIndex() uint64 { return t.grants.SafeIndex }
+
 func (t *Tracker) markSafeIndex() {
 	s := &t.suspender
 	if s.marks.Len() == 0 || t.now-s.marks.Back().at >= safeMarkInterval {

@@ -7,6 +7,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/engine/commit"
 	"github.com/tervola/quorate/internal/engine/monitor"
+	"github.com/tervola/quorate/internal/flow/pacing"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/scope"
 	"github.com/tervola/quorate/internal/storage"
@@ -16,14 +17,14 @@ const (
 	expiryScanInterval = 200 * time.Millisecond
 	// expiryRescanInterval is the shortest pause after a scan that reached its limit.
 	expiryRescanInterval = 2 * time.Millisecond
-	// expiryScanBytes ends a scan early, because each delete carries its row's value.
+	// expiryScanBytes or the limit of Expirer.sizer ends a scan early, because each delete carries its row's value.
 	expiryScanBytes = 2 << 20
 	// A scan from the start of the index passes every recently deleted key. The next one follows after
 	// restartIntervalFactor times its duration, and at most maxRestartInterval.
 	restartIntervalFactor = 100
 	maxRestartInterval    = time.Minute
-	// expiryTimeout aborts a delete, which a later scan repeats.
-	expiryTimeout = 10 * time.Second
+	// expiryTimeout aborts a delete, which a later scan repeats. It must outlast the largest row on a slow link.
+	expiryTimeout = scope.MaxDuration
 )
 
 // Expirer deletes expired rows, one scan's keys at a time.
@@ -47,6 +48,10 @@ type Expirer struct {
 	scanCount   int
 	// finishedIndex is the end of the log after the last scan's deletes.
 	finishedIndex uint64
+	// unsafeBytes is the size of the last scan, which finished at finishedAt; 0 once finishedIndex is safe.
+	unsafeBytes int
+	finishedAt  host.Time
+	sizer       pacing.BatchSizer
 	// Every write up to markIndex that was unapplied when the mark was set has a TTL that began after markMillis.
 	markIndex                  uint64
 	markMillis, nextMarkMillis int64
@@ -65,8 +70,8 @@ type expiryScan struct {
 	// The Tag of each request is its table's ID.
 	requests []api.Request
 	cursors  map[api.TableID][]byte
-	// valueBytes is the decompressed size of the values that requests delete.
-	valueBytes int
+	// rowBytes is the decompressed size of the rows that requests delete. The scan ends when it reaches limitBytes.
+	rowBytes, limitBytes int
 	// backlog is as in Expirer.
 	backlog time.Duration
 	// batch is nil until the store has been read.
@@ -107,7 +112,12 @@ func (e *Expirer) Advance(now host.Time, unixMillis int64) (deadline host.Time) 
 	if e.current != nil {
 		return now + expiryScanInterval
 	}
-	if e.independent.waitingCount > 0 {
+	if e.unsafeBytes > 0 && e.sequencer.tracker.GetSafeIndex() >= e.finishedIndex {
+		e.scanAt = max(e.scanAt, now+e.sizer.RecordBatch(e.unsafeBytes, now-e.finishedAt))
+		e.unsafeBytes = 0
+	}
+	// Aborted deletes are replicated too, so their repetition must not queue behind them.
+	if e.independent.waitingCount > 0 || e.unsafeBytes > 0 {
 		return now + expiryRescanInterval
 	}
 	if now < e.scanAt {
@@ -166,6 +176,7 @@ func (e *Expirer) startScan(now host.Time, unixMillis int64) {
 	}
 	scan := &expiryScan{unixMillis: unixMillis, cursors: maps.Clone(e.cursors), startedAt: now}
 	scan.pace = expiryPace{isLogIdle: s.appender.GetLastIndex() == e.finishedIndex, ttlWriteCount: s.ttlWriteCount}
+	scan.limitBytes = min(e.sizer.GetLimit(), expiryScanBytes)
 	s.ttlWriteCount = 0
 	e.current = scan
 	readTables := func() error { return scan.readTables(s.store, tables) }
@@ -191,6 +202,7 @@ func (e *Expirer) finishScan(now host.Time) {
 	e.scanAt = now + expiryScanInterval
 	e.Backlog = scan.backlog
 	s.now = now
+	startIndex := s.appender.GetLastIndex()
 	for i := range scan.batch.requests {
 		request := &scan.batch.requests[i]
 		t, err := s.catalog.resolve(request.Operations[0].Table, api.TableID(request.Tag))
@@ -203,7 +215,10 @@ func (e *Expirer) finishScan(now host.Time) {
 			e.scanAt = now + scan.pace.getPause(len(scan.requests), now-scan.startedAt)
 		}
 	}
-	e.finishedIndex = s.appender.GetLastIndex()
+	e.finishedIndex, e.finishedAt = s.appender.GetLastIndex(), now
+	if e.finishedIndex > startIndex {
+		e.unsafeBytes = scan.rowBytes
+	}
 	scan.batch.Release()
 	maps.Copy(e.cursors, scan.cursors)
 }
@@ -233,7 +248,7 @@ func (e *Expirer) deleteIfExpired(r *prefetchedRequest, unixMillis int64) {
 }
 
 func (s *expiryScan) isFull() bool {
-	return len(s.requests) >= s.pace.getScanLimit() || s.valueBytes >= expiryScanBytes
+	return len(s.requests) >= s.pace.getScanLimit() || s.rowBytes >= s.limitBytes
 }
 
 // readTables runs outside the state machine.
@@ -264,10 +279,10 @@ func (s *expiryScan) listKeys(store storage.Store, id api.TableID) (keys []stora
 		return nil, nil, err
 	}
 	for i, key := range keys {
-		if s.valueBytes >= expiryScanBytes {
+		if s.rowBytes >= s.limitBytes {
 			return store.ScanExpired(id, s.cursors[id], s.unixMillis, i)
 		}
-		s.valueBytes += key.ValueBytes
+		s.rowBytes += len(key.Key) + key.ValueBytes
 	}
 	return keys, next, nil
 }

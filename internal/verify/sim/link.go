@@ -25,6 +25,8 @@ type limitedLink struct {
 	output func(*message)
 	// busy holds the connections that have messages, in round-robin order. The first is transmitting.
 	busy []*connectionQueue
+	// turnBytes is what the first of busy has sent in its present turn.
+	turnBytes int
 }
 
 type connectionQueue struct {
@@ -81,10 +83,13 @@ func (l *limitedLink) enqueueMessage(m *message) {
 	}
 }
 
+func (l *limitedLink) getQuantumBytes() int { return 1 + int(l.bytesPerSecond*linkQuantum.Seconds()) }
+
 func (l *limitedLink) startQuantum() {
 	queue := l.busy[0]
 	remainingBytes := messageHeaderBytes + len(queue.messages.Front().payload) - queue.sentBytes
-	size := min(remainingBytes, 1+int(l.bytesPerSecond*linkQuantum.Seconds()))
+	size := min(remainingBytes, l.getQuantumBytes()-l.turnBytes)
+	l.turnBytes += size
 	queue.sentBytes += size
 	duration := time.Duration(float64(size) / l.bytesPerSecond * float64(time.Second))
 	l.simulation.schedule(duration, func() { l.endQuantum(size == remainingBytes) })
@@ -95,7 +100,6 @@ func (l *limitedLink) endQuantum(isMessageComplete bool) {
 		return // The limit was removed.
 	}
 	queue := l.busy[0]
-	l.busy = l.busy[1:]
 	switch {
 	case queue.receiver.isStopped || queue.sender.hasLostSendBuffers:
 		queue.messages.Clear()
@@ -103,8 +107,13 @@ func (l *limitedLink) endQuantum(isMessageComplete bool) {
 		queue.sentBytes = 0
 		l.output(queue.messages.PopFront())
 	}
-	if queue.messages.Len() > 0 {
-		l.busy = append(l.busy, queue)
+	hasMessages := queue.messages.Len() > 0
+	if !hasMessages || !l.simulation.network.coalescesMessages || l.turnBytes == l.getQuantumBytes() {
+		l.turnBytes = 0
+		l.busy = l.busy[1:]
+		if hasMessages {
+			l.busy = append(l.busy, queue)
+		}
 	}
 	if len(l.busy) > 0 {
 		l.startQuantum()

@@ -10,8 +10,11 @@ import (
 
 // network delivers the messages of each link and channel in order, unless a fault applies.
 type network struct {
-	simulation *simulation
-	faults     []*linkFault
+	// coalescesMessages lets a connection send several messages in one turn on a limitedLink, as TCP does. Otherwise a
+	// saturated link starves a connection with many short messages.
+	coalescesMessages bool
+	simulation        *simulation
+	faults            []*linkFault
 	// limits and uplinks hold the inbound and outbound links that have a limited bandwidth, by node.index.
 	limits, uplinks [api.MaxMembers]*limitedLink
 }

@@ -1,0 +1,80 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/lostlist"
+)
+
+// slowLinkRate is in bytes per second. The leader's link carries each internal write once per replica.
+const slowLinkRate = 400_000
+
+// requireWritesUntil sends small writes until isDone, and requires that all of them succeed.
+func (s *scenario) requireWritesUntil(timeout time.Duration, isDone func() bool) {
+	s.t.Helper()
+	s.output = nil
+	s.network.coalescesMessages = true
+	for _, n := range s.listMembers((*node).isDataNode) {
+		s.network.limitUplink(n, slowLinkRate)
+	}
+	var writes []*call
+	for deadline := s.now + timeout; !isDone(); {
+		require.Less(s.t, s.now, deadline)
+		require.Nil(s.t, s.failure)
+		writes = append(writes, s.runWrites("a3", "majority", 200*time.Millisecond)...)
+	}
+	for _, write := range writes {
+		s.requireSuccess(write)
+	}
+}
+
+func TestMassExpiryOnSlowLinksEndsAndLeavesWritesWorking(t *testing.T) {
+	const rowCount = 250
+	s := newScenario(t, threeNodes)
+	for index := range rowCount {
+		put := newPut("sailings", fmt.Sprint(index), strings.Repeat("v", 10_000))
+		put.TTLSeconds = 3
+		s.commitWrite("majority", put)
+	}
+	s.runFor(time.Second)
+	expiredAt := s.now + 3*time.Second
+	s.requireWritesUntil(time.Minute, func() bool {
+		return s.now > expiredAt && s.getLeaderStatus().ExpiryBacklogSeconds == 0
+	})
+}
+
+func TestReportOfLostWritesOnSlowLinksEndsAndLeavesWritesWorking(t *testing.T) {
+	const writeCount = 100
+	s := newScenario(t, topology{1, 5, false})
+	s.commitUnsafeWrite("a2", "replicated", "1")
+	s.confineLog("a1")
+	for index := range writeCount {
+		s.commitUnsafeWrite("a2", fmt.Sprint(index), strings.Repeat("v", 10_000))
+	}
+	s.killNodes("a1")
+	s.network.removeAllFaults()
+	s.requireWritesUntil(time.Minute, func() bool { return s.eventCounts["gateway_report_ended"] > 0 })
+	list := s.readLostWrites(1)
+	require.Equal(t, lostlist.StateInDoubt, list.State)
+	require.Len(t, list.Writes, writeCount)
+}
+
+func TestReportOutlastsARowThatTakesLongerThanTheDefaultTimeout(t *testing.T) {
+	s := newScenario(t, topology{1, 5, false})
+	s.commitUnsafeWrite("a2", "replicated", "1")
+	s.confineLog("a1")
+	s.commitUnsafeWrite("a2", "large", strings.Repeat("v", api.MaxValueBytes))
+	s.killNodes("a1")
+	s.network.removeAllFaults()
+	s.network.coalescesMessages = true
+	for _, n := range s.nodes {
+		s.network.limitUplink(n, slowLinkRate)
+	}
+	require.True(t, s.waitUntil(time.Minute, func() bool { return s.eventCounts["gateway_report_ended"] > 0 }))
+}
