@@ -23,8 +23,12 @@ type ScopeState struct {
 	Step int
 	// OperatorStep is the step that an operator has brought into force. The monitor only reads it.
 	OperatorStep int
-	// Unreachable is set if no step is predicted to be met before the abort timeout. Blocking then holds
-	// the nodes that the floor waits for.
+	// SuspendsWrites says that the scope's writes are suspended while it lags. The monitor only reads it.
+	SuspendsWrites bool
+	// Lag is that of the step with the lowest.
+	Lag time.Duration
+	// Unreachable is set if no step is predicted to be met before the abort timeout, and during the drain that follows.
+	// Blocking then holds the nodes that the floor waits for.
 	Unreachable bool
 	Blocking    api.NodeSet
 	// CommitDelay is the minimum latency that LAG CONTROL imposes.
@@ -36,6 +40,7 @@ type ScopeState struct {
 	// skippedTime is the time that Update has not yet accounted for. It skips no scope before the first revision.
 	skippedTime time.Duration
 	isRevised   bool
+	drain       Drain
 
 	name       string
 	definition *scope.Scope
@@ -168,8 +173,12 @@ func (m *Monitor) updateReachability(now host.Time, state *ScopeState) {
 		lag = min(lag, m.lags.findForRule(&step.Rule))
 		abortTimeout = abortTimeout + step.Timeout
 	}
-	state.Unreachable = m.replicas.GetEpochAge(now) > stallTimeout &&
-		lag > min(abortTimeout, max(abortTimeout/2, stallTimeout))
+	isLate := m.replicas.GetEpochAge(now) > stallTimeout && lag > min(abortTimeout, max(abortTimeout/2, stallTimeout))
+	if isLate && state.SuspendsWrites {
+		state.drain.Start(now, lag)
+	}
+	state.Lag = lag
+	state.Unreachable = state.drain.Update(now, lag) || isLate
 	if state.Unreachable {
 		state.Blocking = m.lags.selectAtLeast(floor.Rule.GetNodes(), lag)
 	}

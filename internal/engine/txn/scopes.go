@@ -113,6 +113,7 @@ func (s *Scopes) setState(state *metadata.State) {
 func (s *Scopes) newCompiledScope(name, text string, parsed *scope.Scope, state *monitor.ScopeState) *compiledScope {
 	baseRule := scope.NewBaseRule(s.topology.GetNodes())
 	compiled := &compiledScope{text: text, scope: commit.NewScope(name, parsed, baseRule, state)}
+	state.SuspendsWrites = compiled.scope.IsRevocable
 	compiled.useText = parsed.FormatRules()
 	if scope.UsesOriginGroup(text) {
 		compiled.sentText = compiled.useText

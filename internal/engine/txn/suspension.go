@@ -1,11 +1,15 @@
 package txn
 
 import (
+	"maps"
+
 	"github.com/tidwall/btree"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/logentry"
 	"github.com/tervola/quorate/internal/engine/commit"
+	"github.com/tervola/quorate/internal/engine/monitor"
+	"github.com/tervola/quorate/internal/host"
 )
 
 const (
@@ -28,6 +32,13 @@ type suspendedSet struct {
 	lastResumeIndex uint64
 	// isReleasing says that the last release has reached maxPassKeys.
 	isReleasing bool
+	// drains prolongs the refusals for a full budget.
+	drains map[userScope]*monitor.Drain
+}
+
+type userScope struct {
+	user  string
+	scope *commit.Scope
 }
 
 type suspendedKey struct {
@@ -38,7 +49,7 @@ type suspendedKey struct {
 func newSuspendedSet() suspendedSet {
 	isLess := func(left, right suspendedKey) bool { return compareTableKeys(left.tableKey, right.tableKey) < 0 }
 	keys := btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true})
-	return suspendedSet{byIndex: map[uint64]*pendingWrite{}, keys: keys}
+	return suspendedSet{byIndex: map[uint64]*pendingWrite{}, keys: keys, drains: map[userScope]*monitor.Drain{}}
 }
 
 // countKeys adds pending's keys if sign is 1, and removes them if it is -1.
@@ -98,13 +109,30 @@ func (s *Sequencer) suspendNew(pending *pendingWrite) {
 
 // checkSuspension refuses an entry that would be suspended beyond the budget. writeScope is nil for an outcome record.
 func (s *Sequencer) checkSuspension(writeScope *commit.Scope) *api.Error {
-	if s.suspendedBytes.GetAccount(s.caller.User).HasCapacity(0) {
-		return nil
+	set, key := &s.overlay.suspended, userScope{s.caller.User, writeScope}
+	isFull := !s.suspendedBytes.GetAccount(s.caller.User).HasCapacity(0)
+	if isFull && writeScope != nil && s.tracker.IsLagging(writeScope) {
+		set.startDrain(s.host.Now(), key)
+		return errSuspendedFull
 	}
-	if s.waitsForSuspended() || (writeScope != nil && s.tracker.IsLagging(writeScope)) {
+	if drain := set.drains[key]; drain != nil {
+		if drain.Update(s.host.Now(), writeScope.Monitor.Lag) {
+			return errSuspendedFull
+		}
+		delete(set.drains, key)
+	}
+	if isFull && s.waitsForSuspended() {
 		return errSuspendedFull
 	}
 	return nil
+}
+
+func (s *suspendedSet) startDrain(now host.Time, key userScope) {
+	if s.drains[key] == nil {
+		maps.DeleteFunc(s.drains, func(_ userScope, drain *monitor.Drain) bool { return drain.HasEnded(now) })
+		s.drains[key] = new(monitor.Drain)
+	}
+	s.drains[key].Start(now, key.scope.Monitor.Lag)
 }
 
 // AdvanceSuspension logs the suspensions and resumptions that the tracker's last Advance has made due. It reports

@@ -1,0 +1,41 @@
+package monitor
+
+import (
+	"time"
+
+	"github.com/tervola/quorate/internal/host"
+)
+
+// drainedLag ends a Drain. It is half of the lag from which the commit package suspends writes.
+const drainedLag = 100 * time.Millisecond
+
+// Drain prolongs a refusal of writes that would be suspended. Such a write is logged twice, so a refusal that ended at
+// the lag at which it began would keep the replica at that lag. See journal/bug-f55-suspension-sustains-lag.md.
+//
+// The zero value is inactive.
+type Drain struct {
+	lowestLag time.Duration
+	// endsAt is when the lag counts as latency, which no refusal lowers, unless it has fallen below lowestLag by then.
+	endsAt host.Time
+}
+
+// Start follows each refusal for another cause.
+func (d *Drain) Start(now host.Time, lag time.Duration) {
+	d.lowestLag = lag
+	// The replica receives the suspended writes, and then their copies.
+	d.endsAt = now + max(2*lag, stallTimeout)
+}
+
+// HasEnded reports whether Update would return false whatever the lag.
+func (d *Drain) HasEnded(now host.Time) bool { return now >= d.endsAt }
+
+// Update reports whether the refusal continues: lag exceeds drainedLag, and still falls.
+func (d *Drain) Update(now host.Time, lag time.Duration) (isActive bool) {
+	switch {
+	case lag <= drainedLag || d.HasEnded(now):
+		*d = Drain{}
+	case lag < d.lowestLag:
+		d.Start(now, lag)
+	}
+	return d.endsAt != 0
+}
