@@ -2,6 +2,7 @@ package replicastate
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -56,6 +57,22 @@ func (r *replica) getLag(now host.Time) time.Duration {
 // GetLag returns the age of the oldest entry that node has not confirmed.
 func (t *Tracker) GetLag(now host.Time, node api.NodeID) time.Duration {
 	return t.replicas[node].getLag(now)
+}
+
+// GetMedianLag returns the lag that more than half of the reachable replicas have at least, or 0 if there are under
+// two. A lag that they share points to the leader's link.
+func (t *Tracker) GetMedianLag(now host.Time, leader api.NodeID) time.Duration {
+	lags := make([]time.Duration, 0, api.MaxMembers)
+	for node := range (t.nodes &^ t.joining).Without(leader).All() {
+		if t.IsReachable(now, node) {
+			lags = append(lags, t.GetLag(now, node))
+		}
+	}
+	if len(lags) < 2 {
+		return 0
+	}
+	slices.Sort(lags)
+	return lags[(len(lags)-1)/2]
 }
 
 // PredictWait returns how long an entry appended now is expected to wait for node. Between the probes of an

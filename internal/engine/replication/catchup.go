@@ -14,12 +14,18 @@ func (p *Progress) chooseSource(now host.Time, node api.NodeID, directive *Direc
 	lag := p.states.GetLag(now, node)
 	directive.Source = p.state.Leader
 	directive.ShouldDrain = p.states.IsReachable(now, r.Source)
-	if p.needsCatchUpSource(node, lag) {
-		directive.Source = p.chooseCatchUpSource(now, node)
+	needsSource := p.needsCatchUpSource(node, lag)
+	if needsSource {
+		feeds := p.countFeeds(now, node)
+		r.feed.observeProgress(now, r, &p.replicas[r.Source], p.log.appendedBytes, feeds[r.Source] > 0)
+		directive.Source = p.chooseCatchUpSource(now, node, &feeds)
 		// A new leader may not have heard yet of a peer that retains more.
 		directive.NeedsCheckpoint = !p.retainsNextEntry(directive.Source, node) &&
 			p.states.GetEpochAge(now) > replicastate.SilenceTimeout
+	} else {
+		r.feed = feedMonitor{}
 	}
+	r.isCatchingUp = needsSource
 	r.directedSource = directive.Source
 	r.isRedirected = directive.Source != p.state.Leader
 	r.previousLag = lag
@@ -43,31 +49,33 @@ func (p *Progress) needsCatchUpSource(node api.NodeID, lag time.Duration) bool {
 }
 
 // chooseCatchUpSource returns the node from which node should fetch its backlog. That is the leader only if no peer
-// can do as well, so that catch-up costs the leader's link and disk nothing.
-func (p *Progress) chooseCatchUpSource(now host.Time, node api.NodeID) api.NodeID {
+// can do as well, so that catch-up costs the leader's link and disk nothing. feeds is a result of countFeeds.
+func (p *Progress) chooseCatchUpSource(now host.Time, node api.NodeID, feeds *feedCounts) api.NodeID {
 	r, leader := &p.replicas[node], p.state.Leader
 	healthy := p.states.GetLive().With(leader)
-	// Replicas that catch up from each other could all end up without a feed from the leader.
 	live := healthy
 	for peer := range healthy.Without(leader).All() {
 		if p.IsRedirected(peer) {
 			live = live.Without(peer)
 		}
 	}
-	feeds, current := p.countFeeds(now, node), r.Source
-	if r.isRedirected && r.Source == leader {
+	current := r.Source
+	if r.isCatchingUp && !r.Rebuilding {
 		current = r.directedSource
 	}
 	computeScore := func(candidate api.NodeID) uint64 {
-		// In descending weight. The current source may hold a checkpoint that is partly copied. Each feed takes
-		// more than the live rate from a source's link, so several on one source may never end.
-		// A checkpoint takes too long to come from the leader while any peer has one from which the log continues.
+		// In descending weight. A checkpoint takes too long to come from the leader while any peer has one from which
+		// the log continues. Each feed takes more than the live rate from a source's link, so several on one source
+		// may never end. Once a feed has been too slow, any node without one is better, also one that catches up itself.
 		retainsNextEntry := p.retainsNextEntry(candidate, node)
 		hasUsableCheckpoint := !retainsNextEntry && candidate != leader && p.retainsNextEntry(leader, candidate)
+		mayHoldPartialCopy := candidate == current && (r.Rebuilding || !retainsNextEntry)
+		isSpare, isSlow := r.feed.isStarved && feeds[candidate] == 0, r.feed.slowSources.Contains(candidate)
 		flags := encodeFlags(
-			retainsNextEntry, hasUsableCheckpoint, live.Contains(candidate), candidate != leader,
-			candidate == current,
-			feeds[candidate] == 0, feeds[candidate] <= 1, p.replicas[candidate].member.Group == r.member.Group,
+			retainsNextEntry, hasUsableCheckpoint, isSpare, !isSlow, isSpare && !isSlow && candidate == current,
+			live.Contains(candidate), candidate != leader, mayHoldPartialCopy,
+			feeds[candidate] == 0, feeds[candidate] <= 1, candidate == current,
+			p.replicas[candidate].member.Group == r.member.Group,
 		)
 		// Among equals, the store with the least backlog has the most disk time to spare.
 		sparePercent := maxPressurePercent - min(p.replicas[candidate].PressurePercent, maxPressurePercent)
@@ -76,14 +84,25 @@ func (p *Progress) chooseCatchUpSource(now host.Time, node api.NodeID) api.NodeI
 	best := leader
 	for candidate := range (p.nodes.Without(node).Without(leader) &^ r.SilentSources).All() {
 		peer := &p.replicas[candidate]
-		isAhead := healthy.Contains(candidate) || peer.Durable > r.Received
-		canServe := isAhead && p.states.IsReachable(now, candidate) && !peer.Rebuilding
+		// A replica that has reached the end of its source's log advances with it.
+		isAhead := healthy.Contains(candidate) || peer.Durable > r.Received ||
+			(r.feed.isStarved && (candidate == current || peer.Received >= r.Received))
+		canServe := isAhead && p.states.IsReachable(now, candidate) && !peer.Rebuilding && !p.isFedBy(candidate, node)
 		score, bestScore := computeScore(candidate), computeScore(best)
 		if canServe && (score > bestScore || (score == bestScore && peer.Durable > p.replicas[best].Durable)) {
 			best = candidate
 		}
 	}
 	return best
+}
+
+// isFedBy reports whether the directed sources lead from node to source. They form no cycle, in which no replica would
+// have a feed from the leader.
+func (p *Progress) isFedBy(node, source api.NodeID) bool {
+	for node != source && p.IsRedirected(node) {
+		node = p.replicas[node].directedSource
+	}
+	return node == source
 }
 
 // ListCheckpointSources returns the nodes from which a reachable replica copies a checkpoint.
@@ -96,10 +115,12 @@ func (p *Progress) ListCheckpointSources(now host.Time) (sources api.NodeSet) {
 	return sources
 }
 
-// countFeeds returns how many replicas other than node each peer has been told to feed.
-func (p *Progress) countFeeds(now host.Time, node api.NodeID) (feeds [api.MaxMembers]uint8) {
+type feedCounts [api.MaxMembers]uint8
+
+// countFeeds returns for each source how many replicas other than node have been told to catch up from it.
+func (p *Progress) countFeeds(now host.Time, node api.NodeID) (feeds feedCounts) {
 	for other := range p.nodes.Without(node).All() {
-		if p.IsRedirected(other) && p.states.IsReachable(now, other) {
+		if p.replicas[other].isCatchingUp && p.states.IsReachable(now, other) {
 			feeds[p.replicas[other].directedSource]++
 		}
 	}

@@ -164,14 +164,17 @@ func (f *fanOut) chargeBacklog(now host.Time, target, median *subscriber, byteCo
 
 // findCohort returns the members of zone that share the next chunk of first, and the index at which it meets the next
 // cohort. A member at its limit stays while its backlog is like that of first, or a full link would split the cohort.
+// One that waits for a repair trails by up to a cohort's bytes in flight. Split off, it would need a second copy of the
+// whole stream from the leader's link.
 func (f *fanOut) findCohort(zone api.NodeSet, first *subscriber) (cohort api.NodeSet, lastIndex uint64) {
 	lastIndex = math.MaxUint64
+	maxBytes := first.window.Bytes + max(first.window.Bytes/2, f.log.options.WindowBytes/2)
 	for node := range zone.All() {
 		switch target := f.subscribers[node]; {
 		case target.nextIndex > first.nextIndex:
 			lastIndex = min(lastIndex, target.nextIndex-1)
 		case target.nextIndex < first.nextIndex || target.reading:
-		case f.canSend(target) || target.window.Bytes <= first.window.Bytes+first.window.Bytes/2:
+		case f.canSend(target) || target.window.Bytes <= maxBytes:
 			cohort = cohort.With(node)
 		}
 	}

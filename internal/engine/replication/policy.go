@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/engine/replicastate"
 	"github.com/tervola/quorate/internal/host"
 )
 
@@ -96,7 +97,7 @@ func (p *relayPolicy) update(now host.Time, rate float64, queueDelay time.Durati
 		p.limitRates[p.level] = max(p.rate/2, p.minRate)
 		p.retest.start(now, retestInterval)
 		p.setLevel(now, p.level+1)
-	case p.level < levelRotate && p.limitRates[p.level] != 0 && p.rate > p.limitRates[p.level]:
+	case p.exceedsLimit(p.rate):
 		p.setLevel(now, p.level+1)
 	case p.level == levelDirect:
 	case queueDelay > hopDelay && p.retestStep == 0 &&
@@ -108,6 +109,19 @@ func (p *relayPolicy) update(now host.Time, rate float64, queueDelay time.Durati
 	case now >= p.retest.endsAt:
 		p.advanceRetest(now)
 	}
+}
+
+// observeBacklog precedes update while most replicas lag, and returns the rate for it. Refusals lower the log rate then,
+// although the link is as busy as ever. So that rate neither keeps an overloaded route nor restores an earlier one.
+func (p *relayPolicy) observeBacklog(now host.Time, rate float64) float64 {
+	p.unsettledAt = now
+	p.retestStep = 0
+	p.retest.endsAt = max(p.retest.endsAt, now+minLevelDuration)
+	return max(rate, 2*p.minRate)
+}
+
+func (p *relayPolicy) exceedsLimit(rate float64) bool {
+	return p.level < levelRotate && p.limitRates[p.level] != 0 && rate > p.limitRates[p.level]
 }
 
 func (p *relayPolicy) setLevel(now host.Time, level int) {
@@ -168,11 +182,30 @@ func (f *fanOut) updatePolicy(now host.Time) {
 	if previous == FanOutDirect && queueDelay > f.policy.overloadDelay {
 		queueDelay = min(queueDelay, f.measureNetworkDelay())
 	}
-	f.policy.update(now, f.estimator.logRate, queueDelay)
+	rate := f.estimator.logRate
+	if f.progress.states.GetMedianLag(now, f.self) > replicastate.MaxLiveLag {
+		rate = f.policy.observeBacklog(now, rate)
+	}
+	f.policy.update(now, rate, queueDelay)
 	if f.policy.retestStep > 0 && !wasRetesting {
 		// A delay that relays have not removed belongs to the path.
 		f.estimator.resetBases()
 	}
+	f.reportChange(previous)
+}
+
+// observeBurst leaves a route as soon as the present linkInterval has exceeded its limit. By the end of the interval,
+// the backlog that follows a failover or a refusal would have been queued for every replica.
+func (f *fanOut) observeBurst(now host.Time) {
+	rate := float64(f.log.appendedBytes-f.estimator.intervalBytes) / linkInterval.Seconds()
+	if previous := f.getRoute(); f.policy.exceedsLimit(rate) {
+		f.policy.rate = rate
+		f.policy.setLevel(now, f.policy.level+1)
+		f.reportChange(previous)
+	}
+}
+
+func (f *fanOut) reportChange(previous FanOut) {
 	if route := f.getRoute(); route != previous {
 		f.log.host.CountEvent("fan_out_changed")
 		f.log.host.Logger().Info("changed the log's fan-out", "fan_out", route,

@@ -41,10 +41,12 @@ type replica struct {
 	rejoinIndex uint64
 	// clock belongs to the process of session.
 	clock replicaClock
-	// previousLag, directedSource and isRedirected belong to the last Directive.
+	// previousLag, directedSource, isCatchingUp and isRedirected belong to the last Directive.
 	previousLag    time.Duration
 	directedSource api.NodeID
+	isCatchingUp   bool
 	isRedirected   bool
+	feed           feedMonitor
 	samples        [2]transferSample
 	copyStart      copySample
 }

@@ -36,21 +36,28 @@ func (r *relayRecord) recordMiss(now host.Time, replica api.NodeID, isTimely boo
 	r.missedAt = now
 }
 
-// selectTimely returns those of nodes whose lag exceeds the median by at most half or hopDelay. In case most of them
-// have failed, it must also be within minBacklogDelay of twice the lowest. There is at least one.
+// selectTimely returns those of nodes whose lag exceeds the median by at most half or hopDelay. There is at least one.
+//
+// While most nodes wait for a repair, their lags approach that of a failed one. So a node must also have followed the
+// median's last confirmation. In case most nodes have failed, it must have confirmed something within minBacklogDelay
+// of twice the lowest lag. Its lag would not do for that: a relay receives its own chunks first, and would stay the only
+// timely node once they queue on its link.
 func (f *fanOut) selectTimely(now host.Time, nodes api.NodeSet) api.NodeSet {
 	states := f.progress.states
-	lags := make([]time.Duration, 0, api.MaxMembers)
+	lags, gaps := make([]time.Duration, 0, api.MaxMembers), make([]time.Duration, 0, api.MaxMembers)
 	for node := range nodes.All() {
 		lags = append(lags, states.GetLag(now, node))
+		gaps = append(gaps, states.GetConfirmGap(now, node))
 	}
 	slices.Sort(lags)
-	median := lags[(len(lags)-1)/2]
-	// A relay receives its own chunks first. Without the estimate it would stay the only timely node in a backlog.
-	lowest := lags[0] + f.estimateQueueDelay(nodes)
-	limit := min(median+max(median/2, hopDelay), 2*lowest+minBacklogDelay)
+	slices.Sort(gaps)
+	medianLag, medianGap := lags[(len(lags)-1)/2], gaps[(len(gaps)-1)/2]
+	lowestLag := lags[0] + f.estimateQueueDelay(nodes)
+	maxGap := 2*lowestLag + minBacklogDelay
 	for node := range nodes.All() {
-		if states.GetLag(now, node) > limit {
+		lag, gap := states.GetLag(now, node), states.GetConfirmGap(now, node)
+		hasMissedConfirm := lag > medianLag && medianGap > hopDelay && gap > medianGap+hopDelay
+		if lag > medianLag+max(medianLag/2, hopDelay) || gap > maxGap || hasMissedConfirm {
 			nodes = nodes.Without(node)
 		}
 	}

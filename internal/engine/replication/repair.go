@@ -87,7 +87,7 @@ func (f *fanOut) repair(now host.Time, target *subscriber, request *RepairReques
 		return // The shards may still be in a queue, which a repair would lengthen.
 	}
 	failed := (missing.relays &^ request.Senders).Without(target.node)
-	f.reachability[target.node].missed[0] |= failed
+	f.reachability[target.node].recordMissed(failed, missing.sentAt)
 	// A replica that is slow itself cannot replace a relay, nor prove anything about one.
 	isTimely := f.selectTimely(now, missing.recipients&f.subscribed).Contains(target.node)
 	for relay := range failed.All() {

@@ -42,6 +42,8 @@ type subscriber struct {
 	pacer           catchUpPacer
 	reading         bool
 	sentAt, heardAt host.Time
+	// echo is the last Confirm.Echo. The replica has received what this node sent it until about then.
+	echo host.Time
 	// isDraining is set once the replica has asked to end the session.
 	isDraining bool
 	// isRedirected says that the leader has told the replica to fetch its backlog from a peer.
@@ -103,6 +105,7 @@ func (s *Sender) HandleConfirm(now host.Time, from api.NodeID, session Session, 
 	current.receivedIndex = max(current.receivedIndex, confirm.Received)
 	if confirm.Source == s.self && confirm.Echo != 0 {
 		s.estimator.addSample(from, now-confirm.Echo)
+		current.echo = confirm.Echo
 	}
 	if s.fanOut != nil {
 		s.fanOut.observeConfirm(now, from, confirm)
@@ -169,6 +172,9 @@ func (s *Sender) Advance(now host.Time) (deadline host.Time) {
 func (s *Sender) updateEstimates(now host.Time) {
 	sampled, hasEnded := s.estimator.endInterval(now, s.log.appendedBytes)
 	if !hasEnded {
+		if s.fanOut != nil {
+			s.fanOut.observeBurst(now)
+		}
 		return
 	}
 	for node := range sampled.All() {

@@ -25,24 +25,26 @@ func TestBacklogDrainsWithFailedRelays(t *testing.T) {
 		{replication.FanOutStripe, 2.5, "c1,c2,c3"},
 	} {
 		t.Run(fmt.Sprint(test.mode, "/", test.killedNames), func(t *testing.T) {
-			s := newStreamScenario(t, threeByThree, test.mode, nearRoundTrip)
-			s.scope = "majority"
-			for _, n := range s.nodes {
-				s.network.limitUplink(n, test.linkCopies*streamRate)
-			}
-			s.runFor(300 * time.Millisecond)
-			s.faultyNames = strings.Split(test.killedNames, ",")
-			s.killNodes(test.killedNames)
-			s.interval = streamWriteInterval / 4
-			s.runFor(130 * time.Millisecond)
-			s.interval = streamWriteInterval
-			start := s.now
-			for s.maxLag >= 20*time.Millisecond && s.now < start+4*time.Second {
-				s.streamSample = streamSample{}
-				s.runFor(50 * time.Millisecond)
-			}
-			require.Less(t, s.now-start, 1200*time.Millisecond)
-			require.Zero(t, s.eventCounts["source_changed"])
+			forEachSeed(t, func(t *testing.T) {
+				s := newStreamScenario(t, threeByThree, test.mode, nearRoundTrip)
+				s.scope = "majority"
+				for _, n := range s.nodes {
+					s.network.limitUplink(n, test.linkCopies*streamRate)
+				}
+				s.runFor(300 * time.Millisecond)
+				s.faultyNames = strings.Split(test.killedNames, ",")
+				s.killNodes(test.killedNames)
+				s.interval = streamWriteInterval / 4
+				s.runFor(130 * time.Millisecond)
+				s.interval = streamWriteInterval
+				start := s.now
+				for s.maxLag >= 20*time.Millisecond && s.now < start+4*time.Second {
+					s.streamSample = streamSample{}
+					s.runFor(50 * time.Millisecond)
+				}
+				require.Less(t, s.now-start, 1200*time.Millisecond)
+				require.Zero(t, s.eventCounts["source_changed"])
+			}, 19, 33, 34, 35)
 		})
 	}
 }

@@ -262,12 +262,14 @@ func TestFaultyRelayCostsTheOtherReplicasLittle(t *testing.T) {
 
 func TestRepairOutlastsSixRelaysThatFailAtOnce(t *testing.T) {
 	forEachRelayedFanOut(t, func(t *testing.T, mode replication.FanOut) {
-		s := newStreamScenario(t, topology{3, 5, true}, mode, nearRoundTrip)
-		s.faultyNames = []string{"b1", "b2", "b3", "c1", "c2", "c3"}
-		s.waitForShard("b1")
-		s.killNodes(strings.Join(s.faultyNames, ","))
-		require.Less(t, s.measure(300*time.Millisecond).maxLag, 40*time.Millisecond)
-		require.Zero(t, s.eventCounts["replication_gap"])
+		forEachSeed(t, func(t *testing.T) {
+			s := newStreamScenario(t, topology{3, 5, true}, mode, nearRoundTrip)
+			s.faultyNames = []string{"b1", "b2", "b3", "c1", "c2", "c3"}
+			s.waitForShard("b1")
+			s.killNodes(strings.Join(s.faultyNames, ","))
+			require.Less(t, s.measure(300*time.Millisecond).maxLag, 40*time.Millisecond)
+			require.Zero(t, s.eventCounts["replication_gap"])
+		}, 19, 34)
 	})
 }
 

@@ -35,7 +35,9 @@ func TestRoutersBatchOnAFrozenRelayDoesNotFollowALaterCommand(t *testing.T) {
 	s.requireValue("bookings", "k", "")
 }
 
-func TestMovesBetweenWorkingNodesCauseNoError(t *testing.T) {
+func TestMovesBetweenWorkingNodesCauseNoError(t *testing.T) { forEachSeed(t, moveBetweenWorkingNodes) }
+
+func moveBetweenWorkingNodes(t *testing.T) {
 	const sessionCount, stepCount = 4, 2000
 	config := newScenarioConfig(threeNodes)
 	config.hasRouters = true
@@ -44,7 +46,7 @@ func TestMovesBetweenWorkingNodesCauseNoError(t *testing.T) {
 	var sessions [sessionCount]gateway.Session
 	var writes, reads [sessionCount][]*call
 	var isMoving bool
-	for range stepCount {
+	for step := 0; step < stepCount || isMoving; step++ {
 		index := drawElement(s.random, 0, 1, 2, 3)
 		key := strconv.Itoa(index)
 		isMoving = isMoving || drawElement(s.random, false, false, true)
@@ -52,7 +54,7 @@ func TestMovesBetweenWorkingNodesCauseNoError(t *testing.T) {
 			isMoving = false
 			relay := drawElement(s.random, nil, s.findNode("a3"))
 			router.process.setRouterPath(routerPath{relay, math.MaxInt64})
-		} else {
+		} else if step < stepCount {
 			write := s.submit(router, &sessions[index], newWrite("majority", newIncrement("sailings", key)), nil)
 			read := s.submit(router, &sessions[index], newGet("sailings", key), nil)
 			writes[index], reads[index] = append(writes[index], write), append(reads[index], read)

@@ -2,9 +2,12 @@ package sim
 
 import (
 	"bytes"
+	"flag"
+	"fmt"
 	"math"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -47,10 +50,34 @@ func newScenarioConfig(members topology, configure ...func(*engine.Options)) clu
 	return config
 }
 
+var scenarioSeedCount = flag.Int("scenario-seeds", 3, "run the directed tests of recovery with seeds 1 to this value")
+
+// seedsByTest maps the name of each running subtest of forEachSeed to its seed.
+var seedsByTest sync.Map
+
+// forEachSeed runs test once for each of scenarioSeedCount seeds and of extraSeeds. Other scenarios have seed 1.
+func forEachSeed(t *testing.T, test func(t *testing.T), extraSeeds ...uint64) {
+	seeds := slices.Clone(extraSeeds)
+	for seed := range uint64(*scenarioSeedCount) {
+		seeds = append(seeds, seed+1)
+	}
+	slices.Sort(seeds)
+	for _, seed := range slices.Compact(seeds) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			seedsByTest.Store(t.Name(), seed)
+			test(t)
+		})
+	}
+}
+
 func startScenario(t *testing.T, config clusterConfig) *scenario {
+	seed := uint64(1)
+	if value, isFound := seedsByTest.LoadAndDelete(t.Name()); isFound {
+		seed = value.(uint64)
+	}
 	t.Parallel()
 	var trace strings.Builder
-	s := &scenario{simulation: newSimulation(config, newRandomSource(1), &trace), t: t}
+	s := &scenario{simulation: newSimulation(config, newRandomSource(seed), &trace), t: t}
 	t.Cleanup(func() {
 		s.healAndCheck()
 		assert.Nil(t, s.failure)

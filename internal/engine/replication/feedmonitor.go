@@ -1,0 +1,57 @@
+package replication
+
+import (
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/host"
+)
+
+// minFeedPercent of the bytes that the log grows by is the least that a sufficient feed delivers. It exceeds 100,
+// because refusals lower the log rate to that of a feed that a scope waits for.
+const minFeedPercent = 110
+
+// feedMonitor detects that a replica's backlog does not shrink. The leader knows no link's capacity, so it then tries
+// other sources. See journal/bug-f56-shared-catch-up-source.md.
+type feedMonitor struct {
+	// isStarved says that a feed has been insufficient during this catch-up.
+	isStarved bool
+	// slowSources were insufficient although they fed no other replica. retest clears them.
+	slowSources api.NodeSet
+	retest      holdTimer
+	// start is the first sample of the present transferSampleInterval, all of which is in session. wasShared says that
+	// the source has had another feed since then.
+	start     transferSample
+	session   Session
+	wasShared bool
+}
+
+// observeProgress precedes each choice of a source for r, whose present one is source. appendedBytes is that of the
+// leader's Log, and isShared says that source feeds another replica too.
+func (m *feedMonitor) observeProgress(now host.Time, r, source *replica, appendedBytes int64, isShared bool) {
+	sample := transferSample{at: now, appendedBytes: appendedBytes, receivedBytes: int64(r.ReceivedBytes)}
+	isLimitedByReplica := r.Rebuilding || r.IsDiskSlow || r.IsDiskFull || r.AwaitsControlState
+	if m.session == r.session && r.Source == r.directedSource && !isLimitedByReplica {
+		m.wasShared = m.wasShared || isShared
+		receivedBytes := sample.receivedBytes - m.start.receivedBytes
+		// One frame can take longer than an interval. The replica itself detects a silent source.
+		mayBeInTransfer := receivedBytes == 0 && source.Durable > r.Received
+		if now-m.start.at < transferSampleInterval || mayBeInTransfer {
+			return
+		}
+		if 100*receivedBytes <= minFeedPercent*(appendedBytes-m.start.appendedBytes) {
+			m.recordInsufficientFeed(now, r.Source)
+		}
+	}
+	m.start, m.session, m.wasShared = sample, r.session, isShared
+}
+
+func (m *feedMonitor) recordInsufficientFeed(now host.Time, source api.NodeID) {
+	m.isStarved = true
+	if now >= m.retest.endsAt {
+		// If the replica's own link is the limit, every source fails, and the rounds become ever rarer.
+		m.slowSources = 0
+		m.retest.start(now, retestInterval)
+	}
+	if !m.wasShared {
+		m.slowSources = m.slowSources.With(source)
+	}
+}
