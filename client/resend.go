@@ -8,8 +8,8 @@ import (
 )
 
 // An earlier process may have used a caller's ID, so the Client knows no position before its first attempt, and sends
-// none with its own first one. But it can vouch for this call: once an attempt may have had an effect, the resends carry
-// a SINCE from before that attempt. They then cannot run as a new request after the cluster has forgotten the ID.
+// none with its own first one. But it can vouch for this call: once an attempt may have had an effect, the resends
+// carry a SINCE from before that attempt. They then cannot run as a new request after the cluster has forgotten the ID.
 
 // prepareResend precedes the first attempt under a caller's requestID without a Since.
 func (t *transaction) prepareResend(ctx context.Context, requestID string) {

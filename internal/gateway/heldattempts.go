@@ -15,8 +15,8 @@ import (
 //
 // So a write under a client's ID goes to the leader with what the gateway knew of it before the write arrived, and the
 // leader defers it if it has seen another attempt since; see txn/delayed_attempts.go. That knowledge is older than the
-// arrival, so a prompt retry is deferred too. The gateway sends such a write again only if it has not been held, and its
-// client has not closed the connection. See journal/bug-f25-held-attempt.md.
+// arrival, so a prompt retry is deferred too. The gateway sends such a write again only if it has not been held, and
+// its client has not closed the connection. See journal/bug-f25-held-attempt.md.
 
 const (
 	// The gateway samples its knowledge at most once in knownSampleInterval, and keeps knownSampleCount samples.

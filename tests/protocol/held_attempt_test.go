@@ -48,7 +48,8 @@ func TestAttemptInAPausedRouterHasNoEffectAfterItsResendWasRefused(t *testing.T)
 	for fault, closesConnection := range map[string]bool{"pause": false, "freeze": true} {
 		t.Run(fault, func(t *testing.T) {
 			t.Parallel()
-			cluster := clustertest.StartCluster(t, devcluster.Options{Groups: "a=3", RouterCount: 1, Settings: []string{"lease=2s"}})
+			options := devcluster.Options{Groups: "a=3", RouterCount: 1, Settings: []string{"lease=2s"}}
+			cluster := clustertest.StartCluster(t, options)
 			leader, replica := findLeaderAndReplica(t, cluster)
 			router := cluster.GetManifest().Routers[0]
 			first, second := dialAddress(t, router.ClientAddress), dialAddress(t, leader.ClientAddress)

@@ -6,9 +6,9 @@ import (
 	"github.com/tervola/quorate/internal/engine/commit"
 )
 
-// A write under a table grant can commit, or be merged, without any majority. A deposed leader whose clocks have stopped
-// would evaluate it on outdated rows, and order it before writes that its successor has already acknowledged. Holding
-// the receipt is not enough, because the merge takes every logged write that may have had one.
+// A write under a table grant can commit, or be merged, without any majority. A deposed leader whose clocks have
+// stopped would evaluate it on outdated rows, and order it before writes that its successor has already acknowledged.
+// Holding the receipt is not enough, because the merge takes every logged write that may have had one.
 //
 // So such a write is logged only once a majority has confirmed the epoch after its arrival. It then precedes the
 // successor's work in real time, as it does in the log. The later requests of its session wait with it.

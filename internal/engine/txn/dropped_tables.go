@@ -8,8 +8,8 @@ import (
 )
 
 // A fence can list a table that was dropped before the failover. The merge still logs that table's writes with their
-// request IDs. The fence keeps no name, so a resend of one may name any unknown table, or any later one that has reused a
-// name.
+// request IDs. The fence keeps no name, so a resend of one may name any unknown table, or any later one that has
+// reused a name.
 
 // droppedFence describes one such table.
 type droppedFence struct {

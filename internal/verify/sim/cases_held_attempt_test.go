@@ -99,7 +99,7 @@ func TestSnapshotOmitsNoSuccessfulWriteThatPrecedesItInItsPipeline(t *testing.T)
 	s.requireValue("bookings", "k", "old")
 }
 
-// These attempts have the bytes, the connection and the timing of a retry, so they run as one. Only CANCEL excludes them.
+// These attempts have the bytes, the connection and the timing of a retry. Only CANCEL excludes them.
 func TestAttemptThatLooksLikeARetryCommitsAfterARefusalUnlessCancelled(t *testing.T) {
 	delays := map[string]func(s *scenario, booking api.Request) (deliver func() *call){
 		"held by a proxy": func(s *scenario, booking api.Request) func() *call {

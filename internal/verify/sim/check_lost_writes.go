@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/logentry"
 	"github.com/tervola/quorate/internal/codec/lostlist"
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/node/lostwrites"
@@ -131,15 +132,27 @@ func (o *oracle) checkLostCall(c *call, loss *metadata.Loss, list *lostlist.List
 	}
 }
 
-// mayLackIDFlag reports whether the lost write was reported before cluster version 4, which flags unused IDs, and so
-// long before query that the outcome of a resend may be forgotten.
-func (o *oracle) mayLackIDFlag(write, query *call) bool {
-	for _, state := range o.controlStates {
-		if state.GetClusterVersion() < api.ClusterVersion4 && state.FindFence(write.Response.GetAcknowledged().Epoch) != nil {
-			return query.completedAt-write.invokedAt > o.config.getRequestIDRetention()
+func (o *oracle) observeLostRows(writes []logentry.Write) {
+	for _, write := range writes {
+		isInDoubt := slices.ContainsFunc(o.state.Fences, func(fence metadata.Fence) bool {
+			table := o.state.FindLostWriteTable(fence.Epoch)
+			return table != nil && table.ID == write.Table
+		})
+		if write.Key[0] == metadata.LostKindID && !isInDoubt {
+			o.lateIDRows[string(write.Key)] = true
 		}
 	}
-	return false
+}
+
+// mayLackIDFlag reports whether a resend of the lost write may have had an outcome that was forgotten before query. The
+// list rules that out only for an ID that was reported while the fence stood, at cluster version 4, and not used since.
+func (o *oracle) mayLackIDFlag(write, query *call) bool {
+	lacksFlag := o.lateIDRows[string(metadata.EncodeLostIDKey(metadata.LostKindID, write.Request.ID, write.Request.User))]
+	for _, state := range o.controlStates {
+		hasFence := state.FindFence(write.Response.GetAcknowledged().Epoch) != nil
+		lacksFlag = lacksFlag || (hasFence && state.GetClusterVersion() < api.ClusterVersion4)
+	}
+	return lacksFlag && query.completedAt-write.invokedAt > o.config.getRequestIDRetention()
 }
 
 // checkLostOutcome checks the position in an OUTCOME that says lost.

@@ -40,6 +40,8 @@ type oracle struct {
 	divergedNodes  api.NodeSet
 	// lostWriteTables holds the internal tables, which tables lacks. Only checkLostWriteLists reads their rows.
 	lostWriteTables map[api.TableID]bool
+	// lateIDRows holds the keys of their ID rows that were written while no fence stood for that table.
+	lateIDRows map[string]bool
 	// reportsEndedAt is when the healed cluster's gateways had stored their lost writes.
 	reportsEndedAt time.Duration
 	clockFaults    clockFaults
@@ -106,7 +108,7 @@ func newOracle(s *simulation) oracle {
 		appliedFrames:   map[uint64]*loggedFrame{}, fencedTables: map[string]bool{},
 		controlStates: map[uint64]*metadata.State{},
 		tables:        map[api.TableID]metadata.Table{}, frameTimes: map[api.Position]int64{},
-		lostWriteTables: map[api.TableID]bool{},
+		lostWriteTables: map[api.TableID]bool{}, lateIDRows: map[string]bool{},
 	}
 }
 
@@ -176,6 +178,7 @@ func (o *oracle) recordWrites(frame *logentry.Frame) []*loggedWrite {
 		logEntry, position := &entries[i], api.Position{Epoch: frame.Epoch, Index: frame.FirstIndex + uint64(i)}
 		isOfClient := func(write logentry.Write) bool { return !o.lostWriteTables[write.Table] }
 		if len(logEntry.Writes) > 0 && !slices.ContainsFunc(logEntry.Writes, isOfClient) {
+			o.observeLostRows(logEntry.Writes)
 			continue
 		}
 		switch logEntry.Kind {
