@@ -15,6 +15,16 @@ Releasing all of them would have made an `export` from a full cluster impossible
 
 **Test.** `TestFullDiskReleasesOnlyTheSnapshotsThatHoldGarbage` (`internal/storage/kvstore`).
 
+## Expiry
+
+**How it showed.** Rows with a TTL filled three disks to the reserve, and then never expired.
+
+**Cause.** The leader skipped every delete while it refused clients' writes.
+
+**Fix.** Deletes continue below the reserve, until the leader's log itself is refused at half of it. One scan is outstanding, and a node below its reserve trims its log, so they take little of it. They keep their values, which the change feed promises.
+
+**Test.** `TestRowsExpireWhileAllDisksAreBelowTheirReserve` (simulator).
+
 ## Not fixed
 
 A store without room for one compaction cannot free its garbage, and a start on a disk without a free byte waits if its ballast file is gone. Both end when space is added.

@@ -14,6 +14,11 @@ const (
 	// A process that is almost idle waits longer than it runs on any busy machine. So a starved one also waits for
 	// minElapsedPercent of the elapsed time.
 	minElapsedPercent = 75
+	// A lower steal triples the latency too, but moves between machines within seconds. So it counts only once it has
+	// been lastingStealPercent of the machine's busy time in each of lastingStealPeriodCount periods.
+	lastingStealPercent     = 25
+	lastingStealPeriodCount = 9
+	stealPeriod             = 10 * time.Second
 	// maxWaitPercent bounds what a message reports.
 	maxWaitPercent = 10_000
 )
@@ -38,6 +43,28 @@ type cpuMeter struct {
 	isStarved   bool
 	// usedCores is its running time relative to the elapsed time.
 	usedCores float64
+	// stealPercent is its steal relative to the machine's busy time.
+	stealPercent uint64
+	// The present stealPeriod began with periodTimes at periodAt. stolenPeriodCount periods in a row precede it.
+	periodTimes       CPUTimes
+	periodAt          host.Time
+	stolenPeriodCount int
+}
+
+func (m *cpuMeter) hasLastingSteal() bool { return m.stolenPeriodCount >= lastingStealPeriodCount }
+
+func (m *cpuMeter) updateStealPeriod(now host.Time, times CPUTimes) {
+	elapsed := now - m.periodAt
+	if m.periodAt != 0 && elapsed < stealPeriod {
+		return
+	}
+	busy, stolen := times.MachineBusy-m.periodTimes.MachineBusy, times.MachineStolen-m.periodTimes.MachineStolen
+	if m.periodAt != 0 && stolen >= max(busy/100*lastingStealPercent, elapsed/100*minElapsedPercent) {
+		m.stolenPeriodCount++
+	} else {
+		m.stolenPeriodCount = 0
+	}
+	m.periodTimes, m.periodAt = times, now
 }
 
 // update reports whether a window has ended. It does nothing if read is nil.
@@ -53,9 +80,11 @@ func (m *cpuMeter) update(now host.Time, read func() CPUTimes) (hasEnded bool) {
 		busy, stolen := max(times.MachineBusy-m.times.MachineBusy, running), max(times.MachineStolen-m.times.MachineStolen, 0)
 		ratio := float64(waiting)/float64(running) + float64(stolen)/float64(busy)
 		m.waitPercent = uint64(min(100*ratio, maxWaitPercent))
+		m.stealPercent = uint64(min(100*float64(stolen)/float64(busy), maxWaitPercent))
 		m.usedCores = running.Seconds() / elapsed.Seconds()
 		m.isStarved = m.waitPercent >= starvedPercent && waiting+stolen >= elapsed*minElapsedPercent/100
 	}
+	m.updateStealPeriod(now, times)
 	m.times = times
 	m.readAt = now
 	return hasEnded

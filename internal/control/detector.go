@@ -5,6 +5,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // failureDetector is a member's side of the lease protocol. Nothing in it waits for the disk.
@@ -23,8 +24,9 @@ type failureDetector struct {
 	// isSuspecting is what the controller was last told; reportAt is when that is repeated.
 	isSuspecting bool
 	reportAt     host.Time
-	// slowNodes is the LogReport.SlowNodes of the last heartbeat.
+	// slowNodes and hold are those of the LogReport of the last heartbeat.
 	slowNodes api.NodeSet
+	hold      metadata.Hold
 }
 
 // assumeEarlierPromise runs once, at the start: an earlier process may have made a promise just before it.

@@ -103,10 +103,17 @@ func (n *Node) receiveHeartbeat(from api.NodeID, heartbeat *message) {
 	if n.check.isParticipating() && n.detector.makePromise(heartbeat) {
 		n.clock.adoptClusterTime(heartbeat)
 		n.detector.slowNodes = heartbeat.slowNodes
+		n.detector.hold = heartbeat.hold
+		if heartbeat.hold.Nodes != 0 {
+			n.detector.hold.EndsAt += n.now
+		}
 		body := appendUints(n.encodeWallTime(), uint64(n.detector.limitLease(heartbeat)))
 		report := n.candidacy.followProbe(heartbeat.isProbe)
 		if report.delay != 0 {
 			body = appendUints(body, uint64(report.delay), report.cpuWaitPercent, report.coreCount)
+			if report.hasStealPercent {
+				body = appendUints(body, report.stealPercent)
+			}
 		}
 		n.network.sendDirect(from, message{
 			kind: kindPromise, epoch: heartbeat.epoch, value: heartbeat.value, body: body,

@@ -120,8 +120,13 @@ func (l *leaseHolder) sendHeartbeat() {
 		leaseLength: length, body: appendUints(l.clock.encodeClusterTime(), uint64(length), uint64(l.logReport.SlowNodes)),
 	}
 	l.succession.advance(&l.promises)
-	if l.succession.probe.startedAt != 0 {
-		heartbeat.body = wire.AppendBool(heartbeat.body, true)
+	hold := &l.logReport.Hold
+	hasHold := hold.EndsAt > l.now && l.latest.State.GetClusterVersion() >= api.ClusterVersion4
+	if isProbe := l.succession.probe.startedAt != 0; isProbe || hasHold {
+		heartbeat.body = wire.AppendBool(heartbeat.body, isProbe)
+	}
+	if hasHold {
+		heartbeat.body = appendUints(heartbeat.body, uint64(hold.Nodes), uint64(hold.EndsAt-l.now), uint64(hold.StepTimeout))
 	}
 	l.unansweredCount++
 	l.network.sendToPeers(l.members, heartbeat)

@@ -73,8 +73,10 @@ type message struct {
 	leaseLength time.Duration
 	probe       probeReport
 	isProbe     bool
-	slowNodes   api.NodeSet
-	awaited     api.NodeSet
+	// hold.EndsAt is relative to the time of sending.
+	hold      metadata.Hold
+	slowNodes api.NodeSet
+	awaited   api.NodeSet
 }
 
 // findStamp returns the received stamp of node, or the zero Stamp.
@@ -128,10 +130,18 @@ func (m *message) decodeBody() error {
 			m.slowNodes = api.NodeSet(reader.Uint())
 			m.isProbe = reader.Len() > 0 && reader.Bool()
 		}
+		if m.kind == kindHeartbeat && reader.Len() > 0 {
+			m.hold.Nodes = api.NodeSet(reader.Uint())
+			m.hold.EndsAt = time.Duration(min(reader.Uint(), uint64(time.Minute)))
+			m.hold.StepTimeout = time.Duration(min(reader.Uint(), uint64(time.Hour)))
+		}
 		if m.kind == kindPromise && reader.Len() > 0 {
 			m.probe.delay = time.Duration(min(reader.Uint(), uint64(time.Hour)))
 			m.probe.cpuWaitPercent = min(reader.Uint(), maxWaitPercent)
 			m.probe.coreCount = reader.Uint()
+			if m.probe.hasStealPercent = reader.Len() > 0; m.probe.hasStealPercent {
+				m.probe.stealPercent = min(reader.Uint(), maxWaitPercent)
+			}
 		}
 		return reader.Err()
 	case m.kind == kindAwaited:

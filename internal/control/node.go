@@ -292,7 +292,7 @@ func (n *Node) publishView() {
 		State: state, LatestState: n.latest.State, Self: n.self, Incarnation: n.incarnation, Run: n.run,
 		// A durable BeginEpoch is the seal. Only the report to the controller waits for the promise.
 		SealEpoch: state.Epoch, StampedTruncation: n.stamps.storedTruncation, Time: n.clock.time,
-		SlowNodes: n.detector.slowNodes, RollbackEpoch: n.check.evidence.Epoch,
+		SlowNodes: n.detector.slowNodes, Hold: n.detector.hold, RollbackEpoch: n.check.evidence.Epoch,
 	}
 	if n.lease.epoch == state.Epoch && state.Leader == n.self {
 		view.PromisedAt = n.lease.promisedAt

@@ -83,6 +83,9 @@ type placementProbe struct {
 type probeReport struct {
 	delay                     time.Duration
 	cpuWaitPercent, coreCount uint64
+	// A member reports stealPercent from api.ClusterVersion4 on.
+	stealPercent    uint64
+	hasStealPercent bool
 }
 
 // candidacy is a member's side.
@@ -151,9 +154,10 @@ func (p *placementProbe) isProbeDue(delay time.Duration) bool {
 	}
 	isSlow := p.options.HandsOverWhenSlow && delay > slowDelay && isIntervalOver
 	isStarved := p.cpu.isStarved && (isIntervalOver || p.cpu.waitPercent > p.lowestWaitPercent*3/2)
+	isStolen := p.cpu.hasLastingSteal() && isIntervalOver
 	preferred := p.placement.selectPreferred()
 	isMisplaced := preferred != 0 && !preferred.Contains(p.self) && isIntervalOver
-	return ((isSlow || isStarved) && p.now >= p.backoffUntil) || isMisplaced
+	return ((isSlow || isStarved || isStolen) && p.now >= p.backoffUntil) || isMisplaced
 }
 
 // compareReports counts a node as faster only if the leader was much slower, or starved, throughout the probe. A stall
@@ -176,7 +180,8 @@ func (p *placementProbe) compareReports(delay time.Duration, promises *[api.MaxM
 		}
 		isFaster := p.options.HandsOverWhenSlow && isMuchSlower(p.lowestDelay, report.delay)
 		hasMoreCPU := p.cpu.isStarved && p.lowestWaitPercent >= max(starvedPercent, 3*report.cpuWaitPercent)
-		if isFaster || hasMoreCPU {
+		hasLessSteal := p.cpu.hasLastingSteal() && report.hasStealPercent && 3*report.stealPercent <= lastingStealPercent
+		if isFaster || hasMoreCPU || hasLessSteal {
 			faster = faster.With(node)
 		}
 	}
@@ -197,7 +202,10 @@ func (c *candidacy) followProbe(isProbed bool) probeReport {
 		return probeReport{}
 	}
 	c.cpu.update(c.now, c.config.ReadCPUTimes)
-	return probeReport{c.meter.getMedian(), c.cpu.waitPercent, c.cpu.times.CoreCount}
+	return probeReport{
+		delay: c.meter.getMedian(), cpuWaitPercent: c.cpu.waitPercent, coreCount: c.cpu.times.CoreCount,
+		stealPercent: c.cpu.stealPercent, hasStealPercent: c.latest.State.GetClusterVersion() >= api.ClusterVersion4,
+	}
 }
 
 func (c *candidacy) isCandidate() bool {

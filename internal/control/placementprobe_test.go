@@ -178,6 +178,22 @@ func TestStealThatMovesBetweenMachinesCausesNoHandover(t *testing.T) {
 	require.EqualValues(t, 1, c.state.Epoch)
 }
 
+func TestLeaderWithLastingStealHandsOverOnlyToAMachineWithout(t *testing.T) {
+	busy := CPUTimes{Running: time.Second, Waiting: 100 * millisecond, MachineBusy: 3 * time.Second}
+	stolen := CPUTimes{Running: time.Second, MachineBusy: 3 * time.Second, MachineStolen: time.Second}
+	for others, expectedEpoch := range map[CPUTimes]uint64{busy: 2, stolen: 1} {
+		c := startCluster(t, threeNodes, 1)
+		for _, node := range c.nodes {
+			node.cpuLoad = others
+		}
+		c.getNode("a1").cpuLoad = stolen
+		for _, duration := range []time.Duration{110 * time.Second, 3 * time.Minute} {
+			c.runFor(duration)
+			require.Equal(t, expectedEpoch, c.state.Epoch)
+		}
+	}
+}
+
 func TestOnlyAStarvedLeaderHandsOverForCPU(t *testing.T) {
 	idle, busy := CPUTimes{Running: 10 * millisecond}, CPUTimes{Running: time.Second, Waiting: 100 * millisecond}
 	starved := CPUTimes{Running: 500 * millisecond, Waiting: 1500 * millisecond}

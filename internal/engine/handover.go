@@ -5,17 +5,20 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/engine/replicastate"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata"
 )
 
 const (
-	// drainTimeout bounds each stage of a handover.
+	// drainTimeout bounds each stage of a handover, unless the successor is receiving a backlog.
 	drainTimeout = 150 * time.Millisecond
 	// fullDiskTimeout is how long a leader refuses writes for lack of space before it hands over.
 	fullDiskTimeout = 2 * time.Second
 	// handoverBackoff follows a handover without a successor. If no other node can lead, the same one is elected again.
 	handoverBackoff = time.Second
+	// maxSwitchoverLag bounds the backlog for which an operator's switchover stops all writes.
+	maxSwitchoverLag = 10 * time.Second
 )
 
 // handover is a planned resignation, in two stages.
@@ -32,6 +35,8 @@ type handover struct {
 	// deadline ends the present stage.
 	deadline    host.Time
 	isLastStage bool
+	// The last stage began at lastIndex. successorIndex is the durable index with which the successor last prolonged it.
+	lastIndex, successorIndex uint64
 }
 
 // isSequencing is false in the last stage of a handover, and in both if this node can accept no write.
@@ -56,14 +61,15 @@ func (l *leader) beginHandover(now host.Time, successor api.NodeID) {
 
 func (l *leader) beginSwitchover(name string) *api.Error {
 	now, view := l.engine.host.Now(), &l.engine.view
-	member := view.State.FindMember(name)
+	member, successors := view.State.FindMember(name), l.selectSuccessors(now)
 	switch {
 	case member == nil || member.Witness:
 		return api.Errorf(api.CodeErr, "%.128q is not a data node", name)
-	case !(l.replicas.GetLive() & view.State.GetTopology().GetNodes()).Contains(member.ID):
+	case !(successors & view.State.GetTopology().GetNodes()).Contains(member.ID) ||
+		l.replicas.GetLag(now, member.ID) > maxSwitchoverLag:
 		return api.Errorf(api.CodeRefused, "node %q is unreachable or has not caught up", name)
 	case member.ID == view.Self:
-	case !l.grants.AreCoveredBy(l.replicas.GetLive()):
+	case !l.grants.AreCoveredBy(successors):
 		return api.Errorf(api.CodeRefused, "a switchover now would fence tables until unreachable nodes return; try again")
 	default:
 		l.beginHandover(now, member.ID)
@@ -95,19 +101,50 @@ func (l *leader) advanceHandover(now host.Time) bool {
 		}
 		l.tracker.AbortRevocable(now)
 		h.isLastStage = true
+		h.lastIndex = l.batcher.lastIndex
 		h.deadline = now + drainTimeout
 		l.engine.host.Logger().Info("stopped sequencing", "epoch", l.engine.view.State.Epoch)
+	}
+	if h.successor != api.NoNode && l.replicas.IsReachable(now, h.successor) {
+		// Without the backlog, it would lose the election to this node's longer log.
+		if index := min(l.progress.Durable[h.successor], h.lastIndex); index > h.successorIndex {
+			h.successorIndex = index
+			h.deadline = now + drainTimeout + min(l.replicas.GetLag(now, h.successor), maxSwitchoverLag)
+		}
 	}
 	return l.isDrained() || now >= h.deadline
 }
 
-// isOnlyLocalDiskFull reports whether the disk has filled up while a majority of the others still confirm.
+// isOnlyLocalDiskFull reports whether the disk lacks space while a successor could accept writes.
 func (l *leader) isOnlyLocalDiskFull(now host.Time) bool {
 	if !l.engine.lacksDiskSpace() {
 		l.diskSpaceAt = now
 	}
-	return l.diskSpaceAt != 0 && now-l.diskSpaceAt > fullDiskTimeout &&
-		2*l.replicas.GetLive().Without(l.engine.view.Self).Count() > l.tracker.Nodes.Count()
+	if now-l.diskSpaceAt <= fullDiskTimeout || l.outage.spaceRefusal != nil {
+		return false
+	}
+	view := &l.engine.view
+	others := l.replicas.GetLive().Without(view.Self)
+	confirming := others
+	if !l.engine.log.IsDiskFull() {
+		confirming = confirming.With(view.Self) // It follows the log within its reserve.
+	}
+	successors := others & view.State.GetTopology().GetNodes() &^ l.progress.GetDiskFull(now)
+	return successors != 0 && 2*confirming.Count() > l.tracker.Nodes.Count()
+}
+
+// selectSuccessors returns the nodes that keep up with the log. If most replicas lag, the leader's link may be the
+// cause, and those whose lag is like the others' count too.
+func (l *leader) selectSuccessors(now host.Time) api.NodeSet {
+	state, nodes := l.engine.view.State, l.replicas.GetLive()
+	if medianLag := l.replicas.GetMedianLag(now, state.Leader); medianLag > replicastate.MaxLiveLag {
+		for node := range state.GetCaughtUpReplicas().All() {
+			if l.replicas.IsReachable(now, node) && l.replicas.GetLag(now, node) <= 2*medianLag {
+				nodes = nodes.With(node)
+			}
+		}
+	}
+	return nodes
 }
 
 func (l *leader) isDrained() bool {

@@ -53,7 +53,7 @@ type leader struct {
 	electedAt   host.Time
 	// isServing is set once the epoch has started and every inherited entry is applied.
 	isServing bool
-	// diskSpaceAt is when the disk last had space; 0 if it was full at the election, when no node was fitter.
+	// diskSpaceAt is when the disk last had space, or electedAt.
 	diskSpaceAt host.Time
 	leaseHeldAt host.Time
 	// proof advances only while the lease holds.
@@ -81,9 +81,12 @@ type leader struct {
 func (e *Engine) startLeading(now host.Time, inheritance *commit.Inheritance) {
 	state, config, last := e.view.State, &e.config, e.log.Last.Index
 	l := &leader{engine: e, inheritance: inheritance, startIndex: last + 1, electedAt: now, leaseHeldAt: now}
+	l.diskSpaceAt = now
 	l.replicas = replicastate.NewTracker(now, state.GetReplicas())
 	l.replicas.SetSuspects(e.listSuspects())
 	l.monitor = monitor.New(config.Options.Monitor, now, l.replicas)
+	l.monitor.Inherited = e.view.Hold
+	l.monitor.Inherited.Nodes = e.view.Hold.Nodes.Without(e.view.Self)
 	l.batcher = &batcher{
 		host: e.host, log: e.log, states: l.replicas, options: &config.Options, epoch: state.Epoch,
 		lastIndex: last, commitIndex: e.log.CommitIndex,
@@ -172,6 +175,7 @@ func (l *leader) advance(now host.Time) (deadline host.Time) {
 		l.leaseHeldAt = now
 		if l.isServing && isSequencing {
 			deadline = l.sequenceRequests(now)
+			l.expirer.UsesReserve = l.mayExpireInReserve()
 			deadline = min(deadline, l.expirer.Advance(now, e.view.Time.PassedMicros/1000))
 			l.merger.Advance(now, visibleIndex)
 		}

@@ -86,6 +86,11 @@ func (l *leader) findWriteRefusal() *api.Error {
 	return l.outage.spaceRefusal
 }
 
+// mayExpireInReserve reports whether only a reserve of disk space can be the cause of a refusal.
+func (l *leader) mayExpireInReserve() bool {
+	return !l.engine.log.IsDiskFull() && l.batcher.unreplicated.Bytes <= l.engine.config.Options.MaxUnreplicatedBytes
+}
+
 // checkReplicaSpace refuses writes before a majority stops following the log, at half of its reserve. No later leader
 // could start its epoch then, so a failover would also stop reads and table drops.
 func (l *leader) checkReplicaSpace(dataNodes api.NodeSet) *api.Error {

@@ -60,7 +60,7 @@ func (l *leader) handOverIfMisplaced(now host.Time) {
 	if view.BetterLeaders == 0 || !l.isServing || l.handover != nil {
 		return
 	}
-	healthy := l.replicas.GetLive()
+	healthy := l.selectSuccessors(now)
 	// The leader is about to drop failed nodes from its table grants. A successor would have to await those nodes.
 	if !l.grants.AreCoveredBy(healthy) {
 		return
@@ -157,6 +157,7 @@ func (p *placement) updateSentScopes(now host.Time, state *metadata.State, sent 
 func (e *Engine) reportReplicas(report *metadata.LogReport) {
 	if e.leader == nil {
 		report.SlowNodes = 0
+		report.Hold = metadata.Hold{}
 		report.LaggingNodes = 0
 		report.UnsettledNodes = ^api.NodeSet(0)
 		report.FasterStores = 0
@@ -164,6 +165,7 @@ func (e *Engine) reportReplicas(report *metadata.LogReport) {
 	}
 	replicas := e.leader.replicas
 	report.SlowNodes = replicas.GetHeld()
+	report.Hold = e.leader.monitor.GetHold()
 	report.LaggingNodes = replicas.GetNodes() &^ replicas.GetLive()
 	report.UnsettledNodes = replicas.GetUnsettled()
 	report.FasterStores = e.leader.placement.fasterStores

@@ -39,6 +39,8 @@ type View struct {
 	StampedIndex uint64
 	// SlowNodes is the LogReport.SlowNodes of the last other leader that this node has heard.
 	SlowNodes api.NodeSet
+	// Hold is that leader's LogReport.Hold.
+	Hold Hold
 	// BetterLeaders holds the nodes to one of which this leader should hand over now.
 	BetterLeaders api.NodeSet
 	// AnsweringNodes holds the members that have lately answered a heartbeat, which needs no disk. It is 0 unless this
@@ -89,6 +91,7 @@ type LogReport struct {
 	Unfit        bool
 	// SlowNodes holds the replicas that a leader does not wait for. Its heartbeats tell any successor.
 	SlowNodes api.NodeSet
+	Hold      Hold
 	// LaggingNodes holds the data nodes that a leader finds unreachable or behind.
 	LaggingNodes api.NodeSet
 	// UnsettledNodes have entered or left LaggingNodes too recently to count as failed or as recovered.
@@ -162,4 +165,12 @@ type LiftFence struct {
 	Unreported    Unreported    `json:",omitzero"`
 	// Basis makes the command conditional on the fence that the leader has resolved. Release 0.2.0 logged none.
 	Basis *LiftBasis `json:",omitempty"`
+}
+
+// Hold summarizes the holds that a leader's monitor has given for repeated faults.
+type Hold struct {
+	Nodes api.NodeSet
+	// EndsAt is the end of the last one, on the local clock. StepTimeout is the longest of the steps that hold Nodes.
+	EndsAt      host.Time
+	StepTimeout time.Duration
 }

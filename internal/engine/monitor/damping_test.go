@@ -87,6 +87,47 @@ func TestOscillatingLagCausesFewTransitions(t *testing.T) {
 	}
 }
 
+func TestRecurringStallsOfTheSameReplicasCauseFewTransitions(t *testing.T) {
+	for _, test := range []struct {
+		timeout, stall, period time.Duration
+		nodes                  api.NodeSet
+	}{
+		{150 * ms, 300 * ms, 2 * time.Second, 1 << faultyNode},
+		{strictTimeout, 300 * ms, 2 * time.Second, 1 << faultyNode},
+		{strictTimeout, 150 * ms, 1200 * ms, 1 << faultyNode},
+		{strictTimeout, 400 * ms, 12 * time.Second, 0b11000},
+	} {
+		tr := newHealthyTrace(t, formatStrictScope(test.timeout))
+		for tr.elapsed < 2*time.Minute {
+			tr.advanceTime(test.period, tr.pauseNodes(test.nodes, test.stall))
+		}
+		tr.advanceTime(repeatedHold, setFaultyLatency(0))
+		assert.Zero(t, tr.state.Step, test)
+		recorded := tr.getRecording(t)
+		recorded.timeout = test.timeout
+		result := recorded.replay(t, PolicyPredictive)
+		assert.LessOrEqual(t, transitions.CountPeakPerMinute(result.listTransitions()), 4, test)
+	}
+}
+
+func TestLongStallsOfDifferentReplicasCauseNoHold(t *testing.T) {
+	for _, interval := range []time.Duration{10 * time.Second, 2 * time.Second} {
+		tr := newHealthyTrace(t, strictText)
+		var stalledTime time.Duration
+		for count := 0; tr.elapsed < 3*time.Minute; count++ {
+			// Two first stalls of one replica would look like the start of a recurrence.
+			node := count + 1
+			if count >= 2 {
+				node = 1 + tr.random.IntN(nodeCount-1)
+			}
+			stall := tr.drawDuration(150*ms, 300*ms)
+			stalledTime += stall
+			tr.advanceTime(interval, tr.pauseNodes(1<<node, stall))
+		}
+		assert.Less(t, tr.degradedTime, stalledTime, interval)
+	}
+}
+
 func TestSwingsBelowTheTimeoutCauseFewTransitions(t *testing.T) {
 	tr := newHealthyTrace(t, strictText)
 	tr.advanceTime(2*time.Minute, delayFaultyNode(func(elapsed time.Duration) time.Duration {

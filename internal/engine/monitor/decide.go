@@ -55,9 +55,10 @@ type stepState struct {
 	// skipped holds the replicas that the step does not wait for, and held those of them that are under a hold.
 	skipped, held api.NodeSet
 	// cause is in skipped while the step is degraded.
-	cause    api.NodeID
-	replicas [api.MaxMembers]lateness
-	stalls   stallHistory
+	cause      api.NodeID
+	replicas   [api.MaxMembers]lateness
+	stalls     stallHistory
+	longStalls longStalls
 	// fallbackTimelyAt is when a later step was last expected to be met within this one's timeout.
 	fallbackTimelyAt host.Time
 }
@@ -116,6 +117,9 @@ func (m *Monitor) updateSkipped(
 			record.addLateTime(now, elapsed)
 			// A replica that still confirms has not failed, and a queue of a few milliseconds drains by itself.
 			excess := max(m.replicas.GetConfirmGap(now, node), now-record.lateSince) - timeout
+			if record.peakExcess <= minLongStall && excess > minLongStall && !isStarting && step.longStalls.add(now, node) {
+				record.holdUntil(now + repeatedHold)
+			}
 			record.peakExcess = max(record.peakExcess, excess)
 			// While the later steps also exceed the timeout, an early skip would speed up no write.
 			isDue := (excess >= grace && fallbackWait <= timeout) || now-record.lateSince > maxGrace

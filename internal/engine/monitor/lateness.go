@@ -23,7 +23,7 @@ const (
 //
 // A replica is late while writes that a later step has met time out on it. Skipping it for that long needs no memory.
 // A hold skips it afterwards too, and so gives up strict receipts that were available. It only spares the clients
-// transitions, so it takes a fault of this one replica: stalls that move between nodes never add up to one.
+// transitions, so it takes a fault of this one replica, or longStalls that recur on it.
 type lateness struct {
 	// lateSince is 0 unless the replica is late.
 	lateSince host.Time
@@ -59,6 +59,12 @@ func (l *lateness) recordFault(now host.Time) {
 		l.isRepeated = interval < faultMemory
 	}
 	l.faultAt = now
+}
+
+// holdUntil starts the hold of a repeated fault, which lasts until endsAt.
+func (l *lateness) holdUntil(endsAt host.Time) {
+	l.faultAt = endsAt - repeatedHold
+	l.isRepeated = true
 }
 
 // recordRise earns only firstHold. A latency that rises again within faultMemory is oscillating, and may never reach

@@ -10,6 +10,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/engine/replicastate"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/scope"
 )
 
@@ -18,6 +19,8 @@ const (
 	// stallTimeout is how long a lagging replica may go without confirming before it counts as stalled. For as
 	// long after an election, slow replicas get the longest grace period, earn no hold and cause no refusal.
 	stallTimeout = time.Second
+	// holdResolution keeps GetHold from changing in each pass while a fault lasts.
+	holdResolution = 250 * time.Millisecond
 	// MaxReportedScopes bounds what one user's inline scopes cost. If it has more, they cause no events, and are
 	// revised only so often that they take as much time as that many.
 	MaxReportedScopes = 8
@@ -25,6 +28,9 @@ const (
 
 // Monitor is a pure state machine for one epoch.
 type Monitor struct {
+	// Inherited is the previous leader's GetHold. It applies to the scopes that are tracked afterwards.
+	Inherited metadata.Hold
+
 	options   Options
 	replicas  *replicastate.Tracker
 	scopes    []*ScopeState
@@ -76,11 +82,33 @@ func (m *Monitor) selectHeld() (nodes api.NodeSet) {
 	return nodes
 }
 
+// GetHold returns the repeated holds of the catalog's scopes.
+func (m *Monitor) GetHold() (hold metadata.Hold) {
+	for _, state := range m.scopes {
+		for i := 0; i < len(state.steps) && state.siblingCount == nil; i++ {
+			for node := range state.steps[i].held.All() {
+				record := &state.steps[i].replicas[node]
+				if endsAt := record.faultAt + repeatedHold; record.isRepeated && m.updatedAt < endsAt {
+					hold.Nodes = hold.Nodes.With(node)
+					hold.EndsAt = max(hold.EndsAt, endsAt.Truncate(holdResolution))
+					hold.StepTimeout = max(hold.StepTimeout, state.definition.Steps[i].Timeout)
+				}
+			}
+		}
+	}
+	return hold
+}
+
 // Track starts monitoring a scope. Update maintains the result.
 func (m *Monitor) Track(name string, definition *scope.Scope) *ScopeState {
 	state := &ScopeState{name: name, definition: definition, steps: make([]stepState, len(definition.Steps)-1)}
 	for i := range state.steps {
 		state.steps[i].cause = api.NoNode
+		if hold := &m.Inherited; m.updatedAt < hold.EndsAt && definition.Steps[i].Timeout <= hold.StepTimeout {
+			for node := range hold.Nodes.All() {
+				state.steps[i].replicas[node].holdUntil(min(hold.EndsAt, m.updatedAt+repeatedHold))
+			}
+		}
 	}
 	m.scopes = append(m.scopes, state)
 	return state

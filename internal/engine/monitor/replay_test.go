@@ -33,6 +33,12 @@ const tickInterval = 2 * ms
 type recording struct {
 	nodes        api.NodeSet
 	observations []replicastate.Observation
+	// timeout replaces strictTimeout in a replay, unless it is 0.
+	timeout time.Duration
+}
+
+func formatStrictScope(timeout time.Duration) string {
+	return fmt.Sprintf("ALL CLUSTER DEGRADE ON (timeout=%v) TO MAJORITY CLUSTER", timeout)
 }
 
 // forEachRecording runs check in a subtest for each file that -traces names.
@@ -147,7 +153,9 @@ func (r recording) replayChecks(t *testing.T, period time.Duration) receipts {
 
 func (r recording) replayUpdates(t *testing.T, policy Policy, update func(*Monitor, host.Time)) (result receipts) {
 	t.Helper()
-	compiled, err := scope.Compile(strictText, scope.Topology{Groups: []scope.Group{{Name: "a", Nodes: r.nodes}}})
+	timeout := cmp.Or(r.timeout, strictTimeout)
+	topology := scope.Topology{Groups: []scope.Group{{Name: "a", Nodes: r.nodes}}}
+	compiled, err := scope.Compile(formatStrictScope(timeout), topology)
 	require.NoError(t, err)
 	replicas := replicastate.NewTracker(clockOrigin-time.Minute, r.nodes)
 	monitor := New(Options{Policy: policy}, clockOrigin-time.Minute, replicas)
@@ -167,7 +175,7 @@ func (r recording) replayUpdates(t *testing.T, policy Policy, update func(*Monit
 			switch {
 			case next.lastIndex <= strictIndex:
 				next.reason = api.ReasonNone
-			case next.latency >= strictTimeout && next.reason == api.ReasonNone:
+			case next.latency >= timeout && next.reason == api.ReasonNone:
 				next.reason = api.ReasonTimeout
 			case state.Step > 0 || next.reason == api.ReasonMonitor:
 				next.reason = api.ReasonMonitor

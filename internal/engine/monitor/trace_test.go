@@ -120,7 +120,7 @@ func (tr *trace) getRecording(t *testing.T) recording {
 	require.NoError(t, err)
 	// Real replicas rarely confirm at the same instant, which would give a degraded scope strict receipts.
 	stagger := func(node api.NodeID, _ time.Duration) time.Duration { return time.Duration(node) * ms / 50 }
-	return recording{tr.monitor.replicas.GetNodes(), observations}.addDelay(stagger)
+	return recording{nodes: tr.monitor.replicas.GetNodes(), observations: observations}.addDelay(stagger)
 }
 
 // stallRandomNodes runs for duration while a random node stalls about every meanInterval.

@@ -35,6 +35,9 @@ const (
 type Expirer struct {
 	// Backlog is how long the oldest row of the last scan had been expired.
 	Backlog time.Duration
+	// UsesReserve overrides Sequencer.WriteRefusal. The deletes may be all that can free the disks, and they take little
+	// of the reserve: one scan is outstanding, and a node trims its log there.
+	UsesReserve bool
 
 	sequencer *Sequencer
 	scope     *commit.Scope
@@ -203,10 +206,11 @@ func (e *Expirer) finishScan(now host.Time) {
 	e.Backlog = scan.backlog
 	s.now = now
 	startIndex := s.appender.GetLastIndex()
+	isRefused := s.WriteRefusal != nil && !e.UsesReserve
 	for i := range scan.batch.requests {
 		request := &scan.batch.requests[i]
 		t, err := s.catalog.resolve(request.Operations[0].Table, api.TableID(request.Tag))
-		if err != nil || t.fenceError != nil || s.WriteRefusal != nil || s.overlay.bytes > s.overlayBytes.Limit {
+		if err != nil || t.fenceError != nil || isRefused || s.overlay.bytes > s.overlayBytes.Limit {
 			delete(scan.cursors, api.TableID(request.Tag))
 			continue
 		}

@@ -260,3 +260,41 @@ func TestClusterConvergesAfterRandomFaults(t *testing.T) {
 		}
 	}
 }
+
+// saturateLeader leaves the leader's link too slow for any route, with the queueing delay of a full link.
+func (s *loadScenario) saturateLeader() {
+	leader := s.findLeader()
+	s.network.limitUplink(leader, 0.8*writeRate)
+	s.network.addFault(&linkFault{
+		matches: matchOneWay(newNodeSet(leader), ^newNodeSet(leader)), delay: 50 * time.Millisecond,
+	})
+}
+
+func TestLeaderWithASaturatedLinkHandsOver(t *testing.T) {
+	for _, members := range []topology{threeNodes, threeByThree} {
+		for _, scope := range []string{"majority", "async"} {
+			t.Run(fmt.Sprint(members, "/", scope), func(t *testing.T) {
+				forEachSeed(t, func(t *testing.T) {
+					config := newLoadConfig(members)
+					config.control.HandsOverWhenSlow = true
+					s := startLoadScenario(t, config, "a2", scope)
+					s.runFor(2 * time.Second)
+					s.saturateLeader()
+					require.NotEqual(t, "a1", s.waitForElection(2))
+					s.requireConvergence()
+					require.EqualValues(t, 2, s.state.Epoch)
+					require.Zero(t, s.eventCounts["fence_created"])
+				})
+			})
+		}
+	}
+}
+
+func TestSwitchoverLeavesASaturatedLeader(t *testing.T) {
+	s := startLoadScenario(t, newLoadConfig(threeByThree), "a2", "async")
+	s.saturateLeader()
+	s.runFor(3 * time.Second)
+	s.requireSuccess(s.startCall("b1", api.Request{Kind: api.KindSwitchover, Key: []byte("b1")}))
+	require.Equal(t, "b1", s.waitForElection(2))
+	s.requireConvergence()
+}

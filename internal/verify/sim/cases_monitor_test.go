@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -32,6 +33,28 @@ func TestSuccessorDoesNotWaitForFailedReplica(t *testing.T) {
 	s.killNodes("c3")
 	s.runFor(2 * time.Second)
 	require.Equal(t, api.ReasonMonitor, s.switchOverAndWrite("b2").Response.Receipt.Reason)
+}
+
+func TestSuccessorInheritsTheRestOfAHold(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	replica := newNodeSet(s.findNode("c3"))
+	for range 2 {
+		s.runFor(2 * time.Second)
+		heal := s.network.addFault(&linkFault{matches: matchOneWay(replica, ^replica), delay: 100 * time.Millisecond})
+		s.runWrites("a1", "strict", 1500*time.Millisecond)
+		heal()
+	}
+	s.runFor(3 * time.Second)
+	s.switchOverAndWrite("b2")
+	// A receipt can be strict during a hold, if the replica is among the first to confirm.
+	getReason := func() string {
+		scopes := s.getLeaderStatus().Scopes
+		return scopes[slices.IndexFunc(scopes, func(scope api.ScopeStatus) bool { return scope.Name == "strict" })].Reason
+	}
+	s.runFor(9 * time.Second)
+	require.Equal(t, "monitor", getReason())
+	s.runFor(1500 * time.Millisecond)
+	require.Equal(t, "none", getReason())
 }
 
 func TestNewLeaderDoesNotWaitForItsFailedGroup(t *testing.T) {

@@ -38,6 +38,38 @@ func TestStoppingLeaderHandsOverOnceToFullDisks(t *testing.T) {
 	require.NotEqual(t, "a1", s.findLeader().name)
 }
 
+func TestLeaderThatWasElectedWithAFullDiskHandsOverOnceOthersHaveSpace(t *testing.T) {
+	s := newScenario(t, threeNodes)
+	s.reportLowSpace("a1,a2,a3")
+	s.runFor(5 * time.Second)
+	require.EqualValues(t, 1, s.state.Epoch, "a handover to a full disk")
+	s.requireSuccess(s.startCall("a1", api.Request{Kind: api.KindSwitchover, Key: []byte("a2")}))
+	full := s.waitForLeader(2)
+	for _, n := range s.listMembers(func(n *node) bool { return n.name != full }) {
+		n.setDiskFull(false)
+	}
+	require.NotEqual(t, full, s.waitForLeader(3))
+	s.commitWrite("majority", newPut("bookings", "k", "1"))
+}
+
+func TestLeaderBelowItsReserveHandsOverWithinABareMajority(t *testing.T) {
+	s := newScenario(t, threeNodes)
+	s.killNodes("a3")
+	s.reportLowSpace("a1")
+	require.Equal(t, "a2", s.waitForLeader(2))
+	s.commitWrite("majority", newPut("bookings", "k", "1"))
+}
+
+func TestRowsExpireWhileAllDisksAreBelowTheirReserve(t *testing.T) {
+	s := newScenario(t, threeNodes)
+	put := newPut("bookings", "k", "1")
+	put.TTLSeconds = 1
+	s.commitWrite("majority", put)
+	s.reportLowSpace("a1,a2,a3")
+	s.runFor(2 * time.Second)
+	s.requireValue("bookings", "k", "")
+}
+
 // Replicas stop following the log below half of their reserve, and then could not start a successor's epoch.
 func TestWritesStopOnceAMajorityIsBelowItsReserve(t *testing.T) {
 	s := newScenario(t, threeNodes)
