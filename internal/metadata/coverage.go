@@ -1,6 +1,10 @@
 package metadata
 
-import "github.com/tervola/quorate/internal/api"
+import (
+	"slices"
+
+	"github.com/tervola/quorate/internal/api"
+)
 
 // A node that has not reported may hold any write, and one that has reported holds none beyond its log's end. A
 // grant is covered if the former cannot meet its rule by themselves.
@@ -51,6 +55,23 @@ func (g *Grant) mayRestOnTornAppend(coverage Coverage) bool {
 	return false
 }
 
+// mayRestOnTornAppends is mayRestOnTornAppend for up to coverage.RollbackLimit torn nodes. A power loss can tear that
+// many, so it abandons no grant. More torn nodes than that prove a power loss, in which only one is distrusted.
+func (g *Grant) mayRestOnTornAppends(coverage Coverage) bool {
+	if coverage.Torn.Count() > coverage.RollbackLimit {
+		return g.mayRestOnTornAppend(coverage)
+	}
+	torn := g.Eligible & coverage.Torn
+	return torn != 0 && g.Rule.IsMetBy(g.Eligible&^coverage.Accounted|torn)
+}
+
+// ListTornGrants returns the grants that may rest on the torn appends of several nodes, but not of one.
+func (f *Fence) ListTornGrants(coverage Coverage) []Grant {
+	return slices.DeleteFunc(slices.Clone(f.Grants), func(grant Grant) bool {
+		return !grant.mayRestOnTornAppends(coverage) || grant.mayRestOnTornAppend(coverage)
+	})
+}
+
 // FindSoleHolders returns the nodes that meet the grant alone, and so may have held the only copy of a commit decision.
 // A scope with an ASYNC step needs no decisions.
 func (g *Grant) FindSoleHolders() (nodes api.NodeSet) {
@@ -69,7 +90,7 @@ func (g *Grant) FindSoleHolders() (nodes api.NodeSet) {
 // torn append it determines the last surviving index. An uncertain sole holder may have lost the decision of a write
 // that the successor has, so the merge keeps that write undecided until the node has caught up.
 func (g *Grant) needsFence(coverage Coverage) bool {
-	return !g.IsCoveredBy(coverage) || g.mayRestOnTornAppend(coverage) || g.FindSoleHolders()&coverage.Uncertain != 0
+	return !g.IsCoveredBy(coverage) || g.mayRestOnTornAppends(coverage) || g.FindSoleHolders()&coverage.Uncertain != 0
 }
 
 // IsCoveredBy reports whether every write that met the grant, and that any node can still report, is on an

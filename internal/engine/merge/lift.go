@@ -33,11 +33,11 @@ func (m *Merger) findAwaitedByLift(fence *metadata.Fence, r *resolution) api.Nod
 	j := r.job
 	awaited := m.findAwaitedCopiers(j, fence)
 	// A fence that gives nothing up leaves the nodes that do not report to its loss check.
-	if j.isLiftProposed || (len(j.abandoned) == 0 && !r.isRefuted()) {
+	if j.isLiftProposed || (len(j.abandoned)+len(j.torn) == 0 && !r.isRefuted()) {
 		return awaited
 	}
 	suspect := m.listSuspectGrants(r)
-	if len(j.abandoned) == 0 && awaitsFailedNodes(fence, suspect) {
+	if r.isRefuted() && len(j.abandoned) == 0 && awaitsFailedNodes(fence, suspect) {
 		// Any data node may hold the missing writes, and no operator has given them up.
 		awaited |= m.state.GetCaughtUpReplicas() &^ m.listReporters(fence)
 	}
@@ -69,7 +69,7 @@ func (m *Merger) completeLift(now host.Time, fence *metadata.Fence, r *resolutio
 	}
 	suspect := m.listSuspectGrants(r)
 	j.lift.SurvivingIndex = j.getSurvivingIndex()
-	if len(j.abandoned) > 0 || r.isRefuted() {
+	if len(j.abandoned) > 0 || r.isRefuted() || (len(j.torn) > 0 && len(suspect) > 0) {
 		j.lift.LostTables = metadata.ListGrantTables(slices.Concat(j.abandoned, suspect))
 		j.lift.IsPossible = !r.isRefuted() && j.areAbandonedCovered && m.state.GetClusterVersion() >= api.ClusterVersion4
 		return true

@@ -241,7 +241,7 @@ func (m *Merger) HandleReport(now host.Time, from api.NodeID, message *Message) 
 	for _, r := range m.resolutions {
 		r.failedHolders = r.failedHolders.Without(from)
 		if j := r.job; j != nil && !(j.reporters & previous).Contains(from) {
-			j.isOutdated = j.isOutdated || len(j.abandoned) > 0 || m.findOrphanEnd(from, j.fence) > j.getSurvivingIndex()
+			j.isOutdated = j.isOutdated || len(j.abandoned)+len(j.torn) > 0 || m.findOrphanEnd(from, j.fence) > j.getSurvivingIndex()
 		}
 	}
 }
@@ -326,13 +326,17 @@ func (m *Merger) listLogs(fence *metadata.Fence) (logs []metadata.SealedLog) {
 // start begins a job, in place of any other, if fence is resolved.
 func (m *Merger) start(now host.Time, fence *metadata.Fence) {
 	abandoned, awaited := m.resolveFence(fence)
-	if awaited != 0 || (len(abandoned) > 0 && !m.isLossDue(now, fence)) {
+	if awaited != 0 {
+		return
+	}
+	coverage := m.describeCoverage(fence)
+	torn := fence.ListTornGrants(coverage)
+	if len(abandoned)+len(torn) > 0 && !m.isLossDue(now, fence) {
 		return
 	}
 	j := &job{selector: newSelector(fence), holder: api.NoNode, nextIndex: fence.AfterIndex + 1}
 	j.gaps, j.logs, j.abandoned = map[uint64]api.NodeSet{}, m.listLogs(fence), abandoned
-	j.undeclared = m.listUndeclaredGrants(fence, abandoned)
-	coverage := m.describeCoverage(fence)
+	j.undeclared, j.torn = m.listUndeclaredGrants(fence, abandoned), torn
 	j.doubtful, j.unverified = fence.ListDoubtfulGrants(coverage), fence.ListUnverifiedGrants(coverage)
 	j.areAbandonedCovered = !slices.ContainsFunc(abandoned, func(g metadata.Grant) bool { return !g.IsCoveredBy(coverage) })
 	maps.Copy(j.decided, m.resolutions[fence.Epoch].receipts.acknowledged)

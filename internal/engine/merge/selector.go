@@ -34,6 +34,9 @@ type selector struct {
 	// selected for lack of a decision, ascending: a rollback of that node may have taken it.
 	unverified []metadata.Grant
 	suspects   []uint64
+	// torn holds the grants under which several torn appends may have held a decision. The logs that meet such a grant's
+	// rule replace it.
+	torn []metadata.Grant
 	// logs says how far each reporter holds the entries of the fence's epoch.
 	logs []metadata.SealedLog
 	// abortedInHistory holds the epoch's aborted indexes up to the fork, ascending. A later leader may have aborted
@@ -159,7 +162,11 @@ func (s *selector) lacksDecision(index uint64, write *logentry.Entry) bool {
 }
 
 func (s *selector) isUndecided(index uint64, write *logentry.Entry) bool {
-	return write.NeedsDecision && !s.decided[index] && !IsProven(write.Proof, index, s.logs)
+	isMet := func(grant metadata.Grant) bool {
+		return HasGrantFor([]metadata.Grant{grant}, write) && grant.Rule.IsMetBy(findHolders(index, s.logs))
+	}
+	return write.NeedsDecision && !s.decided[index] && !IsProven(write.Proof, index, s.logs) &&
+		!slices.ContainsFunc(s.torn, isMet)
 }
 
 // findRuleToAbandon keeps an undecided write that may have been acknowledged, at the price of a loss record. The fence
