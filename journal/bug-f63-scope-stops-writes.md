@@ -15,6 +15,7 @@
 - A write's scope is compiled without that check. It stays for `scope create`, `scope alter` and a table's default.
 - The leader records which scopes it has admitted under which minimum rules, as `ScopeUses`, beside the scopes that placement already tracked. Each such pair, and each table's default with its minimum rule,
   is one more floor in the list that all four read.
+  My first ranking counted such a pair as met if the scope was unreachable, so a leader whose group was down tied with one that only a single table refused (seeds 31037659 and 31039824).
 - `node add` is previewed with the node caught up, and takes `--yes`.
 - `scope alter` checks only the tables whose default it changes, so one table in such a state no longer blocks other scopes.
 

@@ -96,8 +96,9 @@ func (r *Ranker) countUnmet(leader api.NodeID, available api.NodeSet) (unmet Unm
 
 func (r *Ranker) isMet(floor *Floor, groupIndex int, available api.NodeSet) bool {
 	compiled := r.compiled[floor.Text][groupIndex]
-	if compiled == nil || !floor.IsStatic {
-		return compiled != nil && compiled.CanCommitWith(available)
+	// A scope that cannot commit gains nothing from satisfying a minimum rule.
+	if canCommit := compiled != nil && compiled.CanCommitWith(available); !canCommit || !floor.IsStatic {
+		return canCommit
 	}
 	minimum := r.compiled[floor.MinimumRule][groupIndex]
 	return minimum != nil && compiled.FindStepBelow(minimum.GetFloor()) == ""
