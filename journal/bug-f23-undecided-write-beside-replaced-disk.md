@@ -18,7 +18,7 @@ A torn append abandons a grant without an operator too. Beside a replaced disk i
 
 A loss record whose grants are all covered, and that no gateway's report confirms, now says "may be lost". So does that of a torn append on one of two data nodes.
 
-**What remains.** A torn sole holder's write that exists only in other nodes' orphan logs is still merged without its decision. Its copy reaches that node with the log, but may be applied first. The alternative would be
+**What remains.** If a sole holder has a torn append, or had a damaged log or an old image in the same epoch, a write that exists only in other nodes' orphan logs is still merged without its decision. Its copy reaches that node with the log, but may be applied first. The alternative would be
 `declare-lost` of a healthy node after an ordinary power loss. The oracle excuses only that case and `declare-lost`, and counts both.
 
 **Cost.** A leader's crash beside a wiped replica of a weak rule can now need `declare-lost`: 4 of 4,000 seeds reached that wait. The wording needs cluster version 4.

@@ -68,6 +68,9 @@ type testNode struct {
 	diskDelay time.Duration
 	// sendDelay is added to each of its messages.
 	sendDelay time.Duration
+	// receiveRate, unless 0, is the bytes per second of the link to the node, which is busy until receivingUntil.
+	receiveRate    int
+	receivingUntil host.Time
 	// cpuLoad is what each second adds to cpuTimes, which was read at cpuReadAt.
 	cpuLoad, cpuTimes CPUTimes
 	cpuReadAt         host.Time
@@ -93,7 +96,10 @@ func startCluster(t testing.TB, names string, seed uint64) *testCluster {
 }
 
 func startClusterWith(t testing.TB, names string, seed uint64, options Options) *testCluster {
-	state := newTestState(t, names)
+	return startClusterFrom(t, newTestState(t, names), names, seed, options)
+}
+
+func startClusterFrom(t testing.TB, state *metadata.State, names string, seed uint64, options Options) *testCluster {
 	state.NextSlot = api.MaxMembers // The slots wrap around at once, so added members reuse some.
 	c := &testCluster{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Second, state: state, membership: state.GetMembership(),
@@ -355,6 +361,11 @@ func (p *testProcess) Send(to api.NodeID, channel host.Channel, parts ...[]byte)
 		if target := node.process; node.id == to && target != nil && !p.owner.blocked.Contains(to) &&
 			c.random.Float64() >= c.lossRate {
 			delay := p.owner.sendDelay + millisecond/2 + time.Duration(c.random.Int64N(int64(millisecond)))
+			if node.receiveRate != 0 {
+				duration := time.Duration(len(parts[0])) * time.Second / time.Duration(node.receiveRate)
+				node.receivingUntil = max(node.receivingUntil, c.now) + duration
+				delay += node.receivingUntil - c.now
+			}
 			target.scheduleCall(delay, func() { target.Receive(p.owner.id, channel, parts[0]) })
 		}
 	}

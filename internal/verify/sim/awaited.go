@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"time"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/control"
@@ -42,18 +43,26 @@ func (s *simulation) isWaitUnavoidable(absent *node) bool {
 			after = after.With(n.slot)
 		}
 	}
-	limit := s.state.GetRollbackLimit()
-	canFormMajority := func(members api.NodeSet) bool { return 2*((unavailable&members).Count()+limit) > members.Count() }
-	return canFormMajority(before) || canFormMajority(after) || s.meetsLogGrantWithAny(unavailable, limit)
+	limit, restarted := s.state.GetRollbackLimit(), listSlots(s.listMembers(s.mayBeDistrusted))&^unavailable
+	canFormMajority := func(members api.NodeSet) bool {
+		return 2*((unavailable&members).Count()+min(limit, (restarted&members).Count())) > members.Count()
+	}
+	return canFormMajority(before) || canFormMajority(after) || s.meetsLogGrantWithAny(unavailable, restarted, limit)
 }
 
-// meetsLogGrantWithAny reports whether slots and count further members meet a log grant.
-func (s *simulation) meetsLogGrantWithAny(slots api.NodeSet, count int) bool {
-	if count == 0 {
+// mayBeDistrusted reports whether n has restarted without catching up, or so lately that a waiter may not know.
+func (s *simulation) mayBeDistrusted(n *node) bool {
+	return !n.isRunning() || n.process.certainAt == 0 || s.now-n.process.certainAt < time.Second
+}
+
+// meetsLogGrantWithAny reports whether slots and at most count of candidates meet a log grant.
+func (s *simulation) meetsLogGrantWithAny(slots, candidates api.NodeSet, count int) bool {
+	if count == 0 || candidates == 0 {
 		return s.meetsLogGrant(slots)
 	}
-	completesGrant := func(n *node) bool { return s.meetsLogGrantWithAny(slots.With(n.slot), count-1) }
-	return len(s.listMembers(completesGrant)) > 0
+	first := metadata.GetFirstNode(candidates)
+	others := candidates.Without(first)
+	return s.meetsLogGrantWithAny(slots.With(first), others, count-1) || s.meetsLogGrantWithAny(slots, others, count)
 }
 
 // restartDepartingMember starts the member whose deletion the others may not have stored, if they cannot continue

@@ -58,7 +58,7 @@ type node struct {
 	refutedIncarnations []uint64
 	// spreadStamps holds, by incarnation, the highest stamp that a majority had stored when such a disk vanished.
 	spreadStamps map[uint64]metadata.Stamp
-	// hasTornLog says that the node has ever discarded an invalid last append.
+	// hasTornLog says that the node has ever discarded an invalid last append, or learned of a refuted image of its disk.
 	hasTornLog bool
 	// isDeclaredLost and isRemovalRequested say that an operator's command may have taken effect.
 	isDeclaredLost, isRemovalRequested bool

@@ -19,6 +19,8 @@ import (
 
 // process is one run of a node: the production state machines, connected by the production wiring.
 type process struct {
+	// certainAt is when the process had made up for any rollback, or 0.
+	certainAt time.Duration
 	workQueues
 	simulation *simulation
 	node       *node
@@ -132,6 +134,10 @@ func (p *process) publishView(view metadata.View) {
 	}
 	p.checkRelease(&view)
 	p.view = view
+	p.node.hasTornLog = p.node.hasTornLog || view.RollbackEpoch != 0
+	if p.node.isWitness && p.certainAt == 0 {
+		p.certainAt = p.simulation.now
+	}
 	p.node.rolledBackWrites = nil
 	p.node.isRollbackEvident = false
 	p.node.disk.releaseRejectedFiles(&view)
@@ -216,6 +222,9 @@ type observedLink struct {
 
 func (l observedLink) ReportLog(report metadata.LogReport) {
 	l.node.isRolledBack = l.node.isRolledBack && !report.IsComplete
+	if report.IsComplete && l.certainAt == 0 {
+		l.certainAt = l.simulation.now
+	}
 	l.Link.ReportLog(report)
 }
 
