@@ -62,6 +62,14 @@ type checkAnswer struct {
 // isEmpty reports whether the member has lost its disk, and has no control log yet.
 func (a *checkAnswer) isEmpty() bool { return len(a.VoterSets) == 0 }
 
+// boundsLike reports whether later, a subsequent answer of the same member, adds only entries that followed a. If a has
+// recorded the starting node's Run, no earlier process has acknowledged those. Waiting for them would never end while
+// the log grows faster than the node can copy it.
+func (a *checkAnswer) boundsLike(later *checkAnswer) bool {
+	return a.run == later.run && a.IsUnverified == later.IsUnverified && a.RollbackLimit == later.RollbackLimit &&
+		!a.isEmpty() && slices.EqualFunc(a.VoterSets, later.VoterSets, func(x, y voterSet) bool { return x.Voters == y.Voters })
+}
+
 // buildOwnAnswer returns this node's answer, without the fields that depend on the recipient. A rejected disk is empty.
 func (c *diskCheck) buildOwnAnswer() *checkAnswer {
 	if c.rejection != nil {

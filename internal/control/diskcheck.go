@@ -40,6 +40,8 @@ type diskCheck struct {
 	// waived holds the members that an operator has declared lost, and foreign those of another cluster.
 	waived, foreign     api.NodeSet
 	queryAt, logQueryAt host.Time
+	// logQueryCount counts the log queries since a log was last adopted.
+	logQueryCount int
 	// nonMemberQueryAt limits the rate of queries to each node that the membership lacks.
 	nonMemberQueryAt [api.MaxMembers]host.Time
 	// passAt ends phaseChecking's wait for further answers after a decisive set's; 0 before that.
@@ -110,7 +112,10 @@ func (c *diskCheck) advance() {
 			return
 		}
 		c.requestLaterLog()
-		interval /= 5 // A peer records the Run with one write.
+		// A peer records the Run with one write. Once a log is on its way, frequent answers would only delay it.
+		if c.logQueryCount == 0 {
+			interval /= 5
+		}
 	}
 	if c.takeTick(&c.queryAt, interval) {
 		c.sendStampQuery()
@@ -189,6 +194,10 @@ func (c *diskCheck) receiveStampReply(from api.NodeID, reply *message) {
 	}
 	reply.answer.receivedAt = c.now
 	reply.answer.run = reply.findStamp(from).Run
+	if c.phase == phaseAnnouncing && previous != nil && c.isRecordedBy(previous) && previous.boundsLike(reply.answer) {
+		previous.receivedAt = c.now
+		return
+	}
 	c.answers[from] = reply.answer
 	if c.phase == phaseJoining {
 		c.requestIncarnation(from, reply.findStamp(c.self))

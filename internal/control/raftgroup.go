@@ -1,9 +1,11 @@
 package control
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"log"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -205,6 +207,11 @@ func (g *raftGroup) deliverRaft(m *raftpb.Message) {
 		}
 		return
 	}
+	if len(m.GetEntries()) > 1 && g.isProbing(m.GetTo()) {
+		// The library repeats a probe for each heartbeat response, and on a slow link those arrive in bursts. The answer to
+		// an empty probe starts the same entries, once.
+		m.Entries = nil
+	}
 	body, err := proto.Marshal(m)
 	g.failOnError(err)
 	envelope := message{kind: kindRaft, body: body, stampNodes: metadata.AllNodes}
@@ -219,9 +226,18 @@ func (g *raftGroup) deliverRaft(m *raftpb.Message) {
 		g.network.sendRouted(to, envelope)
 	}
 	if m.GetType() == raftpb.MsgSnap {
+		g.log.pins[to] = newLogPin(m.GetSnapshot())
 		// If the snapshot is lost, the follower rejects the next append and gets another.
 		g.raw.ReportSnapshot(m.GetTo(), raft.SnapshotFinish)
 	}
+}
+
+// isProbing reports whether the controller does not know where the log of the Raft ID follower ends.
+func (g *raftGroup) isProbing(follower uint64) (result bool) {
+	g.raw.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		result = result || (id == follower && progress.State == tracker.StateProbe)
+	})
+	return result
 }
 
 func (g *raftGroup) receiveRaft(from api.NodeID, envelope *message) {
@@ -269,6 +285,8 @@ func (g *raftGroup) appendProposal(p *metadata.Proposal, encoded []byte) {
 	case !g.isController() || g.isDeleted:
 	case p.ConfirmQuorum != nil && p.ConfirmQuorum.Version != g.latest.State.PendingQuorumVersion:
 		// The entry must travel with a commit index that covers the change, which a new controller may lack.
+	case g.isRepetition(p, encoded):
+		g.host.CountEvent("control_proposal_repeated")
 	case !p.ChangesVoters():
 		g.ignoreRaftError(g.raw.Propose(encoded))
 	case p.Join != nil && !g.latest.State.AcceptsJoin(p.Join):
@@ -285,6 +303,19 @@ func (g *raftGroup) appendProposal(p *metadata.Proposal, encoded []byte) {
 			Type: raftpb.ConfChangeUpdateNode.Enum(), Context: encoded,
 		}))
 	}
+}
+
+// isRepetition reports whether the log already has p. A proposer repeats it until it sees the effect, so further copies
+// would lengthen the very queues that delay it.
+func (g *raftGroup) isRepetition(p *metadata.Proposal, encoded []byte) bool {
+	state, command := g.latest.State, p.Leader
+	if command != nil && command.SetGrants != nil && command.Epoch == state.Epoch &&
+		command.SetGrants.Sequence <= state.GrantSequence {
+		return true
+	}
+	return slices.ContainsFunc(g.listUnappliedEntries(), func(entry *raftpb.Entry) bool {
+		return bytes.Equal(entry.GetData(), encoded)
+	})
 }
 
 // hasControlLog reports whether member has acknowledged the applied entries, except at most maxLag of them.

@@ -50,6 +50,40 @@ type raftStorage struct {
 	appliedIndex, appliedTerm uint64
 	// encoded caches latest in JSON; nil after a change.
 	encoded []byte
+	// pins holds the last snapshot that was sent to each member.
+	pins [api.MaxMembers]logPin
+}
+
+// logPin keeps the entries after a snapshot, which the recipient needs once that has arrived. Otherwise a link that is
+// too slow for retainedEntryCount would get one snapshot after another.
+type logPin struct {
+	index uint64
+	// The pin ends once further entries of remainingBytes have been applied.
+	remainingBytes int
+}
+
+// newLogPin lasts until a follower has caught up whose link the entries fill to 80%.
+func newLogPin(snapshot *raftpb.Snapshot) logPin {
+	return logPin{snapshot.GetMetadata().GetIndex(), 4 * len(snapshot.GetData())}
+}
+
+// compactBefore runs before entries are applied. Raft may still read those, so it trails the previous batch.
+func (s *raftStorage) compactBefore(entries []*raftpb.Entry) error {
+	byteCount := 0
+	for _, entry := range entries {
+		byteCount += len(entry.GetData())
+	}
+	index := s.appliedIndex - min(s.appliedIndex, retainedEntryCount)
+	for i := range s.pins {
+		if pin := &s.pins[i]; pin.remainingBytes > 0 {
+			index = min(index, pin.index)
+			pin.remainingBytes -= byteCount
+		}
+	}
+	if firstIndex, _ := s.FirstIndex(); index <= firstIndex+retainedEntryCount {
+		return nil
+	}
+	return s.Compact(index)
 }
 
 func (s *raftStorage) encodeLatest() []byte {
@@ -143,11 +177,8 @@ func (g *raftGroup) appendToLog(m *raftpb.Message) error {
 // applyEntries performs a MsgStorageApply.
 func (g *raftGroup) applyEntries(entries []*raftpb.Entry) error {
 	log := g.log
-	// Raft may still read the entries of this batch, so compaction trails the previous one.
-	if firstIndex, _ := log.FirstIndex(); log.appliedIndex > firstIndex+2*retainedEntryCount {
-		if err := log.Compact(log.appliedIndex - retainedEntryCount); err != nil {
-			return err
-		}
+	if err := log.compactBefore(entries); err != nil {
+		return err
 	}
 	for _, entry := range entries {
 		if err := g.applyEntry(entry); err != nil {

@@ -49,11 +49,14 @@ func (c *diskCheck) hasForgottenEntries() bool {
 	return !last.isBefore(c.answers.getLatestApplied()) && c.isDecisive(included|c.waived)
 }
 
-// requestLaterLog asks one member at a time, since a log includes the whole State.
+// requestLaterLog asks one member at a time, since a log includes the whole State. On a slow link the first reply
+// may still be on its way, so the interval doubles.
 func (c *diskCheck) requestLaterLog() {
 	last := c.group.log.getLastPosition()
 	holders := c.answers.selectNodes(func(a *checkAnswer) bool { return c.isResponsive(a) && last.isBefore(a.Last) })
-	if holders != 0 && c.takeTick(&c.logQueryAt, c.options.getRaftTick()) {
+	const maxDoublingCount = 5
+	if holders != 0 && c.takeTick(&c.logQueryAt, c.options.getRaftTick()<<min(c.logQueryCount, maxDoublingCount)) {
+		c.logQueryCount++
 		c.network.sendDirect(c.drawNode(holders), message{kind: kindLogQuery})
 	}
 }
@@ -68,7 +71,7 @@ func (g *raftGroup) answerLogQuery(from api.NodeID) {
 
 func (c *diskCheck) receiveLogReply(record *raftRecord) {
 	if c.phase == phaseAnnouncing && c.group.adoptLog(record) {
-		c.logQueryAt = 0
+		c.logQueryAt, c.logQueryCount = 0, 0
 	}
 }
 
