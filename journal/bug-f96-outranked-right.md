@@ -7,6 +7,6 @@
 **Fix.** A change that sets a table's right below the user's resulting right on `*` is refused. Letting the table's entry win would silently take access
 from existing users, and needs a stored `none`.
 
-**Cost.** Such a command now fails. `none` is still accepted if the same command names the right on `*`, which is how one replaces a table's right by that.
+**Cost.** Such a command now fails. `none` still deletes an existing entry if the same command names the right on `*`, which is how one replaces a table's right by that.
 
 **Test.** `TestRightThatTheGeneralOneOutranksIsRefused` in `internal/node/admin`.

@@ -112,11 +112,13 @@ func TestChangesNeedTheAdminRightAndAreLogged(t *testing.T) {
 }
 
 func TestRightThatTheGeneralOneOutranksIsRefused(t *testing.T) {
-	cluster := newMockCluster(t, metadata.User{Name: "app", PasswordHash: "hash", Rights: map[string]string{"*": "admin"}})
+	cluster := newMockCluster(t, metadata.User{
+		Name: "app", PasswordHash: "hash", Rights: map[string]string{"*": "admin", "events": "read"},
+	})
 	for rights, isRefused := range map[string]bool{
 		`{"events": "none"}`: true, `{"events": "read", "*": "write"}`: true,
 		`{"events": "admin"}`: false, `{"events": "none", "*": "none"}`: false, `{"events": "write", "*": "read"}`: false,
-		`{"events": "none", "*": "write"}`: false,
+		`{"events": "none", "*": "write"}`: false, `{"salaries": "none", "*": "write"}`: true,
 	} {
 		_, err := cluster.Handle(t.Context(), "app", api.AdminUserAlter, []byte(`{"name": "app", "rights": `+rights+"}"))
 		assert.Equal(t, isRefused, err != nil, "%s: %v", rights, err)

@@ -141,13 +141,15 @@ func (c *call) prepareUser(definition userArgument) (user *metadata.User, err er
 // one applies, so the change would not restrict the user. It may replace a table's right by one on every table.
 func (c *call) checkOutrankedRights(change *metadata.User) error {
 	generalText, isChanged := change.Rights[auth.AllTables]
-	if present := c.GetState().FindUser(change.Name); present != nil && !isChanged {
+	present := cmp.Or(c.GetState().FindUser(change.Name), &metadata.User{})
+	if !isChanged {
 		generalText = present.Rights[auth.AllTables]
 	}
 	generalRight, _ := auth.ParseRight(generalText) // An empty text gives auth.None.
 	for _, table := range slices.Sorted(maps.Keys(change.Rights)) {
 		right, _ := auth.ParseRight(change.Rights[table])
-		if isReplaced := isChanged && right == auth.None; right < generalRight && !isReplaced {
+		isReplaced := isChanged && right == auth.None && present.Rights[table] != ""
+		if right < generalRight && !isReplaced {
 			return fmt.Errorf("user %.80q would keep the %v right on table %.80q, through its right on %q: lower that too",
 				change.Name, generalRight, table, auth.AllTables)
 		}
