@@ -156,6 +156,18 @@ func (r *Registry) createConsumer(ctx context.Context, created *Consumer) error 
 			return api.NewNoLeaderError("cannot create consumer %q: %v", created.Name, err)
 		}
 	}
+	// Each conflict on creationKey is another consumer's creation, and a node nearer to the leader can win every race.
+	for count := 1; ; count++ {
+		err := r.takeFreeSlot(ctx, created)
+		failure, isReply := errors.AsType[*api.Error](err)
+		if !isReply || failure.Code != api.CodeConflict || failure.Conflict.Operation != 1 || count > MaxCount {
+			return err
+		}
+	}
+}
+
+// takeFreeSlot makes one attempt to create a consumer within the limits.
+func (r *Registry) takeFreeSlot(ctx context.Context, created *Consumer) error {
 	all, creationVersion, err := r.readAll(ctx, created.User)
 	if err != nil {
 		return err

@@ -34,3 +34,25 @@ func TestDropIsRefusedOnlyIfNoAttemptMayHaveSucceeded(t *testing.T) {
 		require.Regexp(t, expected, consumers.NewRegistry(cluster).DropConsumer(t.Context(), "", "mail"))
 	}
 }
+
+// racedCluster has no consumer. Its first conflictCount writes follow another creation.
+type racedCluster struct {
+	mockCluster
+	conflictCount int
+}
+
+func (c *racedCluster) Execute(_ context.Context, request *api.Request) (api.Response, error) {
+	if request.Kind == api.KindWrite && c.conflictCount > 0 {
+		c.conflictCount--
+		return api.Response{}, api.NewConflictError(api.Conflict{Operation: 1, Reason: api.ConflictVersion}, "")
+	}
+	return api.Response{}, nil
+}
+
+func TestCreationOutlastsThoseOfOtherNodes(t *testing.T) {
+	registry := consumers.NewRegistry(&racedCluster{conflictCount: consumers.MaxCount - 1})
+	_, err := registry.AdvanceCursor(t.Context(), consumers.Consumer{Name: "mail"}, func() (consumers.Cursor, error) {
+		return consumers.Cursor{}, nil
+	})
+	require.NoError(t, err)
+}
