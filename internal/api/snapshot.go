@@ -59,12 +59,12 @@ func (r *Request) UsesSnapshot() bool { return r.Kind == KindSnapshot || r.Consi
 // IsRenewal reports whether r renews a snapshot.
 func (r *Request) IsRenewal() bool { return r.Kind == KindSnapshot && r.Snapshot.ID != SnapshotID{} }
 
-// MarkSnapshotHeld tells the leader that the sender's node has the snapshot that r renews. It sets Position, which a
-// leader of release 0.3.0 ignores.
-func (r *Request) MarkSnapshotHeld() { r.Position = r.Snapshot.ID.Position }
+// SetHeldUntil tells the leader that the sender's node has the snapshot that r renews, with a lease until unixMillis. It
+// uses Position, which a leader of release 0.3.0 ignores.
+func (r *Request) SetHeldUntil(unixMillis int64) { r.Position = Position{Index: uint64(unixMillis)} }
 
-// IsSnapshotHeld reports whether MarkSnapshotHeld was called.
-func (r *Request) IsSnapshotHeld() bool { return r.Position == r.Snapshot.ID.Position }
+// GetHeldUntil returns the argument of SetHeldUntil, or 0.
+func (r *Request) GetHeldUntil() int64 { return int64(r.Position.Index) }
 
 func (r *Request) validateSnapshot() *Error {
 	switch {

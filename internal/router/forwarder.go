@@ -40,8 +40,7 @@ func (f *forwarder) Submit(call *gateway.Call) {
 		return
 	}
 	if call.Request.IsRenewal() {
-		go p.relayRenewal(call)
-		return
+		p.relayIfLost(call)
 	}
 	p.userGateway.gateway.Submit(call)
 }

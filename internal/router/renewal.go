@@ -11,8 +11,20 @@ import (
 	"github.com/tervola/quorate/internal/gateway"
 )
 
-// relayRenewal completes a SNAPSHOT RENEW through the node that serves the pool's reads. That node may hold a snapshot
-// that the leader has lost in a restart.
+// relayIfLost repeats a SNAPSHOT RENEW through the node that serves the pool's reads, if the leader lacks the snapshot.
+// That node may hold one that the leader has lost in a restart.
+func (p *pool) relayIfLost(call *gateway.Call) {
+	done := call.Done
+	call.Done = func(call *gateway.Call) {
+		call.Done = done
+		if err := call.Response.Error; err != nil && err.Code == api.CodeLost {
+			go p.relayRenewal(call)
+		} else {
+			done(call)
+		}
+	}
+}
+
 func (p *pool) relayRenewal(call *gateway.Call) {
 	snapshot := call.Request.Snapshot
 	seconds := strconv.FormatInt(int64(snapshot.TTL/time.Second), 10)

@@ -41,3 +41,20 @@ func TestSnapshotOutlivesARestartOfTheNextLeader(t *testing.T) {
 		return err == nil && renewed == snapshot
 	})
 }
+
+func TestLaggingReplicaRenewsNoExpiredSnapshot(t *testing.T) {
+	f := startFixture(t, devcluster.Options{})
+	snapshot, err := f.database.TakeSnapshot(t.Context(), 3*time.Second)
+	require.NoError(t, err)
+	f.waitUntil("another node leads", func() bool {
+		_, err := f.database.SwitchLeader(t.Context(), f.otherReplica.Name)
+		return err == nil
+	})
+	f.injectFault("stall-log", f.leader.Name, f.otherReplica.Name)
+	f.waitUntil("the snapshot expires", func() bool {
+		_, err := f.database.Get(t.Context(), "bookings", "k", client.ReadOptions{At: snapshot.ID})
+		return errors.Is(err, client.ErrLost)
+	})
+	_, err = f.newClient("", f.replica).RenewSnapshot(t.Context(), snapshot.ID, time.Minute)
+	require.ErrorIs(t, err, client.ErrLost)
+}

@@ -61,8 +61,12 @@ type snapshotWaiter struct {
 	request   api.SnapshotRequest
 	index     uint64
 	arrivedAt host.Time
-	// isOwnRenewal says that the leader's store had the snapshot at the request's arrival.
+	// A renewal has one of these. isOwnRenewal says that the leader's store had the snapshot at the request's arrival.
+	// heldUntil is the end of its lease on the sender's node.
 	isOwnRenewal bool
+	heldUntil    int64
+	// loggedMillis is the time by which leases ended when the request was logged.
+	loggedMillis int64
 }
 
 // longLease counts toward account until ExpiresAt. Its ID is zero until it is logged.
@@ -86,10 +90,12 @@ func (s *Sequencer) admitSnapshotRequest(r *api.Request) *api.Error {
 	waiter, finalAge := &snapshotWaiter{caller: s.caller, request: request, arrivedAt: s.now}, request.TTL
 	if request.ID != (api.SnapshotID{}) {
 		waiter.isOwnRenewal = q.store.FindSnapshot(request.ID, s.PassedMillis) != nil
-		// This node may have restarted since an earlier epoch.
-		isHeldElsewhere := r.IsSnapshotHeld() && request.ID.Position.Epoch < s.state.Epoch
-		if !waiter.isOwnRenewal && !isHeldElsewhere {
-			return storeread.ErrSnapshotLost
+		if !waiter.isOwnRenewal {
+			// This node may have restarted since an earlier epoch.
+			waiter.heldUntil = r.GetHeldUntil()
+			if request.ID.Position.Epoch >= s.state.Epoch || waiter.heldUntil <= s.PassedMillis {
+				return storeread.ErrSnapshotLost
+			}
 		}
 		finalAge += time.Duration(max(s.PassedMillis-request.ID.UnixMillis, 0)) * time.Millisecond
 	}
@@ -134,7 +140,7 @@ func (s *Sequencer) AdvanceSnapshots(now host.Time) (deadline host.Time) {
 		return math.MaxInt64
 	}
 	if q.loggedCount < q.waiting.Len() && now >= q.loggedAt+snapshotInterval {
-		q.logSnapshots(s.state.Epoch, s.UnixMillis, s.catalog.listIncompleteTables())
+		q.logSnapshots(s.state.Epoch, s.UnixMillis, s.PassedMillis, s.catalog.listIncompleteTables())
 		q.loggedAt = now
 	}
 	q.answerWaiters(now, s.store.GetApplied().Index)
@@ -149,7 +155,7 @@ func (s *Sequencer) AdvanceSnapshots(now host.Time) (deadline host.Time) {
 }
 
 // logSnapshots logs one entry for all requests that have none.
-func (q *snapshotQueue) logSnapshots(epoch uint64, unixMillis int64, incompleteTables []api.TableID) {
+func (q *snapshotQueue) logSnapshots(epoch uint64, unixMillis, passedMillis int64, incompleteTables []api.TableID) {
 	position := api.Position{Epoch: epoch, Index: q.appender.GetLastIndex() + 1}
 	createdID := api.SnapshotID{Position: position, UnixMillis: unixMillis}
 	logged := &logentry.Snapshots{IncompleteTables: incompleteTables}
@@ -157,6 +163,7 @@ func (q *snapshotQueue) logSnapshots(epoch uint64, unixMillis int64, incompleteT
 	for ; q.loggedCount < q.waiting.Len(); q.loggedCount++ {
 		waiter := q.waiting.At(q.loggedCount)
 		waiter.index = position.Index
+		waiter.loggedMillis = passedMillis
 		waiter.request.ID = cmp.Or(waiter.request.ID, createdID)
 		id := waiter.request.ID
 		if _, hasLease := offsets[id]; !hasLease {
@@ -181,12 +188,20 @@ func (c *catalog) listIncompleteTables() (ids []api.TableID) {
 	return ids
 }
 
+// isLateRenewal reports whether the snapshot has expired before waiter's entry, which is applied.
+func (q *snapshotQueue) isLateRenewal(waiter *snapshotWaiter) bool {
+	if waiter.isOwnRenewal {
+		return q.store.FindSnapshot(waiter.request.ID, 0) == nil
+	}
+	return waiter.heldUntil != 0 && waiter.heldUntil <= waiter.loggedMillis
+}
+
 func (q *snapshotQueue) answerWaiters(now host.Time, appliedIndex uint64) {
 	for ; q.loggedCount > 0; q.loggedCount-- {
 		waiter := q.waiting.Front()
 		switch {
-		case waiter.index <= appliedIndex && waiter.isOwnRenewal && q.store.FindSnapshot(waiter.request.ID, 0) == nil:
-			waiter.caller.Respond().Error = storeread.ErrSnapshotLost // It has expired before the entry, on every node.
+		case waiter.index <= appliedIndex && q.isLateRenewal(waiter):
+			waiter.caller.Respond().Error = storeread.ErrSnapshotLost
 		case waiter.index <= appliedIndex:
 			response := waiter.caller.Respond()
 			response.Version = waiter.request.ID.Position

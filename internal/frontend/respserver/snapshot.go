@@ -6,7 +6,6 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/resp"
 	"github.com/tervola/quorate/internal/gateway"
-	"github.com/tervola/quorate/internal/storage"
 )
 
 const snapshotSyntax = "SNAPSHOT [TTL seconds] [RENEW snapshot]"
@@ -32,10 +31,14 @@ func (s *Server) markHeldSnapshot(request *api.Request) {
 	if !request.IsRenewal() {
 		return
 	}
-	store, hasSnapshots := s.config.Store.(storage.Store)
-	if hasSnapshots && store.FindSnapshot(request.Snapshot.ID, store.GetAppliedMillis()) != nil {
-		request.MarkSnapshotHeld()
+	if store, hasSnapshots := s.config.Store.(snapshotStore); hasSnapshots {
+		request.SetHeldUntil(store.GetSnapshotExpiry(request.Snapshot.ID))
 	}
+}
+
+// snapshotStore is the further part of kvstore.Store that Config.Store may have.
+type snapshotStore interface {
+	GetSnapshotExpiry(id api.SnapshotID) (unixMillis int64)
 }
 
 func (p *argumentParser) readSnapshotID(name string) api.SnapshotID {

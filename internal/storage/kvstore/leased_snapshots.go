@@ -71,6 +71,16 @@ func (s *Store) FindSnapshot(id api.SnapshotID, unixMillis int64) storage.Snapsh
 	return snapshot
 }
 
+// GetSnapshotExpiry returns the end of a snapshot's lease, or 0 if the store lacks it. It does not block.
+func (s *Store) GetSnapshotExpiry(id api.SnapshotID) (unixMillis int64) {
+	s.leased.mutex.RLock()
+	defer s.leased.mutex.RUnlock()
+	if snapshot := s.leased.byID[id]; snapshot != nil {
+		return snapshot.expiresAt
+	}
+	return 0
+}
+
 // CountSnapshots returns the number of snapshots that FindSnapshot can return. It does not block.
 func (s *Store) CountSnapshots() int {
 	s.leased.mutex.RLock()
