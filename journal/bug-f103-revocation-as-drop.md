@@ -4,7 +4,7 @@
 
 **Cause.** A router knows only the tables that its users may read, and took one that left this set for a dropped one.
 
-**Fix.** It leaves both errors to the node on which its watch blocks.
+**Fix.** It leaves both errors to the node on which its watch blocks, unless it sees a later table of that name.
 
 **Cost.** None.
 

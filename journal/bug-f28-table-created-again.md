@@ -14,6 +14,7 @@ creation. An earlier cursor gets `cursor_expired`. A node gives no cursor of the
 | Find the creation in the log | The feed skips the parts without writes, and a catalog entry has no names |
 
 **Cost.** It needs cluster version 4, and does not know tables that were dropped earlier. After 1,024 distinct names, every new table counts as a replacement.
-Creating a replacement asks the leader. If another client's drop commits between that question and the creation, the position is missing or too early.
+Creating a replacement asks the leader. The first version trusted [the creating node](bug-f119-creation-after-missed-drop.md) and
+[the serving node](bug-f120-false-drop.md) to know the drop.
 
 **Tests.** `TestCursorDoesNotPassToALaterTableOfTheSameName` in `tests/outdated`, and `TestCursorsOfTwoTablesOfOneNameDoNotMeet` in `internal/frontend/feed`.

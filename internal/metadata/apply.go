@@ -154,6 +154,7 @@ func (s *State) applyCommand(c *Command) error {
 	operations.Author = nil
 	operations.SetsIsBarred = false
 	operations.PasswordChange = 0
+	operations.DropSequence = 0
 	for _, field := range reflect.ValueOf(operations).Fields() {
 		if !field.IsZero() {
 			fieldCount++
@@ -169,6 +170,9 @@ func (s *State) applyCommand(c *Command) error {
 	case c.CreateConsumerTable:
 		return s.createConsumerTable()
 	case c.CreateTable != nil:
+		if c.DropSequence != 0 && c.DropSequence != s.GetDropSequence() && s.WasTableDropped(c.CreateTable.Name) {
+			return ErrMissedDrop
+		}
 		return s.createTable(*c.CreateTable)
 	case c.AlterTable != nil:
 		return s.alterTable(c.AlterTable)

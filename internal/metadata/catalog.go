@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"regexp"
@@ -116,6 +117,12 @@ func (s *State) dropTable(name string) error {
 	}
 	return nil
 }
+
+// ErrMissedDrop refuses a Command.CreateTable that was prepared before a drop, which may be that of its name.
+var ErrMissedDrop = errors.New("a table was dropped after this node had prepared the creation; repeat it")
+
+// GetDropSequence is positive, and grows with each dropped table.
+func (s *State) GetDropSequence() int { return int(s.NextTable) - len(s.Tables) }
 
 // WasTableDropped reports whether a dropped table was called name. Once maxTableCount names are recorded, every name
 // counts.

@@ -22,6 +22,9 @@ type Command struct {
 	// CreateTable ignores ID. An empty DefaultScope means DefaultScopeName; GrantThreshold has no default.
 	CreateTable *Table      `json:",omitempty"`
 	AlterTable  *AlterTable `json:",omitempty"`
+	// DropSequence accompanies CreateTable from api.ClusterVersion4. It is GetDropSequence of the state for which the
+	// table's ReplacesAfter was chosen.
+	DropSequence int `json:",omitempty"`
 	// DropTable also revokes every right on the table. LegacyDropTable, the command of release 0.1.0, does not:
 	// a member may still hold it unapplied, and must reach the same state as those that applied it then.
 	DropTable       string `json:"DropTableAndRights,omitempty"`

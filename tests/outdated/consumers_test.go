@@ -3,6 +3,7 @@ package outdated_test
 import (
 	"crypto/rand"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -42,6 +43,32 @@ func TestCursorDoesNotPassToALaterTableOfTheSameName(t *testing.T) {
 	next = readKeys(client.ChangesQuery{Consumer: "later", Table: "bookings"}, "new")
 	f.commitOperations(client.Put("bookings", "last", nil))
 	readKeys(client.ChangesQuery{Consumer: "later", Table: "bookings", After: next}, "last")
+}
+
+// The partition heals after the node has stopped waiting for the leader's state.
+func TestTableThatANodeCreatesAfterAMissedDropEndsTheCursors(t *testing.T) {
+	f := startFixture(t, devcluster.Options{})
+	query := client.ChangesQuery{Table: "bookings", After: f.commitOperations(client.Put("bookings", "old", nil))}
+	creator := f.newClient("", f.replica)
+	f.injectFault("partition", f.replica.Name)
+	_, err := f.database.DropTable(t.Context(), "bookings")
+	require.NoError(t, err)
+	healed := make(chan error)
+	time.AfterFunc(5500*time.Millisecond, func() { healed <- f.InjectFault("heal") })
+	_, _ = creator.CreateTable(t.Context(), client.TableSettings{Name: "bookings"}) // It may time out.
+	require.NoError(t, <-healed)
+	_, err = f.database.GetChanges(t.Context(), query)
+	require.ErrorIs(t, err, client.ErrInvalid)
+}
+
+func TestOutdatedNodeRejectsNoCursorOfALaterTable(t *testing.T) {
+	f := startFixture(t, devcluster.Options{})
+	f.injectFault("stall-control", f.replica.Name)
+	_, err := f.database.DropTable(t.Context(), "bookings")
+	require.NoError(t, err)
+	f.createTable("bookings")
+	position := f.commitOperations(client.Put("bookings", "new", nil))
+	require.Regexp(t, "^REFUSED", f.dialNode(f.replica).runLine("CHANGES "+position.String()+" TABLE bookings"))
 }
 
 func TestConsumerFromTheOldestChangeSkipsNone(t *testing.T) {

@@ -109,7 +109,7 @@ func (f *Feed) readPage(ctx context.Context, request api.ChangesRequest) (api.Ch
 	reader.turn = fairshare.GetTurn(ctx)
 	table := f.cluster.GetState().FindTable(request.Table)
 	if err = reader.fillPage(ctx, blockDeadline); err == nil {
-		err = reader.checkNextCursor(table)
+		err = reader.checkNextCursor(ctx, table)
 	}
 	return reader.page, err
 }

@@ -39,16 +39,32 @@ func (r *pageReader) checkTableOfCursor(state *metadata.State) error {
 
 // checkNextCursor returns an error unless the finished page's cursor is one of table, which the request selected at its
 // start.
-func (r *pageReader) checkNextCursor(table *metadata.Table) error {
+func (r *pageReader) checkNextCursor(ctx context.Context, table *metadata.Table) error {
 	switch {
 	case table == nil:
 		return nil
 	case r.store.IsDropped(table.ID):
-		return api.Errorf(api.CodeErr, "table %q was dropped", table.Name)
+		return r.explainDrop(ctx, table.Name)
 	case r.page.Next.Less(table.ReplacesAfter):
 		return cursor.NewBehindError(table.ReplacesAfter, r.page.Next)
 	}
 	return nil
+}
+
+// explainDrop returns the error for a page whose table the log has dropped. The cursor may be one of a later table, which
+// this node's control state lacked.
+func (r *pageReader) explainDrop(ctx context.Context, name string) error {
+	state, err := r.cluster.FetchState(ctx)
+	switch {
+	case err != nil:
+		return err
+	case state.FindTable(name) == nil:
+		return api.Errorf(api.CodeErr, "table %q was dropped", name)
+	}
+	if err := r.checkTableOfCursor(state); err != nil {
+		return err
+	}
+	return api.Errorf(api.CodeRefused, "this node has read an earlier table called %q", name).WithReason(api.ErrorBehind)
 }
 
 // skipReplacedTable returns position, or else the first cursor of the table called name.

@@ -16,7 +16,7 @@ func TestCursorsOfTwoTablesOfOneNameDoNotMeet(t *testing.T) {
 	catalog := &logentry.Catalog{NextTable: created, Live: []api.TableID{events}}
 	f.applyFrame(&logentry.Entry{Kind: logentry.KindCatalog, Catalog: catalog})
 	_, err := f.ReadChanges(t.Context(), request)
-	require.ErrorContains(t, err, `table "bookings" was dropped`, "the log is ahead of the control state")
+	require.ErrorContains(t, err, "REFUSED", "the log is ahead of the control state, which may lack a later table")
 
 	f.changeState(func(state *metadata.State) {
 		state.Tables = []metadata.Table{{ID: created, Name: "bookings", ReplacesAfter: api.Position{Epoch: 1, Index: 2}}}

@@ -16,7 +16,8 @@ import (
 
 // findStart returns the position after which request's page starts.
 func (f *Feed) findStart(ctx context.Context, request *api.ChangesRequest) (api.Position, error) {
-	if checkTable(f.cluster.GetState(), request.Table) != nil {
+	table := f.cluster.GetState().FindTable(request.Table)
+	if request.Table != "" && (table == nil || f.store.IsDropped(table.ID)) {
 		// This node may have missed the table's creation.
 		if _, err := f.cluster.FetchState(ctx); err != nil {
 			return api.Position{}, err

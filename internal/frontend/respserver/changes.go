@@ -145,7 +145,7 @@ func (a Access) checkFeedAccess(state *metadata.State, tableName string) error {
 	if err := auth.Authorize(state, a.identity.Name, auth.Read, cmp.Or(tableName, auth.AllTables)); err != nil {
 		return err
 	}
-	if a.server.config.Upstream != nil {
+	if a.server.config.Upstream != nil && state.FindTable(tableName) == nil {
 		return nil // A table also leaves a router's state when a right on it ends. The node says which has happened.
 	}
 	if table := a.state.FindTable(tableName); table != nil && state.GetTable(table.ID) == nil {

@@ -56,11 +56,8 @@ func (c *call) changeTable(settings api.TableChange, command metadata.Command) (
 	if settings.DefaultScope != nil && strings.TrimSpace(*settings.DefaultScope) == "" {
 		return api.CatalogChange{}, errors.New("default_scope is empty: give a scope's name or text, or omit the field")
 	}
-	if table := command.CreateTable; table != nil {
-		var err error
-		if table.ReplacesAfter, err = c.findReplacementPosition(table.Name); err != nil {
-			return api.CatalogChange{}, err
-		}
+	if command.CreateTable != nil {
+		return c.commitCreation(command)
 	}
 	if command.AlterTable != nil && settings.DefaultScope != nil {
 		return c.commitUnlessOutage(settings.Name, command, settings.Confirm)
@@ -68,9 +65,25 @@ func (c *call) changeTable(settings api.TableChange, command metadata.Command) (
 	return c.commitCommand(settings.Name, command)
 }
 
+// commitCreation completes and commits a CreateTable.
+func (c *call) commitCreation(command metadata.Command) (change api.CatalogChange, err error) {
+	state, table := c.GetState(), command.CreateTable
+	if table.ReplacesAfter, err = c.findReplacementPosition(state, table.Name); err != nil {
+		return change, err
+	}
+	if state.GetClusterVersion() >= api.ClusterVersion4 {
+		command.DropSequence = state.GetDropSequence()
+	}
+	// The control group returns only the text of an error.
+	if change, err = c.commitCommand(table.Name, command); err != nil && err.Error() == metadata.ErrMissedDrop.Error() {
+		err = api.Errorf(api.CodeRefused, "%v", err).WithReason(api.ErrorBehind)
+	}
+	return change, err
+}
+
 // findReplacementPosition returns the metadata.Table.ReplacesAfter of a new table called name.
-func (c *call) findReplacementPosition(name string) (api.Position, error) {
-	switch state := c.GetState(); {
+func (c *call) findReplacementPosition(state *metadata.State, name string) (api.Position, error) {
+	switch {
 	case !state.WasTableDropped(name):
 		return api.Position{}, nil
 	case state.Leader == api.NoNode:

@@ -1,0 +1,13 @@
+# F119: a table that was created through a cut-off node ended no cursor
+
+**Found by** a model-written test of the [fix of F28](bug-f28-table-created-again.md). The creation waited through a partition, and then committed without a position.
+
+**Cause.** The node chose the position by its own state, which lacked the drop. `table.create` runs without the leader's confirmation.
+
+**Fix.** The command names the number of drops that its node knew. If that has changed and the name was ever dropped, the control group refuses it, and the client
+gets `REFUSED` with `behind`. Refusing only a missing position would leave one that is too early, after a second drop.
+
+**Cost.** The creation of a replacement is refused if any other table is dropped during it. The Go client and the command line repeat it. A node that has also missed
+`upgrade finalize` names no number.
+
+**Test.** `TestTableThatANodeCreatesAfterAMissedDropEndsTheCursors` in `tests/outdated`.
