@@ -11,10 +11,11 @@ resent went from `committed` to `lost`.
 **Fix.** A resubmission under a client's ID always has `SINCE`. That alone would end resubmission after 15 minutes, so the list records which IDs are unused:
 
 1. The leader flags each ID that is reported while the fence stands. No attempt can have had an outcome by then.
+   For a later report it looks the ID up, if the IDs since the lost write are still remembered. The first version did not, and simulator seed 31055514 then got `not_found` for a listed write.
 2. Before it logs an attempt or a cancellation of a flagged ID, it logs a write that clears the flag. The attempt depends on that write, so it never commits alone.
 3. It waives `SINCE` for the resubmission of a flagged ID. `OUTCOME` says `lost` only for a flagged or remembered one.
 
-Every gap in this errs toward a skip with its reason: a report after the fence has lifted, a loss from before cluster version 4, an attempt that was refused after step 2.
+Every gap in this errs toward a skip with its reason: a report that is later than both the fence and the remembered IDs, a loss from before cluster version 4, an attempt that was refused after step 2.
 
 | Not built | Why |
 |---|---|

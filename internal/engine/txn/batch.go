@@ -116,7 +116,7 @@ type prefetchedRequest struct {
 	*query
 }
 
-// query holds the reads of a RANGE, or of a request that names a position, a snapshot or a tombstone.
+// query holds the reads of a RANGE, or of a request that names a position, a snapshot, a tombstone or lost IDs.
 type query struct {
 	// rangeLimit allows for the rows that unapplied deletes may remove.
 	rangeLimit int
@@ -132,6 +132,8 @@ type query struct {
 	refusal *api.Error
 	// snapshotResult answers a read with api.AtSnapshot.
 	snapshotResult *storeread.SnapshotResult
+	// unrecordedIDs is nil except for a report of lost writes. It holds the listed IDs without an outcome in the store.
+	unrecordedIDs map[api.RequestID]bool
 }
 
 type prefetchedKey struct {
@@ -250,9 +252,7 @@ func (r *prefetchedRequest) planReads(c *catalog) {
 	if r.Kind == api.KindWrite {
 		r.planOperations(c)
 	}
-	if r.needsRecord {
-		r.planLostRows(c)
-	}
+	r.planLostRows(c)
 	if r.Kind == api.KindWrite {
 		return
 	}

@@ -23,8 +23,9 @@ type catalog struct {
 	dictionaryTables map[uint32]api.TableID
 	lostWriteTables  []api.TableID
 	droppedFences    []droppedFence
-	// flaggedTables holds those of lostWriteTables that flag unused IDs, and inDoubtTables those of standing fences.
-	flaggedTables, inDoubtTables []api.TableID
+	// flaggedTables holds those of lostWriteTables that flag unused IDs, and flaggedEpochs their epochs.
+	flaggedTables []api.TableID
+	flaggedEpochs map[api.TableID]uint64
 }
 
 type table struct {

@@ -21,12 +21,13 @@ type lostRow struct {
 
 // addLosses completes the catalog after its tables.
 func (c *catalog) addLosses() {
+	c.flaggedEpochs = map[api.TableID]uint64{}
 	for _, loss := range c.state.ListPossibleLosses() {
 		if definition := c.state.FindLostWriteTable(loss.Epoch); definition != nil && len(loss.Gateways) > 0 {
 			c.lostWriteTables = append(c.lostWriteTables, definition.ID)
 		}
 		if loss.AllowsResubmission() {
-			c.addFlaggedTable(loss.Epoch, false)
+			c.addFlaggedTable(loss.Epoch)
 			c.logged.Resubmittable = append(c.logged.Resubmittable, loss.Tables...)
 		}
 	}
@@ -35,7 +36,7 @@ func (c *catalog) addLosses() {
 		if definition := c.state.FindLostWriteTable(c.state.Fences[i].Epoch); definition != nil {
 			c.lostWriteTables = append(c.lostWriteTables, definition.ID)
 		}
-		c.addFlaggedTable(c.state.Fences[i].Epoch, true)
+		c.addFlaggedTable(c.state.Fences[i].Epoch)
 	}
 }
 
@@ -46,6 +47,8 @@ func (r *prefetchedRequest) planLostRows(c *catalog) {
 			r.lostRows = append(r.lostRows,
 				lostRow{table: table, kind: metadata.LostKindID}, lostRow{table: table, kind: metadata.LostKindResubmission})
 		}
+	} else if r.isReport(c) {
+		r.query = &query{unrecordedIDs: map[api.RequestID]bool{}}
 	} else if r.mayUseLostID(c) {
 		for _, table := range c.flaggedTables {
 			r.lostRows = append(r.lostRows, lostRow{table: table, kind: metadata.LostKindID})

@@ -146,7 +146,7 @@ func (p *prefetcher) read(r *prefetchedRequest) error {
 		p.keyDuration += p.host.Now() - start
 	}
 	if err == nil && r.query != nil {
-		err = p.readTombstones(r)
+		err = errors.Join(p.readTombstones(r), p.readReportedIDs(r))
 	}
 	return err
 }

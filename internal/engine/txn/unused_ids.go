@@ -7,12 +7,14 @@ import (
 	"github.com/tervola/quorate/internal/codec/lostwrite"
 	"github.com/tervola/quorate/internal/engine/commit"
 	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/storage"
 )
 
 // An operator may resubmit a lost write long after the store has forgotten what its client did with the ID: a resend
 // that committed or conflicted, or a cancellation. So the list of lost writes says which IDs are unused. The leader
-// sets that flag on each ID that is reported while the fence stands, since the fence has let no attempt have an outcome.
-// It clears the flag before it logs one. Without the flag, only the remembered IDs count.
+// sets that flag on each ID that is reported while the fence stands, since the fence has let no attempt have an outcome,
+// and later if the remembered IDs show the same. It clears the flag before it logs an attempt. Without the flag, only the
+// remembered IDs count.
 // See journal/bug-f21-resubmit-after-final-outcome.md.
 
 // discardedResponses is a commit.Client.
@@ -21,15 +23,13 @@ type discardedResponses struct{}
 // AddResponse implements commit.Client.
 func (discardedResponses) AddResponse() *api.Response { return new(api.Response) }
 
-func (c *catalog) addFlaggedTable(epoch uint64, isInDoubt bool) {
+func (c *catalog) addFlaggedTable(epoch uint64) {
 	definition := c.state.FindLostWriteTable(epoch)
 	if definition == nil || c.state.GetClusterVersion() < api.ClusterVersion4 {
 		return
 	}
 	c.flaggedTables = append(c.flaggedTables, definition.ID)
-	if isInDoubt {
-		c.inDoubtTables = append(c.inDoubtTables, definition.ID)
-	}
+	c.flaggedEpochs[definition.ID] = epoch
 }
 
 // findResubmittedTable returns the lost-write table of which r resubmits a write, or 0.
@@ -55,17 +55,60 @@ func (s *Sequencer) isUnusedID(r *prefetchedRequest, table api.TableID) bool {
 	return isUnused
 }
 
-// flagReportedIDs precedes the logging of pending.
-func (s *Sequencer) flagReportedIDs(pending *pendingWrite) {
-	for i := range pending.entry.Writes {
-		write := &pending.entry.Writes[i]
-		if !slices.Contains(s.catalog.inDoubtTables, write.Table) || write.Key[0] != metadata.LostKindID {
+// isReport reports whether r, a write, stores rows of a list whose IDs are flagged.
+func (r *prefetchedRequest) isReport(c *catalog) bool {
+	return len(r.Operations) > 0 && slices.Contains(c.flaggedTables, r.keys[0].table)
+}
+
+// deriveReportedKey returns the api.Request.DeriveKey of the ID that rowKey lists, or zero for another kind of row.
+func deriveReportedKey(rowKey []byte) api.RequestID {
+	key, isValid := metadata.DecodeLostKey(rowKey)
+	if !isValid || key.Kind != metadata.LostKindID {
+		return api.RequestID{}
+	}
+	request := api.Request{ID: api.RequestID(rowKey[1:]), User: key.User}
+	return request.DeriveKey()
+}
+
+// readReportedIDs sets r.unrecordedIDs.
+func (p *prefetcher) readReportedIDs(r *prefetchedRequest) error {
+	for i := 0; r.unrecordedIDs != nil && i < len(r.Operations); i++ {
+		key := deriveReportedKey(r.Operations[i].Key)
+		if key == (api.RequestID{}) {
 			continue
 		}
-		if index, _, err := lostwrite.DecodeID(write.Value); err == nil {
+		record, err := p.store.GetRequest(storage.RequestQuery{Key: key, LegacyKey: key})
+		if err != nil {
+			return err
+		}
+		r.unrecordedIDs[key] = !record.Found || record.Aborted
+	}
+	return nil
+}
+
+// flagReportedIDs precedes the logging of r.
+func (s *Sequencer) flagReportedIDs(r *prefetchedRequest) {
+	if !r.isReport(s.catalog) {
+		return
+	}
+	for i := range r.pending.entry.Writes {
+		write := &r.pending.entry.Writes[i]
+		epoch, key := s.catalog.flaggedEpochs[write.Table], deriveReportedKey(write.Key)
+		index, _, err := lostwrite.DecodeID(write.Value)
+		if epoch == 0 || key == (api.RequestID{}) || err != nil {
+			continue
+		}
+		if s.state.FindFence(epoch) != nil || s.hasNoOutcomeSince(r, key, api.Position{Epoch: epoch, Index: index}) {
 			write.Value = lostwrite.EncodeUnusedID(index)
 		}
 	}
+}
+
+// hasNoOutcomeSince reports whether the remembered IDs show that key, which report lists, is unused since lost.
+func (s *Sequencer) hasNoOutcomeSince(report *prefetchedRequest, key api.RequestID, lost api.Position) bool {
+	hasUnappliedUse := s.overlay.findByID(s.seed.hashKey(0, key[:]), key) != nil || s.merged.checkAbsent(key) != nil ||
+		s.outcomes.firstConflicts[key] != nil || s.outcomes.cancellations[key] != nil
+	return report.query != nil && report.unrecordedIDs[key] && !hasUnappliedUse && s.remembersIDsSince(lost)
 }
 
 // markIDUsed precedes the logging of an attempt or a cancellation of r, which then depends on the cleared flags. A

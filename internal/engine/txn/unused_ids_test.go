@@ -55,26 +55,33 @@ func TestForgottenIDIsResubmittedOnlyIfItsClientHasNotUsedIt(t *testing.T) {
 		return &api.Request{ID: testID, Origin: 1, Fingerprint: 1, Operations: []api.Operation{operation}}
 	}
 	for name, test := range map[string]struct {
-		isReportLate bool
-		use          *api.Request
+		use *api.Request
 	}{
-		"unused":      {},
-		"committed":   {use: newResend(add)},
-		"conflicted":  {use: newResend(failingAdd)},
-		"cancelled":   {use: &api.Request{Kind: api.KindCancel, ID: testID}},
-		"late report": {isReportLate: true},
+		"unused":     {},
+		"committed":  {use: newResend(add)},
+		"conflicted": {use: newResend(failingAdd)},
+		"cancelled":  {use: &api.Request{Kind: api.KindCancel, ID: testID}},
 	} {
-		t.Run(name, func(t *testing.T) {
+		for _, stage := range []string{"fenced", "use unapplied", "use applied", "forgotten"} {
 			f := newFixture(t)
-			f.setList(!test.isReportLate)
-			f.reportID()
+			reportAt := func(current string) {
+				if current == stage {
+					f.reportID()
+				}
+			}
+			f.setList(true)
+			reportAt("fenced")
 			f.setList(false)
 			f.applyAll()
 			if test.use != nil {
 				f.commitBatch(f.open(*test.use, f.prepare(*test.use)))
-				f.applyAll()
 			}
+			reportAt("use unapplied")
+			f.write(newOperation(api.OpPut, "other", ""))
+			f.applyAll()
+			reportAt("use applied")
 			f.sequencer.store = forgetfulStore{f.store}
+			reportAt("forgotten")
 
 			outcome := f.commitBatch(f.prefetch(api.Request{Kind: api.KindOutcome, ID: testID})).Outcome
 			mark := api.Operation{
@@ -84,14 +91,14 @@ func TestForgottenIDIsResubmittedOnlyIfItsClientHasNotUsedIt(t *testing.T) {
 			err := f.commitBatch(f.prefetch(api.Request{
 				ID: testID, Fingerprint: 1, Since: lostPosition, Operations: []api.Operation{add, mark},
 			})).Error
-			if name == "unused" {
-				require.Equal(t, api.OutcomeLost, outcome)
+			if name == "unused" && stage != "forgotten" {
+				require.Equal(t, api.OutcomeLost, outcome, stage)
 				require.Nil(t, err)
 			} else {
-				require.Equal(t, api.OutcomeNotFound, outcome)
+				require.Equal(t, api.OutcomeNotFound, outcome, "%s, %s", name, stage)
 				require.Equal(t, api.ErrorStaleSince, err.Reason)
 			}
-		})
+		}
 	}
 }
 

@@ -102,7 +102,7 @@ func (s *Sequencer) sequenceNewWrite(r *prefetchedRequest, writeScope *commit.Sc
 		s.writtenTables = nil
 	}
 	s.markReplacedCounters(r)
-	s.flagReportedIDs(pending)
+	s.flagReportedIDs(r)
 	s.predecessors = s.overlay.appendPredecessors(s.predecessors, pending)
 	if err := s.checkSuspension(writeScope); err != nil {
 		return err
