@@ -214,6 +214,9 @@ func (i *instance) fail(err error) {
 }
 
 func (i *instance) publishView(view metadata.View) {
+	if view.LatestState != i.getState() {
+		view.LatestState.RetainScopeTexts()
+	}
 	if i.data != nil {
 		i.data.setView(view)
 	}

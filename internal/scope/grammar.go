@@ -119,7 +119,15 @@ var tokenNames = strings.NewReplacer(
 	`(("IN" "CLUSTER") | GroupList)`, "IN CLUSTER or (group, ...)",
 )
 
+// parseText returns a syntax tree that the caller does not modify.
 func parseText(text string) (*scopeSyntax, error) {
+	if retained := findRetainedText(text); retained != nil {
+		return retained.parse()
+	}
+	return runParser(text)
+}
+
+func runParser(text string) (*scopeSyntax, error) {
 	if err := checkTextSize(text); err != nil {
 		return nil, err
 	}

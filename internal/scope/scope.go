@@ -89,6 +89,13 @@ func Validate(text string, topology Topology) error {
 
 // CompileRule compiles a single rule.
 func CompileRule(text string, topology Topology) (Rule, error) {
+	if retained := findRetainedText(text); retained != nil {
+		return retained.compileRule(topology)
+	}
+	return compileRuleText(text, topology)
+}
+
+func compileRuleText(text string, topology Topology) (Rule, error) {
 	syntax, err := parseText(text)
 	if err != nil {
 		return Rule{}, err
