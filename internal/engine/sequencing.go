@@ -32,6 +32,7 @@ func (l *leader) sequenceRequests(now host.Time) (deadline host.Time) {
 	l.sequencer.UnixMillis = e.readClusterTime(now)
 	l.sequencer.PassedMillis = cmp.Or(e.view.Time.PassedMicros/1000, e.config.Store.GetAppliedMillis())
 	l.updateHintDemand(now)
+	hasEndedWaiters := l.streams.dropEndedWaiters(l.tracker)
 	l.passCount++
 	start, operationBudget := e.host.Now(), maxPassOperations
 	ready := l.streams.ready // A response can add to the list.
@@ -50,6 +51,9 @@ func (l *leader) sequenceRequests(now host.Time) (deadline host.Time) {
 		return now
 	}
 	l.issuer.ObserveLoopDelay(0)
+	if hasEndedWaiters {
+		return now
+	}
 	return deadline
 }
 

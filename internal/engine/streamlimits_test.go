@@ -77,3 +77,21 @@ func TestUnacknowledgedDeferralsResetOnlyTheirUsersStreams(t *testing.T) {
 	}
 	require.Zero(t, f.leader.streams.deferralBytes.GetTotal())
 }
+
+func TestReplacedStreamLeavesNoWaiters(t *testing.T) {
+	f := newRouterFixture(t)
+	initialCount, id := f.leader.tracker.WaitingCount, forward.StreamID{Router: 1, Number: 1}
+	position := api.Position{Epoch: f.leader.engine.view.State.Epoch, Index: f.GetLastIndex()}
+	requests := []api.Request{{Tag: 1, Kind: api.KindGet, Table: []byte("t"), Key: []byte("k")}}
+	for tag := range uint64(1000) {
+		await := api.Request{Tag: 2 + tag, Kind: api.KindAwait, Position: position, Scope: []byte("ALL CLUSTER")}
+		requests = append(requests, await)
+	}
+	for ; id.Number <= 3; id.Number++ {
+		require.True(t, f.sendRequests(id, 0, requests...))
+		for f.leader.streams.dropEndedWaiters(f.leader.tracker) {
+		}
+		f.leader.tracker.Advance(f.Time)
+		require.Equal(t, initialCount+len(requests), f.leader.tracker.WaitingCount)
+	}
+}

@@ -49,6 +49,7 @@ type stream struct {
 	// reading holds the batches that wait for hints or workers.
 	reading []*txn.Batch
 	queue   *txn.Queue
+	waiters commit.Waiters
 	// deferralBytes of the queue's deferrals are charged to deferralAccount, which is nil for a node's own gateway.
 	deferralBytes   int
 	deferralAccount *fairshare.Account
@@ -127,6 +128,9 @@ func (s *stream) AddResponse() *api.Response {
 	s.reply.Responses = append(s.reply.Responses, api.Response{})
 	return &s.reply.Responses[len(s.reply.Responses)-1]
 }
+
+// GetWaiters implements commit.WaiterOwner.
+func (s *stream) GetWaiters() *commit.Waiters { return &s.waiters }
 
 // popBatch removes the first batch, and abandons its unsequenced requests.
 func (s *stream) popBatch() {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/forward"
+	"github.com/tervola/quorate/internal/engine/commit"
 	"github.com/tervola/quorate/internal/engine/txn"
 	"github.com/tervola/quorate/internal/flow/fairshare"
 	"github.com/tervola/quorate/internal/host"
@@ -31,6 +32,8 @@ type streamSet struct {
 	// ready holds the streams that a pass visits: those with a batch, a response or an entry that is not safe.
 	ready    []*stream
 	expireAt host.Time
+	// ended holds the streams that have ended, until their waiters are dropped.
+	ended []*stream
 	// deferralBytes counts the deferrals that routers have not acknowledged.
 	deferralBytes fairshare.Accounts
 }
@@ -52,6 +55,19 @@ func (set *streamSet) endStream(s *stream) {
 	s.isReplaced = true
 	s.queue.Deferrals = txn.Deferrals{}
 	s.chargeDeferrals()
+	if !s.waiters.IsEmpty() {
+		set.ended = append(set.ended, s)
+	}
+}
+
+// dropEndedWaiters does one pass's part of its work, and reports whether any is left.
+func (set *streamSet) dropEndedWaiters(tracker *commit.Tracker) bool {
+	remainingCount := 2 * maxPassOperations // It outpaces the sequencing of their resends.
+	set.ended = slices.DeleteFunc(set.ended, func(s *stream) bool {
+		remainingCount -= tracker.DropWaiters(&s.waiters, remainingCount)
+		return s.waiters.IsEmpty()
+	})
+	return len(set.ended) > 0
 }
 
 // findStream returns the gateway's newest stream, which is a new one if id is newer than the last.

@@ -91,7 +91,7 @@ type Transaction struct {
 	original   *Transaction
 	suspension *suspension
 	// charge and parked are set only for a waiter.
-	charge *charge
+	charge *waiterCharge
 	parked *parkedAwait
 }
 

@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"container/list"
 	"slices"
 
 	"github.com/tervola/quorate/internal/api"
@@ -41,6 +42,38 @@ func newCharge(account *fairshare.Account, amount int) charge {
 
 func (c charge) release() { c.account.Add(-c.amount) }
 
+// Waiters lists the unanswered waiters of one Client. The zero value is ready.
+type Waiters struct{ list list.List }
+
+// IsEmpty reports whether no waiter is left.
+func (w *Waiters) IsEmpty() bool { return w.list.Len() == 0 }
+
+// WaiterOwner is a Client that can end before its waiters do, and then calls Tracker.DropWaiters.
+type WaiterOwner interface{ GetWaiters() *Waiters }
+
+// waiterCharge holds a waiter's charge and, unless owner is nil, its element of that list.
+type waiterCharge struct {
+	charge
+	owner   *Waiters
+	element *list.Element
+}
+
+func (c *waiterCharge) release() {
+	c.charge.release()
+	if c.owner != nil {
+		c.owner.list.Remove(c.element)
+	}
+}
+
+// DropWaiters ends up to maxCount of waiters without a response, and returns their number. Their gateway resends them,
+// so each would otherwise count twice toward its user until its timeout.
+func (t *Tracker) DropWaiters(waiters *Waiters, maxCount int) (count int) {
+	for ; count < maxCount && waiters.list.Len() > 0; count++ {
+		t.markAnswered(waiters.list.Front().Value.(*Transaction))
+	}
+	return count
+}
+
 // admitWaiter charges waiter's user, or else answers it and returns false.
 func (t *Tracker) admitWaiter(waiter *Transaction, dependencyCount int, isSlow bool) bool {
 	size := waiterOverheadBytes + 8*(dependencyCount+len(waiter.Results))
@@ -52,7 +85,11 @@ func (t *Tracker) admitWaiter(waiter *Transaction, dependencyCount int, isSlow b
 	}
 	account := t.waiterBytes.GetAccount(waiter.Caller.User)
 	if account.HasCapacity(size+slowWaiterHeadroom) || (!isSlow && account.HasCapacity(size)) {
-		waiter.charge = new(newCharge(account, size))
+		waiter.charge = &waiterCharge{charge: newCharge(account, size)}
+		if client, ok := waiter.Caller.Client.(WaiterOwner); ok {
+			waiter.charge.owner = client.GetWaiters()
+			waiter.charge.element = waiter.charge.owner.list.PushBack(waiter)
+		}
 		return true
 	}
 	t.host.CountEvent("waiter_refused")
