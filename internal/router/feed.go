@@ -49,7 +49,7 @@ func (f *feed) ReadChanges(ctx context.Context, request api.ChangesRequest) (api
 	}
 	blockContext, cancel := context.WithTimeout(ctx, request.Block)
 	defer cancel()
-	defer context.AfterFunc(f.router.server.GetShutdownContext(), cancel)() // The consumer gets an empty page.
+	defer context.AfterFunc(f.router.server.GetBlockContext(ctx), cancel)() // The consumer gets an empty page.
 	if request.StartsNow || request.Consumer != "" {
 		// Only a node can resolve these to a cursor.
 		page, err := f.fetchInSlot(ctx, p, request)

@@ -20,9 +20,10 @@ import (
 
 // predecessor is the router that this one replaces; see package takeover.
 type predecessor struct {
-	channel  *takeover.Channel
-	offer    takeover.Offer
-	sockets  listeningSockets
+	channel *takeover.Channel
+	offer   takeover.Offer
+	sockets listeningSockets
+	// deadline is takeover.Timeout after Ready.
 	deadline time.Time
 	// inputContext ends at a contact gap, after which none of the predecessor's connections may be read.
 	inputContext context.Context
@@ -36,12 +37,12 @@ func findPredecessor(options *Options) (*predecessor, error) {
 	if err != nil || !options.TakesOver {
 		return nil, err
 	}
-	p := &predecessor{deadline: time.Now().Add(takeover.Timeout)}
+	p := new(predecessor)
 	if p.channel, err = takeover.Dial(address); p.channel == nil {
 		return nil, err
 	}
 	p.inputContext, p.discardInput = context.WithCancel(context.Background())
-	p.channel.SetDeadline(p.deadline)
+	p.channel.SetDeadline(time.Now().Add(takeover.Timeout))
 	if err := p.receiveOffer(options); err != nil {
 		p.sockets.close()
 		return nil, errors.Join(p.explainFailure(err), p.channel.Close())
@@ -62,6 +63,8 @@ func (p *predecessor) receiveOffer(options *Options) error {
 	switch offered := p.offer.ClusterID; {
 	case p.offer.Version != takeover.Version:
 		return fmt.Errorf("its takeover protocol has version %d, expected %d", p.offer.Version, takeover.Version)
+	case p.offer.Refusal != "":
+		return errors.New(p.offer.Refusal)
 	case options.ClusterID == "":
 		options.ClusterID = offered
 	case offered != "" && offered != options.ClusterID:
@@ -89,7 +92,10 @@ func openListener[T net.Listener](files []*os.File, index int) (listener T, err 
 }
 
 // prepareTakeover returns nil once the router can serve the predecessor's users without a delay.
-func (r *Router) prepareTakeover(ctx context.Context, p *predecessor) error {
+func (r *Router) prepareTakeover(ctx context.Context, p *predecessor, limits *clientlistener.Limits) error {
+	if count, limit := p.offer.ConnectionCount, limits.GetIdentifiedLimit(); count > limit {
+		return fmt.Errorf("it has %d connections, but this router's open file limit admits %d", count, limit)
+	}
 	ctx, cancel := context.WithTimeout(ctx, takeover.Timeout/2)
 	defer cancel()
 	if !waitUntil(ctx, func() bool { return r.server.GetState() != nil && r.anonymous.getActiveNode() != nil }) {
@@ -122,13 +128,14 @@ func (r *Router) resumeLogin(ctx context.Context, login takeover.Login) (auth.Id
 	return identity, nil
 }
 
-// importConnections returns once the router serves all connections that the predecessor has sent in time. Its only
-// error is takeover.ErrSuperseded.
+// importConnections returns once the router serves all connections that the predecessor has sent in time. It fails
+// only if the predecessor has dismissed it.
 func (r *Router) importConnections(p *predecessor, listener *clientlistener.Listener) error {
 	var imports sync.WaitGroup
 	defer imports.Wait()
+	p.deadline = time.Now().Add(takeover.Timeout)
+	p.channel.SetDeadline(p.deadline)
 	_ = p.channel.Send(takeover.Ready{}) // After a failure, Receive shows whether the predecessor has chosen another process.
-	p.channel.SetDeadline(time.Now().Add(takeover.Timeout))
 	var err error
 	count := 0
 	for err == nil {
@@ -141,6 +148,9 @@ func (r *Router) importConnections(p *predecessor, listener *clientlistener.List
 			if accepted != nil {
 				imports.Go(func() { r.importConnection(p, accepted, &message) })
 			}
+		}
+		if message.Refusal != "" {
+			return p.explainFailure(errors.New(message.Refusal))
 		}
 		if message.IsSuperseded {
 			return takeover.ErrSuperseded

@@ -39,8 +39,11 @@ func Run(ctx context.Context, options Options) error {
 	}
 	options.Logger.Info("decrypting for the new router until these clients disconnect",
 		"connections", relay.CountStreams())
-	// A service manager signals both processes, and the successor closes each connection at a better moment.
-	defer context.AfterFunc(ctx, func() { time.AfterFunc(drainTimeout, cancel) })()
+	defer context.AfterFunc(ctx, func() {
+		// A service manager signals both processes, and the successor then closes each connection at a better moment.
+		time.AfterFunc(idleCloseTimeout, relay.StopInput)
+		time.AfterFunc(drainTimeout, cancel)
+	})()
 	relay.Wait(relayContext)
 	return nil
 }
@@ -72,7 +75,7 @@ func serve(ctx context.Context, options Options, relay *takeover.Relay) error {
 		}
 	}
 	if previous != nil {
-		if err := r.prepareTakeover(ctx, previous); err != nil {
+		if err := r.prepareTakeover(ctx, previous, limits); err != nil {
 			return previous.explainFailure(err)
 		}
 		r.isServing.Store(true) // No health check may fail in between.
@@ -111,6 +114,7 @@ func serve(ctx context.Context, options Options, relay *takeover.Relay) error {
 	if options.OnTakeover != nil {
 		options.OnTakeover(successor.PeerPID)
 	}
+	_ = sockets.clients.Close() // No further TLS client may connect while stopHTTP waits.
 	stopHTTP()
 	sockets.close()
 	err = <-served

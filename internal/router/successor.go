@@ -3,16 +3,22 @@ package router
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/tervola/quorate/internal/base/descriptors"
 	"github.com/tervola/quorate/internal/base/sleep"
 	"github.com/tervola/quorate/internal/frontend/respserver"
 	"github.com/tervola/quorate/internal/router/takeover"
 )
 
 // This file holds what a router does for the one that replaces it; see package takeover.
+
+// relaySlackCount descriptors are for the connections that open between checkRelayCapacity and the export.
+const relaySlackCount = 64
 
 var errUnorderedSession = errors.New("the leader may still sequence a write that has been answered with UNKNOWN")
 
@@ -67,6 +73,10 @@ func (r *Router) serveCandidate(
 	case err != nil:
 		return errors.Join(err, channel.Close())
 	}
+	if err := r.checkRelayCapacity(); err != nil { // Further clients may have connected since the offer.
+		channel.Refuse(err)
+		return err
+	}
 	select {
 	case ready <- channel:
 	case <-ctx.Done():
@@ -75,20 +85,41 @@ func (r *Router) serveCandidate(
 	return nil
 }
 
+// checkRelayCapacity fails unless the process can open a second descriptor for each TLS connection.
+func (r *Router) checkRelayCapacity() error {
+	tlsCount := r.server.CountTLSConnections()
+	if tlsCount == 0 {
+		return nil
+	}
+	openCount, err := descriptors.CountOpen()
+	if err != nil {
+		return fmt.Errorf("count the open files: %w", err)
+	}
+	if requiredCount, limit := openCount+tlsCount+relaySlackCount, descriptors.GetLimit(); requiredCount > limit {
+		return fmt.Errorf("decrypting its %d TLS connections for another router takes %d open files, but its limit is %d: "+
+			"raise that with prlimit, or restart it", tlsCount, requiredCount, limit)
+	}
+	return nil
+}
+
 func (r *Router) offerSockets(channel *takeover.Channel, sockets *listeningSockets) error {
+	if err := r.checkRelayCapacity(); err != nil {
+		return errors.Join(err, channel.Send(takeover.Offer{Version: takeover.Version, Refusal: err.Error()}))
+	}
 	contact := r.contact.Load()
 	offer := takeover.Offer{
 		Version: takeover.Version, ClusterID: r.dialer.pin.GetID(), HTTPAddress: r.options.HTTPAddress,
 		Contact: contact.position, SealedContact: contact.sealed, BackupNodes: r.server.ListBackupNodes(),
+		ConnectionCount: r.server.GetStats().ConnectionCount,
 	}
 	for _, p := range r.pools.Load().listPools() {
 		offer.Logins = append(offer.Logins, p.exportLogin())
 	}
-	descriptors := []int{takeover.GetDescriptor(sockets.successors), takeover.GetDescriptor(sockets.clients)}
+	listeners := []int{takeover.GetDescriptor(sockets.successors), takeover.GetDescriptor(sockets.clients)}
 	if sockets.http != nil {
-		descriptors = append(descriptors, takeover.GetDescriptor(sockets.http))
+		listeners = append(listeners, takeover.GetDescriptor(sockets.http))
 	}
-	err := channel.Send(offer, descriptors...)
+	err := channel.Send(offer, listeners...)
 	if err == nil {
 		_, err = channel.Receive(new(takeover.Ready))
 	}
@@ -105,7 +136,20 @@ func (r *Router) exportConnections(channel *takeover.Channel, relay *takeover.Re
 	defer cancel()
 	defer channel.Close()
 	defer context.AfterFunc(ctx, func() { _ = channel.Close() })()
-	r.server.ExportConnections(ctx, func(c *respserver.ExportedConnection) error {
+	var failureCount atomic.Int64
+	var lastFailure atomic.Pointer[error]
+	defer func() {
+		if count := failureCount.Load(); count > 0 {
+			r.logger.Warn("closed connections that could not be passed on", "connections", count, "error", *lastFailure.Load())
+		}
+	}()
+	r.server.ExportConnections(ctx, func(c *respserver.ExportedConnection) (err error) {
+		defer func() {
+			if err != nil {
+				lastFailure.Store(new(err))
+				failureCount.Add(1)
+			}
+		}()
 		isReleased := false
 		r.runOnLoop(func() {
 			l, _ := c.Session.Attachment.(*userGateway)

@@ -206,14 +206,20 @@ func (t *Transport) registerStream(stream *inboundStream) error {
 }
 
 func (t *Transport) receiveMessages(stream *inboundStream) error {
-	reader := bufio.NewReaderSize(stream, readBufferBytes)
 	channel := stream.channel.GetReceivingChannel()
+	progress := &progressReader{source: stream, report: func() {
+		if t.config.OnProgress != nil {
+			t.config.OnProgress(stream.peer.ID, channel)
+		}
+	}}
+	reader := bufio.NewReaderSize(progress, readBufferBytes)
 	defer t.config.FlushReceived(channel)
 	for {
 		payload, err := readMessage(reader)
 		if err != nil {
 			return err
 		}
+		progress.endMessage()
 		t.counters[channel].ReceivedBytes.Add(uint64(messageHeaderBytes + len(payload)))
 		t.config.Receive(stream.peer.ID, channel, payload)
 		if !hasBufferedMessage(reader) {

@@ -42,6 +42,8 @@ type Config struct {
 	Receive       Receiver
 	// FlushReceived, if set, follows one or more calls of Receive, before their goroutine waits for more input.
 	FlushReceived func(channel host.Channel)
+	// OnProgress, if set, is called about every progressInterval while the bytes of one message keep arriving.
+	OnProgress func(from api.NodeID, channel host.Channel)
 	// HandleCall answers Call. With TLS, caller is a name that the caller's certificate lists.
 	HandleCall func(caller string, request []byte) ([]byte, error)
 	// OnRelease, if set, receives a member's release at each handshake other than a call, also if that release is refused.

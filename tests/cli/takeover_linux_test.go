@@ -17,6 +17,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/loopback/loopbacktest"
@@ -147,6 +148,48 @@ func TestRouterRestartsWithoutClosingAConnection(t *testing.T) {
 		t.Run(name, func(t *testing.T) { checkRestarts(t, startRestartableRouter(c, t, usesTLS)) })
 	}
 	t.Run("silent successor", func(t *testing.T) { checkSilentSuccessor(t, startRestartableRouter(c, t, false)) })
+	t.Run("stopped relay", func(t *testing.T) { checkStoppedRelay(t, startRestartableRouter(c, t, true)) })
+	t.Run("open file limit", func(t *testing.T) { checkOpenFileLimit(t, startRestartableRouter(c, t, true)) })
+}
+
+// checkStoppedRelay sends SIGTERM to the process that decrypts for its successor.
+func checkStoppedRelay(t *testing.T, r *restartableRouter) {
+	blocked, err := r.dial()
+	require.NoError(t, err)
+	defer blocked.Close()
+	relayPID := r.pid
+	_, err = blocked.Write(encodeLine("CHANGES $ TABLE quiet BLOCK 300000"))
+	require.NoError(t, err)
+	r.restart()
+	_, err = blocked.exchange(nil) // The connection moves after this page.
+	require.NoError(t, err)
+	_, err = blocked.exchange(append(encodeLine("PING"), encodeLine("CHANGES $ TABLE quiet BLOCK 300000")...))
+	require.NoError(t, err)
+	require.NoError(t, syscall.Kill(relayPID, syscall.SIGTERM))
+	page, err := blocked.exchange(nil)
+	require.NoError(t, err, "SIGTERM ends BLOCK with an empty page")
+	require.NotEmpty(t, page.GetField("next").GetText())
+}
+
+// checkOpenFileLimit leaves the router too few descriptors to relay its TLS connections.
+func checkOpenFileLimit(t *testing.T, r *restartableRouter) {
+	connections := make([]rawConnection, 60)
+	for index := range connections {
+		var err error
+		connections[index], err = r.dial()
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = connections[index].Close() })
+	}
+	files, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", r.pid))
+	require.NoError(t, err)
+	limit := uint64(len(files) + len(connections)/2)
+	require.NoError(t, unix.Prlimit(r.pid, unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: limit, Max: limit}, nil))
+	s := shell{t: t}
+	s.requireFailure("keeps its clients: decrypting its", append(r.arguments, "--take-over")...)
+	for _, connection := range connections {
+		_, err := connection.exchange(encodeLine("PING"))
+		require.NoError(t, err)
+	}
 }
 
 func checkRestarts(t *testing.T, r *restartableRouter) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 
 	"github.com/tervola/quorate/internal/codec/resp"
 	"github.com/tervola/quorate/internal/codec/routerlink"
@@ -138,7 +139,10 @@ func runAdmin(d *dispatcher, access Access, arguments [][]byte) ([]byte, error) 
 	}
 	d.prepareToBlock()
 	c := d.connection
-	c.pipeline.waitForWeight(0)
+	c.waitForReplies(0)
+	if c.pipeline.aborted.Load() {
+		return nil, net.ErrClosed
+	}
 	if c.inputAge.exceeds(c.server.getMaxInputAge()) {
 		d.closeConnection()
 		return nil, errOldInput

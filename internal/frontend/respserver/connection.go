@@ -83,6 +83,10 @@ type connection struct {
 	// hookContext is created by the first ADMIN, LOSSES or CHANGES.
 	hookContext context.Context
 	cancelHooks context.CancelFunc
+	// endBlocks ends the result of GetBlockContext for hookContext.
+	endBlocks context.CancelFunc
+	// localBytes is the cost of the commands that were not forwarded since the socket was empty, less their turns.
+	localBytes int
 }
 
 func newConnection(server *Server, accepted *clientlistener.Conn, tlsConfig *tls.Config) (*connection, error) {
@@ -141,10 +145,13 @@ func (c *connection) getHookContext() context.Context {
 			endContext = c.server.registry.abortContext // A router's client has no other address to repeat a command on.
 		}
 		stop := context.AfterFunc(endContext, cancel)
-		c.hookContext = ctx
+		blockContext, endBlocks := context.WithCancel(c.server.registry.shutdownContext)
+		c.hookContext = context.WithValue(ctx, blockKey{}, blockContext)
+		c.endBlocks = endBlocks
 		c.cancelHooks = func() {
 			stop()
 			cancel()
+			endBlocks()
 		}
 	}
 	return c.hookContext
@@ -161,6 +168,7 @@ func (c *connection) finish(err error) {
 	if c.mayHaveTimedOut(err) {
 		c.endInput()
 	}
+	c.endRelayedBlocks()
 	if c.cancelHooks != nil {
 		defer c.cancelHooks()
 		defer time.AfterFunc(closeTimeout, c.cancelHooks).Stop()

@@ -37,6 +37,8 @@ type dispatcher struct {
 	hasLocalReply bool
 	// isClosing says that the current command is the connection's last.
 	isClosing bool
+	// isForwarded says that the current command has become a call.
+	isForwarded bool
 }
 
 // dispatchInput starts every complete command in input and returns their total size.
@@ -50,7 +52,11 @@ func (c *connection) dispatchInput(input []byte) (consumed int, err error) {
 			err = net.ErrClosed
 			break
 		}
+		d.isForwarded = false
 		size, err = d.dispatchCommand(input[consumed:])
+		if size > 0 && err == nil && !d.isForwarded {
+			err = d.paceLocalCommand(size)
+		}
 	}
 	d.publishCommands()
 	d.connection = nil
@@ -144,6 +150,7 @@ func (d *dispatcher) forwardCommand(access Access, specification *commandSpecifi
 	d.admitCall(call)
 	access.server.compressCall(call, d.readAt)
 	cmd.forwarded = true
+	d.isForwarded = true
 	cmd.weight = max(minCommandWeight, specification.weight, len(cmd.storage))
 	cmd.withTTL = d.parser.hasOption("WITHTTL")
 	d.calls = append(d.calls, submission{d.connection.accepted.Context, call})
@@ -209,7 +216,7 @@ func (d *dispatcher) waitForCapacity() {
 	d.waitForBlockedReplies()
 	if int(c.pipeline.weight.Load())+d.commands.weight >= maxPipelineWeight {
 		d.prepareToBlock()
-		c.pipeline.waitForWeight(maxPipelineWeight * 3 / 4)
+		c.waitForReplies(maxPipelineWeight * 3 / 4)
 	}
 	if backlog := c.socket.backlogBytes.Load(); backlog > maxBacklogBytes ||
 		(backlog > 0 && c.server.outputBytes.Load() > c.server.getOutputBudget()) {

@@ -1,6 +1,7 @@
 package respserver_test
 
 import (
+	"io"
 	"runtime"
 	"strings"
 	"testing"
@@ -21,4 +22,15 @@ func TestDiscardedInputIsPaced(t *testing.T) {
 		_, err = client.Write(chunk)
 	}
 	require.Less(t, float64(sentBytes), socketBufferBytes+2*bytesPerSecond*time.Since(start).Seconds())
+}
+
+// A slow machine only makes the commands take longer.
+func TestLocalCommandsArePaced(t *testing.T) {
+	const commandCount, commandsPerSecond = 200_000, 128 << 10
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	client, start := dialNode(t, respservertest.Start(t, respservertest.Config{})), time.Now()
+	client.sendText(strings.Repeat("PING\r\n", commandCount))
+	_, err := io.CopyN(io.Discard, client.Conn, int64(commandCount*len("+PONG\r\n")))
+	require.NoError(t, err)
+	require.Greater(t, time.Since(start), commandCount*time.Second/commandsPerSecond*3/4)
 }

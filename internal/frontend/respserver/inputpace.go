@@ -27,11 +27,14 @@ type inputQueues struct {
 	// A slot of paced is held for the getSlotTime of the input. The one slot that a user has of starting is held by a
 	// command that waits in paced for the first time.
 	paced, starting *fairshare.UserQueue
+	// local is as paced, for the commands that a reader answers itself.
+	local *fairshare.UserQueue
 }
 
 func newInputQueues() inputQueues {
 	return inputQueues{
 		paced:    fairshare.NewUserQueue(inputSlotCount, userInputSlotCount),
+		local:    fairshare.NewUserQueue(inputSlotCount, userInputSlotCount),
 		starting: fairshare.NewUserQueue(inputSlotCount, 1),
 	}
 }

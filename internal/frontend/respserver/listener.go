@@ -171,9 +171,6 @@ func (s *Server) Shutdown(ctx context.Context) {
 	s.endConnections(ctx)
 }
 
-// GetShutdownContext returns a context that ends when Shutdown starts, or ExportConnections reads no more.
-func (s *Server) GetShutdownContext() context.Context { return s.registry.shutdownContext }
-
 // endConnections waits for the connections whose readers have been stopped or interrupted.
 func (s *Server) endConnections(ctx context.Context) {
 	r := s.registry

@@ -16,6 +16,9 @@ import (
 const (
 	idleBufferBytes   = 2 << 10
 	pooledBufferBytes = 128 << 10
+	// Only an incomplete command is in the input budget, and a reader that waits keeps its buffer. So at most
+	// maxPooledBufferCount are in use, and the further readers get those of a router.
+	maxPooledBufferCount = 512
 	// inputBudgetBytes bounds the buffers of incomplete RESP commands and of undecoded HTTP bodies.
 	inputBudgetBytes = 512 << 20
 	// minInputAge is the time that an upload has before a later one of the same user and address can replace it.
@@ -39,6 +42,8 @@ type readBuffer struct {
 	hold *fairshare.Hold
 	// isDropped says that readCommands has returned.
 	isDropped *atomic.Bool
+	// isCounted says that data is in Server.pooledBufferCount.
+	isCounted bool
 	// pacer counts the bytes of a large buffer.
 	pacer inputPacer
 }
@@ -96,6 +101,9 @@ func (c *connection) readCommands() (err error) {
 			}
 			return err
 		}
+		if !filled {
+			c.localBytes = 0
+		}
 		c.classifyRead(consumed == len(buffer.data) && !filled)
 		c.inputAge.advanceMark(&c.socket, filled)
 		if consumed > maxPolledReadBytes {
@@ -150,11 +158,14 @@ func (b *readBuffer) useIdleBuffer() {
 }
 
 func (b *readBuffer) usePooledBuffer(contents []byte) {
-	if b.connection.server.config.Upstream != nil {
+	s := b.connection.server
+	if s.config.Upstream != nil || s.pooledBufferCount.Load() >= maxPooledBufferCount {
 		b.replaceData(append(routerBufferPool.Get().(*[routerBufferBytes]byte)[:0], contents...))
 		return
 	}
 	b.replaceData(append(bufferPool.Get().(*[pooledBufferBytes]byte)[:0], contents...))
+	s.pooledBufferCount.Add(1)
+	b.isCounted = true
 }
 
 func (b *readBuffer) isLarge() bool { return cap(b.data) > pooledBufferBytes }
@@ -226,6 +237,10 @@ func (b *readBuffer) drop() bool {
 }
 
 func (b *readBuffer) replaceData(data []byte) {
+	if b.isCounted {
+		b.isCounted = false
+		b.connection.server.pooledBufferCount.Add(-1)
+	}
 	if cap(b.data) == pooledBufferBytes {
 		bufferPool.Put((*[pooledBufferBytes]byte)(b.data[:pooledBufferBytes]))
 	} else if cap(b.data) == routerBufferBytes {

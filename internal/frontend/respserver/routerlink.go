@@ -101,7 +101,7 @@ func runRouter(d *dispatcher, _ Access, arguments [][]byte) ([]byte, error) {
 	}
 	d.addReply(newOKReply(), nil)
 	d.prepareToBlock()
-	c.pipeline.waitForWeight(0)
+	c.waitForReplies(0)
 	c.isLink.Store(true)
 	s.config.Post(link.register)
 	err = link.readMessages()

@@ -52,6 +52,6 @@ func (d *dispatcher) waitForBlockedReplies() {
 	}
 	if c.chargedBytes.Load() > 0 && s.outputBytes.Load() > s.getOutputBudget() {
 		d.prepareToBlock()
-		c.pipeline.waitForWeight(0)
+		c.waitForReplies(0)
 	}
 }

@@ -49,6 +49,7 @@ func generateStream(random *rand.Rand) (stream []byte) {
 // It returns the connection's output, and the requests that it submitted.
 func runSegments(stream []byte, getSize func() int) (output string, requests []string) {
 	server := &Server{authenticator: auth.NewAuthenticator(false), codec: storedvalue.NewCodec(nil)}
+	server.inputQueues = newInputQueues()
 	server.confirmation.confirmedAt.Store(math.MaxInt64) // There is no leader to confirm a denial.
 	server.config = Config{Host: hosttest.New(), Stages: stages.NewRecorder(), MaxInputAge: time.Hour}
 	server.state.Store(&metadata.State{})

@@ -123,6 +123,8 @@ type Server struct {
 	inputQueues      inputQueues
 	// inputPool holds the buffers of incomplete requests, and outputPool the replies that outputBytes sums.
 	inputPool, outputPool fairshare.Pool
+	// pooledBufferCount counts the read buffers of pooledBufferBytes that are in use.
+	pooledBufferCount atomic.Int64
 	// outputBytes is Stats.OutputBytes.
 	outputBytes atomic.Int64
 	links       *routerLinks
@@ -233,6 +235,11 @@ func (s *Server) Receive(from api.NodeID, channel host.Channel, payload []byte) 
 	if !s.links.forwardReplies(payload) {
 		s.gateway.Receive(from, channel, payload)
 	}
+}
+
+// NoteReplyProgress runs gateway.Gateway.NoteReplyProgress on the loop.
+func (s *Server) NoteReplyProgress(from api.NodeID) {
+	s.config.Post(func() { s.gateway.NoteReplyProgress(from) })
 }
 
 // Advance implements host.Machine.

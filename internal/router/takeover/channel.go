@@ -102,10 +102,21 @@ func (c *Channel) Close() error { return c.connection.Close() }
 // Dismiss closes the channel of a successor that gets no connections. If cause is ErrSuperseded, it must not serve.
 func (c *Channel) Dismiss(cause error) {
 	if errors.Is(cause, ErrSuperseded) {
-		_ = c.connection.SetWriteDeadline(time.Now().Add(dismissalTimeout))
-		_ = c.Send(Connection{IsSuperseded: true}) // It fails if the peer has ended, or lacks a part of the offer.
+		c.sendDismissal("")
 	}
 	_ = c.Close()
+}
+
+// Refuse closes the channel of a successor that is ready, and that must not serve because of cause.
+func (c *Channel) Refuse(cause error) {
+	c.sendDismissal(cause.Error())
+	_ = c.Close()
+}
+
+func (c *Channel) sendDismissal(refusal string) {
+	_ = c.connection.SetWriteDeadline(time.Now().Add(dismissalTimeout))
+	// It fails if the peer has ended, or lacks a part of the offer.
+	_ = c.Send(Connection{IsSuperseded: true, Refusal: refusal})
 }
 
 // Send gives the peer message and duplicates of descriptors.

@@ -22,6 +22,10 @@ type Offer struct {
 	Logins        []Login      `json:"logins"`
 	// BackupNodes holds the backups that have begun through this router.
 	BackupNodes []respserver.BackupNode `json:"backup_nodes"`
+	// ConnectionCount is the number of open client connections.
+	ConnectionCount int `json:"connection_count,omitempty"`
+	// Refusal, unless empty, says why the predecessor keeps its clients. No listener accompanies it.
+	Refusal string `json:"refusal,omitempty"`
 }
 
 // Login is empty for the anonymous user. Password need not be UTF-8.
@@ -39,7 +43,10 @@ type Connection struct {
 	Login Login `json:"login"`
 	// IsSuperseded replaces the other fields in the only message for a successor that was not the first to be ready.
 	IsSuperseded bool `json:"is_superseded,omitempty"`
+	// Refusal, unless empty, is the reason for IsSuperseded: the predecessor keeps its clients.
+	Refusal string `json:"refusal,omitempty"`
 }
 
-// Timeout bounds a takeover from Dial on. It is the lowest age that any cluster allows unread input to reach.
+// Timeout bounds the wait for an Offer, and a takeover from Ready on. It is the lowest age that any cluster allows
+// unread input to reach.
 const Timeout = 15 * time.Second

@@ -22,7 +22,10 @@ const (
 	heartbeatInterval = time.Second
 )
 
-var errPaused = errors.New("the process was paused, so unread requests may be older than the remembered IDs")
+var (
+	errPaused      = errors.New("the process was paused, so unread requests may be older than the remembered IDs")
+	errWriteFailed = errors.New("the destination accepts no more data")
+)
 
 // Relay decrypts and encrypts for the successor, because crypto/tls cannot move a session to another process. It uses
 // no protocol of the cluster, so it may outlast any number of upgrades.
@@ -36,12 +39,18 @@ type Relay struct {
 	heartbeatAt atomic.Int64
 	streamCount atomic.Int64
 	streams     sync.WaitGroup
+	// addMutex bounds the descriptors that AddStream holds briefly.
+	addMutex sync.Mutex
+	// inputContext ends at StopInput.
+	inputContext context.Context
+	stopInput    context.CancelFunc
 }
 
 // NewRelay returns a Relay that passes no more input once ctx has ended for maxPause, or the process was paused for as
 // long. The successor notices a pause of the whole machine.
 func NewRelay(ctx context.Context, maxPause time.Duration) *Relay {
 	r := &Relay{maxPause: maxPause}
+	r.inputContext, r.stopInput = context.WithCancel(context.WithoutCancel(ctx))
 	r.start = sync.OnceFunc(func() {
 		r.startTime = time.Now()
 		go r.runHeartbeat(ctx)
@@ -66,6 +75,8 @@ func (r *Relay) wasPaused() bool {
 // AddStream calls send with the successor's end of a socket pair. Unless it fails, the Relay closes stream.
 func (r *Relay) AddStream(stream respserver.Stream, send func(descriptor int) error) error {
 	r.start()
+	r.addMutex.Lock()
+	defer r.addMutex.Unlock()
 	pair, err := syscall.Socketpair(syscall.AF_UNIX, pairType, 0)
 	if err != nil {
 		return os.NewSyscallError("socketpair", err)
@@ -91,10 +102,16 @@ func (r *Relay) AddStream(stream respserver.Stream, send func(descriptor int) er
 func (r *Relay) copyStreams(client, successor respserver.Stream) {
 	closeBoth := func() { _, _ = client.Close(), successor.Close() }
 	defer closeBoth()
+	defer context.AfterFunc(r.inputContext, func() { _ = successor.CloseWrite() })()
 	inputEnded := make(chan struct{})
 	go func() {
 		defer close(inputEnded)
-		if errors.Is(r.copyUntilError(successor, client), io.EOF) {
+		err := r.copyUntilError(successor, client)
+		if errors.Is(err, errWriteFailed) {
+			// The successor reads no more, but its last replies may be unread. Unread input would reset the connection.
+			err = r.copyUntilError(io.Discard, client)
+		}
+		if errors.Is(err, io.EOF) {
 			_ = successor.CloseWrite()
 		} else {
 			_ = successor.Close()
@@ -115,7 +132,7 @@ func (r *Relay) copyUntilError(destination io.Writer, source io.Reader) error {
 		}
 		if count > 0 {
 			if _, err := destination.Write(buffer[:count]); err != nil {
-				return err
+				return errWriteFailed
 			}
 		}
 		if readErr != nil {
@@ -123,6 +140,9 @@ func (r *Relay) copyUntilError(destination io.Writer, source io.Reader) error {
 		}
 	}
 }
+
+// StopInput ends the input of every connection. The successor answers the commands that it has, and then closes it.
+func (r *Relay) StopInput() { r.stopInput() }
 
 // CountStreams returns the number of open connections.
 func (r *Relay) CountStreams() int { return int(r.streamCount.Load()) }

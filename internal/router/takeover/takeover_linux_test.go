@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -55,16 +56,34 @@ func TestDescriptorsStayWithTheirMessages(t *testing.T) {
 	require.ErrorIs(t, err, io.EOF)
 }
 
-func TestRelayPassesNoInputAfterAPause(t *testing.T) {
-	ctx, cancel := context.WithCancel(t.Context())
-	cancel() // No heartbeat changes heartbeatAt.
-	relay, client := NewRelay(ctx, time.Hour), newSocketPair(t)
-	var successor *net.UnixConn
-	require.NoError(t, relay.AddStream(client[1], func(descriptor int) error {
+func addStream(t *testing.T, relay *Relay, client *net.UnixConn) (successor *net.UnixConn) {
+	require.NoError(t, relay.AddStream(client, func(descriptor int) error {
 		duplicate, err := syscall.Dup(descriptor)
 		successor = openSocket(t, os.NewFile(uintptr(duplicate), "socket"))
 		return err
 	}))
+	return successor
+}
+
+func TestRelayPassesRepliesAfterTheSuccessorHasStoppedReading(t *testing.T) {
+	relay, client := NewRelay(t.Context(), time.Hour), newSocketPair(t)
+	successor := addStream(t, relay, client[1])
+	require.NoError(t, successor.CloseRead())
+	require.NoError(t, client[0].SetDeadline(time.Now().Add(time.Minute)))
+	_, err := client[0].Write(make([]byte, 4<<20)) // It exceeds the socket's buffer, so the relay has tried to pass it on.
+	require.NoError(t, err)
+	_, err = successor.Write([]byte("receipt"))
+	require.NoError(t, errors.Join(err, successor.Close()))
+	replies, err := io.ReadAll(client[0])
+	require.NoError(t, err)
+	require.Equal(t, "receipt", string(replies))
+}
+
+func TestRelayPassesNoInputAfterAPause(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel() // No heartbeat changes heartbeatAt.
+	relay, client := NewRelay(ctx, time.Hour), newSocketPair(t)
+	successor := addStream(t, relay, client[1])
 	_, err := client[0].Write([]byte("young"))
 	require.NoError(t, err)
 	_, err = io.ReadFull(successor, make([]byte, len("young")))

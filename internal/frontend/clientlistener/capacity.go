@@ -1,0 +1,4 @@
+package clientlistener
+
+// GetIdentifiedLimit returns the number of connections that may be charged to users.
+func (l *Limits) GetIdentifiedLimit() int { return l.identified.Limit }
