@@ -7,11 +7,9 @@
 | Test | Cause | Fix | Failures before and after |
 |---|---|---|---|
 | `TestRepairOutlastsSixRelaysThatFailAtOnce` | While all replicas waited for a repair, their lags approached that of a dead one, which was then chosen as a relay | A relay must have followed the median's last confirmation | 4 of 60; 0 of 60 |
-| `TestBacklogDrainsWithFailedRelays/rotate/c1,c2,c3` | A replica that waited for a repair was split from its cohort. It then needed a second copy of the stream, for which the leader's link had no room | A member stays until it trails by half of a window | 10 of 60; 2 of 150 |
+| `TestBacklogDrainsWithFailedRelays/rotate/c1,c2,c3` | A replica that waited for a repair was split from its cohort. It then needed a second copy of the stream, for which the leader's link had no room | A member stays until it trails by half of a window. And a cohort gets no chunk while most of it waits for repairs with that much in flight | 10 of 60; 0 of 300 |
 | `TestMovesBetweenWorkingNodesCauseNoError` | The test's loop could end in the middle of a move | It finishes the move | 6 of 30; 0 of 60 |
 
-For the second, spreading the repairs over several forwarders left 6 of 60, and a quarter of a window 2 of 60. A simulated link that coalesces short messages left 5 of 60, so the model was not the cause.
+For the second, the first rule alone left 7 of 300, and 5 of 300 with repairs that omit failed relays. Without either rule, spreading the repairs over several forwarders left 6 of 60, and a simulated link that coalesces short messages 5 of 60, so the model was not the cause.
 
-**Cost.** A replica behind a slow link is sent up to half of a window more before it leaves its cohort.
-
-**Left.** If a repair is late enough for a replica's whole window to fill, it is still split off. Seeds 88 and 103 then took 1.55 and 2.45 s, against the limit of 1.2.
+**Cost.** A replica behind a slow link is sent up to half of a window more before it leaves its cohort. While most of a zone asks for repairs, its window is half as large. Throughput was not measured.

@@ -119,6 +119,9 @@ func (f *fanOut) serveZone(now host.Time, zone api.NodeSet) (deadline host.Time)
 			break
 		}
 		cohort, lastIndex := f.findCohort(zone, first)
+		if first.nextIndex == median.nextIndex && f.isAwaitingRepairs(now, cohort) {
+			break
+		}
 		width := 1 // Parity is for the live stream, which most of a zone shares.
 		if first.nextIndex == median.nextIndex && 2*cohort.Count() > zone.Count() {
 			width = f.chooseWidth(cohort)
@@ -137,6 +140,20 @@ func (f *fanOut) serveZone(now host.Time, zone api.NodeSet) (deadline host.Time)
 		}
 	}
 	return deadline
+}
+
+// isAwaitingRepairs reports whether most of cohort waits for repairs with half of a window in flight.
+// The member that forwards the repairs has them first, and would fill the others' windows until they are split off.
+func (f *fanOut) isAwaitingRepairs(now host.Time, cohort api.NodeSet) bool {
+	waitingCount := 0
+	for node := range cohort.All() {
+		target := f.subscribers[node]
+		isFull := target.flow.inFlightBytes >= f.log.options.WindowBytes/2
+		if isFull && now-target.repairRequestedAt <= 2*maxRepairDelay {
+			waitingCount++
+		}
+	}
+	return 2*waitingCount > cohort.Count()
 }
 
 // findMedian returns a member of the main cohort.

@@ -68,6 +68,7 @@ func (s *Sender) HandleRepairRequest(now host.Time, from api.NodeID, session Ses
 	}
 	target := s.subscribers[from]
 	if target.session == session && target.receivedIndex < request.Index && request.Index < target.nextIndex {
+		target.repairRequestedAt = now
 		s.fanOut.repair(now, target, request)
 	}
 }

@@ -42,6 +42,8 @@ type subscriber struct {
 	pacer           catchUpPacer
 	reading         bool
 	sentAt, heardAt host.Time
+	// repairRequestedAt is the time of the last RepairRequest.
+	repairRequestedAt host.Time
 	// echo is the last Confirm.Echo. The replica has received what this node sent it until about then.
 	echo host.Time
 	// isDraining is set once the replica has asked to end the session.

@@ -44,7 +44,7 @@ func TestBacklogDrainsWithFailedRelays(t *testing.T) {
 				}
 				require.Less(t, s.now-start, 1200*time.Millisecond)
 				require.Zero(t, s.eventCounts["source_changed"])
-			}, 19, 33, 34, 35)
+			}, 19, 33, 34, 35, 88, 103)
 		})
 	}
 }
