@@ -30,4 +30,4 @@ only as far as their positions are outside the cluster's history.
 configuration file, or `node add`, and the new node's first start waits for that node. No format changes.
 
 **Tests.** `TestImageOfRestoredNodeIsRefuted`, `TestRestoredNodeAwaitsEveryMemberUntilItIsDeclaredLost` and `TestImageOfOnlyMemberIsRefutedAfterItHasLed` in `internal/control`;
-`TestImageFromBeforeGrowthIsRefuted` in `internal/node`.
+`TestImageFromBeforeGrowthIsRefuted` in `internal/node`; `TestImageOfRestoredNodeAwaitsTheOtherMembers` in the simulator, where every fifth seed from 60,000,000 on now starts as a restored cluster.
