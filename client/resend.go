@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"github.com/tervola/quorate/internal/api"
 )
@@ -31,9 +32,6 @@ func (t *transaction) prepareResend(ctx context.Context, requestID string) {
 // mayPassFence reports whether since could admit the write to a fenced table, whose missing writes may include an
 // earlier call's.
 func (t *transaction) mayPassFence(ctx context.Context, requestID string, since Position) bool {
-	if slices.ContainsFunc(t.operations, Operation.readsKey) {
-		return false
-	}
 	// Only the leader is sure to know every fence.
 	query := newCommand("OUTCOME", requestID)
 	query.class, query.startTime = readClass, t.startTime
@@ -46,13 +44,8 @@ func (t *transaction) mayPassFence(ctx context.Context, requestID string, since 
 	fences := slices.DeleteFunc(losses, func(loss Loss) bool { return loss.State != api.OutcomeInDoubt.String() })
 	return len(fences) == 0 || slices.ContainsFunc(fences, func(fence Loss) bool {
 		isWritten := func(operation Operation) bool { return slices.Contains(fence.Tables, operation.table) }
-		return fence.Epoch < since.Epoch && slices.ContainsFunc(t.operations, isWritten)
+		// A dropped table is listed by its ID, so any table may be its namesake.
+		hasDroppedTable := slices.ContainsFunc(fence.Tables, func(name string) bool { return strings.HasPrefix(name, "#") })
+		return fence.Epoch < since.Epoch && (hasDroppedTable || slices.ContainsFunc(t.operations, isWritten))
 	})
-}
-
-func (o Operation) readsKey() bool {
-	isCondition := func(modifier string) bool {
-		return slices.Contains([]string{"IFABSENT", "IFEXISTS", "IFVERSION"}, modifier)
-	}
-	return o.name == "ADD" || slices.ContainsFunc(o.modifiers, isCondition)
 }

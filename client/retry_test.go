@@ -44,15 +44,15 @@ func TestErrorSpeaksForEveryAttempt(t *testing.T) {
 			"-REFUSED no leader [reason=no_leader]\r\n": code, closeConnection: client.ErrUnknown,
 			"-UNKNOWN x\r\n": client.ErrUnknown,
 		} {
-			last := startConstantNode(t, "-"+string(code)+" cause\r\n")
-			database := newClient(t, client.Options{}, startConstantNode(t, firstReply), last)
+			last := startScriptedNode(t, "-"+string(code)+" cause\r\n")
+			database := newClient(t, client.Options{}, startScriptedNode(t, firstReply).mockNode, last.mockNode)
 			_, err := database.Commit(t.Context(), client.WriteOptions{RequestID: "r1"}, client.Add("t", "k", 1))
 			var failure *client.Error
 			require.ErrorAs(t, err, &failure)
 			require.ErrorIs(t, err, expected)
 			assert.Equal(t, "r1", failure.RequestID)
 			assert.Contains(t, failure.Message, "cause")
-			assert.Len(t, last.getCommands(), 1)
+			assert.EqualValues(t, 1, last.replyCount.Load())
 			if expected != code {
 				require.NotErrorIs(t, err, code)
 			}

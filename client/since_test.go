@@ -140,7 +140,7 @@ func TestResendUnderACallersIDHasASinceFromBeforeTheCall(t *testing.T) {
 	var failure *client.Error
 	require.ErrorAs(t, err, &failure)
 	assert.Equal(t, []any{client.ErrUnknown, client.Position{}}, []any{failure.Code, failure.Since})
-	assert.Equal(t, []string{"TXN ID r1 ADD t k 1", "TXN ID r1 SINCE 1:1 ADD t k 1"}, node.getCommands())
+	assert.Equal(t, []string{"TXN ID r1 ADD t k 1", "OUTCOME r1", "TXN ID r1 SINCE 1:1 ADD t k 1"}, node.getCommands())
 }
 
 // A SINCE of epoch 2 would pass a fence of epoch 1, behind which an earlier call's write may be.
@@ -149,7 +149,7 @@ func TestResendUnderACallersIDPassesNoEarlierFence(t *testing.T) {
 		fenceEpoch  int
 		fencedTable string
 		expected    error
-	}{{1, "t", client.ErrUnknown}, {1, "other", nil}, {2, "t", nil}} {
+	}{{1, "t", client.ErrUnknown}, {1, "#4", client.ErrUnknown}, {1, "other", nil}, {2, "t", nil}} {
 		node := startMockNode(t, func(command string) string {
 			switch {
 			case command == "POSITION":
@@ -165,8 +165,9 @@ func TestResendUnderACallersIDPassesNoEarlierFence(t *testing.T) {
 				return closeConnection
 			}
 		})
-		_, err := newClient(t, client.Options{}, node).Commit(t.Context(), client.WriteOptions{RequestID: "r1"},
-			client.Delete("t", "k"))
-		require.ErrorIs(t, err, test.expected, test)
+		for _, operation := range []client.Operation{client.Delete("t", "k"), client.Add("t", "k", 1)} {
+			_, err := newClient(t, client.Options{}, node).Commit(t.Context(), client.WriteOptions{RequestID: "r1"}, operation)
+			require.ErrorIs(t, err, test.expected, test)
+		}
 	}
 }

@@ -96,13 +96,18 @@ func (e *Engine) startLocalRead(now host.Time, read localRead) bool {
 	return true
 }
 
-// isAfterSkipped reports whether request is an AFTER read of an applied entry that was aborted or suspended. It blocks.
+// isAfterSkipped reports whether request is an AFTER read of an applied entry that was aborted, or is suspended.
+// It blocks.
 func isAfterSkipped(store storage.Store, request *api.Request) (bool, error) {
 	if request.Consistency != api.After {
 		return false, nil
 	}
 	skipped, err := store.ListAborted(request.Position.Index, request.Position.Index)
-	return len(skipped) > 0, err
+	if len(skipped) == 0 || err != nil {
+		return false, err
+	}
+	resumedIndex, err := store.GetMergedIndex(request.Position)
+	return resumedIndex == 0, err
 }
 
 // isSurviving reports whether state alone shows that no failover or restore has lost the write at position.

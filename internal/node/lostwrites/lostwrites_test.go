@@ -158,6 +158,7 @@ func (c *modelCluster) commit(operations ...api.Operation) error {
 
 func (c *modelCluster) reportWrite(index uint64, user string, isGenerated bool, operations ...api.Operation) {
 	id := fmt.Append(nil, index, user)
+	c.unusedIDs[api.HashRequestID(id)] = isGenerated
 	c.reportRecord(api.Position{Epoch: 1, Index: index}, user, &lostwrite.Record{
 		ID: api.HashRequestID(id), IDText: id, IsGenerated: isGenerated, Fingerprint: 1, Operations: operations,
 		Results: c.results,

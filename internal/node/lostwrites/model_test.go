@@ -36,6 +36,7 @@ func loseEpochs(random *rand.Rand) (c *modelCluster, writes []lostWrite) {
 			write.IDText = fmt.Append(nil, write.position)
 			write.ID = api.HashRequestID(write.IDText)
 			write.Fingerprint = 1
+			write.IsGenerated = index%2 == 0
 			for range 1 + random.IntN(2) {
 				kind := []api.OperationKind{api.OpPut, api.OpDelete, api.OpAdd, api.OpAdd}[random.IntN(4)]
 				write.Operations = append(write.Operations, newOperation(kind, random.IntN(keyCount), 1+len(writes)))
@@ -152,6 +153,7 @@ func TestWritesOfADroppedTableStayOutOfItsNamesake(t *testing.T) {
 			Operations: []api.Operation{newOperation(api.OpPut, key, 1)}, TableIDs: []api.TableID{table},
 		})
 	}
+	c.unusedIDs = map[api.RequestID]bool{{7}: true, {1}: true}
 	require.Contains(t, c.resubmitAll(t)[0].Reason, "was dropped")
 	require.Equal(t, [keyCount]string{"", "1000"}, c.listValues())
 }

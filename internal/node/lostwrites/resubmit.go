@@ -196,7 +196,8 @@ func (r *resubmitter) buildRequest(t *task) error {
 		return err
 	}
 	// The client may have repeated or cancelled the write. The leader waives Since if it knows that the ID is unused.
-	if !write.IsGenerated {
+	// The list shows a generated ID too, but before cluster version 4 Since would end every resubmission at the retention.
+	if !write.IsGenerated || r.state.GetClusterVersion() >= api.ClusterVersion4 {
 		request.Since = write.position
 	}
 	mark := api.Operation{Condition: api.IfAbsent, Table: r.name, Key: write.encodeResubmissionKey(), Value: plan.Encode()}

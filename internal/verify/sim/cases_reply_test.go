@@ -70,6 +70,23 @@ func TestAfterFailsIfItsWriteAborts(t *testing.T) {
 	}
 }
 
+func TestReplicaServesAfterOfAResumedWriteWithoutALeader(t *testing.T) {
+	s := newScenario(t, threeNodes)
+	heal := s.isolateNodes("a3")
+	write := s.startCall("a1", newWrite("ALL CLUSTER ABORT ON (timeout=15s)", newPut("bookings", "k", "1")))
+	s.runFor(600 * time.Millisecond)
+	heal()
+	s.runFor(2 * time.Second)
+	require.True(t, write.hasSucceeded())
+	require.Positive(t, s.eventCounts["write_resumed"])
+	s.isolateNodes("a2")
+	read := newGet("bookings", "k")
+	read.Consistency, read.Position = api.After, write.Response.Receipt.Position
+	local := s.startCall("a2", read)
+	s.runFor(100 * time.Millisecond)
+	require.True(t, local.hasSucceeded())
+}
+
 func TestFailedConditionOnAWaitingWriteKeepsItsOwnTimeout(t *testing.T) {
 	const timeout = 200 * time.Millisecond
 	s := newScenario(t, threeNodes)
