@@ -62,3 +62,11 @@ func TestSamplesUseNoDictionaryOfAnotherTable(t *testing.T) {
 		require.Len(t, codec.catalog.Load().tables[name].sampler.samples, expectedCount, name)
 	}
 }
+
+// Release 0.3.0 could store a value that fails to decode.
+func TestErrorOfADamagedRowNamesItsKey(t *testing.T) {
+	damaged := slices.Concat(framePrefix, []byte("\x20\x05damaged"))
+	response := api.Response{Rows: []api.Row{{Key: []byte("a")}, {Key: []byte("k"), Value: damaged}}}
+	NewCodec(nil).DecodeResponse(&response)
+	require.Contains(t, response.Error.FormatReply(), `ERR key "k": the stored value cannot be decompressed`)
+}

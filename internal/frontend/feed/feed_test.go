@@ -80,6 +80,9 @@ func (f *fixture) ReportReadFailure(err error) { f.readFailures = append(f.readF
 
 func (f *fixture) DecodeValue(stored []byte) ([]byte, *api.Error) {
 	f.decodeCount.Add(1)
+	if string(stored) == "vdamaged" {
+		return nil, api.Errorf(api.CodeErr, "cannot be decompressed")
+	}
 	return stored, nil
 }
 
@@ -272,4 +275,16 @@ func TestDamagedLogSendsTheConsumerToAnotherNode(t *testing.T) {
 	f.requirePage(api.ChangesRequest{}, "1:1 1:1 put bookings a=va")
 	require.Len(t, f.readFailures, 1, "a failure that does not repeat is no damage")
 	require.ErrorIs(t, f.readFailures[0], storage.ErrLogCorrupt)
+}
+
+// Release 0.3.0 could store a value that fails to decode.
+func TestDamagedValueFailsOnlyItsOwnChange(t *testing.T) {
+	f := newFixture(t)
+	f.applyFrame(newPut(bookings, "damaged"), newPut(bookings, "z"))
+	page, err := f.ReadChanges(t.Context(), api.ChangesRequest{Limit: 10})
+	require.NoError(t, err)
+	require.Len(t, page.Changes, 2)
+	require.Equal(t, "cannot be decompressed", page.Changes[0].Error)
+	require.Nil(t, page.Changes[0].Value)
+	require.Empty(t, page.Changes[1].Error)
 }
