@@ -68,6 +68,7 @@ func serve(ctx context.Context, options Options, relay *takeover.Relay) error {
 	}
 	defer r.loop.Close()
 	limits := clientlistener.NewLimits(descriptors.GetLimit() - upstreamCount - otherDescriptorCount)
+	sockets.limits = limits
 	serverTLS := fairshare.LimitHandshakes(options.ServerTLS)
 	if sockets.http == nil && options.HTTPAddress != "" {
 		if sockets.http, err = listenTCP(ctx, options.HTTPAddress); err != nil {

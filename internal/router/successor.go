@@ -11,6 +11,7 @@ import (
 
 	"github.com/tervola/quorate/internal/base/descriptors"
 	"github.com/tervola/quorate/internal/base/sleep"
+	"github.com/tervola/quorate/internal/frontend/clientlistener"
 	"github.com/tervola/quorate/internal/frontend/respserver"
 	"github.com/tervola/quorate/internal/router/takeover"
 )
@@ -110,7 +111,7 @@ func (r *Router) offerSockets(channel *takeover.Channel, sockets *listeningSocke
 	offer := takeover.Offer{
 		Version: takeover.Version, ClusterID: r.dialer.pin.GetID(), HTTPAddress: r.options.HTTPAddress,
 		Contact: contact.position, SealedContact: contact.sealed, BackupNodes: r.server.ListBackupNodes(),
-		ConnectionCount: r.server.GetStats().ConnectionCount,
+		ConnectionCount: sockets.limits.CountIdentified(),
 	}
 	for _, p := range r.pools.Load().listPools() {
 		offer.Logins = append(offer.Logins, p.exportLogin())
@@ -174,6 +175,8 @@ func (r *Router) exportConnections(channel *takeover.Channel, relay *takeover.Re
 type listeningSockets struct {
 	clients, http *net.TCPListener
 	successors    *net.UnixListener
+	// limits counts the connections of clients and http.
+	limits *clientlistener.Limits
 }
 
 // close leaves open the duplicates that another process holds.

@@ -22,7 +22,7 @@ type Offer struct {
 	Logins        []Login      `json:"logins"`
 	// BackupNodes holds the backups that have begun through this router.
 	BackupNodes []respserver.BackupNode `json:"backup_nodes"`
-	// ConnectionCount is the number of open client connections.
+	// ConnectionCount is the number of connections that have logged in. Anyone can open the others.
 	ConnectionCount int `json:"connection_count,omitempty"`
 	// Refusal, unless empty, says why the predecessor keeps its clients. No listener accompanies it.
 	Refusal string `json:"refusal,omitempty"`
