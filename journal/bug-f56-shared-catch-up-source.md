@@ -7,10 +7,10 @@
 **Cause.** In the choice of a source, the present one outweighed one without a feed. Any live peer outweighed the leader and every replica that was catching up, however many it fed. Nothing looked at whether a feed was fast enough.
 
 **Fix.** The present source keeps its weight only for a partly copied checkpoint, so feeds spread over the live peers. The leader also compares, each second, the bytes that a replica has received with those that it has appended.
-Below 110%, the replica moves to any node without a feed: a live peer, the leader, or a replica that is catching up itself. So there is always a chain with one feed per link. The leader checks that the sources form no cycle.
+Below 110%, unless its lag has fallen by a tenth of that time, the replica moves to any node without a feed: a live peer, the leader, or a replica that is catching up itself. So there is always a chain with one feed per link. The leader checks that the sources form no cycle.
 A source that was too slow for a single feed is avoided. If the replica's own link is the limit, it tries each source once, and again after 10 s, 40 s and so on.
 
-The lag would not do as the measure: refusals hold it at 1 s, and without load it grows while the backlog shrinks. Counting a second without a received byte as too slow failed `TestCatchUpConvergesBehindLongMessages`, where one frame takes that long.
+The lag alone would not do as the measure: refusals hold it at 1 s, and without load it grows while the backlog shrinks. Bytes alone would not do either: a replica's confirmations resume suspended writes, so the log grew with the feed, and in 4 of 120 seeds the replica changed its source for ever. Counting a second without a received byte as too slow failed `TestCatchUpConvergesBehindLongMessages`, where one frame takes that long.
 
 **The check** is `requireConvergence` in the simulator: with the load running, within 30 s there must be 4 s in which every replica streams, no fence stands, and every write succeeds within 500 ms. With random faults on nine equal links it found:
 

@@ -17,7 +17,7 @@ func (p *Progress) chooseSource(now host.Time, node api.NodeID, directive *Direc
 	needsSource := p.needsCatchUpSource(node, lag)
 	if needsSource {
 		feeds := p.countFeeds(now, node)
-		r.feed.observeProgress(now, r, &p.replicas[r.Source], p.log.appendedBytes, feeds[r.Source] > 0)
+		r.feed.observeProgress(now, r, &p.replicas[r.Source], lag, p.log.appendedBytes, feeds[r.Source] > 0)
 		directive.Source = p.chooseCatchUpSource(now, node, &feeds)
 		// A new leader may not have heard yet of a peer that retains more.
 		directive.NeedsCheckpoint = !p.retainsNextEntry(directive.Source, node) &&

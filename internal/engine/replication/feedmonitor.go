@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"time"
+
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
 )
@@ -20,13 +22,16 @@ type feedMonitor struct {
 	// start is the first sample of the present transferSampleInterval, all of which is in session. wasShared says that
 	// the source has had another feed since then.
 	start     transferSample
+	startLag  time.Duration
 	session   Session
 	wasShared bool
 }
 
 // observeProgress precedes each choice of a source for r, whose present one is source. appendedBytes is that of the
 // leader's Log, and isShared says that source feeds another replica too.
-func (m *feedMonitor) observeProgress(now host.Time, r, source *replica, appendedBytes int64, isShared bool) {
+func (m *feedMonitor) observeProgress(
+	now host.Time, r, source *replica, lag time.Duration, appendedBytes int64, isShared bool,
+) {
 	sample := transferSample{at: now, appendedBytes: appendedBytes, receivedBytes: int64(r.ReceivedBytes)}
 	isLimitedByReplica := r.Rebuilding || r.IsDiskSlow || r.IsDiskFull || r.AwaitsControlState
 	if m.session == r.session && r.Source == r.directedSource && !isLimitedByReplica {
@@ -37,11 +42,13 @@ func (m *feedMonitor) observeProgress(now host.Time, r, source *replica, appende
 		if now-m.start.at < transferSampleInterval || mayBeInTransfer {
 			return
 		}
-		if 100*receivedBytes <= minFeedPercent*(appendedBytes-m.start.appendedBytes) {
+		// The log grows with the feed if the replica's confirmations resume suspended writes. Only the lag falls then.
+		hasGainedTime := 100*(m.startLag-lag) > (minFeedPercent-100)*(now-m.start.at)
+		if !hasGainedTime && 100*receivedBytes <= minFeedPercent*(appendedBytes-m.start.appendedBytes) {
 			m.recordInsufficientFeed(now, r.Source)
 		}
 	}
-	m.start, m.session, m.wasShared = sample, r.session, isShared
+	m.start, m.startLag, m.session, m.wasShared = sample, lag, r.session, isShared
 }
 
 func (m *feedMonitor) recordInsufficientFeed(now host.Time, source api.NodeID) {

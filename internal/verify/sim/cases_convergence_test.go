@@ -255,7 +255,7 @@ func TestClusterConvergesAfterRandomFaults(t *testing.T) {
 					}
 					s.runFor(maxFaultDuration)
 					s.requireConvergence()
-				})
+				}, 21)
 			})
 		}
 	}
