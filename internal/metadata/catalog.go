@@ -111,6 +111,7 @@ func (s *State) dropTable(name string) error {
 				name, s.FormatNodes(fence.GetEligible()), fence.Epoch)
 		}
 	}
+	s.retainFenceTimeout(table)
 	s.Tables = slices.DeleteFunc(s.Tables, func(t Table) bool { return t.Name == name })
 	if s.GetClusterVersion() >= api.ClusterVersion4 && !s.WasTableDropped(name) && !IsInternalTable(name) {
 		s.DroppedTables = append(slices.Clip(s.DroppedTables), name)

@@ -1,7 +1,11 @@
 package metadata
 
 import (
+	"cmp"
+	"slices"
 	"time"
+
+	"github.com/tervola/quorate/internal/api"
 )
 
 // A table can limit how long a fence awaits its ASYNC writes. The leader supplies the cluster time, so the limit
@@ -16,8 +20,9 @@ type TimeFence struct {
 }
 
 // GetFenceTimeout returns the longest DeclareLostAfter of the tables in fence's ASYNC grants. One log holds the writes
-// of them all, so it returns 0 if any has none.
-func (s *State) GetFenceTimeout(fence *Fence) (timeout time.Duration) {
+// of them all, so it returns 0 if any has none. Dropped tables count only if the grants list no other.
+func (s *State) GetFenceTimeout(fence *Fence) time.Duration {
+	var timeout, droppedTimeout time.Duration
 	for _, grant := range fence.Grants {
 		if !grant.Rule.Async {
 			continue
@@ -25,6 +30,7 @@ func (s *State) GetFenceTimeout(fence *Fence) (timeout time.Duration) {
 		for _, id := range grant.Tables {
 			table := s.GetTable(id)
 			if table == nil {
+				droppedTimeout = max(droppedTimeout, s.DroppedTimeouts[id])
 				continue
 			}
 			if table.DeclareLostAfter == 0 {
@@ -33,7 +39,26 @@ func (s *State) GetFenceTimeout(fence *Fence) (timeout time.Duration) {
 			timeout = max(timeout, table.DeclareLostAfter)
 		}
 	}
-	return timeout
+	return cmp.Or(timeout, droppedTimeout)
+}
+
+// retainFenceTimeout precedes the drop of table. It replaces DroppedTimeouts, which published states share, and omits
+// the tables that no grant lists any more.
+func (s *State) retainFenceTimeout(table *Table) {
+	if s.GetClusterVersion() < api.ClusterVersion4 || table.DeclareLostAfter == 0 {
+		return
+	}
+	grants := slices.Clone(s.Grants)
+	for _, fence := range s.Fences {
+		grants = append(grants, fence.Grants...)
+	}
+	timeouts := map[api.TableID]time.Duration{table.ID: table.DeclareLostAfter}
+	for _, id := range ListGrantTables(grants) {
+		if timeout, isFound := s.DroppedTimeouts[id]; isFound {
+			timeouts[id] = timeout
+		}
+	}
+	s.DroppedTimeouts = timeouts
 }
 
 // NeedsFenceTime reports whether a TimeFence with passedMicros would change fence.

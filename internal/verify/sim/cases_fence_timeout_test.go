@@ -80,3 +80,22 @@ func TestExpiredFenceStillAwaitsSynchronousWrites(t *testing.T) {
 	s.requireMergeWithoutLoss()
 	s.requireValue("events", "other", "1")
 }
+
+func TestFenceOfADroppedTableExpiresAfterItsTimeout(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	s.setDeclareLostAfter("events", fenceTimeout)
+	s.setDeclareLostAfter("sailings", time.Second)
+	heal := s.confineLog("a1")
+	position := s.commitWrite("async", newPut("events", "k", "1")).Position
+	for _, table := range []string{"events", "sailings"} {
+		s.propose(metadata.Command{DropTable: table}, nil)
+		s.requireCondition(func() bool { return s.state.FindTable(table) == nil })
+	}
+	s.killNodes("a1")
+	heal()
+	s.waitForLeader(2)
+	s.runFor(fenceTimeout - time.Second)
+	require.False(t, s.state.Fences[0].IsExpired)
+	s.requireLift()
+	require.True(t, s.state.IsLost(position))
+}
