@@ -12,3 +12,6 @@
 **Cost.** One listing for each deleted backup.
 
 **Tests.** `TestPruneKeepsTheBaseOfABackupThatEndsMeanwhile` in `internal/node`.
+
+**Still open.** An increment checks its base just before it saves its manifest. If `prune` lists the directory between the two, both succeed. A lock was not tried.
+The expected failure is `TestKnownBugF106…` in `internal/node`, which sets that order up by withholding the increment's last file.

@@ -21,3 +21,5 @@ That is limited to rules that one node meets: for the others, every crash of a g
 **Cost.** A few reads of the store for each fence, and up to a second more if a recorded gateway has ended. The check needs cluster version 4; the comparison before the lift does not.
 
 **Tests.** `TestGatewayReveals…` (`internal/verify/sim/cases_untraced_rollback_test.go`). On real processes the bug showed in each of three variants before, and in none of 24 trials after.
+
+**Still open.** A gateway that is cut off for over 10 minutes reports too late. Without that limit, every ended router would keep tombstones for ever. The expected failure is `TestKnownBugF11…` in the simulator.

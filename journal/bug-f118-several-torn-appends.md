@@ -16,3 +16,5 @@ confirmed, so one of the two demands must yield. If more logs are torn than may 
 **Cost.** A power loss that tears only two or three appends under an open weak rule leaves a record to acknowledge. It needs cluster version 4.
 
 **Test.** `TestDamagedLastRecordsOfAllHolders`.
+
+**Still open.** The power loss above. The expected failure is `TestKnownBugF118…` in the simulator.

@@ -11,3 +11,5 @@ gets `REFUSED` with `behind`. Refusing only a missing position would leave one t
 `upgrade finalize` names no number.
 
 **Test.** `TestTableThatANodeCreatesAfterAMissedDropEndsTheCursors` in `tests/outdated`.
+
+**Still open.** That node's creation ends no cursor. Refusing every creation without a number was not tried. The expected failure is `TestKnownBugF119…` in `internal/metadata`.

@@ -31,3 +31,5 @@ configuration file, or `node add`, and the new node's first start waits for that
 
 **Tests.** `TestImageOfRestoredNodeIsRefuted`, `TestRestoredNodeAwaitsEveryMemberUntilItIsDeclaredLost` and `TestImageOfOnlyMemberIsRefutedAfterItHasLed` in `internal/control`;
 `TestImageFromBeforeGrowthIsRefuted` in `internal/node`; `TestImageOfRestoredNodeAwaitsTheOtherMembers` in the simulator, where every fifth seed from 60,000,000 on now starts as a restored cluster.
+
+**Still open.** The image whose configuration file is as old. The options above cannot reach it, since it names no peer. The expected failure is `TestKnownBugF2…` in `internal/control`.

@@ -24,3 +24,5 @@ A loss record whose grants are all covered, and that no gateway's report confirm
 **Cost.** A leader's crash beside a wiped replica of a weak rule can now need `declare-lost`: 4 of 4,000 seeds reached that wait. The wording needs cluster version 4.
 
 **Test.** `TestUndecidedWriteAwaitsAReplacedDisk`.
+
+**Still open.** The torn sole holder, for the reason above. The expected failure is `TestKnownBugF23…` in the simulator.

@@ -31,3 +31,5 @@ Older samples make the leader's table of attempts collide more often. So a slot 
 Such a half-closed client's write under an ID gets the same around a failover. The table takes 1.5 MiB instead of 0.5.
 
 **Tests.** `internal/verify/sim/cases_held_attempt_test.go`, and `TestAttemptInAPausedRouterHasNoEffectAfterItsResendWasRefused` in `tests/protocol`.
+
+**Still open.** The three cases above; the table has the options that were considered. The expected failures are `TestKnownBugF25…` and `TestKnownBugF93LateAttempt…` in the simulator.

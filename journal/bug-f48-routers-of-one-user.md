@@ -14,3 +14,5 @@ My first version also keyed a router by its user. A router's ID already includes
 **Cost.** The control state can hold twice as many gateways. No format changes.
 
 **Tests.** `TestRoutersOfOneUserLeaveEntriesForTheOthers` (`internal/engine`) and `TestUnrecordedRoutersAreAGapOfTheirUser` (`internal/node/lostwrites`).
+
+**Still open.** Eleven users together leave no entry. Only the fixed share above was considered against that. The expected failure is `TestKnownBugF48…` in `internal/engine`.

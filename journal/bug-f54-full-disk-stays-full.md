@@ -28,3 +28,6 @@ Releasing all of them would have made an `export` from a full cluster impossible
 ## Not fixed
 
 A store without room for one compaction cannot free its garbage, and a start on a disk without a free byte waits if its ballast file is gone. Both end when space is added.
+
+**Still open.** No fix was tried for these two: Pebble needs new files to drop old ones, and to open. The reserve and the ballast keep that room unless another program takes it.
+The expected failures are `TestKnownBugF54…` in `internal/storage/kvstore`.

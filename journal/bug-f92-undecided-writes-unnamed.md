@@ -14,3 +14,5 @@ A leader that fails between logging such a write and the commit of that record l
 **Cost.** One control command for a merge that has such writes, from cluster version 4 on.
 
 **Tests.** `TestDeclareLostNamesTheWriteThatCommitsWithoutADecision` (`tests/fence`) and `TestRecoveryNamesTheWritesThatItCommitsWithoutADecision` (`internal/node/backup`).
+
+**Still open.** The commit itself. Dropping such a write would lose acknowledged ones. The expected failures are `TestKnownBugF92…` in the simulator and in `internal/node/backup`.

@@ -9,3 +9,6 @@
 **Fix.** None is known for the behaviour. [F25](bug-f25-held-attempt.md) excludes most attempts that a node or a router holds. The table now says what holds: no attempt has taken effect so far, and `CANCEL` makes that final.
 
 **Test.** `TestAttemptThatLooksLikeARetryCommitsAfterARefusalUnlessCancelled` in the simulator shows the commit, for a proxy and for what remains of F25, and that `CANCEL` excludes it.
+
+**Still open.** The late attempt, and the reuse of an ID whose write is missing behind a fence: no running node knows that ID, so only refusing every client's ID on every table would exclude it. That was not built.
+The expected failures are `TestKnownBugF93…` in the simulator.

@@ -27,6 +27,8 @@ type scenario struct {
 	t *testing.T
 	// expectsRecover says that the test destroys the only current log.
 	expectsRecover bool
+	// expectedChecker, if set, must reject the history. Only the test of a known bug sets it.
+	expectedChecker Checker
 }
 
 // newScenario returns a cluster in which a1 serves epoch 1, with the tables of a development cluster.
@@ -80,8 +82,12 @@ func startScenario(t *testing.T, config clusterConfig) *scenario {
 	s := &scenario{simulation: newSimulation(config, newRandomSource(seed), &trace), t: t}
 	t.Cleanup(func() {
 		s.healAndCheck()
-		assert.Nil(t, s.failure)
-		assert.Equal(t, !s.expectsRecover, s.isFullyChecked)
+		if s.expectedChecker == "" {
+			assert.Nil(t, s.failure)
+			assert.Equal(t, !s.expectsRecover, s.isFullyChecked)
+		} else if assert.NotNil(t, s.failure) {
+			assert.Equal(t, s.expectedChecker, s.failure.Checker, s.failure.Message)
+		}
 		if t.Failed() {
 			t.Log(trace.String())
 		}

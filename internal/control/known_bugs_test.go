@@ -1,0 +1,27 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/metadata"
+)
+
+// This expected failure asserts the wrong behaviour in journal/bug-f2-sole-voter-image.md.
+// Correct: a1 gets no lease, because its disk is older than the cluster's membership.
+func TestKnownBugF2ImageOfOnlyMemberLeadsUntilAMemberReachesIt(t *testing.T) {
+	c := startCluster(t, "a1", 1)
+	node := c.getNode("a1")
+	image := node.disk.Clone()
+	require.NoError(t, c.proposeCommand("a1", metadata.Command{AddMember: &metadata.Member{Name: "b1", Group: "b"}}))
+	c.addNode("b1")
+	c.startNodes("b1")
+	c.waitUntil("the added member", c.isCaughtUp)
+	c.killNodes("a1 b1")
+	node.disk, node.view = image, metadata.View{}
+	c.startNodes("a1")
+	c.runFor(time.Second)
+	require.Positive(t, node.view.LeaseUntil)
+}

@@ -1,0 +1,165 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/host"
+)
+
+// Each test here is an expected failure: it asserts the wrong behaviour of an open bug in journal/bug-fN-*.md.
+
+// Correct: LOSSES has a record that includes the write.
+func TestKnownBugF11RollbackIsSilentIfItsGatewayIsCutOffForTenMinutes(t *testing.T) {
+	s := newScenario(t, topology{5, 1, false})
+	_, position := s.rollBackAcknowledgedWrite("e1", "a1")
+	heal := s.isolateNodes("e1")
+	s.waitForLeader(2)
+	s.startNodes("a1")
+	s.requireLift()
+	s.runFor(10*time.Minute + 5*time.Second)
+	heal()
+	s.runFor(5 * time.Second)
+	s.requireValue("events", "k", "1")
+	require.False(t, s.state.IsLost(position))
+	s.expectedChecker = CheckerLossRecord
+}
+
+// Correct: a write that a1 has never stored, and so has not met its floor, has no effect.
+func TestKnownBugF23UndecidedWriteCommitsAfterItsSoleHolderTearsAnAppend(t *testing.T) {
+	s := newScenario(t, topology{7, 1, true})
+	leader := s.findNode("a1")
+	s.confineLog("a1,b1")
+	s.commitWrite("group_strict", newPut("events", "k", "1"))
+	s.runFor(5 * time.Millisecond)
+	leader.setStalled(true, host.QueueLog)
+	s.startCall("a1", newWrite("group_strict", newPut("events", "k", "2")))
+	s.runFor(5 * time.Millisecond)
+	s.killNodes("a1,b1")
+	leader.disk.log.markTorn()
+	leader.setStalled(false, host.QueueLog)
+	s.network.removeAllFaults()
+	s.waitForLeader(2)
+	s.restartUntilLifted("b1,a1")
+	s.requireValue("events", "k", "2")
+}
+
+// Correct: the attempt that a2 holds has no effect after the refusal of its resend.
+func TestKnownBugF25HeldAttemptOfAnOpenConnectionCommitsAfterARefusal(t *testing.T) {
+	for name, hasFailover := range map[string]bool{"brief pause": false, "pause across a failover": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, threeByThree)
+			s.setMinimumRule("bookings", "MAJORITY CLUSTER")
+			release := attemptHolds["pause"](s)
+			booking := newIDWrite("", "x", "majority", newPut("bookings", "b", "confirmed"))
+			held := s.startCall("a2", booking)
+			booking.Scope = []byte("async")
+			require.Equal(t, api.CodeRefused, s.getClientCode(s.startCall("a1", booking)))
+			if hasFailover {
+				s.killNodes("a1")
+				s.waitForLeader(2)
+				s.runFor(2 * time.Second)
+			}
+			release()
+			s.requireSuccess(held)
+			s.requireValue("bookings", "b", "confirmed")
+		})
+	}
+}
+
+// The control loops run for 1 ms after each pause, which models the suspected shortage of CPU time.
+// Correct: the write gap after the crash of one node is at most maxGap.
+func TestKnownBugF88StarvedNodesExceedTheWriteGapOfAFailover(t *testing.T) {
+	const maxGap = 600 * time.Millisecond
+	for _, pause := range []time.Duration{0, 100 * time.Millisecond} {
+		t.Run(pause.String(), func(t *testing.T) {
+			s := newScenario(t, threeByThree)
+			s.commitWrite("majority", newPut("bookings", "k", "1"))
+			setPaused := func(isPaused bool) {
+				for _, n := range s.getNodes("a2,a3,b1,b2,b3,c1,c2,c3,w1") {
+					n.process.controlHost.setPaused(isPaused)
+				}
+			}
+			s.killNodes("a1")
+			crashedAt, write := s.now, s.startCall("b1", newWrite("majority", newPut("bookings", "k", "2")))
+			for !write.isCompleted() && s.failure == nil {
+				setPaused(true)
+				s.runFor(pause)
+				setPaused(false)
+				s.runFor(time.Millisecond)
+			}
+			s.requireSuccess(write)
+			t.Log(s.now - crashedAt)
+			require.Equal(t, pause > 0, s.now-crashedAt > maxGap)
+		})
+	}
+}
+
+// Correct: the write has no effect, because a3, which its floor needs, was dead before it was sent.
+func TestKnownBugF92DeclareLostCommitsAWriteBelowItsFloor(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	s.commitWrite("ALL (a)", newPut("events", "k", "1"))
+	s.killNodes("a3")
+	s.startCall("a1", newWrite("ALL (a)", newPut("events", "k", "2")))
+	s.runFor(5 * time.Millisecond)
+	s.killNodes("a1,a2")
+	s.waitForLeader(2)
+	for _, n := range s.getNodes("a1,a2,a3") {
+		s.declareLost(n)
+		s.runFor(100 * time.Millisecond)
+	}
+	s.requireLift()
+	s.requireValue("events", "k", "2")
+}
+
+// Correct: an attempt that a proxy delivers after its resend was aborted has no effect.
+func TestKnownBugF93LateAttemptCommitsAfterItsResendWasAborted(t *testing.T) {
+	s := newScenario(t, threeNodes)
+	booking := newIDWrite("", "x", "all", newPut("bookings", "b", "confirmed"))
+	s.failResend(api.CodeAborted, booking)
+	s.requireSuccess(s.startCall("a2", booking))
+	s.requireValue("bookings", "b", "confirmed")
+}
+
+// Correct: the second request is rejected, because an acknowledged write has its ID.
+func TestKnownBugF93IDOfAFencedWriteIsReused(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	heal := s.confineLog("a1")
+	s.requireSuccess(s.startCall("a1", newIDWrite("", "x", "async", newIncrement("events", "k"))))
+	s.killNodes("a1")
+	heal()
+	s.waitForLeader(2)
+	s.requireSuccess(s.startCall("b1", newIDWrite("", "x", "majority", newIncrement("bookings", "k"))))
+	s.restartUntilLifted("a1")
+	s.requireValue("events", "k", "1")
+	s.requireValue("bookings", "k", "1")
+}
+
+// Correct: LOSSES has a record that includes the write.
+func TestKnownBugF118PowerLossHidesDamagedLastRecordsOfAllHolders(t *testing.T) {
+	const members = "a1,a2,a3,b1,b2,b3,c1,c2,c3,w1"
+	s := newScenario(t, threeByThree)
+	s.confineLog("a1,a2")
+	s.runFor(time.Second)
+	s.commitWrite("any_two", newPut("events", "k", "1"))
+	s.runFor(5 * time.Millisecond)
+	s.stallControlDisks(true)
+	s.runFor(5 * time.Millisecond)
+	position := s.commitWrite("any_two", newPut("events", "k", "2")).Position
+	s.killNodes(members)
+	for _, n := range s.listMembers((*node).isDataNode) {
+		n.disk.log.markTorn()
+	}
+	for _, holder := range s.getNodes("a1,a2") {
+		holder.tearLastFrames(1)
+	}
+	s.stallControlDisks(false)
+	s.restartUntilLifted(members)
+	s.waitForLeader(2)
+	s.runFor(2 * time.Second)
+	s.requireValue("events", "k", "1")
+	require.False(t, s.state.IsLost(position))
+}
