@@ -21,3 +21,5 @@ If none has them, `verify` names the span, and a restore into it warns. A table 
 Before that, and in older archives, the node's observation still dates a catalog, now by the cluster's time.
 
 **Tests.** `TestRestoreHasTheCatalogsThatTheArchiversNodeMissed` and `TestRestoreAndVerifyReportACatalogThatNoNodeHas` in `internal/node`, and `TestFastClockOfTheArchiversNodeDatesNoCatalog` in `tests/recovery`.
+
+**Still open.** A catalog that no running node has, because all of them restarted while no archiver ran. Keeping catalogs on disk was rejected above. The expected failure is `TestKnownBugF5…` in `internal/node`.

@@ -29,3 +29,5 @@ That happened in the first version of the test with moving stalls, and cost 5.5 
 **Cost.** A few bytes in a heartbeat during a hold. With several held nodes, all inherit the latest end.
 
 **Test.** `TestSuccessorInheritsTheRestOfAHold` (simulator).
+
+**Still open.** A stall of 0.4 s every 15 s gives 9 transitions a minute, against the target of 4. A longer hold was not tried, for the cost above. The expected failure is `TestKnownBugF71…` in `internal/engine/monitor`.

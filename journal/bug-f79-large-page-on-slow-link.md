@@ -12,3 +12,5 @@ Counting every received byte would be wrong: the channel also carries the router
 **Cost.** The node's other replies still wait behind the page. A reading of the clock for each read of a peer's socket.
 
 **Tests.** `TestArrivingReplyIsNoSilence`, `TestOnlyASlowMessageReportsProgress`.
+
+**Still open.** The Go client's `ReplyTimeout` counts until a reply is complete, so `quorate changes` failed on a client link of 400 KB/s. No fix was tried. The expected failure is `TestKnownBugF79…` in `client`.

@@ -45,3 +45,18 @@ func TestKnownBugF130LossRecordOfARestoreIncludesACommittedWrite(t *testing.T) {
 	n.requireSurviving(committed)
 	require.True(t, n.isListedAsLost(committed))
 }
+
+// Correct: the restore has the scope that was created before its position.
+func TestKnownBugF5RestoreLacksACatalogThatNoArchiverCopiedBeforeARestart(t *testing.T) {
+	t.Parallel()
+	n, location := startCluster(configureNodes(t, "a1"))[0], t.TempDir()
+	directory, _ := n.createBackup()
+	n.extendArchive(location)
+	position := n.createScope("added1")
+	n.createScope("added2")
+	stopNodes(n)
+	startNodes(n)
+	n.waitForMetric("quorate_ready", 1)
+	n.extendArchive(location)
+	require.Empty(t, listAddedScopes(restorePosition(t, directory, location, position).State))
+}

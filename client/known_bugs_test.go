@@ -1,0 +1,50 @@
+package client_test
+
+import (
+	"fmt"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/client"
+)
+
+// slowSocket writes 1 KiB every 10 ms.
+type slowSocket struct{ net.Conn }
+
+func (s slowSocket) Write(data []byte) (writtenBytes int, err error) {
+	for writtenBytes < len(data) && err == nil {
+		time.Sleep(10 * time.Millisecond)
+		var count int
+		count, err = s.Conn.Write(data[writtenBytes:min(writtenBytes+1024, len(data))])
+		writtenBytes += count
+	}
+	return writtenBytes, err
+}
+
+// This expected failure asserts the wrong behaviour in journal/bug-f79-large-page-on-slow-link.md.
+// Correct: a reply whose bytes keep arriving is no silence, so both reads succeed.
+func TestKnownBugF79ReplyThatKeepsArrivingExceedsReplyTimeout(t *testing.T) {
+	t.Parallel()
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer func() { _ = listener.Close() }()
+	node := &mockNode{address: listener.Addr().String()}
+	value := strings.Repeat("v", 100<<10)
+	reply := fmt.Sprintf("%%2\r\n+version\r\n+3:1\r\n+value\r\n$%d\r\n%s\r\n", len(value), value)
+	go func() {
+		for socket, err := listener.Accept(); err == nil; socket, err = listener.Accept() {
+			go node.serveConnection(slowSocket{socket}, func(string) string { return reply })
+		}
+	}()
+	readValue := func(replyTimeout time.Duration) error {
+		options := client.Options{ReplyTimeout: replyTimeout, RetryTimeout: time.Millisecond, DisableProbes: true}
+		_, err := newClient(t, options, node).Get(t.Context(), "bookings", "k", client.ReadOptions{})
+		return err
+	}
+	require.NoError(t, readValue(time.Minute))
+	require.ErrorContains(t, readValue(300*time.Millisecond), "timeout")
+}
