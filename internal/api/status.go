@@ -30,7 +30,7 @@ type LeaderStatus struct {
 type ReplicaStatus struct {
 	Name string `json:"name"`
 	// State is leader, streaming, catching_up, rebuilding, unreachable or, until a new leader has had time to hear from
-	// the node, unknown.
+	// the node or while a probe contradicts the leader, unknown.
 	State        string  `json:"state"`
 	DurableIndex uint64  `json:"durable_index"`
 	AppliedIndex uint64  `json:"applied_index"`

@@ -109,6 +109,13 @@ func (c *call) checkSwitchover(name string) error {
 
 // checkOutage returns an error if one of availabilities meets a requirement in the state before, but not after.
 func checkOutage(before, after *metadata.State, availabilities ...availability) error {
+	// A removal is judged by its end. A member that was leaving before the command still counts toward the majority.
+	after = new(*after)
+	for _, member := range after.Members {
+		if earlier := before.FindMember(member.Name); member.Leaving && earlier != nil && !earlier.Leaving {
+			after.Departing = member.Name
+		}
+	}
 	for _, nodes := range availabilities {
 		alreadyUnmet := listUnmetRequirements(before, nodes)
 		for _, unmet := range listUnmetRequirements(after, nodes) {
@@ -124,15 +131,8 @@ func checkOutage(before, after *metadata.State, availabilities ...availability) 
 
 // listUnmetQuorums returns the requirements of every write.
 func listUnmetQuorums(state *metadata.State, nodes availability) (unmet []unmetRequirement) {
-	var members, witnesses api.NodeSet
-	for _, member := range state.Members {
-		if !member.Joining && !member.Leaving {
-			members = members.With(member.ID)
-		}
-		if member.Witness {
-			witnesses = witnesses.With(member.ID)
-		}
-	}
+	members := state.GetMembership().GetQuorumMembers()
+	witnesses := metadata.SelectMembers(state.Members, func(member *metadata.Member) bool { return member.Witness })
 	describeShortage := func(requirement string, needed, available api.NodeSet) string {
 		missing := state.FormatNodes(needed &^ available)
 		return fmt.Sprintf("%s would be unreachable, with %s down or behind", requirement, missing)

@@ -241,7 +241,7 @@ func (p *planner) listPossibleGrants() (grants []metadata.Grant) {
 	for _, table := range p.state.ListClientTables() {
 		minimum := listRules(table.MinimumRule)
 		for _, rule := range slices.Concat(listRules(table.DefaultScope), sentRules) {
-			if len(minimum) == 0 || rule.Implies(minimum[0]) {
+			if len(minimum) == 0 || minimum[0].Async || rule.Implies(minimum[0]) {
 				grants = append(grants, metadata.Grant{Rule: rule, Eligible: rule.GetNodes(), Tables: []api.TableID{table.ID}})
 			}
 		}

@@ -56,6 +56,14 @@ func TestPlanFollowsTheLiveState(t *testing.T) {
 		"an earlier failure": {
 			down: "b", failed: "c1 w1", expected: []string{"leaders []", "async refused ASYNC", "majority of the members"},
 		},
+		"a leaving member counts toward the majority": {
+			down: "w1", failed: "b1 c1 c2 c3", prepare: func(p *planner) { p.state.FindMember("c3").Leaving = true },
+			expected: []string{"leaders []", "majority of the members"},
+		},
+		"the minimum rule ASYNC admits every rule": {
+			down: "a1 b1", prepare: func(p *planner) { p.state.FindTable("pairs").MinimumRule = "ASYNC" },
+			expected: []string{"fences [{pairs ANY 2 CLUSTER rule_in_use}]"},
+		},
 		"an unused floor": {
 			down: "a2 a3", expected: []string{"leaders [a1]", "group_strict refused MAJORITY ORIGIN_GROUP"},
 		},

@@ -3,10 +3,12 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -21,6 +23,7 @@ const (
 func (c *call) getStatus(struct{}) (api.ClusterStatus, error) {
 	// Without an answer the status is zero, and listWarnings says so.
 	leader, _ := c.fetchLeaderStatus(leaderStatusTimeout)
+	leader = c.verifyStreamingReplicas(leader)
 	state, awaited := c.GetState(), c.GetAwaited()
 	nodes, healths := c.describeNodes(state, leader.Replicas)
 	unreachable := findUnreachable(state, nodes)
@@ -50,6 +53,45 @@ func (c *call) getStatus(struct{}) (api.ClusterStatus, error) {
 	}
 	c.addReleases(&status, state)
 	return status, nil
+}
+
+// verifyStreamingReplicas returns a status in which no replica is streaming whose process had exited before the call.
+// The leader notices an exit only after replicastate.SilenceTimeout, and an operator stops the next node on that state.
+func (c *call) verifyStreamingReplicas(leader api.LeaderStatus) api.LeaderStatus {
+	ctx, cancel := context.WithTimeout(c.ctx, probeTimeout)
+	defer cancel()
+	state := c.GetState()
+	var doubts sync.Map
+	var hasTimeout atomic.Bool
+	var probes sync.WaitGroup
+	for _, replica := range leader.Replicas {
+		member := state.FindMember(replica.Name)
+		if member == nil || replica.State != "streaming" {
+			continue
+		}
+		probes.Go(func() {
+			switch health, err := c.ProbeNode(ctx, member); {
+			case err != nil && (ctx.Err() != nil || errors.Is(err, context.DeadlineExceeded)):
+				hasTimeout.Store(true)
+			case err != nil:
+				doubts.Store(member.Name, "the leader has heard it lately, but it does not answer "+c.GetName())
+			case health.Epoch == 0:
+				doubts.Store(member.Name, "its process is starting")
+			}
+		})
+	}
+	probes.Wait()
+	if hasTimeout.Load() {
+		// probeTimeout exceeds the silence timeout, so the leader can now tell a dead host from a slow probe.
+		leader, _ = c.fetchLeaderStatus(leaderStatusTimeout)
+	}
+	for i := range leader.Replicas {
+		replica := &leader.Replicas[i]
+		if doubt, hasDoubt := doubts.Load(replica.Name); hasDoubt && replica.State == "streaming" {
+			replica.State, replica.Detail = "unknown", fmt.Sprint(doubt)
+		}
+	}
+	return leader
 }
 
 // findUnreachable takes a result of describeNodes.
