@@ -90,15 +90,27 @@ func (k *historyService) maintainFiles() {
 	if err := files.Load(); err != nil {
 		logger.Info("cannot read the saved history; the other nodes will supply it", "error", err)
 	}
+	files.RecordStart(i.node.self.Name)
 	close(k.loaded)
-	for isRunning := true; isRunning; {
-		isRunning = sleep.For(i.ctx, historySaveInterval)
+	var saveErr error
+	for isRunning, savedAt := true, time.Now(); isRunning; {
+		if isRunning = sleep.For(i.ctx, collectInterval); isRunning {
+			files.MarkRunning()
+		} else {
+			files.RecordStop(i.node.self.Name)
+		}
+		// A failed Save may have appended a part of the records, so it is not repeated early.
+		isUrgent := saveErr == nil && !k.data.isDiskFull.Load() && files.HasUrgentRecords()
+		if isRunning && !isUrgent && time.Since(savedAt) < historySaveInterval {
+			continue
+		}
+		savedAt = time.Now()
 		k.store.RemoveExpired()
 		if k.data.isDiskFull.Load() {
 			continue
 		}
-		if err := files.Save(); err != nil {
-			logger.Info("cannot save the history", "error", err)
+		if saveErr = files.Save(); saveErr != nil {
+			logger.Info("cannot save the history", "error", saveErr)
 		}
 	}
 }

@@ -12,6 +12,7 @@ const { nodes } = JSON.parse(readFileSync(join(directory, "cluster.json"), "utf8
 const node = nodes[1];
 const origin = `http://${node.http_address}`;
 const credentials = { username: "admin", password: "test-password" };
+const authorization = `Basic ${btoa(`${credentials.username}:${credentials.password}`)}`;
 /** @type {Record<string, string>} */
 const environment = { QUORATE_ADDR: node.client_address };
 
@@ -89,7 +90,7 @@ async function writeUntilShown(scope, selector, expected) {
 /** @param {(status: ClusterStatus) => void} change Modifies each later status that the page receives. */
 function interceptStatus(change) {
   return page.route("**/v1/status", async (route) => {
-    const status = await (await route.fetch()).json();
+    const status = await (await route.fetch({ headers: { authorization } })).json();
     change(status);
     await route.fulfill({ json: status });
   });
@@ -101,9 +102,29 @@ async function waitForHealth(expected) {
   await saveScreenshot(expected);
 }
 
-execFileSync(executable, ["user", "create", credentials.username, "--right", "*=admin"], { env: environment, input: credentials.password });
-Object.assign(environment, { QUORATE_USER: credentials.username, QUORATE_PASSWORD: credentials.password });
-runCommand("switchover", "a1");
+/** Creates the first user while a page is open, and answers that page's password prompt late. */
+async function checkLoginOfOpenPage() {
+  const openPage = await browser.newPage();
+  openPage.setDefaultTimeout(60_000);
+  const waitForBadge = (/** @type {RegExp} */ text) => openPage.locator("#health").filter({ hasText: text }).waitFor();
+  // The protocol's event takes the place of the prompt, and holds the request as that does.
+  const session = await openPage.context().newCDPSession(openPage);
+  session.on("Fetch.requestPaused", ({ requestId }) => session.send("Fetch.continueRequest", { requestId }).catch(() => {}));
+  /** @type {Promise<string>} */
+  const prompt = new Promise((resolve) => session.on("Fetch.authRequired", ({ requestId }) => resolve(requestId)));
+  await session.send("Fetch.enable", { handleAuthRequests: true });
+  await openPage.goto(origin);
+  await waitForBadge(/Healthy|Degraded/);
+  execFileSync(executable, ["user", "create", credentials.username, "--right", "*=admin"], { env: environment, input: credentials.password });
+  await waitForBadge(/Login required/);
+  const requestId = await prompt;
+  await openPage.waitForTimeout(6000); // Longer than the timeout of a poll.
+  assert.match(await openPage.locator("#error").innerText(), /needs a login/);
+  await session.send("Fetch.continueWithAuth", { requestId, authChallengeResponse: { response: "ProvideCredentials", ...credentials } });
+  await waitForBadge(/Healthy|Degraded/);
+  await openPage.locator("#history-error").waitFor({ state: "hidden" });
+  await openPage.close();
+}
 
 const browser = await chromium.launch({ executablePath: process.env.CHROMIUM, args: ["--disable-gpu", "--disable-quic", "--disable-sync"] });
 const page = await browser.newPage({ httpCredentials: credentials });
@@ -113,6 +134,9 @@ const defects = [];
 page.on("pageerror", (error) => defects.push(error.message));
 page.on("request", (request) => request.url().startsWith(origin) || defects.push(`request to ${request.url()}`));
 try {
+  await checkLoginOfOpenPage();
+  Object.assign(environment, { QUORATE_USER: credentials.username, QUORATE_PASSWORD: credentials.password });
+  runCommand("switchover", "a1");
   await page.goto(origin);
   await waitForText("#groups tr", /a1\s*leader/);
   await writeUntilShown("all", "#rate-chart", /ALL CLUSTER[1-9]/);
@@ -187,6 +211,12 @@ try {
 
   killNodes(node.name);
   await waitForHealth("Disconnected");
+
+  // Every data node has now crashed. The last events outlast that, and the crash is listed.
+  killNodes("c1", "c2");
+  runCommand("fault", "--dir", directory, "start", node.name);
+  await page.goto(origin);
+  for (const event of ["has crashed", "has started again", "reaches no majority"]) await waitForText("#events", `${node.name} ${event}`);
   assert.deepEqual(defects, []);
 } finally {
   await browser.close();

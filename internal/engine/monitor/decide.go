@@ -47,6 +47,8 @@ type ScopeState struct {
 	// decision is the last one that Update has reported. The monitor has been at a later step since degradedAt, or 0.
 	decision   decision
 	degradedAt host.Time
+	// decidedAt is the time of the event that reported decision.
+	decidedAt host.Time
 	// steps has no element for the floor.
 	steps []stepState
 }
@@ -54,6 +56,8 @@ type ScopeState struct {
 type stepState struct {
 	// skipped holds the replicas that the step does not wait for, and held those of them that are under a hold.
 	skipped, held api.NodeSet
+	// skippedAt holds the time at which each replica last entered skipped.
+	skippedAt [api.MaxMembers]host.Time
 	// cause is in skipped while the step is degraded.
 	cause      api.NodeID
 	replicas   [api.MaxMembers]lateness
@@ -146,6 +150,9 @@ func (m *Monitor) updateSkipped(
 		}
 	}
 	step.skipped |= step.held
+	for node := range (step.skipped &^ previous).All() {
+		step.skippedAt[node] = now
+	}
 }
 
 // updateCause prefers a fault in progress to a hold that is running out, and otherwise keeps the cause.

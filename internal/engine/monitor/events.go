@@ -68,7 +68,18 @@ func (s *ScopeState) findChange(now host.Time) (next decision, isDue bool) {
 	return next, now-s.degradedAt >= minListedDuration
 }
 
-func (s *ScopeState) acceptChange(next decision) {
+// findChangeTime returns when next came about. A replica that becomes the cause of a degraded step may have been late
+// for long, behind the previous cause.
+func (s *ScopeState) findChangeTime(now host.Time, next decision) host.Time {
+	if next.step != s.decision.step || next.reason != api.ReasonMonitor || s.decision.reason != api.ReasonMonitor {
+		return cmp.Or(s.degradedAt, now)
+	}
+	step := &s.steps[next.step-1]
+	return min(now, max(step.skippedAt[next.node], step.replicas[next.node].lateSince, s.decidedAt+time.Millisecond))
+}
+
+func (s *ScopeState) acceptChange(now host.Time, next decision) {
+	s.decidedAt = s.findChangeTime(now, next)
 	if next.step != s.decision.step {
 		s.TransitionCount++
 	}
@@ -85,10 +96,7 @@ func (m *Monitor) describeChange(now host.Time, state *ScopeState, next decision
 	event := Event{
 		Scope: state.name, FromStep: state.decision.step, ToStep: next.step,
 		Rule: state.definition.Steps[next.step].Rule.Text, Reason: cause.reason, Node: cause.node,
-		Detail: "an operator's command",
-	}
-	if state.degradedAt != 0 {
-		event.Age = now - state.degradedAt
+		Detail: "an operator's command", Age: now - state.findChangeTime(now, next),
 	}
 	if cause.reason == api.ReasonMonitor {
 		skipped := &state.definition.Steps[cause.step-1]

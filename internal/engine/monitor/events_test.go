@@ -28,6 +28,8 @@ func TestEventsFollowTheCurrentCause(t *testing.T) {
 	expected := []string{"0 to 1 by monitor, node 4", "1 to 1 by monitor, node 2", "1 to 0 by monitor, node 2"}
 	assert.Equal(t, expected, tr.formatEvents())
 	assert.Equal(t, uint64(2), tr.state.TransitionCount)
+	// The second pause began 2 s before the first ended.
+	assert.InDelta(t, 2, tr.events[1].Age.Seconds(), 0.3)
 }
 
 func TestOperatorStepIsListedAndHidesTheMonitor(t *testing.T) {

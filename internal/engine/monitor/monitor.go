@@ -159,7 +159,7 @@ func (m *Monitor) Update(now host.Time) (events []Event) {
 			if isReported {
 				events = append(events, m.describeChange(now, state, next))
 			}
-			state.acceptChange(next)
+			state.acceptChange(now, next)
 		}
 	}
 	m.replicas.SetHeld(m.selectHeld())

@@ -110,6 +110,9 @@ func (h *handler) serveOperation(writer http.ResponseWriter, request *http.Reque
 	if !current.isDecoded {
 		failure = current.explainEarlyRefusal(writer, failure)
 	}
+	if failure.Code == api.CodeNoAuth {
+		addChallenge(writer, request)
+	}
 	writeError(writer, failure, current.requestID)
 }
 

@@ -65,10 +65,17 @@ func (e *exchange) writeResult(writer http.ResponseWriter, result any) error {
 	return err
 }
 
-func writeError(writer http.ResponseWriter, err *api.Error, requestID string) {
-	if err.Code == api.CodeNoAuth {
-		writer.Header().Set("WWW-Authenticate", `Basic realm="quorate", charset="UTF-8"`)
+// addChallenge asks for a user. A browser holds back a reply with the Basic challenge while it prompts for a password,
+// so a page's script can ask for a challenge that no browser knows.
+func addChallenge(writer http.ResponseWriter, request *http.Request) {
+	challenge := `Basic realm="quorate", charset="UTF-8"`
+	if request.Header.Get("Quorate-No-Prompt") != "" {
+		challenge = "x" + challenge
 	}
+	writer.Header().Set("WWW-Authenticate", challenge)
+}
+
+func writeError(writer http.ResponseWriter, err *api.Error, requestID string) {
 	reply := errorReply{Code: err.Code.String(), Message: err.Message, ID: requestID, Reason: string(err.Reason)}
 	if err.Conflict.Operation != 0 {
 		reply.Operation = err.Conflict.Operation

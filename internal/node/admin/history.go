@@ -63,7 +63,9 @@ func (c *call) listEvents(leader *api.LeaderStatus) (transitions []api.ScopeEven
 	log = c.filterEvents(c.GetHistory().ListRecentEvents(maxStatusEventCount, current))
 	transitions = []api.ScopeEvent{}
 	for _, event := range log {
-		if event.Transition != nil && (leader.Epoch == 0 || event.Epoch < leader.Epoch) {
+		// Only the history has the restore with which the present epoch began.
+		isEarlier := len(current) == 0 || event.UnixMillis < current[0].UnixMillis
+		if event.Transition != nil && (leader.Epoch == 0 || event.Epoch < leader.Epoch || isEarlier) {
 			transitions = append(transitions, *event.Transition)
 		}
 	}

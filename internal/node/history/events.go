@@ -1,6 +1,7 @@
 package history
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -54,6 +55,21 @@ func DescribeTransition(epoch uint64, transition api.ScopeEvent) api.ClusterEven
 	return event
 }
 
+// listLastTransitions returns the latest event of each named scope.
+func (s *Store) listLastTransitions() (events []api.ClusterEvent) {
+	records, _ := s.listAfter(0)
+	isListed := map[string]bool{}
+	for _, record := range slices.Backward(selectRecords(records, KindTransition)) {
+		name := record.Key[strings.LastIndexByte(record.Key, ' ')+1:]
+		var event api.ClusterEvent
+		if !isListed[name] && json.Unmarshal(record.Body, &event) == nil && event.Transition != nil {
+			events = append(events, event)
+		}
+		isListed[name] = true
+	}
+	return events
+}
+
 // ListChanges returns the events between two control states. Every node derives the same IDs from them.
 func ListChanges(previous, next *metadata.State) (events []api.ClusterEvent) {
 	add := func(kind, id, format string, arguments ...any) {
@@ -63,9 +79,10 @@ func ListChanges(previous, next *metadata.State) (events []api.ClusterEvent) {
 	}
 	if next.Epoch != previous.Epoch && previous.Leader != api.NoNode {
 		format := "Failover: a majority no longer hears %s, the leader of epoch %d"
-		if next.Resigned && next.Epoch == previous.Epoch+1 {
+		if next.Resigned && next.Successor != api.NoNode && next.Epoch == previous.Epoch+1 {
 			format = "%s has resigned as the leader of epoch %d"
-		} else if next.Epoch > previous.Epoch+1 {
+		} else if next.Resigned || next.Epoch > previous.Epoch+1 {
+			// A restarted process also sets Resigned, for the epoch of the one that crashed. The node reports the cause.
 			format = "%s no longer leads: epoch %d has ended"
 		}
 		add(api.EventLeader, fmt.Sprint("end ", previous.Epoch), format, previous.GetNodeName(previous.Leader),

@@ -22,9 +22,12 @@ const (
 	checksumLength       = 8
 )
 
+// urgentKinds are saved at once, because they explain a failure of all nodes that may follow.
+var urgentKinds = []Kind{KindEvent, KindTransition}
+
 // Files keeps a Store across restarts. The file KIND-CLUSTER-UNIXSECONDS.v1 holds the records that arrived from that
-// time on, each on a line after its CRC-32 in hexadecimal. Nothing is synced, and an invalid line is skipped: the other
-// nodes have the same records.
+// time on, each on a line after its CRC-32 in hexadecimal. Only the urgentKinds are synced, and an invalid line is
+// skipped: the other nodes have the same records.
 type Files struct {
 	Store                *Store
 	Directory, ClusterID string
@@ -65,6 +68,12 @@ func decodeLines(data []byte) (records []*Record) {
 	return records
 }
 
+// HasUrgentRecords reports whether Save is due before its interval.
+func (f *Files) HasUrgentRecords() bool {
+	records, _ := f.Store.listAfter(f.savedNumber)
+	return slices.ContainsFunc(records, func(record *Record) bool { return slices.Contains(urgentKinds, record.Kind) })
+}
+
 // Save appends the new records, and deletes the files that have expired or belong to another cluster.
 func (f *Files) Save() error {
 	removeErr := f.visitFiles(func(path string, isCurrent bool) error {
@@ -91,12 +100,12 @@ func (f *Files) appendRecords(records []*Record) (err error) {
 	for kind, data := range lines {
 		start := f.Store.readTime().Truncate(retentions[kind].maxAge / segmentsPerRetention)
 		name := fmt.Sprintf("%s-%s-%d%s", kind, f.ClusterID, start.Unix(), fileSuffix)
-		err = errors.Join(err, appendToFile(filepath.Join(f.Directory, name), data))
+		err = errors.Join(err, appendToFile(filepath.Join(f.Directory, name), data, slices.Contains(urgentKinds, kind)))
 	}
 	return err
 }
 
-func appendToFile(path string, data []byte) error {
+func appendToFile(path string, data []byte, needsSync bool) error {
 	if err := os.Mkdir(filepath.Dir(path), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
@@ -104,7 +113,9 @@ func appendToFile(path string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(data)
+	if _, err = file.Write(data); err == nil && needsSync {
+		err = file.Sync()
+	}
 	return errors.Join(err, file.Close())
 }
 

@@ -11,6 +11,7 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 )
@@ -106,6 +107,11 @@ func (s *Store) hasKey(key string) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return slices.ContainsFunc(s.records, func(record *Record) bool { return record.Key == key })
+}
+
+func (s *Store) hasKeyPrefix(prefix string) bool {
+	records, _ := s.listAfter(0)
+	return slices.ContainsFunc(records, func(record *Record) bool { return strings.HasPrefix(record.Key, prefix) })
 }
 
 // Merge adds the records that s has not received. Those of one Origin are ascending, and continue the earlier ones.

@@ -2,7 +2,7 @@ import { startAdvice } from "./advice.js";
 import { startClientReports } from "./clients.js";
 import { getElement, updateChildren } from "./dom.js";
 import { HistoryView } from "./history.js";
-import { fetchStatus, getMessage, runAdmin, startPolling } from "./requests.js";
+import { fetchStatus, getMessage, LoginError, runAdmin, startPolling } from "./requests.js";
 import { renderFigures, renderHealth, renderOtherNodes, renderStatus } from "./sections.js";
 import { Timeline } from "./timeline.js";
 
@@ -32,11 +32,18 @@ async function refreshHistory() {
   if (lastStatus) renderFigures(lastStatus, timeline);
 }
 
+function showLoginRequired() {
+  showError("error", "This node needs a login, so the page is not current. Enter a user and a password, or reload the page.");
+  getElement("main").classList.add("stale");
+  renderHealth("Login required", "bad");
+}
+
 async function refreshStatus() {
   const isFirst = !lastStatus;
   try {
-    lastStatus = await fetchStatus();
+    lastStatus = await fetchStatus(showLoginRequired);
   } catch (error) {
+    if (error instanceof LoginError) return;
     showError("error", `This node gave no status, so the page is not current: ${getMessage(error)}`);
     getElement("main").classList.add("stale");
     renderHealth("Disconnected", "bad");
@@ -47,7 +54,7 @@ async function refreshStatus() {
   getElement("main").classList.remove("stale");
   renderOtherNodes(lastStatus.leader ? undefined : lastStatus);
   renderStatus(lastStatus, timeline);
-  // The other requests wait for the first reply, so that the browser asks for a password only once.
+  // The other requests wait for the first reply, which may need a login.
   if (isFirst) {
     startPolling(POLL_INTERVAL_MS, refreshHistory);
     startAdvice();

@@ -1,30 +1,45 @@
 const FETCH_TIMEOUT_MS = 5000;
-// Aborting a request closes the browser's password prompt, so the first one gets time for that.
+// Aborting a request closes the browser's password prompt, so one that may prompt gets time for that.
 const LOGIN_TIMEOUT_MS = 60_000;
-let hasReply = false;
+
+/** The node answers, but needs a user and a password that the browser has not sent. */
+export class LoginError extends Error {}
 
 /**
  * @param {string} path
  * @param {RequestInit} options
+ * @param {boolean} mayPrompt A script cannot tell an open password prompt from a silent node.
  */
-async function fetchJSON(path, options = {}) {
-  const timeoutMillis = hasReply ? FETCH_TIMEOUT_MS : LOGIN_TIMEOUT_MS;
+async function fetchJSON(path, options = {}, mayPrompt = false) {
+  const timeoutMillis = mayPrompt ? LOGIN_TIMEOUT_MS : FETCH_TIMEOUT_MS;
   const signal = AbortSignal.timeout(timeoutMillis);
+  const headers = new Headers(options.headers);
+  if (!mayPrompt) headers.set("Quorate-No-Prompt", "1");
   try {
     // A relative URL would inherit credentials from the page's URL, which fetch rejects.
-    const response = await fetch(new URL(path, location.origin + location.pathname), { ...options, signal });
+    const response = await fetch(new URL(path, location.origin + location.pathname), { ...options, headers, signal });
     const body = await response.json();
+    if (response.status === 401) throw new LoginError(body.message);
     if (!response.ok) throw new Error(body.message);
-    hasReply = true;
     return body;
   } catch (error) {
-    throw signal.aborted ? new Error(`no reply within ${timeoutMillis / 1000} s`) : error;
+    if (!signal.aborted) throw error;
+    throw mayPrompt ? new LoginError("no password was entered") : new Error(`no reply within ${timeoutMillis / 1000} s`);
   }
 }
 
-/** @returns {Promise<ClusterStatus>} */
-export function fetchStatus() {
-  return fetchJSON("v1/status");
+/**
+ * @param {() => void} onPrompt Called before the browser asks for a password.
+ * @returns {Promise<ClusterStatus>}
+ */
+export async function fetchStatus(onPrompt) {
+  try {
+    return await fetchJSON("v1/status");
+  } catch (error) {
+    if (!(error instanceof LoginError)) throw error;
+    onPrompt();
+    return fetchJSON("v1/status", {}, true);
+  }
 }
 
 /**
