@@ -76,7 +76,7 @@ func (c *configCheckCommand) checkSecurity(cluster *config.Config) (warnings []s
 		return append(warnings, "no certificate or key was checked: pass --node NAME on each machine"), err
 	}
 	for i := range members {
-		if err := node.CheckPlainText(&members[i]); err != nil && !c.Insecure {
+		if err := node.CheckPlainText(&members[i], cluster.Nodes[i].DialAddress); err != nil && !c.Insecure {
 			return nil, fmt.Errorf("%s: node %s: %w", c.Config, members[i].Name, err)
 		}
 	}

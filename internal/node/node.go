@@ -65,8 +65,10 @@ func Run(ctx context.Context, options Options) (err error) {
 	if n.self == nil {
 		return fmt.Errorf("the configuration has no node %.64q", options.Name)
 	}
-	if err := CheckPlainText(n.self); err != nil && options.TLS == nil && !options.Insecure {
-		return err
+	if options.TLS == nil && !options.Insecure {
+		if err := CheckPlainText(n.self, options.DialAddresses[options.Name]); err != nil {
+			return err
+		}
 	}
 	if n.directory, err = datadir.LockWithLog(options.DataDirectory, options.LogDirectory); err != nil {
 		return err

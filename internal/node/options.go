@@ -105,9 +105,9 @@ func findExposedAddress(member *metadata.Member) string {
 	return loopback.FindExposed(getListenAddresses(member)...)
 }
 
-// CheckPlainText returns the reason why member must not run without TLS, or nil.
-func CheckPlainText(member *metadata.Member) error {
-	if address := findExposedAddress(member); address != "" {
+// CheckPlainText returns the reason why member must not run without TLS, or nil. dialAddress may be empty.
+func CheckPlainText(member *metadata.Member, dialAddress string) error {
+	if address := loopback.FindExposed(append(getListenAddresses(member), dialAddress)...); address != "" {
 		return fmt.Errorf("address %s is not loopback, so TLS and authentication are required: configure TLS, or pass --insecure", address)
 	}
 	return nil

@@ -30,6 +30,10 @@ func TestConfigCheckFindsWhatServeWouldRefuse(t *testing.T) {
 	s.requireFailure("leese", writeConfig("[tuning]\nleese = \"1s\"\n"+node, "--insecure")...)
 	s.requireFailure("no data node has that group", writeConfig(node, "--insecure", "--set", "preferred_group=b")...)
 	s.requireFailure("invalid location", writeConfig(node, "--insecure", "--set", "archive=ftp://x")...)
+	s.requireFailure("expected an absolute path", writeConfig(node, "--insecure", "--set", "archive=relative")...)
+	s.requireFailure("TLS and authentication are required",
+		writeConfig("[[node]]\nname = 'a1'\ngroup = 'a'\npeer_address = ':7600'\nclient_address = ':7400'\n"+
+			"dial_address = '192.0.2.1:7600'\n")...)
 	s.requireFailure(`has no node "a2"`, writeConfig(node, "--node", "a2")...)
 
 	s.requireFailure("ca.crt", writeConfig(tls+node)...)

@@ -214,9 +214,10 @@ try {
 
   // Every data node has now crashed. The last events outlast that, and the crash is listed.
   killNodes("c1", "c2");
-  runCommand("fault", "--dir", directory, "start", node.name);
-  await page.goto(origin);
-  for (const event of ["has crashed", "has started again", "reaches no majority"]) await waitForText("#events", `${node.name} ${event}`);
+  runCommand("fault", "--dir", directory, "start", ...nodes.map((/** @type {{ name: string }} */ { name }) => name).filter((/** @type {string} */ name) => name !== "w1"));
+  await waitForText("#events", `${node.name} has started again`);
+  await page.reload();
+  for (const event of ["has crashed", "reaches no majority"]) await waitForText("#events", `${node.name} ${event}`);
   assert.deepEqual(defects, []);
 } finally {
   await browser.close();

@@ -113,6 +113,7 @@ func TestBadLineEndsTheImportAfterTheLinesBeforeIt(t *testing.T) {
 		`{"key":"k","value":"v","ttl_seconds":0}`:                            "ttl_seconds is 0",
 		`{"key":"k","value":"v","ttl_seconds":null}`:                         `field "ttl_seconds": null`,
 		`{"key":"k","value":"v","expires_at":null}`:                          `field "expires_at": null`,
+		`{"key":"k","value":"v","expires_at":9999999999999}`:                 "seconds from now",
 		`{"key":"k","value":"v","expires_at":1800000000}`:                    "expected Unix milliseconds",
 		`{"key":"k","value":"v","expires_at":1800000000000000}`:              "expected Unix milliseconds",
 		`{"key":"k","value":"v","expires_at":1800000000000,"ttl_seconds":1}`: "mutually exclusive",

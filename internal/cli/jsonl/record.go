@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -70,6 +71,8 @@ func (r *row) setExpiry(ttlSeconds *uint32, expiresAt *int64) error {
 		return errors.New("ttl_seconds is 0; expected 1 or more, or omit the field for no expiry")
 	case expiresAt != nil && (*expiresAt < minExpiresAt || *expiresAt >= 10*minExpiresAt):
 		return fmt.Errorf("expires_at is %d; expected Unix milliseconds, which have 13 digits", *expiresAt)
+	case expiresAt != nil && time.Until(time.UnixMilli(*expiresAt)) > math.MaxUint32*time.Second:
+		return fmt.Errorf("expires_at is %d; expected at most %d seconds from now", *expiresAt, uint32(math.MaxUint32))
 	case ttlSeconds != nil:
 		r.ttl = time.Duration(*ttlSeconds) * time.Second
 	case expiresAt != nil:

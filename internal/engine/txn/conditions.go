@@ -34,6 +34,9 @@ func checkCondition(operation *api.Operation, key *prefetchedKey) *logentry.Conf
 		return newConflict(api.ConflictAbsent, "expected a value, but the key is absent")
 	case operation.Condition == api.IfVersion && !current.Found:
 		return newConflict(api.ConflictAbsent, "expected version %v, but the key is absent", operation.Version)
+	case operation.Condition == api.IfVersion && current.Version.Index == 0:
+		return newConflict(api.ConflictVersion, "expected version %v, but this transaction has written the key",
+			operation.Version)
 	case operation.Condition == api.IfVersion && current.Version != operation.Version:
 		return newConflict(api.ConflictVersion, "expected version %v, but the current version is %v",
 			operation.Version, current.Version)

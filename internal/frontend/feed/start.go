@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -133,12 +134,13 @@ func (f *Feed) findFirstPosition(ctx context.Context) (api.Position, error) {
 // newCursor dates an applied position by the entry that follows it, which is the oldest that a consumer has yet to
 // process. Without a readable one, it takes the time of the node's last applied entry.
 func (f *Feed) newCursor(ctx context.Context, position api.Position) consumers.Cursor {
-	dated := consumers.Cursor{Position: position, UnixMillis: f.store.GetAppliedMillis()}
+	// A frame has the time 0 if it precedes the cluster's time.
+	dated := consumers.Cursor{Position: position, UnixMillis: cmp.Or(f.store.GetAppliedMillis(), time.Now().UnixMilli())}
 	if position.Index < f.store.GetApplied().Index {
 		// The page's own read of that frame reports any error.
 		_, _ = f.visitFrames(ctx, position.Index+1, position.Index > 0, func(frame *sharedFrame) (bool, error) {
-			dated.UnixMillis = frame.UnixMillis
-			return false, nil
+			dated.UnixMillis = cmp.Or(frame.UnixMillis, dated.UnixMillis)
+			return frame.UnixMillis == 0, nil
 		})
 	}
 	return dated

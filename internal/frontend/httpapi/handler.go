@@ -68,13 +68,22 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	case !h.isAllowedHost(request.Host):
 		writeError(writer, api.Errorf(api.CodeNoPerm,
 			"host %.255q is not a name of this node: use its IP address or configured name", request.Host), "")
-	case h.crossOrigin.Check(request) != nil:
+	case h.isCrossOrigin(request):
 		writeError(writer, api.Errorf(api.CodeNoPerm, "cross-origin requests are not allowed"), "")
 	case h.config.Fallback == nil || strings.HasPrefix(request.URL.Path, "/v1/"):
 		h.mux.ServeHTTP(writer, request)
 	default:
 		h.config.Fallback.ServeHTTP(writer, request)
 	}
+}
+
+// isCrossOrigin also covers a GET of the API, which the library allows. Other sites may link to the dashboard.
+func (h *handler) isCrossOrigin(request *http.Request) bool {
+	checked := *request
+	if strings.HasPrefix(request.URL.Path, "/v1/") {
+		checked.Method = http.MethodPost
+	}
+	return h.crossOrigin.Check(&checked) != nil
 }
 
 // isAllowedHost defeats DNS rebinding, where a web page's own host name resolves to this node.

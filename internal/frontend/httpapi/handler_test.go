@@ -164,6 +164,7 @@ func TestOtherOriginsAndHostNamesAreRejected(t *testing.T) {
 		{"Host", "localhost"}:               http.StatusOK,
 	} {
 		assert.Equal(t, expected, sendRequest(t, root, "POST /v1/put", putBody, header[:]...).Code, header)
+		assert.Equal(t, expected, sendRequest(t, root, "GET /v1/openapi.json", "", header[:]...).Code, header)
 	}
 	require.Equal(t, http.StatusForbidden, sendRequest(t, root, "GET /metrics", "", "Host", "other.test").Code)
 }

@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/storedvalue"
 	"github.com/tervola/quorate/internal/control"
@@ -18,6 +20,7 @@ import (
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/node/datadir"
 	"github.com/tervola/quorate/internal/storage"
+	"github.com/tervola/quorate/internal/storage/diskio"
 	"github.com/tervola/quorate/internal/storage/kvstore"
 )
 
@@ -219,7 +222,7 @@ func installCheckpoint(
 
 // fillDirectory runs fill on a directory that is absent or empty, and empties it again if fill fails.
 func fillDirectory(directory string, fill func() error) error {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := diskio.CreateDirectory(vfs.Default, directory); err != nil {
 		return err
 	}
 	listEntries := func() ([]os.DirEntry, error) {

@@ -3,6 +3,7 @@ package config
 import (
 	"cmp"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -120,6 +121,9 @@ func (t *Tuning) OpenArchive() (*archive.Archive, error) {
 	opened, err := archive.Open(t.Archive)
 	if err != nil {
 		return nil, fmt.Errorf("archive: %w", err)
+	}
+	if !strings.HasPrefix(t.Archive, "s3://") && !filepath.IsAbs(t.Archive) {
+		return nil, fmt.Errorf("archive is %.200q, expected an absolute path or s3://BUCKET/PREFIX", t.Archive)
 	}
 	return opened, nil
 }

@@ -60,7 +60,7 @@ func LockWithLog(path, logDirectory string) (*Directory, error) {
 }
 
 func (d *Directory) lockDirectories(logDirectory string) (err error) {
-	if err := os.MkdirAll(d.Path, 0o700); err != nil {
+	if err := createDirectory(d.Path); err != nil {
 		return fmt.Errorf("create data directory: %w", err)
 	}
 	if err := checkRoles(d.Path, logDirectory); err != nil {

@@ -187,7 +187,7 @@ func (d *Directory) claimLogDirectory() error {
 	if isSameFile(d.logDirectory, d.Path) || isWithin(d.logDirectory, d.getCurrentPath("")) {
 		return fmt.Errorf("the log directory %s is the data directory, or lies in its %q", d.logDirectory, currentName)
 	}
-	if err := os.MkdirAll(d.logDirectory, 0o700); err != nil {
+	if err := createDirectory(d.logDirectory); err != nil {
 		return fmt.Errorf("create log directory: %w", err)
 	}
 	if err := errors.Join(syncDirectory(filepath.Dir(d.logDirectory)), d.lockLogDirectory(d.logDirectory)); err != nil {

@@ -96,6 +96,20 @@ func TestInterruptedMoveKeepsTheLog(t *testing.T) {
 	}
 }
 
+func TestCopyOfAnAbandonedMoveIsDeleted(t *testing.T) {
+	source, destination := t.TempDir(), t.TempDir()
+	d := lockForTest(t, createLog(t, source), destination)
+	// The process crashes before the link commits the move.
+	require.NoError(t, d.commitCopy())
+	require.NoError(t, os.Remove(d.getCurrentPath(nextLogName)))
+	require.NoError(t, d.Close())
+	require.Len(t, listNames(t, destination), 1)
+
+	require.NoError(t, lockForTest(t, d.Path, source).RelocateLog())
+	require.Empty(t, listNames(t, destination))
+	requireSegment(t, GetLogPath(d.Path))
+}
+
 func TestLogIsFoundAtAnotherMountPoint(t *testing.T) {
 	first, second := filepath.Join(t.TempDir(), "first"), filepath.Join(t.TempDir(), "second")
 	path := createLog(t, first)

@@ -16,6 +16,8 @@ const (
 	nextLogName     = "log.next"
 	oldLogName      = "log.old"
 	temporarySuffix = ".tmp"
+	// copyPathName is a file with the path of the copy, so that a start with another log directory can delete that.
+	copyPathName = "log.copy"
 )
 
 // IsLogMisplaced reports whether a log exists, and is not where LockWithLog was told.
@@ -35,6 +37,8 @@ func (d *Directory) RelocateLog() error {
 	if err := d.finishMove(); err != nil {
 		return err
 	}
+	d.removeAbandonedCopy()
+	defer d.removeAbandonedCopy()
 	isNew := d.logDirectory != "" && !isPresent(GetLogPath(d.Path))
 	if isNew || d.IsLogMisplaced() {
 		if err := d.commitCopy(); err != nil {
@@ -57,6 +61,9 @@ func (d *Directory) commitCopy() error {
 		return err
 	}
 	temporaryPath := destination + temporarySuffix
+	if err := os.WriteFile(d.getCurrentPath(copyPathName), []byte(temporaryPath), 0o600); err != nil {
+		return err
+	}
 	if err := copyFiles(GetLogPath(d.Path), temporaryPath); err != nil {
 		return errors.Join(err, os.RemoveAll(temporaryPath))
 	}
@@ -64,6 +71,20 @@ func (d *Directory) commitCopy() error {
 		return renameDurably(temporaryPath, next)
 	}
 	return createLink(destination, next)
+}
+
+// removeAbandonedCopy deletes the copy of a move that was not committed. A failure only leaves that copy.
+func (d *Directory) removeAbandonedCopy() {
+	path, err := os.ReadFile(d.getCurrentPath(copyPathName))
+	if _, nextErr := os.Lstat(d.getCurrentPath(nextLogName)); err != nil || !errors.Is(nextErr, os.ErrNotExist) {
+		return
+	}
+	name, isTemporary := strings.CutSuffix(filepath.Base(string(path)), temporarySuffix)
+	if isTemporary && isLogName(name) {
+		_ = os.RemoveAll(string(path))
+	}
+	_ = os.RemoveAll(d.getCurrentPath(nextLogName + temporarySuffix))
+	_ = os.Remove(d.getCurrentPath(copyPathName))
 }
 
 func (d *Directory) removeUnfinishedCopies() error {

@@ -152,3 +152,5 @@ func renameDurably(oldPath, newPath string) error {
 }
 
 func syncDirectory(path string) error { return diskio.SyncDirectory(vfs.Default, path) }
+
+func createDirectory(path string) error { return diskio.CreateDirectory(vfs.Default, path) }

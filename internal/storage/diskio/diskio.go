@@ -3,6 +3,8 @@ package diskio
 
 import (
 	"errors"
+	"io/fs"
+	"path/filepath"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,6 +17,22 @@ func SyncDirectory(fileSystem vfs.FS, path string) error {
 		return err
 	}
 	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// CreateDirectory is a durable MkdirAll.
+func CreateDirectory(fileSystem vfs.FS, path string) error {
+	path = filepath.Clean(path)
+	if _, err := fileSystem.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	parent := filepath.Dir(path)
+	if err := CreateDirectory(fileSystem, parent); err != nil {
+		return err
+	}
+	if err := fileSystem.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return SyncDirectory(fileSystem, parent)
 }
 
 // IsOutOfSpace reports whether err means that the disk or a quota is full.

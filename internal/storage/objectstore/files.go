@@ -38,7 +38,7 @@ func (fileBackend) createObject(ctx context.Context, key string, data []byte) (e
 
 func createFile(key string, data []byte) error {
 	directory := filepath.Dir(key)
-	if err := createDirectory(directory); err != nil {
+	if err := diskio.CreateDirectory(vfs.Default, directory); err != nil {
 		return err
 	}
 	file, err := os.CreateTemp(directory, temporaryPrefix)
@@ -63,21 +63,6 @@ func writeInSteps(file *os.File, data []byte) error {
 		}
 	}
 	return nil
-}
-
-// createDirectory is a durable os.MkdirAll.
-func createDirectory(directory string) error {
-	if _, err := os.Stat(directory); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	parent := filepath.Dir(directory)
-	if err := createDirectory(parent); err != nil {
-		return err
-	}
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return err
-	}
-	return diskio.SyncDirectory(vfs.Default, parent)
 }
 
 func (fileBackend) readObject(ctx context.Context, key string) ([]byte, error) {
