@@ -198,7 +198,7 @@ func (c *Client) PreviewLoss(ctx context.Context, name string) (LossDeclaration,
 }
 
 // DeclareLost permanently gives up the acknowledged writes that only that node holds. It does nothing
-// unless a fence awaits the node.
+// unless a fence awaits the node, or a failover or a disk check waits for it.
 func (c *Client) DeclareLost(ctx context.Context, name string) (LossDeclaration, error) {
 	return runAdminChange[LossDeclaration](ctx, c, api.AdminDeclareLost, api.DeclareLostArgument{
 		Name: name, Confirm: true,

@@ -34,8 +34,8 @@ type ChangesQuery struct {
 
 func (q *ChangesQuery) isRelative() bool { return q.StartsNow && q.After == Position{} }
 
-// Change is the write of one key. Version differs from Position only for a write that was merged after
-// a failover.
+// Change is the write of one key. Version differs from Position only for a write that waited for its
+// rule, or was merged after a failover.
 type Change struct {
 	Position Position
 	Table    string

@@ -30,8 +30,8 @@ const (
 	// Error.Since, or pass them to CancelSince. A write under the caller's own RequestID also gets it instead of
 	// ErrRefused if no leader has looked the ID up, because an earlier call may have used it.
 	ErrUnknown Code = "UNKNOWN"
-	// ErrLost reports, from Await, an acknowledged write that was later lost, and from a read, an expired or lost
-	// Snapshot.
+	// ErrLost reports, from Await or a read with the option After, an acknowledged write that was later lost, and from
+	// a read of a Snapshot, that it has expired or is lost.
 	ErrLost Code = "LOST"
 )
 

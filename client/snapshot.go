@@ -12,7 +12,8 @@ import (
 type Snapshot struct {
 	// ID is opaque, and valid through any node or router of the cluster.
 	ID string `json:"snapshot"`
-	// Position is at or after every write that was acknowledged before TakeSnapshot was called.
+	// Position is above the version of every write in the snapshot, and so of every write that was acknowledged before
+	// TakeSnapshot was called.
 	Position Position `json:"position"`
 }
 
