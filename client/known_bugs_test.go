@@ -41,7 +41,9 @@ func TestKnownBugF79ReplyThatKeepsArrivingExceedsReplyTimeout(t *testing.T) {
 		}
 	}()
 	readValue := func(replyTimeout time.Duration) error {
-		options := client.Options{ReplyTimeout: replyTimeout, RetryTimeout: time.Millisecond, DisableProbes: true}
+		options := client.Options{
+			DialTimeout: time.Minute, ReplyTimeout: replyTimeout, RetryTimeout: time.Millisecond, DisableProbes: true,
+		}
 		_, err := newClient(t, options, node).Get(t.Context(), "bookings", "k", client.ReadOptions{})
 		return err
 	}

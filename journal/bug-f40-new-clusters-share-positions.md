@@ -13,3 +13,5 @@ That exposed a second fault, which restored clusters already had: `SINCE 0:0` co
 Clusters that an earlier release formed keep their small epochs, and a copied data directory still shares its positions.
 
 **Tests.** `TestNewClustersShareNoPosition` in `internal/node`.
+
+**Still open.** Those two cases. No fix was tried: a copy cannot tell that it is one, and positions that were handed out cannot change. The expected failure is `TestKnownBugF40…` in `internal/node`.

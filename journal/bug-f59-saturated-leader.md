@@ -16,3 +16,5 @@ Judging every lag against the median, always, was not built: with two data nodes
 **Not covered.** The probe measures the delay of heartbeats. A link that queues each connection fairly can be saturated without delaying them; that leader stays until a `switchover`. `status` still lists the replicas as `catching_up`, with "its link from a1 is slower than the write rate".
 
 **Tests.** `TestLeaderWithASaturatedLinkHandsOver` and `TestSwitchoverLeavesASaturatedLeader` (simulator).
+
+**Still open.** The link that delays no heartbeat. No fix was tried. The expected failure is `TestKnownBugF59…` in the simulator.
