@@ -15,6 +15,9 @@ Judging every lag against the median, always, was not built: with two data nodes
 
 **Not covered.** The probe measures the delay of heartbeats. A link that queues each connection fairly can be saturated without delaying them; that leader stays until a `switchover`. `status` still lists the replicas as `catching_up`, with "its link from a1 is slower than the write rate".
 
+**On real processes,** the leader of the first case handed over in four of six runs. In the other two it stayed, and served every write with a p50 of 17 and 31 ms, presumably because its fan-out now finds a route that fits.
+With a link of 0.9 MB/s, below the write rate, it handed over after 4.0 to 7.2 s in three of four runs. In the fourth it still led after 15 s, without an error but with a p50 of 2.4 s, and a `switchover` worked. The cause was not examined.
+
 **Tests.** `TestLeaderWithASaturatedLinkHandsOver` and `TestSwitchoverLeavesASaturatedLeader` (simulator).
 
 **Still open.** The link that delays no heartbeat. No fix was tried. The expected failure is `TestKnownBugF59…` in the simulator.
