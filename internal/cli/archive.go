@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/node/backup"
 	"github.com/tervola/quorate/internal/storage/archive"
 )
@@ -24,5 +25,5 @@ func (c *ArchiveCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return backup.ArchiveLog(ctx, output, options, slog.Default())
+	return backup.ArchiveLog(ctx, output, options, api.GetRelease(), slog.Default())
 }

@@ -16,7 +16,7 @@ type UpgradeCommand struct {
 type (
 	upgradeStatusCommand   struct{}
 	upgradeFinalizeCommand struct {
-		Yes client.Confirmation `help:"Finalize even if that disconnects routers of the earlier release."`
+		Yes client.Confirmation `help:"Finalize even if that disconnects routers and archivers of the earlier release."`
 	}
 )
 

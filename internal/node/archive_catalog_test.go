@@ -23,7 +23,7 @@ func (n *testNode) extendArchive(location string) {
 	ctx, cancel := context.WithCancel(n.t.Context())
 	defer cancel()
 	result, options := make(chan error, 1), client.Options{Addresses: []string{n.member.ClientAddress}}
-	go func() { result <- backup.ArchiveLog(ctx, output, options, n.options.Logger) }()
+	go func() { result <- backup.ArchiveLog(ctx, output, options, api.GetRelease(), n.options.Logger) }()
 	require.Eventually(n.t, func() bool {
 		last, _ := output.ReadLastSegment(ctx)
 		return last != nil && !last.GetLast().Less(position)

@@ -34,6 +34,7 @@ func (n *node) getHealth() (health admin.Health) {
 	health.Release = api.GetRelease()
 	if current := n.instance.Load(); current != nil && current.data != nil {
 		health.Routers = current.data.server.ListRouters()
+		health.ArchiverRelease = current.data.archive.GetEarliestRelease()
 	}
 	if current := n.instance.Load(); current != nil && current.getState() != nil {
 		health.Epoch = current.getState().Epoch

@@ -41,12 +41,13 @@ func (f *fixture) listCommands(position client.Position, snapshot string) map[st
 		"CHANGES new":  "CHANGES 0:0 CONSUMER new TABLE bookings",
 	}
 	confirmedReplica := fmt.Sprintf(`{"name": %q, "confirm": true}`, f.otherReplica.Name)
+	release := fmt.Sprintf(`"release": {"max_cluster_version": %d}`, api.GetRelease().MaxClusterVersion)
 	for operation, argument := range map[string]string{
 		api.AdminStatus: "{}", api.AdminHistory: "{}", api.AdminUpgradeStatus: "{}", api.AdminUpgradeFinalize: "{}",
 		api.AdminTableList: "{}", api.AdminScopeList: "{}", api.AdminUserList: "{}", api.AdminConsumerList: "{}",
 		api.AdminSlowWrites: "{}", api.AdminSlowRequests: "{}", api.AdminClientList: "{}", api.AdminVerify: "{}",
-		api.AdminBackupRead: "{}", api.AdminBackupEnd: "{}", api.AdminArchiveRead: "{}",
-		api.AdminBackupBegin:     `{"format_version": 3}`,
+		api.AdminBackupRead: "{}", api.AdminBackupEnd: "{}", api.AdminArchiveRead: "{" + release + "}",
+		api.AdminBackupBegin:     `{"format_version": 3, ` + release + "}",
 		api.AdminPlan:            fmt.Sprintf(`{"down": [%q]}`, f.replica.Name),
 		api.AdminTableCreate:     `{"name": "created"}`,
 		api.AdminTableAlter:      `{"name": "events", "write_while_fenced": true}`,

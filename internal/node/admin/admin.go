@@ -83,6 +83,8 @@ type Health struct {
 	// Release is the node's, and Routers holds those of the routers that are connected to it.
 	Release api.Release         `json:"release"`
 	Routers []api.RouterRelease `json:"routers,omitempty"`
+	// ArchiverRelease is the earliest release among the archivers that read from the node, or zero.
+	ArchiverRelease api.Release `json:"archiver_release,omitzero"`
 }
 
 // Handler implements respserver.Admin.

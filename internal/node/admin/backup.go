@@ -6,6 +6,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/node/backup"
+	"github.com/tervola/quorate/internal/storage/archive"
 )
 
 // backupApplyTimeout bounds the wait for this node to apply what the leader had logged when a backup began.
@@ -14,6 +15,9 @@ const backupApplyTimeout = 5 * time.Second
 func (c *call) beginBackup(request backup.BeginRequest) (*backup.Description, error) {
 	// A fence that this state lacks was lifted, and so merged, before the leader reported its last index.
 	before, source := c.GetState(), c.GetBackupSource()
+	if err := archive.CheckRelease(request.Release, before.GetClusterVersion()); err != nil {
+		return nil, err
+	}
 	if description := source.FindResumable(request); description != nil {
 		return description, nil
 	}
@@ -40,7 +44,8 @@ func (c *call) beginBackup(request backup.BeginRequest) (*backup.Description, er
 		if before.Leader == api.NoNode || before.Epoch != leader.Epoch || state.Epoch != leader.Epoch {
 			return nil, api.Errorf(api.CodeRefused, "a failover interrupted the start of the backup; retry")
 		}
-		return &state, nil
+		// The upgrade may have been finalized since the first check.
+		return &state, archive.CheckRelease(request.Release, state.GetClusterVersion())
 	})
 }
 

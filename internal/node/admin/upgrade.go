@@ -60,6 +60,7 @@ func (c *call) getUpgradeStatus(struct{}) (api.UpgradeStatus, error) {
 	ctx, cancel := context.WithTimeout(c.ctx, 2*probeTimeout)
 	defer cancel()
 	routers := make([][]api.RouterRelease, len(state.Members))
+	archivers := make([]api.Release, len(state.Members))
 	var probes sync.WaitGroup
 	for i, member := range state.Members {
 		probes.Go(func() {
@@ -67,7 +68,7 @@ func (c *call) getUpgradeStatus(struct{}) (api.UpgradeStatus, error) {
 			if health, err := c.ProbeNode(ctx, &member); err == nil {
 				status.Nodes[i].Release = health.Release
 				status.Nodes[i].Reachable = true
-				routers[i] = health.Routers
+				routers[i], archivers[i] = health.Routers, health.ArchiverRelease
 			}
 		})
 	}
@@ -90,7 +91,9 @@ func (c *call) getUpgradeStatus(struct{}) (api.UpgradeStatus, error) {
 		return status, nil
 	}
 	status.State = api.UpgradeReady
-	if blockers := slices.Concat(listNodeBlockers(&status), listRouterBlockers(&status)); len(blockers) > 0 {
+	blockers := slices.Concat(listNodeBlockers(&status), listRouterBlockers(&status),
+		listArchiverBlockers(&status, archivers))
+	if len(blockers) > 0 {
 		status.State = api.UpgradeInProgress
 		status.Blockers = blockers
 	}
@@ -117,6 +120,17 @@ func listRouterBlockers(status *api.UpgradeStatus) (blockers []string) {
 	return blockers
 }
 
+// listArchiverBlockers takes the Health.ArchiverRelease of each of status.Nodes.
+func listArchiverBlockers(status *api.UpgradeStatus, releases []api.Release) (blockers []string) {
+	for i, release := range releases {
+		if release != (api.Release{}) && !release.Supports(status.ClusterVersion+1) {
+			blockers = append(blockers,
+				fmt.Sprintf("an archiver of release %.32s has just read from node %s", release.Version, status.Nodes[i].Name))
+		}
+	}
+	return blockers
+}
+
 // finalizeUpgrade changes nothing if no member supports a later cluster version, so it can be repeated. A member that
 // returns to the earlier release after its probe stops when it learns the new version.
 func (c *call) finalizeUpgrade(argument api.FinalizeArgument) (api.UpgradeStatus, error) {
@@ -128,7 +142,7 @@ func (c *call) finalizeUpgrade(argument api.FinalizeArgument) (api.UpgradeStatus
 		return status, api.Errorf(api.CodeRefused, "cannot finalize: %s", strings.Join(status.Blockers, "; "))
 	case len(status.Blockers) > 0 && !argument.Confirm:
 		return status, api.Errorf(api.CodeRefused,
-			"cannot finalize: %s. Upgrade the routers, or confirm with --yes to disconnect them",
+			"cannot finalize: %s. Upgrade the routers and archivers, or confirm with --yes to disconnect them",
 			strings.Join(status.Blockers, "; "))
 	}
 	next := status.ClusterVersion + 1

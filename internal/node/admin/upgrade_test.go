@@ -13,6 +13,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/node/admin"
+	"github.com/tervola/quorate/internal/node/backup"
 )
 
 // upgradingCluster has the answers of the members that are running, and the releases of their last handshakes.
@@ -35,6 +36,8 @@ func TestFinalizationNeedsEveryNodeAndRouterUpgraded(t *testing.T) {
 	current, next := admin.Health{Release: api.GetRelease()}, admin.Health{Release: api.TestRelease}
 	withOldRouter := next
 	withOldRouter.Routers = []api.RouterRelease{{Address: "192.0.2.7", Release: api.GetRelease()}}
+	withOldArchiver, withNextArchiver := next, next
+	withOldArchiver.ArchiverRelease, withNextArchiver.ArchiverRelease = api.GetRelease(), api.TestRelease
 	for name, test := range map[string]struct {
 		healths                 map[string]admin.Health
 		argument, expectedState string
@@ -55,7 +58,14 @@ func TestFinalizationNeedsEveryNodeAndRouterUpgraded(t *testing.T) {
 		"old router confirmed": {
 			map[string]admin.Health{"a1": next, "a2": withOldRouter}, `{"confirm": true}`, api.UpgradeInProgress, "", true,
 		},
-		"all upgraded": {map[string]admin.Health{"a1": next, "a2": next}, "", api.UpgradeReady, "", true},
+		"old archiver": {
+			map[string]admin.Health{"a1": next, "a2": withOldArchiver}, "", api.UpgradeInProgress, "read from node a2", false,
+		},
+		"old archiver confirmed": {
+			map[string]admin.Health{"a1": next, "a2": withOldArchiver}, `{"confirm": true}`, api.UpgradeInProgress, "", true,
+		},
+		"upgraded archiver": {map[string]admin.Health{"a1": next, "a2": withNextArchiver}, "", api.UpgradeReady, "", true},
+		"all upgraded":      {map[string]admin.Health{"a1": next, "a2": next}, "", api.UpgradeReady, "", true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster := &upgradingCluster{newMockCluster(t), test.healths, map[string]api.Release{"a2": api.TestRelease}}
@@ -102,4 +112,20 @@ func TestOnlyAnAdministratorSeesTheRoutersAddresses(t *testing.T) {
 		assert.Contains(t, string(encoded), "a router at")
 		assert.Equal(t, seesAddress, strings.Contains(string(encoded), address), user)
 	}
+}
+
+func TestEarlierBackupCommandIsRefusedAfterFinalization(t *testing.T) {
+	cluster := newMockCluster(t)
+	beginBackup := func(request backup.BeginRequest) error {
+		body, err := json.Marshal(request)
+		require.NoError(t, err)
+		_, err = cluster.Handle(t.Context(), "", api.AdminBackupBegin, body)
+		return err
+	}
+	// A request that passes the check fails at the mock's leader.
+	cluster.state.ClusterVersion = api.FirstClusterVersion
+	require.ErrorContains(t, beginBackup(backup.BeginRequest{}), "no leader")
+	cluster.state.ClusterVersion = api.ClusterVersion4
+	require.ErrorIs(t, beginBackup(backup.BeginRequest{}), api.ErrUnsupportedVersion)
+	require.ErrorContains(t, beginBackup(backup.BeginRequest{Release: api.GetRelease()}), "no leader")
 }

@@ -7,11 +7,15 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/client"
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/storage/archive"
 )
 
 // ArchiveLog copies the log of the cluster at options.Addresses to output, as archive.Archiver.Run does.
-func ArchiveLog(ctx context.Context, output *archive.Archive, options client.Options, logger *slog.Logger) (err error) {
+// It reports release to the nodes.
+func ArchiveLog(
+	ctx context.Context, output *archive.Archive, options client.Options, release api.Release, logger *slog.Logger,
+) (err error) {
 	if options.ClusterID, err = identifyCluster(ctx, options); err != nil {
 		return err
 	}
@@ -39,7 +43,7 @@ func ArchiveLog(ctx context.Context, output *archive.Archive, options client.Opt
 	if err != nil {
 		return err
 	}
-	archiver.ConnectMember = connectNode
+	archiver.ConnectMember, archiver.Release = connectNode, release
 	return archiver.Run(ctx)
 }
 

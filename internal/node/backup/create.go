@@ -30,6 +30,8 @@ type CreateOptions struct {
 	// BytesPerSecond, if not 0, limits how fast the node reads its store.
 	BytesPerSecond int64
 	Progress       ProgressFunc
+	// Release, if not zero, is reported to the node instead of this binary's.
+	Release api.Release
 }
 
 // Create writes a backup to location, which must be empty or hold an interrupted backup. runAdmin must always reach the
@@ -55,7 +57,7 @@ func Create(
 	if err != nil {
 		return nil, err
 	}
-	m, err := d.beginSnapshot(ctx, base)
+	m, err := d.beginSnapshot(ctx, base, cmp.Or(options.Release, api.GetRelease()))
 	if err != nil {
 		return nil, err
 	}
@@ -182,7 +184,7 @@ func (b *storedBackup) checkIncrement(m *Manifest) error {
 }
 
 // beginSnapshot opens a snapshot on the node, or finds the one of d.storedParts. base may be nil.
-func (d *download) beginSnapshot(ctx context.Context, base *storedBackup) (*Manifest, error) {
+func (d *download) beginSnapshot(ctx context.Context, base *storedBackup, release api.Release) (*Manifest, error) {
 	m := &Manifest{FormatVersion: formatVersion, CreatedAt: time.Now().UTC()}
 	request := BeginRequest{FormatVersion: formatVersion}
 	if base != nil {
@@ -193,7 +195,10 @@ func (d *download) beginSnapshot(ctx context.Context, base *storedBackup) (*Mani
 		request.ResumeIDs = append(request.ResumeIDs, part.snapshotID)
 	}
 	request.ResumeIDs = slices.Compact(request.ResumeIDs)
-	reply, err := d.runAdmin(ctx, api.AdminBackupBegin, request)
+	reply, err := d.runAdmin.RunWithRelease(ctx, api.AdminBackupBegin, release, func(release api.Release) any {
+		request.Release = release
+		return request
+	})
 	if err != nil {
 		return nil, err
 	}

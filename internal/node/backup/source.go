@@ -43,6 +43,8 @@ type BeginRequest struct {
 	Base api.Position `json:"base,omitzero"`
 	// ResumeIDs names snapshots of interrupted backups. If one with the same Base is still open, it is the result.
 	ResumeIDs []uint64 `json:"resume_ids,omitempty"`
+	// Release is the command's. See archive.CheckRelease.
+	Release api.Release `json:"release,omitzero"`
 }
 
 // Description is the result of api.AdminBackupBegin.

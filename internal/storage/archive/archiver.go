@@ -34,6 +34,8 @@ type Archiver struct {
 	// ConnectMember, unless nil, returns a connection to a data node that the control state names, and a function that
 	// closes it. The archiver asks such nodes only for catalogs that its own node has missed.
 	ConnectMember func(address string) (AdminFunc, func(), error)
+	// Release is what the archiver reports to the nodes. It is initially that of this binary.
+	Release api.Release
 
 	archive   *Archive
 	clusterID string
@@ -58,6 +60,7 @@ func NewArchiver(
 	ctx context.Context, archive *Archive, clusterID string, nodes []Node, logger *slog.Logger,
 ) (*Archiver, error) {
 	a := &Archiver{archive: archive, clusterID: clusterID, nodes: nodeSelector{nodes: nodes}, logger: logger}
+	a.Release = api.GetRelease()
 	if err := archive.pinCluster(ctx, clusterID); err != nil {
 		return nil, err
 	}
@@ -209,7 +212,7 @@ func (a *Archiver) copyBatch(ctx context.Context) (leaderIndex uint64, err error
 	if a.pending != nil {
 		after = new(a.pending.GetLast())
 	}
-	request := ReadRequest{After: after, CatalogVersion: a.catalogVersion, ArchivedAt: a.archivedAt}
+	request := ReadRequest{After: after, CatalogVersion: a.catalogVersion, ArchivedAt: a.archivedAt, Release: a.Release}
 	received, err := a.nodes.readBatch(ctx, a.clusterID, request)
 	if err != nil {
 		return 0, err

@@ -73,10 +73,11 @@ func (a *Archiver) collectCatalogs(ctx context.Context, nodes []Node) (catalogs 
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
 	batches := make([]*batch, len(nodes))
+	request := ReadRequest{CatalogVersion: a.catalogVersion, OmitsFrames: true, Release: a.Release}
 	var readers sync.WaitGroup
 	for i, node := range nodes {
 		readers.Go(func() {
-			batches[i], _ = node.readBatch(ctx, a.clusterID, ReadRequest{CatalogVersion: a.catalogVersion, OmitsFrames: true})
+			batches[i], _ = node.readBatch(ctx, a.clusterID, request)
 		})
 	}
 	readers.Wait()

@@ -31,6 +31,8 @@ type ReadRequest struct {
 	ArchivedAt time.Time `json:"archived_at,omitzero"`
 	// OmitsFrames asks only for catalogs. The node then retains no log for the archiver.
 	OmitsFrames bool `json:"omits_frames,omitempty"`
+	// Release is the archiver's. See CheckRelease.
+	Release api.Release `json:"release,omitzero"`
 }
 
 // batch is the result of api.AdminArchiveRead.
@@ -85,6 +87,7 @@ type Source struct {
 	Store    Store
 	Catalogs CatalogRecorder
 	lastRead atomic.Pointer[ReadProgress]
+	releases releaseTracker
 }
 
 // ReadProgress describes an archiver's latest request.
@@ -110,6 +113,11 @@ func (s *Source) ReadBatch(request ReadRequest, appliedIndex, leaderIndex uint64
 	}
 	if !request.OmitsFrames {
 		s.lastRead.Store(&ReadProgress{segment.After.Index, time.Now(), request.ArchivedAt})
+	}
+	s.releases.recordRelease(request.Release)
+	// This follows the update of lastRead, so that the node retains the log for the archiver's replacement.
+	if err := CheckRelease(request.Release, state.GetClusterVersion()); err != nil {
+		return nil, err
 	}
 	if len(catalogs) > maxBatchCatalogs || request.OmitsFrames {
 		catalogs = catalogs[:min(len(catalogs), maxBatchCatalogs)]

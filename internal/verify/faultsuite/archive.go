@@ -20,6 +20,7 @@ import (
 
 // A run on a local cluster takes a full backup first and an incremental one last, and archives the log through all its
 // faults. Each backup, with the archive, must reproduce the final rows, which the history check compares with receipts.
+// They report api.TestRelease, whose formats every build can copy, so that a run can include an upgrade to it.
 
 // getRecoveryPath returns a location that is deleted if the check passes.
 func (r *Run) getRecoveryPath(name string) string {
@@ -29,7 +30,7 @@ func (r *Run) getRecoveryPath(name string) string {
 func (r *Run) createBackup(ctx context.Context, name, baseLocation string) error {
 	return r.retryUntilSuccess(ctx, func() error {
 		_, err := backup.Create(ctx, r.Admin.RunAdminOperation, r.getRecoveryPath(name),
-			&backup.CreateOptions{Base: baseLocation})
+			&backup.CreateOptions{Base: baseLocation, Release: api.TestRelease})
 		return err
 	})
 }
@@ -39,7 +40,7 @@ func (r *Run) runArchiver(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return backup.ArchiveLog(ctx, output, r.options.Client, r.options.Logger)
+	return backup.ArchiveLog(ctx, output, r.options.Client, api.TestRelease, r.options.Logger)
 }
 
 // startArchiver sets r.stopArchiver. It leaves out a cluster elsewhere, whose data may not fit on this machine.

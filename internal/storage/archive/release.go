@@ -1,0 +1,65 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/tervola/quorate/internal/api"
+)
+
+// releaseTimeout is how long after its last request an archiver counts as running. It polls many times a second.
+const releaseTimeout = 10 * time.Second
+
+// unnamedRelease is the release of a request that names none. A node of that release rejects the field.
+var unnamedRelease = api.Release{Version: "0.3.0", MaxClusterVersion: api.FirstClusterVersion}
+
+// RunWithRelease runs operation with the argument that newArgument returns for release. If the node does not
+// know the field "release", it repeats the operation with the zero release, which the argument must omit.
+func (run AdminFunc) RunWithRelease(
+	ctx context.Context, operation string, release api.Release, newArgument func(api.Release) any,
+) ([]byte, error) {
+	reply, err := run(ctx, operation, newArgument(release))
+	if err != nil && strings.Contains(err.Error(), `unknown field "release"`) {
+		return run(ctx, operation, newArgument(api.Release{}))
+	}
+	return reply, err
+}
+
+// CheckRelease fails if clusterVersion is too late for a command of release. An archiver or a backup encodes the control
+// state again, so one of an earlier release would store it without the fields that it does not know.
+func CheckRelease(release api.Release, clusterVersion int) error {
+	if release = cmp.Or(release, unnamedRelease); clusterVersion > release.MaxClusterVersion {
+		return fmt.Errorf("this quorate command cannot copy the cluster: %w", release.CheckClusterVersion(clusterVersion))
+	}
+	return nil
+}
+
+// releaseTracker holds the earliest release among the archivers that are running.
+type releaseTracker struct {
+	mutex      sync.Mutex
+	release    api.Release
+	receivedAt time.Time
+}
+
+func (t *releaseTracker) recordRelease(release api.Release) {
+	release = cmp.Or(release, unnamedRelease)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if release.MaxClusterVersion <= t.release.MaxClusterVersion || time.Since(t.receivedAt) > releaseTimeout {
+		t.release, t.receivedAt = release, time.Now()
+	}
+}
+
+// GetEarliestRelease returns the earliest release among the archivers that read from this node, or zero if none does.
+func (s *Source) GetEarliestRelease() api.Release {
+	s.releases.mutex.Lock()
+	defer s.releases.mutex.Unlock()
+	if time.Since(s.releases.receivedAt) > releaseTimeout {
+		return api.Release{}
+	}
+	return s.releases.release
+}
