@@ -35,6 +35,7 @@ type mockNode struct {
 	startTime              time.Time
 	isFrozen               atomic.Bool
 	trimmedIndex, maxIndex atomic.Uint64
+	catalogSequence        uint64
 }
 
 func (n *mockNode) getLeaderIndex() uint64 {
@@ -53,6 +54,7 @@ func (n *mockNode) Read(index uint64, _ int) (frames []logentry.Frame, _ error) 
 	for ; index <= n.getLeaderIndex()+5 && len(frames) < 16; index++ {
 		logTime := n.startTime.Add(time.Duration(index-baseIndex) * frameInterval)
 		header := logentry.Header{Epoch: 1, FirstIndex: index, UnixMillis: logTime.UnixMilli()}
+		header.CatalogSequence = n.catalogSequence
 		frames = append(frames, logentry.EncodeFrame(header, []*logentry.Entry{{}}, logentry.CompressionNone))
 	}
 	return frames, nil

@@ -48,6 +48,8 @@ type Archiver struct {
 	catalogVersion uint64
 	// catalogSequence is the GetCatalogSequence of that catalog, or 0 until this archiver has stored or read it.
 	catalogSequence uint64
+	// gaps holds, in ascending order, those that no received frame has reached yet.
+	gaps []sequenceGap
 	// lastName is the name of the last stored segment, or clusterName.
 	lastName string
 	// archivedAt is the time of the archive's last frame.
@@ -225,6 +227,7 @@ func (a *Archiver) copyBatch(ctx context.Context) (leaderIndex uint64, err error
 			return 0, err
 		}
 	}
+	a.reportNamedGaps(received.segment.Frames)
 	if a.pending != nil {
 		a.pending.appendSegment(received.segment)
 	} else if len(received.segment.Frames) > 0 {
@@ -249,7 +252,12 @@ func (a *Archiver) storeCatalog(ctx context.Context, catalog Catalog) error {
 	if err != nil && !errors.Is(err, fs.ErrExist) { // A version has the same state on every node.
 		return err
 	}
-	a.catalogVersion, a.catalogSequence = catalog.State.Version, catalog.State.GetCatalogSequence()
+	sequence := catalog.State.GetCatalogSequence()
+	isNew := len(a.gaps) == 0 || a.catalogSequence >= a.gaps[len(a.gaps)-1].next // resumeFromArchive can go back.
+	if a.catalogVersion != 0 && sequence > a.catalogSequence+1 && isNew {
+		a.gaps = append(a.gaps, sequenceGap{a.catalogSequence, sequence})
+	}
+	a.catalogVersion, a.catalogSequence = catalog.State.Version, sequence
 	return nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/tervola/quorate/internal/codec/logentry"
 	"github.com/tervola/quorate/internal/metadata"
 )
 
@@ -40,11 +41,23 @@ func (a *Archiver) storeMissedCatalogs(ctx context.Context, next *metadata.State
 			}
 		}
 	}
-	if !isComplete() && a.catalogVersion != 0 && ctx.Err() == nil {
-		a.logger.Warn("no node has some changes of users, scopes or tables; take a backup",
-			"archived_sequence", a.catalogSequence, "next_sequence", next.GetCatalogSequence())
-	}
 	return ctx.Err()
+}
+
+// sequenceGap holds the sequences of two consecutive catalogs of the archive, between which some are missing.
+type sequenceGap struct{ archived, next uint64 }
+
+// reportNamedGaps warns once of each of a.gaps that has the catalog of one of frames. The others are harmless: a leader
+// that applies several changes together logs no frame between them.
+func (a *Archiver) reportNamedGaps(frames []logentry.Frame) {
+	for i := 0; i < len(frames) && len(a.gaps) > 0; i++ {
+		for sequence := frames[i].CatalogSequence; len(a.gaps) > 0 && sequence > a.gaps[0].archived; a.gaps = a.gaps[1:] {
+			if gap := a.gaps[0]; sequence < gap.next {
+				a.logger.Warn("no node has some changes of users, scopes or tables; take a backup",
+					"archived_sequence", gap.archived, "next_sequence", gap.next)
+			}
+		}
+	}
 }
 
 // connectAllNodes returns the archiver's own nodes, and the other data nodes of state.
