@@ -220,7 +220,13 @@ func TestLargestCommandsLeaveARoutersConnectionsOpen(t *testing.T) {
 		require.NoError(t, err)
 		return connection.readReply()
 	}
-	reply := runCommand(reader, "TXN", "PUT", "bookings", "a", value, "PUT", "bookings", "b", value)
+	write := []string{"TXN", "PUT", "bookings", "a", value, "PUT", "bookings", "b", value}
+	reply := runCommand(reader, write...)
+	// A new login moves once, from a replica to its own link to the leader. A denial says nothing of an attempt that was
+	// in flight then. A node that closed the link would leave the second write UNKNOWN too.
+	if strings.HasPrefix(reply.GetText(), "UNKNOWN") {
+		reply = runCommand(reader, write...)
+	}
 	require.Regexp(t, "^NOPERM", reply.GetText())
 	for connection, limit := range map[*rawConnection]int{reader: 2 << 20, root: 9 << 20} {
 		reply = runCommand(connection, "GET", "bookings", "k", "STALE", strings.Repeat("0", limit-70)+"5")

@@ -20,7 +20,8 @@ func TestSwitchoversToTheActiveNodeCauseNoError(t *testing.T) {
 	options := devcluster.Options{Groups: "a=3", RouterCount: 1, Settings: []string{"lease=2s"}}
 	address := clustertest.StartCluster(t, options).GetManifest().Routers[0].ClientAddress
 	operator, client := dialAddress(t, address), dialAddress(t, address)
-	requireSuccess(t, client, "PUT sailings constant v SCOPE all")
+	// A STALE read may lack a write that its node has stored but not applied.
+	requireSuccess(t, client, `PUT sailings constant v SCOPE "ALL CLUSTER ON visible"`)
 	replies, writeCount := resp.NewReader(client, 4096), 0
 	readReply := func() resp.Value {
 		reply, err := replies.ReadValue()

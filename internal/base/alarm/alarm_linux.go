@@ -44,6 +44,19 @@ func (a *Alarm) Set(delay time.Duration) {
 // Wait returns true once the delay has passed, or false after Close.
 func (a *Alarm) Wait() bool { return a.raw.Read(readExpiry) == nil }
 
+// Sleep is Set and Wait, but returns only after the scheduler has polled the network, even if delay passes earlier.
+func (a *Alarm) Sleep(delay time.Duration) {
+	isSet := false
+	_ = a.raw.Read(func(descriptor uintptr) bool { // It fails only after Close.
+		if isSet {
+			return readExpiry(descriptor)
+		}
+		isSet = true
+		a.Set(delay)
+		return false
+	})
+}
+
 func readExpiry(descriptor uintptr) (hasExpired bool) {
 	var expiryCount [8]byte
 	_, err := nonblocking.CallKernel(unix.SYS_READ, int(descriptor), expiryCount[:])

@@ -34,5 +34,11 @@ func (a *Alarm) Wait() bool {
 	return a.ctx.Err() == nil
 }
 
+// Sleep is Set and Wait.
+func (a *Alarm) Sleep(delay time.Duration) {
+	a.Set(delay)
+	a.Wait()
+}
+
 // Close ends the current Wait and all later ones.
 func (a *Alarm) Close() { a.cancel() }

@@ -19,7 +19,7 @@ const (
 	// A time slice lasts 1/pauseDivisor of the pause before it, so a saturated process still makes progress.
 	minTimeSlice, maxTimeSlice = 250 * time.Microsecond, 10 * time.Millisecond
 	pauseDivisor               = 4
-	// alarmDelay outlasts the start of the wait. An alarm that has expired by then needs no poll of the network.
+	// alarmDelay is the shortest pause.
 	alarmDelay = 20 * time.Microsecond
 )
 
@@ -70,6 +70,5 @@ func waitForNetworkPoll() {
 		return // Without a free descriptor the work keeps the priority of a request.
 	}
 	defer timer.Close()
-	timer.Set(alarmDelay)
-	timer.Wait()
+	timer.Sleep(alarmDelay)
 }
