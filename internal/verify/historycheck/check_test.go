@@ -181,6 +181,7 @@ func TestEachViolationIsDetected(t *testing.T) {
 		{ExactLosses, "its rule needs survived", "lost", func(f *fixture, r *Record) { f.Wipes[0].Start = r.End + 1 }},
 		{SingleLeader, "also accepted writes", "resend", func(_ *fixture, r *Record) { setInheritedReceipt(r, 1) }},
 		{SingleLeader, "also accepted writes", "inherited", func(_ *fixture, r *Record) { setInheritedReceipt(r, 2) }},
+		{SingleLeader, "also accepted writes", "inherited", func(_ *fixture, r *Record) { r.ConfirmedBy = 0b010 }},
 		{Serializable, "a condition failed", "conflict", func(_ *fixture, r *Record) {
 			r.Item.Number = 2
 			r.Argument = api.Position{}

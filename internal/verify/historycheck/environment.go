@@ -210,7 +210,7 @@ func (e *Environment) mayBeInherited(r *Record) bool {
 		members := e.getCluster() &^ absence.Nodes
 		return absence.overlaps(r.Start, r.End) && 2*(r.ConfirmedBy&members).Count() >= members.Count()
 	}
-	isHalf := r.ConfirmedBy.Count() >= len(e.Nodes)/2 || slices.ContainsFunc(e.Absences, isHalfDuring)
+	isHalf := 2*r.ConfirmedBy.Count() >= len(e.Nodes) || slices.ContainsFunc(e.Absences, isHalfDuring)
 	refersToLeader := slices.ContainsFunc(Scopes[r.Scope].Steps, func(rule Rule) bool { return rule >= AllOriginGroup })
 	return refersToLeader && isHalf
 }

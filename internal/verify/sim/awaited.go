@@ -94,10 +94,15 @@ func (s *simulation) resolveWait(absent, waiter *node) (isDeclared bool) {
 
 func (s *simulation) declareLostOn(proposer, target *node) {
 	target.isDeclaredLost = true
+	target.declarationCount++
 	target.pendingDeclarationCount++
 	s.proposeOn(proposer, metadata.Command{DeclareLost: target.name}, func(err error) {
-		if !errors.Is(err, control.ErrTimeout) {
-			target.pendingDeclarationCount--
+		if errors.Is(err, control.ErrTimeout) {
+			return
+		}
+		target.pendingDeclarationCount--
+		if err != nil {
+			target.declarationCount--
 		}
 	})
 }

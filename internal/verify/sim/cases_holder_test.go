@@ -42,6 +42,7 @@ func (s *scenario) requireFenceAwaits(names string) {
 func (s *scenario) declareHolderLost(name string) {
 	target := s.findNode(name)
 	target.isDeclaredLost = true
+	target.declarationCount++
 	command := metadata.NewLossDeclaration(target.getMember(), s.getLeaderStatus().AwaitedHolders)
 	s.proposeOn(s.findLeader(), command, nil)
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"sort"
 	"time"
@@ -89,19 +90,41 @@ func (o *serialOrder) checkWriteCall(c *call) {
 	if !c.hasError(api.CodeConflict) {
 		return
 	}
-	for i := range c.Request.Operations {
-		if operation := &c.Request.Operations[i]; readsKey(*operation) &&
-			len(o.listLostRows(c, getOperationKey(operation))) > 0 {
-			return
-		}
-	}
 	// No client can name this version in a condition.
 	unassigned := api.Position{Epoch: c.servedEpoch}
 	// A resend gets the conflict of the request's first attempt again.
 	minRank := o.observed.findRankBefore(o.attempts[c.getIdentity()][0].invokedAt)
+	for _, lostRows := range o.combineLostRows(c)[1:] {
+		conflicts := func(rank int) bool { return o.model.evaluateWithRows(c, rank, unassigned, lostRows) == nil }
+		if o.searchRanks(minRank, conflicts) != noRank {
+			o.countEvent("conflict_excused_by_lost_row")
+			return
+		}
+	}
 	c.rank = o.findExplainingRank(c, CheckerSerializability, minRank, func(rank int) bool {
 		return o.model.evaluateTransaction(c, rank, unassigned) == nil
 	})
+}
+
+// combineLostRows returns each choice of at most one lost row for each key that c reads. The first choice is empty.
+func (o *serialOrder) combineLostRows(c *call) []map[tableKey]row {
+	choices, isCombined := []map[tableKey]row{{}}, map[tableKey]bool{}
+	for i := range c.Request.Operations {
+		key := getOperationKey(&c.Request.Operations[i])
+		if !readsKey(c.Request.Operations[i]) || isCombined[key] {
+			continue
+		}
+		isCombined[key] = true
+		earlierChoices := choices
+		for _, lostRow := range o.listLostRows(c, key) {
+			for _, earlier := range earlierChoices {
+				choice := maps.Clone(earlier)
+				choice[key] = lostRow
+				choices = append(choices, choice)
+			}
+		}
+	}
+	return choices
 }
 
 // findExplainingRank returns the first rank from minRank on that explains c's response, or fails checker.
@@ -149,6 +172,8 @@ func (o *serialOrder) checkOutcome(c *call) {
 		earlier := findEarlierWrite(c, o.effectiveByKey[c.Request.DeriveKey()])
 		if earlier != nil && o.mustRemember(earlier, c) {
 			o.fail(CheckerOutcome, "%v, but its earlier attempt at %v took effect", c, earlier.version)
+		} else if earlier != nil {
+			o.countEvent("outcome_excused_by_retention")
 		}
 	case api.OutcomePending, api.OutcomeInDoubt, api.OutcomeCancelled:
 	}

@@ -23,6 +23,8 @@ func (o *oracle) checkDurability() {
 			}
 		case len(write.receipts) > 0 && !write.isUndecided:
 			o.checkLostWrite(write)
+		case len(write.receipts) > 0:
+			o.countEvent("durability_excused_by_pending_recover")
 		}
 	}
 }
@@ -42,7 +44,16 @@ func (o *oracle) checkLostWrite(write *loggedWrite) {
 	if !o.isLossExplained(write) {
 		o.fail(CheckerLossRecord, "no loss record in %+v names the lost write at %v", o.state.Losses, write.version)
 	}
-	if !write.wasRolledBack {
+	switch {
+	case o.isNamedByLossRecord(write):
+	case o.isLostAfterDrop(write):
+		o.countEvent("loss_record_excused_by_table_drop")
+	default:
+		o.countEvent("loss_record_excused_by_untraced_rollback")
+	}
+	if write.wasRolledBack {
+		o.countEvent("declaration_excused_by_rollback")
+	} else {
 		o.checkLossWasDeclared(write)
 	}
 	if !write.wasRolledBack || o.hasTrace(write) {
@@ -57,12 +68,16 @@ func (o *oracle) getUnavailableHolders(write *loggedWrite) api.NodeSet {
 }
 
 func (o *oracle) getDeclaredNodes() api.NodeSet {
-	return newNodeSet(slices.DeleteFunc(slices.Clone(o.nodes), func(n *node) bool { return !n.isDeclaredLost })...)
+	return newNodeSet(slices.DeleteFunc(slices.Clone(o.nodes), func(n *node) bool { return n.declarationCount == 0 })...)
 }
 
 // checkLossWasDeclared checks that an operator gave up a holder of write.
 func (o *oracle) checkLossWasDeclared(write *loggedWrite) {
-	if write.holders&o.getDeclaredNodes() == 0 && o.getExpiredHolder(write) == 0 {
+	switch {
+	case write.holders&o.getDeclaredNodes() != 0:
+	case o.getExpiredHolder(write) != 0:
+		o.countEvent("declaration_excused_by_expired_fence")
+	default:
 		o.fail(CheckerDurability, "the write at %v is lost, but none of its holders %b was declared lost", write.version,
 			write.holders)
 	}

@@ -11,7 +11,8 @@ import (
 
 // fenceHistory is what the oracle has seen of one epoch's fence.
 type fenceHistory struct {
-	createdAt time.Duration
+	// liftedAt is 0 while the fence stands.
+	createdAt, liftedAt time.Duration
 	// expiredLeader holds the index of the epoch's leader, once the fence has expired.
 	expiredLeader api.NodeSet
 	// expiredTables holds the tables of its ASYNC grant.
@@ -20,6 +21,12 @@ type fenceHistory struct {
 
 // observeFences checks by the true time that no fence gives up ASYNC writes before all their tables allow it.
 func (s *simulation) observeFences(state *metadata.State) {
+	for epoch, history := range s.fenceHistories {
+		if history.liftedAt == 0 && state.FindFence(epoch) == nil {
+			history.liftedAt = s.now
+			s.fenceHistories[epoch] = history
+		}
+	}
 	for _, fence := range state.Fences {
 		history, isKnown := s.fenceHistories[fence.Epoch]
 		if !isKnown {

@@ -73,13 +73,14 @@ func (o *oracle) listLostCalls(loss *metadata.Loss) []*call {
 // and one of them has the operations of each acknowledged write.
 func (o *oracle) checkLostWriteLists() {
 	// A run that ends before `recover` has no leader to which a gateway could report.
-	mustReport := o.eventCounts["gateway_write_not_retained"] == 0 && o.reportsEndedAt != 0
+	mustReport := o.reportsEndedAt != 0
 	for _, loss := range o.state.Losses {
 		list, calls := o.readLostWrites(loss.Epoch), o.listLostCalls(&loss)
 		if !loss.IsListed {
 			if list.Complete {
 				o.fail(CheckerLostWrites, "the list of %+v is complete, although no gateway has reported that loss", loss)
 			}
+			o.countEvent("list_excused_by_unlisted_loss")
 			continue
 		}
 		hasOtherLoss := slices.ContainsFunc(o.state.Losses, func(l metadata.Loss) bool {
@@ -95,13 +96,14 @@ func (o *oracle) checkLostWriteLists() {
 		for _, c := range calls {
 			o.checkLostCall(c, &loss, &list, mustReport)
 		}
-		hasEnded := func(gateway metadata.Gateway) bool {
+		mayLackWrites := func(gateway metadata.Gateway) bool {
 			return !slices.ContainsFunc(o.listMembers((*node).hasGateway), func(n *node) bool {
-				return n.process.getGatewayID() == gateway.GatewayID
+				return n.process.getGatewayID() == gateway.GatewayID && !n.process.hasOmittedWrite
 			})
 		}
 		lacksRecord := slices.ContainsFunc(calls, func(c *call) bool { return !c.isInList(&list) })
-		if !list.Complete && mustReport && !hasOtherLoss && !lacksRecord && !slices.ContainsFunc(loss.Gateways, hasEnded) {
+		if !list.Complete && mustReport && !hasOtherLoss && !lacksRecord &&
+			!slices.ContainsFunc(loss.Gateways, mayLackWrites) {
 			o.fail(CheckerLostWrites, "the gateways of %+v have survived, but its list has the gaps %q", loss, list.Gaps)
 		}
 		if list.Complete && len(calls) > 0 {
@@ -117,16 +119,22 @@ func (o *oracle) checkLostCall(c *call, loss *metadata.Loss, list *lostlist.List
 		o.fail(CheckerLostWrites, "%v is lost, but %+v lacks its gateway", c, loss)
 	}
 	if !c.isInList(list) {
-		hasRecord := c.Request.Kind == api.KindWrite && !c.process.isStopped && c.process.node.getMember() != nil
+		hasRecord := c.Request.Kind == api.KindWrite && !c.process.isStopped && c.process.node.getMember() != nil &&
+			!c.process.hasOmittedWrite
 		if list.Complete || (mustReport && hasRecord) {
 			o.fail(CheckerLostWrites, "%v is lost, but not in the list, which has the gaps %q", c, list.Gaps)
 		}
+		o.countEvent("list_excused_by_stated_gap")
 		return
 	}
 	for _, query := range o.completedCalls {
 		isFinal := query.Request.Kind == api.KindOutcome && query.hasSucceeded() && query.invokedAt >= o.reportsEndedAt
 		isOfWrite := query.Request.ID == c.Request.ID && query.Request.User == c.Request.User
-		if isFinal && isOfWrite && query.Response.Outcome == api.OutcomeNotFound && !o.mayLackIDFlag(c, query) {
+		switch {
+		case !isFinal || !isOfWrite || query.Response.Outcome != api.OutcomeNotFound:
+		case o.mayLackIDFlag(c, query):
+			o.countEvent("outcome_excused_by_unflagged_id")
+		default:
 			o.fail(CheckerOutcome, "%v, but %v is in the list of lost writes", query, c)
 		}
 	}
@@ -139,20 +147,34 @@ func (o *oracle) observeLostRows(writes []logentry.Write) {
 			return table != nil && table.ID == write.Table
 		})
 		if write.Key[0] == metadata.LostKindID && !isInDoubt {
-			o.lateIDRows[string(write.Key)] = true
+			o.lateIDRows[string(write.Key)] = o.now
 		}
 	}
 }
 
-// mayLackIDFlag reports whether a resend of the lost write may have had an outcome that was forgotten before query. The
-// list rules that out only for an ID that was reported while the fence stood, at cluster version 4, and not used since.
+// mayLackIDFlag reports whether a resend of the lost write may have had an outcome that was forgotten before query. At
+// cluster version 4, the list rules that out unless the ID was used again, or was reported after the lift and so late
+// that IDs from after the last surviving write may have been forgotten.
 func (o *oracle) mayLackIDFlag(write, query *call) bool {
-	lacksFlag := o.lateIDRows[string(metadata.EncodeLostIDKey(metadata.LostKindID, write.Request.ID, write.Request.User))]
+	position, retention := write.Response.GetAcknowledged(), o.config.getRequestIDRetention()
+	var survivorLoggedAt time.Duration
+	for _, other := range o.writeList {
+		if other.version.Index <= o.state.History.FindSharedIndex(position) && o.state.History.Contains(other.version) {
+			survivorLoggedAt = other.loggedAt
+		}
+	}
+	isUsedAgain := slices.ContainsFunc(o.calls, func(c *call) bool {
+		mayHaveOutcome := c.Request.Kind == api.KindWrite || c.Request.Kind == api.KindCancel
+		return mayHaveOutcome && c != write && c.Request.DeriveKey() == write.Request.DeriveKey()
+	})
+	rowKey := metadata.EncodeLostIDKey(metadata.LostKindID, write.Request.ID, write.Request.User)
+	rowLoggedAt, isLate := o.lateIDRows[string(rowKey)]
+	lacksFlag := isLate && (isUsedAgain || rowLoggedAt-survivorLoggedAt > retention)
 	for _, state := range o.controlStates {
-		hasFence := state.FindFence(write.Response.GetAcknowledged().Epoch) != nil
+		hasFence := state.FindFence(position.Epoch) != nil
 		lacksFlag = lacksFlag || (hasFence && state.GetClusterVersion() < api.ClusterVersion4)
 	}
-	return lacksFlag && query.completedAt-write.invokedAt > o.config.getRequestIDRetention()
+	return lacksFlag && query.completedAt-write.invokedAt > retention
 }
 
 // checkLostOutcome checks the position in an OUTCOME that says lost.

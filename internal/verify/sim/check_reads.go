@@ -96,6 +96,7 @@ func (o *serialOrder) checkRead(c *call) {
 	observed := o.listObservedRows(c)
 	for key, state := range observed {
 		if slices.Contains(o.listLostRows(c, key), state) {
+			o.countEvent("read_excused_by_lost_row")
 			delete(observed, key)
 		}
 	}
@@ -121,11 +122,22 @@ func (o *serialOrder) checkRead(c *call) {
 	}
 }
 
-// explainsInDoubtRead reports whether the read lacks only merged writes, and not the one that AFTER names.
+// mayBeBehindFence reports whether write was merged behind a fence that the read c need not know to have lifted.
+func (o *oracle) mayBeBehindFence(write *loggedWrite, c *call) bool {
+	fence, wasFenced := o.fenceHistories[write.version.Epoch]
+	if !write.wasMerged || !wasFenced {
+		return false
+	}
+	hasTimeBound := c.Request.Consistency == api.Linearizable || c.Request.Consistency == api.Stale
+	return !hasTimeBound || fence.liftedAt == 0 || c.invokedAt-c.Request.MaxStaleness <= fence.liftedAt
+}
+
+// explainsInDoubtRead reports whether the read lacks only writes behind a fence, and not the one that AFTER names.
 func (o *serialOrder) explainsInDoubtRead(c *call, observed map[tableKey]row, minRank int) bool {
 	for key, state := range observed {
 		states, count := o.model[key], o.model.countStates(key, minRank)
-		for count > 0 && states[count-1].writer.wasMerged && states[count-1].writer.version != c.Request.Position {
+		for count > 0 && o.mayBeBehindFence(states[count-1].writer, c) &&
+			states[count-1].writer.version != c.Request.Position {
 			count--
 		}
 		isInitial := count == 0 && state == row{}

@@ -24,16 +24,17 @@ func (p *process) holdsLease() bool {
 
 // checkSingleLease checks P3 whenever p's engine gets a view: no other engine leads with a valid lease.
 func (o *oracle) checkSingleLease(p *process) {
-	if !p.holdsLease() || o.clockFaults.breaksLeaseOf(p.node) {
+	if !p.holdsLease() {
 		return
 	}
 	for _, n := range o.nodes {
 		other := n.process
-		if o.clockFaults.breaksLeaseOf(n) {
-			continue
-		}
-		if other != nil && other != p && other.holdsLease() && other.engine.GetLeaderStatus() != nil &&
-			p.engine.GetLeaderStatus() != nil {
+		switch {
+		case other == nil || other == p || !other.holdsLease() || other.engine.GetLeaderStatus() == nil ||
+			p.engine.GetLeaderStatus() == nil:
+		case o.clockFaults.breaksLeaseOf(p.node) || o.clockFaults.breaksLeaseOf(n):
+			o.countEvent("second_lease_excused_by_clock_fault")
+		default:
 			o.fail(CheckerSingleLeader, "%s (epoch %d) and %s (epoch %d) both lead with a lease",
 				p.node, p.engineView.State.Epoch, n, other.engineView.State.Epoch)
 		}
@@ -59,6 +60,8 @@ func (o *oracle) observeReplies(leader *process, receiver *node, payload []byte)
 			}
 			o.fail(CheckerSingleLeader, "%s sends %q in epoch %d after the election for epoch %d", leader.node,
 				formatResponse(response), epoch, elected)
+		} else if response.Error == nil && epoch < elected {
+			o.countEvent("late_reply_excused_by_clock_fault")
 		}
 		if c != nil {
 			c.servedEpoch = epoch

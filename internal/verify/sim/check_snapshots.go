@@ -22,7 +22,7 @@ func (o *serialOrder) checkSnapshot(c *call) {
 	}
 }
 
-// checkSnapshotRead lets a read that is marked in_doubt lack merged writes.
+// checkSnapshotRead lets a read that is marked in_doubt lack writes behind a fence.
 func (o *serialOrder) checkSnapshotRead(c *call) {
 	if !c.hasSucceeded() {
 		return
@@ -36,7 +36,7 @@ func (o *serialOrder) checkSnapshotRead(c *call) {
 		states := o.model[key][:o.model.countStates(key, rank)]
 		var expected row
 		for _, state := range states {
-			if !c.Response.InDoubt || !state.writer.wasMerged || expected != observed {
+			if !c.Response.InDoubt || !o.mayBeBehindFence(state.writer, c) || expected != observed {
 				expected = state.row
 			}
 		}

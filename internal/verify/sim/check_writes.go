@@ -41,7 +41,8 @@ func (o *oracle) replaySerialOrder() *serialOrder {
 	for _, write := range o.writeList {
 		if write.isEffective() {
 			order.effective = append(order.effective, write)
-		} else if o.isPermittedLoss(write) && (isExpiry(write) || order.mayHaveCommitted(write)) {
+		} else if o.isPermittedLoss(write) &&
+			(isExpiry(write) || (order.mayHaveCommitted(write) && order.isStepUnavailable(write))) {
 			order.lost = append(order.lost, write)
 		}
 	}
@@ -84,6 +85,25 @@ func (o *serialOrder) mayHaveCommitted(write *loggedWrite) bool {
 		return c.invokedAt <= write.loggedAt &&
 			(c.mayHaveEffect() || (c.servedEpoch > write.version.Epoch && c.hasError(api.CodeConflict, api.CodeAborted)))
 	})
+}
+
+// isStepUnavailable reports whether the unavailable holders of write meet a step of its scope by themselves. No other
+// write can be lost once a read has shown it.
+func (o *serialOrder) isStepUnavailable(write *loggedWrite) bool {
+	for _, state := range o.controlStates {
+		if state.Epoch != write.version.Epoch || state.Leader == api.NoNode {
+			continue
+		}
+		context := newRuleContext(state, o.findNode(state.GetNodeName(state.Leader)))
+		isUnavailable := func(rule string) bool { return context.canMinorityMeet(rule, o.getUnavailableHolders(write)) }
+		for _, c := range o.attempts[write.getIdentity()] {
+			if !hasLostScope(state, &c.Request) &&
+				slices.ContainsFunc(listStepRules(state, findScopeName(state, &c.Request)), isUnavailable) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (o *serialOrder) replayExpiry(write *loggedWrite) {

@@ -45,6 +45,7 @@ func (h *machineHost) GetNetworkBacklog(to api.NodeID, channel host.Channel) int
 func (h *machineHost) CountEvent(name string) {
 	s := h.simulation
 	s.countEvent(name)
+	h.hasOmittedWrite = h.hasOmittedWrite || name == "gateway_write_not_retained"
 	s.tracef("%s: event %s", h.node.name, name)
 	if s.onEvent != nil {
 		s.onEvent(h.node, name)

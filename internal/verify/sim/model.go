@@ -53,12 +53,19 @@ type effect struct {
 
 // evaluateTransaction runs c's operations on the state at rank, and returns nil if a condition fails.
 func (m model) evaluateTransaction(c *call, rank int, version api.Position) *effect {
+	return m.evaluateWithRows(c, rank, version, nil)
+}
+
+// evaluateWithRows is evaluateTransaction on a state in which rows replace those at rank.
+func (m model) evaluateWithRows(c *call, rank int, version api.Position, rows map[tableKey]row) *effect {
 	result := &effect{states: map[tableKey]keyState{}}
 	for i := range c.Request.Operations {
 		operation := &c.Request.Operations[i]
 		key := getOperationKey(operation)
 		current, isWritten := result.states[key]
-		if !isWritten {
+		if replacement, isReplaced := rows[key]; !isWritten && isReplaced {
+			current = keyState{row: replacement}
+		} else if !isWritten {
 			current = m.getState(key, rank)
 		}
 		exists := current.row != row{}

@@ -62,6 +62,8 @@ type node struct {
 	hasTornLog bool
 	// isDeclaredLost and isRemovalRequested say that an operator's command may have taken effect.
 	isDeclaredLost, isRemovalRequested bool
+	// declarationCount counts the declarations of the node's loss that have not been refused.
+	declarationCount int
 	// pendingDeclarationCount counts the declare-lost commands whose outcome is not known.
 	pendingDeclarationCount int
 }

@@ -41,7 +41,7 @@ type oracle struct {
 	// lostWriteTables holds the internal tables, which tables lacks. Only checkLostWriteLists reads their rows.
 	lostWriteTables map[api.TableID]bool
 	// lateIDRows holds the keys of their ID rows that were written while no fence stood for that table.
-	lateIDRows map[string]bool
+	lateIDRows map[string]time.Duration
 	// reportsEndedAt is when the healed cluster's gateways had stored their lost writes.
 	reportsEndedAt time.Duration
 	clockFaults    clockFaults
@@ -67,7 +67,8 @@ type loggedWrite struct {
 	version  api.Position
 	entry    *logentry.Entry
 	loggedAt time.Duration
-	// holders have stored the write, and appliers have applied it. lostHolders then lost their disk.
+	// holders have stored the write, and appliers have applied it. lostHolders then lost their copy,
+	// and have not stored the write itself again.
 	holders, appliers, lostHolders api.NodeSet
 	// originalHolders have stored the write itself, and not only a merged copy, which a failover may drop.
 	originalHolders api.NodeSet
@@ -108,7 +109,7 @@ func newOracle(s *simulation) oracle {
 		appliedFrames:   map[uint64]*loggedFrame{}, fencedTables: map[string]bool{},
 		controlStates: map[uint64]*metadata.State{},
 		tables:        map[api.TableID]metadata.Table{}, frameTimes: map[api.Position]int64{},
-		lostWriteTables: map[api.TableID]bool{}, lateIDRows: map[string]bool{},
+		lostWriteTables: map[api.TableID]bool{}, lateIDRows: map[string]time.Duration{},
 	}
 }
 
@@ -162,6 +163,7 @@ func (o *oracle) observeDurableFrame(n *node, previous api.Position, frame *loge
 		}
 		if write != nil && write.version.Epoch == frame.Epoch {
 			write.originalHolders = write.originalHolders.With(n.index)
+			write.lostHolders = write.lostHolders.Without(n.index)
 		}
 	}
 }

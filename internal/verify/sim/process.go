@@ -21,6 +21,8 @@ import (
 type process struct {
 	// certainAt is when the process had made up for any rollback, or 0.
 	certainAt time.Duration
+	// hasOmittedWrite says that the gateway had no memory to retain an acknowledged write.
+	hasOmittedWrite bool
 	workQueues
 	simulation *simulation
 	node       *node

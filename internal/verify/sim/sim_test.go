@@ -12,11 +12,7 @@ import (
 func TestFixedSeedsPassAndReachRarePaths(t *testing.T) {
 	summary := RunSeeds(SeedRange{First: 1, Count: 250, WorkerCount: runtime.GOMAXPROCS(0)})
 	require.Equal(t, 250, summary.SeedCount)
-	skippedCount := summary.Events["ended_without_log_grant"].SeedCount
-	assert.Equal(t, summary.SeedCount-skippedCount-len(summary.Failed), summary.FullyCheckedCount)
-	for _, result := range summary.Failed {
-		t.Errorf("%v\nreplay: go run ./cmd/quorate-verify simulate --trace --seed %d", result.Failure, result.Seed)
-	}
+	requireCheckedSeeds(t, &summary)
 	expectedEvents := append([]string{
 		"acknowledged_write_merged", "acknowledged_write_lost_with_its_disks", "catch_up_from_disk", "source_changed",
 		"disk_rejected", "duplicate_request", "keys_expired", "local_read_served", "log_disk_full",
@@ -26,6 +22,23 @@ func TestFixedSeedsPassAndReachRarePaths(t *testing.T) {
 	}, triggerEvents...)
 	for _, name := range expectedEvents {
 		assert.Contains(t, summary.Events, name)
+	}
+}
+
+// Only these seeds include upgrades, pacing and restored clusters.
+func TestSeedsOfEveryConfigurationPass(t *testing.T) {
+	summary := RunSeeds(SeedRange{First: firstRestoredSeed, Count: 60, WorkerCount: runtime.GOMAXPROCS(0)})
+	requireCheckedSeeds(t, &summary)
+}
+
+// requireCheckedSeeds bounds the seeds that end in need of `recover`, which are about 1% and skip some checks.
+func requireCheckedSeeds(t *testing.T, summary *Summary) {
+	t.Helper()
+	skippedCount := summary.Events["ended_without_log_grant"].SeedCount
+	assert.LessOrEqual(t, skippedCount, 5+summary.SeedCount/40)
+	assert.Equal(t, summary.SeedCount-skippedCount-len(summary.Failed), summary.FullyCheckedCount)
+	for _, result := range summary.Failed {
+		t.Errorf("%v\nreplay: go run ./cmd/quorate-verify simulate --trace --seed %d", result.Failure, result.Seed)
 	}
 }
 
