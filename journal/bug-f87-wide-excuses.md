@@ -12,6 +12,7 @@
 | An unavailable holder | A node that was ever named by `declare-lost`, or ever lost the write | Not after a refused command, nor once the node has stored the write again |
 | A gap in the list of lost writes | Every gateway, once any had lacked memory | That gateway |
 | `not_found` for a listed write (`mayLackIDFlag`) | Any ID that was reported after the lift | One that was used again, or reported when later IDs may have been forgotten |
+| Two leases, or a late reply | Every leader of the run, after one clock jump | The epochs up to that of the jump |
 | An inherited receipt in `historycheck` | 4 of 9 nodes, or 1 of 3 | At least half |
 
 `isWaitUnavoidable` counts only restarted nodes, up to the tolerated number. An expired fence excuses only its own leader, for writes without a synchronous receipt whose tables have all timed out by the true clock.
@@ -20,7 +21,7 @@ Both were left as they are.
 `simulate` counts each use under a name with `_excused_by_`, and each accepted wait under `wait_ended_by_`. The documented seeds now start at 60,000,000, where they include upgrades, pacing and restored clusters.
 `go test` runs 60 of those, and bounds the seeds that end in need of `recover`.
 
-**Left.** One clock jump still ends the comparison of leases for the rest of its run; replies and histories stay checked. A floor may be met by any attempt and any state of the epoch.
+**Left.** A floor may be met by any attempt and any state of the epoch.
 The injector destroys fewer than half of four data nodes, although the assumptions allow half.
 
 **Cost.** None in the product. **Tests.** `TestSeedsOfEveryConfigurationPass`, and the case of one confirming node among the violations of `historycheck`.

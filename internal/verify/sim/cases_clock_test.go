@@ -262,7 +262,7 @@ func TestSoleMemberKeepsItsSecondClockAcrossEpochs(t *testing.T) {
 func (s *scenario) jumpMonotonicClock(jump time.Duration) {
 	leader, frameCount := s.findNode("a1"), len(s.oracle.frameTimes)
 	s.oracle.clockFaults.node = leader
-	s.oracle.clockFaults.hasJumped = true
+	s.oracle.clockFaults.jumpEpoch = s.state.Epoch
 	leader.clock.offset += jump
 	s.startCall("a1", newWrite("majority", newPut("bookings", "k", "1")))
 	s.runFor(2 * time.Millisecond)

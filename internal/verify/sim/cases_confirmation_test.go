@@ -68,7 +68,7 @@ func TestLeaderThatAClockJumpHasDeposedLogsNoWriteUnderATableGrant(t *testing.T)
 	s.requireCondition(func() bool { return s.findNode("a1").process.control.GetController() == s.findNode("w1").slot })
 	s.isolateNodes("a1,a2")
 	s.runFor(time.Millisecond)
-	s.oracle.clockFaults.hasJumped = true
+	s.oracle.clockFaults.jumpEpoch = s.state.Epoch
 	for s.getElectedEpoch() == 1 {
 		for _, n := range slices.Clone(s.nodes[2:]) {
 			n.clock.offset += 20 * time.Millisecond

@@ -17,13 +17,16 @@ const (
 
 // clockFaults records what has happened to the clocks of the one node of a run that may have wrong ones.
 type clockFaults struct {
-	node                  *node
-	hasStopped, hasJumped bool
+	node       *node
+	hasStopped bool
+	// jumpEpoch is the epoch of the last jump, or 0.
+	jumpEpoch uint64
 }
 
-// breaksLeaseOf reports whether leader may believe in an expired lease. A stopped clock misleads only its own node.
-func (f *clockFaults) breaksLeaseOf(leader *node) bool {
-	return f.hasJumped || (f.hasStopped && leader == f.node)
+// breaksLeaseOf reports whether leader may believe in an expired lease. A stopped clock misleads only its own node,
+// and a jump shortens only the promises that preceded it.
+func (f *clockFaults) breaksLeaseOf(leader *process) bool {
+	return leader.engineView.State.Epoch <= f.jumpEpoch || (f.hasStopped && leader.node == f.node)
 }
 
 func (s *simulation) getElectedEpoch() uint64 {
@@ -37,7 +40,7 @@ func (s *simulation) getElectedEpoch() uint64 {
 // paused between its last look at a clock and the send, so P3 then concerns the calls that began after the election.
 func (o *oracle) isLateReplyPermitted(leader *process, c *call, response *api.Response) bool {
 	switch {
-	case !o.clockFaults.breaksLeaseOf(leader.node):
+	case !o.clockFaults.breaksLeaseOf(leader):
 		return false
 	case c == nil || c.invokedEpoch <= leader.engineView.State.Epoch || response.RequiredByteLimit > 0:
 		return true

@@ -32,7 +32,7 @@ func (o *oracle) checkSingleLease(p *process) {
 		switch {
 		case other == nil || other == p || !other.holdsLease() || other.engine.GetLeaderStatus() == nil ||
 			p.engine.GetLeaderStatus() == nil:
-		case o.clockFaults.breaksLeaseOf(p.node) || o.clockFaults.breaksLeaseOf(n):
+		case o.clockFaults.breaksLeaseOf(p) || o.clockFaults.breaksLeaseOf(other):
 			o.countEvent("second_lease_excused_by_clock_fault")
 		default:
 			o.fail(CheckerSingleLeader, "%s (epoch %d) and %s (epoch %d) both lead with a lease",
@@ -54,7 +54,7 @@ func (o *oracle) observeReplies(leader *process, receiver *node, payload []byte)
 		c := receiver.findCall(batch.Stream.Run, response.Tag)
 		if elected := o.getElectedEpoch(); response.Error == nil && epoch < elected &&
 			!o.isLateReplyPermitted(leader, c, response) {
-			if c != nil && o.clockFaults.breaksLeaseOf(leader.node) && forward.IsUnconfirmed(response, batch.UnconfirmedTag) {
+			if c != nil && o.clockFaults.breaksLeaseOf(leader) && forward.IsUnconfirmed(response, batch.UnconfirmedTag) {
 				c.lateTag = response.Tag
 				continue
 			}

@@ -66,7 +66,7 @@ func (f *faultInjector) jumpClocks(target *node) {
 	target = f.chooseClockTarget(target)
 	jump := f.random.drawLogDuration(50*time.Millisecond, time.Hour)
 	f.tracef("fault: jump %v", jump)
-	f.oracle.clockFaults.hasJumped = true
+	f.oracle.clockFaults.jumpEpoch = f.state.Epoch
 	target.clock.offset += jump
 	target.setWallError(target.clock.wallError + jump)
 }
