@@ -1,0 +1,73 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/host"
+)
+
+// These tests assert what the README lists as known issues, so each fails once its issue is fixed.
+// See journal/bug-f91-every-holder-fails.md and journal/bug-f94-limits-of-weak-rules-and-quorums.md.
+
+func TestKnownBugF91ImageAndWipeLoseAMajorityWriteWithoutARecord(t *testing.T) {
+	s := newScenario(t, topology{3, 1, true})
+	s.killNodes("c1")
+	s.runFor(2 * time.Second)
+	s.commitAndRollBack("b1", "majority", "bookings", true)
+	s.findNode("a1").wipeDisk()
+	s.startNodes("a1,b1,c1")
+	s.requireCondition(func() bool { return s.state.Epoch > 1 && s.isRecovered() })
+	s.requireValue("bookings", "k", "")
+	require.Empty(t, s.state.Losses)
+	s.expectedChecker = CheckerDurability
+}
+
+func TestKnownBugF91RollbackOfTheOnlyHolderAndGatewayLeavesNoRecord(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	s.rollBackAcknowledgedWrite("a1", "a1")
+	s.startNodes("a1")
+	s.waitForLeader(2)
+	s.requireLift()
+	s.runFor(time.Second)
+	s.requireValue("events", "k", "1")
+	require.Empty(t, s.state.Losses)
+}
+
+func TestKnownBugF91F94LostWriteOfTheLeadersOwnClientIsReadButNotListed(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	s.confineLog("a1")
+	s.commitUnsafeWrite("a1", "k", "1")
+	s.requireValue("events", "k", "1")
+	s.destroyLeader()
+	list := s.declareLeaderLost()
+	s.requireValue("events", "k", "")
+	require.Empty(t, list.Writes)
+	require.False(t, list.Complete)
+}
+
+func TestKnownBugF94RollbackOfOneOfTwoDataNodesNeedsRecover(t *testing.T) {
+	s := newScenario(t, twoDataNodes)
+	leader, replica := s.serveAlone()
+	image := s.takeImage(leader)
+	s.commitWrite("async", newPut("bookings", "k", "1"))
+	s.runFor(time.Second)
+	require.True(t, s.restoreImage(leader, image))
+	replica.setStalled(false, host.QueueLog)
+	leader.start()
+	s.runFor(5 * time.Second)
+	require.Equal(t, api.NoNode, s.state.Leader)
+	s.expectsRecover = true
+}
+
+func TestKnownBugF94BareMajorityWaitsAfterACrash(t *testing.T) {
+	s := newScenario(t, threeNodes)
+	s.commitWrite("all", newPut("bookings", "k", "1"))
+	s.killNodes("a1,a2,a3")
+	s.startNodes("a1,a2")
+	s.requireAwaited("a1", "a3")
+	require.False(t, s.findNode("a1").process.holdsLease() || s.findNode("a2").process.holdsLease())
+}
