@@ -76,18 +76,25 @@ func (g *Gateway) sampleKnown(epoch uint64, now host.Time) {
 	if samples.Len() > knownSampleCount {
 		// The first sample stands for all earlier times.
 		samples.PopFront()
-		samples.Set(0, knownSample{epoch: samples.Front().epoch})
+		samples.Set(0, knownSample{})
 	}
 }
 
-// findArrivalSample takes a gateway's first contact for the time before it, in which it can have served no client.
+// findArrivalSample returns a sample without knowledge if none is old enough. A write can be older than its gateway: a
+// router creates a user's gateway at the login, and takes over its predecessor's connections with their unread input.
 func (g *Gateway) findArrivalSample(call *Call, now host.Time) knownSample {
 	samples := &g.knownSamples
-	if samples.Len() == 0 {
-		return knownSample{g.stream.known, g.view.State.Epoch, now}
-	}
 	count := sort.Search(samples.Len(), func(i int) bool { return samples.At(i).sampledAt > call.ArrivedAt })
-	return samples.At(max(count-1-lookbackSampleCount, 0))
+	if count > lookbackSampleCount {
+		return samples.At(count - 1 - lookbackSampleCount)
+	}
+	// Its epoch is 0, since any earlier leader may have refused another attempt. The wait for the first contact does not
+	// count toward renewalTimeout.
+	empty := knownSample{sampledAt: now}
+	if samples.Len() > 0 {
+		empty.sampledAt = samples.Front().sampledAt
+	}
+	return empty
 }
 
 // checkHeldAttempt precedes each attempt. It refuses one whose client has gone and may have had a refusal from an

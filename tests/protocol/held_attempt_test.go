@@ -1,6 +1,7 @@
 package protocol_test
 
 import (
+	"net"
 	"strings"
 	"testing"
 	"time"
@@ -77,4 +78,28 @@ func TestAttemptInAPausedRouterHasNoEffectAfterItsResendWasRefused(t *testing.T)
 			require.NotEqual(t, "committed", second.requireSuccess("OUTCOME booking").GetField("state").GetText())
 		})
 	}
+}
+
+// The router creates the user's gateway only after the pause, when the leader has already answered the resend.
+func TestAttemptBehindAFirstLoginHasNoEffectAfterItsResendWasRefused(t *testing.T) {
+	t.Parallel()
+	options := devcluster.Options{Groups: "a=3", RouterCount: 1, Settings: []string{"lease=2s"}}
+	cluster := clustertest.StartCluster(t, options)
+	leader, _ := findLeaderAndReplica(t, cluster)
+	router := cluster.GetManifest().Routers[0]
+	root := createUsers(t, leader, `{"*": "write"}`)
+	root.requireSuccess(`ADMIN table.alter '{"name": "bookings", "minimum_rule": "MAJORITY CLUSTER"}'`)
+	routerNode := devcluster.Node{ClientAddress: router.ClientAddress}
+	dialAsUser(t, routerNode, "root").requireSuccess("PUT bookings other v SCOPE majority")
+	first, second := dialAddress(t, router.ClientAddress), dialAsUser(t, leader, "app")
+	first.runLine("PING")
+	injectFault(t, cluster, "pause "+router.Name)
+	// The client closes only its sending half, so that the test can read the reply.
+	first.sendLine("AUTH app secret\r\nPUT bookings seat alice SCOPE majority ID booking")
+	require.NoError(t, first.Conn.(*net.TCPConn).CloseWrite())
+	require.Regexp(t, "^REFUSED .*minimum rule", second.runLine("PUT bookings seat alice SCOPE async ID booking").GetText())
+	injectFault(t, cluster, "resume "+router.Name)
+	require.Equal(t, "OK", first.readReply().GetText())
+	require.Regexp(t, "^UNKNOWN id=booking .*while this one waited", first.readReply().GetText())
+	require.Equal(t, resp.TypeNull, second.requireSuccess("GET bookings seat").Type)
 }

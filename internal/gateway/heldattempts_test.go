@@ -1,0 +1,33 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/forward"
+)
+
+// A write can be older than the gateway of a router's new user, or of its successor.
+func TestFirstWritesOfAGatewayClaimNoKnowledge(t *testing.T) {
+	f := newFixture(t, Config{})
+	f.contact = forward.Contact{Position: api.Position{Epoch: f.state.Epoch, Index: 9}, UnloggedCount: 4}
+	getSentKnown := func() forward.Known {
+		request := newPut("k", 1)
+		request.ID = api.HashRequestID([]byte("booking"))
+		f.submitRequest(nil, request)
+		f.gateway.Advance()
+		require.Len(t, f.host.Sent, 1)
+		batch, err := forward.DecodeRequests(f.host.Sent[0].Payload)
+		require.NoError(t, err)
+		f.answerRequests(f.receiveRequests(), nil)
+		return batch.Known
+	}
+	f.submitRequest(nil, newGet("k"))
+	f.answerRequests(f.receiveRequests(), nil)
+	require.Zero(t, getSentKnown())
+	f.runConnected(2 * time.Second)
+	require.Equal(t, forward.Known{LastIndex: 9, UnloggedCount: 4}, getSentKnown())
+}
