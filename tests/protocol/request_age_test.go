@@ -130,19 +130,23 @@ func TestRequestHasOneIdentityAndOneOutcome(t *testing.T) {
 // The UNKNOWN reply of a write without an ID shows the ID that the node generated.
 func TestGeneratedIDRevealsNoLaterOne(t *testing.T) {
 	t.Parallel()
-	cluster := clustertest.StartCluster(t, devcluster.Options{Groups: "a=3"})
-	leader, _ := findLeaderAndReplica(t, cluster)
+	cluster := clustertest.StartCluster(t, devcluster.Options{Groups: "a=3", Settings: []string{"lease=2s"}})
+	leader, replica := findLeaderAndReplica(t, cluster)
 	connection := dialAddress(t, leader.ClientAddress)
+	// A write that arrives after the end of the lease is REFUSED. So the leader keeps its majority until both are sent.
+	injectFault(t, cluster, "pause "+replica.Name)
+	const scope = ` SCOPE "ALL CLUSTER ABORT ON (timeout=20s)"`
+	connection.sendLine("PUT events a v" + scope + "\r\nPUT events b v" + scope)
 	for _, node := range cluster.GetManifest().GetDataNodes() {
-		if node.Name != leader.Name {
+		if node.Name != leader.Name && node.Name != replica.Name {
 			injectFault(t, cluster, "pause "+node.Name)
 		}
 	}
-	connection.sendLine("PUT events a v SCOPE majority\r\nPUT events b v SCOPE majority")
 	var ids [2]string
 	for i := range ids {
-		_, err := fmt.Sscanf(connection.readReply().GetText(), "UNKNOWN id=%s", &ids[i])
-		require.NoError(t, err)
+		reply := connection.readReply().GetText()
+		_, err := fmt.Sscanf(reply, "UNKNOWN id=%s", &ids[i])
+		require.NoError(t, err, reply)
 	}
 	differenceCount := 0
 	for i := range min(len(ids[0]), len(ids[1])) {
