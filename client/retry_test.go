@@ -39,6 +39,11 @@ func TestWriteIsResentWithItsIDThroughTheNextNode(t *testing.T) {
 }
 
 func TestErrorSpeaksForEveryAttempt(t *testing.T) {
+	t.Run("ADD", func(t *testing.T) { checkErrorOfResend(t, client.Add("t", "k", 1)) })
+	t.Run("DELETE", func(t *testing.T) { checkErrorOfResend(t, client.Delete("t", "k")) })
+}
+
+func checkErrorOfResend(t *testing.T, operation client.Operation) {
 	for _, code := range []client.Code{client.ErrInvalid, client.ErrNoPermission, client.ErrRefused, client.ErrAborted} {
 		for firstReply, expected := range map[string]client.Code{
 			"-REFUSED no leader [reason=no_leader]\r\n": code, closeConnection: client.ErrUnknown,
@@ -46,7 +51,7 @@ func TestErrorSpeaksForEveryAttempt(t *testing.T) {
 		} {
 			last := startScriptedNode(t, "-"+string(code)+" cause\r\n")
 			database := newClient(t, client.Options{}, startScriptedNode(t, firstReply).mockNode, last.mockNode)
-			_, err := database.Commit(t.Context(), client.WriteOptions{RequestID: "r1"}, client.Add("t", "k", 1))
+			_, err := database.Commit(t.Context(), client.WriteOptions{RequestID: "r1"}, operation)
 			var failure *client.Error
 			require.ErrorAs(t, err, &failure)
 			require.ErrorIs(t, err, expected)
