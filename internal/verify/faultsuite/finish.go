@@ -164,6 +164,9 @@ func (r *Run) loadLosses(ctx context.Context) error {
 			return fmt.Errorf("LOSSES has %+v although no fence stands", loss)
 		}
 		if loss.Possible {
+			if !r.mayHaveRestartedNode() && !slices.Contains(r.environment.DeclaredEpochs, loss.Epoch) {
+				return fmt.Errorf("LOSSES has %+v although no data node has restarted or been declared lost", loss)
+			}
 			continue // A crash alone can cause such a record, so it needs no declare-lost and excuses no missing write.
 		}
 		r.environment.Losses = append(r.environment.Losses, historycheck.Loss{
@@ -171,6 +174,18 @@ func (r *Run) loadLosses(ctx context.Context) error {
 		})
 	}
 	return err
+}
+
+// mayHaveRestartedNode reports false only for a local cluster whose data nodes all have their processes of Start.
+func (r *Run) mayHaveRestartedNode() bool {
+	return r.options.Cluster == nil || !slices.Equal(r.initialPIDs, r.listDataNodePIDs())
+}
+
+func (r *Run) listDataNodePIDs() (pids []int) {
+	for _, node := range r.options.Cluster.GetManifest().GetDataNodes() {
+		pids = append(pids, node.PID)
+	}
+	return pids
 }
 
 // verifyReplicas requires one digest from every node but those that may stay down.

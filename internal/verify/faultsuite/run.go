@@ -132,6 +132,8 @@ type Run struct {
 	members            []config.Node
 	tuning             config.Tuning
 	requestIDRetention time.Duration
+	// initialPIDs is the result of listDataNodePIDs at Start.
+	initialPIDs []int
 	// alteredNodes holds the nodes that have not started since their disks were changed. Their audits preceded that.
 	alteredNodes api.NodeSet
 	// imagedNodes holds the nodes with an image from their present membership; removedNodes those without membership.
@@ -158,6 +160,7 @@ func Start(ctx context.Context, options Options) (r *Run, err error) {
 			return nil, err
 		}
 		r.members = cluster.Nodes
+		r.initialPIDs = r.listDataNodePIDs()
 		r.tuning = cluster.Tuning
 		r.requestIDRetention = cluster.Tuning.RequestIDRetention.Duration
 		for _, node := range options.Cluster.GetManifest().GetDataNodes() {
