@@ -85,7 +85,7 @@ func (s *script) restoreMembers() {
 	s.downNodes = removeNames(s.downNodes, r.removedNodes)
 	absences := r.environment.Absences[len(r.environment.Absences)-len(r.removedNodes):]
 	addNode := func(ctx context.Context, node client.Node) (client.CatalogChange, error) {
-		return r.Admin.AddNode(ctx, node, client.Confirmed)
+		return r.Admin.AddNode(ctx, node) // Restoring a member stops no write, so it must need no confirmation.
 	}
 	for i, name := range slices.Backward(r.removedNodes) {
 		node := r.members[slices.IndexFunc(r.members, func(node config.Node) bool { return node.Name == name })]
