@@ -125,13 +125,7 @@ func (s *succession) advance(promises *[api.MaxMembers]host.Time) {
 	live := state.GetCaughtUpReplicas() &^ s.logReport.LaggingNodes
 	unsettled := state.GetCaughtUpReplicas() & s.logReport.UnsettledNodes
 	stable, possible := live&^unsettled, live|unsettled
-	timely := ^s.logReport.SlowNodes
-	if s.probe.faster != 0 && !metadata.ContainsMajority(stable, state.GetCaughtUpReplicas()) {
-		// The leader's own link can keep every replica behind, so their lags say nothing about a successor.
-		stable = s.selectAnswering(promises)
-		possible, timely = stable, stable
-	}
-	better, reason := s.findBetterLeaders(stable, possible, timely)
+	better, reason := s.findBetterLeaders(stable, possible)
 	better = s.placement.selectBestLeaders(better, stable)
 	if better != 0 && s.betterLeaders == 0 {
 		probe := &s.probe
@@ -147,20 +141,9 @@ func (s *succession) advance(promises *[api.MaxMembers]host.Time) {
 	}
 }
 
-// selectAnswering returns the leader and the data nodes that have answered a heartbeat within a lease.
-func (s *succession) selectAnswering(promises *[api.MaxMembers]host.Time) api.NodeSet {
-	nodes := s.latest.State.GetCaughtUpReplicas()
-	for node := range nodes.Without(s.self).All() {
-		if s.now-promises[node] > s.options.Lease {
-			nodes = nodes.Without(node)
-		}
-	}
-	return nodes
-}
-
 // findBetterLeaders takes the nodes that have settled as live, and those that have not settled as failed. A node that
 // comes and goes neither causes a handover nor makes its group a destination.
-func (s *succession) findBetterLeaders(stable, possible, timely api.NodeSet) (api.NodeSet, handoverReason) {
+func (s *succession) findBetterLeaders(stable, possible api.NodeSet) (api.NodeSet, handoverReason) {
 	probe := &s.probe
 	ownStable, ownPossible := s.placement.rankLeader(s.self, stable), s.placement.rankLeader(s.self, possible)
 	var forFloors, forSpeed, forGroup api.NodeSet
@@ -177,6 +160,7 @@ func (s *succession) findBetterLeaders(stable, possible, timely api.NodeSet) (ap
 			forGroup = forGroup.With(node)
 		}
 	}
+	timely := ^s.logReport.SlowNodes
 	faster := probe.faster
 	if s.options.HandsOverWhenSlow {
 		faster |= s.logReport.FasterStores

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -11,14 +12,14 @@ import (
 )
 
 const (
-	// drainTimeout bounds each stage of a handover, unless the successor is receiving a backlog.
+	// drainTimeout bounds each stage of a handover, unless an operator has named a lagging successor.
 	drainTimeout = 150 * time.Millisecond
 	// fullDiskTimeout is how long a leader refuses writes for lack of space before it hands over.
 	fullDiskTimeout = 2 * time.Second
 	// handoverBackoff follows a handover without a successor. If no other node can lead, the same one is elected again.
 	handoverBackoff = time.Second
-	// maxSwitchoverLag bounds the backlog for which an operator's switchover stops all writes.
-	maxSwitchoverLag = 10 * time.Second
+	// maxBacklogDuration bounds for how long a switchover to a lagging node stops all requests.
+	maxBacklogDuration = 10 * time.Second
 )
 
 // handover is a planned resignation, in two stages.
@@ -35,8 +36,9 @@ type handover struct {
 	// deadline ends the present stage.
 	deadline    host.Time
 	isLastStage bool
-	// The last stage began at lastIndex. successorIndex is the durable index with which the successor last prolonged it.
-	lastIndex, successorIndex uint64
+	// Until backlogDeadline, the last stage lasts while the successor lacks lastIndex, at which that stage began.
+	backlogDeadline host.Time
+	lastIndex       uint64
 }
 
 // isSequencing is false in the last stage of a handover, and in both if this node can accept no write.
@@ -65,14 +67,20 @@ func (l *leader) beginSwitchover(name string) *api.Error {
 	switch {
 	case member == nil || member.Witness:
 		return api.Errorf(api.CodeErr, "%.128q is not a data node", name)
-	case !(successors & view.State.GetTopology().GetNodes()).Contains(member.ID) ||
-		l.replicas.GetLag(now, member.ID) > maxSwitchoverLag:
+	case !(successors & view.State.GetTopology().GetNodes()).Contains(member.ID):
 		return api.Errorf(api.CodeRefused, "node %q is unreachable or has not caught up", name)
 	case member.ID == view.Self:
+	case !l.replicas.GetLive().Contains(member.ID) &&
+		l.replicas.EstimateBacklogSeconds(member.ID) > maxBacklogDuration.Seconds():
+		return api.Errorf(api.CodeRefused, "node %q needs over %v for its backlog; reduce the writes, and try again",
+			name, maxBacklogDuration)
 	case !l.grants.AreCoveredBy(successors):
 		return api.Errorf(api.CodeRefused, "a switchover now would fence tables until unreachable nodes return; try again")
 	default:
 		l.beginHandover(now, member.ID)
+		if l.handover.successor == member.ID && !l.replicas.GetLive().Contains(member.ID) {
+			l.handover.backlogDeadline = cmp.Or(l.handover.backlogDeadline, now+maxBacklogDuration)
+		}
 	}
 	return nil
 }
@@ -105,12 +113,10 @@ func (l *leader) advanceHandover(now host.Time) bool {
 		h.deadline = now + drainTimeout
 		l.engine.host.Logger().Info("stopped sequencing", "epoch", l.engine.view.State.Epoch)
 	}
-	if h.successor != api.NoNode && l.replicas.IsReachable(now, h.successor) {
+	if now < h.backlogDeadline && l.replicas.IsReachable(now, h.successor) &&
+		l.progress.Durable[h.successor] < h.lastIndex {
 		// Without the backlog, it would lose the election to this node's longer log.
-		if index := min(l.progress.Durable[h.successor], h.lastIndex); index > h.successorIndex {
-			h.successorIndex = index
-			h.deadline = now + drainTimeout + min(l.replicas.GetLag(now, h.successor), maxSwitchoverLag)
-		}
+		h.deadline = now + drainTimeout
 	}
 	return l.isDrained() || now >= h.deadline
 }
@@ -133,7 +139,7 @@ func (l *leader) isOnlyLocalDiskFull(now host.Time) bool {
 	return successors != 0 && 2*confirming.Count() > l.tracker.Nodes.Count()
 }
 
-// selectSuccessors returns the nodes that keep up with the log. If most replicas lag, the leader's link may be the
+// selectSuccessors returns the nodes that a switchover may name. If most replicas lag, the leader's link may be the
 // cause, and those whose lag is like the others' count too.
 func (l *leader) selectSuccessors(now host.Time) api.NodeSet {
 	state, nodes := l.engine.view.State, l.replicas.GetLive()

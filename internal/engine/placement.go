@@ -60,7 +60,7 @@ func (l *leader) handOverIfMisplaced(now host.Time) {
 	if view.BetterLeaders == 0 || !l.isServing || l.handover != nil {
 		return
 	}
-	healthy := l.selectSuccessors(now)
+	healthy := l.replicas.GetLive()
 	// The leader is about to drop failed nodes from its table grants. A successor would have to await those nodes.
 	if !l.grants.AreCoveredBy(healthy) {
 		return

@@ -270,23 +270,20 @@ func (s *loadScenario) saturateLeader() {
 	})
 }
 
-func TestLeaderWithASaturatedLinkHandsOver(t *testing.T) {
-	for _, members := range []topology{threeNodes, threeByThree} {
-		for _, scope := range []string{"majority", "async"} {
-			t.Run(fmt.Sprint(members, "/", scope), func(t *testing.T) {
-				forEachSeed(t, func(t *testing.T) {
-					config := newLoadConfig(members)
-					config.control.HandsOverWhenSlow = true
-					s := startLoadScenario(t, config, "a2", scope)
-					s.runFor(2 * time.Second)
-					s.saturateLeader()
-					require.NotEqual(t, "a1", s.waitForElection(2))
-					s.requireConvergence()
-					require.EqualValues(t, 2, s.state.Epoch)
-					require.Zero(t, s.eventCounts["fence_created"])
-				})
-			})
-		}
+// Every idle link looks faster than the leader's, but a successor would stop all requests until it has the backlog.
+func TestBurstOnEqualLinksStopsNoRequest(t *testing.T) {
+	config := newLoadConfig(threeByThree)
+	config.control.HandsOverWhenSlow = true
+	s := startLoadScenario(t, config, "a1", "async")
+	s.runFor(2 * time.Second)
+	for _, n := range s.listMembers((*node).isDataNode) {
+		s.network.limitUplink(n, writeRate/2)
+	}
+	s.saturateLeader()
+	s.runFor(6 * time.Second)
+	require.EqualValues(t, 1, s.state.Epoch)
+	for _, write := range s.calls[:len(s.calls)-int(time.Second/loadInterval)] {
+		require.True(t, write.hasSucceeded(), "write %d", write.number)
 	}
 }
 

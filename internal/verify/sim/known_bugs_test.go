@@ -176,3 +176,15 @@ func TestKnownBugF59LeaderStaysOnASaturatedLinkThatDelaysNoHeartbeat(t *testing.
 	require.EqualValues(t, 1, s.state.Epoch)
 	require.Contains(t, s.findDivergence(s.calls[len(s.calls)-200:]), "is late or has failed")
 }
+
+// A successor must be live, and the leader's own link keeps every replica behind.
+// Correct: a1 hands over, because the probe finds the other nodes much faster.
+func TestKnownBugF59LeaderStaysWhileItsLinkKeepsEveryReplicaBehind(t *testing.T) {
+	config := newLoadConfig(threeNodes)
+	config.control.HandsOverWhenSlow = true
+	s := startLoadScenario(t, config, "a2", "async")
+	s.runFor(2 * time.Second)
+	s.saturateLeader()
+	s.runFor(15 * time.Second)
+	require.EqualValues(t, 1, s.state.Epoch)
+}
