@@ -10,6 +10,8 @@ const (
 	targetBatchDelay  = 100 * time.Millisecond
 	initialBatchBytes = 16 << 10
 	minBatchBytes     = 4 << 10
+	// After maxDelayedCount delayed batches in a row, the smallest one tests whether the path has become longer.
+	maxDelayedCount = 3
 )
 
 // BatchSizer fits the batches of a background job that writes to the log, one batch at a time, to links of any
@@ -18,6 +20,7 @@ const (
 type BatchSizer struct {
 	limitBytes   int
 	baseDuration time.Duration
+	delayedCount int
 }
 
 // GetLimit returns the size in bytes at which the next batch ends.
@@ -33,7 +36,13 @@ func (s *BatchSizer) RecordBatch(byteCount int, duration time.Duration) (pause t
 	delay := duration - s.baseDuration
 	if delay <= targetBatchDelay/2 {
 		s.limitBytes = max(2*byteCount, initialBatchBytes)
+		s.delayedCount = 0
 		return 0
+	}
+	s.delayedCount++
+	if s.delayedCount >= maxDelayedCount {
+		s.limitBytes = minBatchBytes
+		return delay
 	}
 	s.limitBytes = max(int(float64(byteCount)*targetBatchDelay.Seconds()/delay.Seconds()), minBatchBytes)
 	return delay

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/lostlist"
+	"github.com/tervola/quorate/internal/host"
 )
 
 // slowLinkRate is in bytes per second. The leader's link carries each internal write once per replica.
@@ -77,4 +78,21 @@ func TestReportOutlastsARowThatTakesLongerThanTheDefaultTimeout(t *testing.T) {
 		s.network.limitUplink(n, slowLinkRate)
 	}
 	require.True(t, s.waitUntil(time.Minute, func() bool { return s.eventCounts["gateway_report_ended"] > 0 }))
+}
+
+func TestExpiryKeepsUpWhenCommitsBecomeSlower(t *testing.T) {
+	s := newScenario(t, threeNodes)
+	s.output = nil
+	leader := newNodeSet(s.findLeader())
+	for index := range 2000 {
+		if index == 400 {
+			isConfirmation := matchChannels(matchOneWay(^leader, leader), host.ChannelReplication)
+			s.network.addFault(&linkFault{matches: isConfirmation, delay: 110 * time.Millisecond})
+		}
+		put := newPut("sailings", fmt.Sprint(index), strings.Repeat("v", 2000))
+		put.TTLSeconds = 1
+		s.startCall("a1", newWrite("majority", put))
+		s.runFor(5 * time.Millisecond)
+		require.Zero(t, s.getLeaderStatus().ExpiryBacklogSeconds, index)
+	}
 }
