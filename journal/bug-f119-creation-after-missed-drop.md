@@ -7,7 +7,7 @@
 **Fix.** The command names the number of drops that its node knew. If that has changed and the name was ever dropped, the control group refuses it, and the client
 gets `REFUSED` with `behind`. Refusing only a missing position would leave one that is too early, after a second drop.
 
-**Cost.** The creation of a replacement is refused if any other table is dropped during it. The Go client and the command line repeat it. A node that has also missed
+**Cost.** The node [prepares the creation again](bug-f140-creation-refused.md) if any table is dropped during it. A node that has also missed
 `upgrade finalize` names no number.
 
 **Test.** `TestTableThatANodeCreatesAfterAMissedDropEndsTheCursors` in `tests/outdated`.

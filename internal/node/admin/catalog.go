@@ -65,20 +65,32 @@ func (c *call) changeTable(settings api.TableChange, command metadata.Command) (
 	return c.commitCommand(settings.Name, command)
 }
 
-// commitCreation completes and commits a CreateTable.
-func (c *call) commitCreation(command metadata.Command) (change api.CatalogChange, err error) {
-	state, table := c.GetState(), command.CreateTable
+// commitCreation commits a CreateTable. It prepares the command again after each drop that overtakes it.
+func (c *call) commitCreation(command metadata.Command) (api.CatalogChange, error) {
+	for {
+		state := c.GetState()
+		change, err := c.attemptCreation(state, command)
+		// The control group returns only the text of an error.
+		if err == nil || err.Error() != metadata.ErrMissedDrop.Error() {
+			return change, err
+		}
+		if c.GetState().GetDropSequence() == state.GetDropSequence() {
+			return change, api.Errorf(api.CodeRefused, "%v", err).WithReason(api.ErrorBehind)
+		}
+	}
+}
+
+// attemptCreation completes command for state.
+func (c *call) attemptCreation(state *metadata.State, command metadata.Command) (change api.CatalogChange, err error) {
+	table := new(*command.CreateTable)
+	command.CreateTable = table
 	if table.ReplacesAfter, err = c.findReplacementPosition(state, table.Name); err != nil {
 		return change, err
 	}
 	if state.GetClusterVersion() >= api.ClusterVersion4 {
 		command.DropSequence = state.GetDropSequence()
 	}
-	// The control group returns only the text of an error.
-	if change, err = c.commitCommand(table.Name, command); err != nil && err.Error() == metadata.ErrMissedDrop.Error() {
-		err = api.Errorf(api.CodeRefused, "%v", err).WithReason(api.ErrorBehind)
-	}
-	return change, err
+	return c.commitCommand(table.Name, command)
 }
 
 // findReplacementPosition returns the metadata.Table.ReplacesAfter of a new table called name.
