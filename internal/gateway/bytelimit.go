@@ -68,6 +68,8 @@ func (g *Gateway) requeueDeferred(deferred *Call, response *api.Response, now ho
 			g.host.CountEvent("gateway_resend_after_deferral")
 			g.stream.removeCall(later)
 			later.queuedAt = now
+			// Otherwise the leader may defer each of them in turn. checkHeldAttempt withdraws a renewal that has expired.
+			later.isRenewed = response.NeedsRenewal && later.hasClientID()
 			calls = append(calls, later)
 		} else if !later.completed {
 			hasQueuedCalls = true

@@ -110,6 +110,7 @@ func (g *Gateway) checkHeldAttempt(call *Call, now host.Time) *api.Error {
 		// The leader may defer the gateway's own resend for the call's earlier attempt.
 		call.renewableUntil = now + renewalTimeout
 	}
+	call.isRenewed = call.isRenewed && call.mayRenew(now)
 	if call.arrivalSample.epoch != g.view.State.Epoch && call.hasPeerClosed() {
 		return errHeldAttempt
 	}

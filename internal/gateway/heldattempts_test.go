@@ -31,3 +31,22 @@ func TestFirstWritesOfAGatewayClaimNoKnowledge(t *testing.T) {
 	f.runConnected(2 * time.Second)
 	require.Equal(t, forward.Known{LastIndex: 9, UnloggedCount: 4}, getSentKnown())
 }
+
+func TestOneDeferralRenewsThePipelineBehindIt(t *testing.T) {
+	f, session := newFixture(t, Config{}), new(Session)
+	f.contact = forward.Contact{Position: api.Position{Epoch: f.state.Epoch, Index: 9}, UnloggedCount: 4}
+	f.submitRequest(nil, newGet("k"))
+	f.answerRequests(f.receiveRequests(), nil)
+	for _, key := range []string{"a", "b", "c"} {
+		request := newPut(key, 1)
+		request.ID = api.HashRequestID([]byte(key))
+		f.submitRequest(session, request)
+	}
+	f.sendResponses(api.Response{Tag: f.receiveRequests()[0].Tag, Kind: api.KindWrite, NeedsRenewal: true})
+	f.gateway.Advance()
+	require.Len(t, f.host.Sent, 1)
+	batch, err := forward.DecodeRequests(f.host.Sent[0].Payload)
+	require.NoError(t, err)
+	require.Len(t, batch.Requests, 3)
+	require.Equal(t, forward.Known{LastIndex: 9, UnloggedCount: 4}, batch.Known)
+}

@@ -1,7 +1,6 @@
 package metadata
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -22,7 +21,8 @@ type TimeFence struct {
 // GetFenceTimeout returns the longest DeclareLostAfter of the tables in fence's ASYNC grants. One log holds the writes
 // of them all, so it returns 0 if any has none. Dropped tables count only if the grants list no other.
 func (s *State) GetFenceTimeout(fence *Fence) time.Duration {
-	var timeout, droppedTimeout time.Duration
+	var timeout time.Duration
+	var droppedTimeouts []time.Duration
 	for _, grant := range fence.Grants {
 		if !grant.Rule.Async {
 			continue
@@ -30,7 +30,7 @@ func (s *State) GetFenceTimeout(fence *Fence) time.Duration {
 		for _, id := range grant.Tables {
 			table := s.GetTable(id)
 			if table == nil {
-				droppedTimeout = max(droppedTimeout, s.DroppedTimeouts[id])
+				droppedTimeouts = append(droppedTimeouts, s.DroppedTimeouts[id])
 				continue
 			}
 			if table.DeclareLostAfter == 0 {
@@ -39,7 +39,10 @@ func (s *State) GetFenceTimeout(fence *Fence) time.Duration {
 			timeout = max(timeout, table.DeclareLostAfter)
 		}
 	}
-	return cmp.Or(timeout, droppedTimeout)
+	if timeout > 0 || len(droppedTimeouts) == 0 || slices.Contains(droppedTimeouts, 0) {
+		return timeout
+	}
+	return slices.Max(droppedTimeouts)
 }
 
 // retainFenceTimeout precedes the drop of table. It replaces DroppedTimeouts, which published states share, and omits

@@ -1,0 +1,19 @@
+package metadata
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/scope"
+)
+
+func TestFenceOfDroppedTablesExpiresOnlyIfEachHadATimeout(t *testing.T) {
+	fence := &Fence{Grants: []Grant{{Rule: scope.Rule{Async: true}, Tables: []api.TableID{1, 2}}}}
+	state := &State{DroppedTimeouts: map[api.TableID]time.Duration{1: time.Second}}
+	require.Zero(t, state.GetFenceTimeout(fence))
+	state.DroppedTimeouts[2] = time.Minute
+	require.Equal(t, time.Minute, state.GetFenceTimeout(fence))
+}
