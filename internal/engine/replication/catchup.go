@@ -31,6 +31,19 @@ func (p *Progress) chooseSource(now host.Time, node api.NodeID, directive *Direc
 	r.previousLag = lag
 }
 
+// updateFeedDelay follows each Confirm of r. Its Echo is on the clock of its source, which a peer's own Confirm reports.
+// That reading is old by the peer's delay to the leader, so a distant peer's feedDelay is too low.
+func (p *Progress) updateFeedDelay(now host.Time, r *replica, isNewSession bool) {
+	switch source := &p.replicas[r.Source]; {
+	case r.Echo != 0 && r.Source == p.state.Leader:
+		r.feedDelay = now - r.Echo
+	case r.Echo != 0 && source.confirmedAt != 0:
+		r.feedDelay = source.SentAt + now - source.confirmedAt - r.Echo
+	case isNewSession:
+		r.feedDelay = 0
+	}
+}
+
 // IsRedirected reports whether the last Directive has told node to use another source than the leader.
 func (p *Progress) IsRedirected(node api.NodeID) bool { return p.replicas[node].isRedirected }
 

@@ -4,12 +4,17 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/engine/replicastate"
 	"github.com/tervola/quorate/internal/host"
 )
 
 // minFeedPercent of the bytes that the log grows by is the least that a sufficient feed delivers. It exceeds 100,
 // because refusals lower the log rate to that of a feed that a scope waits for.
 const minFeedPercent = 110
+
+// maxInTransitExcess is how far the lag may exceed replica.feedDelay while all that the replica lacks is in transit. It
+// allows for the log writes of source and replica, and equals the lag that ends the catch-up of a replica without delay.
+const maxInTransitExcess = replicastate.MaxLiveLag / 2
 
 // feedMonitor detects that a replica's backlog does not shrink. The leader knows no link's capacity, so it then tries
 // other sources. See journal/bug-f56-shared-catch-up-source.md.
@@ -44,7 +49,9 @@ func (m *feedMonitor) observeProgress(
 		}
 		// The log grows with the feed if the replica's confirmations resume suspended writes. Only the lag falls then.
 		hasGainedTime := 100*(m.startLag-lag) > (minFeedPercent-100)*(now-m.start.at)
-		if !hasGainedTime && 100*receivedBytes <= minFeedPercent*(appendedBytes-m.start.appendedBytes) {
+		// Without a backlog at the source, any feed delivers just the log rate, and a change of source only adds lag.
+		hasBacklog := lag-r.feedDelay > maxInTransitExcess
+		if hasBacklog && !hasGainedTime && 100*receivedBytes <= minFeedPercent*(appendedBytes-m.start.appendedBytes) {
 			m.recordInsufficientFeed(now, r.Source)
 		}
 	}

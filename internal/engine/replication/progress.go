@@ -33,6 +33,10 @@ type replica struct {
 	session Session
 	// Confirm is the newest of the member's current incarnation.
 	Confirm
+	// confirmedAt is when Confirm arrived.
+	confirmedAt host.Time
+	// feedDelay is the latest delay from Source through the replica to the leader; 0 before the first Echo of session.
+	feedDelay  time.Duration
 	directedAt host.Time
 	// advancedAt is when Durable last changed.
 	advancedAt host.Time
@@ -114,7 +118,8 @@ func (p *Progress) HandleConfirm(now host.Time, from api.NodeID, session Session
 	isNewSession := session != r.session
 	wasInterrupted := session.Run != r.session.Run || !p.states.IsReachable(now, from) || r.Rebuilding
 	r.session = session
-	r.Confirm = *confirm
+	r.Confirm, r.confirmedAt = *confirm, now
+	p.updateFeedDelay(now, r, isNewSession)
 	p.publish(now, from)
 	p.states.ObserveMessage(now, from)
 	p.sampleTransfer(now, r, wasInterrupted)

@@ -195,6 +195,33 @@ func TestClusterConvergesAfterSuspendedWritesFillTheirBudget(t *testing.T) {
 	}))
 }
 
+// The lag of a distant replica is its round trip, which no source lowers. Each change of source adds to it.
+func TestDistantReplicaKeepsItsSource(t *testing.T) {
+	for _, members := range []topology{threeNodes, threeByThree} {
+		for _, delay := range []time.Duration{550 * time.Millisecond, 700 * time.Millisecond} {
+			t.Run(fmt.Sprint(members, delay), func(t *testing.T) {
+				forEachSeed(t, func(t *testing.T) {
+					s := startLoadScenario(t, newScenarioConfig(members, func(*engine.Options) {}), "a1", "all", "majority")
+					s.value = "v"
+					s.runFor(time.Second)
+					replica := newNodeSet(s.findNode("a3"))
+					s.network.addFault(&linkFault{matches: matchOneWay(replica, ^replica), delay: delay})
+					s.runFor(10 * time.Second)
+					changeCount, callCount := s.eventCounts["source_changed"], len(s.calls)
+					s.runFor(15 * time.Second)
+					s.isStopped = true
+					s.runFor(2 * time.Second)
+					require.Equal(t, changeCount, s.eventCounts["source_changed"])
+					for _, write := range s.calls[callCount:] {
+						require.True(t, write.hasSucceeded(), "write %d: %v", write.number, write.Response.Error)
+					}
+					require.LessOrEqual(t, changeCount, 2)
+				})
+			})
+		}
+	}
+}
+
 // The leader's link cannot feed every replica directly, and the backlog of a failover delays the relays' shards.
 func TestBurstOnTheLeadersLinkBypassesNoRelay(t *testing.T) {
 	s := startLoadScenario(t, newLoadConfig(threeByThree), "a1", "majority")
