@@ -101,6 +101,9 @@ func DecodeRecord(data []byte) (record Record, err error) {
 
 // AppendRows appends the puts that store the write of user at index. Their Table is not set.
 func AppendRows(puts []api.Operation, index uint64, user string, record *Record) []api.Operation {
+	// A report can end after any row, and OUTCOME must find every write that is listed.
+	idKey := metadata.EncodeLostIDKey(metadata.LostKindID, record.ID, user)
+	puts = append(puts, api.Operation{Key: idKey, Value: EncodeIndex(index)})
 	data := record.Encode()
 	prefix := binary.BigEndian.AppendUint64(metadata.EncodeLostWritePrefix(index, user), xxh3.Hash(data))
 	number := byte(0)
@@ -109,8 +112,7 @@ func AppendRows(puts []api.Operation, index uint64, user string, record *Record)
 		puts = append(puts, api.Operation{Key: key, Value: value})
 		number++
 	}
-	idKey := metadata.EncodeLostIDKey(metadata.LostKindID, record.ID, user)
-	return append(puts, api.Operation{Key: idKey, Value: EncodeIndex(index)})
+	return puts
 }
 
 // NewReceiptRow returns the put that says that user has a receipt for the write at index, from a gateway that lacks

@@ -33,7 +33,8 @@ func TestStoredRecordKeepsItsEncoding(t *testing.T) {
 func TestAssemblerReturnsOnlyWholeRecords(t *testing.T) {
 	record := newRecord(bytes.Repeat([]byte{1}, api.MaxValueBytes))
 	rows := AppendRows(nil, 9, "alice", record)
-	chunks := rows[:len(rows)-1]
+	require.EqualValues(t, metadata.LostKindID, rows[0].Key[0], "no prefix of the rows lists the write without its ID")
+	chunks := rows[1:]
 	require.Len(t, chunks, 3)
 	assemble := func(chunks ...api.Operation) (data []byte) {
 		var assembler Assembler
@@ -48,7 +49,7 @@ func TestAssemblerReturnsOnlyWholeRecords(t *testing.T) {
 	}
 	require.Nil(t, assemble(chunks[:2]...))
 	require.Nil(t, assemble(chunks[0], chunks[2]))
-	truncated := AppendRows(nil, 9, "alice", newRecord(make([]byte, api.MaxValueBytes)))[0]
+	truncated := AppendRows(nil, 9, "alice", newRecord(make([]byte, api.MaxValueBytes)))[1]
 	decoded, err := DecodeRecord(assemble(truncated, chunks[0], chunks[1], chunks[2]))
 	require.NoError(t, err)
 	require.Equal(t, *record, decoded)

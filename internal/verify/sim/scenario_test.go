@@ -73,6 +73,14 @@ func forEachSeed(t *testing.T, test func(t *testing.T), extraSeeds ...uint64) {
 }
 
 func startScenario(t *testing.T, config clusterConfig) *scenario {
+	s := createScenario(t, config)
+	require.Equal(t, "a1", s.waitForLeader(1))
+	s.runFor(300 * time.Millisecond)
+	return s
+}
+
+// createScenario returns a cluster at time 0.
+func createScenario(t *testing.T, config clusterConfig) *scenario {
 	seed := uint64(1)
 	if value, isFound := seedsByTest.LoadAndDelete(t.Name()); isFound {
 		seed = value.(uint64)
@@ -95,8 +103,6 @@ func startScenario(t *testing.T, config clusterConfig) *scenario {
 		s.simulation = nil
 		trace.Reset()
 	})
-	require.Equal(t, "a1", s.waitForLeader(1))
-	s.runFor(300 * time.Millisecond)
 	return s
 }
 
