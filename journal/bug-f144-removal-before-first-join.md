@@ -1,14 +1,20 @@
-# F144: a removal before a member's first join stalls beside an absent node (open)
+# F144: a removal before a member's first join stalled beside an absent node
 
 **Found by** simulator seeds 80021110 and 80026505 at d34b95cb. It was not shown on real processes.
 
-**How it shows.** A restored cluster has three data nodes and a witness. One is removed before it has joined, and another fails before a majority has stored the log up to that removal.
-Writes are refused until the failed node returns, although the leaving one runs. Nothing is lost.
+**How it showed.** A restored cluster has three data nodes and a witness. One is removed before it has joined, and another fails before a majority has stored the log up to that removal.
+Writes were refused until the failed node returned, although the leaving one ran. Nothing was lost.
 
-**Cause.** Since F24, the remaining node takes no half grant until a majority of the old data nodes has stored that log. The leaving node could be the second of them.
-But `CanPromote` never promotes a member that is both joining and leaving, so it stores nothing.
+**Cause.** Since [F24](bug-f24-half-grant-after-topology-change.md), the remaining node takes no half grant until a majority of the old data nodes has stored that log. The leaving node could be the second of them.
+But `CanPromote` never promoted a member that was both joining and leaving, so it stored nothing.
 
-**Not tried.** Promoting such a member if it already counts toward the rules, as a restored cluster's members do. The sole voter's disk check (F2) assumes that it is never promoted,
-and would have to change with it.
+**Fix.** From cluster version 4 on, such a member is promoted while the earlier base grant names it, the controller reaches it, and there are already two voters.
 
-**Test.** The expected failure is `TestKnownBugF144RemovalBeforeTheFirstJoinStallsBesideAnAbsentNode` (`internal/verify/sim`).
+| Option | Result |
+|---|---|
+| Promote it whenever a rule names it | Not built: the disk check of a sole voter (F2) would have to wait for a removed node, which is often removed because it will never start |
+| **Never as the second voter** | Chosen. That check still waits for every other member, and the second voter holds the later promotion in its log. A sole voter has no running witness or other data node, so the removal is not what stops it |
+
+**Cost.** One more change of the quorum in such a removal. No format changes.
+
+**Tests.** `TestRemovalBeforeTheFirstJoinEndsBesideAnAbsentNode` (simulator) and `TestLeavingMemberOfRestoredClusterIsNeverTheSecondVoter`. The 1,000 seeds from each of the two above pass.

@@ -175,11 +175,14 @@ func (c *controller) finishFailover(state *metadata.State) {
 func (c *controller) advanceMembership(state *metadata.State, member *metadata.Member) {
 	var p metadata.Proposal
 	id := metadata.MemberIncarnation{Node: member.ID, Incarnation: member.Incarnation}
-	reachableVoters := c.network.getTwoWayPeers().With(c.self) & state.GetVoters()
+	reachable := c.network.getTwoWayPeers().With(c.self)
+	reachableVoters := reachable & state.GetVoters()
 	switch {
 	// A deletion waits while it would leave the group without a reachable majority.
 	case state.CanDelete(member) && metadata.ContainsMajority(reachableVoters, c.quorum.Without(member.ID)):
 		p.Delete = &id
+	case member.Joining && member.Leaving && !reachable.Contains(member.ID):
+		return // Its promotion would only enlarge the majority.
 	case state.CanPromote(member) && c.group.hasControlLog(member, retainedEntryCount):
 		p.Promote = &id
 	default:

@@ -25,7 +25,7 @@ func (c *diskCheck) getPossibleVoters() (nodes api.NodeSet) {
 		nodes |= voters
 	}
 	if c.isSoleVoter() {
-		// A member that is removed before its promotion is never promoted.
+		// A member that is removed before its promotion is promoted only after another, which then refutes this disk.
 		nodes = metadata.SelectMembers(c.membership.Members, func(m *metadata.Member) bool {
 			return !m.Joining || !m.Leaving
 		})

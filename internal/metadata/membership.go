@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/scope"
 )
 
 // JoinRequest replaces the incarnation Previous of member Name with one for the process that chose Token.
@@ -215,7 +216,20 @@ func (s *State) CanPromote(member *Member) bool {
 	if !member.Learner {
 		return member.Witness && !member.CaughtUp
 	}
-	return member.JoinToken != 0 && (!member.Joining || (s.PendingQuorumVersion == 0 && !member.Leaving))
+	if member.JoinToken == 0 || !member.Joining {
+		return member.JoinToken != 0
+	}
+	return s.PendingQuorumVersion == 0 && (!member.Leaving || s.canPromoteForRemoval(member))
+}
+
+// canPromoteForRemoval reports whether a Leaving member may still have its first promotion. The grants of a restored
+// cluster name its members before they join, so the removal may need this one's copy of the log (topologychange.go).
+// It is never the second voter, because the disk check of a sole voter does not wait for it.
+func (s *State) canPromoteForRemoval(member *Member) bool {
+	isNamed := slices.ContainsFunc(s.ListOutdatedBaseRules(), func(rule scope.Rule) bool {
+		return rule.GetNodes().Contains(member.ID)
+	})
+	return isNamed && s.GetVoters().Count() > 1 && s.GetClusterVersion() >= api.ClusterVersion4
 }
 
 func (s *State) promoteMember(id *MemberIncarnation) error {

@@ -72,3 +72,33 @@ func TestRemovalBesideAnAbsentNodeKeepsServing(t *testing.T) {
 	s.commitWrite("async", newPut("bookings", "k", "1"))
 	s.requireValue("bookings", "k", "1")
 }
+
+// Only a1 and the leaving a3 can be a majority of the earlier data nodes, so a3 has to join first.
+func TestRemovalBeforeTheFirstJoinEndsBesideAnAbsentNode(t *testing.T) {
+	forEachSeed(t, removeBeforeFirstJoin)
+}
+
+func removeBeforeFirstJoin(t *testing.T) {
+	config := newScenarioConfig(topology{1, 3, true})
+	config.startsRestored = true
+	s := createScenario(t, config)
+	s.requireCondition(func() bool { return s.state.FindMember("a3").JoinToken != 0 })
+	healJoining := s.isolateNodes("a3")
+	s.runFor(2 * time.Second)
+	healLog := s.confineLog("a1")
+	s.startCall("a1", newWrite("majority", newPut("bookings", "unreplicated", "1")))
+	s.runFor(10 * time.Millisecond)
+	s.findNode("a3").isRemovalRequested = true
+	s.proposeOn(s.findNode("a1"), metadata.Command{RemoveMember: "a3"}, nil)
+	s.runFor(100 * time.Millisecond)
+	healAbsent := s.isolateNodes("a2")
+	healLog()
+	healJoining()
+	s.requireCondition(func() bool { return s.state.FindMember("a3") == nil })
+	s.runFor(2 * time.Second)
+	s.commitWrite("async", newPut("bookings", "k", "1"))
+	s.requireValue("bookings", "k", "1")
+	healAbsent()
+	s.runFor(5 * time.Second)
+	s.commitWrite("majority", newPut("bookings", "k", "2"))
+}

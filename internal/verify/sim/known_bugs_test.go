@@ -8,7 +8,6 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
-	"github.com/tervola/quorate/internal/metadata"
 )
 
 // Each test here is an expected failure: it asserts the wrong behaviour of an open bug in journal/bug-fN-*.md.
@@ -188,31 +187,4 @@ func TestKnownBugF59LeaderStaysWhileItsLinkKeepsEveryReplicaBehind(t *testing.T)
 	s.saturateLeader()
 	s.runFor(15 * time.Second)
 	require.EqualValues(t, 1, s.state.Epoch)
-}
-
-// Correct: a3 stores the log, its removal ends, and a1 serves with the witness.
-func TestKnownBugF144RemovalBeforeTheFirstJoinStallsBesideAnAbsentNode(t *testing.T) {
-	config := newScenarioConfig(topology{1, 3, true})
-	config.startsRestored = true
-	s := createScenario(t, config)
-	s.requireCondition(func() bool { return s.state.FindMember("a3").JoinToken != 0 })
-	healJoining := s.isolateNodes("a3")
-	s.runFor(2 * time.Second)
-	healLog := s.confineLog("a1")
-	s.startCall("a1", newWrite("majority", newPut("bookings", "unreplicated", "1")))
-	s.runFor(10 * time.Millisecond)
-	s.findNode("a3").isRemovalRequested = true
-	s.proposeOn(s.findNode("a1"), metadata.Command{RemoveMember: "a3"}, nil)
-	s.runFor(100 * time.Millisecond)
-	healAbsent := s.isolateNodes("a2")
-	healLog()
-	healJoining()
-	s.runFor(20 * time.Second)
-	write := s.startCall("a1", newWrite("majority", newPut("bookings", "k", "1")))
-	s.runFor(10 * time.Second)
-	require.False(t, write.hasSucceeded())
-	require.NotNil(t, s.state.FindMember("a3"))
-	healAbsent()
-	s.runFor(5 * time.Second)
-	s.commitWrite("majority", newPut("bookings", "k", "2"))
 }

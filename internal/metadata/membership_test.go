@@ -1,0 +1,31 @@
+package metadata
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+)
+
+func TestLeavingMemberOfRestoredClusterIsNeverTheSecondVoter(t *testing.T) {
+	previous := newServingState(t)
+	s, err := NewRecoveredState("restored", previous.Members[:3], "a1", previous, api.Position{Epoch: 1, Index: 50})
+	require.NoError(t, err)
+	require.NoError(t, s.setLeader(&SetLeader{Epoch: 2, Reports: newReports(s, setA1, 50)}))
+	require.NoError(t, s.applyLeaderCommand(new(newGrantsCommand(s))))
+	for _, name := range []string{"a2", "a3"} {
+		require.NoError(t, s.joinMember(&JoinRequest{Name: name, Previous: s.FindMember(name).Incarnation, Token: 1}))
+	}
+	require.NoError(t, s.removeMember("a3"))
+	remaining, leaving := s.FindMember("a2"), s.FindMember("a3")
+	require.False(t, s.CanPromote(leaving))
+
+	require.NoError(t, s.promoteMember(&MemberIncarnation{remaining.ID, remaining.Incarnation}))
+	require.False(t, s.CanPromote(leaving), "one change of the quorum at a time")
+	require.NoError(t, s.confirmQuorum(&ConfirmQuorum{s.Epoch, s.PendingQuorumVersion}))
+	require.True(t, s.CanPromote(leaving))
+
+	s.ClusterVersion = api.ClusterVersion4 - 1
+	require.False(t, s.CanPromote(leaving), "a node of the previous release would ignore the promotion")
+}
