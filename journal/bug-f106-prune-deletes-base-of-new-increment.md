@@ -6,12 +6,19 @@
 
 **Cause.** `prune` decided from one listing, in which the running backup was incomplete and so ignored.
 
-**Fix.** It lists the directory again before each deletion, and stops if a new backup needs the next one. There is no lock, so an increment can still end during the deletion of its own base;
-`backup verify` reports that.
+**First fix.** It listed the directory again before each deletion. An increment that had checked its base, and saved its manifest just after that listing, still lost the base.
 
-**Cost.** One listing for each deleted backup.
+**Fix.** Each side publishes, and then checks. `prune` creates an empty object `deleting-ID` in every obsolete backup, lists the directory again, and deletes only if no other backup needs one of them.
+An increment saves its manifest, and then checks that no base has such a marker or lacks a part. Otherwise it deletes its own `SHA256SUMS` and fails. At least one sees the other.
 
-**Tests.** `TestPruneKeepsTheBaseOfABackupThatEndsMeanwhile` in `internal/node`.
+| Rejected option | Against |
+|---|---|
+| A lock | A killed holder needs a timeout, and a paused one outlives it |
+| Deleting the base's `SHA256SUMS` as the marker | A `prune` that is killed before it restores the file damages the base of a successful increment |
+| One marker name for all runs | One `prune` that withdraws it would expose the deletion of another |
 
-**Still open.** An increment checks its base just before it saves its manifest. If `prune` lists the directory between the two, both succeed. A lock was not tried.
-The expected failure is `TestKnownBugF106…` in `internal/node`, which sets that order up by withholding the increment's last file.
+**Cost.** Both commands can fail. `prune` needs the right to create objects; it worked on a full tmpfs. A backup that a killed `prune` has marked restores as before, but cannot be a base.
+A `prune` or `backup` of 0.3.0 takes no part in this.
+
+**Tests.** `TestIncrementThatSucceedsBesidePruneCanBeRestored` in `internal/node` runs each command whole before each file operation of the other.
+`TestPruneKeepsTheBaseOfABackupThatEndsMeanwhile` has the first case.

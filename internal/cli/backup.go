@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"time"
 
+	"github.com/tervola/quorate/client"
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/cli/console"
 	"github.com/tervola/quorate/internal/node/backup"
@@ -44,12 +46,22 @@ type backupCreateCommand struct {
 	ClientFlags
 }
 
-func (c *backupCreateCommand) Run(ctx context.Context, s *session) error {
-	progress := s.NewStepProgress()
+func (c *backupCreateCommand) Run(ctx context.Context) error {
+	// Create pins the output's file system before its first operation. Connecting can take seconds, so it follows that.
+	connectOnce := sync.OnceValues(func() (*client.Client, error) { return c.connectClient(ctx) })
+	runAdmin := func(ctx context.Context, operation string, argument any) ([]byte, error) {
+		connected, err := connectOnce()
+		if err != nil {
+			return nil, err
+		}
+		return connected.RunAdminOperation(ctx, operation, argument)
+	}
+	output := c.newConsole()
+	progress := output.NewStepProgress()
 	options := &backup.CreateOptions{Base: c.Base, BytesPerSecond: int64(c.Rate), Progress: progress.BeginStep}
-	manifest, err := backup.Create(ctx, s.RunAdminOperation, c.Output, options)
+	manifest, err := backup.Create(ctx, runAdmin, c.Output, options)
 	progress.FinishStep()
-	return printWith(s.PrintBackup)(manifest, err)
+	return printWith(output.PrintBackup)(manifest, err)
 }
 
 type backupVerifyCommand struct {
@@ -78,7 +90,7 @@ func (c *backupPruneCommand) Run(ctx context.Context) error {
 	output := c.newConsole()
 	progress := output.NewStepProgress()
 	result, err := backup.Prune(ctx, c.Parent, backup.PruneOptions{
-		Cutoff: time.Now().Add(-c.Keep), Archive: c.Archive, IsDryRun: !c.Yes, Progress: progress.BeginStep,
+		Keep: c.Keep, Now: time.Now(), Archive: c.Archive, IsDryRun: !c.Yes, Progress: progress.BeginStep,
 	})
 	progress.FinishStep()
 	return printWith(output.PrintPruneResult)(result, err)

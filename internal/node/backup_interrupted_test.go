@@ -94,3 +94,18 @@ func TestBackupFailsIfAStoredPartDisappears(t *testing.T) {
 	}, s.parent, nil)
 	require.ErrorContains(t, err, "has disappeared")
 }
+
+func TestBackupFailsIfItsFileSystemIsUnmountedBeforeTheFirstPart(t *testing.T) {
+	t.Parallel()
+	s := startBackupSet(t)
+	connected := s.connectClient()
+	_, err := backup.Create(t.Context(), func(ctx context.Context, operation string, argument any) ([]byte, error) {
+		if operation == api.AdminBackupBegin {
+			require.NoError(t, os.Rename(s.parent, filepath.Join(t.TempDir(), "unmounted")))
+			require.NoError(t, os.Mkdir(s.parent, 0o700))
+		}
+		return connected.RunAdminOperation(ctx, operation, argument)
+	}, s.getPath("daily/monday"), nil)
+	require.ErrorContains(t, err, "has been replaced")
+	require.NoFileExists(t, s.getPath("daily/monday/SHA256SUMS"))
+}

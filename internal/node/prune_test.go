@@ -1,15 +1,18 @@
 package node_test
 
 import (
+	"context"
 	"io"
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/node/backup"
 )
 
@@ -44,7 +47,7 @@ func (s backupSet) replaceLink(name, target string) {
 
 // pruneBackups keeps only the last backup and its bases.
 func (s backupSet) pruneBackups(progress backup.ProgressFunc) (*backup.PruneResult, error) {
-	options := backup.PruneOptions{Cutoff: time.Now().Add(time.Hour), Progress: progress}
+	options := backup.PruneOptions{Now: time.Now().Add(time.Hour), Progress: progress}
 	return backup.Prune(s.t.Context(), s.parent, options)
 }
 
@@ -108,4 +111,125 @@ func TestPruneKeepsTheBaseOfABackupThatEndsMeanwhile(t *testing.T) {
 	})
 	s.requireRowCount(s.getPath("wednesday"), 3)
 	require.ErrorContains(t, err, "needs it")
+}
+
+// steppingContext calls onStep before the file operation with a given index, since each of those calls Err.
+type steppingContext struct {
+	context.Context    //nolint:containedctx // It is the parent of this context.
+	remainingStepCount atomic.Int64
+	onStep             func() error
+}
+
+func (c *steppingContext) Err() error {
+	if c.remainingStepCount.Add(-1) == -1 {
+		return c.onStep()
+	}
+	return nil
+}
+
+// runAtEachStep calls test with a new copy of s for each file operation of the command that gets its context.
+func (s backupSet) runAtEachStep(test func(copied backupSet, newContext func(onStep func() error) context.Context)) {
+	for stepIndex := int64(0); ; stepIndex++ {
+		copied, ctx := backupSet{s.testNode, s.t.TempDir()}, &steppingContext{Context: s.t.Context()}
+		require.NoError(s.t, os.CopyFS(copied.parent, os.DirFS(s.parent)))
+		ctx.remainingStepCount.Store(stepIndex)
+		test(copied, func(onStep func() error) context.Context {
+			ctx.onStep = onStep
+			return ctx
+		})
+		if ctx.remainingStepCount.Load() >= 0 {
+			require.Positive(s.t, stepIndex)
+			return
+		}
+	}
+}
+
+func TestIncrementThatSucceedsBesidePruneCanBeRestored(t *testing.T) {
+	t.Parallel()
+	original := startBackupSet(t)
+	original.addBackup("monday", "")
+	original.addBackup("tuesday", "")
+	original.requireSuccess("PUT", "bookings", "wednesday", "v")
+	connected := original.connectClient()
+	var snapshotID atomic.Uint64 // A failed backup leaves its snapshot open, and a node serves only two.
+	runAdmin := func(_ context.Context, operation string, argument any) ([]byte, error) {
+		if request, isChunk := argument.(backup.ChunkRequest); isChunk {
+			snapshotID.Store(request.ID)
+		}
+		return connected.RunAdminOperation(t.Context(), operation, argument)
+	}
+	for _, order := range []string{"prune within increment", "increment within prune", "interrupted prune"} {
+		successCount := 0
+		original.runAtEachStep(func(s backupSet, newContext func(func() error) context.Context) {
+			isCreated := false
+			addIncrement := func(ctx context.Context) {
+				options := &backup.CreateOptions{Base: s.getPath("monday")}
+				_, err := backup.Create(ctx, runAdmin, s.getPath("wednesday"), options)
+				isCreated = err == nil
+				_, _ = runAdmin(ctx, api.AdminBackupEnd, backup.ChunkRequest{ID: snapshotID.Load()})
+			}
+			prune := func(ctx context.Context) {
+				_, _ = backup.Prune(ctx, s.parent, backup.PruneOptions{Now: time.Now().Add(time.Hour)})
+			}
+			switch order {
+			case "prune within increment":
+				addIncrement(newContext(func() error { prune(t.Context()); return nil }))
+			case "increment within prune":
+				prune(newContext(func() error { addIncrement(t.Context()); return nil }))
+			default:
+				prune(newContext(func() error { return context.Canceled }))
+				addIncrement(t.Context())
+			}
+			_, err := s.pruneBackups(nil)
+			require.NoError(t, err, order)
+			markers, _ := filepath.Glob(s.getPath("*/deleting-*"))
+			require.Empty(t, markers, order)
+			if isCreated {
+				successCount++
+				_, err := backup.Verify(t.Context(), s.getPath("wednesday"), "", nil)
+				require.NoError(t, err, order)
+			}
+		})
+		require.Positive(t, successCount, order)
+	}
+}
+
+func TestPruneKeepsANewBackupWithTheNameOfAnObsoleteOne(t *testing.T) {
+	t.Parallel()
+	s := startBackupSet(t)
+	s.addBackup("monday", "")
+	s.addBackup("tuesday", "")
+	_, err := s.pruneBackups(func(string, int64) io.Writer {
+		require.NoError(t, os.RemoveAll(s.getPath("monday")))
+		s.addBackup("monday", "")
+		return io.Discard
+	})
+	require.ErrorContains(t, err, "has changed")
+	s.addBackup("wednesday", "monday")
+	s.requireRowCount(s.getPath("wednesday"), 3)
+}
+
+func TestPruneWithAFastClockKeepsRecentBackups(t *testing.T) {
+	t.Parallel()
+	s, location := startBackupSet(t), t.TempDir()
+	s.extendArchive(location)
+	s.addBackup("monday", "")
+	time.Sleep(500 * time.Millisecond)
+	s.addBackup("tuesday", "")
+	time.Sleep(500 * time.Millisecond)
+	s.extendArchive(location)
+	options := backup.PruneOptions{Keep: time.Hour, Now: time.Now().AddDate(1, 0, 0), Archive: location}
+	result, err := backup.Prune(t.Context(), s.parent, options)
+	require.NoError(t, err)
+	require.Empty(t, result.Deleted)
+	require.Zero(t, result.ArchiveObjectCount)
+
+	options.Keep = -time.Hour
+	_, err = backup.Prune(t.Context(), s.parent, options)
+	require.ErrorContains(t, err, "--keep is -1h")
+
+	options.Keep = time.Millisecond // Only the archive shows that this much time has passed since the last backup.
+	result, err = backup.Prune(t.Context(), s.parent, options)
+	require.NoError(t, err)
+	require.Len(t, result.Deleted, 1)
 }

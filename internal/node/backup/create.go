@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"path"
 	"slices"
 	"time"
 
@@ -47,6 +46,8 @@ func Create(
 		return nil, err
 	}
 	d := &download{runAdmin: runAdmin, store: store, limiter: rate.NewLimiter(rate.Inf, kvstore.ExportPageBytes)}
+	d.pin = store.PinLocation()
+	defer d.pin.Close()
 	if options.BytesPerSecond > 0 {
 		d.limiter.SetLimit(rate.Limit(options.BytesPerSecond))
 	}
@@ -112,19 +113,10 @@ func (d *download) checkStoredManifest(m *Manifest) error {
 }
 
 // commitManifest completes the backup. While its file system is unmounted, writes succeed in the directory that it hides,
-// so the parts must be present both before and after.
+// so the backup must be at its location both before and after.
 func (d *download) commitManifest(ctx context.Context, m *Manifest) error {
-	checkParts := func() error {
-		parts, err := d.store.ListNames(ctx, partDirectory)
-		for i := 0; err == nil && i < len(m.Checkpoint.Files); i++ {
-			name := m.Checkpoint.Files[i].Name
-			if _, isPresent := slices.BinarySearch(parts, path.Base(name)); !isPresent {
-				return newDamageError(d.store, name, "has disappeared")
-			}
-		}
-		return err
-	}
-	if err := checkParts(); err != nil {
+	created := &storedBackup{Manifest: m, store: d.store}
+	if err := d.checkRestorable(ctx, created); err != nil {
 		return err
 	}
 	if err := d.deleteStoredManifest(ctx); err != nil {
@@ -133,7 +125,23 @@ func (d *download) commitManifest(ctx context.Context, m *Manifest) error {
 	if err := m.save(ctx, d.store); err != nil {
 		return err
 	}
-	return checkParts()
+	// From here on Prune keeps the bases.
+	if err := d.checkRestorable(ctx, created); err != nil {
+		// Without its checksums the backup is incomplete, so Prune ignores it and the command can be repeated.
+		return errors.Join(err, d.store.DeleteObject(context.WithoutCancel(ctx), checksumsName))
+	}
+	_, err := readManifest(ctx, d.store)
+	return err
+}
+
+func (d *download) checkRestorable(ctx context.Context, created *storedBackup) error {
+	if err := d.pin.CheckLocation(); err != nil {
+		return err
+	}
+	if err := created.openBases(ctx); err != nil {
+		return err
+	}
+	return created.checkChain(ctx)
 }
 
 // deleteStoredManifest makes room for the manifest of this run, unless another run has completed the backup meanwhile.
@@ -163,7 +171,7 @@ func openBase(ctx context.Context, output *objectstore.Store, location string) (
 	case base.FormatVersion <= streamFormatVersion:
 		return nil, fmt.Errorf("the base %s is of an earlier release; take a full backup", base.store)
 	}
-	return base, nil
+	return base, base.checkChain(ctx)
 }
 
 // checkIncrement fails unless the rows of b can complete m.
@@ -226,10 +234,6 @@ func (d *download) copySnapshot(ctx context.Context, m *Manifest) error {
 	}
 	for _, part := range slices.Concat(rangeParts...) {
 		m.Checkpoint.Files = append(m.Checkpoint.Files, storage.CheckpointFile{Name: part.String(), Size: part.size})
-	}
-	// The base may have been pruned during the copy.
-	if err := (&storedBackup{Manifest: m, store: d.store}).openBases(ctx); err != nil {
-		return err
 	}
 	if err := d.commitManifest(ctx, m); err != nil {
 		return err

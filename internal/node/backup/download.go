@@ -30,6 +30,7 @@ type download struct {
 	// limiter counts bytes of the node's store.
 	limiter  *rate.Limiter
 	store    *objectstore.Store
+	pin      *objectstore.Pin
 	progress io.Writer
 	// storedParts holds what earlier runs have stored, of any snapshot.
 	storedParts []partName

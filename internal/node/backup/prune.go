@@ -16,8 +16,9 @@ import (
 
 // PruneOptions modifies Prune.
 type PruneOptions struct {
-	// Cutoff is the earliest time that must stay restorable.
-	Cutoff time.Time
+	// Keep is how far before Now, which is by this machine's clock, a restore must stay possible.
+	Keep time.Duration
+	Now  time.Time
 	// Archive, if not empty, is the location of an archive that is pruned too.
 	Archive  string
 	IsDryRun bool
@@ -48,17 +49,20 @@ type PruneResult struct {
 	IsDryRun           bool     `json:"dry_run"`
 }
 
-// Prune deletes the backups in the directory at location that no restore to options.Cutoff or later needs. For each
-// cluster it keeps the anchor, which is its last backup before the cutoff, all later ones, and their bases. It deletes
+// Prune deletes the backups in the directory at location that no restore within options.Keep needs. For each
+// cluster it keeps the anchor, which is its last backup before that span, all later ones, and their bases. It deletes
 // nothing unless the anchors are intact, and nothing through a symbolic link in the directory.
 func Prune(ctx context.Context, location string, options PruneOptions) (*PruneResult, error) {
+	if options.Keep < 0 {
+		return nil, fmt.Errorf("--keep is %v; expected 0 or more", options.Keep)
+	}
 	result := &PruneResult{Kept: []Summary{}, Deleted: []Summary{}, Ignored: []string{}, IsDryRun: options.IsDryRun}
 	parent, err := objectstore.Open(location)
 	if err != nil {
 		return nil, err
 	}
 	parent = parent.ResolveLinks()
-	backups, ignored, err := listBackups(ctx, parent, nil)
+	backups, ignored, err := listBackups(ctx, parent)
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +70,7 @@ func Prune(ctx context.Context, location string, options PruneOptions) (*PruneRe
 		return nil, fmt.Errorf("no subdirectory of %s is a complete backup", parent)
 	}
 	result.Ignored = append(result.Ignored, ignored...)
-	anchors, obsolete := result.selectObsolete(backups, options.Cutoff)
+	anchors, obsolete := result.selectObsolete(backups, findLogCutoff(ctx, backups, options), options.Now.Add(-options.Keep))
 	for i := 0; i < len(anchors) && !options.IsDryRun; i++ {
 		if err = anchors[i].openBases(ctx); err == nil {
 			err = anchors[i].verifyData(ctx, options.Progress)
@@ -80,41 +84,43 @@ func Prune(ctx context.Context, location string, options PruneOptions) (*PruneRe
 			return nil, err
 		}
 	}
-	// An increment goes before its base, so an interruption leaves none without it.
-	for i := len(obsolete) - 1; i >= 0 && !options.IsDryRun; i-- {
-		if err = checkNoNewIncrement(ctx, parent, backups, obsolete[i]); err == nil {
-			err = obsolete[i].deleteObjects(ctx)
-		}
-		if err != nil {
-			return nil, err
-		}
+	if options.IsDryRun {
+		return result, nil
 	}
-	// Release 0.3.0 left the temporary files of a backup that it pruned, which is now an ignored entry.
-	for i := 0; i < len(ignored) && !options.IsDryRun; i++ {
-		if store := parent.Resolve(ignored[i]); !isLink(store) {
-			_ = deleteTemporaryFiles(ctx, store) // The entry may be another user's.
+	if err := deleteBackups(ctx, parent, obsolete); err != nil {
+		return nil, err
+	}
+	for _, name := range ignored {
+		if store := parent.Resolve(name); !isLink(store) {
+			_ = deleteRemnants(ctx, store) // The entry may be another user's.
 		}
 	}
 	return result, nil
 }
 
-// deleteTemporaryFiles deletes what killed runs of Create have left in store, which includes rows.
-func deleteTemporaryFiles(ctx context.Context, store *objectstore.Store) error {
-	return errors.Join(store.DeleteTemporaryFiles(ctx, partDirectory), store.DeleteTemporaryFiles(ctx, ""))
+// findLogCutoff returns the earliest log time that must stay restorable. The clock of this machine may be ahead, so
+// options.Keep counts from the latest time that a backup or the archive shows, if that is earlier.
+func findLogCutoff(ctx context.Context, backups []*storedBackup, options PruneOptions) time.Time {
+	latest := backups[len(backups)-1].GetTime()
+	// Without a readable segment Prune only keeps more. pruneArchive reports an invalid archive.
+	if opened, err := archive.Open(options.Archive); err == nil {
+		if last, err := opened.ReadLastSegment(ctx); err == nil && last != nil && last.GetLastTime().After(latest) {
+			latest = last.GetLastTime()
+		}
+	}
+	if options.Now.Before(latest) {
+		latest = options.Now
+	}
+	return latest.Add(-options.Keep)
 }
 
-// listBackups returns the backups in parent that are not in known, in order of time, and the names of other entries.
-func listBackups(
-	ctx context.Context, parent *objectstore.Store, known []*storedBackup,
-) (backups []*storedBackup, ignored []string, err error) {
+// listBackups returns the backups in parent, in order of time, and the names of other entries.
+func listBackups(ctx context.Context, parent *objectstore.Store) (backups []*storedBackup, ignored []string, err error) {
 	names, err := parent.ListNames(ctx, "")
 	if err != nil {
 		return nil, nil, err
 	}
 	for _, name := range names {
-		if slices.ContainsFunc(known, func(b *storedBackup) bool { return b.store.GetBaseName() == name }) {
-			continue
-		}
 		b := &storedBackup{store: parent.Resolve(name)}
 		switch b.Manifest, err = readManifest(ctx, b.store); {
 		case errors.Is(err, ErrDamaged), errors.Is(err, syscall.ENOTDIR):
@@ -149,14 +155,16 @@ func collectChain(key stateKey, backups []*storedBackup, keys map[stateKey]bool)
 }
 
 // selectObsolete sets r.Kept and r.Deleted, and adds links to r.Ignored.
-func (r *PruneResult) selectObsolete(backups []*storedBackup, cutoff time.Time) (anchors, obsolete []*storedBackup) {
+func (r *PruneResult) selectObsolete(
+	backups []*storedBackup, logCutoff, clockCutoff time.Time,
+) (anchors, obsolete []*storedBackup) {
 	isKept, hasAnchor := map[stateKey]bool{}, map[string]bool{}
 	for _, b := range slices.Backward(backups) {
 		if hasAnchor[b.State.ClusterID] {
 			continue
 		}
 		// The log's time trails while the members' clocks disagree, so the clock of the backup's command must agree.
-		if !b.GetTime().After(cutoff) && !b.CreatedAt.After(cutoff) {
+		if !b.GetTime().After(logCutoff) && !b.CreatedAt.After(clockCutoff) {
 			hasAnchor[b.State.ClusterID] = true
 			anchors = append(anchors, b)
 		}
@@ -176,22 +184,6 @@ func (r *PruneResult) selectObsolete(backups []*storedBackup, cutoff time.Time) 
 	return anchors, obsolete
 }
 
-// checkNoNewIncrement fails if a backup that was completed after the listing of known needs obsolete. The verification
-// in between can take hours.
-func checkNoNewIncrement(
-	ctx context.Context, parent *objectstore.Store, known []*storedBackup, obsolete *storedBackup,
-) error {
-	added, _, err := listBackups(ctx, parent, known)
-	for _, b := range added {
-		isNeeded := map[stateKey]bool{}
-		if collectChain(b.getKey(), slices.Concat(known, added), isNeeded); isNeeded[obsolete.getKey()] {
-			return fmt.Errorf("%s was not deleted, because the new backup %s needs it; repeat the command",
-				obsolete.store, b.store)
-		}
-	}
-	return err
-}
-
 // pruneArchive deletes nothing unless the archive's cluster has an anchor.
 func pruneArchive(ctx context.Context, anchors []*storedBackup, options PruneOptions) (objectCount int, err error) {
 	pruned, err := archive.Open(options.Archive)
@@ -208,24 +200,4 @@ func pruneArchive(ctx context.Context, anchors []*storedBackup, options PruneOpt
 		}
 	}
 	return 0, nil
-}
-
-// deleteObjects deletes the manifest last, so that the next Prune completes an interrupted one.
-func (b *storedBackup) deleteObjects(ctx context.Context) error {
-	if err := deleteTemporaryFiles(ctx, b.store); err != nil {
-		return err
-	}
-	parts, err := b.store.ListNames(ctx, partDirectory)
-	var names []string
-	for _, part := range parts {
-		if parsed, isValid := parsePartName(partDirectory + "/" + part); isValid {
-			names = append(names, parsed.String())
-		}
-	}
-	for _, name := range append(names, dataName, checksumsName, manifestName) {
-		if err == nil {
-			err = b.store.DeleteObject(ctx, name)
-		}
-	}
-	return err
 }

@@ -343,6 +343,26 @@ func TestUnmountedArchiveGetsNoGapAndReportsNone(t *testing.T) {
 	})
 }
 
+// The first segments of the two archives have the same name, but the hidden one reaches further than the whole other.
+func TestArchiverThatStartsBeforeTheMountLeavesNoGap(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		mountPoint, unmounted := f.String(), filepath.Join(t.TempDir(), "unmounted")
+		f.archiveFor(200 * time.Millisecond)
+		require.NoError(t, os.Chtimes(f.store.FormatName(clusterName), time.Now(), time.Now()))
+		require.NoError(t, errors.Join(os.Rename(mountPoint, unmounted), os.Mkdir(mountPoint, 0o700)))
+		time.Sleep(time.Second)
+		stop := f.startArchiver()
+		time.Sleep(time.Second)
+		synctest.Wait()
+		require.NoError(t, errors.Join(os.RemoveAll(mountPoint), os.Rename(unmounted, mountPoint)))
+		time.Sleep(5 * time.Second)
+		require.NoError(t, stop())
+		extent, err := f.verifyAfter(baseIndex, 0)
+		require.NoError(t, err)
+		require.WithinDuration(t, time.Now(), extent.LastTime, time.Second)
+	})
+}
+
 func TestPruneDeletesTheTemporaryFileOfAKilledArchiver(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.archiveFor(9 * time.Second)

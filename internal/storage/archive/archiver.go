@@ -52,6 +52,8 @@ type Archiver struct {
 	gaps []sequenceGap
 	// lastName is the name of the last stored segment, or clusterName.
 	lastName string
+	// claimedAt is the write time of clusterName. An archive that a mount hides has the same names, but another time.
+	claimedAt time.Time
 	// archivedAt is the time of the archive's last frame.
 	archivedAt            time.Time
 	flushedAt, reportedAt time.Time
@@ -112,11 +114,15 @@ func (a *Archive) pinStart(ctx context.Context, first *Segment) (*Segment, error
 }
 
 func (a *Archiver) resumeFromArchive(ctx context.Context) error {
+	claimedAt, err := a.archive.store.GetWriteTime(clusterName)
+	if err != nil {
+		return err
+	}
 	last, err := a.archive.ReadLastSegment(ctx)
 	if err != nil {
 		return err
 	}
-	a.pending, a.lastName = nil, clusterName
+	a.pending, a.lastName, a.claimedAt = nil, clusterName, claimedAt
 	a.catalogVersion, a.catalogSequence = 0, 0
 	if last != nil {
 		a.continueAfter(last)
@@ -134,14 +140,16 @@ func (a *Archiver) createObject(ctx context.Context, name string, data []byte) e
 	return cmp.Or(a.checkLocation(ctx), err)
 }
 
-// checkLocation fails if the last object is missing. If the location is still an archive of the cluster, the next attempt
-// continues from its end.
+// checkLocation fails if the last object is missing, or in another archive. If the location is still an archive of the
+// cluster, the next attempt continues from its end.
 func (a *Archiver) checkLocation(ctx context.Context) error {
 	isPresent, err := a.archive.store.HasObject(ctx, a.lastName)
-	if isPresent || err != nil {
+	claimedAt, timeErr := a.archive.store.GetWriteTime(clusterName)
+	if err = cmp.Or(err, timeErr); err != nil || (isPresent && claimedAt.Equal(a.claimedAt)) {
 		return err
 	}
-	missingErr := fmt.Errorf("%s has disappeared, as it would if its file system were unmounted", a.archive.store.FormatName(a.lastName))
+	missingErr := fmt.Errorf("%s has disappeared or been replaced, as it would if a file system were unmounted or mounted",
+		a.archive.store.FormatName(a.lastName))
 	if clusterID, err := a.archive.ReadClusterID(ctx); err != nil || clusterID != a.clusterID {
 		return missingErr
 	}

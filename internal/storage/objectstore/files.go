@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -79,6 +80,14 @@ func (fileBackend) readObject(ctx context.Context, key string) ([]byte, error) {
 func (fileBackend) hasObject(_ context.Context, key string) (bool, error) {
 	_, err := os.Stat(key)
 	return err == nil, ignoreMissing(err)
+}
+
+func (fileBackend) getWriteTime(key string) (time.Time, error) {
+	info, err := os.Stat(key)
+	if err != nil {
+		return time.Time{}, ignoreMissing(err)
+	}
+	return info.ModTime(), nil
 }
 
 func (fileBackend) listNames(_ context.Context, key, after, through string) (names []string, err error) {

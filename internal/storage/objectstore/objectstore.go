@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 )
 
 // maxAttemptCount bounds the attempts at one object that a backend makes itself.
@@ -19,6 +20,7 @@ type backend interface {
 	createObject(ctx context.Context, key string, data []byte) error
 	readObject(ctx context.Context, key string) ([]byte, error)
 	hasObject(ctx context.Context, key string) (bool, error)
+	getWriteTime(key string) (time.Time, error)
 	listNames(ctx context.Context, key, after, through string) ([]string, error)
 	listTemporaryFiles(key string) ([]string, error)
 	deleteObject(ctx context.Context, key string) error
@@ -80,6 +82,13 @@ func (s *Store) ReadObject(ctx context.Context, name string) ([]byte, error) {
 func (s *Store) HasObject(ctx context.Context, name string) (bool, error) {
 	isPresent, err := s.backend.hasObject(ctx, s.getKey(name))
 	return isPresent, s.describeError("find", name, err)
+}
+
+// GetWriteTime tells an object from one of the same name on another file system. It is zero for a missing object, and on
+// S3, where no mount can change the meaning of a name.
+func (s *Store) GetWriteTime(name string) (time.Time, error) {
+	writeTime, err := s.backend.getWriteTime(s.getKey(name))
+	return writeTime, s.describeError("find", name, err)
 }
 
 // ListNames returns the objects and subdirectories of directory, in ascending order. A missing directory is empty.

@@ -102,6 +102,8 @@ func (b s3Backend) hasObject(ctx context.Context, key string) (bool, error) {
 	return false, ctx.Err()
 }
 
+func (s3Backend) getWriteTime(string) (time.Time, error) { return time.Time{}, nil }
+
 func (b s3Backend) listNames(ctx context.Context, key, after, through string) (names []string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, s3Timeout)
 	defer cancel()
