@@ -6,8 +6,6 @@
 
 **Cause.** The batch's size was charged with all latency beyond the shortest ever seen. Near 100 ms it never fell to the smallest size, the only one that renewed that base.
 
-**Fix.** A scan may always delete as many bytes as clients have given a TTL since the last one; only the rest is sized and followed by a pause. And after three delayed batches in a row, the smallest one measures the base again.
-
-**Cost.** On a link that limits it, a mass expiry starts again from a small batch after every few, and so takes longer.
+**Fix.** The smallest batch measures the base again after a delayed one. The first version did so only after three, and let a scan always delete as many bytes as clients had given a TTL. That caused [F146](bug-f146-expiry-credit-fills-link.md), whose entry has the present design and its cost.
 
 **Tests.** `TestExpiryKeepsUpWhenCommitsBecomeSlower` (simulator), and `TestBatchSizeFollowsTheBandwidthAtAnyRoundTrip`.

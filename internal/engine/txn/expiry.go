@@ -53,8 +53,6 @@ type Expirer struct {
 	finishedIndex uint64
 	// unsafeBytes is the size of the last scan, which finished at finishedAt; 0 once finishedIndex is safe.
 	unsafeBytes int
-	// excessBytes is its part beyond expiryScan.steadyBytes.
-	excessBytes int
 	finishedAt  host.Time
 	sizer       pacing.BatchSizer
 	// Every write up to markIndex that was unapplied when the mark was set has a TTL that began after markMillis.
@@ -77,9 +75,6 @@ type expiryScan struct {
 	cursors  map[api.TableID][]byte
 	// rowBytes is the decompressed size of the rows that requests delete. The scan ends when it reaches limitBytes.
 	rowBytes, limitBytes int
-	// steadyBytes is what clients have given a TTL since the previous scan. The links have just carried as much, and the
-	// expiry must match it to keep up, so Expirer.sizer limits only the rest.
-	steadyBytes int
 	// backlog is as in Expirer.
 	backlog time.Duration
 	// batch is nil until the store has been read.
@@ -121,10 +116,7 @@ func (e *Expirer) Advance(now host.Time, unixMillis int64) (deadline host.Time) 
 		return now + expiryScanInterval
 	}
 	if e.unsafeBytes > 0 && e.sequencer.tracker.GetSafeIndex() >= e.finishedIndex {
-		if e.excessBytes > 0 {
-			pause := e.sizer.RecordBatch(e.excessBytes, now-e.finishedAt)
-			e.scanAt = max(e.scanAt, now+pause*time.Duration(e.excessBytes)/time.Duration(e.unsafeBytes))
-		}
+		e.scanAt = max(e.scanAt, now+e.sizer.RecordBatch(e.unsafeBytes, now-e.finishedAt))
 		e.unsafeBytes = 0
 	}
 	// Aborted deletes are replicated too, so their repetition must not queue behind them.
@@ -187,9 +179,8 @@ func (e *Expirer) startScan(now host.Time, unixMillis int64) {
 	}
 	scan := &expiryScan{unixMillis: unixMillis, cursors: maps.Clone(e.cursors), startedAt: now}
 	scan.pace = expiryPace{isLogIdle: s.appender.GetLastIndex() == e.finishedIndex, ttlWriteCount: s.ttlWriteCount}
-	scan.steadyBytes = s.ttlWriteBytes
-	scan.limitBytes = min(scan.steadyBytes+e.sizer.GetLimit(), expiryScanBytes)
-	s.ttlWriteCount, s.ttlWriteBytes = 0, 0
+	scan.limitBytes = min(e.sizer.GetLimit(), expiryScanBytes)
+	s.ttlWriteCount = 0
 	e.current = scan
 	readTables := func() error { return scan.readTables(s.store, tables) }
 	host.RunChecked(s.host, host.QueueBulk, "list expired keys", readTables, func() {
@@ -230,7 +221,7 @@ func (e *Expirer) finishScan(now host.Time) {
 	}
 	e.finishedIndex, e.finishedAt = s.appender.GetLastIndex(), now
 	if e.finishedIndex > startIndex {
-		e.unsafeBytes, e.excessBytes = scan.rowBytes, scan.rowBytes-scan.steadyBytes
+		e.unsafeBytes = scan.rowBytes
 	}
 	scan.batch.Release()
 	maps.Copy(e.cursors, scan.cursors)

@@ -44,9 +44,8 @@ type Sequencer struct {
 	// UnixMillis is the time from which a TTL counts, and PassedMillis the time by which it ends.
 	UnixMillis, PassedMillis int64
 	ReadLoad                 ReadLoad
-	// ttlWriteCount counts the operations with a TTL since the Expirer's last scan began. ttlWriteBytes is the
-	// decompressed size of their rows.
-	ttlWriteCount, ttlWriteBytes int
+	// ttlWriteCount counts the operations with a TTL since the Expirer's last scan began.
+	ttlWriteCount int
 	// WeakIndex is the last write that a table grant could acknowledge.
 	WeakIndex uint64
 	// Administer handles the requests that concern the leader and not the data.

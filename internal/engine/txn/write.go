@@ -159,7 +159,6 @@ func (s *Sequencer) evaluate(r *prefetchedRequest, offset int, pending *pendingW
 	if operation.TTLSeconds != 0 {
 		write.ExpiresAt = s.UnixMillis + int64(operation.TTLSeconds)*1000
 		s.ttlWriteCount++
-		s.ttlWriteBytes += len(operation.Key) + storedvalue.GetSize(operation.Value)
 	}
 	if operation.Kind == api.OpAdd {
 		sum, failure := addToCounter(operation, &key.value)

@@ -10,17 +10,22 @@ const (
 	targetBatchDelay  = 100 * time.Millisecond
 	initialBatchBytes = 16 << 10
 	minBatchBytes     = 4 << 10
-	// After maxDelayedCount delayed batches in a row, the smallest one tests whether the path has become longer.
-	maxDelayedCount = 3
 )
 
 // BatchSizer fits the batches of a background job that writes to the log, one batch at a time, to links of any
-// bandwidth. What a batch takes beyond the shortest duration seen is its delay. The size doubles while that is below
-// targetBatchDelay, and falls in proportion otherwise. The zero value is ready for use.
+// bandwidth. What a batch takes beyond the base duration is its delay, and the size follows that toward
+// targetBatchDelay. A path that has become longer looks the same, so the smallest batch follows a delayed one, and
+// measures the base again before the size changes. The zero value is ready for use.
 type BatchSizer struct {
 	limitBytes   int
 	baseDuration time.Duration
-	delayedCount int
+	// delayed is the last batch if the next one must measure baseDuration again, and otherwise zero.
+	delayed batch
+}
+
+type batch struct {
+	byteCount int
+	duration  time.Duration
 }
 
 // GetLimit returns the size in bytes at which the next batch ends.
@@ -29,23 +34,29 @@ func (s *BatchSizer) GetLimit() int { return cmp.Or(s.limitBytes, initialBatchBy
 // RecordBatch takes the size of a batch, and the duration until a majority had it. The returned pause leaves the links
 // to the clients for as long as the batch has occupied them.
 func (s *BatchSizer) RecordBatch(byteCount int, duration time.Duration) (pause time.Duration) {
-	// The smallest batch causes no queue, so its duration belongs to the path or to the clients.
-	if s.baseDuration == 0 || duration < s.baseDuration || s.limitBytes == minBatchBytes {
+	if delayed := s.delayed; delayed.duration != 0 {
+		// The smallest batch causes no queue, so its duration belongs to the path or to the clients.
+		s.baseDuration, s.delayed = max(duration, 1), batch{}
+		s.limitBytes = computeLimit(delayed.byteCount, delayed.duration-duration)
+		return 0
+	}
+	if s.baseDuration == 0 || duration < s.baseDuration {
 		s.baseDuration = max(duration, 1)
 	}
 	delay := duration - s.baseDuration
 	if delay <= targetBatchDelay/2 {
-		s.limitBytes = max(2*byteCount, initialBatchBytes)
-		s.delayedCount = 0
+		s.limitBytes = computeLimit(byteCount, delay)
 		return 0
 	}
-	s.delayedCount++
-	if s.delayedCount >= maxDelayedCount {
-		s.limitBytes = minBatchBytes
-		return delay
-	}
-	s.limitBytes = max(int(float64(byteCount)*targetBatchDelay.Seconds()/delay.Seconds()), minBatchBytes)
+	s.delayed, s.limitBytes = batch{byteCount, duration}, minBatchBytes
 	return delay
+}
+
+func computeLimit(byteCount int, delay time.Duration) int {
+	if delay <= targetBatchDelay/2 {
+		return max(2*byteCount, initialBatchBytes)
+	}
+	return max(int(float64(byteCount)*targetBatchDelay.Seconds()/delay.Seconds()), minBatchBytes)
 }
 
 // RecordFailure follows a batch that was refused or aborted.

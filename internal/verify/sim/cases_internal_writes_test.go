@@ -80,6 +80,34 @@ func TestReportOutlastsARowThatTakesLongerThanTheDefaultTimeout(t *testing.T) {
 	require.True(t, s.waitUntil(time.Minute, func() bool { return s.eventCounts["gateway_report_ended"] > 0 }))
 }
 
+func TestMassExpiryYieldsToWritesThatHaveATTL(t *testing.T) {
+	s := newScenario(t, threeNodes)
+	s.output = nil
+	newRow := func(key string, ttlSeconds uint32, byteCount int) api.Request {
+		put := newPut("sailings", key, strings.Repeat("v", byteCount))
+		put.TTLSeconds = ttlSeconds
+		return newWrite("majority", put)
+	}
+	for index := range 250 {
+		s.startCall("a1", newRow(fmt.Sprint(index), 3, 10_000))
+		s.runFor(2 * time.Millisecond)
+	}
+	s.runFor(time.Second)
+	leader := s.findLeader()
+	s.network.coalescesMessages = true
+	s.network.limitUplink(leader, slowLinkRate)
+	// The clients' writes take 65% of the leader's link.
+	var writes []*call
+	for index := range 1500 {
+		writes = append(writes, s.startCall(leader.name, newRow(fmt.Sprint("new", index), 3600, 2600)))
+		s.runFor(20 * time.Millisecond)
+	}
+	s.runFor(time.Second)
+	for _, write := range writes {
+		s.requireSuccess(write)
+	}
+}
+
 func TestExpiryKeepsUpWhenCommitsBecomeSlower(t *testing.T) {
 	s := newScenario(t, threeNodes)
 	s.output = nil
