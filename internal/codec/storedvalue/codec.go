@@ -90,6 +90,9 @@ func (c *Codec) encodeValues(request *api.Request, isInPlace bool) {
 		if len(operation.Value) < minCompressedBytes && !IsCompressed(operation.Value) {
 			continue
 		}
+		if _, isCounter := ParseCounter(operation.Value); isCounter {
+			continue // ADD parses the stored form.
+		}
 		selected := c.plain
 		if t, ok := c.catalog.Load().tables[string(operation.Table)]; ok {
 			if c.countValue(t) {

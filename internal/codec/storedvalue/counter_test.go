@@ -8,6 +8,14 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func TestStoredFormOfAPaddedNumberIsACounter(t *testing.T) {
+	for _, zeroCount := range []int{100, 200, 5000} {
+		counter, isCounter := ParseCounter(encodeValue(NewCodec(nil), []byte("-"+strings.Repeat("0", zeroCount)+"5")))
+		require.True(t, isCounter, zeroCount)
+		require.EqualValues(t, -5, counter)
+	}
+}
+
 func FuzzParseCounterMatchesStrconv(f *testing.F) {
 	zeros := strings.Repeat("0", 40)
 	for _, text := range []string{
