@@ -10,16 +10,32 @@
 No grant is abandoned, so no undecided write commits.
 
 Waiting for every gateway is impossible, because nothing tells an ended router from a paused one. So the fence waits a second, and then leaves a *loss check* (`internal/metadata/losscheck.go`). It keeps the list's table and
-the tombstones for 10 minutes, and becomes a loss record if a late report calls for one. A failover adds a check too where it trusts restarted nodes without a fence: the one current log of two data nodes, or
-simultaneous images of all holders of a weak write.
+the tombstones for 10 minutes, and becomes a loss record if a late report calls for one. A failover adds a check too where it trusts restarted nodes without a fence: the one current log of two data nodes.
 
 A replica may hold a write whose decision only the restarted node had stored. A gateway's receipt then replaces the decision. Without one the write is not merged, and the loss check covers it.
 That is limited to rules that one node meets: for the others, every crash of a group gave a `possible` record.
 
-**What remains.** A write of the rolled-back node's own clients, of which no replica has a copy, leaves no trace. Nor does one whose copy lacks its decision, if a later write is merged or several nodes have rolled back.
+**What remains.** A write of the rolled-back node's own clients, of which no replica has a copy, leaves no trace: see [F91](bug-f91-every-holder-fails.md#the-only-holder-is-also-the-gateway). An orphan without its decision, whose surviving copies do not meet its rule,
+lies below the check's index if a later write is merged or several nodes have rolled back. It is then kept only if its gateway reports before the lift.
 
 **Cost.** A few reads of the store for each fence, and up to a second more if a recorded gateway has ended. The check needs cluster version 4; the comparison before the lift does not.
 
 **Tests.** `TestGatewayReveals…` (`internal/verify/sim/cases_untraced_rollback_test.go`). On real processes the bug showed in each of three variants before, and in none of 24 trials after.
 
-**Still open.** A gateway that is cut off for over 10 minutes reports too late. Without that limit, every ended router would keep tombstones for ever. The expected failure is `TestKnownBugF11…` in the simulator.
+## A gateway that has ended, or reports late
+
+The check used to end after 10 minutes, since an ended router would keep tombstones for ever. That took silence for proof that nothing was lost.
+
+| Option | Result |
+|---|---|
+| Keep awaiting the gateway, without tombstones | Not built: the table would hold users' values where no operator sees or can delete them, and an ended gateway would stay silent |
+| **Turn the check into a `possible` loss record** | Chosen. A late report completes its list, and `losses --acknowledge` ends the tombstones |
+
+The shared entry of the routers beyond the leader's limit never reports, and now counts like an ended router.
+
+**Cost.** A record to acknowledge, 10 minutes after a crash of the nodes that met a weak rule, if a router or another node has ended too that acknowledged such writes in the 10 s before. With the timeout cut to 3 s, a SIGKILL of all nodes under direct `ASYNC` load gave one.
+A crash of the leader alone, rolling restarts and stops of the whole cluster gave none.
+
+**Test.** `TestGatewayThatNeverReportsLeavesAPossibleLoss`.
+
+**Do checks accumulate?** From reading: only those that await a data node, without a table or tombstones, at most one for each epoch, like the history. That node's return or removal ends them all.

@@ -10,11 +10,14 @@
 The grant is not abandoned, as it is for one torn node: any power loss can tear several appends, and would then commit writes that met no step. If the damaged records held only a decision, the logs
 that have the write still meet its rule, and they replace the decision.
 
-**What remains.** My first version also recorded a possible loss after a power loss that tore every log, which `TestPowerLossThatTearsEveryLogRecordsNoLoss` forbids. The disks are the same whether or not two of those records were
-confirmed, so one of the two demands must yield. If more logs are torn than may roll back at once, one of them is distrusted, as before. A write whose last record is damaged on all of its holders during such a power loss is reported only if its gateway survives.
+**A power loss that tears more logs.** The first fix distrusted only one torn node if more were torn than may roll back, because a test demanded that a power loss which tears every log leaves no record. So more damage gave fewer warnings. Take an `ANY 2` grant, and a power loss that also ends the gateway:
 
-**Cost.** A power loss that tears only two or three appends under an open weak rule leaves a record to acknowledge. It needs cluster version 4.
+1. Both holders were appending a write that nobody had acknowledged.
+2. Both had synced it, it was acknowledged, and the record was then damaged on each.
 
-**Test.** `TestDamagedLastRecordsOfAllHolders`.
+The disks are the same, so either the first gets a record or the second gets none. A `possible` record in the first is true and names no acknowledged write; silence in the second breaks P5. Any three of the torn nodes are now distrusted, however many there are.
+The lift also gives the gateways a second to report, which rules the loss out if they have survived. It used to record one at once.
 
-**Still open.** The power loss above. The expected failure is `TestKnownBugF118…` in the simulator.
+**Cost.** A power loss that tears the appends of nodes which meet an open weak rule leaves a record to acknowledge, unless the gateways survive. Majority writes alone leave none. It needs cluster version 4.
+
+**Tests.** `TestDamagedLastRecordsOfAllHolders`, `TestPowerLossThatTearsEveryLog…` and `TestSurvivingGatewayRulesOutALossAfterManyTornAppends`. The second replaces the test that forbade the record, and runs both executions.

@@ -18,11 +18,15 @@ A torn append abandons a grant without an operator too. Beside a replaced disk i
 
 A loss record whose grants are all covered, and that no gateway's report confirms, now says "may be lost". So does that of a torn append on one of two data nodes.
 
-**What remains.** If a sole holder has a torn append, or had a damaged log or an old image in the same epoch, a write that exists only in other nodes' orphan logs is still merged without its decision. Its copy reaches that node with the log, but may be applied first. The alternative would be
+**What remains.** If a sole holder has a torn append, or had a damaged log or an old image in the same epoch, a write that exists only in other nodes' orphan logs is still merged without its decision. The fence then stands until that node has stored the copy, or is declared lost, so no default read or condition sees the write below its floor. The alternative would be
 `declare-lost` of a healthy node after an ordinary power loss. The oracle excuses only that case and `declare-lost`, and counts both.
 
 **Cost.** A leader's crash beside a wiped replica of a weak rule can now need `declare-lost`: 4 of 4,000 seeds reached that wait. The wording needs cluster version 4.
 
-**Test.** `TestUndecidedWriteAwaitsAReplacedDisk`.
+**A gap in the orphan logs** abandoned every grant without any wait: it merged undecided writes, and gave up the entries after the gap, although an absent node could have had the missing ones. The fence now awaits each eligible node, or `declare-lost`. This was found by reading.
 
-**Still open.** The torn sole holder, for the reason above. The expected failure is `TestKnownBugF23…` in the simulator.
+**Tests.** `TestUndecidedWriteAwaitsAReplacedDisk`, `TestFenceStandsUntilATornSoleHolderHasStoredTheMergedWrite` and `TestGapAwaitsTheNodesThatMayFillIt`.
+
+**Still open.** The copy is applied once a majority has it, so an `in_doubt` read, the feed or `OUTCOME` can show it before the torn node has stored it. The expected failure is `TestKnownBugF23…` in the simulator.
+Dropping the write is no fix. The node's disk is the same whether it crashed while appending the write, or had synced and acknowledged it before the record was damaged. Holding back the commit index would stop every table while that node is down.
+The merge could log the copy as a suspended write, and resume it once the node has it; that was not built.

@@ -1,21 +1,43 @@
 # F91: a write is lost if every holder loses it, and not always reported
 
-**Found by** a model-written test of the documented exceptions. A second, model-written reading tried to refute each argument against release 0.4.0. **Open.**
+**Found by** a model-written test of the documented exceptions. A second, model-written reading tried to refute each argument against release 0.4.0. **The loss of a majority write is now reported; the rest stands.**
 
 | Claim | Verdict | Test |
 |---|---|---|
 | A write that no disk holds is lost | Stands. A gateway keeps weak writes for the list, but only in memory, and cannot commit them again without breaking the order of the writes that followed | `TestKnownBugF91F94LostWriteOfTheLeadersOwnClientIsReadButNotListed` |
 | The list lacks the writes of the lost leader's own clients | Stands. Only the client has a copy, since `ASYNC` waits for no other process. The list says that it is incomplete | The same |
 | A rollback of the only holder is silent | Refuted for a write whose gateway or replica survives (F10, F11). It stands if the gateway was the holder itself: every process then has the state of a crash before the write. Only a `possible` record after every crash of such a leader would cover it | `TestKnownBugF91RollbackOfTheOnlyHolderAndGatewayLeavesNoRecord` |
-| A `MAJORITY CLUSTER` write is lost on three nodes if one holder is wiped and the other returns as a recent image | Stands: no copy remains. These are two faulty disks, where three data nodes tolerate one | `TestKnownBugF91ImageAndWipeLoseAMajorityWriteWithoutARecord` |
-| That loss must be silent | **Refuted, and not fixed** | The same |
+| A `MAJORITY CLUSTER` write is lost on three nodes if one holder is wiped and the other returns as a recent image | Stands: no copy remains. These are two faulty disks, where three data nodes tolerate one | `TestImageAndWipeLeaveALossRecord` |
+| That loss must be silent | **Refuted, and fixed** | The same |
 
-The failover knows that one node has a new disk, that another has restarted, and that the two meet the log grant. `Grant.IsCoveredBy` then trusts the restarted node, because
-no further report can come, and `listUnverifiedTables` omits the log grants that need several nodes. It cannot tell this from a crash beside a wipe, which loses nothing. But it could say so.
+## The silent loss of a majority write
 
-| Option | Cost |
+**Cause.** The failover knew that one node had a new disk, that another had restarted, and that the two met the log grant. `Grant.IsCoveredBy` trusted the restarted node, because no further report could come, and said nothing.
+The same held after `declare-lost` without a leader.
+
+| Option | Result |
 |---|---|
-| Add a `possible` loss record at such a failover | A false warning whenever a disk dies in a power loss while the third node is behind or absent. The record must also follow a later, lower fork, and a fence of the same epoch |
-| Compare the last position that each surviving gateway has seen with the fork | No false warning, but it misses the holders' own clients, and gateways would have to report strong writes too |
+| Wait for the lost disk or `declare-lost` | Not built: it keeps the write only after a failed mount, and every disk that dies in a power loss would stop all tables |
+| Compare the last position that each surviving gateway has seen with the fork | Not built: it misses the holders' own clients |
+| Add the record in `SetLeader` | Not built: a later fork can be lower, and a fence of that epoch can merge writes above it |
+| **Keep it pending until the new leader closes the earlier grants** | Chosen (`internal/metadata/pendingloss.go`). No request is served before that. The tables of a fence get their record at its lift, above the last merged write |
 
-Neither was built, for lack of time.
+Only the last epoch that has served counts, and a lost disk only if it counted in that epoch (`Member.RetiredEpoch`). Otherwise each crash of a leader during a long rebuild would add a record, since an epoch's first grant names every node.
+A node that returns with committed writes outside the history still adds a record that is not `possible`.
+
+**Cost.** A `possible` record for every table when a disk is lost and enough other nodes restart before the leader has dropped it from the log grant: one with three data nodes, two with five. That includes a disk that dies in a power loss, and
+one that is replaced while the cluster is stopped, unless the peers can prove their clean stops. It needs cluster version 4.
+
+**Tests.** `internal/verify/sim/cases_pending_loss_test.go`. On real processes the image and the wipe now give a record with the index before the write. Under `ASYNC` and majority load, six rolling restarts, three stops of the whole cluster, the replacement of the leader's disk and a crash of the leader gave none.
+
+**What remains.** The write itself. A write below the fork whose commit decision was on those two disks alone is aborted, and the record does not span it. If a fenced table's merged write follows a lost majority write, the record starts after both.
+
+## The only holder is also the gateway
+
+Let a1 lead with an `ASYNC` grant, and let nothing that it sends from time *t* on reach a peer.
+
+1. a1 crashes at *t*, and restarts.
+2. At *t* its disk is copied. It then logs a write of its own client, acknowledges it, crashes, and restarts from the copy.
+
+Every disk, every running process and every message between them is the same in both. So a record in the second is one in the first: after every crash of a leader that has served weak writes to its own clients. To tell them apart, a second machine must know of each write before its receipt, which is what a router provides.
+The same two executions, with the disk destroyed, show that the list cannot have that write.

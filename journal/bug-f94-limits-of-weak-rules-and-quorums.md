@@ -11,3 +11,6 @@ given a service that the manual documents.
 
 **What was wrong.** The table of assumptions said that a cluster continues while half of its data nodes keep their disks. That held in each of 84 simulator seeds of 12,000 that needed `recover`,
 and in 79 of them the disk had only rolled back. The table now has a row for even clusters.
+
+The `possible` record of [F91](bug-f91-every-holder-fails.md) changes none of the three. It reports a loss that no wait can prevent. In the third row a wait does prevent it, and in the second a record cannot name what is lost.
+After `declare-lost` has ended the third row's wait, that record is now left.

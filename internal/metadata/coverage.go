@@ -55,14 +55,11 @@ func (g *Grant) mayRestOnTornAppend(coverage Coverage) bool {
 	return false
 }
 
-// mayRestOnTornAppends is mayRestOnTornAppend for up to coverage.RollbackLimit torn nodes. A power loss can tear that
-// many, so it abandons no grant. More torn nodes than that prove a power loss, in which only one is distrusted.
+// mayRestOnTornAppends is mayRestOnTornAppend for any coverage.RollbackLimit of the torn nodes. A power loss can tear
+// that many, so it abandons no grant.
 func (g *Grant) mayRestOnTornAppends(coverage Coverage) bool {
-	if coverage.Torn.Count() > coverage.RollbackLimit {
-		return g.mayRestOnTornAppend(coverage)
-	}
 	torn := g.Eligible & coverage.Torn
-	return torn != 0 && g.Rule.IsMetBy(g.Eligible&^coverage.Accounted|torn)
+	return torn != 0 && g.isMetWithAny(g.Eligible&^coverage.Accounted, torn, max(coverage.RollbackLimit, 1))
 }
 
 // ListTornGrants returns the grants that may rest on the torn appends of several nodes, but not of one.

@@ -158,6 +158,8 @@ type LiftFence struct {
 	FenceEpoch     uint64
 	SurvivingIndex uint64
 	LostTables     []api.TableID
+	// LastMergedIndex is the last orphan that has been merged. It is set only for Fence.HasPendingLoss.
+	LastMergedIndex uint64 `json:",omitempty"`
 	// IsPossible is that of the Loss.
 	IsPossible bool `json:",omitempty"`
 	// CheckedTables, without LostTables, leaves a LossCheck that awaits Unreported.

@@ -25,7 +25,7 @@ func (s *State) recordDivergence(epochEnds []api.Position) error {
 		for _, table := range s.ListClientTables() {
 			isRecorded := slices.ContainsFunc(s.Losses, func(other Loss) bool {
 				return other.Epoch == loss.Epoch && other.AfterIndex <= loss.AfterIndex && other.LastIndex == 0 &&
-					slices.Contains(other.Tables, table.ID)
+					!other.IsPossible && slices.Contains(other.Tables, table.ID)
 			})
 			if !isRecorded {
 				loss.Tables = append(loss.Tables, table.ID)

@@ -59,6 +59,7 @@ func (s *State) setLeader(command *SetLeader) error {
 	if command.RecordsTornLogs {
 		s.Losses = append(s.Losses, s.listTornLogLosses(previous, winner.Position.Index, winner.coverage)...)
 	}
+	s.updatePendingLosses(previous, winner.Position.Index, winner.coverage)
 	s.addFailoverChecks(winner.coverage)
 	s.Leader = winner.Node
 	s.LeaderRun = winner.Run
@@ -131,6 +132,9 @@ func (s *State) setGrants(command *SetGrants) error {
 		grant.Epoch, grant.Eligible = s.Epoch, grant.Eligible&SelectMembers(s.Members, func(*Member) bool { return true })
 		s.Grants = append(s.Grants, grant)
 	}
+	if command.CloseEarlier {
+		s.recordPendingLosses()
+	}
 	if command.RecordsGateways && s.FirstGatewayEpoch == 0 {
 		s.FirstGatewayEpoch = s.Epoch
 	}
@@ -146,5 +150,6 @@ func (s *State) markCaughtUp(command *MarkCaughtUp) error {
 	member.CaughtUp = true
 	member.Adding = false
 	member.NeverCounted = false
+	member.RetiredEpoch = 0
 	return nil
 }

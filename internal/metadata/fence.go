@@ -44,6 +44,8 @@ type Fence struct {
 	Offers map[api.NodeID]uint64 `json:",omitempty"`
 	// Undecided becomes that of the Loss.
 	Undecided UndecidedWrites `json:",omitzero"`
+	// HasPendingLoss says that the lift records Epoch's PendingLoss for the fenced tables.
+	HasPendingLoss bool `json:",omitempty"`
 }
 
 // Predecessor is a replaced incarnation that has counted toward rules.
@@ -175,9 +177,12 @@ func (f *Fence) ListDoubtfulGrants(coverage Coverage) []Grant {
 	return slices.DeleteFunc(slices.Clone(f.Grants), func(grant Grant) bool { return grant.IsCoveredBy(coverage) })
 }
 
-// ListOrphanEpochs returns, in ascending order, the epochs that have a fence or may still get one.
+// ListOrphanEpochs returns, in ascending order, the epochs that have a fence or a PendingLoss, or may still get one.
 func (s *State) ListOrphanEpochs() []uint64 {
 	var epochs []uint64
+	for _, pending := range s.PendingLosses {
+		epochs = append(epochs, pending.Epoch)
+	}
 	for _, fence := range s.Fences {
 		epochs = append(epochs, fence.Epoch)
 	}
@@ -218,6 +223,12 @@ func (s *State) retireIncarnation(member *Member, successor *JoinRequest) {
 	if member.CaughtUp {
 		member.Predecessor = Predecessor{Incarnation: member.Incarnation}
 	}
+	if member.CaughtUp && !member.Witness && s.GetClusterVersion() >= api.ClusterVersion4 {
+		member.RetiredEpoch = s.Epoch
+		if s.Leader != api.NoNode {
+			member.RetiredEpoch++
+		}
+	}
 	member.Predecessor.observeSuccessor(successor, s.Epoch)
 	for i := range s.Fences {
 		if fence := &s.Fences[i]; fence.GetEligible().Contains(member.ID) {
@@ -246,7 +257,7 @@ func (p *Predecessor) observeSuccessor(successor *JoinRequest, lastEpoch uint64)
 // updateFences fences the table grants that need it, and fits every fence to the history.
 func (s *State) updateFences(coverage Coverage) {
 	for _, grant := range s.Grants {
-		if grant.IsLogGrant() || (!grant.needsFence(coverage) && !s.needsMergeFromReplicas(&grant, coverage)) {
+		if grant.IsLogGrant() || (!grant.needsFence(coverage) && !s.needsMergeAfterRestart(&grant, coverage)) {
 			continue
 		}
 		if s.FindFence(grant.Epoch) == nil {
@@ -302,6 +313,12 @@ func (s *State) liftFence(command *LiftFence) error {
 	} else if len(command.CheckedTables) > 0 {
 		loss.Tables = command.CheckedTables
 		s.addLossCheck(LossCheck{loss, command.Unreported})
+	}
+	if fence.HasPendingLoss {
+		s.Losses = append(s.Losses, Loss{
+			Epoch: fence.Epoch, AfterIndex: max(fence.AfterIndex, command.LastMergedIndex), Tables: fence.GetTables(),
+			IsPossible: true,
+		})
 	}
 	s.Fences = slices.DeleteFunc(s.Fences, func(f Fence) bool { return f.Epoch == command.FenceEpoch })
 	s.updateLostWriteTables()

@@ -9,7 +9,8 @@ import (
 // A restarted node that met a rule alone may have rolled back without a trace on its own disk. Two others can still
 // show it: the gateway that has acknowledged a missing write, and a replica that holds one. The tables do not wait for
 // those that are unreachable, because every crash of such a node looks the same. A LossCheck keeps their evidence from
-// being deleted, and becomes a loss record if any appears. All of this needs api.ClusterVersion4.
+// being deleted. It becomes a loss record if any appears, and a possible one if a gateway never reports. All of this
+// needs api.ClusterVersion4.
 
 // LossCheck holds the Loss that is recorded if a gateway or a node reports a write above its AfterIndex.
 type LossCheck struct {
@@ -66,10 +67,10 @@ func (g *Grant) mayRestOnRollback(coverage Coverage) bool {
 	return uncertain != 0 && g.isMetWithAny(g.Eligible&^coverage.Accounted, uncertain, max(coverage.RollbackLimit, 1))
 }
 
-// needsMergeFromReplicas reports whether an ASYNC grant needs a fence although its node has reported. After a rollback
-// of that node, only replicas hold its last committed writes, which the orphans of other grants may have read.
-func (s *State) needsMergeFromReplicas(grant *Grant, coverage Coverage) bool {
-	return s.GetClusterVersion() >= api.ClusterVersion4 && grant.Rule.Async && grant.mayRestOnRollback(coverage)
+// needsMergeAfterRestart reports whether a table grant needs a fence although its nodes have reported. After their
+// rollback only replicas hold their last committed writes, and a write in the history may have lost its decision.
+func (s *State) needsMergeAfterRestart(grant *Grant, coverage Coverage) bool {
+	return s.GetClusterVersion() >= api.ClusterVersion4 && grant.mayRestOnRollback(coverage)
 }
 
 // newListedLoss returns a record whose list the gateways of epoch complete.
@@ -88,8 +89,8 @@ func (s *State) addLossCheck(check LossCheck) {
 	s.LossChecks = append(slices.Clip(s.LossChecks), check)
 }
 
-// addFailoverChecks follows a failover, which trusts restarted nodes without a fence if every eligible node has
-// reported. No other node can have their writes, but the gateways may have acknowledged some.
+// addFailoverChecks follows a failover, which trusts a restarted node that met a log grant alone. No other node can
+// have its writes, but the gateways may have acknowledged some.
 func (s *State) addFailoverChecks(coverage Coverage) {
 	if s.GetClusterVersion() < api.ClusterVersion4 {
 		return
@@ -103,7 +104,7 @@ func (s *State) addFailoverChecks(coverage Coverage) {
 		end, _ := s.History.FindEnd(start.Epoch)
 		check := LossCheck{Loss: s.newListedLoss(start.Epoch, end, tables)}
 		for _, gateway := range check.Gateways {
-			if gateway.CanReport(coverage.Uncertain) {
+			if !gateway.RanOn(coverage.Uncertain) {
 				check.GatewayIDs = append(check.GatewayIDs, gateway.GatewayID)
 			}
 		}
@@ -113,23 +114,18 @@ func (s *State) addFailoverChecks(coverage Coverage) {
 	}
 }
 
-// listUnverifiedTables returns the tables whose writes of epoch may have rested on uncertain reporters alone. Of the
-// log grants, that concerns only one that a single node meets.
-func (s *State) listUnverifiedTables(epoch uint64, coverage Coverage) []api.TableID {
-	var unverified []Grant
-	for _, grant := range s.Grants {
-		switch {
-		case grant.Epoch != epoch:
-		case !grant.IsLogGrant() && grant.mayRestOnRollback(coverage):
-			unverified = append(unverified, grant)
-		case grant.IsLogGrant() && grant.FindSoleHolders()&coverage.Uncertain != 0:
-			for _, table := range s.ListClientTables() {
-				grant.Tables = append(grant.Tables, table.ID)
-			}
-			unverified = append(unverified, grant)
-		}
+// listUnverifiedTables returns every table if one uncertain reporter meets a log grant of epoch, and otherwise none.
+func (s *State) listUnverifiedTables(epoch uint64, coverage Coverage) (tables []api.TableID) {
+	if !slices.ContainsFunc(s.Grants, func(grant Grant) bool {
+		return grant.Epoch == epoch && grant.IsLogGrant() && grant.FindSoleHolders()&coverage.Uncertain != 0
+	}) {
+		return nil
 	}
-	return ListGrantTables(unverified)
+	for _, table := range s.ListClientTables() {
+		tables = append(tables, table.ID)
+	}
+	slices.Sort(tables)
+	return tables
 }
 
 // fitLossChecks follows a fork that is lower than that of a check, and yields to a fence that has arisen since.
@@ -159,9 +155,10 @@ func (s *State) listTablesWithoutLossChecks() []Table {
 	})
 }
 
-// CanReport reports whether the gateway may still run, given nodes that have restarted since it was recorded.
-func (id GatewayID) CanReport(restarted api.NodeSet) bool {
-	return id != OtherGateways && (id.Node == api.NoNode || !restarted.Contains(id.Node))
+// RanOn reports whether the gateway was that of one of nodes. No LossCheck awaits a gateway that has ended with a
+// suspected node's process: every crash of that node would leave a loss record.
+func (id GatewayID) RanOn(nodes api.NodeSet) bool {
+	return id.Node != api.NoNode && nodes.Contains(id.Node)
 }
 
 func (s *State) updateLossCheck(command *UpdateLossCheck) error {

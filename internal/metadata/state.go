@@ -89,6 +89,8 @@ type State struct {
 	Losses            []Loss
 	// LossChecks holds the ended epochs that may still get a Loss, although they have no fence.
 	LossChecks []LossCheck `json:",omitempty"`
+	// PendingLosses become Losses when the grants of the earlier epochs are closed.
+	PendingLosses []PendingLoss `json:",omitempty"`
 	// Losses includes the suspended writes of every restore up to ExaminedEpoch. Release 0.2.0 did not record them.
 	ExaminedEpoch uint64 `json:",omitempty"`
 }
@@ -109,6 +111,8 @@ type Member struct {
 	NeverCounted bool `json:",omitempty"`
 	// Predecessor is the last replaced incarnation that was CaughtUp.
 	Predecessor Predecessor `json:",omitzero"`
+	// RetiredEpoch, unless 0, is the first epoch in which Predecessor has not counted. MarkCaughtUp resets it.
+	RetiredEpoch uint64 `json:",omitempty"`
 	// Learner is true until this incarnation has the control log and a Raft vote.
 	Learner bool `json:",omitempty"`
 	// JoinToken identifies the process that requested this incarnation. It is 0 for a founding

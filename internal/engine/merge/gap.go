@@ -3,13 +3,15 @@ package merge
 import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 // An orphan log can have a gap. A node saves the frames beyond one fork, then loses the end of its log, and a
 // later failover lowers the fork. A report names only the end of an orphan log, so the job finds a gap when it
 // reads there, and continues with another holder. If every holder lacks the index, the merge ends before it: later
 // entries may have read the missing ones. The first pass finds every gap, so nothing beyond one is ever logged.
-// Only a gap in the part that an earlier job has merged is passed.
+// Only a gap in the part that an earlier job has merged is passed. If the coverage relied on the entries beyond a gap,
+// the fence first awaits every eligible node, as it does for an uncovered grant.
 
 // listHolders returns the reporters that may have the job's next orphan.
 func (m *Merger) listHolders(j *job) (holders api.NodeSet) {
@@ -53,8 +55,23 @@ func (m *Merger) recordGap(j *job, holder api.NodeID) {
 	for node := range (j.reporters & m.reported & j.fence.GetEligible()).All() {
 		if m.isAccounted(node, j.fence) && m.findOrphanEnd(node, j.fence) > j.lastIndex {
 			j.abandoned = j.fence.Grants
+			m.resolutions[j.fence.Epoch].hasGap = true
 		}
 	}
+	j.isOutdated = j.isOutdated || m.findAwaitedByGap(j.fence) != 0
+}
+
+// findAwaitedByGap returns the eligible nodes that may hold what a gap lacks, and that no operator has given up.
+func (m *Merger) findAwaitedByGap(fence *metadata.Fence) (awaited api.NodeSet) {
+	if !m.resolutions[fence.Epoch].hasGap {
+		return 0
+	}
+	for i := range fence.Grants {
+		if awaitsFailedNodes(fence, fence.Grants[i:i+1]) {
+			awaited |= fence.Grants[i].Eligible
+		}
+	}
+	return awaited &^ m.describeCoverage(fence).Accounted &^ getDeclaredNodes(fence)
 }
 
 // skipMergedOrphans continues the job after the last orphan that any job has merged. It selects no earlier one, whose

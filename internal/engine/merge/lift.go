@@ -36,6 +36,7 @@ func (m *Merger) findAwaitedByLift(fence *metadata.Fence, r *resolution) api.Nod
 	if j.isLiftProposed || (len(j.abandoned)+len(j.torn) == 0 && !r.isRefuted()) {
 		return awaited
 	}
+	awaited |= m.findAwaitedSoleHolders(j, fence)
 	suspect := m.listSuspectGrants(r)
 	if r.isRefuted() && len(j.abandoned) == 0 && awaitsFailedNodes(fence, suspect) {
 		// Any data node may hold the missing writes, and no operator has given them up.
@@ -69,7 +70,14 @@ func (m *Merger) completeLift(now host.Time, fence *metadata.Fence, r *resolutio
 	}
 	suspect := m.listSuspectGrants(r)
 	j.lift.SurvivingIndex = j.getSurvivingIndex()
-	if len(j.abandoned) > 0 || r.isRefuted() || (len(j.torn) > 0 && len(suspect) > 0) {
+	if fence.HasPendingLoss {
+		j.lift.LastMergedIndex = j.getLastMerged()
+	}
+	isLost, mayBeTorn := len(j.abandoned) > 0 || r.isRefuted(), len(j.torn) > 0 && len(suspect) > 0
+	if !isLost && mayBeTorn && now < r.getGraceEnd(now) {
+		return false // The gateways' reports may still rule out a loss.
+	}
+	if isLost || mayBeTorn {
 		j.lift.LostTables = metadata.ListGrantTables(slices.Concat(j.abandoned, suspect))
 		j.lift.IsPossible = !r.isRefuted() && j.areAbandonedCovered && m.state.GetClusterVersion() >= api.ClusterVersion4
 		return true
@@ -95,14 +103,18 @@ func (j *job) getCheckedIndex() uint64 {
 	if !slices.ContainsFunc(j.unverified, func(grant metadata.Grant) bool { return grant.FindSoleHolders() != 0 }) {
 		return j.getSurvivingIndex()
 	}
-	lastMerged := j.lastMerged
-	if len(j.merged) > 0 {
-		lastMerged = max(lastMerged, j.merged[len(j.merged)-1])
-	}
-	if offset, _ := slices.BinarySearch(j.suspects, lastMerged+1); offset < len(j.suspects) {
+	if offset, _ := slices.BinarySearch(j.suspects, j.getLastMerged()+1); offset < len(j.suspects) {
 		return j.suspects[offset] - 1
 	}
 	return j.getSurvivingIndex()
+}
+
+// getLastMerged returns the last index that this job or an earlier one has merged, or 0.
+func (j *job) getLastMerged() uint64 {
+	if len(j.merged) == 0 {
+		return j.lastMerged
+	}
+	return max(j.lastMerged, j.merged[len(j.merged)-1])
 }
 
 // listUnreported returns those that may know of a write above index.
@@ -119,7 +131,7 @@ func (m *Merger) listUnreported(fence *metadata.Fence, r *resolution, index uint
 		}
 	}
 	for _, id := range r.receipts.unreported {
-		if id.CanReport(restartedLeader) {
+		if !id.RanOn(restartedLeader) {
 			unreported.GatewayIDs = append(unreported.GatewayIDs, id)
 		}
 	}

@@ -9,8 +9,8 @@ import (
 	"github.com/tervola/quorate/internal/metadata"
 )
 
-// gatewayReportTimeout is how long one leader keeps a lost-write table for the gateways of a metadata.LossCheck.
-// Nothing tells a router that has ended from one that is paused, and the table holds users' values.
+// gatewayReportTimeout is how long one leader awaits the gateways of a metadata.LossCheck before it records a possible
+// loss. Nothing tells a router that has ended from one that is paused. The record keeps the table for a later report.
 const gatewayReportTimeout = 10 * time.Minute
 
 // checkProgress is the leader's progress with one metadata.LossCheck.
@@ -64,6 +64,9 @@ func (m *Merger) evaluateLossCheck(
 	isAwaited := slices.ContainsFunc(check.GatewayIDs, func(id metadata.GatewayID) bool {
 		return slices.Contains(unreported, id)
 	})
-	update.EndsList = len(check.Gateways) > 0 && (!isAwaited || now-progress.startedAt >= gatewayReportTimeout)
+	if isAwaited && now-progress.startedAt >= gatewayReportTimeout {
+		return metadata.UpdateLossCheck{IsLost: true, IsPossible: true}
+	}
+	update.EndsList = len(check.Gateways) > 0 && !isAwaited
 	return update
 }

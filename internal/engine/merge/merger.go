@@ -59,6 +59,8 @@ type resolution struct {
 	undecided []storage.Intent
 	// awaitedRules holds each selector.ruleToAwait that a job has found.
 	awaitedRules []string
+	// hasGap says that the present reporters all lack an orphan that precedes those of an accounted node.
+	hasGap bool
 	// failedHolders holds the nodes that have been silent since a job needed their orphans.
 	failedHolders api.NodeSet
 	// awaited is the result of GetAwaited at the last UpdateAwaited.
@@ -181,7 +183,8 @@ func (m *Merger) resolveFence(fence *metadata.Fence) (abandoned []metadata.Grant
 	abandoned, awaited = fence.Resolve(m.describeCoverage(fence))
 	if awaited == 0 {
 		awaited = m.findAwaitedProvers(fence, abandoned, m.listLogs(fence)) |
-			m.findAwaitedHolders(fence, abandoned, m.findLastOffered(fence)) | m.findAwaitedDisks(fence, abandoned)
+			m.findAwaitedHolders(fence, abandoned, m.findLastOffered(fence)) | m.findAwaitedDisks(fence, abandoned) |
+			m.findAwaitedByGap(fence)
 	}
 	return abandoned, awaited
 }
@@ -239,6 +242,7 @@ func (m *Merger) HandleReport(now host.Time, from api.NodeID, message *Message) 
 	m.reported = m.reported.With(from)
 	m.reports[from] = &report{*message, now}
 	for _, r := range m.resolutions {
+		r.hasGap = r.hasGap && (previous &^ r.failedHolders).Contains(from)
 		r.failedHolders = r.failedHolders.Without(from)
 		if j := r.job; j != nil && !(j.reporters & previous).Contains(from) {
 			j.isOutdated = j.isOutdated || len(j.abandoned)+len(j.torn) > 0 || m.findOrphanEnd(from, j.fence) > j.getSurvivingIndex()

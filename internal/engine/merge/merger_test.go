@@ -109,6 +109,36 @@ func TestGapInEveryLogEndsTheMergeWithALoss(t *testing.T) {
 	f.requireMerged(11)
 }
 
+func TestGapAwaitsTheNodesThatMayFillIt(t *testing.T) {
+	for name, isDeclaredLost := range map[string]bool{"return": false, "declare-lost": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.getFence().Grants[0].Rule = pairRule
+			addWrite := func(node api.NodeID, write *logentry.Entry, header logentry.Header) {
+				write.WeakRules = []uint64{pairRule.Fingerprint()}
+				f.addOrphan(node, header, write)
+			}
+			for _, node := range []api.NodeID{replica, oldLeader} {
+				addWrite(node, newUndecidedWrite(11, nil), logentry.Header{FirstIndex: 11})
+			}
+			addWrite(oldLeader, newWrite(12), logentry.Header{FirstIndex: 12, Aborted: []uint64{11}})
+			addWrite(replica, newWrite(13), logentry.Header{FirstIndex: 13})
+			f.nodes[oldLeader].isDown = true
+			f.requireWait(oldLeader)
+			f.requireMerged()
+			if isDeclaredLost {
+				f.declareLost(oldLeader)
+				f.requireLift(11, fencedTable)
+				f.requireMerged(11)
+				return
+			}
+			f.nodes[oldLeader].isDown = false
+			f.requireLift(13)
+			f.requireMerged(12, 13)
+		})
+	}
+}
+
 func TestGapAmongTheOrphansOfAnEarlierMergeIsPassed(t *testing.T) {
 	f := newFixture(t)
 	f.store.merged, f.store.lastMerged = []uint64{13}, 13

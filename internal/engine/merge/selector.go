@@ -30,8 +30,8 @@ type selector struct {
 	// the rule text of one which an undecided write needs. Nothing more is selected once it is set.
 	undeclared  []metadata.Grant
 	ruleToAwait string
-	// unverified holds those whose coverage trusts a restarted node. suspects holds the orphans under them that were not
-	// selected for lack of a decision, ascending: a rollback of that node may have taken it.
+	// unverified holds those whose coverage trusts restarted nodes, whose rollback may have taken a decision. The logs that
+	// meet such a grant's rule replace it. suspects holds the orphans under them that have neither, ascending.
 	unverified []metadata.Grant
 	suspects   []uint64
 	// torn holds the grants under which several torn appends may have held a decision. The logs that meet such a grant's
@@ -166,7 +166,7 @@ func (s *selector) isUndecided(index uint64, write *logentry.Entry) bool {
 		return HasGrantFor([]metadata.Grant{grant}, write) && grant.Rule.IsMetBy(findHolders(index, s.logs))
 	}
 	return write.NeedsDecision && !s.decided[index] && !IsProven(write.Proof, index, s.logs) &&
-		!slices.ContainsFunc(s.torn, isMet)
+		!slices.ContainsFunc(s.torn, isMet) && !slices.ContainsFunc(s.unverified, isMet)
 }
 
 // findRuleToAbandon keeps an undecided write that may have been acknowledged, at the price of a loss record. The fence

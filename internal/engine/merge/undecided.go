@@ -9,9 +9,9 @@ import (
 	"github.com/tervola/quorate/internal/storage"
 )
 
-// An intent without a decision may have been acknowledged by a sole holder that has since rolled back, or it may never
-// have met a step. No report tells the two apart, so the fence awaits that node. Once it has caught up, the write has
-// met the step in either case. If it is declared lost instead, its grant is abandoned. Both commit the write.
+// An intent without a decision may have been acknowledged by nodes that have since rolled back, or it may never have
+// met a step. No report tells the two apart, so the fence awaits those nodes. Once they have caught up, the write has
+// met the step in either case. If one is declared lost instead, its grant is abandoned. Both commit the write.
 
 // listUndecided follows the job's first pass.
 func (j *job) listUndecided() []storage.Intent {
@@ -28,14 +28,64 @@ func (m *Merger) findAwaitedProvers(
 	declared := slices.DeleteFunc(slices.Clone(abandoned), func(grant metadata.Grant) bool {
 		return grant.Eligible&getDeclaredNodes(fence) == 0
 	})
-	for _, intent := range m.resolutions[fence.Epoch].undecided {
+	undecided := m.resolutions[fence.Epoch].undecided
+	if len(undecided) == 0 {
+		return 0
+	}
+	coverage := m.describeCoverage(fence)
+	unverified, restarted := fence.ListUnverifiedGrants(coverage), coverage.Accounted&coverage.Uncertain
+	for _, intent := range undecided {
 		if HasGrantFor(declared, intent.Entry) {
 			continue
 		}
+		awaited |= findAwaitedGroup(intent, logs, unverified, restarted)
 		for i := range fence.Grants {
 			if HasGrantFor(fence.Grants[i:i+1], intent.Entry) {
 				awaited |= FindAwaitedProvers(intent.Entry.Proof, intent.Index, logs, fence.Grants[i].FindSoleHolders())
 			}
+		}
+	}
+	return awaited
+}
+
+// findAwaitedGroup returns those of restarted with which intent will meet one of unverified, unless logs already do.
+func findAwaitedGroup(
+	intent storage.Intent, logs []metadata.SealedLog, unverified []metadata.Grant, restarted api.NodeSet,
+) (awaited api.NodeSet) {
+	if IsProven(intent.Entry.Proof, intent.Index, logs) {
+		return 0
+	}
+	holders := findHolders(intent.Index, logs)
+	for i := range unverified {
+		switch grant := &unverified[i]; {
+		case !HasGrantFor(unverified[i:i+1], intent.Entry):
+		case grant.Rule.IsMetBy(holders):
+			return 0
+		case grant.Rule.IsMetBy(holders | grant.Eligible&restarted):
+			awaited |= grant.Eligible & restarted &^ holders
+		}
+	}
+	return awaited
+}
+
+// findAwaitedSoleHolders returns the nodes of which one must store the merged entries before fence lifts. An orphan
+// without a decision is merged if its sole holder has a torn append. It meets its floor once that node has the copy.
+func (m *Merger) findAwaitedSoleHolders(j *job, fence *metadata.Fence) (awaited api.NodeSet) {
+	if len(j.mergedUndecided)+fence.Undecided.Count == 0 {
+		return 0
+	}
+	// An earlier leader's merged entries precede the epoch's first entry.
+	copyIndex := max(m.lastAppendedIndex, m.state.History[len(m.state.History)-1].FirstIndex)
+	var holders api.NodeSet
+	for node := range m.listReporters(fence).All() {
+		if m.reports[node].DurableIndex >= copyIndex {
+			holders = holders.With(node)
+		}
+	}
+	for i := range j.abandoned {
+		grant := &j.abandoned[i]
+		if soleHolders := grant.FindSoleHolders(); soleHolders&(holders|getDeclaredNodes(fence)) == 0 {
+			awaited |= soleHolders
 		}
 	}
 	return awaited

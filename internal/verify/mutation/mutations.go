@@ -113,7 +113,7 @@ var mutations = []mutation{
 	{"close_earlier_awaits_epoch_start", "engine/commit/grants.go", "g.earlierOpen && g.SafeIndex != 0", "g.earlierOpen"},
 	forceCondition("serve_after_close", "engine/commit/grants.go", "!g.earlierOpen"),
 	disableCondition("grant_sequence", "metadata/epoch.go", "command.Sequence <= s.GrantSequence"),
-	forceCondition("earlier_grants_stay_open", "metadata/epoch.go", "command.CloseEarlier"),
+	forceCondition("earlier_grants_stay_open", "metadata/epoch.go", "g.Epoch == s.Epoch || command.CloseEarlier"),
 
 	// Lease and failover.
 	disableCondition("paced_reply_needs_lease", "engine/leader.go", "s.hasDelayedResponses && !hasLease"),
@@ -200,7 +200,10 @@ var mutations = []mutation{
 	disableCondition("loss_awaits_failed_holder", "engine/merge/holders.go", "m.findEarlierOffer(node, fence) > survivingIndex"),
 	{"loss_awaits_answering_node", "engine/merge/holders.go", "if m.AnsweringNodes.Contains(node) ||", "if"},
 	disableCondition("receipt_refutes_rollback", "engine/merge/lift.go", "r.receipts.lastIndex > r.job.getSurvivingIndex()"),
-	disableCondition("restarted_async_leader_fences", "metadata/losscheck.go", "grant.Rule.Async"),
+	disableCondition("restarted_holders_fence", "metadata/fence.go", "s.needsMergeAfterRestart(&grant, coverage)"),
+	disableCondition("restarted_group_replaces_decision", "engine/merge/undecided.go",
+		"grant.Rule.IsMetBy(holders | grant.Eligible&restarted)"),
+	disableCondition("lost_disk_and_restart_are_a_loss", "metadata/pendingloss.go", "start.Epoch <= lastEpoch"),
 	disableCondition("loss_check_keeps_orphans", "engine/replication/reconcile.go", "check.AfterIndex < orphan.Index"),
 	{"repair_saves_detached_runs", "node/repair/repair.go", "case selection.Applied.Index < run.Base.Index:", "case false:"},
 	disableCondition("lossy_merge_uses_late_report", "engine/merge/merger.go", "j.isOutdated && !j.isLiftProposed"),

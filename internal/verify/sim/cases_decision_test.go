@@ -30,9 +30,9 @@ func TestCrashAbortsWriteThatMetNoStep(t *testing.T) {
 				s := newScenario(t, threeByThree)
 				s.commitWrite(test.scope, newPut(table, "k", "1"))
 				s.runFor(50 * time.Millisecond)
-				// A sole holder that restarts under a table grant may have rolled back, so its report refutes no write.
-				hasSoleHolders := test.scope == "ANY 1 (c)" && table == "events"
-				if hasSoleHolders {
+				// Nodes that meet a table grant and all restart may have rolled back, so their reports refute no write.
+				needsRunningReporter := (test.scope == "ANY 1 (c)" || test.scope == "group_strict") && table == "events"
+				if needsRunningReporter {
 					s.isolateNodes(test.killed)
 				} else {
 					s.killNodes(test.killed)
@@ -45,7 +45,7 @@ func TestCrashAbortsWriteThatMetNoStep(t *testing.T) {
 				s.killNodes("a1")
 				s.waitForLeader(2)
 				s.requireValue("sailings", "copy", "")
-				if hasSoleHolders {
+				if needsRunningReporter {
 					// The write would meet its step if one of those nodes caught up before the merge.
 					s.network.removeAllFaults()
 					s.blockCatchUp(test.killed)
@@ -61,6 +61,25 @@ func TestCrashAbortsWriteThatMetNoStep(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The disks are those of a group that has acknowledged the write and rolled back. It meets its step by catching up.
+func TestInheritedWriteCommitsOnceARestartedGroupMeetsItsStep(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	s.commitWrite("group_strict", newPut("events", "k", "1"))
+	s.runFor(50 * time.Millisecond)
+	s.killNodes("a2,a3")
+	s.startCall("a1", newWrite("group_strict", newPut("events", "k", "5")))
+	s.runFor(10 * time.Millisecond)
+	s.killNodes("a1")
+	s.waitForLeader(2)
+	s.blockCatchUp("a2,a3")
+	s.startNodes(originNodes)
+	s.requireFenceAwaits("a2,a3")
+	s.network.removeAllFaults()
+	s.requireLift()
+	s.requireValue("events", "k", "5")
+	require.Empty(t, s.state.Losses)
 }
 
 // suspendWriteForGroupC leaves an undecided write under ANY 1 (c) behind a fence that has an ASYNC grant too. Every

@@ -125,7 +125,17 @@ func TestRecentImageOfANodeDeclaredBeforeTheFenceGetsALossRecord(t *testing.T) {
 	s.startNodes("a2")
 	s.declareAwaitedLost("a1")
 	s.waitForLeader(2)
-	s.requireLossAfter(kept)
+	// a1 and the restarted a2 also met the log grant, which gives the first and the last record.
+	require.Len(t, s.state.Losses, 1)
+	s.restartUntilLifted("a1")
+	s.requireValue("events", "k", "1")
+	require.Len(t, s.state.Losses, 3)
+	require.Equal(t, []string{"bookings", "sailings"}, s.state.GetTableNames(s.state.Losses[0].Tables))
+	require.True(t, s.state.Losses[1].IsListed)
+	for _, loss := range s.state.Losses[1:] {
+		require.Equal(t, kept, api.Position{Epoch: loss.Epoch, Index: loss.AfterIndex})
+		require.Equal(t, []string{"events"}, s.state.GetTableNames(loss.Tables))
+	}
 }
 
 // A successor has started from the disk, and what it has found there refutes the image.

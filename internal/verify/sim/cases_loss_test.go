@@ -157,19 +157,3 @@ func TestTornEpochOutlivesACrashBeforeTheLift(t *testing.T) {
 }
 
 // No acknowledgement can rest on one torn append alone, although every node has one.
-func TestPowerLossThatTearsEveryLogRecordsNoLoss(t *testing.T) {
-	const members = "a1,a2,a3,b1,b2,b3,c1,c2,c3,w1"
-	s := newScenario(t, threeByThree)
-	s.commitWrite("majority", newPut("bookings", "k", "1"))
-	s.confineLog("a1,a2")
-	s.commitWrite("any_two", newPut("events", "k", "1"))
-	s.killNodes(members)
-	for _, n := range s.listMembers((*node).isDataNode) {
-		n.disk.log.markTorn()
-	}
-	s.restartUntilLifted(members)
-	s.waitForLeader(2)
-	s.requireValue("events", "k", "1")
-	require.Empty(t, s.state.Losses)
-	require.Zero(t, s.eventCounts["fence_created"])
-}

@@ -92,7 +92,6 @@ func TestGatewayRevealsARollbackOfTheOnlyCurrentLog(t *testing.T) {
 	s.requireLossBefore(position, false)
 }
 
-// Every eligible node reports to the failover, so it creates no fence.
 func TestGatewayRevealsSimultaneousImagesOfBothHolders(t *testing.T) {
 	s := newScenario(t, threeByThree)
 	s.openTableGrant("any_two")
@@ -111,7 +110,40 @@ func TestGatewayRevealsSimultaneousImagesOfBothHolders(t *testing.T) {
 	s.network.removeAllFaults()
 	s.startNodes("a1,a2")
 	s.requireLossBefore(position, false)
-	require.Zero(t, s.eventCounts["fence_created"])
+	require.Empty(t, s.state.Fences)
+}
+
+// The images of a1 and a2 have the write, that of a3 precedes it, and none has its decision.
+func TestWriteSurvivesImagesThatLackItsDecision(t *testing.T) {
+	const group, scope = "a1,a2,a3", "ALL ORIGIN_GROUP"
+	for _, gateway := range []string{"b1", "a1"} {
+		t.Run(gateway, func(t *testing.T) {
+			s := newScenario(t, threeByThree)
+			s.confineLog(group)
+			s.runFor(time.Second)
+			s.requireSuccess(s.startCall(gateway, newWrite(scope, newPut("events", "k", "1"))))
+			s.runFor(5 * time.Millisecond)
+			s.stallControlDisks(true)
+			s.runFor(5 * time.Millisecond)
+			holders := s.getNodes(group)
+			holders[2].setStalled(true, host.QueueLog)
+			write := s.startCall(gateway, newWrite(scope, newPut("events", "k", "2")))
+			s.runFor(5 * time.Millisecond)
+			images := []*disk{s.takeImage(holders[0]), s.takeImage(holders[1]), s.takeImage(holders[2])}
+			holders[2].setStalled(false, host.QueueLog)
+			s.requireSuccess(write)
+			require.True(t, s.restoreImages(holders, images))
+			s.stallControlDisks(false)
+			s.network.removeAllFaults()
+			s.startNodes(group)
+			s.waitForLeader(2)
+			s.requireLift()
+			s.requireValue("events", "k", "2")
+			require.Empty(t, s.state.Losses)
+			require.Zero(t, s.eventCounts["disk_rejected"])
+			require.Positive(t, s.eventCounts["inherited_write_resumed"])
+		})
+	}
 }
 
 func TestRunningReplicaRestoresAWriteThatItsLeaderHasRolledBack(t *testing.T) {
@@ -209,6 +241,33 @@ func TestWriteWhoseOnlyDecisionIsRolledBackIsMergedOrReported(t *testing.T) {
 			}
 			s.requireValue("events", "k", "2")
 			require.Empty(t, s.state.Losses)
+		})
+	}
+}
+
+func TestGatewayThatNeverReportsLeavesAPossibleLoss(t *testing.T) {
+	for name, hasEnded := range map[string]bool{"cut off": false, "ended": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, topology{5, 1, false})
+			write, position := s.rollBackAcknowledgedWrite("e1", "a1")
+			heal := s.isolateNodes("e1")
+			if hasEnded {
+				s.killNodes("e1")
+			}
+			s.waitForLeader(2)
+			s.startNodes("a1")
+			s.requireLift()
+			require.Empty(t, s.state.Losses)
+			s.runFor(10*time.Minute + 5*time.Second)
+			s.requireLossBefore(position, true)
+			heal()
+			s.startNodes("e1")
+			s.runFor(5 * time.Second)
+			s.requireValue("events", "k", "1")
+			require.Equal(t, !hasEnded, s.readLostWrites(1).Complete)
+			if !hasEnded {
+				s.requireOutcome(api.OutcomeLost, api.KindOutcome, write)
+			}
 		})
 	}
 }

@@ -13,19 +13,6 @@ import (
 // These tests assert what the README lists as known issues, so each fails once its issue is fixed.
 // See journal/bug-f91-every-holder-fails.md and journal/bug-f94-limits-of-weak-rules-and-quorums.md.
 
-func TestKnownBugF91ImageAndWipeLoseAMajorityWriteWithoutARecord(t *testing.T) {
-	s := newScenario(t, topology{3, 1, true})
-	s.killNodes("c1")
-	s.runFor(2 * time.Second)
-	s.commitAndRollBack("b1", "majority", "bookings", true)
-	s.findNode("a1").wipeDisk()
-	s.startNodes("a1,b1,c1")
-	s.requireCondition(func() bool { return s.state.Epoch > 1 && s.isRecovered() })
-	s.requireValue("bookings", "k", "")
-	require.Empty(t, s.state.Losses)
-	s.expectedChecker = CheckerDurability
-}
-
 func TestKnownBugF91RollbackOfTheOnlyHolderAndGatewayLeavesNoRecord(t *testing.T) {
 	s := newScenario(t, threeByThree)
 	s.rollBackAcknowledgedWrite("a1", "a1")

@@ -7,44 +7,19 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/internal/api"
-	"github.com/tervola/quorate/internal/host"
 )
 
 // Each test here is an expected failure: it asserts the wrong behaviour of an open bug in journal/bug-fN-*.md.
 
-// Correct: LOSSES has a record that includes the write.
-func TestKnownBugF11RollbackIsSilentIfItsGatewayIsCutOffForTenMinutes(t *testing.T) {
-	s := newScenario(t, topology{5, 1, false})
-	_, position := s.rollBackAcknowledgedWrite("e1", "a1")
-	heal := s.isolateNodes("e1")
-	s.waitForLeader(2)
-	s.startNodes("a1")
-	s.requireLift()
-	s.runFor(10*time.Minute + 5*time.Second)
-	heal()
-	s.runFor(5 * time.Second)
-	s.requireValue("events", "k", "1")
-	require.False(t, s.state.IsLost(position))
-	s.expectedChecker = CheckerLossRecord
-}
-
-// Correct: a write that a1 has never stored, and so has not met its floor, has no effect.
-func TestKnownBugF23UndecidedWriteCommitsAfterItsSoleHolderTearsAnAppend(t *testing.T) {
+// Correct: no read shows the write before a1 has stored it.
+func TestKnownBugF23ReadInDoubtShowsAMergedWriteBelowItsFloor(t *testing.T) {
 	s := newScenario(t, topology{7, 1, true})
-	leader := s.findNode("a1")
-	s.confineLog("a1,b1")
-	s.commitWrite("group_strict", newPut("events", "k", "1"))
-	s.runFor(5 * time.Millisecond)
-	leader.setStalled(true, host.QueueLog)
-	s.startCall("a1", newWrite("group_strict", newPut("events", "k", "2")))
-	s.runFor(5 * time.Millisecond)
-	s.killNodes("a1,b1")
-	leader.disk.log.markTorn()
-	leader.setStalled(false, host.QueueLog)
-	s.network.removeAllFaults()
-	s.waitForLeader(2)
-	s.restartUntilLifted("b1,a1")
-	s.requireValue("events", "k", "2")
+	s.mergeWriteOfTornSoleHolder()
+	read := newGet("events", "k")
+	read.Consistency, read.MaxStaleness = api.Stale, time.Second
+	response := s.requireSuccess(s.startCall(s.findLeader().name, read))
+	require.True(t, response.InDoubt)
+	require.Equal(t, "2", string(response.Value))
 }
 
 // Correct: the attempt that a2 holds has no effect after the refusal of its resend.
@@ -136,32 +111,6 @@ func TestKnownBugF93IDOfAFencedWriteIsReused(t *testing.T) {
 	s.restartUntilLifted("a1")
 	s.requireValue("events", "k", "1")
 	s.requireValue("bookings", "k", "1")
-}
-
-// Correct: LOSSES has a record that includes the write.
-func TestKnownBugF118PowerLossHidesDamagedLastRecordsOfAllHolders(t *testing.T) {
-	const members = "a1,a2,a3,b1,b2,b3,c1,c2,c3,w1"
-	s := newScenario(t, threeByThree)
-	s.confineLog("a1,a2")
-	s.runFor(time.Second)
-	s.commitWrite("any_two", newPut("events", "k", "1"))
-	s.runFor(5 * time.Millisecond)
-	s.stallControlDisks(true)
-	s.runFor(5 * time.Millisecond)
-	position := s.commitWrite("any_two", newPut("events", "k", "2")).Position
-	s.killNodes(members)
-	for _, n := range s.listMembers((*node).isDataNode) {
-		n.disk.log.markTorn()
-	}
-	for _, holder := range s.getNodes("a1,a2") {
-		holder.tearLastFrames(1)
-	}
-	s.stallControlDisks(false)
-	s.restartUntilLifted(members)
-	s.waitForLeader(2)
-	s.runFor(2 * time.Second)
-	s.requireValue("events", "k", "1")
-	require.False(t, s.state.IsLost(position))
 }
 
 // The link is slower than the write rate, and queues each connection separately, so it delays no heartbeat.

@@ -1,0 +1,145 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/metadata"
+)
+
+var threeNodesAndWitness = topology{3, 1, true}
+
+// rollBackMajorityWrite commits bookings/k on a1 and b1 while c1 is down. It then stops both, and gives b1 an image from
+// before that write which no stamp refutes. It returns the write's position.
+func (s *scenario) rollBackMajorityWrite() api.Position {
+	s.commitAndRollBack("b1", "majority", "bookings", true)
+	s.killNodes("a1")
+	return s.oracle.writeList[len(s.oracle.writeList)-1].version
+}
+
+// requireReportedLoss allows the loss of both copies, and checks that the records name exactly the missing writes.
+func (s *scenario) requireReportedLoss(position api.Position) {
+	s.t.Helper()
+	s.requireCondition(func() bool { return s.state.Epoch > 1 && s.isRecovered() })
+	s.requireValue("bookings", "k", "")
+	require.True(s.t, s.state.IsLost(position))
+	for _, write := range s.oracle.writeList {
+		isLost := !write.isEffective()
+		if !isLost || len(write.receipts) > 0 {
+			require.Equal(s.t, isLost, s.oracle.isNamedByLossRecord(write), write.version)
+		}
+	}
+	require.Empty(s.t, s.state.PendingLosses)
+	// Two faulty disks exceed what three data nodes tolerate.
+	s.expectedChecker = CheckerDurability
+}
+
+func newScenarioWithoutThirdNode(t *testing.T) *scenario {
+	s := newScenario(t, threeNodesAndWitness)
+	s.commitWrite("all", newPut("bookings", "earlier", "1"))
+	s.killNodes("c1")
+	s.runFor(2 * time.Second)
+	return s
+}
+
+func TestImageAndWipeLeaveALossRecord(t *testing.T) {
+	s := newScenarioWithoutThirdNode(t)
+	position := s.rollBackMajorityWrite()
+	s.findNode("a1").wipeDisk()
+	s.startNodes("a1,b1,c1")
+	s.requireReportedLoss(position)
+	require.Len(t, s.state.Losses, 1)
+	require.True(t, s.state.Losses[0].IsPossible)
+}
+
+func TestImageAndDeclareLostLeaveALossRecord(t *testing.T) {
+	s := newScenarioWithoutThirdNode(t)
+	position := s.rollBackMajorityWrite()
+	s.findNode("a1").wipeDisk()
+	s.startNodes("b1,c1")
+	s.declareAwaitedLost("a1")
+	s.requireCondition(func() bool { return len(s.state.Losses) > 0 })
+	s.startNodes("a1")
+	s.requireReportedLoss(position)
+}
+
+func TestPendingLossOutlastsAnEpochThatNeverStarts(t *testing.T) {
+	s := newScenarioWithoutThirdNode(t)
+	earlier := s.commitWrite("majority", newPut("bookings", "earlier", "2")).Position
+	s.rollBackMajorityWrite()
+	s.findNode("a1").wipeDisk()
+	heal := s.confineLog("b1")
+	s.startNodes("a1,b1,c1")
+	require.Equal(t, "b1", s.waitForElection(2))
+	require.Equal(t, []metadata.PendingLoss{{Epoch: 1, AfterIndex: earlier.Index}}, s.state.PendingLosses)
+	require.Empty(t, s.state.Losses)
+	s.killNodes("b1")
+	heal()
+	s.startNodes("b1")
+	s.requireReportedLoss(api.Position{Epoch: 1, Index: earlier.Index + 1})
+	require.Len(t, s.state.Losses, 1)
+}
+
+// a1 starts once without its disk, which then returns with a weak write that the merge keeps.
+func TestPendingLossOmitsAMergedWrite(t *testing.T) {
+	s := newScenario(t, threeNodesAndWitness)
+	s.confineLog("a1")
+	position := s.commitWrite("async", newPut("events", "k", "1")).Position
+	s.killNodes("a1,b1")
+	s.network.removeAllFaults()
+	holder := s.findNode("a1")
+	holder.unmountDisk()
+	s.startNodes("a1,b1")
+	s.waitForLeader(2)
+	require.Len(t, s.state.Losses, 1)
+	require.True(t, s.state.Fences[0].HasPendingLoss)
+	holder.mountDisk()
+	s.restartUntilLifted("a1")
+	s.requireValue("events", "k", "1")
+	require.Len(t, s.state.Losses, 2)
+	require.Equal(t, position.Index, s.state.Losses[1].AfterIndex)
+}
+
+func TestSingleFaultsLeaveNoLossRecord(t *testing.T) {
+	for name, injectFault := range map[string]func(*scenario, *node){
+		"crash":      func(_ *scenario, n *node) { n.kill() },
+		"clean stop": func(_ *scenario, n *node) { n.stopCleanly() },
+		"wipe":       func(_ *scenario, n *node) { n.wipeDisk() },
+		"power loss": func(s *scenario, _ *node) { s.killNodes("a1,b1,c1,w1") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, threeNodesAndWitness)
+			for _, n := range s.getNodes("a1,b1,c1,a1,b1,c1") {
+				s.commitWrite("majority", newPut("bookings", "k", n.name))
+				injectFault(s, n)
+				s.startNodes("a1,b1,c1,w1")
+				s.runFor(time.Second)
+				s.requireCondition(s.isRecovered)
+				s.requireValue("bookings", "k", n.name)
+			}
+			require.Empty(t, s.state.Losses)
+		})
+	}
+}
+
+// Every epoch's first grant names c1, whose disk was replaced in epoch 1.
+func TestCrashDuringARebuildLeavesNoLossRecord(t *testing.T) {
+	s := newScenario(t, threeNodesAndWitness)
+	s.commitWrite("all", newPut("bookings", "k", "1"))
+	rebuilt := s.findNode("c1")
+	rebuilt.wipeDisk()
+	s.confineLog("c1")
+	rebuilt.start()
+	s.runFor(3 * time.Second)
+	leader := "a1"
+	for epoch := uint64(2); epoch <= 4; epoch++ {
+		s.killNodes(leader)
+		s.startNodes(leader)
+		leader = s.waitForLeader(epoch)
+	}
+	require.False(t, rebuilt.getMember().CaughtUp)
+	require.Empty(t, s.state.Losses)
+}
