@@ -13,6 +13,7 @@
 | A gap in the list of lost writes | Every gateway, once any had lacked memory | That gateway |
 | `not_found` for a listed write (`mayLackIDFlag`) | Any ID that was reported after the lift | One that was used again, or reported when later IDs may have been forgotten |
 | Two leases, or a late reply | Every leader of the run, after one clock jump | The epochs up to that of the jump |
+| A floor that is met | Any attempt's scope, in any state of the epoch | An attempt that may have taken effect, in a state that its leader had between that attempt's start and the write's effect |
 | An inherited receipt in `historycheck` | 4 of 9 nodes, or 1 of 3 | At least half |
 
 `isWaitUnavoidable` counts only restarted nodes, up to the tolerated number. An expired fence excuses only its own leader, for writes without a synchronous receipt whose tables have all timed out by the true clock.
@@ -21,7 +22,6 @@ Both were left as they are.
 `simulate` counts each use under a name with `_excused_by_`, and each accepted wait under `wait_ended_by_`. The documented seeds now start at 60,000,000, where they include upgrades, pacing and restored clusters.
 `go test` runs 60 of those, and bounds the seeds that end in need of `recover`.
 
-**Left.** A floor may be met by any attempt and any state of the epoch.
-The injector destroys fewer than half of four data nodes, although the assumptions allow half.
+The injector destroyed fewer than half of four data nodes. It now destroys up to half, as the assumptions allow.
 
 **Cost.** None in the product. **Tests.** `TestSeedsOfEveryConfigurationPass`, and the case of one confirming node among the violations of `historycheck`.

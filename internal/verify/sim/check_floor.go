@@ -11,22 +11,37 @@ import (
 // checkFloors checks P2 for the writes without a receipt too: none takes effect before the disks that have stored it
 // meet a step of its scope. Only a loss record for its tables excuses that, and only as mayHaveMetUnseen says.
 func (o *serialOrder) checkFloors() {
-	statesByEpoch := map[uint64][]*metadata.State{}
-	for _, state := range o.controlStates {
-		if state.Leader != api.NoNode {
-			statesByEpoch[state.Epoch] = append(statesByEpoch[state.Epoch], state)
-		}
-	}
 	for _, write := range o.effective {
 		attempts := o.attempts[write.getIdentity()]
-		hasMetStep := slices.ContainsFunc(statesByEpoch[write.version.Epoch], func(state *metadata.State) bool {
-			return slices.ContainsFunc(attempts, func(c *call) bool { return o.hasMetStep(write, c, state) })
+		hasMetStep := slices.ContainsFunc(attempts, func(c *call) bool {
+			return c.mayHaveEffect() && slices.ContainsFunc(o.listLeaderStates(write, c), func(state *metadata.State) bool {
+				return o.hasMetStep(write, c, state)
+			})
 		})
 		if !hasMetStep && !isExpiry(write) {
 			o.fail(CheckerFloor, "%v took effect at %v, but its holders %b meet no step of its scope",
 				attempts, write.version, write.floorHolders)
 		}
 	}
+}
+
+func (o *oracle) observeEngineState(p *process, state *metadata.State) {
+	if state != nil && state.GetNodeName(state.Leader) == p.node.name && !slices.Contains(o.leaders[state.Epoch], p) {
+		o.leaders[state.Epoch] = append(o.leaders[state.Epoch], p)
+	}
+}
+
+// listLeaderStates returns the states in which write's leader has led between c's start and write's effect.
+func (o *oracle) listLeaderStates(write *loggedWrite, c *call) (states []*metadata.State) {
+	for _, p := range o.leaders[write.version.Epoch] {
+		for _, timed := range p.listEngineStates(c.invokedAt) {
+			if timed.since <= write.appliedAt && timed.state.Epoch == write.version.Epoch &&
+				timed.state.Leader != api.NoNode {
+				states = append(states, timed.state)
+			}
+		}
+	}
+	return states
 }
 
 // hasMetStep reports whether write met a step of c's scope as state defines it. A step that any half of the data

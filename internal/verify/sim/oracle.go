@@ -30,6 +30,8 @@ type oracle struct {
 	appliedVersions map[string]api.Position
 	// controlStates holds the first control state that was published with each version.
 	controlStates map[uint64]*metadata.State
+	// leaders holds, for each epoch, the processes whose engines have had a state in which they lead it.
+	leaders map[uint64][]*process
 	// fencedTables holds the names of the tables that were ever fenced.
 	fencedTables map[string]bool
 	// tables holds every table that ever existed.
@@ -64,9 +66,10 @@ type loggedFrame struct {
 
 // loggedWrite is a transaction that reached a disk. Merged copies share the original's record.
 type loggedWrite struct {
-	version  api.Position
-	entry    *logentry.Entry
-	loggedAt time.Duration
+	version api.Position
+	entry   *logentry.Entry
+	// loggedAt is when the first disk stored the write, and appliedAt when it first took effect.
+	loggedAt, appliedAt time.Duration
 	// holders have stored the write, and appliers have applied it. lostHolders then lost their copy,
 	// and have not stored the write itself again.
 	holders, appliers, lostHolders api.NodeSet
@@ -107,8 +110,8 @@ func newOracle(s *simulation) oracle {
 		simulation: s, frames: map[api.Position]*loggedFrame{}, writes: map[api.Position]*loggedWrite{},
 		appliedVersions: map[string]api.Position{},
 		appliedFrames:   map[uint64]*loggedFrame{}, fencedTables: map[string]bool{},
-		controlStates: map[uint64]*metadata.State{},
-		tables:        map[api.TableID]metadata.Table{}, frameTimes: map[api.Position]int64{},
+		controlStates: map[uint64]*metadata.State{}, leaders: map[uint64][]*process{},
+		tables: map[api.TableID]metadata.Table{}, frameTimes: map[api.Position]int64{},
 		lostWriteTables: map[api.TableID]bool{}, lateIDRows: map[string]time.Duration{},
 	}
 }
@@ -241,7 +244,7 @@ func (o *oracle) recordApply(n *node, logged *loggedFrame) {
 		if index := logged.first.Index + uint64(offset); write != nil && !slices.Contains(logged.aborted, index) {
 			write.appliers = write.appliers.With(n.index)
 			if write.appliedIndex == 0 {
-				write.appliedIndex = index
+				write.appliedIndex, write.appliedAt = index, o.now
 				write.wasMerged = logged.first.Epoch != write.version.Epoch
 				write.floorHolders |= write.originalHolders
 				write.copyHolders = write.floorHolders | write.holders

@@ -154,6 +154,7 @@ func (p *process) publishView(view metadata.View) {
 func (p *process) setEngineView(view metadata.View) {
 	if view.State != p.engineView.State {
 		p.engineStates = append(p.engineStates, timedState{p.simulation.now, view.State})
+		p.simulation.oracle.observeEngineState(p, view.State)
 	}
 	p.engineView = view
 	p.engine.SetView(view)
