@@ -10,6 +10,8 @@ const (
 	targetBatchDelay  = 100 * time.Millisecond
 	initialBatchBytes = 16 << 10
 	minBatchBytes     = 4 << 10
+	// maxBatchPause applies to a batch that has waited through an outage, during which it occupied no link.
+	maxBatchPause = 5 * targetBatchDelay
 )
 
 // BatchSizer fits the batches of a background job that writes to the log, one batch at a time, to links of any
@@ -49,7 +51,7 @@ func (s *BatchSizer) RecordBatch(byteCount int, duration time.Duration) (pause t
 		return 0
 	}
 	s.delayed, s.limitBytes = batch{byteCount, duration}, minBatchBytes
-	return delay
+	return min(delay, maxBatchPause)
 }
 
 func computeLimit(byteCount int, delay time.Duration) int {

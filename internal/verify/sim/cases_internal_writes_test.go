@@ -108,6 +108,24 @@ func TestMassExpiryYieldsToWritesThatHaveATTL(t *testing.T) {
 	}
 }
 
+func TestExpiryResumesSoonAfterItsBatchHasWaitedThroughAnOutage(t *testing.T) {
+	s := newScenario(t, threeNodes)
+	for _, ttlSeconds := range []uint32{1, 3, 6} {
+		put := newPut("sailings", fmt.Sprint(ttlSeconds), "v")
+		put.TTLSeconds = ttlSeconds
+		s.commitWrite("majority", put)
+	}
+	s.runFor(2 * time.Second)
+	leader := newNodeSet(s.findLeader())
+	isConfirmation := matchChannels(matchOneWay(^leader, leader), host.ChannelReplication)
+	outage := &linkFault{matches: isConfirmation, isBuffering: true}
+	s.network.addFault(outage)
+	s.runFor(8 * time.Second)
+	s.network.removeFault(outage)
+	s.requireExpiry(s.structureVersion)
+	require.Nil(t, s.failure)
+}
+
 func TestExpiryKeepsUpWhenCommitsBecomeSlower(t *testing.T) {
 	s := newScenario(t, threeNodes)
 	s.output = nil
