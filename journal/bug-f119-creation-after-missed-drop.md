@@ -7,9 +7,9 @@
 **Fix.** The command names the number of drops that its node knew. If that has changed and the name was ever dropped, the control group refuses it, and the client
 gets `REFUSED` with `behind`. Refusing only a missing position would leave one that is too early, after a second drop.
 
-**Cost.** The node [prepares the creation again](bug-f140-creation-refused.md) if any table is dropped during it. A node that has also missed
-`upgrade finalize` names no number.
+The first version accepted a command without a number, so a node that had also missed `upgrade finalize` still ended no cursor. Such a command is now refused too.
+Names are recorded only after the finalization, so this changes no command's effect while a node of 0.3.0 runs.
 
-**Test.** `TestTableThatANodeCreatesAfterAMissedDropEndsTheCursors` in `tests/outdated`.
+**Cost.** The node [prepares the creation again](bug-f140-creation-refused.md) if any table is dropped during it.
 
-**Still open.** That node's creation ends no cursor. Refusing every creation without a number was not tried. The expected failure is `TestKnownBugF119…` in `internal/metadata`.
+**Tests.** `TestTableThatANodeCreatesAfterAMissedDropEndsTheCursors` in `tests/outdated`, and `TestCreationThroughANodeThatMissedTheFinalizationIsPreparedAgain` in `internal/node/admin`.

@@ -170,7 +170,8 @@ func (s *State) applyCommand(c *Command) error {
 	case c.CreateConsumerTable:
 		return s.createConsumerTable()
 	case c.CreateTable != nil:
-		if c.DropSequence != 0 && c.DropSequence != s.GetDropSequence() && s.WasTableDropped(c.CreateTable.Name) {
+		// The drop of a recorded name followed the finalization, so a command without a DropSequence has missed it too.
+		if c.DropSequence != s.GetDropSequence() && s.WasTableDropped(c.CreateTable.Name) {
 			return ErrMissedDrop
 		}
 		return s.createTable(*c.CreateTable)

@@ -126,6 +126,7 @@ func TestReplaysOfAConflictDelayNoOtherWriteUnderItsID(t *testing.T) {
 func TestResendOfAnOrphanDoesNotRunOnTheNamesakeOfItsDroppedTable(t *testing.T) {
 	s := newScenario(t, threeByThree)
 	changeCatalog := func(command metadata.Command, exists bool) {
+		command.DropSequence = s.state.GetDropSequence()
 		s.propose(command, nil)
 		s.requireCondition(func() bool { return (s.state.FindTable("events") != nil) == exists })
 		s.runFor(50 * time.Millisecond)

@@ -127,6 +127,7 @@ func TestHintForDroppedTableIsIgnored(t *testing.T) {
 	s.selectHintReplica()
 	s.blockDelivery("c3", host.ChannelControl)
 	for _, command := range []metadata.Command{{DropTable: "events"}, {CreateTable: &metadata.Table{Name: "events"}}} {
+		command.DropSequence = s.state.GetDropSequence()
 		s.proposeOn(s.findLeader(), command, nil)
 		s.runFor(500 * time.Millisecond)
 	}
