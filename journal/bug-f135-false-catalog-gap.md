@@ -9,7 +9,7 @@
 **Fix.** The archiver remembers each gap between the catalogs that it stores, and warns when it receives a frame that names a sequence in one. `backup verify` has the same criterion.
 Recording the state after each command was not tried: it would change the control loop, and keep catalogs that no restore can select.
 
-**Cost.** An archiver that restarts between storing such catalogs and receiving their frames may not warn; `backup verify` and `restore` still do.
+**Cost.** A starting archiver reads the catalogs that follow its last frame, to find the gaps that an earlier one has stored. The first version did not, and could miss a warning.
 The archiver still asks every data node at each skip, so a silent node can delay it by 3 s.
 
-**Test.** `TestArchiverWarnsOnlyOfASkippedCatalogThatAFrameNames` in `internal/storage/archive`.
+**Tests.** `TestArchiverWarnsOnlyOfASkippedCatalogThatAFrameNames` and `TestRestartedArchiverWarnsOfASkippedCatalogThatALaterFrameNames` in `internal/storage/archive`.

@@ -1,9 +1,12 @@
 package node
 
 import (
+	"context"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/loglimit"
+	"github.com/tervola/quorate/internal/node/datadir"
 	"github.com/tervola/quorate/internal/storage/archive"
 	"github.com/tervola/quorate/internal/storage/wal"
 )
@@ -29,6 +32,65 @@ func (l archivedLog) Trim(maxIndex uint64, retainBytes int64) (api.Position, err
 		return base, err
 	}
 	return l.Log.Trim(maxIndex, l.maxRetainBytes)
+}
+
+// catalogRetryInterval separates the attempts to save a catalog on a full or failing disk.
+const catalogRetryInterval = time.Second
+
+// catalogSaver copies the recorded catalogs to the disk, outside the loops.
+type catalogSaver struct {
+	data     *dataPlane
+	requests chan catalogOwner
+}
+
+// catalogOwner is constant for one instance.
+type catalogOwner struct {
+	incarnation uint64
+	clusterID   string
+}
+
+func newCatalogSaver(d *dataPlane) *catalogSaver {
+	d.archive.Files.Directory = datadir.GetCatalogPath(d.instance.node.directory.Path)
+	return &catalogSaver{d, make(chan catalogOwner, 1)}
+}
+
+// requestSave does not block.
+func (s *catalogSaver) requestSave(incarnation uint64, clusterID string) {
+	select {
+	case s.requests <- catalogOwner{incarnation, clusterID}:
+	default:
+	}
+}
+
+// saveUntilStopped saves once more after the instance has ended.
+func (s *catalogSaver) saveUntilStopped() {
+	i, source := s.data.instance, s.data.archive
+	ctx, logger := context.WithoutCancel(i.ctx), loglimit.New(i.node.logger)
+	var opened catalogOwner
+	var retries <-chan time.Time
+	for isRunning := true; isRunning; {
+		select {
+		case owner := <-s.requests:
+			if owner != opened {
+				opened = owner
+				if err := source.Files.OpenIncarnation(ctx, owner.clusterID, owner.incarnation); err != nil {
+					logger.Info("cannot open the saved catalogs", "error", err)
+				}
+			}
+		case <-retries:
+		case <-i.ctx.Done():
+			isRunning = false
+		}
+		retries = time.After(catalogRetryInterval)
+		if s.data.isDiskFull.Load() {
+			continue
+		}
+		if err := source.Files.SaveCatalogs(ctx, &source.Catalogs); err != nil {
+			logger.Info("cannot save a catalog for the archive", "error", err)
+		} else {
+			retries = nil
+		}
+	}
 }
 
 func (w sampleWriter) writeArchive(source *archive.Source) {

@@ -3,6 +3,7 @@ package node_test
 import (
 	"context"
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/node/backup"
+	"github.com/tervola/quorate/internal/node/datadir"
 	"github.com/tervola/quorate/internal/storage/archive"
 )
 
@@ -85,6 +87,34 @@ func TestRestoreHasTheCatalogsThatTheArchiversNodeMissed(t *testing.T) {
 	require.Empty(t, verification.Archive.CatalogGaps)
 }
 
+func TestRestoreHasTheCatalogsThatNoArchiverCopiedBeforeARestart(t *testing.T) {
+	t.Parallel()
+	n, location := startCluster(configureNodes(t, "a1"))[0], t.TempDir()
+	directory, _ := n.createBackup()
+	n.extendArchive(location)
+	var names []string
+	var positions []api.Position
+	for i := range 20 { // They exceed one reply.
+		names = append(names, fmt.Sprintf("added%02d", i))
+		positions = append(positions, n.createScope(names[i]))
+		if i%10 == 9 {
+			stopNodes(n)
+			startNodes(n)
+			n.waitForMetric("quorate_ready", 1)
+		}
+	}
+	n.extendArchive(location)
+
+	for _, i := range []int{0, 10, 18} {
+		result := restorePosition(t, directory, location, positions[i])
+		require.ElementsMatch(t, names[:i+1], listAddedScopes(result.State))
+		require.Empty(t, result.ListWarnings())
+	}
+	verification, err := backup.Verify(t.Context(), directory, location, nil)
+	require.NoError(t, err)
+	require.Empty(t, verification.Archive.CatalogGaps)
+}
+
 func TestRestoreAndVerifyReportACatalogThatNoNodeHas(t *testing.T) {
 	t.Parallel()
 	n, location := startCluster(configureNodes(t, "a1"))[0], t.TempDir()
@@ -94,6 +124,7 @@ func TestRestoreAndVerifyReportACatalogThatNoNodeHas(t *testing.T) {
 	within := n.createScope("added2")
 	after := n.createScope("added3")
 	stopNodes(n)
+	require.NoError(t, os.RemoveAll(datadir.GetCatalogPath(n.options.DataDirectory)))
 	startNodes(n)
 	n.waitForMetric("quorate_ready", 1)
 	n.extendArchive(location)

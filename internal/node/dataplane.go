@@ -42,6 +42,7 @@ type dataPlane struct {
 	log                     *wal.Log
 	store                   *kvstore.Store
 	archive                 *archive.Source
+	catalogSaver            *catalogSaver
 	engineLoop, gatewayLoop *eventloop.Loop
 	engine                  *engine.Engine
 	server                  *respserver.Server
@@ -79,6 +80,7 @@ func openDataPlane(i *instance) (d *dataPlane, err error) {
 		return nil, err
 	}
 	d.archive = &archive.Source{Log: d.log, Store: d.store}
+	d.catalogSaver = newCatalogSaver(d)
 	d.reservedLog.Log = archivedLog{d.log, d.archive, 2 * n.options.Engine.Replication.RetainBytes}
 	d.history = newHistoryService(d)
 	d.engine, err = i.machines.OpenEngine(d.engineLoop, engine.Config{
@@ -111,6 +113,7 @@ func (d *dataPlane) start() {
 	d.engineLoop.Start(d.engine)
 	d.gatewayLoop.Start(d.server)
 	d.history.start()
+	d.instance.watchers.Go(d.catalogSaver.saveUntilStopped)
 	d.instance.watchers.Go(d.instance.publishStartupState)
 	d.instance.watchers.Go(func() { d.server.ConfirmStatePeriodically(d.instance.ctx) })
 	d.instance.watchers.Go(func() {
@@ -125,6 +128,7 @@ func (d *dataPlane) setView(view metadata.View) {
 		d.history.offerState(view.LatestState)
 		d.engineLoop.Post(func() {
 			d.archive.Catalogs.RecordState(view.LatestState, d.engine.GetExtent().Last.Index, d.instance.readClusterTime())
+			d.catalogSaver.requestSave(view.Incarnation, view.LatestState.ClusterID)
 		})
 	}
 	d.instance.machines.PublishView(view)

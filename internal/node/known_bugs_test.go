@@ -26,21 +26,6 @@ func TestKnownBugF130LossRecordOfARestoreIncludesACommittedWrite(t *testing.T) {
 	require.True(t, n.isListedAsLost(committed))
 }
 
-// Correct: the restore has the scope that was created before its position.
-func TestKnownBugF5RestoreLacksACatalogThatNoArchiverCopiedBeforeARestart(t *testing.T) {
-	t.Parallel()
-	n, location := startCluster(configureNodes(t, "a1"))[0], t.TempDir()
-	directory, _ := n.createBackup()
-	n.extendArchive(location)
-	position := n.createScope("added1")
-	n.createScope("added2")
-	stopNodes(n)
-	startNodes(n)
-	n.waitForMetric("quorate_ready", 1)
-	n.extendArchive(location)
-	require.Empty(t, listAddedScopes(restorePosition(t, directory, location, position).State))
-}
-
 // Two clusters that an earlier release has formed share their epochs in the same way.
 // Correct: AWAIT answers LOST, because the copy has never had that write.
 func TestKnownBugF40CopiedClusterConfirmsAPositionOfTheOriginal(t *testing.T) {

@@ -1,6 +1,8 @@
 package backup
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/tervola/quorate/internal/api"
@@ -97,6 +99,7 @@ func (h catalogHistory) findInForce(
 
 // findDefinition returns the settings of a table that are nearest to h[offset], with all its dictionaries; or nil.
 func (h catalogHistory) findDefinition(id api.TableID, offset int) (definition *metadata.Table) {
+	dictionaries := map[uint32]metadata.Dictionary{}
 	for i, catalog := range h {
 		table := catalog.State.GetTable(id)
 		if table == nil {
@@ -105,7 +108,13 @@ func (h catalogHistory) findDefinition(id api.TableID, offset int) (definition *
 		if definition == nil || i <= offset {
 			definition = new(*table)
 		}
-		definition.Dictionaries = table.Dictionaries
+		for _, dictionary := range table.Dictionaries { // A catalog from archive.CatalogFiles lacks some.
+			dictionaries[dictionary.ID] = dictionary
+		}
+	}
+	if definition != nil {
+		compareIDs := func(left, right metadata.Dictionary) int { return cmp.Compare(left.ID, right.ID) }
+		definition.Dictionaries = slices.SortedFunc(maps.Values(dictionaries), compareIDs)
 	}
 	return definition
 }

@@ -6,6 +6,7 @@
 //	current/origin    the cluster, node and incarnations that the log and the store come from
 //	current/clock     the wall time at which the machine booted
 //	current/history   recent samples, events and advice, which the other nodes have too
+//	current/catalogs  recent definitions of tables, scopes and users, for an archiver
 //	rejected-TIME     files that were set aside, and the reason
 package datadir
 
@@ -36,6 +37,9 @@ func GetStorePath(root string) string { return filepath.Join(root, currentName, 
 
 // GetHistoryPath returns the directory for history.Files.
 func GetHistoryPath(root string) string { return filepath.Join(root, currentName, "history") }
+
+// GetCatalogPath returns the directory for archive.CatalogFiles.
+func GetCatalogPath(root string) string { return filepath.Join(root, currentName, "catalogs") }
 
 // Directory is a data directory that this process has locked, together with its log directory.
 type Directory struct {

@@ -3,7 +3,6 @@ package archive
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -68,7 +67,11 @@ func NewArchiver(
 	if err := archive.pinCluster(ctx, clusterID); err != nil {
 		return nil, err
 	}
-	return a, a.resumeFromArchive(ctx)
+	if err := a.resumeFromArchive(ctx); err != nil {
+		return nil, err
+	}
+	a.loadGaps(ctx)
+	return a, nil
 }
 
 // pinCluster lets the first archiver claim the archive for its cluster.
@@ -251,11 +254,10 @@ func (a *Archiver) copyBatch(ctx context.Context) (leaderIndex uint64, err error
 
 func (a *Archiver) storeCatalog(ctx context.Context, catalog Catalog) error {
 	catalog.PreviousVersion = a.catalogVersion
-	body, err := json.Marshal(catalog)
+	data, err := catalog.encodeObject()
 	if err != nil {
 		return err
 	}
-	data := finishObject(append(beginObject(len(body)), body...))
 	err = a.createObject(ctx, formatCatalogName(catalog.State.Version), data)
 	if err != nil && !errors.Is(err, fs.ErrExist) { // A version has the same state on every node.
 		return err

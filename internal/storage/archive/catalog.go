@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"encoding/json"
 	"reflect"
 	"slices"
 	"sync"
@@ -21,6 +22,11 @@ type Catalog struct {
 	LogIndex uint64 `json:"log_index"`
 	// PreviousVersion is the State.Version of the preceding catalog in the archive, or 0.
 	PreviousVersion uint64 `json:"previous_version"`
+}
+
+func (c *Catalog) encodeObject() ([]byte, error) {
+	body, err := json.Marshal(c)
+	return finishObject(append(beginObject(len(body)), body...)), err
 }
 
 // CatalogRecorder remembers a node's recent catalogs. An archiver that was stopped thus still gets the name and the

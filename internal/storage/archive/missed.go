@@ -47,6 +47,26 @@ func (a *Archiver) storeMissedCatalogs(ctx context.Context, next *metadata.State
 // sequenceGap holds the sequences of two consecutive catalogs of the archive, between which some are missing.
 type sequenceGap struct{ archived, next uint64 }
 
+// loadGaps finds those that an earlier archiver has stored and no archived frame has reached. It stops at an unreadable
+// object, which a replay reports if it needs it.
+func (a *Archiver) loadGaps(ctx context.Context) {
+	last, err := a.archive.ReadLastSegment(ctx)
+	if err != nil || last == nil || len(last.Frames) == 0 {
+		return
+	}
+	loggedSequence := last.Frames[len(last.Frames)-1].CatalogSequence
+	next, err := a.archive.readCatalog(ctx, last.CatalogVersion)
+	for err == nil && next.PreviousVersion != 0 && next.State.GetCatalogSequence() > loggedSequence+1 {
+		gap := sequenceGap{next: next.State.GetCatalogSequence()}
+		if next, err = a.archive.readCatalog(ctx, next.PreviousVersion); err != nil {
+			return
+		}
+		if gap.archived = next.State.GetCatalogSequence(); gap.archived >= loggedSequence && gap.next > gap.archived+1 {
+			a.gaps = slices.Insert(a.gaps, 0, gap)
+		}
+	}
+}
+
 // reportNamedGaps warns once of each of a.gaps that has the catalog of one of frames. The others are harmless: a leader
 // that applies several changes together logs no frame between them.
 func (a *Archiver) reportNamedGaps(frames []logentry.Frame) {
@@ -100,6 +120,8 @@ func (a *Archiver) collectCatalogs(ctx context.Context, nodes []Node) (catalogs 
 		}
 	}
 	compare := func(left, right Catalog) int { return cmp.Compare(left.State.Version, right.State.Version) }
-	slices.SortFunc(catalogs, compare)
+	slices.SortFunc(catalogs, func(left, right Catalog) int { // One from a node's memory precedes one from a file.
+		return cmp.Or(compare(left, right), right.State.CountContentDictionaries()-left.State.CountContentDictionaries())
+	})
 	return slices.CompactFunc(catalogs, func(left, right Catalog) bool { return compare(left, right) == 0 }), answered
 }

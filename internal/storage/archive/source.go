@@ -86,6 +86,7 @@ type Source struct {
 	Log      Log
 	Store    Store
 	Catalogs CatalogRecorder
+	Files    CatalogFiles
 	lastRead atomic.Pointer[ReadProgress]
 	releases releaseTracker
 }
@@ -118,6 +119,10 @@ func (s *Source) ReadBatch(request ReadRequest, appliedIndex, leaderIndex uint64
 	// This follows the update of lastRead, so that the node retains the log for the archiver's replacement.
 	if err := CheckRelease(request.Release, state.GetClusterVersion()); err != nil {
 		return nil, err
+	}
+	// Only an archiver that asks every node gets the files, because another node's memory may have their dictionaries.
+	if request.OmitsFrames && len(catalogs) > 0 {
+		catalogs = append(s.Files.listCatalogs(request.CatalogVersion, catalogs[0].State.Version), catalogs...)
 	}
 	if len(catalogs) > maxBatchCatalogs || request.OmitsFrames {
 		catalogs = catalogs[:min(len(catalogs), maxBatchCatalogs)]
