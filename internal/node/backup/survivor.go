@@ -41,7 +41,7 @@ func (s *survivor) openFiles(path string) error {
 	if err != nil {
 		return err
 	}
-	s.closers = append(s.closers, directory)
+	s.closers = append(s.closers, directory, ownerRestorer(path))
 	rejected, err := directory.ListRejected()
 	if err == nil {
 		s.DiskInfo, err = findControlRecords(directory, rejected)
