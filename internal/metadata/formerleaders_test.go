@@ -41,4 +41,8 @@ func TestReceiptNamesItsLeaderAfterTheSlotIsReused(t *testing.T) {
 	restored, err := NewRecoveredState("restored", members, "b1", state, api.Position{Epoch: 2, Index: 10})
 	require.NoError(t, err)
 	requireNames(restored)
+	for _, rule := range []string{"ASYNC", "ALL ORIGIN_GROUP"} {
+		receipt := api.Receipt{Position: api.Position{Epoch: 1}, Rule: rule, Leader: 1}
+		require.Equal(t, "b2", restored.GetLeaderName(&receipt), "the leader that evaluated %s", rule)
+	}
 }

@@ -12,6 +12,11 @@ func UsesOriginGroup(text string) bool {
 	return strings.Contains(strings.ToUpper(text), "ORIGIN")
 }
 
+// DependsOnLeader reports whether the rule with that Rule.Text means other nodes under another leader.
+func DependsOnLeader(ruleText string) bool {
+	return ruleText == "ASYNC" || strings.Contains(ruleText, "ORIGIN_GROUP")
+}
+
 // GetFloor returns the rule of the last step.
 func (s *Scope) GetFloor() Rule { return s.Steps[len(s.Steps)-1].Rule }
 

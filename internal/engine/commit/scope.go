@@ -71,7 +71,7 @@ func NewScope(name string, compiled *scope.Scope, baseRule scope.Rule, state *mo
 			Step: definition, fingerprint: definition.Rule.Fingerprint(), isWeak: !definition.Rule.Implies(baseRule),
 			startOffset: offset,
 		}
-		next.dependsOnLeader = definition.Rule.Async || strings.Contains(definition.Rule.Text, "ORIGIN_GROUP")
+		next.dependsOnLeader = scope.DependsOnLeader(definition.Rule.Text)
 		if next.isWeak {
 			s.WeakRules = append(s.WeakRules, next.fingerprint)
 		}
