@@ -69,7 +69,7 @@ func NewRecoveredState(
 			member.Joining = true
 		}
 	}
-	state.Tables = previous.listTablesWithoutLossChecks()
+	state.Tables = previous.listRecoveredTables()
 	state.NextTable = previous.NextTable
 	state.DroppedTables = previous.DroppedTables
 	state.Scopes = previous.Scopes

@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/tervola/quorate/internal/api"
 )
@@ -146,12 +147,13 @@ func (s *State) fitLossChecks() {
 	}
 }
 
-// listTablesWithoutLossChecks omits the lost-write tables of the checks, which no gateway of a new cluster completes.
-func (s *State) listTablesWithoutLossChecks() []Table {
+// listRecoveredTables omits the lost-write tables of the checks, which no gateway of a new cluster completes, and those
+// without a loss record, which no command could delete there.
+func (s *State) listRecoveredTables() []Table {
 	return slices.DeleteFunc(slices.Clone(s.Tables), func(table Table) bool {
-		return slices.ContainsFunc(s.LossChecks, func(check LossCheck) bool {
-			return table.Name == FormatLostWriteTableName(check.Epoch)
-		})
+		isOfLoss := func(loss Loss) bool { return table.Name == FormatLostWriteTableName(loss.Epoch) }
+		return slices.ContainsFunc(s.LossChecks, func(check LossCheck) bool { return isOfLoss(check.Loss) }) ||
+			(strings.HasPrefix(table.Name, lostWriteTablePrefix) && !slices.ContainsFunc(s.Losses, isOfLoss))
 	})
 }
 

@@ -102,7 +102,7 @@ func listTableIDs(state *metadata.State) []api.TableID {
 // listTailLosses returns what is lost when the history ends at last. If a failover forked there, the epoch of last may
 // have acknowledged more; the caller accounts for that only if state has its fence.
 func listTailLosses(state *metadata.State, last api.Position) (losses []metadata.Loss) {
-	tables := listTableIDs(state)
+	tables := listTableIDs(&metadata.State{Tables: state.ListClientTables()})
 	for _, start := range state.History {
 		end, _ := state.History.FindEnd(start.Epoch)
 		isCut := end > last.Index || (end == last.Index && state.FindFence(start.Epoch) == nil)
