@@ -9,18 +9,20 @@ import (
 
 func TestBatchSizeFollowsTheBandwidthAtAnyRoundTrip(t *testing.T) {
 	var sizer BatchSizer
-	for _, roundTrip := range []time.Duration{time.Millisecond, 100 * time.Millisecond, time.Second, time.Millisecond} {
+	for _, roundTripMillis := range []time.Duration{1, 300, 1, 100, 1000, 1} {
+		roundTrip := roundTripMillis * time.Millisecond
 		for _, bytesPerSecond := range []float64{1e8, 1e6, 1e7} {
-			var longestTransfer time.Duration
+			sizedCount := 0
 			for index := range 60 {
 				byteCount := sizer.GetLimit()
 				transferDuration := time.Duration(float64(byteCount) / bytesPerSecond * float64(time.Second))
 				sizer.RecordBatch(byteCount, roundTrip+transferDuration)
-				if index >= 20 {
-					longestTransfer = max(longestTransfer, transferDuration)
+				if index >= 40 && byteCount != minBatchBytes {
+					require.InEpsilon(t, targetBatchDelay, transferDuration, 0.25, "%v, %v bytes/s", roundTrip, bytesPerSecond)
+					sizedCount++
 				}
 			}
-			require.InEpsilon(t, targetBatchDelay, longestTransfer, 0.25, "%v, %v bytes/s", roundTrip, bytesPerSecond)
+			require.GreaterOrEqual(t, sizedCount, 10, "at most every second batch measures the path")
 		}
 	}
 	sizer.RecordFailure()

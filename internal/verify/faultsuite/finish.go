@@ -46,6 +46,9 @@ func (r *Run) Finish(ctx context.Context) (*Report, error) {
 	if err == nil && report.Counts["write OK"] == 0 {
 		err = errors.New("no write was acknowledged, so no promise was checked")
 	}
+	if err == nil {
+		report.Counts["possible loss records"] = len(r.environment.PossibleLosses)
+	}
 	report.Losses = r.environment.Losses
 	report.LostWrites = r.lostWriteChecks
 	return report, err
@@ -163,15 +166,15 @@ func (r *Run) loadLosses(ctx context.Context) error {
 		if loss.State != "lost" {
 			return fmt.Errorf("LOSSES has %+v although no fence stands", loss)
 		}
-		if loss.Possible {
-			if !r.mayHaveRestartedNode() && !slices.Contains(r.environment.DeclaredEpochs, loss.Epoch) {
-				return fmt.Errorf("LOSSES has %+v although no data node has restarted or been declared lost", loss)
-			}
-			continue // A crash alone can cause such a record, so it needs no declare-lost and excuses no missing write.
+		record := historycheck.Loss{Epoch: loss.Epoch, AfterIndex: loss.AfterIndex, Tables: loss.Tables}
+		switch {
+		case !loss.Possible:
+			r.environment.Losses = append(r.environment.Losses, record)
+		case r.mayHaveRestartedNode() || slices.Contains(r.environment.DeclaredEpochs, loss.Epoch):
+			r.environment.PossibleLosses = append(r.environment.PossibleLosses, record)
+		default:
+			return fmt.Errorf("LOSSES has %+v although no data node has restarted or been declared lost", loss)
 		}
-		r.environment.Losses = append(r.environment.Losses, historycheck.Loss{
-			Epoch: loss.Epoch, AfterIndex: loss.AfterIndex, Tables: loss.Tables,
-		})
 	}
 	return err
 }

@@ -188,6 +188,9 @@ func TestEachViolationIsDetected(t *testing.T) {
 		}},
 		{ExactLosses, "LOSSES omits", "", func(f *fixture, _ *Record) { f.Losses[0].AfterIndex = 30 }},
 		{ExactLosses, "a write that survived", "", func(f *fixture, _ *Record) { f.Losses[0].AfterIndex = 24 }},
+		{ExactLosses, "a write that survived", "", func(f *fixture, _ *Record) {
+			f.PossibleLosses = []Loss{{Epoch: 1, AfterIndex: 24, Tables: f.Losses[0].Tables}}
+		}},
 		{ExactLosses, "AWAIT confirmed", "await", func(_ *fixture, r *Record) { r.Result = OK }},
 		{ExactLosses, "AWAIT reported", "await", func(_ *fixture, r *Record) {
 			r.ID = 2

@@ -171,6 +171,8 @@ type Environment struct {
 	// Audits is ascending in Time.
 	Audits []DiskAudit
 	Losses []Loss
+	// PossibleLosses holds the records that a crash alone can cause. They need no declare-lost, and excuse nothing.
+	PossibleLosses []Loss
 }
 
 const environmentFileName = "environment.v2.json"
@@ -197,7 +199,11 @@ func (e *Environment) GetGroup(index uint8) (group api.NodeSet) {
 func (e *Environment) getCluster() api.NodeSet { return api.NodeSet(1)<<len(e.Nodes) - 1 }
 
 func (e *Environment) isDeclaredLost(item Item, position api.Position) bool {
-	return slices.ContainsFunc(e.Losses, func(loss Loss) bool {
+	return isInLosses(e.Losses, item, position)
+}
+
+func isInLosses(losses []Loss, item Item, position api.Position) bool {
+	return slices.ContainsFunc(losses, func(loss Loss) bool {
 		return loss.Epoch == position.Epoch && position.Index > loss.AfterIndex &&
 			slices.Contains(loss.Tables, Tables[item.Table].Name)
 	})

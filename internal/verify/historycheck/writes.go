@@ -81,7 +81,8 @@ func (c *checker) checkAttempt(t *timeline, r *Record) {
 	isDeclaredLost := c.isDeclaredLost(r.Item, r.Position)
 	switch {
 	case w.position == r.Position:
-		c.expect(ExactLosses, !isDeclaredLost, "LOSSES names a write that survived: %v", r)
+		isNamed := isDeclaredLost || isInLosses(c.PossibleLosses, r.Item, r.Position)
+		c.expect(ExactLosses, !isNamed, "LOSSES names a write that survived: %v", r)
 		c.expect(AtMostOnce, r.Kind != Add || r.Counter == w.counter, "expected counter %d from %v", w.counter, r)
 	case !isDeclaredLost && w.position != api.Position{}:
 		c.expect(AtMostOnce, false, "the write also took effect at %v: %v", w.position, r)
