@@ -22,3 +22,4 @@ A frame of 100 bytes can state 1 MiB. So what a value expands beyond 16 times it
 No format changes. A node of 0.3.0 still accepts such a value, and a row that is already stored fails as before until it is overwritten or deleted.
 
 **Tests.** `TestLeaderGetsNoUndecodableValueThatItWouldAccept`, and `TestDamagedValueIsRefused` in place of a test that expected the receipt.
+`TestStoredDamagedValueFailsOnlyTheReadsOfItsRow` in `tests/recovery` restores a backup in which 0.3.0 has stored such a value, and runs `verify`, `backup` and `export` on real processes.
