@@ -85,7 +85,10 @@ type Loss struct {
 	Epoch, AfterIndex uint64
 	// LastIndex, unless it is 0, limits the record to the writes up to that index that a backup left suspended.
 	LastIndex uint64 `json:",omitempty"`
-	Tables    []api.TableID
+	// RunLengths divides the indexes that follow AfterIndex. Each pair counts those of a run that the record includes, and
+	// those that it then skips. The last run is not listed, and ends at LastIndex. See SetRuns.
+	RunLengths [][2]uint64 `json:",omitempty"`
+	Tables     []api.TableID
 	// IsPossible says that entries above AfterIndex may exist, but that no acknowledgement of one is known.
 	IsPossible bool `json:",omitempty"`
 	// Undecided holds writes up to AfterIndex.

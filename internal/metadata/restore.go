@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 
@@ -53,4 +54,44 @@ func (s *State) ListUnexaminedEpochs() (epochs []uint64) {
 func (s *State) MayBeLost(position api.Position) bool {
 	precedesRestore := position.Epoch+foreignEpochDistance < s.Epoch
 	return precedesRestore && (s.IsLost(position) || slices.Contains(s.ListUnexaminedEpochs(), position.Epoch))
+}
+
+// Each run is an element of the reply to LOSSES, which repeats the record's tables. These limits bound that reply, and the
+// control state.
+const (
+	maxRunCount      = 10_000
+	maxRunTableCount = 30_000
+)
+
+// SetRuns limits l to indexes, which are ascending and within l, and to what precedes or follows them all. Beyond the
+// limits, the runs with the shortest distance are joined.
+func (l *Loss) SetRuns(indexes []uint64) {
+	var offsets []int // Each is that of the first index of a run.
+	getDistance := func(offset int) uint64 { return indexes[offset] - indexes[offset-1] - 1 }
+	for offset := 1; offset < len(indexes); offset++ {
+		if getDistance(offset) > 0 {
+			offsets = append(offsets, offset)
+		}
+	}
+	slices.SortStableFunc(offsets, func(left, right int) int { return cmp.Compare(getDistance(right), getDistance(left)) })
+	offsets = offsets[:min(len(offsets), maxRunCount-1, maxRunTableCount/max(len(l.Tables), 1))]
+	slices.Sort(offsets)
+	l.RunLengths = nil
+	afterIndex := l.AfterIndex
+	for _, offset := range offsets {
+		l.RunLengths = append(l.RunLengths, [2]uint64{indexes[offset-1] - afterIndex, getDistance(offset)})
+		afterIndex = indexes[offset] - 1
+	}
+}
+
+// ScanRuns yields the AfterIndex and the LastIndex of each run of l. A record without RunLengths is one run.
+func (l *Loss) ScanRuns(yield func(afterIndex, lastIndex uint64) bool) {
+	afterIndex := l.AfterIndex
+	for _, lengths := range l.RunLengths {
+		if !yield(afterIndex, afterIndex+lengths[0]) {
+			return
+		}
+		afterIndex += lengths[0] + lengths[1]
+	}
+	yield(afterIndex, l.LastIndex)
 }

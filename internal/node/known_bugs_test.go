@@ -9,23 +9,6 @@ import (
 
 // Each test here is an expected failure: it asserts the wrong behaviour of an open bug in journal/bug-fN-*.md.
 
-// Correct: LOSSES includes only the two suspended writes.
-func TestKnownBugF130LossRecordOfARestoreIncludesACommittedWrite(t *testing.T) {
-	t.Parallel()
-	c := startSuspendingCluster(configureNodes(t, "a1", "b1", "c1"))
-	c.suspendWrite("first", waitingScope, "PUT", "bookings", "first", "v")
-	committed := c.waitForApply()
-	c.suspendWrite("second", waitingScope, "PUT", "bookings", "second", "v")
-	directory, _ := c.replica.createBackup()
-	for _, id := range []string{"first", "second"} {
-		c.leader.requireSuccess("CANCEL", id)
-	}
-	stopNodes(c.leader, c.replica)
-	n := restoreSingleNode(t, directory)
-	n.requireSurviving(committed)
-	require.True(t, n.isListedAsLost(committed))
-}
-
 // Two clusters that an earlier release has formed share their epochs in the same way.
 // Correct: AWAIT answers LOST, because the copy has never had that write.
 func TestKnownBugF40CopiedClusterConfirmsAPositionOfTheOriginal(t *testing.T) {

@@ -141,7 +141,7 @@ func TestRestoreReportsSuspendedWritesAsLost(t *testing.T) {
 		require.Equal(t, "1", n.requireSuccess("GET", "bookings", "k").GetField("value").GetText())
 		n.requireSurviving(resumed, between, later)
 		require.Regexp(t, "^ABORTED", n.runCommand("AWAIT", aborted).GetText())
-		require.False(t, slices.ContainsFunc([]string{resumed, aborted, later}, n.isListedAsLost))
+		require.False(t, slices.ContainsFunc([]string{resumed, aborted, between, later}, n.isListedAsLost))
 		directory, _ = n.createBackup()
 	}
 	n.requireSuccess("ADD", "bookings", "k", "1", "ID", "dependent")
@@ -353,4 +353,32 @@ func TestExpiryAndTableDropWithSuspendedWrite(t *testing.T) {
 	require.Equal(t, "renewed", c.leader.requireSuccess("GET", "bookings", "k").GetField("value").GetText())
 	require.True(t, isAbsent("dropped", "k"))
 	c.requireIdenticalReplicas()
+}
+
+func TestLossesOfARestoreOmitTheCommittedWritesBetweenSuspendedOnes(t *testing.T) {
+	t.Parallel()
+	c, location := startSuspendingCluster(configureNodes(t, "a1", "b1", "c1")), t.TempDir()
+	earlyDirectory, _ := c.replica.createBackup()
+	ids := []string{"first", "second", "third"}
+	var suspended, committed []string
+	for _, id := range ids {
+		position, _ := c.suspendWrite(id, waitingScope, "PUT", "bookings", id, "v")
+		suspended, committed = append(suspended, position), append(committed, c.waitForApply())
+	}
+	directory, _ := c.replica.createBackup()
+	c.replica.extendArchive(location)
+	for _, id := range ids {
+		c.leader.requireSuccess("CANCEL", id)
+	}
+	stopNodes(c.leader, c.replica)
+	for _, n := range []*testNode{
+		restoreSingleNode(t, directory), restoreToPoint(t, earlyDirectory, backup.Point{Archive: location}),
+	} {
+		n.requireSurviving(committed...)
+		for i := range ids {
+			n.requireLost(suspended[i])
+			require.True(t, n.isListedAsLost(suspended[i]))
+			require.False(t, n.isListedAsLost(committed[i]))
+		}
+	}
 }

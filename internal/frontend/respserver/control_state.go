@@ -60,11 +60,14 @@ func (a Access) ListLosses(ctx context.Context) ([]Loss, error) {
 		for _, index := range loss.Undecided.Indexes {
 			undecided = append(undecided, api.Position{Epoch: loss.Epoch, Index: index})
 		}
-		losses = append(losses, Loss{
-			Epoch: loss.Epoch, AfterIndex: loss.AfterIndex, LastIndex: loss.LastIndex,
-			Tables: state.GetTableNames(loss.Tables), State: "lost", Time: loss.UnixMicros / 1000,
-			Possible: loss.IsPossible, Undecided: undecided, UndecidedCount: loss.Undecided.Count,
-		})
+		tables := state.GetTableNames(loss.Tables)
+		for afterIndex, lastIndex := range loss.ScanRuns {
+			losses = append(losses, Loss{
+				Epoch: loss.Epoch, AfterIndex: afterIndex, LastIndex: lastIndex,
+				Tables: tables, State: "lost", Time: loss.UnixMicros / 1000,
+				Possible: loss.IsPossible, Undecided: undecided, UndecidedCount: loss.Undecided.Count,
+			})
+		}
 	}
 	for _, fence := range state.Fences {
 		losses = append(losses, Loss{

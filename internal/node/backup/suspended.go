@@ -79,7 +79,14 @@ func (r *Result) addSuspendedLosses(data *kvstore.Store, m *Manifest) error {
 	case suspended == nil:
 		epochs = append(epochs, r.Position.Epoch)
 	default:
-		r.Losses = append(r.Losses, suspended.listLosses(r.Position.Epoch)...)
+		for _, span := range suspended.listLosses(r.Position.Epoch) {
+			indexes, err := listUncommitted(data, span, nil)
+			if err != nil {
+				return err
+			}
+			span.SetRuns(indexes)
+			r.Losses = append(r.Losses, span)
+		}
 	}
 	return r.addSkippedLosses(data, m.State, epochs)
 }
@@ -109,6 +116,7 @@ func (r *Result) addUncommittedSpan(data *kvstore.Store, span metadata.Loss, isA
 	if len(indexes) > 0 {
 		span.AfterIndex = indexes[0] - 1
 		span.LastIndex = indexes[len(indexes)-1]
+		span.SetRuns(indexes)
 		r.Losses = append(r.Losses, span)
 	}
 	return err
