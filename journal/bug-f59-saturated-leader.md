@@ -1,17 +1,48 @@
-# F59: a leader with a saturated link keeps leading
+# F59: a leader with a saturated link kept leading
 
 **Found by** a model-written test of slow links.
 
-**How it showed.** With 1 MB/s of writes and a leader's link of 1.5 MB/s, most writes failed for a minute or more beside eight unlimited links. `switchover` was refused.
+**How it showed.** With 1 MB/s of writes and a leader's link of 1.5 MB/s, most writes failed for a minute or more beside eight unlimited links. `switchover` was refused, and `status` blamed each replica's link.
 
-**Cause.** A successor must be live, that is within 500 ms of the leader's log, and the leader's own link keeps every replica further behind. A handover would also have ended after 150 ms, and the old leader's longer log would have won the election.
+**Cause.** A successor had to be live, that is within 500 ms of the leader's log, and the leader's own link keeps every replica further behind. The placement probe times only heartbeats, which a link that queues each connection separately does not even delay.
 
-**Fixed: `switchover`.** While most replicas lag, it accepts one that lags by up to twice the median, if its backlog takes under 10 s at its recent rate. The last stage waits for that backlog, for at most 10 s. Reads and writes stop meanwhile.
-With the changes to the fan-out in [F56](bug-f56-shared-catch-up-source.md), two runs of the first case also served every write without a handover, at a p50 of 17 and 31 ms.
+## Status
 
-**Still open: the automatic handover.** It was built and undone. If a probe found half of the nodes much faster and no majority was live, any node that answered heartbeats was a candidate.
-That left a link of 0.9 MB/s after 4.0 to 7.2 s in three of four runs. But every idle link looks faster than the leader's, so a burst on equal links stopped the cluster ([F136](bug-f136-needless-handover.md)), and leadership oscillated ([F137](bug-f137-handover-backoff-lost.md)).
-A fix needs a measure of the candidates' bandwidth. The probe times only heartbeats, which a link that queues each connection separately does not even delay.
-`status` lists the replicas as `catching_up`, with "its link from a1 is slower than the write rate".
+A peer can feed any replica. So if every replica lags, and at least two have no cause of their own, the leader's row says that its link is saturated, and theirs that they wait for it.
+A leader that lacks the CPU to send its log looks the same.
 
-**Tests.** `TestSwitchoverLeavesASaturatedLeader`. The expected failures are `TestKnownBugF59…` in the simulator.
+## The automatic handover
+
+| Option | Result |
+|---|---|
+| Any node that answers pings much faster is a candidate | Built and undone. Every idle link looks faster than a full one, so a burst on equal links stopped the cluster ([F136](bug-f136-needless-handover.md)), and leadership oscillated ([F137](bug-f137-handover-backoff-lost.md)) |
+| Require a backlog in the leader's sockets | Not built: behind a proxy, those bytes count as waiting for the peer's process |
+| Compare the candidate's bandwidth with the present delivery rate | In the simulator that rate fell to 0.12 MB/s on a full link of 0.32 MB/s, which carried frames that replicas discard after a change of source. Equal links could have passed |
+| **A link probe against the peak delivery rate, and the same transfer from the leader as a control** | Chosen |
+
+The candidate sends half a second's worth of the delivered log to a peer, at most 8 MiB. It needs three times the delivery rate, and 1.5 times the append rate. The leader then sends the same, and stays if it is nearly as fast, since something else limits the replicas.
+Probes follow after 1 s, and then at intervals that double up to a minute. The backoff of 10 minutes is set with the decision, so no later event can lose it.
+
+## The successor's backlog
+
+The successor needs the whole log, or it loses the election. The first fix of `switchover` stopped all requests for that, for up to 10 s. Now the leader refuses writes and serves reads until 0.5 s of backlog is left, and stays if that takes over 10 s.
+With 1.5 s instead, one run's estimate was wrong by half, the last stage took 3.1 s, and 49 reads were refused.
+
+## Measured
+
+Nine nodes on a busy machine, with 1 MB/s of writes through another node.
+
+| Case | Result |
+|---|---|
+| `majority`; the leader's link has 1.5, 0.9 and 0.4 MB/s (with the 1.5 s stage) | Another node led after 8.7, 8.8 and 3.4 s. Whether the last was a failover was not recorded |
+| `majority`, 0.9 MB/s | Writes were refused for 3.0 s, and all requests waited for 0.2 s. No read failed |
+| `async`, 0.9 MB/s | The same took 6.0 and 0.5 s. No read failed |
+| The scripts of F136 and F137, four runs each | All pass. No request of the burst failed |
+| No limit, and more `async` writes of 50 KB than the nodes' CPU allows, one run | Three probes, no handover and no error |
+
+**Cost.** `ASYNC` writes that a saturated leader would have accepted are refused during the handover. Each probe takes about half a second of a link as slow as the leader's. Its messages need cluster version 4.
+
+**Still open.** The leader stays if the candidate needs over 5 s for its backlog, which `ASYNC` writes far above the link's rate bring about before the probe ends. A handover would have to refuse writes for that long or lose confirmed ones.
+It also stays if there are only two data nodes, since the probe needs a peer.
+
+**Tests.** `cases_saturation_test.go` in the simulator, with the expected failure `TestKnownBugF59LeaderStaysWhileAsyncWritesKeepTheBacklogLong`; `TestBurstOnEqualLinksStopsNoRequest`.

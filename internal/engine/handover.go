@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -12,14 +11,17 @@ import (
 )
 
 const (
-	// drainTimeout bounds each stage of a handover, unless an operator has named a lagging successor.
+	// drainTimeout bounds each stage of a handover, unless the successor lags.
 	drainTimeout = 150 * time.Millisecond
 	// fullDiskTimeout is how long a leader refuses writes for lack of space before it hands over.
 	fullDiskTimeout = 2 * time.Second
 	// handoverBackoff follows a handover without a successor. If no other node can lead, the same one is elected again.
 	handoverBackoff = time.Second
-	// maxBacklogDuration bounds for how long a switchover to a lagging node stops all requests.
+	// maxBacklogDuration bounds for how long a handover to a lagging node refuses writes.
 	maxBacklogDuration = 10 * time.Second
+	// A handover to a lagging node begins once that needs at most shortBacklogDuration for its backlog, and waits for
+	// at most backlogTimeout. Gateways hold requests for longer than that and the election.
+	shortBacklogDuration, backlogTimeout = 500 * time.Millisecond, 2 * time.Second
 )
 
 // handover is a planned resignation, in two stages.
@@ -39,6 +41,14 @@ type handover struct {
 	// Until backlogDeadline, the last stage lasts while the successor lacks lastIndex, at which that stage began.
 	backlogDeadline host.Time
 	lastIndex       uint64
+}
+
+// backlogWait precedes the handover to a node whose backlog is not short. The leader refuses writes, so that the
+// backlog shrinks, and serves reads.
+type backlogWait struct {
+	successor api.NodeID
+	deadline  host.Time
+	refusal   *api.Error
 }
 
 // isSequencing is false in the last stage of a handover, and in both if this node can accept no write.
@@ -76,20 +86,51 @@ func (l *leader) beginSwitchover(name string) *api.Error {
 			name, maxBacklogDuration)
 	case !l.grants.AreCoveredBy(successors):
 		return api.Errorf(api.CodeRefused, "a switchover now would fence tables until unreachable nodes return; try again")
-	default:
+	case l.replicas.GetLive().Contains(member.ID):
 		l.beginHandover(now, member.ID)
-		if l.handover.successor == member.ID && !l.replicas.GetLive().Contains(member.ID) {
-			l.handover.backlogDeadline = cmp.Or(l.handover.backlogDeadline, now+maxBacklogDuration)
-		}
+	case l.placement.backlogWait == nil || l.placement.backlogWait.successor != member.ID:
+		l.beginBacklogWait(now, member.ID)
 	}
 	return nil
+}
+
+func (l *leader) hasShortBacklog(node api.NodeID) bool {
+	return l.replicas.GetLive().Contains(node) || l.replicas.EstimateBacklogSeconds(node) <= shortBacklogDuration.Seconds()
+}
+
+func (l *leader) beginBacklogWait(now host.Time, successor api.NodeID) {
+	l.placement.backlogWait = &backlogWait{
+		successor: successor, deadline: now + maxBacklogDuration,
+		refusal: api.NewOverloadError("a handover waits until node %q has received its backlog",
+			l.engine.view.State.GetNodeName(successor)),
+	}
+	l.advanceBacklogWait(now)
+}
+
+func (l *leader) advanceBacklogWait(now host.Time) {
+	switch wait := l.placement.backlogWait; {
+	case wait == nil:
+		return
+	case l.handover != nil:
+	case now >= wait.deadline || !l.replicas.IsReachable(now, wait.successor):
+		l.engine.host.Logger().Warn("cancelled the handover: the successor has not received its backlog",
+			"successor", l.engine.view.State.GetNodeName(wait.successor))
+	case l.hasShortBacklog(wait.successor) && l.grants.AreCoveredBy(l.selectSuccessors(now)):
+		l.beginHandover(now, wait.successor)
+		l.handover.backlogDeadline = now + backlogTimeout
+	default:
+		return
+	}
+	l.placement.backlogWait = nil
 }
 
 func (l *leader) resignIfDue(now host.Time) {
 	if (l.engine.isShuttingDown || l.isOnlyLocalDiskFull(now)) && now >= l.engine.nextHandoverAt {
 		l.beginHandover(now, api.NoNode)
 	}
+	l.advanceBacklogWait(now)
 	l.handOverIfMisplaced(now)
+	l.handOverIfSaturated(now)
 	if now-l.leaseHeldAt > leaseLossTimeout {
 		l.engine.resign("lease_lost", api.NoNode)
 	} else if l.handover != nil && l.advanceHandover(now) {

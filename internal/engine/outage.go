@@ -82,13 +82,16 @@ func (l *leader) findWriteRefusal() *api.Error {
 		return errDiskFull
 	case l.batcher.unreplicated.Bytes > l.engine.config.Options.MaxUnreplicatedBytes:
 		return errUnreplicated
+	case l.placement.backlogWait != nil:
+		return l.placement.backlogWait.refusal
 	}
 	return l.outage.spaceRefusal
 }
 
 // mayExpireInReserve reports whether only a reserve of disk space can be the cause of a refusal.
 func (l *leader) mayExpireInReserve() bool {
-	return !l.engine.log.IsDiskFull() && l.batcher.unreplicated.Bytes <= l.engine.config.Options.MaxUnreplicatedBytes
+	return !l.engine.log.IsDiskFull() && l.placement.backlogWait == nil &&
+		l.batcher.unreplicated.Bytes <= l.engine.config.Options.MaxUnreplicatedBytes
 }
 
 // checkReplicaSpace refuses writes before a majority stops following the log, at half of its reserve. No later leader

@@ -38,6 +38,9 @@ type placement struct {
 	throttledSince host.Time
 	// fasterStores is metadata.LogReport.FasterStores.
 	fasterStores api.NodeSet
+	link         linkProbe
+	// backlogWait is nil unless a handover waits for a lagging successor.
+	backlogWait *backlogWait
 }
 
 func (l *leader) compareStorePressures(now host.Time) {
@@ -57,7 +60,7 @@ func (l *leader) compareStorePressures(now host.Time) {
 // handOverIfMisplaced hands over to the most advanced of metadata.View.BetterLeaders that keeps up with the log.
 func (l *leader) handOverIfMisplaced(now host.Time) {
 	view := &l.engine.view
-	if view.BetterLeaders == 0 || !l.isServing || l.handover != nil {
+	if view.BetterLeaders == 0 || !l.isServing || l.handover != nil || l.placement.backlogWait != nil {
 		return
 	}
 	healthy := l.replicas.GetLive()
@@ -65,16 +68,21 @@ func (l *leader) handOverIfMisplaced(now host.Time) {
 	if !l.grants.AreCoveredBy(healthy) {
 		return
 	}
-	successor := api.NoNode
-	for node := range (view.BetterLeaders & healthy &^ l.progress.Applying).All() {
-		if successor == api.NoNode || l.progress.Durable[node] > l.progress.Durable[successor] {
-			successor = node
-		}
-	}
-	if successor != api.NoNode {
+	if successor := l.findMostAdvanced(view.BetterLeaders & healthy &^ l.progress.Applying); successor != api.NoNode {
 		l.engine.host.CountEvent("automatic_handover")
 		l.beginHandover(now, successor)
 	}
+}
+
+// findMostAdvanced returns the one of nodes with the longest log, or api.NoNode.
+func (l *leader) findMostAdvanced(nodes api.NodeSet) api.NodeID {
+	best := api.NoNode
+	for node := range nodes.All() {
+		if best == api.NoNode || l.progress.Durable[node] > l.progress.Durable[best] {
+			best = node
+		}
+	}
+	return best
 }
 
 func (l *leader) proposeSentScopes(now host.Time) {

@@ -160,7 +160,7 @@ func (p *Progress) GetDiskFull(now host.Time) (nodes api.NodeSet) {
 	return nodes
 }
 
-// ExplainLag says why node is behind, or returns "".
+// ExplainLag says why node is behind, or why the leader keeps the replicas behind, or returns "".
 func (p *Progress) ExplainLag(now host.Time, node api.NodeID) string {
 	r := &p.replicas[node]
 	lag, _ := p.measureLag(now, node)
@@ -170,6 +170,8 @@ func (p *Progress) ExplainLag(now host.Time, node api.NodeID) string {
 		return "its disk is full"
 	case isReachable && r.Rebuilding:
 		return p.explainCopy(now, r)
+	case lag <= replicastate.MaxLiveLag && node == p.state.Leader:
+		return p.explainSaturation(now, p.SelectLinkLimited(now))
 	case lag <= replicastate.MaxLiveLag:
 		return ""
 	case !isReachable:
@@ -179,10 +181,10 @@ func (p *Progress) ExplainLag(now host.Time, node api.NodeID) string {
 	case r.AwaitsControlState:
 		return "waiting for the control state that the next entries need"
 	}
-	return p.explainTransfer(now, r, lag)
+	return p.explainTransfer(now, r, lag, p.SelectLinkLimited(now).Contains(node))
 }
 
-func (p *Progress) explainTransfer(now host.Time, r *replica, lag time.Duration) string {
+func (p *Progress) explainTransfer(now host.Time, r *replica, lag time.Duration, isLinkLimited bool) string {
 	source, first := p.state.GetNodeName(r.Source), r.samples[0]
 	if first.at == 0 {
 		return "catching up from " + source
@@ -196,6 +198,9 @@ func (p *Progress) explainTransfer(now host.Time, r *replica, lag time.Duration)
 		cause = "not confirming: its disk has stalled"
 	case lag <= 3*r.WriteDuration:
 		cause = fmt.Sprintf("its disk takes %v for a write", r.WriteDuration.Round(time.Millisecond))
+	case isLinkLimited:
+		cause = "waiting for the saturated link of the leader " + p.state.GetNodeName(p.state.Leader)
+		timeLeft = estimateTimeLeft(now-first.at, first.remainingCount, r.countRemaining(p.log))
 	case receiveRate > appendRate:
 		cause = "catching up from " + source
 		timeLeft = estimateTimeLeft(now-first.at, first.remainingCount, r.countRemaining(p.log))

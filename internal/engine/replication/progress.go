@@ -26,6 +26,8 @@ type Progress struct {
 	state    *metadata.State
 	nodes    api.NodeSet
 	replicas [api.MaxMembers]replica
+
+	throughput throughputMeter
 }
 
 type replica struct {
@@ -97,6 +99,7 @@ func (p *Progress) RecordLocal(now host.Time) {
 	r.Base, r.IsDiskFull = p.log.Base.Index, p.log.LacksSpace()
 	p.publish(now, p.state.Leader)
 	p.states.ObserveMessage(now, p.state.Leader)
+	p.throughput.update(now, p.log.appendedBytes)
 }
 
 // HandleConfirm records a replica's progress and periodically answers with a Directive. freshIndex is at
@@ -117,6 +120,7 @@ func (p *Progress) HandleConfirm(now host.Time, from api.NodeID, session Session
 	r.clock.addReading(clockReading{confirm.SentAt, now})
 	isNewSession := session != r.session
 	wasInterrupted := session.Run != r.session.Run || !p.states.IsReachable(now, from) || r.Rebuilding
+	p.countDelivery(r, session, confirm)
 	r.session = session
 	r.Confirm, r.confirmedAt = *confirm, now
 	p.updateFeedDelay(now, r, isNewSession)

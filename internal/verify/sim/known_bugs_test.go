@@ -112,28 +112,3 @@ func TestKnownBugF93IDOfAFencedWriteIsReused(t *testing.T) {
 	s.requireValue("events", "k", "1")
 	s.requireValue("bookings", "k", "1")
 }
-
-// The link is slower than the write rate, and queues each connection separately, so it delays no heartbeat.
-// Correct: a1 hands over, because the other nodes' links are fast enough.
-func TestKnownBugF59LeaderStaysOnASaturatedLinkThatDelaysNoHeartbeat(t *testing.T) {
-	config := newLoadConfig(threeNodes)
-	config.control.HandsOverWhenSlow = true
-	s := startLoadScenario(t, config, "a2", "majority")
-	s.runFor(2 * time.Second)
-	s.network.limitUplink(s.findLeader(), 0.8*writeRate)
-	s.runFor(30 * time.Second)
-	require.EqualValues(t, 1, s.state.Epoch)
-	require.Contains(t, s.findDivergence(s.calls[len(s.calls)-200:]), "is late or has failed")
-}
-
-// A successor must be live, and the leader's own link keeps every replica behind.
-// Correct: a1 hands over, because the probe finds the other nodes much faster.
-func TestKnownBugF59LeaderStaysWhileItsLinkKeepsEveryReplicaBehind(t *testing.T) {
-	config := newLoadConfig(threeNodes)
-	config.control.HandsOverWhenSlow = true
-	s := startLoadScenario(t, config, "a2", "async")
-	s.runFor(2 * time.Second)
-	s.saturateLeader()
-	s.runFor(15 * time.Second)
-	require.EqualValues(t, 1, s.state.Epoch)
-}
