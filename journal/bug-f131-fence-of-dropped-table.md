@@ -6,7 +6,7 @@
 
 **Cause.** The timeout came from the definitions of the fence's tables. None was left, which counted as no timeout.
 
-**Fix.** A drop keeps the table's timeout in the control state, until a later such drop finds that no grant lists the table. It applies only if the fence has no other `ASYNC` table, because nobody can alter it any more.
+**Fix.** A drop keeps the table's timeout in the control state, until a later such drop finds that no grant lists the table. At first it applied only if the fence had no other `ASYNC` table: see [F172](bug-f172-dropped-timeout-ignored.md).
 Expiring such a fence at once would give up the writes' request IDs also for tables that never allowed it.
 
 **Cost.** The field `DroppedTimeouts`, from cluster version 4 on.

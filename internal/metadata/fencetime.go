@@ -19,30 +19,26 @@ type TimeFence struct {
 }
 
 // GetFenceTimeout returns the longest DeclareLostAfter of the tables in fence's ASYNC grants. One log holds the writes
-// of them all, so it returns 0 if any has none. Dropped tables count only if the grants list no other.
-func (s *State) GetFenceTimeout(fence *Fence) time.Duration {
-	var timeout time.Duration
-	var droppedTimeouts []time.Duration
+// of them all, so it returns 0 if any has none. Dropped tables count from api.ClusterVersion4 on.
+func (s *State) GetFenceTimeout(fence *Fence) (timeout time.Duration) {
 	for _, grant := range fence.Grants {
 		if !grant.Rule.Async {
 			continue
 		}
 		for _, id := range grant.Tables {
-			table := s.GetTable(id)
-			if table == nil {
-				droppedTimeouts = append(droppedTimeouts, s.DroppedTimeouts[id])
+			tableTimeout := s.DroppedTimeouts[id]
+			if table := s.GetTable(id); table != nil {
+				tableTimeout = table.DeclareLostAfter
+			} else if s.GetClusterVersion() < api.ClusterVersion4 {
 				continue
 			}
-			if table.DeclareLostAfter == 0 {
+			if tableTimeout == 0 {
 				return 0
 			}
-			timeout = max(timeout, table.DeclareLostAfter)
+			timeout = max(timeout, tableTimeout)
 		}
 	}
-	if timeout > 0 || len(droppedTimeouts) == 0 || slices.Contains(droppedTimeouts, 0) {
-		return timeout
-	}
-	return slices.Max(droppedTimeouts)
+	return timeout
 }
 
 // retainFenceTimeout precedes the drop of table. It replaces DroppedTimeouts, which published states share, and omits
