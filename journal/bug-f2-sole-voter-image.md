@@ -32,4 +32,12 @@ configuration file, or `node add`, and the new node's first start waits for that
 **Tests.** `TestImageOfRestoredNodeIsRefuted`, `TestRestoredNodeAwaitsEveryMemberUntilItIsDeclaredLost` and `TestImageOfOnlyMemberIsRefutedAfterItHasLed` in `internal/control`;
 `TestImageFromBeforeGrowthIsRefuted` in `internal/node`; `TestImageOfRestoredNodeAwaitsTheOtherMembers` in the simulator, where every fifth seed from 60,000,000 on now starts as a restored cluster.
 
-**Still open.** The image whose configuration file is as old. The options above cannot reach it, since it names no peer. The expected failure is `TestKnownBugF2…` in `internal/control`.
+**Still open.** The image whose configuration file is as old. Take these two executions:
+
+1. a1 is a cluster of one member. It stops, and starts again.
+2. a1 stops, and its disk and configuration file are copied. It starts, the cluster grows, and every node stops. a1 alone starts from the copies.
+
+Until another node sends it a message, a1 has the same files and the same input in both. It must serve in the first, or no cluster of one member could restart. So it serves in the second.
+Its writes get no loss record where the cluster has used the same positions: a record names positions, and would call the cluster's own writes lost.
+
+The expected failure is `TestKnownBugF2…` in `internal/control`. [F157](bug-f157-images-from-before-growth.md) is the same for several nodes.

@@ -72,7 +72,7 @@ func (a *checkAnswer) boundsLike(later *checkAnswer) bool {
 
 // buildOwnAnswer returns this node's answer, without the fields that depend on the recipient. A rejected disk is empty.
 func (c *diskCheck) buildOwnAnswer() *checkAnswer {
-	if c.rejection != nil {
+	if c.rejection != nil || c.checkStoredVersion() != nil {
 		return &checkAnswer{}
 	}
 	return c.group.describeLog()

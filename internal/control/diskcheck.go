@@ -97,7 +97,7 @@ func (c *diskCheck) finishRejection() {
 
 // advanceDiskCheck runs in the phases before phaseRunning.
 func (c *diskCheck) advance() {
-	if c.phase == phaseChecking && c.hasPassedCheck() {
+	if c.phase == phaseChecking && c.hasPassedCheck() && !c.rejectIfMembershipIsLost() {
 		c.announceRun()
 	}
 	interval := c.options.HeartbeatInterval
@@ -161,6 +161,9 @@ func (c *diskCheck) queryPeers(peers api.NodeSet) {
 
 // answerStampQuery answers before this node has passed its own check, so that a whole cluster can restart.
 func (c *diskCheck) answerStampQuery(from api.NodeID, query *message) {
+	if !c.members.Contains(from) && query.epoch > c.membership.Version && c.latest.State != nil {
+		return // The sender's membership may refute this disk. observeSender has asked for it.
+	}
 	c.mergeStamps(from, query.stamps)
 	answer := c.buildOwnAnswer()
 	answer.IsUnverified = c.phase != phaseRunning
@@ -311,6 +314,8 @@ func (c *diskCheck) learnMembership(membership metadata.Membership) {
 	case member.Incarnation != c.incarnation:
 		c.rejectDisk(fmt.Errorf("%w: the disk has incarnation %d, and the cluster has %d", ErrReplaced, c.incarnation,
 			member.Incarnation))
+	case c.phase != phaseChecking:
+		c.rejectIfMembershipIsLost()
 	}
 	c.group.isDirty = true
 }

@@ -50,3 +50,27 @@ func (c *diskCheck) rejectIfSuperseded(membershipVersion uint64) {
 	}
 	c.rejectDisk(reason)
 }
+
+// checkStoredVersion returns an error if the control log lacks this node's metadata.Member.StoredVersion.
+func (c *diskCheck) checkStoredVersion() error {
+	member, applied := c.membership.GetMember(c.self), c.latest.State
+	if member == nil || applied == nil || member.StoredVersion <= applied.MembershipVersion {
+		return nil
+	}
+	last, _ := c.group.previewEntries(c.group.listUnappliedEntries())
+	if member.StoredVersion <= last.MembershipVersion {
+		return nil
+	}
+	return fmt.Errorf("the disk is an old image: it has membership version %d, but this node has stored version %d",
+		last.MembershipVersion, member.StoredVersion)
+}
+
+// rejectIfMembershipIsLost follows phaseChecking. An image that fails checkStoredVersion, and that no stamp has refuted,
+// may have run with the images of the other voters of its time.
+func (c *diskCheck) rejectIfMembershipIsLost() (isRejected bool) {
+	err := c.checkStoredVersion()
+	if err != nil {
+		c.rejectDisk(fmt.Errorf("%w: %w", ErrForked, err))
+	}
+	return err != nil
+}

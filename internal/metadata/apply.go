@@ -17,7 +17,7 @@ var errIgnored = errors.New("the command is stale")
 // retryableError is a refusal that ends by itself, so the proposer repeats the command until its timeout.
 type retryableError struct{ error }
 
-// Proposal is the JSON payload of a Raft entry. Exactly one field is set. Applying one twice is harmless.
+// Proposal is the JSON payload of a Raft entry. Exactly one pointer is set. Applying one twice is harmless.
 type Proposal struct {
 	Operator      *OperatorCommand   `json:",omitempty"`
 	Leader        *LeaderCommand     `json:",omitempty"`
@@ -27,6 +27,8 @@ type Proposal struct {
 	Join          *JoinRequest       `json:",omitempty"`
 	Promote       *MemberIncarnation `json:",omitempty"`
 	Delete        *MemberIncarnation `json:",omitempty"`
+	// Holders may accompany Promote.
+	Holders MembershipHolders `json:",omitzero"`
 }
 
 // CommandID orders the operator commands of one member.
@@ -142,6 +144,7 @@ func (s *State) applyProposal(p *Proposal) error {
 	case p.Join != nil:
 		return s.joinMember(p.Join)
 	case p.Promote != nil:
+		s.recordHolders(p.Holders)
 		return s.promoteMember(p.Promote)
 	case p.Delete != nil:
 		return s.deleteMember(p.Delete)

@@ -23,9 +23,11 @@ func (s *State) GetRollbackLimit() int {
 	if s.GetClusterVersion() < api.ClusterVersion4 {
 		return 1
 	}
-	dataNodes := SelectMembers(s.Members, func(m *Member) bool { return !m.Witness && !m.Adding })
-	return max(1, min((dataNodes.Count()-1)/2, maxRollbackLimit))
+	return ComputeRollbackLimit(SelectMembers(s.Members, func(m *Member) bool { return !m.Witness && !m.Adding }).Count())
 }
+
+// ComputeRollbackLimit returns GetRollbackLimit for dataNodeCount data nodes at cluster version 4.
+func ComputeRollbackLimit(dataNodeCount int) int { return max(1, min((dataNodeCount-1)/2, maxRollbackLimit)) }
 
 // Coverage describes the reports of a failover, or those that resolve a fence.
 type Coverage struct {

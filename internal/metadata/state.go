@@ -113,6 +113,8 @@ type Member struct {
 	Predecessor Predecessor `json:",omitzero"`
 	// RetiredEpoch, unless 0, is the first epoch in which Predecessor has not counted. MarkCaughtUp resets it.
 	RetiredEpoch uint64 `json:",omitempty"`
+	// StoredVersion is a MembershipVersion that the member's control log is known to have held.
+	StoredVersion uint64 `json:",omitempty"`
 	// Learner is true until this incarnation has the control log and a Raft vote.
 	Learner bool `json:",omitempty"`
 	// JoinToken identifies the process that requested this incarnation. It is 0 for a founding

@@ -62,20 +62,51 @@ func (i *instance) reportDivergence() {
 	}
 }
 
-// findLaterMembership runs before the only member of state starts. Its disk may be an image from before the other
-// configured nodes were added, so it waits until each has answered, or one has a later membership, which it returns.
-// It returns nil otherwise, and if ctx ends.
-func (n *node) findLaterMembership(ctx context.Context, state *metadata.State) *metadata.Membership {
-	awaited := n.getDialAddresses()
+// listPossibleAdditions returns the dial addresses of the configured nodes that may have been added since the disk
+// with state was imaged, if its disk check would then not suffice: the disk has no other member, or the configured
+// cluster tolerates more simultaneous images than that check assumes.
+func (n *node) listPossibleAdditions(state *metadata.State) map[string]string {
+	additions := n.getDialAddresses()
 	for _, name := range state.RemovedNames {
-		delete(awaited, name)
+		delete(additions, name)
 	}
+	dataNodeCount, addedCount := 0, 0
+	for _, member := range state.Members {
+		if member.Adding {
+			continue
+		}
+		delete(additions, member.Name)
+		if !member.Witness {
+			dataNodeCount++
+		}
+	}
+	for _, configured := range n.options.Members {
+		if _, isAdded := additions[configured.Name]; isAdded && !configured.Witness {
+			addedCount++
+		}
+	}
+	if len(state.Members) > 1 &&
+		metadata.ComputeRollbackLimit(dataNodeCount+addedCount) == metadata.ComputeRollbackLimit(dataNodeCount) {
+		return nil
+	}
+	return additions
+}
+
+// findLaterMembership runs before the disk check of a node whose disk has state. It waits until each possible addition
+// has answered, a member of the cluster has passed its own disk check, or a node has a later membership, which it
+// returns. It returns nil otherwise, and if ctx ends.
+func (n *node) findLaterMembership(ctx context.Context, state *metadata.State) *metadata.Membership {
+	awaited := n.listPossibleAdditions(state)
 	logLimiter := rate.Sometimes{Interval: time.Minute}
 	for isDue := len(awaited) > 0; isDue; isDue = len(awaited) > 0 && sleep.For(ctx, probeInterval) {
 		for result := range n.probePeers(ctx) {
 			other := result.Membership
-			if other != nil && other.ClusterID == state.ClusterID && other.Version > state.MembershipVersion {
+			switch {
+			case other == nil || other.ClusterID != state.ClusterID:
+			case other.Version > state.MembershipVersion:
 				return other
+			case result.ClusterVersion != 0 && state.FindMember(result.name) != nil:
+				return nil
 			}
 			if other != nil || result.IsEmpty {
 				delete(awaited, result.name)
@@ -83,9 +114,8 @@ func (n *node) findLaterMembership(ctx context.Context, state *metadata.State) *
 		}
 		if len(awaited) > 0 {
 			logLimiter.Do(func() {
-				n.logger.Warn("this node is the only member on its disk, which may be an image from before the other configured "+
-					"nodes were added; start them, or delete them from the configuration file and restart",
-					"awaited", slices.Sorted(maps.Keys(awaited)))
+				n.logger.Warn("this node's disk may be an image from before the awaited configured nodes were added; start them, "+
+					"or delete them from the configuration file and restart", "awaited", slices.Sorted(maps.Keys(awaited)))
 			})
 		}
 	}

@@ -88,7 +88,7 @@ func (i *instance) run(ctx context.Context) error {
 	n.setMembership(*membership)
 	i.hasControl = info != nil
 	var laterMembership *metadata.Membership
-	if info != nil && info.State != nil && len(membership.Members) == 1 {
+	if info != nil && info.State != nil {
 		if laterMembership = n.findLaterMembership(ctx, info.State); ctx.Err() != nil {
 			return nil
 		}
