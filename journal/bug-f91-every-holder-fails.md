@@ -25,12 +25,21 @@ The same held after `declare-lost` without a leader.
 Only the last epoch that has served counts, and a lost disk only if it counted in that epoch (`Member.RetiredEpoch`). Otherwise each crash of a leader during a long rebuild would add a record, since an epoch's first grant names every node.
 A node that returns with committed writes outside the history still adds a record that is not `possible`.
 
-**Cost.** A `possible` record for every table when a disk is lost and enough other nodes restart before the leader has dropped it from the log grant: one with three data nodes, two with five. That includes a disk that dies in a power loss, and
-one that is replaced while the cluster is stopped, unless the peers can prove their clean stops. It needs cluster version 4.
+**Cost.** A `possible` record for every table when a disk is lost and enough other nodes restart before the leader has dropped it from the log grant: one with three data nodes, two with five. That includes a disk that dies in a power loss. It needs cluster version 4.
+
+My first version also left one after a clean shutdown and the fault of one disk, which two tests of `internal/node` found: that disk was the peer which proves the others' clean stops. A reporter whose disk shows a clean stop
+is now suspected only after `declare-lost`.
 
 **Tests.** `internal/verify/sim/cases_pending_loss_test.go`. On real processes the image and the wipe now give a record with the index before the write. Under `ASYNC` and majority load, six rolling restarts, three stops of the whole cluster, the replacement of the leader's disk and a crash of the leader gave none.
 
-**What remains.** The write itself. A write below the fork whose commit decision was on those two disks alone is aborted, and the record does not span it. If a fenced table's merged write follows a lost majority write, the record starts after both.
+**What remains.** On three data nodes without a witness, with a3 down throughout:
+
+1. a2 stops cleanly, and then a1. The disk of a1 is replaced, and all three start.
+2. a2 stops cleanly, and its disk is copied. It starts again, which only a1 records, and the two confirm a write. The disk of a1 is replaced, a2 gets the copy, and all three start.
+
+The disks are the same. The first is a plain replacement and leaves no record, so the second leaves none (`TestKnownBugF91ImageOfACleanStopAndWipeLeaveNoRecord`). A witness would have recorded that start, and refutes the copy.
+
+The write itself is lost in every case. A write below the fork whose commit decision was on those two disks alone is aborted, and the record does not span it. If a fenced table's merged write follows a lost majority write, the record starts after both.
 
 ## The only holder is also the gateway
 

@@ -83,6 +83,7 @@ func (c *controller) receiveMemberStatus(from api.NodeID, m *message) {
 	case m.kind == kindSealReport && m.epoch >= status.sealedEpoch && m.report.Run >= status.report.Run:
 		status.sealedEpoch, status.reportUntil, status.report = m.epoch, c.now+c.options.getLinkTimeout(), m.report
 		status.report.Node = from
+		status.report.FollowsCleanStop = m.flag
 		status.report.Incarnation = m.incarnation
 	}
 }

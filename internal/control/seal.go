@@ -43,6 +43,8 @@ func (s *sealer) advance() {
 		report.Position = log.SealedPosition
 		report.Unfit = log.Unfit
 		report.Uncertain = !s.check.isLogComplete()
+		report.FollowsCleanStop = report.Uncertain && s.check.cleanStop.recorder != 0 &&
+			state.GetClusterVersion() >= api.ClusterVersion4
 		report.Torn = (log.HasTornAppend || s.check.mayLackOrphans(state)) && !log.IsComplete
 		report.Isolated = !metadata.ContainsMajority(s.network.getTwoWayPeers().With(s.self), s.quorum)
 		if log.SealEpoch != state.Epoch || (report.Isolated && !s.isDue(s.startedAt+s.options.Grace)) {
@@ -60,6 +62,7 @@ func (s *sealer) advance() {
 		report.Backlog = report.Position.Index - min(s.logReport.AppliedIndex, report.Position.Index)
 		s.controller.sendMemberStatus(message{
 			kind: kindSealReport, epoch: state.Epoch, report: report, body: encodeSealReport(&report),
+			flag: report.FollowsCleanStop,
 		})
 	}
 }

@@ -29,6 +29,9 @@ type SealReport struct {
 	Uncertain bool `json:",omitempty"`
 	// Torn says that the node has discarded an invalid last append, and has not caught up since it started.
 	Torn bool `json:",omitempty"`
+	// FollowsCleanStop says that an uncertain process has started from the last stamp of a clean stop. It needs
+	// api.ClusterVersion4.
+	FollowsCleanStop bool `json:",omitempty"`
 	// Rank is added by the controller, so that every member derives the same leader from the command.
 	Rank LeaderRank `json:",omitzero"`
 }
@@ -59,6 +62,9 @@ func (s *State) ChooseLeader(reports []SealReport, favored api.NodeSet) *candida
 		sealed = sealed.With(member.ID)
 		if report.Uncertain {
 			coverage.Uncertain = coverage.Uncertain.With(member.ID)
+		}
+		if report.FollowsCleanStop {
+			coverage.CleanlyStopped = coverage.CleanlyStopped.With(member.ID)
 		}
 		if report.Torn {
 			coverage.Torn = coverage.Torn.With(member.ID)

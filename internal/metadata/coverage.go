@@ -27,7 +27,9 @@ func (s *State) GetRollbackLimit() int {
 }
 
 // ComputeRollbackLimit returns GetRollbackLimit for dataNodeCount data nodes at cluster version 4.
-func ComputeRollbackLimit(dataNodeCount int) int { return max(1, min((dataNodeCount-1)/2, maxRollbackLimit)) }
+func ComputeRollbackLimit(dataNodeCount int) int {
+	return max(1, min((dataNodeCount-1)/2, maxRollbackLimit))
+}
 
 // Coverage describes the reports of a failover, or those that resolve a fence.
 type Coverage struct {
@@ -35,6 +37,8 @@ type Coverage struct {
 	Accounted api.NodeSet
 	// Uncertain holds the nodes whose report may lack entries that they confirmed.
 	Uncertain api.NodeSet
+	// CleanlyStopped holds those of Uncertain whose disks show a clean stop, which their peers could not prove.
+	CleanlyStopped api.NodeSet
 	// RollbackLimit is how many reports of Uncertain may do so at once. 0 means 1.
 	RollbackLimit int
 	// Lost holds the nodes whose report is not expected, because their disk was replaced or declared lost.

@@ -48,6 +48,10 @@ func (s *State) findDoubtfulEpoch(coverage Coverage) uint64 {
 	})
 	// The report of an incarnation that has not caught up counts toward nothing.
 	coverage.Uncertain &= s.GetCaughtUpReplicas()
+	// A disk that is replaced while the cluster is stopped takes the proof of the others' clean stops with it.
+	if SelectMembers(s.Members, func(m *Member) bool { return !m.CaughtUp && m.Predecessor.IsBarred }) == 0 {
+		coverage.Uncertain &^= coverage.CleanlyStopped
+	}
 	for i := range s.Grants {
 		if grant := &s.Grants[i]; grant.Epoch == epoch && grant.IsLogGrant() && !grant.IsCoveredBy(coverage) {
 			return epoch

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -142,4 +143,25 @@ func TestCrashDuringARebuildLeavesNoLossRecord(t *testing.T) {
 	}
 	require.False(t, rebuilt.getMember().CaughtUp)
 	require.Empty(t, s.state.Losses)
+}
+
+func TestDiskReplacedInAStoppedClusterLeavesNoLossRecord(t *testing.T) {
+	for _, members := range []topology{threeNodes, threeNodesAndWitness, {5, 1, true}} {
+		for index := range 3 {
+			t.Run(fmt.Sprint(members, index), func(t *testing.T) {
+				s := newScenario(t, members)
+				s.commitWrite("all", newPut("bookings", "k", "1"))
+				for _, n := range s.nodes {
+					n.stopCleanly()
+				}
+				s.nodes[index].wipeDisk()
+				for _, n := range s.nodes {
+					n.start()
+				}
+				s.requireCondition(func() bool { return s.state.Epoch > 1 && s.isRecovered() })
+				s.requireValue("bookings", "k", "1")
+				require.Empty(t, s.state.Losses)
+			})
+		}
+	}
 }

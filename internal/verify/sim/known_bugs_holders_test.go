@@ -13,6 +13,27 @@ import (
 // These tests assert what the README lists as known issues, so each fails once its issue is fixed.
 // See journal/bug-f91-every-holder-fails.md and journal/bug-f94-limits-of-weak-rules-and-quorums.md.
 
+// Only a1 has recorded that a2 ran again after its clean stop.
+func TestKnownBugF91ImageOfACleanStopAndWipeLeaveNoRecord(t *testing.T) {
+	s := newScenario(t, threeNodes)
+	s.killNodes("a3")
+	s.runFor(2 * time.Second)
+	restored := s.findNode("a2")
+	restored.stopCleanly()
+	image := s.takeImage(restored)
+	restored.start()
+	s.runFor(2 * time.Second)
+	position := s.commitWrite("majority", newPut("bookings", "k", "1")).Position
+	restored.rollBackDisk(image)
+	s.findNode("a1").wipeDisk()
+	s.startNodes("a1,a2,a3")
+	s.runFor(5 * time.Second)
+	require.False(t, s.state.History.Contains(position))
+	require.Empty(t, s.state.PendingLosses)
+	require.Empty(t, s.state.Losses)
+	s.expectedChecker = CheckerOrder
+}
+
 func TestKnownBugF91RollbackOfTheOnlyHolderAndGatewayLeavesNoRecord(t *testing.T) {
 	s := newScenario(t, threeByThree)
 	s.rollBackAcknowledgedWrite("a1", "a1")
