@@ -14,7 +14,7 @@ confirmation trace, a test binary and one replay for each guess.
 | **Replay under all 52, and count each separately** | Equal to the receipts in the three simulator cases, and within 0.07 points in 14 local runs. The curve need not rise monotonically |
 
 The loop only appends to a slice: the writes of each scope in a pass, each changed index, and the pass's deadline. Another goroutine runs a second
-`monitor.Monitor` on that, so the advice follows changes to the monitor. A timeout is replayed only while some lag has reached 75% of it in the last 45 s.
+`monitor.Monitor` on that, so the advice follows changes to the monitor. A timeout is replayed only while some lag has reached 75% of it in the last 2 minutes.
 
 ## What else mattered
 
@@ -27,7 +27,7 @@ The loop only appends to a slice: the writes of each scope in a pass, each chang
 
 ## Following runs
 
-Simulator, 60 s at 400 writes/s, with other noise in the second run (`go test ./internal/verify/sim -v -run AdviceHolds -advice-duration 60s -advice-seed 2`, and 3):
+Simulator, 60 s at 400 writes/s, with other noise in the second run (`go test ./internal/verify/sim -v -run AdviceHolds -advice-duration 60s -advice-seed 2`, and 3, before [its stalls were stratified](bug-f71-scope-flaps.md#the-advice-test-that-passed-by-its-seed)):
 
 | Noise | Advised | Predicted | Second runs | p99, predicted and actual |
 |---|---|---|---|---|

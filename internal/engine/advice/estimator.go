@@ -17,10 +17,12 @@ import (
 const (
 	// monitorInterval paces the replayed monitor, whose updates are most of the Estimator's work.
 	monitorInterval = time.Millisecond
+	// During a stall between these lengths it follows every pass, as the leader's own does. Otherwise it would miss the
+	// skip of a stall that ends within monitorInterval after it, and predict too many strict receipts.
+	minUnpacedStall, maxUnpacedStall = 10 * time.Millisecond, time.Second
 	// MaxScopeCount bounds the scopes that are followed at one time.
 	MaxScopeCount = 8
-	// idleTimeout exceeds the monitor's memory of a fault. A scope without writes, and a timeout that no lag has come
-	// near, are no longer followed after it.
+	// A scope without writes is no longer followed after idleTimeout.
 	idleTimeout = 45 * time.Second
 )
 
@@ -125,7 +127,7 @@ func (e *Estimator) endPass(now, deadline host.Time) {
 	p := &e.pass
 	p.now = now
 	p.dueAt = min(p.dueAt, now)
-	isUpdateDue := now-e.updatedAt >= monitorInterval
+	isUpdateDue := now-e.updatedAt >= monitorInterval || e.hasStall(now)
 	if isUpdateDue {
 		e.updatedAt = now
 		e.updateMonitor(now)
@@ -139,6 +141,15 @@ func (e *Estimator) endPass(now, deadline host.Time) {
 	}
 	p.dueAt = deadline
 	p.hasChanges = false
+}
+
+func (e *Estimator) hasStall(now host.Time) bool {
+	for node := range e.replicas.All() {
+		if gap := e.states.GetConfirmGap(now, node); gap >= minUnpacedStall && gap <= maxUnpacedStall {
+			return true
+		}
+	}
+	return false
 }
 
 func (e *Estimator) updateMonitor(now host.Time) {

@@ -51,7 +51,7 @@ func newLevels(m *monitor.Monitor, source *telemetry.Scope) levels {
 	return result
 }
 
-// observeLag tracks the timeouts that the highest lag has come near within idleTimeout.
+// observeLag tracks the timeouts that the highest lag has come near within monitor.FaultMemory.
 func (l *levels) observeLag(now host.Time, lag time.Duration) {
 	for i := 0; i < len(l.list) && l.list[i].timeout <= lag*100/nearPercent; i++ {
 		l.list[i].nearAt = now
@@ -62,7 +62,7 @@ func (l *levels) observeLag(now host.Time, lag time.Duration) {
 			l.trackedCount++
 		}
 	}
-	for l.trackedCount > 0 && now-l.list[l.trackedCount-1].nearAt > idleTimeout {
+	for l.trackedCount > 0 && now-l.list[l.trackedCount-1].nearAt > monitor.FaultMemory {
 		l.untrackLast()
 	}
 }

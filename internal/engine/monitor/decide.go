@@ -96,6 +96,7 @@ func (m *Monitor) updateSkipped(
 	now host.Time, elapsed time.Duration, step *stepState, definition *scope.Step, fallbackWait time.Duration,
 ) {
 	timeout, nodes := definition.Timeout, definition.Rule.GetNodes()
+	replicaCount := nodes.Count() - 1 // One of nodes is usually the leader.
 	step.stalls.advance(now)
 	grace := step.stalls.getGrace(timeout)
 	isStarting := m.replicas.GetEpochAge(now) <= stallTimeout
@@ -121,7 +122,8 @@ func (m *Monitor) updateSkipped(
 			record.addLateTime(now, elapsed)
 			// A replica that still confirms has not failed, and a queue of a few milliseconds drains by itself.
 			excess := max(m.replicas.GetConfirmGap(now, node), now-record.lateSince) - timeout
-			if record.peakExcess <= minLongStall && excess > minLongStall && !isStarting && step.longStalls.add(now, node) {
+			isNewLongStall := record.peakExcess <= minLongStall && excess > minLongStall && !isStarting
+			if isNewLongStall && step.longStalls.add(now, node, replicaCount) {
 				record.holdUntil(now + repeatedHold)
 			}
 			record.peakExcess = max(record.peakExcess, excess)
@@ -145,6 +147,8 @@ func (m *Monitor) updateSkipped(
 		if (wasHeld || wait >= timeout*risingPercent/100) && m.replicas.IsLatencyRising(node, timeout, wait) {
 			record.recordRise(now)
 		}
+		record.flaps.update(now, record.isHeldForFault(now) || (record.peakExcess > minListedDuration && !isStarting),
+			func() bool { return step.longStalls.isLastingCause(now, node, replicaCount) })
 		if record.isHeld(now) {
 			step.held = step.held.With(node)
 		}

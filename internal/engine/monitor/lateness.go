@@ -36,6 +36,7 @@ type lateness struct {
 	isRepeated bool
 	// risingAt is when a rising latency last predicted a fault, or 0.
 	risingAt host.Time
+	flaps    flapLimiter
 }
 
 func (l *lateness) addLateTime(now host.Time, elapsed time.Duration) {
@@ -76,9 +77,21 @@ func (l *lateness) recordRise(now host.Time) {
 }
 
 func (l *lateness) isHeld(now host.Time) bool {
+	return l.isHeldForFault(now) || now < l.flaps.last.heldUntil || (l.risingAt != 0 && now-l.risingAt < firstHold)
+}
+
+func (l *lateness) isHeldForFault(now host.Time) bool {
 	hold := firstHold
 	if l.isRepeated {
 		hold = repeatedHold
 	}
-	return (l.faultAt != 0 && now-l.faultAt < hold) || (l.risingAt != 0 && now-l.risingAt < firstHold)
+	return l.faultAt != 0 && now-l.faultAt < hold
+}
+
+// getLongHoldEnd returns the end of the last hold that is longer than firstHold, or 0.
+func (l *lateness) getLongHoldEnd() host.Time {
+	if l.isRepeated {
+		return max(l.faultAt+repeatedHold, l.flaps.last.heldUntil)
+	}
+	return l.flaps.last.heldUntil
 }

@@ -24,6 +24,8 @@ const (
 	// MaxReportedScopes bounds what one user's inline scopes cost. If it has more, they cause no events, and are
 	// revised only so often that they take as much time as that many.
 	MaxReportedScopes = 8
+	// FaultMemory is how long a stall or a fault influences the decisions.
+	FaultMemory = longStallMemory
 )
 
 // Monitor is a pure state machine for one epoch.
@@ -87,8 +89,7 @@ func (m *Monitor) GetHold() (hold metadata.Hold) {
 	for _, state := range m.scopes {
 		for i := 0; i < len(state.steps) && state.siblingCount == nil; i++ {
 			for node := range state.steps[i].held.All() {
-				record := &state.steps[i].replicas[node]
-				if endsAt := record.faultAt + repeatedHold; record.isRepeated && m.updatedAt < endsAt {
+				if endsAt := state.steps[i].replicas[node].getLongHoldEnd(); m.updatedAt < endsAt {
 					hold.Nodes = hold.Nodes.With(node)
 					hold.EndsAt = max(hold.EndsAt, endsAt.Truncate(holdResolution))
 					hold.StepTimeout = max(hold.StepTimeout, state.definition.Steps[i].Timeout)
@@ -106,7 +107,7 @@ func (m *Monitor) Track(name string, definition *scope.Scope) *ScopeState {
 		state.steps[i].cause = api.NoNode
 		if hold := &m.Inherited; m.updatedAt < hold.EndsAt && definition.Steps[i].Timeout <= hold.StepTimeout {
 			for node := range hold.Nodes.All() {
-				state.steps[i].replicas[node].holdUntil(min(hold.EndsAt, m.updatedAt+repeatedHold))
+				state.steps[i].replicas[node].holdUntil(min(hold.EndsAt, m.updatedAt+flapWindow))
 			}
 		}
 	}

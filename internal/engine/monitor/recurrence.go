@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"math"
 	"time"
 
 	"github.com/gammazero/deque"
@@ -17,6 +18,8 @@ const (
 	longStallMemory   = 2 * time.Minute
 	// A replica's long stalls recur if it has had two, and otherStallWeight more for each of another replica.
 	otherStallWeight = 2
+	// Those of several replicas recur if chance would leave the other replicas out with at most maxChanceProbability.
+	maxChanceProbability = 0.002
 )
 
 // longStalls tells a replica whose long stalls recur, though each is too short for a fault, from stalls that move
@@ -31,10 +34,8 @@ type longStall struct {
 }
 
 // add records a long stall of node. It reports whether its stalls recur, at an interval that repeatedHold bridges.
-func (s *longStalls) add(now host.Time, node api.NodeID) (isRecurring bool) {
-	for s.recent.Len() > maxLongStallCount || (s.recent.Len() > 0 && now-s.recent.Front().at > longStallMemory) {
-		s.recent.PopFront()
-	}
+func (s *longStalls) add(now host.Time, node api.NodeID, replicaCount int) (isRecurring bool) {
+	s.removeExpired(now)
 	var previousAt host.Time
 	ownCount := 1
 	for stall := range s.recent.Iter() {
@@ -52,5 +53,44 @@ func (s *longStalls) add(now host.Time, node api.NodeID) (isRecurring bool) {
 	}
 	stall.nodes = stall.nodes.With(node)
 	s.recent.PushBack(stall)
-	return ownCount >= 2+otherStallWeight*(s.recent.Len()-ownCount) && now-previousAt < repeatedHold
+	isFrequent := ownCount >= 2+otherStallWeight*(s.recent.Len()-ownCount) || s.isConfined(replicaCount)
+	return isFrequent && previousAt != 0 && now-previousAt < repeatedHold
+}
+
+func (s *longStalls) removeExpired(now host.Time) {
+	for s.recent.Len() > maxLongStallCount || (s.recent.Len() > 0 && now-s.recent.Front().at > longStallMemory) {
+		s.recent.PopFront()
+	}
+}
+
+// isConfined reports whether the stalls have hit too few of replicaCount replicas to be moving between them. The
+// probability that m random stalls hit only some k of n replicas is at most C(n, k) * (k/n)^m.
+func (s *longStalls) isConfined(replicaCount int) bool {
+	var nodes api.NodeSet
+	for stall := range s.recent.Iter() {
+		nodes |= stall.nodes
+	}
+	nodeCount := nodes.Count()
+	if nodeCount >= replicaCount {
+		return false
+	}
+	probability := math.Pow(float64(nodeCount)/float64(replicaCount), float64(s.recent.Len()))
+	for i := range nodeCount {
+		probability *= float64(replicaCount-i) / float64(i+1)
+	}
+	return probability <= maxChanceProbability
+}
+
+// isLastingCause reports whether the stalls are confined, or node has had three, and otherStallWeight more for each of
+// another replica. If no other replica has had one, it holds in any case: a fault can consist of short stalls.
+func (s *longStalls) isLastingCause(now host.Time, node api.NodeID, replicaCount int) bool {
+	s.removeExpired(now)
+	ownCount := 0
+	for stall := range s.recent.Iter() {
+		if stall.nodes.Contains(node) {
+			ownCount++
+		}
+	}
+	otherCount := s.recent.Len() - ownCount
+	return otherCount == 0 || ownCount >= 3+otherStallWeight*otherCount || s.isConfined(replicaCount)
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"flag"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -19,10 +20,14 @@ import (
 
 var (
 	adviceDuration = flag.Duration("advice-duration", 5*time.Second, "length of each run of TestAdvice")
-	adviceSeed     = flag.Uint64("advice-seed", 1, "seed of the following run's noise in TestAdvice; the first run has 1")
+	adviceSeed     = flag.Uint64("advice-seed", 1, "first seed of the following runs in TestAdvice; the first run has 1")
+	adviceRunCount = flag.Uint64("advice-runs", 4, "number of following runs in TestAdvice")
 )
 
-const adviceScopeFormat = "ALL CLUSTER DEGRADE ON (timeout=%gms) TO MAJORITY CLUSTER"
+const (
+	adviceScopeFormat             = "ALL CLUSTER DEGRADE ON (timeout=%gms) TO MAJORITY CLUSTER"
+	noiseInterval, meanStallDelay = 100 * time.Millisecond, 12 * time.Millisecond
+)
 
 // adviceScenario evaluates every node's telemetry, as the server does, into one history.
 type adviceScenario struct {
@@ -31,7 +36,7 @@ type adviceScenario struct {
 	samplers map[*process]*history.Sampler
 }
 
-// noiseModel returns a node, and for how long its confirmations get what delay. It is drawn every 100 ms.
+// noiseModel returns a node, and for how long its confirmations get what delay. It is drawn every noiseInterval.
 type noiseModel func(random *rand.Rand, elapsed time.Duration) (name string, delay, duration time.Duration)
 
 func newAdviceScenario(t *testing.T) *adviceScenario {
@@ -62,7 +67,7 @@ func (s *adviceScenario) runLoad(
 	random, leader := rand.New(rand.NewPCG(seed, 0)), s.findLeader().name
 	var writes []*call
 	for elapsed := time.Duration(0); elapsed < duration; elapsed += 5 * time.Millisecond {
-		if elapsed%(100*time.Millisecond) == 0 {
+		if elapsed%noiseInterval == 0 {
 			name, delay, length := drawNoise(random, elapsed)
 			isDelayed := matchChannels(func(m *message) bool { return m.sender.node.name == name }, host.ChannelReplication)
 			s.schedule(length, s.network.addFault(&linkFault{matches: isDelayed, delay: delay}))
@@ -98,7 +103,23 @@ func (s *adviceScenario) computeAdvice(targetShare float64) api.ScopeAdvice {
 }
 
 func drawMovingStalls(random *rand.Rand, _ time.Duration) (string, time.Duration, time.Duration) {
-	return fmt.Sprint("a", 3+random.IntN(3)), time.Duration(random.ExpFloat64() * 12e6), 20 * time.Millisecond
+	return fmt.Sprint("a", 3+random.IntN(3)), time.Duration(random.ExpFloat64() * float64(meanStallDelay)),
+		20 * time.Millisecond
+}
+
+// newStratifiedStalls is drawMovingStalls with the same delays in each run, in another order and on other nodes. They
+// are evenly spaced quantiles of its distribution. In a short run of independent draws, the longest draw alone decides
+// the p99 and the strict share, which then vary by more than any prediction can cover.
+func newStratifiedStalls() noiseModel {
+	var order []int
+	return func(random *rand.Rand, elapsed time.Duration) (string, time.Duration, time.Duration) {
+		if elapsed == 0 {
+			order = random.Perm(int((*adviceDuration + noiseInterval - 1) / noiseInterval))
+		}
+		name, _, duration := drawMovingStalls(random, elapsed)
+		quantile := (float64(order[elapsed/noiseInterval]) + 0.5) / float64(len(order))
+		return name, time.Duration(-math.Log(1-quantile) * float64(meanStallDelay)), duration
+	}
 }
 
 func drawSlowReplica(random *rand.Rand, _ time.Duration) (string, time.Duration, time.Duration) {
@@ -119,12 +140,13 @@ func TestAdviceHoldsInFollowingRun(t *testing.T) {
 		drawNoise   noiseModel
 		targetShare float64
 	}{
-		{"moving stalls", drawMovingStalls, 0.99},
+		{"moving stalls", newStratifiedStalls(), 0.99},
 		{"slow replica", drawSlowReplica, 0.999},
 		{"swinging lag", drawSwingingLag, 0.7},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			s := newAdviceScenario(t)
+			s.runFor(time.Second) // The monitor skips fewer stalls in the first second of an epoch than in a following run.
 			first := s.runLoad("strict", 1, *adviceDuration, test.drawNoise)
 			s.requireSuccess(s.startCall("a1", api.Request{Kind: api.KindSwitchover, Key: []byte("a2")}))
 			s.waitForLeader(2)
@@ -134,12 +156,14 @@ func TestAdviceHoldsInFollowingRun(t *testing.T) {
 			assert.InDelta(t, first.StrictShare, advice.Current.StrictShare, 0.005)
 			require.NotNil(t, advice.TimeoutMillis)
 
-			following := s.runLoad(fmt.Sprintf(adviceScopeFormat, *advice.TimeoutMillis), *adviceSeed, *adviceDuration,
-				test.drawNoise)
-			t.Logf("at 20 ms: estimated %+v, actual %+v; at %g ms: predicted %.4f and %g ms, actual %+v",
-				advice.Current, first, *advice.TimeoutMillis, *advice.StrictShare, *advice.P99Millis, following)
-			assert.InDelta(t, *advice.StrictShare, following.StrictShare, 0.005)
-			assert.InEpsilon(t, *advice.P99Millis, following.P99Millis, 0.15)
+			for run := range *adviceRunCount {
+				following := s.runLoad(fmt.Sprintf(adviceScopeFormat, *advice.TimeoutMillis), *adviceSeed+run,
+					*adviceDuration, test.drawNoise)
+				t.Logf("at 20 ms: estimated %+v, actual %+v; at %g ms: predicted %.4f and %g ms, actual %+v",
+					advice.Current, first, *advice.TimeoutMillis, *advice.StrictShare, *advice.P99Millis, following)
+				assert.InDelta(t, *advice.StrictShare, following.StrictShare, 0.005)
+				assert.InEpsilon(t, *advice.P99Millis, following.P99Millis, 0.15)
+			}
 			assert.Greater(t, *advice.StrictShare, first.StrictShare)
 		})
 	}
