@@ -68,11 +68,11 @@ func (c *Cluster) injectFileFault(action string, operands []string) error {
 	return c.injectDiskFault(func(d disk) error { return d.damageFile(pattern, fileFaults[action]) }, operands[:1])
 }
 
-// ListFiles returns the files of a data directory that are not empty, as relative paths. It omits the history, so that
-// a fault in a random file always hits one that the node depends on.
+// ListFiles returns the files of a data directory that are not empty, as relative paths. It omits the history and the
+// saved catalogs, so that a fault in a random file always hits one that the node depends on.
 func ListFiles(directory string) (paths []string, err error) {
 	err = fs.WalkDir(os.DirFS(directory), ".", func(name string, entry fs.DirEntry, err error) error {
-		if name == datadir.GetHistoryPath(".") {
+		if name == datadir.GetHistoryPath(".") || name == datadir.GetCatalogPath(".") {
 			return fs.SkipDir
 		}
 		if err != nil || !entry.Type().IsRegular() {
