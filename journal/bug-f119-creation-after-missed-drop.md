@@ -10,6 +10,6 @@ gets `REFUSED` with `behind`. Refusing only a missing position would leave one t
 The first version accepted a command without a number, so a node that had also missed `upgrade finalize` still ended no cursor. Such a command is now refused too.
 Names are recorded only after the finalization, so this changes no command's effect while a node of 0.3.0 runs.
 
-**Cost.** The node [prepares the creation again](bug-f140-creation-refused.md) if any table is dropped during it.
+**Cost.** The node [prepares the creation again](bug-f140-creation-refused.md) if a table of [that name](bug-f160-creation-starves.md) is dropped during it.
 
 **Tests.** `TestTableThatANodeCreatesAfterAMissedDropEndsTheCursors` in `tests/outdated`, and `TestCreationThroughANodeThatMissedTheFinalizationIsPreparedAgain` in `internal/node/admin`.

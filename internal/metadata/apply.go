@@ -173,8 +173,7 @@ func (s *State) applyCommand(c *Command) error {
 	case c.CreateConsumerTable:
 		return s.createConsumerTable()
 	case c.CreateTable != nil:
-		// The drop of a recorded name followed the finalization, so a command without a DropSequence has missed it too.
-		if c.DropSequence != s.GetDropSequence() && s.WasTableDropped(c.CreateTable.Name) {
+		if s.mayHaveMissedDrop(c.CreateTable.Name, c.DropSequence) {
 			return ErrMissedDrop
 		}
 		return s.createTable(*c.CreateTable)

@@ -116,7 +116,21 @@ func (s *State) dropTable(name string) error {
 	if s.GetClusterVersion() >= api.ClusterVersion4 && !s.WasTableDropped(name) && !IsInternalTable(name) {
 		s.DroppedTables = append(slices.Clip(s.DroppedTables), name)
 	}
+	if s.GetClusterVersion() >= api.ClusterVersion4 {
+		s.RecentDrops = append(slices.Clip(s.RecentDrops[max(len(s.RecentDrops)+1-maxRecentDropCount, 0):]), name)
+	}
 	return nil
+}
+
+// maxRecentDropCount bounds State.RecentDrops. A creation that more drops overtake is prepared again.
+const maxRecentDropCount = 256
+
+// mayHaveMissedDrop reports whether a table called name may have been dropped since GetDropSequence was dropSequence.
+// That is 0 if the proposer has missed the finalization, and so every recorded drop.
+func (s *State) mayHaveMissedDrop(name string, dropSequence int) bool {
+	start := len(s.RecentDrops) - (s.GetDropSequence() - dropSequence)
+	isKnown := 0 <= start && start <= len(s.RecentDrops)
+	return s.WasTableDropped(name) && (!isKnown || slices.Contains(s.RecentDrops[start:], name))
 }
 
 // ErrMissedDrop refuses a Command.CreateTable that was prepared before a drop, which may be that of its name.

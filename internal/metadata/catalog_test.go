@@ -121,3 +121,21 @@ func TestAlteringAScopeKeepsOrRefusesToEndItsDegradation(t *testing.T) {
 	require.NoError(t, applyCommand(Command{RestoreScope: "s"}))
 	require.NoError(t, alterScope("ALL CLUSTER DEGRADE ON (timeout=1s) TO ASYNC"))
 }
+
+func TestCreationIsRefusedOnlyAfterAMissedDropOfItsName(t *testing.T) {
+	state := newServingState(t)
+	creation := Command{CreateTable: &Table{Name: "events"}, DropSequence: state.GetDropSequence()}
+	outdated := creation
+	require.NoError(t, state.applyCommand(&Command{DropTable: "events"}))
+	creation.DropSequence = state.GetDropSequence()
+	for dropCount := 1; dropCount <= maxRecentDropCount+1; dropCount++ {
+		other := Command{CreateTable: &Table{Name: "other"}, DropSequence: state.GetDropSequence()}
+		require.NoError(t, state.applyCommand(&other))
+		require.NoError(t, state.applyCommand(&Command{DropTable: "other"}))
+		_, err := state.PreviewCommand(creation)
+		require.Equal(t, dropCount <= maxRecentDropCount, err == nil, "after %d drops: %v", dropCount, err)
+		_, err = state.PreviewCommand(outdated)
+		require.ErrorIs(t, err, ErrMissedDrop)
+	}
+	require.Len(t, state.RecentDrops, maxRecentDropCount)
+}

@@ -41,6 +41,8 @@ type State struct {
 	NextTable api.TableID
 	// DroppedTables holds the names of the tables that were dropped at api.ClusterVersion4 or later. See WasTableDropped.
 	DroppedTables []string `json:",omitempty"`
+	// RecentDrops holds the names of the last drops at api.ClusterVersion4 or later, in order. See mayHaveMissedDrop.
+	RecentDrops []string `json:",omitempty"`
 	// DroppedTimeouts holds the DeclareLostAfter of dropped tables that a grant may still list. See GetFenceTimeout.
 	DroppedTimeouts map[api.TableID]time.Duration `json:",omitempty"`
 	// LastDictionary is the highest Dictionary.ID. IDs are never reused.
