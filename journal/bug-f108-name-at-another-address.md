@@ -9,6 +9,6 @@
 **Fix.** A member's replicated address never changes, so a name that appears with another one is a new node. The process then drops that name's configured address, unless its file already has the new one.
 Dropping the address at the removal was rejected: a node that returns at the same address, behind a `dial_address`, still needs it.
 
-**Cost.** None. A node that starts after the removal with a file that still lists the old address uses that file, as for a node that has moved.
+**Cost.** None. [F162](bug-f162-readded-after-restart.md) covers a node that starts after the removal.
 
 **Test.** `TestRemovedNameIsAddedAtAnotherAddress`.

@@ -33,11 +33,21 @@ func TestAdditionBelowAMinimumRuleNeedsConfirmation(t *testing.T) {
 // The other nodes still run with a configuration that lists the first c1.
 func TestRemovedNameIsAddedAtAnotherAddress(t *testing.T) {
 	t.Parallel()
+	t.Run("running", func(t *testing.T) { checkAdditionAtAnotherAddress(t, false) })
+	t.Run("restarted", func(t *testing.T) { checkAdditionAtAnotherAddress(t, true) })
+}
+
+func checkAdditionAtAnotherAddress(t *testing.T, restartsOthers bool) {
+	t.Parallel()
 	nodes := startCluster(configureNodes(t, "a1", "b1", "c1"))
 	connection, added := nodes[0].connectClient(), configureNodes(t, "c1")[0]
 	_, err := connection.RemoveNode(t.Context(), "c1", client.Confirmed)
 	require.NoError(t, err)
 	require.ErrorIs(t, nodes[2].waitForExit(), control.ErrRemoved)
+	if restartsOthers {
+		stopNodes(nodes[:2]...)
+		startNodes(nodes[:2]...)
+	}
 	require.Eventually(t, func() bool {
 		_, err := connection.AddNode(t.Context(), added.getDefinition())
 		return err == nil

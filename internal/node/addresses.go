@@ -17,6 +17,18 @@ type memberAddresses struct {
 	last, replaced map[string]string
 }
 
+// observeRemovals follows the first observeMembers, with the state on the node's disk. A name that it lists as removed
+// counts as seen, at no address.
+func (a *memberAddresses) observeRemovals(state *metadata.State) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for _, name := range state.RemovedNames {
+		if _, isKnown := a.last[name]; !isKnown && state.FindMember(name) == nil {
+			a.last[name] = ""
+		}
+	}
+}
+
 // observeMembers returns the members whose configured addresses are no longer valid.
 func (a *memberAddresses) observeMembers(members, configured []metadata.Member) (replaced []metadata.Member) {
 	a.mutex.Lock()
