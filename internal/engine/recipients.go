@@ -15,7 +15,7 @@ const (
 	// recipientIdleTimeout is how long the control state names a gateway after its last unsafe receipt, at least.
 	recipientIdleTimeout = 10 * time.Second
 	// maxRecipientCount bounds the control state. A user's routers get at most as many entries as remain free, so that
-	// one user takes at most half. Its further routers share its own entry for metadata.OtherGateways.
+	// one user takes at most half, but always one. The receipts of its further routers wait until they are safe.
 	maxRecipientCount = 2048
 )
 
@@ -28,7 +28,7 @@ type recipientSet struct {
 	link  metadata.Link
 	epoch uint64
 	list  []*recipient
-	byID  map[recipientID]*recipient
+	byID  map[metadata.GatewayID]*recipient
 	// userCounts holds the number of elements of each Gateway.User.
 	userCounts map[string]int
 	// isChanged says that list differs from the last proposal.
@@ -38,19 +38,6 @@ type recipientSet struct {
 	proposed           []*recipient
 	sequence           uint64
 	retryAt, expiresAt host.Time
-}
-
-// recipientID has a user only for metadata.OtherGateways. Any other GatewayID is unique.
-type recipientID struct {
-	metadata.GatewayID
-	user string
-}
-
-func getRecipientID(gateway *metadata.Gateway) recipientID {
-	if gateway.GatewayID == metadata.OtherGateways {
-		return recipientID{gateway.GatewayID, gateway.User}
-	}
-	return recipientID{GatewayID: gateway.GatewayID}
 }
 
 type recipient struct {
@@ -69,7 +56,9 @@ type unrecordedReceipts struct {
 }
 
 func newRecipientSet(link metadata.Link, epoch uint64) recipientSet {
-	return recipientSet{link: link, epoch: epoch, byID: map[recipientID]*recipient{}, userCounts: map[string]int{}}
+	return recipientSet{
+		link: link, epoch: epoch, byID: map[metadata.GatewayID]*recipient{}, userCounts: map[string]int{},
+	}
 }
 
 func (set *recipientSet) setState(state *metadata.State) {
@@ -83,7 +72,8 @@ func (set *recipientSet) setState(state *metadata.State) {
 	set.proposed = nil
 }
 
-// findRecipient returns the recipient that stands for the gateway of s. It adds one if there is none.
+// findRecipient returns the recipient that stands for the gateway of s. It adds one if there is none, or returns
+// nil if the user has no entry left.
 func (set *recipientSet) findRecipient(s *stream, state *metadata.State) *recipient {
 	id := s.reply.Stream
 	gateway := metadata.Gateway{GatewayID: metadata.GatewayID{Node: api.NoNode, Router: id.Router, Run: id.Run}}
@@ -92,14 +82,11 @@ func (set *recipientSet) findRecipient(s *stream, state *metadata.State) *recipi
 	} else {
 		gateway.User = s.user
 	}
-	isOverLimit := id.Router != 0 && set.userCounts[s.user] >= maxRecipientCount-len(set.list)
-	if isOverLimit && set.byID[getRecipientID(&gateway)] == nil {
-		gateway.GatewayID = metadata.OtherGateways
-	}
-	r := set.byID[getRecipientID(&gateway)]
-	if r == nil {
+	isOverLimit := id.Router != 0 && set.userCounts[s.user] >= max(maxRecipientCount-len(set.list), 1)
+	r := set.byID[gateway.GatewayID]
+	if r == nil && !isOverLimit {
 		r = &recipient{Gateway: gateway}
-		set.byID[getRecipientID(&gateway)] = r
+		set.byID[gateway.GatewayID] = r
 		set.userCounts[gateway.User]++
 		set.list = append(set.list, r)
 		set.isChanged = true
@@ -114,7 +101,7 @@ func (set *recipientSet) advance(now host.Time, safeIndex uint64) {
 		set.list = slices.DeleteFunc(set.list, func(r *recipient) bool {
 			isIdle := r.lastIndex <= safeIndex && now-r.neededAt >= recipientIdleTimeout
 			if isIdle {
-				delete(set.byID, getRecipientID(&r.Gateway))
+				delete(set.byID, r.GatewayID)
 				if set.userCounts[r.User]--; set.userCounts[r.User] == 0 {
 					delete(set.userCounts, r.User)
 				}
@@ -161,11 +148,12 @@ func (l *leader) holdUnrecorded(now host.Time, s *stream, hasLease bool) {
 	if lastIndex == 0 {
 		return
 	}
-	r := l.recipients.findRecipient(s, l.engine.view.State)
-	r.lastIndex = max(r.lastIndex, lastIndex)
-	r.neededAt = now
-	if r.isRecorded {
-		return
+	if r := l.recipients.findRecipient(s, l.engine.view.State); r != nil {
+		r.lastIndex = max(r.lastIndex, lastIndex)
+		r.neededAt = now
+		if r.isRecorded {
+			return
+		}
 	}
 	s.reply.Responses = slices.DeleteFunc(s.reply.Responses, func(response api.Response) bool {
 		isUnsafe := response.IsReceiptAbove(l.batcher.epoch, safeIndex)

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,24 +10,25 @@ import (
 	"github.com/tervola/quorate/internal/metadata"
 )
 
-func recordRouter(set *recipientSet, user string, router uint64) metadata.Gateway {
+func recordRouter(set *recipientSet, user string, router uint64) *recipient {
 	s := &stream{user: user}
 	s.reply.Stream.Router = router
-	return set.findRecipient(s, &metadata.State{}).Gateway
+	return set.findRecipient(s, &metadata.State{})
 }
 
-func TestRoutersOfOneUserLeaveEntriesForTheOthers(t *testing.T) {
+func TestRoutersOfOtherUsersLeaveAnEntryForEachUser(t *testing.T) {
 	set := newRecipientSet(nil, 1)
 	var routerID uint64
-	for _, user := range []string{"mallory", "trudy"} {
-		var last metadata.Gateway
-		for range 2 * maxRecipientCount {
+	for userIndex := range 20 {
+		user := fmt.Sprint("user", userIndex)
+		routerID++
+		expected := metadata.Gateway{GatewayID: metadata.GatewayID{Node: api.NoNode, Router: routerID}, User: user}
+		require.Equal(t, expected, recordRouter(&set, user, routerID).Gateway)
+		for range maxRecipientCount {
 			routerID++
-			last = recordRouter(&set, user, routerID)
+			recordRouter(&set, user, routerID)
 		}
-		require.Equal(t, metadata.Gateway{GatewayID: metadata.OtherGateways, User: user}, last)
+		require.Nil(t, recordRouter(&set, user, routerID))
+		require.Equal(t, max(maxRecipientCount>>(userIndex+1), 1), set.userCounts[user])
 	}
-	require.LessOrEqual(t, len(set.list), maxRecipientCount)
-	expected := metadata.Gateway{GatewayID: metadata.GatewayID{Node: api.NoNode, Router: routerID + 1}, User: "alice"}
-	require.Equal(t, expected, recordRouter(&set, "alice", routerID+1))
 }
