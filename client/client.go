@@ -49,8 +49,9 @@ type Options struct {
 	User, Password string
 	// DialTimeout bounds the opening of one connection, authentication included. The default is 4 s.
 	DialTimeout time.Duration
-	// ReplyTimeout is how long a node may leave the oldest request of a connection unanswered before it
-	// counts as failed. Keep it above the sum of your scopes' timeouts. The default is 6 s.
+	// ReplyTimeout is how long a node may leave the oldest request of a connection unanswered, without sending a
+	// byte of the reply, before it counts as failed. Keep it above the sum of your scopes' timeouts.
+	// The default is 6 s.
 	ReplyTimeout time.Duration
 	// RetryTimeout is the age of a call after which it starts no further attempt. The default is 15 s,
 	// and the limit is 150 s.

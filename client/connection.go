@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -93,7 +94,7 @@ func (c *connection) writeCommands() error {
 				c.pushAttempt(next)
 				// bufio.Writer repeats the first error in each later call.
 				_, _ = writer.Write(resp.AppendArrayHeader(writer.AvailableBuffer(), next.command.argumentCount))
-				if _, err := writer.Write(next.command.arguments); err != nil {
+				if err := c.writeArguments(writer, next); err != nil {
 					return err
 				}
 			}
@@ -106,9 +107,24 @@ func (c *connection) writeCommands() error {
 	}
 }
 
+// writeArguments restarts the timeout of the oldest attempt while the node keeps accepting its bytes.
+func (c *connection) writeArguments(writer *bufio.Writer, current *attempt) error {
+	for chunk := range slices.Chunk(current.command.arguments, bufferBytes) {
+		if _, err := writer.Write(chunk); err != nil || len(chunk) < bufferBytes {
+			return err
+		}
+		c.mutex.Lock()
+		if c.unanswered.Len() > 0 && c.unanswered.Front() == current {
+			c.updateDeadline()
+		}
+		c.mutex.Unlock()
+	}
+	return nil
+}
+
 // readReplies also reads while nothing is unanswered, so that a closed idle connection is not used.
 func (c *connection) readReplies() error {
-	reader := resp.NewReader(c.socket, bufferBytes)
+	reader := resp.NewReader(replyReader{c}, bufferBytes)
 	for {
 		reply, err := reader.ReadOwnedValue()
 		if err == nil {
@@ -120,6 +136,19 @@ func (c *connection) readReplies() error {
 			return err
 		}
 	}
+}
+
+// replyReader restarts the timeout at each read, so that a large reply on a slow link is no silence.
+type replyReader struct{ *connection }
+
+func (r replyReader) Read(buffer []byte) (int, error) {
+	count, err := r.socket.Read(buffer)
+	if count > 0 {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.updateDeadline()
+	}
+	return count, err
 }
 
 func (c *connection) pushAttempt(next *attempt) {

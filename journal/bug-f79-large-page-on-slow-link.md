@@ -13,4 +13,5 @@ Counting every received byte would be wrong: the channel also carries the router
 
 **Tests.** `TestArrivingReplyIsNoSilence`, `TestOnlyASlowMessageReportsProgress`.
 
-**Still open.** The Go client's `ReplyTimeout` counts until a reply is complete, so `quorate changes` failed on a client link of 400 KB/s. No fix was tried. The expected failure is `TestKnownBugF79…` in `client`.
+**The Go client** had the same fault: `ReplyTimeout` counted until a reply was complete, so `quorate changes` failed on a client link of 400 KB/s.
+Each read of the socket now restarts it, and so does each 16 KiB of the oldest command that the socket accepts. `TestReplyThatKeepsArrivingMayExceedReplyTimeout` shows the first.

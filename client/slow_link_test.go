@@ -25,28 +25,23 @@ func (s slowSocket) Write(data []byte) (writtenBytes int, err error) {
 	return writtenBytes, err
 }
 
-// This expected failure asserts the wrong behaviour in journal/bug-f79-large-page-on-slow-link.md.
-// Correct: a reply whose bytes keep arriving is no silence, so both reads succeed.
-func TestKnownBugF79ReplyThatKeepsArrivingExceedsReplyTimeout(t *testing.T) {
+func TestReplyThatKeepsArrivingMayExceedReplyTimeout(t *testing.T) {
 	t.Parallel()
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer func() { _ = listener.Close() }()
 	node := &mockNode{address: listener.Addr().String()}
-	value := strings.Repeat("v", 100<<10)
+	value := strings.Repeat("v", 400<<10)
 	reply := fmt.Sprintf("%%2\r\n+version\r\n+3:1\r\n+value\r\n$%d\r\n%s\r\n", len(value), value)
 	go func() {
 		for socket, err := listener.Accept(); err == nil; socket, err = listener.Accept() {
 			go node.serveConnection(slowSocket{socket}, func(string) string { return reply })
 		}
 	}()
-	readValue := func(replyTimeout time.Duration) error {
-		options := client.Options{
-			DialTimeout: time.Minute, ReplyTimeout: replyTimeout, RetryTimeout: time.Millisecond, DisableProbes: true,
-		}
-		_, err := newClient(t, options, node).Get(t.Context(), "bookings", "k", client.ReadOptions{})
-		return err
+	// The reply takes at least 4 s.
+	options := client.Options{
+		DialTimeout: time.Minute, ReplyTimeout: 3 * time.Second, RetryTimeout: time.Millisecond, DisableProbes: true,
 	}
-	require.NoError(t, readValue(time.Minute))
-	require.ErrorContains(t, readValue(300*time.Millisecond), "timeout")
+	_, err = newClient(t, options, node).Get(t.Context(), "bookings", "k", client.ReadOptions{})
+	require.NoError(t, err)
 }
