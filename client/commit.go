@@ -38,7 +38,9 @@ func (c *Client) Commit(ctx context.Context, options WriteOptions, operations ..
 		return t.sendAsNewRequest(ctx)
 	}
 	if options.Since == (Position{}) {
-		t.prepareResend(ctx, options.RequestID)
+		if err := t.prepareResend(ctx, options.RequestID); err != nil {
+			return Receipt{}, err
+		}
 	}
 	return t.sendRequest(ctx, cmp.Or(options.RequestID, rand.Text()), options.Since)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tervola/quorate/internal/api"
 )
@@ -13,11 +14,15 @@ import (
 // carry a SINCE from before that attempt. They then cannot run as a new request after the cluster has forgotten the ID.
 
 // prepareResend precedes the first attempt under a caller's requestID without a Since.
-func (t *transaction) prepareResend(ctx context.Context, requestID string) {
+func (t *transaction) prepareResend(ctx context.Context, requestID string) error {
 	since := t.client.recent.getPosition(t.startTime)
 	if since == (Position{}) {
-		// After a failure, the one attempt reports the cause in the terms of the request ID.
-		since, _ = t.client.fetchPosition(ctx, writeClass+t.scope, t.startTime)
+		// After an earlier failure, the one attempt reports the cause in the terms of the request ID.
+		var err error
+		since, err = t.client.fetchPosition(ctx, writeClass+t.scope, t.startTime)
+		if time.Since(t.startTime) > t.client.options.RetryTimeout && err != nil {
+			return newCallError(ctx, markAttemptOnly(err), t.newCommand(requestID, Position{}), false)
+		}
 	}
 	t.newResend = func(ctx context.Context) *command {
 		if since == (Position{}) || t.mayPassFence(ctx, requestID, since) {
@@ -27,6 +32,7 @@ func (t *transaction) prepareResend(ctx context.Context, requestID string) {
 		resend.since = Position{} // The caller must not take it for one that precedes its earlier calls.
 		return resend
 	}
+	return nil
 }
 
 // mayPassFence reports whether since could admit the write to a fenced table, whose missing writes may include an

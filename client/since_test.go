@@ -5,6 +5,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -170,4 +171,20 @@ func TestResendUnderACallersIDPassesNoEarlierFence(t *testing.T) {
 			require.ErrorIs(t, err, test.expected, test)
 		}
 	}
+}
+
+func TestWriteUnderACallersIDDoesNotStartAfterRetryTimeout(t *testing.T) {
+	t.Parallel()
+	node := startMockNode(t, func(command string) string {
+		if command != "POSITION" {
+			return receiptReply
+		}
+		time.Sleep(20 * time.Millisecond)
+		return "-REFUSED no leader [reason=no_leader]\r\n"
+	})
+	database := newClient(t, client.Options{RetryTimeout: 10 * time.Millisecond, DisableProbes: true}, node)
+	_, err := database.Commit(t.Context(), client.WriteOptions{RequestID: "x"}, client.Put("bookings", "k", nil))
+	require.ErrorIs(t, err, client.ErrUnknown)
+	require.ErrorContains(t, err, "id=x this attempt had no effect")
+	require.Empty(t, node.getCommands())
 }
