@@ -15,4 +15,12 @@ A leader that fails between logging such a write and the commit of that record l
 
 **Tests.** `TestDeclareLostNamesTheWriteThatCommitsWithoutADecision` (`tests/fence`) and `TestRecoveryNamesTheWritesThatItCommitsWithoutADecision` (`internal/node/backup`).
 
+**The `ABORTED` case.** `declare-lost` cannot cause it, since a majority holds the abort record. `recover` can, if every survivor lacks that record. Three ways were examined, and none was built.
+
+| Option | Why not |
+|---|---|
+| `recover` drops an undecided write | The survivor's files are the same if the write was acknowledged under `ALL CLUSTER`, which survives all other disks |
+| Answer `ABORTED` only once every node that may hold the write has the record | The write aborts because a node does not answer, and that node may hold it. Nearly every abort would be `UNKNOWN` |
+| The same, for the nodes that have confirmed it | A node can hold a write whose confirmation was lost, so the reply would still be false |
+
 **Still open.** The commit itself. Dropping such a write would lose acknowledged ones. The expected failures are `TestKnownBugF92…` in the simulator and in `internal/node/backup`.
