@@ -17,7 +17,7 @@ and a successor in a takeover creates all of its gateways after the connections 
 
 **What remains.** The cases of F25. One of them is a predecessor that pauses in the middle of a takeover, and then passes on unread input when the successor's gateways have their samples.
 
-**Cost.** It applies to writes under a client's ID that arrive before a gateway's third sample, about half a second after it starts. A retry takes one more round trip, as may a write whose slot in the leader's table has collided.
+**Cost.** [F25's second fix](bug-f25-held-attempt.md) removes most of this from cluster version 4 on. It applies to writes under a client's ID that arrive before a gateway's third sample, about half a second after it starts. A retry takes one more round trip, as may a write whose slot in the leader's table has collided.
 A client that has closed its sending half gets `UNKNOWN` with `reason=behind`, even for a first attempt: for example `AUTH` and a write with `ID` through `nc -N`, to a router where the user has been idle for 15 s.
 A resend a second later succeeds. No message changed.
 

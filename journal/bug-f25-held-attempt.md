@@ -2,34 +2,48 @@
 
 **Found by** a model-written test of the known issues.
 
-**How it showed.** A write waited in a paused router's socket. The client closed that connection and resent the write to a node, which answered `ABORTED`. The router resumed, and the write committed.
+**How it showed.** A write waited in a paused router's socket. The client resent it to a node, which answered `ABORTED`. The router resumed, and the write committed.
 
-**Cause.** The leader [defers](delayed-attempts.md) a write if it has seen another attempt since the gateway's last reply. But a batch told what the gateway knew when it was sent, not when the
-write arrived, and the gateway renewed every deferred write.
+**Cause.** A retry after `REFUSED` or `ABORTED` has the same bytes and may commit. Nothing told the leader that this attempt had arrived before the other one failed.
 
-**Fix.** A gateway samples its knowledge of the leader every 200 ms. A write under a client's ID carries the third last sample before its arrival. A pause yields no samples, so a write that is read
-just after one carries a sample from before it, even if the clocks stopped. If the leader defers the write, the gateway renews it only if that sample is under 1.5 s old and the kernel has seen no end of the
-client's input. Otherwise the attempt is refused. A closed connection's write is also refused if the epoch has changed since, because a successor does not know its predecessor's refusals.
-That bounds the renewals too. No message changed, so a leader of 0.3.0 defers in the same way.
+## First fix: the gateway's knowledge
 
-Older samples make the leader's table of attempts collide more often. So a slot now keeps its last ID's hash, and only a third ID costs a deferral.
+A write under a client's ID carries what its gateway had heard from the leader 400 to 750 ms before it arrived. The leader [defers](delayed-attempts.md) it if it has seen another attempt since.
+The gateway renews it unless the client has closed the connection or that sample is 1.5 s old. That missed a hold under a second, and a refusal by a former leader. Its timeout also failed
+first attempts ([F152](bug-f152-pipeline-of-conflicts.md), [F156](bug-f156-retries-fail-in-turn.md), [F164](bug-f164-late-connection-of-a-takeover.md)). It changes no message, so it remains the only check before `upgrade finalize`.
+
+## Second fix: the arrival on the leader's clock
+
+From cluster version 4 on, the write states when it arrived, and the leader logs it only if no other attempt of its request has failed since. The renewal then has no timeout.
+
+| Question | Answer |
+|---|---|
+| When did it arrive? | For a connection's last bytes, `TCP_INFO` says so, also across a pause. Earlier bytes followed the last read that emptied the socket |
+| What is that on the leader's clock? | Replies carry that clock, which gives a lower bound on the offset. The gateway uses readings from 400 ms before the arrival, so a stop of its own clock only makes the write look older |
+| Does a prompt retry pass? | The refusal's way through the client to any gateway is no shorter than the leader's direct way. An attempt on the connection of the failed one is exempt, since the two are in order |
+| What did earlier leaders refuse? | A failure is answered only after a majority has answered a flagged epoch query. Each promise says how long ago its sender last did, or started. So a successor knows a time after which no request failed |
+
+A resend that waits for a write which aborts only as a dependent is no failure, because that write's gateway repeats it. If the resend cannot be repeated too, it gets `UNKNOWN`, where it used to get `ABORTED`.
 
 | Option | Why not |
 |---|---|
-| Make `ABORTED` final for the ID | A retry under the same ID is a documented service, and `REFUSED` cannot be logged |
-| Refuse every write that has waited through a pause | Each stall would fail writes that had no other attempt |
-| Drop a write if the reader has seen the connection end | The reader sees that only after it has passed the write on, and a client may close only its sending half |
-| The kernel's arrival time | A system call for each read, and it describes only the last bytes |
+| Make `ABORTED` final for the ID | A retry under the same ID is a documented service |
+| Log each refusal | A full disk is a reason to refuse, and each retry would add a record to the ID's lookups |
+| Never renew a deferred write | Every retry through another node within 750 ms would fail |
+| Send no held write to a successor | Each failover would fail the writes in flight |
+| Take an aborted record of an earlier epoch for a failure | It does not say whether anyone got `ABORTED`, so a client's resends after a crash would fail |
+| Tell a successor the refused IDs | Up to 200,000 of them for each 5 s, in the lease's messages. One time costs only the writes in flight |
+| Round the kernel's time down throughout | Two real-process tests, which resend within a tick, failed. A wait of 20 ms or more is now rounded up |
 
-**What remains.** Three cases look like a retry, and only `CANCEL` excludes them. The client keeps its connection open in the first two, and gets the receipt there.
+**Cost.** None of these was measured.
 
-- The attempt was held for under about a second, or the clocks stopped and hid the hold.
-- It was held across a failover, and the resend was `REFUSED` by the former leader. Or it had been sent before the hold, and the gateway resends it.
-- It reached the process only later: a proxy or the network held it, or it was read over 400 ms after a pause.
+- Up to two system calls for each read of a socket that ends in a write with an ID, and a few bytes in each such request.
+- `ABORTED` under an ID takes one more round trip to a majority. `REFUSED` and `ERR` take theirs also with `trust_clocks`.
+- If any write with an ID has failed shortly before a failover, or most members have restarted, the older uncommitted writes with IDs get `UNKNOWN` instead of being resent.
+- A retry can get `UNKNOWN` once if it arrives on another connection within 750 ms, with further commands behind it.
 
-**Cost.** A retry within 750 ms of a refusal takes one more round trip. It gets `UNKNOWN` with `reason=behind` if it also waited for about a second, as in a long failover, or if its client has closed its sending half.
-Such a half-closed client's write under an ID gets the same around a failover. The table takes 1.5 MiB instead of 0.5.
+**Tests.** `internal/verify/sim/cases_held_attempt_test.go`, and `tests/protocol/held_attempt_test.go`. 1,500 seeds from 31,000,000 passed.
 
-**Tests.** `internal/verify/sim/cases_held_attempt_test.go`, and `TestAttemptInAPausedRouterHasNoEffectAfterItsResendWasRefused` in `tests/protocol`.
-
-**Still open.** The three cases above; the table has the options that were considered. The expected failures are `TestKnownBugF25…` and `TestKnownBugF93LateAttempt…` in the simulator.
+**Still open.** If a gateway's clocks stop across a failover and the client keeps its connection open, the attempt can pass a refusal by the former leader: no reading relates the two clocks.
+`TestKnownBugF25…` in the simulator shows it. A wait in a socket under 20 ms is known only to two kernel ticks, and a wait in a former router's TLS relay only by the first fix.
+An attempt that reaches the machine after the refusal is [F93](bug-f93-late-attempt.md).

@@ -30,6 +30,11 @@ func (e *Error) CoversAllAttempts() bool {
 	return e.Code == CodeConflict || e.Code == CodeAborted
 }
 
+// DeniesEffect reports whether e tells a client that its request has had no effect, although an attempt could yet.
+func (e *Error) DeniesEffect() bool {
+	return e.Code == CodeErr || (e.CoversAllAttempts() && e.Code != CodeConflict)
+}
+
 // ExplainToResender returns e for a client that may have sent the request before: e itself, unless it is a refusal of
 // one attempt. idText is empty if the ID has not been read.
 func (e *Error) ExplainToResender(idText []byte) *Error {

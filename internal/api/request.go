@@ -159,6 +159,10 @@ type Request struct {
 	// Origin, chosen by the gateway, is shared by its own attempts of one KindWrite, and tells them from the client's
 	// resends. It is 0 for a generated ID.
 	Origin uint32
+	// ArrivalTime, if HasArrivalTime, is the earliest forward.Contact.Time at which a write under a client's ID can have
+	// reached its gateway's machine. It needs ClusterVersion4.
+	HasArrivalTime bool
+	ArrivalTime    time.Duration
 	// FirstEpoch, chosen by the gateway, is the epoch of the first attempt of a KindWrite. It is 0 for a client's
 	// own ID, whose earlier attempts no node can know.
 	FirstEpoch uint64

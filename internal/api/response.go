@@ -55,14 +55,16 @@ func (o Outcome) String() string {
 	return [...]string{"not_found", "committed", "pending", "aborted", "in_doubt", "conflict", "cancelled", "lost"}[o]
 }
 
-// Response answers the Request with the same Tag and Kind. If Error is set, no other field is.
+// Response answers the Request with the same Tag and Kind. If Error is set, no other encoded field is.
 type Response struct {
 	Tag     uint64
 	Kind    RequestKind
 	Found   bool // KindGet.
 	InDoubt bool // KindGet and KindRange.
 	Outcome Outcome
-	Error   *Error
+	// IsOpenRequest marks a write under a client's ID whose request had no final outcome yet. It is not encoded.
+	IsOpenRequest bool
+	Error         *Error
 	// Receipt answers KindWrite, KindAwait and KindVerify. For KindOutcome and KindCancel, its Rule, ConfirmedBy and
 	// AtRisk say what the write has met so far.
 	Receipt Receipt

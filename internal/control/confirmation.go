@@ -46,9 +46,13 @@ func (l *leaseHolder) receiveAnswer(from api.NodeID, answer *message) {
 	if answer.kind == kindPromise {
 		l.succession.probe.reports[from] = answer.probe
 		l.countStoredStamp(from, answer.findStamp(l.self))
+		l.countRefusalBound(from, l.now-answer.refusalAge)
 		l.countPromise(from, sentAt, answer.leaseLength)
-	} else {
-		l.countAnswer(from, sentAt)
+		return
+	}
+	l.countAnswer(from, sentAt)
+	if answer.flag {
+		l.countRefusalAnswer(from, sentAt)
 	}
 }
 

@@ -109,11 +109,12 @@ func (n *Node) receiveHeartbeat(from api.NodeID, heartbeat *message) {
 		}
 		body := appendUints(n.encodeWallTime(), uint64(n.detector.limitLease(heartbeat)))
 		report := n.candidacy.followProbe(heartbeat.isProbe)
-		if report.delay != 0 {
+		isVersion4 := n.latest.State.GetClusterVersion() >= api.ClusterVersion4
+		if report.delay != 0 || isVersion4 {
 			body = appendUints(body, uint64(report.delay), report.cpuWaitPercent, report.coreCount)
-			if report.hasStealPercent {
-				body = appendUints(body, report.stealPercent)
-			}
+		}
+		if isVersion4 {
+			body = appendUints(body, report.stealPercent, uint64(n.now-n.detector.refusalAt))
 		}
 		n.network.sendDirect(from, message{
 			kind: kindPromise, epoch: heartbeat.epoch, value: heartbeat.value, body: body,

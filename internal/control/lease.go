@@ -55,6 +55,7 @@ type lease struct {
 	length          leaseLength
 	unansweredCount int
 	confirmation    confirmation
+	refusals        refusalRecord
 	spread          stampSpread
 	clocks          clockSamples
 	heartbeatAt     host.Time
@@ -94,9 +95,11 @@ func (l *leaseHolder) advance() {
 		l.succession = newSuccession(l.localNode, l.placement, l.candidacy)
 	}
 	// The engine sees no new State while the disk is stalled. Only it can resign, so let the lease expire.
-	if !l.writer.isStalled() && l.takeTick(&l.heartbeatAt, l.options.HeartbeatInterval) {
+	isHeartbeatDue := !l.writer.isStalled() && l.takeTick(&l.heartbeatAt, l.options.HeartbeatInterval)
+	if isHeartbeatDue {
 		l.sendHeartbeat()
 	}
+	l.advanceRefusalRecord(isHeartbeatDue)
 	l.advanceConfirmation()
 	if version := state.PendingQuorumVersion; version != 0 {
 		if version != l.quorumVersion {
@@ -131,6 +134,7 @@ func (l *leaseHolder) sendHeartbeat() {
 	l.unansweredCount++
 	l.network.sendToPeers(l.members, heartbeat)
 	if l.detector.makePromise(&heartbeat) {
+		l.countRefusalBound(l.self, l.detector.refusalAt)
 		l.countPromise(l.self, l.now, length)
 	}
 }

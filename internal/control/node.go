@@ -197,6 +197,9 @@ func (n *Node) Propose(command metadata.Command, done func(error)) {
 // ConfirmEpoch implements Link.
 func (n *Node) ConfirmEpoch() { n.lease.confirmation.isRequested = true }
 
+// RecordRefusals implements Link.
+func (n *Node) RecordRefusals() { n.lease.refusals.isRequested = true }
+
 // Resign implements Link.
 func (n *Node) Resign(epoch uint64, successor api.NodeID, isLogSafe bool) {
 	n.lease.resignEpoch(epoch, successor, isLogSafe)
@@ -298,6 +301,8 @@ func (n *Node) publishView() {
 		view.PromisedAt = n.lease.promisedAt
 		view.LeaseUntil = n.lease.until
 		view.ConfirmedAt = n.lease.confirmation.confirmedAt
+		view.RefusalsRecordedAt = n.lease.refusals.confirmedAt
+		view.EarlierRefusalAt = n.lease.refusals.earlierRefusalAt
 		view.StampedIndex = n.lease.spread.logIndex
 		view.AnsweringNodes = n.lease.listAnsweringNodes()
 		view.BetterLeaders = n.lease.succession.betterLeaders

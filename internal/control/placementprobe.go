@@ -204,7 +204,7 @@ func (c *candidacy) followProbe(isProbed bool) probeReport {
 	c.cpu.update(c.now, c.config.ReadCPUTimes)
 	return probeReport{
 		delay: c.meter.getMedian(), cpuWaitPercent: c.cpu.waitPercent, coreCount: c.cpu.times.CoreCount,
-		stealPercent: c.cpu.stealPercent, hasStealPercent: c.latest.State.GetClusterVersion() >= api.ClusterVersion4,
+		stealPercent: c.cpu.stealPercent,
 	}
 }
 

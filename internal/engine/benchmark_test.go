@@ -138,6 +138,7 @@ func (l *benchmarkLeader) isServing() bool {
 }
 
 func (*benchmarkLeader) ReportLog(metadata.LogReport)    {}
+func (*benchmarkLeader) RecordRefusals()                 {}
 func (*benchmarkLeader) Resign(uint64, api.NodeID, bool) {}
 
 func (l *benchmarkLeader) ConfirmEpoch() {

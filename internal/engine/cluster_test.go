@@ -92,6 +92,7 @@ func (n *scriptedNode) Run(queue host.Queue, work, done func()) {
 }
 
 func (n *scriptedNode) ReportLog(report metadata.LogReport)           { n.report = report }
+func (*scriptedNode) RecordRefusals()                                 {}
 func (*scriptedNode) ConfirmEpoch()                                   {}
 func (n *scriptedNode) Resign(_ uint64, successor api.NodeID, _ bool) { n.successor = &successor }
 
@@ -120,7 +121,7 @@ func (n *scriptedNode) publishView() {
 		view.LeaseUntil = s.now + scriptLease
 	}
 	if isLeader && !s.withholdsConfirmation {
-		view.ConfirmedAt = s.now
+		view.ConfirmedAt, view.RefusalsRecordedAt = s.now, s.now
 	}
 	n.engine.SetView(*view)
 }

@@ -60,12 +60,17 @@ func (l *leader) advanceRounds(now host.Time) (deadline host.Time) {
 	if isDue {
 		e.config.Link.ConfirmEpoch()
 	}
-	return deadline
+	isDue, refusalDeadline := l.refusalRounds.takeRound(now, e.view.RefusalsRecordedAt, false)
+	if isDue {
+		e.config.Link.RecordRefusals()
+	}
+	return min(deadline, refusalDeadline)
 }
 
 func (l *leader) getEpochProof() epochProof {
 	view := &l.engine.view
 	proof := epochProof{epoch: view.State.Epoch, confirmedAt: view.ConfirmedAt, safeIndex: l.grants.SafeIndex}
+	proof.refusalsRecordedAt = view.RefusalsRecordedAt
 	if l.engine.config.Options.TrustClocks {
 		proof.confirmedAt = math.MaxInt64
 	}

@@ -95,8 +95,12 @@ func (s *stream) markReady() {
 }
 
 func (s *stream) hasUnsentResponses() bool {
-	return len(s.reply.Responses) > 0 || len(s.gate.held) > 0 || len(s.unrecorded.responses) > 0 ||
+	return len(s.reply.Responses) > 0 || s.gate.hasResponses() || len(s.unrecorded.responses) > 0 ||
 		s.reply.UnconfirmedTag != 0
+}
+
+func (set *streamSet) hasHeldRefusals() bool {
+	return slices.ContainsFunc(set.ready, func(s *stream) bool { return s.gate.refusals.Len() > 0 })
 }
 
 // removeIdle follows the replies of a pass.

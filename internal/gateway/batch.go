@@ -83,6 +83,7 @@ func (g *Gateway) sendQueued(now host.Time) (deadline host.Time) {
 
 func (g *Gateway) sendCall(call *Call, now host.Time) {
 	g.addKnowledge(call, now)
+	g.stampArrivalTime(call)
 	if call.ambiguous {
 		g.resendCount++
 	}
@@ -159,6 +160,7 @@ func (g *Gateway) sendBatch(now host.Time) {
 		Stream: s.id, Epoch: state.Epoch, Sequence: s.sentSequence, StateVersion: state.Version - state.GrantUpdateCount,
 		DeferralCount: s.deferralCount, Requests: g.batch, HasServedInteractive: s.hasServedInteractive,
 		Known: g.takeBatchKnown(), ClusterVersion: state.ClusterVersion,
+		NeedsTime: state.GetClusterVersion() >= api.ClusterVersion4,
 	})
 	g.batchTimes.SentAt = g.host.Now()
 	g.batchTimes = new(stages.Batch)

@@ -62,7 +62,13 @@ func (g *Gateway) requeueDeferred(deferred *Call, response *api.Response, now ho
 	if deferred.session != nil {
 		g.stream.deferralCount++
 	}
-	calls, hasQueuedCalls := []*Call{deferred}, false
+	var calls, refused []*Call
+	if isRefused {
+		refused = append(refused, deferred)
+	} else {
+		calls = append(calls, deferred)
+	}
+	hasQueuedCalls := false
 	for later := deferred.nextInSession; later != nil; later = later.nextInSession {
 		if g.stream.inFlight[later.Request.Tag] == later {
 			g.host.CountEvent("gateway_resend_after_deferral")
@@ -70,6 +76,12 @@ func (g *Gateway) requeueDeferred(deferred *Call, response *api.Response, now ho
 			later.queuedAt = now
 			// Otherwise the leader may defer each of them in turn. checkHeldAttempt withdraws a renewal that has expired.
 			later.isRenewed = response.NeedsRenewal && later.hasClientID()
+			if isRefused && deferred.followsRefusal && !later.mayRenew(now) {
+				// The leader would defer each of them in turn, and discard the others each time.
+				refused = append(refused, later)
+				continue
+			}
+			later.followsRefusal = later.followsRefusal || isRefused
 			calls = append(calls, later)
 		} else if !later.completed {
 			hasQueuedCalls = true
@@ -79,11 +91,9 @@ func (g *Gateway) requeueDeferred(deferred *Call, response *api.Response, now ho
 		calls = g.queues.drainSessionTo(calls, deferred.session)
 	}
 	for _, call := range calls {
-		if call != deferred || !isRefused {
-			g.queues.push(call)
-		}
+		g.queues.push(call)
 	}
-	if isRefused {
-		g.failCall(deferred, errHeldAttempt)
+	for _, call := range refused {
+		g.failCall(call, forward.ErrHeldAttempt)
 	}
 }

@@ -45,6 +45,8 @@ type Call struct {
 	Trace stages.Trace
 	// ArrivedAt is the earliest time at which the request can have reached this process. The default is that of Submit.
 	ArrivedAt host.Time
+	// UnreadSince, unless 0, says that ArrivedAt may omit a wait in the socket, which began no earlier than this.
+	UnreadSince host.Time
 	// arrivalContact is valid if hasArrivalContact is set. See SetArrivalContact.
 	arrivalContact    api.Position
 	hasArrivalContact bool

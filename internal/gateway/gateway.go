@@ -122,6 +122,7 @@ type Gateway struct {
 	onContactGap func()
 	getContact   func() api.Position
 	knownSamples deque.Deque[knownSample]
+	leaderClock  leaderClock
 	// leaderHealth is what the leader reported in its last reply, which arrived at repliedAt.
 	leaderHealth LeaderHealth
 	repliedAt    host.Time
@@ -222,6 +223,7 @@ func (g *Gateway) Submit(call *Call) {
 	call.Request.Session = 0
 	call.Request.ReplyByteLimit = 0
 	call.Request.FirstEpoch = 0
+	call.Request.HasArrivalTime, call.Request.ArrivalTime = false, 0
 	call.progress = progress{
 		size: forward.EstimateRequestSize(&call.Request), workWeight: g.estimateWorkWeight(&call.Request),
 		minByteLimit: g.options.MinReplyByteLimit, queuedAt: g.host.Now(), submittedState: g.view.State,

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"sort"
 	"time"
 
@@ -16,7 +17,10 @@ import (
 // So a write under a client's ID goes to the leader with what the gateway knew of it before the write arrived, and the
 // leader defers it if it has seen another attempt since; see txn/delayed_attempts.go. That knowledge is older than the
 // arrival, so a prompt retry is deferred too. The gateway sends such a write again only if it has not been held, and
-// its client has not closed the connection. See journal/bug-f25-held-attempt.md.
+// its client has not closed the connection.
+//
+// That misses a brief hold, and a refusal by an earlier leader. So from cluster version 4 on, the write also states its
+// arrival on the leader's clock; see txn/refused_attempts.go and journal/bug-f25-held-attempt.md.
 
 const (
 	// The gateway samples its knowledge at most once in knownSampleInterval, and keeps knownSampleCount samples.
@@ -28,9 +32,6 @@ const (
 	// renewalTimeout counts from that sample, which is up to 750 ms old in a gateway that has kept its contact.
 	renewalTimeout = 1500 * time.Millisecond
 )
-
-var errHeldAttempt = api.Errorf(api.CodeRefused,
-	"another attempt under this ID may have been refused or aborted while this one waited").WithReason(api.ErrorBehind)
 
 // Peer is the client's end of a session.
 type Peer interface {
@@ -51,6 +52,8 @@ type heldAttempt struct {
 	renewableUntil host.Time
 	// isRenewed says that the next attempt follows a deferral, and needs the present knowledge.
 	isRenewed bool
+	// followsRefusal says that an earlier call of the session was not renewed while this one was in flight.
+	followsRefusal bool
 }
 
 // batchKnowledge decides the forward.RequestBatch.Known of the batch under construction.
@@ -111,15 +114,34 @@ func (g *Gateway) checkHeldAttempt(call *Call, now host.Time) *api.Error {
 		call.renewableUntil = now + renewalTimeout
 	}
 	call.isRenewed = call.isRenewed && call.mayRenew(now)
-	if call.arrivalSample.epoch != g.view.State.Epoch && call.hasPeerClosed() {
-		return errHeldAttempt
+	// An arrival time covers that, unless the local clock has stopped since the gateway heard that leader.
+	epoch := g.view.State.Epoch
+	isFirstLeader := g.leaderClock.hasReading(epoch) && !g.leaderClock.hasPredecessor
+	if call.arrivalSample.epoch != epoch && !isFirstLeader && call.hasPeerClosed() {
+		return forward.ErrHeldAttempt
 	}
 	return nil
 }
 
-// mayRenew reports whether a write that the leader has deferred can be a retry that followed the other attempt.
+// mayRenew reports whether a write that the leader has deferred can be a retry that followed the other attempt. The
+// leader itself checks the age of one with an arrival time.
 func (c *Call) mayRenew(now host.Time) bool {
-	return !c.hasClientID() || (now < c.renewableUntil && !c.hasPeerClosed())
+	return !c.hasClientID() || ((c.Request.HasArrivalTime || now < c.renewableUntil) && !c.hasPeerClosed())
+}
+
+// stampArrivalTime precedes addToBatch.
+func (g *Gateway) stampArrivalTime(call *Call) {
+	request := &call.Request
+	request.HasArrivalTime = call.hasClientID() && g.leaderClock.hasReading(g.view.State.Epoch)
+	if !request.HasArrivalTime {
+		return
+	}
+	arrivedAt := min(call.ArrivedAt, cmp.Or(call.UnreadSince, call.ArrivedAt))
+	if sample := &call.arrivalSample; sample.epoch != 0 {
+		// The process was reading its sockets then.
+		arrivedAt = max(arrivedAt, sample.sampledAt)
+	}
+	request.ArrivalTime = g.leaderClock.convertTime(arrivedAt)
 }
 
 // addKnowledge precedes addToBatch. A batch has one Known, so a renewed write shares none with an older sample.

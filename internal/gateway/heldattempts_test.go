@@ -50,3 +50,23 @@ func TestOneDeferralRenewsThePipelineBehindIt(t *testing.T) {
 	require.Len(t, batch.Requests, 3)
 	require.Equal(t, forward.Known{LastIndex: 9, UnloggedCount: 4}, batch.Known)
 }
+
+// Without arrival times, as before cluster version 4, a renewal expires.
+func TestExpiredRenewalsOfAPipelineFailTogether(t *testing.T) {
+	f, session := newFixture(t, Config{}), new(Session)
+	f.contact = forward.Contact{Position: api.Position{Epoch: f.state.Epoch, Index: 9}}
+	f.runConnected(2 * time.Second)
+	for _, key := range []string{"a", "b", "c", "d"} {
+		request := newPut(key, 1)
+		request.ID = api.HashRequestID([]byte(key))
+		f.submitRequest(session, request)
+	}
+	requests := f.receiveRequests()
+	f.runConnected(renewalTimeout)
+	for _, expectedCount := range []int{3, 0} {
+		f.sendResponses(api.Response{Tag: requests[0].Tag, Kind: api.KindWrite, NeedsRenewal: true})
+		requests = f.receiveRequests()
+		require.Len(t, requests, expectedCount)
+	}
+	require.False(t, f.gateway.HasCalls())
+}

@@ -165,6 +165,9 @@ func (g *Gateway) acceptReplies(batch *forward.ReplyBatch, now host.Time) {
 	s.confirmed = true
 	s.receivedSequence = batch.Sequence
 	s.receivedAt = now
+	if batch.Contact.Time != 0 {
+		g.leaderClock.addReading(g.view.State.Epoch, batch.Contact.Time, s.silentSince, now)
+	}
 	s.silentSince = 0
 	g.updateContact(batch)
 	g.releaseSafeWrites(batch.Contact.SafeIndex)

@@ -38,6 +38,11 @@ func (n *node) discardClients() {
 // maxHTTPBusyDuration is half of the time for which request records allow an attempt to wait unread.
 const maxHTTPBusyDuration = 15 * time.Second
 
+// getMaxUnstampedWait bounds a wait that no contact covers: in an HTTP pipeline, or in a former router's relay.
+func (n *node) getMaxUnstampedWait() time.Duration {
+	return min(cmp.Or(n.options.Store.RequestIDRetention, api.RequestIDRetention)/4, maxHTTPBusyDuration)
+}
+
 type connectionAgeKey struct{}
 
 // connectionAge bounds how long an HTTP request has waited behind those that its client pipelined before it. It belongs
@@ -62,7 +67,7 @@ type agingWriter struct {
 
 // limitConnectionAge closes a connection before a pipelined request can have waited on it for longer than its ID lasts.
 func (n *node) limitConnectionAge(next http.HandlerFunc) http.HandlerFunc {
-	maxBusy := min(cmp.Or(n.options.Store.RequestIDRetention, api.RequestIDRetention)/4, maxHTTPBusyDuration)
+	maxBusy := n.getMaxUnstampedWait()
 	return func(writer http.ResponseWriter, request *http.Request) {
 		age, startTime := request.Context().Value(connectionAgeKey{}).(*connectionAge), time.Now()
 		if age.busyDuration > 2*maxBusy {

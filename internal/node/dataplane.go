@@ -96,7 +96,8 @@ func openDataPlane(i *instance) (d *dataPlane, err error) {
 		AccessTimeout: cmp.Or(n.options.AccessTimeout, defaultAccessTimeout),
 		Options:       gateway.Options{BatchInterval: n.options.Engine.BatchInterval}, Store: d.store,
 		MaxInputAge: n.getMaxClientDelay(), IsRestart: d.engine.GetExtent().Last.Index > 0, OnContactGap: n.discardClients,
-		GetArrivalTime: d.gatewayLoop.GetArrivalTime, Stages: n.metrics.stages,
+		MaxUnstampedWait: n.getMaxUnstampedWait(),
+		GetArrivalTime:   d.gatewayLoop.GetArrivalTime, Stages: n.metrics.stages,
 		PostAndRun: d.gatewayLoop.PostAndRun, SendRequests: d.sendRequests,
 		Propose: func(command metadata.Command) error { return i.proposeCommand(i.ctx, command) },
 	})

@@ -23,6 +23,7 @@ func (r *Router) observeStatus(n *nodeConnection, status *nodeStatus, sent *cont
 	current := r.contact.Load()
 	n.status.Store(status)
 	r.maxClientDelay.Store(int64(status.MaxClientDelay))
+	r.maxUnstampedWait.Store(int64(status.MaxUnstampedWait))
 	n.pool.userGateway.setClusterTime(status.UnixMicros)
 	isAhead := current.position.Less(status.Contact)
 	// A gap after an earlier contact says nothing about the current one.

@@ -93,6 +93,8 @@ type Router struct {
 	pools          atomic.Pointer[poolSet]
 	contact        atomic.Pointer[contact]
 	maxClientDelay atomic.Int64
+	// maxUnstampedWait is that of the last routerlink.Status, or 0.
+	maxUnstampedWait atomic.Int64
 
 	// These fields belong to the loop. discardClients is empty until the router has clients.
 	discardClients  []func()

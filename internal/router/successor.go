@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -165,7 +166,7 @@ func (r *Router) exportConnections(channel *takeover.Channel, relay *takeover.Re
 		}
 		send := func(descriptor int) error { return channel.Send(message, descriptor) }
 		if c.PlainText != nil {
-			return relay.AddStream(c.PlainText, send)
+			return relay.AddStream(c.PlainText, cmp.Or(time.Duration(r.maxUnstampedWait.Load()), minClientDelay), send)
 		}
 		return send(c.Descriptor)
 	})

@@ -78,3 +78,16 @@ func TestExportHasATableThatItsNodeHadMissed(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, output.String(), `"invoices"`)
 }
+
+func TestNodeThatMissedAGrantDeniesNoCommittedWrite(t *testing.T) {
+	f := startFixture(t, devcluster.Options{})
+	f.createUser("root", adminRights)
+	f.createUser("app", map[string]string{"sailings": "write"})
+	outdated := f.dialAsUser(f.replica, "app")
+	f.injectFault("partition", f.replica.Name)
+	_, err := f.database.AlterUser(t.Context(), client.User{Name: "app", Rights: map[string]string{"bookings": "write"}})
+	require.NoError(t, err)
+	const booking = "ADD bookings seats -1 ID booking"
+	require.Empty(t, f.dialAsUser(f.leader, "app").runLine(booking))
+	require.Regexp(t, "^UNKNOWN id=booking .*may be outdated", outdated.runLine(booking))
+}

@@ -103,3 +103,26 @@ func TestAttemptBehindAFirstLoginHasNoEffectAfterItsResendWasRefused(t *testing.
 	require.Regexp(t, "^UNKNOWN id=booking .*while this one waited", first.readReply().GetText())
 	require.Equal(t, resp.TypeNull, second.requireSuccess("GET bookings seat").Type)
 }
+
+func TestAttemptOfAnOpenConnectionInABriefPauseHasNoEffectAfterItsResendWasRefused(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.StartCluster(t, devcluster.Options{Groups: "a=3", RouterCount: 1, Settings: []string{"lease=2s"}})
+	leader, _ := findLeaderAndReplica(t, cluster)
+	router := cluster.GetManifest().Routers[0]
+	first, second := dialAddress(t, router.ClientAddress), dialAddress(t, leader.ClientAddress)
+	second.requireSuccess(`ADMIN table.alter '{"name": "bookings", "minimum_rule": "MAJORITY CLUSTER"}'`)
+	// The kernel does not know the arrival of a command that later input has followed.
+	for _, id := range []string{"single", "pipelined"} {
+		first.requireSuccess("PUT bookings other v SCOPE majority")
+		injectFault(t, cluster, "pause "+router.Name)
+		first.sendLine("PUT bookings seat alice SCOPE majority ID " + id)
+		time.Sleep(50 * time.Millisecond) // The client's timeout.
+		require.Regexp(t, "^REFUSED .*minimum rule", second.runLine("PUT bookings seat alice SCOPE async ID "+id).GetText())
+		if id == "pipelined" {
+			first.sendLine("PING")
+		}
+		injectFault(t, cluster, "resume "+router.Name)
+		require.Regexp(t, "^UNKNOWN id="+id+" .*while this one waited", first.readReply().GetText())
+		require.Equal(t, resp.TypeNull, second.requireSuccess("GET bookings seat").Type)
+	}
+}

@@ -31,6 +31,10 @@ const HoldTimeout = 2 * time.Second
 // then reset.
 const RouterStreamTimeout = 10 * time.Second
 
+// ErrHeldAttempt refuses a write that could make the reply to a later attempt false.
+var ErrHeldAttempt = api.Errorf(api.CodeRefused,
+	"another attempt under this ID may have been refused or aborted while this one waited").WithReason(api.ErrorBehind)
+
 // StreamID identifies a stream.
 type StreamID struct {
 	// Router is 0 for a node's gateway. Otherwise it stands for one user at one router.
@@ -60,7 +64,9 @@ type RequestBatch struct {
 	Known         Known
 	// HasServedInteractive says that the gateway has answered a client without a pipeline since its last batch.
 	HasServedInteractive bool
-	Requests             []api.Request
+	// NeedsTime asks for Contact.Time in the stream's replies. It needs api.ClusterVersion4.
+	NeedsTime bool
+	Requests  []api.Request
 	// operations backs the Operations of a decoded batch's Requests.
 	operations []api.Operation
 }
@@ -90,7 +96,7 @@ type ReplyBatch struct {
 }
 
 // Contact describes the leader's log at the time of a reply. While the leader is not serving, it has
-// only WriteOutage.
+// only WriteOutage and Time.
 type Contact struct {
 	// Position is the end of the log.
 	Position api.Position
@@ -101,6 +107,8 @@ type Contact struct {
 	StaleIndex uint64
 	// UnloggedCount counts the attempts under clients' IDs that this leader has answered without logging a write.
 	UnloggedCount uint64
+	// Time is positive if the gateway has asked for it. It is the leader's clock, counted from its election.
+	Time time.Duration
 	// WriteOutage, unless empty, says why writes cannot commit.
 	WriteOutage string
 	// HasInteractiveClients says that a recent batch of any gateway had HasServedInteractive.

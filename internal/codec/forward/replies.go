@@ -2,6 +2,7 @@ package forward
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/slicepool"
@@ -12,7 +13,7 @@ import (
 // A reply batch is encoded as follows.
 //
 //	batch    = version router run number sequence sequenced settled credits position stale_index unlogged_count
-//	            safe_index write_outage flags [unconfirmed_tag] reset response_count response... runs
+//	            safe_index write_outage flags [unconfirmed_tag] [time] reset response_count response... runs
 //	response = kind tag needs_renewal [failed ( error | receipt | read | receipt read )]      by kind
 //	error    = code dependent message reason all_attempts conflict_operation conflict_reason
 //	receipt  = position new_rule [rule] confirmed_by results degraded at_risk replayed reason leader
@@ -25,8 +26,8 @@ const (
 	minRowBytes      = 4
 )
 
-// Only flagParallelReads is followed by unconfirmed_tag.
-const flagInteractiveClients, flagParallelReads byte = 1, 2
+// Only flagParallelReads is followed by unconfirmed_tag, and only flagTime by time.
+const flagInteractiveClients, flagParallelReads, flagTime byte = 1, 2, 4
 
 // EstimateResponseSize returns an upper bound on the encoded size of response.
 func EstimateResponseSize(response *api.Response) int {
@@ -95,22 +96,27 @@ func appendReplies(buffer []byte, batch *ReplyBatch) []byte {
 }
 
 func appendFlags(buffer []byte, batch *ReplyBatch) []byte {
-	var flags byte
-	if batch.Contact.HasInteractiveClients {
-		flags = flagInteractiveClients
+	contact := &batch.Contact
+	buffer = append(buffer, encodeFlag(contact.HasInteractiveClients, flagInteractiveClients)|
+		encodeFlag(contact.HasParallelReads, flagParallelReads)|encodeFlag(contact.Time != 0, flagTime))
+	if contact.HasParallelReads {
+		buffer = wire.AppendUint(buffer, batch.UnconfirmedTag)
 	}
-	if !batch.Contact.HasParallelReads {
-		return append(buffer, flags)
+	if contact.Time != 0 {
+		buffer = wire.AppendInt(buffer, int64(contact.Time))
 	}
-	return wire.AppendUint(append(buffer, flags|flagParallelReads), batch.UnconfirmedTag)
+	return buffer
 }
 
 func readFlags(reader *wire.Reader, batch *ReplyBatch) {
-	flags := readEnum(reader, flagInteractiveClients|flagParallelReads)
+	flags := readEnum(reader, flagInteractiveClients|flagParallelReads|flagTime)
 	batch.Contact.HasInteractiveClients = flags&flagInteractiveClients != 0
 	batch.Contact.HasParallelReads = flags&flagParallelReads != 0
 	if batch.Contact.HasParallelReads {
 		batch.UnconfirmedTag = reader.Uint()
+	}
+	if flags&flagTime != 0 {
+		batch.Contact.Time = time.Duration(reader.Int())
 	}
 }
 

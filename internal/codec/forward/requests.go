@@ -14,12 +14,12 @@ import (
 
 // A request batch is encoded as follows. Integers are varints, and byte strings have a length prefix.
 //
-//	batch     = version router run number epoch sequence state_version deferral_count served_interactive
+//	batch     = version router run number epoch sequence state_version deferral_count flags
 //	            known_index known_unlogged_count operation_count request_count request...
 //	request   = kind tag session id[16] user scope credential [author] [identity] ( write | read )      by kind
 //	author    = name credential right table                                 if kind has authorFlag
 //	identity  = fingerprint:u64 since contact
-//	write     = first_epoch origin operation_count operation...
+//	write     = first_epoch origin [arrival_time] operation_count operation...   if kind has arrivalFlag
 //	read      = consistency reverse table key end limit max_staleness reply_byte_limit position [snapshot]
 //	snapshot  = position unix_millis ttl
 //	operation = kind condition table key [version] [value ttl | delta min max]
@@ -30,7 +30,10 @@ const (
 	maxHeaderBytes    = 141
 	maxAuthorBytes    = 20 // Without the two names.
 	authorFlag        = 0x80
+	arrivalFlag       = 0x40
 )
+
+const flagServedInteractive, flagNeedsTime byte = 1, 2
 
 // testFormatMarker precedes a batch in api.TestClusterVersion. Another build reads it as an unknown version.
 const testFormatMarker = 0xfe
@@ -84,7 +87,8 @@ func AppendRequests(buffer []byte, batch *RequestBatch) []byte {
 	}
 	buffer = appendHeader(buffer, batch.Stream)
 	buffer = wire.AppendUint(wire.AppendUint(wire.AppendUint(buffer, batch.Epoch), batch.Sequence), batch.StateVersion)
-	buffer = wire.AppendBool(wire.AppendUint(buffer, batch.DeferralCount), batch.HasServedInteractive)
+	flags := encodeFlag(batch.HasServedInteractive, flagServedInteractive) | encodeFlag(batch.NeedsTime, flagNeedsTime)
+	buffer = append(wire.AppendUint(buffer, batch.DeferralCount), flags)
 	buffer = wire.AppendUint(wire.AppendUint(buffer, batch.Known.LastIndex), batch.Known.UnloggedCount)
 	buffer = wire.AppendUint(wire.AppendUint(buffer, uint64(operationCount)), uint64(len(batch.Requests)))
 	for i := range batch.Requests {
@@ -158,7 +162,8 @@ func readBatchHeader(reader *wire.Reader) (batch RequestBatch, requestCount, ope
 		DeferralCount: reader.Uint(),
 	}
 	batch.ClusterVersion = clusterVersion
-	batch.HasServedInteractive = reader.Bool()
+	flags := readEnum(reader, flagServedInteractive|flagNeedsTime)
+	batch.HasServedInteractive, batch.NeedsTime = flags&flagServedInteractive != 0, flags&flagNeedsTime != 0
 	batch.Known = Known{LastIndex: reader.Uint(), UnloggedCount: reader.Uint()}
 	operationCount = reader.Count(minOperationBytes)
 	requestCount = reader.Count(minRequestBytes)
@@ -167,6 +172,13 @@ func readBatchHeader(reader *wire.Reader) (batch RequestBatch, requestCount, ope
 			wire.ErrMalformed, requestCount, operationCount, maxRequestCount, maxOperationCount)
 	}
 	return batch, requestCount, operationCount, nil
+}
+
+func encodeFlag(isSet bool, flag byte) byte {
+	if isSet {
+		return flag
+	}
+	return 0
 }
 
 func appendHeader(buffer []byte, stream StreamID) []byte {
@@ -182,10 +194,8 @@ func readHeader(reader *wire.Reader) (StreamID, error) {
 }
 
 func appendRequest(buffer []byte, request *api.Request) []byte {
-	kind := byte(request.Kind)
-	if request.Author != nil {
-		kind |= authorFlag
-	}
+	kind := byte(request.Kind) | encodeFlag(request.Author != nil, authorFlag) |
+		encodeFlag(request.HasArrivalTime && request.Kind == api.KindWrite, arrivalFlag)
 	buffer = wire.AppendUint(wire.AppendUint(append(buffer, kind), request.Tag), request.Session)
 	buffer = wire.AppendBytes(wire.AppendBytes(append(buffer, request.ID[:]...), request.User), request.Scope)
 	buffer = wire.AppendUint(buffer, request.Credential)
@@ -199,6 +209,9 @@ func appendRequest(buffer []byte, request *api.Request) []byte {
 	}
 	if request.Kind == api.KindWrite {
 		buffer = wire.AppendUint(wire.AppendUint(buffer, request.FirstEpoch), uint64(request.Origin))
+		if request.HasArrivalTime {
+			buffer = wire.AppendInt(buffer, int64(request.ArrivalTime))
+		}
 		buffer = wire.AppendUint(buffer, uint64(len(request.Operations)))
 		for i := range request.Operations {
 			buffer = AppendOperation(buffer, &request.Operations[i])
@@ -217,6 +230,9 @@ func appendRequest(buffer []byte, request *api.Request) []byte {
 func readRequest(reader *wire.Reader, request *api.Request, unused []api.Operation) []api.Operation {
 	kind := reader.Byte()
 	request.Kind = api.RequestKind(kind &^ authorFlag)
+	if request.HasArrivalTime = request.Kind == api.KindWrite|arrivalFlag; request.HasArrivalTime {
+		request.Kind = api.KindWrite
+	}
 	request.Tag = reader.Uint()
 	request.Session = reader.Uint()
 	copy(request.ID[:], reader.Fixed(len(request.ID)))
@@ -250,6 +266,9 @@ func readRequest(reader *wire.Reader, request *api.Request, unused []api.Operati
 	}
 	request.FirstEpoch = reader.Uint()
 	request.Origin = uint32(reader.Uint())
+	if request.HasArrivalTime {
+		request.ArrivalTime = time.Duration(reader.Int())
+	}
 	count := reader.Uint()
 	if count > uint64(len(unused)) {
 		reader.Fail()

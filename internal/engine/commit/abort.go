@@ -75,6 +75,13 @@ func (t *Tracker) abortExpired(cause abortCause) {
 		if transaction.isWrite {
 			indexes = append(indexes, transaction.Index)
 		}
+		if caller := &transaction.Caller; caller.Attempt != (Attempt{}) && !record.isRetriedResend(i) {
+			failedAt := t.now
+			if i >= record.expiredCount && transaction.isWrite {
+				failedAt = transaction.admittedAt // Its gateway repeats it, and so does that of a resend that has waited for it.
+			}
+			t.ObserveAbort(caller.User, &caller.Attempt, failedAt)
+		}
 		if resumeIndex := transaction.GetResumeIndex(); resumeIndex != 0 {
 			indexes = append(indexes, resumeIndex)
 		}
@@ -130,6 +137,14 @@ func (t *Tracker) refuseBlockedReads(record *abortRecord) {
 var errUnresolvedRead = api.Errorf(api.CodeRefused,
 	"a write to this key is unresolved, because a majority of the data nodes is not confirming")
 
+// isRetriedResend reports whether r.aborted[offset] has waited for an earlier attempt of its request that is aborted only
+// as a dependent. That attempt's gateway may resend it, and so may commit it after any reply to this one.
+func (r *abortRecord) isRetriedResend(offset int) bool {
+	transaction := r.aborted[offset]
+	isResend := transaction.Caller.IsOpenRequest && !transaction.isWrite && transaction.response == nil
+	return isResend && offset >= r.directCount
+}
+
 // describeAbort returns the reply to r.aborted[offset].
 func (r *abortRecord) describeAbort(offset int, isTraced bool) *api.Error {
 	transaction, isDependent := r.aborted[offset], offset >= r.expiredCount
@@ -143,6 +158,11 @@ func (r *abortRecord) describeAbort(offset int, isTraced bool) *api.Error {
 	case !isTraced:
 		return api.Errorf(api.CodeUnknown,
 			"the write did not commit %s, and its abort record has not reached a majority of the data nodes", cause)
+	case r.isRetriedResend(offset):
+		return &api.Error{
+			Code: api.CodeUnknown, Message: "an earlier attempt read a write that was then aborted, and may be repeated",
+			Dependent: true,
+		}
 	case isRead || (cause == causeDependency && transaction.Caller.Kind == api.KindWrite):
 		return &api.Error{Code: api.CodeAborted, Message: "the request read a write that was then aborted", Dependent: true}
 	default:

@@ -21,8 +21,11 @@ type Caller struct {
 	Client Client
 	Tag    uint64
 	Kind   api.RequestKind
+	// IsOpenRequest is copied to the response.
+	IsOpenRequest bool
 	// User is charged for what the request holds.
-	User string
+	User    string
+	Attempt Attempt
 }
 
 // Respond returns the request's response, for the caller to fill at once.
@@ -30,6 +33,7 @@ func (c Caller) Respond() *api.Response {
 	response := c.Client.AddResponse()
 	response.Tag = c.Tag
 	response.Kind = c.Kind
+	response.IsOpenRequest = c.IsOpenRequest
 	return response
 }
 

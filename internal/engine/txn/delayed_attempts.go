@@ -1,52 +1,39 @@
 package txn
 
-import "github.com/tervola/quorate/internal/api"
+import (
+	"cmp"
 
-// A gateway that loses its leader answers UNKNOWN, but its batch may still be in the network. The client resends
-// through another gateway and gets REFUSED or ABORTED. If the batch then arrived and committed, that reply would be
-// wrong.
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/forward"
+	"github.com/tervola/quorate/internal/engine/commit"
+)
+
+// A client that gets no reply, or UNKNOWN, resends its write through another gateway, and may get REFUSED or ABORTED.
+// If the first attempt then committed, that reply would be wrong. A retry has the same bytes and may commit, but it
+// follows that reply. Two checks precede the logging of a write under a client's ID.
 //
-// So each batch says what its gateway had heard from this leader before its writes arrived. A write is logged only if that
-// includes every other attempt under its ID. Otherwise it is deferred, and its gateway sends it again only if it
-// can be a retry. Nothing here is durable, because a batch is valid in one epoch. See
-// journal/delayed-attempts.md.
-
-// unloggedSlotCount bounds the memory of unloggedAttempts. Three IDs that share a slot can cost one of them a deferral.
-const unloggedSlotCount = 1 << 16
-
-// unloggedAttempts numbers the attempts under clients' IDs that have not become a write in the log.
-type unloggedAttempts struct {
-	count uint64
-	// slots is nil while count is 0.
-	slots []unloggedSlot
-}
-
-// unloggedSlot holds the number of the last attempt under keyHash, and that of the last one under any other of its IDs.
-type unloggedSlot struct{ keyHash, number, otherNumber uint64 }
-
-func (u *unloggedAttempts) addAttempt(keyHash uint64) {
-	if u.slots == nil {
-		u.slots = make([]unloggedSlot, unloggedSlotCount)
-	}
-	u.count++
-	slot := &u.slots[keyHash%unloggedSlotCount]
-	if slot.keyHash != keyHash {
-		slot.keyHash, slot.otherNumber = keyHash, slot.number
-	}
-	slot.number = u.count
-}
-
-// hasAttemptAfter reports whether an attempt with keyHash may have followed the first knownCount ones.
-func (u *unloggedAttempts) hasAttemptAfter(knownCount, keyHash uint64) bool {
-	if u.count <= knownCount {
-		return false
-	}
-	slot := &u.slots[keyHash%unloggedSlotCount]
-	return slot.otherNumber > knownCount || (slot.keyHash == keyHash && slot.number > knownCount)
-}
+// The write states its arrival at its node or router on this leader's clock. It is refused unless that follows every
+// failed attempt of its request on this leader, and the last failed attempt of any request on an earlier one, as
+// control/refusals.go bounds it. See journal/bug-f25-held-attempt.md.
+//
+// Its batch says what the gateway had heard from this leader before the write arrived. Unless that includes every
+// other attempt, the write is deferred, and its gateway sends it again only if its client still awaits the reply. That
+// needs no clock, and is the only check before cluster version 4. See journal/delayed-attempts.md.
 
 // GetUnloggedCount returns forward.Contact.UnloggedCount.
-func (s *Sequencer) GetUnloggedCount() uint64 { return s.unlogged.count }
+func (s *Sequencer) GetUnloggedCount() uint64 { return s.failed.count }
+
+// checkHeldAttempt returns an error if r had arrived before another attempt of its request failed.
+func (s *Sequencer) checkHeldAttempt(r *prefetchedRequest) *api.Error {
+	arrivedAt := s.ElectedAt + r.ArrivalTime
+	earlierRefusalAt := min(s.ElectedAt, cmp.Or(s.EarlierRefusalAt, s.ElectedAt))
+	if !r.HasArrivalTime ||
+		(arrivedAt > earlierRefusalAt && !s.failed.hasAttemptSince(r.User, &s.caller.Attempt, arrivedAt)) {
+		return nil
+	}
+	s.host.CountEvent("held_attempt_refused")
+	return forward.ErrHeldAttempt
+}
 
 // mayPrecedeOtherAttempt reports whether r may have been sent before the leader saw another attempt under its ID.
 func (s *Sequencer) mayPrecedeOtherAttempt(r *prefetchedRequest) bool {
@@ -54,16 +41,29 @@ func (s *Sequencer) mayPrecedeOtherAttempt(r *prefetchedRequest) bool {
 	if aborted := s.findAttempt(r); aborted != nil {
 		loggedIndex = max(loggedIndex, aborted.Index)
 	}
-	return loggedIndex > known.LastIndex || s.unlogged.hasAttemptAfter(known.UnloggedCount, r.keyHash)
+	return loggedIndex > known.LastIndex || s.failed.hasAttemptAfter(r.User, &s.caller.Attempt, known.UnloggedCount)
 }
 
-// sequenceAttempt is sequenceWrite, and records an attempt that leaves no write in the log.
+// sequenceAttempt is sequenceWrite, and records an attempt that fails at once. One that waits and is aborted is recorded
+// through commit.Tracker.ObserveAbort.
 func (s *Sequencer) sequenceAttempt(r *prefetchedRequest) *api.Error {
+	if r.Origin == 0 || s.hasFinalOutcome(r) {
+		return s.sequenceWrite(r)
+	}
+	queue, waitingCount := r.batch.queue, s.tracker.WaitingCount
+	if queue.number == 0 {
+		s.failed.queueCount++
+		queue.number = s.failed.queueCount
+	}
+	s.caller.Attempt = commit.Attempt{
+		RequestHash: r.keyHash ^ r.Fingerprint,
+		Source:      commit.AttemptSource{Origin: r.Origin, Stream: queue.number, Session: r.Session},
+	}
+	s.caller.IsOpenRequest = s.state.GetClusterVersion() >= api.ClusterVersion4
 	err := s.sequenceWrite(r)
-	// A lookup prefers the ID's conflict to an aborted write, and so would not show the index of this one.
-	isInLookup := r.pending.Index != 0 && r.record.Conflict == nil && s.outcomes.firstConflicts[r.key] == nil
-	if r.Origin != 0 && !r.needsRenewal && !r.isUnconfirmed && !isInLookup && !s.hasFinalOutcome(r) {
-		s.unlogged.addAttempt(r.keyHash)
+	isPostponed := r.needsRenewal || r.isUnconfirmed || r.isDiscarded
+	if !isPostponed && s.tracker.WaitingCount == waitingCount && (err == nil || err.DeniesEffect()) {
+		s.failed.addAttempt(r.User, &s.caller.Attempt, s.now)
 	}
 	return err
 }

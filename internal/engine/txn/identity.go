@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/forward"
 	"github.com/tervola/quorate/internal/codec/logentry"
 	"github.com/tervola/quorate/internal/engine/commit"
 	"github.com/tervola/quorate/internal/storage"
@@ -96,7 +97,8 @@ func (s *Sequencer) answerUnresolvable(r *prefetchedRequest, cause *api.Error) *
 // markRefusal follows a lookup that has found no outcome of r, and checkAge. It extends a refusal under a client's ID
 // to the earlier attempts, unless one of them may be in a log without this leader's knowing its outcome.
 func (s *Sequencer) markRefusal(r *prefetchedRequest, err *api.Error) *api.Error {
-	if err.Code != api.CodeRefused || r.Origin == 0 {
+	// Marking ErrHeldAttempt would make it a failed attempt itself, which could then exclude the retry.
+	if err.Code != api.CodeRefused || r.Origin == 0 || err == forward.ErrHeldAttempt {
 		return err
 	}
 	if r.checks.mayBeOrphan || s.merged.checkAbsent(r.key) != nil || isUnresolved(s.findAttempt(r)) {

@@ -48,6 +48,8 @@ type Sequencer struct {
 	ttlWriteCount int
 	// WeakIndex is the last write that a table grant could acknowledge.
 	WeakIndex uint64
+	// ElectedAt is the zero of api.Request.ArrivalTime, and EarlierRefusalAt is that of metadata.View.
+	ElectedAt, EarlierRefusalAt host.Time
 	// Administer handles the requests that concern the leader and not the data.
 	Administer func(caller commit.Caller, request *api.Request) *api.Error
 
@@ -73,7 +75,7 @@ type Sequencer struct {
 	applyMarks deque.Deque[applyMark]
 	spill      spill
 	snapshots  snapshotQueue
-	unlogged   unloggedAttempts
+	failed     failedAttempts
 
 	// The remaining fields are scratch state of one request.
 	now           host.Time
@@ -102,6 +104,7 @@ func NewSequencer(
 		snapshots:      newSnapshotQueue(store, appender),
 		safeIndexScope: newSafeIndexScope("lost ID"),
 	}
+	tracker.ObserveAbort = s.failed.addAttempt
 	s.Hints = HintSource{
 		host: h, appender: appender, readLocally: s.prefetchRequest,
 		filterSlotCount: maxOverlayBytes/overlayBytesPerSlot + 1,

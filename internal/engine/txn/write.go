@@ -77,6 +77,9 @@ func (s *Sequencer) sequenceNewWrite(r *prefetchedRequest, writeScope *commit.Sc
 	if err := s.checkAdmission(writeScope); err != nil {
 		return s.describeRefusal(r, err)
 	}
+	if err := s.checkHeldAttempt(r); err != nil {
+		return err
+	}
 	if s.mayPrecedeOtherAttempt(r) {
 		r.needsRenewal = true
 		return nil

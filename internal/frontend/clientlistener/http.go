@@ -3,6 +3,7 @@ package clientlistener
 import (
 	"crypto/tls"
 	"net"
+	"time"
 )
 
 // AdoptHTTPConnection returns the Conn below a connection of an http.Server, and has it closed when its Context ends.
@@ -14,4 +15,13 @@ func AdoptHTTPConnection(connection net.Conn) *Conn {
 	accepted := connection.(*Conn)
 	accepted.OnDiscard(func() { _ = accepted.Socket.Close() })
 	return accepted
+}
+
+// MeasureInputAge is the function of that name for an open connection.
+func (c *Conn) MeasureInputAge() (age time.Duration) {
+	if raw, err := c.SyscallConn(); err == nil {
+		// Control fails only for a closed connection, whose requests are not submitted.
+		_ = raw.Control(func(descriptor uintptr) { age, _ = MeasureInputAge(int(descriptor)) })
+	}
+	return age
 }

@@ -219,7 +219,7 @@ func (a Access) Execute(ctx context.Context, request *api.Request, idText []byte
 		err = a.reviewDenial(ctx, trace.ReadAt, err, func() error { return a.prepareRequest(request, idText) })
 	}
 	if err != nil {
-		return api.Response{}, err
+		return api.Response{}, explainToResender(request, idText, err)
 	}
 	bufferBytes := forward.EstimateRequestSize(request)
 	trace.ParsedAt = a.server.readClock()

@@ -57,8 +57,12 @@ func (d *dispatcher) admitCall(call *gateway.Call) {
 func (s *Server) admitSingleCall(ctx context.Context, call *gateway.Call) {
 	share := s.overload.GetShare(call.Request.User)
 	call.Ticket, _ = share.Admit(s.readClock(), &call.Request, call.BufferBytes, false) // Only an open loop is refused.
-	if accepted := clientlistener.FindConn(ctx); accepted != nil && !accepted.HasSentRequest.Swap(true) {
+	accepted := clientlistener.FindConn(ctx)
+	if accepted != nil && !accepted.HasSentRequest.Swap(true) {
 		call.Ticket.MarkFirstRequest()
+	}
+	if accepted != nil && hasClientID(call) {
+		call.ArrivedAt = max(s.readClock()-accepted.MeasureInputAge(), 1)
 	}
 }
 

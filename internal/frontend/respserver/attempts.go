@@ -21,6 +21,14 @@ func hasClientID(call *gateway.Call) bool {
 	return hasEffect(&call.Request) && len(call.IDText) > 0
 }
 
+// explainToResender returns the reply to a parsed request that cause has stopped before it was submitted.
+func explainToResender(request *api.Request, idText []byte, cause error) error {
+	if !hasEffect(request) || len(idText) == 0 || !hasCode(cause, api.CodeRefused) {
+		return cause
+	}
+	return ConvertError(cause).ExplainToResender(idText)
+}
+
 // explainRejection returns the reply to a command that cause has stopped before it became a call.
 func explainRejection(arguments [][]byte, cause error) error {
 	err := ConvertError(cause)

@@ -14,6 +14,7 @@ import (
 	"github.com/tervola/quorate/internal/flow/fairshare"
 	"github.com/tervola/quorate/internal/frontend/clientlistener"
 	"github.com/tervola/quorate/internal/gateway"
+	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata/auth"
 )
 
@@ -64,8 +65,10 @@ type connection struct {
 
 	// These fields belong to the reader.
 	connectionMode
-	parser    resp.Parser
-	inputAge  inputAge
+	parser   resp.Parser
+	inputAge inputAge
+	// drainedAt is the time of the last read that left the socket empty, or 0.
+	drainedAt host.Time
 	admission admissionState
 	// worker is the poller's goroutine while that acts as the reader, and otherwise nil.
 	worker *pollWorker

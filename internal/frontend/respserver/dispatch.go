@@ -39,6 +39,8 @@ type dispatcher struct {
 	isClosing bool
 	// isForwarded says that the current command has become a call.
 	isForwarded bool
+	// isLastInput says that the current command ends the input that has been read.
+	isLastInput bool
 }
 
 // dispatchInput starts every complete command in input and returns their total size.
@@ -85,6 +87,7 @@ func (d *dispatcher) dispatchCommand(input []byte) (size int, err error) {
 	if len(d.arguments) == 0 {
 		return size, nil
 	}
+	d.isLastInput = size == len(input)
 	c.activity.commandCount.Add(1)
 	specification := findCommand(d.arguments[0])
 	if accessErr != nil && specification.isAdmin {
@@ -142,6 +145,7 @@ func (d *dispatcher) forwardCommand(access Access, specification *commandSpecifi
 		err = d.reviewDenial(access, call, err)
 	}
 	if err != nil {
+		err = explainToResender(&call.Request, call.IDText, err)
 		cmd.recycle()
 		d.addReply(nil, err)
 		return

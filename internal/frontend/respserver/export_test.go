@@ -22,3 +22,9 @@ func (s *Server) SetMaxRouterStreams(count int) { s.links.streamBudget.Limit = c
 func (s *Server) ExpireRouterStreams(duration time.Duration) {
 	s.links.expireStreams(s.readClock() + duration)
 }
+
+// UseRouterBuffers gives the readers of s the small buffers of a router, and returns their size.
+func (s *Server) UseRouterBuffers() int {
+	s.pooledBufferCount.Store(maxPooledBufferCount)
+	return routerBufferBytes
+}

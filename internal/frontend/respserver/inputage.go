@@ -1,9 +1,11 @@
 package respserver
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/frontend/clientlistener"
 	"github.com/tervola/quorate/internal/gateway"
 )
 
@@ -54,13 +56,32 @@ func (s *Server) readContact() api.Position {
 func (d *dispatcher) stampArrival(call *gateway.Call) {
 	a := &d.connection.inputAge
 	call.ArrivedAt = d.readAt
-	if a.arrivedAfter.IsZero() || !hasClientID(call) {
+	if !hasClientID(call) {
 		return
 	}
-	call.ArrivedAt = max(d.connection.server.readClock()-time.Since(a.arrivedAfter), 1)
+	d.stampSocketWait(call)
+	if a.arrivedAfter.IsZero() {
+		return
+	}
+	call.ArrivedAt = min(call.ArrivedAt, max(d.connection.server.readClock()-time.Since(a.arrivedAfter), 1))
 	if a.contact != (api.Position{}) && call.Request.Since == (api.Position{}) {
 		call.SetArrivalContact(a.contact)
 	}
+}
+
+// stampSocketWait covers the time that call may have spent in the socket, as during a pause of this process. The kernel
+// knows only when the connection's last byte arrived. An earlier one followed the last read that left the socket empty.
+func (d *dispatcher) stampSocketWait(call *gateway.Call) {
+	c := d.connection
+	if d.isLastInput || c.drainedAt == 0 {
+		now := c.server.readClock()
+		age, isKnown := clientlistener.MeasureInputAge(c.socket.descriptor)
+		call.ArrivedAt = min(call.ArrivedAt, max(now-age, 1))
+		if isKnown && d.isLastInput && countUnreadBytes(c.socket.descriptor) == 0 {
+			return
+		}
+	}
+	call.UnreadSince = cmp.Or(c.drainedAt, c.activity.openedAt)
 }
 
 // HasClosed implements gateway.Peer.
@@ -70,14 +91,15 @@ func (s *socket) HasClosed() bool {
 	return s.descriptor < 0 || hasPeerClosed(s.descriptor)
 }
 
-// advanceMark runs when every complete command that was read has started. hasBufferedInput says that TLS may hold more.
-func (a *inputAge) advanceMark(s *socket, hasBufferedInput bool) {
+// advanceMark runs when every complete command that was read has started, and TLS holds no complete record. That is so
+// after a read that has not filled the buffer, and whenever the socket itself is read.
+func (a *inputAge) advanceMark(s *socket) {
 	if a.arrivedAfter.IsZero() || s.readBytes < a.markOffset {
 		return
 	}
 	now := time.Now()
 	unreadBytes := countUnreadBytes(s.descriptor)
-	if unreadBytes == 0 && !hasBufferedInput {
+	if unreadBytes == 0 {
 		*a = inputAge{}
 		return
 	}

@@ -1,7 +1,10 @@
 package respserver_test
 
 import (
+	"crypto/tls"
+	"crypto/x509"
 	"io"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -40,6 +43,34 @@ func TestBackpressureDoesNotAgeLaterInput(t *testing.T) {
 		require.NotRegexp(t, "^-", client.readReply())
 	}
 	require.Equal(t, "PONG", client.runInline("PING"))
+	require.Equal(t, expectedReceipt, client.runInline("PUT t k v"))
+}
+
+func TestWriteThatWaitedInsideTLSDoesNotRun(t *testing.T) {
+	certificateSource := httptest.NewTLSServer(nil)
+	certificateSource.Close()
+	clientConfig := &tls.Config{RootCAs: x509.NewCertPool(), ServerName: "127.0.0.1"}
+	clientConfig.RootCAs.AddCert(certificateSource.Certificate())
+	clientConfig.DynamicRecordSizingDisabled = true
+	node := respservertest.Start(t, respservertest.Config{MaxInputAge: 200 * time.Millisecond, TLS: certificateSource.TLS})
+	client := newTestClient(t, tls.Client(dialNode(t, node).Conn, clientConfig))
+	// TLS reads whole records, of which each read of the connection takes only a part.
+	padding := strings.Repeat("\r\n", node.Server.UseRouterBuffers()*7/4)
+	client.sendText(blockingCommands + "PING\r\n" + padding + "PUT t k v ID r\r\n")
+	for range 5 {
+		require.NotRegexp(t, "^-", client.readReply())
+	}
+	require.Regexp(t, "^-UNKNOWN id=r ", client.readReply())
+}
+
+func TestPipelineThatFillsTheBufferDoesNotAgeLaterInput(t *testing.T) {
+	node := respservertest.Start(t, respservertest.Config{MaxInputAge: time.Millisecond})
+	client, commands := dialNode(t, node), blockingCommands+"PING\r\n"
+	client.sendText(strings.Repeat("\r\n", (node.Server.UseRouterBuffers()-len(commands))/2) + commands)
+	for range 5 {
+		require.NotRegexp(t, "^-", client.readReply())
+	}
+	time.Sleep(100 * time.Millisecond)
 	require.Equal(t, expectedReceipt, client.runInline("PUT t k v"))
 }
 

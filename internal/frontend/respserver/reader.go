@@ -11,6 +11,7 @@ import (
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/flow/fairshare"
+	"github.com/tervola/quorate/internal/host"
 )
 
 const (
@@ -101,11 +102,12 @@ func (c *connection) readCommands() (err error) {
 			}
 			return err
 		}
+		c.classifyRead(consumed == len(buffer.data) && !filled)
 		if !filled {
 			c.localBytes = 0
+			c.inputAge.advanceMark(&c.socket)
+			c.drainedAt = host.Time(c.activity.readAt.Load())
 		}
-		c.classifyRead(consumed == len(buffer.data) && !filled)
-		c.inputAge.advanceMark(&c.socket, filled)
 		if consumed > maxPolledReadBytes {
 			c.readsBeforePolling = pollerReentryReads
 		} else if consumed == len(buffer.data) && !filled && buffer.releaseHold() && c.enterPoller() {

@@ -106,6 +106,7 @@ func (l *routerLink) describeStatus(query *routerlink.StatusQuery) *routerlink.S
 		IsAuthorized: s.authenticator.CheckIdentity(state, l.identity) == nil,
 		HasContact:   stats.HasContact && !stats.Leader.IsSilent && !s.confirmation.isBehind.Load(),
 		WriteOutage:  stats.Leader.WriteOutage, MaxClientDelay: s.config.MaxInputAge,
+		MaxUnstampedWait: s.config.MaxUnstampedWait,
 	}
 	if status.IsAuthorized && s.config.Store != nil {
 		status.AppliedIndex = s.config.Store.GetApplied().Index

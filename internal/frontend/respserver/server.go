@@ -70,6 +70,8 @@ type Config struct {
 	Version string
 	// MaxInputAge is how long a write may wait unread behind its connection's earlier commands. The default is 1 minute.
 	MaxInputAge time.Duration
+	// MaxUnstampedWait is for routerlink.Status.
+	MaxUnstampedWait time.Duration
 	// IsRestart says that an earlier process of this node has served clients.
 	IsRestart bool
 	// OnContactGap runs when unread requests may be older than the remembered IDs. It must end the Context of every client

@@ -89,6 +89,9 @@ func (s *socket) Read(buffer []byte) (count int, err error) {
 		s.prefix = s.prefix[count:]
 		return count, nil
 	}
+	if !s.skipsWait {
+		s.connection.inputAge.advanceMark(s)
+	}
 	if !s.polled && !s.skipsWait {
 		count, err = s.file.Read(buffer)
 		if errors.Is(err, os.ErrDeadlineExceeded) && s.isInterrupted.Load() {

@@ -47,6 +47,8 @@ type ConnectionState struct {
 type Stream interface {
 	io.ReadWriteCloser
 	CloseWrite() error
+	// GetArrivalTime returns a time before which no byte of the last Read had arrived.
+	GetArrivalTime() time.Time
 }
 
 // ExportedConnection is the argument of an ExportFunc.
@@ -163,6 +165,13 @@ type plainTextStream struct {
 	*tls.Conn
 	connection *connection
 }
+
+func (s plainTextStream) Read(buffer []byte) (int, error) {
+	defer s.connection.noteBlock() // The caller may block before it reads again.
+	return s.Conn.Read(buffer)
+}
+
+func (s plainTextStream) GetArrivalTime() time.Time { return s.connection.inputAge.arrivedAfter }
 
 func (s plainTextStream) Write(data []byte) (int, error) {
 	defer s.connection.socket.waitForEmptyBacklog()

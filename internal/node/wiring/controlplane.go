@@ -86,6 +86,9 @@ func (c *ControlPlane) ProposeAsLeader(command metadata.LeaderCommand) {
 // ConfirmEpoch implements metadata.Link.
 func (c *ControlPlane) ConfirmEpoch() { c.Loop.Post(c.Node.ConfirmEpoch) }
 
+// RecordRefusals implements metadata.Link.
+func (c *ControlPlane) RecordRefusals() { c.Loop.Post(c.Node.RecordRefusals) }
+
 // Resign implements metadata.Link.
 func (c *ControlPlane) Resign(epoch uint64, successor api.NodeID, isLogSafe bool) {
 	c.Loop.Post(func() { c.Node.Resign(epoch, successor, isLogSafe) })

@@ -72,8 +72,9 @@ func (r *Relay) wasPaused() bool {
 	return time.Since(r.startTime)-time.Duration(r.heartbeatAt.Load()) > r.maxPause
 }
 
-// AddStream calls send with the successor's end of a socket pair. Unless it fails, the Relay closes stream.
-func (r *Relay) AddStream(stream respserver.Stream, send func(descriptor int) error) error {
+// AddStream calls send with the successor's end of a socket pair. Unless it fails, the Relay closes stream. It ends
+// the input instead of passing on bytes that have waited here for maxWait, since the successor cannot know their age.
+func (r *Relay) AddStream(stream respserver.Stream, maxWait time.Duration, send func(descriptor int) error) error {
 	r.start()
 	r.addMutex.Lock()
 	defer r.addMutex.Unlock()
@@ -94,21 +95,23 @@ func (r *Relay) AddStream(stream respserver.Stream, send func(descriptor int) er
 	r.streamCount.Add(1)
 	r.streams.Go(func() {
 		defer r.streamCount.Add(-1)
-		r.copyStreams(stream, successor.(*net.UnixConn))
+		r.copyStreams(stream, successor.(*net.UnixConn), maxWait)
 	})
 	return nil
 }
 
-func (r *Relay) copyStreams(client, successor respserver.Stream) {
+func (r *Relay) copyStreams(client respserver.Stream, successor *net.UnixConn, maxWait time.Duration) {
 	closeBoth := func() { _, _ = client.Close(), successor.Close() }
 	defer closeBoth()
 	defer context.AfterFunc(r.inputContext, func() { _ = successor.CloseWrite() })()
 	inputEnded := make(chan struct{})
 	go func() {
 		defer close(inputEnded)
-		err := r.copyUntilError(successor, client)
+		err := r.copyUntilError(timedWriter{client, successor, maxWait}, client)
 		if errors.Is(err, errWriteFailed) {
-			// The successor reads no more, but its last replies may be unread. Unread input would reset the connection.
+			// The successor reads no more, or not in time, but its last replies may be unread. Unread input would reset the
+			// connection.
+			_ = successor.CloseWrite()
 			err = r.copyUntilError(io.Discard, client)
 		}
 		if errors.Is(err, io.EOF) {
@@ -121,6 +124,18 @@ func (r *Relay) copyStreams(client, successor respserver.Stream) {
 	_ = client.CloseWrite()
 	defer time.AfterFunc(lingerTimeout, closeBoth).Stop()
 	<-inputEnded
+}
+
+// timedWriter writes the last bytes of source, until they are maxWait old.
+type timedWriter struct {
+	source     respserver.Stream
+	connection net.Conn
+	maxWait    time.Duration
+}
+
+func (w timedWriter) Write(data []byte) (int, error) {
+	_ = w.connection.SetWriteDeadline(w.source.GetArrivalTime().Add(w.maxWait)) // It fails only if the write does.
+	return w.connection.Write(data)
 }
 
 func (r *Relay) copyUntilError(destination io.Writer, source io.Reader) error {

@@ -56,8 +56,13 @@ func TestDescriptorsStayWithTheirMessages(t *testing.T) {
 	require.ErrorIs(t, err, io.EOF)
 }
 
+// promptStream has no input that waits before it is read.
+type promptStream struct{ *net.UnixConn }
+
+func (promptStream) GetArrivalTime() time.Time { return time.Now() }
+
 func addStream(t *testing.T, relay *Relay, client *net.UnixConn) (successor *net.UnixConn) {
-	require.NoError(t, relay.AddStream(client, func(descriptor int) error {
+	require.NoError(t, relay.AddStream(promptStream{client}, relay.maxPause, func(descriptor int) error {
 		duplicate, err := syscall.Dup(descriptor)
 		successor = openSocket(t, os.NewFile(uintptr(duplicate), "socket"))
 		return err
@@ -136,4 +141,18 @@ func TestChannelRefusesAnotherUser(t *testing.T) {
 	received, err := io.ReadAll(peer)
 	require.NoError(t, err)
 	require.Empty(t, received)
+}
+
+func TestRelayEndsInputThatTheSuccessorLeavesUnread(t *testing.T) {
+	const inputBytes = 4 << 20
+	relay, client := NewRelay(t.Context(), 3*time.Second), newSocketPair(t)
+	successor := addStream(t, relay, client[1])
+	require.NoError(t, client[0].SetDeadline(time.Now().Add(time.Minute)))
+	_, err := client[0].Write(make([]byte, inputBytes)) // It returns once the relay has given up.
+	if err == nil {
+		require.NoError(t, client[0].CloseWrite())
+	}
+	require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
+	input, _ := io.ReadAll(successor)
+	require.Less(t, len(input), inputBytes)
 }

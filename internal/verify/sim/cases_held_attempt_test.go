@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -99,36 +100,93 @@ func TestSnapshotOmitsNoSuccessfulWriteThatPrecedesItInItsPipeline(t *testing.T)
 	s.requireValue("bookings", "k", "old")
 }
 
-// These attempts have the bytes, the connection and the timing of a retry. Only CANCEL excludes them.
-func TestAttemptThatLooksLikeARetryCommitsAfterARefusalUnlessCancelled(t *testing.T) {
-	delays := map[string]func(s *scenario, booking api.Request) (deliver func() *call){
-		"held by a proxy": func(s *scenario, booking api.Request) func() *call {
-			return func() *call { return s.startCall("a2", booking) }
-		},
-		"open connection and stopped clocks": func(s *scenario, booking api.Request) func() *call {
-			resume, held := s.freezeNode("a2"), s.startCall("a2", booking)
-			return func() *call {
-				resume()
-				return held
+// The connection of the held attempt stays open.
+func TestHeldAttemptOfAnOpenConnectionHasNoEffectAfterARefusal(t *testing.T) {
+	holds := map[string]func(s *scenario) func(){
+		"pause": attemptHolds["pause"], "queue": attemptHolds["queue"],
+		"stopped clocks": func(s *scenario) func() { return s.freezeNode("a2") },
+	}
+	for _, name := range []string{"pause", "queue", "stopped clocks", "pause/failover", "queue/failover"} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, threeByThree)
+			s.setMinimumRule("bookings", "MAJORITY CLUSTER")
+			holdName, hasFailover := strings.CutSuffix(name, "/failover")
+			release := holds[holdName](s)
+			booking := newIDWrite("", "x", "majority", newPut("bookings", "b", "confirmed"))
+			held, resend := s.startCall("a2", booking), booking
+			resend.Scope = []byte("async")
+			require.Equal(t, api.CodeRefused, s.getClientCode(s.startCall("a1", resend)))
+			if hasFailover {
+				s.killNodes("a1")
+				s.waitForLeader(2)
 			}
-		},
+			release()
+			s.requireCondition(held.isCompleted)
+			require.Contains(t, held.String(), "while this one waited")
+			s.requireValue("bookings", "b", "")
+			s.runFor(time.Second)
+			s.requireSuccess(s.startCall("a2", booking))
+		})
 	}
-	for name, delay := range delays {
-		for _, isCancelled := range []bool{false, true} {
-			t.Run(fmt.Sprint(name, "/cancelled=", isCancelled), func(t *testing.T) {
-				s := newScenario(t, threeNodes)
-				s.setMinimumRule("bookings", "MAJORITY CLUSTER")
-				booking := newIDWrite("", "x", "majority", newPut("bookings", "b", "confirmed"))
-				deliver := delay(s, booking)
-				booking.Scope = []byte("async")
-				require.Equal(t, api.CodeRefused, s.getClientCode(s.startCall("a1", booking)))
-				if isCancelled {
-					s.requireOutcome(api.OutcomeCancelled, api.KindCancel, booking)
-					s.requireErrorReason(api.CodeAborted, api.ErrorCancelled, deliver())
-				} else {
-					s.requireSuccess(deliver())
-				}
-			})
+}
+
+// The members that recorded the refusal have lost their memory of it.
+func TestHeldAttemptHasNoEffectAfterARefusalAndARestartOfTheOthers(t *testing.T) {
+	s := newScenario(t, threeNodes)
+	s.setMinimumRule("bookings", "MAJORITY CLUSTER")
+	heal := s.isolateNodes("a2")
+	booking := newIDWrite("", "x", "majority", newPut("bookings", "b", "confirmed"))
+	held := s.startCall("a2", booking)
+	booking.Scope = []byte("async")
+	require.Equal(t, api.CodeRefused, s.getClientCode(s.startCall("a1", booking)))
+	s.killNodes("a1,a3")
+	s.startNodes("a1,a3")
+	heal()
+	s.requireCondition(held.isCompleted)
+	require.Contains(t, held.String(), "while this one waited")
+	s.requireValue("bookings", "b", "")
+}
+
+// Its gateway has sent the attempt, but the reply is lost with the leader.
+func TestGatewayResendsNoAttemptWhoseResendWasAborted(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	heal := s.isolateNodes("c3")
+	booking := newIDWrite("", "x", "ALL CLUSTER ABORT ON (timeout=100ms)", newPut("bookings", "b", "confirmed"))
+	first := s.startCall("a2", booking)
+	s.runFor(5 * time.Millisecond)
+	unblock := s.blockChannel("a2", host.ChannelReply)
+	s.requireError(api.CodeAborted, s.startCall("a1", booking))
+	s.killNodes("a1")
+	heal()
+	unblock()
+	s.startNodes("a1")
+	s.requireErrorText(api.CodeUnknown, "while this one waited", first)
+	s.requireValue("bookings", "b", "")
+}
+
+func TestRetryCommitsAtOnceThroughAnyNodeAndAcrossAFailover(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	s.setMinimumRule("bookings", "MAJORITY CLUSTER")
+	for _, name := range []string{"a1", "c3", "b1"} {
+		booking := newIDWrite("", name, "async", newPut("bookings", name, "confirmed"))
+		require.Equal(t, api.CodeRefused, s.getClientCode(s.startCall("a1", booking)))
+		if name == "b1" {
+			s.runFor(time.Millisecond)
+			s.killNodes("a1")
 		}
+		booking.Scope = []byte("majority")
+		s.requireSuccess(s.startCall(name, booking))
 	}
+}
+
+// This attempt has the bytes, the connection and the timing of a retry. Only CANCEL excludes it.
+func TestCancelExcludesAnAttemptThatAProxyHolds(t *testing.T) {
+	s := newScenario(t, threeNodes)
+	s.setMinimumRule("bookings", "MAJORITY CLUSTER")
+	booking := newIDWrite("", "x", "majority", newPut("bookings", "b", "confirmed"))
+	resend := booking
+	resend.Scope = []byte("async")
+	require.Equal(t, api.CodeRefused, s.getClientCode(s.startCall("a1", resend)))
+	s.requireOutcome(api.OutcomeCancelled, api.KindCancel, resend)
+	s.requireErrorReason(api.CodeAborted, api.ErrorCancelled, s.startCall("a2", booking))
 }

@@ -23,26 +23,19 @@ func TestKnownBugF23ReadInDoubtShowsAMergedWriteBelowItsFloor(t *testing.T) {
 }
 
 // Correct: the attempt that a2 holds has no effect after the refusal of its resend.
-func TestKnownBugF25HeldAttemptOfAnOpenConnectionCommitsAfterARefusal(t *testing.T) {
-	for name, hasFailover := range map[string]bool{"brief pause": false, "pause across a failover": true} {
-		t.Run(name, func(t *testing.T) {
-			s := newScenario(t, threeByThree)
-			s.setMinimumRule("bookings", "MAJORITY CLUSTER")
-			release := attemptHolds["pause"](s)
-			booking := newIDWrite("", "x", "majority", newPut("bookings", "b", "confirmed"))
-			held := s.startCall("a2", booking)
-			booking.Scope = []byte("async")
-			require.Equal(t, api.CodeRefused, s.getClientCode(s.startCall("a1", booking)))
-			if hasFailover {
-				s.killNodes("a1")
-				s.waitForLeader(2)
-				s.runFor(2 * time.Second)
-			}
-			release()
-			s.requireSuccess(held)
-			s.requireValue("bookings", "b", "confirmed")
-		})
-	}
+func TestKnownBugF25AttemptCommitsAfterARefusalAFailoverAndAStopOfItsClocks(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	s.setMinimumRule("bookings", "MAJORITY CLUSTER")
+	resume := s.freezeNode("a2")
+	booking := newIDWrite("", "x", "majority", newPut("bookings", "b", "confirmed"))
+	held := s.startCall("a2", booking)
+	booking.Scope = []byte("async")
+	require.Equal(t, api.CodeRefused, s.getClientCode(s.startCall("a1", booking)))
+	s.killNodes("a1")
+	s.waitForLeader(2)
+	resume()
+	s.requireSuccess(held)
+	s.requireValue("bookings", "b", "confirmed")
 }
 
 // The control loops run for 1 ms after each pause, which models the suspected shortage of CPU time.

@@ -1,0 +1,68 @@
+package gateway
+
+import (
+	"sort"
+	"time"
+
+	"github.com/gammazero/deque"
+
+	"github.com/tervola/quorate/internal/host"
+)
+
+// offsetWindowCount windows give an offset. Their maximum excludes a reply that was delayed, and they are too few for
+// the clocks to drift apart.
+const offsetWindowCount = 8
+
+// leaderClock converts local times to lower bounds on forward.Contact.Time, in one epoch.
+type leaderClock struct {
+	epoch uint64
+	// hasPredecessor says that the gateway had heard an earlier leader.
+	hasPredecessor bool
+	// maxFirstOffset bounds the true offset at the first reading.
+	maxFirstOffset time.Duration
+	windows        deque.Deque[offsetWindow]
+}
+
+// offsetWindow describes the replies of knownSampleInterval.
+type offsetWindow struct {
+	startedAt host.Time
+	// offset is the highest difference of a reply's Contact.Time and its arrival.
+	offset time.Duration
+}
+
+// addReading takes a Contact.Time that the leader has read between sentAt and now.
+func (c *leaderClock) addReading(epoch uint64, leaderTime time.Duration, sentAt, now host.Time) {
+	if epoch != c.epoch {
+		*c = leaderClock{epoch: epoch, hasPredecessor: c.epoch != 0, maxFirstOffset: leaderTime - sentAt}
+	}
+	window := offsetWindow{now, leaderTime - now}
+	if c.windows.Len() > 0 && now-c.windows.Back().startedAt < knownSampleInterval {
+		last := c.windows.PopBack()
+		window = offsetWindow{last.startedAt, max(last.offset, window.offset)}
+	}
+	c.windows.PushBack(window)
+	if c.windows.Len() > knownSampleCount {
+		c.windows.PopFront()
+	}
+}
+
+func (c *leaderClock) hasReading(epoch uint64) bool { return c.epoch == epoch && c.windows.Len() > 0 }
+
+// convertTime needs a reading. It uses the windows that precede localTime by lookbackSampleCount: if the local clock
+// has stopped for a while, a later one would make an event before that stop look as if it had followed it.
+func (c *leaderClock) convertTime(localTime host.Time) time.Duration {
+	count := sort.Search(c.windows.Len(), func(i int) bool { return c.windows.At(i).startedAt > localTime })
+	end := max(count-lookbackSampleCount, 1)
+	offset := c.windows.At(end - 1).offset
+	for i := max(end-offsetWindowCount, 0); i < end; i++ {
+		offset = max(offset, c.windows.At(i).offset)
+	}
+	if count <= lookbackSampleCount {
+		offset = min(offset, c.maxFirstOffset) // The first window may span a stop.
+	}
+	if count == 0 && c.hasPredecessor {
+		// No reading shows whether the clock has stopped since localTime, which may so precede the election.
+		return min(localTime+offset, 0)
+	}
+	return localTime + offset
+}
