@@ -8,7 +8,6 @@ import (
 	"github.com/tervola/quorate/internal/codec/stages"
 	"github.com/tervola/quorate/internal/flow/overload"
 	"github.com/tervola/quorate/internal/host"
-	"github.com/tervola/quorate/internal/metadata"
 )
 
 // largeRequestBytes is the weight above which a call takes a bulk queue.
@@ -59,8 +58,6 @@ type progress struct {
 	heldAttempt
 	size     int
 	idSerial uint64 // Nonzero if the gateway generated the ID.
-	// submittedState is the control state at the submission, or nil.
-	submittedState *metadata.State
 	// number is the order of submission.
 	number uint64
 	// workWeight is the leader's CPU time for the call, as the size of a value that costs as much.

@@ -226,7 +226,7 @@ func (g *Gateway) Submit(call *Call) {
 	call.Request.HasArrivalTime, call.Request.ArrivalTime = false, 0
 	call.progress = progress{
 		size: forward.EstimateRequestSize(&call.Request), workWeight: g.estimateWorkWeight(&call.Request),
-		minByteLimit: g.options.MinReplyByteLimit, queuedAt: g.host.Now(), submittedState: g.view.State,
+		minByteLimit: g.options.MinReplyByteLimit, queuedAt: g.host.Now(),
 	}
 	call.ArrivedAt = cmp.Or(call.ArrivedAt, call.queuedAt)
 	g.stampContact(call)

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -65,24 +64,7 @@ func (g *Gateway) encodeRecord(call *Call, receipt *api.Receipt) []byte {
 		IsGenerated: call.idSerial != 0, Fingerprint: request.Fingerprint, Scope: request.Scope, Rule: receipt.Rule,
 		Operations: request.Operations, Results: receipt.Results,
 	}
-	if g.view.State.GetClusterVersion() >= api.ClusterVersion4 {
-		record.TableIDs = g.listTableIDs(call)
-	}
 	return record.Encode()
-}
-
-// listTableIDs prefers the state at call's submission: a table may have been dropped and created again since the write.
-func (g *Gateway) listTableIDs(call *Call) []api.TableID {
-	ids := make([]api.TableID, len(call.Request.Operations))
-	for i := range ids {
-		name := string(call.Request.Operations[i].Table)
-		if table := cmp.Or(call.submittedState, g.view.State).FindTable(name); table != nil {
-			ids[i] = table.ID
-		} else if table := g.view.State.FindTable(name); table != nil {
-			ids[i] = table.ID
-		}
-	}
-	return ids
 }
 
 // retainWrite precedes the completion of call with response. At the memory limit the write is acknowledged

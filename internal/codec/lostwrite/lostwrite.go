@@ -49,13 +49,11 @@ type Record struct {
 	Operations []api.Operation
 	// Results holds the sum of each ADD, as in the receipt.
 	Results []int64
-	// TableIDs is empty, or holds the table of each operation. An element is 0 if the gateway did not know that table.
-	TableIDs []api.TableID
 }
 
 // Encode returns the record with one allocation.
 func (r *Record) Encode() []byte {
-	size := 64 + len(r.IDText) + len(r.Scope) + len(r.Rule) + binary.MaxVarintLen64*(len(r.Results)+len(r.TableIDs))
+	size := 64 + len(r.IDText) + len(r.Scope) + len(r.Rule) + binary.MaxVarintLen64*len(r.Results)
 	for i := range r.Operations {
 		size += forward.EstimateOperationSize(&r.Operations[i])
 	}
@@ -65,11 +63,7 @@ func (r *Record) Encode() []byte {
 	for i := range r.Operations {
 		buffer = forward.AppendOperation(buffer, &r.Operations[i])
 	}
-	buffer = wire.AppendList(buffer, r.Results)
-	if len(r.TableIDs) > 0 {
-		buffer = wire.AppendList(buffer, r.TableIDs)
-	}
-	return buffer
+	return wire.AppendList(buffer, r.Results)
 }
 
 // DecodeRecord decodes and validates a record. The result aliases data.
@@ -88,9 +82,7 @@ func DecodeRecord(data []byte) (record Record, err error) {
 	}
 	record.Results = wire.ReadList[int64](reader)
 	if reader.Len() > 0 {
-		if record.TableIDs = wire.ReadList[api.TableID](reader); len(record.TableIDs) != len(record.Operations) {
-			reader.Fail()
-		}
+		wire.ReadList[api.TableID](reader) // A stored record may end with its tables' IDs, which nothing uses.
 	}
 	request := api.Request{Kind: api.KindWrite, Scope: record.Scope, Operations: record.Operations}
 	if request.ValidateStored() != nil || record.ID == (api.RequestID{}) || record.Fingerprint == 0 {

@@ -147,10 +147,11 @@ func TestWritesOfADroppedTableStayOutOfItsNamesake(t *testing.T) {
 	c := newModelCluster()
 	c.state.Users = []metadata.User{{Name: "app", Rights: writeRights}}
 	c.last = api.Position{Epoch: 2}
+	c.state.Tables[0].ReplacesAfter = api.Position{Epoch: 1, Index: afterIndex + 1}
 	for key, table := range []api.TableID{7, 1} {
 		c.reportRecord(api.Position{Epoch: 1, Index: afterIndex + 1 + uint64(key)}, "app", &lostwrite.Record{
 			ID: api.RequestID{byte(table)}, IsGenerated: true, Fingerprint: 1,
-			Operations: []api.Operation{newOperation(api.OpPut, key, 1)}, TableIDs: []api.TableID{table},
+			Operations: []api.Operation{newOperation(api.OpPut, key, 1)},
 		})
 	}
 	c.unusedIDs = map[api.RequestID]bool{{7}: true, {1}: true}
@@ -160,10 +161,11 @@ func TestWritesOfADroppedTableStayOutOfItsNamesake(t *testing.T) {
 
 func TestUserSeesOnlyTheLostWritesThatItMayRead(t *testing.T) {
 	c := newModelCluster()
+	c.state.Tables[0].ReplacesAfter = api.Position{Epoch: 1, Index: afterIndex + 1}
 	for key, table := range []api.TableID{7, 1} {
 		c.reportRecord(api.Position{Epoch: 1, Index: afterIndex + 1 + uint64(key)}, "app", &lostwrite.Record{
 			ID: api.RequestID{byte(table)}, Fingerprint: 1,
-			Operations: []api.Operation{newOperation(api.OpPut, key, 1)}, TableIDs: []api.TableID{table},
+			Operations: []api.Operation{newOperation(api.OpPut, key, 1)},
 		})
 	}
 	for expectedCount, rights := range []map[string]string{nil, writeRights, {"*": "read"}} {

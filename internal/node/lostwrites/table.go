@@ -177,7 +177,7 @@ func (t *table) findTable(write *storedWrite, offset int) *metadata.Table {
 	switch {
 	case table == nil || metadata.IsInternalTable(table.Name):
 		return nil
-	case len(write.TableIDs) > 0 && write.TableIDs[offset] != 0 && write.TableIDs[offset] != table.ID:
+	case !table.ReplacesAfter.Less(write.position):
 		return nil
 	case operation.Kind != api.OpCheck && !slices.Contains(t.loss.Tables, table.ID):
 		return nil
