@@ -90,7 +90,6 @@ func (c *Client) runCommand(ctx context.Context, command *command) (resp.Value, 
 	if size := len(command.arguments); size > maxCommandBytes {
 		return resp.Value{}, newInvalidError("command is too large: %d bytes exceeds the limit of %d", size, maxCommandBytes)
 	}
-	// The wall clock is checked too, because the monotonic clock may stop while the machine is suspended.
 	retryDeadline := cmp.Or(command.startTime, time.Now()).Add(command.replyTimeout + c.options.RetryTimeout)
 	command.replyTimeout += c.options.ReplyTimeout
 	mayHaveEffect, hasUnansweredAttempt := false, false
@@ -101,7 +100,8 @@ func (c *Client) runCommand(ctx context.Context, command *command) (resp.Value, 
 		}
 		mayHaveEffect = mayHaveEffect || result.mayHaveEffect
 		hasUnansweredAttempt = hasUnansweredAttempt || result.isUnanswered
-		mayRetry := result.isNodeFailure && (!mayHaveEffect || command.requestID != "")
+		mayRetry := result.isNodeFailure && (!mayHaveEffect || command.requestID != "") &&
+			!hasDeadlinePassed(retryDeadline)
 		if mayRetry && mayHaveEffect && command.newResend != nil {
 			resend := command.newResend(ctx)
 			if mayRetry = resend != nil; mayRetry {
@@ -109,8 +109,7 @@ func (c *Client) runCommand(ctx context.Context, command *command) (resp.Value, 
 				command = resend
 			}
 		}
-		if !mayRetry || !sleepWithJitter(ctx, backoff) || time.Now().After(retryDeadline) ||
-			time.Now().After(retryDeadline.Round(0)) {
+		if !mayRetry || !sleepWithJitter(ctx, backoff) || hasDeadlinePassed(retryDeadline) {
 			if hasUnansweredAttempt && command.requestID != "" {
 				c.unanswered.addID(command.requestID)
 			}
@@ -118,6 +117,12 @@ func (c *Client) runCommand(ctx context.Context, command *command) (resp.Value, 
 			return resp.Value{}, newCallError(ctx, result.err, command, mayHaveEffect)
 		}
 	}
+}
+
+// hasDeadlinePassed checks the wall clock too, because the monotonic clock may stop while the machine is suspended.
+func hasDeadlinePassed(deadline time.Time) bool {
+	now := time.Now()
+	return now.After(deadline) || now.After(deadline.Round(0))
 }
 
 type attemptResult struct {

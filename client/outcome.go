@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"time"
 
 	"github.com/tervola/quorate/internal/codec/resp"
 )
@@ -105,7 +106,13 @@ type Loss struct {
 
 // ListLosses returns the loss records and the standing fences.
 func (c *Client) ListLosses(ctx context.Context) ([]Loss, error) {
-	return runAndDecode(ctx, c, newCommand("LOSSES"), func(d *decoder, reply resp.Value) []Loss {
+	return c.fetchLosses(ctx, time.Now())
+}
+
+func (c *Client) fetchLosses(ctx context.Context, startTime time.Time) ([]Loss, error) {
+	command := newCommand("LOSSES")
+	command.startTime = startTime
+	return runAndDecode(ctx, c, command, func(d *decoder, reply resp.Value) []Loss {
 		return decodeList(reply, func(loss resp.Value) Loss {
 			decoded := Loss{
 				Epoch:      uint64(d.getField(loss, "epoch").Integer),

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/tervola/quorate/internal/api"
 )
@@ -13,40 +12,55 @@ import (
 // none with its own first one. But it can vouch for this call: once an attempt may have had an effect, the resends
 // carry a SINCE from before that attempt. They then cannot run as a new request after the cluster has forgotten the ID.
 
-// prepareResend precedes the first attempt under a caller's requestID without a Since.
-func (t *transaction) prepareResend(ctx context.Context, requestID string) error {
+// prepareResend precedes the first attempt under a caller's requestID without a Since. Its error ends the call.
+func (t *transaction) prepareResend(ctx context.Context, requestID string) (err error) {
 	since := t.client.recent.getPosition(t.startTime)
 	if since == (Position{}) {
-		// After an earlier failure, the one attempt reports the cause in the terms of the request ID.
-		var err error
 		since, err = t.client.fetchPosition(ctx, writeClass+t.scope, t.startTime)
-		if time.Since(t.startTime) > t.client.options.RetryTimeout && err != nil {
-			return newCallError(ctx, markAttemptOnly(err), t.newCommand(requestID, Position{}), false)
-		}
+	}
+	// After an earlier failure, the one attempt reports the cause in the terms of the request ID.
+	if err != nil && hasDeadlinePassed(t.startTime.Add(t.client.options.RetryTimeout)) {
+		err = markAttemptOnly(err)
+		return newCallError(ctx, err, t.newCommand(requestID, since), t.client.unanswered.mayContradict(requestID, err))
 	}
 	t.newResend = func(ctx context.Context) *command {
-		if since == (Position{}) || t.mayPassFence(ctx, requestID, since) {
+		resendSince := t.chooseResendSince(ctx, requestID, since)
+		if resendSince == (Position{}) {
 			return nil
 		}
-		resend := t.newCommand(requestID, since)
+		resend := t.newCommand(requestID, resendSince)
 		resend.since = Position{} // The caller must not take it for one that precedes its earlier calls.
 		return resend
 	}
 	return nil
 }
 
-// mayPassFence reports whether since could admit the write to a fenced table, whose missing writes may include an
-// earlier call's.
-func (t *transaction) mayPassFence(ctx context.Context, requestID string, since Position) bool {
+// chooseResendSince takes a position from before this call. The leader takes a SINCE to precede the earlier calls too,
+// so the result precedes each write that may be theirs. It is zero if the Client knows no such position.
+func (t *transaction) chooseResendSince(ctx context.Context, requestID string, since Position) Position {
+	if since == (Position{}) {
+		return Position{}
+	}
 	// Only the leader is sure to know every fence.
 	query := newCommand("OUTCOME", requestID)
 	query.class, query.startTime = readClass, t.startTime
 	outcome, err := runAndDecode(ctx, t.client, query, (*decoder).decodeOutcome)
-	if err != nil || outcome.State != api.OutcomeInDoubt.String() {
-		return err != nil
+	switch {
+	case err != nil, outcome.State == api.OutcomeInDoubt.String() && t.mayPassFence(ctx, since):
+		return Position{}
+	case outcome.State == api.OutcomeCommitted.String() && !since.Less(outcome.Position):
+		// The leader ignores a record of release 0.1 that precedes the SINCE.
+		return Position{Epoch: outcome.Position.Epoch, Index: outcome.Position.Index - 1}
+	default:
+		return since
 	}
+}
+
+// mayPassFence reports whether since could admit the write to a fenced table, whose missing writes may include an
+// earlier call's.
+func (t *transaction) mayPassFence(ctx context.Context, since Position) bool {
 	// A node that lists a later fence knows the earlier ones too. A failure leaves the list empty.
-	losses, _ := t.client.ListLosses(ctx)
+	losses, _ := t.client.fetchLosses(ctx, t.startTime)
 	fences := slices.DeleteFunc(losses, func(loss Loss) bool { return loss.State != api.OutcomeInDoubt.String() })
 	return len(fences) == 0 || slices.ContainsFunc(fences, func(fence Loss) bool {
 		isWritten := func(operation Operation) bool { return slices.Contains(fence.Tables, operation.table) }

@@ -9,3 +9,5 @@
 **Fix.** If that failure comes after `RetryTimeout`, the call ends with it, as an attempt that had no effect.
 
 **Test.** `TestWriteUnderACallersIDDoesNotStartAfterRetryTimeout` in `client`.
+
+The `OUTCOME` and `LOSSES` before a resend could also start after `RetryTimeout`, the latter with a timeout of its own. An expired call now asks for neither (`TestCallAsksForNoOutcomeAfterRetryTimeout`).
