@@ -25,9 +25,29 @@ Releasing all of them would have made an `export` from a full cluster impossible
 
 **Test.** `TestRowsExpireWhileAllDisksAreBelowTheirReserve` (simulator).
 
-## Not fixed
+## SIGTERM on a full disk
 
-A store without room for one compaction cannot free its garbage, and a start on a disk without a free byte waits if its ballast file is gone. Both end when space is added.
+**How it showed.** On a full tmpfs, a node that was told to stop exited with status 1, in three ways.
 
-**Still open.** No fix was tried for these two: Pebble needs new files to drop old ones, and to open. The reserve and the ballast keep that room unless another program takes it.
-The expected failures are `TestKnownBugF54…` in `internal/storage/kvstore`.
+| Cause | Fix |
+|---|---|
+| The store's last flush found no space | That is a warning now, if nothing else has failed. The log holds every entry that the store has not flushed |
+| The stop came while the store waited for space to open, and Pebble reported the manifest's error as a failure of the engine | `Open` returns the error of the cancelled wait |
+| The scrubber's checkpoint waited for space, so the stop timed out after 20 s. Pebble also deletes no file during a checkpoint | A checkpoint fails instead of waiting. The scrubber and a rebuilding replica try again |
+
+**Tests.** `TestStopOnAFullDiskSucceedsAndLosesNothing` (`internal/node`), `TestCancelledOpenReportsAFullDisk` and `TestCheckpointFailsOnAFullDiskInsteadOfWaiting` (`internal/storage/kvstore`).
+
+## A start without the ballast
+
+**Cause.** A start deletes the log's spare segment, which frees at least 1 MiB. But the log allocated a new one at once, before the store could write its manifest.
+
+**Fix.** Without a ballast, the log allocates only after the store has opened, and has written a new ballast from what is left. With one, the order stays: the log needs that space to append.
+
+**Test.** `TestNodeWithoutBallastStartsInTheSpaceOfItsSpareSegment` (`internal/node`).
+
+## Still open
+
+Both end when space is added. The expected failures are `TestKnownBugF54…` in `internal/storage/kvstore`.
+
+- A start waits if the disk has no free byte, no ballast and no spare segment. Pebble needs a new manifest to open for writing, and the node has nothing else that it may delete.
+- A store without room for one compaction cannot free its garbage, because Pebble needs new files to drop old ones. No fix was tried. The reserve keeps that room unless it is smaller than a compaction, or another program takes it.

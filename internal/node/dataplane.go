@@ -60,7 +60,8 @@ func openDataPlane(i *instance) (d *dataPlane, err error) {
 	if err := n.relocateLog(); err != nil {
 		return nil, err
 	}
-	if d.log, err = wal.Open(datadir.GetLogPath(n.directory.Path), n.getLogOptions()); err != nil {
+	storeOpened := make(chan struct{})
+	if d.log, err = wal.Open(datadir.GetLogPath(n.directory.Path), n.getStartupLogOptions(storeOpened)); err != nil {
 		return nil, err
 	}
 	i.closers = append(i.closers, d.log.Close)
@@ -72,6 +73,7 @@ func openDataPlane(i *instance) (d *dataPlane, err error) {
 	if d.store, err = n.openStore(logState.Base.Index); err != nil {
 		return nil, err
 	}
+	close(storeOpened)
 	i.closers = append(i.closers, d.store.Close)
 	if d.engineLoop, err = i.createLoop("engine"); err != nil {
 		return nil, err

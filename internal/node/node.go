@@ -104,6 +104,10 @@ func (n *node) runInstances(ctx context.Context) error {
 			}
 			continue
 		}
+		if err == nil && isOnlyDiskFull(closeErr) {
+			n.logger.Warn("stopped on a full disk; the next start replays the log", "error", closeErr)
+			return nil
+		}
 		if !needsRepair(err) {
 			return cmp.Or(err, closeErr)
 		}

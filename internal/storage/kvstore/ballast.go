@@ -26,6 +26,14 @@ func getBallastPath(fileSystem vfs.FS, directory string) string {
 	return fileSystem.PathJoin(fileSystem.PathDir(directory), ballastName)
 }
 
+// HasBallast reports whether the store in directory has its own space for the next Open. fileSystem may be nil.
+func HasBallast(fileSystem vfs.FS, directory string) bool {
+	options := Options{FS: fileSystem}
+	options.setDefaults()
+	info, err := options.FS.Stat(options.FS.PathJoin(directory, ballastName))
+	return err == nil && info.Size() >= minBallastBytes/2
+}
+
 // writeBallast leaves a shorter file after an error.
 func writeBallast(fileSystem vfs.FS, path string, databaseBytes uint64) error {
 	file, err := fileSystem.Create(path, vfs.WriteCategoryUnspecified)

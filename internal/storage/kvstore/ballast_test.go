@@ -3,6 +3,7 @@ package kvstore
 import (
 	"context"
 	"path"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -10,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/storage"
 )
 
 func createClosedStore(t *testing.T) vfs.FS {
@@ -66,5 +69,24 @@ func TestOpenWaitsForSpaceUntilCanceled(t *testing.T) {
 			require.NoError(t, s.Close())
 		}
 		cancel()
+	}
+}
+
+// The caller must be able to tell a cancelled wait from damage, whichever write of Open has met the full disk.
+func TestCancelledOpenReportsAFullDisk(t *testing.T) {
+	cancelled := make(chan struct{})
+	close(cancelled)
+	for _, prefix := range []string{"MANIFEST", "temporary"} {
+		fs := createClosedStore(t)
+		options := newTestOptions(errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileWrite && strings.HasPrefix(path.Base(operation.Path), prefix) {
+				return syscall.ENOSPC
+			}
+			return nil
+		})))
+		options.CancelOpen = cancelled
+		_, err := Open(testDirectory, options)
+		require.ErrorIs(t, err, syscall.ENOSPC, prefix)
+		require.NotErrorIs(t, err, storage.ErrCorrupt, prefix)
 	}
 }

@@ -43,6 +43,7 @@ func TestKnownBugF54GarbageStaysWithoutRoomForOneCompaction(t *testing.T) {
 	require.NoError(t, s.Close())
 }
 
+// Not even the log has a spare segment to give up.
 // Correct: the store opens, so that the node can serve reads and free its garbage.
 func TestKnownBugF54StoreWithoutBallastDoesNotOpenOnAFullDisk(t *testing.T) {
 	const maxAttemptCount = 5

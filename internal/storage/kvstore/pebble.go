@@ -90,6 +90,9 @@ func openPebble(directory string, mode openMode, options Options, diskHealth *he
 	})
 	if err != nil {
 		closeAbandoned(opened)
+		if spaceError := p.fs.openSpaceError.Load(); spaceError != nil {
+			err = classifyError(*spaceError) // Pebble reports it as text if it has hit the manifest.
+		}
 		return nil, err
 	}
 	p.db = <-opened

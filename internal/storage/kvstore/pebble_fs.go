@@ -44,6 +44,8 @@ type pebbleFS struct {
 	isClosing atomic.Bool
 	// waitDuringOpen pauses, and reports whether to retry.
 	waitDuringOpen func() bool
+	// openSpaceError is the error after which waitDuringOpen gave up.
+	openSpaceError atomic.Pointer[error]
 	// shouldPause delays the next Create, and so the retry of a failed flush or compaction.
 	shouldPause  atomic.Bool
 	writtenBytes atomic.Uint64
@@ -59,7 +61,11 @@ func newPebbleFS(options Options, diskHealth *health) *pebbleFS {
 // retryWhileFull repeats operation until it ends in anything but a lack of space.
 func (f *pebbleFS) retryWhileFull(operation func() error) error {
 	err := operation()
-	for diskio.IsOutOfSpace(err) && !f.isEnabled.Load() && f.waitDuringOpen != nil && f.waitDuringOpen() {
+	for diskio.IsOutOfSpace(err) && !f.isEnabled.Load() && f.waitDuringOpen != nil {
+		if !f.waitDuringOpen() {
+			f.openSpaceError.Store(&err)
+			return err
+		}
 		err = operation()
 	}
 	if !diskio.IsOutOfSpace(err) || !f.isEnabled.Load() {
@@ -87,14 +93,21 @@ func (f *pebbleFS) Create(name string, category vfs.DiskWriteCategory) (file vfs
 	if err := f.prepareCreate(name, category); err != nil {
 		return nil, err
 	}
-	err = f.retryWhileFull(func() (err error) {
+	create := func() (err error) {
 		file, err = f.FS.Create(name, category)
 		return err
-	})
+	}
+	// A checkpoint that waited for space would keep Pebble from deleting any file, and the store from closing.
+	isCheckpoint := f.PathBase(f.PathDir(f.PathDir(name))) == checkpointsName && f.PathDir(name) != f.space.directory
+	if isCheckpoint {
+		err = create()
+	} else {
+		err = f.retryWhileFull(create)
+	}
 	if err != nil {
 		return nil, err
 	}
-	file = &retryingFile{file, f, category != compactionCategory}
+	file = &retryingFile{file, f, category != compactionCategory && !isCheckpoint}
 	if isDataFile(name) && f.budget != nil {
 		file = diskio.PaceWrites(file, f.newWriteTask(category))
 	}

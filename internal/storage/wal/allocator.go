@@ -82,6 +82,13 @@ func (a *allocator) releaseSegments(segments ...*segment) {
 
 func (a *allocator) run() {
 	defer close(a.done)
+	if a.options.AllocateAfter != nil {
+		select {
+		case <-a.options.AllocateAfter:
+		case <-a.stop:
+			return
+		}
+	}
 	var next spare
 	var fillDue <-chan time.Time
 	for {

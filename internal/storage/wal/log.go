@@ -34,6 +34,9 @@ type Options struct {
 	// GetUsableBytes, if set, returns the free space that the log may fill ahead of need. While it is low,
 	// new segments are small and released ones are deleted instead of recycled.
 	GetUsableBytes func() int64
+	// AllocateAfter, if set, delays the first new segment, and so any append, until it is closed. The space of the last
+	// process's spare segment is free until then.
+	AllocateAfter <-chan struct{}
 	// Budget, if set, learns of each append, and paces the scrub and the zero-filling of new segments.
 	Budget *diskio.Budget
 	// SetAside durably moves a file out of the log's directory. SetOrphansAside requires it.
