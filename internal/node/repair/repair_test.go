@@ -11,6 +11,15 @@ import (
 	"github.com/tervola/quorate/internal/storage"
 )
 
+func TestFilesOutliveALossCheckOfTheirEpoch(t *testing.T) {
+	view := &metadata.View{State: &metadata.State{
+		Epoch: 4, Members: []metadata.Member{{CaughtUp: true}},
+		LossChecks: []metadata.LossCheck{{Loss: metadata.Loss{Epoch: 3}}},
+	}}
+	require.False(t, IsReleased(EpochRange{First: 3, Last: 3}, view))
+	require.True(t, IsReleased(EpochRange{First: 2, Last: 2}, view))
+}
+
 // The inspection reports no lost end, because it has taken the unreadable tail for the spare.
 func TestFilesOutliveTheFenceIfTheStampIsAheadOfTheLog(t *testing.T) {
 	inspectedEnd := api.Position{Epoch: 3, Index: 10}
