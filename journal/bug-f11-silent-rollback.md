@@ -12,11 +12,9 @@ No grant is abandoned, so no undecided write commits.
 Waiting for every gateway is impossible, because nothing tells an ended router from a paused one. So the fence waits a second, and then leaves a *loss check* (`internal/metadata/losscheck.go`). It keeps the list's table and
 the tombstones for 10 minutes, and becomes a loss record if a late report calls for one. A failover adds a check too where it trusts restarted nodes without a fence: the one current log of two data nodes.
 
-A replica may hold a write whose decision only the restarted node had stored. A gateway's receipt then replaces the decision. Without one the write is not merged, and the loss check covers it.
-That is limited to rules that one node meets: for the others, every crash of a group gave a `possible` record.
+A replica may hold a write whose decision only the restarted node had stored. A gateway's receipt then replaces the decision. Since [F176](bug-f176-dependent-orphan-dropped.md), the write is merged without one too.
 
-**What remains.** A write of the rolled-back node's own clients, of which no replica has a copy, leaves no trace: see [F91](bug-f91-every-holder-fails.md#the-only-holder-is-also-the-gateway). An orphan without its decision, whose surviving copies do not meet its rule,
-lies below the check's index if a later write is merged or several nodes have rolled back. It is then kept only if its gateway reports before the lift.
+**What remains.** A write of the rolled-back node's own clients, of which no replica has a copy, leaves no trace: see [F91](bug-f91-every-holder-fails.md#the-only-holder-is-also-the-gateway).
 
 **Cost.** A few reads of the store for each fence, and up to a second more if a recorded gateway has ended. The check needs cluster version 4; the comparison before the lift does not.
 

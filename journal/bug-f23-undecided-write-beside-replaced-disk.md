@@ -18,15 +18,22 @@ A torn append abandons a grant without an operator too. Beside a replaced disk i
 
 A loss record whose grants are all covered, and that no gateway's report confirms, now says "may be lost". So does that of a torn append on one of two data nodes.
 
-**What remains.** If a sole holder has a torn append, or had a damaged log or an old image in the same epoch, a write that exists only in other nodes' orphan logs is still merged without its decision. The fence then stands until that node has stored the copy, or is declared lost, so no default read or condition sees the write below its floor. The alternative would be
-`declare-lost` of a healthy node after an ordinary power loss. The oracle excuses only that case and `declare-lost`, and counts both.
+## A write that is only in other nodes' orphan logs
+
+If a sole holder had a torn append, such a write was still merged without its decision. That node's disk is the same whether it crashed while appending the write, or had acknowledged it before the record was damaged.
+
+| Option | Result |
+|---|---|
+| Drop the write | Loses an acknowledged one of which a copy survives |
+| Await `declare-lost` | Not built: it gives up a healthy node after an ordinary power loss |
+| Merge it, and hold the lift until that node has the copy | Built first. An `in_doubt` read still showed the write below its floor |
+| Hold back the commit index | Not built: it would stop every table while that node is down |
+| **Relay the orphan log to that node, and then merge** | Chosen (`internal/engine/merge/copy.go`). The write has then met its rule in either execution |
+
+The same serves any restarted nodes that meet a rule: see [F176](bug-f176-dependent-orphan-dropped.md). It needs cluster version 4. From that version on, the oracle excuses a write below its floor only after `declare-lost`.
 
 **Cost.** A leader's crash beside a wiped replica of a weak rule can now need `declare-lost`: 4 of 4,000 seeds reached that wait. The wording needs cluster version 4.
 
 **A gap in the orphan logs** abandoned every grant without any wait: it merged undecided writes, and gave up the entries after the gap, although an absent node could have had the missing ones. The fence now awaits each eligible node, or `declare-lost`. This was found by reading.
 
-**Tests.** `TestUndecidedWriteAwaitsAReplacedDisk`, `TestFenceStandsUntilATornSoleHolderHasStoredTheMergedWrite` and `TestGapAwaitsTheNodesThatMayFillIt`.
-
-**Still open.** The copy is applied once a majority has it, so an `in_doubt` read, the feed or `OUTCOME` can show it before the torn node has stored it. The expected failure is `TestKnownBugF23…` in the simulator.
-Dropping the write is no fix. The node's disk is the same whether it crashed while appending the write, or had synced and acknowledged it before the record was damaged. Holding back the commit index would stop every table while that node is down.
-The merge could log the copy as a suspended write, and resume it once the node has it; that was not built.
+**Tests.** `TestUndecidedWriteAwaitsAReplacedDisk`, `TestOrphanCommitsOnceItsTornSoleHolderHasStoredIt` and `TestGapAwaitsTheNodesThatMayFillIt`.

@@ -75,6 +75,8 @@ func (e *Engine) receiveMerge(from api.NodeID, payload []byte) error {
 	case err != nil || !e.hasRoleIn(message.Epoch):
 	case message.Kind == merge.KindFetch:
 		e.reporter.HandleFetch(message.Start)
+	case message.Kind == merge.KindCopy:
+		e.log.AppendOrphans(e.view.State.FindFence(message.Start.Epoch), message.Frames)
 	case e.leader == nil:
 	case message.Kind == merge.KindFrames:
 		err = e.leader.merger.HandleFrames(e.host.Now(), from, &message)

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"fmt"
 	"slices"
 	"strconv"
 
@@ -127,6 +128,12 @@ func (s *State) dropLostWriteTable(epoch uint64) {
 
 // deleteLostWrites also acknowledges the losses of epoch.
 func (s *State) deleteLostWrites(epoch uint64) error {
+	check := s.FindLossCheck(epoch)
+	isAwaited := s.FindFence(epoch) != nil || (check != nil && len(check.Gateways) > 0)
+	if isAwaited && s.GetClusterVersion() >= api.ClusterVersion4 {
+		return fmt.Errorf("epoch %d still has a fence or awaits a gateway's report, and a further loss record would need its "+
+			"list: acknowledge it without --delete-writes", epoch)
+	}
 	for i := range s.Losses {
 		if loss := &s.Losses[i]; loss.Epoch == epoch {
 			loss.Gateways = nil

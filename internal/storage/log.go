@@ -60,10 +60,23 @@ type Log interface {
 	// ReadOrphans returns frames of epoch's orphan log, starting with the first that ends at or after
 	// index, until their size reaches maxBytes.
 	ReadOrphans(epoch, index uint64, maxBytes int) ([]logentry.Frame, error)
+	// AppendOrphans adds frames, which have one epoch, to that epoch's orphan log, as far as they continue both it and
+	// afterIndex. It returns the new end, or zero if it has added none.
+	AppendOrphans(afterIndex uint64, frames []logentry.Frame) (api.Position, error)
 	// DeleteOrphans removes epoch's orphan log.
 	DeleteOrphans(epoch uint64) error
 	// SetOrphansAside removes epoch's orphan log from the Log, and keeps its file for an operator.
 	SetOrphansAside(epoch uint64) error
 	// ClearTornEpoch sets LogState.TornEpoch to 0.
 	ClearTornEpoch() error
+}
+
+// SelectContinuation returns the consecutive frames that start at lastIndex+1.
+func SelectContinuation(frames []logentry.Frame, lastIndex uint64) (selected []logentry.Frame) {
+	for _, frame := range frames {
+		if frame.FirstIndex == lastIndex+1 {
+			selected, lastIndex = append(selected, frame), frame.LastIndex
+		}
+	}
+	return selected
 }

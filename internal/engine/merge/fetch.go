@@ -43,8 +43,9 @@ func (m *Merger) HandleFrames(now host.Time, from api.NodeID, message *Message) 
 		return nil
 	}
 	j.holder = api.NoNode
-	for i := 0; i < len(message.Frames) && j.nextIndex <= j.lastIndex; i++ {
-		frame := &message.Frames[i]
+	count := 0
+	for ; count < len(message.Frames) && j.nextIndex <= j.lastIndex; count++ {
+		frame := &message.Frames[count]
 		if frame.FirstIndex > j.nextIndex {
 			m.recordGap(j, from)
 			break
@@ -57,6 +58,7 @@ func (m *Merger) HandleFrames(now host.Time, from api.NodeID, message *Message) 
 		}
 		j.nextIndex = frame.LastIndex + 1
 	}
+	m.relayFrames(j, message.Frames[:count])
 	return nil
 }
 

@@ -85,6 +85,9 @@ type job struct {
 	holder    api.NodeID
 	refetchAt host.Time
 	isMerging bool
+	// isCopying says that the fetched frames go to copyTargets, which are sent them again at copyRetryAt.
+	isCopying   bool
+	copyRetryAt host.Time
 	// intents holds the writes up to the fork whose decisions may be in the orphan log.
 	intents []storage.Intent
 	// nextIndex is the next orphan to fetch. The log is exhausted when it exceeds lastIndex.
@@ -151,7 +154,9 @@ func (m *Merger) SetState(state *metadata.State) {
 }
 
 // hasReadAll reports whether the job has logged every entry that it will.
-func (j *job) hasReadAll() bool { return j.isMerging && j.nextIndex > j.lastIndex }
+func (j *job) hasReadAll() bool {
+	return j.isMerging && j.nextIndex > j.lastIndex && j.copyTargets == 0
+}
 
 func (j *job) getSurvivingIndex() uint64 { return max(j.lastIndex, j.lastMerged) }
 
@@ -162,10 +167,14 @@ func (m *Merger) isCurrent(node api.NodeID, incarnation uint64) bool {
 
 // GetAwaited returns the nodes that fence still waits for.
 func (m *Merger) GetAwaited(fence *metadata.Fence) api.NodeSet {
-	if r := m.resolutions[fence.Epoch]; r.job != nil && r.job.hasReadAll() && !r.job.isOutdated {
+	r := m.resolutions[fence.Epoch]
+	if r.job != nil && r.job.hasReadAll() && !r.job.isOutdated {
 		return m.findAwaitedByLift(fence, r)
 	}
 	_, awaited := m.resolveFence(fence)
+	if r.job != nil && r.job.copyTargets != 0 {
+		awaited |= m.listPendingTargets(r.job)
+	}
 	return awaited
 }
 
@@ -286,6 +295,8 @@ func (m *Merger) advanceJob(now host.Time, visibleIndex uint64, fence *metadata.
 	case now < j.retryAt || visibleIndex < j.loggedIndex || !j.hasLastMerged:
 	case j.isOutdated && !j.isLiftProposed:
 		r.job = nil
+	case j.copyTargets != 0:
+		m.advanceCopy(now, fence, r)
 	case j.ruleToAwait != "":
 		m.host.CountEvent("merge_awaits_replaced_disk")
 		r.awaitedRules = append(r.awaitedRules, j.ruleToAwait)
@@ -342,6 +353,9 @@ func (m *Merger) start(now host.Time, fence *metadata.Fence) {
 	j.gaps, j.logs, j.abandoned = map[uint64]api.NodeSet{}, m.listLogs(fence), abandoned
 	j.undeclared, j.torn = m.listUndeclaredGrants(fence, abandoned), torn
 	j.doubtful, j.unverified = fence.ListDoubtfulGrants(coverage), fence.ListUnverifiedGrants(coverage)
+	if m.state.GetClusterVersion() >= api.ClusterVersion4 {
+		j.restarted = coverage.Accounted & coverage.Uncertain
+	}
 	j.areAbandonedCovered = !slices.ContainsFunc(abandoned, func(g metadata.Grant) bool { return !g.IsCoveredBy(coverage) })
 	maps.Copy(j.decided, m.resolutions[fence.Epoch].receipts.acknowledged)
 	j.reporters, j.lastIndex = m.listReporters(fence), m.findLastOffered(fence)

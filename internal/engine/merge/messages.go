@@ -17,6 +17,7 @@ const (
 	KindReport Kind = iota + 1 // To the leader: every field but Start and Frames.
 	KindFetch                  // To a holder: Start.
 	KindFrames                 // To the leader: Incarnation, Start and Frames.
+	KindCopy                   // To a node that must add Frames to its orphan log of Start.Epoch.
 )
 
 // Message is a message of the leader of Epoch, or to it.

@@ -55,20 +55,6 @@ func TestFenceRecordsADoubtfulRuleBeforeItsUndecidedWriteIsMerged(t *testing.T) 
 	f.requireMerged(11)
 }
 
-func TestLiftAwaitsTheCopyOnATornSoleHolder(t *testing.T) {
-	f := newFixture(t)
-	grant, write := &f.getFence().Grants[0], newUndecidedWrite(11, nil)
-	grant.Eligible = api.NodeSet(0).With(oldLeader)
-	grant.Rule = scope.NewRule("ALL ORIGIN_GROUP", grant.Eligible, 1)
-	write.WeakRules = []uint64{grant.Rule.Fingerprint()}
-	f.addOrphan(replica, logentry.Header{FirstIndex: 11}, write)
-	f.nodes[oldLeader].report = Message{DurableIndex: forkIndex, TornEpoch: fencedEpoch}
-	f.requireWait(oldLeader)
-	f.requireMerged(11)
-	f.nodes[oldLeader].report.DurableIndex = f.getLastIndex(false)
-	f.requireLift(11, fencedTable)
-}
-
 func TestLossUnderOneGrantMergesNoUndecidedWriteOfAnother(t *testing.T) {
 	const otherTable = fencedTable + 1
 	f := newFixture(t)

@@ -7,6 +7,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/logentry"
 	"github.com/tervola/quorate/internal/metadata"
+	"github.com/tervola/quorate/internal/scope"
 	"github.com/tervola/quorate/internal/storage"
 )
 
@@ -34,6 +35,10 @@ type selector struct {
 	// meet such a grant's rule replace it. suspects holds the orphans under them that have neither, ascending.
 	unverified []metadata.Grant
 	suspects   []uint64
+	// restarted holds the accounted nodes that may have rolled back, if they can store orphans. copyTargets holds those
+	// with which an undecided orphan will meet copyRule. Nothing more is selected once it is set.
+	restarted, copyTargets api.NodeSet
+	copyRule               *scope.Rule
 	// torn holds the grants under which several torn appends may have held a decision. The logs that meet such a grant's
 	// rule replace it.
 	torn []metadata.Grant
@@ -128,6 +133,12 @@ func (s *selector) convert(index uint64, orphan *logentry.Entry) *logentry.Entry
 // selectCopy returns a copy of the write at index if it may have committed, and otherwise nil.
 func (s *selector) selectCopy(kind logentry.Kind, index uint64, write *logentry.Entry) *logentry.Entry {
 	if s.aborted[index] || !HasGrantFor(s.fence.Grants, write) {
+		return nil
+	}
+	if kind == logentry.KindMerged && s.ruleToAwait == "" && s.ruleToAbandon == "" {
+		s.findCopyTargets(index, write)
+	}
+	if s.copyTargets != 0 {
 		return nil
 	}
 	s.findRuleToAwait(index, write)

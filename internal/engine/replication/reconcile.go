@@ -1,11 +1,14 @@
 package replication
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/logentry"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/storage"
@@ -111,6 +114,34 @@ func (l *Log) truncate(end api.Position, orphanEpochs []uint64) {
 		l.epochEnds = append(slices.DeleteFunc(l.epochEnds, func(p api.Position) bool { return p.Epoch >= end.Epoch }), end)
 		l.aborts = slices.DeleteFunc(l.aborts, func(a abort) bool { return a.recordIndex > end.Index })
 		l.discardQueued()
+	})
+}
+
+// AppendOrphans adds frames to the orphan log of fence, which may be nil. An orphan log stands for the history below it
+// too, so a log that has not passed the fork ignores them, as does a full disk. The leader sends them again.
+func (l *Log) AppendOrphans(fence *metadata.Fence, frames []logentry.Frame) {
+	isOfOtherEpoch := func(frame logentry.Frame) bool { return frame.Epoch != fence.Epoch }
+	if fence == nil || l.rebuilding || l.Durable.Index <= fence.AfterIndex || slices.ContainsFunc(frames, isOfOtherEpoch) {
+		return
+	}
+	forkIndex := fence.AfterIndex
+	var end api.Position
+	host.RunChecked(l.host, host.QueueLog, "append to an orphan log", func() (err error) {
+		if end, err = l.disk.AppendOrphans(forkIndex, frames); errors.Is(err, storage.ErrDiskFull) {
+			return nil
+		}
+		return err
+	}, func() {
+		if end.Index == 0 {
+			return
+		}
+		l.host.CountEvent("orphans_copied")
+		reported := l.reportedOrphans.List()
+		announced := reported[min(len(l.Orphans), len(reported)):]
+		orphans := slices.DeleteFunc(slices.Clone(l.Orphans), func(other api.Position) bool { return other.Epoch == end.Epoch })
+		orphans = append(orphans, end)
+		slices.SortFunc(orphans, func(a, b api.Position) int { return cmp.Compare(a.Epoch, b.Epoch) })
+		l.setOrphans(orphans, announced...)
 	})
 }
 

@@ -89,8 +89,8 @@ func describeWrite(write *storedWrite, resubmitted *resubmissions) lostlist.Writ
 func (t *table) listGaps(isVisible func(user string) bool) ([]string, error) {
 	gaps := []string{}
 	if !t.loss.IsListed {
-		gaps = append(gaps, "a loss record has no list: it comes from a restore, a torn log or release 0.2.0, "+
-			"or an operator has deleted the list")
+		gaps = append(gaps, "a loss record has no list: it comes from a restore, a torn log, a lost disk beside a "+
+			"restart or release 0.2.0, or an operator has deleted the list")
 	}
 	omittedIndexes := map[string]uint64{}
 	err := t.scanRows([]byte{metadata.LostKindReport}, func(key *metadata.LostKey, row *api.Row) bool {

@@ -5,7 +5,9 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/logentry"
+	"github.com/tervola/quorate/internal/storage"
 )
 
 // ReadOrphans implements storage.Log.
@@ -20,6 +22,31 @@ func (l *Log) newOrphanFinder(epoch uint64) segmentFinder {
 		}
 		return nil, nil
 	}
+}
+
+// AppendOrphans implements storage.Log.
+func (l *Log) AppendOrphans(afterIndex uint64, frames []logentry.Frame) (api.Position, error) {
+	if l.failure != nil || len(frames) == 0 {
+		return api.Position{}, l.failure
+	}
+	epoch := frames[0].Epoch
+	if orphan := l.orphans[epoch]; orphan != nil {
+		afterIndex = max(afterIndex, orphan.last.Index)
+	}
+	if frames = storage.SelectContinuation(frames, afterIndex); len(frames) == 0 {
+		return api.Position{}, nil
+	}
+	orphan, err := l.writeOrphans(epoch, func(w *fileWriter) {
+		w.copyFrames(l.newOrphanFinder(epoch), 0, math.MaxUint64)
+		w.writeFrames(frames)
+	})
+	if err == nil {
+		err = l.installOrphans(orphan)
+	}
+	if err != nil {
+		return api.Position{}, l.recordFailure("append to orphans of", err)
+	}
+	return orphan.last, nil
 }
 
 // DeleteOrphans implements storage.Log.

@@ -181,13 +181,13 @@ func TestUndecidedMergeGetsItsLossRecordFromTheNextLeader(t *testing.T) {
 	s.startCall("a1", newWrite("MAJORITY ORIGIN_GROUP", newPut("events", "k", "2")))
 	s.runFor(5 * time.Millisecond)
 	undecided := s.oracle.writeList[1]
-	s.killNodes("a1,a2,a3")
+	s.killNodes("a1,a2")
 	s.network.removeAllFaults()
+	reconnect := s.isolateNodes("a3") // After a restart it would store the write, which would then meet its rule.
 	leader := s.findNode(s.waitForLeader(2))
 	s.findNode("a2").wipeDisk()
-	for _, name := range []string{"a1", "a2", "a3"} {
-		s.findNode(name).start()
-	}
+	reconnect()
+	s.startNodes("a1,a2")
 	s.runFor(3 * time.Second)
 	s.declareLost(s.findNode("a2"))
 	s.requireCondition(undecided.isEffective)

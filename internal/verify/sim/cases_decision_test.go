@@ -228,12 +228,14 @@ func TestOrphanWithoutDecisionIsNotMerged(t *testing.T) {
 	heal := s.confineLog("a1")
 	s.startCall("a1", newWrite("group_strict", newPut("events", "k", "1")))
 	s.runFor(10 * time.Millisecond)
-	s.killNodes(originNodes)
+	s.killNodes("a1")
+	reconnect := s.isolateNodes("a2,a3") // They keep running, so their reports refute the write.
 	heal()
 	s.waitForLeader(2)
 	require.Len(t, s.state.Fences, 1)
 	s.startNodes("a1") // The others would lift the fence without its report.
 	s.runFor(time.Second)
+	reconnect()
 	for _, n := range s.getNodes("a2,a3") {
 		n.heal()
 	}

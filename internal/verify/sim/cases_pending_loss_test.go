@@ -97,6 +97,10 @@ func TestPendingLossOmitsAMergedWrite(t *testing.T) {
 	s.waitForLeader(2)
 	require.Len(t, s.state.Losses, 1)
 	require.True(t, s.state.Fences[0].HasPendingLoss)
+	deletion := &metadata.OperatorCommand{Command: metadata.Command{DeleteLostWrites: 1}}
+	applied := metadata.ReplicatedState{State: s.state}.ApplyProposal(&metadata.Proposal{Operator: deletion})
+	require.Contains(t, applied.Results[0].Error, "still has a fence")
+	require.NotNil(t, applied.State.FindLostWriteTable(1))
 	holder.mountDisk()
 	s.restartUntilLifted("a1")
 	s.requireValue("events", "k", "1")

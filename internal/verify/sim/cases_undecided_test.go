@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/host"
 	"github.com/tervola/quorate/internal/metadata"
 )
@@ -32,9 +31,9 @@ func TestLossRecordNamesTheWritesThatCommitWithoutADecision(t *testing.T) {
 	require.Equal(t, expected, s.state.Losses[0].Undecided)
 }
 
-// mergeWriteOfTornSoleHolder has b1 store a write of which a1, a group by itself, tears its append. Both restart, and
-// the next leader merges the write. a1 receives no frames until heal.
-func (s *scenario) mergeWriteOfTornSoleHolder() (heal func()) {
+// b1 stores a write of which a1, a group by itself, tears its append.
+func TestOrphanCommitsOnceItsTornSoleHolderHasStoredIt(t *testing.T) {
+	s := newScenario(t, topology{7, 1, true})
 	leader := s.findNode("a1")
 	s.confineLog("a1,b1")
 	s.commitWrite("group_strict", newPut("events", "k", "1"))
@@ -47,18 +46,14 @@ func (s *scenario) mergeWriteOfTornSoleHolder() (heal func()) {
 	leader.setStalled(false, host.QueueLog)
 	s.network.removeAllFaults()
 	s.waitForLeader(2)
-	heal = s.dropMessages(matchChannels(matchOneWay(^newNodeSet(leader), newNodeSet(leader)), host.ChannelReplication))
+	heal := s.dropMessages(matchChannels(matchOneWay(^newNodeSet(leader), newNodeSet(leader)), host.ChannelMerge))
 	s.startNodes("b1,a1")
 	s.requireFenceAwaits("a1")
-	return heal
-}
-
-func TestFenceStandsUntilATornSoleHolderHasStoredTheMergedWrite(t *testing.T) {
-	s := newScenario(t, topology{7, 1, true})
-	heal := s.mergeWriteOfTornSoleHolder()
-	s.requireError(api.CodeRefused, s.startCall(s.findLeader().name, newGet("events", "k")))
+	write := s.oracle.writeList[1]
+	require.False(t, write.isEffective())
 	heal()
 	s.requireLift()
 	s.requireValue("events", "k", "2")
-	require.True(t, s.oracle.writeList[1].holders.Contains(s.findNode("a1").index))
+	require.True(t, write.floorHolders.Contains(leader.index))
+	require.Zero(t, s.state.Losses[0].Undecided.Count)
 }

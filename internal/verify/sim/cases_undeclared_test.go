@@ -41,7 +41,9 @@ func TestUndecidedWriteAwaitsAReplacedDisk(t *testing.T) {
 			}
 			replaced.mountDisk()
 			s.restartUntilLifted("a2")
-			s.requireValue("events", "k", "1")
+			// Both have restarted, so they may have acknowledged the write. It commits once a2 has stored it.
+			s.requireValue("events", "k", "2")
+			require.True(t, undecided.floorHolders.Contains(replaced.index))
 			require.Empty(t, s.state.Losses)
 		})
 	}

@@ -113,29 +113,34 @@ func TestGatewayRevealsSimultaneousImagesOfBothHolders(t *testing.T) {
 	require.Empty(t, s.state.Fences)
 }
 
+// rollBackDecision has the named gateway acknowledge an ALL ORIGIN_GROUP put of "2" to events/k. It then stops group a.
 // The images of a1 and a2 have the write, that of a3 precedes it, and none has its decision.
+func (s *scenario) rollBackDecision(gateway string) {
+	const scope = "ALL ORIGIN_GROUP"
+	s.confineLog(originNodes)
+	s.runFor(time.Second)
+	s.requireSuccess(s.startCall(gateway, newWrite(scope, newPut("events", "k", "1"))))
+	s.runFor(5 * time.Millisecond)
+	s.stallControlDisks(true)
+	s.runFor(5 * time.Millisecond)
+	holders := s.getNodes(originNodes)
+	holders[2].setStalled(true, host.QueueLog)
+	write := s.startCall(gateway, newWrite(scope, newPut("events", "k", "2")))
+	s.runFor(5 * time.Millisecond)
+	images := []*disk{s.takeImage(holders[0]), s.takeImage(holders[1]), s.takeImage(holders[2])}
+	holders[2].setStalled(false, host.QueueLog)
+	s.requireSuccess(write)
+	require.True(s.t, s.restoreImages(holders, images))
+	s.stallControlDisks(false)
+	s.network.removeAllFaults()
+}
+
 func TestWriteSurvivesImagesThatLackItsDecision(t *testing.T) {
-	const group, scope = "a1,a2,a3", "ALL ORIGIN_GROUP"
 	for _, gateway := range []string{"b1", "a1"} {
 		t.Run(gateway, func(t *testing.T) {
 			s := newScenario(t, threeByThree)
-			s.confineLog(group)
-			s.runFor(time.Second)
-			s.requireSuccess(s.startCall(gateway, newWrite(scope, newPut("events", "k", "1"))))
-			s.runFor(5 * time.Millisecond)
-			s.stallControlDisks(true)
-			s.runFor(5 * time.Millisecond)
-			holders := s.getNodes(group)
-			holders[2].setStalled(true, host.QueueLog)
-			write := s.startCall(gateway, newWrite(scope, newPut("events", "k", "2")))
-			s.runFor(5 * time.Millisecond)
-			images := []*disk{s.takeImage(holders[0]), s.takeImage(holders[1]), s.takeImage(holders[2])}
-			holders[2].setStalled(false, host.QueueLog)
-			s.requireSuccess(write)
-			require.True(t, s.restoreImages(holders, images))
-			s.stallControlDisks(false)
-			s.network.removeAllFaults()
-			s.startNodes(group)
+			s.rollBackDecision(gateway)
+			s.startNodes(originNodes)
 			s.waitForLeader(2)
 			s.requireLift()
 			s.requireValue("events", "k", "2")
@@ -144,6 +149,18 @@ func TestWriteSurvivesImagesThatLackItsDecision(t *testing.T) {
 			require.Positive(t, s.eventCounts["inherited_write_resumed"])
 		})
 	}
+}
+
+// Group a misses the failover, so the write is an orphan whose copies do not meet its rule. No gateway reports it.
+func TestOrphanSurvivesImagesThatLackItsDecision(t *testing.T) {
+	s := newScenario(t, threeByThree)
+	s.rollBackDecision("a1")
+	s.waitForLeader(2)
+	s.startNodes(originNodes)
+	s.requireLift()
+	s.requireValue("events", "k", "2")
+	require.Empty(t, s.state.Losses)
+	require.Positive(t, s.eventCounts["orphans_copied"])
 }
 
 func TestRunningReplicaRestoresAWriteThatItsLeaderHasRolledBack(t *testing.T) {
@@ -214,8 +231,8 @@ func TestLossCheckEndsWithoutEvidence(t *testing.T) {
 }
 
 // a1 is a group by itself, so it alone stores the write's decision. b1 stores the write, and misses the failover.
-func TestWriteWhoseOnlyDecisionIsRolledBackIsMergedOrReported(t *testing.T) {
-	for gateway, isMerged := range map[string]bool{"c1": true, "a1": false} {
+func TestWriteWhoseOnlyDecisionIsRolledBackIsMerged(t *testing.T) {
+	for _, gateway := range []string{"c1", "a1"} {
 		t.Run(gateway, func(t *testing.T) {
 			s := newScenario(t, topology{7, 1, true})
 			leader, replica := s.findNode("a1"), s.findNode("b1")
@@ -229,16 +246,12 @@ func TestWriteWhoseOnlyDecisionIsRolledBackIsMergedOrReported(t *testing.T) {
 			s.requireCondition(func() bool { return len(replica.disk.log.frames) > frameCount })
 			replica.kill()
 			leader.setStalled(false, host.QueueLog)
-			position := s.requireSuccess(write).Receipt.Position
+			s.requireSuccess(write)
 			leader.rollBackDisk(image)
 			leader.setStalled(false, host.QueueControl)
 			s.network.removeAllFaults()
 			s.waitForLeader(2)
 			s.restartUntilLifted("a1,b1")
-			if !isMerged {
-				s.requireLossBefore(position, true)
-				return
-			}
 			s.requireValue("events", "k", "2")
 			require.Empty(t, s.state.Losses)
 		})

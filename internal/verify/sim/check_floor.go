@@ -58,8 +58,8 @@ func (o *oracle) hasMetStep(write *loggedWrite, c *call, state *metadata.State) 
 	})
 }
 
-// mayHaveMetUnseen reports whether a minority meets rule that needs a node which an operator has declared lost, or that
-// is one node whose log has visibly lost its end.
+// mayHaveMetUnseen reports whether a minority meets rule that needs a node which an operator has declared lost. Before
+// cluster version 4 that may also be one node whose log has visibly lost its end.
 func (o *oracle) mayHaveMetUnseen(c ruleContext, rule string) bool {
 	isMet := func(nodes api.NodeSet) bool { return c.isRuleMet(rule, nodes, nodes) }
 	declared := o.getDeclaredNodes()
@@ -69,7 +69,8 @@ func (o *oracle) mayHaveMetUnseen(c ruleContext, rule string) bool {
 			return true
 		}
 	}
-	if slices.ContainsFunc(o.nodes, func(n *node) bool { return n.hasTornLog && isMet(newNodeSet(n)) }) {
+	isTornSoleHolder := func(n *node) bool { return n.hasTornLog && isMet(newNodeSet(n)) }
+	if o.config.startsOnPreviousRelease && slices.ContainsFunc(o.nodes, isTornSoleHolder) {
 		o.countEvent("floor_excused_by_torn_sole_holder")
 		return true
 	}

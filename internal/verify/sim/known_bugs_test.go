@@ -11,17 +11,6 @@ import (
 
 // Each test here is an expected failure: it asserts the wrong behaviour of an open bug in journal/bug-fN-*.md.
 
-// Correct: no read shows the write before a1 has stored it.
-func TestKnownBugF23ReadInDoubtShowsAMergedWriteBelowItsFloor(t *testing.T) {
-	s := newScenario(t, topology{7, 1, true})
-	s.mergeWriteOfTornSoleHolder()
-	read := newGet("events", "k")
-	read.Consistency, read.MaxStaleness = api.Stale, time.Second
-	response := s.requireSuccess(s.startCall(s.findLeader().name, read))
-	require.True(t, response.InDoubt)
-	require.Equal(t, "2", string(response.Value))
-}
-
 // Correct: the attempt that a2 holds has no effect after the refusal of its resend.
 func TestKnownBugF25AttemptCommitsAfterARefusalAFailoverAndAStopOfItsClocks(t *testing.T) {
 	s := newScenario(t, threeByThree)

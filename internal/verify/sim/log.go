@@ -182,6 +182,25 @@ func (l *modelLog) ReadOrphans(epoch, index uint64, maxBytes int) ([]logentry.Fr
 	return readFrames(l.orphans[epoch], index, min(maxBytes, orphanReadBytes)), nil
 }
 
+func (l *modelLog) AppendOrphans(afterIndex uint64, frames []logentry.Frame) (end api.Position, err error) {
+	if l.node.isDiskFull {
+		return end, storage.ErrDiskFull
+	}
+	if len(frames) == 0 || l.drawCompletedCount(1) == 0 {
+		return end, nil
+	}
+	if orphans := l.orphans[frames[0].Epoch]; len(orphans) > 0 {
+		afterIndex = max(afterIndex, orphans[len(orphans)-1].LastIndex)
+	}
+	oracle := &l.node.simulation.oracle
+	for _, frame := range storage.SelectContinuation(frames, afterIndex) {
+		oracle.observeDurableFrame(l.node, oracle.frames[getFirstPosition(&frame)].previous, &frame)
+		l.addOrphan(frame)
+		end = frame.Last()
+	}
+	return end, nil
+}
+
 func (l *modelLog) DeleteOrphans(epoch uint64) error {
 	if l.drawCompletedCount(1) == 1 {
 		delete(l.orphans, epoch)

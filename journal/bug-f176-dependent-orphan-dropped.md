@@ -1,0 +1,20 @@
+# F176: a merge dropped a write that its router had reported
+
+**Found by** a model-written test of the fix for [F151](bug-f151-rolled-back-decision.md), on real processes.
+
+**How it showed.** A group acknowledged two `ADD`s of one counter under `ALL ORIGIN_GROUP`, the first for a client of the leader and the second through a router. It missed the failover, and returned as a snapshot with both writes on two nodes and no decision. The counter was 0, and `LOSSES` was empty.
+
+**Cause.** The first write had no decision, no receipt and too few copies, so the merge dropped it, and with it the second. Both lay below the end of the orphan log, where no check looks.
+
+| Option | Result |
+|---|---|
+| Name the dropped orphans in the loss check, and record a loss at a late receipt | Built, and discarded: the oracle rightly refused the loss of a write that two intact logs held. It also missed the leader's own clients |
+| Let a receipt decide the write's dependencies too | Not built: it misses the first write if nothing depends on it |
+| **Relay the orphan log to the restarted nodes, and then merge** | Chosen (`internal/engine/merge/copy.go`) |
+
+An orphan that restarted nodes can bring to meet its rule may have been acknowledged. Once they have stored it, it has met that rule in any case, so it commits without a decision or a receipt. An orphan that needs a node which has kept running is still dropped.
+A node takes the frames only once its log has passed the fork, because the end of an orphan log also stands for the history below it.
+
+**Cost.** After the crash of all nodes of a weak rule, an unacknowledged orphan commits instead of being dropped, and the fence lasts for one more pass over the orphan log. If such a node fails again meanwhile, the fence awaits it. It needs cluster version 4.
+
+**Tests.** `TestOrphanSurvivesImagesThatLackItsDecision`, `TestWriteWhoseOnlyDecisionIsRolledBackIsMerged` and `TestAppendedOrphansLeaveNoGapAndSurviveARestart`. On real processes both writes were lost in 3 of 3 runs before, and kept in the one run after.
