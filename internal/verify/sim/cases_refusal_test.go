@@ -37,8 +37,18 @@ func TestLeaderRefusesForAllAttemptsOnlyAfterItsLookup(t *testing.T) {
 	require.Equal(t, api.CodeUnknown, s.getClientCode(s.startCall("a2", committed)))
 }
 
+// From cluster version 4 on, the record of a refusal confirms the epoch too.
 func TestDeposedLeaderDeniesNoWriteOfItsSuccessor(t *testing.T) {
-	s := newScenario(t, threeByThree)
+	for name, isPrevious := range map[string]bool{"this version": false, "previous version": true} {
+		t.Run(name, func(t *testing.T) {
+			config := newScenarioConfig(threeByThree)
+			config.startsOnPreviousRelease = isPrevious
+			startScenario(t, config).checkRefusalOfDeposedLeader()
+		})
+	}
+}
+
+func (s *scenario) checkRefusalOfDeposedLeader() {
 	s.setMinimumRule("bookings", "MAJORITY CLUSTER")
 	s.runFor(200 * time.Millisecond)
 	resume := s.freezeNode("a1")
@@ -48,7 +58,7 @@ func TestDeposedLeaderDeniesNoWriteOfItsSuccessor(t *testing.T) {
 	s.requireSuccess(s.startCall("b1", write))
 	resume()
 	write.Scope = []byte("async")
-	require.Equal(t, api.CodeUnknown, s.getClientCode(s.startCall("a1", write)))
+	require.Equal(s.t, api.CodeUnknown, s.getClientCode(s.startCall("a1", write)))
 }
 
 func TestFenceDeniesNoMissingWrite(t *testing.T) {
