@@ -27,7 +27,7 @@ The check used to end after 10 minutes, since an ended router would keep tombsto
 | Option | Result |
 |---|---|
 | Keep awaiting the gateway, without tombstones | Not built: the table would hold users' values where no operator sees or can delete them, and an ended gateway would stay silent |
-| **Turn the check into a `possible` loss record** | Chosen. A late report completes its list, and `losses --acknowledge` ends the tombstones |
+| **Turn the check into a `possible` loss record** | Chosen. A late report completes its list and ends `possible`, and `losses --acknowledge` ends the tombstones |
 
 The shared entry of the routers beyond the leader's limit never reports, and now counts like an ended router.
 

@@ -32,7 +32,7 @@ func (l *leader) describeContact(now host.Time) forward.Contact {
 	ages.markedAt = now
 	return forward.Contact{
 		Position:    api.Position{Epoch: l.batcher.epoch, Index: l.batcher.lastIndex},
-		SafeIndex:   l.grants.GetRedundantIndex(),
+		SafeIndex:   l.grants.GetReleasedIndex(),
 		StaleIndex:  max(horizon.StaleIndex, ages.marks.GetStaleIndex()),
 		WriteOutage: l.outage.cause,
 

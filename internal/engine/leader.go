@@ -217,7 +217,7 @@ func (l *leader) advance(now host.Time) (deadline host.Time) {
 		}
 	}
 	deadline = min(deadline, l.advanceRounds(now))
-	l.recipients.advance(now, l.grants.GetRedundantIndex())
+	l.recipients.advance(now, l.grants.GetReleasedIndex())
 	l.streams.removeIdle(now, l.grants.SafeIndex)
 	if l.tracker.WaitingCount > 0 || !l.isServing || l.handover != nil || l.streams.hasOpenBatches() {
 		deadline = min(deadline, now+busyTickInterval)

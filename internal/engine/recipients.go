@@ -129,7 +129,7 @@ func (set *recipientSet) advance(now host.Time, safeIndex uint64) {
 // holdUnrecorded moves the unsafe receipts of an unrecorded gateway out of the stream's next reply, and returns them
 // once they may leave. Like any receipt, they are released only under the lease.
 func (l *leader) holdUnrecorded(now host.Time, s *stream, hasLease bool) {
-	held, safeIndex := &s.unrecorded, l.grants.GetRedundantIndex()
+	held, safeIndex := &s.unrecorded, l.grants.GetReleasedIndex()
 	if len(held.responses) == 0 {
 		held.heldAt = now
 	} else if hasLease {

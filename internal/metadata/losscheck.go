@@ -31,7 +31,7 @@ func (u *Unreported) IsEmpty() bool { return u.Nodes == 0 && len(u.GatewayIDs) =
 // UpdateLossCheck advances the LossCheck of CheckEpoch, and removes it once it awaits nothing.
 type UpdateLossCheck struct {
 	CheckEpoch uint64
-	// IsLost records the loss, with IsPossible.
+	// IsLost records the loss, with IsPossible. Without a LossCheck it confirms a possible Loss.
 	IsLost, IsPossible bool `json:",omitempty"`
 	// ClearedNodes have no entry above AfterIndex, or need not report.
 	ClearedNodes api.NodeSet `json:",omitempty"`
@@ -163,10 +163,25 @@ func (id GatewayID) RanOn(nodes api.NodeSet) bool {
 	return id.Node != api.NoNode && nodes.Contains(id.Node)
 }
 
+// AwaitsConfirmation reports whether a gateway's report can still show that an acknowledged write is missing.
+func (l *Loss) AwaitsConfirmation() bool { return l.IsPossible && len(l.Gateways) > 0 }
+
+// confirmLoss follows such a report.
+func (s *State) confirmLoss(epoch uint64) error {
+	loss := FindElement(s.Losses, func(loss *Loss) bool { return loss.Epoch == epoch && loss.AwaitsConfirmation() })
+	if loss == nil {
+		return errIgnored
+	}
+	loss.IsPossible = false
+	return nil
+}
+
 func (s *State) updateLossCheck(command *UpdateLossCheck) error {
 	s.LossChecks = slices.Clone(s.LossChecks)
 	check := s.FindLossCheck(command.CheckEpoch)
 	switch {
+	case check == nil && command.IsLost && !command.IsPossible:
+		return s.confirmLoss(command.CheckEpoch)
 	case check == nil:
 		return errIgnored
 	case command.IsLost:

@@ -78,6 +78,8 @@ type discovery struct {
 	isEmpty    atomic.Bool
 	isJoining  atomic.Bool
 	bootstraps chan bootstrapRequest
+	// startWait explains the wait of findLaterMembership. It is nil outside that.
+	startWait atomic.Pointer[error]
 	// abandonedID names the cluster that the next round of waitForCluster skips.
 	abandonedID string
 

@@ -2,8 +2,10 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -62,33 +64,38 @@ func (i *instance) reportDivergence() {
 	}
 }
 
-// listPossibleAdditions returns the dial addresses of the configured nodes that may have been added since the disk
-// with state was imaged, if its disk check would then not suffice: the disk has no other member, or the configured
-// cluster tolerates more simultaneous images than that check assumes.
+// listPossibleAdditions returns the dial addresses of the configured nodes that state does not list, if images of disks
+// with state could pass their checks although the configured cluster tolerates them.
 func (n *node) listPossibleAdditions(state *metadata.State) map[string]string {
-	additions := n.getDialAddresses()
-	for _, name := range state.RemovedNames {
-		delete(additions, name)
-	}
-	dataNodeCount, addedCount := 0, 0
+	additions, removedNames := n.getDialAddresses(), slices.Collect(maps.Values(state.RemovedNames))
+	var memberCount, newCount, removedCount int
 	for _, member := range state.Members {
-		if member.Adding {
-			continue
-		}
 		delete(additions, member.Name)
-		if !member.Witness {
-			dataNodeCount++
+		switch {
+		case member.Adding:
+			newCount++
+		case !member.Witness:
+			memberCount++
 		}
 	}
 	for _, configured := range n.options.Members {
-		if _, isAdded := additions[configured.Name]; isAdded && !configured.Witness {
-			addedCount++
+		switch _, isUnlisted := additions[configured.Name]; {
+		case !isUnlisted || configured.Witness:
+		case slices.Contains(removedNames, configured.Name):
+			removedCount++
+		default:
+			newCount++
 		}
 	}
-	if len(state.Members) > 1 &&
-		metadata.ComputeRollbackLimit(dataNodeCount+addedCount) == metadata.ComputeRollbackLimit(dataNodeCount) {
+	// A removed name may have been added again. More often the file is outdated, so it counts only if the images alone
+	// are a majority.
+	if 2*metadata.ComputeRollbackLimit(memberCount+newCount+removedCount) > state.GetVoters().Count() {
+		return additions
+	}
+	if metadata.ComputeRollbackLimit(memberCount+newCount) == metadata.ComputeRollbackLimit(memberCount) {
 		return nil
 	}
+	maps.DeleteFunc(additions, func(name, _ string) bool { return slices.Contains(removedNames, name) })
 	return additions
 }
 
@@ -96,6 +103,7 @@ func (n *node) listPossibleAdditions(state *metadata.State) map[string]string {
 // has answered, a member of the cluster has passed its own disk check, or a node has a later membership, which it
 // returns. It returns nil otherwise, and if ctx ends.
 func (n *node) findLaterMembership(ctx context.Context, state *metadata.State) *metadata.Membership {
+	defer n.discovery.startWait.Store(nil)
 	awaited := n.listPossibleAdditions(state)
 	logLimiter := rate.Sometimes{Interval: time.Minute}
 	for isDue := len(awaited) > 0; isDue; isDue = len(awaited) > 0 && sleep.For(ctx, probeInterval) {
@@ -113,10 +121,11 @@ func (n *node) findLaterMembership(ctx context.Context, state *metadata.State) *
 			}
 		}
 		if len(awaited) > 0 {
-			logLimiter.Do(func() {
-				n.logger.Warn("this node's disk may be an image from before the awaited configured nodes were added; start them, "+
-					"or delete them from the configuration file and restart", "awaited", slices.Sorted(maps.Keys(awaited)))
-			})
+			reason := fmt.Errorf("waiting for %s, which the configuration file lists and this node's disk does not: the disk "+
+				"may be an image from before they were added; start them, or delete them from the file and restart",
+				strings.Join(slices.Sorted(maps.Keys(awaited)), ", "))
+			n.discovery.startWait.Store(&reason)
+			logLimiter.Do(func() { n.logger.Warn("the node cannot start yet", "reason", reason) })
 		}
 	}
 	return nil

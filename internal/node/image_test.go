@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -97,6 +98,10 @@ func TestImagesOfAnEarlierClusterAwaitTheAddedNodes(t *testing.T) {
 	}
 	startNodes(group...)
 	require.Never(t, func() bool { return group[0].getMetric("quorate_ready") == 1 }, 100*pollInterval, pollInterval)
+	require.Eventually(t, func() bool {
+		_, err := group[0].connectClient().GetStatus(t.Context())
+		return err != nil && strings.Contains(err.Error(), "waiting for b1, b2, c1")
+	}, testTimeout, pollInterval)
 	startNodes(nodes[2:]...)
 	for _, n := range group {
 		n.waitForMetric(`quorate_events_total{event="incarnation_started"}`, 1)

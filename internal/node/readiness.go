@@ -45,6 +45,9 @@ func (n *node) getHealth() (health admin.Health) {
 
 // explainStart returns the reason why the node has no instance.
 func (n *node) explainStart() error {
+	if reason := n.discovery.startWait.Load(); reason != nil {
+		return *reason
+	}
 	if n.measureFullerDisk(false).isFull(false) {
 		return fmt.Errorf("%w, and %w", errStarting, errLocalDiskFull)
 	}

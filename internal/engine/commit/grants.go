@@ -36,6 +36,7 @@ type Grants struct {
 	epoch      uint64
 	startIndex uint64
 	base       grant
+	hasWitness bool
 	// outdatedRules is State.ListOutdatedBaseRules. The entries up to transitionIndex may have been admitted under one of
 	// them. It is 0 until the first review after base has changed.
 	outdatedRules   []scope.Rule
@@ -73,6 +74,7 @@ func (g *Grants) SetState(state *metadata.State) {
 		g.transitionIndex = 0
 	}
 	g.base = base
+	g.hasWitness = slices.ContainsFunc(state.Members, func(m metadata.Member) bool { return m.Witness && !m.Joining })
 	g.outdatedRules = state.ListOutdatedBaseRules()
 	g.committed = nil
 	g.earlierOpen = false

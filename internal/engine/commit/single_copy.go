@@ -11,6 +11,15 @@ var errOutcomeOnOneNode = api.Errorf(api.CodeUnknown,
 // GetRedundantIndex returns the part of SafeIndex that outlasts one rollback.
 func (g *Grants) GetRedundantIndex() uint64 { return g.redundantIndex }
 
+// GetReleasedIndex returns the index up to which no gateway needs to retain a write. The log of a single data node is
+// never redundant, so there it is what the witness would notice missing.
+func (g *Grants) GetReleasedIndex() uint64 {
+	if g.hasWitness && g.base.Eligible.Count() == 1 {
+		return min(g.SafeIndex, g.StampedIndex)
+	}
+	return g.redundantIndex
+}
+
 // GetTracedIndex returns the part of SafeIndex that no rollback can destroy unnoticed. Neither a reader nor a store
 // may rely on an abort or a suspension above it: a successor without that record may commit the write.
 func (g *Grants) GetTracedIndex() uint64 {

@@ -125,7 +125,7 @@ func (m *Merger) listUnreported(fence *metadata.Fence, r *resolution, index uint
 			unreported.Nodes = unreported.Nodes.Without(node)
 		}
 		isLeader := func(start metadata.EpochStart) bool { return start.Epoch == fence.Epoch && start.Leader == node }
-		if m.isUncertain(node, fence) && slices.ContainsFunc(m.state.History, isLeader) {
+		if m.isUncertain(node, fence) && m.isAccounted(node, fence) && slices.ContainsFunc(m.state.History, isLeader) {
 			restartedLeader = restartedLeader.With(node)
 		}
 	}

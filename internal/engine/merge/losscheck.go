@@ -13,20 +13,46 @@ import (
 // loss. Nothing tells a router that has ended from one that is paused. The record keeps the table for a later report.
 const gatewayReportTimeout = 10 * time.Minute
 
-// checkProgress is the leader's progress with one metadata.LossCheck.
+// confirmationInterval separates two reads of the list of a possible loss, which may stay incomplete for ever.
+const confirmationInterval = time.Second
+
+// checkProgress is the leader's progress with one metadata.LossCheck, or with one possible metadata.Loss.
 type checkProgress struct {
 	receipts           receipts
 	startedAt, retryAt host.Time
 }
 
+func (m *Merger) getCheckProgress(now host.Time, epoch uint64) *checkProgress {
+	if m.checks[epoch] == nil {
+		m.checks[epoch] = &checkProgress{startedAt: now}
+	}
+	return m.checks[epoch]
+}
+
+// confirmLosses ends metadata.Loss.IsPossible once a gateway has reported a write that the record includes.
+func (m *Merger) confirmLosses(now host.Time, visibleIndex uint64) {
+	for i := range m.state.Losses {
+		loss := &m.state.Losses[i]
+		if !loss.AwaitsConfirmation() {
+			continue
+		}
+		progress := m.getCheckProgress(now, loss.Epoch)
+		if now < progress.retryAt {
+			continue
+		}
+		progress.retryAt = now + confirmationInterval
+		m.pollReceipts(now, visibleIndex, loss.Epoch, loss.Gateways, &progress.receipts)
+		if progress.receipts.lastIndex > loss.AfterIndex {
+			update := &metadata.UpdateLossCheck{CheckEpoch: loss.Epoch, IsLost: true}
+			m.link.ProposeAsLeader(metadata.LeaderCommand{Epoch: m.state.Epoch, UpdateLossCheck: update})
+		}
+	}
+}
+
 func (m *Merger) advanceLossChecks(now host.Time, visibleIndex uint64) {
 	for i := range m.state.LossChecks {
 		check := &m.state.LossChecks[i]
-		progress := m.checks[check.Epoch]
-		if progress == nil {
-			progress = &checkProgress{startedAt: now}
-			m.checks[check.Epoch] = progress
-		}
+		progress := m.getCheckProgress(now, check.Epoch)
 		m.pollReceipts(now, visibleIndex, check.Epoch, check.Gateways, &progress.receipts)
 		if now < progress.retryAt || !progress.receipts.isRead {
 			continue

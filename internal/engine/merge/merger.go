@@ -124,7 +124,9 @@ func (m *Merger) SetState(state *metadata.State) {
 		}
 	}
 	m.reported &^= replaced
-	maps.DeleteFunc(m.checks, func(epoch uint64, _ *checkProgress) bool { return state.FindLossCheck(epoch) == nil })
+	maps.DeleteFunc(m.checks, func(epoch uint64, _ *checkProgress) bool {
+		return state.FindLossCheck(epoch) == nil && state.FindLostWriteTable(epoch) == nil
+	})
 	for _, epoch := range slices.Sorted(maps.Keys(m.resolutions)) {
 		if state.FindFence(epoch) != nil {
 			continue
@@ -277,6 +279,7 @@ func (m *Merger) Advance(now host.Time, visibleIndex uint64) {
 		}
 	}
 	m.advanceLossChecks(now, visibleIndex)
+	m.confirmLosses(now, visibleIndex)
 }
 
 func (m *Merger) advanceJob(now host.Time, visibleIndex uint64, fence *metadata.Fence, r *resolution) {

@@ -278,9 +278,39 @@ func TestGatewayThatNeverReportsLeavesAPossibleLoss(t *testing.T) {
 			s.runFor(5 * time.Second)
 			s.requireValue("events", "k", "1")
 			require.Equal(t, !hasEnded, s.readLostWrites(1).Complete)
+			require.Equal(t, hasEnded, s.state.Losses[0].IsPossible)
 			if !hasEnded {
 				s.requireOutcome(api.OutcomeLost, api.KindOutcome, write)
 			}
 		})
 	}
+}
+
+func TestGatewayOfASingleDataNodeIsRecorded(t *testing.T) {
+	config := newScenarioConfig(topology{1, 1, true})
+	config.hasRouters = true
+	s := startScenario(t, config)
+	s.commitWrite("majority", newPut("bookings", "k", "1"))
+	s.runFor(time.Second)
+	require.Len(t, s.state.Gateways, 1, "the gateway retains a write until the witness has its stamp")
+	require.False(t, s.findNode("a1").process.gateway.MayHavePendingReport())
+}
+
+// The gateway has ended with a1, whose disk is visibly lost.
+func TestWipedLeaderAndRecentImageLeaveAPossibleLoss(t *testing.T) {
+	s := newScenario(t, topology{5, 1, false})
+	s.confineLog("a1,b1")
+	s.runFor(time.Second)
+	s.commitWrite("any_two", newPut("events", "earlier", "1"))
+	s.runFor(5 * time.Millisecond)
+	s.commitAndRollBack("b1", "any_two", "events", true)
+	position := s.oracle.writeList[1].version
+	s.findNode("a1").wipeDisk()
+	s.network.removeAllFaults()
+	s.startNodes("a1,b1")
+	s.waitForLeader(2)
+	s.requireLift()
+	s.runFor(10*time.Minute + 5*time.Second)
+	s.requireValue("events", "k", "")
+	s.requireLossBefore(position, true)
 }
