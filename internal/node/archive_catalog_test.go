@@ -3,14 +3,17 @@ package node_test
 import (
 	"context"
 	"fmt"
+	"io"
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tervola/quorate/client"
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/cli/jsonl"
 	"github.com/tervola/quorate/internal/metadata"
 	"github.com/tervola/quorate/internal/node/backup"
 	"github.com/tervola/quorate/internal/node/datadir"
@@ -140,4 +143,50 @@ func TestRestoreAndVerifyReportACatalogThatNoNodeHas(t *testing.T) {
 	require.Len(t, verification.Archive.CatalogGaps, 1)
 	gap := verification.Archive.CatalogGaps[0]
 	require.True(t, before.Less(gap.First) && !gap.Last.Less(within) && gap.Last.Less(after), gap)
+}
+
+func TestVerifyAndExportReportADictionaryThatNoNodeHas(t *testing.T) {
+	t.Parallel()
+	n, location := startCluster(configureNodes(t, "a1"))[0], t.TempDir()
+	directory, _ := n.createBackup()
+	n.extendArchive(location)
+	n.requireSuccess("ADMIN", "table.create", `{"name": "quotes", "dictionary": "content"}`)
+	rowCount := 0
+	addRows := func() {
+		for range 50 {
+			rowCount++
+			value := fmt.Sprintf(`{"customer": "c%d", "text": %q}`, rowCount*7919, strings.Repeat("refrigerated trailer ", 9))
+			n.requireSuccess("PUT", "quotes", fmt.Sprint(rowCount), value, "SCOPE", "async")
+		}
+	}
+	for hasDictionary := false; !hasDictionary; addRows() {
+		require.Less(t, rowCount, 200_000)
+		if rowCount%250 == 0 {
+			_, manifest := n.createBackup()
+			hasDictionary = manifest.State.CountContentDictionaries() > 0
+		}
+	}
+	time.Sleep(2 * time.Second) // A node uses a dictionary only after storedvalue's activationDelay.
+	addRows()
+	position := parsePosition(t, n.writeRows(0, 1, "majority"))
+	n.requireSuccess("ADMIN", "table.drop", `{"name": "quotes"}`)
+	stopNodes(n)
+	startNodes(n)
+	n.waitForMetric("quorate_ready", 1)
+	n.extendArchive(location)
+
+	verification, err := backup.Verify(t.Context(), directory, location, nil)
+	require.NoError(t, err)
+	require.Len(t, verification.Archive.MissingDictionaries, 1)
+	require.Equal(t, "quotes", verification.Archive.MissingDictionaries[0].Table)
+
+	options := backup.ExtractOptions{Backup: directory, Point: backup.Point{Archive: location, Position: &position}}
+	exported, err := jsonl.Extract(t.Context(), io.Discard, options)
+	require.NoError(t, err)
+	require.Equal(t, 1, exported.RowCount)
+	require.Len(t, exported.Warnings, 1)
+	require.Equal(t, restorePosition(t, directory, location, position).ListWarnings(), exported.Warnings)
+	options.Tables = []string{"quotes"}
+	_, err = jsonl.Extract(t.Context(), io.Discard, options)
+	require.ErrorContains(t, err, "a dictionary that the archive lacks")
 }

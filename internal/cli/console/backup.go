@@ -107,12 +107,16 @@ func (c *Console) PrintBackupVerification(verification *backup.Verification) err
 		case extent == nil:
 		case extent.SegmentCount == 0:
 			r.addLine("The archive has nothing after position %s.", extent.After)
-		case len(extent.CatalogGaps) > 0:
+		case len(extent.CatalogGaps) > 0 || len(extent.MissingDictionaries) > 0:
 			r.addLine("The archive has every entry from position %s to %s, %s.", extent.After, extent.Last,
 				formatLogTime(extent.LastTime))
 			for _, gap := range extent.CatalogGaps {
 				r.addLine("Warning: it lacks the users, scopes and tables' settings from %s, %s, to %s, %s.", gap.First,
 					formatLogTime(gap.FirstTime), gap.Last, formatLogTime(gap.LastTime))
+			}
+			for _, missing := range extent.MissingDictionaries {
+				r.addLine("Warning: it lacks a dictionary that rows of table %q need from %s on. A restore omits that table.",
+					missing.Table, missing.First)
 			}
 		default:
 			r.addLine("The archive is intact from position %s to %s, %s.", extent.After, extent.Last,

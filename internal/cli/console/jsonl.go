@@ -40,5 +40,8 @@ func (c *Console) PrintExport(result jsonl.ExportResult) error {
 		if result.InDoubt {
 			r.addLine(inDoubtWarning)
 		}
+		for _, warning := range result.Warnings {
+			r.addLine("Warning: %s.", warning)
+		}
 	})
 }

@@ -39,6 +39,8 @@ type ExportResult struct {
 	RowCount int `json:"row_count"`
 	// InDoubt says that a table was fenced, so its newest writes may be missing.
 	InDoubt bool `json:"in_doubt"`
+	// Warnings says what a backup and an archive lack. It is empty in an export from a cluster.
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 // Export writes each table in key order. Unless options.Read names a snapshot, it takes one, which meets any other bound.

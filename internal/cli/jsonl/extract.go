@@ -15,7 +15,7 @@ func Extract(ctx context.Context, output io.Writer, options backup.ExtractOption
 	if err != nil {
 		return ExportResult{}, err
 	}
-	result := ExportResult{RowCount: int(extracted.RowCount)}
+	result := ExportResult{RowCount: int(extracted.RowCount), Warnings: extracted.ListWarnings()}
 	for _, table := range extracted.State.ListClientTables() {
 		isSelected := len(options.Tables) == 0 || slices.Contains(options.Tables, table.Name)
 		result.InDoubt = result.InDoubt || (isSelected && extracted.State.IsFenced(table.ID))

@@ -81,6 +81,15 @@ func (in *input) selectTables(ctx context.Context, names []string) (err error) {
 func (in *input) visitTables(
 	ctx context.Context, data *kvstore.Store, result *Result, names []string, visit RowVisitor,
 ) error {
+	if result.Replay != nil { // This omits the tables that a restore would, before any of their rows is visited.
+		if err := result.countRows(ctx, data, in.progress.beginStep("Checking", unknownSize)); err != nil {
+			return err
+		}
+		result.RowCount = 0
+	}
+	if len(names) > 0 {
+		result.UndefinedTables = nil // A selected table has a definition.
+	}
 	tables, err := in.findTables(result, names)
 	if err != nil {
 		return err
@@ -113,6 +122,9 @@ func (in *input) findTables(result *Result, names []string) (tables []metadata.T
 		if table := result.State.FindTable(name); table != nil && in.tables.Includes(table.ID) {
 			tables = append(tables, *table)
 			continue
+		}
+		if slices.Contains(result.omittedNames, name) {
+			return nil, fmt.Errorf("the rows of table %q need a dictionary that the archive lacks", name)
 		}
 		for _, id := range slices.Backward(in.tableIDs[name]) {
 			if last, isDropped := result.Replay.lastPositions[id]; isDropped {

@@ -47,6 +47,8 @@ type Archiver struct {
 	catalogVersion uint64
 	// catalogSequence is the GetCatalogSequence of that catalog, or 0 until this archiver has stored or read it.
 	catalogSequence uint64
+	// lastDictionary is the State.LastDictionary of that catalog. It is valid unless catalogSequence is 0.
+	lastDictionary uint32
 	// gaps holds, in ascending order, those that no received frame has reached yet.
 	gaps []sequenceGap
 	// lastName is the name of the last stored segment, or clusterName.
@@ -126,7 +128,7 @@ func (a *Archiver) resumeFromArchive(ctx context.Context) error {
 		return err
 	}
 	a.pending, a.lastName, a.claimedAt = nil, clusterName, claimedAt
-	a.catalogVersion, a.catalogSequence = 0, 0
+	a.catalogVersion, a.catalogSequence, a.lastDictionary = 0, 0, 0
 	if last != nil {
 		a.continueAfter(last)
 	}
@@ -268,6 +270,7 @@ func (a *Archiver) storeCatalog(ctx context.Context, catalog Catalog) error {
 		a.gaps = append(a.gaps, sequenceGap{a.catalogSequence, sequence})
 	}
 	a.catalogVersion, a.catalogSequence = catalog.State.Version, sequence
+	a.lastDictionary = catalog.State.LastDictionary
 	return nil
 }
 

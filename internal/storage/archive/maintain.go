@@ -18,6 +18,8 @@ type Extent struct {
 	SegmentCount int          `json:"segment_count"`
 	// CatalogGaps is ascending.
 	CatalogGaps []CatalogGap `json:"catalog_gaps,omitempty"`
+	// MissingDictionaries is ascending in position.
+	MissingDictionaries []MissingDictionary `json:"missing_dictionaries,omitempty"`
 }
 
 // CatalogGap spans consecutive frames whose users, scopes and tables' settings the archive lacks.
@@ -45,6 +47,7 @@ func (a *Archive) Verify(
 ) (Extent, error) {
 	extent := Extent{After: after, Last: after}
 	afterVersion, isStored := known.Version, map[uint64]bool{}
+	dictionaries := newDictionaryChecker(known)
 	for segment, err := range a.ScanSegments(ctx, clusterID, after.Index) {
 		if err != nil {
 			return extent, err
@@ -55,11 +58,18 @@ func (a *Archive) Verify(
 		}
 		for _, catalog := range catalogs {
 			isStored[catalog.State.GetCatalogSequence()] = true
+			dictionaries.addState(catalog.State)
 		}
 		for i := range segment.Frames {
 			frame := &segment.Frames[i]
 			if frame.CatalogSequence > known.GetCatalogSequence() && !isStored[frame.CatalogSequence] {
 				extent.addCatalogGap(frame)
+			}
+			if frame.LastIndex <= after.Index {
+				continue
+			}
+			if err := dictionaries.addFrame(frame); err != nil {
+				return extent, err
 			}
 		}
 		observe(segment)
@@ -67,6 +77,7 @@ func (a *Archive) Verify(
 		extent.Last, extent.LastTime = segment.GetLast(), segment.GetLastTime()
 		extent.SegmentCount++
 	}
+	extent.MissingDictionaries = dictionaries.listMissing()
 	return extent, nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 
@@ -19,9 +20,14 @@ func (a *Archiver) storeMissedCatalogs(ctx context.Context, next *metadata.State
 		if err != nil && !errors.Is(err, ErrDamaged) && !errors.Is(err, ErrGap) {
 			return err
 		}
-		a.catalogSequence = last.State.GetCatalogSequence()
+		if a.catalogSequence = last.State.GetCatalogSequence(); last.State != nil {
+			a.lastDictionary = last.State.LastDictionary
+		}
 	}
-	isComplete := func() bool { return next.GetCatalogSequence() <= a.catalogSequence+1 }
+	isComplete := func() bool {
+		sequence := next.GetCatalogSequence()
+		return sequence == 0 || (sequence <= a.catalogSequence+1 && hasDictionariesAfter(next, a.lastDictionary))
+	}
 	if isComplete() {
 		return nil
 	}
@@ -42,6 +48,20 @@ func (a *Archiver) storeMissedCatalogs(ctx context.Context, next *metadata.State
 		}
 	}
 	return ctx.Err()
+}
+
+// hasDictionariesAfter reports whether state still has every dictionary with an ID above afterID. A new dictionary does
+// not change the catalog sequence.
+func hasDictionariesAfter(state *metadata.State, afterID uint32) bool {
+	var presentCount uint32
+	for _, table := range state.Tables {
+		for _, dictionary := range table.Dictionaries {
+			if dictionary.ID > afterID {
+				presentCount++
+			}
+		}
+	}
+	return afterID+presentCount >= state.LastDictionary
 }
 
 // sequenceGap holds the sequences of two consecutive catalogs of the archive, between which some are missing.
@@ -101,7 +121,8 @@ func (a *Archiver) connectAllNodes(state *metadata.State) (nodes []Node, closeNo
 }
 
 // collectCatalogs returns the first catalogs that nodes have after the archive's, in ascending order, and the nodes that
-// have answered.
+// have answered. The result ends with the shortest full reply, because that node may have the following catalogs with
+// content dictionaries that the other replies lack.
 func (a *Archiver) collectCatalogs(ctx context.Context, nodes []Node) (catalogs []Catalog, answered []Node) {
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
@@ -114,11 +135,17 @@ func (a *Archiver) collectCatalogs(ctx context.Context, nodes []Node) (catalogs 
 		})
 	}
 	readers.Wait()
+	lastVersion := uint64(math.MaxUint64)
 	for i, received := range batches {
-		if received != nil {
-			catalogs, answered = append(catalogs, received.Catalogs...), append(answered, nodes[i])
+		if received == nil {
+			continue
+		}
+		catalogs, answered = append(catalogs, received.Catalogs...), append(answered, nodes[i])
+		if count := len(received.Catalogs); count >= maxBatchCatalogs {
+			lastVersion = min(lastVersion, received.Catalogs[count-1].State.Version)
 		}
 	}
+	catalogs = slices.DeleteFunc(catalogs, func(catalog Catalog) bool { return catalog.State.Version > lastVersion })
 	compare := func(left, right Catalog) int { return cmp.Compare(left.State.Version, right.State.Version) }
 	slices.SortFunc(catalogs, func(left, right Catalog) int { // One from a node's memory precedes one from a file.
 		return cmp.Or(compare(left, right), right.State.CountContentDictionaries()-left.State.CountContentDictionaries())

@@ -65,3 +65,49 @@ func newSequencedState(sequence uint64) *metadata.State {
 		CatalogChangeCount: sequence - 1, History: metadata.History{{Epoch: 1, FirstIndex: 1}},
 	}
 }
+
+// Changes of the epoch fill the reply of a running node. The files of the restarted one omit them, and reach further.
+func TestRestartedNodeDoesNotHideTheDictionaryOfARunningNode(t *testing.T) {
+	for name, test := range map[string]struct {
+		epochCount      int
+		trainedSequence uint64
+		isArchivedFirst bool
+	}{
+		"a file has the version of the dictionary": {maxBatchCatalogs + 2, 2, false},
+		"the dictionary follows a full reply":      {maxBatchCatalogs + 2, 1, false},
+		"the archive has every sequence":           {1, 1, true},
+	} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			version := uint64(1)
+			recordState := func(sequence uint64, lastDictionary uint32, tables ...metadata.Table) *metadata.State {
+				state := newSequencedState(sequence)
+				version++
+				state.Version, state.Epoch, state.LastDictionary, state.Tables = version, version, lastDictionary, tables
+				for _, mock := range f.mocks {
+					mock.source.Catalogs.RecordState(state, 0, time.Now())
+				}
+				return state
+			}
+			for range test.epochCount {
+				recordState(1, 0)
+			}
+			if test.isArchivedFirst {
+				f.archiveFor(time.Second)
+			}
+			dictionaries := []metadata.Dictionary{{ID: 1, Data: []byte("a name")}}
+			trained := recordState(test.trainedSequence, 1, metadata.Table{ID: 1, Dictionaries: dictionaries})
+			dropped := recordState(test.trainedSequence+1, 1)
+			restarted := &f.mocks[0].source
+			restarted.Files.Directory = t.TempDir()
+			require.NoError(t, restarted.Files.OpenIncarnation(t.Context(), "one", 1))
+			require.NoError(t, restarted.Files.SaveCatalogs(t.Context(), &restarted.Catalogs))
+			restarted.Catalogs = CatalogRecorder{}
+			restarted.Catalogs.RecordState(dropped, 0, time.Now())
+
+			f.archiveFor(time.Second)
+			catalog, err := f.readCatalog(t.Context(), trained.Version)
+			require.NoError(t, err, name)
+			require.Equal(t, trained.Tables, catalog.State.Tables, name)
+		})
+	}
+}

@@ -1,6 +1,8 @@
 package archive
 
 import (
+	"bytes"
+	"errors"
 	"math"
 	"os"
 	"testing"
@@ -52,4 +54,52 @@ func TestSavedCatalogsAreBoundedAndSkipADamagedFile(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []uint64{3, 4, 5}, versions)
 	require.Len(t, files.listCatalogs(0, math.MaxUint64), 2)
+}
+
+func TestDamagedCatalogFileIsSkippedAndReplacedByThatOfAnotherNode(t *testing.T) {
+	const lastSequence = 4
+	for name, damageFile := range map[string]func(path string, data []byte) error{
+		"empty":     func(path string, _ []byte) error { return os.Truncate(path, 0) },
+		"truncated": func(path string, data []byte) error { return os.Truncate(path, int64(len(data)-1)) },
+		"zeroed":    func(path string, data []byte) error { return os.WriteFile(path, make([]byte, len(data)), 0o600) },
+		"missing":   func(path string, _ []byte) error { return os.Remove(path) },
+		"directory": func(path string, _ []byte) error { return errors.Join(os.Remove(path), os.Mkdir(path, 0o700)) },
+		"altered": func(path string, data []byte) error {
+			return os.WriteFile(path, bytes.Replace(data, []byte(`"one"`), []byte(`"two"`), 1), 0o600)
+		},
+		"misnamed": func(path string, _ []byte) error {
+			data, err := (&Catalog{State: newSequencedState(99)}).encodeObject()
+			return errors.Join(err, os.WriteFile(path, data, 0o600))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				var beforeRestart CatalogRecorder
+				for sequence := uint64(1); sequence < lastSequence; sequence++ {
+					beforeRestart.RecordState(newSequencedState(sequence), 0, time.Now())
+				}
+				for i, mock := range f.mocks { // Each node has another file damaged; one of them is the last.
+					source, saved := &mock.source, openCatalogFiles(t, t.TempDir(), 1)
+					require.NoError(t, saved.SaveCatalogs(t.Context(), &beforeRestart))
+					path := saved.files.Load().store.FormatName(formatCatalogName(newSequencedState(uint64(i + 1)).Version))
+					data, err := os.ReadFile(path)
+					require.NoError(t, err)
+					require.NoError(t, damageFile(path, data))
+
+					source.Files.Directory, source.Catalogs = saved.Directory, CatalogRecorder{}
+					require.NoError(t, source.Files.OpenIncarnation(t.Context(), "one", 1))
+					source.Catalogs.RecordState(newSequencedState(lastSequence), 0, time.Now())
+					require.NoError(t, source.Files.SaveCatalogs(t.Context(), &source.Catalogs))
+					require.Len(t, source.Files.listCatalogs(0, math.MaxUint64), lastSequence-1)
+				}
+				f.archiveFor(time.Second)
+				catalogs, err := f.ListCatalogs(t.Context(), 0, newSequencedState(lastSequence).Version)
+				require.NoError(t, err)
+				require.Len(t, catalogs, lastSequence)
+				for i, catalog := range catalogs {
+					require.Equal(t, newSequencedState(uint64(i+1)), catalog.State)
+				}
+			})
+		})
+	}
 }

@@ -1,0 +1,85 @@
+package archive
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/codec/logentry"
+	"github.com/tervola/quorate/internal/codec/storedvalue"
+	"github.com/tervola/quorate/internal/metadata"
+)
+
+// MissingDictionary names a table whose archived values need a dictionary that no catalog has.
+type MissingDictionary struct {
+	Table string `json:"table"`
+	// First is the position of the first such value.
+	First api.Position `json:"first"`
+}
+
+// dictionaryChecker compares the dictionaries that entries use with those that catalogs define.
+type dictionaryChecker struct {
+	// start is the state from which a replay begins.
+	start      *metadata.State
+	isDefined  map[uint32]bool
+	tableNames map[api.TableID]string
+	// uses holds, in log order, the first use of each dictionary in isUsed.
+	uses    []dictionaryUse
+	isUsed  map[uint32]bool
+	decoder logentry.Decoder
+}
+
+type dictionaryUse struct {
+	id       uint32
+	table    api.TableID
+	position api.Position
+}
+
+func newDictionaryChecker(start *metadata.State) *dictionaryChecker {
+	c := &dictionaryChecker{
+		start: start, isDefined: map[uint32]bool{}, tableNames: map[api.TableID]string{}, isUsed: map[uint32]bool{},
+	}
+	c.addState(start)
+	return c
+}
+
+func (c *dictionaryChecker) addState(state *metadata.State) {
+	for _, table := range state.Tables {
+		c.tableNames[table.ID] = table.Name
+		for _, dictionary := range table.Dictionaries {
+			c.isDefined[dictionary.ID] = true
+		}
+	}
+}
+
+func (c *dictionaryChecker) addFrame(frame *logentry.Frame) error {
+	entries, err := c.decoder.Decode(frame)
+	if err != nil {
+		return fmt.Errorf("%w: the frame that ends at %v: %w", ErrDamaged, frame.Last(), err)
+	}
+	for offset := range entries {
+		for _, write := range entries[offset].Writes {
+			if id := storedvalue.GetDictionaryID(write.Value); id != 0 && !write.Delete && !c.isUsed[id] {
+				c.isUsed[id] = true
+				position := api.Position{Epoch: frame.Epoch, Index: frame.FirstIndex + uint64(offset)}
+				c.uses = append(c.uses, dictionaryUse{id, write.Table, position})
+			}
+		}
+	}
+	return nil
+}
+
+// listMissing returns at most one element for each table. It omits tables that were dropped before c.start.
+func (c *dictionaryChecker) listMissing() (missing []MissingDictionary) {
+	var tables []api.TableID
+	for _, use := range c.uses {
+		wasDropped := use.table < c.start.NextTable && c.start.GetTable(use.table) == nil
+		if !c.isDefined[use.id] && !wasDropped && !slices.Contains(tables, use.table) {
+			tables = append(tables, use.table)
+			name := cmp.Or(c.tableNames[use.table], fmt.Sprintf("#%d", use.table))
+			missing = append(missing, MissingDictionary{name, use.position})
+		}
+	}
+	return missing
+}
