@@ -21,9 +21,9 @@ From cluster version 4 on, the write states when it arrived, and the leader logs
 | When did it arrive? | For a connection's last bytes, `TCP_INFO` says so, also across a pause. Earlier bytes followed the last read that emptied the socket |
 | What is that on the leader's clock? | Replies carry that clock, which gives a lower bound on the offset. The gateway uses readings from 400 ms before the arrival, so a stop of its own clock only makes the write look older |
 | Does a prompt retry pass? | The refusal's way through the client to any gateway is no shorter than the leader's direct way. An attempt on the connection of the failed one is exempt, since the two are in order |
-| What did earlier leaders refuse? | A failure is answered only after a majority has answered a flagged epoch query. Each promise says how long ago its sender last did, or started. So a successor knows a time after which no request failed |
+| What did earlier leaders refuse? | A failure is answered only after a majority has answered a flagged epoch query. Each promise lists the last 64 such requests, and says how long ago its sender dropped one, or started |
 
-A resend that waits for a write which aborts only as a dependent is no failure, because that write's gateway repeats it. If the resend cannot be repeated too, it gets `UNKNOWN`, where it used to get `ABORTED`.
+A write that aborts only as a dependent while a resend waits for it is no failure, because either gateway may repeat it. One that cannot answers `UNKNOWN`, where it used to answer `ABORTED`.
 
 | Option | Why not |
 |---|---|
@@ -32,18 +32,20 @@ A resend that waits for a write which aborts only as a dependent is no failure, 
 | Never renew a deferred write | Every retry through another node within 750 ms would fail |
 | Send no held write to a successor | Each failover would fail the writes in flight |
 | Take an aborted record of an earlier epoch for a failure | It does not say whether anyone got `ABORTED`, so a client's resends after a crash would fail |
-| Tell a successor the refused IDs | Up to 200,000 of them for each 5 s, in the lease's messages. One time costs only the writes in flight |
+| Tell a successor all refused IDs | Up to 200,000 of them for each 5 s, in the lease's messages |
+| Tell it only the time of the last refusal | Built first; it failed unrelated writes ([F187](bug-f187-handover-fails-unrelated-writes.md)) |
 | Round the kernel's time down throughout | Two real-process tests, which resend within a tick, failed. A wait of 20 ms or more is now rounded up |
 
 **Cost.** None of these was measured.
 
-- Up to two system calls for each read of a socket that ends in a write with an ID, and a few bytes in each such request.
+- Up to two system calls for each read of a socket that ends in a write with an ID, one for each connection, and a few bytes in each such request.
 - `ABORTED` under an ID takes one more round trip to a majority. `REFUSED` and `ERR` take theirs also with `trust_clocks`.
-- If any write with an ID has failed shortly before a failover, or most members have restarted, the older uncommitted writes with IDs get `UNKNOWN` instead of being resent.
+- If over 64 writes with IDs have failed shortly before a failover, or most members have restarted, the older uncommitted writes with IDs get `UNKNOWN` instead of being resent.
 - A retry can get `UNKNOWN` once if it arrives on another connection within 750 ms, with further commands behind it.
 
-**Tests.** `internal/verify/sim/cases_held_attempt_test.go`, and `tests/protocol/held_attempt_test.go`. 1,500 seeds from 31,000,000 passed.
+**Tests.** `internal/verify/sim/cases_held_attempt_test.go`, and `tests/protocol/held_attempt_test.go`. 4,000 seeds from 31,000,000 on passed.
 
 **Still open.** If a gateway's clocks stop across a failover and the client keeps its connection open, the attempt can pass a refusal by the former leader: no reading relates the two clocks.
-`TestKnownBugF25…` in the simulator shows it. A wait in a socket under 20 ms is known only to two kernel ticks, and a wait in a former router's TLS relay only by the first fix.
+`TestKnownBugF25…` in the simulator shows it. A wait in a socket under 20 ms is known only to two kernel ticks. Over HTTP, a request that a later one of its pipeline follows counts from that one's arrival.
+A former leader's refusals do not apply to a wait in a takeover's relay, or to the earlier commands of a read in a router that has no gateway for the user yet.
 An attempt that reaches the machine after the refusal is [F93](bug-f93-late-attempt.md).

@@ -8,7 +8,7 @@
 
 **Fix.** None is known for the behaviour. [F25](bug-f25-held-attempt.md) excludes the attempts that had reached a node or a router when the resend failed. Its arrival times cannot go further: a late attempt has the arrival of a retry. The table now says what holds: no attempt has taken effect so far, and `CANCEL` makes that final.
 
-**Test.** `TestCancelExcludesAnAttemptThatAProxyHolds` in the simulator.
+**Test.** `TestCancelExcludesAnAttemptWhereverItIsHeld` in the simulator.
 
 **Still open.** The late attempt, and the reuse of an ID whose write is missing behind a fence: no running node knows that ID, so only refusing every client's ID on every table would exclude it. That was not built.
 The expected failures are `TestKnownBugF93…` in the simulator.

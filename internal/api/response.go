@@ -62,9 +62,9 @@ type Response struct {
 	Found   bool // KindGet.
 	InDoubt bool // KindGet and KindRange.
 	Outcome Outcome
-	// IsOpenRequest marks a write under a client's ID whose request had no final outcome yet. It is not encoded.
-	IsOpenRequest bool
-	Error         *Error
+	// OpenRequestHash, unless 0, names a write under a client's ID that had no final outcome yet. It is not encoded.
+	OpenRequestHash uint64
+	Error           *Error
 	// Receipt answers KindWrite, KindAwait and KindVerify. For KindOutcome and KindCancel, its Rule, ConfirmedBy and
 	// AtRisk say what the write has met so far.
 	Receipt Receipt

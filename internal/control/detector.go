@@ -27,14 +27,13 @@ type failureDetector struct {
 	// slowNodes and hold are those of the LogReport of the last heartbeat.
 	slowNodes api.NodeSet
 	hold      metadata.Hold
-	// refusalAt is when this node last answered a flagged epoch query, or when it started. See refusalRecord.
-	refusalAt host.Time
+	refusals  refusalList
 }
 
 // assumeEarlierPromise runs once, at the start: an earlier process may have made a promise just before it.
 func (d *failureDetector) assumeEarlierPromise() {
 	d.promisedUntil = d.now + d.options.Lease
-	d.refusalAt = d.now
+	d.refusals.unlistedAt = d.now
 }
 
 // restartTimer gives the leader one lease to be heard.
@@ -88,7 +87,7 @@ func (d *failureDetector) receiveEpochQuery(from api.NodeID, query *message) {
 	if d.isLatestEpoch(query.epoch) {
 		reply := message{kind: kindEpochReply, epoch: query.epoch, value: query.value, body: d.encodeWallTime()}
 		if reply.flag = query.flag; query.flag {
-			d.refusalAt = d.now
+			d.recordRefusals(query)
 		}
 		d.network.sendDirect(from, reply)
 	}

@@ -114,7 +114,7 @@ func (n *Node) receiveHeartbeat(from api.NodeID, heartbeat *message) {
 			body = appendUints(body, uint64(report.delay), report.cpuWaitPercent, report.coreCount)
 		}
 		if isVersion4 {
-			body = appendUints(body, report.stealPercent, uint64(n.now-n.detector.refusalAt))
+			body = n.detector.refusals.appendEarlier(appendUints(body, report.stealPercent), n.now, heartbeat.epoch)
 		}
 		n.network.sendDirect(from, message{
 			kind: kindPromise, epoch: heartbeat.epoch, value: heartbeat.value, body: body,

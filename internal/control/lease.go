@@ -134,7 +134,7 @@ func (l *leaseHolder) sendHeartbeat() {
 	l.unansweredCount++
 	l.network.sendToPeers(l.members, heartbeat)
 	if l.detector.makePromise(&heartbeat) {
-		l.countRefusalBound(l.self, l.detector.refusalAt)
+		l.countEarlierRefusals(l.self, &l.detector.refusals, 0)
 		l.countPromise(l.self, l.now, length)
 	}
 }

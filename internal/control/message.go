@@ -24,7 +24,7 @@ const (
 	kindRaft           messageKind = iota + 1 // body: a Raft message; stamps: all
 	kindProposal                              // body: a proposal, for the controller
 	kindHeartbeat                             // epoch; value: send time; flag: a majority is answering; stamps: all; body: cluster time, lease, slow nodes[, probe]
-	kindPromise                               // epoch and value of the heartbeat; stamps: the sender's and the leader's, as stored; body: wall time, lease[, a probeReport[, refusal age]]
+	kindPromise                               // epoch and value of the heartbeat; stamps: the sender's and the leader's, as stored; body: wall time, lease[, a probeReport[, a refusalList]]
 	kindSuspicion                             // epoch; flag: its leader is silent
 	kindSealReport                            // epoch; body: a sealReport
 	kindStamps                                // stamps: gossip
@@ -40,7 +40,7 @@ const (
 	kindWaiver                                // value and epoch: the ID and incarnation of a member that is declared lost
 	kindLogQuery                              // no fields
 	kindLogReply                              // body: the sender's raftRecord
-	kindEpochQuery                            // epoch; value: send time; flag: a refusal awaits the answers
+	kindEpochQuery                            // epoch; value: send time; flag: refusals await the answers; body: their hashes
 	kindEpochReply                            // epoch, value and flag of the query; body: wall time
 	kindPing                                  // value: send time
 	kindPong                                  // value of the ping
@@ -73,8 +73,8 @@ type message struct {
 	leaseLength time.Duration
 	probe       probeReport
 	isProbe     bool
-	// refusalAge is the age of the sender's failureDetector.refusalAt. It is noRefusalTime before cluster version 4.
-	refusalAge time.Duration
+	// The times in refusals are relative to the time of sending.
+	refusals refusalList
 	// hold.EndsAt is relative to the time of sending.
 	hold      metadata.Hold
 	slowNodes api.NodeSet
@@ -145,9 +145,8 @@ func (m *message) decodeBody() error {
 				m.probe.stealPercent = min(reader.Uint(), maxWaitPercent)
 			}
 		}
-		m.refusalAge = noRefusalTime
-		if m.kind == kindPromise && reader.Len() > 0 {
-			m.refusalAge = time.Duration(min(reader.Uint(), uint64(noRefusalTime)))
+		if m.kind == kindPromise {
+			m.refusals = readRefusalList(reader)
 		}
 		return reader.Err()
 	case m.kind == kindAwaited:

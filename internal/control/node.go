@@ -198,7 +198,11 @@ func (n *Node) Propose(command metadata.Command, done func(error)) {
 func (n *Node) ConfirmEpoch() { n.lease.confirmation.isRequested = true }
 
 // RecordRefusals implements Link.
-func (n *Node) RecordRefusals() { n.lease.refusals.isRequested = true }
+func (n *Node) RecordRefusals(epoch uint64, now host.Time, requestHashes []uint64) {
+	if epoch == n.lease.epoch {
+		n.lease.refusals.addRequest(now, requestHashes)
+	}
+}
 
 // Resign implements Link.
 func (n *Node) Resign(epoch uint64, successor api.NodeID, isLogSafe bool) {
@@ -302,7 +306,7 @@ func (n *Node) publishView() {
 		view.LeaseUntil = n.lease.until
 		view.ConfirmedAt = n.lease.confirmation.confirmedAt
 		view.RefusalsRecordedAt = n.lease.refusals.confirmedAt
-		view.EarlierRefusalAt = n.lease.refusals.earlierRefusalAt
+		view.EarlierRefusals = n.lease.refusals.earlier
 		view.StampedIndex = n.lease.spread.logIndex
 		view.AnsweringNodes = n.lease.listAnsweringNodes()
 		view.BetterLeaders = n.lease.succession.betterLeaders

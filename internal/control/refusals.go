@@ -1,65 +1,169 @@
 package control
 
 import (
-	"cmp"
+	"maps"
+	"slices"
+	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/wire"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
-// refusalRecord lets every later leader bound the time of this one's last refusal, which is in no log.
-//
-// A refusal under a client's ID leaves only after a majority has answered an epoch query with message.flag. Each
-// promise states how long ago its sender last answered such a query, or started. A member that has made a promise
-// answers no earlier epoch's query, so the promises of any majority bound the refusals of all earlier epochs. See
-// txn/delayed_attempts.go for the use.
-type refusalRecord struct {
-	// answers holds, for each member, the send time of the latest flagged query that it has answered.
-	answers [api.MaxMembers]host.Time
-	// queriedAt is the send time of the last flagged query, and confirmedAt the latest that a majority has answered.
-	queriedAt, confirmedAt host.Time
-	isRequested            bool
-	// negatedBounds holds, for each member that has made a promise, noRefusalTime less the lowest upper bound on its
-	// failureDetector.refusalAt. So the highest value that a majority has reached is that of the lowest bound.
-	negatedBounds [api.MaxMembers]host.Time
-	// earlierRefusalAt is metadata.View.EarlierRefusalAt.
-	earlierRefusalAt host.Time
+// A refusal is in no log, but every later leader must know of it; see txn/delayed_attempts.go. So it leaves only after
+// a majority has answered an epoch query with message.flag, which lists the request. Each promise lists the recent
+// refusals of earlier epochs, and bounds the time of all others. A member that has made a promise answers no earlier
+// epoch's query, so the promises of any majority cover the refusals of all earlier epochs.
+
+const (
+	// noRefusalTime exceeds every reading of a clock, and the age of every refusal.
+	noRefusalTime host.Time = 1 << 60
+	// refusalListTimeout exceeds the time for which a gateway holds a write in a failover.
+	refusalListTimeout = 10 * time.Second
+)
+
+// listedRefusal is a refusal that was recorded at recordedAt. In a message, that is relative to the time of sending.
+type listedRefusal struct {
+	requestHash, epoch uint64
+	recordedAt         host.Time
 }
 
-// noRefusalTime exceeds every reading of a clock, and the age of every refusal.
-const noRefusalTime host.Time = 1 << 60
+// refusalList is what a member knows of the leaders' refusals.
+type refusalList struct {
+	// entries is in the order of their times. unlistedAt follows every other refusal, and the start of the process.
+	entries    []listedRefusal
+	unlistedAt host.Time
+}
+
+// addRefusals takes no requestHashes for more than can be listed.
+func (r *refusalList) addRefusals(now host.Time, epoch uint64, requestHashes []uint64) {
+	if len(requestHashes) == 0 {
+		r.entries, r.unlistedAt = nil, now
+	}
+	for _, requestHash := range requestHashes {
+		r.entries = slices.DeleteFunc(r.entries, func(entry listedRefusal) bool {
+			return entry.requestHash == requestHash && entry.epoch == epoch
+		})
+		r.entries = append(r.entries, listedRefusal{requestHash, epoch, now})
+	}
+	r.trimEntries(now)
+}
+
+func (r *refusalList) trimEntries(now host.Time) {
+	for len(r.entries) > metadata.MaxListedRefusals ||
+		(len(r.entries) > 0 && now-r.entries[0].recordedAt > refusalListTimeout) {
+		r.entries, r.unlistedAt = r.entries[1:], r.entries[0].recordedAt
+	}
+}
+
+// appendEarlier ends the body of a promise to the leader of epoch.
+func (r *refusalList) appendEarlier(body []byte, now host.Time, epoch uint64) []byte {
+	r.trimEntries(now)
+	body = wire.AppendUint(body, uint64(now-r.unlistedAt))
+	for _, entry := range r.entries {
+		if entry.epoch < epoch {
+			body = wire.AppendUint(wire.AppendFixed64(body, entry.requestHash), uint64(now-entry.recordedAt))
+		}
+	}
+	return body
+}
+
+// readRefusalList is the inverse of appendEarlier. Before cluster version 4, nothing remains in reader.
+func readRefusalList(reader *wire.Reader) refusalList {
+	readTime := func() host.Time { return -host.Time(min(reader.Uint(), uint64(noRefusalTime))) }
+	if reader.Len() == 0 {
+		return refusalList{unlistedAt: -noRefusalTime}
+	}
+	list := refusalList{unlistedAt: readTime()}
+	for reader.Len() > 0 && len(list.entries) < metadata.MaxListedRefusals {
+		list.entries = append(list.entries, listedRefusal{requestHash: reader.Fixed64(), recordedAt: readTime()})
+	}
+	return list
+}
+
+// refusalRecord is a leader's side of the protocol.
+type refusalRecord struct {
+	// answers holds, for each member, the latest requestedAt whose query it has answered.
+	answers [api.MaxMembers]host.Time
+	// requestedAt is that of the last RecordRefusals, and confirmedAt the latest that a majority has answered.
+	requestedAt, confirmedAt host.Time
+	isRequested              bool
+	// pending holds the refusals above confirmedAt, except those up to overflowAt.
+	pending    []listedRefusal
+	overflowAt host.Time
+	// negatedBounds holds, for each member that has made a promise, noRefusalTime less the lowest upper bound on its
+	// refusalList.unlistedAt. So the highest value that a majority has reached is that of the lowest bound.
+	negatedBounds [api.MaxMembers]host.Time
+	// earlier is metadata.View.EarlierRefusals.
+	earlier *metadata.EarlierRefusals
+}
+
+func (r *refusalRecord) addRequest(requestedAt host.Time, requestHashes []uint64) {
+	r.isRequested, r.requestedAt = true, requestedAt
+	for _, requestHash := range requestHashes {
+		r.pending = append(r.pending, listedRefusal{requestHash: requestHash, recordedAt: requestedAt})
+	}
+	if len(r.pending) > metadata.MaxListedRefusals {
+		r.pending, r.overflowAt = nil, requestedAt
+	}
+}
 
 // advanceRefusalRecord sends a requested query. isRepeatDue replaces one that has no majority's answer yet.
 func (l *leaseHolder) advanceRefusalRecord(isRepeatDue bool) {
 	r := &l.refusals
-	if !r.isRequested && (!isRepeatDue || r.confirmedAt == r.queriedAt) {
+	if !r.isRequested && (!isRepeatDue || r.confirmedAt >= r.requestedAt) {
 		return
 	}
-	r.isRequested, r.queriedAt = false, l.now
-	l.network.sendToPeers(l.quorum, message{kind: kindEpochQuery, epoch: l.epoch, value: uint64(l.now), flag: true})
+	r.isRequested = false
+	query := message{kind: kindEpochQuery, epoch: l.epoch, value: uint64(r.requestedAt), flag: true}
+	for i := 0; i < len(r.pending) && r.overflowAt <= r.confirmedAt; i++ {
+		query.body = wire.AppendFixed64(query.body, r.pending[i].requestHash)
+	}
+	l.network.sendToPeers(l.quorum, query)
 	if l.detector.isLatestEpoch(l.epoch) {
-		l.detector.refusalAt = l.now
-		l.countAnswer(l.self, l.now)
-		l.countRefusalAnswer(l.self, l.now)
+		l.detector.recordRefusals(&query)
+		l.countRefusalAnswer(l.self, r.requestedAt)
 	}
 }
 
-func (l *leaseHolder) countRefusalAnswer(from api.NodeID, sentAt host.Time) {
-	r := &l.refusals
-	r.answers[from] = max(r.answers[from], sentAt)
-	r.confirmedAt = max(r.confirmedAt, l.findMajorityTime(&r.answers))
+func (d *failureDetector) recordRefusals(query *message) {
+	var requestHashes []uint64
+	for reader := wire.NewReader(query.body); reader.Len() >= 8 && len(requestHashes) <= metadata.MaxListedRefusals; {
+		requestHashes = append(requestHashes, reader.Fixed64())
+	}
+	d.refusals.addRefusals(d.now, query.epoch, requestHashes)
 }
 
-// countRefusalBound takes a time, which may be negative, after which the member has answered no flagged query of an
-// earlier epoch.
-func (l *leaseHolder) countRefusalBound(from api.NodeID, bound host.Time) {
+func (l *leaseHolder) countRefusalAnswer(from api.NodeID, requestedAt host.Time) {
 	r := &l.refusals
-	if noRefusalTime-bound <= r.negatedBounds[from] {
+	l.countAnswer(from, requestedAt)
+	r.answers[from] = max(r.answers[from], requestedAt)
+	r.confirmedAt = max(r.confirmedAt, l.findMajorityTime(&r.answers))
+	r.pending = slices.DeleteFunc(r.pending, func(entry listedRefusal) bool { return entry.recordedAt <= r.confirmedAt })
+}
+
+// countEarlierRefusals takes the list of a member's promise. Adding offset to its times gives local upper bounds.
+func (l *leaseHolder) countEarlierRefusals(from api.NodeID, list *refusalList, offset time.Duration) {
+	r, negatedBound := &l.refusals, noRefusalTime-(list.unlistedAt+offset)
+	if negatedBound <= r.negatedBounds[from] {
 		return
 	}
-	r.negatedBounds[from] = noRefusalTime - bound
-	if negated := l.findMajorityTime(&r.negatedBounds); negated != 0 {
-		// View.EarlierRefusalAt is 0 only while it is unknown.
-		r.earlierRefusalAt = cmp.Or(noRefusalTime-negated, 1)
+	earlier := metadata.EarlierRefusals{ListedAt: map[uint64]host.Time{}}
+	if r.earlier != nil {
+		maps.Copy(earlier.ListedAt, r.earlier.ListedAt)
+	}
+	for _, entry := range list.entries {
+		known, isKnown := earlier.ListedAt[entry.requestHash]
+		if recordedAt := entry.recordedAt + offset; entry.epoch < l.epoch && (!isKnown || recordedAt > known) {
+			earlier.ListedAt[entry.requestHash] = recordedAt
+		}
+	}
+	r.negatedBounds[from] = negatedBound
+	earlier.UnlistedAt = noRefusalTime - l.findMajorityTime(&r.negatedBounds)
+	hasChanged := r.earlier == nil || r.earlier.UnlistedAt != earlier.UnlistedAt ||
+		!maps.Equal(r.earlier.ListedAt, earlier.ListedAt)
+	if hasChanged && (earlier.UnlistedAt != noRefusalTime || len(earlier.ListedAt) > 0) {
+		r.earlier = &earlier // Each change is a new View.
 	}
 }

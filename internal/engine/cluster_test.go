@@ -92,7 +92,7 @@ func (n *scriptedNode) Run(queue host.Queue, work, done func()) {
 }
 
 func (n *scriptedNode) ReportLog(report metadata.LogReport)           { n.report = report }
-func (*scriptedNode) RecordRefusals()                                 {}
+func (*scriptedNode) RecordRefusals(uint64, host.Time, []uint64)      {}
 func (*scriptedNode) ConfirmEpoch()                                   {}
 func (n *scriptedNode) Resign(_ uint64, successor api.NodeID, _ bool) { n.successor = &successor }
 

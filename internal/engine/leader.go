@@ -61,15 +61,16 @@ type leader struct {
 	// checkAt is when runPeriodicChecks is due.
 	checkAt host.Time
 	// promisedAt is the last metadata.View.PromisedAt that progress has followed.
-	promisedAt            host.Time
-	rounds, refusalRounds roundPacer
-	clock                 leaderClock
-	handover              *handover
-	placement             placement
-	reports               reports
-	logAges               logAges
-	outage                writeOutage
-	issuer                overload.Issuer
+	promisedAt    host.Time
+	rounds        roundPacer
+	refusalRounds refusalPacer
+	clock         leaderClock
+	handover      *handover
+	placement     placement
+	reports       reports
+	logAges       logAges
+	outage        writeOutage
+	issuer        overload.Issuer
 	// interactiveUntil is the end of forward.Contact.HasInteractiveClients.
 	interactiveUntil host.Time
 	// needsHints says that replicas read the keys that memory does not serve.
@@ -175,7 +176,7 @@ func (l *leader) advance(now host.Time) (deadline host.Time) {
 	if hasLease {
 		l.leaseHeldAt = now
 		if l.isServing && isSequencing {
-			l.sequencer.EarlierRefusalAt = e.view.EarlierRefusalAt
+			l.sequencer.EarlierRefusals = e.view.EarlierRefusals
 			deadline = l.sequenceRequests(now)
 			l.expirer.UsesReserve = l.mayExpireInReserve()
 			deadline = min(deadline, l.expirer.Advance(now, e.view.Time.PassedMicros/1000))

@@ -136,13 +136,14 @@ func (g *replyGate) filterResponses(responses []api.Response, proof epochProof, 
 
 // filterRefusals precedes filterResponses, and does the same for the errors that a held attempt must not make false.
 func (g *replyGate) filterRefusals(
-	now host.Time, responses []api.Response, proof epochProof, rounds *roundPacer,
+	now host.Time, responses []api.Response, proof epochProof, rounds *refusalPacer,
 ) []api.Response {
 	keptCount := 0
 	for i := range responses {
-		if response := &responses[i]; response.IsOpenRequest && response.Error != nil && response.Error.DeniesEffect() {
+		response := &responses[i]
+		if response.OpenRequestHash != 0 && response.Error != nil && response.Error.DeniesEffect() {
 			g.refusals.PushBack(heldRefusal{*response, now})
-			rounds.requireRound(now)
+			rounds.addRefusal(now, response.OpenRequestHash)
 			continue
 		}
 		if keptCount != i {

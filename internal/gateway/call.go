@@ -46,6 +46,8 @@ type Call struct {
 	ArrivedAt host.Time
 	// UnreadSince, unless 0, says that ArrivedAt may omit a wait in the socket, which began no earlier than this.
 	UnreadSince host.Time
+	// IsRelayed says that the wait may have been in another process, and so while this one was running.
+	IsRelayed bool
 	// arrivalContact is valid if hasArrivalContact is set. See SetArrivalContact.
 	arrivalContact    api.Position
 	hasArrivalContact bool

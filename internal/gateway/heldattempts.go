@@ -137,11 +137,18 @@ func (g *Gateway) stampArrivalTime(call *Call) {
 		return
 	}
 	arrivedAt := min(call.ArrivedAt, cmp.Or(call.UnreadSince, call.ArrivedAt))
-	if sample := &call.arrivalSample; sample.epoch != 0 {
-		// The process was reading its sockets then.
-		arrivedAt = max(arrivedAt, sample.sampledAt)
+	// This process was reading its sockets at a sample.
+	sample, readingAt := &call.arrivalSample, call.ArrivedAt
+	if sample.epoch != 0 {
+		readingAt = sample.sampledAt
 	}
-	request.ArrivalTime = g.leaderClock.convertTime(arrivedAt)
+	arrivalTime := g.leaderClock.convertTime(max(arrivedAt, readingAt))
+	if sample.epoch == 0 || call.IsRelayed {
+		// UnreadSince may be the last use of an idle connection, which any restart of the members has followed. So it counts
+		// only within this epoch.
+		arrivalTime = max(min(arrivalTime, g.leaderClock.convertTime(arrivedAt)), min(arrivalTime, 1))
+	}
+	request.ArrivalTime = arrivalTime
 }
 
 // addKnowledge precedes addToBatch. A batch has one Known, so a renewed write shares none with an older sample.

@@ -20,7 +20,9 @@ type leaderClock struct {
 	hasPredecessor bool
 	// maxFirstOffset bounds the true offset at the first reading.
 	maxFirstOffset time.Duration
-	windows        deque.Deque[offsetWindow]
+	// maxOffset is at or above the offset of every window.
+	maxOffset time.Duration
+	windows   deque.Deque[offsetWindow]
 }
 
 // offsetWindow describes the replies of knownSampleInterval.
@@ -40,9 +42,26 @@ func (c *leaderClock) addReading(epoch uint64, leaderTime time.Duration, sentAt,
 		last := c.windows.PopBack()
 		window = offsetWindow{last.startedAt, max(last.offset, window.offset)}
 	}
+	if c.windows.Len() == 0 || window.offset > c.maxOffset {
+		c.maxOffset = window.offset
+	}
 	c.windows.PushBack(window)
 	if c.windows.Len() > knownSampleCount {
 		c.windows.PopFront()
+	}
+}
+
+// checkOffsets takes a Contact.Time that the leader has read between sentAt and now. It replaces each offset that this
+// refutes: the leader's clock has stopped or has fallen behind since.
+func (c *leaderClock) checkOffsets(leaderTime time.Duration, sentAt, now host.Time) {
+	if c.maxOffset <= leaderTime-sentAt {
+		return
+	}
+	c.maxOffset = leaderTime - sentAt
+	for i := range c.windows.Len() {
+		if window := c.windows.At(i); window.offset > c.maxOffset {
+			c.windows.Set(i, offsetWindow{window.startedAt, leaderTime - now})
+		}
 	}
 }
 

@@ -182,6 +182,9 @@ func (g *Gateway) acceptReplies(batch *forward.ReplyBatch, now host.Time) {
 	for s.unsequenced.Len() > 0 && s.unsequenced.Front().sequence <= batch.Sequenced {
 		sequenced := s.unsequenced.PopFront()
 		g.pacer.ObserveRoundTrip(now - sequenced.sentAt)
+		if batch.Contact.Time != 0 {
+			g.leaderClock.checkOffsets(batch.Contact.Time, sequenced.sentAt, now)
+		}
 		s.unsequencedBytes -= sequenced.size
 		s.windowBytes = min(s.windowBytes+slowStartGain*sequenced.size, g.options.WindowBytes)
 		s.pipeline.releaseBatch(&sequenced, now)

@@ -112,17 +112,22 @@ func TestAttemptOfAnOpenConnectionInABriefPauseHasNoEffectAfterItsResendWasRefus
 	first, second := dialAddress(t, router.ClientAddress), dialAddress(t, leader.ClientAddress)
 	second.requireSuccess(`ADMIN table.alter '{"name": "bookings", "minimum_rule": "MAJORITY CLUSTER"}'`)
 	// The kernel does not know the arrival of a command that later input has followed.
-	for _, id := range []string{"single", "pipelined"} {
+	for _, id := range []string{"single", "backlog", "pipelined"} {
 		first.requireSuccess("PUT bookings other v SCOPE majority")
 		injectFault(t, cluster, "pause "+router.Name)
-		first.sendLine("PUT bookings seat alice SCOPE majority ID " + id)
+		held := first
+		if id == "backlog" {
+			held = dialAddress(t, router.ClientAddress)
+		}
+		held.sendLine("PUT bookings seat alice SCOPE majority ID " + id)
 		time.Sleep(50 * time.Millisecond) // The client's timeout.
 		require.Regexp(t, "^REFUSED .*minimum rule", second.runLine("PUT bookings seat alice SCOPE async ID "+id).GetText())
-		if id == "pipelined" {
-			first.sendLine("PING")
+		if id != "single" {
+			time.Sleep(50 * time.Millisecond)
+			held.sendLine("PING")
 		}
 		injectFault(t, cluster, "resume "+router.Name)
-		require.Regexp(t, "^UNKNOWN id="+id+" .*while this one waited", first.readReply().GetText())
+		require.Regexp(t, "^UNKNOWN id="+id+" .*while this one waited", held.readReply().GetText())
 		require.Equal(t, resp.TypeNull, second.requireSuccess("GET bookings seat").Type)
 	}
 }

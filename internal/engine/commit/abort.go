@@ -21,6 +21,8 @@ type abortRecord struct {
 	// directCount is expiredCount plus the number of direct dependents, which include those writes' resends.
 	directCount int
 	cause       abortCause
+	// repeated holds the results of markRepeated.
+	repeated map[*Transaction]bool
 }
 
 // abortCause ends the sentence "the write did not commit under RULE".
@@ -60,11 +62,15 @@ func (t *Tracker) abortExpired(cause abortCause) {
 		return
 	}
 	record := &abortRecord{deadline: t.now + recordTimeout, expiredCount: len(t.expired), cause: cause}
+	record.repeated = map[*Transaction]bool{}
 	record.add(t.expired)
 	t.expired = nil
 	var indexes []uint64
 	for i := 0; i < len(record.aborted); i++ {
 		transaction := record.aborted[i]
+		if i >= record.expiredCount {
+			record.markRepeated(transaction)
+		}
 		record.add(transaction.dependents)
 		transaction.dependents = nil
 		t.bypassAborted(transaction)
@@ -75,12 +81,8 @@ func (t *Tracker) abortExpired(cause abortCause) {
 		if transaction.isWrite {
 			indexes = append(indexes, transaction.Index)
 		}
-		if caller := &transaction.Caller; caller.Attempt != (Attempt{}) && !record.isRetriedResend(i) {
-			failedAt := t.now
-			if i >= record.expiredCount && transaction.isWrite {
-				failedAt = transaction.admittedAt // Its gateway repeats it, and so does that of a resend that has waited for it.
-			}
-			t.ObserveAbort(caller.User, &caller.Attempt, failedAt)
+		if caller := &transaction.Caller; caller.Attempt != (Attempt{}) && !record.repeated[transaction] {
+			t.ObserveAbort(caller.User, &caller.Attempt, t.now)
 		}
 		if resumeIndex := transaction.GetResumeIndex(); resumeIndex != 0 {
 			indexes = append(indexes, resumeIndex)
@@ -114,7 +116,7 @@ func (t *Tracker) resolveAborts() {
 				t.startResponse(transaction).Error = record.describeAbort(i, isTraced)
 			}
 		}
-		record.aborted = nil
+		record.aborted, record.repeated = nil, nil
 		if isTraced {
 			t.setMet(&record.Transaction)
 		} else {
@@ -137,12 +139,15 @@ func (t *Tracker) refuseBlockedReads(record *abortRecord) {
 var errUnresolvedRead = api.Errorf(api.CodeRefused,
 	"a write to this key is unresolved, because a majority of the data nodes is not confirming")
 
-// isRetriedResend reports whether r.aborted[offset] has waited for an earlier attempt of its request that is aborted only
-// as a dependent. That attempt's gateway may resend it, and so may commit it after any reply to this one.
-func (r *abortRecord) isRetriedResend(offset int) bool {
-	transaction := r.aborted[offset]
-	isResend := transaction.Caller.IsOpenRequest && !transaction.isWrite && transaction.response == nil
-	return isResend && offset >= r.directCount
+// markRepeated takes an aborted dependent. If resends wait for it, the gateway of any of those attempts may repeat it,
+// and so may commit the request after the reply to another.
+func (r *abortRecord) markRepeated(write *Transaction) {
+	for _, waiter := range write.dependents {
+		caller := &waiter.Caller
+		if write.isWrite && caller.IsOpenRequest && !waiter.isWrite && waiter.response == nil && !waiter.isAnswered {
+			r.repeated[write], r.repeated[waiter] = true, true
+		}
+	}
 }
 
 // describeAbort returns the reply to r.aborted[offset].
@@ -158,9 +163,9 @@ func (r *abortRecord) describeAbort(offset int, isTraced bool) *api.Error {
 	case !isTraced:
 		return api.Errorf(api.CodeUnknown,
 			"the write did not commit %s, and its abort record has not reached a majority of the data nodes", cause)
-	case r.isRetriedResend(offset):
+	case r.repeated[transaction]:
 		return &api.Error{
-			Code: api.CodeUnknown, Message: "an earlier attempt read a write that was then aborted, and may be repeated",
+			Code: api.CodeUnknown, Message: "the request read a write that was then aborted, and another attempt may repeat it",
 			Dependent: true,
 		}
 	case isRead || (cause == causeDependency && transaction.Caller.Kind == api.KindWrite):

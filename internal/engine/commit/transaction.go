@@ -21,7 +21,7 @@ type Caller struct {
 	Client Client
 	Tag    uint64
 	Kind   api.RequestKind
-	// IsOpenRequest is copied to the response.
+	// IsOpenRequest gives the response an OpenRequestHash.
 	IsOpenRequest bool
 	// User is charged for what the request holds.
 	User    string
@@ -33,7 +33,9 @@ func (c Caller) Respond() *api.Response {
 	response := c.Client.AddResponse()
 	response.Tag = c.Tag
 	response.Kind = c.Kind
-	response.IsOpenRequest = c.IsOpenRequest
+	if c.IsOpenRequest {
+		response.OpenRequestHash = c.Attempt.RequestHash
+	}
 	return response
 }
 

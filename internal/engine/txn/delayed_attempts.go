@@ -1,7 +1,7 @@
 package txn
 
 import (
-	"cmp"
+	"encoding/binary"
 
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/codec/forward"
@@ -13,8 +13,8 @@ import (
 // follows that reply. Two checks precede the logging of a write under a client's ID.
 //
 // The write states its arrival at its node or router on this leader's clock. It is refused unless that follows every
-// failed attempt of its request on this leader, and the last failed attempt of any request on an earlier one, as
-// control/refusals.go bounds it. See journal/bug-f25-held-attempt.md.
+// failed attempt of its request on this leader, and on the earlier ones as far as
+// control/refusals.go can tell them from those of other requests. See journal/bug-f25-held-attempt.md.
 //
 // Its batch says what the gateway had heard from this leader before the write arrived. Unless that includes every
 // other attempt, the write is deferred, and its gateway sends it again only if its client still awaits the reply. That
@@ -26,9 +26,9 @@ func (s *Sequencer) GetUnloggedCount() uint64 { return s.failed.count }
 // checkHeldAttempt returns an error if r had arrived before another attempt of its request failed.
 func (s *Sequencer) checkHeldAttempt(r *prefetchedRequest) *api.Error {
 	arrivedAt := s.ElectedAt + r.ArrivalTime
-	earlierRefusalAt := min(s.ElectedAt, cmp.Or(s.EarlierRefusalAt, s.ElectedAt))
-	if !r.HasArrivalTime ||
-		(arrivedAt > earlierRefusalAt && !s.failed.hasAttemptSince(r.User, &s.caller.Attempt, arrivedAt)) {
+	attempt := &s.caller.Attempt
+	precedesEarlierRefusal := r.ArrivalTime <= 0 && s.EarlierRefusals.HasRefusalSince(attempt.RequestHash, arrivedAt)
+	if !r.HasArrivalTime || (!precedesEarlierRefusal && !s.failed.hasAttemptSince(r.User, attempt, arrivedAt)) {
 		return nil
 	}
 	s.host.CountEvent("held_attempt_refused")
@@ -56,7 +56,7 @@ func (s *Sequencer) sequenceAttempt(r *prefetchedRequest) *api.Error {
 		queue.number = s.failed.queueCount
 	}
 	s.caller.Attempt = commit.Attempt{
-		RequestHash: r.keyHash ^ r.Fingerprint,
+		RequestHash: max(binary.LittleEndian.Uint64(r.key[:])^r.Fingerprint, 1),
 		Source:      commit.AttemptSource{Origin: r.Origin, Stream: queue.number, Session: r.Session},
 	}
 	s.caller.IsOpenRequest = s.state.GetClusterVersion() >= api.ClusterVersion4

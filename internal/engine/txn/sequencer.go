@@ -48,8 +48,9 @@ type Sequencer struct {
 	ttlWriteCount int
 	// WeakIndex is the last write that a table grant could acknowledge.
 	WeakIndex uint64
-	// ElectedAt is the zero of api.Request.ArrivalTime, and EarlierRefusalAt is that of metadata.View.
-	ElectedAt, EarlierRefusalAt host.Time
+	// ElectedAt is the zero of api.Request.ArrivalTime.
+	ElectedAt       host.Time
+	EarlierRefusals *metadata.EarlierRefusals
 	// Administer handles the requests that concern the leader and not the data.
 	Administer func(caller commit.Caller, request *api.Request) *api.Error
 

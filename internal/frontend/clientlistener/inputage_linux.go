@@ -27,8 +27,22 @@ func MeasureInputAge(descriptor int) (age time.Duration, isKnown bool) {
 	if err != nil {
 		return 0, false
 	}
-	if age = time.Duration(info.Last_data_recv) * time.Millisecond; age >= minInputWait {
-		return age + getKernelTick(), true
+	return roundAge(info.Last_data_recv), true
+}
+
+// MeasureBacklogWait returns how long ago a connection was established on which nothing has been sent yet.
+func MeasureBacklogWait(descriptor int) time.Duration {
+	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
 	}
-	return max(age-getKernelTick(), 0), true
+	return roundAge(info.Last_data_sent)
+}
+
+func roundAge(milliseconds uint32) time.Duration {
+	age := time.Duration(milliseconds) * time.Millisecond
+	if age >= minInputWait {
+		return age + getKernelTick()
+	}
+	return max(age-getKernelTick(), 0)
 }

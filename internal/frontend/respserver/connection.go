@@ -67,9 +67,11 @@ type connection struct {
 	connectionMode
 	parser   resp.Parser
 	inputAge inputAge
-	// drainedAt is the time of the last read that left the socket empty, or 0.
+	// drainedAt is the time of the last read that left the socket empty, or when the connection was established.
 	drainedAt host.Time
-	admission admissionState
+	// isBufferFull says that TLS may hold more than the last read has returned. isRelayed marks a predecessor's socket.
+	isBufferFull, isRelayed bool
+	admission               admissionState
 	// worker is the poller's goroutine while that acts as the reader, and otherwise nil.
 	worker *pollWorker
 	// readsBeforePolling is the number of small reads after which the connection enters the poller.
@@ -104,7 +106,12 @@ func newConnection(server *Server, accepted *clientlistener.Conn, tlsConfig *tls
 	if tlsConfig != nil {
 		c.stream = tls.Server(&c.socket, tlsConfig)
 	}
-	return c, c.socket.initialize(accepted.Socket, c)
+	if err := c.socket.initialize(accepted.Socket, c); err != nil {
+		return c, err
+	}
+	c.isRelayed = accepted.LocalAddr().Network() == "unix"
+	c.drainedAt = max(c.activity.openedAt-clientlistener.MeasureBacklogWait(c.socket.descriptor), 1)
+	return c, nil
 }
 
 func (c *connection) start(handshakeContext context.Context) {

@@ -1,7 +1,6 @@
 package respserver
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
@@ -73,15 +72,16 @@ func (d *dispatcher) stampArrival(call *gateway.Call) {
 // knows only when the connection's last byte arrived. An earlier one followed the last read that left the socket empty.
 func (d *dispatcher) stampSocketWait(call *gateway.Call) {
 	c := d.connection
-	if d.isLastInput || c.drainedAt == 0 {
+	if d.isLastInput {
 		now := c.server.readClock()
 		age, isKnown := clientlistener.MeasureInputAge(c.socket.descriptor)
 		call.ArrivedAt = min(call.ArrivedAt, max(now-age, 1))
-		if isKnown && d.isLastInput && countUnreadBytes(c.socket.descriptor) == 0 {
+		if isKnown && countUnreadBytes(c.socket.descriptor) == 0 {
 			return
 		}
 	}
-	call.UnreadSince = cmp.Or(c.drainedAt, c.activity.openedAt)
+	call.UnreadSince = c.drainedAt
+	call.IsRelayed = c.isRelayed
 }
 
 // HasClosed implements gateway.Peer.

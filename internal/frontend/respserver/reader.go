@@ -95,6 +95,7 @@ func (c *connection) readCommands() (err error) {
 			readErr = c.extendIdleRead(&buffer)
 		}
 		filled := len(buffer.data) == cap(buffer.data)
+		c.isBufferFull = filled
 		consumed, err := c.dispatchInput(buffer.data)
 		if err = cmp.Or(err, readErr); err != nil {
 			if errors.Is(err, interruptedError{}) {
@@ -106,6 +107,8 @@ func (c *connection) readCommands() (err error) {
 		if !filled {
 			c.localBytes = 0
 			c.inputAge.advanceMark(&c.socket)
+		}
+		if !filled && c.socket.isDrained {
 			c.drainedAt = host.Time(c.activity.readAt.Load())
 		}
 		if consumed > maxPolledReadBytes {

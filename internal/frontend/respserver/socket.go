@@ -43,6 +43,8 @@ type socket struct {
 	polled             bool
 	remainingReadCount int
 	readBytes          int64
+	// isDrained says that the last Read with any input has left none in the kernel.
+	isDrained bool
 	// skipsWait makes Read behave as if the socket were polled.
 	skipsWait bool
 	// prefix is input that has been read from descriptor but not parsed, of a connection that changes its process.
@@ -73,7 +75,12 @@ func (s *socket) initialize(tcp clientlistener.Socket, c *connection) error {
 
 // Read implements io.Reader.
 func (s *socket) Read(buffer []byte) (count int, err error) {
-	defer func() { s.readBytes += int64(count) }()
+	hadPrefix := len(s.prefix) > 0
+	defer func() {
+		if s.readBytes += int64(count); count > 0 {
+			s.isDrained = count < len(buffer) && !hadPrefix
+		}
+	}()
 	if s.remainingReadCount == 0 {
 		return 0, syscall.EAGAIN
 	}

@@ -87,7 +87,9 @@ func (c *ControlPlane) ProposeAsLeader(command metadata.LeaderCommand) {
 func (c *ControlPlane) ConfirmEpoch() { c.Loop.Post(c.Node.ConfirmEpoch) }
 
 // RecordRefusals implements metadata.Link.
-func (c *ControlPlane) RecordRefusals() { c.Loop.Post(c.Node.RecordRefusals) }
+func (c *ControlPlane) RecordRefusals(epoch uint64, now host.Time, requestHashes []uint64) {
+	c.Loop.Post(func() { c.Node.RecordRefusals(epoch, now, requestHashes) })
+}
 
 // Resign implements metadata.Link.
 func (c *ControlPlane) Resign(epoch uint64, successor api.NodeID, isLogSafe bool) {

@@ -11,6 +11,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/gateway"
 	"github.com/tervola/quorate/internal/host"
+	"github.com/tervola/quorate/internal/metadata"
 )
 
 type closedPeer struct{}
@@ -154,9 +155,10 @@ func TestGatewayResendsNoAttemptWhoseResendWasAborted(t *testing.T) {
 	booking := newIDWrite("", "x", "ALL CLUSTER ABORT ON (timeout=100ms)", newPut("bookings", "b", "confirmed"))
 	first := s.startCall("a2", booking)
 	s.runFor(5 * time.Millisecond)
-	unblock := s.blockChannel("a2", host.ChannelReply)
+	unblock := s.isolateNodes("a2")
 	s.requireError(api.CodeAborted, s.startCall("a1", booking))
 	s.killNodes("a1")
+	s.runFor(10 * time.Millisecond) // The reply to the first attempt is still in transit.
 	heal()
 	unblock()
 	s.startNodes("a1")
@@ -179,14 +181,97 @@ func TestRetryCommitsAtOnceThroughAnyNodeAndAcrossAFailover(t *testing.T) {
 	}
 }
 
-// This attempt has the bytes, the connection and the timing of a retry. Only CANCEL excludes it.
-func TestCancelExcludesAnAttemptThatAProxyHolds(t *testing.T) {
-	s := newScenario(t, threeNodes)
+// A gateway repeats a dependent only if no command follows it.
+func TestResendDoesNotContradictAPipelinedAttemptThatAbortsAsADependent(t *testing.T) {
+	for _, isHeld := range []bool{false, true} {
+		t.Run(fmt.Sprint("held=", isHeld), func(t *testing.T) {
+			s := newScenario(t, threeByThree)
+			s.isolateNodes("c3")
+			booking := newIDWrite("", "x", "majority", newIncrement("sailings", "s"))
+			unmet := newWrite("ALL CLUSTER ABORT ON (timeout=100ms)", newPut("sailings", "s", "10"))
+			first := s.startPipeline("a1", unmet, booking, newWrite("majority", newPut("bookings", "later", "1")))[1]
+			s.runFor(20 * time.Millisecond)
+			if !isHeld {
+				resend := s.startCall("a2", booking)
+				s.requireError(api.CodeUnknown, first)
+				s.requireSuccess(resend)
+				return
+			}
+			release := attemptHolds["pause"](s)
+			resend := s.startCall("a2", booking)
+			s.requireError(api.CodeAborted, first)
+			release()
+			s.requireErrorText(api.CodeRefused, "while this one waited", resend)
+			s.requireValue("sailings", "s", "")
+		})
+	}
+}
+
+// A member lists only the last metadata.MaxListedRefusals. The others exclude every attempt that precedes them.
+func TestFormerLeadersRefusalsExcludeNoOtherRequestWhileTheyAreListed(t *testing.T) {
+	for _, refusalCount := range []int{metadata.MaxListedRefusals, metadata.MaxListedRefusals + 1} {
+		for _, interval := range []time.Duration{0, time.Millisecond} {
+			t.Run(fmt.Sprint(refusalCount, "/", interval), func(t *testing.T) {
+				s := newScenario(t, threeByThree)
+				s.setMinimumRule("bookings", "MAJORITY CLUSTER")
+				release := attemptHolds["pause"](s)
+				put := newPut("bookings", "b", "confirmed")
+				held := s.startCall("a2", newIDWrite("", "0", "majority", put))
+				unrelated := s.startCall("a2", newIDWrite("", "other", "majority", newPut("bookings", "c", "1")))
+				var refused *call
+				for i := range refusalCount {
+					refused = s.startCall("a1", newIDWrite("", fmt.Sprint(i), "async", put))
+					s.runFor(interval)
+				}
+				require.Equal(t, api.CodeRefused, s.getClientCode(refused))
+				s.killNodes("a1")
+				s.waitForLeader(2)
+				release()
+				s.requireErrorText(api.CodeRefused, "while this one waited", held)
+				s.requireCondition(unrelated.isCompleted)
+				require.Equal(t, refusalCount == metadata.MaxListedRefusals, unrelated.hasSucceeded())
+			})
+		}
+	}
+}
+
+func TestHeldAttemptHasNoEffectAfterAStopOfTheLeadersClocks(t *testing.T) {
+	s := newScenario(t, threeByThree)
 	s.setMinimumRule("bookings", "MAJORITY CLUSTER")
+	s.runFor(2 * time.Second)
+	resume := s.freezeNode("a1")
+	s.runFor(100 * time.Millisecond)
+	resume()
+	release := attemptHolds["pause"](s)
 	booking := newIDWrite("", "x", "majority", newPut("bookings", "b", "confirmed"))
-	resend := booking
-	resend.Scope = []byte("async")
-	require.Equal(t, api.CodeRefused, s.getClientCode(s.startCall("a1", resend)))
-	s.requireOutcome(api.OutcomeCancelled, api.KindCancel, resend)
-	s.requireErrorReason(api.CodeAborted, api.ErrorCancelled, s.startCall("a2", booking))
+	held := s.startCall("a2", booking)
+	s.runFor(10 * time.Millisecond)
+	booking.Scope = []byte("async")
+	require.Equal(t, api.CodeRefused, s.getClientCode(s.startCall("a1", booking)))
+	release()
+	s.requireErrorText(api.CodeRefused, "while this one waited", held)
+	s.requireValue("bookings", "b", "")
+}
+
+func TestCancelExcludesAnAttemptWhereverItIsHeld(t *testing.T) {
+	for _, isInProxy := range []bool{false, true} {
+		t.Run(fmt.Sprint("proxy=", isInProxy), func(t *testing.T) {
+			s := newScenario(t, threeNodes)
+			s.setMinimumRule("bookings", "MAJORITY CLUSTER")
+			booking := newIDWrite("", "x", "majority", newPut("bookings", "b", "confirmed"))
+			deliver := func() *call { return s.startCall("a2", booking) }
+			if !isInProxy {
+				resume, held := s.freezeNode("a2"), deliver()
+				deliver = func() *call {
+					resume()
+					return held
+				}
+			}
+			resend := booking
+			resend.Scope = []byte("async")
+			require.Equal(t, api.CodeRefused, s.getClientCode(s.startCall("a1", resend)))
+			s.requireOutcome(api.OutcomeCancelled, api.KindCancel, resend)
+			s.requireErrorReason(api.CodeAborted, api.ErrorCancelled, deliver())
+		})
+	}
 }
