@@ -84,9 +84,11 @@ func (p *Progress) chooseCatchUpSource(now host.Time, node api.NodeID, feeds *fe
 		hasUsableCheckpoint := !retainsNextEntry && candidate != leader && p.retainsNextEntry(leader, candidate)
 		mayHoldPartialCopy := candidate == current && (r.Rebuilding || !retainsNextEntry)
 		isSpare, isSlow := r.feed.isStarved && feeds[candidate] == 0, r.feed.slowSources.Contains(candidate)
+		// Further tries take ever longer, and slow peers may all have the same limit.
+		isFallback := candidate == leader && r.feed.slowSources.Count() > 1
 		flags := encodeFlags(
 			retainsNextEntry, hasUsableCheckpoint, isSpare, !isSlow, isSpare && !isSlow && candidate == current,
-			live.Contains(candidate), candidate != leader, mayHoldPartialCopy,
+			isFallback && !isSlow, live.Contains(candidate), candidate != leader, mayHoldPartialCopy,
 			feeds[candidate] == 0, feeds[candidate] <= 1, candidate == current,
 			p.replicas[candidate].member.Group == r.member.Group,
 		)

@@ -16,16 +16,21 @@ const minFeedPercent = 110
 // allows for the log writes of source and replica, and equals the lag that ends the catch-up of a replica without delay.
 const maxInTransitExcess = replicastate.MaxLiveLag / 2
 
-// feedMonitor detects that a replica's backlog does not shrink. The leader knows no link's capacity, so it then tries
-// other sources. See journal/bug-f56-shared-catch-up-source.md.
+// minFeedRoundTripCount is the shortest measurement of a feed. The recovery from one lost packet takes about three.
+const minFeedRoundTripCount = 4
+
+// feedMonitor detects a standing backlog that does not shrink. The leader knows no link's capacity, so it then tries
+// another source. That costs round trips, and cannot help if the replica's own link is the limit, so each further
+// change needs longer evidence. See journal/bug-f169-lossy-replica-changes-source.md.
 type feedMonitor struct {
 	// isStarved says that a feed has been insufficient during this catch-up.
 	isStarved bool
-	// slowSources were insufficient although they fed no other replica. retest clears them.
+	// slowSources were insufficient although they fed no other replica.
 	slowSources api.NodeSet
-	retest      holdTimer
-	// start is the first sample of the present transferSampleInterval, all of which is in session. wasShared says that
-	// the source has had another feed since then.
+	// interval is the period over which a feed is measured. It doubles after each change that has not helped.
+	interval time.Duration
+	// start is the first sample of the present interval, all of which is in session and has had a backlog. wasShared
+	// says that the source has had another feed since then.
 	start     transferSample
 	startLag  time.Duration
 	session   Session
@@ -37,35 +42,39 @@ type feedMonitor struct {
 func (m *feedMonitor) observeProgress(
 	now host.Time, r, source *replica, lag time.Duration, appendedBytes int64, isShared bool,
 ) {
+	m.interval = max(m.interval, transferSampleInterval)
 	sample := transferSample{at: now, appendedBytes: appendedBytes, receivedBytes: int64(r.ReceivedBytes)}
 	isLimitedByReplica := r.Rebuilding || r.IsDiskSlow || r.IsDiskFull || r.AwaitsControlState
-	if m.session == r.session && r.Source == r.directedSource && !isLimitedByReplica {
+	// A feed that has once delivered all that its source had is sufficient, however a stall raises the lag afterwards.
+	hasBacklog := lag-r.feedDelay > maxInTransitExcess
+	if hasBacklog && m.session == r.session && r.Source == r.directedSource && !isLimitedByReplica {
 		m.wasShared = m.wasShared || isShared
 		receivedBytes := sample.receivedBytes - m.start.receivedBytes
 		// One frame can take longer than an interval. The replica itself detects a silent source.
 		mayBeInTransfer := receivedBytes == 0 && source.Durable > r.Received
-		if now-m.start.at < transferSampleInterval || mayBeInTransfer {
+		if now-m.start.at < max(m.interval, minFeedRoundTripCount*r.feedDelay) || mayBeInTransfer {
 			return
 		}
 		// The log grows with the feed if the replica's confirmations resume suspended writes. Only the lag falls then.
 		hasGainedTime := 100*(m.startLag-lag) > (minFeedPercent-100)*(now-m.start.at)
-		// Without a backlog at the source, any feed delivers just the log rate, and a change of source only adds lag.
-		hasBacklog := lag-r.feedDelay > maxInTransitExcess
-		if hasBacklog && !hasGainedTime && 100*receivedBytes <= minFeedPercent*(appendedBytes-m.start.appendedBytes) {
-			m.recordInsufficientFeed(now, r.Source)
+		if !hasGainedTime && 100*receivedBytes <= minFeedPercent*(appendedBytes-m.start.appendedBytes) {
+			m.recordInsufficientFeed(r.Source)
 		}
 	}
 	m.start, m.startLag, m.session, m.wasShared = sample, lag, r.session, isShared
 }
 
-func (m *feedMonitor) recordInsufficientFeed(now host.Time, source api.NodeID) {
+func (m *feedMonitor) recordInsufficientFeed(source api.NodeID) {
 	m.isStarved = true
-	if now >= m.retest.endsAt {
-		// If the replica's own link is the limit, every source fails, and the rounds become ever rarer.
+	if m.wasShared {
+		return
+	}
+	if m.slowSources != 0 {
+		m.interval = min(2*m.interval, maxHoldDuration)
+	}
+	if m.slowSources.Contains(source) {
+		// No untried source was available, so the earlier ones are tried again.
 		m.slowSources = 0
-		m.retest.start(now, retestInterval)
 	}
-	if !m.wasShared {
-		m.slowSources = m.slowSources.With(source)
-	}
+	m.slowSources = m.slowSources.With(source)
 }

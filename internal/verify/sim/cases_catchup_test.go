@@ -238,7 +238,7 @@ func TestRebuildEndsAfterItsSourceRunsOutOfSpace(t *testing.T) {
 func TestStatusNamesTheCauseOfLag(t *testing.T) {
 	for expected, inject := range map[string]func(s *catchUpScenario){
 		"^catching up from a2: lag": func(s *catchUpScenario) { s.startBacklog(3*time.Second, 1.2) },
-		`^its link from a2 is slower than the write rate: .* 0\.[12]\d MB/s of 0\.4\d MB/s`: func(s *catchUpScenario) {
+		`^its link from SOURCE is slower than the write rate: .* 0\.[12]\d MB/s of 0\.4\d MB/s`: func(s *catchUpScenario) {
 			s.network.limitBandwidth(s.replica, writeRate/2)
 		},
 		"^its disk is full":                      func(s *catchUpScenario) { s.replica.isDiskFull = true },
@@ -250,9 +250,17 @@ func TestStatusNamesTheCauseOfLag(t *testing.T) {
 	} {
 		t.Run(expected, func(t *testing.T) {
 			s := newCatchUpScenario(t, threeNodes, "a3", 10)
+			// A replica on a slow link tries each source, so SOURCE stands for the last node that has sent it a value.
+			var source string
+			s.network.addFault(&linkFault{matches: func(m *message) bool {
+				if m.receiver == s.replica && m.channel == host.ChannelReplication && len(m.payload) > valueBytes {
+					source = m.sender.node.name
+				}
+				return false
+			}})
 			inject(s)
 			s.runFor(4 * time.Second)
-			require.Regexp(t, expected, s.getReplicaStatus().Detail)
+			require.Regexp(t, strings.Replace(expected, "SOURCE", source, 1), s.getReplicaStatus().Detail)
 		})
 	}
 }

@@ -35,6 +35,9 @@ type linkFault struct {
 	delay           time.Duration
 	// reorderProbability is the share of messages that later ones overtake, by up to maxReorderDelay.
 	reorderProbability float64
+	// retransmissionProbability is the share of messages that take retransmissionDelay longer, as after a packet loss.
+	retransmissionProbability float64
+	retransmissionDelay       time.Duration
 	// isBuffering delays every message until the fault ends, as TCP does across a short outage.
 	isBuffering bool
 	buffered    []*message
@@ -114,6 +117,9 @@ func (n *network) transmit(m *message) {
 			return
 		default:
 			delay += fault.delay
+			if fault.retransmissionDelay != 0 && s.random.drawBool(fault.retransmissionProbability) {
+				delay += fault.retransmissionDelay
+			}
 			isOvertaken = isOvertaken || s.random.drawBool(fault.reorderProbability)
 		}
 	}
