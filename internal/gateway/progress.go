@@ -8,5 +8,6 @@ func (g *Gateway) NoteReplyProgress(from api.NodeID) {
 	if s := &g.stream; s.confirmed && from == g.view.State.Leader {
 		s.silentSince = 0
 		s.receivedAt = g.host.Now()
+		g.repliedAt = s.receivedAt
 	}
 }

@@ -23,6 +23,7 @@ func TestArrivingReplyIsNoSilence(t *testing.T) {
 	write := f.submitRequest(nil, newPut("a", 1))
 	runWithProgress(leader)
 	require.Empty(t, f.done)
+	require.False(t, f.gateway.getLeaderHealth(f.gateway.host.Now()).IsSilent)
 	runWithProgress(leader + 1)
 	f.requireCode(read, api.CodeRefused)
 	f.requireCode(write, api.CodeUnknown)

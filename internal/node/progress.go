@@ -7,7 +7,11 @@ import (
 
 // noteProgress is transport.Config.OnProgress.
 func (n *node) noteProgress(from api.NodeID, channel host.Channel) {
-	if i := n.instance.Load(); i != nil && i.data != nil && channel == host.ChannelReply {
+	switch i := n.instance.Load(); {
+	case i == nil || i.data == nil:
+	case channel == host.ChannelReply:
 		i.data.server.NoteReplyProgress(from)
+	case channel == host.ChannelRequest:
+		i.data.engineLoop.Post(func() { i.data.engine.NoteRequestProgress(from) })
 	}
 }

@@ -32,17 +32,21 @@ func answerProbes(listener net.Listener, isSilent bool) {
 
 // connectMockNode returns a connection of p to a node whose status is healthy.
 func connectMockNode(t *testing.T, p *pool, name string, isSilent bool) *nodeConnection {
+	return connectMockServer(t, p, name, func(listener net.Listener) { answerProbes(listener, isSilent) })
+}
+
+func connectMockServer(t *testing.T, p *pool, name string, serve func(net.Listener)) *nodeConnection {
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
-	go answerProbes(listener, isSilent)
+	go serve(listener)
 	n := &nodeConnection{pool: p, address: listener.Addr().String()}
 	skipHandshake := func(context.Context, net.Conn) error { return nil }
 	connection, err := p.router.dialer.openSocket(t.Context(), n.address, fairshare.Owner{}, skipHandshake)
 	require.NoError(t, err)
 	n.ctx, n.close = context.WithCancelCause(p.ctx)
-	n.link = &link{connection: connection, ctx: n.ctx, fail: n.close}
-	n.link.start(bufio.NewReader(connection), p.deliverMessages)
+	n.link = n.newLink(connection)
+	n.link.start(bufio.NewReader(n.link.source), p.deliverMessages)
 	n.status.Store(&nodeStatus{
 		Status:     routerlink.Status{NodeName: name, HasContact: true, Contact: api.Position{Epoch: 1}},
 		receivedAt: time.Now().Add(time.Hour), // No stall of the test ages it.

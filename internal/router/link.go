@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/progress"
 	"github.com/tervola/quorate/internal/codec/forward"
 	"github.com/tervola/quorate/internal/codec/resp"
 	"github.com/tervola/quorate/internal/codec/routerlink"
@@ -31,6 +32,8 @@ type link struct {
 	// ctx belongs to the link's nodeConnection, which fail ends.
 	ctx  context.Context
 	fail context.CancelCauseFunc
+	// source is what the link's reader buffers.
+	source *progress.Reader
 	// wakeup tells drainSpool that it has work.
 	wakeup chan struct{}
 
@@ -41,8 +44,10 @@ type link struct {
 	lastTag uint64
 }
 
-// requestLink switches connection to messages, and returns its reader. If ctx ends first, it closes connection.
-func requestLink(ctx context.Context, connection *socket, routerID string) (*bufio.Reader, error) {
+// requestMessages switches the connection to messages, and returns its reader. If ctx ends first, it closes the
+// connection.
+func (l *link) requestMessages(ctx context.Context, routerID string) (*bufio.Reader, error) {
+	connection := l.connection
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
@@ -51,7 +56,7 @@ func requestLink(ctx context.Context, connection *socket, routerID string) (*buf
 	if err != nil {
 		return nil, err
 	}
-	reader := bufio.NewReaderSize(connection, linkBufferBytes)
+	reader := bufio.NewReaderSize(l.source, linkBufferBytes)
 	line, _, err := reader.ReadLine()
 	if err == nil && string(line) != "+OK" {
 		err = api.NewNoLeaderError("a node has answered the router with %.200q", line)
@@ -162,6 +167,7 @@ func (l *link) drainSpool() (err error) {
 func (l *link) readMessages(reader *bufio.Reader, deliver func([]message, bool)) error {
 	var group []message
 	for unhandledBytes := 0; ; {
+		l.source.EndMessage()
 		header, err := routerlink.ReadHeader(reader)
 		if err != nil {
 			return err
@@ -186,7 +192,9 @@ func (l *link) readMessages(reader *bufio.Reader, deliver func([]message, bool))
 		if !isAnswer {
 			continue
 		}
-		if result := l.takeWaiter(header.Tag); result != nil {
+		if header.Tag == routerlink.ProgressTag {
+			l.source.Report()
+		} else if result := l.takeWaiter(header.Tag); result != nil {
 			result <- body
 		}
 	}

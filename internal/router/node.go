@@ -11,7 +11,9 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/progress"
 	"github.com/tervola/quorate/internal/base/sharedcall"
+	"github.com/tervola/quorate/internal/base/sleep"
 	"github.com/tervola/quorate/internal/codec/routerlink"
 	"github.com/tervola/quorate/internal/flow/fairshare"
 )
@@ -50,6 +52,8 @@ type nodeConnection struct {
 	// roundTrips holds the times of the last probes that were answered, or are 0.
 	roundTrips [roundTripSampleCount]time.Duration
 	probeCount int
+	// progressAt is the time of the last recordProgress.
+	progressAt time.Time
 }
 
 // nodeStatus is immutable.
@@ -97,15 +101,20 @@ func (p *pool) openLink(ctx context.Context, address string) (*nodeConnection, e
 		n.close(err)
 		return nil, err
 	}
-	reader, err := requestLink(ctx, connection, p.routerID)
+	n.link = n.newLink(connection)
+	reader, err := n.link.requestMessages(ctx, p.routerID)
 	if err != nil {
 		n.close(err)
 		return nil, errors.Join(err, connection.Close())
 	}
-	n.link = &link{connection: connection, ctx: n.ctx, fail: n.close}
 	n.link.start(reader, p.deliverMessages)
 	context.AfterFunc(n.ctx, p.router.wakeLoop)
 	return n, nil
+}
+
+func (n *nodeConnection) newLink(connection *socket) *link {
+	source := &progress.Reader{Source: connection, Report: n.recordProgress}
+	return &link{connection: connection, source: source, ctx: n.ctx, fail: n.close}
 }
 
 // startStatusWatch returns once the connection has its first status, or has been closed.
@@ -153,8 +162,14 @@ func (n *nodeConnection) measureStandby() {
 
 // refreshStatus returns once the router has adopted the node's contact and control state.
 func (n *nodeConnection) refreshStatus(ctx context.Context) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, statusTimeout, errSilentNode)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		for timeout := statusTimeout; timeout > 0 && sleep.For(ctx, timeout); {
+			timeout = statusTimeout - n.getTimeSinceProgress()
+		}
+		cancel(errSilentNode)
+	}()
 	r, previous := n.pool.router, n.status.Load()
 	contact := r.contact.Load()
 	query, _ := json.Marshal(routerlink.StatusQuery{Contact: contact.position, SealedContact: contact.sealed})
@@ -170,6 +185,24 @@ func (n *nodeConnection) refreshStatus(ctx context.Context) error {
 	status.measureLag(previous)
 	r.runOnLoop(func() { r.observeStatus(n, status, contact) })
 	return nil
+}
+
+// recordProgress says that a large message is in transit, in either direction. The link's answers wait behind it.
+func (n *nodeConnection) recordProgress() {
+	n.mutex.Lock()
+	n.progressAt = time.Now()
+	n.mutex.Unlock()
+	n.pool.router.loop.Post(func() {
+		if l := n.pool.userGateway; l.path == n {
+			l.gateway.NoteReplyProgress(l.state.Leader)
+		}
+	})
+}
+
+func (n *nodeConnection) getTimeSinceProgress() time.Duration {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return time.Since(n.progressAt)
 }
 
 func (s *nodeStatus) measureLag(previous *nodeStatus) {

@@ -16,6 +16,7 @@ import (
 	"github.com/tervola/quorate/internal/api"
 	"github.com/tervola/quorate/internal/base/descriptors"
 	"github.com/tervola/quorate/internal/base/nonblocking"
+	"github.com/tervola/quorate/internal/base/progress"
 	"github.com/tervola/quorate/internal/base/tlsreload"
 	"github.com/tervola/quorate/internal/flow/fairshare"
 	"github.com/tervola/quorate/internal/host"
@@ -207,19 +208,19 @@ func (t *Transport) registerStream(stream *inboundStream) error {
 
 func (t *Transport) receiveMessages(stream *inboundStream) error {
 	channel := stream.channel.GetReceivingChannel()
-	progress := &progressReader{source: stream, report: func() {
+	source := &progress.Reader{Source: stream, Report: func() {
 		if t.config.OnProgress != nil {
 			t.config.OnProgress(stream.peer.ID, channel)
 		}
 	}}
-	reader := bufio.NewReaderSize(progress, readBufferBytes)
+	reader := bufio.NewReaderSize(source, readBufferBytes)
 	defer t.config.FlushReceived(channel)
 	for {
 		payload, err := readMessage(reader)
 		if err != nil {
 			return err
 		}
-		progress.endMessage()
+		source.EndMessage()
 		t.counters[channel].ReceivedBytes.Add(uint64(messageHeaderBytes + len(payload)))
 		t.config.Receive(stream.peer.ID, channel, payload)
 		if !hasBufferedMessage(reader) {

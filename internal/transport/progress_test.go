@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tervola/quorate/internal/base/progress"
 )
 
 func TestOnlyASlowMessageReportsProgress(t *testing.T) {
@@ -21,12 +23,12 @@ func TestOnlyASlowMessageReportsProgress(t *testing.T) {
 				_, _ = sink.Write(part)
 			}
 		}()
-		progress := &progressReader{source: source, report: func() { reportCount++ }}
-		reader := bufio.NewReader(progress)
+		progressReader := &progress.Reader{Source: source, Report: func() { reportCount++ }}
+		reader := bufio.NewReader(progressReader)
 		for _, expectedCount := range []int{0, 0, 2} {
 			_, err := readMessage(reader)
 			require.NoError(t, err)
-			progress.endMessage()
+			progressReader.EndMessage()
 			require.Equal(t, expectedCount, reportCount)
 		}
 	})

@@ -45,6 +45,10 @@ const (
 	kindCount
 )
 
+// ProgressTag is the tag of no exchange. A node sends an empty KindProbe with it while a large message is arriving from
+// the router or from the leader, because the router's answers wait behind that message.
+const ProgressTag = 0
+
 // StatusQuery holds the router's last Status.Contact and Status.SealedContact. Only the second counts without a login.
 type StatusQuery struct {
 	Contact       api.Position `json:"contact"`

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tervola/quorate/internal/api"
+	"github.com/tervola/quorate/internal/base/progress"
 	"github.com/tervola/quorate/internal/base/sleep"
 	"github.com/tervola/quorate/internal/codec/forward"
 	"github.com/tervola/quorate/internal/codec/routerlink"
@@ -125,8 +126,10 @@ func (l *routerLink) unregister() {
 func (l *routerLink) readMessages() error {
 	c := l.connection
 	c.socket.remainingReadCount = math.MaxInt
-	reader := bufio.NewReaderSize(c.stream, linkBufferBytes)
+	source := &progress.Reader{Source: c.stream, Report: func() { l.runOnLoop(l.reportProgress) }}
+	reader := bufio.NewReaderSize(source, linkBufferBytes)
 	for {
+		source.EndMessage()
 		_ = c.socket.SetReadDeadline(time.Now().Add(readTimeout)) // On a closed socket the read fails too.
 		header, err := routerlink.ReadHeader(reader)
 		if err != nil {
@@ -147,6 +150,9 @@ func (l *routerLink) readMessages() error {
 		}
 	}
 }
+
+// reportProgress runs on the loop.
+func (l *routerLink) reportProgress() { l.enqueue(routerlink.KindProbe, routerlink.ProgressTag, nil) }
 
 func (l *routerLink) wasRecentlyAuthorized() bool {
 	return time.Since(l.authorizedAt) <= revokedLinkTimeout

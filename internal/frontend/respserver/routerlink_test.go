@@ -246,3 +246,28 @@ func TestLinkOutlastsTheClientsOfANodeThatStops(t *testing.T) {
 	f.Server.Shutdown(t.Context())
 	<-l.ended
 }
+
+// The router's status queries and probes wait behind such a message.
+func TestNodeReportsProgressOfARoutersSlowMessage(t *testing.T) {
+	t.Parallel()
+	f := newLinkFixture(t)
+	connection := dialNode(t, f.Node)
+	connection.sendText(fmt.Sprintf("%s %s r\r\n", routerlink.CommandName, routerlink.Version))
+	reader := bufio.NewReader(connection.Conn)
+	_, err := reader.ReadString('\n')
+	require.NoError(t, err)
+	go func() {
+		for part := range slices.Chunk(routerlink.AppendMessage(nil, routerlink.KindBatch, 0, make([]byte, 1<<14)), 16) {
+			if _, err := connection.Write(part); err != nil {
+				return
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+	}()
+	for header := (routerlink.Header{}); header != (routerlink.Header{Kind: routerlink.KindProbe}); {
+		header, err = routerlink.ReadHeader(reader)
+		require.NoError(t, err)
+		_, err = header.ReadBody(reader)
+		require.NoError(t, err)
+	}
+}

@@ -239,9 +239,16 @@ func (s *Server) Receive(from api.NodeID, channel host.Channel, payload []byte) 
 	}
 }
 
-// NoteReplyProgress runs gateway.Gateway.NoteReplyProgress on the loop.
+// NoteReplyProgress runs gateway.Gateway.NoteReplyProgress on the loop, and tells the routers that this node relays for.
 func (s *Server) NoteReplyProgress(from api.NodeID) {
-	s.config.Post(func() { s.gateway.NoteReplyProgress(from) })
+	s.config.Post(func() {
+		s.gateway.NoteReplyProgress(from)
+		for _, stream := range s.links.streams {
+			if stream.link != nil && from == s.GetState().Leader {
+				stream.link.reportProgress()
+			}
+		}
+	})
 }
 
 // Advance implements host.Machine.
