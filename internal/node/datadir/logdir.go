@@ -200,7 +200,8 @@ func (d *Directory) claimLogDirectory() error {
 			continue
 		}
 		return fmt.Errorf("%w: %s does not refer to the log %s; check that both disks are mounted, and are this node's; "+
-			"if the data directory's disk is lost, keep the log with `ln -s %[3]s %[4]s`, or else move it away",
+			"after a restore or recovery the log is the old cluster's, so move it away on every node; "+
+			"only if the data directory's disk is lost, keep the log with `ln -s %[3]s %[4]s`",
 			ErrUnpaired, d.Path, path, GetLogPath(d.Path))
 	}
 	return err

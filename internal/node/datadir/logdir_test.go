@@ -178,3 +178,14 @@ func TestSeparateLogIsSetAsideOnItsOwnDisk(t *testing.T) {
 	require.Empty(t, listNames(t, logDirectory))
 	require.Equal(t, []string{currentName}, listNames(t, d.Path))
 }
+
+func TestLogOfTheClusterBeforeARestoreIsRefusedWithAdviceThatWorks(t *testing.T) {
+	logDirectory, restoredPath := t.TempDir(), t.TempDir()
+	createLog(t, logDirectory)
+	_, err := LockWithLog(restoredPath, logDirectory)
+	require.ErrorIs(t, err, ErrUnpaired)
+	require.Regexp(t, "after a restore or recovery .* move it away .* only if .*ln -s", err.Error())
+
+	require.NoError(t, os.Rename(logDirectory, filepath.Join(t.TempDir(), "old")))
+	require.NoError(t, lockForTest(t, restoredPath, logDirectory).RelocateLog())
+}
