@@ -360,11 +360,16 @@ func TestLossesOfARestoreOmitTheCommittedWritesBetweenSuspendedOnes(t *testing.T
 	c, location := startSuspendingCluster(configureNodes(t, "a1", "b1", "c1")), t.TempDir()
 	earlyDirectory, _ := c.replica.createBackup()
 	ids := []string{"first", "second", "third"}
-	var suspended, committed []string
+	var suspended, committed, cancelled []string
 	for _, id := range ids {
 		position, _ := c.suspendWrite(id, waitingScope, "PUT", "bookings", id, "v")
 		suspended, committed = append(suspended, position), append(committed, c.waitForApply())
+		position, replies := c.suspendWrite("cancelled-"+id, waitingScope, "PUT", "bookings", "cancelled-"+id, "v")
+		c.leader.requireSuccess("CANCEL", "cancelled-"+id)
+		<-replies
+		cancelled = append(cancelled, position)
 	}
+	c.waitForApply()
 	directory, _ := c.replica.createBackup()
 	c.replica.extendArchive(location)
 	for _, id := range ids {
@@ -379,6 +384,7 @@ func TestLossesOfARestoreOmitTheCommittedWritesBetweenSuspendedOnes(t *testing.T
 			n.requireLost(suspended[i])
 			require.True(t, n.isListedAsLost(suspended[i]))
 			require.False(t, n.isListedAsLost(committed[i]))
+			require.False(t, n.isListedAsLost(cancelled[i]))
 		}
 	}
 }

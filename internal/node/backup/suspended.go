@@ -20,6 +20,8 @@ type SuspendedWrites struct {
 	FirstIndex uint64        `json:"first_index,omitempty"`
 	LastIndex  uint64        `json:"last_index,omitempty"`
 	Tables     []api.TableID `json:"tables,omitempty"`
+	// RunLengths is as in metadata.Loss. Release 0.3.0 omits it, so that aborted writes between the indexes count too.
+	RunLengths [][2]uint64 `json:"run_lengths,omitempty"`
 	// Fenced spans those of each earlier epoch, which waited for its merge.
 	Fenced []metadata.Loss `json:"fenced,omitempty"`
 }
@@ -38,6 +40,7 @@ func (s *SuspendedWrites) ListTables() []api.TableID {
 func (s *SuspendedWrites) listLosses(epoch uint64) (losses []metadata.Loss) {
 	if s.LastIndex > 0 {
 		losses = []metadata.Loss{{Epoch: epoch, AfterIndex: s.FirstIndex - 1, LastIndex: s.LastIndex, Tables: s.Tables}}
+		losses[0].RunLengths = s.RunLengths
 	}
 	return append(losses, s.Fenced...)
 }
@@ -45,6 +48,7 @@ func (s *SuspendedWrites) listLosses(epoch uint64) (losses []metadata.Loss) {
 func describeSuspended(snapshot *kvstore.Snapshot) (*SuspendedWrites, error) {
 	suspended := &SuspendedWrites{}
 	var spans []metadata.Loss
+	indexes := map[uint64][]uint64{}
 	err := snapshot.ScanIntents(func(write *logentry.Entry, version api.Position) error {
 		if len(spans) == 0 || spans[len(spans)-1].Epoch != version.Epoch {
 			spans = append(spans, metadata.Loss{Epoch: version.Epoch, AfterIndex: version.Index - 1})
@@ -52,6 +56,7 @@ func describeSuspended(snapshot *kvstore.Snapshot) (*SuspendedWrites, error) {
 		span := &spans[len(spans)-1]
 		suspended.Count++
 		span.LastIndex = version.Index
+		indexes[version.Epoch] = append(indexes[version.Epoch], version.Index)
 		for i := range write.Writes {
 			if offset, isListed := slices.BinarySearch(span.Tables, write.Writes[i].Table); !isListed {
 				span.Tables = slices.Insert(span.Tables, offset, write.Writes[i].Table)
@@ -60,7 +65,9 @@ func describeSuspended(snapshot *kvstore.Snapshot) (*SuspendedWrites, error) {
 		return nil
 	})
 	for _, span := range spans {
+		span.SetRuns(indexes[span.Epoch])
 		if span.Epoch == snapshot.Position.Epoch {
+			suspended.RunLengths = span.RunLengths
 			suspended.FirstIndex = span.AfterIndex + 1
 			suspended.LastIndex = span.LastIndex
 			suspended.Tables = span.Tables
@@ -124,7 +131,14 @@ func (r *Result) addUncommittedSpan(data *kvstore.Store, span metadata.Loss, isA
 
 // listUncommitted returns the indexes in span of the entries that were skipped, have no copy, and may not have aborted.
 func listUncommitted(data *kvstore.Store, span metadata.Loss, isAborted map[uint64]bool) (indexes []uint64, err error) {
-	skipped, err := data.ListAborted(span.AfterIndex+1, span.LastIndex)
+	var skipped []uint64
+	for afterIndex, lastIndex := range span.ScanRuns {
+		run, err := data.ListAborted(afterIndex+1, lastIndex)
+		if err != nil {
+			return nil, err
+		}
+		skipped = append(skipped, run...)
+	}
 	for _, index := range skipped {
 		copyIndex, err := data.GetMergedIndex(api.Position{Epoch: span.Epoch, Index: index})
 		if err != nil {
@@ -134,5 +148,5 @@ func listUncommitted(data *kvstore.Store, span metadata.Loss, isAborted map[uint
 			indexes = append(indexes, index)
 		}
 	}
-	return indexes, err
+	return indexes, nil
 }
